@@ -10,7 +10,8 @@ import (
 )
 
 // BenchmarkSourceLatency measures the source's commit latency at 70% of its capacity during each kind of
-// background work, and alone before and after. The source's agent and log stores have their own machine or share the source's.
+// background work, alone before and after, and with only a built-in subscription to one replica.
+// The source's agent and log stores have their own machine or share the source's.
 func BenchmarkSourceLatency(b *testing.B) {
 	b.Run("separate", func(b *testing.B) { measureSourceLatency(b, false) })
 	b.Run("shared", func(b *testing.B) { measureSourceLatency(b, true) })
@@ -50,4 +51,13 @@ func measureSourceLatency(b *testing.B, sharesSourceMachine bool) {
 	f.requireIdentical()
 	f.MustRun("uninstall")
 	reportPhase("after", sleep)
+
+	baseline := f.newSubscription()
+	b.ReportMetric(reportPhase("builtin-copy", baseline.copyInitialData), "builtin-copy-s")
+	reportPhase("builtin-streaming", sleep)
+	// drainBacklog waits for the row with id 0.
+	pgtest.Exec(b, f.sourceDSN, "INSERT INTO account VALUES (0, 0, 1, now(), '')")
+	baseline.drainBacklog()
+	f.requireEqualChecksums(baseline.dsn)
+	pgtest.Exec(b, baseline.dsn, "DROP SUBSCRIPTION baseline")
 }
