@@ -19,8 +19,9 @@ that a continuity check would stop them. Two edits of the configuration of a run
 | One check when the node starts | Misses a wrong second host in a connection string, and a changed DNS name. |
 | A check in every connection's validation (chosen) | Two more queries for each connection. A wrong host is skipped like a standby. |
 
-The expected identity travels inside the node's connection string, after a NUL byte, so that no call site can drop it. A
-connection parameter would have reached `pg_dump`, which rejects unknown ones. A database without an identity is accepted,
+The expected identity and the connection string travel together as one `postgres.Database`, so that no call site drops it by
+accident. At first it was appended to the string after a NUL byte, which kept every signature but made a string that only one
+package could parse. A connection parameter would have reached `pg_dump`, which rejects unknown ones. A database without an identity is accepted,
 because an empty target and the source before `start` have none.
 
 ## A second configuration in one directory

@@ -34,14 +34,14 @@ func BenchmarkLargeTransaction(b *testing.B) {
 	var memory runtime.MemStats
 	runtime.ReadMemStats(&memory)
 	b.ReportMetric(float64(memory.Sys>>20), "process-MiB")
-	require.Equal(b, b.N*fragmentSize, pgtest.QueryValue[int](b, target.options.DSN, "SELECT count(*) FROM item"))
+	require.Equal(b, b.N*fragmentSize, pgtest.QueryValue[int](b, target.options.Database.DSN, "SELECT count(*) FROM item"))
 }
 
 // BenchmarkUniqueSwaps applies b.N updates, among which every batch has a swap of two unique values.
 func BenchmarkUniqueSwaps(b *testing.B) {
 	const rowCount, swapInterval = 200_000, 10_000
 	target := newTarget(b)
-	pgtest.Exec(b, target.options.DSN, "INSERT INTO item SELECT n, n FROM generate_series(0, $1::int + 1) AS n", rowCount)
+	pgtest.Exec(b, target.options.Database.DSN, "INSERT INTO item SELECT n, n FROM generate_series(0, $1::int + 1) AS n", rowCount)
 	firstID, secondID := fmt.Sprint(rowCount), fmt.Sprint(rowCount+1)
 	firstName, secondName := firstID, secondID
 	var transactions [][]change.Change
@@ -57,5 +57,5 @@ func BenchmarkUniqueSwaps(b *testing.B) {
 	require.NoError(b, target.applyTransactions(0, transactions...))
 	b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "changes/s")
 	require.Zero(b, target.counts.Missing+target.counts.Quarantined)
-	require.Equal(b, firstName, pgtest.QueryValue[string](b, target.options.DSN, "SELECT name FROM item WHERE id = $1", rowCount))
+	require.Equal(b, firstName, pgtest.QueryValue[string](b, target.options.Database.DSN, "SELECT name FROM item WHERE id = $1", rowCount))
 }

@@ -36,8 +36,8 @@ const maxTransactionBatches = 3
 
 // Options configures a Pipeline.
 type Options struct {
-	DSN    string
-	Config config.Apply
+	Database postgres.Database
+	Config   config.Apply
 	// Start is the current row of lagproof.position. The pipeline preserves its State.
 	Start control.PositionRow
 	// PartialCopy must be set in control.StateCopying, and only then.
@@ -126,7 +126,7 @@ func Run(ctx context.Context, options Options, feed func(context.Context, *Pipel
 }
 
 func (p *Pipeline) openSession() (*session, error) {
-	conn, err := Connect(p.ctx, p.options.DSN, "apply")
+	conn, err := Connect(p.ctx, p.options.Database, "apply")
 	if err != nil {
 		return nil, err
 	}

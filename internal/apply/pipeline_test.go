@@ -56,7 +56,7 @@ func newTarget(t testing.TB) *target {
 	require.NoError(t, apply.InstallQuarantine(t.Context(), conn))
 	require.NoError(t, apply.ChangeState(t.Context(), conn, control.StateCopying, control.StateStreaming))
 	pgtest.Exec(t, dsn, "CREATE TABLE item (id int PRIMARY KEY, name text); CREATE UNIQUE INDEX ON item (lower(name))")
-	result := &target{t: t, options: apply.Options{DSN: dsn, Config: config.NewDefault().Apply, Start: control.PositionRow{State: control.StateStreaming}}}
+	result := &target{t: t, options: apply.Options{Database: postgres.Database{DSN: dsn}, Config: config.NewDefault().Apply, Start: control.PositionRow{State: control.StateStreaming}}}
 	result.options.OnCommit = func(commit apply.Commit) { result.counts.Add(commit.Counts) }
 	return result
 }
@@ -76,7 +76,7 @@ func (g *target) applyTransactions(startPosition change.Position, transactions .
 }
 
 func (g *target) readItems() string {
-	return pgtest.QueryValue[string](g.t, g.options.DSN, "SELECT coalesce(string_agg(id || name, ' ' ORDER BY id), '') FROM item")
+	return pgtest.QueryValue[string](g.t, g.options.Database.DSN, "SELECT coalesce(string_agg(id || name, ' ' ORDER BY id), '') FROM item")
 }
 
 func TestInvalidValuesAreSkippedAndQuarantined(t *testing.T) {
@@ -88,7 +88,7 @@ func TestInvalidValuesAreSkippedAndQuarantined(t *testing.T) {
 	require.Equal(t, "1a 3d", target.readItems())
 	require.Equal(t, apply.RowCounts{Written: 2, Missing: 1, Quarantined: 2}, target.counts)
 	require.Equal(t, []string{"b\uFFFD\uFFFD", "c"},
-		pgtest.QueryValue[[]string](t, target.options.DSN, "SELECT array_agg(row_values ->> 'name' ORDER BY id) FROM lagproof.quarantine"))
+		pgtest.QueryValue[[]string](t, target.options.Database.DSN, "SELECT array_agg(row_values ->> 'name' ORDER BY id) FROM lagproof.quarantine"))
 }
 
 func TestUnresolvedObjectNamesAreSkippedAndQuarantined(t *testing.T) {
@@ -98,10 +98,10 @@ func TestUnresolvedObjectNamesAreSkippedAndQuarantined(t *testing.T) {
 		"regclass": {"pg_class", "pg_temp_9.scratch", "public.absent"},
 		"regproc":  {"now", "pg_catalog.abs", "absent"},
 	} {
-		pgtest.Exec(t, target.options.DSN, "DROP TABLE item; CREATE TABLE item (id int PRIMARY KEY, name "+columnType+")")
+		pgtest.Exec(t, target.options.Database.DSN, "DROP TABLE item; CREATE TABLE item (id int PRIMARY KEY, name "+columnType+")")
 		require.NoError(t, target.applyTransactions(target.options.Start.AppliedPosition,
 			[]change.Change{insertItem("1", names[0]), insertItem("2", names[1]), updateItem("1", names[2])}))
-		require.Equal(t, "1"+names[0], pgtest.QueryValue[string](t, target.options.DSN, "SELECT string_agg(concat(id, name), ' ') FROM item"))
+		require.Equal(t, "1"+names[0], pgtest.QueryValue[string](t, target.options.Database.DSN, "SELECT string_agg(concat(id, name), ' ') FROM item"))
 		target.options.Start.AppliedPosition += 3
 	}
 	require.Equal(t, apply.RowCounts{Written: 2, Quarantined: 4}, target.counts)
@@ -173,28 +173,28 @@ func TestEqualKeyWithAnotherTextSurvivesReplayDuringTheCopy(t *testing.T) {
 	t.Parallel()
 	target := newTarget(t)
 	target.options.Config.BatchSize, target.options.PartialCopy = 1, loadedCopy{}
-	pgtest.Exec(t, target.options.DSN, "ALTER TABLE item ALTER id TYPE numeric; DROP INDEX item_lower_idx; INSERT INTO item SELECT generate_series(0, 19)")
+	pgtest.Exec(t, target.options.Database.DSN, "ALTER TABLE item ALTER id TYPE numeric; DROP INDEX item_lower_idx; INSERT INTO item SELECT generate_series(0, 19)")
 	var transactions [][]change.Change
 	for index := range 20 {
 		id := fmt.Sprint(index)
 		transactions = append(transactions, []change.Change{updateItem(id, "old")}, []change.Change{deleteItem(id), insertItem(id+".0", "new")})
 	}
 	require.NoError(t, target.applyTransactions(0, transactions...))
-	require.Equal(t, 20, pgtest.QueryValue[int](t, target.options.DSN, "SELECT count(*) FROM item WHERE name = 'new'"))
+	require.Equal(t, 20, pgtest.QueryValue[int](t, target.options.Database.DSN, "SELECT count(*) FROM item WHERE name = 'new'"))
 }
 
 func TestUpdatesStoreExactValuesInBinaryAndTextForm(t *testing.T) {
 	t.Parallel()
 	target := newTarget(t)
 	const rowCount = 100
-	pgtest.Exec(t, target.options.DSN, `
+	pgtest.Exec(t, target.options.Database.DSN, `
 		CREATE TABLE typed (id bigint PRIMARY KEY, small smallint, medium int, token uuid, day date, local timestamp(3), instant timestamptz);
 		INSERT INTO typed (id) SELECT generate_series(0, 99)`)
 	relation := &change.Relation{Name: change.TableName{Schema: "public", Table: "typed"}}
 	for _, name := range []string{"id", "small", "medium", "token", "day", "local", "instant"} {
 		relation.Columns = append(relation.Columns, change.Column{Name: name})
 	}
-	conn, err := apply.Connect(t.Context(), target.options.DSN, "test")
+	conn, err := apply.Connect(t.Context(), target.options.Database, "test")
 	require.NoError(t, err)
 	defer postgres.Close(conn)
 

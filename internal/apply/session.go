@@ -39,8 +39,8 @@ func formatPlannerSettings(enableScans, enableNestedLoops, planCacheMode string)
 
 // Connect opens a connection for writing replicated rows. It fires no trigger or foreign key
 // action, and its commits do not wait for a standby.
-func Connect(ctx context.Context, dsn, component string) (*pgx.Conn, error) {
-	config, err := postgres.ParseConfig(dsn, component)
+func Connect(ctx context.Context, database postgres.Database, component string) (*pgx.Conn, error) {
+	config, err := postgres.ParseConfig(database, component)
 	if err != nil {
 		return nil, err
 	}

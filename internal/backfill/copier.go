@@ -251,7 +251,7 @@ func (c *Copier) applyLog(ctx context.Context, barrierPosition change.Position) 
 	}
 	c.logClient.Acknowledge(logstore.ConsumerApplier, start.AppliedPosition)
 	options := apply.Options{
-		DSN: c.env.GetDSN(), Config: c.env.Config.Apply, Start: start, PartialCopy: state,
+		Database: c.env.GetDatabase(), Config: c.env.Config.Apply, Start: start, PartialCopy: state,
 		OnCommit: func(commit apply.Commit) {
 			c.logClient.Acknowledge(logstore.ConsumerApplier, commit.Row.AppliedPosition)
 		},

@@ -61,11 +61,11 @@ type Donor struct {
 // NewDonor registers the endpoints of the donor and the relay. Every agent has both; a donor refuses calls unless its copy is the primary.
 func NewDonor(env *host.Environment, logClient *logstore.Client, governor *throttle.Governor) (*Donor, error) {
 	targetCount := max(len(env.Config.Sites)-1, 1)
-	controlPool, err := postgres.NewPool(env.GetDSN(), "copy planner", targetCount)
+	controlPool, err := postgres.NewPool(env.GetDatabase(), "copy planner", targetCount)
 	if err != nil {
 		return nil, err
 	}
-	readPool, err := postgres.NewPool(env.GetDSN(), "copy reader", targetCount*env.Config.Copy.Workers)
+	readPool, err := postgres.NewPool(env.GetDatabase(), "copy reader", targetCount*env.Config.Copy.Workers)
 	if err != nil {
 		return nil, err
 	}

@@ -110,7 +110,7 @@ func (c *Copier) runWorker(ctx context.Context, tasks <-chan task) error {
 	if !isOpen {
 		return nil
 	}
-	conn, err := apply.Connect(ctx, c.env.GetDSN(), "copy")
+	conn, err := apply.Connect(ctx, c.env.GetDatabase(), "copy")
 	if err != nil {
 		return err
 	}

@@ -10,6 +10,7 @@ import (
 
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/pgtest"
+	"lagproof.dev/lagproof/internal/postgres"
 )
 
 const (
@@ -25,7 +26,7 @@ type slotReadFunction func(b *testing.B, dsn string, handler Handler) error
 
 func newStreamingRead(interval time.Duration) slotReadFunction {
 	return func(b *testing.B, dsn string, handler Handler) error {
-		stream := NewStream(Options{DSN: dsn, Slot: benchmarkSlot, SpoolDirectory: b.TempDir()})
+		stream := NewStream(Options{Database: postgres.Database{DSN: dsn}, Slot: benchmarkSlot, SpoolDirectory: b.TempDir()})
 		stream.maxReadInterval = interval
 		return stream.Run(b.Context(), handler)
 	}

@@ -52,7 +52,7 @@ type replicationConnection struct {
 // connect starts replication from the slot that selectSlot chooses in the new session. The connection lasts
 // until close or the end of ctx.
 func (s *Stream) connect(ctx context.Context, selectSlot func(context.Context, *pgx.Conn) (slotLocation, error)) (*replicationConnection, error) {
-	config, err := postgres.ParseConfig(s.options.DSN, component)
+	config, err := postgres.ParseConfig(s.options.Database, component)
 	if err != nil {
 		return nil, err
 	}
@@ -66,7 +66,7 @@ func (s *Stream) connect(ctx context.Context, selectSlot func(context.Context, *
 	}
 	defer postgres.Close(session)
 
-	c := &replicationConnection{server: inspector{dsn: s.options.DSN}, pacer: readPacer{maxInterval: s.maxReadInterval}, replyRequests: make(chan struct{}, 1)}
+	c := &replicationConnection{server: inspector{database: s.options.Database}, pacer: readPacer{maxInterval: s.maxReadInterval}, replyRequests: make(chan struct{}, 1)}
 	publications, err := c.prepareSession(ctx, session, s.options.IsReplica, selectSlot)
 	if err != nil {
 		return nil, err

@@ -8,6 +8,7 @@ import (
 
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/pgtest"
+	"lagproof.dev/lagproof/internal/postgres"
 )
 
 func TestByteWithoutAUnicodeCharacterStopsTheStreamWithARemedy(t *testing.T) {
@@ -22,6 +23,6 @@ func TestByteWithoutAUnicodeCharacterStopsTheStreamWithARemedy(t *testing.T) {
 
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	defer cancel()
-	err = NewStream(Options{DSN: dsn, Slot: testSlot, SpoolDirectory: t.TempDir(), After: start}).Run(ctx, func([]*change.Transaction) error { return nil })
+	err = NewStream(Options{Database: postgres.Database{DSN: dsn}, Slot: testSlot, SpoolDirectory: t.TempDir(), After: start}).Run(ctx, func([]*change.Transaction) error { return nil })
 	require.ErrorContains(t, err, "pg_drop_replication_slot('"+testSlot+"')")
 }

@@ -129,7 +129,7 @@ func (h *handover) close() {
 // advancePermanentSlot confirms the permanent slot while temporary ones are read. It returns when reading should return
 // to that slot: it is near the end of the WAL, or cannot be advanced and a new connection must report why.
 func (s *Stream) advancePermanentSlot(ctx context.Context) {
-	session, err := postgres.Connect(ctx, s.options.DSN, component)
+	session, err := postgres.Connect(ctx, s.options.Database, component)
 	if err != nil {
 		return
 	}

@@ -12,6 +12,7 @@ import (
 
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/pgtest"
+	"lagproof.dev/lagproof/internal/postgres"
 )
 
 // handOverAlways starts a successor after every transaction, and returns to the permanent slot after returnInterval.
@@ -125,7 +126,7 @@ func TestPermanentSlotContinuesAfterATemporaryOneFails(t *testing.T) {
 func TestNoSuccessorTakesTheLastFreeSlots(t *testing.T) {
 	t.Parallel()
 	source := startSource(t, pgtest.WithSetting("max_replication_slots", "4"))
-	stream := NewStream(Options{DSN: source.DSN(), Slot: testSlot, SpoolDirectory: t.TempDir()})
+	stream := NewStream(Options{Database: postgres.Database{DSN: source.DSN()}, Slot: testSlot, SpoolDirectory: t.TempDir()})
 	_, err := (&handover{stream: stream}).openSuccessor(t.Context())
 	require.ErrorContains(t, err, "allows no temporary slot")
 }

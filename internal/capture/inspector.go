@@ -15,8 +15,8 @@ const queryTimeout = 30 * time.Second
 
 // inspector asks the streaming server what the replication protocol does not tell. It connects on first use.
 type inspector struct {
-	dsn string
-	// serverStartTime identifies the streaming server; after a failover, dsn leads to another.
+	database postgres.Database
+	// serverStartTime identifies the streaming server; after a failover, database leads to another.
 	serverStartTime time.Time
 
 	mutex      sync.Mutex
@@ -30,7 +30,7 @@ func (i *inspector) queryValue(ctx context.Context, destination any, sql string,
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	if i.connection == nil {
-		if i.connection, err = postgres.Connect(ctx, i.dsn, component); err != nil {
+		if i.connection, err = postgres.Connect(ctx, i.database, component); err != nil {
 			return err
 		}
 	}

@@ -32,7 +32,7 @@ func (s *Stream) logRestartPoints(ctx context.Context) {
 func (s *Stream) logRunningTransactions(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()
-	session, err := postgres.Connect(ctx, s.options.DSN, component)
+	session, err := postgres.Connect(ctx, s.options.Database, component)
 	if err != nil {
 		return err
 	}

@@ -17,6 +17,7 @@ import (
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/hosttest"
 	"lagproof.dev/lagproof/internal/pgtest"
+	"lagproof.dev/lagproof/internal/postgres"
 )
 
 func TestRestartLocationFollowsTheConfirmedOne(t *testing.T) {
@@ -55,7 +56,7 @@ func BenchmarkReconnection(b *testing.B) {
 	for _, distance := range []uint64{math.MaxInt64, restartPointDistance} {
 		b.Run(fmt.Sprintf("restart_points=%t", distance == restartPointDistance), func(b *testing.B) {
 			source := startSource(b, pgtest.WithSetting("shared_buffers", "512MB"))
-			options := Options{DSN: source.DSN(), Slot: testSlot, SpoolDirectory: b.TempDir(), After: source.start, IsReplica: true}
+			options := Options{Database: postgres.Database{DSN: source.DSN()}, Slot: testSlot, SpoolDirectory: b.TempDir(), After: source.start, IsReplica: true}
 			stream := NewStream(options)
 			stream.restartPointDistance, stream.minHandoverLag = distance, time.Hour
 			var confirmed atomic.Pointer[Cursor]

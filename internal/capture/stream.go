@@ -20,6 +20,7 @@ import (
 
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/host"
+	"lagproof.dev/lagproof/internal/postgres"
 )
 
 const (
@@ -35,8 +36,8 @@ type Handler func(batch []*change.Transaction) error
 
 // Options configures a Stream.
 type Options struct {
-	DSN  string
-	Slot string
+	Database postgres.Database
+	Slot     string
 	// SpoolDirectory is an existing directory for the temporary files of messages that cannot be delivered yet.
 	SpoolDirectory string
 	// After is the reader's last processed transaction, or the result of CreateSlot.

@@ -17,6 +17,7 @@ import (
 	"lagproof.dev/lagproof/internal/control"
 	"lagproof.dev/lagproof/internal/pgtest"
 	"lagproof.dev/lagproof/internal/pki"
+	"lagproof.dev/lagproof/internal/postgres"
 )
 
 const (
@@ -53,7 +54,7 @@ func (s testSource) startReader(t testing.TB, after Cursor, adjustments ...func(
 	require.NoError(t, DisconnectReader(t.Context(), pgtest.Connect(t, s.DSN()), testSlot))
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	reader := &testReader{
-		Stream: NewStream(Options{DSN: strings.Replace(s.DSN(), "sslmode=disable", "sslmode=prefer", 1), Slot: testSlot, SpoolDirectory: t.TempDir(), After: after}),
+		Stream: NewStream(Options{Database: postgres.Database{DSN: strings.Replace(s.DSN(), "sslmode=disable", "sslmode=prefer", 1)}, Slot: testSlot, SpoolDirectory: t.TempDir(), After: after}),
 		dsn:    s.DSN(), fragments: make(chan *change.Transaction, 10_000), result: make(chan error, 1), cancel: cancel,
 	}
 	for _, adjust := range adjustments {

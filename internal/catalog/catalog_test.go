@@ -16,7 +16,7 @@ func createDatabase(t *testing.T, server *pgtest.Server, schemaSQL string) (stri
 	t.Helper()
 	dsn := server.CreateDatabase(t)
 	pgtest.Exec(t, dsn, schemaSQL)
-	connection, err := postgres.Connect(t.Context(), dsn, "test")
+	connection, err := postgres.Connect(t.Context(), postgres.Database{DSN: dsn}, "test")
 	require.NoError(t, err)
 	t.Cleanup(func() { postgres.Close(connection) })
 	return dsn, connection

@@ -47,7 +47,7 @@ func NewResolver(environment *host.Environment) (*Resolver, error) {
 }
 
 func newResolver(environment *host.Environment, reactionDelay time.Duration) (*Resolver, error) {
-	pool, err := postgres.NewPool(environment.GetDSN(), "cutover", maxConnectionCount)
+	pool, err := postgres.NewPool(environment.GetDatabase(), "cutover", maxConnectionCount)
 	if err != nil {
 		return nil, err
 	}

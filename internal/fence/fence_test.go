@@ -52,7 +52,7 @@ func runOnEachVersion(t *testing.T, options fence.Options, test func(t *testing.
 }
 
 func (f fixture) connectAgent() *pgx.Conn {
-	connection, err := postgres.Connect(f.t.Context(), f.GetRoleDSN("lagproof", "secret"), "test")
+	connection, err := postgres.Connect(f.t.Context(), postgres.Database{DSN: f.GetRoleDSN("lagproof", "secret")}, "test")
 	require.NoError(f.t, err)
 	f.t.Cleanup(func() { postgres.Close(connection) })
 	return connection

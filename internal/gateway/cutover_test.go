@@ -23,7 +23,7 @@ import (
 
 // connectAgent returns a connection that the fence of site exempts.
 func (f *fixture) connectAgent(site string) *pgx.Conn {
-	agent, err := postgres.Connect(f.t.Context(), f.getCopyDSN(site), "test")
+	agent, err := postgres.Connect(f.t.Context(), postgres.Database{DSN: f.getCopyDSN(site)}, "test")
 	require.NoError(f.t, err)
 	f.t.Cleanup(func() { postgres.Close(agent) })
 	return agent

@@ -37,7 +37,7 @@ func (f *feed) initializeFromSlot(ctx context.Context) error {
 func (f *feed) followSlot(ctx context.Context) error {
 	service, connection := f.service, &slotFeed{feed: f}
 	stream := capture.NewStream(capture.Options{
-		DSN: service.env.GetDSN(), Slot: service.slotName, SpoolDirectory: service.spoolDirectory, After: f.cursor.Transaction,
+		Database: service.env.GetDatabase(), Slot: service.slotName, SpoolDirectory: service.spoolDirectory, After: f.cursor.Transaction,
 		IsReplica: true,
 	})
 	follow := func(ctx context.Context) error {

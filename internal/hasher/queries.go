@@ -80,7 +80,7 @@ func (s *Service) FindRows(ctx context.Context, name change.TableName, keys []ch
 		return err
 	}
 	// The read is long, so it does not occupy the pool, which sealing needs.
-	conn, err := postgres.Connect(ctx, s.env.GetDSN(), "hasher")
+	conn, err := postgres.Connect(ctx, s.env.GetDatabase(), "hasher")
 	if err != nil {
 		return nil, err
 	}

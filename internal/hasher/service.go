@@ -67,7 +67,7 @@ func New(env *host.Environment, logClient *logstore.Client) (*Service, error) {
 	if err != nil {
 		return nil, err
 	}
-	pool, err := postgres.NewPool(env.GetDSN(), "hasher", maxConnectionCount)
+	pool, err := postgres.NewPool(env.GetDatabase(), "hasher", maxConnectionCount)
 	if err != nil {
 		return nil, err
 	}

@@ -51,10 +51,10 @@ func NewEnvironment(configuration *config.Config, node config.Node, logger *slog
 	}, nil
 }
 
-// GetDSN returns the connection string of the node's own copy, for package postgres. It connects to no other copy.
-func (e *Environment) GetDSN() string {
+// GetDatabase returns the node's own copy. A connection to it refuses any other copy.
+func (e *Environment) GetDatabase() postgres.Database {
 	shard, _ := e.Config.FindShard(e.Node.Shard)
-	return postgres.RequireIdentity(shard.Copies[e.Node.Site], e.GetOwnCopyIdentity())
+	return postgres.Database{DSN: shard.Copies[e.Node.Site], ExpectedIdentity: e.GetOwnCopyIdentity()}
 }
 
 // GetOwnCopyIdentity returns GetCopyIdentity for the node's own copy.

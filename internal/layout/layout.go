@@ -89,7 +89,7 @@ func (o Options) newShards(sites []string) ([]config.Shard, error) {
 	sitesByDatabase := map[string]string{}
 	for index, dsn := range slices.Concat(o.Sources, o.Targets) {
 		site, shard := sites[index/len(shards)], &shards[index%len(shards)]
-		parsed, err := postgres.ParseConfig(dsn, "init")
+		parsed, err := postgres.ParseConfig(postgres.Database{DSN: dsn}, "init")
 		if err != nil {
 			return nil, fmt.Errorf("site %s: %w", site, err)
 		}

@@ -11,6 +11,7 @@ import (
 	"lagproof.dev/lagproof/internal/control"
 	"lagproof.dev/lagproof/internal/hosttest"
 	"lagproof.dev/lagproof/internal/pgtest"
+	"lagproof.dev/lagproof/internal/postgres"
 )
 
 func TestParseStandbyCount(t *testing.T) {
@@ -79,7 +80,7 @@ func TestLeaseOfSilentLeaderExpires(t *testing.T) {
 	t.Parallel()
 	dsn := startDatabase(t, control.StatePrimary).DSN()
 	cluster := newTestCluster(t, hosttest.Site{Name: "a", DSN: dsn})
-	err := runWithLease(cluster.ctx, dsn, func(_ context.Context, held *lease) error {
+	err := runWithLease(cluster.ctx, postgres.Database{DSN: dsn}, func(_ context.Context, held *lease) error {
 		held.mutex.Lock() // This stops the pings, as a paused process would.
 		cluster.startStore(firstStore)
 		cluster.getHead()

@@ -33,8 +33,8 @@ type lease struct {
 }
 
 // runWithLease waits for the lease and calls run, whose context ends if the lease is lost.
-func runWithLease(ctx context.Context, dsn string, run func(context.Context, *lease) error) error {
-	config, err := postgres.ParseConfig(dsn, "log store")
+func runWithLease(ctx context.Context, database postgres.Database, run func(context.Context, *lease) error) error {
+	config, err := postgres.ParseConfig(database, "log store")
 	if err != nil {
 		return err
 	}

@@ -67,7 +67,7 @@ func (l *leader) runPipeline(ctx context.Context, start anchor) error {
 	p := &pipeline{
 		leader: l, start: start, builder: &changelog.Builder{},
 		stream: capture.NewStream(capture.Options{
-			DSN: l.env.GetDSN(), Slot: l.slotName, SpoolDirectory: l.spoolDirectory, After: start.Cursor, OnContinuity: func() { close(continuity) },
+			Database: l.env.GetDatabase(), Slot: l.slotName, SpoolDirectory: l.spoolDirectory, After: start.Cursor, OnContinuity: func() { close(continuity) },
 		}),
 		batches: make(chan []*change.Transaction, stageQueueSize),
 		pending: make(chan pendingBlock, stageQueueSize),
@@ -101,7 +101,7 @@ func (p *pipeline) publishStart(ctx context.Context) error {
 		return err
 	}
 	if isNewGeneration := p.start.Generation > 1 && p.start.Cursor.XID == 0; isNewGeneration {
-		if err := rollforward.ReopenFence(ctx, p.env.GetDSN()); err != nil {
+		if err := rollforward.ReopenFence(ctx, p.env.GetDatabase()); err != nil {
 			return err
 		}
 	}

@@ -26,7 +26,7 @@ func (l *leader) recoverPrimary(ctx context.Context, database databaseState, end
 	}
 	diverged := l.getState().diverged
 	return rollforward.Run(ctx, rollforward.Options{
-		DSN: l.env.GetDSN(), Slot: l.slotName, SpoolDirectory: l.spoolDirectory, Config: l.env.Config, Logger: l.env.Logger,
+		Database: l.env.GetDatabase(), Slot: l.slotName, SpoolDirectory: l.spoolDirectory, Config: l.env.Config, Logger: l.env.Logger,
 		Anchor: database.anchor.Anchor, End: end, HasDivergedFollower: diverged.Generation >= max(database.anchor.Generation, 1),
 		ReadLog: func(ctx context.Context, after change.Position, handle func(*change.Transaction) error) error {
 			return l.readSiteLog(ctx, changelog.Range{Generation: end.Generation, After: after, Through: end.Position}, handle)

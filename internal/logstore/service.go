@@ -164,7 +164,7 @@ func (s *Service) runMirrorThenLeader(ctx context.Context) error {
 	}
 	defer mirror.Wait()
 	defer stopMirror()
-	err := runWithLease(ctx, s.env.GetDSN(), func(ctx context.Context, lease *lease) error {
+	err := runWithLease(ctx, s.env.GetDatabase(), func(ctx context.Context, lease *lease) error {
 		stopMirror()
 		mirror.Wait()
 		s.state.Update(func(state *storeState) { state.role = RoleLeader })
@@ -186,7 +186,7 @@ func (s *Service) dropUnusedSlot(ctx context.Context, known topology.State) erro
 	if known.Phase == topology.PhaseIdle {
 		return nil
 	}
-	return runWithLease(ctx, s.env.GetDSN(), func(ctx context.Context, lease *lease) error {
+	return runWithLease(ctx, s.env.GetDatabase(), func(ctx context.Context, lease *lease) error {
 		return lease.useConnection(ctx, queryTimeout, func(ctx context.Context, querier postgres.Querier) error {
 			stored, err := readAnchor(ctx, querier)
 			if err != nil {

@@ -65,10 +65,10 @@ const BulkWriteSettingsSQL = `
 	FROM (VALUES ('wal_init_zero', 'off'), ('wal_compression', 'lz4')) AS preferred (name, value)
 	JOIN pg_settings USING (name) WHERE has_parameter_privilege(name, 'SET') AND (enumvals IS NULL OR value = ANY (enumvals));`
 
-// ParseConfig returns the configuration of a connection to whichever host of dsn is not a standby.
+// ParseConfig returns the configuration of a connection to whichever host of database is not a standby.
 // The component, such as "apply", appears in application_name.
-func ParseConfig(dsn, component string) (*pgx.ConnConfig, error) {
-	poolConfig, err := ParsePoolConfig(dsn, component)
+func ParseConfig(database Database, component string) (*pgx.ConnConfig, error) {
+	poolConfig, err := ParsePoolConfig(database, component)
 	if err != nil {
 		return nil, err
 	}
@@ -76,16 +76,15 @@ func ParseConfig(dsn, component string) (*pgx.ConnConfig, error) {
 }
 
 // ParsePoolConfig is ParseConfig for a pool.
-func ParsePoolConfig(dsn, component string) (*pgxpool.Config, error) {
-	dsn, expectedIdentity, _ := strings.Cut(dsn, identitySeparator)
-	if strings.HasPrefix(dsn, "jdbc:") {
+func ParsePoolConfig(database Database, component string) (*pgxpool.Config, error) {
+	if strings.HasPrefix(database.DSN, "jdbc:") {
 		// pgx would take the URL for the name of a setting, and connect to the default server.
 		return nil, errors.New("invalid connection string: expected postgres://USER@HOST/DATABASE or keyword=value pairs, found a JDBC URL")
 	}
-	if sslPasswordPattern.MatchString(dsn) {
+	if sslPasswordPattern.MatchString(database.DSN) {
 		return nil, errors.New("invalid connection string: sslpassword would appear in the arguments of pg_dump; put it in a connection service file and use service=NAME")
 	}
-	poolConfig, err := pgxpool.ParseConfig(dsn)
+	poolConfig, err := pgxpool.ParseConfig(database.DSN)
 	if parseError, isFound := errors.AsType[*pgconn.ParseConfigError](err); isFound {
 		// pgx's redaction misses some forms of a password, so the message omits the whole string.
 		parseError.ConnString = "..."
@@ -106,7 +105,7 @@ func ParsePoolConfig(dsn, component string) (*pgxpool.Config, error) {
 			return err
 		}
 		// A replication connection runs no DDL, and needs UTF8 for as long as pgx formats its queries.
-		if err := checkIdentity(ctx, connection, expectedIdentity); err != nil || config.RuntimeParams["replication"] != "" {
+		if err := checkIdentity(ctx, connection, database.ExpectedIdentity); err != nil || config.RuntimeParams["replication"] != "" {
 			return err
 		}
 		return PrepareSession(ctx, connection)
@@ -149,8 +148,8 @@ func AllowAnyBytes(ctx context.Context, connection *pgconn.PgConn) error {
 }
 
 // Connect opens one connection.
-func Connect(ctx context.Context, dsn, component string) (*pgx.Conn, error) {
-	config, err := ParseConfig(dsn, component)
+func Connect(ctx context.Context, database Database, component string) (*pgx.Conn, error) {
+	config, err := ParseConfig(database, component)
 	if err != nil {
 		return nil, err
 	}
@@ -158,8 +157,8 @@ func Connect(ctx context.Context, dsn, component string) (*pgx.Conn, error) {
 }
 
 // NewPool returns a pool that connects on demand and closes idle connections. It performs no I/O.
-func NewPool(dsn, component string, maxConnections int) (*pgxpool.Pool, error) {
-	config, err := ParsePoolConfig(dsn, component)
+func NewPool(database Database, component string, maxConnections int) (*pgxpool.Pool, error) {
+	config, err := ParsePoolConfig(database, component)
 	if err != nil {
 		return nil, err
 	}

@@ -25,14 +25,14 @@ func TestOnlyTheFirstConnectionWaitsForAnUnresponsiveHost(t *testing.T) {
 		}
 	}()
 	dsn := pgserver.FormatDSN(pgserver.Superuser, server.Config().Password, pgserver.MaintenanceDatabase, listener.Addr().String(), server.Address())
-	pool, err := postgres.NewPool(dsn, "test", 1)
+	pool, err := postgres.NewPool(postgres.Database{DSN: dsn}, "test", 1)
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer pool.Close()
 
 	for range 2 {
-		connection, err := postgres.Connect(t.Context(), dsn, "test")
+		connection, err := postgres.Connect(t.Context(), postgres.Database{DSN: dsn}, "test")
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -9,16 +9,16 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 )
 
-// identitySeparator cannot occur in a connection string.
-const identitySeparator = "\x00"
-
 // ErrOtherCopy reports a database that belongs to another migration, shard or site.
 var ErrOtherCopy = errors.New("the database is another copy")
 
-// RequireIdentity returns a form of dsn that only this package parses. Each connection made from it fails
-// with ErrOtherCopy if lagproof.identity exists and differs from identity.
-func RequireIdentity(dsn, identity string) string {
-	return dsn + identitySeparator + identity
+// Database is the destination of a connection.
+type Database struct {
+	// DSN may list several hosts.
+	DSN string
+	// ExpectedIdentity, unless it is empty, makes a connection fail with ErrOtherCopy if lagproof.identity exists
+	// and has another value.
+	ExpectedIdentity string
 }
 
 // ReadIdentity returns the value of lagproof.identity, or "" if the database has none.

@@ -16,11 +16,12 @@ func TestConnectionSkipsAHostWithAnotherIdentity(t *testing.T) {
 	other, own := pgtest.Start(t), pgtest.Start(t)
 	pgtest.Exec(t, other.DSN(), "CREATE SCHEMA lagproof; "+control.BuildIdentitySQL("other"))
 	pgtest.Exec(t, other.DSN(), "ALTER ROLE CURRENT_USER PASSWORD "+postgres.QuoteLiteral(own.Config().Password))
-	buildDSN := func(addresses ...string) string {
-		return postgres.RequireIdentity(pgserver.FormatDSN(pgserver.Superuser, own.Config().Password, pgserver.MaintenanceDatabase, addresses...), "own")
+	buildDatabase := func(addresses ...string) postgres.Database {
+		dsn := pgserver.FormatDSN(pgserver.Superuser, own.Config().Password, pgserver.MaintenanceDatabase, addresses...)
+		return postgres.Database{DSN: dsn, ExpectedIdentity: "own"}
 	}
 	for _, replicationMode := range []string{"", "database"} {
-		config, err := postgres.ParseConfig(buildDSN(other.Address()), "test")
+		config, err := postgres.ParseConfig(buildDatabase(other.Address()), "test")
 		require.NoError(t, err)
 		if replicationMode != "" {
 			config.RuntimeParams["replication"] = replicationMode
@@ -33,7 +34,7 @@ func TestConnectionSkipsAHostWithAnotherIdentity(t *testing.T) {
 		if expectedIdentity != "" {
 			pgtest.Exec(t, own.DSN(), "CREATE SCHEMA lagproof; "+control.BuildIdentitySQL(expectedIdentity))
 		}
-		connection, err := postgres.Connect(t.Context(), buildDSN(other.Address(), own.Address()), "test")
+		connection, err := postgres.Connect(t.Context(), buildDatabase(other.Address(), own.Address()), "test")
 		require.NoError(t, err)
 		identity, err := postgres.ReadIdentity(t.Context(), connection.PgConn())
 		postgres.Close(connection)

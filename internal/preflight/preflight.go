@@ -67,8 +67,8 @@ var (
 )
 
 // Inspect examines one database in a read-only transaction. Compare adds the findings that involve two.
-func Inspect(ctx context.Context, dsn string, options Options) (report Report, err error) {
-	connection, err := postgres.Connect(ctx, dsn, "check")
+func Inspect(ctx context.Context, database postgres.Database, options Options) (report Report, err error) {
+	connection, err := postgres.Connect(ctx, database, "check")
 	if err != nil {
 		return Report{Findings: []Finding{describeConnectionError(err)}}, nil
 	}

@@ -10,6 +10,7 @@ import (
 
 	"lagproof.dev/lagproof/internal/config"
 	"lagproof.dev/lagproof/internal/pgtest"
+	"lagproof.dev/lagproof/internal/postgres"
 	"lagproof.dev/lagproof/internal/preflight"
 )
 
@@ -24,7 +25,7 @@ func startSafeServer(t *testing.T) (*pgtest.Server, preflight.Options) {
 
 func inspectDatabase(t *testing.T, dsn string, options preflight.Options) preflight.Report {
 	t.Helper()
-	report, err := preflight.Inspect(t.Context(), dsn, options)
+	report, err := preflight.Inspect(t.Context(), postgres.Database{DSN: dsn}, options)
 	require.NoError(t, err)
 	return report
 }

@@ -174,7 +174,7 @@ func (p *pass) transferRows(ctx context.Context, rows []ledger.DivergedRow, batc
 			return nil, err
 		}
 		if p.conn == nil {
-			if p.conn, err = apply.Connect(ctx, p.env.GetDSN(), component); err != nil {
+			if p.conn, err = apply.Connect(ctx, p.env.GetDatabase(), component); err != nil {
 				return nil, err
 			}
 		}

@@ -37,7 +37,7 @@ type QuarantinedRow struct {
 }
 
 func (s *Service) listQuarantine(ctx context.Context, request QuarantineRequest, send func([]byte) error) error {
-	conn, err := postgres.Connect(ctx, s.env.GetDSN(), component)
+	conn, err := postgres.Connect(ctx, s.env.GetDatabase(), component)
 	if err != nil {
 		return err
 	}

@@ -77,7 +77,7 @@ func (s *Service) stageBatch(ctx context.Context, request batchRequest) (_ rpc.E
 	if staged.parts, err = compressed.Unmarshal[batch](request.Batch); err != nil {
 		return rpc.Empty{}, err
 	}
-	if staged.conn, err = apply.Connect(ctx, s.env.GetDSN(), component); err != nil {
+	if staged.conn, err = apply.Connect(ctx, s.env.GetDatabase(), component); err != nil {
 		return rpc.Empty{}, rpc.Errorf(rpc.CodeUnavailable, "%v", err)
 	}
 	err = staged.parts.visitTables(ctx, staged.conn, func(part *tableBatch, table *catalog.Table) (err error) {

@@ -64,7 +64,7 @@ func isCausedByDamage(err error) bool {
 func (s *storageRepairs) runMaintenance(ctx context.Context, table change.TableName, run func(*pgx.Conn, *storageState) error) error {
 	state := s.getState(table)
 	defer func() { s.states.Store(table, state) }()
-	config, err := postgres.ParseConfig(s.env.GetDSN(), component)
+	config, err := postgres.ParseConfig(s.env.GetDatabase(), component)
 	if err != nil {
 		return err
 	}

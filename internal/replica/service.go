@@ -77,7 +77,7 @@ func (s *Service) Run(ctx context.Context) error {
 
 // followCurrentState does the work of the copy's state, and returns nil once the state has changed.
 func (s *Service) followCurrentState(ctx context.Context, isPrimarySite bool) error {
-	conn, err := apply.Connect(ctx, s.env.GetDSN(), "replica")
+	conn, err := apply.Connect(ctx, s.env.GetDatabase(), "replica")
 	if err != nil {
 		return err
 	}

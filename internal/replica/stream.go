@@ -101,7 +101,7 @@ func (s *Service) receiveFinishRequest(ctx context.Context, state control.State,
 func (s *Service) applyLog(ctx context.Context, start control.PositionRow) error {
 	s.logClient.Acknowledge(logstore.ConsumerApplier, start.AppliedPosition)
 	divergenceLog := rate.Sometimes{Interval: divergenceLogInterval}
-	options := apply.Options{DSN: s.env.GetDSN(), Config: s.env.Config.Apply, Start: start, OnCommit: func(commit apply.Commit) {
+	options := apply.Options{Database: s.env.GetDatabase(), Config: s.env.Config.Apply, Start: start, OnCommit: func(commit apply.Commit) {
 		s.publishCommit(commit)
 		s.logClient.Acknowledge(logstore.ConsumerApplier, commit.Row.AppliedPosition)
 		if counts := commit.Counts; counts.Missing+counts.Quarantined > 0 && start.State == control.StateStreaming {

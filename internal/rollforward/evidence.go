@@ -54,7 +54,7 @@ func (r *recovery) collectEvidence(ctx context.Context) (found evidence, err err
 
 	end := r.End.Cursor
 	if timeline > r.Anchor.Timeline {
-		found.switchLSN, err = readSwitchLSN(ctx, r.DSN, r.Anchor.Timeline, timeline)
+		found.switchLSN, err = readSwitchLSN(ctx, r.Database, r.Anchor.Timeline, timeline)
 		found.isBehind = end.CommitLSN >= found.switchLSN
 		found.mayBeBehind = found.isBehind
 		return found, err
@@ -68,8 +68,8 @@ func (r *recovery) collectEvidence(ctx context.Context) (found evidence, err err
 const TimelineSQL = "('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::int"
 
 // readSwitchLSN returns the end of the WAL that currentTimeline inherited from earlierTimeline.
-func readSwitchLSN(ctx context.Context, dsn string, earlierTimeline, currentTimeline int32) (change.LSN, error) {
-	config, err := postgres.ParseConfig(dsn, component)
+func readSwitchLSN(ctx context.Context, database postgres.Database, earlierTimeline, currentTimeline int32) (change.LSN, error) {
+	config, err := postgres.ParseConfig(database, component)
 	if err != nil {
 		return 0, err
 	}

@@ -118,7 +118,7 @@ func (r *recovery) decodeSlot(ctx context.Context, decoded chan<- decodedTransac
 		return err
 	}
 	var current decodedTransaction
-	stream := capture.NewStream(capture.Options{DSN: r.DSN, Slot: r.Slot, SpoolDirectory: r.SpoolDirectory, After: r.Anchor.Cursor})
+	stream := capture.NewStream(capture.Options{Database: r.Database, Slot: r.Slot, SpoolDirectory: r.SpoolDirectory, After: r.Anchor.Cursor})
 	err := stream.Run(ctx, func(batch []*change.Transaction) error {
 		for _, fragment := range batch {
 			if marker := fragment.GetLastMarker(); marker != nil && marker.Token == barrier.Token {

@@ -54,7 +54,7 @@ type Anchor struct {
 
 // Options describes a primary whose slot cannot continue the log.
 type Options struct {
-	DSN            string
+	Database       postgres.Database
 	Slot           string
 	SpoolDirectory string
 	Config         *config.Config
@@ -77,7 +77,7 @@ type recovery struct {
 // Run returns nil once the primary holds every logged transaction, or the operator has accepted their
 // loss. The primary may then still be fenced: the caller starts a generation and calls ReopenFence.
 func Run(ctx context.Context, options Options) error {
-	connection, err := postgres.Connect(ctx, options.DSN, component)
+	connection, err := postgres.Connect(ctx, options.Database, component)
 	if err != nil {
 		return err
 	}
@@ -143,7 +143,7 @@ func (r *recovery) applyLog(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	err = apply.Run(ctx, apply.Options{DSN: r.DSN, Config: r.Config.Apply, Start: row}, func(ctx context.Context, pipeline *apply.Pipeline) error {
+	err = apply.Run(ctx, apply.Options{Database: r.Database, Config: r.Config.Apply, Start: row}, func(ctx context.Context, pipeline *apply.Pipeline) error {
 		if err := r.readLog(ctx, row.AppliedPosition, pipeline.Append); err != nil {
 			return err
 		}
@@ -164,8 +164,8 @@ func (r *recovery) readLog(ctx context.Context, after change.Position, handle fu
 }
 
 // ReopenFence opens the fence if Run closed it.
-func ReopenFence(ctx context.Context, dsn string) error {
-	connection, err := postgres.Connect(ctx, dsn, component)
+func ReopenFence(ctx context.Context, database postgres.Database) error {
+	connection, err := postgres.Connect(ctx, database, component)
 	if err != nil {
 		return err
 	}

@@ -137,7 +137,7 @@ func (s *Service) isPrimary() bool {
 
 func (s *Service) inspectDatabase(ctx context.Context, _ rpc.Empty) (preflight.Report, error) {
 	site, _ := s.environment.Config.FindSite(s.environment.Node.Site)
-	return preflight.Inspect(ctx, s.environment.GetDSN(), preflight.Options{
+	return preflight.Inspect(ctx, s.environment.GetDatabase(), preflight.Options{
 		IsPrimary: s.isPrimary(), Durability: site.Durability, Schema: s.environment.Config.Schema,
 	})
 }
@@ -154,7 +154,7 @@ func handle[Response any](s *Service, endpoint rpc.Endpoint[rpc.Empty, Response]
 }
 
 func withConnection(ctx context.Context, environment *host.Environment, use func(*pgx.Conn) error) error {
-	connection, err := postgres.Connect(ctx, environment.GetDSN(), "schema")
+	connection, err := postgres.Connect(ctx, environment.GetDatabase(), "schema")
 	if errors.Is(err, postgres.ErrOtherCopy) {
 		return err
 	} else if err != nil {

@@ -47,7 +47,7 @@ func TestNotValidNotNullConstraintsAreDeferred(t *testing.T) {
 func TestTransactionTimeoutOfTheServerDoesNotApply(t *testing.T) {
 	t.Parallel()
 	server := pgtest.Start(t, pgtest.WithVersion(18), pgtest.WithSetting("transaction_timeout", "1h"))
-	connection, err := postgres.Connect(t.Context(), server.DSN(), "schema")
+	connection, err := postgres.Connect(t.Context(), postgres.Database{DSN: server.DSN()}, "schema")
 	require.NoError(t, err)
 	defer postgres.Close(connection)
 	var timeout string

@@ -31,7 +31,7 @@ type Service struct {
 
 // New returns the scrub of the node's copy.
 func New(env *host.Environment, copyHasher *hasher.Service, governor *throttle.Governor) (*Service, error) {
-	pool, err := postgres.NewPool(env.GetDSN(), "scrub", env.Config.Scrub.Workers)
+	pool, err := postgres.NewPool(env.GetDatabase(), "scrub", env.Config.Scrub.Workers)
 	if err != nil {
 		return nil, err
 	}

@@ -48,7 +48,7 @@ func FuzzParse(f *testing.F) {
 func createTable(t *testing.T, server *pgtest.Server, sql string) (*pgx.Conn, *catalog.Table) {
 	dsn := server.CreateDatabase(t)
 	pgtest.Exec(t, dsn, sql)
-	conn, err := postgres.Connect(t.Context(), dsn, "test")
+	conn, err := postgres.Connect(t.Context(), postgres.Database{DSN: dsn}, "test")
 	require.NoError(t, err)
 	t.Cleanup(func() { postgres.Close(conn) })
 	tables, err := catalog.LoadTables(t.Context(), conn, nil)

@@ -93,7 +93,7 @@ func (g *Governor) Run(ctx context.Context) error {
 		case <-ctx.Done():
 			return nil
 		}
-		conn, err := postgres.Connect(ctx, g.env.GetDSN(), "pacing")
+		conn, err := postgres.Connect(ctx, g.env.GetDatabase(), "pacing")
 		if err != nil {
 			return err
 		}

@@ -105,7 +105,7 @@ func (v *Verifier) CheckTableName(ctx context.Context, name string) error {
 	if name == "" {
 		return nil
 	}
-	conn, err := postgres.Connect(ctx, v.env.GetDSN(), "verify")
+	conn, err := postgres.Connect(ctx, v.env.GetDatabase(), "verify")
 	if err != nil {
 		return err
 	}

@@ -48,7 +48,7 @@ type Service struct {
 
 // New registers the endpoints.
 func New(env *host.Environment, logClient *logstore.Client, hasherService *hasher.Service, replicaService *replica.Service) (*Service, error) {
-	poolConfig, err := postgres.ParsePoolConfig(env.GetDSN(), "verify")
+	poolConfig, err := postgres.ParsePoolConfig(env.GetDatabase(), "verify")
 	if err != nil {
 		return nil, err
 	}

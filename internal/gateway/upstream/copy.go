@@ -91,7 +91,7 @@ type Copy struct {
 
 // NewCopy returns the copy at dsn, which may list several hosts. It performs no I/O.
 func NewCopy(dsn string, dial rpc.DialFunc, identity string, isMigrationRunning func() bool, findLatestEpoch func(context.Context) uint64) (*Copy, error) {
-	config, err := postgres.ParseConfig(dsn, "gateway")
+	config, err := postgres.ParseConfig(postgres.Database{DSN: dsn}, "gateway")
 	if err != nil {
 		return nil, err
 	}
