@@ -5,6 +5,7 @@ BENCH_SCALE ?= 1
 .PHONY: bench
 
 # bench needs 32 cores, 60 GB of disk and about 45 minutes. BENCH selects benchmarks, such as Drain/uniform.
+# BENCH_HOSTS names the lagproof.yaml of a cluster on separate hosts; see docs/scale-test.md.
 bench: setup build
 	LAGPROOF_BINARY=$${LAGPROOF_BINARY:-$(CURDIR)/bin/lagproof} \
-		go test ./test/bench -timeout 0 -benchtime 1x -bench '$(BENCH)' -count $(BENCH_COUNT) -scale $(BENCH_SCALE)
+		go test ./test/bench -timeout 0 -benchtime 1x -bench '$(BENCH)' -count $(BENCH_COUNT) -scale $(BENCH_SCALE) $(if $(BENCH_HOSTS),-hosts $(abspath $(BENCH_HOSTS)))

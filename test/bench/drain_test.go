@@ -62,7 +62,10 @@ func BenchmarkDrain(b *testing.B) {
 func (f *fixture) vacuumTables(dsns []string) {
 	var group sync.WaitGroup
 	for _, dsn := range dsns {
-		group.Go(func() { pgtest.Exec(f.b, dsn, "VACUUM (ANALYZE) account") })
+		group.Go(func() {
+			pgtest.Exec(f.b, dsn, "VACUUM (ANALYZE) account")
+			pgtest.Exec(f.b, dsn, "CHECKPOINT")
+		})
 	}
 	group.Wait()
 }
@@ -72,14 +75,14 @@ func (f *fixture) measureDrain(pattern updatePattern, requestedCount int, includ
 		f.InjectFault(kind, "onprem-0", "--only", "process")
 		f.InjectFault(kind, "onprem-0-standby", "--only", "process")
 	}
-	endOutage := func() { f.InjectFault("heal") }
+	var endOutage func()
 	if includesDecoding {
 		injectLogStoreFault("kill")
 		endOutage = func() { injectLogStoreFault("start") }
 		changeCount = float64(f.writeChanges(pattern, requestedCount))
 	} else {
 		startPosition := f.getPosition()
-		f.InjectFault("partition", sourceSite)
+		endOutage = f.startOutage()
 		changeCount = float64(f.writeChanges(pattern, requestedCount))
 		pollUntil(func() bool { return f.getPosition() >= startPosition+int64(changeCount) })
 	}

@@ -78,7 +78,7 @@ type fixture struct {
 
 func newFixture(b *testing.B, data dataSet) *fixture {
 	data.rowCount = scaleCount(data.rowCount)
-	options := harness.Options{Settings: []string{"repair.mode=manual"}, InitSQL: createTableSQL + fmt.Sprintf(`
+	initSQL := createTableSQL + fmt.Sprintf(`
 		SET maintenance_work_mem = '1GB';
 		SET jit = off;
 		INSERT INTO account SELECT n, -n, 0, now(), %s
@@ -86,13 +86,24 @@ func newFixture(b *testing.B, data dataSet) *fixture {
 		%s
 		VACUUM (FREEZE, ANALYZE) account;
 		CREATE PUBLICATION baseline FOR TABLE account;
-		CHECKPOINT;`, data.getPayloadSQL(), data.rowCount, data.getIndexSQL())}
-	for _, setting := range []string{"shared_buffers=" + cmp.Or(data.sharedBuffers, "1GB"), "max_wal_size=4GB", "checkpoint_timeout=30min"} {
+		CHECKPOINT;`, data.getPayloadSQL(), data.rowCount, data.getIndexSQL())
+	b.ReportMetric(0, "ns/op")
+	f := &fixture{b: b, data: data, clientCount: defaultClientCount}
+	if usesSeparateHosts() {
+		f.Cluster = attachToHosts(b, initSQL)
+	} else {
+		f.Cluster = startLocalCluster(b, initSQL, cmp.Or(data.sharedBuffers, "1GB"))
+	}
+	f.sourceDSN = f.GetDSN(0, sourceSite)
+	return f
+}
+
+func startLocalCluster(b *testing.B, initSQL, sharedBuffers string) *harness.Cluster {
+	options := harness.Options{Settings: []string{"repair.mode=manual"}, InitSQL: initSQL}
+	for _, setting := range []string{"shared_buffers=" + sharedBuffers, "max_wal_size=4GB", "checkpoint_timeout=30min"} {
 		options.Arguments = append(options.Arguments, "--postgres-setting", setting)
 	}
-	cluster := harness.Start(b, options)
-	b.ReportMetric(0, "ns/op")
-	return &fixture{Cluster: cluster, b: b, data: data, clientCount: defaultClientCount, sourceDSN: cluster.GetDSN(0, sourceSite)}
+	return harness.Start(b, options)
 }
 
 func newVerifiedFixture(b *testing.B, data dataSet) *fixture {
@@ -135,8 +146,11 @@ func (f *fixture) getPosition() int64 { return f.GetStatus().Shards[0].Position 
 
 var peakMemoryPattern = regexp.MustCompile(`VmHWM:\s+(\d+) kB`)
 
-// reportPeakMemory reports the largest resident set that any running node has had.
+// reportPeakMemory reports the largest resident set that any running node of a local cluster has had.
 func (f *fixture) reportPeakMemory() {
+	if usesSeparateHosts() {
+		return
+	}
 	var peakKiB float64
 	for _, node := range f.GetDevStatus().Nodes {
 		processStatus, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", node.PID))

@@ -13,9 +13,9 @@ import (
 const gibibyte = 1 << 30
 
 // limitMemory allocates all of the machine's memory but the data set's memoryLimit, until the benchmark ends.
-// Unlike a cgroup, this needs no privileges. It does nothing for a data set that is scaled down.
+// Unlike a cgroup, this needs no privileges. It does nothing for a data set that is scaled down, or on separate hosts.
 func (f *fixture) limitMemory() {
-	if f.data.memoryLimit == 0 || *scaleFactor < 1 {
+	if f.data.memoryLimit == 0 || *scaleFactor < 1 || usesSeparateHosts() {
 		return
 	}
 	var machine unix.Sysinfo_t

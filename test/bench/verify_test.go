@@ -45,7 +45,7 @@ func BenchmarkVerify(b *testing.B) {
 				checksumSeconds = measureSeconds(func() { f.computeChecksum(f.sourceDSN) })
 			})
 			f.verify()
-			f.requireEqualChecksums(f.GetDSN(0, "cloud-c"))
+			f.requireEqualChecksums(f.getReplicaDSNs()...)
 			b.ReportMetric(harness.GetPercentile(latencies, 50), "commit-p50-ms")
 			b.ReportMetric(checksumSeconds, "checksum-s")
 			b.ReportMetric(checksumSeconds/verifySeconds, "x-checksum")

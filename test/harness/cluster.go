@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"lagproof.dev/lagproof/internal/config"
 	"lagproof.dev/lagproof/internal/devcluster"
 	"lagproof.dev/lagproof/internal/pgtest"
 	"lagproof.dev/lagproof/test/oracle"
@@ -41,6 +42,8 @@ type Cluster struct {
 	t          testing.TB
 	// memoryDirectory is set by SeparateMachines.
 	memoryDirectory string
+	// attachedEndpoints is set by Attach.
+	attachedEndpoints *devcluster.Endpoints
 }
 
 // Start runs `dev up`; the migration has not started. When the test ends, the cluster stops, and a panic or data
@@ -68,6 +71,22 @@ func Start(t testing.TB, options Options) *Cluster {
 	}
 	cluster.RunDev(append(arguments, options.Arguments...)...).RequireExit(t, ExitSuccess)
 	return cluster
+}
+
+// Attach returns the running cluster that configPath describes. It has no `dev` commands, and outlives the test.
+func Attach(t testing.TB, configPath string) *Cluster {
+	t.Helper()
+	loaded, err := config.Load(configPath)
+	require.NoError(t, err)
+	var endpoints devcluster.Endpoints
+	for _, shard := range loaded.Shards {
+		copies := map[string]devcluster.CopyEndpoints{}
+		for site, dsn := range shard.Copies {
+			copies[site] = devcluster.CopyEndpoints{DSN: dsn}
+		}
+		endpoints.Shards = append(endpoints.Shards, devcluster.ShardEndpoints{Name: shard.Name, Copies: copies})
+	}
+	return &Cluster{Directory: filepath.Dir(configPath), ConfigPath: configPath, t: t, attachedEndpoints: &endpoints}
 }
 
 // StartVerified is Start, `start`, and the wait for the first match.
@@ -119,9 +138,12 @@ func (c *Cluster) InjectFault(arguments ...string) {
 	c.RunDev(append([]string{"fault"}, arguments...)...).RequireExit(c.t, ExitSuccess)
 }
 
-// GetEndpoints returns the current content of endpoints.json.
+// GetEndpoints returns the current content of endpoints.json, or only the DSNs of an attached cluster.
 func (c *Cluster) GetEndpoints() devcluster.Endpoints {
 	c.t.Helper()
+	if c.attachedEndpoints != nil {
+		return *c.attachedEndpoints
+	}
 	endpoints, err := devcluster.ReadEndpoints(c.Directory)
 	require.NoError(c.t, err)
 	return endpoints

@@ -93,7 +93,7 @@ func (p *plan) createDatabase(ctx context.Context, database databaseCopy, server
 		return err
 	}
 	script := fmt.Sprintf("CREATE DATABASE %[1]s;\n\\connect %[1]s\n", devcluster.Database)
-	if database.site == sourceSite {
+	if database.site == sourceSite && p.ShipmentCount > 0 {
 		script += workload.FreightSchema + insertDocumentsSQL + fmt.Sprintf("CREATE ROLE %[1]s LOGIN PASSWORD %s; GRANT ALL ON ALL TABLES IN SCHEMA public TO %[1]s; VACUUM;\n",
 			applicationRole, postgres.QuoteLiteral(p.Password))
 	}

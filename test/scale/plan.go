@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"net"
@@ -31,13 +32,15 @@ type plan struct {
 	ShardCount int `yaml:"shards"`
 	// DatabaseHosts is keyed by SITE and, for onprem and cloud-a, by SITE-standby.
 	DatabaseHosts map[string][]string `yaml:"database_hosts"`
+	// NodeHosts maps a database host to another host that runs its agents and log stores.
+	NodeHosts map[string]string `yaml:"node_hosts"`
 	// ClientHosts are in the source site. Each runs a gateway and a share of the load.
 	ClientHosts []string `yaml:"client_hosts"`
 	// CoordinatorHosts has one host in each of the first three sites.
 	CoordinatorHosts []string `yaml:"coordinator_hosts"`
 	DataDirectory    string   `yaml:"data_directory"`
 	Password         string   `yaml:"password"`
-	// ShipmentCount and DocumentCount are per shard.
+	// ShipmentCount and DocumentCount are per shard. Without shipments the source has no tables.
 	ShipmentCount    int     `yaml:"shipments"`
 	DocumentCount    int     `yaml:"documents"`
 	ChangesPerSecond float64 `yaml:"changes_per_second"`
@@ -141,7 +144,7 @@ func (p *plan) addCopy(shardIndex int, site string) error {
 		if shardIndex > 0 && len(hosts) > 1 {
 			host = hosts[1+(shardIndex-1)*(len(hosts)-1)/(p.ShardCount-1)]
 		}
-		node := p.addNode(fmt.Sprintf("%s-%d%s", site, shardIndex, suffix), site, host, roles[serverIndex:]...)
+		node := p.addNode(fmt.Sprintf("%s-%d%s", site, shardIndex, suffix), site, cmp.Or(p.NodeHosts[host], host), roles[serverIndex:]...)
 		node.Shard = getShardName(shardIndex)
 		directory := filepath.Dir(node.DataDirectory)
 		added.servers = append(added.servers, pgserver.New(pgserver.Config{
