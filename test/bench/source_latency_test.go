@@ -13,14 +13,22 @@ import (
 // background work, alone before and after, and with only a built-in subscription to one replica.
 // The source's agent and log stores have their own machine or share the source's.
 func BenchmarkSourceLatency(b *testing.B) {
-	b.Run("separate", func(b *testing.B) { measureSourceLatency(b, false) })
-	b.Run("shared", func(b *testing.B) { measureSourceLatency(b, true) })
+	if usesSeparateHosts() {
+		measureSourceLatency(newFixture(b, narrowRows))
+		return
+	}
+	for _, name := range []string{"separate", "shared"} {
+		b.Run(name, func(b *testing.B) {
+			f := newFixture(b, narrowRows)
+			f.SeparateMachines(name == "shared")
+			measureSourceLatency(f)
+		})
+	}
 }
 
-func measureSourceLatency(b *testing.B, sharesSourceMachine bool) {
+func measureSourceLatency(f *fixture) {
 	const phaseDuration = 8 * time.Second
-	f := newFixture(b, dataSet{rowCount: 2_000_000, payloadSize: narrowPayload})
-	f.SeparateMachines(sharesSourceMachine)
+	b := f.b
 	pattern := updatePattern{changeCount: 1}
 	// The first write of a page logs all of it, which would slow only the first phases.
 	pgtest.Exec(b, f.sourceDSN, "UPDATE account SET updated_at = now() WHERE id % 16 = 0")
@@ -41,10 +49,10 @@ func measureSourceLatency(b *testing.B, sharesSourceMachine bool) {
 	reportPhase("before", sleep)
 	b.ReportMetric(reportPhase("copy", f.migrate), "copy-s")
 	reportPhase("streaming", sleep)
-	f.InjectFault("partition", sourceSite)
+	endOutage := f.startOutage()
 	reportPhase("capture", sleep)
 	reportPhase("drain", func() {
-		f.InjectFault("heal")
+		endOutage()
 		f.verify()
 	})
 	b.ReportMetric(reportPhase("scrub", func() { f.MustRun("scrub", "--timeout", commandTimeout) }), "scrub-s")
