@@ -102,9 +102,6 @@ BEGIN
         -- A failed CREATE INDEX CONCURRENTLY leaves an invalid index on the primary. On a replica, its unqualified
         -- name could resolve to an index in a later schema of search_path.
         RETURN concat('DROP INDEX IF EXISTS ', current_setting('lagproof.dropped_indexes'), CASE WHEN statement ~* '\mCASCADE$' THEN ' CASCADE' END);
-    ELSIF command_tag = 'ALTER SEQUENCE' AND statement ~* '\m(MIN|MAX)VALUE\s+[-+]?\d' AND statement !~* '\mRESTART\M' THEN
-        -- A replica's sequence is not advanced before a cutover, so its value can be outside the new bounds.
-        RETURN format('%s RESTART %s', statement, pg_sequence_last_value(objid)) FROM pg_event_trigger_ddl_commands();
     END IF;
     PERFORM lagproof.refuse_ddl(command_tag, format('it calls temporary function %I', proname), 'Create the function in a schema, and drop it afterwards.')
     FROM regexp_matches(statement, '\mpg_temp(?:_\d+)?"?\.(?:"([^"]+)"|(\w+))\s*\(', 'gi') AS called (names)
@@ -156,6 +153,7 @@ DECLARE
         'objects', ARRAY(SELECT DISTINCT object_identity FROM pg_event_trigger_ddl_commands() WHERE object_identity IS NOT NULL LIMIT 10),
         'resent_tables', resent_oids::regclass[]::text[],
         'checks', ARRAY(SELECT to_jsonb(detached) FROM lagproof.list_detached_checks() AS detached WHERE statement ~* '\mDETACH\M'),
+        'sequences', ARRAY(SELECT to_jsonb(altered) FROM lagproof.list_altered_sequences() AS altered WHERE command_tag IN ('ALTER SEQUENCE', 'ALTER TABLE')),
         'missing_values', ARRAY(SELECT to_jsonb(missing) FROM lagproof.list_missing_values() AS missing WHERE command_tag = 'ALTER TABLE'));
 BEGIN
     INSERT INTO lagproof.ddl_history (token, payload) VALUES (token, payload);

@@ -112,6 +112,10 @@ DECLARE
     missing_check record;
 BEGIN
     PERFORM lagproof.create_missing_role(role_name) FROM jsonb_array_elements_text(payload -> 'role_names') AS role_name;
+    -- This copy's sequences are not advanced before a cutover, so their values can be outside the statement's new bounds.
+    PERFORM setval(seqrelid, least(greatest(last_value, seqmin), seqmax))
+    FROM jsonb_to_recordset(payload -> 'sequences') AS altered (sequence_name text, last_value bigint)
+    JOIN pg_sequence ON seqrelid = to_regclass(sequence_name);
     -- The primary resends these rows, and a rewrite of them can fail here, as when it reads a temporary table.
     -- A referenced table keeps its rows for now, because the statement can validate the foreign key.
     PERFORM lagproof.clear_table(relation) FROM jsonb_array_elements_text(payload -> 'resent_tables') AS table_name, to_regclass(table_name) AS relation

@@ -33,6 +33,19 @@ SET search_path = pg_catalog, pg_temp SET DateStyle = 'ISO, YMD' SET IntervalSty
     WHERE conrelid = ANY (ARRAY(SELECT lagproof.list_altered_tables())) AND contype = 'c' AND convalidated AND NOT relispartition
 $function$;
 
+-- Returns the value of each sequence that the current command altered, including those of identity columns.
+CREATE OR REPLACE FUNCTION lagproof.list_altered_sequences()
+RETURNS TABLE (sequence_name text, last_value bigint) LANGUAGE plpgsql AS $function$
+BEGIN
+    FOR sequence_name IN
+        SELECT DISTINCT objid::regclass::text FROM pg_event_trigger_ddl_commands()
+        WHERE CASE object_type WHEN 'sequence' THEN has_sequence_privilege(objid, 'SELECT') END
+    LOOP
+        EXECUTE format('SELECT last_value FROM %s', sequence_name) INTO last_value;
+        RETURN NEXT;
+    END LOOP;
+END $function$;
+
 -- Removes every row of a table, without dead rows if possible.
 CREATE OR REPLACE FUNCTION lagproof.clear_table(relation regclass)
 RETURNS void LANGUAGE plpgsql AS $function$
