@@ -171,7 +171,8 @@ DECLARE
     is_extension_command boolean := tg_tag IN ('CREATE EXTENSION', 'ALTER EXTENSION');
     is_suppressed boolean := lagproof.add_suppression_depth(-is_extension_command::integer) > 0;
     call_stack text;
-    is_nested boolean;
+    -- NULL for a statement of the client's query string, whose stack has only this function's line.
+    nested_call_stack text;
     is_multi_statement boolean := current_query() ~ ';\s*\S';
     statement text;
     rewritten_oids oid[] := nullif(current_setting('lagproof.rewritten_tables', true), '');
@@ -186,8 +187,8 @@ BEGIN
         RETURN;
     END IF;
     GET DIAGNOSTICS call_stack = PG_CONTEXT;
-    is_nested := strpos(call_stack, E'\n') > 0;
-    IF is_multi_statement AND NOT is_nested AND tg_tag <> 'SELECT INTO' THEN
+    nested_call_stack := CASE WHEN strpos(call_stack, E'\n') > 0 THEN call_stack END;
+    IF is_multi_statement AND nested_call_stack IS NULL AND tg_tag <> 'SELECT INTO' THEN
         statement := lagproof.consume_client_statement(tg_tag, has_standard_strings);
     END IF;
 
@@ -196,7 +197,7 @@ BEGIN
     IF tg_tag IN ('GRANT', 'REVOKE') AND pg_my_temp_schema() <> 0
         AND EXISTS (SELECT FROM pg_event_trigger_ddl_commands() WHERE object_type IN ('TABLE', 'SEQUENCE')) THEN
         local_flags := coalesce(
-            lagproof.list_temporary_flags(coalesce(statement, lagproof.find_statement(call_stack, tg_tag, has_standard_strings))), local_flags);
+            lagproof.list_temporary_flags(coalesce(statement, lagproof.find_statement(nested_call_stack, tg_tag, has_standard_strings))), local_flags);
     END IF;
     -- DROP OWNED also revokes privileges, which neither list shows.
     IF (true = ALL (local_flags) AND tg_tag <> 'DROP OWNED') OR tg_tag ~ ' (PUBLICATION|SUBSCRIPTION)$' THEN
@@ -211,8 +212,8 @@ BEGIN
 
     IF tg_tag IN ('CREATE TABLE AS', 'SELECT INTO') THEN
         statement := lagproof.build_create_table(objid) FROM pg_event_trigger_ddl_commands();
-    ELSIF is_nested OR NOT is_multi_statement THEN
-        statement := lagproof.find_statement(call_stack, tg_tag, has_standard_strings);
+    ELSIF nested_call_stack IS NOT NULL OR NOT is_multi_statement THEN
+        statement := lagproof.find_statement(nested_call_stack, tg_tag, has_standard_strings);
     END IF;
     IF statement IS NULL THEN
         PERFORM lagproof.refuse_ddl(tg_tag, 'its text cannot be determined',

@@ -206,9 +206,9 @@ BEGIN
                 WHEN cardinality(matching_statements) = 1 THEN matching_statements[1] END;
 END $function$;
 
--- Returns the current statement if it is nested, or is the only one of the client's query string.
-CREATE OR REPLACE FUNCTION lagproof.find_statement(call_stack text, command_tag text, has_standard_strings boolean)
+-- Returns the statement that nested_call_stack is executing or, if that is NULL, the only one of the client's query string.
+CREATE OR REPLACE FUNCTION lagproof.find_statement(nested_call_stack text, command_tag text, has_standard_strings boolean)
 RETURNS text LANGUAGE sql STABLE AS $function$
-    SELECT CASE WHEN strpos(call_stack, E'\n') > 0 THEN lagproof.find_nested_statement(call_stack, command_tag, has_standard_strings)
+    SELECT CASE WHEN nested_call_stack IS NOT NULL THEN lagproof.find_nested_statement(nested_call_stack, command_tag, has_standard_strings)
         ELSE (lagproof.read_captured_statement(convert_to(current_query(), getdatabaseencoding()), 0, has_standard_strings)).statement END
 $function$;
