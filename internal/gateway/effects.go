@@ -33,6 +33,10 @@ func (s *session) addPreparedEffectsLocked(effects *sqlscan.Effects) {
 // applyEffectsLocked prepares the session and its server connection for message, which is in frame.
 func (s *session) applyEffectsLocked(frame *wire.Frame, message *clientMessage) error {
 	effects := &message.effects
+	if effects.Has(sqlscan.ExplainsTableCreation) {
+		s.refuseExplainLocked(frame)
+		return nil
+	}
 	if effects.Has(sqlscan.RunsUnknownCode) {
 		effects.AddSequenceReads(frame.Bytes)
 		if message.statement != nil {

@@ -22,7 +22,7 @@ const (
 )
 
 // Flags is a set of possible effects.
-type Flags uint16
+type Flags uint32
 
 // Possible effects of a SQL text.
 const (
@@ -59,6 +59,8 @@ const (
 	EndsFailure
 	// AssignsTempBuffers covers assignments, local ones too, of temp_buffers.
 	AssignsTempBuffers
+	// ExplainsTableCreation covers EXPLAIN ANALYZE of a statement that creates a permanent table or materialized view.
+	ExplainsTableCreation
 )
 
 const unknownEffects = ChangesSession | RunsUnknownCode
@@ -156,6 +158,10 @@ func (s *scanner) scanText(text []byte, depth int) {
 			if precedesStatement(previous, depth) {
 				command = current
 				s.scanCommand(name, input)
+				// The statement is refused, so a string that only resembles it must not count.
+				if string(name) == "explain" && depth == 0 && !s.hasBackslashEscapes {
+					s.scanExplain(input)
+				}
 				s.hasTransactionEnd = s.hasTransactionEnd || depth == 0 && current.isKeyword("commit", "rollback", "abort", "end")
 			}
 			if string(name) == "execute" && current.kind == tokenWord {
