@@ -118,6 +118,10 @@ So the agent's CPU time is not the cause, or not the only one. Not examined: whe
   replicas, the ledger has two keys, and deleting `1` also deletes `1.0`. In one batch the deletions precede the inserts, so nothing showed. Across two batches,
   `repair --from` lost 686 of 1,500 rows on every copy, and the copies then matched. Deleting only by text would not help, because the replicas apply the
   logged deletion by the operator. An item now carries whichever row the donor has under an equal key, proven under that key.
+- **A concurrent write of an equal key.** The check for writes between the fetch and the lock looked up the item's key and the donor's. An insert of `1.00`
+  changed neither entry of `1.0` and was overwritten, and a deletion of `2.00` was undone by the item `2.0`; a test that commits while the repair waits for its lock
+  shows both. Reading the primary's own equal keys would need a read before the fetch and another under the lock, on storage that may be damaged. Instead, if the
+  key's type allows such text and the table's root changed, the batch is fetched again under the lock. That also halved the lookups for every other table.
 - **A row that violates a `NOT VALID` check.** The replica quarantined it as `rejected`, the repair counted it as written, and it repeated until its timeout.
   Dropping and restoring the constraint within the batch worked, but blocked readers and could not serve a partition. The applier's
   suspension of unstable checks now covers `NOT VALID` ones, and any other rejection is an error.

@@ -146,14 +146,14 @@ func (s *Service) useIndexAt(ctx context.Context, position change.Position, use 
 	return use(view)
 }
 
-func openComparableTable(view *digestindex.View, name change.TableName) (table *digestindex.TableView, hasKey bool, err error) {
+func openComparableTable(view *digestindex.View, name change.TableName) (*digestindex.TableView, digestindex.TableSummary, error) {
 	for _, summary := range view.GetTables() {
 		if summary.Name == name && summary.PendingReason == "" {
-			table, err = view.OpenTable(name)
-			return table, len(summary.KeyColumns) > 0, err
+			table, err := view.OpenTable(name)
+			return table, summary, err
 		}
 	}
-	return nil, false, digestindex.ErrTableUnavailable
+	return nil, digestindex.TableSummary{}, digestindex.ErrTableUnavailable
 }
 
 // proveBatch sets IsProven on each item that equals the local digest index at position.
@@ -169,7 +169,7 @@ func (s *Service) proveBatch(ctx context.Context, position change.Position, part
 }
 
 func proveRows(view *digestindex.View, part *tableBatch) error {
-	table, hasKey, err := openComparableTable(view, part.Table)
+	table, summary, err := openComparableTable(view, part.Table)
 	if err != nil {
 		return err
 	}
@@ -180,7 +180,7 @@ func proveRows(view *digestindex.View, part *tableBatch) error {
 	}
 	rows := make([][]change.Tuple, len(keys))
 	for index, entry := range entries {
-		if !hasKey {
+		if len(summary.KeyColumns) == 0 {
 			part.Items[index].Rows = slices.Repeat(part.Items[index].Rows, int(max(0, entry.Sum.Count)))
 		}
 		rows[index] = part.Items[index].Rows

@@ -3,7 +3,6 @@ package repair
 import (
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -13,6 +12,7 @@ import (
 	"lagproof.dev/lagproof/internal/compressed"
 	"lagproof.dev/lagproof/internal/control"
 	"lagproof.dev/lagproof/internal/digestindex"
+	"lagproof.dev/lagproof/internal/hashtree"
 )
 
 // maxTableLockWait bounds each wait for another service while a table of the primary is locked.
@@ -70,7 +70,7 @@ func (p *pass) writeUnderTableLock(ctx context.Context, transaction pgx.Tx, part
 		fetchPosition, err = p.fetchRows(waitCtx, part)
 	}
 	if err == nil {
-		err = p.rejectChangedRows(waitCtx, part, fetchPosition)
+		err = p.rejectChangedRows(waitCtx, part, table, fetchPosition)
 	}
 	if err != nil {
 		return err
@@ -122,33 +122,38 @@ func (p *pass) fetchRows(ctx context.Context, part *tableBatch) (change.Position
 	return position, nil
 }
 
-// rejectChangedRows clears IsProven where the application wrote the row after fetchPosition. The table is locked.
-func (p *pass) rejectChangedRows(ctx context.Context, part *tableBatch, fetchPosition change.Position) error {
+// rejectChangedRows clears IsProven where the application may have written the row after fetchPosition. The table is locked.
+func (p *pass) rejectChangedRows(ctx context.Context, part *tableBatch, table *catalog.Table, fetchPosition change.Position) error {
 	lockPosition, err := p.verifier.CreateCheckpoint(ctx)
 	if err != nil {
 		return err
 	}
-	currentEntries, err := p.readEntries(ctx, part, lockPosition)
+	currentEntries, currentRoot, err := p.readEntries(ctx, part, lockPosition)
 	if err != nil {
 		return err
 	}
-	fetchedEntries, err := p.readEntries(ctx, part, fetchPosition)
+	fetchedEntries, fetchedRoot, err := p.readEntries(ctx, part, fetchPosition)
+	// The digest index compares keys as text. If equal keys can differ in text, a write of any entry may affect an item.
+	hasUnattributedWrite := false
+	if err == nil && currentRoot != fetchedRoot {
+		hasUnattributedWrite, err = catalog.CanEqualKeysDiffer(ctx, p.conn, table)
+	}
 	for index, fetched := range fetchedEntries {
-		if current := currentEntries[index]; current.Sum != fetched.Sum || current.Origin != fetched.Origin {
-			part.Items[index%len(part.Items)].IsProven = false
+		if current := currentEntries[index]; hasUnattributedWrite || current.Sum != fetched.Sum || current.Origin != fetched.Origin {
+			part.Items[index].IsProven = false
 		}
 	}
 	return err
 }
 
-// readEntries returns the entry for the key of each item, followed by that for each donor key.
-func (p *pass) readEntries(ctx context.Context, part *tableBatch, position change.Position) (entries []digestindex.Entry, err error) {
+// readEntries returns the entry of each item, and the root of their table.
+func (p *pass) readEntries(ctx context.Context, part *tableBatch, position change.Position) (entries []digestindex.Entry, root hashtree.Sum, err error) {
 	err = p.useIndexAt(ctx, position, func(view *digestindex.View) error {
-		table, _, err := openComparableTable(view, part.Table)
-		if err == nil {
-			entries, err = table.GetEntries(slices.Concat(getKeys(part.Items), getDonorKeys(part.Items)))
+		table, summary, err := openComparableTable(view, part.Table)
+		if root = summary.Root; err == nil {
+			entries, err = table.GetEntries(getKeys(part.Items))
 		}
 		return err
 	})
-	return entries, err
+	return entries, root, err
 }

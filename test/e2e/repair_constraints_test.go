@@ -4,6 +4,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"lagproof.dev/lagproof/internal/pgtest"
 	"lagproof.dev/lagproof/test/harness"
 )
@@ -21,6 +23,32 @@ func TestRepairOfThePrimaryKeepsRowsWhoseEqualKeysDifferInText(t *testing.T) {
 	if rowCount := pgtest.QueryValue[int](t, cluster.GetDSN(0, "onprem"), "SELECT count(*) FROM item WHERE scale(id) = 1"); rowCount != 1500 {
 		t.Errorf("the primary has %d rows of the donor, expected 1500", rowCount)
 	}
+}
+
+func TestRepairOfThePrimaryKeepsConcurrentWritesOfEqualKeys(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartVerified(t, harness.Options{Settings: manualRepairSettings, InitSQL: `
+		CREATE TABLE item (id numeric PRIMARY KEY, price int); INSERT INTO item VALUES (2.00, 2)`})
+	for _, site := range harness.Sites[1:] {
+		cluster.WriteBypassingFence(0, site, "DELETE FROM item; INSERT INTO item VALUES (1.0, 1), (2.0, 2)")
+	}
+	cluster.Verify().RequireExit(t, harness.ExitMismatch)
+
+	// The writer commits between the repair's fetch and its write, when the repair waits for the table's lock.
+	writer := pgtest.Connect(t, cluster.GetGatewayDSN(0))
+	_, err := writer.Exec(t.Context(), "BEGIN; INSERT INTO item VALUES (1.00, 7); DELETE FROM item WHERE id = 2")
+	require.NoError(t, err)
+	commitErr := make(chan error, 1)
+	go func() {
+		_, err := writer.Exec(t.Context(), `DO $$ BEGIN
+			WHILE NOT EXISTS (SELECT FROM pg_locks WHERE relation = 'item'::regclass AND NOT granted) LOOP PERFORM pg_sleep(0.001); END LOOP;
+			END $$; COMMIT`)
+		commitErr <- err
+	}()
+	cluster.MustRun("repair", "--from", "cloud-a")
+	require.NoError(t, <-commitErr)
+	cluster.WaitForMatch()
+	require.Equal(t, "(1.00,7)", pgtest.QueryValue[string](t, cluster.GetDSN(0, "onprem"), "SELECT string_agg(item::text, ' ') FROM item"))
 }
 
 func TestRepairOfRowsThatViolateACheckConstraint(t *testing.T) {
