@@ -89,7 +89,8 @@ func followMigration(command *cobra.Command, global *globalOptions, session *ses
 	display := newProgressDisplay(command.ErrOrStderr())
 	for cluster := range session.pollStatus(command.Context(), progressInterval) {
 		display.showCluster(cluster)
-		if cluster.Phase == topology.PhaseStopped || !slices.ContainsFunc(cluster.Shards, func(shard status.Shard) bool { return shard.Verdict == verdict.Pending }) {
+		isPending := slices.ContainsFunc(cluster.Shards, func(shard status.Shard) bool { return shard.Verdict == verdict.Pending })
+		if cluster.Phase == topology.PhaseStopped || len(cluster.Sites) == 1 || !isPending {
 			break
 		}
 	}

@@ -32,7 +32,7 @@ func newVerifyCommand(options *globalOptions) *cobra.Command {
 		Use:   "verify",
 		Short: "Emit a checkpoint in every shard and wait for its verdict",
 		Long: "Emit a checkpoint in every shard and wait for its verdict, through the initial copy if necessary.\n" +
-			"Exit status: 0 match; 1 mismatch; 3 no verdict before --timeout.",
+			"Exit status: 0 match; 1 mismatch; 3 no verdict before --timeout, or only one site is left.",
 		Args: cobra.NoArgs,
 	}
 	timeout := command.Flags().Duration("timeout", time.Minute, "how long to wait for the verdict")
@@ -100,6 +100,6 @@ func convertVerdictToError(result verdict.Verdict) error {
 	case verdict.Mismatch:
 		return exitErrorf(exitMismatch, "the copies differ; see 'lagproof mismatches'")
 	default:
-		return exitErrorf(exitRefused, "there is no verdict yet")
+		return exitErrorf(exitRefused, "there is no verdict")
 	}
 }

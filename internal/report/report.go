@@ -181,7 +181,7 @@ func compareCopies(copies []Copy) verdict.Verdict {
 	switch {
 	case len(distinct) > 1:
 		return verdict.Mismatch
-	case len(distinct) == 1 && comparableCount == len(copies):
+	case len(distinct) == 1 && comparableCount == len(copies) && len(copies) > 1:
 		return verdict.Match
 	default:
 		return verdict.Pending

@@ -107,6 +107,7 @@ func (s *summarizer) checkShard(shard Shard) {
 			s.blockers.add(shard.Name, shardCopy.Site, s.listServiceBlockers(agent, shardCopy.Site)...)
 		}
 	}
+	isExplained = isExplained || len(shard.Copies) == 1
 	if maxLag := s.config.Cutover.MaxLag; !isExplained && (shard.Verdict != verdict.Match || shard.VerifiedAgeSeconds > (maxLag+s.config.Verify.CheckpointInterval).Seconds()) {
 		s.blockers.add(shard.Name, s.state.PrimarySite, fmt.Sprintf("no checkpoint has matched in the last %s; run lagproof verify for the reason", maxLag))
 	}

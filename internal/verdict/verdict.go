@@ -16,7 +16,7 @@ type Verdict string
 
 // Verdicts.
 const (
-	// Match means that every copy sealed the position with a complete index and equal digests.
+	// Match means that each of two or more copies sealed the position with a complete index and equal digests.
 	Match Verdict = "match"
 	// Mismatch means that two copies sealed the position with complete indexes and different digests.
 	Mismatch Verdict = "mismatch"
@@ -63,9 +63,21 @@ type Decision struct {
 
 // Decide returns the verdict that the record supports.
 func (r Record) Decide() Decision {
+	return r.compareSites(r.Sites)
+}
+
+// DecideCopy returns the verdict of the copy at site against the primary alone.
+func (r Record) DecideCopy(site string) Decision {
+	if site == r.PrimarySite || r.GetPendingReason(site) != "" {
+		return r.compareSites([]string{site})
+	}
+	return r.compareSites([]string{site, r.PrimarySite})
+}
+
+func (r Record) compareSites(sites []string) Decision {
 	decision := Decision{Position: r.Position, Verdict: Pending, RowCount: r.Checkpoints[r.PrimarySite].Root.Count}
 	var comparableSites, pendingReasons []string
-	for _, site := range r.Sites {
+	for _, site := range sites {
 		if reason := r.GetPendingReason(site); reason != "" {
 			pendingReasons = append(pendingReasons, site+": "+reason)
 			continue
@@ -79,6 +91,8 @@ func (r Record) Decide() Decision {
 	switch {
 	case len(decision.OutlierSites) > 0:
 		decision.Verdict, decision.Reason = Mismatch, "diverged: "+strings.Join(decision.OutlierSites, ", ")
+	case len(r.Sites) == 1:
+		decision.Reason = "there is nothing to compare, because " + r.Sites[0] + " is the only site; add another with lagproof region add"
 	case len(pendingReasons) > 0:
 		decision.Reason = strings.Join(pendingReasons, "; ")
 	case len(comparableSites) > 0:

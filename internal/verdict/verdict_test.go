@@ -52,6 +52,14 @@ func TestDecide(t *testing.T) {
 	}
 }
 
+func TestSingleCopyIsPending(t *testing.T) {
+	record := verdict.Record{Position: 7, PrimarySite: "primary", Sites: []string{"primary"},
+		Checkpoints: map[string]digestindex.Checkpoint{"primary": {Position: 7, IsComplete: true, IsConsistent: true}}}
+	if decision := record.Decide(); decision.Verdict != verdict.Pending || !strings.Contains(decision.Reason, "nothing to compare") {
+		t.Errorf("decision = %+v, expected pending with nothing to compare", decision)
+	}
+}
+
 func TestEmptyRecordIsPending(t *testing.T) {
 	if decision := (verdict.Record{}).Decide(); decision.Verdict != verdict.Pending {
 		t.Errorf("verdict = %s, expected pending", decision.Verdict)

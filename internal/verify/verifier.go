@@ -179,12 +179,8 @@ func (v *Verifier) recordComparison(site string, primary, checkpoint digestindex
 			"verdict", decision.Verdict, "sites", strings.Join(record.Sites, ","))
 		v.service.metrics.observeVerdict(decision.Verdict, time.Since(primary.SealedAt))
 	}
-	part.Sites = []string{site}
-	if site != v.state.PrimarySite && part.Decide().Verdict == verdict.Match {
-		part.Sites = append(part.Sites, v.state.PrimarySite)
-	}
 	v.updateCopy(site, func(current *copyProgress) {
-		current.checkpoint, current.decision, current.comparedAt, current.err = checkpoint, part.Decide(), time.Now(), nil
+		current.checkpoint, current.decision, current.comparedAt, current.err = checkpoint, part.DecideCopy(site), time.Now(), nil
 		current.primarySealedAt = primary.SealedAt
 	})
 	v.progress.Update(func(current *progress) {

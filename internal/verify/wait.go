@@ -21,11 +21,16 @@ const (
 	localizationTimeout = 3 * time.Second
 )
 
-// VerifyNow emits a checkpoint and returns the first match or mismatch at or after it.
+// VerifyNow emits a checkpoint and returns the first match or mismatch at or after it. With a single site
+// there will be none, so it returns that checkpoint's pending verdict.
 func (v *Verifier) VerifyNow(ctx context.Context) (verdict.Decision, error) {
 	position, err := v.CreateCheckpoint(ctx)
 	if err != nil {
 		return verdict.Decision{}, err
+	}
+	if len(v.state.Sites) == 1 {
+		record, err := v.waitForRecord(ctx, position)
+		return record.Decide(), err
 	}
 	current, err := v.waitForDecision(ctx, position)
 	if err != nil {

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -107,4 +108,21 @@ func TestLostRegionIsRemovedAndAddedAgain(t *testing.T) {
 	cluster.MustRun("region", "add", "cloud-c")
 	cluster.WaitForMatch()
 	require.Empty(t, load.StopAndVerify().FirstError)
+}
+
+func TestSingleSiteHasNoVerdictUntilAnotherIsAdded(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartVerified(t, harness.Options{InitSQL: "CREATE TABLE item (id int PRIMARY KEY)"})
+	cluster.CutOver("cloud-a")
+	cluster.MustRun("region", "remove", "cloud-b")
+	cluster.MustRun("region", "remove", "cloud-c")
+	cluster.MustRun("finish")
+	harness.WaitUntil(t, "status shows no match", func() bool { return !strings.Contains(cluster.MustRun("status").Stdout, "match") })
+	for _, command := range []string{"verify", "report"} {
+		result := cluster.Run(command, "--timeout", harness.Timeout.String()).RequireExit(t, harness.ExitRefused)
+		require.Contains(t, result.Stdout, "nothing to compare")
+		require.NotContains(t, result.Stdout, `"match"`)
+	}
+	cluster.MustRun("region", "add", "cloud-b")
+	cluster.WaitForMatch()
 }
