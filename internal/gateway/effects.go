@@ -37,13 +37,8 @@ func (s *session) applyEffectsLocked(frame *wire.Frame, message *clientMessage) 
 		s.refuseExplainLocked(frame)
 		return nil
 	}
-	if effects.Has(sqlscan.RunsUnknownCode) {
-		effects.AddSequenceReads(frame.Bytes)
-		if message.statement != nil {
-			definition := []byte(message.statement.definition)
-			effects.AddSequenceReads(definition)
-			s.guessSettingNamesLocked(definition)
-		}
+	if effects.Has(sqlscan.RunsUnknownCode) && message.statement != nil {
+		s.guessSettingNamesLocked([]byte(message.statement.definition))
 	}
 	s.recordEffectsLocked(frame, effects)
 	if effects.Has(sqlscan.ReadsTypeIDs) {
@@ -51,7 +46,7 @@ func (s *session) applyEffectsLocked(frame *wire.Frame, message *clientMessage) 
 			return err
 		}
 	}
-	if effects.Has(readsSequences) {
+	if effects.Has(mayReadSequences) {
 		if err := s.guardSequenceReadLocked(frame, effects); err != nil {
 			return err
 		}
@@ -106,7 +101,7 @@ func (s *session) guessSettingNamesLocked(text []byte) {
 	}
 }
 
-// injectStatementLocked runs sql, which returns no rows, ahead of a Query or Bind message.
+// injectStatementLocked runs sql, which returns no rows, ahead of a Query, FunctionCall or Bind message.
 func (s *session) injectStatementLocked(nextType byte, sql string) {
 	messages := []pgproto3.Message{&pgproto3.Query{String: sql}}
 	if nextType == wire.Bind {
@@ -117,6 +112,8 @@ func (s *session) injectStatementLocked(nextType byte, sql string) {
 			&pgproto3.Execute{Portal: injectedName},
 			&pgproto3.Close{ObjectType: 'P', Name: injectedName},
 		}
+	} else {
+		delete(s.server.statements, "")
 	}
 	for _, message := range messages {
 		encoded := wire.AppendMessages(nil, message)

@@ -162,6 +162,7 @@ func (s *session) mustInterruptPipelineLocked() bool {
 
 func (s *session) beginTransactionLocked(first *wire.Frame, flags sqlscan.Flags) error {
 	reason := findPurpose(first.Type, flags, s.reader.Buffered())
+	s.startsWithUnknownCode = flags&sqlscan.RunsUnknownCode != 0
 	if err := s.acquireServerLocked(reason); err != nil {
 		return err
 	}

@@ -13,9 +13,6 @@ import (
 // wait for a synchronous standby. Unlike their text, it is not translated.
 var cancelledCommitField = []byte("\x00RSyncRepWaitForLSN\x00")
 
-// undefinedSequenceStateField is in the errors of currval and lastval before the session's first nextval.
-var undefinedSequenceStateField = []byte("\x00Fsequence.c\x00")
-
 // internalQuery collects the response to a query of the gateway.
 type internalQuery struct {
 	// message holds the frames of an incomplete DataRow.
@@ -112,8 +109,9 @@ func (s *session) trackResponseLocked(frame *wire.Frame) (isForClient bool) {
 		}
 		// nextval may have failed, in a subtransaction.
 		s.effects.Flags |= sqlscan.LocksUnusedSequence
-		if s.effects.Has(readsSequences) && bytes.Contains(body, undefinedSequenceStateField) {
+		if s.effects.Has(mayReadSequences) && isUndefinedSequenceState(body) {
 			s.settings.readsSequenceState = true
+			s.endpoint.usesSequenceState.Store(true)
 		}
 		if failure := s.requests.getOldest().failure; failure != nil {
 			frame.Bytes = wire.AppendMessages(nil, failure)

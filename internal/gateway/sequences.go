@@ -6,12 +6,18 @@ import (
 	"strings"
 
 	"github.com/jackc/pgerrcode"
+	"github.com/jackc/pgx/v5/pgproto3"
 
 	"lagproof.dev/lagproof/internal/gateway/sqlscan"
 	"lagproof.dev/lagproof/internal/gateway/wire"
 )
 
-const readsSequences = sqlscan.ReadsSequenceState | sqlscan.MayReadSequenceState
+const (
+	// readsSequences covers SQL that contains a call of currval or lastval.
+	readsSequences = sqlscan.ReadsSequenceState | sqlscan.MayReadSequenceState
+	// mayReadSequences adds unknown code. That rarely makes such a call, so it affects only its own transaction.
+	mayReadSequences = readsSequences | sqlscan.RunsUnknownCode
+)
 
 // discardForeignSequencesSQL discards the sequence state, once per transaction, unless the transaction has used
 // a sequence and each one in the argument, a list of names. A function may resolve a name with another
@@ -40,20 +46,24 @@ END $$`
 // mustDiscardSequencesLocked reports whether the attached connection must lose its sequence state before a
 // transaction. That also drops the values that a sequence has cached, so it waits until a client needs it.
 func (s *session) mustDiscardSequencesLocked() bool {
-	return s.server.hasForeignSequenceState && (s.endpoint.usesSequenceState.Load() || s.pin != pinNone || s.settings.prefersServer())
+	return s.server.hasForeignSequenceState &&
+		(s.endpoint.usesSequenceState.Load() || s.startsWithUnknownCode || s.pin != pinNone || s.settings.prefersServer())
 }
 
-// guardSequenceReadLocked keeps another client's values from the message in frame, whose effects call currval
+// guardSequenceReadLocked keeps another client's values from the message in frame, which may call currval
 // or lastval. Only a transaction that began before the endpoint's first such call can reach those values.
 func (s *session) guardSequenceReadLocked(frame *wire.Frame, effects *sqlscan.Effects) error {
-	s.endpoint.usesSequenceState.Store(true)
+	isUnguardable := effects.Has(sqlscan.EndsFailure) && s.requests.isFailed
+	if effects.Has(readsSequences) || isUnguardable {
+		s.endpoint.usesSequenceState.Store(true)
+	}
 	if !s.server.hasForeignSequenceState {
 		return nil
 	}
-	if effects.Has(sqlscan.EndsFailure) && s.requests.isFailed {
+	if isUnguardable {
 		// The server would refuse the injected statement, but not the client's.
 		return newFatalError(pgerrcode.ObjectNotInPrerequisiteState,
-			"the lagproof gateway cannot check currval or lastval in the query that ends a failed transaction; send ROLLBACK by itself")
+			"the lagproof gateway cannot check currval, lastval or dynamic SQL in the query that ends a failed transaction; send ROLLBACK by itself")
 	}
 	var names []string
 	for _, name := range effects.SequenceNames {
@@ -65,9 +75,16 @@ func (s *session) guardSequenceReadLocked(frame *wire.Frame, effects *sqlscan.Ef
 		names = append(names, name)
 	}
 	if s.effects.Has(sqlscan.LocksUnusedSequence | sqlscan.ChangesOtherState) {
-		// Locks no longer show which sequences the transaction has used.
+		// Locks no longer show which sequences the transaction has used, or unknown code may read any sequence.
 		names = append(names, sqlscan.ComputedSequenceName)
 	}
 	s.injectStatementLocked(frame.Type, fmt.Sprintf(discardForeignSequencesSQL, strings.Join(names, ",")))
 	return nil
+}
+
+// isUndefinedSequenceState reports whether the ErrorResponse with body is that of currval or lastval before the
+// session's first nextval.
+func isUndefinedSequenceState(body []byte) bool {
+	var response pgproto3.ErrorResponse
+	return response.Decode(body) == nil && response.Code == pgerrcode.ObjectNotInPrerequisiteState && response.File == "sequence.c"
 }

@@ -32,7 +32,11 @@ func TestFirstReadOfSequenceStateReturnsTheSessionsOwnValueOrFails(t *testing.T)
 	pgtest.Exec(t, server.DSN(), `CREATE TABLE item (id serial); CREATE SEQUENCE other;
 		CREATE FUNCTION last_id() RETURNS bigint LANGUAGE sql AS 'SELECT lastval()';
 		CREATE FUNCTION item_id() RETURNS bigint LANGUAGE sql AS $$ SELECT currval('item_id_seq') $$;
-		CREATE FUNCTION run(sql text, OUT id bigint) LANGUAGE plpgsql AS $$ BEGIN EXECUTE sql INTO id; END $$`)
+		CREATE FUNCTION run(sql text, OUT id bigint) LANGUAGE plpgsql AS $$ BEGIN EXECUTE sql INTO id; END $$;
+		CREATE TABLE script AS SELECT 'SELECT currval(''other'')' AS sql, 'lastval' AS name;
+		CREATE FUNCTION run_script() RETURNS bigint LANGUAGE sql AS 'SELECT run(sql) FROM script';
+		CREATE FUNCTION call_script(OUT id bigint) LANGUAGE plpgsql AS $$ BEGIN
+			EXECUTE format('SELECT %I()', (SELECT name FROM script)) INTO id; END $$`)
 	const insertSQL, failingSQL = "INSERT INTO item DEFAULT VALUES", "SELECT 1/0"
 	begin := []string{"BEGIN", insertSQL}
 	for name, test := range map[string]struct {
@@ -41,20 +45,23 @@ func TestFirstReadOfSequenceStateReturnsTheSessionsOwnValueOrFails(t *testing.T)
 		arguments    []any
 		isOwn        bool
 	}{
-		"own lastval":        {setup: begin, sql: "SELECT lastval()", isOwn: true},
-		"own serial column":  {setup: begin, sql: "SELECT currval(pg_get_serial_sequence('item', 'id'))", isOwn: true},
-		"own parameter":      {setup: begin, sql: "SELECT currval($1::text)", arguments: []any{"item_id_seq"}, isOwn: true},
-		"own function":       {setup: begin, sql: "SELECT item_id()", isOwn: true},
-		"kept connection":    {options: "lagproof.keep_connection=on", setup: []string{insertSQL}, sql: "SELECT lastval()", isOwn: true},
-		"pinned connection":  {setup: []string{"LISTEN events", insertSQL}, sql: "SELECT lastval()", isOwn: true},
-		"function":           {sql: "SELECT last_id()"},
-		"dynamic SQL":        {sql: "SELECT run($1)", arguments: []any{"SELECT LASTVAL()"}},
-		"transaction":        {setup: []string{"BEGIN"}, sql: "SELECT lastval()"},
-		"other sequence":     {setup: begin, sql: "SELECT currval('other')"},
-		"computed name":      {setup: begin, sql: "SELECT currval('oth' || 'er')"},
-		"after an own value": {setup: append(begin, "SELECT lastval()"), sql: "SELECT currval('other')"},
-		"after a failure":    {setup: []string{"BEGIN", failingSQL}, sql: "ROLLBACK; SELECT lastval()", arguments: []any{pgx.QueryExecModeSimpleProtocol}},
-		"after setval":       {setup: []string{"BEGIN", "SELECT setval('other', 100, false)"}, sql: "SELECT currval('other')"},
+		"own lastval":                 {setup: begin, sql: "SELECT lastval()", isOwn: true},
+		"own serial column":           {setup: begin, sql: "SELECT currval(pg_get_serial_sequence('item', 'id'))", isOwn: true},
+		"own parameter":               {setup: begin, sql: "SELECT currval($1::text)", arguments: []any{"item_id_seq"}, isOwn: true},
+		"own function":                {setup: begin, sql: "SELECT item_id()", isOwn: true},
+		"kept connection":             {options: "lagproof.keep_connection=on", setup: []string{insertSQL}, sql: "SELECT lastval()", isOwn: true},
+		"pinned connection":           {setup: []string{"LISTEN events", insertSQL}, sql: "SELECT lastval()", isOwn: true},
+		"function":                    {sql: "SELECT last_id()"},
+		"dynamic SQL":                 {sql: "SELECT run($1)", arguments: []any{"SELECT LASTVAL()"}},
+		"stored SQL":                  {sql: "SELECT run_script()"},
+		"stored SQL in a transaction": {setup: begin, sql: "SELECT run_script()"},
+		"stored function name":        {sql: "SELECT call_script()"},
+		"transaction":                 {setup: []string{"BEGIN"}, sql: "SELECT lastval()"},
+		"other sequence":              {setup: begin, sql: "SELECT currval('other')"},
+		"computed name":               {setup: begin, sql: "SELECT currval('oth' || 'er')"},
+		"after an own value":          {setup: append(begin, "SELECT lastval()"), sql: "SELECT currval('other')"},
+		"after a failure":             {setup: []string{"BEGIN", failingSQL}, sql: "ROLLBACK; SELECT lastval()", arguments: []any{pgx.QueryExecModeSimpleProtocol}},
+		"after setval":                {setup: []string{"BEGIN", "SELECT setval('other', 100, false)"}, sql: "SELECT currval('other')"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := startGateway(t, server, server.DSN(), server.DSN(), withPoolSize(1))
@@ -73,4 +80,21 @@ func TestFirstReadOfSequenceStateReturnsTheSessionsOwnValueOrFails(t *testing.T)
 			}
 		})
 	}
+}
+
+func TestDynamicSQLDiscardsCachedSequenceValuesOnlyInItsOwnTransaction(t *testing.T) {
+	f := startFixture(t, withPoolSize(1))
+	first, second := f.connectClient(), f.connectClient()
+	executeSQL(t, first, `CREATE SEQUENCE ids CACHE 100; CREATE TABLE script AS SELECT 'SELECT lastval()' AS sql;
+		CREATE FUNCTION run(sql text, OUT id bigint) LANGUAGE plpgsql AS $$ BEGIN EXECUTE sql INTO id; END $$`)
+	executeSQL(t, first, "SELECT run('SELECT 1')")
+	require.Equal(t, 1, queryValue[int](t, second, "SELECT nextval('ids')"))
+	require.Equal(t, 2, queryValue[int](t, first, "SELECT nextval('ids')"))
+
+	// After one failure, the gateway discards the state before each transaction, which keeps its own values.
+	requireSQLState(t, pgerrcode.ObjectNotInPrerequisiteState, trySQL(second, "SELECT run(sql) FROM script"))
+	executeSQL(t, f.connectClient(), "SELECT nextval('ids')")
+	executeSQL(t, first, "BEGIN")
+	expected := queryValue[int](t, first, "SELECT nextval('ids')")
+	require.Equal(t, expected, queryValue[int](t, first, "SELECT run(sql) FROM script"))
 }

@@ -74,6 +74,8 @@ type session struct {
 	interrupt func(error)
 	// isAcquiring is set while the client's goroutine obtains a connection, and isCanceled by a cancel request meanwhile.
 	isAcquiring, isCanceled bool
+	// startsWithUnknownCode is set if the first message of the latest transaction has sqlscan.RunsUnknownCode.
+	startsWithUnknownCode bool
 	// isTerminated is set soon after ctx ends. Reading ctx costs a cache miss in each transaction.
 	isTerminated bool
 	// isSettling is set from the end of a transaction until its permit is released.

@@ -29,8 +29,8 @@ type Catalog struct {
 	effectsByName map[string]*Effects
 	// commonEffects is effectsByName[""].
 	commonEffects *Effects
-	// changesSession is set if the use of some object may change session state.
-	changesSession bool
+	// usesSession is set if the use of some object may change session state or read sequence state.
+	usesSession bool
 	// settingNames are the custom settings that the objects read or assign.
 	settingNames []string
 }
@@ -74,7 +74,7 @@ func (c *Catalog) addDefinition(definition Definition) bool {
 	}
 	previousFlags, previousCount := known.Flags, len(known.Assignments)+len(known.SequenceNames)
 	known.inheritEffects(&code.effects)
-	c.changesSession = c.changesSession || known.Has(ChangesSession)
+	c.usesSession = c.usesSession || known.Has(ChangesSession|MayReadSequenceState)
 	return known.Flags != previousFlags || len(known.Assignments)+len(known.SequenceNames) != previousCount
 }
 

@@ -1,9 +1,16 @@
 package sqlscan
 
-import "regexp"
+import (
+	"regexp"
+	"slices"
+)
 
-// quotedFormatPattern matches a format string whose arguments can be only identifiers and literals.
-var quotedFormatPattern = regexp.MustCompile(`^(?:[^%]|%%|%(?:\d+\$)?[IL])*$`)
+var (
+	// quotedFormatPattern matches a format string whose arguments can be only identifiers and literals.
+	quotedFormatPattern = regexp.MustCompile(`^(?:[^%]|%%|%(?:\d+\$)?[IL])*$`)
+	// computedCallPattern matches an identifier argument before a parenthesis, and captures INTO if it names a table.
+	computedCallPattern = regexp.MustCompile(`(?i)(\binto\s+[^\s(]*)?%(?:\d+\$)?I\s*\(`)
+)
 
 // scanDynamicSQL handles the argument of PL/pgSQL's EXECUTE. Its string literals are scanned as code anyway.
 func (s *scanner) scanDynamicSQL(rest lexer) {
@@ -19,10 +26,14 @@ func (s *scanner) scanDynamicSQL(rest lexer) {
 	switch {
 	case text.kind != tokenString, isFormatted && !quotedFormatPattern.Match(text.text), isConcatenated(rest):
 		s.effects.Flags |= unknownEffects
-	case isFormatted && s.catalog.changesSession:
-		// A computed identifier may name any object of the catalog.
+	case isFormatted && (s.catalog.usesSession || hasComputedCall(text.text)):
+		// A computed identifier may name any object of the catalog, or any built-in function.
 		s.effects.Flags |= unknownEffects
 	}
+}
+
+func hasComputedCall(format []byte) bool {
+	return slices.ContainsFunc(computedCallPattern.FindAllSubmatch(format, -1), func(match [][]byte) bool { return match[1] == nil })
 }
 
 func isConcatenated(rest lexer) bool {

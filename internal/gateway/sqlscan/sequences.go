@@ -12,12 +12,9 @@ const (
 	maxSequenceNameCount = 16
 )
 
-var (
-	// currvalArgumentPattern captures an argument that is safe to evaluate ahead of its statement.
-	currvalArgumentPattern = regexp.MustCompile(`(?i)^\s*\(\s*('[\w."]+'|\$[1-9]\d{0,4}|` +
-		`(?:pg_catalog\.)?pg_get_serial_sequence\(\s*'[\w."]+'\s*,\s*'\w+'\s*\))(?:::regclass|::text)*\s*\)`)
-	sequenceReadPattern = regexp.MustCompile(`(?i)currval|lastval`)
-)
+// currvalArgumentPattern captures an argument that is safe to evaluate ahead of its statement.
+var currvalArgumentPattern = regexp.MustCompile(`(?i)^\s*\(\s*('[\w."]+'|\$[1-9]\d{0,4}|` +
+	`(?:pg_catalog\.)?pg_get_serial_sequence\(\s*'[\w."]+'\s*,\s*'\w+'\s*\))(?:::regclass|::text)*\s*\)`)
 
 // scanCurrval handles a call of currval. rest is the input after the function's name.
 func (s *scanner) scanCurrval(rest lexer) {
@@ -36,13 +33,5 @@ func (e *Effects) addSequenceName(name string) {
 	if !slices.Contains(e.SequenceNames, name) {
 		// Copies of a cached Effects share the array.
 		e.SequenceNames = append(slices.Clip(e.SequenceNames), name)
-	}
-}
-
-// AddSequenceReads covers the calls of currval and lastval in data, which unknown code may execute.
-func (e *Effects) AddSequenceReads(data []byte) {
-	if sequenceReadPattern.Match(data) {
-		e.Flags |= MayReadSequenceState
-		e.addSequenceName(ComputedSequenceName)
 	}
 }
