@@ -176,11 +176,9 @@ func (s *session) resumePinnedServer(current *route, source *serverPool) error {
 		source.ReleasePermit()
 		return errStaleServer
 	}
-	if s.permit = source; s.mustDiscardSequencesLocked() {
-		// acquireServerLocked handles the loss of the connection.
-		_, err := s.runQueryLocked("DISCARD SEQUENCES")
-		s.server.hasForeignSequenceState = err != nil
-	}
+	s.permit = source
+	// acquireServerLocked handles the loss of the connection. After another error, each statement is guarded.
+	_ = s.guardConnectionLocked("")
 	return nil
 }
 

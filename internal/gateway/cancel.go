@@ -1,31 +1,13 @@
 package gateway
 
-import (
-	"context"
+import "context"
 
-	"lagproof.dev/lagproof/internal/gateway/wire"
-)
-
-// cancelState follows a cancel request that was forwarded to the server. If it ends a commit's wait for the
-// synchronous standby, PostgreSQL reports success with a warning, which client_min_messages may suppress.
+// cancelState follows the cancel requests that were forwarded to the server.
 type cancelState struct {
 	// count is the number of cancel requests in flight to the server.
 	count int
 	// isPending is set from a cancel request until every request that it may have reached is answered.
 	isPending bool
-	// isAfterError is set if the last response was an error.
-	isAfterError bool
-	// mustConfirm is set if the collected responses may acknowledge such a commit.
-	mustConfirm bool
-}
-
-func (c *cancelState) trackResponse(messageType byte) {
-	if c.isPending && (messageType == wire.CommandComplete || messageType == wire.ReadyForQuery && !c.isAfterError) {
-		c.mustConfirm = true
-	}
-	if messageType != wire.ParameterStatus {
-		c.isAfterError = messageType == wire.ErrorResponse
-	}
 }
 
 // cancelStatement handles a cancel request. The server connection stays attached until the server has
@@ -54,14 +36,4 @@ func (s *session) cancelStatement(ctx context.Context) {
 
 func (s *session) expireCancelLocked() {
 	s.cancels.isPending = s.cancels.isPending && (s.cancels.count > 0 || !s.requests.isEmpty())
-}
-
-// confirmCommits reports whether the synchronous standby holds every commit of s.
-func (s *server) confirmCommits(ctx context.Context) bool {
-	s.Socket.Detach()
-	err := s.WaitForStandby(ctx)
-	if err != nil {
-		s.route.service.env.Logger.Warn("cannot confirm a commit after a cancel request", "error", err)
-	}
-	return err == nil
 }

@@ -40,6 +40,7 @@ func (s *session) applyEffectsLocked(frame *wire.Frame, message *clientMessage) 
 	if effects.Has(sqlscan.RunsUnknownCode) && message.statement != nil {
 		s.guessSettingNamesLocked([]byte(message.statement.definition))
 	}
+	s.guardMessageLevelLocked(frame, message)
 	s.recordEffectsLocked(frame, effects)
 	if effects.Has(sqlscan.ReadsTypeIDs) {
 		if err := s.types.recordCatalogRead(s.server.route); err != nil {

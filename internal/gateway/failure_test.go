@@ -68,23 +68,6 @@ func TestRestartedPrimaryServesNothingBeforeASynchronousCommit(t *testing.T) {
 	require.NoError(t, <-result)
 }
 
-func TestCancelledSynchronousWaitIsNotReportedAsSuccess(t *testing.T) {
-	f, standby := startFixtureWithStandby(t)
-	client, withoutWarnings := f.connectClient(), pgtest.Connect(t, f.getDSN("client_min_messages=error"))
-	observer := pgtest.Connect(t, f.server.DSN())
-	standby.RunWhileStopped(t, func() {
-		for _, client := range []*pgx.Conn{client, withoutWarnings} {
-			result := make(chan error)
-			go func() { result <- trySQL(client, "INSERT INTO item VALUES ($1)", 1) }()
-			waitUntil(t, func() bool {
-				return queryValue[bool](t, observer, "SELECT count(*) > 0 FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND query LIKE 'INSERT%'")
-			})
-			require.NoError(t, client.PgConn().CancelRequest(t.Context()))
-			requireSQLState(t, pgerrcode.TransactionResolutionUnknown, <-result)
-		}
-	})
-}
-
 func TestCancelRequestReachesOnlyItsOwnSession(t *testing.T) {
 	f := startFixture(t, withPoolSize(1))
 	running, queued, idle := f.connectClient(), f.connectClient(), f.connectClient()

@@ -9,10 +9,6 @@ import (
 	"lagproof.dev/lagproof/internal/gateway/wire"
 )
 
-// cancelledCommitField is the source routine field of both warnings with which PostgreSQL abandons the
-// wait for a synchronous standby. Unlike their text, it is not translated.
-var cancelledCommitField = []byte("\x00RSyncRepWaitForLSN\x00")
-
 // internalQuery collects the response to a query of the gateway.
 type internalQuery struct {
 	// message holds the frames of an incomplete DataRow.
@@ -31,8 +27,8 @@ func (s *session) handleServerInput(source *server) bool {
 	}
 	wasResponseIncomplete := s.isResponseIncomplete
 	output, err := s.collectResponsesLocked(source, append(source.clientOutput, s.pendingReport...))
-	mustConfirm := s.cancels.mustConfirm && err == nil
-	s.pendingReport, s.cancels.mustConfirm = "", false
+	mustConfirm := s.commits.mayAcknowledge && err == nil && s.mayMissWarningLocked()
+	s.pendingReport, s.commits.mayAcknowledge = "", false
 	s.expireCancelLocked()
 	// The connection stays attached until the write is done, so that a slow client delays nobody else. The
 	// client may answer before that, so its next transaction must already wait.
@@ -86,6 +82,8 @@ func (s *session) collectResponsesLocked(source *server, output []byte) ([]byte,
 			continue
 		case frame.Type == wire.NoticeResponse && bytes.Contains(frame.Bytes, cancelledCommitField):
 			return output, errCommitUnconfirmed
+		case frame.Type == wire.NoticeResponse && source.forcesWarnings && !bytes.Contains(frame.Bytes, infoSeverityField):
+			continue
 		case !s.trackResponseLocked(&frame):
 			continue
 		case frame.Type == wire.RowDescription, frame.Type == wire.ParameterDescription:
@@ -99,7 +97,7 @@ func (s *session) collectResponsesLocked(source *server, output []byte) ([]byte,
 }
 
 func (s *session) trackResponseLocked(frame *wire.Frame) (isForClient bool) {
-	s.cancels.trackResponse(frame.Type)
+	s.commits.trackResponse(frame.Type, frame.Body(), s.requests.isInTransaction)
 	switch body := frame.Body(); frame.Type {
 	case wire.ErrorResponse:
 		s.server.mustClose = s.server.mustClose || s.requests.hasIgnoredSync

@@ -48,7 +48,7 @@ func (s *session) settleLocked() {
 
 func (s *session) finishSettlingLocked() {
 	s.parameterReport = s.server.getParameterReport()
-	s.effects = sqlscan.Effects{}
+	s.effects, s.commits = sqlscan.Effects{}, commitWatch{}
 	switch {
 	case s.settings.needsServer:
 		s.setPinLocked(pinRequired)

@@ -40,6 +40,8 @@ type server struct {
 	lastTransaction transactionID
 	// hasForeignSequenceState is set if currval may return the value of an earlier owner.
 	hasForeignSequenceState bool
+	// forcesWarnings is set if the connection is known to have forcedMessageLevel in place of silentMessageLevel.
+	forcesWarnings bool
 	// hasTemporarySchema is set if some owner has created a temporary object.
 	hasTemporarySchema bool
 	// mustClose is set if the connection may hold state or responses that the gateway does not track.

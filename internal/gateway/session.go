@@ -85,6 +85,7 @@ type session struct {
 	// isRelaying is set during a write to the client, and isResponseIncomplete between the frames of one response.
 	isRelaying, isResponseIncomplete bool
 	cancels                          cancelState
+	commits                          commitWatch
 	transactionCount                 uint64
 	transactionStartTime             time.Time
 	// batchCount is the number of batches since the permit was taken.

@@ -34,6 +34,8 @@ type sessionState struct {
 	prepareSQL string
 	// isIncomplete is set for a server connection that may also have custom settings of unknown names.
 	isIncomplete bool
+	// assignsMessageLevel is set if settingsSQL assigns client_min_messages, and isSilent if it assigns silentMessageLevel.
+	assignsMessageLevel, isSilent bool
 	// interned makes equal values of settingsSQL share their bytes, so that a comparison does not read them.
 	interned unique.Handle[string]
 	// parsing is the part of settingsSQL that determines what a statement's text means, or the zero value.
@@ -98,6 +100,8 @@ func (s *sessionSettings) prefersServer() bool { return s.readsSequenceState || 
 
 func (s *sessionSettings) buildState() sessionState {
 	state := sessionState{settingsSQL: s.buildSettingsSQL(func(string) bool { return true })}
+	level := s.assigned[sqlscan.MessageLevelSetting]
+	state.assignsMessageLevel, state.isSilent = level != "", level == silentMessageLevel
 	state.prepareSQL = s.buildPrepareSQL(state.settingsSQL)
 	if state.settingsSQL != "" {
 		state.interned = unique.Make(state.settingsSQL)

@@ -34,27 +34,41 @@ func (s *session) restoreStateLocked() error {
 		}
 		target.hasForeignSequenceState = true
 	}
-	mustDiscardSequences := s.mustDiscardSequencesLocked()
-	if target.state == s.state && !mustDiscardSequences {
-		return nil
+	if target.state == s.state {
+		return s.guardConnectionLocked("")
 	}
-	queries := []string{resetSettingsSQL + s.state.settingsSQL}
-	switch {
-	case target.state == s.state:
-		queries[0] = ""
-	case target.state.prepareSQL+s.state.prepareSQL != "":
-		queries = []string{queries[0] + "DEALLOCATE ALL;", s.state.prepareSQL}
+	target.forcesWarnings = false
+	sql := resetSettingsSQL + s.state.settingsSQL
+	if target.state.prepareSQL+s.state.prepareSQL != "" {
 		clear(target.statements)
-	}
-	if mustDiscardSequences {
-		queries[0] += "DISCARD SEQUENCES"
-	}
-	for _, sql := range queries {
-		if _, err := s.runQueryLocked(sql); err != nil {
+		if _, err := s.runQueryLocked(sql + "DEALLOCATE ALL"); err != nil {
 			return err
 		}
+		sql = s.state.prepareSQL
 	}
-	target.state, target.hasForeignSequenceState = s.state, target.hasForeignSequenceState && !mustDiscardSequences
+	target.state = s.state
+	return s.guardConnectionLocked(sql)
+}
+
+// guardConnectionLocked runs sql, which may be empty, and the statements that the attached connection needs
+// before a transaction of this session.
+func (s *session) guardConnectionLocked(sql string) error {
+	mustDiscardSequences, mustForceWarnings := s.mustDiscardSequencesLocked(), s.mustForceWarningsLocked()
+	if mustDiscardSequences {
+		sql += "DISCARD SEQUENCES;"
+	}
+	if mustForceWarnings {
+		sql += formatMessageLevelSQL(forcedMessageLevel)
+	}
+	if sql == "" {
+		return nil
+	}
+	target := s.server
+	if _, err := s.runQueryLocked(sql); err != nil {
+		return err
+	}
+	target.hasForeignSequenceState = target.hasForeignSequenceState && !mustDiscardSequences
+	target.forcesWarnings = target.forcesWarnings || mustForceWarnings
 	return nil
 }
 
@@ -73,6 +87,7 @@ func (s *session) inspectStateLocked() {
 		names[index] = formatText(name)
 	}
 	rows, err := s.runQueryLocked(fmt.Sprintf(sql, strings.Join(names, ",")))
+	s.server.forcesWarnings = false
 	// DISCARD ALL ends the pin, but does not clear a library's memory.
 	s.server.mustClose = s.server.mustClose || s.effects.Has(sqlscan.ChangesHiddenState) || err != nil
 	s.settings.hasHiddenState = s.settings.hasHiddenState || s.effects.Has(sqlscan.ChangesHiddenState) || err != nil
@@ -129,7 +144,11 @@ func (s *session) recordStateLocked(kind, name, value string) {
 	switch kind {
 	case "setting":
 		decoded, _ := hex.DecodeString(value)
-		s.settings.assigned[name] = string(decoded)
+		if name != sqlscan.MessageLevelSetting || string(decoded) != forcedMessageLevel || !s.isSilentLocked() {
+			s.settings.assigned[name] = string(decoded)
+		} else if s.state.isSilent {
+			s.settings.assigned[name] = silentMessageLevel
+		}
 	case "prepared":
 		// value is the whole query string, which may hold further statements.
 		sql := sqlscan.FindPrepare([]byte(value), name)

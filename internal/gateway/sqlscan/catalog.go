@@ -9,7 +9,7 @@ import (
 
 // inheritedFlags are the effects that pass from a database object to the SQL that names it.
 const inheritedFlags = ChangesSession | ChangesHiddenState | RunsUnknownCode | MayReadSequenceState | LocksUnusedSequence | ChangesParsing |
-	AssignsTempBuffers
+	AssignsTempBuffers | NamesMessageLevel | HidesWarnings
 
 var (
 	customNamePattern  = regexp.MustCompile(`[a-z_][\w$]*(?:\.[a-z_][\w$]*)+`)

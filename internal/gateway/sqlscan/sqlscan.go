@@ -61,6 +61,10 @@ const (
 	AssignsTempBuffers
 	// ExplainsTableCreation covers EXPLAIN ANALYZE of a statement that creates a permanent table or materialized view.
 	ExplainsTableCreation
+	// NamesMessageLevel is set if the text may read or assign client_min_messages.
+	NamesMessageLevel
+	// HidesWarnings covers assignments, local ones too, that may set client_min_messages to error.
+	HidesWarnings
 )
 
 const unknownEffects = ChangesSession | RunsUnknownCode
@@ -147,6 +151,9 @@ func (s *scanner) scanText(text []byte, depth int) {
 			}
 			return
 		case tokenString:
+			if len(current.text) == len(MessageLevelSetting) && strings.EqualFold(string(current.text), MessageLevelSetting) {
+				s.scanMessageLevel(input)
+			}
 			earlierFlags := s.effects.Flags
 			if s.scanString(current, depth, command); depth > 0 {
 				// A message such as 'Reset failed.' must not pin the session.
@@ -216,7 +223,9 @@ func (s *scanner) scanCommand(command []byte, rest lexer) {
 	case "listen", "unlisten", "prepare", "close", "drop":
 		s.effects.Flags |= ChangesSession
 	case "show":
-		if rest.readToken().getName()+rest.readToken().getName()+rest.readToken().getName() == WritePositionSetting {
+		if first := rest.readToken(); first.isKeyword("all") {
+			s.effects.Flags |= NamesMessageLevel
+		} else if first.getName()+rest.readToken().getName()+rest.readToken().getName() == WritePositionSetting {
 			s.effects.Flags |= ReadsWritePosition
 		}
 	case "commit", "rollback":
@@ -237,12 +246,16 @@ func (s *scanner) scanIdentifier(name []byte, previous token, rest lexer) {
 	switch string(name) {
 	case "set_config":
 		s.scanSetConfig(rest)
+	case MessageLevelSetting:
+		s.scanMessageLevel(rest)
+	case "pg_settings":
+		s.effects.Flags |= ChangesSession | NamesMessageLevel
 	case "temp", "temporary", "hold":
 		if previous.isKeyword("create", "replace", "local", "global", "into", "with") {
 			s.effects.Flags |= ChangesSession
 		}
 	case "pg_temp", "pg_advisory_lock", "pg_advisory_lock_shared", "pg_try_advisory_lock", "pg_try_advisory_lock_shared",
-		"pg_advisory_unlock", "pg_advisory_unlock_shared", "pg_advisory_unlock_all", "pg_settings", "set_limit":
+		"pg_advisory_unlock", "pg_advisory_unlock_shared", "pg_advisory_unlock_all", "set_limit":
 		s.effects.Flags |= ChangesSession
 	case "setseed", "dblink_connect", "dblink_connect_u", "pg_replication_origin_session_setup", "pg_backup_start":
 		s.effects.Flags |= ChangesSession | ChangesHiddenState

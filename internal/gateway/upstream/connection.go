@@ -38,6 +38,8 @@ type Connection struct {
 	// Parameters holds the ParameterStatus values that the server reported at startup.
 	Parameters map[string]string
 	Key        pgproto3.BackendKeyData
+	// DefaultMessageLevel is the value of client_min_messages at startup.
+	DefaultMessageLevel string
 
 	// Socket is below any TLS layer, whose Close can block.
 	Socket *socket.Conn

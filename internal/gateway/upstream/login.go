@@ -12,6 +12,8 @@ import (
 	"lagproof.dev/lagproof/internal/gateway/scram"
 )
 
+const messageLevelSQL = "pg_catalog.current_setting('client_min_messages')"
+
 var errOtherServer = errors.New("the address now leads to another server than the one that was checked")
 
 // Credentials are what the gateway learned from a client's authentication.
@@ -91,9 +93,9 @@ func (c *Connection) logIn(login Login, database string) error {
 	}
 }
 
-// checkServerRun returns errOtherServer unless the connection has reached c.run.
+// checkServerRun returns errOtherServer unless the connection has reached c.run. It also reads DefaultMessageLevel.
 func (c *Connection) checkServerRun(frontend *pgproto3.Frontend) error {
-	frontend.Send(&pgproto3.Query{String: "SELECT " + startTimeSQL})
+	frontend.Send(&pgproto3.Query{String: "SELECT " + startTimeSQL + ", " + messageLevelSQL})
 	if err := frontend.Flush(); err != nil {
 		return err
 	}
@@ -104,8 +106,8 @@ func (c *Connection) checkServerRun(frontend *pgproto3.Frontend) error {
 		}
 		switch message := message.(type) {
 		case *pgproto3.DataRow:
-			if len(message.Values) == 1 && string(message.Values[0]) == c.run.startTime {
-				result = nil
+			if len(message.Values) == 2 && string(message.Values[0]) == c.run.startTime {
+				c.DefaultMessageLevel, result = string(message.Values[1]), nil
 			}
 		case *pgproto3.ErrorResponse:
 			return &LoginError{message.Code, message.Message}
