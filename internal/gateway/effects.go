@@ -26,6 +26,7 @@ func (s *session) addPreparedEffectsLocked(effects *sqlscan.Effects) {
 		}
 	}
 	effects.Flags |= s.settings.preparedEffects.Flags
+	effects.AddCalls(&s.settings.preparedEffects)
 	effects.SequenceNames = slices.Concat(effects.SequenceNames, s.settings.preparedEffects.SequenceNames)
 	effects.Assignments = slices.Concat(effects.Assignments, s.settings.preparedEffects.Assignments)
 }
@@ -61,6 +62,7 @@ func (s *session) applyEffectsLocked(frame *wire.Frame, message *clientMessage) 
 // recordEffectsLocked adds the effects of the Query or Bind message in frame to those of the transaction.
 func (s *session) recordEffectsLocked(frame *wire.Frame, effects *sqlscan.Effects) {
 	s.effects.Flags |= effects.Flags
+	s.effects.AddCalls(effects)
 	for _, assignment := range effects.Assignments {
 		if assignment.NameParameter > 0 {
 			assignment.Name, assignment.NameParameter = strings.ToLower(findBindParameter(frame, assignment.NameParameter)), 0

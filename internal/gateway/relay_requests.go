@@ -79,7 +79,7 @@ func (s *session) handleClientFrameLocked(frame *wire.Frame) error {
 
 func (s *session) handleRequestLocked(frame *wire.Frame) error {
 	// The end of the previous transaction may refresh the catalog and the prepared statements.
-	if err := s.waitUntilLocked(func() bool { return !s.isSettling }); err != nil {
+	if err := s.waitUntilLocked(func() bool { return !s.isSettling && s.functionCheck == nil }); err != nil {
 		return err
 	}
 	var message clientMessage
@@ -114,6 +114,9 @@ func (s *session) handleRequestLocked(frame *wire.Frame) error {
 		s.forwardQueryLocked(frame)
 	default:
 		s.forwardFrameLocked(frame)
+	}
+	if s.effects.Has(sqlscan.CallsFunction) {
+		s.pipelineFunctionCheckLocked(frame)
 	}
 	return nil
 }

@@ -28,7 +28,7 @@ func (s *session) settleLocked() {
 	if s.waitUntilLocked(func() bool { return !s.isWriting && s.cancels.count == 0 }) != nil {
 		s.server.mustClose = true
 	}
-	if !s.effects.Has(sqlscan.ChangesSession) {
+	if !s.effects.Has(sqlscan.ChangesSession | sqlscan.CallsFunction) {
 		s.finishSettlingLocked()
 		return
 	}
@@ -36,12 +36,9 @@ func (s *session) settleLocked() {
 	go func() {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		if s.effects.Has(sqlscan.DefinesCode) {
-			// After an error, the periodic check refreshes the catalog.
-			changedCopy := s.server.route.copy
-			_ = s.runUnlocked(func() error { return changedCopy.Check(s.ctx) })
+		if s.refreshCatalogLocked(); s.effects.Has(sqlscan.ChangesSession) {
+			s.inspectStateLocked()
 		}
-		s.inspectStateLocked()
 		s.finishSettlingLocked()
 	}()
 }

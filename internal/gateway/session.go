@@ -90,8 +90,10 @@ type session struct {
 	transactionStartTime             time.Time
 	// batchCount is the number of batches since the permit was taken.
 	batchCount int
-	// query is the running query of the gateway, or nil.
+	// query is the running query of the gateway, or nil. Its response follows those of requests.
 	query *internalQuery
+	// functionCheck is set once the transaction's check has been sent. The client's next batch waits for it.
+	functionCheck *functionCheck
 
 	// statements is keyed by the client's statement name, which is empty for the unnamed statement. It may be nil.
 	statements map[string]*statementSlot

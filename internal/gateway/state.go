@@ -28,6 +28,9 @@ const resetSettingsSQL = "SET SESSION AUTHORIZATION DEFAULT;RESET ROLE;RESET ALL
 // restoreStateLocked replaces the state of the attached connection with the session's.
 func (s *session) restoreStateLocked() error {
 	target := s.server
+	if target.IsOutdated() {
+		return errStaleServer
+	}
 	if target.lastTransaction != (transactionID{}) && target.lastTransaction != s.getTransactionID() {
 		if target.hasTemporarySchema && target.lastTransaction.processID != s.key.ProcessID && s.endpoint.usesTempBuffers.Load() {
 			return errStaleServer

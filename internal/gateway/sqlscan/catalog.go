@@ -2,6 +2,7 @@ package sqlscan
 
 import (
 	"bytes"
+	"cmp"
 	"regexp"
 	"slices"
 	"strings"
@@ -21,6 +22,8 @@ var (
 type Definition struct {
 	Name string
 	Code string
+	// IsWriteOnly is set if only a write to Name runs Code.
+	IsWriteOnly bool
 }
 
 // Catalog knows the functions, views and tables whose use may change session state. Names are matched
@@ -33,13 +36,21 @@ type Catalog struct {
 	usesSession bool
 	// settingNames are the custom settings that the objects read or assign.
 	settingNames []string
+	functions    map[string]Function
+	// calledNames holds the Calls.names of each object's definitions.
+	calledNames map[string][]string
 }
 
 // NewCatalog computes the effects of definitions, through any depth of calls.
-func NewCatalog(definitions []Definition) *Catalog {
-	catalog := &Catalog{effectsByName: map[string]*Effects{}}
+func NewCatalog(definitions []Definition, functions map[string]Function) *Catalog {
+	catalog := &Catalog{effectsByName: map[string]*Effects{}, functions: functions}
+	for name, function := range functions {
+		if function.IsReplaceable {
+			catalog.effectsByName[name] = &Effects{Flags: CallsFunction}
+		}
+	}
 	for hasGrown := true; hasGrown; {
-		hasGrown = false
+		hasGrown, catalog.calledNames = false, map[string][]string{}
 		for _, definition := range definitions {
 			hasGrown = catalog.addDefinition(definition) || hasGrown
 		}
@@ -64,7 +75,7 @@ func NewCatalog(definitions []Definition) *Catalog {
 func (c *Catalog) addDefinition(definition Definition) bool {
 	code := scanner{catalog: c}
 	code.scanText([]byte(definition.Code), 1)
-	if !code.effects.Has(inheritedFlags|ReadsSequenceState) && code.effects.LocalNameParameters == nil {
+	if !code.effects.Has(inheritedFlags|ReadsSequenceState|callFlags) && code.effects.LocalNameParameters == nil {
 		return false
 	}
 	known := c.effectsByName[definition.Name]
@@ -74,6 +85,12 @@ func (c *Catalog) addDefinition(definition Definition) bool {
 	}
 	previousFlags, previousCount := known.Flags, len(known.Assignments)+len(known.SequenceNames)
 	known.inheritEffects(&code.effects)
+	if definition.IsWriteOnly && code.effects.Has(callFlags) {
+		known.Flags |= callsFunctionOnWrite
+	} else {
+		known.Flags |= code.getCallFlags()
+	}
+	c.calledNames[definition.Name] = append(c.calledNames[definition.Name], code.effects.Calls.names...)
 	c.usesSession = c.usesSession || known.Has(ChangesSession|MayReadSequenceState)
 	return known.Flags != previousFlags || len(known.Assignments)+len(known.SequenceNames) != previousCount
 }
@@ -115,7 +132,7 @@ func (c *Catalog) ScanSQL(sql []byte) Effects {
 	}
 	if statement.hasDefinition {
 		// Other DDL cannot give an object a new effect.
-		if statement.hasCodeKeyword || statement.effects.Has(inheritedFlags|ReadsSequenceState) {
+		if statement.hasCodeKeyword || statement.effects.Has(inheritedFlags|ReadsSequenceState|CallsFunction) {
 			statement.effects.Flags |= DefinesCode
 		}
 		// With pg_temp in search_path, any new object may be temporary.
@@ -129,6 +146,12 @@ func (c *Catalog) ScanSQL(sql []byte) Effects {
 	if statement.hasTransactionEnd && statement.effects.Has(ReadsSequenceState|MayReadSequenceState|RunsUnknownCode|ExecutesPrepared) {
 		statement.effects.Flags |= EndsFailure
 	}
+	calls := statement.getCallFlags() & CallsFunction
+	if statement.effects.Flags = statement.effects.Flags&^callFlags | calls; calls == 0 {
+		statement.effects.Calls = Calls{}
+	} else {
+		statement.effects.Calls.catalog = c
+	}
 	return statement.effects
 }
 
@@ -138,6 +161,20 @@ func (c *Catalog) AddPreparedEffects(effects *Effects, prepareSQL []byte) {
 	input.readToken()
 	prepared := c.ScanSQL(input.input)
 	effects.inheritEffects(&prepared)
+	effects.AddCalls(&prepared)
+}
+
+// HasEffectsBeyond reports whether the use of some object changes session state in a way that previous does not know.
+func (c *Catalog) HasEffectsBeyond(previous *Catalog) bool {
+	for name, effects := range c.effectsByName {
+		known := cmp.Or(previous.effectsByName[name], &Effects{})
+		if effects.Flags&^known.Flags&(unknownEffects|ChangesHiddenState) != 0 || slices.ContainsFunc(effects.Assignments, func(added Assignment) bool {
+			return !slices.ContainsFunc(known.Assignments, func(assignment Assignment) bool { return assignment.Name == added.Name })
+		}) {
+			return true
+		}
+	}
+	return false
 }
 
 // GetSettingNames returns the custom settings that functions, views and policies read or assign.

@@ -65,6 +65,12 @@ const (
 	NamesMessageLevel
 	// HidesWarnings covers assignments, local ones too, that may set client_min_messages to error.
 	HidesWarnings
+	// CallsFunction covers the replaceable and the unknown functions that Effects.Calls reaches.
+	CallsFunction
+	// callsFunctionOnWrite is CallsFunction for the triggers, defaults and constraints of a table.
+	callsFunctionOnWrite
+	// AwaitsClient covers BEGIN and COPY, after which the server may not be idle.
+	AwaitsClient
 )
 
 const unknownEffects = ChangesSession | RunsUnknownCode
@@ -96,6 +102,7 @@ type Effects struct {
 	DeallocatedNames []string
 	// SequenceNames are the arguments of currval: SQL expressions without dollar quotes, or parameters such as $1.
 	SequenceNames []string
+	Calls         Calls
 }
 
 // Has reports whether any of flags is set.
@@ -134,12 +141,16 @@ type scanner struct {
 	hasTransactionEnd bool
 	// hasDefinition is set by CREATE and ALTER, and hasCodeKeyword by the words with which they add code.
 	hasDefinition, hasCodeKeyword bool
+	// hasWriteKeyword is set by the commands that change a table's rows.
+	hasWriteKeyword bool
 }
 
 // scanText scans SQL at depth 0, and procedural code or the strings inside it at greater depths.
 func (s *scanner) scanText(text []byte, depth int) {
 	var nameBuffer [maxNameSize + 1]byte
-	var previous, command token
+	var name []byte
+	// introducer is the token before the latest name and its schema.
+	var previous, command, introducer token
 	// stringFlags are the effects that the strings of procedural code have if that code executes them.
 	var stringFlags Flags
 	for input := (lexer{text, s.hasBackslashEscapes}); ; {
@@ -161,13 +172,19 @@ func (s *scanner) scanText(text []byte, depth int) {
 				s.effects.Flags &^= ChangesHiddenState &^ earlierFlags
 			}
 		case tokenWord, tokenQuotedIdentifier:
-			name := current.appendName(nameBuffer[:0])
+			name = current.appendName(nameBuffer[:0])
+			if name = name[:min(len(name), maxNameSize)]; !previous.isSymbol('.') {
+				introducer = previous
+			}
 			if precedesStatement(previous, depth) {
 				command = current
 				s.scanCommand(name, input)
 				// The statement is refused, so a string that only resembles it must not count.
 				if string(name) == "explain" && depth == 0 && !s.hasBackslashEscapes {
 					s.scanExplain(input)
+				}
+				if depth == 0 && current.isKeyword("begin", "start", "copy") {
+					s.effects.Flags |= AwaitsClient
 				}
 				s.hasTransactionEnd = s.hasTransactionEnd || depth == 0 && current.isKeyword("commit", "rollback", "abort", "end")
 			}
@@ -176,9 +193,15 @@ func (s *scanner) scanText(text []byte, depth int) {
 					s.scanDynamicSQL(input)
 				}
 			}
-			s.scanIdentifier(name[:min(len(name), maxNameSize)], previous, input)
+			s.scanIdentifier(name, previous, input)
+			if object := s.catalog.effectsByName[string(name)]; object != nil {
+				s.effects.inheritEffects(object)
+				s.addCall(name, introducer, object.Flags&callFlags)
+			}
 		case tokenParameter, tokenSymbol:
-			s.hasOtherCommand = s.hasOtherCommand || current.isSymbol('(')
+			if s.hasOtherCommand = s.hasOtherCommand || current.isSymbol('('); current.isSymbol('(') && previous.isIdentifier() {
+				s.scanParenthesis(name, introducer)
+			}
 		}
 		previous = current
 	}
@@ -271,9 +294,8 @@ func (s *scanner) scanIdentifier(name []byte, previous token, rest lexer) {
 		s.effects.Flags |= ReadsSequenceState
 	case "setval", "pg_sequences", "pg_sequence_last_value", "restart":
 		s.effects.Flags |= LocksUnusedSequence
-	}
-	if object := s.catalog.effectsByName[string(name)]; object != nil {
-		s.effects.inheritEffects(object)
+	case "insert", "update", "delete", "merge", "copy", "truncate":
+		s.hasWriteKeyword = true
 	}
 }
 

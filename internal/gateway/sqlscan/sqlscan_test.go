@@ -8,13 +8,13 @@ import (
 )
 
 var testCatalog = NewCatalog([]Definition{
-	{"orders", `"Audit"`},
-	{"Audit", "BEGIN PERFORM lock_account(); END"},
-	{"lock_account", `SELECT pg_advisory_lock(1), "Audit"()`},
-	{"run", "BEGIN EXECUTE $1; END"},
-	{"last_id", "SELECT lastval()"},
-	{"harmless", "BEGIN UPDATE account SET balance = 0; SET LOCAL work_mem = '1GB'; END"},
-})
+	{Name: "orders", Code: `"Audit"`},
+	{Name: "Audit", Code: "BEGIN PERFORM lock_account(); END"},
+	{Name: "lock_account", Code: `SELECT pg_advisory_lock(1), "Audit"()`},
+	{Name: "run", Code: "BEGIN EXECUTE $1; END"},
+	{Name: "last_id", Code: "SELECT lastval()"},
+	{Name: "harmless", Code: "BEGIN UPDATE account SET balance = 0; SET LOCAL work_mem = '1GB'; END"},
+}, nil)
 
 var expectedFlags = map[string]Flags{
 	"UPDATE account SET temp = 'set_config; listen' -- ; SET a = 1": 0,
@@ -57,7 +57,7 @@ func TestFlags(t *testing.T) {
 }
 
 func TestQuotedDynamicSQLCostsNothingWhileNoObjectChangesState(t *testing.T) {
-	catalog := NewCatalog([]Definition{{"route", "BEGIN EXECUTE format('INSERT INTO %I VALUES (%2$L)', a, b); END"}})
+	catalog := NewCatalog([]Definition{{Name: "route", Code: "BEGIN EXECUTE format('INSERT INTO %I VALUES (%2$L)', a, b); END"}}, nil)
 	require.Zero(t, catalog.ScanSQL([]byte("SELECT route()")).Flags)
 }
 
@@ -72,7 +72,7 @@ func FuzzScan(f *testing.F) {
 		f.Add([]byte(sql))
 	}
 	f.Fuzz(func(t *testing.T, sql []byte) {
-		catalog := NewCatalog([]Definition{{"a", string(sql)}, {"b", "a"}})
+		catalog := NewCatalog([]Definition{{Name: "a", Code: string(sql)}, {Name: "b", Code: "a"}}, nil)
 		effects := catalog.ScanSQL(append([]byte("LISTEN a;"), sql...))
 		require.True(t, effects.Has(ChangesSession))
 		require.True(t, bytes.Contains(sql, FindPrepare(sql, "a")))

@@ -15,6 +15,9 @@ import (
 //go:embed catalog.sql
 var catalogSQL string
 
+//go:embed functions.sql
+var functionsSQL string
+
 const (
 	// catalogTimeout bounds one read of the catalog, which takes about a second for 10,000 tables.
 	catalogTimeout = time.Minute
@@ -32,7 +35,7 @@ var emptyCatalog = &sqlscan.Catalog{}
 // catalogFingerprintSQL changes whenever the result of catalogSQL or readTypes may have changed. Renaming a
 // table renames its row type.
 const catalogFingerprintSQL = `
-	SELECT count(*)::text || ':' || coalesce(sum(xmin::text::bigint), 0)::text, clock_timestamp() - now() FROM (
+	SELECT count(*)::text || ':' || coalesce(sum(xmin::text::bigint), 0)::text, ` + messageLevelSQL + `, clock_timestamp() - now() FROM (
 		SELECT xmin FROM pg_proc WHERE oid >= 16384 UNION ALL SELECT xmin FROM pg_trigger
 		UNION ALL SELECT xmin FROM pg_rewrite UNION ALL SELECT xmin FROM pg_policy UNION ALL SELECT xmin FROM pg_inherits
 		UNION ALL SELECT xmin FROM pg_depend WHERE refclassid = 'pg_proc'::regclass AND refobjid >= 16384
@@ -45,6 +48,8 @@ const catalogFingerprintSQL = `
 type catalogVersion struct {
 	run         serverRun
 	fingerprint string
+	// messageLevel follows changes of client_min_messages in the configuration file.
+	messageLevel string
 }
 
 // GetCatalog returns the catalog as of the last check.
@@ -76,7 +81,7 @@ func (c *Copy) checkSince(ctx context.Context, current *monitor, requestedAt tim
 
 func (c *Copy) observeVersion(ctx context.Context, current *monitor) error {
 	startedAt, version := time.Now(), &catalogVersion{run: current.run}
-	if err := current.connection.QueryRow(ctx, catalogFingerprintSQL).Scan(&version.fingerprint, &current.scanDuration); err != nil {
+	if err := current.connection.QueryRow(ctx, catalogFingerprintSQL).Scan(&version.fingerprint, &version.messageLevel, &current.scanDuration); err != nil {
 		return err
 	}
 	if previous := c.observedVersion.Swap(version); previous == nil || *previous != *version {
@@ -103,7 +108,8 @@ func (c *Copy) refreshCatalog(ctx context.Context) error {
 	}
 	defer c.catalogLock.Release(1)
 	observedAt, version := c.observedAt.Load(), c.observedVersion.Load()
-	if loaded := c.loadedVersion.Load(); loaded != nil && *loaded == *version {
+	loaded := c.loadedVersion.Load()
+	if loaded != nil && *loaded == *version {
 		c.loadedAt.Store(observedAt)
 		return nil
 	}
@@ -114,17 +120,42 @@ func (c *Copy) refreshCatalog(ctx context.Context) error {
 		return fmt.Errorf("read function definitions: %w", err)
 	}
 	defer postgres.Close(connection)
-	rows, _ := connection.Query(ctx, catalogSQL, pgx.QueryExecModeExec)
-	definitions, err := pgx.CollectRows(rows, pgx.RowToStructByPos[sqlscan.Definition])
+	catalog, err := readCatalog(ctx, connection)
 	if err != nil {
 		return fmt.Errorf("read function definitions: %w", err)
 	}
 	types, err := readTypes(ctx, connection)
 	if err == nil {
-		c.catalog.Store(sqlscan.NewCatalog(definitions))
+		if previous := c.catalog.Swap(catalog); loaded != nil && (catalog.HasEffectsBeyond(previous) || loaded.messageLevel != version.messageLevel) {
+			c.generation.Add(1)
+		}
 		c.types.Store(types)
 		c.loadedVersion.Store(version)
 		c.loadedAt.Store(observedAt)
 	}
 	return err
 }
+
+// readCatalog reads the versions first, so that no definition is older than its version.
+func readCatalog(ctx context.Context, connection *pgx.Conn) (*sqlscan.Catalog, error) {
+	var function sqlscan.Function
+	var name string
+	functions := map[string]sqlscan.Function{}
+	rows, _ := connection.Query(ctx, functionsSQL, pgx.QueryExecModeExec)
+	if _, err := pgx.ForEachRow(rows, []any{&name, &function.Version, &function.IsReplaceable}, func() error {
+		functions[name] = function
+		return nil
+	}); err != nil {
+		return nil, err
+	}
+	rows, _ = connection.Query(ctx, catalogSQL, pgx.QueryExecModeExec)
+	definitions, err := pgx.CollectRows(rows, pgx.RowToStructByPos[sqlscan.Definition])
+	if err != nil {
+		return nil, err
+	}
+	return sqlscan.NewCatalog(definitions, functions), nil
+}
+
+// IsOutdated reports whether the connection may hold state that an older catalog did not reveal, or has another
+// DefaultMessageLevel by now.
+func (c *Connection) IsOutdated() bool { return c.generation != c.source.generation.Load() }

@@ -1,4 +1,4 @@
--- Returns (name, code) for sqlscan.Definition. Object IDs below 16384 are built in. Nothing here locks a user's table.
+-- Returns the rows of sqlscan.Definition. Object IDs below 16384 are built in. Nothing here locks a user's table.
 -- The code 'EXECUTE unknown' stands for any SQL, and 'LOAD $$$$' for state in a library's memory.
 WITH user_function AS (
     SELECT p.*, lanname, coalesce(extname, '') AS extension
@@ -31,10 +31,10 @@ SELECT proname::text, CASE
     WHEN provolatile = 'v' AND prorettype <> ALL ('{uuid,internal,language_handler,fdw_handler,index_am_handler}'::regtype[])
         AND 'internal'::regtype <> ALL (proargtypes)
         AND extension NOT IN ('pgcrypto', 'moddatetime', 'insert_username', 'autoinc', 'lo', 'tcn', 'pg_stat_statements') THEN 'EXECUTE unknown'
-    ELSE '' END
+    ELSE '' END, false
 FROM user_function
 UNION
-SELECT name, quote_ident(coalesce(f.proname, c.relname))
+SELECT name, quote_ident(coalesce(f.proname, c.relname)), catalog = ANY ('{pg_trigger,pg_attrdef,pg_constraint,pg_class}'::regclass[])
 FROM dependent
 JOIN pg_depend d ON (d.classid, d.objid) = (catalog, object)
 LEFT JOIN user_function f ON (d.refclassid, d.refobjid) = ('pg_proc'::regclass, f.oid)
@@ -47,15 +47,15 @@ UNION
 SELECT name, format('%I(%s, unknown, unknown)', proname, coalesce(quote_literal((
     SELECT string_agg(chr(byte::int & 255), '' ORDER BY index)
     FROM string_to_table(split_part(split_part(call, '[ ', 2), ' ]', 1), ' ') WITH ORDINALITY AS bytes (byte, index)
-    WHERE index > 4 AND byte <> '0' AND split_part(call, '{', 2) LIKE 'CONST :consttype 25 %[ %')), 'unknown'))
+    WHERE index > 4 AND byte <> '0' AND split_part(call, '{', 2) LIKE 'CONST :consttype 25 %[ %')), 'unknown')), false
 FROM dependent, string_to_table(tree, ':funcid ') AS call
 JOIN pg_proc ON oid::text = split_part(call, ' ', 1) AND oid < 16384
 WHERE proname ~ '^(set_config|current_setting|setseed|currval|lastval|pg_(try_)?advisory_(un)?lock|query_to_xml)'
 UNION
 -- A statement also reaches the children of a table, and the tables whose foreign keys have an action.
-SELECT parent.relname::text, quote_ident(child.relname)
+SELECT parent.relname::text, quote_ident(child.relname), is_action
 FROM (
-    SELECT inhparent, inhrelid FROM pg_inherits
-    UNION SELECT confrelid, conrelid FROM pg_constraint WHERE confupdtype IN ('c', 'n', 'd') OR confdeltype IN ('c', 'n', 'd')
-) AS edge (parent_oid, child_oid)
+    SELECT inhparent, inhrelid, false FROM pg_inherits
+    UNION SELECT confrelid, conrelid, true FROM pg_constraint WHERE confupdtype IN ('c', 'n', 'd') OR confdeltype IN ('c', 'n', 'd')
+) AS edge (parent_oid, child_oid, is_action)
 JOIN pg_class parent ON parent.oid = parent_oid AND parent.relkind NOT IN ('i', 'I') JOIN pg_class child ON child.oid = child_oid

@@ -45,8 +45,9 @@ type Connection struct {
 	Socket *socket.Conn
 	run    serverRun
 	// tlsConfig is nil for a plaintext connection.
-	tlsConfig *tls.Config
-	source    *Copy
+	tlsConfig  *tls.Config
+	source     *Copy
+	generation uint64
 }
 
 // Connect logs in to the current primary server of the copy, once that satisfies requirement. A refused
@@ -93,7 +94,7 @@ func (c *Copy) openConnection(ctx context.Context, verified *monitor, login Logi
 	if login.IsMigrationRole {
 		login.Password = c.config.Password
 	}
-	connection := &Connection{run: verified.run, tlsConfig: verified.tlsConfig, source: c, Parameters: map[string]string{}}
+	connection := &Connection{run: verified.run, tlsConfig: verified.tlsConfig, source: c, generation: c.generation.Load(), Parameters: map[string]string{}}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	c.registerConnection(connection, cancel)

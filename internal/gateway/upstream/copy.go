@@ -79,6 +79,8 @@ type Copy struct {
 	// catalog and types are at least as recent as loadedVersion. catalogLock serializes their updates.
 	observedVersion, loadedVersion atomic.Pointer[catalogVersion]
 	catalogLock                    *semaphore.Weighted
+	// generation counts the catalog changes that outdate every Connection.
+	generation atomic.Uint64
 	// observedAt and loadedAt are times at which the two versions were current.
 	observedAt, loadedAt atomic.Pointer[time.Time]
 
