@@ -125,12 +125,16 @@ func (p *poller) runHandlerLocked(c *Conn) (isDetached bool) {
 	events := c.pendingEvents
 	c.pendingEvents, c.isPending = 0, false
 	p.mutex.Unlock()
-	c.isOnWorker.Store(true)
-	hasMoreInput := c.handleEvents(events)
-	isDetached = !c.isOnWorker.Swap(false)
-	if hasMoreInput {
-		// The new edge puts a bulk transfer behind the connections that the kernel has not yet reported.
-		c.requestEvent()
+	if handler := c.recordEvents(events); handler == nil {
+		notify(c.readable)
+	} else {
+		c.isOnWorker.Store(true)
+		err := handler.HandleInput()
+		for err == nil {
+			err = handler.HandleInput()
+		}
+		isDetached = !c.isOnWorker.Swap(false)
+		c.finishHandler(err)
 	}
 	p.mutex.Lock()
 	if c.isScheduled = false; c.isPending {

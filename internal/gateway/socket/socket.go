@@ -113,38 +113,28 @@ func (c *Conn) Detach() {
 // IsOnWorker reports whether the handler is running and has not called Detach.
 func (c *Conn) IsOnWorker() bool { return c.isOnWorker.Load() }
 
-func (c *Conn) handleEvents(events uint32) (hasMoreInput bool) {
+// recordEvents returns the handler that must consume the input, or nil outside Serve.
+func (c *Conn) recordEvents(events uint32) Handler {
 	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	c.isReadable, c.hasEnded, c.mayRead = c.isReadable || events != 0, c.hasEnded || events&endEvents != 0, true
-	handler := c.handler
-	c.mutex.Unlock()
-	if handler == nil {
-		notify(c.readable)
-		return false
-	}
-	err := handler.HandleInput()
-	for err == nil {
-		err = handler.HandleInput()
-	}
+	return c.handler
+}
+
+// finishHandler follows each run of the handler, which ended with err.
+func (c *Conn) finishHandler(err error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	switch {
 	case errors.Is(err, unix.EAGAIN):
-		return c.isReadable
+		if c.isReadable && c.isOpen {
+			// The new edge puts a bulk transfer behind the connections that the kernel has not yet reported.
+			_ = c.poller.register(unix.EPOLL_CTL_MOD, c)
+		}
 	case errors.Is(err, ErrSuspended):
 	default:
 		c.handler = nil
 		c.result <- err
-	}
-	return false
-}
-
-// requestEvent makes epoll report the connection again if it is still readable.
-func (c *Conn) requestEvent() {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.isOpen {
-		_ = c.poller.register(unix.EPOLL_CTL_MOD, c)
 	}
 }
 

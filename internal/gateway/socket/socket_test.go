@@ -66,3 +66,21 @@ func TestServeEchoesEveryByteAndSeesTheEndOfTheStream(t *testing.T) {
 		}
 	}
 }
+
+// A login that saw itself on a worker would suspend instead of waiting for its permit, and nothing would resume it.
+func TestBlockingReaderIsNeverOnAWorker(t *testing.T) {
+	client, server := connectPair(t, "tcp", "127.0.0.1:0")
+	defer func() { _ = server.Close() }()
+	buffer := make([]byte, 1)
+	for range 2000 {
+		_, err := client.Write(buffer)
+		require.NoError(t, err)
+		for range 10_000 {
+			if server.IsOnWorker() {
+				t.Fatal("IsOnWorker is true outside Serve")
+			}
+		}
+		_, err = server.Read(buffer)
+		require.NoError(t, err)
+	}
+}
