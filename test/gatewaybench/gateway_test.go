@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -36,11 +37,31 @@ const (
 	password      = "benchmark"
 	schemaSQL     = `CREATE TABLE account AS SELECT id, id * 3 AS balance FROM generate_series(1, 100000) id;
 		ALTER TABLE account ADD PRIMARY KEY (id); VACUUM ANALYZE account;
+		CREATE FUNCTION get_balance(int) RETURNS int LANGUAGE plpgsql STABLE AS 'BEGIN RETURN (SELECT balance FROM account WHERE id = $1); END';
 		CREATE ROLE :role LOGIN PASSWORD :'verifier'; GRANT SELECT ON account TO :role`
-	// script reads skewed keys. A wrong answer divides by zero, which aborts the run.
-	script = `\set id random_exponential(1, 100000, 10)
-SELECT balance FROM account WHERE id = :id \gset
+	lookupSQL = "SELECT balance FROM account WHERE id = :id"
+	// scriptFormat runs a query for skewed keys. A wrong answer divides by zero, which aborts the run.
+	scriptFormat = `\set id random_exponential(1, 100000, 10)
+%s \gset
 \set check 1 / CASE WHEN :balance = 3 * :id THEN 1 ELSE 0 END
+`
+	pgBouncerFormat = `[databases]
+* = host=%s port=%d
+[pgbouncer]
+listen_addr = 127.0.0.1
+listen_port = %d
+so_reuseport = 1
+unix_socket_dir =
+auth_type = scram-sha-256
+auth_file = users.txt
+pool_mode = transaction
+default_pool_size = %d
+max_client_conn = %d
+log_connections = 0
+log_disconnections = 0
+client_tls_sslmode = allow
+client_tls_cert_file = %s
+client_tls_key_file = %s
 `
 )
 
@@ -52,11 +73,13 @@ var (
 
 func TestMain(m *testing.M) { os.Exit(harness.RunTests(m)) }
 
-// proxy is a process under test.
+// proxy is a set of processes under test that listen on one address.
 type proxy struct {
-	processID int
-	dsn       url.URL
+	processIDs []int
+	dsn        url.URL
 }
+
+type workload struct{ name, protocol, sslMode, sql string }
 
 func BenchmarkSelect(b *testing.B) {
 	// Child processes inherit the raised open file limit only after an explicit Setrlimit.
@@ -65,18 +88,22 @@ func BenchmarkSelect(b *testing.B) {
 	require.NoError(b, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &limit))
 	cluster := harness.Start(b, harness.Options{InitSQL: schemaSQL, Variables: []string{"role=" + role, "verifier=" + buildVerifier(b)}})
 	cluster.InjectFault("kill", gatewayNode)
-	for _, workload := range []struct{ name, protocol, sslMode string }{
-		{"simple", "simple", "disable"}, {"extended", "extended", "disable"}, {"prepared", "prepared", "disable"}, {"tls", "simple", "require"},
+	for _, load := range []workload{
+		{"simple", "simple", "disable", lookupSQL},
+		{"extended", "extended", "disable", lookupSQL},
+		{"prepared", "prepared", "disable", lookupSQL},
+		{"tls", "simple", "require", lookupSQL},
+		{"function", "simple", "disable", "SELECT get_balance(:id) AS balance"},
 	} {
-		// PgBouncer supports prepared statements only from version 1.21.
-		if workload.protocol != "prepared" {
-			b.Run(workload.name+"/pgbouncer", func(b *testing.B) {
-				measureProxy(b, startPgBouncer(b, cluster), workload.protocol, workload.sslMode)
-			})
-		}
-		for _, coreCount := range []int{1, 4, 0} {
-			b.Run(fmt.Sprint(workload.name, "/gateway-GOMAXPROCS=", coreCount), func(b *testing.B) {
-				measureProxy(b, startGateway(b, cluster, coreCount), workload.protocol, workload.sslMode)
+		for _, coreCount := range slices.Compact([]int{1, min(4, runtime.NumCPU()), runtime.NumCPU()}) {
+			// PgBouncer supports prepared statements only from version 1.21.
+			if load.protocol != "prepared" {
+				b.Run(fmt.Sprint(load.name, "/pgbouncer-processes=", coreCount), func(b *testing.B) {
+					measureProxy(b, startPgBouncer(b, cluster, coreCount), load)
+				})
+			}
+			b.Run(fmt.Sprint(load.name, "/gateway-GOMAXPROCS=", coreCount), func(b *testing.B) {
+				measureProxy(b, startGateway(b, cluster, coreCount), load)
 			})
 		}
 	}
@@ -90,16 +117,17 @@ func buildVerifier(b *testing.B) string {
 	return scram.Verifier{IterationCount: 1, Salt: salt, StoredKey: sha256.Sum256(keys.ClientKey[:]), ServerKey: keys.ServerKey}.String()
 }
 
-// startGateway runs the cluster's gateway node on coreCount cores, or on all if coreCount is 0.
+// startGateway runs the cluster's gateway node on coreCount cores.
 func startGateway(b *testing.B, cluster *harness.Cluster, coreCount int) proxy {
 	command := exec.CommandContext(b.Context(), harness.GetBinaryPath(), "node", "--name", gatewayNode, "--config", cluster.ConfigPath)
 	command.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", coreCount))
 	dsn, err := url.Parse(cluster.GetGatewayDSN(0))
 	require.NoError(b, err)
-	return startProxy(b, command, *dsn)
+	return waitForProxy(b, []int{startProcess(b, command, "gateway routes to primary")}, *dsn)
 }
 
-func startPgBouncer(b *testing.B, cluster *harness.Cluster) proxy {
+// startPgBouncer runs processCount processes, which divide the gateway's pool size and share one port.
+func startPgBouncer(b *testing.B, cluster *harness.Cluster, processCount int) proxy {
 	configuration, err := config.Load(cluster.ConfigPath)
 	require.NoError(b, err)
 	identity, err := pki.Load(configuration.SecretsDirectory, gatewayNode)
@@ -112,49 +140,50 @@ func startPgBouncer(b *testing.B, cluster *harness.Cluster) proxy {
 	require.NoError(b, err)
 	b.Cleanup(port.Release)
 
-	directory := b.TempDir()
-	command := exec.CommandContext(b.Context(), "pgbouncer", "pgbouncer.ini")
-	if os.Geteuid() == 0 {
-		command.Args = append(command.Args, "--user=nobody")
+	poolSize := configuration.Gateway.PoolSize
+	if processCount > poolSize {
+		b.Skipf("%d processes cannot share %d server connections", processCount, poolSize)
 	}
-	command.Dir = directory
-	for name, content := range map[string]string{
-		"users.txt": fmt.Sprintf("%q %q\n", role, buildVerifier(b)),
-		"pgbouncer.ini": fmt.Sprintf(`[databases]
-* = host=%s port=%d
-[pgbouncer]
-listen_addr = 127.0.0.1
-listen_port = %d
-unix_socket_dir =
-auth_type = scram-sha-256
-auth_file = users.txt
-pool_mode = transaction
-default_pool_size = %d
-max_client_conn = %d
-log_connections = 0
-log_disconnections = 0
-client_tls_sslmode = allow
-client_tls_cert_file = %s
-client_tls_key_file = %s
-`, server.Host, server.Port, port.Number, configuration.Gateway.PoolSize, configuration.Gateway.MaxClients, identity.CertificateFile, identity.KeyFile),
-	} {
-		require.NoError(b, os.WriteFile(filepath.Join(directory, name), []byte(content), 0o600))
+	var processIDs []int
+	for index := range processCount {
+		command := exec.CommandContext(b.Context(), "pgbouncer", "pgbouncer.ini")
+		if os.Geteuid() == 0 {
+			command.Args = append(command.Args, "--user=nobody")
+		}
+		command.Dir = b.TempDir()
+		for name, content := range map[string]string{
+			"users.txt": fmt.Sprintf("%q %q\n", role, buildVerifier(b)),
+			"pgbouncer.ini": fmt.Sprintf(pgBouncerFormat, server.Host, server.Port, port.Number, (poolSize+index)/processCount,
+				configuration.Gateway.MaxClients, identity.CertificateFile, identity.KeyFile),
+		} {
+			require.NoError(b, os.WriteFile(filepath.Join(command.Dir, name), []byte(content), 0o600))
+		}
+		processIDs = append(processIDs, startProcess(b, command, "process up"))
 	}
 	dsn.Host = fmt.Sprint("127.0.0.1:", port.Number)
-	return startProxy(b, command, *dsn)
+	return waitForProxy(b, processIDs, *dsn)
 }
 
-func startProxy(b *testing.B, command *exec.Cmd, dsn url.URL) proxy {
+// startProcess returns the process ID of command, once its log contains readyText.
+func startProcess(b *testing.B, command *exec.Cmd, readyText string) int {
 	logPath := filepath.Join(b.TempDir(), "proxy.log")
 	child, err := process.Start(command, logPath, syscall.SIGKILL)
 	require.NoError(b, err)
 	b.Cleanup(child.Kill)
+	harness.WaitUntil(b, "the proxy's log contains "+readyText, func() bool {
+		log := process.ReadLogTail(logPath, 10_000)
+		require.True(b, child.IsRunning(), log)
+		return strings.Contains(log, readyText)
+	})
+	return child.PID()
+}
+
+func waitForProxy(b *testing.B, processIDs []int, dsn url.URL) proxy {
 	harness.WaitUntil(b, "the proxy accepts connections", func() bool {
-		require.True(b, child.IsRunning(), process.ReadLogTail(logPath, 2000))
 		return harness.RunProgram(b.Context(), findProgram(b, "pg_isready"), "--dbname", dsn.String()).ExitStatus == 0
 	})
 	dsn.User = url.UserPassword(role, password)
-	return proxy{child.PID(), dsn}
+	return proxy{processIDs, dsn}
 }
 
 func findProgram(b *testing.B, name string) string {
@@ -164,20 +193,23 @@ func findProgram(b *testing.B, name string) string {
 }
 
 // measureProxy reports throughput and CPU use between two of pgbench's progress lines, which excludes logins.
-func measureProxy(b *testing.B, target proxy, protocol, sslMode string) {
-	target.dsn.RawQuery = "sslmode=" + sslMode
-	command := exec.CommandContext(b.Context(), findProgram(b, "pgbench"), "--no-vacuum", "--file=-", "--jobs=12", "--progress=1", "--protocol="+protocol,
+func measureProxy(b *testing.B, target proxy, load workload) {
+	target.dsn.RawQuery = "sslmode=" + load.sslMode
+	command := exec.CommandContext(b.Context(), findProgram(b, "pgbench"), "--no-vacuum", "--file=-", "--jobs=12", "--progress=1", "--protocol="+load.protocol,
 		"--client="+strconv.Itoa(*clientCount), "--time=3600", target.dsn.String())
 	if *rate > 0 {
 		command.Args = slices.Insert(command.Args, 1, "--rate="+strconv.Itoa(*rate))
 	}
 	var output strings.Builder
-	command.Stdin, command.Stdout = strings.NewReader(script), &output
+	command.Stdin, command.Stdout = strings.NewReader(fmt.Sprintf(scriptFormat, load.sql)), &output
 	progress, err := command.StderrPipe()
 	require.NoError(b, err)
 	require.NoError(b, command.Start())
 
-	type sample struct{ seconds, transactionCount, cpuSeconds float64 }
+	type sample struct {
+		seconds, transactionCount, cpuSeconds float64
+		residentSize                          int
+	}
 	var samples []sample
 	var latest sample
 	for lines := bufio.NewScanner(progress); lines.Scan(); {
@@ -185,7 +217,8 @@ func measureProxy(b *testing.B, target proxy, protocol, sslMode string) {
 		if _, err := fmt.Sscanf(lines.Text(), "progress: %f s, %f tps", &seconds, &rate); err != nil {
 			b.Fatal(lines.Text())
 		}
-		latest = sample{seconds, latest.transactionCount + rate*(seconds-latest.seconds), readProcessStatus(b, target).CPUTime()}
+		cpuSeconds, residentSize := readUsage(b, target)
+		latest = sample{seconds, latest.transactionCount + rate*(seconds-latest.seconds), cpuSeconds, residentSize}
 		if samples = append(samples, latest); len(samples) == warmupSeconds+*measuredSeconds {
 			// SIGALRM is how pgbench learns that --time has passed.
 			require.NoError(b, command.Process.Signal(syscall.SIGALRM))
@@ -198,13 +231,17 @@ func measureProxy(b *testing.B, target proxy, protocol, sslMode string) {
 	b.ReportMetric(0, "ns/op")
 	b.ReportMetric(transactionCount/(last.seconds-first.seconds), "tps")
 	b.ReportMetric(transactionCount/(last.cpuSeconds-first.cpuSeconds), "tps/core")
-	b.ReportMetric(float64(readProcessStatus(b, target).ResidentMemory())/(1<<20), "resident-MiB")
+	b.ReportMetric(float64(last.residentSize)/(1<<20), "resident-MiB")
 }
 
-func readProcessStatus(b *testing.B, target proxy) procfs.ProcStat {
-	entry, err := procfs.NewProc(target.processID)
-	require.NoError(b, err)
-	status, err := entry.Stat()
-	require.NoError(b, err)
-	return status
+// readUsage returns the total CPU time and resident memory of the proxy's processes.
+func readUsage(b *testing.B, target proxy) (cpuSeconds float64, residentSize int) {
+	for _, processID := range target.processIDs {
+		entry, err := procfs.NewProc(processID)
+		require.NoError(b, err)
+		status, err := entry.Stat()
+		require.NoError(b, err)
+		cpuSeconds, residentSize = cpuSeconds+status.CPUTime(), residentSize+status.ResidentMemory()
+	}
+	return cpuSeconds, residentSize
 }
