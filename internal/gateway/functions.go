@@ -20,8 +20,10 @@ type functionCheck struct {
 }
 
 // pipelineFunctionCheckLocked saves the check's round trip if the batch that ends with frame is a whole transaction.
-func (s *session) pipelineFunctionCheckLocked(frame *wire.Frame) {
-	if s.batchCount == 0 && endsWithReady(frame.Type) && frame.RemainingSize == 0 && !s.effects.Has(sqlscan.AwaitsClient) && len(s.reader.Buffered()) == 0 {
+func (s *session) pipelineFunctionCheckLocked(frame *wire.Frame, isFirstMessage bool) {
+	// After an error, the server skips a Query that follows extended-protocol messages.
+	endsBatch := frame.Type == wire.Sync || frame.Type == wire.Query && isFirstMessage
+	if endsBatch && s.batchCount == 0 && !s.effects.Has(sqlscan.AwaitsClient) && len(s.reader.Buffered()) == 0 {
 		s.serverOutput = s.appendFunctionCheckLocked(s.serverOutput)
 	}
 }

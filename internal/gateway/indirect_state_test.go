@@ -132,9 +132,9 @@ func TestFunctionCreatedWhileTheGatewayHadNoConnectionsIsTracked(t *testing.T) {
 // BenchmarkSessionTracking compares one client's statements through the gateway with direct ones.
 func BenchmarkSessionTracking(b *testing.B) {
 	server := pgtest.Start(b)
-	pgtest.Exec(b, server.DSN(), indirectSchemaSQL)
+	pgtest.Exec(b, server.DSN(), indirectSchemaSQL+"; CREATE FUNCTION get_one() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN 1; END'")
 	f := startGateway(b, server, server.DSN(), server.DSN())
-	for _, sql := range []string{"SELECT 1", "SET app.tenant = x", "SELECT set_tenant()", "SELECT run('SELECT 1')"} {
+	for _, sql := range []string{"SELECT 1", "SELECT get_one()", "SET app.tenant = x", "SELECT set_tenant()", "SELECT run('SELECT 1')"} {
 		for name, client := range map[string]*pgx.Conn{"direct": pgtest.Connect(b, server.DSN()), "gateway": f.connectClient()} {
 			b.Run(sql+"/"+name, func(b *testing.B) {
 				for b.Loop() {

@@ -75,6 +75,7 @@ func matchOccurrence(prefix string, count int) func(string) bool {
 func generateBatch(random *rand.Rand, names *[]string) []pgproto3.FrontendMessage {
 	statements := []string{
 		"SELECT 1", "SELECT 2", "SELECT 3", "SELECT generate_series(1, 3)", "SELECT 1/(random()*0)::int", "SELECT missing", "",
+		"SELECT get_one()", "SELECT missing()",
 		"BEGIN", "COMMIT", "ROLLBACK", "SET work_mem = '5MB'", "RESET work_mem", "SHOW work_mem",
 	}
 	chooseSQL := func() string { return statements[random.IntN(len(statements))] }
@@ -106,6 +107,7 @@ func generateBatch(random *rand.Rand, names *[]string) []pgproto3.FrontendMessag
 
 func TestRandomPipelinesGetTheSameResponsesAsFromPostgreSQL(t *testing.T) {
 	f := startFixture(t, withPoolSize(1), func(settings *config.Gateway) { settings.MaxPreparedStatements = 3 })
+	f.executeAtBothSites("CREATE FUNCTION get_one() RETURNS int RETURN 1")
 	type clientPair struct {
 		direct, pooled rawClient
 		names          []string

@@ -87,7 +87,8 @@ func (s *session) handleRequestLocked(frame *wire.Frame) error {
 	if err := s.decodeMessageLocked(frame, &message); err != nil {
 		return err
 	}
-	if s.requests.isBetweenBatches() || s.isSettling {
+	isFirstMessage := s.requests.isBetweenBatches() || s.isSettling
+	if isFirstMessage {
 		hadPermit, transactionCount := s.permit != nil, s.transactionCount
 		if err := s.beginBatchLocked(frame, message.effects.Flags); err != nil {
 			return s.handleBeginFailureLocked(frame.Type, err)
@@ -116,7 +117,7 @@ func (s *session) handleRequestLocked(frame *wire.Frame) error {
 		s.forwardFrameLocked(frame)
 	}
 	if s.effects.Has(sqlscan.CallsFunction) {
-		s.pipelineFunctionCheckLocked(frame)
+		s.pipelineFunctionCheckLocked(frame, isFirstMessage)
 	}
 	return nil
 }

@@ -70,8 +70,12 @@ func (c *Catalog) AddCallEffects(effects *Effects) {
 	}
 }
 
-// scanParenthesis handles a parenthesis after name. introducer is the token before name and its schema.
-func (s *scanner) scanParenthesis(name []byte, introducer token) {
+// scanParenthesis handles a parenthesis after previous. name is the latest identifier, and introducer the token
+// before it and its schema.
+func (s *scanner) scanParenthesis(name []byte, previous, introducer token) {
+	if s.hasOtherCommand = true; !previous.isIdentifier() {
+		return
+	}
 	if _, isKnown := s.catalog.functions[string(name)]; !isKnown && s.catalog.functions != nil &&
 		!introducer.isKeyword("into", "as", "with", "recursive", "copy", "table", "references", "execute", "prepare") {
 		s.addCall(name, introducer, CallsFunction)

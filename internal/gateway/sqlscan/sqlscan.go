@@ -162,11 +162,8 @@ func (s *scanner) scanText(text []byte, depth int) {
 			}
 			return
 		case tokenString:
-			if len(current.text) == len(MessageLevelSetting) && strings.EqualFold(string(current.text), MessageLevelSetting) {
-				s.scanMessageLevel(input)
-			}
 			earlierFlags := s.effects.Flags
-			if s.scanString(current, depth, command); depth > 0 {
+			if s.scanString(current, depth, command, input); depth > 0 {
 				// A message such as 'Reset failed.' must not pin the session.
 				stringFlags |= s.effects.Flags & ChangesHiddenState
 				s.effects.Flags &^= ChangesHiddenState &^ earlierFlags
@@ -179,28 +176,17 @@ func (s *scanner) scanText(text []byte, depth int) {
 			if precedesStatement(previous, depth) {
 				command = current
 				s.scanCommand(name, input)
-				// The statement is refused, so a string that only resembles it must not count.
-				if string(name) == "explain" && depth == 0 && !s.hasBackslashEscapes {
-					s.scanExplain(input)
-				}
-				if depth == 0 && current.isKeyword("begin", "start", "copy") {
-					s.effects.Flags |= AwaitsClient
-				}
-				s.hasTransactionEnd = s.hasTransactionEnd || depth == 0 && current.isKeyword("commit", "rollback", "abort", "end")
+				s.scanTopLevelCommand(name, depth, input)
 			}
 			if string(name) == "execute" && current.kind == tokenWord {
 				if s.effects.Flags |= ExecutesPrepared; depth > 0 {
 					s.scanDynamicSQL(input)
 				}
 			}
-			s.scanIdentifier(name, previous, input)
-			if object := s.catalog.effectsByName[string(name)]; object != nil {
-				s.effects.inheritEffects(object)
-				s.addCall(name, introducer, object.Flags&callFlags)
-			}
+			s.scanIdentifier(name, previous, introducer, input)
 		case tokenParameter, tokenSymbol:
-			if s.hasOtherCommand = s.hasOtherCommand || current.isSymbol('('); current.isSymbol('(') && previous.isIdentifier() {
-				s.scanParenthesis(name, introducer)
+			if current.isSymbol('(') {
+				s.scanParenthesis(name, previous, introducer)
 			}
 		}
 		previous = current
@@ -212,8 +198,11 @@ func precedesStatement(previous token, depth int) bool {
 		depth > 0 && previous.isKeyword("begin", "then", "else", "loop")
 }
 
-func (s *scanner) scanString(literal token, depth int, command token) {
+func (s *scanner) scanString(literal token, depth int, command token, rest lexer) {
 	text := literal.text
+	if len(text) == len(MessageLevelSetting) && strings.EqualFold(string(text), MessageLevelSetting) {
+		s.scanMessageLevel(rest)
+	}
 	if string(text) == WritePositionSetting {
 		s.effects.Flags |= ReadsWritePosition
 	}
@@ -265,7 +254,25 @@ func (s *scanner) scanCommand(command []byte, rest lexer) {
 	}
 }
 
-func (s *scanner) scanIdentifier(name []byte, previous token, rest lexer) {
+// scanTopLevelCommand ignores procedural code, in which BEGIN and END delimit blocks.
+func (s *scanner) scanTopLevelCommand(command []byte, depth int, rest lexer) {
+	if depth > 0 {
+		return
+	}
+	switch string(command) {
+	case "begin", "start", "copy":
+		s.effects.Flags |= AwaitsClient
+	case "commit", "rollback", "abort", "end":
+		s.hasTransactionEnd = true
+	case "explain":
+		// The statement is refused, so a string that only resembles it must not count.
+		if !s.hasBackslashEscapes {
+			s.scanExplain(rest)
+		}
+	}
+}
+
+func (s *scanner) scanIdentifier(name []byte, previous, introducer token, rest lexer) {
 	switch string(name) {
 	case "set_config":
 		s.scanSetConfig(rest)
@@ -296,6 +303,10 @@ func (s *scanner) scanIdentifier(name []byte, previous token, rest lexer) {
 		s.effects.Flags |= LocksUnusedSequence
 	case "insert", "update", "delete", "merge", "copy", "truncate":
 		s.hasWriteKeyword = true
+	}
+	if object := s.catalog.effectsByName[string(name)]; object != nil {
+		s.effects.inheritEffects(object)
+		s.addCall(name, introducer, object.Flags&callFlags)
 	}
 }
 
