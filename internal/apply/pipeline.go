@@ -116,7 +116,7 @@ func Run(ctx context.Context, options Options, feed func(context.Context, *Pipel
 		return err
 	}
 	p.idleSessions = []*session{first}
-	if p.converter, err = loadConverter(p.ctx, first.conn); err != nil {
+	if p.converter, err = loadConverter(p.ctx, first.conn, options.Start.State); err != nil {
 		return err
 	}
 	if err := feed(p.ctx, p); err != nil {

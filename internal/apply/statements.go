@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"lagproof.dev/lagproof/internal/change"
+	"lagproof.dev/lagproof/internal/postgres"
 	"lagproof.dev/lagproof/internal/tablesql"
 )
 
@@ -27,11 +28,42 @@ const minCopyRowCount = 64
 // minTypedRowCount is the number of updated rows from which binary values are worth a second prepared statement.
 const minTypedRowCount = 64
 
-// appendNetStatements appends deletes, then updates, then inserts, so that unique values are released before they are reused.
+const (
+	// toastThreshold is about the size from which PostgreSQL compresses a row.
+	toastThreshold = 2000
+	// minLZ4ByteCount is the total size of such rows from which LZ4 saves more time than changing the setting takes.
+	minLZ4ByteCount = 32 << 10
+)
+
+// appendNetStatements appends the statements that write netChanges. Large rows get LZ4, because the default, pglz,
+// takes several times as long as the rest of the write.
 func (t *table) appendNetStatements(statements []*statement, netChanges []*netChange, mode insertMode) []*statement {
-	if !t.hasKey() {
-		return t.appendKeylessStatements(statements, netChanges)
+	usesLZ4 := t.allowsLZ4 && countCompressibleBytes(netChanges) >= minLZ4ByteCount
+	if usesLZ4 {
+		statements = append(statements, &statement{table: t, sql: postgres.UseLZ4SQL})
 	}
+	if t.hasKey() {
+		statements = t.appendKeyedStatements(statements, netChanges, mode)
+	} else {
+		statements = t.appendKeylessStatements(statements, netChanges)
+	}
+	if usesLZ4 {
+		statements = append(statements, &statement{table: t, sql: postgres.ResetCompressionSQL})
+	}
+	return statements
+}
+
+func countCompressibleBytes(netChanges []*netChange) (byteCount int) {
+	for _, next := range netChanges {
+		if len(next.row) > toastThreshold {
+			byteCount += len(next.row)
+		}
+	}
+	return byteCount
+}
+
+// appendKeyedStatements appends deletes, then updates, then inserts, so that unique values are released before they are reused.
+func (t *table) appendKeyedStatements(statements []*statement, netChanges []*netChange, mode insertMode) []*statement {
 	var deletedKeys, quarantinedKeys tablesql.InputRows
 	var updatedRows, insertedRows []change.Tuple
 	var key []change.Value

@@ -12,6 +12,7 @@ import (
 
 	"lagproof.dev/lagproof/internal/catalog"
 	"lagproof.dev/lagproof/internal/change"
+	"lagproof.dev/lagproof/internal/control"
 	"lagproof.dev/lagproof/internal/postgres"
 	"lagproof.dev/lagproof/internal/tablesql"
 )
@@ -28,6 +29,8 @@ type table struct {
 	hasIdentityValue bool
 	// hasCanonicalKey is true if equal keys certainly have the same text.
 	hasCanonicalKey bool
+	// allowsLZ4 is true if no index of the table can tell how a value is compressed.
+	allowsLZ4 bool
 
 	// sqlCache maps a sqlKey to the text of its statement.
 	sqlCache sync.Map
@@ -76,6 +79,8 @@ type converter struct {
 	// tables caches definitions until the next schema change. It holds nil for a table that does not exist.
 	tables   map[change.TableName]*table
 	mappings map[*change.Relation]*columnMapping
+	// hasAllIndexes is false while the copy may lack an index that the initial copy deferred.
+	hasAllIndexes bool
 
 	streamValues, oldValues, newValues, keyValues []change.Value
 	keyBuffer                                     []byte
@@ -91,16 +96,22 @@ type columnMapping struct {
 // maxColumnMappings bounds a cache whose keys are pointers that the log reader keeps replacing.
 const maxColumnMappings = 4096
 
-func loadConverter(ctx context.Context, querier postgres.Querier) (*converter, error) {
+func loadConverter(ctx context.Context, querier postgres.Querier, state control.State) (*converter, error) {
 	definitions, err := catalog.LoadTables(ctx, querier, nil)
 	if err != nil {
 		return nil, err
 	}
-	c := &converter{tables: map[change.TableName]*table{}, mappings: map[*change.Relation]*columnMapping{}}
+	c := &converter{tables: map[change.TableName]*table{}, mappings: map[*change.Relation]*columnMapping{}, hasAllIndexes: state == control.StateStreaming}
 	for _, definition := range definitions {
-		c.tables[definition.Name] = newTable(definition)
+		c.addTable(definition)
 	}
 	return c, nil
+}
+
+func (c *converter) addTable(definition *catalog.Table) {
+	added := newTable(definition)
+	added.allowsLZ4 = c.hasAllIndexes && !definition.HasCompressibleIndex
+	c.tables[definition.Name] = added
 }
 
 // findTable returns nil if the copy has no such table. Reading only the tables that the log writes keeps
@@ -122,12 +133,10 @@ func (p *Pipeline) findTable(name change.TableName) (_ *table, err error) {
 	if err != nil {
 		return nil, err
 	}
-	var target *table
-	if definition != nil {
-		target = newTable(definition)
+	if p.converter.tables[name] = nil; definition != nil {
+		p.converter.addTable(definition)
 	}
-	p.converter.tables[name] = target
-	return target, nil
+	return p.converter.tables[name], nil
 }
 
 // getMapping takes the result of findTable for the relation.

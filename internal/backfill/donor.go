@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -41,12 +40,6 @@ const versionsQuery = `
 	)::text, 'UTF8')), 'hex')
 	FROM unnest($1::text[]) WITH ORDINALITY AS requested (table_name, ordinal) LEFT JOIN pg_class ON oid = to_regclass(table_name)
 	ORDER BY ordinal`
-
-// compressibleIndexesQuery lists the tables with sourceTable.HasCompressibleIndex.
-const compressibleIndexesQuery = `
-	SELECT indrelid FROM pg_index JOIN pg_attribute ON attrelid = indrelid AND attnum = ANY (indkey)
-	WHERE attstorage IN ('x', 'm')
-	UNION SELECT indrelid FROM pg_index WHERE indexprs IS NOT NULL`
 
 // Donor serves the rows of the primary to the copies that are being loaded.
 type Donor struct {
@@ -139,11 +132,6 @@ func (d *Donor) describeTables(ctx context.Context) ([]sourceTable, error) {
 	if err != nil {
 		return nil, err
 	}
-	rows, _ := d.controlPool.Query(ctx, compressibleIndexesQuery)
-	compressibleOIDs, err := pgx.CollectRows(rows, pgx.RowTo[uint32])
-	if err != nil {
-		return nil, fmt.Errorf("list the indexes on compressible columns: %w", err)
-	}
 	described := make([]sourceTable, len(tables))
 	for index, table := range tables {
 		if table.SizeBytes > d.getMinChunkSize() && table.PageCount > 2*analyzedPageCounts[index] {
@@ -155,7 +143,7 @@ func (d *Donor) describeTables(ctx context.Context) ([]sourceTable, error) {
 		}
 		described[index] = sourceTable{
 			Name: table.Name, Version: versions[index], EstimatedRowCount: table.EstimatedRowCount, SizeBytes: table.SizeBytes,
-			HasCompressibleIndex: slices.Contains(compressibleOIDs, table.OID),
+			HasCompressibleIndex: table.HasCompressibleIndex,
 		}
 	}
 	return described, nil

@@ -28,9 +28,6 @@ var binaryTypeOIDs = []uint32{
 
 const stagingTable = "pg_temp.lagproof_chunk"
 
-// useLZ4SQL makes the transaction compress large values with LZ4, if the server has it.
-const useLZ4SQL = "SELECT set_config(name, 'lz4', true) FROM pg_settings WHERE name = 'default_toast_compression' AND 'lz4' = ANY (enumvals)"
-
 func chooseCopyFormat(table *catalog.Table) snapshot.CopyFormat {
 	needsText := func(column catalog.Column) bool { return !slices.Contains(binaryTypeOIDs, column.TypeOID) }
 	if table.HasUserCode || slices.ContainsFunc(table.GetWritableColumns(), needsText) {
@@ -46,7 +43,7 @@ func (c *Copier) loadChunk(ctx context.Context, conn *pgx.Conn, table *tableLoad
 	var rowCount int64
 	err := pgx.BeginFunc(ctx, conn, func(transaction pgx.Tx) (err error) {
 		if !table.source.HasCompressibleIndex {
-			if _, err := transaction.Exec(ctx, useLZ4SQL); err != nil {
+			if _, err := transaction.Exec(ctx, postgres.UseLZ4SQL); err != nil {
 				return err
 			}
 		}

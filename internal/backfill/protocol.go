@@ -78,8 +78,7 @@ type sourceTable struct {
 	Version           string
 	EstimatedRowCount int64
 	SizeBytes         int64
-	// HasCompressibleIndex is true if an index can hold a compressed value. One that fits an index entry
-	// under the primary's compression method can exceed it under another.
+	// HasCompressibleIndex is that of the primary's catalog.Table, which also has the deferred indexes.
 	HasCompressibleIndex bool
 }
 

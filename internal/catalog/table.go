@@ -54,6 +54,9 @@ type Table struct {
 	KeyColumns      []string
 	HasFullIdentity bool
 	UniqueIndexes   []UniqueIndex
+	// HasCompressibleIndex is true if an index can hold a compressed value. One that fits an index entry
+	// under the primary's compression method can exceed it under another.
+	HasCompressibleIndex bool
 	// HasUserCode is true if a constraint, index, domain, generated column or partition key calls a function that
 	// is not in C. Every statement on such a table, even a SELECT, must go through tablesql.FormatOwnerQuery.
 	HasUserCode bool
@@ -104,7 +107,8 @@ func queryTables(ctx context.Context, querier postgres.Querier, query string, ar
 	tables, err := pgx.CollectRows(rows, func(row pgx.CollectableRow) (*Table, error) {
 		var table Table
 		return &table, row.Scan(&table.Name.Schema, &table.Name.Table, &table.OID, &table.Columns, &table.KeyColumns,
-			&table.HasFullIdentity, &table.UniqueIndexes, &table.EstimatedRowCount, &table.SizeBytes, &table.PageCount, &table.HasUserCode)
+			&table.HasFullIdentity, &table.UniqueIndexes, &table.HasCompressibleIndex,
+			&table.EstimatedRowCount, &table.SizeBytes, &table.PageCount, &table.HasUserCode)
 	})
 	if err != nil {
 		return nil, fmt.Errorf("read table definitions: %w", err)

@@ -58,13 +58,6 @@ var pinnedSettings = map[string]string{
 	"lagproof.agent": "on",
 }
 
-// BulkWriteSettingsSQL makes a session write faster, as far as its role may change these settings. It then creates
-// WAL files without first filling them with zeros, and compresses page images with LZ4.
-const BulkWriteSettingsSQL = `
-	SELECT set_config(name, value, false)
-	FROM (VALUES ('wal_init_zero', 'off'), ('wal_compression', 'lz4')) AS preferred (name, value)
-	JOIN pg_settings USING (name) WHERE has_parameter_privilege(name, 'SET') AND (enumvals IS NULL OR value = ANY (enumvals));`
-
 // ParseConfig returns the configuration of a connection to whichever host of database is not a standby.
 // The component, such as "apply", appears in application_name.
 func ParseConfig(database Database, component string) (*pgx.ConnConfig, error) {

@@ -35,6 +35,9 @@ SELECT nspname, relname, user_table.oid,
         ) ORDER BY indexrelid), '[]')
      FROM pg_index
      WHERE indrelid = user_table.oid AND (indisunique OR indisexclusion) AND indisready AND indexrelid IS DISTINCT FROM key_index_oid),
+    (SELECT coalesce(bool_or(indexprs IS NOT NULL OR EXISTS (
+            SELECT FROM pg_attribute WHERE attrelid = indrelid AND attnum = ANY (indkey) AND attstorage IN ('x', 'm'))), false)
+     FROM pg_index WHERE indrelid = user_table.oid),
     greatest(reltuples, 0)::bigint,
     (relpages::bigint + coalesce((SELECT toast.relpages FROM pg_class AS toast WHERE toast.oid = user_table.reltoastrelid), 0))
         * current_setting('block_size')::bigint,
