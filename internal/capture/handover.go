@@ -8,7 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/jackc/pglogrepl"
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/time/rate"
 
@@ -24,6 +23,8 @@ const (
 	successorRetryDelay  = 30 * time.Second
 	prefetchReadInterval = 20 * time.Millisecond
 	slotAdvanceInterval  = 5 * time.Second
+	// maxPendingCount is the number of successors that can decode beside the current walsender.
+	maxPendingCount = 2
 	// maxReturnDistance is the WAL, in bytes, that the permanent slot may have to decode again when reading returns to it.
 	maxReturnDistance = 64 << 20
 )
@@ -36,7 +37,7 @@ const allowsTemporarySlotSQL = `
 		AND current_setting('max_wal_senders')::int - (SELECT count(*) FROM pg_stat_replication) >= 3
 	FROM CAST(current_setting('server_version_num') AS int) AS version`
 
-// handover lets two walsenders decode consecutive parts of the WAL at once, because one decodes more slowly than
+// handover lets several walsenders decode consecutive parts of the WAL at once, because one decodes more slowly than
 // a replica's appliers write.
 //
 // When the current walsender lags, a successor creates a temporary slot at the end of the WAL and decodes from there
@@ -46,10 +47,10 @@ const allowsTemporarySlotSQL = `
 type handover struct {
 	stream  *Stream
 	workers sync.WaitGroup
-	// pending is nil unless a successor has been started and has neither taken over nor failed.
-	pending *successor
-	// retryTime is when a successor may be started again after a failure.
-	retryTime time.Time
+	// pending has the successors that have not had their turn, in WAL order.
+	pending []*successor
+	// nextStartTime is the earliest start of another successor.
+	nextStartTime time.Time
 }
 
 // successor is a connection that is being opened or is waiting for its turn.
@@ -57,27 +58,33 @@ type successor struct {
 	// ready is closed when connection is final. That is nil after a failure.
 	ready      chan struct{}
 	connection *replicationConnection
+	// isAdditional is true if another successor was pending. A server can have a free slot for that one only.
+	isAdditional bool
+}
+
+func (s *successor) isReady() bool {
+	select {
+	case <-s.ready:
+		return true
+	default:
+		return false
+	}
 }
 
 // handleCommit is called after each transaction, and returns the connection that takes over, if one does.
 // needsSuccessor says that the walsender lags and the handler waits for it.
 func (h *handover) handleCommit(ctx context.Context, last Cursor, needsSuccessor bool) (next *replicationConnection) {
-	if h.pending != nil {
-		select {
-		case <-h.pending.ready:
-		default:
-			return nil
+	if len(h.pending) > 0 && h.pending[0].isReady() {
+		if first := h.pending[0]; first.connection == nil || last.CommitLSN >= first.connection.start.lsn {
+			if next, h.pending = first.connection, h.pending[1:]; next == nil && !first.isAdditional {
+				h.nextStartTime = time.Now().Add(successorRetryDelay)
+			}
 		}
-		if next = h.pending.connection; next == nil {
-			h.retryTime = time.Now().Add(successorRetryDelay)
-		} else if last.CommitLSN < next.start.lsn {
-			return nil
-		}
-		h.pending = nil
 	}
-	if needsSuccessor && time.Now().After(h.retryTime) {
-		started := &successor{ready: make(chan struct{})}
-		h.pending = started
+	count := len(h.pending)
+	if needsSuccessor && count < maxPendingCount && (count == 0 || h.pending[count-1].isReady()) && time.Now().After(h.nextStartTime) {
+		started := &successor{ready: make(chan struct{}), isAdditional: count > 0}
+		h.pending, h.nextStartTime = append(h.pending, started), time.Now().Add(h.stream.minHandoverLag)
 		h.workers.Go(func() {
 			defer close(started.ready)
 			started.connection, _ = h.openSuccessor(ctx) // The current connection continues after a failure.
@@ -87,7 +94,7 @@ func (h *handover) handleCommit(ctx context.Context, last Cursor, needsSuccessor
 }
 
 func (h *handover) openSuccessor(ctx context.Context) (*replicationConnection, error) {
-	connection, err := h.stream.connect(ctx, h.createTemporarySlot)
+	connection, err := h.stream.connect(ctx, h.stream.createTemporarySlot)
 	if err != nil {
 		return nil, err
 	}
@@ -100,29 +107,25 @@ func (h *handover) openSuccessor(ctx context.Context) (*replicationConnection, e
 	return connection, nil
 }
 
-func (h *handover) createTemporarySlot(ctx context.Context, session *pgx.Conn) (start slotLocation, err error) {
+// createTemporarySlot creates a slot that ends with session.
+func (s *Stream) createTemporarySlot(ctx context.Context, session *pgx.Conn) (slotLocation, error) {
 	var isAllowed bool
 	if err := session.QueryRow(ctx, allowsTemporarySlotSQL).Scan(&isAllowed); err != nil || !isAllowed {
-		return start, cmp.Or(err, errors.New("the server allows no temporary slot"))
+		return slotLocation{}, cmp.Or(err, errors.New("the server allows no temporary slot"))
 	}
-	start.name = h.stream.getTemporarySlotName(session)
-	slot, err := pglogrepl.CreateReplicationSlot(ctx, session.PgConn(), start.name, "pgoutput",
-		pglogrepl.CreateReplicationSlotOptions{Temporary: true, SnapshotAction: "NOEXPORT_SNAPSHOT"})
-	if err == nil {
-		start.lsn, err = pglogrepl.ParseLSN(slot.ConsistentPoint)
-	}
-	return start, err
-}
-
-func (s *Stream) getTemporarySlotName(session *pgx.Conn) string {
-	return fmt.Sprintf("%s_%d", s.options.Slot, session.PgConn().PID())
+	name := fmt.Sprintf("%s_%d", s.options.Slot, session.PgConn().PID())
+	var lsn uint64
+	err := session.QueryRow(ctx, FormatSlotCreation("$1", ", temporary => true"), name).Scan(&lsn)
+	return slotLocation{name: name, lsn: change.LSN(lsn)}, err
 }
 
 // close must be called after the context of handleCommit has ended.
 func (h *handover) close() {
 	h.workers.Wait()
-	if h.pending != nil && h.pending.connection != nil {
-		h.pending.connection.close()
+	for _, pending := range h.pending {
+		if pending.connection != nil {
+			pending.connection.close()
+		}
 	}
 }
 

@@ -2,7 +2,6 @@ package capture
 
 import (
 	"context"
-	"fmt"
 	"time"
 
 	"lagproof.dev/lagproof/internal/host"
@@ -37,10 +36,6 @@ func (s *Stream) logRunningTransactions(ctx context.Context) error {
 		return err
 	}
 	defer postgres.Close(session)
-	_, err = session.Exec(ctx, "SELECT pg_create_logical_replication_slot($1, 'pgoutput', temporary => true) WHERE ("+allowsTemporarySlotSQL+")",
-		s.getTemporarySlotName(session))
-	if err != nil {
-		return fmt.Errorf("create a temporary slot: %w", err)
-	}
-	return nil
+	_, err = s.createTemporarySlot(ctx, session)
+	return err
 }

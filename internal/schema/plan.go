@@ -7,6 +7,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"lagproof.dev/lagproof/internal/capture"
 	"lagproof.dev/lagproof/internal/config"
 	"lagproof.dev/lagproof/internal/control"
 	"lagproof.dev/lagproof/internal/ddl"
@@ -63,7 +64,7 @@ func (s *Service) buildPlan(ctx context.Context, connection *pgx.Conn) ([]Step, 
 		Step{Description: "Create the event triggers that capture DDL", SQL: ddl.CreateTriggersSQL, UndoSQL: ddl.DropTriggersSQL},
 		Step{
 			Description: "Create the log store's replication slot, which waits for open write transactions and blocks none",
-			SQL:         "SELECT pg_create_logical_replication_slot(" + slotName + ", 'pgoutput');\n",
+			SQL:         capture.FormatSlotCreation(slotName, "") + ";\n",
 			UndoSQL:     "SELECT pg_drop_replication_slot(" + slotName + ");\n",
 		}), nil
 }
