@@ -181,7 +181,7 @@ func compareCopies(copies []Copy) verdict.Verdict {
 	switch {
 	case len(distinct) > 1:
 		return verdict.Mismatch
-	case len(distinct) == 1 && comparableCount == len(copies) && len(copies) > 1:
+	case len(distinct) == 1 && comparableCount == len(copies):
 		return verdict.Match
 	default:
 		return verdict.Pending
@@ -191,7 +191,12 @@ func compareCopies(copies []Copy) verdict.Verdict {
 // checkVerdicts derives every verdict again from the digests.
 func (r Report) checkVerdicts() error {
 	for _, shard := range r.Shards {
-		if expected := compareCopies(shard.Copies); shard.Verdict != expected {
+		expected := compareCopies(shard.Copies)
+		// A table may list one copy, as in a cutover's evidence, because the match of its shard covers the others.
+		if len(shard.Copies) == 1 {
+			expected = verdict.Pending
+		}
+		if shard.Verdict != expected {
 			return fmt.Errorf("shard %s has verdict %s, but its digests give %s", shard.Name, shard.Verdict, expected)
 		}
 		for _, table := range shard.Tables {

@@ -47,6 +47,10 @@ func (v *Verifier) collectEvidence(ctx context.Context, request EvidenceRequest)
 	if err != nil {
 		return report.Shard{}, err
 	}
+	shard := report.NewShard(v.env.Node.Shard, record, v.env.Config.Schema.Exclude)
+	if len(record.Sites) == 1 {
+		return shard, nil
+	}
 	agents := slices.DeleteFunc(v.env.Config.SelectNodes(config.RoleAgent, v.env.Node.Shard, ""), func(agent config.Node) bool {
 		return record.GetPendingReason(agent.Site) != ""
 	})
@@ -57,7 +61,6 @@ func (v *Verifier) collectEvidence(ctx context.Context, request EvidenceRequest)
 		}
 		digestsBySite[result.Node.Site] = result.Response
 	}
-	shard := report.NewShard(v.env.Node.Shard, record, v.env.Config.Schema.Exclude)
 	if shard.Tables = report.NewTables(record.Sites, digestsBySite); request.Table != "" && len(shard.Tables) == 0 {
 		return shard, newUnknownTableError(request)
 	}
