@@ -72,7 +72,7 @@ func (s *session) collectResponsesLocked(source *server, output []byte) ([]byte,
 		}
 		switch {
 		case frame.Type == wire.NotificationResponse:
-		case s.query != nil && !s.query.isDone && s.requests.isEmpty():
+		case s.isQueryRunningLocked() && s.requests.isEmpty():
 			s.query.handleFrame(&frame)
 			continue
 		case frame.Type == wire.DataRow, frame.Type == wire.CopyData:
@@ -129,17 +129,14 @@ func (s *session) trackResponseLocked(frame *wire.Frame) (isForClient bool) {
 // runQueryLocked runs sql on the attached connection, which must have no outstanding request. An error of
 // the server is a *clientError.
 func (s *session) runQueryLocked(sql string) ([][]string, error) {
+	s.query = &internalQuery{}
+	delete(s.server.statements, "")
 	// The server's goroutine reports a failed connection.
-	_, _ = s.server.Write(s.appendQueryLocked(nil, sql, &internalQuery{}))
+	_, _ = s.server.Write(wire.AppendMessages(nil, &pgproto3.Query{String: sql}))
 	return s.waitForQueryLocked()
 }
 
-// appendQueryLocked appends the message for sql to output, and makes query receive its response.
-func (s *session) appendQueryLocked(output []byte, sql string, query *internalQuery) []byte {
-	s.query = query
-	delete(s.server.statements, "")
-	return wire.AppendMessages(output, &pgproto3.Query{String: sql})
-}
+func (s *session) isQueryRunningLocked() bool { return s.query != nil && !s.query.isDone }
 
 func (s *session) waitForQueryLocked() ([][]string, error) {
 	target, query := s.server, s.query

@@ -20,7 +20,7 @@ const (
 
 // isTransactionFinishedLocked reports whether the server is idle and nothing is in flight in either direction.
 func (s *session) isTransactionFinishedLocked() bool {
-	return s.permit != nil && s.requests.isIdle() && !s.isAcquiring && !s.isSettling && !s.isForwardingMessage
+	return s.permit != nil && s.requests.isIdle() && !s.isAcquiring && !s.isSettling && !s.isForwardingMessage && !s.isQueryRunningLocked()
 }
 
 // settleLocked ends a transaction, after the caller has set isSettling and sent the last response.
@@ -28,7 +28,7 @@ func (s *session) settleLocked() {
 	if s.waitUntilLocked(func() bool { return !s.isWriting && s.cancels.count == 0 }) != nil {
 		s.server.mustClose = true
 	}
-	if !s.effects.Has(sqlscan.ChangesSession | sqlscan.CallsFunction) {
+	if !s.effects.Has(sqlscan.ChangesSession) && !s.needsFunctionCheckLocked() {
 		s.finishSettlingLocked()
 		return
 	}
@@ -45,7 +45,7 @@ func (s *session) settleLocked() {
 
 func (s *session) finishSettlingLocked() {
 	s.parameterReport = s.server.getParameterReport()
-	s.effects, s.commits = sqlscan.Effects{}, commitWatch{}
+	s.effects, s.commits, s.functionCheck, s.query = sqlscan.Effects{}, commitWatch{}, nil, nil
 	switch {
 	case s.settings.needsServer:
 		s.setPinLocked(pinRequired)

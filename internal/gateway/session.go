@@ -154,7 +154,7 @@ func (s *session) interruptWaits() {
 // close ends the session. Closing the server connection of an open transaction makes PostgreSQL roll it back.
 func (s *session) close(cause error) {
 	s.mutex.Lock()
-	_ = s.waitUntilLocked(func() bool { return !s.isSettling })
+	_ = s.waitUntilLocked(func() bool { return !s.isSettling && (s.functionCheck == nil || !s.requests.isEmpty()) })
 	s.terminateLocked(cause)
 	for s.isSettling || s.isRelaying {
 		s.changed.Wait()
