@@ -37,6 +37,23 @@ For DDL inside PL/pgSQL, `PG_CONTEXT` holds the exact text, also after `format()
 A statement that fails on a replica is recorded and blocks cutover. Stopping the stream instead would let one bad
 `GRANT` take a read region down.
 
+A replica's sequences are not advanced, so new bounds can exclude their values. Appending `RESTART` to `ALTER SEQUENCE` did not
+cover `ALTER COLUMN ... SET MINVALUE`, which failed on every replica. The marker now carries the value of each altered sequence.
+
+## Statements without an event trigger
+
+`CLUSTER ... USING` marks an index, and cannot be captured. Each replica adopts the primary's marks with the roles.
+
+`EXPLAIN ANALYZE CREATE TABLE AS` creates a table without any trigger, and on 15 even under `default_transaction_read_only`. On
+a replica and on the primary the table made verdicts `pending`, so no cutover could lose it, but the reason had no remedy.
+
+| Option | Assessment |
+|---|---|
+| Revoke `CREATE` on a replica's schemas | Owners and superusers are not stopped, and the grants are compared. Not built. |
+| An invalid `default_table_access_method` or `default_tablespace` for the database | Reaches only new sessions, so it can neither close nor open at a cutover. Not built. |
+| Have the gateway call `check_fence` first | A separate transaction in the simple protocol, and the primary's table would still be unreplicated. Not built. |
+| **Refuse it at the gateway, and name the table with a remedy in `status`** | Chosen. Only a C hook could stop a direct client. |
+
 ## What PostgreSQL's regression suite found
 
 We ran the suite of 15.18, without its publication, subscription and tablespace tests, against the primary of a running migration.

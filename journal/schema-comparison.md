@@ -24,6 +24,24 @@ The printed text cannot be compared directly. It differs between versions, and a
 
 Pagila 2.1.0 and copies of most `information_schema` views, both restored and replayed from 15 to 18, gave no false blocker.
 
+## The same answer from `status`
+
+Only `cutover` ran the comparison, so `status` printed READY for a target that lacked an index. Now one function serves both.
+
+| Option | Assessment |
+|---|---|
+| Compare during each `status` call | 1.2 to 1.6 s with 2,000 tables, and the dashboard asks every second. Not built. |
+| Compare every 5 s | The inventory takes 0.4 to 0.5 s on the primary for each replica, and crosses the link each time. Not built. |
+| Compare after a captured statement | Misses the uncaptured DDL that the comparison exists for. Not built. |
+| **Compare when a hash of either catalog's row versions changes** | Chosen. It takes 80 to 95 ms; selecting the application's relations instead of excluding the others took 90 to 150. `TRUNCATE` and temporary tables do not change it. `cutover` ignores it, so an omission from the hash can delay only `status`. |
+
+The periodic inventory has a lock timeout, because `pg_get_viewdef` keeps its locks and could deadlock with the application's
+DDL. A first version also synchronized the roles whenever the replica's had changed. That would have undone an operator's
+`NOLOGIN` on the old source within seconds, so only a missing role or membership triggers it.
+
+The expensive first comparison now happens when the copy ends: the checks of a cutover fell from 7 to 10 s to 1.2 to 1.6 s,
+on schemas of similar size but not the same.
+
 ## Materialized views
 
 A cutover did nothing with them, and three paths left a wrong one: a `REFRESH` replayed on a half-copied table whose final

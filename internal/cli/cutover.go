@@ -69,7 +69,7 @@ func (s *session) newOperator(command *cobra.Command) *cutover.Operator {
 	return &cutover.Operator{
 		Config: s.config, Client: s.client, Topology: s.topology,
 		ListStatusBlockers: func(ctx context.Context) []string {
-			return s.collectStatus(ctx).Blockers
+			return s.collectStatus(ctx).CommonBlockers
 		},
 		ReportProgress: func(message string) { printProgressf(command, "%s", message) },
 	}

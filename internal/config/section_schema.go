@@ -13,7 +13,7 @@ type Schema struct {
 	// PgDump is the pg_dump program on the agents. It must be at least as new as the server.
 	PgDump string `yaml:"pg_dump"`
 	// LockTimeout is the longest that the application's writes queue behind one attempt of start or
-	// uninstall to lock a table.
+	// uninstall to lock a table. The periodic schema comparison waits as long for one.
 	LockTimeout time.Duration `yaml:"lock_timeout" validate:"positive"`
 	// LockRetryTimeout is how long start and uninstall keep trying to lock a busy table.
 	LockRetryTimeout time.Duration `yaml:"lock_retry_timeout" validate:"positive"`

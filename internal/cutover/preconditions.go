@@ -105,7 +105,7 @@ func (o *Operator) checkPreconditions(ctx context.Context, targetSite string) (t
 		return state, blockers
 	}
 	return state, collectBlockers(schema.CheckCutoverEndpoint.CallAll(ctx, o.Client, agents, rpc.Empty{}), func(_ config.Node, status schema.Status) []string {
-		return status.Blockers
+		return status.ListBlockers()
 	})
 }
 

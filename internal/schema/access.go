@@ -95,6 +95,14 @@ func (a access) findRole(name string) (role, bool) {
 	return a.Roles[index], true
 }
 
+// hasRolesOf reports whether this copy has each role that the primary exports in full.
+func (a access) hasRolesOf(primary access) bool {
+	return !slices.ContainsFunc(primary.Roles, func(expected role) bool {
+		_, isFound := a.findRole(expected.Name)
+		return !isFound && expected.LoginOptions != ""
+	})
+}
+
 // followsSetting reports whether this copy adopts one of the primary's settings.
 func (a access) followsSetting(entry setting) bool {
 	owner, isFound := a.findRole(entry.Role)

@@ -7,22 +7,30 @@ import (
 	"reflect"
 	"slices"
 	"strings"
+	"time"
 
-	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 
+	"lagproof.dev/lagproof/internal/catalog"
+	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/control"
 	"lagproof.dev/lagproof/internal/ddl"
-	"lagproof.dev/lagproof/internal/postgres"
 	"lagproof.dev/lagproof/internal/preflight"
+	"lagproof.dev/lagproof/internal/rpc"
 )
 
-// refreshStatus synchronizes the roles of a replica, and computes and stores the status.
-func (s *Service) refreshStatus(ctx context.Context, connection *pgx.Conn) (status Status, err error) {
+// refreshStatus synchronizes the roles of a replica, compares its schema with the primary's, and stores the status.
+// With isForCutover it relies on no earlier result, and waits for locked tables.
+func (s *Service) refreshStatus(ctx context.Context, connection *pgx.Conn, isForCutover bool) (status Status, err error) {
 	s.refreshMutex.Lock()
 	defer s.refreshMutex.Unlock()
+	lockTimeout := s.environment.Config.Schema.LockTimeout
+	if isForCutover {
+		s.appliedAccess, s.comparison, lockTimeout = access{}, comparison{}, 0
+	}
 	position, err := control.ReadPosition(ctx, connection)
 	if errors.Is(err, control.ErrNotInstalled) {
+		status.TargetBlockers = []string{unfinishedCopyBlocker}
 		return status, nil
 	} else if err != nil {
 		return status, err
@@ -33,20 +41,36 @@ func (s *Service) refreshStatus(ctx context.Context, connection *pgx.Conn) (stat
 	if err := connection.QueryRow(ctx, "SELECT count(*) FROM lagproof.deferred_statement").Scan(&status.PendingStatementCount); err != nil {
 		return status, err
 	}
-	if position.State != control.StatePrimary && !s.isPrimary() {
-		err = s.synchronizeAccessLocked(ctx, connection)
+	isReplica := position.State != control.StatePrimary && !s.isPrimary()
+	if isReplica {
+		if err = s.synchronizeAccessLocked(ctx, connection); err == nil {
+			status.TargetBlockers = s.findTargetBlockersLocked(ctx, connection, lockTimeout)
+		} else {
+			status.TargetBlockers = []string{fmt.Sprintf("the roles could not be synchronized: %v", err)}
+		}
 		status.Blockers = append(status.Blockers, s.accessBlockers...)
 	}
 	status.Warnings = s.accessWarnings
-	s.status.Update(func(stored *Status) { *stored = status })
+	// A caller's timeout says nothing about this copy.
+	if ctx.Err() == nil {
+		s.status.Update(func(stored *storedStatus) { *stored = storedStatus{status, isReplica} })
+	}
 	return status, err
 }
 
 func (s *Service) synchronizeAccessLocked(ctx context.Context, connection *pgx.Conn) error {
 	state, _ := s.environment.Topology.Get()
-	primary, err := callPrimary(ctx, s.environment, accessEndpoint)
-	if err != nil || (len(s.accessBlockers) == 0 && reflect.DeepEqual(primary, s.appliedAccess)) {
+	primary, err := callPrimary(ctx, s.environment, accessEndpoint, rpc.Empty{})
+	if err != nil {
 		return err
+	}
+	local, err := loadAccess(ctx, connection)
+	if err != nil {
+		return err
+	}
+	s.accessBlockers = findMissingMemberships(primary, local)
+	if len(s.accessBlockers) == 0 && local.hasRolesOf(primary) && reflect.DeepEqual(primary, s.appliedAccess) {
+		return nil
 	}
 	var warnings []string
 	err = pgx.BeginFunc(ctx, connection, func(transaction pgx.Tx) error {
@@ -56,8 +80,7 @@ func (s *Service) synchronizeAccessLocked(ctx context.Context, connection *pgx.C
 	if err != nil {
 		return err
 	}
-	local, err := loadAccess(ctx, connection)
-	if err != nil {
+	if local, err = loadAccess(ctx, connection); err != nil {
 		return err
 	}
 	if len(warnings) > 0 && !slices.Equal(warnings, s.accessWarnings) {
@@ -72,7 +95,10 @@ func (s *Service) findBlockers(ctx context.Context, connection *pgx.Conn) ([]str
 	if err != nil {
 		return nil, err
 	}
-	var blockers []string
+	blockers, err := s.describeUncapturedTables(ctx, connection)
+	if err != nil {
+		return nil, err
+	}
 	for _, failure := range failures {
 		blockers = append(blockers, fmt.Sprintf("%s %s failed on this copy: %s; remove the cause and run SELECT lagproof.retry_failed_ddl() there, "+
 			"or delete row %d of lagproof.ddl_failure", failure.Tag, strings.Join(failure.Objects, ", "), failure.Error, failure.ID))
@@ -87,33 +113,58 @@ func (s *Service) findBlockers(ctx context.Context, connection *pgx.Conn) ([]str
 	return truncateBlockers(blockers), err
 }
 
-func (s *Service) checkCutover(ctx context.Context, connection *pgx.Conn) (Status, error) {
-	// The periodic refresh compares the roles only after they have changed on the primary.
-	s.refreshMutex.Lock()
-	s.appliedAccess = access{}
-	s.refreshMutex.Unlock()
-	status, err := s.refreshStatus(ctx, connection)
-	if err != nil || s.isPrimary() {
-		return status, err
+// uncapturedTablesSQL lists the tables whose creation should have been captured, but which have no fence and no publication.
+const uncapturedTablesSQL = `
+	SELECT nspname, relname FROM pg_class JOIN pg_namespace ON pg_namespace.oid = relnamespace
+	WHERE relkind = 'r' AND relpersistence = 'p' AND ` + catalog.UserSchemaCondition + `
+		AND EXISTS (SELECT FROM pg_event_trigger WHERE evtfoid = to_regproc('lagproof.capture_ddl'))
+		AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = pg_class.oid AND tgname = 'lagproof_fence')
+		AND NOT EXISTS (SELECT FROM pg_publication_rel WHERE prrelid = pg_class.oid)
+	ORDER BY 1, 2`
+
+func (s *Service) describeUncapturedTables(ctx context.Context, connection *pgx.Conn) (blockers []string, err error) {
+	remedy := "drop it there under SET lagproof.bypass_fence = on"
+	if s.isPrimary() {
+		remedy = "copy it with CREATE TABLE AS if you need its rows, and remove it with DROP TABLE IF EXISTS"
 	}
-	isFinished, err := isRestoreFinished(ctx, connection)
-	if err != nil && postgres.GetSQLState(err) != pgerrcode.UndefinedTable {
-		return status, err
-	}
-	blockers := []string{"the initial copy, its index builds or ANALYZE have not finished"}
-	if isFinished {
-		blockers, err = s.compareWithPrimary(ctx, connection)
-	}
-	if isFinished && err == nil {
-		var staleViews []string
-		staleViews, err = listStaleViews(ctx, connection)
-		for _, name := range staleViews {
-			blockers = append(blockers, "materialized view "+name+" has not been refreshed on this copy since its rows were copied or repaired; "+
-				"if that fails repeatedly, refresh it WITH NO DATA on the primary")
+	rows, _ := connection.Query(ctx, uncapturedTablesSQL)
+	var name change.TableName
+	_, err = pgx.ForEachRow(rows, []any{&name.Schema, &name.Table}, func() error {
+		if !catalog.IsExcluded(s.environment.Config.Schema.Exclude, name) {
+			blockers = append(blockers, fmt.Sprintf("table %s is not replicated, because its creation fired no event trigger, as under EXPLAIN ANALYZE; %s", name, remedy))
 		}
+		return nil
+	})
+	return blockers, err
+}
+
+const unfinishedCopyBlocker = "the initial copy, its index builds or ANALYZE have not finished"
+
+// findTargetBlockersLocked returns why this replica cannot become the primary. A failure to find out is such a reason.
+func (s *Service) findTargetBlockersLocked(ctx context.Context, connection *pgx.Conn, lockTimeout time.Duration) []string {
+	var differences, staleViews []string
+	isFinished, err := isRestoreFinished(ctx, connection)
+	if err == nil && !isFinished {
+		return []string{unfinishedCopyBlocker}
 	}
-	status.Blockers = slices.Concat(status.Blockers, blockers)
-	return status, err
+	if err == nil {
+		err = s.synchronizeClustering(ctx, connection)
+	}
+	if err == nil {
+		differences, err = s.compareWithPrimaryLocked(ctx, connection, lockTimeout)
+	}
+	if err == nil {
+		staleViews, err = listStaleViews(ctx, connection)
+	}
+	if err != nil {
+		return []string{fmt.Sprintf("the schema could not be compared with the primary's: %v", err)}
+	}
+	blockers := slices.Clone(differences)
+	for _, name := range staleViews {
+		blockers = append(blockers, "materialized view "+name+" has not been refreshed on this copy since its rows were copied or repaired; "+
+			"if that fails repeatedly, refresh it WITH NO DATA on the primary")
+	}
+	return blockers
 }
 
 const maxBlockerCount = 20

@@ -20,6 +20,7 @@ type migration struct {
 	*hosttest.Cluster
 	sourceServer, targetServer *pgtest.Server
 	source, target             *host.Environment
+	targetService              *schema.Service
 }
 
 func newMigration(t *testing.T, schemaSQL string, options ...pgtest.Option) *migration {
@@ -33,10 +34,10 @@ func newMigrationBetween(t *testing.T, schemaSQL string, sourceServer, targetSer
 	m.Cluster = hosttest.NewCluster(t, hosttest.Site{Name: "source", DSN: m.sourceServer.DSN()}, hosttest.Site{Name: "target", DSN: m.targetServer.DSN()})
 	m.Config.Schema.PgDump = filepath.Join(m.sourceServer.Config().BinDirectory, "pg_dump")
 	m.source, m.target = m.Environments["source-0"], m.Environments["target-0"]
-	for _, environment := range m.Environments {
-		_, err := schema.New(environment)
-		require.NoError(t, err)
-	}
+	_, err := schema.New(m.source)
+	require.NoError(t, err)
+	m.targetService, err = schema.New(m.target)
+	require.NoError(t, err)
 	m.execOnSource(t, schemaSQL)
 	return m
 }
@@ -79,7 +80,7 @@ func dumpSchema(t *testing.T, server *pgtest.Server, arguments ...string) string
 // requireEqualSchemas uses pg_dump as the oracle. The dumps include fence triggers and publication membership.
 func (m *migration) requireEqualSchemas(t *testing.T) {
 	t.Helper()
-	require.Empty(t, callEndpoint(t, m.target, schema.CheckCutoverEndpoint).Blockers)
+	require.Empty(t, callEndpoint(t, m.target, schema.CheckCutoverEndpoint).ListBlockers())
 	require.Equal(t, dumpSchema(t, m.sourceServer, "--exclude-schema=lagproof"), dumpSchema(t, m.targetServer, "--exclude-schema=lagproof"))
 }
 

@@ -1,26 +1,32 @@
 package schema
 
 import (
-	"bytes"
 	"context"
 	_ "embed"
 	"fmt"
-	"maps"
-	"regexp"
-	"slices"
 	"strings"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 
 	"lagproof.dev/lagproof/internal/catalog"
 )
 
-//go:embed inventory.sql
-var inventorySQL string
+var (
+	//go:embed inventory.sql
+	inventorySQL string
+	//go:embed catalog_version.sql
+	catalogVersionSQL string
+)
 
-// inventory maps the name of each schema object, such as "index public.shipment_status", to its description.
-// It covers what verification does not, and so detects DDL that was not captured.
-type inventory map[string]objectDescription
+// inventory describes the schema objects of one copy. It covers what verification does not, and so detects DDL
+// that was not captured.
+type inventory struct {
+	// Version is local to the copy, and changes with its catalog.
+	Version string
+	// Objects is keyed by names such as "index public.shipment_status".
+	Objects map[string]objectDescription
+}
 
 // objectDescription holds bytes, because the text of a SQL_ASCII database need not be UTF-8.
 type objectDescription struct {
@@ -30,81 +36,39 @@ type objectDescription struct {
 	Definition []byte
 }
 
-func loadInventory(ctx context.Context, connection *pgx.Conn) (inventory, error) {
-	// An unquoted name can be a keyword of the server that parses the definition.
-	if _, err := connection.Exec(ctx, "SET quote_all_identifiers = on"); err != nil {
-		return nil, err
+type inventoryRequest struct {
+	// KnownVersion, if it is current, omits Objects from the response.
+	KnownVersion string
+	// LockTimeout bounds each wait for a table whose definitions are printed. It is 0 for no limit.
+	LockTimeout time.Duration
+}
+
+func loadInventory(ctx context.Context, connection *pgx.Conn, request inventoryRequest) (result inventory, err error) {
+	// The version is read first, so that a concurrent change is loaded again by the next call.
+	if err := connection.QueryRow(ctx, catalog.ExpandSQL(catalogVersionSQL)).Scan(&result.Version); err != nil {
+		return inventory{}, fmt.Errorf("read the catalog's version: %w", err)
+	} else if result.Version == request.KnownVersion {
+		return result, nil
 	}
-	defer func() { _, _ = connection.Exec(ctx, "RESET quote_all_identifiers") }()
-	rows, _ := connection.Query(ctx, catalog.ExpandSQL(inventorySQL))
-	objects := inventory{}
-	var name, properties, definition string
-	_, err := pgx.ForEachRow(rows, []any{&name, &properties, &definition}, func() error {
-		objects[strings.ToValidUTF8(name, "?")] = objectDescription{Properties: []byte(properties), Definition: []byte(definition)}
-		return nil
+	result.Objects = map[string]objectDescription{}
+	// An unquoted name can be a keyword of the server that parses the definition.
+	options := pgx.TxOptions{BeginQuery: formatBeginSQL(request.LockTimeout) + "; SET LOCAL quote_all_identifiers = on"}
+	err = pgx.BeginTxFunc(ctx, connection, options, func(transaction pgx.Tx) error {
+		rows, _ := transaction.Query(ctx, catalog.ExpandSQL(inventorySQL))
+		var name, properties, definition string
+		_, err := pgx.ForEachRow(rows, []any{&name, &properties, &definition}, func() error {
+			result.Objects[strings.ToValidUTF8(name, "?")] = objectDescription{Properties: []byte(properties), Definition: []byte(definition)}
+			return nil
+		})
+		return err
 	})
 	if err != nil {
-		return nil, fmt.Errorf("list schema objects: %w", err)
+		return inventory{}, fmt.Errorf("list schema objects: %w", err)
 	}
-	return objects, nil
+	return result, nil
 }
 
-// affectsWritesPattern matches an object and its properties if the object can refuse or change a write.
-var affectsWritesPattern = regexp.MustCompile(`^(constraint|trigger|event trigger|policy|rule|column|index .* unique=t) `)
-
-// compareWithPrimary returns a blocker for each of the primary's objects that is missing or differs
-// here, and for each additional object that affects writes.
-func (s *Service) compareWithPrimary(ctx context.Context, connection *pgx.Conn) ([]string, error) {
-	primary, err := callPrimary(ctx, s.environment, inventoryEndpoint)
-	if err != nil {
-		return nil, err
-	}
-	local, err := loadInventory(ctx, connection)
-	if err != nil {
-		return nil, err
-	}
-	const remedy = "; if it is not lagging, correct this copy under SET lagproof.bypass_fence = on"
-	var blockers []string
-	for _, name := range slices.Sorted(maps.Keys(primary)) {
-		difference := "is missing on this copy"
-		if own, isFound := local[name]; isFound {
-			difference, err = s.describeDifference(ctx, connection, own, primary[name])
-		} else if strings.HasPrefix(name, "column ") {
-			difference = "lacks the primary's default, NOT NULL, collation and grants on this copy"
-		}
-		if err != nil {
-			return nil, fmt.Errorf("compare %s: %w", name, err)
-		} else if difference != "" {
-			blockers = append(blockers, name+" "+difference+remedy)
-		}
-	}
-	for _, name := range slices.Sorted(maps.Keys(local)) {
-		if _, isFound := primary[name]; isFound || !affectsWritesPattern.MatchString(name+" "+string(local[name].Properties)) {
-			continue
-		}
-		if strings.HasPrefix(name, "column ") {
-			blockers = append(blockers, name+" has a default, NOT NULL, collation or grant only on this copy"+remedy)
-		} else {
-			blockers = append(blockers, name+" exists only on this copy"+remedy)
-		}
-	}
-	return truncateBlockers(blockers), nil
-}
-
-// describeDifference returns "" if there is none.
-func (s *Service) describeDifference(ctx context.Context, connection *pgx.Conn, own, primary objectDescription) (string, error) {
-	if !bytes.Equal(own.Properties, primary.Properties) {
-		return fmt.Sprintf("has [%s] on this copy and [%s] on the primary", own.Properties, primary.Properties), nil
-	}
-	pair := [2]string{string(own.Definition), string(primary.Definition)}
-	if _, isKnown := s.equalDefinitions.Load(pair); isKnown || pair[0] == pair[1] {
-		return "", nil
-	}
-	var isSame bool
-	err := connection.QueryRow(ctx, "SELECT lagproof.is_same_definition($1, $2)", pair[0], pair[1]).Scan(&isSame)
-	if err != nil || !isSame {
-		return "has another expression or definition on this copy than on the primary", err
-	}
-	s.equalDefinitions.Store(pair, nil)
-	return "", nil
+// formatBeginSQL starts a transaction with lockTimeout, rounded up to whole milliseconds.
+func formatBeginSQL(lockTimeout time.Duration) string {
+	return fmt.Sprintf("BEGIN; SET LOCAL lock_timeout = %d", (lockTimeout + time.Millisecond - 1).Milliseconds())
 }

@@ -42,13 +42,13 @@ func TestDifferingExpressionsBlockCutoverAndEqualOnesDoNot(t *testing.T) {
 			t.Parallel()
 			m := newMigrationBetween(t, expressionsSQL, pgtest.Start(t, pgtest.WithVersion(15)), pgtest.Start(t, pgtest.WithVersion(targetVersion)))
 			m.transferSchema(t)
-			require.Empty(t, callEndpoint(t, m.target, schema.CheckCutoverEndpoint).Blockers)
+			require.Empty(t, callEndpoint(t, m.target, schema.CheckCutoverEndpoint).ListBlockers())
 
 			for _, statement := range differingStatements {
 				pgtest.Exec(t, m.targetServer.DSN(), "SET lagproof.bypass_fence = on; "+statement)
 			}
 			dumpBefore := dumpSchema(t, m.targetServer)
-			blockers := callEndpoint(t, m.target, schema.CheckCutoverEndpoint).Blockers
+			blockers := callEndpoint(t, m.target, schema.CheckCutoverEndpoint).ListBlockers()
 			for object := range differingStatements {
 				assert.Contains(t, strings.Join(blockers, "\n"), object)
 			}
@@ -75,7 +75,7 @@ func TestViewThatWasComputedFromIncompleteRowsBlocksCutover(t *testing.T) {
 	m.replicateDDL(t, "REFRESH MATERIALIZED VIEW ratio; REFRESH MATERIALIZED VIEW emptied WITH NO DATA")
 	pgtest.Exec(t, m.targetServer.DSN(), "SET lagproof.agent = on; INSERT INTO share VALUES (0)")
 	require.NoError(t, schema.Finish(t.Context(), m.target))
-	blockers := callEndpoint(t, m.target, schema.CheckCutoverEndpoint).Blockers
+	blockers := callEndpoint(t, m.target, schema.CheckCutoverEndpoint).ListBlockers()
 	require.Len(t, blockers, 1)
 	require.Contains(t, blockers[0], "materialized view public.ratio has not been refreshed")
 }

@@ -2,12 +2,16 @@ package schema_test
 
 import (
 	"fmt"
+	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"lagproof.dev/lagproof/internal/pgtest"
 	"lagproof.dev/lagproof/internal/schema"
+	"lagproof.dev/lagproof/internal/topology"
 )
 
 func TestParameterGrantsAndGrantOptionsFollowThePrimary(t *testing.T) {
@@ -31,14 +35,38 @@ func TestMissingMembershipOfAPreexistingRoleBlocksCutover(t *testing.T) {
 			GRANT reader TO team; GRANT team, unrelated, pg_write_all_data TO app`, version)
 		pgtest.Exec(t, m.targetServer.DSN(), rolesSQL+"GRANT reader TO team")
 		m.transferSchema(t)
-		blockers := callEndpoint(t, m.target, schema.CheckCutoverEndpoint).Blockers
+		blockers := callEndpoint(t, m.target, schema.CheckCutoverEndpoint).ListBlockers()
 		require.Len(t, blockers, 2)
 		require.Contains(t, blockers[0], `run GRANT "pg_write_all_data" TO "app"`)
 		require.Contains(t, blockers[1], `run GRANT "team" TO "app"`)
 
 		pgtest.Exec(t, m.targetServer.DSN(), "GRANT team, pg_write_all_data TO app")
-		require.Empty(t, callEndpoint(t, m.target, schema.CheckCutoverEndpoint).Blockers)
+		require.Empty(t, callEndpoint(t, m.target, schema.CheckCutoverEndpoint).ListBlockers())
 	})
+}
+
+func TestStatusShowsAMembershipThatWasRevokedOnTheTarget(t *testing.T) {
+	t.Parallel()
+	const rolesSQL = "CREATE ROLE app LOGIN; GRANT pg_write_all_data TO app"
+	m := newMigration(t, rolesSQL)
+	pgtest.Exec(t, m.targetServer.DSN(), rolesSQL)
+	m.transferSchema(t)
+	require.NotEmpty(t, m.targetService.GetStatus().TargetBlockers, "nothing has been compared yet")
+	m.requireEqualSchemas(t)
+	require.Empty(t, m.targetService.GetStatus().ListBlockers())
+
+	pgtest.Exec(t, m.targetServer.DSN(), "REVOKE pg_write_all_data FROM app")
+	_, err := m.target.Topology.Update(t.Context(), func(state *topology.State) error {
+		state.Phase = topology.PhaseRunning
+		return nil
+	})
+	require.NoError(t, err)
+	var group sync.WaitGroup
+	t.Cleanup(group.Wait)
+	group.Go(func() { _ = m.targetService.Run(t.Context()) })
+	require.Eventually(t, func() bool {
+		return strings.Contains(fmt.Sprint(m.targetService.GetStatus().Blockers), `run GRANT "pg_write_all_data" TO "app"`)
+	}, time.Minute, 10*time.Millisecond)
 }
 
 func TestUncapturedOwnersPrivilegesAndEventTriggersBlockCutover(t *testing.T) {
@@ -52,12 +80,12 @@ func TestUncapturedOwnersPrivilegesAndEventTriggersBlockCutover(t *testing.T) {
 		CREATE EVENT TRIGGER restored ON sql_drop WHEN TAG IN ('DROP TABLE') EXECUTE FUNCTION log_ddl()`,
 		pgtest.Start(t, pgtest.WithVersion(15)), pgtest.Start(t, pgtest.WithVersion(18)))
 	m.transferSchema(t)
-	require.Empty(t, callEndpoint(t, m.target, schema.CheckCutoverEndpoint).Blockers)
+	require.Empty(t, callEndpoint(t, m.target, schema.CheckCutoverEndpoint).ListBlockers())
 
 	m.replicateDDL(t, `REASSIGN OWNED BY former TO app; CREATE EVENT TRIGGER audit ON ddl_command_end EXECUTE FUNCTION log_ddl();
 		SET lagproof.agent = on; GRANT SELECT ON invoice TO app WITH GRANT OPTION; REVOKE USAGE ON TYPE pair FROM PUBLIC;
 		ALTER DEFAULT PRIVILEGES IN SCHEMA billing GRANT USAGE ON SEQUENCES TO app`)
-	blockers := callEndpoint(t, m.target, schema.CheckCutoverEndpoint).Blockers
+	blockers := callEndpoint(t, m.target, schema.CheckCutoverEndpoint).ListBlockers()
 	expectedPrefixes := []string{"default privileges of postgres on sequences in billing is missing", "event trigger audit is missing",
 		"relation public.invoice has", "schema billing has", "type public.pair has", "type public.span has", "type public.state has"}
 	require.Len(t, blockers, len(expectedPrefixes))
@@ -77,7 +105,7 @@ func TestRestoreWithoutSuperuserAcceptsPreparedExtensionsAndDelegatedGrants(t *t
 		m.Config.Shards[0].Copies["target"] = m.targetServer.GetRoleDSN("migrator", "secret")
 		require.NotContains(t, fmt.Sprint(callEndpoint(t, m.target, schema.CheckEndpoint).Findings), "is not empty")
 		m.transferSchema(t)
-		require.Empty(t, callEndpoint(t, m.target, schema.CheckCutoverEndpoint).Blockers)
+		require.Empty(t, callEndpoint(t, m.target, schema.CheckCutoverEndpoint).ListBlockers())
 		require.Contains(t, pgtest.QueryValue[string](t, m.targetServer.DSN(), "SELECT relacl::text FROM pg_class WHERE relname = 'invoice'"), "app=r/lead")
 	})
 }

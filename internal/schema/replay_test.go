@@ -123,6 +123,16 @@ func TestSequenceBoundsCanExcludeTheReplicasValue(t *testing.T) {
 	})
 }
 
+func TestClusteredIndexesFollowThePrimary(t *testing.T) {
+	t.Parallel()
+	m := newMigration(t, `CREATE TABLE "Item" (id int PRIMARY KEY, name text UNIQUE); CLUSTER "Item" USING "Item_pkey";
+		CREATE TABLE parcel (id int PRIMARY KEY); CREATE TABLE plain (id int PRIMARY KEY)`)
+	m.transferSchema(t)
+	pgtest.Exec(t, m.targetServer.DSN(), "CLUSTER plain USING plain_pkey")
+	m.replicateDDL(t, `CLUSTER "Item" USING "Item_name_key"; CLUSTER parcel USING parcel_pkey`)
+	m.requireEqualSchemas(t)
+}
+
 func TestOpenTransactionsCreateTablesConcurrently(t *testing.T) {
 	t.Parallel()
 	m := newMigration(t, "")
@@ -146,7 +156,7 @@ func TestReplayedCodeKeepsThePrivilegesOfItsAuthor(t *testing.T) {
 		CREATE FUNCTION reset_role() RETURNS name LANGUAGE sql STABLE AS $$SELECT set_config('role', 'none', true); SELECT current_user$$;
 		CREATE TABLE item (); ALTER TABLE item ADD author name DEFAULT reset_role()`)
 	m.replicateDDL(t, "")
-	require.Contains(t, callEndpoint(t, m.target, schema.CheckCutoverEndpoint).Blockers[0], `cannot set parameter "role"`)
+	require.Contains(t, callEndpoint(t, m.target, schema.CheckCutoverEndpoint).ListBlockers()[0], `cannot set parameter "role"`)
 }
 
 func TestDDLIsCapturedOnAPromotedStandby(t *testing.T) {
@@ -174,7 +184,7 @@ func TestTablespaceClausesAreNotReplayed(t *testing.T) {
 	m.transferSchema(t)
 	m.replicateDDL(t, `CREATE TABLE created (tablespace text PRIMARY KEY USING INDEX TABLESPACE fast) TABLESPACE "fast";
 		ALTER TABLE moved SET TABLESPACE fast, ADD n int; CREATE INDEX ON moved (n) TABLESPACE fast WHERE n > 0`)
-	require.Empty(t, callEndpoint(t, m.target, schema.CheckCutoverEndpoint).Blockers)
+	require.Empty(t, callEndpoint(t, m.target, schema.CheckCutoverEndpoint).ListBlockers())
 	require.Equal(t, dumpSchema(t, m.sourceServer, "--schema=public", "--no-tablespaces"), dumpSchema(t, m.targetServer, "--schema=public", "--no-tablespaces"))
 }
 
@@ -184,7 +194,7 @@ func TestFailedReplayBlocksCutoverUntilItIsRetried(t *testing.T) {
 	m.transferSchema(t)
 	pgtest.Exec(t, m.targetServer.DSN(), "SET lagproof.bypass_fence = on; INSERT INTO item VALUES (-1)")
 	m.replicateDDL(t, "ALTER TABLE item ADD CHECK (id > 0)")
-	require.Contains(t, callEndpoint(t, m.target, schema.CheckCutoverEndpoint).Blockers[0], "ALTER TABLE public.item failed")
+	require.Contains(t, callEndpoint(t, m.target, schema.CheckCutoverEndpoint).ListBlockers()[0], "ALTER TABLE public.item failed")
 
 	pgtest.Exec(t, m.targetServer.DSN(), "SET lagproof.bypass_fence = on; DELETE FROM item")
 	require.Zero(t, pgtest.QueryValue[int](t, m.targetServer.DSN(), "SELECT lagproof.retry_failed_ddl()"))

@@ -12,6 +12,7 @@ import (
 	"lagproof.dev/lagproof/internal/ddl"
 	"lagproof.dev/lagproof/internal/host"
 	"lagproof.dev/lagproof/internal/postgres"
+	"lagproof.dev/lagproof/internal/rpc"
 )
 
 // Restore creates the primary's roles and schema, and lagproof's objects, in the node's empty
@@ -27,7 +28,7 @@ func Restore(ctx context.Context, environment *host.Environment, beforeCommit fu
 		} else if !errors.Is(err, control.ErrNotInstalled) {
 			return err
 		}
-		source, err := callPrimary(ctx, environment, dumpEndpoint)
+		source, err := callPrimary(ctx, environment, dumpEndpoint, rpc.Empty{})
 		if err != nil {
 			return err
 		}
@@ -120,7 +121,7 @@ SELECT lagproof.reconcile_pins(pins_all => false);`
 // ReplayMissedDDL runs the primary's captured statements that the node's copy lacks. A copy calls it
 // when it has skipped part of the log. The statements that the log still delivers are then no-ops.
 func ReplayMissedDDL(ctx context.Context, environment *host.Environment) error {
-	history, err := callPrimary(ctx, environment, historyEndpoint)
+	history, err := callPrimary(ctx, environment, historyEndpoint, rpc.Empty{})
 	if err != nil {
 		return err
 	}

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -30,23 +31,30 @@ const (
 	InstallEndpoint rpc.Endpoint[rpc.Empty, rpc.Empty] = "/schema/install"
 	// UninstallEndpoint removes lagproof's objects once the migration is in topology.PhaseStopped.
 	UninstallEndpoint rpc.Endpoint[UninstallRequest, rpc.Empty] = "/schema/uninstall"
-	// CheckCutoverEndpoint returns a fresh Status. On a replica it first synchronizes the roles, and
-	// also compares the schema objects with the primary's.
+	// CheckCutoverEndpoint refreshes the Status and returns it.
 	CheckCutoverEndpoint rpc.Endpoint[rpc.Empty, Status] = "/schema/check-cutover"
 
-	dumpEndpoint      rpc.Endpoint[rpc.Empty, dump]      = "/schema/dump"
-	accessEndpoint    rpc.Endpoint[rpc.Empty, access]    = "/schema/access"
-	inventoryEndpoint rpc.Endpoint[rpc.Empty, inventory] = "/schema/inventory"
-	historyEndpoint   rpc.Endpoint[rpc.Empty, [][]byte]  = "/schema/history"
+	dumpEndpoint             rpc.Endpoint[rpc.Empty, dump]             = "/schema/dump"
+	accessEndpoint           rpc.Endpoint[rpc.Empty, access]           = "/schema/access"
+	inventoryEndpoint        rpc.Endpoint[inventoryRequest, inventory] = "/schema/inventory"
+	clusteredIndexesEndpoint rpc.Endpoint[rpc.Empty, []string]         = "/schema/clustered-indexes"
+	historyEndpoint          rpc.Endpoint[rpc.Empty, [][]byte]         = "/schema/history"
 )
 
-// refreshInterval is how often an agent synchronizes roles and looks for blockers.
-const refreshInterval = 5 * time.Second
+const (
+	// refreshInterval is how often an agent synchronizes roles and looks for blockers.
+	refreshInterval = 5 * time.Second
+	// minRefreshInterval follows a new target blocker, which may be only DDL in transit. It is also how often
+	// the agent looks for a change of its copy's state.
+	minRefreshInterval = 100 * time.Millisecond
+)
 
 // Status describes the schema of one copy.
 type Status struct {
 	// Blockers are the conditions that forbid a cutover, each with its remedy.
 	Blockers []string `json:"blockers,omitempty"`
+	// TargetBlockers forbid only a cutover to this copy.
+	TargetBlockers []string `json:"target_blockers,omitempty"`
 	// Warnings are the grants and settings of the primary that this copy could not adopt.
 	Warnings []string `json:"warnings,omitempty"`
 	// PendingStatementCount is the number of index and constraint statements left for Finish.
@@ -54,33 +62,46 @@ type Status struct {
 	LastError             string `json:"last_error,omitempty"`
 }
 
+// ListBlockers returns why this copy cannot be the source or the target of a cutover.
+func (s Status) ListBlockers() []string { return slices.Concat(s.Blockers, s.TargetBlockers) }
+
+type storedStatus struct {
+	Status
+	// isOfReplica is true if the copy was a replica, so that Status includes its TargetBlockers.
+	isOfReplica bool
+}
+
 // Service serves the endpoints of one agent.
 type Service struct {
 	environment *host.Environment
-	status      host.Watched[Status]
+	status      host.Watched[storedStatus]
 	// installMutex serializes installation and removal.
 	installMutex sync.Mutex
-	// equalDefinitions holds the pairs of texts that are known to be equivalent, so that the comparison of a
-	// large schema continues where a timeout interrupted it.
-	equalDefinitions sync.Map
 
 	// refreshMutex serializes refreshStatus and guards the fields below.
 	refreshMutex   sync.Mutex
 	appliedAccess  access
 	accessWarnings []string
 	accessBlockers []string
+	comparison     comparison
+	// equalDefinitions holds the pairs of texts that are known to be equivalent, so that the comparison of a
+	// large schema continues where a timeout interrupted it.
+	equalDefinitions map[[2]string]bool
 }
 
 // New registers the endpoints.
 func New(environment *host.Environment) (*Service, error) {
-	s := &Service{environment: environment}
+	s := &Service{environment: environment, equalDefinitions: map[[2]string]bool{}}
 	CheckEndpoint.Handle(environment.Server, s.inspectDatabase)
 	handle(s, PlanEndpoint, s.buildPlan)
 	handle(s, InstallEndpoint, s.installPrimary)
-	handle(s, CheckCutoverEndpoint, s.checkCutover)
+	handle(s, CheckCutoverEndpoint, func(ctx context.Context, connection *pgx.Conn) (Status, error) {
+		return s.refreshStatus(ctx, connection, true)
+	})
 	handle(s, dumpEndpoint, s.createDump)
 	handle(s, accessEndpoint, exportAccess)
-	handle(s, inventoryEndpoint, loadInventory)
+	handleRequest(s, inventoryEndpoint, loadInventory)
+	handle(s, clusteredIndexesEndpoint, listClusteredIndexes)
 	handle(s, historyEndpoint, func(ctx context.Context, connection *pgx.Conn) ([][]byte, error) {
 		return ddl.LoadHistory(ctx, connection)
 	})
@@ -101,7 +122,7 @@ func (s *Service) Run(ctx context.Context) error {
 		if ctx.Err() != nil {
 			return nil
 		}
-		s.status.Update(func(status *Status) { status.LastError = err.Error() })
+		s.status.Update(func(status *storedStatus) { status.LastError = err.Error() })
 		return err
 	})
 	return nil
@@ -109,25 +130,51 @@ func (s *Service) Run(ctx context.Context) error {
 
 // refreshPeriodically always returns an error.
 func (s *Service) refreshPeriodically(ctx context.Context, connection *pgx.Conn) error {
-	for {
-		if _, err := s.refreshStatus(ctx, connection); err != nil {
+	for retryDelay := minRefreshInterval; ; {
+		state := s.readCopyState(ctx, connection)
+		status, err := s.refreshStatus(ctx, connection, false)
+		if err == nil && state.position == control.StateStreaming {
+			err = refreshStaleViews(ctx, s.environment.Logger, connection)
+		}
+		if err != nil {
 			return err
 		}
-		if position, err := control.ReadPosition(ctx, connection); err == nil && position.State == control.StateStreaming {
-			if err := refreshStaleViews(ctx, s.environment.Logger, connection); err != nil {
+		delay := refreshInterval
+		if len(status.TargetBlockers) > 0 && state.position == control.StateStreaming {
+			delay, retryDelay = retryDelay, min(2*retryDelay, refreshInterval)
+		} else {
+			retryDelay = minRefreshInterval
+		}
+		for deadline := time.Now().Add(delay); time.Now().Before(deadline) && s.readCopyState(ctx, connection) == state; {
+			if err := host.Sleep(ctx, minRefreshInterval); err != nil {
 				return err
 			}
-		}
-		if err := host.Sleep(ctx, refreshInterval); err != nil {
-			return err
 		}
 	}
 }
 
+// copyState changes at the end of the initial copy and at a cutover, either of which outdates the Status.
+type copyState struct {
+	position    control.State
+	primarySite string
+}
+
+// readCopyState leaves position empty if it cannot be read. refreshStatus reports the error.
+func (s *Service) readCopyState(ctx context.Context, connection *pgx.Conn) copyState {
+	position, _ := control.ReadPosition(ctx, connection)
+	state, _ := s.environment.Topology.Get()
+	return copyState{position.State, state.PrimarySite}
+}
+
 // GetStatus returns the result of the last refresh.
 func (s *Service) GetStatus() Status {
-	status, _ := s.status.Get()
-	return status
+	stored, _ := s.status.Get()
+	if s.isPrimary() {
+		stored.TargetBlockers = nil
+	} else if !stored.isOfReplica {
+		stored.TargetBlockers = []string{"the schema has not been compared with the primary's yet; wait"}
+	}
+	return stored.Status
 }
 
 func (s *Service) isPrimary() bool {
@@ -142,11 +189,18 @@ func (s *Service) inspectDatabase(ctx context.Context, _ rpc.Empty) (preflight.R
 	})
 }
 
-// handle registers a handler that gets its own connection to the agent's database.
+// handle is handleRequest for an endpoint without parameters.
 func handle[Response any](s *Service, endpoint rpc.Endpoint[rpc.Empty, Response], handler func(context.Context, *pgx.Conn) (Response, error)) {
-	endpoint.Handle(s.environment.Server, func(ctx context.Context, _ rpc.Empty) (response Response, err error) {
+	handleRequest(s, endpoint, func(ctx context.Context, connection *pgx.Conn, _ rpc.Empty) (Response, error) {
+		return handler(ctx, connection)
+	})
+}
+
+// handleRequest registers a handler that gets its own connection to the agent's database.
+func handleRequest[Request, Response any](s *Service, endpoint rpc.Endpoint[Request, Response], handler func(context.Context, *pgx.Conn, Request) (Response, error)) {
+	endpoint.Handle(s.environment.Server, func(ctx context.Context, request Request) (response Response, err error) {
 		err = withConnection(ctx, s.environment, func(connection *pgx.Conn) error {
-			response, err = handler(ctx, connection)
+			response, err = handler(ctx, connection, request)
 			return err
 		})
 		return response, err
@@ -165,10 +219,10 @@ func withConnection(ctx context.Context, environment *host.Environment, use func
 }
 
 // callPrimary calls an endpoint of the agent of this shard's primary copy.
-func callPrimary[Response any](ctx context.Context, environment *host.Environment, endpoint rpc.Endpoint[rpc.Empty, Response]) (Response, error) {
+func callPrimary[Request, Response any](ctx context.Context, environment *host.Environment, endpoint rpc.Endpoint[Request, Response], request Request) (Response, error) {
 	state, _ := environment.Topology.Get()
 	agent, _ := environment.Config.FindAgent(environment.Node.Shard, state.PrimarySite)
-	response, err := endpoint.Call(ctx, environment.Client, agent, rpc.Empty{})
+	response, err := endpoint.Call(ctx, environment.Client, agent, request)
 	if err != nil {
 		return response, fmt.Errorf("call %s on the primary: %w", endpoint, err)
 	}

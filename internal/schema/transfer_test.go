@@ -24,7 +24,7 @@ func TestRestoreDefersIndexesAndFinishRecreatesThem(t *testing.T) {
 		require.Equal(t, []string{"totals_invoice_count_idx"}, pgtest.QueryValue[[]string](t, m.targetServer.DSN(),
 			"SELECT ARRAY(SELECT indexrelid::regclass::text FROM pg_index WHERE indrelid >= 16384 AND NOT indisprimary AND NOT indisreplident)"))
 		require.Zero(t, pgtest.QueryValue[int](t, m.targetServer.DSN(), "SELECT count(*) FROM pg_constraint WHERE NOT convalidated"))
-		require.NotEmpty(t, callEndpoint(t, m.target, schema.CheckCutoverEndpoint).Blockers)
+		require.NotEmpty(t, callEndpoint(t, m.target, schema.CheckCutoverEndpoint).ListBlockers())
 
 		require.NoError(t, schema.Finish(t.Context(), m.target))
 		require.NoError(t, schema.Finish(t.Context(), m.target))
@@ -97,12 +97,12 @@ func TestUncapturedDifferencesBlockCutover(t *testing.T) {
 
 	pgtest.Exec(t, m.targetServer.DSN(), "SET lagproof.bypass_fence = on; CREATE INDEX harmless ON tag (name); CREATE UNIQUE INDEX stricter ON tag (length)")
 
-	targetBlockers := callEndpoint(t, m.target, schema.CheckCutoverEndpoint).Blockers
+	targetBlockers := callEndpoint(t, m.target, schema.CheckCutoverEndpoint).ListBlockers()
 	require.Len(t, targetBlockers, 4)
 	require.Contains(t, targetBlockers[3], "index public.stricter exists only on this copy")
 	require.Contains(t, targetBlockers[0], "index public.hidden is missing")
 	require.Contains(t, targetBlockers[2], "reader:INSERT")
-	sourceBlockers := callEndpoint(t, m.source, schema.CheckCutoverEndpoint).Blockers
+	sourceBlockers := callEndpoint(t, m.source, schema.CheckCutoverEndpoint).ListBlockers()
 	require.Len(t, sourceBlockers, 2)
 	require.Contains(t, sourceBlockers[0], "public.cache is unlogged")
 	require.Contains(t, sourceBlockers[1], "large objects")

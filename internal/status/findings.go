@@ -85,12 +85,35 @@ func (s *summarizer) checkCluster(cluster *Cluster) {
 			s.blockers.add("", "", fmt.Sprintf("nodes at %s need more than %s to respond; check the link to that site", site.Name, responseTimeout))
 		}
 	}
-	targets := slices.DeleteFunc(slices.Clone(cluster.Sites), func(site Site) bool { return site.Name == s.state.PrimarySite })
-	if len(targets) == 0 {
+	if len(cluster.Sites) == 1 {
 		s.blockers.add("", "", "no other site takes part; add one with lagproof region add")
-	} else if !slices.ContainsFunc(targets, func(site Site) bool { return len(site.TargetBlockers) == 0 }) {
-		s.blockers.add("", "", targets[0].TargetBlockers...)
 	}
+}
+
+// checkTargets makes the TargetBlockers of the first target blockers if every target has some. Those that
+// concern the schema of another target become warnings.
+func (s *summarizer) checkTargets(cluster *Cluster) {
+	targets := slices.DeleteFunc(slices.Clone(cluster.Sites), func(site Site) bool { return site.Name == s.state.PrimarySite })
+	if len(targets) > 0 && len(cluster.ListCutoverTargets()) == 0 {
+		s.blockers.add("", "", targets[0].TargetBlockers...)
+		targets = targets[1:]
+	}
+	for _, site := range targets {
+		for _, shard := range cluster.Shards {
+			s.warnings.add(shard.Name, site.Name, s.listSchemaDifferences(shard, site.Name)...)
+		}
+	}
+}
+
+// listSchemaDifferences returns none while the state of the copy or of the primary explains them, which is a blocker itself.
+func (s *summarizer) listSchemaDifferences(shard Shard, site string) []string {
+	agent := s.getAgent(shard.Name, site).Agent
+	if agent == nil || s.state.Phase != topology.PhaseRunning || slices.ContainsFunc(shard.Copies, func(shardCopy Copy) bool {
+		return (shardCopy.Site == site || shardCopy.IsPrimary) && (shardCopy.State != StateStreaming || shardCopy.IsBehind)
+	}) {
+		return nil
+	}
+	return agent.Schema.TargetBlockers
 }
 
 // checkShard records causes rather than their consequences: a stale match only if no copy explains it.

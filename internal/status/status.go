@@ -35,7 +35,9 @@ type Cluster struct {
 	CutoverReady bool `json:"cutover_ready"`
 	// Blockers prevent a cutover to any site. Each names its remedy.
 	Blockers []string `json:"blockers"`
-	Warnings []string `json:"warnings"`
+	// CommonBlockers are the Blockers that are not TargetBlockers, which a cutover determines anew.
+	CommonBlockers []string `json:"-"`
+	Warnings       []string `json:"warnings"`
 	// RollbackSite is the previous primary site, while it takes part in the migration.
 	RollbackSite  string            `json:"rollback_site,omitempty"`
 	RollbackReady bool              `json:"rollback_ready"`

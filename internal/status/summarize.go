@@ -35,11 +35,11 @@ func Summarize(configuration *config.Config, state topology.State, hasQuorum boo
 			}
 		}
 	}
-	for _, site := range state.Sites {
-		cluster.Sites = append(cluster.Sites, s.summarizeSite(site))
-	}
 	for _, shard := range configuration.Shards {
 		cluster.Shards = append(cluster.Shards, s.summarizeShard(shard.Name))
+	}
+	for _, site := range state.Sites {
+		cluster.Sites = append(cluster.Sites, s.summarizeSite(site, cluster.Shards))
 	}
 	for _, node := range nodes {
 		if !cluster.IsBehindSlowLink(node) {
@@ -47,6 +47,9 @@ func Summarize(configuration *config.Config, state topology.State, hasQuorum boo
 		}
 	}
 	s.checkCluster(cluster)
+	if cluster.CommonBlockers = s.blockers.formatLines(); state.Phase == topology.PhaseRunning {
+		s.checkTargets(cluster)
+	}
 	cluster.Blockers, cluster.Warnings = s.blockers.formatLines(), s.warnings.formatLines()
 	cluster.CutoverReady = len(cluster.Blockers) == 0
 
@@ -58,7 +61,7 @@ func Summarize(configuration *config.Config, state topology.State, hasQuorum boo
 	return cluster
 }
 
-func (s *summarizer) summarizeSite(name string) Site {
+func (s *summarizer) summarizeSite(name string, shards []Shard) Site {
 	configuredSite, _ := s.config.FindSite(name)
 	var blockers findingList
 	hasStandbys, hasSlowLink := true, false
@@ -69,6 +72,9 @@ func (s *summarizer) summarizeSite(name string) Site {
 		if report != nil {
 			blockers.add(agent.Shard, name, report.Cutover.ListTargetBlockers(s.config, agent)...)
 		}
+	}
+	for _, shard := range shards {
+		blockers.add(shard.Name, name, s.listSchemaDifferences(shard, name)...)
 	}
 	return Site{
 		Name:             name,

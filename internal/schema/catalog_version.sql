@@ -1,0 +1,32 @@
+-- Returns a value that changes with everything that inventory.sql reads. It locks no table of the application.
+WITH user_schema AS (
+    SELECT oid, xmin FROM pg_namespace WHERE {{user_schema}}
+), other_relation AS (
+    SELECT oid FROM pg_class WHERE relnamespace NOT IN (SELECT oid FROM user_schema)
+), row_version (transaction_id) AS (
+    SELECT xmin FROM user_schema
+    UNION ALL SELECT xmin FROM pg_attribute WHERE attnum > 0 AND attrelid NOT IN (TABLE other_relation)
+    UNION ALL SELECT xmin FROM pg_attrdef WHERE adrelid NOT IN (TABLE other_relation)
+    UNION ALL SELECT xmin FROM pg_index WHERE indrelid NOT IN (TABLE other_relation)
+    UNION ALL SELECT xmin FROM pg_trigger WHERE tgrelid NOT IN (TABLE other_relation)
+    UNION ALL SELECT xmin FROM pg_rewrite WHERE ev_class NOT IN (TABLE other_relation)
+    UNION ALL SELECT xmin FROM pg_policy WHERE polrelid NOT IN (TABLE other_relation)
+    UNION ALL SELECT xmin FROM pg_sequence WHERE seqrelid NOT IN (TABLE other_relation)
+    UNION ALL SELECT xmin FROM pg_constraint WHERE connamespace IN (SELECT oid FROM user_schema)
+    UNION ALL SELECT xmin FROM pg_type WHERE typnamespace IN (SELECT oid FROM user_schema)
+    UNION ALL SELECT xmin FROM pg_proc WHERE pronamespace IN (SELECT oid FROM user_schema)
+    UNION ALL SELECT xmin FROM pg_collation WHERE collnamespace IN (SELECT oid FROM user_schema)
+    UNION ALL SELECT xmin FROM pg_operator WHERE oprnamespace IN (SELECT oid FROM user_schema)
+    UNION ALL SELECT xmin FROM pg_opclass WHERE opcnamespace IN (SELECT oid FROM user_schema)
+    UNION ALL SELECT xmin FROM pg_depend WHERE refclassid = 'pg_extension'::regclass
+    UNION ALL SELECT xmin FROM pg_enum
+    UNION ALL SELECT xmin FROM pg_default_acl
+    UNION ALL SELECT xmin FROM pg_event_trigger
+    UNION ALL SELECT xmin FROM pg_extension
+)
+SELECT concat_ws(' ',
+    (SELECT sum(hashtext(transaction_id::text)) FROM row_version),
+    -- TRUNCATE writes a new version of a row of pg_class, so its values count instead.
+    (SELECT sum(hashtext(ROW(oid, relname, relnamespace, relowner, relacl, relispopulated, relrowsecurity, relforcerowsecurity, reloptions)::text))
+     FROM pg_class WHERE relnamespace IN (SELECT oid FROM user_schema)),
+    (SELECT sum(hashtext(ROW(oid, rolname)::text)) FROM pg_roles))

@@ -1,0 +1,95 @@
+package schema
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"maps"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+)
+
+// affectsWritesPattern matches an object and its properties if the object can refuse or change a write.
+var affectsWritesPattern = regexp.MustCompile(`^(constraint|trigger|event trigger|policy|rule|column|index .* unique=t) `)
+
+// comparison is the latest comparison of this copy's schema objects with the primary's.
+type comparison struct {
+	primary, local inventory
+	// isCurrent is true if blockers were derived from the two inventories.
+	isCurrent bool
+	blockers  []string
+}
+
+// compareWithPrimaryLocked reads and compares the objects only if a catalog has changed since the last call.
+func (s *Service) compareWithPrimaryLocked(ctx context.Context, connection *pgx.Conn, lockTimeout time.Duration) ([]string, error) {
+	last := &s.comparison
+	primary, err := callPrimary(ctx, s.environment, inventoryEndpoint, inventoryRequest{last.primary.Version, lockTimeout})
+	if err != nil {
+		return nil, err
+	} else if primary.Version != last.primary.Version {
+		last.primary, last.isCurrent = primary, false
+	}
+	local, err := loadInventory(ctx, connection, inventoryRequest{last.local.Version, lockTimeout})
+	if err != nil {
+		return nil, err
+	} else if local.Version != last.local.Version {
+		last.local, last.isCurrent = local, false
+	}
+	if !last.isCurrent {
+		last.blockers, err = s.listDifferencesLocked(ctx, connection, last.local.Objects, last.primary.Objects)
+		last.isCurrent = err == nil
+	}
+	return last.blockers, err
+}
+
+// listDifferencesLocked returns a blocker for each of the primary's objects that is missing or differs
+// here, and for each additional object that affects writes.
+func (s *Service) listDifferencesLocked(ctx context.Context, connection *pgx.Conn, local, primary map[string]objectDescription) (blockers []string, err error) {
+	const remedy = "; if it is not lagging, correct this copy under SET lagproof.bypass_fence = on"
+	for _, name := range slices.Sorted(maps.Keys(primary)) {
+		difference := "is missing on this copy"
+		if own, isFound := local[name]; isFound {
+			difference, err = s.describeDifferenceLocked(ctx, connection, own, primary[name])
+		} else if strings.HasPrefix(name, "column ") {
+			difference = "lacks the primary's default, NOT NULL, collation and grants on this copy"
+		}
+		if err != nil {
+			return nil, fmt.Errorf("compare %s: %w", name, err)
+		} else if difference != "" {
+			blockers = append(blockers, name+" "+difference+remedy)
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(local)) {
+		if _, isFound := primary[name]; isFound || !affectsWritesPattern.MatchString(name+" "+string(local[name].Properties)) {
+			continue
+		}
+		if strings.HasPrefix(name, "column ") {
+			blockers = append(blockers, name+" has a default, NOT NULL, collation or grant only on this copy"+remedy)
+		} else {
+			blockers = append(blockers, name+" exists only on this copy"+remedy)
+		}
+	}
+	return truncateBlockers(blockers), nil
+}
+
+// describeDifferenceLocked returns "" if there is none.
+func (s *Service) describeDifferenceLocked(ctx context.Context, connection *pgx.Conn, own, primary objectDescription) (string, error) {
+	if !bytes.Equal(own.Properties, primary.Properties) {
+		return fmt.Sprintf("has [%s] on this copy and [%s] on the primary", own.Properties, primary.Properties), nil
+	}
+	pair := [2]string{string(own.Definition), string(primary.Definition)}
+	if s.equalDefinitions[pair] || pair[0] == pair[1] {
+		return "", nil
+	}
+	var isSame bool
+	err := connection.QueryRow(ctx, "SELECT lagproof.is_same_definition($1, $2)", pair[0], pair[1]).Scan(&isSame)
+	if err != nil || !isSame {
+		return "has another expression or definition on this copy than on the primary", err
+	}
+	s.equalDefinitions[pair] = true
+	return "", nil
+}
