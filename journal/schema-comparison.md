@@ -39,6 +39,10 @@ The periodic inventory has a lock timeout, because `pg_get_viewdef` keeps its lo
 DDL. A first version also synchronized the roles whenever the replica's had changed. That would have undone an operator's
 `NOLOGIN` on the old source within seconds, so only a missing role or membership triggers it.
 
+A cutover then timed out in the test of unusual schemas. Its inventory took 8 to 9 s, and each check waited for a periodic one and
+discarded its result. All of that time was `pg_get_expr` for the 1,599 defaults of one table, because it resolves every column's
+name for each call. Without the table's OID those calls take 5 ms instead of 9.6 s, and a failed check now keeps the cached inventories.
+
 The expensive first comparison now happens when the copy ends: the checks of a cutover fell from 7 to 10 s to 1.2 to 1.6 s,
 on schemas of similar size but not the same.
 

@@ -7,7 +7,6 @@ import (
 	"reflect"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/jackc/pgx/v5"
 
@@ -24,9 +23,8 @@ import (
 func (s *Service) refreshStatus(ctx context.Context, connection *pgx.Conn, isForCutover bool) (status Status, err error) {
 	s.refreshMutex.Lock()
 	defer s.refreshMutex.Unlock()
-	lockTimeout := s.environment.Config.Schema.LockTimeout
 	if isForCutover {
-		s.appliedAccess, s.comparison, lockTimeout = access{}, comparison{}, 0
+		s.appliedAccess = access{}
 	}
 	position, err := control.ReadPosition(ctx, connection)
 	if errors.Is(err, control.ErrNotInstalled) {
@@ -44,7 +42,7 @@ func (s *Service) refreshStatus(ctx context.Context, connection *pgx.Conn, isFor
 	isReplica := position.State != control.StatePrimary && !s.isPrimary()
 	if isReplica {
 		if err = s.synchronizeAccessLocked(ctx, connection); err == nil {
-			status.TargetBlockers = s.findTargetBlockersLocked(ctx, connection, lockTimeout)
+			status.TargetBlockers = s.findTargetBlockersLocked(ctx, connection, isForCutover)
 		} else {
 			status.TargetBlockers = []string{fmt.Sprintf("the roles could not be synchronized: %v", err)}
 		}
@@ -141,7 +139,7 @@ func (s *Service) describeUncapturedTables(ctx context.Context, connection *pgx.
 const unfinishedCopyBlocker = "the initial copy, its index builds or ANALYZE have not finished"
 
 // findTargetBlockersLocked returns why this replica cannot become the primary. A failure to find out is such a reason.
-func (s *Service) findTargetBlockersLocked(ctx context.Context, connection *pgx.Conn, lockTimeout time.Duration) []string {
+func (s *Service) findTargetBlockersLocked(ctx context.Context, connection *pgx.Conn, isForCutover bool) []string {
 	var differences, staleViews []string
 	isFinished, err := isRestoreFinished(ctx, connection)
 	if err == nil && !isFinished {
@@ -151,7 +149,7 @@ func (s *Service) findTargetBlockersLocked(ctx context.Context, connection *pgx.
 		err = s.synchronizeClustering(ctx, connection)
 	}
 	if err == nil {
-		differences, err = s.compareWithPrimaryLocked(ctx, connection, lockTimeout)
+		differences, err = s.compareWithPrimaryLocked(ctx, connection, isForCutover)
 	}
 	if err == nil {
 		staleViews, err = listStaleViews(ctx, connection)

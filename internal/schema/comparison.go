@@ -8,7 +8,6 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/jackc/pgx/v5"
 )
@@ -24,19 +23,23 @@ type comparison struct {
 	blockers  []string
 }
 
-// compareWithPrimaryLocked reads and compares the objects only if a catalog has changed since the last call.
-func (s *Service) compareWithPrimaryLocked(ctx context.Context, connection *pgx.Conn, lockTimeout time.Duration) ([]string, error) {
+// compareWithPrimaryLocked reads and compares the objects if a catalog has changed since the last call, or if isForCutover.
+func (s *Service) compareWithPrimaryLocked(ctx context.Context, connection *pgx.Conn, isForCutover bool) ([]string, error) {
 	last := &s.comparison
-	primary, err := callPrimary(ctx, s.environment, inventoryEndpoint, inventoryRequest{last.primary.Version, lockTimeout})
+	var primaryRequest, localRequest inventoryRequest
+	if lockTimeout := s.environment.Config.Schema.LockTimeout; !isForCutover {
+		primaryRequest, localRequest = inventoryRequest{last.primary.Version, lockTimeout}, inventoryRequest{last.local.Version, lockTimeout}
+	}
+	primary, err := callPrimary(ctx, s.environment, inventoryEndpoint, primaryRequest)
 	if err != nil {
 		return nil, err
-	} else if primary.Version != last.primary.Version {
+	} else if primary.Version != primaryRequest.KnownVersion {
 		last.primary, last.isCurrent = primary, false
 	}
-	local, err := loadInventory(ctx, connection, inventoryRequest{last.local.Version, lockTimeout})
+	local, err := loadInventory(ctx, connection, localRequest)
 	if err != nil {
 		return nil, err
-	} else if local.Version != last.local.Version {
+	} else if local.Version != localRequest.KnownVersion {
 		last.local, last.isCurrent = local, false
 	}
 	if !last.isCurrent {

@@ -45,7 +45,9 @@ WITH user_schema AS (
             CASE WHEN attidentity <> '' AND NOT relispartition THEN 'identity=' || attidentity::text END,
             CASE WHEN attcollation NOT IN (0, 100, 950) THEN 'collation=' || attcollation::regcollation END),
         relowner, attacl,
-        'SELECT ' || (SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = attrelid AND adnum = attnum) || ' FROM ' || attrelid::regclass
+        -- Given a table, pg_get_expr takes time quadratic in its column count. Only a generation expression needs it.
+        'SELECT ' || (SELECT pg_get_expr(adbin, CASE attgenerated WHEN '' THEN 0 ELSE adrelid END) FROM pg_attrdef WHERE adrelid = attrelid AND adnum = attnum)
+            || ' FROM ' || attrelid::regclass
     FROM pg_attribute JOIN user_relation ON oid = attrelid
     WHERE attnum > 0 AND NOT attisdropped AND relkind <> 'S'
       AND (attnotnull OR atthasdef OR attacl <> '{}' OR relkind IN ('r', 'p') AND attcollation NOT IN (0, 100, 950))
