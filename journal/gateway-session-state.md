@@ -119,3 +119,57 @@ A differential test against a direct connection, with random protocol messages a
 
 Two other fixes for `currval` were rejected. Discarding the state at every handoff exhausts cached sequences, as above. Discarding
 it at every first call fails `BEGIN; INSERT; SELECT currval(...)`, which is correct SQL, once after each start of a gateway.
+
+## Functions that change while the gateway runs
+
+The catalog is read once a second, so a function that another connection had just created or replaced could set state
+unseen. Reproducing it showed that the documented limit was too mild: the state then stayed on the pooled connection for
+as long as that lived. The figures are medians of 3,000 statements of one client in three runs, on a loaded machine,
+where a key lookup took 139-155 µs with its round trip.
+
+| Option | Result |
+|---|---|
+| Reset everything at each handoff | Removes every leak of listed state. Seven statements in the lookup's own message added 0-25 µs (8-20 µs at the 5th percentile). That is a lower bound: they must commit apart from the client's transaction, and each session's settings must be assigned again. The owner would lose its setting or advisory lock with no error, and cached sequence values would be dropped at every handoff. |
+| Compare the whole catalog's fingerprint after each transaction | Exact. It added 94-133 µs with one table, and takes 65-85 ms with 10,000. |
+| Share that comparison among the connections that wait for it | The same 65-85 ms between two transactions of a connection. Not built. |
+| An event trigger that sends `NOTIFY` | Free, but exists only while a migration runs, forbids `PREPARE TRANSACTION`, and PostgreSQL signals after the change is visible. Not built. |
+| An event trigger that waits for every gateway | Exact and free, but a partitioned gateway would block DDL. It too needs a running migration. Not built. |
+| **Compare `xmin` of the functions that the transaction may have called** | Chosen. Exact for created and replaced functions, and free for other transactions. |
+
+The first version sent the comparison as a simple query, and settled on a goroutine. With 9,000 clients that call a function
+for one key lookup, the gateway's rate per CPU-second on one core fell from 23,500-31,400 to 16,400-17,800, and the throughput
+on eight shared cores to about a third. It is now a prepared statement with a generic plan, sent in the same write as an
+autocommit statement. One client's call then takes 34-42 µs longer than its `SELECT 1`, against 0-8 µs on a direct connection.
+The gateway's own cost hardly changed (15,800-19,900 per CPU-second), because the second response is one more read and wakeup.
+
+A trigger counts only for statements with a writing keyword, or each read of a table with an `updated_at` trigger would pay.
+
+**Not solved:** DDL that attaches code to a table or view, since the statement then names no function. Closing it means the
+cost above, about a third of the gateway's rate, for every transaction. A refresh that finds a new effect now replaces the pooled
+connections, so this leak ends with the refresh.
+
+Plain key lookups on one core, old and new build at the same time on the same cores: the new one had 0.96, 0.86, 1.10 and 1.03
+of the old rate per CPU-second. Alternating runs on that loaded machine spread over 22,200-33,100 (old) and 20,900-29,600 (new),
+so a difference below a tenth would not show.
+
+## Sequence state and unknown code
+
+The gateway searched a transaction's text for `currval` and `lastval`, which missed SQL from a table. That search is gone: all
+unknown code now counts as such a call. Letting it switch on the discard at every handoff, as a visible call does, was rejected:
+one audit trigger would cost every transaction a round trip and its cached sequence values. So it guards only its own
+transaction, until PostgreSQL's error 55000 shows that some code does read the state. The test also found
+`EXECUTE format('SELECT %I()', name)`, which counted as harmless although it can call a built-in function.
+
+## The warning of a cancelled commit
+
+`pg_cancel_backend` does not pass through the gateway, so only PostgreSQL's warning reveals it, and `client_min_messages = error`
+suppresses that.
+
+| Option | Result |
+|---|---|
+| Confirm every commit of such a session on another connection | A login and a second synchronous commit for each transaction. Reads would fail while the standby is down, since a command tag does not show that nothing was written. |
+| `SET LOCAL` ahead of each commit | A simple query that commits by itself has no position for it. |
+| **Lower the level on the server, and drop the notices in the gateway** | Chosen. One `SET` when the connection's state changes. |
+
+A statement that names the setting gets the session's value back first, and its transaction falls back to the first option. The
+server's level is `info`, which nobody uses: after a rollback, `warning` could not be told from the client's own assignment.

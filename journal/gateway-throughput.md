@@ -76,10 +76,34 @@ matters, so the guess that starting workers is the remaining cost was wrong.
 ## What limits it now
 
 - One core: 81% of the time is in the kernel, and 30% in waking the receiver of each write.
-- All cores: about 0.65 of PgBouncer's rate per CPU-second. The cause was not measured. The workers share one queue and one
-  pool, so a session moves between cores; and pgbench and PostgreSQL then also use three times as much of the machine.
-  Several PgBouncer processes at the same total rate would separate the two, and were not run.
+- All cores: about 0.65 of one PgBouncer process's rate per CPU-second. The next section has a profile.
 - Not tried: a queue and a pool for each worker, and prefetching the next queued session.
+
+## CPU time on several cores
+
+One `perf` profile each, 9,000 clients, on eight cores that the clients, the server and other jobs shared. All three ran at
+20,000-22,000 transactions/s, so this shows the cost of using several threads, not that of a higher rate. Microseconds per transaction:
+
+| Part | Gateway, 1 core | Gateway, 8 cores | 4 PgBouncer processes |
+|---|---|---|---|
+| `sendto` | 24.2 | 25.3 | 19.1 |
+| `recvfrom` and `epoll_wait` | 3.3 | 4.6 | 4.7 |
+| Context switches | 1.4 | 3.8 | 5.9 |
+| User space | 8.0 | 11.6 | 5.5 |
+| All | 37.8 | 46.5 | 40.9 |
+
+The rows overlap a little, since a system call can switch contexts. The rise of 23% has no single cause. Go's scheduler takes 1.1 µs,
+and the guess that the shared queue's mutex matters was wrong: it takes 0.5 µs. The rest is spread evenly, as cache misses would be.
+Starting a worker only after a poll with more than eight events, instead of one, gave 20,200-23,400 transactions per CPU-second against
+18,800-22,700. That is inside the noise, and its effect on peak throughput needs an idle machine, so it was not kept.
+The rise by half on 32 otherwise idle cores was not profiled. `make bench-gateway` now runs as many PgBouncer processes as the
+gateway has cores, which shows how much of it any proxy pays at that rate.
+
+## A login on a worker
+
+The stress test once saw a login end without an error. A worker marked every connection with an event as running on it, even one
+that was still logging in on its own goroutine. If that login queued for a permit at that moment, it suspended itself like a handler:
+the client was disconnected, and the permit that it was granted later was never returned. Only a handler's run is marked now.
 
 ## Other paths
 

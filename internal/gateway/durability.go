@@ -78,7 +78,7 @@ func (s *session) guardMessageLevelLocked(frame *wire.Frame, message *clientMess
 	if s.endpoint.kind != primaryEndpoint {
 		return
 	}
-	if effects.Has(sqlscan.RunsUnknownCode) || effects.LocalNameParameters != nil ||
+	if effects.Has(sqlscan.RunsUnknownCode|sqlscan.ReadsSettingByParameter) || effects.LocalNameParameters != nil ||
 		slices.ContainsFunc(effects.Assignments, func(assignment sqlscan.Assignment) bool { return assignment.NameParameter > 0 }) {
 		if effects.AddMessageLevelUse(frame.Bytes); message.statement != nil {
 			effects.AddMessageLevelUse([]byte(message.statement.definition))

@@ -95,3 +95,15 @@ func TestSessionsSeeTheirOwnMessageLevelAndNotices(t *testing.T) {
 		require.Equal(t, runScript(f.server.DSN()+option), runScript(f.getDSN("sslmode=disable"+option)))
 	}
 }
+
+func TestWarningsAreForcedAfterAReloadOfTheServersConfiguration(t *testing.T) {
+	f := startFixture(t, withPoolSize(1))
+	client := f.connectClient()
+	pgtest.Exec(t, f.server.DSN(), "ALTER SYSTEM SET client_min_messages = error")
+	pgtest.Exec(t, f.server.DSN(), "SELECT pg_reload_conf()")
+	// The gateway does not see a computed name, so this reads the server connection's level.
+	waitUntil(t, func() bool {
+		return queryValue[string](t, client, "SELECT current_setting('client_min' || '_messages')") == "info"
+	})
+	require.Equal(t, "error", getSetting(t, client, "client_min_messages"))
+}

@@ -65,6 +65,8 @@ const (
 	NamesMessageLevel
 	// HidesWarnings covers assignments, local ones too, that may set client_min_messages to error.
 	HidesWarnings
+	// ReadsSettingByParameter covers current_setting of a bind parameter.
+	ReadsSettingByParameter
 	// CallsFunction covers the replaceable and the unknown functions that Effects.Calls reaches.
 	CallsFunction
 	// callsFunctionOnWrite is CallsFunction for the triggers, defaults and constraints of a table.
@@ -278,6 +280,10 @@ func (s *scanner) scanIdentifier(name []byte, previous, introducer token, rest l
 		s.scanSetConfig(rest)
 	case MessageLevelSetting:
 		s.scanMessageLevel(rest)
+	case "current_setting":
+		if rest.readToken().isSymbol('(') && rest.readToken().kind == tokenParameter {
+			s.effects.Flags |= ReadsSettingByParameter
+		}
 	case "pg_settings":
 		s.effects.Flags |= ChangesSession | NamesMessageLevel
 	case "temp", "temporary", "hold":
