@@ -52,9 +52,6 @@ func (p *Pipeline) writeBatch(current *batch, earlierBatches []*batch) (err erro
 			return err
 		}
 	}
-	if err := current.session.setBulkWriter(p.ctx, p.isFilled(&current.changes, minFillDivisor)); err != nil {
-		return err
-	}
 	commit := Commit{Row: current.row}
 	commit.Counts, err = p.writeConcurrently(current, earlierBatches)
 	if isConflict(err) {

@@ -38,9 +38,6 @@ func (p *Pipeline) writeExclusively() error {
 			return err
 		}
 		p.exclusive = &exclusiveTransaction{pipeline: p, session: p.idleSessions[0]}
-		if err := p.exclusive.session.setBulkWriter(p.ctx, p.fragments[len(p.fragments)-1].HasMore); err != nil {
-			return err
-		}
 		if err := p.exclusive.session.executeSQL(p.ctx, beginAloneSQL); err != nil {
 			return err
 		}

@@ -114,8 +114,6 @@ func GetDamagedTable(err error) change.TableName {
 type session struct {
 	conn     *pgx.Conn
 	prepared map[string]*pgconn.StatementDescription
-	// isBulkWriter is true while the session has postgres.BulkWriteSettingsSQL.
-	isBulkWriter bool
 }
 
 func newSession(conn *pgx.Conn) *session {
@@ -124,17 +122,6 @@ func newSession(conn *pgx.Conn) *session {
 
 func (s *session) executeSQL(ctx context.Context, sql string) error {
 	return s.conn.PgConn().Exec(ctx, sql).Close()
-}
-
-// setBulkWriter must be called outside a transaction, whose rollback would undo it.
-func (s *session) setBulkWriter(ctx context.Context, isBulkWriter bool) error {
-	if s.isBulkWriter == isBulkWriter {
-		return nil
-	}
-	if s.isBulkWriter = isBulkWriter; isBulkWriter {
-		return s.executeSQL(ctx, postgres.BulkWriteSettingsSQL)
-	}
-	return s.executeSQL(ctx, postgres.ResetBulkWriteSettingsSQL)
 }
 
 // executeStatements runs statements in order. Consecutive statements other than COPY share one round trip.

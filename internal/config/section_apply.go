@@ -11,5 +11,5 @@ type Apply struct {
 }
 
 func newDefaultApply() Apply {
-	return Apply{BatchSize: 10000, BatchBytes: 4 << 20, Connections: 12}
+	return Apply{BatchSize: 10000, BatchBytes: 4 << 20, Connections: 8}
 }

@@ -1,16 +1,13 @@
 package postgres
 
-// bulkWriteSettings lists the settings for bulk writes that the role may change and the server supports.
-const bulkWriteSettings = `
-	(VALUES ('wal_init_zero', 'off'), ('wal_compression', 'lz4')) AS preferred (name, value)
-	JOIN pg_settings USING (name) WHERE has_parameter_privilege(name, 'SET') AND (enumvals IS NULL OR value = ANY (enumvals));`
-
 const (
 	// BulkWriteSettingsSQL makes a session create WAL files without first filling them with zeros, and compress page
-	// images with LZ4. It does not suit small commits, because each flush of a sparse file also writes its metadata.
-	BulkWriteSettingsSQL = "SELECT set_config(name, value, false) FROM" + bulkWriteSettings
-	// ResetBulkWriteSettingsSQL undoes BulkWriteSettingsSQL.
-	ResetBulkWriteSettingsSQL = "SELECT set_config(name, NULL, false) FROM" + bulkWriteSettings
+	// images with LZ4, as far as its role may change these settings. It slows a session that waits for its commits,
+	// because each flush of a sparse file also writes its metadata; see journal/pipelined-apply.md.
+	BulkWriteSettingsSQL = `
+		SELECT set_config(name, value, false)
+		FROM (VALUES ('wal_init_zero', 'off'), ('wal_compression', 'lz4')) AS preferred (name, value)
+		JOIN pg_settings USING (name) WHERE has_parameter_privilege(name, 'SET') AND (enumvals IS NULL OR value = ANY (enumvals));`
 
 	// UseLZ4SQL makes the transaction compress large values with LZ4, if the server has it.
 	UseLZ4SQL = "SELECT set_config(name, 'lz4', true) FROM pg_settings WHERE name = 'default_toast_compression' AND 'lz4' = ANY (enumvals)"

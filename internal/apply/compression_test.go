@@ -1,8 +1,6 @@
 package apply_test
 
 import (
-	"context"
-	"fmt"
 	"strings"
 	"testing"
 
@@ -45,31 +43,4 @@ func TestLargeValuesGetLZ4UnlessAnIndexCanHoldThem(t *testing.T) {
 		require.Equal(t, []string{test.expectedMethod, "pglz"}, pgtest.QueryValue[[]string](t, database.DSN,
 			"SELECT ARRAY[pg_column_compression(item.name), pg_column_compression(indexed.name)] FROM item, indexed"), test)
 	}
-}
-
-func TestOnlyLargeBatchesUseBulkWriteSettings(t *testing.T) {
-	t.Parallel()
-	target := newTarget(t)
-	dsn := target.options.Database.DSN
-	pgtest.Exec(t, dsn, `
-		CREATE TABLE observed (id int, setting text);
-		CREATE FUNCTION observe() RETURNS trigger LANGUAGE plpgsql AS
-			$$ BEGIN INSERT INTO public.observed VALUES (NEW.id, current_setting('wal_init_zero')); RETURN NULL; END $$;
-		CREATE TRIGGER observe AFTER INSERT ON item FOR EACH ROW EXECUTE FUNCTION observe();
-		ALTER TABLE item ENABLE ALWAYS TRIGGER observe`)
-	target.options.Config.BatchSize = 8
-	require.NoError(t, apply.Run(t.Context(), target.options, func(_ context.Context, pipeline *apply.Pipeline) error {
-		var position change.Position
-		for _, changeCount := range []int{1, 3, 1} {
-			transaction := &change.Transaction{StartPosition: position}
-			for range changeCount {
-				position++
-				transaction.Changes = append(transaction.Changes, insertItem(fmt.Sprint(position), fmt.Sprint(position)))
-			}
-			require.NoError(t, pipeline.Append(transaction))
-			require.NoError(t, pipeline.Drain())
-		}
-		return nil
-	}))
-	require.Equal(t, "on off off off on", pgtest.QueryValue[string](t, dsn, "SELECT string_agg(setting, ' ' ORDER BY id) FROM observed"))
 }
