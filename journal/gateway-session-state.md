@@ -173,3 +173,11 @@ suppresses that.
 
 A statement that names the setting gets the session's value back first, and its transaction falls back to the first option. The
 server's level is `info`, which nobody uses: after a rollback, `warning` could not be told from the client's own assignment.
+
+## The sequence guard and the snapshot
+
+The guard is a `DO` block, and every statement that can discard sequence state takes the transaction's snapshot. Once all unknown
+code was guarded, `LOCK` of a table with a dynamic-SQL trigger got one too. In `REPEATABLE READ` the transaction then missed the
+rows of the writer for which the lock had waited, and `SET TRANSACTION` failed with 25001. Such statements run no object's code,
+so their names no longer count. A query string that continues with unknown code runs unguarded and switches on the discard at
+each handoff. Ending the session instead would refuse `LOCK t; UPDATE t`, which is correct at every isolation level.

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"fmt"
+	"regexp"
 	"strconv"
 	"strings"
 
@@ -18,6 +19,8 @@ const (
 	// mayReadSequences adds unknown code. That rarely makes such a call, so it affects only its own transaction.
 	mayReadSequences = readsSequences | sqlscan.RunsUnknownCode
 )
+
+var sequenceReadPattern = regexp.MustCompile(`(?i)currval|lastval`)
 
 // discardForeignSequencesSQL discards the sequence state, once per transaction, unless the transaction has used
 // a sequence and each one in the argument, a list of names. A function may resolve a name with another
@@ -64,6 +67,11 @@ func (s *session) guardSequenceReadLocked(frame *wire.Frame, effects *sqlscan.Ef
 		// The server would refuse the injected statement, but not the client's.
 		return newFatalError(pgerrcode.ObjectNotInPrerequisiteState,
 			"the lagproof gateway cannot check currval, lastval or dynamic SQL in the query that ends a failed transaction; send ROLLBACK by itself")
+	}
+	if effects.Has(sqlscan.PrecedesSnapshot) && !effects.Has(readsSequences) && !sequenceReadPattern.Match(frame.Bytes) {
+		// The injected statement would take the transaction's snapshot too early. Later transactions need no guard.
+		s.endpoint.usesSequenceState.Store(true)
+		return nil
 	}
 	var names []string
 	for _, name := range effects.SequenceNames {

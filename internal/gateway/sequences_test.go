@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/jackc/pgerrcode"
@@ -97,4 +98,40 @@ func TestDynamicSQLDiscardsCachedSequenceValuesOnlyInItsOwnTransaction(t *testin
 	executeSQL(t, first, "BEGIN")
 	expected := queryValue[int](t, first, "SELECT nextval('ids')")
 	require.Equal(t, expected, queryValue[int](t, first, "SELECT run(sql) FROM script"))
+}
+
+const dynamicTriggerSQL = `CREATE TABLE transaction AS SELECT 0 AS amount;
+	CREATE FUNCTION audit() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN EXECUTE 'SELECT ' || 1; RETURN NULL; END $$;
+	CREATE TRIGGER audit AFTER UPDATE ON transaction EXECUTE FUNCTION audit()`
+
+func TestSequenceGuardTakesNoSnapshotBeforeLockOrSetTransaction(t *testing.T) {
+	t.Parallel()
+	server := pgtest.Start(t)
+	pgtest.Exec(t, server.DSN(), dynamicTriggerSQL)
+	for _, sql := range []string{
+		"LOCK transaction",
+		"LOCK transaction; UPDATE transaction SET amount = amount",
+		"SET TRANSACTION ISOLATION LEVEL SERIALIZABLE; LOCK transaction",
+		"SET LOCAL transaction_isolation = serializable; UPDATE transaction SET amount = 0 WHERE false",
+	} {
+		t.Run(sql, func(t *testing.T) {
+			f := startGateway(t, server, server.DSN(), server.DSN(), withPoolSize(1))
+			client, writer := f.connectClient(), pgtest.Connect(t, server.DSN())
+			executeSQL(t, f.connectClient(), "SELECT 1")
+			executeSQL(t, writer, "BEGIN")
+			expected := queryValue[int](t, writer, "UPDATE transaction SET amount = amount + 1 RETURNING amount")
+			executeSQL(t, client, "BEGIN ISOLATION LEVEL REPEATABLE READ")
+			var result <-chan error
+			if strings.Contains(sql, "LOCK") {
+				result = startSQL(client, sql)
+				f.waitForWaitEvent("relation")
+			}
+			if executeSQL(t, writer, "COMMIT"); result == nil {
+				result = startSQL(client, sql)
+			}
+			require.NoError(t, <-result)
+			require.Equal(t, expected, queryValue[int](t, client, "SELECT amount FROM transaction"))
+			executeSQL(t, client, "COMMIT")
+		})
+	}
 }

@@ -73,6 +73,8 @@ const (
 	callsFunctionOnWrite
 	// AwaitsClient covers BEGIN and COPY, after which the server may not be idle.
 	AwaitsClient
+	// PrecedesSnapshot is set if LOCK or SET TRANSACTION comes before every statement that takes a snapshot.
+	PrecedesSnapshot
 )
 
 const unknownEffects = ChangesSession | RunsUnknownCode
@@ -145,6 +147,9 @@ type scanner struct {
 	hasDefinition, hasCodeKeyword bool
 	// hasWriteKeyword is set by the commands that change a table's rows.
 	hasWriteKeyword bool
+	// isInControlStatement is set during a top-level statement that takes no snapshot and runs no object's code.
+	// hasSnapshotStatement is set by any other.
+	isInControlStatement, hasSnapshotStatement bool
 }
 
 // scanText scans SQL at depth 0, and procedural code or the strings inside it at greater depths.
@@ -261,6 +266,7 @@ func (s *scanner) scanTopLevelCommand(command []byte, depth int, rest lexer) {
 	if depth > 0 {
 		return
 	}
+	s.scanSnapshotUse(command, rest)
 	switch string(command) {
 	case "begin", "start", "copy":
 		s.effects.Flags |= AwaitsClient
@@ -310,7 +316,7 @@ func (s *scanner) scanIdentifier(name []byte, previous, introducer token, rest l
 	case "insert", "update", "delete", "merge", "copy", "truncate":
 		s.hasWriteKeyword = true
 	}
-	if object := s.catalog.effectsByName[string(name)]; object != nil {
+	if object := s.catalog.effectsByName[string(name)]; object != nil && !s.isInControlStatement {
 		s.effects.inheritEffects(object)
 		s.addCall(name, introducer, object.Flags&callFlags)
 	}
