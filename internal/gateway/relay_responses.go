@@ -107,9 +107,8 @@ func (s *session) trackResponseLocked(frame *wire.Frame) (isForClient bool) {
 		}
 		// nextval may have failed, in a subtransaction.
 		s.effects.Flags |= sqlscan.LocksUnusedSequence
-		if s.effects.Has(mayReadSequences) && isUndefinedSequenceState(body) {
-			s.settings.readsSequenceState = true
-			s.endpoint.usesSequenceState.Store(true)
+		if s.effects.Has(mayReadSequences) {
+			s.handleSequenceErrorLocked(body)
 		}
 		if failure := s.requests.getOldest().failure; failure != nil {
 			frame.Bytes = wire.AppendMessages(nil, failure)

@@ -90,9 +90,18 @@ func (s *session) guardSequenceReadLocked(frame *wire.Frame, effects *sqlscan.Ef
 	return nil
 }
 
-// isUndefinedSequenceState reports whether the ErrorResponse with body is that of currval or lastval before the
-// session's first nextval.
-func isUndefinedSequenceState(body []byte) bool {
+// handleSequenceErrorLocked switches on the discard before each transaction if the ErrorResponse with body shows
+// that guardSequenceReadLocked does not suffice.
+func (s *session) handleSequenceErrorLocked(body []byte) {
 	var response pgproto3.ErrorResponse
-	return response.Decode(body) == nil && response.Code == pgerrcode.ObjectNotInPrerequisiteState && response.File == "sequence.c"
+	switch {
+	case response.Decode(body) != nil:
+	case response.Code == pgerrcode.ObjectNotInPrerequisiteState && response.File == "sequence.c":
+		// currval or lastval came before the session's first nextval.
+		s.settings.readsSequenceState = true
+		s.endpoint.usesSequenceState.Store(true)
+	case response.Code == pgerrcode.InsufficientPrivilege && s.requests.getOldest().isInjected:
+		// The role lacks USAGE on plpgsql, which discardForeignSequencesSQL needs.
+		s.endpoint.usesSequenceState.Store(true)
+	}
 }

@@ -135,3 +135,17 @@ func TestSequenceGuardTakesNoSnapshotBeforeLockOrSetTransaction(t *testing.T) {
 		})
 	}
 }
+
+func TestRoleThatCannotRunTheSequenceGuardFailsAtMostOnce(t *testing.T) {
+	f := startFixture(t, withPoolSize(1))
+	executeSQL(t, f.connectClient(), dynamicTriggerSQL+`; REVOKE USAGE ON LANGUAGE plpgsql FROM PUBLIC;
+		CREATE ROLE app LOGIN PASSWORD 'secret'; GRANT ALL ON transaction TO app; SELECT 1`)
+	var err error
+	for range 3 {
+		client := pgtest.Connect(t, f.getRoleDSN("app", "secret", ""))
+		executeSQL(t, client, "BEGIN")
+		err = trySQL(client, "UPDATE transaction SET amount = 1")
+		executeSQL(t, client, "ROLLBACK")
+	}
+	require.NoError(t, err)
+}
