@@ -20,7 +20,7 @@ var expectedFlags = map[string]Flags{
 	"UPDATE account SET temp = 'set_config; listen' -- ; SET a = 1": 0,
 	"SELECT $x$ ; SET a = 1 $x$, E'\\'; SET a = 1', harmless()":     0,
 	"/* /* nested */ ; SET a = 1 */ SELECT 1":                       0,
-	"SET LOCAL a.b = 1; SET TRANSACTION READ ONLY":                  0,
+	"SET LOCAL a.b = 1; SET TRANSACTION READ ONLY":                  PrecedesSnapshot,
 	"SELECT set_config('a.b', f(1, ARRAY[2, 3]), TRUE)":             0,
 	"set a.b to 1; reset all":                                       ChangesSession | OnlyAssignsSettings | ChangesParsing,
 	"SET local.name = 1; (SELECT 1)":                                AssignsSettings,
