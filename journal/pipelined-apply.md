@@ -103,6 +103,9 @@ Such a table is still written serially, well below the design rate.
 - The starting design locks `lagproof.position` before `TRUNCATE`. A reader takes its snapshot before it waits for a
   lock, so it would see the old position beside an empty table. The applier rewrites `lagproof.position` instead,
   which hides its row from older snapshots in the same way. The first version missed `DROP TABLE` and enum renames.
+- A refused additional connection failed the whole pipeline, with its running batches. With `max_connections = 16`, a replica
+  applied 100,000 rows of a backlog in a minute. Such a batch now takes over its predecessor's connection. Taking any idle
+  one would not do: a later batch could get it first, and then wait for this one.
 
 ## Not built
 

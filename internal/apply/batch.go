@@ -23,6 +23,10 @@ type batch struct {
 	// row is lagproof.position after the batch.
 	row     control.PositionRow
 	session *session
+	// isConnecting is true while a batch that started without a session has none. If its predecessor commits
+	// meanwhile, that one's session becomes spareSession. Pipeline.mutex guards both.
+	isConnecting bool
+	spareSession *session
 
 	committed         chan struct{}
 	rollbackRequested chan struct{}
@@ -48,7 +52,7 @@ var errRollbackRequested = errors.New("an earlier batch requested a rollback")
 // writeBatch writes and commits current after earlierBatches, which were uncommitted when it started.
 func (p *Pipeline) writeBatch(current *batch, earlierBatches []*batch) (err error) {
 	if current.session == nil {
-		if current.session, err = p.openSession(); err != nil {
+		if err := p.obtainSession(current, earlierBatches); err != nil {
 			return err
 		}
 	}
@@ -65,6 +69,22 @@ func (p *Pipeline) writeBatch(current *batch, earlierBatches []*batch) (err erro
 		return err
 	}
 	return p.commitTransaction(current.session, commit)
+}
+
+// obtainSession opens a session for current. At the server's connection limit it takes that of the previous batch instead.
+func (p *Pipeline) obtainSession(current *batch, earlierBatches []*batch) (err error) {
+	current.session, err = p.openSession()
+	if postgres.GetSQLState(err) == pgerrcode.TooManyConnections && len(earlierBatches) > 0 {
+		err = p.waitForCommits(earlierBatches, nil)
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if current.isConnecting = false; current.session == nil {
+		current.session = current.spareSession
+	} else if current.spareSession != nil {
+		p.idleSessions = append(p.idleSessions, current.spareSession)
+	}
+	return err
 }
 
 func isConflict(err error) bool {

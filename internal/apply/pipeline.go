@@ -296,6 +296,7 @@ func (p *Pipeline) startBatchLocked() {
 	if lastIndex := len(p.idleSessions) - 1; lastIndex >= 0 {
 		started.session, p.idleSessions = p.idleSessions[lastIndex], p.idleSessions[:lastIndex]
 	}
+	started.isConnecting = started.session == nil
 	p.workers.Go(func() {
 		if err := p.writeBatch(started, earlierBatches); err != nil {
 			p.fail(fmt.Errorf("apply positions %d to %d: %w", started.row.PreviousPosition+1, started.row.AppliedPosition, err))
@@ -307,10 +308,13 @@ func (p *Pipeline) startBatchLocked() {
 func (p *Pipeline) releaseBatch(finished *batch) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if finished.session != nil {
+	isStopped := p.ctx.Err() != nil
+	if !isStopped && len(p.running) > 1 && p.running[1].isConnecting {
+		p.running[1].spareSession = finished.session
+	} else if finished.session != nil {
 		p.idleSessions = append(p.idleSessions, finished.session)
 	}
-	if p.ctx.Err() != nil {
+	if isStopped {
 		return
 	}
 	p.running, p.isSpeculationSuspended = slices.Delete(p.running, 0, 1), false
