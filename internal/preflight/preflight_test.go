@@ -101,6 +101,18 @@ func TestUnsupportedObjectsAreRefusedUnlessExcluded(t *testing.T) {
 	require.Equal(t, []string{"schema.exclude"}, listObjects(inspectDatabase(t, server.DSN(), options).Findings, preflight.SeverityError))
 }
 
+func TestCachedSequenceWithASmallRangeIsAWarning(t *testing.T) {
+	t.Parallel()
+	server, options := startSafeServer(t)
+	pgtest.Exec(t, server.DSN(), `CREATE SEQUENCE wide CACHE 50; CREATE SEQUENCE narrow_column CACHE 50;
+		CREATE TABLE ticket (id int PRIMARY KEY GENERATED ALWAYS AS IDENTITY (CACHE 50), uncached serial,
+			a bigint DEFAULT nextval('wide'), b int DEFAULT nextval('narrow_column'))`)
+	warnedObjects := listObjects(inspectDatabase(t, server.DSN(), options).Findings, preflight.SeverityWarning)
+	require.Subset(t, warnedObjects, []string{"public.ticket_id_seq", "public.narrow_column"})
+	require.NotContains(t, warnedObjects, "public.wide")
+	require.NotContains(t, warnedObjects, "public.ticket_uncached_seq")
+}
+
 func TestNamesThatAreNotUTF8AreRefused(t *testing.T) {
 	t.Parallel()
 	server, options := startSafeServer(t)

@@ -16,6 +16,12 @@ FROM user_relation, LATERAL (VALUES
         FROM pg_attribute WHERE attrelid = oid AND attnum > 0 AND NOT attisdropped), 'warning',
         'has its own columns before inherited ones, and pg_dump puts inherited columns first',
         'Make sure that the application names the columns of this table in SELECT and INSERT.'),
+    (relkind = 'S' AND EXISTS (SELECT FROM pg_sequence WHERE seqrelid = oid AND seqcache > 1 AND (seqmax < 2 ^ 31 OR EXISTS (
+        SELECT FROM pg_depend JOIN pg_attrdef ON classid = pg_attrdef.tableoid AND objid = pg_attrdef.oid
+        JOIN pg_attribute ON attrelid = adrelid AND attnum = adnum
+        WHERE refclassid = 'pg_class'::regclass AND refobjid = seqrelid AND atttypid IN ('int2'::regtype, 'int4'::regtype)))), 'warning',
+        'caches values and has a range of at most 32 bits; through a gateway, each transaction can use up a whole cache',
+        format('Run ALTER SEQUENCE %I.%I CACHE 1.', nspname, relname)),
     (relkind = 'f', 'warning', 'is a foreign table, so only its definition is copied', 'Make sure that every target can reach its server.')
 ) AS finding (applies, severity, problem, remedy)
 WHERE applies
