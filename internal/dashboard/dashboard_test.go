@@ -64,6 +64,18 @@ func TestUnknownLagAndAnIsolatedObserverExportNoSeries(t *testing.T) {
 	}
 }
 
+func TestSingleCopyExportsNoVerifiedAge(t *testing.T) {
+	env := hosttest.NewCluster(t, hosttest.Site{Name: "a"}).Environments["a-0"]
+	service, err := New(env)
+	require.NoError(t, err)
+	for expectedCount, copies := range [][]status.Copy{{{Site: "a"}}, {{Site: "a"}, {Site: "b"}}} {
+		service.recordSample(&status.Cluster{HasQuorum: true, Shards: []status.Shard{{Name: "s", VerifiedPosition: 1, Copies: copies}}}, time.Now())
+		seriesCount, err := testutil.GatherAndCount(env.Metrics, "lagproof_cluster_verified_age_seconds")
+		require.NoError(t, err)
+		require.Equal(t, expectedCount, seriesCount)
+	}
+}
+
 func TestAlertRules(t *testing.T) {
 	for _, arguments := range []string{"check rules ../../deploy/alerts.yml", "test rules ../../deploy/alerts_test.yml"} {
 		output, err := exec.CommandContext(t.Context(), "promtool", strings.Fields(arguments)...).CombinedOutput()

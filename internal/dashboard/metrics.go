@@ -71,7 +71,7 @@ func (c collector) Collect(output chan<- prometheus.Metric) {
 func (w gaugeWriter) writeShard(shard status.Shard) {
 	w.writeValue("position", "End of the shard's log, or 0 if unknown.", float64(shard.Position))
 	w.writeValue("verified_position", "Last position at which every copy matched, or 0 if unknown.", float64(shard.VerifiedPosition))
-	if shard.VerifiedPosition > 0 {
+	if shard.VerifiedPosition > 0 && len(shard.Copies) > 1 {
 		w.writeValue("verified_age_seconds", "Time since every copy last matched.", shard.VerifiedAgeSeconds)
 	}
 	if shard.RetentionSecondsLeft > 0 {
