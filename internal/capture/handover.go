@@ -23,8 +23,6 @@ const (
 	successorRetryDelay  = 30 * time.Second
 	prefetchReadInterval = 20 * time.Millisecond
 	slotAdvanceInterval  = 5 * time.Second
-	// maxPendingCount is the number of successors that can decode beside the current walsender.
-	maxPendingCount = 2
 	// maxReturnDistance is the WAL, in bytes, that the permanent slot may have to decode again when reading returns to it.
 	maxReturnDistance = 64 << 20
 )
@@ -37,7 +35,7 @@ const allowsTemporarySlotSQL = `
 		AND current_setting('max_wal_senders')::int - (SELECT count(*) FROM pg_stat_replication) >= 3
 	FROM CAST(current_setting('server_version_num') AS int) AS version`
 
-// handover lets several walsenders decode consecutive parts of the WAL at once, because one decodes more slowly than
+// handover lets two walsenders decode consecutive parts of the WAL at once, because one decodes more slowly than
 // a replica's appliers write.
 //
 // When the current walsender lags, a successor creates a temporary slot at the end of the WAL and decodes from there
@@ -47,10 +45,10 @@ const allowsTemporarySlotSQL = `
 type handover struct {
 	stream  *Stream
 	workers sync.WaitGroup
-	// pending has the successors that have not had their turn, in WAL order.
-	pending []*successor
-	// nextStartTime is the earliest start of another successor.
-	nextStartTime time.Time
+	// pending is nil unless a successor has been started and has neither taken over nor failed.
+	pending *successor
+	// retryTime is when a successor may be started again after a failure.
+	retryTime time.Time
 }
 
 // successor is a connection that is being opened or is waiting for its turn.
@@ -58,33 +56,27 @@ type successor struct {
 	// ready is closed when connection is final. That is nil after a failure.
 	ready      chan struct{}
 	connection *replicationConnection
-	// isAdditional is true if another successor was pending. A server can have a free slot for that one only.
-	isAdditional bool
-}
-
-func (s *successor) isReady() bool {
-	select {
-	case <-s.ready:
-		return true
-	default:
-		return false
-	}
 }
 
 // handleCommit is called after each transaction, and returns the connection that takes over, if one does.
 // needsSuccessor says that the walsender lags and the handler waits for it.
 func (h *handover) handleCommit(ctx context.Context, last Cursor, needsSuccessor bool) (next *replicationConnection) {
-	if len(h.pending) > 0 && h.pending[0].isReady() {
-		if first := h.pending[0]; first.connection == nil || last.CommitLSN >= first.connection.start.lsn {
-			if next, h.pending = first.connection, h.pending[1:]; next == nil && !first.isAdditional {
-				h.nextStartTime = time.Now().Add(successorRetryDelay)
-			}
+	if h.pending != nil {
+		select {
+		case <-h.pending.ready:
+		default:
+			return nil
 		}
+		if next = h.pending.connection; next == nil {
+			h.retryTime = time.Now().Add(successorRetryDelay)
+		} else if last.CommitLSN < next.start.lsn {
+			return nil
+		}
+		h.pending = nil
 	}
-	count := len(h.pending)
-	if needsSuccessor && count < maxPendingCount && (count == 0 || h.pending[count-1].isReady()) && time.Now().After(h.nextStartTime) {
-		started := &successor{ready: make(chan struct{}), isAdditional: count > 0}
-		h.pending, h.nextStartTime = append(h.pending, started), time.Now().Add(h.stream.minHandoverLag)
+	if needsSuccessor && time.Now().After(h.retryTime) {
+		started := &successor{ready: make(chan struct{})}
+		h.pending = started
 		h.workers.Go(func() {
 			defer close(started.ready)
 			started.connection, _ = h.openSuccessor(ctx) // The current connection continues after a failure.
@@ -122,10 +114,8 @@ func (s *Stream) createTemporarySlot(ctx context.Context, session *pgx.Conn) (sl
 // close must be called after the context of handleCommit has ended.
 func (h *handover) close() {
 	h.workers.Wait()
-	for _, pending := range h.pending {
-		if pending.connection != nil {
-			pending.connection.close()
-		}
+	if h.pending != nil && h.pending.connection != nil {
+		h.pending.connection.close()
 	}
 }
 

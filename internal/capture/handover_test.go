@@ -3,7 +3,6 @@ package capture
 import (
 	"context"
 	"fmt"
-	"math"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -130,28 +129,4 @@ func TestNoSuccessorTakesTheLastFreeSlots(t *testing.T) {
 	stream := NewStream(Options{Database: postgres.Database{DSN: source.DSN()}, Slot: testSlot, SpoolDirectory: t.TempDir()})
 	_, err := (&handover{stream: stream}).openSuccessor(t.Context())
 	require.ErrorContains(t, err, "allows no temporary slot")
-}
-
-func TestSuccessorsTakeOverInOrder(t *testing.T) {
-	t.Parallel()
-	for slotLimit, expectedCount := range map[string]int{"10": 2, "5": 1} {
-		source := startSource(t, pgtest.WithSetting("max_replication_slots", slotLimit))
-		stream := NewStream(Options{Database: postgres.Database{DSN: source.DSN()}, Slot: testSlot, SpoolDirectory: t.TempDir()})
-		stream.minHandoverLag = 0
-		successors := &handover{stream: stream}
-		for range maxPendingCount + 1 {
-			require.Nil(t, successors.handleCommit(t.Context(), source.start, true), "a successor took over before its start")
-			successors.workers.Wait()
-		}
-		var startLSNs []uint64
-		for range maxPendingCount + 1 {
-			if next := successors.handleCommit(t.Context(), Cursor{CommitLSN: math.MaxUint64}, false); next != nil {
-				startLSNs = append(startLSNs, uint64(next.start.lsn))
-				next.close()
-			}
-		}
-		require.Len(t, startLSNs, expectedCount)
-		require.IsIncreasing(t, startLSNs)
-		require.False(t, successors.nextStartTime.After(time.Now()), "the lack of a slot for a second successor delays the next one")
-	}
 }

@@ -25,8 +25,8 @@ import (
 
 const (
 	component = "capture"
-	// batchQueueSize batches hold about four transactions of an applier. Each arrives at once, at its commit.
-	batchQueueSize = 16
+	// batchQueueSize batches hold about one transaction of an applier.
+	batchQueueSize = 4
 )
 
 // Handler receives consecutive transaction fragments, none of them empty, in commit order. A batch
@@ -185,8 +185,8 @@ func (r *slotReader) receiveMessages(ctx context.Context, connection *replicatio
 			}
 			isHandlerIdle = false
 		}
-		isHandlerIdle = isHandlerIdle || len(r.batches) == 0
 		if frontend.ReadBufferLen() == 0 && !connection.hasBufferedInput() {
+			isHandlerIdle = isHandlerIdle || len(r.batches) == 0
 			connection.paced.limiter.SetLimit(rate.Every(connection.pacer.chooseInterval(messages.getCommitTime())))
 			if err := messages.output.flushBatch(); err != nil {
 				return nil, err
