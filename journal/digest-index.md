@@ -113,6 +113,11 @@ The final code took 5.3, 5.4 and 6.2 microseconds while the same machine loaded 
 is missed. By a profile on the busy machine, lookups are half of the cost: the `pread` is two fifths of that, and the rest is cache misses in filters
 and pages. Merges are a seventh. UUID keys cost 8.4 (busy).
 
+**A second attempt.** Of 6.7 microseconds, the `pread` is 1.4, the search of index and data pages 1.1, filters, sorting and key hashes 0.7, the row cache
+0.5, merges 0.6, the flush 0.6, hashing 0.5 and the tree and history 0.5. Prefetching the index pages of 16 lookups at a time, with private copies
+of the lookups, gave 6.37 beside 6.65 (pair) and was not kept: most of the time moved to the prefetch. Four threads in place of 24 gave
+6.06 beside 6.57, but a fifth fewer changes a second.
+
 ## Why `verify` grew with the table
 
 We blamed the hasher: at 50 million rows a seal had to wait for up to a second of deferred lookups. With the runs, the median was still 307 ms (88 to 1,479).

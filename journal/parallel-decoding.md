@@ -83,10 +83,13 @@ The retry interval moved the first commit from 0.4-0.8 s to 0.3-0.4 s.
 
 ## What limits it now
 
-Apply, and under it the one disk that six servers share: it accepted about 1 GB/s for some seconds and then 620 MB/s, so
+Apply. We first blamed the one disk that six servers share: it accepted about 1 GB/s for some seconds and then 620 MB/s, so
 9 GB take at least 10 s of the 12.7 to 13.3 s. Half of those bytes zero-fill new WAL files, which a server that has
-been running recycles instead. `wal_init_zero = off` would remove them, but that is the operator's setting, and turning it
-off in the benchmark would not help the baseline equally.
+been running recycles instead. Removing them with `wal_init_zero = off` made the drain
+[slower](pipelined-apply.md#wal-settings-for-large-batches-not-kept).
+
+On 24 cores the limit is the processors, which were 90% busy: 38% in the appliers' statements, 26% in the nodes, 13% in walsenders and
+5% in the standby. Two thirds of the statements' time is the index descent, the heap fetch and pruning.
 
 The run of 192,000 was not sampled. On a busy machine the creation of one slot waited 3.7 s for a transaction, probably an
 automatic `ANALYZE`; one such wait would explain it.
@@ -95,10 +98,38 @@ Beyond the row cache the hasher can be slower than apply. In `Memory/backlog` on
 retained over 4 GB. Nothing slows the applier for it, because reads should not wait for verification; at
 `max_slot_wal_keep_size` the slot is lost and the index is rebuilt.
 
+## Two waiting successors (not kept)
+
+With 12 connections and two replicas, apply reached 380,000 changes/s and the last 2 to 3.5 s were decoding alone. A log of each commit
+showed that no successor starts while a successor's file is being read, and that a queue of one transaction makes the reader and the hasher
+take turns. Commit bc1ae1f allowed two waiting successors, tested for an idle hasher at every message, and made the queue four times as long.
+
+| Thousands of changes/s on 24 cores | Before | After |
+|---|---|---|
+| Two replicas, 12 connections, the second successor alone | 262 | 235, 216, 256 |
+| The same with all three changes | 262 | 303 |
+| Two replicas, 8 connections, alternating | 282, 314 | 278, 322 |
+| Three replicas, 8 connections, alternating | 255, 245, 268 | 284, 240, 247 |
+
+With two replicas the time ends when the walsenders have caught up, not at a match. The change helps only an applier that is faster than the
+default one, and each further slot decodes some WAL twice.
+
+## A crash of PostgreSQL 18
+
+With more slots being created, a test crashed PostgreSQL 18.6 in `hash_seq_init`. A slot that exceeds `logical_decoding_work_mem` during its creation
+discards an aborted transaction, marks its subtransactions as streamed, and calls pgoutput's abort callback before that plugin has its cache.
+PostgreSQL fixed the marking in 18.7 (commit caa463e3f8d). Any creation could meet it, that of the primary's slot too.
+
+| Option | Outcome |
+|---|---|
+| No temporary slots before 18.7 | Leaves the permanent slots exposed. |
+| A huge `logical_decoding_work_mem` | Unbounded memory while the creation waits for a long transaction. |
+| `debug_logical_replication_streaming = immediate` for the creating statement | Chosen. It skips the discarding and writes each change to disk. Its cost under load was not measured. |
+
 ## Wide rows
 
 A sampled drain of 30,000 rewritten 19 KB rows, before temporary slots, gave 4,800 changes/s. Its limit was the backends, at
-730 µs a row and replica, while the walsender was idle half of the time. `Drain/wide` is no faster than in v0.1.0.
+730 µs a row and replica, while the walsender was idle half of the time. The cause was [pglz](pipelined-apply.md#lz4-for-large-values).
 
 ## Data larger than memory
 

@@ -91,6 +91,37 @@ microseconds a change.
 
 Such a table is still written serially, well below the design rate.
 
+### LZ4 for large values
+
+The backends tried pglz on each 19 KB value. Statements with 32 KiB or more of large rows now use LZ4, under the initial copy's
+condition on indexes. `Drain/wide` at scale 0.25 on 24 cores, alternating: 4,574, 4,226 and 4,650 changes/s before; 6,216, 5,494 and
+5,479 after. A sampled full-size run was then a third idle, and its backends waited mostly to extend a table, for page locks and for
+WAL writes. We also suspected the text arrays, but they already travel in binary form, and copying them is 3% of the servers' time.
+
+Using LZ4 for every table, with a retry when an index entry is too large, was rejected: a later update that keeps the stored value
+could fail, and no retry would compress it again.
+
+### WAL settings for large batches (not kept)
+
+Zero-filling was half of the bytes of a drain, so commit 9264a8a set `wal_init_zero = off` and `wal_compression = lz4` for batches of a
+quarter of the limit or more. By PostgreSQL's source a full disk is a PANIC either way, and a sparse segment costs only until it has
+been filled once.
+
+| Measure | Server's settings | These settings |
+|---|---|---|
+| Written in `Drain/uniform`, MB/s | 750-1,000 | 400-550 |
+| `Drain/uniform` on 24 cores, thousands of changes/s, 8 connections, not alternating | 284, 240, 247 | 219, 214, 209 |
+| Samples of backends in `WALWrite`, `WALSync` or `WALInit`, two runs | 121, 106 | 137, 163 |
+| Commit latency of one client, ms | 0.42, 0.37, 0.36 | 0.43, 0.41, 0.42 |
+| An `UPDATE` of 10,000 rows after a checkpoint, with and without `wal_compression` alone | 384-422 ms, 106-113 MB | 497-528 ms, 79-84 MB |
+
+The guess that the disk's bandwidth limits the drain was wrong, at least on 24 cores. The likely cause of the loss is that a sparse file allocates
+its pages and blocks during each flush, on the serial path between two commits. We first landed the settings on the evidence of single
+runs on a busy machine, where the loss did not show.
+
+Twelve connections (6f8fb1d) were not kept either: 248,000 against 284,000 with eight, and 303,000 against 316,000 with only two replicas, in
+single runs. The added connections mostly waited for their predecessors.
+
 ## Mistakes
 
 - A batch that had only yielded to an earlier one made all later batches roll back in turn. In a test with many
