@@ -116,7 +116,8 @@ and pages. Merges are a seventh. UUID keys cost 8.4 (busy).
 **A second attempt.** Of 6.7 microseconds, the `pread` is 1.4, the search of index and data pages 1.1, filters, sorting and key hashes 0.7, the row cache
 0.5, merges 0.6, the flush 0.6, hashing 0.5 and the tree and history 0.5. Prefetching the index pages of 16 lookups at a time, with private copies
 of the lookups, gave 6.37 beside 6.65 (pair) and was not kept: most of the time moved to the prefetch. Four threads in place of 24 gave
-6.06 beside 6.57, but a fifth fewer changes a second.
+6.06 beside 6.57, but a fifth fewer changes a second. The unchanged code, with both key types running at once on otherwise idle cores, took
+5.8, 5.5 and 5.6 for serial keys and 7.0, 6.7 and 6.6 for UUIDs.
 
 ## Why `verify` grew with the table
 
