@@ -111,7 +111,7 @@ been filled once.
 |---|---|---|
 | Written in `Drain/uniform`, MB/s | 750-1,000 | 400-550 |
 | `Drain/uniform` on 24 cores, thousands of changes/s, 8 connections, not alternating | 284, 240, 247 | 219, 214, 209 |
-| Samples of backends in `WALWrite`, `WALSync` or `WALInit`, two runs | 121, 106 | 137, 163 |
+| Samples of backends in `WALWrite`, `WALSync` or `WALInit`, two runs | 121, 106 | 142, 170 |
 | Commit latency of one client, ms | 0.42, 0.37, 0.36 | 0.43, 0.41, 0.42 |
 | An `UPDATE` of 10,000 rows after a checkpoint, with and without `wal_compression` alone | 384-422 ms, 106-113 MB | 497-528 ms, 79-84 MB |
 
