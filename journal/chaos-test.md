@@ -140,6 +140,9 @@ of 5b3dc4e with DDL were therefore also checked without that excuse, and passed.
   name no shard, so every shard's checker skipped them; its unit test began after the log parser. It showed as a count
   of 0 alarms in the 201 schedules of 5b3dc4e, whose logs had been deleted by then. With alarms attributed to their agent's shard,
   48 new schedules had 123 alarms, each after lost state, and no violation.
+- That check then reported two rebuilt indexes at c8e2fb3 (mixed 50343, compound 51342). In both the test had inverted a byte in a file of
+  that index, and the node found the checksum error 1 to 2 s later, after the next match. The check had assumed that a match ends
+  the effect of a fault. Damage to an index now also explains that node's next deletion of it, and nothing else.
 
 ## Not covered
 

@@ -60,7 +60,7 @@ func (r *run) collectHistory(ctx context.Context) error {
 }
 
 // alarmMessages are the prefixes of the log messages that become a history.Alarm.
-var alarmMessages = []string{"deleting the digest index", "the scrub found storage damage", "lagproof.position has a gap"}
+var alarmMessages = []string{history.IndexDeletionMessage, "the scrub found storage damage", "lagproof.position has a gap"}
 
 // findShardName returns the shard of the agent named node, or "" if node is no agent.
 func findShardName(endpoints devcluster.Endpoints, node string) string {

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -36,7 +37,7 @@ func (r *run) runFault(ctx context.Context, planned fault) error {
 		record.Gateway = planned.getTarget()
 	}
 	r.logf("fault: %s", planned)
-	err := r.injectFault(ctx, planned)
+	err := r.injectFault(ctx, planned, &record)
 	if err == nil && planned.kind != "failover" && planned.kind != "flap" {
 		err = host.Sleep(ctx, planned.duration)
 	}
@@ -59,7 +60,7 @@ func (r *run) runFault(ctx context.Context, planned fault) error {
 	return err
 }
 
-func (r *run) injectFault(ctx context.Context, planned fault) error {
+func (r *run) injectFault(ctx context.Context, planned fault, record *history.Fault) error {
 	target := planned.getTarget()
 	var err error
 	switch planned.kind {
@@ -70,7 +71,7 @@ func (r *run) injectFault(ctx context.Context, planned fault) error {
 		}
 		return err
 	case "damage":
-		return errors.Join(r.runDev(ctx, "fault", "kill", target, onlyProcessOption), r.damageFile(planned))
+		return errors.Join(r.runDev(ctx, "fault", "kill", target, onlyProcessOption), r.damageFile(planned, record))
 	case "rewind":
 		err = errors.Join(r.runDev(ctx, "fault", "snapshot", target), host.Sleep(ctx, snapshotAge), r.recordDiskBeforeLoss(ctx, planned))
 	case "fill":
@@ -121,7 +122,7 @@ func (r *run) removeUnrelatedDatabase(ctx context.Context, planned fault) error 
 }
 
 // damageFile inverts one byte of one file of a stopped node, or truncates the file.
-func (r *run) damageFile(planned fault) error {
+func (r *run) damageFile(planned fault, record *history.Fault) error {
 	var paths []string
 	err := filepath.Walk(devcluster.GetNodeDirectory(r.directory, planned.getTarget()), func(path string, info fs.FileInfo, err error) error {
 		if err == nil && info.Mode().IsRegular() && info.Size() > 0 {
@@ -134,6 +135,9 @@ func (r *run) damageFile(planned fault) error {
 	}
 	random := rand.New(rand.NewPCG(planned.seed, 0))
 	path := chooseItem(random, paths...)
+	if strings.Contains(path, "/hasher/index/") {
+		record.DamagedIndexNode = planned.getTarget()
+	}
 	content, err := os.ReadFile(path)
 	if err != nil {
 		return err

@@ -121,6 +121,27 @@ func TestValidHistoryHasNoViolation(t *testing.T) {
 	require.Subset(t, coverage, checker.Coverage{checker.CoveredCutovers: 1, checker.CoveredDivergences: 1, checker.CoveredMatches: 2})
 }
 
+func TestDamagedIndexExplainsOnlyItsNodesFirstDeletion(t *testing.T) {
+	t.Parallel()
+	now := buildValidHistory().now
+	deletion := history.Alarm{Node: "cloud-b-0", Message: history.IndexDeletionMessage, At: now}
+	for name, test := range map[string]struct {
+		alarms                 []history.Alarm
+		expectedViolationCount int
+	}{
+		"first deletion":    {[]history.Alarm{deletion}, 0},
+		"second deletion":   {[]history.Alarm{deletion, {Node: deletion.Node, Message: deletion.Message, At: now.Add(time.Second)}}, 1},
+		"before the damage": {[]history.Alarm{{Node: deletion.Node, Message: deletion.Message, At: now.Add(-2 * time.Nanosecond)}}, 1},
+		"another node":      {[]history.Alarm{{Node: "cloud-a-0", Message: deletion.Message, At: now}}, 1},
+		"another alarm":     {[]history.Alarm{{Node: deletion.Node, Message: "storage damage", At: now}}, 1},
+	} {
+		builder := buildValidHistory()
+		builder.Faults, builder.Alarms = []history.Fault{{DamagedIndexNode: deletion.Node, InjectedAt: now.Add(-time.Nanosecond)}}, test.alarms
+		violations, _ := checker.Check(&builder.History)
+		require.Len(t, violations, test.expectedViolationCount, name)
+	}
+}
+
 var invalidHistories = []struct {
 	promise      checker.Promise
 	expectedText string

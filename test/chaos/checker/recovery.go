@@ -38,10 +38,24 @@ func (c *shardChecker) checkAlarms() {
 			continue
 		}
 		c.coverage[CoveredAlarms]++
-		if !c.isRecoveringLostState(alarm.At, alarm.At) {
+		if !c.isRecoveringLostState(alarm.At, alarm.At) && !c.isFirstDeletionOfDamagedIndex(alarm) {
 			c.reportf(PromiseRecovery, "%s logged %q at %s although no state was lost", alarm.Node, alarm.Message, formatTime(alarm.At))
 		}
 	}
+}
+
+// isFirstDeletionOfDamagedIndex reports whether alarm is its node's first deletion of the digest index since a fault
+// damaged a file in it. The node finds the damage when it reads that block, which can be after further matches.
+func (c *shardChecker) isFirstDeletionOfDamagedIndex(alarm history.Alarm) bool {
+	isDeletion := func(other history.Alarm) bool {
+		return other.Node == alarm.Node && strings.HasPrefix(other.Message, history.IndexDeletionMessage)
+	}
+	return isDeletion(alarm) && slices.ContainsFunc(c.record.Faults, func(fault history.Fault) bool {
+		return fault.DamagedIndexNode == alarm.Node && fault.InjectedAt.Before(alarm.At) &&
+			!slices.ContainsFunc(c.record.Alarms, func(other history.Alarm) bool {
+				return isDeletion(other) && other.At.After(fault.InjectedAt) && other.At.Before(alarm.At)
+			})
+	})
 }
 
 // CheckClientErrors returns the violations of checkClientErrors in a record of one shard that has no disks.

@@ -102,6 +102,9 @@ type Cutover struct {
 	StartedAt, FinishedAt time.Time
 }
 
+// IndexDeletionMessage starts the Message of an Alarm whose Node deleted its digest index.
+const IndexDeletionMessage = "deleting the digest index"
+
 // Fault is one injected fault, or a schema change.
 type Fault struct {
 	Description string
@@ -109,6 +112,8 @@ type Fault struct {
 	Shard string
 	// LosesState is true if the fault destroys a disk's content, a replication slot or a table's digests.
 	LosesState bool
+	// DamagedIndexNode is the node in whose digest index the fault damaged a file.
+	DamagedIndexNode string `json:",omitempty"`
 	// CanFailWrites is true if the fault hits a gateway, a link or a database on which clients depend. It can then
 	// fail only the writes of Shard and of Gateway, where those are set.
 	CanFailWrites           bool
