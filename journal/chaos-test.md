@@ -142,7 +142,8 @@ of 5b3dc4e with DDL were therefore also checked without that excuse, and passed.
   48 new schedules had 123 alarms, each after lost state, and no violation.
 - That check then reported two rebuilt indexes at c8e2fb3 (mixed 50343, compound 51342). In both the test had inverted a byte in a file of
   that index, and the node found the checksum error 1 to 2 s later, after the next match. The check had assumed that a match ends
-  the effect of a fault. Damage to an index now also explains that node's next deletion of it, and nothing else.
+  the effect of a fault. A first correction excused that node's next deletion. A second model confirmed that the product was right, and
+  found the correction too loose after harmless damage. A deletion is now excused only by a corruption error that names the damaged file.
 
 ## Not covered
 

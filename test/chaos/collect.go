@@ -59,8 +59,10 @@ func (r *run) collectHistory(ctx context.Context) error {
 	return group.Wait()
 }
 
+const indexDeletionMessage = "deleting the digest index"
+
 // alarmMessages are the prefixes of the log messages that become a history.Alarm.
-var alarmMessages = []string{history.IndexDeletionMessage, "the scrub found storage damage", "lagproof.position has a gap"}
+var alarmMessages = []string{indexDeletionMessage, "the scrub found storage damage", "lagproof.position has a gap"}
 
 // findShardName returns the shard of the agent named node, or "" if node is no agent.
 func findShardName(endpoints devcluster.Endpoints, node string) string {
@@ -79,6 +81,7 @@ func findShardName(endpoints devcluster.Endpoints, node string) string {
 func addNodeLog(record *history.History, node, nodeShard string, content []byte) {
 	for line := range bytes.Lines(content) {
 		var entry struct {
+			Operation, Error    string
 			Time                time.Time
 			Msg, Shard, Verdict string
 			Position            int64
@@ -91,6 +94,10 @@ func addNodeLog(record *history.History, node, nodeShard string, content []byte)
 			})
 		case slices.ContainsFunc(alarmMessages, func(prefix string) bool { return strings.HasPrefix(entry.Msg, prefix) }):
 			record.Alarms = append(record.Alarms, history.Alarm{Shard: nodeShard, Node: node, Message: entry.Msg, At: entry.Time})
+		case entry.Operation == "maintain the digest index" && len(record.Alarms) > 0:
+			if last := &record.Alarms[len(record.Alarms)-1]; last.Node == node && last.Cause == "" && strings.HasPrefix(last.Message, indexDeletionMessage) {
+				last.Cause = entry.Error
+			}
 		}
 	}
 }

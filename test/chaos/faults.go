@@ -135,9 +135,7 @@ func (r *run) damageFile(planned fault, record *history.Fault) error {
 	}
 	random := rand.New(rand.NewPCG(planned.seed, 0))
 	path := chooseItem(random, paths...)
-	if strings.Contains(path, "/hasher/index/") {
-		record.DamagedIndexNode = planned.getTarget()
-	}
+	record.DamagedNode, record.DamagedFile = planned.getTarget(), strings.TrimSuffix(filepath.Base(path), filepath.Ext(path))
 	content, err := os.ReadFile(path)
 	if err != nil {
 		return err

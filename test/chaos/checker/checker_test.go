@@ -121,22 +121,23 @@ func TestValidHistoryHasNoViolation(t *testing.T) {
 	require.Subset(t, coverage, checker.Coverage{checker.CoveredCutovers: 1, checker.CoveredDivergences: 1, checker.CoveredMatches: 2})
 }
 
-func TestDamagedIndexExplainsOnlyItsNodesFirstDeletion(t *testing.T) {
+func TestDamagedFileExplainsOnlyItsOwnCorruption(t *testing.T) {
 	t.Parallel()
+	const node, cause = "cloud-b-0", "stored data is corrupt: file rows/1-13.run has a wrong checksum"
 	now := buildValidHistory().now
-	deletion := history.Alarm{Node: "cloud-b-0", Message: history.IndexDeletionMessage, At: now}
 	for name, test := range map[string]struct {
-		alarms                 []history.Alarm
+		alarm                  history.Alarm
 		expectedViolationCount int
 	}{
-		"first deletion":    {[]history.Alarm{deletion}, 0},
-		"second deletion":   {[]history.Alarm{deletion, {Node: deletion.Node, Message: deletion.Message, At: now.Add(time.Second)}}, 1},
-		"before the damage": {[]history.Alarm{{Node: deletion.Node, Message: deletion.Message, At: now.Add(-2 * time.Nanosecond)}}, 1},
-		"another node":      {[]history.Alarm{{Node: "cloud-a-0", Message: deletion.Message, At: now}}, 1},
-		"another alarm":     {[]history.Alarm{{Node: deletion.Node, Message: "storage damage", At: now}}, 1},
+		"that file":         {history.Alarm{Node: node, Cause: cause, At: now}, 0},
+		"before the damage": {history.Alarm{Node: node, Cause: cause, At: now.Add(-2 * time.Nanosecond)}, 1},
+		"another node":      {history.Alarm{Node: "cloud-a-0", Cause: cause, At: now}, 1},
+		"another file":      {history.Alarm{Node: node, Cause: strings.Replace(cause, "1-13", "2-14", 1), At: now}, 1},
+		"another cause":     {history.Alarm{Node: node, Cause: "slot 1-13 is missing", At: now}, 1},
 	} {
 		builder := buildValidHistory()
-		builder.Faults, builder.Alarms = []history.Fault{{DamagedIndexNode: deletion.Node, InjectedAt: now.Add(-time.Nanosecond)}}, test.alarms
+		builder.Faults = []history.Fault{{DamagedNode: node, DamagedFile: "1-13", InjectedAt: now.Add(-time.Nanosecond)}}
+		builder.Alarms = []history.Alarm{test.alarm}
 		violations, _ := checker.Check(&builder.History)
 		require.Len(t, violations, test.expectedViolationCount, name)
 	}

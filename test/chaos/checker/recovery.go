@@ -38,23 +38,17 @@ func (c *shardChecker) checkAlarms() {
 			continue
 		}
 		c.coverage[CoveredAlarms]++
-		if !c.isRecoveringLostState(alarm.At, alarm.At) && !c.isFirstDeletionOfDamagedIndex(alarm) {
+		if !c.isRecoveringLostState(alarm.At, alarm.At) && !c.isCausedByDamagedFile(alarm) {
 			c.reportf(PromiseRecovery, "%s logged %q at %s although no state was lost", alarm.Node, alarm.Message, formatTime(alarm.At))
 		}
 	}
 }
 
-// isFirstDeletionOfDamagedIndex reports whether alarm is its node's first deletion of the digest index since a fault
-// damaged a file in it. The node finds the damage when it reads that block, which can be after further matches.
-func (c *shardChecker) isFirstDeletionOfDamagedIndex(alarm history.Alarm) bool {
-	isDeletion := func(other history.Alarm) bool {
-		return other.Node == alarm.Node && strings.HasPrefix(other.Message, history.IndexDeletionMessage)
-	}
-	return isDeletion(alarm) && slices.ContainsFunc(c.record.Faults, func(fault history.Fault) bool {
-		return fault.DamagedIndexNode == alarm.Node && fault.InjectedAt.Before(alarm.At) &&
-			!slices.ContainsFunc(c.record.Alarms, func(other history.Alarm) bool {
-				return isDeletion(other) && other.At.After(fault.InjectedAt) && other.At.Before(alarm.At)
-			})
+// isCausedByDamagedFile reports whether alarm's node found the corruption of a file that a fault had damaged. It does
+// so when it reads the damaged block, which can be after further matches.
+func (c *shardChecker) isCausedByDamagedFile(alarm history.Alarm) bool {
+	return strings.Contains(alarm.Cause, "corrupt") && slices.ContainsFunc(c.record.Faults, func(fault history.Fault) bool {
+		return fault.DamagedNode == alarm.Node && fault.InjectedAt.Before(alarm.At) && strings.Contains(alarm.Cause, fault.DamagedFile)
 	})
 }
 

@@ -93,6 +93,8 @@ type Verdict struct {
 type Alarm struct {
 	Shard, Node, Message string
 	At                   time.Time
+	// Cause is the error after which Node deleted its digest index.
+	Cause string `json:",omitempty"`
 }
 
 // Cutover is one invocation of `cutover`.
@@ -102,9 +104,6 @@ type Cutover struct {
 	StartedAt, FinishedAt time.Time
 }
 
-// IndexDeletionMessage starts the Message of an Alarm whose Node deleted its digest index.
-const IndexDeletionMessage = "deleting the digest index"
-
 // Fault is one injected fault, or a schema change.
 type Fault struct {
 	Description string
@@ -112,8 +111,8 @@ type Fault struct {
 	Shard string
 	// LosesState is true if the fault destroys a disk's content, a replication slot or a table's digests.
 	LosesState bool
-	// DamagedIndexNode is the node in whose digest index the fault damaged a file.
-	DamagedIndexNode string `json:",omitempty"`
+	// DamagedFile is the name, without directory and extension, of the file that the fault damaged on DamagedNode.
+	DamagedNode, DamagedFile string `json:",omitempty"`
 	// CanFailWrites is true if the fault hits a gateway, a link or a database on which clients depend. It can then
 	// fail only the writes of Shard and of Gateway, where those are set.
 	CanFailWrites           bool
