@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"lagproof.dev/lagproof/internal/config"
 	"lagproof.dev/lagproof/internal/devcluster"
 	"lagproof.dev/lagproof/internal/pgserver"
 	"lagproof.dev/lagproof/internal/postgres"
@@ -57,7 +58,12 @@ func runHost(ctx context.Context, p *plan, hostNames []string) error {
 			})
 		}
 	}
+	hasNodes := slices.ContainsFunc(p.config.Nodes, func(node config.Node) bool { return slices.Contains(hostNames, getHostName(node.Address)) })
 	group.Go(func() error {
+		if !hasNodes {
+			<-ctx.Done()
+			return nil
+		}
 		command := p.newLagproofCommand(ctx, "node", "--all")
 		command.Stderr = os.Stderr
 		return command.Run()
