@@ -12,6 +12,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"lagproof.dev/lagproof/internal/gateway/spinlock"
 )
 
 // reuseWindow is how much longer than another request a request may wait because only the other one
@@ -86,7 +88,7 @@ type idleConnection[K comparable, C Connection] struct {
 type Pool[K comparable, C Connection] struct {
 	size int
 
-	mutex       sync.Mutex
+	mutex       spinlock.Mutex
 	activeCount int
 	// limit is the number of permits, at most size.
 	limit int

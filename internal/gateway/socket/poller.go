@@ -9,6 +9,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"lagproof.dev/lagproof/internal/gateway/spinlock"
 )
 
 const (
@@ -23,7 +25,7 @@ const (
 type poller struct {
 	descriptor int
 
-	mutex sync.Mutex
+	mutex spinlock.Mutex
 	// connections is indexed by file descriptor. A stale event for a reused descriptor costs one read.
 	connections []*Conn
 	// ready[readyHead:] is the queue of connections with events. resumed has priority over it.
