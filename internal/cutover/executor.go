@@ -53,7 +53,7 @@ func newExecutor(environment *host.Environment, state topology.State, request at
 		shards[index].target, _ = environment.Config.FindAgent(shard.Name, request.TargetSite)
 	}
 	timings := &timingRecorder{}
-	gateways := &gatewayGroup{environment: environment, state: state, timings: timings}
+	gateways := newGatewayGroup(environment, state, timings)
 	return &executor{environment: environment, request: request, shards: shards, gateways: gateways, timings: timings}
 }
 
@@ -74,7 +74,7 @@ func (e *executor) run(ctx context.Context) (Outcome, error) {
 			stepMilliseconds[stepOpen] = time.Since(pauseStartTime).Milliseconds()
 		}
 		measurement.Wait()
-		outcome.StepMilliseconds, outcome.SkippedGateways = stepMilliseconds, e.gateways.skippedNames
+		outcome.StepMilliseconds, outcome.SkippedGateways = stepMilliseconds, e.gateways.listSkippedNames()
 	}
 	outcome.Timings = e.timings.summarize()
 	e.environment.Logger.Info("cutover attempt decided", "attempt", outcome.Attempt, "phase", outcome.Phase, "reason", outcome.AbortReason,
@@ -172,22 +172,26 @@ func (e *executor) executeCommand(ctx context.Context, command protocol.Command,
 func (e *executor) prepareCluster(ctx context.Context) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, prepareTimeout, fmt.Errorf("not prepared within %s; a long transaction may block the creation of a slot", prepareTimeout))
 	defer cancel()
-	group, ctx := errgroup.WithContext(ctx)
+	group, groupContext := errgroup.WithContext(ctx)
 	for _, shard := range e.shards {
 		for _, agent := range []config.Node{shard.source, shard.target} {
 			group.Go(func() error {
-				_, err := prepareEndpoint.Call(ctx, e.environment.Client, agent, e.request)
+				_, err := prepareEndpoint.Call(groupContext, e.environment.Client, agent, e.request)
 				return err
 			})
 		}
 	}
-	optionalContext, cancelOptional := context.WithTimeout(ctx, optionalStepTimeout)
+	optionalContext, cancelOptional := context.WithTimeout(groupContext, optionalStepTimeout)
 	defer cancelOptional()
-	group.Go(func() error { return e.gateways.prepareConnections(ctx) })
+	group.Go(func() error { return e.gateways.prepareConnections(groupContext, optionalStepTimeout) })
 	if _, err := coordinator.AcquireLeadershipEndpoint.Call(optionalContext, e.environment.Client, e.environment.Node, rpc.Empty{}); err != nil {
 		e.environment.Logger.Warn("the decision will take one more round trip, because the etcd leader was not moved", "error", err)
 	}
-	return group.Wait()
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	// A gateway that has started meanwhile has clients, whose writes the fence would refuse.
+	return e.gateways.prepareConnections(ctx, min(e.request.MaxPause, optionalStepTimeout))
 }
 
 // checkVerdictLatency aborts, before any client waits, an attempt whose match would exceed the maximum pause.

@@ -23,13 +23,29 @@ type gatewayGroup struct {
 	timings     *timingRecorder
 	// localNodes are the reachable gateways of the source site, and remoteNodes those of other sites.
 	localNodes, remoteNodes []config.Node
-	skippedNames            []string
+	// skippedNodes are the gateways that prepareConnections has not reached.
+	skippedNodes []config.Node
 }
 
-// prepareConnections fails only if a gateway refuses the attempt: connections that are missing merely lengthen the pause.
-func (g *gatewayGroup) prepareConnections(ctx context.Context) error {
+func newGatewayGroup(environment *host.Environment, state topology.State, timings *timingRecorder) *gatewayGroup {
+	return &gatewayGroup{environment: environment, state: state, timings: timings, skippedNodes: environment.Config.SelectNodes(config.RoleGateway, "", "")}
+}
+
+// listSkippedNames leaves out the gateways of removed sites.
+func (g *gatewayGroup) listSkippedNames() (names []string) {
+	for _, node := range g.skippedNodes {
+		if g.state.IsRunningAt(node.Site) {
+			names = append(names, node.Name)
+		}
+	}
+	return names
+}
+
+// prepareConnections adds the skipped gateways that answer within probeTimeout. It fails only if one refuses the
+// attempt: connections that are missing merely lengthen the pause.
+func (g *gatewayGroup) prepareConnections(ctx context.Context, probeTimeout time.Duration) error {
 	request := gateway.PrepareRequest{Attempt: g.state.Cutover.Attempt, TargetSite: g.state.Cutover.TargetSite, MaxPause: g.state.Cutover.MaxPause}
-	for _, result := range gateway.PrepareEndpoint.CallAll(ctx, g.environment.Client, g.findReachableNodes(ctx), request) {
+	for _, result := range gateway.PrepareEndpoint.CallAll(ctx, g.environment.Client, g.takeReachableNodes(ctx, probeTimeout), request) {
 		switch {
 		case rpc.GetCode(result.Err) == rpc.CodeRefused:
 			return result.Err
@@ -42,15 +58,17 @@ func (g *gatewayGroup) prepareConnections(ctx context.Context) error {
 	return nil
 }
 
-// findReachableNodes uses a call that does no work, so that a gateway that is slow to prepare is not skipped.
-func (g *gatewayGroup) findReachableNodes(ctx context.Context) (nodes []config.Node) {
-	ctx, cancel := context.WithTimeout(ctx, optionalStepTimeout)
+// takeReachableNodes uses a call that does no work, so that a gateway that is slow to prepare is not skipped.
+func (g *gatewayGroup) takeReachableNodes(ctx context.Context, timeout time.Duration) (nodes []config.Node) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	for _, result := range coordinator.ConfiguredSitesEndpoint.CallAll(ctx, g.environment.Client, g.environment.Config.SelectNodes(config.RoleGateway, "", ""), rpc.Empty{}) {
+	results := coordinator.ConfiguredSitesEndpoint.CallAll(ctx, g.environment.Client, g.skippedNodes, rpc.Empty{})
+	g.skippedNodes = nil
+	for _, result := range results {
 		if result.Err == nil {
 			nodes = append(nodes, result.Node)
-		} else if g.state.IsRunningAt(result.Node.Site) {
-			g.skippedNames = append(g.skippedNames, result.Node.Name)
+		} else {
+			g.skippedNodes = append(g.skippedNodes, result.Node)
 		}
 	}
 	return nodes

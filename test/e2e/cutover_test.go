@@ -116,6 +116,28 @@ func TestMismatchAtTheFinalPositionAbortsCutover(t *testing.T) {
 	(<-suspended.result).RequireExit(t, harness.ExitSuccess)
 }
 
+func TestGatewayThatStartsDuringThePreparationIsDrained(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartVerified(t, harness.Options{})
+	cluster.InjectFault("kill", "cloud-b-gateway")
+	// The creation of the target's slot waits for this transaction.
+	targetDSN := cluster.GetDSN(0, "cloud-a")
+	blocker := pgtest.Connect(t, targetDSN)
+	_, err := blocker.Exec(t.Context(), "BEGIN; SELECT pg_current_xact_id()")
+	require.NoError(t, err)
+	results := make(chan harness.Result, 1)
+	go func() { results <- cluster.Run("cutover", "--to", "cloud-a", "--max-pause", "30s") }()
+	harness.WaitUntil(t, "the preparation waits for the transaction", func() bool {
+		return pgtest.QueryValue[bool](t, targetDSN, "SELECT EXISTS (SELECT FROM pg_replication_slots WHERE slot_type = 'logical' AND NOT temporary AND confirmed_flush_lsn IS NULL)")
+	})
+	cluster.InjectFault("start", "cloud-b-gateway")
+	harness.WaitUntil(t, "the gateway has started again", func() bool {
+		return strings.Count(cluster.ReadLog("cloud-b-gateway"), "node started") == 2
+	})
+	require.NoError(t, blocker.Close(t.Context()))
+	require.NotContains(t, (<-results).RequireExit(t, harness.ExitSuccess).Stderr, "not drained")
+}
+
 func TestNodesThatMissedTheCutoverCatchUp(t *testing.T) {
 	t.Parallel()
 	fixture := startCutoverFixture(t)
