@@ -1,13 +1,16 @@
 package e2e
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"regexp"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
+	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
@@ -126,11 +129,26 @@ func TestFrequentlyTruncatedTableStaysVerified(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartVerified(t, harness.Options{InitSQL: "CREATE TABLE item (id integer PRIMARY KEY);", Settings: []string{"repair.mode=manual"}})
 	conn := pgtest.Connect(t, cluster.GetGatewayDSN(0))
+	var copies []*pgx.Conn
+	for _, site := range harness.Sites {
+		copies = append(copies, pgtest.Connect(t, cluster.GetDSN(0, site)))
+	}
 	var isStopped atomic.Bool
 	var writer errgroup.Group
+	stopWriter := func() error { isStopped.Store(true); return writer.Wait() }
+	t.Cleanup(func() { _ = stopWriter() })
 	writer.Go(func() (err error) {
-		for err == nil && !isStopped.Load() {
-			_, err = conn.Exec(t.Context(), "SELECT pg_sleep(0.02); TRUNCATE item; INSERT INTO item SELECT generate_series(1, (random() * 50)::integer)")
+		for round := 1; err == nil && !isStopped.Load(); round++ {
+			_, err = conn.Exec(t.Context(), fmt.Sprintf(
+				"SELECT pg_sleep(0.02); TRUNCATE item; INSERT INTO item SELECT generate_series(1, (random() * 50)::integer) UNION SELECT -%d", round))
+			// A replica needs longer for a TRUNCATE than the primary, so on a slow disk its lag would grow without limit.
+			const roundsPerCheck = 10
+			for index := 0; err == nil && round%roundsPerCheck == 0 && index < len(copies) && !isStopped.Load(); time.Sleep(time.Millisecond) {
+				var hasApplied bool
+				if err = copies[index].QueryRow(t.Context(), "SELECT EXISTS (SELECT FROM item WHERE id < $1)", roundsPerCheck-round).Scan(&hasApplied); hasApplied {
+					index++
+				}
+			}
 		}
 		return err
 	})
@@ -139,8 +157,7 @@ func TestFrequentlyTruncatedTableStaysVerified(t *testing.T) {
 	}
 	cluster.MustRun("scrub", "--timeout", "1m")
 	cluster.CutOver("cloud-a")
-	isStopped.Store(true)
-	require.NoError(t, writer.Wait())
+	require.NoError(t, stopWriter())
 	cluster.RequireMatch()
 	require.Empty(t, cluster.ListMismatches())
 }
