@@ -34,3 +34,18 @@ the three alternating runs that a claimed gain needs.
 - The ranges are apart for `decoding`, `single` and `skewed`, and for the lag of `Sustained`. They overlap for `indexes` and `wide`.
 - Single runs had given 132,000 changes/s for `decoding`, and 162,000, 255,000, 101,000 and 4,100 for the four variants, with one walsender for each replica.
 - `Sustained` had met its rate in its one run, with 130,000 changes/s. One of the three new runs reached only 109,000, with the source's commits queueing.
+
+## Completing the table
+
+Every remaining row then ran three times with both builds. The figures are in `docs/benchmarks.md`.
+
+| Benchmark | Commit | Notes |
+|---|---|---|
+| `FirstMatch` | 786e538 | An earlier series had given `narrow` 1.9x (1.45-2.3) and `wide` 2.2x (2.1-2.4) with the same copy code; this one gave 2.0x and 1.9x. Both goals lie inside the spread. The ranges of the two builds overlap, though v0.1.0 wrote 28 and 33 GB against 19 and 28. |
+| `SourceLatency` | e795686 | See [pacing.md](pacing.md#three-runs). |
+| `Drain/large` | 233011c | That commit had 12 connections and the bulk WAL settings, both since removed. The rate equals that of the series without them. |
+| `Drain/uniform`, `decoding`, the variants, `CappedLink` | c8e2fb3 | `uniform` had been 3.5x (2.9-3.6). Its code path did not change, so 3.9x reflects the host, not a gain. In v0.1.0's first two runs the vCPUs waited 326 and 154 s for the host; its quiet run gave 163,000. |
+| `Memory` | c8e2fb3 | The machines had 24 GB of disk, hence btrfs with zstd over that disk and 16 GB of memory. 786e538 had peaked at 672-676 MiB. An earlier single run of `backlog` on 12 busy cores had reached 792 MiB. v0.1.0 failed to start three times because it chose ports in the ephemeral range. |
+| `Verify` | a0deb7f, 049e955 | See [separate-hosts.md](separate-hosts.md). |
+
+In `Memory/backlog` on 8 cores the hashers were at about 40 of 72 million changes when the appliers finished: eight backends get more CPU time than one walsender.

@@ -144,6 +144,23 @@ of 5b3dc4e with DDL were therefore also checked without that excuse, and passed.
   that index, and the node found the checksum error 1 to 2 s later, after the next match. The check had assumed that a match ends
   the effect of a fault. A first correction excused that node's next deletion. A second model confirmed that the product was right, and
   found the correction too loose after harmless damage. A deletion is now excused only by a corruption error that names the damaged file.
+- **Open.** It records a replica's WAL from the server that survives a failover. Appliers do not wait for the standby, so the dead server's last commits are
+  missing from the record. Twice (compound 51355 at ede7fd4, 51341 at 1665998) it reported a match at a checkpoint that the replica "had not reached". Each
+  checkpoint lay 28 to 77 changes beyond the promoted standby's WAL, and was applied again with the log's rows within a second of the verdict. In 51355 the applier's
+  own error shows that it had passed that position before the kill; in 51341 nothing outside the verdict does. We left the check unchanged: excusing the
+  window would also excuse a guess, and pausing the agent before the kill would remove the case. It needs a copy of the dead server's WAL.
+
+## A gateway that returned too late to be drained
+
+In mixed 50370 at ede7fd4, a gateway was down when a cutover's preparation began, and served clients again 3 s before the pause. It had been skipped, so the fence
+refused six writes. The preparation now probes the skipped gateways again at its end. One that starts later still is left to the fence.
+
+| Commit | Schedules | Reports |
+|---|---|---|
+| 5b3dc4e | 249 | None |
+| 233011c | 48 | None |
+| c8e2fb3 | 216 | The two damaged indexes above |
+| ede7fd4 | 216 | This gateway, and 51355 |
 
 ## Not covered
 

@@ -120,6 +120,12 @@ A differential test against a direct connection, with random protocol messages a
 Two other fixes for `currval` were rejected. Discarding the state at every handoff exhausts cached sequences, as above. Discarding
 it at every first call fails `BEGIN; INSERT; SELECT currval(...)`, which is correct SQL, once after each start of a gateway.
 
+## Cached sequences
+
+Discarding sequence state before all unreadable code has a cost that an audit measured: 2,000 `nextval` calls from 50 clients used 1,992,000 values of a
+`CACHE 1000` sequence. PostgreSQL cannot clear `currval` and keep the cache. Skipping the discard for such databases would bring back a silent wrong value, while
+the discard costs gaps, and a loud error if a 32-bit range runs out. It stays, and `check` names the cached sequences with such a range.
+
 ## Functions that change while the gateway runs
 
 The catalog is read once a second, so a function that another connection had just created or replaced could set state

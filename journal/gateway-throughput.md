@@ -76,7 +76,7 @@ matters, so the guess that starting workers is the remaining cost was wrong.
 ## What limits it now
 
 - One core: 81% of the time is in the kernel, and 30% in waking the receiver of each write.
-- All cores: about 0.65 of one PgBouncer process's rate per CPU-second. The next section has a profile.
+- All cores: about 0.68 of PgBouncer's rate per CPU-second, and under half the total of 32 PgBouncer processes. The next two sections have profiles.
 - Not tried: a queue and a pool for each worker, and prefetching the next queued session.
 
 ## CPU time on several cores
@@ -96,8 +96,34 @@ The rows overlap a little, since a system call can switch contexts. The rise of 
 and the guess that the shared queue's mutex matters was wrong: it takes 0.5 µs. The rest is spread evenly, as cache misses would be.
 Starting a worker only after a poll with more than eight events, instead of one, gave 20,200-23,400 transactions per CPU-second against
 18,800-22,700. That is inside the noise, and its effect on peak throughput needs an idle machine, so it was not kept.
-The rise by half on 32 otherwise idle cores was not profiled. `make bench-gateway` now runs as many PgBouncer processes as the
-gateway has cores, which shows how much of it any proxy pays at that rate.
+
+## A convoy on the pool's mutex
+
+32 PgBouncer processes reached 229,000 transactions/s. The gateway had 62,000 on 32 cores and 54,000 on four, and used only 4.5 cores. We first blamed the rule
+that starts and ends workers. These are single runs of 3 s, in thousands of transactions a second; the unchanged build gave 55 to 71.
+
+| Attempt | Rate | Per CPU-second |
+|---|---|---|
+| Start a worker at once; let workers poll for 30 or 200 µs before they end | 49, 54, 53 | 12.1-13.2 |
+| Keep 16 or 32 workers waiting in `epoll_wait` | 58, 58 | 12.3-13.4 |
+| **2,000, 20,000 (kept) and 200,000 attempts before blocking on the pool's and the poller's mutex** | 107, 113, 111 | 15.8-16.3 |
+| The same for the mutexes of sockets and sessions too | 115 | 16.6 |
+| A spin lock that never blocks | 114 | 15.0 |
+| That, with the other mutexes spinning and workers started after 50 µs | 133 | 14.6 |
+
+That polling added no CPU time was the clue. 23 workers counted as active, and a mutex profile had 77% of their waiting on the pool's mutex. The profile on eight
+cores had missed it, because a blocked goroutine uses no CPU time.
+
+**The doubling did not reproduce.** Three alternating runs each, before and after:
+
+| Host | Before | After | Per CPU-second, before and after |
+|---|---|---|---|
+| Steady | 89, 87, 79 | 106, 79, 90 | 14.6-14.7; 15.0-16.7 |
+| Contended | 39, 38, 45 | 60, 41, 53 | 12.5-13.1; 13.0-14.4 |
+| Heavily contended | 35, 28, 26 | 19, 51, 39 | 11.4-12.3; 10.5-13.9 |
+
+Only the 7% per CPU-second on the steady host lies outside the ranges. The convoy's cost is the time to wake a thread, which probably differs between hosts. The change
+stays for that 7%, and because most of the other pairs favour it. A pool and an event queue for each worker would remove the sharing, and were not built.
 
 ## A login on a worker
 

@@ -36,9 +36,26 @@ floor. In the simulation of `controller_test.go`, with 10% noise, the mean rate 
 - To make a backlog quickly, `SourceLatency` wrote a burst of a million changes before the drain. The p99 of that phase was
   103 ms, most likely from pruning and decoding the burst. The backlog now comes from the measured load.
 
+## Three runs
+
+One run had given a p99 of 22 ms for the paced copy and 27 ms for the scrub, against 463 and 278 ms without pacing (945 and 283 ms with the agent on the
+source's machine). We concluded that paced reads add little to streaming. **That did not reproduce:** three runs gave 157-334 and 48-447 ms. What pacing
+does achieve is the median during the copy, 2.1-2.7 ms against 765-1,123 in v0.1.0.
+
+Two of those copies took about 48 s, which is the minimum rate, so the controller had nothing more to give. We suspected a single stall, such as a lock in `start`, and
+sampled `pg_stat_activity` every 20 ms through a fourth run:
+
+- No statement ran for more than 55 ms, so that run had no long stall. Its latencies of seconds were queueing in the client.
+- Of 30 active backends, about 16 waited for the standby and 9 for the WAL write.
+- The capacity was 8,400 commits/s at the calibration, and fell to 4,800-5,700 before lagproof had started. The source alone then had a p99 of 433 ms. With capture running
+  it completed 3,500-7,500 a second, so capture's own cost could not be separated from the host's.
+
+The goal of 10% needs a source with dedicated cores and disk to be measured at all. One weakness follows from the design and is untested: once
+every client connection is busy, the queue is in the client, and the age of running statements no longer shows its length.
+
 ## What remains
 
-Plain streaming, which is not paced, doubles the p99 in this benchmark, and a paced copy or scrub adds little to that. The load is
+Plain streaming, which is not paced, at least doubles the p99 in this benchmark. The load is
 70% of what 32 connections complete, so a small delay in each commit turns into queueing. Costs on the source, per transaction of one
 row, measured on a busy machine:
 
