@@ -25,7 +25,7 @@ func attachToHosts(b *testing.B, initSQL string) *harness.Cluster {
 		"the source of -hosts %s has tables; each benchmark needs empty data directories and a plan without shipments", *hostsConfigPath)
 	scriptPath := filepath.Join(b.TempDir(), "init.sql")
 	require.NoError(b, os.WriteFile(scriptPath, []byte(initSQL), 0o600))
-	harness.RunProgram(b.Context(), findPostgresProgram(b, "psql"), "--no-psqlrc", "--set=ON_ERROR_STOP=1", "--file="+scriptPath, sourceDSN).RequireExit(b, 0)
+	harness.RunProgram(b.Context(), harness.FindPostgresProgram(b, "psql"), "--no-psqlrc", "--set=ON_ERROR_STOP=1", "--file="+scriptPath, sourceDSN).RequireExit(b, 0)
 	return cluster
 }
 

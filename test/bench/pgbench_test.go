@@ -7,12 +7,10 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
-	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"lagproof.dev/lagproof/internal/pgserver"
 	"lagproof.dev/lagproof/internal/pgtest"
 	"lagproof.dev/lagproof/test/harness"
 )
@@ -50,17 +48,11 @@ func (p updatePattern) getScript(rowCount int) string {
 	return script.String() + " WHERE id IN (" + strings.Join(keys, ", ") + ");\n"
 }
 
-func findPostgresProgram(b *testing.B, name string) (path string) {
-	binDirectory, err := pgserver.FindBinDirectory(b.Context())
-	require.NoError(b, err)
-	return filepath.Join(binDirectory, name)
-}
-
 // startPgbench runs pattern directly on the source until its arguments or ctx end it.
 func (f *fixture) startPgbench(ctx context.Context, pattern updatePattern, synchronousCommit string, arguments ...string) (wait func() harness.Result) {
 	scriptPath := filepath.Join(f.b.TempDir(), "update.sql")
 	require.NoError(f.b, os.WriteFile(scriptPath, []byte(pattern.getScript(f.data.rowCount)), 0o600))
-	pgbenchPath := findPostgresProgram(f.b, "pgbench")
+	pgbenchPath := harness.FindPostgresProgram(f.b, "pgbench")
 	// A plain index scan locks rows in key order, so transactions cannot deadlock.
 	dsn := f.sourceDSN + "&options=-cenable_bitmapscan%3Doff%20-csynchronous_commit%3D" + synchronousCommit
 	arguments = append(arguments, "--no-vacuum", "--protocol=prepared", fmt.Sprint("--client=", f.clientCount), "--jobs=4", "--file="+scriptPath, dsn)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"os/exec"
-	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
@@ -15,16 +14,13 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lagproof.dev/lagproof/internal/host"
-	"lagproof.dev/lagproof/internal/pgserver"
 	"lagproof.dev/lagproof/internal/pgtest"
 	"lagproof.dev/lagproof/test/harness"
 )
 
 func TestPgbenchRunsAcrossCutoverAndRollbackWithBalancedReplicas(t *testing.T) {
 	t.Parallel()
-	binDirectory, err := pgserver.FindBinDirectory(t.Context())
-	require.NoError(t, err)
-	pgbenchPath := filepath.Join(binDirectory, "pgbench")
+	pgbenchPath := harness.FindPostgresProgram(t, "pgbench")
 	cluster := harness.Start(t, harness.Options{ShardCount: 2, InitSQL: "SELECT", Settings: []string{"repair.mode=manual"}})
 	shards := cluster.GetEndpoints().Shards
 	for _, shard := range shards {

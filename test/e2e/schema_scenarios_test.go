@@ -9,7 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"lagproof.dev/lagproof/internal/pgserver"
 	"lagproof.dev/lagproof/internal/pgtest"
 	"lagproof.dev/lagproof/test/harness"
 	"lagproof.dev/lagproof/test/oracle"
@@ -41,11 +40,9 @@ func readSchemaScenarios(t *testing.T, patterns ...string) (setupScript, changes
 
 func runPsqlScript(t *testing.T, dsn, script string) {
 	t.Helper()
-	binDirectory, err := pgserver.FindBinDirectory(t.Context())
-	require.NoError(t, err)
 	path := filepath.Join(t.TempDir(), "script.sql")
 	require.NoError(t, os.WriteFile(path, []byte(script), 0o600))
-	harness.RunProgram(t.Context(), filepath.Join(binDirectory, "psql"), "-Xq", "-v", "ON_ERROR_STOP=1", "-f", path, dsn).RequireExit(t, 0)
+	harness.RunProgram(t.Context(), harness.FindPostgresProgram(t, "psql"), "-Xq", "-v", "ON_ERROR_STOP=1", "-f", path, dsn).RequireExit(t, 0)
 }
 
 var scenarioSettings = []string{"repair.mode=manual", "copy.chunk_size=32KiB"}

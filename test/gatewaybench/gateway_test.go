@@ -24,7 +24,6 @@ import (
 	"lagproof.dev/lagproof/internal/config"
 	"lagproof.dev/lagproof/internal/gateway/scram"
 	"lagproof.dev/lagproof/internal/loopback"
-	"lagproof.dev/lagproof/internal/pgserver"
 	"lagproof.dev/lagproof/internal/pki"
 	"lagproof.dev/lagproof/internal/process"
 	"lagproof.dev/lagproof/test/harness"
@@ -180,22 +179,16 @@ func startProcess(b *testing.B, command *exec.Cmd, readyText string) int {
 
 func waitForProxy(b *testing.B, processIDs []int, dsn url.URL) proxy {
 	harness.WaitUntil(b, "the proxy accepts connections", func() bool {
-		return harness.RunProgram(b.Context(), findProgram(b, "pg_isready"), "--dbname", dsn.String()).ExitStatus == 0
+		return harness.RunProgram(b.Context(), harness.FindPostgresProgram(b, "pg_isready"), "--dbname", dsn.String()).ExitStatus == 0
 	})
 	dsn.User = url.UserPassword(role, password)
 	return proxy{processIDs, dsn}
 }
 
-func findProgram(b *testing.B, name string) string {
-	directory, err := pgserver.FindBinDirectory(b.Context())
-	require.NoError(b, err)
-	return filepath.Join(directory, name)
-}
-
 // measureProxy reports throughput and CPU use between two of pgbench's progress lines, which excludes logins.
 func measureProxy(b *testing.B, target proxy, load workload) {
 	target.dsn.RawQuery = "sslmode=" + load.sslMode
-	command := exec.CommandContext(b.Context(), findProgram(b, "pgbench"), "--no-vacuum", "--file=-", "--jobs=12", "--progress=1", "--protocol="+load.protocol,
+	command := exec.CommandContext(b.Context(), harness.FindPostgresProgram(b, "pgbench"), "--no-vacuum", "--file=-", "--jobs=12", "--progress=1", "--protocol="+load.protocol,
 		"--client="+strconv.Itoa(*clientCount), "--time=3600", target.dsn.String())
 	if *rate > 0 {
 		command.Args = slices.Insert(command.Args, 1, "--rate="+strconv.Itoa(*rate))

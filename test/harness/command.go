@@ -5,12 +5,15 @@ import (
 	"encoding/json"
 	"fmt"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"lagproof.dev/lagproof/internal/pgserver"
 )
 
 // Exit statuses of the command line.
@@ -59,4 +62,12 @@ func (r Result) RequireExit(t testing.TB, expectedStatus int) Result {
 func (r Result) DecodeJSON(t testing.TB, value any) {
 	t.Helper()
 	require.NoError(t, json.Unmarshal([]byte(r.Stdout), value), r.String())
+}
+
+// FindPostgresProgram returns the path of one of PostgreSQL's programs, such as psql.
+func FindPostgresProgram(t testing.TB, name string) string {
+	t.Helper()
+	binDirectory, err := pgserver.FindBinDirectory(t.Context())
+	require.NoError(t, err)
+	return filepath.Join(binDirectory, name)
 }
