@@ -122,6 +122,9 @@ So the agent's CPU time is not the cause, or not the only one. Not examined: whe
   changed neither entry of `1.0` and was overwritten, and a deletion of `2.00` was undone by the item `2.0`; a test that commits while the repair waits for its lock
   shows both. Reading the primary's own equal keys would need a read before the fetch and another under the lock, on storage that may be damaged. Instead, if the
   key's type allows such text and the table's root changed, the batch is fetched again under the lock. That also halved the lookups for every other table.
+  The applier asks the same question during the initial copy and had a shorter list of types, without `text`. Both lists were too cautious at worst, except that both
+  trusted a listed type under an operator class with its own equality. `catalog.Table.HasCanonicalKey` now serves both and covers that case. With 2,000 tables on a busy host,
+  `LoadTables` takes 159-242 ms with it and 150-181 ms without (eight calls each).
 - **A row that violates a `NOT VALID` check.** The replica quarantined it as `rejected`, the repair counted it as written, and it repeated until its timeout.
   Dropping and restoring the constraint within the batch worked, but blocked readers and could not serve a partition. The applier's
   suspension of unstable checks now covers `NOT VALID` ones, and any other rejection is an error.

@@ -160,7 +160,7 @@ func (c *tableChanges) hasMove() bool {
 func (c *tableChanges) needsCommitOrder(target *table, mode insertMode) bool {
 	// If a deleted key equals an inserted one with another text, a delete in a later stage would remove the
 	// new row. insertStrict detects that order as a unique violation.
-	if mode == insertReplace && c.hasDelete && !target.hasCanonicalKey {
+	if mode == insertReplace && c.hasDelete && !target.HasCanonicalKey {
 		return true
 	}
 	conflictTime := target.lastConflictTime.Load()

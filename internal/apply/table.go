@@ -8,8 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/jackc/pgx/v5/pgtype"
-
 	"lagproof.dev/lagproof/internal/catalog"
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/control"
@@ -27,8 +25,6 @@ type table struct {
 	keyIndexes []int
 	// hasIdentityValue is true if a column outside the key is GENERATED ALWAYS AS IDENTITY.
 	hasIdentityValue bool
-	// hasCanonicalKey is true if equal keys certainly have the same text.
-	hasCanonicalKey bool
 	// allowsLZ4 is true if no index of the table can tell how a value is compressed.
 	allowsLZ4 bool
 
@@ -38,8 +34,6 @@ type table struct {
 	lastConflictTime atomic.Pointer[time.Time]
 }
 
-var canonicalTypeOIDs = []uint32{pgtype.Int2OID, pgtype.Int4OID, pgtype.Int8OID, pgtype.UUIDOID, pgtype.DateOID, pgtype.TimestampOID, pgtype.TimestamptzOID}
-
 func newTable(definition *catalog.Table) *table {
 	t := &table{Table: definition, columns: definition.GetWritableColumns(), keyColumns: tablesql.GetKeyColumns(definition)}
 	for _, column := range t.keyColumns {
@@ -48,7 +42,6 @@ func newTable(definition *catalog.Table) *table {
 	t.hasIdentityValue = slices.ContainsFunc(t.columns, func(column catalog.Column) bool {
 		return column.IsIdentityAlways && !slices.Contains(t.keyColumns, column)
 	})
-	t.hasCanonicalKey = !slices.ContainsFunc(t.keyColumns, func(column catalog.Column) bool { return !slices.Contains(canonicalTypeOIDs, column.TypeOID) })
 	return t
 }
 

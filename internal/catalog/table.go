@@ -53,6 +53,8 @@ type Table struct {
 	// column. It is empty for a table without a key.
 	KeyColumns      []string
 	HasFullIdentity bool
+	// HasCanonicalKey is true if equal keys are known to have the same text, unlike 1.0 and 1.00, or if there is no key.
+	HasCanonicalKey bool
 	UniqueIndexes   []UniqueIndex
 	// HasCompressibleIndex is true if an index can hold a compressed value. One that fits an index entry
 	// under the primary's compression method can exceed it under another.
@@ -107,7 +109,7 @@ func queryTables(ctx context.Context, querier postgres.Querier, query string, ar
 	tables, err := pgx.CollectRows(rows, func(row pgx.CollectableRow) (*Table, error) {
 		var table Table
 		return &table, row.Scan(&table.Name.Schema, &table.Name.Table, &table.OID, &table.Columns, &table.KeyColumns,
-			&table.HasFullIdentity, &table.UniqueIndexes, &table.HasCompressibleIndex,
+			&table.HasFullIdentity, &table.HasCanonicalKey, &table.UniqueIndexes, &table.HasCompressibleIndex,
 			&table.EstimatedRowCount, &table.SizeBytes, &table.PageCount, &table.HasUserCode)
 	})
 	if err != nil {

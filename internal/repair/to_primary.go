@@ -136,7 +136,9 @@ func (p *pass) rejectChangedRows(ctx context.Context, part *tableBatch, table *c
 	// The digest index compares keys as text. If equal keys can differ in text, a write of any entry may affect an item.
 	hasUnattributedWrite := false
 	if err == nil && currentRoot != fetchedRoot {
-		hasUnattributedWrite, err = catalog.CanEqualKeysDiffer(ctx, p.conn, table)
+		// The key's type may have changed before the lock.
+		table, err = catalog.LoadTable(ctx, p.conn, table.Name)
+		hasUnattributedWrite = table == nil || !table.HasCanonicalKey
 	}
 	for index, fetched := range fetchedEntries {
 		if current := currentEntries[index]; hasUnattributedWrite || current.Sum != fetched.Sum || current.Origin != fetched.Origin {

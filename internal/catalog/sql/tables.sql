@@ -27,6 +27,17 @@ SELECT nspname, relname, user_table.oid,
     ARRAY(SELECT attname::text FROM pg_attribute
           WHERE attrelid = user_table.oid AND attnum = ANY (key_attnums) ORDER BY array_position(key_attnums, attnum)),
     relreplident = 'f',
+    -- An operator class that is not built in can define its own equality.
+    coalesce(16384 > ALL (key_index.indclass), true) AND NOT EXISTS (
+        WITH RECURSIVE key_type (type_oid, modifier, collation_oid) AS (
+            SELECT atttypid, atttypmod, attcollation FROM pg_attribute WHERE attrelid = user_table.oid AND attnum = ANY (key_attnums)
+            UNION ALL
+            SELECT typbasetype, typtypmod, collation_oid FROM key_type JOIN pg_type ON oid = type_oid WHERE typtype = 'd')
+        SELECT FROM key_type
+        WHERE NOT (SELECT collisdeterministic FROM pg_collation WHERE oid = collation_oid) OR NOT (
+            type_oid = ANY ('{int2,int4,int8,oid,bool,uuid,bytea,text,varchar,date,time,timestamp,timestamptz}'::regtype[])
+            OR type_oid = ANY ('{numeric,bpchar}'::regtype[]) AND modifier >= 0
+            OR (SELECT typtype IN ('d', 'e') FROM pg_type WHERE oid = type_oid))),
     (SELECT coalesce(json_agg(json_build_object(
             'name', (SELECT relname FROM pg_class WHERE oid = indexrelid),
             'columns', ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = indrelid AND attnum = ANY (indkey[:indnkeyatts - 1])
