@@ -90,7 +90,7 @@ func followMigration(command *cobra.Command, global *globalOptions, session *ses
 	for cluster := range session.pollStatus(command.Context(), progressInterval) {
 		display.showCluster(cluster)
 		isPending := slices.ContainsFunc(cluster.Shards, func(shard status.Shard) bool { return shard.Verdict == verdict.Pending })
-		if cluster.Phase == topology.PhaseStopped || len(cluster.Sites) == 1 || !isPending {
+		if cluster.Phase == topology.PhaseStopped || verdict.IsUndecidable(len(cluster.Sites)) || !isPending {
 			break
 		}
 	}

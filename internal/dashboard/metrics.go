@@ -7,6 +7,7 @@ import (
 
 	"lagproof.dev/lagproof/internal/status"
 	"lagproof.dev/lagproof/internal/topology"
+	"lagproof.dev/lagproof/internal/verdict"
 )
 
 // collector exports the latest sample. A value that is unknown has no series.
@@ -71,7 +72,7 @@ func (c collector) Collect(output chan<- prometheus.Metric) {
 func (w gaugeWriter) writeShard(shard status.Shard) {
 	w.writeValue("position", "End of the shard's log, or 0 if unknown.", float64(shard.Position))
 	w.writeValue("verified_position", "Last position at which every copy matched, or 0 if unknown.", float64(shard.VerifiedPosition))
-	if shard.VerifiedPosition > 0 && len(shard.Copies) > 1 {
+	if shard.VerifiedPosition > 0 && !verdict.IsUndecidable(len(shard.Copies)) {
 		w.writeValue("verified_age_seconds", "Time since every copy last matched.", shard.VerifiedAgeSeconds)
 	}
 	if shard.RetentionSecondsLeft > 0 {

@@ -193,7 +193,7 @@ func (r Report) checkVerdicts() error {
 	for _, shard := range r.Shards {
 		expected := compareCopies(shard.Copies)
 		// A table may list one copy, as in a cutover's evidence, because the match of its shard covers the others.
-		if len(shard.Copies) == 1 {
+		if verdict.IsUndecidable(len(shard.Copies)) {
 			expected = verdict.Pending
 		}
 		if shard.Verdict != expected {

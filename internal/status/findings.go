@@ -85,9 +85,6 @@ func (s *summarizer) checkCluster(cluster *Cluster) {
 			s.blockers.add("", "", fmt.Sprintf("nodes at %s need more than %s to respond; check the link to that site", site.Name, responseTimeout))
 		}
 	}
-	if len(cluster.Sites) == 1 {
-		s.blockers.add("", "", "no other site takes part; add one with lagproof region add")
-	}
 }
 
 // checkTargets makes the TargetBlockers of the first target blockers if every target has some. Those that
@@ -130,7 +127,10 @@ func (s *summarizer) checkShard(shard Shard) {
 			s.blockers.add(shard.Name, shardCopy.Site, s.listServiceBlockers(agent, shardCopy.Site)...)
 		}
 	}
-	isExplained = isExplained || len(shard.Copies) == 1
+	if verdict.IsUndecidable(len(shard.Copies)) {
+		s.blockers.add("", "", "no other site takes part; add one with lagproof region add")
+		return
+	}
 	if maxLag := s.config.Cutover.MaxLag; !isExplained && (shard.Verdict != verdict.Match || shard.VerifiedAgeSeconds > (maxLag+s.config.Verify.CheckpointInterval).Seconds()) {
 		s.blockers.add(shard.Name, s.state.PrimarySite, fmt.Sprintf("no checkpoint has matched in the last %s; run lagproof verify for the reason", maxLag))
 	}

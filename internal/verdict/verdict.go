@@ -36,6 +36,12 @@ func Combine(first, second Verdict) Verdict {
 	}
 }
 
+// IsUndecidable reports whether a shard with copyCount copies has nothing to compare. Its verdict stays
+// Pending until a site is added, so a caller must neither wait for another nor report a stale match.
+func IsUndecidable(copyCount int) bool {
+	return copyCount == 1
+}
+
 // Record holds what the copies sealed at one position.
 type Record struct {
 	Position    change.Position `json:"position"`
@@ -91,7 +97,7 @@ func (r Record) compareSites(sites []string) Decision {
 	switch {
 	case len(decision.OutlierSites) > 0:
 		decision.Verdict, decision.Reason = Mismatch, "diverged: "+strings.Join(decision.OutlierSites, ", ")
-	case len(r.Sites) == 1:
+	case IsUndecidable(len(r.Sites)):
 		decision.Reason = "there is nothing to compare, because " + r.Sites[0] + " is the only site; add another with lagproof region add"
 	case len(pendingReasons) > 0:
 		decision.Reason = strings.Join(pendingReasons, "; ")

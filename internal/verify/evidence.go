@@ -48,7 +48,7 @@ func (v *Verifier) collectEvidence(ctx context.Context, request EvidenceRequest)
 		return report.Shard{}, err
 	}
 	shard := report.NewShard(v.env.Node.Shard, record, v.env.Config.Schema.Exclude)
-	if len(record.Sites) == 1 {
+	if verdict.IsUndecidable(len(record.Sites)) {
 		return shard, nil
 	}
 	agents := slices.DeleteFunc(v.env.Config.SelectNodes(config.RoleAgent, v.env.Node.Shard, ""), func(agent config.Node) bool {

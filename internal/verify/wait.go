@@ -28,7 +28,7 @@ func (v *Verifier) VerifyNow(ctx context.Context) (verdict.Decision, error) {
 	if err != nil {
 		return verdict.Decision{}, err
 	}
-	if len(v.state.Sites) == 1 {
+	if verdict.IsUndecidable(len(v.state.Sites)) {
 		record, err := v.waitForRecord(ctx, position)
 		return record.Decide(), err
 	}

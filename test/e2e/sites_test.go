@@ -118,6 +118,7 @@ func TestSingleSiteHasNoVerdictUntilAnotherIsAdded(t *testing.T) {
 	cluster.MustRun("region", "remove", "cloud-c")
 	cluster.MustRun("finish")
 	harness.WaitUntil(t, "status shows no match", func() bool { return !strings.Contains(cluster.MustRun("status").Stdout, "match") })
+	require.Contains(t, cluster.MustRun("status").Stdout, "no other site takes part")
 	for _, command := range []string{"verify", "report"} {
 		result := cluster.Run(command, "--timeout", harness.Timeout.String()).RequireExit(t, harness.ExitRefused)
 		require.Contains(t, result.Stdout, "nothing to compare")
