@@ -46,6 +46,13 @@ name for each call. Without the table's OID those calls take 5 ms instead of 9.6
 The expensive first comparison now happens when the copy ends: the checks of a cutover fell from 7 to 10 s to 1.2 to 1.6 s,
 on schemas of similar size but not the same.
 
+## Noticing a change of state
+
+Between refreshes the service reads `lagproof.position` every 100 ms, at 0.18 ms for each round trip in a loop on a busy host. We considered a wake-up from the
+replica service instead, and did not build it. On the primary that service closes its connection and waits for the topology, which a failover within the site does
+not change. The schema service would then find its connection dead up to 5 s later, and show that error as a warning on a recovered cluster. Covering the case needs
+a blocking read on the idle connection, besides a watch of the replica service and one of the topology: three sources in place of one query.
+
 ## Materialized views
 
 A cutover did nothing with them, and three paths left a wrong one: a `REFRESH` replayed on a half-copied table whose final

@@ -160,6 +160,7 @@ type copyState struct {
 }
 
 // readCopyState leaves position empty if it cannot be read. refreshStatus reports the error.
+// The query also detects a failover, which the replica service of a primary does not observe.
 func (s *Service) readCopyState(ctx context.Context, connection *pgx.Conn) copyState {
 	position, _ := control.ReadPosition(ctx, connection)
 	state, _ := s.environment.Topology.Get()
