@@ -46,7 +46,7 @@ func (s *session) acquireServerLocked(reason purpose) error {
 	s.isAcquiring = true
 	defer func() {
 		if s.queued.source == nil {
-			s.isAcquiring, s.isCanceled, s.poolRequest.IsTransferred = false, false, false
+			s.isAcquiring, s.poolRequest.IsTransferred = false, false
 		}
 	}()
 	for {

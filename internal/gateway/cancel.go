@@ -1,6 +1,20 @@
 package gateway
 
-import "context"
+import (
+	"context"
+	"time"
+
+	"lagproof.dev/lagproof/internal/host"
+)
+
+const (
+	// repeatWindow is the age of a batch up to which a cancel request is repeated until the server answers. A backend
+	// discards the request while it reads a command, and a batch that the gateway delayed can arrive just then.
+	repeatWindow = 500 * time.Millisecond
+	// firstRepeatInterval doubles after each repetition.
+	firstRepeatInterval = 100 * time.Millisecond
+	inputPollInterval   = time.Millisecond
+)
 
 // cancelState follows the cancel requests that were forwarded to the server.
 type cancelState struct {
@@ -8,32 +22,62 @@ type cancelState struct {
 	count int
 	// isPending is set from a cancel request until every request that it may have reached is answered.
 	isPending bool
+	// mustRepeat is set from a cancel request within repeatWindow until an error, or until no request is outstanding.
+	mustRepeat bool
 }
 
-// cancelStatement handles a cancel request. The server connection stays attached until the server has
-// processed the request, which therefore cannot reach another client's statement.
+// cancelStatement handles a cancel request.
 func (s *session) cancelStatement(ctx context.Context) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	switch {
-	case s.isAcquiring:
+	// On a busy gateway, the request can overtake its statement.
+	for s.frame.Type == 0 && s.requests.isEmpty() && s.socket.HasUnhandledInput() {
+		if s.runUnlocked(func() error { return host.Sleep(s.ctx, inputPollInterval) }) != nil {
+			return
+		}
+	}
+	switch isBetweenTransactions := s.isBetweenTransactionsLocked(); {
+	case s.isAcquiring, isBetweenTransactions && s.frame.Type != 0:
+		// The server has not received the client's message.
 		if s.isCanceled = true; s.interrupt != nil {
 			s.interrupt(errCanceled)
 		}
-	case s.permit != nil && !s.isSettling:
-		target := s.server
-		s.cancels.count++
-		s.cancels.isPending = s.endpoint.kind == primaryEndpoint
-		if err := s.runUnlocked(func() error { return target.CancelQuery(ctx) }); err != nil {
-			s.service.env.Logger.Warn("cancel request failed", "error", err)
-			target.mustClose = true
+	case !isBetweenTransactions:
+		if !s.cancels.mustRepeat && !s.requests.isEmpty() && time.Since(s.batchStartTime) < repeatWindow {
+			s.cancels.mustRepeat = true
+			go s.repeatCancel()
 		}
-		s.cancels.count--
-		s.expireCancelLocked()
-		s.changed.Broadcast()
+		s.forwardCancelLocked(ctx)
 	}
+}
+
+func (s *session) repeatCancel() {
+	mustRepeat := true
+	for interval := firstRepeatInterval; mustRepeat && host.Sleep(s.ctx, interval) == nil; interval *= 2 {
+		s.mutex.Lock()
+		if mustRepeat = s.cancels.mustRepeat && !s.isBetweenTransactionsLocked(); mustRepeat {
+			s.forwardCancelLocked(s.ctx)
+		}
+		s.mutex.Unlock()
+	}
+}
+
+// forwardCancelLocked signals the backend. Meanwhile the server connection stays attached and receives no new
+// batch, so the signal cannot reach a later statement of this or another client.
+func (s *session) forwardCancelLocked(ctx context.Context) {
+	target := s.server
+	s.cancels.count++
+	s.cancels.isPending = s.endpoint.kind == primaryEndpoint
+	if err := s.runUnlocked(func() error { return target.CancelQuery(ctx) }); err != nil {
+		s.service.env.Logger.Warn("cancel request failed", "error", err)
+		target.mustClose = true
+	}
+	s.cancels.count--
+	s.expireCancelLocked()
+	s.changed.Broadcast()
 }
 
 func (s *session) expireCancelLocked() {
 	s.cancels.isPending = s.cancels.isPending && (s.cancels.count > 0 || !s.requests.isEmpty())
+	s.cancels.mustRepeat = s.cancels.mustRepeat && !s.requests.isEmpty()
 }

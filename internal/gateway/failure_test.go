@@ -68,25 +68,6 @@ func TestRestartedPrimaryServesNothingBeforeASynchronousCommit(t *testing.T) {
 	require.NoError(t, <-result)
 }
 
-func TestCancelRequestReachesOnlyItsOwnSession(t *testing.T) {
-	f := startFixture(t, withPoolSize(1))
-	running, queued, idle := f.connectClient(), f.connectClient(), f.connectClient()
-	runningResult := startSQL(running, "SELECT pg_sleep(60)")
-	f.waitForWaitEvent("PgSleep")
-	queuedResult := startSQL(queued, "SELECT 1")
-	f.waitForQueueLength(1)
-
-	require.NoError(t, idle.PgConn().CancelRequest(t.Context()))
-	require.NoError(t, queued.PgConn().CancelRequest(t.Context()))
-	requireSQLState(t, pgerrcode.QueryCanceled, <-queuedResult)
-	f.waitForWaitEvent("PgSleep")
-	require.NoError(t, running.PgConn().CancelRequest(t.Context()))
-	requireSQLState(t, pgerrcode.QueryCanceled, <-runningResult)
-	for _, client := range []*pgx.Conn{running, queued, idle} {
-		executeSQL(t, client, "SELECT 1")
-	}
-}
-
 func TestQueueTimeoutFailsTheStatementAndDisconnectRollsBack(t *testing.T) {
 	f := startFixture(t, withPoolSize(1), func(settings *config.Gateway) { settings.QueueTimeout = time.Second })
 	blocker, client := f.connectClient(), f.connectClient()

@@ -35,6 +35,7 @@ func (s *session) handleClientInput() error {
 	frame := &s.frame
 	for {
 		if !s.isAcquiring {
+			s.isCanceled = false
 			if ok, err := s.reader.Next(frame); !ok {
 				*frame = wire.Frame{}
 				return err
@@ -136,7 +137,7 @@ func (s *session) beginBatchLocked(first *wire.Frame, flags sqlscan.Flags) error
 			return err
 		}
 	}
-	if err := s.waitUntilLocked(func() bool { return !s.isSettling }); err != nil {
+	if err := s.waitUntilLocked(func() bool { return !s.isSettling && s.cancels.count == 0 }); err != nil {
 		return err
 	}
 	if flags&readsSequences != 0 {
@@ -147,6 +148,7 @@ func (s *session) beginBatchLocked(first *wire.Frame, flags sqlscan.Flags) error
 		s.endpoint.usesTempBuffers.Store(true)
 	}
 	if s.permit != nil {
+		s.batchStartTime = time.Now()
 		return nil
 	}
 	return s.beginTransactionLocked(first, flags)
@@ -171,6 +173,7 @@ func (s *session) beginTransactionLocked(first *wire.Frame, flags sqlscan.Flags)
 		return err
 	}
 	s.purpose, s.batchCount, s.transactionStartTime = reason, 0, time.Now()
+	s.batchStartTime = s.transactionStartTime
 	s.transactionCount++
 	s.server.lastTransaction = s.getTransactionID()
 	s.endpoint.transactionCount.Inc()

@@ -100,6 +100,7 @@ func (s *session) trackResponseLocked(frame *wire.Frame) (isForClient bool) {
 	s.commits.trackResponse(frame.Type, frame.Body(), s.requests.isInTransaction)
 	switch body := frame.Body(); frame.Type {
 	case wire.ErrorResponse:
+		s.cancels.mustRepeat = false
 		s.server.mustClose = s.server.mustClose || s.requests.hasIgnoredSync
 		if s.effects.Has(sqlscan.AssignsSettings) {
 			// The named setting may be one that this role cannot set.

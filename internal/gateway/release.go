@@ -23,6 +23,11 @@ func (s *session) isTransactionFinishedLocked() bool {
 	return s.permit != nil && s.requests.isIdle() && !s.isAcquiring && !s.isSettling && !s.isForwardingMessage && !s.isQueryRunningLocked()
 }
 
+// isBetweenTransactionsLocked reports whether the client has the last response of its latest transaction.
+func (s *session) isBetweenTransactionsLocked() bool {
+	return s.permit == nil || s.isSettling || s.functionCheck != nil && s.requests.isEmpty()
+}
+
 // settleLocked ends a transaction, after the caller has set isSettling and sent the last response.
 func (s *session) settleLocked() {
 	if s.waitUntilLocked(func() bool { return !s.isWriting && s.cancels.count == 0 }) != nil {

@@ -56,8 +56,6 @@ type session struct {
 	poolRequest  pool.Request[*server]
 	// queued describes poolRequest from Enqueue until its Grant is received.
 	queued queuedRequest
-	// frame is the client's current message. It is handled again after a suspension, during which isAcquiring is set.
-	frame wire.Frame
 	// isRejectingBatch is set from an error of the gateway until the client's next Sync.
 	isRejectingBatch bool
 
@@ -70,9 +68,11 @@ type session struct {
 	purpose  purpose
 	pin      pinKind
 	requests requestQueue
+	// frame is the client's current message, or zero. It is handled again after a suspension, during which isAcquiring is set.
+	frame wire.Frame
 	// interrupt ends the current wait for a server connection. It is nil outside such a wait.
 	interrupt func(error)
-	// isAcquiring is set while the client's goroutine obtains a connection, and isCanceled by a cancel request meanwhile.
+	// isAcquiring is set while the client's goroutine obtains a connection, and isCanceled by a cancel request for frame.
 	isAcquiring, isCanceled bool
 	// startsWithUnknownCode is set if the first message of the latest transaction has sqlscan.RunsUnknownCode.
 	startsWithUnknownCode bool
@@ -83,11 +83,11 @@ type session struct {
 	// isWriting is set during a write to server, and isForwardingMessage between the frames of one message.
 	isWriting, isForwardingMessage bool
 	// isRelaying is set during a write to the client, and isResponseIncomplete between the frames of one response.
-	isRelaying, isResponseIncomplete bool
-	cancels                          cancelState
-	commits                          commitWatch
-	transactionCount                 uint64
-	transactionStartTime             time.Time
+	isRelaying, isResponseIncomplete     bool
+	cancels                              cancelState
+	commits                              commitWatch
+	transactionCount                     uint64
+	transactionStartTime, batchStartTime time.Time
 	// batchCount is the number of batches since the permit was taken.
 	batchCount int
 	// query is the running query of the gateway, or nil. Its response follows those of requests.

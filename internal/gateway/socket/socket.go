@@ -54,8 +54,10 @@ type Conn struct {
 	// isReadable is set unless an event will announce the next input. mayRead permits one read in each run of
 	// the handler. hasEnded is set if a short read proves nothing, because the end of the stream follows it.
 	isReadable, mayRead, hasEnded bool
-	isOpen                        bool
-	readErr, writeErr             error
+	// isHandlingInput is set from a successful read until the end of the handler's run.
+	isHandlingInput   bool
+	isOpen            bool
+	readErr, writeErr error
 	// backlog is the output that the socket has not accepted. flushed is closed when it becomes empty.
 	backlog []byte
 	flushed chan struct{}
@@ -125,6 +127,7 @@ func (c *Conn) recordEvents(events uint32) Handler {
 func (c *Conn) finishHandler(err error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	c.isHandlingInput = false
 	switch {
 	case errors.Is(err, unix.EAGAIN):
 		if c.isReadable && c.isOpen {
@@ -169,8 +172,20 @@ func (c *Conn) receiveLocked(buffer []byte) (int, error) {
 	case byteCount == 0:
 		return 0, io.EOF
 	default:
+		c.isHandlingInput = true
 		return int(byteCount), nil
 	}
+}
+
+// HasUnhandledInput reports whether input has arrived that the handler has not read, or is still working on.
+func (c *Conn) HasUnhandledInput() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !c.isOpen {
+		return false
+	}
+	unreadSize, _ := unix.IoctlGetInt(c.descriptor, unix.SIOCINQ)
+	return unreadSize > 0 || c.isHandlingInput
 }
 
 // Write implements net.Conn. It copies what the socket does not accept; WaitUntilFlushed bounds that memory.

@@ -84,3 +84,23 @@ func TestBlockingReaderIsNeverOnAWorker(t *testing.T) {
 		require.NoError(t, err)
 	}
 }
+
+func TestInputIsUnhandledUntilTheHandlerReturns(t *testing.T) {
+	client, server := connectPair(t, "unix", filepath.Join(t.TempDir(), "s"))
+	defer func() { _ = server.Close() }()
+	require.False(t, server.HasUnhandledInput())
+	buffer := make([]byte, 1)
+	_, err := client.Write(buffer)
+	require.NoError(t, err)
+	require.True(t, server.HasUnhandledInput())
+	var isUnhandledAfterRead bool
+	require.ErrorIs(t, server.Serve(socket.HandlerFunc(func() error {
+		if _, err := server.Read(buffer); err != nil {
+			return err
+		}
+		isUnhandledAfterRead = server.HasUnhandledInput()
+		return io.EOF
+	})), io.EOF)
+	require.True(t, isUnhandledAfterRead)
+	require.False(t, server.HasUnhandledInput())
+}
