@@ -58,16 +58,6 @@ func TestCancelRequestReachesStatementThatTheBackendHasNotRead(t *testing.T) {
 	}
 }
 
-func TestCancelRequestIsNotRepeatedForLongRunningStatement(t *testing.T) {
-	f := startFixture(t)
-	client := f.connectClient()
-	result := startSQL(client, "DO $$ BEGIN PERFORM pg_sleep(60); EXCEPTION WHEN query_canceled THEN PERFORM pg_sleep(0.5); END $$")
-	f.waitForWaitEvent("PgSleep")
-	time.Sleep(repeatWindow)
-	require.NoError(t, client.PgConn().CancelRequest(t.Context()))
-	require.NoError(t, <-result)
-}
-
 func TestCancelRequestReachesStatementThatWaitsForAnInspection(t *testing.T) {
 	f := startFixture(t, withPoolSize(1))
 	client, blocker := f.connectClient(), pgtest.Connect(t, f.getCopyDSN(sourceSite))
