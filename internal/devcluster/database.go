@@ -18,6 +18,7 @@ type database struct {
 	name         string
 	site         string
 	shardIndex   int
+	options      *Options
 	servers      []*pgserver.Server
 	primaryIndex atomic.Int32
 	mutex        sync.Mutex
@@ -132,6 +133,9 @@ func (d *database) failOver(ctx context.Context) error {
 	d.getPrimary().Kill()
 	d.primaryIndex.Store(1 - d.primaryIndex.Load())
 	if err := startPromoted(ctx, d.getPrimary()); err != nil {
+		return err
+	}
+	if err := d.discardDisk(ctx, d.getStandby()); err != nil {
 		return err
 	}
 	return d.rebuildStandby(ctx)

@@ -78,7 +78,7 @@ func (c *cluster) addCopy(ctx context.Context, site string, shardIndex int, serv
 		return pgserver.New(serverConfig)
 	}
 	database := &database{
-		name: name, site: site, shardIndex: shardIndex, passwordVerifier: &c.passwordVerifier,
+		name: name, site: site, shardIndex: shardIndex, options: &c.options, passwordVerifier: &c.passwordVerifier,
 		servers: []*pgserver.Server{newServer(".postgres-1")},
 	}
 	c.databases = append(c.databases, database)

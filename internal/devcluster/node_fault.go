@@ -64,16 +64,21 @@ func (n *node) injectProcessFault(ctx context.Context, kind string, disks tmpfsD
 	case "fill":
 		return disks.fill(ctx, n.config.DataDirectory)
 	case "wipe":
-		n.killProcess()
-		return pgserver.EmptyDirectory(n.config.DataDirectory)
+		return n.discardDisk()
 	case "snapshot":
 		child.Pause()
 		defer child.Resume()
 		return replaceDirectory(ctx, n.config.DataDirectory+snapshotSuffix, n.config.DataDirectory)
 	case "rewind":
-		return restoreSnapshot(ctx, n.config.DataDirectory, n.killProcess)
+		return restoreSnapshot(ctx, n.config.DataDirectory, n.discardDisk)
 	}
 	return nil
+}
+
+// discardDisk kills the process and empties its data directory.
+func (n *node) discardDisk() error {
+	n.killProcess()
+	return pgserver.EmptyDirectory(n.config.DataDirectory)
 }
 
 func (c *cluster) injectDatabaseFault(ctx context.Context, target *node, kind string) error {
@@ -106,11 +111,15 @@ func (c *cluster) injectDatabaseFault(ctx context.Context, target *node, kind st
 	case kind == "fill":
 		return c.disks.fill(ctx, directory)
 	case kind == "recreate", kind == "reload":
-		server.Kill()
+		if err := database.discardDisk(ctx, server); err != nil {
+			return err
+		}
 		return c.createPrimary(ctx, database, kind == "reload")
-	case kind == "wipe":
+	case kind == "wipe" && target.hostsStandby:
 		server.Kill()
 		return server.Wipe()
+	case kind == "wipe":
+		return database.discardDisk(ctx, server)
 	case kind == "failover":
 		return errors.Join(database.failOver(ctx), c.writeEndpoints())
 	case kind == "snapshot" && isSingleServer:
@@ -118,7 +127,7 @@ func (c *cluster) injectDatabaseFault(ctx context.Context, target *node, kind st
 		defer server.Resume()
 		return replaceDirectory(ctx, directory+snapshotSuffix, directory)
 	case kind == "rewind" && isSingleServer:
-		return restoreSnapshot(ctx, directory, server.Kill)
+		return restoreSnapshot(ctx, directory, func() error { return database.discardDisk(ctx, server) })
 	}
 	return nil
 }
@@ -136,12 +145,14 @@ func startWithFreeSpace(disks tmpfsDisks, directory string, start func() error) 
 	return err
 }
 
-// restoreSnapshot calls killOwner and replaces directory with its snapshot.
-func restoreSnapshot(ctx context.Context, directory string, killOwner func()) error {
+// restoreSnapshot calls discardDisk and replaces directory with its snapshot.
+func restoreSnapshot(ctx context.Context, directory string, discardDisk func() error) error {
 	if _, err := os.Stat(directory + snapshotSuffix); err != nil {
 		return rpc.Errorf(rpc.CodeRefused, "run the fault snapshot before rewind: %v", err)
 	}
-	killOwner()
+	if err := discardDisk(); err != nil {
+		return err
+	}
 	return replaceDirectory(ctx, directory, directory+snapshotSuffix)
 }
 

@@ -55,7 +55,8 @@ type Options struct {
 	PostgresSettings       []string
 	PostgresBinDirectories []string
 	InitdbArguments        []string
-	// ShouldRecordHistory keeps every change of every copy readable from HistorySlot, across failovers.
+	// ShouldRecordHistory keeps every change of every copy readable from HistorySlot, across failovers, and
+	// keeps the disks that ListLostDisks returns.
 	ShouldRecordHistory bool
 	// ShouldUseTmpfs makes each disk a tmpfs, which can be filled. Only the cluster's processes see its files.
 	ShouldUseTmpfs bool

@@ -118,6 +118,19 @@ func (s *Server) Wipe() error {
 	return errors.Join(os.Chmod(s.config.DataDirectory, 0o700), setServerOwner(s.config.DataDirectory))
 }
 
+// MoveData moves the files of a server that has ended into the new directory destination, on which another Server can
+// start. The data directory, which may be a mount point, is left empty.
+func (s *Server) MoveData(ctx context.Context, destination string) error {
+	if err := errors.Join(os.RemoveAll(s.getLockFilePath()), os.Mkdir(destination, 0o700), setServerOwner(destination)); err != nil {
+		return err
+	}
+	command := exec.CommandContext(ctx, "find", s.config.DataDirectory, "-mindepth", "1", "-maxdepth", "1", "-exec", "mv", "-t", destination, "{}", "+")
+	if output, err := command.CombinedOutput(); err != nil {
+		return fmt.Errorf("move %s to %s: %w: %s", s.config.DataDirectory, destination, err, output)
+	}
+	return nil
+}
+
 // EmptyDirectory creates directory or removes its entries. Unlike os.RemoveAll, it accepts a mount point.
 func EmptyDirectory(directory string) error {
 	if err := os.MkdirAll(directory, 0o700); err != nil {

@@ -36,6 +36,18 @@ func TestSchedulesKeepEveryPromise(t *testing.T) {
 	}
 }
 
+func TestMatchIsProvedByCommitsThatTheStandbyLacked(t *testing.T) {
+	t.Parallel()
+	plan := schedule{seed: 4, loadRate: defaultLoadRate, recoveryTimeout: defaultRecoveryTimeout, steps: []step{
+		{waitsForMatch: true},
+		{faults: []fault{{kind: "failover", site: "cloud-a", role: roleAgent, standbyTimeout: defaultRecoveryTimeout}}},
+	}}
+	outcome, err := runSchedule(t.Context(), harness.GetBinaryPath(), plan)
+	require.NoError(t, err)
+	require.Empty(t, outcome.Violations, "the timeline, history and logs are in %s", outcome.Directory)
+	require.Positive(t, outcome.Coverage[checker.CoveredLostMatches])
+}
+
 func TestScheduleDependsOnlyOnItsSeed(t *testing.T) {
 	t.Parallel()
 	require.Equal(t, generateMixedSchedule(7), generateMixedSchedule(7))

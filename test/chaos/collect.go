@@ -53,7 +53,7 @@ func (r *run) collectHistory(ctx context.Context) error {
 	var group errgroup.Group
 	for _, shard := range r.endpoints.Shards {
 		for site := range shard.Copies {
-			group.Go(func() error { return r.recordDisk(ctx, shard, site) })
+			group.Go(func() error { return r.recordDisks(ctx, shard, site) })
 		}
 	}
 	return group.Wait()
@@ -100,17 +100,6 @@ func addNodeLog(record *history.History, node, nodeShard string, content []byte)
 			}
 		}
 	}
-}
-
-func (r *run) recordDisk(ctx context.Context, shard devcluster.ShardEndpoints, site string) error {
-	commits, err := history.ReadCommits(ctx, shard.Copies[site].DSN)
-	if err != nil {
-		return fmt.Errorf("read the WAL of %s at %s: %w", shard.Name, site, err)
-	}
-	r.updateHistory(func(h *history.History) {
-		h.Disks = append(h.Disks, history.Disk{Shard: shard.Name, Site: site, Commits: commits})
-	})
-	return nil
 }
 
 // compareStoredRows checks the last match against the tables themselves, and the rebuilt rows against the stored ones.

@@ -9,7 +9,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -22,6 +21,7 @@ import (
 const (
 	onlyProcessOption  = "--only=process"
 	onlyDatabaseOption = "--only=database"
+	standbySuffix      = "-standby"
 	flapInterval       = 150 * time.Millisecond
 	// snapshotAge is how old the disk of the kind "rewind" is.
 	snapshotAge = 2500 * time.Millisecond
@@ -62,6 +62,13 @@ func (r *run) runFault(ctx context.Context, planned fault) error {
 
 func (r *run) injectFault(ctx context.Context, planned fault, record *history.Fault) error {
 	target := planned.getTarget()
+	if planned.standbyTimeout > 0 {
+		// A paused standby would still receive the WAL in its socket's buffer.
+		if err := r.runDev(ctx, "fault", "kill", target+standbySuffix, onlyDatabaseOption); err != nil {
+			return err
+		}
+		r.logf("verify without the standby of %s exited with status %d", target, r.runVerify(ctx, planned.standbyTimeout).ExitStatus)
+	}
 	var err error
 	switch planned.kind {
 	case "flap":
@@ -73,25 +80,13 @@ func (r *run) injectFault(ctx context.Context, planned fault, record *history.Fa
 	case "damage":
 		return errors.Join(r.runDev(ctx, "fault", "kill", target, onlyProcessOption), r.damageFile(planned, record))
 	case "rewind":
-		err = errors.Join(r.runDev(ctx, "fault", "snapshot", target), host.Sleep(ctx, snapshotAge), r.recordDiskBeforeLoss(ctx, planned))
+		err = errors.Join(r.runDev(ctx, "fault", "snapshot", target), host.Sleep(ctx, snapshotAge))
 	case "fill":
 		if planned.restartsWhenFull {
 			return errors.Join(r.runDev(ctx, append([]string{"fault", "fill", target}, planned.options...)...), r.crashProcess(ctx, target))
 		}
-	case "wipe":
-		err = r.recordDiskBeforeLoss(ctx, planned)
 	}
 	return errors.Join(err, r.runDev(ctx, append([]string{"fault", planned.kind, target}, planned.options...)...))
-}
-
-// recordDiskBeforeLoss records the WAL of a copy whose only database the fault will destroy. The agent stays paused, so
-// that it seals no checkpoint that the record lacks.
-func (r *run) recordDiskBeforeLoss(ctx context.Context, planned fault) error {
-	if !planned.hasDatabase() || slices.Contains(devcluster.SitesWithStandby, planned.site) || slices.Contains(planned.options, onlyProcessOption) {
-		return nil
-	}
-	return errors.Join(r.runDev(ctx, "fault", "pause", planned.getTarget(), onlyProcessOption),
-		r.recordDisk(ctx, r.endpoints.Shards[planned.shardIndex], planned.site))
 }
 
 // crashProcess kills a node's process without the supervisor's help, so that the supervisor restarts it by itself.
@@ -106,19 +101,13 @@ func (r *run) crashProcess(ctx context.Context, nodeName string) error {
 }
 
 // removeUnrelatedDatabase empties the disk of a replaced server, so that the next start restores it from its standby.
-// Only the states that lagproof gave that database enter the history: a client's write to it counts as lost.
 func (r *run) removeUnrelatedDatabase(ctx context.Context, planned fault) error {
-	shard, target := r.endpoints.Shards[planned.shardIndex], planned.getTarget()
-	if err := r.runDev(ctx, "fault", "pause", target, onlyProcessOption); err != nil {
+	if err := r.runDev(ctx, "fault", "wipe", planned.getTarget(), onlyDatabaseOption); err != nil {
 		return err
 	}
-	commits, err := history.ReadCommits(ctx, shard.Copies[planned.site].DSN)
-	if index := slices.IndexFunc(commits, func(commit history.Commit) bool { return commit.Row.State != "" }); index >= 0 {
-		r.updateHistory(func(h *history.History) {
-			h.Disks = append(h.Disks, history.Disk{Shard: shard.Name, Site: planned.site, Commits: commits[index:]})
-		})
-	}
-	return errors.Join(err, r.runDev(ctx, "fault", "wipe", target, onlyDatabaseOption))
+	paths := devcluster.ListLostDisks(r.directory, planned.getTarget())
+	r.updateHistory(func(*history.History) { r.unrelatedDiskPaths = append(r.unrelatedDiskPaths, paths[len(paths)-1]) })
+	return nil
 }
 
 // damageFile inverts one byte of one file of a stopped node, or truncates the file.

@@ -27,7 +27,7 @@ import (
 const coresPerSchedule = 4
 
 var generatorByFamily = map[string]func(seed uint64) schedule{
-	"mixed": generateMixedSchedule, "compound": generateCompoundSchedule, "storage": generateStorageSchedule,
+	"mixed": generateMixedSchedule, "compound": generateCompoundSchedule, "storage": generateStorageSchedule, "standby": generateStandbySchedule,
 	"measurement": newMeasurementGenerator(measuredFaults), "full-disk": newMeasurementGenerator(measuredFullDisks), "peak": generatePeakSchedule,
 }
 

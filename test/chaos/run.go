@@ -42,6 +42,8 @@ type run struct {
 
 	historyMutex sync.Mutex
 	history      history.History
+	// unrelatedDiskPaths are the lost disks that held an unrelated database.
+	unrelatedDiskPaths []string
 }
 
 // result is the outcome of one schedule.
@@ -113,7 +115,7 @@ func (r *run) startCluster(ctx context.Context) (err error) {
 	for _, setting := range r.schedule.settings {
 		arguments = append(arguments, "--set", setting)
 	}
-	if binDirectory := os.Getenv("LAGPROOF_POSTGRES18_BIN"); binDirectory != "" && r.schedule.usesNewPostgres {
+	if binDirectory := r.getNewPostgresDirectory(); binDirectory != "" {
 		arguments = append(arguments, "--postgres-bin", binDirectory)
 	}
 	r.logf("dev %q", arguments)

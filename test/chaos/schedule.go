@@ -89,6 +89,8 @@ type fault struct {
 	restartsWhenFull bool
 	// requiresMatch keeps the fault active until the cluster has matched in spite of it.
 	requiresMatch bool
+	// standbyTimeout, if set, first kills the target's standby, and waits at most that long for the match of a new checkpoint.
+	standbyTimeout time.Duration
 	// seed chooses the file and offset of the kind "damage".
 	seed uint64
 }
@@ -100,7 +102,7 @@ func (f fault) getTarget() string {
 	case roleAgent:
 		return fmt.Sprintf("%s-%d", f.site, f.shardIndex)
 	case roleStandby:
-		return fmt.Sprintf("%s-%d-standby", f.site, f.shardIndex)
+		return fmt.Sprintf("%s-%d%s", f.site, f.shardIndex, standbySuffix)
 	default:
 		return f.site + "-" + f.role
 	}

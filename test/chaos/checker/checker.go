@@ -59,19 +59,22 @@ const (
 	CoveredAborts         = "cutovers aborted after the fence closed"
 	CoveredAlarms         = "alarms after lost state"
 	CoveredResyncs        = "resyncs of a copy"
+	CoveredLostCommits    = "commits that a standby lacked"
+	CoveredLostMatches    = "matches that only such commits prove"
 )
 
 // shardChecker holds the part of a history that concerns one shard.
 type shardChecker struct {
 	*violationList
-	coverage Coverage
-	record   *history.History
-	shard    string
-	sites    []string
-	disks    []history.Disk
-	log      *referenceLog
-	// checkpoints is keyed by position.
-	checkpoints map[int64]*checkpoint
+	coverage      Coverage
+	record        *history.History
+	shard         string
+	sites         []string
+	disks         []history.Disk
+	replacedDisks []replacedDisk
+	log           *referenceLog
+	// checkpoints is keyed by position. survivingCheckpoints leaves out replacedDisks.
+	checkpoints, survivingCheckpoints map[int64]*checkpoint
 	// verdicts is in order of time.
 	verdicts []history.Verdict
 }
@@ -100,8 +103,10 @@ func Check(record *history.History) ([]Violation, Coverage) {
 }
 
 func (c *shardChecker) checkPromises() {
+	c.replacedDisks = c.listReplacedDisks()
 	c.log = buildReferenceLog(c.disks)
-	c.checkpoints = c.indexCheckpoints()
+	c.log.inferOffsets(c.listAllDisks())
+	c.checkpoints, c.survivingCheckpoints = c.indexCheckpoints(c.listAllDisks()), c.indexCheckpoints(c.disks)
 	c.verdicts = slices.DeleteFunc(slices.Clone(c.record.Verdicts), func(verdict history.Verdict) bool { return verdict.Shard != c.shard })
 	slices.SortFunc(c.verdicts, func(a, b history.Verdict) int { return a.At.Compare(b.At) })
 	c.checkDurability()

@@ -96,6 +96,21 @@ func (b *historyBuilder) switchPrimary() {
 	b.addCommit(b.primary, func(commit *history.Commit) { commit.Row.State, commit.Row.IsReported = history.StatePrimary, false })
 }
 
+// failOver replaces site's server with a standby that lacks the commits of addLostCommits.
+func (b *historyBuilder) failOver(site int, addLostCommits func()) {
+	survivingDisk := b.Disks[site]
+	addLostCommits()
+	b.ReplacedDisks = append(b.ReplacedDisks, b.Disks[site])
+	b.Disks[site].Commits = slices.Clone(survivingDisk.Commits)
+}
+
+// applyAgain repeats on site the last commit that the latest failOver lost.
+func (b *historyBuilder) applyAgain(site int) {
+	lostCommits := b.ReplacedDisks[len(b.ReplacedDisks)-1].Commits
+	lost := lostCommits[len(lostCommits)-1]
+	b.addCommit(site, func(commit *history.Commit) { commit.Row, commit.Digest = lost.Row, lost.Digest })
+}
+
 // buildValidHistory returns writes, a reported and repaired corruption, and a cutover to cloud-a.
 func buildValidHistory() *historyBuilder {
 	b := &historyBuilder{now: time.Unix(0, 0), epoch: 1}
@@ -119,6 +134,21 @@ func TestValidHistoryHasNoViolation(t *testing.T) {
 	violations, coverage := checker.Check(&buildValidHistory().History)
 	require.Empty(t, violations)
 	require.Subset(t, coverage, checker.Coverage{checker.CoveredCutovers: 1, checker.CoveredDivergences: 1, checker.CoveredMatches: 2})
+}
+
+func TestOnlyTheReplacedDiskProvesAMatchThatItsStandbyLacked(t *testing.T) {
+	t.Parallel()
+	builder := buildValidHistory()
+	builder.failOver(onprem, func() { builder.addVerdict(history.VerdictMatch) })
+	builder.applyAgain(onprem)
+	violations, coverage := checker.Check(&builder.History)
+	require.Empty(t, violations)
+	require.Subset(t, coverage, checker.Coverage{checker.CoveredLostCommits: 1, checker.CoveredLostMatches: 1})
+
+	builder.ReplacedDisks = nil
+	violations, _ = checker.Check(&builder.History)
+	require.Len(t, violations, 1)
+	require.Contains(t, violations[0].Description, "onprem had not reached that checkpoint")
 }
 
 func TestDamagedFileExplainsOnlyItsOwnCorruption(t *testing.T) {
@@ -190,6 +220,49 @@ var invalidHistories = []struct {
 	{checker.PromiseRecovery, "although no state was lost", func(b *historyBuilder) { b.Alarms = []history.Alarm{{At: b.now}} }},
 	{checker.PromiseRecovery, "although no disk or slot was lost", func(b *historyBuilder) {
 		b.addCommit(cloudB, func(commit *history.Commit) { commit.Row = history.PositionRow{State: "resync_required"} })
+	}},
+	// In each history below, a standby replaces its server.
+	{checker.PromiseDurability, "committed 0 of its 1 scans", func(b *historyBuilder) {
+		b.failOver(cloudA, func() { b.addTransaction("", onprem, cloudB) })
+	}},
+	{checker.PromiseDurability, "onprem does not end with", func(b *historyBuilder) { b.failOver(onprem, func() { b.addTransaction("") }) }},
+	{checker.PromisePrefix, "cloud-b committed position 7", func(b *historyBuilder) { b.failOver(cloudA, func() { b.addTransaction("") }) }},
+	{checker.PromisePrefix, "onprem committed position 6", func(b *historyBuilder) {
+		b.failOver(onprem, func() { b.addCommit(onprem, func(commit *history.Commit) { commit.Digest.All++ }) })
+	}},
+	{checker.PromisePrefix, "onprem committed position 6", func(b *historyBuilder) {
+		b.failOver(onprem, func() { b.addCommit(onprem, func(commit *history.Commit) { commit.IsCorruption = true }) })
+		b.addCommit(onprem, func(commit *history.Commit) { commit.Digest.All++ })
+	}},
+	{checker.PromiseFence, "in state streaming", func(b *historyBuilder) {
+		b.failOver(onprem, func() { b.addCommit(onprem, func(commit *history.Commit) { commit.IsFromClient = true }) })
+	}},
+	{checker.PromiseFence, "in epoch 2, and then lost it", func(b *historyBuilder) {
+		b.failOver(cloudA, func() { b.epoch = 1; b.addTransaction("", onprem, cloudB) })
+	}},
+	{checker.PromiseVerdicts, "onprem had other rows", func(b *historyBuilder) {
+		b.failOver(onprem, func() {
+			b.addCommit(onprem, func(commit *history.Commit) { commit.IsCorruption, commit.Digest.All = true, 0 })
+			b.addVerdict(history.VerdictMatch)
+		})
+	}},
+	{checker.PromiseNoGuess, "onprem had not reached", func(b *historyBuilder) {
+		b.failOver(onprem, func() { b.addVerdict("pending"); b.addVerdict(history.VerdictMatch, onprem) })
+	}},
+	{checker.PromiseNoGuess, "onprem had not reached", func(b *historyBuilder) {
+		b.failOver(onprem, func() {
+			b.addVerdict(history.VerdictMatch, onprem)
+			b.addCommit(onprem, func(commit *history.Commit) { commit.Row.Position++ })
+		})
+	}},
+	{checker.PromiseNoGuess, "onprem became primary", func(b *historyBuilder) {
+		b.failOver(onprem, func() { b.addTransaction("final") })
+		b.switchPrimary()
+	}},
+	{checker.PromiseRecovery, "although no disk or slot was lost", func(b *historyBuilder) {
+		b.failOver(onprem, func() {
+			b.addCommit(onprem, func(commit *history.Commit) { commit.Row = history.PositionRow{State: "resync_required"} })
+		})
 	}},
 }
 

@@ -10,7 +10,7 @@ import (
 
 // checkFence checks P3 within one shard: only the primary commits client writes, and only those of its epoch.
 func (c *shardChecker) checkFence() {
-	for _, disk := range c.disks {
+	for _, disk := range c.listAllDisks() {
 		for _, commit := range disk.Commits {
 			if commit.IsFromClient && !isPrimaryCommit(disk.Site, commit) {
 				c.reportf(PromiseFence, "%s committed a write of epoch %d at %s in state %s",
@@ -28,11 +28,28 @@ func (c *shardChecker) checkFence() {
 			}
 		}
 	}
+	c.checkLostWrites()
 	for _, write := range c.record.Writes {
 		if write.Shard == c.shard && write.Epoch != 0 && write.Epoch < c.getEpochAt(write.SentAt) {
 			c.coverage[CoveredStaleWrites]++
 			if write.Outcome == workload.OutcomeAcknowledged {
 				c.reportf(PromiseFence, "%s acknowledged a write of epoch %d sent at %s, after that epoch ended", write.Route, write.Epoch, formatTime(write.SentAt))
+			}
+		}
+	}
+}
+
+// checkLostWrites requires the current epoch also of the client writes that a primary's standby never received.
+func (c *shardChecker) checkLostWrites() {
+	for _, disk := range c.replacedDisks {
+		for _, commit := range disk.getLostCommits() {
+			epoch := c.getEpochAt(commit.At)
+			// The commit that made this site the next primary can itself be among the lost ones.
+			if c.log.terms[epoch-1].site != disk.Site {
+				epoch++
+			}
+			if commit.IsFromClient && commit.ClientEpoch != epoch {
+				c.reportf(PromiseFence, "%s committed a write of epoch %d at %s in epoch %d, and then lost it", disk.Site, commit.ClientEpoch, formatTime(commit.At), epoch)
 			}
 		}
 	}

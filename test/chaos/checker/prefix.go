@@ -13,28 +13,39 @@ func (c *shardChecker) checkPrefixes() {
 	indexByPosition := map[int64]int64{}
 	corruptedSites := map[string]bool{}
 	for _, disk := range c.disks {
-		var previousIndex int64
-		for _, commit := range disk.Commits {
-			corruptedSites[disk.Site] = corruptedSites[disk.Site] || commit.IsCorruption
-			if !commit.Row.IsReported {
-				continue
-			}
-			c.checkState(disk.Site+" committed", commit.At, commit.Row, commit.Digest, corruptedSites[disk.Site])
-			index := c.log.getIndex(commit.Row)
-			if index < previousIndex {
-				c.reportf(PromisePrefix, "%s went back to position %d at %s", disk.Site, commit.Row.Position, formatTime(commit.At))
-			}
-			if otherIndex, isUsed := indexByPosition[commit.Row.Position]; isUsed && otherIndex != index {
-				c.reportf(PromisePrefix, "position %d was assigned twice", commit.Row.Position)
-			}
-			previousIndex, indexByPosition[commit.Row.Position] = index, index
-		}
+		corruptedSites[disk.Site] = c.checkCommittedStates(disk.Site, disk.Commits, corruptedSites[disk.Site], indexByPosition)
+	}
+	for _, disk := range c.replacedDisks {
+		isCorrupted := slices.ContainsFunc(disk.Commits[:disk.firstLostIndex], func(commit history.Commit) bool { return commit.IsCorruption })
+		c.checkCommittedStates(disk.Site, disk.getLostTransitions(), isCorrupted, indexByPosition)
 	}
 	positions := slices.Sorted(maps.Keys(indexByPosition))
 	if !slices.IsSortedFunc(positions, func(a, b int64) int { return int(indexByPosition[a] - indexByPosition[b]) }) {
 		c.reportf(PromisePrefix, "positions do not increase from one log generation to the next")
 	}
 	c.checkReads(corruptedSites)
+}
+
+// checkCommittedStates checks consecutive commits of site, and adds their positions to indexByPosition. It returns
+// whether the copy has been corrupted on purpose, before those commits (isCorrupted) or by one of them.
+func (c *shardChecker) checkCommittedStates(site string, commits []history.Commit, isCorrupted bool, indexByPosition map[int64]int64) bool {
+	var previousIndex int64
+	for _, commit := range commits {
+		isCorrupted = isCorrupted || commit.IsCorruption
+		if !commit.Row.IsReported {
+			continue
+		}
+		c.checkState(site+" committed", commit.At, commit.Row, commit.Digest, isCorrupted)
+		index := c.log.getIndex(commit.Row)
+		if index < previousIndex {
+			c.reportf(PromisePrefix, "%s went back to position %d at %s", site, commit.Row.Position, formatTime(commit.At))
+		}
+		if otherIndex, isUsed := indexByPosition[commit.Row.Position]; isUsed && otherIndex != index {
+			c.reportf(PromisePrefix, "position %d was assigned twice", commit.Row.Position)
+		}
+		previousIndex, indexByPosition[commit.Row.Position] = index, index
+	}
+	return isCorrupted
 }
 
 // checkReads requires that a read endpoint serves no inconsistent copy. A read that was admitted just before a resync
@@ -61,7 +72,7 @@ func (c *shardChecker) checkReads(corruptedSites map[string]bool) {
 
 // wasReported reports whether site has ever reported the position and generation of row.
 func (c *shardChecker) wasReported(site string, row history.PositionRow) bool {
-	return slices.ContainsFunc(c.disks, func(disk history.Disk) bool {
+	return slices.ContainsFunc(c.listAllDisks(), func(disk history.Disk) bool {
 		return disk.Site == site && slices.ContainsFunc(disk.Commits, func(commit history.Commit) bool {
 			return commit.Row.IsReported && commit.Row.Position == row.Position && commit.Row.Generation == row.Generation
 		})

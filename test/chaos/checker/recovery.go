@@ -17,17 +17,24 @@ const brokenConnectionWindow = 3 * time.Second
 // checkResyncs requires that a streaming copy loses its position only after a fault that destroyed state.
 func (c *shardChecker) checkResyncs() {
 	for _, disk := range c.disks {
-		wasConsistent := false
-		for _, commit := range disk.Commits {
-			isConsistent := commit.Row.IsReported || commit.Row.State == history.StatePrimary
-			if wasConsistent && !isConsistent {
-				c.coverage[CoveredResyncs]++
-				if !c.isRecoveringLostState(commit.At, commit.At) {
-					c.reportf(PromiseRecovery, "%s entered state %s at %s although no disk or slot was lost", disk.Site, commit.Row.State, formatTime(commit.At))
-				}
+		c.checkResyncsOfCopy(disk.Site, disk.Commits)
+	}
+	for _, disk := range c.replacedDisks {
+		c.checkResyncsOfCopy(disk.Site, disk.getLostTransitions())
+	}
+}
+
+func (c *shardChecker) checkResyncsOfCopy(site string, commits []history.Commit) {
+	wasConsistent := false
+	for _, commit := range commits {
+		isConsistent := commit.Row.IsReported || commit.Row.State == history.StatePrimary
+		if wasConsistent && !isConsistent {
+			c.coverage[CoveredResyncs]++
+			if !c.isRecoveringLostState(commit.At, commit.At) {
+				c.reportf(PromiseRecovery, "%s entered state %s at %s although no disk or slot was lost", site, commit.Row.State, formatTime(commit.At))
 			}
-			wasConsistent = isConsistent
 		}
+		wasConsistent = isConsistent
 	}
 }
 

@@ -52,7 +52,6 @@ func buildReferenceLog(disks []history.Disk) *referenceLog {
 		}
 		log.terms[termIndex].endIndex = index
 	}
-	log.inferOffsets(disks)
 	return log
 }
 

@@ -34,9 +34,9 @@ func listArrivals(disk history.Disk) []history.Commit {
 	return arrivals
 }
 
-func (c *shardChecker) indexCheckpoints() map[int64]*checkpoint {
+func (c *shardChecker) indexCheckpoints(disks []history.Disk) map[int64]*checkpoint {
 	checkpoints := map[int64]*checkpoint{}
-	for _, disk := range c.disks {
+	for _, disk := range disks {
 		for _, arrival := range listArrivals(disk) {
 			position, index := arrival.Row.Position, c.log.getIndex(arrival.Row)
 			if checkpoints[position] == nil {
@@ -59,6 +59,9 @@ func (c *shardChecker) checkVerdicts() {
 		case history.VerdictMatch:
 			c.coverage[CoveredMatches]++
 			c.checkMatch(claim, point, verdict.At)
+			if c.isProved(point, verdict.At) && !c.isProved(c.survivingCheckpoints[verdict.Position], verdict.At) {
+				c.coverage[CoveredLostMatches]++
+			}
 			if point != nil && point.primary.At.Before(verdict.RequestedAt) {
 				c.reportf(PromiseNoGuess, "%s, but that checkpoint is older than the request", claim)
 			}
@@ -86,6 +89,17 @@ func (p *checkpoint) isDivergentAt(site string) bool {
 	return p != nil && slices.ContainsFunc(p.arrivals[site], p.isDivergent)
 }
 
+// hasProof reports whether site had the primary's rows at the checkpoint before claimedAt.
+func (p *checkpoint) hasProof(site string, claimedAt time.Time) bool {
+	return site == p.primary.site || slices.ContainsFunc(p.arrivals[site], func(arrival history.Commit) bool {
+		return arrival.At.Before(claimedAt) && !p.isDivergent(arrival)
+	})
+}
+
+func (c *shardChecker) isProved(point *checkpoint, claimedAt time.Time) bool {
+	return point != nil && !slices.ContainsFunc(c.sites, func(site string) bool { return !point.hasProof(site, claimedAt) })
+}
+
 // checkMatch requires that every copy had reached point, with the primary's rows, before claimedAt.
 func (c *shardChecker) checkMatch(claim string, point *checkpoint, claimedAt time.Time) {
 	if point == nil {
@@ -93,11 +107,10 @@ func (c *shardChecker) checkMatch(claim string, point *checkpoint, claimedAt tim
 		return
 	}
 	isEarlier := func(arrival history.Commit) bool { return arrival.At.Before(claimedAt) }
-	isProof := func(arrival history.Commit) bool { return isEarlier(arrival) && !point.isDivergent(arrival) }
 	for _, site := range c.sites {
-		switch arrivals := point.arrivals[site]; {
-		case site == point.primary.site, slices.ContainsFunc(arrivals, isProof):
-		case slices.ContainsFunc(arrivals, isEarlier):
+		switch {
+		case point.hasProof(site, claimedAt):
+		case slices.ContainsFunc(point.arrivals[site], isEarlier):
 			c.reportf(PromiseVerdicts, "%s, but %s had other rows than the primary there", claim, site)
 		default:
 			c.reportf(PromiseNoGuess, "%s, but %s had not reached that checkpoint", claim, site)
@@ -108,7 +121,7 @@ func (c *shardChecker) checkMatch(claim string, point *checkpoint, claimedAt tim
 // checkFinalCheckpoints requires that every copy matched at the very end of each epoch before the next began.
 func (c *shardChecker) checkFinalCheckpoints() {
 	checkpointByIndex := map[int64]*checkpoint{}
-	for _, point := range c.checkpoints {
+	for _, point := range c.survivingCheckpoints {
 		if point.primary.MarkerKind == finalMarkerKind {
 			checkpointByIndex[point.index] = point
 		}

@@ -34,6 +34,8 @@ type History struct {
 	Alarms     []Alarm
 	// Disks holds the WAL of every copy. A copy whose disk was replaced has several entries, oldest first.
 	Disks []Disk
+	// ReplacedDisks holds the WAL of each server that its standby replaced. Disks continues from a prefix of it.
+	ReplacedDisks []Disk
 	// HasConverged is true if the run ended with a match after its last write.
 	HasConverged bool
 }
