@@ -53,7 +53,6 @@ func newTarget(t testing.TB) *target {
 	dsn := pgtest.Start(t).DSN()
 	conn := pgtest.Connect(t, dsn)
 	require.NoError(t, control.Install(t.Context(), conn, control.StateCopying))
-	require.NoError(t, apply.InstallQuarantine(t.Context(), conn))
 	require.NoError(t, apply.ChangeState(t.Context(), conn, control.StateCopying, control.StateStreaming))
 	pgtest.Exec(t, dsn, "CREATE TABLE item (id int PRIMARY KEY, name text); CREATE UNIQUE INDEX ON item (lower(name))")
 	result := &target{t: t, options: apply.Options{Database: postgres.Database{DSN: dsn}, Config: config.NewDefault().Apply, Start: control.PositionRow{State: control.StateStreaming}}}

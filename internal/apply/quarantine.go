@@ -26,24 +26,6 @@ const (
 	ReasonRejected Reason = "rejected"
 )
 
-// InstallQuarantine creates lagproof.quarantine if it is missing. The column position is the copy's applied
-// position when the row was saved, and row_values maps each column name to its text form or null.
-func InstallQuarantine(ctx context.Context, querier postgres.Querier) error {
-	_, err := querier.Exec(ctx, `
-		CREATE TABLE IF NOT EXISTS lagproof.quarantine (
-			id bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY,
-			created_at timestamptz NOT NULL DEFAULT now(),
-			position bigint NOT NULL,
-			table_schema text NOT NULL,
-			table_name text NOT NULL,
-			reason text NOT NULL,
-			row_values json NOT NULL)`)
-	if err != nil {
-		return fmt.Errorf("create lagproof.quarantine: %w", err)
-	}
-	return nil
-}
-
 // ReplaceRows deletes the rows that have one of keys and inserts rows, in the open transaction of a
 // connection from Connect. The deleted rows are quarantined with reason, unless that is empty.
 //

@@ -189,9 +189,6 @@ func (c *Copier) restoreSchema(ctx context.Context) error {
 		if _, err := transaction.Exec(ctx, createStateSQL); err != nil {
 			return fmt.Errorf("create the state of the initial copy: %w", err)
 		}
-		if err := apply.InstallQuarantine(ctx, transaction); err != nil {
-			return err
-		}
 		return control.SwapPosition(ctx, transaction, control.StateCopying,
 			control.PositionRow{State: control.StateCopying, AppliedPosition: start.Position, Generation: start.Generation, Epoch: c.epoch})
 	})

@@ -35,4 +35,16 @@ CREATE TABLE IF NOT EXISTS lagproof.log_anchor (
     anchor jsonb NOT NULL
 ) WITH (vacuum_truncate = false);
 
+-- The column position is the copy's applied position when the row was saved, and row_values maps each column name to
+-- its text form or null.
+CREATE TABLE IF NOT EXISTS lagproof.quarantine (
+    id bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY,
+    created_at timestamptz NOT NULL DEFAULT now(),
+    position bigint NOT NULL,
+    table_schema text NOT NULL,
+    table_name text NOT NULL,
+    reason text NOT NULL,
+    row_values json NOT NULL
+);
+
 CREATE TABLE IF NOT EXISTS lagproof.format AS SELECT 1 AS version;

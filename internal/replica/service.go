@@ -93,9 +93,6 @@ func (s *Service) followCurrentState(ctx context.Context, isPrimarySite bool) er
 	if !isPrimarySite {
 		return s.streamLog(ctx, conn, row)
 	}
-	if err := apply.InstallQuarantine(ctx, conn); err != nil {
-		return err
-	}
 	postgres.Close(conn)
 	s.status.Update(func(status *Status) { status.LastError = "" })
 	<-ctx.Done()

@@ -136,9 +136,6 @@ func (r *recovery) enterPhase(ctx context.Context, phase fence.Phase, runBefore 
 }
 
 func (r *recovery) applyLog(ctx context.Context) error {
-	if err := apply.InstallQuarantine(ctx, r.connection); err != nil {
-		return err
-	}
 	row, err := control.ReadPosition(ctx, r.connection)
 	if err != nil {
 		return err

@@ -50,6 +50,14 @@ func TestInstallationKeepsUpdatesAndDeletesWorking(t *testing.T) {
 	})
 }
 
+// A table that an agent created later, without waiting for the standby, could be lost in a failover.
+func TestInstallationCreatesTheQuarantine(t *testing.T) {
+	t.Parallel()
+	m := newMigration(t, "CREATE TABLE item (n int PRIMARY KEY)")
+	callEndpoint(t, m.source, schema.InstallEndpoint)
+	require.Zero(t, pgtest.QueryValue[int](t, m.sourceServer.DSN(), "SELECT count(*) FROM lagproof.quarantine"))
+}
+
 func TestInstallationYieldsToALongTransaction(t *testing.T) {
 	t.Parallel()
 	m := newMigration(t, "CREATE TABLE busy (n int); CREATE TABLE idle (n int)")
