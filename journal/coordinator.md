@@ -127,6 +127,19 @@ Losing it for good in that window still needs the other member's `etcd` director
 corrupt one tried to resume for ever. It now discards its data, which is the path of an empty disk. A single member does not:
 its audit log has no other copy.
 
+**A truncated database.** In chaos schedule mixed 60031, a member resumed from a bbolt file of 12,750 bytes while another member
+was restarting. It ended with SIGBUS at every start, and the other waited for it, so there was no quorum. A file shorter than its
+header says now counts like a corrupt log. Wider checks were tried by inverting each byte of a small database in turn:
+
+| Check | Result |
+|---|---|
+| `Tx.Check` | Panics in a goroutine of its own, which ends the process |
+| A walk of every entry under `debug.SetPanicOnFault` | Missed at least 40 bytes of page headers at which bbolt then panics. With `Bucket.Stats` added for those, the trial did not end in 150 s |
+| Delete the database and replay the log, which has checksums | Not built. An emptied file did recover in one test, but the log is complete only until the first snapshot, and etcd 3.7 takes its first voters from the database |
+| The header and the file's size (chosen) | Safe, and detects truncation only |
+
+Damage to a page in use therefore remains undetected when a member resumes, which it does only while the others lack a quorum.
+
 **A full disk and a second restart.** etcd is usually idle, so logs are equal and the name decides who resumes first. A member
 that waited for free space kept that turn, and the other two had no quorum. It now loses every tie.
 

@@ -378,23 +378,35 @@ func TestMemberWithAFullDiskAndAnEqualLogBlocksNoOther(t *testing.T) {
 	require.Contains(t, cluster.nodes[0].member.GetStatus().LastError, "free space")
 }
 
-func TestOneOfTwoMembersRecoversFromACorruptLog(t *testing.T) {
+func TestOneOfTwoMembersRecoversFromACorruptFile(t *testing.T) {
 	t.Parallel()
-	cluster := startTestCluster(t, 2)
-	require.NoError(t, cluster.nodes[1].watcher.CreateRecord(t.Context(), "key", []byte("value")))
-	cluster.setCopyRate(1)
-	cluster.nodes[0].stop()
-	paths, err := filepath.Glob(filepath.Join(datadir.ToWALDir(cluster.nodes[0].member.directory), "*.wal"))
-	require.NoError(t, err)
-	file, err := os.OpenFile(paths[0], os.O_WRONLY, 0)
-	require.NoError(t, err)
-	_, err = file.WriteAt([]byte("corrupt"), 40)
-	require.NoError(t, errors.Join(err, file.Close()))
-	cluster.startNode(0)
-	cluster.waitForMembers()
-	records, err := cluster.nodes[0].watcher.ListRecords(t.Context(), "", "", 0)
-	require.NoError(t, err)
-	require.Len(t, records, 1)
+	for name, damageFile := range map[string]func(t *testing.T, directory string){
+		"log": func(t *testing.T, directory string) {
+			paths, err := filepath.Glob(filepath.Join(datadir.ToWALDir(directory), "*.wal"))
+			require.NoError(t, err)
+			file, err := os.OpenFile(paths[0], os.O_WRONLY, 0)
+			require.NoError(t, err)
+			_, err = file.WriteAt([]byte("corrupt"), 40)
+			require.NoError(t, errors.Join(err, file.Close()))
+		},
+		"truncated database": func(t *testing.T, directory string) {
+			require.NoError(t, os.Truncate(datadir.ToBackendFileName(directory), int64(2*os.Getpagesize()+1)))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := startTestCluster(t, 2)
+			require.NoError(t, cluster.nodes[1].watcher.CreateRecord(t.Context(), "key", []byte("value")))
+			cluster.setCopyRate(1)
+			cluster.nodes[0].stop()
+			damageFile(t, cluster.nodes[0].member.directory)
+			cluster.startNode(0)
+			cluster.waitForMembers()
+			records, err := cluster.nodes[0].watcher.ListRecords(t.Context(), "", "", 0)
+			require.NoError(t, err)
+			require.Len(t, records, 1)
+		})
+	}
 }
 
 func TestRemovedMemberStaysWhileTheQuorumNeedsIt(t *testing.T) {

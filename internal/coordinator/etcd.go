@@ -40,6 +40,9 @@ func startInstance(environment *host.Environment, directory string, mode startMo
 	if err != nil {
 		return nil, fmt.Errorf("parse the etcd peer addresses: %w", err)
 	}
+	if err := checkDatabase(directory); err != nil {
+		return nil, err
+	}
 	serverConfig := buildServerConfig(environment)
 	serverConfig.DataDir, serverConfig.InitialPeerURLsMap = directory, initialPeerURLs
 	serverConfig.NewCluster, serverConfig.ForceNewCluster = mode == startNewCluster, mode == startAlone

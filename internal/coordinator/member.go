@@ -50,13 +50,13 @@ type Status struct {
 type memberState struct {
 	instance *instance
 	// latest has revision zero until instance has read through a quorum; it answers nothing before.
-	latest       topology.State
-	hasData      bool
-	lacksSpace   bool
-	isResuming   bool
-	logEnd       raftLogEnd
-	isLogCorrupt bool
-	lastError    string
+	latest     topology.State
+	hasData    bool
+	lacksSpace bool
+	isResuming bool
+	logEnd     raftLogEnd
+	isCorrupt  bool
+	lastError  string
 	// lostSites lists what AssumeSiteLostEndpoint was told since this member last had a leader.
 	lostSites []string
 }

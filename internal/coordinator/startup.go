@@ -53,17 +53,21 @@ func readLogEnd(directory string) (raftLogEnd, error) {
 	return raftLogEnd{Term: entries[len(entries)-1].GetTerm(), Index: entries[len(entries)-1].GetIndex()}, nil
 }
 
-// inspectDisk sets the state of a member whose etcd is stopped. An unreadable log ranks below every other.
+// inspectDisk sets the state of a member whose etcd is stopped. An unreadable log, or one with a corrupt database, ranks
+// below every other.
 func (m *Member) inspectDisk() {
 	_, err := os.Stat(m.getVoterFilePath())
 	hasData := err == nil
 	logEnd, err := readLogEnd(m.directory)
+	if databaseErr := checkDatabase(m.directory); errors.Is(databaseErr, errDatabaseCorrupt) {
+		logEnd, err = raftLogEnd{}, databaseErr
+	}
 	if hasData && err != nil {
-		m.environment.Logger.Warn("the etcd log is unreadable", "error", err)
+		m.environment.Logger.Warn("the etcd data is unreadable", "error", err)
 	}
 	_, isIOError := errors.AsType[*fs.PathError](err)
 	m.state.Update(func(state *memberState) {
-		*state = memberState{hasData: hasData, logEnd: logEnd, isLogCorrupt: err != nil && !isIOError, lostSites: state.lostSites}
+		*state = memberState{hasData: hasData, logEnd: logEnd, isCorrupt: err != nil && !isIOError, lostSites: state.lostSites}
 	})
 }
 
@@ -80,7 +84,7 @@ func (m *Member) startWhenSafe(ctx context.Context) (*instance, error) {
 		}
 		survey, nodeWithLeader := m.surveyPeers(ctx)
 		mode := chooseStartMode(status.HasData, survey)
-		if state, _ := m.state.Get(); mode == startFromDisk && state.isLogCorrupt && survey.runningVoterCount > 0 {
+		if state, _ := m.state.Get(); mode == startFromDisk && state.isCorrupt && survey.runningVoterCount > 0 {
 			m.environment.Logger.Warn("discarding the corrupt etcd data, because another member has its own")
 			return nil, m.discardData()
 		}
