@@ -37,7 +37,23 @@ The counts of those two states equal the losses, so one of them probably failed 
 | Repeat if the server has had the batch for less than 0.5 s | Chosen. A timeout of 1 s on an undelayed statement behaves as on a direct connection |
 
 A client does not know of a repetition, so it cannot wait for it as it does for its own request. The gateway therefore
-holds the session's next batch while a request is in flight. A batch that the client had already pipelined can still receive it.
+holds the session's next message while a request is in flight.
 
-A test that an old statement's handler survives failed in one of four runs, and was removed. PostgreSQL signals both the backend and its process group, so
-one request can interrupt twice. No test covers the end of the 0.5 s.
+## Faults of the first version
+
+| Fault | Fix |
+|---|---|
+| With a round trip of 150 ms, one request failed both batches of a pipeline in 40 of 40 runs. The repetition left before the first error had returned | The interval starts when the first request is complete, and no request is repeated while the server has several batches. 4 of 40 remain, each with one cancel connection (see below) |
+| On a read endpoint, the repetition reached a batch that the client had sent after its request | It ends when a later batch is forwarded |
+| Only a new batch waited for a request in flight, so a statement after `Flush` did not | Every request message waits |
+| A request was lost if the gateway had to prepare the statement again. The response to its own `Describe` ended the repetition before `Bind` was sent | The repetition continues while the gateway holds a message |
+| A request for a statement that waited within a transaction reached the idle backend | It waits until the statement is forwarded |
+
+The first fix has a cost: if the backend discards the signal for a pipeline's first batch, that batch runs on, as on a direct connection.
+A statement that joins an unanswered batch can still receive a repetition.
+
+## Tests
+
+PostgreSQL signals both the backend and its process group, so one request can interrupt twice. On a direct connection, a handler for
+`query_canceled` was itself cancelled in 3 of 200 runs. A test that an old statement's handler survives therefore failed in one of four runs.
+The tests now count cancel connections at a proxy that forwards none of them, which also covers the end of the 0.5 s.

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"lagproof.dev/lagproof/internal/host"
@@ -22,7 +23,7 @@ type cancelState struct {
 	count int
 	// isPending is set from a cancel request until every request that it may have reached is answered.
 	isPending bool
-	// mustRepeat is set from a cancel request within repeatWindow until an error, or until no request is outstanding.
+	// mustRepeat is set from a cancel request within repeatWindow until an error, or until every message of the client is answered.
 	mustRepeat bool
 }
 
@@ -30,8 +31,7 @@ type cancelState struct {
 func (s *session) cancelStatement(ctx context.Context) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	// On a busy gateway, the request can overtake its statement.
-	for s.frame.Type == 0 && s.requests.isEmpty() && s.socket.HasUnhandledInput() {
+	for s.mayOvertakeStatementLocked() {
 		if s.runUnlocked(func() error { return host.Sleep(s.ctx, inputPollInterval) }) != nil {
 			return
 		}
@@ -43,27 +43,49 @@ func (s *session) cancelStatement(ctx context.Context) {
 			s.interrupt(errCanceled)
 		}
 	case !isBetweenTransactions:
-		if !s.cancels.mustRepeat && !s.requests.isEmpty() && time.Since(s.batchStartTime) < repeatWindow {
-			s.cancels.mustRepeat = true
-			go s.repeatCancel()
+		batchStartTime := s.batchStartTime
+		mustRepeat := !s.requests.isEmpty() && time.Since(batchStartTime) < repeatWindow
+		s.cancels.mustRepeat = s.cancels.mustRepeat || mustRepeat
+		if s.forwardCancelLocked(ctx); mustRepeat {
+			go s.repeatCancel(batchStartTime)
 		}
-		s.forwardCancelLocked(ctx)
 	}
 }
 
-func (s *session) repeatCancel() {
+// mayOvertakeStatementLocked reports whether the server is idle while a message of the client is unread, or is
+// delayed within a transaction. The server would discard a cancel request that precedes that message.
+func (s *session) mayOvertakeStatementLocked() bool {
+	switch {
+	case !s.requests.isEmpty():
+		return false
+	case s.frame.Type == 0:
+		return s.socket.HasUnhandledInput()
+	default:
+		return !s.isAcquiring && !s.isBetweenTransactionsLocked()
+	}
+}
+
+// repeatCancel ends when the batch of batchStartTime is answered, or is no longer the latest.
+func (s *session) repeatCancel(batchStartTime time.Time) {
 	mustRepeat := true
 	for interval := firstRepeatInterval; mustRepeat && host.Sleep(s.ctx, interval) == nil; interval *= 2 {
 		s.mutex.Lock()
-		if mustRepeat = s.cancels.mustRepeat && !s.isBetweenTransactionsLocked(); mustRepeat {
+		mustRepeat = s.cancels.mustRepeat && s.batchStartTime.Equal(batchStartTime) && !s.isBetweenTransactionsLocked()
+		// The error of an earlier batch may be in transit. One request would then fail two batches.
+		if mustRepeat && s.requests.hasSingleBatch() {
 			s.forwardCancelLocked(s.ctx)
 		}
 		s.mutex.Unlock()
 	}
 }
 
+// hasSingleBatch reports whether requests are outstanding, and all belong to one batch.
+func (q *requestQueue) hasSingleBatch() bool {
+	return !q.isEmpty() && !slices.ContainsFunc(q.entries[q.head:len(q.entries)-1], func(sent request) bool { return endsWithReady(sent.messageType) })
+}
+
 // forwardCancelLocked signals the backend. Meanwhile the server connection stays attached and receives no new
-// batch, so the signal cannot reach a later statement of this or another client.
+// request, so the signal cannot reach a later statement of this or another client.
 func (s *session) forwardCancelLocked(ctx context.Context) {
 	target := s.server
 	s.cancels.count++
@@ -79,5 +101,6 @@ func (s *session) forwardCancelLocked(ctx context.Context) {
 
 func (s *session) expireCancelLocked() {
 	s.cancels.isPending = s.cancels.isPending && (s.cancels.count > 0 || !s.requests.isEmpty())
-	s.cancels.mustRepeat = s.cancels.mustRepeat && !s.requests.isEmpty()
+	// checkResultTypeLocked holds frame until the server has answered the requests before it.
+	s.cancels.mustRepeat = s.cancels.mustRepeat && (!s.requests.isEmpty() || s.frame.Type != 0)
 }

@@ -80,7 +80,7 @@ func (s *session) handleClientFrameLocked(frame *wire.Frame) error {
 
 func (s *session) handleRequestLocked(frame *wire.Frame) error {
 	// The end of the previous transaction may refresh the catalog and the prepared statements.
-	if err := s.waitUntilLocked(func() bool { return !s.isSettling && s.functionCheck == nil }); err != nil {
+	if err := s.waitUntilLocked(func() bool { return !s.isSettling && s.functionCheck == nil && s.cancels.count == 0 }); err != nil {
 		return err
 	}
 	var message clientMessage
