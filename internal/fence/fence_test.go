@@ -221,6 +221,32 @@ func TestOnlyUnstampedWritersAreReported(t *testing.T) {
 	})
 }
 
+func TestUnstampedWritesCallCheckFenceOnceASecond(t *testing.T) {
+	runOnEachVersion(t, fence.Options{IsPrimary: true}, func(t *testing.T, database fixture) {
+		client := database.connect("superuser")
+		require.NoError(t, execute(client, "BEGIN; SET LOCAL track_functions = pl;"+strings.Repeat(insertSQL+";", 200)))
+		var callCount, elapsedSeconds int
+		require.NoError(t, client.QueryRow(t.Context(), `
+			SELECT pg_stat_get_xact_function_calls('lagproof.check_fence'::regproc), ceil(date_part('epoch', clock_timestamp() - now()))::int`,
+		).Scan(&callCount, &elapsedSeconds))
+		require.Positive(t, callCount)
+		require.LessOrEqual(t, callCount, elapsedSeconds+1)
+	})
+}
+
+func TestRecordedUnstampedWriteAdmitsNoOtherEpochOrMode(t *testing.T) {
+	runOnEachVersion(t, fence.Options{IsPrimary: true}, func(t *testing.T, database fixture) {
+		const recordSQL = "SELECT setval('lagproof.unstamped_write', date_part('epoch', clock_timestamp())::bigint << 32);"
+		client := database.connect("superuser")
+		require.NoError(t, execute(client, recordSQL+insertSQL))
+		requireRefusal(t, execute(client, recordSQL+"SET LOCAL lagproof.epoch = 2;"+insertSQL))
+		for _, mode := range []fence.Mode{fence.ModeClosed, fence.ModeReplica} {
+			database.setState(fence.State{Mode: mode, Epoch: 1})
+			requireRefusal(t, execute(client, recordSQL+insertSQL))
+		}
+	})
+}
+
 func TestTargetOpensOnlyAtTheFinalPosition(t *testing.T) {
 	runOnEachVersion(t, fence.Options{}, func(t *testing.T, database fixture) {
 		const commitSQL = "SELECT lagproof.force_decision(4, 'committed')"

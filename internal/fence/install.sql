@@ -69,6 +69,13 @@ BEGIN
         AND (pg_catalog.current_setting('lagproof.epoch', true) OPERATOR(pg_catalog.=) accepted_epoch::pg_catalog.text) THEN
         RETURN NULL;
     END IF;
+    -- check_fence has already accepted and recorded an unstamped write in this second. Calling it costs more than a one-row UPDATE.
+    IF (accepted_epoch OPERATOR(pg_catalog.>) 0)
+        AND (coalesce(pg_catalog.current_setting('lagproof.epoch', true), '') OPERATOR(pg_catalog.=) '')
+        AND ((pg_catalog.pg_sequence_last_value('lagproof.unstamped_write') OPERATOR(pg_catalog.>>) 32)
+            OPERATOR(pg_catalog.=) pg_catalog.date_part('epoch', pg_catalog.clock_timestamp())::pg_catalog.int8) THEN
+        RETURN NULL;
+    END IF;
     PERFORM lagproof.check_fence();
     RETURN NULL;
 END $$;
