@@ -21,6 +21,11 @@ These were compared by arithmetic; only the last was built.
 
 A comparison without a usable base takes the empty table as its base, so recovery needs no second mechanism.
 
+**A base from another index.** In chaos schedule standby 70010, a replica's failover undid a repair. Its agent kept running, built a new
+digest index, and sealed the last matching checkpoint again, now with the wrong rows. The stream of checkpoints had survived, so the
+verifier took that position as an equal base, found nothing changed since, and never named or repaired a row. Verdicts stayed right. The stream
+now ends with its index, and a new stream trusts a base only if its roots equal the stored cursor's.
+
 A binary or 16-way descent needs too many round trips. The first response carries every changed leaf (at most 4,096 of
 15 bytes) and the second the keys. More than 256 keys that changed only on the primary take a third. The replica's entries travel only
 when they match none of the primary's 8-byte fingerprints.

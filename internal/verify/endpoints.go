@@ -105,12 +105,27 @@ func (s *Service) checkEpoch(epoch uint64) error {
 	return nil
 }
 
+// streamCheckpoints sends the checkpoints of one open digest index, and fails once that index closes. The verifier uses
+// each checkpoint as the base of the next, and after a failover another index can seal the same position with other rows.
 func (s *Service) streamCheckpoints(ctx context.Context, request replicaRequest, send func([]byte) error) error {
+	var index *digestindex.Index
 	for after := request.Position; ; {
+		var checkpoints []digestindex.Checkpoint
+		var err error
 		listCtx, cancel := context.WithTimeout(ctx, emptyBatchInterval)
-		checkpoints, err := s.hasher.ListCheckpoints(listCtx, after, maxCheckpointBatchSize)
+		if after == request.Position {
+			index, err = s.hasher.WaitForIndex(listCtx)
+		}
+		if err == nil {
+			checkpoints, err = index.ListCheckpoints(listCtx, after, maxCheckpointBatchSize)
+		}
 		cancel()
-		if err != nil && !errors.Is(err, context.DeadlineExceeded) {
+		switch {
+		case err != nil && index != nil && index.Context().Err() != nil:
+			if after != request.Position {
+				return rpc.Errorf(rpc.CodeUnavailable, "the digest index was closed: %v", context.Cause(index.Context()))
+			}
+		case err != nil && !errors.Is(err, context.DeadlineExceeded):
 			return err
 		}
 		if err := s.checkEpoch(request.Epoch); err != nil {
