@@ -14,7 +14,7 @@ prefix up to P, without trusting lagproof's log, positions or digests.
 
 Only the last was built. The slot is never advanced, so a standby can inherit it: `dev` copies its state file and the
 WAL into each base backup. It then survives failovers on PostgreSQL 15, where lagproof's own slots do not. A disk that
-a fault will destroy is read first, with its agent paused.
+a fault destroys is moved aside and [read after the run](#the-wal-of-a-dead-server).
 
 A trigger that does not fire for replicated changes writes each client transaction's epoch into the WAL. That separates
 client writes from applied ones on every copy, which is all that P3 needs.
@@ -144,11 +144,52 @@ of 5b3dc4e with DDL were therefore also checked without that excuse, and passed.
   that index, and the node found the checksum error 1 to 2 s later, after the next match. The check had assumed that a match ends
   the effect of a fault. A first correction excused that node's next deletion. A second model confirmed that the product was right, and
   found the correction too loose after harmless damage. A deletion is now excused only by a corruption error that names the damaged file.
-- **Open.** It records a replica's WAL from the server that survives a failover. Appliers do not wait for the standby, so the dead server's last commits are
-  missing from the record. Twice (compound 51355 at ede7fd4, 51341 at 1665998) it reported a match at a checkpoint that the replica "had not reached". Each
-  checkpoint lay 28 to 77 changes beyond the promoted standby's WAL, and was applied again with the log's rows within a second of the verdict. In 51355 the applier's
-  own error shows that it had passed that position before the kill; in 51341 nothing outside the verdict does. We left the check unchanged: excusing the
-  window would also excuse a guess, and pausing the agent before the kill would remove the case. It needs a copy of the dead server's WAL.
+- It recorded a replica's WAL only from the server that survived a failover; see the next section.
+
+## The WAL of a dead server
+
+Twice in about 430 schedules (compound 51355 at ede7fd4, 51341 at 1665998), the checker reported a match at a checkpoint that a replica
+"had not reached". Each checkpoint lay 28 to 77 changes beyond the promoted standby's WAL. Appliers do not wait for the standby, so we
+suspected that the dead server had reached it, but its disk was gone.
+
+| Option | Why not, or why |
+|---|---|
+| Excuse matches near a failover | Also excuses a guess |
+| Pause the agent and read the server before the kill | Removes the case. Copies without a standby were recorded like this |
+| Stream each slot to the checker during the run | The kill also cuts that stream short |
+| Move the data directory aside, then recover and decode it on a private port after the run | Chosen, for every lost disk. No agent is paused any more |
+
+Crash recovery finds every commit that was written. An asynchronous commit that was visible but still in the WAL buffers is missing, but
+no hasher can have decoded it either, and the applier flushes before it commits. Recovery can also find a commit that was written and never
+visible, such as one that waited for the standby. The lost commits therefore count only as follows:
+
+| Check | Use of the commits that a standby lacked |
+|---|---|
+| P1, and the true log | None. An acknowledged write that only the dead primary has is lost |
+| P2 | Each state must equal the true log. A deliberate corruption among them excuses nothing on the surviving disk |
+| P3 | A client write needs the primary's state and epoch |
+| P4 and P5, verdicts | An arrival at a checkpoint counts, if it precedes the verdict and has the log's rows |
+| P5, cutover | None. The new primary must have the final checkpoint on its surviving disk |
+| Recovery | A resync among them needs lost state |
+
+To reproduce the case, the test kills the replica's standby, waits for a new match, and fails over. Pausing the standby would leave the
+WAL in its socket buffer. Without the dead server's WAL, 3 of 3 runs gave the same P5 report. With it, 96 of 96 confirmed the match, and the
+five planted bugs were still detected by their first schedule. The two original disks no longer exist, so for them this is an inference. The case did not
+recur by itself in the 144 ordinary schedules of the first two rounds below, whose standbys lacked only 152 commits in all.
+
+The `standby` family does the same at random, also to primaries and during cutovers. Its 108 schedules in those rounds had 1,765 matches that only lost
+commits prove, and no false one. It found two faults of the product, and the `mixed` family a third. Each broke recovery:
+
+| Schedule | Observation | Cause |
+|---|---|---|
+| standby 63007 | After a cutover, every repair of the old source failed | Its agent had created `lagproof.quarantine` once, without waiting for the standby, and a failover lost it. The table is now installed with `lagproof.position` |
+| standby 70010 | A resync never ended, with no differing row listed | The verifier [localized from a base of the dead server's index](mismatch-localization.md) |
+| mixed 60031 | No quorum, and a coordinator member crashed at every start | It resumed from a [truncated etcd database](coordinator.md) |
+
+| Round | Schedules | Reports |
+|---|---|---|
+| The new record | 36 of each of the four families | 63007, 60031 |
+| With the quarantine fix | 72 `standby`, 36 `compound` | 70010 |
 
 ## A gateway that returned too late to be drained
 
