@@ -69,7 +69,7 @@ INSERT INTO pallet VALUES (1), (3);
 INSERT INTO carton VALUES (1, 3);
 
 INSERT INTO no_columns SELECT FROM generate_series(1, 4);
-INSERT INTO wide SELECT generate_series(71, 140);
+INSERT INTO wide SELECT added.* FROM wide, jsonb_populate_record(wide, jsonb_build_object('id', wide.id + 70)) AS added;
 UPDATE wide SET v1200 = id, v7 = NULL WHERE id < 70;
 
 CREATE TYPE colour AS ENUM ('red');

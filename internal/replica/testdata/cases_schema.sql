@@ -95,7 +95,8 @@ CREATE TABLE carton_all PARTITION OF carton DEFAULT;
 INSERT INTO pallet VALUES (1);
 INSERT INTO carton VALUES (1, 1);
 
+-- The columns have no defaults, because the time of pg_dump grows with the square of their number.
 DO $$ BEGIN
-    EXECUTE (SELECT format('CREATE TABLE wide (id int PRIMARY KEY, %s)', string_agg(format('v%s int2 DEFAULT %1$s', n), ', ')) FROM generate_series(1, 1200) AS n);
+    EXECUTE (SELECT format('CREATE TABLE wide (id int PRIMARY KEY, %s); INSERT INTO wide SELECT generate_series(1, 70), %s',
+        string_agg(format('v%s int2', n), ', '), string_agg(n::text, ', ')) FROM generate_series(1, 1200) AS n);
 END $$;
-INSERT INTO wide SELECT generate_series(1, 70);
