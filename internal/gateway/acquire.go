@@ -134,6 +134,15 @@ func (s *session) tryAcquireServer(current *route, reason purpose) error {
 	return s.receivePermit()
 }
 
+// Resume implements pool.Request.Owner. The worker that released granted also starts its next transaction.
+func (s *session) Resume(granted *server) {
+	if granted == nil {
+		s.socket.Resume()
+	} else {
+		s.socket.ResumeWith(granted.Socket)
+	}
+}
+
 // receivePermit waits for the answer to the queued request. On a worker it suspends the handler instead,
 // because most transactions of a busy gateway pass through the queue.
 func (s *session) receivePermit() error {

@@ -124,8 +124,8 @@ func (s *Service) newSession(ctx context.Context, connection net.Conn) *session 
 
 func (s *Service) serveClient(ctx context.Context, accepted net.Conn, kind endpointKind) {
 	client := s.newSession(ctx, nil)
-	client.client, client.poolRequest.Owner = &client.socket, &client.socket
-	err := client.socket.Open(accepted)
+	client.client, client.poolRequest.Owner = &client.socket, client
+	err := client.socket.Open(accepted, socket.Client)
 	if err != nil {
 		s.env.Logger.Warn("cannot serve gateway client", "error", err)
 	} else if err = client.logIn(kind); err == nil {

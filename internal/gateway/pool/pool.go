@@ -38,8 +38,8 @@ type Grant[C Connection] struct {
 
 // Request is a queued request. It receives exactly one Grant for each Enqueue, and is then reusable.
 type Request[C Connection] struct {
-	// Owner, if set, is resumed after each Grant. Resume must not block or call the pool.
-	Owner      interface{ Resume() }
+	// Owner, if set, is resumed after each Grant, with its Connection. Resume must not block or call the pool.
+	Owner      interface{ Resume(granted C) }
 	EnqueuedAt time.Time
 	// IsTransferred makes Enqueue keep EnqueuedAt, and so the order of the closed pool that the request left.
 	IsTransferred bool
@@ -64,7 +64,7 @@ func (r *Request[C]) answer(grant Grant[C]) {
 	r.grant = grant
 	r.isPending.Store(false)
 	if r.answered.Done(); r.Owner != nil {
-		r.Owner.Resume()
+		r.Owner.Resume(grant.Connection)
 	}
 }
 

@@ -1,6 +1,6 @@
-// Package socket serves many connections from an event loop, with handlers that are written as blocking code.
+// Package socket serves many connections from one event loop per core, with handlers that are written as blocking code.
 //
-// A handler runs on a worker that all connections share. Before it blocks it calls Detach, which starts a
+// A handler runs on the worker goroutine of a loop. Before it blocks it calls Detach, which starts a
 // new worker and leaves the calling goroutine to that one handler. A small message therefore costs one
 // system call to read, one to write and no goroutine switch. See journal/gateway-throughput.md.
 package socket
@@ -35,17 +35,16 @@ func (f HandlerFunc) HandleInput() error { return f() }
 // Conn is a net.Conn whose Write never blocks. It has Interrupt instead of deadlines. Its zero value is
 // unopened, and must be closed even if Open fails.
 type Conn struct {
-	poller     *poller
+	// loop receives the events of descriptor.
+	loop       *loop
 	descriptor int
+	role       Role
 
-	// The poller's mutex guards the next three fields.
-
-	pendingEvents          uint32
-	isPending, isScheduled bool
-
-	// isOnWorker is set while the handler occupies a worker.
-	isOnWorker atomic.Bool
+	// state has statePending, stateScheduled and the readEvents that the handler has not seen.
+	state      atomic.Uint32
 	hasBacklog atomic.Bool
+	// occupiedLoop is the loop whose worker runs the handler, or nil.
+	occupiedLoop atomic.Pointer[loop]
 
 	// mutex is held during each system call, so that descriptor stays open. It is never held while waiting.
 	mutex sync.Mutex
@@ -69,14 +68,14 @@ type Conn struct {
 
 // Open takes over a TCP or Unix-domain connection. It always closes connection, whose descriptor the
 // runtime would otherwise poll as well.
-func (c *Conn) Open(connection net.Conn) error {
+func (c *Conn) Open(connection net.Conn, role Role) error {
 	defer func() { _ = connection.Close() }()
 	source, hasDescriptor := connection.(syscall.Conn)
 	if !hasDescriptor {
 		return fmt.Errorf("a connection of type %T has no file descriptor", connection)
 	}
 	raw, rawErr := source.SyscallConn()
-	shared, err := getPoller()
+	group, err := getLoopGroup()
 	if err := errors.Join(rawErr, err); err != nil {
 		return err
 	}
@@ -86,10 +85,10 @@ func (c *Conn) Open(connection net.Conn) error {
 	if err := errors.Join(controlErr, err); err != nil {
 		return fmt.Errorf("duplicate the socket's descriptor: %w", err)
 	}
-	c.poller, c.isOpen = shared, true
+	c.loop, c.role, c.isOpen = group.assignLoop(role), role, true
 	c.readable, c.writable, c.result = make(chan struct{}, 1), make(chan struct{}, 1), make(chan error, 1)
 	c.localAddress, c.remoteAddress = connection.LocalAddr(), connection.RemoteAddr()
-	return os.NewSyscallError("epoll_ctl", c.poller.addConn(c))
+	return os.NewSyscallError("epoll_ctl", c.loop.addConn(c))
 }
 
 // Serve calls handler again and again until it fails. Meanwhile Read returns EAGAIN instead of blocking;
@@ -103,17 +102,24 @@ func (c *Conn) Serve(handler Handler) error {
 }
 
 // Resume causes a call of the handler. It does not block.
-func (c *Conn) Resume() { c.poller.resumeConn(c) }
+func (c *Conn) Resume() { c.ResumeWith(c) }
+
+// ResumeWith is Resume on the loop of peer, to which the handler is about to write.
+func (c *Conn) ResumeWith(peer *Conn) {
+	if c.markPending(0) {
+		peer.loop.enqueue(c, &peer.loop.resumed)
+	}
+}
 
 // Detach must precede every wait in a handler. A call from any other goroutine is harmless.
 func (c *Conn) Detach() {
-	if c.isOnWorker.Swap(false) {
-		go c.poller.runWorker()
+	if occupied := c.occupiedLoop.Swap(nil); occupied != nil {
+		go occupied.runWorker()
 	}
 }
 
 // IsOnWorker reports whether the handler is running and has not called Detach.
-func (c *Conn) IsOnWorker() bool { return c.isOnWorker.Load() }
+func (c *Conn) IsOnWorker() bool { return c.occupiedLoop.Load() != nil }
 
 // recordEvents returns the handler that must consume the input, or nil outside Serve.
 func (c *Conn) recordEvents(events uint32) Handler {
@@ -132,7 +138,7 @@ func (c *Conn) finishHandler(err error) {
 	case errors.Is(err, unix.EAGAIN):
 		if c.isReadable && c.isOpen {
 			// The new edge puts a bulk transfer behind the connections that the kernel has not yet reported.
-			_ = c.poller.register(unix.EPOLL_CTL_MOD, c)
+			_ = c.loop.register(unix.EPOLL_CTL_MOD, c)
 		}
 	case errors.Is(err, ErrSuspended):
 	default:
@@ -288,7 +294,7 @@ func (c *Conn) Close() error {
 	}
 	c.isOpen, c.writeErr = false, net.ErrClosed
 	notify(c.writable)
-	c.poller.removeConn(c)
+	c.loop.removeConn(c)
 	return unix.Close(c.descriptor)
 }
 

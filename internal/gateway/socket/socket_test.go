@@ -2,9 +2,14 @@ package socket_test
 
 import (
 	"bytes"
+	"errors"
+	"fmt"
 	"io"
 	"net"
 	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -13,6 +18,8 @@ import (
 
 	"lagproof.dev/lagproof/internal/gateway/socket"
 )
+
+const testTimeout = 2 * time.Minute
 
 func connectPair(t *testing.T, network, address string) (client net.Conn, server *socket.Conn) {
 	listener, err := new(net.ListenConfig).Listen(t.Context(), network, address)
@@ -24,8 +31,8 @@ func connectPair(t *testing.T, network, address string) (client net.Conn, server
 	accepted, err := listener.Accept()
 	require.NoError(t, err)
 	server = &socket.Conn{}
-	require.NoError(t, server.Open(accepted))
-	require.NoError(t, client.SetDeadline(time.Now().Add(2*time.Minute)))
+	require.NoError(t, server.Open(accepted, socket.Client))
+	require.NoError(t, client.SetDeadline(time.Now().Add(testTimeout)))
 	return client, server
 }
 
@@ -103,4 +110,84 @@ func TestInputIsUnhandledUntilTheHandlerReturns(t *testing.T) {
 	})), io.EOF)
 	require.True(t, isUnhandledAfterRead)
 	require.False(t, server.HasUnhandledInput())
+}
+
+// startHandler serves server until the test ends.
+func startHandler(t *testing.T, server *socket.Conn, handle socket.HandlerFunc) {
+	var tasks sync.WaitGroup
+	tasks.Go(func() { _ = server.Serve(handle) })
+	t.Cleanup(func() {
+		_ = server.Close()
+		tasks.Wait()
+	})
+}
+
+func TestHandlerRunsAfterEveryResumeAndNeverConcurrently(t *testing.T) {
+	const peerCount = 4
+	_, server := connectPair(t, "tcp", "127.0.0.1:0")
+	requests := make(chan chan struct{}, peerCount)
+	var runningCount atomic.Int32
+	startHandler(t, server, func() error {
+		defer runningCount.Add(-1)
+		if runningCount.Add(1) != 1 {
+			t.Error("the handler runs concurrently with itself")
+		}
+		select {
+		case answered := <-requests:
+			if len(requests)%2 == 1 {
+				server.Detach()
+			}
+			close(answered)
+			return nil
+		default:
+			_, err := server.Read([]byte{0})
+			return err
+		}
+	})
+	var tasks errgroup.Group
+	for range peerCount {
+		_, peer := connectPair(t, "tcp", "127.0.0.1:0")
+		tasks.Go(func() error {
+			defer func() { _ = peer.Close() }()
+			for index := range 2000 {
+				answered := make(chan struct{})
+				requests <- answered
+				server.ResumeWith(peer)
+				select {
+				case <-answered:
+				case <-time.After(testTimeout):
+					return fmt.Errorf("the handler did not run after call %d of ResumeWith", index)
+				}
+			}
+			return nil
+		})
+	}
+	require.NoError(t, tasks.Wait())
+}
+
+func TestContinuousInputOfAResumedConnectionDoesNotStarveItsPeer(t *testing.T) {
+	const pollDelay = 50 * time.Millisecond
+	client, server := connectPair(t, "tcp", "127.0.0.1:0")
+	peerClient, peer := connectPair(t, "tcp", "127.0.0.1:0")
+	startHandler(t, peer, func() error {
+		_, err := io.Copy(peer, peer)
+		return err
+	})
+	var isResumed atomic.Bool
+	writeToPeer := sync.OnceFunc(func() { _, _ = peerClient.Write([]byte{0}) })
+	startHandler(t, server, func() error {
+		_, err := server.Read([]byte{0})
+		if isResumed.Load() && errors.Is(err, syscall.EAGAIN) {
+			// The connection's own loop sees this input before the handler returns.
+			_, _ = client.Write([]byte{0})
+			time.Sleep(pollDelay)
+			writeToPeer()
+		}
+		return err
+	})
+	time.Sleep(pollDelay)
+	isResumed.Store(true)
+	server.ResumeWith(peer)
+	_, err := peerClient.Read([]byte{0})
+	require.NoError(t, err)
 }

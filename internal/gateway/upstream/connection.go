@@ -135,7 +135,7 @@ func (c *Connection) runExchange(ctx context.Context, exchange func(stream net.C
 		return nil, err
 	}
 	wrapped := &socket.Conn{}
-	if err := wrapped.Open(dialed); err != nil {
+	if err := wrapped.Open(dialed, socket.Server); err != nil {
 		return nil, errors.Join(err, wrapped.Close())
 	}
 	// On every error path, the deferred cancel closes the socket.
