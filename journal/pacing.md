@@ -53,16 +53,82 @@ sampled `pg_stat_activity` every 20 ms through a fourth run:
 The goal of 10% needs a source with dedicated cores and disk to be measured at all. One weakness follows from the design and is untested: once
 every client connection is busy, the queue is in the client, and the age of running statements no longer shows its length.
 
+## The cause of the tail
+
+We assumed that the paced reads caused it, and were wrong. A temporary sampler in `SourceLatency` recorded wait events every 20 ms,
+the CPU time of every backend, the steal time of each group of cores, the WAL position and the disk's counters. It split each latency into the time in the
+server and the time in the client's queue. Six runs on the 32-core machine, p99 in ms:
+
+| Run | Commits/s | Alone | Copy | Streaming | `scrub` |
+|---|---|---|---|---|---|
+| 1, with 2-3 of the source's 8 cores stolen at first | 2,800 | 242 | 399 | 3 | 5 |
+| 2 | 12,300 | 21 | 812 | 226 | 603 |
+| 3 | 11,700 | 14 | 258 | 58 | 291 |
+| 4 | 11,700 | 11 | 773 | 143 | 671 |
+| 5 | 12,200 | 7 | 47 | 20 | 112 |
+| 6 | 13,400 | 15 | 62 | 25 | 94 |
+
+In runs 2 to 6 the p99 inside the server was 2-3 ms alone and 4-6 ms in every other phase. The rest is the client's queue: 32 connections at 2.6 ms a commit
+complete 12,300 a second, which is the offered load. The source therefore had almost no spare capacity, and each brief delay left a queue for seconds.
+
+| Candidate | Evidence | Verdict |
+|---|---|---|
+| Our reads | The scrub's backends used 0.04-0.07 cores and the copy's about 0.03. The WAL stayed at 5 MB/s and disk writes did not rise. | No. That also rules out hint bits, full-page writes and forced checkpoints, for this data set. |
+| Locks and slot creation in `start` | No lock wait among the leading events. Checks, schema queries and chunk planning take about one more core for half a second. | A queue of 25-60 ms, once. Left. |
+| The fence | The application's backends went from 2.5 to 3.5-3.9 cores. `perf` showed 19% of the source's processors in the trigger, more than in the `UPDATE` itself. | **Yes**, in every phase. |
+| The logical walsender | 0.55-0.67 cores, or about 50 µs a transaction. | Yes. A subscription needs one too. |
+| The replicas | The worst intervals are the end of the copy, when they build indexes and scrub, and the start of `scrub`. They are idle, so they run unpaced on 13-15 cores, and up to 2 of the source's cores are then stolen. | Yes, but only because they share its virtual machine. |
+| New WAL segments | 107 of 119 intervals with a commit above 15 ms were within 0.25 s of a segment boundary, which comes every 3 s. The six that we listed above 60 ms (up to 164) had `WALInit` waits. No checkpoint recycles segments within a run. | Yes, also for the source alone. It explains why that p99 is either about 5 or 10-20 ms. |
+
+The control for the replicas ran 14 loops of `sort` on their cores for 3 s, before `lagproof start`. The source's p99 was 14, 23, 51, 398, 911 and 963 ms,
+with 0.0, 0.35, 0.38, 0.83, 2.0 and 2.1 of its cores stolen. The built-in sync loads one replica on one core, so it escapes this. We left the benchmark as it is.
+
+### The trigger
+
+An earlier measurement gave 8 µs for a client without an epoch, and we had dismissed a shortcut as too small a gain. That benchmark loops inside one
+transaction. With one statement a transaction, PL/pgSQL initializes every expression again each time, and 32 backends evict each other's caches.
+`perf` at 10,000 transactions/s on four cores of a busy machine, one run each; the index scan of the same run (26-49 µs) is the unit, because the machine's speed varied:
+
+| Trigger | No epoch, µs | In scans | With an epoch, in scans |
+|---|---|---|---|
+| Calls `check_fence` | 102 | 2.7 | 1.09 |
+| Empty function, the lower bound for PL/pgSQL | 15 | 0.5 | |
+| A second condition for a write in the second already recorded (chosen) | 52 | 1.3 | 1.05 |
+| Three other arrangements of the two conditions | 43-58 | 1.2 | 1.04-1.13 |
+| Nested conditions, with and without `SECURITY DEFINER` | 41, 42 | 1.2, 1.3 | 1.11 |
+| Only the condition for no epoch, in the function or as the trigger's `WHEN` | 32, 33 | 1.1 | |
+
+The chosen form leaves the path with an epoch untouched, and accepts only what `check_fence` would accept without writing anything.
+Three alternating runs with the sampler, in the order in which they ran:
+
+| | Before | After |
+|---|---|---|
+| Commits/s | 12,600, 10,500, 12,000 | 12,200, 9,600, 13,600 |
+| Backend CPU per commit, streaming minus alone (µs) | 89, 100, 60 | 52, 11, 43 |
+| p99 alone (ms) | 110, 8, 18 | 23, 18, 4 |
+| Copy, p50 | 579, 1,245, 112 | 2.5, 2.4, 1.8 |
+| Copy, p99 | 1,670, 2,113, 485 | 483, 90, 23 |
+| Streaming, p99 | 320, 575, 136 | 23, 10, 16 |
+| `scrub`, p99 | 587, 992, 49 | 117, 61, 23 |
+
+The next three pairs, without the sampler, **showed no gain**. In five of the six runs the virtual machine waited 55-231 s for its host's processors,
+against 1-78 s above, and in the first pair the source stayed overloaded after `uninstall`.
+
+| p99 (ms) | Before | After |
+|---|---|---|
+| Wait for the host (s) | 231, 100, 55 | 182, 81, 1 |
+| Alone, before | 108, 14, 11 | 12, 15, 13 |
+| Copy | 2,342, 5,157, 5,256 | 1,738, 5,657, 131 |
+| Streaming | 923, 2,213, 1,244 | 1,448, 2,038, 20 |
+| Drain | 1,689, 1,036, 79 | 1,631, 908, 189 |
+| `scrub` | 8,001, 5,981, 49 | 8,638, 2,394, 133 |
+| Alone, after | 5,388, 14, 6 | 1,955, 12, 11 |
+
 ## What remains
 
-Plain streaming, which is not paced, at least doubles the p99 in this benchmark. The load is
-70% of what 32 connections complete, so a small delay in each commit turns into queueing. Costs on the source, per transaction of one
-row, measured on a busy machine:
-
-| Cost | CPU |
-|---|---|
-| The logical walsender, at 3,000 transactions/s | 65 µs |
-| The fence, for a connection without an epoch | about 8 µs. A shortcut in the trigger removed that, but is too small a gain to touch the fence for. |
+The trigger's 40 µs and the walsender's 50 µs add about 40% to the 220 µs of a one-row transaction, and no pacing removes them. A trigger in C would need an
+extension, which managed services refuse. The walsender needs 9 µs a transaction on a backlog ([slot-reading.md](slot-reading.md)); holding a live
+stream in that state would add tens of milliseconds to `verify` and to a cutover, and was not tried.
 
 ## Stalls on separate hosts
 
