@@ -59,3 +59,20 @@ position only after removing the files. The two loops tick at 1 s and 2 s from t
 saw the deleted range as a gap and copied it from its peer. A restart lost the position altogether. The first response
 was to make the cluster test wait for three deletions, which hid the race. The log now updates both under one lock and
 keeps the position in the name of an empty file.
+
+## A slot that outlived an epoch of its site
+
+Random delays at locks, selects and socket calls failed `TestLogContinuesAcrossCutoverAndBack` once; process stalls had not.
+The target's anchor says "wait for `epoch_start`" until the first anchor write of the new epoch, a second later. If the site
+lost the primary role and became a target again before that write, and before its stores dropped the slot, the next leader
+reused both. It logged the old epoch again and then jumped to the new one. Where both fell into one block, that block had
+valid checksums and could not be decoded, and the log stopped for good. Otherwise the append failed.
+
+| Option | Why not, or why |
+|---|---|
+| Write the anchor before serving `epoch_start` | It races with the periodic write, and an idle store serves its tail without it |
+| Replace the slot if the log's tail follows the anchor's LSN | After a restored disk a new slot precedes the tail, and would be replaced forever |
+| Start a block and a segment at each epoch | Repeating the old epoch moves the anchor there, from which no takeover can continue |
+| Skip every `epoch_start` that `lagproof.position` shows to be past | Chosen. One transaction writes that row and the marker |
+
+A second `epoch_start` in one pipeline is now an error, so that no such block can be built.

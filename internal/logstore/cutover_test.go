@@ -34,9 +34,17 @@ func (c *testCluster) updatePosition(site string, state control.State, epoch uin
 }
 
 func (c *testCluster) prepareCutover(target string) {
+	c.beginCutover(target)
+	c.prepareSlot(target)
+}
+
+func (c *testCluster) beginCutover(target string) {
 	c.UpdateTopology(func(state *topology.State) {
 		state.Cutover = topology.Cutover{Attempt: state.Cutover.Attempt + 1, Phase: topology.CutoverPreparing, SourceSite: state.PrimarySite, TargetSite: target}
 	})
+}
+
+func (c *testCluster) prepareSlot(target string) {
 	require.NoError(c.t, NewClient(c.Environments[target+"-0"]).PrepareSlot(c.ctx))
 	// This stands for the applier's writes, which precede epoch_start and are not logged.
 	pgtest.Exec(c.t, c.Config.Shards[0].Copies[target], "INSERT INTO item VALUES ($1)", -c.rowCount)
@@ -77,6 +85,44 @@ func TestLogContinuesAcrossCutoverAndBack(t *testing.T) {
 	cluster.waitForNoSlot("a")
 	cluster.UpdateTopology(func(state *topology.State) { state.Phase = topology.PhaseStopped })
 	cluster.waitForNoSlot("b")
+}
+
+// The test restores the anchor and the slot that b keeps if its epoch is shorter than anchorInterval, and if its stores
+// learn of the next attempt before they drop the slot.
+func TestSlotThatOutlivedAnEpochOfItsSiteDoesNotRepeatIt(t *testing.T) {
+	t.Parallel()
+	cluster := startTwoSites(t)
+	follower := cluster.startFollower(1, 0)
+	cluster.prepareCutover("b")
+	dsn := cluster.Config.Shards[0].Copies["b"]
+	cluster.stores["b-0"].stop()
+	cluster.stores["b-0-standby"].stop()
+	awaitingAnchor := pgtest.QueryValue[string](t, dsn, "SELECT anchor::text FROM lagproof.log_anchor")
+	slotName := cluster.stores["b-0"].slotName
+	pgtest.Exec(t, dsn, "SELECT pg_copy_logical_replication_slot($1, 'saved')", slotName)
+
+	cluster.startStore("b-0")
+	cluster.commitCutover(cluster.logMarker(change.MarkerFinal))
+	cluster.insertRows(1)
+	cluster.prepareCutover("a")
+	finalPosition := cluster.logMarker(change.MarkerFinal)
+	cluster.stores["b-0"].stop()
+	cluster.commitCutover(finalPosition)
+	require.NoError(t, capture.DropSlot(cluster.ctx, pgtest.Connect(t, dsn), slotName))
+	pgtest.Exec(t, dsn, "SELECT pg_copy_logical_replication_slot('saved', $1)", slotName)
+	pgtest.Exec(t, dsn, "UPDATE lagproof.log_anchor SET anchor = $1::text::jsonb", awaitingAnchor)
+
+	cluster.insertRows(1)
+	cluster.beginCutover("b")
+	cluster.startStore("b-0")
+	cluster.prepareSlot("b")
+	finalPosition = cluster.logMarker(change.MarkerFinal)
+	cluster.stores["b-0"].stop()
+	cluster.commitCutover(finalPosition)
+	cluster.insertRows(1)
+	cluster.startStore("b-0")
+	require.Equal(t, []uint64{2, 3, 4}, follower.requireRowsAfter(0).epochs)
+	cluster.startFollower(1, 0).requireRowsAfter(0)
 }
 
 func TestTargetStoresThatMissedTheCommitContinueTheLog(t *testing.T) {

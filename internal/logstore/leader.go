@@ -44,6 +44,14 @@ type databaseState struct {
 // getEpoch returns the epoch of a primary. The original source does not record epoch 1.
 func (d databaseState) getEpoch() uint64 { return max(d.row.Epoch, 1) }
 
+// getFirstEpoch returns the earliest epoch whose epoch_start marker the copy's slot may contribute to the log.
+func (d databaseState) getFirstEpoch() uint64 {
+	if d.row.State == control.StatePrimary {
+		return d.getEpoch()
+	}
+	return d.row.Epoch + 1
+}
+
 // captureLog extends the log until an error occurs that another store, or a later attempt, may not have.
 func (l *leader) captureLog(ctx context.Context) error {
 	for {
@@ -68,7 +76,7 @@ func (l *leader) captureLog(ctx context.Context) error {
 			err = l.checkDivergence(start.Generation)
 		}
 		if err == nil {
-			err = l.runPipeline(ctx, start)
+			err = l.runPipeline(ctx, start, database.getFirstEpoch())
 		}
 		switch {
 		case errors.Is(err, errReplayWithheld):

@@ -59,7 +59,7 @@ type pendingBlock struct {
 	requiredLSN change.LSN
 }
 
-func (l *leader) runPipeline(ctx context.Context, start anchor) error {
+func (l *leader) runPipeline(ctx context.Context, start anchor, firstEpoch uint64) error {
 	if known, _ := l.env.Topology.Get(); start.isAwaitingEpoch() {
 		start.Attempt = max(start.Attempt, known.Cutover.Attempt)
 	}
@@ -88,7 +88,7 @@ func (l *leader) runPipeline(ctx context.Context, start anchor) error {
 		if err := p.publishStart(ctx); err != nil {
 			return err
 		}
-		group.Go(func() error { return p.buildBlocks(ctx) })
+		group.Go(func() error { return p.buildBlocks(ctx, firstEpoch) })
 		group.Go(func() error { return p.releaseBlocks(ctx) })
 		group.Go(func() error { return p.writeBlocks(ctx, p.blocks, p.publishPoint) })
 		return p.confirmSlot(ctx)
@@ -114,8 +114,8 @@ func (p *pipeline) publishStart(ctx context.Context) error {
 	return nil
 }
 
-func (p *pipeline) buildBlocks(ctx context.Context) error {
-	sequence := sequencer{point: p.start.Point, abortEndLSN: p.abortEndLSN}
+func (p *pipeline) buildBlocks(ctx context.Context, firstEpoch uint64) error {
+	sequence := sequencer{point: p.start.Point, firstEpoch: firstEpoch, abortEndLSN: p.abortEndLSN}
 	defer func() { p.abortEndLSN = sequence.abortEndLSN }()
 	sequence.emit = func(fragment *change.Transaction) error { return p.addFragment(ctx, fragment) }
 

@@ -23,6 +23,9 @@ var errReplayWithheld = errors.New("the transactions after an aborted final mark
 type sequencer struct {
 	// point follows the last fragment emitted. Its Generation is zero before epoch_start.
 	point changelog.Point
+	// firstEpoch is the earliest epoch that may start. A slot that was prepared for an earlier cutover to this site
+	// can still hold that epoch, which the log already has.
+	firstEpoch uint64
 	// abortEndLSN lifts the suspension for every transaction that commits before it.
 	abortEndLSN change.LSN
 	emit        func(*change.Transaction) error
@@ -77,8 +80,12 @@ func (s *sequencer) resumeAt(fragment *change.Transaction) (bool, error) {
 		return true, nil
 	case marker.Kind == change.MarkerEpochStart:
 		var payload change.EpochStartPayload
-		if err := json.Unmarshal(marker.Payload, &payload); err != nil || payload.Generation == 0 || payload.Epoch <= s.point.Epoch {
+		// The blocks of one pipeline are consecutive, so it cannot pass from one epoch to another.
+		if err := json.Unmarshal(marker.Payload, &payload); err != nil || payload.Generation == 0 || s.point.Generation != 0 {
 			return false, fmt.Errorf("invalid epoch_start marker after epoch %d: %s", s.point.Epoch, marker.Payload)
+		}
+		if payload.Epoch < s.firstEpoch {
+			return false, nil
 		}
 		s.point = changelog.Point{Generation: payload.Generation, Epoch: payload.Epoch, Position: payload.FinalPosition}
 		fragment.Changes = fragment.Changes[len(fragment.Changes)-1:]
