@@ -166,11 +166,14 @@ visible, such as one that waited for the standby. The lost commits therefore cou
 | Check | Use of the commits that a standby lacked |
 |---|---|
 | P1, and the true log | None. An acknowledged write that only the dead primary has is lost |
-| P2 | Each state must equal the true log. A deliberate corruption among them excuses nothing on the surviving disk |
+| P2 | Each state must equal the true log. A deliberate corruption among them excuses nothing on the surviving disk, and only a read of exactly such a state |
 | P3 | A client write needs the primary's state and epoch |
 | P4 and P5, verdicts | An arrival at a checkpoint counts, if it precedes the verdict and has the log's rows |
-| P5, cutover | None. The new primary must have the final checkpoint on its surviving disk |
+| P5, cutover | None. The new primary must have the final checkpoint on its surviving disk, also if its promotion was lost |
 | Recovery | A resync among them needs lost state |
+
+A second model reviewed each check before and after with constructed histories and found none weaker; it added the check of a lost
+promotion, and the exception for a read of a lost corruption, which had been a false report of P2.
 
 To reproduce the case, the test kills the replica's standby, waits for a new match, and fails over. Pausing the standby would leave the
 WAL in its socket buffer. Without the dead server's WAL, 3 of 3 runs gave the same P5 report. With it, 96 of 96 confirmed the match, and the

@@ -93,7 +93,22 @@ func (b *historyBuilder) switchPrimary() {
 		commit.Row = history.PositionRow{State: history.StateStreaming, IsReported: true, Position: b.position}
 	})
 	b.primary, b.epoch = 1-b.primary, b.epoch+1
-	b.addCommit(b.primary, func(commit *history.Commit) { commit.Row.State, commit.Row.IsReported = history.StatePrimary, false })
+	b.addPromotion(b.primary)
+}
+
+func (b *historyBuilder) addPromotion(site int) {
+	b.addCommit(site, func(commit *history.Commit) { commit.Row.State, commit.Row.IsReported = history.StatePrimary, false })
+}
+
+// addReadOfLostCorruption adds a read of onprem that sees a corruption which a failover then loses, and returns it.
+func (b *historyBuilder) addReadOfLostCorruption() *history.Read {
+	b.failOver(onprem, func() {
+		b.addCommit(onprem, func(commit *history.Commit) {
+			commit.IsCorruption, commit.Digest.All = true, commit.Digest.All^1
+			b.Reads = append(b.Reads, history.Read{Site: "onprem", Row: commit.Row, Digest: commit.Digest})
+		})
+	})
+	return &b.Reads[len(b.Reads)-1]
 }
 
 // failOver replaces site's server with a standby that lacks the commits of addLostCommits.
@@ -149,6 +164,17 @@ func TestOnlyTheReplacedDiskProvesAMatchThatItsStandbyLacked(t *testing.T) {
 	violations, _ = checker.Check(&builder.History)
 	require.Len(t, violations, 1)
 	require.Contains(t, violations[0].Description, "onprem had not reached that checkpoint")
+}
+
+func TestFailoverMayLoseACorruptionOrAJustifiedPromotion(t *testing.T) {
+	t.Parallel()
+	builder := buildValidHistory()
+	builder.addReadOfLostCorruption()
+	builder.addTransaction("final")
+	builder.failOver(onprem, func() { builder.addPromotion(onprem) })
+	builder.switchPrimary()
+	violations, _ := checker.Check(&builder.History)
+	require.Empty(t, violations)
 }
 
 func TestDamagedFileExplainsOnlyItsOwnCorruption(t *testing.T) {
@@ -259,6 +285,21 @@ var invalidHistories = []struct {
 		b.failOver(onprem, func() { b.addTransaction("final") })
 		b.switchPrimary()
 	}},
+	{checker.PromiseNoGuess, "onprem became primary", func(b *historyBuilder) {
+		b.failOver(onprem, func() { b.addPromotion(onprem) })
+	}},
+	{checker.PromiseNoGuess, "cloud-b had not reached", func(b *historyBuilder) {
+		b.addTransaction("final", cloudB)
+		b.failOver(onprem, func() { b.addPromotion(onprem) })
+	}},
+	{checker.PromiseVerdicts, "onprem had other rows", func(b *historyBuilder) {
+		b.failOver(onprem, func() { b.addTransaction("final") })
+		b.applyAgain(onprem)
+		b.Disks[onprem].Commits[len(b.Disks[onprem].Commits)-1].Digest.All++
+		b.switchPrimary()
+	}},
+	{checker.PromisePrefix, "a client of onprem read", func(b *historyBuilder) { b.addReadOfLostCorruption().Digest.All++ }},
+	{checker.PromisePrefix, "a client of cloud-a read", func(b *historyBuilder) { b.addReadOfLostCorruption().Site = "cloud-a" }},
 	{checker.PromiseRecovery, "although no disk or slot was lost", func(b *historyBuilder) {
 		b.failOver(onprem, func() {
 			b.addCommit(onprem, func(commit *history.Commit) { commit.Row = history.PositionRow{State: "resync_required"} })

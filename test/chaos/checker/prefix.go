@@ -63,7 +63,7 @@ func (c *shardChecker) checkReads(corruptedSites map[string]bool) {
 		}
 		switch {
 		case read.Row.IsReported, isJustWithdrawn:
-			c.checkState("a client of "+read.Site+" read", read.At, read.Row, read.Digest, corruptedSites[read.Site])
+			c.checkState("a client of "+read.Site+" read", read.At, read.Row, read.Digest, corruptedSites[read.Site] || c.isReadOfLostCommit(read))
 		case read.IsThroughGateway && read.Row.State != history.StatePrimary:
 			c.reportf(PromisePrefix, "the read endpoint of %s served a copy in state %s at %s", read.Site, read.Row.State, formatTime(read.At))
 		}

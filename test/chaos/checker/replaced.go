@@ -43,6 +43,25 @@ func (d replacedDisk) getLostTransitions() []history.Commit {
 	return d.Commits[max(0, d.firstLostIndex-1):]
 }
 
+// listLostTerms returns the terms that began with a lost commit.
+func (c *shardChecker) listLostTerms() []term {
+	var terms []term
+	for _, disk := range c.replacedDisks {
+		survivingCount := len(findTerms(history.Disk{Site: disk.Site, Commits: disk.Commits[:disk.firstLostIndex]}))
+		terms = append(terms, findTerms(disk.Disk)[survivingCount:]...)
+	}
+	return terms
+}
+
+// isReadOfLostCommit reports whether read saw exactly the state after a lost commit of its site.
+func (c *shardChecker) isReadOfLostCommit(read history.Read) bool {
+	return slices.ContainsFunc(c.replacedDisks, func(disk replacedDisk) bool {
+		return disk.Site == read.Site && slices.ContainsFunc(disk.getLostCommits(), func(commit history.Commit) bool {
+			return commit.Row.IsReported && commit.Row.Position == read.Row.Position && commit.Digest == read.Digest
+		})
+	})
+}
+
 // listAllDisks returns c.disks followed by c.replacedDisks.
 func (c *shardChecker) listAllDisks() []history.Disk {
 	disks := slices.Clone(c.disks)

@@ -126,8 +126,9 @@ func (c *shardChecker) checkFinalCheckpoints() {
 			checkpointByIndex[point.index] = point
 		}
 	}
-	for index, next := range c.log.terms[1:] {
-		claim := fmt.Sprintf("%s became primary after the last change of epoch %d at %s", next.site, index+1, formatTime(next.getStartTime()))
-		c.checkMatch(claim, checkpointByIndex[c.log.terms[index].endIndex], next.getStartTime())
+	for _, next := range slices.Concat(c.log.terms[1:], c.listLostTerms()) {
+		epoch := c.getEpochAt(next.getStartTime())
+		claim := fmt.Sprintf("%s became primary after the last change of epoch %d at %s", next.site, epoch, formatTime(next.getStartTime()))
+		c.checkMatch(claim, checkpointByIndex[c.log.terms[epoch-1].endIndex], next.getStartTime())
 	}
 }
