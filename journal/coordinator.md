@@ -138,6 +138,9 @@ header says now counts like a corrupt log. Wider checks were tried by inverting 
 | Delete the database and replay the log, which has checksums | Not built. An emptied file did recover in one test, but the log is complete only until the first snapshot, and etcd 3.7 takes its first voters from the database |
 | The header and the file's size (chosen) | Safe, and detects truncation only |
 
+A missing or empty file was first accepted, because etcd rebuilds it from the log. That holds only until the first snapshot: after 10,500
+writes, an emptied file made etcd panic at the start. With a snapshot record in the log, such a file now counts as corrupt too.
+
 Damage to a page in use therefore remains undetected when a member resumes, which it does only while the others lack a quorum.
 
 **A full disk and a second restart.** etcd is usually idle, so logs are equal and the name decides who resumes first. A member

@@ -16,6 +16,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.uber.org/zap"
 
 	"lagproof.dev/lagproof/internal/rpc"
 	"lagproof.dev/lagproof/internal/statefile"
@@ -391,6 +395,16 @@ func TestOneOfTwoMembersRecoversFromACorruptFile(t *testing.T) {
 		},
 		"truncated database": func(t *testing.T, directory string) {
 			require.NoError(t, os.Truncate(datadir.ToBackendFileName(directory), int64(2*os.Getpagesize()+1)))
+		},
+		"empty database after a snapshot": func(t *testing.T, directory string) {
+			// etcd adds this record after 10,000 entries.
+			log, err := wal.Open(zap.NewNop(), datadir.ToWALDir(directory), &walpb.Snapshot{})
+			require.NoError(t, err)
+			_, _, _, err = log.ReadAll()
+			require.NoError(t, err)
+			snapshot := &walpb.Snapshot{Index: new(uint64(1)), Term: new(uint64(1)), ConfState: &raftpb.ConfState{}}
+			require.NoError(t, errors.Join(log.SaveSnapshot(snapshot), log.Close()))
+			require.NoError(t, os.Truncate(datadir.ToBackendFileName(directory), 0))
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

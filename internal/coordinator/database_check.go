@@ -11,6 +11,8 @@ import (
 	"go.etcd.io/bbolt"
 	bbolterrors "go.etcd.io/bbolt/errors"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.uber.org/zap"
 )
 
 var errDatabaseCorrupt = errors.New("the etcd database is corrupt")
@@ -19,7 +21,7 @@ var errDatabaseCorrupt = errors.New("the etcd database is corrupt")
 // etcd maps that file into memory unchecked, so a truncated one would end the whole node with SIGBUS.
 func checkDatabase(directory string) error {
 	path := datadir.ToBackendFileName(directory)
-	err := checkDatabaseSize(path)
+	err := checkDatabaseSize(path, hasSnapshot(directory))
 	_, isIOError := errors.AsType[syscall.Errno](err)
 	if err == nil || isIOError || errors.Is(err, bbolterrors.ErrTimeout) {
 		return err
@@ -27,11 +29,20 @@ func checkDatabase(directory string) error {
 	return fmt.Errorf("%w: %s: %w", errDatabaseCorrupt, path, err)
 }
 
+// hasSnapshot reports whether the raft log in directory has a snapshot record. Without one, etcd rebuilds a missing
+// database from the log; with one, it panics.
+func hasSnapshot(directory string) bool {
+	snapshots, _ := wal.ValidSnapshotEntries(zap.NewNop(), datadir.ToWALDir(directory)) // readLogEnd reports the error.
+	return len(snapshots) > 0 && snapshots[len(snapshots)-1].GetIndex() > 0
+}
+
 // checkDatabaseSize reads only the header, which has a checksum. bbolt can panic on any other damaged page.
-func checkDatabaseSize(path string) error {
+func checkDatabaseSize(path string, isRequired bool) error {
 	info, err := os.Stat(path)
-	// etcd replaces a missing or empty file.
 	if errors.Is(err, fs.ErrNotExist) || (err == nil && info.Size() == 0) {
+		if isRequired {
+			return errors.New("the file is missing or empty, and the raft log begins at a snapshot")
+		}
 		return nil
 	} else if err != nil {
 		return err
