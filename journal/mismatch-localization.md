@@ -26,6 +26,22 @@ digest index, and sealed the last matching checkpoint again, now with the wrong 
 verifier took that position as an equal base, found nothing changed since, and never named or repaired a row. Verdicts stayed right. The stream
 now ends with its index, and a new stream trusts a base only if its roots equal the stored cursor's.
 
+**Differences from another index.** A review found the converse on real servers. A failover removed a difference, and the new index sealed
+that checkpoint again. A sweep closes only differences of earlier checkpoints, and the next checkpoint was unchanged, so the mismatch
+stayed open for ever beside a `match`. An interrupted localization left 16,890 such rows, although the roots at the cursor were equal.
+
+| Option | Why not, or why |
+|---|---|
+| Also sweep the differences of the same checkpoint | Misses the interrupted localization, and cannot tell this attempt's keys from the last one's |
+| Localize without a base after every new stream | Lists a whole incident again after each link failure |
+| Store in the cursor the last checkpoint whose differences are uncertain, and localize the next one without a base | Chosen. It costs one full listing after a checkpoint was sealed differently, or after an interrupted write |
+
+**The primary's index** needs no such tie. A rebuilt one starts at the head of the log, so the base is unavailable, and the comparison restarts
+without one. A reopened one replays the same log, and every localized checkpoint was flushed when its view was opened. On real servers, keys
+stayed exact through a failover with a synchronized slot, and through a rebuild in the running agent while a replica was stalled. By reading,
+one case remains: a scrub's correction makes the primary equal, and the index reopens within the 2 s before its flush. The verdict is then
+`mismatch` without that key until the scrub reads the row again. No row is written meanwhile.
+
 A binary or 16-way descent needs too many round trips. The first response carries every changed leaf (at most 4,096 of
 15 bytes) and the second the keys. More than 256 keys that changed only on the primary take a third. The replica's entries travel only
 when they match none of the primary's 8-byte fingerprints.

@@ -14,6 +14,9 @@ type Cursor struct {
 	IsComplete bool
 	// MatchPosition is the last checkpoint at which the replica matched the primary, or 0.
 	MatchPosition change.Position
+	// UncertainPosition is 0, or the last checkpoint whose recorded differences may be those of another digest index.
+	// Repeating a comparison does not retract them, so the first later checkpoint is localized without a base.
+	UncertainPosition change.Position
 }
 
 // GetCursor returns the cursor of site, or the zero value.

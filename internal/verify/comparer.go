@@ -48,6 +48,9 @@ func (p *checkpointPair) getCursor(previous ledger.Cursor) ledger.Cursor {
 	if p.isEqual() {
 		cursor.MatchPosition = cursor.Position
 	}
+	if cursor.Position <= previous.UncertainPosition {
+		cursor.UncertainPosition = previous.UncertainPosition
+	}
 	return cursor
 }
 

@@ -60,9 +60,15 @@ func (c *replicaComparer) scheduleLocalizations(ctx context.Context, cursor ledg
 		if base != nil && cursor.MatchPosition == 0 && !pair.isComplete() && pair.comparedAt.Sub(base.comparedAt) < buildLocalizationInterval {
 			continue
 		}
-		// A hasher that crashed may have sealed the position of the cursor again, with other contents.
-		if base == nil && cursor.IsComplete && pair.getCursor(cursor) == cursor {
+		// After a crash or a failover, a hasher may have sealed the position of the cursor again, with other contents.
+		switch {
+		case cursor.UncertainPosition != 0 && pair.primary.Position > cursor.UncertainPosition:
+			base = nil
+		case base != nil:
+		case cursor.IsComplete && pair.getCursor(cursor) == cursor:
 			base = pair
+		default:
+			cursor.UncertainPosition = max(cursor.UncertainPosition, cursor.Position)
 		}
 		next := &localization{comparer: c, base: base, pair: pair, previousCursor: cursor, predecessorDone: predecessorDone, done: make(chan struct{})}
 		group.Go(func() error { return next.run(ctx) })
@@ -145,7 +151,13 @@ func (l *localization) bufferDifferences(ctx context.Context, differences []loca
 	if err := l.waitForPredecessor(ctx); err != nil {
 		return err
 	}
-	err := l.comparer.verifier.service.ledger.RecordDifferences(l.describeComparison(), l.buffer)
+	// This cursor remains if the localization is interrupted.
+	history, interrupted := l.comparer.verifier.service.ledger, l.previousCursor
+	interrupted.UncertainPosition = max(interrupted.UncertainPosition, l.pair.primary.Position)
+	if err := history.SaveCursor(l.comparer.agent.Site, interrupted); err != nil {
+		return err
+	}
+	err := history.RecordDifferences(l.describeComparison(), l.buffer)
 	l.buffer = l.buffer[:0]
 	return err
 }

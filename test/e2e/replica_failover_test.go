@@ -9,6 +9,23 @@ import (
 	"lagproof.dev/lagproof/test/harness"
 )
 
+// failOverAndRebuildIndex promotes the standby of cloud-a, which then applies the lost positions with a complete index.
+func failOverAndRebuildIndex(t *testing.T, cluster *harness.Cluster) {
+	t.Helper()
+	// The stall delays the log until the new digest index is complete, and breaks no connection.
+	cluster.InjectFault("stall", "cloud-a", "--direction=in")
+	failoverTime := time.Now()
+	cluster.InjectFault("failover", "cloud-a-0")
+	harness.WaitUntil(t, "cloud-a builds its digest index again", func() bool {
+		var current status.Cluster
+		cluster.Run("status", "--json").DecodeJSON(t, &current)
+		return slices.ContainsFunc(current.Nodes, func(node status.Node) bool {
+			return node.Name == "cloud-a-0" && node.Agent != nil && node.Agent.Scrub.ScrubbedAt.After(failoverTime)
+		})
+	})
+	cluster.InjectFault("heal")
+}
+
 // The promoted server seals the checkpoints of the last match again, with other rows. The verifier must not take that
 // match as the base of its next localization.
 func TestDifferenceThatAFailoverRestoresIsLocalized(t *testing.T) {
@@ -22,20 +39,34 @@ func TestDifferenceThatAFailoverRestoresIsLocalized(t *testing.T) {
 	cluster.RequireMatch()
 	cluster.RequireMatch()
 
-	// The stall delays the log until the new digest index is complete, and breaks no connection.
-	cluster.InjectFault("stall", "cloud-a", "--direction=in")
-	failoverTime := time.Now()
-	cluster.InjectFault("failover", "cloud-a-0")
-	harness.WaitUntil(t, "cloud-a builds its digest index again", func() bool {
-		var current status.Cluster
-		cluster.Run("status", "--json").DecodeJSON(t, &current)
-		return slices.ContainsFunc(current.Nodes, func(node status.Node) bool {
-			return node.Name == "cloud-a-0" && node.Agent != nil && node.Agent.Scrub.ScrubbedAt.After(failoverTime)
-		})
-	})
-	cluster.InjectFault("heal")
-
+	failOverAndRebuildIndex(t, cluster)
 	cluster.Verify().RequireExit(t, harness.ExitMismatch)
 	cluster.MustRun("repair")
 	cluster.RequireMatch()
+}
+
+// The promoted server seals the checkpoint of the last localization again, without the differences. That localization
+// has either ended, or recorded only some of them over a slow link.
+func TestDifferencesThatAFailoverRemovesAreClosed(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartVerified(t, harness.Options{
+		InitSQL:  "CREATE TABLE item (id integer PRIMARY KEY, amount integer); INSERT INTO item SELECT generate_series(1, 30000), 0;",
+		Settings: []string{"repair.mode=manual", "verify.checkpoint_interval=1h"},
+	})
+	hasOpenMismatch := func() bool {
+		return slices.ContainsFunc(cluster.ListMismatches(), func(mismatch harness.Mismatch) bool { return !mismatch.IsRepaired })
+	}
+	for _, condition := range []string{"id = 1", "true"} {
+		cluster.InjectFault("kill", "cloud-a-0-standby", "--only=database")
+		cluster.RequireMatch()
+		cluster.InjectFault("bandwidth", "cloud-a", "5KB", "--direction=out")
+		cluster.WriteBypassingFence(0, "cloud-a", "SET synchronous_commit = local; UPDATE item SET amount = 1 WHERE "+condition)
+		cluster.Verify().RequireExit(t, harness.ExitMismatch)
+		harness.WaitUntil(t, "a difference is localized", hasOpenMismatch)
+
+		cluster.InjectFault("partition", "cloud-a")
+		failOverAndRebuildIndex(t, cluster)
+		cluster.RequireMatch()
+		harness.WaitUntil(t, "every mismatch is closed", func() bool { return !hasOpenMismatch() })
+	}
 }
