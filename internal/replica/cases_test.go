@@ -55,6 +55,10 @@ func TestCasesDuringCopy(t *testing.T) {
 			cluster.runCaseChanges()
 			require.Equal(t, control.StateCopying, cluster.targets[0].service.GetStatus().State)
 			cluster.setCopyRate(0)
+			// The rest takes up to 20 rounds, so waitTimeout applies to each step of progress instead of to their sum.
+			for _, rowCount := range []int64{1200, 2200, 2700} {
+				cluster.targets[0].waitForCopiedRows(t, rowCount)
+			}
 			cluster.requireExactReplication()
 		})
 	}
