@@ -73,7 +73,7 @@ the first design, three runs of 3 s, simple protocol. The host's other tenants d
 **On one core the gain is inside the noise.** With all cores a transaction costs 45% less CPU. The saturation time hardly
 matters, so the guess that starting workers is the remaining cost was wrong.
 
-## What limits it now
+## What limited the second design
 
 - One core: 81% of the time is in the kernel, and 30% in waking the receiver of each write.
 - All cores: about 0.68 of PgBouncer's rate per CPU-second, and under half the total of 32 PgBouncer processes. The next two sections have profiles.
@@ -143,3 +143,59 @@ One client, first design, on a busy machine:
 | `RESET`, which still needs the complete inspection | | 3.5-3.7 ms |
 | `COPY` of 500 MB out, and of 300 MB in | 1.5 s, 2.1 s | 1.3 s, 1.5 s |
 | Connect and `SELECT 1` | 19 ms | 10 ms |
+
+## Third design: an event loop for each core
+
+The gateway had 0.4 of the rate of 32 PgBouncer processes while most cores were idle. With 32 server connections the rate is 32 divided by the time
+for which a transaction holds one, so the limit was latency, not CPU time. Half of the benchmark (16 cores, 16 server connections, 4,500 clients)
+reproduces the ratio. There a PgBouncer process is preempted by its own backend in most transactions and rarely sleeps (10,000 involuntary and 1,400
+voluntary switches a second): the pair shares a core, and no idle core must be woken. Workers that take any connection from one queue form no such pairs.
+
+Each connection now belongs to one of `GOMAXPROCS` loops, and clients and server connections are balanced separately. The loop that releases a server
+connection also runs the session that receives it. **The pool is still one queue under one mutex**, so its order, limit, pause and drain did not change.
+
+32 cores, 9,000 clients, six alternating runs of 2 s. Thousands, median (range):
+
+| Version | Transactions/s | Per CPU-second |
+|---|---|---|
+| One shared loop (6dc1972) | 98 (86-103) | 15.7 (15.4-16.3) |
+| **32 loops (kept)** | 155 (121-162) | 17.2 (16.0-17.8) |
+| 28 loops for servers and 4 for clients | 160 (139-162) | 18.5 (17.2-18.9) |
+| 24 and 8 | 139 (133-145) | 16.6 (16.4-17.1) |
+| 16 and 16 | 97 (88-99) | 13.6 (13.4-13.7) |
+| 32 and 8, `GOMAXPROCS=48` | 160 (142-169) | 18.0 (16.7-18.3) |
+| 32 PgBouncer processes | 199 (184-209) | 22.1 (20.7-22.5) |
+
+Separate loops for clients equalled PgBouncer at half scale (14 and 2: 165-169 against 154-175), but that did not carry over to 32 cores. They also have a second
+stable state: once the client loops saturate, the pool has free permits, so those loops must write to the servers too (16 and 1: 41-52). On four cores every split lost.
+
+Other attempts, at half scale on a busy host, two or three alternating runs, in thousands of transactions a second:
+
+| Attempt | Without | With | Result |
+|---|---|---|---|
+| Separate mutexes for a socket's reads and writes | 106-107 | 104-105 | The guess that loops wait for a preempted writer was wrong. |
+| `runtime.LockOSThread` for each worker | 89-100 | 83-86 | Worse |
+| A queue for each loop, so that a client and its server share a loop; no fairness | 83-85 | 72-85 | With 9,000 clients 82-91 against 97-98. Too little to give up arrival order. |
+| `sync.Mutex` for the pool | 71-83 | 67-79 | The spinning mutex stays. |
+| More loops than processors (18 on 8) | 176-194 | 44-49 | Each wake-up waits for the runtime to take a processor from a blocked thread. |
+
+**A spare processor.** A worker keeps its processor in `epoll_wait`. With one or two busy loops and as many processors, timers and new goroutines were up to 19 ms late, which
+each step of a cutover would pay. With `GOMAXPROCS` raised by one, they were at most 1.5 ms late.
+
+### The cost at low rates
+
+Each message now wakes another thread, and the runtime's monitor thread polls at its fastest rate, because it takes a processor from some blocked loop all the time. Cores used, of 32:
+
+| Transactions/s | One shared loop | 32 loops (kept) | 32 loops that park | 32 PgBouncer processes |
+|---|---|---|---|---|
+| 1,000 | 0.13-0.16 | 0.33-0.34 | 0.26-0.29 | |
+| 10,000 | 0.69 | | 1.3-1.4 | 0.95-0.97 |
+
+"Park" means that a loop whose last wait exceeded 1 ms waits in Go's own poller. It saved under a tenth of a core for 60 lines, and the prototype lost wake-ups: `EPOLL_CTL_MOD` does not
+wake the waiters of a nested set whose entry is already on the ready list. It was dropped. Always waiting in Go's poller halved the peak rate (38-45 against 81-91).
+Moving the connections to fewer loops at low rates would remove the cost, and was not built. A lower `GOMAXPROCS` does that statically.
+
+### What limits it now
+
+A profile at half scale has 27% of the time in user space, against 16% for PgBouncer. No function has over 2.2%; the first access to a session that another core
+queued, the pool's mutex and the monitor thread (3.5%, mostly in the kernel) are the largest items. The loops also sleep in a third of the transactions, against an eighth, for a reason that was not found.
