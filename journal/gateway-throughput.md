@@ -199,3 +199,9 @@ Moving the connections to fewer loops at low rates would remove the cost, and wa
 
 A profile at half scale has 27% of the time in user space, against 16% for PgBouncer. No function has over 2.2%; the first access to a session that another core
 queued, the pool's mutex and the monitor thread (3.5%, mostly in the kernel) are the largest items. The loops also sleep in a third of the transactions, against an eighth, for a reason that was not found.
+
+## A large message that stopped a loop
+
+A session leaves its loop before it scans a message of over 128 KB, but it scans under its mutex. If the server was still answering an earlier
+pipelined query, the server connection's handler waited for that mutex on its own loop. A query of 60 MB delayed another client by 1.25 s (one loop, one run).
+The session now detaches that handler too, and the longest delay was 20 ms. Detaching whenever the mutex is contended would have charged ordinary transactions for it.

@@ -41,14 +41,25 @@ func (s *session) handleClientInput() error {
 				return err
 			}
 		}
-		if len(frame.Bytes) > maxRetainedOutputSize {
-			// Scanning and copying this message would delay other clients.
-			s.socket.Detach()
+		isLarge := len(frame.Bytes) > maxRetainedOutputSize
+		if isLarge {
+			s.beginLargeMessageLocked()
 		}
-		if err := s.handleClientFrameLocked(frame); err != nil {
+		err := s.handleClientFrameLocked(frame)
+		if isLarge {
+			s.hasLargeMessage.Store(false)
+		}
+		if err != nil {
 			return err
 		}
 	}
+}
+
+// beginLargeMessageLocked keeps the session off the event loops while it scans and copies a message, which can take
+// seconds. The handler of the server connection waits for the mutex meanwhile.
+func (s *session) beginLargeMessageLocked() {
+	s.hasLargeMessage.Store(true)
+	s.detachHandlersLocked()
 }
 
 func (s *session) handleClientFrameLocked(frame *wire.Frame) error {

@@ -20,6 +20,9 @@ type internalQuery struct {
 
 // handleServerInput forwards the buffered responses of source. It returns false if source must be closed.
 func (s *session) handleServerInput(source *server) bool {
+	if s.hasLargeMessage.Load() {
+		source.Socket.Detach()
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.server != source || s.isTerminated {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 	"unique"
 
@@ -58,6 +59,9 @@ type session struct {
 	queued queuedRequest
 	// isRejectingBatch is set from an error of the gateway until the client's next Sync.
 	isRejectingBatch bool
+
+	// hasLargeMessage is set while the client's goroutine may hold mutex for a long time.
+	hasLargeMessage atomic.Bool
 
 	mutex sync.Mutex
 	// changed signals the end of settling, writing, cancelling, a batch or the session.
@@ -184,12 +188,16 @@ func (s *session) waitUntilLocked(condition func() bool) error {
 		if s.ctx.Err() != nil {
 			return context.Cause(s.ctx)
 		}
-		if s.socket.Detach(); s.server != nil {
-			s.server.Socket.Detach()
-		}
+		s.detachHandlersLocked()
 		s.changed.Wait()
 	}
 	return nil
+}
+
+func (s *session) detachHandlersLocked() {
+	if s.socket.Detach(); s.server != nil {
+		s.server.Socket.Detach()
+	}
 }
 
 func (s *session) sendMessages(messages ...pgproto3.Message) error {
