@@ -40,3 +40,33 @@ func TestSequencerEmitsNoEmptyFragment(t *testing.T) {
 		require.Equal(t, expected, emitted, input)
 	}
 }
+
+func TestSequencerStartsAtTheFirstEpochThatIsNotPast(t *testing.T) {
+	t.Parallel()
+	// The slot holds epochs 2 and 4 of its site.
+	for row, expectedEpoch := range map[control.PositionRow]uint64{
+		{State: control.StateStreaming, Epoch: 1}: 2,
+		{State: control.StatePrimary, Epoch: 2}:   2,
+		{State: control.StateStreaming, Epoch: 3}: 4,
+		{State: control.StatePrimary, Epoch: 4}:   4,
+	} {
+		var emittedEpochs []uint64
+		sequence := sequencer{firstEpoch: databaseState{row: row}.getFirstEpoch(), emit: func(fragment *change.Transaction) error {
+			emittedEpochs = append(emittedEpochs, fragment.Epoch)
+			return nil
+		}}
+		addMarker := func(kind change.MarkerKind, epoch uint64) error {
+			marker := &change.Marker{Kind: kind, Payload: fmt.Appendf(nil, `{"epoch": %d, "generation": 1}`, epoch)}
+			return sequence.addFragment(&change.Transaction{Changes: []change.Change{{Marker: marker}}})
+		}
+		require.NoError(t, addMarker(change.MarkerEpochStart, 2))
+		require.NoError(t, addMarker(change.MarkerFinal, 2))
+		if err := addMarker(change.MarkerEpochStart, 4); expectedEpoch == 2 {
+			require.ErrorContains(t, err, "invalid epoch_start marker after epoch 2")
+			require.Equal(t, []uint64{2, 2}, emittedEpochs, row)
+		} else {
+			require.NoError(t, err)
+			require.Equal(t, []uint64{4}, emittedEpochs, row)
+		}
+	}
+}
