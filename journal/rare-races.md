@@ -1,0 +1,17 @@
+# Finding rare races before CI does
+
+CI failed several times, each time on another rare race. CPU load alone had reproduced few of them, so we tried two other
+disturbances on the race-enabled test binaries, on 8 saturated cores.
+
+| Disturbance | Method | Found |
+|---|---|---|
+| Stalled processes | SIGSTOP for 0.3 to 1.5 s, after a mean gap of 0.25 to 2 s, to the test process, all its descendants or a random part of them | One slow test |
+| Delayed goroutines | A `go build -overlay` of the standard library sleeps for 0.5 to 128 ms in `Mutex.Lock`, `Mutex.Unlock`, `select`, and reads and writes of descriptors. It picks one call in 16, and then spares that call stack for 40 times the delay | One product fault, and both slow tests |
+
+A stall stops every goroutine of a process together, so it keeps their order. The limit for each call stack makes a rare path as
+likely to be delayed as a hot one. The product fault is in [log-store-takeover.md](log-store-takeover.md).
+
+| Test | Cause | Change |
+|---|---|---|
+| `TestCasesDuringCopy` | One timeout of 90 s covered about 20 rounds, and the test needs 30 s of CPU. `pg_dump` spent 8 s on 1,200 column defaults | The table has no defaults, which was not enough alone. The timeout applies to each step of progress |
+| `TestCopyConvergesUnderRandomWritesAndRestarts` | Slow rounds let the fixed write rate move most keys before they were read again. About 400 of 460 rows stayed queued | The writer stays within 200 transactions of the target. With delayed goroutines, 8 of 9 runs failed before and 0 of 9 after |
