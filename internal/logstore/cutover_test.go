@@ -106,6 +106,9 @@ func TestSlotThatOutlivedAnEpochOfItsSiteDoesNotRepeatIt(t *testing.T) {
 	cluster.insertRows(1)
 	cluster.prepareCutover("a")
 	finalPosition := cluster.logMarker(change.MarkerFinal)
+	// As in a real cutover, the follower reaches the final position before the commit.
+	_, err := follower.record.WaitUntil(cluster.ctx, func(record followerRecord) bool { return record.position >= finalPosition })
+	require.NoError(t, err)
 	cluster.stores["b-0"].stop()
 	cluster.commitCutover(finalPosition)
 	require.NoError(t, capture.DropSlot(cluster.ctx, pgtest.Connect(t, dsn), slotName))
