@@ -76,3 +76,7 @@ valid checksums and could not be decoded, and the log stopped for good. Otherwis
 | Skip every `epoch_start` that `lagproof.position` shows to be past | Chosen. One transaction writes that row and the marker |
 
 A second `epoch_start` in one pipeline is now an error, so that no such block can be built.
+
+The test of that fix, under the same delays, found another fault. A follower waited only for unreachable stores of the leader's
+site. One that was still in an earlier epoch therefore resynced at once if that epoch's stores were restarting. It now waits for
+them too, unless their site has been removed.

@@ -6,10 +6,10 @@ disturbances on the race-enabled test binaries, on 8 saturated cores.
 | Disturbance | Method | Found |
 |---|---|---|
 | Stalled processes | SIGSTOP for 0.3 to 1.5 s, after a mean gap of 0.25 to 2 s, to the test process, all its descendants or a random part of them | One slow test |
-| Delayed goroutines | A `go build -overlay` of the standard library sleeps for 0.5 to 128 ms in `Mutex.Lock`, `Mutex.Unlock`, `select`, and reads and writes of descriptors. It picks one call in 16, and then spares that call stack for 40 times the delay | One product fault, and both slow tests |
+| Delayed goroutines | A `go build -overlay` of the standard library sleeps for 0.5 to 128 ms in `Mutex.Lock`, `Mutex.Unlock`, `select`, and reads and writes of descriptors. It picks one call in 16, and then spares that call stack for 40 times the delay | Two product faults, and both slow tests |
 
 A stall stops every goroutine of a process together, so it keeps their order. The limit for each call stack makes a rare path as
-likely to be delayed as a hot one. The product fault is in [log-store-takeover.md](log-store-takeover.md).
+likely to be delayed as a hot one. The product faults are in [log-store-takeover.md](log-store-takeover.md).
 
 | Test | Cause | Change |
 |---|---|---|

@@ -128,6 +128,25 @@ func TestSlotThatOutlivedAnEpochOfItsSiteDoesNotRepeatIt(t *testing.T) {
 	cluster.startFollower(1, 0).requireRowsAfter(0)
 }
 
+func TestFollowerWaitsForTheUnreachableStoresOfAnEarlierEpoch(t *testing.T) {
+	t.Parallel()
+	cluster := startTwoSites(t)
+	cluster.insertRows(5)
+	cluster.prepareCutover("b")
+	cluster.commitCutover(cluster.logMarker(change.MarkerFinal))
+	cluster.stores[firstStore].stop()
+	cluster.stores[secondStore].stop()
+	cluster.logMarker(change.MarkerBarrier)
+	follower := cluster.startFollower(1, 0)
+	require.Never(t, func() bool {
+		record, _ := follower.record.Get()
+		return record.err != nil
+	}, time.Second, 50*time.Millisecond)
+	cluster.startStore(firstStore)
+	cluster.startStore(secondStore)
+	follower.requireRowsAfter(0)
+}
+
 func TestTargetStoresThatMissedTheCommitContinueTheLog(t *testing.T) {
 	t.Parallel()
 	cluster := startTwoSites(t)
