@@ -40,7 +40,8 @@ Whether a transition is allowed stays in pure Go functions, which the model chec
 
 `BenchmarkInsertStatement` on a busy machine, two runs: an `INSERT` inside the server takes 2.3 to 2.7 µs
 without the trigger, 4.1 to 6.2 µs when stamped and 11 to 14 µs when unstamped. The stamped path is
-inlined in the trigger with qualified names; the rest goes through a function with a `SET` clause.
+inlined in the trigger with qualified names; the rest went through a function with a `SET` clause. With one statement a
+transaction that call cost about 60 µs, so all but one unstamped write a second now skip it; see [pacing.md](pacing.md#the-trigger).
 
 ## An old primary restored from a backup
 

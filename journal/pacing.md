@@ -124,6 +124,17 @@ against 1-78 s above, and in the first pair the source stayed overloaded after `
 | `scrub` | 8,001, 5,981, 49 | 8,638, 2,394, 133 |
 | Alone, after | 5,388, 14, 6 | 1,955, 12, 11 |
 
+We repeated those three pairs once, on another instance, which waited 1-2 s for its host in each run. The copy and the drain gained in every pair, and `scrub` in two.
+
+| p99 (ms) | Before | After |
+|---|---|---|
+| Alone, before | 96, 13, 16 | 8, 14, 16 |
+| Copy | 171, 65, 293 | 37, 18, 55 |
+| Streaming | 85, 21, 22 | 23, 7, 20 |
+| Drain | 26, 108, 199 | 19, 20, 49 |
+| `scrub` | 34, 602, 84 | 16, 16, 127 |
+| Alone, after | 12, 23, 15 | 8, 8, 12 |
+
 ## What remains
 
 The trigger's 40 µs and the walsender's 50 µs add about 40% to the 220 µs of a one-row transaction, and no pacing removes them. A trigger in C would need an
