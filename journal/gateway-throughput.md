@@ -182,6 +182,18 @@ Other attempts, at half scale on a busy host, two or three alternating runs, in 
 **A spare processor.** A worker keeps its processor in `epoll_wait`. With one or two busy loops and as many processors, timers and new goroutines were up to 19 ms late, which
 each step of a cutover would pay. With `GOMAXPROCS` raised by one, they were at most 1.5 ms late.
 
+The final build, with the spare processor, alternated with the shared loop in three runs of 4 s:
+
+| Measure | One shared loop (6dc1972) | A loop for each core (4311640) |
+|---|---|---|
+| 32 cores, thousand transactions/s | 97.9, 102.3, 102.0 | 129.2, 153.6, 136.5 |
+| 32 cores, thousand per CPU-second | 15.4, 15.7, 15.5 | 16.5, 17.3, 16.4 |
+| One core, thousand per CPU-second | 23.5, 24.3, 25.8 | 22.9, 23.6, 22.6 |
+| The same, of PgBouncer's in that run | 0.96, 0.84, 0.91 | 0.97, 0.88, 0.89 |
+| Cores used at 1,000 and 10,000 transactions/s | 0.14, 0.65 | 0.31, 1.3 |
+
+One core gains nothing. On four cores that ran nothing else, six series with several of these builds gave gains from 0 to 28%.
+
 ### The cost at low rates
 
 Each message now wakes another thread, and the runtime's monitor thread polls at its fastest rate, because it takes a processor from some blocked loop all the time. Cores used, of 32:
