@@ -217,3 +217,8 @@ queued, the pool's mutex and the monitor thread (3.5%, mostly in the kernel) are
 A session leaves its loop before it scans a message of over 128 KB, but it scans under its mutex. If the server was still answering an earlier
 pipelined query, the server connection's handler waited for that mutex on its own loop. A query of 60 MB delayed another client by 1.25 s (one loop, one run).
 The session now detaches that handler too, and the longest delay was 20 ms. Detaching whenever the mutex is contended would have charged ordinary transactions for it.
+
+## The cutover's stall with one loop per core
+
+`Cutover/local` alternated three times on ten cores, for 18 cutovers of each build. The median stall was 59 ms (46-71) at 6dc1972 and 56 ms (45-75) at 4311640.
+An earlier series of the single loop had given 50 ms (37-79).
