@@ -161,3 +161,9 @@ peer knows a leader: it then joins as a learner, or bootstraps once that leader 
 Six copies of the package's tests, started beside a whole test run at a load average near 200, each failed two to five tests, and that run
 failed seven. Most waited 45 s for the membership or failed a request; none panicked. Alone, the package passed. We take this for a lack of CPU and disk
 under election timeouts of 1 s, but did not trace each failure. `make test` now runs four packages at once.
+
+## A watch of another migration that was never refused
+
+`TestCacheOfAnEarlierMigrationDoesNotReplaceTheTopology` failed in one of five full test runs. A member compared `run_id` only when a watch
+began, with a state that trails each commit. A watch that began just after `start` therefore stayed open, and its node logged no error.
+No topology was replaced, because each store checks `run_id` itself. The member now compares it for every state of the watch.

@@ -166,6 +166,21 @@ func TestCacheOfAnEarlierMigrationDoesNotReplaceTheTopology(t *testing.T) {
 	require.Equal(t, current, known)
 }
 
+func TestWatchOfAnotherMigrationIsRefusedOnceTheMemberHasARunID(t *testing.T) {
+	t.Parallel()
+	cluster := startTestCluster(t, 1)
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
+	err := watchEndpoint.Receive(ctx, cluster.client.rpcClient, cluster.configuration.Nodes[0], topology.State{RunID: "earlier"}, func(message []byte) error {
+		var state topology.State
+		require.NoError(t, rpc.Unmarshal(message, &state))
+		require.Empty(t, state.RunID)
+		cluster.updateState(func(state *topology.State) { state.RunID = "current" })
+		return nil
+	})
+	require.Equal(t, rpc.CodeRefused, rpc.GetCode(err), err)
+}
+
 // The record is committed on node0 and node1 only. If node1 voted with its old log, node1 and node2
 // could elect a leader without the record, which no node's cache can restore.
 func TestMemberWithOldOrEmptyDiskCatchesUp(t *testing.T) {

@@ -86,22 +86,26 @@ func isCaughtUp(state memberState) bool {
 func (m *Member) serveWatch(ctx context.Context, known topology.State, send func([]byte) error) error {
 	state, err := m.state.WaitUntil(ctx, isCaughtUp)
 	running := state.instance
-	if err == nil && known.RunID != "" && state.latest.RunID != "" && known.RunID != state.latest.RunID {
-		return rpc.Errorf(rpc.CodeRefused, "the coordinator has run_id %s, and this node %s", state.latest.RunID, known.RunID)
+	// The member can learn of a RunID during the watch, because its latest state trails each commit.
+	isOtherRun := func(state memberState) bool {
+		return known.RunID != "" && state.latest.RunID != "" && known.RunID != state.latest.RunID
 	}
 	if err == nil && known.Supersedes(state.latest) {
 		err = running.advanceState(ctx, known)
 	}
 	for err == nil {
 		state, err = m.state.WaitUntil(ctx, func(state memberState) bool {
-			return state.instance != running || state.latest.Revision > known.Revision
+			return state.instance != running || state.latest.Revision > known.Revision || isOtherRun(state)
 		})
 		if err != nil || state.instance != running {
 			return errors.Join(errMemberStopped, err)
 		}
-		known = state.latest
+		if isOtherRun(state) {
+			return rpc.Errorf(rpc.CodeRefused, "the coordinator has run_id %s, and this node %s", state.latest.RunID, known.RunID)
+		}
+		known.Revision = state.latest.Revision
 		var message []byte
-		if message, err = rpc.Marshal(known); err == nil {
+		if message, err = rpc.Marshal(state.latest); err == nil {
 			err = send(message)
 		}
 	}
