@@ -22,9 +22,11 @@ setup:
 setup-test:
 	@scripts/setup.sh test
 
+# golangci-lint caches findings by file content but stores their absolute paths. With a shared cache, it looks for
+# nolint directives in another checkout, which may be deleted, so each checkout path has its own cache.
 lint: setup-test
 	go vet ./...
-	golangci-lint run ./...
+	GOLANGCI_LINT_CACHE='$(TOOLS_DIRECTORY)/lint-cache$(CURDIR)' golangci-lint run ./...
 
 # Each package runs its servers in parallel, so only a few packages run at once, and the whole-cluster tests last.
 # More would starve them of CPU and disk. -p also limits the compiler, hence the separate build.
