@@ -21,7 +21,7 @@ var errDatabaseCorrupt = errors.New("the etcd database is corrupt")
 // etcd maps that file into memory unchecked, so a truncated one would end the whole node with SIGBUS.
 func checkDatabase(directory string) error {
 	path := datadir.ToBackendFileName(directory)
-	err := checkDatabaseSize(path, hasSnapshot(directory))
+	err := checkDatabaseSize(directory, path)
 	_, isIOError := errors.AsType[syscall.Errno](err)
 	if err == nil || isIOError || errors.Is(err, bbolterrors.ErrTimeout) {
 		return err
@@ -37,10 +37,10 @@ func hasSnapshot(directory string) bool {
 }
 
 // checkDatabaseSize reads only the header, which has a checksum. bbolt can panic on any other damaged page.
-func checkDatabaseSize(path string, isRequired bool) error {
+func checkDatabaseSize(directory, path string) error {
 	info, err := os.Stat(path)
 	if errors.Is(err, fs.ErrNotExist) || (err == nil && info.Size() == 0) {
-		if isRequired {
+		if hasSnapshot(directory) {
 			return errors.New("the file is missing or empty, and the raft log begins at a snapshot")
 		}
 		return nil
