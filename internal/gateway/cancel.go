@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"lagproof.dev/lagproof/internal/host"
@@ -77,11 +76,6 @@ func (s *session) repeatCancel(batchStartTime time.Time) {
 		}
 		s.mutex.Unlock()
 	}
-}
-
-// hasSingleBatch reports whether requests are outstanding, and all belong to one batch.
-func (q *requestQueue) hasSingleBatch() bool {
-	return !q.isEmpty() && !slices.ContainsFunc(q.entries[q.head:len(q.entries)-1], func(sent request) bool { return endsWithReady(sent.messageType) })
 }
 
 // forwardCancelLocked signals the backend. Meanwhile the server connection stays attached and receives no new

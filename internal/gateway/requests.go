@@ -91,6 +91,11 @@ func (q *requestQueue) isBetweenBatches() bool {
 	return !q.isBatchOpen && !q.isSkipping && !q.isCopying
 }
 
+// hasSingleBatch reports whether requests are outstanding, and all belong to one batch.
+func (q *requestQueue) hasSingleBatch() bool {
+	return !q.isEmpty() && !slices.ContainsFunc(q.entries[q.head:len(q.entries)-1], func(sent request) bool { return endsWithReady(sent.messageType) })
+}
+
 func (q *requestQueue) getOldest() request {
 	if q.isEmpty() {
 		return request{}
