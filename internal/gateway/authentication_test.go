@@ -4,7 +4,6 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
-	"time"
 
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
@@ -89,7 +88,7 @@ func TestFunctionThatIsNotUTF8BlocksNoLogin(t *testing.T) {
 }
 
 func TestRefusalOfAServerConnectionNamesItsCause(t *testing.T) {
-	f := startFixture(t, func(settings *config.Gateway) { settings.QueueTimeout = time.Second })
+	f := startFixture(t, setShortQueueTimeout)
 	pgtest.Exec(t, f.server.DSN(), "CREATE ROLE alice LOGIN PASSWORD 'a' CONNECTION LIMIT 0")
 	_, err := pgx.Connect(t.Context(), f.getRoleDSN("alice", "a", "sslmode=disable"))
 	require.ErrorContains(t, err, `too many connections for role "alice"`)

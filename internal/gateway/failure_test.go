@@ -69,7 +69,7 @@ func TestRestartedPrimaryServesNothingBeforeASynchronousCommit(t *testing.T) {
 }
 
 func TestQueueTimeoutFailsTheStatementAndDisconnectRollsBack(t *testing.T) {
-	f := startFixture(t, withPoolSize(1), func(settings *config.Gateway) { settings.QueueTimeout = time.Second })
+	f := startFixture(t, withPoolSize(1), setShortQueueTimeout)
 	blocker, client := f.connectClient(), f.connectClient()
 	executeSQL(t, blocker, "CREATE TABLE item (id int)")
 	executeSQL(t, blocker, "BEGIN; INSERT INTO item VALUES (1)")

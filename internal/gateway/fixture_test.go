@@ -40,6 +40,10 @@ func withPoolSize(size int) func(*config.Gateway) {
 	return func(settings *config.Gateway) { settings.PoolSize = size }
 }
 
+// setShortQueueTimeout is for tests that wait for the timeout. It also bounds their logins and other statements, so
+// it must exceed a stall of a loaded machine.
+func setShortQueueTimeout(settings *config.Gateway) { settings.QueueTimeout = 10 * time.Second }
+
 func startFixture(t *testing.T, options ...func(*config.Gateway)) *fixture {
 	t.Parallel()
 	server := pgtest.Start(t)
