@@ -195,7 +195,8 @@ commits prove, and no false one. It found two faults of the product, and the `mi
 | With the quarantine fix | 72 `standby`, 36 `compound` | 70010 |
 | With all three fixes | 23 of each family | None |
 | 4311640, with the reviewed checker | 60 of each family | None |
-| 6096502 | 24 of each family | None |
+| 6096502 | 24 of each family, from seed 90000 | None |
+| f80b8c9 | 24 of each family, from seed 100000 | None |
 
 ## A gateway that returned too late to be drained
 

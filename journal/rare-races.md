@@ -15,3 +15,9 @@ likely to be delayed as a hot one. The product faults are in [log-store-takeover
 |---|---|---|
 | `TestCasesDuringCopy` | One timeout of 90 s covered about 20 rounds, and the test needs 30 s of CPU. `pg_dump` spent 8 s on 1,200 column defaults | The table has no defaults, which was not enough alone. The timeout applies to each step of progress |
 | `TestCopyConvergesUnderRandomWritesAndRestarts` | Slow rounds let the fixed write rate move most keys before they were read again. About 400 of 460 rows stayed queued | The writer stays within 200 transactions of the target. With delayed goroutines, 8 of 9 runs failed before and 0 of 9 after |
+
+## A lint failure without a race
+
+`make lint` once reported two findings in a checkout that no longer existed. golangci-lint keys its cache by file content, stores absolute paths, and
+reads `nolint` directives from those paths afterwards. Running CI in a temporary clone and deleting it therefore broke the next checkout with the same files.
+A cache inside the checkout would fail in the same way once the checkout is moved, so the cache directory is named after the checkout's path. A new path costs 14-24 s.

@@ -4,7 +4,7 @@ BENCH_SCALE ?= 1
 
 .PHONY: bench
 
-# bench needs 32 cores, 60 GB of disk and about 45 minutes. BENCH selects benchmarks, such as Drain/uniform.
+# bench needs 32 cores, 70 GB of disk and about 70 minutes. BENCH selects benchmarks, such as Drain/uniform.
 # BENCH_HOSTS names the lagproof.yaml of a cluster on separate hosts; see docs/scale-test.md.
 bench: setup build
 	LAGPROOF_BINARY=$${LAGPROOF_BINARY:-$(CURDIR)/bin/lagproof} \
