@@ -12,12 +12,8 @@ import (
 	"lagproof.dev/lagproof/internal/catalog"
 )
 
-var (
-	//go:embed inventory.sql
-	inventorySQL string
-	//go:embed catalog_version.sql
-	catalogVersionSQL string
-)
+//go:embed inventory.sql
+var inventorySQL string
 
 // inventory describes the schema objects of one copy. It covers what verification does not, and so detects DDL
 // that was not captured.
@@ -45,8 +41,8 @@ type inventoryRequest struct {
 
 func loadInventory(ctx context.Context, connection *pgx.Conn, request inventoryRequest) (result inventory, err error) {
 	// The version is read first, so that a concurrent change is loaded again by the next call.
-	if err := connection.QueryRow(ctx, catalog.ExpandSQL(catalogVersionSQL)).Scan(&result.Version); err != nil {
-		return inventory{}, fmt.Errorf("read the catalog's version: %w", err)
+	if result.Version, err = catalog.ReadSchemaVersion(ctx, connection); err != nil {
+		return inventory{}, err
 	} else if result.Version == request.KnownVersion {
 		return result, nil
 	}

@@ -1,4 +1,5 @@
--- Returns a value that changes with everything that inventory.sql reads. It locks no table of the application.
+-- Returns a value that changes with the definition of any permanent object. It locks no table of the application.
+-- Transaction IDs are only hashed, so their wraparound has no effect.
 WITH user_schema AS (
     SELECT oid, xmin FROM pg_namespace WHERE {{user_schema}}
 ), other_relation AS (
@@ -23,10 +24,27 @@ WITH user_schema AS (
     UNION ALL SELECT xmin FROM pg_default_acl
     UNION ALL SELECT xmin FROM pg_event_trigger
     UNION ALL SELECT xmin FROM pg_extension
+    UNION ALL SELECT xmin FROM pg_inherits WHERE inhrelid NOT IN (TABLE other_relation)
+    UNION ALL SELECT xmin FROM pg_partitioned_table WHERE partrelid NOT IN (TABLE other_relation)
+    UNION ALL SELECT xmin FROM pg_foreign_table WHERE ftrelid NOT IN (TABLE other_relation)
+    UNION ALL SELECT xmin FROM pg_foreign_server
+    UNION ALL SELECT xmin FROM pg_foreign_data_wrapper
+    UNION ALL SELECT xmin FROM pg_cast
+    UNION ALL SELECT xmin FROM pg_aggregate
+    UNION ALL SELECT xmin FROM pg_amop
+    UNION ALL SELECT xmin FROM pg_amproc
+    UNION ALL SELECT xmin FROM pg_conversion
+    UNION ALL SELECT xmin FROM pg_language
+    UNION ALL SELECT xmin FROM pg_transform
+    UNION ALL SELECT xmin FROM pg_ts_config
+    UNION ALL SELECT xmin FROM pg_ts_config_map
+    UNION ALL SELECT xmin FROM pg_ts_dict
 )
 SELECT concat_ws(' ',
     (SELECT sum(hashtext(transaction_id::text)) FROM row_version),
     -- TRUNCATE writes a new version of a row of pg_class, so its values count instead.
-    (SELECT sum(hashtext(ROW(oid, relname, relnamespace, relowner, relacl, relispopulated, relrowsecurity, relforcerowsecurity, reloptions)::text))
+    (SELECT sum(hashtext(ROW(oid, relname, relnamespace, relowner, relacl, relpersistence, relispopulated,
+        relrowsecurity, relforcerowsecurity, reloptions)::text))
      FROM pg_class WHERE relnamespace IN (SELECT oid FROM user_schema)),
+    (SELECT sum(hashtext(mapping::text)) FROM pg_user_mappings AS mapping),
     (SELECT sum(hashtext(ROW(oid, rolname)::text)) FROM pg_roles))
