@@ -5,12 +5,15 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"lagproof.dev/lagproof/internal/cutover"
+	"lagproof.dev/lagproof/internal/readiness"
+	"lagproof.dev/lagproof/internal/status"
 	"lagproof.dev/lagproof/internal/topology"
 )
 
@@ -68,8 +71,10 @@ func (o *cutoverOptions) run(command *cobra.Command, session *session) error {
 func (s *session) newOperator(command *cobra.Command) *cutover.Operator {
 	return &cutover.Operator{
 		Config: s.config, Client: s.client, Topology: s.topology,
-		ListStatusBlockers: func(ctx context.Context) []string {
-			return s.collectStatus(ctx).CommonBlockers
+		ListStatusBlockers: func(ctx context.Context, targetSite string) []string {
+			return status.FormatConditions(slices.DeleteFunc(s.collectStatus(ctx).Conditions, func(condition readiness.Condition) bool {
+				return !condition.AppliesTo(targetSite) || condition.IsTargetOnly && condition.Kind == readiness.KindSchema && condition.Name == ""
+			}))
 		},
 		ReportProgress: func(message string) { printProgressf(command, "%s", message) },
 	}

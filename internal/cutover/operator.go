@@ -39,7 +39,7 @@ type Operator struct {
 	Client   *rpc.Client
 	Topology topology.Store
 	// ListStatusBlockers returns the unmet preconditions that hold for any target: lag, verdicts and scrubs.
-	ListStatusBlockers func(context.Context) []string
+	ListStatusBlockers func(ctx context.Context, targetSite string) []string
 	// ReportProgress receives one line for each event.
 	ReportProgress func(message string)
 }

@@ -90,7 +90,7 @@ func (o *Operator) checkPreconditions(ctx context.Context, targetSite string) (t
 	case !state.IsRunningAt(targetSite):
 		return state, []string{fmt.Sprintf("site %s does not take part in the migration; run lagproof region add", targetSite)}
 	}
-	if blockers := o.ListStatusBlockers(ctx); len(blockers) > 0 {
+	if blockers := o.ListStatusBlockers(ctx, targetSite); len(blockers) > 0 {
 		return state, blockers
 	}
 	agents := append(o.Config.SelectNodes(config.RoleAgent, "", state.PrimarySite), o.Config.SelectNodes(config.RoleAgent, "", targetSite)...)

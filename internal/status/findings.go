@@ -8,6 +8,7 @@ import (
 
 	"lagproof.dev/lagproof/internal/config"
 	"lagproof.dev/lagproof/internal/logstore"
+	"lagproof.dev/lagproof/internal/readiness"
 	"lagproof.dev/lagproof/internal/topology"
 	"lagproof.dev/lagproof/internal/verdict"
 	"lagproof.dev/lagproof/internal/verify"
@@ -61,87 +62,119 @@ func (l *findingList) formatLines() []string {
 }
 
 func (s *summarizer) checkCluster(cluster *Cluster) {
+	for _, site := range cluster.Sites {
+		s.checkEquipment(site.Name)
+	}
 	if !cluster.HasQuorum {
-		s.blockers.add("", "", "the coordinator has no quorum; start a majority of the nodes with role coordinator")
+		s.addBlockers(readiness.KindCluster, "", "", "the coordinator has no quorum; start a majority of the nodes with role coordinator")
 	}
 	if s.state.Phase == topology.PhaseStopped {
-		s.blockers.add("", "", "the migration was uninstalled; stop the nodes and delete their data directories")
+		s.addBlockers(readiness.KindCluster, "", "", "the migration was uninstalled; stop the nodes and delete their data directories")
 		return
 	}
 	if s.state.Phase == topology.PhaseIdle {
 		if s.state.Revision > 0 || cluster.HasQuorum {
-			s.blockers.add("", "", "the migration has not started; run lagproof start")
+			s.addBlockers(readiness.KindCluster, "", "", "the migration has not started; run lagproof start")
 		}
 		return
 	}
 	if s.state.Controls.IsPaused {
-		s.blockers.add("", "", "the migration is paused; run lagproof resume")
+		s.addBlockers(readiness.KindCluster, "", "", "the migration is paused; run lagproof resume")
 	}
 	for _, shard := range cluster.Shards {
 		s.checkShard(shard)
 	}
+	for _, node := range cluster.Nodes {
+		s.addConditions(node.listOtherConditions()...)
+	}
 	for _, site := range cluster.Sites {
 		if site.HasSlowLink {
-			s.blockers.add("", "", fmt.Sprintf("nodes at %s need more than %s to respond; check the link to that site", site.Name, responseTimeout))
+			s.addBlockers(readiness.KindCluster, "", "", fmt.Sprintf("nodes at %s need more than %s to respond; check the link to that site", site.Name, responseTimeout))
 		}
 	}
 }
 
-// checkTargets makes the TargetBlockers of the first target blockers if every target has some. Those that
-// concern the schema of another target become warnings.
-func (s *summarizer) checkTargets(cluster *Cluster) {
-	targets := slices.DeleteFunc(slices.Clone(cluster.Sites), func(site Site) bool { return site.Name == s.state.PrimarySite })
-	if len(targets) > 0 && len(cluster.ListCutoverTargets()) == 0 {
-		s.blockers.add("", "", targets[0].TargetBlockers...)
-		targets = targets[1:]
+// addBlockers records conditions that block a cutover to any site. Each message includes its remedy.
+func (s *summarizer) addBlockers(kind readiness.Kind, shard, site string, messages ...string) {
+	s.addConditions(readiness.NewConditions(readiness.Condition{Kind: kind, Shard: shard, Site: site}, messages...)...)
+}
+
+// fillBlockers derives the texts from the conditions. Those of the first target are blockers if every target
+// has some. Those of another target are warnings, unless they only say that it is not equipped to be a primary.
+func (s *summarizer) fillBlockers(cluster *Cluster) {
+	cluster.Conditions, cluster.AcceptedConditions = append([]readiness.Condition{}, s.conditions...), s.acceptedConditions
+	for index, site := range cluster.Sites {
+		cluster.Sites[index].TargetBlockers = FormatConditions(slices.DeleteFunc(slices.Clone(s.conditions), func(condition readiness.Condition) bool {
+			return !condition.IsTargetOnly || condition.Site != site.Name
+		}))
 	}
-	for _, site := range targets {
-		for _, shard := range cluster.Shards {
-			s.warnings.add(shard.Name, site.Name, s.listSchemaDifferences(shard, site.Name)...)
+	var firstTarget string
+	index := slices.IndexFunc(cluster.Sites, func(site Site) bool { return site.Name != s.state.PrimarySite })
+	if index >= 0 && s.state.Phase == topology.PhaseRunning && len(cluster.ListCutoverTargets()) == 0 {
+		firstTarget = cluster.Sites[index].Name
+	}
+	var blocking []readiness.Condition
+	for _, condition := range s.conditions {
+		if condition.AppliesTo(firstTarget) {
+			blocking = append(blocking, condition)
+		} else if condition.Kind != readiness.KindDurability && condition.Site != s.state.PrimarySite {
+			s.warnings.add(condition.Shard, condition.Site, condition.Describe())
+		}
+	}
+	cluster.Blockers = FormatConditions(blocking)
+}
+
+// checkEquipment records why the configuration or the standbys keep a site from being the primary.
+func (s *summarizer) checkEquipment(site string) {
+	for _, agent := range s.config.SelectNodes(config.RoleAgent, "", site) {
+		if report := s.nodesByName[agent.Name].Agent; report != nil {
+			template := readiness.Condition{Kind: readiness.KindDurability, Shard: agent.Shard, Site: site, IsTargetOnly: true}
+			s.addConditions(readiness.NewConditions(template, report.Cutover.ListTargetBlockers(s.config, agent)...)...)
 		}
 	}
 }
 
-// listSchemaDifferences returns none while the state of the copy or of the primary explains them, which is a blocker itself.
-func (s *summarizer) listSchemaDifferences(shard Shard, site string) []string {
-	agent := s.getAgent(shard.Name, site).Agent
-	if agent == nil || s.state.Phase != topology.PhaseRunning || slices.ContainsFunc(shard.Copies, func(shardCopy Copy) bool {
+// checkServices records the conditions of a consistent copy. Those that concern only a cutover to it are left
+// out while its state or the primary's explains them, which is a blocker itself.
+func (s *summarizer) checkServices(shard Shard, site string) {
+	node := s.getAgent(shard.Name, site)
+	s.addBlockers(readiness.KindSchema, shard.Name, site, node.Agent.Schema.Blockers...)
+	s.addBlockers(readiness.KindFence, shard.Name, site, node.Agent.Cutover.ListBlockers(s.config.Cutover, s.state, site)...)
+	if node.Agent.Scrub.UnreadablePageCount > 0 {
+		s.addBlockers(readiness.KindScrub, shard.Name, site, "the scrub found unreadable pages; see lagproof scrub, then run lagproof repair")
+	}
+	isExplained := slices.ContainsFunc(shard.Copies, func(shardCopy Copy) bool {
 		return (shardCopy.Site == site || shardCopy.IsPrimary) && (shardCopy.State != StateStreaming || shardCopy.IsBehind)
-	}) {
-		return nil
+	})
+	template := readiness.Condition{Kind: readiness.KindSchema, Shard: shard.Name, Site: site, IsTargetOnly: true}
+	for _, condition := range append(readiness.NewConditions(template, node.Agent.Schema.TargetBlockers...), node.listAgentConditions()...) {
+		if !condition.IsTargetOnly || !isExplained {
+			s.addConditions(condition)
+		}
 	}
-	return agent.Schema.TargetBlockers
 }
 
 // checkShard records causes rather than their consequences: a stale match only if no copy explains it.
 func (s *summarizer) checkShard(shard Shard) {
 	isExplained := s.findLogStatus(shard.Name).Role != logstore.RoleLeader
 	if isExplained {
-		s.blockers.add(shard.Name, s.state.PrimarySite, "no log store is capturing changes; check the log store nodes and the database")
+		s.addBlockers(readiness.KindCopy, shard.Name, s.state.PrimarySite, "no log store is capturing changes; check the log store nodes and the database")
 	}
 	for _, shardCopy := range shard.Copies {
 		blocker := s.getCopyBlocker(shardCopy)
 		isExplained = isExplained || blocker != ""
-		s.blockers.add(shard.Name, shardCopy.Site, blocker)
+		s.addBlockers(readiness.KindCopy, shard.Name, shardCopy.Site, blocker)
 		if agent := s.nodesByName[shardCopy.Node].Agent; agent != nil && (shardCopy.State == StateStreaming || shardCopy.State == StateRebuilding) {
-			s.blockers.add(shard.Name, shardCopy.Site, s.listServiceBlockers(agent, shardCopy.Site)...)
+			s.checkServices(shard, shardCopy.Site)
 		}
 	}
 	if verdict.IsUndecidable(len(shard.Copies)) {
-		s.blockers.add("", "", "no other site takes part; add one with lagproof region add")
+		s.addBlockers(readiness.KindCluster, "", "", "no other site takes part; add one with lagproof region add")
 		return
 	}
 	if maxLag := s.config.Cutover.MaxLag; !isExplained && (shard.Verdict != verdict.Match || shard.VerifiedAgeSeconds > (maxLag+s.config.Verify.CheckpointInterval).Seconds()) {
-		s.blockers.add(shard.Name, s.state.PrimarySite, fmt.Sprintf("no checkpoint has matched in the last %s; run lagproof verify for the reason", maxLag))
+		s.addBlockers(readiness.KindCopy, shard.Name, s.state.PrimarySite, fmt.Sprintf("no checkpoint has matched in the last %s; run lagproof verify for the reason", maxLag))
 	}
-}
-
-func (s *summarizer) listServiceBlockers(agent *AgentReport, site string) []string {
-	blockers := slices.Concat(agent.Schema.Blockers, agent.Cutover.ListBlockers(s.config.Cutover, s.state, site))
-	if agent.Scrub.UnreadablePageCount > 0 {
-		blockers = append(blockers, "the scrub found unreadable pages; see lagproof scrub, then run lagproof repair")
-	}
-	return blockers
 }
 
 func (s *summarizer) getCopyBlocker(shardCopy Copy) string {

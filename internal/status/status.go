@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lagproof.dev/lagproof/internal/change"
+	"lagproof.dev/lagproof/internal/readiness"
 	"lagproof.dev/lagproof/internal/topology"
 	"lagproof.dev/lagproof/internal/verdict"
 )
@@ -35,9 +36,11 @@ type Cluster struct {
 	CutoverReady bool `json:"cutover_ready"`
 	// Blockers prevent a cutover to any site. Each names its remedy.
 	Blockers []string `json:"blockers"`
-	// CommonBlockers are the Blockers that are not TargetBlockers, which a cutover determines anew.
-	CommonBlockers []string `json:"-"`
-	Warnings       []string `json:"warnings"`
+	// Conditions are the typed form of Blockers and of the TargetBlockers of every site.
+	Conditions []readiness.Condition `json:"conditions"`
+	// AcceptedConditions hold too, but the operator has accepted their names.
+	AcceptedConditions []readiness.Condition `json:"accepted_conditions,omitempty"`
+	Warnings           []string              `json:"warnings"`
 	// RollbackSite is the previous primary site, while it takes part in the migration.
 	RollbackSite  string            `json:"rollback_site,omitempty"`
 	RollbackReady bool              `json:"rollback_ready"`

@@ -7,16 +7,19 @@ import (
 
 	"lagproof.dev/lagproof/internal/config"
 	"lagproof.dev/lagproof/internal/logstore"
+	"lagproof.dev/lagproof/internal/readiness"
 	"lagproof.dev/lagproof/internal/topology"
 	"lagproof.dev/lagproof/internal/verdict"
 )
 
 type summarizer struct {
-	config             *config.Config
-	state              topology.State
-	now                time.Time
-	nodesByName        map[string]Node
-	blockers, warnings findingList
+	config      *config.Config
+	state       topology.State
+	now         time.Time
+	nodesByName map[string]Node
+	warnings    findingList
+
+	conditions, acceptedConditions []readiness.Condition
 }
 
 // Summarize derives the status of the cluster from the reports of its nodes, without I/O.
@@ -39,7 +42,7 @@ func Summarize(configuration *config.Config, state topology.State, hasQuorum boo
 		cluster.Shards = append(cluster.Shards, s.summarizeShard(shard.Name))
 	}
 	for _, site := range state.Sites {
-		cluster.Sites = append(cluster.Sites, s.summarizeSite(site, cluster.Shards))
+		cluster.Sites = append(cluster.Sites, s.summarizeSite(site))
 	}
 	for _, node := range nodes {
 		if !cluster.IsBehindSlowLink(node) {
@@ -47,10 +50,8 @@ func Summarize(configuration *config.Config, state topology.State, hasQuorum boo
 		}
 	}
 	s.checkCluster(cluster)
-	if cluster.CommonBlockers = s.blockers.formatLines(); state.Phase == topology.PhaseRunning {
-		s.checkTargets(cluster)
-	}
-	cluster.Blockers, cluster.Warnings = s.blockers.formatLines(), s.warnings.formatLines()
+	s.fillBlockers(cluster)
+	cluster.Warnings = s.warnings.formatLines()
 	cluster.CutoverReady = len(cluster.Blockers) == 0
 
 	epochStart, _ := state.FindEpochStart(state.Epoch)
@@ -61,26 +62,18 @@ func Summarize(configuration *config.Config, state topology.State, hasQuorum boo
 	return cluster
 }
 
-func (s *summarizer) summarizeSite(name string, shards []Shard) Site {
+func (s *summarizer) summarizeSite(name string) Site {
 	configuredSite, _ := s.config.FindSite(name)
-	var blockers findingList
 	hasStandbys, hasSlowLink := true, false
 	for _, agent := range s.config.SelectNodes(config.RoleAgent, "", name) {
 		report := s.nodesByName[agent.Name].Agent
 		hasStandbys = hasStandbys && report != nil && report.Cutover.HasSynchronousStandby
 		hasSlowLink = hasSlowLink || s.isReportLate(agent.Shard, name)
-		if report != nil {
-			blockers.add(agent.Shard, name, report.Cutover.ListTargetBlockers(s.config, agent)...)
-		}
-	}
-	for _, shard := range shards {
-		blockers.add(shard.Name, name, s.listSchemaDifferences(shard, name)...)
 	}
 	return Site{
 		Name:             name,
 		SurvivesDiskLoss: hasStandbys || configuredSite.Durability == config.DurabilityReplicatedStorage,
 		HasSlowLink:      hasSlowLink,
-		TargetBlockers:   blockers.formatLines(),
 	}
 }
 

@@ -50,6 +50,8 @@ type State struct {
 	// EpochStarts lists the latest committed cutovers, oldest first. Epoch 1 has no entry.
 	EpochStarts []EpochStart `json:"epoch_starts,omitempty"`
 	Controls    Controls     `json:"controls"`
+	// Acceptances outlast cutovers, so that a difference which was accepted does not block the rollback.
+	Acceptances []Acceptance `json:"acceptances,omitempty"`
 }
 
 // NewInitialState returns the state of a migration that has not started.
@@ -61,6 +63,7 @@ func NewInitialState(configuration *config.Config) State {
 func (s State) Clone() State {
 	s.Sites = slices.Clone(s.Sites)
 	s.EpochStarts = slices.Clone(s.EpochStarts)
+	s.Acceptances = slices.Clone(s.Acceptances)
 	return s
 }
 

@@ -1,0 +1,107 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"lagproof.dev/lagproof/internal/audit"
+	"lagproof.dev/lagproof/internal/readiness"
+	"lagproof.dev/lagproof/internal/status"
+	"lagproof.dev/lagproof/internal/topology"
+)
+
+func init() { registerCommand(newAcceptCommand) }
+
+type acceptOptions struct {
+	*globalOptions
+	shouldRevoke bool
+}
+
+// acceptanceList is the result of the accept command.
+type acceptanceList struct {
+	Accepted []topology.Acceptance `json:"accepted"`
+	// Unaccepted are the current conditions that have a name and block a cutover.
+	Unaccepted []readiness.Condition `json:"unaccepted"`
+}
+
+func newAcceptCommand(global *globalOptions) *cobra.Command {
+	options := &acceptOptions{globalOptions: global}
+	command := &cobra.Command{
+		Use:   "accept [NAME]...",
+		Short: "Accept a difference that blocks a cutover, or list them",
+		Long: "What lagproof cannot prove equal blocks a cutover and a rollback until you accept it by name.\n" +
+			"An acceptance covers every shard and site until it is revoked. The audit log and the report list it.\n" +
+			"Without a name, list the accepted names and the conditions that can be accepted.",
+		Example: "  lagproof accept\n  lagproof accept setting:TimeZone\n  lagproof accept --revoke setting:TimeZone",
+		RunE: func(command *cobra.Command, names []string) error {
+			return global.runWithSession(command, func(command *cobra.Command, session *session) error { return options.run(command, session, names) })
+		},
+	}
+	command.Flags().BoolVar(&options.shouldRevoke, "revoke", false, "withdraw the acceptance of each NAME")
+	return command
+}
+
+func (o *acceptOptions) run(command *cobra.Command, session *session, names []string) error {
+	if o.shouldRevoke && len(names) == 0 {
+		return exitErrorf(exitUsage, "--revoke needs at least one NAME")
+	}
+	state, err := session.readState(command.Context())
+	if err != nil {
+		return err
+	}
+	cluster := session.collectStatus(command.Context())
+	for _, name := range names {
+		isCurrent := name != "" && slices.ContainsFunc(cluster.Conditions, func(condition readiness.Condition) bool { return condition.Name == name })
+		if !state.IsAccepted(name) && !isCurrent {
+			return exitErrorf(exitUsage, "no condition is called %q; lagproof accept lists the names", name)
+		}
+	}
+	if len(names) > 0 {
+		if state, err = o.updateAcceptances(command, session, names); err != nil {
+			return err
+		}
+	}
+	list := acceptanceList{Accepted: append([]topology.Acceptance{}, state.Acceptances...), Unaccepted: []readiness.Condition{}}
+	for _, condition := range slices.Concat(cluster.Conditions, cluster.AcceptedConditions) {
+		if condition.Name != "" && !state.IsAccepted(condition.Name) {
+			list.Unaccepted = append(list.Unaccepted, condition)
+		}
+	}
+	return o.printResult(command, list, list.writeText)
+}
+
+func (o *acceptOptions) updateAcceptances(command *cobra.Command, session *session, names []string) (topology.State, error) {
+	entry := audit.FillDefaults(audit.Entry{Action: "accept", Details: map[string]string{"names": strings.Join(names, ", ")}})
+	if o.shouldRevoke {
+		entry.Action = "revoke_acceptance"
+	}
+	return session.updateState(command.Context(), entry, func(state *topology.State) error {
+		if err := state.CheckChangeAllowed(); err != nil {
+			return withExitStatus(exitRefused, err)
+		}
+		for _, name := range names {
+			if o.shouldRevoke {
+				state.RevokeAcceptance(name)
+			} else {
+				state.AddAcceptance(topology.Acceptance{Name: name, Actor: entry.Actor, Time: entry.Time})
+			}
+		}
+		return nil
+	})
+}
+
+func (l acceptanceList) writeText(output io.Writer) {
+	for _, acceptance := range l.Accepted {
+		fmt.Fprintf(output, "Accepted %s (%s, %s)\n", acceptance.Name, acceptance.Actor, acceptance.Time.Format(time.RFC3339))
+	}
+	if len(l.Unaccepted) == 0 {
+		fmt.Fprintln(output, "Nothing is waiting to be accepted.")
+		return
+	}
+	fmt.Fprintf(output, "Not accepted:\n  - %s\n", strings.Join(status.FormatConditions(l.Unaccepted), "\n  - "))
+}

@@ -1,0 +1,96 @@
+// Package readiness defines the conditions that block a cutover. Services report them in their
+// statuses; status, cutover --dry-run and the cutover driver evaluate the same list.
+package readiness
+
+import (
+	"fmt"
+	"regexp"
+	"strings"
+)
+
+// Kind classifies a Condition for programs. It is also the prefix of the Condition's name.
+type Kind string
+
+// Kinds. A package may declare others.
+const (
+	KindCluster          Kind = "cluster"
+	KindCopy             Kind = "copy"
+	KindFence            Kind = "fence"
+	KindTransaction      Kind = "transaction"
+	KindDurability       Kind = "durability"
+	KindGateway          Kind = "gateway"
+	KindSchema           Kind = "schema"
+	KindRole             Kind = "role"
+	KindScrub            Kind = "scrub"
+	KindIndex            Kind = "index"
+	KindMismatch         Kind = "mismatch"
+	KindSetting          Kind = "setting"
+	KindTransactionID    Kind = "xid8"
+	KindSlot             Kind = "slot"
+	KindMaterializedView Kind = "materialized_view"
+)
+
+// Condition is one reason why a cutover may not proceed.
+type Condition struct {
+	Kind Kind `json:"kind"`
+	// Shard and Site identify the copy. If they are empty in a service's status, they are those of its node.
+	Shard string `json:"shard,omitempty"`
+	Site  string `json:"site,omitempty"`
+	// IsTargetOnly restricts the condition to a cutover to Site.
+	IsTargetOnly bool   `json:"is_target_only,omitempty"`
+	Message      string `json:"message"`
+	Remedy       string `json:"remedy,omitempty"`
+	// Name is set, by FormatName, only if the operator may accept the condition. An acceptance covers every
+	// condition of that name, in any shard and site, until it is revoked.
+	Name string `json:"name,omitempty"`
+}
+
+// Source is a service's status that has conditions.
+type Source interface {
+	ListConditions() []Condition
+}
+
+// FormatName returns the stable name of a condition about subject, such as setting:TimeZone.
+func FormatName(kind Kind, subject string) string {
+	return string(kind) + ":" + subject
+}
+
+// NewConditions returns a copy of template for each message that is not empty.
+func NewConditions(template Condition, messages ...string) (conditions []Condition) {
+	for _, template.Message = range messages {
+		if template.Message != "" {
+			conditions = append(conditions, template)
+		}
+	}
+	return conditions
+}
+
+// AppliesTo reports whether the condition concerns a cutover to targetSite.
+func (c Condition) AppliesTo(targetSite string) bool {
+	return !c.IsTargetOnly || c.Site == targetSite
+}
+
+// Describe returns the message, the remedy and the command that accepts the condition, without the copy.
+func (c Condition) Describe() string {
+	text := c.Message
+	if c.Remedy != "" {
+		text += "; " + c.Remedy
+	}
+	switch {
+	case c.Name == "":
+		return text
+	case c.Remedy == "":
+		return fmt.Sprintf("%s; run lagproof accept %s", text, quoteForShell(c.Name))
+	default:
+		return fmt.Sprintf("%s, or run lagproof accept %s", text, quoteForShell(c.Name))
+	}
+}
+
+var unquotedWordPattern = regexp.MustCompile(`^[A-Za-z0-9_:./@+=,-]+$`)
+
+func quoteForShell(word string) string {
+	if unquotedWordPattern.MatchString(word) {
+		return word
+	}
+	return "'" + strings.ReplaceAll(word, "'", `'\''`) + "'"
+}

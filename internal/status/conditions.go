@@ -1,0 +1,59 @@
+package status
+
+import (
+	"cmp"
+	"slices"
+
+	"lagproof.dev/lagproof/internal/readiness"
+)
+
+func (n Node) listAgentConditions() []readiness.Condition {
+	agent := n.Agent
+	return n.collectConditions(agent.Schema, agent.Replica, agent.Hasher, agent.Scrub, agent.Verify, agent.Repair, agent.Cutover)
+}
+
+func (n Node) listOtherConditions() (conditions []readiness.Condition) {
+	if n.Gateway != nil {
+		conditions = n.collectConditions(n.Gateway)
+	}
+	if n.LogStore != nil {
+		conditions = append(conditions, n.collectConditions(n.LogStore)...)
+	}
+	return conditions
+}
+
+// collectConditions returns the conditions of each of statuses that is a readiness.Source.
+func (n Node) collectConditions(statuses ...any) (conditions []readiness.Condition) {
+	for _, serviceStatus := range statuses {
+		if source, isSource := serviceStatus.(readiness.Source); isSource {
+			conditions = append(conditions, source.ListConditions()...)
+		}
+	}
+	for index := range conditions {
+		condition := &conditions[index]
+		condition.Shard, condition.Site = cmp.Or(condition.Shard, n.Shard), cmp.Or(condition.Site, n.Site)
+	}
+	return conditions
+}
+
+// addConditions records each condition as accepted or as blocking.
+func (s *summarizer) addConditions(conditions ...readiness.Condition) {
+	for _, condition := range conditions {
+		list := &s.conditions
+		if s.state.IsAccepted(condition.Name) {
+			list = &s.acceptedConditions
+		}
+		if !slices.Contains(*list, condition) {
+			*list = append(*list, condition)
+		}
+	}
+}
+
+// FormatConditions returns one line for each message, which names the shards that share it.
+func FormatConditions(conditions []readiness.Condition) []string {
+	var list findingList
+	for _, condition := range conditions {
+		list.add(condition.Shard, condition.Site, condition.Describe())
+	}
+	return list.formatLines()
+}
