@@ -78,14 +78,11 @@ func ParsePoolConfig(database Database, component string) (*pgxpool.Config, erro
 		return nil, errors.New("invalid connection string: sslpassword would appear in the arguments of pg_dump; put it in a connection service file and use service=NAME")
 	}
 	poolConfig, err := pgxpool.ParseConfig(database.DSN)
-	if parseError, isFound := errors.AsType[*pgconn.ParseConfigError](err); isFound {
-		// pgx's redaction misses some forms of a password, so the message omits the whole string.
-		parseError.ConnString = "..."
-	}
 	if err != nil {
-		return nil, fmt.Errorf("invalid connection string: %w", err)
+		return nil, redactParseError(err)
 	}
 	config := poolConfig.ConnConfig
+	config.AfterNetConnect = newPasswordReloader(database.DSN, config.User, config.Password)
 	// pgx would send libpq's keepalives parameters to the server. The dialer below has its own.
 	maps.DeleteFunc(config.RuntimeParams, func(name, _ string) bool {
 		return pinnedSettings[strings.ToLower(name)] != "" || strings.HasPrefix(name, "keepalives")
@@ -97,9 +94,12 @@ func ParsePoolConfig(database Database, component string) (*pgxpool.Config, erro
 		if err := primaryHistory.validatePrimary(ctx, connection); err != nil {
 			return err
 		}
-		// A replication connection runs no DDL, and needs UTF8 for as long as pgx formats its queries.
-		if err := checkIdentity(ctx, connection, database.ExpectedIdentity); err != nil || config.RuntimeParams["replication"] != "" {
+		if err := checkIdentity(ctx, connection, database.ExpectedIdentity); err != nil {
 			return err
+		}
+		// A replication connection runs no DDL, and needs UTF8 for as long as pgx formats its queries.
+		if config.RuntimeParams["replication"] != "" {
+			return connection.Exec(ctx, disableTransactionTimeoutSQL).Close()
 		}
 		return PrepareSession(ctx, connection)
 	}
@@ -116,16 +116,40 @@ func ParsePoolConfig(database Database, component string) (*pgxpool.Config, erro
 	return poolConfig, nil
 }
 
-// prepareSessionSQL keeps the application's event triggers from firing for lagproof's DDL, and turns off a timeout
-// that exists from PostgreSQL 17 on.
-const prepareSessionSQL = `
-	SELECT set_config('transaction_timeout', '0', false) WHERE current_setting('transaction_timeout', true) <> '0';
-	SET session_replication_role = replica`
+// redactParseError omits the whole connection string, because pgx's redaction misses some forms of a password.
+func redactParseError(err error) error {
+	if parseError, isFound := errors.AsType[*pgconn.ParseConfigError](err); isFound {
+		parseError.ConnString = "..."
+	}
+	return fmt.Errorf("invalid connection string: %w", err)
+}
+
+// newPasswordReloader returns an AfterNetConnect hook that reads the password file and the service file again for each
+// connection, as libpq does. It skips a configuration whose caller has replaced the credentials.
+func newPasswordReloader(dsn, user, password string) func(context.Context, *pgconn.Config, net.Conn) (net.Conn, error) {
+	return func(_ context.Context, config *pgconn.Config, connection net.Conn) (net.Conn, error) {
+		if config.User != user || config.Password != password {
+			return connection, nil
+		}
+		current, err := pgconn.ParseConfig(dsn)
+		if err != nil {
+			return connection, redactParseError(err)
+		}
+		config.Password = current.Password
+		return connection, nil
+	}
+}
+
+// disableTransactionTimeoutSQL is not a startup parameter, because the setting exists only from PostgreSQL 17 on.
+const disableTransactionTimeoutSQL = `
+	SELECT set_config('transaction_timeout', '0', false) WHERE current_setting('transaction_timeout', true) <> '0';`
 
 // PrepareSession makes the settings that cannot be startup parameters. RESET ALL undoes them.
 func PrepareSession(ctx context.Context, connection *pgconn.PgConn) error {
-	// check reports a role that lacks the privilege.
-	if err := connection.Exec(ctx, prepareSessionSQL).Close(); err != nil && GetSQLState(err) != pgerrcode.InsufficientPrivilege {
+	// The replica role keeps the application's event triggers from firing for lagproof's DDL. check reports a role
+	// that lacks the privilege.
+	err := connection.Exec(ctx, disableTransactionTimeoutSQL+"SET session_replication_role = replica").Close()
+	if err != nil && GetSQLState(err) != pgerrcode.InsufficientPrivilege {
 		return err
 	}
 	return AllowAnyBytes(ctx, connection)
