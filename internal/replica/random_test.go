@@ -1,12 +1,10 @@
 package replica_test
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -126,40 +124,10 @@ func TestCopyConvergesUnderRandomWritesAndRestarts(t *testing.T) {
 	}
 }
 
-// With one writer, the source's states form a sequence. Each snapshot of the replica must show one of them,
-// the same one for the same position, and never an earlier one for a later position.
 func TestEverySnapshotIsAPrefixOfTheLog(t *testing.T) {
 	t.Parallel()
 	cluster := newTestCluster(t, 1, randomSchemaSQL)
 	cluster.Config.Apply.BatchSize = 30
-	cluster.startMigration()
-	target := cluster.targets[0]
-	cluster.waitForCheckpoint(control.StateStreaming)
-	cluster.setPaused(true)
-
-	source, writeTransaction := pgtest.Connect(t, cluster.source.DSN()), cluster.newRandomWriter(7)
-	var sourceDigests []string
-	for range 600 {
-		var digest string
-		require.NoError(t, source.QueryRow(t.Context(), digestQuery).Scan(&digest))
-		sourceDigests = append(sourceDigests, digest)
-		require.NoError(t, writeTransaction())
-	}
-	sourceDigests = append(sourceDigests, pgtest.QueryValue[string](t, cluster.source.DSN(), digestQuery))
-	endPosition := cluster.emitMarker(control.NewMarker(change.MarkerCheckpoint, nil))
-	require.Equal(t, sourceDigests[0], pgtest.QueryValue[string](t, target.DSN(), digestQuery), "a paused applier must not write")
-
-	reader := pgtest.Connect(t, target.DSN())
-	cluster.setPaused(false)
-	digestByPosition := map[change.Position]string{}
-	for position := change.Position(0); position < endPosition; {
-		var digest string
-		require.NoError(t, reader.QueryRow(t.Context(), digestQuery+", position FROM lagproof.position").Scan(&digest, &position))
-		require.Contains(t, sourceDigests, digest, "position %d", position)
-		sourceDigests = sourceDigests[slices.Index(sourceDigests, digest):]
-		require.Equal(t, cmp.Or(digestByPosition[position], digest), digest, "position %d", position)
-		digestByPosition[position] = digest
-	}
-	require.Positive(t, target.service.GetStatus().FallbackCount)
-	cluster.requireExactReplication()
+	cluster.requirePrefixSnapshots(digestQuery, 600, cluster.newRandomWriter(7))
+	require.Positive(t, cluster.targets[0].service.GetStatus().FallbackCount)
 }

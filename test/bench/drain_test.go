@@ -63,7 +63,7 @@ func (f *fixture) vacuumTables(dsns []string) {
 	var group sync.WaitGroup
 	for _, dsn := range dsns {
 		group.Go(func() {
-			pgtest.Exec(f.b, dsn, "VACUUM (ANALYZE) account")
+			pgtest.Exec(f.b, dsn, "VACUUM (ANALYZE)")
 			pgtest.Exec(f.b, dsn, "CHECKPOINT")
 		})
 	}

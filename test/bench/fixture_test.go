@@ -87,6 +87,10 @@ func newFixture(b *testing.B, data dataSet) *fixture {
 		VACUUM (FREEZE, ANALYZE) account;
 		CREATE PUBLICATION baseline FOR TABLE account;
 		CHECKPOINT;`, data.getPayloadSQL(), data.rowCount, data.getIndexSQL())
+	return startFixture(b, data, initSQL)
+}
+
+func startFixture(b *testing.B, data dataSet, initSQL string) *fixture {
 	b.ReportMetric(0, "ns/op")
 	f := &fixture{b: b, data: data, clientCount: defaultClientCount}
 	if usesSeparateHosts() {
@@ -100,7 +104,7 @@ func newFixture(b *testing.B, data dataSet) *fixture {
 
 func startLocalCluster(b *testing.B, initSQL, sharedBuffers string) *harness.Cluster {
 	options := harness.Options{Settings: []string{"repair.mode=manual"}, InitSQL: initSQL}
-	for _, setting := range []string{"shared_buffers=" + sharedBuffers, "max_wal_size=4GB", "checkpoint_timeout=30min"} {
+	for _, setting := range []string{"shared_buffers=" + sharedBuffers, "max_wal_size=4GB", "checkpoint_timeout=30min", "max_locks_per_transaction=1024"} {
 		options.Arguments = append(options.Arguments, "--postgres-setting", setting)
 	}
 	return harness.Start(b, options)

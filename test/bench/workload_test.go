@@ -1,0 +1,195 @@
+package bench
+
+import (
+	"flag"
+	"fmt"
+	"net/url"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"lagproof.dev/lagproof/internal/devcluster"
+	"lagproof.dev/lagproof/internal/pgtest"
+	"lagproof.dev/lagproof/internal/postgres"
+	"lagproof.dev/lagproof/test/harness"
+	"lagproof.dev/lagproof/test/workloadgen"
+)
+
+var (
+	firstSeed    = flag.Uint64("first-seed", 1, "the seed of the first generated workload")
+	seedCount    = flag.Uint64("seeds", 30, "the number of generated workloads")
+	skipBaseline = flag.Bool("skip-baseline", false, "do not time the subscription in Workload")
+)
+
+const backlogClientCount = 16
+
+// application fills schema public of an empty source, and later writes a backlog to it.
+type application struct {
+	name                string
+	setUp, writeBacklog func(f *fixture)
+}
+
+// BenchmarkWorkload is BenchmarkDrain for applications that nobody tuned for. One cluster serves all of them.
+func BenchmarkWorkload(b *testing.B) {
+	workloads := []application{newPgbenchWorkload(), newTPCCWorkload()}
+	for _, profile := range workloadgen.NamedProfiles {
+		workloads = append(workloads, newGeneratedWorkload(profile))
+	}
+	for offset := range *seedCount {
+		workloads = append(workloads, newGeneratedWorkload(workloadgen.NewProfile(*firstSeed+offset)))
+	}
+	shared := startFixture(b, dataSet{}, "CREATE SCHEMA bench; CREATE TABLE bench.backlog_end (id integer PRIMARY KEY);")
+	shared.migrate()
+	var ratios []float64
+	for _, next := range workloads {
+		b.Run(next.name, func(b *testing.B) {
+			f := *shared
+			f.b = b
+			ratios = append(ratios, f.measureWorkload(next))
+		})
+	}
+	if slices.Sort(ratios); len(ratios) > 0 {
+		fmt.Printf("%d workloads: worst %.2fx, median %.2fx, best %.2fx\n", len(ratios), ratios[0], ratios[len(ratios)/2], ratios[len(ratios)-1])
+	}
+}
+
+// measureWorkload returns the speed relative to the subscription.
+func (f *fixture) measureWorkload(measured application) float64 {
+	f.b.ReportMetric(0, "ns/op")
+	defer f.execute("DROP SCHEMA public CASCADE; CREATE SCHEMA public; DELETE FROM bench.backlog_end")
+	f.b.ReportMetric(measureSeconds(func() {
+		measured.setUp(f)
+		f.verify()
+	}), "set-up-s")
+	otherDSNs := []string{}
+	baseline := subscription{f: f}
+	if !*skipBaseline {
+		baseline = f.cloneToSubscription()
+		defer baseline.drop()
+		otherDSNs = append(otherDSNs, baseline.dsn)
+	}
+	f.vacuumTables(slices.Concat(otherDSNs, f.getReplicaDSNs(), []string{f.sourceDSN}))
+	f.verify()
+
+	startPosition := f.getPosition()
+	f.MustRun("pause")
+	measured.writeBacklog(f)
+	endLSN := pgtest.QueryValue[string](f.b, f.sourceDSN, "INSERT INTO bench.backlog_end VALUES (0) RETURNING pg_current_wal_insert_lsn()::text")
+	pollUntil(func() bool {
+		return pgtest.QueryValue[bool](f.b, f.sourceDSN, "SELECT bool_or(confirmed_flush_lsn >= "+postgres.QuoteLiteral(endLSN)+
+			") FROM pg_replication_slots WHERE starts_with(slot_name, 'lagproof_log')")
+	})
+	changeCount := float64(f.getPosition() - startPosition)
+	seconds := measureFromIdle(func() {
+		f.MustRun("resume")
+		f.verify()
+	})
+	f.b.ReportMetric(changeCount/seconds, "verified-changes/s")
+	var baselineSeconds float64
+	if !*skipBaseline {
+		baselineSeconds = measureFromIdle(func() {
+			baseline.runAndWait("ALTER SUBSCRIPTION baseline ENABLE", "EXISTS (SELECT FROM bench.backlog_end)")
+		})
+		f.b.ReportMetric(changeCount/baselineSeconds, "builtin-changes/s")
+		f.b.ReportMetric(baselineSeconds/seconds, "x-builtin")
+	}
+	f.requireIdentical()
+	return baselineSeconds / seconds
+}
+
+func (f *fixture) execute(sql string) { pgtest.Exec(f.b, f.sourceDSN, sql) }
+
+func (f *fixture) runPostgresProgram(name string, arguments ...string) {
+	harness.RunProgram(f.b.Context(), harness.FindPostgresProgram(f.b, name), arguments...).RequireExit(f.b, 0)
+}
+
+// cloneToSubscription returns a disabled subscription that holds the rows of the idle source.
+func (f *fixture) cloneToSubscription() subscription {
+	baseline := subscription{f: f, dsn: f.createBaselineDatabase("baseline")}
+	dumpPath := filepath.Join(f.b.TempDir(), "dump")
+	f.runPostgresProgram("pg_dump", "--format=directory", "--compress=0", "--jobs=4", "--schema=public", "--schema=bench", "--file="+dumpPath, f.sourceDSN)
+	// The fence triggers need their function, and do not fire for a subscription.
+	pgtest.Exec(f.b, baseline.dsn, `DROP SCHEMA public; CREATE SCHEMA lagproof;
+		CREATE FUNCTION lagproof.enforce_fence() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END'`)
+	f.runPostgresProgram("pg_restore", "--jobs=4", "--no-publications", "--exit-on-error", "--dbname="+baseline.dsn, dumpPath)
+	pgtest.Exec(f.b, baseline.dsn, "DROP SCHEMA lagproof CASCADE")
+	f.execute("CREATE PUBLICATION baseline FOR TABLES IN SCHEMA public, bench")
+	pgtest.Exec(f.b, baseline.dsn, "CREATE SUBSCRIPTION baseline CONNECTION "+postgres.QuoteLiteral(f.sourceDSN)+
+		" PUBLICATION baseline WITH (copy_data = false, enabled = false)")
+	return baseline
+}
+
+func (s subscription) drop() {
+	pgtest.Exec(s.f.b, s.dsn, "DROP SUBSCRIPTION baseline")
+	pgtest.Exec(s.f.b, s.f.GetDSN(0, baselineSite), "DROP DATABASE baseline WITH (FORCE)")
+	s.f.execute("DROP PUBLICATION baseline")
+}
+
+func newGeneratedWorkload(profile workloadgen.Profile) application {
+	return application{
+		name: profile.Name,
+		setUp: func(f *fixture) {
+			f.b.Log(profile)
+			conn := pgtest.Connect(f.b, f.sourceDSN)
+			for _, statement := range append([]string{"SET synchronous_commit = off"}, profile.ListSetUpStatements()...) {
+				_, err := conn.Exec(f.b.Context(), statement)
+				require.NoError(f.b, err, statement)
+			}
+		},
+		writeBacklog: func(f *fixture) {
+			var clients []*workloadgen.Client
+			for index := range backlogClientCount {
+				clients = append(clients, profile.NewClient(index, backlogClientCount))
+			}
+			require.NoError(f.b, workloadgen.WriteChanges(f.b.Context(), f.sourceDSN, clients, scaleCount(profile.ChangeCount)))
+		},
+	}
+}
+
+// newPgbenchWorkload runs the built-in TPC-B script, whose history table has no key.
+func newPgbenchWorkload() application {
+	return application{
+		name: "pgbench",
+		setUp: func(f *fixture) {
+			f.runPostgresProgram("pgbench", "--initialize", "--init-steps=dtpG", "--scale=20", f.sourceDSN)
+			f.execute("ALTER TABLE pgbench_history REPLICA IDENTITY FULL")
+		},
+		writeBacklog: func(f *fixture) {
+			f.runPostgresProgram("pgbench", "--no-vacuum", "--protocol=prepared", fmt.Sprint("--client=", backlogClientCount), "--jobs=4",
+				fmt.Sprint("--transactions=", scaleCount(200_000)/backlogClientCount), f.sourceDSN+"&options=-csynchronous_commit%3Doff")
+		},
+	}
+}
+
+// newTPCCWorkload needs go-tpc, with its PostgreSQL driver, in PATH.
+func newTPCCWorkload() application {
+	runTPCC := func(f *fixture, arguments ...string) {
+		path, err := exec.LookPath("go-tpc")
+		if err != nil {
+			f.b.Skip("go-tpc is not in PATH")
+		}
+		// The first of the connection string's hosts is the primary.
+		source, err := url.Parse(f.sourceDSN)
+		require.NoError(f.b, err)
+		firstAddress, _, _ := strings.Cut(source.Host, ",")
+		host, port, _ := strings.Cut(firstAddress, ":")
+		password, _ := source.User.Password()
+		harness.RunProgram(f.b.Context(), path, append([]string{
+			"tpcc", "--driver=postgres", "--host=" + host, "--port=" + port, "--user=" + source.User.Username(), "--password=" + password,
+			"--db=" + devcluster.Database, "--conn-params=sslmode=disable&synchronous_commit=off",
+			fmt.Sprint("--warehouses=", max(1, scaleCount(20))), fmt.Sprint("--threads=", backlogClientCount),
+		}, arguments...)...).RequireExit(f.b, 0)
+	}
+	return application{
+		name: "tpcc",
+		setUp: func(f *fixture) {
+			runTPCC(f, "prepare", "--no-check")
+			f.execute("ALTER TABLE history REPLICA IDENTITY FULL")
+		},
+		writeBacklog: func(f *fixture) { runTPCC(f, "run", fmt.Sprint("--count=", scaleCount(48_000)/backlogClientCount)) },
+	}
+}
