@@ -10,6 +10,7 @@ import (
 	"fmt"
 
 	"lagproof.dev/lagproof/internal/change"
+	"lagproof.dev/lagproof/internal/migrations"
 	"lagproof.dev/lagproof/internal/postgres"
 )
 
@@ -21,7 +22,8 @@ const (
 	PublicationPattern = `^lagproof(_[0-9]+)?$`
 )
 
-// formatVersion is the value of lagproof.format.version that this release reads and writes.
+// formatVersion is the value of lagproof.format.version that this release reads and writes. Only a migration
+// with which an earlier release cannot work raises it.
 const formatVersion = 1
 
 // The control tables. Capture turns an insert into MarkerTable into a change.Marker and drops its delete.
@@ -35,10 +37,10 @@ var installSQL string
 
 // GetInstallSQL returns the idempotent script that Install runs.
 func GetInstallSQL(initialState State) string {
-	return installSQL + "INSERT INTO lagproof.position (state) VALUES (" + postgres.QuoteLiteral(string(initialState)) + ") ON CONFLICT DO NOTHING;\n"
+	return migrations.BuildSQL() + installSQL + "INSERT INTO lagproof.position (state) VALUES (" + postgres.QuoteLiteral(string(initialState)) + ") ON CONFLICT DO NOTHING;\n"
 }
 
-// Install creates the control tables if they are missing. initialState is StatePrimary or StateCopying.
+// Install applies the migrations of schema lagproof. initialState is StatePrimary or StateCopying.
 func Install(ctx context.Context, querier postgres.Querier, initialState State) error {
 	if _, err := querier.Exec(ctx, GetInstallSQL(initialState)); err != nil {
 		return fmt.Errorf("create control tables: %w", err)

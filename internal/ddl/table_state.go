@@ -56,9 +56,7 @@ func LoadTableStates(ctx context.Context, querier postgres.Querier, exclusions [
 
 // buildTableStatesFunction returns the definition of the SQL function that corresponds to LoadTableStates.
 func buildTableStatesFunction() string {
-	return `CREATE TABLE IF NOT EXISTS lagproof.excluded_table (qualified_name text PRIMARY KEY);
-
--- Returns an identifier in the form that schema.exclude uses.
+	return `-- Returns an identifier in the form that schema.exclude uses.
 CREATE OR REPLACE FUNCTION lagproof.format_identifier(identifier name)
 RETURNS text LANGUAGE sql IMMUTABLE AS $function$
     SELECT CASE WHEN identifier ~ '^[a-z_][a-z0-9_]*$' THEN identifier::text ELSE quote_ident(identifier) END

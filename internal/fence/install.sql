@@ -1,22 +1,3 @@
--- lagproof.accepted_epoch holds the epoch of an open fence, 0 on a replica or held primary and -1 while closed.
--- A sequence read ignores snapshots and holds ROW EXCLUSIVE until the transaction ends.
-CREATE SEQUENCE IF NOT EXISTS lagproof.accepted_epoch MINVALUE -1;
-
--- lagproof.unstamped_write has a value only on the original source, which accepts unstamped writes:
--- the Unix time of the latest one in the high 32 bits and its backend PID in the low 32 bits.
-CREATE SEQUENCE IF NOT EXISTS lagproof.unstamped_write MINVALUE -9223372036854775808;
-
-CREATE TABLE IF NOT EXISTS lagproof.fence (
-    is_singleton boolean PRIMARY KEY DEFAULT true CHECK (is_singleton),
-    mode text NOT NULL CHECK (mode IN ('open', 'closed', 'replica', 'held')),
-    epoch bigint NOT NULL CHECK (epoch > 0 OR mode = 'replica'),
-    attempt bigint NOT NULL DEFAULT 0,
-    phase text NOT NULL DEFAULT '',
-    final_position bigint NOT NULL DEFAULT 0,
-    generation bigint NOT NULL DEFAULT 0
-) WITH (vacuum_truncate = false);
-GRANT SELECT ON lagproof.fence TO PUBLIC;
-
 -- check_fence raises SQLSTATE 25006 unless the session may write.
 CREATE OR REPLACE FUNCTION lagproof.check_fence()
 RETURNS void LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$

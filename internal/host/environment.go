@@ -3,10 +3,12 @@
 package host
 
 import (
+	"context"
 	"fmt"
 	"log/slog"
 	"path/filepath"
 
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"lagproof.dev/lagproof/internal/config"
@@ -29,6 +31,8 @@ type Environment struct {
 	Client   *rpc.Client
 	// Dial applies the routes of the node's site.
 	Dial rpc.DialFunc
+	// PrepareConnection is the postgres.Database.Prepare of GetDatabase. An agent upgrades schema lagproof with it.
+	PrepareConnection func(context.Context, *pgconn.PgConn) error
 }
 
 // NewEnvironment loads the node's identity and builds every field except Topology, which the caller sets.
@@ -54,7 +58,7 @@ func NewEnvironment(configuration *config.Config, node config.Node, logger *slog
 // GetDatabase returns the node's own copy. A connection to it refuses any other copy.
 func (e *Environment) GetDatabase() postgres.Database {
 	shard, _ := e.Config.FindShard(e.Node.Shard)
-	return postgres.Database{DSN: shard.Copies[e.Node.Site], ExpectedIdentity: e.GetOwnCopyIdentity()}
+	return postgres.Database{DSN: shard.Copies[e.Node.Site], ExpectedIdentity: e.GetOwnCopyIdentity(), Prepare: e.PrepareConnection}
 }
 
 // GetOwnCopyIdentity returns GetCopyIdentity for the node's own copy.

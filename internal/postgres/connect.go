@@ -101,7 +101,10 @@ func ParsePoolConfig(database Database, component string) (*pgxpool.Config, erro
 		if config.RuntimeParams["replication"] != "" {
 			return connection.Exec(ctx, disableTransactionTimeoutSQL).Close()
 		}
-		return PrepareSession(ctx, connection)
+		if err := PrepareSession(ctx, connection); err != nil || database.Prepare == nil {
+			return err
+		}
+		return database.Prepare(ctx, connection)
 	}
 	primaryHistory.sortHosts(&config.Config)
 	poolConfig.BeforeConnect = func(_ context.Context, config *pgx.ConnConfig) error {

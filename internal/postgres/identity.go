@@ -19,6 +19,8 @@ type Database struct {
 	// ExpectedIdentity, unless it is empty, makes a connection fail with ErrOtherCopy if lagproof.identity exists
 	// and has another value.
 	ExpectedIdentity string
+	// Prepare, unless it is nil, runs on each new connection other than a replication connection. Its error fails the connection.
+	Prepare func(context.Context, *pgconn.PgConn) error
 }
 
 // ReadIdentity returns the value of lagproof.identity, or "" if the database has none.

@@ -14,22 +14,37 @@ import (
 	"lagproof.dev/lagproof/internal/ddl"
 	"lagproof.dev/lagproof/internal/fence"
 	"lagproof.dev/lagproof/internal/host"
+	"lagproof.dev/lagproof/internal/migrations"
 	"lagproof.dev/lagproof/internal/postgres"
 	"lagproof.dev/lagproof/internal/rpc"
 )
 
-//go:embed complete_install.sql
-var completeInstallSQL string
+var (
+	//go:embed publications.sql
+	publicationsSQL string
+	//go:embed complete_install.sql
+	completeInstallSQL string
+)
+
+// buildDefinitionsSQL returns the idempotent script that applies the migrations and defines every function of
+// schema lagproof. state and epoch initialize a new copy, and have no effect on an installed one.
+func buildDefinitionsSQL(state control.State, epoch uint64) string {
+	return strings.Join([]string{
+		control.GetInstallSQL(state),
+		fence.BuildInstallSQL(fence.Options{IsPrimary: state == control.StatePrimary, Epoch: epoch}),
+		ddl.BuildInstallSQL(),
+	}, "\n")
+}
 
 // buildBaseSQL returns the script that creates schema lagproof and the publications. It
 // locks none of the application's tables.
 func buildBaseSQL(environment *host.Environment, state control.State, epoch uint64) string {
 	parts := []string{
-		control.GetInstallSQL(state),
+		buildDefinitionsSQL(state, epoch),
 		control.BuildIdentitySQL(environment.GetOwnCopyIdentity()),
-		fence.BuildInstallSQL(fence.Options{IsPrimary: state == control.StatePrimary, Epoch: epoch}),
-		ddl.BuildInstallSQL(),
+		publicationsSQL,
 		completeInstallSQL,
+		migrations.BuildRecordSQL(getDefinitionsDigest()),
 	}
 	for _, name := range environment.Config.Schema.Exclude {
 		parts = append(parts, "INSERT INTO lagproof.excluded_table VALUES ("+postgres.QuoteLiteral(name)+") ON CONFLICT DO NOTHING;")

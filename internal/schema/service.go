@@ -75,6 +75,7 @@ type storedStatus struct {
 type Service struct {
 	environment *host.Environment
 	status      host.Watched[storedStatus]
+	upgrader    *upgrader
 	// installMutex serializes installation and removal.
 	installMutex sync.Mutex
 
@@ -92,6 +93,8 @@ type Service struct {
 // New registers the endpoints.
 func New(environment *host.Environment) (*Service, error) {
 	s := &Service{environment: environment, equalDefinitions: map[[2]string]bool{}}
+	s.upgrader = &upgrader{environment: environment}
+	environment.PrepareConnection = s.upgrader.upgradeIfOutdated
 	CheckEndpoint.Handle(environment.Server, s.inspectDatabase)
 	handle(s, PlanEndpoint, s.buildPlan)
 	handle(s, InstallEndpoint, s.installPrimary)

@@ -123,15 +123,6 @@ BEGIN
     RETURN statement;
 END $function$;
 
--- Every captured statement that this copy's schema includes, whether it was run here, replayed
--- here or restored with the schema dump.
-CREATE TABLE IF NOT EXISTS lagproof.ddl_history (
-    token uuid PRIMARY KEY,
-    -- Orders the rows. A sequence would change the result of lastval() in the application's session.
-    local_lsn pg_lsn NOT NULL DEFAULT pg_current_wal_insert_lsn(),
-    payload jsonb NOT NULL
-);
-
 CREATE OR REPLACE FUNCTION lagproof.emit_ddl_marker(command_tag text, statement text, session jsonb, resent_oids oid[])
 RETURNS void LANGUAGE plpgsql AS $function$
 DECLARE

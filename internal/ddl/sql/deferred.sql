@@ -3,18 +3,6 @@
 -- NOT VALID check and not-null constraints, which old rows can violate; and check constraints that call
 -- user code or read the clock or a setting, whose result can differ from the one that the primary got.
 
--- Statements of stage 1 build one index each and can run in parallel. The other stages run in
--- (stage, id) order. root_oid is the table, or the root of its partition tree. referenced_root_oid is
--- the same for the table that a foreign key references, and otherwise 0.
-CREATE TABLE IF NOT EXISTS lagproof.deferred_statement (
-    id bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY,
-    stage integer NOT NULL,
-    root_oid oid NOT NULL,
-    referenced_root_oid oid NOT NULL,
-    object_name text NOT NULL,
-    statement text NOT NULL
-);
-
 -- Reports whether statement may refer to the identifier object_name. False positives are harmless.
 CREATE OR REPLACE FUNCTION lagproof.mentions_name(statement text, object_name text)
 RETURNS boolean LANGUAGE sql IMMUTABLE AS $function$

@@ -1,12 +1,6 @@
 -- pg_dump's script, and from PostgreSQL 17 on every index build, ANALYZE and REFRESH, runs with none of the
 -- application's schemas in search_path. A function that needs them is pinned: it gets a SET search_path clause.
 
-CREATE TABLE IF NOT EXISTS lagproof.pinned_function (
-    function_oid oid PRIMARY KEY,
-    -- The element of pg_proc.proconfig, which the application can have replaced since.
-    setting text NOT NULL
-);
-
 -- Returns the functions whose body is resolved when it runs, and to which the application gave no search_path.
 CREATE OR REPLACE FUNCTION lagproof.list_pinnable_functions()
 RETURNS TABLE (function_oid oid, is_pinned boolean) LANGUAGE sql STABLE AS $function$

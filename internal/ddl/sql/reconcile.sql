@@ -1,12 +1,5 @@
 -- Keeps every migrated table fenced, published and equipped with a replica identity.
 
--- The replica identities that lagproof changed, so that uninstall can restore them.
-CREATE TABLE IF NOT EXISTS lagproof.replica_identity (
-    table_oid oid PRIMARY KEY,
-    original_clause text NOT NULL,
-    installed_identity "char" NOT NULL
-);
-
 CREATE OR REPLACE FUNCTION lagproof.reconcile_replica_identity(relation_oid oid)
 RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan AS $function$
 DECLARE

@@ -1,25 +1,5 @@
 -- Runs captured statements on a replica.
 
--- The captured statements that failed on this copy. Each row blocks cutover.
-CREATE TABLE IF NOT EXISTS lagproof.ddl_failure (
-    id bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY,
-    error text NOT NULL,
-    payload jsonb NOT NULL
-);
-
--- The roles that lagproof created on this server (is_copied), and those that existed before the
--- schema was restored, which lagproof never alters.
-CREATE TABLE IF NOT EXISTS lagproof.role_origin (
-    role_name name PRIMARY KEY,
-    is_copied boolean NOT NULL
-);
-
--- How to remove each setting, grant and membership that this copy has adopted from the primary.
-CREATE TABLE IF NOT EXISTS lagproof.adopted_access (
-    primary_site text NOT NULL,
-    undo_statement text NOT NULL
-);
-
 -- Creates a role without attributes unless it exists. Role synchronization sets the attributes.
 CREATE OR REPLACE FUNCTION lagproof.create_missing_role(new_role_name name)
 RETURNS void LANGUAGE plpgsql AS $function$
@@ -149,13 +129,6 @@ BEGIN
         SELECT unnest(new_missing_values) EXCEPT SELECT to_jsonb(own) FROM lagproof.list_missing_values() AS own WHERE new_missing_values <> '{}'
     ) AS differing (missing);
 END $function$;
-
--- One row on a target. is_loading is true while the tables hold only part of their rows.
-CREATE TABLE IF NOT EXISTS lagproof.schema_restore (
-    dump_snapshot text NOT NULL,
-    is_loading boolean NOT NULL DEFAULT true,
-    is_finished boolean NOT NULL DEFAULT false
-);
 
 -- Forgets the failed creation of a constraint or index that statement drops with IF EXISTS, so that
 -- the retry after the initial copy does not create it.

@@ -1,10 +1,3 @@
--- The materialized views of a replica that may have been computed from missing or wrong rows. Each row blocks cutover.
-CREATE TABLE IF NOT EXISTS lagproof.stale_view (
-    view_oid oid NOT NULL,
-    refresh_after timestamptz NOT NULL DEFAULT now(),
-    has_failed boolean NOT NULL DEFAULT false
-);
-
 -- Marks the populated views that can read a table whose rows a repair changes. The delay lets one refresh
 -- follow many batches.
 CREATE OR REPLACE FUNCTION lagproof.mark_dependent_views(relation regclass)

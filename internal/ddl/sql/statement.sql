@@ -156,11 +156,6 @@ BEGIN
     SELECT NULL, NULL, NULL INTO statement, keywords, end_offset;
 END $function$;
 
--- currval of this sequence is a session variable that, unlike a setting, survives a ROLLBACK inside
--- the query string. Its high 32 bits identify the query string and its low 31 bits hold the offset.
--- It is logged because an unlogged sequence was unreadable on a promoted PostgreSQL 15 standby.
-CREATE SEQUENCE IF NOT EXISTS lagproof.statement_cursor MINVALUE 0;
-
 -- Returns the next DDL statement of the client's query string, or NULL if it does not correspond to
 -- command_tag. It must be called exactly once for each such statement of a multi-statement string.
 CREATE OR REPLACE FUNCTION lagproof.consume_client_statement(command_tag text, has_standard_strings boolean)

@@ -1,0 +1,102 @@
+package schema
+
+import (
+	"context"
+	"crypto/sha256"
+	_ "embed"
+	"errors"
+	"fmt"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"lagproof.dev/lagproof/internal/control"
+	"lagproof.dev/lagproof/internal/ddl"
+	"lagproof.dev/lagproof/internal/host"
+	"lagproof.dev/lagproof/internal/migrations"
+)
+
+// upgradeTimeout bounds one attempt, which does not end with the timeout of the connection that started it.
+const upgradeTimeout = 30 * time.Second
+
+var (
+	//go:embed upgrade_begin.sql
+	upgradeBeginSQL string
+	//go:embed upgrade_end.sql
+	upgradeEndSQL string
+)
+
+// getUpgradeSQL returns the script that gives an installed copy, in any state, this release's objects.
+var getUpgradeSQL = sync.OnceValue(func() string {
+	return strings.Join([]string{
+		upgradeBeginSQL,
+		buildDefinitionsSQL(control.StateCopying, 0),
+		completeInstallSQL,
+		strings.Replace(upgradeEndSQL, "{{create_triggers}}", ddl.CreateTriggersSQL, 1),
+	}, "\n")
+})
+
+var getDefinitionsDigest = sync.OnceValue(func() string { return fmt.Sprintf("%x", sha256.Sum256([]byte(getUpgradeSQL()))) })
+
+// upgrader inspects every new connection of an agent, so that no service uses an outdated schema lagproof, not
+// even after a failover to a standby that lacks the upgrade.
+type upgrader struct {
+	environment *host.Environment
+	// installedVersion is the schema version that the latest connection found.
+	installedVersion atomic.Int64
+
+	// mutex guards the fields below, which space the attempts that make the application wait for a lock.
+	mutex     sync.Mutex
+	lastError error
+	retryTime time.Time
+}
+
+func (u *upgrader) upgradeIfOutdated(ctx context.Context, connection *pgconn.PgConn) error {
+	if isOutdated, err := u.checkOutdated(ctx, connection); !isOutdated {
+		return err
+	}
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	if time.Now().Before(u.retryTime) {
+		return u.lastError
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), upgradeTimeout)
+	defer cancel()
+	if err := u.upgradeSchema(ctx, connection); err != nil {
+		u.lastError = fmt.Errorf("upgrade schema lagproof: %w", err)
+		u.retryTime = time.Now().Add(retryDelayFactor * u.environment.Config.Schema.LockTimeout)
+		return u.lastError
+	}
+	_, err := u.checkOutdated(ctx, connection)
+	return err
+}
+
+func (u *upgrader) checkOutdated(ctx context.Context, connection *pgconn.PgConn) (bool, error) {
+	installation, err := migrations.Load(ctx, connection)
+	if err != nil {
+		return false, err
+	}
+	u.installedVersion.Store(int64(installation.GetVersion()))
+	return installation.NeedsUpgrade(getDefinitionsDigest()), nil
+}
+
+// upgradeSchema leaves its transaction open after an error, upon which the connection is closed.
+func (u *upgrader) upgradeSchema(ctx context.Context, connection *pgconn.PgConn) error {
+	// The lock excludes only another upgrade. An upgrade that a failover loses is repeated, so it does not wait for a standby.
+	err := connection.Exec(ctx, fmt.Sprintf(`BEGIN; SET LOCAL synchronous_commit = local; SET LOCAL lock_timeout = '%dms';
+		LOCK TABLE lagproof.format IN SHARE UPDATE EXCLUSIVE MODE`, max(u.environment.Config.Schema.LockTimeout.Milliseconds(), 1))).Close()
+	if err != nil {
+		return err
+	}
+	if isOutdated, err := u.checkOutdated(ctx, connection); !isOutdated {
+		return errors.Join(err, connection.Exec(ctx, "ROLLBACK").Close())
+	}
+	if err := connection.Exec(ctx, getUpgradeSQL()+migrations.BuildRecordSQL(getDefinitionsDigest())+"COMMIT").Close(); err != nil {
+		return err
+	}
+	u.environment.Logger.Info("upgraded schema lagproof", "previous_version", u.installedVersion.Load())
+	return nil
+}
