@@ -109,7 +109,9 @@ func (t *exclusiveTransaction) replayDDL(payload []byte) error {
 	if err := t.flushPending(); err != nil {
 		return err
 	}
-	var command struct{ Tag string }
+	var command struct {
+		Tag string `json:"tag"`
+	}
 	if json.Unmarshal(payload, &command) == nil && slices.Contains(snapshotUnsafeTags, command.Tag) {
 		if err := t.hidePosition(); err != nil {
 			return err

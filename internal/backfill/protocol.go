@@ -35,8 +35,8 @@ const codeRelayFailed rpc.Code = "relay_failed"
 
 // chunkID orders chunks as every target requests them.
 type chunkID struct {
-	Table change.TableName
-	Index int64
+	Table change.TableName `json:"Table"`
+	Index int64            `json:"Index"`
 }
 
 func (id chunkID) compare(other chunkID) int {
@@ -45,50 +45,50 @@ func (id chunkID) compare(other chunkID) int {
 
 // memberReport tells the relay which chunks a target is going to request: Pending, and those after Cursor.
 type memberReport struct {
-	Site string
+	Site string `json:"Site"`
 	// Sequence orders the reports of a site, which travel on several connections.
-	Sequence int64
-	Cursor   chunkID
-	Pending  []chunkID
+	Sequence int64     `json:"Sequence"`
+	Cursor   chunkID   `json:"Cursor"`
+	Pending  []chunkID `json:"Pending"`
 	// IsCursorAtEnd is true if the target lacks no chunk after Cursor.
-	IsCursorAtEnd bool
+	IsCursorAtEnd bool `json:"IsCursorAtEnd"`
 	// IsIdle is true while the target is paused or bypasses the relay.
-	IsIdle bool
+	IsIdle bool `json:"IsIdle"`
 }
 
 type relayReadRequest struct {
-	Read   readRequest
-	Report memberReport
+	Read   readRequest  `json:"Read"`
+	Report memberReport `json:"Report"`
 }
 
 // barrier is a marker that the donor emitted on request.
 type barrier struct {
-	Generation uint64
-	Position   change.Position
+	Generation uint64          `json:"Generation"`
+	Position   change.Position `json:"Position"`
 	// Tables were read before the marker, so the DDL that they reflect precedes Position.
-	Tables []sourceTable
+	Tables []sourceTable `json:"Tables"`
 	// Snapshot was taken after the marker.
-	Snapshot snapshot.Snapshot
+	Snapshot snapshot.Snapshot `json:"Snapshot"`
 }
 
 // sourceTable describes a table of the primary.
 type sourceTable struct {
-	Name change.TableName
+	Name change.TableName `json:"Name"`
 	// Version changes with any DDL that changes the meaning of the table's rows.
-	Version           string
-	EstimatedRowCount int64
-	SizeBytes         int64
+	Version           string `json:"Version"`
+	EstimatedRowCount int64  `json:"EstimatedRowCount"`
+	SizeBytes         int64  `json:"SizeBytes"`
 	// HasCompressibleIndex is that of the primary's catalog.Table, which also has the deferred indexes.
-	HasCompressibleIndex bool
+	HasCompressibleIndex bool `json:"HasCompressibleIndex"`
 }
 
 // planRequest asks for the next ranges to load of Range. For a bounded Range those are up to chunksPerPlan
 // consecutive ranges of RowCount rows from its start. For an unbounded one it is the part after its last row.
 type planRequest struct {
-	Table    *catalog.Table
-	Version  string
-	Range    snapshot.Range
-	RowCount int
+	Table    *catalog.Table `json:"Table"`
+	Version  string         `json:"Version"`
+	Range    snapshot.Range `json:"Range"`
+	RowCount int            `json:"RowCount"`
 }
 
 // collectRanges calls planRange on the unplanned rest of the request's Range until the response is complete
@@ -112,12 +112,12 @@ const chunksPerPlan = 4
 
 // readRequest asks for Range as COPY data in Format or, if Keys is set, for those rows as consecutive change.Tuples.
 type readRequest struct {
-	Table      *catalog.Table
-	Version    string
-	ChunkIndex int64
-	Range      snapshot.Range
-	Format     snapshot.CopyFormat
-	Keys       []snapshot.Key
+	Table      *catalog.Table      `json:"Table"`
+	Version    string              `json:"Version"`
+	ChunkIndex int64               `json:"ChunkIndex"`
+	Range      snapshot.Range      `json:"Range"`
+	Format     snapshot.CopyFormat `json:"Format"`
+	Keys       []snapshot.Key      `json:"Keys"`
 }
 
 func (r readRequest) getChunkID() chunkID {

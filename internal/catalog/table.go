@@ -44,30 +44,30 @@ type UniqueIndex struct {
 // Table is a logged table that stores rows: an ordinary table or a leaf partition. It can have
 // inheritance children, so statements must use ONLY.
 type Table struct {
-	Name change.TableName
-	OID  uint32
+	Name change.TableName `json:"Name"`
+	OID  uint32           `json:"OID"`
 	// Columns are in attribute order, which can differ between copies for an inheritance child.
-	Columns []Column
+	Columns []Column `json:"Columns"`
 	// KeyColumns names the columns of the replica identity index, in index order. Under REPLICA
 	// IDENTITY FULL it names those of the primary key, unless that is deferrable or has a generated
 	// column. It is empty for a table without a key.
-	KeyColumns      []string
-	HasFullIdentity bool
+	KeyColumns      []string `json:"KeyColumns"`
+	HasFullIdentity bool     `json:"HasFullIdentity"`
 	// HasCanonicalKey is true if equal keys are known to have the same text, unlike 1.0 and 1.00, or if there is no key.
-	HasCanonicalKey bool
-	UniqueIndexes   []UniqueIndex
+	HasCanonicalKey bool          `json:"HasCanonicalKey"`
+	UniqueIndexes   []UniqueIndex `json:"UniqueIndexes"`
 	// HasCompressibleIndex is true if an index can hold a compressed value. One that fits an index entry
 	// under the primary's compression method can exceed it under another.
-	HasCompressibleIndex bool
+	HasCompressibleIndex bool `json:"HasCompressibleIndex"`
 	// HasUserCode is true if a constraint, index, domain, generated column or partition key calls a function that
 	// is not in C. Every statement on such a table, even a SELECT, must go through tablesql.FormatOwnerQuery.
-	HasUserCode bool
+	HasUserCode bool `json:"HasUserCode"`
 	// EstimatedRowCount is the planner's estimate, which is 0 before the first ANALYZE.
-	EstimatedRowCount int64
+	EstimatedRowCount int64 `json:"EstimatedRowCount"`
 	// SizeBytes (with TOAST, without indexes) and PageCount (of the heap) are exact after
 	// MeasureSizes, and otherwise the planner's estimates.
-	SizeBytes int64
-	PageCount int64
+	SizeBytes int64 `json:"SizeBytes"`
+	PageCount int64 `json:"PageCount"`
 }
 
 // FindColumn returns the column with the given name.

@@ -32,20 +32,20 @@ const (
 
 // swapRequest stores State if the stored revision is State.Revision-1. Token identifies a repeated request.
 type swapRequest struct {
-	State topology.State
-	Token string
+	State topology.State `json:"State"`
+	Token string         `json:"Token"`
 }
 
 // swapResponse carries the stored state, whether or not it was swapped.
 type swapResponse struct {
-	IsSwapped bool
-	State     topology.State
+	IsSwapped bool           `json:"IsSwapped"`
+	State     topology.State `json:"State"`
 }
 
 type listRequest struct {
-	Prefix   string
-	AfterKey string
-	Limit    int
+	Prefix   string `json:"Prefix"`
+	AfterKey string `json:"AfterKey"`
+	Limit    int    `json:"Limit"`
 }
 
 // SelectMembers returns the nodes that are etcd members while sites take part: their coordinator

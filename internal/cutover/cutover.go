@@ -43,38 +43,41 @@ const (
 // attemptRequest identifies an attempt, which begins in Epoch.
 type attemptRequest struct {
 	topology.Cutover
-	Epoch uint64
+	Epoch uint64 `json:"Epoch"`
 }
 
 // closeResponse is the state of a closed source.
 type closeResponse struct {
-	FinalPosition change.Position
+	FinalPosition change.Position `json:"FinalPosition"`
 	// Sequences is a compressed []catalog.Sequence, so that a thousand fit into TCP's initial window.
-	Sequences []byte
+	Sequences []byte `json:"Sequences"`
 	// LogDuration and SequencesDuration are concurrent, and follow FenceDuration.
-	FenceDuration, LogDuration, SequencesDuration time.Duration
+	FenceDuration     time.Duration `json:"FenceDuration"`
+	LogDuration       time.Duration `json:"LogDuration"`
+	SequencesDuration time.Duration `json:"SequencesDuration"`
 }
 
 type readyRequest struct {
 	attemptRequest
-	Source closeResponse
+	Source closeResponse `json:"Source"`
 }
 
 type readyResponse struct {
-	LogEnd fence.LogEnd
+	LogEnd fence.LogEnd `json:"LogEnd"`
 	// ApplyDuration is the wait for the final position, which FenceDuration follows.
-	ApplyDuration, FenceDuration time.Duration
+	ApplyDuration time.Duration `json:"ApplyDuration"`
+	FenceDuration time.Duration `json:"FenceDuration"`
 }
 
 // resolution is a state of the fence to which the topology at Revision has been applied.
 type resolution struct {
-	Fence    fence.State
-	Revision int64
+	Fence    fence.State `json:"Fence"`
+	Revision int64       `json:"Revision"`
 	// FenceDuration is that of the latest change of the fence, including its synchronous commit.
-	FenceDuration time.Duration
+	FenceDuration time.Duration `json:"FenceDuration"`
 }
 
 type voteRequest struct {
 	attemptRequest
-	LogEnd fence.LogEnd
+	LogEnd fence.LogEnd `json:"LogEnd"`
 }

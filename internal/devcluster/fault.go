@@ -30,15 +30,15 @@ var faultOperands = map[string]string{
 
 // Fault holds the arguments of `lagproof dev fault`.
 type Fault struct {
-	Kind     string
-	Operands []string
+	Kind     string   `json:"Kind"`
+	Operands []string `json:"Operands"`
 	// Direction limits a link fault to the traffic into ("in") or out of ("out") the site. The default is
 	// "both", except that a delay applies to "in", so that the round trip grows by the stated duration.
-	Direction string
+	Direction string `json:"Direction"`
 	// Peer limits a link fault to the link with one other site.
-	Peer string
+	Peer string `json:"Peer"`
 	// Only limits a node fault to the node's "process" or its "database".
-	Only string
+	Only string `json:"Only"`
 }
 
 func (f Fault) validate() error {

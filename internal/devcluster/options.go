@@ -42,28 +42,28 @@ var (
 // Options describe a cluster.
 type Options struct {
 	// Directory is absolute.
-	Directory  string
-	ShardCount int
+	Directory  string `json:"Directory"`
+	ShardCount int    `json:"ShardCount"`
 	// InitSQLPath is the psql script that fills each source shard; the default is the freight sample schema.
-	InitSQLPath string
+	InitSQLPath string `json:"InitSQLPath"`
 	// Variables are the script's psql variables, as NAME=VALUE.
-	Variables []string
+	Variables []string `json:"Variables"`
 	// ConfigOverrides are assignments for config.Config.Set.
-	ConfigOverrides []string
+	ConfigOverrides []string `json:"ConfigOverrides"`
 	// PostgresSettings have the form [SITE:]NAME=VALUE, and PostgresBinDirectories [SITE:]DIRECTORY.
 	// A later entry overrides an earlier one.
-	PostgresSettings       []string
-	PostgresBinDirectories []string
-	InitdbArguments        []string
+	PostgresSettings       []string `json:"PostgresSettings"`
+	PostgresBinDirectories []string `json:"PostgresBinDirectories"`
+	InitdbArguments        []string `json:"InitdbArguments"`
 	// ShouldRecordHistory keeps every change of every copy readable from HistorySlot, across failovers, and
 	// keeps the disks that ListLostDisks returns.
-	ShouldRecordHistory bool
+	ShouldRecordHistory bool `json:"ShouldRecordHistory"`
 	// ShouldUseTmpfs makes each disk a tmpfs, which can be filled. Only the cluster's processes see its files.
-	ShouldUseTmpfs bool
+	ShouldUseTmpfs bool `json:"ShouldUseTmpfs"`
 	// LogLevel is that of every node.
-	LogLevel slog.Level
+	LogLevel slog.Level `json:"LogLevel"`
 	// OwnerPID, if not zero, is a process whose end stops the cluster.
-	OwnerPID int
+	OwnerPID int `json:"OwnerPID"`
 }
 
 // Validate returns an error that names the first invalid option.

@@ -36,8 +36,8 @@ type supervisorFile struct {
 
 // startEvent is one line of the supervisor's standard output. An event without Progress is the last.
 type startEvent struct {
-	Progress string
-	Error    string
+	Progress string `json:"Progress"`
+	Error    string `json:"Error"`
 }
 
 // Supervise is the body of the process that Up starts. It reads Options from input, reports the start on

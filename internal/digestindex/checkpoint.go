@@ -40,14 +40,14 @@ type Checkpoint struct {
 type storedCheckpoint struct {
 	Checkpoint
 	// NextSegment is the first segment after the checkpoint.
-	NextSegment uint64
+	NextSegment uint64 `json:"NextSegment"`
 	// CatalogReasons has the tables that are pending because of their fingerprint.
-	CatalogReasons []tableReason
+	CatalogReasons []tableReason `json:"CatalogReasons"`
 }
 
 type tableReason struct {
-	Name   change.TableName
-	Reason string
+	Name   change.TableName `json:"Name"`
+	Reason string           `json:"Reason"`
 }
 
 // checkpointList is the part of the checkpoints that is in memory.

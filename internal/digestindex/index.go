@@ -49,39 +49,43 @@ const (
 
 // Cursor is the point of the feed that the index has reached. The index only stores it.
 type Cursor struct {
-	Feed Feed
+	Feed Feed `json:"Feed"`
 	// Transaction is the last complete transaction, in the copy's own WAL.
-	Transaction capture.Cursor
+	Transaction capture.Cursor `json:"Transaction"`
 	// PartialCount is the number of changes of the next transaction, PartialXID, that the index already contains.
-	PartialCount int
-	PartialXID   uint32
+	PartialCount int    `json:"PartialCount"`
+	PartialXID   uint32 `json:"PartialXID"`
 	// Epoch, Generation and Position locate Transaction in the log.
-	Epoch, Generation uint64
-	Position          change.Position
+	Epoch      uint64          `json:"Epoch"`
+	Generation uint64          `json:"Generation"`
+	Position   change.Position `json:"Position"`
 	// IsCheckpoint is true if Transaction ended at a checkpoint, which IsFinal and IsConsistent describe.
-	IsCheckpoint, IsFinal, IsConsistent bool
+	IsCheckpoint bool `json:"IsCheckpoint"`
+	IsFinal      bool `json:"IsFinal"`
+	IsConsistent bool `json:"IsConsistent"`
 }
 
 // state is the stored record that describes the whole index.
 type state struct {
-	Version int
+	Version int `json:"Version"`
 	// SecretDigest detects an index of another migration.
-	SecretDigest rowhash.Digest
-	Cursor       Cursor
-	LastTableID  TableID
+	SecretDigest rowhash.Digest `json:"SecretDigest"`
+	Cursor       Cursor         `json:"Cursor"`
+	LastTableID  TableID        `json:"LastTableID"`
 	// RunNumber is the number of flushes that had rows.
-	RunNumber uint64
+	RunNumber uint64 `json:"RunNumber"`
 	// Segment is the number of the open segment.
-	Segment                          uint64
-	SealedPosition, ReleasedPosition change.Position
+	Segment          uint64          `json:"Segment"`
+	SealedPosition   change.Position `json:"SealedPosition"`
+	ReleasedPosition change.Position `json:"ReleasedPosition"`
 	// InvisibleXIDs lists the applied transactions that no observed snapshot has included.
-	InvisibleXIDs []uint32
+	InvisibleXIDs []uint32 `json:"InvisibleXIDs"`
 	// Timeline identifies the server whose storage the scrub passes have read.
-	Timeline string
+	Timeline string `json:"Timeline"`
 	// HasCatalog is true after the first ReconcileTables.
-	HasCatalog bool
+	HasCatalog bool `json:"HasCatalog"`
 	// StaleXID is the latest transaction that changed the catalog since ReconcileTables, or zero.
-	StaleXID uint32
+	StaleXID uint32 `json:"StaleXID"`
 }
 
 // Index is the digest index of one copy. It is safe for concurrent use.

@@ -9,7 +9,8 @@ import (
 
 // PageRange is the heap pages in [Start, End).
 type PageRange struct {
-	Start, End uint32
+	Start uint32 `json:"Start"`
+	End   uint32 `json:"End"`
 }
 
 // PassStage is the progress of a Pass.
@@ -27,15 +28,15 @@ const (
 // Pass is one read of all stored rows of a table. A row that the feed does not change during the pass
 // stays on its page, so the pages may be read in different snapshots and in any order.
 type Pass struct {
-	Number    uint32
-	Stage     PassStage
-	StartedAt time.Time
+	Number    uint32    `json:"Number"`
+	Stage     PassStage `json:"Stage"`
+	StartedAt time.Time `json:"StartedAt"`
 	// PageCount is the length of the heap, and SizeBytes includes TOAST.
-	PageCount uint32
-	SizeBytes int64
+	PageCount uint32 `json:"PageCount"`
+	SizeBytes int64  `json:"SizeBytes"`
 	// PendingPages have not been merged. The slice is replaced, never modified.
-	PendingPages        []PageRange
-	UnreadablePageCount int64
+	PendingPages        []PageRange `json:"PendingPages"`
+	UnreadablePageCount int64       `json:"UnreadablePageCount"`
 }
 
 // GetReadBytes returns the part of SizeBytes that the pass has read.

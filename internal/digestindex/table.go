@@ -24,10 +24,10 @@ type TableID uint32
 
 // Definition is what the digests of a table depend on. It is immutable.
 type Definition struct {
-	Catalog     *catalog.Table
-	Fingerprint catalog.Fingerprint
+	Catalog     *catalog.Table      `json:"Catalog"`
+	Fingerprint catalog.Fingerprint `json:"Fingerprint"`
 	// GenerationExpressions is the table's element of catalog.LoadGenerationExpressions.
-	GenerationExpressions string
+	GenerationExpressions string `json:"GenerationExpressions"`
 }
 
 // GetColumnNames returns the hashed columns in table order.
@@ -49,35 +49,36 @@ func (t *Table) HasGeneratedColumns() bool {
 
 // TableState is the mutable summary of a table.
 type TableState struct {
-	Root hashtree.Sum
+	Root hashtree.Sum `json:"Root"`
 	// FileNode is that of the Definition until a TRUNCATE, after which the index adopts the catalog's.
-	FileNode uint32
+	FileNode uint32 `json:"FileNode"`
 	// AdoptsFileNode is true from a TRUNCATE to the next checkpoint.
-	AdoptsFileNode bool
+	AdoptsFileNode bool `json:"AdoptsFileNode"`
 	// IsBuilt is true once the first scrub pass has ended.
-	IsBuilt bool
+	IsBuilt bool `json:"IsBuilt"`
 	// BuildOrigin is the origin of the rows that the first pass adds.
-	BuildOrigin Origin
+	BuildOrigin Origin `json:"BuildOrigin"`
 	// SuspensionReason is that of SuspendTable, until a pass ends.
-	SuspensionReason string
+	SuspensionReason string `json:"SuspensionReason"`
 	// StoresImages is set once a row that did not look wide had an out-of-line value.
-	StoresImages bool
+	StoresImages bool `json:"StoresImages"`
 
 	// KeyCount is the number of distinct keys. The current pass has neither read nor seen a complete
 	// write of UnvisitedCount of them.
-	KeyCount, UnvisitedCount int64
+	KeyCount       int64 `json:"KeyCount"`
+	UnvisitedCount int64 `json:"UnvisitedCount"`
 	// QueuedCount is the number of keys that must be read again.
-	QueuedCount int64
+	QueuedCount int64 `json:"QueuedCount"`
 	// DuplicateCount is the number of keys that may occur twice in the heap.
-	DuplicateCount int64
+	DuplicateCount int64 `json:"DuplicateCount"`
 	// DamagedCount is the number of keys whose origin IsDamage.
-	DamagedCount int64
+	DamagedCount int64 `json:"DamagedCount"`
 	// CorrectionCount is the number of times that a stored row differed from the index.
-	CorrectionCount int64
+	CorrectionCount int64 `json:"CorrectionCount"`
 
-	Pass Pass
+	Pass Pass `json:"Pass"`
 	// ScrubbedAt is the start of the last pass that read every page of the current server, or zero.
-	ScrubbedAt time.Time
+	ScrubbedAt time.Time `json:"ScrubbedAt"`
 }
 
 // Table describes a table of the index at one moment.

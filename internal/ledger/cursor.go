@@ -7,16 +7,16 @@ import (
 
 // Cursor is the last checkpoint at which the differences of one replica were recorded completely.
 type Cursor struct {
-	Position change.Position
+	Position change.Position `json:"Position"`
 	// RootDifference is the primary's root minus the replica's at Position.
-	RootDifference hashtree.Sum
+	RootDifference hashtree.Sum `json:"RootDifference"`
 	// IsComplete is true if every table was compared at Position.
-	IsComplete bool
+	IsComplete bool `json:"IsComplete"`
 	// MatchPosition is the last checkpoint at which the replica matched the primary, or 0.
-	MatchPosition change.Position
+	MatchPosition change.Position `json:"MatchPosition"`
 	// UncertainPosition is 0, or the last checkpoint whose recorded differences may be those of another digest index.
 	// Repeating a comparison does not retract them, so the first later checkpoint is localized without a base.
-	UncertainPosition change.Position
+	UncertainPosition change.Position `json:"UncertainPosition"`
 }
 
 // GetCursor returns the cursor of site, or the zero value.

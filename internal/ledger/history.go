@@ -18,8 +18,8 @@ var historyPrefixes = []byte{prefixIncident, prefixMismatch, prefixTableNames, p
 
 // HistoryEntry is one stored incident, mismatch or verdict.
 type HistoryEntry struct {
-	Key   []byte
-	Value cbor.RawMessage
+	Key   []byte          `json:"Key"`
+	Value cbor.RawMessage `json:"Value"`
 }
 
 // ExportHistory passes every incident, mismatch and verdict to send, in pages.

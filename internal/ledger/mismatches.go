@@ -93,13 +93,15 @@ type Incident struct {
 // Filter selects mismatches or incidents. The zero value selects all.
 type Filter struct {
 	// FirstID and LastID bound the identifiers; a LastID of 0 is unlimited.
-	FirstID, LastID ID
-	Site, Table     string
-	IsOpenOnly      bool
+	FirstID    ID     `json:"FirstID"`
+	LastID     ID     `json:"LastID"`
+	Site       string `json:"Site"`
+	Table      string `json:"Table"`
+	IsOpenOnly bool   `json:"IsOpenOnly"`
 	// IncidentID selects one incident and its mismatches.
-	IncidentID ID
+	IncidentID ID `json:"IncidentID"`
 	// Limit is the maximum length of the result, if it is positive.
-	Limit int
+	Limit int `json:"Limit"`
 }
 
 // ListMismatches returns the selected mismatches, oldest first.

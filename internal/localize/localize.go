@@ -29,14 +29,15 @@ type Index interface {
 
 // Interval names the two checkpoints of a comparison. Base is 0 if there is none.
 type Interval struct {
-	Base, Position change.Position
+	Base     change.Position `json:"Base"`
+	Position change.Position `json:"Position"`
 }
 
 // Version is what one copy holds under a key.
 type Version struct {
 	// Sum has the low half of the digest. Its count is 0 for an absent row, and above 1 for duplicates.
-	Sum    hashtree.Sum
-	Origin digestindex.Origin
+	Sum    hashtree.Sum       `json:"Sum"`
+	Origin digestindex.Origin `json:"Origin"`
 }
 
 // Difference gives the versions of one key at the position. They are equal if the key ceased to differ.
@@ -74,7 +75,8 @@ const (
 
 // tableStates describes one table of one copy. A summary is nil if the table did not exist.
 type tableStates struct {
-	Base, Current *digestindex.TableSummary
+	Base    *digestindex.TableSummary `json:"Base"`
+	Current *digestindex.TableSummary `json:"Current"`
 }
 
 func (s tableStates) isPending() bool {

@@ -25,43 +25,43 @@ const (
 const minResponseEntries = 2048
 
 type tablesRequest struct {
-	Interval Interval
-	Tables   map[change.TableName]tableStates
+	Interval Interval                         `json:"Interval"`
+	Tables   map[change.TableName]tableStates `json:"Tables"`
 }
 
 // tableResponse is sent for each table whose outcome is not OutcomeEqual.
 type tableResponse struct {
-	Outcome Outcome
-	Leaves  []rangeChange
+	Outcome Outcome       `json:"Outcome"`
+	Leaves  []rangeChange `json:"Leaves"`
 }
 
 type childrenRequest struct {
-	Interval  tableInterval
-	Parents   []hashtree.Range
-	ChildBits uint8
+	Interval  tableInterval    `json:"Interval"`
+	Parents   []hashtree.Range `json:"Parents"`
+	ChildBits uint8            `json:"ChildBits"`
 }
 
 type keysRequest struct {
-	Interval tableInterval
-	Ranges   []rangeFingerprints
+	Interval tableInterval       `json:"Interval"`
+	Ranges   []rangeFingerprints `json:"Ranges"`
 	// KeysByFingerprint is sent if it is small, which saves the round trip of entriesEndpoint.
-	KeysByFingerprint map[uint64]change.Tuple
+	KeysByFingerprint map[uint64]change.Tuple `json:"KeysByFingerprint"`
 }
 
 type rangeFingerprints struct {
-	Range        hashtree.Range
-	Fingerprints []uint64
+	Range        hashtree.Range `json:"Range"`
+	Fingerprints []uint64       `json:"Fingerprints"`
 }
 
 type keysResponse struct {
 	// Entries are the changed keys of the replica that match no fingerprint of the request.
-	Entries               []entry
-	UnmatchedFingerprints []uint64
+	Entries               []entry  `json:"Entries"`
+	UnmatchedFingerprints []uint64 `json:"UnmatchedFingerprints"`
 }
 
 type entriesRequest struct {
-	Interval tableInterval
-	Keys     []change.Tuple
+	Interval tableInterval  `json:"Interval"`
+	Keys     []change.Tuple `json:"Keys"`
 }
 
 type responder struct{ index Index }

@@ -32,7 +32,7 @@ func loadTableStates(index Index, interval Interval) (map[change.TableName]table
 
 // tableInterval names the changes of one table. Without a base, every row is a change.
 type tableInterval struct {
-	Table change.TableName
+	Table change.TableName `json:"Table"`
 	Interval
 }
 

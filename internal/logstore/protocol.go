@@ -37,29 +37,29 @@ const (
 type followRequest struct {
 	// After is the follower's position. The store checks its Cursor if that has an XID, and waits for
 	// further blocks only if the log has reached its Epoch.
-	After changelog.Point
+	After changelog.Point `json:"After"`
 	// Through, unless zero, ends the stream with the block that reaches it.
-	Through change.Position
+	Through change.Position `json:"Through"`
 	// IncludesUnserved also requests the blocks that are appended but not yet served.
-	IncludesUnserved bool
+	IncludesUnserved bool `json:"IncludesUnserved"`
 }
 
 type describeRequest struct {
 	// ShouldWaitForLeader delays the response until the store extends the log in MinEpoch or later, or
 	// can serve a follower at After.
-	ShouldWaitForLeader bool
-	MinEpoch            uint64
-	After               changelog.Point
+	ShouldWaitForLeader bool            `json:"ShouldWaitForLeader"`
+	MinEpoch            uint64          `json:"MinEpoch"`
+	After               changelog.Point `json:"After"`
 	// Diverged, unless zero, makes the leader start a later generation first.
-	Diverged changelog.Point
+	Diverged changelog.Point `json:"Diverged"`
 }
 
 // description is what a store holds.
 type description struct {
-	Head        changelog.Point
-	Tail        changelog.Point // the last point appended
-	IsExtending bool
-	Ranges      []changelog.Range
+	Head        changelog.Point   `json:"Head"`
+	Tail        changelog.Point   `json:"Tail"` // the last point appended
+	IsExtending bool              `json:"IsExtending"`
+	Ranges      []changelog.Range `json:"Ranges"`
 }
 
 // willAppend reports whether the change after a point is a future part of the store's log.

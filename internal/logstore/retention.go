@@ -32,8 +32,8 @@ const (
 
 // acknowledgement holds the durable positions of the consumers of one site.
 type acknowledgement struct {
-	Site      string
-	Positions map[Consumer]change.Position
+	Site      string                       `json:"Site"`
+	Positions map[Consumer]change.Position `json:"Positions"`
 }
 
 // retention is volatile: after a restart a store keeps everything until the consumers report again.

@@ -36,12 +36,12 @@ type auditOutbox struct {
 }
 
 type auditedRepair struct {
-	Entry     audit.Entry
-	DonorSite string
-	Tables    []string
-	RowCount  int64
+	Entry     audit.Entry `json:"Entry"`
+	DonorSite string      `json:"DonorSite"`
+	Tables    []string    `json:"Tables"`
+	RowCount  int64       `json:"RowCount"`
 	// IsSealed is true once the coordinator may have the entry, which then no longer changes.
-	IsSealed bool
+	IsSealed bool `json:"IsSealed"`
 }
 
 func openAuditOutbox(env *host.Environment) (*auditOutbox, error) {

@@ -19,14 +19,14 @@ type batch []*tableBatch
 
 // tableBatch is the part of a batch that belongs to one table.
 type tableBatch struct {
-	Table change.TableName
+	Table change.TableName `json:"Table"`
 	// ColumnNames are the columns of the rows.
-	ColumnNames []string
-	Items       []item
+	ColumnNames []string `json:"ColumnNames"`
+	Items       []item   `json:"Items"`
 	// NeedsReindex is true if the storage of the target was damaged, which can leave index entries that point to other rows.
-	NeedsReindex bool
+	NeedsReindex bool `json:"NeedsReindex"`
 	// Failure is the error that prevents the repair of this table.
-	Failure string
+	Failure string `json:"Failure"`
 }
 
 // item is one key and the donor's rows for it: none, one, or in a table without a key several.

@@ -19,8 +19,8 @@ const QuarantineEndpoint rpc.StreamEndpoint[QuarantineRequest] = "/repair/quaran
 // QuarantineRequest selects quarantined rows.
 type QuarantineRequest struct {
 	// Table is empty for every table.
-	Table          string
-	IncludesValues bool
+	Table          string `json:"Table"`
+	IncludesValues bool   `json:"IncludesValues"`
 }
 
 // QuarantinedRow is a row that a repair or the applier removed from a copy, or that the copy rejected.

@@ -20,12 +20,13 @@ const maxFailedRounds = 5
 
 // Request is an operator's order to repair one shard.
 type Request struct {
-	Actor string
+	Actor string `json:"Actor"`
 	// DonorSite is the copy whose rows are right. If it is empty, that is the primary unless the primary is the outlier.
-	DonorSite string
+	DonorSite string `json:"DonorSite"`
 	// Site and Table restrict what is written, unless they are empty.
-	Site, Table string
-	IsDryRun    bool
+	Site     string `json:"Site"`
+	Table    string `json:"Table"`
+	IsDryRun bool   `json:"IsDryRun"`
 }
 
 // Result describes the repair of one shard.

@@ -40,15 +40,15 @@ const (
 
 type batchRequest struct {
 	// Token identifies the marker.
-	Token string
-	Batch []byte
+	Token string `json:"Token"`
+	Batch []byte `json:"Batch"`
 	// ClaimTimeout is how long the applier waits at the marker for the second call.
-	ClaimTimeout time.Duration
+	ClaimTimeout time.Duration `json:"ClaimTimeout"`
 }
 
 type commitResponse struct {
-	Failures      map[change.TableName]string
-	WriteDuration time.Duration
+	Failures      map[change.TableName]string `json:"Failures"`
+	WriteDuration time.Duration               `json:"WriteDuration"`
 }
 
 // stagedBatch is the state between the two calls. A replica has at most one.

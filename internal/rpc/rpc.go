@@ -38,8 +38,8 @@ const (
 
 // Error is an error that a handler returned.
 type Error struct {
-	Code    Code
-	Message string
+	Code    Code   `json:"Code"`
+	Message string `json:"Message"`
 }
 
 func (e *Error) Error() string { return e.Message }

@@ -23,13 +23,13 @@ import (
 // dump is the primary's schema as of one snapshot.
 type dump struct {
 	// Script and History are in the client_encoding of the primary's session.
-	Script []byte
+	Script []byte `json:"Script"`
 	// Snapshot is the text of pg_current_snapshot().
-	Snapshot string
+	Snapshot string `json:"Snapshot"`
 	// History holds the captured statements whose effect Script includes.
-	History        [][]byte
-	PopulatedViews []change.TableName
-	Access         access
+	History        [][]byte           `json:"History"`
+	PopulatedViews []change.TableName `json:"PopulatedViews"`
+	Access         access             `json:"Access"`
 }
 
 func (s *Service) createDump(ctx context.Context, connection *pgx.Conn) (result dump, err error) {

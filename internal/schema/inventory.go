@@ -19,24 +19,24 @@ var inventorySQL string
 // that was not captured.
 type inventory struct {
 	// Version is local to the copy, and changes with its catalog.
-	Version string
+	Version string `json:"Version"`
 	// Objects is keyed by names such as "index public.shipment_status".
-	Objects map[string]objectDescription
+	Objects map[string]objectDescription `json:"Objects"`
 }
 
 // objectDescription holds bytes, because the text of a SQL_ASCII database need not be UTF-8.
 type objectDescription struct {
 	// Properties have the same text on every server version.
-	Properties []byte
+	Properties []byte `json:"Properties"`
 	// Definition holds the object's expressions, if any, for lagproof.is_same_definition.
-	Definition []byte
+	Definition []byte `json:"Definition"`
 }
 
 type inventoryRequest struct {
 	// KnownVersion, if it is current, omits Objects from the response.
-	KnownVersion string
+	KnownVersion string `json:"KnownVersion"`
 	// LockTimeout bounds each wait for a table whose definitions are printed. It is 0 for no limit.
-	LockTimeout time.Duration
+	LockTimeout time.Duration `json:"LockTimeout"`
 }
 
 func loadInventory(ctx context.Context, connection *pgx.Conn, request inventoryRequest) (result inventory, err error) {

@@ -36,15 +36,15 @@ var generatedCheckSQL string
 
 type generateRequest struct {
 	// SchemaDigest identifies the table and its definition.
-	SchemaDigest rowhash.Digest
-	ColumnNames  []string
-	Rows         []change.Tuple
+	SchemaDigest rowhash.Digest `json:"SchemaDigest"`
+	ColumnNames  []string       `json:"ColumnNames"`
+	Rows         []change.Tuple `json:"Rows"`
 }
 
 type generateResponse struct {
 	// Digests has the digest of the generated text of each row. It is empty if the primary has no
 	// such table, which the verdict reports unless replicated DDL restarts the scrub.
-	Digests []rowhash.Digest
+	Digests []rowhash.Digest `json:"Digests"`
 }
 
 // generation is the result of generatedCheckSQL. It is the zero value for a table without stored generated columns.

@@ -19,9 +19,10 @@ import (
 // Snapshot is a pg_snapshot. Its transaction IDs have 64 bits.
 type Snapshot struct {
 	// Every transaction below XMin had ended, and none from XMax on.
-	XMin, XMax uint64
+	XMin uint64 `json:"XMin"`
+	XMax uint64 `json:"XMax"`
 	// InProgress lists, in ascending order, the top-level transactions in [XMin, XMax) that had not ended.
-	InProgress []uint64
+	InProgress []uint64 `json:"InProgress"`
 }
 
 // Parse reads the text form of pg_snapshot, such as "10:20:10,14".

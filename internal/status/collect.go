@@ -31,7 +31,7 @@ const NodeEndpoint rpc.Endpoint[Request, Report] = "/status"
 // Request asks a node for its Report.
 type Request struct {
 	// Revision is that of the topology which the caller knows.
-	Revision int64
+	Revision int64 `json:"Revision"`
 }
 
 // Report holds the status of each service that a node runs.

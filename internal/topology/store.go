@@ -27,8 +27,8 @@ type Store interface {
 
 // Record is an immutable value of at most 1 MiB that the coordinator stores beside the State.
 type Record struct {
-	Key   string
-	Value []byte
+	Key   string `json:"Key"`
+	Value []byte `json:"Value"`
 }
 
 // ErrRecordExists reports that a record's key already holds a different value.

@@ -50,13 +50,13 @@ type VerdictRequest struct {
 
 type replicaRequest struct {
 	// Epoch lets a replica refuse a verifier that missed a cutover.
-	Epoch    uint64
-	Position change.Position
+	Epoch    uint64          `json:"Epoch"`
+	Position change.Position `json:"Position"`
 }
 
 type checkpointBatch struct {
-	Checkpoints []digestindex.Checkpoint
-	IsCopying   bool
+	Checkpoints []digestindex.Checkpoint `json:"Checkpoints"`
+	IsCopying   bool                     `json:"IsCopying"`
 }
 
 func (s *Service) registerEndpoints() {

@@ -27,10 +27,10 @@ const (
 // EvidenceRequest selects the evidence of one checkpoint.
 type EvidenceRequest struct {
 	// Position is 0 for a new checkpoint.
-	Position change.Position
+	Position change.Position `json:"Position"`
 	// Table is empty for every table. Range applies to Table.
-	Table string
-	Range hashtree.Range
+	Table string         `json:"Table"`
+	Range hashtree.Range `json:"Range"`
 }
 
 func (v *Verifier) collectEvidence(ctx context.Context, request EvidenceRequest) (report.Shard, error) {
