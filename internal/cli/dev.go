@@ -66,15 +66,22 @@ A node's process and its PostgreSQL server:
   recreate NODE         replace the server with an unrelated, empty one at the same address
   reload NODE           the same, and run the init script in it
   start NODE            free the disk and start again; an empty database is restored from its standby, if it has one
-  failover NODE         kill the server, promote its standby and build a new standby`,
+  failover NODE         kill the server, promote its standby and build a new standby
+
+A node's process:
+  restart NODE          SIGTERM, and start again; with --binary as another executable`,
 		Args: cobra.MinimumNArgs(1),
-		RunE: func(command *cobra.Command, arguments []string) error {
+		RunE: func(command *cobra.Command, arguments []string) (err error) {
+			if fault.Binary, err = resolveExecutable(fault.Binary); err != nil {
+				return err
+			}
 			fault.Kind, fault.Operands = arguments[0], arguments[1:]
 			return devcluster.InjectFault(command.Context(), options.directory, fault)
 		},
 	}
 	command.Flags().StringVar(&fault.Direction, "direction", "", "traffic that a link fault affects: in, out or both (default both; in for delay)")
 	command.Flags().StringVar(&fault.Peer, "peer", "", "limit a link fault to the link with this `site`")
+	command.Flags().StringVar(&fault.Binary, "binary", "", "executable `file` that the node runs from its restart on")
 	command.Flags().StringVar(&fault.Only, "only", "", "limit a node fault to the node's process or its database")
 	return command
 }

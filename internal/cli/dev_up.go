@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"os/exec"
 	"path/filepath"
 	"time"
 
@@ -36,12 +37,16 @@ func newDevUpCommand(options *devOptions) *cobra.Command {
 	flags.BoolVar(&cluster.ShouldRecordHistory, "record-history", false, "keep every change of every copy in the test_decoding slot "+devcluster.HistorySlot)
 	flags.BoolVar(&cluster.ShouldUseTmpfs, "tmpfs", false, "keep each disk in memory, as a file system that the fault fill can fill")
 	flags.TextVar(&cluster.LogLevel, "log-level", slog.LevelInfo, "lowest `level` that nodes log: debug, info, warn or error")
+	flags.StringVar(&cluster.NodeBinary, "node-binary", "", "executable `file` that the nodes run, such as an earlier release (default: this one)")
 	flags.IntVar(&cluster.OwnerPID, "owner-pid", 0, "stop the cluster when the process with this `PID` exits")
 	return command
 }
 
 func runDevUp(command *cobra.Command, options *devOptions, cluster devcluster.Options) (err error) {
 	if cluster.Directory, err = filepath.Abs(options.directory); err != nil {
+		return err
+	}
+	if cluster.NodeBinary, err = resolveExecutable(cluster.NodeBinary); err != nil {
 		return err
 	}
 	if err := cluster.Validate(); err != nil {
@@ -64,6 +69,18 @@ func runDevUp(command *cobra.Command, options *devOptions, cluster devcluster.Op
 	return options.printResult(command, endpoints, func(output io.Writer) {
 		fmt.Fprintf(output, "The cluster is ready. Begin the migration with:\n  lagproof start --config %s\n", options.configPath)
 	})
+}
+
+// resolveExecutable returns the absolute path of an executable, or "" if path is empty.
+func resolveExecutable(path string) (string, error) {
+	if path == "" {
+		return "", nil
+	}
+	found, err := exec.LookPath(path)
+	if err != nil {
+		return "", withExitStatus(exitUsage, err)
+	}
+	return filepath.Abs(found)
 }
 
 func waitForDevCoordinator(ctx context.Context, options *globalOptions) error {

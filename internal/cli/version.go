@@ -4,22 +4,15 @@ import (
 	"fmt"
 	"io"
 	"runtime"
-	"runtime/debug"
 
 	"github.com/spf13/cobra"
-)
 
-// version is set by the Makefile through the linker.
-var version string
+	"lagproof.dev/lagproof/internal/version"
+)
 
 func init() { registerCommand(newVersionCommand) }
 
-func getVersion() string {
-	if build, isAvailable := debug.ReadBuildInfo(); version == "" && isAvailable {
-		return build.Main.Version
-	}
-	return version
-}
+func getVersion() string { return version.GetBinary() }
 
 func newVersionCommand(options *globalOptions) *cobra.Command {
 	return &cobra.Command{

@@ -17,9 +17,12 @@ import (
 	"lagproof.dev/lagproof/internal/statefile"
 )
 
+// maxFileSize is several times the size of a configuration with a thousand shards at four sites.
+const maxFileSize = 8 << 20
+
 // Load reads and validates a configuration file. Relative paths in it are resolved against its directory.
 func Load(path string) (*Config, error) {
-	content, err := os.ReadFile(path)
+	content, err := readBoundedFile(path)
 	if err != nil {
 		return nil, fmt.Errorf("read configuration: %w", err)
 	}
@@ -50,6 +53,20 @@ func Load(path string) (*Config, error) {
 	return config, nil
 }
 
+// readBoundedFile also bounds a pipe or a device, which has no size.
+func readBoundedFile(path string) ([]byte, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = file.Close() }()
+	content, err := io.ReadAll(io.LimitReader(file, maxFileSize+1))
+	if len(content) > maxFileSize {
+		return nil, fmt.Errorf("%s is larger than the limit of %d MiB; check that --config names a configuration file", path, maxFileSize>>20)
+	}
+	return content, err
+}
+
 // Set overrides one key with an assignment such as repair.mode=manual. The value is YAML.
 func (c *Config) Set(assignment string) error {
 	key, value, _ := strings.Cut(assignment, "=")
@@ -71,11 +88,49 @@ func (c *Config) Set(assignment string) error {
 }
 
 // Save writes the configuration, readable only by its owner.
-func (c *Config) Save(path string) error {
+func (c *Config) Save(path string) error { return saveDocument(path, c) }
+
+// SaveWithoutDefaults is Save without the keys that have their default values, which an earlier release may not know.
+func (c *Config) SaveWithoutDefaults(path string) error {
+	var document, defaults yaml.Node
+	unversioned := NewDefault()
+	unversioned.Version = 0
+	if err := errors.Join(document.Encode(c), defaults.Encode(unversioned)); err != nil {
+		return fmt.Errorf("encode configuration: %w", err)
+	}
+	removeDefaults(&document, &defaults)
+	return saveDocument(path, &document)
+}
+
+// removeDefaults deletes from mapping the keys whose values equal those in defaults.
+func removeDefaults(mapping, defaults *yaml.Node) {
+	defaultValues := map[string]*yaml.Node{}
+	for pair := range slices.Chunk(defaults.Content, 2) {
+		defaultValues[pair[0].Value] = pair[1]
+	}
+	var kept []*yaml.Node
+	for pair := range slices.Chunk(mapping.Content, 2) {
+		defaultValue := defaultValues[pair[0].Value]
+		if defaultValue != nil && defaultValue.Value == pair[1].Value && areEqual(pair[1].Content, defaultValue.Content) {
+			continue
+		}
+		if defaultValue != nil && pair[1].Kind == yaml.MappingNode {
+			removeDefaults(pair[1], defaultValue)
+		}
+		kept = append(kept, pair...)
+	}
+	mapping.Content = kept
+}
+
+func areEqual(first, second []*yaml.Node) bool {
+	return slices.EqualFunc(first, second, func(a, b *yaml.Node) bool { return a.Value == b.Value && areEqual(a.Content, b.Content) })
+}
+
+func saveDocument(path string, document any) error {
 	var content bytes.Buffer
 	encoder := yaml.NewEncoder(&content)
 	encoder.SetIndent(2)
-	if err := encoder.Encode(c); err != nil {
+	if err := encoder.Encode(document); err != nil {
 		return fmt.Errorf("encode configuration: %w", err)
 	}
 	return statefile.WriteAtomically(path, content.Bytes())

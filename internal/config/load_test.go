@@ -96,3 +96,26 @@ func TestSavedOverridesLoadUnchanged(t *testing.T) {
 	require.Equal(t, []string{"public.cache"}, reloaded.Schema.Exclude)
 	require.Equal(t, config.Nodes, reloaded.Nodes)
 }
+
+func TestLoadRefusesAnOversizedOrEndlessFile(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "dump.sql")
+	require.NoError(t, os.WriteFile(path, make([]byte, maxFileSize+1), 0o600))
+	for _, path := range []string{path, "/dev/zero"} {
+		_, err := Load(path)
+		require.ErrorContains(t, err, path+" is larger than the limit of 8 MiB")
+	}
+}
+
+func TestSaveWithoutDefaultsKeepsOnlyChangedKeys(t *testing.T) {
+	expected, err := loadEditedSample(t, "", "")
+	require.NoError(t, err)
+	require.NoError(t, expected.Set("repair.mode=manual"))
+	require.NoError(t, expected.SaveWithoutDefaults(expected.Path))
+	actual, err := Load(expected.Path)
+	require.NoError(t, err)
+	require.Equal(t, expected, actual)
+	content, err := os.ReadFile(expected.Path)
+	require.NoError(t, err)
+	require.Contains(t, string(content), "repair:\n  mode: manual\n")
+	require.NotContains(t, string(content), "history_retention")
+}

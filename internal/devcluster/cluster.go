@@ -81,6 +81,9 @@ func (c *cluster) writeConfig(ctx context.Context) error {
 	if err := pki.Generate(filepath.Join(c.options.Directory, secretsDirectoryName), identities); err != nil {
 		return err
 	}
+	if c.options.NodeBinary != "" {
+		return configuration.SaveWithoutDefaults(filepath.Join(c.options.Directory, ConfigFileName))
+	}
 	return configuration.Save(filepath.Join(c.options.Directory, ConfigFileName))
 }
 

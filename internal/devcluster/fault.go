@@ -25,7 +25,7 @@ const (
 var faultOperands = map[string]string{
 	"partition": "SITE", "stall": "SITE", "delay": "SITE DURATION", "bandwidth": "SITE BYTES_PER_SECOND", "heal": "",
 	"kill": "NODE", "pause": "NODE", "resume": "NODE", "wipe": "NODE", "start": "NODE", "failover": "NODE",
-	"snapshot": "NODE", "rewind": "NODE", "fill": "NODE", "recreate": "NODE", "reload": "NODE",
+	"snapshot": "NODE", "rewind": "NODE", "fill": "NODE", "recreate": "NODE", "reload": "NODE", "restart": "NODE",
 }
 
 // Fault holds the arguments of `lagproof dev fault`.
@@ -39,6 +39,8 @@ type Fault struct {
 	Peer string `json:"Peer"`
 	// Only limits a node fault to the node's "process" or its "database".
 	Only string `json:"Only"`
+	// Binary is the absolute path of the executable that a node runs from its restart on. The default is its current one.
+	Binary string `json:"binary"`
 }
 
 func (f Fault) validate() error {
@@ -54,6 +56,8 @@ func (f Fault) validate() error {
 		return fmt.Errorf("--only is %q; expected process or database", f.Only)
 	case f.Only != "" && operands != "NODE", f.Direction+f.Peer != "" && !strings.HasPrefix(operands, "SITE"):
 		return fmt.Errorf("--only applies to a NODE, and --direction and --peer to a SITE; fault %s takes %q", f.Kind, operands)
+	case f.Binary != "" && f.Kind != "restart":
+		return fmt.Errorf("--binary applies to the fault restart, not to %s", f.Kind)
 	case f.Peer != "":
 		return checkSite(f.Peer)
 	}

@@ -96,7 +96,7 @@ func (c *cluster) addNode(ctx context.Context, nodeConfig config.Node) *node {
 	nodeConfig.Address = c.ports.reservePort(ctx).Address()
 	nodeConfig.MonitoringAddress = c.ports.reservePort(ctx).Address()
 	nodeConfig.DataDirectory = GetNodeDirectory(c.options.Directory, nodeConfig.Name)
-	added := &node{config: nodeConfig, options: &c.options, executablePath: c.executablePath}
+	added := &node{config: nodeConfig, options: &c.options, executablePath: cmp.Or(c.options.NodeBinary, c.executablePath)}
 	c.nodes = append(c.nodes, added)
 	return added
 }

@@ -22,6 +22,8 @@ import (
 const (
 	pollInterval = 20 * time.Millisecond
 	logTailBytes = 2000
+	// restartTimeout is how long a restart waits for the process to drain before it is killed.
+	restartTimeout = 30 * time.Second
 )
 
 // node stands for one machine: a lagproof process and, if database is set, a PostgreSQL server.
@@ -75,6 +77,15 @@ func (n *node) startProcess(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// restartProcess stops the process as a service manager does, and starts executablePath.
+func (n *node) restartProcess(ctx context.Context, executablePath string) error {
+	stopContext, cancel := context.WithTimeout(ctx, restartTimeout)
+	defer cancel()
+	n.process.Load().Stop(stopContext, syscall.SIGTERM)
+	n.executablePath = executablePath
+	return n.startProcess(ctx)
 }
 
 func (n *node) killProcess() {

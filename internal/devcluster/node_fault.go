@@ -1,6 +1,7 @@
 package devcluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -34,6 +35,9 @@ func (c *cluster) injectNodeFault(ctx context.Context, fault Fault) error {
 	}
 	target.mutex.Lock()
 	defer target.mutex.Unlock()
+	if fault.Kind == "restart" {
+		return target.restartProcess(ctx, cmp.Or(fault.Binary, target.executablePath))
+	}
 	if target.database != nil && fault.Only != onlyProcess {
 		if fault.Only == "" && (fault.Kind == "kill" || fault.Kind == "wipe") {
 			// The process must not outlive its server, as it does not when their machine fails.

@@ -62,6 +62,8 @@ type Options struct {
 	ShouldUseTmpfs bool `json:"ShouldUseTmpfs"`
 	// LogLevel is that of every node.
 	LogLevel slog.Level `json:"LogLevel"`
+	// NodeBinary, if not empty, is the absolute path of the executable that the nodes run instead of this one.
+	NodeBinary string `json:"node_binary"`
 	// OwnerPID, if not zero, is a process whose end stops the cluster.
 	OwnerPID int `json:"OwnerPID"`
 }

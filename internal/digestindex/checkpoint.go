@@ -14,11 +14,14 @@ import (
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/hashtree"
 	"lagproof.dev/lagproof/internal/rowhash"
+	"lagproof.dev/lagproof/internal/version"
 )
 
 // Checkpoint summarizes a copy at one log position.
 type Checkpoint struct {
 	Position change.Position `json:"position"`
+	// DigestVersion is the version.Digest of the agent that sealed the checkpoint.
+	DigestVersion int `json:"digest_version,omitempty"`
 	// Root is the sum of the roots of all tables, and SchemaDigest covers their names and definitions.
 	// Both are meaningful only if IsComplete.
 	Root         hashtree.Sum   `json:"root"`
@@ -133,7 +136,7 @@ func (x *Index) summarizeLocked(catalogReasons []tableReason) Checkpoint {
 	cursor, now := x.state.Cursor, time.Now()
 	checkpoint := Checkpoint{
 		Position: cursor.Position, IsConsistent: cursor.IsConsistent, IsFinal: cursor.IsFinal, SealedAt: now, ScrubbedAt: now,
-		IsCatalogStale: !x.state.hasCurrentCatalog() || x.observed == nil || len(x.state.InvisibleXIDs) > 0,
+		DigestVersion: version.Digest, IsCatalogStale: !x.state.hasCurrentCatalog() || x.observed == nil || len(x.state.InvisibleXIDs) > 0,
 	}
 	var schemaSum hashtree.Sum
 	var firstPending *table

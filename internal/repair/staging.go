@@ -24,11 +24,11 @@ import (
 // calls one of the others.
 const (
 	// stageEndpoint makes the applier stop at the marker, and keeps the batch.
-	stageEndpoint rpc.Endpoint[batchRequest, rpc.Empty] = "/repair/stage"
+	stageEndpoint rpc.Endpoint[batchRequest, rpc.Empty] = "/repair/stage" + rpc.DigestScoped
 	// commitEndpoint amends the staged batch and writes it at the marker.
-	commitEndpoint rpc.Endpoint[batchRequest, commitResponse] = "/repair/commit"
+	commitEndpoint rpc.Endpoint[batchRequest, commitResponse] = "/repair/commit" + rpc.DigestScoped
 	// fetchEndpoint returns a prefix of the batch with the replica's rows at the marker.
-	fetchEndpoint rpc.Endpoint[batchRequest, []byte] = "/repair/fetch"
+	fetchEndpoint rpc.Endpoint[batchRequest, []byte] = "/repair/fetch" + rpc.DigestScoped
 )
 
 const (

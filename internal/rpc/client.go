@@ -13,6 +13,7 @@ import (
 
 	"lagproof.dev/lagproof/internal/config"
 	"lagproof.dev/lagproof/internal/pki"
+	"lagproof.dev/lagproof/internal/version"
 )
 
 // The idle timeout of a peer grows after each expiry, so that a link with a very long delay still
@@ -85,8 +86,10 @@ func (e StreamEndpoint[Request]) Receive(ctx context.Context, client *Client, no
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	response, err := client.sendRequest(ctx, cancel, node, string(e), body)
-	if err != nil {
+	response, err := client.sendRequest(ctx, cancel, node, getWirePath(string(e), version.Digest), body)
+	if GetCode(err) != "" {
+		return fmt.Errorf("node %s: %w", node.Name, err)
+	} else if err != nil {
 		return describeFailure(ctx, node, err)
 	}
 	defer func() { _ = response.body.Close() }()
@@ -113,6 +116,7 @@ func (c *Client) sendRequest(ctx context.Context, cancel context.CancelCauseFunc
 		return nil, err
 	}
 	request.Header.Set(nodeHeader, node.Name)
+	setProtocol(request.Header)
 	// This unsent header lets the transport retry when a pooled connection turns out to be closed.
 	request.Header["Idempotency-Key"] = nil
 
@@ -127,8 +131,8 @@ func (c *Client) sendRequest(ctx context.Context, cancel context.CancelCauseFunc
 	if err != nil {
 		return nil, err
 	}
-	if response.StatusCode != http.StatusOK {
-		return nil, errors.Join(fmt.Errorf("%s returned HTTP status %s", path, response.Status), response.Body.Close())
+	if err := checkResponse(path, response); err != nil {
+		return nil, errors.Join(err, response.Body.Close())
 	}
 	nextTimeout := min(minIdleTimeout+3*time.Since(startTime), maxIdleTimeout)
 	c.idleTimeouts.Store(node.Name, nextTimeout)

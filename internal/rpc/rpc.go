@@ -34,6 +34,8 @@ const (
 	CodeRefused Code = "refused"
 	// CodeUnavailable reports that this node cannot serve the request now. Commands exit with status 3.
 	CodeUnavailable Code = "unavailable"
+	// CodeUnsupported reports a node that lacks the endpoint, as one of another release can. The call has not run.
+	CodeUnsupported Code = "unsupported"
 )
 
 // Error is an error that a handler returned.
@@ -61,7 +63,7 @@ func GetCode(err error) Code {
 type Empty struct{}
 
 // Endpoint is a call with one response. Its value is its path, such as "/hasher/checkpoints".
-// Messages are CBOR, which honours json struct tags.
+// Messages are CBOR, keyed by json struct tags. A receiver ignores an unknown key and leaves a missing one zero.
 type Endpoint[Request, Response any] string
 
 // StreamEndpoint is a call whose response is a sequence of byte messages. Its value is its path.

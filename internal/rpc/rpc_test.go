@@ -125,3 +125,10 @@ func TestSilentLinkFailsAtIdleTimeout(t *testing.T) {
 	_, err := echoEndpoint.Call(t.Context(), client, callee.Node, "text")
 	require.ErrorIs(t, err, rpc.ErrIdleTimeout)
 }
+
+func TestCallOfUnknownEndpointIsUnsupported(t *testing.T) {
+	caller, callee := startPair(t)
+	_, err := rpc.Endpoint[string, string]("/test/later").Call(t.Context(), caller.Client, callee.Node, "text")
+	require.Equal(t, rpc.CodeUnsupported, rpc.GetCode(err))
+	require.ErrorContains(t, err, "node b-0: it does not serve /test/later")
+}

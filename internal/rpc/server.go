@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"lagproof.dev/lagproof/internal/pki"
+	"lagproof.dev/lagproof/internal/version"
 )
 
 const (
@@ -81,10 +82,14 @@ func (e StreamEndpoint[Request]) Handle(server *Server, handler func(ctx context
 }
 
 func registerHandler[Request any](server *Server, path string, handler func(context.Context, Request, *frameWriter) error) {
+	path = getWirePath(path, version.Digest)
 	serveCall := func(httpRequest *http.Request, writer *frameWriter) (err error) {
 		defer convertPanic(path, &err)
 		if name := httpRequest.Header.Get(nodeHeader); name != server.identity.Name {
 			return Errorf(CodeUnavailable, "the address of node %q leads to node %q", name, server.identity.Name)
+		}
+		if err := checkProtocol(httpRequest.Header, version.MinProtocol); err != nil {
+			return err
 		}
 		body, err := io.ReadAll(httpRequest.Body)
 		if err != nil {
@@ -98,6 +103,7 @@ func registerHandler[Request any](server *Server, path string, handler func(cont
 		return handler(httpRequest.Context(), request, writer)
 	}
 	server.HandleHTTP("POST "+path, http.HandlerFunc(func(response http.ResponseWriter, httpRequest *http.Request) {
+		setProtocol(response.Header())
 		writer := &frameWriter{response: response}
 		kind, payload := frameEnd, []byte(nil)
 		if err := serveCall(httpRequest, writer); err != nil {

@@ -100,3 +100,6 @@ func (u *upgrader) upgradeSchema(ctx context.Context, connection *pgconn.PgConn)
 	u.environment.Logger.Info("upgraded schema lagproof", "previous_version", u.installedVersion.Load())
 	return nil
 }
+
+// GetSchemaVersion returns the version of schema lagproof as of the agent's latest connection, or 0 if it is not installed.
+func (s *Service) GetSchemaVersion() int { return int(s.upgrader.installedVersion.Load()) }

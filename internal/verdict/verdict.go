@@ -110,6 +110,10 @@ func (r Record) compareSites(sites []string) Decision {
 // GetPendingReason says why the copy at site cannot be compared, or returns "" if it can.
 func (r Record) GetPendingReason(site string) string {
 	checkpoint, isSealed := r.Checkpoints[site]
+	if primary, isFound := r.Checkpoints[r.PrimarySite]; isFound {
+		// A record can combine checkpoints from before and after an upgrade.
+		checkpoint = checkpoint.ConvertForVerifier(primary.DigestVersion)
+	}
 	switch {
 	case !isSealed || checkpoint.Position != r.Position:
 		return fmt.Sprintf("has not sealed position %d", r.Position)

@@ -21,6 +21,8 @@ func TestDecide(t *testing.T) {
 	incomplete.IsComplete, incomplete.Root = false, otherRoot.Root
 	inconsistent.IsConsistent = false
 	stale.IsCatalogStale = true
+	otherVersion, firstVersion := otherRoot, equal
+	otherVersion.DigestVersion, firstVersion.DigestVersion = 2, 1
 
 	for name, testCase := range map[string]struct {
 		checkpoints      checkpoints
@@ -34,6 +36,9 @@ func TestDecide(t *testing.T) {
 		"incomplete index":           {checkpoints{"a": incomplete, "b": equal, "primary": equal}, verdict.Pending, nil, "a: the digest index"},
 		"resync":                     {checkpoints{"a": inconsistent, "b": equal, "primary": equal}, verdict.Pending, nil, "a: resync"},
 		"stale catalog":              {checkpoints{"a": equal, "b": equal, "primary": stale}, verdict.Pending, nil, "primary: the catalog"},
+		"other digest version":       {checkpoints{"a": otherVersion, "b": equal, "primary": equal}, verdict.Pending, nil, "a: its digest version 2"},
+		"upgraded primary":           {checkpoints{"a": equal, "b": equal, "primary": otherVersion}, verdict.Pending, nil, "a: its digest version 1"},
+		"omitted digest version":     {checkpoints{"a": firstVersion, "b": equal, "primary": equal}, verdict.Match, nil, ""},
 		"different root":             {checkpoints{"a": otherRoot, "b": equal, "primary": equal}, verdict.Mismatch, []string{"a"}, "a"},
 		"different row count":        {checkpoints{"a": equal, "b": otherCount, "primary": equal}, verdict.Mismatch, []string{"b"}, "b"},
 		"different schema":           {checkpoints{"a": equal, "b": otherSchema, "primary": equal}, verdict.Mismatch, []string{"b"}, "b"},

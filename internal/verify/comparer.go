@@ -12,6 +12,7 @@ import (
 	"lagproof.dev/lagproof/internal/host"
 	"lagproof.dev/lagproof/internal/ledger"
 	"lagproof.dev/lagproof/internal/rpc"
+	"lagproof.dev/lagproof/internal/version"
 )
 
 const (
@@ -64,7 +65,9 @@ func (c *replicaComparer) followReplica(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return c.scheduleLocalizations(ctx, cursor, queue) })
 	group.Go(func() error {
-		request := replicaRequest{Epoch: c.verifier.state.Epoch, Position: max(cursor.Position, c.verifier.getFirstPosition()) - 1}
+		request := replicaRequest{
+			Epoch: c.verifier.state.Epoch, Position: max(cursor.Position, c.verifier.getFirstPosition()) - 1, DigestVersion: version.Digest,
+		}
 		return checkpointsEndpoint.Receive(ctx, c.verifier.env.Client, c.agent, request, func(message []byte) error {
 			var batch checkpointBatch
 			if err := rpc.Unmarshal(message, &batch); err != nil {
@@ -80,7 +83,8 @@ func (c *replicaComparer) compareBatch(ctx context.Context, batch checkpointBatc
 	c.verifier.updateCopy(c.agent.Site, func(current *copyProgress) {
 		current.isCopying, current.receivedAt, current.err = batch.IsCopying, time.Now(), nil
 	})
-	for _, checkpoint := range batch.Checkpoints {
+	// An agent of the first release sends its digests whatever the version of the request.
+	for _, checkpoint := range convertCheckpoints(batch.Checkpoints, version.Digest) {
 		primaryCheckpoints, err := c.verifier.service.hasher.ListCheckpoints(ctx, checkpoint.Position-1, 1)
 		if err != nil {
 			return err
@@ -91,6 +95,9 @@ func (c *replicaComparer) compareBatch(ctx context.Context, batch checkpointBatc
 		}
 		if err := c.verifier.recordComparison(c.agent.Site, primaryCheckpoints[0], checkpoint); err != nil {
 			return err
+		}
+		if !checkpoint.HasDigestVersion(version.Digest) {
+			c.verifier.updateCopy(c.agent.Site, func(current *copyProgress) { current.releasablePosition = checkpoint.Position - 1 })
 		}
 		if primaryCheckpoints[0].IsCatalogStale || checkpoint.IsCatalogStale {
 			continue

@@ -52,6 +52,8 @@ type replicaRequest struct {
 	// Epoch lets a replica refuse a verifier that missed a cutover.
 	Epoch    uint64          `json:"Epoch"`
 	Position change.Position `json:"Position"`
+	// DigestVersion is the verifier's version.Digest, for checkpointsEndpoint.
+	DigestVersion int `json:"digest_version,omitempty"`
 }
 
 type checkpointBatch struct {
@@ -131,7 +133,7 @@ func (s *Service) streamCheckpoints(ctx context.Context, request replicaRequest,
 		if err := s.checkEpoch(request.Epoch); err != nil {
 			return err
 		}
-		batch := checkpointBatch{Checkpoints: checkpoints}
+		batch := checkpointBatch{Checkpoints: convertCheckpoints(checkpoints, request.DigestVersion)}
 		if len(checkpoints) > 0 {
 			after = checkpoints[len(checkpoints)-1].Position
 		} else {
@@ -141,6 +143,13 @@ func (s *Service) streamCheckpoints(ctx context.Context, request replicaRequest,
 			return err
 		}
 	}
+}
+
+func convertCheckpoints(checkpoints []digestindex.Checkpoint, verifierDigestVersion int) (converted []digestindex.Checkpoint) {
+	for _, checkpoint := range checkpoints {
+		converted = append(converted, checkpoint.ConvertForVerifier(verifierDigestVersion))
+	}
+	return converted
 }
 
 func sendMessage(send func([]byte) error, value any) error {

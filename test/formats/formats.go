@@ -12,6 +12,8 @@ import (
 
 	"golang.org/x/tools/go/packages"
 	"golang.org/x/tools/go/types/typeutil"
+
+	"lagproof.dev/lagproof/internal/rpc"
 )
 
 const modulePrefix = "lagproof.dev/lagproof/internal/"
@@ -109,7 +111,7 @@ func (f finder) inspectEndpoint(endpoint *types.Const) {
 		return
 	}
 	for index := range named.TypeArgs().Len() {
-		name := fmt.Sprintf("%s %s", constant.StringVal(endpoint.Val()), []string{"request", "response"}[index])
+		name := fmt.Sprintf("%s %s", strings.TrimSuffix(constant.StringVal(endpoint.Val()), rpc.DigestScoped), []string{"request", "response"}[index])
 		f.roots[name] = named.TypeArgs().At(index)
 	}
 }

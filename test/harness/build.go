@@ -34,13 +34,13 @@ func BuildBinary(ctx context.Context, directory string, edits ...SourceEdit) (st
 
 // WriteOverlay writes the edited files into directory, and returns the path to pass to `go build -overlay`.
 func WriteOverlay(ctx context.Context, directory string, edits ...SourceEdit) (string, error) {
-	module := RunProgram(ctx, "go", "list", "-m", "-f", "{{.Dir}}")
-	if module.ExitStatus != 0 {
-		return "", errors.New(module.String())
+	moduleDirectory, err := findModuleDirectory(ctx)
+	if err != nil {
+		return "", err
 	}
 	editedPaths := map[string]string{}
 	for index, edit := range edits {
-		sourcePath := filepath.Join(strings.TrimSpace(module.Stdout), edit.File)
+		sourcePath := filepath.Join(moduleDirectory, edit.File)
 		source, err := os.ReadFile(cmp.Or(editedPaths[sourcePath], sourcePath))
 		if err != nil {
 			return "", err
@@ -56,4 +56,12 @@ func WriteOverlay(ctx context.Context, directory string, edits ...SourceEdit) (s
 	overlayPath := filepath.Join(directory, "overlay.json")
 	overlay, err := json.Marshal(map[string]any{"Replace": editedPaths})
 	return overlayPath, errors.Join(err, os.WriteFile(overlayPath, overlay, 0o600))
+}
+
+func findModuleDirectory(ctx context.Context) (string, error) {
+	module := RunProgram(ctx, "go", "list", "-m", "-f", "{{.Dir}}")
+	if module.ExitStatus != 0 {
+		return "", errors.New(module.String())
+	}
+	return strings.TrimSpace(module.Stdout), nil
 }

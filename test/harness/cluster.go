@@ -1,6 +1,7 @@
 package harness
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -39,7 +40,9 @@ type Options struct {
 type Cluster struct {
 	Directory  string
 	ConfigPath string
-	t          testing.TB
+	// OperatorBinary, if not empty, runs the commands other than `dev` instead of the binary under test.
+	OperatorBinary string
+	t              testing.TB
 	// memoryDirectory is set by SeparateMachines.
 	memoryDirectory string
 	// attachedEndpoints is set by Attach.
@@ -118,7 +121,11 @@ func (c *Cluster) stop() {
 
 // Run runs a lagproof command with the cluster's configuration. It may be called from any goroutine.
 func (c *Cluster) Run(arguments ...string) Result {
-	return RunProgram(c.t.Context(), binaryPath, slices.Concat(arguments, []string{"--config", c.ConfigPath})...)
+	return c.runBinary(cmp.Or(c.OperatorBinary, binaryPath), arguments)
+}
+
+func (c *Cluster) runBinary(path string, arguments []string) Result {
+	return RunProgram(c.t.Context(), path, slices.Concat(arguments, []string{"--config", c.ConfigPath})...)
 }
 
 // MustRun is Run for a command that must exit with status 0.
@@ -129,7 +136,7 @@ func (c *Cluster) MustRun(arguments ...string) Result {
 
 // RunDev runs a subcommand of `lagproof dev` on the cluster.
 func (c *Cluster) RunDev(arguments ...string) Result {
-	return c.Run(slices.Concat([]string{"dev"}, arguments, []string{"--dir", c.Directory})...)
+	return c.runBinary(binaryPath, slices.Concat([]string{"dev"}, arguments, []string{"--dir", c.Directory}))
 }
 
 // InjectFault runs `dev fault`, for example with "kill", "onprem-0".

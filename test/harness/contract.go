@@ -1,5 +1,7 @@
 package harness
 
+import "slices"
+
 // The types of this file restate the documented JSON output instead of importing the product's types, so that
 // a renamed field fails a test.
 
@@ -9,6 +11,25 @@ type Status struct {
 	IsCutoverReady bool          `json:"cutover_ready"`
 	Blockers       []string      `json:"blockers"`
 	Shards         []ShardStatus `json:"shards"`
+	Nodes          []NodeStatus  `json:"nodes"`
+}
+
+// NodeStatus is one node of Status.
+type NodeStatus struct {
+	Name     string `json:"name"`
+	Versions struct {
+		Protocol int `json:"protocol"`
+		Digest   int `json:"digest"`
+		Schema   int `json:"schema"`
+	} `json:"versions"`
+}
+
+// GetNode returns the node called name, or the zero value.
+func (s Status) GetNode(name string) NodeStatus {
+	if index := slices.IndexFunc(s.Nodes, func(node NodeStatus) bool { return node.Name == name }); index >= 0 {
+		return s.Nodes[index]
+	}
+	return NodeStatus{}
 }
 
 // ShardStatus is one shard of Status.

@@ -1,0 +1,47 @@
+package harness
+
+import (
+	"cmp"
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// ReleasedCommit is the latest release, from which a running migration must be upgradable.
+const ReleasedCommit = "084bbd8"
+
+var releaseMutex sync.Mutex
+
+// BuildReleasedBinary returns the path of the binary of ReleasedCommit, which it builds from the git history once and
+// keeps in the tools directory. It skips the test if the history lacks that commit.
+func BuildReleasedBinary(t testing.TB) string {
+	t.Helper()
+	releaseMutex.Lock()
+	defer releaseMutex.Unlock()
+	toolsDirectory := cmp.Or(os.Getenv("LAGPROOF_TOOLS_DIRECTORY"), filepath.Join(os.TempDir(), "lagproof-tools"))
+	cachedPath := filepath.Join(toolsDirectory, "releases", ReleasedCommit, "lagproof")
+	if _, err := os.Stat(cachedPath); err == nil {
+		return cachedPath
+	}
+	ctx, sourceDirectory := t.Context(), t.TempDir()
+	moduleDirectory, err := findModuleDirectory(ctx)
+	require.NoError(t, err)
+	archivePath := filepath.Join(t.TempDir(), "source.tar")
+	if result := RunProgram(ctx, "git", "-C", moduleDirectory, "archive", "--output", archivePath, ReleasedCommit); result.ExitStatus != 0 {
+		t.Skipf("this test needs commit %s; run it in a git clone, after git fetch --unshallow: %s", ReleasedCommit, result.Stderr)
+	}
+	RunProgram(ctx, "tar", "--extract", "--file", archivePath, "--directory", sourceDirectory).RequireExit(t, 0)
+
+	// Another test process may be building it too, so the file appears by a rename.
+	require.NoError(t, os.MkdirAll(filepath.Dir(cachedPath), 0o755))
+	buildDirectory, err := os.MkdirTemp(filepath.Dir(cachedPath), "build-")
+	require.NoError(t, err)
+	defer func() { _ = os.RemoveAll(buildDirectory) }()
+	builtPath := filepath.Join(buildDirectory, "lagproof")
+	RunProgram(ctx, "go", "build", "-C", sourceDirectory, "-buildvcs=false", "-o", builtPath, "./cmd/lagproof").RequireExit(t, 0)
+	require.NoError(t, os.Rename(builtPath, cachedPath))
+	return cachedPath
+}
