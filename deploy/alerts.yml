@@ -80,6 +80,20 @@ groups:
           summary: "A stalled copy of {{ $labels.shard }} would fall off the log within an hour"
           action: Restore the copy that is behind, or raise log.max_size.
 
+      - alert: LagproofSlotAtRisk
+        expr: lagproof_slot_wal_remaining_seconds and lagproof_slot_at_risk == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: >-
+            The slot of {{ $labels.instance }} will be lost in {{ $value | humanizeDuration }}, after
+            {{ with printf "lagproof_slot_wal_remaining_bytes{instance='%s'}" $labels.instance | query }}{{ . | first | value | humanize1024 }}B{{ end }}
+            of WAL
+          action: >-
+            End the transaction that lagproof status names
+            {{ with printf "lagproof_slot_blocking_pid{instance='%s'} > 0" $labels.instance | query }}(backend {{ . | first | value | printf "%.0f" }}){{ end }}
+            or raise max_slot_wal_keep_size.
+
       - alert: LagproofLogMirrorStale
         expr: lagproof_log_mirror_stale == 1
         for: 10m
@@ -104,7 +118,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The primary site {{ $labels.site }} would lose acknowledged writes with one disk"
-          action: Give each of its servers a synchronous standby.
+          action: Give each of its servers a synchronous standby, and correct the settings that lagproof status names.
 
       - alert: LagproofScrubOverdue
         expr: min by (shard, site) (lagproof_cluster_scrub_age_ratio) > 1

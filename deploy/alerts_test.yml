@@ -16,6 +16,8 @@ tests:
       - {series: 'lagproof_cluster_verified_age_seconds{shard="s"}', values: 1x60 60+60x60}
       - {series: 'lagproof_cluster_lag_seconds{shard="s", site="b"}', values: 30x60 90x60}
       - {series: 'lagproof_cluster_retention_remaining_seconds{shard="s"}', values: 9000x60 900x60}
+      - {series: 'lagproof_slot_at_risk{instance="n"}', values: 0x60 1x60}
+      - {series: 'lagproof_slot_wal_remaining_seconds{instance="n"}', values: 600x120}
       - {series: 'lagproof_log_mirror_stale{instance="n"}', values: 0x60 1x60}
       - {series: 'lagproof_log_standby_wait_seconds{instance="n"}', values: 0x60 60+60x60}
       - {series: 'lagproof_cluster_site_primary{site="a"}', values: 1x120}
@@ -34,4 +36,4 @@ tests:
         exp_samples: []
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}) == 1)
         eval_time: 110m
-        exp_samples: [{labels: "{}", value: 16}]
+        exp_samples: [{labels: "{}", value: 17}]

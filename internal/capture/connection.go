@@ -212,7 +212,10 @@ func (c *replicationConnection) sendStatusUpdates(ctx context.Context, confirmed
 		}
 		// At shutdown the server waits until the flush location, or the write location if that is zero,
 		// reaches the end of the WAL. The confirmed location never does, so a second update withdraws it.
-		updates := appendStatusUpdate(nil, c.receivedLSN.Load(), confirmedLSN.Load(), false)
+		// Only an update with a flush location releases commits that wait for a standby. This connection matches
+		// synchronous_standby_names = '*', so that update reports nothing beyond the confirmed location.
+		confirmed := confirmedLSN.Load()
+		updates := appendStatusUpdate(nil, confirmed, confirmed, false)
 		updates = appendStatusUpdate(updates, c.receivedLSN.Load(), 0, shouldRequestKeepalive)
 		if _, err := c.Write(updates); err != nil {
 			return

@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"lagproof.dev/lagproof/internal/config"
+	"lagproof.dev/lagproof/internal/control"
 	"lagproof.dev/lagproof/internal/fence"
 	"lagproof.dev/lagproof/internal/topology"
 )
@@ -79,16 +80,11 @@ func (p *Participant) refreshStatus(ctx context.Context) Status {
 }
 
 func (p *Participant) readStatus(ctx context.Context) (status Status, err error) {
-	// sync_state is NULL for a role without pg_read_all_stats.
-	err = p.pool.QueryRow(ctx, `
-		SELECT current_setting('synchronous_standby_names') <> '' AND current_setting('synchronous_commit') NOT IN ('off', 'local') AND EXISTS (
-			SELECT FROM pg_stat_replication
-			WHERE coalesce(sync_state, 'sync') IN ('sync', 'quorum')
-				AND NOT EXISTS (SELECT FROM pg_replication_slots WHERE active_pid = pid AND slot_type = 'logical'))`,
-	).Scan(&status.HasSynchronousStandby)
+	standbys, err := control.ReadStandbys(ctx, p.pool)
 	if err != nil {
-		return status, fmt.Errorf("look for a synchronous standby: %w", err)
+		return status, err
 	}
+	status.HasSynchronousStandby = standbys.HasPhysical
 	if status.Fence, err = p.readFence(ctx); err != nil || status.Fence.Mode != fence.ModeOpen {
 		return status, err
 	}

@@ -17,7 +17,7 @@ import (
 func TestParseStandbyCount(t *testing.T) {
 	t.Parallel()
 	for setting, expected := range map[string]int{"": 0, "*": 1, "a, b": 1, "2": 1, "any2": 1, "2 (a, b)": 2, " FIRST 3(a,b,c)": 3, `any 2 ("a", b)`: 2} {
-		require.Equal(t, expected, parseStandbyCount(setting), setting)
+		require.Equal(t, expected, control.Standbys{Names: setting}.GetRequiredCount(), setting)
 	}
 }
 
@@ -90,4 +90,38 @@ func TestLeaseOfSilentLeaderExpires(t *testing.T) {
 	})
 	require.Error(t, err)
 	require.EqualValues(t, 1, cluster.logMarker(change.MarkerBarrier))
+}
+
+func TestLogStoreIsNoSynchronousStandbyUnderAWildcard(t *testing.T) {
+	t.Parallel()
+	primary := startDatabase(t, control.StatePrimary)
+	cluster := startMirroredSite(t, primary.DSN())
+	cluster.logMarker(change.MarkerCheckpoint)
+	pgtest.Exec(t, primary.DSN(), "ALTER SYSTEM SET synchronous_standby_names = '*'")
+	pgtest.Exec(t, primary.DSN(), "SELECT pg_reload_conf()")
+	waitForQuery := func(description, sql string, arguments ...any) {
+		cluster.waitUntil(description, func() bool { return pgtest.QueryValue[bool](t, primary.DSN(), sql, arguments...) })
+	}
+	waitForQuery("the setting is loaded", "SELECT current_setting('synchronous_standby_names') = '*'")
+	pgtest.Exec(t, primary.DSN(), "CHECKPOINT") // The checkpointer makes commits wait once it has loaded the setting too.
+
+	head, client, committed := cluster.getHead(), pgtest.Connect(t, primary.DSN()), make(chan error, 1)
+	go func() {
+		_, err := client.Exec(t.Context(), "SET synchronous_commit = remote_write; INSERT INTO item VALUES (1)")
+		committed <- err
+	}()
+	const isWaitingSQL = "SELECT count(*) > 0 FROM pg_stat_activity WHERE wait_event = 'SyncRep'"
+	waitForQuery("the commit waits", isWaitingSQL)
+	lsn := pgtest.QueryValue[string](t, primary.DSN(), "SELECT pg_current_wal_flush_lsn()::text")
+	for range 2 {
+		startTime := pgtest.QueryValue[string](t, primary.DSN(), "SELECT now()::text")
+		waitForQuery("the store reports that it has received the commit",
+			"SELECT count(*) > 0 FROM pg_stat_replication WHERE write_lsn >= $1::text::pg_lsn AND reply_time > $2::text::timestamptz", lsn, startTime)
+	}
+	require.True(t, pgtest.QueryValue[bool](t, primary.DSN(), isWaitingSQL))
+	require.Equal(t, head, cluster.getHead())
+
+	pgtest.Exec(t, primary.DSN(), "ALTER SYSTEM RESET synchronous_standby_names")
+	pgtest.Exec(t, primary.DSN(), "SELECT pg_reload_conf()")
+	require.NoError(t, <-committed)
 }

@@ -88,8 +88,19 @@ func TestPrimaryWithAnOldDiskIsRolledForwardFromTheMirror(t *testing.T) {
 
 func TestFailoverToAnAsynchronousStandby(t *testing.T) {
 	t.Parallel()
-	for _, hasLaterWrite := range []bool{false, true} {
-		t.Run(fmt.Sprint("later write ", hasLaterWrite), func(t *testing.T) {
+	const insertSQL, writesReason, statisticsReason = "INSERT INTO item VALUES (1)", "it has accepted other writes since", "its statistics do not reach back"
+	for name, later := range map[string]struct {
+		statements     []string
+		crashes        bool
+		expectedReason string
+	}{
+		"no later write":   {},
+		"insert":           {statements: []string{insertSQL}, expectedReason: writesReason},
+		"truncate":         {statements: []string{"TRUNCATE event"}, expectedReason: writesReason},
+		"insert and crash": {statements: []string{insertSQL}, crashes: true, expectedReason: statisticsReason},
+		"statistics reset": {statements: []string{insertSQL + "; SELECT pg_stat_force_next_flush()", "SELECT pg_stat_reset()"}, expectedReason: statisticsReason},
+	} {
+		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			primary := startDatabase(t, control.StatePrimary, pgtest.WithVersion(15))
 			pgtest.Exec(t, primary.DSN(), createEventSQL)
@@ -104,14 +115,18 @@ func TestFailoverToAnAsynchronousStandby(t *testing.T) {
 				primary.Kill()
 			})
 			primary.FailOver(t, standby)
-			if !hasLaterWrite {
-				cluster.startStore(firstStore)
-				cluster.requireRolledForward(200)
-				return
+			for _, statement := range later.statements {
+				pgtest.Exec(t, standby.DSN(), statement)
 			}
-			cluster.insertRows(1)
+			if later.crashes {
+				standby.Crash(t)
+			}
 			cluster.startStore(firstStore)
-			cluster.requireFencedUntilForced("it has accepted other writes since")
+			if later.expectedReason == "" {
+				cluster.requireRolledForward(200)
+			} else {
+				cluster.requireFencedUntilForced(later.expectedReason)
+			}
 		})
 	}
 }

@@ -16,6 +16,7 @@ import (
 	"lagproof.dev/lagproof/internal/replica"
 	"lagproof.dev/lagproof/internal/schema"
 	"lagproof.dev/lagproof/internal/scrub"
+	"lagproof.dev/lagproof/internal/servermonitor"
 	"lagproof.dev/lagproof/internal/status"
 	"lagproof.dev/lagproof/internal/throttle"
 	"lagproof.dev/lagproof/internal/verify"
@@ -90,6 +91,7 @@ func (s *serviceSet) addAgent() {
 
 	schemaService := addService(s, schema.New)
 	governor := addService(s, throttle.NewGovernor)
+	monitor := addService(s, servermonitor.New)
 	addService(s, func(environment *host.Environment) (*backfill.Donor, error) {
 		return backfill.NewDonor(environment, logClient, governor)
 	})
@@ -113,7 +115,7 @@ func (s *serviceSet) addAgent() {
 		report.Agent = &status.AgentReport{
 			Schema: schemaService.GetStatus(), Replica: replicaService.GetStatus(), Hasher: hasherService.GetStatus(),
 			Scrub: scrubService.GetStatus(), Verify: verifyService.GetStatus(), Repair: repairService.GetStatus(), Cutover: participant.GetStatus(),
-			PacingRate: governor.GetRate(),
+			Server: monitor.GetStatus(), PacingRate: governor.GetRate(),
 		}
 	})
 }

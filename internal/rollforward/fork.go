@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lagproof.dev/lagproof/internal/capture"
+	"lagproof.dev/lagproof/internal/catalog"
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/control"
 	"lagproof.dev/lagproof/internal/host"
@@ -53,7 +54,7 @@ func (r *recovery) findFork(ctx context.Context, found evidence) (change.Positio
 	if err != nil || fork == r.End.Position {
 		return fork, err
 	}
-	return fork, r.requireNoWritesSincePromotion(ctx)
+	return fork, r.requireNoWritesSincePromotion(ctx, found.switchLSN)
 }
 
 // scanLog returns the end of the transactions for which isOnPrimary is true, or End if no application
@@ -143,21 +144,35 @@ func (r *recovery) decodeSlot(ctx context.Context, decoded chan<- decodedTransac
 	return err
 }
 
-// requireNoWritesSincePromotion relies on the statistics of a standby not counting replayed changes.
-func (r *recovery) requireNoWritesSincePromotion(ctx context.Context) error {
+// promotionEvidenceSQL returns whether the statistics cover the whole time since the promotion at $1, and whether there
+// are signs of a write since.
+//
+// The statistics of a standby do not count replayed changes. A crash resets them, and its recovery then ends after $1.
+// After a clean restart no recovery has run, so an earlier crash cannot be excluded. DDL leaves a row in
+// lagproof.ddl_history, and TRUNCATE a new version of a row of pg_class; the anchor's row precedes the promotion.
+const promotionEvidenceSQL = `
+	SELECT coalesce(current_setting('track_counts')::boolean AND pg_last_wal_replay_lsn() <= $1::text::pg_lsn AND NOT EXISTS (
+			SELECT FROM pg_stat_database WHERE datname = current_database() AND stats_reset > pg_postmaster_start_time()), false),
+		EXISTS (SELECT FROM pg_stat_user_tables WHERE schemaname <> '` + control.SchemaName + `' AND n_tup_ins + n_tup_upd + n_tup_del > 0)
+		OR EXISTS (SELECT FROM lagproof.ddl_history WHERE local_lsn >= $1::text::pg_lsn)
+		OR EXISTS (
+			SELECT FROM pg_class JOIN pg_namespace ON pg_namespace.oid = relnamespace, lagproof.log_anchor
+			WHERE ` + catalog.UserSchemaCondition + ` AND relkind = 'r' AND age(pg_class.xmin) BETWEEN 0 AND age(log_anchor.xmin))`
+
+// requireNoWritesSincePromotion returns nil only if the fenced primary has provably accepted no write after switchLSN.
+func (r *recovery) requireNoWritesSincePromotion(ctx context.Context, switchLSN change.LSN) error {
 	for _, delay := range []time.Duration{0, statisticsDelay} {
 		if err := host.Sleep(ctx, delay); err != nil {
 			return err
 		}
-		var mayHaveWrites bool
-		err := r.connection.QueryRow(ctx, `
-			SELECT NOT current_setting('track_counts')::boolean
-				OR EXISTS (SELECT FROM pg_stat_user_tables WHERE schemaname <> $1 AND n_tup_ins + n_tup_upd + n_tup_del > 0)`,
-			control.SchemaName).Scan(&mayHaveWrites)
-		if err != nil {
+		var hasCompleteStatistics, hasWrites bool
+		switch err := r.connection.QueryRow(ctx, promotionEvidenceSQL, switchLSN.String()).Scan(&hasCompleteStatistics, &hasWrites); {
+		case err != nil:
 			return err
-		} else if mayHaveWrites {
+		case hasWrites:
 			return errLaterWrites
+		case !hasCompleteStatistics:
+			return fmt.Errorf("%w: its statistics do not reach back to its promotion, so it may have accepted other writes", ErrDiverged)
 		}
 	}
 	return nil

@@ -18,6 +18,7 @@ import (
 	"lagproof.dev/lagproof/internal/rpc"
 	"lagproof.dev/lagproof/internal/schema"
 	"lagproof.dev/lagproof/internal/scrub"
+	"lagproof.dev/lagproof/internal/servermonitor"
 	"lagproof.dev/lagproof/internal/topology"
 	"lagproof.dev/lagproof/internal/verify"
 )
@@ -54,6 +55,8 @@ type AgentReport struct {
 	Verify  verify.Status  `json:"verify"`
 	Repair  repair.Status  `json:"repair"`
 	Cutover cutover.Status `json:"cutover"`
+	// Server is empty if the agent is of an earlier release.
+	Server servermonitor.Status `json:"server"`
 	// PacingRate is the limit in bytes per second that the application's load puts on reads of the copy, or 0.
 	PacingRate int64 `json:"pacing_bytes_per_second"`
 }

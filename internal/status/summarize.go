@@ -64,15 +64,16 @@ func Summarize(configuration *config.Config, state topology.State, hasQuorum boo
 
 func (s *summarizer) summarizeSite(name string) Site {
 	configuredSite, _ := s.config.FindSite(name)
-	hasStandbys, hasSlowLink := true, false
+	hasStandbys, hasWeakCommits, hasSlowLink := true, false, false
 	for _, agent := range s.config.SelectNodes(config.RoleAgent, "", name) {
 		report := s.nodesByName[agent.Name].Agent
 		hasStandbys = hasStandbys && report != nil && report.Cutover.HasSynchronousStandby
+		hasWeakCommits = hasWeakCommits || (report != nil && report.Server.IsWeakened())
 		hasSlowLink = hasSlowLink || s.isReportLate(agent.Shard, name)
 	}
 	return Site{
 		Name:             name,
-		SurvivesDiskLoss: hasStandbys || configuredSite.Durability == config.DurabilityReplicatedStorage,
+		SurvivesDiskLoss: !hasWeakCommits && (hasStandbys || configuredSite.Durability == config.DurabilityReplicatedStorage),
 		HasSlowLink:      hasSlowLink,
 	}
 }
