@@ -16,6 +16,7 @@ import (
 
 	"lagproof.dev/lagproof/internal/devcluster"
 	"lagproof.dev/lagproof/internal/pgtest"
+	"lagproof.dev/lagproof/internal/postgres"
 	"lagproof.dev/lagproof/test/harness"
 	"lagproof.dev/lagproof/test/oracle"
 )
@@ -127,8 +128,8 @@ func (f *fixture) verify() { f.MustRun("verify", "--timeout", commandTimeout) }
 func (f *fixture) requireIdentical(otherDSNs ...string) {
 	f.verify()
 	otherDSNs = append(otherDSNs, f.getReplicaDSNs()...)
-	if f.data.memoryLimit > 0 {
-		// The oracle would sort every copy on the disk.
+	if f.data.memoryLimit > 0 || usesSeparateHosts() {
+		// The oracle would sort every copy on the disk, and send it over the links.
 		f.requireEqualChecksums(otherDSNs...)
 		return
 	}
@@ -166,7 +167,20 @@ func (f *fixture) reportPeakMemory() {
 
 // computeChecksum is the full-scan checksum that a DBA would write. PostgreSQL runs it with its default parallel workers.
 func (f *fixture) computeChecksum(dsn string) string {
-	return pgtest.QueryValue[string](f.b, dsn, `SELECT count(*) || '/' || sum(('x' || left(md5(account::text), 16))::bit(64)::bigint) FROM account`)
+	conn := pgtest.Connect(f.b, dsn)
+	defer postgres.Close(conn)
+	var script string
+	require.NoError(f.b, conn.QueryRow(f.b.Context(), `
+		SELECT string_agg(format($$SELECT count(*), sum(('x' || left(md5(stored::text), 16))::bit(64)::bigint) FROM ONLY %I AS stored$$, relname),
+			';' ORDER BY relname)
+		FROM pg_class WHERE relkind = 'r' AND relnamespace = 'public'::regnamespace`).Scan(&script))
+	results, err := conn.PgConn().Exec(f.b.Context(), script).ReadAll()
+	require.NoError(f.b, err)
+	var checksum strings.Builder
+	for _, result := range results {
+		fmt.Fprintf(&checksum, "%s", result.Rows)
+	}
+	return checksum.String()
 }
 
 func extractNumber(b *testing.B, pattern *regexp.Regexp, text string) float64 {

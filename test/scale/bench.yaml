@@ -13,5 +13,5 @@ data_directory: /var/lib/lagproof-bench
 password: replace-this-password
 scans_per_transaction: 1
 hot_factor: 1
-postgres_settings: {shared_buffers: 1GB, max_wal_size: 4GB, checkpoint_timeout: 30min}
+postgres_settings: {shared_buffers: 1GB, max_wal_size: 4GB, checkpoint_timeout: 30min, max_locks_per_transaction: 1024}
 set: [repair.mode=manual]
