@@ -36,6 +36,14 @@ var (
 	deferredSQL string
 	//go:embed sql/side_effects.sql
 	sideEffectsSQL string
+	//go:embed sql/isolation.sql
+	isolationSQL string
+	//go:embed sql/edit.sql
+	editSQL string
+	//go:embed sql/resend.sql
+	resendSQL string
+	//go:embed sql/generated_names.sql
+	generatedNamesSQL string
 	//go:embed sql/capture.sql
 	captureSQL string
 	//go:embed sql/replay.sql
@@ -58,7 +66,7 @@ const DropTriggersSQL = `DROP EVENT TRIGGER IF EXISTS "!lagproof_ddl_2_capture",
 func BuildInstallSQL() string {
 	return catalog.ExpandSQL(strings.Join([]string{
 		buildTableStatesFunction(), statementSQL, ownerSQL, pinnedFunctionsSQL, definitionsSQL, staleViewsSQL,
-		reconcileSQL, deferredSQL, sideEffectsSQL, captureSQL, replaySQL,
+		reconcileSQL, deferredSQL, isolationSQL, editSQL, sideEffectsSQL, resendSQL, generatedNamesSQL, captureSQL, replaySQL,
 	}, "\n"))
 }
 

@@ -8,10 +8,20 @@ RETURNS integer LANGUAGE sql AS $function$
         (coalesce(nullif(current_setting('lagproof.ddl_suppression_depth', true), ''), '0')::integer + increment)::text, true)::integer
 $function$;
 
+-- Reports whether lagproof's agent runs the statement. The caller must be a SECURITY DEFINER function of lagproof's role.
+CREATE OR REPLACE FUNCTION lagproof.is_agent_statement()
+RETURNS boolean LANGUAGE sql STABLE AS $function$
+    SELECT coalesce(current_setting('lagproof.agent', true) = 'on' AND session_user = current_user, false)
+$function$;
+
 CREATE OR REPLACE FUNCTION lagproof.enter_extension_script()
 RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $function$
+DECLARE
+    depth integer := lagproof.add_suppression_depth(1);
 BEGIN
-    PERFORM lagproof.add_suppression_depth(1);
+    IF depth = 1 AND NOT lagproof.is_agent_statement() AND pg_sequence_last_value('lagproof.accepted_epoch') > 0 THEN
+        PERFORM lagproof.emit_script_start();
+    END IF;
 END $function$;
 
 -- Saves the caller's role and settings, which a SECURITY DEFINER function cannot see. Its trigger
@@ -32,12 +42,6 @@ BEGIN
               WHERE tg_tag OPERATOR(pg_catalog.=) 'ALTER TABLE' AND pg_catalog.current_setting(names[1], true) IS NOT NULL))) AS setting_name;
 END $function$;
 
-CREATE OR REPLACE FUNCTION lagproof.refuse_ddl(command_tag text, reason text, remedy text)
-RETURNS void LANGUAGE plpgsql AS $function$
-BEGIN
-    RAISE feature_not_supported USING MESSAGE = format('lagproof cannot replicate this %s: %s', command_tag, reason), HINT = remedy;
-END $function$;
-
 -- Refuses to drop concurrently an index that lagproof made a replica identity. The table would have
 -- none between the statement's transactions, and the application's updates would fail meanwhile.
 CREATE OR REPLACE FUNCTION lagproof.protect_identity_index()
@@ -50,11 +54,15 @@ BEGIN
     WHERE lower(trim('"' FROM index_name)) = lower(relname);
 END $function$;
 
--- Reports whether an object exists on this copy only: a temporary object or one of lagproof's own.
+-- Reports whether an object exists on this copy only: a temporary object, one of lagproof's own, or one that pg_repack uses for a run.
 CREATE OR REPLACE FUNCTION lagproof.is_local_object(schema_name text, object_identity text)
-RETURNS boolean LANGUAGE sql IMMUTABLE AS $function$
-    SELECT coalesce(schema_name IN ('pg_temp', 'lagproof'), object_identity ~ ' (on|for) (pg_temp(_\d+)?|lagproof)\.', false)
-$function$;
+RETURNS boolean LANGUAGE plpgsql STABLE AS $function$
+BEGIN
+    IF schema_name = 'repack' OR object_identity ~ '^repack_trigger on ' THEN
+        RETURN EXISTS (SELECT FROM pg_extension WHERE extname = 'pg_repack');
+    END IF;
+    RETURN coalesce(schema_name IN ('pg_temp', 'lagproof'), object_identity ~ ' (on|for) (pg_temp(_\d+)?|lagproof)\.', false);
+END $function$;
 
 -- Returns, for each relation that a GRANT or REVOKE names, whether it is temporary. The event trigger is not given them.
 CREATE OR REPLACE FUNCTION lagproof.list_temporary_flags(statement text)
@@ -92,11 +100,9 @@ RETURNS void LANGUAGE sql AS $function$
       AND EXISTS (SELECT FROM lagproof.list_table_states() WHERE table_oid = pg_class.oid) = (lagproof.find_publication(pg_class.oid) IS NULL)
 $function$;
 
--- Returns a statement without its references to objects that only the primary has.
-CREATE OR REPLACE FUNCTION lagproof.adapt_for_replicas(command_tag text, statement text)
+-- Returns a statement without its references to objects that only the primary has, or NULL if nothing remains.
+CREATE OR REPLACE FUNCTION lagproof.adapt_for_replicas(command_tag text, statement text, has_standard_strings boolean)
 RETURNS text LANGUAGE plpgsql AS $function$
-DECLARE
-    tablespace_pattern text;
 BEGIN
     IF command_tag = 'DROP INDEX' THEN
         -- A failed CREATE INDEX CONCURRENTLY leaves an invalid index on the primary. On a replica, its unqualified
@@ -112,30 +118,30 @@ BEGIN
     JOIN pg_class ON relname = coalesce(names[1], lower(names[2]))::name AND relnamespace = pg_my_temp_schema()
     WHERE command_tag = 'CREATE TABLE';
 
-    FOR tablespace_pattern IN
-        SELECT '\mTABLESPACE\s+"?' || regexp_replace(spcname, '\W', '\\\&', 'g') || '"?(?![\w"])' FROM pg_tablespace
-        WHERE spcname !~ '^pg_' AND command_tag ~ '^(CREATE|ALTER) (TABLE|INDEX|MATERIALIZED VIEW)$'
-    LOOP
-        -- Resetting an unknown storage parameter is a valid action without effect.
-        statement := regexp_replace(statement, '\mSET\s+' || tablespace_pattern, 'RESET (tablespace)', 'gi');
-        statement := regexp_replace(statement, '(\mUSING\s+INDEX\s+)?' || tablespace_pattern, '', 'gi');
-    END LOOP;
+    IF command_tag ~ '^(CREATE|ALTER) (TABLE|INDEX|MATERIALIZED VIEW|SCHEMA)$' AND statement ~* '\mTABLESPACE\M' THEN
+        RETURN lagproof.remove_tablespaces(statement, has_standard_strings);
+    END IF;
     RETURN statement;
 END $function$;
 
 CREATE OR REPLACE FUNCTION lagproof.emit_ddl_marker(command_tag text, statement text, session jsonb, resent_oids oid[])
-RETURNS void LANGUAGE plpgsql AS $function$
+RETURNS void LANGUAGE plpgsql STRICT AS $function$
 DECLARE
     author name := session ->> 'role';
     token uuid := gen_random_uuid();
+    without_role_clauses text := CASE WHEN command_tag ~ '^(CREATE|ALTER) (FUNCTION|PROCEDURE|ROUTINE)$' AND statement ~* 'SET\M.*\mROLE\M'
+        THEN lagproof.remove_role_clauses(statement, (session #>> '{settings,standard_conforming_strings}')::boolean) END;
     payload jsonb := session || jsonb_build_object(
-        'version', 1,
+        -- A reader of version 1 would ignore the resent rows and final_statement, so it must stop at this marker.
+        'version', CASE WHEN without_role_clauses IS NOT NULL OR true IN (SELECT pg_relation_size(unnest) > 0 FROM unnest(resent_oids)) THEN 2 ELSE 1 END,
         'token', token,
         'tag', command_tag,
-        'statement', lagproof.adapt_for_replicas(command_tag, statement),
+        'statement', coalesce(without_role_clauses, statement),
+        'final_statement', (SELECT lagproof.build_role_clause_statement() WHERE without_role_clauses IS NOT NULL),
+        'named_objects', (SELECT lagproof.describe_named_objects() WHERE command_tag IN ('CREATE TABLE', 'ALTER TABLE', 'CREATE INDEX')
+            AND statement ~* '\m(INDEX|UNIQUE|PRIMARY|EXCLUDE|CHECK|REFERENCES|PARTITION|LIKE)\M'),
         'role_names', ARRAY(
-            SELECT rolname FROM pg_roles
-            WHERE rolname !~ '^pg_' AND (rolname = author OR lagproof.mentions_name(statement, rolname))),
+            SELECT role_name FROM (SELECT author UNION SELECT lagproof.list_mentioned_roles(statement)) AS named (role_name) WHERE role_name !~ '^pg_'),
         'is_superuser', (SELECT rolsuper FROM pg_roles WHERE rolname = author),
         'can_create_schemas', has_database_privilege(author, current_database(), 'CREATE'),
         'group_names', ARRAY(
@@ -145,7 +151,7 @@ DECLARE
         'resent_tables', resent_oids::regclass[]::text[],
         'checks', ARRAY(SELECT to_jsonb(detached) FROM lagproof.list_detached_checks() AS detached WHERE statement ~* '\mDETACH\M'),
         'sequences', ARRAY(SELECT to_jsonb(altered) FROM lagproof.list_altered_sequences() AS altered WHERE command_tag IN ('ALTER SEQUENCE', 'ALTER TABLE')),
-        'missing_values', ARRAY(SELECT to_jsonb(missing) FROM lagproof.list_missing_values() AS missing WHERE command_tag = 'ALTER TABLE'));
+        'missing_values', ARRAY(SELECT to_jsonb(missing) FROM lagproof.list_missing_values() AS missing WHERE command_tag IN ('ALTER TABLE', 'ALTER EXTENSION')));
 BEGIN
     INSERT INTO lagproof.ddl_history (token, payload) VALUES (token, payload);
     PERFORM lagproof.emit_marker(token::text, 'ddl', payload::text);
@@ -170,12 +176,16 @@ DECLARE
     resent_oids oid[];
     replication_role text := current_setting('session_replication_role');
 BEGIN
-    PERFORM set_config(dropped_objects_setting, '', true), set_config('lagproof.rewritten_tables', '', true);
-    IF tg_tag = 'REINDEX' OR (current_setting('lagproof.agent', true) = 'on' AND session_user = current_user) THEN
+    PERFORM set_config(dropped_objects_setting, '', true);
+    -- The tables that an extension's script rewrites belong to the enclosing command.
+    PERFORM set_config('lagproof.rewritten_tables', '', true) WHERE NOT is_suppressed;
+    IF tg_tag = 'REINDEX' OR lagproof.is_agent_statement() THEN
         RETURN;
     ELSIF is_suppressed THEN
         PERFORM lagproof.check_fence();
         RETURN;
+    ELSIF is_extension_command THEN
+        resent_oids := lagproof.emit_script_end(tg_tag);
     END IF;
     GET DIAGNOSTICS call_stack = PG_CONTEXT;
     nested_call_stack := CASE WHEN strpos(call_stack, E'\n') > 0 THEN call_stack END;
@@ -184,54 +194,58 @@ BEGIN
     END IF;
 
     local_flags := local_flags || ARRAY(
-        SELECT lagproof.is_local_object(schema_name, object_identity) OR lower(object_type) = 'large object' FROM pg_event_trigger_ddl_commands());
+        SELECT lagproof.is_local_object(schema_name, object_identity) OR lower(object_type) IN ('large object', 'publication', 'subscription')
+        FROM pg_event_trigger_ddl_commands());
     IF tg_tag IN ('GRANT', 'REVOKE') AND pg_my_temp_schema() <> 0
         AND EXISTS (SELECT FROM pg_event_trigger_ddl_commands() WHERE object_type IN ('TABLE', 'SEQUENCE')) THEN
         local_flags := coalesce(
             lagproof.list_temporary_flags(coalesce(statement, lagproof.find_statement(nested_call_stack, tg_tag, has_standard_strings))), local_flags);
     END IF;
     -- DROP OWNED also revokes privileges, which neither list shows.
-    IF (true = ALL (local_flags) AND tg_tag <> 'DROP OWNED') OR tg_tag ~ ' (PUBLICATION|SUBSCRIPTION)$' THEN
+    IF (true = ALL (local_flags) AND tg_tag <> 'DROP OWNED' AND coalesce(resent_oids, '{}') = '{}') OR tg_tag ~ ' (PUBLICATION|SUBSCRIPTION)$' THEN
         RETURN;
     ELSIF true = ANY (local_flags) AND NOT is_extension_command THEN
         PERFORM lagproof.refuse_ddl(tg_tag, 'it names both temporary and permanent objects', 'Use one statement for each kind.');
     END IF;
-    PERFORM lagproof.check_fence();
+    PERFORM lagproof.check_fence(), lagproof.check_snapshot((session ->> 'role')::name);
     IF NOT EXISTS (SELECT FROM pg_publication WHERE pubname ~ '{{publication_pattern}}') THEN
         RETURN; -- uninstall has left only the fence.
     END IF;
 
     IF tg_tag IN ('CREATE TABLE AS', 'SELECT INTO') THEN
         statement := lagproof.build_create_table(objid) FROM pg_event_trigger_ddl_commands();
+    ELSIF tg_tag = 'REFRESH MATERIALIZED VIEW' THEN
+        statement := lagproof.build_refresh(objid) FROM pg_event_trigger_ddl_commands() WHERE command_tag = tg_tag;
     ELSIF nested_call_stack IS NOT NULL OR NOT is_multi_statement THEN
         statement := lagproof.find_statement(nested_call_stack, tg_tag, has_standard_strings);
     END IF;
     IF statement IS NULL THEN
         PERFORM lagproof.refuse_ddl(tg_tag, 'its text cannot be determined',
             'Send the statement by itself, or run it from PL/pgSQL with one statement per EXECUTE.');
+    ELSIF statement ~ '^ALTER TABLE .* ENABLE ALWAYS TRIGGER repack_trigger$' AND lagproof.is_local_object('repack', '') THEN
+        RETURN;
     END IF;
     PERFORM lagproof.refuse_ddl(tg_tag, format('a replica would reject the old values that violate constraint %I', conname),
         'Correct the values, then add the constraint without NOT VALID.')
     FROM pg_event_trigger_ddl_commands() JOIN pg_constraint ON contypid = objid
     WHERE tg_tag = 'ALTER DOMAIN' AND NOT convalidated AND statement ~* '\mNOT\s+VALID\M';
     PERFORM lagproof.check_exclusions(tg_tag) WHERE tg_tag = 'ALTER TABLE' AND statement ~* '\m(RENAME\s+TO|SET\s+SCHEMA)\M';
-    PERFORM lagproof.lock_dependent_tables()
+    PERFORM lagproof.lock_dependent_tables(tg_tag)
     WHERE (tg_tag = 'ALTER SCHEMA' AND statement ~* '\mRENAME\M') OR (tg_tag = 'ALTER TYPE' AND statement ~* '\mRENAME\M.*\mVALUE\M|\mATTRIBUTE\M');
 
     PERFORM lagproof.add_suppression_depth(1);
     -- The application's event triggers must not see the DDL below. A change of this setting discards every cached plan.
     PERFORM set_config('session_replication_role', 'replica', true) WHERE EXISTS (SELECT FROM pg_event_trigger WHERE evtenabled = 'O');
-    resent_oids := lagproof.reconcile_altered_tables(tg_tag);
-    IF rewritten_oids IS NOT NULL AND lagproof.is_nondeterministic(statement)
+    resent_oids := resent_oids || lagproof.reconcile_altered_tables(tg_tag);
+    IF rewritten_oids IS NOT NULL AND (is_extension_command OR lagproof.is_nondeterministic(statement))
         AND current_setting('lagproof.resend_rewritten_rows', true) IS DISTINCT FROM 'off' THEN
-        resent_oids := ARRAY(
-            SELECT table_oid FROM lagproof.list_table_states()
-            WHERE table_oid = ANY (resent_oids || ARRAY(SELECT rewritten_oid FROM unnest(rewritten_oids) AS rewritten_oid WHERE lagproof.can_resend_rows(rewritten_oid))));
+        resent_oids := ARRAY(SELECT table_oid FROM lagproof.list_table_states() WHERE table_oid = ANY (resent_oids || rewritten_oids));
     END IF;
     -- The fence of a replica holds 0. Unlike a table, a sequence is current in any snapshot.
     IF pg_sequence_last_value('lagproof.accepted_epoch') <> 0 THEN
-        PERFORM lagproof.emit_ddl_marker(tg_tag, statement, session, resent_oids);
-        PERFORM lagproof.publish_existing_rows(relation_oid) FROM unnest(resent_oids) AS relation_oid WHERE pg_relation_size(relation_oid) > 0;
+        -- No marker is emitted if adapt_for_replicas returns NULL.
+        PERFORM lagproof.emit_ddl_marker(tg_tag, lagproof.adapt_for_replicas(tg_tag, statement, has_standard_strings), session, resent_oids);
+        PERFORM lagproof.emit_rows(relation_oid) FROM unnest(resent_oids) AS relation_oid WHERE pg_relation_size(relation_oid) > 0;
     END IF;
     PERFORM lagproof.add_suppression_depth(-1), set_config('session_replication_role', replication_role, true);
 END $function$;

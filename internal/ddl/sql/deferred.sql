@@ -72,7 +72,8 @@ RETURNS boolean LANGUAGE sql STABLE AS $function$
 $function$;
 
 -- Disables the check constraints of a table that has an unstable or NOT VALID one, and returns their number, or 0 if it changed
--- nothing. The caller must pass that to restore_checks in the same transaction, so no other session sees the change.
+-- nothing. This is lagproof's only direct write to a system catalog. No other session sees it, because the transaction cannot
+-- commit before it has called restore_checks.
 CREATE OR REPLACE FUNCTION lagproof.suspend_checks(relation regclass)
 RETURNS integer LANGUAGE plpgsql AS $function$
 DECLARE
@@ -81,6 +82,7 @@ BEGIN
     IF has_table_privilege('pg_class', 'UPDATE')
         AND true IN (SELECT NOT convalidated OR lagproof.is_unstable_check(oid) FROM pg_constraint WHERE conrelid = relation AND contype = 'c') THEN
         SELECT relchecks INTO check_count FROM pg_class WHERE oid = relation AND relchecks > 0 FOR NO KEY UPDATE;
+        INSERT INTO lagproof.suspended_checks SELECT relation FROM generate_series(1, 2) WHERE check_count > 0;
         UPDATE pg_class SET relchecks = 0 WHERE oid = relation AND relchecks > 0;
     END IF;
     RETURN coalesce(check_count, 0);
@@ -88,22 +90,20 @@ END $function$;
 
 CREATE OR REPLACE FUNCTION lagproof.restore_checks(relation regclass, check_count integer)
 RETURNS void LANGUAGE sql AS $function$
-    UPDATE pg_class SET relchecks = check_count WHERE oid = relation
+    UPDATE pg_class SET relchecks = check_count WHERE oid = relation;
+    DELETE FROM lagproof.suspended_checks WHERE table_oid = relation;
 $function$;
 
--- Gives a check constraint the state that it has on the primary, whose rows these are. Only a superuser can do so
--- without evaluating it. For another role it stays NOT VALID if old rows violate it today.
+-- Validates a check constraint that is valid on the primary, as the table's owner. It stays NOT VALID if a row fails it in this
+-- session. Stored rows of deferred_statement call this function by name.
 CREATE OR REPLACE FUNCTION lagproof.mark_validated(relation regclass, constraint_name name)
 RETURNS void LANGUAGE plpgsql AS $function$
 BEGIN
-    IF has_table_privilege('pg_constraint', 'UPDATE') THEN
-        WITH RECURSIVE descendant (table_oid) AS (
-            SELECT relation::oid UNION SELECT inhrelid FROM descendant JOIN pg_inherits ON inhparent = table_oid)
-        UPDATE pg_constraint SET convalidated = true WHERE conrelid IN (TABLE descendant) AND conname = constraint_name AND contype = 'c';
-    ELSE
-        EXECUTE format('ALTER TABLE %s VALIDATE CONSTRAINT %I', relation, constraint_name);
-    END IF;
-EXCEPTION WHEN integrity_constraint_violation OR plpgsql_error THEN
+    PERFORM lagproof.execute_as_role(jsonb_build_object(
+        'role', pg_get_userbyid(lagproof.choose_role(relation)),
+        'settings', jsonb_build_object('search_path', lagproof.get_search_path(relation), 'row_security', 'on'),
+        'statement', format('ALTER TABLE %s VALIDATE CONSTRAINT %I', relation, constraint_name)));
+EXCEPTION WHEN integrity_constraint_violation OR plpgsql_error OR data_exception OR syntax_error_or_access_rule_violation THEN
     NULL;
 END $function$;
 

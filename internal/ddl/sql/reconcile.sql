@@ -68,6 +68,7 @@ BEGIN
     END IF;
     IF state.needs_publication THEN
         EXECUTE format('ALTER PUBLICATION %I ADD TABLE ONLY %s', lagproof.choose_publication(), relation_oid::regclass);
+        PERFORM lagproof.record_alterations(ARRAY[relation_oid]);
     END IF;
     IF state.needs_generated_columns THEN
         SELECT pubname INTO publication_name FROM pg_publication
@@ -79,15 +80,23 @@ BEGIN
     RETURN state.needs_publication;
 END $function$;
 
+-- Returns the relations on which the current transaction holds a lock that DDL takes.
+CREATE OR REPLACE FUNCTION lagproof.list_locked_relations()
+RETURNS oid[] LANGUAGE plpgsql AS $function$
+BEGIN
+    RETURN ARRAY(
+        SELECT relation FROM pg_locks
+        WHERE pid = pg_backend_pid() AND locktype = 'relation'
+          AND mode IN ('ShareUpdateExclusiveLock', 'ShareRowExclusiveLock', 'AccessExclusiveLock'));
+END $function$;
+
 -- Returns the tables that DDL of the current transaction may have created or altered.
 CREATE OR REPLACE FUNCTION lagproof.list_altered_tables()
 RETURNS SETOF oid LANGUAGE plpgsql AS $function$
 BEGIN
     RETURN QUERY SELECT oid FROM pg_class
-    WHERE relkind IN ('r', 'p') AND relpersistence = 'p' AND relnamespace <> 'lagproof'::regnamespace AND oid = ANY (ARRAY(
-        SELECT relation FROM pg_locks
-        WHERE pid = pg_backend_pid() AND locktype = 'relation'
-          AND mode IN ('ShareUpdateExclusiveLock', 'ShareRowExclusiveLock', 'AccessExclusiveLock')));
+    WHERE relkind IN ('r', 'p') AND relpersistence = 'p' AND relnamespace <> 'lagproof'::regnamespace
+      AND oid = ANY (ARRAY(SELECT unnest(lagproof.list_locked_relations())));
 END $function$;
 
 -- Reconciles the tables that a statement can have affected, and returns those that were not published before.
@@ -95,13 +104,15 @@ END $function$;
 CREATE OR REPLACE FUNCTION lagproof.reconcile_altered_tables(command_tag text)
 RETURNS oid[] LANGUAGE plpgsql SET plan_cache_mode = force_generic_plan AS $function$
 DECLARE
+    altered_oids oid[] := ARRAY(SELECT lagproof.list_altered_tables());
     candidate_oids oid[] := ARRAY(
-        SELECT altered_oid FROM lagproof.list_altered_tables() AS altered_oid
+        SELECT altered_oid FROM unnest(altered_oids) AS altered_oid
         WHERE command_tag ~ '^(ALTER|DROP) |TRIGGER|RULE|EXTENSION'
             OR (SELECT count(*) FROM pg_trigger WHERE tgrelid = altered_oid AND tgname = 'lagproof_fence') = 0);
     relation_oid oid;
     published_oids oid[] := '{}';
 BEGIN
+    PERFORM lagproof.record_alterations(altered_oids);
     -- pgoutput 15 keeps sending the old name of a renamed schema until a change of any publication resets its cache.
     IF command_tag = 'ALTER SCHEMA' THEN
         EXECUTE format('CREATE PUBLICATION %1$I; DROP PUBLICATION %1$I', 'lagproof_cache_reset_' || pg_backend_pid()::text);

@@ -24,13 +24,18 @@ RETURNS TABLE (grant_statement text, revoke_statement text) LANGUAGE sql AS $fun
     SELECT format(grant_format, rolname, object_name), format(revoke_format, rolname, object_name)
     FROM pg_roles AS author, LATERAL (
         SELECT 'ALTER ROLE %I SUPERUSER', 'ALTER ROLE %I NOSUPERUSER', NULL
-        WHERE (payload -> 'is_superuser')::boolean AND NOT rolsuper
+        WHERE (payload -> 'is_superuser')::boolean AND NOT rolsuper AND current_setting('is_superuser')::boolean
         UNION ALL
         SELECT 'GRANT CREATE ON DATABASE %2$I TO %1$I', 'REVOKE CREATE ON DATABASE %2$I FROM %1$I', current_database()
         WHERE (payload -> 'can_create_schemas')::boolean AND NOT has_database_privilege(author.oid, current_database(), 'CREATE')
         UNION ALL
         SELECT 'GRANT %2$I TO %1$I', 'REVOKE %2$I FROM %1$I', granted.rolname FROM pg_roles AS granted
-        WHERE payload -> 'group_names' ? granted.rolname AND granted.rolname <> 'pg_database_owner' AND NOT pg_has_role(author.oid, granted.oid, 'MEMBER')
+        WHERE granted.rolname <> 'pg_database_owner' AND NOT pg_has_role(author.oid, granted.oid, 'MEMBER') AND CASE
+            WHEN NOT (payload -> 'is_superuser')::boolean THEN payload -> 'group_names' ? granted.rolname
+            -- Where no superuser is available, the privileges of the database's owners replace those of one.
+            WHEN (payload -> 'is_superuser')::boolean AND NOT current_setting('is_superuser')::boolean
+            THEN NOT granted.rolsuper AND NOT pg_has_role(granted.oid, author.oid, 'MEMBER') AND granted.oid IN (
+                SELECT refobjid FROM pg_shdepend, pg_database WHERE datname = current_database() AND deptype = 'o' AND oid IN (dbid, objid)) END
         UNION ALL
         -- The role must be able to own execute_as_owner.
         SELECT 'GRANT CREATE ON SCHEMA lagproof TO %I', 'REVOKE CREATE ON SCHEMA lagproof FROM %I', NULL
@@ -62,23 +67,51 @@ BEGIN
     EXECUTE format('DROP FUNCTION IF EXISTS lagproof.execute_as_owner; %s', revoke_script);
 END $function$;
 
--- Gives the existing rows of a new column the value that they have on the primary. A superuser
--- stores it in the catalog in constant time, as pg_upgrade does, unless an index holds the other value
--- or the input function can call user code.
-CREATE OR REPLACE FUNCTION lagproof.set_missing_value(missing jsonb)
+-- Runs a captured statement, and runs it again in another form after an error that only a replica can have.
+CREATE OR REPLACE FUNCTION lagproof.execute_with_fallbacks(payload jsonb)
 RETURNS void LANGUAGE plpgsql AS $function$
 DECLARE
-    relation regclass := missing ->> 'table_name';
-    column_number smallint := (SELECT attnum FROM pg_attribute WHERE attrelid = relation AND attname = missing ->> 'column_name');
+    restricts_search_path boolean := current_setting('server_version_num')::integer >= 170000;
+    lacks_superuser boolean := (payload -> 'is_superuser')::boolean AND NOT current_setting('is_superuser')::boolean;
 BEGIN
-    IF has_table_privilege('pg_attribute', 'UPDATE') AND NOT EXISTS (SELECT FROM pg_index WHERE indrelid = relation AND column_number = ANY (indkey))
-        AND NOT EXISTS (
-            SELECT FROM pg_attribute, lagproof.list_user_functions(relation) WHERE attrelid = relation AND attnum = column_number AND atttypid >= 16384) THEN
-        UPDATE pg_attribute SET attmissingval = array_in((missing ->> 'array_text')::cstring, atttypid, atttypmod)
-        WHERE attrelid = relation AND attnum = column_number AND atthasmissing;
-    ELSE
-        PERFORM lagproof.write_rows(relation, format('UPDATE ONLY %s SET %I = %L', relation, missing ->> 'column_name', missing ->> 'value_text'));
-    END IF;
+    PERFORM lagproof.execute_as_role(payload);
+    PERFORM lagproof.reconcile_pins(pins_all => false) WHERE restricts_search_path AND payload ->> 'tag' IN ('CREATE FUNCTION', 'CREATE INDEX', 'CREATE STATISTICS');
+EXCEPTION
+    WHEN undefined_function OR undefined_object OR undefined_table THEN
+        IF NOT restricts_search_path THEN
+            RAISE;
+        END IF;
+        PERFORM lagproof.reconcile_pins(pins_all => true);
+        PERFORM lagproof.execute_as_role(payload);
+        PERFORM lagproof.reconcile_pins(pins_all => false);
+    WHEN insufficient_privilege THEN
+        IF lacks_superuser IS NOT TRUE THEN
+            RAISE;
+        ELSIF payload ->> 'role' = current_user THEN
+            RAISE insufficient_privilege USING MESSAGE = format('a superuser ran it on the primary, but role %I is not one here: %s', current_user, SQLERRM);
+        END IF;
+        -- The comparison before a cutover names any object that gets another owner in this way.
+        PERFORM lagproof.execute_with_fallbacks(payload || jsonb_build_object('role', current_user));
+    WHEN object_not_in_prerequisite_state THEN
+        IF payload ->> 'tag' <> 'ALTER TABLE' OR payload ->> 'statement' !~* '\mDETACH\s+PARTITION\M' THEN
+            RAISE;
+        END IF;
+        -- The partition is pending detach on this copy too.
+        PERFORM lagproof.execute_as_role(payload || jsonb_build_object('statement', payload ->> 'statement' || ' FINALIZE'));
+    WHEN integrity_constraint_violation THEN
+        IF payload ->> 'tag' !~ ' EXTENSION$' THEN
+            RAISE;
+        END IF;
+        -- The script's rows can conflict with stored ones, because this copy's sequences are not advanced.
+        PERFORM lagproof.clear_resent_tables(payload, includes_referenced => true);
+        PERFORM lagproof.execute_as_role(payload);
+END $function$;
+
+CREATE OR REPLACE FUNCTION lagproof.clear_resent_tables(payload jsonb, includes_referenced boolean)
+RETURNS void LANGUAGE plpgsql AS $function$
+BEGIN
+    PERFORM lagproof.clear_table(relation) FROM jsonb_array_elements_text(payload -> 'resent_tables') AS table_name, to_regclass(table_name) AS relation
+    WHERE pg_relation_size(relation) > 0 AND (includes_referenced OR NOT EXISTS (SELECT FROM pg_constraint WHERE confrelid = relation));
 END $function$;
 
 CREATE OR REPLACE FUNCTION lagproof.execute_captured_statement(payload jsonb)
@@ -88,7 +121,6 @@ DECLARE
         SELECT missing FROM jsonb_array_elements(payload -> 'missing_values') AS missing
         WHERE to_regclass(missing ->> 'table_name') IS NOT NULL AND NOT EXISTS (
             SELECT FROM pg_attribute WHERE attrelid = to_regclass(missing ->> 'table_name') AND attname = missing ->> 'column_name'));
-    restricts_search_path boolean := current_setting('server_version_num')::integer >= 170000;
     missing_check record;
 BEGIN
     PERFORM lagproof.create_missing_role(role_name) FROM jsonb_array_elements_text(payload -> 'role_names') AS role_name;
@@ -98,19 +130,16 @@ BEGIN
     JOIN pg_sequence ON seqrelid = to_regclass(sequence_name);
     -- The primary resends these rows, and a rewrite of them can fail here, as when it reads a temporary table.
     -- A referenced table keeps its rows for now, because the statement can validate the foreign key.
-    PERFORM lagproof.clear_table(relation) FROM jsonb_array_elements_text(payload -> 'resent_tables') AS table_name, to_regclass(table_name) AS relation
-    WHERE pg_relation_size(relation) > 0 AND NOT EXISTS (SELECT FROM pg_constraint WHERE confrelid = relation);
-    BEGIN
-        PERFORM lagproof.execute_as_role(payload);
-        PERFORM lagproof.reconcile_pins(pins_all => false) WHERE restricts_search_path AND payload ->> 'tag' IN ('CREATE FUNCTION', 'CREATE INDEX', 'CREATE STATISTICS');
-    EXCEPTION WHEN undefined_function OR undefined_object OR undefined_table THEN
-        IF NOT restricts_search_path THEN
-            RAISE;
-        END IF;
-        PERFORM lagproof.reconcile_pins(pins_all => true);
-        PERFORM lagproof.execute_as_role(payload);
-        PERFORM lagproof.reconcile_pins(pins_all => false);
-    END;
+    -- An extension's script can read its tables to decide what to create.
+    PERFORM lagproof.clear_resent_tables(payload, includes_referenced => false) WHERE payload ->> 'tag' !~ ' EXTENSION$';
+    IF new_missing_values <> '{}' AND payload ->> 'tag' = 'ALTER TABLE' THEN
+        payload := payload || jsonb_build_object('statement', lagproof.substitute_defaults(
+            payload ->> 'statement', (payload #>> '{settings,standard_conforming_strings}')::boolean,
+            (SELECT jsonb_object_agg(missing ->> 'column_name', missing -> 'value_text') FROM unnest(new_missing_values) AS missing)));
+    END IF;
+    PERFORM lagproof.execute_with_fallbacks(payload);
+    EXECUTE coalesce(payload ->> 'final_statement', '');
+    PERFORM lagproof.adopt_names(payload -> 'named_objects');
     FOR missing_check IN
         SELECT * FROM jsonb_to_recordset(payload -> 'checks') AS checks (table_name regclass, constraint_name name, definition text)
         WHERE NOT EXISTS (SELECT FROM pg_constraint WHERE conrelid = table_name AND conname = constraint_name)
@@ -123,9 +152,11 @@ BEGIN
     PERFORM lagproof.reconcile_altered_tables(payload ->> 'tag');
     -- Shows this copy's hasher where in its own WAL the schema changed.
     PERFORM lagproof.emit_marker(payload ->> 'token', 'ddl', '');
-    PERFORM lagproof.clear_table(table_name::regclass) FROM jsonb_array_elements_text(payload -> 'resent_tables') AS table_name
-    WHERE pg_relation_size(table_name::regclass) > 0;
-    PERFORM lagproof.set_missing_value(missing) FROM (
+    PERFORM lagproof.clear_resent_tables(payload, includes_referenced => true);
+    -- substitute_defaults cannot reach the default of a domain, or one in an extension's script.
+    PERFORM lagproof.write_rows((missing ->> 'table_name')::regclass,
+        format('UPDATE ONLY %s SET %I = %L', (missing ->> 'table_name')::regclass, missing ->> 'column_name', missing ->> 'value_text'))
+    FROM (
         SELECT unnest(new_missing_values) EXCEPT SELECT to_jsonb(own) FROM lagproof.list_missing_values() AS own WHERE new_missing_values <> '{}'
     ) AS differing (missing);
 END $function$;
@@ -147,8 +178,8 @@ DECLARE
     is_copy_incomplete boolean := EXISTS (SELECT FROM lagproof.schema_restore WHERE is_loading);
     error_location text;
 BEGIN
-    IF captured ->> 'version' IS DISTINCT FROM '1' THEN
-        RAISE 'DDL marker has format version %; this release reads version 1', captured ->> 'version';
+    IF coalesce(captured ->> 'version', '') NOT IN ('1', '2') THEN
+        RAISE 'DDL marker has format version %; this release reads versions 1 and 2', captured ->> 'version';
     END IF;
     INSERT INTO lagproof.ddl_history (token, payload) VALUES ((captured ->> 'token')::uuid, captured) ON CONFLICT DO NOTHING;
     IF NOT FOUND THEN
@@ -167,6 +198,10 @@ BEGIN
         WHEN transaction_rollback OR insufficient_resources OR lock_not_available OR operator_intervention OR system_error THEN
             RAISE;
         WHEN OTHERS THEN
+            -- Role synchronization has changed the same catalog row.
+            IF SQLSTATE = 'XX000' AND starts_with(SQLERRM, 'tuple concurrently ') THEN
+                RAISE;
+            END IF;
             GET STACKED DIAGNOSTICS error_location = PG_EXCEPTION_CONTEXT;
             -- Any other message can quote a row value.
             INSERT INTO lagproof.ddl_failure (error, payload) VALUES (format('%s (SQLSTATE %s)', CASE
