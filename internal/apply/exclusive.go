@@ -18,7 +18,7 @@ const hidePositionSQL = "ALTER TABLE lagproof.position ALTER is_checkpoint TYPE 
 // snapshotUnsafeTags are the commands that can change the rows, columns or values that a table name yields to
 // an older snapshot, directly or through CASCADE.
 var snapshotUnsafeTags = []string{
-	"ALTER TABLE", "ALTER SCHEMA", "ALTER TYPE", "ALTER EXTENSION",
+	"ALTER TABLE", "ALTER SCHEMA", "ALTER TYPE", "ALTER EXTENSION", "CREATE EXTENSION",
 	"DROP TABLE", "DROP SCHEMA", "DROP TYPE", "DROP DOMAIN", "DROP EXTENSION", "DROP OWNED",
 }
 
@@ -29,6 +29,8 @@ type exclusiveTransaction struct {
 	pending          changeSet
 	counts           RowCounts
 	isPositionHidden bool
+	// isInScript is true between a change.MarkerScriptStart and its change.MarkerScriptEnd.
+	isInScript bool
 }
 
 // writeExclusively writes the buffered fragments, and commits if they complete their transaction.
@@ -60,14 +62,12 @@ func (t *exclusiveTransaction) writeFragment(fragment *change.Transaction) (err 
 	for index := range fragment.Changes {
 		switch next := &fragment.Changes[index]; {
 		case isDDL(next):
-			err = t.replayDDL(next.Marker.Payload)
+			err = t.applyMarker(fragment.XID, next.Marker)
+		case t.isInScript:
 		case next.Operation == change.OperationTruncate:
 			err = t.truncateTable(next.Relation.Name)
 		default:
-			err = t.pipeline.convertChange(fragment.XID, next, &t.pending)
-			if err == nil && t.pipeline.isFilled(&t.pending, 1) {
-				err = t.flushPending()
-			}
+			err = t.addRowChange(fragment.XID, next)
 		}
 		if err != nil {
 			return err
@@ -77,6 +77,29 @@ func (t *exclusiveTransaction) writeFragment(fragment *change.Transaction) (err 
 		return nil
 	}
 	return t.flushPending()
+}
+
+func (t *exclusiveTransaction) addRowChange(xid uint32, next *change.Change) error {
+	if err := t.pipeline.convertChange(xid, next, &t.pending); err != nil || !t.pipeline.isFilled(&t.pending, 1) {
+		return err
+	}
+	return t.flushPending()
+}
+
+func (t *exclusiveTransaction) applyMarker(xid uint32, marker *change.Marker) error {
+	switch marker.Kind {
+	case change.MarkerDDL:
+		return t.replayDDL(marker.Payload)
+	case change.MarkerRows:
+		inserts, err := change.ParseResentRows(marker.Payload)
+		for index := 0; err == nil && index < len(inserts); index++ {
+			err = t.addRowChange(xid, &inserts[index])
+		}
+		return err
+	default:
+		t.isInScript = marker.Kind == change.MarkerScriptStart
+		return nil
+	}
 }
 
 func (t *exclusiveTransaction) flushPending() error {

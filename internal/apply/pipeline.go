@@ -198,7 +198,7 @@ func (p *Pipeline) needsExclusiveTransaction() bool {
 }
 
 func isDDL(source *change.Change) bool {
-	return source.Marker != nil && source.Marker.Kind == change.MarkerDDL
+	return source.Marker != nil && source.Marker.Kind.IsSchemaChange()
 }
 
 func (p *Pipeline) addToOpenBatch() error {

@@ -8,8 +8,10 @@ import (
 	"lagproof.dev/lagproof/internal/postgres"
 )
 
-// UserSchemaCondition selects the rows of pg_namespace that belong to the application.
-const UserSchemaCondition = `nspname !~ '^pg_' AND nspname NOT IN ('information_schema', '` + control.SchemaName + `')`
+// UserSchemaCondition selects the rows of pg_namespace that belong to the application. The schema of
+// pg_repack holds only the work tables of a run.
+const UserSchemaCondition = `nspname !~ '^pg_' AND nspname NOT IN ('information_schema', '` + control.SchemaName + `')
+	AND (nspname <> 'repack' OR (SELECT count(*) FROM pg_catalog.pg_extension WHERE extname = 'pg_repack') = 0)`
 
 var (
 	//go:embed sql/common.sql

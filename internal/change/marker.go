@@ -3,7 +3,7 @@ package change
 // MarkerKind says how consumers interpret a Marker.
 type MarkerKind string
 
-// Marker kinds. Every kind except MarkerDDL is the last change of its transaction.
+// Marker kinds. Every kind that is not part of a schema change is the last change of its transaction.
 const (
 	// MarkerCheckpoint is a consistent cut at which every copy seals its hash trees.
 	MarkerCheckpoint MarkerKind = "checkpoint"
@@ -11,6 +11,11 @@ const (
 	MarkerBarrier MarkerKind = "barrier"
 	// MarkerDDL carries a schema change, inside the transaction that made it.
 	MarkerDDL MarkerKind = "ddl"
+	// MarkerRows follows a MarkerDDL, with rows of a table that replaying the statement leaves empty. See ParseResentRows.
+	MarkerRows MarkerKind = "rows"
+	// MarkerScriptStart and MarkerScriptEnd enclose the row changes of an extension's script, which appliers skip.
+	MarkerScriptStart MarkerKind = "script_start"
+	MarkerScriptEnd   MarkerKind = "script_end"
 	// MarkerPrimaryRepair starts a transaction that gives the primary rows which the replicas already have. Appliers skip it.
 	MarkerPrimaryRepair MarkerKind = "primary_repair"
 	// MarkerFinal is the checkpoint that a cutover attempt emits behind the closed fence.
@@ -24,6 +29,11 @@ const (
 // IsCheckpoint reports whether copies seal their hash trees at a marker of this kind.
 func (k MarkerKind) IsCheckpoint() bool {
 	return k == MarkerCheckpoint || k == MarkerFinal
+}
+
+// IsSchemaChange reports whether a marker of this kind is emitted by a DDL statement.
+func (k MarkerKind) IsSchemaChange() bool {
+	return k == MarkerDDL || k == MarkerRows || k == MarkerScriptStart || k == MarkerScriptEnd
 }
 
 // Marker is an insert into lagproof.marker. Appliers interpret it instead of copying the row.

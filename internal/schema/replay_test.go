@@ -63,13 +63,22 @@ func TestConstraintsThatIncompleteRowsViolateAreAddedAfterTheCopy(t *testing.T) 
 }
 
 func TestReplayUsesThePrimarysValueOfAStableDefault(t *testing.T) {
-	t.Parallel()
-	m := newMigration(t, "CREATE TABLE item (id int PRIMARY KEY); INSERT INTO item VALUES (1)")
-	m.transferSchema(t)
-	pgtest.Exec(t, m.targetServer.DSN(), "SET lagproof.agent = on; INSERT INTO item VALUES (1)")
-	m.replicateDDL(t, "ALTER TABLE item ADD created_at timestamptz DEFAULT now(), ADD ports int[] DEFAULT ARRAY[inet_server_port()]")
-	const query = "SELECT item::text FROM item"
-	require.Equal(t, pgtest.QueryValue[string](t, m.sourceServer.DSN(), query), pgtest.QueryValue[string](t, m.targetServer.DSN(), query))
+	runForEachVersion(t, func(t *testing.T, version pgtest.Option) {
+		m := newMigration(t, `CREATE TABLE item (id int PRIMARY KEY) PARTITION BY LIST (id); CREATE TABLE item_1 PARTITION OF item DEFAULT;
+			INSERT INTO item VALUES (1); CREATE DOMAIN port AS int DEFAULT inet_server_port()`, version)
+		m.transferSchema(t)
+		pgtest.Exec(t, m.targetServer.DSN(), "SET lagproof.agent = on; INSERT INTO item VALUES (1)")
+		const versionQuery, rowQuery = "SELECT (ctid, xmin, pg_relation_filenode(tableoid))::text FROM item", "SELECT item::text FROM item"
+		expectedVersion := pgtest.QueryValue[string](t, m.targetServer.DSN(), versionQuery)
+		m.replicateDDL(t, `SET DateStyle = 'SQL, DMY'; ALTER TABLE item ADD created_at timestamptz DEFAULT now() NOT NULL,
+			ADD COLUMN IF NOT EXISTS "Ports, ""all"" " int[] DEFAULT ARRAY[inet_server_port(), NULL] /* , */ CHECK (id > 0),
+			ADD COLUMN Label text NOT NULL DEFAULT CASE WHEN now() IS NOT NULL THEN 'it''s ' || inet_server_port() END COLLATE "C" -- end
+			, ADD is_new bool DEFAULT now() IS NOT DISTINCT FROM NULL NOT NULL, ADD unset int DEFAULT NULL, ALTER id SET DEFAULT 2`)
+		require.Equal(t, expectedVersion, pgtest.QueryValue[string](t, m.targetServer.DSN(), versionQuery), "the row is not written")
+		m.replicateDDL(t, "ALTER TABLE item ADD port port")
+		require.Equal(t, pgtest.QueryValue[string](t, m.sourceServer.DSN(), rowQuery), pgtest.QueryValue[string](t, m.targetServer.DSN(), rowQuery))
+		m.requireEqualSchemas(t)
+	})
 }
 
 func TestRewriteWithTemporaryObjects(t *testing.T) {
@@ -154,7 +163,10 @@ func TestReplayedCodeKeepsThePrivilegesOfItsAuthor(t *testing.T) {
 	require.False(t, pgtest.QueryValue[bool](t, m.sourceServer.DSN(), "SELECT has_table_privilege('app', 'lagproof.marker', 'INSERT')"))
 	pgtest.Exec(t, m.sourceServer.GetRoleDSN("app", "secret"), `
 		CREATE FUNCTION reset_role() RETURNS name LANGUAGE sql STABLE AS $$SELECT set_config('role', 'none', true); SELECT current_user$$;
-		CREATE TABLE item (); ALTER TABLE item ADD author name DEFAULT reset_role()`)
+		CREATE TABLE item ()`)
+	m.replicateDDL(t, "")
+	pgtest.Exec(t, m.targetServer.DSN(), "SET lagproof.agent = on; INSERT INTO item DEFAULT VALUES")
+	pgtest.Exec(t, m.sourceServer.GetRoleDSN("app", "secret"), "ALTER TABLE item ADD CHECK (reset_role() <> '')")
 	m.replicateDDL(t, "")
 	require.Contains(t, callEndpoint(t, m.target, schema.CheckCutoverEndpoint).ListBlockers()[0], `cannot set parameter "role"`)
 }
@@ -180,10 +192,12 @@ func TestCaptureKeepsTheSessionsLastSequenceValue(t *testing.T) {
 func TestTablespaceClausesAreNotReplayed(t *testing.T) {
 	t.Parallel()
 	m := newMigration(t, "CREATE TABLESPACE fast LOCATION ''", pgtest.WithSetting("allow_in_place_tablespaces", "on"))
-	m.execOnSource(t, "CREATE TABLE dumped () TABLESPACE fast; CREATE TABLE moved ()")
+	m.execOnSource(t, "CREATE TABLE dumped () TABLESPACE fast; CREATE TABLE moved (); CREATE TABLE parent (id int PRIMARY KEY) PARTITION BY LIST (id)")
 	m.transferSchema(t)
 	m.replicateDDL(t, `CREATE TABLE created (tablespace text PRIMARY KEY USING INDEX TABLESPACE fast) TABLESPACE "fast";
-		ALTER TABLE moved SET TABLESPACE fast, ADD n int; CREATE INDEX ON moved (n) TABLESPACE fast WHERE n > 0`)
+		ALTER TABLE moved SET TABLESPACE fast, ADD n int; CREATE INDEX ON moved (n) TABLESPACE fast WHERE n > 0;
+		ALTER TABLE dumped ADD note text DEFAULT 'TABLESPACE fast', SET TABLESPACE pg_default; ALTER INDEX parent_pkey SET TABLESPACE fast;
+		ALTER TABLE ALL IN TABLESPACE fast SET TABLESPACE pg_default NOWAIT`)
 	require.Empty(t, callEndpoint(t, m.target, schema.CheckCutoverEndpoint).ListBlockers())
 	require.Equal(t, dumpSchema(t, m.sourceServer, "--schema=public", "--no-tablespaces"), dumpSchema(t, m.targetServer, "--schema=public", "--no-tablespaces"))
 }
@@ -256,8 +270,8 @@ func TestRewriteSendsNoRowsToTheApplicationsPublication(t *testing.T) {
 	m.execOnSource(t, "ALTER TABLE shared ADD token uuid DEFAULT gen_random_uuid(); ALTER TABLE private ADD token uuid DEFAULT gen_random_uuid()")
 	require.Zero(t, pgtest.QueryValue[int](t, m.sourceServer.DSN(), `SELECT count(*) FROM
 		pg_logical_slot_peek_binary_changes('warehouse', NULL, NULL, 'proto_version', '1', 'publication_names', 'warehouse') WHERE get_byte(data, 0) = ascii('I')`))
-	require.Equal(t, []string{"public.private"}, pgtest.QueryValue[[]string](t, m.sourceServer.DSN(),
-		"SELECT ARRAY(SELECT jsonb_array_elements_text(payload -> 'resent_tables') FROM lagproof.ddl_history)"))
+	require.Equal(t, []string{"public.shared", "public.private"}, pgtest.QueryValue[[]string](t, m.sourceServer.DSN(),
+		"SELECT ARRAY(SELECT jsonb_array_elements_text(payload -> 'resent_tables') FROM lagproof.ddl_history ORDER BY local_lsn)"))
 }
 
 func TestRenameWaitsForTheWritersOfDependentTables(t *testing.T) {

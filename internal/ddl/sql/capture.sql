@@ -236,6 +236,9 @@ BEGIN
     PERFORM lagproof.add_suppression_depth(1);
     -- The application's event triggers must not see the DDL below. A change of this setting discards every cached plan.
     PERFORM set_config('session_replication_role', 'replica', true) WHERE EXISTS (SELECT FROM pg_event_trigger WHERE evtenabled = 'O');
+    -- CREATE INDEX holds only a SHARE lock, but a unique index can become the table's replica identity.
+    PERFORM lagproof.record_alterations(ARRAY[indrelid]) FROM pg_event_trigger_ddl_commands() JOIN pg_index ON indexrelid = objid
+    WHERE tg_tag = 'CREATE INDEX' AND indisunique;
     resent_oids := resent_oids || lagproof.reconcile_altered_tables(tg_tag);
     IF rewritten_oids IS NOT NULL AND (is_extension_command OR lagproof.is_nondeterministic(statement))
         AND current_setting('lagproof.resend_rewritten_rows', true) IS DISTINCT FROM 'off' THEN

@@ -82,7 +82,7 @@ BEGIN
     IF has_table_privilege('pg_class', 'UPDATE')
         AND true IN (SELECT NOT convalidated OR lagproof.is_unstable_check(oid) FROM pg_constraint WHERE conrelid = relation AND contype = 'c') THEN
         SELECT relchecks INTO check_count FROM pg_class WHERE oid = relation AND relchecks > 0 FOR NO KEY UPDATE;
-        INSERT INTO lagproof.suspended_checks SELECT relation FROM generate_series(1, 2) WHERE check_count > 0;
+        INSERT INTO lagproof.suspended_checks SELECT relation WHERE check_count > 0;
         UPDATE pg_class SET relchecks = 0 WHERE oid = relation AND relchecks > 0;
     END IF;
     RETURN coalesce(check_count, 0);
@@ -93,6 +93,23 @@ RETURNS void LANGUAGE sql AS $function$
     UPDATE pg_class SET relchecks = check_count WHERE oid = relation;
     DELETE FROM lagproof.suspended_checks WHERE table_oid = relation;
 $function$;
+
+CREATE OR REPLACE FUNCTION lagproof.require_restored_checks()
+RETURNS trigger LANGUAGE plpgsql AS $function$
+BEGIN
+    IF EXISTS (SELECT FROM lagproof.suspended_checks) THEN
+        RAISE object_not_in_prerequisite_state USING MESSAGE = format('the check constraints of table %s are still suspended', NEW.table_oid::regclass);
+    END IF;
+    RETURN NULL;
+END $function$;
+
+DO $block$ BEGIN
+    IF NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = 'lagproof.suspended_checks'::regclass) THEN
+        CREATE CONSTRAINT TRIGGER require_restored_checks AFTER INSERT ON lagproof.suspended_checks INITIALLY DEFERRED
+            FOR EACH ROW EXECUTE FUNCTION lagproof.require_restored_checks();
+        ALTER TABLE lagproof.suspended_checks ENABLE ALWAYS TRIGGER require_restored_checks;
+    END IF;
+END $block$;
 
 -- Validates a check constraint that is valid on the primary, as the table's owner. It stays NOT VALID if a row fails it in this
 -- session. Stored rows of deferred_statement call this function by name.

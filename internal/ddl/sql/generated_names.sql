@@ -26,7 +26,7 @@ BEGIN
         FROM pg_event_trigger_ddl_commands(), coalesce((SELECT min(indrelid) FROM pg_index WHERE indexrelid = objid), objid) AS table_oid
         WHERE classid = 'pg_class'::regclass
         INTERSECT
-        SELECT unnest(lagproof.list_locked_relations()))) AS named;
+        SELECT relation FROM pg_locks WHERE pid = pg_backend_pid() AND mode <> 'AccessShareLock')) AS named;
 END $function$;
 
 -- Renames each object that only this copy has to the corresponding one that only the primary has, newest first.

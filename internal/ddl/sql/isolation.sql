@@ -50,7 +50,7 @@ BEGIN
 END $function$;
 
 -- Records that the transaction has altered the tables. If another one has done so since its snapshot, PostgreSQL raises a
--- serialization failure. The statement never waits, because the locks that DDL holds on one table conflict with each other.
+-- serialization failure. It waits only for a concurrent CREATE UNIQUE INDEX, because other DDL locks on one table conflict.
 CREATE OR REPLACE FUNCTION lagproof.record_alterations(table_oids oid[])
 RETURNS void LANGUAGE plpgsql AS $function$
 BEGIN

@@ -27,7 +27,7 @@ CREATE OR REPLACE FUNCTION lagproof.build_role_clause_statement()
 RETURNS text LANGUAGE sql STABLE AS $function$
     SELECT format('ALTER ROUTINE %s %s', objid::regprocedure, coalesce(
         (SELECT format('SET role = %L', option_value) FROM pg_options_to_table(proconfig) WHERE option_name = 'role'), 'RESET role'))
-    FROM pg_event_trigger_ddl_commands() JOIN pg_proc ON oid = objid ORDER BY xmax = 0 DESC LIMIT 1
+    FROM pg_event_trigger_ddl_commands() JOIN pg_proc ON oid = objid ORDER BY pg_proc.xmax = 0 DESC LIMIT 1
 $function$;
 
 -- Returns the values that ADD COLUMN stored for existing rows. A default such as now() evaluates

@@ -1,0 +1,59 @@
+package schema_test
+
+import (
+	"testing"
+
+	"github.com/jackc/pgerrcode"
+	"github.com/stretchr/testify/require"
+
+	"lagproof.dev/lagproof/internal/pgtest"
+	"lagproof.dev/lagproof/internal/postgres"
+	"lagproof.dev/lagproof/internal/schema"
+)
+
+func TestStatementsThatCannotBeReplayedVerbatim(t *testing.T) {
+	runForEachVersion(t, func(t *testing.T, version pgtest.Option) {
+		m := newMigration(t, `CREATE ROLE reader; CREATE TABLE item (code int, role text); INSERT INTO item VALUES (1), (1);
+			CREATE MATERIALIZED VIEW total AS SELECT 1 AS n; CREATE UNIQUE INDEX ON total (n);
+			CREATE MATERIALIZED VIEW emptied AS SELECT 1 AS n; CREATE PUBLICATION warehouse;
+			CREATE FUNCTION refresh_views() RETURNS void LANGUAGE sql AS
+				'REFRESH MATERIALIZED VIEW CONCURRENTLY total; REFRESH MATERIALIZED VIEW emptied WITH NO DATA'`, version)
+		m.transferSchema(t)
+		_, err := pgtest.Connect(t, m.sourceServer.DSN()).Exec(t.Context(), "CREATE UNIQUE INDEX CONCURRENTLY ON item (code)")
+		require.Equal(t, pgerrcode.UniqueViolation, postgres.GetSQLState(err))
+		m.replicateDDL(t, `CREATE INDEX ON item (code); DROP INDEX item_code_idx; COMMENT ON INDEX item_code_idx1 IS 'generated name';
+			SELECT refresh_views(); COMMENT ON PUBLICATION warehouse IS 'local'; DROP PUBLICATION warehouse;
+			CREATE FUNCTION count_items() RETURNS bigint LANGUAGE sql SET role = reader AS 'SELECT count(*) FROM item';
+			CREATE PROCEDURE set_roles() SET ROLE 'reader' BEGIN ATOMIC UPDATE item SET role = 'x'; END;
+			ALTER PROCEDURE set_roles RESET role; ALTER FUNCTION refresh_views SET "role" TO reader`)
+		m.requireEqualSchemas(t)
+	})
+}
+
+func TestViolatedCheckIsNotMarkedValidated(t *testing.T) {
+	t.Parallel()
+	m := newMigration(t, `CREATE TABLE offer (ends_at timestamptz CONSTRAINT expired CHECK (ends_at > now()) CONSTRAINT held CHECK (ends_at < now()))`)
+	m.restoreSchema(t)
+	pgtest.Exec(t, m.targetServer.DSN(), "SET lagproof.agent = on; INSERT INTO offer VALUES ('2000-01-01')")
+	require.NoError(t, schema.Finish(t.Context(), m.target))
+	require.Equal(t, "expired false, held true", pgtest.QueryValue[string](t, m.targetServer.DSN(),
+		"SELECT string_agg(conname || ' ' || convalidated, ', ' ORDER BY conname) FROM pg_constraint WHERE conrelid = 'offer'::regclass"))
+}
+
+func TestSuspendedChecksCannotBeSeenOrCommitted(t *testing.T) {
+	t.Parallel()
+	m := newMigration(t, "CREATE TABLE payment (amount int); ALTER TABLE payment ADD CHECK (amount > 0) NOT VALID")
+	m.transferSchema(t)
+	requireRejectedInsert := func() {
+		_, err := pgtest.Connect(t, m.targetServer.DSN()).Exec(t.Context(), "SET lagproof.agent = on; INSERT INTO payment VALUES (-1)")
+		require.Equal(t, pgerrcode.CheckViolation, postgres.GetSQLState(err))
+	}
+	applier := pgtest.Connect(t, m.targetServer.DSN())
+	_, err := applier.Exec(t.Context(), `SET lagproof.agent = on; SET session_replication_role = replica;
+		BEGIN; SELECT lagproof.suspend_checks('payment'); INSERT INTO payment VALUES (-1)`)
+	require.NoError(t, err)
+	requireRejectedInsert()
+	_, err = applier.Exec(t.Context(), "COMMIT")
+	require.ErrorContains(t, err, "still suspended")
+	requireRejectedInsert()
+}
