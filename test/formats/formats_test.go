@@ -1,6 +1,8 @@
 package formats_test
 
 import (
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -16,6 +18,15 @@ func TestEncodedTypes(t *testing.T) {
 	t.Run("every field has an explicit key", func(t *testing.T) {
 		for _, field := range description.UntaggedFields {
 			t.Errorf("%s: field %s is stored or transmitted, and needs a json tag", loaded[0].Fset.Position(field.Pos()), field.Name())
+		}
+	})
+	// encodings.txt holds the Description.Lines of the release. Edit it only for a renamed root type, or for a
+	// message that no node sends and no store holds any more.
+	t.Run("every released key keeps its type", func(t *testing.T) {
+		for line := range strings.Lines(string(readReleasedFile(t, "encodings.txt"))) {
+			if !slices.Contains(description.Lines, strings.TrimSpace(line)) {
+				t.Errorf("the release encodes %s, and the source no longer does", strings.TrimSpace(line))
+			}
 		}
 	})
 }

@@ -1,0 +1,105 @@
+version: 1
+source_site: onprem
+secrets_directory: secrets
+sites:
+  - name: onprem
+    durability: synchronous_standby
+  - name: cloud-a
+    durability: synchronous_standby
+shards:
+  - name: shard0
+    database: billing
+    copies:
+      cloud-a: postgres://dba@db2.example/billing
+      onprem: postgres://dba@db1.example/billing
+nodes:
+  - name: onprem-gateway
+    site: onprem
+    roles: [gateway]
+    address: db1.example:7400
+    data_directory: data/onprem-gateway
+    monitoring_address: db1.example:7401
+    gateway_address: db1.example:7402
+    read_address: db1.example:7403
+  - name: onprem-0
+    site: onprem
+    roles: [agent, log_store]
+    shard: shard0
+    address: db1.example:7404
+    data_directory: data/onprem-0
+    monitoring_address: db1.example:7405
+  - name: cloud-a-gateway
+    site: cloud-a
+    roles: [gateway]
+    address: db2.example:7406
+    data_directory: data/cloud-a-gateway
+    monitoring_address: db2.example:7407
+    gateway_address: db2.example:7408
+    read_address: db2.example:7409
+  - name: cloud-a-0
+    site: cloud-a
+    roles: [agent, log_store]
+    shard: shard0
+    address: db2.example:7410
+    data_directory: data/cloud-a-0
+    monitoring_address: db2.example:7411
+  - name: cloud-a-coordinator
+    site: cloud-a
+    roles: [coordinator]
+    address: db2.example:7412
+    data_directory: data/cloud-a-coordinator
+    monitoring_address: db2.example:7413
+    etcd_peer_address: db2.example:7414
+schema:
+  exclude: []
+  allow_all_tables_publications: false
+  pg_dump: pg_dump
+  lock_timeout: 50ms
+  lock_retry_timeout: 1m0s
+  index_workers: 4
+  index_memory: 256MiB
+log:
+  max_size: 64GiB
+  missing_store_timeout: 5m0s
+  on_diverged_primary: fence
+copy:
+  workers: 8
+  chunk_size: 32MiB
+  round_duration: 1m0s
+  rate: 0B
+apply:
+  batch_size: 10000
+  batch_bytes: 4MiB
+  connections: 8
+verify:
+  checkpoint_interval: 1s
+  max_checkpoint_age: 1h0m0s
+  history_retention: 72h0m0s
+scrub:
+  max_age: 168h0m0s
+  interval: 1m0s
+  rate: 0B
+  foreground_rate: 0B
+  workers: 8
+repair:
+  mode: auto
+  rate: 32MiB
+  max_concurrency: 8
+  max_rewrite_size: 1GiB
+pacing:
+  min_rate: 8MiB
+cutover:
+  max_lag: 5s
+  max_pause: 2s
+  direct_write_window: 5s
+  allow_direct_writers: false
+gateway:
+  pool_size: 32
+  max_clients: 16000
+  max_pinned_sessions: 100
+  max_prepared_statements: 500
+  queue_timeout: 1m0s
+  drain_timeout: 10s
+  max_staleness: 10s
+  read_timeout: 5s
+  require_tls: remote
