@@ -21,6 +21,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"go.uber.org/zap"
 
+	"lagproof.dev/lagproof/internal/pki"
 	"lagproof.dev/lagproof/internal/rpc"
 	"lagproof.dev/lagproof/internal/statefile"
 	"lagproof.dev/lagproof/internal/topology"
@@ -103,11 +104,20 @@ func TestPeerPortRequiresClientCertificate(t *testing.T) {
 		if err != nil {
 			return err
 		}
-		return response.Body.Close()
+		if response.StatusCode != http.StatusOK {
+			err = errors.New(response.Status)
+		}
+		return errors.Join(err, response.Body.Close())
 	}
 	identity := cluster.nodes[0].member.environment.Identity
 	require.NoError(t, getMembers(identity.NewClientTLS()))
 	require.Error(t, getMembers(&tls.Config{RootCAs: identity.NewClientTLS().RootCAs}))
+
+	revokedTLS := identity.NewClientTLS()
+	revokedTLS.VerifyConnection = nil
+	require.NoError(t, os.Remove(identity.CertificateFile))
+	require.NoError(t, pki.Generate(cluster.configuration.SecretsDirectory, cluster.configuration.Nodes))
+	require.ErrorContains(t, getMembers(revokedTLS), "403")
 }
 
 func TestNodeStartsFromCacheWithoutQuorum(t *testing.T) {

@@ -98,7 +98,7 @@ func (i *instance) servePeers(ctx context.Context, environment *host.Environment
 	if err != nil {
 		return fmt.Errorf("listen on etcd_peer_address: %w", err)
 	}
-	return rpc.ServeHTTP(ctx, listener, etcdhttp.NewPeerHandler(i.server.Logger(), i.server))
+	return rpc.ServeHTTP(ctx, listener, environment.Identity.RefuseRevoked(etcdhttp.NewPeerHandler(i.server.Logger(), i.server)))
 }
 
 func (i *instance) close() {

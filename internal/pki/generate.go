@@ -31,11 +31,12 @@ func HasSecrets(directory string) bool {
 }
 
 // Generate creates the secrets that directory lacks for the operator and nodes. It never replaces one, and
-// needs the authority's key only if a certificate is missing.
+// needs the authority's key only if a certificate is missing. A new certificate revokes any earlier one of its name.
 func Generate(directory string, nodes []config.Node) error {
 	if err := checkSharedSecrets(directory); err != nil {
 		return err
 	}
+	isFirstIssue := !HasSecrets(directory)
 	if secretPath := filepath.Join(directory, secretFileName); isMissing(secretPath) {
 		secret := make([]byte, secretSize)
 		rand.Read(secret)
@@ -45,15 +46,15 @@ func Generate(directory string, nodes []config.Node) error {
 	}
 	authorityTemplate := newTemplate("lagproof certificate authority")
 	authorityTemplate.IsCA, authorityTemplate.KeyUsage = true, x509.KeyUsageCertSign
-	if err := issueIfMissing(directory, authorityName, authorityTemplate); err != nil {
+	if err := issueIfMissing(directory, authorityName, authorityTemplate, true); err != nil {
 		return err
 	}
 	for _, node := range nodes {
-		if err := issueIfMissing(directory, node.Name, newNodeTemplate(node)); err != nil {
+		if err := issueIfMissing(directory, node.Name, newNodeTemplate(node), isFirstIssue); err != nil {
 			return err
 		}
 	}
-	return issueIfMissing(directory, OperatorName, newTemplate(OperatorName))
+	return issueIfMissing(directory, OperatorName, newTemplate(OperatorName), isFirstIssue)
 }
 
 // checkSharedSecrets refuses a directory that has lost a file on which the others depend, because a new one
@@ -100,7 +101,7 @@ func newNodeTemplate(node config.Node) *x509.Certificate {
 }
 
 // issueIfMissing signs template with the key of the authority, whose own certificate is self-signed.
-func issueIfMissing(directory, name string, template *x509.Certificate) error {
+func issueIfMissing(directory, name string, template *x509.Certificate, isFirstIssue bool) error {
 	certificatePath, keyPath := getPaths(directory, name)
 	if !isMissing(certificatePath) {
 		return nil
@@ -113,6 +114,11 @@ func issueIfMissing(directory, name string, template *x509.Certificate) error {
 	if !template.IsCA {
 		if authority, err = tls.LoadX509KeyPair(getPaths(directory, authorityName)); err != nil {
 			return fmt.Errorf("load the certificate authority to issue %s: %w", certificatePath, err)
+		}
+	}
+	if !isFirstIssue {
+		if template.Subject.SerialNumber, err = revokeCertificates(directory, name); err != nil {
+			return fmt.Errorf("revoke the earlier certificates of %s: %w", name, err)
 		}
 	}
 	certificate, err := x509.CreateCertificate(rand.Reader, template, authority.Leaf, key.Public(), authority.PrivateKey)

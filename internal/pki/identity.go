@@ -71,7 +71,8 @@ func (i *Identity) DeriveKey(purpose string) []byte {
 	return mac.Sum(nil)
 }
 
-// NewServerTLS returns a configuration that requires a client certificate of this migration.
+// NewServerTLS returns a configuration that requires a client certificate of this migration. The server
+// must also use RefuseRevoked.
 func (i *Identity) NewServerTLS() *tls.Config {
 	return &tls.Config{
 		MinVersion:   tls.VersionTLS13,
@@ -84,9 +85,10 @@ func (i *Identity) NewServerTLS() *tls.Config {
 // NewClientTLS returns a configuration that trusts only servers of this migration.
 func (i *Identity) NewClientTLS() *tls.Config {
 	return &tls.Config{
-		MinVersion:   tls.VersionTLS13,
-		Certificates: []tls.Certificate{i.certificate},
-		RootCAs:      i.authorities,
+		MinVersion:       tls.VersionTLS13,
+		Certificates:     []tls.Certificate{i.certificate},
+		RootCAs:          i.authorities,
+		VerifyConnection: func(connection tls.ConnectionState) error { return i.checkRevocation(&connection) },
 	}
 }
 

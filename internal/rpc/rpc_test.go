@@ -6,12 +6,14 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"lagproof.dev/lagproof/internal/host"
 	"lagproof.dev/lagproof/internal/hosttest"
+	"lagproof.dev/lagproof/internal/pki"
 	"lagproof.dev/lagproof/internal/rpc"
 )
 
@@ -131,4 +133,30 @@ func TestCallOfUnknownEndpointIsUnsupported(t *testing.T) {
 	_, err := rpc.Endpoint[string, string]("/test/later").Call(t.Context(), caller.Client, callee.Node, "text")
 	require.Equal(t, rpc.CodeUnsupported, rpc.GetCode(err))
 	require.ErrorContains(t, err, "node b-0: it does not serve /test/later")
+}
+
+func TestReissuedCertificateRevokesTheOldOne(t *testing.T) {
+	caller, callee := startPair(t)
+	callWithFreshClient := func() error {
+		identity, err := pki.Load(caller.Config.SecretsDirectory, caller.Node.Name)
+		require.NoError(t, err)
+		client := rpc.NewClient(identity, caller.Dial)
+		defer client.Close()
+		_, err = echoEndpoint.Call(t.Context(), client, callee.Node, "text")
+		return err
+	}
+	reissue := func(identity *pki.Identity) {
+		require.NoError(t, os.Remove(identity.CertificateFile))
+		require.NoError(t, pki.Generate(caller.Config.SecretsDirectory, caller.Config.Nodes))
+	}
+	_, err := echoEndpoint.Call(t.Context(), caller.Client, callee.Node, "text")
+	require.NoError(t, err)
+
+	reissue(caller.Identity)
+	_, err = echoEndpoint.Call(t.Context(), caller.Client, callee.Node, "text")
+	require.ErrorContains(t, err, "the certificate of a-0 was revoked", "the open connection is refused too")
+	require.NoError(t, callWithFreshClient())
+
+	reissue(callee.Identity)
+	require.ErrorContains(t, callWithFreshClient(), "the certificate of b-0 was revoked")
 }

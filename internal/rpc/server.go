@@ -40,7 +40,7 @@ func (s *Server) HandleHTTP(pattern string, handler http.Handler) {
 
 // Serve accepts connections until ctx ends, which also cancels every running handler.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
-	return ServeHTTP(ctx, tls.NewListener(listener, s.identity.NewServerTLS()), s.mux)
+	return ServeHTTP(ctx, tls.NewListener(listener, s.identity.NewServerTLS()), s.identity.RefuseRevoked(s.mux))
 }
 
 // ServeHTTP serves handler on listener until ctx ends.

@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"fmt"
+	"io"
 	"net/http"
 	"strconv"
 	"strings"
@@ -11,6 +12,8 @@ import (
 
 // protocolHeader has the sender's version.Protocol, in requests and responses.
 const protocolHeader = "Lagproof-Protocol"
+
+const maxExplanationSize = 1024
 
 // DigestScoped ends the path of each endpoint whose messages contain digests. The path on the wire then depends on
 // version.Digest, so that a call between two digest versions fails with CodeUnsupported, whichever is the caller's.
@@ -45,6 +48,7 @@ func checkResponse(path string, response *http.Response) error {
 	case http.StatusNotFound:
 		return Errorf(CodeUnsupported, "it does not serve %s, because it has other roles or runs another release; see lagproof status", path)
 	default:
-		return fmt.Errorf("%s returned HTTP status %s", path, response.Status)
+		explanation, _ := io.ReadAll(io.LimitReader(response.Body, maxExplanationSize))
+		return fmt.Errorf("%s returned HTTP status %s: %s", path, response.Status, strings.TrimSpace(string(explanation)))
 	}
 }
