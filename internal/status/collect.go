@@ -40,6 +40,7 @@ type Report struct {
 	// State is set if the node knows a later topology than the caller.
 	State *topology.State `json:"-" cbor:"state"`
 
+	Versions    Versions            `json:"versions,omitzero"`
 	Coordinator *coordinator.Status `json:"coordinator,omitempty"`
 	Gateway     *gateway.Status     `json:"gateway,omitempty"`
 	LogStore    *logstore.Status    `json:"log_store,omitempty"`
@@ -106,6 +107,9 @@ func Collect(ctx context.Context, configuration *config.Config, client *rpc.Clie
 
 func fetchReport(ctx context.Context, client *rpc.Client, configured config.Node, knownRevision int64) Node {
 	report, err := NodeEndpoint.Call(ctx, client, configured, Request{Revision: knownRevision})
+	if err == nil && report.Versions == (Versions{}) {
+		report.Versions = firstReleaseVersions
+	}
 	node := Node{Name: configured.Name, Site: configured.Site, Shard: configured.Shard, Report: report}
 	if err != nil {
 		node.Error, node.HasTimedOut = err.Error(), errors.Is(err, context.DeadlineExceeded)

@@ -50,6 +50,7 @@ func Summarize(configuration *config.Config, state topology.State, hasQuorum boo
 		}
 	}
 	s.checkCluster(cluster)
+	s.checkVersions(nodes)
 	s.fillBlockers(cluster)
 	cluster.Warnings = s.warnings.formatLines()
 	cluster.CutoverReady = len(cluster.Blockers) == 0
