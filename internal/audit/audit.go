@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"lagproof.dev/lagproof/internal/topology"
+	"lagproof.dev/lagproof/internal/version"
 )
 
 const (
@@ -86,7 +87,7 @@ func ListEntries(ctx context.Context, store topology.Store) ([]Entry, error) {
 				return nil, fmt.Errorf("decode %s: %w", record.Key, err)
 			}
 			if entry.Version != formatVersion {
-				return nil, fmt.Errorf("%s has format version %d; this release reads version %d", record.Key, entry.Version, formatVersion)
+				return nil, version.NewFormatError(record.Key, entry.Version, formatVersion)
 			}
 			entries, afterKey = append(entries, entry), record.Key
 		}

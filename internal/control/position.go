@@ -11,6 +11,7 @@ import (
 
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/postgres"
+	"lagproof.dev/lagproof/internal/version"
 )
 
 // State is the value of lagproof.position.state.
@@ -77,7 +78,7 @@ func ReadPosition(ctx context.Context, querier postgres.Querier) (PositionRow, e
 	case err != nil:
 		return row, fmt.Errorf("read lagproof.position: %w", err)
 	case storedVersion != formatVersion:
-		return row, fmt.Errorf("schema lagproof has format version %d; this release reads version %d", storedVersion, formatVersion)
+		return row, version.NewFormatError("schema lagproof", storedVersion, formatVersion)
 	case commitTime != nil:
 		row.CommitTime = *commitTime
 	}

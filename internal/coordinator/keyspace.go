@@ -12,6 +12,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"lagproof.dev/lagproof/internal/topology"
+	"lagproof.dev/lagproof/internal/version"
 )
 
 const (
@@ -145,7 +146,7 @@ func decodeState(entries []*mvccpb.KeyValue) (topology.State, error) {
 		return topology.State{}, fmt.Errorf("decode the stored topology: %w", err)
 	}
 	if stored.FormatVersion != topology.FormatVersion {
-		return topology.State{}, fmt.Errorf("the stored topology has format version %d; this release reads version %d", stored.FormatVersion, topology.FormatVersion)
+		return topology.State{}, version.NewFormatError("the stored topology", stored.FormatVersion, topology.FormatVersion)
 	}
 	return stored.State, nil
 }

@@ -14,7 +14,7 @@ const (
 )
 
 // RunWithRetry calls attempt again and again until ctx ends: at once after nil, and with a capped
-// backoff after an error, which it logs. An attempt with nothing to do must block.
+// backoff after an error, which it logs and reports to the Health of ctx. An attempt with nothing to do must block.
 func RunWithRetry(ctx context.Context, logger *slog.Logger, operation string, attempt func(context.Context) error) {
 	var lastMessage string
 	var lastLogTime time.Time
@@ -22,6 +22,7 @@ func RunWithRetry(ctx context.Context, logger *slog.Logger, operation string, at
 	for ctx.Err() == nil {
 		startTime := time.Now()
 		err := attempt(ctx)
+		recordResult(ctx, operation, err)
 		if err == nil || time.Since(startTime) > maxRetryDelay {
 			delay = minRetryDelay
 		}

@@ -22,6 +22,7 @@ import (
 
 	"lagproof.dev/lagproof/internal/pebblestore"
 	"lagproof.dev/lagproof/internal/rpc"
+	"lagproof.dev/lagproof/internal/version"
 )
 
 const (
@@ -92,7 +93,7 @@ func (l *Ledger) checkFormat() error {
 	case !isFound:
 		return setValue(l.database, []byte{prefixFormat}, formatVersion)
 	case storedVersion != formatVersion:
-		return fmt.Errorf("format version is %d; this release reads version %d", storedVersion, formatVersion)
+		return version.NewFormatError("the ledger", storedVersion, formatVersion)
 	default:
 		return nil
 	}

@@ -10,6 +10,7 @@ import (
 	"lagproof.dev/lagproof/internal/changelog"
 	"lagproof.dev/lagproof/internal/postgres"
 	"lagproof.dev/lagproof/internal/rollforward"
+	"lagproof.dev/lagproof/internal/version"
 )
 
 const anchorFormatVersion = 1
@@ -42,7 +43,7 @@ func readAnchor(ctx context.Context, querier postgres.Querier) (anchor, error) {
 	case err != nil:
 		return anchor{}, fmt.Errorf("read lagproof.log_anchor: %w", err)
 	case stored.FormatVersion != anchorFormatVersion:
-		return anchor{}, fmt.Errorf("lagproof.log_anchor has format version %d; this release reads version %d", stored.FormatVersion, anchorFormatVersion)
+		return anchor{}, version.NewFormatError("lagproof.log_anchor", stored.FormatVersion, anchorFormatVersion)
 	}
 	return stored, nil
 }

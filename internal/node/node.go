@@ -35,7 +35,8 @@ func Run(ctx context.Context, configuration *config.Config, node config.Node, lo
 		return err
 	}
 	status.NodeEndpoint.Handle(environment.Server, services.getReport)
-	monitoringHandler := registerMonitoring(environment, services)
+	health := new(host.Health)
+	monitoringHandler := registerMonitoring(environment, services, health)
 	if err := services.addListener(ctx, node.Address, environment.Server.Serve); err != nil {
 		return err
 	}
@@ -48,7 +49,7 @@ func Run(ctx context.Context, configuration *config.Config, node config.Node, lo
 		}
 	}
 	environment.Logger.Info("node started", "site", node.Site, "shard", node.Shard, "roles", node.Roles, "address", node.Address)
-	return services.run(ctx)
+	return services.run(host.WithHealth(ctx, health))
 }
 
 // run keeps the servers up until every service has stopped, so that a draining gateway still answers cutover and health checks.

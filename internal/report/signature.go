@@ -9,6 +9,7 @@ import (
 	"fmt"
 
 	"lagproof.dev/lagproof/internal/pki"
+	"lagproof.dev/lagproof/internal/version"
 )
 
 // Document is a signed report.
@@ -73,7 +74,7 @@ func Check(encoded []byte, publicKey ed25519.PublicKey) (report Report, err erro
 		return report, fmt.Errorf("decode the report: %w", err)
 	}
 	if report.Version != formatVersion {
-		return report, fmt.Errorf("the report has format version %d; this release reads version %d", report.Version, formatVersion)
+		return report, version.NewFormatError("the report", report.Version, formatVersion)
 	}
 	return report, report.checkVerdicts()
 }

@@ -8,6 +8,8 @@ import (
 	"hash/crc32"
 	"os"
 	"path/filepath"
+
+	"lagproof.dev/lagproof/internal/version"
 )
 
 // ErrCorrupt reports a state file that fails its checksum or cannot be parsed.
@@ -50,7 +52,7 @@ func Load(path string, formatVersion int, value any) (isFound bool, err error) {
 		return false, fmt.Errorf("%s: %w", path, ErrCorrupt)
 	}
 	if stored.FormatVersion != formatVersion {
-		return false, fmt.Errorf("%s has format version %d; this release reads version %d", path, stored.FormatVersion, formatVersion)
+		return false, version.NewFormatError(path, stored.FormatVersion, formatVersion)
 	}
 	if err := json.Unmarshal(stored.Value, value); err != nil {
 		return false, fmt.Errorf("decode %s: %w", path, err)
