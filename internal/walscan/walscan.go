@@ -1,0 +1,200 @@
+// Package walscan reads from a server's physical WAL which rows its committed transactions inserted and
+// removed. That is the only evidence of a deletion once the logical slot is lost: in the heap, a deleted row
+// and a row that storage damage removed are equally absent.
+//
+// It uses the replication protocol, so it needs no extension, superuser or slot.
+package walscan
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"lagproof.dev/lagproof/internal/change"
+)
+
+// ErrUnavailable reports WAL that the server has removed or does not send, or that cannot be parsed.
+var ErrUnavailable = errors.New("the WAL is not available")
+
+// maxOldKeyBytes bounds the memory of the old keys of one scan. Later removals are only counted.
+const maxOldKeyBytes = 256 << 20
+
+// The record types, flags and sizes of PostgreSQL's heap and transaction resource managers.
+const (
+	managerTransaction = 1
+	managerHeap2       = 9
+	managerHeap        = 10
+	operationMask      = 0x70
+
+	heapInsert       = 0x00
+	heapDelete       = 0x10
+	heapUpdate       = 0x20
+	heapHOTUpdate    = 0x40
+	heapMultiInsert  = 0x50
+	heapFlagsOffset  = 7
+	deleteHeaderSize = 8
+	updateHeaderSize = 14
+	deleteHasOldKey  = 0x04
+	updateHasOldKey  = 0x08
+
+	transactionCommit         = 0x00
+	transactionAbort          = 0x20
+	transactionCommitPrepared = 0x30
+	transactionHasFlags       = 0x80
+	commitHasDatabase         = 1 << 0
+	commitHasSubtransactions  = 1 << 1
+	commitHasFiles            = 1 << 2
+	commitHasInvalidations    = 1 << 3
+	commitIsPrepared          = 1 << 4
+	commitHasStatistics       = 1 << 8
+)
+
+// postgresEpoch is the time from which PostgreSQL counts.
+var postgresEpoch = time.Date(2000, 1, 1, 0, 0, 0, 0, time.UTC)
+
+// Writes summarizes the writes to one table.
+type Writes struct {
+	// OldestXID is the oldest transaction or subtransaction that wrote.
+	OldestXID uint32
+	// NetRowCount is the number of inserts minus that of deletes.
+	NetRowCount int64
+	// ReplacedCount is the number of deletes and updates.
+	ReplacedCount int64
+	// OldKeys holds, for DecodeKey, the key of each deleted row and the old key of each update that changed it.
+	// It is empty under REPLICA IDENTITY FULL.
+	OldKeys [][]byte
+}
+
+// TableWrites is keyed by the file node of each table of the database.
+type TableWrites map[uint32]Writes
+
+// Add adds other to t.
+func (t TableWrites) Add(other TableWrites) {
+	for fileNode, writes := range other {
+		t.addWrites(fileNode, writes)
+	}
+}
+
+func (t TableWrites) addWrites(fileNode uint32, added Writes) {
+	sum, isFound := t[fileNode]
+	if !isFound || int32(added.OldestXID-sum.OldestXID) < 0 {
+		sum.OldestXID = added.OldestXID
+	}
+	sum.NetRowCount += added.NetRowCount
+	sum.ReplacedCount += added.ReplacedCount
+	sum.OldKeys = append(sum.OldKeys, added.OldKeys...)
+	t[fileNode] = sum
+}
+
+// Commit is a committed transaction of any database of the server.
+type Commit struct {
+	LSN  change.LSN
+	XID  uint32
+	Time time.Time
+	// Writes lacks the writes that precede the start of the scan.
+	Writes TableWrites
+}
+
+// ScanCommits passes to visit, in order, each commit between the start of the page of start and end.
+func (s *Server) ScanCommits(ctx context.Context, start, end change.LSN, visit func(Commit)) error {
+	collector := &commitCollector{server: s, visit: visit, openWrites: map[uint32]TableWrites{}}
+	pages := &assembler{pageSize: change.LSN(s.pageSize), segmentSize: s.GetSegmentSize(), visit: collector.addRecord}
+	pages.pageLSN = start - start%pages.pageSize
+	if err := s.readBytes(ctx, pages.pageLSN, end, pages.addBytes); err != nil {
+		return err
+	}
+	return pages.parsePage()
+}
+
+type commitCollector struct {
+	server *Server
+	visit  func(Commit)
+	// openWrites is keyed by transaction or subtransaction.
+	openWrites  map[uint32]TableWrites
+	oldKeyBytes int
+}
+
+func (c *commitCollector) addRecord(added record) error {
+	operation, data := added.info&operationMask, &decoder{data: added.mainData}
+	switch {
+	case added.manager == managerTransaction && (operation == transactionCommit || operation == transactionCommitPrepared):
+		c.visit(c.decodeCommit(added, data))
+	case added.manager == managerTransaction && operation == transactionAbort:
+		delete(c.openWrites, added.xid)
+	case uint64(added.databaseOID) != c.server.databaseOID:
+	case added.manager == managerHeap && operation == heapInsert:
+		c.addWrites(added, Writes{NetRowCount: 1})
+	case added.manager == managerHeap2 && operation == heapMultiInsert:
+		data.readUint16() // flags and padding
+		c.addWrites(added, Writes{NetRowCount: int64(data.readUint16())})
+	case added.manager == managerHeap && operation == heapDelete:
+		// The deletion of a speculative insert cancels that insert in the same way.
+		c.addWrites(added, Writes{NetRowCount: -1, ReplacedCount: 1, OldKeys: c.readOldKey(data, deleteHeaderSize, deleteHasOldKey)})
+	case added.manager == managerHeap && (operation == heapUpdate || operation == heapHOTUpdate):
+		c.addWrites(added, Writes{ReplacedCount: 1, OldKeys: c.readOldKey(data, updateHeaderSize, updateHasOldKey)})
+	}
+	if data.isTruncated {
+		return fmt.Errorf("%w: the record at %s is shorter than its type requires", ErrUnavailable, added.lsn)
+	}
+	return nil
+}
+
+func (c *commitCollector) addWrites(added record, writes Writes) {
+	if c.openWrites[added.xid] == nil {
+		c.openWrites[added.xid] = TableWrites{}
+	}
+	writes.OldestXID = added.xid
+	c.openWrites[added.xid].addWrites(added.fileNode, writes)
+}
+
+func (c *commitCollector) readOldKey(data *decoder, headerSize int, flag uint8) [][]byte {
+	const sliceSize = 24
+	if header := data.readBytes(headerSize); header[heapFlagsOffset]&flag == 0 || c.oldKeyBytes > maxOldKeyBytes {
+		return nil
+	}
+	c.oldKeyBytes += len(data.data) + sliceSize
+	return [][]byte{slices.Clone(data.data)}
+}
+
+func (c *commitCollector) decodeCommit(committed record, data *decoder) Commit {
+	commit := Commit{LSN: committed.lsn, XID: committed.xid, Time: decodeTime(int64(data.readUint64())), Writes: TableWrites{}}
+	var flags uint32
+	if committed.info&transactionHasFlags != 0 {
+		flags = data.readUint32()
+	}
+	readArray := func(flag uint32, elementSize int) []byte {
+		if flags&flag == 0 {
+			return nil
+		}
+		return data.readBytes(int(data.readUint32()) * elementSize)
+	}
+	if flags&commitHasDatabase != 0 {
+		data.readUint64()
+	}
+	subtransactions := decoder{data: readArray(commitHasSubtransactions, 4)}
+	if flags&commitIsPrepared != 0 {
+		statisticsItemSize := 12
+		if c.server.version >= 180000 {
+			statisticsItemSize = 16
+		}
+		readArray(commitHasFiles, 12)
+		readArray(commitHasStatistics, statisticsItemSize)
+		readArray(commitHasInvalidations, 16)
+		commit.XID = data.readUint32()
+	}
+	xids := []uint32{commit.XID}
+	for len(subtransactions.data) > 0 {
+		xids = append(xids, subtransactions.readUint32())
+	}
+	for _, xid := range xids {
+		commit.Writes.Add(c.openWrites[xid])
+		delete(c.openWrites, xid)
+	}
+	return commit
+}
+
+func decodeTime(microseconds int64) time.Time {
+	return time.UnixMicro(postgresEpoch.UnixMicro() + microseconds).UTC()
+}
