@@ -197,6 +197,7 @@ func (x *Index) resolvePendingLocked() error {
 			prefetchedCount += prefetchLength
 		}
 		oldLookup, newLookup := getLookup(resolved.oldLookup), getLookup(resolved.newLookup)
+		resolved.table.countExpectedRows(oldLookup, newLookup)
 		if resolved.table.IsKeyless() {
 			x.adjustCountLocked(resolved, oldLookup, -1)
 			x.adjustCountLocked(resolved, newLookup, 1)
@@ -219,8 +220,12 @@ func (x *Index) adjustCountLocked(resolved *operation, fetched lookup, increment
 	next := t.carryKeylessRow(fetched.key, &previous)
 	next.origin = OriginWAL
 	// During the build a row can be deleted before it is counted. Afterwards only a damaged row is uncounted.
-	if next.count += increment; t.IsBuilt {
-		next.count = max(0, next.count)
+	// Until a gap pass merges its counts, the deleted row may be one that the gap inserted, so the old count stays.
+	switch {
+	case !t.IsBuilt || t.Gap.IsCounted:
+		next.count += increment
+	case !t.Gap.IsOpen() || increment > 0:
+		next.count = max(0, next.count+increment)
 	}
 	if len(t.scans) > 0 && !t.scans[0].snapshot.IsVisible(resolved.xid) {
 		next.readCount += increment
@@ -288,9 +293,11 @@ func (x *Index) buildRowLocked(resolved *operation, oldRow *row) row {
 	if next.isQueued = next.image.HasUnknownColumn(); !next.isQueued {
 		next.digest = x.hasher.HashImage(t.Layout, next.image)
 	}
+	// The gap may have changed the values that the update kept.
+	next.isQueued = next.isQueued || t.Gap.IsOpen() && (oldRow.isQueued || oldRow.pass != t.Pass.Number)
 	// The unchanged values are as verified, or as damaged, as they were.
 	next.pass = oldRow.pass
-	if oldRow.origin.IsDamage() {
+	if oldRow.origin.IsDamage() && oldRow.count > 0 {
 		next.origin = oldRow.origin
 	}
 	t.StoresImages = t.StoresImages || oldRow.count > 0 && !oldRow.keepsImage

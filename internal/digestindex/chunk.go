@@ -15,6 +15,7 @@ type Chunk struct {
 	rows         []storedRow
 	arena        arena
 	rowKeyBuffer []byte
+	keyBuffer    change.Tuple
 }
 
 // storedRow is what storage returned for one key.
@@ -24,6 +25,8 @@ type storedRow struct {
 	isWide, isUnreadable bool
 	// hasStaleValue is true if a generated column differs from its expression. digest then covers it.
 	hasStaleValue bool
+	// precedesGap is true if the row was written before the table's gap. If isKeyOnly, its values were not read.
+	precedesGap, isKeyOnly bool
 }
 
 // NewChunk returns an empty chunk for tuples with the columns of table.GetColumnNames.
@@ -60,6 +63,23 @@ func (c *Chunk) AddUnreadableKey(key change.Tuple) error {
 		c.appendRow(encoded, storedRow{digest: c.hasher.HashImage(c.table.Layout, image), image: image, isWide: true, isUnreadable: true})
 	}
 	return err
+}
+
+// AddKey records a row of which a gap pass has read only the key columns.
+func (c *Chunk) AddKey(values []change.Value) error {
+	c.keyBuffer = change.AppendTuple(c.keyBuffer[:0], values...)
+	encoded, err := c.table.Layout.EncodeKey(c.keyBuffer)
+	if err == nil {
+		c.appendRow(encoded, storedRow{isKeyOnly: true})
+	}
+	return err
+}
+
+// MarkAsPrecedingGap records that all but the first rowCount rows were written before the table's gap.
+func (c *Chunk) MarkAsPrecedingGap(rowCount int) {
+	for index := rowCount; index < len(c.rows); index++ {
+		c.rows[index].precedesGap = true
+	}
 }
 
 func (c *Chunk) appendRow(key []byte, stored storedRow) {

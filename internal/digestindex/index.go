@@ -85,7 +85,8 @@ type state struct {
 	// HasCatalog is true after the first ReconcileTables.
 	HasCatalog bool `json:"HasCatalog"`
 	// StaleXID is the latest transaction that changed the catalog since ReconcileTables, or zero.
-	StaleXID uint32 `json:"StaleXID"`
+	StaleXID uint32  `json:"StaleXID"`
+	Horizon  Horizon `json:"Horizon"`
 }
 
 // Index is the digest index of one copy. It is safe for concurrent use.

@@ -41,6 +41,10 @@ func (s *Scan) getRowAfterPageRead(t *table, key []byte, previous *row, stored *
 	if t.IsKeyless() {
 		next := t.carryKeylessRow(key, previous)
 		next.readCount++
+		if stored.precedesGap && previous.count <= 0 {
+			next.origin = OriginScrub
+			t.CorrectionCount++
+		}
 		return next
 	}
 	next, changed := *previous, s.changedKeys[string(key)]
@@ -52,12 +56,15 @@ func (s *Scan) getRowAfterPageRead(t *table, key []byte, previous *row, stored *
 		// see is damage that was either overwritten or is a second row with this key.
 		visible := &changed.visibleRow
 		next.isQueued = next.isQueued || stored.hasStaleValue && next.count > 0
-		if t.IsBuilt && visible.hasDigest() && (visible.count == 0 || visible.digest != stored.digest) {
+		if t.IsBuilt && !t.Gap.IsOpen() && visible.hasDigest() && (visible.count == 0 || visible.digest != stored.digest) {
 			next.hasDuplicate, next.isQueued = true, true
 			t.CorrectionCount++
 		}
 	case previous.isRead && previous.pass == t.Pass.Number:
 		next.hasDuplicate, next.isQueued = true, true
+	case stored.isKeyOnly:
+		next = t.getRowAfterOldKeyRead(previous)
+		next.isRead = true
 	default:
 		next = t.correctRow(previous, stored, 1)
 		next.isRead = true
@@ -72,8 +79,11 @@ func (t *table) correctRow(previous *row, stored *storedRow, count int64) row {
 	if !t.IsBuilt && previous.isAbsent() {
 		next.origin = t.BuildOrigin
 	} else if next.getSum() != previous.getSum() && (previous.hasDigest() || count != 1 || stored.isUnreadable) {
-		next.origin = OriginScrub
-		t.CorrectionCount++
+		var isExplained bool
+		if next.origin, isExplained = t.explainByGap(previous, stored, count); !isExplained {
+			next.origin = OriginScrub
+			t.CorrectionCount++
+		}
 	}
 	if stored.isUnreadable {
 		next.origin = OriginUnreadable
@@ -94,7 +104,7 @@ func (s *Scan) rollForwardLocked(t *table, chunk *Chunk) error {
 	var lookups []lookup
 	var sources []*storedRow
 	for index := 0; index < len(chunk.lookups) && len(currentKeys) > 0; index++ {
-		if key, isFound := currentKeys[string(chunk.lookups[index].key)]; isFound {
+		if key, isFound := currentKeys[string(chunk.lookups[index].key)]; isFound && !chunk.rows[index].isKeyOnly {
 			lookups, sources = append(lookups, t.newLookup([]byte(key))), append(sources, &chunk.rows[index])
 		}
 	}
@@ -106,7 +116,10 @@ func (s *Scan) rollForwardLocked(t *table, chunk *Chunk) error {
 		if previous := x.getRowLocked(fetched); !previous.hasDuplicate {
 			image := rowhash.AppendMerged(nil, s.changedKeys[string(fetched.key)].image, sources[index].image)
 			stored := storedRow{digest: x.hasher.HashImage(t.Layout, image), image: image, isWide: true, isUnreadable: sources[index].isUnreadable}
-			next := t.correctRow(&previous, &stored, 1)
+			expected := previous
+			// The gap may have changed the values that the feed kept.
+			expected.isQueued = expected.isQueued || t.Gap.IsOpen()
+			next := t.correctRow(&expected, &stored, 1)
 			next.isQueued = sources[index].hasStaleValue
 			x.putRowLocked(t, fetched, &previous, &next)
 		}
@@ -171,6 +184,13 @@ func (s *Scan) getRowAfterKeyRead(t *table, key []byte, previous *row, storedRow
 // transaction that the snapshot includes.
 func (s *Scan) MergeCounts() error {
 	x := s.index
+	err := s.updateTable(func(t *table) error {
+		t.Gap.IsCounted = t.Gap.IsOpen()
+		return nil
+	})
+	if err != nil {
+		return err
+	}
 	hasWrongCount := func(state *TableState, r *row) bool {
 		return state.isUnvisited(r) || r.count != r.readCount
 	}
@@ -194,9 +214,14 @@ func (s *Scan) MergeCounts() error {
 func (x *Index) correctCountLocked(t *table, fetched lookup) {
 	previous := x.getRowLocked(fetched)
 	next := t.carryKeylessRow(fetched.key, &previous)
-	if !t.IsBuilt {
+	switch {
+	case !t.IsBuilt:
 		next.origin = t.BuildOrigin
-	} else if next.count != max(0, next.readCount) {
+	case t.Gap.IsOpen():
+		if next.readCount < next.count && !next.origin.IsDamage() {
+			next.origin, t.Gap.HasAbsentRows = originAbsentAfterGap, true
+		}
+	case next.count != max(0, next.readCount):
 		next.origin = OriginScrub
 		t.CorrectionCount++
 	}

@@ -65,7 +65,7 @@ func (p *Pass) removePendingPages(merged PageRange) bool {
 
 func (t *table) beginPass() {
 	t.Pass = Pass{Number: t.Pass.Number + 1, StartedAt: time.Now(), SizeBytes: max(t.Pass.SizeBytes, t.Catalog.SizeBytes)}
-	t.UnvisitedCount = t.KeyCount
+	t.UnvisitedCount, t.Gap.IsCounted = t.KeyCount, false
 }
 
 // GetScrubSignal returns a channel that receives a value when a table needs its first pass or has queued keys.
@@ -106,6 +106,9 @@ func (x *Index) SuspendTable(id TableID, reason string) error {
 // SetPassPages records the size of the table, which must be measured after the start of the pass.
 func (x *Index) SetPassPages(id TableID, pageCount uint32, sizeBytes int64) (pass Pass, err error) {
 	err = x.updateTable(id, func(t *table) error {
+		if t.Gap.IsOpen() && !t.IsKeyless() {
+			sizeBytes = int64(pageCount) * pageSize
+		}
 		t.Pass.Stage, t.Pass.PageCount, t.Pass.SizeBytes = StageReading, pageCount, sizeBytes
 		if pageCount > 0 {
 			t.Pass.PendingPages = []PageRange{{End: pageCount}}
@@ -125,7 +128,7 @@ func (x *Index) EndPass(id TableID) (hasEnded bool, err error) {
 			return nil
 		}
 		// An unreadable page can hide a row that the index does not have.
-		if t.Pass.Stage = StageEnded; t.Pass.UnreadablePageCount == 0 {
+		if t.Pass.Stage = StageEnded; t.Pass.UnreadablePageCount == 0 && !t.Gap.IsOpen() {
 			t.IsBuilt, t.ScrubbedAt, t.SuspensionReason = true, t.Pass.StartedAt, ""
 		}
 		return nil

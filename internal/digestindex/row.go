@@ -22,12 +22,16 @@ const (
 	OriginScrub
 	// OriginUnreadable means that PostgreSQL could not read the stored row.
 	OriginUnreadable
+	// OriginUnexplained means that the row was absent after a gap, and that the WAL did not show its deletion.
+	OriginUnexplained
+	// originAbsentAfterGap becomes OriginUnexplained or OriginWAL when the gap pass ends.
+	originAbsentAfterGap
 )
 
-var originNames = []string{"wal", "build", "rewrite", "scrub", "unreadable"}
+var originNames = []string{"wal", "build", "rewrite", "scrub", "unreadable", "unexplained"}
 
-// IsDamage reports whether the origin is evidence of storage damage.
-func (o Origin) IsDamage() bool { return o == OriginScrub || o == OriginUnreadable }
+// IsDamage reports whether the origin is evidence of storage damage, or does not exclude it.
+func (o Origin) IsDamage() bool { return o >= OriginScrub }
 
 func (o Origin) String() string {
 	if int(o) < len(originNames) {

@@ -71,12 +71,13 @@ type TableState struct {
 	QueuedCount int64 `json:"QueuedCount"`
 	// DuplicateCount is the number of keys that may occur twice in the heap.
 	DuplicateCount int64 `json:"DuplicateCount"`
-	// DamagedCount is the number of keys whose origin IsDamage.
+	// DamagedCount is the number of keys with OriginScrub or OriginUnreadable.
 	DamagedCount int64 `json:"DamagedCount"`
 	// CorrectionCount is the number of times that a stored row differed from the index.
 	CorrectionCount int64 `json:"CorrectionCount"`
 
 	Pass Pass `json:"Pass"`
+	Gap  Gap  `json:"Gap"`
 	// ScrubbedAt is the start of the last pass that read every page of the current server, or zero.
 	ScrubbedAt time.Time `json:"ScrubbedAt"`
 }
@@ -110,6 +111,8 @@ func (s *TableState) getPendingReason() string {
 		return s.SuspensionReason
 	case !s.IsBuilt:
 		return "its digest index is being built"
+	case s.Gap.IsOpen():
+		return "the rows that were written in a gap of the log are being read"
 	case s.QueuedCount > 0:
 		return fmt.Sprintf("%d of its rows must be read again", s.QueuedCount)
 	default:
@@ -134,7 +137,7 @@ func (s *TableState) countRow(r *row, increment int64) {
 	if r.hasDuplicate {
 		s.DuplicateCount += increment
 	}
-	if r.origin.IsDamage() {
+	if r.origin == OriginScrub || r.origin == OriginUnreadable {
 		s.DamagedCount += increment
 	}
 }

@@ -6,12 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgxpool"
 
 	"lagproof.dev/lagproof/internal/catalog"
+	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/digestindex"
 	"lagproof.dev/lagproof/internal/postgres"
 	"lagproof.dev/lagproof/internal/snapshot"
@@ -28,18 +30,33 @@ var probeSQL string
 
 // serverProbe is the result of probeSQL.
 type serverProbe struct {
-	snapshot, timeline, catalogVersion string
+	snapshot snapshot.Snapshot
+	// insertLSN was read after the snapshot was taken, and nextXID, the first unassigned ID, after insertLSN.
+	insertLSN       change.LSN
+	nextXID         uint64
+	serverStartTime time.Time
+	// timeline is timelineID in hexadecimal.
+	timeline, catalogVersion string
+	timelineID               int32
 }
 
 func probeServer(ctx context.Context, pool *pgxpool.Pool) (serverProbe, error) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	var probe serverProbe
-	if err := pool.QueryRow(ctx, probeSQL).Scan(&probe.snapshot, &probe.timeline, &probe.catalogVersion); err != nil {
+	var snapshotText string
+	var laterXIDCount uint64
+	err := pool.QueryRow(ctx, probeSQL).Scan(&snapshotText, (*uint64)(&probe.insertLSN), &laterXIDCount, &probe.serverStartTime, &probe.timeline, &probe.catalogVersion)
+	if err != nil {
 		pool.Reset()
 		return probe, fmt.Errorf("read the catalog version: %w", err)
 	}
-	return probe, nil
+	if probe.snapshot, err = snapshot.Parse(snapshotText); err != nil {
+		return probe, err
+	}
+	timelineID, err := strconv.ParseInt(probe.timeline, 16, 32)
+	probe.nextXID, probe.timelineID = probe.snapshot.XMax+laterXIDCount, int32(timelineID)
+	return probe, err
 }
 
 // fingerprintCache avoids the expensive fingerprint query while no catalog row changes.
@@ -50,23 +67,23 @@ type fingerprintCache struct {
 	fingerprints []catalog.Fingerprint
 }
 
-// refresh brings the fingerprints up to date, and returns a snapshot that is no later than they are.
-func (c *fingerprintCache) refresh(ctx context.Context, pool *pgxpool.Pool, exclusions []string) (snapshot.Snapshot, error) {
+// refresh brings the fingerprints up to date, and returns a probe that is no later than they are.
+func (c *fingerprintCache) refresh(ctx context.Context, pool *pgxpool.Pool, exclusions []string) (serverProbe, error) {
 	probe, err := probeServer(ctx, pool)
 	if err != nil {
-		return snapshot.Snapshot{}, err
+		return serverProbe{}, err
 	}
 	if probe.timeline != c.timeline {
-		return snapshot.Snapshot{}, errFailover
+		return serverProbe{}, errFailover
 	}
 	if probe.catalogVersion != c.version {
 		fingerprints, err := catalog.LoadFingerprints(ctx, pool, exclusions)
 		if err != nil {
-			return snapshot.Snapshot{}, err
+			return serverProbe{}, err
 		}
 		c.version, c.fingerprints = probe.catalogVersion, fingerprints
 	}
-	return snapshot.Parse(probe.snapshot)
+	return probe, nil
 }
 
 // followCatalog reconciles the tables of the index with the catalog at once, and again whenever the index asks.

@@ -34,6 +34,7 @@ type feed struct {
 	service *Service
 	index   *digestindex.Index
 	catalog fingerprintCache
+	horizon horizonTracker
 	// cursor is the index's cursor.
 	cursor digestindex.Cursor
 	// receivedCount is the number of changes of the current transaction that this connection has received.
@@ -192,9 +193,10 @@ func (f *feed) sealIfNeeded(ctx context.Context) error {
 }
 
 func (f *feed) refreshCatalog(ctx context.Context) error {
-	observed, err := f.catalog.refresh(ctx, f.service.pool, f.service.env.Config.Schema.Exclude)
+	probe, err := f.catalog.refresh(ctx, f.service.pool, f.service.env.Config.Schema.Exclude)
 	if err == nil {
-		f.index.ObserveSnapshot(observed)
+		f.index.ObserveSnapshot(probe.snapshot)
+		f.index.SetHorizon(f.horizon.advance(f.index.GetHorizon(), f.cursor.Transaction.CommitLSN, &probe))
 	}
 	return err
 }

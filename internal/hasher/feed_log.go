@@ -37,8 +37,8 @@ func (f *feed) followLog(ctx context.Context) error {
 		})
 	}
 	err := f.runConfirmed(ctx, follow, func(durable digestindex.Cursor) { client.Acknowledge(logstore.ConsumerHasher, durable.Position) })
-	if _, isResync := errors.AsType[*logstore.ResyncError](err); isResync {
-		return fmt.Errorf("%w: %w", errRebuild, err)
+	if gap, isGap := errors.AsType[*logstore.ResyncError](err); isGap {
+		return f.skipGap(ctx, gap)
 	}
 	return err
 }

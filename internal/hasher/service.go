@@ -3,8 +3,8 @@
 //
 // The primary's WAL arrives through the change log, and a replica's through a slot of its own. At a
 // cutover both copies exchange one feed for the other at the same point of their WAL, so neither
-// rebuilds its index. If a feed cannot continue where the index ends, the index is deleted, and the
-// scrub builds it again.
+// rebuilds its index. The primary's index also continues after a gap in the log. If a feed cannot continue
+// the index in any other case, the index is deleted, and the scrub builds it again.
 package hasher
 
 import (
@@ -157,7 +157,7 @@ func (s *Service) maintainIndex(parent context.Context, index *digestindex.Index
 	}
 	start("hash the changes of the copy", func(ctx context.Context) error {
 		err := feed.run(ctx)
-		if errors.Is(err, errRebuild) || errors.Is(err, errFailover) {
+		if errors.Is(err, errRebuild) || errors.Is(err, errFailover) || errors.Is(err, errGapSkipped) {
 			cancel(err)
 		}
 		return err
@@ -169,7 +169,10 @@ func (s *Service) maintainIndex(parent context.Context, index *digestindex.Index
 	if parent.Err() != nil {
 		return index.Flush()
 	}
-	return context.Cause(ctx)
+	if errors.Is(context.Cause(ctx), errRebuild) {
+		return context.Cause(ctx)
+	}
+	return errors.Join(context.Cause(ctx), index.Flush())
 }
 
 func (s *Service) flushPeriodically(ctx context.Context, index *digestindex.Index) error {

@@ -105,7 +105,9 @@ func (r *scanReader) readPages(ctx context.Context, pages digestindex.PageRange)
 		return nil, 0, err
 	}
 	unreadablePages, err := r.readBisecting(ctx, chunk, int(pages.Start), int(pages.End), func(start, end int) error {
-		return r.reader.ReadPages(ctx, uint32(start), uint32(end), r.getRowHandler(ctx, chunk))
+		return r.readAroundGap(ctx, chunk, true, func(reader *snapshot.Reader, handle snapshot.RowHandler) error {
+			return reader.ReadPages(ctx, uint32(start), uint32(end), handle)
+		})
 	})
 	return chunk, len(unreadablePages), err
 }
@@ -127,7 +129,9 @@ func (r *scanReader) readKeys(ctx context.Context, keys []change.Tuple, bypasses
 		textKeys[index] = snapshot.NewKey(key.AppendValues(nil))
 	}
 	unreadableIndexes, err := r.readBisecting(ctx, chunk, 0, len(keys), func(start, end int) error {
-		return r.reader.ReadKeys(ctx, textKeys[start:end], r.getRowHandler(ctx, chunk))
+		return r.readAroundGap(ctx, chunk, false, func(reader *snapshot.Reader, handle snapshot.RowHandler) error {
+			return reader.ReadKeys(ctx, textKeys[start:end], handle)
+		})
 	})
 	for _, index := range unreadableIndexes {
 		err = errors.Join(err, chunk.AddUnreadableKey(keys[index]))

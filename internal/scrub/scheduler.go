@@ -156,7 +156,7 @@ func (s *scheduler) listJobsLocked(tables []digestindex.Table) (jobs [jobKindCou
 		if table.IsBuilt && table.QueuedCount > 0 {
 			jobs[jobQueue] = append(jobs[jobQueue], job{table.ID, jobQueue})
 		}
-		if table.ScrubbedAt.IsZero() || s.getRequiredPassLocked(table.ID) > 0 {
+		if table.Gap.IsOpen() || table.ScrubbedAt.IsZero() || s.getRequiredPassLocked(table.ID) > 0 {
 			jobs[jobForeground] = append(jobs[jobForeground], job{table.ID, jobForeground})
 		} else if s.isDue(table) {
 			jobs[jobBackground] = append(jobs[jobBackground], job{table.ID, jobBackground})
@@ -210,6 +210,9 @@ func (s *scheduler) runJob(ctx context.Context, started job, requiredPass uint32
 	scrubber := &tableScrubber{scheduler: s, table: table, isBackground: started.kind == jobBackground}
 	if started.kind == jobQueue {
 		return scrubber.readQueuedKeys(ctx)
+	}
+	if table.Gap.IsOpen() {
+		return scrubber.runGapPass(ctx)
 	}
 	return scrubber.runPass(ctx, requiredPass)
 }

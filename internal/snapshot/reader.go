@@ -21,6 +21,8 @@ type Reader struct {
 	Columns []catalog.Column
 	// ExtraExpression, if not empty, is a last value, of type text, of ReadPages and ReadKeys. It refers to the row as stored.
 	ExtraExpression string
+	// Condition, if not empty, selects the rows of ReadPages and ReadKeys. It also refers to the row as stored.
+	Condition string
 
 	conn  *pgx.Conn
 	table *catalog.Table
@@ -102,8 +104,11 @@ func (r *Reader) formatSelectList() string {
 	return columnList + r.ExtraExpression
 }
 
-// formatOwnerQuery takes a query with the select list of formatSelectList.
+// formatOwnerQuery takes a query that has the select list of formatSelectList and ends with a conjunction.
 func (r *Reader) formatOwnerQuery(query string, parameterCount int) string {
+	if r.Condition != "" {
+		query += " AND " + r.Condition
+	}
 	resultTypes := tablesql.ListTypes(r.Columns)
 	if r.ExtraExpression != "" {
 		resultTypes = append(resultTypes, "text")

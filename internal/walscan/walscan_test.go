@@ -24,7 +24,7 @@ const (
 				timestamptz '2024-01-01 00:00Z' + n * interval '1.25 s', n, n, timestamp '1980-01-01' + n * interval '1 h', 'x'
 			FROM generate_series(first, last) AS n $$;
 		CALL add_items(1, 2000);`
-	keysSQL = "SELECT h, g, f, e, d, c, b, a, i, j FROM item WHERE h <= 300 OR h = 1000"
+	keysSQL = "SELECT h, g, f, e, d, c, b, a, i, j FROM public.item WHERE h <= 300 OR h = 1000"
 )
 
 var writeStatements = []string{
