@@ -18,6 +18,8 @@ const (
 	MarkerScriptEnd   MarkerKind = "script_end"
 	// MarkerPrimaryRepair starts a transaction that gives the primary rows which the replicas already have. Appliers skip it.
 	MarkerPrimaryRepair MarkerKind = "primary_repair"
+	// MarkerPreserve names rows of which the primary has a wrong version. Replicas copy theirs to the quarantine.
+	MarkerPreserve MarkerKind = "preserve"
 	// MarkerFinal is the checkpoint that a cutover attempt emits behind the closed fence.
 	MarkerFinal MarkerKind = "final"
 	// MarkerAbort reopens the source of an aborted attempt; the log then releases what follows MarkerFinal.
@@ -43,6 +45,12 @@ type Marker struct {
 	Token string
 	// Payload is JSON that depends on Kind, or empty.
 	Payload []byte
+}
+
+// PreservePayload is the payload of MarkerPreserve.
+type PreservePayload struct {
+	Table TableName `json:"table"`
+	Keys  []Tuple   `json:"keys"`
 }
 
 // EpochStartPayload is the payload of MarkerEpochStart, whose position is FinalPosition+1.

@@ -70,7 +70,7 @@ func newMismatchesCommand(global *globalOptions) *cobra.Command {
 	flags.StringVar(&options.filter.Site, "site", "", "select only this outlier `site`")
 	addTableFlag(flags, &options.filter.Table, "select only this table")
 	flags.StringVar(&options.incident, "incident", "", "select only the incident with this `ID`")
-	flags.BoolVar(&options.filter.IsOpenOnly, "open", false, "select only what is not repaired")
+	flags.BoolVar(&options.filter.IsOpenOnly, "open", false, "select only what is open")
 	flags.IntVar(&options.limit, "limit", 0, "list at most this many mismatches (default 100, or all with --json)")
 	command.AddCommand(newShowMismatchCommand(options))
 	return command
@@ -220,10 +220,16 @@ func printFindings(output io.Writer, incidents []listedIncident, mismatches []li
 }
 
 func (m listedMismatch) formatState() string {
-	if m.IsRepaired {
+	switch {
+	case m.IsRepaired:
 		return fmt.Sprintf("repaired at position %d", m.RepairedPosition)
+	case m.Resolution == ledger.ResolutionOverwritten:
+		return "open, overwritten"
+	case m.Resolution == ledger.ResolutionSiteRemoved:
+		return "site removed"
+	default:
+		return cmp.Or(string(m.Resolution), "open")
 	}
-	return "open"
 }
 
 var plainValuePattern = regexp.MustCompile(`^[\w.,:@/+-]+$`)

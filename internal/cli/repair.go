@@ -50,6 +50,7 @@ func newRepairCommand(options *globalOptions) *cobra.Command {
 	flags.StringVar(&request.Site, "site", "", "write only the copy at this `site`")
 	addTableFlag(flags, &request.Table, "repair only this table")
 	flags.BoolVar(&request.IsDryRun, "dry-run", false, "list what would be repaired, and change nothing")
+	flags.BoolVar(&request.AcceptsOverwritten, "accept-overwritten", false, "close the mismatches of the primary whose rows the application has since overwritten")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		return options.runWithTimeout(command, *timeout, func(ctx context.Context, session *session) error {
 			shards, err := session.selectShards(*shardName, request.DonorSite, request.Site)
@@ -129,6 +130,9 @@ func showRepairProgress(command *cobra.Command, session *session, shards []confi
 
 func (r repairResult) printText(output io.Writer) {
 	for _, shard := range r.Shards {
+		if shard.AcceptedCount > 0 {
+			fmt.Fprintf(output, "%s: accepted rows: %d\n", shard.Name, shard.AcceptedCount)
+		}
 		if shard.RepairedCount > 0 {
 			fmt.Fprintf(output, "%s: repaired rows: %d\n", shard.Name, shard.RepairedCount)
 		} else if len(shard.Remaining) == 0 && shard.Error == "" {

@@ -60,7 +60,7 @@ func (x *Index) addTableLocked(definition *Definition) (*table, error) {
 	if err != nil {
 		return nil, err
 	}
-	added.FileNode, added.BuildOrigin = definition.Fingerprint.FileNode, OriginBuild
+	added.FileNode, added.BuildOrigin, added.BuildPosition = definition.Fingerprint.FileNode, OriginBuild, x.state.Cursor.Position
 	if x.state.HasCatalog {
 		added.BuildOrigin = OriginRewrite
 	}
@@ -88,7 +88,7 @@ func (x *Index) truncateTableLocked(t *table) error {
 	}
 	emptied, err := x.addTableLocked(t.Definition)
 	if err == nil {
-		emptied.IsBuilt, emptied.AdoptsFileNode = true, true
+		emptied.IsBuilt, emptied.AdoptsFileNode, emptied.BuildPosition = true, true, 0
 		emptied.Pass.Stage, emptied.Pass.SizeBytes, emptied.ScrubbedAt = StageEnded, 0, emptied.Pass.StartedAt
 	}
 	return err

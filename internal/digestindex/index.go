@@ -98,8 +98,8 @@ type Index struct {
 	// durable is the state of the last completed flush.
 	durable     host.Watched[state]
 	checkpoints host.Watched[checkpointList]
-	// catalogSignal and scrubSignal have capacity 1.
-	catalogSignal, scrubSignal chan struct{}
+	// The signals have capacity 1.
+	catalogSignal, scrubSignal, damageSignal chan struct{}
 
 	mutex        sync.Mutex
 	state        state
@@ -111,8 +111,10 @@ type Index struct {
 	bindings    map[*change.Relation]tableBinding
 	// observed includes every applied transaction outside state.InvisibleXIDs. It is nil after Open.
 	observed *snapshot.Snapshot
-	pending  pendingBatch
-	cache    rowCache
+	// damagedKeys awaits TakeDamagedKeys.
+	damagedKeys map[change.TableName][]change.Tuple
+	pending     pendingBatch
+	cache       rowCache
 	// active receives writes, and flushed is the channel of the previous write set.
 	active  *writeSet
 	flushed chan struct{}
@@ -130,10 +132,10 @@ func Open(directory string, secret []byte, logger *slog.Logger) (*Index, error) 
 	}
 	index := &Index{
 		store: store, secret: secret, instanceID: rand.Uint64(),
-		catalogSignal: make(chan struct{}, 1), scrubSignal: make(chan struct{}, 1),
+		catalogSignal: make(chan struct{}, 1), scrubSignal: make(chan struct{}, 1), damageSignal: make(chan struct{}, 1),
 		tables: map[TableID]*table{}, tablesByName: map[change.TableName]*table{}, tablesByOID: map[uint32]*table{},
-		bindings: map[*change.Relation]tableBinding{},
-		active:   newWriteSet(), flushed: make(chan struct{}), cache: rowCache{maxSize: maxRowCacheSize},
+		bindings: map[*change.Relation]tableBinding{}, damagedKeys: map[change.TableName][]change.Tuple{},
+		active: newWriteSet(), flushed: make(chan struct{}), cache: rowCache{maxSize: maxRowCacheSize},
 		hasher: rowhash.NewHasher(),
 	}
 	close(index.flushed)

@@ -58,6 +58,8 @@ type TableState struct {
 	IsBuilt bool `json:"IsBuilt"`
 	// BuildOrigin is the origin of the rows that the first pass adds.
 	BuildOrigin Origin `json:"BuildOrigin"`
+	// BuildPosition is the position at which the first pass began. The index shows no damage that preceded it.
+	BuildPosition change.Position `json:"BuildPosition"`
 	// SuspensionReason is that of SuspendTable, until a pass ends.
 	SuspensionReason string `json:"SuspensionReason"`
 	// StoresImages is set once a row that did not look wide had an out-of-line value.
@@ -291,6 +293,7 @@ func (x *Index) putRowLocked(t *table, fetched lookup, previous, next *row) {
 	x.markDirtyLocked(t)
 	t.countRow(previous, -1)
 	t.countRow(next, 1)
+	x.recordDamageLocked(t, key, previous.origin, next.origin)
 	if previous.isQueued != next.isQueued {
 		x.updateQueueLocked(t, key, next.isQueued)
 	}

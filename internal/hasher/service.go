@@ -164,6 +164,7 @@ func (s *Service) maintainIndex(parent context.Context, index *digestindex.Index
 	})
 	start("read the table definitions", func(ctx context.Context) error { return s.followCatalog(ctx, index) })
 	start("drop the unused slot", func(ctx context.Context) error { return s.dropUnusedSlot(ctx, index) })
+	start("preserve the replicas' versions of damaged rows", func(ctx context.Context) error { return s.preserveDamagedRows(ctx, index) })
 	start("flush the digest index", func(ctx context.Context) error { return s.flushPeriodically(ctx, index) })
 	group.Wait()
 	if parent.Err() != nil {
@@ -173,6 +174,16 @@ func (s *Service) maintainIndex(parent context.Context, index *digestindex.Index
 		return context.Cause(ctx)
 	}
 	return errors.Join(context.Cause(ctx), index.Flush())
+}
+
+// preserveDamagedRows does not wait for a comparison, which a replica that is cut off would delay beyond the
+// application's next write. The verifier repeats a marker that fails here.
+func (s *Service) preserveDamagedRows(ctx context.Context, index *digestindex.Index) error {
+	keysByTable, err := index.TakeDamagedKeys(ctx)
+	if err != nil {
+		return err
+	}
+	return control.PreserveRows(ctx, s.pool, keysByTable)
 }
 
 func (s *Service) flushPeriodically(ctx context.Context, index *digestindex.Index) error {

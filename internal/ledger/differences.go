@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"lagproof.dev/lagproof/internal/change"
+	"lagproof.dev/lagproof/internal/digestindex"
 	"lagproof.dev/lagproof/internal/localize"
 )
 
@@ -19,6 +20,10 @@ type Comparison struct {
 	ReplicaCount               int
 	Position, LastGoodPosition change.Position
 	IsResync                   bool
+	// PreserveRows, unless it is nil, is called before the ledger records the primary as the outlier of rows that a replica has.
+	PreserveRows func(keysByTable map[change.TableName][]change.Tuple) error
+	// isSiteRemoved is true if Site has left the migration.
+	isSiteRemoved bool
 }
 
 // copyTable is one table of one copy.
@@ -65,6 +70,14 @@ func applyDifference(row DivergedRow, comparison Comparison, difference localize
 			IsResync: comparison.IsResync && !row.IsSchema(), IsIncremental: difference.Base != 0,
 		}
 	}
+	switch {
+	case !isFound || row.IsSchema():
+	case stored.Primary.Sum == difference.Primary.Sum && stored.Primary.Origin == digestindex.OriginUnexplained && !difference.Primary.Origin.IsDamage():
+		difference.Primary.Origin = digestindex.OriginUnexplained
+	case stored.Primary.Sum != difference.Primary.Sum && comparison.IsResync:
+		// The application has written the row, and the replica may have missed that, so it is no donor.
+		stored.IsResync, stored.IsPrimaryDamaged = true, false
+	}
 	stored.Primary, stored.Replica, stored.Columns, stored.LatestPosition = difference.Primary, difference.Replica, difference.Columns, comparison.Position
 	stored.IsPrimaryDamaged = stored.IsPrimaryDamaged || difference.Primary.Origin.IsDamage()
 	stored.IsReplicaDamaged = stored.IsReplicaDamaged || difference.Replica.Origin.IsDamage()
@@ -95,9 +108,9 @@ func (l *Ledger) FinishComparison(comparison Comparison, outcomes map[change.Tab
 // sites outside replicaSites, and those that an earlier epoch found up to comparison.Position.
 func (l *Ledger) CloseOtherDifferences(comparison Comparison, replicaSites []string) error {
 	for _, diverged := range l.listDivergedTables() {
-		comparison.Site = diverged.site
+		comparison.Site, comparison.isSiteRemoved = diverged.site, !slices.Contains(replicaSites, diverged.site)
 		isObsolete := func(difference ReplicaDifference) bool {
-			return !slices.Contains(replicaSites, diverged.site) || difference.LatestPosition <= comparison.Position
+			return comparison.isSiteRemoved || difference.LatestPosition <= comparison.Position
 		}
 		if err := l.sweepTable(comparison, diverged.table, isObsolete); err != nil {
 			return err
@@ -113,8 +126,7 @@ func (l *Ledger) listDivergedTables() []copyTable {
 }
 
 func (l *Ledger) sweepTable(comparison Comparison, table change.TableName, isObsolete func(ReplicaDifference) bool) error {
-	start, end := encodeTablePrefix(table), encodeTablePrefix(table)
-	end[len(end)-1]++
+	start, end := encodeTableBounds(table)
 	for {
 		rows, err := l.readDivergedRows(start, end, sweepPageSize)
 		if err != nil || len(rows) == 0 {

@@ -56,6 +56,26 @@ func (r DivergedRow) IsPrimaryDamaged() bool {
 	return false
 }
 
+// IsUnexplained reports whether the only sign of damage is that no write explains the primary's row after a gap.
+func (r DivergedRow) IsUnexplained() bool {
+	for _, difference := range r.Differences {
+		if difference.IsPrimaryDamaged && difference.Primary.Origin != digestindex.OriginUnexplained {
+			return false
+		}
+	}
+	return r.IsPrimaryDamaged()
+}
+
+// IsResyncOnly reports whether each replica may differ only because it has missed a write.
+func (r DivergedRow) IsResyncOnly() bool {
+	for _, difference := range r.Differences {
+		if !difference.IsResync || difference.IsPrimaryDamaged {
+			return false
+		}
+	}
+	return true
+}
+
 // CountVotes returns the number of replicas, site included, that differ from the primary as site does.
 func (r DivergedRow) CountVotes(site string) int {
 	voteCount := 0
@@ -70,8 +90,12 @@ func (r DivergedRow) CountVotes(site string) int {
 // IsCausedByReplica reports whether the difference itself shows that the primary's row is right. It does not if that
 // row entered a rebuilt index from storage, because the rebuild accepts any damage that preceded it.
 func (d ReplicaDifference) IsCausedByReplica() bool {
-	isPrimaryFromLog := d.Primary.Sum.Count > 0 && d.Primary.Origin == digestindex.OriginWAL
-	return d.IsIncremental || d.IsReplicaDamaged || isPrimaryFromLog || d.Replica.Origin == digestindex.OriginRewrite
+	return d.IsIncremental || d.IsReplicaDamaged || d.IsPrimaryFromLog() || d.Replica.Origin == digestindex.OriginRewrite
+}
+
+// IsPrimaryFromLog reports whether the primary has the row as a write left it.
+func (d ReplicaDifference) IsPrimaryFromLog() bool {
+	return d.Primary.Sum.Count > 0 && d.Primary.Origin == digestindex.OriginWAL
 }
 
 // canVote is false where replicas can agree with each other and still be wrong: they lack the same
@@ -131,6 +155,23 @@ func (r DivergedRow) describeMismatch(difference ReplicaDifference, isPrimary bo
 
 func encodeTablePrefix(table change.TableName) []byte {
 	return slices.Concat([]byte{prefixDivergedRow}, []byte(table.Schema), []byte{0}, []byte(table.Table), []byte{0})
+}
+
+func encodeTableBounds(table change.TableName) (start, end []byte) {
+	start, end = encodeTablePrefix(table), encodeTablePrefix(table)
+	end[len(end)-1]++
+	return start, end
+}
+
+// CountUnpairedRows returns the numbers of rows of table that only the replica at site has, and that only the primary has.
+func (l *Ledger) CountUnpairedRows(site string, table change.TableName) (replicaCount, primaryCount int64, err error) {
+	start, end := encodeTableBounds(table)
+	err = scanValues(l.database, start, end, func(_ []byte, row DivergedRow) error {
+		surplus := row.Differences[site].getOffset().Count
+		replicaCount, primaryCount = replicaCount+max(0, -surplus), primaryCount+max(0, surplus)
+		return nil
+	})
+	return replicaCount, primaryCount, err
 }
 
 // encodeKey orders the rows of a table by key hash, after the row for its definition.

@@ -78,7 +78,12 @@ type Mismatch struct {
 	Kind     Kind     `json:"kind"`
 	Columns  []string `json:"columns,omitempty"`
 	Detector Detector `json:"found_by"`
-	// IsRepaired is true once the row matches again, whether a repair or a later write corrected it.
+	// Resolution and EndPosition are set once the copies no longer differ. An earlier release set only IsRepaired.
+	Resolution  Resolution      `json:"resolution,omitempty"`
+	EndPosition change.Position `json:"end_position,omitempty"`
+	// Decision is that of RecordDecision.
+	Decision Resolution `json:"decision,omitempty"`
+	// IsRepaired is true with ResolutionRepaired.
 	IsRepaired       bool            `json:"repaired"`
 	RepairedPosition change.Position `json:"repaired_position,omitempty"`
 }
@@ -88,6 +93,10 @@ type Incident struct {
 	Finding
 	MismatchCount int64 `json:"mismatch_count"`
 	OpenCount     int64 `json:"open_count"`
+	// OverwrittenCount is the part of OpenCount with ResolutionOverwritten.
+	OverwrittenCount int64 `json:"overwritten_count"`
+	// UnrepairedCount is the number of mismatches that were closed without a repair.
+	UnrepairedCount int64 `json:"unrepaired_count"`
 }
 
 // Filter selects mismatches or incidents. The zero value selects all.
@@ -107,14 +116,15 @@ type Filter struct {
 // ListMismatches returns the selected mismatches, oldest first.
 func (l *Ledger) ListMismatches(filter Filter) ([]Mismatch, error) {
 	return listFindings(l, prefixMismatch, filter, func(mismatch Mismatch) (Finding, ID, bool) {
-		return mismatch.Finding, mismatch.IncidentID, !mismatch.IsRepaired
+		return mismatch.Finding, mismatch.IncidentID, mismatch.IsOpen()
 	})
 }
 
 // CountMismatchesAt returns the number of mismatches in keyRange of table that were open at position.
 func (l *Ledger) CountMismatchesAt(position change.Position, table string, keyRange hashtree.Range) (mismatchCount int64, err error) {
 	err = scanValues(l.database, []byte{prefixMismatch}, []byte{prefixMismatch + 1}, func(_ []byte, mismatch Mismatch) error {
-		wasOpen := mismatch.Position <= position && (!mismatch.IsRepaired || position < mismatch.RepairedPosition)
+		endPosition := max(mismatch.EndPosition, mismatch.RepairedPosition)
+		wasOpen := mismatch.Position <= position && (endPosition == 0 || position < endPosition)
 		if wasOpen && mismatch.Table == table && (mismatch.Kind == KindSchema || hashtree.NewRange(mismatch.KeyHash, keyRange.Bits) == keyRange) {
 			mismatchCount++
 		}

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"lagproof.dev/lagproof/internal/change"
 )
 
 // rowSummary is derived from the stored rows and mismatches when the ledger opens.
@@ -66,6 +68,8 @@ type rowWriter struct {
 	comparison       Comparison
 	time             time.Time
 	changedIncidents map[ID]Incident
+	// contestedKeys has the rows of which the primary has become the outlier.
+	contestedKeys map[change.TableName][]change.Tuple
 }
 
 func (l *Ledger) updateRows(comparison Comparison, update func(*rowWriter) error) (err error) {
@@ -74,10 +78,16 @@ func (l *Ledger) updateRows(comparison Comparison, update func(*rowWriter) error
 	writer := &rowWriter{
 		rowSummary: rowSummary{l.summary.lastID, maps.Clone(l.summary.differenceCounts), maps.Clone(l.summary.openIncidents), maps.Clone(l.summary.revisions)},
 		batch:      l.database.NewIndexedBatch(), comparison: comparison, time: time.Now().UTC(), changedIncidents: map[ID]Incident{},
+		contestedKeys: map[change.TableName][]change.Tuple{},
 	}
 	defer func() { err = errors.Join(err, writer.batch.Close()) }()
 	if err := update(writer); err != nil || writer.batch.Empty() {
 		return err
+	}
+	if len(writer.contestedKeys) > 0 && comparison.PreserveRows != nil {
+		if err := comparison.PreserveRows(writer.contestedKeys); err != nil {
+			return err
+		}
 	}
 	if err := writer.commit(); err != nil {
 		return err
@@ -148,6 +158,9 @@ func (w *rowWriter) openMismatch(row DivergedRow, site string, difference Replic
 	mismatch.Finding = Finding{
 		Site: site, Table: row.Table.String(), Position: difference.FirstPosition, LastGoodPosition: difference.LastGoodPosition, DetectedAt: w.time,
 	}
+	if site == w.comparison.PrimarySite && len(row.KeyColumns) > 0 && difference.Replica.Sum.Count > 0 {
+		w.contestedKeys[row.Table] = append(w.contestedKeys[row.Table], row.Key)
+	}
 	incident, isOpen := w.openIncidents[incidentKey{site, mismatch.Table}]
 	if !isOpen {
 		incident.Finding = mismatch.Finding
@@ -161,7 +174,7 @@ func (w *rowWriter) openMismatch(row DivergedRow, site string, difference Replic
 	return setValue(w.batch, encodeKey(prefixMismatch, uint64(mismatch.ID)), mismatch)
 }
 
-// closeMismatch marks a mismatch as repaired, or deletes it if isReassigned: its row still differs, but the
+// closeMismatch resolves a mismatch, or deletes it if isReassigned: its row still differs, but the
 // primary has turned out to be the outlier.
 func (w *rowWriter) closeMismatch(id ID, isReassigned bool) error {
 	key := encodeKey(prefixMismatch, uint64(id))
@@ -169,13 +182,14 @@ func (w *rowWriter) closeMismatch(id ID, isReassigned bool) error {
 	if err != nil || !isFound {
 		return err
 	}
-	mismatch.IsRepaired, mismatch.RepairedPosition = true, w.comparison.Position
-	incident := w.openIncidents[incidentKey{mismatch.Site, mismatch.Table}]
-	if incident.OpenCount--; isReassigned {
-		incident.MismatchCount--
+	if !isReassigned {
+		return w.resolveMismatch(mismatch, mismatch.chooseResolution(w.comparison))
 	}
+	incident := w.openIncidents[incidentKey{mismatch.Site, mismatch.Table}]
+	incident.OpenCount--
+	incident.MismatchCount--
 	w.saveIncident(incident)
-	return w.setOrDelete(key, mismatch, !isReassigned)
+	return w.batch.Delete(key, nil)
 }
 
 func (w *rowWriter) saveIncident(incident Incident) {

@@ -27,6 +27,10 @@ type tableBatch struct {
 	NeedsReindex bool `json:"NeedsReindex"`
 	// Failure is the error that prevents the repair of this table.
 	Failure string `json:"Failure"`
+	// acceptsUnexplained lets the donor prove a row with digestindex.OriginUnexplained.
+	acceptsUnexplained bool
+	// isWritten is true once the primary has committed the proven rows, even if a later step has failed.
+	isWritten bool
 }
 
 // item is one key and the donor's rows for it: none, one, or in a table without a key several.

@@ -135,7 +135,7 @@ func (s *Service) useIndexAt(ctx context.Context, position change.Position, use 
 	if err != nil {
 		return err
 	}
-	if checkpoints[0].IsCatalogStale || !checkpoints[0].IsConsistent {
+	if checkpoints[0].IsCatalogStale {
 		return fmt.Errorf("the digest index of site %s is not usable at position %d", s.env.Node.Site, position)
 	}
 	view, err := s.hasher.OpenView(position)
@@ -188,7 +188,8 @@ func proveRows(view *digestindex.View, part *tableBatch) error {
 	isEqual, err := table.CheckRows(part.ColumnNames, keys, rows)
 	for index := range isEqual {
 		// A scrub may have entered damage of the donor into its index since the row was localized.
-		part.Items[index].IsProven = isEqual[index] && !entries[index].Origin.IsDamage()
+		origin := entries[index].Origin
+		part.Items[index].IsProven = isEqual[index] && (!origin.IsDamage() || origin == digestindex.OriginUnexplained && part.acceptsUnexplained)
 	}
 	return err
 }

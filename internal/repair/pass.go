@@ -37,8 +37,9 @@ type pass struct {
 	// peer is the replica's agent: the target, or the donor if the target is the primary.
 	peer config.Node
 	// conn is a connection to the primary, opened by the first batch.
-	conn  *pgx.Conn
-	pacer pacer
+	conn   *pgx.Conn
+	pacer  pacer
+	resync resyncCheck
 
 	result       Result
 	scanDuration time.Duration
@@ -118,7 +119,10 @@ func (p *pass) scanRows(ctx context.Context) error {
 			return err
 		}
 		lastRow = rows[len(rows)-1]
-		if err := p.repairRows(ctx, p.selectRows(rows, &schemaMismatchTable)); err != nil {
+		if rows, err = p.selectExplainedRows(ctx, p.selectRows(rows, &schemaMismatchTable)); err == nil {
+			err = p.repairRows(ctx, rows)
+		}
+		if err != nil {
 			return err
 		}
 	}
@@ -183,6 +187,9 @@ func (p *pass) transferRows(ctx context.Context, rows []ledger.DivergedRow, batc
 			return nil, err
 		}
 		for _, part := range transferred {
+			if err := p.recordDecisions(part, rows); err != nil {
+				return nil, err
+			}
 			unprovenRows = append(unprovenRows, p.countRows(part, rows)...)
 			rows = rows[len(part.Items):]
 		}
@@ -194,11 +201,11 @@ func (p *pass) newBatch(rows []ledger.DivergedRow) batch {
 	var parts batch
 	for _, row := range rows {
 		if len(parts) == 0 || parts[len(parts)-1].Table != row.Table {
-			parts = append(parts, &tableBatch{Table: row.Table})
+			parts = append(parts, &tableBatch{Table: row.Table, acceptsUnexplained: p.policy.donorSite == p.policy.primarySite})
 		}
 		part := parts[len(parts)-1]
 		part.Items = append(part.Items, item{Key: row.Key})
-		isDamaged := row.Differences[p.site].IsReplicaDamaged || row.IsPrimaryDamaged()
+		isDamaged := row.Differences[p.site].IsReplicaDamaged || p.site == p.policy.primarySite && row.IsPrimaryDamaged()
 		part.NeedsReindex = part.NeedsReindex || isDamaged && !p.reindexedTables[row.Table]
 	}
 	return parts

@@ -20,8 +20,13 @@ const (
 	obstacleSchema         obstacle = "the table definitions differ; correct the outlier with SQL"
 	obstaclePrimaryDamaged obstacle = "the primary is damaged; name a replica as the donor with 'repair --from SITE'"
 	obstaclePrimaryOutlier obstacle = "the primary is the outlier; name the donor with 'repair --from SITE'"
+	obstacleDonorInResync  obstacle = "the donor has missed part of the log; name a replica that has not"
 	obstacleAmbiguous      obstacle = "nothing shows which copy is right; name the donor with 'repair --from SITE'"
-	obstacleDonorOutlier   obstacle = "the donor's row is damaged or outvoted; name another donor"
+	obstacleUnexplained    obstacle = "no write in the gap of the log explains the primary's rows; " +
+		"restore them with 'repair --from REPLICA', or accept them with 'repair --from PRIMARY'"
+	obstacleOverwritten obstacle = "no copy has the replicas' version any more; compare the primary's rows with 'quarantine export', " +
+		"correct them with SQL, and run 'repair --accept-overwritten'"
+	obstacleDonorOutlier obstacle = "the donor's row is damaged or outvoted; name another donor"
 )
 
 func (o obstacle) isTemporary() bool { return o == obstaclePendingTable || o == obstacleUnconfirmed }
@@ -38,7 +43,8 @@ type policy struct {
 // isTarget reports whether the copy at site is one whose row must change.
 func (p policy) isTarget(row ledger.DivergedRow, site string) bool {
 	_, differsAtDonor := row.Differences[p.donorSite]
-	if differsAtDonor || row.IsPrimaryDamaged() || row.IsOutlier(p.primarySite) && p.donorSite != p.primarySite {
+	isAccepted := p.donorSite == p.primarySite && (!row.IsPrimaryDamaged() || row.IsUnexplained())
+	if !isAccepted && !row.IsResyncOnly() && (differsAtDonor || row.IsPrimaryDamaged() || row.IsOutlier(p.primarySite)) {
 		return site == p.primarySite
 	}
 	_, differs := row.Differences[site]
@@ -55,9 +61,9 @@ func (p policy) findObstacle(row ledger.DivergedRow, site string) obstacle {
 		return p.findPrimaryObstacle(row)
 	case !p.replicas[site].HasCompared(row.Table, difference.LatestPosition):
 		return obstaclePendingTable
-	case difference.IsResync || p.replicas[site].IsInResync:
+	case difference.IsResync:
 		return ""
-	case p.isResyncOnly:
+	case p.isResyncOnly && !p.replicas[site].IsInResync:
 		return obstacleManualMode
 	case p.donorSite == p.primarySite || difference.IsReplicaDamaged || p.countConfirmations(row, site) > 0:
 		return ""
@@ -74,17 +80,31 @@ func (p policy) findPrimaryObstacle(row ledger.DivergedRow) obstacle {
 	donor, isDonorReplica := p.replicas[p.donorSite]
 	difference, differsAtDonor := row.Differences[p.donorSite]
 	switch {
+	case !isDonorReplica && row.IsUnexplained():
+		return obstacleUnexplained
 	case !isDonorReplica && row.IsPrimaryDamaged():
 		return obstaclePrimaryDamaged
 	case !isDonorReplica:
 		return obstaclePrimaryOutlier
 	case !donor.HasCompared(row.Table, difference.LatestPosition):
 		return obstaclePendingTable
-	case !differsAtDonor || difference.IsReplicaDamaged || difference.IsResync || p.isDonorOutvoted(row):
+	case !differsAtDonor || difference.IsReplicaDamaged || p.isDonorOutvoted(row):
 		return obstacleDonorOutlier
+	case difference.IsResync && p.hasConsistentDonor(row):
+		return obstacleDonorInResync
 	default:
 		return ""
 	}
+}
+
+// hasConsistentDonor reports whether a replica that has missed no write has an undamaged version of row.
+func (p policy) hasConsistentDonor(row ledger.DivergedRow) bool {
+	for _, difference := range row.Differences {
+		if !difference.IsResync && !difference.IsReplicaDamaged {
+			return true
+		}
+	}
+	return false
 }
 
 func (p policy) isDonorOutvoted(row ledger.DivergedRow) bool {

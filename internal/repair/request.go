@@ -27,11 +27,14 @@ type Request struct {
 	Site     string `json:"Site"`
 	Table    string `json:"Table"`
 	IsDryRun bool   `json:"IsDryRun"`
+	// AcceptsOverwritten closes the selected mismatches with ledger.ResolutionOverwritten.
+	AcceptsOverwritten bool `json:"AcceptsOverwritten"`
 }
 
 // Result describes the repair of one shard.
 type Result struct {
 	RepairedCount int64 `json:"repaired_count"`
+	AcceptedCount int64 `json:"accepted_count,omitempty"`
 	// Remaining lists the rows that still differ.
 	Remaining []RowGroup `json:"remaining"`
 }
@@ -78,7 +81,8 @@ func (s *Service) runRequest(ctx context.Context, verifier *verify.Verifier, req
 		isResyncUnfinished := len(round.Remaining) == 0 && findSiteInResync(verifier, request.Site) != ""
 		switch {
 		case err == nil && (request.IsDryRun || round.RepairedCount == 0 && !round.isWaiting() && !isResyncUnfinished):
-			return total, nil
+			err := s.reviewOverwritten(ctx, verifier.GetLedger(), request, &total)
+			return total, err
 		case err == nil || round.RepairedCount > 0 || isNetworkFailure(err):
 			failedRounds = 0
 		case failedRounds == maxFailedRounds:
@@ -99,9 +103,6 @@ func (s *Service) admitRequest(ctx context.Context, verifier *verify.Verifier, r
 		if site != "" && !slices.Contains(state.Sites, site) {
 			return rpc.Errorf(rpc.CodeInvalid, "site %q is not one of %v", site, state.Sites)
 		}
-	}
-	if site := findSiteInResync(verifier, ""); site != "" && request.DonorSite != "" && request.DonorSite != s.env.Node.Site {
-		return rpc.Errorf(rpc.CodeRefused, "site %s is in a resync, during which only the primary can be the donor: it alone may hold the last writes", site)
 	}
 	if err := verifier.CheckTableName(ctx, request.Table); err != nil {
 		return err

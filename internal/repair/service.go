@@ -63,6 +63,7 @@ type target struct {
 	limiter  *throttle.Limiter
 	// claimTimeout is how long the applier waits at a marker. It grows while that is too short. passLock guards it.
 	claimTimeout time.Duration
+	evidence     resyncEvidence
 }
 
 // Status describes the repairs that this agent has directed since it started.

@@ -53,6 +53,7 @@ func (p *pass) repairPrimary(ctx context.Context, parts batch, mode lockMode) (b
 		if err != nil {
 			return err
 		}
+		part.isWritten = true
 		return p.storage.finishTable(ctx, table.Name)
 	})
 }

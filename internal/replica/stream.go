@@ -68,13 +68,13 @@ func (s *Service) streamLog(ctx context.Context, conn *pgx.Conn, start control.P
 	switch gap, isGap := errors.AsType[*logstore.ResyncError](err); {
 	case isGap && start.State == control.StateStreaming:
 		// The copy withdraws its position at once; skipping the gap needs the primary.
-		err = apply.ChangeState(ctx, conn, start.State, control.StateResyncRequired)
+		err = beginResync(ctx, conn)
 	case isGap:
 		if err = host.Sleep(ctx, control.WithdrawalDelay); err == nil {
 			err = s.copier.SkipGap(ctx, conn, start.State, gap)
 		}
 	case request != nil:
-		err = s.copier.EnterStreaming(ctx, conn, start.State)
+		err = s.endResync(ctx, conn, start.State)
 	}
 	if request != nil {
 		request.result <- err
@@ -122,6 +122,9 @@ func (s *Service) applyLog(ctx context.Context, start control.PositionRow) error
 				}
 				isInsideTransaction = fragment.HasMore
 				fragment = filter.filterFragment(fragment)
+				if err := s.preserveRows(ctx, pipeline, fragment); err != nil {
+					return err
+				}
 				if err := pipeline.Append(fragment); err != nil {
 					return err
 				}

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"lagproof.dev/lagproof/internal/change"
+	"lagproof.dev/lagproof/internal/control"
 	"lagproof.dev/lagproof/internal/ledger"
 	"lagproof.dev/lagproof/internal/rpc"
 )
@@ -56,5 +57,19 @@ func (c *replicaComparer) importHistory(ctx context.Context) error {
 }
 
 func (v *Verifier) newComparison(position change.Position) ledger.Comparison {
-	return ledger.Comparison{Epoch: v.state.Epoch, PrimarySite: v.state.PrimarySite, ReplicaCount: len(v.state.Sites) - 1, Position: position}
+	return ledger.Comparison{
+		Epoch: v.state.Epoch, PrimarySite: v.state.PrimarySite, ReplicaCount: len(v.state.Sites) - 1, Position: position,
+		PreserveRows: func(keysByTable map[change.TableName][]change.Tuple) error {
+			ctx, cancel := context.WithTimeout(v.ctx, markerTimeout)
+			defer cancel()
+			return control.PreserveRows(ctx, v.service.markerPool, keysByTable)
+		},
+	}
+}
+
+// MarkUnexplained is ledger.Ledger.MarkUnexplained for the replica at site.
+func (v *Verifier) MarkUnexplained(site string, rows []ledger.DivergedRow) error {
+	comparison := v.newComparison(0)
+	comparison.Site = site
+	return v.service.ledger.MarkUnexplained(comparison, rows)
 }

@@ -16,6 +16,8 @@ type ReplicaState struct {
 	Position   change.Position
 	Outcomes   map[change.TableName]localize.Outcome
 	IsInResync bool
+	// MatchPosition is the last checkpoint at which the replica matched the primary, or 0.
+	MatchPosition change.Position
 }
 
 // HasCompared reports whether the ledger holds the replica's differences in table as of position or later.
@@ -29,10 +31,19 @@ func (v *Verifier) GetReplicaStates() map[string]ReplicaState {
 	current, _ := v.progress.Get()
 	states := map[string]ReplicaState{}
 	for _, site := range v.GetReplicaSites() {
-		replica := current.copies[site]
-		states[site] = ReplicaState{Position: replica.cursor.Position, Outcomes: replica.outcomes, IsInResync: replica.isInResync()}
+		states[site] = current.copies[site].getReplicaState()
 	}
 	return states
+}
+
+func (p copyProgress) getReplicaState() ReplicaState {
+	return ReplicaState{Position: p.cursor.Position, Outcomes: p.outcomes, IsInResync: p.isInResync(), MatchPosition: p.cursor.MatchPosition}
+}
+
+// WaitForResyncState waits until the IsInResync of the replica at site equals isInResync.
+func (v *Verifier) WaitForResyncState(ctx context.Context, site string, isInResync bool) (ReplicaState, error) {
+	current, err := v.progress.WaitUntil(ctx, func(current progress) bool { return current.copies[site].isInResync() == isInResync })
+	return current.copies[site].getReplicaState(), err
 }
 
 // WaitForDifferences waits until the replica at site is reachable and differs from the primary and, if

@@ -80,7 +80,7 @@ func (v *Verifier) getStatus() Status {
 		}
 		copyStatus.OpenMismatchCount, copyStatus.DifferingRowCount = counts.Mismatches[site], counts.Differences[site]
 		if site == v.state.PrimarySite && copyStatus.OpenMismatchCount > 0 {
-			copyStatus.Verdict, copyStatus.Reason = verdict.Mismatch, site+": the primary is the outlier; run 'lagproof repair --from SITE'"
+			copyStatus.Verdict, copyStatus.Reason = verdict.Mismatch, site+": the primary is the outlier; 'lagproof repair' names the remedy"
 		}
 		status.OpenMismatchCount += copyStatus.OpenMismatchCount
 		status.Copies = append(status.Copies, copyStatus)

@@ -28,7 +28,7 @@ const (
 type Server struct {
 	config *pgconn.Config
 	// timelines lists the history of the server, oldest first. The last one is current.
-	timelines                          []timeline
+	timelines                                   []timeline
 	version, pageSize, segmentSize, databaseOID uint64
 }
 
@@ -100,6 +100,25 @@ func (s *Server) HasInherited(timelineID int32, lsn change.LSN) bool {
 		}
 	}
 	return false
+}
+
+// FindOldestSegment returns the start of the oldest segment that the server still has, or of the segment of lowerBound
+// if that is later.
+func (s *Server) FindOldestSegment(ctx context.Context, lowerBound change.LSN) (change.LSN, error) {
+	size := s.GetSegmentSize()
+	low, high := lowerBound/size, (s.GetEnd()-1)/size
+	for low < high {
+		middle := (low + high) / 2
+		switch err := s.readBytes(ctx, middle*size, middle*size+1, func([]byte) error { return nil }); {
+		case err == nil:
+			high = middle
+		case errors.Is(err, ErrUnavailable):
+			low = middle + 1
+		default:
+			return 0, err
+		}
+	}
+	return high * size, nil
 }
 
 // readBytes passes the WAL in [start, end) to handle, in order.

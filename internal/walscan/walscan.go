@@ -31,6 +31,7 @@ const (
 	heapInsert       = 0x00
 	heapDelete       = 0x10
 	heapUpdate       = 0x20
+	heapTruncate     = 0x30
 	heapHOTUpdate    = 0x40
 	heapMultiInsert  = 0x50
 	heapFlagsOffset  = 7
@@ -60,8 +61,8 @@ type Writes struct {
 	OldestXID uint32
 	// NetRowCount is the number of inserts minus that of deletes.
 	NetRowCount int64
-	// ReplacedCount is the number of deletes and updates.
-	ReplacedCount int64
+	// RemovedCount is the number of deletes and of updates that logged an old key or row.
+	RemovedCount int64
 	// OldKeys holds, for DecodeKey, the key of each deleted row and the old key of each update that changed it.
 	// It is empty under REPLICA IDENTITY FULL.
 	OldKeys [][]byte
@@ -83,7 +84,7 @@ func (t TableWrites) addWrites(fileNode uint32, added Writes) {
 		sum.OldestXID = added.OldestXID
 	}
 	sum.NetRowCount += added.NetRowCount
-	sum.ReplacedCount += added.ReplacedCount
+	sum.RemovedCount += added.RemovedCount
 	sum.OldKeys = append(sum.OldKeys, added.OldKeys...)
 	t[fileNode] = sum
 }
@@ -94,12 +95,13 @@ type Commit struct {
 	XID  uint32
 	Time time.Time
 	// Writes lacks the writes that precede the start of the scan.
-	Writes TableWrites
+	Writes        TableWrites
+	TruncatedOIDs []uint32
 }
 
 // ScanCommits passes to visit, in order, each commit between the start of the page of start and end.
 func (s *Server) ScanCommits(ctx context.Context, start, end change.LSN, visit func(Commit)) error {
-	collector := &commitCollector{server: s, visit: visit, openWrites: map[uint32]TableWrites{}}
+	collector := &commitCollector{server: s, visit: visit, openWrites: map[uint32]TableWrites{}, openTruncations: map[uint32][]uint32{}}
 	pages := &assembler{pageSize: change.LSN(s.pageSize), segmentSize: s.GetSegmentSize(), visit: collector.addRecord}
 	pages.pageLSN = start - start%pages.pageSize
 	if err := s.readBytes(ctx, pages.pageLSN, end, pages.addBytes); err != nil {
@@ -111,9 +113,10 @@ func (s *Server) ScanCommits(ctx context.Context, start, end change.LSN, visit f
 type commitCollector struct {
 	server *Server
 	visit  func(Commit)
-	// openWrites is keyed by transaction or subtransaction.
-	openWrites  map[uint32]TableWrites
-	oldKeyBytes int
+	// openWrites and openTruncations are keyed by transaction or subtransaction.
+	openWrites      map[uint32]TableWrites
+	openTruncations map[uint32][]uint32
+	oldKeyBytes     int
 }
 
 func (c *commitCollector) addRecord(added record) error {
@@ -123,6 +126,8 @@ func (c *commitCollector) addRecord(added record) error {
 		c.visit(c.decodeCommit(added, data))
 	case added.manager == managerTransaction && operation == transactionAbort:
 		delete(c.openWrites, added.xid)
+	case added.manager == managerHeap && operation == heapTruncate:
+		c.openTruncations[added.xid] = append(c.openTruncations[added.xid], c.readTruncatedOIDs(data)...)
 	case uint64(added.databaseOID) != c.server.databaseOID:
 	case added.manager == managerHeap && operation == heapInsert:
 		c.addWrites(added, Writes{NetRowCount: 1})
@@ -131,9 +136,11 @@ func (c *commitCollector) addRecord(added record) error {
 		c.addWrites(added, Writes{NetRowCount: int64(data.readUint16())})
 	case added.manager == managerHeap && operation == heapDelete:
 		// The deletion of a speculative insert cancels that insert in the same way.
-		c.addWrites(added, Writes{NetRowCount: -1, ReplacedCount: 1, OldKeys: c.readOldKey(data, deleteHeaderSize, deleteHasOldKey)})
+		writes := c.readRemoval(data, deleteHeaderSize, deleteHasOldKey)
+		writes.NetRowCount = -1
+		c.addWrites(added, writes)
 	case added.manager == managerHeap && (operation == heapUpdate || operation == heapHOTUpdate):
-		c.addWrites(added, Writes{ReplacedCount: 1, OldKeys: c.readOldKey(data, updateHeaderSize, updateHasOldKey)})
+		c.addWrites(added, c.readRemoval(data, updateHeaderSize, updateHasOldKey))
 	}
 	if data.isTruncated {
 		return fmt.Errorf("%w: the record at %s is shorter than its type requires", ErrUnavailable, added.lsn)
@@ -149,13 +156,28 @@ func (c *commitCollector) addWrites(added record, writes Writes) {
 	c.openWrites[added.xid].addWrites(added.fileNode, writes)
 }
 
-func (c *commitCollector) readOldKey(data *decoder, headerSize int, flag uint8) [][]byte {
+// readRemoval reads a delete or an update. The old key or row, if it was logged, follows the header.
+func (c *commitCollector) readRemoval(data *decoder, headerSize int, oldKeyFlag uint8) (writes Writes) {
 	const sliceSize = 24
-	if header := data.readBytes(headerSize); header[heapFlagsOffset]&flag == 0 || c.oldKeyBytes > maxOldKeyBytes {
-		return nil
+	flags := data.readBytes(headerSize)[heapFlagsOffset]
+	if len(data.data) > 0 {
+		writes.RemovedCount = 1
 	}
-	c.oldKeyBytes += len(data.data) + sliceSize
-	return [][]byte{slices.Clone(data.data)}
+	if flags&oldKeyFlag != 0 && c.oldKeyBytes < maxOldKeyBytes {
+		c.oldKeyBytes += len(data.data) + sliceSize
+		writes.OldKeys = [][]byte{slices.Clone(data.data)}
+	}
+	return writes
+}
+
+// readTruncatedOIDs returns the tables of a TRUNCATE. OIDs are unique only within a database.
+func (c *commitCollector) readTruncatedOIDs(data *decoder) (oids []uint32) {
+	databaseOID, tableCount := data.readUint32(), data.readUint32()
+	data.readUint32() // flags and padding
+	for ; uint64(databaseOID) == c.server.databaseOID && tableCount > 0 && !data.isTruncated; tableCount-- {
+		oids = append(oids, data.readUint32())
+	}
+	return oids
 }
 
 func (c *commitCollector) decodeCommit(committed record, data *decoder) Commit {
@@ -190,7 +212,9 @@ func (c *commitCollector) decodeCommit(committed record, data *decoder) Commit {
 	}
 	for _, xid := range xids {
 		commit.Writes.Add(c.openWrites[xid])
+		commit.TruncatedOIDs = append(commit.TruncatedOIDs, c.openTruncations[xid]...)
 		delete(c.openWrites, xid)
+		delete(c.openTruncations, xid)
 	}
 	return commit
 }

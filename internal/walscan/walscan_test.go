@@ -74,9 +74,12 @@ func TestScanReturnsTheCommittedWritesAndTheirKeys(t *testing.T) {
 			}))
 			writes := total[pgtest.QueryValue[uint32](t, dsn, "SELECT pg_relation_filenode('item')")]
 			require.EqualValues(t, -300+7+20, writes.NetRowCount)
-			require.EqualValues(t, 311, writes.ReplacedCount)
+			require.EqualValues(t, 301, writes.RemovedCount)
 			require.ElementsMatch(t, expectedKeys, writes.DecodeKeys(table))
 
+			oldestLSN, err := server.FindOldestSegment(t.Context(), 0)
+			require.NoError(t, err)
+			require.Equal(t, start-start%server.GetSegmentSize(), oldestLSN)
 			err = server.ScanCommits(t.Context(), 0, server.GetEnd(), func(walscan.Commit) {})
 			require.ErrorIs(t, err, walscan.ErrUnavailable)
 		})

@@ -1,0 +1,76 @@
+package repair
+
+import (
+	"context"
+	"strconv"
+
+	"lagproof.dev/lagproof/internal/audit"
+	"lagproof.dev/lagproof/internal/ledger"
+)
+
+// reviewOverwritten adds to result the selected mismatches with ledger.ResolutionOverwritten, which no donor
+// can repair, or closes them if request accepts them.
+func (s *Service) reviewOverwritten(ctx context.Context, history *ledger.Ledger, request Request, result *Result) error {
+	incidents, err := history.ListIncidents(ledger.Filter{Site: request.Site, Table: request.Table, IsOpenOnly: true})
+	if err != nil {
+		return err
+	}
+	for _, incident := range incidents {
+		switch {
+		case incident.OverwrittenCount == 0:
+		case !request.AcceptsOverwritten || request.IsDryRun:
+			result.Remaining = append(result.Remaining, RowGroup{
+				Site: incident.Site, Table: incident.Table, RowCount: incident.OverwrittenCount, Obstacle: string(obstacleOverwritten),
+			})
+		default:
+			if err := s.acceptOverwritten(ctx, history, request.Actor, incident); err != nil {
+				return err
+			}
+			result.AcceptedCount += incident.OverwrittenCount
+		}
+	}
+	return nil
+}
+
+func (s *Service) acceptOverwritten(ctx context.Context, history *ledger.Ledger, actor string, incident ledger.Incident) error {
+	details := map[string]string{"incident": incident.ID.String(), "table": incident.Table, "rows": strconv.FormatInt(incident.OverwrittenCount, 10)}
+	err := audit.Append(ctx, s.env.Topology, audit.Entry{Action: "accept_overwritten", Actor: actor, Shard: s.env.Node.Shard, Site: incident.Site, Details: details})
+	for page := (ledger.Filter{IncidentID: incident.ID, IsOpenOnly: true, Limit: maxBatchRows}); err == nil; {
+		var mismatches []ledger.Mismatch
+		if mismatches, err = history.ListMismatches(page); len(mismatches) == 0 {
+			break
+		}
+		var ids []ledger.ID
+		for _, mismatch := range mismatches {
+			if page.FirstID = mismatch.ID + 1; mismatch.Resolution == ledger.ResolutionOverwritten {
+				ids = append(ids, mismatch.ID)
+			}
+		}
+		err = history.RecordDecision(ids, ledger.ResolutionAccepted)
+	}
+	return err
+}
+
+// recordDecisions tells the ledger which mismatches of the primary the write of part has settled. The items
+// of part correspond to the first of rows.
+func (p *pass) recordDecisions(part *tableBatch, rows []ledger.DivergedRow) error {
+	if p.request.DonorSite == "" || part.Failure != "" && !part.isWritten {
+		return nil
+	}
+	idsByDecision := map[ledger.Resolution][]ledger.ID{}
+	for index, written := range part.Items {
+		row, decision := rows[index], ledger.ResolutionRepaired
+		if p.site != p.policy.primarySite && row.IsUnexplained() {
+			decision = ledger.ResolutionAccepted
+		}
+		if written.IsProven && row.IsOutlier(p.policy.primarySite) && p.getDonorSite() == p.request.DonorSite {
+			idsByDecision[decision] = append(idsByDecision[decision], row.MismatchIDs[p.policy.primarySite])
+		}
+	}
+	for decision, ids := range idsByDecision {
+		if err := p.verifier.GetLedger().RecordDecision(ids, decision); err != nil {
+			return err
+		}
+	}
+	return nil
+}

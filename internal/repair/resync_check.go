@@ -1,0 +1,156 @@
+package repair
+
+import (
+	"context"
+	"slices"
+
+	"lagproof.dev/lagproof/internal/change"
+	"lagproof.dev/lagproof/internal/config"
+	"lagproof.dev/lagproof/internal/digestindex"
+	"lagproof.dev/lagproof/internal/ledger"
+	"lagproof.dev/lagproof/internal/postgres"
+	"lagproof.dev/lagproof/internal/replica"
+	"lagproof.dev/lagproof/internal/snapshot"
+	"lagproof.dev/lagproof/internal/tablesql"
+	"lagproof.dev/lagproof/internal/walscan"
+)
+
+// An index that the primary built after a replica fell off the log holds whatever storage held, damage included.
+// The replica is then the only witness, and its resync overwrites a row only if the primary's WAL explains the difference.
+
+// resyncCheck caches what one pass has learned about the resync of its replica.
+type resyncCheck struct {
+	start *replica.ResyncStart
+	// The other fields describe tableName, the table of the last checked rows.
+	tableName change.TableName
+	evidence  tableEvidence
+	// absentCount and addedCount are the rows that only the replica has, and that only the primary has.
+	absentCount, addedCount int64
+}
+
+// needsEvidence reports whether nothing but a write that the replica has missed justifies the repair of row.
+func (p *pass) needsEvidence(row ledger.DivergedRow) bool {
+	difference := row.Differences[p.site]
+	return difference.IsResync && !difference.IsReplicaDamaged && !difference.IsPrimaryFromLog() &&
+		p.policy.donorSite != p.policy.primarySite && p.policy.countConfirmations(row, p.site) == 0 &&
+		p.env.Config.Log.OnDivergedPrimary == config.DivergedPrimaryFence
+}
+
+// selectExplainedRows returns rows without those of a resync that no write explains, which become mismatches of the primary.
+func (p *pass) selectExplainedRows(ctx context.Context, rows []ledger.DivergedRow) ([]ledger.DivergedRow, error) {
+	var explained, unexplained []ledger.DivergedRow
+	for len(rows) > 0 {
+		tableLength := 1
+		for tableLength < len(rows) && rows[tableLength].Table == rows[0].Table {
+			tableLength++
+		}
+		isExplained, err := p.explainRows(ctx, rows[:tableLength])
+		if err != nil {
+			return nil, err
+		}
+		for _, row := range rows[:tableLength] {
+			switch {
+			case !p.needsEvidence(row) || isExplained(row):
+				explained = append(explained, row)
+			case len(row.Differences) < len(p.policy.replicas):
+				// A replica that fell off the log later may have the primary's row.
+				p.result.addRemainingRow(p.site, row.Table.String(), obstacleUnconfirmed)
+			default:
+				unexplained = append(unexplained, row)
+				p.result.addRemainingRow(p.site, row.Table.String(), obstacleUnexplained)
+			}
+		}
+		rows = rows[tableLength:]
+	}
+	return explained, p.verifier.MarkUnexplained(p.site, unexplained)
+}
+
+// explainRows returns a function that decides each of rows, which belong to one table, that needsEvidence.
+func (p *pass) explainRows(ctx context.Context, rows []ledger.DivergedRow) (func(ledger.DivergedRow) bool, error) {
+	acceptRow := func(ledger.DivergedRow) bool { return true }
+	if !slices.ContainsFunc(rows, p.needsEvidence) {
+		return acceptRow, nil
+	}
+	table, err := p.prepareResyncCheck(ctx, rows[0].Table)
+	if err != nil || isWitness(table, *p.resync.start) || p.resync.evidence.isTruncated {
+		return acceptRow, err
+	}
+	writtenKeys, err := p.readWrittenKeys(ctx, table, rows)
+	evidence := p.resync.evidence
+	return func(row ledger.DivergedRow) bool {
+		switch difference := row.Differences[p.site]; {
+		case difference.Primary.Sum.Count < difference.Replica.Sum.Count && evidence.removedKeys != nil:
+			return evidence.removedKeys[string(row.Key)]
+		case difference.Primary.Sum.Count < difference.Replica.Sum.Count:
+			return p.resync.absentCount <= evidence.RemovedCount
+		case table.IsKeyless():
+			return p.resync.addedCount <= evidence.RemovedCount+evidence.NetRowCount
+		default:
+			return writtenKeys[string(row.Key)]
+		}
+	}, err
+}
+
+// prepareResyncCheck makes p.resync describe the table with the given name, unless the primary's index is a witness.
+func (p *pass) prepareResyncCheck(ctx context.Context, name change.TableName) (table digestindex.Table, err error) {
+	check := &p.resync
+	if check.start == nil {
+		start, err := p.readResyncStart(ctx, p.peer, p.policy.replicas[p.site].MatchPosition)
+		if err != nil {
+			return table, err
+		}
+		check.start = &start
+	}
+	index, err := p.hasher.WaitForIndex(ctx)
+	if err == nil {
+		table, err = index.FindTable(name)
+	}
+	if err != nil || isWitness(table, *check.start) || check.tableName == name {
+		return table, err
+	}
+	// The differences are counted first, so that the evidence covers all of them.
+	*check = resyncCheck{start: check.start}
+	if !walscan.CanDecodeKeys(table.Catalog) {
+		if check.absentCount, check.addedCount, err = p.verifier.GetLedger().CountUnpairedRows(p.site, name); err != nil {
+			return table, err
+		}
+	}
+	evidence := &p.targets[p.site].evidence
+	if err := p.extendEvidence(ctx, evidence, *check.start); err != nil {
+		return table, err
+	}
+	check.tableName, check.evidence = name, evidence.describeTable(table.Catalog, table.FileNode)
+	return table, nil
+}
+
+// readWrittenKeys returns the keys among rows whose xmin shows a write since the start of the resync.
+func (p *pass) readWrittenKeys(ctx context.Context, table digestindex.Table, rows []ledger.DivergedRow) (map[string]bool, error) {
+	if table.IsKeyless() || !p.resync.evidence.hasWrites {
+		return nil, nil
+	}
+	var keys []snapshot.Key
+	writtenKeys := map[string]bool{}
+	for _, row := range rows {
+		if row.Differences[p.site].Primary.Sum.Count > 0 {
+			// A row that has been deleted since is written too.
+			keys, writtenKeys[string(row.Key)] = append(keys, snapshot.NewKey(row.Key.AppendValues(nil))), true
+		}
+	}
+	conn, err := postgres.Connect(ctx, p.env.GetDatabase(), component)
+	if err != nil {
+		return nil, err
+	}
+	defer postgres.Close(conn)
+	err = snapshot.Read(ctx, conn, table.Catalog, func(reader *snapshot.Reader) error {
+		reader.Columns = tablesql.GetKeyColumns(table.Catalog)
+		reader.Condition = "NOT (" + tablesql.FormatWrittenSince(p.resync.evidence.OldestXID) + ")"
+		return reader.ReadKeys(ctx, keys, func(values []change.Value) error {
+			delete(writtenKeys, string(change.AppendTuple(nil, values...)))
+			return nil
+		})
+	})
+	if isCausedByDamage(err) {
+		return nil, nil
+	}
+	return writtenKeys, err
+}

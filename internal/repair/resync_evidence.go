@@ -1,0 +1,145 @@
+package repair
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+
+	"lagproof.dev/lagproof/internal/catalog"
+	"lagproof.dev/lagproof/internal/change"
+	"lagproof.dev/lagproof/internal/config"
+	"lagproof.dev/lagproof/internal/digestindex"
+	"lagproof.dev/lagproof/internal/host"
+	"lagproof.dev/lagproof/internal/replica"
+	"lagproof.dev/lagproof/internal/rpc"
+	"lagproof.dev/lagproof/internal/verify"
+	"lagproof.dev/lagproof/internal/walscan"
+)
+
+// resyncEvidence holds what the primary's WAL shows of the writes that one replica has missed.
+type resyncEvidence struct {
+	mutex sync.Mutex
+	start replica.ResyncStart
+	// writes has the commits from start to scannedLSN whose WAL was available. It is nil before the first scan.
+	writes     walscan.TableWrites
+	scannedLSN change.LSN
+	// truncatedOIDs lists the tables that those commits truncated.
+	truncatedOIDs map[uint32]bool
+}
+
+// tableEvidence is the part of a resyncEvidence that concerns one table.
+type tableEvidence struct {
+	walscan.Writes
+	// hasWrites is false if Writes is the zero value.
+	hasWrites, isTruncated bool
+	// removedKeys is nil if the keys of the table cannot be decoded.
+	removedKeys map[string]bool
+}
+
+// readResyncStart takes lastMatch for the start if the replica has recorded none.
+func (s *Service) readResyncStart(ctx context.Context, agent config.Node, lastMatch change.Position) (replica.ResyncStart, error) {
+	start, err := replica.ResyncStartEndpoint.Call(ctx, s.env.Client, agent, rpc.Empty{})
+	if err != nil && rpc.GetCode(err) != rpc.CodeUnknownEndpoint {
+		return start, markNetworkFailure(err)
+	}
+	if start.Position == 0 {
+		start.Position = lastMatch
+	}
+	return start, nil
+}
+
+// isWitness reports whether the primary's index of table has followed every write since start. It has then marked
+// each row that no write explains. A replica that never was consistent cannot contradict it.
+func isWitness(table digestindex.Table, start replica.ResyncStart) bool {
+	return table.BuildPosition <= start.Position || start.Position == 0
+}
+
+// collectEvidenceEarly reads the WAL as soon as the replica at site begins a resync that will need it, because
+// the server may have removed it by the time the primary's index is built.
+func (s *Service) collectEvidenceEarly(ctx context.Context, verifier *verify.Verifier, site string) error {
+	evidence := &s.targets[site].evidence
+	state, err := verifier.WaitForResyncState(ctx, site, true)
+	if err != nil {
+		return err
+	}
+	agent, _ := s.env.Config.FindAgent(s.env.Node.Shard, site)
+	start, err := s.readResyncStart(ctx, agent, state.MatchPosition)
+	if err != nil {
+		return err
+	}
+	index, err := s.hasher.WaitForIndex(ctx)
+	if err != nil {
+		return err
+	}
+	tables, hasCurrentCatalog := index.GetTables()
+	if !hasCurrentCatalog {
+		return host.Sleep(ctx, minPassDelay)
+	}
+	if slices.ContainsFunc(tables, func(table digestindex.Table) bool { return !isWitness(table, start) }) {
+		if err := s.extendEvidence(ctx, evidence, start); err != nil {
+			return err
+		}
+	}
+	defer evidence.discard()
+	_, err = verifier.WaitForResyncState(ctx, site, false)
+	return err
+}
+
+func (e *resyncEvidence) discard() {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.writes, e.truncatedOIDs = nil, nil
+}
+
+// extendEvidence adds the WAL up to the present.
+func (s *Service) extendEvidence(ctx context.Context, evidence *resyncEvidence, start replica.ResyncStart) error {
+	evidence.mutex.Lock()
+	defer evidence.mutex.Unlock()
+	if evidence.writes == nil || evidence.start.Position != start.Position {
+		evidence.start, evidence.scannedLSN = start, 0
+		evidence.writes, evidence.truncatedOIDs = walscan.TableWrites{}, map[uint32]bool{}
+	}
+	server, err := walscan.Open(ctx, s.env.GetDatabase())
+	var oldestLSN change.LSN
+	if err == nil {
+		// The previous segment has the first writes of the transactions that were open at scannedLSN.
+		oldestLSN, err = server.FindOldestSegment(ctx, max(evidence.scannedLSN, server.GetSegmentSize())-server.GetSegmentSize())
+	}
+	if err == nil {
+		err = server.ScanCommits(ctx, oldestLSN, server.GetEnd(), evidence.addCommit)
+	}
+	if errors.Is(err, walscan.ErrUnavailable) {
+		s.env.Logger.Warn("the writes that a replica has missed cannot be confirmed", "error", err)
+		return nil
+	}
+	return err
+}
+
+// addCommit finds the start by its commit time, because a replica does not know the primary's WAL locations.
+func (e *resyncEvidence) addCommit(commit walscan.Commit) {
+	if commit.LSN <= e.scannedLSN || e.scannedLSN == 0 && commit.Time.Before(e.start.CommitTime) {
+		return
+	}
+	if e.scannedLSN = commit.LSN; commit.Time.Equal(e.start.CommitTime) {
+		return
+	}
+	e.writes.Add(commit.Writes)
+	for _, oid := range commit.TruncatedOIDs {
+		e.truncatedOIDs[oid] = true
+	}
+}
+
+func (e *resyncEvidence) describeTable(table *catalog.Table, fileNode uint32) tableEvidence {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	described := tableEvidence{isTruncated: e.truncatedOIDs[table.OID]}
+	described.Writes, described.hasWrites = e.writes[fileNode]
+	if walscan.CanDecodeKeys(table) {
+		described.removedKeys = map[string]bool{}
+		for _, key := range described.DecodeKeys(table) {
+			described.removedKeys[string(key)] = true
+		}
+	}
+	return described
+}

@@ -1,0 +1,59 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"lagproof.dev/lagproof/internal/apply"
+	"lagproof.dev/lagproof/internal/change"
+	"lagproof.dev/lagproof/internal/control"
+	"lagproof.dev/lagproof/internal/postgres"
+	"lagproof.dev/lagproof/internal/rpc"
+)
+
+// ResyncStartEndpoint returns where the resync of a replica began, or the zero value if it never was consistent.
+const ResyncStartEndpoint rpc.Endpoint[rpc.Empty, ResyncStart] = "/replica/resync-start"
+
+// ResyncStart is the last transaction before the changes that a replica missed.
+type ResyncStart struct {
+	Position   change.Position `json:"position"`
+	CommitTime time.Time       `json:"commit_time"`
+}
+
+// beginResync moves a streaming copy to control.StateResyncRequired.
+func beginResync(ctx context.Context, conn *pgx.Conn) error {
+	return pgx.BeginFunc(ctx, conn, func(transaction pgx.Tx) error {
+		if err := apply.ChangeState(ctx, transaction, control.StateStreaming, control.StateResyncRequired); err != nil {
+			return err
+		}
+		_, err := transaction.Exec(ctx, `
+			DELETE FROM lagproof.resync_start;
+			INSERT INTO lagproof.resync_start (position, commit_time) SELECT applied_position, commit_time FROM lagproof.position`)
+		return err
+	})
+}
+
+// endResync moves a copy in currentState to control.StateStreaming.
+func (s *Service) endResync(ctx context.Context, conn *pgx.Conn, currentState control.State) error {
+	if err := s.copier.EnterStreaming(ctx, conn, currentState); err != nil {
+		return err
+	}
+	_, err := conn.Exec(ctx, "DELETE FROM lagproof.resync_start")
+	return err
+}
+
+func (s *Service) readResyncStart(ctx context.Context, _ rpc.Empty) (start ResyncStart, err error) {
+	conn, err := postgres.Connect(ctx, s.env.GetDatabase(), "replica")
+	if err != nil {
+		return start, rpc.Errorf(rpc.CodeUnavailable, "%v", err)
+	}
+	defer postgres.Close(conn)
+	err = conn.QueryRow(ctx, "SELECT position, coalesce(commit_time, 'epoch') FROM lagproof.resync_start").Scan(&start.Position, &start.CommitTime)
+	if errors.Is(err, pgx.ErrNoRows) {
+		return start, nil
+	}
+	return start, err
+}
