@@ -2,19 +2,20 @@ package hasher
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"time"
 
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/control"
+	"lagproof.dev/lagproof/internal/digestindex"
 	"lagproof.dev/lagproof/internal/postgres"
+	"lagproof.dev/lagproof/internal/rpc"
 )
 
 // barrierCheckInterval is how often a waiter checks that its marker cannot have been lost in a failover.
 const barrierCheckInterval = 2 * time.Second
 
-var errBarrierLost = errors.New("PostgreSQL restarted or failed over before the hasher reached a barrier")
+var errBarrierLost = rpc.Errorf(rpc.CodeUnavailable, "PostgreSQL restarted, or the digest index was reopened, before the hasher reached a barrier")
 
 // Barrier is a marker in the copy's WAL. Once the feed has passed it, the index contains every
 // transaction that an earlier snapshot of the same server includes.
@@ -23,11 +24,14 @@ type Barrier struct {
 	marker          change.Marker
 	passed          chan struct{}
 	serverStartTime time.Time
+	// index was open when the barrier was created. A later one may continue beyond the marker.
+	index *digestindex.Index
 }
 
 // NewBarrier returns a barrier, which the caller must close.
 func (s *Service) NewBarrier() *Barrier {
 	barrier := &Barrier{service: s, marker: control.NewMarker(change.MarkerBarrier, nil), passed: make(chan struct{})}
+	barrier.index, _ = s.index.Get()
 	s.barriers.Store(barrier.marker.Token, barrier.passed)
 	return barrier
 }
@@ -60,7 +64,7 @@ func (b *Barrier) Wait(ctx context.Context) error {
 		if err := b.service.pool.QueryRow(ctx, "SELECT pg_postmaster_start_time()").Scan(&startTime); err != nil {
 			return err
 		}
-		if !startTime.Equal(b.serverStartTime) {
+		if index, _ := b.service.index.Get(); index != b.index || !startTime.Equal(b.serverStartTime) {
 			return errBarrierLost
 		}
 	}

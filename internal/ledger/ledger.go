@@ -41,6 +41,7 @@ const (
 	prefixImport      = 'h'
 	prefixIncident    = 'i'
 	prefixMismatch    = 'm'
+	prefixEnded       = 'e'
 	prefixLastID      = 's'
 	prefixTableNames  = 't'
 	prefixVerdict     = 'v'

@@ -121,3 +121,39 @@ func TestRecordIsDecidedOnceAndPruned(t *testing.T) {
 		require.Equal(t, cutoff == 99, isFound)
 	}
 }
+
+func listResolutions(t *testing.T, source *ledger.Ledger) (resolutions []ledger.Resolution) {
+	mismatches, err := source.ListMismatches(ledger.Filter{})
+	require.NoError(t, err)
+	for _, mismatch := range mismatches {
+		resolutions = append(resolutions, mismatch.Resolution)
+	}
+	return resolutions
+}
+
+func TestOnlyAnOperatorClosesAMismatchOfThePrimary(t *testing.T) {
+	opened := openLedger(t, t.TempDir())
+	var damaged, equal []localize.Difference
+	for _, id := range []string{"1", "2", "3"} {
+		difference := newDifference(id, 5, 6)
+		difference.Primary.Origin = digestindex.OriginScrub
+		damaged, equal = append(damaged, difference), append(equal, newDifference(id, 7, 7))
+	}
+	recordDifferences(t, opened, newComparison("a", 10), damaged...)
+	mismatches, err := opened.ListMismatches(ledger.Filter{})
+	require.NoError(t, err)
+	require.NoError(t, opened.RecordDecision([]ledger.ID{mismatches[0].ID}, ledger.ResolutionRepaired))
+	recordDifferences(t, opened, newComparison("a", 20), equal...)
+	require.NoError(t, opened.RecordDecision([]ledger.ID{mismatches[1].ID}, ledger.ResolutionAccepted))
+	// A replica that lags reports the same period again.
+	recordDifferences(t, opened, newComparison("b", 10), damaged...)
+	recordDifferences(t, opened, newComparison("b", 20), equal[1:]...)
+	expected := []ledger.Resolution{ledger.ResolutionRepaired, ledger.ResolutionAccepted, ledger.ResolutionOverwritten}
+	require.Equal(t, expected, listResolutions(t, opened))
+	require.Equal(t, map[string]int64{"primary": 1}, opened.GetCounts().Mismatches)
+
+	recordDifferences(t, opened, newComparison("a", 30), damaged[0])
+	require.Equal(t, append(expected, ""), listResolutions(t, opened))
+	require.NoError(t, opened.CloseOtherDifferences(newComparison("", 0), nil))
+	require.Equal(t, append(expected, ledger.ResolutionOverwritten), listResolutions(t, opened))
+}

@@ -3,6 +3,7 @@ package ledger
 import (
 	"errors"
 
+	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/digestindex"
 )
 
@@ -20,6 +21,33 @@ const (
 	// ResolutionSiteRemoved means that the outlier left the migration with its wrong row.
 	ResolutionSiteRemoved Resolution = "site_removed"
 )
+
+// endedMismatch is the last mismatch of the primary at one row, and the position at which it ended.
+type endedMismatch struct {
+	ID       ID              `json:"id"`
+	Position change.Position `json:"position"`
+}
+
+func (r DivergedRow) encodeEndedKey() []byte { return append([]byte{prefixEnded}, r.encodeKey()...) }
+
+// linkEndedMismatch gives row the mismatch of the primary that has ended, for as long as only replicas
+// that lag behind that end differ.
+func (w *rowWriter) linkEndedMismatch(row DivergedRow) error {
+	ended, isFound, err := getValue[endedMismatch](w.batch, row.encodeEndedKey())
+	if err != nil || !isFound {
+		return err
+	}
+	isPast := true
+	for _, difference := range row.Differences {
+		isPast = isPast && difference.LatestPosition < ended.Position
+	}
+	if site := w.comparison.PrimarySite; isPast && !row.IsOutlier(site) {
+		row.MismatchIDs[site] = ended.ID
+	} else if !isPast && row.MismatchIDs[site] == ended.ID {
+		delete(row.MismatchIDs, site)
+	}
+	return nil
+}
 
 // IsOpen reports whether the mismatch blocks a cutover.
 func (m Mismatch) IsOpen() bool {

@@ -136,11 +136,14 @@ func (w *rowWriter) updateRow(row DivergedRow, modify func(DivergedRow)) error {
 	for site, id := range row.MismatchIDs {
 		if _, isOutlier := outliers[site]; !isOutlier {
 			_, stillDiffers := row.Differences[site]
-			err = errors.Join(err, w.closeMismatch(id, stillDiffers))
+			err = errors.Join(err, w.closeMismatch(row, id, stillDiffers))
 			delete(row.MismatchIDs, site)
 		}
 	}
 	for site, difference := range outliers {
+		if site == w.comparison.PrimarySite {
+			err = errors.Join(err, w.linkEndedMismatch(row))
+		}
 		if !row.IsOutlier(site) {
 			err = errors.Join(err, w.openMismatch(row, site, difference))
 		}
@@ -176,11 +179,16 @@ func (w *rowWriter) openMismatch(row DivergedRow, site string, difference Replic
 
 // closeMismatch resolves a mismatch, or deletes it if isReassigned: its row still differs, but the
 // primary has turned out to be the outlier.
-func (w *rowWriter) closeMismatch(id ID, isReassigned bool) error {
+func (w *rowWriter) closeMismatch(row DivergedRow, id ID, isReassigned bool) error {
 	key := encodeKey(prefixMismatch, uint64(id))
 	mismatch, isFound, err := getValue[Mismatch](w.batch, key)
-	if err != nil || !isFound {
+	if err != nil || !isFound || mismatch.Resolution != "" {
 		return err
+	}
+	if mismatch.Site == w.comparison.PrimarySite && !w.comparison.isSiteRemoved {
+		if err := setValue(w.batch, row.encodeEndedKey(), endedMismatch{ID: id, Position: w.comparison.Position}); err != nil {
+			return err
+		}
 	}
 	if !isReassigned {
 		return w.resolveMismatch(mismatch, mismatch.chooseResolution(w.comparison))

@@ -40,7 +40,7 @@ type tableEvidence struct {
 // readResyncStart takes lastMatch for the start if the replica has recorded none.
 func (s *Service) readResyncStart(ctx context.Context, agent config.Node, lastMatch change.Position) (replica.ResyncStart, error) {
 	start, err := replica.ResyncStartEndpoint.Call(ctx, s.env.Client, agent, rpc.Empty{})
-	if err != nil && rpc.GetCode(err) != rpc.CodeUnknownEndpoint {
+	if err != nil && rpc.GetCode(err) != rpc.CodeUnsupported {
 		return start, markNetworkFailure(err)
 	}
 	if start.Position == 0 {

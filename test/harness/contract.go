@@ -85,6 +85,7 @@ type Mismatch struct {
 	Key              map[string]string `json:"key"`
 	Kind             string            `json:"kind"`
 	Columns          []string          `json:"columns"`
+	Resolution       string            `json:"resolution"`
 	IsRepaired       bool              `json:"repaired"`
 	RepairedPosition int64             `json:"repaired_position"`
 }

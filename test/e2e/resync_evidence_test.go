@@ -1,0 +1,187 @@
+package e2e
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"lagproof.dev/lagproof/internal/pgtest"
+	"lagproof.dev/lagproof/test/filedamage"
+	"lagproof.dev/lagproof/test/harness"
+)
+
+const (
+	// The WAL names the deleted keys of invoice. Those of rate, whose key is a numeric, and of event are only counted.
+	gapSchema = `
+		CREATE TABLE invoice (id int PRIMARY KEY, note text, is_paid boolean DEFAULT false, content text);
+		ALTER TABLE invoice ALTER content SET STORAGE EXTERNAL;
+		INSERT INTO invoice SELECT n, format('note-%s.', n), false, CASE WHEN n > 950 THEN repeat('x', 9000) END FROM generate_series(1, 1000) AS n;
+		CREATE TABLE rate AS SELECT n::numeric AS id, format('rate-%s.', n) AS note FROM generate_series(1, 1000) AS n;
+		ALTER TABLE rate ADD PRIMARY KEY (id);
+		CREATE TABLE event AS SELECT n AS id, format('event-%s.', n) AS note FROM generate_series(1, 1000) AS n;
+		CREATE TABLE draft (id int PRIMARY KEY);
+		INSERT INTO draft VALUES (1), (2);`
+	gapDigestSQL = `
+		SELECT md5(string_agg(content, '' ORDER BY content)) FROM (
+			SELECT invoice::text FROM invoice UNION ALL SELECT rate::text FROM rate UNION ALL SELECT event::text FROM event
+			UNION ALL SELECT draft::text FROM draft) AS stored (content)`
+	dropLogSlotSQL = "SELECT count(pg_drop_replication_slot(slot_name)) > 0 FROM pg_replication_slots WHERE slot_name ^@ 'lagproof_log' AND NOT active"
+)
+
+func startWithGapSchema(t *testing.T) *harness.Cluster {
+	return harness.StartVerified(t, harness.Options{InitSQL: gapSchema, Arguments: []string{"--postgres-bin", pgtest.GetBinDirectory(t, 15)}})
+}
+
+// runWithoutLogStores calls action while no process runs that could log the primary's writes.
+func runWithoutLogStores(cluster *harness.Cluster, action func()) {
+	for _, node := range sourceLogStores {
+		cluster.InjectFault("kill", node, "--only", "process")
+	}
+	action()
+	for _, node := range sourceLogStores {
+		cluster.InjectFault("start", node)
+	}
+}
+
+func dropLogSlot(t *testing.T, cluster *harness.Cluster) {
+	harness.WaitUntil(t, "the log's slot is dropped", func() bool { return pgtest.QueryValue[bool](t, cluster.GetDSN(0, "onprem"), dropLogSlotSQL) })
+}
+
+func requireGapDigest(t *testing.T, cluster *harness.Cluster, expectedDigest string) {
+	t.Helper()
+	cluster.WaitForMatch()
+	for _, site := range harness.Sites {
+		require.Equal(t, expectedDigest, pgtest.QueryValue[string](t, cluster.GetDSN(0, site), gapDigestSQL), site)
+	}
+}
+
+// waitForMismatches waits until the mismatches with the given resolution are expected, each as "SITE TABLE KIND" with its count.
+func waitForMismatches(t *testing.T, cluster *harness.Cluster, resolution string, expected map[string]int) {
+	t.Helper()
+	var actual map[string]int
+	defer func() { require.Equal(t, expected, actual) }()
+	harness.WaitUntil(t, "the mismatches are listed", func() bool {
+		actual = map[string]int{}
+		for _, mismatch := range cluster.ListMismatches() {
+			if mismatch.Resolution == resolution {
+				actual[fmt.Sprintf("%s %s %s", mismatch.Site, mismatch.Table, mismatch.Kind)]++
+			}
+		}
+		return fmt.Sprint(actual) == fmt.Sprint(expected)
+	})
+}
+
+func TestResyncAcceptsOnlyWhatAWriteInTheGapExplains(t *testing.T) {
+	t.Parallel()
+	for _, losesIndex := range []bool{false, true} {
+		t.Run(fmt.Sprintf("losesIndex=%t", losesIndex), func(t *testing.T) {
+			t.Parallel()
+			cluster := startWithGapSchema(t)
+			execute := func(sql string) { pgtest.Exec(t, cluster.GetDSN(0, "onprem"), sql) }
+			loseIndex := func() {
+				if losesIndex {
+					cluster.InjectFault("wipe", "onprem-0", "--only", "process")
+				}
+			}
+			var expectedDigest string
+			runWithoutLogStores(cluster, func() {
+				for _, table := range []string{"invoice", "rate", "event"} {
+					execute(strings.ReplaceAll(`
+						BEGIN; DELETE FROM TARGET WHERE id BETWEEN 900 AND 910; UPDATE TARGET SET note = 'updated' WHERE id BETWEEN 940 AND 960;
+						UPDATE TARGET SET id = id + 1000 WHERE id > 995; INSERT INTO TARGET VALUES (3000, 'new'), (3001, 'new'), (900, 'again');
+						SAVEPOINT a; DELETE FROM TARGET WHERE id IN (3001, 890); SAVEPOINT b; DELETE FROM TARGET; ROLLBACK TO b; COMMIT`,
+						"TARGET", table))
+				}
+				execute("UPDATE invoice SET content = repeat('y', 9000) WHERE id = 970")
+				execute("TRUNCATE draft; INSERT INTO draft VALUES (3)")
+				expectedDigest = pgtest.QueryValue[string](t, cluster.GetDSN(0, "onprem"), gapDigestSQL)
+				cluster.InjectFault("failover", "onprem-0")
+				loseIndex()
+			})
+			requireGapDigest(t, cluster, expectedDigest)
+			require.Empty(t, cluster.ListMismatches())
+
+			const firstPageCountSQL = "SELECT count(*) FROM %s WHERE ctid < '(1,0)'"
+			expectedMismatches := map[string]int{"onprem public.invoice different": 1}
+			runWithoutLogStores(cluster, func() {
+				execute("DELETE FROM invoice WHERE id = 800; UPDATE invoice SET is_paid = true WHERE id = 801")
+				expectedDigest = pgtest.QueryValue[string](t, cluster.GetDSN(0, "onprem"), gapDigestSQL)
+				for _, table := range []string{"invoice", "rate", "event"} {
+					expectedMismatches["onprem public."+table+" missing"] = pgtest.QueryValue[int](t, cluster.GetDSN(0, "onprem"), fmt.Sprintf(firstPageCountSQL, table))
+					filedamage.FindHeap(t, cluster, "onprem", table).ModifyContent(func(content []byte) {
+						if clear(filedamage.GetPage(content, 0)); table == "invoice" {
+							filedamage.FindText(t, content, "note-500.")[0] ^= 1
+						}
+					})
+				}
+				cluster.InjectFault("kill", "onprem-0", "--only", "process")
+				dropLogSlot(t, cluster)
+				loseIndex()
+			})
+			cluster.Run("scrub", "--site", "onprem")
+			waitForMismatches(t, cluster, "", expectedMismatches)
+			cluster.Run("repair").RequireExit(t, harness.ExitRefused)
+			cluster.MustRun("repair", "--from", "cloud-b", "--timeout", "1m")
+			requireGapDigest(t, cluster, expectedDigest)
+			waitForMismatches(t, cluster, "repaired", expectedMismatches)
+		})
+	}
+}
+
+func TestDeleteWithoutItsWALNeedsAcceptance(t *testing.T) {
+	t.Parallel()
+	cluster := startWithGapSchema(t)
+	dsn := cluster.GetDSN(0, "onprem")
+	runWithoutLogStores(cluster, func() {
+		dropLogSlot(t, cluster)
+		pgtest.Exec(t, dsn, "DELETE FROM invoice WHERE id <= 3; UPDATE invoice SET is_paid = true WHERE id = 4; INSERT INTO invoice VALUES (2000)")
+		segment := pgtest.QueryValue[string](t, dsn, "SELECT pg_walfile_name(pg_switch_wal())")
+		harness.WaitUntil(t, "the server has removed the WAL of the writes", func() bool {
+			pgtest.Exec(t, dsn, "CHECKPOINT")
+			_, err := os.Stat(filepath.Join(cluster.GetEndpoints().Shards[0].Copies["onprem"].DataDirectory, "pg_wal", segment))
+			return os.IsNotExist(err)
+		})
+	})
+	expectedDigest, expectedMismatches := pgtest.QueryValue[string](t, dsn, gapDigestSQL), map[string]int{"onprem public.invoice missing": 3}
+	waitForMismatches(t, cluster, "", expectedMismatches)
+	requireStdout(t, cluster.Run("repair").RequireExit(t, harness.ExitRefused), "no write in the gap")
+	require.Equal(t, 3, pgtest.QueryValue[int](t, cluster.GetDSN(0, "cloud-a"), "SELECT count(*) FROM invoice WHERE id <= 3"))
+	cluster.MustRun("repair", "--from", "onprem", "--timeout", "1m")
+	requireGapDigest(t, cluster, expectedDigest)
+	waitForMismatches(t, cluster, "accepted", expectedMismatches)
+	require.Contains(t, cluster.MustRun("quarantine", "export", "--site", "cloud-a").Stdout, "note-3.")
+	cluster.CutOver("cloud-a")
+}
+
+func TestMismatchEndsAsRepairedOnlyThroughARepair(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartVerified(t, harness.Options{InitSQL: gapSchema, Settings: manualRepairSettings})
+	cluster.WriteBypassingFence(0, "cloud-c", "DELETE FROM draft WHERE id = 1")
+	waitForMismatches(t, cluster, "", map[string]int{"cloud-c public.draft missing": 1})
+	cluster.MustRun("region", "remove", "cloud-c")
+	waitForMismatches(t, cluster, "site_removed", map[string]int{"cloud-c public.draft missing": 1})
+
+	// The replica that is cut off receives the application's update together with the request to preserve its row.
+	cluster.InjectFault("partition", "cloud-b")
+	filedamage.FindHeap(t, cluster, "onprem", "invoice").ModifyContent(func(content []byte) { filedamage.FindText(t, content, "note-7.")[0] ^= 1 })
+	cluster.Run("scrub", "--site", "onprem").RequireExit(t, harness.ExitMismatch)
+	expectedMismatches := map[string]int{"onprem public.invoice different": 1}
+	waitForMismatches(t, cluster, "", expectedMismatches)
+	pgtest.Exec(t, cluster.GetDSN(0, "onprem"), "UPDATE invoice SET is_paid = true WHERE id = 7")
+	cluster.InjectFault("heal")
+	cluster.WaitForMatch()
+	waitForMismatches(t, cluster, "overwritten", expectedMismatches)
+	for _, site := range []string{"cloud-a", "cloud-b"} {
+		require.Contains(t, cluster.MustRun("quarantine", "export", "--site", site).Stdout, `"note":"note-7."`, site)
+	}
+	cluster.Run("cutover", "--to", "cloud-a", "--dry-run", "--timeout", "2s").RequireExit(t, harness.ExitRefused)
+	requireStdout(t, cluster.Run("repair", "--from", "cloud-a").RequireExit(t, harness.ExitRefused), "--accept-overwritten")
+	requireStdout(t, cluster.MustRun("repair", "--accept-overwritten"), "accepted rows: 1")
+	waitForMismatches(t, cluster, "accepted", expectedMismatches)
+	requireStdout(t, cluster.MustRun("audit"), "accept_overwritten")
+	cluster.CutOver("cloud-a")
+}
