@@ -10,6 +10,7 @@ import (
 
 	"lagproof.dev/lagproof/internal/catalog"
 	"lagproof.dev/lagproof/internal/change"
+	"lagproof.dev/lagproof/internal/digestindex"
 	"lagproof.dev/lagproof/internal/postgres"
 	"lagproof.dev/lagproof/internal/rpc"
 )
@@ -31,6 +32,8 @@ type tableBatch struct {
 	acceptsUnexplained bool
 	// isWritten is true once the primary has committed the proven rows, even if a later step has failed.
 	isWritten bool
+	// replacedEntries has the primary's entry of each item under the table lock.
+	replacedEntries []digestindex.Entry
 }
 
 // item is one key and the donor's rows for it: none, one, or in a table without a key several.

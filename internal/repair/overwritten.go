@@ -5,6 +5,7 @@ import (
 	"strconv"
 
 	"lagproof.dev/lagproof/internal/audit"
+	"lagproof.dev/lagproof/internal/digestindex"
 	"lagproof.dev/lagproof/internal/ledger"
 )
 
@@ -51,6 +52,11 @@ func (s *Service) acceptOverwritten(ctx context.Context, history *ledger.Ledger,
 	return err
 }
 
+// isOverwritten reports whether the application has written row since it was listed. The donor then has that write too.
+func isOverwritten(row ledger.DivergedRow, donorSite string, current digestindex.Entry) bool {
+	return len(row.KeyColumns) > 0 && current.Origin == digestindex.OriginWAL && current.Sum.Low != row.Differences[donorSite].Primary.Sum.Low
+}
+
 // recordDecisions tells the ledger which mismatches of the primary the write of part has settled. The items
 // of part correspond to the first of rows.
 func (p *pass) recordDecisions(part *tableBatch, rows []ledger.DivergedRow) error {
@@ -62,6 +68,9 @@ func (p *pass) recordDecisions(part *tableBatch, rows []ledger.DivergedRow) erro
 		row, decision := rows[index], ledger.ResolutionRepaired
 		if p.site != p.policy.primarySite && row.IsUnexplained() {
 			decision = ledger.ResolutionAccepted
+		}
+		if part.isWritten && isOverwritten(row, p.peer.Site, part.replacedEntries[index]) {
+			continue
 		}
 		if written.IsProven && row.IsOutlier(p.policy.primarySite) && p.getDonorSite() == p.request.DonorSite {
 			idsByDecision[decision] = append(idsByDecision[decision], row.MismatchIDs[p.policy.primarySite])

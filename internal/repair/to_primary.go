@@ -133,6 +133,7 @@ func (p *pass) rejectChangedRows(ctx context.Context, part *tableBatch, table *c
 	if err != nil {
 		return err
 	}
+	part.replacedEntries = currentEntries
 	fetchedEntries, fetchedRoot, err := p.readEntries(ctx, part, fetchPosition)
 	// The digest index compares keys as text. If equal keys can differ in text, a write of any entry may affect an item.
 	hasUnattributedWrite := false
