@@ -26,7 +26,8 @@ type Horizon struct {
 	OldestXID uint64 `json:"OldestXID"`
 	// WALStart precedes all their writes, unless it is 0.
 	WALStart change.LSN `json:"WALStart"`
-	// Timeline and ServerStartTime describe the server whose WAL the feed followed.
+	// The other fields describe the database whose WAL the feed followed.
+	DatabaseOID     uint32    `json:"DatabaseOID"`
 	Timeline        int32     `json:"Timeline"`
 	ServerStartTime time.Time `json:"ServerStartTime"`
 }
@@ -54,7 +55,7 @@ func (g Gap) IsOpen() bool { return g.OldestXID != 0 }
 type GapEvidence struct {
 	// OldestXID is the lowest ID that they can have.
 	OldestXID uint32
-	// Writes is nil if their WAL is not available, and lacks their earliest writes unless IsComplete.
+	// Writes is nil if the server sends no WAL, and lacks their earliest writes unless IsComplete.
 	Writes     walscan.TableWrites
 	IsComplete bool
 	// NextXID follows all of them.

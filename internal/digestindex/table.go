@@ -114,7 +114,7 @@ func (s *TableState) getPendingReason() string {
 	case !s.IsBuilt:
 		return "its digest index is being built"
 	case s.Gap.IsOpen():
-		return "the rows that were written in a gap of the log are being read"
+		return "the rows that were written in a gap of its feed are being read"
 	case s.QueuedCount > 0:
 		return fmt.Sprintf("%d of its rows must be read again", s.QueuedCount)
 	default:

@@ -35,6 +35,7 @@ type serverProbe struct {
 	insertLSN       change.LSN
 	nextXID         uint64
 	serverStartTime time.Time
+	databaseOID     uint32
 	// timeline is timelineID in hexadecimal.
 	timeline, catalogVersion string
 	timelineID               int32
@@ -46,7 +47,8 @@ func probeServer(ctx context.Context, pool *pgxpool.Pool) (serverProbe, error) {
 	var probe serverProbe
 	var snapshotText string
 	var laterXIDCount uint64
-	err := pool.QueryRow(ctx, probeSQL).Scan(&snapshotText, (*uint64)(&probe.insertLSN), &laterXIDCount, &probe.serverStartTime, &probe.timeline, &probe.catalogVersion)
+	err := pool.QueryRow(ctx, probeSQL).Scan(&snapshotText, (*uint64)(&probe.insertLSN), &laterXIDCount,
+		&probe.serverStartTime, &probe.databaseOID, &probe.timeline, &probe.catalogVersion)
 	if err != nil {
 		pool.Reset()
 		return probe, fmt.Errorf("read the catalog version: %w", err)

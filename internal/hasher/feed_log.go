@@ -38,7 +38,7 @@ func (f *feed) followLog(ctx context.Context) error {
 	}
 	err := f.runConfirmed(ctx, follow, func(durable digestindex.Cursor) { client.Acknowledge(logstore.ConsumerHasher, durable.Position) })
 	if gap, isGap := errors.AsType[*logstore.ResyncError](err); isGap {
-		return f.skipGap(ctx, gap)
+		return f.skipLogGap(ctx, gap)
 	}
 	return err
 }

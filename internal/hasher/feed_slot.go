@@ -45,7 +45,7 @@ func (f *feed) followSlot(ctx context.Context) error {
 	}
 	err := f.runConfirmed(ctx, follow, func(durable digestindex.Cursor) { stream.Confirm(durable.Transaction) })
 	if errors.Is(err, capture.ErrContinuity) {
-		return fmt.Errorf("%w: %w", errRebuild, err)
+		return f.skipSlotGap(ctx, err)
 	}
 	return err
 }

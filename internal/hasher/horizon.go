@@ -18,7 +18,7 @@ func (h *horizonTracker) advance(current digestindex.Horizon, commitLSN change.L
 	// Each transaction that had ended in the snapshot of a probe committed before its insertLSN.
 	if passed := h.candidate; passed != nil && commitLSN >= passed.insertLSN {
 		current.OldestXID, current.Timeline, current.ServerStartTime = passed.snapshot.XMin, passed.timelineID, passed.serverStartTime
-		h.candidate = nil
+		current.DatabaseOID, h.candidate = passed.databaseOID, nil
 		if current.OldestXID >= h.start.nextXID {
 			current.WALStart, h.start = h.start.insertLSN, nil
 		}

@@ -4,7 +4,8 @@ WITH relation AS MATERIALIZED (
     SELECT oid, xmin AS xid FROM pg_class WHERE oid >= 16384 AND relkind IN ('r', 'p', 'c') AND relpersistence <> 't'
 )
 SELECT pg_current_snapshot()::text, pg_current_wal_insert_lsn() - '0/0', age(pg_snapshot_xmax(pg_current_snapshot())::xid),
-    pg_postmaster_start_time(), left(pg_walfile_name(pg_current_wal_lsn()), 8), count(*)::text || ':' || sum(xid::text::int8)::text FROM (
+    pg_postmaster_start_time(), (SELECT oid FROM pg_database WHERE datname = current_database()),
+    left(pg_walfile_name(pg_current_wal_lsn()), 8), count(*)::text || ':' || sum(xid::text::int8)::text FROM (
     SELECT xid FROM relation
     UNION ALL SELECT xmin FROM pg_attribute WHERE attrelid = ANY (ARRAY(SELECT oid FROM relation)) AND attnum > 0
     UNION ALL SELECT xmin FROM pg_index WHERE indrelid = ANY (ARRAY(SELECT oid FROM relation)) AND indisunique

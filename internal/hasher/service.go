@@ -3,8 +3,8 @@
 //
 // The primary's WAL arrives through the change log, and a replica's through a slot of its own. At a
 // cutover both copies exchange one feed for the other at the same point of their WAL, so neither
-// rebuilds its index. The primary's index also continues after a gap in the log. If a feed cannot continue
-// the index in any other case, the index is deleted, and the scrub builds it again.
+// rebuilds its index. After a gap in its feed the index continues, if the server's history contains its last
+// transaction. Otherwise it is deleted, and the scrub builds it again.
 package hasher
 
 import (

@@ -38,6 +38,8 @@ type Counts struct {
 	Differences map[string]int64
 	// Mismatches counts the keys for which a copy is the outlier.
 	Mismatches map[string]int64
+	// OverwrittenCount is the number of those with ResolutionOverwritten, at which the copies no longer differ.
+	OverwrittenCount int64
 	// Revisions increase whenever a key of a replica begins or ceases to differ.
 	Revisions map[string]uint64
 }

@@ -56,6 +56,7 @@ func (l *Ledger) publishSummary(summary rowSummary) {
 	}
 	for key, incident := range summary.openIncidents {
 		counts.Mismatches[key.site] += incident.OpenCount
+		counts.OverwrittenCount += incident.OverwrittenCount
 	}
 	l.summary = summary
 	l.counts.Store(&counts)

@@ -25,7 +25,7 @@ func (s *tableScrubber) runGapPass(ctx context.Context) (err error) {
 	}
 	unexplainedCount, err := s.index.CloseGap(s.table.ID)
 	if unexplainedCount > 0 {
-		s.service.env.Logger.Error("rows are absent after a gap in the log, and the WAL does not show their deletion",
+		s.service.env.Logger.Error("rows are absent after a gap in the feed, and the WAL does not show their deletion",
 			"table", s.table.Catalog.Name.String(), "row_count", unexplainedCount)
 	}
 	return err

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"lagproof.dev/lagproof/internal/change"
@@ -36,6 +37,11 @@ func (v *Verifier) VerifyNow(ctx context.Context) (verdict.Decision, error) {
 	if err != nil {
 		return verdict.Decision{}, err
 	}
+	if current.decidedPosition < position {
+		site := v.state.PrimarySite
+		reason := "diverged: " + site + ", which stops the resync of the replicas"
+		return verdict.Decision{Position: position, Verdict: verdict.Mismatch, Reason: reason, OutlierSites: []string{site}}, nil
+	}
 	ctx, cancel := context.WithTimeout(ctx, localizationTimeout)
 	defer cancel()
 	for _, site := range v.GetReplicaSites() {
@@ -49,12 +55,24 @@ func (v *Verifier) VerifyNow(ctx context.Context) (verdict.Decision, error) {
 	return decision, err
 }
 
-// waitForDecision waits for a match or mismatch at or after position. While a copy is being loaded or indexed,
+// isResyncStopped reports whether every replica is in a resync that a wrong row of the primary keeps from
+// ending, as of position or later. No checkpoint has a verdict then.
+func (v *Verifier) isResyncStopped(current progress, position change.Position) bool {
+	counts := v.service.ledger.GetCounts()
+	return counts.Mismatches[v.state.PrimarySite] > counts.OverwrittenCount && !slices.ContainsFunc(v.GetReplicaSites(), func(site string) bool {
+		replica := current.copies[site]
+		return !replica.isInResync() || replica.cursor.Position < position || !replica.cursor.IsComplete || counts.Differences[site] == 0
+	})
+}
+
+// waitForDecision waits for a match or mismatch at or after position, or for isResyncStopped. While a copy is being loaded or indexed,
 // it adds checkpoints, so that the verdict of a small database does not wait for the next periodic one.
 func (v *Verifier) waitForDecision(ctx context.Context, position change.Position) (progress, error) {
 	for startTime := time.Now(); ; {
 		waitCtx, cancel := context.WithTimeout(ctx, max(minExtraCheckpointInterval, time.Since(startTime)/extraCheckpointDivisor))
-		current, err := v.progress.WaitUntil(waitCtx, func(current progress) bool { return current.decidedPosition >= position })
+		current, err := v.progress.WaitUntil(waitCtx, func(current progress) bool {
+			return current.decidedPosition >= position || v.isResyncStopped(current, position)
+		})
 		if cancel(); err == nil || ctx.Err() != nil {
 			return current, err
 		}

@@ -48,23 +48,25 @@ func TestDigestIndexSurvivesRestartsAndCutovers(t *testing.T) {
 	})
 }
 
-func TestDigestIndexIsRebuiltAfterGapInItsFeed(t *testing.T) {
+func TestDigestIndexContinuesAfterGapInItsFeed(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartVerified(t, harness.Options{
 		InitSQL:  "CREATE TABLE item (id integer PRIMARY KEY, amount integer); INSERT INTO item SELECT generate_series(1, 1000), 0;",
 		Settings: []string{"repair.mode=manual", "scrub.interval=1h"},
 	})
 	dsn := cluster.GetDSN(0, "cloud-b")
-	for rebuildCount, skipWAL := range []string{"pg_replication_slot_advance(slot_name, pg_current_wal_lsn())", "pg_drop_replication_slot(slot_name)"} {
+	flushIndexes(cluster)
+	for _, skipWAL := range []string{"pg_replication_slot_advance(slot_name, pg_current_wal_lsn())", "pg_drop_replication_slot(slot_name)"} {
 		cluster.InjectFault("kill", "cloud-b-0", "--only", "process")
-		cluster.WriteBypassingFence(0, "cloud-b", "UPDATE item SET amount = 1 WHERE id = 5")
+		cluster.WriteBypassingFence(0, "cloud-b", "UPDATE item SET amount = 1 WHERE id = 5; DELETE FROM item WHERE id = 6")
 		harness.WaitUntil(t, "the slot is skipped", func() bool {
 			return pgtest.QueryValue[int](t, dsn, "SELECT count("+skipWAL+") FROM pg_replication_slots WHERE NOT active") == 1
 		})
 		cluster.InjectFault("start", "cloud-b-0")
 		cluster.Verify().RequireExit(t, harness.ExitMismatch)
-		require.Equal(t, rebuildCount+1, countIndexRebuilds(cluster, "cloud-b-0"))
-		cluster.WriteBypassingFence(0, "cloud-b", "UPDATE item SET amount = 0 WHERE id = 5")
+		require.Zero(t, countIndexRebuilds(cluster, "cloud-b-0"))
+		requireOpenMismatches(t, cluster, "cloud-b public.item 5 different", "cloud-b public.item 6 missing")
+		cluster.WriteBypassingFence(0, "cloud-b", "UPDATE item SET amount = 0 WHERE id = 5; INSERT INTO item VALUES (6, 0)")
 		cluster.RequireMatch()
 	}
 }

@@ -33,7 +33,15 @@ const (
 )
 
 func startWithGapSchema(t *testing.T) *harness.Cluster {
-	return harness.StartVerified(t, harness.Options{InitSQL: gapSchema, Arguments: []string{"--postgres-bin", pgtest.GetBinDirectory(t, 15)}})
+	cluster := harness.StartVerified(t, harness.Options{InitSQL: gapSchema, Arguments: []string{"--postgres-bin", pgtest.GetBinDirectory(t, 15)}})
+	flushIndexes(cluster)
+	return cluster
+}
+
+// flushIndexes makes the digest indexes of a new cluster durable, so that they outlive their processes.
+func flushIndexes(cluster *harness.Cluster) {
+	cluster.RequireMatch()
+	cluster.MustRun("scrub")
 }
 
 // runWithoutLogStores calls action while no process runs that could log the primary's writes.
