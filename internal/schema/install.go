@@ -33,6 +33,7 @@ func buildDefinitionsSQL(state control.State, epoch uint64) string {
 		control.GetInstallSQL(state),
 		fence.BuildInstallSQL(fence.Options{IsPrimary: state == control.StatePrimary, Epoch: epoch}),
 		ddl.BuildInstallSQL(),
+		upgradeGateSQL,
 	}, "\n")
 }
 

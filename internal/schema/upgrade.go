@@ -23,6 +23,10 @@ import (
 const upgradeTimeout = 30 * time.Second
 
 var (
+	//go:embed upgrade_gate.sql
+	upgradeGateSQL string
+	//go:embed upgrade_prepare.sql
+	upgradePrepareSQL string
 	//go:embed upgrade_begin.sql
 	upgradeBeginSQL string
 	//go:embed upgrade_end.sql
@@ -83,22 +87,31 @@ func (u *upgrader) checkOutdated(ctx context.Context, connection *pgconn.PgConn)
 	return installation.NeedsUpgrade(getDefinitionsDigest()), nil
 }
 
-// upgradeSchema leaves its transaction open after an error, upon which the connection is closed.
 func (u *upgrader) upgradeSchema(ctx context.Context, connection *pgconn.PgConn) error {
-	// The lock excludes only another upgrade. An upgrade that a failover loses is repeated, so it does not wait for a standby.
-	err := connection.Exec(ctx, fmt.Sprintf(`BEGIN; SET LOCAL synchronous_commit = local; SET LOCAL lock_timeout = '%dms';
-		LOCK TABLE lagproof.format IN SHARE UPDATE EXCLUSIVE MODE`, max(u.environment.Config.Schema.LockTimeout.Milliseconds(), 1))).Close()
-	if err != nil {
+	if _, err := u.runIfOutdated(ctx, connection, upgradeGateSQL+upgradePrepareSQL); err != nil {
 		return err
+	}
+	hasRun, err := u.runIfOutdated(ctx, connection, getUpgradeSQL()+migrations.BuildRecordSQL(getDefinitionsDigest()))
+	if hasRun {
+		u.environment.Logger.Info("upgraded schema lagproof", "previous_version", u.installedVersion.Load())
+	}
+	return err
+}
+
+// runIfOutdated runs script in a transaction that excludes other upgrades and new DDL statements, but no read or
+// write. It leaves the transaction open after an error, upon which the connection is closed.
+func (u *upgrader) runIfOutdated(ctx context.Context, connection *pgconn.PgConn, script string) (hasRun bool, err error) {
+	// An upgrade that a failover loses is repeated, so it does not wait for a standby.
+	err = connection.Exec(ctx, fmt.Sprintf(`BEGIN; SET LOCAL synchronous_commit = local; SET LOCAL lock_timeout = '%dms';
+		LOCK TABLE lagproof.format IN EXCLUSIVE MODE`, max(u.environment.Config.Schema.LockTimeout.Milliseconds(), 1))).Close()
+	if err != nil {
+		return false, err
 	}
 	if isOutdated, err := u.checkOutdated(ctx, connection); !isOutdated {
-		return errors.Join(err, connection.Exec(ctx, "ROLLBACK").Close())
+		return false, errors.Join(err, connection.Exec(ctx, "ROLLBACK").Close())
 	}
-	if err := connection.Exec(ctx, getUpgradeSQL()+migrations.BuildRecordSQL(getDefinitionsDigest())+"COMMIT").Close(); err != nil {
-		return err
-	}
-	u.environment.Logger.Info("upgraded schema lagproof", "previous_version", u.installedVersion.Load())
-	return nil
+	err = connection.Exec(ctx, script+"COMMIT").Close()
+	return err == nil, err
 }
 
 // GetSchemaVersion returns the version of schema lagproof as of the agent's latest connection, or 0 if it is not installed.
