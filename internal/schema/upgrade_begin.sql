@@ -2,21 +2,24 @@
 DO $block$
 DECLARE
     lock_time timestamptz := clock_timestamp();
-    running_pid integer;
+    running record;
     trigger_name name;
 BEGIN
-    -- A statement that may have passed lagproof.wait_for_upgrade must end with the old functions. Before DDL has a
-    -- transaction ID, only its text shows what it is.
+    -- A statement that may have passed lagproof.wait_for_upgrade must end with the old functions. DDL inside a function
+    -- shows in the locks: capture_ddl reads pg_publication. An index build runs no trigger before its end.
     WHILE EXISTS (SELECT FROM pg_event_trigger WHERE evtname = '!lagproof_upgrade') LOOP
         PERFORM pg_stat_clear_snapshot();
-        SELECT pid INTO running_pid FROM pg_stat_activity
+        SELECT pid, query_start INTO running FROM pg_stat_activity
         WHERE datname = current_database() AND state = 'active' AND query_start < lock_time AND pid <> pg_backend_pid()
-          AND (backend_xid IS NOT NULL OR query ~* '\m(CREATE|ALTER|DROP|GRANT|REVOKE|REFRESH)\s')
-          AND backend_type <> 'autovacuum worker' AND wait_event IS DISTINCT FROM 'SyncRep'
-          AND pg_backend_pid() <> ALL (pg_blocking_pids(pid));
+          AND backend_type NOT IN ('autovacuum worker', 'walsender') AND wait_event IS DISTINCT FROM 'SyncRep'
+          AND (query ~* '\m(CREATE|ALTER|DROP|GRANT|REVOKE|REFRESH)\s' OR pid IN (
+              SELECT pid FROM pg_locks WHERE mode = 'AccessExclusiveLock' AND locktype = 'relation' OR relation = 'pg_publication'::regclass))
+          AND pid NOT IN (SELECT pid FROM pg_stat_progress_create_index WHERE command LIKE '% CONCURRENTLY')
+          AND pg_backend_pid() <> ALL (pg_blocking_pids(pid))
+        ORDER BY query_start LIMIT 1;
         EXIT WHEN NOT FOUND;
-        IF clock_timestamp() > lock_time + current_setting('lock_timeout')::interval THEN
-            RAISE lock_not_available USING MESSAGE = format('the write statement of backend %s must end first', running_pid);
+        IF clock_timestamp() > running.query_start + interval '1 second' THEN
+            RAISE lock_not_available USING MESSAGE = format('the DDL statement of backend %s must end first', running.pid);
         END IF;
         PERFORM pg_sleep(0.005);
     END LOOP;
