@@ -11,7 +11,6 @@ import (
 
 	"lagproof.dev/lagproof/internal/audit"
 	"lagproof.dev/lagproof/internal/readiness"
-	"lagproof.dev/lagproof/internal/status"
 	"lagproof.dev/lagproof/internal/topology"
 )
 
@@ -103,5 +102,5 @@ func (l acceptanceList) writeText(output io.Writer) {
 		fmt.Fprintln(output, "Nothing is waiting to be accepted.")
 		return
 	}
-	fmt.Fprintf(output, "Not accepted:\n  - %s\n", strings.Join(status.FormatConditions(l.Unaccepted), "\n  - "))
+	fmt.Fprintf(output, "Not accepted:\n  - %s\n", strings.Join(readiness.FormatLines(l.Unaccepted), "\n  - "))
 }

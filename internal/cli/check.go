@@ -105,24 +105,26 @@ func inspectCopies(ctx context.Context, session *session, state topology.State) 
 	responses := schema.CheckEndpoint.CallAll(ctx, session.client, agents, rpc.Empty{})
 
 	result := &checkResult{IsReady: true, PrimarySite: state.PrimarySite, Findings: []copyFinding{}, Excluded: append([]string{}, session.config.Schema.Exclude...)}
-	sourceFacts := map[string]preflight.Facts{}
+	sourceReports := map[string]preflight.Report{}
 	var volumes []preflight.Volume
 	for _, response := range responses {
 		if response.Err == nil && response.Node.Site == state.PrimarySite {
-			sourceFacts[response.Node.Shard] = response.Response.Facts
+			sourceReports[response.Node.Shard] = response.Response
 			volumes = append(volumes, response.Response.Facts.Volume)
 		}
 	}
 	result.Estimate = preflight.ComputeEstimate(volumes, len(state.Sites)-1, cmp.Or(state.Controls.CopyRate, int64(session.config.Copy.Rate)))
 	for _, response := range responses {
 		result.addFindings(response.Node, response.Response.Findings...)
-		if source, isFound := sourceFacts[response.Node.Shard]; response.Err != nil {
+		source, isFound := sourceReports[response.Node.Shard]
+		result.addFindings(response.Node, preflight.AnnounceConditions(source, response.Response, response.Node.Site == state.PrimarySite)...)
+		if response.Err != nil {
 			result.addFindings(response.Node, preflight.Finding{
 				Severity: preflight.SeverityError, Object: "node " + response.Node.Name,
 				Problem: fmt.Sprintf("could not inspect its database: %v", response.Err), Remedy: "Make sure that the node is running (lagproof node).",
 			})
 		} else if isFound && response.Node.Site != state.PrimarySite {
-			result.addFindings(response.Node, preflight.Compare(source, response.Response.Facts)...)
+			result.addFindings(response.Node, preflight.Compare(source.Facts, response.Response.Facts)...)
 		}
 	}
 	return result

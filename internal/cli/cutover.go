@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"slices"
 	"strings"
 	"time"
 
@@ -13,7 +12,6 @@ import (
 
 	"lagproof.dev/lagproof/internal/cutover"
 	"lagproof.dev/lagproof/internal/readiness"
-	"lagproof.dev/lagproof/internal/status"
 	"lagproof.dev/lagproof/internal/topology"
 )
 
@@ -71,11 +69,7 @@ func (o *cutoverOptions) run(command *cobra.Command, session *session) error {
 func (s *session) newOperator(command *cobra.Command) *cutover.Operator {
 	return &cutover.Operator{
 		Config: s.config, Client: s.client, Topology: s.topology,
-		ListStatusBlockers: func(ctx context.Context, targetSite string) []string {
-			return status.FormatConditions(slices.DeleteFunc(s.collectStatus(ctx).Conditions, func(condition readiness.Condition) bool {
-				return !condition.AppliesTo(targetSite) || condition.IsTargetOnly && condition.Kind == readiness.KindSchema && condition.Name == ""
-			}))
-		},
+		ListConditions: func(ctx context.Context) []readiness.Condition { return s.collectStatus(ctx).Conditions },
 		ReportProgress: func(message string) { printProgressf(command, "%s", message) },
 	}
 }
@@ -101,14 +95,14 @@ func (o *cutoverOptions) checkPreconditions(command *cobra.Command, operator *cu
 	if command.Flags().Changed("timeout") {
 		deadline = deadline.Add(o.timeout)
 	}
-	readiness, refusal := operator.WaitForPreconditions(command.Context(), o.targetSite, deadline)
-	if refusal != nil && len(readiness.Blockers) == 0 {
+	result, refusal := operator.WaitForPreconditions(command.Context(), o.targetSite, deadline)
+	if refusal != nil && len(result.Blockers) == 0 {
 		return refusal
 	}
-	return cmp.Or(refusal, o.printResult(command, readiness, func(output io.Writer) {
-		if readiness.State.PrimarySite == o.targetSite {
+	return cmp.Or(refusal, o.printResult(command, result, func(output io.Writer) {
+		if result.State.PrimarySite == o.targetSite {
 			fmt.Fprintf(output, "Site %s is already the primary.\n", o.targetSite)
-		} else if readiness.IsReady {
+		} else if result.IsReady {
 			fmt.Fprintf(output, "Every precondition of a cutover to site %s holds.\n", o.targetSite)
 		}
 	}))

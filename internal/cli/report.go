@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -82,6 +83,7 @@ func (o *reportOptions) writeReport(ctx context.Context, command *cobra.Command,
 	if err != nil {
 		return err
 	}
+	result.LagproofVersion = getVersion()
 	encoded, err := encode(result, report.DeriveSigningKey(session.identity))
 	if err != nil {
 		return err
@@ -120,7 +122,13 @@ func (o *reportOptions) collectCheckpoints(ctx context.Context, session *session
 		}
 		evidence, err = append(evidence, result.Response), cmp.Or(err, result.Err)
 	}
-	return report.New(o.scope, evidence), err
+	if err != nil {
+		return report.Report{}, err
+	}
+	cluster, result := session.collectStatus(ctx), report.New(o.scope, evidence)
+	state, _ := session.topology.Get()
+	result.Context = report.NewContext(cluster.ListServers(), slices.Concat(cluster.AcceptedConditions, cluster.Conditions), state.Acceptances)
+	return result, nil
 }
 
 func (o *reportOptions) collectCutover(ctx context.Context, session *session, shards []config.Shard) (report.Report, error) {
@@ -144,5 +152,6 @@ func (o *reportOptions) collectCutover(ctx context.Context, session *session, sh
 	}
 	result := report.New(o.scope, evidence)
 	result.Cutover = &report.Cutover{Epoch: start.Epoch, SourceSite: start.PreviousSite, TargetSite: start.Site}
-	return result, nil
+	result.Context, err = report.LoadAttemptContext(ctx, session.topology, start.Attempt)
+	return result, err
 }

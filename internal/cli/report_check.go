@@ -72,6 +72,15 @@ func printReportSummary(output io.Writer, checked report.Report) {
 	if cutover := checked.Cutover; cutover != nil {
 		fmt.Fprintf(output, "Cutover\tfrom %s to %s, beginning epoch %d\n", cutover.SourceSite, cutover.TargetSite, cutover.Epoch)
 	}
+	for _, server := range checked.Servers {
+		fmt.Fprintf(output, "Server\t%s at %s: PostgreSQL %s, system identifier %s\n", server.Shard, server.Site, server.Version, server.SystemIdentifier)
+	}
+	for _, condition := range checked.Unproved {
+		fmt.Fprintf(output, "Not proved\t%s at %s: %s\n", condition.Shard, condition.Site, condition.Message)
+	}
+	for _, acceptance := range checked.Acceptances {
+		fmt.Fprintf(output, "Accepted\t%s, by %s\n", acceptance.Name, acceptance.Actor)
+	}
 	for _, shard := range checked.Shards {
 		fmt.Fprintf(output, "%s\t%s at position %d, on %d copies\n", shard.Name, shard.Verdict, shard.Position, len(shard.Copies))
 	}

@@ -17,13 +17,14 @@ import (
 // driver has stopped.
 type Driver struct {
 	environment *host.Environment
+	assess      AssessFunc
 	// runningCount is incremented before an attempt is recorded and decremented after its last command.
 	runningCount host.Watched[int]
 }
 
 // NewDriver registers the driver's endpoints.
-func NewDriver(environment *host.Environment) (*Driver, error) {
-	driver := &Driver{environment: environment}
+func NewDriver(environment *host.Environment, assess AssessFunc) (*Driver, error) {
+	driver := &Driver{environment: environment, assess: assess}
 	runAttemptEndpoint.Handle(environment.Server, driver.runAttempt)
 	waitIdleEndpoint.Handle(environment.Server, func(ctx context.Context, _ rpc.Empty) (rpc.Empty, error) {
 		_, err := driver.runningCount.WaitUntil(ctx, func(count int) bool { return count == 0 })
@@ -49,7 +50,7 @@ func (d *Driver) runAttempt(ctx context.Context, request attemptRequest) (Outcom
 	if err != nil {
 		return Outcome{}, rpc.Errorf(rpc.CodeRefused, "begin the attempt: %v", err)
 	}
-	return newExecutor(d.environment, state, request).run(ctx)
+	return newExecutor(d.environment, d.assess, state, request).run(ctx)
 }
 
 // superviseAttempt waits for an attempt and aborts it if its driver becomes idle or unreachable

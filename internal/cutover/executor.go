@@ -35,10 +35,15 @@ type shardProgress struct {
 // that produce its inputs have reported, which orders every access to the fields.
 type executor struct {
 	environment *host.Environment
-	request     attemptRequest
-	shards      []shardProgress
-	gateways    *gatewayGroup
-	timings     *timingRecorder
+	assess      AssessFunc
+	// state is the topology that recorded the attempt.
+	state    topology.State
+	request  attemptRequest
+	shards   []shardProgress
+	gateways *gatewayGroup
+	timings  *timingRecorder
+	// checkedVersions are those of the sources and targets for which the conditions held.
+	checkedVersions versionsByAgent
 }
 
 type commandResult struct {
@@ -46,7 +51,7 @@ type commandResult struct {
 	err     error
 }
 
-func newExecutor(environment *host.Environment, state topology.State, request attemptRequest) *executor {
+func newExecutor(environment *host.Environment, assess AssessFunc, state topology.State, request attemptRequest) *executor {
 	shards := make([]shardProgress, len(environment.Config.Shards))
 	for index, shard := range environment.Config.Shards {
 		shards[index].source, _ = environment.Config.FindAgent(shard.Name, state.PrimarySite)
@@ -54,7 +59,7 @@ func newExecutor(environment *host.Environment, state topology.State, request at
 	}
 	timings := &timingRecorder{}
 	gateways := newGatewayGroup(environment, state, timings)
-	return &executor{environment: environment, request: request, shards: shards, gateways: gateways, timings: timings}
+	return &executor{environment: environment, assess: assess, state: state, request: request, shards: shards, gateways: gateways, timings: timings}
 }
 
 // run returns the decision, or an error if the coordinator could not be reached to make one.
@@ -109,6 +114,7 @@ func (e *executor) runMachine(ctx context.Context) (pauseStartTime time.Time, st
 	machine, commands := protocol.Start(len(e.shards))
 	for runningCount := len(commands); runningCount > 0; runningCount += len(commands) - 1 {
 		if machine.Stage == protocol.StageHold {
+			e.environment.Logger.Info("cutover pause begins", "attempt", e.request.Attempt)
 			pauseStartTime = time.Now()
 			time.AfterFunc(e.request.MaxPause, func() { cancel(errPauseLimit) })
 		}
@@ -134,10 +140,7 @@ func (e *executor) executeCommand(ctx context.Context, command protocol.Command,
 	startTime, subject := time.Now(), shard.source.Shard
 	switch command.Action {
 	case protocol.ActionPrepare:
-		subject = ""
-		if err = e.prepareCluster(ctx); err == nil {
-			err = e.checkVerdictLatency(ctx)
-		}
+		subject, err = "", e.prepareAttempt(ctx)
 	case protocol.ActionHold:
 		subject, err = "", e.gateways.holdTransactions(ctx)
 	case protocol.ActionClose:
@@ -146,7 +149,7 @@ func (e *executor) executeCommand(ctx context.Context, command protocol.Command,
 		e.timings.addDuration("close_log", subject, shard.closed.LogDuration)
 		e.timings.addDuration("close_sequences", subject, shard.closed.SequencesDuration)
 	case protocol.ActionMatch:
-		err = waitForFinalMatch(ctx, client, shard.source, shard.closed.FinalPosition)
+		err = e.proveShard(ctx, shard)
 	case protocol.ActionReady:
 		shard.ready, err = readyEndpoint.Call(ctx, client, shard.target, readyRequest{e.request, shard.closed})
 		e.timings.addDuration("ready_apply", subject, shard.ready.ApplyDuration)
@@ -168,6 +171,23 @@ func (e *executor) executeCommand(ctx context.Context, command protocol.Command,
 	return nil
 }
 
+// prepareAttempt does everything that needs no pause. The conditions follow the slots, whose creation can take long.
+func (e *executor) prepareAttempt(ctx context.Context) error {
+	if err := e.prepareCluster(ctx); err != nil {
+		return err
+	}
+	if err := e.establishReadiness(ctx); err != nil {
+		return err
+	}
+	// A gateway that has started meanwhile has clients, whose writes the fence would refuse.
+	gatewayContext, cancel := context.WithTimeout(ctx, prepareTimeout)
+	defer cancel()
+	if err := e.gateways.prepareConnections(gatewayContext, min(e.request.MaxPause, optionalStepTimeout)); err != nil {
+		return err
+	}
+	return e.checkVerdictLatency(ctx)
+}
+
 // prepareCluster also leaves an idle connection to each node that the pause will call.
 func (e *executor) prepareCluster(ctx context.Context) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, prepareTimeout, fmt.Errorf("not prepared within %s; a long transaction may block the creation of a slot", prepareTimeout))
@@ -187,11 +207,7 @@ func (e *executor) prepareCluster(ctx context.Context) error {
 	if _, err := coordinator.AcquireLeadershipEndpoint.Call(optionalContext, e.environment.Client, e.environment.Node, rpc.Empty{}); err != nil {
 		e.environment.Logger.Warn("the decision will take one more round trip, because the etcd leader was not moved", "error", err)
 	}
-	if err := group.Wait(); err != nil {
-		return err
-	}
-	// A gateway that has started meanwhile has clients, whose writes the fence would refuse.
-	return e.gateways.prepareConnections(ctx, min(e.request.MaxPause, optionalStepTimeout))
+	return group.Wait()
 }
 
 // checkVerdictLatency aborts, before any client waits, an attempt whose match would exceed the maximum pause.

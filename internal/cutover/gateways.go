@@ -41,13 +41,13 @@ func (g *gatewayGroup) listSkippedNames() (names []string) {
 	return names
 }
 
-// prepareConnections adds the skipped gateways that answer within probeTimeout. It fails only if one refuses the
-// attempt: connections that are missing merely lengthen the pause.
+// prepareConnections adds the skipped gateways that answer within probeTimeout. It fails if one answers
+// with an error, as when it cannot log in to the target. One that does not answer is left to the hold.
 func (g *gatewayGroup) prepareConnections(ctx context.Context, probeTimeout time.Duration) error {
 	request := gateway.PrepareRequest{Attempt: g.state.Cutover.Attempt, TargetSite: g.state.Cutover.TargetSite, MaxPause: g.state.Cutover.MaxPause}
 	for _, result := range gateway.PrepareEndpoint.CallAll(ctx, g.environment.Client, g.takeReachableNodes(ctx, probeTimeout), request) {
-		switch {
-		case rpc.GetCode(result.Err) == rpc.CodeRefused:
+		switch code := rpc.GetCode(result.Err); {
+		case code != "" && code != rpc.CodeUnavailable:
 			return result.Err
 		case result.Node.Site == g.state.PrimarySite:
 			g.localNodes = append(g.localNodes, result.Node)

@@ -16,6 +16,7 @@ import (
 	"lagproof.dev/lagproof/internal/coordinator"
 	"lagproof.dev/lagproof/internal/fence"
 	"lagproof.dev/lagproof/internal/host"
+	"lagproof.dev/lagproof/internal/readiness"
 	"lagproof.dev/lagproof/internal/rpc"
 	"lagproof.dev/lagproof/internal/topology"
 )
@@ -38,8 +39,8 @@ type Operator struct {
 	Config   *config.Config
 	Client   *rpc.Client
 	Topology topology.Store
-	// ListStatusBlockers returns the unmet preconditions that hold for any target: lag, verdicts and scrubs.
-	ListStatusBlockers func(ctx context.Context, targetSite string) []string
+	// ListConditions returns the conditions of the cluster's status that are not accepted.
+	ListConditions func(context.Context) []readiness.Condition
 	// ReportProgress receives one line for each event.
 	ReportProgress func(message string)
 }
@@ -51,13 +52,13 @@ func (o *Operator) CutOver(ctx context.Context, targetSite string, deadline time
 	defer cancel()
 	defer context.AfterFunc(ctx, func() { time.AfterFunc(interruptGracePeriod, cancel) })()
 	for delay := minAttemptDelay; ; delay = min(2*delay, maxAttemptDelay) {
-		readiness, err := o.WaitForPreconditions(ctx, targetSite, deadline)
+		checked, err := o.WaitForPreconditions(ctx, targetSite, deadline)
 		if err != nil {
 			return Outcome{}, err
 		}
-		outcome := newOutcome(readiness.State)
+		outcome := newOutcome(checked.State)
 		if outcome.PrimarySite != targetSite {
-			if outcome, err = o.requestAttempt(ctx, completionContext, readiness.State, targetSite, deadline); err != nil {
+			if outcome, err = o.requestAttempt(ctx, completionContext, checked.State, targetSite, deadline); err != nil {
 				return outcome, err
 			}
 		}

@@ -34,6 +34,7 @@ const (
 type Participant struct {
 	*Resolver
 	logClient *logstore.Client
+	inspector *inspector
 	status    host.Watched[Status]
 	// warmUpMutex keeps two calls of warmSessions from each holding a part of the pool.
 	warmUpMutex sync.Mutex
@@ -45,8 +46,16 @@ func NewParticipant(environment *host.Environment, logClient *logstore.Client) (
 	if err != nil {
 		return nil, err
 	}
-	participant := &Participant{Resolver: resolver, logClient: logClient}
-	checkEndpoint.Handle(environment.Server, func(ctx context.Context, _ rpc.Empty) (Status, error) { return participant.refreshStatus(ctx), nil })
+	inspector, err := newInspector(environment, resolver.pool)
+	if err != nil {
+		return nil, err
+	}
+	participant := &Participant{Resolver: resolver, logClient: logClient, inspector: inspector}
+	checkEndpoint.Handle(environment.Server, func(ctx context.Context, _ rpc.Empty) (Status, error) {
+		inspector.inspectCopy(ctx, true)
+		participant.refreshStatus(ctx)
+		return participant.GetStatus(), nil
+	})
 	prepareEndpoint.Handle(environment.Server, participant.prepareCopy)
 	closeEndpoint.Handle(environment.Server, participant.closeSource)
 	readyEndpoint.Handle(environment.Server, participant.markTargetReady)
@@ -59,6 +68,7 @@ func NewParticipant(environment *host.Environment, logClient *logstore.Client) (
 func (p *Participant) Run(ctx context.Context) error {
 	var group sync.WaitGroup
 	defer group.Wait()
+	group.Go(func() { p.inspector.run(ctx) })
 	group.Go(func() {
 		p.repeatUnlessStopped(ctx, "refresh the cutover status", func(ctx context.Context) error {
 			if p.refreshStatus(ctx).IsDatabaseDown {
@@ -102,7 +112,8 @@ func (p *Participant) warmSessions(ctx context.Context) error {
 		sessions = append(sessions, session)
 		_, positionError := control.ReadPosition(ctx, session)
 		_, sequencesError := catalog.LoadSequences(ctx, session)
-		if err := errors.Join(positionError, sequencesError, fence.WarmUp(ctx, session)); err != nil {
+		_, versionError := catalog.ReadStateVersion(ctx, session, p.environment.Config.Schema.Exclude)
+		if err := errors.Join(positionError, sequencesError, versionError, fence.WarmUp(ctx, session)); err != nil {
 			return err
 		}
 	}

@@ -6,10 +6,12 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"lagproof.dev/lagproof/internal/config"
 	"lagproof.dev/lagproof/internal/host"
+	"lagproof.dev/lagproof/internal/readiness"
 	"lagproof.dev/lagproof/internal/rpc"
 	"lagproof.dev/lagproof/internal/schema"
 	"lagproof.dev/lagproof/internal/topology"
@@ -18,13 +20,20 @@ import (
 const (
 	maxListedBlockerCount = 10
 	minReportInterval     = 5 * time.Second
+	// checkIdleRatio limits the share of time that the agents spend on the checks of a waiting command.
+	checkIdleRatio = 3
 )
+
+// promptKinds are the kinds of conditions that leave the statuses promptly by themselves.
+var promptKinds = []readiness.Kind{readiness.KindCluster, readiness.KindCopy, readiness.KindScrub, readiness.KindMismatch}
 
 // Readiness is the result of checking the preconditions.
 type Readiness struct {
-	IsReady  bool           `json:"cutover_ready"`
-	Blockers []string       `json:"blockers"`
-	State    topology.State `json:"-"`
+	IsReady  bool     `json:"cutover_ready"`
+	Blockers []string `json:"blockers"`
+	// Conditions are the typed form of Blockers.
+	Conditions []readiness.Condition `json:"conditions"`
+	State      topology.State        `json:"-"`
 }
 
 // WaitForPreconditions returns once targetSite is the primary or may become it. It
@@ -35,19 +44,20 @@ func (o *Operator) WaitForPreconditions(ctx context.Context, targetSite string, 
 	}
 	var lastCauses string
 	for lastReportTime := (time.Time{}); ; {
-		state, blockers := o.checkPreconditions(ctx, targetSite)
-		readiness := Readiness{IsReady: len(blockers) == 0, Blockers: append([]string{}, blockers...), State: state}
+		state, conditions, delay := o.checkPreconditions(ctx, targetSite)
+		blockers := readiness.FormatLines(conditions)
+		result := Readiness{IsReady: len(blockers) == 0, Blockers: blockers, Conditions: append([]readiness.Condition{}, conditions...), State: state}
 		switch causes := RemoveNumbers(blockers...); {
-		case readiness.IsReady:
-			return readiness, nil
+		case result.IsReady:
+			return result, nil
 		case time.Until(deadline) < preconditionPollInterval, state.Revision > 0 && state.Phase != topology.PhaseRunning:
-			return readiness, rpc.Errorf(rpc.CodeRefused, "cutover to site %s is refused:%s", targetSite, formatBlockers(blockers))
+			return result, rpc.Errorf(rpc.CodeRefused, "cutover to site %s is refused:%s", targetSite, formatBlockers(blockers))
 		case time.Since(lastReportTime) > minReportInterval && causes != lastCauses:
 			lastCauses, lastReportTime = causes, time.Now()
 			o.ReportProgress("waiting for the preconditions:" + formatBlockers(blockers))
 		}
-		if err := host.Sleep(ctx, preconditionPollInterval); err != nil {
-			return readiness, err
+		if err := host.Sleep(ctx, min(max(delay, preconditionPollInterval), time.Until(deadline))); err != nil {
+			return result, err
 		}
 	}
 }
@@ -73,40 +83,55 @@ func formatBlockers(blockers []string) string {
 	return "\n  - " + strings.Join(blockers, "\n  - ")
 }
 
-// checkPreconditions returns the current state and why targetSite cannot become its primary now.
-// It runs the checks that query the databases only when the others pass.
-func (o *Operator) checkPreconditions(ctx context.Context, targetSite string) (topology.State, []string) {
+// checkPreconditions returns the current state, why targetSite cannot become its primary now, and the least delay
+// before the next check. It makes the agents query their databases unless a condition blocks that this cannot remove.
+func (o *Operator) checkPreconditions(ctx context.Context, targetSite string) (topology.State, []readiness.Condition, time.Duration) {
 	ctx, cancel := context.WithTimeout(ctx, prepareTimeout)
 	defer cancel()
 	state, err := o.Topology.Read(ctx)
 	if err == nil {
 		err = state.CheckChangeAllowed()
 	}
-	switch {
-	case err != nil:
-		return state, []string{err.Error()}
-	case state.PrimarySite == targetSite:
-		return state, nil
-	case !state.IsRunningAt(targetSite):
-		return state, []string{fmt.Sprintf("site %s does not take part in the migration; run lagproof region add", targetSite)}
+	if err == nil && !state.IsRunningAt(targetSite) {
+		err = fmt.Errorf("site %s does not take part in the migration; run lagproof region add", targetSite)
 	}
-	if blockers := o.ListStatusBlockers(ctx, targetSite); len(blockers) > 0 {
-		return state, blockers
+	if err != nil {
+		return state, []readiness.Condition{{Kind: readiness.KindCluster, Message: err.Error()}}, 0
+	} else if state.PrimarySite == targetSite {
+		return state, nil, 0
 	}
+	conditions := readiness.SelectForTarget(o.ListConditions(ctx), targetSite)
+	if slices.ContainsFunc(conditions, func(condition readiness.Condition) bool { return slices.Contains(promptKinds, condition.Kind) }) {
+		return state, conditions, 0
+	}
+	startTime := time.Now()
 	agents := append(o.Config.SelectNodes(config.RoleAgent, "", state.PrimarySite), o.Config.SelectNodes(config.RoleAgent, "", targetSite)...)
-	blockers := collectBlockers(checkEndpoint.CallAll(ctx, o.Client, agents, rpc.Empty{}), func(agent config.Node, status Status) []string {
-		blockers := status.ListBlockers(o.Config.Cutover, state, agent.Site)
-		if agent.Site == targetSite {
-			blockers = append(blockers, status.ListTargetBlockers(o.Config, agent)...)
-		}
-		return blockers
-	})
-	if len(blockers) > 0 {
-		return state, blockers
+	conditions = refreshStatuses(ctx, o.Client, agents)
+	delay := checkIdleRatio * time.Since(startTime)
+	if len(conditions) == 0 {
+		conditions = readiness.SelectForTarget(o.ListConditions(ctx), targetSite)
 	}
-	return state, collectBlockers(schema.CheckCutoverEndpoint.CallAll(ctx, o.Client, agents, rpc.Empty{}), func(_ config.Node, status schema.Status) []string {
-		return status.ListBlockers()
-	})
+	return state, conditions, delay
+}
+
+// refreshStatuses makes agents derive their statuses from their databases now. It returns a condition for each failure.
+func refreshStatuses(ctx context.Context, client *rpc.Client, agents []config.Node) []readiness.Condition {
+	failures := make([][]readiness.Condition, len(agents))
+	var group sync.WaitGroup
+	for index, agent := range agents {
+		group.Go(func() {
+			// This order compares the settings after the database has received the primary's.
+			_, err := schema.CheckCutoverEndpoint.Call(ctx, client, agent, rpc.Empty{})
+			if err == nil {
+				_, err = checkEndpoint.Call(ctx, client, agent, rpc.Empty{})
+			}
+			if err != nil {
+				failures[index] = []readiness.Condition{{Kind: readiness.KindCopy, Shard: agent.Shard, Site: agent.Site, Message: err.Error()}}
+			}
+		})
+	}
+	group.Wait()
+	return slices.Concat(failures...)
 }
 
 // ListTargetBlockers returns why the copy of agent cannot be a primary.
@@ -117,21 +142,6 @@ func (s Status) ListTargetBlockers(configuration *config.Config, agent config.No
 	}
 	if len(configuration.SelectNodes(config.RoleLogStore, agent.Shard, agent.Site)) == 0 {
 		blockers = append(blockers, "no node has role log_store; add one to the configuration")
-	}
-	return blockers
-}
-
-// collectBlockers prefixes each blocker with its copy. A failed call is a blocker.
-func collectBlockers[Response any](results []rpc.Result[Response], listBlockers func(config.Node, Response) []string) []string {
-	var blockers []string
-	for _, result := range results {
-		if result.Err != nil {
-			blockers = append(blockers, result.Err.Error())
-			continue
-		}
-		for _, blocker := range listBlockers(result.Node, result.Response) {
-			blockers = append(blockers, fmt.Sprintf("%s at %s: %s", result.Node.Shard, result.Node.Site, blocker))
-		}
 	}
 	return blockers
 }

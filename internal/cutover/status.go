@@ -4,15 +4,17 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
-	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"lagproof.dev/lagproof/internal/config"
 	"lagproof.dev/lagproof/internal/control"
 	"lagproof.dev/lagproof/internal/fence"
+	"lagproof.dev/lagproof/internal/observable"
+	"lagproof.dev/lagproof/internal/readiness"
 	"lagproof.dev/lagproof/internal/topology"
 )
 
@@ -36,7 +38,15 @@ type Status struct {
 	LastError       string        `json:"last_error,omitempty"`
 	// IsDatabaseDown is true if LastError is a failure to connect.
 	IsDatabaseDown bool `json:"is_database_down,omitempty"`
+	// Transactions are the oldest of the whole server.
+	Transactions []Transaction     `json:"transactions,omitempty"`
+	Server       observable.Server `json:"server,omitzero"`
+	// Conditions concern what an application can observe besides the tables and the schema.
+	Conditions []readiness.Condition `json:"conditions,omitempty"`
 }
+
+// ListConditions implements readiness.Source.
+func (s Status) ListConditions() []readiness.Condition { return s.Conditions }
 
 // ListBlockers returns why the copy at site prevents a cutover to any target, each with its remedy.
 func (s Status) ListBlockers(limits config.Cutover, state topology.State, site string) []string {
@@ -53,9 +63,6 @@ func (s Status) ListBlockers(limits config.Cutover, state topology.State, site s
 	if s.DirectWriter != "" && !limits.AllowDirectWriters {
 		blockers = append(blockers, fmt.Sprintf("a client bypasses the gateway and writes without an epoch (%s); connect it to a gateway, or pass --allow-direct-writers", s.DirectWriter))
 	}
-	if s.OldestWriterAge > limits.MaxPause {
-		blockers = append(blockers, fmt.Sprintf("%s has been open for longer than the maximum pause of %s; commit it or roll it back", s.OldestWriter, limits.MaxPause))
-	}
 	return blockers
 }
 
@@ -63,7 +70,8 @@ func (s Status) ListBlockers(limits config.Cutover, state topology.State, site s
 func (p *Participant) GetStatus() Status {
 	status, _ := p.status.Get()
 	latest, _ := p.observation.Get()
-	status.Fence = latest.Fence
+	inspected := p.inspector.getInspection()
+	status.Fence, status.Server, status.Conditions = latest.Fence, inspected.server, inspected.conditions
 	return status
 }
 
@@ -85,21 +93,17 @@ func (p *Participant) readStatus(ctx context.Context) (status Status, err error)
 		return status, err
 	}
 	status.HasSynchronousStandby = standbys.HasPhysical
+	if status.Transactions, err = listTransactions(ctx, p.pool); err != nil {
+		return status, err
+	}
 	if status.Fence, err = p.readFence(ctx); err != nil || status.Fence.Mode != fence.ModeOpen {
 		return status, err
 	}
 	if status.DirectWriter, err = fence.DescribeUnstampedWriter(ctx, p.pool, p.environment.Config.Cutover.DirectWriteWindow); err != nil {
 		return status, err
 	}
-	err = p.pool.QueryRow(ctx, `
-		SELECT format('the write transaction of backend %s (role %s)', pid, usename), clock_timestamp() - xact_start AS age
-		FROM pg_stat_activity
-		WHERE backend_xid IS NOT NULL AND xact_start IS NOT NULL AND backend_type = 'client backend' AND datname = current_database()
-		UNION ALL
-		SELECT format('prepared transaction %L', gid), clock_timestamp() - prepared FROM pg_prepared_xacts
-		ORDER BY age DESC LIMIT 1`).Scan(&status.OldestWriter, &status.OldestWriterAge)
-	if err != nil && !errors.Is(err, pgx.ErrNoRows) {
-		return status, fmt.Errorf("look for long transactions: %w", err)
+	if index := slices.IndexFunc(status.Transactions, func(open Transaction) bool { return open.HasWritten && open.IsInCopy }); index >= 0 {
+		status.OldestWriter, status.OldestWriterAge = status.Transactions[index].Description, status.Transactions[index].Age
 	}
 	return status, nil
 }

@@ -66,7 +66,7 @@ func addService[S service](set *serviceSet, construct func(*host.Environment) (S
 
 func (s *serviceSet) addCoordinator() {
 	member := addService(s, coordinator.NewMember)
-	addService(s, cutover.NewDriver)
+	addService(s, withArgument(cutover.NewDriver, cutover.AssessFunc(status.AssessCopies)))
 	addService(s, dashboard.New)
 	s.reporters = append(s.reporters, func(report *status.Report) { report.Coordinator = new(member.GetStatus()) })
 }

@@ -31,11 +31,6 @@ func compareServers(source, target Facts) []Finding {
 			"is UTF8, but the source has SQL_ASCII, so a value that is not valid UTF-8 delays the copy or is a mismatch until it is corrected on the source",
 			"Create the database with ENCODING 'SQL_ASCII' TEMPLATE template0 to keep every byte."))
 	}
-	if target.Locale != source.Locale {
-		findings = append(findings, newWarning("database locale",
-			fmt.Sprintf("is %q, but the source has %q, so text can sort differently after cutover", target.Locale, source.Locale),
-			"Create the database with the source's locale, unless the change is intended."))
-	}
 	if target.LockCapacity < source.RelationCount {
 		findings = append(findings, newError("max_locks_per_transaction",
 			fmt.Sprintf("allows %d locks in total, but the schema is restored in one transaction and has %d relations", target.LockCapacity, source.RelationCount),

@@ -25,7 +25,6 @@ var factsSQL string
 type Facts struct {
 	MajorVersion int    `json:"major_version"`
 	Encoding     string `json:"encoding"`
-	Locale       string `json:"locale"`
 	// IsInstalled is true if the database has lagproof's objects.
 	IsInstalled    bool `json:"is_installed"`
 	CanCreateRoles bool `json:"can_create_roles"`

@@ -16,6 +16,7 @@ import (
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/config"
 	"lagproof.dev/lagproof/internal/ddl"
+	"lagproof.dev/lagproof/internal/observable"
 	"lagproof.dev/lagproof/internal/postgres"
 )
 
@@ -45,6 +46,8 @@ func (f Finding) String() string {
 type Report struct {
 	Facts    Facts     `json:"facts"`
 	Findings []Finding `json:"findings"`
+	// Profile is nil if the database could not be inspected.
+	Profile *observable.Profile `json:"profile,omitempty"`
 }
 
 // Options describe the part that a database has in the migration.
@@ -96,6 +99,9 @@ func Inspect(ctx context.Context, database postgres.Database, options Options) (
 		}
 		return nil
 	})
+	if majorVersion := report.Facts.MajorVersion; err == nil && majorVersion >= minMajorVersion {
+		report.Profile, err = readProfile(ctx, database, connection, options)
+	}
 	if err != nil {
 		return report, fmt.Errorf("inspect the database: %w", err)
 	}

@@ -3,7 +3,6 @@
 package readiness
 
 import (
-	"fmt"
 	"regexp"
 	"strings"
 )
@@ -25,6 +24,8 @@ const (
 	KindIndex            Kind = "index"
 	KindMismatch         Kind = "mismatch"
 	KindSetting          Kind = "setting"
+	KindCollation        Kind = "collation"
+	KindLargeObject      Kind = "large_object"
 	KindTransactionID    Kind = "xid8"
 	KindSlot             Kind = "slot"
 	KindMaterializedView Kind = "materialized_view"
@@ -70,19 +71,23 @@ func (c Condition) AppliesTo(targetSite string) bool {
 	return !c.IsTargetOnly || c.Site == targetSite
 }
 
-// Describe returns the message, the remedy and the command that accepts the condition, without the copy.
+// Describe returns the message and DescribeRemedy, without the copy.
 func (c Condition) Describe() string {
-	text := c.Message
-	if c.Remedy != "" {
-		text += "; " + c.Remedy
+	if remedy := c.DescribeRemedy(); remedy != "" {
+		return c.Message + "; " + remedy
 	}
+	return c.Message
+}
+
+// DescribeRemedy returns the remedy and the command that accepts the condition, as far as they exist.
+func (c Condition) DescribeRemedy() string {
 	switch {
 	case c.Name == "":
-		return text
+		return c.Remedy
 	case c.Remedy == "":
-		return fmt.Sprintf("%s; run lagproof accept %s", text, quoteForShell(c.Name))
+		return "run lagproof accept " + quoteForShell(c.Name)
 	default:
-		return fmt.Sprintf("%s, or run lagproof accept %s", text, quoteForShell(c.Name))
+		return c.Remedy + ", or run lagproof accept " + quoteForShell(c.Name)
 	}
 }
 

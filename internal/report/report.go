@@ -18,6 +18,8 @@ const formatVersion = 1
 type Report struct {
 	Version   int       `json:"version"`
 	CreatedAt time.Time `json:"created_at"`
+	// LagproofVersion is that of the command that signed the report.
+	LagproofVersion string `json:"lagproof_version,omitempty"`
 	// Verdict applies to Scope in every shard of Shards.
 	Verdict verdict.Verdict `json:"verdict"`
 	Scope   Scope           `json:"scope"`
@@ -25,7 +27,8 @@ type Report struct {
 	Cutover *Cutover `json:"cutover,omitempty"`
 	// Excluded names the objects that are neither migrated nor verified.
 	Excluded []string `json:"excluded"`
-	Shards   []Shard  `json:"shards"`
+	Context
+	Shards []Shard `json:"shards"`
 }
 
 // Scope says what a report covers. An empty field does not restrict it.

@@ -29,6 +29,11 @@ func (n Node) collectConditions(statuses ...any) (conditions []readiness.Conditi
 			conditions = append(conditions, source.ListConditions()...)
 		}
 	}
+	return n.fillCopy(conditions)
+}
+
+// fillCopy gives the node's shard and site to each of conditions that has none.
+func (n Node) fillCopy(conditions []readiness.Condition) []readiness.Condition {
 	for index := range conditions {
 		condition := &conditions[index]
 		condition.Shard, condition.Site = cmp.Or(condition.Shard, n.Shard), cmp.Or(condition.Site, n.Site)
@@ -47,13 +52,4 @@ func (s *summarizer) addConditions(conditions ...readiness.Condition) {
 			*list = append(*list, condition)
 		}
 	}
-}
-
-// FormatConditions returns one line for each message, which names the shards that share it.
-func FormatConditions(conditions []readiness.Condition) []string {
-	var list findingList
-	for _, condition := range conditions {
-		list.add(condition.Shard, condition.Site, condition.Describe())
-	}
-	return list.formatLines()
 }

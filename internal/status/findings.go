@@ -3,7 +3,6 @@ package status
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"lagproof.dev/lagproof/internal/config"
@@ -15,51 +14,19 @@ import (
 )
 
 const (
-	// maxListedShards is the number of shards that a finding names before it only counts them.
-	maxListedShards         = 3
 	retentionWarningSeconds = 3600
 	standbyWarningSeconds   = 5
 )
 
-type findingKey struct{ site, message string }
-
-// findingList merges the same message about several shards of a site into one line.
-type findingList struct {
-	keys   []findingKey
-	shards map[findingKey][]string
-}
+// findingList holds messages, which formatLines merges for the shards of a site.
+type findingList []readiness.Condition
 
 // add records messages about a copy, or about the cluster if shard is empty. It ignores empty messages.
 func (l *findingList) add(shard, site string, messages ...string) {
-	if l.shards == nil {
-		l.shards = map[findingKey][]string{}
-	}
-	for _, message := range messages {
-		key := findingKey{site, message}
-		if message == "" || slices.Contains(l.shards[key], shard) {
-			continue
-		}
-		if l.shards[key] == nil {
-			l.keys = append(l.keys, key)
-		}
-		l.shards[key] = append(l.shards[key], shard)
-	}
+	*l = append(*l, readiness.NewConditions(readiness.Condition{Shard: shard, Site: site}, messages...)...)
 }
 
-func (l *findingList) formatLines() []string {
-	lines := []string{}
-	for _, key := range l.keys {
-		switch shards := l.shards[key]; {
-		case shards[0] == "":
-			lines = append(lines, key.message)
-		case len(shards) > maxListedShards:
-			lines = append(lines, fmt.Sprintf("%s and %d more shards at %s: %s", shards[0], len(shards)-1, key.site, key.message))
-		default:
-			lines = append(lines, fmt.Sprintf("%s at %s: %s", strings.Join(shards, ", "), key.site, key.message))
-		}
-	}
-	return lines
-}
+func (l *findingList) formatLines() []string { return readiness.FormatLines(*l) }
 
 func (s *summarizer) checkCluster(cluster *Cluster) {
 	for _, site := range cluster.Sites {
@@ -104,7 +71,7 @@ func (s *summarizer) addBlockers(kind readiness.Kind, shard, site string, messag
 func (s *summarizer) fillBlockers(cluster *Cluster) {
 	cluster.Conditions, cluster.AcceptedConditions = append([]readiness.Condition{}, s.conditions...), s.acceptedConditions
 	for index, site := range cluster.Sites {
-		cluster.Sites[index].TargetBlockers = FormatConditions(slices.DeleteFunc(slices.Clone(s.conditions), func(condition readiness.Condition) bool {
+		cluster.Sites[index].TargetBlockers = readiness.FormatLines(slices.DeleteFunc(slices.Clone(s.conditions), func(condition readiness.Condition) bool {
 			return !condition.IsTargetOnly || condition.Site != site.Name
 		}))
 	}
@@ -121,7 +88,7 @@ func (s *summarizer) fillBlockers(cluster *Cluster) {
 			s.warnings.add(condition.Shard, condition.Site, condition.Describe())
 		}
 	}
-	cluster.Blockers = FormatConditions(blocking)
+	cluster.Blockers = readiness.FormatLines(blocking)
 }
 
 // checkEquipment records why the configuration or the standbys keep a site from being the primary.
@@ -143,6 +110,8 @@ func (s *summarizer) checkServices(shard Shard, site string) {
 	if node.Agent.Scrub.UnreadablePageCount > 0 {
 		s.addBlockers(readiness.KindScrub, shard.Name, site, "the scrub found unreadable pages; see lagproof scrub, then run lagproof repair")
 	}
+	transactions := node.Agent.Cutover.ListTransactionConditions(s.config.Cutover.MaxPause, site == s.state.PrimarySite, s.listGatewayProcessIDs(shard.Name))
+	s.addConditions(node.fillCopy(transactions)...)
 	isExplained := slices.ContainsFunc(shard.Copies, func(shardCopy Copy) bool {
 		return (shardCopy.Site == site || shardCopy.IsPrimary) && (shardCopy.State != StateStreaming || shardCopy.IsBehind)
 	})
@@ -158,7 +127,7 @@ func (s *summarizer) checkServices(shard Shard, site string) {
 func (s *summarizer) checkShard(shard Shard) {
 	isExplained := s.findLogStatus(shard.Name).Role != logstore.RoleLeader
 	if isExplained {
-		s.addBlockers(readiness.KindCopy, shard.Name, s.state.PrimarySite, "no log store is capturing changes; check the log store nodes and the database")
+		s.addBlockers(readiness.KindCluster, shard.Name, s.state.PrimarySite, "no log store is capturing changes; check the log store nodes and the database")
 	}
 	for _, shardCopy := range shard.Copies {
 		blocker := s.getCopyBlocker(shardCopy)
@@ -173,8 +142,23 @@ func (s *summarizer) checkShard(shard Shard) {
 		return
 	}
 	if maxLag := s.config.Cutover.MaxLag; !isExplained && (shard.Verdict != verdict.Match || shard.VerifiedAgeSeconds > (maxLag+s.config.Verify.CheckpointInterval).Seconds()) {
-		s.addBlockers(readiness.KindCopy, shard.Name, s.state.PrimarySite, fmt.Sprintf("no checkpoint has matched in the last %s; run lagproof verify for the reason", maxLag))
+		s.addBlockers(readiness.KindCluster, shard.Name, s.state.PrimarySite, fmt.Sprintf("no checkpoint has matched in the last %s; run lagproof verify for the reason", maxLag))
 	}
+}
+
+// listGatewayProcessIDs returns the backends of every gateway on the primary of shard.
+func (s *summarizer) listGatewayProcessIDs(shard string) (processIDs []uint32) {
+	for _, node := range s.nodesByName {
+		if node.Gateway == nil {
+			continue
+		}
+		for _, served := range node.Gateway.Shards {
+			if served.Name == shard && served.Site == s.state.PrimarySite {
+				processIDs = append(processIDs, served.ServerProcessIDs...)
+			}
+		}
+	}
+	return processIDs
 }
 
 func (s *summarizer) getCopyBlocker(shardCopy Copy) string {
@@ -229,7 +213,9 @@ func (s *summarizer) checkNode(node Node) {
 		}
 	}
 	if node.LogStore != nil {
-		warn("log store", describeLogProblem(node.LogStore))
+		for _, problem := range listLogProblems(node.LogStore) {
+			warn("log store", problem)
+		}
 	}
 	if agent := node.Agent; agent != nil && s.state.Phase != topology.PhaseStopped {
 		warn("schema", agent.Schema.LastError)
@@ -244,14 +230,16 @@ func (s *summarizer) checkNode(node Node) {
 	}
 }
 
-func describeLogProblem(log *logstore.Status) string {
-	switch {
-	case log.StandbyWaitSeconds > standbyWarningSeconds:
-		return "capture is waiting for the primary's synchronous standby"
-	case log.RetentionSecondsLeft > 0 && log.RetentionSecondsLeft < retentionWarningSeconds:
-		return fmt.Sprintf("a stalled copy would fall off the log within %s; raise log.max_size", retentionWarningSeconds*time.Second)
-	case log.IsMirrorStale:
-		return "the mirror is stale, so the log is on one disk"
+func listLogProblems(log *logstore.Status) []string {
+	problems := []string{log.LastError}
+	if log.StandbyWaitSeconds > standbyWarningSeconds {
+		problems = append(problems, "capture is waiting for the primary's synchronous standby")
 	}
-	return log.LastError
+	if log.RetentionSecondsLeft > 0 && log.RetentionSecondsLeft < retentionWarningSeconds {
+		problems = append(problems, fmt.Sprintf("a stalled copy would fall off the log within %s; raise log.max_size", retentionWarningSeconds*time.Second))
+	}
+	if log.IsMirrorStale {
+		problems = append(problems, "the mirror is stale, so the log is on one disk")
+	}
+	return problems
 }

@@ -1,0 +1,177 @@
+package cutover
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"lagproof.dev/lagproof/internal/catalog"
+	"lagproof.dev/lagproof/internal/host"
+	"lagproof.dev/lagproof/internal/observable"
+	"lagproof.dev/lagproof/internal/readiness"
+	"lagproof.dev/lagproof/internal/rpc"
+	"lagproof.dev/lagproof/internal/topology"
+)
+
+const (
+	// profileEndpoint returns the copy's profile: a new one if the request is true, and otherwise the latest.
+	profileEndpoint rpc.Endpoint[bool, observable.Profile] = "/cutover/profile"
+	versionEndpoint rpc.Endpoint[rpc.Empty, copyVersion]   = "/cutover/version"
+)
+
+const (
+	inspectionInterval = 5 * time.Second
+	// blockedInspectionInterval applies while a condition is not accepted, so that its removal shows soon.
+	blockedInspectionInterval = time.Second
+	// inspectionIdleRatio limits the share of time that the inspection of a large catalog takes.
+	inspectionIdleRatio = 20
+)
+
+// copyVersion changes with everything of one copy that the readiness conditions cover and the final match does not.
+type copyVersion struct {
+	State   catalog.StateVersion `json:"state"`
+	Profile string               `json:"profile"`
+}
+
+func (v copyVersion) listChanges(earlier copyVersion) []string {
+	parts := v.State.ListChanges(earlier.State)
+	if v.Profile != earlier.Profile {
+		parts = append(parts, "a setting, a replication slot or a materialized view")
+	}
+	return parts
+}
+
+// inspection holds the conditions of a copy while primarySite is the primary.
+type inspection struct {
+	primarySite string
+	server      observable.Server
+	conditions  []readiness.Condition
+}
+
+// inspector compares the profile of an agent's copy with the primary's.
+type inspector struct {
+	environment *host.Environment
+	querier     observable.Querier
+	reader      *observable.Reader
+	latest      host.Watched[inspection]
+	// inspectionMutex and profileMutex keep an earlier result from replacing a later one.
+	inspectionMutex, profileMutex sync.Mutex
+	profile                       host.Watched[*observable.Profile]
+}
+
+func newInspector(environment *host.Environment, querier observable.Querier) (*inspector, error) {
+	reader, err := observable.NewReader(environment.GetDatabase(), querier, environment.Config.Schema.Exclude)
+	if err != nil {
+		return nil, err
+	}
+	i := &inspector{environment: environment, querier: querier, reader: reader}
+	profileEndpoint.Handle(environment.Server, func(ctx context.Context, isNew bool) (observable.Profile, error) {
+		if profile, _ := i.profile.Get(); profile != nil && !isNew {
+			return *profile, nil
+		}
+		return i.readProfile(ctx)
+	})
+	versionEndpoint.Handle(environment.Server, func(ctx context.Context, _ rpc.Empty) (copyVersion, error) { return i.readVersion(ctx) })
+	return i, nil
+}
+
+// run repeats the inspection while the site takes part in the migration, until ctx ends.
+func (i *inspector) run(ctx context.Context) {
+	defer i.reader.Close()
+	store, site := i.environment.Topology, i.environment.Node.Site
+	host.RunWithRetry(ctx, i.environment.Logger, "inspect the copy", func(ctx context.Context) error {
+		state, err := topology.WaitUntil(ctx, store, func(state topology.State) bool { return state.IsRunningAt(site) })
+		if err != nil {
+			return err
+		}
+		ctx, cancel := topology.CancelUnless(ctx, store, func(later topology.State) bool { return later.IsRunningAt(site) })
+		defer cancel()
+		for ctx.Err() == nil {
+			startTime, interval := time.Now(), inspectionInterval
+			state, _ = store.Get()
+			for _, condition := range i.inspectCopy(ctx, false) {
+				if !state.IsAccepted(condition.Name) {
+					interval = blockedInspectionInterval
+				}
+			}
+			i.waitForNextInspection(ctx, state.Epoch, min(max(interval, inspectionIdleRatio*time.Since(startTime)), time.Minute))
+		}
+		i.reader.Disconnect()
+		return nil
+	})
+}
+
+// waitForNextInspection returns after delay, or soon after the cutover that ends epoch.
+func (i *inspector) waitForNextInspection(ctx context.Context, epoch uint64, delay time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, delay)
+	defer cancel()
+	if _, err := topology.WaitUntil(ctx, i.environment.Topology, func(state topology.State) bool { return state.Epoch != epoch }); err == nil {
+		// The new primary first serves the transactions that the gateways held.
+		_ = host.Sleep(ctx, fallbackDelay)
+	}
+}
+
+// inspectCopy stores and returns the copy's conditions. With isForCutover it relies on no earlier profile of the primary.
+func (i *inspector) inspectCopy(ctx context.Context, isForCutover bool) []readiness.Condition {
+	i.inspectionMutex.Lock()
+	defer i.inspectionMutex.Unlock()
+	state, _ := i.environment.Topology.Get()
+	result, err := i.compareProfiles(ctx, state.PrimarySite, isForCutover)
+	if err != nil {
+		result.conditions = []readiness.Condition{i.newUnknownCondition(state, fmt.Sprintf("the server's settings could not be compared: %v", err))}
+	}
+	// A caller's timeout says nothing about this copy.
+	if ctx.Err() == nil {
+		i.latest.Update(func(latest *inspection) { *latest = result })
+	}
+	return result.conditions
+}
+
+func (i *inspector) compareProfiles(ctx context.Context, primarySite string, isForCutover bool) (inspection, error) {
+	ctx, cancel := context.WithTimeout(ctx, prepareTimeout)
+	defer cancel()
+	own, err := i.readProfile(ctx)
+	result := inspection{primarySite: primarySite, server: own.Server}
+	if err != nil || primarySite == i.environment.Node.Site {
+		result.conditions = observable.ListPrimaryConditions(own)
+		return result, err
+	}
+	agent, _ := i.environment.Config.FindAgent(i.environment.Node.Shard, primarySite)
+	primary, err := profileEndpoint.Call(ctx, i.environment.Client, agent, isForCutover)
+	result.conditions = observable.Compare(primary, own)
+	return result, err
+}
+
+func (i *inspector) readProfile(ctx context.Context) (observable.Profile, error) {
+	i.profileMutex.Lock()
+	defer i.profileMutex.Unlock()
+	state, _ := i.environment.Topology.Get()
+	profile, err := i.reader.ReadProfile(ctx, func(viewName string) bool {
+		return !state.IsAccepted(readiness.FormatName(readiness.KindMaterializedView, viewName))
+	})
+	if err == nil {
+		i.profile.Update(func(latest **observable.Profile) { *latest = &profile })
+	}
+	return profile, err
+}
+
+func (i *inspector) readVersion(ctx context.Context) (version copyVersion, err error) {
+	if version.State, err = catalog.ReadStateVersion(ctx, i.querier, i.environment.Config.Schema.Exclude); err == nil {
+		version.Profile, err = i.reader.ReadVersion(ctx)
+	}
+	return version, err
+}
+
+// getInspection returns the latest result, or a condition that says that there is none for the current primary.
+func (i *inspector) getInspection() inspection {
+	latest, _ := i.latest.Get()
+	if state, _ := i.environment.Topology.Get(); latest.primarySite != state.PrimarySite {
+		latest.conditions = []readiness.Condition{i.newUnknownCondition(state, "the server's settings have not been compared yet; wait")}
+	}
+	return latest
+}
+
+func (i *inspector) newUnknownCondition(state topology.State, message string) readiness.Condition {
+	return readiness.Condition{Kind: readiness.KindSetting, Message: message, IsTargetOnly: state.PrimarySite != i.environment.Node.Site}
+}

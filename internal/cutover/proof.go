@@ -1,0 +1,140 @@
+package cutover
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"lagproof.dev/lagproof/internal/config"
+	"lagproof.dev/lagproof/internal/readiness"
+	"lagproof.dev/lagproof/internal/report"
+	"lagproof.dev/lagproof/internal/rpc"
+	"lagproof.dev/lagproof/internal/topology"
+)
+
+// maxCheckCount bounds the repetitions of a check during which a copy changed.
+const maxCheckCount = 3
+
+// Assessment is what the statuses of some copies say about a cutover.
+type Assessment struct {
+	Conditions, AcceptedConditions []readiness.Condition
+	Servers                        []report.Server
+}
+
+// AssessFunc returns the part of the cluster's status that concerns the copies of agents.
+type AssessFunc func(ctx context.Context, configuration *config.Config, client *rpc.Client, state topology.State, agents []config.Node) Assessment
+
+// versionsByAgent is keyed by node name.
+type versionsByAgent map[string]copyVersion
+
+// establishReadiness evaluates the conditions before the pause, and records for the report what the attempt relies on.
+// A copy that is still changing is no failure yet: proveShard checks it again behind the closed fence.
+func (e *executor) establishReadiness(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, prepareTimeout)
+	defer cancel()
+	var agents []config.Node
+	for _, shard := range e.shards {
+		agents = append(agents, shard.source, shard.target)
+	}
+	result, err := e.checkUntilStable(ctx, agents, nil)
+	if err != nil {
+		return err
+	}
+	e.checkedVersions = result.versions
+	accepted := readiness.SelectForTarget(result.AcceptedConditions, e.request.TargetSite)
+	return report.SaveAttemptContext(ctx, e.environment.Topology, e.request.Attempt, report.NewContext(result.Servers, accepted, e.state.Acceptances))
+}
+
+// proveShard requires, behind the closed fence, that all copies match and that the conditions still hold. They
+// do if no version has changed since establishReadiness. Otherwise it evaluates them again, within the pause.
+func (e *executor) proveShard(ctx context.Context, shard *shardProgress) error {
+	agents := []config.Node{shard.source, shard.target}
+	var changes []string
+	startTime := time.Now()
+	group, groupContext := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		return waitForFinalMatch(groupContext, e.environment.Client, shard.source, shard.closed.FinalPosition)
+	})
+	group.Go(func() error {
+		versions, err := e.readVersions(groupContext, agents)
+		changes = versions.listChanges(e.checkedVersions, agents)
+		e.timings.addDuration("match_versions", shard.source.Shard, time.Since(startTime))
+		return err
+	})
+	if err := group.Wait(); err != nil || len(changes) == 0 {
+		return err
+	}
+	startTime = time.Now()
+	// The closed fence is expected, and it has waited for every transaction that matters.
+	result, err := e.checkUntilStable(ctx, agents, []readiness.Kind{readiness.KindFence, readiness.KindTransaction})
+	e.timings.addDuration("match_recheck", shard.source.Shard, time.Since(startTime))
+	switch {
+	case errors.Is(cmp.Or(context.Cause(ctx), err), errPauseLimit):
+		err = fmt.Errorf("a new check did not finish within the maximum pause of %s", e.request.MaxPause)
+	case err == nil && len(result.changes) > 0:
+		changes, err = result.changes, errors.New("it keeps changing")
+	}
+	if err != nil {
+		return fmt.Errorf("%s changed during the attempt, and %w", strings.Join(changes, " and "), err)
+	}
+	return nil
+}
+
+type checkResult struct {
+	Assessment
+	// versions precede the check, and changes names what differed after it.
+	versions versionsByAgent
+	changes  []string
+}
+
+// checkUntilStable returns an error if a condition other than ignoredKinds blocks the attempt. It repeats the check
+// until no copy has changed during it, at most maxCheckCount times.
+func (e *executor) checkUntilStable(ctx context.Context, agents []config.Node, ignoredKinds []readiness.Kind) (result checkResult, err error) {
+	configuration := *e.environment.Config
+	configuration.Cutover.MaxPause, configuration.Cutover.AllowDirectWriters = e.request.MaxPause, e.request.AllowsDirectWriters
+	later, err := e.readVersions(ctx, agents)
+	for checkCount := 0; err == nil && checkCount < maxCheckCount; checkCount++ {
+		result.versions = later
+		conditions := refreshStatuses(ctx, e.environment.Client, agents)
+		if len(conditions) == 0 {
+			result.Assessment = e.assess(ctx, &configuration, e.environment.Client, e.state, agents)
+			conditions = slices.DeleteFunc(readiness.SelectForTarget(result.Conditions, e.request.TargetSite), func(condition readiness.Condition) bool {
+				return slices.Contains(ignoredKinds, condition.Kind)
+			})
+		}
+		if len(conditions) > 0 {
+			return result, fmt.Errorf("the preconditions do not hold:%s", formatBlockers(readiness.FormatLines(conditions)))
+		}
+		later, err = e.readVersions(ctx, agents)
+		if result.changes = later.listChanges(result.versions, agents); len(result.changes) == 0 {
+			break
+		}
+	}
+	return result, err
+}
+
+func (e *executor) readVersions(ctx context.Context, agents []config.Node) (versionsByAgent, error) {
+	versions := versionsByAgent{}
+	for _, result := range versionEndpoint.CallAll(ctx, e.environment.Client, agents, rpc.Empty{}) {
+		if result.Err != nil {
+			return nil, result.Err
+		}
+		versions[result.Node.Name] = result.Response
+	}
+	return versions, nil
+}
+
+func (v versionsByAgent) listChanges(earlier versionsByAgent, agents []config.Node) (changes []string) {
+	for _, agent := range agents {
+		for _, part := range v[agent.Name].listChanges(earlier[agent.Name]) {
+			changes = append(changes, fmt.Sprintf("%s of %s at %s", part, agent.Shard, agent.Site))
+		}
+	}
+	return changes
+}

@@ -1,0 +1,31 @@
+package report
+
+import (
+	"slices"
+
+	"lagproof.dev/lagproof/internal/observable"
+	"lagproof.dev/lagproof/internal/readiness"
+	"lagproof.dev/lagproof/internal/topology"
+)
+
+// Context says which servers a report concerns, and what its verdict does not cover. It is empty in a report
+// of a release that did not record it.
+type Context struct {
+	Servers []Server `json:"servers,omitempty"`
+	// Unproved are the conditions that lagproof could not prove harmless, whether accepted or not.
+	Unproved    []readiness.Condition `json:"unproved,omitempty"`
+	Acceptances []topology.Acceptance `json:"acceptances,omitempty"`
+}
+
+// Server identifies the server of one copy.
+type Server struct {
+	Shard string `json:"shard"`
+	Site  string `json:"site"`
+	observable.Server
+}
+
+// NewContext keeps those of conditions that the operator can accept.
+func NewContext(servers []Server, conditions []readiness.Condition, acceptances []topology.Acceptance) Context {
+	unproved := slices.DeleteFunc(slices.Clone(conditions), func(condition readiness.Condition) bool { return condition.Name == "" })
+	return Context{Servers: servers, Unproved: unproved, Acceptances: acceptances}
+}

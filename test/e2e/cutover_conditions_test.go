@@ -1,0 +1,137 @@
+package e2e
+
+import (
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"lagproof.dev/lagproof/internal/pgtest"
+	"lagproof.dev/lagproof/internal/postgres"
+	"lagproof.dev/lagproof/internal/report"
+	"lagproof.dev/lagproof/test/harness"
+)
+
+func TestWhatIsNotProvedEqualBlocksUntilItIsAccepted(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Start(t, harness.Options{Arguments: []string{"--postgres-setting", "onprem:timezone=Europe/Paris"}, InitSQL: `
+		CREATE TABLE outbox (id int PRIMARY KEY, writer xid8);
+		CREATE MATERIALIZED VIEW outdated AS SELECT count(*) FROM outbox;
+		INSERT INTO outbox VALUES (1, pg_current_xact_id());
+		CREATE MATERIALIZED VIEW refreshed AS SELECT count(*) FROM outbox;
+		SELECT pg_create_logical_replication_slot('consumer', 'pgoutput');`})
+	names := []string{"setting:TimeZone", "xid8:public.outbox.writer", "slot:consumer", "materialized_view:public.outdated"}
+	requireEveryName := func(output string) {
+		for _, name := range names {
+			require.Contains(t, output, name)
+		}
+	}
+	requireEveryName(cluster.MustRun("check").Stdout)
+	cluster.MustRun("start")
+	cluster.RequireMatch()
+	harness.WaitUntil(t, "only the conditions that need an acceptance remain", func() bool {
+		var dryRun struct{ Blockers []string }
+		cluster.Run("cutover", "--to", "cloud-a", "--dry-run", "--json").RequireExit(t, harness.ExitRefused).DecodeJSON(t, &dryRun)
+		return len(dryRun.Blockers) == len(names) && strings.Count(strings.Join(dryRun.Blockers, ""), "lagproof accept") == len(names)
+	})
+	requireEveryName(cluster.Run("cutover", "--to", "cloud-a", "--timeout", "0s").RequireExit(t, harness.ExitRefused).Stderr)
+	requireEveryName(strings.Join(cluster.GetStatus().Blockers, "\n"))
+	cluster.Run("accept", "setting:Misspelled").RequireExit(t, harness.ExitUsage)
+	cluster.MustRun(append([]string{"accept"}, names...)...)
+	requireEveryName(cluster.MustRun("audit", "--json").Stdout)
+
+	var outcome struct{ Timings map[string]any }
+	cluster.MustRun("cutover", "--to", "cloud-a", "--max-pause", "30s", "--json").DecodeJSON(t, &outcome)
+	require.Contains(t, outcome.Timings, "match_versions")
+	require.NotContains(t, outcome.Timings, "match_recheck", "nothing changed, so the pause must not repeat the check")
+
+	reportPath := filepath.Join(t.TempDir(), "cutover.html")
+	cluster.MustRun("report", "--cutover", "--output", reportPath)
+	var signed report.Report
+	cluster.MustRun("report", "check", reportPath, "--json").DecodeJSON(t, &signed)
+	require.Len(t, signed.Unproved, len(names))
+	require.Len(t, signed.Acceptances, len(names))
+	require.NotEmpty(t, signed.LagproofVersion)
+	require.Len(t, signed.Servers, 2)
+	for _, server := range signed.Servers {
+		require.Equal(t, pgtest.QueryValue[string](t, cluster.GetDSN(0, server.Site), "SELECT system_identifier::text FROM pg_control_system()"), server.SystemIdentifier)
+	}
+
+	cluster.MustRun("accept", "--revoke", names[0])
+	waitForDryRunRefusal(t, cluster, "onprem", names[0])
+	cluster.MustRun("accept", names[0])
+	cluster.CutOver("onprem")
+}
+
+func waitForDryRunRefusal(t *testing.T, cluster *harness.Cluster, site, expectedText string) {
+	t.Helper()
+	harness.WaitUntil(t, "the dry run is refused with "+expectedText, func() bool {
+		result := cluster.Run("cutover", "--to", site, "--dry-run")
+		return result.ExitStatus == harness.ExitRefused && strings.Contains(result.Stderr, expectedText)
+	})
+}
+
+// An open transaction of a gateway keeps the attempt in its hold, which follows every check before the pause.
+func TestChangeDuringTheHoldIsMovedOrAbortsTheAttempt(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartVerified(t, harness.Options{InitSQL: "CREATE TABLE item (id serial PRIMARY KEY); CREATE ROLE clerk; CREATE ROLE billing ROLE clerk"})
+	fixture := &cutoverFixture{Cluster: cluster, t: t}
+	sourceDSN := harness.AddEpochOption(cluster.GetDSN(0, "onprem"), 1)
+	cutOverAround := func(dsn, sql string) harness.Result {
+		cluster.MustRun("cutover", "--to", "cloud-a", "--dry-run", "--timeout", harness.Timeout.String())
+		endTransaction := fixture.beginTransaction(cluster.GetGatewayDSN(0), "SELECT 1")
+		results := make(chan harness.Result, 1)
+		holdCount := strings.Count(cluster.ReadLog("onprem-coordinator"), "cutover pause begins")
+		go func() { results <- cluster.Run("cutover", "--to", "cloud-a", "--max-pause", "1h", "--timeout", "0s") }()
+		harness.WaitUntil(t, "the attempt holds the gateways", func() bool {
+			require.Empty(t, results)
+			return strings.Count(cluster.ReadLog("onprem-coordinator"), "cutover pause begins") > holdCount
+		})
+		pgtest.Exec(t, dsn, sql)
+		endTransaction()
+		return <-results
+	}
+	targetDSN := cluster.GetDSN(0, "cloud-a")
+	for _, change := range []struct{ dsn, sql, expectedText, undoSQL string }{
+		{sourceDSN, "SELECT lo_create(7)", "holds large objects", "SELECT lo_unlink(7)"},
+		{sourceDSN, "CREATE UNLOGGED TABLE staging ()", "public.staging", "DROP TABLE staging"},
+		{sourceDSN, "SELECT pg_create_logical_replication_slot('late', 'pgoutput')", "slot:late", "SELECT pg_drop_replication_slot('late')"},
+		{
+			targetDSN, "SET lagproof.bypass_fence = on; ALTER TABLE item ADD CONSTRAINT stricter CHECK (id > 5)", "stricter",
+			"SET lagproof.bypass_fence = on; ALTER TABLE item DROP CONSTRAINT stricter",
+		},
+	} {
+		stderr := cutOverAround(change.dsn, change.sql).RequireExit(t, harness.ExitRefused).Stderr
+		require.Contains(t, stderr, "changed during the attempt")
+		require.Contains(t, stderr, change.expectedText)
+		pgtest.Exec(t, change.dsn, change.undoSQL)
+	}
+	cutOverAround(sourceDSN, "CREATE ROLE depot LOGIN; REVOKE billing FROM clerk; CREATE TABLE added (id int PRIMARY KEY)").RequireExit(t, harness.ExitSuccess)
+	require.True(t, pgtest.QueryValue[bool](t, targetDSN,
+		"SELECT to_regrole('depot') IS NOT NULL AND NOT pg_has_role('clerk', 'billing', 'member') AND to_regclass('added') IS NOT NULL"))
+}
+
+func TestDryRunNamesEachBackendThatWouldAbortTheAttempt(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartVerified(t, harness.Options{InitSQL: "CREATE TABLE item (id int PRIMARY KEY)"})
+	var expectedTexts []string
+	for dsn, sql := range map[string]string{
+		cluster.GetGatewayDSN(0): "BEGIN READ ONLY",
+		strings.Replace(cluster.GetDSN(0, "onprem"), "/app", "/postgres", 1):  "BEGIN; SELECT pg_current_xact_id()",
+		strings.Replace(cluster.GetDSN(0, "cloud-a"), "/app", "/postgres", 1): "BEGIN; SELECT pg_current_xact_id()",
+	} {
+		connection := pgtest.Connect(t, dsn)
+		defer postgres.Close(connection)
+		_, err := connection.Exec(t.Context(), sql)
+		require.NoError(t, err)
+		var expectedText string
+		require.NoError(t, connection.QueryRow(t.Context(),
+			"SELECT format('backend %s (role %s, database %s)', pg_backend_pid(), session_user, current_database())").Scan(&expectedText))
+		expectedTexts = append(expectedTexts, expectedText)
+	}
+	for _, expectedText := range expectedTexts {
+		waitForDryRunRefusal(t, cluster, "cloud-a", expectedText)
+		harness.WaitUntil(t, "status names "+expectedText, func() bool { return strings.Contains(strings.Join(cluster.GetStatus().Blockers, "\n"), expectedText) })
+	}
+}
