@@ -1,7 +1,6 @@
 package cutover
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -57,33 +56,44 @@ func (e *executor) proveShard(ctx context.Context, shard *shardProgress) error {
 	agents := []config.Node{shard.source, shard.target}
 	var changes []string
 	startTime := time.Now()
-	group, groupContext := errgroup.WithContext(ctx)
+	var group errgroup.Group
 	group.Go(func() error {
-		return waitForFinalMatch(groupContext, e.environment.Client, shard.source, shard.closed.FinalPosition)
+		return waitForFinalMatch(ctx, e.environment.Client, shard.source, shard.closed.FinalPosition)
 	})
 	group.Go(func() error {
-		versions, err := e.readVersions(groupContext, agents)
-		changes = versions.listChanges(e.checkedVersions, agents)
+		versions, err := e.readVersions(ctx, agents)
+		if err == nil {
+			changes = versions.listChanges(e.checkedVersions, agents)
+		}
 		e.timings.addDuration("match_versions", shard.source.Shard, time.Since(startTime))
 		return err
 	})
-	if err := group.Wait(); err != nil || len(changes) == 0 {
+	err := group.Wait()
+	if len(changes) == 0 {
 		return err
 	}
-	startTime = time.Now()
-	// The closed fence is expected, and it has waited for every transaction that matters.
-	result, err := e.checkUntilStable(ctx, agents, []readiness.Kind{readiness.KindFence, readiness.KindTransaction})
-	e.timings.addDuration("match_recheck", shard.source.Shard, time.Since(startTime))
-	switch {
-	case errors.Is(cmp.Or(context.Cause(ctx), err), errPauseLimit):
-		err = fmt.Errorf("a new check did not finish within the maximum pause of %s", e.request.MaxPause)
-	case err == nil && len(result.changes) > 0:
-		changes, err = result.changes, errors.New("it keeps changing")
+	if err == nil {
+		err = e.recheckShard(ctx, agents)
 	}
 	if err != nil {
 		return fmt.Errorf("%s changed during the attempt, and %w", strings.Join(changes, " and "), err)
 	}
 	return nil
+}
+
+// recheckShard evaluates the conditions of a shard's source and target after they have matched behind the closed fence.
+func (e *executor) recheckShard(ctx context.Context, agents []config.Node) error {
+	startTime := time.Now()
+	// The closed fence is expected, and it has waited for every transaction that matters.
+	result, err := e.checkUntilStable(ctx, agents, []readiness.Kind{readiness.KindFence, readiness.KindTransaction})
+	e.timings.addDuration("match_recheck", agents[0].Shard, time.Since(startTime))
+	switch {
+	case errors.Is(context.Cause(ctx), errPauseLimit):
+		return fmt.Errorf("a new check did not finish within the maximum pause of %s", e.request.MaxPause)
+	case err == nil && len(result.changes) > 0:
+		return fmt.Errorf("%s keeps changing", strings.Join(result.changes, " and "))
+	}
+	return err
 }
 
 type checkResult struct {

@@ -25,6 +25,8 @@ var factsSQL string
 type Facts struct {
 	MajorVersion int    `json:"major_version"`
 	Encoding     string `json:"encoding"`
+	// Locale is read only by the command line of protocol 1. Report.Profile has the locale that is compared.
+	Locale string `json:"locale"`
 	// IsInstalled is true if the database has lagproof's objects.
 	IsInstalled    bool `json:"is_installed"`
 	CanCreateRoles bool `json:"can_create_roles"`

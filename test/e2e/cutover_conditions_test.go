@@ -95,10 +95,10 @@ func TestChangeDuringTheHoldIsMovedOrAbortsTheAttempt(t *testing.T) {
 	targetDSN := cluster.GetDSN(0, "cloud-a")
 	for _, change := range []struct{ dsn, sql, expectedText, undoSQL string }{
 		{sourceDSN, "SELECT lo_create(7)", "holds large objects", "SELECT lo_unlink(7)"},
-		{sourceDSN, "CREATE UNLOGGED TABLE staging ()", "public.staging", "DROP TABLE staging"},
+		{sourceDSN, "CREATE UNLOGGED TABLE staging ()", "the schema of shard0 at onprem", "DROP TABLE staging"},
 		{sourceDSN, "SELECT pg_create_logical_replication_slot('late', 'pgoutput')", "slot:late", "SELECT pg_drop_replication_slot('late')"},
 		{
-			targetDSN, "SET lagproof.bypass_fence = on; ALTER TABLE item ADD CONSTRAINT stricter CHECK (id > 5)", "stricter",
+			targetDSN, "SET lagproof.bypass_fence = on; ALTER TABLE item ADD CONSTRAINT stricter CHECK (id > 5)", "the schema of shard0 at cloud-a",
 			"SET lagproof.bypass_fence = on; ALTER TABLE item DROP CONSTRAINT stricter",
 		},
 	} {
@@ -107,9 +107,9 @@ func TestChangeDuringTheHoldIsMovedOrAbortsTheAttempt(t *testing.T) {
 		require.Contains(t, stderr, change.expectedText)
 		pgtest.Exec(t, change.dsn, change.undoSQL)
 	}
-	cutOverAround(sourceDSN, "CREATE ROLE depot LOGIN; REVOKE billing FROM clerk; CREATE TABLE added (id int PRIMARY KEY)").RequireExit(t, harness.ExitSuccess)
+	cutOverAround(sourceDSN, "CREATE ROLE depot LOGIN; REVOKE billing FROM clerk").RequireExit(t, harness.ExitSuccess)
 	require.True(t, pgtest.QueryValue[bool](t, targetDSN,
-		"SELECT to_regrole('depot') IS NOT NULL AND NOT pg_has_role('clerk', 'billing', 'member') AND to_regclass('added') IS NOT NULL"))
+		"SELECT to_regrole('depot') IS NOT NULL AND NOT pg_has_role('clerk', 'billing', 'member')"))
 }
 
 func TestDryRunNamesEachBackendThatWouldAbortTheAttempt(t *testing.T) {

@@ -1,6 +1,7 @@
 SELECT json_build_object(
     'major_version', current_setting('server_version_num')::integer / 10000,
     'encoding', getdatabaseencoding(),
+    'locale', concat_ws(' ', datcollate, nullif(datctype, datcollate), to_jsonb(pg_database) ->> 'daticulocale', to_jsonb(pg_database) ->> 'datlocale'),
     'is_installed', EXISTS (SELECT FROM pg_tables WHERE schemaname = 'lagproof' AND tablename = 'format'),
     'can_create_roles', (SELECT rolsuper OR rolcreaterole FROM pg_roles WHERE rolname = current_user),
     'roles', ARRAY(SELECT rolname FROM pg_roles WHERE rolname !~ '^pg_' ORDER BY 1),
