@@ -1,6 +1,7 @@
 package apply
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"slices"
@@ -31,6 +32,8 @@ type exclusiveTransaction struct {
 	isPositionHidden bool
 	// isInScript is true between a change.MarkerScriptStart and its change.MarkerScriptEnd.
 	isInScript bool
+	// stopEndingBlockers ends Pipeline.endBlockers, and waits for it.
+	stopEndingBlockers func()
 }
 
 // writeExclusively writes the buffered fragments, and commits if they complete their transaction.
@@ -40,6 +43,7 @@ func (p *Pipeline) writeExclusively() error {
 			return err
 		}
 		p.exclusive = &exclusiveTransaction{pipeline: p, session: p.idleSessions[0]}
+		p.exclusive.startEndingBlockers()
 		if err := p.exclusive.session.executeSQL(p.ctx, beginAloneSQL); err != nil {
 			return err
 		}
@@ -54,8 +58,22 @@ func (p *Pipeline) writeExclusively() error {
 	}
 	finished := p.exclusive
 	p.exclusive = nil
+	finished.stopEndingBlockers()
 	p.advanceAppendedRow(p.appendedRow.AppliedPosition)
 	return p.commitTransaction(finished.session, Commit{Row: p.appendedRow, Counts: finished.counts})
+}
+
+func (t *exclusiveTransaction) startEndingBlockers() {
+	ctx, cancel := context.WithCancel(t.pipeline.ctx)
+	stopped, applierPID := make(chan struct{}), t.session.conn.PgConn().PID()
+	t.pipeline.workers.Go(func() {
+		defer close(stopped)
+		t.pipeline.endBlockers(ctx, applierPID)
+	})
+	t.stopEndingBlockers = func() {
+		cancel()
+		<-stopped
+	}
 }
 
 func (t *exclusiveTransaction) writeFragment(fragment *change.Transaction) (err error) {

@@ -44,6 +44,8 @@ type Options struct {
 	PartialCopy PartialCopy
 	// OnCommit, if set, is called in log order after each durable commit. It must not call the Pipeline.
 	OnCommit func(Commit)
+	// OnBlocked, if set, is called each second while another session's lock delays a schema change.
+	OnBlocked func(message string)
 }
 
 // PartialCopy adapts a Pipeline to tables in which rows are missing or ahead of the log.

@@ -1,5 +1,7 @@
 package config
 
+import "time"
+
 // Apply configures the appliers.
 type Apply struct {
 	// BatchSize is the number of row changes at which a batch accepts no further transaction.
@@ -8,8 +10,10 @@ type Apply struct {
 	BatchBytes ByteSize `yaml:"batch_bytes" validate:"positive"`
 	// Connections is the number of batches that one applier writes concurrently. They commit in log order.
 	Connections int `yaml:"connections" validate:"positive"`
+	// MaxLockWait is how long a schema change waits for the readers of a replica before their transactions are ended.
+	MaxLockWait time.Duration `yaml:"max_lock_wait" validate:"positive"`
 }
 
 func newDefaultApply() Apply {
-	return Apply{BatchSize: 10000, BatchBytes: 4 << 20, Connections: 8}
+	return Apply{BatchSize: 10000, BatchBytes: 4 << 20, Connections: 8, MaxLockWait: 30 * time.Second}
 }

@@ -111,6 +111,7 @@ func (s *Service) applyLog(ctx context.Context, start control.PositionRow) error
 			})
 		}
 	}}
+	options.OnBlocked = func(message string) { s.status.Update(func(status *Status) { status.LastError = message }) }
 	return apply.Run(ctx, options, func(ctx context.Context, pipeline *apply.Pipeline) error {
 		isInsideTransaction := false
 		var filter primaryRepairFilter
