@@ -131,7 +131,7 @@ func Open(directory string, secret []byte, logger *slog.Logger) (*Index, error) 
 		return nil, fmt.Errorf("open the digest index: %w", err)
 	}
 	index := &Index{
-		store: store, secret: secret, instanceID: rand.Uint64(),
+		store: store, secret: bindDigestVersion(secret), instanceID: rand.Uint64(),
 		catalogSignal: make(chan struct{}, 1), scrubSignal: make(chan struct{}, 1), damageSignal: make(chan struct{}, 1),
 		tables: map[TableID]*table{}, tablesByName: map[change.TableName]*table{}, tablesByOID: map[uint32]*table{},
 		bindings: map[*change.Relation]tableBinding{}, damagedKeys: map[change.TableName][]change.Tuple{},
@@ -155,7 +155,7 @@ func (x *Index) loadState(logger *slog.Logger) error {
 		return fmt.Errorf("%w: format version is %d, expected %d", ErrCorrupt, x.state.Version, formatVersion)
 	}
 	if x.state.SecretDigest != secretDigest {
-		return fmt.Errorf("%w: it was built with the secret of another migration", ErrCorrupt)
+		return fmt.Errorf("%w: it was built with another digest version, or with the secret of another migration", ErrCorrupt)
 	}
 	x.durable.Update(func(durable *state) { *durable = x.state })
 	x.checkpoints.Update(func(list *checkpointList) {

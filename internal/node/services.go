@@ -112,6 +112,7 @@ func (s *serviceSet) addAgent() {
 	}
 
 	s.reporters = append(s.reporters, func(report *status.Report) {
+		report.Versions.Schema = schemaService.GetSchemaVersion()
 		report.Agent = &status.AgentReport{
 			Schema: schemaService.GetStatus(), Replica: replicaService.GetStatus(), Hasher: hasherService.GetStatus(),
 			Scrub: scrubService.GetStatus(), Verify: verifyService.GetStatus(), Repair: repairService.GetStatus(), Cutover: participant.GetStatus(),
@@ -129,6 +130,7 @@ func (s *serviceSet) getReport(_ context.Context, request status.Request) (repor
 	if state, _ := s.environment.Topology.Get(); state.Revision > request.Revision {
 		report.State = &state
 	}
+	report.Versions = status.GetOwnVersions()
 	for _, fillReport := range s.reporters {
 		fillReport(&report)
 	}

@@ -1,0 +1,222 @@
+package e2e
+
+import (
+	"fmt"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"lagproof.dev/lagproof/internal/config"
+	"lagproof.dev/lagproof/internal/pgtest"
+	"lagproof.dev/lagproof/internal/version"
+	"lagproof.dev/lagproof/test/harness"
+)
+
+// upgradeFixture is a migration under load that the released binary started.
+type upgradeFixture struct {
+	*harness.Cluster
+	t    *testing.T
+	load *harness.Load
+	// newBinary computes digests of newDigestVersion.
+	newBinary        string
+	newDigestVersion int
+	upgradedNodes    []string
+	reportPaths      []string
+	// rowVersions is the result of readRowVersions before the upgrade.
+	rowVersions map[string]string
+}
+
+func TestUpgradeFromTheReleaseWithThePrimaryFirst(t *testing.T) {
+	t.Parallel()
+	var expectedSchema string
+	t.Run("fresh installation", func(t *testing.T) {
+		expectedSchema = dumpInstalledObjects(t, harness.StartVerified(t, harness.Options{}), "onprem")
+	})
+	f := startUpgradeFixture(t, harness.GetBinaryPath(), version.Digest)
+	for _, agent := range listAgents() {
+		f.upgradeAgent(agent)
+	}
+	f.RequireMatch()
+	for _, site := range harness.Sites {
+		require.Equal(t, expectedSchema, dumpInstalledObjects(t, f.Cluster, site), site)
+	}
+	require.Contains(t, f.Run("cutover", "--to", "cloud-a", "--dry-run").RequireExit(t, harness.ExitRefused).String(), "protocol version 1")
+	f.upgradeNodes(f.listOldNodes()...)
+	f.cutOverAndVerify()
+}
+
+func TestUpgradeFromTheReleaseToAnotherDigestWithTheAgentsLast(t *testing.T) {
+	t.Parallel()
+	newBinary, err := harness.BuildBinary(t.Context(), t.TempDir(), harness.SourceEdit{
+		File: "internal/version/version.go", Old: fmt.Sprint("Digest = ", version.Digest), New: fmt.Sprint("Digest = ", version.Digest+1),
+	})
+	require.NoError(t, err)
+	f := startUpgradeFixture(t, newBinary, version.Digest+1)
+	f.upgradeNodes(slices.DeleteFunc(f.listOldNodes(), func(name string) bool { return slices.Contains(listAgents(), name) })...)
+	f.RequireMatch()
+
+	// First the verifier is the released binary, and then the replica.
+	f.upgradeAgent("cloud-a-0")
+	f.waitForPendingReason(fmt.Sprintf("cloud-a: its digest version %d cannot be compared with the primary's version 1", f.newDigestVersion))
+	f.upgradeNodes("onprem-0")
+	f.waitForPendingReason(fmt.Sprintf("cloud-b: its digest version 1 cannot be compared with the primary's version %d", f.newDigestVersion))
+	f.upgradeNodes(f.listOldNodes()...)
+	f.RequireMatch()
+	f.InjectFault("restart", "cloud-b-0")
+	f.cutOverAndVerify()
+}
+
+func TestCopyAndRepairContinueBetweenAgentsOfTwoReleases(t *testing.T) {
+	t.Parallel()
+	for _, upgradedAgent := range []string{"onprem-0", "cloud-a-0"} {
+		t.Run(upgradedAgent, func(t *testing.T) {
+			t.Parallel()
+			releasedBinary := harness.BuildReleasedBinary(t)
+			cluster := harness.Start(t, harness.Options{Arguments: []string{"--node-binary", releasedBinary}, InitSQL: `
+				CREATE TABLE bill (id int PRIMARY KEY, note text);
+				INSERT INTO bill SELECT id, repeat(md5(id::text), 4) FROM generate_series(1, 100000) AS id;
+				CREATE TABLE tag AS SELECT id % 10 AS id FROM generate_series(1, 100) AS id;`})
+			cluster.OperatorBinary = releasedBinary
+			cluster.MustRun("throttle", "--copy", "100KB")
+			cluster.MustRun("start")
+			harness.WaitUntil(t, "cloud-a is copying rows", func() bool {
+				return pgtest.QueryValue[bool](t, cluster.GetDSN(0, "cloud-a"), "SELECT to_regclass('lagproof.copy_chunk') IS NOT NULL")
+			})
+			cluster.InjectFault("restart", upgradedAgent, "--binary", harness.GetBinaryPath())
+			cluster.OperatorBinary = ""
+			cluster.MustRun("throttle", "--copy", "0")
+			cluster.RequireMatch()
+
+			for index, site := range []string{"cloud-a", "cloud-b"} {
+				cluster.WriteBypassingFence(0, site, fmt.Sprintf("UPDATE bill SET note = '' WHERE id = 1 + %[1]d; INSERT INTO tag VALUES (%[1]d)", index))
+			}
+			cluster.WaitForMatch()
+			cluster.RequireIdenticalCopies()
+			require.Len(t, cluster.ListMismatches(), 4)
+		})
+	}
+}
+
+// dumpInstalledObjects returns the definitions and privileges of schema lagproof, and its event triggers.
+func dumpInstalledObjects(t *testing.T, cluster *harness.Cluster, site string) string {
+	dsn := cluster.GetDSN(0, site)
+	dump := harness.RunProgram(t.Context(), harness.FindPostgresProgram(t, "pg_dump"), "--schema-only", "--schema=lagproof", "--dbname", dsn)
+	return regexp.MustCompile(`(?m)^\\(un)?restrict .*`).ReplaceAllString(dump.RequireExit(t, 0).Stdout, "") + pgtest.QueryValue[string](t, dsn,
+		"SELECT string_agg(concat_ws(' ', evtname, evtevent, evttags, evtenabled, evtfoid::regproc), ', ' ORDER BY evtname) FROM pg_event_trigger")
+}
+
+func listAgents() (names []string) {
+	for _, site := range harness.Sites {
+		names = append(names, site+"-0")
+	}
+	return names
+}
+
+func startUpgradeFixture(t *testing.T, newBinary string, newDigestVersion int) *upgradeFixture {
+	releasedBinary := harness.BuildReleasedBinary(t)
+	cluster := harness.Start(t, harness.Options{Arguments: []string{"--node-binary", releasedBinary}})
+	f := &upgradeFixture{Cluster: cluster, t: t, newBinary: newBinary, newDigestVersion: newDigestVersion}
+	pgtest.Exec(t, f.GetDSN(0, "onprem"), `
+		CREATE TABLE unchanged (id int PRIMARY KEY, doubled int GENERATED ALWAYS AS (2 * id) STORED);
+		INSERT INTO unchanged SELECT generate_series(1, 1000);
+		CREATE TABLE keyless AS SELECT id % 10 AS id FROM generate_series(1, 100) AS id`)
+	f.OperatorBinary = releasedBinary
+	f.MustRun("start")
+	f.RequireMatch()
+	f.load, f.rowVersions = f.StartLoad(100), f.readRowVersions()
+	for _, name := range []string{"report.json", "report.html"} {
+		path := filepath.Join(t.TempDir(), name)
+		f.MustRun("report", "--output", path)
+		f.reportPaths = append(f.reportPaths, path)
+	}
+	f.OperatorBinary = newBinary
+	return f
+}
+
+// readRowVersions returns, by site, a text that changes if a row that the application does not write is copied or repaired.
+func (f *upgradeFixture) readRowVersions() map[string]string {
+	versions := map[string]string{}
+	for _, site := range harness.Sites {
+		versions[site] = pgtest.QueryValue[string](f.t, f.GetDSN(0, site), `SELECT md5(string_agg(version, ',' ORDER BY version)) FROM (
+			SELECT concat(tableoid, ctid, xmin) FROM unchanged UNION ALL SELECT concat(tableoid, ctid, xmin) FROM keyless) AS versions (version)`)
+	}
+	return versions
+}
+
+func (f *upgradeFixture) listOldNodes() (names []string) {
+	configuration, err := config.Load(f.ConfigPath)
+	require.NoError(f.t, err)
+	for _, node := range configuration.Nodes {
+		if !slices.Contains(f.upgradedNodes, node.Name) {
+			names = append(names, node.Name)
+		}
+	}
+	return names
+}
+
+func (f *upgradeFixture) upgradeNodes(names ...string) {
+	for _, name := range names {
+		f.InjectFault("restart", name, "--binary", f.newBinary)
+		f.upgradedNodes = append(f.upgradedNodes, name)
+		f.load.WaitForCommits(20)
+	}
+}
+
+// upgradeAgent runs DDL while the agent upgrades its schema, and afterwards.
+func (f *upgradeFixture) upgradeAgent(name string) {
+	f.InjectFault("restart", name, "--binary", f.newBinary)
+	f.upgradedNodes = append(f.upgradedNodes, name)
+	f.changeSchema()
+	harness.WaitUntil(f.t, name+" has upgraded its schema", func() bool { return f.GetStatus().GetNode(name).Versions.Schema > 1 })
+	f.changeSchema()
+}
+
+// changeSchema runs statements that each need the event triggers.
+func (f *upgradeFixture) changeSchema() {
+	table := pgtest.QueryValue[string](f.t, f.GetGatewayDSN(0), "SELECT 'added_' || txid_current()")
+	for _, statement := range []string{
+		"CREATE TABLE %s AS SELECT generate_series(1, 5) AS id",
+		"ALTER TABLE %s ADD PRIMARY KEY (id)",
+		"ALTER TABLE %s ADD COLUMN noise float8 DEFAULT random()",
+		"INSERT INTO %s VALUES (6)",
+	} {
+		pgtest.Exec(f.t, f.GetGatewayDSN(0), fmt.Sprintf(statement, table))
+	}
+}
+
+func (f *upgradeFixture) waitForPendingReason(expectedReason string) {
+	harness.WaitUntil(f.t, "status reports "+expectedReason, func() bool {
+		return strings.Contains(f.MustRun("status", "--json").Stdout, expectedReason)
+	})
+	f.Run("verify", "--timeout", "2s").RequireExit(f.t, harness.ExitRefused)
+}
+
+func (f *upgradeFixture) cutOverAndVerify() {
+	t := f.t
+	f.MustRun("start")
+	f.RequireMatch()
+	for _, node := range f.GetStatus().Nodes {
+		require.Equal(t, []int{version.Protocol, f.newDigestVersion}, []int{node.Versions.Protocol, node.Versions.Digest}, node.Name)
+	}
+	f.CutOver("cloud-a")
+	f.load.WaitForCommits(20)
+	f.CutOver("onprem")
+	f.load.WaitForCommits(20)
+	f.load.StopAndVerify()
+
+	require.Empty(t, f.ListMismatches())
+	require.NotContains(t, f.MustRun("audit", "--json").Stdout, "repair")
+	require.Equal(t, f.rowVersions, f.readRowVersions())
+	expectedRebuildCount := min(1, f.newDigestVersion-1)
+	for _, agent := range listAgents() {
+		require.Equal(t, expectedRebuildCount, strings.Count(f.ReadLog(agent), "deleting the digest index"), agent)
+		require.Equal(t, 1, strings.Count(f.ReadLog(agent), "upgraded schema lagproof"), agent)
+	}
+	for _, path := range f.reportPaths {
+		f.MustRun("report", "check", path)
+	}
+}
