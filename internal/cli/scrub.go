@@ -7,10 +7,12 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
 	"github.com/dustin/go-humanize"
+	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
@@ -32,6 +34,8 @@ func init() { registerCommand(newScrubCommand) }
 type scrubResult struct {
 	HasDamage bool        `json:"has_damage"`
 	Copies    []copyScrub `json:"copies"`
+
+	hasDamagedRows bool
 }
 
 type copyScrub struct {
@@ -46,7 +50,8 @@ func newScrubCommand(options *globalOptions) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "scrub",
 		Short: "Read every copy back from storage now, and wait for it",
-		Long: "Read every copy back from storage now, and wait for it. Damaged rows are reported as mismatches.\n" +
+		Long: "Read every copy back from storage now, and wait for it: its rows, its indexes and its standbys.\n" +
+			"Damaged rows are reported as mismatches. A damaged index of a replica is rebuilt.\n" +
 			"Exit status: 0 no damage; 1 damage was found; 3 not complete before --timeout.",
 		Args: cobra.NoArgs,
 	}
@@ -61,11 +66,12 @@ func newScrubCommand(options *globalOptions) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			copies, err := runScrub(ctx, command, session, agents, table)
+			copies, err := runScrubRequest(ctx, command, session, agents, scrub.Request{Table: table, IsComplete: true})
 			if err != nil {
 				return err
 			}
-			result := scrubResult{Copies: copies, HasDamage: confirmDamage(ctx, command, session, copies)}
+			result := scrubResult{Copies: copies, hasDamagedRows: confirmDamage(ctx, command, session, copies)}
+			result.HasDamage = result.hasDamagedRows || slices.ContainsFunc(copies, copyScrub.hasOtherDamage)
 			return cmp.Or(options.printResult(command, result, result.printText), result.getError())
 		})
 	}
@@ -89,10 +95,15 @@ func selectScrubAgents(ctx context.Context, session *session, shard, site string
 	return agents, nil
 }
 
-// runScrub reads table, or every table if it is empty, on each of agents. If ctx ends first, the
+// runScrub reads the rows of table, or of every table if it is empty, on each of agents. If ctx ends first, the
 // unfinished copies are not IsDone.
 func runScrub(ctx context.Context, command *cobra.Command, session *session, agents []config.Node, table string) ([]copyScrub, error) {
-	copies, request := make([]copyScrub, len(agents)), scrub.Request{ID: rand.Text(), Table: table}
+	return runScrubRequest(ctx, command, session, agents, scrub.Request{Table: table})
+}
+
+func runScrubRequest(ctx context.Context, command *cobra.Command, session *session, agents []config.Node, request scrub.Request) ([]copyScrub, error) {
+	copies := make([]copyScrub, len(agents))
+	request.ID = rand.Text()
 	progress := newProgressDisplay(command.ErrOrStderr())
 	defer progress.close()
 	var mutex sync.Mutex
@@ -169,22 +180,62 @@ func (r scrubResult) printText(output io.Writer) {
 			outcome = "not complete: " + cmp.Or(scrubbed.Error, formatByteProgress(scrubbed.ReadBytes, scrubbed.TotalBytes))
 		}
 		switch {
-		case len(scrubbed.Damage) > 0 && r.HasDamage:
+		case len(scrubbed.Damage) > 0 && r.hasDamagedRows:
 			for _, damage := range scrubbed.Damage {
 				fmt.Fprintf(output, "%s\t%s\tDAMAGED: %s has %d damaged rows and %d unreadable pages; %s\n",
 					scrubbed.Shard, scrubbed.Site, damage.Table, max(damage.NewRowCount, damage.KnownRowCount), damage.UnreadablePageCount, outcome)
 			}
-		case scrubbed.IsDone:
+		case scrubbed.IsDone && !scrubbed.hasOtherDamage():
 			fmt.Fprintf(output, "%s\t%s\tno damage found; %s\n", scrubbed.Shard, scrubbed.Site, outcome)
 		default:
 			fmt.Fprintf(output, "%s\t%s\t%s\n", scrubbed.Shard, scrubbed.Site, outcome)
 		}
+		for _, finding := range scrubbed.describeFindings() {
+			fmt.Fprintf(output, "%s\t%s\t%s\n", scrubbed.Shard, scrubbed.Site, finding)
+		}
 	}
 }
 
+// hasOtherDamage reports whether an index or a standby is damaged.
+func (c copyScrub) hasOtherDamage() bool {
+	return slices.ContainsFunc(c.Indexes, func(index scrub.IndexFinding) bool { return index.IsDamaged }) ||
+		slices.ContainsFunc(c.Standbys, func(standby scrub.StandbyStatus) bool { return len(standby.Damage) > 0 })
+}
+
+// describeFindings returns a line for each index or standby that is not known to be intact.
+func (c copyScrub) describeFindings() (lines []string) {
+	var unchecked []scrub.IndexFinding
+	for _, index := range c.Indexes {
+		switch {
+		case index.IsRebuilt:
+			lines = append(lines, fmt.Sprintf("DAMAGED: index %s, which has been rebuilt", index.Name))
+		case index.IsDamaged:
+			lines = append(lines, fmt.Sprintf("DAMAGED: index %s, which is not rebuilt: %s; see lagproof status", index.Name, index.Reason))
+		default:
+			unchecked = append(unchecked, index)
+		}
+	}
+	if len(unchecked) > 0 {
+		lines = append(lines, fmt.Sprintf("%s not checked, such as %s: %s",
+			english.Plural(len(unchecked), "index", "indexes"), unchecked[0].Name, unchecked[0].Reason))
+	}
+	for _, standby := range c.Standbys {
+		for _, sentence := range standby.DescribeDamage() {
+			lines = append(lines, "DAMAGED: "+sentence)
+		}
+		if standby.Error != "" {
+			lines = append(lines, fmt.Sprintf("standby %s was not read: %s", standby.Address, strings.Join(strings.Fields(standby.Error), " ")))
+		}
+	}
+	return lines
+}
+
 func (r scrubResult) getError() error {
-	if r.HasDamage {
+	if r.hasDamagedRows {
 		return exitErrorf(exitMismatch, "stored rows are damaged; 'lagproof mismatches' lists their keys")
+	}
+	if r.HasDamage {
+		return exitErrorf(exitMismatch, "an index or a standby was found damaged")
 	}
 	if slices.ContainsFunc(r.Copies, func(scrubbed copyScrub) bool { return !scrubbed.IsDone }) {
 		return exitErrorf(exitRefused, "the scrub is not complete; it continues in the background")

@@ -9,7 +9,7 @@ type Scrub struct {
 	// Interval is the shortest time between the starts of two continuous passes of a table.
 	Interval time.Duration `yaml:"interval" validate:"positive"`
 	// Rate limits the bytes per second that the continuous scrub reads from each copy. Zero selects
-	// the rate at which a pass takes a third of max_age, or 2 MiB/s if that is higher.
+	// the rate that pacing allows, for at most a quarter of the time.
 	Rate ByteSize `yaml:"rate"`
 	// ForegroundRate limits the bytes per second of an index build and of the scrub command. Zero is unlimited.
 	ForegroundRate ByteSize `yaml:"foreground_rate"`

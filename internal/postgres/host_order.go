@@ -54,8 +54,8 @@ func (h *hostHistory) sortHosts(config *pgconn.Config) {
 		}
 		return latest
 	}
-	hosts := append([]*pgconn.FallbackConfig{{Host: config.Host, Port: config.Port, TLSConfig: config.TLSConfig}}, config.Fallbacks...)
+	hosts := listHosts(config)
 	// With sslmode=prefer a host has two entries, whose order must not change.
 	slices.SortStableFunc(hosts, func(a, b *pgconn.FallbackConfig) int { return getPrimaryTime(b).Compare(getPrimaryTime(a)) })
-	config.Host, config.Port, config.TLSConfig, config.Fallbacks = hosts[0].Host, hosts[0].Port, hosts[0].TLSConfig, hosts[1:]
+	setHosts(config, hosts)
 }

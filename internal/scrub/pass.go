@@ -14,7 +14,6 @@ import (
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/digestindex"
 	"lagproof.dev/lagproof/internal/postgres"
-	"lagproof.dev/lagproof/internal/topology"
 )
 
 // Chunk sizes include TOAST. A background chunk is small, because its merge delays the feed.
@@ -25,8 +24,6 @@ const (
 	chunkRowCount = 20_000
 	// initialRowsPerPage is that of a table of a few numbers.
 	initialRowsPerPage = 128
-	// minChunkCost is the least that a chunk counts against the rate, for its queries and its barrier.
-	minChunkCost = 128 << 10
 )
 
 var errUnreadablePages = errors.New("unreadable pages prevent its first complete scrub; the PostgreSQL log names them")
@@ -41,7 +38,8 @@ type tableScrubber struct {
 	rowsPerPage atomic.Int64
 }
 
-// runPass completes the table's current pass, or a new one if that has ended or precedes requiredPass.
+// runPass completes the table's current pass, or a new one if that has ended, or precedes requiredPass
+// or the start of the server.
 func (s *tableScrubber) runPass(ctx context.Context, requiredPass uint32) error {
 	readTable := s.readKeylessTable
 	if !s.table.IsKeyless() {
@@ -66,7 +64,9 @@ func (s *tableScrubber) runPass(ctx context.Context, requiredPass uint32) error 
 
 func (s *tableScrubber) readKeyedTable(ctx context.Context, requiredPass uint32) (err error) {
 	pass := s.table.Pass
-	if pass.Stage == digestindex.StageEnded || s.table.IsBuilt && pass.Number < requiredPass {
+	server, _ := s.service.server.Get()
+	isOutdated := pass.Number < requiredPass || server.Identity != "" && !server.isCoveredBy(pass.StartedAt)
+	if pass.Stage == digestindex.StageEnded || s.table.IsBuilt && isOutdated {
 		pass.Stage, err = digestindex.StageStarted, s.index.BeginPass(s.table.ID)
 	}
 	if err == nil && pass.Stage == digestindex.StageStarted {
@@ -98,7 +98,7 @@ func (s *tableScrubber) readPendingPages(ctx context.Context, pass digestindex.P
 		group.SetLimit(chunksPerWorker)
 	}
 	for pages, byteCount := range s.splitPages(pass) {
-		if s.waitForRate(groupContext, byteCount) != nil || s.chunkSlots.Acquire(groupContext, 1) != nil {
+		if s.waitForRate(groupContext, byteCount, s.isBackground) != nil || s.chunkSlots.Acquire(groupContext, 1) != nil {
 			break
 		}
 		group.Go(func() error {
@@ -127,24 +127,6 @@ func (s *tableScrubber) splitPages(pass digestindex.Pass) iter.Seq2[digestindex.
 			}
 		}
 	}
-}
-
-// waitForRate also suspends the continuous scrub during a cutover attempt.
-func (s *tableScrubber) waitForRate(ctx context.Context, byteCount int64) error {
-	cost := int(max(byteCount, minChunkCost))
-	if !s.isBackground {
-		return cmp.Or(s.foregroundLimiter.WaitForBytes(ctx, cost), s.service.governor.WaitForBytes(ctx, cost))
-	}
-	err := s.backgroundLimiter.WaitForBytes(ctx, cost)
-	// The governor would permit a lower rate anyway, and would sample the server for as long as the scrub runs.
-	if err == nil && s.backgroundLimiter.GetRate() > int64(s.service.env.Config.Pacing.MinRate) {
-		err = s.service.governor.WaitForBytes(ctx, cost)
-	}
-	if err != nil {
-		return err
-	}
-	_, err = topology.WaitUntil(ctx, s.service.env.Topology, func(state topology.State) bool { return !state.IsPreparing(state.Cutover.Attempt) })
-	return err
 }
 
 func (s *tableScrubber) readPages(ctx context.Context, pages digestindex.PageRange) error {
@@ -180,7 +162,7 @@ func (s *tableScrubber) readKeys(ctx context.Context, keys []change.Tuple) error
 // rate beforehand, to keep that snapshot short.
 func (s *tableScrubber) readKeylessTable(ctx context.Context) error {
 	if s.isBackground {
-		if err := s.waitForRate(ctx, s.table.Pass.SizeBytes); err != nil {
+		if err := s.waitForRate(ctx, s.table.Pass.SizeBytes, true); err != nil {
 			return err
 		}
 	}

@@ -29,6 +29,8 @@ type Request struct {
 	ID string `json:"id"`
 	// Table, if not empty, limits the request to one table, named as change.TableName.String prints it.
 	Table string `json:"table,omitempty"`
+	// IsComplete includes the PostgreSQL indexes and the standbys.
+	IsComplete bool `json:"is_complete,omitempty"`
 }
 
 // Progress is the state of a Request on one copy.
@@ -39,6 +41,9 @@ type Progress struct {
 	RowCount   int64 `json:"row_count"`
 	// Damage is in table order.
 	Damage []TableDamage `json:"damage"`
+	// Indexes lists those that are damaged or were not checked.
+	Indexes  []IndexFinding  `json:"indexes,omitempty"`
+	Standbys []StandbyStatus `json:"standbys,omitempty"`
 }
 
 // TableDamage is what the passes of a Request found in one table.
@@ -55,10 +60,10 @@ type TableDamage struct {
 type request struct {
 	Request
 	// requiredPasses has the number of the pass that each table has yet to end.
-	requiredPasses     map[digestindex.TableID]uint32
-	initialCorrections map[digestindex.TableID]int64
-	progress           Progress
-	lastCallTime       time.Time
+	requiredPasses          map[digestindex.TableID]uint32
+	initialCorrections      map[digestindex.TableID]int64
+	progress                Progress
+	startTime, lastCallTime time.Time
 }
 
 // ScrubTable runs a new pass of table on this copy and waits for its end. A table that is not migrated needs none.
@@ -107,8 +112,12 @@ func (s *Service) handleRequest(ctx context.Context, received Request) (Progress
 	return progress, nil
 }
 
+func (r Request) excludesName(table change.TableName) bool {
+	return r.Table != "" && r.Table != table.String()
+}
+
 func (r Request) excludesTable(table digestindex.Table) bool {
-	return r.Table != "" && r.Table != table.Catalog.Name.String()
+	return r.excludesName(table.Catalog.Name)
 }
 
 func (s *scheduler) addRequest(received Request) error {
@@ -120,7 +129,10 @@ func (s *scheduler) addRequest(received Request) error {
 	} else if received.Table != "" && len(tables) == 0 {
 		return rpc.Errorf(rpc.CodeInvalid, "%s is not a migrated table; name a table or leaf partition as schema.table", received.Table)
 	}
-	added := &request{Request: received, requiredPasses: map[digestindex.TableID]uint32{}, initialCorrections: map[digestindex.TableID]int64{}, lastCallTime: time.Now()}
+	added := &request{
+		Request: received, startTime: time.Now(), lastCallTime: time.Now(),
+		requiredPasses: map[digestindex.TableID]uint32{}, initialCorrections: map[digestindex.TableID]int64{},
+	}
 	for _, table := range tables {
 		added.requiredPasses[table.ID], added.initialCorrections[table.ID] = table.Pass.Number+1, table.CorrectionCount
 	}
@@ -154,8 +166,43 @@ func (s *scheduler) updateRequestsLocked(tables []digestindex.Table, hasCurrentC
 			delete(s.requests, id)
 		} else if !updated.progress.IsDone {
 			updated.update(tables, hasCurrentCatalog)
+			s.addFindings(updated, tables)
 		}
 	}
+}
+
+// addFindings extends the progress of a complete request to the indexes and the standbys.
+func (s *scheduler) addFindings(updated *request, tables []digestindex.Table) {
+	if !updated.IsComplete {
+		return
+	}
+	progress := &updated.progress
+	var areIndexesDone bool
+	progress.Indexes, areIndexesDone = s.indexChecker.listFindings(updated)
+	isWaiting := func(standby *standbyScrubber) bool { return !standby.hasAnswered(updated, tables) }
+	progress.IsDone = progress.IsDone && areIndexesDone && !slices.ContainsFunc(s.standbys, isWaiting)
+	progress.Standbys = s.describeStandbys()
+}
+
+// getRequestTime returns the start of the latest unfinished complete request that includes table, or zero.
+func (s *scheduler) getRequestTime(table change.TableName) time.Time {
+	return s.findRequestTime(func(waiting *request) bool { return !waiting.excludesName(table) })
+}
+
+// getLatestRequestTime is getRequestTime for any table.
+func (s *scheduler) getLatestRequestTime() time.Time {
+	return s.findRequestTime(func(*request) bool { return true })
+}
+
+func (s *scheduler) findRequestTime(isSelected func(*request) bool) (latest time.Time) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, waiting := range s.requests {
+		if waiting.IsComplete && !waiting.progress.IsDone && waiting.startTime.After(latest) && isSelected(waiting) {
+			latest = waiting.startTime
+		}
+	}
+	return latest
 }
 
 func (r *request) update(tables []digestindex.Table, hasCurrentCatalog bool) {

@@ -1,7 +1,6 @@
 package scrub
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -13,15 +12,12 @@ import (
 
 	"lagproof.dev/lagproof/internal/digestindex"
 	"lagproof.dev/lagproof/internal/host"
-	"lagproof.dev/lagproof/internal/throttle"
 )
 
 const (
 	scheduleInterval = time.Second
 	// idleTimeFactor limits schedule, which visits every table, to a small part of the time.
 	idleTimeFactor = 20
-	// minAutomaticRate is the lowest rate, in bytes per second, that a zero scrub.rate selects.
-	minAutomaticRate = 2 << 20
 	// passesPerMaxAge leaves a margin: the evidence of a pass is two passes old just before it is replaced.
 	passesPerMaxAge = 3
 	// chunksPerWorker lets a connection read while earlier chunks wait for their barriers.
@@ -62,8 +58,10 @@ type scheduler struct {
 	service *Service
 	index   *digestindex.Index
 	// chunkSlots bounds the chunks in memory.
-	chunkSlots                           *semaphore.Weighted
-	foregroundLimiter, backgroundLimiter *throttle.Limiter
+	chunkSlots *semaphore.Weighted
+	*rates
+	indexChecker *indexChecker
+	standbys     []*standbyScrubber
 	// events is updated when a job ends or a request arrives, and evaluations after each run of schedule.
 	events, evaluations host.Watched[struct{}]
 	workers             sync.WaitGroup
@@ -74,28 +72,28 @@ type scheduler struct {
 	failures map[job]failure
 	requests map[string]*request
 	sample   progressSample
+	// passDurations has the duration of each table's last continuous pass, and roundDuration is their sum.
+	passDurations map[digestindex.TableID]time.Duration
+	roundDuration time.Duration
 }
 
 func newScheduler(service *Service, index *digestindex.Index) *scheduler {
-	settings := service.env.Config.Scrub
-	getThrottledRate := func() int64 {
-		state, _ := service.env.Topology.Get()
-		return state.Controls.ScrubRate
+	created := &scheduler{
+		service: service, index: index, rates: newRates(service),
+		chunkSlots: semaphore.NewWeighted(int64(chunksPerWorker * service.env.Config.Scrub.Workers)),
+		running:    map[job]context.CancelFunc{}, failures: map[job]failure{}, requests: map[string]*request{},
+		passDurations: map[digestindex.TableID]time.Duration{},
 	}
-	getAutomaticRate := func() int64 {
-		return max(minAutomaticRate, int64(float64(service.GetStatus().TotalBytes)*passesPerMaxAge/settings.MaxAge.Seconds()))
-	}
-	return &scheduler{
-		service: service, index: index,
-		chunkSlots:        semaphore.NewWeighted(int64(chunksPerWorker * settings.Workers)),
-		foregroundLimiter: throttle.NewLimiter(func() int64 { return cmp.Or(getThrottledRate(), int64(settings.ForegroundRate)) }),
-		backgroundLimiter: throttle.NewLimiter(func() int64 { return cmp.Or(getThrottledRate(), int64(settings.Rate), getAutomaticRate()) }),
-		running:           map[job]context.CancelFunc{}, failures: map[job]failure{}, requests: map[string]*request{},
-	}
+	created.indexChecker, created.standbys = newIndexChecker(created), newStandbyScrubbers(created)
+	return created
 }
 
 func (s *scheduler) run(ctx context.Context) {
 	defer s.workers.Wait()
+	s.workers.Go(func() { host.RunWithRetry(ctx, s.service.env.Logger, "check the indexes", s.indexChecker.run) })
+	for _, standby := range s.standbys {
+		s.workers.Go(func() { standby.run(ctx) })
+	}
 	for ctx.Err() == nil {
 		_, event := s.events.Get()
 		startTime := time.Now()
@@ -120,6 +118,7 @@ func (s *scheduler) schedule(ctx context.Context) {
 	tables, hasCurrentCatalog := s.index.GetTables()
 	slices.SortFunc(tables, func(a, b digestindex.Table) int { return a.Pass.StartedAt.Compare(b.Pass.StartedAt) })
 	s.updateRequestsLocked(tables, hasCurrentCatalog)
+	s.measureRoundLocked(tables)
 
 	s.waiting = s.listJobsLocked(tables)
 	for running, cancel := range s.running {
@@ -156,19 +155,59 @@ func (s *scheduler) listJobsLocked(tables []digestindex.Table) (jobs [jobKindCou
 		if table.IsBuilt && table.QueuedCount > 0 {
 			jobs[jobQueue] = append(jobs[jobQueue], job{table.ID, jobQueue})
 		}
-		if table.Gap.IsOpen() || table.ScrubbedAt.IsZero() || s.getRequiredPassLocked(table.ID) > 0 {
+		if s.awaitsPassLocked(table) {
 			jobs[jobForeground] = append(jobs[jobForeground], job{table.ID, jobForeground})
-		} else if s.isDue(table) {
+		} else if s.isDueLocked(table) {
 			jobs[jobBackground] = append(jobs[jobBackground], job{table.ID, jobBackground})
 		}
 	}
 	return jobs
 }
 
-// isDue reports whether the continuous scrub has work on table. A start in the future means that the clock has jumped.
-func (s *scheduler) isDue(table digestindex.Table) bool {
-	settings, age := s.service.env.Config.Scrub, time.Since(table.Pass.StartedAt.Round(0))
-	return table.Pass.Stage != digestindex.StageEnded || age.Abs() >= min(settings.Interval, settings.MaxAge/passesPerMaxAge)
+// awaitsPassLocked reports whether a verdict, a cutover or an operator waits for a pass of table. A pass that has
+// met an unreadable page on this server is repeated only by the continuous scrub.
+func (s *scheduler) awaitsPassLocked(table digestindex.Table) bool {
+	server, _ := s.service.server.Get()
+	hasFailed := table.Pass.Stage == digestindex.StageEnded && table.Pass.UnreadablePageCount > 0 && server.isCoveredBy(table.Pass.StartedAt)
+	isOutdated := server.Identity != "" && !server.isCoveredBy(table.ScrubbedAt) && !hasFailed
+	return table.Gap.IsOpen() || table.ScrubbedAt.IsZero() || isOutdated || s.getRequiredPassLocked(table.ID) > 0
+}
+
+// isDueLocked reports whether the continuous scrub has work on table. A start in the future means that the clock has jumped.
+func (s *scheduler) isDueLocked(table digestindex.Table) bool {
+	age := time.Since(table.Pass.StartedAt.Round(0))
+	return table.Pass.Stage != digestindex.StageEnded || age.Abs() >= s.getPassInterval(s.roundDuration)
+}
+
+// measureRoundLocked sets roundDuration, and forgets the tables that no longer exist.
+func (s *scheduler) measureRoundLocked(tables []digestindex.Table) {
+	durations := make(map[digestindex.TableID]time.Duration, len(tables))
+	s.roundDuration = 0
+	for _, table := range tables {
+		durations[table.ID] = s.passDurations[table.ID]
+		s.roundDuration += durations[table.ID]
+	}
+	s.passDurations = durations
+}
+
+// heapSummary is what the check of an index needs to know about its table.
+type heapSummary struct {
+	awaitsPass, hasDamagedRows, hasUnreadablePages bool
+}
+
+// describeHeaps returns a summary for the OID of each table.
+func (s *scheduler) describeHeaps() (heaps map[uint32]heapSummary, hasCurrentCatalog bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	tables, hasCurrentCatalog := s.index.GetTables()
+	heaps = make(map[uint32]heapSummary, len(tables))
+	for _, table := range tables {
+		hasUnreadablePages := table.Pass.UnreadablePageCount > 0
+		heaps[table.Catalog.OID] = heapSummary{
+			awaitsPass: s.awaitsPassLocked(table) && !hasUnreadablePages, hasDamagedRows: table.DamagedCount > 0, hasUnreadablePages: hasUnreadablePages,
+		}
+	}
+	return heaps, hasCurrentCatalog
 }
 
 // canStartLocked allows one pass and one queue job for each table.
@@ -188,11 +227,15 @@ func (s *scheduler) startJobLocked(parent context.Context, started job) {
 	s.workers.Go(func() {
 		defer s.notify()
 		defer cancel()
+		startTime := time.Now()
 		err := s.runJob(ctx, started, requiredPass)
 
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		delete(s.running, started)
+		if err == nil && started.kind == jobBackground {
+			s.passDurations[started.tableID] = time.Since(startTime)
+		}
 		if err == nil || ctx.Err() != nil {
 			delete(s.failures, started)
 		} else {

@@ -4,10 +4,13 @@
 //
 // A pass reads ranges of heap pages, each in a short snapshot, and then reads by key every indexed
 // row that no page had. Its progress is stored with the index, so it resumes after a restart.
+//
+// The package also checks the copy's PostgreSQL indexes, and compares its physical standbys with it.
 package scrub
 
 import (
 	"context"
+	"sync"
 
 	"github.com/jackc/pgx/v5/pgxpool"
 
@@ -24,6 +27,10 @@ type Service struct {
 	hasher   *hasher.Service
 	pool     *pgxpool.Pool
 	governor *throttle.Governor
+	// directory holds the state files, and addresses are the hosts of the copy's connection string.
+	directory string
+	addresses []string
+	server    host.Watched[serverStorage]
 	// scheduler is nil while the scrub is paused or no index is open.
 	scheduler host.Watched[*scheduler]
 	status    host.Watched[Status]
@@ -31,11 +38,19 @@ type Service struct {
 
 // New returns the scrub of the node's copy.
 func New(env *host.Environment, copyHasher *hasher.Service, governor *throttle.Governor) (*Service, error) {
+	directory, err := env.CreateDirectory("scrub")
+	if err != nil {
+		return nil, err
+	}
+	addresses, err := postgres.ListAddresses(env.GetDatabase())
+	if err != nil {
+		return nil, err
+	}
 	pool, err := postgres.NewPool(env.GetDatabase(), "scrub", env.Config.Scrub.Workers)
 	if err != nil {
 		return nil, err
 	}
-	service := &Service{env: env, hasher: copyHasher, pool: pool, governor: governor}
+	service := &Service{env: env, hasher: copyHasher, pool: pool, governor: governor, directory: directory, addresses: addresses}
 	service.registerMetrics()
 	RunEndpoint.Handle(env.Server, service.handleRequest)
 	generateEndpoint.Handle(env.Server, service.generateValues)
@@ -45,7 +60,10 @@ func New(env *host.Environment, copyHasher *hasher.Service, governor *throttle.G
 // Run scrubs the copy whenever its index is open and the migration is not paused.
 func (s *Service) Run(ctx context.Context) error {
 	defer s.pool.Close()
+	var group sync.WaitGroup
+	group.Go(func() { host.RunWithRetry(ctx, s.env.Logger, "watch the server for restarts", s.watchServer) })
 	host.RunWithRetry(ctx, s.env.Logger, "scrub", s.runScheduler)
+	group.Wait()
 	return nil
 }
 
@@ -64,6 +82,8 @@ func (s *Service) runScheduler(ctx context.Context) error {
 	defer s.pool.Reset()
 
 	running := newScheduler(s, index)
+	// GetStatus must not combine the new scheduler with the tables of an earlier one.
+	running.schedule(ctx)
 	s.scheduler.Update(func(current **scheduler) { *current = running })
 	defer s.scheduler.Update(func(current **scheduler) { *current = nil })
 	running.run(ctx)

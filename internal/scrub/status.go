@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"lagproof.dev/lagproof/internal/digestindex"
+	"lagproof.dev/lagproof/internal/readiness"
 )
 
 // Status describes the scrub of one copy.
@@ -23,14 +24,60 @@ type Status struct {
 	// CorrectionCount is the number of stored rows that have differed from the index.
 	CorrectionCount int64 `json:"correction_count"`
 	// UnreadablePageCount is the number of heap pages that the latest passes could not read.
-	UnreadablePageCount int64  `json:"unreadable_page_count"`
-	LastError           string `json:"last_error,omitempty"`
+	UnreadablePageCount int64           `json:"unreadable_page_count"`
+	LastError           string          `json:"last_error,omitempty"`
+	Standbys            []StandbyStatus `json:"standbys,omitempty"`
+	// Conditions say why the evidence about the copy's storage does not suffice for a cutover to it.
+	Conditions []readiness.Condition `json:"conditions,omitempty"`
+	// Warnings describe the damaged indexes and standbys, each with its remedy.
+	Warnings []string `json:"warnings,omitempty"`
+
+	// oldestPassTime is ScrubbedAt among the tables that have had a pass.
+	oldestPassTime time.Time
 }
+
+// ListConditions implements readiness.Source.
+func (s Status) ListConditions() []readiness.Condition { return s.Conditions }
+
+var (
+	notStartedCondition = readiness.Condition{
+		Kind: readiness.KindScrub, IsTargetOnly: true, Message: "the scrub has not examined the server yet", Remedy: "wait for it",
+	}
+	restartedCondition = readiness.Condition{
+		Kind: readiness.KindScrub, IsTargetOnly: true, Remedy: "wait for the scrub",
+		Message: "the scrub has not read every row since the server started or was promoted",
+	}
+)
 
 // GetStatus returns the current status.
 func (s *Service) GetStatus() Status {
 	status, _ := s.status.Get()
+	server, _ := s.server.Get()
+	running, _ := s.scheduler.Get()
+	if running == nil || server.Identity == "" {
+		status.Conditions = []readiness.Condition{notStartedCondition}
+		return status
+	}
+	status.Conditions, status.Warnings = running.indexChecker.describeIndexes(server)
+	// A table without any pass blocks every cutover through the verdict.
+	if !status.oldestPassTime.IsZero() && !server.isCoveredBy(status.oldestPassTime) {
+		// The indexes wait for this.
+		status.Conditions = []readiness.Condition{restartedCondition}
+	}
+	status.Standbys = running.describeStandbys()
+	for _, standby := range status.Standbys {
+		status.Warnings = append(status.Warnings, standby.DescribeDamage()...)
+	}
 	return status
+}
+
+func (s *scheduler) describeStandbys() (statuses []StandbyStatus) {
+	for _, standby := range s.standbys {
+		if status, isStandby := standby.getStatus(); isStandby {
+			statuses = append(statuses, status)
+		}
+	}
+	return statuses
 }
 
 // progressSample is the progress at the first observation of a round.
@@ -53,11 +100,14 @@ func (s *scheduler) publishStatusLocked(tables []digestindex.Table) {
 	for index, table := range tables {
 		status.IsBuilding = status.IsBuilding || !table.IsBuilt
 		status.TotalBytes += table.Pass.SizeBytes
-		if table.Pass.Stage != digestindex.StageEnded || !s.isDue(table) {
+		if table.Pass.Stage != digestindex.StageEnded || !s.isDueLocked(table) {
 			status.ReadBytes += table.Pass.GetReadBytes()
 		}
 		if index == 0 || table.ScrubbedAt.Before(status.ScrubbedAt) {
 			status.ScrubbedAt = table.ScrubbedAt
+		}
+		if status.oldestPassTime.IsZero() || !table.ScrubbedAt.IsZero() && table.ScrubbedAt.Before(status.oldestPassTime) {
+			status.oldestPassTime = table.ScrubbedAt
 		}
 		status.CorrectionCount += table.CorrectionCount
 		status.UnreadablePageCount += table.Pass.UnreadablePageCount
@@ -81,4 +131,6 @@ func (s *Service) registerMetrics() {
 		func(status Status) int64 { return status.CorrectionCount })
 	addGauge("lagproof_scrub_unreadable_pages", "Heap pages that the latest passes could not read.",
 		func(status Status) int64 { return status.UnreadablePageCount })
+	addGauge("lagproof_scrub_damaged_objects", "Damaged indexes of the copy, and damaged tables of its standbys.",
+		func(status Status) int64 { return int64(len(status.Warnings)) })
 }

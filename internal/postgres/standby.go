@@ -1,0 +1,70 @@
+package postgres
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"strconv"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+)
+
+// ErrNotStandby reports a server that is not in recovery.
+var ErrNotStandby = errors.New("the server is not a standby")
+
+// listHosts returns one entry for each host and TLS mode of config.
+func listHosts(config *pgconn.Config) []*pgconn.FallbackConfig {
+	return append([]*pgconn.FallbackConfig{{Host: config.Host, Port: config.Port, TLSConfig: config.TLSConfig}}, config.Fallbacks...)
+}
+
+func setHosts(config *pgconn.Config, hosts []*pgconn.FallbackConfig) {
+	config.Host, config.Port, config.TLSConfig, config.Fallbacks = hosts[0].Host, hosts[0].Port, hosts[0].TLSConfig, hosts[1:]
+}
+
+func formatAddress(host *pgconn.FallbackConfig) string {
+	return net.JoinHostPort(host.Host, strconv.Itoa(int(host.Port)))
+}
+
+// ListAddresses returns the hosts of database as HOST:PORT, in sorted order.
+func ListAddresses(database Database) (addresses []string, err error) {
+	config, err := ParseConfig(database, "")
+	if err != nil {
+		return nil, err
+	}
+	for _, host := range listHosts(&config.Config) {
+		addresses = append(addresses, formatAddress(host))
+	}
+	slices.Sort(addresses)
+	return slices.Compact(addresses), nil
+}
+
+// ConnectToStandby opens a connection to one of ListAddresses. It returns ErrNotStandby for a primary.
+func ConnectToStandby(ctx context.Context, database Database, address, component string) (*pgx.Conn, error) {
+	config, err := ParseConfig(database, component)
+	if err != nil {
+		return nil, err
+	}
+	hosts := slices.DeleteFunc(listHosts(&config.Config), func(host *pgconn.FallbackConfig) bool { return formatAddress(host) != address })
+	if len(hosts) == 0 {
+		return nil, fmt.Errorf("the connection string does not list address %s", address)
+	}
+	setHosts(&config.Config, hosts)
+	config.ValidateConnect = nil
+	conn, err := pgx.ConnectConfig(ctx, config)
+	if err != nil {
+		return nil, err
+	}
+	if conn.PgConn().ParameterStatus("in_hot_standby") != "on" {
+		err = ErrNotStandby
+	} else if err = checkIdentity(ctx, conn.PgConn(), database.ExpectedIdentity); err == nil {
+		err = PrepareSession(ctx, conn.PgConn())
+	}
+	if err != nil {
+		Close(conn)
+		return nil, err
+	}
+	return conn, nil
+}

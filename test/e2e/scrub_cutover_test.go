@@ -1,0 +1,100 @@
+package e2e
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"lagproof.dev/lagproof/internal/pgtest"
+	"lagproof.dev/lagproof/test/filedamage"
+	"lagproof.dev/lagproof/test/harness"
+)
+
+const indexedSchema = `
+CREATE FUNCTION get_prefix() RETURNS text IMMUTABLE LANGUAGE plpgsql AS $$BEGIN RETURN 'x'; END$$;
+CREATE FUNCTION fold_text(value text) RETURNS text IMMUTABLE LANGUAGE plpgsql SET search_path = public AS $$BEGIN RETURN get_prefix() || md5(value); END$$;
+CREATE TABLE invoice (id integer PRIMARY KEY, reference text UNIQUE, tags text[]);
+CREATE INDEX invoice_tags ON invoice USING gin (tags);
+CREATE INDEX invoice_folded ON invoice (fold_text(reference));
+INSERT INTO invoice SELECT n, 'reference ' || n || '.', ARRAY['tag ' || n || '.'] FROM generate_series(1, 100) AS n;
+CREATE TABLE payment (id integer PRIMARY KEY, label text);
+INSERT INTO payment SELECT n, 'label ' || n || '.' FROM generate_series(1, 100) AS n;
+CREATE TABLE booking (id integer PRIMARY KEY, period int4range, CONSTRAINT booking_overlap EXCLUDE USING gist (period WITH &&));
+INSERT INTO booking VALUES (1, '[1,5)');
+`
+
+func TestCutoverWaitsForTheScrubOfARestartedTarget(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartVerified(t, harness.Options{InitSQL: indexedSchema, Settings: []string{"scrub.interval=1h", "repair.max_rewrite_size=1B"}})
+	stored := &storedCopy{t: t, cluster: cluster, site: "cloud-a"}
+	stored.flipByte(filedamage.FindIndex(t, cluster, "cloud-a", "invoice_reference_key"), "reference 42.")
+	stored.flipByte(filedamage.FindIndex(t, cluster, "cloud-a", "invoice_tags"), "tag 42.")
+	stored.flipByte(stored.findHeap("payment"), "label 42.")
+
+	const remedy = "lagproof accept index:public.booking_overlap"
+	harness.WaitUntil(t, "only the index that can be neither checked nor rebuilt blocks", func() bool {
+		var readiness struct{ Blockers []string }
+		cluster.Run("cutover", "--to", "cloud-a", "--dry-run", "--timeout", "1s", "--json").RequireExit(t, harness.ExitRefused).DecodeJSON(t, &readiness)
+		return len(readiness.Blockers) == 1 && strings.Contains(readiness.Blockers[0], "max_rewrite_size") && strings.Contains(readiness.Blockers[0], remedy)
+	})
+	cluster.MustRun("accept", "index:public.booking_overlap")
+	cluster.CutOver("cloud-a")
+
+	for _, query := range []string{
+		"SELECT count(*) FROM invoice WHERE reference = 'reference 42.'",
+		"SELECT count(*) FROM invoice WHERE tags @> ARRAY['tag 42.']",
+		"SELECT count(*) FROM payment WHERE label = 'label 42.'",
+		"SELECT count(*) FROM pg_extension",
+	} {
+		require.Equal(t, 1, pgtest.QueryValue[int](t, stored.getDSN()+"&enable_seqscan=off", query), query)
+	}
+	require.Zero(t, pgtest.QueryValue[int](t, stored.getDSN(), "SELECT count(*) FROM pg_index WHERE NOT indisvalid"))
+
+	// The primary's index is only named.
+	stored.flipByte(filedamage.FindIndex(t, cluster, "cloud-a", "invoice_reference_key"), "reference 42.")
+	result := cluster.Run("scrub", "--site", "cloud-a", "--timeout", "1m").RequireExit(t, harness.ExitMismatch)
+	require.Contains(t, result.Stdout, "DAMAGED: index public.invoice_reference_key, which is not rebuilt")
+	require.Contains(t, cluster.MustRun("status").Stdout, "REINDEX INDEX CONCURRENTLY public.invoice_reference_key")
+	pgtest.Exec(t, cluster.GetGatewayDSN(0), "REINDEX INDEX CONCURRENTLY public.invoice_reference_key")
+	cluster.MustRun("scrub", "--site", "cloud-a", "--timeout", "1m")
+}
+
+func TestScrubReportsADamagedStandbyWithARemedyThatWorks(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartVerified(t, harness.Options{InitSQL: indexedSchema})
+	leaderDSN := cluster.GetDSN(0, "onprem")
+	standbyDSN := strings.Replace(leaderDSN, "target_session_attrs=primary", "target_session_attrs=standby", 1)
+	require.NotContains(t, cluster.MustRun("scrub", "--timeout", "1m").Stdout, "standby")
+
+	pgtest.Exec(t, leaderDSN, "VACUUM FREEZE invoice")
+	pgtest.Exec(t, leaderDSN, "CHECKPOINT")
+	position := pgtest.QueryValue[string](t, leaderDSN, "SELECT pg_current_wal_lsn()::text")
+	harness.WaitUntil(t, "the standby has replayed the checkpoint", func() bool {
+		return pgtest.QueryValue[bool](t, standbyDSN, "SELECT pg_last_wal_replay_lsn() >= $1::text::pg_lsn", position)
+	})
+	pgtest.Exec(t, standbyDSN, "CHECKPOINT")
+	path := filepath.Join(pgtest.QueryValue[string](t, standbyDSN, "SHOW data_directory"),
+		pgtest.QueryValue[string](t, standbyDSN, "SELECT pg_relation_filepath('invoice')"))
+	cluster.InjectFault("kill", "onprem-0-standby", "--only", "database")
+	require.Contains(t, cluster.MustRun("scrub", "--site", "onprem", "--timeout", "1m").Stdout, "was not read")
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	filedamage.FindText(t, content, "reference 42.")[0] ^= 1
+	require.NoError(t, os.WriteFile(path, content, 0o600))
+	cluster.InjectFault("start", "onprem-0-standby")
+
+	const finding, remedy = `has 1 damaged row in table "public"."invoice"`, `VACUUM FULL "public"."invoice"`
+	require.Contains(t, cluster.Run("scrub", "--timeout", "1m").RequireExit(t, harness.ExitMismatch).Stdout, finding)
+	statusText := cluster.MustRun("status").Stdout
+	require.Contains(t, statusText, finding)
+	require.Contains(t, statusText, remedy)
+	require.Empty(t, cluster.ListMismatches())
+
+	pgtest.Exec(t, cluster.GetGatewayDSN(0), remedy)
+	cluster.MustRun("scrub", "--timeout", "1m")
+	require.NotContains(t, cluster.MustRun("status").Stdout, "damaged")
+	require.Equal(t, "reference 42.", pgtest.QueryValue[string](t, standbyDSN, "SELECT reference FROM invoice WHERE id = 42"))
+}
