@@ -36,7 +36,7 @@ func newDashboardCommand(options *globalOptions) *cobra.Command {
 			}
 			fmt.Fprintf(command.ErrOrStderr(), "Open this address in a browser, and keep it private. Press Ctrl-C to stop.\n"+
 				"If the browser is on another machine, first run there: ssh -N -L %[1]s:%[1]s THIS_HOST\n", listener.Addr())
-			return rpc.ServeHTTP(command.Context(), listener, dashboard.NewHandler(session.config, session.client, token))
+			return rpc.ServeHTTP(command.Context(), listener, dashboard.NewHandler(session.config, session.client, session.topology, token))
 		}),
 	}
 	command.Flags().Uint16Var(&port, "port", 0, "local `port` (default: any free port)")

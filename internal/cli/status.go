@@ -7,7 +7,6 @@ import (
 	"io"
 	"iter"
 	"os"
-	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -39,7 +38,7 @@ func newStatusCommand(options *globalOptions) *cobra.Command {
 				return watchStatus(command, session, options.isJSON, printStatus)
 			}
 			cluster := session.collectStatus(command.Context())
-			if !slices.ContainsFunc(cluster.Nodes, func(node status.Node) bool { return node.Error == "" }) {
+			if !cluster.HasAnsweringNode() {
 				return cmp.Or(printStatus(cluster), exitErrorf(exitFailure, "no node answers; start the nodes with lagproof node"))
 			}
 			return printStatus(cluster)

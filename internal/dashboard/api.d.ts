@@ -3,7 +3,7 @@
 export type Condition = "diverged" | "unreachable" | "loading" | "behind" | "pending" | "match";
 
 export interface Progress {
-  step: string;
+  description: string;
   completed_bytes: number;
   total_bytes: number;
   remaining_seconds: number;
@@ -17,6 +17,8 @@ export interface Copy {
   position: number | null;
   lag_changes: number;
   lag_seconds: number;
+  is_lag_unknown: boolean;
+  exposure_seconds?: number;
   reason?: string;
   scrubbed_at?: string;
   copy_progress?: Progress;
@@ -56,10 +58,8 @@ export interface Overview {
   cluster: Cluster;
   conditions: Record<string, Condition>;
   checklist: { title: string; is_passed: boolean }[];
-  history: Point[];
-  observer: string;
+  loads: Record<string, Progress>;
   sampled_at: string;
-  age_seconds: number;
 }
 
 export interface Incident {

@@ -19,15 +19,16 @@ import (
 
 func TestHandlerNeedsTheTokenAndOnlyReads(t *testing.T) {
 	cluster := hosttest.NewCluster(t, hosttest.Site{Name: "a"})
-	handler := NewHandler(cluster.Config, cluster.Environments["a-0"].Client, "secret")
+	env := cluster.Environments["a-0"]
+	handler := NewHandler(cluster.Config, env.Client, env.Topology, "secret")
 	for request, expectedStatus := range map[string]int{
 		"GET /":                                     http.StatusUnauthorized,
 		"GET /api/overview":                         http.StatusUnauthorized,
 		"GET /secret2/":                             http.StatusUnauthorized,
 		"GET /secret/":                              http.StatusOK,
 		"POST /secret/api/overview":                 http.StatusMethodNotAllowed,
-		"GET /secret/api/overview?window=-1s":       http.StatusBadRequest,
-		"GET /secret/api/overview?window=1s":        http.StatusBadGateway,
+		"GET /secret/api/history?window=-1s":        http.StatusBadRequest,
+		"GET /secret/api/history?window=1s":         http.StatusBadGateway,
 		"GET /secret/api/incidents/x/1.1?primary=a": http.StatusBadRequest,
 	} {
 		method, target, _ := strings.Cut(request, " ")

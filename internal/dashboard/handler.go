@@ -6,15 +6,15 @@ import (
 	"embed"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"io/fs"
 	"net/http"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"lagproof.dev/lagproof/internal/config"
 	"lagproof.dev/lagproof/internal/rpc"
+	"lagproof.dev/lagproof/internal/status"
+	"lagproof.dev/lagproof/internal/topology"
 )
 
 // callTimeout bounds each call to a node.
@@ -25,20 +25,20 @@ var assets embed.FS
 
 // backend answers the page's requests through the admin API.
 type backend struct {
-	config *config.Config
-	client *rpc.Client
-	// observerIndex selects the coordinator node that is asked first.
-	observerIndex atomic.Int64
+	config   *config.Config
+	client   *rpc.Client
+	topology topology.Store
 }
 
 // NewHandler serves the page under /token/, and nothing to a request without that secret. client must hold
 // a certificate of the migration.
-func NewHandler(configuration *config.Config, client *rpc.Client, token string) http.Handler {
-	source := &backend{config: configuration, client: client}
+func NewHandler(configuration *config.Config, client *rpc.Client, store topology.Store, token string) http.Handler {
+	source := &backend{config: configuration, client: client, topology: store}
 	files, _ := fs.Sub(assets, "assets")
 	mux := http.NewServeMux()
 	mux.Handle("GET /", http.FileServerFS(files))
 	mux.Handle("GET /api/overview", newJSONHandler(source.getOverview))
+	mux.Handle("GET /api/history", newJSONHandler(source.getHistory))
 	mux.Handle("GET /api/incidents", newJSONHandler(source.listIncidents))
 	mux.Handle("GET /api/incidents/{shard}/{id}", newJSONHandler(source.listKeys))
 	pages := http.StripPrefix("/"+token, mux)
@@ -70,29 +70,32 @@ func newJSONHandler[Result any](handle func(*http.Request) (Result, error)) http
 	}
 }
 
-// getOverview prefers a coordinator node that has a quorum, because an isolated one sees no other site.
-func (b *backend) getOverview(request *http.Request) (result Overview, err error) {
+// getOverview asks the nodes in the same way as the status command, for each request anew.
+func (b *backend) getOverview(request *http.Request) (Overview, error) {
+	sampledAt := time.Now()
+	cluster := status.Collect(request.Context(), b.config, b.client, b.topology)
+	if !cluster.HasAnsweringNode() {
+		return Overview{}, errors.New("no node answers")
+	}
+	return buildOverview(b.config, cluster, sampledAt), nil
+}
+
+// getHistory returns that of the coordinator node that knows the most values, because an isolated one has gaps.
+func (b *backend) getHistory(request *http.Request) (points []Point, err error) {
 	window, err := time.ParseDuration(request.FormValue("window"))
 	if err != nil || window <= 0 {
-		return result, rpc.Errorf(rpc.CodeInvalid, "window is %q; expected a positive duration", request.FormValue("window"))
+		return nil, rpc.Errorf(rpc.CodeInvalid, "window is %q; expected a positive duration", request.FormValue("window"))
 	}
-	observers := b.config.SelectNodes(config.RoleCoordinator, "", "")
-	firstIndex := int(b.observerIndex.Load())
-	for offset := range observers {
-		index := (firstIndex + offset) % len(observers)
-		ctx, cancel := context.WithTimeout(request.Context(), callTimeout)
-		overview, callErr := overviewEndpoint.Call(ctx, b.client, observers[index], window)
-		cancel()
-		if err = errors.Join(err, callErr); callErr == nil {
-			result = overview
-		}
-		if result.Cluster.HasQuorum {
-			b.observerIndex.Store(int64(index))
-			break
+	ctx, cancel := context.WithTimeout(request.Context(), callTimeout)
+	defer cancel()
+	for _, result := range overviewEndpoint.CallAll(ctx, b.client, b.config.SelectNodes(config.RoleCoordinator, "", ""), window) {
+		err = errors.Join(err, result.Err)
+		if candidate := result.Response.History; points == nil || measureCoverage(candidate) > measureCoverage(points) {
+			points = candidate
 		}
 	}
-	if result.Observer == "" {
-		return result, fmt.Errorf("no coordinator node answers: %w", err)
+	if points == nil {
+		return nil, errors.Join(errors.New("no coordinator node answers"), err)
 	}
-	return result, nil
+	return points, nil
 }

@@ -33,7 +33,7 @@ func newPoint(cluster *status.Cluster, now time.Time) Point {
 		LagSeconds:       map[string]float64{},
 	}
 	for _, site := range cluster.SummarizeSites() {
-		if site.HasPosition && !site.IsPrimary && site.StateCounts[status.StateUnreachable] == 0 {
+		if site.HasPosition && !site.IsPrimary && !site.IsLagUnknown && site.StateCounts[status.StateUnreachable] == 0 {
 			point.LagSeconds[site.Name] = site.LagSeconds
 		}
 	}
@@ -75,4 +75,12 @@ func (h history) selectPoints(window time.Duration) (points []Point) {
 		points = append(points, merged)
 	}
 	return points
+}
+
+// measureCoverage returns the sum, over the sites, of the time for which points know the lag.
+func measureCoverage(points []Point) (coverage time.Duration) {
+	for index := 1; index < len(points); index++ {
+		coverage += points[index].Time.Sub(points[index-1].Time) * time.Duration(len(points[index].LagSeconds))
+	}
+	return coverage
 }

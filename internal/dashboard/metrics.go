@@ -83,7 +83,7 @@ func (w gaugeWriter) writeShard(shard status.Shard) {
 
 func (c collector) collectCopy(writer gaugeWriter, shardCopy status.Copy, sampledAt time.Time) {
 	configuration := c.service.env.Config
-	if shardCopy.Position != nil {
+	if shardCopy.Position != nil && !shardCopy.IsLagUnknown {
 		writer.writeValue("lag_seconds", "Difference between the commit times at the end of the log and at the copy's position.", shardCopy.LagSeconds)
 		writer.writeValue("lag_changes", "Changes that the copy has not applied.", float64(shardCopy.LagChanges))
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lagproof.dev/lagproof/internal/config"
+	"lagproof.dev/lagproof/internal/readiness"
 	"lagproof.dev/lagproof/internal/status"
 	"lagproof.dev/lagproof/internal/topology"
 	"lagproof.dev/lagproof/internal/verdict"
@@ -32,11 +33,14 @@ type Overview struct {
 	// Conditions is keyed by the name of the copy's node.
 	Conditions map[string]Condition `json:"conditions"`
 	Checklist  []Check              `json:"checklist"`
-	History    []Point              `json:"history"`
-	// Observer is the node that took the sample, at SampledAt by its clock.
-	Observer   string    `json:"observer"`
-	SampledAt  time.Time `json:"sampled_at"`
-	AgeSeconds float64   `json:"age_seconds"`
+	// Loads is keyed by the name of each site that is being copied or indexed.
+	Loads     map[string]*status.Progress `json:"loads"`
+	SampledAt time.Time                   `json:"sampled_at"`
+
+	// Only a coordinator node, named by Observer, sets these.
+	History    []Point `json:"history,omitempty"`
+	Observer   string  `json:"observer,omitempty"`
+	AgeSeconds float64 `json:"age_seconds,omitempty"`
 }
 
 // Check is one line of the cutover checklist. Cluster.Blockers is authoritative, and may name further causes.
@@ -63,7 +67,7 @@ func classifyCopy(shardCopy status.Copy) Condition {
 }
 
 func buildOverview(configuration *config.Config, cluster *status.Cluster, sampledAt time.Time) Overview {
-	overview := Overview{Cluster: *cluster, Conditions: map[string]Condition{}, SampledAt: sampledAt}
+	overview := Overview{Cluster: *cluster, Conditions: map[string]Condition{}, Loads: map[string]*status.Progress{}, SampledAt: sampledAt}
 	overview.Cluster.Nodes = nil
 	var copies []status.Copy
 	for _, shard := range cluster.Shards {
@@ -72,6 +76,19 @@ func buildOverview(configuration *config.Config, cluster *status.Cluster, sample
 	for _, shardCopy := range copies {
 		overview.Conditions[shardCopy.Node] = classifyCopy(shardCopy)
 	}
+	for _, site := range cluster.SummarizeSites() {
+		if site.LoadProgress != nil {
+			overview.Loads[site.Name] = site.LoadProgress
+		}
+	}
+	awaitsScrub := func(c status.Copy) bool {
+		return sampledAt.Sub(c.ScrubbedAt) > configuration.Scrub.MaxAge || c.State == status.StateUnreachable ||
+			!c.IsPrimary && slices.ContainsFunc(cluster.Conditions, func(condition readiness.Condition) bool {
+				return condition.Site == c.Site && (condition.Kind == readiness.KindScrub || condition.Kind == readiness.KindIndex)
+			})
+	}
+	hasUnknownWriters := slices.ContainsFunc(copies, func(c status.Copy) bool { return c.IsPrimary && c.State == status.StateUnreachable })
+	hasDirectWriter := slices.ContainsFunc(cluster.Shards, func(shard status.Shard) bool { return shard.DirectWriter != "" })
 	checkNoCopy := func(title string, isFailing func(status.Copy) bool) Check {
 		return Check{title, !slices.ContainsFunc(copies, isFailing)}
 	}
@@ -80,10 +97,10 @@ func buildOverview(configuration *config.Config, cluster *status.Cluster, sample
 		{"The coordinator has a quorum", cluster.HasQuorum},
 		checkNoCopy("Every copy is reachable", func(c status.Copy) bool { return c.State == status.StateUnreachable }),
 		checkNoCopy("Every copy is streaming", func(c status.Copy) bool { return c.State != status.StateStreaming }),
-		checkNoCopy(fmt.Sprintf("Lag is at most %g s", configuration.Cutover.MaxLag.Seconds()), func(c status.Copy) bool { return c.Position == nil || c.IsBehind }),
+		checkNoCopy(fmt.Sprintf("Lag is at most %g s", configuration.Cutover.MaxLag.Seconds()), func(c status.Copy) bool { return c.Position == nil || c.IsLagUnknown || c.IsBehind }),
 		checkNoCopy("Every copy matches", func(c status.Copy) bool { return c.Verdict != verdict.Match }),
-		checkNoCopy("Every copy has a recent scrub", func(c status.Copy) bool { return sampledAt.Sub(c.ScrubbedAt) > configuration.Scrub.MaxAge }),
-		{"No writer bypasses the gateways", !slices.ContainsFunc(cluster.Shards, func(shard status.Shard) bool { return shard.DirectWriter != "" })},
+		checkNoCopy("Every copy has a recent scrub", awaitsScrub),
+		{"No writer bypasses the gateways", !hasUnknownWriters && !hasDirectWriter},
 	}
 	return overview
 }

@@ -1,5 +1,5 @@
-// Package dashboard samples the status of the cluster on the coordinator nodes, exports it as Prometheus
-// metrics, and shows it as a read-only web page.
+// Package dashboard shows the status of the cluster as a read-only web page. The coordinator nodes also sample
+// the status, for the page's plots and for Prometheus metrics.
 package dashboard
 
 import (
@@ -17,7 +17,8 @@ const (
 	viewedSampleInterval = time.Second
 )
 
-// overviewEndpoint returns the latest sample, with the history of the given duration.
+// overviewEndpoint returns the latest sample, with the history of the given duration. The page uses only the
+// history; the dashboard command of an earlier release uses all of it.
 const overviewEndpoint rpc.Endpoint[time.Duration, Overview] = "/dashboard/overview"
 
 // observation is the latest sample and the history that includes it.

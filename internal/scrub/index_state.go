@@ -22,7 +22,7 @@ const listIndexesSQL = `
 	FROM pg_index JOIN pg_class AS index ON index.oid = indexrelid JOIN pg_class AS heap ON heap.oid = indrelid
 	JOIN pg_namespace ON pg_namespace.oid = heap.relnamespace JOIN pg_am ON pg_am.oid = index.relam
 	WHERE indisvalid AND index.relkind = 'i' AND heap.relpersistence = 'p' AND nspname !~ '^(pg_|(information_schema|lagproof)$)'
-	ORDER BY indexrelid`
+	ORDER BY index.oid`
 
 // indexFile identifies one build of an index.
 type indexFile struct {

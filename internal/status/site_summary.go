@@ -19,9 +19,12 @@ type SiteSummary struct {
 	HasPosition bool
 	LagChanges  uint64
 	LagSeconds  float64
-	IsBehind    bool
-	ScrubbedAt  time.Time
-	// LoadProgress covers what delays a verdict: the running initial copies, else the index builds. It is nil without any.
+	// IsLagUnknown is true if it is for any copy. The lag is then a lower bound.
+	IsLagUnknown    bool
+	ExposureSeconds float64
+	IsBehind        bool
+	ScrubbedAt      time.Time
+	// LoadProgress covers what delays a verdict: the initial copy of all shards, else the index builds. It is nil without any.
 	LoadProgress *Progress
 	// ScrubProgress covers the running scrubs, or is nil.
 	ScrubProgress *Progress
@@ -32,7 +35,7 @@ func (c *Cluster) SummarizeSites() []SiteSummary {
 	summaries := make([]SiteSummary, len(c.Sites))
 	for siteIndex, site := range c.Sites {
 		summary := SiteSummary{Site: site, IsPrimary: site.Name == c.PrimarySite, StateCounts: map[CopyState]int{}, Verdict: verdict.Match}
-		var copyProgress, buildProgress, scrubProgress *Progress
+		var buildProgress, scrubProgress *Progress
 		for shardIndex, shard := range c.Shards {
 			shardCopy := shard.Copies[siteIndex]
 			summary.StateCounts[shardCopy.State]++
@@ -45,15 +48,54 @@ func (c *Cluster) SummarizeSites() []SiteSummary {
 			if shardIndex == 0 || shardCopy.ScrubbedAt.Before(summary.ScrubbedAt) {
 				summary.ScrubbedAt = shardCopy.ScrubbedAt
 			}
-			copyProgress, scrubProgress = addProgress(copyProgress, shardCopy.CopyProgress), addProgress(scrubProgress, shardCopy.ScrubProgress)
+			summary.IsLagUnknown = summary.IsLagUnknown || shardCopy.IsLagUnknown
+			summary.ExposureSeconds = max(summary.ExposureSeconds, shardCopy.ExposureSeconds)
+			scrubProgress = addProgress(scrubProgress, shardCopy.ScrubProgress)
 			if shardCopy.State == StateRebuilding {
 				buildProgress = addProgress(buildProgress, shardCopy.ScrubProgress)
 			}
 		}
-		summary.LoadProgress, summary.ScrubProgress = cmp.Or(copyProgress, buildProgress), scrubProgress
+		summary.LoadProgress, summary.ScrubProgress = cmp.Or(c.sumCopyProgress(siteIndex), buildProgress), scrubProgress
 		summaries[siteIndex] = summary
 	}
 	return summaries
+}
+
+// sumCopyProgress returns nil unless a copy of the site is being copied. It includes the shards that have
+// finished or have not begun, so that the share only grows.
+func (c *Cluster) sumCopyProgress(siteIndex int) (sum *Progress) {
+	var finishedBytes, waitingBytes int64
+	var bytesPerSecond float64
+	for _, shard := range c.Shards {
+		shardCopy, progress := shard.Copies[siteIndex], shard.Copies[siteIndex].CopyProgress
+		sum = addProgress(sum, progress)
+		switch {
+		case progress != nil && progress.RemainingSeconds > 0:
+			bytesPerSecond += float64(progress.TotalBytes-progress.CompletedBytes) / progress.RemainingSeconds
+		case progress != nil && progress.TotalBytes > 0:
+		case progress != nil || shardCopy.State == StateIdle || shardCopy.State == StateUnreachable:
+			waitingBytes += shard.getSizeBytes()
+		default:
+			finishedBytes += shard.getSizeBytes()
+		}
+	}
+	if sum == nil {
+		return nil
+	}
+	total := *sum
+	total.CompletedBytes, total.TotalBytes = sum.CompletedBytes+finishedBytes, sum.TotalBytes+finishedBytes+waitingBytes
+	if bytesPerSecond > 0 {
+		total.RemainingSeconds = max(sum.RemainingSeconds, float64(total.TotalBytes-total.CompletedBytes)/bytesPerSecond)
+	}
+	return &total
+}
+
+// getSizeBytes returns the size of the largest copy.
+func (s Shard) getSizeBytes() (sizeBytes int64) {
+	for _, shardCopy := range s.Copies {
+		sizeBytes = max(sizeBytes, shardCopy.SizeBytes)
+	}
+	return sizeBytes
 }
 
 // addProgress combines two concurrent tasks, either of which may be nil. The step is that of the slower.
@@ -64,7 +106,9 @@ func addProgress(a, b *Progress) *Progress {
 	if a.RemainingSeconds < b.RemainingSeconds {
 		a, b = b, a
 	}
-	return &Progress{Step: a.Step, CompletedBytes: a.CompletedBytes + b.CompletedBytes, TotalBytes: a.TotalBytes + b.TotalBytes, RemainingSeconds: a.RemainingSeconds}
+	sum := *a
+	sum.CompletedBytes, sum.TotalBytes = a.CompletedBytes+b.CompletedBytes, a.TotalBytes+b.TotalBytes
+	return &sum
 }
 
 // compareVerdicts orders verdicts from best to worst.

@@ -95,6 +95,12 @@ type Copy struct {
 	LagChanges uint64           `json:"lag_changes"`
 	// LagSeconds is the difference between two commit times of the primary, so it needs no synchronized clocks.
 	LagSeconds float64 `json:"lag_seconds"`
+	// IsLagUnknown is true for a replica without a Position, and while the end of the primary's log is unknown.
+	// LagChanges and LagSeconds are then only lower bounds.
+	IsLagUnknown bool `json:"is_lag_unknown"`
+	// ExposureSeconds is set if IsLagUnknown: the copy lacks whatever the primary committed in that many seconds
+	// before now. It compares the caller's clock with the primary's.
+	ExposureSeconds float64 `json:"exposure_seconds,omitempty"`
 	// IsBehind is true if LagSeconds exceeds cutover.max_lag.
 	IsBehind bool            `json:"is_behind"`
 	Verdict  verdict.Verdict `json:"verdict"`
@@ -106,11 +112,15 @@ type Copy struct {
 	ScrubbedAt    time.Time `json:"scrubbed_at,omitzero"`
 	CopyProgress  *Progress `json:"copy_progress,omitempty"`
 	ScrubProgress *Progress `json:"scrub_progress,omitempty"`
+	// SizeBytes is that of the tables that the copy's scrub knows, without indexes.
+	SizeBytes int64 `json:"size_bytes"`
 }
 
 // Progress describes a running initial copy or scrub.
 type Progress struct {
+	// Step is an identifier, and Description says the same in words.
 	Step           string `json:"step"`
+	Description    string `json:"description"`
 	CompletedBytes int64  `json:"completed_bytes"`
 	TotalBytes     int64  `json:"total_bytes"`
 	// RemainingSeconds is an estimate, or 0 while there is none.
@@ -125,4 +135,9 @@ func (p *Progress) GetPercent() int64 {
 // IsBehindSlowLink reports whether the link to the site of node explains its missing report.
 func (c *Cluster) IsBehindSlowLink(node Node) bool {
 	return node.HasTimedOut && slices.ContainsFunc(c.Sites, func(site Site) bool { return site.Name == node.Site && site.HasSlowLink })
+}
+
+// HasAnsweringNode reports whether any node returned its report.
+func (c *Cluster) HasAnsweringNode() bool {
+	return slices.ContainsFunc(c.Nodes, func(node Node) bool { return node.Error == "" })
 }

@@ -3,6 +3,7 @@ package status
 import (
 	"cmp"
 
+	"lagproof.dev/lagproof/internal/backfill"
 	"lagproof.dev/lagproof/internal/control"
 	"lagproof.dev/lagproof/internal/logstore"
 	"lagproof.dev/lagproof/internal/topology"
@@ -23,11 +24,30 @@ func (s *summarizer) summarizeCopy(shard, site string, head logstore.Head) Copy 
 	} else if s.isReportLate(shard, site) {
 		result.addVerification(verification, head)
 	}
+	if !result.IsPrimary {
+		s.markUnknownLag(&result, shard, node.Agent, verification)
+	}
 	if result.State != StateStreaming && result.Verdict == verdict.Match {
 		result.Verdict = verdict.Pending
 	}
 	result.IsBehind = result.LagSeconds > s.config.Cutover.MaxLag.Seconds()
 	return result
+}
+
+// markUnknownLag keeps a lag that cannot be measured from reading as zero.
+func (s *summarizer) markUnknownLag(replica *Copy, shard string, agent *AgentReport, verification verify.CopyStatus) {
+	log, primary := s.findLogStatus(shard), s.getAgent(shard, s.state.PrimarySite).Agent
+	isCapturing := log.Role == logstore.RoleLeader && (primary == nil || !primary.Cutover.IsDatabaseDown)
+	replica.IsLagUnknown = replica.Position == nil || !isCapturing
+	switch {
+	case replica.Position == nil || agent == nil:
+	case agent.Replica.CommitTime.IsZero():
+		// The agent has applied nothing since it started.
+		replica.LagSeconds = verification.Lag.Seconds()
+		replica.IsLagUnknown = replica.IsLagUnknown || replica.LagChanges > 0 && verification.Lag == 0
+	case replica.IsLagUnknown:
+		replica.ExposureSeconds = max(0, s.now.Sub(agent.Replica.CommitTime).Seconds())
+	}
 }
 
 // getVerification returns what the shard's verifier knows about the copy at site.
@@ -69,6 +89,7 @@ func (s *summarizer) getCopyState(site string, agent *AgentReport, verification 
 
 func (c *Copy) addAgentReport(agent *AgentReport, head logstore.Head) {
 	c.CopyProgress, c.ScrubProgress = agent.getCopyProgress(), agent.getScrubProgress()
+	c.SizeBytes = agent.Scrub.TotalBytes
 	if agent.Cutover.IsDatabaseDown {
 		c.Reason = agent.Cutover.LastError
 	}
@@ -98,13 +119,23 @@ func (c *Copy) addVerification(verification verify.CopyStatus, head logstore.Hea
 	}
 }
 
+var phaseDescriptions = map[backfill.Phase]string{
+	backfill.PhaseWaiting: "waiting for transactions",
+	backfill.PhaseSchema:  "restoring the schema",
+	backfill.PhaseRows:    "copying rows",
+	backfill.PhaseLog:     "applying recent changes",
+	backfill.PhasePaused:  "paused",
+	backfill.PhaseIndexes: "building indexes",
+}
+
 func (r *AgentReport) getCopyProgress() *Progress {
 	progress := r.Replica.Copy
 	if progress == nil {
 		return nil
 	}
 	return &Progress{
-		Step: string(progress.Phase), CompletedBytes: progress.CopiedBytes, TotalBytes: progress.TotalBytes,
+		Step: string(progress.Phase), Description: cmp.Or(phaseDescriptions[progress.Phase], "copying"),
+		CompletedBytes: progress.CopiedBytes, TotalBytes: progress.TotalBytes,
 		RemainingSeconds: float64(progress.RemainingSeconds),
 	}
 }
@@ -113,5 +144,8 @@ func (r *AgentReport) getScrubProgress() *Progress {
 	if r.Scrub.ReadBytes >= r.Scrub.TotalBytes {
 		return nil
 	}
-	return &Progress{Step: "scrubbing", CompletedBytes: r.Scrub.ReadBytes, TotalBytes: r.Scrub.TotalBytes, RemainingSeconds: r.Scrub.SecondsLeft}
+	return &Progress{
+		Step: "scrubbing", Description: "scrubbing",
+		CompletedBytes: r.Scrub.ReadBytes, TotalBytes: r.Scrub.TotalBytes, RemainingSeconds: r.Scrub.SecondsLeft,
+	}
 }

@@ -151,12 +151,7 @@ func (c *Cluster) writeShards(output io.Writer, rowLimit int) {
 }
 
 func (s SiteSummary) writeRow(output io.Writer) {
-	lag, scrubAge, survivesDiskLoss := "-", "-", "no"
-	if s.IsPrimary {
-		lag = "primary"
-	} else if s.HasPosition {
-		lag = fmt.Sprintf("%s changes, %s", humanize.Comma(int64(s.LagChanges)), formatSeconds(s.LagSeconds))
-	}
+	lag, scrubAge, survivesDiskLoss := s.describeLag(), "-", "no"
 	if s.IsBehind && s.StateCounts[StateUnreachable] == 0 {
 		lag = "BEHIND " + lag
 	}
@@ -169,6 +164,24 @@ func (s SiteSummary) writeRow(output io.Writer) {
 		survivesDiskLoss = "unknown"
 	}
 	fmt.Fprintf(output, "%s\t%s\t%s\t%s\t%s\t%s\t%s\n", s.Name, s.DescribeStates(), s.DescribeVerdict(), lag, scrubAge, survivesDiskLoss, cmp.Or(s.LoadProgress, s.ScrubProgress))
+}
+
+func (s SiteSummary) describeLag() string {
+	switch {
+	case s.IsPrimary:
+		return "primary"
+	case !s.HasPosition:
+		return "-"
+	case s.ExposureSeconds > 0:
+		return "unknown; may lack the last " + formatSeconds(s.ExposureSeconds)
+	case s.IsLagUnknown && s.LagChanges == 0:
+		return "unknown"
+	}
+	lag := fmt.Sprintf("%s changes, %s", humanize.Comma(int64(s.LagChanges)), formatSeconds(s.LagSeconds))
+	if s.IsLagUnknown {
+		return "at least " + lag
+	}
+	return lag
 }
 
 // DescribeVerdict returns the worst verdict of the site's copies, with the number of rows left to repair.
@@ -195,7 +208,7 @@ func (p *Progress) String() string {
 	if p == nil {
 		return "-"
 	}
-	text := strings.ReplaceAll(p.Step, "_", " ")
+	text := p.Description
 	if p.TotalBytes > 0 {
 		text += fmt.Sprintf(", %d%% of %s", p.GetPercent(), humanize.IBytes(uint64(p.TotalBytes)))
 	}

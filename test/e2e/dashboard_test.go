@@ -60,6 +60,12 @@ func (p dashboardPage) waitForText(selector, expected string) {
 	})
 }
 
+func (p dashboardPage) evaluateCondition(expression string) bool {
+	isTrue, err := chromedp.Run(p.ctx, chromedp.Evaluate[bool](expression))
+	require.NoError(p.t, err)
+	return isTrue
+}
+
 // saveScreenshot writes a file that `go test -artifacts` keeps.
 func (p dashboardPage) saveScreenshot(name string) {
 	image, err := chromedp.Run(p.ctx, chromedp.FullScreenshot(100))
@@ -98,9 +104,15 @@ func TestDashboardDistinguishesFaultsAndNamesTheKey(t *testing.T) {
 	page.waitForText("[data-node=cloud-a-0].diverged", "Diverged")
 	page.waitForText("[data-node=cloud-b-0].behind", "Behind")
 	page.waitForText("[data-node=cloud-c-0].unreachable", "Unreachable")
-	page.waitForText("#observer", "cloud-a-coordinator")
+	page.waitForText("#lag-plot .legend", "cloud-a")
 	page.waitForText(".checks .failed", "Every copy matches")
 	page.saveScreenshot("faults")
+
+	require.NoError(t, chromedp.Do(page.ctx, chromedp.EmulateViewport(390, 800)))
+	page.saveScreenshot("narrow")
+	require.True(t, page.evaluateCondition(`[document.documentElement, ...document.querySelectorAll(".scrolling")].every(e => e.scrollWidth <= e.clientWidth)`))
+	page.waitForText("[data-node=cloud-a-0] .site", "cloud-a")
+	require.NoError(t, chromedp.Do(page.ctx, chromedp.EmulateViewport(1400, 800)))
 
 	require.NoError(t, chromedp.Do(page.ctx, chromedp.Click(chromedp.CSS("#incidents button"))))
 	page.waitForText("#incident-keys tbody", "number = "+key+"differentamount")
@@ -109,6 +121,54 @@ func TestDashboardDistinguishesFaultsAndNamesTheKey(t *testing.T) {
 	require.NoError(t, page.server.Process.Signal(os.Interrupt))
 	page.waitForText("#failure", "out of date")
 	page.waitForText("#readiness", "Status unknown")
+}
+
+func TestDashboardShowsNoFalseState(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartVerified(t, harness.Options{
+		InitSQL:  `CREATE TABLE invoice (number text PRIMARY KEY, amount int); INSERT INTO invoice VALUES ('a b', 1), ('a  b', 1), (E'a\u00a0b', 1)`,
+		Settings: []string{"repair.mode=manual"},
+	})
+	page := openDashboard(t, cluster)
+	page.waitForText("#readiness.passed", "Safe to cut over")
+	for _, site := range harness.Sites[:3] {
+		cluster.InjectFault("pause", site+"-coordinator")
+	}
+	page.waitForText("#readiness", "Status unknown; waiting for the nodes")
+	page.waitForText(".blockers", "no quorum")
+	for _, site := range harness.Sites[:3] {
+		cluster.InjectFault("resume", site+"-coordinator")
+	}
+
+	cluster.WriteBypassingFence(0, "cloud-c", "UPDATE invoice SET amount = 2")
+	page.waitForText("#incidents", "3 open")
+	require.NoError(t, chromedp.Do(page.ctx, chromedp.Click(chromedp.CSS("#incidents button"))))
+	for _, key := range []string{`"a␣b"`, `"a␣␣b"`, `"a\u{a0}b"`} {
+		page.waitForText("#incident-keys tbody", "number = "+key+"different")
+	}
+	cluster.MustRun("repair")
+	page.waitForText("#incident-keys .match", "repaired,repaired,repaired")
+	page.saveScreenshot("dialog")
+	require.NoError(t, chromedp.Do(page.ctx, chromedp.Click(chromedp.CSS("#incident-dialog button"))))
+
+	// No coordinator node has a quorum or reaches every site, but the operator reaches three sites.
+	cluster.InjectFault("delay", "cloud-a", "20s")
+	cluster.InjectFault("partition", "cloud-b")
+	page.waitForText("[data-node=cloud-b-0].unreachable", "Unreachable")
+	page.waitForText("[data-node=onprem-0]:not(.unreachable)", "position")
+	page.waitForText("[data-node=cloud-c-0].match", "Match")
+	page.saveScreenshot("no_quorum")
+	cluster.InjectFault("heal")
+	page.waitForText("#readiness.passed", "Safe to cut over")
+
+	cluster.InjectFault("partition", "onprem")
+	page.waitForText("[data-node=cloud-c-0]", "lag unknown; may lack the last")
+	page.waitForText("#incident-counts", "unknown")
+	page.waitForText(".checks .failed", "No writer bypasses the gateways")
+	page.saveScreenshot("no_primary")
+	statusText := cluster.MustRun("status").Stdout
+	require.Contains(t, statusText, "unknown; may lack the last")
+	require.NotContains(t, statusText, "0 changes")
 }
 
 func TestEveryMetricIsDocumentedAndEveryAlertUsesAnExportedOne(t *testing.T) {

@@ -1,6 +1,6 @@
 // @ts-check
-/** @import { Condition, Copy, Overview, Shard } from "../api" */
-import { createBadge, createElement, createTable, formatCount, formatDuration, setContent } from "./page.js";
+/** @import { Condition, Copy, Overview, Progress, Shard } from "../api" */
+import { createBadge, createElement, createTable, formatCount, formatDuration, formatSize, setContent } from "./page.js";
 
 /** @type {Condition[]} */
 const CONDITIONS_BY_URGENCY = ["diverged", "unreachable", "behind", "loading", "pending", "match"];
@@ -8,6 +8,22 @@ const CONDITIONS_BY_URGENCY = ["diverged", "unreachable", "behind", "loading", "
 const MAX_DETAILED_SHARD_COUNT = 6;
 /** @type {Record<string, string>} */
 const STATE_TITLES = { idle: "Not started", copying: "Copying", resync_required: "Resyncing", rebuilding: "Indexing", streaming: "Pending" };
+
+/** @type {(progress: Progress) => number} */
+const getPercent = (progress) => Math.min(100, Math.floor((100 * progress.completed_bytes) / Math.max(1, progress.total_bytes)));
+
+/** @type {(progress: Progress) => string} */
+const describeProgress = (progress) =>
+  progress.description + (progress.remaining_seconds ? `, about ${formatDuration(progress.remaining_seconds)} left` : "");
+
+/** Shows, for each site that is loading, the progress of all its shards together. @param {Overview} overview */
+export function renderLoads({ loads }) {
+  setContent("loads", ...Object.entries(loads).map(([site, progress]) =>
+    createElement("label", {},
+      createElement("strong", {}, site),
+      ` ${getPercent(progress)}% of ${formatSize(progress.total_bytes)}; ${describeProgress(progress)}`,
+      createElement("progress", { max: 100, value: getPercent(progress) }))));
+}
 
 /** @param {Overview} overview */
 export function renderGrid(overview) {
@@ -17,7 +33,7 @@ export function renderGrid(overview) {
   const getRank = (shard) => Math.min(...shard.copies.map((copy) => CONDITIONS_BY_URGENCY.indexOf(overview.conditions[copy.node])));
   const rows = (isCompact ? shards.toSorted((left, right) => getRank(left) - getRank(right)) : shards).map((shard) => [
     createElement("th", { scope: "row" }, shard.name,
-      createElement("small", {}, shard.verified_position ? `verified ${formatDuration(Math.max(1, shard.verified_age_seconds))} ago` : "not verified")),
+      createElement("small", {}, shard.verified_position ? `verified ${formatDuration(Math.max(1, shard.verified_age_seconds))} ago` : "no match known")),
     ...shard.copies.map((copy) => createCell(copy, overview.conditions[copy.node], Date.parse(overview.sampled_at))),
   ]);
   const headings = sites.map((site) => (site.name === primarySite ? `${site.name} (primary)` : site.name));
@@ -36,7 +52,7 @@ export function renderGrid(overview) {
  */
 function createCell(copy, condition, sampleTime) {
   const progress = condition === "loading" ? (copy.copy_progress ?? copy.scrub_progress) : undefined;
-  const percent = progress ? Math.min(100, Math.floor((100 * progress.completed_bytes) / Math.max(1, progress.total_bytes))) : 0;
+  const percent = progress ? getPercent(progress) : 0;
   const title = {
     match: "Match",
     behind: `Behind ${formatDuration(copy.lag_seconds)}`,
@@ -46,10 +62,12 @@ function createCell(copy, condition, sampleTime) {
     pending: STATE_TITLES[copy.state],
   }[condition];
   const lines = progress
-    ? [progress.remaining_seconds ? `about ${formatDuration(progress.remaining_seconds)} left` : progress.step]
-    : [describePosition(copy), copy.scrubbed_at ? `scrubbed ${formatDuration((sampleTime - Date.parse(copy.scrubbed_at)) / 1000)} ago` : "not scrubbed"];
-  return createElement("td", { class: `condition ${condition}`, "data-node": copy.node, title: [copy.node, ...lines, copy.reason ?? ""].join("\n") },
+    ? [describeProgress(progress)]
+    : [describePosition(copy), describeScrub(copy, sampleTime)];
+  const tooltip = [copy.node, ...lines, copy.reason ?? ""].join("\n");
+  return createElement("td", { class: `condition ${condition}`, "data-node": copy.node, title: tooltip },
     title,
+    createElement("span", { class: "site" }, copy.site + (copy.is_primary ? " (primary)" : "")),
     ...lines.map((line) => createElement("small", {}, line)),
     progress ? createElement("progress", { max: 100, value: percent }) : "");
 }
@@ -60,5 +78,17 @@ function createCell(copy, condition, sampleTime) {
  */
 function describePosition(copy) {
   if (copy.position === null) return "position unknown";
-  return copy.is_primary ? `position ${formatCount(copy.position)}` : `lag ${formatCount(copy.lag_changes)} changes`;
+  if (copy.is_primary) return `position ${formatCount(copy.position)}`;
+  if (copy.exposure_seconds) return `lag unknown; may lack the last ${formatDuration(copy.exposure_seconds)}`;
+  return copy.is_lag_unknown ? "lag unknown" : `lag ${formatCount(copy.lag_changes)} changes`;
+}
+
+/**
+ * @param {Copy} copy
+ * @param {number} sampleTime milliseconds since 1970
+ * @returns {string}
+ */
+function describeScrub(copy, sampleTime) {
+  if (!copy.scrubbed_at) return "no scrub known";
+  return `scrubbed ${formatDuration((sampleTime - Date.parse(copy.scrubbed_at)) / 1000)} ago`;
 }

@@ -1,12 +1,13 @@
 // @ts-check
-/** @import { Incident, IncidentList, Mismatch } from "../api" */
-import { createBadge, createElement, createFacts, createTable, fetchJSON, formatCount, getElement, setContent } from "./page.js";
+/** @import { Cluster, Incident, IncidentList, Mismatch } from "../api" */
+import { createBadge, createElement, createFacts, createTable, fetchJSON, formatCount, formatValue, getElement, setContent } from "./page.js";
 
-/** The site whose verifiers hold the incidents. */
-let primarySite = "";
+/** The incident in the dialog, and the site whose verifier named it. @type {{incident: Incident, site: string} | undefined} */
+let selection;
 
 /** @type {(headings: string[], rows: import("./page.js").Child[][]) => Element} */
-const createList = (headings, rows) => createTable("list", headings, rows.map((cells) => cells.map((cell) => createElement("td", {}, cell))));
+const createList = (headings, rows) =>
+  createTable("list", headings, rows.map((cells) => cells.map((cell, index) => createElement("td", { "data-heading": headings[index] }, cell))));
 
 /** @type {(text: string) => Element} */
 const createNote = (text) => createElement("p", { class: "muted" }, text);
@@ -14,43 +15,96 @@ const createNote = (text) => createElement("p", { class: "muted" }, text);
 /** @type {(time: string) => string} */
 const formatTime = (time) => new Date(time).toLocaleString("en-GB", { dateStyle: "medium", timeStyle: "medium" });
 
-/** @param {string} site the primary site */
-export async function refreshIncidents(site) {
-  primarySite = site;
-  /** @type {IncidentList} */
-  const list = await fetchJSON("incidents", { primary: site });
+const getDialog = () => /** @type {HTMLDialogElement} */ (getElement("incident-dialog"));
+
+/** @type {(counts: string, note: string) => void} */
+const showNoIncidents = (counts, note) => {
+  setContent("incident-counts", counts);
+  setContent("incidents", createNote(note));
+  setContent("incident-keys", createNote(note));
+};
+
+/** Refreshes the list and an open dialog. @param {Cluster | undefined} cluster */
+export async function refreshIncidents(cluster) {
+  if (!cluster) return showNoIncidents("unknown", "The incidents are unknown.");
+  if (cluster.phase !== "running") return showNoIncidents("", "Verification is not running.");
+  const site = cluster.primary_site;
+  try {
+    /** @type {IncidentList} */
+    const list = await fetchJSON("incidents", { primary: site });
+    renderList(list, site);
+    if (!selection || !getDialog().open) return;
+    if (selection.site !== site) return setContent("incident-keys", createNote(`The primary is now ${site}. Select the incident again.`));
+    const { name } = selection.incident;
+    selection.incident = list.incidents.find((incident) => incident.name === name) ?? selection.incident;
+    await refreshDialog(selection);
+  } catch (error) {
+    showNoIncidents("unknown", `The incidents are unknown. ${error}`);
+  }
+}
+
+/**
+ * @param {IncidentList} list
+ * @param {string} site
+ */
+function renderList(list, site) {
   const rows = list.incidents.map((incident) => {
     const button = createElement("button", {}, incident.name);
-    button.addEventListener("click", () => showIncident(incident));
+    button.addEventListener("click", () => showIncident(incident, site));
     return [
       button, incident.site, createElement("code", {}, incident.table), formatCount(incident.mismatch_count), formatTime(incident.detected_at),
-      incident.open_count ? createBadge("diverged", `${formatCount(incident.open_count)} open`) : createBadge("match", "repaired"),
+      createIncidentBadge(incident),
     ];
   });
   const content = rows.length ? [createList(["Incident", "Outlier", "Table", "Rows", "Detected", "State"], rows)] : [];
-  if (list.silent_shards.length) content.push(createNote(`No verifier answers for ${list.silent_shards.join(", ")}.`));
+  if (list.silent_shards.length) content.push(createNote(`The incidents of ${list.silent_shards.join(", ")} are unknown, because no verifier answers.`));
   if (list.total_count > rows.length) content.push(createNote("Run lagproof mismatches for the complete list."));
   setContent("incidents", ...(content.length ? content : [createNote("No mismatch has been found.")]));
-  setContent("incident-counts", `${list.open_count} open, ${list.total_count - list.open_count} repaired`);
+  setContent("incident-counts", describeCounts(list));
+}
+
+/** @param {IncidentList} list */
+function describeCounts({ open_count: openCount, total_count: totalCount, silent_shards: silentShards }) {
+  if (silentShards.length) return openCount ? `at least ${openCount} open` : "unknown";
+  return `${openCount} open, ${totalCount - openCount} closed`;
 }
 
 /** @param {Incident} incident */
-async function showIncident(incident) {
-  const title = `Incident ${incident.name}`;
-  setContent("incident-title", title);
-  setContent("incident-keys", createNote("Loading…"));
-  /** @type {HTMLDialogElement} */ (getElement("incident-dialog")).showModal();
-  const content = await loadKeys(incident).catch((error) => [createNote(`The keys could not be read. ${error}`)]);
-  if (getElement("incident-title").textContent === title) setContent("incident-keys", ...content);
+function createIncidentBadge(incident) {
+  return incident.open_count ? createBadge("diverged", `${formatCount(incident.open_count)} open`) : createBadge("match", "repaired");
+}
+
+/** @param {Mismatch} mismatch */
+function createMismatchBadge(mismatch) {
+  return mismatch.repaired ? createBadge("match", "repaired") : createBadge("diverged", "open");
 }
 
 /**
  * @param {Incident} incident
+ * @param {string} site
+ */
+async function showIncident(incident, site) {
+  selection = { incident, site };
+  setContent("incident-title", `Incident ${incident.name}`);
+  setContent("incident-keys", createNote("Loading…"));
+  getDialog().showModal();
+  await refreshDialog(selection);
+}
+
+/** @param {{incident: Incident, site: string}} shown */
+async function refreshDialog(shown) {
+  const content = await loadKeys(shown.incident, shown.site).catch((error) => [createNote(`The keys could not be read. ${error}`)]);
+  if (selection === shown) setContent("incident-keys", ...content);
+}
+
+/**
+ * @param {Incident} incident
+ * @param {string} site
  * @returns {Promise<Element[]>}
  */
-async function loadKeys(incident) {
+async function loadKeys(incident, site) {
   /** @type {Mismatch[]} */
-  const mismatches = (await fetchJSON(`incidents/${incident.name}`, { primary: primarySite })) ?? [];
+  const mismatches = (await fetchJSON(`incidents/${incident.name}`, { primary: site })) ?? [];
   const facts = createFacts({
     Outlier: incident.site,
     Table: incident.table,
@@ -59,9 +113,8 @@ async function loadKeys(incident) {
     Detected: formatTime(incident.detected_at),
   });
   const rows = mismatches.map((mismatch) => [
-    createElement("code", {}, Object.entries(mismatch.key ?? {}).map(([column, value]) => `${column} = ${value}`).join(", ")),
-    mismatch.kind, mismatch.columns?.join(", ") ?? "", mismatch.found_by,
-    mismatch.repaired ? createBadge("match", "repaired") : createBadge("diverged", "open"),
+    createElement("code", {}, Object.entries(mismatch.key ?? {}).map(([column, value]) => `${column} = ${formatValue(value)}`).join(", ")),
+    mismatch.kind, mismatch.columns?.join(", ") ?? "", mismatch.found_by, createMismatchBadge(mismatch),
   ]);
   const content = [createElement("dl", {}, ...facts), createList(["Key", "Kind", "Columns", "Found by", "State"], rows)];
   if (incident.mismatch_count > rows.length) {

@@ -1,12 +1,15 @@
 // @ts-check
 /** @import { Overview } from "../api" */
-import { renderGrid } from "./grid.js";
+import { renderGrid, renderLoads } from "./grid.js";
 import { refreshIncidents } from "./incidents.js";
-import { createElement, createFacts, fetchJSON, formatCount, formatDuration, getElement, setContent } from "./page.js";
-import { renderPlots } from "./plots.js";
+import { createElement, createFacts, fetchJSON, formatCount, getElement, setContent } from "./page.js";
+import { refreshPlots } from "./plots.js";
 
 const REFRESH_INTERVAL_MILLISECONDS = 1000;
-const MAX_SAMPLE_AGE_SECONDS = 20;
+/** How much longer than the last one an overview may take. */
+const TOLERANCE_MILLISECONDS = 500;
+/** This exceeds the time for which the command waits for a node. */
+const MAX_DELAY_MILLISECONDS = 4000;
 
 /** @type {(className: string, text: string) => void} */
 const setReadiness = (className, text) => {
@@ -26,7 +29,7 @@ const createFindings = (title, className, findings) => findings.length === 0 ? [
 ];
 
 /** @param {Overview} overview */
-function renderHeader({ cluster, observer, sampled_at: sampledAt }) {
+function renderHeader({ cluster, sampled_at: sampledAt }) {
   if (cluster.cutover?.phase === "preparing") setReadiness("", `Cutting over to ${cluster.cutover.target_site}`);
   else if (cluster.cutover_ready) setReadiness("passed", "Safe to cut over");
   else setReadiness("failed", "Not safe to cut over");
@@ -36,7 +39,7 @@ function renderHeader({ cluster, observer, sampled_at: sampledAt }) {
     Epoch: String(cluster.epoch),
     "Gateway clients": formatCount(cluster.client_count),
   }));
-  setContent("observer", `As seen by ${observer} at ${new Date(sampledAt).toLocaleTimeString("en-GB")}`);
+  setContent("sample-time", `As lagproof status saw it at ${new Date(sampledAt).toLocaleTimeString("en-GB")}`);
 }
 
 /** @param {Overview} overview */
@@ -53,21 +56,54 @@ function renderChecklist({ cluster, checklist }) {
   setContent("warnings", ...createFindings("Warnings", "warnings", cluster.warnings));
 }
 
-/** Refreshes the page. After a failure it keeps the old content, but marks it as out of date. */
-async function refreshPage() {
-  try {
-    /** @type {Overview} */
-    const overview = await fetchJSON("overview", { window: /** @type {HTMLSelectElement} */ (getElement("window")).value });
-    if (overview.age_seconds > MAX_SAMPLE_AGE_SECONDS) throw new Error(`the last sample is ${formatDuration(overview.age_seconds)} old`);
-    for (const renderView of [renderHeader, renderGrid, renderPlots, renderChecklist]) renderView(overview);
-    if (overview.cluster.phase === "running") await refreshIncidents(overview.cluster.primary_site);
-    getElement("failure").hidden = true;
-  } catch (error) {
-    setReadiness("", "Status unknown");
-    setContent("failure", `This page is out of date. Check that lagproof dashboard is running and can reach the cluster. ${error}`);
-    getElement("failure").hidden = false;
-  }
-  setTimeout(refreshPage, REFRESH_INTERVAL_MILLISECONDS);
+/** The latest overview, or undefined while the status is unknown. @type {Overview | undefined} */
+let latestOverview;
+/** The time, in milliseconds since 1970, at which the overview after latestOverview should have arrived. */
+let dueTime = Infinity;
+
+/** Keeps the old content, but marks it as out of date. @param {string} cause */
+function showUnknownStatus(cause) {
+  latestOverview = undefined;
+  setReadiness("", "Status unknown");
+  setContent("failure", `This page is out of date. Check that lagproof dashboard is running and can reach the cluster. ${cause}`);
+  getElement("failure").hidden = false;
 }
 
-await refreshPage();
+/** Withdraws a positive answer as soon as the next overview is late, because a node that stalls delays the bad news. */
+function checkAge() {
+  const delay = Date.now() - dueTime;
+  if (latestOverview && delay > MAX_DELAY_MILLISECONDS) showUnknownStatus("It has stopped answering.");
+  else if (latestOverview?.cluster.cutover_ready && delay > 0) {
+    setReadiness("", "Status unknown; waiting for the nodes");
+    getElement("cutover").classList.add("outdated");
+  }
+}
+
+async function refreshOverview() {
+  const startTime = Date.now();
+  try {
+    /** @type {Overview} */
+    const overview = await fetchJSON("overview", {});
+    const duration = Math.min(Date.now() - startTime, MAX_DELAY_MILLISECONDS);
+    latestOverview = overview;
+    dueTime = startTime + Math.max(REFRESH_INTERVAL_MILLISECONDS, duration) + duration + TOLERANCE_MILLISECONDS;
+    for (const renderView of [renderHeader, renderLoads, renderGrid, renderChecklist]) renderView(overview);
+    getElement("cutover").classList.remove("outdated");
+    getElement("failure").hidden = true;
+    checkAge();
+  } catch (error) {
+    showUnknownStatus(String(error));
+  }
+}
+
+/** Each view has its own loop, so that a slow call delays no other. @param {() => Promise<void>} refresh */
+async function repeatRefresh(refresh) {
+  await Promise.all([refresh(), new Promise((resolve) => setTimeout(resolve, REFRESH_INTERVAL_MILLISECONDS))]);
+  void repeatRefresh(refresh);
+}
+
+setInterval(checkAge, TOLERANCE_MILLISECONDS / 5);
+document.addEventListener("visibilitychange", checkAge);
+void repeatRefresh(refreshOverview);
+void repeatRefresh(() => refreshPlots(latestOverview?.cluster));
+void repeatRefresh(() => refreshIncidents(latestOverview?.cluster));

@@ -43,6 +43,22 @@ export const createBadge = (condition, text) => createElement("span", { class: `
 /** @type {(value: number) => string} */
 export const formatCount = (value) => value.toLocaleString("en");
 
+/** @type {(bytes: number) => string} */
+export const formatSize = (bytes) => {
+  const exponent = Math.min(4, Math.floor(Math.log2(Math.max(1, bytes)) / 10));
+  return `${Number((bytes / 1024 ** exponent).toFixed(1))} ${["B", "KiB", "MiB", "GiB", "TiB"][exponent]}`;
+};
+
+/**
+ * Returns different texts for values that would look alike: any but a plain word is quoted, with visible whitespace.
+ * @type {(value: string) => string}
+ */
+export const formatValue = (value) => {
+  if (/^[!#-+\--[\]-~]+$/.test(value)) return value;
+  const escaped = JSON.stringify(value).replace(/(?! )[\p{Z}\p{C}\p{M}\p{DI}␣]/gu, (character) => `\\u{${character.codePointAt(0)?.toString(16)}}`);
+  return escaped.replaceAll(" ", "␣");
+};
+
 /** @type {(seconds: number) => string} */
 export const formatDuration = (seconds) => {
   if (seconds < 1) return `${Math.max(0, Math.round(seconds * 1000))} ms`;

@@ -1,6 +1,6 @@
 // @ts-check
-/** @import { Overview, Point } from "../api" */
-import { createElement, formatCount, setContent } from "./page.js";
+/** @import { Cluster, Point } from "../api" */
+import { createElement, fetchJSON, formatCount, getElement, setContent } from "./page.js";
 
 /**
  * A line of a plot. getValue returns undefined where the value is unknown, which leaves a gap.
@@ -12,8 +12,22 @@ const [WIDTH, HEIGHT, TOP, BOTTOM] = [480, 190, 8, 166];
 const CHARACTER_WIDTH = 7;
 const COLOR_COUNT = 5;
 
-/** @param {Overview} overview */
-export function renderPlots({ cluster, history }) {
+/** @param {Cluster | undefined} cluster */
+export async function refreshPlots(cluster) {
+  if (!cluster) return;
+  try {
+    renderPlots(cluster, await fetchJSON("history", { window: /** @type {HTMLSelectElement} */ (getElement("window")).value }));
+  } catch {
+    setContent("lag-plot", createElement("p", { class: "muted" }, "The history is unknown, because no coordinator node answers."));
+    setContent("position-plot");
+  }
+}
+
+/**
+ * @param {Cluster} cluster
+ * @param {Point[]} history
+ */
+function renderPlots(cluster, history) {
   setContent("lag-plot", ...createPlot(history, {
     title: "Lag",
     series: cluster.sites.map(({ name }) => ({ name, getValue: (point) => point.lag_seconds[name] })),
