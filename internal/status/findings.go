@@ -222,7 +222,6 @@ func (s *summarizer) checkNode(node Node) {
 		warn("apply", agent.Replica.LastError)
 		warn("hasher", agent.Hasher.LastError)
 		warn("scrub", agent.Scrub.LastError)
-		s.warnings.add(node.Shard, node.Site, agent.Scrub.Warnings...)
 		if slices.ContainsFunc(agent.Verify.Copies, func(compared verify.CopyStatus) bool { return compared.DifferingRowCount > 0 }) {
 			s.warnings.add(node.Shard, node.Site, agent.Repair.LastError)
 		}

@@ -21,6 +21,7 @@ func (s *summarizer) summarizeCopy(shard, site string, head logstore.Head) Copy 
 	if node.Agent != nil {
 		result.State = s.getCopyState(site, node.Agent, verification)
 		result.addAgentReport(node.Agent, head)
+		s.warnings.add(shard, site, node.Agent.Scrub.Warnings...)
 	} else if s.isReportLate(shard, site) {
 		result.addVerification(verification, head)
 	}

@@ -1,0 +1,50 @@
+# What a cutover needs to know about the target's storage
+
+**Problem.** A byte changed in the target's heap while its server was down, and the cutover committed on a scrub from before the
+restart. A damaged unique index was never read. Damage on a standby showed only after a failover. The continuous scrub read at
+2 MiB/s, so damage in an idle 300 MB table took 207 s to report.
+
+## Restarts
+
+The server's identity is its system identifier and timeline, plus its start time if it has no data checksums. When the identity
+changes, the agent stores its own clock's time, and only a read that began later counts.
+
+| Option | Result |
+|---|---|
+| Compare the pass's start with `pg_postmaster_start_time()` | Two clocks. Used only once, as uptime, when nothing is stored yet. |
+| Void the passes in the digest index, as after a failover | Needs all scans closed, and makes a restart of any copy block every cutover. |
+| Poll the start time | Leaves a period in which the old evidence counts. |
+| Hold an idle connection (chosen) | It breaks before the server can be back, and costs no query. |
+
+## Indexes
+
+| Option | Result |
+|---|---|
+| `CREATE EXTENSION amcheck` | The schema comparison and `pg_dump` see it, and it collides with the application's own. |
+| The same in a transaction that rolls back | Holds a transaction ID for the whole check, which slot creation and the fence wait for. |
+| A temporary C function bound to amcheck's library (chosen) | Leaves nothing. Needs a superuser; an installed extension is used if the role may. |
+| Probe the index in SQL for each distinct key | Not built. The planner cannot be forced to one of two overlapping indexes, NULL keys escape, and GIN, GiST and BRIN have no general equality. |
+| Rebuild what cannot be checked (chosen, replicas only) | Right for every access method. Costs a build after a restart without checksums, every two thirds of `scrub.max_age`, and on the old primary after a cutover. |
+
+A build counts as evidence. No hook in the initial copy, DDL replay or repair is needed for that: an index file that the last
+listing lacked was built after that listing, so the listing's time is its evidence.
+
+amcheck reports a changed heap value as a missing index entry, and a rebuild would then index the damaged value. The check therefore
+waits for the table's pass, and leaves a table with damaged rows to repair.
+
+## Standbys
+
+Two servers cannot share a snapshot, and a standby cannot emit the barrier that merges a read with the digest index. But both store
+a row version at the same `ctid`, so they are compared directly, as hashes computed on the servers. Equal first reads end the matter.
+Otherwise the reads alternate (leader, standby, leader, standby), each after the other server has caught up. A version is visible
+for one interval of the WAL, so one that both reads of a server see must be in the other server's read between them.
+
+Waiting for replay is not enough. A commit is visible on the standby while the leader still waits for an acknowledgement, so the
+standby can be ahead. A standby's snapshot lists no running transactions, so the leader's running ones are looked up there with
+`pg_xact_status`. A difference is attributed to the standby only after a new pass has found the leader intact.
+
+## Rate
+
+Reading without pause at the paced rate would keep a core busy on every idle copy. The next round now starts after four times the
+duration of the last, and no sooner than `scrub.interval`. Copies of up to 16 MiB keep the fixed 2 MiB/s, because the governor
+samples `pg_stat_activity` every 15 ms for 10 s after any read.
