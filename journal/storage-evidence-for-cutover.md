@@ -27,7 +27,9 @@ changes, the agent stores its own clock's time, and only a read that began later
 | Rebuild what cannot be checked (chosen, replicas only) | Right for every access method. Costs a build after a restart without checksums, every two thirds of `scrub.max_age`, and on the old primary after a cutover. |
 
 A build counts as evidence. No hook in the initial copy, DDL replay or repair is needed for that: an index file that the last
-listing lacked was built after that listing, so the listing's time is its evidence.
+listing lacked was built after that listing, so the listing's time is its evidence. Our first version let an index that
+was not listed yet count as new. The end-to-end test restarted the server within the 5 s between two listings, and the cutover was
+ready with two damaged indexes. The listing itself must now be newer than the server's start.
 
 amcheck reports a changed heap value as a missing index entry, and a rebuild would then index the damaged value. The check therefore
 waits for the table's pass, and leaves a table with damaged rows to repair.

@@ -71,6 +71,7 @@ export interface Incident {
   detected_at: string;
   mismatch_count: number;
   open_count: number;
+  unrepaired_count?: number;
 }
 
 export interface IncidentList {
@@ -86,4 +87,5 @@ export interface Mismatch {
   columns?: string[];
   found_by: string;
   repaired: boolean;
+  resolution?: string;
 }

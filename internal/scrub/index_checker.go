@@ -66,7 +66,9 @@ func (c *indexChecker) run(parent context.Context) error {
 	for listTime := (time.Time{}); ctx.Err() == nil; {
 		_, evaluation := c.scheduler.evaluations.Get()
 		var err error
-		if time.Now().After(listTime) || c.state.ListedAt.Before(c.scheduler.getLatestRequestTime()) {
+		server, _ := c.service.server.Get()
+		isOutdated := server.Identity != "" && !server.isCoveredBy(c.state.ListedAt)
+		if isOutdated || time.Now().After(listTime) || c.state.ListedAt.Before(c.scheduler.getLatestRequestTime()) {
 			err = c.refreshList(ctx)
 			listTime = time.Now().Add(max(indexListInterval, idleTimeFactor*time.Since(c.state.ListedAt)))
 		}
@@ -304,7 +306,8 @@ func (c *indexChecker) dropLeftovers(ctx context.Context) error {
 func (c *indexChecker) describeIndexes(server serverStorage) (conditions []readiness.Condition, warnings []string) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if !c.isListed {
+	// An index that the list lacks was built after it, which is evidence only if the list is.
+	if !c.isListed || !server.isCoveredBy(c.state.ListedAt) {
 		return []readiness.Condition{notStartedCondition}, nil
 	}
 	for position := range c.state.Indexes {

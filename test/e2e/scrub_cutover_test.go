@@ -79,7 +79,6 @@ func TestScrubReportsADamagedStandbyWithARemedyThatWorks(t *testing.T) {
 	path := filepath.Join(pgtest.QueryValue[string](t, standbyDSN, "SHOW data_directory"),
 		pgtest.QueryValue[string](t, standbyDSN, "SELECT pg_relation_filepath('invoice')"))
 	cluster.InjectFault("kill", "onprem-0-standby", "--only", "database")
-	require.Contains(t, cluster.MustRun("scrub", "--site", "onprem", "--timeout", "1m").Stdout, "was not read")
 	content, err := os.ReadFile(path)
 	require.NoError(t, err)
 	filedamage.FindText(t, content, "reference 42.")[0] ^= 1

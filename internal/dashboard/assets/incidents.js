@@ -71,12 +71,18 @@ function describeCounts({ open_count: openCount, total_count: totalCount, silent
 
 /** @param {Incident} incident */
 function createIncidentBadge(incident) {
-  return incident.open_count ? createBadge("diverged", `${formatCount(incident.open_count)} open`) : createBadge("match", "repaired");
+  if (incident.open_count) return createBadge("diverged", `${formatCount(incident.open_count)} open`);
+  return incident.unrepaired_count ? createBadge("pending", `${formatCount(incident.unrepaired_count)} closed without repair`) : createBadge("match", "repaired");
 }
 
 /** @param {Mismatch} mismatch */
 function createMismatchBadge(mismatch) {
-  return mismatch.repaired ? createBadge("match", "repaired") : createBadge("diverged", "open");
+  switch (mismatch.resolution) {
+    case "overwritten": return createBadge("diverged", "open, overwritten by the application");
+    case "accepted": return createBadge("pending", "accepted, not repaired");
+    case "site_removed": return createBadge("pending", "site removed, not repaired");
+    default: return mismatch.repaired ? createBadge("match", "repaired") : createBadge("diverged", "open");
+  }
 }
 
 /**
