@@ -161,7 +161,8 @@ func TestDashboardShowsNoFalseState(t *testing.T) {
 	cluster.InjectFault("heal")
 	page.waitForText("#readiness.passed", "Safe to cut over")
 
-	cluster.InjectFault("partition", "onprem")
+	cluster.InjectFault("kill", "onprem-0")
+	cluster.InjectFault("kill", "onprem-0-standby")
 	page.waitForText("[data-node=cloud-c-0]", "lag unknown; may lack the last")
 	page.waitForText("#incident-counts", "unknown")
 	page.waitForText(".checks .failed", "No writer bypasses the gateways")

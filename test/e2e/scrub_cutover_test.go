@@ -76,8 +76,9 @@ func TestScrubReportsADamagedStandbyWithARemedyThatWorks(t *testing.T) {
 		return pgtest.QueryValue[bool](t, standbyDSN, "SELECT pg_last_wal_replay_lsn() >= $1::text::pg_lsn", position)
 	})
 	pgtest.Exec(t, standbyDSN, "CHECKPOINT")
-	path := filepath.Join(pgtest.QueryValue[string](t, standbyDSN, "SHOW data_directory"),
-		pgtest.QueryValue[string](t, standbyDSN, "SELECT pg_relation_filepath('invoice')"))
+	signalPaths, _ := filepath.Glob(filepath.Join(cluster.Directory, "data", "onprem-0*", "standby.signal"))
+	require.Len(t, signalPaths, 1)
+	path := filepath.Join(filepath.Dir(signalPaths[0]), pgtest.QueryValue[string](t, standbyDSN, "SELECT pg_relation_filepath('invoice')"))
 	cluster.InjectFault("kill", "onprem-0-standby", "--only", "database")
 	content, err := os.ReadFile(path)
 	require.NoError(t, err)
