@@ -154,6 +154,7 @@ func TestDashboardShowsNoFalseState(t *testing.T) {
 	// No coordinator node has a quorum or reaches every site, but the operator reaches three sites.
 	cluster.InjectFault("delay", "cloud-a", "20s")
 	cluster.InjectFault("partition", "cloud-b")
+	page.waitForText("[data-node=cloud-a-0].behind", "Behind")
 	page.waitForText("[data-node=cloud-b-0].unreachable", "Unreachable")
 	page.waitForText("[data-node=onprem-0]:not(.unreachable)", "position")
 	page.waitForText("[data-node=cloud-c-0].match", "Match")
