@@ -89,7 +89,7 @@ func TestDashboardDistinguishesFaultsAndNamesTheKey(t *testing.T) {
 	page.saveScreenshot("ready")
 
 	cluster.InjectFault("delay", "cloud-b", "30s")
-	page.waitForText(".blockers", "check the link to that site")
+	page.waitForText(".blockers", "behind the primary")
 	page.waitForText("[data-node=cloud-b-0].behind", "Behind")
 	cluster.InjectFault("heal")
 	page.waitForText("#readiness.passed", "Safe to cut over")
