@@ -24,6 +24,14 @@ groups:
           summary: "The scrub at {{ $labels.instance }} cannot read some pages"
           action: Check the disk, then run lagproof scrub and lagproof repair.
 
+      - alert: LagproofIndexOrStandbyDamaged
+        expr: lagproof_scrub_damaged_objects > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "The scrub at {{ $labels.instance }} found a damaged index or standby"
+          action: Check the disk, then follow the warning in lagproof status.
+
       - alert: LagproofCopyUnreachable
         expr: max by (shard, site) (lagproof_cluster_copy_info{state="unreachable"})
         for: 2m
