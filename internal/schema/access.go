@@ -2,16 +2,25 @@ package schema
 
 import (
 	"context"
+	"crypto/sha256"
+	_ "embed"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/jackc/pgx/v5"
 
 	"lagproof.dev/lagproof/internal/postgres"
 )
 
+//go:embed access.sql
+var accessSQL string
+
+// accessFormatVersion is 0 in the export of an agent that omits the fields which the comparison needs.
+const accessFormatVersion = 1
+
 // roleOrigin determines how much of a role lagproof changes on a copy. It is empty for any other
-// role, such as one of the original source, of which only the login follows the primary.
+// role, such as one of the original source, which follows only the changes made on the primary.
 type roleOrigin string
 
 const (
@@ -37,32 +46,38 @@ type role struct {
 	LoginOptions string `json:"login_options"`
 	Options      string `json:"options"`
 	IsSuperuser  bool   `json:"is_superuser"`
+	// IsShared is true if the role has a use outside this database: in another one, or as a superuser or for replication.
+	IsShared bool `json:"is_shared"`
+	// IsJoined is true if lagproof's role is no superuser and is a direct or indirect member of this one.
+	IsJoined bool `json:"is_joined"`
 	// Password is the stored verifier. It is empty if there is none or pg_authid is not readable.
-	Password    string       `json:"password"`
-	Memberships []membership `json:"memberships"`
+	Password string `json:"password"`
+	// PasswordDigest replaces Password in access.PreexistingRoles.
+	PasswordDigest string       `json:"password_digest"`
+	Memberships    []membership `json:"memberships"`
 	// ParameterPrivileges are clauses of GRANT, such as SET ON PARAMETER "log_statement".
 	ParameterPrivileges []string `json:"parameter_privileges"`
 }
 
+func (r role) hasOption(option string) bool {
+	return slices.Contains(strings.Fields(r.LoginOptions+" "+r.Options), option)
+}
+
+// isAdministrative reports whether the role belongs to the operation of its server, not to the application.
+func (r role) isAdministrative() bool {
+	return r.Origin != originCopied && (r.IsSuperuser || r.hasOption("REPLICATION"))
+}
+
 // setting is one ALTER ROLE ... SET or ALTER DATABASE ... SET.
 type setting struct {
-	// Role is empty for a setting of the database.
+	// Role is empty for a setting of the database or of all roles.
 	Role         string `json:"role"`
 	IsInDatabase bool   `json:"is_in_database"`
 	Name         string `json:"name"`
 	Value        string `json:"value"`
-}
-
-// formatTarget returns the object of the setting's ALTER statement.
-func (s setting) formatTarget(database string) string {
-	switch {
-	case s.Role == "":
-		return "DATABASE " + postgres.QuoteIdentifier(database)
-	case s.IsInDatabase:
-		return "ROLE " + postgres.QuoteIdentifier(s.Role) + " IN DATABASE " + postgres.QuoteIdentifier(database)
-	default:
-		return "ROLE " + postgres.QuoteIdentifier(s.Role)
-	}
+	// IsHarmless is true if the setting affects only performance or logging, or if package observable compares the
+	// value that sessions get, as it does for a built-in parameter that is set for every role.
+	IsHarmless bool `json:"is_harmless"`
 }
 
 type databaseGrant struct {
@@ -75,111 +90,73 @@ type databaseGrant struct {
 // access holds what pg_dump omits because it belongs to the server: roles, and the owner,
 // privileges and settings of the database.
 type access struct {
-	Database       string          `json:"database"`
-	SessionRole    string          `json:"session_role"`
-	IsSuperuser    bool            `json:"is_superuser"`
-	HasPasswords   bool            `json:"has_passwords"`
-	IsRestored     bool            `json:"is_restored"`
-	ServerVersion  int             `json:"server_version"`
-	Roles          []role          `json:"roles"`
-	Settings       []setting       `json:"settings"`
-	DatabaseOwner  string          `json:"database_owner"`
-	DatabaseGrants []databaseGrant `json:"database_grants"`
+	FormatVersion int    `json:"format_version"`
+	Database      string `json:"database"`
+	SessionRole   string `json:"session_role"`
+	IsSuperuser   bool   `json:"is_superuser"`
+	HasPasswords  bool   `json:"has_passwords"`
+	IsRestored    bool   `json:"is_restored"`
+	// OpenEpoch is the epoch that the copy's fence accepts, or 0 if it accepts none.
+	OpenEpoch     uint64 `json:"open_epoch"`
+	ServerVersion int    `json:"server_version"`
+	Roles         []role `json:"roles"`
+	// PreexistingRoles describes, for comparison only, the Roles of which an export has only the name.
+	PreexistingRoles []role    `json:"preexisting_roles"`
+	Settings         []setting `json:"settings"`
+	// GlobalSettings are those of ALTER ROLE ALL.
+	GlobalSettings  []setting       `json:"global_settings"`
+	DatabaseOwner   string          `json:"database_owner"`
+	DatabaseGrants  []databaseGrant `json:"database_grants"`
+	ConnectionLimit *int            `json:"connection_limit"`
+	// Baseline is, in an export, the state that the copy had when it was last a replica.
+	Baseline propertyDigests `json:"baseline"`
 }
 
-func (a access) findRole(name string) (role, bool) {
-	index := slices.IndexFunc(a.Roles, func(candidate role) bool { return candidate.Name == name })
-	if index < 0 {
-		return role{}, false
+// indexRoles returns the most complete description of each role.
+func (a access) indexRoles() map[string]role {
+	roles := map[string]role{}
+	for _, entry := range slices.Concat(a.Roles, a.PreexistingRoles) {
+		roles[entry.Name] = entry
 	}
-	return a.Roles[index], true
+	return roles
 }
 
-// hasRolesOf reports whether this copy has each role that the primary exports in full.
-func (a access) hasRolesOf(primary access) bool {
-	return !slices.ContainsFunc(primary.Roles, func(expected role) bool {
-		_, isFound := a.findRole(expected.Name)
-		return !isFound && expected.LoginOptions != ""
-	})
+// computeDigest returns "" for "", which is the value of an absent property.
+func computeDigest(value string) string {
+	if value == "" {
+		return ""
+	}
+	return fmt.Sprintf("%.16x", sha256.Sum256([]byte(value)))
 }
-
-// followsSetting reports whether this copy adopts one of the primary's settings.
-func (a access) followsSetting(entry setting) bool {
-	owner, isFound := a.findRole(entry.Role)
-	return a.IsRestored && (entry.Role == "" || owner.Origin == originCopied || (isFound && entry.IsInDatabase))
-}
-
-// followsMembership reports whether this copy's role member adopts one of its memberships on the primary.
-func (a access) followsMembership(member role, granted membership) bool {
-	group, _ := a.findRole(granted.Group)
-	return member.Name != a.SessionRole && (member.Origin == originCopied || group.Origin == originCopied)
-}
-
-// accessQuery is a format string that takes the expression of a role's password.
-const accessQuery = `
-WITH RECURSIVE privileged_role (role_oid) AS (
-    SELECT refobjid FROM pg_shdepend JOIN pg_database ON pg_database.oid IN (dbid, CASE classid WHEN pg_database.tableoid THEN objid END)
-    WHERE datname = current_database() AND refclassid = 'pg_authid'::regclass
-    UNION SELECT unnest('{pg_read_all_data,pg_write_all_data}'::regrole[])
-    UNION SELECT relowner FROM pg_class WHERE oid >= 16384 AND relkind = 'r'
-    UNION SELECT member FROM privileged_role JOIN pg_auth_members ON roleid = role_oid)
-SELECT json_build_object(
-    'database', datname, 'session_role', current_user, 'is_superuser', current_setting('is_superuser')::boolean,
-    'has_passwords', has_table_privilege('pg_authid', 'SELECT'), 'is_restored', EXISTS (SELECT FROM lagproof.schema_restore),
-    'server_version', current_setting('server_version_num')::integer, 'database_owner', pg_get_userbyid(datdba),
-    'database_grants', ARRAY(
-        SELECT json_build_object('grantee', CASE grantee WHEN 0 THEN 'PUBLIC' ELSE '"' || replace(pg_get_userbyid(grantee), '"', '""') || '"' END,
-            'privilege', privilege_type, 'is_grantable', is_grantable)
-        FROM aclexplode(coalesce(datacl, acldefault('d', datdba)))),
-    'settings', ARRAY(
-        SELECT json_build_object('role', pg_get_userbyid(nullif(setrole, 0)), 'is_in_database', setdatabase <> 0, 'name', option_name, 'value', option_value)
-        FROM pg_db_role_setting, pg_options_to_table(setconfig)
-        WHERE setdatabase = pg_database.oid OR (setdatabase = 0 AND setrole <> 0) ORDER BY setrole, setdatabase, option_name),
-    'roles', ARRAY(
-        SELECT json_build_object(
-            'name', rolname,
-            'origin', CASE WHEN is_copied THEN 'copied' WHEN NOT is_copied THEN 'preexisting' END,
-            'login_options', concat(CASE WHEN NOT rolcanlogin THEN 'NO' END, 'LOGIN CONNECTION LIMIT ', rolconnlimit,
-                ' VALID UNTIL ' || quote_literal(rolvaliduntil::text)),
-            'options', concat(CASE WHEN NOT rolinherit THEN 'NO' END, 'INHERIT ', CASE WHEN NOT rolcreaterole THEN 'NO' END, 'CREATEROLE ',
-                CASE WHEN NOT rolcreatedb THEN 'NO' END, 'CREATEDB ',
-                CASE WHEN NOT rolsuper THEN 'NO' END, 'SUPERUSER ', CASE WHEN NOT rolreplication THEN 'NO' END, 'REPLICATION ',
-                CASE WHEN NOT rolbypassrls THEN 'NO' END, 'BYPASSRLS'),
-            'is_superuser', rolsuper,
-            'password', %s,
-            'parameter_privileges', ARRAY(
-                SELECT DISTINCT concat(privilege_type, ' ON PARAMETER "', replace(parname, '"', '""'), '"')
-                FROM pg_parameter_acl, aclexplode(paracl) WHERE grantee = pg_roles.oid AND NOT rolsuper ORDER BY 1),
-            'memberships', ARRAY(
-                SELECT json_build_object('group', pg_get_userbyid(roleid), 'is_admin', bool_or(admin_option),
-                    'affects_database', roleid IN (TABLE privileged_role)
-                        AND bool_or(NOT to_jsonb(pg_auth_members) @> '{"inherit_option": false, "set_option": false}'), 'options',
-                    'INHERIT ' || max(to_jsonb(pg_auth_members) ->> 'inherit_option') || ', SET ' || max(to_jsonb(pg_auth_members) ->> 'set_option'))
-                FROM pg_auth_members WHERE member = pg_roles.oid GROUP BY roleid ORDER BY roleid))
-        FROM pg_roles LEFT JOIN lagproof.role_origin ON role_name = rolname
-        WHERE rolname !~ '^pg_' ORDER BY rolname))
-FROM pg_database WHERE datname = current_database()`
 
 func loadAccess(ctx context.Context, querier postgres.Querier) (result access, err error) {
 	var passwordExpression string
 	err = querier.QueryRow(ctx, `SELECT CASE WHEN has_table_privilege('pg_authid', 'SELECT')
 		THEN '(SELECT rolpassword FROM pg_authid WHERE oid = pg_roles.oid)' ELSE 'NULL' END`).Scan(&passwordExpression)
 	if err == nil {
-		err = querier.QueryRow(ctx, fmt.Sprintf(accessQuery, passwordExpression)).Scan(&result)
+		err = querier.QueryRow(ctx, strings.ReplaceAll(accessSQL, "{{password}}", passwordExpression)).Scan(&result)
 	}
 	if err != nil {
 		return result, fmt.Errorf("read roles: %w", err)
 	}
+	result.FormatVersion = accessFormatVersion
 	return result, nil
 }
 
-// exportAccess keeps only the name of a role that this server had before it became a target.
+// exportAccess keeps other copies from creating a role that this server had before it became a target.
 func exportAccess(ctx context.Context, connection *pgx.Conn) (access, error) {
 	result, err := loadAccess(ctx, connection)
+	if err != nil {
+		return access{}, err
+	}
 	for index, exported := range result.Roles {
 		if exported.Origin == originPreexisting {
+			exported.Password, exported.PasswordDigest = "", computeDigest(exported.Password)
+			result.PreexistingRoles = append(result.PreexistingRoles, exported)
 			result.Roles[index] = role{Name: exported.Name, Origin: originPreexisting}
 		}
 	}
+	stored, err := loadBaseline(ctx, connection)
+	result.Baseline = stored.own
 	return result, err
 }

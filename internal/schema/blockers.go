@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"reflect"
 	"slices"
 	"strings"
 
@@ -15,7 +14,6 @@ import (
 	"lagproof.dev/lagproof/internal/control"
 	"lagproof.dev/lagproof/internal/ddl"
 	"lagproof.dev/lagproof/internal/preflight"
-	"lagproof.dev/lagproof/internal/rpc"
 )
 
 // refreshStatus synchronizes the roles of a replica, compares its schema with the primary's, and stores the status.
@@ -23,9 +21,6 @@ import (
 func (s *Service) refreshStatus(ctx context.Context, connection *pgx.Conn, isForCutover bool) (status Status, err error) {
 	s.refreshMutex.Lock()
 	defer s.refreshMutex.Unlock()
-	if isForCutover {
-		s.appliedAccess = access{}
-	}
 	position, err := control.ReadPosition(ctx, connection)
 	if errors.Is(err, control.ErrNotInstalled) {
 		status.TargetBlockers = []string{unfinishedCopyBlocker}
@@ -41,51 +36,18 @@ func (s *Service) refreshStatus(ctx context.Context, connection *pgx.Conn, isFor
 	}
 	isReplica := position.State != control.StatePrimary && !s.isPrimary()
 	if isReplica {
-		if err = s.synchronizeAccessLocked(ctx, connection); err == nil {
+		if err = s.synchronizeAccessLocked(ctx, connection, isForCutover); err == nil {
 			status.TargetBlockers = s.findTargetBlockersLocked(ctx, connection, isForCutover)
+			status.Conditions, status.Warnings = slices.Concat(s.accessResult.conditions, s.comparison.conditions), s.accessResult.warnings
 		} else {
 			status.TargetBlockers = []string{fmt.Sprintf("the roles could not be synchronized: %v", err)}
 		}
-		status.Blockers = append(status.Blockers, s.accessBlockers...)
 	}
-	status.Warnings = s.accessWarnings
 	// A caller's timeout says nothing about this copy.
 	if ctx.Err() == nil {
 		s.status.Update(func(stored *storedStatus) { *stored = storedStatus{status, isReplica} })
 	}
 	return status, err
-}
-
-func (s *Service) synchronizeAccessLocked(ctx context.Context, connection *pgx.Conn) error {
-	state, _ := s.environment.Topology.Get()
-	primary, err := callPrimary(ctx, s.environment, accessEndpoint, rpc.Empty{})
-	if err != nil {
-		return err
-	}
-	local, err := loadAccess(ctx, connection)
-	if err != nil {
-		return err
-	}
-	s.accessBlockers = findMissingMemberships(primary, local)
-	if len(s.accessBlockers) == 0 && local.hasRolesOf(primary) && reflect.DeepEqual(primary, s.appliedAccess) {
-		return nil
-	}
-	var warnings []string
-	err = pgx.BeginFunc(ctx, connection, func(transaction pgx.Tx) error {
-		warnings, err = applyAccess(ctx, transaction, primary, state.PrimarySite)
-		return err
-	})
-	if err != nil {
-		return err
-	}
-	if local, err = loadAccess(ctx, connection); err != nil {
-		return err
-	}
-	if len(warnings) > 0 && !slices.Equal(warnings, s.accessWarnings) {
-		s.environment.Logger.Warn("roles or database settings differ from the primary's", "warnings", warnings)
-	}
-	s.appliedAccess, s.accessWarnings, s.accessBlockers = primary, warnings, findMissingMemberships(primary, local)
-	return nil
 }
 
 func (s *Service) findBlockers(ctx context.Context, connection *pgx.Conn) ([]string, error) {

@@ -10,6 +10,8 @@ import (
 	"strings"
 
 	"github.com/jackc/pgx/v5"
+
+	"lagproof.dev/lagproof/internal/readiness"
 )
 
 // affectsWritesPattern matches an object and its properties if the object can refuse or change a write.
@@ -18,9 +20,10 @@ var affectsWritesPattern = regexp.MustCompile(`^(constraint|trigger|event trigge
 // comparison is the latest comparison of this copy's schema objects with the primary's.
 type comparison struct {
 	primary, local inventory
-	// isCurrent is true if blockers were derived from the two inventories.
-	isCurrent bool
-	blockers  []string
+	// isCurrent is true if blockers and conditions were derived from the two inventories.
+	isCurrent  bool
+	blockers   []string
+	conditions []readiness.Condition
 }
 
 // compareWithPrimaryLocked reads and compares the objects if a catalog has changed since the last call, or if isForCutover.
@@ -44,7 +47,7 @@ func (s *Service) compareWithPrimaryLocked(ctx context.Context, connection *pgx.
 	}
 	if !last.isCurrent {
 		last.blockers, err = s.listDifferencesLocked(ctx, connection, last.local.Objects, last.primary.Objects)
-		last.isCurrent = err == nil
+		last.conditions, last.isCurrent = compareProperties(last.local, last.primary), err == nil
 	}
 	return last.blockers, err
 }
@@ -77,6 +80,36 @@ func (s *Service) listDifferencesLocked(ctx context.Context, connection *pgx.Con
 		}
 	}
 	return truncateBlockers(blockers), nil
+}
+
+// compareProperties returns a condition for each difference of inventory.Properties.
+func compareProperties(local, primary inventory) (conditions []readiness.Condition) {
+	if primary.Properties == nil {
+		// The primary's agent runs an older version, which the comparison of the roles reports.
+		return nil
+	}
+	names := slices.Concat(slices.Collect(maps.Keys(primary.Properties)), slices.Collect(maps.Keys(local.Properties)))
+	slices.Sort(names)
+	for _, name := range slices.Compact(names) {
+		own, expected := local.Properties[name], primary.Properties[name]
+		// An extension may exist on one copy alone. If it is the primary, the comparison of the objects reports it.
+		if bytes.Equal(own, expected) || strings.HasPrefix(name, "extension ") && (own == nil || expected == nil) {
+			continue
+		}
+		conditions = append(conditions, readiness.Condition{
+			Kind: readiness.KindSchema, Name: readiness.FormatName(readiness.KindSchema, strings.ReplaceAll(name, " ", "_")), IsTargetOnly: true,
+			Message: fmt.Sprintf("%s: %s on this copy and %s on the primary", name, formatProperties(own), formatProperties(expected)),
+			Remedy:  "if this copy is not lagging, correct it under SET lagproof.bypass_fence = on",
+		})
+	}
+	return conditions
+}
+
+func formatProperties(properties []byte) string {
+	if properties == nil {
+		return "absent"
+	}
+	return "[" + strings.ToValidUTF8(string(properties), "?") + "]"
 }
 
 // describeDifferenceLocked returns "" if there is none.

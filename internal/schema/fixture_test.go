@@ -49,6 +49,17 @@ func callEndpoint[Response any](t *testing.T, environment *host.Environment, end
 	return response
 }
 
+// listConditionNames compares a replica with the primary, and requires that every difference can be accepted.
+func listConditionNames(t *testing.T, replica *host.Environment) (names []string) {
+	t.Helper()
+	status := callEndpoint(t, replica, schema.CheckCutoverEndpoint)
+	require.Empty(t, status.ListBlockers())
+	for _, condition := range status.Conditions {
+		names = append(names, condition.Name)
+	}
+	return names
+}
+
 func (m *migration) execOnSource(t *testing.T, sql string) {
 	t.Helper()
 	pgtest.Exec(t, m.sourceServer.DSN(), sql)
@@ -80,7 +91,7 @@ func dumpSchema(t *testing.T, server *pgtest.Server, arguments ...string) string
 // requireEqualSchemas uses pg_dump as the oracle. The dumps include fence triggers and publication membership.
 func (m *migration) requireEqualSchemas(t *testing.T) {
 	t.Helper()
-	require.Empty(t, callEndpoint(t, m.target, schema.CheckCutoverEndpoint).ListBlockers())
+	require.Empty(t, listConditionNames(t, m.target))
 	require.Equal(t, dumpSchema(t, m.sourceServer, "--exclude-schema=lagproof"), dumpSchema(t, m.targetServer, "--exclude-schema=lagproof"))
 }
 

@@ -12,8 +12,12 @@ import (
 	"lagproof.dev/lagproof/internal/catalog"
 )
 
-//go:embed inventory.sql
-var inventorySQL string
+var (
+	//go:embed inventory.sql
+	inventorySQL string
+	//go:embed inventory_properties.sql
+	inventoryPropertiesSQL string
+)
 
 // inventory describes the schema objects of one copy. It covers what verification does not, and so detects DDL
 // that was not captured.
@@ -22,6 +26,8 @@ type inventory struct {
 	Version string `json:"Version"`
 	// Objects is keyed by names such as "index public.shipment_status".
 	Objects map[string]objectDescription `json:"Objects"`
+	// Properties holds, by name, the further objects and properties whose difference can be accepted.
+	Properties map[string][]byte `json:"properties"`
 }
 
 // objectDescription holds bytes, because the text of a SQL_ASCII database need not be UTF-8.
@@ -46,7 +52,7 @@ func loadInventory(ctx context.Context, connection *pgx.Conn, request inventoryR
 	} else if result.Version == request.KnownVersion {
 		return result, nil
 	}
-	result.Objects = map[string]objectDescription{}
+	result.Objects, result.Properties = map[string]objectDescription{}, map[string][]byte{}
 	// An unquoted name can be a keyword of the server that parses the definition.
 	options := pgx.TxOptions{BeginQuery: formatBeginSQL(request.LockTimeout) + "; SET LOCAL quote_all_identifiers = on"}
 	err = pgx.BeginTxFunc(ctx, connection, options, func(transaction pgx.Tx) error {
@@ -54,6 +60,14 @@ func loadInventory(ctx context.Context, connection *pgx.Conn, request inventoryR
 		var name, properties, definition string
 		_, err := pgx.ForEachRow(rows, []any{&name, &properties, &definition}, func() error {
 			result.Objects[strings.ToValidUTF8(name, "?")] = objectDescription{Properties: []byte(properties), Definition: []byte(definition)}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+		rows, _ = transaction.Query(ctx, catalog.ExpandSQL(inventoryPropertiesSQL))
+		_, err = pgx.ForEachRow(rows, []any{&name, &properties}, func() error {
+			result.Properties[strings.ToValidUTF8(name, "?")] = []byte(properties)
 			return nil
 		})
 		return err

@@ -8,6 +8,7 @@ WITH user_schema AS (
 ), user_relation AS (
     SELECT * FROM pg_class
     WHERE relnamespace IN (SELECT oid FROM user_schema) AND relkind NOT IN ('i', 'I') AND (tableoid, oid) NOT IN (TABLE extension_member)
+      AND ('pg_type'::regclass, reltype) NOT IN (TABLE extension_member)
 ), user_type AS (
     SELECT * FROM pg_type
     WHERE typnamespace IN (SELECT oid FROM user_schema) AND (tableoid, oid) NOT IN (TABLE extension_member)

@@ -35,13 +35,13 @@ func TestMissingMembershipOfAPreexistingRoleBlocksCutover(t *testing.T) {
 			GRANT reader TO team; GRANT team, unrelated, pg_write_all_data TO app`, version)
 		pgtest.Exec(t, m.targetServer.DSN(), rolesSQL+"GRANT reader TO team")
 		m.transferSchema(t)
-		blockers := callEndpoint(t, m.target, schema.CheckCutoverEndpoint).ListBlockers()
-		require.Len(t, blockers, 2)
-		require.Contains(t, blockers[0], `run GRANT "pg_write_all_data" TO "app"`)
-		require.Contains(t, blockers[1], `run GRANT "team" TO "app"`)
+		require.Equal(t, []string{"role:app:member_of:pg_write_all_data", "role:app:member_of:team"}, listConditionNames(t, m.target))
 
 		pgtest.Exec(t, m.targetServer.DSN(), "GRANT team, pg_write_all_data TO app")
-		require.Empty(t, callEndpoint(t, m.target, schema.CheckCutoverEndpoint).ListBlockers())
+		require.Empty(t, listConditionNames(t, m.target))
+
+		m.execOnSource(t, "REVOKE team FROM app; ALTER ROLE app NOLOGIN")
+		require.Equal(t, []string{"role:app:login", "role:app:member_of:team"}, listConditionNames(t, m.target))
 	})
 }
 
@@ -65,7 +65,7 @@ func TestStatusShowsAMembershipThatWasRevokedOnTheTarget(t *testing.T) {
 	t.Cleanup(group.Wait)
 	group.Go(func() { _ = m.targetService.Run(t.Context()) })
 	require.Eventually(t, func() bool {
-		return strings.Contains(fmt.Sprint(m.targetService.GetStatus().Blockers), `run GRANT "pg_write_all_data" TO "app"`)
+		return strings.Contains(fmt.Sprint(m.targetService.GetStatus().Conditions), `run GRANT "pg_write_all_data" TO "app"`)
 	}, time.Minute, 10*time.Millisecond)
 }
 

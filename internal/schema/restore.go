@@ -58,7 +58,7 @@ func restoreDump(ctx context.Context, environment *host.Environment, transaction
 		return err
 	}
 	// The service repeats this call and reports its warnings.
-	if _, err := applyAccess(ctx, transaction, source.Access, state.PrimarySite); err != nil {
+	if _, err := applyAccess(ctx, transaction, source.Access); err != nil {
 		return err
 	}
 	if _, err := transaction.Exec(ctx, strings.Join([]string{prepareRestoreSQL, string(source.Script), "RESET ALL"}, "\n")); err != nil {

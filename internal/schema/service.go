@@ -17,6 +17,7 @@ import (
 	"lagproof.dev/lagproof/internal/host"
 	"lagproof.dev/lagproof/internal/postgres"
 	"lagproof.dev/lagproof/internal/preflight"
+	"lagproof.dev/lagproof/internal/readiness"
 	"lagproof.dev/lagproof/internal/rpc"
 	"lagproof.dev/lagproof/internal/topology"
 )
@@ -55,6 +56,8 @@ type Status struct {
 	Blockers []string `json:"blockers,omitempty"`
 	// TargetBlockers forbid only a cutover to this copy.
 	TargetBlockers []string `json:"target_blockers,omitempty"`
+	// Conditions are the differences from the primary that forbid a cutover to this copy until they are accepted.
+	Conditions []readiness.Condition `json:"conditions,omitempty"`
 	// Warnings are the grants and settings of the primary that this copy could not adopt.
 	Warnings []string `json:"warnings,omitempty"`
 	// PendingStatementCount is the number of index and constraint statements left for Finish.
@@ -64,6 +67,9 @@ type Status struct {
 
 // ListBlockers returns why this copy cannot be the source or the target of a cutover.
 func (s Status) ListBlockers() []string { return slices.Concat(s.Blockers, s.TargetBlockers) }
+
+// ListConditions implements readiness.Source.
+func (s Status) ListConditions() []readiness.Condition { return s.Conditions }
 
 type storedStatus struct {
 	Status
@@ -80,11 +86,9 @@ type Service struct {
 	installMutex sync.Mutex
 
 	// refreshMutex serializes refreshStatus and guards the fields below.
-	refreshMutex   sync.Mutex
-	appliedAccess  access
-	accessWarnings []string
-	accessBlockers []string
-	comparison     comparison
+	refreshMutex sync.Mutex
+	accessResult accessResult
+	comparison   comparison
 	// equalDefinitions holds the pairs of texts that are known to be equivalent, so that the comparison of a
 	// large schema continues where a timeout interrupted it.
 	equalDefinitions map[[2]string]bool
@@ -143,7 +147,7 @@ func (s *Service) refreshPeriodically(ctx context.Context, connection *pgx.Conn)
 			return err
 		}
 		delay := refreshInterval
-		if len(status.TargetBlockers) > 0 && state.position == control.StateStreaming {
+		if len(status.TargetBlockers)+len(status.Conditions) > 0 && state.position == control.StateStreaming {
 			delay, retryDelay = retryDelay, min(2*retryDelay, refreshInterval)
 		} else {
 			retryDelay = minRefreshInterval
@@ -156,10 +160,11 @@ func (s *Service) refreshPeriodically(ctx context.Context, connection *pgx.Conn)
 	}
 }
 
-// copyState changes at the end of the initial copy and at a cutover, either of which outdates the Status.
+// copyState changes at the end of the initial copy, at a cutover and when a DDL statement fails, each of which outdates the Status.
 type copyState struct {
-	position    control.State
-	primarySite string
+	position     control.State
+	primarySite  string
+	failureCount int
 }
 
 // readCopyState leaves position empty if it cannot be read. refreshStatus reports the error.
@@ -167,14 +172,18 @@ type copyState struct {
 func (s *Service) readCopyState(ctx context.Context, connection *pgx.Conn) copyState {
 	position, _ := control.ReadPosition(ctx, connection)
 	state, _ := s.environment.Topology.Get()
-	return copyState{position.State, state.PrimarySite}
+	result := copyState{position: position.State, primarySite: state.PrimarySite}
+	if position.State == control.StateStreaming {
+		_ = connection.QueryRow(ctx, "SELECT count(*) FROM lagproof.ddl_failure").Scan(&result.failureCount)
+	}
+	return result
 }
 
 // GetStatus returns the result of the last refresh.
 func (s *Service) GetStatus() Status {
 	stored, _ := s.status.Get()
 	if s.isPrimary() {
-		stored.TargetBlockers = nil
+		stored.TargetBlockers, stored.Conditions, stored.Warnings = nil, nil, nil
 	} else if !stored.isOfReplica {
 		stored.TargetBlockers = []string{"the schema has not been compared with the primary's yet; wait"}
 	}

@@ -64,7 +64,7 @@ func TestRolesFollowThePrimary(t *testing.T) {
 			"SELECT concat_ws(' ', current_setting('search_path'), current_setting('work_mem'), count(*)) FROM invoice"))
 
 		m.execOnSource(t, "ALTER ROLE owner_role PASSWORD 'rotated'; GRANT reader TO owner_role; DROP ROLE analyst")
-		require.Equal(t, schema.Status{}, callEndpoint(t, m.target, schema.CheckCutoverEndpoint))
+		require.Equal(t, []string{"passwords:epoch_1"}, listConditionNames(t, m.target), "the password of role shared differs")
 		require.True(t, pgtest.QueryValue[bool](t, m.targetServer.GetRoleDSN("owner_role", "rotated"), "SELECT pg_has_role('reader', 'USAGE')"))
 		_, err := pgx.Connect(t.Context(), m.targetServer.GetRoleDSN("analyst", "analyst secret"))
 		require.ErrorContains(t, err, "not permitted to log in")

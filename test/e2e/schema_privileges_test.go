@@ -77,10 +77,18 @@ func TestMigrationWithoutSuperuser(t *testing.T) {
 		require.NoError(t, err)
 		gatewayURL.Host = configuration.SelectNodes(config.RoleGateway, "", "onprem")[0].GatewayAddress
 		pgtest.Exec(t, gatewayURL.String(), "UPDATE note SET body = 'b'; INSERT INTO added VALUES (1)")
+		refusal = directory.requireExit(harness.ExitRefused, "cutover", "--to", "cloud-a", "--timeout", "5s")
+		require.Contains(t, refusal.Stdout+refusal.Stderr, `the passwords of "app" are not known to equal the primary's`)
+		directory.requireExit(harness.ExitSuccess, "accept", "passwords:epoch_1")
 		directory.requireExit(harness.ExitSuccess, "cutover", "--to", "cloud-a", "--timeout", "1m")
 		require.Equal(t, 2001, pgtest.QueryValue[int](t, gatewayURL.String(), "INSERT INTO billing.invoice DEFAULT VALUES RETURNING id"))
 		directory.waitForMatch()
 		require.NoError(t, oracle.CompareTables(t.Context(), target.DSN(), source.DSN()))
+
+		// The old primary cannot learn a password that was replaced after the cutover.
+		pgtest.Exec(t, targetDSN, "ALTER ROLE app PASSWORD 'rotated'")
+		refusal = directory.requireExit(harness.ExitRefused, "cutover", "--to", "onprem", "--timeout", "5s")
+		require.Contains(t, refusal.Stdout+refusal.Stderr, "accept passwords:epoch_2")
 
 		directory.requireExit(harness.ExitSuccess, "uninstall", "--unfence-old-primary")
 		require.Empty(t, listLagproofObjects(t, source.DSN()))

@@ -18,8 +18,10 @@ DECLARE
 BEGIN
     IF starts_with(definition, 'CREATE RULE ') THEN
         EXECUTE 'CREATE OR REPLACE ' || substr(definition, length('CREATE ') + 1);
-        -- Only the row that this subtransaction wrote is newer than the transaction.
-        normalized := pg_get_ruledef(oid) FROM pg_rewrite WHERE rulename <> '_RETURN' ORDER BY age(xmin) LIMIT 1;
+        -- pg_get_ruledef has printed the definition with quote_all_identifiers.
+        normalized := pg_get_ruledef(oid)
+        FROM pg_rewrite, regexp_match(definition, '^CREATE RULE ((?:"[^"]*")+) AS\s+ON \w+ TO ((?:"[^"]*"\.?)+)') AS names
+        WHERE quote_ident(rulename) = names[1] AND ev_class = names[2]::regclass;
     ELSIF starts_with(definition, 'CREATE ') THEN
         EXECUTE definition;
         normalized := lagproof.describe_function(max(oid)) FROM pg_proc WHERE pronamespace = pg_my_temp_schema();

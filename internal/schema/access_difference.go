@@ -1,0 +1,140 @@
+package schema
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+)
+
+// difference is a property whose value on this copy is not known to equal the primary's.
+type difference struct {
+	// property is the primary's, or this copy's if the primary lacks it.
+	property
+	primaryValue, localValue string
+}
+
+// getSQL returns the statement that removes the difference, or "" if there is none.
+func (d difference) getSQL() string {
+	if d.primaryValue == "" {
+		return d.resetSQL
+	}
+	return d.setSQL
+}
+
+// accessPair is the state of a replica beside that of the primary.
+type accessPair struct {
+	primary, local                     access
+	primaryRoles, localRoles           map[string]role
+	primaryProperties, localProperties propertySet
+	// base is the primary's earlier state; see baseline.primary.
+	base propertyDigests
+}
+
+// newAccessPair assumes that the primary has not changed if base is nil.
+func newAccessPair(primary, local access, base propertyDigests) *accessPair {
+	pair := &accessPair{
+		primary: primary, primaryRoles: primary.indexRoles(), primaryProperties: primary.listProperties(local),
+		local: local, localRoles: local.indexRoles(), localProperties: local.listProperties(local), base: base,
+	}
+	if base == nil {
+		pair.base = pair.primaryProperties.computeDigests()
+	}
+	return pair
+}
+
+// listDifferences returns the differences in the order in which statements can remove them.
+func (p *accessPair) listDifferences() (differences []difference) {
+	properties := maps.Clone(p.localProperties)
+	maps.Copy(properties, p.primaryProperties)
+	for name, entry := range properties {
+		primaryValue, localValue := p.primaryProperties[name].value, p.localProperties[name].value
+		if (primaryValue != localValue || primaryValue == valueUnknown) && !p.isOfOneServer(entry.role) {
+			entry.isHarmless = entry.isHarmless && (localValue == "" || p.localProperties[name].isHarmless)
+			differences = append(differences, difference{entry, primaryValue, localValue})
+		}
+	}
+	// Removals come first, because the reverse of a membership cannot be granted while it exists.
+	slices.SortFunc(differences, func(a, b difference) int {
+		return cmp.Or(cmp.Compare(a.kind, b.kind), min(len(a.primaryValue), 1)-min(len(b.primaryValue), 1), cmp.Compare(a.name, b.name))
+	})
+	return differences
+}
+
+// isOfOneServer reports whether a target had the role before the migration and the other copy never did,
+// as with a provider's own roles.
+func (p *accessPair) isOfOneServer(roleName string) bool {
+	primaryRole, isOnPrimary := p.primaryRoles[roleName]
+	localRole, isLocal := p.localRoles[roleName]
+	return !isLocal && primaryRole.Origin == originPreexisting ||
+		!isOnPrimary && localRole.Origin == originPreexisting && p.base[formatRoleName(roleName)] == ""
+}
+
+func (p *accessPair) hasChangedOnPrimary(d difference) bool {
+	return p.base[d.name] != computeDigest(d.primaryValue)
+}
+
+// shouldAdopt reports whether lagproof removes the difference by changing this copy.
+func (p *accessPair) shouldAdopt(d difference) bool {
+	switch {
+	case d.getSQL() == "", d.kind == kindRole, d.kind == kindGlobalSetting, d.kind == kindConnectionLimit:
+		// A dropped role can own objects in other databases, so it only loses its attributes and memberships.
+		// The other two kinds would affect other databases, or limit lagproof's own connections.
+		return false
+	case d.kind >= kindDatabaseOwner:
+		return p.shouldAdoptInDatabase(d)
+	case d.role == p.local.SessionRole, p.exposesOwnRole(d):
+		return false
+	case p.isCopied(d.role):
+		return true
+	case d.kind == kindMembership && p.isCopied(d.subject):
+		return d.primaryValue != "" || p.hasChangedOnPrimary(d)
+	default:
+		return p.hasChangedOnPrimary(d) && p.followsChange(d)
+	}
+}
+
+// shouldAdoptInDatabase keeps what was set on a target alone. The original source follows only changes.
+func (p *accessPair) shouldAdoptInDatabase(d difference) bool {
+	if d.kind == kindDatabaseGrant && d.role == p.local.SessionRole && d.primaryValue == "" {
+		return false
+	}
+	isPublicGrant := d.kind == kindDatabaseGrant && d.role == ""
+	return p.hasChangedOnPrimary(d) || p.local.IsRestored && (d.primaryValue != "" || isPublicGrant || p.isCopied(d.role))
+}
+
+// isCopied reports whether lagproof created the role here, after one that is not a target's own.
+func (p *accessPair) isCopied(roleName string) bool {
+	return p.localRoles[roleName].Origin == originCopied && p.primaryRoles[roleName].Origin != originPreexisting
+}
+
+// followsChange reports whether a role that lagproof did not create may be altered. One that has another
+// use on this server gets only a new password and new login attributes, and not those of a dropped role.
+func (p *accessPair) followsChange(d difference) bool {
+	localRole := p.localRoles[d.role]
+	primaryRole, isOnPrimary := p.primaryRoles[d.role]
+	if localRole.Origin == originPreexisting || primaryRole.Origin == originPreexisting {
+		return false
+	}
+	isLoginProperty := slices.ContainsFunc([]string{"password", "login", "connection_limit", "valid_until"}, func(suffix string) bool {
+		return d.name == formatRoleName(d.role, suffix)
+	})
+	return !localRole.IsShared || isOnPrimary && isLoginProperty && !localRole.isAdministrative()
+}
+
+// exposesOwnRole reports whether a new membership would make lagproof's role an indirect member of one of the
+// server's own groups. pg_hba.conf can select the authentication method by such a group, as with rds_iam.
+func (p *accessPair) exposesOwnRole(d difference) bool {
+	group := p.localRoles[d.subject]
+	return d.kind == kindMembership && d.localValue == "" && d.isHarmless &&
+		p.localRoles[d.role].IsJoined && !group.IsJoined && group.Origin == originPreexisting
+}
+
+// advanceBase returns the next base. A change that has not been adopted stays a change.
+func (p *accessPair) advanceBase(remaining []difference) propertyDigests {
+	next := p.primaryProperties.computeDigests()
+	for _, d := range remaining {
+		next[d.name] = p.base[d.name]
+	}
+	maps.DeleteFunc(next, func(_, digest string) bool { return digest == "" })
+	return next
+}
