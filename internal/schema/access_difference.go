@@ -80,6 +80,8 @@ func (p *accessPair) shouldAdopt(d difference) bool {
 		// A dropped role can own objects in other databases, so it only loses its attributes and memberships.
 		// The other two kinds would affect other databases, or limit lagproof's own connections.
 		return false
+	case d.kind == kindPassword && p.primaryRoles[d.role].Name == "":
+		return false
 	case d.kind >= kindDatabaseOwner:
 		return p.shouldAdoptInDatabase(d)
 	case d.role == p.local.SessionRole, p.exposesOwnRole(d):
