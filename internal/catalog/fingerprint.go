@@ -20,6 +20,7 @@ type Fingerprint struct {
 	FileNode uint32 `json:"file_node"`
 	// AttributeHash is local too. It changes when a column is replaced by another of the same name and type,
 	// and with any change of a column's enum or composite type or of a function that generates it, even one that is undone.
+	// It covers the value that a column has in the rows that are older than it.
 	// In a small table with a regclass or similar column, it changes with the name of any object.
 	AttributeHash int64 `json:"attribute_hash"`
 	// AttributeVersion is local, and changes with any alteration of a column.

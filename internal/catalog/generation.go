@@ -19,7 +19,7 @@ var arrayCastPattern = regexp.MustCompile(`(?:::[\w ."]+)+(,)|(?:::[\w ."]+)*(\]
 // ACCESS EXCLUSIVE lock on such a table, which is why a Fingerprint lacks the text.
 func LoadGenerationExpressions(ctx context.Context, querier postgres.Querier, tables []*Table) (map[uint32]string, error) {
 	rows, _ := querier.Query(ctx, `
-		SELECT adrelid, format('%I AS %s;', attname, pg_get_expr(adbin, adrelid, true))
+		SELECT adrelid, regexp_replace(format('%I AS %s;', attname, pg_get_expr(adbin, adrelid, true)), `+unquoteKeywordsArguments+`)
 		FROM pg_attrdef JOIN pg_attribute ON attrelid = adrelid AND attnum = adnum
 		WHERE adrelid = ANY ($1) AND attgenerated <> '' ORDER BY attname`, getOIDs(tables))
 	var oid uint32

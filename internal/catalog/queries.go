@@ -38,6 +38,8 @@ func WithUserTables(query string) string {
 func ExpandSQL(text string) string {
 	return strings.NewReplacer(
 		"{{user_schema}}", UserSchemaCondition,
+		"{{later_keywords}}", laterKeywords,
+		"{{unquote_keywords}}", unquoteKeywordsArguments,
 		"{{publication_pattern}}", control.PublicationPattern,
 		"{{safe_sqlstate_pattern}}", postgres.SafeSQLStatePattern,
 		"{{table_functions}}", formatUserFunctionsQuery("SELECT oid FROM selected_table"),

@@ -42,6 +42,10 @@ func (s *Service) refreshStatus(ctx context.Context, connection *pgx.Conn, isFor
 		} else {
 			status.TargetBlockers = []string{fmt.Sprintf("the roles could not be synchronized: %v", err)}
 		}
+		if errors.Is(err, errPrimaryFenced) || errors.Is(err, errCopyPromoted) {
+			// Both are ordinary during a cutover.
+			err = nil
+		}
 	}
 	// A caller's timeout says nothing about this copy.
 	if ctx.Err() == nil {

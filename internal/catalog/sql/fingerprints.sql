@@ -18,7 +18,7 @@ type_definition AS (
                          ARRAY(SELECT xmin FROM pg_enum WHERE enumtypid = part_oid ORDER BY enumsortorder)) ORDER BY part_oid) AS type_versions
     FROM type_part JOIN pg_type ON pg_type.oid = part_oid, concat(
         ARRAY(SELECT enumlabel FROM pg_enum WHERE enumtypid = part_oid ORDER BY enumsortorder),
-        ARRAY(SELECT (attname, format_type(atttypid, atttypmod)) FROM pg_attribute
+        ARRAY(SELECT (attname, regexp_replace(format_type(atttypid, atttypmod), {{unquote_keywords}})) FROM pg_attribute
               WHERE attrelid = typrelid AND attnum > 0 AND NOT attisdropped ORDER BY attnum)) AS definition
     GROUP BY type_oid
 ),
@@ -53,7 +53,9 @@ generation_function AS MATERIALIZED (
     SELECT table_oid, column_number, array_agg(body ORDER BY body COLLATE "C") AS bodies,
         array_agg((catalog_oid, part_oid, pg_proc.xmin) ORDER BY catalog_oid, part_oid) AS generation_versions
     FROM generation_part LEFT JOIN pg_proc ON pg_proc.tableoid = catalog_oid AND oid = part_oid,
-        concat((oid::regprocedure, prosrc, pg_get_function_sqlbody(oid), pg_get_expr(proargdefaults, 0), proisstrict,
+        concat((regexp_replace(oid::regprocedure::text, {{unquote_keywords}}), prosrc,
+            regexp_replace(pg_get_function_sqlbody(oid), {{unquote_keywords}}),
+            regexp_replace(pg_get_expr(proargdefaults, 0), {{unquote_keywords}}), proisstrict,
             -- lagproof itself sets search_path on some copies.
             ARRAY(SELECT setting FROM unnest(proconfig) AS setting WHERE setting !~ '^search_path=' ORDER BY setting COLLATE "C"))) AS body
     GROUP BY table_oid, column_number
@@ -68,8 +70,12 @@ object_names AS MATERIALIZED (
     ) AS object (name)
 ),
 table_columns AS (
-    SELECT attrelid, array_agg((attname, format_type(atttypid, atttypmod), attgenerated, definitions, bodies) ORDER BY attname) AS columns,
+    SELECT attrelid,
+        array_agg((attname, regexp_replace(format_type(atttypid, atttypmod), {{unquote_keywords}}), attgenerated, definitions, bodies)
+            ORDER BY attname) AS columns,
         array_agg((attnum, atttypid, type_versions, generation_versions) ORDER BY attname) AS attributes,
+        -- The rows that are older than a column take its value from the catalog.
+        string_agg(attnum || attmissingval::text, '' ORDER BY attnum) FILTER (WHERE atthasmissing) AS missing_values,
         sum(pg_attribute.xmin::text::int8)::int8 AS attribute_version,
         bool_or(atttypid = ANY ('{regclass,regclass[],regtype,regtype[],regproc,regprocedure,regnamespace}'::regtype[])) AS stores_names
     FROM pg_attribute LEFT JOIN type_definition ON type_oid = atttypid
@@ -78,7 +84,8 @@ table_columns AS (
     GROUP BY attrelid
 )
 SELECT nspname, relname, oid, relfilenode,
-    coalesce(hashtextextended(attributes::text || CASE WHEN stores_names AND relpages < 1000 THEN (SELECT concat(names_hash) FROM object_names) ELSE '' END, 0), 0),
+    coalesce(hashtextextended(attributes::text || concat(
+        CASE WHEN stores_names AND relpages < 1000 THEN (SELECT names_hash FROM object_names) END, missing_values), 0), 0),
     coalesce(attribute_version, 0),
     ARRAY(SELECT (member.oid, publication.xmin) FROM pg_publication_rel AS member JOIN pg_publication AS publication ON publication.oid = prpubid
           WHERE prrelid = user_table.oid AND pubname ~ '{{publication_pattern}}')::text,
@@ -86,7 +93,7 @@ SELECT nspname, relname, oid, relfilenode,
         columns,
         ARRAY(SELECT attname FROM pg_index JOIN pg_attribute ON attrelid = indrelid AND attnum = ANY (indkey[:indnkeyatts - 1])
               WHERE indexrelid = key_index_oid ORDER BY array_position(indkey[:], attnum)),
-        ARRAY(SELECT inhparent::regclass::text FROM pg_inherits WHERE inhrelid = user_table.oid ORDER BY inhseqno),
+        ARRAY(SELECT regexp_replace(inhparent::regclass::text, {{unquote_keywords}}) FROM pg_inherits WHERE inhrelid = user_table.oid ORDER BY inhseqno),
         pg_get_expr(relpartbound, 0)
     )::text)), 'hex'), 32),
     is_published, is_fenced
