@@ -14,10 +14,7 @@ import (
 func (p *accessPair) describeDifferences(differences []difference, failures map[string]error) accessResult {
 	result := accessResult{primary: p.primary, local: p.local}
 	if p.primary.FormatVersion < accessFormatVersion {
-		result.conditions = []readiness.Condition{{
-			Kind: readiness.KindRole, IsTargetOnly: true,
-			Message: "the roles cannot be compared, because the primary's agent runs an older version", Remedy: "upgrade that agent",
-		}}
+		// The version of that agent blocks a cutover by itself.
 		return result
 	}
 	var passwordRoles []string

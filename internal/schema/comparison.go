@@ -85,7 +85,7 @@ func (s *Service) listDifferencesLocked(ctx context.Context, connection *pgx.Con
 // compareProperties returns a condition for each difference of inventory.Properties.
 func compareProperties(local, primary inventory) (conditions []readiness.Condition) {
 	if primary.Properties == nil {
-		// The primary's agent runs an older version, which the comparison of the roles reports.
+		// The primary's agent runs an older version, which blocks a cutover by itself.
 		return nil
 	}
 	names := slices.Concat(slices.Collect(maps.Keys(primary.Properties)), slices.Collect(maps.Keys(local.Properties)))

@@ -166,6 +166,9 @@ var (
 	extensionCommentPattern = regexp.MustCompile(`(?m)^--\n\nCOMMENT ON EXTENSION ("[^"]*")+ IS ('[^']*')+;$`)
 	// Only a superuser may set the session's user. The current role determines the grantor just as well.
 	delegatedGrantPattern = regexp.MustCompile(`(?m)^SET SESSION AUTHORIZATION (".*";\n(?:GRANT .*\n)+)RESET SESSION AUTHORIZATION;$`)
+	// Some minor releases give each column the internal option pg_attver. A pg_dump that does not know it prints it.
+	columnVersionPattern = regexp.MustCompile(
+		`(?m)^ALTER .* ALTER COLUMN .* SET \(pg_attver=\d+\);$|^(ALTER .* ALTER COLUMN .* SET \(.*?)(?:pg_attver=\d+, |, pg_attver=\d+)`)
 )
 
 // adaptScript removes what a target must not run from pg_dump's output: psql meta-commands, a setting that
@@ -177,6 +180,7 @@ func adaptScript(script string) string {
 	header, body, _ := strings.Cut(script, "\nSET client_encoding")
 	header = strings.Replace(header, "SET transaction_timeout = 0;", "", 1)
 	body = extensionCommentPattern.ReplaceAllString(body, "")
+	body = columnVersionPattern.ReplaceAllString(body, "$1")
 	body = delegatedGrantPattern.ReplaceAllString(body, "SET ROLE ${1}RESET ROLE;")
 	return header + "\nSET client_encoding" + eventTriggerPattern.ReplaceAllString(body, "")
 }
