@@ -97,7 +97,9 @@ type access struct {
 	HasPasswords  bool   `json:"has_passwords"`
 	IsRestored    bool   `json:"is_restored"`
 	// OpenEpoch is the epoch that the copy's fence accepts, or 0 if it accepts none.
-	OpenEpoch     uint64 `json:"open_epoch"`
+	OpenEpoch uint64 `json:"open_epoch"`
+	// IsClosed is true while the fence is closed for a cutover.
+	IsClosed      bool   `json:"is_closed"`
 	ServerVersion int    `json:"server_version"`
 	Roles         []role `json:"roles"`
 	// PreexistingRoles describes, for comparison only, the Roles of which an export has only the name.

@@ -25,6 +25,7 @@ SELECT json_build_object(
     'has_passwords', has_table_privilege('pg_authid', 'SELECT'), 'is_restored', EXISTS (SELECT FROM lagproof.schema_restore),
     -- A sequence ignores the query's snapshot, so the fence was open after every visible change.
     'open_epoch', greatest(pg_sequence_last_value('lagproof.accepted_epoch'), 0),
+    'is_closed', pg_sequence_last_value('lagproof.accepted_epoch') < 0,
     'server_version', current_setting('server_version_num')::integer,
     'database_owner', pg_get_userbyid(datdba), 'connection_limit', nullif(datconnlimit, -1),
     'database_grants', ARRAY(

@@ -12,7 +12,7 @@ import (
 )
 
 var (
-	errPrimaryFenced = errors.New("the primary's fence is closed")
+	errPrimaryFenced = errors.New("the primary's fence is not open")
 	errCopyPromoted  = errors.New("this copy has become the primary")
 )
 
@@ -24,10 +24,11 @@ func (s *Service) synchronizeAccessLocked(ctx context.Context, connection *pgx.C
 		return err
 	}
 	last := s.accessResult
-	if state, _ := s.environment.Topology.Get(); primary.FormatVersion < accessFormatVersion {
+	if state, _ := s.environment.Topology.Get(); primary.FormatVersion < accessFormatVersion || isForCutover && primary.IsClosed {
+		// A cutover repeats the comparison behind the closed fence if a role has changed meanwhile.
 		primary.OpenEpoch = state.Epoch
 	} else if primary.OpenEpoch == 0 {
-		// Roles cannot be fenced, so a closed primary can have changes that belong to no epoch.
+		// Roles cannot be fenced, so a former primary can have changes that belong to no epoch.
 		if isForCutover || last.primary.OpenEpoch != state.Epoch {
 			return errPrimaryFenced
 		}

@@ -37,12 +37,12 @@ func TestCopiedRoleThatWasAlteredOnAReplicaIsRestored(t *testing.T) {
 	})
 }
 
-func TestRoleCreatedBehindAClosedFenceIsNotCopied(t *testing.T) {
+func TestRoleCreatedOnADemotedPrimaryIsNotCopied(t *testing.T) {
 	t.Parallel()
 	m := newMigration(t, "CREATE TABLE item ()")
 	m.transferSchema(t)
-	m.execOnSource(t, "SELECT setval('lagproof.accepted_epoch', -1); CREATE ROLE stale LOGIN")
-	require.Contains(t, fmt.Sprint(callEndpoint(t, m.target, schema.CheckCutoverEndpoint).ListBlockers()), "fence is closed")
+	m.execOnSource(t, "SELECT setval('lagproof.accepted_epoch', 0); CREATE ROLE stale LOGIN")
+	require.Contains(t, fmt.Sprint(callEndpoint(t, m.target, schema.CheckCutoverEndpoint).ListBlockers()), "fence is not open")
 	require.False(t, pgtest.QueryValue[bool](t, m.targetServer.DSN(), "SELECT to_regrole('stale') IS NOT NULL"))
 }
 

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/url"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -61,12 +62,20 @@ func TestMigrationWithoutSuperuser(t *testing.T) {
 		require.Contains(t, directory.requireExit(harness.ExitSuccess, "start").Stderr, "DDL is not replicated")
 		directory.waitForMatch()
 
+		// Passwords are neither copied nor compared.
+		harness.WaitUntil(t, "the passwords are named", func() bool {
+			return strings.Contains(directory.requireExit(harness.ExitSuccess, "accept").Stdout, `the passwords of "app" are not known to equal`)
+		})
+		directory.requireExit(harness.ExitRefused, "cutover", "--to", "cloud-a", "--dry-run")
+		pgtest.Exec(t, targetDSN, "ALTER ROLE app PASSWORD 'app secret'")
+		directory.requireExit(harness.ExitSuccess, "accept", "passwords:epoch_1")
+
 		// Without event triggers, a schema change blocks cutover until it has been made on the target too.
 		const schemaChange = "CREATE INDEX note_body ON note (body)"
 		pgtest.Exec(t, sourceDSN, schemaChange)
 		refusal := directory.requireExit(harness.ExitRefused, "cutover", "--to", "cloud-a", "--timeout", "5s")
 		require.Contains(t, refusal.Stdout+refusal.Stderr, "index public.note_body is missing")
-		pgtest.Exec(t, targetDSN, schemaChange+"; ALTER ROLE app PASSWORD 'app secret'")
+		pgtest.Exec(t, targetDSN, schemaChange)
 		for _, dsn := range []string{targetDSN, sourceDSN} {
 			pgtest.Exec(t, dsn, "CREATE TABLE added (id int); GRANT ALL ON added TO app; SELECT lagproof.reconcile_table('added'::regclass)")
 		}
@@ -77,9 +86,6 @@ func TestMigrationWithoutSuperuser(t *testing.T) {
 		require.NoError(t, err)
 		gatewayURL.Host = configuration.SelectNodes(config.RoleGateway, "", "onprem")[0].GatewayAddress
 		pgtest.Exec(t, gatewayURL.String(), "UPDATE note SET body = 'b'; INSERT INTO added VALUES (1)")
-		refusal = directory.requireExit(harness.ExitRefused, "cutover", "--to", "cloud-a", "--timeout", "5s")
-		require.Contains(t, refusal.Stdout+refusal.Stderr, `the passwords of "app" are not known to equal the primary's`)
-		directory.requireExit(harness.ExitSuccess, "accept", "passwords:epoch_1")
 		directory.requireExit(harness.ExitSuccess, "cutover", "--to", "cloud-a", "--timeout", "1m")
 		require.Equal(t, 2001, pgtest.QueryValue[int](t, gatewayURL.String(), "INSERT INTO billing.invoice DEFAULT VALUES RETURNING id"))
 		directory.waitForMatch()
@@ -87,8 +93,10 @@ func TestMigrationWithoutSuperuser(t *testing.T) {
 
 		// The old primary cannot learn a password that was replaced after the cutover.
 		pgtest.Exec(t, targetDSN, "ALTER ROLE app PASSWORD 'rotated'")
-		refusal = directory.requireExit(harness.ExitRefused, "cutover", "--to", "onprem", "--timeout", "5s")
-		require.Contains(t, refusal.Stdout+refusal.Stderr, "accept passwords:epoch_2")
+		harness.WaitUntil(t, "the rollback is refused", func() bool {
+			refusal := directory.requireExit(harness.ExitRefused, "cutover", "--to", "onprem", "--dry-run")
+			return strings.Contains(refusal.Stdout+refusal.Stderr, "accept passwords:epoch_2")
+		})
 
 		directory.requireExit(harness.ExitSuccess, "uninstall", "--unfence-old-primary")
 		require.Empty(t, listLagproofObjects(t, source.DSN()))

@@ -65,8 +65,9 @@ func TestSchemaScenariosThroughTheGateway(t *testing.T) {
 		runPsqlScript(t, cluster.GetGatewayDSN(0), changesScript)
 		requireMatchWithoutRepair(t, cluster)
 
-		refusal := cluster.Run("cutover", "--to", "cloud-a", "--dry-run").RequireExit(t, harness.ExitRefused)
-		require.Contains(t, refusal.Stdout+refusal.Stderr, "columns of hierarchies.truck")
+		harness.WaitUntil(t, "the column order of the inheritance children is named", func() bool {
+			return strings.Contains(cluster.MustRun("accept").Stdout, "columns of hierarchies.truck")
+		})
 		cluster.MustRun("accept", "schema:columns_of_hierarchies.truck", "schema:columns_of_hierarchies.trailer")
 		cluster.CutOver("cloud-a")
 		require.NoError(t, oracle.CompareSequences(t.Context(), cluster.GetDSN(0, "onprem"), cluster.GetDSN(0, "cloud-a")))
