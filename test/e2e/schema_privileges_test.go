@@ -52,7 +52,7 @@ func TestMigrationWithoutSuperuser(t *testing.T) {
 			CREATE MATERIALIZED VIEW invoice_count AS SELECT count(*) FROM billing.invoice;
 			GRANT SELECT ON note TO reader;
 			INSERT INTO billing.invoice (code) SELECT generate_series(1, 2000)::text;
-			INSERT INTO note VALUES ('a'), ('a')`)
+			INSERT INTO note VALUES ('a'), ('a'); REFRESH MATERIALIZED VIEW invoice_count`)
 
 		directory := newOperatorDirectory(t)
 		directory.requireExit(harness.ExitSuccess, "init", "--durability", "single_disk", "--source", sourceDSN, "--target", targetDSN,
