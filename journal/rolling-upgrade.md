@@ -69,4 +69,5 @@ list for 084bbd8 is the golden file of the messages. The stored formats have rea
 ## Cutover between versions
 
 An old driver or participant omits the checks that a release adds. Supporting every mixture would double the protocol's
-cases for an operation that can wait a few minutes, so a differing protocol version blocks cutover.
+cases for an operation that can wait a few minutes, so a differing protocol version blocks cutover. The released command
+and driver do not know that blocker, so the path of the cutover's first call also has the protocol version.

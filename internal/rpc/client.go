@@ -13,7 +13,6 @@ import (
 
 	"lagproof.dev/lagproof/internal/config"
 	"lagproof.dev/lagproof/internal/pki"
-	"lagproof.dev/lagproof/internal/version"
 )
 
 // The idle timeout of a peer grows after each expiry, so that a link with a very long delay still
@@ -86,7 +85,7 @@ func (e StreamEndpoint[Request]) Receive(ctx context.Context, client *Client, no
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	response, err := client.sendRequest(ctx, cancel, node, getWirePath(string(e), version.Digest), body)
+	response, err := client.sendRequest(ctx, cancel, node, getWirePath(string(e), scopeVersions), body)
 	if GetCode(err) != "" {
 		return fmt.Errorf("node %s: %w", node.Name, err)
 	} else if err != nil {

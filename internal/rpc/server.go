@@ -82,7 +82,7 @@ func (e StreamEndpoint[Request]) Handle(server *Server, handler func(ctx context
 }
 
 func registerHandler[Request any](server *Server, path string, handler func(context.Context, Request, *frameWriter) error) {
-	path = getWirePath(path, version.Digest)
+	path = getWirePath(path, scopeVersions)
 	serveCall := func(httpRequest *http.Request, writer *frameWriter) (err error) {
 		defer convertPanic(path, &err)
 		if name := httpRequest.Header.Get(nodeHeader); name != server.identity.Name {

@@ -15,16 +15,24 @@ const protocolHeader = "Lagproof-Protocol"
 
 const maxExplanationSize = 1024
 
-// DigestScoped ends the path of each endpoint whose messages contain digests. The path on the wire then depends on
-// version.Digest, so that a call between two digest versions fails with CodeUnsupported, whichever is the caller's.
-const DigestScoped = "{digest}"
+// A scope ends the path of an endpoint whose two sides need the same version. The path on the wire then contains that
+// version, so that a call between two versions fails with CodeUnsupported, whichever is the caller's.
+const (
+	// DigestScoped is for messages that contain digests.
+	DigestScoped = "{digest}"
+	// ProtocolScoped is for the first call of an operation that nodes of two releases must not perform together.
+	ProtocolScoped = "{protocol}"
+)
 
-func getWirePath(path string, digestVersion int) string {
-	basePath, isScoped := strings.CutSuffix(path, DigestScoped)
-	if !isScoped || digestVersion == 1 {
+var scopeVersions = map[string]int{"digest": version.Digest, "protocol": version.Protocol}
+
+// getWirePath omits version 1, as the first release did.
+func getWirePath(path string, versions map[string]int) string {
+	basePath, scope, _ := strings.Cut(strings.TrimSuffix(path, "}"), "{")
+	if versions[scope] <= 1 {
 		return basePath
 	}
-	return fmt.Sprintf("%s/digest-%d", basePath, digestVersion)
+	return fmt.Sprintf("%s/%s-%d", basePath, scope, versions[scope])
 }
 
 func setProtocol(header http.Header) { header.Set(protocolHeader, strconv.Itoa(version.Protocol)) }

@@ -7,10 +7,11 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestDigestScopedPathIsThatOfTheFirstReleaseOnlyForDigestVersion1(t *testing.T) {
-	require.Equal(t, "/localize/keys", getWirePath("/localize/keys"+DigestScoped, 1))
-	require.Equal(t, "/localize/keys/digest-2", getWirePath("/localize/keys"+DigestScoped, 2))
-	require.Equal(t, "/status", getWirePath("/status", 2))
+func TestScopedPathIsThatOfTheFirstReleaseOnlyForVersion1(t *testing.T) {
+	versions := map[string]int{"digest": 1, "protocol": 2}
+	require.Equal(t, "/localize/keys", getWirePath("/localize/keys"+DigestScoped, versions))
+	require.Equal(t, "/cutover/prepare/protocol-2", getWirePath("/cutover/prepare"+ProtocolScoped, versions))
+	require.Equal(t, "/status", getWirePath("/status", versions))
 }
 
 func TestPeerBelowMinProtocolIsRefused(t *testing.T) {

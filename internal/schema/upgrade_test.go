@@ -43,6 +43,19 @@ func waitForUpgrade(t *testing.T, environment *host.Environment) {
 	}
 }
 
+func TestUpgradeNeedsNoSuperuser(t *testing.T) {
+	t.Parallel()
+	m := newMigration(t, `CREATE ROLE migrator LOGIN PASSWORD 'secret'; ALTER DATABASE postgres OWNER TO migrator;
+		GRANT SET ON PARAMETER session_replication_role TO migrator`)
+	dsn := m.sourceServer.GetRoleDSN("migrator", "secret")
+	m.Config.Shards[0].Copies["source"] = dsn
+	callEndpoint(t, m.source, schema.InstallEndpoint)
+	expectedDump := dumpSchema(t, m.sourceServer)
+	pgtest.Exec(t, dsn, outdateSQL)
+	require.NoError(t, connectAsAgent(t, m.source))
+	require.Equal(t, expectedDump, dumpSchema(t, m.sourceServer))
+}
+
 func TestUpgrade(t *testing.T) {
 	runForEachVersion(t, func(t *testing.T, version pgtest.Option) {
 		m := newMigration(t, "CREATE TABLE invoice (id int PRIMARY KEY); CREATE ROLE auditor", version)

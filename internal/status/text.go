@@ -27,6 +27,7 @@ func (c *Cluster) WriteText(output io.Writer, isComplete bool) {
 		rowLimit = len(c.Shards) + len(c.Blockers) + len(c.Warnings)
 	}
 	c.writeHeader(output)
+	c.writeVersions(output)
 	writeList(output, "Blockers", c.Blockers, rowLimit)
 	writeList(output, "Warnings", c.Warnings, rowLimit)
 	fmt.Fprintln(output, "\nSITE\tSTATE\tVERDICT\tLAG\tSCRUBBED\tSURVIVES DISK LOSS\tPROGRESS")

@@ -45,6 +45,10 @@ func TestUpgradeFromTheReleaseWithThePrimaryFirst(t *testing.T) {
 		require.Equal(t, expectedSchema, dumpInstalledObjects(t, f.Cluster, site), site)
 	}
 	require.Contains(t, f.Run("cutover", "--to", "cloud-a", "--dry-run").RequireExit(t, harness.ExitRefused).String(), "protocol version 1")
+	// The released command and driver know nothing of that blocker.
+	f.OperatorBinary = harness.BuildReleasedBinary(t)
+	require.Contains(t, f.Run("cutover", "--to", "cloud-a", "--timeout", "5s").RequireExit(t, harness.ExitRefused).String(), "/cutover/prepare")
+	f.OperatorBinary = f.newBinary
 	f.upgradeNodes(f.listOldNodes()...)
 	f.cutOverAndVerify()
 }

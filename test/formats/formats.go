@@ -12,8 +12,6 @@ import (
 
 	"golang.org/x/tools/go/packages"
 	"golang.org/x/tools/go/types/typeutil"
-
-	"lagproof.dev/lagproof/internal/rpc"
 )
 
 const modulePrefix = "lagproof.dev/lagproof/internal/"
@@ -107,11 +105,12 @@ func (f finder) inspectPackage(loadedPackage *packages.Package) {
 
 func (f finder) inspectEndpoint(endpoint *types.Const) {
 	named, isNamed := endpoint.Type().(*types.Named)
-	if !isNamed || !strings.HasPrefix(named.String(), modulePrefix+"rpc.") {
+	if !isNamed || named.TypeArgs().Len() == 0 || !strings.HasPrefix(named.String(), modulePrefix+"rpc.") {
 		return
 	}
+	unscopedPath, _, _ := strings.Cut(constant.StringVal(endpoint.Val()), "{")
 	for index := range named.TypeArgs().Len() {
-		name := fmt.Sprintf("%s %s", strings.TrimSuffix(constant.StringVal(endpoint.Val()), rpc.DigestScoped), []string{"request", "response"}[index])
+		name := fmt.Sprintf("%s %s", unscopedPath, []string{"request", "response"}[index])
 		f.roots[name] = named.TypeArgs().At(index)
 	}
 }
