@@ -1,17 +1,33 @@
 package config
 
-import "time"
+import (
+	"net/netip"
+	"time"
+)
+
+// Values of Gateway.PoolMode.
+const (
+	// PoolModeSession gives each client a server connection of its own.
+	PoolModeSession = "session"
+	// PoolModeTransaction shares server connections between transactions.
+	PoolModeTransaction = "transaction"
+)
 
 // Gateway configures the gateways.
 type Gateway struct {
-	// PoolSize is the number of concurrent transactions that one gateway runs on one copy.
+	// PoolMode is PoolModeSession or PoolModeTransaction.
+	PoolMode string `yaml:"pool_mode" validate:"oneof=session transaction"`
+	// PoolSize is the number of concurrent transactions that one gateway runs on one copy in transaction mode.
 	PoolSize int `yaml:"pool_size" validate:"positive"`
 	// MaxClients is the number of client connections that one gateway accepts.
 	MaxClients int `yaml:"max_clients" validate:"positive"`
-	// MaxPinnedSessions is the number of sessions, per gateway and copy, that may keep a server connection.
-	MaxPinnedSessions int `yaml:"max_pinned_sessions" validate:"positive"`
-	// MaxPreparedStatements is the number of statements that stay prepared on one server connection.
-	MaxPreparedStatements int `yaml:"max_prepared_statements" validate:"positive"`
+	// MaxPinnedSessions and MaxPreparedStatements have no effect. Existing configuration files contain them.
+	MaxPinnedSessions     int `yaml:"max_pinned_sessions,omitempty"`
+	MaxPreparedStatements int `yaml:"max_prepared_statements,omitempty"`
+	// CustomSettings names further custom settings that follow a session to another server connection.
+	CustomSettings []string `yaml:"custom_settings,omitempty"`
+	// AllowedNetworks, unless empty, replaces pg_hba.conf as the list of client addresses.
+	AllowedNetworks []netip.Prefix `yaml:"allowed_networks,omitempty"`
 	// QueueTimeout is how long a transaction waits for a server connection, during a failover too.
 	QueueTimeout time.Duration `yaml:"queue_timeout" validate:"positive"`
 	// DrainTimeout is how long a gateway that shuts down waits for open transactions.
@@ -30,14 +46,13 @@ type Gateway struct {
 
 func newDefaultGateway() Gateway {
 	return Gateway{
-		PoolSize:              32,
-		MaxClients:            16000,
-		MaxPinnedSessions:     100,
-		MaxPreparedStatements: 500,
-		QueueTimeout:          time.Minute,
-		DrainTimeout:          10 * time.Second,
-		MaxStaleness:          10 * time.Second,
-		ReadTimeout:           5 * time.Second,
-		RequireTLS:            "remote",
+		PoolMode:     PoolModeSession,
+		PoolSize:     32,
+		MaxClients:   16000,
+		QueueTimeout: time.Minute,
+		DrainTimeout: 10 * time.Second,
+		MaxStaleness: 10 * time.Second,
+		ReadTimeout:  5 * time.Second,
+		RequireTLS:   "remote",
 	}
 }

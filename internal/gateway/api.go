@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"fmt"
+	"strings"
 	"time"
 
 	"lagproof.dev/lagproof/internal/rpc"
@@ -8,13 +10,15 @@ import (
 
 const (
 	// PrepareEndpoint opens server connections at the target site, so that the cutover does not wait for them.
-	// It fails with rpc.CodeRefused if the target refuses the credentials of a connected client.
+	// It fails with rpc.CodeRefused if the gateway or a connected client cannot log in to the target.
 	PrepareEndpoint rpc.Endpoint[PrepareRequest, rpc.Empty] = "/gateway/prepare"
 	// HoldEndpoint holds new transactions on every shard and returns when the open ones have finished.
 	// It fails with rpc.CodeRefused if some are still open after the timeout.
 	HoldEndpoint rpc.Endpoint[HoldRequest, rpc.Empty] = "/gateway/hold"
 	// MeasureReleaseEndpoint takes an attempt, and returns once the transactions that its hold queued have started.
 	MeasureReleaseEndpoint rpc.Endpoint[uint64, []Release] = "/gateway/measure-release"
+	// InspectEndpoint asks each session for state that cannot move, and returns the resulting status.
+	InspectEndpoint rpc.Endpoint[rpc.Empty, Status] = "/gateway/inspect"
 )
 
 // PrepareRequest announces a cutover attempt.
@@ -57,10 +61,28 @@ type ShardStatus struct {
 	IsHeld       bool `json:"is_held"`
 	ActiveCount  int  `json:"active_count"`
 	WaitingCount int  `json:"waiting_count"`
-	// PinnedCount is the number of sessions that keep their server connection. A cutover ends those
-	// whose state it cannot move.
-	PinnedCount int `json:"pinned_count"`
+	// PinnedCount is the number of sessions that a cutover would end. UnmovableSessions lists the first of them.
+	PinnedCount       int                `json:"pinned_count"`
+	UnmovableSessions []UnmovableSession `json:"unmovable_sessions,omitempty"`
+	// CustomSettings lists the custom settings whose values follow a session to the new primary.
+	CustomSettings []string `json:"custom_settings,omitempty"`
 	// ServerProcessIDs are the pg_stat_activity.pid values of this gateway's connections to the primary.
 	ServerProcessIDs []uint32 `json:"server_process_ids,omitempty"`
 	LastError        string   `json:"last_error,omitempty"`
+}
+
+// UnmovableSession is a session with state that a cutover cannot move.
+type UnmovableSession struct {
+	// ProcessID is the pg_stat_activity.pid of its server connection.
+	ProcessID       uint32   `json:"process_id"`
+	Role            string   `json:"role"`
+	ApplicationName string   `json:"application_name,omitempty"`
+	ClientAddress   string   `json:"client_address"`
+	Obstacles       []string `json:"obstacles"`
+}
+
+// Describe returns one line that identifies the session and its state.
+func (s UnmovableSession) Describe() string {
+	return fmt.Sprintf("a cutover will end the session of role %q, application %q, from %s (server process %d): it has %s",
+		s.Role, s.ApplicationName, s.ClientAddress, s.ProcessID, strings.Join(s.Obstacles, ", "))
 }

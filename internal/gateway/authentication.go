@@ -1,9 +1,13 @@
 package gateway
 
 import (
+	"context"
 	"crypto"
 	"crypto/x509"
 	"errors"
+	"net"
+	"net/netip"
+	"slices"
 	"unique"
 
 	"github.com/jackc/pgerrcode"
@@ -15,8 +19,8 @@ import (
 )
 
 // authenticateClient uses SCRAM if the role's verifier is readable. Otherwise only a login to the server
-// can check the client's password, so the client must send it.
-func (s *session) authenticateClient(roleName, parameters string) (upstream.Credentials, error) {
+// can check the client's password, so the client must send it. It returns the connection of a real login.
+func (s *session) authenticateClient(roleName, parameters string) (*server, error) {
 	credentials := upstream.Credentials{Role: roleName}
 	var role upstream.Role
 	err := s.retryWhileUnavailable(func(current *route) (err error) {
@@ -24,7 +28,7 @@ func (s *session) authenticateClient(roleName, parameters string) (upstream.Cred
 		return err
 	})
 	if err != nil {
-		return credentials, err
+		return nil, err
 	}
 	if !role.CanLogIn {
 		role.Verifier = new(scram.NewMockVerifier(string(s.service.env.Identity.DeriveKey("gateway mock salt")), roleName))
@@ -32,22 +36,56 @@ func (s *session) authenticateClient(roleName, parameters string) (upstream.Cred
 	if role.Verifier != nil {
 		credentials.IsMigrationRole = s.endpoint.shard.isTrueAtEverySite(func(siteCopy *upstream.Copy) bool { return siteCopy.GetRole() == roleName })
 		credentials.Keys, err = s.exchangeSCRAM(*role.Verifier)
-		if credentials.IsVerified = err == nil; errors.Is(err, scram.ErrAuthentication) {
-			err = newPasswordError(roleName)
+		if errors.Is(err, scram.ErrAuthentication) {
+			return nil, newPasswordError(roleName)
+		} else if err != nil {
+			return nil, err
 		}
-		return credentials, err
+		credentials.IsVerified = true
+		return s.logInToServer(credentials, parameters)
 	}
 	if s.isLoopback() && s.endpoint.shard.isTrueAtEverySite((*upstream.Copy).IsOnLoopback) {
 		// This client could connect to a server that trusts loopback connections without the gateway.
 		trusted := upstream.Credentials{Role: roleName, IsVerified: true}
-		if s.testLogin(profile{trusted, parameters}) == nil {
-			return trusted, nil
+		if opened, err := s.logInToServer(trusted, parameters); err == nil {
+			return opened, nil
 		}
 	}
 	if credentials.Password, err = s.requestPassword(roleName); err != nil {
-		return credentials, err
+		return nil, err
 	}
-	return credentials, s.testLogin(profile{credentials, parameters})
+	return s.logInToServer(credentials, parameters)
+}
+
+// checkAccess refuses a client whose address could not log in to the server of current directly. The server itself
+// sees only the gateway's address.
+func (s *session) checkAccess(ctx context.Context, current *route, roleName string) error {
+	client := s.describeClient(roleName)
+	if client.Address == getIPAddress(s.socket.LocalAddr()) {
+		// The client is on the gateway's host, so the login applies the rules for its address.
+		return nil
+	}
+	if networks := s.service.settings.AllowedNetworks; len(networks) > 0 {
+		if slices.ContainsFunc(networks, func(network netip.Prefix) bool { return network.Contains(client.Address) }) {
+			return nil
+		}
+		return newFatalError(pgerrcode.InvalidAuthorizationSpecification, "host %q is not in gateway.allowed_networks", client.Address)
+	}
+	err := current.copy.CheckAccess(ctx, client)
+	if errors.Is(err, upstream.ErrRulesUnreadable) {
+		return newFatalError(pgerrcode.InvalidAuthorizationSpecification,
+			"the gateway cannot tell whether pg_hba.conf admits host %q, because %v; set gateway.allowed_networks", client.Address, err)
+	}
+	return err
+}
+
+func (s *session) describeClient(roleName string) upstream.Client {
+	return upstream.Client{Role: roleName, Address: getIPAddress(s.socket.RemoteAddr()), IsEncrypted: s.isEncrypted()}
+}
+
+func getIPAddress(address net.Addr) netip.Addr {
+	parsed, _ := netip.ParseAddrPort(address.String())
+	return parsed.Addr().Unmap().WithZone("")
 }
 
 func newPasswordError(roleName string) error {
@@ -63,19 +101,22 @@ func (s *shard) isTrueAtEverySite(condition func(*upstream.Copy) bool) bool {
 	return true
 }
 
-// testLogin opens a new server connection, because a pooled one says nothing about the current password.
-func (s *session) testLogin(candidate profile) error {
-	return s.retryWhileUnavailable(func(current *route) error {
-		if err := current.loginSlots.Acquire(s.ctx, 1); err != nil {
-			return err
+// logInToServer opens a new server connection in both modes, because only a login applies the server's current rules.
+func (s *session) logInToServer(credentials upstream.Credentials, parameters string) (opened *server, err error) {
+	login, peer := profile{credentials: credentials, parameters: parameters}, &s.socket
+	if s.isPooled {
+		peer = nil
+	}
+	err = s.retryWhileUnavailable(func(current *route) (err error) {
+		if err = current.waitUntilOpened(s.ctx); err == nil && s.endpoint.kind == readEndpoint {
+			err = s.waitUntilReadable(current)
 		}
-		defer current.loginSlots.Release(1)
-		opened, err := current.openServer(s.ctx, unique.Make(candidate))
 		if err == nil {
-			opened.Close()
+			opened, err = current.openServer(s.ctx, unique.Make(login), peer)
 		}
 		return err
 	})
+	return opened, err
 }
 
 func (s *session) requestPassword(roleName string) (string, error) {
@@ -94,10 +135,7 @@ func (s *session) requestPassword(roleName string) (string, error) {
 }
 
 func (s *session) exchangeSCRAM(verifier scram.Verifier) (scram.Keys, error) {
-	exchange := scram.Server{Verifier: verifier}
-	if s.isEncrypted() {
-		exchange.ChannelBinding = s.service.channelBinding
-	}
+	exchange := scram.Server{Verifier: verifier, ChannelBinding: s.channelBinding}
 	var clientFirst pgproto3.SASLInitialResponse
 	if err := s.exchangeMessages(&pgproto3.AuthenticationSASL{AuthMechanisms: exchange.ListMechanisms()}, &clientFirst); err != nil {
 		return scram.Keys{}, err

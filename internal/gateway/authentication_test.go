@@ -21,23 +21,24 @@ func requireLoginFailure(t *testing.T, expectedState, dsn string) {
 }
 
 func TestEachClientRunsAsItsOwnRole(t *testing.T) {
-	f := startFixture(t, withPoolSize(1))
-	pgtest.Exec(t, f.server.DSN(), `
+	runInBothModes(t, 1, func(t *testing.T, f *fixture) {
+		pgtest.Exec(t, f.server.DSN(), `
 		CREATE ROLE alice LOGIN PASSWORD 'pässword'; CREATE ROLE bob LOGIN PASSWORD 'b'; CREATE ROLE carol LOGIN PASSWORD 'c';
 		CREATE ROLE disabled PASSWORD 'b'; CREATE ROLE expired LOGIN PASSWORD 'b' VALID UNTIL '2000-01-01'`)
-	clients := map[string]*pgx.Conn{}
-	for role, password := range map[string]string{"alice": "pässword", "bob": "b", "carol": "c"} {
-		clients[role] = pgtest.Connect(t, f.getRoleDSN(role, password, "sslmode=disable"))
-	}
-	f.cutOver(targetSite)
-	for role, client := range clients {
-		require.Equal(t, role, queryValue[string](t, client, "SELECT session_user::text"))
-	}
-	pgtest.Exec(t, f.server.DSN(), "ALTER ROLE bob PASSWORD 'new'")
-	for _, role := range []string{"alice", "bob", "disabled", "expired", "missing"} {
-		requireLoginFailure(t, pgerrcode.InvalidPassword, f.getRoleDSN(role, "b", ""))
-	}
-	executeSQL(t, pgtest.Connect(t, f.getRoleDSN("bob", "new", "")), "SELECT 1")
+		clients := map[string]*pgx.Conn{}
+		for role, password := range map[string]string{"alice": "pässword", "bob": "b", "carol": "c"} {
+			clients[role] = pgtest.Connect(t, f.getRoleDSN(role, password, "sslmode=disable"))
+		}
+		f.cutOver(targetSite)
+		for role, client := range clients {
+			require.Equal(t, role, queryValue[string](t, client, "SELECT session_user::text"))
+		}
+		pgtest.Exec(t, f.server.DSN(), "ALTER ROLE bob PASSWORD 'new'")
+		for _, role := range []string{"alice", "bob", "disabled", "expired", "missing"} {
+			requireLoginFailure(t, pgerrcode.InvalidPassword, f.getRoleDSN(role, "b", ""))
+		}
+		executeSQL(t, pgtest.Connect(t, f.getRoleDSN("bob", "new", "")), "SELECT 1")
+	})
 }
 
 func TestServerChecksThePasswordWhenVerifiersAreUnreadable(t *testing.T) {
@@ -77,18 +78,21 @@ func TestStartupRefusals(t *testing.T) {
 	requireLoginFailure(t, pgerrcode.TooManyConnections, f.getDSN("sslmode=require"))
 }
 
-func TestFunctionThatIsNotUTF8BlocksNoLogin(t *testing.T) {
+func TestTextThatIsNotUTF8BlocksNoCutover(t *testing.T) {
 	t.Parallel()
 	server := pgtest.Start(t)
 	pgtest.Exec(t, server.DSN(), "CREATE DATABASE legacy ENCODING 'SQL_ASCII' LOCALE 'C' TEMPLATE template0")
 	dsn := server.GetDSN("legacy")
 	pgtest.Exec(t, dsn, `DO $$ BEGIN EXECUTE E'CREATE FUNCTION greet() RETURNS int LANGUAGE sql AS \'SELECT 1 -- \xe9\''; END $$`)
 	f := startGateway(t, server, dsn, dsn)
-	require.Equal(t, 1, queryValue[int](t, f.connectClient(), "SELECT greet()"))
+	client := f.connectClient()
+	executeSQL(t, client, "SET app.name = '\xe9'")
+	f.cutOver(targetSite)
+	require.Equal(t, 0xe9, queryValue[int](t, client, "SELECT ascii(current_setting('app.name')) * greet()"))
 }
 
 func TestRefusalOfAServerConnectionNamesItsCause(t *testing.T) {
-	f := startFixture(t, setShortQueueTimeout)
+	f := startFixture(t)
 	pgtest.Exec(t, f.server.DSN(), "CREATE ROLE alice LOGIN PASSWORD 'a' CONNECTION LIMIT 0")
 	_, err := pgx.Connect(t.Context(), f.getRoleDSN("alice", "a", "sslmode=disable"))
 	require.ErrorContains(t, err, `too many connections for role "alice"`)
@@ -102,7 +106,7 @@ func TestCutoverIsRefusedWhileTheTargetHasAnotherVerifierForAClient(t *testing.T
 	migrationRole, alice := f.connectClient(), pgtest.Connect(t, f.getRoleDSN("alice", "same", ""))
 	err := f.beginAttempt(targetSite, testTimeout)
 	require.Equal(t, rpc.CodeRefused, rpc.GetCode(err))
-	require.ErrorContains(t, err, `role "alice"`)
+	require.ErrorContains(t, err, `user "alice"`)
 
 	verifier := pgtest.QueryValue[string](t, source.DSN(), "SELECT rolpassword FROM pg_authid WHERE rolname = 'alice'")
 	pgtest.Exec(t, target.DSN(), "ALTER ROLE alice PASSWORD '"+verifier+"'")

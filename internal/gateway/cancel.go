@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"lagproof.dev/lagproof/internal/host"
@@ -13,7 +14,9 @@ const (
 	repeatWindow = 500 * time.Millisecond
 	// firstRepeatInterval doubles after each repetition.
 	firstRepeatInterval = 100 * time.Millisecond
-	inputPollInterval   = time.Millisecond
+	// commitGracePeriod is how long a cancel request waits for a commit that the standby has yet to confirm.
+	commitGracePeriod = time.Second
+	inputPollInterval = time.Millisecond
 )
 
 // cancelState follows the cancel requests that were forwarded to the server.
@@ -27,21 +30,24 @@ type cancelState struct {
 }
 
 // cancelStatement handles a cancel request.
-func (s *session) cancelStatement(ctx context.Context) {
+func (s *session) cancelStatement(ctx context.Context, processID uint32) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if processID != s.key.ProcessID {
+		return
+	}
 	for s.mayOvertakeStatementLocked() {
 		if s.runUnlocked(func() error { return host.Sleep(s.ctx, inputPollInterval) }) != nil {
 			return
 		}
 	}
-	switch isBetweenTransactions := s.isBetweenTransactionsLocked(); {
-	case s.isAcquiring, isBetweenTransactions && s.frame.Type != 0:
+	switch {
+	case s.isAcquiring:
 		// The server has not received the client's message.
 		if s.isCanceled = true; s.interrupt != nil {
 			s.interrupt(errCanceled)
 		}
-	case !isBetweenTransactions:
+	case s.permit != nil && !s.requests.isIdle():
 		batchStartTime := s.batchStartTime
 		mustRepeat := !s.requests.isEmpty() && time.Since(batchStartTime) < repeatWindow
 		s.cancels.mustRepeat = s.cancels.mustRepeat || mustRepeat
@@ -54,14 +60,7 @@ func (s *session) cancelStatement(ctx context.Context) {
 // mayOvertakeStatementLocked reports whether the server is idle while a message of the client is unread, or is
 // delayed within a transaction. The server would discard a cancel request that precedes that message.
 func (s *session) mayOvertakeStatementLocked() bool {
-	switch {
-	case !s.requests.isEmpty():
-		return false
-	case s.frame.Type == 0:
-		return s.socket.HasUnhandledInput()
-	default:
-		return !s.isAcquiring && !s.isBetweenTransactionsLocked()
-	}
+	return s.requests.isEmpty() && !s.isAcquiring && s.socket.HasUnhandledInput()
 }
 
 // repeatCancel ends when the batch of batchStartTime is answered, or is no longer the latest.
@@ -69,7 +68,7 @@ func (s *session) repeatCancel(batchStartTime time.Time) {
 	mustRepeat := true
 	for interval := firstRepeatInterval; mustRepeat && host.Sleep(s.ctx, interval) == nil; interval *= 2 {
 		s.mutex.Lock()
-		mustRepeat = s.cancels.mustRepeat && s.batchStartTime.Equal(batchStartTime) && !s.isBetweenTransactionsLocked()
+		mustRepeat = s.cancels.mustRepeat && s.batchStartTime.Equal(batchStartTime) && !s.requests.isIdle() && !s.isTerminated
 		// The error of an earlier batch may be in transit. One request would then fail two batches.
 		if mustRepeat && s.requests.hasSingleBatch() {
 			s.forwardCancelLocked(s.ctx)
@@ -84,17 +83,40 @@ func (s *session) forwardCancelLocked(ctx context.Context) {
 	target := s.server
 	s.cancels.count++
 	s.cancels.isPending = s.endpoint.kind == primaryEndpoint
-	if err := s.runUnlocked(func() error { return target.CancelQuery(ctx) }); err != nil {
+	err := s.runUnlocked(func() error {
+		if s.endpoint.kind == primaryEndpoint && target.IsWaitingForStandby(ctx) {
+			return errCommitUnconfirmed
+		}
+		return target.CancelQuery(ctx)
+	})
+	if errors.Is(err, errCommitUnconfirmed) {
+		s.abandonCommitLocked()
+	} else if err != nil {
 		s.service.env.Logger.Warn("cancel request failed", "error", err)
 		target.mustClose = true
 	}
 	s.cancels.count--
 	s.expireCancelLocked()
+	s.finishIfIdleLocked()
 	s.changed.Broadcast()
+}
+
+// abandonCommitLocked ends the session unless its commit is answered within commitGracePeriod. The backend goes on
+// waiting for the standby, so the transaction stays invisible and keeps its locks.
+func (s *session) abandonCommitLocked() {
+	batchStartTime := s.batchStartTime
+	s.cancels.mustRepeat = false
+	time.AfterFunc(commitGracePeriod, func() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		if !s.requests.isEmpty() && s.batchStartTime.Equal(batchStartTime) {
+			s.terminateLocked(errCommitUnconfirmed)
+		}
+	})
 }
 
 func (s *session) expireCancelLocked() {
 	s.cancels.isPending = s.cancels.isPending && (s.cancels.count > 0 || !s.requests.isEmpty())
-	// checkResultTypeLocked holds frame until the server has answered the requests before it.
-	s.cancels.mustRepeat = s.cancels.mustRepeat && (!s.requests.isEmpty() || s.frame.Type != 0)
+	// restoreStatementLocked holds a message until the server has answered the requests before it.
+	s.cancels.mustRepeat = s.cancels.mustRepeat && (!s.requests.isEmpty() || s.requests.isBatchOpen)
 }

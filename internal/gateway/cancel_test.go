@@ -79,17 +79,18 @@ func TestCancelRequestReachesStatementThatTheBackendHasNotRead(t *testing.T) {
 	}
 }
 
-func TestCancelRequestReachesStatementThatWaitsForAnInspection(t *testing.T) {
+func TestCancelRequestReachesStatementThatWaitsForTheReadOfItsSettings(t *testing.T) {
 	f := startFixture(t, withPoolSize(1))
 	client, blocker := f.connectClient(), pgtest.Connect(t, f.getCopyDSN(sourceSite))
-	executeSQL(t, blocker, "BEGIN; LOCK pg_cursors")
-	executeSQL(t, client, "LISTEN events")
+	executeSQL(t, blocker, "BEGIN; LOCK pg_settings")
+	executeSQL(t, client, "SET work_mem = '5MB'")
 	result := client.PgConn().Exec(t.Context(), "SELECT pg_sleep(60)")
 	f.waitForWaitEvent("relation")
-	require.NoError(t, client.PgConn().CancelRequest(t.Context()))
+	cancelResult := startCancel(client)
 	executeSQL(t, blocker, "COMMIT")
+	require.NoError(t, <-cancelResult)
 	requireSQLState(t, pgerrcode.QueryCanceled, result.Close())
-	require.Equal(t, "events", queryValue[string](t, client, "SELECT pg_listening_channels()"))
+	require.Equal(t, "5MB", getSetting(t, client, "work_mem"))
 }
 
 // cancelInterceptor is a listener that diverts each connection with a cancel request to requests.

@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"lagproof.dev/lagproof/internal/config"
 	"lagproof.dev/lagproof/internal/host"
 	"lagproof.dev/lagproof/internal/rpc"
@@ -36,6 +38,7 @@ type routingState struct {
 	queuedCount           int
 	// preparedRoute is the route that the announced cutover would switch to, or nil.
 	preparedRoute *route
+	preparedAt    time.Time
 }
 
 func (r routingState) isHolding(state topology.State) bool {
@@ -58,7 +61,7 @@ func (s *shard) followTopology(ctx context.Context) error {
 		// This node has never seen the topology, so it cannot know the primary.
 	case routing.isHolding(state):
 		holdExpired = time.After(time.Until(routing.holdDeadline))
-	case current.shared.GetStatistics().IsPaused:
+	case current.transactions.GetStatistics().IsPaused:
 		return s.resumeWhenFenceIsOpen(ctx, current, state, routing.heldAttempt)
 	}
 	select {
@@ -92,20 +95,22 @@ func (s *shard) switchRoute(state topology.State) error {
 	if s.copies[state.PrimarySite] == nil {
 		return fmt.Errorf("primary site %q is not in this node's configuration", state.PrimarySite)
 	}
-	s.copies[state.PrimarySite].AdoptCatalog(previous.copy)
 	s.routing.Update(func(routing *routingState) {
 		s.primary.route.Store(s.prepareRouteLocked(routing, state.PrimarySite, state.Epoch))
 		routing.preparedRoute = nil
 		// The held transactions may not have entered the new route's queue by the time of the release.
-		routing.queuedCount = previous.shared.GetStatistics().WaitingCount
+		routing.queuedCount = previous.transactions.GetStatistics().WaitingCount
 	})
-	idleServers := previous.shared.TakeIdle()
+	idleServers := previous.transactions.TakeIdle()
 	time.AfterFunc(disconnectDelay, func() {
 		for _, connection := range idleServers {
 			connection.Close()
 		}
 	})
 	previous.close()
+	for _, client := range s.primary.listSessions() {
+		client.endIfUnmovable()
+	}
 	s.service.env.Logger.Info("gateway routes to primary", "shard", s.name, "site", state.PrimarySite, "epoch", state.Epoch)
 	return nil
 }
@@ -115,7 +120,7 @@ func (s *shard) prepareRouteLocked(routing *routingState, site string, epoch uin
 		if prepared.leadsTo(site, epoch) {
 			return prepared
 		}
-		prepared.close()
+		prepared.discard()
 	}
 	routing.preparedRoute = newRoute(s, site, epoch)
 	return routing.preparedRoute
@@ -131,11 +136,10 @@ func (s *shard) resumeWhenFenceIsOpen(ctx context.Context, current *route, state
 	if isAccepted {
 		s.routing.Update(func(routing *routingState) {
 			if routing.heldAttempt == endedAttempt && routing.releaseTime.IsZero() {
-				routing.releaseTime, routing.queuedCount = time.Now(), max(routing.queuedCount, current.shared.GetStatistics().WaitingCount)
+				routing.releaseTime, routing.queuedCount = time.Now(), max(routing.queuedCount, current.transactions.GetStatistics().WaitingCount)
 			}
 			current.setPaused(routing.heldAttempt != endedAttempt)
 		})
-		go current.raiseLimit(ctx)
 	}
 	return err
 }
@@ -167,12 +171,16 @@ func (s *Service) handleHold(ctx context.Context, request HoldRequest) (rpc.Empt
 	ctx, cancel := context.WithTimeout(ctx, request.Timeout)
 	defer cancel()
 	for _, served := range s.shards {
-		if current := served.primary.route.Load(); current.waitUntilDrained(ctx) != nil {
+		if current := served.primary.route.Load(); current.transactions.WaitUntilDrained(ctx) != nil {
 			return rpc.Empty{}, rpc.Errorf(rpc.CodeRefused, "transactions on shard %s did not finish within %v (server process IDs %v)",
 				served.name, request.Timeout, current.listBusyProcessIDs(0))
 		}
 	}
-	return rpc.Empty{}, nil
+	var tasks errgroup.Group
+	for _, served := range s.shards {
+		tasks.Go(func() error { return served.primary.finishHold(ctx) })
+	}
+	return rpc.Empty{}, tasks.Wait()
 }
 
 func (s *Service) measureRelease(ctx context.Context, attempt uint64) ([]Release, error) {
@@ -188,7 +196,7 @@ func (s *Service) measureRelease(ctx context.Context, attempt uint64) ([]Release
 			if err != nil || routing.heldAttempt != attempt || routing.queuedCount == 0 {
 				return
 			}
-			for err == nil && served.primary.route.Load().shared.GetStatistics().WaitingCount > 0 {
+			for err == nil && served.primary.route.Load().transactions.GetStatistics().WaitingCount > 0 {
 				err = host.Sleep(ctx, backlogPollInterval)
 			}
 			releases[index] = Release{Shard: served.name, Pause: routing.releaseTime.Sub(routing.holdTime), Backlog: time.Since(routing.releaseTime)}

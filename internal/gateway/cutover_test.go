@@ -40,27 +40,28 @@ func (f *fixture) installFence(site string, state control.State) *pgx.Conn {
 }
 
 func TestHoldWaitsForOpenTransactionsAndQueuesNewOnes(t *testing.T) {
-	f := startFixture(t)
-	open := f.connectClient()
-	executeSQL(t, open, "BEGIN")
-	drained := make(chan error, 1)
-	go func() { drained <- f.beginAttempt(targetSite, testTimeout) }()
-	f.waitForStatus(func(status gateway.ShardStatus) bool { return status.IsHeld })
+	runInBothModes(t, 4, func(t *testing.T, f *fixture) {
+		open := f.connectClient()
+		executeSQL(t, open, "BEGIN")
+		drained := make(chan error, 1)
+		go func() { drained <- f.beginAttempt(targetSite, testTimeout) }()
+		f.waitForStatus(func(status gateway.ShardStatus) bool { return status.IsHeld })
 
-	held := f.connectClient()
-	_, err := held.Prepare(t.Context(), "epoch", "SHOW lagproof.epoch")
-	require.NoError(t, err, "login and preparation are not held")
-	result := startSQL(held, "SELECT 1")
-	f.waitForQueueLength(1)
-	require.Empty(t, drained)
-	executeSQL(t, open, "COMMIT")
-	require.NoError(t, <-drained)
-	require.Empty(t, result)
+		held := f.connectClient()
+		_, err := held.Prepare(t.Context(), "epoch", "SHOW lagproof.epoch")
+		require.NoError(t, err, "login and preparation are not held")
+		result := startSQL(held, "SELECT 1")
+		f.waitForQueueLength(1)
+		require.Empty(t, drained)
+		executeSQL(t, open, "COMMIT")
+		require.NoError(t, <-drained)
+		require.Empty(t, result)
 
-	f.decideAttempt(topology.CutoverCommitted)
-	require.NoError(t, <-result)
-	require.Equal(t, "2", queryValue[string](t, held, "epoch"))
-	require.Equal(t, "test1", queryValue[string](t, open, "SELECT current_database()"))
+		f.decideAttempt(topology.CutoverCommitted)
+		require.NoError(t, <-result)
+		require.Equal(t, "2", queryValue[string](t, held, "epoch"))
+		require.Equal(t, "test1", queryValue[string](t, open, "SELECT current_database()"))
+	})
 }
 
 func TestHoldEndsOnAbortOrExpiryAndIgnoresDecidedAttempts(t *testing.T) {
@@ -86,50 +87,52 @@ func TestHoldEndsOnAbortOrExpiryAndIgnoresDecidedAttempts(t *testing.T) {
 }
 
 func TestGatewayThatMissedTheHoldPausesBehindAClosedFence(t *testing.T) {
-	f := startFixture(t)
-	agent := f.installFence(sourceSite, control.StatePrimary)
-	client := f.connectClient()
-	executeSQL(t, client, "INSERT INTO item VALUES (1)")
-	executeSQL(t, client, "BEGIN")
-	_, err := fence.Apply(t.Context(), agent, fence.Transition{
-		LockTimeout: testTimeout, GetNext: func(state fence.State) (fence.State, bool) { return state.Close(1, 1) },
-	})
-	require.NoError(t, err)
-	requireSQLState(t, pgerrcode.ReadOnlySQLTransaction, trySQL(client, "INSERT INTO item VALUES (2)"))
-	executeSQL(t, client, "ROLLBACK")
+	runInBothModes(t, 4, func(t *testing.T, f *fixture) {
+		agent := f.installFence(sourceSite, control.StatePrimary)
+		client := f.connectClient()
+		executeSQL(t, client, "INSERT INTO item VALUES (1)")
+		executeSQL(t, client, "BEGIN")
+		_, err := fence.Apply(t.Context(), agent, fence.Transition{
+			LockTimeout: testTimeout, GetNext: func(state fence.State) (fence.State, bool) { return state.Close(1, 1) },
+		})
+		require.NoError(t, err)
+		requireSQLState(t, pgerrcode.ReadOnlySQLTransaction, trySQL(client, "INSERT INTO item VALUES (2)"))
+		executeSQL(t, client, "ROLLBACK")
 
-	f.waitForStatus(func(status gateway.ShardStatus) bool { return status.IsHeld })
-	result := startSQL(client, "SELECT 1")
-	f.waitForQueueLength(1)
-	f.UpdateTopology(func(state *topology.State) { state.PrimarySite, state.Epoch = targetSite, 2 })
-	require.NoError(t, <-result)
+		f.waitForStatus(func(status gateway.ShardStatus) bool { return status.IsHeld })
+		result := startSQL(client, "SELECT 1")
+		f.waitForQueueLength(1)
+		f.UpdateTopology(func(state *topology.State) { state.PrimarySite, state.Epoch = targetSite, 2 })
+		require.NoError(t, <-result)
+	})
 }
 
 func TestHoldDrainsAPipelineThatIsNeverEmpty(t *testing.T) {
-	f := startFixture(t)
-	pipeline := f.connectClient().PgConn().StartPipeline(context.Background())
-	sendQuery := func() error {
-		pipeline.SendQueryParams("SELECT current_setting('lagproof.epoch'), pg_sleep(0.002)", nil, nil, nil, nil)
-		return pipeline.Sync()
-	}
-	for range 8 {
-		require.NoError(t, sendQuery())
-	}
-	switched := make(chan struct{})
-	go func() {
-		defer close(switched)
-		f.cutOver(targetSite)
-	}()
-	for epoch := ""; epoch != "2"; {
-		require.NoError(t, sendQuery())
-		rows, err := pipeline.GetResults()
-		require.NoError(t, err)
-		epoch = string(rows.(*pgconn.ResultReader).Read().Rows[0][0])
-		_, err = pipeline.GetResults()
-		require.NoError(t, err)
-	}
-	<-switched
-	require.NoError(t, pipeline.Close())
+	runInBothModes(t, 4, func(t *testing.T, f *fixture) {
+		pipeline := f.connectClient().PgConn().StartPipeline(context.Background())
+		sendQuery := func() error {
+			pipeline.SendQueryParams("SELECT current_setting('lagproof.epoch'), pg_sleep(0.002)", nil, nil, nil, nil)
+			return pipeline.Sync()
+		}
+		for range 8 {
+			require.NoError(t, sendQuery())
+		}
+		switched := make(chan struct{})
+		go func() {
+			defer close(switched)
+			f.cutOver(targetSite)
+		}()
+		for epoch := ""; epoch != "2"; {
+			require.NoError(t, sendQuery())
+			rows, err := pipeline.GetResults()
+			require.NoError(t, err)
+			epoch = string(rows.(*pgconn.ResultReader).Read().Rows[0][0])
+			_, err = pipeline.GetResults()
+			require.NoError(t, err)
+		}
+		<-switched
+		require.NoError(t, pipeline.Close())
+	})
 }
 
 func TestPreparedTransactionsFinishDuringAHold(t *testing.T) {
@@ -143,17 +146,9 @@ func TestPreparedTransactionsFinishDuringAHold(t *testing.T) {
 	require.NoError(t, client.PgConn().ExecParams(t.Context(), "ROLLBACK PREPARED 'b'", nil, nil, nil, nil).Read().Err)
 }
 
-func TestTargetConnectionsHaveTheClientsStatementsBeforeTheSwitch(t *testing.T) {
-	f := startFixture(t, withPoolSize(1))
-	client := pgtest.Connect(t, f.getDSN("application_name=terminal"))
-	require.Equal(t, 42, queryValue[int](t, client, "SELECT 42"))
-	f.cutOver(targetSite)
-	require.Equal(t, 1, queryValue[int](t, client, "SELECT count(*) FROM pg_prepared_statements WHERE statement = 'SELECT 42'"))
-}
-
 func TestTargetConnectionsPlanTheClientsStatementsWithoutExecutingThem(t *testing.T) {
 	const insertSQL = "INSERT INTO item VALUES ($1::int + nextval('counter'))"
-	f := startFixture(t, withPoolSize(1))
+	f := startFixture(t)
 	f.installFence(sourceSite, control.StatePrimary)
 	f.installFence(targetSite, control.StateCopying)
 	f.executeAtBothSites("CREATE SEQUENCE counter")

@@ -2,39 +2,37 @@ package gateway
 
 import (
 	"bytes"
-	"context"
-	"slices"
+	"time"
 
-	"lagproof.dev/lagproof/internal/gateway/sqlscan"
 	"lagproof.dev/lagproof/internal/gateway/wire"
 )
 
-// If a commit's wait for the synchronous standby is cancelled, PostgreSQL reports success with a warning.
-// client_min_messages = error would suppress it, so the server connection of such a session has forcedMessageLevel,
-// and the gateway drops the notices instead. A transaction that may still run under "error" has its commits confirmed.
+// If a commit's wait for the synchronous standby is cancelled, PostgreSQL shows the transaction to every session and
+// reports success with a warning. So the gateway forwards no cancel request to such a wait. If one ends all the same,
+// no client of that server is acknowledged until a later synchronous commit proves that the standby has caught up: a
+// retry would otherwise find its row, write nothing and succeed.
 
 const (
+	// silentMessageLevel is the client_min_messages that suppresses the warning.
 	silentMessageLevel = "error"
-	// forcedMessageLevel is an undocumented level, so an inspection can tell it from a client's assignment.
-	forcedMessageLevel = "info"
+	// stalledBatchDuration is the time after which a batch may have been cancelled for waiting on the standby.
+	stalledBatchDuration = time.Second
 )
 
-var (
-	// cancelledCommitField is the source routine field of both warnings with which PostgreSQL abandons the
-	// wait for a synchronous standby. Unlike their text, it is not translated.
-	cancelledCommitField = []byte("\x00RSyncRepWaitForLSN\x00")
-	// infoSeverityField marks the notices that PostgreSQL sends at every client_min_messages.
-	infoSeverityField = []byte("\x00VINFO\x00")
-)
+// cancelledCommitField is the source routine field of both warnings with which PostgreSQL abandons the
+// wait for a synchronous standby. Unlike their text, it is not translated.
+var cancelledCommitField = []byte("\x00RSyncRepWaitForLSN\x00")
 
 // commitWatch finds the responses that may acknowledge a commit.
 type commitWatch struct {
-	// mayHideWarnings is set if the transaction may assign silentMessageLevel.
-	mayHideWarnings bool
 	// mayHaveWritten is set from a command that may have written until its error or the end of its batch.
 	mayHaveWritten bool
+	// hasWritten is set from a command other than a query until the end of its transaction.
+	hasWritten bool
 	// mayAcknowledge is set if the collected responses may acknowledge a commit.
 	mayAcknowledge bool
+	// isCancelled is set by the warning, and isConfirming while responses wait for a confirmation.
+	isCancelled, isConfirming bool
 }
 
 // trackResponse handles one response. isInTransaction is the status at the start of its batch.
@@ -43,10 +41,13 @@ func (c *commitWatch) trackResponse(messageType byte, body []byte, isInTransacti
 	case wire.CommandComplete:
 		switch string(body) {
 		case "SET\x00", "RESET\x00", "SHOW\x00", "DISCARD ALL\x00", "BEGIN\x00", "ROLLBACK\x00":
-		case "COMMIT\x00", "COMMIT PREPARED\x00", "PREPARE TRANSACTION\x00":
+		case "COMMIT\x00":
 			c.mayAcknowledge = true
+		case "COMMIT PREPARED\x00", "PREPARE TRANSACTION\x00":
+			c.mayAcknowledge, c.hasWritten = true, true
 		default:
 			c.mayHaveWritten, c.mayAcknowledge = true, c.mayAcknowledge || !isInTransaction
+			c.hasWritten = c.hasWritten || !bytes.HasPrefix(body, []byte("SELECT "))
 		}
 	case wire.PortalSuspended, wire.FunctionCallResponse:
 		c.mayHaveWritten = true
@@ -57,56 +58,26 @@ func (c *commitWatch) trackResponse(messageType byte, body []byte, isInTransacti
 	}
 }
 
-// isSilentLocked reports whether the session has silentMessageLevel on a connection that can commit writes.
-func (s *session) isSilentLocked() bool {
-	return s.endpoint.kind == primaryEndpoint && (s.state.isSilent || !s.state.assignsMessageLevel && s.server.DefaultMessageLevel == silentMessageLevel)
-}
-
-func (s *session) mustForceWarningsLocked() bool {
-	return !s.server.forcesWarnings && s.isSilentLocked()
-}
-
-// mayMissWarningLocked reports whether the server may suppress the warning. Unknown code may assign the level
-// unseen, so the gateway's own cancel requests always count.
-func (s *session) mayMissWarningLocked() bool {
-	return s.commits.mayHideWarnings || s.cancels.isPending || s.mustForceWarningsLocked()
-}
-
-// guardMessageLevelLocked handles the message in frame, whose effects may read or assign client_min_messages.
-func (s *session) guardMessageLevelLocked(frame *wire.Frame, message *clientMessage) {
-	effects := &message.effects
-	if s.endpoint.kind != primaryEndpoint {
-		return
+// confirmCommitsLocked reports whether the collected responses may be sent. The server's handler calls it.
+func (s *session) confirmCommitsLocked() bool {
+	watch, source := &s.commits, s.server
+	mayAcknowledge := watch.mayAcknowledge && s.endpoint.kind == primaryEndpoint
+	if watch.mayAcknowledge = false; !mayAcknowledge || watch.isCancelled {
+		return !mayAcknowledge
 	}
-	if effects.Has(sqlscan.RunsUnknownCode|sqlscan.ReadsSettingByParameter) || effects.LocalNameParameters != nil ||
-		slices.ContainsFunc(effects.Assignments, func(assignment sqlscan.Assignment) bool { return assignment.NameParameter > 0 }) {
-		if effects.AddMessageLevelUse(frame.Bytes); message.statement != nil {
-			effects.AddMessageLevelUse([]byte(message.statement.definition))
-		}
+	// A function may select silentMessageLevel unseen, so every stalled write counts.
+	isSilent := s.observations.mayHideWarnings
+	mayMissWarning := s.cancels.isPending || isSilent && watch.hasWritten ||
+		(isSilent || watch.hasWritten) && time.Since(s.batchStartTime) > stalledBatchDuration
+	if !mayMissWarning && !source.HasUnconfirmedCommit() {
+		return true
 	}
-	mayReset := effects.Has(sqlscan.NamesMessageLevel) ||
-		slices.ContainsFunc(effects.Assignments, func(assignment sqlscan.Assignment) bool { return assignment.Name == "all" })
-	if effects.Has(sqlscan.HidesWarnings) || mayReset && s.server.DefaultMessageLevel == silentMessageLevel {
-		s.commits.mayHideWarnings = true
-	}
-	if effects.Has(sqlscan.NamesMessageLevel) && s.server.forcesWarnings {
-		// The statement must see the session's own value.
-		s.server.forcesWarnings = false
-		s.effects.AddAssignment(sqlscan.Assignment{Name: sqlscan.MessageLevelSetting})
-		s.injectStatementLocked(frame.Type, formatMessageLevelSQL(silentMessageLevel))
-	}
-}
-
-func formatMessageLevelSQL(level string) string {
-	return "SET " + sqlscan.MessageLevelSetting + " = " + level + ";"
-}
-
-// confirmCommits reports whether the synchronous standby holds every commit of s.
-func (s *server) confirmCommits(ctx context.Context) bool {
-	s.Socket.Detach()
-	err := s.WaitForStandby(ctx)
-	if err != nil {
-		s.route.service.env.Logger.Warn("cannot confirm a commit whose wait for the standby may have been cancelled", "error", err)
+	source.Socket.Detach()
+	watch.isConfirming = true
+	err := s.runUnlocked(func() error { return source.ConfirmCommits(s.ctx) })
+	if watch.isConfirming = false; err != nil {
+		source.ReportUnconfirmedCommit()
+		s.service.env.Logger.Warn("cannot confirm that the synchronous standby holds a commit", "error", err)
 	}
 	return err == nil
 }

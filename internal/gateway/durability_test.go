@@ -3,10 +3,10 @@ package gateway_test
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
-	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/require"
 
 	"lagproof.dev/lagproof/internal/pgtest"
@@ -24,17 +24,19 @@ func TestCancelledSynchronousWaitIsNotReportedAsSuccess(t *testing.T) {
 		setup    []string
 		// usesCancelRequest selects a cancel request through the gateway instead of pg_cancel_backend.
 		usesCancelRequest bool
+		// minWait is how long the commit waits before it is cancelled.
+		minWait time.Duration
 	}{
 		"default level":      {dsn: f.getDSN(""), sql: insertSQL},
 		"cancel request":     {dsn: f.getDSN(""), sql: insertSQL, usesCancelRequest: true},
 		"startup parameter":  {dsn: f.getDSN(silentOption), sql: insertSQL},
 		"role default":       {dsn: f.getRoleDSN("silent", "secret", ""), sql: insertSQL},
 		"SET":                {dsn: f.getDSN(""), setup: []string{silenceSQL}, sql: insertSQL},
-		"pinned session":     {dsn: f.getDSN(""), setup: []string{"SELECT pg_advisory_lock(1)", silenceSQL}, sql: insertSQL},
-		"stored SET":         {dsn: f.getDSN(""), setup: []string{"SELECT run(sql) FROM script"}, sql: insertSQL},
+		"lock holder":        {dsn: f.getDSN(""), setup: []string{"SELECT pg_advisory_lock(1)", silenceSQL}, sql: insertSQL},
+		"stored SET":         {dsn: f.getDSN(""), setup: []string{"SELECT run(sql) FROM script"}, sql: insertSQL, minWait: time.Second},
 		"SET in the query":   {dsn: f.getDSN(""), sql: silenceSQL + ";" + insertSQL},
 		"SET LOCAL":          {dsn: f.getDSN(""), setup: []string{"BEGIN", "SET LOCAL client_min_messages = error", insertSQL}, sql: "COMMIT"},
-		"function":           {dsn: f.getDSN(""), sql: "SELECT silence();" + insertSQL},
+		"function":           {dsn: f.getDSN(""), sql: "SELECT silence();" + insertSQL, minWait: time.Second},
 		"dynamic SQL":        {dsn: f.getDSN(""), sql: "SELECT run('" + silenceSQL + "');" + insertSQL},
 		"RESET ALL":          {dsn: f.getDSN(silentOption), sql: "RESET ALL;" + insertSQL},
 		"after SHOW":         {dsn: f.getDSN(silentOption), setup: []string{"BEGIN", "SHOW client_min_messages", insertSQL}, sql: "COMMIT"},
@@ -55,6 +57,7 @@ func TestCancelledSynchronousWaitIsNotReportedAsSuccess(t *testing.T) {
 			results[name] = startSQL(clients[name], sql)
 			const waitingSQL = " FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND query = $1"
 			waitUntil(t, func() bool { return queryValue[bool](t, observer, "SELECT count(*) > 0"+waitingSQL, sql) })
+			time.Sleep(test.minWait)
 			if test.usesCancelRequest {
 				require.NoError(t, clients[name].PgConn().CancelRequest(t.Context()))
 			} else {
@@ -67,43 +70,30 @@ func TestCancelledSynchronousWaitIsNotReportedAsSuccess(t *testing.T) {
 	})
 }
 
-func TestSessionsSeeTheirOwnMessageLevelAndNotices(t *testing.T) {
-	f := startFixture(t, withPoolSize(1))
-	const raiseSQL, showSQL = "DO $$ BEGIN RAISE NOTICE 'a'; RAISE WARNING 'b'; RAISE INFO 'c'; END $$", "SHOW client_min_messages"
-	runScript := func(dsn string) (transcript []string) {
-		config, err := pgx.ParseConfig(dsn)
-		require.NoError(t, err)
-		config.OnNotice = func(_ *pgconn.PgConn, notice *pgconn.Notice) { transcript = append(transcript, notice.Message) }
-		client, err := pgx.ConnectConfig(t.Context(), config)
-		require.NoError(t, err)
-		defer func() { require.NoError(t, client.Close(t.Context())) }()
-		other := pgtest.Connect(t, dsn)
-		for _, sql := range []string{
-			"SELECT 1", "SET client_min_messages = error", "RESET work_mem", "BEGIN; SET client_min_messages = warning; ROLLBACK",
-			"SELECT set_config('client_min_messages', 'warning', false)", "SET client_min_messages = error", "DISCARD ALL",
-		} {
-			executeSQL(t, client, sql)
-			for _, session := range []*pgx.Conn{client, other} {
-				executeSQL(t, session, raiseSQL)
-				transcript = append(transcript, sql, queryValue[string](t, session, showSQL, pgx.QueryExecModeExec))
-			}
-			executeSQL(t, client, raiseSQL)
-		}
-		return transcript
-	}
-	for _, option := range []string{"", "&client_min_messages=error"} {
-		require.Equal(t, runScript(f.server.DSN()+option), runScript(f.getDSN("sslmode=disable"+option)))
-	}
-}
+// The retry finds its row and writes nothing, so PostgreSQL does not make it wait for the standby.
+func TestRetryOfACancelledCommitIsNotAcknowledgedBeforeTheStandbyHasIt(t *testing.T) {
+	f, standby := startFixtureWithStandby(t)
+	const firstSQL, secondSQL = "INSERT INTO item VALUES (1) ON CONFLICT DO NOTHING", "INSERT INTO item VALUES (2) ON CONFLICT DO NOTHING"
+	first, second, observer := f.connectClient(), f.connectClient(), pgtest.Connect(t, f.server.DSN())
+	executeSQL(t, first, "CREATE UNIQUE INDEX ON item (id)")
+	var retryResult <-chan error
+	standby.RunWhileStopped(t, func() {
+		result := startSQL(first, firstSQL)
+		f.waitForWaitEvent("SyncRep")
+		require.NoError(t, first.PgConn().CancelRequest(t.Context()))
+		requireSQLState(t, pgerrcode.TransactionResolutionUnknown, <-result)
+		retryResult = startSQL(f.connectClient(), firstSQL)
+		f.waitForWaitEvent("transactionid")
 
-func TestWarningsAreForcedAfterAReloadOfTheServersConfiguration(t *testing.T) {
-	f := startFixture(t, withPoolSize(1))
-	client := f.connectClient()
-	pgtest.Exec(t, f.server.DSN(), "ALTER SYSTEM SET client_min_messages = error")
-	pgtest.Exec(t, f.server.DSN(), "SELECT pg_reload_conf()")
-	// The gateway does not see a computed name, so this reads the server connection's level.
-	waitUntil(t, func() bool {
-		return queryValue[string](t, client, "SELECT current_setting('client_min' || '_messages')") == "info"
+		result = startSQL(second, secondSQL)
+		waitUntil(t, func() bool {
+			return queryValue[bool](t, observer, "SELECT count(pg_cancel_backend(pid)) > 0 FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND query = $1", secondSQL)
+		})
+		requireSQLState(t, pgerrcode.TransactionResolutionUnknown, <-result)
+		requireSQLState(t, pgerrcode.TransactionResolutionUnknown, trySQL(f.connectClient(), secondSQL))
+		require.Empty(t, retryResult)
 	})
-	require.Equal(t, "error", getSetting(t, client, "client_min_messages"))
+	// The retry may end with 08007 too, if the standby is slow to reconnect.
+	<-retryResult
+	waitUntil(t, func() bool { return trySQL(f.connectClient(), secondSQL) == nil })
 }

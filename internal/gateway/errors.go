@@ -23,10 +23,8 @@ var (
 	errShuttingDown = newFatalError(pgerrcode.AdminShutdown, "terminating connection because the lagproof gateway is shutting down")
 	errServerLost   = newFatalError(pgerrcode.ConnectionFailure,
 		"the lagproof gateway lost this session's server connection; an open transaction may or may not have committed")
-	errStateLost = newFatalError(pgerrcode.AdminShutdown,
-		"terminating connection because the primary changed and this session's temporary objects, LISTEN channels, advisory locks or cursors cannot move")
 	errCommitUnconfirmed = newFatalError(pgerrcode.TransactionResolutionUnknown,
-		"the wait for the synchronous standby was cancelled; the transaction committed on the primary but may not survive a failover")
+		"the synchronous standby has not confirmed a commit; what this transaction wrote or read may not survive a failover")
 	errQueueTimeout = newStatementError(pgerrcode.CannotConnectNow,
 		"no server connection became available within gateway.queue_timeout; the statement was not executed")
 )
@@ -37,6 +35,15 @@ func newStatementError(code, format string, arguments ...any) *clientError {
 
 func newFatalError(code, format string, arguments ...any) *clientError {
 	return &clientError{code: code, message: fmt.Sprintf(format, arguments...), isFatal: true}
+}
+
+// decodeError converts the body of an ErrorResponse.
+func decodeError(body []byte) *clientError {
+	var response pgproto3.ErrorResponse
+	if response.Decode(body) != nil {
+		return findClientError(newMalformedError(wire.ErrorResponse))
+	}
+	return newStatementError(response.Code, "%s", response.Message)
 }
 
 func (e *clientError) Error() string { return e.message }

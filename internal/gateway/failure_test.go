@@ -14,12 +14,12 @@ import (
 	"lagproof.dev/lagproof/internal/pgtest"
 )
 
-func startFixtureWithStandby(t *testing.T) (*fixture, *pgtest.Server) {
+func startFixtureWithStandby(t *testing.T, options ...func(*config.Gateway)) (*fixture, *pgtest.Server) {
 	t.Parallel()
 	server := pgtest.Start(t)
 	pgtest.Exec(t, server.DSN(), "CREATE TABLE item (id int)")
 	standby := server.StartStandby(t)
-	return startGateway(t, server, server.GetFailoverDSN(standby), server.DSN()), standby
+	return startGateway(t, server, server.GetFailoverDSN(standby), server.DSN(), options...), standby
 }
 
 func (f *fixture) waitForNoServerConnections() {
@@ -27,8 +27,8 @@ func (f *fixture) waitForNoServerConnections() {
 	f.waitForStatus(func(status gateway.ShardStatus) bool { return len(status.ServerProcessIDs) == 0 })
 }
 
-func TestIdleSessionsSurviveAFailoverAndOpenTransactionsFail(t *testing.T) {
-	f, standby := startFixtureWithStandby(t)
+func TestIdlePooledSessionsSurviveAFailoverAndOpenTransactionsFail(t *testing.T) {
+	f, standby := startFixtureWithStandby(t, withPoolSize(4))
 	idle, open := f.connectClient(), f.connectClient()
 	executeSQL(t, idle, "SET work_mem = '5MB'")
 	executeSQL(t, idle, "INSERT INTO item VALUES ($1)", 1)
@@ -42,8 +42,17 @@ func TestIdleSessionsSurviveAFailoverAndOpenTransactionsFail(t *testing.T) {
 	require.Equal(t, "5MB", getSetting(t, idle, "work_mem"))
 }
 
-func TestGatewayLeavesAnUnresponsivePrimaryForThePromotedStandby(t *testing.T) {
+func TestFailoverEndsSessionsThatHaveTheirOwnConnection(t *testing.T) {
 	f, standby := startFixtureWithStandby(t)
+	idle := f.connectClient()
+	f.server.FailOver(t, standby)
+	_, err := idle.WaitForNotification(t.Context())
+	require.Error(t, err)
+	requireServer(t, standby, f.connectClient())
+}
+
+func TestGatewayLeavesAnUnresponsivePrimaryForThePromotedStandby(t *testing.T) {
+	f, standby := startFixtureWithStandby(t, withPoolSize(4))
 	blocked, idle := f.connectClient(), f.connectClient()
 	f.server.Pause()
 	defer f.server.Resume()
@@ -55,7 +64,7 @@ func TestGatewayLeavesAnUnresponsivePrimaryForThePromotedStandby(t *testing.T) {
 }
 
 func TestRestartedPrimaryServesNothingBeforeASynchronousCommit(t *testing.T) {
-	f, standby := startFixtureWithStandby(t)
+	f, standby := startFixtureWithStandby(t, withPoolSize(4))
 	client := f.connectClient()
 	var result <-chan error
 	standby.RunWhileStopped(t, func() {

@@ -23,7 +23,7 @@ const (
 	sourceSite = "source"
 	targetSite = "target"
 	// testTimeout only detects a hang. It must bound one step, never a number of them.
-	testTimeout = 2 * time.Minute
+	testTimeout = 30 * time.Second
 )
 
 // fixture is a gateway at targetSite. Unless a test passes its own sites, they are two databases of one server.
@@ -36,8 +36,23 @@ type fixture struct {
 	stop    func()
 }
 
-func withPoolSize(size int) func(*config.Gateway) {
-	return func(settings *config.Gateway) { settings.PoolSize = size }
+// withPoolSize selects transaction mode.
+func withPoolSize(size int) func(*config.Gateway) { return withPool(config.PoolModeTransaction, size) }
+
+func withPool(mode string, size int) func(*config.Gateway) {
+	return func(settings *config.Gateway) { settings.PoolMode, settings.PoolSize = mode, size }
+}
+
+// forEachMode runs test with the option of each pool mode.
+func forEachMode(t *testing.T, poolSize int, test func(*testing.T, func(*config.Gateway))) {
+	t.Parallel()
+	for _, mode := range []string{config.PoolModeSession, config.PoolModeTransaction} {
+		t.Run(mode, func(t *testing.T) { test(t, withPool(mode, poolSize)) })
+	}
+}
+
+func runInBothModes(t *testing.T, poolSize int, test func(*testing.T, *fixture)) {
+	forEachMode(t, poolSize, func(t *testing.T, option func(*config.Gateway)) { test(t, startFixture(t, option)) })
 }
 
 // setShortQueueTimeout is for tests that wait for the timeout. It also bounds their logins and other statements, so
@@ -123,16 +138,25 @@ func (f *fixture) executeAtBothSites(sql string) {
 
 // beginAttempt performs the cutover driver's calls up to the drained hold.
 func (f *fixture) beginAttempt(site string, timeout time.Duration) error {
+	if err := f.prepareAttempt(site); err != nil {
+		return err
+	}
+	return f.holdAttempt(timeout)
+}
+
+func (f *fixture) prepareAttempt(site string) error {
 	var attempt uint64
 	f.UpdateTopology(func(state *topology.State) {
 		attempt = state.Cutover.Attempt + 1
 		state.Cutover = topology.Cutover{Attempt: attempt, Phase: topology.CutoverPreparing, SourceSite: state.PrimarySite, TargetSite: site}
 	})
-	ctx := f.t.Context()
-	if _, err := gateway.PrepareEndpoint.Call(ctx, f.env.Client, f.env.Node, gateway.PrepareRequest{Attempt: attempt, TargetSite: site}); err != nil {
-		return err
-	}
-	_, err := gateway.HoldEndpoint.Call(ctx, f.env.Client, f.env.Node, gateway.HoldRequest{Attempt: attempt, Timeout: timeout})
+	_, err := gateway.PrepareEndpoint.Call(f.t.Context(), f.env.Client, f.env.Node, gateway.PrepareRequest{Attempt: attempt, TargetSite: site})
+	return err
+}
+
+func (f *fixture) holdAttempt(timeout time.Duration) error {
+	state, _ := f.Topology.Get()
+	_, err := gateway.HoldEndpoint.Call(f.t.Context(), f.env.Client, f.env.Node, gateway.HoldRequest{Attempt: state.Cutover.Attempt, Timeout: timeout})
 	return err
 }
 

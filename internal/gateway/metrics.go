@@ -36,11 +36,11 @@ func (m *metrics) registerEndpoint(target *endpoint) prometheus.Counter {
 		m.factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help, ConstLabels: labels},
 			func() float64 { return float64(getCount(target.getStatus())) })
 	}
-	addGauge("lagproof_gateway_active_transactions", "Transactions that have a server connection.",
+	addGauge("lagproof_gateway_active_transactions", "Transactions that are open.",
 		func(status ShardStatus) int { return status.ActiveCount })
 	addGauge("lagproof_gateway_waiting_transactions", "Transactions that wait for a server connection.",
 		func(status ShardStatus) int { return status.WaitingCount })
-	addGauge("lagproof_gateway_pinned_sessions", "Sessions that keep their server connection.",
+	addGauge("lagproof_gateway_pinned_sessions", "Sessions with state that a cutover cannot move.",
 		func(status ShardStatus) int { return status.PinnedCount })
 	return m.factory.NewCounter(prometheus.CounterOpts{
 		Name: "lagproof_gateway_transactions_total", Help: "Transactions started; a pipeline counts once.", ConstLabels: labels,

@@ -15,7 +15,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"lagproof.dev/lagproof/internal/config"
 	"lagproof.dev/lagproof/internal/pgtest"
 )
 
@@ -106,34 +105,35 @@ func generateBatch(random *rand.Rand, names *[]string) []pgproto3.FrontendMessag
 }
 
 func TestRandomPipelinesGetTheSameResponsesAsFromPostgreSQL(t *testing.T) {
-	f := startFixture(t, withPoolSize(1), func(settings *config.Gateway) { settings.MaxPreparedStatements = 3 })
-	f.executeAtBothSites("CREATE FUNCTION get_one() RETURNS int RETURN 1")
-	type clientPair struct {
-		direct, pooled rawClient
-		names          []string
-	}
-	var pairs []*clientPair
-	for range 3 {
-		pairs = append(pairs, &clientPair{direct: connectRawClient(t, f.server.DSN()), pooled: connectRawClient(t, f.getDSN(""))})
-	}
-	random := rand.New(rand.NewPCG(1, 2))
-	for step := range 1000 {
-		pair := pairs[random.IntN(len(pairs))]
-		var messages []pgproto3.FrontendMessage
-		batchCount := 1 + random.IntN(3)
-		for range batchCount {
-			messages = append(messages, generateBatch(random, &pair.names)...)
+	runInBothModes(t, 1, func(t *testing.T, f *fixture) {
+		f.executeAtBothSites("CREATE FUNCTION get_one() RETURNS int RETURN 1")
+		type clientPair struct {
+			direct, pooled rawClient
+			names          []string
 		}
-		for {
-			expected := pair.direct.exchangeMessages(matchOccurrence("ReadyForQuery", batchCount), messages...)
-			actual := pair.pooled.exchangeMessages(matchOccurrence("ReadyForQuery", batchCount), messages...)
-			require.Equal(t, expected, actual, "step %d: %s", step, describeMessages(messages))
-			if expected[len(expected)-1] == "ReadyForQuery I" {
-				break
+		var pairs []*clientPair
+		for range 3 {
+			pairs = append(pairs, &clientPair{direct: connectRawClient(t, f.server.DSN()), pooled: connectRawClient(t, f.getDSN(""))})
+		}
+		random := rand.New(rand.NewPCG(1, 2))
+		for step := range 1000 {
+			pair := pairs[random.IntN(len(pairs))]
+			var messages []pgproto3.FrontendMessage
+			batchCount := 1 + random.IntN(3)
+			for range batchCount {
+				messages = append(messages, generateBatch(random, &pair.names)...)
 			}
-			batchCount, messages = 1, []pgproto3.FrontendMessage{&pgproto3.Query{String: "COMMIT"}}
+			for {
+				expected := pair.direct.exchangeMessages(matchOccurrence("ReadyForQuery", batchCount), messages...)
+				actual := pair.pooled.exchangeMessages(matchOccurrence("ReadyForQuery", batchCount), messages...)
+				require.Equal(t, expected, actual, "step %d: %s", step, describeMessages(messages))
+				if expected[len(expected)-1] == "ReadyForQuery I" {
+					break
+				}
+				batchCount, messages = 1, []pgproto3.FrontendMessage{&pgproto3.Query{String: "COMMIT"}}
+			}
 		}
-	}
+	})
 }
 
 func describeMessages(messages []pgproto3.FrontendMessage) (description string) {
@@ -144,38 +144,41 @@ func describeMessages(messages []pgproto3.FrontendMessage) (description string) 
 }
 
 func TestEveryPgxExecutionModeUnderContention(t *testing.T) {
-	f := startFixture(t, withPoolSize(2))
-	var clients errgroup.Group
-	for _, mode := range []string{"cache_statement", "cache_describe", "describe_exec", "exec", "simple_protocol"} {
-		for offset := range 3 {
-			client := pgtest.Connect(t, f.getDSN("default_query_exec_mode="+mode))
-			clients.Go(func() error {
-				for value := range 200 {
-					var sum int
-					err := client.QueryRow(t.Context(), fmt.Sprint("SELECT $1::int + ", offset), value).Scan(&sum)
-					if err != nil || sum != value+offset {
-						return fmt.Errorf("%s: %d + %d = %d: %w", mode, value, offset, sum, err)
+	runInBothModes(t, 2, func(t *testing.T, f *fixture) {
+		var clients errgroup.Group
+		for _, mode := range []string{"cache_statement", "cache_describe", "describe_exec", "exec", "simple_protocol"} {
+			for offset := range 3 {
+				client := pgtest.Connect(t, f.getDSN("default_query_exec_mode="+mode))
+				clients.Go(func() error {
+					for value := range 200 {
+						var sum int
+						err := client.QueryRow(t.Context(), fmt.Sprint("SELECT $1::int + ", offset), value).Scan(&sum)
+						if err != nil || sum != value+offset {
+							return fmt.Errorf("%s: %d + %d = %d: %w", mode, value, offset, sum, err)
+						}
 					}
-				}
-				return nil
-			})
+					return nil
+				})
+			}
 		}
-	}
-	f.cutOver(targetSite)
-	require.NoError(t, clients.Wait())
+		f.cutOver(targetSite)
+		require.NoError(t, clients.Wait())
+	})
 }
 
 func TestPreparedStatementNamesBehaveAsOnPostgreSQL(t *testing.T) {
 	f := startFixture(t, withPoolSize(1))
-	client := f.connectClient()
+	client, other := f.connectClient(), f.connectClient()
 	prepareStatement := func() error {
 		_, err := client.PgConn().Prepare(t.Context(), "named", "SELECT 1", nil)
 		return err
 	}
 	for _, sql := range []string{"DEALLOCATE named", `DEALLOCATE PREPARE "named"`, "DEALLOCATE ALL", "DISCARD ALL"} {
 		require.NoError(t, prepareStatement())
+		executeSQL(t, other, "SELECT 1")
 		requireSQLState(t, pgerrcode.DuplicatePreparedStatement, prepareStatement())
 		require.NoError(t, client.PgConn().ExecPrepared(t.Context(), "named", nil, nil, nil).Read().Err)
+		executeSQL(t, other, "SELECT 1")
 		executeSQL(t, client, sql)
 		requireSQLState(t, pgerrcode.InvalidSQLStatementName, client.PgConn().ExecPrepared(t.Context(), "named", nil, nil, nil).Read().Err)
 	}
@@ -195,37 +198,39 @@ func TestStatementPreparedAfterDDLHasTheNewResultTypeOnEveryConnection(t *testin
 }
 
 func TestLargeMessagesAndCopy(t *testing.T) {
-	f := startFixture(t, withPoolSize(1))
-	client := f.connectClient()
-	value := strings.Repeat("0123456789", 300_000)
-	require.True(t, value == queryValue[string](t, client, "SELECT $1::text", value))
-	require.True(t, value == queryValue[string](t, client, "SELECT $1::text", pgx.QueryExecModeSimpleProtocol, value))
+	runInBothModes(t, 1, func(t *testing.T, f *fixture) {
+		client := f.connectClient()
+		value := strings.Repeat("0123456789", 300_000)
+		require.True(t, value == queryValue[string](t, client, "SELECT $1::text", value))
+		require.True(t, value == queryValue[string](t, client, "SELECT $1::text", pgx.QueryExecModeSimpleProtocol, value))
 
-	executeSQL(t, client, "CREATE TABLE item (id int, body text)")
-	rows := strings.Repeat("1\t"+value[:50_000]+"\n", 100)
-	_, err := client.PgConn().CopyFrom(t.Context(), strings.NewReader("x\ty\n"+rows), "COPY item FROM STDIN")
-	requireSQLState(t, pgerrcode.InvalidTextRepresentation, err)
-	_, err = f.connectClient().PgConn().CopyFrom(t.Context(), strings.NewReader(rows), "COPY item FROM STDIN")
-	require.NoError(t, err)
-	var output bytes.Buffer
-	_, err = client.PgConn().CopyTo(t.Context(), &output, "COPY item TO STDOUT")
-	require.NoError(t, err)
-	require.True(t, rows == output.String())
+		executeSQL(t, client, "CREATE TABLE item (id int, body text)")
+		rows := strings.Repeat("1\t"+value[:50_000]+"\n", 100)
+		_, err := client.PgConn().CopyFrom(t.Context(), strings.NewReader("x\ty\n"+rows), "COPY item FROM STDIN")
+		requireSQLState(t, pgerrcode.InvalidTextRepresentation, err)
+		_, err = f.connectClient().PgConn().CopyFrom(t.Context(), strings.NewReader(rows), "COPY item FROM STDIN")
+		require.NoError(t, err)
+		var output bytes.Buffer
+		_, err = client.PgConn().CopyTo(t.Context(), &output, "COPY item TO STDOUT")
+		require.NoError(t, err)
+		require.True(t, rows == output.String())
+	})
 }
 
 func TestExtendedProtocolCopyReleasesItsConnection(t *testing.T) {
-	f := startFixture(t, withPoolSize(1))
-	other := f.connectClient()
-	executeSQL(t, other, "CREATE TABLE item (id int)")
-	client := connectRawClient(t, f.getDSN(""))
-	for row, expected := range map[string]string{"1\n": "CommandComplete", "x\n": "ErrorResponse 22P02"} {
-		client.exchangeMessages(matchOccurrence("CopyInResponse", 1),
-			&pgproto3.Parse{Query: "COPY item FROM STDIN"}, &pgproto3.Bind{}, &pgproto3.Execute{}, &pgproto3.Sync{})
-		responses := client.exchangeMessages(matchOccurrence("ReadyForQuery", 1),
-			&pgproto3.CopyData{Data: []byte(row)}, &pgproto3.CopyDone{}, &pgproto3.Sync{})
-		require.Equal(t, []string{expected, "ReadyForQuery I"}, responses)
-		executeSQL(t, other, "SELECT 1")
-	}
+	runInBothModes(t, 1, func(t *testing.T, f *fixture) {
+		other := f.connectClient()
+		executeSQL(t, other, "CREATE TABLE item (id int)")
+		client := connectRawClient(t, f.getDSN(""))
+		for row, expected := range map[string]string{"1\n": "CommandComplete", "x\n": "ErrorResponse 22P02"} {
+			client.exchangeMessages(matchOccurrence("CopyInResponse", 1),
+				&pgproto3.Parse{Query: "COPY item FROM STDIN"}, &pgproto3.Bind{}, &pgproto3.Execute{}, &pgproto3.Sync{})
+			responses := client.exchangeMessages(matchOccurrence("ReadyForQuery", 1),
+				&pgproto3.CopyData{Data: []byte(row)}, &pgproto3.CopyDone{}, &pgproto3.Sync{})
+			require.Equal(t, []string{expected, "ReadyForQuery I"}, responses)
+			executeSQL(t, other, "SELECT 1")
+		}
+	})
 }
 
 func TestStatementPreparedBeforeDDLNeverReturnsRowsOfAnotherType(t *testing.T) {

@@ -27,13 +27,13 @@ func (s *session) getReadRequirement() (readRequirement, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	requirement := readRequirement{maxStaleness: s.service.settings.MaxStaleness}
-	if text := s.settings.getValue(maxStalenessSetting); text != "" {
+	if text := s.settings.values[maxStalenessSetting]; text != "" {
 		var err error
 		if requirement.maxStaleness, err = time.ParseDuration(text); err != nil {
 			return requirement, newFatalError(pgerrcode.InvalidParameterValue, "%s is %q; expected a duration such as '2s'", maxStalenessSetting, text)
 		}
 	}
-	if text := s.settings.getValue(minPositionSetting); text != "" {
+	if text := s.settings.values[minPositionSetting]; text != "" {
 		position, err := strconv.ParseUint(text, 10, 63)
 		if err != nil {
 			return requirement, newFatalError(pgerrcode.InvalidParameterValue, "%s is %q; expected a non-negative integer", minPositionSetting, text)
@@ -97,7 +97,7 @@ func (s *shard) checkConsistency(progress *upstream.Progress) error {
 func (s *shard) describeShortfall(progress *upstream.Progress, requirement readRequirement) string {
 	if progress.State != control.StateStreaming {
 		// A primary has every write, unless a cutover that it has not completed has already replaced it.
-		if primary := s.primary.route.Load(); primary.site != s.service.env.Node.Site || primary.shared.GetStatistics().IsPaused {
+		if primary := s.primary.route.Load(); primary.site != s.service.env.Node.Site || primary.transactions.GetStatistics().IsPaused {
 			return "is in the middle of a cutover"
 		}
 		return ""
@@ -116,8 +116,8 @@ func (s *shard) describeShortfall(progress *upstream.Progress, requirement readR
 // watchReadConsistency ends the open reads of a copy that has become inconsistent.
 func (s *shard) watchReadConsistency(ctx context.Context) {
 	current := s.read.route.Load()
-	for current.waitForServers(ctx) == nil && host.Sleep(ctx, control.StateMaxAge) == nil {
-		if s.read.getStatus().ActiveCount == 0 {
+	for host.Sleep(ctx, control.StateMaxAge) == nil {
+		if current.transactions.GetStatistics().ActiveCount == 0 {
 			continue
 		}
 		progress, err := current.copy.ReadProgress(ctx, time.Now().Add(-control.StateMaxAge))
@@ -126,7 +126,7 @@ func (s *shard) watchReadConsistency(ctx context.Context) {
 		}
 		if err := s.checkConsistency(progress); err != nil {
 			for _, connection := range current.listServers() {
-				if owner := connection.getOwner(); owner != nil && owner.hasTransactionOlderThan(0) {
+				if owner := connection.owner.Load(); owner != nil && owner.hasTransactionOlderThan(0) {
 					owner.terminate(err)
 				}
 			}

@@ -53,7 +53,11 @@ func TestReadEndpointWaitsForTheMinimumPosition(t *testing.T) {
 }
 
 func TestReadEndpointRefusesAfterTheReadTimeout(t *testing.T) {
-	f := startFixture(t, withReadTimeout(50*time.Millisecond))
+	forEachMode(t, 1, checkRefusalAfterTheReadTimeout)
+}
+
+func checkRefusalAfterTheReadTimeout(t *testing.T, mode func(*config.Gateway)) {
+	f := startFixture(t, mode, withReadTimeout(50*time.Millisecond))
 	agent := f.installFence(targetSite, control.StateCopying)
 	executeSQL(t, agent, advanceSQL, 1, "1h")
 	requireLoginFailure(t, pgerrcode.CannotConnectNow, f.getReadDSN(""))

@@ -1,13 +1,12 @@
 package gateway
 
 import (
-	"errors"
 	"io"
 	"time"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5/pgproto3"
 
-	"lagproof.dev/lagproof/internal/gateway/socket"
 	"lagproof.dev/lagproof/internal/gateway/sqlscan"
 	"lagproof.dev/lagproof/internal/gateway/wire"
 )
@@ -17,49 +16,47 @@ const (
 	maxRetainedOutputSize = 128 << 10
 	// maxPipelinedBatches is the number of batches after which a pipeline lets waiting sessions run.
 	maxPipelinedBatches = 1024
+	// refusedSQL is a syntax error. It takes the place of a refused statement, so that the client's transaction fails too.
+	refusedSQL = "refused by the lagproof gateway"
 )
 
-// HandleInput implements socket.Handler.
+// clientMessage is what the gateway needs to know about a request.
+type clientMessage struct {
+	// namesStatement is set if the message refers to the prepared statement name. afterName is the rest of its body.
+	namesStatement  bool
+	name, afterName []byte
+	// summary describes the SQL that a Query, Parse or Bind message refers to.
+	summary sqlscan.Summary
+}
+
+// HandleInput implements socket.Handler. It forwards every buffered frame with one write.
 func (s *session) HandleInput() error {
-	if err := s.handleClientInput(); err != nil {
+	s.mutex.Lock()
+	err := s.handleClientFramesLocked()
+	s.flushToServerLocked()
+	// The transaction ends here if COPY failed while the last CopyData message was incomplete.
+	s.finishIfIdleLocked()
+	backlog := &s.socket
+	if s.permit != nil {
+		backlog = s.server.Socket
+	}
+	s.mutex.Unlock()
+	// The handler of a failed socket reports the error.
+	if _ = backlog.WaitUntilFlushed(&s.socket); err != nil {
 		return err
 	}
 	return s.reader.Fill()
 }
 
-// handleClientInput forwards every buffered frame, with one write.
-func (s *session) handleClientInput() error {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	defer s.flushToServerLocked()
-	frame := &s.frame
-	for {
-		if !s.isAcquiring {
-			s.isCanceled = false
-			if ok, err := s.reader.Next(frame); !ok {
-				*frame = wire.Frame{}
-				return err
-			}
+func (s *session) handleClientFramesLocked() error {
+	for frame := (wire.Frame{}); ; {
+		if ok, err := s.reader.Next(&frame); !ok {
+			return err
 		}
-		isLarge := len(frame.Bytes) > maxRetainedOutputSize
-		if isLarge {
-			s.beginLargeMessageLocked()
-		}
-		err := s.handleClientFrameLocked(frame)
-		if isLarge {
-			s.hasLargeMessage.Store(false)
-		}
-		if err != nil {
+		if err := s.handleClientFrameLocked(&frame); err != nil {
 			return err
 		}
 	}
-}
-
-// beginLargeMessageLocked keeps the session off the event loops while it scans and copies a message, which can take
-// seconds. The handler of the server connection waits for the mutex meanwhile.
-func (s *session) beginLargeMessageLocked() {
-	s.hasLargeMessage.Store(true)
-	s.detachHandlersLocked()
 }
 
 func (s *session) handleClientFrameLocked(frame *wire.Frame) error {
@@ -74,9 +71,9 @@ func (s *session) handleClientFrameLocked(frame *wire.Frame) error {
 	case wire.Terminate:
 		return io.EOF
 	case wire.CopyData, wire.CopyDone, wire.CopyFail, wire.Flush:
-		// An idle server ignores these, so they need no connection.
-		if s.permit != nil && !s.isSettling {
-			s.forwardFrameLocked(frame)
+		// An idle server ignores these.
+		if s.permit != nil && !s.isClaimed {
+			s.forwardFrameLocked(frame, request{})
 		}
 		return nil
 	case wire.Query, wire.Parse, wire.Bind, wire.Describe, wire.Execute, wire.Close, wire.Sync, wire.FunctionCall:
@@ -90,137 +87,181 @@ func (s *session) handleClientFrameLocked(frame *wire.Frame) error {
 }
 
 func (s *session) handleRequestLocked(frame *wire.Frame) error {
-	// The end of the previous transaction may refresh the catalog and the prepared statements.
-	if err := s.waitUntilLocked(func() bool { return !s.isSettling && s.functionCheck == nil && s.cancels.count == 0 }); err != nil {
-		return err
-	}
 	var message clientMessage
-	catalog := s.getCatalog()
 	if err := s.decodeMessageLocked(frame, &message); err != nil {
 		return err
 	}
-	isFirstMessage := s.requests.isBetweenBatches() || s.isSettling
-	if isFirstMessage {
-		hadPermit, transactionCount := s.permit != nil, s.transactionCount
-		if err := s.beginBatchLocked(frame, message.effects.Flags); err != nil {
+	// A cancel request in flight must not reach a later statement.
+	if err := s.waitUntilLocked(func() bool { return s.cancels.count == 0 }); err != nil {
+		return err
+	}
+	if s.requests.isBetweenBatches() {
+		if err := s.beginBatchLocked(frame.Type, &message.summary); err != nil {
 			return s.handleBeginFailureLocked(frame.Type, err)
 		}
-		if catalog != s.getCatalog() || hadPermit && transactionCount != s.transactionCount {
-			if err := s.decodeMessageLocked(frame, &message); err != nil {
-				return err
-			}
-		}
 	}
-	if (message.effects.Flags != 0 || message.effects.LocalNameParameters != nil) && frame.Type != wire.Parse {
-		if err := s.applyEffectsLocked(frame, &message); err != nil {
+	// The open batch keeps the transaction from ending while the mutex is released.
+	s.requests.isBatchOpen = s.requests.isBatchOpen || !s.requests.isCopying
+	if refusal := s.findRefusal(&message.summary); refusal != nil && frame.Type != wire.Bind {
+		s.refuseStatementLocked(frame.Type, refusal)
+		return nil
+	}
+	if !message.summary.IsEmpty() && frame.Type != wire.Parse {
+		if err := s.applySummaryLocked(frame, &message.summary); err != nil {
 			return err
 		}
 	}
-	switch {
-	case frame.Type == wire.Parse:
-		s.forwardParseLocked(&message)
-	case frame.Type == wire.Close && message.namesStatement:
-		s.forwardCloseLocked(&message)
-	case message.namesStatement:
-		return s.forwardStatementUseLocked(frame, &message)
-	case frame.Type == wire.Query:
-		s.forwardQueryLocked(frame)
-	default:
-		s.forwardFrameLocked(frame)
+	if frame.Type == wire.Execute && s.types.isTranslating {
+		portal, _, _ := wire.CutString(frame.Body())
+		s.injectLocked(request{messageType: wire.Describe}, &pgproto3.Describe{ObjectType: wire.TargetPortal, Name: string(portal)})
 	}
-	if s.effects.Has(sqlscan.CallsFunction) {
-		s.pipelineFunctionCheckLocked(frame, isFirstMessage)
+	return s.forwardRequestLocked(frame, &message)
+}
+
+func (s *session) decodeMessageLocked(frame *wire.Frame, message *clientMessage) error {
+	body := frame.Body()
+	switch frame.Type {
+	case wire.Query:
+		message.summary = s.scanSQLLocked(body)
+		return nil
+	case wire.Parse:
+	case wire.Bind:
+		_, body, _ = wire.CutString(body)
+	case wire.Describe, wire.Close:
+		if len(body) == 0 || body[0] != wire.TargetStatement {
+			return nil
+		}
+		body = body[1:]
+	default:
+		return nil
+	}
+	if message.name, message.afterName, message.namesStatement = wire.CutString(body); !message.namesStatement {
+		return newMalformedError(frame.Type)
+	}
+	switch known := s.summaries[string(message.name)]; {
+	case frame.Type == wire.Bind && known != nil:
+		message.summary = *known
+	case frame.Type == wire.Close:
+		delete(s.summaries, string(message.name))
+	case frame.Type == wire.Parse:
+		delete(s.summaries, string(message.name))
+		if message.summary = s.scanSQLLocked(message.afterName); !message.summary.IsEmpty() {
+			s.summaries[string(message.name)] = new(message.summary)
+		}
 	}
 	return nil
 }
 
-func (s *session) forwardFrameLocked(frame *wire.Frame) {
-	s.requests.addRequest(request{messageType: frame.Type})
-	s.serverOutput = append(s.serverOutput, frame.Bytes...)
-	s.isForwardingMessage = frame.RemainingSize > 0
+// scanSQLLocked scans the string at the start of body. A large one can take seconds, so it leaves the event loop.
+func (s *session) scanSQLLocked(body []byte) sqlscan.Summary {
+	sql, _, _ := wire.CutString(body)
+	hasBackslashEscapes := s.observations.hasBackslashEscapes
+	if len(sql) > maxRetainedOutputSize {
+		s.flushToServerLocked()
+		s.socket.Detach()
+		s.mutex.Unlock()
+		defer s.mutex.Lock()
+	}
+	return sqlscan.Scan(sql, hasBackslashEscapes)
 }
 
-// beginBatchLocked ensures that a server connection is attached for the batch that starts with first.
-func (s *session) beginBatchLocked(first *wire.Frame, flags sqlscan.Flags) error {
-	if s.batchCount++; first.Type != wire.Sync && s.mustInterruptPipelineLocked() {
-		s.flushToServerLocked()
-		if err := s.waitUntilLocked(s.requests.isEmpty); err != nil {
-			return err
-		}
-	}
-	if err := s.waitUntilLocked(func() bool { return !s.isSettling && s.cancels.count == 0 }); err != nil {
+// beginBatchLocked ensures that the session has a permit and a server connection for a new batch.
+func (s *session) beginBatchLocked(firstType byte, summary *sqlscan.Summary) error {
+	s.batchCount++
+	mustDrain := firstType != wire.Sync && s.mustInterruptPipelineLocked()
+	if err := s.waitUntilLocked(func() bool {
+		// The outcome of earlier batches determines which statements a pooled connection has.
+		return (!mustDrain || s.requests.isEmpty() && !s.commits.isConfirming) && s.cancels.count == 0 &&
+			(!s.isClaimed || s.permit == nil) && (!s.isPooled || s.requests.changeCount == 0)
+	}); err != nil {
 		return err
 	}
-	if flags&readsSequences != 0 {
-		s.endpoint.usesSequenceState.Store(true)
-		s.settings.readsSequenceState = s.settings.readsSequenceState || s.permit == nil && flags&sqlscan.ReadsSequenceState != 0
-	}
-	if flags&sqlscan.AssignsTempBuffers != 0 {
-		s.endpoint.usesTempBuffers.Store(true)
-	}
+	clear(s.statements.inBatch)
 	if s.permit != nil {
 		s.batchStartTime = time.Now()
 		return nil
 	}
-	return s.beginTransactionLocked(first, flags)
+	return s.beginTransactionLocked(findPurpose(firstType, summary, s.reader.Buffered()))
 }
 
 // mustInterruptPipelineLocked reports whether the next batch must wait for the outstanding ones. A client
-// that always has a batch in flight would otherwise never release its connection.
+// that always has a batch in flight would otherwise never release its permit.
 func (s *session) mustInterruptPipelineLocked() bool {
-	if s.requests.isEmpty() || s.isSettling {
+	if s.requests.isEmpty() && !s.commits.isConfirming {
 		return false
 	}
-	statistics := s.permit.GetStatistics()
-	return statistics.IsPaused || s.purpose != purposeTransaction || s.cancels.isPending ||
-		s.batchCount%maxPipelinedBatches == 0 && (statistics.WaitingCount > 0 || s.endpoint.kind == readEndpoint) ||
-		s.endpoint.kind == readEndpoint && s.effects.Has(sqlscan.ChangesSession)
+	statistics, isRead := s.permit.GetStatistics(), s.endpoint.kind == readEndpoint
+	return statistics.IsPaused || s.purpose != purposeTransaction || s.cancels.isPending || s.claimCount > 0 ||
+		s.batchCount%maxPipelinedBatches == 0 && (statistics.WaitingCount > 0 || isRead) || isRead && s.observations.hasChangedSettings
 }
 
-func (s *session) beginTransactionLocked(first *wire.Frame, flags sqlscan.Flags) error {
-	reason := findPurpose(first.Type, flags, s.reader.Buffered())
-	s.startsWithUnknownCode = flags&sqlscan.RunsUnknownCode != 0
-	if err := s.acquireServerLocked(reason); err != nil {
-		return err
+// findRefusal returns the error for a statement that this session may not run, or nil.
+func (s *session) findRefusal(summary *sqlscan.Summary) *clientError {
+	switch {
+	case s.isPooled && summary.Feature != "":
+		return newStatementError(pgerrcode.FeatureNotSupported,
+			"the lagproof gateway cannot keep %s between transactions; it requires gateway.pool_mode: session", summary.Feature)
+	case s.endpoint.kind == readEndpoint && summary.Has(sqlscan.ExplainsTableCreation):
+		// PostgreSQL creates the relation without firing an event trigger, even in a read-only transaction.
+		return newStatementError(pgerrcode.ReadOnlySQLTransaction, "cannot create a table with EXPLAIN ANALYZE on a read endpoint")
+	default:
+		return nil
 	}
-	s.purpose, s.batchCount, s.transactionStartTime = reason, 0, time.Now()
-	s.batchStartTime = s.transactionStartTime
-	s.transactionCount++
-	s.server.lastTransaction = s.getTransactionID()
-	s.endpoint.transactionCount.Inc()
-	if report := s.server.getParameterReport(); report != s.parameterReport {
-		// Another server can report another version or other defaults. The report precedes its first response.
-		s.pendingReport = report.Value()
+}
+
+// refuseStatementLocked replaces a Query or Parse message.
+func (s *session) refuseStatementLocked(messageType byte, refusal *clientError) {
+	s.service.metrics.errors.WithLabelValues(refusal.code).Inc()
+	var replacement pgproto3.Message = &pgproto3.Parse{Query: refusedSQL}
+	if messageType == wire.Query {
+		replacement = &pgproto3.Query{String: refusedSQL}
+	}
+	s.serverOutput = wire.AppendMessages(s.serverOutput, replacement)
+	s.requests.addRequest(request{messageType: messageType, failure: refusal.buildResponse("ERROR"), finish: s.statements.dropUnnamed})
+}
+
+// applySummaryLocked precedes the Query or Bind message in frame.
+func (s *session) applySummaryLocked(frame *wire.Frame, summary *sqlscan.Summary) error {
+	s.observations.addSummary(summary, frame.Body())
+	if summary.Has(sqlscan.ReadsTypeIDs) {
+		if err := s.types.recordCatalogRead(); err != nil {
+			return err
+		}
+	}
+	if summary.Has(sqlscan.Deallocates) && s.isPooled {
+		s.prepareDeallocationLocked(summary.DeallocatedNames)
+	}
+	if summary.Has(sqlscan.ReadsWritePosition) {
+		return s.assignWritePositionLocked(frame.Type)
 	}
 	return nil
 }
 
-// findPurpose classifies a batch by its first message and the input that is buffered after it.
-func findPurpose(firstType byte, flags sqlscan.Flags, rest []byte) purpose {
-	switch {
-	case (firstType == wire.Parse || firstType == wire.Close) && wire.IsEndOfBatch(rest, wire.Parse, wire.Describe, wire.Close):
-		return purposePreparation
-	case flags&(sqlscan.OnlyAssignsSettings|sqlscan.FinishesPrepared) == 0,
-		(firstType != wire.Query || len(rest) > 0) && !wire.IsEndOfBatch(rest, wire.Bind, wire.Describe, wire.Execute):
-		return purposeTransaction
-	case flags&sqlscan.FinishesPrepared != 0:
-		return purposeSecondPhase
-	default:
-		return purposeAssignment
-	}
+func (s *session) forwardFrameLocked(frame *wire.Frame, sent request) {
+	sent.messageType = frame.Type
+	s.requests.addRequest(sent)
+	s.serverOutput = append(s.serverOutput, frame.Bytes...)
+	s.isForwardingMessage = frame.RemainingSize > 0
 }
 
-func (s *session) getTransactionID() transactionID {
-	return transactionID{s.key.ProcessID, s.transactionCount}
+// injectLocked sends a message of the gateway, whose success the client does not see.
+func (s *session) injectLocked(sent request, message pgproto3.Message) {
+	sent.isInjected = true
+	s.requests.addRequest(sent)
+	s.serverOutput = wire.AppendMessages(s.serverOutput, message)
+}
+
+// injectStatementLocked executes sql in the open batch, as the statement and the portal name.
+func (s *session) injectStatementLocked(name, sql string, isReset bool) {
+	s.injectLocked(request{messageType: wire.Parse, isReset: isReset}, &pgproto3.Parse{Name: name, Query: sql})
+	s.injectLocked(request{messageType: wire.Bind, isReset: isReset}, &pgproto3.Bind{DestinationPortal: name, PreparedStatement: name})
+	s.injectLocked(request{messageType: wire.Execute, isReset: isReset}, &pgproto3.Execute{Portal: name})
 }
 
 // handleBeginFailureLocked reports a non-fatal error as the server would, and returns any other.
 func (s *session) handleBeginFailureLocked(messageType byte, err error) error {
-	if errors.Is(err, socket.ErrSuspended) {
-		return err
-	}
 	reported := findClientError(err)
-	if reported == nil || reported.isFatal {
+	if reported == nil || reported.isFatal || s.isTerminated {
 		return err
 	}
 	s.service.metrics.errors.WithLabelValues(reported.code).Inc()
@@ -231,27 +272,14 @@ func (s *session) rejectMessageLocked(endsBatch bool, responses ...pgproto3.Mess
 	if s.isRejectingBatch = !endsBatch; endsBatch {
 		responses = append(responses, &pgproto3.ReadyForQuery{TxStatus: wire.StatusIdle})
 	}
-	return s.runUnlocked(func() error { return s.sendMessages(responses...) })
+	return s.sendMessages(responses...)
 }
 
 // flushToServerLocked writes the pending output. The server's goroutine reports a failed connection.
 func (s *session) flushToServerLocked() {
-	if len(s.serverOutput) == 0 {
-		return
-	}
-	destination := s.server
-	s.isWriting = true
-	s.mutex.Unlock()
-	_, _ = destination.Write(s.serverOutput)
-	_ = destination.Socket.WaitUntilFlushed(&s.socket)
-	s.serverOutput = resetBuffer(s.serverOutput)
-	s.mutex.Lock()
-	s.isWriting = false
-	s.changed.Broadcast()
-	// The transaction ends here if COPY failed while the last CopyData message was incomplete.
-	if s.isTransactionFinishedLocked() && !s.isRelaying {
-		s.isSettling = true
-		s.settleLocked()
+	if len(s.serverOutput) > 0 {
+		_, _ = s.server.Write(s.serverOutput)
+		s.serverOutput = resetBuffer(s.serverOutput)
 	}
 }
 

@@ -13,12 +13,13 @@ type request struct {
 	messageType byte
 	// isInjected marks a message of the gateway, whose success the client must not see.
 	isInjected bool
-	// finish is set if the message creates or closes a statement, whose kind is statementKind.
-	finish        func(outcome)
-	statementKind statementKind
-	// resultType receives the response to an injected Describe.
+	// isReset marks a message that prepares a pooled connection for its new client.
+	isReset bool
+	// finish is set if the message changes the prepared statements.
+	finish func(outcome)
+	// resultType receives the response to a Describe.
 	resultType *resultType
-	// failure replaces the server's error for a request that the gateway injected in order to fail.
+	// failure replaces the server's error for a request that the gateway sent in order to fail.
 	failure *pgproto3.ErrorResponse
 }
 
@@ -31,20 +32,6 @@ const (
 	// outcomeSkipped follows the failure of an earlier request in the batch.
 	outcomeSkipped
 )
-
-type statementKind uint8
-
-const (
-	namedStatement statementKind = iota
-	unnamedStatement
-)
-
-func getStatementKind[Text string | []byte](name Text) statementKind {
-	if len(name) == 0 {
-		return unnamedStatement
-	}
-	return namedStatement
-}
 
 // endsWithReady reports whether the server answers the message with ReadyForQuery.
 func endsWithReady(messageType byte) bool {
@@ -67,18 +54,16 @@ type requestQueue struct {
 	// COPY fails first, the server may answer the Sync after all.
 	hasIgnoredSync  bool
 	isInTransaction bool
-	// isFailed is set if the last ReadyForQuery reported a failed transaction.
-	isFailed bool
-	// changeCounts counts the outstanding requests that create or close a statement, by statementKind.
-	// batchChangeCounts counts all those that the open batch has sent.
-	changeCounts, batchChangeCounts [2]int
+	// changeCount is the number of outstanding requests that have a finish function.
+	changeCount int
 }
 
-// dependsOnEarlierBatch reports whether an unanswered batch, which may fail without affecting the open
-// one, determines which statements of kind exist.
-func (q *requestQueue) dependsOnEarlierBatch(kind statementKind) bool {
-	isReplaced := kind == unnamedStatement && q.batchChangeCounts[kind] > 0
-	return !isReplaced && q.changeCounts[kind] > q.batchChangeCounts[kind]
+// markLatestAsChange counts the latest request in changeCount.
+func (q *requestQueue) markLatestAsChange() {
+	if !q.isEmpty() && q.entries[len(q.entries)-1].finish == nil {
+		q.entries[len(q.entries)-1].finish = func(outcome) {}
+		q.changeCount++
+	}
 }
 
 func (q *requestQueue) isEmpty() bool { return q.head == len(q.entries) }
@@ -122,11 +107,8 @@ func (q *requestQueue) addRequest(sent request) {
 		}
 		q.isSkipping = false
 	}
-	if q.isBatchOpen = !endsWithReady(sent.messageType); !q.isBatchOpen {
-		q.batchChangeCounts = [2]int{}
-	} else if sent.finish != nil {
-		q.changeCounts[sent.statementKind]++
-		q.batchChangeCounts[sent.statementKind]++
+	if q.isBatchOpen = !endsWithReady(sent.messageType); sent.finish != nil {
+		q.changeCount++
 	}
 	if q.entries = append(q.entries, sent); q.isSkipping {
 		q.removeOldest(outcomeSkipped)
@@ -138,7 +120,7 @@ func (q *requestQueue) removeOldest(result outcome) {
 		return
 	}
 	if oldest := &q.entries[q.head]; oldest.finish != nil {
-		q.changeCounts[oldest.statementKind]--
+		q.changeCount--
 		oldest.finish(result)
 	}
 	for q.head++; q.getOldest().messageType == wire.CopyDone; {
@@ -177,7 +159,6 @@ func (q *requestQueue) handleResponse(messageType byte, body []byte) (isForClien
 		q.handleError()
 	case wire.ReadyForQuery:
 		q.isInTransaction = len(body) != 1 || body[0] != wire.StatusIdle
-		q.isFailed = len(body) == 1 && body[0] == wire.StatusFailed
 		if endsWithReady(oldest.messageType) {
 			q.removeOldest(outcomeSucceeded)
 		} else if q.isEmpty() {

@@ -2,20 +2,19 @@ package gateway
 
 import (
 	"context"
-	"errors"
 	"fmt"
+	"maps"
 	"net/url"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 	"unique"
 
-	"golang.org/x/sync/semaphore"
-
 	"lagproof.dev/lagproof/internal/gateway/pool"
+	"lagproof.dev/lagproof/internal/gateway/socket"
 	"lagproof.dev/lagproof/internal/gateway/sqlscan"
 	"lagproof.dev/lagproof/internal/gateway/upstream"
-	"lagproof.dev/lagproof/internal/host"
 )
 
 const (
@@ -23,7 +22,8 @@ const (
 	readOnlyEpoch = 0
 	// auxiliaryPoolSize is small because no request of that pool waits for a client.
 	auxiliaryPoolSize = 2
-	maxPasswordChecks = 8
+	// connectionCheckInterval is how often, in milliseconds, a backend checks that its client still exists.
+	connectionCheckInterval = 1000
 )
 
 // profile is everything that is fixed when a server connection opens. Sessions share a connection only
@@ -32,6 +32,8 @@ type profile struct {
 	credentials upstream.Credentials
 	// parameters holds the client's startup parameters, URL-encoded so that the struct is comparable.
 	parameters string
+	// defaultsDigest keeps a new login from connections that predate ALTER ROLE ... SET.
+	defaultsDigest string
 }
 
 type (
@@ -46,53 +48,77 @@ type route struct {
 	copy    *upstream.Copy
 	service *Service
 
-	// shared serves the transactions of sessions without a connection of their own.
-	shared *serverPool
-	// pinned holds no connections. It admits the transactions of pinned sessions, which must not queue
-	// behind transactions that wait for their advisory locks.
-	pinned *serverPool
-	// auxiliary serves every purpose except purposeTransaction while shared is full or paused. Clients such
-	// as pgbench block on a login or a preparation while their other connections have open transactions.
+	// transactions admits each transaction. In session mode it holds no connections.
+	transactions *serverPool
+	// auxiliary admits every other purpose while transactions is full or paused.
 	auxiliary *serverPool
 
-	// loginSlots bounds the connections that are opened only to check a password.
-	loginSlots *semaphore.Weighted
+	// opened is closed by the first release of the route, which has checked its epoch, and by close.
+	opened   chan struct{}
+	markOpen func()
+	isClosed atomic.Bool
+	// catalogTime is how recent the types must be with which a session moves to this route.
+	catalogTime atomic.Pointer[time.Time]
 
-	pinnedCount atomic.Int64
-	isClosed    atomic.Bool
-	// finalTypes holds the types of copy when the route was closed.
-	finalTypes atomic.Pointer[upstream.Types]
-
-	// servers is replaced, never modified.
-	servers host.Watched[[]*server]
+	mutex   sync.Mutex
+	servers map[*server]bool
 }
 
 func newRoute(owner *shard, site string, epoch uint64) *route {
-	settings := owner.service.settings
-	return &route{
-		site: site, epoch: epoch, copy: owner.copies[site], service: owner.service,
-		shared:     pool.New[profileKey, *server](settings.PoolSize),
-		pinned:     pool.New[profileKey, *server](settings.MaxPinnedSessions),
-		loginSlots: semaphore.NewWeighted(maxPasswordChecks),
-		auxiliary:  pool.New[profileKey, *server](auxiliaryPoolSize),
+	size, auxiliarySize := owner.service.settings.PoolSize, auxiliaryPoolSize
+	if !owner.service.isPooled() {
+		size, auxiliarySize = owner.service.settings.MaxClients, owner.service.settings.MaxClients
 	}
+	created := &route{
+		site: site, epoch: epoch, copy: owner.copies[site], service: owner.service,
+		transactions: pool.New[profileKey, *server](size), auxiliary: pool.New[profileKey, *server](auxiliarySize),
+		opened: make(chan struct{}), servers: map[*server]bool{},
+	}
+	created.markOpen = sync.OnceFunc(func() {
+		created.expireCatalog()
+		close(created.opened)
+	})
+	created.expireCatalog()
+	return created
+}
+
+func (r *route) expireCatalog() { r.catalogTime.Store(new(time.Now())) }
+
+func (r *route) hasOpened() bool {
+	select {
+	case <-r.opened:
+		return true
+	default:
+		return false
+	}
+}
+
+// waitUntilOpened is for logins, which need no permit.
+func (r *route) waitUntilOpened(ctx context.Context) error {
+	select {
+	case <-r.opened:
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	case <-time.After(r.service.settings.QueueTimeout):
+		return errQueueTimeout
+	}
+	if r.isClosed.Load() {
+		return pool.ErrClosed
+	}
+	return nil
 }
 
 func (r *route) leadsTo(site string, epoch uint64) bool { return r.site == site && r.epoch == epoch }
 
-func (r *route) listPools() []*serverPool { return []*serverPool{r.shared, r.pinned, r.auxiliary} }
+func (r *route) listPools() []*serverPool { return []*serverPool{r.transactions, r.auxiliary} }
 
 // setPaused holds or releases transactions. The auxiliary pool stays open after the first release.
 func (r *route) setPaused(isPaused bool) {
-	r.shared.SetPaused(isPaused)
-	r.pinned.SetPaused(isPaused)
 	if !isPaused {
+		r.markOpen()
 		r.auxiliary.SetPaused(false)
 	}
-}
-
-func (r *route) waitUntilDrained(ctx context.Context) error {
-	return errors.Join(r.shared.WaitUntilDrained(ctx), r.pinned.WaitUntilDrained(ctx))
+	r.transactions.SetPaused(isPaused)
 }
 
 func (r *route) expireRequests() {
@@ -110,49 +136,55 @@ func (r *route) closeUnusedServers() {
 // close sends waiting sessions to the endpoint's current route. Open transactions continue.
 func (r *route) close() {
 	r.isClosed.Store(true)
-	r.finalTypes.Store(r.copy.GetTypes())
+	r.markOpen()
 	for _, connections := range r.listPools() {
 		connections.Close()
 	}
+}
+
+// discard closes a route that never became current.
+func (r *route) discard() {
+	r.close()
 	for _, connection := range r.listServers() {
-		if owner := connection.getOwner(); owner != nil {
-			owner.handleRouteClosure(connection)
-		}
+		connection.Close()
 	}
 }
 
 func (r *route) listServers() []*server {
-	servers, _ := r.servers.Get()
-	return servers
-}
-
-func (r *route) waitForServers(ctx context.Context) error {
-	_, err := r.servers.WaitUntil(ctx, func(servers []*server) bool { return len(servers) > 0 })
-	return err
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return slices.Collect(maps.Keys(r.servers))
 }
 
 func (r *route) listBusyProcessIDs(minDuration time.Duration) (processIDs []uint32) {
 	for _, connection := range r.listServers() {
-		if owner := connection.getOwner(); owner != nil && owner.hasTransactionOlderThan(minDuration) {
+		if owner := connection.owner.Load(); owner != nil && owner.hasTransactionOlderThan(minDuration) {
 			processIDs = append(processIDs, connection.Key.ProcessID)
 		}
 	}
 	return processIDs
 }
 
-// openServer opens a connection that belongs to no pool and no session.
-func (r *route) openServer(ctx context.Context, key profileKey) (*server, error) {
+// openServer opens a connection that belongs to no pool and no session. peer is its only client, or nil.
+func (r *route) openServer(ctx context.Context, key profileKey, peer *socket.Conn) (*server, error) {
 	requirement := upstream.Requirement{IsDurable: r.epoch != readOnlyEpoch}
 	// Before its first release a route serves no client, and that release checks the epoch.
-	if !r.auxiliary.GetStatistics().IsPaused {
+	if r.hasOpened() {
 		requirement.Epoch = r.epoch
 	}
-	connection, err := r.copy.Connect(ctx, r.buildLogin(key.Value()), requirement)
+	connection, err := r.copy.Connect(ctx, r.buildLogin(key.Value(), peer), requirement)
 	if err != nil {
 		return nil, err
 	}
-	opened := newServer(connection, r, key)
-	r.servers.Update(func(servers *[]*server) { *servers = append(slices.Clip(*servers), opened) })
+	if r.service.isPooled() && key.Value().defaultsDigest == "" {
+		login := key.Value()
+		login.defaultsDigest = connection.DefaultsDigest
+		key = unique.Make(login)
+	}
+	opened := &server{Connection: connection, route: r, profile: key, closed: make(chan struct{})}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.servers[opened] = true
 	go func() {
 		opened.relayResponses()
 		r.removeServer(opened)
@@ -160,14 +192,14 @@ func (r *route) openServer(ctx context.Context, key profileKey) (*server, error)
 	return opened, nil
 }
 
-func (r *route) buildLogin(client profile) upstream.Login {
-	login := upstream.Login{Credentials: client.credentials, Parameters: map[string]string{}}
+func (r *route) buildLogin(client profile, peer *socket.Conn) upstream.Login {
+	login := upstream.Login{Credentials: client.credentials, Parameters: map[string]string{}, Peer: peer}
 	parameters, _ := url.ParseQuery(client.parameters)
 	for name := range parameters {
 		login.Parameters[name] = parameters.Get(name)
 	}
 	// PostgreSQL applies options from left to right and then the other parameters, so the client's epoch wins.
-	options := fmt.Sprintf("-c %s=%d ", epochSetting, r.epoch)
+	options := fmt.Sprintf("-c %s=%d -c client_connection_check_interval=%d ", sqlscan.EpochSetting, r.epoch, connectionCheckInterval)
 	// PostgreSQL prepares SHOW only for a setting that exists.
 	options += "-c " + sqlscan.WritePositionSetting + "=unknown "
 	if r.epoch == readOnlyEpoch {
@@ -181,7 +213,7 @@ func (r *route) removeServer(closed *server) {
 	for _, connections := range r.listPools() {
 		connections.RemoveIdle(closed)
 	}
-	r.servers.Update(func(servers *[]*server) {
-		*servers = slices.DeleteFunc(slices.Clone(*servers), func(open *server) bool { return open == closed })
-	})
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	delete(r.servers, closed)
 }

@@ -111,7 +111,7 @@ func TestAddressThatLeadsToAnotherServerThanTheMonitorsIsNotUsed(t *testing.T) {
 }
 
 func TestGatewayLeavesADeposedPrimaryThatStillRunsAndNeverReturns(t *testing.T) {
-	f, standby := startFixtureWithStandby(t)
+	f, standby := startFixtureWithStandby(t, withPoolSize(4))
 	client := f.connectClient()
 	promoteStandby(t, standby)
 	require.NoError(t, f.server.AlterSystem(t.Context(), "synchronous_standby_names", ""))
@@ -147,6 +147,7 @@ func TestDeposedPrimaryThatAnswersFirstDoesNotHideASlowSuccessor(t *testing.T) {
 		}
 		return dial(ctx, network, address)
 	}
+	withPoolSize(4)(&f.Config.Gateway)
 	f.startService()
 	client := f.connectClient()
 	promoteStandby(t, standby)
@@ -168,6 +169,7 @@ func TestRunningMigrationAdmitsOnlyTheCopyWithItsIdentityAndEpoch(t *testing.T) 
 	restoreEmptyDatabase := server.SaveDisk(t)
 	f.installFence(sourceSite, control.StatePrimary)
 	f.UpdateTopology(func(state *topology.State) { state.Phase = topology.PhaseRunning })
+	withPoolSize(4)(&f.Config.Gateway)
 	f.startService()
 	client := f.connectClient()
 
@@ -202,7 +204,7 @@ func BenchmarkFailoverFromASilentPrimary(b *testing.B) {
 		server := pgtest.Start(b)
 		pgtest.Exec(b, server.DSN(), "CREATE TABLE item (id int)")
 		standby := server.StartStandby(b)
-		f := startGateway(b, server, server.GetFailoverDSN(standby), server.DSN())
+		f := startGateway(b, server, server.GetFailoverDSN(standby), server.DSN(), withPoolSize(32))
 		var clients []*pgx.Conn
 		for range 64 {
 			clients = append(clients, f.connectClient())

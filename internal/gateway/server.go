@@ -1,8 +1,11 @@
 package gateway
 
 import (
+	"context"
+	"errors"
 	"maps"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"unique"
 
@@ -12,91 +15,220 @@ import (
 	"lagproof.dev/lagproof/internal/gateway/wire"
 )
 
-// closedOwner is the owner of a server connection that must not be attached again.
-var closedOwner = &session{}
+// internalName names the statement and the portal of the gateway's own queries, which must spare the unnamed ones.
+const internalName = "lagproof_gateway"
 
-// server is a pooled server connection.
+// errStaleServer reports a connection that was unusable. The next attempt needs no delay.
+var errStaleServer = errors.New("the server connection was lost")
+
+// server is a server connection.
 type server struct {
 	*upstream.Connection
 	route   *route
 	profile profileKey
-	// owner is the attached session, nil or closedOwner.
-	owner atomic.Pointer[session]
-	// clientOutput is the write buffer of relayResponses.
+	// closed is closed after the handler has ended.
+	closed   chan struct{}
+	isClosed atomic.Bool
+	// owner receives the responses, unless collector does. Changes of owner hold notificationMutex and the owner's mutex.
+	owner     atomic.Pointer[session]
+	collector atomic.Pointer[collector]
+	// lastOwner ran the latest transaction of a pooled connection.
+	lastOwner atomic.Pointer[session]
+	// clientOutput is the write buffer of the handler.
 	clientOutput []byte
+
+	notificationMutex sync.Mutex
+	// notifications arrived before the connection had its owner.
+	notifications []byte
 
 	// The owner's mutex guards the remaining fields and Connection.Parameters.
 
-	state sessionState
-	// spareOutput and spareRequests are lent to the owner.
-	spareOutput   []byte
-	spareRequests []request
-	// statements is keyed by statement.serverName.
-	statements map[string]*serverStatement
-	useCount   uint64
-	// parameterReport caches getParameterReport. It is the zero value after Parameters changed.
-	parameterReport unique.Handle[string]
-	// lastTransaction identifies the last transaction that ran on this connection.
-	lastTransaction transactionID
-	// hasForeignSequenceState is set if currval may return the value of an earlier owner.
-	hasForeignSequenceState bool
-	// forcesWarnings is set if the connection is known to have forcedMessageLevel in place of silentMessageLevel.
-	forcesWarnings bool
-	// hasTemporarySchema is set if some owner has created a temporary object.
-	hasTemporarySchema bool
-	// mustClose is set if the connection may hold state or responses that the gateway does not track.
+	// report caches getParameterReport. It is the zero value after Parameters changed.
+	report unique.Handle[string]
+	// hasTimeout is set if the last owner assigned a timeout, which may interrupt the reset.
+	hasTimeout bool
+	// mustClose is set if the connection may have responses or a signal outstanding.
 	mustClose bool
-	// isLost is set if the connection failed before the owner sent anything.
-	isLost bool
 }
 
-// transactionID is the count-th transaction of the session with processID.
-type transactionID struct {
-	processID uint32
-	count     uint64
+// reply is the response to one batch of the gateway.
+type reply struct {
+	rows [][]string
+	err  *clientError
 }
 
-func newServer(connection *upstream.Connection, owner *route, key profileKey) *server {
-	return &server{Connection: connection, route: owner, profile: key, statements: map[string]*serverStatement{}}
+// collector receives the responses to the gateway's own batches.
+type collector struct {
+	// replies[index] is incomplete, and row holds the frames of its incomplete DataRow.
+	replies []reply
+	index   int
+	row     []byte
+	done    chan struct{}
 }
 
-func (s *server) getOwner() *session {
-	if owner := s.owner.Load(); owner != closedOwner {
-		return owner
-	}
-	return nil
+// Close closes the socket without blocking.
+func (s *server) Close() {
+	s.isClosed.Store(true)
+	s.Connection.Close()
 }
 
-// relayResponses passes input to the attached session until the connection fails. A server sends nothing
-// to an idle connection except the reason why it closes it.
+// relayResponses handles input until the connection fails.
 func (s *server) relayResponses() {
-	_ = s.Serve(func() error {
-		if owner := s.owner.Load(); owner == nil || !owner.handleServerInput(s) {
-			return errStaleServer
-		}
-		return nil
-	})
+	_ = s.Serve(s.handleInput)
 	s.Close()
-	if owner := s.owner.Swap(closedOwner); owner != nil {
+	close(s.closed)
+	if owner := s.owner.Load(); owner != nil {
 		owner.handleServerLoss(s)
 	}
 }
 
+func (s *server) handleInput() error {
+	for frame := (wire.Frame{}); ; {
+		owner, receiver := s.owner.Load(), s.collector.Load()
+		if receiver == nil && owner != nil && owner.handleServerInput(s) {
+			return nil
+		}
+		if ok, err := s.Reader.Next(&frame); !ok {
+			return err
+		}
+		switch {
+		case frame.Type == wire.NotificationResponse:
+			s.deliverNotification(frame.Bytes)
+		case receiver == nil && frame.Type == wire.ErrorResponse:
+			// This is the reason why the server closes an idle connection.
+			return errStaleServer
+		case receiver == nil:
+		case frame.Type == wire.ParameterStatus:
+			s.recordParameter(frame.Body())
+		case receiver.handleFrame(&frame):
+			s.collector.Store(nil)
+			close(receiver.done)
+		}
+	}
+}
+
+func (s *server) deliverNotification(message []byte) {
+	if s.route.service.isPooled() {
+		return
+	}
+	s.notificationMutex.Lock()
+	owner := s.owner.Load()
+	if owner == nil {
+		s.notifications = append(s.notifications, message...)
+	}
+	s.notificationMutex.Unlock()
+	if owner != nil {
+		owner.runLocked(func() { owner.writeToClientLocked(message) })
+	}
+}
+
+// setOwner returns the notifications that the new owner must send first.
+func (s *server) setOwner(owner *session) (notifications []byte) {
+	s.notificationMutex.Lock()
+	defer s.notificationMutex.Unlock()
+	s.owner.Store(owner)
+	notifications, s.notifications = s.notifications, nil
+	return notifications
+}
+
+// exchange sends batches to an idle server and returns a reply for each. After an error the connection is closed.
+func (s *server) exchange(ctx context.Context, batches ...[]byte) ([]reply, error) {
+	if len(batches) == 0 {
+		return nil, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, s.route.service.settings.QueueTimeout)
+	defer cancel()
+	receiver := &collector{replies: make([]reply, len(batches)), done: make(chan struct{})}
+	s.collector.Store(receiver)
+	if _, err := s.Write(slices.Concat(batches...)); err == nil {
+		select {
+		case <-receiver.done:
+			return receiver.replies, nil
+		case <-s.closed:
+		case <-ctx.Done():
+		}
+	}
+	s.Close()
+	return nil, errStaleServer
+}
+
+// queryRows runs sql without changing the unnamed statement. An error of the server is a *clientError.
+func (s *server) queryRows(ctx context.Context, sql string) ([][]string, error) {
+	replies, err := s.exchange(ctx,
+		formatBatch(&pgproto3.Parse{Name: internalName, Query: sql}, &pgproto3.Bind{PreparedStatement: internalName}, &pgproto3.Execute{}),
+		formatBatch(newClose(internalName)))
+	if err != nil {
+		return nil, err
+	}
+	return replies[0].rows, findFailure(replies)
+}
+
+func findFailure(replies []reply) error {
+	for _, received := range replies {
+		if received.err != nil {
+			return received.err
+		}
+	}
+	return nil
+}
+
+func formatBatch(messages ...pgproto3.Message) []byte {
+	return wire.AppendHeader(wire.AppendMessages(nil, messages...), wire.Sync, 0)
+}
+
+func formatQuery(sql string) []byte { return wire.AppendMessages(nil, &pgproto3.Query{String: sql}) }
+
+func newClose(name string) *pgproto3.Close {
+	return &pgproto3.Close{ObjectType: wire.TargetStatement, Name: name}
+}
+
+func newDescribe(name string) *pgproto3.Describe {
+	return &pgproto3.Describe{ObjectType: wire.TargetStatement, Name: name}
+}
+
+func (c *collector) handleFrame(frame *wire.Frame) (isDone bool) {
+	switch current := &c.replies[c.index]; frame.Type {
+	case wire.DataRow:
+		if c.row = append(c.row, frame.Bytes...); frame.RemainingSize == 0 {
+			current.addRow(c.row[wire.HeaderSize:])
+			c.row = nil
+		}
+	case wire.ErrorResponse:
+		current.err = decodeError(frame.Body())
+	case wire.ReadyForQuery:
+		c.index++
+	}
+	return c.index == len(c.replies)
+}
+
+func (r *reply) addRow(body []byte) {
+	var message pgproto3.DataRow
+	if err := message.Decode(body); err != nil {
+		r.err = findClientError(newMalformedError(wire.DataRow))
+		return
+	}
+	row := make([]string, len(message.Values))
+	for index, value := range message.Values {
+		row[index] = string(value)
+	}
+	r.rows = append(r.rows, row)
+}
+
 // getParameterReport returns a ParameterStatus message for each reported setting.
 func (s *server) getParameterReport() unique.Handle[string] {
-	if s.parameterReport == (unique.Handle[string]{}) {
+	if s.report == (unique.Handle[string]{}) {
 		var report []byte
 		for _, name := range slices.Sorted(maps.Keys(s.Parameters)) {
 			report = wire.AppendMessages(report, &pgproto3.ParameterStatus{Name: name, Value: s.Parameters[name]})
 		}
-		s.parameterReport = unique.Make(string(report))
+		s.report = unique.Make(string(report))
 	}
-	return s.parameterReport
+	return s.report
 }
 
 func (s *server) recordParameter(body []byte) {
 	name, rest, _ := wire.CutString(body)
 	value, _, _ := wire.CutString(rest)
 	s.Parameters[string(name)] = string(value)
-	s.parameterReport = unique.Handle[string]{}
+	s.report = unique.Handle[string]{}
 }

@@ -3,11 +3,10 @@ package gateway
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"maps"
-	"math/rand/v2"
 	"net"
 	"slices"
 	"sync"
@@ -25,31 +24,28 @@ type Service struct {
 	env      *host.Environment
 	settings *config.Gateway
 	// shards is in configuration order.
-	shards         []*shard
-	tlsConfig      *tls.Config
-	channelBinding []byte
-	metrics        *metrics
+	shards       []*shard
+	certificates *certificateStore
+	metrics      *metrics
 
-	// parseCount numbers the Parse messages of all sessions; see statement.sequence.
-	parseCount  atomic.Uint64
 	isListening atomic.Bool
 	isDraining  atomic.Bool
 
 	mutex sync.Mutex
-	// sessions is keyed by the process ID that the gateway reported to the client.
-	sessions map[uint32]*session
+	// sessions is keyed by the secret of their cancel requests.
+	sessions map[string]*session
 }
 
 // New returns the gateway of env.Node and registers its endpoints.
 func New(env *host.Environment) (*Service, error) {
-	service := &Service{env: env, settings: &env.Config.Gateway, sessions: map[uint32]*session{}}
-	certificate, err := tls.LoadX509KeyPair(
-		cmp.Or(service.settings.CertificateFile, env.Identity.CertificateFile), cmp.Or(service.settings.KeyFile, env.Identity.KeyFile))
-	if err != nil {
+	service := &Service{env: env, settings: &env.Config.Gateway, sessions: map[string]*session{}}
+	service.certificates = &certificateStore{
+		certificateFile: cmp.Or(service.settings.CertificateFile, env.Identity.CertificateFile),
+		keyFile:         cmp.Or(service.settings.KeyFile, env.Identity.KeyFile),
+	}
+	if _, err := service.certificates.reload(); err != nil {
 		return nil, fmt.Errorf("load gateway.certificate_file and gateway.key_file: %w", err)
 	}
-	service.tlsConfig = &tls.Config{MinVersion: tls.VersionTLS12, Certificates: []tls.Certificate{certificate}}
-	service.channelBinding = computeChannelBinding(certificate.Leaf)
 	service.metrics = newMetrics(service)
 	for _, shardConfig := range env.Config.Shards {
 		created, err := newShard(service, shardConfig)
@@ -61,8 +57,11 @@ func New(env *host.Environment) (*Service, error) {
 	PrepareEndpoint.Handle(env.Server, service.handlePrepare)
 	HoldEndpoint.Handle(env.Server, service.handleHold)
 	MeasureReleaseEndpoint.Handle(env.Server, service.measureRelease)
+	InspectEndpoint.Handle(env.Server, service.handleInspect)
 	return service, nil
 }
+
+func (s *Service) isPooled() bool { return s.settings.PoolMode == config.PoolModeTransaction }
 
 // Run serves clients until ctx ends, and then lets open transactions finish for gateway.drain_timeout.
 func (s *Service) Run(ctx context.Context) error {
@@ -115,7 +114,7 @@ func (s *Service) drainSessions(clientTasks *sync.WaitGroup, abort func()) {
 	clientTasks.Wait()
 }
 
-// addSession gives client a process ID.
+// addSession gives client the secret of its cancel requests.
 func (s *Service) addSession(client *session) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -125,23 +124,27 @@ func (s *Service) addSession(client *session) error {
 	if len(s.sessions) >= s.settings.MaxClients {
 		return newFatalError(pgerrcode.TooManyConnections, "too many clients: gateway.max_clients is %d", s.settings.MaxClients)
 	}
-	for client.key.ProcessID == 0 || s.sessions[client.key.ProcessID] != nil {
-		client.key.ProcessID = uint32(rand.Int32())
+	secret := make([]byte, secretKeySize)
+	for rand.Read(secret); s.sessions[string(secret)] != nil; {
+		rand.Read(secret)
 	}
-	s.sessions[client.key.ProcessID] = client
+	client.key.SecretKey, s.sessions[string(secret)] = secret, client
 	return nil
 }
 
 func (s *Service) removeSession(client *session) {
+	if client.endpoint != nil {
+		client.endpoint.setLoggedIn(client, false)
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	delete(s.sessions, client.key.ProcessID)
+	delete(s.sessions, string(client.key.SecretKey))
 }
 
-func (s *Service) findSession(processID uint32) *session {
+func (s *Service) findSession(secret []byte) *session {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.sessions[processID]
+	return s.sessions[string(secret)]
 }
 
 func (s *Service) listSessions() []*session {

@@ -4,13 +4,11 @@ import (
 	"context"
 	"net"
 	"sync"
-	"sync/atomic"
 	"time"
 	"unique"
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
-	"lagproof.dev/lagproof/internal/gateway/pool"
 	"lagproof.dev/lagproof/internal/gateway/socket"
 	"lagproof.dev/lagproof/internal/gateway/sqlscan"
 	"lagproof.dev/lagproof/internal/gateway/wire"
@@ -20,8 +18,6 @@ const (
 	clientBufferSize = 4 << 10
 	// maxAuthenticationSize is PostgreSQL's PG_MAX_AUTH_TOKEN_LENGTH.
 	maxAuthenticationSize = 64 << 10
-	// maxQuerySize bounds a Query or Parse message, whose text the gateway must scan as a whole.
-	maxQuerySize = 256 << 20
 	// closeTimeout bounds the last write to a client.
 	closeTimeout = time.Second
 )
@@ -29,106 +25,87 @@ const (
 var clientLimits = wire.Limits{
 	BufferSize:      clientBufferSize,
 	StreamedTypes:   string([]byte{wire.Bind, wire.CopyData, wire.FunctionCall}),
-	MaxBufferedSize: maxQuerySize,
+	MaxBufferedSize: wire.MaxMessageSize,
 }
 
-// session is one client connection. It is in one of three states:
-//
-//	detached:        server == nil
-//	in transaction:  server != nil, permit != nil
-//	pinned and idle: server != nil, permit == nil
+// session is one client connection.
 type session struct {
 	service *Service
 	// ctx ends with the session. Its cause is the error to report.
 	ctx       context.Context
 	terminate context.CancelCauseFunc
-	// socket is unopened if the session only prepares a server connection.
-	socket socket.Conn
+	socket    socket.Conn
 	// client is socket, or the TLS connection on top of it.
-	client   net.Conn
-	key      pgproto3.BackendKeyData
-	endpoint *endpoint
-	profile  profileKey
+	client net.Conn
+	// channelBinding belongs to the certificate of the TLS connection, or is nil.
+	channelBinding []byte
+	// isPooled selects transaction mode.
+	isPooled bool
+	// key, endpoint and profile are constant once the session is in endpoint.sessions.
+	key             pgproto3.BackendKeyData
+	endpoint        *endpoint
+	profile         profileKey
+	applicationName string
 
-	// Only the client's goroutine uses the next fields.
+	// Only the client's handler uses the next fields.
 
-	reader       wire.Reader
-	serverOutput []byte
-	poolRequest  pool.Request[*server]
-	// queued describes poolRequest from Enqueue until its Grant is received.
-	queued queuedRequest
+	reader wire.Reader
 	// isRejectingBatch is set from an error of the gateway until the client's next Sync.
 	isRejectingBatch bool
+	// summaries holds what is of interest in each prepared statement, by name.
+	summaries map[string]*sqlscan.Summary
 
-	// hasLargeMessage is set while the client's goroutine may hold mutex for a long time.
-	hasLargeMessage atomic.Bool
+	// moveMutex guards successor, and is locked before mutex.
+	moveMutex sync.Mutex
+	successor *successor
 
 	mutex sync.Mutex
-	// changed signals the end of settling, writing, cancelling, a batch or the session.
+	// changed signals the progress of responses, cancel requests and claims, and the end of the session.
 	changed sync.Cond
-	server  *server
-	// permit is the pool whose permit the open transaction holds.
-	permit   *serverPool
-	purpose  purpose
-	pin      pinKind
-	requests requestQueue
-	// frame is the client's current message, or zero. It is handled again after a suspension, during which isAcquiring is set.
-	frame wire.Frame
-	// interrupt ends the current wait for a server connection. It is nil outside such a wait.
-	interrupt func(error)
-	// isAcquiring is set while the client's goroutine obtains a connection, and isCanceled by a cancel request for frame.
-	isAcquiring, isCanceled bool
-	// startsWithUnknownCode is set if the first message of the latest transaction has sqlscan.RunsUnknownCode.
-	startsWithUnknownCode bool
-	// isTerminated is set soon after ctx ends. Reading ctx costs a cache miss in each transaction.
+	// server is nil between the transactions of a pooled session.
+	server *server
+	// permit is the pool that admitted the open transaction, or nil.
+	permit       *serverPool
+	purpose      purpose
+	requests     requestQueue
+	serverOutput []byte
+	// isTerminated is set soon after ctx ends.
 	isTerminated bool
-	// isSettling is set from the end of a transaction until its permit is released.
-	isSettling bool
-	// isWriting is set during a write to server, and isForwardingMessage between the frames of one message.
-	isWriting, isForwardingMessage bool
-	// isRelaying is set during a write to the client, and isResponseIncomplete between the frames of one response.
-	isRelaying, isResponseIncomplete     bool
-	cancels                              cancelState
-	commits                              commitWatch
-	transactionCount                     uint64
-	transactionStartTime, batchStartTime time.Time
-	// batchCount is the number of batches since the permit was taken.
-	batchCount int
-	// query is the running query of the gateway, or nil. Its response follows those of requests.
-	query *internalQuery
-	// functionCheck is set once the transaction's check has been sent. The client's next batch waits for it.
-	functionCheck *functionCheck
+	// isAcquiring is set while the client's handler waits to begin a transaction, and isCanceled by a cancel request meanwhile.
+	isAcquiring, isCanceled bool
+	// interrupt ends the current wait for a permit. It is nil outside such a wait.
+	interrupt func(error)
+	// claimCount is the number of tasks that use server for the gateway's own queries, or wait to. No transaction begins meanwhile.
+	claimCount int
+	isClaimed  bool
+	// isForwardingMessage and isResponseIncomplete are set between the frames of one message.
+	isForwardingMessage, isResponseIncomplete bool
+	cancels                                   cancelState
+	commits                                   commitWatch
+	transactionCount                          uint64
+	// batchCount is the number of batches of the open transaction or pipeline.
+	batchCount                                               int
+	transactionStartTime, batchStartTime, transactionEndTime time.Time
+	// report is the server.getParameterReport value that the client knows. It is checked again if hasNewServer.
+	report       unique.Handle[string]
+	hasNewServer bool
 
-	// statements is keyed by the client's statement name, which is empty for the unnamed statement. It may be nil.
-	statements map[string]*statementSlot
-	// effects accumulates the possible effects of the open transaction.
-	effects sqlscan.Effects
-	// guessedNames are words of the transaction that may be the custom settings that its unknown code assigned.
-	guessedNames map[string]bool
-	types        typeView
-	settings     sessionSettings
-	state        sessionState
-	// parameterReport is the server.getParameterReport value that the client knows.
-	parameterReport unique.Handle[string]
-	// pendingReport is a newer report, which the next response carries.
-	pendingReport string
+	observations observations
+	// settings is the result of the last read. Only pooled sessions and read endpoints keep it up to date.
+	settings   settings
+	statements statementTable
+	types      typeView
+	// lastServer ran the latest transaction of a pooled session.
+	lastServer *server
 
-	// inputBuffer belongs to reader. Everything that a transaction touches is in one allocation, because
-	// a queued session has left the processor's caches when its turn comes.
 	inputBuffer [clientBufferSize]byte
 }
 
-func (s *Service) newSession(ctx context.Context, connection net.Conn) *session {
-	created := &session{service: s, client: connection}
-	created.changed.L = &created.mutex
-	created.ctx, created.terminate = context.WithCancelCause(ctx)
-	context.AfterFunc(created.ctx, created.interruptWaits)
-	return created
-}
-
 func (s *Service) serveClient(ctx context.Context, accepted net.Conn, kind endpointKind) {
-	client := s.newSession(ctx, nil)
-	client.client, client.poolRequest.Owner = &client.socket, client
+	client := &session{service: s, isPooled: s.isPooled()}
+	client.client, client.changed.L = &client.socket, &client.mutex
+	client.ctx, client.terminate = context.WithCancelCause(ctx)
+	context.AfterFunc(client.ctx, client.interruptWaits)
 	err := client.socket.Open(accepted, socket.Client)
 	if err != nil {
 		s.env.Logger.Warn("cannot serve gateway client", "error", err)
@@ -144,36 +121,34 @@ func (s *session) interruptWaits() {
 	s.socket.Interrupt(closeTimeout)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.isTerminated = true
-	if s.interrupt != nil {
+	if s.isTerminated = true; s.interrupt != nil {
 		s.interrupt(context.Cause(s.ctx))
 	}
 	if s.server != nil {
-		s.server.mustClose = true
 		s.server.Close()
 	}
 	s.changed.Broadcast()
 }
 
-// close ends the session. Closing the server connection of an open transaction makes PostgreSQL roll it back.
+// close ends the session. PostgreSQL rolls back the transaction of a closed connection, and ends its statement
+// within connectionCheckInterval. Unlike a cancel request, that never interrupts a commit's wait for the standby.
 func (s *session) close(cause error) {
 	s.mutex.Lock()
-	_ = s.waitUntilLocked(func() bool { return !s.isSettling && (s.functionCheck == nil || !s.requests.isEmpty()) })
 	s.terminateLocked(cause)
-	for s.isSettling || s.isRelaying {
-		s.changed.Wait()
-	}
-	canReport := !s.isResponseIncomplete
 	if s.server != nil {
-		s.dropServerLocked()
+		s.server.Close()
+	}
+	s.releasePermitLocked()
+	s.closeLastServerLocked()
+	if reported := findClientError(context.Cause(s.ctx)); reported != nil && !s.isResponseIncomplete {
+		s.service.metrics.errors.WithLabelValues(reported.code).Inc()
+		_, _ = s.client.Write(wire.AppendMessages(nil, reported.buildResponse("FATAL")))
 	}
 	s.mutex.Unlock()
 
 	s.service.removeSession(s)
-	if reported := findClientError(context.Cause(s.ctx)); reported != nil && canReport {
-		s.service.metrics.errors.WithLabelValues(reported.code).Inc()
-		_ = s.sendMessages(reported.buildResponse("FATAL"))
-	}
+	s.discardSuccessor()
+	_ = s.socket.WaitUntilFlushed(&s.socket)
 	_ = s.client.Close()
 }
 
@@ -182,34 +157,27 @@ func (s *session) terminateLocked(cause error) {
 	s.terminate(cause)
 }
 
-// waitUntilLocked waits for condition or for the end of the session.
+// waitUntilLocked makes the client's handler wait for condition or for the end of the session.
 func (s *session) waitUntilLocked(condition func() bool) error {
-	for !condition() {
-		if s.ctx.Err() != nil {
-			return context.Cause(s.ctx)
-		}
-		s.detachHandlersLocked()
+	for !s.isTerminated && !condition() {
+		s.flushToServerLocked()
+		s.socket.Detach()
 		s.changed.Wait()
+	}
+	return s.getCauseLocked()
+}
+
+// getCauseLocked returns nil until the session has ended.
+func (s *session) getCauseLocked() error {
+	if s.isTerminated {
+		return context.Cause(s.ctx)
 	}
 	return nil
 }
 
-func (s *session) detachHandlersLocked() {
-	if s.socket.Detach(); s.server != nil {
-		s.server.Socket.Detach()
-	}
-}
-
 func (s *session) sendMessages(messages ...pgproto3.Message) error {
-	return s.writeToClient(wire.AppendMessages(nil, messages...), &s.socket)
-}
-
-// writeToClient blocks while the client does not read. caller is the socket whose handler may be running it.
-func (s *session) writeToClient(data []byte, caller *socket.Conn) error {
-	if _, err := s.client.Write(data); err != nil {
-		return err
-	}
-	return s.socket.WaitUntilFlushed(caller)
+	_, err := s.client.Write(wire.AppendMessages(nil, messages...))
+	return err
 }
 
 // runUnlocked releases the mutex for the duration of action.
@@ -217,6 +185,13 @@ func (s *session) runUnlocked(action func() error) error {
 	s.mutex.Unlock()
 	defer s.mutex.Lock()
 	return action()
+}
+
+// runLocked holds the mutex for the duration of action.
+func (s *session) runLocked(action func()) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	action()
 }
 
 func (s *session) hasTransactionOlderThan(age time.Duration) bool {
@@ -237,23 +212,7 @@ func (s *session) terminateIfIdle(cause error) {
 func (s *session) handleServerLoss(lost *server) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	switch {
-	case s.server != lost:
-	case s.permit == nil:
-		s.abandonServerLocked(errServerLost)
-	case s.isAcquiring:
-		// Nothing of the client's has been sent, so acquireServerLocked can try another connection.
-		lost.isLost = true
-		s.changed.Broadcast()
-	default:
-		s.terminate(errServerLost)
-	}
-}
-
-func (s *session) handleRouteClosure(attached *server) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.server == attached && s.permit == nil {
-		s.abandonServerLocked(errStateLost)
+	if s.server == lost {
+		s.terminateLocked(errServerLost)
 	}
 }

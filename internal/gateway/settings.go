@@ -7,8 +7,8 @@ import (
 	"maps"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
-	"unique"
 
 	"lagproof.dev/lagproof/internal/gateway/sqlscan"
 )
@@ -18,189 +18,176 @@ const (
 	applicationNameSetting = "application_name"
 	authorizationSetting   = "session_authorization"
 	roleSetting            = "role"
-	epochSetting           = "lagproof.epoch"
-	keepConnectionSetting  = "lagproof.keep_connection"
 	maxStalenessSetting    = "lagproof.max_staleness"
 	minPositionSetting     = "lagproof.min_position"
 )
 
+const (
+	// maxSettingNames bounds the names that one session collects.
+	maxSettingNames = 1000
+	computedEpoch   = "computed"
+	// settingsSQL returns the settings that the session assigned, and those among a list of names that pg_settings hides.
+	settingsSQL = `SELECT kind, name, pg_catalog.encode(pg_catalog.convert_to(pg_catalog.current_setting(name),
+			pg_catalog.getdatabaseencoding()), 'hex'), '', '' FROM (
+		SELECT 'setting', name FROM pg_catalog.pg_settings WHERE source = 'session'
+			AND name NOT IN ('transaction_isolation', 'transaction_read_only', 'transaction_deferrable')
+		UNION ALL SELECT 'hidden', name FROM pg_catalog.unnest(ARRAY[%s]) AS name
+		WHERE 'NO_SHOW_ALL' = ANY (pg_catalog.pg_settings_get_flags(name))) AS setting (kind, name)`
+	// resetSettingsSQL undoes any settings.sql. RESET ALL excludes the user and the role.
+	resetSettingsSQL = "SET SESSION AUTHORIZATION DEFAULT; RESET ROLE; RESET ALL;"
+)
+
 var lagproofOptionPattern = regexp.MustCompile(`(?i)(?:^|\s)(?:-c\s*|--)(lagproof\.\w+)=(\S*)`)
 
-// sessionState is the movable state of a session, as the SQL that recreates it on a fresh connection.
-type sessionState struct {
-	// settingsSQL is ASCII, so it means the same under every client_encoding.
-	settingsSQL string
-	// prepareSQL holds PREPARE statements, in the client_encoding that settingsSQL selects.
-	prepareSQL string
-	// isIncomplete is set for a server connection that may also have custom settings of unknown names.
-	isIncomplete bool
-	// assignsMessageLevel is set if settingsSQL assigns client_min_messages, and isSilent if it assigns silentMessageLevel.
-	assignsMessageLevel, isSilent bool
-	// interned makes equal values of settingsSQL share their bytes, so that a comparison does not read them.
-	interned unique.Handle[string]
-	// parsing is the part of settingsSQL that determines what a statement's text means, or the zero value.
-	parsing unique.Handle[string]
+// observations is what the SQL of a session has revealed, and no query can.
+type observations struct {
+	// settingNames holds custom settings, which PostgreSQL cannot list.
+	settingNames map[string]bool
+	// hasChangedSettings is set by an assignment, until session.settings is read again.
+	hasChangedSettings bool
+	// ownEpoch tells the client's own lagproof.epoch from an equal stamp. It is empty, a constant or computedEpoch.
+	ownEpoch            string
+	mayHideWarnings     bool
+	hasBackslashEscapes bool
+	// hiddenState names state that no query can list, or is empty.
+	hiddenState string
+	// mayBeUnmovable is set by a statement that creates session state, until the session is inspected.
+	mayBeUnmovable bool
+	// obstacles is the result of the last inspection, which followed inspectedCount transactions.
+	obstacles      []string
+	inspectedCount uint64
 }
 
-// sessionSettings is what the gateway knows about a session beyond its profile.
-type sessionSettings struct {
-	// startup holds application_name and the lagproof settings of the startup packet.
-	startup map[string]string
-	// assigned holds the UTF-8 values of the settings that the session changed.
-	assigned map[string]string
-	// preparedSQL maps the names that SQL PREPARE created to their statements.
-	preparedSQL map[string]string
-	// preparedSettings maps the names of preparedSQL to the SQL that assigns the settings under which they were parsed.
-	preparedSettings map[string]string
-	// preparedEffects caches the effects of all of preparedSQL under preparedCatalog.
-	preparedEffects sqlscan.Effects
-	preparedCatalog *sqlscan.Catalog
-
-	// needsServer is set if the server connection has state that sessionState cannot express.
-	needsServer bool
-	// hasHiddenState is set if the session may have state that no query can list.
-	hasHiddenState bool
-	// readsSequenceState is set if the session calls currval or lastval for an earlier transaction.
-	readsSequenceState bool
-	// keepsConnection caches the value of keepConnectionSetting.
-	keepsConnection bool
+// settings holds the values of a session's settings, in the database's encoding.
+type settings struct {
+	values map[string]string
+	// sql is one statement that assigns the values, or is empty. It is ASCII, so it suits every client_encoding.
+	sql        string
+	hasTimeout bool
 }
 
-func newSessionSettings(parameters map[string]string) sessionSettings {
-	settings := sessionSettings{startup: map[string]string{}, assigned: map[string]string{}}
+// settingNames is the input of one read of the settings.
+type settingNames struct {
+	names    []string
+	ownEpoch string
+}
+
+// addSummary records a statement. body is its Query or Bind message.
+func (o *observations) addSummary(summary *sqlscan.Summary, body []byte) {
+	o.hasChangedSettings = o.hasChangedSettings || summary.Has(sqlscan.AssignsSetting)
+	o.mayHideWarnings = o.mayHideWarnings || summary.Has(sqlscan.HidesWarnings)
+	o.mayBeUnmovable = o.mayBeUnmovable || summary.Feature != ""
+	if summary.Has(sqlscan.AssignsEpoch) {
+		o.ownEpoch = cmp.Or(summary.Epoch, computedEpoch)
+	} else if summary.Has(sqlscan.ResetsEpoch) {
+		o.ownEpoch = ""
+	}
+	if summary.Has(sqlscan.CreatesHiddenState) {
+		o.hiddenState = "state of " + summary.Feature
+	}
+	names := summary.SettingNames
+	if summary.Has(sqlscan.NamesSettingByParameter) {
+		names = sqlscan.FindDottedNames(body)
+		if slices.Contains(names, sqlscan.EpochSetting) {
+			o.ownEpoch = computedEpoch
+		}
+		o.mayHideWarnings = o.mayHideWarnings || strings.Contains(string(body), sqlscan.MessageLevelSetting)
+		names = append(names, summary.SettingNames...)
+	}
+	for _, name := range names {
+		if len(o.settingNames) < maxSettingNames {
+			o.settingNames[name] = true
+		} else if !o.settingNames[name] {
+			o.hiddenState = fmt.Sprintf("more than %d custom settings", maxSettingNames)
+		}
+	}
+}
+
+// newStartupSettings returns the lagproof settings of a startup packet.
+func newStartupSettings(parameters map[string]string) settings {
+	values := map[string]string{}
 	for _, match := range lagproofOptionPattern.FindAllStringSubmatch(parameters["options"], -1) {
-		settings.startup[strings.ToLower(match[1])] = match[2]
+		values[strings.ToLower(match[1])] = match[2]
 	}
 	for name, value := range parameters {
-		if name = strings.ToLower(name); name == applicationNameSetting || strings.HasPrefix(name, "lagproof.") {
-			settings.startup[name] = value
+		if name = strings.ToLower(name); strings.HasPrefix(name, "lagproof.") {
+			values[name] = value
 		}
 	}
-	settings.applyStartupValues()
-	return settings
+	return settings{values: values}
 }
 
-// applyStartupValues must follow each change of assigned. application_name is not part of the profile,
-// because every terminal may have its own, so its startup value counts as assigned.
-func (s *sessionSettings) applyStartupValues() {
-	if name := s.getValue(applicationNameSetting); name != "" {
-		s.assigned[applicationNameSetting] = strings.ToValidUTF8(name, "?")
-	}
-	s.keepsConnection = parseBoolean(s.getValue(keepConnectionSetting))
+func (s *session) listSettingNamesLocked(catalogNames []string) settingNames {
+	names := slices.Concat(catalogNames, s.service.settings.CustomSettings, slices.Collect(maps.Keys(s.observations.settingNames)),
+		[]string{authorizationSetting, roleSetting, sqlscan.EpochSetting, maxStalenessSetting, minPositionSetting})
+	slices.Sort(names)
+	return settingNames{slices.Compact(names), s.observations.ownEpoch}
 }
 
-func (s *sessionSettings) getValue(name string) string {
-	if value, isAssigned := s.assigned[name]; isAssigned {
-		return value
+func (n settingNames) buildQuery() string {
+	literals := make([]string, len(n.names))
+	for index, name := range n.names {
+		literals[index] = formatText(name)
 	}
-	return s.startup[name]
+	return fmt.Sprintf(settingsSQL, strings.Join(literals, ","))
 }
 
-func (s *sessionSettings) prefersServer() bool { return s.readsSequenceState || s.keepsConnection }
-
-func (s *sessionSettings) buildState() sessionState {
-	state := sessionState{settingsSQL: s.buildSettingsSQL(func(string) bool { return true })}
-	level := s.assigned[sqlscan.MessageLevelSetting]
-	state.assignsMessageLevel, state.isSilent = level != "", level == silentMessageLevel
-	state.prepareSQL = s.buildPrepareSQL(state.settingsSQL)
-	if state.settingsSQL != "" {
-		state.interned = unique.Make(state.settingsSQL)
-		state.settingsSQL = state.interned.Value()
+// parseSettings decodes the rows of settingsSQL from a connection of source.
+func (s *session) parseSettings(rows [][]string, query settingNames, source *route) settings {
+	parsed, isHidden := settings{values: map[string]string{}}, map[string]bool{}
+	if s.isPooled && s.applicationName != "" {
+		// Every terminal may have its own name, so it is no part of a pooled connection's profile.
+		parsed.values[applicationNameSetting] = s.applicationName
 	}
-	if parsingSQL := s.buildSettingsSQL(sqlscan.IsParsingSetting); parsingSQL != "" {
-		state.parsing = unique.Make(parsingSQL)
+	for _, row := range rows {
+		if row[0] == "setting" || row[0] == "hidden" {
+			value, _ := hex.DecodeString(row[2])
+			parsed.values[row[1]], isHidden[row[1]] = string(value), row[0] == "hidden"
+		}
 	}
-	return state
-}
-
-// buildSettingsSQL returns the SQL that restores the assigned settings whose names satisfy isIncluded.
-func (s *sessionSettings) buildSettingsSQL(isIncluded func(name string) bool) (sql string) {
+	delete(parsed.values, sqlscan.WritePositionSetting)
+	stamp := strconv.FormatUint(source.epoch, 10)
+	if parsed.values[sqlscan.EpochSetting] == stamp && query.ownEpoch != stamp && query.ownEpoch != computedEpoch {
+		delete(parsed.values, sqlscan.EpochSetting)
+	}
+	parsed.hasTimeout = parsed.values["statement_timeout"] != "" || parsed.values["transaction_timeout"] != "" || parsed.values["lock_timeout"] != ""
 	// Changing the user drops privileges that earlier assignments may need, and resets the role.
 	rank := map[string]int{authorizationSetting: 1, roleSetting: 2}
-	for _, name := range slices.SortedFunc(maps.Keys(s.assigned), func(left, right string) int {
+	var assignments []string
+	for _, name := range slices.SortedFunc(maps.Keys(parsed.values), func(left, right string) int {
 		return cmp.Or(rank[left]-rank[right], strings.Compare(left, right))
 	}) {
-		if isIncluded(name) {
-			sql += fmt.Sprintf("SELECT pg_catalog.set_config(%s, %s, false);", formatText(name), formatText(s.assigned[name]))
-		}
+		assignments = append(assignments, fmt.Sprintf("(%s, %s, %t)", formatText(name), formatText(parsed.values[name]), isHidden[name]))
 	}
-	return sql
+	if len(assignments) > 0 {
+		// The source of a hidden setting is unknown, so it is assigned only if the default differs.
+		parsed.sql = "SELECT pg_catalog.set_config(name, value, false) FROM (VALUES " + strings.Join(assignments, ",") +
+			") AS setting (name, value, is_hidden) WHERE NOT is_hidden OR pg_catalog.current_setting(name, true) IS DISTINCT FROM value"
+	}
+	return parsed
 }
 
-// affectsPrepare reports whether the setting name determines the literals or the objects of a PREPARE statement.
-func affectsPrepare(name string) bool {
-	return sqlscan.IsParsingSetting(name) || name == roleSetting || name == authorizationSetting
+// refreshSettings reads the settings after a transaction that assigned some, and then ends that transaction.
+func (s *session) refreshSettings(attached *server, query settingNames) {
+	rows, err := attached.queryRows(s.ctx, query.buildQuery())
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if failure := findClientError(err); failure != nil {
+		s.terminateLocked(newFatalError(failure.code, "cannot read this session's settings: %s", failure.message))
+	} else if err != nil {
+		s.terminateLocked(errServerLost)
+	}
+	s.settings, s.isClaimed = s.parseSettings(rows, query, attached.route), false
+	s.finishIfIdleLocked()
+	s.changed.Broadcast()
 }
 
-// recordPreparedSettings associates new statements of preparedSQL with the current settings.
-func (s *sessionSettings) recordPreparedSettings() {
-	previous, currentSQL := s.preparedSettings, s.buildSettingsSQL(affectsPrepare)
-	s.preparedSettings = make(map[string]string, len(s.preparedSQL))
-	for name := range s.preparedSQL {
-		sql, isKnown := previous[name]
-		if !isKnown {
-			sql = currentSQL
-		}
-		s.preparedSettings[name] = sql
-	}
-}
-
-// buildPrepareSQL returns the SQL that repeats each PREPARE under its original settings. It starts and ends
-// with the settings that settingsSQL assigns.
-func (s *sessionSettings) buildPrepareSQL(settingsSQL string) string {
-	if len(s.preparedSQL) == 0 {
-		return ""
-	}
-	var sql string
-	activeSQL, mustRestore := s.buildSettingsSQL(affectsPrepare), false
-	for _, name := range slices.Sorted(maps.Keys(s.preparedSQL)) {
-		if originalSQL, isKnown := s.preparedSettings[name]; isKnown && originalSQL != activeSQL {
-			sql += resetSettingsSQL + originalSQL
-			activeSQL, mustRestore = originalSQL, true
-		}
-		sql += s.preparedSQL[name] + "\n;"
-	}
-	if mustRestore {
-		sql += resetSettingsSQL + settingsSQL
-	}
-	return sql
-}
-
-// listCandidateNames returns the settings that the session is known to have changed, or tried to.
-func (s *sessionSettings) listCandidateNames(assignments []sqlscan.Assignment) []string {
-	names := slices.AppendSeq([]string{authorizationSetting}, maps.Keys(s.assigned))
-	for _, assignment := range assignments {
-		names = append(names, assignment.Name)
-	}
-	return names
-}
-
-// isEpochAssigned decides whether the client chose a lagproof.epoch that equals the connection's stamp.
-// PostgreSQL does not reveal the source of a custom setting, so the transaction's SQL decides.
-func (s *sessionSettings) isEpochAssigned(assignments []sqlscan.Assignment, stamp string) bool {
-	isAssigned := s.assigned[epochSetting] == stamp
-	for _, assignment := range assignments {
-		switch {
-		case assignment.Name != epochSetting && assignment.Name != "all":
-		case assignment.IsReset:
-			isAssigned = false
-		case assignment.Value == "" || assignment.Value == stamp:
-			isAssigned = true
-		}
-	}
-	return isAssigned
-}
-
-// formatText returns an ASCII expression for the UTF-8 string value.
+// formatText returns an ASCII expression for value, which is in the database's encoding.
 func formatText(value string) string {
 	if !strings.ContainsFunc(value, func(character rune) bool {
 		return character < ' ' || character > '~' || character == '\'' || character == '\\'
 	}) {
 		return "'" + value + "'"
 	}
-	return "pg_catalog.convert_from(pg_catalog.decode('" + hex.EncodeToString([]byte(value)) + "', 'hex'), 'UTF8')"
-}
-
-func parseBoolean(value string) bool {
-	return slices.Contains([]string{"on", "true", "t", "yes", "y", "1"}, strings.ToLower(value))
+	return "pg_catalog.convert_from(pg_catalog.decode('" + hex.EncodeToString([]byte(value)) + "', 'hex'), pg_catalog.getdatabaseencoding())"
 }

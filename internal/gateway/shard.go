@@ -3,6 +3,8 @@ package gateway
 import (
 	"context"
 	"fmt"
+	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -37,12 +39,12 @@ type endpoint struct {
 	shard            *shard
 	route            atomic.Pointer[route]
 	transactionCount prometheus.Counter
-	// usesSequenceState is set once any client has called currval or lastval. From then on, a server
-	// connection discards its sequence state when it changes sessions.
-	usesSequenceState atomic.Bool
-	// usesTempBuffers is set once any client has assigned temp_buffers, which PostgreSQL refuses after the use
-	// of a temporary table. From then on, a server connection that has used one does not change sessions.
-	usesTempBuffers atomic.Bool
+	// catalogSettingNames is the latest result of ReadSettingNames, for the status.
+	catalogSettingNames atomic.Pointer[[]string]
+
+	mutex sync.Mutex
+	// sessions holds those that have logged in.
+	sessions map[*session]bool
 }
 
 // shard holds the endpoints of one shard.
@@ -81,7 +83,7 @@ func newShard(service *Service, shardConfig config.Shard) (*shard, error) {
 }
 
 func (s *shard) newEndpoint(kind endpointKind) *endpoint {
-	created := &endpoint{kind: kind, shard: s}
+	created := &endpoint{kind: kind, shard: s, sessions: map[*session]bool{}}
 	created.route.Store(newRoute(s, s.service.env.Node.Site, readOnlyEpoch))
 	created.transactionCount = s.service.metrics.registerEndpoint(created)
 	return created
@@ -100,7 +102,7 @@ func (s *shard) run(ctx context.Context) {
 		runEvery(maintenanceInterval, func() {
 			if current := target.route.Load().copy; current.IsInUse() {
 				// GetStatus reports the error.
-				_ = current.CheckRoutinely(ctx)
+				_ = current.Check(ctx)
 			}
 		})
 		runEvery(promotionCheckInterval, func() {
@@ -108,8 +110,15 @@ func (s *shard) run(ctx context.Context) {
 				current.CheckOtherHosts(ctx)
 			}
 		})
+		if s.service.isPooled() {
+			runEvery(loginCheckInterval, func() { target.endRevokedSessions(ctx) })
+		}
 	}
 	runEvery(maintenanceInterval, func() { s.forEachRoute((*route).expireRequests) })
+	runEvery(maintenanceInterval, func() { s.primary.moveSessions(ctx) })
+	runEvery(maintenanceInterval, s.discardStaleRoute)
+	// The status shows an unreachable server.
+	runEvery(inspectionInterval, func() { _ = s.primary.inspectSessions(ctx, false) })
 	runEvery(maintenanceInterval, func() { s.pauseIfFenceIsClosed(ctx) })
 	runEvery(serverIdleTimeout, func() { s.forEachRoute((*route).closeUnusedServers) })
 	tasks.Go(func() { s.watchReadConsistency(ctx) })
@@ -129,15 +138,28 @@ func (s *shard) forEachRoute(visit func(*route)) {
 	}
 }
 
+func (e *endpoint) listSessions() []*session {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return slices.Collect(maps.Keys(e.sessions))
+}
+
+func (e *endpoint) setLoggedIn(client *session, isLoggedIn bool) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if delete(e.sessions, client); isLoggedIn {
+		e.sessions[client] = true
+	}
+}
+
 func (e *endpoint) getStatus() ShardStatus {
 	current := e.route.Load()
-	shared, pinned := current.shared.GetStatistics(), current.pinned.GetStatistics()
+	statistics := current.transactions.GetStatistics()
 	status := ShardStatus{
-		Name: e.shard.name, Site: current.site, Epoch: current.epoch, IsHeld: shared.IsPaused,
-		ActiveCount:  shared.ActiveCount + pinned.ActiveCount,
-		WaitingCount: shared.WaitingCount + pinned.WaitingCount,
-		PinnedCount:  int(current.pinnedCount.Load()),
+		Name: e.shard.name, Site: current.site, Epoch: current.epoch, IsHeld: statistics.IsPaused,
+		ActiveCount: statistics.ActiveCount, WaitingCount: statistics.WaitingCount,
 	}
+	e.describeSessions(&status)
 	for _, connection := range current.listServers() {
 		status.ServerProcessIDs = append(status.ServerProcessIDs, connection.Key.ProcessID)
 	}

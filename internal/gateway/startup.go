@@ -1,23 +1,23 @@
 package gateway
 
 import (
+	"bytes"
 	"cmp"
 	"context"
-	"crypto/rand"
-	"crypto/subtle"
 	"crypto/tls"
 	"encoding/binary"
 	"fmt"
 	"io"
 	"net"
 	"net/url"
+	"slices"
 	"strings"
 	"time"
-	"unique"
 
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"lagproof.dev/lagproof/internal/gateway/sqlscan"
 	"lagproof.dev/lagproof/internal/gateway/wire"
 )
 
@@ -28,8 +28,13 @@ const (
 	gssRequestCode    = 80877104
 )
 
-// loginTimeout is PostgreSQL's default authentication_timeout.
-const loginTimeout = time.Minute
+const (
+	// loginTimeout is PostgreSQL's default authentication_timeout.
+	loginTimeout = time.Minute
+	// tlsHandshakeRecord is the first byte of a ClientHello. No startup packet is long enough to begin with it.
+	tlsHandshakeRecord = 0x16
+	secretKeySize      = 4
+)
 
 // logIn performs everything up to the first ReadyForQuery.
 func (s *session) logIn(kind endpointKind) error {
@@ -54,22 +59,63 @@ func (s *session) logIn(kind endpointKind) error {
 	if err != nil {
 		return err
 	}
-	s.key.SecretKey = make([]byte, 4)
-	rand.Read(s.key.SecretKey)
 	if err := s.service.addSession(s); err != nil {
 		return err
 	}
-	credentials, err := s.authenticateClient(role, serverParameters)
+	if err := s.retryWhileUnavailable(func(current *route) error { return s.checkAccess(s.ctx, current, role) }); err != nil {
+		return err
+	}
+	opened, err := s.authenticateClient(role, serverParameters)
 	if err != nil {
 		return err
 	}
-	return s.sendGreeting(profile{credentials, serverParameters})
+	return s.sendGreeting(opened)
+}
+
+// startTLS makes the session continue with TLS over stream.
+func (s *session) startTLS(stream net.Conn) *tls.Conn {
+	config := s.service.certificates.newTLSConfig(s.service.env.Logger)
+	encrypted := tls.Server(stream, config)
+	s.client, s.channelBinding = encrypted, computeChannelBinding(config.Certificates[0].Leaf)
+	return encrypted
+}
+
+// replayedConn is a connection whose first bytes were already read.
+type replayedConn struct {
+	net.Conn
+	source io.Reader
+}
+
+func (c replayedConn) Read(buffer []byte) (int, error) { return c.source.Read(buffer) }
+
+// acceptDirectTLS handles sslnegotiation=direct, and returns the stream that starts with the first startup packet.
+func (s *session) acceptDirectTLS() (io.Reader, error) {
+	first := make([]byte, 1)
+	if _, err := io.ReadFull(s.client, first); err != nil {
+		return nil, err
+	}
+	source := io.MultiReader(bytes.NewReader(first), &s.socket)
+	if first[0] != tlsHandshakeRecord {
+		return source, nil
+	}
+	encrypted := s.startTLS(replayedConn{&s.socket, source})
+	if err := encrypted.Handshake(); err != nil {
+		return nil, err
+	}
+	if encrypted.ConnectionState().NegotiatedProtocol != alpnProtocol {
+		return nil, newFatalError(pgerrcode.ProtocolViolation, "received direct SSL connection request without ALPN protocol negotiation extension")
+	}
+	return encrypted, nil
 }
 
 // readStartupParameters handles encryption and cancel requests until the client sends its StartupMessage.
 func (s *session) readStartupParameters() (map[string]string, error) {
+	source, err := s.acceptDirectTLS()
+	if err != nil {
+		return nil, err
+	}
 	for {
-		code, body, err := wire.ReadStartupPacket(s.client)
+		code, body, err := wire.ReadStartupPacket(source)
 		switch {
 		case err != nil:
 		case code == cancelRequestCode:
@@ -77,7 +123,7 @@ func (s *session) readStartupParameters() (map[string]string, error) {
 			err = io.EOF
 		case code == tlsRequestCode && !s.isEncrypted():
 			_, err = s.client.Write([]byte{'S'})
-			s.client = tls.Server(&s.socket, s.service.tlsConfig)
+			source = s.startTLS(&s.socket)
 		case code == gssRequestCode:
 			_, err = s.client.Write([]byte{'N'})
 		case code>>16 == 3:
@@ -116,42 +162,51 @@ func (s *session) applyStartupParameters(parameters map[string]string) (string, 
 	serverParameters := url.Values{}
 	for name, value := range parameters {
 		switch name {
-		case "user", "database", applicationNameSetting:
+		case "user", "database":
+		case applicationNameSetting:
+			if s.applicationName = strings.ToValidUTF8(value, "?"); !s.isPooled {
+				serverParameters.Set(name, value)
+			}
 		case "replication":
-			if value == "database" || parseBoolean(value) {
+			if !slices.Contains([]string{"off", "false", "f", "no", "n", "0"}, strings.ToLower(value)) {
 				return "", newFatalError(pgerrcode.FeatureNotSupported, "the gateway does not serve replication connections; connect to PostgreSQL directly")
 			}
 		default:
 			serverParameters.Set(name, value)
 		}
 	}
-	s.settings = newSessionSettings(parameters)
-	s.state = s.settings.buildState()
+	s.settings = newStartupSettings(parameters)
+	s.summaries, s.observations.settingNames = map[string]*sqlscan.Summary{}, map[string]bool{}
+	s.statements.confirmed, s.statements.inBatch = map[string]*statement{}, map[string]*statement{}
 	return serverParameters.Encode(), nil
 }
 
-// sendGreeting borrows a server connection, whose parameters the client needs to know.
-func (s *session) sendGreeting(authenticated profile) error {
+// sendGreeting completes the login with the connection that the server has accepted for it.
+func (s *session) sendGreeting(opened *server) error {
 	s.mutex.Lock()
-	s.profile = unique.Make(authenticated)
-	if err := s.acquireServerLocked(purposeLogin); err != nil {
-		s.mutex.Unlock()
-		return err
+	defer s.mutex.Unlock()
+	s.profile, s.report, s.types.route, s.key.ProcessID = opened.profile, opened.getParameterReport(), opened.route, opened.Key.ProcessID
+	s.observations.mayHideWarnings = opened.DefaultMessageLevel == silentMessageLevel
+	s.observations.hasBackslashEscapes = opened.Parameters["standard_conforming_strings"] == "off"
+	greeting := slices.Concat(wire.AppendMessages(nil, &pgproto3.AuthenticationOk{}), opened.Notices, []byte(s.report.Value()))
+	if s.isPooled {
+		s.settings.sql = s.parseSettings(nil, settingNames{}, opened.route).sql
+		greeting = wire.AppendMessages(greeting, &pgproto3.ParameterStatus{Name: applicationNameSetting, Value: s.applicationName})
+		opened.route.transactions.AddIdle(opened.profile, opened)
+	} else {
+		s.server = opened
+		if opened.setOwner(s); opened.isClosed.Load() {
+			return errServerLost
+		}
 	}
-	s.parameterReport = s.server.getParameterReport()
-	s.releaseServerLocked()
-	s.mutex.Unlock()
-	greeting := append(wire.AppendMessages(nil, &pgproto3.AuthenticationOk{}), s.parameterReport.Value()...)
-	_, err := s.client.Write(wire.AppendMessages(greeting, &s.key, &pgproto3.ReadyForQuery{TxStatus: wire.StatusIdle}))
-	return err
+	s.endpoint.setLoggedIn(s, true)
+	s.writeToClientLocked(wire.AppendMessages(greeting, &s.key, &pgproto3.ReadyForQuery{TxStatus: wire.StatusIdle}))
+	return s.getCauseLocked()
 }
 
 func (s *session) isEncrypted() bool { return s.client != net.Conn(&s.socket) }
 
-func (s *session) isLoopback() bool {
-	address, isTCP := s.socket.RemoteAddr().(*net.TCPAddr)
-	return isTCP && address.IP.IsLoopback()
-}
+func (s *session) isLoopback() bool { return getIPAddress(s.socket.RemoteAddr()).IsLoopback() }
 
 func (s *Service) findEndpoint(database string, kind endpointKind) (*endpoint, error) {
 	for _, candidate := range s.shards {
@@ -171,7 +226,7 @@ func (s *Service) handleCancelRequest(ctx context.Context, body []byte) {
 	if request.Decode(body) != nil {
 		return
 	}
-	if target := s.findSession(request.ProcessID); target != nil && subtle.ConstantTimeCompare(target.key.SecretKey, request.SecretKey) == 1 {
-		target.cancelStatement(ctx)
+	if target := s.findSession(request.SecretKey); target != nil {
+		target.cancelStatement(ctx, request.ProcessID)
 	}
 }

@@ -1,168 +1,172 @@
 package gateway
 
 import (
-	_ "embed"
-	"encoding/hex"
+	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"strconv"
 	"strings"
-
-	"lagproof.dev/lagproof/internal/gateway/sqlscan"
+	"time"
 )
 
-// inspectSQL returns (kind, name, value) rows that describe the session. Its argument is a list of further
-// settings to read.
-//
-//go:embed inspect.sql
-var inspectSQL string
+const (
+	// obstaclesSQL names the state that cannot be recreated, other than advisory locks.
+	obstaclesSQL = `SELECT 'obstacle', 'a cursor WITH HOLD', '', '', '' WHERE EXISTS (SELECT FROM pg_catalog.pg_cursor() WHERE is_holdable)
+		UNION ALL SELECT 'obstacle', 'temporary objects', '', '', '' WHERE EXISTS (SELECT FROM pg_catalog.pg_depend
+			WHERE refclassid = 'pg_catalog.pg_namespace'::pg_catalog.regclass AND refobjid = pg_catalog.pg_my_temp_schema())`
+	channelsSQL   = "SELECT 'channel', name, '', '', '' FROM pg_catalog.pg_listening_channels() AS name"
+	statementsSQL = `SELECT CASE WHEN from_sql THEN 'PREPARE' ELSE 'Parse' END, name, statement,
+			pg_catalog.array_to_string(parameter_types::pg_catalog.oid[], ' '), EXTRACT(epoch FROM prepare_time)::pg_catalog.text
+		FROM pg_catalog.pg_prepared_statement() WHERE name <> '` + internalName + "'"
+	advisoryLockObstacle = "a session advisory lock"
+)
 
-// inspectSettingsSQL is inspectSQL for the listed settings alone. It reads no catalog.
-const inspectSettingsSQL = `SELECT 'setting', name, pg_catalog.encode(pg_catalog.convert_to(value, 'UTF8'), 'hex')
-	FROM pg_catalog.unnest(ARRAY[%s]) AS name, pg_catalog.current_setting(name, true) AS value WHERE value IS NOT NULL`
-
-// resetSettingsSQL undoes any settingsSQL. RESET ALL excludes the user and the role.
-const resetSettingsSQL = "SET SESSION AUTHORIZATION DEFAULT;RESET ROLE;RESET ALL;"
-
-// restoreStateLocked replaces the state of the attached connection with the session's.
-func (s *session) restoreStateLocked() error {
-	target := s.server
-	if target.IsOutdated() {
-		return errStaleServer
-	}
-	if target.lastTransaction != (transactionID{}) && target.lastTransaction != s.getTransactionID() {
-		if target.hasTemporarySchema && target.lastTransaction.processID != s.key.ProcessID && s.endpoint.usesTempBuffers.Load() {
-			return errStaleServer
-		}
-		target.hasForeignSequenceState = true
-	}
-	if target.state == s.state {
-		return s.guardConnectionLocked("")
-	}
-	target.forcesWarnings = false
-	sql := resetSettingsSQL + s.state.settingsSQL
-	if target.state.prepareSQL+s.state.prepareSQL != "" {
-		clear(target.statements)
-		if _, err := s.runQueryLocked(sql + "DEALLOCATE ALL"); err != nil {
-			return err
-		}
-		sql = s.state.prepareSQL
-	}
-	target.state = s.state
-	return s.guardConnectionLocked(sql)
+// sessionState is what one read of an idle session found. Text is in the session's client_encoding.
+type sessionState struct {
+	settingsSQL string
+	// channels is sorted.
+	channels   []string
+	statements map[string]preparedStatement
+	// unnamed is the definition of the unnamed statement, or is empty.
+	unnamed string
+	// obstacles names the state that cannot move.
+	obstacles []string
+	// transactionCount is the session's at the time of the read.
+	transactionCount uint64
 }
 
-// guardConnectionLocked runs sql, which may be empty, and the statements that the attached connection needs
-// before a transaction of this session.
-func (s *session) guardConnectionLocked(sql string) error {
-	mustDiscardSequences, mustForceWarnings := s.mustDiscardSequencesLocked(), s.mustForceWarningsLocked()
-	if mustDiscardSequences {
-		sql += "DISCARD SEQUENCES;"
+// preparedStatement is a row of pg_prepared_statements.
+type preparedStatement struct {
+	sql       string
+	isFromSQL bool
+	typeIDs   []uint32
+	// preparedAt distinguishes statements with the same name.
+	preparedAt string
+	// failure is set if DDL has invalidated the statement.
+	failure *clientError
+}
+
+// claimServer calls use with the server connection of a session-mode session, between two of its transactions.
+// waitContext bounds only the wait for the open transaction.
+func (s *session) claimServer(waitContext context.Context, use func(*server) error) error {
+	defer context.AfterFunc(waitContext, func() { s.runLocked(s.changed.Broadcast) })()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	defer s.changed.Broadcast()
+	s.claimCount++
+	defer func() { s.claimCount-- }()
+	for !s.isTerminated && (s.permit != nil || s.isClaimed) {
+		if waitContext.Err() != nil {
+			return errSessionBusy
+		}
+		s.changed.Wait()
 	}
-	if mustForceWarnings {
-		sql += formatMessageLevelSQL(forcedMessageLevel)
-	}
-	if sql == "" {
-		return nil
-	}
-	target := s.server
-	if _, err := s.runQueryLocked(sql); err != nil {
+	if err := s.getCauseLocked(); err != nil {
 		return err
 	}
-	target.hasForeignSequenceState = target.hasForeignSequenceState && !mustDiscardSequences
-	target.forcesWarnings = target.forcesWarnings || mustForceWarnings
-	return nil
+	s.isClaimed = true
+	defer func() { s.isClaimed = false }()
+	attached := s.server
+	return s.runUnlocked(func() error { return use(attached) })
 }
 
-// inspectStateLocked reads the session's state back from the attached connection. If that fails, the
-// state is unknown, so the session keeps the connection.
-func (s *session) inspectStateLocked() {
-	sql := inspectSettingsSQL
-	isComplete := s.effects.Has(sqlscan.ChangesOtherState)
-	if isComplete {
-		sql = inspectSQL
+// readState reads a claimed session. known holds the statements that an earlier read has validated.
+func (s *session) readState(attached *server, known map[string]preparedStatement) (state sessionState, err error) {
+	catalogNames, err := attached.route.copy.ReadSettingNames(s.ctx, time.Time{})
+	if err != nil && catalogNames == nil {
+		return state, err
 	}
-	names := s.settings.listCandidateNames(s.effects.Assignments)
-	guessedNames := s.takeGuessedNamesLocked(names)
-	names = slices.AppendSeq(names, maps.Keys(guessedNames))
-	for index, name := range names {
-		names[index] = formatText(name)
-	}
-	rows, err := s.runQueryLocked(fmt.Sprintf(sql, strings.Join(names, ",")))
-	s.server.forcesWarnings = false
-	// DISCARD ALL ends the pin, but does not clear a library's memory.
-	s.server.mustClose = s.server.mustClose || s.effects.Has(sqlscan.ChangesHiddenState) || err != nil
-	s.settings.hasHiddenState = s.settings.hasHiddenState || s.effects.Has(sqlscan.ChangesHiddenState) || err != nil
-	s.settings.needsServer = s.settings.hasHiddenState || s.settings.needsServer && !isComplete
-	if err != nil {
-		return
-	}
-	stamp := strconv.FormatUint(s.server.route.epoch, 10)
-	isEpochAssigned := s.settings.isEpochAssigned(s.effects.Assignments, stamp)
-	clear(s.settings.assigned)
-	if isComplete {
-		s.settings.preparedSQL, s.settings.preparedCatalog = map[string]string{}, nil
-	}
-	for _, row := range rows {
-		s.recordStateLocked(row[0], row[1], row[2])
-	}
-	maps.DeleteFunc(s.settings.assigned, func(name, value string) bool {
-		// A custom setting that was reset, perhaps for another client, remains with an empty value.
-		return guessedNames[name] && (value == "" || name == roleSetting && value == "none")
+	var query settingNames
+	s.runLocked(func() {
+		query, state.transactionCount = s.listSettingNamesLocked(catalogNames), s.transactionCount
+		if unnamed := s.statements.confirmed[""]; unnamed != nil {
+			state.unnamed = s.types.translateDefinition(unnamed.definition)
+		}
 	})
-	if s.settings.assigned[authorizationSetting] == s.profile.Value().credentials.Role {
-		delete(s.settings.assigned, authorizationSetting)
+	rows, err := attached.queryRows(s.ctx, strings.Join([]string{query.buildQuery(), channelsSQL, statementsSQL, obstaclesSQL}, " UNION ALL "))
+	if failure := findClientError(err); failure != nil {
+		rows = [][]string{{"obstacle", fmt.Sprintf("state that the gateway cannot read (%s)", failure.message)}}
+	} else if err != nil {
+		return state, err
 	}
-	if s.settings.assigned[epochSetting] == stamp && !isEpochAssigned {
-		delete(s.settings.assigned, epochSetting)
+	state.settingsSQL, state.channels = s.parseSettings(rows, query, attached.route).sql, selectNames(rows, "channel")
+	if state.obstacles, err = s.recordObstacles(attached, rows); err != nil {
+		return state, err
 	}
-	if isComplete {
-		s.settings.recordPreparedSettings()
-	}
-	isIncomplete := s.server.state.isIncomplete || guessedNames != nil
-	s.server.state = s.settings.buildState()
-	s.server.state.isIncomplete = isIncomplete
-	s.settings.applyStartupValues()
-	s.state = s.settings.buildState()
+	state.statements = parseStatements(rows)
+	return state, validateStatements(s.ctx, attached, state.statements, known)
 }
 
-// takeGuessedNamesLocked returns the settings other than knownNames that the transaction may have assigned,
-// or nil if it ran no unknown code. PostgreSQL cannot list custom settings.
-func (s *session) takeGuessedNamesLocked(knownNames []string) map[string]bool {
-	names := s.guessedNames
-	if s.guessedNames = nil; names == nil {
-		return nil
+// selectNames returns the sorted second column of the rows of kind.
+func selectNames(rows [][]string, kind string) (names []string) {
+	for _, row := range rows {
+		if row[0] == kind {
+			names = append(names, row[1])
+		}
 	}
-	for _, name := range append(s.getCatalog().GetSettingNames(), roleSetting, epochSetting) {
-		names[name] = true
-	}
-	for _, name := range append(knownNames, sqlscan.WritePositionSetting) {
-		delete(names, name)
-	}
+	slices.Sort(names)
 	return names
 }
 
-func (s *session) recordStateLocked(kind, name, value string) {
-	switch kind {
-	case "setting":
-		decoded, _ := hex.DecodeString(value)
-		if name != sqlscan.MessageLevelSetting || string(decoded) != forcedMessageLevel || !s.isSilentLocked() {
-			s.settings.assigned[name] = string(decoded)
-		} else if s.state.isSilent {
-			s.settings.assigned[name] = silentMessageLevel
-		}
-	case "prepared":
-		// value is the whole query string, which may hold further statements.
-		sql := sqlscan.FindPrepare([]byte(value), name)
-		s.settings.preparedSQL[name] = string(sql)
-		s.settings.needsServer = s.settings.needsServer || sql == nil
-	case "temporary_schema":
-		s.server.hasTemporarySchema = true
-	case "placeholder":
-		// The DEALLOCATE that was to remove it failed.
-		s.server.mustClose = true
-	default:
-		s.settings.needsServer = true
+// recordObstacles completes the rows of obstaclesSQL, and stores the result for the gateway's status.
+func (s *session) recordObstacles(attached *server, rows [][]string) ([]string, error) {
+	obstacles := selectNames(rows, "obstacle")
+	var idleSince time.Time
+	s.runLocked(func() { idleSince = s.transactionEndTime })
+	holders, err := attached.route.copy.ListAdvisoryLockHolders(s.ctx, idleSince)
+	if err != nil {
+		return nil, fmt.Errorf("list advisory locks: %w", err)
 	}
+	if _, isHolder := slices.BinarySearch(holders, attached.Key.ProcessID); isHolder && !idleSince.IsZero() {
+		obstacles = append(obstacles, advisoryLockObstacle)
+	}
+	s.runLocked(func() {
+		if s.observations.hiddenState != "" {
+			obstacles = append(obstacles, s.observations.hiddenState)
+		}
+		s.observations.obstacles, s.observations.mayBeUnmovable = obstacles, false
+		s.observations.inspectedCount = s.transactionCount
+	})
+	return obstacles, nil
 }
+
+func parseStatements(rows [][]string) map[string]preparedStatement {
+	statements := map[string]preparedStatement{}
+	for _, row := range rows {
+		if row[0] != "PREPARE" && row[0] != "Parse" {
+			continue
+		}
+		parsed := preparedStatement{sql: row[2], isFromSQL: row[0] == "PREPARE", preparedAt: row[4]}
+		for text := range strings.FieldsSeq(row[3]) {
+			id, _ := strconv.ParseUint(text, 10, 32)
+			parsed.typeIDs = append(parsed.typeIDs, uint32(id))
+		}
+		statements[row[1]] = parsed
+	}
+	return statements
+}
+
+// validateStatements sets the failure of each new statement that the server can no longer describe. Parsing it again
+// could otherwise give rows of other types than the client expects.
+func validateStatements(ctx context.Context, attached *server, statements, known map[string]preparedStatement) error {
+	names := slices.DeleteFunc(slices.Collect(maps.Keys(statements)), func(name string) bool { return statements[name].isSame(known[name]) })
+	batches := make([][]byte, len(names))
+	for index, name := range names {
+		batches[index] = formatBatch(newDescribe(name))
+	}
+	replies, err := attached.exchange(ctx, batches...)
+	for index, received := range replies {
+		validated := statements[names[index]]
+		validated.failure = received.err
+		statements[names[index]] = validated
+	}
+	return err
+}
+
+func (p preparedStatement) isSame(other preparedStatement) bool {
+	return p.preparedAt == other.preparedAt && p.sql == other.sql
+}
+
+var errSessionBusy = errors.New("the session has an open transaction")

@@ -1,285 +1,204 @@
 package gateway
 
 import (
-	"crypto/sha256"
-	"encoding/hex"
-	"fmt"
+	"hash/maphash"
 	"maps"
-	"unique"
 
-	"lagproof.dev/lagproof/internal/gateway/sqlscan"
+	"github.com/jackc/pgerrcode"
+	"github.com/jackc/pgx/v5/pgproto3"
+
 	"lagproof.dev/lagproof/internal/gateway/wire"
 )
 
-// emptyDefinition is the definition of an empty query without parameters.
-const emptyDefinition = "\x00\x00\x00"
+// resultTypeChanged is PostgreSQL's own error. JDBC prepares the statement again only if Routine matches.
+var resultTypeChanged = &pgproto3.ErrorResponse{
+	Severity: "ERROR", SeverityUnlocalized: "ERROR", Code: pgerrcode.FeatureNotSupported,
+	Message: "cached plan must not change result type", Routine: "RevalidateCachedQuery",
+}
 
-// statement is a protocol-level prepared statement of one client.
+var resultTypeSeed = maphash.MakeSeed()
+
+// statement is a prepared statement that a Parse message created.
 type statement struct {
-	// definition is the part of the Parse message after the name: the query and its parameter types.
+	// definition is the body of the message after the name, with the client's type IDs.
 	definition string
-	// interned keeps one copy of definition and serverName for all clients. It is not set for the unnamed statement.
-	interned unique.Handle[[2]string]
-	// serverName is derived from definition, so that clients share it. It is empty for the unnamed statement.
-	serverName string
-	// parsing is sessionState.parsing at the client's Parse.
-	parsing unique.Handle[string]
-	// isPrivate is set if serverName belongs to this client alone.
-	isPrivate bool
-	// sequence is Service.parseCount at the client's Parse. A statement that a server parsed before that
-	// may have the result type of an older schema, so it is parsed again.
-	sequence uint64
-	// resultType is what the server reported for the client's Parse.
-	resultType *resultType
-	// typeOrigin is the route whose IDs of user-defined types definition has, or nil.
-	typeOrigin *route
-	// effects were computed with catalog.
-	effects sqlscan.Effects
-	catalog *sqlscan.Catalog
-}
-
-// statementSlot is one statement name of a client.
-type statementSlot struct {
-	// confirmed is the statement after the requests that the server has answered, or nil.
-	confirmed *statement
-	// expected is the statement if the outstandingCount unanswered requests for this name succeed, or nil.
-	expected         *statement
-	outstandingCount int
-}
-
-// serverStatement is a statement that may exist on a server connection.
-type serverStatement struct {
-	// sequence is Service.parseCount when the server parsed it, or 0 if it is not known to exist.
-	sequence uint64
-	// lastUse is server.useCount at its last use.
-	lastUse    uint64
 	resultType resultType
+	// generation equals statementTable.generation while the server connection has the statement.
+	generation uint64
 }
 
-// forwardParseLocked always lets the server parse, so that the client gets any error at the usual time.
-func (s *session) forwardParseLocked(message *clientMessage) {
-	name, parsed := string(message.name), message.statement
-	parsed.typeOrigin = s.types.findOrigin(parsed.definition, s.server.route)
-	if name != "" {
-		if s.statements[name] != nil && s.requests.isEmpty() {
-			// A placeholder makes the server raise its own error for the duplicate name.
-			s.sendParseLocked(name, emptyDefinition, request{isInjected: true})
-			s.sendParseLocked(name, parsed.definition, request{})
-			s.server.mustClose = true
-			return
-		}
-		parsed.parsing, parsed.isPrivate = s.state.parsing, s.effects.Has(sqlscan.ChangesParsing)
-		s.nameStatementLocked(parsed)
-	}
-	parsed.sequence = s.service.parseCount.Add(1)
-	parsed.resultType = &s.prepareOnServerLocked(parsed, s.replaceStatementLocked(name, parsed)).resultType
+// statementTable holds every statement of a pooled session, under the client's own names. In session mode the
+// server lists the named ones, so it holds only the unnamed one.
+type statementTable struct {
+	// confirmed changes when the server has answered.
+	confirmed map[string]*statement
+	// inBatch holds the statements that the open batch has sent or, as nil, closed. If one of its messages
+	// fails, the server skips all those that rely on it.
+	inBatch map[string]*statement
+	// generation counts the resets of the session's server connections.
+	generation uint64
+	// deallocatedNames are the operands of the DEALLOCATE statements that the server has not completed.
+	deallocatedNames []string
+	// isDeallocating is set until the message that executes such SQL is forwarded.
+	isDeallocating bool
 }
 
-// nameStatementLocked sets the serverName of named. Settings are part of it, because they determine how literals
-// and identifiers are parsed.
-func (s *session) nameStatementLocked(named *statement) {
-	context := s.state.settingsSQL + "\x00"
-	if named.typeOrigin != nil {
-		context = fmt.Sprint(named.typeOrigin.epoch, context)
+// resultType is a hash of a statement's result columns. It is 0 if there are none, or none are known.
+type resultType uint64
+
+func computeResultType(rowDescription []byte) resultType {
+	var description pgproto3.RowDescription
+	if description.Decode(rowDescription) != nil {
+		return 0
 	}
-	if named.isPrivate {
-		context = fmt.Sprintf("session %d %s", s.key.ProcessID, context)
+	var digest maphash.Hash
+	digest.SetSeed(resultTypeSeed)
+	for _, column := range description.Fields {
+		maphash.WriteComparable(&digest, string(column.Name))
+		maphash.WriteComparable(&digest, min(column.DataTypeOID, firstUserObjectID))
 	}
-	digest := sha256.Sum256([]byte(context + named.definition))
-	named.interned = unique.Make([2]string{named.definition, "lagproof_" + hex.EncodeToString(digest[:16])})
-	named.definition, named.serverName = named.interned.Value()[0], named.interned.Value()[1]
+	return resultType(digest.Sum64() | 1)
 }
 
-// isShareableLocked reports whether parsing prepared now gives what other clients expect under its serverName.
-func (s *session) isShareableLocked(prepared *statement) bool {
-	return !prepared.isPrivate && prepared.parsing == s.state.parsing && !s.effects.Has(sqlscan.ChangesParsing)
+// dropUnnamed is the request.finish of a message that destroys the unnamed statement.
+func (t *statementTable) dropUnnamed(result outcome) {
+	if result != outcomeSkipped {
+		delete(t.confirmed, "")
+	}
 }
 
-// replaceStatementLocked makes name refer to next, which may be nil, and returns the request's finish function.
-func (s *session) replaceStatementLocked(name string, next *statement) func(outcome) {
-	if s.statements == nil {
-		s.statements = map[string]*statementSlot{}
-	}
-	slot := s.statements[name]
-	if slot == nil {
-		slot = &statementSlot{}
-		s.statements[name] = slot
-	}
-	slot.expected = next
-	slot.outstandingCount++
-	return func(result outcome) {
-		if result == outcomeSucceeded {
-			slot.confirmed = next
-		} else if result == outcomeFailed && name == "" {
-			slot.confirmed = nil
-		}
-		if slot.outstandingCount--; slot.outstandingCount == 0 && slot.confirmed == nil {
-			delete(s.statements, name)
+// trackCommand handles the tag of a CommandComplete message.
+func (t *statementTable) trackCommand(tag []byte) {
+	switch string(tag) {
+	case "DISCARD ALL\x00", "DEALLOCATE ALL\x00":
+		maps.DeleteFunc(t.confirmed, func(name string, _ *statement) bool { return name != "" })
+	case "DEALLOCATE\x00":
+		if len(t.deallocatedNames) > 0 {
+			delete(t.confirmed, t.deallocatedNames[0])
+			t.deallocatedNames = t.deallocatedNames[1:]
 		}
 	}
 }
 
-// findStatementLocked returns the statement that the client calls name, or nil.
-func (s *session) findStatementLocked(name []byte) *statement {
-	switch slot := s.statements[string(name)]; {
-	case slot == nil:
-		return nil
-	case slot.outstandingCount > 0:
-		return slot.expected
-	default:
-		return slot.confirmed
+// findMissing returns the statement name if the session has it and the server connection does not.
+func (t *statementTable) findMissing(name string) *statement {
+	_, isInBatch := t.inBatch[name]
+	if known := t.confirmed[name]; !isInBatch && known != nil && known.generation != t.generation {
+		return known
 	}
-}
-
-// forwardQueryLocked forwards a Query message, which destroys the unnamed statement.
-func (s *session) forwardQueryLocked(frame *wire.Frame) {
-	if s.statements[""] != nil {
-		s.sendCloseLocked("", request{isInjected: true, finish: s.replaceStatementLocked("", nil)})
-	}
-	delete(s.server.statements, "")
-	s.forwardFrameLocked(frame)
-}
-
-// forwardStatementUseLocked forwards a Bind or Describe message under the server's name of its statement.
-func (s *session) forwardStatementUseLocked(frame *wire.Frame, message *clientMessage) error {
-	used := message.statement
-	if used == nil {
-		// The name comes from SQL PREPARE or is unknown. The unnamed statement may be another client's.
-		if len(message.name) == 0 {
-			s.closeOnServerLocked("")
-		}
-		s.forwardFrameLocked(frame)
-		return nil
-	}
-	if used.serverName != "" && !used.isPrivate && !s.isShareableLocked(used) {
-		// Any use may parse the text again, here or inside the server.
-		used.isPrivate = true
-		s.nameStatementLocked(used)
-	}
-	entry := s.server.statements[used.serverName]
-	if !entry.canServe(used) {
-		entry = s.prepareOnServerLocked(used, nil)
-		if err := s.checkResultTypeLocked(used, entry); err != nil {
-			return err
-		}
-	}
-	s.server.useCount++
-	entry.lastUse = s.server.useCount
-
-	bodySize := len(message.beforeName) + len(used.serverName) + 1 + len(message.afterName) + frame.RemainingSize
-	output := append(wire.AppendHeader(s.serverOutput, frame.Type, bodySize), message.beforeName...)
-	s.serverOutput = append(wire.AppendString(output, used.serverName), message.afterName...)
-	s.isForwardingMessage = frame.RemainingSize > 0
-	s.requests.addRequest(request{messageType: frame.Type})
 	return nil
 }
 
-func (s *serverStatement) canServe(used *statement) bool {
-	if s == nil {
-		return false
-	}
-	if used.serverName == "" {
-		return s.sequence == used.sequence
-	}
-	return s.sequence >= used.sequence && (s.resultType == *used.resultType || !used.resultType.hasColumns())
-}
-
-// forwardCloseLocked leaves the shared statement prepared. The server acknowledges a Close of any name.
-func (s *session) forwardCloseLocked(message *clientMessage) {
-	name := string(message.name)
-	delete(s.server.statements, name)
-	if _, isFromSQL := s.settings.preparedSQL[name]; isFromSQL {
-		delete(s.settings.preparedSettings, name)
-		s.effects.Flags |= sqlscan.ChangesSession
-	}
-	s.sendCloseLocked(name, request{finish: s.replaceStatementLocked(name, nil)})
-}
-
-// prepareOnServerLocked parses prepared on the attached connection. finish is nil if the client did not ask for that.
-func (s *session) prepareOnServerLocked(prepared *statement, finish func(outcome)) *serverStatement {
-	entry := &serverStatement{sequence: prepared.sequence, lastUse: s.server.useCount}
-	if prepared.serverName != "" {
-		s.closeOnServerLocked(prepared.serverName)
-		s.evictStatementsLocked()
-		entry.sequence = s.service.parseCount.Load()
-	}
-	s.server.statements[prepared.serverName] = entry
-	s.sendParseLocked(prepared.serverName, prepared.translateDefinition(s.server.route), request{isInjected: finish == nil, finish: func(result outcome) {
-		if result != outcomeSucceeded {
-			entry.sequence = 0
-		}
-		if finish != nil {
-			finish(result)
-		}
-	}})
-	if prepared.serverName != "" {
-		s.serverOutput = wire.AppendStatementMessage(s.serverOutput, wire.Describe, prepared.serverName)
-		s.requests.addRequest(request{messageType: wire.Describe, isInjected: true, resultType: &entry.resultType})
-	}
-	return entry
-}
-
-func (s *session) sendParseLocked(name, definition string, sent request) {
-	s.serverOutput = wire.AppendParse(s.serverOutput, name, definition)
-	sent.messageType, sent.statementKind = wire.Parse, getStatementKind(name)
-	s.requests.addRequest(sent)
-}
-
-func (s *session) sendCloseLocked(name string, sent request) {
-	s.serverOutput = wire.AppendStatementMessage(s.serverOutput, wire.Close, name)
-	sent.messageType, sent.statementKind = wire.Close, getStatementKind(name)
-	s.requests.addRequest(sent)
-}
-
-func (s *session) closeOnServerLocked(serverName string) {
-	known := s.server.statements
-	_, mayExist := known[serverName]
-	delete(known, serverName)
-	s.sendCloseLocked(serverName, request{isInjected: true, finish: func(result outcome) {
-		if result != outcomeSucceeded && mayExist && known[serverName] == nil {
-			known[serverName] = &serverStatement{}
-		}
-	}})
-}
-
-// evictStatementsLocked closes the least recently used named statements until one more fits.
-func (s *session) evictStatementsLocked() {
-	known := s.server.statements
-	namedCount := len(known)
-	if known[""] != nil {
-		namedCount--
-	}
-	for range namedCount + 1 - s.service.settings.MaxPreparedStatements {
-		var oldestName string
-		var oldest *serverStatement
-		for name, entry := range known {
-			if name != "" && (oldest == nil || entry.lastUse < oldest.lastUse) {
-				oldestName, oldest = name, entry
+// forwardRequestLocked forwards frame, and keeps the statementTable up to date.
+func (s *session) forwardRequestLocked(frame *wire.Frame, message *clientMessage) error {
+	var sent request
+	table := &s.statements
+	switch isTracked := message.namesStatement && (s.isPooled || len(message.name) == 0); {
+	case frame.Type == wire.Parse:
+		s.forwardParseLocked(string(message.name), message.afterName, isTracked)
+		return nil
+	case frame.Type == wire.Query && (table.confirmed[""] != nil || s.requests.changeCount > 0):
+		sent.finish = table.dropUnnamed
+	case !isTracked:
+	case frame.Type == wire.Close:
+		name := string(message.name)
+		table.inBatch[name], sent.finish = nil, func(result outcome) {
+			if result == outcomeSucceeded {
+				delete(table.confirmed, name)
 			}
 		}
-		s.closeOnServerLocked(oldestName)
-	}
-}
-
-// prepareDeallocateLocked prepares a placeholder for SQL's DEALLOCATE, because the server knows the
-// client's statement by another name.
-func (s *session) prepareDeallocateLocked(name string) {
-	if name != "" && s.statements[name] != nil {
-		s.sendCloseLocked(name, request{isInjected: true, finish: s.replaceStatementLocked(name, nil)})
-		s.sendParseLocked(name, emptyDefinition, request{isInjected: true})
-	}
-}
-
-// forgetStatementsLocked follows DEALLOCATE ALL. Statements whose Parse is still outstanding come after it.
-func (s *session) forgetStatementsLocked() {
-	clear(s.settings.preparedSettings)
-	maps.DeleteFunc(s.statements, func(name string, slot *statementSlot) bool {
-		if name != "" {
-			slot.confirmed = nil
+	case s.isPooled:
+		if err := s.restoreStatementLocked(string(message.name)); err != nil {
+			return err
 		}
-		return slot.confirmed == nil && slot.outstandingCount == 0
-	})
-	for _, entry := range s.server.statements {
-		entry.sequence = 0
+		if described := table.inBatch[""]; frame.Type == wire.Describe && len(message.name) == 0 && described != nil {
+			sent.resultType = &described.resultType
+		}
 	}
+	s.forwardFrameLocked(frame, sent)
+	if table.isDeallocating && frame.Type != wire.Bind && frame.Type != wire.Describe {
+		table.isDeallocating = false
+		s.requests.markLatestAsChange()
+	}
+	return nil
+}
+
+func (s *session) forwardParseLocked(name string, definition []byte, isTracked bool) {
+	sent, table := request{messageType: wire.Parse}, &s.statements
+	created := &statement{definition: string(definition), generation: table.generation}
+	if isTracked {
+		if name != "" {
+			// The server must refuse a duplicate name.
+			s.occupyNameLocked(name)
+		}
+		table.inBatch[name], sent.finish = created, func(result outcome) {
+			if result == outcomeSucceeded {
+				table.confirmed[name] = created
+			} else if name == "" {
+				table.dropUnnamed(result)
+			}
+		}
+	}
+	s.requests.addRequest(sent)
+	s.serverOutput = wire.AppendParse(s.serverOutput, name, s.types.translateDefinition(created.definition))
+	if isTracked && name != "" {
+		s.injectDescribeLocked(name, &created.resultType)
+	}
+}
+
+func (s *session) injectDescribeLocked(name string, result *resultType) {
+	s.injectLocked(request{messageType: wire.Describe, resultType: result}, newDescribe(name))
+}
+
+// occupyNameLocked creates an empty statement in place of a missing one. That succeeds even in a failed transaction.
+func (s *session) occupyNameLocked(name string) {
+	if s.statements.findMissing(name) != nil {
+		s.injectLocked(request{messageType: wire.Close}, newClose(name))
+		s.injectLocked(request{messageType: wire.Parse}, &pgproto3.Parse{Name: name})
+	}
+}
+
+// prepareDeallocationLocked precedes SQL that deallocates names, or all statements.
+func (s *session) prepareDeallocationLocked(names []string) {
+	for _, name := range names {
+		s.occupyNameLocked(name)
+		s.statements.inBatch[name] = nil
+	}
+	s.statements.deallocatedNames, s.statements.isDeallocating = names, true
+}
+
+// restoreStatementLocked parses the statement name again if the server connection lacks it. If DDL has changed its
+// columns meanwhile, the batch fails, because the client would decode the rows with the old types.
+func (s *session) restoreStatementLocked(name string) error {
+	missing := s.statements.findMissing(name)
+	if missing == nil {
+		return nil
+	}
+	s.statements.inBatch[name] = missing
+	parse := request{messageType: wire.Parse, isInjected: true}
+	if missing.resultType == 0 {
+		parse.finish = func(result outcome) {
+			if result == outcomeSucceeded {
+				missing.generation = s.statements.generation
+			}
+		}
+	}
+	s.injectLocked(request{messageType: wire.Close}, newClose(name))
+	s.requests.addRequest(parse)
+	s.serverOutput = wire.AppendParse(s.serverOutput, name, s.types.translateDefinition(missing.definition))
+	if missing.resultType == 0 {
+		return nil
+	}
+	var actual resultType
+	s.injectDescribeLocked(name, &actual)
+	s.serverOutput = wire.AppendHeader(s.serverOutput, wire.Flush, 0)
+	if err := s.waitUntilLocked(s.requests.isEmpty); err != nil {
+		return err
+	}
+	if actual == missing.resultType {
+		missing.generation = s.statements.generation
+	} else {
+		s.injectLocked(request{messageType: wire.Parse, failure: resultTypeChanged}, &pgproto3.Parse{Name: internalName, Query: refusedSQL})
+	}
+	return nil
 }

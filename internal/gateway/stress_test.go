@@ -43,38 +43,39 @@ func runDisruptiveSession(dsn string, random *rand.Rand) error {
 }
 
 func TestOrdinaryClientsAreUnaffectedByCancelsDisconnectsAndCutovers(t *testing.T) {
-	f := startFixture(t, withPoolSize(3))
-	var queryCount atomic.Int64
-	var isStopped atomic.Bool
-	clients, failed := errgroup.WithContext(t.Context())
-	for tenant := range uint64(4) {
-		client := f.connectClient()
-		executeSQL(t, client, fmt.Sprint("SET app.tenant = ", tenant))
-		clients.Go(func() error {
-			for ; !isStopped.Load(); queryCount.Add(1) {
-				var actual uint64
-				if err := client.QueryRow(t.Context(), "SELECT current_setting('app.tenant')::int").Scan(&actual); err != nil || actual != tenant {
-					return fmt.Errorf("tenant %d read %d: %w", tenant, actual, err)
+	runInBothModes(t, 3, func(t *testing.T, f *fixture) {
+		var queryCount atomic.Int64
+		var isStopped atomic.Bool
+		clients, failed := errgroup.WithContext(t.Context())
+		for tenant := range uint64(4) {
+			client := f.connectClient()
+			executeSQL(t, client, fmt.Sprint("SET app.tenant = ", tenant))
+			clients.Go(func() error {
+				for ; !isStopped.Load(); queryCount.Add(1) {
+					var actual uint64
+					if err := client.QueryRow(t.Context(), "SELECT current_setting('app.tenant')::int").Scan(&actual); err != nil || actual != tenant {
+						return fmt.Errorf("tenant %d read %d: %w", tenant, actual, err)
+					}
 				}
-			}
-			return nil
+				return nil
+			})
+			clients.Go(func() (err error) {
+				for random := rand.New(rand.NewPCG(tenant, 0)); err == nil && !isStopped.Load(); {
+					err = runDisruptiveSession(f.getDSN("sslmode=disable"), random)
+				}
+				return err
+			})
+		}
+		for index := range 6 {
+			expectedCount := queryCount.Load() + 200
+			waitUntil(t, func() bool { return failed.Err() != nil || queryCount.Load() > expectedCount })
+			f.cutOver([]string{targetSite, sourceSite}[index%2])
+		}
+		isStopped.Store(true)
+		require.NoError(t, clients.Wait())
+		f.waitForStatus(func(status gateway.ShardStatus) bool {
+			return status.ActiveCount+status.WaitingCount+status.PinnedCount == 0
 		})
-		clients.Go(func() (err error) {
-			for random := rand.New(rand.NewPCG(tenant, 0)); err == nil && !isStopped.Load(); {
-				err = runDisruptiveSession(f.getDSN("sslmode=disable"), random)
-			}
-			return err
-		})
-	}
-	for index := range 6 {
-		expectedCount := queryCount.Load() + 200
-		waitUntil(t, func() bool { return failed.Err() != nil || queryCount.Load() > expectedCount })
-		f.cutOver([]string{targetSite, sourceSite}[index%2])
-	}
-	isStopped.Store(true)
-	require.NoError(t, clients.Wait())
-	f.waitForStatus(func(status gateway.ShardStatus) bool {
-		return status.ActiveCount+status.WaitingCount+status.PinnedCount == 0
+		waitUntil(t, func() bool { return f.service.GetStatus().ClientCount == 4 })
 	})
-	waitUntil(t, func() bool { return f.service.GetStatus().ClientCount == 4 })
 }

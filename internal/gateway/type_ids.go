@@ -1,12 +1,14 @@
 package gateway
 
 import (
-	"cmp"
+	"context"
 	"encoding/binary"
+	"slices"
 	"strings"
 
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5/pgproto3"
+	"github.com/jackc/pgx/v5/pgtype"
 
 	"lagproof.dev/lagproof/internal/gateway/upstream"
 	"lagproof.dev/lagproof/internal/gateway/wire"
@@ -18,96 +20,231 @@ const firstUserObjectID = 16384
 var errTypeIDsChanged = newFatalError(pgerrcode.AdminShutdown,
 	"terminating connection because the primary changed and this session has read object IDs of user-defined types from the previous one; reconnect")
 
-// typeView records on which route a client learned the IDs of user-defined types. Drivers cache them for the
-// life of a connection, so the gateway translates them after a cutover. PostgreSQL ignores such IDs inside
-// binary arrays and records.
+// typeView keeps the IDs of user-defined types that a client has learned. Drivers cache them for the life of a
+// connection, so after a cutover the gateway translates them in descriptions, statements and binary results.
+// PostgreSQL ignores them inside binary parameters.
 type typeView struct {
-	// origin is where the client read pg_type or received such an ID in a ParameterDescription, or nil.
-	// Descriptions keep the IDs of that route, because one ID can name different types on two routes.
-	origin *route
+	// route served the session's latest transaction.
+	route *route
+	// hasLearnedIDs is set once the client has read pg_type, or used such an ID for a parameter.
+	hasLearnedIDs bool
+	// client and server are the types as the client knows them and as route has them, after the first move that followed.
+	client, server *upstream.Types
+	isTranslating  bool
+	// hasNewIDs is set once the client has seen an ID that client does not describe.
+	hasNewIDs bool
+	// columnTypes holds the server's ID for each binary column of the current result that may contain IDs, and
+	// otherwise 0. It is nil if there is no such column.
+	columnTypes []uint32
+	// row holds the frames of an incomplete DataRow.
+	row []byte
 }
 
-func (r *route) getTypes() *upstream.Types { return cmp.Or(r.finalTypes.Load(), r.copy.GetTypes()) }
-
-// recordCatalogRead fails if the result would contradict the IDs that the client already knows.
-func (v *typeView) recordCatalogRead(current *route) error {
-	if v.origin != nil && v.origin != current && !v.origin.getTypes().HasSameIDs(current.getTypes()) {
-		return errTypeIDsChanged
+// readTypePair returns the types of both routes. The source may be unreachable by now.
+func readTypePair(ctx context.Context, source, target *route) (sourceTypes, targetTypes *upstream.Types, err error) {
+	notBefore := *target.catalogTime.Load()
+	if sourceTypes, err = source.copy.ReadTypes(ctx, notBefore); sourceTypes == nil {
+		return nil, nil, err
 	}
-	v.origin = current
-	return nil
+	targetTypes, err = target.copy.ReadTypes(ctx, notBefore)
+	return sourceTypes, targetTypes, err
 }
 
-// listParameterOffsets returns the offset of each user-defined parameter type in the definition of a statement.
-func listParameterOffsets(definition string) (offsets []int) {
-	const countSize, idSize = 2, 4
-	for offset := strings.IndexByte(definition, 0) + 1 + countSize; offset+idSize <= len(definition); offset += idSize {
-		if getTypeID(definition, offset) >= firstUserObjectID {
-			offsets = append(offsets, offset)
+// translateTypeIDs replaces an unknown ID with 0, which makes the server infer the type.
+func translateTypeIDs(ctx context.Context, ids []uint32, source, target *route) ([]uint32, error) {
+	if !slices.ContainsFunc(ids, isUserType) {
+		return ids, nil
+	}
+	sourceTypes, targetTypes, err := readTypePair(ctx, source, target)
+	if err != nil {
+		return nil, err
+	}
+	translated := slices.Clone(ids)
+	for index, id := range ids {
+		if targetID, isKnown := sourceTypes.TranslateID(id, targetTypes); isKnown {
+			translated[index] = targetID
+		} else if isUserType(id) {
+			translated[index] = 0
 		}
 	}
-	return offsets
+	return translated, nil
 }
 
-func getTypeID(definition string, offset int) uint32 {
-	return binary.BigEndian.Uint32([]byte(definition[offset : offset+4]))
-}
+func isUserType(id uint32) bool { return id >= firstUserObjectID }
 
-// findOrigin returns the route whose type IDs definition uses, or nil if it has no user-defined type.
-func (v *typeView) findOrigin(definition string, current *route) *route {
-	if len(listParameterOffsets(definition)) > 0 {
-		return cmp.Or(v.origin, current)
+// updateTypeView precedes the session's first use of target.
+func (s *session) updateTypeView(target *route) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	view := &s.types
+	if source := view.route; source != target && view.hasLearnedIDs {
+		if view.hasNewIDs {
+			return errTypeIDsChanged
+		}
+		var sourceTypes, targetTypes *upstream.Types
+		s.socket.Detach()
+		if err := s.runUnlocked(func() (err error) {
+			sourceTypes, targetTypes, err = readTypePair(s.ctx, source, target)
+			return err
+		}); err != nil {
+			return err
+		}
+		if view.server = targetTypes; view.client == nil {
+			view.client = sourceTypes
+		}
+		view.isTranslating, view.columnTypes = !view.client.HasSameIDs(view.server), nil
 	}
+	view.route = target
 	return nil
 }
 
-// translateDefinition returns the statement's definition with the type IDs of target.
-func (s *statement) translateDefinition(target *route) string {
-	if s.typeOrigin == nil || s.typeOrigin == target {
-		return s.definition
+// recordCatalogRead fails if the result would contradict the IDs that the client already knows.
+func (v *typeView) recordCatalogRead() error {
+	if v.isTranslating {
+		return errTypeIDsChanged
 	}
-	translated := []byte(s.definition)
-	for _, offset := range listParameterOffsets(s.definition) {
-		id, _ := s.typeOrigin.getTypes().TranslateID(getTypeID(s.definition, offset), target.getTypes())
+	v.hasLearnedIDs, v.client = true, nil
+	return nil
+}
+
+// translateDefinition returns the body of a Parse message after the name, with the server's type IDs.
+func (v *typeView) translateDefinition(definition string) string {
+	const countSize, idSize = 2, 4
+	var translated []byte
+	for offset := strings.IndexByte(definition, 0) + 1 + countSize; offset+idSize <= len(definition); offset += idSize {
+		id := binary.BigEndian.Uint32([]byte(definition[offset : offset+idSize]))
+		if v.hasLearnedIDs = v.hasLearnedIDs || isUserType(id); v.client == nil || !isUserType(id) {
+			continue
+		}
+		if translated == nil {
+			translated = []byte(definition)
+		}
+		id, _ = v.client.TranslateID(id, v.server)
 		binary.BigEndian.PutUint32(translated[offset:], id)
+	}
+	if translated == nil {
+		return definition
 	}
 	return string(translated)
 }
 
-// translateDescription rewrites a RowDescription or ParameterDescription of current for the client.
-func (v *typeView) translateDescription(frame *wire.Frame, current *route) error {
-	viewed := cmp.Or(v.origin, current)
-	if frame.Type == wire.RowDescription && viewed == current {
-		return nil
-	}
+// translateDescription rewrites a RowDescription or ParameterDescription for the client, and notes the result's columns.
+func (v *typeView) translateDescription(frame *wire.Frame, isInjected bool) (err error) {
 	var rows pgproto3.RowDescription
 	var parameters pgproto3.ParameterDescription
 	var description pgproto3.Message = &rows
 	if frame.Type == wire.ParameterDescription {
 		description = &parameters
+	} else if v.columnTypes = nil; v.client == nil || frame.Type == wire.NoData {
+		return nil
 	}
 	if err := description.Decode(frame.Body()); err != nil {
 		return err
 	}
-	hasAmbiguousID := false
-	translateID := func(id *uint32) {
-		if *id >= firstUserObjectID && viewed != current {
-			translated, isAmbiguous := current.getTypes().TranslateID(*id, viewed.getTypes())
-			*id, hasAmbiguousID = translated, hasAmbiguousID || isAmbiguous
-		}
+	if v.client == nil {
+		v.hasLearnedIDs = v.hasLearnedIDs || !isInjected && slices.ContainsFunc(parameters.ParameterOIDs, isUserType)
+		return nil
 	}
+	var ids []*uint32
 	for index := range rows.Fields {
-		translateID(&rows.Fields[index].DataTypeOID)
+		v.recordColumn(rows.Fields, index)
+		ids = append(ids, &rows.Fields[index].DataTypeOID)
 	}
 	for index := range parameters.ParameterOIDs {
-		translateID(&parameters.ParameterOIDs[index])
-		if parameters.ParameterOIDs[index] >= firstUserObjectID {
-			v.origin = viewed
-		}
+		ids = append(ids, &parameters.ParameterOIDs[index])
 	}
-	if hasAmbiguousID {
-		return errTypeIDsChanged
+	for _, id := range ids {
+		translated, isKnown := v.server.TranslateID(*id, v.client)
+		if isNew := !isKnown && isUserType(*id) && !isInjected; isNew && v.client.GetType(*id).Name != "" {
+			return errTypeIDsChanged
+		} else if isNew && v.isTranslating {
+			v.hasNewIDs = true
+		}
+		*id = translated
 	}
 	frame.Bytes = wire.AppendMessages(nil, description)
 	return nil
 }
+
+func (v *typeView) recordColumn(fields []pgproto3.FieldDescription, index int) {
+	id := fields[index].DataTypeOID
+	if fields[index].Format == pgproto3.BinaryFormat && (isUserType(id) || id == pgtype.RecordOID || id == pgtype.RecordArrayOID) {
+		if v.columnTypes == nil {
+			v.columnTypes = make([]uint32, len(fields))
+		}
+		v.columnTypes[index] = id
+	}
+}
+
+// translateRow rewrites the IDs inside the binary values of a DataRow. It returns false until it has the row's last frame.
+func (v *typeView) translateRow(frame *wire.Frame) bool {
+	if v.columnTypes == nil || !v.isTranslating {
+		return true
+	}
+	if v.row = append(v.row, frame.Bytes...); frame.RemainingSize > 0 {
+		return false
+	}
+	frame.Bytes, v.row = v.row, nil
+	const countSize = 2
+	values := binaryValue(frame.Bytes[wire.HeaderSize:])
+	values.take(countSize)
+	for _, id := range v.columnTypes {
+		v.translateValue(values.takeValue(), id)
+	}
+	return true
+}
+
+// translateValue rewrites in place a binary value of the server's type id.
+func (v *typeView) translateValue(value binaryValue, id uint32) {
+	switch described := v.server.GetType(id); {
+	case described.Kind == upstream.KindDomain:
+		v.translateValue(value, described.BaseID)
+	case described.Kind == upstream.KindComposite, id == pgtype.RecordOID:
+		for value.takeInteger(); len(value) > 0; {
+			fieldID := v.replaceID(&value)
+			v.translateValue(value.takeValue(), fieldID)
+		}
+	case described.Kind == upstream.KindArray, id == pgtype.RecordArrayOID:
+		const dimensionSize = 8
+		dimensionCount := int(value.takeInteger())
+		value.takeInteger()
+		elementID := v.replaceID(&value)
+		for value.take(dimensionCount * dimensionSize); len(value) > 0; {
+			v.translateValue(value.takeValue(), elementID)
+		}
+	case described.Kind == upstream.KindRange:
+		for value.take(1); len(value) > 0; {
+			v.translateValue(value.takeValue(), described.BaseID)
+		}
+	}
+}
+
+// replaceID consumes and translates the ID at the start of value, and returns the server's.
+func (v *typeView) replaceID(value *binaryValue) uint32 {
+	field := *value
+	id := value.takeInteger()
+	if translated, isKnown := v.server.TranslateID(id, v.client); isKnown {
+		binary.BigEndian.PutUint32(field, translated)
+	}
+	return id
+}
+
+// binaryValue is the unread part of a value in PostgreSQL's binary format. Reads beyond its end return less or 0.
+type binaryValue []byte
+
+func (b *binaryValue) take(size int) (taken binaryValue) {
+	size = max(min(size, len(*b)), 0)
+	taken, *b = (*b)[:size], (*b)[size:]
+	return taken
+}
+
+func (b *binaryValue) takeInteger() uint32 {
+	const size = 4
+	if field := b.take(size); len(field) == size {
+		return binary.BigEndian.Uint32(field)
+	}
+	return 0
+}
+
+// takeValue consumes a length and that many bytes. NULL has length -1.
+func (b *binaryValue) takeValue() binaryValue { return b.take(int(int32(b.takeInteger()))) }

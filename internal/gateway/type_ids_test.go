@@ -7,6 +7,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
 
+	"lagproof.dev/lagproof/internal/config"
 	"lagproof.dev/lagproof/internal/pgtest"
 )
 
@@ -16,20 +17,24 @@ const (
 )
 
 // startFixtureWithTypes creates the types in another order on each of two servers, so that their IDs collide.
-func startFixtureWithTypes(t *testing.T) *fixture {
+func startFixtureWithTypes(t *testing.T, mode func(*config.Gateway)) *fixture {
 	t.Parallel()
 	source, target := pgtest.Start(t), pgtest.Start(t)
 	pgtest.Exec(t, source.DSN(), moodSQL+pairSQL)
 	pgtest.Exec(t, target.DSN(), pairSQL+moodSQL)
-	return startGateway(t, source, source.DSN(), target.DSN(), withPoolSize(1))
+	return startGateway(t, source, source.DSN(), target.DSN(), mode)
 }
 
 func TestRegisteredTypesKeepWorkingAcrossCutovers(t *testing.T) {
+	forEachMode(t, 1, checkRegisteredTypes)
+}
+
+func checkRegisteredTypes(t *testing.T, mode func(*config.Gateway)) {
 	type pair struct {
 		Count int
 		Label string
 	}
-	f := startFixtureWithTypes(t)
+	f := startFixtureWithTypes(t, mode)
 	client := f.connectClient()
 	types, err := client.LoadTypes(t.Context(), []string{"mood", "_mood", "pair", "_pair"})
 	require.NoError(t, err)
@@ -50,7 +55,11 @@ func TestRegisteredTypesKeepWorkingAcrossCutovers(t *testing.T) {
 }
 
 func TestDescribedParameterTypesKeepWorkingAcrossACutover(t *testing.T) {
-	f := startFixtureWithTypes(t)
+	forEachMode(t, 1, checkDescribedTypes)
+}
+
+func checkDescribedTypes(t *testing.T, mode func(*config.Gateway)) {
+	f := startFixtureWithTypes(t, mode)
 	client := f.connectClient()
 	const sql = "SELECT $1::mood::text || pg_typeof($1)"
 	require.Equal(t, "sadmood", queryValue[string](t, client, sql, pgx.QueryExecModeCacheDescribe, "sad"))
@@ -66,7 +75,7 @@ func TestDescriptionAfterACutoverDoesNotChangeTheMeaningOfACachedTypeID(t *testi
 	const centsSQL, ratioSQL = "CREATE DOMAIN cents AS numeric(12,0);", "CREATE DOMAIN ratio AS numeric(12,4);"
 	pgtest.Exec(t, source.DSN(), ratioSQL+centsSQL)
 	pgtest.Exec(t, target.DSN(), centsSQL+ratioSQL)
-	f := startGateway(t, source, source.DSN(), target.DSN(), withPoolSize(1))
+	f := startGateway(t, source, source.DSN(), target.DSN())
 	client := f.connectClient()
 	castValue := func(domain string) string {
 		return queryValue[string](t, client, "SELECT $1::"+domain+"::text", pgx.QueryExecModeCacheDescribe, "1.2345")

@@ -8,10 +8,12 @@ import (
 
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgproto3"
 
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/control"
 	"lagproof.dev/lagproof/internal/gateway/sqlscan"
+	"lagproof.dev/lagproof/internal/gateway/wire"
 	"lagproof.dev/lagproof/internal/logstore"
 	"lagproof.dev/lagproof/internal/topology"
 )
@@ -26,8 +28,7 @@ type writeBarrier struct {
 
 // assignWritePositionLocked sets lagproof.write_position ahead of the Query or Bind message that reads it.
 func (s *session) assignWritePositionLocked(messageType byte) error {
-	// The open batch keeps the transaction from ending while the mutex is released.
-	s.requests.isBatchOpen = true
+	s.flushToServerLocked()
 	var position change.Position
 	s.socket.Detach()
 	if err := s.runUnlocked(func() (err error) {
@@ -36,8 +37,15 @@ func (s *session) assignWritePositionLocked(messageType byte) error {
 	}); err != nil {
 		return newFatalError(pgerrcode.CannotConnectNow, "cannot determine %s: %v", sqlscan.WritePositionSetting, err)
 	}
-	s.effects.AddAssignment(sqlscan.Assignment{Name: sqlscan.WritePositionSetting})
-	s.injectStatementLocked(messageType, fmt.Sprintf("SET %s = '%d'", sqlscan.WritePositionSetting, position))
+	sql := fmt.Sprintf("SET %s = '%d'", sqlscan.WritePositionSetting, position)
+	if messageType == wire.Query {
+		s.injectLocked(request{messageType: wire.Query}, &pgproto3.Query{String: sql})
+		return nil
+	}
+	s.injectLocked(request{messageType: wire.Close}, newClose(internalName))
+	s.injectStatementLocked(internalName, sql, false)
+	s.injectLocked(request{messageType: wire.Close}, &pgproto3.Close{ObjectType: wire.TargetPortal, Name: internalName})
+	s.injectLocked(request{messageType: wire.Close}, newClose(internalName))
 	return nil
 }
 

@@ -10,7 +10,6 @@ import (
 	"slices"
 	"sort"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"lagproof.dev/lagproof/internal/gateway/spinlock"
@@ -38,20 +37,14 @@ type Grant[C Connection] struct {
 
 // Request is a queued request. It receives exactly one Grant for each Enqueue, and is then reusable.
 type Request[C Connection] struct {
-	// Owner, if set, is resumed after each Grant, with its Connection. Resume must not block or call the pool.
-	Owner      interface{ Resume(granted C) }
 	EnqueuedAt time.Time
 	// IsTransferred makes Enqueue keep EnqueuedAt, and so the order of the closed pool that the request left.
 	IsTransferred bool
 
 	// A channel would be one more cache miss for each queued transaction.
-	grant     Grant[C]
-	isPending atomic.Bool
-	answered  sync.WaitGroup
+	grant    Grant[C]
+	answered sync.WaitGroup
 }
-
-// IsPending reports whether WaitForGrant would block.
-func (r *Request[C]) IsPending() bool { return r.isPending.Load() }
 
 // WaitForGrant returns the answer to the last Enqueue.
 func (r *Request[C]) WaitForGrant() (grant Grant[C]) {
@@ -62,10 +55,7 @@ func (r *Request[C]) WaitForGrant() (grant Grant[C]) {
 
 func (r *Request[C]) answer(grant Grant[C]) {
 	r.grant = grant
-	r.isPending.Store(false)
-	if r.answered.Done(); r.Owner != nil {
-		r.Owner.Resume(grant.Connection)
-	}
+	r.answered.Done()
 }
 
 // Statistics is a snapshot of a pool's counters.
@@ -73,7 +63,6 @@ type Statistics struct {
 	ActiveCount  int
 	IdleCount    int
 	WaitingCount int
-	Limit        int
 	IsPaused     bool
 }
 
@@ -90,8 +79,6 @@ type Pool[K comparable, C Connection] struct {
 
 	mutex       spinlock.Mutex
 	activeCount int
-	// limit is the number of permits, at most size.
-	limit int
 	// idle is ordered from least to most recently used.
 	idle []idleConnection[K, C]
 	// queues holds no empty queue.
@@ -104,14 +91,14 @@ type Pool[K comparable, C Connection] struct {
 
 // New returns a paused pool of size permits.
 func New[K comparable, C Connection](size int) *Pool[K, C] {
-	return &Pool[K, C]{size: size, limit: size, queues: map[K][]*Request[C]{}, isPaused: true}
+	return &Pool[K, C]{size: size, queues: map[K][]*Request[C]{}, isPaused: true}
 }
 
 // TryAcquire returns a permit if one is available without waiting.
 func (p *Pool[K, C]) TryAcquire(key K) (connection C, ok bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.isPaused || p.activeCount >= p.limit {
+	if p.isPaused || p.activeCount >= p.size {
 		return connection, false
 	}
 	return p.takePermitLocked(key), true
@@ -128,7 +115,6 @@ func (p *Pool[K, C]) Enqueue(key K, request *Request[C]) {
 	} else {
 		request.EnqueuedAt = time.Now()
 	}
-	request.isPending.Store(true)
 	request.answered.Add(1)
 	if p.isClosed {
 		request.answer(Grant[C]{Err: ErrClosed})
@@ -185,11 +171,13 @@ func (p *Pool[K, C]) AddIdle(key K, connection C) {
 	p.addIdleLocked(key, connection)
 }
 
-// RemoveIdle forgets connection if it is idle.
-func (p *Pool[K, C]) RemoveIdle(connection C) {
+// RemoveIdle forgets connection if it is idle, and reports whether it was.
+func (p *Pool[K, C]) RemoveIdle(connection C) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	idleCount := len(p.idle)
 	p.idle = slices.DeleteFunc(p.idle, func(entry idleConnection[K, C]) bool { return entry.connection == connection })
+	return len(p.idle) < idleCount
 }
 
 // TakeIdle removes and returns every idle connection.
@@ -220,14 +208,6 @@ func (p *Pool[K, C]) SetPaused(isPaused bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.isPaused = isPaused || p.isClosed
-	p.dispatchLocked()
-}
-
-// SetLimit sets the number of permits to limit, or to the pool's size if that is lower.
-func (p *Pool[K, C]) SetLimit(limit int) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.limit = min(limit, p.size)
 	p.dispatchLocked()
 }
 
@@ -263,7 +243,7 @@ func (p *Pool[K, C]) Close() {
 func (p *Pool[K, C]) GetStatistics() Statistics {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	statistics := Statistics{ActiveCount: p.activeCount, IdleCount: len(p.idle), Limit: p.limit, IsPaused: p.isPaused}
+	statistics := Statistics{ActiveCount: p.activeCount, IdleCount: len(p.idle), IsPaused: p.isPaused}
 	for _, queue := range p.queues {
 		statistics.WaitingCount += len(queue)
 	}
@@ -271,7 +251,7 @@ func (p *Pool[K, C]) GetStatistics() Statistics {
 }
 
 func (p *Pool[K, C]) dispatchLocked() {
-	for !p.isPaused && p.activeCount < p.limit && len(p.queues) > 0 {
+	for !p.isPaused && p.activeCount < p.size && len(p.queues) > 0 {
 		key := p.chooseKeyLocked()
 		queue := p.queues[key]
 		p.setQueueLocked(key, queue[1:])

@@ -38,8 +38,12 @@ var getLoopGroup = sync.OnceValues(func() (_ *loopGroup, err error) {
 	return &loopGroup{loops: loops}, nil
 })
 
-// assignLoop returns the loop with the fewest connections of role, and increments that count.
-func (g *loopGroup) assignLoop(role Role) *loop {
+// assignLoop returns the loop of peer, or else the one with the fewest connections of role, and increments that count.
+func (g *loopGroup) assignLoop(role Role, peer *Conn) *loop {
+	if peer != nil {
+		peer.loop.connectionCounts[role].Add(1)
+		return peer.loop
+	}
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	assigned := slices.MinFunc(g.loops, func(a, b *loop) int {

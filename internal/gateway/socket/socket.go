@@ -20,9 +20,6 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// ErrSuspended is the result of a handler that cannot continue before Resume is called. It may be called earlier.
-var ErrSuspended = errors.New("the connection's handler is suspended")
-
 // Handler consumes the input of a Conn.
 type Handler interface{ HandleInput() error }
 
@@ -68,7 +65,10 @@ type Conn struct {
 
 // Open takes over a TCP or Unix-domain connection. It always closes connection, whose descriptor the
 // runtime would otherwise poll as well.
-func (c *Conn) Open(connection net.Conn, role Role) error {
+func (c *Conn) Open(connection net.Conn, role Role) error { return c.OpenBeside(connection, role, nil) }
+
+// OpenBeside is Open on the loop of peer, unless that is nil, so that one thread relays both directions.
+func (c *Conn) OpenBeside(connection net.Conn, role Role, peer *Conn) error {
 	defer func() { _ = connection.Close() }()
 	source, hasDescriptor := connection.(syscall.Conn)
 	if !hasDescriptor {
@@ -85,7 +85,7 @@ func (c *Conn) Open(connection net.Conn, role Role) error {
 	if err := errors.Join(controlErr, err); err != nil {
 		return fmt.Errorf("duplicate the socket's descriptor: %w", err)
 	}
-	c.loop, c.role, c.isOpen = group.assignLoop(role), role, true
+	c.loop, c.role, c.isOpen = group.assignLoop(role, peer), role, true
 	c.readable, c.writable, c.result = make(chan struct{}, 1), make(chan struct{}, 1), make(chan error, 1)
 	c.localAddress, c.remoteAddress = connection.LocalAddr(), connection.RemoteAddr()
 	return os.NewSyscallError("epoll_ctl", c.loop.addConn(c))
@@ -102,12 +102,9 @@ func (c *Conn) Serve(handler Handler) error {
 }
 
 // Resume causes a call of the handler. It does not block.
-func (c *Conn) Resume() { c.ResumeWith(c) }
-
-// ResumeWith is Resume on the loop of peer, to which the handler is about to write.
-func (c *Conn) ResumeWith(peer *Conn) {
+func (c *Conn) Resume() {
 	if c.markPending(0) {
-		peer.loop.enqueue(c, &peer.loop.resumed)
+		c.loop.enqueue(c)
 	}
 }
 
@@ -117,9 +114,6 @@ func (c *Conn) Detach() {
 		go occupied.runWorker()
 	}
 }
-
-// IsOnWorker reports whether the handler is running and has not called Detach.
-func (c *Conn) IsOnWorker() bool { return c.occupiedLoop.Load() != nil }
 
 // recordEvents returns the handler that must consume the input, or nil outside Serve.
 func (c *Conn) recordEvents(events uint32) Handler {
@@ -140,7 +134,6 @@ func (c *Conn) finishHandler(err error) {
 			// The new edge puts a bulk transfer behind the connections that the kernel has not yet reported.
 			_ = c.loop.register(unix.EPOLL_CTL_MOD, c)
 		}
-	case errors.Is(err, ErrSuspended):
 	default:
 		c.handler = nil
 		c.result <- err

@@ -1,9 +1,9 @@
 package sqlscan
 
 // scanExplain handles the input after EXPLAIN.
-func (s *scanner) scanExplain(rest lexer) {
+func (s *Summary) scanExplain(rest lexer) {
 	if first, isAnalyzed := readExplainOptions(&rest); isAnalyzed && createsPermanentRelation(first, rest) {
-		s.effects.Flags |= ExplainsTableCreation
+		s.Flags |= ExplainsTableCreation
 	}
 }
 

@@ -22,7 +22,7 @@ func TestExplainsTableCreation(t *testing.T) {
 		"DO $$ BEGIN PERFORM 'EXPLAIN ANALYZE SELECT 1 INTO a'; END $$":                 false,
 		"EXPLAIN (ANALYZE": false,
 	} {
-		effects := testCatalog.ScanSQL([]byte(sql))
-		require.Equal(t, expected, effects.Has(ExplainsTableCreation), sql)
+		summary := Scan([]byte(sql), false)
+		require.Equal(t, expected, summary.Has(ExplainsTableCreation), sql)
 	}
 }

@@ -17,9 +17,8 @@ const (
 
 // token is one lexical element. The text of a quoted token excludes the quotes and retains escapes.
 type token struct {
-	text           []byte
-	kind           tokenKind
-	isDollarQuoted bool
+	text []byte
+	kind tokenKind
 }
 
 func (t token) isSymbol(symbol byte) bool { return t.kind == tokenSymbol && t.text[0] == symbol }
@@ -176,5 +175,5 @@ func (l *lexer) readDollarToken() token {
 	}
 	text, rest, _ := bytes.Cut(l.input[size+1:], l.input[:size+1])
 	l.input = rest
-	return token{text: text, kind: tokenString, isDollarQuoted: true}
+	return token{text: text, kind: tokenString}
 }

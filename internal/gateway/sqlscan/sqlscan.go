@@ -1,341 +1,306 @@
-// Package sqlscan finds, from tokens alone, the SQL that may change the state of a PostgreSQL session.
-//
-// It is not a parser and does not decide what the state is. A false positive costs one query, with which
-// the gateway reads the actual state from the server.
+// Package sqlscan recognizes a few statements by their own words. It never follows a function, trigger or view,
+// and the isolation of clients does not depend on it.
 package sqlscan
 
 import (
 	"bytes"
-	"slices"
+	"regexp"
 	"strings"
 )
 
+// Settings that the scanner knows by name.
 const (
-	// maxNestingDepth bounds the scan of code inside strings, such as EXECUTE inside DO.
-	maxNestingDepth = 3
-	// maxNameSize is PostgreSQL's NAMEDATALEN - 1. It truncates longer identifiers.
-	maxNameSize = 63
-	// maxArgumentTokenCount bounds the lookahead, so that the scan of nested calls takes linear time.
-	maxArgumentTokenCount = 256
-	// maxAssignmentCount bounds Effects.Assignments. Further settings count as hidden state.
-	maxAssignmentCount = 256
+	EpochSetting         = "lagproof.epoch"
+	WritePositionSetting = "lagproof.write_position"
+	MessageLevelSetting  = "client_min_messages"
 )
 
-// Flags is a set of possible effects.
-type Flags uint32
+// SettingNamePattern finds the name of a custom setting in SQL or in a function's body. It is valid in Go and in PostgreSQL.
+const SettingNamePattern = `(?i)(?:set\s+(?:session\s+)?|(?:set_config|current_setting)\s*\(\s*e?'+)("?[a-z_][\w$]*"?(?:\."?[a-z_][\w$]*"?)+)`
 
-// Possible effects of a SQL text.
+var (
+	settingNamePattern = regexp.MustCompile(SettingNamePattern)
+	dottedNamePattern  = regexp.MustCompile(`(?i)([a-z_][\w$]*(?:\.[a-z_][\w$]*)+)`)
+)
+
+// Flags describes a SQL string.
+type Flags uint16
+
+// The flags.
 const (
-	// AssignsSettings covers the settings that Effects.Assignments names.
-	AssignsSettings Flags = 1 << iota
-	// ChangesOtherState covers other settings, temporary objects, LISTEN, advisory locks, held cursors and PREPARE.
-	ChangesOtherState
-	// ChangesHiddenState covers state that no query can list, such as a setting with a computed name.
-	ChangesHiddenState
-	// ReadsSequenceState covers currval and lastval.
-	ReadsSequenceState
-	// ReadsWritePosition is set if the text names the setting lagproof.write_position.
-	ReadsWritePosition
-	// DefinesCode covers DDL after which the Catalog must be rebuilt.
-	DefinesCode
-	// OnlyAssignsSettings is set if every statement is a session-level SET or RESET, so no data is read.
+	// AssignsSetting marks an assignment that may outlast its transaction.
+	AssignsSetting Flags = 1 << iota
+	// OnlyAssignsSettings is set if every statement is SET or RESET.
 	OnlyAssignsSettings
-	// FinishesPrepared covers COMMIT PREPARED and ROLLBACK PREPARED.
-	FinishesPrepared
-	// RunsUnknownCode covers SQL that is computed at run time, and functions in other languages. It may assign
-	// settings that Effects.Assignments does not name.
-	RunsUnknownCode
-	// MayReadSequenceState is ReadsSequenceState inside a database object, which may not reach the call.
-	MayReadSequenceState
-	// ExecutesPrepared covers SQL's EXECUTE, which has the effects of a statement of the session.
-	ExecutesPrepared
-	// ReadsTypeIDs covers the queries from which drivers learn the object IDs of types.
-	ReadsTypeIDs
-	// LocksUnusedSequence covers SQL that locks a sequence as nextval does, but may leave currval or lastval unchanged.
-	LocksUnusedSequence
-	// ChangesParsing covers assignments, local ones too, of the settings that determine what a statement's text means.
-	ChangesParsing
-	// EndsFailure is set if a text with other effects may first end a failed transaction or subtransaction.
-	EndsFailure
-	// AssignsTempBuffers covers assignments, local ones too, of temp_buffers.
-	AssignsTempBuffers
-	// ExplainsTableCreation covers EXPLAIN ANALYZE of a statement that creates a permanent table or materialized view.
-	ExplainsTableCreation
-	// NamesMessageLevel is set if the text may read or assign client_min_messages.
-	NamesMessageLevel
-	// HidesWarnings covers assignments, local ones too, that may set client_min_messages to error.
+	// NamesSettingByParameter marks set_config($N, ...).
+	NamesSettingByParameter
+	// AssignsEpoch and ResetsEpoch describe the last statement that changes EpochSetting.
+	AssignsEpoch
+	ResetsEpoch
+	// HidesWarnings marks a possible assignment of "error" to MessageLevelSetting.
 	HidesWarnings
-	// ReadsSettingByParameter covers current_setting of a bind parameter.
-	ReadsSettingByParameter
-	// CallsFunction covers the replaceable and the unknown functions that Effects.Calls reaches.
-	CallsFunction
-	// callsFunctionOnWrite is CallsFunction for the triggers, defaults and constraints of a table.
-	callsFunctionOnWrite
-	// AwaitsClient covers BEGIN and COPY, after which the server may not be idle.
-	AwaitsClient
-	// PrecedesSnapshot is set if LOCK or SET TRANSACTION comes before every statement that takes a snapshot.
-	PrecedesSnapshot
+	ReadsWritePosition
+	ReadsTypeIDs
+	// FinishesPrepared marks a single COMMIT PREPARED or ROLLBACK PREPARED.
+	FinishesPrepared
+	// Deallocates marks DEALLOCATE and DISCARD ALL.
+	Deallocates
+	ExplainsTableCreation
+	// CreatesHiddenState marks session state that no query can list.
+	CreatesHiddenState
 )
 
-const unknownEffects = ChangesSession | RunsUnknownCode
-
-// ChangesSession covers all state that a query can list.
-const ChangesSession = AssignsSettings | ChangesOtherState
-
-// WritePositionSetting is the setting that ReadsWritePosition refers to.
-const WritePositionSetting = "lagproof.write_position"
-
-// Assignment is a session-level SET, RESET or set_config call.
-type Assignment struct {
-	// Name is in lower case. It is "all" for RESET ALL and DISCARD ALL, and empty if NameParameter is set.
-	Name string
-	// NameParameter is N if the name is the bind parameter $N.
-	NameParameter int
-	// Value is the first token of a literal value, and empty for a computed one.
-	Value   string
-	IsReset bool
-}
-
-// Effects is the result of a scan.
-type Effects struct {
-	Flags       Flags
-	Assignments []Assignment
-	// LocalNameParameters has N for each bind parameter $N that names a setting in a local set_config.
-	LocalNameParameters []int
-	// DeallocatedNames are the arguments of DEALLOCATE statements.
-	DeallocatedNames []string
-	// SequenceNames are the arguments of currval: SQL expressions without dollar quotes, or parameters such as $1.
-	SequenceNames []string
-	Calls         Calls
+// Summary is the result of Scan.
+type Summary struct {
+	Flags Flags
+	// Feature names a use of session state other than settings, or is empty.
+	Feature string
+	// Epoch is the constant that AssignsEpoch refers to, or empty if that is an expression.
+	Epoch string
+	// SettingNames lists custom settings, and DeallocatedNames the operands of DEALLOCATE in order.
+	SettingNames, DeallocatedNames []string
 }
 
 // Has reports whether any of flags is set.
-func (e *Effects) Has(flags Flags) bool { return e.Flags&flags != 0 }
+func (s *Summary) Has(flags Flags) bool { return s.Flags&flags != 0 }
 
-// AddAssignment appends assignment, and removes an earlier copy so that repetition takes no memory.
-func (e *Effects) AddAssignment(assignment Assignment) {
-	e.Flags |= AssignsSettings
-	if assignment.NameParameter == 0 {
-		e.RecordSettingName(assignment.Name)
-	}
-	if assignment.Name == "seed" {
-		e.Flags |= ChangesHiddenState
-	}
-	// The text of SQL PREPARE statements must be read again in a new client_encoding.
-	if assignment.IsReset || assignment.Name == "client_encoding" || strings.HasPrefix(assignment.Name, "transaction_") {
-		e.Flags |= ChangesOtherState
-	}
-	if len(e.Assignments) >= maxAssignmentCount {
-		e.Flags |= ChangesHiddenState
-		return
-	}
-	e.Assignments = append(slices.DeleteFunc(e.Assignments, func(earlier Assignment) bool {
-		return earlier.Name == assignment.Name && earlier.NameParameter == assignment.NameParameter
-	}), assignment)
-}
+// IsEmpty reports whether the SQL is of no interest to the gateway.
+func (s *Summary) IsEmpty() bool { return s.Flags == 0 && s.Feature == "" }
 
-type scanner struct {
-	catalog *Catalog
-	effects Effects
-	// hasBackslashEscapes is passed to each lexer.
-	hasBackslashEscapes bool
-	// hasOtherCommand is set by any command except SET and RESET.
-	hasOtherCommand bool
-	// hasTransactionEnd is set by COMMIT, ROLLBACK and their synonyms.
-	hasTransactionEnd bool
-	// hasDefinition is set by CREATE and ALTER, and hasCodeKeyword by the words with which they add code.
-	hasDefinition, hasCodeKeyword bool
-	// hasWriteKeyword is set by the commands that change a table's rows.
-	hasWriteKeyword bool
-	// isInControlStatement is set during a top-level statement that takes no snapshot and runs no object's code.
-	// hasSnapshotStatement is set by any other.
-	isInControlStatement, hasSnapshotStatement bool
-}
-
-// scanText scans SQL at depth 0, and procedural code or the strings inside it at greater depths.
-func (s *scanner) scanText(text []byte, depth int) {
-	var nameBuffer [maxNameSize + 1]byte
-	var name []byte
-	// introducer is the token before the latest name and its schema.
-	var previous, command, introducer token
-	// stringFlags are the effects that the strings of procedural code have if that code executes them.
-	var stringFlags Flags
-	for input := (lexer{text, s.hasBackslashEscapes}); ; {
-		current := input.readToken()
-		switch current.kind {
-		case tokenEnd:
-			if s.effects.Has(ExecutesPrepared | RunsUnknownCode) {
-				s.effects.Flags |= stringFlags
-			}
-			return
-		case tokenString:
-			earlierFlags := s.effects.Flags
-			if s.scanString(current, depth, command, input); depth > 0 {
-				// A message such as 'Reset failed.' must not pin the session.
-				stringFlags |= s.effects.Flags & ChangesHiddenState
-				s.effects.Flags &^= ChangesHiddenState &^ earlierFlags
-			}
-		case tokenWord, tokenQuotedIdentifier:
-			name = current.appendName(nameBuffer[:0])
-			if name = name[:min(len(name), maxNameSize)]; !previous.isSymbol('.') {
-				introducer = previous
-			}
-			if precedesStatement(previous, depth) {
-				command = current
-				s.scanCommand(name, input)
-				s.scanTopLevelCommand(name, depth, input)
-			}
-			if string(name) == "execute" && current.kind == tokenWord {
-				if s.effects.Flags |= ExecutesPrepared; depth > 0 {
-					s.scanDynamicSQL(input)
-				}
-			}
-			s.scanIdentifier(name, previous, introducer, input)
-		case tokenParameter, tokenSymbol:
-			if current.isSymbol('(') {
-				s.scanParenthesis(name, previous, introducer)
-			}
+// Scan summarizes sql. hasBackslashEscapes selects standard_conforming_strings = off.
+func Scan(sql []byte, hasBackslashEscapes bool) (summary Summary) {
+	statementCount, assignmentCount := 0, 0
+	for input := (lexer{sql, hasBackslashEscapes}); len(input.input) > 0; {
+		first := input.readToken()
+		if first.kind == tokenEnd || first.isSymbol(';') {
+			continue
 		}
-		previous = current
+		if statementCount++; first.isKeyword("set", "reset") {
+			assignmentCount++
+		}
+		summary.scanCommand(first, input)
+		summary.scanWords(&input)
 	}
+	if assignmentCount > 0 && assignmentCount == statementCount {
+		summary.Flags |= OnlyAssignsSettings
+	}
+	if statementCount > 1 {
+		summary.Flags &^= FinishesPrepared
+	}
+	if summary.Has(AssignsSetting) {
+		summary.SettingNames = findNames(settingNamePattern, sql)
+	}
+	return summary
 }
 
-func precedesStatement(previous token, depth int) bool {
-	return previous.kind == tokenEnd || previous.isSymbol(';') ||
-		depth > 0 && previous.isKeyword("begin", "then", "else", "loop")
+// FindDottedNames returns the words of data that have the form of a custom setting's name.
+func FindDottedNames(data []byte) []string { return findNames(dottedNamePattern, data) }
+
+func findNames(pattern *regexp.Regexp, data []byte) (names []string) {
+	for _, match := range pattern.FindAllSubmatch(data, -1) {
+		names = append(names, strings.ToLower(strings.ReplaceAll(string(match[1]), `"`, "")))
+	}
+	return names
 }
 
-func (s *scanner) scanString(literal token, depth int, command token, rest lexer) {
-	text := literal.text
-	if len(text) == len(MessageLevelSetting) && strings.EqualFold(string(text), MessageLevelSetting) {
-		s.scanMessageLevel(rest)
-	}
-	if string(text) == WritePositionSetting {
-		s.effects.Flags |= ReadsWritePosition
-	}
-	if depth < maxNestingDepth && (depth > 0 || command.isKeyword("do")) && !command.isKeyword("raise") {
-		if !literal.isDollarQuoted {
-			text = bytes.ReplaceAll(text, []byte("''"), []byte("'"))
-		}
-		if s.scanText(text, depth+1); s.effects.Has(AssignsSettings) {
-			// The code may not reach the assignment, and the server may not accept the setting's value back.
-			s.effects.Flags |= ChangesOtherState
-		}
-	}
-}
-
-// scanCommand handles the first word of a statement. rest is the input after it.
-func (s *scanner) scanCommand(command []byte, rest lexer) {
-	s.hasOtherCommand = s.hasOtherCommand || string(command) != "set" && string(command) != "reset"
-	switch string(command) {
-	case "set":
-		s.scanSet(rest, false)
-	case "reset":
-		s.scanSet(rest, true)
-	case "discard":
-		s.effects.Flags |= ChangesSession
-		if rest.readToken().isKeyword("all") {
-			s.effects.AddAssignment(Assignment{Name: "all", IsReset: true})
-		}
-	case "deallocate":
+// scanCommand handles a statement by its first words.
+func (s *Summary) scanCommand(first token, rest lexer) {
+	switch {
+	case first.isKeyword("select", "insert", "update", "delete", "begin"):
+	case first.isKeyword("set"):
+		s.scanSet(rest)
+	case first.isKeyword("reset"):
+		s.recordAssignment(readSettingName(rest), ResetsEpoch)
+	case first.isKeyword("show") && readSettingName(rest) == WritePositionSetting:
+		s.Flags |= ReadsWritePosition
+	case first.isKeyword("discard") && rest.readToken().isKeyword("all"):
+		s.Flags |= Deallocates
+		s.recordAssignment("all", ResetsEpoch)
+	case first.isKeyword("deallocate"):
 		s.scanDeallocate(rest)
-	case "listen", "unlisten", "prepare", "close", "drop":
-		s.effects.Flags |= ChangesSession
-	case "show":
-		if first := rest.readToken(); first.isKeyword("all") {
-			s.effects.Flags |= NamesMessageLevel
-		} else if first.getName()+rest.readToken().getName()+rest.readToken().getName() == WritePositionSetting {
-			s.effects.Flags |= ReadsWritePosition
-		}
-	case "commit", "rollback":
-		if rest.readToken().isKeyword("prepared") {
-			s.effects.Flags |= FinishesPrepared
-		}
-	case "load":
-		// A variable or a column may also have this name.
-		if next := rest.readToken(); next.kind == tokenString || next.isSymbol('%') {
-			s.effects.Flags |= ChangesSession | ChangesHiddenState
-		}
-	case "create", "alter":
-		s.hasDefinition = s.hasDefinition || !rest.readToken().isKeyword("temp", "temporary")
+	case first.isKeyword("commit", "rollback") && rest.readToken().isKeyword("prepared"):
+		s.Flags |= FinishesPrepared
+	case first.isKeyword("prepare") && !rest.readToken().isKeyword("transaction"):
+		s.Feature = "PREPARE"
+	case first.isKeyword("listen"):
+		s.Feature = "LISTEN"
+	case first.isKeyword("load"):
+		s.Feature, s.Flags = "LOAD", s.Flags|CreatesHiddenState
+	case first.isKeyword("declare") && hasPhrase(rest, "with", "hold"):
+		s.Feature = "a cursor WITH HOLD"
+	case first.isKeyword("create"):
+		s.scanTemporary(rest)
+	case first.isKeyword("explain"):
+		s.scanExplain(rest)
+	case first.isKeyword("do"):
+		s.scanBlock(rest)
 	}
 }
 
-// scanTopLevelCommand ignores procedural code, in which BEGIN and END delimit blocks.
-func (s *scanner) scanTopLevelCommand(command []byte, depth int, rest lexer) {
-	if depth > 0 {
+// scanWords consumes the rest of a statement.
+func (s *Summary) scanWords(input *lexer) {
+	var buffer [64]byte
+	for current := input.readToken(); current.kind != tokenEnd && !current.isSymbol(';'); current = input.readToken() {
+		if current.kind == tokenString && bytes.Contains(current.text, []byte(" "+MessageLevelSetting)) {
+			s.Flags |= HidesWarnings
+		}
+		if current.kind == tokenSymbol || len(current.text) > len(buffer) {
+			continue
+		}
+		switch name := current.appendName(buffer[:0]); string(name) {
+		case "pg_type", "regtype", "to_regtype":
+			s.Flags |= ReadsTypeIDs
+		case WritePositionSetting:
+			s.Flags |= ReadsWritePosition
+		case MessageLevelSetting:
+			s.scanMessageLevel(*input)
+		case "into":
+			s.scanTemporary(*input)
+		case "set_config":
+			s.scanSetConfig(*input)
+		case "pg_advisory_lock", "pg_advisory_lock_shared", "pg_try_advisory_lock", "pg_try_advisory_lock_shared":
+			if isCall(*input) {
+				s.Feature = "a session advisory lock"
+			}
+		case "setseed", "dblink_connect", "dblink_connect_u":
+			if isCall(*input) {
+				s.Feature, s.Flags = string(name), s.Flags|CreatesHiddenState
+			}
+		}
+	}
+}
+
+func isCall(rest lexer) bool { return rest.readToken().isSymbol('(') }
+
+// hasPhrase reports whether the rest of the statement has the keyword first directly before second.
+func hasPhrase(rest lexer, first, second string) bool {
+	var previous token
+	for current := rest.readToken(); current.kind != tokenEnd && !current.isSymbol(';'); previous, current = current, rest.readToken() {
+		if previous.isKeyword(first) && current.isKeyword(second) {
+			return true
+		}
+	}
+	return false
+}
+
+func readSettingName(rest lexer) string {
+	name := rest.readToken().getName()
+	for rest.readToken().isSymbol('.') {
+		name += "." + rest.readToken().getName()
+	}
+	return strings.ToLower(name)
+}
+
+func (s *Summary) scanSet(rest lexer) {
+	afterScope := rest
+	switch scope := afterScope.readToken(); {
+	case scope.isKeyword("local", "transaction", "constraints") && !afterScope.hasPrefix("."):
+		return
+	case scope.isKeyword("session") && !afterScope.hasPrefix("."):
+		rest = afterScope
+	}
+	if hasPhrase(rest, "to", "default") {
+		s.recordAssignment(readSettingName(rest), ResetsEpoch)
+	} else {
+		s.recordAssignment(readSettingName(rest), AssignsEpoch)
+		s.scanEpoch(rest)
+	}
+}
+
+// scanEpoch handles the input after SET.
+func (s *Summary) scanEpoch(rest lexer) {
+	if readSettingName(rest) != EpochSetting {
 		return
 	}
-	s.scanSnapshotUse(command, rest)
-	switch string(command) {
-	case "begin", "start", "copy":
-		s.effects.Flags |= AwaitsClient
-	case "commit", "rollback", "abort", "end":
-		s.hasTransactionEnd = true
-	case "explain":
-		// The statement is refused, so a string that only resembles it must not count.
-		if !s.hasBackslashEscapes {
-			s.scanExplain(rest)
-		}
+	for current := rest.readToken(); current.kind != tokenEnd && !current.isSymbol(';'); current = rest.readToken() {
+		s.Epoch = string(current.text)
 	}
 }
 
-func (s *scanner) scanIdentifier(name []byte, previous, introducer token, rest lexer) {
-	switch string(name) {
-	case "set_config":
-		s.scanSetConfig(rest)
-	case MessageLevelSetting:
-		s.scanMessageLevel(rest)
-	case "current_setting":
-		if rest.readToken().isSymbol('(') && rest.readToken().kind == tokenParameter {
-			s.effects.Flags |= ReadsSettingByParameter
-		}
-	case "pg_settings":
-		s.effects.Flags |= ChangesSession | NamesMessageLevel
-	case "temp", "temporary", "hold":
-		if previous.isKeyword("create", "replace", "local", "global", "into", "with") {
-			s.effects.Flags |= ChangesSession
-		}
-	case "pg_temp", "pg_advisory_lock", "pg_advisory_lock_shared", "pg_try_advisory_lock", "pg_try_advisory_lock_shared",
-		"pg_advisory_unlock", "pg_advisory_unlock_shared", "pg_advisory_unlock_all", "set_limit":
-		s.effects.Flags |= ChangesSession
-	case "setseed", "dblink_connect", "dblink_connect_u", "pg_replication_origin_session_setup", "pg_backup_start":
-		s.effects.Flags |= ChangesSession | ChangesHiddenState
-	case "query_to_xml", "query_to_xml_and_xmlschema", "ts_stat", "ts_rewrite", "crosstab":
-		s.effects.Flags |= unknownEffects
-	case "pg_type", "regtype", "to_regtype":
-		s.effects.Flags |= ReadsTypeIDs
-	case "function", "procedure", "extension":
-		s.hasCodeKeyword = true
-	case "currval":
-		s.scanCurrval(rest)
-	case "lastval":
-		s.effects.Flags |= ReadsSequenceState
-	case "setval", "pg_sequences", "pg_sequence_last_value", "restart":
-		s.effects.Flags |= LocksUnusedSequence
-	case "insert", "update", "delete", "merge", "copy", "truncate":
-		s.hasWriteKeyword = true
-	}
-	if object := s.catalog.effectsByName[string(name)]; object != nil && !s.isInControlStatement {
-		s.effects.inheritEffects(object)
-		s.addCall(name, introducer, object.Flags&callFlags)
+func (s *Summary) recordAssignment(name string, epochFlag Flags) {
+	if s.Flags |= AssignsSetting; name == EpochSetting || name == "all" {
+		s.Flags, s.Epoch = s.Flags&^(AssignsEpoch|ResetsEpoch)|epochFlag, ""
 	}
 }
 
-func (s *scanner) scanDeallocate(rest lexer) {
-	s.effects.Flags |= ChangesSession
+// scanSetConfig ignores a call whose last argument is the constant true.
+func (s *Summary) scanSetConfig(rest lexer) {
+	if !rest.readToken().isSymbol('(') {
+		return
+	}
 	name := rest.readToken()
-	if name.isKeyword("prepare") {
-		name = rest.readToken()
+	previous, current := name, name
+	for depth := 1; current.kind != tokenEnd; previous, current = current, rest.readToken() {
+		if current.isSymbol('(') {
+			depth++
+		} else if current.isSymbol(')') {
+			depth--
+		}
+		if depth == 0 {
+			break
+		}
 	}
-	if name.isIdentifier() && !name.isKeyword("all") && !s.hasBackslashEscapes {
-		s.effects.DeallocatedNames = append(s.effects.DeallocatedNames, name.getName())
+	if previous.isKeyword("true") {
+		return
+	}
+	if s.recordAssignment(name.getName(), AssignsEpoch); name.kind == tokenParameter {
+		s.Flags |= NamesSettingByParameter
 	}
 }
 
-// FindPrepare returns the last statement of sql that is "PREPARE name ...", or nil.
-func FindPrepare(sql []byte, name string) []byte {
-	var found []byte
+func (s *Summary) scanMessageLevel(rest lexer) {
+	if separator := rest.readToken(); separator.isKeyword("to") || separator.isSymbol('=') || separator.isSymbol(',') {
+		switch rest.readToken().getName() {
+		case "warning", "notice", "log", "debug":
+		default:
+			s.Flags |= HidesWarnings
+		}
+	}
+}
+
+func (s *Summary) scanDeallocate(rest lexer) {
+	name := rest.readToken()
+	if next := rest.readToken(); name.isKeyword("prepare") && next.isIdentifier() {
+		name = next
+	}
+	if s.Flags |= Deallocates; !name.isKeyword("all") {
+		s.DeallocatedNames = append(s.DeallocatedNames, name.getName())
+	}
+}
+
+// scanTemporary handles the input after CREATE or INTO. A table may itself be named temp.
+func (s *Summary) scanTemporary(rest lexer) {
+	current := rest.readToken()
+	for current.isKeyword("or", "replace", "local", "global") {
+		current = rest.readToken()
+	}
+	if !current.isKeyword("temp", "temporary") {
+		return
+	}
+	next := rest.readToken()
+	if next.isIdentifier() && !next.isKeyword("values", "select", "default", "as", "from", "using", "with", "overriding") &&
+		!hasPhrase(rest, "commit", "drop") {
+		s.Feature = "a temporary object without ON COMMIT DROP"
+	}
+}
+
+// scanBlock handles the body of DO, whose statements do not begin where those of SQL do.
+func (s *Summary) scanBlock(rest lexer) {
+	for current := rest.readToken(); current.kind != tokenEnd && !current.isSymbol(';'); current = rest.readToken() {
+		if current.kind != tokenString {
+			continue
+		}
+		if bytes.Contains(bytes.ToLower(current.text), []byte("set")) {
+			s.Flags |= AssignsSetting
+		}
+		for body := (lexer{input: current.text}); len(body.input) > 0; {
+			s.scanWords(&body)
+		}
+	}
+}
+
+// FindPrepare returns the last statement of sql that prepares name, or nil.
+func FindPrepare(sql []byte, name string) (found []byte) {
 	for input := (lexer{input: sql}); len(input.input) > 0; {
 		start := input
 		for current := input.readToken(); current.kind != tokenEnd && !current.isSymbol(';'); {

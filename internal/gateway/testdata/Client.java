@@ -49,7 +49,9 @@ public class Client {
         requireEqual(terminal + "repeatable read", settings.getString(1));
         checkTypesAndRegion(typed, "region" + terminal);
         connection.commit();
-        requireEqual("region" + terminal, queryRegion(connection));
+        if (System.getenv("POOL_MODE").equals("session")) {
+          requireEqual("region" + terminal, queryRegion(connection));
+        }
         if (settings.getString(2).equals("3")) {
           return rowCount;
         }

@@ -1,7 +1,6 @@
 package upstream
 
 import (
-	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -10,7 +9,6 @@ import (
 	"net"
 	"time"
 
-	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"lagproof.dev/lagproof/internal/gateway/socket"
@@ -22,11 +20,11 @@ const (
 	// connectTimeout bounds one login or cancel request.
 	connectTimeout = 10 * time.Second
 	// maxConcurrentLogins lets the first connections to a busy server finish early, after a failover.
-	maxConcurrentLogins = 16
+	maxConcurrentLogins = 64
 )
 
 var serverLimits = wire.Limits{
-	BufferSize:      32 << 10,
+	BufferSize:      16 << 10,
 	StreamedTypes:   string([]byte{wire.DataRow, wire.CopyData}),
 	MaxBufferedSize: wire.MaxMessageSize,
 }
@@ -40,14 +38,18 @@ type Connection struct {
 	Key        pgproto3.BackendKeyData
 	// DefaultMessageLevel is the value of client_min_messages at startup.
 	DefaultMessageLevel string
+	// DefaultsDigest changes with ALTER ROLE ... SET and ALTER DATABASE ... SET.
+	DefaultsDigest string
+	// Notices holds the NoticeResponse messages of the login.
+	Notices []byte
 
 	// Socket is below any TLS layer, whose Close can block.
 	Socket *socket.Conn
 	run    serverRun
 	// tlsConfig is nil for a plaintext connection.
-	tlsConfig  *tls.Config
-	source     *Copy
-	generation uint64
+	tlsConfig *tls.Config
+	source    *Copy
+	peer      *socket.Conn
 }
 
 // Connect logs in to the current primary server of the copy, once that satisfies requirement. A refused
@@ -76,11 +78,8 @@ func (c *Copy) Connect(ctx context.Context, login Login, requirement Requirement
 		if err := c.admitServer(ctx, current, requirement); err != nil {
 			return err
 		}
-		return c.checkSince(ctx, current, connectedAt, time.Since(current.scannedAt) >= MaxCatalogAge)
+		return current.checkSince(ctx, connectedAt)
 	})
-	if checkErr == nil && c.isCatalogOutdated() {
-		checkErr = c.recordError(c.refreshCatalog(ctx))
-	}
 	if checkErr == nil {
 		return connection, loginErr
 	}
@@ -92,9 +91,14 @@ func (c *Copy) Connect(ctx context.Context, login Login, requirement Requirement
 
 func (c *Copy) openConnection(ctx context.Context, verified *monitor, login Login) (*Connection, error) {
 	if login.IsMigrationRole {
-		login.Password = c.config.Password
+		// The password file may have changed since the copy was created.
+		config, err := postgres.ParseConfig(postgres.Database{DSN: c.dsn}, "gateway")
+		if err != nil {
+			return nil, err
+		}
+		login.Password = config.Password
 	}
-	connection := &Connection{run: verified.run, tlsConfig: verified.tlsConfig, source: c, generation: c.generation.Load(), Parameters: map[string]string{}}
+	connection := &Connection{run: verified.run, tlsConfig: verified.tlsConfig, source: c, peer: login.Peer, Parameters: map[string]string{}}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	c.registerConnection(connection, cancel)
@@ -135,7 +139,7 @@ func (c *Connection) runExchange(ctx context.Context, exchange func(stream net.C
 		return nil, err
 	}
 	wrapped := &socket.Conn{}
-	if err := wrapped.Open(dialed, socket.Server); err != nil {
+	if err := wrapped.OpenBeside(dialed, socket.Server, c.peer); err != nil {
 		return nil, errors.Join(err, wrapped.Close())
 	}
 	// On every error path, the deferred cancel closes the socket.
@@ -190,23 +194,6 @@ func (c *Connection) CancelQuery(ctx context.Context) error {
 		return fmt.Errorf("send cancel request to %s: %w", c.run.host.address, err)
 	}
 	return canceller.Close()
-}
-
-// WaitForStandby waits until the synchronous standby holds every commit of the connection's server. It uses a
-// connection of its own, because logins and cutovers wait for the monitor's.
-func (c *Connection) WaitForStandby(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, monitorTimeout)
-	defer cancel()
-	connection, err := pgx.ConnectConfig(ctx, c.run.host.config)
-	if err != nil {
-		return err
-	}
-	defer postgres.Close(connection)
-	if run, err := c.run.host.readServerRun(ctx, connection); err != nil || run != c.run {
-		return cmp.Or(err, errOtherServer)
-	}
-	_, err = connection.Exec(ctx, synchronousCommitSQL)
-	return err
 }
 
 // Close closes the socket without blocking. It is idempotent.

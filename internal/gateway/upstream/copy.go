@@ -10,6 +10,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"maps"
 	"sync"
 	"sync/atomic"
@@ -18,7 +19,6 @@ import (
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/semaphore"
 
-	"lagproof.dev/lagproof/internal/gateway/sqlscan"
 	"lagproof.dev/lagproof/internal/postgres"
 	"lagproof.dev/lagproof/internal/rpc"
 )
@@ -42,10 +42,9 @@ type monitor struct {
 	hasCommitted bool
 	// isInstalled caches a positive result of checkInstalled.
 	isInstalled bool
-	// checkedAt is when the last successful check started, and scannedAt the last one that scanned the catalog.
-	checkedAt, scannedAt time.Time
-	scanDuration         time.Duration
-	roles                map[string]observed[Role]
+	// checkedAt is when the last successful check started.
+	checkedAt time.Time
+	roles     map[string]observed[Role]
 }
 
 // observed is a query result and the time at which the query started.
@@ -56,6 +55,7 @@ type observed[T any] struct {
 
 // Copy is one shard at one site. It connects on demand.
 type Copy struct {
+	dsn    string
 	config *pgx.ConnConfig
 	hosts  []*host
 	dial   rpc.DialFunc
@@ -73,16 +73,11 @@ type Copy struct {
 	loginSlots       *semaphore.Weighted
 	probeMutex       sync.Mutex
 
-	catalog  atomic.Pointer[sqlscan.Catalog]
-	types    atomic.Pointer[Types]
-	progress atomic.Pointer[Progress]
-	// catalog and types are at least as recent as loadedVersion. catalogLock serializes their updates.
-	observedVersion, loadedVersion atomic.Pointer[catalogVersion]
-	catalogLock                    *semaphore.Weighted
-	// generation counts the catalog changes that outdate every Connection.
-	generation atomic.Uint64
-	// observedAt and loadedAt are times at which the two versions were current.
-	observedAt, loadedAt atomic.Pointer[time.Time]
+	progress     atomic.Pointer[Progress]
+	types        sharedRead[*Types]
+	settingNames sharedRead[[]string]
+	lockHolders  sharedRead[[]uint32]
+	commits      commitConfirmer
 
 	mutex sync.Mutex
 	// connections includes those that are still logging in. Each value closes its connection.
@@ -98,12 +93,10 @@ func NewCopy(dsn string, dial rpc.DialFunc, identity string, isMigrationRunning 
 		return nil, err
 	}
 	result := &Copy{
-		config: config, hosts: splitHosts(config, dial), dial: dial, identity: identity, isMigrationRunning: isMigrationRunning, findLatestEpoch: findLatestEpoch,
+		dsn: dsn, config: config, hosts: splitHosts(config, dial), dial: dial, identity: identity, isMigrationRunning: isMigrationRunning, findLatestEpoch: findLatestEpoch,
 		monitorLock: make(chan struct{}, 1), loginSlots: semaphore.NewWeighted(maxConcurrentLogins),
-		catalogLock: semaphore.NewWeighted(1), connections: map[*Connection]func(){}, latestRuns: map[*host]serverRun{},
+		connections: map[*Connection]func(){}, latestRuns: map[*host]serverRun{},
 	}
-	result.catalog.Store(emptyCatalog)
-	result.types.Store(&Types{})
 	result.progress.Store(&Progress{})
 	return result, nil
 }
@@ -125,22 +118,26 @@ func (c *Copy) IsInUse() bool {
 	return len(c.connections) > 0 || c.lastError != nil
 }
 
-// Check confirms that the server responds, and refreshes the catalog. If another host has become the
-// primary, it closes the client connections to the previous one.
-func (c *Copy) Check(ctx context.Context) error { return c.checkServer(ctx, true) }
-
-// CheckRoutinely is Check, except that it skips a large catalog in most calls.
-func (c *Copy) CheckRoutinely(ctx context.Context) error { return c.checkServer(ctx, false) }
-
-func (c *Copy) checkServer(ctx context.Context, mustScan bool) error {
+// Check confirms that the server responds. If another host has become the primary, it closes the client
+// connections to the previous one.
+func (c *Copy) Check(ctx context.Context) error {
 	requestedAt := time.Now()
-	err := c.useMonitor(ctx, func(ctx context.Context, current *monitor) error {
-		return c.checkSince(ctx, current, requestedAt, mustScan)
-	})
-	if err != nil {
-		return err
+	return c.useMonitor(ctx, func(ctx context.Context, current *monitor) error { return current.checkSince(ctx, requestedAt) })
+}
+
+// checkSince makes one round trip unless one started after requestedAt, so concurrent callers share it.
+func (m *monitor) checkSince(ctx context.Context, requestedAt time.Time) error {
+	if m.checkedAt.After(requestedAt) {
+		return nil
 	}
-	return c.recordError(c.refreshCatalog(ctx))
+	startedAt := time.Now()
+	// lagproof may have been uninstalled.
+	m.isInstalled = false
+	if _, err := m.checkInstalled(ctx); err != nil {
+		return fmt.Errorf("check server %s: %w", m.run.host.address, err)
+	}
+	m.checkedAt = startedAt
+	return nil
 }
 
 // RunQueries calls run with the monitor connection. run must be safe to repeat.
@@ -157,6 +154,7 @@ func (c *Copy) Close() {
 		c.monitor = nil
 	}
 	c.closeProbes()
+	c.commits.close()
 	c.closeConnections(func(serverRun) bool { return true })
 }
 

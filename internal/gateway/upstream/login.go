@@ -10,9 +10,13 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"lagproof.dev/lagproof/internal/gateway/scram"
+	"lagproof.dev/lagproof/internal/gateway/socket"
+	"lagproof.dev/lagproof/internal/gateway/wire"
 )
 
-const messageLevelSQL = "pg_catalog.current_setting('client_min_messages')"
+const defaultsSQL = `pg_catalog.current_setting('client_min_messages'), ARRAY(SELECT pg_catalog.md5(setconfig::pg_catalog.text)
+	FROM pg_catalog.pg_db_role_setting WHERE setrole IN (0, pg_catalog.to_regrole(pg_catalog.quote_ident(session_user)))
+	ORDER BY setdatabase, setrole)`
 
 var errOtherServer = errors.New("the address now leads to another server than the one that was checked")
 
@@ -35,6 +39,8 @@ type Login struct {
 	Credentials
 	// Parameters are the startup parameters other than user and database.
 	Parameters map[string]string
+	// Peer is the only client of the connection, or nil.
+	Peer *socket.Conn
 }
 
 // LoginError is a server's refusal of a login.
@@ -45,10 +51,11 @@ type LoginError struct {
 
 func (e *LoginError) Error() string { return e.Message }
 
-// IsTransient reports whether the same login can succeed later.
-func (e *LoginError) IsTransient() bool {
-	return pgerrcode.IsOperatorIntervention(e.Code) || pgerrcode.IsInsufficientResources(e.Code)
-}
+// IsTransient reports whether the server is starting or stopping.
+func (e *LoginError) IsTransient() bool { return pgerrcode.IsOperatorIntervention(e.Code) }
+
+// IsOverLimit reports whether the server or the role has too many connections.
+func (e *LoginError) IsOverLimit() bool { return pgerrcode.IsInsufficientResources(e.Code) }
 
 // handshake is the state of one login.
 type handshake struct {
@@ -85,6 +92,7 @@ func (c *Connection) logIn(login Login, database string) error {
 		case *pgproto3.BackendKeyData:
 			c.Key = *message
 		case *pgproto3.NoticeResponse:
+			c.Notices = wire.AppendMessages(c.Notices, message)
 		default:
 			if err := state.answerRequest(message, frontend); err != nil {
 				return &LoginError{pgerrcode.InvalidAuthorizationSpecification, fmt.Sprintf("cannot authenticate role %q: %v", login.Role, err)}
@@ -93,9 +101,9 @@ func (c *Connection) logIn(login Login, database string) error {
 	}
 }
 
-// checkServerRun returns errOtherServer unless the connection has reached c.run. It also reads DefaultMessageLevel.
+// checkServerRun returns errOtherServer unless the connection has reached c.run. It also reads the defaults.
 func (c *Connection) checkServerRun(frontend *pgproto3.Frontend) error {
-	frontend.Send(&pgproto3.Query{String: "SELECT " + startTimeSQL + ", " + messageLevelSQL})
+	frontend.Send(&pgproto3.Query{String: "SELECT " + startTimeSQL + ", " + defaultsSQL})
 	if err := frontend.Flush(); err != nil {
 		return err
 	}
@@ -106,8 +114,8 @@ func (c *Connection) checkServerRun(frontend *pgproto3.Frontend) error {
 		}
 		switch message := message.(type) {
 		case *pgproto3.DataRow:
-			if len(message.Values) == 2 && string(message.Values[0]) == c.run.startTime {
-				c.DefaultMessageLevel, result = string(message.Values[1]), nil
+			if len(message.Values) == 3 && string(message.Values[0]) == c.run.startTime {
+				c.DefaultMessageLevel, c.DefaultsDigest, result = string(message.Values[1]), string(message.Values[2]), nil
 			}
 		case *pgproto3.ErrorResponse:
 			return &LoginError{message.Code, message.Message}

@@ -57,10 +57,10 @@ const (
 	HeaderSize = 5
 	// TargetStatement starts the body of a Describe or Close message that names a prepared statement.
 	TargetStatement = 'S'
+	// TargetPortal starts one that names a portal.
+	TargetPortal = 'P'
 	// StatusIdle is the body of a ReadyForQuery message outside a transaction block.
 	StatusIdle = 'I'
-	// StatusFailed is that body in a failed transaction block.
-	StatusFailed = 'E'
 )
 
 // ErrMalformed reports a message that violates the protocol.
@@ -83,11 +83,6 @@ func AppendHeader(buffer []byte, messageType byte, bodySize int) []byte {
 // AppendString appends a NUL-terminated string.
 func AppendString[Text string | []byte](buffer []byte, value Text) []byte {
 	return append(append(buffer, value...), 0)
-}
-
-// AppendStatementMessage appends a Describe or Close message for the prepared statement name.
-func AppendStatementMessage(buffer []byte, messageType byte, name string) []byte {
-	return AppendString(append(AppendHeader(buffer, messageType, len(name)+2), TargetStatement), name)
 }
 
 // AppendParse appends a Parse message. definition is the body that follows the statement name.

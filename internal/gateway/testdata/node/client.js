@@ -12,7 +12,9 @@ async function runTerminal(terminal) {
   const client = new pg.Client({ enableChannelBinding: true });
   await client.connect();
   await client.query(`SET app.terminal = ${terminal}`);
-  await client.query("SELECT set_region($1)", [`region${terminal}`]);
+  // Transaction mode does not keep a setting that a function assigns.
+  const regionSQL = process.env.POOL_MODE === "session" ? "SELECT set_region($1)" : "SELECT set_config('app.region', $1, false)";
+  await client.query(regionSQL, [`region${terminal}`]);
   const moodID = (await client.query("SELECT 'mood'::regtype::oid AS id")).rows[0].id;
   client.setTypeParser(moodID, (value) => value.toUpperCase());
   for (let rowCount = 1; ; rowCount++) {

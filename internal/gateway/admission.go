@@ -1,0 +1,226 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/jackc/pgerrcode"
+
+	"lagproof.dev/lagproof/internal/gateway/pool"
+	"lagproof.dev/lagproof/internal/gateway/sqlscan"
+	"lagproof.dev/lagproof/internal/gateway/upstream"
+	"lagproof.dev/lagproof/internal/gateway/wire"
+	"lagproof.dev/lagproof/internal/host"
+)
+
+// reconnectInterval is the delay between one transaction's attempts to reach a server.
+const reconnectInterval = 50 * time.Millisecond
+
+// purpose is why a session needs the server. Only purposeTransaction waits during a hold.
+type purpose uint8
+
+const (
+	purposeTransaction purpose = iota
+	// purposePreparation is a complete batch that executes nothing. Clients such as pgbench block on it while their
+	// other connections have open transactions.
+	purposePreparation
+	// purposeSecondPhase is a complete batch that finishes a prepared transaction, for which a closing fence waits.
+	purposeSecondPhase
+	// purposeAssignment is a complete batch that only changes settings. A read endpoint must accept it, so that
+	// a session can relax a requirement that the copy does not meet.
+	purposeAssignment
+)
+
+// findPurpose classifies a batch by its first message and the input that is buffered after it.
+func findPurpose(firstType byte, summary *sqlscan.Summary, rest []byte) purpose {
+	switch {
+	case (firstType == wire.Parse || firstType == wire.Close) && wire.IsEndOfBatch(rest, wire.Parse, wire.Describe, wire.Close):
+		return purposePreparation
+	case !summary.Has(sqlscan.OnlyAssignsSettings | sqlscan.FinishesPrepared),
+		(firstType != wire.Query || len(rest) > 0) && !wire.IsEndOfBatch(rest, wire.Bind, wire.Describe, wire.Execute):
+		return purposeTransaction
+	case summary.Has(sqlscan.FinishesPrepared):
+		return purposeSecondPhase
+	default:
+		return purposeAssignment
+	}
+}
+
+// beginTransactionLocked obtains a permit of the endpoint's current route, and a server connection of that route.
+func (s *session) beginTransactionLocked(reason purpose) error {
+	s.isAcquiring, s.isCanceled = true, false
+	var request pool.Request[*server]
+	err := s.runUnlocked(func() error {
+		return s.retryWhileUnavailable(func(current *route) error { return s.tryAdmission(current, reason, &request) })
+	})
+	if s.isAcquiring = false; err == nil && s.isCanceled {
+		s.finishIfIdleLocked()
+		err = errCanceled
+	}
+	if err != nil {
+		return err
+	}
+	s.purpose, s.batchCount, s.transactionStartTime = reason, 0, time.Now()
+	s.batchStartTime = s.transactionStartTime
+	s.transactionCount++
+	s.endpoint.transactionCount.Inc()
+	if s.isPooled {
+		s.resetServerLocked()
+	}
+	return s.getCauseLocked()
+}
+
+func (s *session) tryAdmission(current *route, reason purpose, request *pool.Request[*server]) error {
+	if s.endpoint.kind == readEndpoint && (reason == purposeTransaction || reason == purposeSecondPhase) {
+		if err := s.waitUntilReadable(current); err != nil {
+			return err
+		}
+	}
+	source := current.transactions
+	connection, hasPermit := source.TryAcquire(s.profile)
+	var err error
+	if !hasPermit {
+		if reason != purposeTransaction {
+			source = current.auxiliary
+		}
+		if connection, err = s.waitForPermit(source, request); err != nil {
+			return err
+		}
+	}
+	if s.isPooled {
+		err = s.attachPooledServer(current, source, connection)
+	} else {
+		err = s.resumeOwnServer(current, source)
+	}
+	if err != nil {
+		source.ReleasePermit()
+	}
+	return err
+}
+
+func (s *session) waitForPermit(source *serverPool, request *pool.Request[*server]) (*server, error) {
+	s.socket.Detach()
+	source.Enqueue(s.profile, request)
+	s.setInterrupt(func(cause error) { source.Withdraw(s.profile, request, cause) })
+	grant := request.WaitForGrant()
+	s.setInterrupt(nil)
+	s.service.metrics.waitSeconds.Observe(time.Since(request.EnqueuedAt).Seconds())
+	request.IsTransferred = errors.Is(grant.Err, pool.ErrClosed)
+	return grant.Connection, grant.Err
+}
+
+// resumeOwnServer gives the session the permit of source, after moving it to current if necessary.
+func (s *session) resumeOwnServer(current *route, source *serverPool) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for {
+		if err := s.waitUntilLocked(func() bool { return s.claimCount == 0 }); err != nil {
+			return err
+		}
+		if s.server.route == current {
+			s.permit = source
+			return nil
+		}
+		s.socket.Detach()
+		if err := s.runUnlocked(func() error { return s.moveTo(s.ctx, current) }); err != nil {
+			return err
+		}
+	}
+}
+
+// finishIfIdleLocked ends the transaction if the server is idle and nothing is in flight in either direction.
+func (s *session) finishIfIdleLocked() {
+	if s.permit == nil || !s.requests.isIdle() || s.isAcquiring || s.isForwardingMessage || s.isClaimed ||
+		s.cancels.count > 0 || s.commits.isConfirming || s.isTerminated {
+		return
+	}
+	if s.observations.hasChangedSettings && (s.isPooled || s.endpoint.kind == readEndpoint) {
+		// The caller may be the handler that must read the response.
+		s.observations.hasChangedSettings, s.isClaimed = false, true
+		go s.refreshSettings(s.server, s.listSettingNamesLocked(nil))
+		return
+	}
+	s.commits.hasWritten, s.transactionEndTime = false, time.Now()
+	if !s.hasNewServer {
+		s.report = s.server.getParameterReport()
+	}
+	if s.isPooled {
+		s.releasePooledServerLocked()
+	}
+	s.changed.Broadcast()
+	if s.releasePermitLocked(); s.service.isDraining.Load() {
+		s.terminateLocked(errShuttingDown)
+	}
+}
+
+func (s *session) releasePermitLocked() {
+	if s.permit != nil {
+		s.permit.ReleasePermit()
+		s.permit = nil
+	}
+}
+
+// retryWhileUnavailable calls attempt with the endpoint's current route until it succeeds, fails
+// permanently or has failed for gateway.queue_timeout.
+func (s *session) retryWhileUnavailable(attempt func(*route) error) error {
+	var firstFailureTime time.Time
+	for {
+		current := s.endpoint.route.Load()
+		err := attempt(current)
+		if err == nil || findClientError(err) != nil {
+			return err
+		}
+		cause := "lagproof status shows the cause"
+		if refusal, isRefusal := errors.AsType[*upstream.LoginError](err); isRefusal {
+			// A client that is logging in learns of a connection limit at once, as on a direct connection.
+			if !refusal.IsTransient() && (!refusal.IsOverLimit() || s.profile == profileKey{}) {
+				return newFatalError(refusal.Code, "%s", refusal.Message)
+			}
+			cause = "the server refuses new connections: " + refusal.Message
+		}
+		if firstFailureTime.IsZero() {
+			firstFailureTime = time.Now()
+		} else if time.Since(firstFailureTime) > s.endpoint.getConnectTimeout() {
+			return newStatementError(pgerrcode.CannotConnectNow, "shard %s at site %s is unavailable; %s", s.endpoint.shard.name, current.site, cause)
+		}
+		delay := reconnectInterval
+		if errors.Is(err, pool.ErrClosed) || errors.Is(err, errStaleServer) {
+			delay = 0
+		}
+		if err := s.sleepInterruptibly(delay); err != nil {
+			return err
+		}
+	}
+}
+
+func (e *endpoint) getConnectTimeout() time.Duration {
+	if e.kind == readEndpoint {
+		return e.shard.service.settings.ReadTimeout
+	}
+	return e.shard.service.settings.QueueTimeout
+}
+
+// sleepInterruptibly returns an error if the statement is cancelled or the session ends.
+func (s *session) sleepInterruptibly(duration time.Duration) error {
+	ctx, cancel := context.WithCancelCause(s.ctx)
+	defer cancel(nil)
+	s.socket.Detach()
+	s.setInterrupt(cancel)
+	_ = host.Sleep(ctx, duration)
+	s.setInterrupt(nil)
+	return context.Cause(ctx)
+}
+
+// setInterrupt registers interrupt, and calls it at once if the wait is already cancelled.
+func (s *session) setInterrupt(interrupt func(error)) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	switch s.interrupt = interrupt; {
+	case interrupt == nil:
+	case s.isTerminated:
+		interrupt(context.Cause(s.ctx))
+	case s.isCanceled:
+		interrupt(errCanceled)
+	}
+}

@@ -1,0 +1,97 @@
+package gateway
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"lagproof.dev/lagproof/internal/rpc"
+)
+
+const (
+	// inspectionInterval is how often the sessions that may be unmovable are inspected for the status.
+	inspectionInterval = 2 * time.Second
+	// maxListedSessions bounds ShardStatus.UnmovableSessions.
+	maxListedSessions = 100
+)
+
+// inspectSessions finds the state that a cutover could not move. Unless isComplete, it queries only those idle
+// sessions that hold an advisory lock, ran a statement that creates such state, or had some at their last inspection.
+func (e *endpoint) inspectSessions(ctx context.Context, isComplete bool) error {
+	current := e.route.Load()
+	if e.shard.service.isPooled() || len(e.listSessions()) == 0 || current.transactions.GetStatistics().IsPaused {
+		return nil
+	}
+	var notBefore time.Time
+	if isComplete {
+		notBefore = time.Now()
+	}
+	names, err := current.copy.ReadSettingNames(ctx, notBefore)
+	if err != nil {
+		return err
+	}
+	e.catalogSettingNames.Store(&names)
+	holders, err := current.copy.ListAdvisoryLockHolders(ctx, time.Now())
+	if err != nil {
+		return err
+	}
+	return e.forEachSession(ctx, func(waitContext context.Context, client *session) error {
+		if !client.needsInspection(holders, isComplete) {
+			return nil
+		}
+		return client.claimServer(waitContext, func(attached *server) error {
+			rows, err := attached.queryRows(client.ctx, obstaclesSQL)
+			if err == nil {
+				_, err = client.recordObstacles(attached, rows)
+			}
+			return err
+		})
+	})
+}
+
+func (s *session) needsInspection(lockHolders []uint32, isComplete bool) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	known := &s.observations
+	_, isHolder := slices.BinarySearch(lockHolders, s.server.Key.ProcessID)
+	return known.inspectedCount != s.transactionCount &&
+		(isComplete || s.permit == nil && (isHolder || known.mayBeUnmovable || len(known.obstacles) > 0))
+}
+
+func (s *Service) handleInspect(ctx context.Context, _ rpc.Empty) (Status, error) {
+	for _, served := range s.shards {
+		if err := served.primary.inspectSessions(ctx, true); err != nil {
+			return Status{}, err
+		}
+	}
+	return s.GetStatus(), nil
+}
+
+// describeSessions adds the unmovable sessions and the custom settings of e to status.
+func (e *endpoint) describeSessions(status *ShardStatus) {
+	names := map[string]bool{}
+	for _, client := range e.listSessions() {
+		client.runLocked(func() {
+			maps.Copy(names, client.observations.settingNames)
+			if len(client.observations.obstacles) == 0 {
+				return
+			}
+			if status.PinnedCount++; status.PinnedCount <= maxListedSessions {
+				status.UnmovableSessions = append(status.UnmovableSessions, UnmovableSession{
+					ProcessID: client.server.Key.ProcessID, Role: client.profile.Value().credentials.Role,
+					ApplicationName: client.applicationName, ClientAddress: client.socket.RemoteAddr().String(),
+					Obstacles: client.observations.obstacles,
+				})
+			}
+		})
+	}
+	slices.SortFunc(status.UnmovableSessions, func(left, right UnmovableSession) int { return int(left.ProcessID) - int(right.ProcessID) })
+	listed := slices.AppendSeq(slices.Clone(e.shard.service.settings.CustomSettings), maps.Keys(names))
+	if catalogNames := e.catalogSettingNames.Load(); catalogNames != nil {
+		listed = append(listed, *catalogNames...)
+	}
+	slices.Sort(listed)
+	status.CustomSettings = slices.DeleteFunc(slices.Compact(listed), func(name string) bool { return strings.HasPrefix(name, "lagproof.") })
+}

@@ -1,0 +1,259 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/jackc/pgerrcode"
+	"golang.org/x/sync/errgroup"
+
+	"lagproof.dev/lagproof/internal/fence"
+	"lagproof.dev/lagproof/internal/gateway/pool"
+)
+
+// A session moves in up to four steps, each of which does only what the earlier ones left:
+//
+//  1. prepare opens the successor and replays the session's state, while transactions run.
+//  2. hold compares the channels of each session that has run since, so that LISTEN precedes the target's first write.
+//  3. The state of those sessions is replayed again, while the cutover is being decided.
+//  4. moveTo replaces the connection once the target's fence is open.
+
+const (
+	// maxConcurrentMoves bounds the sessions of one shard that the gateway works on in the background.
+	maxConcurrentMoves = 64
+	// claimTimeout is how long background work waits for a session's open transaction.
+	claimTimeout = time.Second
+)
+
+func newUnmovableError(obstacles ...string) error {
+	return newFatalError(pgerrcode.AdminShutdown,
+		"terminating connection because the primary changed and this session cannot move: it has %s", strings.Join(obstacles, ", "))
+}
+
+// forEachSession calls visit concurrently for each session of e. It returns the first error of a session that is
+// neither busy nor ended.
+func (e *endpoint) forEachSession(ctx context.Context, visit func(context.Context, *session) error) error {
+	tasks, groupContext := errgroup.WithContext(ctx)
+	tasks.SetLimit(maxConcurrentMoves)
+	for _, client := range e.listSessions() {
+		tasks.Go(func() error {
+			if groupContext.Err() != nil {
+				return ctx.Err()
+			}
+			waitContext, cancel := context.WithTimeout(groupContext, claimTimeout)
+			defer cancel()
+			if err := visit(waitContext, client); client.ctx.Err() == nil && !errors.Is(err, errSessionBusy) {
+				return err
+			}
+			return nil
+		})
+	}
+	return tasks.Wait()
+}
+
+// prepareSuccessor is step 1 if mayListen, and otherwise step 3. It fails only if the target refuses the connection.
+func (s *session) prepareSuccessor(waitContext context.Context, target *route, mayListen bool) error {
+	s.moveMutex.Lock()
+	defer s.moveMutex.Unlock()
+	if target.isClosed.Load() || s.getRoute() == target {
+		return nil
+	}
+	isNew, err := s.openSuccessor(target)
+	if err != nil {
+		return err
+	}
+	if isNew {
+		// The login may have taken all of the time.
+		var cancel context.CancelFunc
+		waitContext, cancel = context.WithTimeout(s.ctx, claimTimeout)
+		defer cancel()
+	}
+	if s.updateSuccessor(waitContext, mayListen) == nil && isNew && mayListen {
+		// This only fills caches.
+		_ = s.successor.server.runQueries(s.ctx, fence.WarmSessionSQL)
+	}
+	return nil
+}
+
+// prepareChannels is step 2.
+func (s *session) prepareChannels(waitContext context.Context, target *route) error {
+	var channels []string
+	s.moveMutex.Lock()
+	isCurrent, known := s.isSuccessorCurrent(target), s.listSuccessorChannels(target)
+	s.moveMutex.Unlock()
+	if isCurrent {
+		return nil
+	}
+	err := s.claimServer(waitContext, func(attached *server) error {
+		rows, err := attached.queryRows(s.ctx, channelsSQL)
+		channels = selectNames(rows, "channel")
+		return err
+	})
+	// After an error, step 4 ends the session if it has other channels.
+	if err == nil && !slices.Equal(channels, known) {
+		return s.prepareSuccessor(waitContext, target, true)
+	}
+	return nil
+}
+
+// moveTo is step 4. A *clientError has ended the session; after another error the move can be repeated.
+func (s *session) moveTo(waitContext context.Context, target *route) error {
+	s.moveMutex.Lock()
+	defer s.moveMutex.Unlock()
+	source := s.getRoute()
+	if target.isClosed.Load() {
+		return pool.ErrClosed
+	} else if source == target {
+		return nil
+	}
+	err := s.completeSuccessor(waitContext, source, target)
+	if err == nil {
+		err = s.claimServer(waitContext, s.replaceServer)
+	}
+	if failure := findClientError(err); failure != nil {
+		s.terminate(failure)
+	}
+	return err
+}
+
+func (s *session) completeSuccessor(waitContext context.Context, source, target *route) error {
+	if _, err := s.openSuccessor(target); err != nil {
+		return err
+	}
+	if err := s.updateSuccessor(waitContext, false); err != nil {
+		return err
+	}
+	return s.successor.replayUnnamed(s.ctx, source)
+}
+
+// replaceServer exchanges the claimed connection for the successor, unless the session has used it again.
+func (s *session) replaceServer(previous *server) error {
+	next := s.successor
+	if len(next.state.channels) > 0 {
+		// The old primary sends its last notifications before it answers.
+		if _, err := previous.exchange(s.ctx, formatBatch()); err != nil {
+			return err
+		}
+	}
+	if !s.isSuccessorCurrent(next.server.route) {
+		return errStaleServer
+	}
+	if err := s.updateTypeView(next.server.route); err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.server, s.hasNewServer, s.successor = next.server, true, nil
+	previous.setOwner(nil)
+	time.AfterFunc(disconnectDelay, previous.Close)
+	if s.writeToClientLocked(next.server.setOwner(s)); s.isTerminated || next.server.isClosed.Load() {
+		next.server.Close()
+		return errServerLost
+	}
+	return nil
+}
+
+func (s *session) getRoute() *route {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.server.route
+}
+
+func (s *session) hasSuccessor(target *route) bool {
+	return s.successor != nil && s.successor.server.route == target && !s.successor.server.isClosed.Load()
+}
+
+// isSuccessorCurrent reports whether the session has begun no transaction since the last replay.
+func (s *session) isSuccessorCurrent(target *route) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.hasSuccessor(target) && s.successor.state.transactionCount == s.transactionCount
+}
+
+func (s *session) listSuccessorChannels(target *route) []string {
+	if s.hasSuccessor(target) {
+		return s.successor.state.channels
+	}
+	return nil
+}
+
+func (s *session) openSuccessor(target *route) (isNew bool, err error) {
+	if s.hasSuccessor(target) {
+		return false, nil
+	}
+	if s.successor != nil {
+		s.successor.server.Close()
+	}
+	opened, err := target.openServer(s.ctx, s.profile, &s.socket)
+	if err != nil {
+		return false, err
+	}
+	s.successor = &successor{server: opened}
+	return true, nil
+}
+
+// updateSuccessor reads and replays the session's state. If the session cannot move, the error is a *clientError.
+func (s *session) updateSuccessor(waitContext context.Context, mayListen bool) error {
+	next := s.successor
+	if next.isComplete && s.isSuccessorCurrent(next.server.route) {
+		return nil
+	}
+	var state sessionState
+	var source *route
+	if err := s.claimServer(waitContext, func(attached *server) (err error) {
+		source = attached.route
+		state, err = s.readState(attached, next.state.statements)
+		return err
+	}); err != nil {
+		return err
+	}
+	next.isComplete = false
+	if len(state.obstacles) > 0 {
+		return newUnmovableError(state.obstacles...)
+	}
+	if !mayListen && len(formatChannelCommands("LISTEN", state.channels, next.state.channels)) > 0 {
+		return newUnmovableError("a LISTEN channel that may have missed notifications")
+	}
+	err := next.replayState(s.ctx, state, source)
+	if failure := findClientError(err); failure != nil {
+		obstacle := "a setting that site " + next.server.route.site + " refuses (" + failure.message + ")"
+		s.runLocked(func() { s.observations.obstacles = []string{obstacle} })
+		return newUnmovableError(obstacle)
+	}
+	return err
+}
+
+func (s *session) discardSuccessor() {
+	s.moveMutex.Lock()
+	defer s.moveMutex.Unlock()
+	if s.successor != nil {
+		s.successor.server.Close()
+	}
+}
+
+// endIfUnmovable ends a session that is known not to move, before another client can take its advisory lock on the target.
+func (s *session) endIfUnmovable() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if known := &s.observations; s.permit == nil && len(known.obstacles) > 0 && known.inspectedCount == s.transactionCount {
+		s.terminateLocked(newUnmovableError(known.obstacles...))
+	}
+}
+
+// moveSessions moves the idle sessions that still use an earlier route. The others move at their next transaction.
+func (e *endpoint) moveSessions(ctx context.Context) {
+	current := e.route.Load()
+	if e.shard.service.isPooled() || !current.hasOpened() {
+		return
+	}
+	if slices.ContainsFunc(e.listSessions(), func(client *session) bool { return client.getRoute() != current }) {
+		_ = e.forEachSession(ctx, func(waitContext context.Context, client *session) error {
+			// The next call or the session's next transaction repeats a move that failed.
+			_ = client.moveTo(waitContext, current)
+			return nil
+		})
+	}
+}

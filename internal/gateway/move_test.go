@@ -1,0 +1,153 @@
+package gateway_test
+
+import (
+	"testing"
+
+	"github.com/jackc/pgerrcode"
+	"github.com/jackc/pgx/v5"
+	"github.com/stretchr/testify/require"
+
+	"lagproof.dev/lagproof/internal/config"
+	"lagproof.dev/lagproof/internal/gateway"
+	"lagproof.dev/lagproof/internal/pgtest"
+	"lagproof.dev/lagproof/internal/rpc"
+	"lagproof.dev/lagproof/internal/topology"
+)
+
+func requireNotification(t *testing.T, expected string, listener *pgx.Conn) {
+	t.Helper()
+	notification, err := listener.WaitForNotification(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, expected, notification.Payload)
+}
+
+func TestStateThatChangesAfterPrepareMovesToo(t *testing.T) {
+	f := startFixture(t, func(settings *config.Gateway) { settings.CustomSettings = []string{"app.configured"} })
+	f.executeAtBothSites(`CREATE TABLE item (id int); CREATE FUNCTION log_in() RETURNS void LANGUAGE plpgsql
+		AS $$ BEGIN PERFORM set_config('app.tenant', 'a', false), set_config('app.' || 'configured', 'b', false); END $$`)
+	client := f.connectClient()
+	executeSQL(t, client, "SET work_mem = '5MB'; PREPARE add(int) AS SELECT $1 + 1; PREPARE removed AS SELECT 1")
+	require.NoError(t, f.prepareAttempt(targetSite))
+	require.Equal(t, 1, queryValue[int](t, client, "SELECT count(*) FROM pg_stat_activity WHERE datname = 'test1' AND application_name = ''"))
+
+	executeSQL(t, client, `RESET work_mem; SELECT log_in(); DEALLOCATE removed; DEALLOCATE add;
+		INSERT INTO item VALUES (1); PREPARE add(int) AS SELECT $1 + 2 -- comment`)
+	_, err := client.PgConn().Prepare(t.Context(), "", "SELECT $1::int * 2", nil)
+	require.NoError(t, err)
+	late := f.connectClient()
+	executeSQL(t, late, "SET work_mem = '6MB'")
+	require.NoError(t, f.holdAttempt(testTimeout))
+	f.decideAttempt(topology.CutoverCommitted)
+
+	result := client.PgConn().ExecPrepared(t.Context(), "", [][]byte{[]byte("21")}, nil, nil).Read()
+	require.NoError(t, result.Err)
+	require.Equal(t, "42", string(result.Rows[0][0]))
+	require.Equal(t, "test1 4MB a b", queryValue[string](t, client,
+		"SELECT concat_ws(' ', current_database(), current_setting('work_mem'), current_setting('app.tenant'), current_setting('app.configured'))"))
+	require.Equal(t, 12, queryValue[int](t, client, "EXECUTE add(10)"))
+	requireSQLState(t, pgerrcode.InvalidSQLStatementName, trySQL(client, "EXECUTE removed"))
+	require.Zero(t, queryValue[int](t, client, "SELECT count(*) FROM item"), "only PREPARE is replayed")
+	require.Equal(t, "6MB", getSetting(t, late, "work_mem"))
+}
+
+func TestListenerLosesNoNotificationAtCutover(t *testing.T) {
+	f := startFixture(t)
+	f.executeAtBothSites(`CREATE FUNCTION subscribe() RETURNS void LANGUAGE plpgsql AS $$ BEGIN LISTEN "Év"; END $$`)
+	early, late := f.connectClient(), f.connectClient()
+	executeSQL(t, early, `LISTEN "Év"`)
+	require.NoError(t, f.prepareAttempt(targetSite))
+	executeSQL(t, late, "SELECT subscribe()")
+	require.NoError(t, f.holdAttempt(testTimeout))
+	pgtest.Exec(t, f.getCopyDSN(sourceSite), `NOTIFY "Év", 'last'`)
+	// Another gateway may learn of the decision first.
+	pgtest.Exec(t, f.getCopyDSN(targetSite), `NOTIFY "Év", 'first'`)
+	f.decideAttempt(topology.CutoverCommitted)
+	executeSQL(t, f.connectClient(), `NOTIFY "Év", 'second'`)
+	for _, listener := range []*pgx.Conn{early, late} {
+		for _, payload := range []string{"last", "first", "second"} {
+			requireNotification(t, payload, listener)
+		}
+	}
+}
+
+func TestGatewayThatMissedTheCutoverEndsOnlyItsListeners(t *testing.T) {
+	f := startFixture(t)
+	listener, client := f.connectClient(), f.connectClient()
+	executeSQL(t, listener, "LISTEN events")
+	executeSQL(t, client, "SET work_mem = '5MB'")
+	f.UpdateTopology(func(state *topology.State) { state.PrimarySite, state.Epoch = targetSite, 2 })
+	_, err := listener.WaitForNotification(t.Context())
+	require.ErrorContains(t, err, "may have missed notifications")
+	require.Equal(t, "2 5MB", queryValue[string](t, client, "SELECT current_setting('lagproof.epoch') || ' ' || current_setting('work_mem')"))
+}
+
+func TestStatementThatDDLInvalidatedFailsWithoutEndingItsSession(t *testing.T) {
+	f := startFixture(t)
+	f.executeAtBothSites("CREATE TABLE staging (id int); CREATE TABLE item AS SELECT 1 AS amount")
+	client := f.connectClient()
+	executeSQL(t, client, "PREPARE read_staging AS TABLE staging")
+	require.Equal(t, 1.0, queryValue[float64](t, client, "TABLE item"))
+	f.executeAtBothSites("DROP TABLE staging; ALTER TABLE item ALTER amount TYPE real")
+	f.cutOver(targetSite)
+	requireSQLState(t, pgerrcode.UndefinedTable, trySQL(client, "EXECUTE read_staging"))
+	executeSQL(t, client, "DEALLOCATE read_staging")
+	requireSQLState(t, pgerrcode.InvalidSQLStatementName, client.QueryRow(t.Context(), "TABLE item").Scan(new(float64)))
+	require.Equal(t, 1.0, queryValue[float64](t, client, "TABLE item"))
+}
+
+func TestUnmovableSessionsAreNamedAndEndWithAnError(t *testing.T) {
+	f := startFixture(t)
+	f.executeAtBothSites(`CREATE FUNCTION stage() RETURNS void LANGUAGE plpgsql AS $$ BEGIN CREATE TEMP TABLE scratch (id int); END $$;
+		CREATE TABLE account (tenant text); CREATE POLICY own ON account USING (tenant = current_setting('app.tenant'))`)
+	clients := map[string]*pgx.Conn{}
+	for obstacle, sql := range map[string]string{
+		"a session advisory lock": "SELECT pg_advisory_lock(1)", "a cursor WITH HOLD": "DECLARE rows CURSOR WITH HOLD FOR SELECT 1",
+		"state of setseed": "SELECT setseed(0)", "temporary objects": "SELECT stage()",
+	} {
+		clients[obstacle] = f.connectClient()
+		executeSQL(t, clients[obstacle], sql)
+	}
+	movable := f.connectClient()
+	executeSQL(t, movable, "SELECT stage(), pg_advisory_lock(2); SET app.region = 'a'")
+	f.waitForStatus(func(status gateway.ShardStatus) bool { return status.PinnedCount == 4 })
+	executeSQL(t, movable, "DISCARD TEMP; SELECT pg_advisory_unlock(2)")
+
+	status, err := gateway.InspectEndpoint.Call(t.Context(), f.env.Client, f.env.Node, rpc.Empty{})
+	require.NoError(t, err)
+	require.Equal(t, []string{"app.region", "app.tenant"}, status.Shards[0].CustomSettings)
+	require.Len(t, status.Shards[0].UnmovableSessions, len(clients))
+	for _, listed := range status.Shards[0].UnmovableSessions {
+		require.Equal(t, clients[listed.Obstacles[0]].PgConn().PID(), listed.ProcessID)
+	}
+
+	require.NoError(t, f.beginAttempt(targetSite, testTimeout))
+	f.decideAttempt(topology.CutoverAborted)
+	executeSQL(t, clients["temporary objects"], "TABLE scratch")
+	f.cutOver(targetSite)
+	for obstacle, client := range clients {
+		_, err := client.WaitForNotification(t.Context())
+		requireSQLState(t, pgerrcode.AdminShutdown, err)
+		require.ErrorContains(t, err, obstacle)
+	}
+	require.Equal(t, "a", getSetting(t, movable, "app.region"))
+}
+
+func TestSessionWhoseSettingTheTargetRefusesEnds(t *testing.T) {
+	f := startFixture(t)
+	client := f.connectClient()
+	executeSQL(t, client, "CREATE TEXT SEARCH CONFIGURATION only_here (COPY = simple)")
+	executeSQL(t, client, "SET default_text_search_config = only_here")
+	f.cutOver(targetSite)
+	require.ErrorContains(t, trySQL(client, "SELECT 1"), "a setting that site target refuses")
+}
+
+func TestPrepareFailsIfLagproofsRoleCannotLogInToTheTargetNow(t *testing.T) {
+	t.Parallel()
+	source, target := pgtest.Start(t), pgtest.Start(t)
+	f := startGateway(t, source, source.DSN(), target.DSN())
+	require.NoError(t, f.prepareAttempt(targetSite))
+	pgtest.Exec(t, target.DSN(), "ALTER ROLE postgres PASSWORD 'rotated'")
+	err := f.prepareAttempt(targetSite)
+	require.Equal(t, rpc.CodeRefused, rpc.GetCode(err))
+	require.ErrorContains(t, err, "password authentication failed")
+}

@@ -1,0 +1,141 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgerrcode"
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"lagproof.dev/lagproof/internal/gateway/sqlscan"
+	"lagproof.dev/lagproof/internal/gateway/wire"
+	"lagproof.dev/lagproof/internal/postgres"
+)
+
+// successor is the connection to a cutover's target that will replace a session's own.
+type successor struct {
+	server *server
+	// state is what server has.
+	state sessionState
+	// isComplete is set if state is a whole read of the session, and the target has accepted all of it.
+	isComplete bool
+}
+
+// replayState changes the successor's state to that of a session of source. An error of the server is a *clientError.
+func (n *successor) replayState(ctx context.Context, state sessionState, source *route) error {
+	n.isComplete = false
+	// The channels and statements are in the client_encoding that the settings select.
+	var queries []string
+	if state.settingsSQL != n.state.settingsSQL {
+		queries = append(queries, resetSettingsSQL+state.settingsSQL)
+	}
+	queries = append(queries, formatChannelCommands("LISTEN", state.channels, n.state.channels)...)
+	queries = append(queries, formatChannelCommands("UNLISTEN", n.state.channels, state.channels)...)
+	if err := n.server.runQueries(ctx, queries...); err != nil {
+		n.server.Close()
+		return err
+	}
+	n.state.settingsSQL, n.state.channels, n.state.transactionCount = state.settingsSQL, state.channels, state.transactionCount
+	n.state.unnamed = state.unnamed
+	return n.replayStatements(ctx, state.statements, source)
+}
+
+func formatChannelCommands(command string, channels, excluded []string) (queries []string) {
+	for _, channel := range channels {
+		if _, isExcluded := slices.BinarySearch(excluded, channel); !isExcluded {
+			queries = append(queries, command+" "+postgres.QuoteIdentifier(channel))
+		}
+	}
+	return queries
+}
+
+func (n *successor) replayStatements(ctx context.Context, statements map[string]preparedStatement, source *route) error {
+	var closes []pgproto3.Message
+	for name, previous := range n.state.statements {
+		if !previous.isSame(statements[name]) {
+			closes = append(closes, newClose(name))
+		}
+	}
+	var names []string
+	batches := [][]byte{formatBatch(closes...)}
+	for name, prepared := range statements {
+		if prepared.isSame(n.state.statements[name]) {
+			continue
+		}
+		batch, err := prepared.formatCreation(ctx, name, source, n.server.route)
+		if err != nil {
+			return err
+		}
+		names, batches = append(names, name), append(batches, batch)
+	}
+	if len(closes)+len(names) == 0 {
+		n.isComplete = true
+		return nil
+	}
+	replies, err := n.server.exchange(ctx, batches...)
+	if err != nil {
+		return err
+	}
+	n.state.statements, batches = statements, nil
+	for index, name := range names {
+		if failure := replies[1+index].err; failure != nil {
+			// The target may not have applied the statement's DDL yet, so the next replay tries again.
+			batches = append(batches, statements[name].formatPlaceholder(name, failure))
+			statements[name] = preparedStatement{}
+		}
+	}
+	_, err = n.server.exchange(ctx, batches...)
+	n.isComplete = len(batches) == 0
+	return err
+}
+
+// formatCreation returns the batch that creates the statement on a connection of target.
+func (p preparedStatement) formatCreation(ctx context.Context, name string, source, target *route) ([]byte, error) {
+	switch {
+	case p.failure != nil:
+		return p.formatPlaceholder(name, p.failure), nil
+	case p.isFromSQL:
+		// sql is the whole query string, which may hold further statements.
+		if sql := sqlscan.FindPrepare([]byte(p.sql), name); sql != nil {
+			return formatQuery(string(sql)), nil
+		}
+		return p.formatPlaceholder(name, newStatementError(pgerrcode.InvalidSQLStatementName, "its text is unknown")), nil
+	}
+	typeIDs, err := translateTypeIDs(ctx, p.typeIDs, source, target)
+	return formatBatch(&pgproto3.Parse{Name: name, Query: p.sql, ParameterOIDs: typeIDs}), err
+}
+
+// formatPlaceholder returns the batch that creates a statement whose execution fails. As on a direct connection, the
+// session continues and the name stays in use. Drivers prepare a statement again after SQLSTATE 26000.
+func (p preparedStatement) formatPlaceholder(name string, cause *clientError) []byte {
+	const textID = 25
+	code := pgerrcode.InvalidSQLStatementName
+	if p.isFromSQL {
+		code = cause.code
+	}
+	typeIDs := slices.Clone(p.typeIDs)
+	for index, id := range typeIDs {
+		if id >= firstUserObjectID {
+			typeIDs[index] = textID
+		}
+	}
+	message := fmt.Sprintf("prepared statement %q was invalid when the primary changed: %s", name, cause.message)
+	body := fmt.Sprintf("BEGIN RAISE SQLSTATE '%s' USING MESSAGE = %s; END", code, postgres.QuoteLiteral(strings.ToValidUTF8(message, "?")))
+	return formatBatch(&pgproto3.Parse{Name: name, Query: "DO " + postgres.QuoteLiteral(body), ParameterOIDs: typeIDs})
+}
+
+// replayUnnamed must be the last use of the successor, because each Query message destroys the unnamed statement.
+// If the statement is no longer valid, its next use fails.
+func (n *successor) replayUnnamed(ctx context.Context, source *route) error {
+	var parse pgproto3.Parse
+	if n.state.unnamed == "" || parse.Decode(wire.AppendParse(nil, "", n.state.unnamed)[wire.HeaderSize:]) != nil {
+		return nil
+	}
+	var err error
+	if parse.ParameterOIDs, err = translateTypeIDs(ctx, parse.ParameterOIDs, source, n.server.route); err == nil {
+		_, err = n.server.exchange(ctx, formatBatch(&parse))
+	}
+	return err
+}

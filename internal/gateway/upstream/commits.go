@@ -1,0 +1,98 @@
+package upstream
+
+import (
+	"cmp"
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/jackc/pgerrcode"
+	"github.com/jackc/pgx/v5"
+
+	"lagproof.dev/lagproof/internal/postgres"
+)
+
+// waitEventTimeout bounds the delay that IsWaitingForStandby adds to a cancel request.
+const waitEventTimeout = time.Second
+
+// commitConfirmer proves that the synchronous standby holds the earlier commits of a server. It has a connection
+// of its own, because logins and cutovers wait for the monitor's.
+type commitConfirmer struct {
+	// confirmation yields the run whose commits were confirmed. Its mutex guards connection and run.
+	confirmation sharedRead[serverRun]
+	connection   *pgx.Conn
+	run          serverRun
+	// doubt is set while the server may show a commit that its standby lacks.
+	doubt atomic.Pointer[serverRun]
+}
+
+// ReportUnconfirmedCommit records that a commit on the connection's server may have stopped waiting for the standby.
+func (c *Connection) ReportUnconfirmedCommit() { c.source.commits.doubt.Store(new(c.run)) }
+
+// HasUnconfirmedCommit is true from ReportUnconfirmedCommit on any connection to the server until ConfirmCommits succeeds.
+func (c *Connection) HasUnconfirmedCommit() bool {
+	doubt := c.source.commits.doubt.Load()
+	return doubt != nil && *doubt == c.run
+}
+
+// ConfirmCommits waits until the synchronous standby holds every commit of the connection's server.
+func (c *Connection) ConfirmCommits(ctx context.Context) error {
+	confirmer, requestedAt := &c.source.commits, time.Now()
+	run, err := confirmer.confirmation.getSince(requestedAt, func(serverRun) (serverRun, error) {
+		doubt := confirmer.doubt.Load()
+		err := confirmer.commit(context.WithoutCancel(ctx), c.run)
+		if postgres.GetSQLState(err) == pgerrcode.TooManyConnections {
+			err = c.source.useMonitor(ctx, func(ctx context.Context, current *monitor) error {
+				if current.run != c.run {
+					return errOtherServer
+				}
+				_, err := current.connection.Exec(ctx, synchronousCommitSQL)
+				return err
+			})
+		}
+		if err == nil && doubt != nil && *doubt == c.run {
+			confirmer.doubt.CompareAndSwap(doubt, nil)
+		}
+		return c.run, err
+	})
+	if err == nil && run != c.run {
+		return errOtherServer
+	}
+	return err
+}
+
+func (c *commitConfirmer) commit(ctx context.Context, expected serverRun) (err error) {
+	ctx, cancel := context.WithTimeout(ctx, monitorTimeout)
+	defer cancel()
+	if c.connection != nil && c.run != expected {
+		postgres.Close(c.connection)
+	}
+	if c.connection == nil || c.connection.IsClosed() {
+		if c.connection, err = pgx.ConnectConfig(ctx, expected.host.config); err != nil {
+			return err
+		}
+		if c.run, err = expected.host.readServerRun(ctx, c.connection); err != nil || c.run != expected {
+			return cmp.Or(err, errOtherServer)
+		}
+	}
+	_, err = c.connection.Exec(ctx, synchronousCommitSQL)
+	return err
+}
+
+func (c *commitConfirmer) close() {
+	c.confirmation.mutex.Lock()
+	defer c.confirmation.mutex.Unlock()
+	if c.connection != nil {
+		postgres.Close(c.connection)
+	}
+}
+
+// IsWaitingForStandby reports whether the connection's backend is known to wait for the synchronous standby.
+func (c *Connection) IsWaitingForStandby(ctx context.Context) (isWaiting bool) {
+	ctx, cancel := context.WithTimeout(ctx, waitEventTimeout)
+	defer cancel()
+	err := c.source.RunQueries(ctx, func(ctx context.Context, connection *pgx.Conn) error {
+		return connection.QueryRow(ctx, "SELECT EXISTS (SELECT FROM pg_stat_get_activity($1) WHERE wait_event = 'SyncRep')", c.Key.ProcessID).Scan(&isWaiting)
+	})
+	return err == nil && isWaiting
+}
