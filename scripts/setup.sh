@@ -28,6 +28,7 @@ for requirement in gcc:build-essential patroni:patroni promtool:prometheus chrom
   PATH=$PATH:/usr/sbin has_command "${requirement%:*}" || packages+=("${requirement#*:}")
 done
 [[ -e /usr/share/java/postgresql.jar ]] || packages+=(libpostgresql-jdbc-java)
+[[ -e /usr/lib/python3/dist-packages/asyncpg ]] || packages+=(python3-asyncpg)
 [[ -e /usr/lib/python3/dist-packages/etcd ]] || packages+=(python3-etcd)
 install_debian_packages "${packages[@]}"
 

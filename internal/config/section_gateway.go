@@ -1,7 +1,9 @@
 package config
 
 import (
+	"fmt"
 	"net/netip"
+	"slices"
 	"time"
 )
 
@@ -26,8 +28,8 @@ type Gateway struct {
 	MaxPreparedStatements int `yaml:"max_prepared_statements,omitempty"`
 	// CustomSettings names further custom settings that follow a session to another server connection.
 	CustomSettings []string `yaml:"custom_settings,omitempty"`
-	// AllowedNetworks, unless empty, replaces pg_hba.conf as the list of client addresses.
-	AllowedNetworks []netip.Prefix `yaml:"allowed_networks,omitempty"`
+	// AllowedNetworks, unless empty, replaces pg_hba.conf as the list of client addresses, in CIDR notation.
+	AllowedNetworks []string `yaml:"allowed_networks,omitempty"`
 	// QueueTimeout is how long a transaction waits for a server connection, during a failover too.
 	QueueTimeout time.Duration `yaml:"queue_timeout" validate:"positive"`
 	// DrainTimeout is how long a gateway that shuts down waits for open transactions.
@@ -55,4 +57,20 @@ func newDefaultGateway() Gateway {
 		ReadTimeout:  5 * time.Second,
 		RequireTLS:   "remote",
 	}
+}
+
+func (g Gateway) validateNetworks(problems *problemList) {
+	for index, network := range g.AllowedNetworks {
+		if _, err := netip.ParsePrefix(network); err != nil {
+			problems.addf(fmt.Sprintf("gateway.allowed_networks[%d]", index), "expected a network such as 10.0.0.0/8, found %q", network)
+		}
+	}
+}
+
+// IsAllowed reports whether AllowedNetworks contains address.
+func (g Gateway) IsAllowed(address netip.Addr) bool {
+	return slices.ContainsFunc(g.AllowedNetworks, func(network string) bool {
+		prefix, err := netip.ParsePrefix(network)
+		return err == nil && prefix.Contains(address)
+	})
 }

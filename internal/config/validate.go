@@ -21,6 +21,7 @@ func (c *Config) validate(problems *problemList) {
 	}
 	c.validateSites(problems)
 	c.validateNodes(problems)
+	c.Gateway.validateNetworks(problems)
 	if len(problems.errors) == 0 {
 		c.validateShards(problems)
 	}

@@ -3,7 +3,6 @@ package gateway_test
 import (
 	"crypto/tls"
 	"net"
-	"net/netip"
 	"os"
 	"path/filepath"
 	"testing"
@@ -60,7 +59,7 @@ func TestClientAddressHasOnlyTheAccessThatTheServerGivesIt(t *testing.T) {
 	unreadable := startGateway(t, source, unprivilegedDSN, unprivilegedDSN)
 	require.ErrorContains(t, connectFrom(t, "127.0.0.3", unreadable.getRoleDSN("alice", "a", "")), "set gateway.allowed_networks")
 	listed := startGateway(t, source, unprivilegedDSN, unprivilegedDSN, func(settings *config.Gateway) {
-		settings.AllowedNetworks = []netip.Prefix{netip.MustParsePrefix("127.0.0.3/32")}
+		settings.AllowedNetworks = []string{"127.0.0.3/32"}
 	})
 	require.NoError(t, connectFrom(t, "127.0.0.3", listed.getRoleDSN("alice", "a", "")))
 	require.ErrorContains(t, connectFrom(t, "127.0.0.2", listed.getRoleDSN("alice", "a", "")), "not in gateway.allowed_networks")

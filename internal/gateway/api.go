@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -81,8 +82,24 @@ type UnmovableSession struct {
 	Obstacles       []string `json:"obstacles"`
 }
 
-// Describe returns one line that identifies the session and its state.
-func (s UnmovableSession) Describe() string {
-	return fmt.Sprintf("a cutover will end the session of role %q, application %q, from %s (server process %d): it has %s",
-		s.Role, s.ApplicationName, s.ClientAddress, s.ProcessID, strings.Join(s.Obstacles, ", "))
+// DescribeSessions returns a line for each listed session that a cutover would end, and one for the custom settings.
+func DescribeSessions(statuses []Status) (lines []string) {
+	var settingNames []string
+	for _, status := range statuses {
+		for _, served := range status.Shards {
+			settingNames = append(settingNames, served.CustomSettings...)
+			for _, listed := range served.UnmovableSessions {
+				lines = append(lines, fmt.Sprintf("a cutover will end the session of role %q, application %q, from %s (%s, server process %d): it has %s",
+					listed.Role, listed.ApplicationName, listed.ClientAddress, served.Name, listed.ProcessID, strings.Join(listed.Obstacles, ", ")))
+			}
+			if unlistedCount := served.PinnedCount - len(served.UnmovableSessions); unlistedCount > 0 {
+				lines = append(lines, fmt.Sprintf("a cutover will end %d further sessions of %s", unlistedCount, served.Name))
+			}
+		}
+	}
+	if slices.Sort(settingNames); len(settingNames) > 0 {
+		lines = append(lines, "a cutover will move these custom settings; add any other to gateway.custom_settings: "+
+			strings.Join(slices.Compact(settingNames), ", "))
+	}
+	return lines
 }

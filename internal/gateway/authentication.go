@@ -7,7 +7,6 @@ import (
 	"errors"
 	"net"
 	"net/netip"
-	"slices"
 	"unique"
 
 	"github.com/jackc/pgerrcode"
@@ -65,8 +64,8 @@ func (s *session) checkAccess(ctx context.Context, current *route, roleName stri
 		// The client is on the gateway's host, so the login applies the rules for its address.
 		return nil
 	}
-	if networks := s.service.settings.AllowedNetworks; len(networks) > 0 {
-		if slices.ContainsFunc(networks, func(network netip.Prefix) bool { return network.Contains(client.Address) }) {
+	if len(s.service.settings.AllowedNetworks) > 0 {
+		if s.service.settings.IsAllowed(client.Address) {
 			return nil
 		}
 		return newFatalError(pgerrcode.InvalidAuthorizationSpecification, "host %q is not in gateway.allowed_networks", client.Address)

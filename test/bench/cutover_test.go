@@ -31,7 +31,7 @@ func BenchmarkCutover(b *testing.B) {
 		{"local", harness.Options{}, 2000, 32, 1, ""},
 		{"tables", harness.Options{InitSQL: workload.FreightSchema + manyTablesSQL}, 2000, 32, 1, ""},
 		// The shards and load of one database host of the scale test.
-		{"remote", harness.Options{ShardCount: 3, Settings: []string{"gateway.pool_size=64"}}, 630, 140, 4, "15ms"},
+		{"remote", harness.Options{ShardCount: 3, Settings: []string{"gateway.pool_mode=transaction", "gateway.pool_size=64"}}, 630, 140, 4, "15ms"},
 	} {
 		b.Run(variant.name, func(b *testing.B) {
 			cluster := harness.StartVerified(b, variant.options)

@@ -23,7 +23,7 @@ func TestSchedulesKeepEveryPromise(t *testing.T) {
 	for _, plan := range []schedule{generateMixedSchedule(1), generateCompoundSchedule(2), generateStorageSchedule(3)} {
 		t.Run(fmt.Sprint("seed ", plan.seed), func(t *testing.T) {
 			t.Parallel()
-			outcome, err := runSchedule(t.Context(), harness.GetBinaryPath(), plan)
+			outcome, err := runSchedule(t.Context(), harness.GetBinaryPath(), plan.withPoolMode(""))
 			if err != nil && os.Geteuid() != 0 && strings.Contains(err.Error(), "needs root or unprivileged user namespaces") {
 				t.Skip(err)
 			}

@@ -53,6 +53,7 @@ type runOptions struct {
 	scheduleCount uint64
 	parallelism   int
 	family        string
+	poolMode      string
 	loadRate      float64
 }
 
@@ -71,6 +72,7 @@ func newRunCommand() *cobra.Command {
 	flags.Uint64Var(&options.scheduleCount, "count", 1, "number of schedules")
 	flags.IntVar(&options.parallelism, "parallel", getDefaultParallelism(), "number of schedules that run at once")
 	flags.StringVar(&options.family, "family", "mixed", "kind of schedule: "+familyNames)
+	flags.StringVar(&options.poolMode, "pool-mode", "", "gateway.pool_mode (default: session for odd seeds, transaction for even ones)")
 	flags.Float64Var(&options.loadRate, "rate", 0, "transactions per second (default: that of the family)")
 	return command
 }
@@ -90,7 +92,7 @@ func runSchedules(ctx context.Context, options runOptions) error {
 	group.SetLimit(max(1, options.parallelism))
 	for seed := options.firstSeed; seed < options.firstSeed+options.scheduleCount && ctx.Err() == nil; seed++ {
 		group.Go(func() error {
-			plan := generate(seed)
+			plan := generate(seed).withPoolMode(options.poolMode)
 			plan.loadRate = cmp.Or(options.loadRate, plan.loadRate)
 			outcome, err := runSchedule(ctx, options.binaryPath, plan)
 			if err != nil {
@@ -105,6 +107,13 @@ func runSchedules(ctx context.Context, options runOptions) error {
 	}
 	err = group.Wait()
 	return errors.Join(err, resultsFile.Close(), printSummary(os.Stdout, results))
+}
+
+// withPoolMode sets gateway.pool_mode. If mode is empty, consecutive seeds alternate between the modes.
+func (s schedule) withPoolMode(mode string) schedule {
+	mode = cmp.Or(mode, []string{"transaction", "session"}[s.seed%2])
+	s.settings = append(slices.Clip(s.settings), "gateway.pool_mode="+mode)
+	return s
 }
 
 func newCheckCommand() *cobra.Command {

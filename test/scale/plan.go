@@ -119,6 +119,8 @@ func (p *plan) buildLayout() error {
 	for index, host := range p.ClientHosts {
 		p.addNode(fmt.Sprintf("gateway-%d", index), sourceSite, host, config.RoleGateway).GatewayAddress = p.newAddress(host)
 	}
+	// The test's servers have far fewer connections than it has clients.
+	p.config.Gateway.PoolMode = config.PoolModeTransaction
 	for _, assignment := range p.ConfigOverrides {
 		if err := p.config.Set(assignment); err != nil {
 			return err
