@@ -1,4 +1,4 @@
-// Package gatewaybench compares the gateway with PgBouncer in front of the same PostgreSQL server.
+// Package gatewaybench compares the gateway with PgBouncer and with direct connections.
 package gatewaybench
 
 import (
@@ -30,14 +30,15 @@ import (
 )
 
 const (
-	gatewayNode   = "onprem-gateway"
-	warmupSeconds = 2
-	role          = "terminal"
-	password      = "benchmark"
-	schemaSQL     = `CREATE TABLE account AS SELECT id, id * 3 AS balance FROM generate_series(1, 100000) id;
+	gatewayNode          = "onprem-gateway"
+	warmupSeconds        = 2
+	spareConnectionCount = 300
+	role                 = "terminal"
+	password             = "benchmark"
+	schemaSQL            = `CREATE TABLE account AS SELECT id, id * 3 AS balance FROM generate_series(1, 100000) id;
 		ALTER TABLE account ADD PRIMARY KEY (id); VACUUM ANALYZE account;
 		CREATE FUNCTION get_balance(int) RETURNS int LANGUAGE plpgsql STABLE AS 'BEGIN RETURN (SELECT balance FROM account WHERE id = $1); END';
-		CREATE ROLE :role LOGIN PASSWORD :'verifier'; GRANT SELECT ON account TO :role`
+		CREATE ROLE :role LOGIN PASSWORD :'verifier'; GRANT SELECT, UPDATE ON account TO :role`
 	lookupSQL = "SELECT balance FROM account WHERE id = :id"
 	// scriptFormat runs a query for skewed keys. A wrong answer divides by zero, which aborts the run.
 	scriptFormat = `\set id random_exponential(1, 100000, 10)
@@ -53,7 +54,7 @@ so_reuseport = 1
 unix_socket_dir =
 auth_type = scram-sha-256
 auth_file = users.txt
-pool_mode = transaction
+pool_mode = %s
 default_pool_size = %d
 max_client_conn = %d
 log_connections = 0
@@ -63,6 +64,8 @@ client_tls_cert_file = %s
 client_tls_key_file = %s
 `
 )
+
+var poolModes = []string{config.PoolModeSession, config.PoolModeTransaction}
 
 var (
 	clientCount     = flag.Int("clients", 9000, "number of pgbench connections")
@@ -80,12 +83,29 @@ type proxy struct {
 
 type workload struct{ name, protocol, sslMode, sql string }
 
-func BenchmarkSelect(b *testing.B) {
+// startCluster gives the servers a connection for each client in session mode.
+func startCluster(b *testing.B, mode string, shardCount int) *harness.Cluster {
 	// Child processes inherit the raised open file limit only after an explicit Setrlimit.
 	var limit syscall.Rlimit
 	require.NoError(b, syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit))
 	require.NoError(b, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &limit))
-	cluster := harness.Start(b, harness.Options{InitSQL: schemaSQL, Variables: []string{"role=" + role, "verifier=" + buildVerifier(b)}})
+	options := harness.Options{
+		ShardCount: shardCount, InitSQL: schemaSQL, Variables: []string{"role=" + role, "verifier=" + buildVerifier(b)},
+		Settings: []string{"gateway.pool_mode=" + mode},
+	}
+	if mode == config.PoolModeSession {
+		options.Arguments = []string{"--postgres-setting", fmt.Sprint("max_connections=", *clientCount/shardCount+spareConnectionCount)}
+	}
+	return harness.Start(b, options)
+}
+
+func BenchmarkSelect(b *testing.B) {
+	for _, mode := range poolModes {
+		b.Run(mode, func(b *testing.B) { compareProxies(b, startCluster(b, mode, 1)) })
+	}
+}
+
+func compareProxies(b *testing.B, cluster *harness.Cluster) {
 	cluster.InjectFault("kill", gatewayNode)
 	for _, load := range []workload{
 		{"simple", "simple", "disable", lookupSQL},
@@ -125,7 +145,7 @@ func startGateway(b *testing.B, cluster *harness.Cluster, coreCount int) proxy {
 	return waitForProxy(b, []int{startProcess(b, command, "gateway routes to primary")}, *dsn)
 }
 
-// startPgBouncer runs processCount processes, which divide the gateway's pool size and share one port.
+// startPgBouncer runs processCount processes, which share one port. In transaction mode they divide the gateway's pool size.
 func startPgBouncer(b *testing.B, cluster *harness.Cluster, processCount int) proxy {
 	configuration, err := config.Load(cluster.ConfigPath)
 	require.NoError(b, err)
@@ -140,6 +160,9 @@ func startPgBouncer(b *testing.B, cluster *harness.Cluster, processCount int) pr
 	b.Cleanup(port.Release)
 
 	poolSize := configuration.Gateway.PoolSize
+	if configuration.Gateway.PoolMode == config.PoolModeSession {
+		poolSize = *clientCount * processCount
+	}
 	if processCount > poolSize {
 		b.Skipf("%d processes cannot share %d server connections", processCount, poolSize)
 	}
@@ -152,7 +175,8 @@ func startPgBouncer(b *testing.B, cluster *harness.Cluster, processCount int) pr
 		command.Dir = b.TempDir()
 		for name, content := range map[string]string{
 			"users.txt": fmt.Sprintf("%q %q\n", role, buildVerifier(b)),
-			"pgbouncer.ini": fmt.Sprintf(pgBouncerFormat, server.Host, server.Port, port.Number, (poolSize+index)/processCount,
+			"pgbouncer.ini": fmt.Sprintf(pgBouncerFormat, server.Host, server.Port, port.Number,
+				configuration.Gateway.PoolMode, (poolSize+index)/processCount,
 				configuration.Gateway.MaxClients, identity.CertificateFile, identity.KeyFile),
 		} {
 			require.NoError(b, os.WriteFile(filepath.Join(command.Dir, name), []byte(content), 0o600))

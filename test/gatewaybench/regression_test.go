@@ -1,0 +1,103 @@
+package gatewaybench
+
+import (
+	"flag"
+	"net/url"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"sync"
+	"testing"
+
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"lagproof.dev/lagproof/internal/config"
+	"lagproof.dev/lagproof/test/harness"
+)
+
+var regressDirectory = flag.String("regress-directory", "", "src/test/regress of a built PostgreSQL tree of the servers' version")
+
+// TestRegressionSuiteGivesTheSameOutputThroughTheGateway runs PostgreSQL's core suite on two migrating sources.
+func TestRegressionSuiteGivesTheSameOutputThroughTheGateway(t *testing.T) {
+	if *regressDirectory == "" {
+		t.Skip("run make regress-gateway REGRESS_DIRECTORY=...")
+	}
+	// The servers read the suite's data and libraries, and write to its results.
+	directory, err := os.MkdirTemp("", "lagproof-regress-")
+	require.NoError(t, err)
+	require.NoError(t, os.Chmod(directory, 0o755))
+	var runs sync.WaitGroup
+	for _, name := range []string{"direct", "gateway"} {
+		cluster := startRegressionCluster(t)
+		dsn := cluster.GetDSN(0, "onprem")
+		if name == "gateway" {
+			dsn = cluster.GetGatewayDSN(0)
+		}
+		command := newRegressCommand(t, cluster, dsn, filepath.Join(directory, name))
+		runs.Go(func() {
+			// The fence and the log change some outputs in both runs, so the suite's own verdict does not count.
+			output, _ := command.CombinedOutput()
+			assert.NoError(t, os.WriteFile(filepath.Join(directory, name+".log"), output, 0o600))
+		})
+	}
+	runs.Wait()
+
+	paths, err := filepath.Glob(filepath.Join(directory, "direct", "results", "*.out"))
+	require.NoError(t, err)
+	require.NotEmpty(t, paths, "see the logs in %s", directory)
+	var differingNames []string
+	for _, path := range paths {
+		expected, err := os.ReadFile(path)
+		require.NoError(t, err)
+		if actual, _ := os.ReadFile(filepath.Join(directory, "gateway", "results", filepath.Base(path))); string(actual) != string(expected) {
+			differingNames = append(differingNames, filepath.Base(path))
+		}
+	}
+	require.Empty(t, differingNames, "of %d outputs in %s", len(paths), directory)
+	t.Logf("%d outputs are identical", len(paths))
+	require.NoError(t, os.RemoveAll(directory))
+}
+
+// startRegressionCluster gives the shard the name of its database at the gateway, because the suite reconnects to current_database().
+func startRegressionCluster(t *testing.T) *harness.Cluster {
+	cluster := harness.Start(t, harness.Options{InitSQL: "SELECT 1", Arguments: []string{"--postgres-setting", "autovacuum=off"}})
+	configuration, err := config.Load(cluster.ConfigPath)
+	require.NoError(t, err)
+	configuration.Shards[0].Database = getDatabaseName(t, cluster)
+	require.NoError(t, configuration.Save(cluster.ConfigPath))
+	cluster.InjectFault("kill", gatewayNode)
+	cluster.InjectFault("start", gatewayNode)
+	cluster.MustRun("start")
+	cluster.RequireMatch()
+	return cluster
+}
+
+func getDatabaseName(t *testing.T, cluster *harness.Cluster) string {
+	dsn, err := url.Parse(cluster.GetDSN(0, "onprem"))
+	require.NoError(t, err)
+	return dsn.Path[1:]
+}
+
+func newRegressCommand(t *testing.T, cluster *harness.Cluster, dsn, outputDirectory string) *exec.Cmd {
+	server, err := pgconn.ParseConfig(dsn)
+	require.NoError(t, err)
+	for _, path := range []string{outputDirectory, filepath.Join(outputDirectory, "results")} {
+		require.NoError(t, os.Mkdir(path, 0o777))
+		require.NoError(t, os.Chmod(path, 0o777))
+	}
+	binDirectory := filepath.Dir(harness.FindPostgresProgram(t, "psql"))
+	program := filepath.Join(*regressDirectory, "pg_regress")
+	if _, err := os.Stat(program); err != nil {
+		program = filepath.Join(binDirectory, "../lib/pgxs/src/test/regress/pg_regress")
+	}
+	// Concurrent scripts would see each other's objects at different times in the two runs.
+	command := exec.CommandContext(t.Context(), program, "--use-existing", "--max-connections=1", "--bindir="+binDirectory,
+		"--inputdir="+*regressDirectory, "--dlpath="+*regressDirectory, "--schedule="+filepath.Join(*regressDirectory, "parallel_schedule"),
+		"--outputdir="+outputDirectory, "--host="+server.Host, "--port="+strconv.Itoa(int(server.Port)), "--user="+server.User,
+		"--dbname="+getDatabaseName(t, cluster))
+	command.Env = append(os.Environ(), "PGPASSWORD="+server.Password, "PGSSLMODE=disable")
+	return command
+}
