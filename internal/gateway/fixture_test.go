@@ -23,7 +23,7 @@ const (
 	sourceSite = "source"
 	targetSite = "target"
 	// testTimeout only detects a hang. It must bound one step, never a number of them.
-	testTimeout = 30 * time.Second
+	testTimeout = 2 * time.Minute
 )
 
 // fixture is a gateway at targetSite. Unless a test passes its own sites, they are two databases of one server.

@@ -132,6 +132,19 @@ func TestUnmovableSessionsAreNamedAndEndWithAnError(t *testing.T) {
 	require.Equal(t, "a", getSetting(t, movable, "app.region"))
 }
 
+func TestStatementTimeoutDoesNotFailTheReadOfTheSession(t *testing.T) {
+	f := startFixture(t)
+	client, blocker := f.connectClient(), pgtest.Connect(t, f.getCopyDSN(sourceSite))
+	executeSQL(t, client, "SET statement_timeout = '2s'")
+	executeSQL(t, blocker, "BEGIN; LOCK pg_settings")
+	released := startSQL(blocker, "SELECT pg_sleep(3); COMMIT")
+	require.NoError(t, f.prepareAttempt(targetSite))
+	require.Empty(t, f.service.GetStatus().Shards[0].UnmovableSessions)
+	require.NoError(t, <-released)
+	f.cutOver(targetSite)
+	require.Equal(t, "2s", getSetting(t, client, "statement_timeout"))
+}
+
 func TestSessionWhoseSettingTheTargetRefusesEnds(t *testing.T) {
 	f := startFixture(t)
 	client := f.connectClient()

@@ -152,11 +152,15 @@ func (s *server) exchange(ctx context.Context, batches ...[]byte) ([]reply, erro
 	return nil, errStaleServer
 }
 
-// queryRows runs sql without changing the unnamed statement. An error of the server is a *clientError.
+// queryRows runs sql without changing the unnamed statement. The row of suspendTimeoutSQL precedes its rows.
+// An error of the server is a *clientError.
 func (s *server) queryRows(ctx context.Context, sql string) ([][]string, error) {
-	replies, err := s.exchange(ctx,
-		formatBatch(&pgproto3.Parse{Name: internalName, Query: sql}, &pgproto3.Bind{PreparedStatement: internalName}, &pgproto3.Execute{}),
-		formatBatch(newClose(internalName)))
+	var messages []pgproto3.Message
+	for _, text := range []string{suspendTimeoutSQL, sql} {
+		messages = append(messages, newClose(internalName),
+			&pgproto3.Parse{Name: internalName, Query: text}, &pgproto3.Bind{PreparedStatement: internalName}, &pgproto3.Execute{})
+	}
+	replies, err := s.exchange(ctx, formatBatch(messages...), formatBatch(newClose(internalName)))
 	if err != nil {
 		return nil, err
 	}

@@ -30,9 +30,13 @@ const (
 	settingsSQL = `SELECT kind, name, pg_catalog.encode(pg_catalog.convert_to(pg_catalog.current_setting(name),
 			pg_catalog.getdatabaseencoding()), 'hex'), '', '' FROM (
 		SELECT 'setting', name FROM pg_catalog.pg_settings WHERE source = 'session'
-			AND name NOT IN ('transaction_isolation', 'transaction_read_only', 'transaction_deferrable')
+			AND name NOT IN ('transaction_isolation', 'transaction_read_only', 'transaction_deferrable', 'statement_timeout')
 		UNION ALL SELECT 'hidden', name FROM pg_catalog.unnest(ARRAY[%s]) AS name
 		WHERE 'NO_SHOW_ALL' = ANY (pg_catalog.pg_settings_get_flags(name))) AS setting (kind, name)`
+	// suspendTimeoutSQL keeps the session's statement_timeout from failing the gateway's query, and returns it as settingsSQL would.
+	suspendTimeoutSQL = `SELECT 'hidden', 'statement_timeout',
+		pg_catalog.encode(pg_catalog.textsend(pg_catalog.current_setting('statement_timeout')), 'hex'),
+		pg_catalog.set_config('statement_timeout', '0', true)`
 	// resetSettingsSQL undoes any settings.sql. RESET ALL excludes the user and the role.
 	resetSettingsSQL = "SET SESSION AUTHORIZATION DEFAULT; RESET ROLE; RESET ALL;"
 )
@@ -150,7 +154,7 @@ func (s *session) parseSettings(rows [][]string, query settingNames, source *rou
 	if parsed.values[sqlscan.EpochSetting] == stamp && query.ownEpoch != stamp && query.ownEpoch != computedEpoch {
 		delete(parsed.values, sqlscan.EpochSetting)
 	}
-	parsed.hasTimeout = parsed.values["statement_timeout"] != "" || parsed.values["transaction_timeout"] != "" || parsed.values["lock_timeout"] != ""
+	parsed.hasTimeout = parsed.values["statement_timeout"] != "0" && len(rows) > 0 || parsed.values["transaction_timeout"] != ""
 	// Changing the user drops privileges that earlier assignments may need, and resets the role.
 	rank := map[string]int{authorizationSetting: 1, roleSetting: 2}
 	var assignments []string
