@@ -60,7 +60,7 @@ func (o *cutoverOptions) run(command *cobra.Command, session *session) error {
 	case o.shouldAbort:
 		return o.abortAttempt(command, operator)
 	case o.isDryRun:
-		return o.checkPreconditions(command, operator)
+		return o.checkPreconditions(command, session, operator)
 	default:
 		return o.switchPrimary(command, operator)
 	}
@@ -90,7 +90,7 @@ func (o *cutoverOptions) switchPrimary(command *cobra.Command, operator *cutover
 	})
 }
 
-func (o *cutoverOptions) checkPreconditions(command *cobra.Command, operator *cutover.Operator) error {
+func (o *cutoverOptions) checkPreconditions(command *cobra.Command, session *session, operator *cutover.Operator) error {
 	deadline := time.Now()
 	if command.Flags().Changed("timeout") {
 		deadline = deadline.Add(o.timeout)
@@ -99,7 +99,11 @@ func (o *cutoverOptions) checkPreconditions(command *cobra.Command, operator *cu
 	if refusal != nil && len(result.Blockers) == 0 {
 		return refusal
 	}
-	return cmp.Or(refusal, o.printResult(command, result, func(output io.Writer) {
+	report := dryRunReport{result, session.describeGatewaySessions(command.Context())}
+	return cmp.Or(refusal, o.printResult(command, report, func(output io.Writer) {
+		for _, line := range report.Sessions {
+			fmt.Fprintf(output, "Sessions: %s\n", line)
+		}
 		if result.State.PrimarySite == o.targetSite {
 			fmt.Fprintf(output, "Site %s is already the primary.\n", o.targetSite)
 		} else if result.IsReady {

@@ -36,6 +36,11 @@ func TestReadEndpointsGiveReadYourWritesAcrossCutoverAndRefuseWhenStale(t *testi
 			require.Equal(t, expectedID, actualID, site)
 		}
 	}
+	_, err := pgtest.Connect(t, cluster.GetGatewayDSN(0)+"&application_name=loader").Exec(ctx, "SET app.tenant = 1; CREATE TEMP TABLE staging (id int)")
+	require.NoError(t, err)
+	dryRun := cluster.Run("cutover", "--to", "cloud-a", "--dry-run")
+	require.Regexp(t, `(?s)application "loader".*it has temporary objects.*custom_settings: app.tenant`, dryRun.Stdout)
+
 	for _, site := range []string{"cloud-a", "onprem"} {
 		for _, mode := range []pgx.QueryExecMode{pgx.QueryExecModeCacheStatement, pgx.QueryExecModeExec, pgx.QueryExecModeSimpleProtocol} {
 			requireReadYourWrites(mode)
@@ -44,7 +49,7 @@ func TestReadEndpointsGiveReadYourWritesAcrossCutoverAndRefuseWhenStale(t *testi
 	}
 
 	cluster.InjectFault("partition", "cloud-c")
-	_, err := readers["cloud-c"].Exec(ctx, "SET lagproof.max_staleness = '2s'")
+	_, err = readers["cloud-c"].Exec(ctx, "SET lagproof.max_staleness = '2s'")
 	require.NoError(t, err)
 	harness.WaitUntil(t, "the isolated region refuses reads", func() bool {
 		_, err := readers["cloud-c"].Exec(ctx, "TABLE item")

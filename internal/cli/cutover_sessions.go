@@ -1,0 +1,36 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"lagproof.dev/lagproof/internal/config"
+	"lagproof.dev/lagproof/internal/cutover"
+	"lagproof.dev/lagproof/internal/gateway"
+	"lagproof.dev/lagproof/internal/rpc"
+)
+
+// sessionInspectionTimeout bounds one query in each session of a gateway.
+const sessionInspectionTimeout = 5 * time.Second
+
+// dryRunReport is the result of cutover --dry-run.
+type dryRunReport struct {
+	cutover.Readiness
+	Sessions []string `json:"sessions,omitempty"`
+}
+
+// describeGatewaySessions names the sessions that a cutover would end, and the custom settings that it would move.
+func (s *session) describeGatewaySessions(ctx context.Context) []string {
+	ctx, cancel := context.WithTimeout(ctx, sessionInspectionTimeout)
+	defer cancel()
+	var failures []string
+	var statuses []gateway.Status
+	for _, result := range gateway.InspectEndpoint.CallAll(ctx, s.client, s.config.SelectNodes(config.RoleGateway, "", ""), rpc.Empty{}) {
+		if result.Err != nil {
+			failures = append(failures, fmt.Sprintf("the sessions of gateway %s are unknown: %v", result.Node.Name, result.Err))
+		}
+		statuses = append(statuses, result.Response)
+	}
+	return append(gateway.DescribeSessions(statuses), failures...)
+}
