@@ -15,6 +15,7 @@ import (
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/hashtree"
 	"lagproof.dev/lagproof/internal/rowhash"
+	"lagproof.dev/lagproof/internal/walscan"
 )
 
 const simulatedPageCount = 6
@@ -22,6 +23,7 @@ const simulatedPageCount = 6
 type simulatedRow struct {
 	values []string
 	page   uint32
+	xmin   uint32
 }
 
 // simulatedScan has read its rows and waits until the feed reaches barrier.
@@ -32,15 +34,15 @@ type simulatedScan struct {
 	finish     func()
 }
 
-// simulation interleaves a database, a lagging feed, scrub passes, checkpoints and crashes.
+// simulation interleaves a database, a lagging feed, scrub passes, checkpoints, crashes and gaps.
 type simulation struct {
 	*fixture
 	random *rand.Rand
 	// states[P][table] has the rows at position P, which transactions[P] produced.
-	states       [][][]simulatedRow
-	transactions [][]change.Change
-	scans        []simulatedScan
-	checkedCount int
+	states                 [][][]simulatedRow
+	transactions           [][]change.Change
+	scans                  []simulatedScan
+	checkedCount, gapCount int
 }
 
 func TestIncrementalIndexEqualsRebuiltOneAtEveryCheckpoint(t *testing.T) {
@@ -56,16 +58,19 @@ func TestIncrementalIndexEqualsRebuiltOneAtEveryCheckpoint(t *testing.T) {
 				fixture: newFixture(t, keyed, newTestTable("keyless", true)),
 				random:  rand.New(rand.NewPCG(seed, 0)), states: [][][]simulatedRow{{nil, nil}}, transactions: [][]change.Change{nil},
 			}
+			s.tables[1].Fingerprint.FileNode = 1
+			s.reconcileTables()
 			for range 60 {
 				s.commitTransaction()
 			}
 			s.index.SetCursor(Cursor{Position: s.getHead()})
 			s.index.ObserveSnapshot(newSnapshot(s.getHead()))
 			require.NoError(t, s.index.Flush())
-			for range 2000 {
+			for range 3000 {
 				s.runStep()
 			}
 			require.Greater(t, s.checkedCount, 10)
+			require.Positive(t, s.gapCount)
 			for _, table := range s.tables {
 				require.Zero(t, s.getTable(table).CorrectionCount, "the scrub corrected a healthy row")
 				require.Greater(t, s.getTable(table).Pass.Number, uint32(2))
@@ -100,11 +105,39 @@ func (s *simulation) runStep() {
 	case choice < 198:
 		s.checkRandomCheckpoint()
 	default:
+		if s.random.IntN(3) == 0 {
+			s.skipGap()
+		}
 		s.closeIndex()
 		s.scans = nil
 		s.openIndex()
 		s.index.ObserveSnapshot(newSnapshot(s.getPosition()))
 	}
+}
+
+// skipGap makes the feed lose every transaction that it has not applied, and a few more.
+func (s *simulation) skipGap() {
+	for range s.random.IntN(10) {
+		s.commitTransaction()
+	}
+	position, head := s.getPosition(), s.getHead()
+	evidence := GapEvidence{OldestXID: uint32(position + 1), NextXID: uint32(head + 1), Writes: walscan.TableWrites{}}
+	for index, table := range s.tables {
+		evidence.Writes[table.Fingerprint.FileNode] = walscan.Writes{NetRowCount: int64(len(s.states[head][index]) - len(s.states[position][index]))}
+	}
+	require.NoError(s, errors.Join(s.index.SkipGap(Cursor{Position: head}, Horizon{}, evidence), s.index.Flush()))
+	s.gapCount++
+}
+
+// endPass also closes the gap of the table, in which every absent row was deleted.
+func (s *simulation) endPass(table Table) error {
+	hasEnded, err := s.index.EndPass(table.ID)
+	if err != nil || !hasEnded || !table.Gap.IsOpen() {
+		return err
+	}
+	unexplainedCount, err := s.index.CloseGap(table.ID)
+	require.Zero(s, unexplainedCount)
+	return err
 }
 
 func (s *simulation) commitTransaction() {
@@ -124,7 +157,7 @@ func (s *simulation) generateRow(table testTable, rows []simulatedRow) simulated
 		id = strconv.Itoa(37 * s.random.IntN(2*len(rows)+2))
 	}
 	body := longBody[:[]int{30, 2000}[s.random.IntN(2)]] + strconv.Itoa(s.random.IntN(3))
-	return simulatedRow{values: []string{id, strconv.Itoa(s.random.IntN(3)), body}, page: s.random.Uint32N(simulatedPageCount)}
+	return simulatedRow{values: []string{id, strconv.Itoa(s.random.IntN(3)), body}, page: s.random.Uint32N(simulatedPageCount), xmin: uint32(s.getHead() + 1)}
 }
 
 func (s *simulation) changeRow(table testTable, rows *[]simulatedRow) change.Change {
@@ -158,13 +191,23 @@ func (s *simulation) changeRow(table testTable, rows *[]simulatedRow) change.Cha
 // returns nil if the index rejects the snapshot.
 func (s *simulation) startScan(tableIndex int, pages PageRange, isSelected func(simulatedRow) bool, merge func(*Scan, *Chunk) error) *Scan {
 	position := s.getHead() - change.Position(s.random.IntN(2))
-	var rows [][]string
+	var rows, oldRows [][]string
 	for _, row := range s.states[position][tableIndex] {
-		if isSelected(row) {
+		if isSelected(row) && row.xmin < s.getTable(s.tables[tableIndex]).Gap.OldestXID {
+			oldRows = append(oldRows, row.values)
+		} else if isSelected(row) {
 			rows = append(rows, row.values)
 		}
 	}
 	scan, chunk, err := s.beginScan(s.tables[tableIndex], position, rows...)
+	for _, row := range oldRows {
+		if pages == (PageRange{}) {
+			require.NoError(s, chunk.AddRow(newValues(row...)))
+		} else {
+			require.NoError(s, chunk.AddKey(newValues(row[0])))
+		}
+	}
+	chunk.MarkAsPrecedingGap(len(rows))
 	if position < s.getPosition() {
 		require.ErrorIs(s, err, ErrSnapshotTooOld)
 		return nil
@@ -198,8 +241,7 @@ func (s *simulation) advancePass(tableIndex int) {
 		s.startScan(tableIndex, PageRange{}, func(simulatedRow) bool { return true }, func(scan *Scan, chunk *Chunk) error {
 			_, err := s.index.SetPassPages(table.ID, 1, 0)
 			err = errors.Join(err, scan.MergePages(chunk, PageRange{End: 1}, 0), scan.MergeCounts())
-			_, endError := s.index.EndPass(table.ID)
-			return errors.Join(err, endError)
+			return errors.Join(err, s.endPass(table))
 		})
 	case table.IsKeyless():
 	case table.IsBuilt && table.QueuedCount > 0 && !isScanning(PageRange{}):
@@ -216,8 +258,7 @@ func (s *simulation) advancePass(tableIndex int) {
 			s.startScan(tableIndex, pages, isOnPage, func(scan *Scan, chunk *Chunk) error { return scan.MergePages(chunk, pages, 0) })
 		}
 	case !isScanning(PageRange{}):
-		_, err = s.index.EndPass(table.ID)
-		err = errors.Join(err, s.index.ListUnvisitedKeys(table.ID, readKeys))
+		err = errors.Join(s.endPass(table), s.index.ListUnvisitedKeys(table.ID, readKeys))
 	}
 	require.NoError(s, err)
 }
