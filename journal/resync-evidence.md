@@ -1,0 +1,76 @@
+# What a resync may accept
+
+## Problem
+
+After a lost slot the primary deleted its digest index and built it again from storage, and every replica took
+whatever differed. One zeroed page on the standby, then a failover, deleted 136 rows from three intact regions, and
+`mismatches` printed "No mismatches". The rebuild also read all 25,351 blocks of a table of 19 KB rows in which nothing
+had changed.
+
+Two smaller faults had the same root, that equality was taken for correctness. A damaged primary with a lost slot had no
+permitted donor. An update of a damaged row overwrote the intact copies, and the mismatch was listed as repaired.
+
+## Evidence of a write
+
+A present row is easy: its `xmin` lies in the gap or it does not. Freezing keeps the raw `xmin`, and a subtransaction's ID
+exceeds its parent's, so one lower bound suffices. `pg_current_snapshot` lists no subtransactions, which rules out an exact
+visibility test.
+
+The first design took that bound from a snapshot that the feed had passed (the horizon). On paper it already failed the
+standby case: an idle index is flushed every 10 s, so rows inserted 10 s before the failover counted as written in the gap,
+and a changed byte in them would have been accepted. The bound is now the oldest writer of that table in the gap's WAL; the
+horizon is the fallback. A table without writes then has no recent row at all.
+
+## Evidence of a delete
+
+| Option | Result |
+|---|---|
+| `pg_walinspect` | Needs a superuser and an extension in the application's database. It shows a deleted tuple's location, and the index does not know locations. |
+| Line pointers through `pageinspect` | The same privileges. Pruning removes the evidence, and a later insert initializes a zeroed page. |
+| `n_tup_del` | Counts aborted deletes, and a failover resets it. |
+| A trigger that records deleted keys | Puts lagproof in the path of every delete, for an event that is rare. |
+| The B-tree as a witness | A zeroed page and an unvacuumed delete leave the same entries. |
+| Physical WAL over the replication protocol | Chosen. It needs only `REPLICATION`, and works on the `replication=database` connection that capture already uses. The record layouts that matter are the same in 15 and 18, except the size of one array element in a commit record. |
+
+With `wal_level = logical` a delete record holds the old key, but in stored form, and no SQL function turns that into
+text. Decoding ten common types covers most keys. For the other types and for tables without a key, the row count
+decides: the index's count, plus the committed inserts, minus the committed deletes, must equal what the pass found.
+Counting alone was considered and rejected. With one zeroed page and one real delete in the same table it cannot say which
+absent row is which, so `repair --from` would bring the deleted row back.
+
+## A primary without its index
+
+A failover that loses the host usually loses the node's disk too, so the kept index does not cover the main case. The
+replica is then the witness. It stores the commit time of its last transaction, the primary's agent finds that commit in
+its WAL, and repair checks each difference against what follows. The WAL is read when the resync begins, because the index
+build can outlast it. Seeding the primary's index from a replica's would have been one mechanism instead of two, but it sends
+about 30 bytes a row over the wide-area link, 63 GB at the design point, and needs the replica to hold still meanwhile.
+
+Without decodable keys this check has only bounds (absent rows at most the logged removals), since the replica's count at the
+start of its gap is not stored.
+
+## The WAL can be gone
+
+The local cluster's failover rebuilds the old primary with `pg_basebackup`, whose checkpoint removes the gap's segment at once
+if `wal_keep_size` is 0. Its standbys now keep 64 MB. A physical slot on each standby would not depend on that setting, but
+it would need a connection to servers that the DSN may not list, and cleanup. Without the WAL, a delete is a mismatch
+until it is accepted. That is always so when `max_slot_wal_keep_size` caused the loss.
+
+## Keeping the intact version
+
+The log carries whole new rows and the applier has no old row to compare, so a replica cannot notice that an update replaces
+its intact value. Asking the replicas by RPC to save their rows fails for one that is cut off: it applies the update as soon
+as it returns. A marker in the log is ordered before the update for every replica. The scrub's finding emits it directly,
+and the verifier emits it again before it lists the mismatch.
+
+The first ledger rule called a mismatch repaired if the copies ended with the replica's earlier digest. A repair followed by
+an update within one checkpoint defeats that, so repair now records its decision in the ledger. A test with a partitioned replica then
+showed two mismatches for one row: the lagging replica reported the same period again after it had ended. The ledger now remembers the
+last ended mismatch of each row of the primary.
+
+## Results
+
+- TOAST blocks read on the primary after a lost slot, 10,000 unchanged rows of 19 KB: 0 of 25,351.
+- The index simulation, with gaps added, passed 150 seeds of 3,000 steps; 4 seeds run in CI.
+- A replica's index survives a lost slot through the same pass. The slot itself is still lost when one replayed statement writes
+  more than `max_slot_wal_keep_size`, because that transaction pins `restart_lsn`.
