@@ -37,7 +37,7 @@ func (s *Service) registerMetrics() {
 	factory := promauto.With(s.env.Metrics)
 	s.metrics = metrics{
 		changeCount:      factory.NewCounter(prometheus.CounterOpts{Name: "lagproof_hasher_changes_total", Help: "Changes read from the copy's own WAL."}),
-		rebuildCount:     factory.NewCounter(prometheus.CounterOpts{Name: "lagproof_hasher_rebuilds_total", Help: "Deletions of the digest index after corruption or a gap in its feed."}),
+		rebuildCount:     factory.NewCounter(prometheus.CounterOpts{Name: "lagproof_hasher_rebuilds_total", Help: "Deletions of the digest index after corruption or a loss of transactions that it contains."}),
 		positionGapCount: factory.NewCounter(prometheus.CounterOpts{Name: "lagproof_hasher_position_gaps_total", Help: "Updates of lagproof.position that did not continue the previous one."}),
 		sealDuration: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: "lagproof_hasher_seal_duration_seconds", Help: "Time to check the catalog and seal one checkpoint.",

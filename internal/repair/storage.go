@@ -14,13 +14,8 @@ import (
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/host"
 	"lagproof.dev/lagproof/internal/postgres"
+	"lagproof.dev/lagproof/internal/scrub"
 )
-
-// listLeftoverIndexesSQL returns a DROP statement for each invalid index that a failed REINDEX CONCURRENTLY left on table $1.
-const listLeftoverIndexesSQL = `
-	SELECT 'DROP INDEX CONCURRENTLY ' || indexrelid::regclass
-	FROM pg_class AS heap JOIN pg_index ON indrelid IN (heap.oid, heap.reltoastrelid) JOIN pg_class AS leftover ON leftover.oid = indexrelid
-	WHERE heap.oid = $1::text::regclass AND NOT indisvalid AND leftover.relname ~ '_cc(new|old)[0-9]*$'`
 
 // listReindexStatementsSQL returns the statements that rebuild the indexes of table $1 and of its TOAST table.
 // PostgreSQL cannot rebuild the index of an exclusion constraint concurrently. A table without an index is scanned,
@@ -103,7 +98,7 @@ func (s *storageRepairs) rebuildIndexes(ctx context.Context, table change.TableN
 		if state.hasStaleIndexes = err != nil; isCausedByDamage(err) {
 			err = nil
 		}
-		return cmp.Or(err, executeListed(ctx, conn, listLeftoverIndexesSQL, table))
+		return cmp.Or(err, scrub.DropLeftoverIndexes(ctx, conn, table.SQL()))
 	})
 }
 

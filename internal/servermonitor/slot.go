@@ -39,7 +39,7 @@ func (s Slot) describeRisk() string {
 	if s.RemainingSeconds != nil {
 		remaining += fmt.Sprintf(" (about %s)", time.Duration(min(*s.RemainingSeconds, 1e9))*time.Second)
 	}
-	return fmt.Sprintf("slot %s will be lost after another %s, which costs a full scan of the data; %s, or raise max_slot_wal_keep_size",
+	return fmt.Sprintf("slot %s will be lost after another %s, which costs a scan of every table; %s, or raise max_slot_wal_keep_size",
 		s.Name, remaining, s.Cause)
 }
 

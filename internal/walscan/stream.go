@@ -83,7 +83,7 @@ func readTimelines(ctx context.Context, connection *pgconn.PgConn) ([]timeline, 
 			}
 		}
 	}
-	return append(timelines, timeline{system.Timeline, change.LSN(system.XLogPos)}), nil
+	return append(timelines, timeline{system.Timeline, system.XLogPos}), nil
 }
 
 // GetEnd returns the end of the flushed WAL at the call of Open.
@@ -173,7 +173,7 @@ func receiveWAL(ctx context.Context, connection *pgconn.PgConn, expectedLSN chan
 			return nil, nil
 		}
 		received, err := pglogrepl.ParseXLogData(message.Data[1:])
-		if err == nil && change.LSN(received.WALStart) != expectedLSN {
+		if err == nil && received.WALStart != expectedLSN {
 			err = fmt.Errorf("%w: received %s, expected %s", ErrUnavailable, received.WALStart, expectedLSN)
 		}
 		return received.WALData, err

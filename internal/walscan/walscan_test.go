@@ -23,7 +23,8 @@ const (
 			INSERT INTO item SELECT 'note', -n, repeat('é', n % 100), n * 10000000000, md5(n::text)::uuid, date '1999-12-01' + n,
 				timestamptz '2024-01-01 00:00Z' + n * interval '1.25 s', n, n, timestamp '1980-01-01' + n * interval '1 h', 'x'
 			FROM generate_series(first, last) AS n $$;
-		CALL add_items(1, 2000);`
+		CALL add_items(1, 2000);
+		CREATE ROLE reader LOGIN REPLICATION PASSWORD 'secret';`
 	keysSQL = "SELECT h, g, f, e, d, c, b, a, i, j FROM public.item WHERE h <= 300 OR h = 1000"
 )
 
@@ -46,8 +47,9 @@ func TestScanReturnsTheCommittedWritesAndTheirKeys(t *testing.T) {
 	for _, version := range []int{15, 18} {
 		t.Run(fmt.Sprint(version), func(t *testing.T) {
 			t.Parallel()
-			dsn := pgtest.Start(t, pgtest.WithVersion(version), pgtest.WithSetting("max_prepared_transactions", "2"),
-				pgtest.WithSetting("wal_compression", "on"), pgtest.WithSetting("full_page_writes", "on"), pgtest.WithSetting("wal_keep_size", "64MB")).DSN()
+			database := pgtest.Start(t, pgtest.WithVersion(version), pgtest.WithSetting("max_prepared_transactions", "2"),
+				pgtest.WithSetting("wal_compression", "on"), pgtest.WithSetting("full_page_writes", "on"), pgtest.WithSetting("wal_keep_size", "64MB"))
+			dsn := database.DSN()
 			pgtest.Exec(t, dsn, schemaSQL)
 			conn, err := postgres.Connect(t.Context(), postgres.Database{DSN: dsn}, "test")
 			require.NoError(t, err)
@@ -64,7 +66,7 @@ func TestScanReturnsTheCommittedWritesAndTheirKeys(t *testing.T) {
 				pgtest.Exec(t, dsn, statement)
 			}
 
-			server, err := walscan.Open(t.Context(), postgres.Database{DSN: dsn})
+			server, err := walscan.Open(t.Context(), postgres.Database{DSN: database.GetRoleDSN("reader", "secret")})
 			require.NoError(t, err)
 			total := walscan.TableWrites{}
 			require.NoError(t, server.ScanCommits(t.Context(), start, server.GetEnd(), func(commit walscan.Commit) {
