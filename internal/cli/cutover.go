@@ -99,9 +99,9 @@ func (o *cutoverOptions) checkPreconditions(command *cobra.Command, session *ses
 	if refusal != nil && len(result.Blockers) == 0 {
 		return refusal
 	}
-	report := dryRunReport{result, session.describeGatewaySessions(command.Context())}
-	return cmp.Or(refusal, o.printResult(command, report, func(output io.Writer) {
-		for _, line := range report.Sessions {
+	result.Sessions = session.describeGatewaySessions(command.Context())
+	return cmp.Or(refusal, o.printResult(command, result, func(output io.Writer) {
+		for _, line := range result.Sessions {
 			fmt.Fprintf(output, "Sessions: %s\n", line)
 		}
 		if result.State.PrimarySite == o.targetSite {

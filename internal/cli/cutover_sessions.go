@@ -6,19 +6,12 @@ import (
 	"time"
 
 	"lagproof.dev/lagproof/internal/config"
-	"lagproof.dev/lagproof/internal/cutover"
 	"lagproof.dev/lagproof/internal/gateway"
 	"lagproof.dev/lagproof/internal/rpc"
 )
 
 // sessionInspectionTimeout bounds one query in each session of a gateway.
 const sessionInspectionTimeout = 5 * time.Second
-
-// dryRunReport is the result of cutover --dry-run.
-type dryRunReport struct {
-	cutover.Readiness
-	Sessions []string `json:"sessions,omitempty"`
-}
 
 // describeGatewaySessions names the sessions that a cutover would end, and the custom settings that it would move.
 func (s *session) describeGatewaySessions(ctx context.Context) []string {

@@ -31,6 +31,8 @@ var promptKinds = []readiness.Kind{readiness.KindCluster, readiness.KindCopy, re
 type Readiness struct {
 	IsReady  bool     `json:"cutover_ready"`
 	Blockers []string `json:"blockers"`
+	// Sessions is what a dry run found in the gateways' sessions. It blocks nothing.
+	Sessions []string `json:"sessions,omitempty"`
 	// Conditions are the typed form of Blockers.
 	Conditions []readiness.Condition `json:"conditions"`
 	State      topology.State        `json:"-"`

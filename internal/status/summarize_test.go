@@ -145,6 +145,7 @@ func TestReplicaBehindASlowLinkIsUnreachableOnlyOnceItsStreamIsSilent(t *testing
 func TestTextShowsGatewayAndRepairProblems(t *testing.T) {
 	f := newFixture(t, 1)
 	served := gateway.ShardStatus{Name: "shard0", Site: "onprem", PinnedCount: 2, LastError: "the timeline is old"}
+	served.UnmovableSessions = []gateway.UnmovableSession{{Role: "billing", Obstacles: []string{"temporary objects"}}}
 	f.nodes["onprem-gateway"] = &Node{Name: "onprem-gateway", Report: Report{Gateway: &gateway.Status{Shards: []gateway.ShardStatus{served}}}}
 	f.nodes["onprem-0"].Agent.Repair.LastError = "repair cloud-a: lock timeout"
 	require.Equal(t, []string{"shard0 at onprem: gateway onprem-gateway: the timeline is old"}, f.summarize().Warnings)
@@ -153,7 +154,8 @@ func TestTextShowsGatewayAndRepairProblems(t *testing.T) {
 	var text strings.Builder
 	f.summarize().WriteText(&text, false)
 	require.Contains(t, text.String(), "repair cloud-a: lock timeout")
-	require.Contains(t, text.String(), "Pinned:\t2 sessions")
+	require.Contains(t, text.String(), `the session of role "billing"`)
+	require.Contains(t, text.String(), "1 further sessions of shard0")
 }
 
 func TestInconsistentCopyHasNeitherPositionNorMatch(t *testing.T) {

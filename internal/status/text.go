@@ -12,6 +12,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/dustin/go-humanize/english"
 
+	"lagproof.dev/lagproof/internal/gateway"
 	"lagproof.dev/lagproof/internal/topology"
 	"lagproof.dev/lagproof/internal/verdict"
 )
@@ -52,8 +53,14 @@ func (c *Cluster) writeHeader(output io.Writer) {
 	if c.Controls != (topology.Controls{}) {
 		fmt.Fprintf(output, "Controls:\t%s\n", DescribeControls(c.Controls))
 	}
-	if c.PinnedCount > 0 {
-		fmt.Fprintf(output, "Pinned:\t%s with state that a cutover may end, such as temporary tables or LISTEN\n", english.Plural(c.PinnedCount, "session", ""))
+	var gateways []gateway.Status
+	for _, node := range c.Nodes {
+		if node.Gateway != nil {
+			gateways = append(gateways, *node.Gateway)
+		}
+	}
+	for _, line := range gateway.DescribeSessions(gateways) {
+		fmt.Fprintf(output, "Sessions:\t%s\n", line)
 	}
 	if node, isPaced := c.findSlowestPacedNode(); isPaced {
 		fmt.Fprintf(output, "Pacing:\tthe application's load limits reads of %s at %s to %s/s; pacing.min_rate is the floor\n",
