@@ -104,6 +104,10 @@ func (s *shard) isTrueAtEverySite(condition func(*upstream.Copy) bool) bool {
 func (s *session) logInToServer(credentials upstream.Credentials, parameters string) (opened *server, err error) {
 	login, peer := profile{credentials: credentials, parameters: parameters}, &s.socket
 	if s.isPooled {
+		if err := s.endpoint.loginSlots.Acquire(s.ctx, 1); err != nil {
+			return nil, context.Cause(s.ctx)
+		}
+		defer s.endpoint.loginSlots.Release(1)
 		peer = nil
 	}
 	err = s.retryWhileUnavailable(func(current *route) (err error) {

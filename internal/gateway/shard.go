@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
 
 	"lagproof.dev/lagproof/internal/config"
 	"lagproof.dev/lagproof/internal/gateway/upstream"
@@ -24,6 +25,7 @@ const (
 	promotionCheckInterval = 250 * time.Millisecond
 	// serverIdleTimeout is the minimum time for which an unused server connection stays open.
 	serverIdleTimeout = time.Minute
+	maxPooledLogins   = 8
 )
 
 type endpointKind string
@@ -39,6 +41,8 @@ type endpoint struct {
 	shard            *shard
 	route            atomic.Pointer[route]
 	transactionCount prometheus.Counter
+	// loginSlots bounds the connections that the logins of pooled sessions add to those of the pool.
+	loginSlots *semaphore.Weighted
 	// catalogSettingNames is the latest result of ReadSettingNames, for the status.
 	catalogSettingNames atomic.Pointer[[]string]
 
@@ -83,7 +87,7 @@ func newShard(service *Service, shardConfig config.Shard) (*shard, error) {
 }
 
 func (s *shard) newEndpoint(kind endpointKind) *endpoint {
-	created := &endpoint{kind: kind, shard: s, sessions: map[*session]bool{}}
+	created := &endpoint{kind: kind, shard: s, sessions: map[*session]bool{}, loginSlots: semaphore.NewWeighted(maxPooledLogins)}
 	created.route.Store(newRoute(s, s.service.env.Node.Site, readOnlyEpoch))
 	created.transactionCount = s.service.metrics.registerEndpoint(created)
 	return created

@@ -3,6 +3,7 @@ package gatewaybench
 
 import (
 	"bufio"
+	"cmp"
 	"crypto/sha256"
 	"flag"
 	"fmt"
@@ -70,6 +71,7 @@ var poolModes = []string{config.PoolModeSession, config.PoolModeTransaction}
 var (
 	clientCount     = flag.Int("clients", 9000, "number of pgbench connections")
 	rate            = flag.Int("rate", 0, "transactions per second, or 0 for as many as possible")
+	binaryPaths     = flag.String("binaries", "", "comma-separated lagproof binaries to alternate as the gateway, instead of this tree's")
 	measuredSeconds = flag.Int("seconds", 6, "duration of each measurement")
 )
 
@@ -121,9 +123,11 @@ func compareProxies(b *testing.B, cluster *harness.Cluster) {
 					measureProxy(b, startPgBouncer(b, cluster, coreCount), load)
 				})
 			}
-			b.Run(fmt.Sprint(load.name, "/gateway-GOMAXPROCS=", coreCount), func(b *testing.B) {
-				measureProxy(b, startGateway(b, cluster, coreCount), load)
-			})
+			for binaryPath := range strings.SplitSeq(cmp.Or(*binaryPaths, harness.GetBinaryPath()), ",") {
+				b.Run(fmt.Sprint(load.name, "/gateway-GOMAXPROCS=", coreCount, "/", filepath.Base(binaryPath)), func(b *testing.B) {
+					measureProxy(b, startGateway(b, cluster, binaryPath, coreCount), load)
+				})
+			}
 		}
 	}
 }
@@ -137,8 +141,8 @@ func buildVerifier(b *testing.B) string {
 }
 
 // startGateway runs the cluster's gateway node on coreCount cores.
-func startGateway(b *testing.B, cluster *harness.Cluster, coreCount int) proxy {
-	command := exec.CommandContext(b.Context(), harness.GetBinaryPath(), "node", "--name", gatewayNode, "--config", cluster.ConfigPath)
+func startGateway(b *testing.B, cluster *harness.Cluster, binaryPath string, coreCount int) proxy {
+	command := exec.CommandContext(b.Context(), binaryPath, "node", "--name", gatewayNode, "--config", cluster.ConfigPath)
 	command.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", coreCount))
 	dsn, err := url.Parse(cluster.GetGatewayDSN(0))
 	require.NoError(b, err)

@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strconv"
 	"sync"
 	"testing"
@@ -17,6 +18,8 @@ import (
 	"lagproof.dev/lagproof/internal/config"
 	"lagproof.dev/lagproof/test/harness"
 )
+
+var relationIDsPattern = regexp.MustCompile(`(relkind \| relfrozenxid *\n[-+]+\n) *\d+ \| r +\| +\d+`)
 
 var regressDirectory = flag.String("regress-directory", "", "src/test/regress of a built PostgreSQL tree of the servers' version")
 
@@ -52,7 +55,7 @@ func TestRegressionSuiteGivesTheSameOutputThroughTheGateway(t *testing.T) {
 	for _, path := range paths {
 		expected, err := os.ReadFile(path)
 		require.NoError(t, err)
-		if actual, _ := os.ReadFile(filepath.Join(directory, "gateway", "results", filepath.Base(path))); string(actual) != string(expected) {
+		if actual, _ := os.ReadFile(filepath.Join(directory, "gateway", "results", filepath.Base(path))); maskIDs(actual) != maskIDs(expected) {
 			differingNames = append(differingNames, filepath.Base(path))
 		}
 	}
@@ -61,9 +64,14 @@ func TestRegressionSuiteGivesTheSameOutputThroughTheGateway(t *testing.T) {
 	require.NoError(t, os.RemoveAll(directory))
 }
 
+// maskIDs hides the object ID and transaction ID that the script rules prints if a fence trigger keeps a table from becoming a view.
+func maskIDs(output []byte) string { return relationIDsPattern.ReplaceAllString(string(output), "$1") }
+
 // startRegressionCluster gives the shard the name of its database at the gateway, because the suite reconnects to current_database().
 func startRegressionCluster(t *testing.T) *harness.Cluster {
-	cluster := harness.Start(t, harness.Options{InitSQL: "SELECT 1", Arguments: []string{"--postgres-setting", "autovacuum=off"}})
+	cluster := harness.Start(t, harness.Options{InitSQL: "SELECT 1", Arguments: []string{
+		"--postgres-setting", "autovacuum=off", "--postgres-setting", "hot_standby_feedback=off",
+	}})
 	configuration, err := config.Load(cluster.ConfigPath)
 	require.NoError(t, err)
 	configuration.Shards[0].Database = getDatabaseName(t, cluster)
@@ -72,6 +80,8 @@ func startRegressionCluster(t *testing.T) *harness.Cluster {
 	cluster.InjectFault("start", gatewayNode)
 	cluster.MustRun("start")
 	cluster.RequireMatch()
+	// The snapshot of a scrub would keep VACUUM from marking pages visible, which changes query plans.
+	cluster.MustRun("pause")
 	return cluster
 }
 
@@ -98,6 +108,6 @@ func newRegressCommand(t *testing.T, cluster *harness.Cluster, dsn, outputDirect
 		"--inputdir="+*regressDirectory, "--dlpath="+*regressDirectory, "--schedule="+filepath.Join(*regressDirectory, "parallel_schedule"),
 		"--outputdir="+outputDirectory, "--host="+server.Host, "--port="+strconv.Itoa(int(server.Port)), "--user="+server.User,
 		"--dbname="+getDatabaseName(t, cluster))
-	command.Env = append(os.Environ(), "PGPASSWORD="+server.Password, "PGSSLMODE=disable")
+	command.Env = append(os.Environ(), "PGPASSWORD="+server.Password, "PGSSLMODE=disable", "PGOPTIONS=-c lagproof.epoch=1")
 	return command
 }
