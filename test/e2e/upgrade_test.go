@@ -127,7 +127,9 @@ func startUpgradeFixture(t *testing.T, newBinary string, newDigestVersion int) *
 	pgtest.Exec(t, f.GetDSN(0, "onprem"), `
 		CREATE TABLE unchanged (id int PRIMARY KEY, doubled int GENERATED ALWAYS AS (2 * id) STORED);
 		INSERT INTO unchanged SELECT generate_series(1, 1000);
-		CREATE TABLE keyless AS SELECT id % 10 AS id FROM generate_series(1, 100) AS id`)
+		CREATE TABLE keyless AS SELECT id % 10 AS id FROM generate_series(1, 100) AS id;
+		CREATE ROLE clerk LOGIN PASSWORD 'secret' CONNECTION LIMIT 5 IN ROLE pg_read_all_data;
+		ALTER ROLE clerk SET work_mem = '7MB'`)
 	f.OperatorBinary = releasedBinary
 	f.MustRun("start")
 	f.RequireMatch()
@@ -139,6 +141,15 @@ func startUpgradeFixture(t *testing.T, newBinary string, newDigestVersion int) *
 	}
 	f.OperatorBinary = newBinary
 	return f
+}
+
+// requireUnchangedRoles fails if an agent took a field that an old peer does not send for a removed property.
+func (f *upgradeFixture) requireUnchangedRoles() {
+	for _, site := range harness.Sites {
+		require.Equal(f.t, "t t 5 {work_mem=7MB} t", pgtest.QueryValue[string](f.t, f.GetDSN(0, site), `
+			SELECT concat_ws(' ', rolcanlogin, (SELECT passwd IS NOT NULL FROM pg_shadow WHERE usename = rolname), rolconnlimit, rolconfig,
+				pg_has_role(oid, 'pg_read_all_data', 'USAGE')) FROM pg_roles WHERE rolname = 'clerk'`), site)
+	}
 }
 
 // readRowVersions returns, by site, a text that changes if a row that the application does not write is copied or repaired.
@@ -177,6 +188,7 @@ func (f *upgradeFixture) upgradeAgent(name string) {
 	f.changeSchema()
 	harness.WaitUntil(f.t, name+" has upgraded its schema", func() bool { return f.GetStatus().GetNode(name).Versions.Schema > 1 })
 	f.changeSchema()
+	f.requireUnchangedRoles()
 }
 
 // changeSchema runs statements that each need the event triggers.
@@ -197,6 +209,7 @@ func (f *upgradeFixture) waitForPendingReason(expectedReason string) {
 		return strings.Contains(f.MustRun("status", "--json").Stdout, expectedReason)
 	})
 	f.Run("verify", "--timeout", "2s").RequireExit(f.t, harness.ExitRefused)
+	f.requireUnchangedRoles()
 }
 
 func (f *upgradeFixture) cutOverAndVerify() {
