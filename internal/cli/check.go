@@ -127,6 +127,13 @@ func inspectCopies(ctx context.Context, session *session, state topology.State) 
 			result.addFindings(response.Node, preflight.Compare(source.Facts, response.Response.Facts)...)
 		}
 	}
+	copies := make([]preflight.Copy, len(responses))
+	for index, response := range responses {
+		copies[index] = preflight.Copy{Shard: response.Node.Shard, IsPrimary: response.Node.Site == state.PrimarySite, Facts: response.Response.Facts}
+	}
+	for index, findings := range preflight.CheckCapacity(copies, session.config) {
+		result.addFindings(responses[index].Node, findings...)
+	}
 	return result
 }
 

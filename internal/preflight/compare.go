@@ -12,7 +12,7 @@ func Compare(source, target Facts) []Finding {
 	if target.IsInstalled || source.MajorVersion == 0 || target.MajorVersion == 0 {
 		return nil
 	}
-	return slices.Concat(compareServers(source, target), compareFeatures(source, target), compareRoles(source, target))
+	return slices.Concat(compareServers(source, target), compareFeatures(source, target), compareVersions(source, target), compareRoles(source, target))
 }
 
 func compareServers(source, target Facts) []Finding {
@@ -69,7 +69,11 @@ func compareRoles(source, target Facts) []Finding {
 	}
 	if existingRoles := subtract(source.LoginRoles, missingRoles); len(existingRoles) > 0 {
 		findings = append(findings, newWarning("role "+strings.Join(existingRoles, ", "), "already exists here, so its password, its attributes and its memberships in other existing roles are not copied",
-			"Make sure that the application can log in with the same password, or drop the role here."))
+			"Drop the role here, or make it equal to the source's. Each difference blocks cutover until you accept it."))
+	}
+	if superusers := subtract(source.Superusers, target.Superusers); len(superusers) > 0 && !target.IsSuperuser {
+		findings = append(findings, newWarning("role "+strings.Join(superusers, ", "), "is a superuser on the source, and lagproof's role cannot make it one here",
+			"Make sure that the application does not need that attribute, and accept the difference before cutover."))
 	}
 	return findings
 }

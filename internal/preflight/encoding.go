@@ -1,16 +1,14 @@
 package preflight
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"fmt"
+	"maps"
 	"regexp"
 	"slices"
 	"time"
 
 	"github.com/jackc/pgerrcode"
-	"github.com/jackc/pgx/v5/pgconn"
 
 	"lagproof.dev/lagproof/internal/catalog"
 	"lagproof.dev/lagproof/internal/postgres"
@@ -40,15 +38,13 @@ func checkEncoding(ctx context.Context, querier postgres.Querier, options Option
 	if losslessEncodingPattern.MatchString(facts.Encoding) {
 		return nil, nil
 	}
-	tables, err := catalog.LoadTables(ctx, querier, options.Schema.Exclude)
-	if err == nil {
-		err = catalog.MeasureSizes(ctx, querier, tables)
-	}
+	result, err := scanTables(ctx, querier, options, tableScan{
+		block: encodingScanBlock, sqlState: pgerrcode.UntranslatableCharacter, timeout: encodingScanTimeout,
+		isSelected: func(*catalog.Table) bool { return true },
+	})
 	if err != nil {
 		return nil, err
 	}
-	slices.SortStableFunc(tables, func(a, b *catalog.Table) int { return cmp.Compare(a.SizeBytes, b.SizeBytes) })
-
 	// An error would keep lagproof run from resuming the migration.
 	newFinding := newError
 	if facts.IsInstalled {
@@ -57,24 +53,15 @@ func checkEncoding(ctx context.Context, querier postgres.Querier, options Option
 	findings := []Finding{newWarning("server_encoding",
 		fmt.Sprintf("is %s, in which some bytes have no Unicode character; a value with one stops the copy or the stream with an error", facts.Encoding),
 		"Make sure that the application's client_encoding is UTF8, so that the server refuses such bytes.")}
-	deadline := time.Now().Add(encodingScanTimeout)
-	for index, table := range tables {
-		_, err := querier.Exec(ctx, fmt.Sprintf("SAVEPOINT scan; SET LOCAL statement_timeout = %d; DO %s",
-			max(time.Until(deadline).Milliseconds(), 100), postgres.QuoteLiteral(fmt.Sprintf(encodingScanBlock, table.Name.SQL()))))
-		serverError, _ := errors.AsType[*pgconn.PgError](err)
-		if _, err := querier.Exec(ctx, "ROLLBACK TO scan; RELEASE scan"); err != nil {
-			return nil, fmt.Errorf("search %s for bytes without a Unicode character: %w", table.Name, err)
-		}
-		// Other checks report a table that lagproof's role cannot read.
-		if postgres.GetSQLState(err) == pgerrcode.UntranslatableCharacter {
-			findings = append(findings, newFinding(table.Name.String(),
-				fmt.Sprintf("has a byte without a Unicode character, first in the row with ctid %s", serverError.Detail),
-				fmt.Sprintf("Correct the values in a session with client_encoding %s, or list the table in schema.exclude before start.", facts.Encoding)))
-		} else if time.Now().After(deadline) {
-			return append(findings, newWarning(table.Name.String(),
-				fmt.Sprintf("and %d larger tables were not searched for such bytes within %s", len(tables)-index-1, encodingScanTimeout),
-				"Run pg_dump --data-only --encoding=UTF8 to search them.")), nil
-		}
+	for _, table := range slices.Sorted(maps.Keys(result.rowIDs)) {
+		findings = append(findings, newFinding(table,
+			fmt.Sprintf("has a byte without a Unicode character, first in the row with ctid %s", result.rowIDs[table]),
+			fmt.Sprintf("Correct the values in a session with client_encoding %s, or list the table in schema.exclude before start.", facts.Encoding)))
+	}
+	if skipped := result.skippedTables; len(skipped) > 0 {
+		findings = append(findings, newWarning(skipped[0].Name.String(),
+			fmt.Sprintf("and %d larger tables were not searched for such bytes within %s", len(skipped)-1, encodingScanTimeout),
+			"Run pg_dump --data-only --encoding=UTF8 to search them."))
 	}
 	return findings, nil
 }

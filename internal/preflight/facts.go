@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lagproof.dev/lagproof/internal/catalog"
+	"lagproof.dev/lagproof/internal/control"
 	"lagproof.dev/lagproof/internal/host"
 	"lagproof.dev/lagproof/internal/postgres"
 )
@@ -38,6 +39,9 @@ type Facts struct {
 	UsableRoles []string `json:"usable_roles"`
 	// LoginRoles holds the roles that can log in, except superusers and the session's own.
 	LoginRoles []string `json:"login_roles"`
+	// Superusers holds the superusers other than the session's own role.
+	Superusers  []string `json:"superusers"`
+	IsSuperuser bool     `json:"is_superuser"`
 
 	// ExtensionSchemas maps each extension that the database has to its schema.
 	ExtensionSchemas    map[string]string `json:"extension_schemas"`
@@ -49,6 +53,9 @@ type Facts struct {
 	// number of locks that the server guarantees to hold at once.
 	RelationCount int `json:"relation_count"`
 	LockCapacity  int `json:"lock_capacity"`
+
+	Capacity Capacity `json:"capacity"`
+	Features Features `json:"features"`
 
 	// Volume is measured on the primary only.
 	Volume Volume `json:"volume"`
@@ -77,7 +84,13 @@ func loadFacts(ctx context.Context, querier postgres.Querier, options Options) (
 	if err := querier.QueryRow(ctx, catalog.ExpandSQL(factsSQL)).Scan(&facts); err != nil {
 		return facts, err
 	}
-	if options.IsPrimary && facts.MajorVersion >= minMajorVersion {
+	if facts.MajorVersion < minMajorVersion {
+		return facts, nil
+	}
+	if err := querier.QueryRow(ctx, capacitySQL, postgres.ApplicationNamePrefix, control.SlotPrefix).Scan(&facts.Capacity); err != nil {
+		return facts, err
+	}
+	if facts.Features, err = loadFeatures(ctx, querier, options, facts); err == nil && options.IsPrimary {
 		facts.Volume, err = measureVolume(ctx, querier, options.Schema.Exclude)
 	}
 	return facts, err

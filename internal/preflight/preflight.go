@@ -159,7 +159,8 @@ func queryFindings(ctx context.Context, querier postgres.Querier, exclusions []s
 }
 
 func checkServer(ctx context.Context, querier postgres.Querier, options Options, facts Facts) ([]Finding, error) {
-	return queryFindings(ctx, querier, nil, serverSQL, options.IsPrimary, facts.IsInstalled, string(options.Durability))
+	return queryFindings(ctx, querier, nil, serverSQL, options.IsPrimary, facts.IsInstalled, string(options.Durability),
+		options.Schema.AllowUnlimitedSlotSize)
 }
 
 func checkTarget(ctx context.Context, querier postgres.Querier, _ Options, facts Facts) ([]Finding, error) {

@@ -169,8 +169,7 @@ func TestConnectionErrorsHaveSpecificRemedies(t *testing.T) {
 func TestUnsafeSettingsAreRefused(t *testing.T) {
 	t.Parallel()
 	settings := map[string]string{
-		"wal_level": "replica", "max_slot_wal_keep_size": "-1", "max_replication_slots": "1", "max_wal_senders": "1",
-		"synchronous_standby_names": "*", "fsync": "off",
+		"wal_level": "replica", "max_slot_wal_keep_size": "-1", "synchronous_standby_names": "*", "fsync": "off",
 	}
 	var serverOptions []pgtest.Option
 	expectedObjects := []string{filepath.Join(t.TempDir(), "pg_dump")}
@@ -180,13 +179,6 @@ func TestUnsafeSettingsAreRefused(t *testing.T) {
 	options := preflight.Options{IsPrimary: true, Durability: config.DurabilitySynchronousStandby, Schema: config.Schema{PgDump: expectedObjects[0]}}
 	findings := inspectDatabase(t, pgtest.Start(t, serverOptions...).DSN(), options).Findings
 	require.ElementsMatch(t, expectedObjects, listObjects(findings, preflight.SeverityError))
-}
-
-func TestTooFewSlotsForParallelDecodingIsAWarning(t *testing.T) {
-	t.Parallel()
-	server := pgtest.Start(t, pgtest.WithSetting("max_replication_slots", "6"))
-	findings := inspectDatabase(t, server.DSN(), preflight.Options{Durability: config.DurabilitySingleDisk}).Findings
-	require.Contains(t, listObjects(findings, preflight.SeverityWarning), "max_replication_slots and max_wal_senders")
 }
 
 func TestRemediesGiveARoleTheRequiredPrivileges(t *testing.T) {

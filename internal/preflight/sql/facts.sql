@@ -23,6 +23,8 @@ SELECT json_build_object(
         ORDER BY 1),
     'usable_roles', ARRAY(SELECT rolname FROM pg_roles WHERE pg_has_role(oid, 'USAGE')),
     'login_roles', ARRAY(SELECT rolname FROM pg_roles WHERE rolcanlogin AND NOT rolsuper AND NOT rolreplication AND rolname <> current_user ORDER BY 1),
+    'superusers', ARRAY(SELECT rolname FROM pg_roles WHERE rolsuper AND rolname <> current_user ORDER BY 1),
+    'is_superuser', current_setting('is_superuser')::boolean,
     'extension_schemas', (SELECT json_object_agg(extname, extnamespace::regnamespace) FROM pg_extension),
     'available_extensions', ARRAY(SELECT name FROM pg_available_extensions),
     'used_collations', ARRAY(

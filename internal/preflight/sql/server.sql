@@ -1,26 +1,28 @@
 -- The settings and privileges that every copy needs. $1: the copy is the primary. $2: lagproof is
--- installed. $3: the site's durability.
+-- installed. $3: the site's durability. $4: schema.allow_unlimited_slot_size.
 SELECT severity, '', object, problem, remedy
 FROM pg_roles, LATERAL (SELECT
     'role ' || quote_ident(rolname) AS role_object,
-    current_setting('max_replication_slots')::integer - (SELECT count(*) FROM pg_replication_slots) AS free_slot_count,
-    current_setting('max_wal_senders')::integer - (SELECT count(*) FROM pg_stat_replication) AS free_sender_count,
+    -- The sender of a physical standby belongs to no database.
+    EXISTS (SELECT FROM pg_stat_replication JOIN pg_stat_activity USING (pid) WHERE datid IS NULL) AS has_standby,
+    EXISTS (SELECT FROM pg_stat_activity WHERE pid <> pg_backend_pid() AND (
+        application_name LIKE '%slotsync worker' OR query ~ '^SELECT slot_name, .* WHERE failover\M')) AS has_slot_synchronization,
     ARRAY(SELECT granted.rolname FROM pg_roles AS granted WHERE pg_has_role(granted.oid, 'USAGE')) AS group_names,
     CASE WHEN $1 AND $3 <> 'single_disk' THEN 'error' ELSE 'warning' END AS durability_severity
 ) AS server, LATERAL (VALUES
     (current_setting('wal_level') <> 'logical', 'error', 'wal_level',
         format('is %s, but every copy is verified by decoding its own WAL', current_setting('wal_level')),
         'Run ALTER SYSTEM SET wal_level = logical, and restart the server.'),
-    (current_setting('max_slot_wal_keep_size') = '-1', CASE WHEN $1 AND NOT $2 THEN 'error' ELSE 'warning' END, 'max_slot_wal_keep_size',
+    (current_setting('max_slot_wal_keep_size') = '-1', CASE WHEN $1 AND NOT $2 AND NOT $4 THEN 'error' ELSE 'warning' END, 'max_slot_wal_keep_size',
         'is unlimited, so the WAL would fill the disk if every lagproof node stopped',
-        'Run ALTER SYSTEM SET max_slot_wal_keep_size = ''50GB'' with a size that the disk can hold, then SELECT pg_reload_conf().'),
-    (NOT $2 AND free_slot_count < 2, 'error', 'max_replication_slots',
-        format('leaves %s free slots, but lagproof needs 2', free_slot_count), 'Raise it and restart the server.'),
-    (NOT $2 AND free_sender_count < 2, 'error', 'max_wal_senders',
-        format('leaves %s free senders, but lagproof needs 2', free_sender_count), 'Raise it and restart the server.'),
-    (NOT $2 AND least(free_slot_count, free_sender_count) BETWEEN 2 AND 6, 'warning', 'max_replication_slots and max_wal_senders',
-        format('leave %s and %s free; with fewer than 7 of each, a replica may verify a backlog more slowly', free_slot_count, free_sender_count),
-        'Raise them and restart the server.'),
+        'Run ALTER SYSTEM SET max_slot_wal_keep_size = ''50GB'' with a size that the disk can hold, then SELECT pg_reload_conf(). '
+            || 'If the provider fixes the value, alert on the slots'' retained WAL and set schema.allow_unlimited_slot_size.'),
+    (has_standby AND current_setting('server_version_num')::integer < 170000, 'warning', 'a failover',
+        'loses lagproof''s replication slots, because PostgreSQL keeps them on a standby only from version 17 on; the copies then resynchronize',
+        'If Patroni manages the server, list the slots under slots in its configuration.'),
+    (has_standby AND current_setting('server_version_num')::integer >= 170000 AND NOT has_slot_synchronization, 'warning', 'a failover',
+        'loses lagproof''s replication slots, because no standby is seen to synchronize them; the copies then resynchronize',
+        'On the standby, set sync_replication_slots, hot_standby_feedback, primary_slot_name, and dbname in primary_conninfo.'),
     (current_setting('synchronous_standby_names') ~ '\*', 'error', 'synchronous_standby_names',
         'contains *, so a lagproof connection could become the synchronous standby and delay commits',
         'List the application_name of each physical standby.'),
@@ -35,8 +37,9 @@ FROM pg_roles, LATERAL (SELECT
         'Add a synchronous standby, or declare the site''s durability as replicated_storage or single_disk.'),
     (NOT (rolsuper OR rolreplication OR 'rds_replication' = ANY (group_names)), 'error', role_object,
         'cannot use replication slots', format('Run ALTER ROLE %I REPLICATION, or grant the provider''s replication role.', rolname)),
-    (NOT has_parameter_privilege('session_replication_role', 'SET') AND NOT group_names && '{rds_superuser,cloudsqlsuperuser,azure_pg_admin}',
-        'error', role_object, 'cannot set session_replication_role', format('Run GRANT SET ON PARAMETER session_replication_role TO %I.', rolname)),
+    -- The session has tried to set it, which also covers a provider's own rules.
+    (current_setting('session_replication_role') <> 'replica', 'error', role_object,
+        'cannot set session_replication_role', format('Run GRANT SET ON PARAMETER session_replication_role TO %I.', rolname)),
     (current_setting('synchronous_standby_names') <> '' AND NOT 'pg_read_all_stats' = ANY (group_names), 'error', role_object,
         'cannot read the synchronous standby''s position in pg_stat_replication', format('Run GRANT pg_read_all_stats TO %I.', rolname)),
     (NOT has_database_privilege(current_database(), 'CREATE'), 'error', role_object,
@@ -47,7 +50,8 @@ FROM pg_roles, LATERAL (SELECT
         'is not a superuser; unless the provider lets it create event triggers, DDL is not replicated from this site and blocks cutover',
         'Use a role that can create event triggers, or run each schema change on every copy.'),
     ($1 AND NOT has_table_privilege('pg_authid', 'SELECT'), 'warning', role_object,
-        'cannot read pg_authid, so roles are copied without passwords', 'Set the passwords on each target before cutover.'),
+        'cannot read pg_authid, so roles are copied without passwords',
+        'Set the passwords on each target. Each cutover and rollback is refused until you accept that they cannot be compared.'),
     (NOT $2 AND (to_regnamespace('lagproof') IS NOT NULL OR EXISTS (SELECT FROM pg_publication WHERE pubname ~ '{{publication_pattern}}')), 'error',
         'schema or publication lagproof', 'exists and was not created by lagproof', 'Rename it.')
 ) AS finding (applies, severity, object, problem, remedy)

@@ -15,7 +15,7 @@ FROM user_relation, LATERAL (VALUES
         SELECT min(attnum) FILTER (WHERE attinhcount = 0) < max(attnum) FILTER (WHERE attinhcount > 0)
         FROM pg_attribute WHERE attrelid = oid AND attnum > 0 AND NOT attisdropped), 'warning',
         'has its own columns before inherited ones, and pg_dump puts inherited columns first',
-        'Make sure that the application names the columns of this table in SELECT and INSERT.'),
+        'Make sure that the application names the columns of this table in SELECT and INSERT, and accept the difference before cutover.'),
     (relkind = 'S' AND EXISTS (SELECT FROM pg_sequence WHERE seqrelid = oid AND seqcache > 1 AND (seqmax < 2 ^ 31 OR EXISTS (
         SELECT FROM pg_depend JOIN pg_attrdef ON classid = pg_attrdef.tableoid AND objid = pg_attrdef.oid
         JOIN pg_attribute ON attrelid = adrelid AND attnum = adnum
@@ -36,6 +36,14 @@ UNION ALL
 SELECT 'error', '', format('subscription %I', subname), 'writes to this database without firing the statement triggers of the fence',
     format('Run ALTER SUBSCRIPTION %I DISABLE, and create it on the new primary after cutover.', subname)
 FROM pg_subscription WHERE subenabled AND subdbid = (SELECT oid FROM pg_database WHERE datname = current_database())
+UNION ALL
+SELECT 'warning', '', 'ALTER ROLE ALL SET ' || option_name, 'is not copied, because it affects every database of a server',
+    'Set it on each target, or accept the difference before cutover.'
+FROM pg_db_role_setting, pg_options_to_table(setconfig) WHERE setrole = 0 AND setdatabase = 0
+UNION ALL
+SELECT 'warning', '', 'the database''s CONNECTION LIMIT', 'is not copied, because lagproof''s connections count toward it',
+    'Set it on each target, or accept the difference before cutover.'
+FROM pg_database WHERE datname = current_database() AND datconnlimit >= 0
 UNION ALL
 SELECT 'warning', '', format('publication %I', pubname), 'is not copied', 'Create it and its consumers'' slots on the new primary.'
 FROM pg_publication WHERE pubname !~ '{{publication_pattern}}'
