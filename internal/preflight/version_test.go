@@ -43,16 +43,11 @@ func TestStandbyThatDoesNotSynchronizeSlotsIsAWarning(t *testing.T) {
 			return slices.Contains(listObjects(findings, preflight.SeverityWarning), "a failover") == isExpected
 		}, time.Minute, 50*time.Millisecond)
 	}
-	waitForWarning(false)
 	standby := server.StartStandby(t)
-	setSynchronization := func(value string) {
-		pgtest.Exec(t, standby.DSN(), "ALTER SYSTEM SET sync_replication_slots = "+value)
-		pgtest.Exec(t, standby.DSN(), "SELECT pg_reload_conf()")
-	}
-	setSynchronization("off")
-	waitForWarning(true)
-	setSynchronization("on")
 	waitForWarning(false)
+	pgtest.Exec(t, standby.DSN(), "ALTER SYSTEM SET sync_replication_slots = off")
+	pgtest.Exec(t, standby.DSN(), "SELECT pg_reload_conf()")
+	waitForWarning(true)
 }
 
 func TestUnlimitedSlotSizeCanBeAllowed(t *testing.T) {

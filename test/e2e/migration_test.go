@@ -17,10 +17,16 @@ var migrationOptions = harness.Options{ShardCount: 2, Settings: []string{"repair
 
 func TestMigrationUnderLoadKeepsEveryWriteThroughCutoverAndRollback(t *testing.T) {
 	t.Parallel()
-	cluster := harness.Start(t, migrationOptions)
+	migrateUnderLoad(t, harness.Start(t, migrationOptions), func() {})
+}
+
+// migrateUnderLoad cuts over and rolls back. beforeCutover runs after the first match.
+func migrateUnderLoad(t *testing.T, cluster *harness.Cluster, beforeCutover func()) {
+	t.Helper()
 	load := cluster.StartLoad(300)
 	cluster.MustRun("start")
 	cluster.RequireMatch()
+	beforeCutover()
 
 	for index, site := range []string{"cloud-a", "onprem"} {
 		oldEpoch := int64(index + 1)
