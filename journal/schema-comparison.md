@@ -59,3 +59,17 @@ A cutover did nothing with them, and three paths left a wrong one: a `REFRESH` r
 refresh then failed, one replayed on diverged rows that were repaired later, and one replayed before a resync. Comparing
 contents cannot work, because the primary's view is legitimately older. Each of these paths now marks the view, the agent
 refreshes it, and the mark blocks cutover.
+
+## Later faults
+
+- The rule that a comparison had just created was found by `ORDER BY age(xmin)`. After 2^31 transactions a frozen row looks newer,
+  so both sides printed the same unrelated rule. It is now found by its name and table. The other uses of transaction IDs only hash
+  them, or compare recent ones modulo 2^32.
+- A table's digest printed names with the server's own quoting, so `system_user` differed between 15 and 18. `quote_all_identifiers`
+  would have changed every digest, and made a rolling upgrade a mismatch. Only the quotes of the 13 later keywords are removed, outside
+  literals. A test derives that list from both servers.
+- `attmissingval` legitimately differs between copies, because a copied table stores the value in each row. It cannot be compared, so it is part
+  of the local fingerprint, whose change makes the copy read the table again.
+- The extreme intervals were already a mismatch, because digests are of text. Three targets of version 18 outvote the source, so `check` names them first.
+- Operators, casts, extension versions and the like are in a second list. An agent of the earlier release ignores it, and its differences can
+  be accepted, because a target may be unable to have the source's extension version.

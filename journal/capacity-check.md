@@ -1,0 +1,18 @@
+# Checking connections, slots and versions
+
+## Problem
+
+`check` passed a source with 75 of 100 connections in use, after which lagproof's own 22 to 27 locked the application out. It counted slots for each
+shard, although shards can share a server. A view on a removed catalog column failed only in the restore, after `start`.
+
+## Decisions
+
+- Each agent reports its server's limits and start time, and the command adds the demand per server. The system identifier would not tell a
+  physical copy from its origin.
+- lagproof's demand is computed from the configured worker counts. With three targets and 345 MiB, sampled every 0.1 s on a busy machine, the peak was 34 on the
+  source against a bound of 51, and 25 on a target against 32. The table had fewer chunks than the source has readers, so the bound was not lowered.
+- A trial restore on the target would find every incompatibility, but it needs the installation, and `check` changes nothing. A list of removed
+  features would be outdated by each release. Instead the source reports the built-in functions, catalog columns and settings that its parse trees
+  use, and the target reports those that it has. Function bodies that are strings stay unchecked.
+- The primary cannot read a standby's `sync_replication_slots`. The synchronizing worker's session is visible there, though. It has the standby's
+  `application_name` if `primary_conninfo` sets one, so its query text identifies it.
