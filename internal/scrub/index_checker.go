@@ -154,7 +154,7 @@ func (c *indexChecker) processDueIndexes(ctx context.Context) error {
 
 // isDue renews a check after a third of scrub.max_age, and a build after two thirds.
 func (c *indexChecker) isDue(record *indexRecord, server serverStorage) bool {
-	if record.attemptTime.Before(c.scheduler.getRequestTime(record.Table)) {
+	if record.awaitsAttempt(c.scheduler.getRequestTime(record.Table)) {
 		return true
 	}
 	renewalAge := c.service.env.Config.Scrub.MaxAge / passesPerMaxAge
@@ -330,7 +330,7 @@ func (c *indexChecker) listFindings(polled *request) (findings []IndexFinding, i
 		}
 		switch {
 		case polled.excludesName(record.Table):
-		case record.attemptTime.Before(polled.startTime):
+		case record.awaitsAttempt(polled.startTime):
 			isDone = false
 		case finding.IsDamaged || finding.Reason != "":
 			findings = append(findings, finding)

@@ -112,6 +112,12 @@ func (r *indexRecord) hasEvidence(server serverStorage, maxAge time.Duration) bo
 	return !r.IsDamaged && server.isCoveredBy(r.VerifiedAt) && time.Since(r.VerifiedAt) < maxAge
 }
 
+// awaitsAttempt exempts an index that was built after requestTime, or else frequent TRUNCATE could keep a request from ending.
+func (r *indexRecord) awaitsAttempt(requestTime time.Time) bool {
+	isNew := !r.VerifiedAt.Before(requestTime) && !r.VerifiedAt.After(time.Now())
+	return r.attemptTime.Before(requestTime) && !isNew
+}
+
 func (r *indexRecord) getConditionName() string {
 	return readiness.FormatName(readiness.KindIndex, r.Name)
 }

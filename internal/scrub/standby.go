@@ -79,8 +79,8 @@ type standbyScrubber struct {
 	service   *Service
 	address   string
 	// These belong to the goroutine of run.
-	saveTime      time.Time
-	roundDuration time.Duration
+	saveTime, adoptionTime time.Time
+	roundDuration          time.Duration
 
 	// mutex guards the writes of run, and the reads of other goroutines.
 	mutex sync.Mutex
@@ -134,9 +134,11 @@ func (s *standbyScrubber) run(ctx context.Context) {
 
 func (s *standbyScrubber) runRound(ctx context.Context) {
 	tables, hasCurrentCatalog := s.scheduler.index.GetTables()
-	if !hasCurrentCatalog || slices.ContainsFunc(tables, func(table digestindex.Table) bool {
+	// The first round must not compete with the build of the digest index.
+	isBuilding := func(table digestindex.Table) bool {
 		return !table.IsBuilt && table.Pass.Stage != digestindex.StageEnded
-	}) {
+	}
+	if !hasCurrentCatalog || s.attemptTime.IsZero() && slices.ContainsFunc(tables, isBuilding) {
 		return
 	}
 	s.adoptTables(tables)
@@ -147,7 +149,7 @@ func (s *standbyScrubber) runRound(ctx context.Context) {
 	err := s.compareTables(ctx, tables)
 	if errors.Is(err, postgres.ErrNotStandby) {
 		// The scrub of the copy reads this host now.
-		s.update(func() { clear(s.tables) })
+		s.update(func() { s.tables, s.adoptionTime = map[uint32]standbyTable{}, time.Time{} })
 	} else {
 		s.roundDuration = time.Since(startTime)
 	}
@@ -156,18 +158,19 @@ func (s *standbyScrubber) runRound(ctx context.Context) {
 	s.scheduler.notify()
 }
 
-// adoptTables forgets the files that the leader no longer has, and with them their damage.
+// adoptTables forgets the files that the leader no longer has, and with them their damage. A new file counts
+// as compared at the previous call, because the standby has written it since.
 func (s *standbyScrubber) adoptTables(tables []digestindex.Table) {
 	adopted := make(map[uint32]standbyTable, len(tables))
 	for _, table := range tables {
 		record := s.tables[table.Catalog.OID]
 		if record.FileNode != table.FileNode {
-			record = standbyTable{FileNode: table.FileNode}
+			record = standbyTable{FileNode: table.FileNode, ComparedAt: s.adoptionTime}
 		}
 		record.Name = table.Catalog.Name.SQL()
 		adopted[table.Catalog.OID] = record
 	}
-	s.update(func() { s.tables = adopted })
+	s.update(func() { s.tables, s.adoptionTime = adopted, time.Now() })
 }
 
 func (s *standbyScrubber) isRequested(table digestindex.Table) bool {

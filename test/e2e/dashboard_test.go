@@ -162,15 +162,32 @@ func TestDashboardShowsNoFalseState(t *testing.T) {
 	cluster.InjectFault("heal")
 	page.waitForText("#readiness.passed", "Safe to cut over")
 
+	cluster.WriteBypassingFence(0, "cloud-c", "UPDATE invoice SET amount = 3 WHERE number = 'a b'")
+	page.waitForText("#incidents", "1 open")
+	cluster.MustRun("region", "remove", "cloud-c")
+	page.waitForText("#incidents .pending", "1 closed without repair")
+
 	cluster.InjectFault("kill", "onprem-0")
 	cluster.InjectFault("kill", "onprem-0-standby")
-	page.waitForText("[data-node=cloud-c-0]", "lag unknown; may lack the last")
+	page.waitForText("[data-node=cloud-b-0]", "lag unknown; may lack the last")
 	page.waitForText("#incident-counts", "unknown")
 	page.waitForText(".checks .failed", "No writer bypasses the gateways")
 	page.saveScreenshot("no_primary")
 	statusText := cluster.MustRun("status").Stdout
 	require.Contains(t, statusText, "unknown; may lack the last")
 	require.NotContains(t, statusText, "0 changes")
+}
+
+func TestDashboardShowsTheProgressOfAllShards(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Start(t, harness.Options{
+		ShardCount: 2, InitSQL: "CREATE TABLE item (id int PRIMARY KEY, note text); INSERT INTO item SELECT n, repeat('-', 500) FROM generate_series(1, 10000) AS n",
+		Settings: []string{"copy.rate=100KB"},
+	})
+	page := openDashboard(t, cluster)
+	cluster.MustRun("start")
+	page.waitForText("#loads label:first-child", "MiB; copying rows, about")
+	page.saveScreenshot("copying")
 }
 
 func TestEveryMetricIsDocumentedAndEveryAlertUsesAnExportedOne(t *testing.T) {
