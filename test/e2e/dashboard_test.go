@@ -131,11 +131,17 @@ func TestDashboardShowsNoFalseState(t *testing.T) {
 	})
 	page := openDashboard(t, cluster)
 	page.waitForText("#readiness.passed", "Safe to cut over")
+	// The state between the stall and the late answer is too short to poll for.
+	page.evaluateCondition(`{
+		const element = document.getElementById("readiness");
+		new MutationObserver(() => { window.wasUnknown ||= element.textContent.startsWith("Status unknown"); }).observe(element, { childList: true });
+		true
+	}`)
 	for _, site := range harness.Sites[:3] {
 		cluster.InjectFault("pause", site+"-coordinator")
 	}
-	page.waitForText("#readiness", "Status unknown; waiting for the nodes")
 	page.waitForText(".blockers", "no quorum")
+	require.True(t, page.evaluateCondition("window.wasUnknown === true"), "the page kept its positive answer while the next was late")
 	for _, site := range harness.Sites[:3] {
 		cluster.InjectFault("resume", site+"-coordinator")
 	}
