@@ -62,3 +62,18 @@ A write through a parent fires only that parent's statement triggers. An exclude
 `DELETE FROM parent` changed its migrated children under any epoch. Such ancestors are now fenced with their descendant.
 Refusing the combination was rejected: every new child of an excluded table would fail. A foreign parent is refused,
 because PostgreSQL 15 gives it no `TRUNCATE` trigger.
+
+## Writes without an epoch
+
+At first only the original source accepted them. That stopped pg_cron and pg_partman after a cutover, made a restored dump of the
+new primary refuse writes, and broke the runbook's own decommissioning. An open fence now accepts them, except in a transaction
+that began earlier: it may have read a replica's stale rows.
+
+| How to know that a transaction began earlier | Assessment |
+|---|---|
+| Its snapshot does not see the fence's row | True only under REPEATABLE READ. |
+| List the virtual transaction IDs at the opening | A session can find its own only by scanning `pg_locks`. |
+| Compare `now()` with the time of the opening (chosen) | One clock, the server's. A backward jump refuses writes for its length; a jump between a transaction's start and the opening could admit that one. |
+
+The time is recorded after the opening has committed, so no transaction falls between the two. An abort keeps the old time, because no row changed.
+A second sequence read would have cost every such write, so the trigger's shortcut reads one value that packs the current second and the opening's.

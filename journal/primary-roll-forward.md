@@ -44,3 +44,16 @@ The leader first gave the other store 1 s to report its tail. On a loaded machin
 continued the log from the restored primary's anchor, and turned a case that could be rolled forward into one for the
 operator. After a restart of a primary without a synchronous standby, it now waits until the other store answers or is
 unreachable.
+
+## Statistics as evidence
+
+Without a slot, "no write since the promotion" rested on `pg_stat_user_tables`. A crash or `pg_stat_reset()` empties it, and it counts neither
+`TRUNCATE` nor DDL, so the log could be applied over later writes. Nothing in SQL reads the WAL without a slot or an extension, and
+a durable trace would cost every write. The statistics now count only if the server's last recovery ended at the promotion and they were not reset
+since; `lagproof.ddl_history` and the `xmin` of `pg_class` cover the rest. A clean restart hides an earlier crash, so it also leaves the primary fenced.
+
+## A replica that has restarted
+
+A replica stores its position but not the transaction there, so after a restart it could not tell that a restored site had reused
+the position. `lagproof.position.commit_time` would have served, but a demotion and a resync also write it, and one wrong value would fence
+a healthy primary. Each agent instead saves the last point that it received, which is always a true point of the log.

@@ -6,12 +6,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"lagproof.dev/lagproof/internal/catalog"
+	"lagproof.dev/lagproof/internal/control"
 	"lagproof.dev/lagproof/internal/pgtest"
 )
 
 func TestSchemaVersionChangesOnlyWithDefinitions(t *testing.T) {
 	t.Parallel()
 	connection := pgtest.Connect(t, pgtest.Start(t).DSN())
+	require.NoError(t, control.Install(t.Context(), connection, control.StatePrimary))
 	var version string
 	changesVersion := func(statement string) bool {
 		previousVersion := version
@@ -42,6 +44,7 @@ func TestSchemaVersionChangesOnlyWithDefinitions(t *testing.T) {
 func TestStateVersionNamesWhatChanged(t *testing.T) {
 	t.Parallel()
 	connection := pgtest.Connect(t, pgtest.Start(t).DSN())
+	require.NoError(t, control.Install(t.Context(), connection, control.StatePrimary))
 	listChanges := func(statement string, exclusions ...string) []string {
 		earlier, err := catalog.ReadStateVersion(t.Context(), connection, exclusions)
 		require.NoError(t, err)

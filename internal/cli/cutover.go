@@ -43,7 +43,7 @@ func newCutoverCommand(global *globalOptions) *cobra.Command {
 	flags.DurationVar(&options.maxPause, "max-pause", 0, "abort an attempt that pauses writes for longer (default: cutover.max_pause)")
 	flags.BoolVar(&options.isDryRun, "dry-run", false, "check the preconditions and change nothing")
 	flags.BoolVar(&options.shouldAbort, "abort", false, "abort the attempt in progress, unless it has committed")
-	flags.BoolVar(&options.allowsDirectWriters, "allow-direct-writers", false, "proceed although clients bypass the gateway; their later writes fail")
+	flags.BoolVar(&options.allowsDirectWriters, "allow-direct-writers", false, "proceed although clients bypass the gateway; the old primary refuses their later writes")
 	command.MarkFlagsOneRequired("to", "abort")
 	command.MarkFlagsMutuallyExclusive("dry-run", "abort")
 	return command

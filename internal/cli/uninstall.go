@@ -7,14 +7,18 @@ import (
 	"io"
 	"slices"
 	"strconv"
+	"sync"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"lagproof.dev/lagproof/internal/audit"
+	"lagproof.dev/lagproof/internal/catalog"
 	"lagproof.dev/lagproof/internal/config"
 	"lagproof.dev/lagproof/internal/rpc"
 	"lagproof.dev/lagproof/internal/schema"
 	"lagproof.dev/lagproof/internal/topology"
+	"lagproof.dev/lagproof/internal/verdict"
 )
 
 type uninstallOutcome string
@@ -29,8 +33,8 @@ const (
 
 var uninstallDescriptions = map[uninstallOutcome]string{
 	outcomeRemoved:    "lagproof was removed",
-	outcomeUnfenced:   "lagproof was removed; this old primary ACCEPTS WRITES again",
-	outcomeLeftFenced: "the slots were removed; this old primary stays fenced until uninstall --unfence-old-primary",
+	outcomeUnfenced:   "lagproof was removed; this copy no longer follows the primary, and ACCEPTS WRITES",
+	outcomeLeftFenced: "the slots were removed; this copy stays fenced until uninstall %s",
 	outcomeSkipped:    "this retired site is unreachable and stays fenced; uninstall --sql prints the script for it",
 	outcomeFailed:     "failed; run uninstall again",
 }
@@ -39,18 +43,35 @@ type uninstalledCopy struct {
 	Shard   string           `json:"shard"`
 	Site    string           `json:"site"`
 	Outcome uninstallOutcome `json:"outcome"`
+	// unfenceFlag is the flag that removes the fence of this copy.
+	unfenceFlag string
+}
+
+func (c uninstalledCopy) describeOutcome() string {
+	if c.Outcome == outcomeLeftFenced {
+		return fmt.Sprintf(uninstallDescriptions[c.Outcome], c.unfenceFlag)
+	}
+	return uninstallDescriptions[c.Outcome]
+}
+
+type uninstallOptions struct {
+	*globalOptions
+	unfencesOldPrimary, unfencesReplicas, allowsUnverified bool
+	timeout                                                time.Duration
 }
 
 func init() { registerCommand(newUninstallCommand) }
 
-func newUninstallCommand(options *globalOptions) *cobra.Command {
-	var unfencesOldPrimary, printsSQL bool
+func newUninstallCommand(global *globalOptions) *cobra.Command {
+	options := uninstallOptions{globalOptions: global}
+	var printsSQL bool
 	command := &cobra.Command{
 		Use:   "uninstall",
 		Short: "Stop the migration and remove lagproof's objects from the databases",
-		Long: "Stop replication and verification, and remove the slots, publication, triggers and schema of\n" +
-			"lagproof from every database. The application's data stays; the replicas stop following the primary.\n" +
-			"A site that was primary before a cutover keeps its fence unless --unfence-old-primary is given.",
+		Long: "Stop replication and verification, and remove lagproof's slots and publications from every database, and its\n" +
+			"triggers and schema from the primary. The application's data stays. The other copies stop following the\n" +
+			"primary, and keep their fences unless a flag removes them. After a cutover, or with --unfence-replicas,\n" +
+			"every copy must first match.",
 		Example: "  lagproof uninstall\n  lagproof uninstall --sql | psql \"$DSN\"",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -58,30 +79,39 @@ func newUninstallCommand(options *globalOptions) *cobra.Command {
 				_, err := io.WriteString(command.OutOrStdout(), schema.EmergencySQL)
 				return err
 			}
-			return options.runWithSession(command, func(command *cobra.Command, session *session) error {
-				return runUninstall(command, options, session, unfencesOldPrimary)
-			})
+			return options.runWithSession(command, options.runUninstall)
 		},
 	}
-	command.Flags().BoolVar(&unfencesOldPrimary, "unfence-old-primary", false, "also remove the fence of each former primary, which then accepts writes")
-	command.Flags().BoolVar(&printsSQL, "sql", false, "only print the psql script that removes lagproof from one database without any node")
+	flags := command.Flags()
+	flags.BoolVar(&options.unfencesOldPrimary, "unfence-old-primary", false, "also remove the fence of each former primary, which then accepts writes")
+	flags.BoolVar(&options.unfencesReplicas, "unfence-replicas", false, "also remove the fence of each other replica, which then accepts writes")
+	flags.BoolVar(&options.allowsUnverified, "allow-unverified", false, "proceed although a copy lags, differs or is unreachable")
+	flags.DurationVar(&options.timeout, "timeout", time.Minute, "how long to wait for every copy to match")
+	flags.BoolVar(&printsSQL, "sql", false, "only print the psql script that removes lagproof from one database without any node")
 	return command
 }
 
-func runUninstall(command *cobra.Command, options *globalOptions, session *session, unfencesOldPrimary bool) error {
-	state, err := stopMigration(command.Context(), session, unfencesOldPrimary)
+func (o *uninstallOptions) runUninstall(command *cobra.Command, session *session) error {
+	if err := o.requireMatch(command, session); err != nil {
+		return err
+	}
+	state, err := o.stopMigration(command.Context(), session)
 	if err != nil {
 		return err
 	}
-	var copies []uninstalledCopy
-	var failures []error
+	// The primary goes first, because the others take its sequences.
+	sequencesByShard := map[string][]catalog.Sequence{}
+	copies, err := o.uninstallSite(command.Context(), session, state, state.PrimarySite, sequencesByShard)
+	failures := []error{err}
 	for _, site := range session.config.GetSiteNames() {
-		siteCopies, err := uninstallSite(command.Context(), session, state, site, unfencesOldPrimary)
-		copies, failures = append(copies, siteCopies...), append(failures, err)
+		if site != state.PrimarySite {
+			siteCopies, err := o.uninstallSite(command.Context(), session, state, site, sequencesByShard)
+			copies, failures = append(copies, siteCopies...), append(failures, err)
+		}
 	}
-	err = options.printResult(command, map[string]any{"copies": copies}, func(output io.Writer) {
+	err = o.printResult(command, map[string]any{"copies": copies}, func(output io.Writer) {
 		for _, uninstalled := range copies {
-			fmt.Fprintf(output, "%s/%s\t%s\n", uninstalled.Site, uninstalled.Shard, uninstallDescriptions[uninstalled.Outcome])
+			fmt.Fprintf(output, "%s/%s\t%s\n", uninstalled.Site, uninstalled.Shard, uninstalled.describeOutcome())
 		}
 	})
 	if err = errors.Join(append(failures, err)...); err != nil {
@@ -91,8 +121,31 @@ func runUninstall(command *cobra.Command, options *globalOptions, session *sessi
 	return nil
 }
 
-func stopMigration(ctx context.Context, session *session, unfencesOldPrimary bool) (topology.State, error) {
-	entry := audit.Entry{Action: "uninstall", Details: map[string]string{"unfence_old_primary": strconv.FormatBool(unfencesOldPrimary)}}
+// requireMatch refuses to leave a copy behind for good, unless the migration is abandoned before any cutover
+// and its targets stay fenced.
+func (o *uninstallOptions) requireMatch(command *cobra.Command, session *session) error {
+	state, err := session.readState(command.Context())
+	isAbandoned := state.Epoch == 1 && !o.unfencesReplicas
+	if err != nil || o.allowsUnverified || isAbandoned || state.Phase != topology.PhaseRunning || verdict.IsUndecidable(len(state.Sites)) {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(command.Context(), o.timeout)
+	defer cancel()
+	result, err := verifyShards(ctx, command, session)
+	if err != nil || result.Verdict == verdict.Match {
+		return err
+	}
+	shard := result.Shards[slices.IndexFunc(result.Shards, func(shard shardDecision) bool { return shard.Verdict != verdict.Match })]
+	return exitErrorf(exitRefused, "the verdict of shard %s is %s (%s), and no copy can catch up after uninstall; "+
+		"resolve what lagproof status names, run region remove, or pass --allow-unverified", shard.Name, shard.Verdict, shard.Reason)
+}
+
+func (o *uninstallOptions) stopMigration(ctx context.Context, session *session) (topology.State, error) {
+	entry := audit.Entry{Action: "uninstall", Details: map[string]string{
+		"unfence_old_primary": strconv.FormatBool(o.unfencesOldPrimary),
+		"unfence_replicas":    strconv.FormatBool(o.unfencesReplicas),
+		"allow_unverified":    strconv.FormatBool(o.allowsUnverified),
+	}}
 	return session.updateState(ctx, entry, func(state *topology.State) error {
 		if state.IsPreparing(state.Cutover.Attempt) {
 			return exitErrorf(exitRefused, "cutover attempt %d is in progress; wait for it or run cutover --abort", state.Cutover.Attempt)
@@ -105,29 +158,56 @@ func stopMigration(ctx context.Context, session *session, unfencesOldPrimary boo
 	})
 }
 
-func uninstallSite(ctx context.Context, session *session, state topology.State, site string, unfencesOldPrimary bool) ([]uninstalledCopy, error) {
-	isOldPrimary := site != state.PrimarySite && (site == session.config.SourceSite ||
-		slices.ContainsFunc(state.EpochStarts, func(start topology.EpochStart) bool { return start.Site == site }))
-	expectedOutcome := outcomeRemoved
-	if isOldPrimary && unfencesOldPrimary {
-		expectedOutcome = outcomeUnfenced
-	} else if isOldPrimary {
-		expectedOutcome = outcomeLeftFenced
+// chooseOutcome returns what uninstall does at site, and the flag that governs it.
+func (o *uninstallOptions) chooseOutcome(session *session, state topology.State, site string) (outcome uninstallOutcome, flag string) {
+	// Before start has finished, no target has been touched.
+	if site == state.PrimarySite || state.Phase == topology.PhaseIdle {
+		return outcomeRemoved, ""
 	}
+	unfences, flag := o.unfencesReplicas, "--unfence-replicas"
+	if site == session.config.SourceSite || slices.ContainsFunc(state.EpochStarts, func(start topology.EpochStart) bool { return start.Site == site }) {
+		unfences, flag = o.unfencesOldPrimary, "--unfence-old-primary"
+	}
+	if unfences {
+		return outcomeUnfenced, flag
+	}
+	return outcomeLeftFenced, flag
+}
+
+// uninstallSite records the sequences of the primary in sequencesByShard, and gives them to each copy that loses its fence.
+func (o *uninstallOptions) uninstallSite(
+	ctx context.Context, session *session, state topology.State, site string, sequencesByShard map[string][]catalog.Sequence,
+) ([]uninstalledCopy, error) {
+	expectedOutcome, unfenceFlag := o.chooseOutcome(session, state, site)
+	agents := session.config.SelectNodes(config.RoleAgent, "", site)
+	responses, errs := make([]schema.UninstallResponse, len(agents)), make([]error, len(agents))
+	var group sync.WaitGroup
+	for index, agent := range agents {
+		request := schema.UninstallRequest{KeepsFence: expectedOutcome == outcomeLeftFenced}
+		if expectedOutcome == outcomeUnfenced {
+			request.PrimarySequences = sequencesByShard[agent.Shard]
+		}
+		group.Go(func() {
+			responses[index], errs[index] = schema.UninstallEndpoint.Call(ctx, session.client, agent, request)
+		})
+	}
+	group.Wait()
 
 	var copies []uninstalledCopy
 	var failures []error
-	request := schema.UninstallRequest{KeepsFence: expectedOutcome == outcomeLeftFenced}
-	for _, response := range schema.UninstallEndpoint.CallAll(ctx, session.client, session.config.SelectNodes(config.RoleAgent, "", site), request) {
-		outcome := expectedOutcome
-		code := rpc.GetCode(response.Err)
-		isUnreachable := response.Err != nil && (code == "" || code == rpc.CodeUnavailable)
+	for index, agent := range agents {
+		outcome, err := expectedOutcome, errs[index]
+		code := rpc.GetCode(err)
+		isUnreachable := err != nil && (code == "" || code == rpc.CodeUnavailable)
 		if isUnreachable && !slices.Contains(state.Sites, site) {
 			outcome = outcomeSkipped
-		} else if response.Err != nil {
-			outcome, failures = outcomeFailed, append(failures, response.Err)
+		} else if err != nil {
+			outcome, failures = outcomeFailed, append(failures, err)
 		}
-		copies = append(copies, uninstalledCopy{Shard: response.Node.Shard, Site: site, Outcome: outcome})
+		if site == state.PrimarySite {
+			sequencesByShard[agent.Shard] = responses[index].Sequences
+		}
+		copies = append(copies, uninstalledCopy{Shard: agent.Shard, Site: site, Outcome: outcome, unfenceFlag: unfenceFlag})
 	}
 	return copies, errors.Join(failures...)
 }

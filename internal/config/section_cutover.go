@@ -11,7 +11,7 @@ type Cutover struct {
 	// DirectWriteWindow is how long a write without an epoch on the source blocks cutover.
 	DirectWriteWindow time.Duration `yaml:"direct_write_window" validate:"positive"`
 	// AllowDirectWriters permits a cutover although clients write to the source without an epoch.
-	// Their later writes fail with SQLSTATE 25006. --allow-direct-writers sets it for one command.
+	// The old primary refuses their later writes. --allow-direct-writers sets it for one command.
 	AllowDirectWriters bool `yaml:"allow_direct_writers"`
 }
 

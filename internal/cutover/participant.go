@@ -38,6 +38,8 @@ type Participant struct {
 	status    host.Watched[Status]
 	// warmUpMutex keeps two calls of warmSessions from each holding a part of the pool.
 	warmUpMutex sync.Mutex
+
+	sequenceHandover sequenceHandover
 }
 
 // NewParticipant registers the participant's endpoints.
@@ -77,6 +79,7 @@ func (p *Participant) Run(ctx context.Context) error {
 			return host.Sleep(ctx, statusInterval)
 		})
 	})
+	group.Go(func() { p.repeatUnlessStopped(ctx, "stop the sequences", p.keepSequencesStopped) })
 	return p.Resolver.Run(ctx)
 }
 
@@ -111,7 +114,7 @@ func (p *Participant) warmSessions(ctx context.Context) error {
 		}
 		sessions = append(sessions, session)
 		_, positionError := control.ReadPosition(ctx, session)
-		_, sequencesError := catalog.LoadSequences(ctx, session)
+		_, sequencesError := fence.LoadSequences(ctx, session)
 		_, versionError := catalog.ReadStateVersion(ctx, session, p.environment.Config.Schema.Exclude)
 		if err := errors.Join(positionError, sequencesError, versionError, fence.WarmUp(ctx, session)); err != nil {
 			return err
@@ -152,7 +155,7 @@ func (p *Participant) closeSource(ctx context.Context, request attemptRequest) (
 	})
 	group.Go(func() error {
 		return measureDuration(&response.SequencesDuration, func() error {
-			sequences, err := catalog.LoadSequences(ctx, p.pool)
+			sequences, err := p.handOverSequences(ctx, request)
 			if err == nil {
 				response.Sequences, err = compressed.Marshal(sequences)
 			}
@@ -187,6 +190,9 @@ func (p *Participant) markTargetReady(ctx context.Context, request readyRequest)
 			if _, err := waitForPosition(ctx, transaction, response.LogEnd.Position); err != nil {
 				return err
 			}
+			if err := fence.ResumeSequences(ctx, transaction); err != nil {
+				return err
+			}
 			return catalog.SetSequences(ctx, transaction, sequences)
 		},
 	}
@@ -198,6 +204,9 @@ func (p *Participant) recordVote(ctx context.Context, request voteRequest) (rpc.
 	return rpc.Empty{}, p.applyTransition(ctx, fence.Transition{
 		GetNext:     func(state fence.State) (fence.State, bool) { return state.Vote(request.Attempt, request.LogEnd) },
 		LockTimeout: request.MaxPause,
+		RunBefore: func(ctx context.Context, transaction pgx.Tx) error {
+			return p.checkSequencesStopped(ctx, transaction, request.Attempt)
+		},
 	})
 }
 

@@ -15,6 +15,7 @@ import (
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 
+	"lagproof.dev/lagproof/internal/catalog"
 	"lagproof.dev/lagproof/internal/postgres"
 )
 
@@ -27,9 +28,12 @@ var installSQL string
 //go:embed transition.sql
 var transitionSQL string
 
+//go:embed sequences.sql
+var sequencesSQL string
+
 // Options selects the initial state of a fence.
 type Options struct {
-	// IsPrimary opens the fence at Epoch and lets it accept unstamped writes, as on the original source.
+	// IsPrimary opens the fence at Epoch.
 	IsPrimary bool
 	// Epoch defaults to 1. A replica ignores it.
 	Epoch uint64
@@ -41,13 +45,17 @@ func BuildInstallSQL(options Options) string {
 	if options.IsPrimary {
 		initialState = State{Mode: ModeOpen, Epoch: max(options.Epoch, 1)}
 	}
-	return installSQL + transitionSQL + fmt.Sprintf(`
+	return installSQL + transitionSQL + catalog.ExpandSQL(sequencesSQL) + fmt.Sprintf(`
 DO $$ BEGIN
     INSERT INTO lagproof.fence (mode, epoch) VALUES ('%s', %d) ON CONFLICT DO NOTHING;
     IF FOUND THEN
         PERFORM pg_catalog.setval('lagproof.accepted_epoch', epoch) FROM lagproof.fence;
         PERFORM pg_catalog.setval('lagproof.unstamped_write', 0, %t);
     END IF;
+    -- The original source, on which alone lagproof.unstamped_write starts with a value, has been open all along.
+    PERFORM pg_catalog.setval('lagproof.open_time', 0)
+    WHERE pg_catalog.pg_sequence_last_value('lagproof.open_time') IS NULL AND (SELECT attempt = 0 OR epoch = 1 FROM lagproof.fence)
+        AND pg_catalog.pg_sequence_last_value('lagproof.unstamped_write') IS NOT NULL;
     PERFORM lagproof.fence_table('lagproof.marker');
 END $$;
 `, initialState.Mode, initialState.Epoch, options.IsPrimary)
@@ -87,7 +95,7 @@ func DescribeUnstampedWriter(ctx context.Context, querier postgres.Querier, maxA
 	// The absolute age keeps a backward clock jump from reporting an old write for a long time.
 	err = querier.QueryRow(ctx, `
 		SELECT CASE WHEN abs(date_part('epoch', clock_timestamp()) - (sample >> 32)) <= $1
-			THEN concat_ws(', ', 'backend ' || (sample & 4294967295)::text, 'role ' || usename,
+			THEN concat_ws(', ', 'backend ' || (sample & 4294967295)::text, nullif(backend_type, 'client backend'), 'role ' || usename,
 				'application ' || nullif(application_name, ''), 'address ' || host(client_addr))
 			ELSE '' END
 		FROM pg_sequence_last_value('lagproof.unstamped_write') AS sample

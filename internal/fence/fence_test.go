@@ -126,21 +126,63 @@ func TestEachModeAcceptsOnlyItsSessions(t *testing.T) {
 	})
 }
 
-func TestPromotedTargetRefusesEveryUnstampedStatement(t *testing.T) {
+func TestPromotedTargetRefusesEveryStatementOfAStaleEpoch(t *testing.T) {
 	runOnEachVersion(t, fence.Options{}, func(t *testing.T, database fixture) {
 		database.setPosition(0)
 		database.setState(fence.State{Mode: fence.ModeOpen, Epoch: 2})
 		require.NoError(t, fence.Install(t.Context(), database.connectAgent(), fence.Options{IsPrimary: true}), "a second installation changes nothing")
 		client := database.connect("application")
+		require.NoError(t, execute(client, "SET lagproof.epoch = 1"))
 		for _, statement := range []string{
 			insertSQL, "INSERT INTO item_default VALUES (1)", "UPDATE item SET id = 2", "DELETE FROM item", "TRUNCATE item",
 			"MERGE INTO item USING (VALUES (1)) AS input (id) ON false WHEN NOT MATCHED THEN INSERT VALUES (1)",
 		} {
 			requireRefusal(t, execute(client, statement))
 			require.NoError(t, execute(client, "SET LOCAL lagproof.epoch = 2;"+statement))
+			require.NoError(t, execute(client, "SET LOCAL lagproof.epoch = '';"+statement))
 		}
 		_, err := client.PgConn().CopyFrom(t.Context(), strings.NewReader("1\n"), "COPY item FROM STDIN")
 		requireRefusal(t, err)
+	})
+}
+
+func TestUnstampedTransactionMustBeginAfterTheFenceOpened(t *testing.T) {
+	runOnEachVersion(t, fence.Options{}, func(t *testing.T, database fixture) {
+		agent, early, late := database.connectAgent(), database.connect("application"), database.connect("application")
+		replica, opened := fence.State{Mode: fence.ModeReplica, Epoch: 1}, fence.State{Mode: fence.ModeOpen, Epoch: 2}
+		requireOnlyLateWrites := func(open func()) {
+			t.Helper()
+			require.NoError(t, execute(early, "BEGIN; SELECT FROM item"))
+			open()
+			// The writes of other clients enable the trigger's shortcut, from the second after the opening on.
+			for range 3 {
+				require.NoError(t, execute(late, insertSQL))
+				requireRefusal(t, execute(early, "SAVEPOINT retry;"+insertSQL))
+				require.NoError(t, execute(early, "ROLLBACK TO retry; SELECT pg_sleep(0.55)"))
+			}
+			require.NoError(t, execute(early, "ROLLBACK"))
+			require.NoError(t, execute(early, insertSQL))
+			description, err := fence.DescribeUnstampedWriter(t.Context(), agent, time.Hour)
+			require.NoError(t, err)
+			require.Contains(t, description, "role application")
+		}
+		database.setState(replica)
+		database.setPosition(0)
+		requireRefusal(t, execute(late, insertSQL))
+		requireOnlyLateWrites(func() { require.NoError(t, fence.OpenTarget(t.Context(), agent, replica, opened, testTimeout)) })
+
+		t.Log("a transaction that began in an earlier term of this primary")
+		requireOnlyLateWrites(func() {
+			database.setState(replica)
+			database.setPosition(0)
+			database.setState(opened)
+		})
+
+		t.Log("an aborted attempt changes no row")
+		require.NoError(t, execute(early, "BEGIN; SELECT FROM item"))
+		database.setState(fence.State{Mode: fence.ModeClosed, Epoch: 2})
+		database.setState(opened)
+		require.NoError(t, execute(early, insertSQL+"; COMMIT"))
 	})
 }
 
@@ -236,7 +278,7 @@ func TestUnstampedWritesCallCheckFenceOnceASecond(t *testing.T) {
 
 func TestRecordedUnstampedWriteAdmitsNoOtherEpochOrMode(t *testing.T) {
 	runOnEachVersion(t, fence.Options{IsPrimary: true}, func(t *testing.T, database fixture) {
-		const recordSQL = "SELECT setval('lagproof.unstamped_write', date_part('epoch', clock_timestamp())::bigint << 32);"
+		const recordSQL = "SELECT setval('lagproof.unstamped_window', date_part('epoch', clock_timestamp())::bigint << 32);"
 		client := database.connect("superuser")
 		require.NoError(t, execute(client, recordSQL+insertSQL))
 		requireRefusal(t, execute(client, recordSQL+"SET LOCAL lagproof.epoch = 2;"+insertSQL))
@@ -311,11 +353,16 @@ func TestResyncAfterReadyDoesNotKeepACommittedTargetClosed(t *testing.T) {
 	})
 }
 
-// BenchmarkInsertStatement times one INSERT inside the server, with and without the fence's trigger.
-func BenchmarkInsertStatement(b *testing.B) {
+func startFencedDatabase(b *testing.B) *pgx.Conn {
 	client := pgtest.Connect(b, pgtest.Start(b).DSN())
 	require.NoError(b, control.Install(b.Context(), client, control.StatePrimary))
 	require.NoError(b, fence.Install(b.Context(), client, fence.Options{IsPrimary: true}))
+	return client
+}
+
+// BenchmarkInsertStatement times one INSERT inside the server, with and without the fence's trigger.
+func BenchmarkInsertStatement(b *testing.B) {
+	client := startFencedDatabase(b)
 	for _, variant := range []struct{ name, setup string }{
 		{"unfenced", "CREATE TABLE public.item (id int)"},
 		{"unstamped", "SELECT lagproof.fence_table('public.item')"},

@@ -1,11 +1,15 @@
+CREATE OR REPLACE FUNCTION lagproof.convert_to_microseconds(moment timestamptz)
+RETURNS bigint LANGUAGE sql STABLE RETURN (extract(epoch FROM moment) OPERATOR(pg_catalog.*) 1000000)::bigint;
+
 -- check_fence raises SQLSTATE 25006 unless the session may write.
 CREATE OR REPLACE FUNCTION lagproof.check_fence()
 RETURNS void LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     accepted_epoch bigint := pg_sequence_last_value('lagproof.accepted_epoch');
     stamp text := nullif(current_setting('lagproof.epoch', true), '');
-    unstamped_write bigint;
+    open_time bigint;
     unix_time bigint;
+    unstamped_window bigint;
 BEGIN
     IF accepted_epoch > 0 AND stamp = accepted_epoch::text THEN
         RETURN;
@@ -21,14 +25,19 @@ BEGIN
         END IF;
     END IF;
     IF stamp IS NULL AND accepted_epoch > 0 THEN
-        unstamped_write := pg_sequence_last_value('lagproof.unstamped_write');
-        unix_time := date_part('epoch', clock_timestamp());
-        IF unstamped_write >> 32 <> unix_time THEN
-            PERFORM setval('lagproof.unstamped_write', (unix_time << 32) | pg_backend_pid());
-        END IF;
-        IF unstamped_write IS NOT NULL THEN
+        -- An older transaction may have read rows that this copy then lacked.
+        open_time := pg_sequence_last_value('lagproof.open_time');
+        IF lagproof.convert_to_microseconds(transaction_timestamp()) > open_time THEN
+            unix_time := date_part('epoch', clock_timestamp());
+            unstamped_window := (unix_time << 32) | round(open_time / 1e6)::bigint;
+            IF pg_sequence_last_value('lagproof.unstamped_window') IS DISTINCT FROM unstamped_window THEN
+                PERFORM setval('lagproof.unstamped_write', (unix_time << 32) | pg_backend_pid()), setval('lagproof.unstamped_window', unstamped_window);
+            END IF;
             RETURN;
         END IF;
+        RAISE read_only_sql_transaction USING
+            MESSAGE = 'lagproof fence refused a write with no epoch: its transaction began before this database became the primary',
+            HINT = 'Retry the transaction.';
     END IF;
     RAISE read_only_sql_transaction USING
         MESSAGE = format('lagproof fence refused a write with %s: %s', coalesce('epoch ' || stamp, 'no epoch'), CASE
@@ -36,7 +45,7 @@ BEGIN
             WHEN (SELECT mode FROM lagproof.fence) = 'held' THEN 'this primary lacks logged transactions; see lagproof status'
             WHEN accepted_epoch = 0 THEN 'this database is a replica'
             ELSE 'this database is closed for a cutover' END),
-        HINT = 'Connect through a lagproof gateway, or to the current primary with lagproof.epoch set; lagproof status shows both.';
+        HINT = 'Connect through a lagproof gateway, or to the current primary; lagproof status shows both.';
 END $$;
 
 -- enforce_fence runs before every write statement. Every name in it is qualified, because a SET
@@ -51,10 +60,12 @@ BEGIN
         RETURN NULL;
     END IF;
     -- check_fence has already accepted and recorded an unstamped write in this second. Calling it costs more than a one-row UPDATE.
+    -- The exclusive or then leaves the second in which the fence opened; in any other second it is at least 2^32.
     IF (accepted_epoch OPERATOR(pg_catalog.>) 0)
         AND (coalesce(pg_catalog.current_setting('lagproof.epoch', true), '') OPERATOR(pg_catalog.=) '')
-        AND ((pg_catalog.pg_sequence_last_value('lagproof.unstamped_write') OPERATOR(pg_catalog.>>) 32)
-            OPERATOR(pg_catalog.=) pg_catalog.date_part('epoch', pg_catalog.clock_timestamp())::pg_catalog.int8) THEN
+        AND ((pg_catalog.pg_sequence_last_value('lagproof.unstamped_window')
+                OPERATOR(pg_catalog.#) (pg_catalog.date_part('epoch', pg_catalog.clock_timestamp())::pg_catalog.int8 OPERATOR(pg_catalog.<<) 32))
+            OPERATOR(pg_catalog.<) pg_catalog.date_part('epoch', pg_catalog.now())::pg_catalog.int8) THEN
         RETURN NULL;
     END IF;
     PERFORM lagproof.check_fence();

@@ -27,6 +27,7 @@ var ErrTransitionRefused = errors.New("the fence refused the transition")
 
 // Database is satisfied by *pgx.Conn and *pgxpool.Pool.
 type Database interface {
+	postgres.Querier
 	BeginTx(ctx context.Context, options pgx.TxOptions) (pgx.Tx, error)
 }
 
@@ -70,6 +71,9 @@ func Apply(ctx context.Context, database Database, transition Transition) (next 
 		}
 		return nil
 	})
+	if err == nil && next.Mode == ModeOpen {
+		err = PublishEpoch(ctx, database)
+	}
 	return next, err
 }
 
@@ -93,7 +97,7 @@ func formatRow(state State) string {
 		state.Epoch, state.Attempt, postgres.QuoteLiteral(string(state.Phase)), state.LogEnd.Position, state.LogEnd.Generation)
 }
 
-// PublishEpoch completes an OpenTarget that was interrupted. Otherwise it writes nothing.
+// PublishEpoch completes an opening that was interrupted. Otherwise it writes nothing.
 func PublishEpoch(ctx context.Context, querier postgres.Querier) error {
 	if _, err := querier.Exec(ctx, "SELECT lagproof.publish_epoch()"); err != nil {
 		return fmt.Errorf("make the open fence accept its epoch: %w", err)
@@ -108,7 +112,8 @@ func WarmUp(ctx context.Context, session postgres.Querier) error {
 		BEGIN;
 		SELECT lagproof.set_fence(ROW(true, mode, epoch, attempt, '', 0, 0)), lagproof.emit_marker('warm-up', 'barrier', '')
 		FROM (SELECT * FROM lagproof.fence FOR UPDATE) AS locked;
-		SELECT lagproof.publish_epoch(), fence = fence FROM lagproof.fence;
+		SELECT lagproof.publish_epoch(), lagproof.convert_to_microseconds(now()), fence = fence FROM lagproof.fence;
+		SELECT lagproof.resume_sequences() WHERE NOT EXISTS (TABLE lagproof.stopped_sequence);
 		UPDATE lagproof.position SET epoch = epoch WHERE false;
 		ALTER SEQUENCE IF EXISTS lagproof.nonexistent RESTART;
 		ROLLBACK`)

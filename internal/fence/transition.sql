@@ -21,6 +21,14 @@ BEGIN
         PERFORM setval('lagproof.accepted_epoch', 0);
     END IF;
 
+    IF updated.mode = 'open' THEN
+        PERFORM lagproof.resume_sequences();
+    END IF;
+    -- Writes without an epoch wait for publish_epoch, except after an abort, which leaves the rows as they were.
+    IF updated.mode = 'open' AND previous_mode <> 'closed' THEN
+        PERFORM setval('lagproof.open_time', 0, false), setval('lagproof.unstamped_window', 0, false);
+    END IF;
+
     IF updated.mode = 'closed' THEN
         marker_kind := 'final';
     ELSIF updated.mode = 'replica' THEN
@@ -53,15 +61,18 @@ BEGIN
     END IF;
 END $$;
 
--- publish_epoch makes a fence whose row is open accept its epoch. setval takes effect before this
--- transaction waits for the disk or the standby. Every client's commit follows the row's commit in
+-- publish_epoch makes a fence whose row is open accept its epoch, and later transactions without one. setval takes
+-- effect before this transaction waits for the disk or the standby. Every client's commit follows the row's commit in
 -- the WAL, so no acknowledged write survives without it.
 CREATE OR REPLACE FUNCTION lagproof.publish_epoch()
 RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    IF (SELECT CASE mode WHEN 'open' THEN pg_sequence_last_value('lagproof.accepted_epoch') = 0 END FROM lagproof.fence) THEN
+    IF (SELECT CASE mode WHEN 'open' THEN pg_sequence_last_value('lagproof.accepted_epoch') = 0
+            OR pg_sequence_last_value('lagproof.open_time') IS NULL END FROM lagproof.fence) THEN
         SET LOCAL synchronous_commit = on;
-        PERFORM setval('lagproof.accepted_epoch', epoch) FROM (SELECT epoch FROM lagproof.fence WHERE mode = 'open' FOR UPDATE) AS locked;
+        PERFORM setval('lagproof.open_time', coalesce(pg_sequence_last_value('lagproof.open_time'), lagproof.convert_to_microseconds(clock_timestamp()))),
+            setval('lagproof.accepted_epoch', epoch)
+        FROM (SELECT epoch FROM lagproof.fence WHERE mode = 'open' FOR UPDATE) AS locked;
     END IF;
 END $$;
 
@@ -84,6 +95,7 @@ BEGIN
     END IF;
     PERFORM set_config('lagproof.agent', 'on', true);
     PERFORM lagproof.set_fence(updated);
+    PERFORM lagproof.publish_epoch();
     RETURN updated;
 END $$;
 REVOKE ALL ON FUNCTION lagproof.set_fence, lagproof.publish_epoch, lagproof.force_decision FROM PUBLIC;

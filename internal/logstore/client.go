@@ -23,8 +23,9 @@ var ErrMarkerLost = errors.New("the change log restarted before the marker was l
 
 // Client reads the log of one shard from whichever store holds it. It is safe for concurrent use.
 type Client struct {
-	env   *host.Environment
-	shard string
+	env     *host.Environment
+	shard   string
+	witness *witness
 
 	mutex     sync.Mutex
 	positions map[Consumer]change.Position
@@ -37,7 +38,7 @@ func NewClient(env *host.Environment) *Client {
 
 // NewShardClient returns a Client of any shard. It performs no I/O.
 func NewShardClient(env *host.Environment, shard string) *Client {
-	return &Client{env: env, shard: shard, positions: map[Consumer]change.Position{}}
+	return &Client{env: env, shard: shard, witness: newWitness(env, shard), positions: map[Consumer]change.Position{}}
 }
 
 // listStores returns the shard's stores at the given sites.
@@ -115,6 +116,9 @@ func (c *Client) Acknowledge(consumer Consumer, position change.Position) {
 
 // Run sends the acknowledgements until ctx ends. It repeats them, because stores do not persist them.
 func (c *Client) Run(ctx context.Context) error {
+	var saver sync.WaitGroup
+	defer saver.Wait()
+	saver.Go(func() { c.witness.saveUntilDone(ctx) })
 	for host.Sleep(ctx, acknowledgementInterval) == nil {
 		c.mutex.Lock()
 		request := acknowledgement{Site: c.env.Node.Site, Positions: maps.Clone(c.positions)}

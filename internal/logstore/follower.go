@@ -74,6 +74,9 @@ type follower struct {
 func (f *follower) fetchBlocks(ctx context.Context, state topology.State) error {
 	request := followRequest{After: f.after}
 	request.After.Epoch = max(f.after.Epoch, state.Epoch)
+	if f.after.Cursor.XID == 0 {
+		request.Witness = f.witness.getPoint(f.after.Generation, state.Epoch)
+	}
 	sites, finalPosition := f.findOwners(state)
 	request.Through = finalPosition
 	store, err := f.locateStore(ctx, state, f.listStores(sites...), request)
@@ -94,6 +97,7 @@ func (f *follower) fetchBlocks(ctx context.Context, state topology.State) error 
 		}
 		if err == nil {
 			f.after = block.End
+			f.witness.recordPoint(block.End)
 		}
 		return err
 	})
@@ -120,7 +124,7 @@ func (f *follower) findOwners(state topology.State) (sites []string, finalPositi
 // locateStore returns a store that can serve request, or a *ResyncError if none ever will.
 func (f *follower) locateStore(ctx context.Context, state topology.State, stores []config.Node, request followRequest) (config.Node, error) {
 	first, err := callFirst(ctx, f.env.Client, describeEndpoint, stores,
-		describeRequest{ShouldWaitForLeader: true, MinEpoch: request.After.Epoch, After: request.After})
+		describeRequest{ShouldWaitForLeader: true, MinEpoch: request.After.Epoch, After: request.After, Witness: request.Witness})
 	if err != nil || first.Response.canServe(request.After) {
 		return first.Node, err
 	}

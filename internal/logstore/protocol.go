@@ -42,6 +42,8 @@ type followRequest struct {
 	Through change.Position `json:"Through"`
 	// IncludesUnserved also requests the blocks that are appended but not yet served.
 	IncludesUnserved bool `json:"IncludesUnserved"`
+	// Witness, unless zero, is a transaction that the follower's node has received. It is checked like After.
+	Witness changelog.Point `json:"witness,omitzero"`
 }
 
 type describeRequest struct {
@@ -52,6 +54,8 @@ type describeRequest struct {
 	After               changelog.Point `json:"After"`
 	// Diverged, unless zero, makes the leader start a later generation first.
 	Diverged changelog.Point `json:"Diverged"`
+	// Witness is followRequest.Witness.
+	Witness changelog.Point `json:"witness,omitzero"`
 }
 
 // description is what a store holds.

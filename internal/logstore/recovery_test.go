@@ -1,6 +1,7 @@
 package logstore
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"strings"
@@ -177,6 +178,38 @@ func TestFollowerDetectsSiteThatReturnedToAnEarlierState(t *testing.T) {
 			record, _ := follower.record.Get()
 			require.Len(t, record.ids, 1000)
 			cluster.waitForReopenedGeneration()
+		})
+	}
+}
+
+func TestRestartedFollowerDetectsSiteThatReturnedToAnEarlierState(t *testing.T) {
+	t.Parallel()
+	for _, laterRowCount := range []int{0, 3000} {
+		t.Run(fmt.Sprint(laterRowCount, " later rows"), func(t *testing.T) {
+			t.Parallel()
+			primary := startDatabase(t, control.StatePrimary)
+			cluster := newTestCluster(t, hosttest.Site{Name: "a", DSN: primary.DSN()})
+			cluster.startStore(firstStore)
+			cluster.getHead()
+			restoreDisk := primary.SaveDisk(t)
+			cluster.insertRows(1000)
+			position := cluster.logMarker(change.MarkerCheckpoint)
+			stopClient, errReceived := hosttest.Start(t, cluster.client.Run), errors.New("received")
+			require.ErrorIs(t, cluster.client.Follow(cluster.ctx, position-1, 1, func([]*change.Transaction) error { return errReceived }), errReceived)
+			cluster.waitUntil("the witness is recorded", func() bool { return cluster.client.witness.getPoint(1, 1).Position == position })
+			stopClient()
+
+			cluster.stopStores()
+			require.NoError(t, os.RemoveAll(cluster.getLogDirectory(firstStore)))
+			restoreDisk()
+			cluster.insertRows(laterRowCount)
+			cluster.startStore(firstStore)
+			cluster.client = NewClient(cluster.Environments[firstStore])
+			follower := cluster.startFollower(1, position)
+			cluster.requireFencedUntilForced("the primary lacks logged transactions")
+			require.EqualValues(t, 2, follower.requireResync().Generation)
+			record, _ := follower.record.Get()
+			require.Empty(t, record.ids)
 		})
 	}
 }

@@ -1,6 +1,7 @@
 package logstore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -25,6 +26,7 @@ func (state storeState) describeHead() description {
 
 func (s *Service) handleDescribe(ctx context.Context, request describeRequest) (result description, err error) {
 	s.recordFollower(request.After)
+	s.recordFollower(request.Witness)
 	if request.Diverged.Generation != 0 {
 		s.recordDivergence(request.Diverged)
 	}
@@ -72,7 +74,7 @@ func (s *Service) handleFollow(ctx context.Context, request followRequest, send 
 			block, err = reader.ReadBlock()
 		}
 		if err == nil && message == nil {
-			err = s.checkHistory(request.After)
+			err = cmp.Or(s.checkHistory(request.After), s.checkHistory(request.Witness))
 		}
 		switch {
 		case err == nil:

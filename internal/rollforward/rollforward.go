@@ -8,7 +8,6 @@ package rollforward
 
 import (
 	"context"
-	_ "embed"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -39,9 +38,6 @@ const (
 
 // ErrDiverged reports a primary that cannot be rolled forward without an operator's decision.
 var ErrDiverged = errors.New("the primary lacks logged transactions and cannot be rolled forward")
-
-//go:embed advance_sequences.sql
-var advanceSequencesSQL string
 
 // Anchor is a point of the log that was stored in the primary, which therefore holds it.
 type Anchor struct {
@@ -147,7 +143,7 @@ func (r *recovery) applyLog(ctx context.Context) error {
 		return pipeline.Drain()
 	})
 	if err == nil {
-		_, err = r.connection.Exec(ctx, advanceSequencesSQL)
+		_, err = r.connection.Exec(ctx, "SELECT lagproof.advance_sequences()")
 	}
 	return err
 }

@@ -35,7 +35,7 @@ WITH user_schema AS (
         concat_ws(' ', format('kind=%s owner=%s populated=%s row_security=%s/%s', relkind, relowner::regrole, relispopulated, relrowsecurity, relforcerowsecurity),
             CASE relkind WHEN 'v' THEN 'options=' || ARRAY(SELECT unnest(reloptions) COLLATE "C" ORDER BY 1)::text END,
             (SELECT format('type=%s increment=%s min=%s max=%s cycle=%s', seqtypid::regtype, seqincrement, seqmin, seqmax, seqcycle)
-             FROM pg_sequence WHERE seqrelid = oid)),
+             FROM lagproof.sequence_definition WHERE seqrelid = oid)),
         relowner, relacl, CASE WHEN relkind IN ('v', 'm') THEN rtrim(pg_get_viewdef(oid), ';') END
     FROM user_relation
     UNION ALL

@@ -31,7 +31,7 @@ const (
 	// InstallEndpoint prepares the primary for capture. It is idempotent.
 	InstallEndpoint rpc.Endpoint[rpc.Empty, rpc.Empty] = "/schema/install"
 	// UninstallEndpoint removes lagproof's objects once the migration is in topology.PhaseStopped.
-	UninstallEndpoint rpc.Endpoint[UninstallRequest, rpc.Empty] = "/schema/uninstall"
+	UninstallEndpoint rpc.Endpoint[UninstallRequest, UninstallResponse] = "/schema/uninstall"
 	// CheckCutoverEndpoint refreshes the Status and returns it.
 	CheckCutoverEndpoint rpc.Endpoint[rpc.Empty, Status] = "/schema/check-cutover"
 

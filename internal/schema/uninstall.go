@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 
+	"lagproof.dev/lagproof/internal/catalog"
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/control"
 	"lagproof.dev/lagproof/internal/ddl"
@@ -45,43 +46,65 @@ SET lock_timeout = '2s';
 ` + dropPublicationsSQL + `SELECT format('ALTER TABLE ONLY %s REPLICA IDENTITY %s', oid::regclass, original_clause)
 FROM lagproof.replica_identity JOIN pg_class ON oid = table_oid \gexec
 
--- 3. Remove DDL capture and the fence. The database then accepts every write, so skip this step
---    on an old primary that clients can still reach.
-` + ddl.DropTriggersSQL + dropSchemaSQL
+-- 3. Remove DDL capture and the fence, and advance a replica's sequences past its rows. The database then
+--    accepts every write, so skip this step on an old primary that clients can still reach.
+` + ddl.DropTriggersSQL + `SELECT format('SELECT %s()', name) FROM to_regproc('lagproof.release_sequences') AS name WHERE name IS NOT NULL \gexec
+` + dropSchemaSQL
 
 // UninstallRequest is the request of UninstallEndpoint.
 type UninstallRequest struct {
 	// KeepsFence leaves the triggers and schema lagproof, so that the database still refuses writes.
 	KeepsFence bool `json:"keeps_fence"`
+	// PrimarySequences are the values for a replica that loses its fence. Without them, each of its sequences
+	// is advanced past the rows that the replica holds.
+	PrimarySequences []catalog.Sequence `json:"primary_sequences,omitempty"`
 }
 
-func (s *Service) uninstall(ctx context.Context, request UninstallRequest) (rpc.Empty, error) {
+// UninstallResponse is the response of UninstallEndpoint.
+type UninstallResponse struct {
+	// Sequences is set by the primary.
+	Sequences []catalog.Sequence `json:"sequences,omitempty"`
+}
+
+func (s *Service) uninstall(ctx context.Context, request UninstallRequest) (response UninstallResponse, err error) {
 	s.installMutex.Lock()
 	defer s.installMutex.Unlock()
-	return rpc.Empty{}, withConnection(ctx, s.environment, func(connection *pgx.Conn) error {
-		if err := s.dropSlots(ctx, connection); err != nil {
-			return err
+	err = withConnection(ctx, s.environment, func(connection *pgx.Conn) error {
+		err := s.removeObjects(ctx, connection, request)
+		if err == nil && s.isPrimary() {
+			response.Sequences, err = catalog.LoadSequences(ctx, connection)
 		}
-		if _, err := control.ReadPosition(ctx, connection); errors.Is(err, control.ErrNotInstalled) {
-			return nil
-		}
-		// A published table must keep its replica identity, so the publications go first.
-		script := dropPublicationsSQL
-		if !request.KeepsFence {
-			script += ddl.DropTriggersSQL
-		}
-		if _, err := connection.Exec(ctx, script); err != nil {
-			return fmt.Errorf("drop the publications: %w", err)
-		}
-		if err := s.uninstallTables(ctx, connection, request); err != nil || request.KeepsFence {
-			return err
-		}
-		if _, err := connection.Exec(ctx, dropSchemaSQL); err != nil {
-			return fmt.Errorf("drop schema lagproof: %w", err)
-		}
-		// A node that learned of the stop late can have created its slot again.
-		return s.dropSlots(ctx, connection)
+		return err
 	})
+	return response, err
+}
+
+func (s *Service) removeObjects(ctx context.Context, connection *pgx.Conn, request UninstallRequest) error {
+	if err := s.dropSlots(ctx, connection); err != nil {
+		return err
+	}
+	if _, err := control.ReadPosition(ctx, connection); errors.Is(err, control.ErrNotInstalled) {
+		return nil
+	}
+	// A published table must keep its replica identity, so the publications go first.
+	script := dropPublicationsSQL
+	if !request.KeepsFence {
+		if err := fence.ReleaseSequences(ctx, connection, request.PrimarySequences); err != nil {
+			return err
+		}
+		script += ddl.DropTriggersSQL
+	}
+	if _, err := connection.Exec(ctx, script); err != nil {
+		return fmt.Errorf("drop the publications: %w", err)
+	}
+	if err := s.uninstallTables(ctx, connection, request); err != nil || request.KeepsFence {
+		return err
+	}
+	if _, err := connection.Exec(ctx, dropSchemaSQL); err != nil {
+		return fmt.Errorf("drop schema lagproof: %w", err)
+	}
+	// A node that learned of the stop late can have created its slot again.
+	return s.dropSlots(ctx, connection)
 }
 
 func (s *Service) dropSlots(ctx context.Context, connection *pgx.Conn) error {

@@ -42,14 +42,22 @@ const largeUpdateSQL = `UPDATE scan_event SET terminal_id = terminal_id + 1 WHER
 	SAVEPOINT discarded; UPDATE scan_event SET status = 'discarded' WHERE id <= 400; ROLLBACK TO discarded`
 
 // sendStampedWrite sends a slow transaction with its own epoch, current or not, to any copy or gateway.
-func (c *client) sendStampedWrite(ctx context.Context) {
+func (c *client) sendStampedWrite(ctx context.Context) { c.sendSlowWrite(ctx, true) }
+
+// sendUnstampedWrite sends a slow transaction without an epoch directly to any copy, as a background job does.
+func (c *client) sendUnstampedWrite(ctx context.Context) { c.sendSlowWrite(ctx, false) }
+
+func (c *client) sendSlowWrite(ctx context.Context, isStamped bool) {
 	shard := chooseItem(c.random, c.run.endpoints.Shards...)
 	site := chooseItem(c.random, slices.Concat(devcluster.Sites, devcluster.SitesWithStandby, devcluster.SitesWithStandby)...)
 	epoch := max(1, c.run.epoch.Load()+chooseItem[int64](c.random, -2, -1, 0, 0, 0, 1))
 	write, dsn := history.Write{Route: shard.Copies[site].Node, ScanCount: 1, Epoch: epoch}, shard.Copies[site].DSN
 	// A direct client must itself avoid an unrelated database at the copy's address.
 	setupSQL := fmt.Sprint("SET lagproof.epoch = ", epoch)
-	if c.random.IntN(4) == 0 {
+	if !isStamped {
+		write.Epoch, setupSQL = history.NoEpoch, "RESET lagproof.epoch"
+	}
+	if isStamped && c.random.IntN(4) == 0 {
 		write.Route, dsn = getGatewayName(site), shard.Copies[site].Gateway
 	} else if c.run.schedule.hasFault(fault.replacesDatabase) {
 		setupSQL += "; SELECT FROM lagproof.fence"
@@ -67,6 +75,9 @@ func (c *client) sendStampedWrite(ctx context.Context) {
 		fmt.Sprintf("SELECT pg_sleep(%de-3)", c.random.IntN(60)),
 		fmt.Sprintf("INSERT INTO scan_event (request_id, shipment_id, terminal_id, status) VALUES (%d, 1, 0, 'stamped')", write.RequestID),
 		fmt.Sprintf("SELECT pg_sleep(%de-3)", c.random.IntN(60)),
+	}
+	if !isStamped {
+		statements = append(statements, history.LabelUnstampedSQL)
 	}
 	if c.random.IntN(20) == 0 {
 		statements = append(statements, largeUpdateSQL)

@@ -55,6 +55,9 @@ func (r *run) startClients(ctx context.Context) (stop func() error) {
 		repeat(schemaChangeInterval, (*client).changeSchema)
 	}
 	repeat(statusInterval, func(_ *client, ctx context.Context) { r.pollStatus(ctx) })
+	if !r.schedule.isPeakLoad {
+		repeat(stampedWriteInterval, (*client).sendUnstampedWrite)
+	}
 	return func() error {
 		cancel()
 		err := group.Wait()

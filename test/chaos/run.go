@@ -104,6 +104,7 @@ func (r *run) startCluster(ctx context.Context) (err error) {
 		"--record-history", "--init-sql", scriptPath, "--shards", strconv.Itoa(shardCount),
 		"--var", fmt.Sprint("shipments=", shipmentCount), "--var", fmt.Sprint("documents=", documentCount),
 		"--initdb-argument=--wal-segsize=4", "--postgres-setting", "shared_buffers=32MB", "--postgres-setting", "logical_decoding_work_mem=64kB",
+		"--set", "cutover.allow_direct_writers=true",
 	}
 	if r.schedule.isPeakLoad {
 		arguments = peakClusterArguments

@@ -3,6 +3,7 @@ package e2e
 import (
 	"context"
 	"flag"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -17,15 +18,21 @@ import (
 )
 
 var (
-	stallShardCount = flag.Int("stall-shards", 2, "number of shards in BenchmarkCutoverStall")
-	stallLoadRate   = flag.Float64("stall-rate", 1000, "transactions per second of background load in BenchmarkCutoverStall")
-	stallLinkDelay  = flag.Duration("stall-delay", 0, "one-way delay between any two sites in BenchmarkCutoverStall")
+	stallShardCount    = flag.Int("stall-shards", 2, "number of shards in BenchmarkCutoverStall")
+	stallLoadRate      = flag.Float64("stall-rate", 1000, "transactions per second of background load in BenchmarkCutoverStall")
+	stallSequenceCount = flag.Int("stall-sequences", 0, "additional sequences per shard in BenchmarkCutoverStall")
+	stallLinkDelay     = flag.Duration("stall-delay", 0, "one-way delay between any two sites in BenchmarkCutoverStall")
 )
 
 // BenchmarkCutoverStall reports the longest write that clients of the old primary's gateway see
 // during each cutover. It includes one round trip to the new primary.
 func BenchmarkCutoverStall(b *testing.B) {
 	cluster := harness.StartVerified(b, harness.Options{ShardCount: *stallShardCount})
+	for shardIndex := range *stallShardCount {
+		for index := range *stallSequenceCount {
+			pgtest.Exec(b, cluster.GetGatewayDSN(shardIndex), fmt.Sprint("CREATE SEQUENCE additional_", index))
+		}
+	}
 	cluster.DelayAllLinks(stallLinkDelay.String())
 	load := cluster.StartLoad(*stallLoadRate)
 	var stalls []time.Duration

@@ -69,8 +69,12 @@ func TestSchemaScenariosThroughTheGateway(t *testing.T) {
 			return strings.Contains(cluster.MustRun("accept").Stdout, "columns of hierarchies.truck")
 		})
 		cluster.MustRun("accept", "schema:columns_of_hierarchies.truck", "schema:columns_of_hierarchies.trailer")
+		expectedSequences, err := oracle.ReadSequences(t.Context(), cluster.GetDSN(0, "onprem"))
+		require.NoError(t, err)
 		cluster.CutOver("cloud-a")
-		require.NoError(t, oracle.CompareSequences(t.Context(), cluster.GetDSN(0, "onprem"), cluster.GetDSN(0, "cloud-a")))
+		sequences, err := oracle.ReadSequences(t.Context(), cluster.GetDSN(0, "cloud-a"))
+		require.NoError(t, err)
+		require.Equal(t, expectedSequences, sequences)
 		require.Equal(t, 11, pgtest.QueryValue[int](t, cluster.GetGatewayDSN(0), "TABLE side_effects.clerk_count"))
 		pgtest.Exec(t, cluster.GetGatewayDSN(0), `CREATE TABLE after_cutover AS TABLE toast.waybill;
 				ALTER TABLE keys.gate ADD width int DEFAULT 4; UPDATE columns.derived_key SET code = 'd'; UPDATE columns.charge SET net = 1`)

@@ -7,6 +7,7 @@ import (
 
 	"lagproof.dev/lagproof/internal/pgtest"
 	"lagproof.dev/lagproof/test/harness"
+	"lagproof.dev/lagproof/test/oracle"
 )
 
 func listLagproofObjects(t *testing.T, dsn string) []string {
@@ -20,39 +21,54 @@ func listLagproofObjects(t *testing.T, dsn string) []string {
 		UNION SELECT 'schema' FROM pg_namespace WHERE nspname = 'lagproof')`)
 }
 
-func TestUninstallLeavesOnlyTheFenceOfTheOldPrimary(t *testing.T) {
+func TestUninstallWaitsForEveryCopyAndUnfencesOnlyOnRequest(t *testing.T) {
 	t.Parallel()
-	cluster := harness.StartVerified(t, harness.Options{InitSQL: "CREATE TABLE note (body text); INSERT INTO note VALUES ('a')"})
+	cluster := harness.StartVerified(t, harness.Options{
+		InitSQL: "CREATE TABLE note (id serial UNIQUE, body text); INSERT INTO note (body) VALUES ('a'); CREATE SEQUENCE invoice_number",
+	})
 	cluster.CutOver("cloud-a")
-	cluster.RequireMatch()
+	const write = "INSERT INTO note (body) VALUES ('b')"
+	pgtest.Exec(t, cluster.GetDSN(0, "cloud-a"), write+"; SELECT setval('invoice_number', 40)")
+
+	cluster.InjectFault("pause", "cloud-b-0", "--only", "process")
+	pgtest.Exec(t, cluster.GetGatewayDSN(0), write)
+	require.Contains(t, cluster.Run("uninstall", "--timeout", "1s").RequireExit(t, harness.ExitRefused).Stderr, "is pending")
+	cluster.InjectFault("resume", "cloud-b-0")
 
 	require.Contains(t, cluster.MustRun("uninstall").Stdout, "stays fenced")
-	for _, site := range harness.Sites[1:] {
-		require.Empty(t, listLagproofObjects(t, cluster.GetDSN(0, site)), site)
-	}
-	const write = "UPDATE note SET body = body || 'b'"
-	pgtest.Exec(t, cluster.GetDSN(0, "cloud-a"), write)
+	cluster.RequireIdenticalCopies()
+	require.Empty(t, listLagproofObjects(t, cluster.GetDSN(0, "cloud-a")))
 	pgtest.Exec(t, cluster.GetGatewayDSN(0), write)
 
-	oldPrimaryDSN := cluster.GetDSN(0, "onprem")
-	require.ElementsMatch(t, []string{"trigger", "event trigger", "schema"}, listLagproofObjects(t, oldPrimaryDSN))
-	_, err := pgtest.Connect(t, oldPrimaryDSN).Exec(t.Context(), write)
-	require.ErrorContains(t, err, "SQLSTATE 25006")
+	for _, step := range []struct{ site, flag string }{{"onprem", "--unfence-old-primary"}, {"cloud-b", "--unfence-replicas"}} {
+		dsn := cluster.GetDSN(0, step.site)
+		require.ElementsMatch(t, []string{"trigger", "event trigger", "schema"}, listLagproofObjects(t, dsn))
+		_, err := pgtest.Connect(t, dsn).Exec(t.Context(), write)
+		require.ErrorContains(t, err, "SQLSTATE 25006")
 
-	require.Contains(t, cluster.MustRun("uninstall", "--unfence-old-primary").Stdout, "ACCEPTS WRITES")
-	require.Empty(t, listLagproofObjects(t, oldPrimaryDSN))
-	pgtest.Exec(t, oldPrimaryDSN, write)
+		require.Contains(t, cluster.MustRun("uninstall", step.flag).Stdout, "ACCEPTS WRITES")
+		require.Empty(t, listLagproofObjects(t, dsn))
+		require.NoError(t, oracle.CompareSequences(t.Context(), cluster.GetDSN(0, "cloud-a"), dsn))
+		pgtest.Exec(t, dsn, write)
+	}
 }
 
 func TestEmergencySQLWorksWhileTheNodesAreUnresponsive(t *testing.T) {
 	t.Parallel()
-	cluster := harness.StartVerified(t, harness.Options{InitSQL: "CREATE TABLE note (body text); INSERT INTO note VALUES ('a')"})
+	cluster := harness.StartVerified(t, harness.Options{
+		InitSQL: "CREATE TABLE note (body text); INSERT INTO note VALUES ('a'); CREATE TABLE item (id serial UNIQUE); INSERT INTO item DEFAULT VALUES",
+	})
+	pgtest.Exec(t, cluster.GetGatewayDSN(0), "INSERT INTO item DEFAULT VALUES")
+	cluster.RequireMatch()
 	// A paused node keeps its slot active, unlike a dead one.
-	for _, node := range []string{"onprem-0", "onprem-0-standby"} {
+	for _, node := range []string{"onprem-0", "onprem-0-standby", "cloud-b-0"} {
 		cluster.InjectFault("pause", node, "--only", "process")
 	}
-	dsn := cluster.GetDSN(0, "onprem")
-	runPsqlScript(t, dsn, cluster.MustRun("uninstall", "--sql").Stdout)
-	require.Empty(t, listLagproofObjects(t, dsn))
-	pgtest.Exec(t, dsn, "DELETE FROM note")
+	for _, site := range []string{"onprem", "cloud-b"} {
+		dsn := cluster.GetDSN(0, site)
+		runPsqlScript(t, dsn, cluster.MustRun("uninstall", "--sql").Stdout)
+		require.Empty(t, listLagproofObjects(t, dsn))
+		pgtest.Exec(t, dsn, "DELETE FROM note")
+		require.Equal(t, 3, pgtest.QueryValue[int](t, dsn, "INSERT INTO item DEFAULT VALUES RETURNING id"), site)
+	}
 }

@@ -54,6 +54,23 @@ func CompareSequences(ctx context.Context, expectedDSN, actualDSN string) error 
 	return compareRelations(ctx, expectedDSN, actualDSN, "S", nil)
 }
 
+// ReadSequences returns the state of each sequence by its name, for a database whose sequences are about to change.
+func ReadSequences(ctx context.Context, dsn string) (map[string]string, error) {
+	connection, err := pgx.Connect(ctx, dsn)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = connection.Close(ctx) }()
+	sequences, err := listRelations(ctx, connection, "S", nil)
+	states := map[string]string{}
+	for _, sequence := range sequences {
+		var state string
+		err = errors.Join(err, connection.QueryRow(ctx, "SELECT ROW(last_value, is_called)::text FROM "+sequence.Name).Scan(&state))
+		states[sequence.Name] = state
+	}
+	return states, err
+}
+
 func compareRelations(ctx context.Context, expectedDSN, actualDSN, kind string, excludedNames []string) error {
 	var connections [2]*pgx.Conn
 	var relations [2][]relation

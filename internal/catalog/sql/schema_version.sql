@@ -12,7 +12,6 @@ WITH user_schema AS (
     UNION ALL SELECT xmin FROM pg_trigger WHERE tgrelid NOT IN (TABLE other_relation)
     UNION ALL SELECT xmin FROM pg_rewrite WHERE ev_class NOT IN (TABLE other_relation)
     UNION ALL SELECT xmin FROM pg_policy WHERE polrelid NOT IN (TABLE other_relation)
-    UNION ALL SELECT xmin FROM pg_sequence WHERE seqrelid NOT IN (TABLE other_relation)
     UNION ALL SELECT xmin FROM pg_constraint WHERE connamespace IN (SELECT oid FROM user_schema)
     UNION ALL SELECT xmin FROM pg_type WHERE typnamespace IN (SELECT oid FROM user_schema)
     UNION ALL SELECT xmin FROM pg_proc WHERE pronamespace IN (SELECT oid FROM user_schema)
@@ -46,5 +45,7 @@ SELECT concat_ws(' ',
     (SELECT sum(hashtext(ROW(oid, relname, relnamespace, relowner, relacl, relpersistence, relispopulated,
         relrowsecurity, relforcerowsecurity, reloptions)::text))
      FROM pg_class WHERE relnamespace IN (SELECT oid FROM user_schema)),
+    -- The fence writes new versions of the rows of pg_sequence.
+    (SELECT sum(hashtext(definition::text)) FROM lagproof.sequence_definition AS definition WHERE seqrelid NOT IN (TABLE other_relation)),
     (SELECT sum(hashtext(mapping::text)) FROM pg_user_mappings AS mapping),
     (SELECT sum(hashtext(ROW(oid, rolname)::text)) FROM pg_roles))

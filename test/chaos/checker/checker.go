@@ -49,18 +49,19 @@ type Coverage map[string]int
 
 // Keys of Coverage.
 const (
-	CoveredWrites         = "acknowledged writes"
-	CoveredPreparedWrites = "acknowledged prepared transactions"
-	CoveredStaleWrites    = "writes with an old epoch"
-	CoveredReplicaStates  = "replica states"
-	CoveredMatches        = "matches"
-	CoveredDivergences    = "divergences"
-	CoveredCutovers       = "cutovers"
-	CoveredAborts         = "cutovers aborted after the fence closed"
-	CoveredAlarms         = "alarms after lost state"
-	CoveredResyncs        = "resyncs of a copy"
-	CoveredLostCommits    = "commits that a standby lacked"
-	CoveredLostMatches    = "matches that only such commits prove"
+	CoveredWrites          = "acknowledged writes"
+	CoveredPreparedWrites  = "acknowledged prepared transactions"
+	CoveredStaleWrites     = "writes with an old epoch"
+	CoveredUnstampedWrites = "writes without an epoch after a cutover"
+	CoveredReplicaStates   = "replica states"
+	CoveredMatches         = "matches"
+	CoveredDivergences     = "divergences"
+	CoveredCutovers        = "cutovers"
+	CoveredAborts          = "cutovers aborted after the fence closed"
+	CoveredAlarms          = "alarms after lost state"
+	CoveredResyncs         = "resyncs of a copy"
+	CoveredLostCommits     = "commits that a standby lacked"
+	CoveredLostMatches     = "matches that only such commits prove"
 )
 
 // shardChecker holds the part of a history that concerns one shard.

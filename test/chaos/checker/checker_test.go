@@ -71,6 +71,13 @@ func (b *historyBuilder) addTransaction(markerKind string, laggingSites ...int) 
 	}
 }
 
+// addUnstampedTransaction commits a client write without an epoch. A zero beginTime is a gateway's failure to stamp.
+func (b *historyBuilder) addUnstampedTransaction(beginTime time.Time) {
+	b.addTransaction("")
+	commit := &b.Disks[b.primary].Commits[len(b.Disks[b.primary].Commits)-1]
+	commit.ClientEpoch, commit.UnstampedBeginTime = 0, beginTime
+}
+
 func (b *historyBuilder) addVerdict(verdict string, laggingSites ...int) {
 	b.addTransaction("checkpoint", laggingSites...)
 	b.Verdicts = append(b.Verdicts, history.Verdict{Position: b.position, Verdict: verdict, At: b.advanceClock()})
@@ -151,6 +158,15 @@ func TestValidHistoryHasNoViolation(t *testing.T) {
 	require.Subset(t, coverage, checker.Coverage{checker.CoveredCutovers: 1, checker.CoveredDivergences: 1, checker.CoveredMatches: 2})
 }
 
+func TestWriteWithoutAnEpochTakesTheEpochInWhichItBegan(t *testing.T) {
+	t.Parallel()
+	builder := buildValidHistory()
+	builder.addUnstampedTransaction(builder.now)
+	violations, coverage := checker.Check(&builder.History)
+	require.Empty(t, violations)
+	require.Subset(t, coverage, checker.Coverage{checker.CoveredUnstampedWrites: 1})
+}
+
 func TestOnlyTheReplacedDiskProvesAMatchThatItsStandbyLacked(t *testing.T) {
 	t.Parallel()
 	builder := buildValidHistory()
@@ -222,6 +238,8 @@ var invalidHistories = []struct {
 	{checker.PromisePrefix, "served a copy in state resync_required", func(b *historyBuilder) { b.Reads[0].Row.Position++ }},
 	{checker.PromisePrefix, "a client of cloud-b read", func(b *historyBuilder) { b.Reads[0].Digest.Intact++ }},
 	{checker.PromiseFence, "in epoch 2", func(b *historyBuilder) { b.epoch = 1; b.addTransaction("") }},
+	{checker.PromiseFence, "a write of epoch 0", func(b *historyBuilder) { b.addUnstampedTransaction(time.Time{}) }},
+	{checker.PromiseFence, "a write of epoch 1", func(b *historyBuilder) { b.addUnstampedTransaction(b.Disks[onprem].Commits[1].At) }},
 	{checker.PromiseFence, "in state streaming", func(b *historyBuilder) {
 		b.addCommit(onprem, func(commit *history.Commit) { commit.IsFromClient = true })
 	}},

@@ -5,8 +5,17 @@ import (
 	"time"
 
 	"lagproof.dev/lagproof/internal/workload"
+	"lagproof.dev/lagproof/test/chaos/history"
 	"lagproof.dev/lagproof/test/harness"
 )
+
+// getWriteEpoch returns the epoch of a client's commit. A deliberate write without one takes the epoch in which its transaction began.
+func (c *shardChecker) getWriteEpoch(commit history.Commit) int64 {
+	if commit.ClientEpoch != 0 || commit.UnstampedBeginTime.IsZero() {
+		return commit.ClientEpoch
+	}
+	return c.getEpochAt(commit.UnstampedBeginTime)
+}
 
 // checkFence checks P3 within one shard: only the primary commits client writes, and only those of its epoch.
 func (c *shardChecker) checkFence() {
@@ -23,14 +32,17 @@ func (c *shardChecker) checkFence() {
 	for index, term := range c.log.terms {
 		for _, commit := range term.commits {
 			isFenceInstalled = isFenceInstalled || commit.MarkerKind != ""
-			if commit.IsFromClient && commit.ClientEpoch != int64(index+1) && isFenceInstalled {
-				c.reportf(PromiseFence, "%s committed a write of epoch %d at %s in epoch %d", term.site, commit.ClientEpoch, formatTime(commit.At), index+1)
+			if epoch := c.getWriteEpoch(commit); commit.IsFromClient && epoch != int64(index+1) && isFenceInstalled {
+				c.reportf(PromiseFence, "%s committed a write of epoch %d at %s in epoch %d", term.site, epoch, formatTime(commit.At), index+1)
+			}
+			if index > 0 && !commit.UnstampedBeginTime.IsZero() {
+				c.coverage[CoveredUnstampedWrites]++
 			}
 		}
 	}
 	c.checkLostWrites()
 	for _, write := range c.record.Writes {
-		if write.Shard == c.shard && write.Epoch != 0 && write.Epoch < c.getEpochAt(write.SentAt) {
+		if write.Shard == c.shard && write.Epoch > 0 && write.Epoch < c.getEpochAt(write.SentAt) {
 			c.coverage[CoveredStaleWrites]++
 			if write.Outcome == workload.OutcomeAcknowledged {
 				c.reportf(PromiseFence, "%s acknowledged a write of epoch %d sent at %s, after that epoch ended", write.Route, write.Epoch, formatTime(write.SentAt))
@@ -45,14 +57,28 @@ func (c *shardChecker) checkLostWrites() {
 		for _, commit := range disk.getLostCommits() {
 			epoch := c.getEpochAt(commit.At)
 			// The commit that made this site the next primary can itself be among the lost ones.
+			writeEpoch := c.getWriteEpoch(commit)
 			if c.log.terms[epoch-1].site != disk.Site {
 				epoch++
+				if commit.ClientEpoch == 0 && commit.UnstampedBeginTime.After(findPromotionTime(disk.getLostCommits())) {
+					writeEpoch = epoch
+				}
 			}
-			if commit.IsFromClient && commit.ClientEpoch != epoch {
-				c.reportf(PromiseFence, "%s committed a write of epoch %d at %s in epoch %d, and then lost it", disk.Site, commit.ClientEpoch, formatTime(commit.At), epoch)
+			if commit.IsFromClient && writeEpoch != epoch {
+				c.reportf(PromiseFence, "%s committed a write of epoch %d at %s in epoch %d, and then lost it", disk.Site, writeEpoch, formatTime(commit.At), epoch)
 			}
 		}
 	}
+}
+
+// findPromotionTime returns the time of the first of commits in the primary's state, or else of the last one.
+func findPromotionTime(commits []history.Commit) time.Time {
+	for _, commit := range commits {
+		if commit.Row.State == history.StatePrimary {
+			return commit.At
+		}
+	}
+	return commits[len(commits)-1].At
 }
 
 func (c *shardChecker) getEpochAt(at time.Time) int64 {

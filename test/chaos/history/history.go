@@ -40,6 +40,9 @@ type History struct {
 	HasConverged bool
 }
 
+// NoEpoch is the Write.Epoch of a direct client that sets no epoch.
+const NoEpoch = -1
+
 // Write is one client transaction.
 type Write struct {
 	workload.Record
@@ -47,7 +50,7 @@ type Write struct {
 	Route string
 	// ScanCount is the number of scan_event rows that the transaction inserts.
 	ScanCount int
-	// Epoch is the client's own stamp, or zero if it left stamping to the gateway.
+	// Epoch is the client's own stamp, zero if it left stamping to the gateway, or NoEpoch.
 	Epoch int64 `json:",omitempty"`
 	// IsPrepared is true if PREPARE TRANSACTION succeeded. The outcome is then the client's decision.
 	IsPrepared bool `json:",omitempty"`
@@ -141,6 +144,8 @@ type Commit struct {
 	IsFromClient bool  `json:",omitempty"`
 	ClientEpoch  int64 `json:",omitempty"`
 	IsCorruption bool  `json:",omitempty"`
-	Row          PositionRow
-	Digest       Digest
+	// UnstampedBeginTime is the start of the transaction, if a direct client deliberately ran it without an epoch.
+	UnstampedBeginTime time.Time `json:",omitzero"`
+	Row                PositionRow
+	Digest             Digest
 }

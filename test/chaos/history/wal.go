@@ -23,6 +23,9 @@ END $$;
 CREATE TRIGGER label_client_write AFTER INSERT ON scan_event EXECUTE FUNCTION label_client_write();
 `
 
+// LabelUnstampedSQL sets Commit.UnstampedBeginTime for the transaction that runs it.
+const LabelUnstampedSQL = `SELECT pg_logical_emit_message(true, 'unstamped', (extract(epoch FROM now()) * 1000000)::bigint::text)`
+
 // LabelCorruptionSQL sets Commit.IsCorruption for the transaction that runs it.
 const LabelCorruptionSQL = `SELECT pg_logical_emit_message(true, 'corruption', '')`
 
@@ -72,6 +75,9 @@ func (r *replayer) addLine(line string) (err error) {
 	case strings.HasPrefix(line, "message: transactional: 1 prefix: client,"):
 		_, epoch, _ := strings.Cut(rest, "content:")
 		r.current.IsFromClient, r.current.ClientEpoch = true, parseInteger(epoch)
+	case strings.HasPrefix(line, "message: transactional: 1 prefix: unstamped,"):
+		_, microseconds, _ := strings.Cut(rest, "content:")
+		r.current.UnstampedBeginTime = time.UnixMicro(parseInteger(microseconds))
 	case strings.HasPrefix(line, "message: transactional: 1 prefix: corruption,"):
 		r.current.IsCorruption = true
 	}

@@ -1,0 +1,14 @@
+# Server monitor
+
+Three faults had one cause: settings and slots were examined once, by `check`, or not at all.
+
+- **Durability.** `status` read `synchronous_commit` in lagproof's own session, so a role with `off` lost an acknowledged row in a failover.
+  Overriding the setting in the gateway was rejected: the owner chose it, and direct clients would differ. `status` names it and withdraws its claim.
+- **The wildcard.** lagproof's walsender matches `'*'` under any name. Its status update with a flush location also reported the received
+  location as written, which released `remote_write` commits. It now reports only the confirmed location there. Never sending a flush
+  location is no option, because the slot would not advance.
+- **Slots.** The agent measures, not the log store, because a slot also grows when every store is down, and replicas have slots too. Time left alone
+  is a bad trigger: a healthy slot with a small limit always has minutes left. So it needs a minute without progress, or else a quarter of the limit.
+
+A standby's slot is dropped only if `sync_replication_slots` is on and the slot is not synchronized. Patroni's copies look the same
+without that setting, so other stale slots are only named.

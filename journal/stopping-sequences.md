@@ -1,0 +1,39 @@
+# Stopping sequences on the old primary
+
+## Problem
+
+`nextval` fires no trigger. A gateway that was paused across a cutover, and a call delayed on a stalled link, each got a
+value from the old primary that the new one also handed out. No check in the gateway can close that: the call is already on its way.
+
+## Options
+
+| Option | Assessment |
+|---|---|
+| `REVOKE` on each sequence, or on `nextval` itself | Does not bind a superuser, which many applications are. The second needs a superuser and appears in dumps. |
+| `default_transaction_read_only` | Open sessions keep their value unless it is set for the whole server, and `BEGIN READ WRITE` overrides it. |
+| Terminate the old primary's sessions | New ones call `nextval` again, and readers are disconnected. |
+| Hold a lock on each sequence | Callers hang instead of failing, and the lock ends with the session. |
+| `setval` to the maximum | No catalog change, but not transactional: a crash between it and the commit of the saved values would destroy the primary's sequences. It misses cached values, `CYCLE` and `setval`. |
+| Narrow the range around the current value | The value stays visible, but `setval(s, max(id))` is often within such a range. |
+| Narrow the range to the last two values and exhaust it (chosen) | One mechanism for superusers, caches, `CYCLE` and `setval`, and transactional. It changes `pg_sequence`. |
+
+The price of the choice: the schema comparison and the catalog version read the view `lagproof.sequence_definition`, and a former
+primary resumes its sequences around each replayed statement that could alter, copy or call one. `ADD COLUMN ... DEFAULT nextval(...)`
+is the case that is easy to forget.
+
+## Keeping it out of the stall
+
+`BenchmarkStopSequences`, two runs on a busy machine without event triggers: 345 and 349 µs to stop one sequence, 177 and 172 µs to
+resume it. In the transaction that closes the fence, 100 sequences would add 35 ms to a stall of about 55 ms.
+
+So the source reads the values as before and stops the sequences while the copies match. The vote compares the saved states with
+those that it sent, and refuses if a client got between the two. A client that calls `nextval` in a loop would defeat every
+attempt, so after one such refusal the agent stops first and reads afterwards.
+
+The target of a rollback resumes in step ready, not when it opens. Opening would leave no window at all, but it follows the decision,
+and one idle transaction that had read `pg_sequences` would then keep the new primary closed. After an aborted rollback the agent stops them again.
+
+A repeated close request first read the exhausted values, in the design on paper. It now returns the first answer, and any read
+substitutes the saved states.
+
+Replicas that were never primary are not stopped: every cutover would then pay for resuming.
