@@ -21,7 +21,7 @@ var (
 )
 
 // passwordVersionQuery hashes the row versions, so that the result says nothing about a password.
-const passwordVersionQuery = "SELECT ' ' || sum(hashtext(xmin::text)) FROM pg_authid"
+const passwordVersionQuery = "SELECT concat(' ', sum(hashtext(xmin::text))) FROM pg_authid"
 
 var largeObjectTable = change.TableName{Schema: "pg_catalog", Table: "pg_largeobject"}
 

@@ -79,17 +79,17 @@ func newInspector(environment *host.Environment, querier observable.Querier) (*i
 // run repeats the inspection while the site takes part in the migration, until ctx ends.
 func (i *inspector) run(ctx context.Context) {
 	defer i.reader.Close()
-	store, site := i.environment.Topology, i.environment.Node.Site
+	store := i.environment.Topology
+	isRunning := func(state topology.State) bool { return state.IsRunningAt(i.environment.Node.Site) }
 	host.RunWithRetry(ctx, i.environment.Logger, "inspect the copy", func(ctx context.Context) error {
-		state, err := topology.WaitUntil(ctx, store, func(state topology.State) bool { return state.IsRunningAt(site) })
-		if err != nil {
+		if _, err := topology.WaitUntil(ctx, store, isRunning); err != nil {
 			return err
 		}
-		ctx, cancel := topology.CancelUnless(ctx, store, func(later topology.State) bool { return later.IsRunningAt(site) })
+		ctx, cancel := topology.CancelUnless(ctx, store, isRunning)
 		defer cancel()
 		for ctx.Err() == nil {
 			startTime, interval := time.Now(), inspectionInterval
-			state, _ = store.Get()
+			state, _ := store.Get()
 			for _, condition := range i.inspectCopy(ctx, false) {
 				if !state.IsAccepted(condition.Name) {
 					interval = blockedInspectionInterval

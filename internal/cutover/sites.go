@@ -9,6 +9,7 @@ import (
 	"lagproof.dev/lagproof/internal/audit"
 	"lagproof.dev/lagproof/internal/config"
 	"lagproof.dev/lagproof/internal/coordinator"
+	"lagproof.dev/lagproof/internal/readiness"
 	"lagproof.dev/lagproof/internal/rpc"
 	"lagproof.dev/lagproof/internal/topology"
 )
@@ -70,8 +71,30 @@ func (o *Operator) RetireSite(ctx context.Context, site string) (Membership, err
 			if err := waitUntilSiteResolved(ctx, o.Config, o.Client, newOutcome(state), site); err != nil {
 				return fmt.Errorf("%w; if site %s is permanently lost, run lagproof region remove %s", err, site, site)
 			}
-			return verifyShards(ctx, o.Config, o.Client, state.PrimarySite)
+			if err := verifyShards(ctx, o.Config, o.Client, state.PrimarySite); err != nil {
+				return err
+			}
+			return o.checkUnfencedChanges(ctx, site)
 		})
+}
+
+// checkUnfencedChanges looks for what was changed at site although it is fenced. It refuses large objects, which would
+// be lost, and reports each role that differs from the primary's.
+func (o *Operator) checkUnfencedChanges(ctx context.Context, site string) error {
+	failures := refreshStatuses(ctx, o.Client, o.Config.SelectNodes(config.RoleAgent, "", site))
+	conditions := o.ListConditions(ctx)
+	if blocking := slices.Concat(failures, selectConditions(conditions, site, readiness.KindLargeObject)); len(blocking) > 0 {
+		return fmt.Errorf("site %s may hold data that no other site has:%s", site, formatBlockers(readiness.FormatLines(blocking)))
+	}
+	if differences := selectConditions(conditions, site, readiness.KindRole); len(differences) > 0 {
+		o.ReportProgress(fmt.Sprintf("warning: roles at site %s differ from the primary's, and a change that was made there has not moved:%s",
+			site, formatBlockers(readiness.FormatLines(differences))))
+	}
+	return nil
+}
+
+func selectConditions(conditions []readiness.Condition, site string, kind readiness.Kind) []readiness.Condition {
+	return slices.DeleteFunc(slices.Clone(conditions), func(condition readiness.Condition) bool { return condition.Site != site || condition.Kind != kind })
 }
 
 // changeSites applies modify once checkPrecondition passes. It writes entry first, so that no change is unaudited.

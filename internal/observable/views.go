@@ -61,7 +61,8 @@ func (r *Reader) addViewDigests(ctx context.Context, views map[string]View, need
 func (r *Reader) computeDigest(ctx context.Context, name change.TableName) (digest, problem string) {
 	var sizeBytes int64
 	err := pgx.BeginFunc(ctx, r.querier, func(transaction pgx.Tx) error {
-		if _, err := transaction.Exec(ctx, "SET LOCAL lock_timeout = '100ms'"); err != nil {
+		// The second timeout releases the view's lock if this process is paused.
+		if _, err := transaction.Exec(ctx, "SET LOCAL lock_timeout = '100ms'; SET LOCAL idle_in_transaction_session_timeout = '2s'"); err != nil {
 			return err
 		}
 		err := transaction.QueryRow(ctx, "SELECT pg_table_size($1::text::regclass)", name.SQL()).Scan(&sizeBytes)

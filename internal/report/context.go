@@ -21,6 +21,8 @@ type Context struct {
 type Server struct {
 	Shard string `json:"shard"`
 	Site  string `json:"site"`
+	// AgentVersion is the lagproof version of the copy's agent.
+	AgentVersion string `json:"agent_version,omitempty"`
 	observable.Server
 }
 

@@ -48,7 +48,7 @@ func AssessCopies(ctx context.Context, configuration *config.Config, client *rpc
 func (c *Cluster) ListServers() (servers []report.Server) {
 	for _, node := range c.Nodes {
 		if node.Agent != nil && node.Agent.Cutover.Server.Version != "" {
-			servers = append(servers, report.Server{Shard: node.Shard, Site: node.Site, Server: node.Agent.Cutover.Server})
+			servers = append(servers, report.Server{Shard: node.Shard, Site: node.Site, AgentVersion: node.Versions.Binary, Server: node.Agent.Cutover.Server})
 		}
 	}
 	return servers

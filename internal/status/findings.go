@@ -131,8 +131,12 @@ func (s *summarizer) checkShard(shard Shard) {
 	}
 	for _, shardCopy := range shard.Copies {
 		blocker := s.getCopyBlocker(shardCopy)
-		isExplained = isExplained || blocker != ""
+		isExplained = isExplained || blocker != "" || shardCopy.IsBehind
 		s.addBlockers(readiness.KindCopy, shard.Name, shardCopy.Site, blocker)
+		if shardCopy.IsBehind && shardCopy.State != StateUnreachable {
+			s.addBlockers(readiness.KindCopy, shard.Name, shardCopy.Site,
+				fmt.Sprintf("more than %s behind the primary (cutover.max_lag); wait for it to catch up", s.config.Cutover.MaxLag))
+		}
 		if agent := s.nodesByName[shardCopy.Node].Agent; agent != nil && (shardCopy.State == StateStreaming || shardCopy.State == StateRebuilding) {
 			s.checkServices(shard, shardCopy.Site)
 		}
@@ -181,8 +185,6 @@ func (s *summarizer) getCopyBlocker(shardCopy Copy) string {
 		return "not comparable: " + agent.Hasher.PendingReason
 	case shardCopy.State == StateRebuilding:
 		return "the digest index is incomplete; wait for the scrub, or speed it up with lagproof scrub"
-	case shardCopy.IsBehind:
-		return fmt.Sprintf("more than %s behind the primary (cutover.max_lag); wait for it to catch up", s.config.Cutover.MaxLag)
 	case shardCopy.Verdict == verdict.Match && shardCopy.ScrubbedAt.IsZero():
 		return "the server's storage has not been read since its failover; wait for the scrub"
 	case shardCopy.Verdict == verdict.Match && s.now.Sub(shardCopy.ScrubbedAt) > s.config.Scrub.MaxAge:

@@ -62,6 +62,16 @@ func TestWhatIsNotProvedEqualBlocksUntilItIsAccepted(t *testing.T) {
 	waitForDryRunRefusal(t, cluster, "onprem", names[0])
 	cluster.MustRun("accept", names[0])
 	cluster.CutOver("onprem")
+
+	t.Log("no fence stops a large object or a role on the old primary")
+	pgtest.Exec(t, cluster.GetDSN(0, "cloud-a"), "SELECT lo_create(7); CREATE ROLE late LOGIN")
+	harness.WaitUntil(t, "status names both changes", func() bool {
+		output := cluster.MustRun("status", "--all").Stdout
+		return strings.Contains(output, "at cloud-a: this copy holds large objects") && strings.Contains(output, "role:late")
+	})
+	require.Contains(t, cluster.Run("finish", "cloud-a", "--timeout", "10s").RequireExit(t, harness.ExitRefused).Stderr, "holds large objects")
+	pgtest.Exec(t, cluster.GetDSN(0, "cloud-a"), "SELECT lo_unlink(7)")
+	require.Contains(t, cluster.MustRun("finish", "cloud-a").Stderr, "role:late")
 }
 
 func waitForDryRunRefusal(t *testing.T, cluster *harness.Cluster, site, expectedText string) {

@@ -75,7 +75,7 @@ table_columns AS (
             ORDER BY attname) AS columns,
         array_agg((attnum, atttypid, type_versions, generation_versions) ORDER BY attname) AS attributes,
         -- The rows that are older than a column take its value from the catalog.
-        string_agg(attnum || attmissingval::text, '' ORDER BY attnum) FILTER (WHERE atthasmissing) AS missing_values,
+        string_agg(attnum::text || attmissingval::text, '' ORDER BY attnum) FILTER (WHERE atthasmissing) AS missing_values,
         sum(pg_attribute.xmin::text::int8)::int8 AS attribute_version,
         bool_or(atttypid = ANY ('{regclass,regclass[],regtype,regtype[],regproc,regprocedure,regnamespace}'::regtype[])) AS stores_names
     FROM pg_attribute LEFT JOIN type_definition ON type_oid = atttypid

@@ -13,7 +13,7 @@ WITH own_database AS (
         WHERE collname IN ('und-x-icu', 'sv-x-icu') AND collnamespace = 'pg_catalog'::regnamespace)),
     ('c', 'libc', coalesce((SELECT max(version) FROM used WHERE provider = 'c'), (
         SELECT pg_collation_actual_version(oid) FROM pg_collation WHERE collprovider = 'c' AND collversion IS NOT NULL LIMIT 1))),
-    ('b', 'builtin', 'of PostgreSQL ' || current_setting('server_version_num')::integer / 10000))
+    ('b', 'builtin', concat('of PostgreSQL ', current_setting('server_version_num')::integer / 10000)))
 SELECT
     json_build_object(
         'provider', (SELECT name FROM provider WHERE code = datlocprovider::text), 'collate', datcollate, 'ctype', datctype,
