@@ -17,6 +17,9 @@ import (
 // affectsWritesPattern matches an object and its properties if the object can refuse or change a write.
 var affectsWritesPattern = regexp.MustCompile(`^(constraint|trigger|event trigger|policy|rule|column|index .* unique=t) `)
 
+// usableObjectPattern matches the name of an object that changes no write, but whose existence the application can observe.
+var usableObjectPattern = regexp.MustCompile(`^(relation|function|type|default privileges) `)
+
 // comparison is the latest comparison of this copy's schema objects with the primary's.
 type comparison struct {
 	primary, local inventory
@@ -47,7 +50,8 @@ func (s *Service) compareWithPrimaryLocked(ctx context.Context, connection *pgx.
 	}
 	if !last.isCurrent {
 		last.blockers, err = s.listDifferencesLocked(ctx, connection, last.local.Objects, last.primary.Objects)
-		last.conditions, last.isCurrent = compareProperties(last.local, last.primary), err == nil
+		last.conditions = append(compareProperties(last.local, last.primary), listAdditionalObjects(last.local, last.primary)...)
+		last.isCurrent = err == nil
 	}
 	return last.blockers, err
 }
@@ -96,13 +100,28 @@ func compareProperties(local, primary inventory) (conditions []readiness.Conditi
 		if bytes.Equal(own, expected) || strings.HasPrefix(name, "extension ") && (own == nil || expected == nil) {
 			continue
 		}
-		conditions = append(conditions, readiness.Condition{
-			Kind: readiness.KindSchema, Name: readiness.FormatName(readiness.KindSchema, strings.ReplaceAll(name, " ", "_")), IsTargetOnly: true,
-			Message: fmt.Sprintf("%s: %s on this copy and %s on the primary", name, formatProperties(own), formatProperties(expected)),
-			Remedy:  "if this copy is not lagging, correct it under SET lagproof.bypass_fence = on",
-		})
+		conditions = append(conditions, newObjectCondition(name,
+			fmt.Sprintf("%s: %s on this copy and %s on the primary", name, formatProperties(own), formatProperties(expected))))
 	}
 	return conditions
+}
+
+// listAdditionalObjects returns a condition for each object that only this copy has and that a statement can use, as after
+// a DROP that was not captured.
+func listAdditionalObjects(local, primary inventory) (conditions []readiness.Condition) {
+	for _, name := range slices.Sorted(maps.Keys(local.Objects)) {
+		if _, isFound := primary.Objects[name]; !isFound && usableObjectPattern.MatchString(name) {
+			conditions = append(conditions, newObjectCondition(name, name+" exists only on this copy"))
+		}
+	}
+	return conditions
+}
+
+func newObjectCondition(object, message string) readiness.Condition {
+	return readiness.Condition{
+		Kind: readiness.KindSchema, Name: readiness.FormatName(readiness.KindSchema, strings.ReplaceAll(object, " ", "_")), IsTargetOnly: true,
+		Message: message, Remedy: "if this copy is not lagging, correct it under SET lagproof.bypass_fence = on",
+	}
 }
 
 func formatProperties(properties []byte) string {

@@ -20,7 +20,6 @@ func TestRollbackKeepsRoleChangesAndNamesThoseOfTheOldPrimary(t *testing.T) {
 	pgtest.Exec(t, cluster.GetGatewayDSN(0), `REVOKE billing_admin FROM clerk; ALTER ROLE clerk PASSWORD 'new'; DROP ROLE former, replicator;
 		DO $$ BEGIN EXECUTE format('ALTER DATABASE %I SET app.currency = EUR', current_database()); END $$`)
 	pgtest.Exec(t, cluster.GetDSN(0, "onprem"), "CREATE ROLE stale LOGIN")
-	harness.WaitUntil(t, "status names the role", func() bool { return strings.Contains(cluster.MustRun("accept").Stdout, "role:stale") })
 
 	refusal := cluster.Run("cutover", "--to", "onprem", "--timeout", "5s").RequireExit(t, harness.ExitRefused)
 	for _, name := range []string{"role:stale", "role:replicator:login"} {

@@ -20,7 +20,7 @@ FROM user_relation, LATERAL (VALUES
         SELECT FROM pg_depend JOIN pg_attrdef ON classid = pg_attrdef.tableoid AND objid = pg_attrdef.oid
         JOIN pg_attribute ON attrelid = adrelid AND attnum = adnum
         WHERE refclassid = 'pg_class'::regclass AND refobjid = seqrelid AND atttypid IN ('int2'::regtype, 'int4'::regtype)))), 'warning',
-        'caches values and has a range of at most 32 bits; through a gateway, each transaction can use up a whole cache',
+        'caches values and has a range of at most 32 bits; with gateway.pool_mode: transaction, each transaction can use up a whole cache',
         format('Run ALTER SEQUENCE %I.%I CACHE 1.', nspname, relname)),
     (relkind = 'f', 'warning', 'is a foreign table, so only its definition is copied', 'Make sure that every target can reach its server.')
 ) AS finding (applies, severity, problem, remedy)

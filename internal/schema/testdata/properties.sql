@@ -4,6 +4,7 @@ CREATE EXTENSION postgres_fdw;
 CREATE TYPE cents AS (amount int);
 CREATE TYPE span AS RANGE (subtype = text, collation = "C");
 CREATE FUNCTION get_amount(value cents) RETURNS int IMMUTABLE RETURN (value).amount;
+CREATE VIEW payroll AS SELECT 1 AS total;
 CREATE CAST (cents AS int) WITH FUNCTION get_amount;
 CREATE OPERATOR ### (LEFTARG = int, RIGHTARG = int, FUNCTION = int4pl);
 CREATE OPERATOR CLASS by_absolute FOR TYPE int USING hash AS OPERATOR 1 =, FUNCTION 1 hashint4(int);
