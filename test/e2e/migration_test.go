@@ -17,19 +17,19 @@ var migrationOptions = harness.Options{ShardCount: 2, Settings: []string{"repair
 
 func TestMigrationUnderLoadKeepsEveryWriteThroughCutoverAndRollback(t *testing.T) {
 	t.Parallel()
-	migrateUnderLoad(t, harness.Start(t, migrationOptions), func() {})
+	migrateUnderLoad(t, harness.Start(t, migrationOptions), func(string) {})
 }
 
-// migrateUnderLoad cuts over and rolls back. beforeCutover runs after the first match.
-func migrateUnderLoad(t *testing.T, cluster *harness.Cluster, beforeCutover func()) {
+// migrateUnderLoad cuts over and rolls back. beforeCutover gets the site that is about to become the primary.
+func migrateUnderLoad(t *testing.T, cluster *harness.Cluster, beforeCutover func(site string)) {
 	t.Helper()
 	load := cluster.StartLoad(300)
 	cluster.MustRun("start")
 	cluster.RequireMatch()
-	beforeCutover()
 
 	for index, site := range []string{"cloud-a", "onprem"} {
 		oldEpoch := int64(index + 1)
+		beforeCutover(site)
 		cluster.CutOver(site)
 		load.WaitForCommits(200)
 		cluster.RequireMatch()

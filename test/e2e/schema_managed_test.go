@@ -41,7 +41,11 @@ func TestMigrationUnderLoadToManagedTargets(t *testing.T) {
 		pgtest.Exec(t, cluster.GetDSN(0, site), "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE usename = 'lagproof'")
 	}
 
-	migrateUnderLoad(t, cluster, func() {
+	migrateUnderLoad(t, cluster, func(site string) {
+		if site == "onprem" {
+			acceptWhenNamed(t, cluster, "passwords:epoch_2")
+			return
+		}
 		pgtest.Exec(t, cluster.GetGatewayDSN(0), "ALTER TABLE invoice ADD note text DEFAULT 'by a superuser'")
 		cluster.RequireMatch()
 		acceptWhenNamed(t, cluster, "role:analyst:member_of:provider_iam")
