@@ -1,0 +1,79 @@
+package schema
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/jackc/pgerrcode"
+	"github.com/jackc/pgx/v5"
+
+	"lagproof.dev/lagproof/internal/postgres"
+	"lagproof.dev/lagproof/internal/rpc"
+)
+
+const pendingDetachesEndpoint rpc.Endpoint[rpc.Empty, pendingDetaches] = "/schema/pending-detaches"
+
+// pendingDetaches lists the partitions for which DETACH PARTITION CONCURRENTLY has committed only its first transaction.
+type pendingDetaches struct {
+	PartitionNames []string `json:"partition_names"`
+	// StatementCount is the number of captured statements in the same snapshot.
+	StatementCount int64 `json:"statement_count"`
+}
+
+// missingDetachesSQL returns the parent and the name of each partition in $1 that is attached, if the copy includes $2 statements.
+const missingDetachesSQL = `
+	SELECT inhparent::regclass::text, inhrelid::regclass::text FROM unnest($1::text[]) AS name JOIN pg_inherits ON inhrelid = to_regclass(name)
+	WHERE NOT inhdetachpending AND (SELECT count(*) FROM lagproof.ddl_history) = $2`
+
+func listPendingDetaches(ctx context.Context, connection *pgx.Conn) (pending pendingDetaches, err error) {
+	err = connection.QueryRow(ctx, `
+		SELECT coalesce(array_agg(inhrelid::regclass::text), '{}'), CASE count(*) WHEN 0 THEN 0 ELSE (SELECT count(*) FROM lagproof.ddl_history) END
+		FROM pg_inherits WHERE inhdetachpending`).Scan(&pending.PartitionNames, &pending.StatementCount)
+	return pending, err
+}
+
+// synchronizePendingDetaches adopts the primary's pending detaches. An interrupted DETACH PARTITION CONCURRENTLY
+// hides the partition from its parent without firing an event trigger.
+func (s *Service) synchronizePendingDetaches(ctx context.Context, connection *pgx.Conn) error {
+	pending, err := callPrimary(ctx, s.environment, pendingDetachesEndpoint, rpc.Empty{})
+	if rpc.GetCode(err) == rpc.CodeUnsupported {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	rows, _ := connection.Query(ctx, missingDetachesSQL, pending.PartitionNames, pending.StatementCount)
+	missing, err := pgx.CollectRows(rows, pgx.RowToStructByPos[struct{ Parent, Partition string }])
+	if err != nil {
+		return fmt.Errorf("compare the pending detaches: %w", err)
+	}
+	for _, detach := range missing {
+		if err := s.startDetach(ctx, connection, detach.Parent, detach.Partition); err != nil {
+			return fmt.Errorf("start to detach partition %s: %w", detach.Partition, err)
+		}
+	}
+	return nil
+}
+
+// startDetach runs only the first transaction of DETACH PARTITION CONCURRENTLY. The second one waits for every
+// holder of a lock on the parent, and lockHolder keeps one until the statement has timed out. The statement can
+// also time out earlier; the comparison then names the partition, and the next call tries again.
+func (s *Service) startDetach(ctx context.Context, lockHolder *pgx.Conn, parent, partition string) error {
+	const lockTimeout = 200 * time.Millisecond
+	return pgx.BeginTxFunc(ctx, lockHolder, pgx.TxOptions{BeginQuery: formatBeginSQL(lockTimeout)}, func(transaction pgx.Tx) error {
+		if _, err := transaction.Exec(ctx, "LOCK TABLE ONLY "+parent+" IN ACCESS SHARE MODE"); err != nil {
+			return err
+		}
+		return withConnection(ctx, s.environment, func(connection *pgx.Conn) error {
+			if _, err := connection.Exec(ctx, fmt.Sprintf("SET lock_timeout = %d", lockTimeout.Milliseconds())); err != nil {
+				return err
+			}
+			// Cancellation would end lockHolder's transaction, and could let the detach complete.
+			_, err := connection.Exec(context.WithoutCancel(ctx), "ALTER TABLE "+parent+" DETACH PARTITION "+partition+" CONCURRENTLY")
+			if postgres.GetSQLState(err) == pgerrcode.LockNotAvailable {
+				return nil
+			}
+			return err
+		})
+	})
+}
