@@ -57,3 +57,42 @@ func TestSuspendedChecksCannotBeSeenOrCommitted(t *testing.T) {
 	require.ErrorContains(t, err, "still suspended")
 	requireRejectedInsert()
 }
+
+func TestSuperusersStatementsAreReplayedWithoutASuperuser(t *testing.T) {
+	runForEachVersion(t, func(t *testing.T, version pgtest.Option) {
+		const migratorSQL = `CREATE ROLE migrator LOGIN CREATEROLE PASSWORD 'secret'; ALTER DATABASE postgres OWNER TO migrator;
+			GRANT SET ON PARAMETER session_replication_role TO migrator;`
+		m := newMigration(t, migratorSQL+`CREATE ROLE administrator SUPERUSER; CREATE ROLE app; CREATE SCHEMA billing AUTHORIZATION app;
+			CREATE TABLE billing.invoice (id int); ALTER TABLE billing.invoice OWNER TO app`, version)
+		pgtest.Exec(t, m.targetServer.DSN(), migratorSQL)
+		m.Config.Shards[0].Copies["target"] = m.targetServer.GetRoleDSN("migrator", "secret")
+		m.transferSchema(t)
+		m.replicateDDL(t, `ALTER TABLE billing.invoice ADD note text;
+			SET ROLE administrator; CREATE INDEX ON billing.invoice (id); CREATE TABLE billing.refund (id serial); GRANT SELECT ON billing.refund TO app`)
+		require.Equal(t, dumpSchema(t, m.sourceServer, "--schema=billing"), dumpSchema(t, m.targetServer, "--schema=billing"))
+		require.False(t, pgtest.QueryValue[bool](t, m.targetServer.DSN(), "SELECT pg_has_role('administrator', 'app', 'MEMBER')"))
+
+		m.replicateDDL(t, "CREATE FUNCTION get_pid() RETURNS int LANGUAGE internal AS 'pg_backend_pid'")
+		require.Contains(t, pgtest.QueryValue[string](t, m.targetServer.DSN(), "SELECT string_agg(error, '') FROM lagproof.ddl_failure"), "a superuser ran it")
+	})
+}
+
+func TestInterruptedConcurrentDetachIsAdoptedAndFinalized(t *testing.T) {
+	runForEachVersion(t, func(t *testing.T, version pgtest.Option) {
+		m := newMigration(t, "CREATE TABLE reading (id int PRIMARY KEY) PARTITION BY LIST (id); CREATE TABLE expired PARTITION OF reading FOR VALUES IN (1)", version)
+		m.transferSchema(t)
+		reader, detacher := pgtest.Connect(t, m.sourceServer.DSN()), pgtest.Connect(t, m.sourceServer.DSN())
+		_, err := reader.Exec(t.Context(), "BEGIN; LOCK TABLE ONLY reading IN ACCESS SHARE MODE")
+		require.NoError(t, err)
+		_, err = detacher.Exec(t.Context(), "SET lock_timeout = '200ms'")
+		require.NoError(t, err)
+		_, err = detacher.Exec(t.Context(), "ALTER TABLE reading DETACH PARTITION expired CONCURRENTLY")
+		require.Equal(t, pgerrcode.LockNotAvailable, postgres.GetSQLState(err))
+		require.NoError(t, reader.Close(t.Context()))
+
+		m.requireEqualSchemas(t)
+		require.True(t, pgtest.QueryValue[bool](t, m.targetServer.DSN(), "SELECT inhdetachpending FROM pg_inherits WHERE inhrelid = 'expired'::regclass"))
+		m.replicateDDL(t, "ALTER TABLE reading DETACH PARTITION expired FINALIZE")
+		m.requireEqualSchemas(t)
+	})
+}

@@ -102,8 +102,9 @@ func TestRewriteWithASessionDependentValueResendsTheRows(t *testing.T) {
 	m := newMigration(t, "CREATE TABLE item (id int, age int)")
 	callEndpoint(t, m.source, schema.InstallEndpoint)
 	m.execOnSource(t, `ALTER TABLE item ALTER id TYPE bigint USING txid_current(); ALTER TABLE item ALTER id TYPE text USING session_user;
-		ALTER TABLE item ALTER id TYPE interval USING age(id::date); ALTER TABLE item ALTER age TYPE bigint USING age`)
-	require.Equal(t, []int{1, 1, 1, 0}, pgtest.QueryValue[[]int](t, m.sourceServer.DSN(),
+		ALTER TABLE item ALTER id TYPE interval USING age(id::date); ALTER TABLE item ALTER age TYPE bigint USING age;
+		ALTER TABLE item ALTER age TYPE text USING inet_server_port(); ALTER TABLE item ALTER age TYPE numeric(10, 2) USING age::numeric`)
+	require.Equal(t, []int{1, 1, 1, 0, 1, 0}, pgtest.QueryValue[[]int](t, m.sourceServer.DSN(),
 		"SELECT array_agg(jsonb_array_length(payload -> 'resent_tables') ORDER BY local_lsn) FROM lagproof.ddl_history"))
 }
 

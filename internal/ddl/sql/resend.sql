@@ -44,18 +44,18 @@ BEGIN
         (nullif(current_setting('lagproof.rewritten_tables', true), '')::oid[] || pg_event_trigger_table_rewrite_oid())::text, true);
 END $function$;
 
--- Reports whether a rewrite by this statement may give each copy other values. After a wrong "no",
--- verification reports the rows as a mismatch.
+-- Reports whether a rewrite by this statement may give each copy other values. The other stable built-in functions
+-- depend only on settings that the marker carries. After a wrong "no", verification reports the rows as a mismatch.
 CREATE OR REPLACE FUNCTION lagproof.is_nondeterministic(statement text)
 RETURNS boolean LANGUAGE sql STABLE AS $function$
     SELECT expressions ~* ('\m((small|big)?serial[248]?|identity|now|current_(date|time|timestamp)|localtime(stamp)?'
-            || '|(statement|transaction)_timestamp|session_user|txid_current|pg_current_xact_id|age(?=\s*\())\M')
+            || '|today|tomorrow|yesterday|session_user|current_catalog|money|(age|to_char|to_number|to_date|to_timestamp)(?=\s*\())\M')
         -- An older snapshot can lack the function or the domain that the statement names.
         OR (lagproof.has_transaction_snapshot() AND statement ~* '\m(USING|ADD)\M')
         OR EXISTS (
             SELECT FROM regexp_matches(expressions, '(\w+)"?\s*\(', 'g') AS called (names)
             JOIN pg_proc ON proname IN (names[1]::name, lower(names[1])::name)
-            WHERE provolatile = 'v' OR (provolatile = 's' AND pronamespace <> 'pg_catalog'::regnamespace))
+            WHERE provolatile = 'v' OR (provolatile = 's' AND (pronamespace <> 'pg_catalog'::regnamespace OR pronargs = 0 OR proname ~ '^pg_')))
     -- A new column can take the default of its domain.
     FROM concat_ws(' ', statement, (
         SELECT string_agg(typdefault, ' ') FROM pg_type WHERE typdefault IS NOT NULL AND lagproof.mentions_name(statement, typname))) AS expressions
