@@ -22,6 +22,7 @@ func TestStatementsThatCannotBeReplayedVerbatim(t *testing.T) {
 		_, err := pgtest.Connect(t, m.sourceServer.DSN()).Exec(t.Context(), "CREATE UNIQUE INDEX CONCURRENTLY ON item (code)")
 		require.Equal(t, pgerrcode.UniqueViolation, postgres.GetSQLState(err))
 		m.replicateDDL(t, `CREATE INDEX ON item (code); DROP INDEX item_code_idx; COMMENT ON INDEX item_code_idx1 IS 'generated name';
+			EXPLAIN ANALYZE CREATE TABLE explained AS SELECT 1; DROP TABLE explained;
 			SELECT refresh_views(); COMMENT ON PUBLICATION warehouse IS 'local'; DROP PUBLICATION warehouse;
 			CREATE FUNCTION count_items() RETURNS bigint LANGUAGE sql SET role = reader AS 'SELECT count(*) FROM item';
 			CREATE PROCEDURE set_roles() SET ROLE 'reader' BEGIN ATOMIC UPDATE item SET role = 'x'; END;

@@ -251,6 +251,7 @@ func TestUnreplayableDDLFailsOnThePrimary(t *testing.T) {
 		"CREATE TABLE saved AS TABLE pg_class":                               "accepts no input",
 		"CREATE TEMP TABLE t (); CREATE TABLE p (LIKE t)":                    "definition of temporary table t",
 		"CREATE DOMAIN d int; ALTER DOMAIN d ADD CHECK (false) NOT VALID":    "would reject the old values",
+		"EXPLAIN ANALYZE CREATE TABLE e AS SELECT; ALTER TABLE e ADD n int":  "fired no event trigger",
 		"ALTER TABLE skipped RENAME TO included":                             "into or out of the excluded tables",
 	} {
 		_, err := pgtest.Connect(t, m.sourceServer.DSN()).Exec(t.Context(), statement)

@@ -84,9 +84,9 @@ BEGIN
     PERFORM set_config('lagproof.dropped_by_' || replace(tg_tag, ' ', '_'), ARRAY(
         SELECT DISTINCT is_temporary OR lagproof.is_local_object(schema_name, object_identity)
         FROM pg_event_trigger_dropped_objects() WHERE original)::text, true);
-    PERFORM set_config('lagproof.dropped_indexes',
+    PERFORM set_config('lagproof.dropped_relations',
         (SELECT string_agg(object_identity, ', ') FROM pg_event_trigger_dropped_objects() WHERE original), true)
-    WHERE tg_tag = 'DROP INDEX';
+    WHERE tg_tag ~ '^DROP (INDEX|TABLE|MATERIALIZED VIEW)$';
 END $function$;
 
 -- Refuses a statement that gives an excluded table another name or a migrated table an excluded one.
@@ -104,10 +104,10 @@ $function$;
 CREATE OR REPLACE FUNCTION lagproof.adapt_for_replicas(command_tag text, statement text, has_standard_strings boolean)
 RETURNS text LANGUAGE plpgsql AS $function$
 BEGIN
-    IF command_tag = 'DROP INDEX' THEN
-        -- A failed CREATE INDEX CONCURRENTLY leaves an invalid index on the primary. On a replica, its unqualified
-        -- name could resolve to an index in a later schema of search_path.
-        RETURN concat('DROP INDEX IF EXISTS ', current_setting('lagproof.dropped_indexes'), CASE WHEN statement ~* '\mCASCADE$' THEN ' CASCADE' END);
+    IF command_tag ~ '^DROP (INDEX|TABLE|MATERIALIZED VIEW)$' THEN
+        -- Only the primary has the invalid index of a failed CREATE INDEX CONCURRENTLY, or a relation that EXPLAIN ANALYZE
+        -- created. On a replica, its unqualified name could resolve to a relation in a later schema of search_path.
+        RETURN concat(command_tag, ' IF EXISTS ', current_setting('lagproof.dropped_relations'), CASE WHEN statement ~* '\mCASCADE$' THEN ' CASCADE' END);
     END IF;
     PERFORM lagproof.refuse_ddl(command_tag, format('it calls temporary function %I', proname), 'Create the function in a schema, and drop it afterwards.')
     FROM regexp_matches(statement, '\mpg_temp(?:_\d+)?"?\.(?:"([^"]+)"|(\w+))\s*\(', 'gi') AS called (names)
@@ -173,6 +173,7 @@ DECLARE
     is_multi_statement boolean := current_query() ~ ';\s*\S';
     statement text;
     rewritten_oids oid[] := nullif(current_setting('lagproof.rewritten_tables', true), '');
+    published_oids oid[];
     resent_oids oid[];
     replication_role text := current_setting('session_replication_role');
 BEGIN
@@ -239,7 +240,14 @@ BEGIN
     -- CREATE INDEX holds only a SHARE lock, but a unique index can become the table's replica identity.
     PERFORM lagproof.record_alterations(ARRAY[indrelid]) FROM pg_event_trigger_ddl_commands() JOIN pg_index ON indexrelid = objid
     WHERE tg_tag = 'CREATE INDEX' AND indisunique;
-    resent_oids := resent_oids || lagproof.reconcile_altered_tables(tg_tag);
+    published_oids := lagproof.reconcile_altered_tables(tg_tag);
+    -- The replicas lack such a table, and would stop at its first row.
+    PERFORM lagproof.refuse_ddl(tg_tag, format('the creation of table %s fired no event trigger, as under EXPLAIN ANALYZE', table_oid::regclass),
+        'Copy the table with CREATE TABLE AS, and drop it.')
+    FROM unnest(published_oids) AS table_oid
+    WHERE NOT is_extension_command AND statement !~* '\mLOGGED\M'
+      AND table_oid NOT IN (SELECT objid FROM pg_event_trigger_ddl_commands() WHERE command_tag ~ '^(CREATE TABLE|SELECT INTO)');
+    resent_oids := resent_oids || published_oids;
     IF rewritten_oids IS NOT NULL AND (is_extension_command OR lagproof.is_nondeterministic(statement))
         AND current_setting('lagproof.resend_rewritten_rows', true) IS DISTINCT FROM 'off' THEN
         resent_oids := ARRAY(SELECT table_oid FROM lagproof.list_table_states() WHERE table_oid = ANY (resent_oids || rewritten_oids));
