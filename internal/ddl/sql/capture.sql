@@ -205,7 +205,7 @@ BEGIN
     -- DROP OWNED also revokes privileges, which neither list shows.
     IF (true = ALL (local_flags) AND tg_tag <> 'DROP OWNED' AND coalesce(resent_oids, '{}') = '{}') OR tg_tag ~ ' (PUBLICATION|SUBSCRIPTION)$' THEN
         RETURN;
-    ELSIF true = ANY (local_flags) AND NOT is_extension_command THEN
+    ELSIF true = ANY (local_flags) AND NOT is_extension_command AND tg_tag <> 'DROP OWNED' THEN
         PERFORM lagproof.refuse_ddl(tg_tag, 'it names both temporary and permanent objects', 'Use one statement for each kind.');
     END IF;
     PERFORM lagproof.check_fence(), lagproof.check_snapshot((session ->> 'role')::name);

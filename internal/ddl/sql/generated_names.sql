@@ -37,7 +37,7 @@ DECLARE
 BEGIN
     FOR statement IN
         WITH expected AS (
-            SELECT * FROM jsonb_to_recordset(nullif(primary_objects, 'null'))
+            SELECT * FROM jsonb_to_recordset(primary_objects)
                 AS named (table_name text, kind text, object_name name, signature text, object_oid oid)
         ), unmatched AS (
             SELECT *, row_number() OVER (PARTITION BY is_own, table_name, kind, signature ORDER BY object_oid DESC) AS rank FROM (

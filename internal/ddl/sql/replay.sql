@@ -139,7 +139,7 @@ BEGIN
     END IF;
     PERFORM lagproof.execute_with_fallbacks(payload);
     EXECUTE coalesce(payload ->> 'final_statement', '');
-    PERFORM lagproof.adopt_names(payload -> 'named_objects');
+    PERFORM lagproof.adopt_names(nullif(payload -> 'named_objects', 'null'));
     FOR missing_check IN
         SELECT * FROM jsonb_to_recordset(payload -> 'checks') AS checks (table_name regclass, constraint_name name, definition text)
         WHERE NOT EXISTS (SELECT FROM pg_constraint WHERE conrelid = table_name AND conname = constraint_name)
