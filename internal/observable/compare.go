@@ -22,6 +22,11 @@ func ListPrimaryConditions(primary Profile) (conditions []readiness.Condition) {
 			"column "+column+" stores transaction IDs, and the next primary has its own counter, so later IDs can be lower and old ones mean other transactions",
 			"make its readers independent of the server's counter"))
 	}
+	for _, column := range primary.XMLColumns {
+		conditions = append(conditions, newCondition(readiness.KindXML, column,
+			"column "+column+" stores xml, which PostgreSQL sends without a default XML declaration and a leading newline, so a cast to text can differ on the next primary",
+			"change it to text if a reader needs the exact bytes"))
+	}
 	for _, slot := range primary.ConsumerSlots {
 		conditions = append(conditions, newCondition(readiness.KindSlot, slot,
 			"logical replication slot "+slot+" does not move, and after a cutover it receives only lagproof's merged changes, not the application's transactions",

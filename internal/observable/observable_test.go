@@ -103,11 +103,12 @@ func TestObjectsThatDoNotMoveAreNamed(t *testing.T) {
 	source, target := openCopy(t, server.CreateDatabase(t), "public.excluded"), openCopy(t, server.CreateDatabase(t))
 	source.execute(`
 		CREATE DOMAIN writer_id AS xid8; CREATE TYPE origin AS (writers writer_id[]);
-		CREATE TABLE outbox (id bigint, direct xid8, nested origin, legacy bigint DEFAULT txid_current(), horizon pg_snapshot);
+		CREATE TABLE outbox (id bigint, direct xid8, nested origin, legacy bigint DEFAULT txid_current(), horizon pg_snapshot, bodies xml[]);
 		CREATE TABLE excluded (direct xid8)`)
 	source.execute("SELECT pg_create_logical_replication_slot(name, 'pgoutput') FROM unnest('{consumer,lagproof_own}'::text[]) AS name")
 	require.Equal(t, []string{
-		"xid8:public.outbox.direct", "xid8:public.outbox.horizon", "xid8:public.outbox.legacy", "xid8:public.outbox.nested", "slot:consumer",
+		"xid8:public.outbox.direct", "xid8:public.outbox.horizon", "xid8:public.outbox.legacy", "xid8:public.outbox.nested",
+		"xml:public.outbox.bodies", "slot:consumer",
 	}, listNames(observable.ListPrimaryConditions(source.readProfile())))
 	require.Empty(t, observable.ListPrimaryConditions(target.readProfile()), "the slot belongs to another database")
 

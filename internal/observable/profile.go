@@ -24,8 +24,16 @@ import (
 var (
 	//go:embed sql/collations.sql
 	collationsSQL string
-	//go:embed sql/transaction_id_columns.sql
-	transactionIDColumnsSQL string
+	//go:embed sql/columns_by_type.sql
+	columnsByTypeSQL string
+)
+
+var (
+	transactionIDTypes     = []string{"xid", "xid8", "pg_snapshot", "txid_snapshot"}
+	transactionIDFunctions = []string{
+		"txid_current", "txid_current_if_assigned", "txid_current_snapshot",
+		"pg_current_xact_id", "pg_current_xact_id_if_assigned", "pg_current_snapshot",
+	}
 )
 
 // Profile describes one copy.
@@ -38,6 +46,8 @@ type Profile struct {
 	Providers map[string]CollationProvider `json:"providers"`
 	// TransactionIDColumns are the qualified names of the columns that store transaction IDs.
 	TransactionIDColumns []string `json:"transaction_id_columns"`
+	// XMLColumns are the qualified names of the columns that store xml.
+	XMLColumns []string `json:"xml_columns"`
 	// ConsumerSlots are the logical replication slots of the database that are not lagproof's.
 	ConsumerSlots []string `json:"consumer_slots"`
 	// Views are the populated materialized views, by qualified name.
@@ -119,8 +129,11 @@ func (r *Reader) ReadProfile(ctx context.Context, needsDigest func(viewName stri
 	if err := r.querier.QueryRow(ctx, collationsSQL).Scan(&profile.Locale, &profile.Providers); err != nil {
 		return Profile{}, fmt.Errorf("read the collations: %w", err)
 	}
-	if profile.TransactionIDColumns, err = r.listTransactionIDColumns(ctx); err != nil {
+	if profile.TransactionIDColumns, err = r.listColumns(ctx, transactionIDTypes, transactionIDFunctions); err != nil {
 		return Profile{}, fmt.Errorf("list the columns that store transaction IDs: %w", err)
+	}
+	if profile.XMLColumns, err = r.listColumns(ctx, []string{"xml"}, nil); err != nil {
+		return Profile{}, fmt.Errorf("list the columns that store xml: %w", err)
 	}
 	if !catalog.IsExcluded(r.exclusions, change.TableName{Schema: "pg_catalog", Table: "pg_largeobject"}) {
 		if err := r.querier.QueryRow(ctx, "SELECT EXISTS (SELECT FROM pg_largeobject_metadata)").Scan(&profile.HasLargeObjects); err != nil {
@@ -166,8 +179,8 @@ func (r *Reader) readServer(ctx context.Context) (server Server, err error) {
 	return server, err
 }
 
-func (r *Reader) listTransactionIDColumns(ctx context.Context) (names []string, err error) {
-	rows, _ := r.querier.Query(ctx, catalog.ExpandSQL(transactionIDColumnsSQL))
+func (r *Reader) listColumns(ctx context.Context, typeNames, defaultFunctionNames []string) (names []string, err error) {
+	rows, _ := r.querier.Query(ctx, catalog.ExpandSQL(columnsByTypeSQL), typeNames, defaultFunctionNames)
 	var table change.TableName
 	var column string
 	_, err = pgx.ForEachRow(rows, []any{&table.Schema, &table.Table, &column}, func() error {

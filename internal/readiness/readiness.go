@@ -27,6 +27,7 @@ const (
 	KindCollation        Kind = "collation"
 	KindLargeObject      Kind = "large_object"
 	KindTransactionID    Kind = "xid8"
+	KindXML              Kind = "xml"
 	KindSlot             Kind = "slot"
 	KindMaterializedView Kind = "materialized_view"
 )

@@ -23,6 +23,8 @@ func TestStatementsThatCannotBeReplayedVerbatim(t *testing.T) {
 		require.Equal(t, pgerrcode.UniqueViolation, postgres.GetSQLState(err))
 		m.replicateDDL(t, `CREATE INDEX ON item (code); DROP INDEX item_code_idx; COMMENT ON INDEX item_code_idx1 IS 'generated name';
 			EXPLAIN ANALYZE CREATE TABLE explained AS SELECT 1; DROP TABLE explained;
+			CREATE TEMP TABLE scratch (); CREATE FUNCTION list_scratch() RETURNS SETOF scratch LANGUAGE sql AS 'TABLE scratch';
+			CREATE DOMAIN scratches AS scratch[]; DROP FUNCTION list_scratch; DROP TABLE scratch CASCADE;
 			SELECT refresh_views(); COMMENT ON PUBLICATION warehouse IS 'local'; DROP PUBLICATION warehouse;
 			CREATE FUNCTION count_items() RETURNS bigint LANGUAGE sql SET role = reader AS 'SELECT count(*) FROM item';
 			CREATE PROCEDURE set_roles() SET ROLE 'reader' BEGIN ATOMIC UPDATE item SET role = 'x'; END;

@@ -64,6 +64,15 @@ BEGIN
     RETURN coalesce(schema_name IN ('pg_temp', 'lagproof'), object_identity ~ ' (on|for) (pg_temp(_\d+)?|lagproof)\.', false);
 END $function$;
 
+-- Reports whether a function or a domain uses a temporary type of this session, with which PostgreSQL will drop it.
+CREATE OR REPLACE FUNCTION lagproof.uses_temporary_type(catalog_oid oid, object_oid oid)
+RETURNS boolean LANGUAGE plpgsql STABLE AS $function$
+BEGIN
+    RETURN EXISTS (
+        SELECT FROM pg_depend JOIN pg_type ON oid = refobjid AND refclassid = 'pg_type'::regclass
+        WHERE classid = catalog_oid AND objid = object_oid AND typnamespace = pg_my_temp_schema());
+END $function$;
+
 -- Returns, for each relation that a GRANT or REVOKE names, whether it is temporary. The event trigger is not given them.
 CREATE OR REPLACE FUNCTION lagproof.list_temporary_flags(statement text)
 RETURNS boolean[] LANGUAGE sql STABLE AS $function$
@@ -84,9 +93,9 @@ BEGIN
     PERFORM set_config('lagproof.dropped_by_' || replace(tg_tag, ' ', '_'), ARRAY(
         SELECT DISTINCT is_temporary OR lagproof.is_local_object(schema_name, object_identity)
         FROM pg_event_trigger_dropped_objects() WHERE original)::text, true);
-    PERFORM set_config('lagproof.dropped_relations',
+    PERFORM set_config('lagproof.dropped_identities',
         (SELECT string_agg(object_identity, ', ') FROM pg_event_trigger_dropped_objects() WHERE original), true)
-    WHERE tg_tag ~ '^DROP (INDEX|TABLE|MATERIALIZED VIEW)$';
+    WHERE tg_tag ~ '^DROP (INDEX|TABLE|MATERIALIZED VIEW|FUNCTION|PROCEDURE|DOMAIN)$';
 END $function$;
 
 -- Refuses a statement that gives an excluded table another name or a migrated table an excluded one.
@@ -104,10 +113,10 @@ $function$;
 CREATE OR REPLACE FUNCTION lagproof.adapt_for_replicas(command_tag text, statement text, has_standard_strings boolean)
 RETURNS text LANGUAGE plpgsql AS $function$
 BEGIN
-    IF command_tag ~ '^DROP (INDEX|TABLE|MATERIALIZED VIEW)$' THEN
-        -- Only the primary has the invalid index of a failed CREATE INDEX CONCURRENTLY, or a relation that EXPLAIN ANALYZE
-        -- created. On a replica, its unqualified name could resolve to a relation in a later schema of search_path.
-        RETURN concat(command_tag, ' IF EXISTS ', current_setting('lagproof.dropped_relations'), CASE WHEN statement ~* '\mCASCADE$' THEN ' CASCADE' END);
+    IF command_tag ~ '^DROP (INDEX|TABLE|MATERIALIZED VIEW|FUNCTION|PROCEDURE|DOMAIN)$' THEN
+        -- Only the primary has the invalid index of a failed CREATE INDEX CONCURRENTLY, a relation that EXPLAIN ANALYZE created, or
+        -- an object that uses a temporary type. On a replica, its unqualified name could resolve to an object in a later schema of search_path.
+        RETURN concat(command_tag, ' IF EXISTS ', current_setting('lagproof.dropped_identities'), CASE WHEN statement ~* '\mCASCADE$' THEN ' CASCADE' END);
     END IF;
     PERFORM lagproof.refuse_ddl(command_tag, format('it calls temporary function %I', proname), 'Create the function in a schema, and drop it afterwards.')
     FROM regexp_matches(statement, '\mpg_temp(?:_\d+)?"?\.(?:"([^"]+)"|(\w+))\s*\(', 'gi') AS called (names)
@@ -196,6 +205,7 @@ BEGIN
 
     local_flags := local_flags || ARRAY(
         SELECT lagproof.is_local_object(schema_name, object_identity) OR lower(object_type) IN ('large object', 'publication', 'subscription')
+            OR (pg_my_temp_schema() <> 0 AND classid IN ('pg_proc'::regclass, 'pg_type'::regclass) AND lagproof.uses_temporary_type(classid, objid)) IS TRUE
         FROM pg_event_trigger_ddl_commands());
     IF tg_tag IN ('GRANT', 'REVOKE') AND pg_my_temp_schema() <> 0
         AND EXISTS (SELECT FROM pg_event_trigger_ddl_commands() WHERE object_type IN ('TABLE', 'SEQUENCE')) THEN
