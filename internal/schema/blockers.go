@@ -115,6 +115,9 @@ func (s *Service) findTargetBlockersLocked(ctx context.Context, connection *pgx.
 		err = s.synchronizeClustering(ctx, connection)
 	}
 	if err == nil {
+		err = s.synchronizePendingDetaches(ctx, connection)
+	}
+	if err == nil {
 		differences, err = s.compareWithPrimaryLocked(ctx, connection, isForCutover)
 	}
 	if err == nil {

@@ -109,6 +109,7 @@ func New(environment *host.Environment) (*Service, error) {
 	handle(s, accessEndpoint, exportAccess)
 	handleRequest(s, inventoryEndpoint, loadInventory)
 	handle(s, clusteredIndexesEndpoint, listClusteredIndexes)
+	handle(s, pendingDetachesEndpoint, listPendingDetaches)
 	handle(s, historyEndpoint, func(ctx context.Context, connection *pgx.Conn) ([][]byte, error) {
 		return ddl.LoadHistory(ctx, connection)
 	})
