@@ -33,6 +33,10 @@ attempt, so after one such refusal the agent stops first and reads afterwards.
 The target of a rollback resumes in step ready, not when it opens. Opening would leave no window at all, but it follows the decision,
 and one idle transaction that had read `pg_sequences` would then keep the new primary closed. After an aborted rollback the agent stops them again.
 
+Resuming all of them there took 93 to 120 ms for 100 sequences (`BenchmarkCutoverStall -stall-sequences 100`, load average near 85), against 12 to 39 ms
+for that step without them: the event triggers more than double the cost of each statement. So the preparation now restores the definitions and leaves
+the sequences exhausted, and step ready only sets values. In the same runs the vote took 34 to 92 ms instead of 8 to 14: stopping 100 sequences does not fit into a match of 40 ms.
+
 A repeated close request first read the exhausted values, in the design on paper. It now returns the first answer, and any read
 substitutes the saved states.
 

@@ -94,6 +94,11 @@ func (p *Participant) prepareCopy(ctx context.Context, request attemptRequest) (
 	if err := p.createSlot(ctx, request); err != nil {
 		return rpc.Empty{}, err
 	}
+	if p.environment.Node.Site == request.TargetSite {
+		if err := fence.WidenSequences(ctx, p.pool, request.MaxPause); err != nil {
+			return rpc.Empty{}, err
+		}
+	}
 	return rpc.Empty{}, p.warmSessions(ctx)
 }
 

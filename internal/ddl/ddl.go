@@ -74,7 +74,7 @@ func BuildInstallSQL() string {
 // does nothing if the copy already includes the statement. A statement that cannot succeed is
 // recorded for LoadFailures, and is not an error. The caller must reload table definitions afterwards.
 func Replay(ctx context.Context, connection *pgconn.PgConn, payload []byte) error {
-	if _, err := connection.ExecParams(ctx, "SELECT lagproof.replay_ddl_with_sequences($1)", [][]byte{payload}, nil, nil, nil).Close(); err != nil {
+	if _, err := connection.ExecParams(ctx, "SELECT lagproof.replay_ddl($1)", [][]byte{payload}, nil, nil, nil).Close(); err != nil {
 		return fmt.Errorf("replay DDL: %w", postgres.RedactError(err))
 	}
 	return nil

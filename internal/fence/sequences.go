@@ -30,7 +30,19 @@ func StopSequences(ctx context.Context, querier postgres.Querier, mode Mode, max
 
 const runningSequencesSQL = `
 	SELECT FROM pg_sequence JOIN pg_class ON pg_class.oid = seqrelid JOIN pg_namespace ON pg_namespace.oid = relnamespace
-	WHERE ` + catalog.UserSchemaCondition + ` AND seqrelid NOT IN (SELECT relation FROM lagproof.stopped_sequence)`
+	WHERE ` + catalog.UserSchemaCondition + ` AND seqrelid NOT IN (SELECT relation FROM lagproof.stopped_sequence WHERE is_narrowed)`
+
+// WidenSequences makes a later ResumeSequences on a replica fast. Afterwards nextval still fails, but setval succeeds.
+func WidenSequences(ctx context.Context, querier postgres.Querier, lockTimeout time.Duration) error {
+	_, err := querier.Exec(ctx, fmt.Sprintf(`
+		SET LOCAL synchronous_commit = off; SET LOCAL lock_timeout = %d;
+		SELECT lagproof.widen_sequences() FROM (SELECT FROM lagproof.fence WHERE mode = 'replica' FOR UPDATE) AS locked`,
+		max(lockTimeout.Milliseconds(), 1)))
+	if err != nil {
+		return fmt.Errorf("restore the definitions of the sequences: %w", err)
+	}
+	return nil
+}
 
 // ResumeSequences restores the definition and the value of each stopped sequence.
 func ResumeSequences(ctx context.Context, querier postgres.Querier) error {

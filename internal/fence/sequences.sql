@@ -13,18 +13,41 @@ BEGIN
             CASE WHEN seqincrement > 0 THEN seqmax ELSE seqmin END AS final_value,
             CASE WHEN seqincrement > 0 THEN format('MINVALUE %s', seqmax - 1) ELSE format('MAXVALUE %s', seqmin + 1) END AS bound_clause
         FROM pg_sequence JOIN pg_class ON pg_class.oid = seqrelid JOIN pg_namespace ON pg_namespace.oid = relnamespace
-        WHERE {{user_schema}} AND NOT EXISTS (SELECT FROM lagproof.stopped_sequence WHERE relation = seqrelid)
+        WHERE {{user_schema}} AND NOT EXISTS (SELECT FROM lagproof.stopped_sequence WHERE relation = seqrelid AND is_narrowed)
         ORDER BY seqrelid
     LOOP
         -- This statement only takes the lock, which LOCK TABLE refuses for a sequence.
         EXECUTE format('ALTER SEQUENCE %s START %s', running.relation, running.seqstart);
-        EXECUTE format('INSERT INTO lagproof.stopped_sequence SELECT $1, $2, $3, $4, $5, last_value, is_called FROM %s', running.relation)
+        EXECUTE format('INSERT INTO lagproof.stopped_sequence SELECT $1, $2, $3, $4, $5, last_value, is_called FROM %s '
+            'ON CONFLICT (relation) DO UPDATE SET is_narrowed = true', running.relation)
         USING running.relation, running.seqstart, running.seqmin, running.seqmax, running.seqcycle;
         EXECUTE format('ALTER SEQUENCE %s %s START %s RESTART NO CYCLE', running.relation, running.bound_clause, running.final_value);
         PERFORM setval(running.relation, running.final_value);
     END LOOP;
 EXCEPTION WHEN lock_not_available THEN
     RAISE lock_not_available USING MESSAGE = format('an open transaction has used sequence %s', running.relation);
+END $$;
+
+-- restore_definition leaves the sequence at its final value.
+CREATE OR REPLACE FUNCTION lagproof.restore_definition(stopped lagproof.stopped_sequence)
+RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    EXECUTE format('ALTER SEQUENCE %s MINVALUE %s MAXVALUE %s START %s %s', stopped.relation, stopped.min_value,
+        stopped.max_value, stopped.start_value, CASE WHEN stopped.cycles THEN 'CYCLE' ELSE 'NO CYCLE' END);
+END $$;
+
+-- widen_sequences does the slow part of resume_sequences ahead of a rollback's pause. nextval still fails afterwards.
+CREATE OR REPLACE FUNCTION lagproof.widen_sequences()
+RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    stopped lagproof.stopped_sequence;
+BEGIN
+    FOR stopped IN
+        UPDATE lagproof.stopped_sequence SET is_narrowed = false
+        WHERE is_narrowed AND NOT cycles AND relation IN (SELECT seqrelid FROM pg_sequence) RETURNING *
+    LOOP
+        PERFORM lagproof.restore_definition(stopped);
+    END LOOP;
 END $$;
 
 -- resume_sequences undoes stop_sequences, and returns whether any sequence was stopped.
@@ -37,22 +60,11 @@ BEGIN
         WITH deleted AS (DELETE FROM lagproof.stopped_sequence RETURNING *)
         SELECT deleted.* FROM deleted JOIN pg_sequence ON seqrelid = relation ORDER BY seqrelid
     LOOP
-        EXECUTE format('ALTER SEQUENCE %s MINVALUE %s MAXVALUE %s START %s RESTART %s %s', stopped.relation, stopped.min_value,
-            stopped.max_value, stopped.start_value, stopped.last_value, CASE WHEN stopped.cycles THEN 'CYCLE' ELSE 'NO CYCLE' END);
+        -- The new storage that this assigns makes setval transactional.
+        PERFORM lagproof.restore_definition(stopped) WHERE stopped.is_narrowed;
         PERFORM setval(stopped.relation, stopped.last_value, stopped.is_called);
     END LOOP;
     RETURN FOUND;
-END $$;
-
--- replay_ddl_with_sequences is replay_ddl for a former primary, on which a statement that can alter, copy or call a
--- sequence must see its true definition.
-CREATE OR REPLACE FUNCTION lagproof.replay_ddl_with_sequences(captured jsonb)
-RETURNS void LANGUAGE plpgsql AS $$
-DECLARE
-    has_stopped_sequences boolean := CASE WHEN captured ->> 'tag' ~ 'TABLE|SEQUENCE|EXTENSION|MATERIALIZED' THEN lagproof.resume_sequences() END;
-BEGIN
-    PERFORM lagproof.replay_ddl(captured);
-    PERFORM lagproof.stop_sequences() WHERE has_stopped_sequences;
 END $$;
 
 -- advance_sequences moves each sequence past the values of the integer columns that it feeds. The log holds no change of a sequence.
@@ -88,4 +100,5 @@ BEGIN
     PERFORM lagproof.resume_sequences();
     PERFORM lagproof.advance_sequences() FROM lagproof.fence WHERE mode IN ('replica', 'held');
 END $$;
-REVOKE ALL ON FUNCTION lagproof.stop_sequences, lagproof.resume_sequences, lagproof.advance_sequences, lagproof.release_sequences FROM PUBLIC;
+REVOKE ALL ON FUNCTION lagproof.stop_sequences, lagproof.restore_definition, lagproof.widen_sequences, lagproof.resume_sequences,
+    lagproof.advance_sequences, lagproof.release_sequences FROM PUBLIC;

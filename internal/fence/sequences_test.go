@@ -75,6 +75,25 @@ func TestStoppedSequencesRefuseEverySessionUntilTheFenceReopens(t *testing.T) {
 	})
 }
 
+func TestPreparedRollbackKeepsTheSequencesExhaustedAndTheirStates(t *testing.T) {
+	runOnEachVersion(t, fence.Options{}, func(t *testing.T, database fixture) {
+		agent := database.connectAgent()
+		require.NoError(t, execute(agent, createSequencesSQL+"; SELECT nextval('public.plain')"))
+		original := database.loadSequences()
+		for range 2 {
+			require.NoError(t, fence.StopSequences(t.Context(), agent, fence.ModeReplica, 0, testTimeout))
+			require.Error(t, execute(agent, "SELECT setval('public.plain', 1)"))
+			require.NoError(t, fence.WidenSequences(t.Context(), agent, testTimeout))
+			for _, sequence := range original {
+				err := execute(agent, "SELECT nextval("+postgres.QuoteLiteral(sequence.Name.SQL())+")")
+				require.Equal(t, pgerrcode.SequenceGeneratorLimitExceeded, postgres.GetSQLState(err), sequence.Name)
+			}
+		}
+		require.NoError(t, fence.ResumeSequences(t.Context(), agent))
+		require.Equal(t, original, database.loadSequences())
+	})
+}
+
 func TestSequenceUsedAfterItWasReadIsNamed(t *testing.T) {
 	runOnEachVersion(t, fence.Options{IsPrimary: true}, func(t *testing.T, database fixture) {
 		agent, client := database.connectAgent(), database.connect("superuser")

@@ -122,6 +122,8 @@ DECLARE
         WHERE to_regclass(missing ->> 'table_name') IS NOT NULL AND NOT EXISTS (
             SELECT FROM pg_attribute WHERE attrelid = to_regclass(missing ->> 'table_name') AND attname = missing ->> 'column_name'));
     missing_check record;
+    -- On a former primary, a statement that can alter, copy or call a sequence must see its true definition.
+    has_stopped_sequences boolean := CASE WHEN payload ->> 'tag' ~ 'TABLE|SEQUENCE|EXTENSION|MATERIALIZED' THEN lagproof.resume_sequences() END;
 BEGIN
     PERFORM lagproof.create_missing_role(role_name) FROM jsonb_array_elements_text(payload -> 'role_names') AS role_name;
     -- This copy's sequences are not advanced before a cutover, so their values can be outside the statement's new bounds.
@@ -159,6 +161,7 @@ BEGIN
     FROM (
         SELECT unnest(new_missing_values) EXCEPT SELECT to_jsonb(own) FROM lagproof.list_missing_values() AS own WHERE new_missing_values <> '{}'
     ) AS differing (missing);
+    PERFORM lagproof.stop_sequences() WHERE has_stopped_sequences;
 END $function$;
 
 -- Forgets the failed creation of a constraint or index that statement drops with IF EXISTS, so that

@@ -13,7 +13,9 @@ CREATE TABLE lagproof.stopped_sequence (
     max_value bigint NOT NULL,
     cycles boolean NOT NULL,
     last_value bigint NOT NULL,
-    is_called boolean NOT NULL
+    is_called boolean NOT NULL,
+    -- False if the sequence has its definition again, and is only exhausted.
+    is_narrowed boolean NOT NULL DEFAULT true
 ) WITH (vacuum_truncate = false);
 
 -- pg_sequence as it would be if no sequence were stopped.
