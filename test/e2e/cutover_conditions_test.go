@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -9,6 +10,7 @@ import (
 
 	"lagproof.dev/lagproof/internal/pgtest"
 	"lagproof.dev/lagproof/internal/postgres"
+	"lagproof.dev/lagproof/internal/readiness"
 	"lagproof.dev/lagproof/internal/report"
 	"lagproof.dev/lagproof/test/harness"
 )
@@ -72,6 +74,21 @@ func TestWhatIsNotProvedEqualBlocksUntilItIsAccepted(t *testing.T) {
 	require.Contains(t, cluster.Run("finish", "cloud-a", "--timeout", "10s").RequireExit(t, harness.ExitRefused).Stderr, "holds large objects")
 	pgtest.Exec(t, cluster.GetDSN(0, "cloud-a"), "SELECT lo_unlink(7)")
 	require.Contains(t, cluster.MustRun("finish", "cloud-a").Stderr, "role:late")
+}
+
+// acceptConditions accepts each current condition whose name starts with one of prefixes. There must be at least one.
+func acceptConditions(t *testing.T, cluster *harness.Cluster, prefixes ...string) {
+	t.Helper()
+	var dryRun struct{ Conditions []readiness.Condition }
+	cluster.Run("cutover", "--to", "cloud-a", "--dry-run", "--json").RequireExit(t, harness.ExitRefused).DecodeJSON(t, &dryRun)
+	var names []string
+	for _, condition := range dryRun.Conditions {
+		if slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(condition.Name, prefix) }) {
+			names = append(names, condition.Name)
+		}
+	}
+	require.NotEmpty(t, names)
+	cluster.MustRun(append([]string{"accept"}, names...)...)
 }
 
 func waitForDryRunRefusal(t *testing.T, cluster *harness.Cluster, site, expectedText string) {

@@ -69,6 +69,8 @@ func TestSchemaScenariosThroughTheGateway(t *testing.T) {
 			return strings.Contains(cluster.MustRun("accept").Stdout, "columns of hierarchies.truck")
 		})
 		cluster.MustRun("accept", "schema:columns_of_hierarchies.truck", "schema:columns_of_hierarchies.trailer")
+		// The scenarios store a value of every type, and the two versions may be built with different ICU libraries.
+		acceptConditions(t, cluster, "xid8:builtin_types.", "collation:icu")
 		expectedSequences, err := oracle.ReadSequences(t.Context(), cluster.GetDSN(0, "onprem"))
 		require.NoError(t, err)
 		cluster.CutOver("cloud-a")
