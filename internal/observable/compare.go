@@ -39,7 +39,7 @@ func ListPrimaryConditions(primary Profile) (conditions []readiness.Condition) {
 func Compare(primary, replica Profile) []readiness.Condition {
 	conditions := slices.Concat(compareSettings(primary.Settings, replica.Settings), compareCollations(primary, replica), compareViews(primary.Views, replica.Views))
 	if replica.HasLargeObjects && !primary.HasLargeObjects {
-		conditions = append(conditions, newCondition(readiness.KindLargeObject, replica.Server.Database,
+		conditions = append(conditions, newCondition(readiness.KindLargeObject, "on_replica",
 			"this copy holds large objects that the primary lacks, because no fence can refuse them", "move their content to the primary and unlink them here"))
 	}
 	for index := range conditions {
@@ -65,7 +65,8 @@ func compareSettings(primary, replica map[string]Setting) (conditions []readines
 	for _, name := range slices.Compact(names) {
 		expected, isOnPrimary := primary[name]
 		actual, isOnReplica := replica[name]
-		message, remedy := "", "give both servers the same value"
+		var message string
+		remedy := "give both servers the same value"
 		switch {
 		case expected.IsMasked || actual.IsMasked:
 			message, remedy = "cannot be compared, because lagproof's role overrides it", "reset it for that role"
@@ -148,7 +149,8 @@ func compareCollations(primary, replica Profile) (conditions []readiness.Conditi
 func compareViews(primary, replica map[string]View) (conditions []readiness.Condition) {
 	for _, name := range slices.Sorted(maps.Keys(primary)) {
 		expected, actual := primary[name], replica[name]
-		message, remedy := "", "refresh it on the primary"
+		var message string
+		remedy := "refresh it on the primary"
 		switch problem := cmp.Or(expected.Problem, actual.Problem); {
 		case problem != "":
 			message, remedy = "is computed on each copy and cannot be compared, because "+problem, ""

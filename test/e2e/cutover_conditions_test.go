@@ -1,6 +1,8 @@
 package e2e
 
 import (
+	"net/url"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -161,4 +163,25 @@ func TestDryRunNamesEachBackendThatWouldAbortTheAttempt(t *testing.T) {
 		waitForDryRunRefusal(t, cluster, "cloud-a", expectedText)
 		harness.WaitUntil(t, "status names "+expectedText, func() bool { return strings.Contains(strings.Join(cluster.GetStatus().Blockers, "\n"), expectedText) })
 	}
+}
+
+func TestLoginThatTheTargetRefusesAbortsTheAttemptBeforeThePause(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartVerified(t, harness.Options{InitSQL: "CREATE TABLE item (id int PRIMARY KEY); CREATE ROLE clerk LOGIN PASSWORD 'clerk'"})
+	clientURL, err := url.Parse(cluster.GetGatewayDSN(0))
+	require.NoError(t, err)
+	clientURL.User = url.UserPassword("clerk", "clerk")
+	client := pgtest.Connect(t, clientURL.String())
+	require.NoError(t, client.Ping(t.Context()))
+
+	targetDSN := cluster.GetDSN(0, "cloud-a")
+	rulesPath := pgtest.QueryValue[string](t, targetDSN, "SHOW hba_file")
+	rules, err := os.ReadFile(rulesPath)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(rulesPath, append([]byte("host all clerk all reject\n"), rules...), 0o600))
+	pgtest.Exec(t, targetDSN, "SELECT pg_reload_conf()")
+	cluster.MustRun("cutover", "--to", "cloud-a", "--dry-run", "--timeout", harness.Timeout.String())
+	require.Contains(t, cluster.Run("cutover", "--to", "cloud-a", "--timeout", "0s").RequireExit(t, harness.ExitRefused).Stderr, "pg_hba.conf")
+	require.NotContains(t, cluster.ReadLog("onprem-coordinator"), "cutover pause begins")
+	require.NoError(t, client.Ping(t.Context()))
 }
