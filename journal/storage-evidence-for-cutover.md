@@ -50,3 +50,12 @@ standby can be ahead. A standby's snapshot lists no running transactions, so the
 Reading without pause at the paced rate would keep a core busy on every idle copy. The next round now starts after four times the
 duration of the last, and no sooner than `scrub.interval`. Copies of up to 16 MiB keep the fixed 2 MiB/s, because the governor
 samples `pg_stat_activity` every 15 ms for 10 s after any read.
+
+With data checksums, where a restart forces no pass, damage to the last row of the 300 MB table was reported after 63 s, most of it
+`scrub.interval`. Without them the pass after the restart reported it after 2 s. Each is one run on a busy machine.
+
+## Found on the way
+
+The standby scrub failed an existing test. After the repair of a zeroed page on the primary, its standby still had that page and had
+replayed the reinserted rows, so it held 185 rows twice. The report is right. A rewrite of the table clears it; repair does not do
+that by itself.

@@ -130,12 +130,11 @@ func (s *summarizer) checkShard(shard Shard) {
 		s.addBlockers(readiness.KindCluster, shard.Name, s.state.PrimarySite, "no log store is capturing changes; check the log store nodes and the database")
 	}
 	for _, shardCopy := range shard.Copies {
-		blocker := s.getCopyBlocker(shardCopy)
+		blocker := s.getCopyBlocker(shard, shardCopy)
 		isExplained = isExplained || blocker != "" || shardCopy.IsBehind
 		s.addBlockers(readiness.KindCopy, shard.Name, shardCopy.Site, blocker)
 		if shardCopy.IsBehind && shardCopy.State != StateUnreachable {
-			s.addBlockers(readiness.KindCopy, shard.Name, shardCopy.Site,
-				fmt.Sprintf("more than %s behind the primary (cutover.max_lag); wait for it to catch up", s.config.Cutover.MaxLag))
+			s.addBlockers(readiness.KindCopy, shard.Name, shardCopy.Site, s.describeLag(shardCopy))
 		}
 		if agent := s.nodesByName[shardCopy.Node].Agent; agent != nil && (shardCopy.State == StateStreaming || shardCopy.State == StateRebuilding) {
 			s.checkServices(shard, shardCopy.Site)
@@ -163,34 +162,6 @@ func (s *summarizer) listGatewayProcessIDs(shard string) (processIDs []uint32) {
 		}
 	}
 	return processIDs
-}
-
-func (s *summarizer) getCopyBlocker(shardCopy Copy) string {
-	switch agent := s.nodesByName[shardCopy.Node].Agent; {
-	case agent != nil && agent.Cutover.IsDatabaseDown:
-		return "unreachable, because the agent cannot connect to PostgreSQL; check the server and its connection string"
-	case shardCopy.State == StateUnreachable && shardCopy.IsPrimary:
-		return "unreachable; restore the node or its link"
-	case shardCopy.State == StateUnreachable:
-		return "unreachable; restore the node or its link, or drop a lost site with lagproof region remove"
-	case shardCopy.Verdict == verdict.Mismatch:
-		return "diverged; see lagproof mismatches, then run lagproof repair"
-	case shardCopy.State == StateIdle:
-		return "the agent has not begun its work on this copy yet; wait, or see the warnings"
-	case shardCopy.State == StateCopying:
-		return "the initial copy is running; follow it with lagproof status --watch"
-	case shardCopy.State == StateResyncRequired:
-		return "the copy missed part of the log; wait while its differing rows are repaired"
-	case shardCopy.State == StateRebuilding && agent != nil && !agent.Scrub.IsBuilding && agent.Hasher.PendingReason != "":
-		return "not comparable: " + agent.Hasher.PendingReason
-	case shardCopy.State == StateRebuilding:
-		return "the digest index is incomplete; wait for the scrub, or speed it up with lagproof scrub"
-	case shardCopy.Verdict == verdict.Match && shardCopy.ScrubbedAt.IsZero():
-		return "the server's storage has not been read since its failover; wait for the scrub"
-	case shardCopy.Verdict == verdict.Match && s.now.Sub(shardCopy.ScrubbedAt) > s.config.Scrub.MaxAge:
-		return fmt.Sprintf("the last scrub is older than %s (scrub.max_age); run lagproof scrub", s.config.Scrub.MaxAge)
-	}
-	return ""
 }
 
 func (s *summarizer) checkNode(node Node) {

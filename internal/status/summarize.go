@@ -16,6 +16,7 @@ type summarizer struct {
 	config      *config.Config
 	state       topology.State
 	now         time.Time
+	hasQuorum   bool
 	nodesByName map[string]Node
 	warnings    findingList
 
@@ -24,7 +25,7 @@ type summarizer struct {
 
 // Summarize derives the status of the cluster from the reports of its nodes, without I/O.
 func Summarize(configuration *config.Config, state topology.State, hasQuorum bool, nodes []Node, now time.Time) *Cluster {
-	s := &summarizer{config: configuration, state: state, now: now, nodesByName: map[string]Node{}}
+	s := &summarizer{config: configuration, state: state, now: now, hasQuorum: hasQuorum, nodesByName: map[string]Node{}}
 	cluster := &Cluster{
 		Phase: state.Phase, Epoch: state.Epoch, PrimarySite: state.PrimarySite,
 		HasQuorum: hasQuorum, Cutover: state.Cutover, Controls: state.Controls, Nodes: nodes,

@@ -92,7 +92,7 @@ func TestEachConditionYieldsOneBlocker(t *testing.T) {
 		"run lagproof resume":            func(f *fixture) { f.state.Controls.IsPaused = true },
 		"no log store is capturing":      func(f *fixture) { f.nodes["onprem-0"].LogStore.Role = logstore.RoleMirror },
 		"at cloud-a: unreachable":        func(f *fixture) { f.nodes["cloud-a-0"].Agent = nil },
-		"restore the node or its link":   func(f *fixture) { f.getVerifier().Copies[1].IsUnreachable = true },
+		"restore the link between":       func(f *fixture) { f.getVerifier().Copies[1].IsUnreachable = true },
 		"cannot connect to PostgreSQL":   func(f *fixture) { f.getReplica().Cutover.IsDatabaseDown = true },
 		"check the link to that site":    func(f *fixture) { f.delayReplica(0) },
 		"at cloud-a: diverged":           func(f *fixture) { f.getVerifier().Copies[1].Verdict = verdict.Mismatch },
