@@ -94,6 +94,8 @@ func TestCopyAndRepairContinueBetweenAgentsOfTwoReleases(t *testing.T) {
 			cluster.OperatorBinary = ""
 			cluster.MustRun("throttle", "--copy", "0")
 			cluster.RequireMatch()
+			// An application that has not moved to a gateway still writes without an epoch.
+			pgtest.Exec(t, cluster.GetDSN(0, "onprem"), "INSERT INTO bill VALUES (0, 'direct')")
 
 			for index, site := range []string{"cloud-a", "cloud-b"} {
 				cluster.WriteBypassingFence(0, site, fmt.Sprintf("UPDATE bill SET note = '' WHERE id = 1 + %[1]d; INSERT INTO tag VALUES (%[1]d)", index))
