@@ -56,6 +56,9 @@ DO $$ BEGIN
     PERFORM pg_catalog.setval('lagproof.open_time', 0)
     WHERE pg_catalog.pg_sequence_last_value('lagproof.open_time') IS NULL AND (SELECT attempt = 0 OR epoch = 1 FROM lagproof.fence)
         AND pg_catalog.pg_sequence_last_value('lagproof.unstamped_write') IS NOT NULL;
+    -- A primary that an earlier release opened at a cutover has no such time.
+    PERFORM pg_catalog.setval('lagproof.open_time', lagproof.convert_to_microseconds(pg_catalog.clock_timestamp()))
+    WHERE pg_catalog.pg_sequence_last_value('lagproof.open_time') IS NULL AND (SELECT mode <> 'replica' FROM lagproof.fence);
     PERFORM lagproof.fence_table('lagproof.marker');
 END $$;
 `, initialState.Mode, initialState.Epoch, options.IsPrimary)

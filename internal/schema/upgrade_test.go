@@ -75,6 +75,12 @@ func TestUpgrade(t *testing.T) {
 			require.Equal(t, expectedCount, pgtest.QueryValue[int](t, dsn, historySQL))
 		})
 
+		t.Run("lets a primary that the release opened at a cutover accept a write without an epoch", func(t *testing.T) {
+			m.execOnSource(t, outdateSQL+"SELECT setval(name, 0, false) FROM unnest('{lagproof.open_time,lagproof.unstamped_write,lagproof.unstamped_window}'::regclass[]) AS name")
+			waitForUpgrade(t, m.source)
+			m.execOnSource(t, "INSERT INTO invoice VALUES (2)")
+		})
+
 		t.Run("leaves the schema of a later release", func(t *testing.T) {
 			m.execOnSource(t, outdateSQL+"INSERT INTO lagproof.migration VALUES ('9999_later')")
 			require.NoError(t, connectAsAgent(t, m.source))
