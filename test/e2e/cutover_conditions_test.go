@@ -175,7 +175,7 @@ func TestLoginThatTheTargetRefusesAbortsTheAttemptBeforeThePause(t *testing.T) {
 	require.NoError(t, client.Ping(t.Context()))
 
 	targetDSN := cluster.GetDSN(0, "cloud-a")
-	rulesPath := pgtest.QueryValue[string](t, targetDSN, "SHOW hba_file")
+	rulesPath := filepath.Join(cluster.GetEndpoints().Shards[0].Copies["cloud-a"].DataDirectory, "pg_hba.conf")
 	rules, err := os.ReadFile(rulesPath)
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(rulesPath, append([]byte("host all clerk all reject\n"), rules...), 0o600))
