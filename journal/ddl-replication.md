@@ -29,7 +29,7 @@ For DDL inside PL/pgSQL, `PG_CONTEXT` holds the exact text, also after `format()
 
 | Effect | Solution |
 |---|---|
-| Rows of `CREATE TABLE AS`, `SET LOGGED` and extension scripts precede the table's publication | The trigger empties the table while it is unpublished and inserts the rows again. |
+| Rows of `CREATE TABLE AS`, `SET LOGGED` and extension scripts precede the table's publication | The trigger empties the table while it is unpublished and inserts the rows again. Since replaced; see [resent-rows.md](resent-rows.md). |
 | `ADD COLUMN ... DEFAULT now()` | The marker carries `attmissingval`. |
 | Volatile rewrite, such as `ADD id uuid PRIMARY KEY DEFAULT gen_random_uuid()` | First left to scrub and repair. That was wrong for a new key: the mismatch had not cleared after 2 minutes of automatic repair. With `serial`, three replicas could also agree and outvote the primary. The rows are now resent. |
 | `DETACH PARTITION CONCURRENTLY` adds a check constraint | The marker carries it. The comparison with `pg_dump` found this. |
@@ -74,6 +74,19 @@ tables, `EXPLAIN ANALYZE CREATE TABLE AS`, functions with `SET role`, invalid in
 531 of 532 tables ended identical. The verifier named the other, in which a delete had been lost because the old value
 violated that domain constraint. Adding such a constraint is now refused. The replicas drained 13 to 20 statements a second
 on a busy machine, several times slower than the primary ran them; we did not profile that.
+
+A later run used the suite of 15.20 without `encoding`, `publication`, `subscription`, `prepared_xacts`, `stats` and `misc_functions`.
+The walsender failed with SQLSTATE 22P07, probably on a value from the tests that alter a row type under an existing datum, so the
+11,107 captured statements were replayed into an empty database instead. 19 failed:
+
+| Count | Cause | Result |
+|---|---|---|
+| 11 | A function or domain that uses a temporary table's row type | Such an object is now local, and is dropped with `IF EXISTS`. |
+| 1 | `DROP TABLE` of a table from `EXPLAIN ANALYZE` | Dropped with `IF EXISTS`. |
+| 2 | `REFRESH` of a materialized view from `EXPLAIN ANALYZE` | Left. It blocks cutover. |
+| 5 | `ALTER INDEX ... ATTACH PARTITION` of an index that the replica lacks, apparently after a failed concurrent build | Left. It blocks cutover. |
+
+The suite was not run again after these fixes.
 
 ## Cost
 
