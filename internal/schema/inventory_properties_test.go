@@ -28,8 +28,6 @@ var propertyChanges = map[string]string{
 	"schema:foreign_server_ledger":                     "ALTER SERVER ledger OPTIONS (SET dbname 'other')",
 	"schema:user_mapping_of_public_on_ledger":          "ALTER USER MAPPING FOR PUBLIC SERVER ledger OPTIONS (SET password 'second secret')",
 	"schema:foreign_table_public.entry":                "ALTER FOREIGN TABLE entry ALTER id OPTIONS (column_name 'other')",
-	// This is all that an interrupted DETACH PARTITION CONCURRENTLY leaves.
-	"schema:detachment_of_public.old_reading": "UPDATE pg_inherits SET inhdetachpending = true WHERE inhrelid = 'old_reading'::regclass",
 }
 
 func TestDifferingPropertiesAreNamedAndEqualOnesAreNot(t *testing.T) {
@@ -43,6 +41,9 @@ func TestDifferingPropertiesAreNamedAndEqualOnesAreNot(t *testing.T) {
 	for _, statement := range propertyChanges {
 		m.execOnSource(t, "SET lagproof.agent = on; "+statement)
 	}
-	require.ElementsMatch(t, slices.Collect(maps.Keys(propertyChanges)), listConditionNames(t, m.target))
+	// A replica adopts a pending detach of the primary, so only one of its own remains a difference.
+	pgtest.Exec(t, m.targetServer.DSN(), "UPDATE pg_inherits SET inhdetachpending = true WHERE inhrelid = 'old_reading'::regclass")
+	expectedNames := append(slices.Collect(maps.Keys(propertyChanges)), "schema:detachment_of_public.old_reading")
+	require.ElementsMatch(t, expectedNames, listConditionNames(t, m.target))
 	require.NotContains(t, fmt.Sprint(m.targetService.GetStatus()), "secret")
 }
