@@ -86,13 +86,15 @@ func TestUnsupportedObjectsAreRefusedUnlessExcluded(t *testing.T) {
 
 	findings := inspectDatabase(t, server.DSN(), options).Findings
 	require.ElementsMatch(t, []string{`public."Session Cache"`, "pg_catalog.pg_largeobject", "public.audited",
-		"constraint valid of domain public.quantity", "event trigger audit"},
+		"constraint valid of domain public.quantity", "event trigger audit", "public.booking"},
 		listObjects(findings, preflight.SeverityError))
-	require.Subset(t, listObjects(findings, preflight.SeverityWarning), []string{"public.scan", "public.booking"})
+	require.Contains(t, listObjects(findings, preflight.SeverityWarning), "public.scan")
 
 	pgtest.Exec(t, server.DSN(), "ALTER DOMAIN quantity VALIDATE CONSTRAINT valid; ALTER EVENT TRIGGER audit ENABLE")
 	options.Schema.Exclude = []string{`public."Session Cache"`, "pg_catalog.pg_largeobject", "public.audited"}
+	options.Schema.AllowPrivilegedFunctions = true
 	report := inspectDatabase(t, server.DSN(), options)
+	require.Contains(t, listObjects(report.Findings, preflight.SeverityWarning), "public.booking")
 	require.Empty(t, listObjects(report.Findings, preflight.SeverityError))
 	require.Equal(t, 2, report.Facts.Volume.TableCount)
 	require.EqualValues(t, 8192, report.Facts.Volume.TableBytes)

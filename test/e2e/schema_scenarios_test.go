@@ -45,7 +45,7 @@ func runPsqlScript(t *testing.T, dsn, script string) {
 	harness.RunProgram(t.Context(), harness.FindPostgresProgram(t, "psql"), "-Xq", "-v", "ON_ERROR_STOP=1", "-f", path, dsn).RequireExit(t, 0)
 }
 
-var scenarioSettings = []string{"repair.mode=manual", "copy.chunk_size=32KiB"}
+var scenarioSettings = []string{"repair.mode=manual", "copy.chunk_size=32KiB", "schema.allow_privileged_functions=true"}
 
 // requireMatchWithoutRepair also reads every copy back from storage, which detects a stale digest.
 func requireMatchWithoutRepair(t *testing.T, cluster *harness.Cluster) {

@@ -1,4 +1,5 @@
 -- Objects of the primary that lagproof cannot read, fence or reproduce. $1: a publication FOR ALL TABLES is no error.
+-- $2: neither is a function that runs as lagproof's role.
 WITH user_relation AS (
     SELECT pg_class.*, nspname FROM pg_class JOIN pg_namespace ON pg_namespace.oid = relnamespace WHERE {{user_schema}}
 ), user_function AS (
@@ -84,9 +85,10 @@ SELECT DISTINCT 'warning', '', 'library ' || probin, 'implements functions outsi
     'Install it at the same path on every target, built for that version.'
 FROM user_function WHERE probin IS NOT NULL AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_proc'::regclass AND objid = oid AND deptype = 'e')
 UNION ALL
-SELECT 'warning', nspname::text, relname::text,
+SELECT CASE WHEN $2 THEN 'warning' ELSE 'error' END, nspname::text, relname::text,
     'calls functions when rows are written, and they run as lagproof''s role, because the table''s owner cannot call them or cannot read and write every row',
-    format('Give %s BYPASSRLS and all privileges on the table, its types and its functions, or make the functions SECURITY DEFINER.', relowner::regrole)
+    format('Give %s BYPASSRLS and all privileges on the table, its types and its functions, or set schema.allow_privileged_functions '
+        || 'if you trust the owners of the functions with the privileges of lagproof''s role.', relowner::regrole)
 FROM user_relation AS pg_class, LATERAL (SELECT oid) AS checked (relation)
 WHERE relkind = 'r' AND pg_has_role(relowner, 'USAGE') AND pg_get_userbyid(relowner) <> current_user AND NOT {{can_act_as_owner}}
   AND EXISTS ({{relation_functions}})
