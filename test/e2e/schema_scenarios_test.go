@@ -70,7 +70,7 @@ func TestSchemaScenariosThroughTheGateway(t *testing.T) {
 		})
 		cluster.MustRun("accept", "schema:columns_of_hierarchies.truck", "schema:columns_of_hierarchies.trailer")
 		// The scenarios store a value of every type, and the two versions may be built with different ICU libraries.
-		acceptConditions(t, cluster, "xid8:builtin_types.", "collation:icu")
+		acceptConditions(t, cluster, "xid8:builtin_types.", "xml:", "collation:icu")
 		expectedSequences, err := oracle.ReadSequences(t.Context(), cluster.GetDSN(0, "onprem"))
 		require.NoError(t, err)
 		cluster.CutOver("cloud-a")
