@@ -42,7 +42,9 @@ SET lock_timeout = '2s';
 
 -- 1. Release the WAL that lagproof's slots retain.
 ` + dropSlotsSQL + `
--- 2. Stop publishing, and restore the replica identities that lagproof changed.
+-- 2. End the nodes' open transactions, stop publishing, and restore the replica identities that lagproof changed.
+SELECT pg_terminate_backend(pid, 5000) FROM pg_stat_activity
+WHERE datname = current_database() AND starts_with(application_name, '` + postgres.ApplicationNamePrefix + `') AND xact_start IS NOT NULL AND pid <> pg_backend_pid();
 ` + dropPublicationsSQL + `SELECT format('ALTER TABLE ONLY %s REPLICA IDENTITY %s', oid::regclass, original_clause)
 FROM lagproof.replica_identity JOIN pg_class ON oid = table_oid \gexec
 
