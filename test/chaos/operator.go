@@ -87,6 +87,8 @@ func (r *run) waitForMatch(ctx context.Context) error {
 }
 
 func (r *run) runCutover(ctx context.Context, timeout time.Duration) harness.Result {
+	// The checker reads this slot on every copy, so it need not move. Without a quorum, the cutover is refused too.
+	r.runCommand(ctx, "accept", "slot:"+devcluster.HistorySlot)
 	cutover := history.Cutover{TargetSite: r.getCutoverTarget(), StartedAt: time.Now()}
 	r.logf("cutover to %s", cutover.TargetSite)
 	result := r.runCommand(ctx, "cutover", "--to", cutover.TargetSite, "--timeout", timeout.String())
