@@ -39,6 +39,10 @@ type run struct {
 	epoch                atomic.Int64
 	lastStampedRequestID atomic.Int64
 	recoveries           []recovery
+	catalogChangeCount   int
+	acknowledgedChanges  []acknowledgedChange
+	// losses are the violations that steps have seen directly.
+	losses []checker.Violation
 
 	historyMutex sync.Mutex
 	history      history.History
@@ -59,6 +63,11 @@ type result struct {
 }
 
 func (r *run) logf(format string, arguments ...any) { r.timeline.Printf(format, arguments...) }
+
+func (r *run) recordLoss(format string, arguments ...any) {
+	r.logf("loss: "+format, arguments...)
+	r.losses = append(r.losses, checker.Violation{Promise: checker.PromiseDurability, Description: fmt.Sprintf(format, arguments...)})
+}
 
 func (r *run) updateHistory(modify func(*history.History)) {
 	r.historyMutex.Lock()
@@ -97,7 +106,11 @@ func runSchedule(ctx context.Context, binaryPath string, plan schedule) (result,
 
 func (r *run) startCluster(ctx context.Context) (err error) {
 	scriptPath := filepath.Join(r.directory, "init.sql")
-	if err := os.WriteFile(scriptPath, []byte(workload.FreightSchema+history.LabelClientsSQL), 0o600); err != nil {
+	script := workload.FreightSchema + history.LabelClientsSQL
+	if r.schedule.hasArchive {
+		script += createArchiveSQL + createRolesSQL
+	}
+	if err := os.WriteFile(scriptPath, []byte(script), 0o600); err != nil {
 		return err
 	}
 	arguments := []string{
@@ -146,6 +159,7 @@ func (r *run) runAndCheck(ctx context.Context) result {
 	default:
 		outcome.Violations, outcome.Coverage = checker.Check(&r.history)
 	}
+	outcome.Violations = append(outcome.Violations, r.losses...)
 	r.measureVerdictGaps()
 	addViolation := func(promise checker.Promise, err error) {
 		if err != nil {
@@ -183,6 +197,7 @@ func (r *run) runSteps(ctx context.Context) (err error) {
 			if err := r.waitForWrites(ctx); err != nil {
 				return err
 			}
+			r.checkCatalogChanges(ctx)
 			if planned.isMeasured {
 				r.measureRecovery(planned.faults[0], primarySite, startedAt, matchedAt)
 			}
@@ -198,5 +213,6 @@ func (r *run) runSteps(ctx context.Context) (err error) {
 	if result := r.runCutover(ctx, r.schedule.recoveryTimeout); result.ExitStatus != harness.ExitSuccess {
 		return fmt.Errorf("no cutover without faults: %s", result)
 	}
+	r.checkCatalogChanges(ctx)
 	return r.waitForWrites(ctx)
 }

@@ -45,6 +45,8 @@ type schedule struct {
 	// usesNewPostgres selects PostgreSQL 18, on which a slot can survive a failover.
 	usesNewPostgres bool
 	changesSchema   bool
+	// hasArchive creates the table and the roles that step.damage and step.changesCatalog need.
+	hasArchive bool
 	// isPeakLoad selects one large shard and bulk updates. Such a run writes too much to record a history.
 	isPeakLoad bool
 	// settings override configuration keys.
@@ -68,6 +70,10 @@ type step struct {
 	action string
 	// cutoverStage, if set, delays the faults until the cutover has reached that stage.
 	cutoverStage string
+	// changesCatalog changes roles and definitions from cutoverStage on.
+	changesCatalog bool
+	// damage, if set, replaces the faults and the action.
+	damage *storageDamage
 	// waitsForMatch is false if the next step begins while the cluster is still recovering.
 	waitsForMatch bool
 	// isMeasured records the recovery from the step's only fault.

@@ -33,6 +33,9 @@ var stageConditions = map[string]string{
 }
 
 func (r *run) runStep(ctx context.Context, planned step) error {
+	if planned.damage != nil {
+		return r.runDamageStep(ctx, *planned.damage)
+	}
 	var group errgroup.Group
 	if planned.cutoverStage != "" {
 		if err := r.startStagedCutover(ctx, &group, planned.cutoverStage); err != nil {
@@ -41,6 +44,9 @@ func (r *run) runStep(ctx context.Context, planned step) error {
 	}
 	for _, fault := range planned.faults {
 		group.Go(func() error { return r.runFault(ctx, fault) })
+	}
+	if planned.changesCatalog {
+		r.changeCatalog(ctx)
 	}
 	if planned.action != "" && planned.cutoverStage == "" {
 		r.sleepUpTo(ctx, 200*time.Millisecond)

@@ -66,13 +66,15 @@ func (c *shardChecker) checkVerdicts() {
 				c.reportf(PromiseNoGuess, "%s, but that checkpoint is older than the request", claim)
 			}
 		case history.VerdictMismatch:
-			if !slices.ContainsFunc(c.sites, point.isDivergentAt) {
+			if !slices.ContainsFunc(c.sites, point.isDivergentAt) && !c.hasDamagedStorage(point) {
 				c.reportf(PromiseVerdicts, "%s, but no copy differed there", claim)
 			}
 		}
 	}
 	for _, mismatch := range c.record.Mismatches {
-		if mismatch.Shard == c.shard && !c.checkpoints[mismatch.Position].isDivergentAt(mismatch.Site) {
+		point := c.checkpoints[mismatch.Position]
+		isDamage := mismatch.Table == history.ArchiveTable && c.hasDamagedStorage(point)
+		if mismatch.Shard == c.shard && !point.isDivergentAt(mismatch.Site) && !isDamage {
 			c.reportf(PromiseVerdicts, "mismatches lists %+v, but that copy did not differ there", mismatch)
 		}
 	}
@@ -82,6 +84,14 @@ func (c *shardChecker) checkVerdicts() {
 			c.checkDivergenceIsReported(disk.Site, divergence)
 		}
 	}
+}
+
+// hasDamagedStorage reports whether a copy passed point between damage that no WAL shows and the match after its repair.
+func (c *shardChecker) hasDamagedStorage(point *checkpoint) bool {
+	return point != nil && slices.ContainsFunc(c.record.Faults, func(fault history.Fault) bool {
+		return fault.DamagesStorage && fault.Shard == c.shard &&
+			fault.InjectedAt.Before(c.getPassingTime(point.position)) && point.primary.At.Before(fault.RecoveredAt)
+	})
 }
 
 // isDivergentAt reports whether site had other rows than the primary. A nil checkpoint is one that no replica reached.

@@ -23,6 +23,9 @@ const (
 	VerdictMismatch = "mismatch"
 )
 
+// ArchiveTable is a table that no client writes, and that Digest omits.
+const ArchiveTable = "public.archive"
+
 // History is everything observed in one run. All times come from one machine's clock.
 type History struct {
 	Writes     []Write
@@ -116,6 +119,8 @@ type Fault struct {
 	Shard string
 	// LosesState is true if the fault destroys a disk's content, a replication slot or a table's digests.
 	LosesState bool
+	// DamagesStorage is true if the fault changes pages of ArchiveTable without WAL, until it is recovered.
+	DamagesStorage bool `json:",omitempty"`
 	// DamagedFile is the name, without directory and extension, of the file that the fault damaged on DamagedNode.
 	DamagedNode, DamagedFile string `json:",omitempty"`
 	// CanFailWrites is true if the fault hits a gateway, a link or a database on which clients depend. It can then

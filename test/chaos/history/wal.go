@@ -104,6 +104,8 @@ func (r *replayer) addChange(table, operation, tuples string) {
 			Generation:   parseInteger(values["generation"]),
 			IsCheckpoint: values["is_checkpoint"] == "true",
 		}
+	case table == ArchiveTable:
+		r.current.ChangeCount++
 	case r.tables[table] != nil:
 		r.current.ChangeCount++
 		r.applyRowChange(table, operation, tuples)
