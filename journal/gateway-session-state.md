@@ -1,5 +1,7 @@
 # Gateway: session state under transaction pooling
 
+This design was replaced; see `gateway-pool-modes.md`.
+
 ## Problem
 
 9,000 clients share a few dozen server connections, and at cutover every one of those connections is replaced.
