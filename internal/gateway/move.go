@@ -78,25 +78,40 @@ func (s *session) prepareSuccessor(waitContext context.Context, target *route, m
 	return nil
 }
 
-// prepareChannels is step 2.
+// prepareChannels is step 2. If the channels are unknown, step 4 ends a session that has others.
 func (s *session) prepareChannels(waitContext context.Context, target *route) error {
-	var channels []string
-	s.moveMutex.Lock()
-	isCurrent, known := s.isSuccessorCurrent(target), s.listSuccessorChannels(target)
-	s.moveMutex.Unlock()
-	if isCurrent {
-		return nil
-	}
-	err := s.claimServer(waitContext, func(attached *server) error {
-		rows, err := attached.queryRows(s.ctx, channelsSQL)
-		channels = selectNames(rows, "channel")
-		return err
-	})
-	// After an error, step 4 ends the session if it has other channels.
-	if err == nil && !slices.Equal(channels, known) {
+	if s.hasOtherChannels(waitContext, target) {
 		return s.prepareSuccessor(waitContext, target, true)
 	}
 	return nil
+}
+
+// hasOtherChannels reports whether the session is known to listen on other channels than its successor.
+func (s *session) hasOtherChannels(waitContext context.Context, target *route) bool {
+	s.moveMutex.Lock()
+	defer s.moveMutex.Unlock()
+	next := &successor{}
+	if s.hasSuccessor(target) {
+		next = s.successor
+	}
+	if next.channelCheckCount == s.getTransactionCount() {
+		return false
+	}
+	var isSame bool
+	err := s.claimServer(waitContext, func(attached *server) error {
+		rows, err := attached.queryRows(s.ctx, channelsSQL)
+		if isSame = slices.Equal(selectNames(rows, "channel"), next.state.channels); isSame && err == nil {
+			next.channelCheckCount = s.getTransactionCount()
+		}
+		return err
+	})
+	return err == nil && !isSame
+}
+
+func (s *session) getTransactionCount() uint64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.transactionCount
 }
 
 // moveTo is step 4. A *clientError has ended the session; after another error the move can be repeated.
@@ -168,16 +183,7 @@ func (s *session) hasSuccessor(target *route) bool {
 
 // isSuccessorCurrent reports whether the session has begun no transaction since the last replay.
 func (s *session) isSuccessorCurrent(target *route) bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.hasSuccessor(target) && s.successor.state.transactionCount == s.transactionCount
-}
-
-func (s *session) listSuccessorChannels(target *route) []string {
-	if s.hasSuccessor(target) {
-		return s.successor.state.channels
-	}
-	return nil
+	return s.hasSuccessor(target) && s.successor.state.transactionCount == s.getTransactionCount()
 }
 
 func (s *session) openSuccessor(target *route) (isNew bool, err error) {

@@ -9,11 +9,15 @@ import (
 
 	"lagproof.dev/lagproof/internal/fence"
 	"lagproof.dev/lagproof/internal/gateway/upstream"
+	"lagproof.dev/lagproof/internal/host"
 	"lagproof.dev/lagproof/internal/rpc"
 )
 
-// preparedRouteLifetime is how long the connections of an aborted attempt wait for the next one.
-const preparedRouteLifetime = time.Minute
+const (
+	// preparedRouteLifetime is how long the connections of an aborted attempt wait for the next one.
+	preparedRouteLifetime = time.Minute
+	channelCheckInterval  = 100 * time.Millisecond
+)
 
 func (s *Service) handlePrepare(ctx context.Context, request PrepareRequest) (rpc.Empty, error) {
 	state, _ := s.env.Topology.Get()
@@ -37,7 +41,33 @@ func (s *Service) handlePrepare(ctx context.Context, request PrepareRequest) (rp
 		})
 		tasks.Go(func() error { return target.describeRefusal(served.primary.prepareTarget(ctx, target)) })
 	}
-	return rpc.Empty{}, tasks.Wait()
+	if err := tasks.Wait(); err != nil || s.isPooled() {
+		return rpc.Empty{}, err
+	}
+	for _, served := range s.shards {
+		go served.checkChannelsUntilHold(context.WithoutCancel(ctx), request.Attempt)
+	}
+	return rpc.Empty{}, nil
+}
+
+// checkChannelsUntilHold leaves to the hold only the sessions that ran a transaction shortly before it.
+func (s *shard) checkChannelsUntilHold(ctx context.Context, attempt uint64) {
+	ctx, cancel := context.WithTimeout(ctx, preparedRouteLifetime)
+	defer cancel()
+	for {
+		state, _ := s.service.env.Topology.Get()
+		routing, _ := s.routing.Get()
+		if routing.preparedRoute == nil || routing.heldAttempt >= attempt || state.IsDecided(attempt) {
+			return
+		}
+		_ = s.primary.forEachSession(ctx, func(waitContext context.Context, client *session) error {
+			client.hasOtherChannels(waitContext, routing.preparedRoute)
+			return nil
+		})
+		if host.Sleep(ctx, channelCheckInterval) != nil {
+			return
+		}
+	}
 }
 
 // describeRefusal returns the error that aborts a cutover to r because of err, or nil if err is nil.

@@ -21,6 +21,8 @@ type successor struct {
 	state sessionState
 	// isComplete is set if state is a whole read of the session, and the target has accepted all of it.
 	isComplete bool
+	// channelCheckCount is the session's transactionCount when it last had exactly state.channels.
+	channelCheckCount uint64
 }
 
 // replayState changes the successor's state to that of a session of source. An error of the server is a *clientError.
@@ -38,7 +40,7 @@ func (n *successor) replayState(ctx context.Context, state sessionState, source 
 		return err
 	}
 	n.state.settingsSQL, n.state.channels, n.state.transactionCount = state.settingsSQL, state.channels, state.transactionCount
-	n.state.unnamed = state.unnamed
+	n.state.unnamed, n.channelCheckCount = state.unnamed, state.transactionCount
 	return n.replayStatements(ctx, state.statements, source)
 }
 
