@@ -8,6 +8,7 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	"lagproof.dev/lagproof/internal/gateway/pool"
+	"lagproof.dev/lagproof/internal/gateway/socket"
 	"lagproof.dev/lagproof/internal/gateway/sqlscan"
 	"lagproof.dev/lagproof/internal/gateway/upstream"
 	"lagproof.dev/lagproof/internal/gateway/wire"
@@ -48,12 +49,16 @@ func findPurpose(firstType byte, summary *sqlscan.Summary, rest []byte) purpose 
 }
 
 // beginTransactionLocked obtains a permit of the endpoint's current route, and a server connection of that route.
+// After socket.ErrSuspended, the next call continues the same attempt.
 func (s *session) beginTransactionLocked(reason purpose) error {
-	s.isAcquiring, s.isCanceled = true, false
-	var request pool.Request[*server]
+	s.isAcquiring, s.isCanceled = true, s.isCanceled && s.isAcquiring
 	err := s.runUnlocked(func() error {
-		return s.retryWhileUnavailable(func(current *route) error { return s.tryAdmission(current, reason, &request) })
+		return s.retryWhileUnavailable(func(current *route) error { return s.tryAdmission(current, reason) })
 	})
+	if errors.Is(err, socket.ErrSuspended) {
+		return err
+	}
+	s.permitRequest.IsTransferred = false
 	if s.isAcquiring = false; err == nil && s.isCanceled {
 		s.finishIfIdleLocked()
 		err = errCanceled
@@ -71,23 +76,67 @@ func (s *session) beginTransactionLocked(reason purpose) error {
 	return s.getCauseLocked()
 }
 
-func (s *session) tryAdmission(current *route, reason purpose, request *pool.Request[*server]) error {
+func (s *session) tryAdmission(current *route, reason purpose) error {
+	if s.queuedPool != nil {
+		return s.receivePermit()
+	}
 	if s.endpoint.kind == readEndpoint && (reason == purposeTransaction || reason == purposeSecondPhase) {
 		if err := s.waitUntilReadable(current); err != nil {
 			return err
 		}
 	}
 	source := current.transactions
-	connection, hasPermit := source.TryAcquire(s.profile)
-	var err error
-	if !hasPermit {
-		if reason != purposeTransaction {
-			source = current.auxiliary
-		}
-		if connection, err = s.waitForPermit(source, request); err != nil {
-			return err
-		}
+	if connection, hasPermit := source.TryAcquire(s.profile); hasPermit {
+		return s.usePermit(current, source, connection)
 	}
+	if reason != purposeTransaction {
+		source = current.auxiliary
+	}
+	s.queuedRoute, s.queuedPool = current, source
+	source.Enqueue(s.profile, &s.permitRequest)
+	s.setInterrupt(func(cause error) { source.Withdraw(s.profile, &s.permitRequest, cause) })
+	return s.receivePermit()
+}
+
+// Resume implements pool.Request.Owner. The worker that released granted also starts its next transaction.
+func (s *session) Resume(granted *server) {
+	if granted == nil {
+		s.socket.Resume()
+	} else {
+		s.socket.ResumeWith(granted.Socket)
+	}
+}
+
+// receivePermit waits for the answer to permitRequest. On a worker it suspends the handler instead, because most
+// transactions of a busy pool pass through the queue.
+func (s *session) receivePermit() error {
+	if s.permitRequest.IsPending() && s.socket.IsOnWorker() {
+		return socket.ErrSuspended
+	}
+	grant, source := s.permitRequest.WaitForGrant(), s.queuedPool
+	s.queuedPool = nil
+	s.setInterrupt(nil)
+	s.service.metrics.waitSeconds.Observe(time.Since(s.permitRequest.EnqueuedAt).Seconds())
+	if s.permitRequest.IsTransferred = errors.Is(grant.Err, pool.ErrClosed); grant.Err != nil {
+		return grant.Err
+	}
+	return s.usePermit(s.queuedRoute, source, grant.Connection)
+}
+
+// withdrawPermitRequest follows the end of a session whose handler was suspended.
+func (s *session) withdrawPermitRequest() {
+	if s.queuedPool == nil {
+		return
+	}
+	s.queuedPool.Withdraw(s.profile, &s.permitRequest, errCanceled)
+	if grant := s.permitRequest.WaitForGrant(); grant.Connection != nil {
+		s.queuedPool.Release(s.profile, grant.Connection)
+	} else if grant.Err == nil {
+		s.queuedPool.ReleasePermit()
+	}
+}
+
+func (s *session) usePermit(current *route, source *serverPool, connection *server) (err error) {
 	if s.isPooled {
 		err = s.attachPooledServer(current, source, connection)
 	} else {
@@ -97,17 +146,6 @@ func (s *session) tryAdmission(current *route, reason purpose, request *pool.Req
 		source.ReleasePermit()
 	}
 	return err
-}
-
-func (s *session) waitForPermit(source *serverPool, request *pool.Request[*server]) (*server, error) {
-	s.socket.Detach()
-	source.Enqueue(s.profile, request)
-	s.setInterrupt(func(cause error) { source.Withdraw(s.profile, request, cause) })
-	grant := request.WaitForGrant()
-	s.setInterrupt(nil)
-	s.service.metrics.waitSeconds.Observe(time.Since(request.EnqueuedAt).Seconds())
-	request.IsTransferred = errors.Is(grant.Err, pool.ErrClosed)
-	return grant.Connection, grant.Err
 }
 
 // resumeOwnServer gives the session the permit of source, after moving it to current if necessary.
@@ -168,7 +206,7 @@ func (s *session) retryWhileUnavailable(attempt func(*route) error) error {
 	for {
 		current := s.endpoint.route.Load()
 		err := attempt(current)
-		if err == nil || findClientError(err) != nil {
+		if err == nil || errors.Is(err, socket.ErrSuspended) || findClientError(err) != nil {
 			return err
 		}
 		cause := "lagproof status shows the cause"

@@ -1,12 +1,14 @@
 package gateway
 
 import (
+	"errors"
 	"io"
 	"time"
 
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"lagproof.dev/lagproof/internal/gateway/socket"
 	"lagproof.dev/lagproof/internal/gateway/sqlscan"
 	"lagproof.dev/lagproof/internal/gateway/wire"
 )
@@ -49,11 +51,14 @@ func (s *session) HandleInput() error {
 }
 
 func (s *session) handleClientFramesLocked() error {
-	for frame := (wire.Frame{}); ; {
-		if ok, err := s.reader.Next(&frame); !ok {
-			return err
+	for {
+		if !s.isAcquiring {
+			if ok, err := s.reader.Next(&s.frame); !ok {
+				s.frame = wire.Frame{}
+				return err
+			}
 		}
-		if err := s.handleClientFrameLocked(&frame); err != nil {
+		if err := s.handleClientFrameLocked(&s.frame); err != nil {
 			return err
 		}
 	}
@@ -260,6 +265,9 @@ func (s *session) injectStatementLocked(name, sql string, isReset bool) {
 
 // handleBeginFailureLocked reports a non-fatal error as the server would, and returns any other.
 func (s *session) handleBeginFailureLocked(messageType byte, err error) error {
+	if errors.Is(err, socket.ErrSuspended) {
+		return err
+	}
 	reported := findClientError(err)
 	if reported == nil || reported.isFatal || s.isTerminated {
 		return err

@@ -9,6 +9,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"lagproof.dev/lagproof/internal/gateway/pool"
 	"lagproof.dev/lagproof/internal/gateway/socket"
 	"lagproof.dev/lagproof/internal/gateway/sqlscan"
 	"lagproof.dev/lagproof/internal/gateway/wire"
@@ -50,6 +51,12 @@ type session struct {
 	// Only the client's handler uses the next fields.
 
 	reader wire.Reader
+	// frame is the current message. It is handled again after a suspension.
+	frame wire.Frame
+	// permitRequest is in queuedPool of queuedRoute, or was answered by it, unless queuedPool is nil.
+	permitRequest pool.Request[*server]
+	queuedRoute   *route
+	queuedPool    *serverPool
 	// isRejectingBatch is set from an error of the gateway until the client's next Sync.
 	isRejectingBatch bool
 	// summaries holds what is of interest in each prepared statement, by name.
@@ -103,7 +110,7 @@ type session struct {
 
 func (s *Service) serveClient(ctx context.Context, accepted net.Conn, kind endpointKind) {
 	client := &session{service: s, isPooled: s.isPooled()}
-	client.client, client.changed.L = &client.socket, &client.mutex
+	client.client, client.changed.L, client.permitRequest.Owner = &client.socket, &client.mutex, client
 	client.ctx, client.terminate = context.WithCancelCause(ctx)
 	context.AfterFunc(client.ctx, client.interruptWaits)
 	err := client.socket.Open(accepted, socket.Client)
@@ -146,6 +153,7 @@ func (s *session) close(cause error) {
 	}
 	s.mutex.Unlock()
 
+	s.withdrawPermitRequest()
 	s.service.removeSession(s)
 	s.discardSuccessor()
 	_ = s.socket.WaitUntilFlushed(&s.socket)

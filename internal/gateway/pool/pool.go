@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sort"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"lagproof.dev/lagproof/internal/gateway/spinlock"
@@ -37,14 +38,20 @@ type Grant[C Connection] struct {
 
 // Request is a queued request. It receives exactly one Grant for each Enqueue, and is then reusable.
 type Request[C Connection] struct {
+	// Owner, if set, is resumed after each Grant, with its Connection. Resume must not block or call the pool.
+	Owner      interface{ Resume(granted C) }
 	EnqueuedAt time.Time
 	// IsTransferred makes Enqueue keep EnqueuedAt, and so the order of the closed pool that the request left.
 	IsTransferred bool
 
 	// A channel would be one more cache miss for each queued transaction.
-	grant    Grant[C]
-	answered sync.WaitGroup
+	grant     Grant[C]
+	isPending atomic.Bool
+	answered  sync.WaitGroup
 }
+
+// IsPending reports whether WaitForGrant would block.
+func (r *Request[C]) IsPending() bool { return r.isPending.Load() }
 
 // WaitForGrant returns the answer to the last Enqueue.
 func (r *Request[C]) WaitForGrant() (grant Grant[C]) {
@@ -55,7 +62,10 @@ func (r *Request[C]) WaitForGrant() (grant Grant[C]) {
 
 func (r *Request[C]) answer(grant Grant[C]) {
 	r.grant = grant
-	r.answered.Done()
+	r.isPending.Store(false)
+	if r.answered.Done(); r.Owner != nil {
+		r.Owner.Resume(grant.Connection)
+	}
 }
 
 // Statistics is a snapshot of a pool's counters.
@@ -115,6 +125,7 @@ func (p *Pool[K, C]) Enqueue(key K, request *Request[C]) {
 	} else {
 		request.EnqueuedAt = time.Now()
 	}
+	request.isPending.Store(true)
 	request.answered.Add(1)
 	if p.isClosed {
 		request.answer(Grant[C]{Err: ErrClosed})

@@ -37,9 +37,9 @@ type loop struct {
 	mutex sync.Mutex
 	// connections is keyed by file descriptor. A stale event for a reused descriptor costs one read.
 	connections map[int32]*Conn
-	// ready[readyHead:] is the queue of connections with events.
-	ready     []*Conn
-	readyHead int
+	// ready[readyHead:] is the queue of connections with events. resumed has priority over it.
+	ready, resumed []*Conn
+	readyHead      int
 	// isSleeping is set if the worker may block in epoll_wait before it checks the queues again.
 	isSleeping bool
 }
@@ -85,9 +85,10 @@ func (c *Conn) markPending(events uint32) (mustEnqueue bool) {
 	return c.state.Or(events|statePending|stateScheduled)&stateScheduled == 0
 }
 
-func (l *loop) enqueue(c *Conn) {
+// enqueue appends c to queue, which is l.ready or l.resumed.
+func (l *loop) enqueue(c *Conn, queue *[]*Conn) {
 	l.mutex.Lock()
-	l.ready = append(l.ready, c)
+	*queue = append(*queue, c)
 	mustWake := l.isSleeping
 	l.isSleeping = false
 	l.mutex.Unlock()
@@ -113,7 +114,9 @@ func (l *loop) runWorker() {
 func (l *loop) takeReady() (next *Conn) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.readyHead < len(l.ready) {
+	if last := len(l.resumed) - 1; last >= 0 {
+		next, l.resumed[last], l.resumed = l.resumed[last], nil, l.resumed[:last]
+	} else if l.readyHead < len(l.ready) {
 		next, l.ready[l.readyHead] = l.ready[l.readyHead], nil
 		if l.readyHead++; l.readyHead == len(l.ready) {
 			l.ready, l.readyHead = l.ready[:0], 0
@@ -136,7 +139,8 @@ func (l *loop) runHandler(c *Conn) (isDetached bool) {
 		c.finishHandler(err)
 	}
 	if !c.state.CompareAndSwap(stateScheduled, 0) {
-		l.enqueue(c)
+		// If l is another loop, continuous input for c would keep it from polling its own connections.
+		c.loop.enqueue(c, &c.loop.ready)
 	}
 	return isDetached
 }

@@ -20,6 +20,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// ErrSuspended is the result of a handler that cannot continue before Resume is called. It may be called earlier.
+var ErrSuspended = errors.New("the connection's handler is suspended")
+
 // Handler consumes the input of a Conn.
 type Handler interface{ HandleInput() error }
 
@@ -102,9 +105,12 @@ func (c *Conn) Serve(handler Handler) error {
 }
 
 // Resume causes a call of the handler. It does not block.
-func (c *Conn) Resume() {
+func (c *Conn) Resume() { c.ResumeWith(c) }
+
+// ResumeWith is Resume on the loop of peer, to which the handler is about to write.
+func (c *Conn) ResumeWith(peer *Conn) {
 	if c.markPending(0) {
-		c.loop.enqueue(c)
+		peer.loop.enqueue(c, &peer.loop.resumed)
 	}
 }
 
@@ -114,6 +120,9 @@ func (c *Conn) Detach() {
 		go occupied.runWorker()
 	}
 }
+
+// IsOnWorker reports whether the handler is running and has not called Detach.
+func (c *Conn) IsOnWorker() bool { return c.occupiedLoop.Load() != nil }
 
 // recordEvents returns the handler that must consume the input, or nil outside Serve.
 func (c *Conn) recordEvents(events uint32) Handler {
@@ -134,6 +143,7 @@ func (c *Conn) finishHandler(err error) {
 			// The new edge puts a bulk transfer behind the connections that the kernel has not yet reported.
 			_ = c.loop.register(unix.EPOLL_CTL_MOD, c)
 		}
+	case errors.Is(err, ErrSuspended):
 	default:
 		c.handler = nil
 		c.result <- err

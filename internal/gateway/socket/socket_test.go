@@ -2,12 +2,14 @@ package socket_test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"net"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -73,6 +75,23 @@ func TestServeEchoesEveryByteAndSeesTheEndOfTheStream(t *testing.T) {
 }
 
 // A login that saw itself on a worker would suspend instead of waiting for its permit, and nothing would resume it.
+func TestBlockingReaderIsNeverOnAWorker(t *testing.T) {
+	client, server := connectPair(t, "tcp", "127.0.0.1:0")
+	defer func() { _ = server.Close() }()
+	buffer := make([]byte, 1)
+	for range 2000 {
+		_, err := client.Write(buffer)
+		require.NoError(t, err)
+		for range 10_000 {
+			if server.IsOnWorker() {
+				t.Fatal("IsOnWorker is true outside Serve")
+			}
+		}
+		_, err = server.Read(buffer)
+		require.NoError(t, err)
+	}
+}
+
 func TestInputIsUnhandledUntilTheHandlerReturns(t *testing.T) {
 	client, server := connectPair(t, "unix", filepath.Join(t.TempDir(), "s"))
 	defer func() { _ = server.Close() }()
@@ -104,9 +123,9 @@ func startHandler(t *testing.T, server *socket.Conn, handle socket.HandlerFunc) 
 }
 
 func TestHandlerRunsAfterEveryResumeAndNeverConcurrently(t *testing.T) {
-	const callerCount = 4
+	const peerCount = 4
 	_, server := connectPair(t, "tcp", "127.0.0.1:0")
-	requests := make(chan chan struct{}, callerCount)
+	requests := make(chan chan struct{}, peerCount)
 	var runningCount atomic.Int32
 	startHandler(t, server, func() error {
 		defer runningCount.Add(-1)
@@ -126,20 +145,49 @@ func TestHandlerRunsAfterEveryResumeAndNeverConcurrently(t *testing.T) {
 		}
 	})
 	var tasks errgroup.Group
-	for range callerCount {
+	for range peerCount {
+		_, peer := connectPair(t, "tcp", "127.0.0.1:0")
 		tasks.Go(func() error {
+			defer func() { _ = peer.Close() }()
 			for index := range 2000 {
 				answered := make(chan struct{})
 				requests <- answered
-				server.Resume()
+				server.ResumeWith(peer)
 				select {
 				case <-answered:
 				case <-time.After(testTimeout):
-					return fmt.Errorf("the handler did not run after call %d of Resume", index)
+					return fmt.Errorf("the handler did not run after call %d of ResumeWith", index)
 				}
 			}
 			return nil
 		})
 	}
 	require.NoError(t, tasks.Wait())
+}
+
+func TestContinuousInputOfAResumedConnectionDoesNotStarveItsPeer(t *testing.T) {
+	const pollDelay = 50 * time.Millisecond
+	client, server := connectPair(t, "tcp", "127.0.0.1:0")
+	peerClient, peer := connectPair(t, "tcp", "127.0.0.1:0")
+	startHandler(t, peer, func() error {
+		_, err := io.Copy(peer, peer)
+		return err
+	})
+	var isResumed atomic.Bool
+	writeToPeer := sync.OnceFunc(func() { _, _ = peerClient.Write([]byte{0}) })
+	startHandler(t, server, func() error {
+		_, err := server.Read([]byte{0})
+		if isResumed.Load() && errors.Is(err, syscall.EAGAIN) {
+			// The connection's own loop sees this input before the handler returns.
+			_, _ = client.Write([]byte{0})
+			time.Sleep(pollDelay)
+			writeToPeer()
+		}
+		return err
+	})
+	time.Sleep(pollDelay)
+	isResumed.Store(true)
+	server.ResumeWith(peer)
+	_, err := peerClient.Read([]byte{0})
+	require.NoError(t, err)
 }
