@@ -91,6 +91,15 @@ func (w *rowWriter) resolveMismatch(mismatch Mismatch, resolution Resolution) er
 	return setValue(w.batch, encodeKey(prefixMismatch, uint64(mismatch.ID)), mismatch)
 }
 
+// FindPrimaryMismatch returns the current or last mismatch of the primary at the key of row, or 0.
+func (l *Ledger) FindPrimaryMismatch(row DivergedRow, primarySite string) (ID, error) {
+	if stored, _, err := getValue[DivergedRow](l.database, row.encodeKey()); err != nil || stored.IsOutlier(primarySite) {
+		return stored.MismatchIDs[primarySite], err
+	}
+	ended, _, err := getValue[endedMismatch](l.database, row.encodeEndedKey())
+	return ended.ID, err
+}
+
 // RecordDecision durably records that an operator has repaired or accepted the rows of the primary's mismatches with ids.
 // Each of them closes with decision once its copies no longer differ.
 func (l *Ledger) RecordDecision(ids []ID, decision Resolution) error {

@@ -5,8 +5,10 @@ import (
 	"strconv"
 
 	"lagproof.dev/lagproof/internal/audit"
+	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/digestindex"
 	"lagproof.dev/lagproof/internal/ledger"
+	"lagproof.dev/lagproof/internal/rowhash"
 )
 
 // reviewOverwritten adds to result the selected mismatches with ledger.ResolutionOverwritten, which no donor
@@ -57,9 +59,27 @@ func isOverwritten(row ledger.DivergedRow, donorSite string, current digestindex
 	return len(row.KeyColumns) > 0 && current.Origin == digestindex.OriginWAL && current.Sum.Low != row.Differences[donorSite].Primary.Sum.Low
 }
 
+// findMismatchOfKey returns the primary's mismatch at an item's EqualKey, which the write of that item repairs too, or 0.
+func (p *pass) findMismatchOfKey(ctx context.Context, name change.TableName, key change.Tuple) (ledger.ID, error) {
+	index, err := p.hasher.WaitForIndex(ctx)
+	if err != nil {
+		return 0, err
+	}
+	table, err := index.FindTable(name)
+	if err != nil {
+		return 0, err
+	}
+	encoded, err := table.Layout.EncodeKey(key)
+	if err != nil {
+		return 0, err
+	}
+	row := ledger.DivergedRow{Table: name, KeyHash: rowhash.HashKey(encoded), Key: key}
+	return p.verifier.GetLedger().FindPrimaryMismatch(row, p.policy.primarySite)
+}
+
 // recordDecisions tells the ledger which mismatches of the primary the write of part has settled. The items
 // of part correspond to the first of rows.
-func (p *pass) recordDecisions(part *tableBatch, rows []ledger.DivergedRow) error {
+func (p *pass) recordDecisions(ctx context.Context, part *tableBatch, rows []ledger.DivergedRow) error {
 	if p.request.DonorSite == "" || part.Failure != "" && !part.isWritten {
 		return nil
 	}
@@ -74,6 +94,13 @@ func (p *pass) recordDecisions(part *tableBatch, rows []ledger.DivergedRow) erro
 		}
 		if written.IsProven && row.IsOutlier(p.policy.primarySite) && p.getDonorSite() == p.request.DonorSite {
 			idsByDecision[decision] = append(idsByDecision[decision], row.MismatchIDs[p.policy.primarySite])
+		}
+		if written.IsProven && part.isWritten && len(written.EqualKey) > 0 {
+			id, err := p.findMismatchOfKey(ctx, part.Table, written.EqualKey)
+			if err != nil {
+				return err
+			}
+			idsByDecision[decision] = append(idsByDecision[decision], id)
 		}
 	}
 	for decision, ids := range idsByDecision {

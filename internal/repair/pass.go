@@ -187,7 +187,7 @@ func (p *pass) transferRows(ctx context.Context, rows []ledger.DivergedRow, batc
 			return nil, err
 		}
 		for _, part := range transferred {
-			if err := p.recordDecisions(part, rows); err != nil {
+			if err := p.recordDecisions(ctx, part, rows); err != nil {
 				return nil, err
 			}
 			unprovenRows = append(unprovenRows, p.countRows(part, rows)...)
