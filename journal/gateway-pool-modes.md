@@ -64,3 +64,23 @@ Thousands of transactions per CPU-second:
 |---|---|---|---|---|
 | Session, 200 clients | 1 | 18.1, 18.5, 20.4 | 15.1, 13.2, 14.9 | 20.7 |
 | | 32 | 19.9, 19.6, 21.8 | 15.8, 16.7, 17.0 | 21.8 |
+| Transaction, 1,000 clients | 1 | 17.5, 20.3, 15.2 | 17.2, 14.6, 14.4 | 20.5 |
+| | 32 | 18.1, 17.4, 17.0 | 11.0, 9.7, 10.9 | 27.4 |
+
+The event loop still wins, so it stays. Session mode reaches about 0.9 of PgBouncer, and transaction mode 0.85 on one core and 0.64 on all. **The goal of 1x is missed.**
+PgBouncer runs no reset in transaction mode. The previous gateway had 0.89 and 0.73 on an idle machine, and was not measured again. A session's two sockets share a loop; that was not measured by itself.
+
+The first rewrite dropped the suspension of a queued handler, as a simplification, and started a worker for each wait. Transaction mode then had 6.4 to 6.6 on 32 cores and
+lost to the goroutines (9.5 to 10.8). The suspension is back.
+
+One cutover each, on the same loaded machine, without a client error:
+
+| Sessions | Transactions/s | `prepare` | `hold` | Gateway's pause | Longest latency, `prepare` included |
+|---|---|---|---|---|---|
+| 32 | 2,000 | 0.5 s | 7 ms | 52 ms | 56 ms |
+| 32, transaction mode | 2,000 | 0.7 s | 11 ms | 65 ms | 73 ms |
+| 2,000, all channel checks in the hold | 1,000 | 10.5 s | 359 ms | 580 ms | 624 ms |
+| 4,000, channels also checked every 100 ms before the hold (kept) | 1,000 | 14.4 s | 61 ms | 273 ms | 934 ms |
+
+The preparation takes so long that nearly every session has run since its read, which the first version of the hold had not expected. 9,000 sessions were not run.
+At this speed their preparation would exceed the driver's 30 s; the next attempt keeps the connections that are open.
