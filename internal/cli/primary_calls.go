@@ -35,7 +35,7 @@ func findVerifier(ctx context.Context, session *session, shard string) (config.N
 			return result.Node, result.Response, nil
 		}
 	}
-	return config.Node{}, verify.Status{}, rpc.Errorf(rpc.CodeUnavailable, "the agent of the primary of %s is unreachable", shard)
+	return config.Node{}, verify.Status{}, rpc.Errorf(rpc.CodeUnavailable, "the agent of the primary of %s is unreachable; if its site is lost, run lagproof promote --to SITE", shard)
 }
 
 // callPrimaries calls endpoint on the primary's agent of each of shards, and returns the results in that order.

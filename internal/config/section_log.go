@@ -12,6 +12,8 @@ const (
 type Log struct {
 	// MaxSize is the retention cap of each log store. A copy that falls further behind must resync.
 	MaxSize ByteSize `yaml:"max_size" validate:"positive"`
+	// ReplicaSize is how much of the log each replica's agent keeps, from which the others catch up in a promotion.
+	ReplicaSize ByteSize `yaml:"replica_size" validate:"positive"`
 	// MissingStoreTimeout is how long a copy waits for an unreachable log store, which may hold the
 	// only copy of its next changes, before it resyncs.
 	MissingStoreTimeout time.Duration `yaml:"missing_store_timeout" validate:"positive"`
@@ -21,5 +23,5 @@ type Log struct {
 }
 
 func newDefaultLog() Log {
-	return Log{MaxSize: 64 << 30, MissingStoreTimeout: 5 * time.Minute, OnDivergedPrimary: DivergedPrimaryFence}
+	return Log{MaxSize: 64 << 30, ReplicaSize: 256 << 20, MissingStoreTimeout: 5 * time.Minute, OnDivergedPrimary: DivergedPrimaryFence}
 }

@@ -4,6 +4,9 @@
 // node, for one attempt at a time. The Driver executes the commands of protocol.Machine against the
 // gateways and the Participant of each copy, and records the decision in the coordinator. No message
 // carries the decision: each Participant reads it from the topology and applies it to its fence.
+//
+// A promotion is an attempt without the source: the Operator plans where the surviving log ends, and the
+// survivors are proved equal there.
 package cutover
 
 import (
@@ -44,6 +47,8 @@ const (
 type attemptRequest struct {
 	topology.Cutover
 	Epoch uint64 `json:"Epoch"`
+	// Promotion is set if the attempt IsPromotion.
+	Promotion *topology.Promotion `json:"promotion,omitempty"`
 }
 
 // closeResponse is the state of a closed source.

@@ -38,6 +38,7 @@ func (d *Driver) Run(ctx context.Context) error {
 	var group sync.WaitGroup
 	defer group.Wait()
 	group.Go(func() { host.RunWithRetry(ctx, d.environment.Logger, "audit the cutover decision", d.auditDecisions) })
+	group.Go(func() { host.RunWithRetry(ctx, d.environment.Logger, "readmit the lost sites", d.readmitLostSites) })
 	host.RunWithRetry(ctx, d.environment.Logger, "supervise the cutover attempt", d.superviseAttempt)
 	return nil
 }
@@ -46,7 +47,10 @@ func (d *Driver) Run(ctx context.Context) error {
 func (d *Driver) runAttempt(ctx context.Context, request attemptRequest) (Outcome, error) {
 	d.runningCount.Update(func(count *int) { *count++ })
 	defer d.runningCount.Update(func(count *int) { *count-- })
-	state, err := d.environment.Topology.Update(ctx, func(state *topology.State) error { return state.BeginCutover(request.Cutover) })
+	state, err := d.environment.Topology.Update(ctx, func(state *topology.State) error {
+		state.Promotion = request.Promotion
+		return state.BeginCutover(request.Cutover)
+	})
 	if err != nil {
 		return Outcome{}, rpc.Errorf(rpc.CodeRefused, "begin the attempt: %v", err)
 	}
@@ -104,6 +108,15 @@ func auditDecision(ctx context.Context, store topology.Store, outcome Outcome) e
 	}
 	if outcome.AllowsDirectWriters {
 		entry.Details["override"] = "allow_direct_writers"
+	}
+	if outcome.IsPromotion {
+		entry.Action, entry.Details["override"] = "promotion_"+string(outcome.Phase), "accept_data_loss"
+	}
+	if plan := outcome.Promotion; plan != nil {
+		entry.Details["sequence_margin"], entry.Details["allows_unverified"] = fmt.Sprint(plan.SequenceMargin), fmt.Sprint(plan.AllowsUnverified)
+		for shard, position := range outcome.FinalPositions {
+			entry.Details["final_position."+shard] = fmt.Sprint(position)
+		}
 	}
 	timePrefix, _, _ := strings.Cut(entry.ID, "-")
 	entry.ID = fmt.Sprintf("%s-attempt%d", timePrefix, outcome.Attempt)

@@ -22,13 +22,17 @@ import (
 // optionalStepTimeout bounds each step whose failure does not fail the cutover.
 const optionalStepTimeout = 5 * time.Second
 
-var errPauseLimit = errors.New("the maximum pause has elapsed")
+var (
+	errPauseLimit  = errors.New("the maximum pause has elapsed")
+	errNotPrepared = fmt.Errorf("not prepared within %s; a long transaction may block the creation of a slot", prepareTimeout)
+)
 
 // shardProgress holds the results that later commands of a shard need.
 type shardProgress struct {
 	source, target config.Node
 	closed         closeResponse
 	ready          readyResponse
+	promoted       PromotedShard
 }
 
 // executor performs the I/O of one attempt. protocol.Machine issues a command only after those
@@ -70,7 +74,11 @@ func (e *executor) run(ctx context.Context) (Outcome, error) {
 		return Outcome{}, fmt.Errorf("the coordinator did not record a decision on attempt %d", e.request.Attempt)
 	}
 	outcome := newOutcome(state)
-	if outcome.Phase == topology.CutoverCommitted {
+	if outcome.Promotion != nil {
+		for _, shard := range e.shards {
+			outcome.PromotedShards = append(outcome.PromotedShards, shard.promoted)
+		}
+	} else if outcome.Phase == topology.CutoverCommitted {
 		ctx, cancel := context.WithTimeout(ctx, operationTimeout)
 		defer cancel()
 		var measurement sync.WaitGroup
@@ -112,6 +120,7 @@ func (e *executor) runMachine(ctx context.Context) (pauseStartTime time.Time, st
 	stepMilliseconds = map[protocol.Action]int64{}
 	var firstFailure error
 	machine, commands := protocol.Start(len(e.shards))
+	machine.IsPromotion = e.request.IsPromotion
 	for runningCount := len(commands); runningCount > 0; runningCount += len(commands) - 1 {
 		if machine.Stage == protocol.StageHold {
 			e.environment.Logger.Info("cutover pause begins", "attempt", e.request.Attempt)
@@ -138,6 +147,10 @@ func (e *executor) runMachine(ctx context.Context) (pauseStartTime time.Time, st
 func (e *executor) executeCommand(ctx context.Context, command protocol.Command, firstFailure error) (err error) {
 	client, shard := e.environment.Client, &e.shards[command.ShardIndex]
 	startTime, subject := time.Now(), shard.source.Shard
+	if e.request.IsPromotion && command.Action != protocol.ActionCommit && command.Action != protocol.ActionAbort {
+		defer func() { e.timings.addDuration(string(command.Action), subject, time.Since(startTime)) }()
+		return e.executePromotionCommand(ctx, command.Action, shard)
+	}
 	switch command.Action {
 	case protocol.ActionPrepare:
 		subject, err = "", e.prepareAttempt(ctx)
@@ -190,7 +203,7 @@ func (e *executor) prepareAttempt(ctx context.Context) error {
 
 // prepareCluster also leaves an idle connection to each node that the pause will call.
 func (e *executor) prepareCluster(ctx context.Context) error {
-	ctx, cancel := context.WithTimeoutCause(ctx, prepareTimeout, fmt.Errorf("not prepared within %s; a long transaction may block the creation of a slot", prepareTimeout))
+	ctx, cancel := context.WithTimeoutCause(ctx, prepareTimeout, errNotPrepared)
 	defer cancel()
 	group, groupContext := errgroup.WithContext(ctx)
 	for _, shard := range e.shards {
@@ -241,6 +254,9 @@ func (e *executor) proposeDecision(ctx context.Context, action protocol.Action, 
 	finalPositions := make(map[string]change.Position, len(e.shards))
 	for _, shard := range e.shards {
 		finalPositions[shard.source.Shard] = shard.ready.LogEnd.Position
+		if plan := e.request.Promotion; plan != nil {
+			finalPositions[shard.source.Shard] = plan.Shards[shard.source.Shard].FinalPosition
+		}
 	}
 	_, err := e.environment.Topology.Update(ctx, func(state *topology.State) error { return state.CommitCutover(e.request.Attempt, finalPositions) })
 	return err

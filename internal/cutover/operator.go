@@ -47,10 +47,8 @@ type Operator struct {
 
 // CutOver repeats attempts until targetSite is the primary, beginning none after deadline.
 func (o *Operator) CutOver(ctx context.Context, targetSite string, deadline time.Time) (Outcome, error) {
-	// An interrupted command still has a moment to abort its attempt and report the decision.
-	completionContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	completionContext, cancel := newCompletionContext(ctx)
 	defer cancel()
-	defer context.AfterFunc(ctx, func() { time.AfterFunc(interruptGracePeriod, cancel) })()
 	for delay := minAttemptDelay; ; delay = min(2*delay, maxAttemptDelay) {
 		checked, err := o.WaitForPreconditions(ctx, targetSite, deadline)
 		if err != nil {
@@ -76,6 +74,16 @@ func (o *Operator) CutOver(ctx context.Context, targetSite string, deadline time
 	}
 }
 
+// newCompletionContext gives an interrupted command a moment to abort its attempt and report the decision.
+func newCompletionContext(ctx context.Context) (context.Context, context.CancelFunc) {
+	completionContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	stop := context.AfterFunc(ctx, func() { time.AfterFunc(interruptGracePeriod, cancel) })
+	return completionContext, func() {
+		stop()
+		cancel()
+	}
+}
+
 // Abort ends the attempt in progress, unless it has already committed, and returns the latest decision.
 func (o *Operator) Abort(ctx context.Context) (Outcome, error) {
 	state, err := o.Topology.Read(ctx)
@@ -85,7 +93,6 @@ func (o *Operator) Abort(ctx context.Context) (Outcome, error) {
 	return newOutcome(state), err
 }
 
-// requestAttempt returns the decision on the next attempt, also if the driver is lost.
 func (o *Operator) requestAttempt(ctx, completionContext context.Context, state topology.State, targetSite string, deadline time.Time) (Outcome, error) {
 	driver := o.chooseDriver(ctx, state, targetSite)
 	request := attemptRequest{Epoch: state.Epoch, Cutover: topology.Cutover{
@@ -93,11 +100,17 @@ func (o *Operator) requestAttempt(ctx, completionContext context.Context, state 
 		Actor: audit.GetOperator(), StartTime: time.Now(), AllowsDirectWriters: o.Config.Cutover.AllowDirectWriters,
 	}}
 	o.ReportProgress(fmt.Sprintf("attempt %d: switching from %s to %s, pausing writes for at most %s", request.Attempt, state.PrimarySite, targetSite, request.MaxPause))
+	return o.submitAttempt(ctx, completionContext, driver, request, deadline)
+}
+
+// submitAttempt returns the decision on the attempt, also if the driver is lost.
+func (o *Operator) submitAttempt(ctx, completionContext context.Context, driver config.Node, request attemptRequest, deadline time.Time) (Outcome, error) {
 	outcome, driverError := runAttemptEndpoint.Call(ctx, o.Client, driver, request)
 	if driverError == nil {
 		return outcome, nil
 	}
 	// Recording the attempt as aborted also makes the driver refuse the request if it arrives late.
+	var state topology.State
 	err := retryUntilDeadline(completionContext, deadline, func(ctx context.Context) (err error) {
 		state, err = o.Topology.Update(ctx, func(state *topology.State) error {
 			if err := state.BeginCutover(request.Cutover); state.IsPreparing(request.Attempt) && !state.Cutover.StartTime.Equal(request.StartTime) {
@@ -142,7 +155,7 @@ func (o *Operator) waitForCompletion(ctx context.Context, outcome Outcome, deadl
 		return fmt.Errorf("attempt %d is %s and site %s is the primary, but not every shard there is known to accept writes; each opens when its node returns: %s",
 			outcome.Attempt, outcome.Phase, outcome.PrimarySite, err.Error())
 	}
-	if outcome.Phase == topology.CutoverCommitted {
+	if outcome.Phase == topology.CutoverCommitted && !outcome.IsPromotion {
 		ctx, cancel := context.WithTimeout(ctx, optionalStepTimeout)
 		defer cancel()
 		if err := waitUntilSiteResolved(ctx, o.Config, o.Client, outcome, outcome.SourceSite); err != nil {

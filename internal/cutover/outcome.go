@@ -15,6 +15,9 @@ type Outcome struct {
 	Epoch          uint64                     `json:"epoch"`
 	PrimarySite    string                     `json:"primary_site"`
 	FinalPositions map[string]change.Position `json:"final_positions,omitempty"`
+	// Promotion is the plan of a committed promotion. PromotedShards is its evidence, and is empty if the driver was lost.
+	Promotion      *topology.Promotion `json:"promotion,omitempty"`
+	PromotedShards []PromotedShard     `json:"promoted_shards,omitempty"`
 	// StepMilliseconds maps each action of the pause, and "open", to the time from the start of the
 	// pause until the driver saw it finished on every shard. It is empty if the driver was lost.
 	StepMilliseconds map[protocol.Action]int64 `json:"step_milliseconds,omitempty"`
@@ -35,7 +38,7 @@ func (o Outcome) GetPause() time.Duration {
 func newOutcome(state topology.State) Outcome {
 	outcome := Outcome{Cutover: state.Cutover, Epoch: state.Epoch, PrimarySite: state.PrimarySite}
 	if start, _ := state.FindEpochStart(state.Epoch); start.Attempt == state.Cutover.Attempt {
-		outcome.FinalPositions = start.FinalPositions
+		outcome.FinalPositions, outcome.Promotion = start.FinalPositions, start.Promotion
 	}
 	return outcome
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -40,6 +41,8 @@ type Participant struct {
 	warmUpMutex sync.Mutex
 
 	sequenceHandover sequenceHandover
+	// sequenceHistory is nil until this process has sampled the primary's sequences.
+	sequenceHistory atomic.Pointer[fence.SequenceHistory]
 }
 
 // NewParticipant registers the participant's endpoints.
@@ -63,6 +66,7 @@ func NewParticipant(environment *host.Environment, logClient *logstore.Client) (
 	readyEndpoint.Handle(environment.Server, participant.markTargetReady)
 	voteEndpoint.Handle(environment.Server, participant.recordVote)
 	waitResolvedEndpoint.Handle(environment.Server, resolver.waitUntilResolved)
+	participant.registerPromotionEndpoints()
 	return participant, participant.registerMetrics()
 }
 
@@ -80,6 +84,7 @@ func (p *Participant) Run(ctx context.Context) error {
 		})
 	})
 	group.Go(func() { p.repeatUnlessStopped(ctx, "stop the sequences", p.keepSequencesStopped) })
+	group.Go(func() { p.repeatUnlessStopped(ctx, "sample the primary's sequences", p.sampleSequences) })
 	return p.Resolver.Run(ctx)
 }
 

@@ -51,7 +51,9 @@ func newResolver(environment *host.Environment, reactionDelay time.Duration) (*R
 	if err != nil {
 		return nil, err
 	}
-	return &Resolver{environment: environment, pool: pool, reactionDelay: reactionDelay}, nil
+	resolver := &Resolver{environment: environment, pool: pool, reactionDelay: reactionDelay}
+	fenceEndpoint.Handle(environment.Server, resolver.reportFence)
+	return resolver, nil
 }
 
 // Run returns when ctx ends.

@@ -27,9 +27,7 @@ type Membership struct {
 func (o *Operator) AddSite(ctx context.Context, site string) (Membership, error) {
 	return o.changeSites(ctx, audit.Entry{Action: "region_add", Site: site},
 		func(state *topology.State) error {
-			if !slices.Contains(state.Sites, site) {
-				state.Sites = append(state.Sites, site)
-			}
+			state.AddSite(site)
 			return nil
 		},
 		func(ctx context.Context, state topology.State) error {
@@ -116,7 +114,7 @@ func (o *Operator) changeSites(ctx context.Context, entry audit.Entry, modify fu
 	if err := modifyIfAllowed(&preview); err != nil {
 		return Membership{}, err
 	}
-	if len(preview.Sites) != len(state.Sites) {
+	if len(preview.Sites) != len(state.Sites) || len(preview.LostSites) != len(state.LostSites) {
 		if err := retryUntilDone(ctx, func(ctx context.Context) error { return checkPrecondition(ctx, state) }); err != nil {
 			return Membership{}, rpc.Errorf(rpc.CodeRefused, "nothing was changed: %v", err)
 		}
@@ -132,9 +130,9 @@ func (o *Operator) changeSites(ctx context.Context, entry audit.Entry, modify fu
 
 func (o *Operator) deleteSite(state *topology.State, site string) error {
 	if site == state.PrimarySite {
-		return rpc.Errorf(rpc.CodeRefused, "site %s is the primary; cut over to another site first", site)
+		return rpc.Errorf(rpc.CodeRefused, "site %s is the primary; cut over to another site first or, if it is lost, run lagproof promote --to SITE", site)
 	}
-	state.Sites = slices.DeleteFunc(state.Sites, func(name string) bool { return name == site })
+	state.RemoveSite(site)
 	if len(coordinator.SelectMembers(o.Config, state.Sites)) == 0 {
 		return rpc.Errorf(rpc.CodeRefused, "site %s has the only coordinator nodes; give role coordinator to a node of another site first", site)
 	}

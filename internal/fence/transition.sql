@@ -43,10 +43,12 @@ BEGIN
     ELSIF previous_mode = 'replica' THEN
         marker_kind := 'epoch_start';
         -- A resync that began after phase 'ready' has changed no row, because the source stayed closed.
+        -- Only a promotion names a later generation, whose start equals the position at which the copy became ready.
         UPDATE lagproof.position SET
             state = 'primary', position = NULL, previous_position = applied_position, applied_position = updated.final_position,
             generation = updated.generation, epoch = updated.epoch, is_checkpoint = false
-        WHERE (position = updated.final_position AND generation = updated.generation) OR state = 'resync_required';
+        WHERE (position = updated.final_position AND generation = updated.generation) OR state = 'resync_required'
+            OR (state = 'streaming' AND generation < updated.generation);
         IF NOT FOUND THEN
             RAISE 'this copy is not streaming at final position % of generation %', updated.final_position, updated.generation;
         END IF;

@@ -78,6 +78,7 @@ func New(env *host.Environment, logClient *logstore.Client) (*Service, error) {
 	}
 	service.registerMetrics()
 	PrepareSlotEndpoint.Handle(env.Server, service.prepareSlot)
+	SealEndpoint.Handle(env.Server, service.sealPosition)
 	return service, nil
 }
 

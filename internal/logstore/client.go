@@ -23,9 +23,10 @@ var ErrMarkerLost = errors.New("the change log restarted before the marker was l
 
 // Client reads the log of one shard from whichever store holds it. It is safe for concurrent use.
 type Client struct {
-	env     *host.Environment
-	shard   string
-	witness *witness
+	env      *host.Environment
+	shard    string
+	witness  *witness
+	retained *retainedLog
 
 	mutex     sync.Mutex
 	positions map[Consumer]change.Position
@@ -38,7 +39,7 @@ func NewClient(env *host.Environment) *Client {
 
 // NewShardClient returns a Client of any shard. It performs no I/O.
 func NewShardClient(env *host.Environment, shard string) *Client {
-	return &Client{env: env, shard: shard, witness: newWitness(env, shard), positions: map[Consumer]change.Position{}}
+	return &Client{env: env, shard: shard, witness: newWitness(env, shard), retained: &retainedLog{env: env}, positions: map[Consumer]change.Position{}}
 }
 
 // listStores returns the shard's stores at the given sites.

@@ -33,16 +33,26 @@ func (e *ResyncError) Error() string {
 // a batch. Follow returns only the error of handler or ctx, or a *ResyncError; each can interrupt a
 // transaction between two fragments.
 func (c *Client) Follow(ctx context.Context, after change.Position, generation uint64, handler func(batch []*change.Transaction) error) error {
+	return c.followLog(ctx, after, generation, nil, handler)
+}
+
+// FollowAndRetain is Follow for the applier of a replica. It also keeps the newest blocks on the node's disk, for a promotion.
+func (c *Client) FollowAndRetain(ctx context.Context, after change.Position, generation uint64, handler func(batch []*change.Transaction) error) error {
+	return c.followLog(ctx, after, generation, c.retained.newWriter(), handler)
+}
+
+func (c *Client) followLog(ctx context.Context, after change.Position, generation uint64, writer *retainedWriter, handler func(batch []*change.Transaction) error) error {
 	fetchCtx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	fetcher := &follower{
 		Client: c, after: changelog.Point{Generation: generation, Position: after},
-		batches: make(chan []*change.Transaction, stageQueueSize),
+		batches: make(chan []*change.Transaction, stageQueueSize), writer: writer,
 	}
 	go func() {
 		defer close(fetcher.batches)
+		defer writer.closeAppender()
 		host.RunWithRetry(fetchCtx, c.env.Logger, "follow the change log", func(ctx context.Context) error {
-			err := c.callInEpoch(ctx, fetcher.fetchBlocks)
+			err := c.callInEpoch(ctx, fetcher.fetchNext)
 			if _, needsResync := errors.AsType[*ResyncError](err); needsResync {
 				cancel(err)
 			}
@@ -66,6 +76,7 @@ type follower struct {
 	after   changelog.Point // the end of the last block fetched
 	batches chan []*change.Transaction
 	decoder changelog.Decoder
+	writer  *retainedWriter
 	// missingSince is when the follower first found that the leader cannot serve it.
 	missingSince time.Time
 }
@@ -84,25 +95,29 @@ func (f *follower) fetchBlocks(ctx context.Context, state topology.State) error 
 		return err
 	}
 	f.missingSince = time.Time{}
-	err = receiveBlocks(ctx, f.env.Client, store, request, func(block changelog.Block) error {
-		if block.After != f.after.Position || block.End.Generation != f.after.Generation {
-			return fmt.Errorf("node %s sent the block after position %d; expected position %d", store.Name, block.After, f.after.Position)
-		}
-		if block.End.Epoch < f.after.Epoch {
-			return fmt.Errorf("node %s sent a block of epoch %d after one of epoch %d", store.Name, block.End.Epoch, f.after.Epoch)
-		}
-		batch, err := f.decoder.DecodeBlock(block)
-		if err == nil {
-			err = host.SendValue(ctx, f.batches, batch)
-		}
-		if err == nil {
-			f.after = block.End
-			f.witness.recordPoint(block.End)
-		}
-		return err
-	})
+	err = receiveBlocks(ctx, f.env.Client, store, request, func(block changelog.Block) error { return f.acceptBlock(ctx, store, block) })
 	if rpc.GetCode(err) == codeDiverged && store.Site == state.PrimarySite {
 		return f.reportDivergence(ctx, state, err.Error())
+	}
+	return err
+}
+
+// acceptBlock queues the next block for the handler.
+func (f *follower) acceptBlock(ctx context.Context, sender config.Node, block changelog.Block) error {
+	if block.After != f.after.Position || block.End.Generation != f.after.Generation {
+		return fmt.Errorf("node %s sent the block after position %d; expected position %d", sender.Name, block.After, f.after.Position)
+	}
+	if block.End.Epoch < f.after.Epoch {
+		return fmt.Errorf("node %s sent a block of epoch %d after one of epoch %d", sender.Name, block.End.Epoch, f.after.Epoch)
+	}
+	batch, err := f.decoder.DecodeBlock(block)
+	if err == nil {
+		err = host.SendValue(ctx, f.batches, batch)
+	}
+	if err == nil {
+		f.after = block.End
+		f.witness.recordPoint(block.End)
+		f.writer.retainBlock(block)
 	}
 	return err
 }

@@ -187,6 +187,9 @@ func (s *Service) dropUnusedSlot(ctx context.Context, known topology.State) erro
 		return nil
 	}
 	return runWithLease(ctx, s.env.GetDatabase(), func(ctx context.Context, lease *lease) error {
+		if err := s.saveLostEpochs(ctx, known); err != nil {
+			return err
+		}
 		return lease.useConnection(ctx, queryTimeout, func(ctx context.Context, querier postgres.Querier) error {
 			stored, err := readAnchor(ctx, querier)
 			if err != nil {

@@ -43,14 +43,14 @@ func (s *Service) readResyncStart(ctx context.Context, agent config.Node, lastMa
 	if err != nil && rpc.GetCode(err) != rpc.CodeUnsupported {
 		return start, markNetworkFailure(err)
 	}
-	if start.Position == 0 {
+	if start.Position == 0 && !start.IsSuperseded {
 		start.Position = lastMatch
 	}
 	return start, nil
 }
 
 // isWitness reports whether the primary's index of table has followed every write since start. It has then marked
-// each row that no write explains. A replica that never was consistent cannot contradict it.
+// each row that no write explains. A replica that never was consistent, or was superseded, cannot contradict it.
 func isWitness(table digestindex.Table, start replica.ResyncStart) bool {
 	return table.BuildPosition <= start.Position || start.Position == 0
 }

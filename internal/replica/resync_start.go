@@ -10,6 +10,7 @@ import (
 	"lagproof.dev/lagproof/internal/apply"
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/control"
+	"lagproof.dev/lagproof/internal/fence"
 	"lagproof.dev/lagproof/internal/postgres"
 	"lagproof.dev/lagproof/internal/rpc"
 )
@@ -21,6 +22,8 @@ const ResyncStartEndpoint rpc.Endpoint[rpc.Empty, ResyncStart] = "/replica/resyn
 type ResyncStart struct {
 	Position   change.Position `json:"position"`
 	CommitTime time.Time       `json:"commit_time"`
+	// IsSuperseded marks a former primary that may hold transactions which the log does not. It has no such start.
+	IsSuperseded bool `json:"is_superseded,omitempty"`
 }
 
 // beginResync moves a streaming copy to control.StateResyncRequired.
@@ -53,7 +56,8 @@ func (s *Service) readResyncStart(ctx context.Context, _ rpc.Empty) (start Resyn
 	defer postgres.Close(conn)
 	err = conn.QueryRow(ctx, "SELECT position, coalesce(commit_time, 'epoch') FROM lagproof.resync_start").Scan(&start.Position, &start.CommitTime)
 	if errors.Is(err, pgx.ErrNoRows) {
-		return start, nil
+		state, err := fence.Read(ctx, conn)
+		return ResyncStart{IsSuperseded: state.Phase == fence.PhaseSuperseded}, err
 	}
 	return start, err
 }

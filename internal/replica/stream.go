@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -51,7 +52,9 @@ func (s *Service) FinishResync(ctx context.Context, matchedPosition change.Posit
 // streamLog applies the log from start until it fails, has a gap, or its resync ends.
 func (s *Service) streamLog(ctx context.Context, conn *pgx.Conn, start control.PositionRow) error {
 	var request *finishRequest
-	group, groupCtx := errgroup.WithContext(ctx)
+	streamCtx, cancel := s.cancelAtPromotion(ctx)
+	defer cancel()
+	group, groupCtx := errgroup.WithContext(streamCtx)
 	group.Go(func() error { return s.applyLog(groupCtx, start) })
 	group.Go(func() (err error) {
 		// The match of a position that is already in the log may be that of a disk which has been replaced since.
@@ -67,14 +70,16 @@ func (s *Service) streamLog(ctx context.Context, conn *pgx.Conn, start control.P
 	err := group.Wait()
 	switch gap, isGap := errors.AsType[*logstore.ResyncError](err); {
 	case isGap && start.State == control.StateStreaming:
-		// The copy withdraws its position at once; skipping the gap needs the primary.
-		err = beginResync(ctx, conn)
+		// Skipping a gap needs the primary, so the next call does that.
+		err = s.leaveGeneration(ctx, conn)
 	case isGap:
 		if err = host.Sleep(ctx, control.WithdrawalDelay); err == nil {
 			err = s.copier.SkipGap(ctx, conn, start.State, gap)
 		}
 	case request != nil:
 		err = s.endResync(ctx, conn, start.State)
+	case streamCtx.Err() != nil:
+		err = nil
 	}
 	if request != nil {
 		request.result <- err
@@ -115,7 +120,7 @@ func (s *Service) applyLog(ctx context.Context, start control.PositionRow) error
 	return apply.Run(ctx, options, func(ctx context.Context, pipeline *apply.Pipeline) error {
 		isInsideTransaction := false
 		var filter primaryRepairFilter
-		return s.logClient.Follow(ctx, start.AppliedPosition, start.Generation, func(fragments []*change.Transaction) error {
+		err := s.logClient.FollowAndRetain(ctx, start.AppliedPosition, start.Generation, func(fragments []*change.Transaction) error {
 			for _, fragment := range fragments {
 				// A pause inside a transaction would keep its locks.
 				if _, err := topology.WaitUntil(ctx, s.env.Topology, func(state topology.State) bool { return isInsideTransaction || !state.Controls.IsPaused }); err != nil {
@@ -135,5 +140,10 @@ func (s *Service) applyLog(ctx context.Context, start control.PositionRow) error
 			}
 			return nil
 		})
+		if _, isGap := errors.AsType[*logstore.ResyncError](err); isGap {
+			// The copy's position at the end of the log decides whether it has missed anything.
+			return cmp.Or(pipeline.Drain(), err)
+		}
+		return err
 	})
 }

@@ -6,6 +6,8 @@ import (
 	"lagproof.dev/lagproof/internal/verdict"
 )
 
+const promotionRemedy = ", or run lagproof promote --to SITE if the primary site is lost"
+
 // getCopyBlocker returns the most urgent reason why shardCopy prevents a cutover, with a remedy for that case, or "".
 func (s *summarizer) getCopyBlocker(shard Shard, shardCopy Copy) string {
 	switch agent := s.nodesByName[shardCopy.Node].Agent; {
@@ -49,11 +51,15 @@ func describeWait(agent *AgentReport, remedy string) string {
 // describeUnreachableCopy suggests removing a site only if it may be lost, and the command can succeed.
 func (s *summarizer) describeUnreachableCopy(shard Shard, shardCopy Copy) string {
 	switch agent := s.nodesByName[shardCopy.Node].Agent; {
+	case agent != nil && agent.Cutover.IsDatabaseDown && shardCopy.IsPrimary:
+		return "unreachable, because the agent cannot connect to PostgreSQL; check the server and its connection string" + promotionRemedy
 	case agent != nil && agent.Cutover.IsDatabaseDown:
 		return "unreachable, because the agent cannot connect to PostgreSQL; check the server and its connection string"
 	case agent != nil:
 		return "unreachable from the primary site, although it answers; restore the link between the two sites"
-	case shardCopy.IsPrimary || !s.hasQuorum || s.getAgent(shard.Name, s.state.PrimarySite).Agent == nil:
+	case shardCopy.IsPrimary:
+		return "unreachable; restore the node or its link" + promotionRemedy
+	case !s.hasQuorum || s.getAgent(shard.Name, s.state.PrimarySite).Agent == nil:
 		return "unreachable; restore the node or its link"
 	case s.getVerification(shard.Name, shardCopy.Site).IsConnected:
 		return "unreachable from this machine, although the primary reaches it; restore your link to the node"

@@ -45,6 +45,9 @@ func (s *summarizer) checkCluster(cluster *Cluster) {
 		}
 		return
 	}
+	for _, site := range s.state.LostSites {
+		s.warnings.add("", "", fmt.Sprintf("site %s was lost and rejoins when it returns; if it never will, run lagproof region remove %[1]s", site))
+	}
 	if s.state.Controls.IsPaused {
 		s.addBlockers(readiness.KindCluster, "", "", "the migration is paused; run lagproof resume")
 	}

@@ -33,6 +33,8 @@ type Cutover struct {
 	Phase      CutoverPhase `json:"phase"`
 	SourceSite string       `json:"source_site"`
 	TargetSite string       `json:"target_site"`
+	// IsPromotion is true if the attempt proceeds without its source.
+	IsPromotion bool `json:"is_promotion,omitempty"`
 	// DriverNode runs the attempt. Only it commits; any node may abort.
 	DriverNode string `json:"driver_node,omitempty"`
 	// MaxPause is how long writes may be paused before the attempt is aborted.
@@ -53,6 +55,8 @@ type EpochStart struct {
 	PreviousSite string `json:"previous_site"`
 	// FinalPositions maps each shard to the last position of the previous epoch.
 	FinalPositions map[string]change.Position `json:"final_positions"`
+	// Promotion is set if the previous site was lost. Whatever it logged after FinalPositions is not part of the log.
+	Promotion *Promotion `json:"promotion,omitempty"`
 }
 
 // FindEpochStart returns the cutover that started epoch.
@@ -109,6 +113,11 @@ func (s *State) CommitCutover(attempt uint64, finalPositions map[string]change.P
 	s.Cutover.Phase, s.PrimarySite = CutoverCommitted, s.Cutover.TargetSite
 	s.Epoch++
 	start := EpochStart{Epoch: s.Epoch, Attempt: attempt, Site: s.PrimarySite, PreviousSite: s.Cutover.SourceSite, FinalPositions: finalPositions}
+	if s.Cutover.IsPromotion {
+		start.Promotion, s.Promotion = s.Promotion, nil
+		s.RemoveSite(start.PreviousSite)
+		s.LostSites = append(s.LostSites, start.PreviousSite)
+	}
 	s.EpochStarts = append(s.EpochStarts[max(0, len(s.EpochStarts)+1-maxEpochStartCount):], start)
 	return nil
 }
@@ -118,6 +127,6 @@ func (s *State) AbortCutover(attempt uint64, reason string) error {
 	if !s.IsPreparing(attempt) {
 		return ErrAlreadyDecided
 	}
-	s.Cutover.Phase, s.Cutover.AbortReason = CutoverAborted, reason
+	s.Cutover.Phase, s.Cutover.AbortReason, s.Promotion = CutoverAborted, reason, nil
 	return nil
 }

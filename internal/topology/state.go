@@ -47,6 +47,10 @@ type State struct {
 	// Sites take part in replication, verdicts and log retention. They include PrimarySite.
 	Sites   []string `json:"sites"`
 	Cutover Cutover  `json:"cutover"`
+	// Promotion is the plan of the preparing attempt, if that IsPromotion.
+	Promotion *Promotion `json:"promotion,omitempty"`
+	// LostSites were removed by a promotion. Each rejoins Sites once it has returned and is fenced.
+	LostSites []string `json:"lost_sites,omitempty"`
 	// EpochStarts lists the latest committed cutovers, oldest first. Epoch 1 has no entry.
 	EpochStarts []EpochStart `json:"epoch_starts,omitempty"`
 	Controls    Controls     `json:"controls"`
@@ -59,9 +63,9 @@ func NewInitialState(configuration *config.Config) State {
 	return State{Phase: PhaseIdle, Epoch: 1, PrimarySite: configuration.SourceSite, Sites: configuration.GetSiteNames()}
 }
 
-// Clone returns a copy that shares only the immutable EpochStart.FinalPositions maps.
+// Clone returns a copy that shares only the immutable EpochStart.FinalPositions maps and Promotion values.
 func (s State) Clone() State {
-	s.Sites = slices.Clone(s.Sites)
+	s.Sites, s.LostSites = slices.Clone(s.Sites), slices.Clone(s.LostSites)
 	s.EpochStarts = slices.Clone(s.EpochStarts)
 	s.Acceptances = slices.Clone(s.Acceptances)
 	return s

@@ -32,7 +32,7 @@ func (s *Service) closeEarlierDifferences() error {
 	state, _ := s.env.Topology.Get()
 	start, _ := state.FindEpochStart(state.Epoch)
 	comparison := ledger.Comparison{
-		Epoch: state.Epoch, PrimarySite: s.env.Node.Site, ReplicaCount: len(state.Sites) - 1, Position: start.FinalPositions[s.env.Node.Shard],
+		Epoch: state.Epoch, PrimarySite: s.env.Node.Site, ReplicaCount: len(state.Sites) - 1, Position: start.GetStartPosition(s.env.Node.Shard),
 	}
 	return s.ledger.CloseOtherDifferences(comparison, state.Sites)
 }

@@ -16,7 +16,7 @@ const (
 	ActionHold Action = "hold"
 	// ActionClose closes the source's fence and emits the final marker.
 	ActionClose Action = "close"
-	// ActionMatch waits until every copy matches at the final marker.
+	// ActionMatch waits until every copy matches at the final marker, or every survivor at the final position.
 	ActionMatch Action = "match"
 	// ActionReady makes the target durably hold the final marker and the sequence values.
 	ActionReady Action = "ready"
@@ -43,9 +43,12 @@ const (
 	// StageVerify runs close, then match and ready, independently for each shard.
 	StageVerify Stage = "verify"
 	StageVote   Stage = "vote"
-	StageCommit Stage = "commit"
-	StageAbort  Stage = "abort"
-	StageDone   Stage = "done"
+	// A promotion has StageCatchUp, which runs match, and StageReady in place of hold, verify and vote.
+	StageCatchUp Stage = "catch_up"
+	StageReady   Stage = "ready"
+	StageCommit  Stage = "commit"
+	StageAbort   Stage = "abort"
+	StageDone    Stage = "done"
 )
 
 // Machine is the state of one attempt. It is comparable and is never stored: any node aborts an
@@ -53,6 +56,8 @@ const (
 type Machine struct {
 	Stage      Stage
 	ShardCount int
+	// IsPromotion, which the caller sets after Start, leaves out every command to the source and the gateways.
+	IsPromotion bool
 	// PendingCount is the number of commands of Stage that have no result yet.
 	PendingCount int
 }
@@ -77,6 +82,10 @@ func (m Machine) HandleResult(command Command, isSuccess bool) (Machine, []Comma
 	case m.PendingCount > 1:
 		m.PendingCount--
 		return m, nil
+	case m.Stage == StagePrepare && m.IsPromotion:
+		return m.enterStage(StageCatchUp, ActionMatch, m.ShardCount)
+	case m.Stage == StageCatchUp:
+		return m.enterStage(StageReady, ActionReady, m.ShardCount)
 	case m.Stage == StagePrepare:
 		return m.enterStage(StageHold, ActionHold, 1)
 	case m.Stage == StageHold:

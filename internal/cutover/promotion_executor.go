@@ -1,0 +1,106 @@
+package cutover
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"lagproof.dev/lagproof/internal/config"
+	"lagproof.dev/lagproof/internal/cutover/protocol"
+	"lagproof.dev/lagproof/internal/digestindex"
+	"lagproof.dev/lagproof/internal/fence"
+	"lagproof.dev/lagproof/internal/hasher"
+	"lagproof.dev/lagproof/internal/rpc"
+)
+
+// unverifiedRemedy ends the reason of an abort that a further attempt would repeat.
+const unverifiedRemedy = "promote another site, or pass --allow-unverified"
+
+// PromotedShard is the evidence of a promotion for one shard.
+type PromotedShard struct {
+	Name string `json:"name"`
+	// ConfirmingSites equalled the target at the final position. Unconfirmed says why each other survivor did not.
+	ConfirmingSites []string                `json:"confirming_sites"`
+	Unconfirmed     []string                `json:"unconfirmed,omitempty"`
+	Sequences       []fence.SequenceAdvance `json:"sequences"`
+}
+
+// executePromotionCommand performs the commands of a protocol.Machine that IsPromotion, other than the decision.
+func (e *executor) executePromotionCommand(ctx context.Context, action protocol.Action, shard *shardProgress) (err error) {
+	switch action {
+	case protocol.ActionMatch:
+		err = e.proveSurvivors(ctx, shard)
+	case protocol.ActionReady:
+		shard.promoted.Sequences, err = promoteReadyEndpoint.Call(ctx, e.environment.Client, shard.target, e.request)
+	default:
+		err = e.prepareTargets(ctx)
+	}
+	if err != nil {
+		return fmt.Errorf("step %s: %w", action, err)
+	}
+	return nil
+}
+
+func (e *executor) prepareTargets(ctx context.Context) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, prepareTimeout, errNotPrepared)
+	defer cancel()
+	var failures []error
+	for _, result := range prepareEndpoint.CallAll(ctx, e.environment.Client, e.environment.Config.SelectNodes(config.RoleAgent, "", e.request.TargetSite), e.request) {
+		failures = append(failures, result.Err)
+	}
+	return errors.Join(failures...)
+}
+
+// proveSurvivors waits until the survivors of a shard are at its final position, and compares them there.
+func (e *executor) proveSurvivors(ctx context.Context, shard *shardProgress) error {
+	client, plan := e.environment.Client, e.request.Promotion.Shards[shard.target.Shard]
+	agents := []config.Node{shard.target}
+	for _, agent := range e.environment.Config.SelectNodes(config.RoleAgent, shard.target.Shard, "") {
+		if e.state.IsRunningAt(agent.Site) && !slices.Contains(append([]string{shard.source.Site, shard.target.Site}, plan.ResyncSites...), agent.Site) {
+			agents = append(agents, agent)
+		}
+	}
+	group, groupContext := errgroup.WithContext(ctx)
+	for _, agent := range agents {
+		group.Go(func() error {
+			_, err := catchUpEndpoint.Call(groupContext, client, agent, plan.FinalPosition)
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return fmt.Errorf("wait for position %d of shard %s: %w", plan.FinalPosition, shard.target.Shard, err)
+	}
+	sealContext, cancel := context.WithTimeout(ctx, prepareTimeout)
+	defer cancel()
+	shard.promoted = compareSurvivors(hasher.SealEndpoint.CallAll(sealContext, client, agents, plan.FinalPosition))
+	if len(shard.promoted.ConfirmingSites) == 0 && len(shard.promoted.Unconfirmed) > 0 && !e.request.Promotion.AllowsUnverified && ctx.Err() == nil {
+		return fmt.Errorf("no survivor confirms shard %s of site %s at position %d (%s); %s",
+			shard.target.Shard, shard.target.Site, plan.FinalPosition, strings.Join(shard.promoted.Unconfirmed, "; "), unverifiedRemedy)
+	}
+	return ctx.Err()
+}
+
+// compareSurvivors compares each checkpoint with the first, which is the target's.
+func compareSurvivors(results []rpc.Result[digestindex.Checkpoint]) PromotedShard {
+	target := results[0].Response
+	evidence := PromotedShard{Name: results[0].Node.Shard, ConfirmingSites: []string{}}
+	for index, result := range results {
+		site, checkpoint := result.Node.Site, result.Response
+		switch {
+		case result.Err != nil:
+			evidence.Unconfirmed = append(evidence.Unconfirmed, fmt.Sprintf("%s has no checkpoint: %v", site, result.Err))
+		case !checkpoint.IsComplete:
+			evidence.Unconfirmed = append(evidence.Unconfirmed, fmt.Sprintf("%s is not comparable: %s", site, checkpoint.PendingReason))
+		case index == 0 || !target.IsComplete:
+		case checkpoint.Root != target.Root || checkpoint.SchemaDigest != target.SchemaDigest:
+			evidence.Unconfirmed = append(evidence.Unconfirmed, site+" differs")
+		default:
+			evidence.ConfirmingSites = append(evidence.ConfirmingSites, site)
+		}
+	}
+	return evidence
+}

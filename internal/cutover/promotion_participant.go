@@ -1,0 +1,175 @@
+package cutover
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"lagproof.dev/lagproof/internal/catalog"
+	"lagproof.dev/lagproof/internal/change"
+	"lagproof.dev/lagproof/internal/config"
+	"lagproof.dev/lagproof/internal/control"
+	"lagproof.dev/lagproof/internal/fence"
+	"lagproof.dev/lagproof/internal/host"
+	"lagproof.dev/lagproof/internal/logstore"
+	"lagproof.dev/lagproof/internal/rpc"
+	"lagproof.dev/lagproof/internal/statefile"
+	"lagproof.dev/lagproof/internal/topology"
+)
+
+// Endpoints of a Participant for a promotion.
+const (
+	// fenceEndpoint, which a Resolver serves too, reads the fence. It returns the zero State if there is none.
+	fenceEndpoint rpc.Endpoint[rpc.Empty, fence.State] = "/cutover/fence"
+	// sequencesEndpoint returns the sequences of an open primary.
+	sequencesEndpoint rpc.Endpoint[rpc.Empty, []catalog.Sequence] = "/cutover/sequences"
+	surveyEndpoint    rpc.Endpoint[surveyRequest, copySurvey]     = "/cutover/survey" + rpc.ProtocolScoped
+	// catchUpEndpoint returns once the copy is streaming at exactly the position.
+	catchUpEndpoint      rpc.Endpoint[change.Position, rpc.Empty]              = "/cutover/catch-up"
+	promoteReadyEndpoint rpc.Endpoint[attemptRequest, []fence.SequenceAdvance] = "/cutover/promote-ready"
+)
+
+const (
+	sequenceHistoryFormatVersion = 1
+	sequenceSampleInterval       = 2 * time.Second
+)
+
+type surveyRequest struct {
+	PrimarySite    string `json:"primary_site"`
+	TargetSite     string `json:"target_site"`
+	SequenceMargin int64  `json:"sequence_margin"`
+}
+
+// copySurvey is what a surviving copy holds and sees.
+type copySurvey struct {
+	State      control.State   `json:"state"`
+	Generation uint64          `json:"generation"`
+	Position   change.Position `json:"position"`
+	CommitTime time.Time       `json:"commit_time"`
+	// ReachablePrimaryNode is a node through which the copy's agent reaches the primary's database, or empty.
+	ReachablePrimaryNode string `json:"reachable_primary_node,omitempty"`
+	// The remaining fields are set on the target.
+	Sequences          []fence.SequenceAdvance `json:"sequences,omitempty"`
+	SequenceSampleTime time.Time               `json:"sequence_sample_time,omitzero"`
+}
+
+func (p *Participant) registerPromotionEndpoints() {
+	server := p.environment.Server
+	sequencesEndpoint.Handle(server, func(ctx context.Context, _ rpc.Empty) ([]catalog.Sequence, error) {
+		if p.GetStatus().Fence.Mode != fence.ModeOpen {
+			return nil, rpc.Errorf(rpc.CodeUnavailable, "the copy is not an open primary")
+		}
+		return fence.LoadSequences(ctx, p.pool)
+	})
+	surveyEndpoint.Handle(server, p.surveyCopy)
+	catchUpEndpoint.Handle(server, func(ctx context.Context, finalPosition change.Position) (rpc.Empty, error) {
+		_, err := waitForPosition(ctx, p.pool, finalPosition)
+		return rpc.Empty{}, err
+	})
+	promoteReadyEndpoint.Handle(server, p.markSurvivorReady)
+	LostChangesEndpoint.Handle(server, p.sendLostChanges)
+}
+
+func (r *Resolver) reportFence(ctx context.Context, _ rpc.Empty) (fence.State, error) {
+	state, err := r.readFence(ctx)
+	if errors.Is(err, fence.ErrNotInstalled) {
+		return fence.State{}, nil
+	}
+	return state, err
+}
+
+// findReachablePrimaryNode returns the name of a node that reads the fence of shard's database at site, or "".
+func findReachablePrimaryNode(ctx context.Context, configuration *config.Config, client *rpc.Client, shard, site string) string {
+	ctx, cancel := context.WithTimeout(ctx, logstore.SurvivorTimeout)
+	defer cancel()
+	nodes := slices.Concat(configuration.SelectNodes(config.RoleAgent, shard, site), configuration.SelectNodes(config.RoleLogStore, shard, site))
+	for _, result := range fenceEndpoint.CallAll(ctx, client, nodes, rpc.Empty{}) {
+		if result.Response.Mode != "" {
+			return result.Node.Name
+		}
+	}
+	return ""
+}
+
+func (p *Participant) surveyCopy(ctx context.Context, request surveyRequest) (survey copySurvey, err error) {
+	environment := p.environment
+	survey.ReachablePrimaryNode = findReachablePrimaryNode(ctx, environment.Config, environment.Client, environment.Node.Shard, request.PrimarySite)
+	row, err := control.ReadPosition(ctx, p.pool)
+	if errors.Is(err, control.ErrNotInstalled) {
+		survey.State = control.StateCopying
+		return survey, nil
+	}
+	survey.State, survey.Generation, survey.Position, survey.CommitTime = row.State, row.Generation, row.AppliedPosition, row.CommitTime
+	if err == nil && environment.Node.Site == request.TargetSite && row.State == control.StateStreaming {
+		history := p.loadSequenceHistory()
+		survey.SequenceSampleTime = history.Latest.Time
+		survey.Sequences, err = fence.PlanSequenceAdvances(ctx, p.pool, history, request.SequenceMargin, time.Now())
+	}
+	return survey, err
+}
+
+// markSurvivorReady is markTargetReady without a source. Its LogEnd is the start of the next generation.
+func (p *Participant) markSurvivorReady(ctx context.Context, request attemptRequest) (advances []fence.SequenceAdvance, err error) {
+	plan := request.Promotion.Shards[p.environment.Node.Shard]
+	err = p.applyTransition(ctx, fence.Transition{
+		GetNext: func(state fence.State) (fence.State, bool) {
+			return state.MarkReady(request.Attempt, request.Epoch, fence.LogEnd{Position: plan.StartPosition, Generation: plan.NextGeneration})
+		},
+		LockTimeout: operationTimeout,
+		RunBefore: func(ctx context.Context, transaction pgx.Tx) (err error) {
+			if _, err = waitForPosition(ctx, transaction, plan.FinalPosition); err == nil {
+				advances, err = fence.AdvanceSequences(ctx, transaction, p.loadSequenceHistory(), request.Promotion.SequenceMargin)
+			}
+			return err
+		},
+	})
+	return advances, err
+}
+
+func (p *Participant) getSequenceHistoryPath() string {
+	return filepath.Join(p.environment.Node.DataDirectory, "primary-sequences.json")
+}
+
+// loadSequenceHistory returns the empty history, which the preview of a promotion names, if the file is unreadable.
+func (p *Participant) loadSequenceHistory() fence.SequenceHistory {
+	if history := p.sequenceHistory.Load(); history != nil {
+		return *history
+	}
+	var history fence.SequenceHistory
+	if _, err := statefile.Load(p.getSequenceHistoryPath(), sequenceHistoryFormatVersion, &history); err != nil {
+		p.environment.Logger.Warn("ignoring the saved sequences of the primary", "error", err.Error())
+		return fence.SequenceHistory{}
+	}
+	return history
+}
+
+// sampleSequences records the primary's sequences on a replica that can be promoted, and then waits for the next sample.
+func (p *Participant) sampleSequences(ctx context.Context) error {
+	environment, node := p.environment, p.environment.Node
+	canBePrimary := len(environment.Config.SelectNodes(config.RoleLogStore, node.Shard, node.Site)) > 0
+	state, err := topology.WaitUntil(ctx, environment.Topology, func(state topology.State) bool {
+		return canBePrimary && state.IsRunningAt(node.Site) && state.PrimarySite != node.Site && !state.IsPreparing(state.Cutover.Attempt)
+	})
+	if err != nil {
+		return err
+	}
+	primary, _ := environment.Config.FindAgent(node.Shard, state.PrimarySite)
+	sample := fence.SequenceSample{Time: time.Now()}
+	// The status shows an unreachable primary.
+	if sample.Sequences, err = sequencesEndpoint.Call(ctx, environment.Client, primary, rpc.Empty{}); err == nil {
+		previous := p.loadSequenceHistory()
+		history := previous.AddSample(sample)
+		p.sequenceHistory.Store(&history)
+		if !history.Middle.Time.Equal(previous.Middle.Time) || !slices.Equal(sample.Sequences, previous.Latest.Sequences) {
+			if err := statefile.Save(p.getSequenceHistoryPath(), sequenceHistoryFormatVersion, history); err != nil {
+				return fmt.Errorf("save the primary's sequences: %w", err)
+			}
+		}
+	}
+	return host.Sleep(ctx, sequenceSampleInterval)
+}

@@ -1,0 +1,129 @@
+package logstore
+
+import (
+	"context"
+	"errors"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"lagproof.dev/lagproof/internal/changelog"
+	"lagproof.dev/lagproof/internal/host"
+	"lagproof.dev/lagproof/internal/rpc"
+)
+
+// Endpoints of an agent. They answer like describeEndpoint and followEndpoint, from its retainedLog.
+const (
+	describeRetainedEndpoint rpc.Endpoint[describeRequest, description] = "/log/retained/describe"
+	followRetainedEndpoint   rpc.StreamEndpoint[followRequest]          = "/log/retained/follow"
+)
+
+const retainedLogRetryDelay = 5 * time.Second
+
+// retainedLog holds the newest blocks that a replica's applier has received. If the primary's site is lost, it is the
+// only source from which another replica can reach the same position. A failure to write it never stops the applier.
+type retainedLog struct {
+	env *host.Environment
+
+	mutex sync.Mutex
+	log   *changelog.Log // nil until it has been opened
+}
+
+// RegisterRetainedLog serves the blocks that FollowAndRetain keeps.
+func (c *Client) RegisterRetainedLog() {
+	describeRetainedEndpoint.Handle(c.env.Server, func(context.Context, describeRequest) (description, error) {
+		log, err := c.retained.openLog()
+		if err != nil {
+			return description{}, err
+		}
+		return description{Tail: log.GetTail(), Ranges: log.GetRanges()}, nil
+	})
+	followRetainedEndpoint.Handle(c.env.Server, c.retained.sendBlocks)
+}
+
+func (r *retainedLog) getMaxSize() int64 {
+	return int64(min(r.env.Config.Log.ReplicaSize, r.env.Config.Log.MaxSize))
+}
+
+func (r *retainedLog) openLog() (_ *changelog.Log, err error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.log == nil {
+		directory := filepath.Join(r.env.Node.DataDirectory, "retained-log")
+		r.log, err = changelog.Open(directory, min(maxSegmentSize, r.getMaxSize()/minSegmentsPerLog))
+	}
+	return r.log, err
+}
+
+func (r *retainedLog) sendBlocks(_ context.Context, request followRequest, send func([]byte) error) error {
+	log, err := r.openLog()
+	if err != nil {
+		return err
+	}
+	reader := log.NewReader(request.After.Generation, request.After.Position)
+	defer reader.Close()
+	for reader.GetPosition() < request.Through {
+		block, err := reader.ReadBlock()
+		if errors.Is(err, changelog.ErrNotHeld) {
+			return nil
+		} else if err == nil {
+			err = send(block.AppendEncoding(nil))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// retainedWriter appends the consecutive blocks of one follower. A nil *retainedWriter discards them.
+type retainedWriter struct {
+	*retainedLog
+	appender *changelog.Appender // nil before the first block and after a failure
+	// isInsideTransaction is set after a partial block, at which no segment can start.
+	isInsideTransaction bool
+	retryTime           time.Time
+	deletion            rate.Sometimes
+}
+
+func (r *retainedLog) newWriter() *retainedWriter {
+	return &retainedWriter{retainedLog: r, deletion: rate.Sometimes{Interval: retentionInterval}}
+}
+
+func (w *retainedWriter) retainBlock(block changelog.Block) {
+	if w == nil {
+		return
+	}
+	if w.appender != nil || !w.isInsideTransaction && time.Now().After(w.retryTime) {
+		if err := w.appendBlock(block); err != nil {
+			w.env.Logger.Warn("the retained log has a gap, across which a promotion needs a resync", "error", err.Error())
+			w.closeAppender()
+			w.retryTime = time.Now().Add(retainedLogRetryDelay)
+		}
+	}
+	w.isInsideTransaction = block.Partial
+}
+
+func (w *retainedWriter) appendBlock(block changelog.Block) error {
+	log, err := w.openLog()
+	if err != nil {
+		return err
+	}
+	w.deletion.Do(func() { _, err = log.DeleteSegments(0, w.getMaxSize()) })
+	if err == nil && w.appender == nil {
+		w.appender, err = log.NewAppender(changelog.Point{Generation: block.End.Generation, Position: block.After})
+	}
+	if err != nil {
+		return err
+	}
+	return w.appender.AppendBlock(block)
+}
+
+func (w *retainedWriter) closeAppender() {
+	if w != nil && w.appender != nil {
+		_ = w.appender.Close() // The log keeps the valid prefix of the segment.
+		w.appender = nil
+	}
+}
