@@ -2,7 +2,7 @@ package apply
 
 import (
 	"errors"
-	"time"
+	"slices"
 
 	"github.com/jackc/pgerrcode"
 
@@ -28,14 +28,25 @@ type batch struct {
 	isConnecting bool
 	spareSession *session
 
+	// probed is closed once the releasedValues of changes are final.
+	probed            chan struct{}
 	committed         chan struct{}
 	rollbackRequested chan struct{}
 }
 
 func newBatch(previousPosition change.Position) *batch {
 	return &batch{
-		row:       control.PositionRow{PreviousPosition: previousPosition},
-		committed: make(chan struct{}), rollbackRequested: make(chan struct{}, 1),
+		row:    control.PositionRow{PreviousPosition: previousPosition},
+		probed: make(chan struct{}), committed: make(chan struct{}), rollbackRequested: make(chan struct{}, 1),
+	}
+}
+
+func (b *batch) hasCommitted() bool {
+	select {
+	case <-b.committed:
+		return true
+	default:
+		return false
 	}
 }
 
@@ -96,37 +107,60 @@ func isLockConflict(err error) bool {
 	return code == pgerrcode.LockNotAvailable || code == pgerrcode.DeadlockDetected
 }
 
-// writeConcurrently writes each row as soon as the earlier batches that touch it have committed. After a nil
+// writeConcurrently writes each row as soon as the earlier batches on which it depends have committed. After a nil
 // result current is the oldest batch.
-func (p *Pipeline) writeConcurrently(current *batch, earlierBatches []*batch) (RowCounts, error) {
+func (p *Pipeline) writeConcurrently(current *batch, earlierBatches []*batch) (total RowCounts, err error) {
+	planned, err := p.planBatch(current, earlierBatches)
+	for firstStage := 0; err == nil && firstStage < planned.stageCount; {
+		// The stages that are ready together share their statements.
+		lastStage := firstStage
+		for lastStage < len(earlierBatches) && earlierBatches[lastStage].hasCommitted() {
+			lastStage++
+		}
+		statements := planned.buildStatements(firstStage, lastStage)
+		if err = p.waitForCommits(earlierBatches[:lastStage], current.rollbackRequested); err != nil {
+			break
+		}
+		var counts RowCounts
+		counts, err = current.session.executeStatements(p.ctx, statements)
+		total.Add(counts)
+		firstStage = lastStage + 1
+	}
+	return total, err
+}
+
+// planBatch begins the transaction of current.
+func (p *Pipeline) planBatch(current *batch, earlierBatches []*batch) (*plan, error) {
 	earlierSets := make([]*changeSet, len(earlierBatches))
 	for index, earlier := range earlierBatches {
 		earlierSets[index] = &earlier.changes
 	}
-	stages := current.changes.buildStages(p.getInsertMode(), earlierSets)
-	if err := current.session.executeSQL(p.ctx, beginConcurrentSQL); err != nil {
-		return RowCounts{}, err
+	planned := newPlan(&current.changes, p.getInsertMode(), earlierSets)
+	err := current.session.executeSQL(p.ctx, beginConcurrentSQL)
+	if err == nil {
+		err = planned.findReleasedValues(p.ctx, current.session)
 	}
-	var total RowCounts
-	for index, statements := range stages {
-		if err := p.waitForCommits(earlierBatches[:index], current.rollbackRequested); err != nil {
-			return total, err
-		}
-		counts, err := current.session.executeStatements(p.ctx, statements)
-		if err != nil {
-			return total, err
-		}
-		total.Add(counts)
+	if close(current.probed); err != nil {
+		return nil, err
 	}
-	return total, nil
+	hasProbes := slices.ContainsFunc(planned.tables, func(part *tablePlan) bool { return part.target.probe != nil })
+	for index := 0; hasProbes && index < len(earlierBatches); index++ {
+		select {
+		case <-earlierBatches[index].probed:
+		case <-p.ctx.Done():
+			return nil, p.ctx.Err()
+		}
+	}
+	if err := planned.findInsertedValues(p.ctx, current.session); err != nil {
+		return nil, err
+	}
+	planned.assignStages()
+	return planned, nil
 }
 
 // rewriteBatch rolls back the transaction that met conflict, and writes current again once it is the oldest
 // batch. Later batches keep their speculative writes unless they may hold a lock that it needs.
 func (p *Pipeline) rewriteBatch(current *batch, earlierBatches []*batch, conflict error) (RowCounts, error) {
-	if failed, isFound := errors.AsType[*statementError](conflict); isFound && len(failed.statement.table.UniqueIndexes) > 0 {
-		failed.statement.table.lastConflictTime.Store(new(time.Now()))
-	}
 	if err := current.session.executeSQL(p.ctx, "ROLLBACK"); err != nil {
 		return RowCounts{}, err
 	}
@@ -141,7 +175,7 @@ func (p *Pipeline) rewriteBatch(current *batch, earlierBatches []*batch, conflic
 	if err := current.session.executeSQL(p.ctx, beginSQL); err != nil {
 		return RowCounts{}, err
 	}
-	counts, err := current.session.writeInParts(p.ctx, current.changes.changes, p.getInsertMode())
+	counts, err := current.session.writeChangeSet(p.ctx, newChangeSet(current.changes.changes...), p.getInsertMode())
 	if isLockConflict(err) {
 		return p.rewriteBatch(current, nil, err)
 	}

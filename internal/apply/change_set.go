@@ -1,13 +1,8 @@
 package apply
 
 import (
-	"time"
-
 	"lagproof.dev/lagproof/internal/change"
 )
-
-// conflictBackoff is how long a table is written in commit order after concurrent batches conflicted on it.
-const conflictBackoff = 5 * time.Second
 
 // changeSet holds consecutive row changes twice: in log order, and coalesced per table and key.
 // The zero value is empty.
@@ -15,35 +10,35 @@ type changeSet struct {
 	changes   []rowChange
 	byteCount int
 	tables    map[*table]*tableChanges
-	// expectedKeyCounts, which may be nil, sizes the first segment of each table.
+	hasMove   bool
+	// expectedKeyCounts, which may be nil, sizes the netChanges of each table.
 	expectedKeyCounts map[*table]int
 }
 
-// tableChanges holds the coalesced changes of one table. A move reads the stored row, so it cannot be
-// coalesced and ends a segment.
+// tableChanges holds the coalesced changes of one table.
 type tableChanges struct {
-	segments  []*segment
-	hasDelete bool
-}
-
-type segment struct {
 	netChanges []netChange
 	keyIndex
-	// move follows netChanges. It is nil in the last segment.
-	move *rowChange
+	hasDelete bool
+	// releasedValues holds the unique values that stored rows give up. tablePlan.findReleasedValues sets it.
+	releasedValues map[uniqueValue]struct{}
 }
 
 // netChange is the combined effect of the changes to one key.
 type netChange struct {
 	key string
-	// row is nil if the last change was a delete.
+	// row is nil if the last change was a delete, or a move to another key.
 	row change.Tuple
+	// sourceKey is set if row has moved here, and takes its unchanged TOAST values from the stored row of that key.
+	sourceKey string
+	// rowCountDelta replaces the flags in a table without a key: inserts minus deletes.
+	rowCountDelta int32
 	// wasStored is true if the key had a row before the first change.
 	wasStored bool
-	// isReplaced is true if the changes include an insert or a delete.
+	// isReplaced is true if row does not continue the stored row of key.
 	isReplaced bool
-	// rowCountDelta replaces the two flags in a table without a key: inserts minus deletes.
-	rowCountDelta int
+	// isPartial is true if row has an unchanged TOAST value.
+	isPartial bool
 }
 
 func newChangeSet(changes ...rowChange) *changeSet {
@@ -59,7 +54,7 @@ func (s *changeSet) newSuccessor() changeSet {
 	addMargin := func(count int) int { return count + count/16 }
 	successor := changeSet{changes: make([]rowChange, 0, addMargin(len(s.changes))), expectedKeyCounts: map[*table]int{}}
 	for target, changes := range s.tables {
-		successor.expectedKeyCounts[target] = addMargin(len(changes.segments[0].netChanges))
+		successor.expectedKeyCounts[target] = addMargin(len(changes.netChanges))
 	}
 	return successor
 }
@@ -72,97 +67,78 @@ func (s *changeSet) addChange(next rowChange) {
 		if s.tables == nil {
 			s.tables = map[*table]*tableChanges{}
 		}
-		changes = &tableChanges{segments: []*segment{newSegment(s.expectedKeyCounts[next.table])}}
+		keyCount := s.expectedKeyCounts[next.table]
+		changes = &tableChanges{netChanges: make([]netChange, 0, keyCount), keyIndex: keyIndex{indexByKey: make(map[string]int, keyCount)}}
 		s.tables[next.table] = changes
 	}
-	changes.hasDelete = changes.hasDelete || next.operation == change.OperationDelete
-	last := changes.segments[len(changes.segments)-1]
+	changes.hasDelete = changes.hasDelete || next.operation == change.OperationDelete || next.isMove()
 	if next.isMove() {
-		last.move = new(next)
-		changes.segments = append(changes.segments, newSegment(0))
+		s.hasMove = true
+		changes.mergeMove(&next)
 		return
 	}
-	index, isFound := last.indexByKey[next.key]
-	if !isFound {
-		index = len(last.netChanges)
-		last.indexByKey[next.key] = index
-		last.netChanges = append(last.netChanges, netChange{key: next.key, wasStored: next.operation != change.OperationInsert})
-	}
-	last.netChanges[index].mergeChange(&next)
+	changes.obtainNetChange(next.key, next.operation != change.OperationInsert).mergeChange(&next)
 }
 
-func newSegment(expectedKeyCount int) *segment {
-	return &segment{netChanges: make([]netChange, 0, expectedKeyCount), keyIndex: keyIndex{indexByKey: make(map[string]int, expectedKeyCount)}}
+// obtainNetChange returns a pointer that is valid until the next call. wasStored applies if key is new.
+func (c *tableChanges) obtainNetChange(key string, wasStored bool) *netChange {
+	index, isFound := c.indexByKey[key]
+	if !isFound {
+		index = len(c.netChanges)
+		c.indexByKey[key] = index
+		c.netChanges = append(c.netChanges, netChange{key: key, wasStored: wasStored})
+	}
+	return &c.netChanges[index]
+}
+
+func (c *tableChanges) mergeMove(move *rowChange) {
+	source := c.obtainNetChange(move.previousKey, true)
+	source.mergeChange(move)
+	moved := *source
+	if !moved.isReplaced {
+		moved.sourceKey = moved.key
+	}
+	source.replaceRow(nil)
+
+	destination := c.obtainNetChange(move.key, false)
+	destination.replaceRow(moved.row)
+	switch destination.isPartial = moved.isPartial; {
+	case !moved.isPartial:
+	case moved.sourceKey == move.key:
+		destination.isReplaced = false
+	default:
+		destination.sourceKey = moved.sourceKey
+	}
+}
+
+func (n *netChange) replaceRow(row change.Tuple) {
+	n.row, n.sourceKey, n.isReplaced, n.isPartial = row, "", true, false
 }
 
 func (n *netChange) mergeChange(next *rowChange) {
 	switch {
 	case next.operation == change.OperationInsert:
-		n.row, n.isReplaced = next.row, true
+		n.replaceRow(next.row)
 		n.rowCountDelta++
 	case next.operation == change.OperationDelete:
-		n.row, n.isReplaced = nil, true
+		n.replaceRow(nil)
 		n.rowCountDelta--
 	case n.row == nil && n.isReplaced:
 		// An update of a deleted row has no effect.
 	case n.row != nil && next.isPartial:
 		values := next.row.AppendValues(nil)
+		n.isPartial = false
 		for index, earlierValue := range n.row.AppendValues(nil) {
 			if values[index].Kind == change.ValueUnchanged {
 				values[index] = earlierValue
+				n.isPartial = n.isPartial || earlierValue.Kind == change.ValueUnchanged
 			}
 		}
-		n.row = change.AppendTuple(nil, values...)
+		n.row = change.AppendTuple(make([]byte, 0, max(len(n.row), len(next.row))), values...)
 	default:
-		n.row = next.row
+		n.row, n.isPartial = next.row, next.isPartial
 	}
-}
-
-// buildStages returns the statements that write the set, in len(earlierSets)+1 stages. The stage with index n
-// can run once the first n of the uncommitted earlierSets have committed. Only the last stage is on the serial
-// path between two commits, so each key goes into the first stage that is safe for it.
-func (s *changeSet) buildStages(mode insertMode, earlierSets []*changeSet) [][]*statement {
-	stages := make([][]*statement, len(earlierSets)+1)
-	for target, changes := range s.tables {
-		earlierKeys := make([]*keyIndex, len(earlierSets))
-		firstStage, needsCommitOrder := 0, changes.needsCommitOrder(target, mode)
-		for index, earlierSet := range earlierSets {
-			switch earlier := earlierSet.tables[target]; {
-			case earlier == nil:
-			case needsCommitOrder || earlier.hasMove():
-				firstStage = index + 1
-			default:
-				earlierKeys[index] = &earlier.segments[0].keyIndex
-			}
-		}
-		for _, next := range changes.segments {
-			for offset, netChanges := range groupByDependency(next.netChanges, earlierKeys[firstStage:]) {
-				stages[firstStage+offset] = target.appendNetStatements(stages[firstStage+offset], netChanges, mode)
-			}
-			if next.move != nil {
-				stages[firstStage] = target.appendMoveStatements(stages[firstStage], next.move, mode)
-			}
-		}
+	if !n.isPartial {
+		n.sourceKey = ""
 	}
-	return stages
-}
-
-// buildAllStatements returns the statements that write the set once every earlier change has been written.
-func (s *changeSet) buildAllStatements(mode insertMode) []*statement {
-	return s.buildStages(mode, nil)[0]
-}
-
-func (c *tableChanges) hasMove() bool {
-	return len(c.segments) > 1
-}
-
-// needsCommitOrder reports whether the changes can depend on earlier changes to other keys.
-func (c *tableChanges) needsCommitOrder(target *table, mode insertMode) bool {
-	// If a deleted key equals an inserted one with another text, a delete in a later stage would remove the
-	// new row. insertStrict detects that order as a unique violation.
-	if mode == insertReplace && c.hasDelete && !target.HasCanonicalKey {
-		return true
-	}
-	conflictTime := target.lastConflictTime.Load()
-	return c.hasMove() || conflictTime != nil && time.Since(*conflictTime) < conflictBackoff
 }

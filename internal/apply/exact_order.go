@@ -34,16 +34,21 @@ func (s *session) writeChangeSet(ctx context.Context, changes *changeSet, mode i
 	if len(changes.changes) == 0 {
 		return RowCounts{}, nil
 	}
-	counts, violation, err := s.tryStatements(ctx, changes.buildAllStatements(mode))
+	statements, err := s.planAlone(ctx, changes, mode)
+	if err != nil {
+		return RowCounts{}, err
+	}
+	counts, violation, err := s.tryStatements(ctx, statements)
 	switch {
 	case err != nil || violation == nil:
 		return counts, err
-	case mode == insertStrict:
+	// The key that one move takes can equal the key that another releases, although their texts differ.
+	case mode == insertStrict && !changes.hasMove:
 		return s.writeChangeSet(ctx, changes, insertQuarantine)
 	case len(changes.changes) > exactOrderGroupSize:
 		return s.writeInParts(ctx, changes.changes, mode)
 	default:
-		return s.writeInExactOrder(ctx, changes.changes, mode)
+		return s.writeInExactOrder(ctx, changes.changes, max(mode, insertQuarantine))
 	}
 }
 
@@ -69,7 +74,9 @@ func (s *session) writeInExactOrder(ctx context.Context, changes []rowChange, mo
 		var statements []*statement
 		changeIndexes := map[*statement]int{}
 		for index, next := range group {
-			for _, built := range newChangeSet(next).buildAllStatements(mode) {
+			single := newPlan(newChangeSet(next), mode, nil)
+			single.assignStages()
+			for _, built := range single.buildStatements(0, 0) {
 				statements, changeIndexes[built] = append(statements, built), index
 			}
 		}

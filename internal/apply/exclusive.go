@@ -164,7 +164,7 @@ func (t *exclusiveTransaction) replayDDL(payload []byte) error {
 	if err := ddl.Replay(ctx, t.session.conn.PgConn(), payload); err != nil {
 		return err
 	}
-	clear(t.pipeline.converter.tables)
+	clear(t.pipeline.tableCache.tables)
 	clear(t.pipeline.converter.mappings)
 	return t.session.executeSQL(ctx, useLookupPlansSQL)
 }

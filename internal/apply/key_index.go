@@ -14,7 +14,7 @@ const keysPerFilterWord = 4
 
 var keyHashSeed = maphash.MakeSeed()
 
-// keyIndex locates the keys of a segment in its netChanges.
+// keyIndex locates the keys of a table in its netChanges.
 type keyIndex struct {
 	indexByKey map[string]int
 	// filter is a Bloom filter with one hash function. Each later batch looks up all its keys, which are mostly absent,
@@ -45,27 +45,10 @@ func (k *keyIndex) hasKey(key string, hash uint64) bool {
 	return isFound
 }
 
-// groupByDependency puts each change into the group after the last of earlierKeys that has its key, or else into
-// the first. An element of earlierKeys may be nil. Each group is sorted.
-func groupByDependency(netChanges []netChange, earlierKeys []*keyIndex) [][]*netChange {
-	groups := make([][]*netChange, len(earlierKeys)+1)
-	groups[0] = make([]*netChange, 0, len(netChanges))
-	for _, sorted := range sortByKey(netChanges) {
-		next, groupIndex := sorted.change, len(earlierKeys)
-		for hash := hashKey(next.key); groupIndex > 0; groupIndex-- {
-			if earlier := earlierKeys[groupIndex-1]; earlier != nil && earlier.hasKey(next.key, hash) {
-				break
-			}
-		}
-		groups[groupIndex] = append(groups[groupIndex], next)
-	}
-	return groups
-}
-
 // sortEntry holds the first bytes of a key that can differ, so that most comparisons read no other memory.
 type sortEntry struct {
 	prefix [2]uint64
-	change *netChange
+	index  int
 }
 
 // sortByKey orders changes for index locality: an encoded value starts with its length, so non-negative
@@ -76,7 +59,7 @@ func sortByKey(netChanges []netChange) []sortEntry {
 	for index := range netChanges {
 		var prefix [16]byte
 		copy(prefix[:], netChanges[index].key[columnCountSize:])
-		entries[index] = sortEntry{[2]uint64{binary.BigEndian.Uint64(prefix[:]), binary.BigEndian.Uint64(prefix[8:])}, &netChanges[index]}
+		entries[index] = sortEntry{[2]uint64{binary.BigEndian.Uint64(prefix[:]), binary.BigEndian.Uint64(prefix[8:])}, index}
 	}
 	slices.SortFunc(entries, func(left, right sortEntry) int {
 		switch {
@@ -85,7 +68,7 @@ func sortByKey(netChanges []netChange) []sortEntry {
 		case left.prefix[1] != right.prefix[1]:
 			return cmp.Compare(left.prefix[1], right.prefix[1])
 		default:
-			return strings.Compare(left.change.key, right.change.key)
+			return strings.Compare(netChanges[left.index].key, netChanges[right.index].key)
 		}
 	})
 	return entries

@@ -7,6 +7,7 @@
 //
 //   - Batches commit in log order.
 //   - A batch writes a key that an uncommitted earlier batch touches only after that batch has committed.
+//     It takes a unique value that such a batch releases only then, too.
 //   - Whatever a batch writes before its predecessor has committed is speculative. It is rolled back on
 //     any error, and whenever the oldest batch times out on a lock.
 //   - A transaction with DDL or TRUNCATE, or one much larger than a batch, runs alone and in bounded memory.
@@ -30,6 +31,13 @@ import (
 // minFillDivisor gives the fraction of its limits at which a batch starts although others are running.
 // A smaller one keeps growing, which saves commits.
 const minFillDivisor = 4
+
+// A statement costs as much as several rows. So the limits of a batch grow with each tablesPerBatch tables that it
+// writes, up to maxBatchFactor times.
+const (
+	tablesPerBatch = 400
+	maxBatchFactor = 6
+)
 
 // maxTransactionBatches is the multiple of the batch limits up to which a transaction is held in memory.
 const maxTransactionBatches = 3
@@ -79,7 +87,8 @@ type Pipeline struct {
 	workers sync.WaitGroup
 
 	// These fields belong to the calling goroutine.
-	converter *converter
+	converter  converter
+	tableCache tableCache
 	// catalogSession is nil until findTable needs it outside an exclusive transaction.
 	catalogSession *session
 	// appendedRow is lagproof.position after the last complete transaction passed to Append.
@@ -118,7 +127,9 @@ func Run(ctx context.Context, options Options, feed func(context.Context, *Pipel
 		return err
 	}
 	p.idleSessions = []*session{first}
-	if p.converter, err = loadConverter(p.ctx, first.conn, options.Start.State); err != nil {
+	p.converter.mappings = map[*change.Relation]*columnMapping{}
+	p.tableCache = tableCache{tables: map[change.TableName]*table{}, hasAllIndexes: options.Start.State == control.StateStreaming}
+	if err := p.tableCache.loadAll(p.ctx, first.conn); err != nil {
 		return err
 	}
 	if err := feed(p.ctx, p); err != nil {
@@ -275,7 +286,8 @@ func (p *Pipeline) isReady(candidate *batch, divisor int) bool {
 }
 
 func (p *Pipeline) isFilled(changes *changeSet, divisor int) bool {
-	return len(changes.changes)*divisor >= p.options.Config.BatchSize || changes.byteCount*divisor >= int(p.options.Config.BatchBytes)
+	factor := min(1+len(changes.tables)/tablesPerBatch, maxBatchFactor)
+	return len(changes.changes)*divisor >= factor*p.options.Config.BatchSize || changes.byteCount*divisor >= factor*int(p.options.Config.BatchBytes)
 }
 
 func (p *Pipeline) getInsertMode() insertMode {

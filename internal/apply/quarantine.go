@@ -33,6 +33,7 @@ const (
 // whole row and selects every duplicate. Constraint violations are resolved as they are for the log.
 func ReplaceRows(ctx context.Context, conn *pgx.Conn, definition *catalog.Table, keys, rows []change.Tuple, reason Reason) (RowCounts, error) {
 	target, writer := newTable(definition), newSession(conn)
+	defer writer.deallocateStatements(ctx)
 	var input tablesql.InputRows
 	var deletions []*statement
 	if target.hasKey() {

@@ -2,11 +2,14 @@ package apply
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"regexp"
 	"slices"
+	"strconv"
+	"sync/atomic"
 
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
@@ -18,8 +21,8 @@ import (
 	"lagproof.dev/lagproof/internal/tablesql"
 )
 
-// maxPreparedStatements bounds the server memory of one session.
-const maxPreparedStatements = 1000
+// maxPreparedStatements bounds the server memory of one session. It suffices for a batch that writes thousands of tables.
+const maxPreparedStatements = 20_000
 
 // The planner settings of a transaction. Statements on a table with a key are planned once, as index
 // lookups driven by the input rows, whatever the statistics say. A table without a key is scanned once.
@@ -76,6 +79,8 @@ type statement struct {
 	// expectedRowCount is the number of rows that the statement writes on a copy that has not diverged.
 	expectedRowCount int
 	isQuarantine     bool
+	// readResult, if set, receives the binary form of the single value that the statement returns.
+	readResult func([]byte)
 }
 
 func (s *statement) countRows(tag pgconn.CommandTag) RowCounts {
@@ -112,12 +117,23 @@ func GetDamagedTable(err error) change.TableName {
 
 // session executes statements on one connection.
 type session struct {
-	conn     *pgx.Conn
-	prepared map[string]*pgconn.StatementDescription
+	conn *pgx.Conn
+	// preparedNames maps the text of each prepared statement to its name.
+	preparedNames map[string]string
 }
 
+// preparedCount makes the names of prepared statements unique, also among the sessions that share a connection.
+var preparedCount atomic.Uint64
+
 func newSession(conn *pgx.Conn) *session {
-	return &session{conn: conn, prepared: map[string]*pgconn.StatementDescription{}}
+	return &session{conn: conn, preparedNames: map[string]string{}}
+}
+
+// deallocateStatements frees the statements of a session whose connection lives on.
+func (s *session) deallocateStatements(ctx context.Context) {
+	for _, name := range s.preparedNames {
+		_ = s.conn.PgConn().Deallocate(ctx, name)
+	}
 }
 
 func (s *session) executeSQL(ctx context.Context, sql string) error {
@@ -151,38 +167,52 @@ func (s *session) executePrepared(ctx context.Context, statements []*statement, 
 	if len(statements) == 0 {
 		return nil
 	}
-	if len(s.prepared) > maxPreparedStatements {
-		clear(s.prepared)
+	if len(s.preparedNames) > maxPreparedStatements {
+		clear(s.preparedNames)
 		if err := s.conn.DeallocateAll(ctx); err != nil {
 			return err
 		}
 	}
-	var request pgconn.Batch
+	requests := s.conn.PgConn().StartPipeline(ctx)
+	newNames := map[string]string{}
 	for _, next := range statements {
-		description := s.prepared[next.sql]
-		if description == nil {
-			var err error
-			if description, err = s.conn.Prepare(ctx, next.sql, next.sql); err != nil {
-				return &statementError{next, err}
-			}
-			s.prepared[next.sql] = description
+		name := cmp.Or(s.preparedNames[next.sql], newNames[next.sql])
+		if name == "" {
+			name = "apply_" + strconv.FormatUint(preparedCount.Add(1), 10)
+			newNames[next.sql] = name
+			requests.SendPrepare(name, next.sql, nil)
 		}
-		request.ExecPrepared(description.Name, next.parameters, tablesql.BinaryFormat, nil)
+		requests.SendQueryPrepared(name, next.parameters, tablesql.BinaryFormat, tablesql.BinaryFormat)
 	}
-	results := s.conn.PgConn().ExecBatch(ctx, &request)
-	completedCount := 0
-	for results.NextResult() {
-		tag, err := results.ResultReader().Close()
-		if err != nil {
-			break
+	if err := requests.Sync(); err != nil {
+		return errors.Join(err, requests.Close())
+	}
+	for _, next := range statements {
+		if err := s.receiveResult(requests, next, newNames[next.sql], counts); err != nil {
+			_ = requests.Close() // The server skips the remaining statements.
+			return &statementError{next, err}
 		}
-		counts.Add(statements[completedCount].countRows(tag))
-		completedCount++
 	}
-	if err := results.Close(); err != nil {
-		return &statementError{statements[min(completedCount, len(statements)-1)], err}
+	return requests.Close()
+}
+
+// receiveResult records newName once the server has prepared executed.
+func (s *session) receiveResult(requests *pgconn.Pipeline, executed *statement, newName string, counts *RowCounts) error {
+	response, err := requests.GetResults()
+	if _, isDescription := response.(*pgconn.StatementDescription); isDescription && err == nil {
+		s.preparedNames[executed.sql] = newName
+		response, err = requests.GetResults()
 	}
-	return nil
+	if err != nil {
+		return err
+	}
+	rows := response.(*pgconn.ResultReader)
+	if executed.readResult != nil && rows.NextRow() {
+		executed.readResult(rows.Values()[0])
+	}
+	tag, err := rows.Close()
+	counts.Add(executed.countRows(tag))
+	return err
 }
 
 // isRowViolation reports whether the server refused a row: it violates a constraint, makes a constraint's
@@ -214,23 +244,35 @@ func isUnresolvedName(err error) bool {
 // tryStatements runs statements under a savepoint. If one has a row violation, it undoes all of
 // them and returns that violation, and the transaction remains usable. After an error it must be rolled back.
 func (s *session) tryStatements(ctx context.Context, statements []*statement) (counts RowCounts, violation *statementError, err error) {
-	if err := s.executeSQL(ctx, "SAVEPOINT attempt"); err != nil {
+	violation, err = s.tryInSavepoint(ctx, func() (err error) {
+		counts, err = s.executeStatements(ctx, statements)
+		return err
+	})
+	switch {
+	case violation == nil:
 		return counts, nil, err
+	case isCheckFailure(violation):
+		return s.retryWithoutChecks(ctx, statements, violation)
+	default:
+		return RowCounts{}, violation, nil
 	}
-	counts, err = s.executeStatements(ctx, statements)
-	if err == nil {
-		return counts, nil, s.executeSQL(ctx, "RELEASE attempt")
+}
+
+// tryInSavepoint undoes execute if the server refuses one of its rows, and then returns that violation.
+func (s *session) tryInSavepoint(ctx context.Context, execute func() error) (violation *statementError, err error) {
+	if err := s.executeSQL(ctx, "SAVEPOINT attempt"); err != nil {
+		return nil, err
+	}
+	if err = execute(); err == nil {
+		return nil, s.executeSQL(ctx, "RELEASE attempt")
 	}
 	if !isRowViolation(err) && !isCheckFailure(err) || !errors.As(err, &violation) {
-		return counts, nil, err
+		return nil, err
 	}
 	if err := s.executeSQL(ctx, "ROLLBACK TO attempt; RELEASE attempt"); err != nil {
-		return RowCounts{}, nil, err
+		return nil, err
 	}
-	if isCheckFailure(violation) {
-		return s.retryWithoutChecks(ctx, statements, violation)
-	}
-	return RowCounts{}, violation, nil
+	return violation, nil
 }
 
 // isCheckFailure reports whether a check constraint can have caused err: by its result, by a RAISE,

@@ -8,6 +8,7 @@ import (
 	"github.com/jackc/pgx/v5/pgtype"
 
 	"lagproof.dev/lagproof/internal/catalog"
+	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/postgres"
 	"lagproof.dev/lagproof/internal/tablesql"
 )
@@ -21,7 +22,7 @@ const (
 	sqlDelete                           // key
 	sqlUpdate                           // key, assigned columns
 	sqlUpdateIdentity                   // key, assigned columns
-	sqlMove                             // previous key, new key, assigned columns
+	sqlReinsert                         // previous key, every column, the change.ValueKind of each column
 	sqlDeleteDestination                // previous key, new key
 	sqlKeylessDelete                    // every column, maximum row count, ordinal
 )
@@ -83,9 +84,9 @@ func (t *table) formatSQL(key sqlKey) string {
 		}
 		return t.formatUpdate(assigned, tablesql.FormatInputRows(keyCount+len(assigned)), keyMatch)
 	case sqlUpdateIdentity:
-		return t.formatReinsert(assigned, 0, keyMatch+" AND "+formatIdentityDifference(assigned, keyCount))
-	case sqlMove:
-		return t.formatReinsert(assigned, keyCount, keyMatch)
+		return t.formatIdentityUpdate(assigned, keyMatch)
+	case sqlReinsert:
+		return t.formatReinsert(keyCount+len(t.columns)+1, keyMatch, t.formatReinsertedValue)
 	case sqlDeleteDestination:
 		// Two keys can differ as text and still be equal, as the numeric values 1.0 and 1.00 are.
 		return t.formatDelete(2*keyCount, tablesql.FormatKeyMatch(t.keyColumns, keyCount)+" AND NOT ("+keyMatch+")")
@@ -117,28 +118,45 @@ func (t *table) formatUpdate(assigned []catalog.Column, inputRows, keyMatch stri
 	return fmt.Sprintf("UPDATE ONLY %s AS stored SET %s FROM %s WHERE %s", t.Name.SQL(), strings.Join(assignments, ", "), inputRows, keyMatch)
 }
 
-func formatIdentityDifference(assigned []catalog.Column, firstInputIndex int) string {
+// formatIdentityUpdate writes the rows in which a column that is GENERATED ALWAYS AS IDENTITY has changed.
+func (t *table) formatIdentityUpdate(assigned []catalog.Column, keyMatch string) string {
 	var differences []string
 	for index, column := range assigned {
 		if column.IsIdentityAlways {
-			differences = append(differences, "stored."+postgres.QuoteIdentifier(column.Name)+" <> "+tablesql.FormatInputValue(firstInputIndex+index, column))
+			differences = append(differences, formatStoredValue(column)+" <> "+tablesql.FormatInputValue(len(t.keyColumns)+index, column))
 		}
 	}
-	return "(" + strings.Join(differences, " OR ") + ")"
+	condition := keyMatch + " AND (" + strings.Join(differences, " OR ") + ")"
+	return t.formatReinsert(len(t.keyColumns)+len(assigned), condition, func(_ int, column catalog.Column) string {
+		if index := slices.Index(assigned, column); index >= 0 {
+			return tablesql.FormatInputValue(len(t.keyColumns)+index, column)
+		}
+		return formatStoredValue(column)
+	})
 }
 
-// formatReinsert deletes the rows that satisfy condition and inserts them again with the key at input
-// column newKeyIndex and the assigned columns that follow it. Other columns keep their stored values.
-func (t *table) formatReinsert(assigned []catalog.Column, newKeyIndex int, condition string) string {
-	inputColumns := slices.Concat(t.keyColumns, assigned)
-	newValues := tablesql.Join(t.columns, ", ", func(_ int, column catalog.Column) string {
-		name := postgres.QuoteIdentifier(column.Name)
-		if index := slices.Index(inputColumns, column); index >= 0 {
-			return tablesql.FormatInputValue(newKeyIndex+index, column) + " AS " + name
-		}
-		return "stored." + name
+func formatStoredValue(column catalog.Column) string {
+	return "stored." + postgres.QuoteIdentifier(column.Name)
+}
+
+// formatReinsertedValue returns the new value of the column at index in a sqlReinsert.
+func (t *table) formatReinsertedValue(index int, column catalog.Column) string {
+	value := tablesql.FormatInputValue(len(t.keyColumns)+index, column)
+	if !column.IsVariableLength {
+		return value
+	}
+	return fmt.Sprintf("CASE WHEN pg_catalog.substr(input.c%d, %d, 1) OPERATOR(pg_catalog.=) '%c' THEN %s ELSE %s END",
+		len(t.keyColumns)+len(t.columns), index+1, change.ValueUnchanged, formatStoredValue(column), value)
+}
+
+// formatReinsert deletes the rows that satisfy condition, and then inserts them with the values of formatValue.
+// The count makes the last deletion precede the first insertion.
+func (t *table) formatReinsert(inputColumnCount int, condition string, formatValue func(int, catalog.Column) string) string {
+	newValues := tablesql.Join(t.columns, ", ", func(index int, column catalog.Column) string {
+		return formatValue(index, column) + " AS " + postgres.QuoteIdentifier(column.Name)
 	})
-	return fmt.Sprintf("WITH moved AS (%s RETURNING %s) %s", t.formatDelete(newKeyIndex+len(inputColumns), condition), newValues, t.formatInsert("*", "moved"))
+	return fmt.Sprintf("WITH moved AS (%s RETURNING %s) %s", t.formatDelete(inputColumnCount, condition), newValues,
+		t.formatInsert("*", "moved WHERE (SELECT pg_catalog.count(*) FROM moved) IS NOT NULL"))
 }
 
 // formatKeylessDelete compares rows as text, which needs no equality operator and matches NULL with NULL.

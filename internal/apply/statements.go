@@ -1,6 +1,7 @@
 package apply
 
 import (
+	"cmp"
 	"slices"
 	"strconv"
 	"strings"
@@ -35,17 +36,17 @@ const (
 	minLZ4ByteCount = 32 << 10
 )
 
-// appendNetStatements appends the statements that write netChanges. Large rows get LZ4, because the default, pglz,
+// appendGroupStatements appends the statements that write group. Large rows get LZ4, because the default, pglz,
 // takes several times as long as the rest of the write.
-func (t *table) appendNetStatements(statements []*statement, netChanges []*netChange, mode insertMode) []*statement {
-	usesLZ4 := t.allowsLZ4 && countCompressibleBytes(netChanges) >= minLZ4ByteCount
+func (t *table) appendGroupStatements(statements []*statement, group *writeGroup, mode insertMode) []*statement {
+	usesLZ4 := t.allowsLZ4 && countCompressibleBytes(group.reinsertions, group.updates, group.insertions) >= minLZ4ByteCount
 	if usesLZ4 {
 		statements = append(statements, &statement{table: t, sql: postgres.UseLZ4SQL})
 	}
 	if t.hasKey() {
-		statements = t.appendKeyedStatements(statements, netChanges, mode)
+		statements = t.appendKeyedStatements(statements, group, mode)
 	} else {
-		statements = t.appendKeylessStatements(statements, netChanges)
+		statements = t.appendKeylessStatements(statements, group.insertions)
 	}
 	if usesLZ4 {
 		statements = append(statements, &statement{table: t, sql: postgres.ResetCompressionSQL})
@@ -53,39 +54,44 @@ func (t *table) appendNetStatements(statements []*statement, netChanges []*netCh
 	return statements
 }
 
-func countCompressibleBytes(netChanges []*netChange) (byteCount int) {
-	for _, next := range netChanges {
-		if len(next.row) > toastThreshold {
-			byteCount += len(next.row)
+func countCompressibleBytes(lists ...[]*netChange) (byteCount int) {
+	for _, netChanges := range lists {
+		for _, next := range netChanges {
+			if len(next.row) > toastThreshold {
+				byteCount += len(next.row)
+			}
 		}
 	}
 	return byteCount
 }
 
-// appendKeyedStatements appends deletes, then updates, then inserts, so that unique values are released before they are reused.
-func (t *table) appendKeyedStatements(statements []*statement, netChanges []*netChange, mode insertMode) []*statement {
-	var deletedKeys, quarantinedKeys tablesql.InputRows
-	var updatedRows, insertedRows []change.Tuple
+func (t *table) appendKeyedStatements(statements []*statement, group *writeGroup, mode insertMode) []*statement {
+	var deletedKeys, clearedKeys, clearedDestinations tablesql.InputRows
 	var key []change.Value
-	for _, next := range netChanges {
-		switch {
-		case !next.isReplaced:
-			updatedRows = append(updatedRows, next.row)
-			continue
-		case next.wasStored || mode == insertReplace:
-			key = appendKeyValues(key[:0], next.key)
-			deletedKeys.AppendRow(key...)
-		case mode == insertQuarantine:
-			key = appendKeyValues(key[:0], next.key)
-			quarantinedKeys.AppendRow(key...)
-		}
-		if next.row != nil {
-			insertedRows = append(insertedRows, next.row)
+	for _, next := range group.deletions {
+		key = appendKeyValues(key[:0], next.key)
+		deletedKeys.AppendRow(key...)
+	}
+	for _, next := range group.clearedKeys {
+		if key = appendKeyValues(appendKeyValues(key[:0], next.sourceKey), next.key); next.sourceKey == "" {
+			clearedKeys.AppendRow(key...)
+		} else {
+			clearedDestinations.AppendRow(key...)
 		}
 	}
+	var reason Reason
+	if mode == insertQuarantine {
+		reason = ReasonDuplicateKey
+	}
 	statements = t.appendStatement(statements, sqlKey{kind: sqlDelete}, &deletedKeys)
-	statements = t.appendStatement(statements, sqlKey{kind: sqlDelete, reason: ReasonDuplicateKey}, &quarantinedKeys)
-	return t.appendInsertStatement(t.appendUpdateStatements(statements, updatedRows), insertedRows)
+	statements = t.appendStatement(statements, sqlKey{kind: sqlDelete, reason: reason}, &clearedKeys)
+	statements = t.appendStatement(statements, sqlKey{kind: sqlDeleteDestination, reason: reason}, &clearedDestinations)
+	statements = t.appendUpdateStatements(t.appendReinsertStatement(statements, group.reinsertions), group.updates)
+	insertedRows := make([]change.Tuple, len(group.insertions))
+	for index, next := range group.insertions {
+		insertedRows[index] = next.row
+	}
+	return t.appendInsertStatement(statements, insertedRows)
 }
 
 func (t *table) appendKeylessStatements(statements []*statement, netChanges []*netChange) []*statement {
@@ -93,7 +99,7 @@ func (t *table) appendKeylessStatements(statements []*statement, netChanges []*n
 	var insertedRows []change.Tuple
 	for _, next := range netChanges {
 		if next.rowCountDelta < 0 {
-			appendKeylessDeletion(&deletedRows, change.Tuple(next.key), -next.rowCountDelta)
+			appendKeylessDeletion(&deletedRows, change.Tuple(next.key), int(-next.rowCountDelta))
 		}
 		for range next.rowCountDelta {
 			insertedRows = append(insertedRows, change.Tuple(next.key))
@@ -116,19 +122,26 @@ func (t *table) appendKeylessDelete(statements []*statement, input *tablesql.Inp
 	return append(statements, &statement{table: t, sql: useLookupPlansSQL})
 }
 
-// appendUpdateStatements appends one UPDATE for each combination of unchanged TOAST columns.
-func (t *table) appendUpdateStatements(statements []*statement, rows []change.Tuple) []*statement {
+// appendUpdateStatements appends one UPDATE for each combination of assigned columns.
+func (t *table) appendUpdateStatements(statements []*statement, updates []*netChange) []*statement {
+	if len(updates) == 0 {
+		return statements
+	}
 	inputByMask := map[string]*tablesql.InputRows{}
 	var values, inputRow []change.Value
 	var mask []byte
-	for _, row := range rows {
-		values = row.AppendValues(values[:0])
-		inputRow, mask = t.appendAssignedValues(appendSelectedValues(inputRow[:0], values, t.keyIndexes), mask[:0], values)
+	for _, next := range updates {
+		values = next.row.AppendValues(values[:0])
+		if next.sourceKey == "" {
+			inputRow, mask = appendAssignedValues(appendSelectedValues(inputRow[:0], values, t.keyIndexes), mask[:0], values, t.keyIndexes)
+		} else {
+			inputRow, mask = appendAssignedValues(appendKeyValues(inputRow[:0], next.sourceKey), mask[:0], values, nil)
+		}
 		input := inputByMask[string(mask)]
 		if input == nil {
 			input = &tablesql.InputRows{}
 			if len(inputByMask) == 0 {
-				input.ExpectedRowCount = len(rows)
+				input.ExpectedRowCount = len(updates)
 			}
 			inputByMask[string(mask)] = input
 		}
@@ -145,11 +158,11 @@ func (t *table) appendUpdateStatements(statements []*statement, rows []change.Tu
 	return statements
 }
 
-// appendAssignedValues appends the values that are neither in the key nor unchanged to inputRow, and
+// appendAssignedValues appends the values that are neither at omittedIndexes nor unchanged to inputRow, and
 // builds the sqlKey.assignedMask that identifies them.
-func (t *table) appendAssignedValues(inputRow []change.Value, mask []byte, values []change.Value) ([]change.Value, []byte) {
+func appendAssignedValues(inputRow []change.Value, mask []byte, values []change.Value, omittedIndexes []int) ([]change.Value, []byte) {
 	for index, value := range values {
-		if value.Kind == change.ValueUnchanged || slices.Contains(t.keyIndexes, index) {
+		if value.Kind == change.ValueUnchanged || slices.Contains(omittedIndexes, index) {
 			mask = append(mask, 0)
 		} else {
 			inputRow, mask = append(inputRow, value), append(mask, 1)
@@ -158,19 +171,19 @@ func (t *table) appendAssignedValues(inputRow []change.Value, mask []byte, value
 	return inputRow, mask
 }
 
-func (t *table) appendMoveStatements(statements []*statement, move *rowChange, mode insertMode) []*statement {
-	bothKeys := appendKeyValues(appendKeyValues(nil, move.previousKey), move.key)
-	var keyInput, rowInput tablesql.InputRows
-	keyInput.AppendRow(bothKeys...)
-	switch mode {
-	case insertQuarantine:
-		statements = t.appendStatement(statements, sqlKey{kind: sqlDeleteDestination, reason: ReasonDuplicateKey}, &keyInput)
-	case insertReplace:
-		statements = t.appendStatement(statements, sqlKey{kind: sqlDeleteDestination}, &keyInput)
+func (t *table) appendReinsertStatement(statements []*statement, reinsertions []*netChange) []*statement {
+	var input tablesql.InputRows
+	var values []change.Value
+	var kinds []byte
+	for _, next := range reinsertions {
+		values, kinds = next.row.AppendValues(appendKeyValues(values[:0], cmp.Or(next.sourceKey, next.key))), kinds[:0]
+		for _, value := range values[len(t.keyColumns):] {
+			kinds = append(kinds, byte(value.Kind))
+		}
+		values = append(values, change.Value{Kind: change.ValueText, Data: kinds})
+		input.AppendRow(values...)
 	}
-	inputRow, mask := t.appendAssignedValues(bothKeys, nil, move.row.AppendValues(nil))
-	rowInput.AppendRow(inputRow...)
-	return t.appendStatement(statements, sqlKey{kind: sqlMove, assignedMask: string(mask)}, &rowInput)
+	return t.appendStatement(statements, sqlKey{kind: sqlReinsert}, &input)
 }
 
 func (t *table) appendInsertStatement(statements []*statement, rows []change.Tuple) []*statement {

@@ -1,17 +1,12 @@
 package apply
 
 import (
-	"context"
 	"fmt"
 	"slices"
 	"sync"
-	"sync/atomic"
-	"time"
 
 	"lagproof.dev/lagproof/internal/catalog"
 	"lagproof.dev/lagproof/internal/change"
-	"lagproof.dev/lagproof/internal/control"
-	"lagproof.dev/lagproof/internal/postgres"
 	"lagproof.dev/lagproof/internal/tablesql"
 )
 
@@ -23,15 +18,15 @@ type table struct {
 	keyColumns []catalog.Column
 	// keyIndexes locates keyColumns in columns.
 	keyIndexes []int
-	// hasIdentityValue is true if a column outside the key is GENERATED ALWAYS AS IDENTITY.
-	hasIdentityValue bool
+	// hasIdentityColumn is true if a column is GENERATED ALWAYS AS IDENTITY, and hasIdentityValue if one outside the key is.
+	hasIdentityColumn, hasIdentityValue bool
+	// probe is nil if only the key can refuse a row.
+	probe *uniqueProbe
 	// allowsLZ4 is true if no index of the table can tell how a value is compressed.
 	allowsLZ4 bool
 
 	// sqlCache maps a sqlKey to the text of its statement.
 	sqlCache sync.Map
-	// lastConflictTime is when concurrent batches last conflicted on this table.
-	lastConflictTime atomic.Pointer[time.Time]
 }
 
 func newTable(definition *catalog.Table) *table {
@@ -39,6 +34,7 @@ func newTable(definition *catalog.Table) *table {
 	for _, column := range t.keyColumns {
 		t.keyIndexes = append(t.keyIndexes, slices.Index(t.columns, column))
 	}
+	t.hasIdentityColumn = slices.ContainsFunc(t.columns, func(column catalog.Column) bool { return column.IsIdentityAlways })
 	t.hasIdentityValue = slices.ContainsFunc(t.columns, func(column catalog.Column) bool {
 		return column.IsIdentityAlways && !slices.Contains(t.keyColumns, column)
 	})
@@ -69,11 +65,7 @@ func (c *rowChange) isMove() bool {
 
 // converter turns the changes of the log into rowChanges. It matches columns by name.
 type converter struct {
-	// tables caches definitions until the next schema change. It holds nil for a table that does not exist.
-	tables   map[change.TableName]*table
 	mappings map[*change.Relation]*columnMapping
-	// hasAllIndexes is false while the copy may lack an index that the initial copy deferred.
-	hasAllIndexes bool
 
 	streamValues, oldValues, newValues, keyValues []change.Value
 	keyBuffer                                     []byte
@@ -87,50 +79,7 @@ type columnMapping struct {
 }
 
 // maxColumnMappings bounds a cache whose keys are pointers that the log reader keeps replacing.
-const maxColumnMappings = 4096
-
-func loadConverter(ctx context.Context, querier postgres.Querier, state control.State) (*converter, error) {
-	definitions, err := catalog.LoadTables(ctx, querier, nil)
-	if err != nil {
-		return nil, err
-	}
-	c := &converter{tables: map[change.TableName]*table{}, mappings: map[*change.Relation]*columnMapping{}, hasAllIndexes: state == control.StateStreaming}
-	for _, definition := range definitions {
-		c.addTable(definition)
-	}
-	return c, nil
-}
-
-func (c *converter) addTable(definition *catalog.Table) {
-	added := newTable(definition)
-	added.allowsLZ4 = c.hasAllIndexes && !definition.HasCompressibleIndex
-	c.tables[definition.Name] = added
-}
-
-// findTable returns nil if the copy has no such table. Reading only the tables that the log writes keeps
-// the cost of a schema change independent of the number of tables.
-func (p *Pipeline) findTable(name change.TableName) (_ *table, err error) {
-	if target, isCached := p.converter.tables[name]; isCached {
-		return target, nil
-	}
-	reader := p.catalogSession
-	if p.exclusive != nil {
-		reader = p.exclusive.session
-	} else if reader == nil {
-		if reader, err = p.openSession(); err != nil {
-			return nil, err
-		}
-		p.catalogSession = reader
-	}
-	definition, err := catalog.LoadTable(p.ctx, reader.conn, name)
-	if err != nil {
-		return nil, err
-	}
-	if p.converter.tables[name] = nil; definition != nil {
-		p.converter.addTable(definition)
-	}
-	return p.converter.tables[name], nil
-}
+const maxColumnMappings = 32768
 
 // getMapping takes the result of findTable for the relation.
 func (c *converter) getMapping(relation *change.Relation, target *table) (*columnMapping, error) {

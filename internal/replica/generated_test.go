@@ -83,5 +83,6 @@ func (c *testCluster) requirePrefixSnapshots(digestQuery string, transactionCoun
 		digestByPosition[position] = digest
 	}
 	require.Zero(t, pgtest.QueryValue[int](t, target.DSN(), "SELECT count(*) FROM lagproof.quarantine"))
+	require.Zero(t, target.service.GetStatus().FallbackCount, "no batch of a healthy copy may violate a constraint")
 	c.requireExactReplication()
 }

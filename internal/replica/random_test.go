@@ -129,5 +129,4 @@ func TestEverySnapshotIsAPrefixOfTheLog(t *testing.T) {
 	cluster := newTestCluster(t, 1, randomSchemaSQL)
 	cluster.Config.Apply.BatchSize = 30
 	cluster.requirePrefixSnapshots(digestQuery, 600, cluster.newRandomWriter(7))
-	require.Positive(t, cluster.targets[0].service.GetStatus().FallbackCount)
 }

@@ -1,0 +1,198 @@
+package apply
+
+import (
+	"context"
+	"slices"
+)
+
+// A plan divides the writes of a change set into stages. Stage n can run once the first n of the uncommitted earlier
+// sets have committed. Only the last stage is on the serial path between two commits, so each write goes into the
+// first stage that is safe for it:
+//
+//   - A write of a key follows the earlier sets that touch this key.
+//   - A write that takes a unique value follows the earlier sets that release this value.
+//   - A row whose key or unique value another row of the set takes is removed first, and inserted again afterwards.
+//
+// The result of a set is a state of the primary, so these writes violate no constraint.
+type plan struct {
+	tables     []*tablePlan
+	stageCount int
+}
+
+// tablePlan is the part of a plan that concerns one table. Its slices are parallel to tableChanges.netChanges.
+type tablePlan struct {
+	*tableChanges
+	target *table
+	mode   insertMode
+	// earlier has an element for each earlier set, which is nil if that does not touch the table.
+	earlier []*tableChanges
+	// keyStages holds the first stage that may write each key.
+	keyStages []int
+	// movers holds the index of the net change to which the stored row of each key has moved. It is nil without moves.
+	movers map[int]int
+	// storedValues and newValues are nil until they are needed.
+	storedValues, newValues uniqueValueMatrix
+	stages                  []writeGroup
+}
+
+// writeGroup holds the writes of one table in one stage. They run in the order of the fields. A table without a key
+// has all its net changes in insertions.
+type writeGroup struct {
+	// clearedKeys are about to get a row, and have none unless the copy has diverged or is ahead of the log.
+	deletions, clearedKeys, reinsertions, updates, insertions []*netChange
+}
+
+func (g *writeGroup) addGroup(later *writeGroup) {
+	g.clearedKeys, g.deletions = append(g.clearedKeys, later.clearedKeys...), append(g.deletions, later.deletions...)
+	g.reinsertions, g.updates = append(g.reinsertions, later.reinsertions...), append(g.updates, later.updates...)
+	g.insertions = append(g.insertions, later.insertions...)
+}
+
+// newPlan returns a plan that knows no unique values yet. Call assignStages before buildStatements.
+func newPlan(changes *changeSet, mode insertMode, earlierSets []*changeSet) *plan {
+	p := &plan{stageCount: len(earlierSets) + 1}
+	for target, changes := range changes.tables {
+		part := &tablePlan{tableChanges: changes, target: target, mode: mode, earlier: make([]*tableChanges, len(earlierSets))}
+		for index, earlierSet := range earlierSets {
+			part.earlier[index] = earlierSet.tables[target]
+		}
+		part.findKeyStages()
+		p.tables = append(p.tables, part)
+	}
+	return p
+}
+
+// planAlone returns the statements that write changes once every earlier change has been written.
+func (s *session) planAlone(ctx context.Context, changes *changeSet, mode insertMode) ([]*statement, error) {
+	alone := newPlan(changes, mode, nil)
+	if len(changes.changes) > 1 && slices.ContainsFunc(alone.tables, (*tablePlan).canReleaseValues) {
+		// A value that the server refuses fails the write too, which then isolates its row.
+		_, err := s.tryInSavepoint(ctx, func() error {
+			if err := alone.findReleasedValues(ctx, s); err != nil {
+				return err
+			}
+			return alone.findInsertedValues(ctx, s)
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	alone.assignStages()
+	return alone.buildStatements(0, 0), nil
+}
+
+func (p *plan) assignStages() {
+	for _, part := range p.tables {
+		part.assignStages()
+	}
+}
+
+// buildStatements returns the statements of the stages from firstStage to lastStage, inclusive.
+func (p *plan) buildStatements(firstStage, lastStage int) (statements []*statement) {
+	for _, part := range p.tables {
+		group := &part.stages[firstStage]
+		for stage := firstStage + 1; stage <= lastStage; stage++ {
+			group.addGroup(&part.stages[stage])
+		}
+		statements = part.target.appendGroupStatements(statements, group, part.mode)
+	}
+	return statements
+}
+
+func (p *tablePlan) findKeyStages() {
+	// If a deleted key equals an inserted one with another text, a delete in a later stage would remove the
+	// new row. insertStrict detects that order as a unique violation.
+	needsCommitOrder := p.mode == insertReplace && p.hasDelete && !p.target.HasCanonicalKey
+	p.keyStages = make([]int, len(p.netChanges))
+	for index := range p.netChanges {
+		next, stage := &p.netChanges[index], len(p.earlier)
+		for hash := hashKey(next.key); stage > 0; stage-- {
+			if earlier := p.earlier[stage-1]; earlier != nil && (needsCommitOrder || earlier.hasKey(next.key, hash)) {
+				break
+			}
+		}
+		p.keyStages[index] = stage
+		if next.sourceKey != "" {
+			if p.movers == nil {
+				p.movers = map[int]int{}
+			}
+			p.movers[p.indexByKey[next.sourceKey]] = index
+		}
+	}
+}
+
+// findStoredRow returns the index of the key whose stored row the net change at index updates, moves or deletes, or -1.
+func (p *tablePlan) findStoredRow(index int) int {
+	next := &p.netChanges[index]
+	if next.sourceKey != "" {
+		return p.indexByKey[next.sourceKey]
+	}
+	if _, hasMoved := p.movers[index]; hasMoved || !next.wasStored {
+		return -1
+	}
+	return index
+}
+
+func (p *tablePlan) assignStages() {
+	p.stages = make([]writeGroup, len(p.earlier)+1)
+	conflicts := p.findValueConflicts()
+	for _, sorted := range sortByKey(p.netChanges) {
+		index, next := sorted.index, &p.netChanges[sorted.index]
+		first := &p.stages[p.keyStages[index]]
+		if !p.target.hasKey() {
+			first.insertions = append(first.insertions, next)
+			continue
+		}
+		mover, hasMoved := p.movers[index]
+		isContested := p.isContested(index, conflicts)
+		isSplit := isContested && !next.isPartial
+		switch {
+		case hasMoved || !next.isReplaced && !isSplit:
+		case next.wasStored:
+			first.deletions = append(first.deletions, next)
+		case p.mode != insertStrict:
+			first.clearedKeys = append(first.clearedKeys, next)
+		}
+		if next.row == nil {
+			continue
+		}
+		stage := p.findWriteStage(index, conflicts)
+		if hasMoved {
+			stage = max(stage, p.findWriteStage(mover, conflicts))
+		}
+		switch group := &p.stages[stage]; {
+		case next.isPartial && (isContested || next.sourceKey != "" && p.target.hasIdentityColumn):
+			group.reinsertions = append(group.reinsertions, next)
+		case next.isPartial || !next.isReplaced && !isSplit:
+			group.updates = append(group.updates, next)
+		default:
+			group.insertions = append(group.insertions, next)
+		}
+	}
+}
+
+// isContested reports whether an update or a move releases a key or a unique value that another update or move may
+// take. PostgreSQL checks each row as it writes it, so no order of such updates is valid if they form a cycle.
+func (p *tablePlan) isContested(index int, conflicts *valueConflicts) bool {
+	next := &p.netChanges[index]
+	if next.sourceKey != "" && p.netChanges[p.indexByKey[next.sourceKey]].sourceKey != "" {
+		return true
+	}
+	return conflicts != nil && conflicts.isContested[index]
+}
+
+// findWriteStage returns the stage that writes the row of the net change at index.
+func (p *tablePlan) findWriteStage(index int, conflicts *valueConflicts) int {
+	next, stage := &p.netChanges[index], p.keyStages[index]
+	if next.isPartial && p.isContested(index, conflicts) {
+		// One statement removes all such rows before it inserts any, because only the server has their unchanged values.
+		return len(p.earlier)
+	}
+	if next.sourceKey != "" {
+		stage = max(stage, p.keyStages[p.indexByKey[next.sourceKey]])
+	}
+	if conflicts != nil {
+		stage = max(stage, conflicts.valueStages[index])
+	}
+	return stage
+}
