@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -85,9 +86,11 @@ func (f *fixture) measureWorkload(measured application) float64 {
 	})
 	changeCount := float64(f.getPosition() - startPosition)
 	seconds := measureFromIdle(func() {
+		f.b.Log("the drain starts at", time.Now().Format(time.StampMilli))
 		f.MustRun("resume")
 		f.verify()
 	})
+	f.b.ReportMetric(seconds, "drain-s")
 	f.b.ReportMetric(changeCount/seconds, "verified-changes/s")
 	var baselineSeconds float64
 	if !*skipBaseline {
