@@ -58,15 +58,21 @@ func (f *fixture) reportCopyBaselines() {
 		f.requireEqualChecksums(baseline.dsn)
 	}), "builtin-s")
 	baseline.disable()
-	if pgcopydbPath, err := exec.LookPath("pgcopydb"); err == nil {
+	if _, err := exec.LookPath("pgcopydb"); err == nil {
 		dsn := f.createBaselineDatabase("pgcopydb")
 		b.ReportMetric(measureFromIdle(func() {
-			// pgcopydb signals its whole process group, so it gets its own.
-			harness.RunProgram(b.Context(), "setsid", "--wait", pgcopydbPath, "clone", "--source", standbyHostPattern.ReplaceAllString(f.sourceDSN, ""), "--target", dsn, "--dir", b.TempDir(),
-				"--table-jobs", "8", "--split-tables-larger-than", "128MB").RequireExit(b, 0)
+			f.runPgcopydb(dsn)
 			f.requireEqualChecksums(dsn)
 		}), "pgcopydb-s")
 	}
+}
+
+func (f *fixture) runPgcopydb(targetDSN string, arguments ...string) {
+	// pgcopydb signals its whole process group, so it gets its own.
+	harness.RunProgram(f.b.Context(), "setsid", append([]string{
+		"--wait", "pgcopydb", "clone", "--source", standbyHostPattern.ReplaceAllString(f.sourceDSN, ""),
+		"--target", targetDSN, "--dir", f.b.TempDir(), "--table-jobs", "8", "--split-tables-larger-than", "128MB",
+	}, arguments...)...).RequireExit(f.b, 0)
 }
 
 // migrateWithTimeline reports when the last replica left each step of its copy, and what the whole machine used.

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
@@ -169,6 +170,10 @@ func (f *fixture) reportPeakMemory() {
 func (f *fixture) computeChecksum(dsn string) string {
 	conn := pgtest.Connect(f.b, dsn)
 	defer postgres.Close(conn)
+	return f.queryChecksum(conn)
+}
+
+func (f *fixture) queryChecksum(conn *pgx.Conn) string {
 	var script string
 	require.NoError(f.b, conn.QueryRow(f.b.Context(), `
 		SELECT string_agg(format($$SELECT count(*), sum(('x' || left(md5(stored::text), 16))::bit(64)::bigint) FROM ONLY %I AS stored$$, relname),

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"context"
 	"flag"
 	"fmt"
 	"net/url"
@@ -168,24 +169,28 @@ func newPgbenchWorkload() application {
 	}
 }
 
-// newTPCCWorkload needs go-tpc, with its PostgreSQL driver, in PATH.
+// runTPCC needs go-tpc, with its PostgreSQL driver, in PATH.
+func (f *fixture) runTPCC(ctx context.Context, synchronousCommit string, arguments ...string) harness.Result {
+	path, err := exec.LookPath("go-tpc")
+	if err != nil {
+		f.b.Skip("go-tpc is not in PATH")
+	}
+	// The first of the connection string's hosts is the primary.
+	source, err := url.Parse(f.sourceDSN)
+	require.NoError(f.b, err)
+	firstAddress, _, _ := strings.Cut(source.Host, ",")
+	host, port, _ := strings.Cut(firstAddress, ":")
+	password, _ := source.User.Password()
+	return harness.RunProgram(ctx, path, append([]string{
+		"tpcc", "--driver=postgres", "--host=" + host, "--port=" + port, "--user=" + source.User.Username(), "--password=" + password,
+		"--db=" + devcluster.Database, "--conn-params=sslmode=disable&synchronous_commit=" + synchronousCommit,
+		fmt.Sprint("--warehouses=", max(1, scaleCount(20))), fmt.Sprint("--threads=", backlogClientCount),
+	}, arguments...)...)
+}
+
 func newTPCCWorkload() application {
 	runTPCC := func(f *fixture, arguments ...string) {
-		path, err := exec.LookPath("go-tpc")
-		if err != nil {
-			f.b.Skip("go-tpc is not in PATH")
-		}
-		// The first of the connection string's hosts is the primary.
-		source, err := url.Parse(f.sourceDSN)
-		require.NoError(f.b, err)
-		firstAddress, _, _ := strings.Cut(source.Host, ",")
-		host, port, _ := strings.Cut(firstAddress, ":")
-		password, _ := source.User.Password()
-		harness.RunProgram(f.b.Context(), path, append([]string{
-			"tpcc", "--driver=postgres", "--host=" + host, "--port=" + port, "--user=" + source.User.Username(), "--password=" + password,
-			"--db=" + devcluster.Database, "--conn-params=sslmode=disable&synchronous_commit=off",
-			fmt.Sprint("--warehouses=", max(1, scaleCount(20))), fmt.Sprint("--threads=", backlogClientCount),
-		}, arguments...)...).RequireExit(f.b, 0)
+		f.runTPCC(f.b.Context(), "off", arguments...).RequireExit(f.b, 0)
 	}
 	return application{
 		name: "tpcc",

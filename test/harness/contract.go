@@ -47,7 +47,8 @@ type CopyStatus struct {
 	State        string `json:"state"`
 	Position     int64  `json:"position"`
 	CopyProgress struct {
-		Step string `json:"step"`
+		Step           string `json:"step"`
+		CompletedBytes int64  `json:"completed_bytes"`
 	} `json:"copy_progress"`
 }
 
