@@ -203,7 +203,9 @@ func (p *Pipeline) recordMoves(writer *session, changes *changeSet) error {
 	var moves []Move
 	for _, next := range changes.changes {
 		if next.isMove() {
-			moves = append(moves, Move{Table: next.table.Table, PreviousKey: change.Tuple(next.previousKey), Key: change.Tuple(next.key)})
+			moves = append(moves, Move{
+				XID: next.xid, Table: next.table.Table, PreviousKey: change.Tuple(next.previousKey), Key: change.Tuple(next.key),
+			})
 		}
 	}
 	if len(moves) == 0 {

@@ -67,6 +67,7 @@ type PartialCopy interface {
 // Move is an update that changes a row's key and leaves a TOAST value unchanged. It is the only
 // change whose result depends on the stored row of another key.
 type Move struct {
+	XID              uint32
 	Table            *catalog.Table
 	PreviousKey, Key change.Tuple
 }
@@ -256,7 +257,7 @@ func (p *Pipeline) convertChange(xid uint32, source *change.Change, destination 
 			return err
 		}
 	}
-	p.converter.convertChange(mapping, source, destination)
+	p.converter.convertChange(xid, mapping, source, destination)
 	return nil
 }
 

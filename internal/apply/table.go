@@ -52,7 +52,9 @@ type rowChange struct {
 	operation change.Operation
 	// isPartial is true if row has an unchanged TOAST value.
 	isPartial bool
-	key       string
+	// xid is set only for a move.
+	xid uint32
+	key string
 	// previousKey is set only for a move: a partial update that changes the key. Any other key update
 	// is converted to a delete and an insert.
 	previousKey string
@@ -111,7 +113,7 @@ func (c *converter) getMapping(relation *change.Relation, target *table) (*colum
 }
 
 // convertChange passes the one or two rowChanges of source, an insert, update or delete, to destination.
-func (c *converter) convertChange(mapping *columnMapping, source *change.Change, destination *changeSet) {
+func (c *converter) convertChange(xid uint32, mapping *columnMapping, source *change.Change, destination *changeSet) {
 	target := mapping.table
 	var previousKey string
 	if source.Old != nil {
@@ -144,7 +146,7 @@ func (c *converter) convertChange(mapping *columnMapping, source *change.Change,
 	switch {
 	case source.Old == nil, previousKey == converted.key && target.hasKey():
 	case converted.isPartial:
-		converted.previousKey = previousKey
+		converted.previousKey, converted.xid = previousKey, xid
 	default:
 		destination.addChange(deletion)
 		converted.operation = change.OperationInsert
