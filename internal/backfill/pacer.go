@@ -24,9 +24,10 @@ type rateGovernor interface {
 type readPacer struct {
 	governor rateGovernor
 	// admission orders the reads that have yet to start.
-	admission    *semaphore.Weighted
-	runningCount host.Watched[int]
-	// waitingCount is the number of reads that are inside the governor or have yet to produce their first block.
+	admission *semaphore.Weighted
+	// startingCount is the number of running reads that have yet to produce their first block.
+	runningCount, startingCount host.Watched[int]
+	// waitingCount is the number of reads that are inside the governor.
 	// hasWaited is set when a read leaves the governor after a delay.
 	waitingCount atomic.Int32
 	hasWaited    atomic.Bool
@@ -43,7 +44,7 @@ func (p *readPacer) runRead(ctx context.Context, read func(waitForBytes func(byt
 		return err
 	}
 	defer p.runningCount.Update(func(count *int) { *count-- })
-	endStartup := sync.OnceFunc(func() { p.waitingCount.Add(-1) })
+	endStartup := sync.OnceFunc(func() { p.startingCount.Update(func(count *int) { *count-- }) })
 	defer endStartup()
 	return read(func(byteCount int) error {
 		defer endStartup()
@@ -56,7 +57,11 @@ func (p *readPacer) admitRead(ctx context.Context) error {
 		return err
 	}
 	defer p.admission.Release(1)
-	for p.governor.GetRate() > 0 && ctx.Err() == nil && (p.hasWaited.Swap(false) || p.waitingCount.Load() > 0) {
+	for p.governor.GetRate() > 0 && ctx.Err() == nil {
+		_, _ = p.startingCount.WaitUntil(ctx, func(count int) bool { return count == 0 })
+		if hasWaited := p.hasWaited.Swap(false); !hasWaited && p.waitingCount.Load() == 0 {
+			break
+		}
 		waitCtx, cancel := context.WithTimeout(ctx, admissionInterval)
 		_, _ = p.runningCount.WaitUntil(waitCtx, func(count int) bool { return count == 0 })
 		cancel()
@@ -64,7 +69,7 @@ func (p *readPacer) admitRead(ctx context.Context) error {
 	if err := p.governor.WaitForBytes(ctx, 0); err != nil {
 		return err
 	}
-	p.waitingCount.Add(1)
+	p.startingCount.Update(func(count *int) { *count++ })
 	p.runningCount.Update(func(count *int) { *count++ })
 	return nil
 }

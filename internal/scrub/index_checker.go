@@ -215,14 +215,15 @@ func (c *indexChecker) processIndex(ctx context.Context, record *indexRecord, he
 	return c.save()
 }
 
-// waitForRate pays for the whole table beforehand, because one statement reads it. It returns the table's size.
+// waitForRate applies the operator's limit to the whole table beforehand, and returns the table's size. The governor
+// cannot pause a single statement, and would take bytes that nothing reads yet for harmless reads.
 func (c *indexChecker) waitForRate(ctx context.Context, record *indexRecord) (sizeBytes int64, err error) {
 	const sizeSQL = "SELECT coalesce(pg_relation_size($1::oid), 0), coalesce(pg_relation_size($2::oid), 0)"
 	var indexBytes int64
 	if err := c.session.conn.QueryRow(ctx, sizeSQL, record.TableOID, record.OID).Scan(&sizeBytes, &indexBytes); err != nil {
 		return 0, err
 	}
-	return sizeBytes, c.scheduler.waitForRate(ctx, sizeBytes+indexBytes, false)
+	return sizeBytes, c.scheduler.foregroundLimiter.WaitForBytes(ctx, int(sizeBytes+indexBytes))
 }
 
 func (c *indexChecker) checkIndex(ctx context.Context, record *indexRecord, heap heapSummary) error {

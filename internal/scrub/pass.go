@@ -133,6 +133,10 @@ func (s *tableScrubber) readPages(ctx context.Context, pages digestindex.PageRan
 	var chunk *digestindex.Chunk
 	var unreadableCount int
 	read := func(reader *scanReader) (err error) {
+		// A pause may have begun while the chunk waited for a connection.
+		if err := s.service.governor.WaitForPauseEnd(ctx); err != nil {
+			return err
+		}
 		if chunk, unreadableCount, err = reader.readPages(ctx, pages); err == nil {
 			s.rowsPerPage.Store(int64(chunk.GetRowCount())/int64(pages.End-pages.Start) + 1)
 		}

@@ -64,6 +64,7 @@ func (s *tableScrubber) tryScan(ctx context.Context, read func(*scanReader) erro
 			return err
 		}
 		// On the same connection, the marker also proves that the snapshot belongs to the WAL history of the feed.
+		defer s.service.governor.RecordOwnTransaction()
 		return barrier.Emit(ctx, conn)
 	})
 	if scan != nil {

@@ -1,35 +1,40 @@
 package throttle
 
-import "math"
+import (
+	"math"
+	"time"
+)
 
 const (
-	// latencyTolerance is the natural logarithm of the factor by which reads may lengthen the application's
-	// statements. Queueing triples that in the 99th percentile of a server at 70% of its capacity.
-	latencyTolerance = 0.03
-	// gain converts an error in that logarithm into a change of the rate's. maxStep bounds the change
-	// equally in both directions, so that noise has no bias.
-	gain    = 4
-	maxStep = 0.5
-	// minStatementCount is the number of observations with reads, and without, that a step needs.
-	minStatementCount = 30
+	// throughputTolerance is the fraction of its write transactions that the application may lose while reads run.
+	throughputTolerance = 0.07
+	// latencyTolerance is the natural logarithm of the factor by which reads may lengthen the application's statements.
+	latencyTolerance = 0.2
 	// A server is busy if it runs minBusyStatements of the application on average, over at least minSampleCount samples.
 	minBusyStatements = 0.5
 	minSampleCount    = 10
-	// initialRateFactor times the minimum rate applies when an idle server becomes busy.
-	initialRateFactor = 2
-	// maxRateFactor times the measured throughput bounds the rate of a busy server, so that a decrease takes effect.
-	maxRateFactor = 2
+	// The rate starts at growthFactor times the minimum, and rises to at most growthFactor times the measured read rate.
+	growthFactor = 2
+	// The rate counts as the limit of the reads while they use more than limitingFraction of it.
+	limitingFraction = 0.7
 )
 
-// activity sums samples of the application's running statements.
+// activity sums samples of the application.
 type activity struct {
 	sampleCount, statementCount int
-	// logAgeSum sums the natural logarithm of the seconds for which each statement had run.
+	// logAgeSum sums the natural logarithm of the seconds for which each running statement had run.
 	logAgeSum float64
+	// transactionCount is the number of transaction IDs that the application used in duration.
+	transactionCount int64
+	duration         time.Duration
 }
 
 func (a *activity) add(other activity) {
-	*a = activity{a.sampleCount + other.sampleCount, a.statementCount + other.statementCount, a.logAgeSum + other.logAgeSum}
+	a.sampleCount += other.sampleCount
+	a.statementCount += other.statementCount
+	a.logAgeSum += other.logAgeSum
+	a.transactionCount += other.transactionCount
+	a.duration += other.duration
 }
 
 func (a activity) isBusy() bool {
@@ -38,24 +43,31 @@ func (a activity) isBusy() bool {
 
 func (a activity) getMeanLogAge() float64 { return a.logAgeSum / float64(a.statementCount) }
 
-// controller chooses the highest rate at which the application's statements are no more than
-// latencyTolerance slower while reads run than while they pause. It performs no I/O.
+func (a activity) getTransactionRate() float64 {
+	return float64(max(a.transactionCount, 0)) / a.duration.Seconds()
+}
+
+// controller chooses the highest rate at which the application stays within throughputTolerance and
+// latencyTolerance while reads run, compared with the pause before them. It performs no I/O.
 type controller struct {
 	minRate float64
 	// rate is in bytes per second, or 0 for no limit.
 	rate float64
-	// cycle holds the samples of the current cycle; reading and paused those since the last step.
-	cycle, reading, paused activity
+	// hasSpareRate is true if something other than the rate limited the reads of the last cycle.
+	hasSpareRate bool
+	// cycle holds all samples of the current cycle, and reading and paused its two parts.
+	cycle, reading, paused      activity
+	throughputCost, latencyCost costEstimate
 }
 
-// recordSample counts sample towards the detection of a busy server and, unless comparison is nil, towards comparison.
-func (c *controller) recordSample(sample activity, comparison *activity) {
-	if c.cycle.add(sample); c.rate == 0 {
-		if c.cycle.isBusy() {
-			c.rate = initialRateFactor * c.minRate
-		}
-	} else if comparison != nil {
-		comparison.add(sample)
+// recordSample counts sample towards the detection of a busy server and, unless part is nil, towards part.
+func (c *controller) recordSample(sample activity, part *activity) {
+	c.cycle.add(sample)
+	switch {
+	case c.rate == 0 && c.cycle.isBusy():
+		c.rate, c.hasSpareRate = growthFactor*c.minRate, false
+	case c.rate > 0 && part != nil:
+		part.add(sample)
 	}
 }
 
@@ -64,22 +76,63 @@ func (c *controller) hasClassifiedLoad() bool {
 	return c.rate > 0 || c.cycle.statementCount == 0 || c.cycle.sampleCount >= minSampleCount
 }
 
-// endCycle takes the bytes per second that were read in the cycle.
-func (c *controller) endCycle(throughput float64) {
-	isIdle, isBusy, maxRate := c.cycle.statementCount == 0, c.cycle.isBusy(), maxRateFactor*max(throughput, c.minRate)
-	c.cycle = activity{}
+// endCycle takes the bytes per second that were read outside the cycle's pause.
+func (c *controller) endCycle(readRate float64) {
+	wasLimiting := readRate > limitingFraction*c.rate
 	switch {
 	case c.rate == 0:
-		return
-	case isIdle || !isBusy && c.rate > maxRateFactor*maxRate:
+	case c.cycle.isBusy():
+		c.recordSlowdown(readRate)
+		c.rate = max(c.minRate, min(max(c.rate, growthFactor*readRate),
+			c.throughputCost.findMaxRate(throughputTolerance), c.latencyCost.findMaxRate(latencyTolerance)))
+	case c.cycle.statementCount == 0:
 		c.rate = 0
-	case !isBusy:
-		c.rate *= 2
-	case min(c.reading.statementCount, c.paused.statementCount) >= minStatementCount:
-		step := gain * (latencyTolerance - (c.reading.getMeanLogAge() - c.paused.getMeanLogAge()))
-		c.rate = max(c.minRate, min(c.rate*math.Exp(max(-maxStep, min(step, maxStep))), maxRate))
 	default:
+		c.rate = max(c.rate, growthFactor*readRate)
+	}
+	c.hasSpareRate = !wasLimiting && readRate <= limitingFraction*c.rate
+	c.cycle, c.reading, c.paused = activity{}, activity{}, activity{}
+}
+
+func (c *controller) recordSlowdown(readRate float64) {
+	if c.paused.duration == 0 || c.reading.duration == 0 || readRate == 0 {
 		return
 	}
-	c.reading, c.paused = activity{}, activity{}
+	var throughputLoss, latencyIncrease float64
+	if paused, reading := c.paused.getTransactionRate(), c.reading.getTransactionRate(); paused+reading > 0 {
+		// The divisor is symmetric, so that noise has no bias.
+		throughputLoss = 2 * (paused - reading) / (paused + reading)
+	}
+	if c.paused.statementCount > 0 && c.reading.statementCount > 0 {
+		latencyIncrease = c.reading.getMeanLogAge() - c.paused.getMeanLogAge()
+	}
+	c.throughputCost.addObservation(readRate, throughputLoss)
+	c.latencyCost.addObservation(readRate, latencyIncrease)
+}
+
+// observationDecay is the factor by which each observation reduces the weight of the earlier ones.
+const observationDecay = 0.92
+
+// costEstimate fits slowdown = cost * rate by exponentially weighted least squares. The noise of one observation
+// is usually larger than the tolerance, so no single one may decide the rate.
+type costEstimate struct {
+	weight, rateSquareSum, productSum, slowdownSquareSum float64
+}
+
+func (e *costEstimate) addObservation(rate, slowdown float64) {
+	e.weight = observationDecay*e.weight + 1
+	e.rateSquareSum = observationDecay*e.rateSquareSum + rate*rate
+	e.productSum = observationDecay*e.productSum + rate*slowdown
+	e.slowdownSquareSum = observationDecay*e.slowdownSquareSum + slowdown*slowdown
+}
+
+// findMaxRate returns the rate at which the slowdown reaches tolerance, or infinity. It subtracts the standard
+// error from the cost: at a low rate noise looks like a high cost, and only a higher rate can refute that.
+func (e costEstimate) findMaxRate(tolerance float64) float64 {
+	if e.weight <= 1 {
+		return math.Inf(1)
+	}
+	cost := e.productSum / e.rateSquareSum
+	variance := max(e.slowdownSquareSum-cost*e.productSum, 0) / (e.weight - 1)
+	return tolerance / max(cost-math.Sqrt(variance/e.rateSquareSum), 0)
 }

@@ -1,44 +1,80 @@
 package throttle
 
 import (
+	"math"
 	"math/rand/v2"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
 
-// simulateCycles returns the mean rate of the later cycles on a server whose statements take getSlowdown(rate)
-// longer while reads run, and whose latency also varies by 10% from one measurement to the next.
-func simulateCycles(c *controller, getSlowdown func(rate float64) float64) (meanRate float64) {
-	const cycleCount, statementCount, maxThroughput = 2000, 200, 1000
-	random := rand.New(rand.NewPCG(1, 2))
-	newSample := func(logAge float64) activity {
-		return activity{sampleCount: 20, statementCount: statementCount, logAgeSum: statementCount * (logAge + 0.1*random.NormFloat64())}
+const linkRate = 1000
+
+// simulation is a server whose throughput varies by 10%, and its latency by 20%, between a pause and the reads.
+type simulation struct {
+	controller
+	random *rand.Rand
+}
+
+func newSimulation() *simulation {
+	return &simulation{controller: controller{minRate: 1}, random: rand.New(rand.NewPCG(1, 2))}
+}
+
+func (s *simulation) newSample(throughputLoss, latencyIncrease float64) activity {
+	const statementCount = 200
+	return activity{
+		sampleCount: 20, statementCount: statementCount, duration: time.Second,
+		logAgeSum:        statementCount * (latencyIncrease + 0.14*s.random.NormFloat64()),
+		transactionCount: int64(1000 * math.Exp(0.07*s.random.NormFloat64()-throughputLoss)),
 	}
-	for cycle := range 2 * cycleCount {
-		c.recordSample(newSample(0), &c.paused)
-		throughput := min(c.rate, maxThroughput)
-		c.recordSample(newSample(getSlowdown(throughput)), &c.reading)
-		c.endCycle(throughput)
-		if cycle >= cycleCount {
-			meanRate += throughput / cycleCount
-		}
+}
+
+// runCycles takes the slowdowns for each unit of the rate, and returns the mean read rate.
+func (s *simulation) runCycles(cycleCount int, throughputCost, latencyCost float64) (meanRate float64) {
+	for range cycleCount {
+		s.recordSample(s.newSample(0, 0), &s.paused)
+		readRate := min(s.rate, linkRate)
+		s.recordSample(s.newSample(throughputCost*readRate, latencyCost*readRate), &s.reading)
+		s.endCycle(readRate)
+		meanRate += readRate / float64(cycleCount)
 	}
 	return meanRate
 }
 
 func TestRateFollowsTheSlowdownOfTheApplication(t *testing.T) {
-	require.InEpsilon(t, 100, simulateCycles(&controller{minRate: 1}, func(rate float64) float64 { return latencyTolerance * rate / 100 }), 0.2)
-	require.Greater(t, simulateCycles(&controller{minRate: 1}, func(float64) float64 { return 0 }), 700.0)
-	require.InEpsilon(t, 1, simulateCycles(&controller{minRate: 1}, func(float64) float64 { return 1 }), 0.01)
+	require.InDelta(t, 125, newSimulation().runCycles(2000, throughputTolerance/100, 0), 25)
+	require.InDelta(t, 125, newSimulation().runCycles(2000, 0, latencyTolerance/100), 25)
+	require.InEpsilon(t, 1, newSimulation().runCycles(2000, 1, 0), 0.01)
 }
 
-func TestLightlyLoadedServerLosesItsLimit(t *testing.T) {
+func TestNoiseDoesNotLimitHarmlessReads(t *testing.T) {
+	server := newSimulation()
+	server.runCycles(15, 0, 0)
+	require.Greater(t, server.runCycles(2000, 0, 0), 0.99*linkRate)
+	require.True(t, server.hasSpareRate)
+}
+
+func TestRateFollowsAChangeOfTheLoad(t *testing.T) {
+	const peakCost = 0.5 / linkRate
+	server := newSimulation()
+	server.runCycles(100, 0, 0)
+	server.runCycles(15, peakCost, 0)
+	require.Less(t, peakCost*server.runCycles(100, peakCost, 0), 2*throughputTolerance)
+	require.False(t, server.hasSpareRate)
+	server.runCycles(25, 0, 0)
+	require.Greater(t, server.runCycles(100, 0, 0), 0.95*linkRate)
+}
+
+func TestLightLoadDoesNotLimitReads(t *testing.T) {
 	c := &controller{minRate: 1, rate: 1}
 	for range 12 {
 		c.recordSample(activity{sampleCount: 50, statementCount: 5}, &c.reading)
-		c.endCycle(min(c.rate, 100))
+		c.endCycle(min(c.rate, linkRate))
 	}
+	require.Greater(t, c.rate, float64(linkRate))
+	c.recordSample(activity{sampleCount: 50}, &c.reading)
+	c.endCycle(linkRate)
 	require.Zero(t, c.rate)
 }
 
