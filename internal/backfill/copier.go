@@ -149,15 +149,9 @@ func findDonor(env *host.Environment) config.Node {
 // EnterStreaming declares the rows of the copy, which is in currentState, consistent. If they are so for
 // the first time, it first builds the deferred indexes, whose unique constraints could not hold earlier.
 func (c *Copier) EnterStreaming(ctx context.Context, conn *pgx.Conn, currentState control.State) error {
-	var isFirstTime bool
-	if err := conn.QueryRow(ctx, "SELECT to_regclass('lagproof.copy_state') IS NOT NULL").Scan(&isFirstTime); err != nil {
+	c.progress.setPhase(PhaseIndexes)
+	if err := schema.Finish(ctx, c.env); err != nil {
 		return err
-	}
-	if isFirstTime {
-		c.progress.setPhase(PhaseIndexes)
-		if err := schema.Finish(ctx, c.env); err != nil {
-			return err
-		}
 	}
 	return pgx.BeginFunc(ctx, conn, func(transaction pgx.Tx) error {
 		if _, err := transaction.Exec(ctx, "DROP TABLE IF EXISTS lagproof.copy_state, lagproof.copy_chunk, lagproof.copy_queue"); err != nil {

@@ -20,7 +20,14 @@ func (c *Copier) SkipGap(ctx context.Context, conn *pgx.Conn, state control.Stat
 	resume := barrier{Generation: gap.Generation, Position: gap.Position}
 	// The replayed statements may lie beyond the resume position, as may those that an interrupted call
 	// replayed. The position then advances to a later barrier, until the history has stopped growing.
-	for previousCount := 0; ; {
+	previousCount := 0
+	if row, err := control.ReadPosition(ctx, conn); err != nil {
+		return err
+	} else if row.Generation == 0 {
+		// The rows of an adopted copy can be newer than the start of the log, so it always takes a barrier.
+		previousCount = -1
+	}
+	for {
 		if err := schema.ReplayMissedDDL(ctx, c.env); err != nil {
 			return err
 		}

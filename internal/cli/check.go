@@ -14,6 +14,7 @@ import (
 	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
+	"lagproof.dev/lagproof/internal/adopt"
 	"lagproof.dev/lagproof/internal/config"
 	"lagproof.dev/lagproof/internal/preflight"
 	"lagproof.dev/lagproof/internal/rpc"
@@ -60,6 +61,7 @@ func newCheckCommand(options *globalOptions) *cobra.Command {
 			return runCheck(command, options, session, printsPlan)
 		}),
 	}
+	addAdoptFlag(command)
 	command.Flags().BoolVar(&printsPlan, "plan", false, "print the SQL that start will run, with its grants, locks and undo steps")
 	return command
 }
@@ -69,7 +71,7 @@ func runCheck(command *cobra.Command, options *globalOptions, session *session, 
 	if err != nil {
 		return err
 	}
-	result := inspectCopies(command.Context(), session, state)
+	result := checkSites(command, session, state, state.Sites)
 	printText := result.printReport
 	if printsPlan {
 		result.printFindings(command.ErrOrStderr())
@@ -87,22 +89,36 @@ func runCheck(command *cobra.Command, options *globalOptions, session *session, 
 // runPreflight inspects the sites of state, prints the findings at reportedSites to stderr, and returns a
 // refusal if one of those is an error.
 func runPreflight(command *cobra.Command, session *session, state topology.State, reportedSites ...string) error {
-	result := inspectCopies(command.Context(), session, state)
+	result := checkSites(command, session, state, reportedSites)
 	if err := command.Context().Err(); err != nil {
 		return err
 	}
-	result.Findings = slices.DeleteFunc(result.Findings, func(finding copyFinding) bool { return !slices.Contains(reportedSites, finding.Site) })
 	result.printFindings(command.ErrOrStderr())
 	return result.getRefusal()
 }
 
-func inspectCopies(ctx context.Context, session *session, state topology.State) *checkResult {
+// checkSites inspects the sites of state, and keeps the findings at reportedSites.
+// With --adopt it also compares their schemas.
+func checkSites(command *cobra.Command, session *session, state topology.State, reportedSites []string) *checkResult {
+	result := inspectCopies(command.Context(), session, state, schema.CheckRequest{ShouldAdopt: hasAdoptFlag(command)})
+	result.Findings = slices.DeleteFunc(result.Findings, func(finding copyFinding) bool {
+		return !slices.Contains(reportedSites, finding.Site)
+	})
+	if hasAdoptFlag(command) && result.getRefusal() == nil {
+		result.callAdoption(command.Context(), session, reportedSites, adopt.Request{IsDryRun: true})
+	}
+	return result
+}
+
+func inspectCopies(
+	ctx context.Context, session *session, state topology.State, request schema.CheckRequest,
+) *checkResult {
 	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
 	defer cancel()
 	agents := slices.DeleteFunc(session.config.SelectNodes(config.RoleAgent, "", ""), func(node config.Node) bool {
 		return !slices.Contains(state.Sites, node.Site)
 	})
-	responses := schema.CheckEndpoint.CallAll(ctx, session.client, agents, rpc.Empty{})
+	responses := schema.CheckEndpoint.CallAll(ctx, session.client, agents, request)
 
 	result := &checkResult{IsReady: true, PrimarySite: state.PrimarySite, Findings: []copyFinding{}, Excluded: append([]string{}, session.config.Schema.Exclude...)}
 	sourceReports := map[string]preflight.Report{}
@@ -130,6 +146,12 @@ func inspectCopies(ctx context.Context, session *session, state topology.State) 
 	copies := make([]preflight.Copy, len(responses))
 	for index, response := range responses {
 		copies[index] = preflight.Copy{Shard: response.Node.Shard, IsPrimary: response.Node.Site == state.PrimarySite, Facts: response.Response.Facts}
+	}
+	for index, response := range responses {
+		if otherIndex := preflight.FindSharedDatabase(copies, index); otherIndex >= 0 {
+			other := responses[otherIndex].Node
+			result.addFindings(response.Node, preflight.DescribeSharedDatabase(other.Site, other.Shard))
+		}
 	}
 	for index, findings := range preflight.CheckCapacity(copies, session.config) {
 		result.addFindings(responses[index].Node, findings...)

@@ -68,6 +68,11 @@ A node's process and its PostgreSQL server:
   start NODE            free the disk and start again; an empty database is restored from its standby, if it has one
   failover NODE         kill the server, promote its standby and build a new standby
 
+A node's database, as a seed for --adopt:
+  restore-dump NODE SITE      replace it with a dump of the copy at SITE
+  restore-backup NODE SITE    replace its server with a base backup of the server at SITE
+  restore-standby NODE SITE   the same, started as a standby and promoted
+
 A node's process:
   restart NODE          SIGTERM, and start again; with --binary as another executable`,
 		Args: cobra.MinimumNArgs(1),

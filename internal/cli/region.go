@@ -42,32 +42,45 @@ func newRegionCommand(options *globalOptions) *cobra.Command {
 	})
 	removeCommand.Flags().BoolVar(&forcesQuorum, "force-quorum", false, "the site is permanently lost: let restarted coordinator members resume from their disks without it")
 	command := &cobra.Command{Use: "region", Short: "Add or remove a read region"}
-	command.AddCommand(
-		addition.attachTo(&cobra.Command{
-			Use:   "add SITE",
-			Short: "Run check on a site of the configuration, and start copying to it",
-			Long: "For a new site, first add it and its nodes to the configuration, create their certificates with\n" +
-				"init --certificates-only, start them, and restart the other nodes one at a time.",
-			Args: cobra.ExactArgs(1),
-			PreRunE: func(command *cobra.Command, arguments []string) error {
-				return options.runWithSession(command, func(command *cobra.Command, session *session) error {
-					return checkNewSite(command, session, arguments[0])
-				})
-			},
-		}),
-		removeCommand,
-	)
+	addCommand := addition.attachTo(&cobra.Command{
+		Use:   "add SITE",
+		Short: "Run check on a site of the configuration, and start copying to it",
+		Long: "For a new site, first add it and its nodes to the configuration, create their certificates with\n" +
+			"init --certificates-only, start them, and restart the other nodes one at a time.",
+		Args: cobra.ExactArgs(1),
+		PreRunE: func(command *cobra.Command, arguments []string) error {
+			return options.runWithSession(command, func(command *cobra.Command, session *session) error {
+				return prepareNewSite(command, session, arguments[0])
+			})
+		},
+	})
+	addAdoptFlag(addCommand)
+	command.AddCommand(addCommand, removeCommand)
 	return command
 }
 
-// checkNewSite refuses a site whose databases cannot become copies. start checks the sites that are added before it.
-func checkNewSite(command *cobra.Command, session *session, site string) error {
+// prepareNewSite refuses a site whose databases cannot become copies. start checks the sites that are added before it.
+func prepareNewSite(command *cobra.Command, session *session, site string) error {
 	state, err := session.readState(command.Context())
-	if err != nil || state.Phase != topology.PhaseRunning || slices.Contains(state.Sites, site) {
+	switch {
+	case err != nil:
 		return err
+	case state.Phase == topology.PhaseIdle && hasAdoptFlag(command):
+		return exitErrorf(exitRefused,
+			"the migration has not started; add the site without --adopt, and run 'lagproof start --adopt'")
+	case state.Phase != topology.PhaseRunning || slices.Contains(state.Sites, site) && !hasAdoptFlag(command):
+		return nil
 	}
 	state.Sites = []string{state.PrimarySite, site}
-	return runPreflight(command, session, state, site)
+	return admitTargets(command, session, state, site)
+}
+
+// admitTargets checks the databases at sites for a running migration, and adopts them if command has --adopt.
+func admitTargets(command *cobra.Command, session *session, state topology.State, sites ...string) error {
+	if err := runPreflight(command, session, state, sites...); err != nil {
+		return err
+	}
+	return adoptTargets(command, session, state, sites...)
 }
 
 // attachTo makes command change the site that its argument names, by default the source site.

@@ -45,6 +45,7 @@ func newRunCommand(global *globalOptions) *cobra.Command {
 		},
 	}
 	options.addFlags(command)
+	addAdoptFlag(command)
 	return command
 }
 

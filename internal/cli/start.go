@@ -20,7 +20,7 @@ import (
 func init() { registerCommand(newStartCommand) }
 
 func newStartCommand(options *globalOptions) *cobra.Command {
-	return &cobra.Command{
+	command := &cobra.Command{
 		Use:   "start",
 		Short: "Run check, then begin copying and streaming",
 		Long:  "Run check, prepare the source and begin copying and streaming. It returns once the migration\nhas begun, and changes nothing if it is already running.",
@@ -35,13 +35,17 @@ func newStartCommand(options *globalOptions) *cobra.Command {
 			})
 		}),
 	}
+	addAdoptFlag(command)
+	return command
 }
 
 func startMigration(command *cobra.Command, session *session) (topology.State, error) {
 	ctx := command.Context()
 	state, err := session.readState(ctx)
-	if err != nil || state.Phase == topology.PhaseRunning {
+	if err != nil || state.Phase == topology.PhaseRunning && !hasAdoptFlag(command) {
 		return state, err
+	} else if state.Phase == topology.PhaseRunning {
+		return state, admitTargets(command, session, state, state.Sites...)
 	}
 	beginRunning := func(state *topology.State) error {
 		if state.Phase == topology.PhaseStopped {
@@ -57,6 +61,9 @@ func startMigration(command *cobra.Command, session *session) (topology.State, e
 		return state, err
 	}
 	if err := installOnPrimary(ctx, session, state.PrimarySite); err != nil {
+		return state, err
+	}
+	if err := adoptTargets(command, session, state, state.Sites...); err != nil {
 		return state, err
 	}
 	return session.updateState(ctx, audit.Entry{Action: "start"}, beginRunning)

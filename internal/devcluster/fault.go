@@ -26,6 +26,7 @@ var faultOperands = map[string]string{
 	"partition": "SITE", "stall": "SITE", "delay": "SITE DURATION", "bandwidth": "SITE BYTES_PER_SECOND", "heal": "",
 	"kill": "NODE", "pause": "NODE", "resume": "NODE", "wipe": "NODE", "start": "NODE", "failover": "NODE",
 	"snapshot": "NODE", "rewind": "NODE", "fill": "NODE", "recreate": "NODE", "reload": "NODE", "restart": "NODE",
+	"restore-dump": "NODE SITE", "restore-backup": "NODE SITE", "restore-standby": "NODE SITE",
 }
 
 // Fault holds the arguments of `lagproof dev fault`.
@@ -70,6 +71,8 @@ func (c *cluster) injectFault(ctx context.Context, fault Fault) (rpc.Empty, erro
 	case err != nil:
 	case faultOperands[fault.Kind] == "NODE":
 		return rpc.Empty{}, c.injectNodeFault(ctx, fault)
+	case faultOperands[fault.Kind] == "NODE SITE":
+		return rpc.Empty{}, c.seedDatabase(ctx, fault)
 	case fault.Kind == "heal":
 		for _, link := range c.network {
 			link.Update(func(conditions *faultproxy.Conditions) { *conditions = faultproxy.Conditions{} })

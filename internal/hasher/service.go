@@ -55,6 +55,8 @@ type Service struct {
 	status host.Watched[Status]
 	// isLoaded is true during StartFeed.
 	isLoaded host.Watched[bool]
+	// discardCount is the number of calls of DiscardIndex.
+	discardCount host.Watched[int]
 	// barriers maps the token of each awaited barrier marker to a chan struct{}.
 	barriers sync.Map
 	// slotMutex serializes the creation and removal of the slot.
@@ -118,6 +120,11 @@ func (s *Service) runWithRetry(ctx context.Context, operation string, attempt fu
 
 // runIndex opens the index and maintains it until ctx ends or the index fails.
 func (s *Service) runIndex(ctx context.Context) error {
+	ctx, cancel, err := s.removeDiscardedIndex(ctx)
+	defer cancel()
+	if err != nil {
+		return err
+	}
 	if err := statefile.CreateDirectory(s.indexDirectory); err != nil {
 		return err
 	}

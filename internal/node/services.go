@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 
+	"lagproof.dev/lagproof/internal/adopt"
 	"lagproof.dev/lagproof/internal/backfill"
 	"lagproof.dev/lagproof/internal/config"
 	"lagproof.dev/lagproof/internal/coordinator"
@@ -109,6 +110,7 @@ func (s *serviceSet) addAgent() {
 	})
 	if s.err == nil {
 		replicaService.SetIndexBuildHook(hasherService.StartFeed)
+		adopt.RegisterEndpoints(s.environment, logClient, hasherService)
 	}
 
 	s.reporters = append(s.reporters, func(report *status.Report) {

@@ -21,11 +21,8 @@ func (s *Server) StartAsStandby(ctx context.Context, primary *Server) error {
 	if err := primary.recreateStandbySlot(ctx); err != nil {
 		return err
 	}
-	source := fmt.Sprintf("host=%s port=%d user=%s dbname=%s sslmode=disable",
-		primary.getHost(), primary.config.Port, Superuser, MaintenanceDatabase)
-	err := s.runProgram(ctx, "", "pg_basebackup", "--pgdata="+s.getProgramDataPath(), "--dbname="+source,
-		"--checkpoint=fast", "--wal-method=none", "--no-sync", "--no-manifest", "--no-verify-checksums")
-	if err != nil {
+	source := primary.formatConnectionInfo()
+	if err := s.receiveBaseBackup(ctx, source, "none"); err != nil {
 		return err
 	}
 	if err := errors.Join(s.writeStandbySettings(ctx, primary, source), s.copyInheritedSlot(primary)); err != nil {
@@ -38,6 +35,38 @@ func (s *Server) StartAsStandby(ctx context.Context, primary *Server) error {
 		return err
 	}
 	return primary.WaitUntil(ctx, "EXISTS (SELECT FROM pg_stat_replication WHERE sync_state = 'sync')")
+}
+
+// StartAsClone replaces the data directory with a base backup of original, and starts the server as an independent
+// primary. With shouldPromote it is a standby first, and therefore begins a new timeline.
+func (s *Server) StartAsClone(ctx context.Context, original *Server, shouldPromote bool) error {
+	if err := s.Wipe(); err != nil {
+		return err
+	}
+	if err := s.receiveBaseBackup(ctx, original.formatConnectionInfo(), "stream"); err != nil {
+		return err
+	}
+	err := s.writeFile("postgresql.auto.conf", "")
+	if err == nil && shouldPromote {
+		err = s.writeFile("standby.signal", "")
+	}
+	if err == nil {
+		err = s.Start(ctx)
+	}
+	if err != nil || !shouldPromote {
+		return err
+	}
+	return s.Promote(ctx)
+}
+
+func (s *Server) formatConnectionInfo() string {
+	return fmt.Sprintf("host=%s port=%d user=%s dbname=%s sslmode=disable",
+		s.getHost(), s.config.Port, Superuser, MaintenanceDatabase)
+}
+
+func (s *Server) receiveBaseBackup(ctx context.Context, source, walMethod string) error {
+	return s.runProgram(ctx, "", "pg_basebackup", "--pgdata="+s.getProgramDataPath(), "--dbname="+source,
+		"--checkpoint=fast", "--wal-method="+walMethod, "--no-sync", "--no-manifest", "--no-verify-checksums")
 }
 
 // recreateStandbySlot replaces the physical slot, whose previous user may have let it become invalid.

@@ -28,7 +28,9 @@ type Facts struct {
 	Encoding     string `json:"encoding"`
 	// Locale is read only by the command line of protocol 1. Report.Profile has the locale that is compared.
 	Locale string `json:"locale"`
-	// IsInstalled is true if the database has lagproof's objects.
+	// Instance is equal for two connections to one database of one running server.
+	Instance string `json:"instance"`
+	// IsInstalled is true if the database has lagproof's objects, and they are its own.
 	IsInstalled    bool `json:"is_installed"`
 	CanCreateRoles bool `json:"can_create_roles"`
 
@@ -83,6 +85,9 @@ const (
 func loadFacts(ctx context.Context, querier postgres.Querier, options Options) (facts Facts, err error) {
 	if err := querier.QueryRow(ctx, catalog.ExpandSQL(factsSQL)).Scan(&facts); err != nil {
 		return facts, err
+	}
+	if options.isInherited {
+		facts.IsInstalled = false
 	}
 	if facts.MajorVersion < minMajorVersion {
 		return facts, nil

@@ -52,9 +52,13 @@ type Report struct {
 
 // Options describe the part that a database has in the migration.
 type Options struct {
-	IsPrimary  bool
-	Durability config.Durability
-	Schema     config.Schema
+	IsPrimary bool
+	// ShouldAdopt accepts a target that has contents, or the identity of another copy.
+	ShouldAdopt bool
+	Durability  config.Durability
+	Schema      config.Schema
+	// isInherited is true if schema lagproof belongs to another copy.
+	isInherited bool
 }
 
 // Each query returns rows of severity, schema (empty unless the object is a relation), name, problem and remedy.
@@ -72,6 +76,10 @@ var (
 // Inspect examines one database in a read-only transaction. Compare adds the findings that involve two.
 func Inspect(ctx context.Context, database postgres.Database, options Options) (report Report, err error) {
 	connection, err := postgres.Connect(ctx, database, "check")
+	if options.ShouldAdopt && errors.Is(err, postgres.ErrOtherCopy) {
+		database, options.isInherited = postgres.Database{DSN: database.DSN}, true
+		connection, err = postgres.Connect(ctx, database, "check")
+	}
 	if err != nil {
 		return Report{Findings: []Finding{describeConnectionError(err)}}, nil
 	}
@@ -80,6 +88,8 @@ func Inspect(ctx context.Context, database postgres.Database, options Options) (
 	checks := []func(context.Context, postgres.Querier, Options, Facts) ([]Finding, error){checkServer, checkTarget}
 	if options.IsPrimary {
 		checks = append(checks[:1], checkSource, checkTables, checkEncoding, checkExclusions, checkPgDump)
+	} else if options.ShouldAdopt {
+		checks = append(checks[:1], checkAdoption)
 	}
 	err = pgx.BeginTxFunc(ctx, connection, pgx.TxOptions{AccessMode: pgx.ReadOnly}, func(transaction pgx.Tx) error {
 		if report.Facts, err = loadFacts(ctx, transaction, options); err != nil {
@@ -115,8 +125,7 @@ func FindUnreplicatedData(ctx context.Context, querier postgres.Querier, exclusi
 
 func describeConnectionError(err error) Finding {
 	if errors.Is(err, postgres.ErrOtherCopy) {
-		return newError("the connection", fmt.Sprintf("is refused: %v", err),
-			"Correct the connection string. If the other migration was abandoned, remove it from this database with the script of lagproof uninstall --sql.")
+		return DescribeOtherCopy(err)
 	}
 	remedy := "Make sure that the server is running, is not a standby, and is reachable from the agent at this address."
 	switch postgres.GetSQLState(err) {
@@ -160,7 +169,7 @@ func queryFindings(ctx context.Context, querier postgres.Querier, exclusions []s
 
 func checkServer(ctx context.Context, querier postgres.Querier, options Options, facts Facts) ([]Finding, error) {
 	return queryFindings(ctx, querier, nil, serverSQL, options.IsPrimary, facts.IsInstalled, string(options.Durability),
-		options.Schema.AllowUnlimitedSlotSize)
+		options.Schema.AllowUnlimitedSlotSize, options.ShouldAdopt)
 }
 
 func checkTarget(ctx context.Context, querier postgres.Querier, _ Options, facts Facts) ([]Finding, error) {

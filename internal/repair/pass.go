@@ -110,6 +110,13 @@ func (p *pass) waitForLedger(ctx context.Context) error {
 func (p *pass) scanRows(ctx context.Context) error {
 	var lastRow ledger.DivergedRow
 	var schemaMismatchTable change.TableName
+	if p.peer.Site != p.site && p.verifier.GetReplicaStates()[p.peer.Site].IsInResync {
+		start, err := p.readResyncStart(ctx, p.peer, 0)
+		if err != nil {
+			return err
+		}
+		p.policy.isDonorUnverified = start.IsFirst
+	}
 	for ctx.Err() == nil {
 		// A replica confirms a row by its absence from the row's differences, so its state is read first.
 		p.policy.replicas = p.verifier.GetReplicaStates()

@@ -26,6 +26,8 @@ const (
 		"restore them with 'repair --from REPLICA', or accept them with 'repair --from PRIMARY'"
 	obstacleOverwritten obstacle = "no copy has the replicas' version any more; compare the primary's rows with 'quarantine export', " +
 		"correct them with SQL, and run 'repair --accept-overwritten'"
+	obstacleDonorUnverified obstacle = "the donor has never matched the primary; " +
+		"name a replica that has, or correct the primary with SQL"
 	obstacleDonorOutlier obstacle = "the donor's row is damaged or outvoted; name another donor"
 )
 
@@ -35,9 +37,11 @@ func (o obstacle) isTemporary() bool { return o == obstaclePendingTable || o == 
 type policy struct {
 	primarySite string
 	// donorSite is the operator's choice, or empty.
-	donorSite    string
-	isResyncOnly bool
-	replicas     map[string]verify.ReplicaState
+	donorSite string
+	// isDonorUnverified is true if the donor is a replica that has never been consistent, such as a newly adopted one.
+	isDonorUnverified bool
+	isResyncOnly      bool
+	replicas          map[string]verify.ReplicaState
 }
 
 // isTarget reports whether the copy at site is one whose row must change.
@@ -86,6 +90,8 @@ func (p policy) findPrimaryObstacle(row ledger.DivergedRow) obstacle {
 		return obstaclePrimaryDamaged
 	case !isDonorReplica:
 		return obstaclePrimaryOutlier
+	case p.isDonorUnverified:
+		return obstacleDonorUnverified
 	case !donor.HasCompared(row.Table, difference.LatestPosition):
 		return obstaclePendingTable
 	case !differsAtDonor || difference.IsReplicaDamaged || p.isDonorOutvoted(row):

@@ -43,7 +43,7 @@ func (s *Service) readResyncStart(ctx context.Context, agent config.Node, lastMa
 	if err != nil && rpc.GetCode(err) != rpc.CodeUnsupported {
 		return start, markNetworkFailure(err)
 	}
-	if start.Position == 0 && !start.IsSuperseded {
+	if start.Position == 0 && !start.IsSuperseded && !start.IsFirst {
 		start.Position = lastMatch
 	}
 	return start, nil

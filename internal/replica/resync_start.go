@@ -13,6 +13,7 @@ import (
 	"lagproof.dev/lagproof/internal/fence"
 	"lagproof.dev/lagproof/internal/postgres"
 	"lagproof.dev/lagproof/internal/rpc"
+	"lagproof.dev/lagproof/internal/schema"
 )
 
 // ResyncStartEndpoint returns where the resync of a replica began, or the zero value if it never was consistent.
@@ -24,6 +25,8 @@ type ResyncStart struct {
 	CommitTime time.Time       `json:"commit_time"`
 	// IsSuperseded marks a former primary that may hold transactions which the log does not. It has no such start.
 	IsSuperseded bool `json:"is_superseded,omitempty"`
+	// IsFirst is true if the replica has never been consistent, so that its rows are evidence of nothing.
+	IsFirst bool `json:"is_first,omitempty"`
 }
 
 // beginResync moves a streaming copy to control.StateResyncRequired.
@@ -57,7 +60,11 @@ func (s *Service) readResyncStart(ctx context.Context, _ rpc.Empty) (start Resyn
 	err = conn.QueryRow(ctx, "SELECT position, coalesce(commit_time, 'epoch') FROM lagproof.resync_start").Scan(&start.Position, &start.CommitTime)
 	if errors.Is(err, pgx.ErrNoRows) {
 		state, err := fence.Read(ctx, conn)
-		return ResyncStart{IsSuperseded: state.Phase == fence.PhaseSuperseded}, err
+		if err != nil {
+			return start, err
+		}
+		isFinished, err := schema.IsRestoreFinished(ctx, conn)
+		return ResyncStart{IsSuperseded: state.Phase == fence.PhaseSuperseded, IsFirst: !isFinished}, err
 	}
 	return start, err
 }

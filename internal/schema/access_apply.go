@@ -55,13 +55,18 @@ func applyAccess(ctx context.Context, transaction pgx.Tx, primary access) (acces
 	return result, saveBaseline(ctx, transaction, baseline{primary.OpenEpoch, pair.advanceBase(remaining), pair.localProperties.computeDigests()})
 }
 
-func createMissingRoles(ctx context.Context, transaction pgx.Tx, primary access) error {
-	var names []string
-	for _, expected := range primary.Roles {
+// listRoleNames returns the roles that a copy creates if it lacks them.
+func (a access) listRoleNames() (names []string) {
+	for _, expected := range a.Roles {
 		if expected.LoginOptions != "" {
 			names = append(names, expected.Name)
 		}
 	}
+	return names
+}
+
+func createMissingRoles(ctx context.Context, transaction pgx.Tx, primary access) error {
+	names := primary.listRoleNames()
 	if _, err := transaction.Exec(ctx, "SELECT lagproof.create_missing_role(name) FROM unnest($1::name[]) AS name", names); err != nil {
 		return fmt.Errorf("create the primary's roles: %w", err)
 	}

@@ -107,7 +107,7 @@ const unfinishedCopyBlocker = "the initial copy, its index builds or ANALYZE hav
 // findTargetBlockersLocked returns why this replica cannot become the primary. A failure to find out is such a reason.
 func (s *Service) findTargetBlockersLocked(ctx context.Context, connection *pgx.Conn, isForCutover bool) []string {
 	var differences, staleViews []string
-	isFinished, err := isRestoreFinished(ctx, connection)
+	isFinished, err := IsRestoreFinished(ctx, connection)
 	if err == nil && !isFinished {
 		return []string{unfinishedCopyBlocker}
 	}

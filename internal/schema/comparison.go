@@ -49,28 +49,48 @@ func (s *Service) compareWithPrimaryLocked(ctx context.Context, connection *pgx.
 		last.local, last.isCurrent = local, false
 	}
 	if !last.isCurrent {
-		last.blockers, err = s.listDifferencesLocked(ctx, connection, last.local.Objects, last.primary.Objects)
+		var differences []objectDifference
+		differences, err = s.equalDefinitions.listDifferences(ctx, connection, last.local.Objects, last.primary.Objects)
+		last.blockers = formatBlockers(differences)
 		last.conditions = append(compareProperties(last.local, last.primary), listAdditionalObjects(last.local, last.primary)...)
 		last.isCurrent = err == nil
 	}
 	return last.blockers, err
 }
 
-// listDifferencesLocked returns a blocker for each of the primary's objects that is missing or differs
-// here, and for each additional object that affects writes.
-func (s *Service) listDifferencesLocked(ctx context.Context, connection *pgx.Conn, local, primary map[string]objectDescription) (blockers []string, err error) {
-	const remedy = "; if it is not lagging, correct this copy under SET lagproof.bypass_fence = on"
+const onlyLocalProblem = "exists only on this copy"
+
+// objectDifference says how the object with a name of inventory.Objects differs from the primary's.
+type objectDifference struct{ name, problem string }
+
+// definitionCache holds the pairs of texts that are known to be equivalent.
+type definitionCache map[[2]string]bool
+
+func formatBlockers(differences []objectDifference) (blockers []string) {
+	for _, difference := range differences {
+		blockers = append(blockers,
+			difference.name+" "+difference.problem+"; if it is not lagging, "+
+				"correct this copy under SET lagproof.bypass_fence = on")
+	}
+	return truncateBlockers(blockers)
+}
+
+// listDifferences returns each of the primary's objects that is missing or differs here, and each additional
+// object that affects writes.
+func (c definitionCache) listDifferences(
+	ctx context.Context, connection *pgx.Conn, local, primary map[string]objectDescription,
+) (differences []objectDifference, err error) {
 	for _, name := range slices.Sorted(maps.Keys(primary)) {
-		difference := "is missing on this copy"
+		problem := "is missing on this copy"
 		if own, isFound := local[name]; isFound {
-			difference, err = s.describeDifferenceLocked(ctx, connection, own, primary[name])
+			problem, err = c.describeDifference(ctx, connection, own, primary[name])
 		} else if strings.HasPrefix(name, "column ") {
-			difference = "lacks the primary's default, NOT NULL, collation and grants on this copy"
+			problem = "lacks the primary's default, NOT NULL, collation and grants on this copy"
 		}
 		if err != nil {
 			return nil, fmt.Errorf("compare %s: %w", name, err)
-		} else if difference != "" {
-			blockers = append(blockers, name+" "+difference+remedy)
+		} else if problem != "" {
+			differences = append(differences, objectDifference{name, problem})
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(local)) {
@@ -78,12 +98,13 @@ func (s *Service) listDifferencesLocked(ctx context.Context, connection *pgx.Con
 			continue
 		}
 		if strings.HasPrefix(name, "column ") {
-			blockers = append(blockers, name+" has a default, NOT NULL, collation or grant only on this copy"+remedy)
+			differences = append(differences,
+				objectDifference{name, "has a default, NOT NULL, collation or grant only on this copy"})
 		} else {
-			blockers = append(blockers, name+" exists only on this copy"+remedy)
+			differences = append(differences, objectDifference{name, onlyLocalProblem})
 		}
 	}
-	return truncateBlockers(blockers), nil
+	return differences, nil
 }
 
 // compareProperties returns a condition for each difference of inventory.Properties.
@@ -106,13 +127,18 @@ func compareProperties(local, primary inventory) (conditions []readiness.Conditi
 	return conditions
 }
 
-// listAdditionalObjects returns a condition for each object that only this copy has and that a statement can use, as after
-// a DROP that was not captured.
+// listAdditionalNames returns each object that only this copy has and that a statement can use, as after a DROP that
+// was not captured.
+func listAdditionalNames(local, primary inventory) []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(local.Objects)), func(name string) bool {
+		_, isFound := primary.Objects[name]
+		return isFound || !usableObjectPattern.MatchString(name)
+	})
+}
+
 func listAdditionalObjects(local, primary inventory) (conditions []readiness.Condition) {
-	for _, name := range slices.Sorted(maps.Keys(local.Objects)) {
-		if _, isFound := primary.Objects[name]; !isFound && usableObjectPattern.MatchString(name) {
-			conditions = append(conditions, newObjectCondition(name, name+" exists only on this copy"))
-		}
+	for _, name := range listAdditionalNames(local, primary) {
+		conditions = append(conditions, newObjectCondition(name, name+" "+onlyLocalProblem))
 	}
 	return conditions
 }
@@ -131,13 +157,15 @@ func formatProperties(properties []byte) string {
 	return "[" + strings.ToValidUTF8(string(properties), "?") + "]"
 }
 
-// describeDifferenceLocked returns "" if there is none.
-func (s *Service) describeDifferenceLocked(ctx context.Context, connection *pgx.Conn, own, primary objectDescription) (string, error) {
+// describeDifference returns "" if there is none.
+func (c definitionCache) describeDifference(
+	ctx context.Context, connection *pgx.Conn, own, primary objectDescription,
+) (string, error) {
 	if !bytes.Equal(own.Properties, primary.Properties) {
 		return fmt.Sprintf("has [%s] on this copy and [%s] on the primary", own.Properties, primary.Properties), nil
 	}
 	pair := [2]string{string(own.Definition), string(primary.Definition)}
-	if s.equalDefinitions[pair] || pair[0] == pair[1] {
+	if c[pair] || pair[0] == pair[1] {
 		return "", nil
 	}
 	var isSame bool
@@ -145,6 +173,6 @@ func (s *Service) describeDifferenceLocked(ctx context.Context, connection *pgx.
 	if err != nil || !isSame {
 		return "has another expression or definition on this copy than on the primary", err
 	}
-	s.equalDefinitions[pair] = true
+	c[pair] = true
 	return "", nil
 }

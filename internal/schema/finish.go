@@ -39,7 +39,7 @@ const (
 // meanwhile. After an interruption it continues with the statements that are left.
 func Finish(ctx context.Context, environment *host.Environment) error {
 	return withConnection(ctx, environment, func(connection *pgx.Conn) error {
-		if isFinished, err := isRestoreFinished(ctx, connection); err != nil || isFinished {
+		if isFinished, err := IsRestoreFinished(ctx, connection); err != nil || isFinished {
 			return err
 		}
 		if _, err := connection.Exec(ctx, "SELECT lagproof.reconcile_pins(pins_all => true)"); err != nil {
@@ -70,8 +70,8 @@ func Finish(ctx context.Context, environment *host.Environment) error {
 	})
 }
 
-// isRestoreFinished is also true on the original source, which had no restore.
-func isRestoreFinished(ctx context.Context, connection *pgx.Conn) (isFinished bool, err error) {
+// IsRestoreFinished is also true on the original source, which had no restore.
+func IsRestoreFinished(ctx context.Context, connection *pgx.Conn) (isFinished bool, err error) {
 	err = connection.QueryRow(ctx, "SELECT NOT EXISTS (SELECT FROM lagproof.schema_restore WHERE NOT is_finished)").Scan(&isFinished)
 	return isFinished, err
 }

@@ -42,9 +42,11 @@ func newMigrationBetween(t *testing.T, schemaSQL string, sourceServer, targetSer
 	return m
 }
 
-func callEndpoint[Response any](t *testing.T, environment *host.Environment, endpoint rpc.Endpoint[rpc.Empty, Response]) Response {
+func callEndpoint[Request, Response any](
+	t *testing.T, environment *host.Environment, endpoint rpc.Endpoint[Request, Response],
+) Response {
 	t.Helper()
-	response, err := endpoint.Call(t.Context(), environment.Client, environment.Node, rpc.Empty{})
+	response, err := endpoint.Call(t.Context(), environment.Client, environment.Node, *new(Request))
 	require.NoError(t, err)
 	return response
 }

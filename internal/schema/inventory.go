@@ -52,30 +52,45 @@ func loadInventory(ctx context.Context, connection *pgx.Conn, request inventoryR
 	} else if result.Version == request.KnownVersion {
 		return result, nil
 	}
-	result.Objects, result.Properties = map[string]objectDescription{}, map[string][]byte{}
-	// An unquoted name can be a keyword of the server that parses the definition.
-	options := pgx.TxOptions{BeginQuery: formatBeginSQL(request.LockTimeout) + "; SET LOCAL quote_all_identifiers = on"}
+	options := pgx.TxOptions{BeginQuery: formatBeginSQL(request.LockTimeout)}
 	err = pgx.BeginTxFunc(ctx, connection, options, func(transaction pgx.Tx) error {
-		rows, _ := transaction.Query(ctx, catalog.ExpandSQL(inventorySQL))
-		var name, properties, definition string
-		_, err := pgx.ForEachRow(rows, []any{&name, &properties, &definition}, func() error {
-			result.Objects[strings.ToValidUTF8(name, "?")] = objectDescription{Properties: []byte(properties), Definition: []byte(definition)}
-			return nil
-		})
-		if err != nil {
-			return err
-		}
-		rows, _ = transaction.Query(ctx, catalog.ExpandSQL(inventoryPropertiesSQL))
-		_, err = pgx.ForEachRow(rows, []any{&name, &properties}, func() error {
-			result.Properties[strings.ToValidUTF8(name, "?")] = []byte(properties)
-			return nil
-		})
-		return err
+		return result.readObjects(ctx, transaction)
 	})
 	if err != nil {
-		return inventory{}, fmt.Errorf("list schema objects: %w", err)
+		return inventory{}, err
 	}
 	return result, nil
+}
+
+// readObjects sets Objects and Properties.
+func (i *inventory) readObjects(ctx context.Context, transaction pgx.Tx) error {
+	i.Objects, i.Properties = map[string]objectDescription{}, map[string][]byte{}
+	// An unquoted name can be a keyword of the server that parses the definition.
+	_, err := transaction.Exec(ctx, "SET LOCAL quote_all_identifiers = on")
+	var name, properties, definition string
+	if err == nil {
+		rows, _ := transaction.Query(ctx, catalog.ExpandSQL(inventorySQL))
+		_, err = pgx.ForEachRow(rows, []any{&name, &properties, &definition}, func() error {
+			i.Objects[strings.ToValidUTF8(name, "?")] = objectDescription{
+				Properties: []byte(properties), Definition: []byte(definition),
+			}
+			return nil
+		})
+	}
+	if err == nil {
+		rows, _ := transaction.Query(ctx, catalog.ExpandSQL(inventoryPropertiesSQL))
+		_, err = pgx.ForEachRow(rows, []any{&name, &properties}, func() error {
+			i.Properties[strings.ToValidUTF8(name, "?")] = []byte(properties)
+			return nil
+		})
+	}
+	if err == nil {
+		_, err = transaction.Exec(ctx, "SET LOCAL quote_all_identifiers = off")
+	}
+	if err != nil {
+		return fmt.Errorf("list schema objects: %w", err)
+	}
+	return nil
 }
 
 // formatBeginSQL starts a transaction with lockTimeout, rounded up to whole milliseconds.

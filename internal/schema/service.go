@@ -25,7 +25,7 @@ import (
 // Endpoints of every agent.
 const (
 	// CheckEndpoint inspects the agent's database and changes nothing.
-	CheckEndpoint rpc.Endpoint[rpc.Empty, preflight.Report] = "/schema/check"
+	CheckEndpoint rpc.Endpoint[CheckRequest, preflight.Report] = "/schema/check"
 	// PlanEndpoint returns the steps that InstallEndpoint would run.
 	PlanEndpoint rpc.Endpoint[rpc.Empty, []Step] = "/schema/plan"
 	// InstallEndpoint prepares the primary for capture. It is idempotent.
@@ -49,6 +49,12 @@ const (
 	// the agent looks for a change of its copy's state.
 	minRefreshInterval = 100 * time.Millisecond
 )
+
+// CheckRequest is the request of CheckEndpoint.
+type CheckRequest struct {
+	// ShouldAdopt accepts a target that has contents, or the identity of another copy.
+	ShouldAdopt bool `json:"should_adopt,omitempty"`
+}
 
 // Status describes the schema of one copy.
 type Status struct {
@@ -89,14 +95,13 @@ type Service struct {
 	refreshMutex sync.Mutex
 	accessResult accessResult
 	comparison   comparison
-	// equalDefinitions holds the pairs of texts that are known to be equivalent, so that the comparison of a
-	// large schema continues where a timeout interrupted it.
-	equalDefinitions map[[2]string]bool
+	// equalDefinitions lets the comparison of a large schema continue where a timeout interrupted it.
+	equalDefinitions definitionCache
 }
 
 // New registers the endpoints.
 func New(environment *host.Environment) (*Service, error) {
-	s := &Service{environment: environment, equalDefinitions: map[[2]string]bool{}}
+	s := &Service{environment: environment, equalDefinitions: definitionCache{}}
 	s.upgrader = &upgrader{environment: environment}
 	environment.PrepareConnection = s.upgrader.upgradeIfOutdated
 	CheckEndpoint.Handle(environment.Server, s.inspectDatabase)
@@ -106,6 +111,7 @@ func New(environment *host.Environment) (*Service, error) {
 		return s.refreshStatus(ctx, connection, true)
 	})
 	handle(s, dumpEndpoint, s.createDump)
+	handle(s, referenceEndpoint, s.loadReference)
 	handle(s, accessEndpoint, exportAccess)
 	handleRequest(s, inventoryEndpoint, loadInventory)
 	handle(s, clusteredIndexesEndpoint, listClusteredIndexes)
@@ -196,10 +202,11 @@ func (s *Service) isPrimary() bool {
 	return state.PrimarySite == s.environment.Node.Site
 }
 
-func (s *Service) inspectDatabase(ctx context.Context, _ rpc.Empty) (preflight.Report, error) {
+func (s *Service) inspectDatabase(ctx context.Context, request CheckRequest) (preflight.Report, error) {
 	site, _ := s.environment.Config.FindSite(s.environment.Node.Site)
 	return preflight.Inspect(ctx, s.environment.GetDatabase(), preflight.Options{
-		IsPrimary: s.isPrimary(), Durability: site.Durability, Schema: s.environment.Config.Schema,
+		IsPrimary: s.isPrimary(), ShouldAdopt: request.ShouldAdopt && !s.isPrimary(),
+		Durability: site.Durability, Schema: s.environment.Config.Schema,
 	})
 }
 

@@ -22,7 +22,8 @@ func (s *summarizer) getCopyBlocker(shard Shard, shardCopy Copy) string {
 	case shardCopy.State == StateCopying:
 		return "the initial copy is running; " + describeWait(agent, "follow it with lagproof status --watch")
 	case shardCopy.State == StateResyncRequired:
-		return "the copy missed part of the log; " + describeWait(agent, "wait while its differing rows are repaired")
+		return "the copy was adopted or missed part of the log; " +
+			describeWait(agent, "wait while its differing rows are repaired")
 	case shardCopy.State == StateRebuilding && agent != nil && !agent.Scrub.IsBuilding && agent.Hasher.PendingReason != "":
 		return "not comparable: " + agent.Hasher.PendingReason
 	case shardCopy.State == StateRebuilding:

@@ -94,12 +94,17 @@ func (s *Server) GetSegmentSize() change.LSN { return change.LSN(s.segmentSize) 
 
 // HasInherited reports whether the server left the given timeline only after lsn.
 func (s *Server) HasInherited(timelineID int32, lsn change.LSN) bool {
+	return lsn < s.GetSwitchLSN(timelineID)
+}
+
+// GetSwitchLSN returns where the server left the given timeline, or 0 if that is not one of its earlier ones.
+func (s *Server) GetSwitchLSN(timelineID int32) change.LSN {
 	for _, earlier := range s.timelines[:len(s.timelines)-1] {
 		if earlier.id == timelineID {
-			return lsn < earlier.end
+			return earlier.end
 		}
 	}
-	return false
+	return 0
 }
 
 // FindOldestSegment returns the start of the oldest segment that the server still has, or of the segment of lowerBound

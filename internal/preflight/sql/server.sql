@@ -1,5 +1,6 @@
 -- The settings and privileges that every copy needs. $1: the copy is the primary. $2: lagproof is
 -- installed. $3: the site's durability. $4: schema.allow_unlimited_slot_size.
+-- $5: an inherited installation is replaced.
 SELECT severity, '', object, problem, remedy
 FROM pg_roles, LATERAL (SELECT
     'role ' || quote_ident(rolname) AS role_object,
@@ -52,7 +53,9 @@ FROM pg_roles, LATERAL (SELECT
     ($1 AND NOT has_table_privilege('pg_authid', 'SELECT'), 'warning', role_object,
         'cannot read pg_authid, so roles are copied without passwords',
         'Set the passwords on each target. Each cutover and rollback is refused until you accept that they cannot be compared.'),
-    (NOT $2 AND (to_regnamespace('lagproof') IS NOT NULL OR EXISTS (SELECT FROM pg_publication WHERE pubname ~ '{{publication_pattern}}')), 'error',
+    (NOT $2 AND CASE WHEN $5 THEN to_regnamespace('lagproof') IS NOT NULL AND to_regclass('lagproof.format') IS NULL
+        ELSE to_regnamespace('lagproof') IS NOT NULL
+            OR EXISTS (SELECT FROM pg_publication WHERE pubname ~ '{{publication_pattern}}') END, 'error',
         'schema or publication lagproof', 'exists and was not created by lagproof', 'Rename it.')
 ) AS finding (applies, severity, object, problem, remedy)
 WHERE rolname = current_user AND applies

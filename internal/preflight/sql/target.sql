@@ -1,7 +1,7 @@
 -- A target must hold none of the application's objects. Extensions and their schemas may be created in advance.
 SELECT 'error', '', 'database ' || quote_ident(current_database()),
     format('is not empty: it has %s objects, such as %s', count(*), array_to_string((array_agg(name ORDER BY name))[:5], ', ')),
-    'Use an empty database. lagproof creates the schema.'
+    'Use an empty database, in which lagproof creates the schema. If this one holds a copy of the source, use --adopt.'
 FROM (
     SELECT tableoid, oid, relnamespace, oid::regclass::text FROM pg_class WHERE relkind IN ('r', 'p', 'v', 'm', 'f', 'S')
     UNION ALL SELECT tableoid, oid, pronamespace, oid::regprocedure::text FROM pg_proc

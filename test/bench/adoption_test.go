@@ -1,0 +1,61 @@
+package bench
+
+import (
+	"flag"
+	"testing"
+
+	"lagproof.dev/lagproof/internal/pgtest"
+)
+
+var adoptionLinkRate = flag.String("adoption-link", "100MB", "the `bytes` a second of the link in Adoption")
+
+// BenchmarkAdoption measures the time to the first match, and the bytes on a capped link, of one target that is
+// either empty or a base backup in which 1% of the rows are stale.
+func BenchmarkAdoption(b *testing.B) {
+	for name, data := range map[string]dataSet{
+		"narrow": {rowCount: 8_000_000, payloadSize: narrowPayload, hasSecondaryIndexes: true},
+		"wide":   {rowCount: 200_000, payloadSize: widePayload},
+	} {
+		b.Run(name+"/copy", func(b *testing.B) { newSingleTargetFixture(b, data).reportFirstMatch("start") })
+		b.Run(name+"/adopt", func(b *testing.B) {
+			f := newSingleTargetFixture(b, data)
+			f.InjectFault("restore-backup", "cloud-b-0", sourceSite)
+			pgtest.Exec(b, f.sourceDSN, "UPDATE account SET payload = reverse(payload) WHERE hashint8(id) % 100 = 0")
+			f.reportFirstMatch("start", "--adopt")
+		})
+	}
+}
+
+func newSingleTargetFixture(b *testing.B, data dataSet) *fixture {
+	if usesSeparateHosts() {
+		b.Skip("the benchmark needs the seed and the link counters of a local cluster")
+	}
+	f := newFixture(b, data)
+	f.MustRun("region", "remove", "cloud-a")
+	f.MustRun("region", "remove", "cloud-c")
+	f.InjectFault("bandwidth", sourceSite, *adoptionLinkRate)
+	f.InjectFault("delay", sourceSite, "30ms")
+	return f
+}
+
+func (f *fixture) reportFirstMatch(startArguments ...string) {
+	initialBytes := f.countLinkBytes()
+	seconds := measureFromIdle(func() {
+		f.b.ReportMetric(measureSeconds(func() { f.MustRun(startArguments...) }), "start-end-s")
+		f.verify()
+	})
+	linkBytes := f.countLinkBytes() - initialBytes
+	f.requireEqualChecksums(f.GetDSN(0, "cloud-b"))
+	rowBytes := pgtest.QueryValue[float64](f.b, f.sourceDSN, "SELECT sum(length(account::text))::float8 FROM account")
+	f.b.ReportMetric(seconds, "first-match-s")
+	f.b.ReportMetric(rowBytes/1e6, "row-MB")
+	f.b.ReportMetric(100*linkBytes/rowBytes, "link-%-of-rows")
+}
+
+// countLinkBytes sums both directions of every link.
+func (f *fixture) countLinkBytes() (byteCount float64) {
+	for _, link := range f.GetDevStatus().Links {
+		byteCount += float64(link.ByteCount)
+	}
+	return byteCount
+}
