@@ -37,6 +37,10 @@ const (
 		ON CONFLICT (shipment_id) DO UPDATE SET content = excluded.content, revision = document.revision + 1`
 	reviseDocumentSQL   = `UPDATE document SET revision = revision + 1 WHERE shipment_id = $1`
 	renumberDocumentSQL = `UPDATE document SET id = DEFAULT WHERE shipment_id = $1`
+
+	releaseNumbersSQL  = `UPDATE shipment SET tracking_number = '~' || tracking_number WHERE id IN ($1, $2)`
+	exchangeNumbersSQL = `UPDATE shipment SET tracking_number = substr(other.tracking_number, 2) FROM shipment AS other
+		WHERE shipment.id IN ($1, $2) AND other.id IN ($1, $2) AND other.id <> shipment.id`
 )
 
 // transactionBuilder derives transactions from (seed, index) alone, so that a run's content does not depend on
@@ -49,6 +53,7 @@ type transactionBuilder struct {
 	shipmentIDs      []uint64
 	shipmentCount    uint64
 	bulkRowCount     int
+	exchangeFraction float64
 }
 
 func newTransactionBuilder(options Options, shardIndex int, shipmentCount uint64) *transactionBuilder {
@@ -59,6 +64,7 @@ func newTransactionBuilder(options Options, shardIndex int, shipmentCount uint64
 		chooseShipmentID: func() uint64 { return 1 + random.Uint64N(shipmentCount) },
 		shipmentIDs:      make([]uint64, options.ScansPerTransaction),
 		shipmentCount:    shipmentCount, bulkRowCount: options.BulkRowCount,
+		exchangeFraction: options.ExchangeFraction,
 	}
 	if options.Skew > 0 {
 		zipf := rand.NewZipf(random, options.Skew, zipfOffset, shipmentCount-1)
@@ -100,6 +106,13 @@ func (b *transactionBuilder) buildTransaction(index, requestID int64) *pgx.Batch
 		case percentile < 27:
 			batch.Queue(uploadDocumentSQL, shipmentID, b.generateDocument())
 		}
+	}
+	// The last shipment keeps its number, by which countShipmentsSQL finds it.
+	firstID, lastID := b.shipmentIDs[0], b.shipmentIDs[len(b.shipmentIDs)-1]
+	isExchange := b.exchangeFraction > 0 && b.random.Float64() < b.exchangeFraction
+	if isExchange && firstID < lastID && lastID < b.shipmentCount {
+		batch.Queue(releaseNumbersSQL, firstID, lastID)
+		batch.Queue(exchangeNumbersSQL, firstID, lastID)
 	}
 	if b.bulkRowCount > 0 {
 		batch.Queue(bulkUpdateSQL, b.chooseBulkIDs(index))

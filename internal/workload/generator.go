@@ -48,6 +48,8 @@ type Options struct {
 	ScansPerTransaction int
 	// BulkRowCount is the number of further shipments that each transaction updates, uniformly and in one statement.
 	BulkRowCount int
+	// ExchangeFraction is the fraction of the transactions that exchange the unique tracking numbers of two shipments.
+	ExchangeFraction float64
 	// Observe, if set, receives the record of every transaction, one call at a time.
 	Observe func(Record)
 }

@@ -81,6 +81,26 @@ func (p *plan) requireMatch(ctx context.Context) error {
 	return p.runSuccessfully(ctx, nil, "verify", "--timeout", commandTimeout)
 }
 
+// listMismatchesSince returns the mismatches that were found after the verified positions of before.
+func (p *plan) listMismatchesSince(ctx context.Context, before *status.Cluster) ([]harness.Mismatch, error) {
+	positions := map[string]int64{}
+	for _, shard := range before.Shards {
+		positions[shard.Name] = int64(shard.VerifiedPosition)
+	}
+	var reported harness.MismatchList
+	err := p.runLagproof(ctx, &reported, []int{harness.ExitSuccess, harness.ExitMismatch}, "mismatches")
+	return slices.DeleteFunc(reported.Mismatches, func(mismatch harness.Mismatch) bool {
+		return mismatch.Position <= positions[mismatch.Shard]
+	}), err
+}
+
+// listSurvivingCopies leaves out the site that a promotion has replaced.
+func (p *plan) listSurvivingCopies(cluster *status.Cluster) []databaseCopy {
+	return slices.DeleteFunc(slices.Clone(p.copies), func(database databaseCopy) bool {
+		return isPromoted(cluster) && database.site == sourceSite
+	})
+}
+
 // forEachCopy runs action on every one of copies at once, and returns all their errors.
 func forEachCopy(ctx context.Context, copies []databaseCopy, action func(databaseCopy, *pgx.Conn) error) error {
 	var group sync.WaitGroup

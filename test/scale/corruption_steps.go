@@ -28,8 +28,12 @@ const (
 
 // corruptLaggingSite blocks the appliers of one site, changes one row in each of its shards meanwhile,
 // and requires that exactly those rows are reported.
-func corruptLaggingSite(ctx context.Context, p *plan) (string, error) {
+func corruptLaggingSite(ctx context.Context, p *plan, result *stepResult) error {
 	copies, corruptedID := p.listCopies(corruptedSite), strconv.Itoa(p.ShipmentCount-1)
+	before, err := p.getStatus(ctx)
+	if err != nil {
+		return err
+	}
 	var group errgroup.Group
 	group.Go(func() error {
 		return executeOnCopies(ctx, copies, fmt.Sprintf("SELECT FROM lagproof.position FOR UPDATE; SELECT pg_sleep(%f)", lagDuration.Seconds()+3))
@@ -50,37 +54,40 @@ func corruptLaggingSite(ctx context.Context, p *plan) (string, error) {
 		return err
 	})
 	if err := group.Wait(); err != nil {
-		return "", err
+		return err
 	}
-	var reported harness.MismatchList
-	err := errors.Join(p.waitForMatch(ctx), p.runLagproof(ctx, &reported, []int{harness.ExitSuccess, harness.ExitMismatch}, "mismatches"))
+	if err := p.waitForMatch(ctx); err != nil {
+		return err
+	}
+	mismatches, err := p.listMismatchesSince(ctx, before)
 	reportedShards := map[string]bool{}
-	for _, mismatch := range reported.Mismatches {
+	for _, mismatch := range mismatches {
 		if mismatch.Site != corruptedSite || mismatch.Table != "public.shipment" || mismatch.Key["id"] != corruptedID {
-			return "", fmt.Errorf("false alarm: %+v", mismatch)
+			return fmt.Errorf("false alarm: %+v", mismatch)
 		}
 		reportedShards[mismatch.Shard] = true
 	}
 	if err == nil && len(reportedShards) != p.ShardCount {
 		err = fmt.Errorf("%d of %d corrupted rows were reported", len(reportedShards), p.ShardCount)
 	}
-	return fmt.Sprintf("%s was %.1f s and %d changes behind; exactly the %d corrupted rows were named and repaired",
-		corruptedSite, lag.LagSeconds, lag.LagChanges, len(reportedShards)), err
+	result.describef("%s was %.1f s and %d changes behind; exactly the %d corrupted rows were named and repaired",
+		corruptedSite, lag.LagSeconds, lag.LagChanges, len(reportedShards))
+	return err
 }
 
 // corruptSubtree changes every invoice of the hot shard whose key is under one node of the hash tree, an eighth of the table.
-func corruptSubtree(ctx context.Context, p *plan) (string, error) {
+func corruptSubtree(ctx context.Context, p *plan, result *stepResult) error {
 	const subtreeBits, rowsPerTransaction = 3, 1000
 	layout, err := rowhash.NewLayout(nil, change.TableName{}, []string{"id"}, []string{"id"})
 	if err != nil {
-		return "", err
+		return err
 	}
 	var ids []string
 	for index := range p.ShipmentCount {
 		id := strconv.Itoa(index + 1)
 		key, err := layout.EncodeKey(change.AppendTuple(nil, change.NewText(id)))
 		if err != nil {
-			return "", err
+			return err
 		}
 		if rowhash.HashKey(key)>>(hashtree.MaxBits-subtreeBits) == 0 {
 			ids = append(ids, id)
@@ -92,9 +99,11 @@ func corruptSubtree(ctx context.Context, p *plan) (string, error) {
 		statements = append(statements, "UPDATE invoice SET currency = 'XXX' WHERE id IN ("+strings.Join(chunk, ",")+")")
 	}
 	if err := executeOnCopies(ctx, []databaseCopy{p.getCopy(0, corruptedSite)}, statements...); err != nil {
-		return "", err
+		return err
 	}
 	corruptionTime := time.Now()
 	err = errors.Join(p.runLagproof(ctx, nil, []int{harness.ExitMismatch}, "verify", "--timeout", commandTimeout), p.waitForMatch(ctx))
-	return fmt.Sprintf("a subtree of %d keys was repaired %.1f s after its last row was damaged", len(ids), time.Since(corruptionTime).Seconds()), err
+	result.describef("a subtree of %d keys was repaired %.1f s after its last row was damaged",
+		len(ids), time.Since(corruptionTime).Seconds())
+	return err
 }

@@ -7,22 +7,32 @@ import (
 	"log"
 	"net"
 	"slices"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"lagproof.dev/lagproof/internal/devcluster"
 	"lagproof.dev/lagproof/internal/host"
 	"lagproof.dev/lagproof/internal/pgserver"
 	"lagproof.dev/lagproof/internal/status"
 	"lagproof.dev/lagproof/test/harness"
 )
 
-const dialTimeout = 1500 * time.Millisecond
+const (
+	dialTimeout         = 1500 * time.Millisecond
+	healGoalSeconds     = 45
+	failoverGoalSeconds = 30
+)
+
+// logWait tells the operator what the step expects next.
+func logWait(description string) { log.Print("waiting until ", description) }
 
 // waitUntil polls condition until it holds or ctx ends.
 func waitUntil(ctx context.Context, description string, condition func() bool) error {
-	log.Print("waiting until ", description)
+	logWait(description)
 	for !condition() {
 		if err := host.Sleep(ctx, pollInterval); err != nil {
 			return err
@@ -46,75 +56,135 @@ func waitForIsolation(ctx context.Context, p *plan) error {
 }
 
 // observeIsolation lasts until the links are restored.
-func observeIsolation(ctx context.Context, p *plan) (string, error) {
-	return "verify and cutover exit with status 3", errors.Join(
+func observeIsolation(ctx context.Context, p *plan, result *stepResult) error {
+	result.describef("verify and cutover exit with status 3")
+	return errors.Join(
 		p.runLagproof(ctx, nil, []int{harness.ExitRefused}, "verify", "--timeout", "10s"),
 		p.runLagproof(ctx, nil, []int{harness.ExitRefused}, "cutover", "--to", "cloud-a", "--timeout", "10s"),
 		waitUntil(ctx, "the links are restored", func() bool { return !p.isIsolated(ctx) }))
 }
 
-func observeHeal(ctx context.Context, p *plan) (string, error) {
+// observeHeal times the proof of the backlog, and then waits until the changes since have been proven too.
+func observeHeal(ctx context.Context, p *plan, result *stepResult) error {
 	healTime := time.Now()
 	healed, err := p.getStatus(ctx)
 	if err != nil {
-		return "", err
+		return err
 	}
-	var hasRecopied bool
-	drained, err := p.waitForStatus(ctx, func(cluster *status.Cluster) bool {
-		for _, site := range cluster.SummarizeSites() {
-			hasRecopied = hasRecopied || site.StateCounts[status.StateStreaming]+site.StateCounts[status.StateUnreachable] < p.ShardCount
+	var recopyErr error
+	result.ShardSeconds = shardSeconds{}
+	_, err = p.waitForStatus(ctx, func(cluster *status.Cluster) bool {
+		for index, shard := range cluster.Shards {
+			result.ShardSeconds.recordFirst(shard.Name, healTime, shard.VerifiedPosition >= healed.Shards[index].Position)
+			for _, replica := range shard.Copies {
+				if replica.State != status.StateStreaming && replica.State != status.StateUnreachable {
+					recopyErr = fmt.Errorf("%s at %s was in state %s during the drain", shard.Name, replica.Site, replica.State)
+				}
+			}
 		}
-		return cluster.CutoverReady
+		return cluster.CutoverReady && len(result.ShardSeconds) == p.ShardCount
 	})
-	if err != nil {
-		return "", err
+	if err := errors.Join(err, recopyErr); err != nil {
+		return err
 	}
-	if hasRecopied {
-		return "", errors.New("a copy left the state streaming during the drain")
-	}
-	err = p.requireMatch(ctx)
-	first, seconds := newStatusSample(healed), time.Since(healTime).Seconds()
-	return fmt.Sprintf("a backlog of %d changes was drained and proven in %.1f s: %.0f verified changes/s",
-		first.Position-first.VerifiedPosition, seconds, float64(newStatusSample(drained).Position-first.VerifiedPosition)/seconds), err
+	first, seconds := newStatusSample(healed), result.ShardSeconds.getMaximum()
+	backlog := first.Position - first.VerifiedPosition
+	result.checkGoal(seconds, healGoalSeconds)
+	result.describef("a backlog of %d changes was proven at %.0f changes/s (%s); cutover was permitted after %.1f s",
+		backlog, float64(backlog)/seconds, result.ShardSeconds, time.Since(healTime).Seconds())
+	return p.requireMatch(ctx)
 }
 
-// listLostCopies returns the copies at the source site whose initial primary server accepts no connection.
-func (p *plan) listLostCopies(ctx context.Context) []databaseCopy {
-	copies := p.listCopies(sourceSite)
-	isRunning := make([]bool, len(copies))
+// countListening returns how many of copies have a server with serverIndex that accepts connections.
+func countListening(ctx context.Context, copies []databaseCopy, serverIndex int) int {
+	var serverCount atomic.Int64
 	var group sync.WaitGroup
-	for index, database := range copies {
-		group.Go(func() { isRunning[index] = isListening(ctx, database.servers[0].Address()) })
+	for _, database := range copies {
+		group.Go(func() {
+			if isListening(ctx, database.servers[serverIndex].Address()) {
+				serverCount.Add(1)
+			}
+		})
 	}
 	group.Wait()
-	return slices.DeleteFunc(copies, func(database databaseCopy) bool { return isRunning[database.shardIndex] })
+	return int(serverCount.Load())
 }
 
 func waitForLostServer(ctx context.Context, p *plan) error {
-	return waitUntil(ctx, "a database host of the source site fails", func() bool { return len(p.listLostCopies(ctx)) > 0 })
+	return waitUntil(ctx, "a database host of the source site fails", func() bool {
+		return countListening(ctx, p.listCopies(sourceSite), 0) < p.ShardCount
+	})
 }
 
 // observeOutage waits for the match that follows the restart of the failed hosts.
-func observeOutage(ctx context.Context, p *plan) (string, error) {
-	return "every shard matches again", p.requireMatch(ctx)
+func observeOutage(ctx context.Context, p *plan, result *stepResult) (err error) {
+	result.ShardSeconds, err = p.timeNextMatches(ctx, time.Now())
+	result.describef("every shard matches again (%s)", result.ShardSeconds)
+	// A failover is safe only once every standby is synchronous again.
+	return errors.Join(err, p.requireMatch(ctx), p.waitForStandbys(ctx))
 }
 
-// promoteStandbys does an HA manager's work after the permanent loss of a host of the source site, and
-// waits for the match that follows the start of its replacement.
-func promoteStandbys(ctx context.Context, p *plan) (string, error) {
-	lostCopies := p.listLostCopies(ctx)
+func (p *plan) listLostCopies() []databaseCopy {
+	return slices.DeleteFunc(p.listCopies(sourceSite), func(database databaseCopy) bool {
+		return !slices.Contains(p.LostHosts, database.servers[0].Config().Host)
+	})
+}
+
+func waitForLostHosts(ctx context.Context, p *plan) error {
+	if len(p.LostHosts) == 0 {
+		return errors.New("the step failover needs lost_hosts in the plan")
+	}
+	return waitUntil(ctx, fmt.Sprintf("the hosts %v are destroyed", p.LostHosts), func() bool {
+		return countListening(ctx, p.listLostCopies(), 0) == 0
+	})
+}
+
+// promoteStandbys does an HA manager's work after the permanent loss of hosts of the source site, and
+// waits for the match. A shard whose agent was lost too matches only after the start of the replacement host.
+func promoteStandbys(ctx context.Context, p *plan, result *stepResult) (err error) {
 	var group errgroup.Group
-	for _, database := range lostCopies {
-		group.Go(func() error {
-			_, err := database.servers[1].RunSQL(ctx, pgserver.MaintenanceDatabase,
-				"ALTER SYSTEM SET synchronous_standby_names = ''", "SELECT pg_reload_conf()", "SELECT pg_promote()")
-			return err
-		})
+	for _, database := range p.listLostCopies() {
+		group.Go(func() error { return promoteStandby(ctx, database) })
 	}
 	if err := group.Wait(); err != nil {
-		return "", err
+		return err
 	}
-	promotionTime := time.Now()
-	err := p.requireMatch(ctx)
-	return fmt.Sprintf("%d standbys were promoted, and every shard matched %.1f s later", len(lostCopies), time.Since(promotionTime).Seconds()), err
+	logWait("the hosts are replaced; their standbys are promoted")
+	result.ShardSeconds, err = p.timeNextMatches(ctx, time.Now())
+	var matches []string
+	for _, database := range p.listLostCopies() {
+		shard, agentState := getShardName(database.shardIndex), "lost"
+		if p.NodeHosts[database.servers[0].Config().Host] != "" {
+			agentState = "survived"
+		}
+		matches = append(matches, fmt.Sprintf("%s %.1f s (agent %s)", shard, result.ShardSeconds[shard], agentState))
+	}
+	result.checkGoal(result.ShardSeconds.getMaximum(), failoverGoalSeconds)
+	result.describef("match after the promotion: %s", strings.Join(matches, ", "))
+	return errors.Join(err, p.requireMatch(ctx), p.waitForStandbys(ctx))
+}
+
+// promoteStandby does nothing if the standby has been promoted before.
+func promoteStandby(ctx context.Context, database databaseCopy) error {
+	primary, standby := database.servers[0], database.servers[1]
+	isInRecovery, err := standby.RunSQL(ctx, pgserver.MaintenanceDatabase, "SELECT pg_is_in_recovery()")
+	if err != nil || isInRecovery == "f" {
+		return err
+	}
+	if isListening(ctx, primary.Address()) {
+		return fmt.Errorf("the primary of %s still accepts connections at %s", database, primary.Address())
+	}
+	_, err = standby.RunSQL(ctx, pgserver.MaintenanceDatabase,
+		"ALTER SYSTEM SET synchronous_standby_names = ''", "SELECT pg_reload_conf()", "SELECT pg_promote()")
+	return err
+}
+
+// waitForStandbys returns once every copy with two servers has a synchronous standby.
+func (p *plan) waitForStandbys(ctx context.Context) error {
+	_, err := p.waitForStatus(ctx, func(cluster *status.Cluster) bool {
+		return !slices.ContainsFunc(cluster.Sites, func(site status.Site) bool {
+			return slices.Contains(devcluster.SitesWithStandby, site.Name) && !site.SurvivesDiskLoss
+		})
+	})
+	return err
 }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log"
 	"net"
@@ -14,7 +15,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"lagproof.dev/lagproof/internal/config"
 	"lagproof.dev/lagproof/internal/devcluster"
 	"lagproof.dev/lagproof/internal/pgserver"
 	"lagproof.dev/lagproof/internal/postgres"
@@ -25,21 +25,27 @@ import (
 const isFilledSQL = "to_regclass('is_filled') IS NOT NULL AND NOT pg_is_in_recovery()"
 
 // insertDocumentsSQL cuts 19 KB documents from 64 MB of random bytes, which is much faster than hashing each one.
+// Its rows are the same on every server of a shard, which the seed requires.
 const insertDocumentsSQL = `
 	INSERT INTO document (shipment_id, content)
 	SELECT n, encode(substr((SELECT string_agg(sha256(int8send(part * 1000 + :shard)), '') FROM generate_series(1, 2000000::bigint) AS part),
-		1 + (random() * 63990000)::int, 9504), 'hex')
+		1 + abs(hashint4(n) % 63990000), 9504), 'hex')
 	FROM generate_series(1, :bulk_documents) AS n;
 `
 
-// runHost runs the PostgreSQL servers of the named hosts and the lagproof nodes of this machine until ctx ends.
+// runHost runs the PostgreSQL servers of the named hosts and their lagproof nodes until ctx ends.
 // It creates what is missing, so it also serves after a power loss and on a replacement machine.
 func runHost(ctx context.Context, p *plan, hostNames []string) error {
 	binDirectory, err := pgserver.FindBinDirectory(ctx)
 	if err != nil {
 		return err
 	}
+	if len(hostNames) == 0 {
+		return errors.New("expected the name of a host of the plan")
+	}
 	group, ctx := errgroup.WithContext(ctx)
+	sampler := &hostSampler{waitEvents: map[string]map[string]int{}}
+	group.Go(func() error { return sampler.recordSamples(ctx, p, hostNames[0]) })
 	for _, database := range p.copies {
 		for serverIndex, server := range database.servers {
 			serverConfig := server.Config()
@@ -54,20 +60,14 @@ func runHost(ctx context.Context, p *plan, hostNames []string) error {
 					return fmt.Errorf("start %s: %w", database, err)
 				}
 				log.Printf("server %d of %s is ready", serverIndex, database)
+				if len(database.servers) > 1 {
+					sampler.sampleWaitEvents(ctx, getShardName(database.shardIndex), server)
+				}
 				return nil
 			})
 		}
 	}
-	hasNodes := slices.ContainsFunc(p.config.Nodes, func(node config.Node) bool { return slices.Contains(hostNames, getHostName(node.Address)) })
-	group.Go(func() error {
-		if !hasNodes {
-			<-ctx.Done()
-			return nil
-		}
-		command := p.newLagproofCommand(ctx, "node", "--all")
-		command.Stderr = os.Stderr
-		return command.Run()
-	})
+	group.Go(func() error { return p.superviseNodes(ctx, hostNames) })
 	return group.Wait()
 }
 
@@ -99,7 +99,7 @@ func (p *plan) createDatabase(ctx context.Context, database databaseCopy, server
 		return err
 	}
 	script := fmt.Sprintf("CREATE DATABASE %[1]s;\n\\connect %[1]s\n", devcluster.Database)
-	if database.site == sourceSite && p.ShipmentCount > 0 {
+	if (database.site == sourceSite || database.site == p.SeededSite) && p.ShipmentCount > 0 {
 		script += workload.FreightSchema + insertDocumentsSQL + fmt.Sprintf("CREATE ROLE %[1]s LOGIN PASSWORD %s; GRANT ALL ON ALL TABLES IN SCHEMA public TO %[1]s; VACUUM;\n",
 			applicationRole, postgres.QuoteLiteral(p.Password))
 	}
@@ -109,7 +109,8 @@ func (p *plan) createDatabase(ctx context.Context, database databaseCopy, server
 		return err
 	}
 	return server.RunScript(ctx, pgserver.MaintenanceDatabase, scriptPath,
-		fmt.Sprint("shard=", database.shardIndex), fmt.Sprint("shipments=", p.ShipmentCount), "documents=0", fmt.Sprint("bulk_documents=", p.DocumentCount))
+		fmt.Sprint("shard=", database.shardIndex), fmt.Sprint("shipments=", p.ShipmentCount), "documents=0",
+		"partitions=8", fmt.Sprint("bulk_documents=", p.DocumentCount))
 }
 
 // newLagproofCommand uses the lagproof program in PATH.

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/HdrHistogram/hdrhistogram-go"
-	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
 
 	"lagproof.dev/lagproof/internal/config"
@@ -23,16 +22,18 @@ import (
 // minChangesPerScan is a lower bound for the freight workload, so that the load reaches changes_per_second.
 const minChangesPerScan = 2.2
 
+const exchangeFraction = 0.02
+
 func newLatencyHistogram() *hdrhistogram.Histogram {
 	return hdrhistogram.New(1, time.Hour.Microseconds(), 2)
 }
 
 type loadRecorder struct {
-	mutex     sync.Mutex
-	sample    loadSample
-	latencies *hdrhistogram.Histogram
-	// acknowledgedIDs is keyed by shard name.
-	acknowledgedIDs map[string][]int64
+	mutex                   sync.Mutex
+	sample                  loadSample
+	latencies, hotLatencies *hdrhistogram.Histogram
+	// histories is keyed by shard name.
+	histories map[string]*history
 }
 
 // runLoad sends a client host's share of the load through its gateway until ctx ends, and then looks
@@ -43,11 +44,21 @@ func runLoad(ctx context.Context, p *plan, operands []string) error {
 	if hostIndex < 0 {
 		return fmt.Errorf("expected one of the client hosts %v, found %v", p.ClientHosts, operands)
 	}
-	recorder := &loadRecorder{latencies: newLatencyHistogram(), acknowledgedIDs: map[string][]int64{}}
+	recorder := &loadRecorder{histories: map[string]*history{}}
+	recorder.resetSample()
 	group, loadContext := errgroup.WithContext(ctx)
 	for shardIndex := hostIndex; shardIndex < p.ShardCount; shardIndex += len(gateways) {
 		options := p.newWorkloadOptions(shardIndex, gateways[hostIndex])
-		options.Observe = recorder.addRecord
+		shardHistory := &history{startTime: time.Now()}
+		recorder.histories[getShardName(shardIndex)] = shardHistory
+		options.Observe = func(record workload.Record) {
+			shardHistory.addRecord(record)
+			recorder.addRecord(record)
+		}
+		group.Go(func() error {
+			shardHistory.probePositions(loadContext, options.Targets[0].DSN)
+			return nil
+		})
 		group.Go(func() error {
 			summary, err := workload.Run(loadContext, options)
 			log.Printf("%s: %+v", getShardName(shardIndex), summary)
@@ -64,7 +75,8 @@ func runLoad(ctx context.Context, p *plan, operands []string) error {
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	return recorder.checkAcknowledged(context.WithoutCancel(ctx), p)
+	check := step{name: "acknowledged", run: recorder.checkAcknowledged}
+	return p.recordStep(context.WithoutCancel(ctx), fmt.Sprintf(checkFileTemplate, operands[0]), check)
 }
 
 func (p *plan) newWorkloadOptions(shardIndex int, gateway config.Node) workload.Options {
@@ -79,6 +91,7 @@ func (p *plan) newWorkloadOptions(shardIndex int, gateway config.Node) workload.
 		Rate:            share * p.ChangesPerSecond / (float64(p.ScansPerTransaction) * minChangesPerScan),
 		ConnectionCount: int(share*float64(p.ConnectionCount)) + 1,
 		Seed:            uint64(shardIndex), Skew: workload.DefaultSkew, ScansPerTransaction: p.ScansPerTransaction,
+		ExchangeFraction: exchangeFraction,
 	}
 }
 
@@ -91,42 +104,29 @@ func (r *loadRecorder) addRecord(record workload.Record) {
 		return
 	}
 	r.sample.ChangeCount += record.ChangeCount
-	r.acknowledgedIDs[record.Shard] = append(r.acknowledgedIDs[record.Shard], record.RequestID)
-	_ = r.latencies.RecordValue(min(record.FinishedAt.Sub(record.ScheduledAt), time.Hour).Microseconds())
+	latency := min(record.FinishedAt.Sub(record.ScheduledAt), time.Hour)
+	r.sample.MaxMilliseconds[record.Shard] = max(r.sample.MaxMilliseconds[record.Shard], latency.Milliseconds())
+	_ = r.latencies.RecordValue(latency.Microseconds())
+	if record.Shard == getShardName(0) {
+		_ = r.hotLatencies.RecordValue(latency.Microseconds())
+	}
+}
+
+func (r *loadRecorder) resetSample() {
+	r.sample = loadSample{MaxMilliseconds: map[string]int64{}}
+	r.latencies, r.hotLatencies = newLatencyHistogram(), newLatencyHistogram()
 }
 
 func (r *loadRecorder) flushSample(p *plan, fileName string) error {
 	r.mutex.Lock()
-	sample, latencies := r.sample, r.latencies
-	r.sample, r.latencies = loadSample{}, newLatencyHistogram()
+	sample, latencies, hotLatencies := r.sample, r.latencies, r.hotLatencies
+	r.resetSample()
 	r.mutex.Unlock()
 	encoded, err := latencies.Encode(hdrhistogram.V2CompressedEncodingCookieBase)
 	sample.Time, sample.Latencies = time.Now(), string(encoded)
+	if err == nil && hotLatencies.TotalCount() > 0 {
+		encoded, err = hotLatencies.Encode(hdrhistogram.V2CompressedEncodingCookieBase)
+		sample.HotLatencies = string(encoded)
+	}
 	return errors.Join(err, p.appendRecord(fileName, sample))
-}
-
-func (r *loadRecorder) checkAcknowledged(ctx context.Context, p *plan) error {
-	if err := p.waitForMatch(ctx); err != nil {
-		return err
-	}
-	copies := slices.DeleteFunc(slices.Clone(p.copies), func(c databaseCopy) bool { return r.acknowledgedIDs[getShardName(c.shardIndex)] == nil })
-	err := forEachCopy(ctx, copies, func(database databaseCopy, connection *pgx.Conn) error {
-		var missingCount int
-		err := connection.QueryRow(ctx, `SELECT count(*) FROM (
-			SELECT unnest($1::bigint[]) EXCEPT SELECT request_id FROM scan_event GROUP BY 1 HAVING count(*) = $2) AS missing`,
-			r.acknowledgedIDs[getShardName(database.shardIndex)], p.ScansPerTransaction).Scan(&missingCount)
-		if err == nil && missingCount > 0 {
-			err = fmt.Errorf("%d acknowledged transactions are missing, incomplete or repeated", missingCount)
-		}
-		return err
-	})
-	if err != nil {
-		return err
-	}
-	transactionCount := 0
-	for _, requestIDs := range r.acknowledgedIDs {
-		transactionCount += len(requestIDs)
-	}
-	log.Printf("all %d acknowledged transactions are present at every site", transactionCount)
-	return nil
 }

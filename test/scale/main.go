@@ -28,15 +28,18 @@ var commands = map[string]func(ctx context.Context, plan *plan, operands []strin
 func main() {
 	planPath := flag.String("plan", "plan.yaml", "the `file` that lists the hosts")
 	outputDirectory := flag.String("output", ".", "the `directory` of the measurements")
+	isRerun := flag.Bool("rerun", false, "start the first step without waiting for its fault")
 	flag.Parse()
 	command, isKnown := commands[flag.Arg(0)]
 	if !isKnown {
-		fmt.Fprintf(os.Stderr, "usage: scale [-plan FILE] [-output DIRECTORY] COMMAND [OPERAND]...\ncommands: %v\n", slices.Sorted(maps.Keys(commands)))
+		fmt.Fprintf(os.Stderr, "usage: scale [FLAG]... COMMAND [OPERAND]...\ncommands: %v\n",
+			slices.Sorted(maps.Keys(commands)))
 		os.Exit(2)
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	plan, err := loadPlan(*planPath, *outputDirectory)
 	if err == nil {
+		plan.isRerun = *isRerun
 		err = command(ctx, plan, flag.Args()[1:])
 	}
 	stop()

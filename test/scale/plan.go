@@ -23,6 +23,7 @@ const (
 	firstPort     = 7000
 	standbySuffix = "-standby"
 	sourceSite    = devcluster.SourceSite
+	targetSite    = "cloud-a"
 	// applicationRole is the role of the load; the nodes connect as the superuser.
 	applicationRole = "terminal"
 )
@@ -38,8 +39,14 @@ type plan struct {
 	ClientHosts []string `yaml:"client_hosts"`
 	// CoordinatorHosts has one host in each of the first three sites.
 	CoordinatorHosts []string `yaml:"coordinator_hosts"`
-	DataDirectory    string   `yaml:"data_directory"`
-	Password         string   `yaml:"password"`
+	// LostHosts are the hosts of source primaries that the operator destroys in the step failover.
+	LostHosts []string `yaml:"lost_hosts"`
+	// SeededSite, if set, starts with the source's initial rows and is adopted instead of copied.
+	SeededSite string `yaml:"seeded_site"`
+	// UpgradedVersion is the version of the binary that the operator installs in the step upgrade.
+	UpgradedVersion string `yaml:"upgraded_version"`
+	DataDirectory   string `yaml:"data_directory"`
+	Password        string `yaml:"password"`
 	// ShipmentCount and DocumentCount are per shard. Without shipments the source has no tables.
 	ShipmentCount    int     `yaml:"shipments"`
 	DocumentCount    int     `yaml:"documents"`
@@ -52,12 +59,14 @@ type plan struct {
 	// HotFactor is the load of shard0 relative to that of any other shard.
 	HotFactor        float64           `yaml:"hot_factor"`
 	PostgresSettings map[string]string `yaml:"postgres_settings"`
+	InitdbArguments  []string          `yaml:"initdb_arguments"`
 	ConfigOverrides  []string          `yaml:"set"`
 
 	configPath, outputDirectory string
 	config                      *config.Config
 	copies                      []databaseCopy
 	nextPort                    int
+	isRerun                     bool
 }
 
 // databaseCopy is one shard at one site: its initial primary server, then its standby if it has one.
@@ -93,6 +102,14 @@ func loadPlan(path, outputDirectory string) (*plan, error) {
 	if p.ShardCount < 1 || p.HotFactor <= 0 || p.ScansPerTransaction < 1 || len(p.ClientHosts) == 0 || len(p.CoordinatorHosts) != 3 || p.Password == "" || !filepath.IsAbs(p.DataDirectory) {
 		return nil, fmt.Errorf("%s: expected shards, hot_factor, scans_per_transaction, client_hosts, three coordinator_hosts, a password and an absolute data_directory", path)
 	}
+	for _, lostHost := range p.LostHosts {
+		if !slices.Contains(p.DatabaseHosts[sourceSite], lostHost) {
+			return nil, fmt.Errorf("%s: lost_hosts lists %q, which is no database host of %s", path, lostHost, sourceSite)
+		}
+	}
+	if p.SeededSite != "" && !slices.Contains(devcluster.Sites[1:], p.SeededSite) {
+		return nil, fmt.Errorf("%s: seeded_site is %q; expected one of %v", path, p.SeededSite, devcluster.Sites[1:])
+	}
 	return p, p.buildLayout()
 }
 
@@ -119,8 +136,6 @@ func (p *plan) buildLayout() error {
 	for index, host := range p.ClientHosts {
 		p.addNode(fmt.Sprintf("gateway-%d", index), sourceSite, host, config.RoleGateway).GatewayAddress = p.newAddress(host)
 	}
-	// The test's servers have far fewer connections than it has clients.
-	p.config.Gateway.PoolMode = config.PoolModeTransaction
 	for _, assignment := range p.ConfigOverrides {
 		if err := p.config.Set(assignment); err != nil {
 			return err
@@ -151,7 +166,8 @@ func (p *plan) addCopy(shardIndex int, site string) error {
 		directory := filepath.Dir(node.DataDirectory)
 		added.servers = append(added.servers, pgserver.New(pgserver.Config{
 			Host: host, Port: p.allocatePort(), Password: p.Password, Settings: p.PostgresSettings,
-			DataDirectory: filepath.Join(directory, "postgres"), LogPath: filepath.Join(directory, "postgres.log"),
+			InitdbArguments: p.InitdbArguments,
+			DataDirectory:   filepath.Join(directory, "postgres"), LogPath: filepath.Join(directory, "postgres.log"),
 		}))
 	}
 	p.copies = append(p.copies, added)

@@ -15,6 +15,9 @@ const (
 	stepFileName     = "steps.jsonl"
 	statusFileName   = "status.jsonl"
 	loadFileTemplate = "load-%s.jsonl"
+	hostFileTemplate = "host-%s.jsonl"
+	// checkFileTemplate has the stepRecord of a client host's check of its acknowledged transactions.
+	checkFileTemplate = "check-%s.jsonl"
 )
 
 // stepRecord is the outcome of one step, or of one phase of it.
@@ -22,7 +25,41 @@ type stepRecord struct {
 	Name      string    `json:"name"`
 	StartTime time.Time `json:"start_time"`
 	EndTime   time.Time `json:"end_time"`
-	Result    string    `json:"result"`
+	stepResult
+	// Failure is set if a promise did not hold.
+	Failure string `json:"failure,omitempty"`
+}
+
+// stepResult is what a step measured.
+type stepResult struct {
+	Description string `json:"result"`
+	// MissedGoal is set if the step took longer than its goal, which is no failure.
+	MissedGoal   string       `json:"missed_goal,omitempty"`
+	ShardSeconds shardSeconds `json:"shard_seconds,omitempty"`
+	// Outcome is the output of cutover or promote, with the duration of each part on each shard.
+	Outcome json.RawMessage `json:"outcome,omitempty"`
+}
+
+func (r *stepResult) describef(format string, arguments ...any) {
+	r.Description = fmt.Sprintf(format, arguments...)
+}
+
+func (r *stepResult) checkGoal(seconds, goalSeconds float64) {
+	if seconds > goalSeconds {
+		r.MissedGoal = fmt.Sprintf("%.1f s instead of %.0f s", seconds, goalSeconds)
+	}
+}
+
+// hostSample covers one host in the second before Time.
+type hostSample struct {
+	Time time.Time `json:"time"`
+	Host string    `json:"host"`
+	// The percentages are of the time of all processors.
+	BusyPercent   int `json:"busy_percent"`
+	IOWaitPercent int `json:"iowait_percent"`
+	StealPercent  int `json:"steal_percent"`
+	// WaitEvents counts the samples of the application's running statements, by shard and wait event.
+	WaitEvents map[string]map[string]int `json:"wait_events,omitempty"`
 }
 
 // statusSample sums the positions of all shards.
@@ -43,6 +80,10 @@ type loadSample struct {
 	LastError    string    `json:"last_error,omitempty"`
 	// Latencies is an encoded HdrHistogram of microseconds since each transaction's scheduled time.
 	Latencies string `json:"latencies"`
+	// HotLatencies is the same for the hot shard alone, on its client host.
+	HotLatencies string `json:"hot_latencies,omitempty"`
+	// MaxMilliseconds is the longest latency of each shard.
+	MaxMilliseconds map[string]int64 `json:"max_milliseconds"`
 }
 
 func (p *plan) appendRecord(fileName string, record any) error {

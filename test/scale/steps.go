@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"log"
@@ -12,22 +11,20 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
 
 	"lagproof.dev/lagproof/internal/host"
-	"lagproof.dev/lagproof/internal/postgres"
 )
 
 const steadyDuration = 30 * time.Second
 
 type step struct {
 	name string
-	// waitForOperator, if set, returns once the operator has acted. The step is timed from then on.
-	waitForOperator func(context.Context, *plan) error
-	// run returns a description of what it measured, or an error if a promise did not hold.
-	run func(context.Context, *plan) (string, error)
+	// waitForStart, if set, returns once the operator has acted or the preconditions hold. The step is timed from then on.
+	waitForStart func(context.Context, *plan) error
+	// run stores what it measured in the result, and returns an error if a promise did not hold.
+	run func(context.Context, *plan, *stepResult) error
 }
 
 var steps = []step{
@@ -35,51 +32,69 @@ var steps = []step{
 	{name: "steady", run: observeSteadyLoad},
 	{name: "copy", run: copyToTargets},
 	{name: "lag", run: corruptLaggingSite},
-	{name: "isolation", waitForOperator: waitForIsolation, run: observeIsolation},
+	{name: "isolation", waitForStart: waitForIsolation, run: observeIsolation},
 	{name: "heal", run: observeHeal},
 	{name: "subtree", run: corruptSubtree},
-	{name: "outage", waitForOperator: waitForLostServer, run: observeOutage},
-	{name: "failover", waitForOperator: waitForLostServer, run: promoteStandbys},
-	{name: "cutover", run: cutOver},
+	{name: "outage", waitForStart: waitForLostServer, run: observeOutage},
+	{name: "failover", waitForStart: waitForLostHosts, run: promoteStandbys},
+	{name: "upgrade", run: observeUpgrade},
+	newCutoverStep("cutover", targetSite),
+	newCutoverStep("rollback", sourceSite),
+	{name: "promote", waitForStart: waitForLostSite, run: promoteSite},
 	{name: "compare", run: compareCopies},
 	{name: "throughput", run: measureThroughput},
 }
 
+// runSteps stops at the first failure, but not at a missed goal.
 func runSteps(ctx context.Context, p *plan, names []string) error {
+	var selected []step
 	for _, name := range names {
 		index := slices.IndexFunc(steps, func(s step) bool { return s.name == name })
 		if index < 0 {
 			return fmt.Errorf("unknown step %q; docs/scale-test.md lists the steps", name)
 		}
-		if wait := steps[index].waitForOperator; wait != nil {
-			if err := wait(ctx, p); err != nil {
+		selected = append(selected, steps[index])
+	}
+	for index, current := range selected {
+		if current.waitForStart != nil && (index > 0 || !p.isRerun) {
+			if err := current.waitForStart(ctx, p); err != nil {
 				return err
 			}
 		}
-		record := stepRecord{Name: name, StartTime: time.Now()}
-		var err error
-		if record.Result, err = steps[index].run(ctx, p); err != nil {
-			record.Result = "FAILED: " + joinLines(err.Error())
-		}
-		record.EndTime = time.Now()
-		log.Printf("%s took %.1f s: %s", name, record.EndTime.Sub(record.StartTime).Seconds(), record.Result)
-		if err := errors.Join(err, p.appendRecord(stepFileName, record)); err != nil {
+		if err := p.recordStep(ctx, stepFileName, current); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
+func (p *plan) recordStep(ctx context.Context, fileName string, current step) error {
+	log.Printf("%s has started", current.name)
+	record := stepRecord{Name: current.name, StartTime: time.Now()}
+	err := current.run(ctx, p, &record.stepResult)
+	record.EndTime = time.Now()
+	if err != nil {
+		record.Description, record.Failure = "", joinLines(err.Error())
+		err = fmt.Errorf("%s FAILED: %w", current.name, err)
+	} else {
+		log.Printf("%s took %.1f s: %s", current.name, record.EndTime.Sub(record.StartTime).Seconds(), record.Description)
+	}
+	if record.MissedGoal != "" {
+		log.Printf("%s missed its goal: %s", current.name, record.MissedGoal)
+	}
+	return errors.Join(err, p.appendRecord(fileName, record))
+}
+
 func joinLines(text string) string { return strings.Join(strings.Fields(text), " ") }
 
-func waitForDatabases(ctx context.Context, p *plan) (string, error) {
+func waitForDatabases(ctx context.Context, p *plan, result *stepResult) error {
 	var group errgroup.Group
 	for _, database := range p.copies {
 		condition := fmt.Sprintf("%s AND (SELECT count(*) FROM pg_stat_replication WHERE sync_state = 'sync' AND state = 'streaming') = %d", isFilledSQL, len(database.servers)-1)
 		group.Go(func() error { return database.servers[0].WaitUntil(ctx, condition) })
 	}
 	if err := group.Wait(); err != nil {
-		return "", err
+		return err
 	}
 	var totalBytes atomic.Int64
 	err := forEachCopy(ctx, p.listCopies(sourceSite), func(_ databaseCopy, connection *pgx.Conn) error {
@@ -88,49 +103,21 @@ func waitForDatabases(ctx context.Context, p *plan) (string, error) {
 		totalBytes.Add(byteCount)
 		return err
 	})
-	return fmt.Sprintf("%d shards, %d nodes, %.1f GB at the source", p.ShardCount, len(p.config.Nodes), float64(totalBytes.Load())/1e9), err
+	result.describef("%d shards, %d nodes, %.1f GB at the source",
+		p.ShardCount, len(p.config.Nodes), float64(totalBytes.Load())/1e9)
+	return err
 }
 
-func observeSteadyLoad(ctx context.Context, _ *plan) (string, error) {
-	return "no fault", host.Sleep(ctx, steadyDuration)
-}
-
-func copyToTargets(ctx context.Context, p *plan) (string, error) {
-	if err := p.runSuccessfully(ctx, nil, "start"); err != nil {
-		return "", err
-	}
-	return "cutover is permitted", p.runSuccessfully(ctx, nil, "cutover", "--to", "cloud-a", "--dry-run", "--timeout", commandTimeout)
-}
-
-// cutOver switches to whichever of onprem and cloud-a is not the primary site.
-func cutOver(ctx context.Context, p *plan) (string, error) {
-	before, err := p.getStatus(ctx)
-	if err != nil {
-		return "", err
-	}
-	targetSite := sourceSite
-	if before.PrimarySite == sourceSite {
-		targetSite = "cloud-a"
-	}
-	var outcome json.RawMessage
-	if err := p.runSuccessfully(ctx, &outcome, "cutover", "--to", targetSite, "--timeout", "2m"); err != nil {
-		return "", err
-	}
-	err = forEachCopy(ctx, p.copies, func(_ databaseCopy, connection *pgx.Conn) error {
-		_, err := connection.Exec(ctx, fmt.Sprintf("SET lagproof.epoch = %d; UPDATE invoice SET amount = 0 WHERE id = 1", before.Epoch))
-		if postgres.GetSQLState(err) != pgerrcode.ReadOnlySQLTransaction {
-			return errors.Join(fmt.Errorf("expected SQLSTATE 25006 for a write of epoch %d", before.Epoch), err)
-		}
-		return nil
-	})
-	result := fmt.Sprintf("all %d copies refuse the old epoch and match; %s", len(p.copies), joinLines(string(outcome)))
-	return result, errors.Join(err, p.requireMatch(ctx))
+func observeSteadyLoad(ctx context.Context, _ *plan, result *stepResult) error {
+	result.describef("no fault")
+	return host.Sleep(ctx, steadyDuration)
 }
 
 // compareCopies has each server compute a full-scan MD5 checksum, which shares nothing with the verifier. The load must have stopped.
-func compareCopies(ctx context.Context, p *plan) (string, error) {
-	if err := p.requireMatch(ctx); err != nil {
-		return "", err
+func compareCopies(ctx context.Context, p *plan, result *stepResult) error {
+	cluster, err := p.getStatus(ctx)
+	if err := errors.Join(err, p.requireMatch(ctx)); err != nil {
+		return err
 	}
 	type checksum struct {
 		rowCount int64
@@ -139,7 +126,7 @@ func compareCopies(ctx context.Context, p *plan) (string, error) {
 	var mutex sync.Mutex
 	var rowCount int64
 	checksumsByShard := map[int]checksum{}
-	err := forEachCopy(ctx, p.copies, func(database databaseCopy, connection *pgx.Conn) error {
+	err = forEachCopy(ctx, p.listSurvivingCopies(cluster), func(database databaseCopy, connection *pgx.Conn) error {
 		var actual checksum
 		err := connection.QueryRow(ctx, `
 			SELECT count(*), sum(('x' || left(md5(row_text), 16))::bit(64)::bigint)::text FROM (
@@ -159,5 +146,7 @@ func compareCopies(ctx context.Context, p *plan) (string, error) {
 		}
 		return nil
 	})
-	return fmt.Sprintf("%d rows have the same checksums at every site", rowCount), err
+	result.describef("%d rows have the same checksums at %d sites", rowCount,
+		len(p.listSurvivingCopies(cluster))/p.ShardCount)
+	return err
 }

@@ -15,15 +15,15 @@ import (
 const changesPerTransaction = 10
 
 // measureThroughput drains an equal backlog on the last 1, 8, 64... shards. The load must have stopped.
-func measureThroughput(ctx context.Context, p *plan) (string, error) {
+func measureThroughput(ctx context.Context, p *plan, result *stepResult) error {
 	var results []string
 	for shardCount := 1; shardCount <= p.ShardCount; shardCount *= 8 {
 		if err := p.writeBacklog(ctx, shardCount); err != nil {
-			return "", err
+			return err
 		}
 		durations, err := p.measureDrain(ctx, shardCount)
 		if err != nil {
-			return "", err
+			return err
 		}
 		var rateSum float64
 		for _, duration := range durations {
@@ -33,7 +33,8 @@ func measureThroughput(ctx context.Context, p *plan) (string, error) {
 			shardCount, slices.Min(durations).Seconds(), slices.Max(durations).Seconds(), rateSum, float64(shardCount*p.BacklogChangeCount)/slices.Max(durations).Seconds()))
 		log.Print(results[len(results)-1])
 	}
-	return strings.Join(results, "; "), nil
+	result.Description = strings.Join(results, "; ")
+	return nil
 }
 
 // writeBacklog pauses the migration and writes BacklogChangeCount changes to each of the last shardCount shards.
