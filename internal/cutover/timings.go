@@ -13,6 +13,8 @@ type Timing struct {
 	MaxMilliseconds    float64 `json:"max_ms"`
 	// Slowest names the shard or gateway that took MaxMilliseconds.
 	Slowest string `json:"slowest,omitempty"`
+	// SubjectMilliseconds has the duration on each shard or gateway, if there are several.
+	SubjectMilliseconds map[string]float64 `json:"each_ms,omitempty"`
 }
 
 type durationSample struct {
@@ -43,7 +45,17 @@ func (r *timingRecorder) summarize() map[string]Timing {
 	for part, samples := range r.samples {
 		slices.SortFunc(samples, func(left, right durationSample) int { return cmp.Compare(left.duration, right.duration) })
 		slowest := samples[len(samples)-1]
-		timings[part] = Timing{MedianMilliseconds: toMilliseconds(samples[len(samples)/2]), MaxMilliseconds: toMilliseconds(slowest), Slowest: slowest.subject}
+		timing := Timing{
+			MedianMilliseconds: toMilliseconds(samples[len(samples)/2]), MaxMilliseconds: toMilliseconds(slowest),
+			Slowest: slowest.subject,
+		}
+		if len(samples) > 1 {
+			timing.SubjectMilliseconds = map[string]float64{}
+			for _, sample := range samples {
+				timing.SubjectMilliseconds[sample.subject] = toMilliseconds(sample)
+			}
+		}
+		timings[part] = timing
 	}
 	return timings
 }

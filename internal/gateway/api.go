@@ -16,7 +16,7 @@ const (
 	// HoldEndpoint holds new transactions on every shard and returns when the open ones have finished.
 	// It fails with rpc.CodeRefused if some are still open after the timeout.
 	HoldEndpoint rpc.Endpoint[HoldRequest, rpc.Empty] = "/gateway/hold"
-	// MeasureReleaseEndpoint takes an attempt, and returns once the transactions that its hold queued have started.
+	// MeasureReleaseEndpoint takes an attempt, and returns once the transactions that its hold queued have ended.
 	MeasureReleaseEndpoint rpc.Endpoint[uint64, []Release] = "/gateway/measure-release"
 	// InspectEndpoint asks each session for state that cannot move, and returns the resulting status.
 	InspectEndpoint rpc.Endpoint[rpc.Empty, Status] = "/gateway/inspect"
@@ -41,7 +41,7 @@ type HoldRequest struct {
 // Release describes the end of a hold on a shard that had queued transactions.
 type Release struct {
 	Shard string `json:"shard"`
-	// Pause lasted from the hold to the release, and Backlog from the release until the queue was empty.
+	// Pause lasted from the hold to the release, and Backlog until the queued transactions had ended.
 	Pause   time.Duration `json:"pause"`
 	Backlog time.Duration `json:"backlog"`
 }

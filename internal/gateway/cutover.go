@@ -24,7 +24,7 @@ const (
 	catchUpTimeout = time.Second
 	// disconnectDelay keeps the disconnection from the old primary out of the pause and the backlog.
 	disconnectDelay = time.Second
-	// backlogTimeout bounds the measurement of a release, because a saturated pool never has an empty queue.
+	// backlogTimeout bounds the measurement of a release, because a transaction can stay open for any time.
 	backlogTimeout      = 5 * time.Second
 	backlogPollInterval = 5 * time.Millisecond
 )
@@ -196,12 +196,38 @@ func (s *Service) measureRelease(ctx context.Context, attempt uint64) ([]Release
 			if err != nil || routing.heldAttempt != attempt || routing.queuedCount == 0 {
 				return
 			}
-			for err == nil && served.primary.route.Load().transactions.GetStatistics().WaitingCount > 0 {
-				err = host.Sleep(ctx, backlogPollInterval)
-			}
+			served.primary.waitForCurrentTransactions(ctx)
 			releases[index] = Release{Shard: served.name, Pause: routing.releaseTime.Sub(routing.holdTime), Backlog: time.Since(routing.releaseTime)}
 		})
 	}
 	tasks.Wait()
 	return slices.DeleteFunc(releases, func(release Release) bool { return release.Shard == "" }), nil
+}
+
+// waitForCurrentTransactions returns once every transaction of e that is now queued or open has ended, or ctx has.
+func (e *endpoint) waitForCurrentTransactions(ctx context.Context) {
+	numbers := map[*session]uint64{}
+	for _, client := range e.listSessions() {
+		numbers[client] = client.getCurrentTransactionNumber()
+	}
+	for client, number := range numbers {
+		for number > 0 && client.getCurrentTransactionNumber() == number && ctx.Err() == nil {
+			_ = host.Sleep(ctx, backlogPollInterval)
+		}
+	}
+}
+
+// getCurrentTransactionNumber counts from 1. It returns 0 if the session has no queued or open transaction.
+func (s *session) getCurrentTransactionNumber() uint64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	switch {
+	case s.isTerminated:
+		return 0
+	case s.isAcquiring:
+		return s.transactionCount + 1
+	case s.permit != nil:
+		return s.transactionCount
+	}
+	return 0
 }

@@ -134,6 +134,9 @@ func executeOnCopies(ctx context.Context, copies []databaseCopy, statements ...s
 
 func newStatusSample(cluster *status.Cluster) statusSample {
 	sample := statusSample{Time: time.Now()}
+	if len(cluster.Blockers) > 0 {
+		sample.Blocker = cluster.Blockers[0]
+	}
 	for _, shard := range cluster.Shards {
 		sample.Position += int64(shard.Position)
 		sample.VerifiedPosition += int64(shard.VerifiedPosition)

@@ -98,12 +98,19 @@ func corruptSubtree(ctx context.Context, p *plan, result *stepResult) error {
 	for chunk := range slices.Chunk(ids, rowsPerTransaction) {
 		statements = append(statements, "UPDATE invoice SET currency = 'XXX' WHERE id IN ("+strings.Join(chunk, ",")+")")
 	}
-	if err := executeOnCopies(ctx, []databaseCopy{p.getCopy(0, corruptedSite)}, statements...); err != nil {
-		return err
+	var repairSeconds []float64
+	// A single repair can be too short for a percentile of the clients' latency.
+	for startTime := time.Now(); time.Since(startTime) < steadyDuration/2; {
+		if err := executeOnCopies(ctx, []databaseCopy{p.getCopy(0, corruptedSite)}, statements...); err != nil {
+			return err
+		}
+		corruptionTime := time.Now()
+		err := p.runLagproof(ctx, nil, []int{harness.ExitMismatch}, "verify", "--timeout", commandTimeout)
+		if err := errors.Join(err, p.waitForMatch(ctx)); err != nil {
+			return err
+		}
+		repairSeconds = append(repairSeconds, time.Since(corruptionTime).Seconds())
 	}
-	corruptionTime := time.Now()
-	err = errors.Join(p.runLagproof(ctx, nil, []int{harness.ExitMismatch}, "verify", "--timeout", commandTimeout), p.waitForMatch(ctx))
-	result.describef("a subtree of %d keys was repaired %.1f s after its last row was damaged",
-		len(ids), time.Since(corruptionTime).Seconds())
-	return err
+	result.describef("a subtree of %d keys was repaired %.1f s after its last row was damaged", len(ids), repairSeconds)
+	return nil
 }

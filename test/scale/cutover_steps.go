@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/jackc/pgerrcode"
@@ -88,7 +89,7 @@ var promoteArguments = []string{"promote", "--to", targetSite, "--accept-data-lo
 
 // isPromoted reports whether the step promote has taken the source site out of the migration.
 func isPromoted(cluster *status.Cluster) bool {
-	return cluster.Cutover.IsPromotion && cluster.PrimarySite == targetSite
+	return !slices.ContainsFunc(cluster.Sites, func(site status.Site) bool { return site.Name == sourceSite })
 }
 
 // promoteSite requires the positions of the preview. Each client host later compares them with its lost transactions.
@@ -111,7 +112,8 @@ func promoteSite(ctx context.Context, p *plan, result *stepResult) error {
 	}
 	for _, shard := range preview.Shards {
 		if actual := outcome.FinalPositions[shard.Name]; actual != shard.FinalPosition {
-			return fmt.Errorf("%s was kept through position %d; the preview said %d", shard.Name, actual, shard.FinalPosition)
+			return fmt.Errorf("%s was kept through position %d; the preview said %d",
+				shard.Name, actual, shard.FinalPosition)
 		}
 	}
 	result.checkGoal(float64(outcome.VerifiedMilliseconds)/1000, promoteGoalSeconds)

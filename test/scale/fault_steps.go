@@ -67,7 +67,9 @@ func observeIsolation(ctx context.Context, p *plan, result *stepResult) error {
 // observeHeal times the proof of the backlog, and then waits until the changes since have been proven too.
 func observeHeal(ctx context.Context, p *plan, result *stepResult) error {
 	healTime := time.Now()
-	healed, err := p.getStatus(ctx)
+	healed, err := p.waitForStatus(ctx, func(cluster *status.Cluster) bool {
+		return !slices.ContainsFunc(cluster.Shards, func(shard status.Shard) bool { return shard.Position == 0 })
+	})
 	if err != nil {
 		return err
 	}
@@ -75,10 +77,11 @@ func observeHeal(ctx context.Context, p *plan, result *stepResult) error {
 	result.ShardSeconds = shardSeconds{}
 	_, err = p.waitForStatus(ctx, func(cluster *status.Cluster) bool {
 		for index, shard := range cluster.Shards {
-			result.ShardSeconds.recordFirst(shard.Name, healTime, shard.VerifiedPosition >= healed.Shards[index].Position)
+			isProven := shard.VerifiedPosition >= healed.Shards[index].Position
+			result.ShardSeconds.recordFirst(shard.Name, healTime, isProven)
 			for _, replica := range shard.Copies {
 				if replica.State != status.StateStreaming && replica.State != status.StateUnreachable {
-					recopyErr = fmt.Errorf("%s at %s was in state %s during the drain", shard.Name, replica.Site, replica.State)
+					recopyErr = fmt.Errorf("node %s was in state %s during the drain", replica.Node, replica.State)
 				}
 			}
 		}

@@ -82,7 +82,7 @@ func (h *history) findMissing(ctx context.Context, connection *pgx.Conn, scanCou
 // checkLoss requires that the transactions in isLost are those that the old primary logged after finalPosition.
 //
 // Positions count row changes. So the changes that survive after a probe must fit between its position and
-// finalPosition, as must those that were lost before a probe. Only the transactions that overlap a probe are not counted.
+// finalPosition, as must those that were lost before a probe. Transactions that overlap a probe are not counted.
 func (h *history) checkLoss(isLost map[int64]bool, finalPosition int64, promotionTime time.Time) error {
 	promotedAt := promotionTime.Sub(h.startTime)
 	keptProbe, lostProbe := h.findProbesAround(finalPosition, promotedAt)
@@ -98,7 +98,8 @@ func (h *history) checkLoss(isLost map[int64]bool, finalPosition int64, promotio
 			return fmt.Errorf("transaction %d is lost although the new primary acknowledged it", transaction.requestID)
 		case isOfNewPrimary:
 		case isMissing && transaction.finishedAt < keptProbe.sentAt:
-			return fmt.Errorf("transaction %d is lost although it precedes position %d", transaction.requestID, finalPosition)
+			return fmt.Errorf("transaction %d is lost although it precedes position %d",
+				transaction.requestID, finalPosition)
 		case isMissing:
 			firstLossAt = min(firstLossAt, transaction.finishedAt)
 			if transaction.finishedAt < lostProbe.sentAt {

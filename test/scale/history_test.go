@@ -7,8 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// newSerialHistory returns transactions 1 to 12 of ten changes each. Transaction N runs in second N and ends at position
-// 10 * N. Probes follow transactions 2 and 8.
+// newSerialHistory returns transactions 1 to 12 of ten changes each. Transaction N runs in second N and
+// ends at position 10 * N. Probes follow transactions 2 and 8.
 func newSerialHistory() *history {
 	serial := &history{}
 	for requestID := int64(1); requestID <= 12; requestID++ {

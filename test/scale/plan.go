@@ -104,7 +104,7 @@ func loadPlan(path, outputDirectory string) (*plan, error) {
 	}
 	for _, lostHost := range p.LostHosts {
 		if !slices.Contains(p.DatabaseHosts[sourceSite], lostHost) {
-			return nil, fmt.Errorf("%s: lost_hosts lists %q, which is no database host of %s", path, lostHost, sourceSite)
+			return nil, fmt.Errorf("%s: lost_hosts lists %q, which is no host of %s", path, lostHost, sourceSite)
 		}
 	}
 	if p.SeededSite != "" && !slices.Contains(devcluster.Sites[1:], p.SeededSite) {

@@ -70,6 +70,8 @@ type statusSample struct {
 	// VerifiedAgeSeconds is that of the shard with the oldest match.
 	VerifiedAgeSeconds float64 `json:"verified_age_seconds"`
 	CommandSeconds     float64 `json:"command_seconds"`
+	// Blocker is the first reason why a cutover would be refused.
+	Blocker string `json:"blocker,omitempty"`
 }
 
 // loadSample covers the transactions of one client host that finished in the second before Time.

@@ -90,7 +90,8 @@ func (s reportedStep) formatVerdict(steady loadTotal) string {
 	return "passed"
 }
 
-// writeReport prints tables of the steps and writes timeline.svg. The output directory must hold the files of every host.
+// writeReport prints tables of the steps and writes timeline.svg.
+// The output directory must hold the files of every host.
 func writeReport(_ context.Context, p *plan, _ []string) error {
 	getPattern := func(template string) string { return filepath.Join(p.outputDirectory, fmt.Sprintf(template, "*")) }
 	records, stepErr := readRecords[stepRecord](filepath.Join(p.outputDirectory, stepFileName))

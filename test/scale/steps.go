@@ -21,7 +21,8 @@ const steadyDuration = 30 * time.Second
 
 type step struct {
 	name string
-	// waitForStart, if set, returns once the operator has acted or the preconditions hold. The step is timed from then on.
+	// waitForStart, if set, returns once the operator has acted or the preconditions hold.
+	// The step is timed from then on.
 	waitForStart func(context.Context, *plan) error
 	// run stores what it measured in the result, and returns an error if a promise did not hold.
 	run func(context.Context, *plan, *stepResult) error
@@ -57,7 +58,8 @@ func runSteps(ctx context.Context, p *plan, names []string) error {
 	}
 	for index, current := range selected {
 		if current.waitForStart != nil && (index > 0 || !p.isRerun) {
-			if err := current.waitForStart(ctx, p); err != nil {
+			// The last sample of the previous step must not include the fault.
+			if err := errors.Join(host.Sleep(ctx, time.Second), current.waitForStart(ctx, p)); err != nil {
 				return err
 			}
 		}
@@ -77,7 +79,8 @@ func (p *plan) recordStep(ctx context.Context, fileName string, current step) er
 		record.Description, record.Failure = "", joinLines(err.Error())
 		err = fmt.Errorf("%s FAILED: %w", current.name, err)
 	} else {
-		log.Printf("%s took %.1f s: %s", current.name, record.EndTime.Sub(record.StartTime).Seconds(), record.Description)
+		log.Printf("%s took %.1f s: %s",
+			current.name, record.EndTime.Sub(record.StartTime).Seconds(), record.Description)
 	}
 	if record.MissedGoal != "" {
 		log.Printf("%s missed its goal: %s", current.name, record.MissedGoal)
