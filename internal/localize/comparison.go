@@ -2,9 +2,12 @@ package localize
 
 import (
 	"context"
+	"runtime"
 	"slices"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/config"
@@ -14,6 +17,7 @@ import (
 )
 
 const (
+	// maxConcurrentTables also bounds the batches of keys that a comparison holds in memory.
 	maxConcurrentTables = 16
 	// A range is listed once it has at most this many rows. Without a base, each row costs one fingerprint.
 	maxListedRowsWithBase    = 65536
@@ -21,10 +25,11 @@ const (
 	// denseFraction is the fraction of differing siblings from which a further split excludes too few rows.
 	denseFraction = 0.9
 	// childBits divides the 20 bits below a leaf into equal steps.
-	childBits = 5
-	// maxParentsPerRequest bounds a childrenRequest, and maxKeysPerRequest a keysRequest.
-	maxParentsPerRequest = 4096
-	maxKeysPerRequest    = 65536
+	childBits           = 5
+	maxRangesPerRequest = 4096
+	// maxSplitRowsPerRequest bounds the rows under a childrenRequest, and maxKeysPerRequest a keysRequest.
+	maxSplitRowsPerRequest = 1 << 22
+	maxKeysPerRequest      = 65536
 	// maxSentKeys is the number of keys up to which a keysRequest has the keys besides their fingerprints.
 	maxSentKeys = 256
 	// maxUnreservedKeys is the number of keys that a descent may hold before it calls Reserve.
@@ -55,11 +60,13 @@ func (c *Comparison) Run(ctx context.Context) (map[change.TableName]Outcome, err
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentTables)
+	exchanges := semaphore.NewWeighted(maxConcurrentTables)
 	outcomes := map[change.TableName]Outcome{}
 	for name, response := range responses {
 		outcomes[name] = response.Outcome
 		if interval, needsDescent := getTableInterval(name, c.Interval, response.Outcome); needsDescent {
-			tableDescent := &descent{Comparison: c, interval: interval, summary: states[name].Current}
+			tableDescent := &descent{Comparison: c, interval: interval, summary: states[name].Current, exchanges: exchanges}
+			tableDescent.density.Store(new(initialDensity))
 			group.Go(func() error { return tableDescent.compareLeaves(ctx, response.Leaves) })
 		}
 	}
@@ -69,8 +76,33 @@ func (c *Comparison) Run(ctx context.Context) (map[change.TableName]Outcome, err
 // descent compares one table.
 type descent struct {
 	*Comparison
-	interval tableInterval
-	summary  *digestindex.TableSummary
+	interval  tableInterval
+	summary   *digestindex.TableSummary
+	exchanges *semaphore.Weighted
+	// density is the number of unmatched fingerprints for each row of the last batch. Keys are hashed, so it predicts
+	// that of the next.
+	density atomic.Pointer[float64]
+}
+
+// rangeBatch holds the ranges that one worker compares.
+type rangeBatch struct {
+	ranges         []hashtree.Range
+	rowCount       int64
+	unmatchedCount int
+}
+
+// appendRange starts a new batch once the last has maxRowCount rows. With a base only the changed rows are read, so
+// their total does not limit a batch.
+func (d *descent) appendRange(batches []*rangeBatch, added hashtree.Range, rowCount, maxRowCount int64) []*rangeBatch {
+	isFull := func(batch *rangeBatch) bool {
+		return len(batch.ranges) == maxRangesPerRequest || d.interval.Base == 0 && batch.rowCount >= maxRowCount
+	}
+	if len(batches) == 0 || isFull(batches[len(batches)-1]) {
+		batches = append(batches, &rangeBatch{})
+	}
+	last := batches[len(batches)-1]
+	last.ranges, last.rowCount = append(last.ranges, added), last.rowCount+rowCount
+	return batches
 }
 
 func (d *descent) compareLeaves(ctx context.Context, replicaLeaves []rangeChange) error {
@@ -87,7 +119,7 @@ func (d *descent) compareChildren(ctx context.Context, request childrenRequest, 
 	if len(replicaChildren) != len(primaryChildren) {
 		return errMalformedResponse
 	}
-	var smallRanges, largeRanges []hashtree.Range
+	var listedBatches, splitBatches []*rangeBatch
 	for parentIndex, parent := range request.Parents {
 		differing := selectDiffering(primaryChildren[parentIndex], replicaChildren[parentIndex])
 		maxRowCount := int64(maxListedRowsWithoutBase)
@@ -95,16 +127,22 @@ func (d *descent) compareChildren(ctx context.Context, request childrenRequest, 
 			maxRowCount = maxListedRowsWithBase
 		}
 		for _, child := range differing {
-			if childRange := parent.GetChild(request.ChildBits, child.ChildIndex); child.RowCount <= maxRowCount || childRange.Bits == hashtree.MaxBits {
-				smallRanges = append(smallRanges, childRange)
+			childRange := parent.GetChild(request.ChildBits, child.ChildIndex)
+			if child.RowCount <= maxRowCount || childRange.Bits == hashtree.MaxBits {
+				listedBatches = d.appendRange(listedBatches, childRange, child.RowCount, maxKeysPerRequest)
 			} else {
-				largeRanges = append(largeRanges, childRange)
+				splitBatches = d.appendRange(splitBatches, childRange, child.RowCount, maxSplitRowsPerRequest)
 			}
 		}
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return d.compareKeys(ctx, smallRanges) })
-	group.Go(func() error { return d.splitRanges(ctx, largeRanges) })
+	group.SetLimit(max(2, runtime.GOMAXPROCS(0)/2))
+	for _, batch := range listedBatches {
+		group.Go(func() error { return d.compareKeys(ctx, batch) })
+	}
+	for _, batch := range splitBatches {
+		group.Go(func() error { return d.splitRanges(ctx, batch.ranges) })
+	}
 	return group.Wait()
 }
 
@@ -126,16 +164,12 @@ func selectDiffering(primary, replica []rangeChange) []rangeChange {
 	return differing
 }
 
-func (d *descent) splitRanges(ctx context.Context, ranges []hashtree.Range) error {
-	for parents := range slices.Chunk(ranges, maxParentsPerRequest) {
-		request := childrenRequest{Interval: d.interval, Parents: parents, ChildBits: min(childBits, hashtree.MaxBits-parents[0].Bits)}
-		replicaChildren, err := childrenEndpoint.Call(ctx, d.Client, d.Replica, request)
-		if err != nil {
-			return err
-		}
-		if err := d.compareChildren(ctx, request, replicaChildren); err != nil {
-			return err
-		}
+func (d *descent) splitRanges(ctx context.Context, parents []hashtree.Range) error {
+	request := childrenRequest{Interval: d.interval, Parents: parents}
+	request.ChildBits = min(childBits, hashtree.MaxBits-parents[0].Bits)
+	replicaChildren, err := childrenEndpoint.Call(ctx, d.Client, d.Replica, request)
+	if err != nil {
+		return err
 	}
-	return nil
+	return d.compareChildren(ctx, request, replicaChildren)
 }

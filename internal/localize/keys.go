@@ -11,24 +11,49 @@ import (
 	"lagproof.dev/lagproof/internal/hashtree"
 )
 
-// compareKeys reports the keys of ranges that changed differently on the two copies.
-func (d *descent) compareKeys(ctx context.Context, ranges []hashtree.Range) error {
-	if len(ranges) == 0 {
-		return nil
+// compareKeys reports the keys of batch that changed differently on the two copies.
+func (d *descent) compareKeys(ctx context.Context, batch *rangeBatch) error {
+	if err := d.exchanges.Acquire(ctx, 1); err != nil {
+		return err
 	}
+	defer d.exchanges.Release(1)
 	return readChanges(d.Index, d.interval, func(view changeView) error {
-		for len(ranges) > 0 {
-			request, keysByFingerprint, err := d.buildKeysRequest(ctx, view, ranges)
+		isReported, err := d.exchangeSketch(ctx, view, batch)
+		if err == nil && !isReported {
+			err = d.exchangeLists(ctx, view, batch)
+		}
+		if batch.rowCount >= minSketchedRows {
+			d.density.Store(new(float64(batch.unmatchedCount) / float64(batch.rowCount)))
+		}
+		return err
+	})
+}
+
+func (d *descent) exchangeLists(ctx context.Context, view changeView, batch *rangeBatch) error {
+	for ranges := batch.ranges; len(ranges) > 0; {
+		request, keysByFingerprint, err := d.buildKeysRequest(ctx, view, ranges)
+		if err != nil {
+			return err
+		}
+		var primaryOnlyKeys []change.Tuple
+		err = keysEndpoint.Receive(ctx, d.Client, d.Replica, request, func(message []byte) error {
+			response, err := compressed.Unmarshal[keysResponse](message)
 			if err != nil {
 				return err
 			}
-			if err := d.exchangeKeys(ctx, view, request, keysByFingerprint); err != nil {
-				return err
-			}
-			ranges = ranges[len(request.Ranges):]
+			batch.unmatchedCount += response.countUnmatched()
+			primaryOnlyKeys = append(primaryOnlyKeys, response.listPrimaryOnlyKeys(keysByFingerprint)...)
+			return d.reportEntries(ctx, view, response.Entries)
+		})
+		if err != nil {
+			return err
 		}
-		return nil
-	})
+		if err := d.reportKeys(ctx, view, primaryOnlyKeys); err != nil {
+			return err
+		}
+		ranges = ranges[len(request.Ranges):]
+	}
+	return nil
 }
 
 // buildKeysRequest returns the request for a prefix of ranges.
@@ -53,28 +78,27 @@ func (d *descent) buildKeysRequest(ctx context.Context, view changeView, ranges 
 	return request, keysByFingerprint, nil
 }
 
-func (d *descent) exchangeKeys(ctx context.Context, view changeView, request keysRequest, keysByFingerprint map[uint64]change.Tuple) error {
-	var primaryOnlyKeys []change.Tuple
-	err := keysEndpoint.Receive(ctx, d.Client, d.Replica, request, func(message []byte) error {
-		response, err := compressed.Unmarshal[keysResponse](message)
-		if err != nil {
-			return err
-		}
-		isReceived := make(map[string]bool, len(response.Entries))
-		for _, received := range response.Entries {
-			isReceived[string(received.Key)] = true
-		}
-		for _, fingerprint := range response.UnmatchedFingerprints {
-			if key := keysByFingerprint[fingerprint]; !isReceived[string(key)] {
-				primaryOnlyKeys = append(primaryOnlyKeys, key)
-			}
-		}
-		return d.reportEntries(ctx, view, response.Entries)
-	})
-	if err != nil || len(primaryOnlyKeys) == 0 {
-		return err
+func (r keysResponse) countUnmatched() int { return len(r.Entries) + len(r.UnmatchedFingerprints) }
+
+// listPrimaryOnlyKeys returns the keys of the unmatched fingerprints for which r has no entry.
+func (r keysResponse) listPrimaryOnlyKeys(keysByFingerprint map[uint64]change.Tuple) (keys []change.Tuple) {
+	isReceived := make(map[string]bool, len(r.Entries))
+	for _, received := range r.Entries {
+		isReceived[string(received.Key)] = true
 	}
-	entries, err := entriesEndpoint.Call(ctx, d.Client, d.Replica, entriesRequest{Interval: d.interval, Keys: primaryOnlyKeys})
+	for _, fingerprint := range r.UnmatchedFingerprints {
+		if key := keysByFingerprint[fingerprint]; !isReceived[string(key)] {
+			keys = append(keys, key)
+		}
+	}
+	return keys
+}
+
+func (d *descent) reportKeys(ctx context.Context, view changeView, keys []change.Tuple) error {
+	if len(keys) == 0 {
+		return nil
+	}
+	entries, err := entriesEndpoint.Call(ctx, d.Client, d.Replica, entriesRequest{Interval: d.interval, Keys: keys})
 	if err != nil {
 		return err
 	}

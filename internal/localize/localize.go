@@ -11,6 +11,7 @@
 //  1. It sends its table roots, and receives the changed leaves of each table that differs.
 //  2. It asks for the children of each differing range that has too many rows to list.
 //  3. It sends a fingerprint of each changed key of a range, and receives the entries that match none.
+//     For many keys it sends a sketch of the fingerprints, whose size depends only on the number that differ.
 //  4. It looks up the keys that changed only on the primary, unless they were few enough to send in step 3.
 package localize
 

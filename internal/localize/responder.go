@@ -72,6 +72,7 @@ func RegisterEndpoints(server *rpc.Server, index Index) {
 	tablesEndpoint.Handle(server, handlers.compareTables)
 	childrenEndpoint.Handle(server, handlers.listChildren)
 	keysEndpoint.Handle(server, handlers.compareKeys)
+	sketchEndpoint.Handle(server, handlers.compareSketch)
 	entriesEndpoint.Handle(server, handlers.listEntries)
 }
 

@@ -153,3 +153,28 @@ func TestAdoptionIsRefusedWithoutAnyChange(t *testing.T) {
 	cluster.InjectFault("restart", "cloud-b-0")
 	requireRefusal("reaches the same database as shard shard0 at site onprem")
 }
+
+func TestAdoptionCorrectsExactlyTheSparseOrDenseDifferences(t *testing.T) {
+	t.Parallel()
+	const rowCount = 90_000
+	cluster := harness.Start(t, harness.Options{InitSQL: `CREATE TABLE item (id int PRIMARY KEY, amount int);
+		INSERT INTO item SELECT n, n FROM generate_series(1, ` + strconv.Itoa(rowCount) + `) AS n`})
+	// The differences at cloud-b fit a sketch, and those at cloud-c overflow it.
+	moduli := map[string]int{"cloud-b": 300, "cloud-c": 20}
+	for site, modulus := range moduli {
+		cluster.InjectFault("restore-backup", site+"-0", "onprem")
+		for _, statement := range []string{
+			"UPDATE item SET amount = 0 WHERE id % $1 = 0",
+			"UPDATE item SET id = -id WHERE id % $1 = 1",
+		} {
+			pgtest.Exec(t, cluster.GetDSN(0, site), statement, modulus)
+		}
+	}
+	cluster.MustRun("start", "--adopt")
+	cluster.RequireMatch()
+	cluster.RequireIdenticalCopies()
+	for site, modulus := range moduli {
+		require.Equal(t, 2*rowCount/modulus,
+			pgtest.QueryValue[int](t, cluster.GetDSN(0, site), "SELECT count(*) FROM lagproof.quarantine"))
+	}
+}
