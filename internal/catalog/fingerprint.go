@@ -38,7 +38,15 @@ type Fingerprint struct {
 
 // LoadFingerprints returns the fingerprints of the migrated tables in name order. It locks no table.
 func LoadFingerprints(ctx context.Context, querier postgres.Querier, exclusions []string) ([]Fingerprint, error) {
-	rows, _ := querier.Query(ctx, fingerprintsQuery)
+	return queryFingerprints(ctx, querier, exclusions, nil)
+}
+
+// queryFingerprints reads every table if oids is nil.
+func queryFingerprints(ctx context.Context, querier postgres.Querier, exclusions []string, oids []uint32) ([]Fingerprint, error) {
+	if oids != nil && len(oids) == 0 {
+		return nil, nil
+	}
+	rows, _ := querier.Query(ctx, fingerprintsQuery, oids)
 	fingerprints, err := pgx.CollectRows(rows, func(row pgx.CollectableRow) (fingerprint Fingerprint, err error) {
 		err = row.Scan(&fingerprint.Name.Schema, &fingerprint.Name.Table, &fingerprint.OID, &fingerprint.FileNode,
 			&fingerprint.AttributeHash, &fingerprint.AttributeVersion, &fingerprint.PublicationVersion,

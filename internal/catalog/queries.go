@@ -18,6 +18,8 @@ var (
 	commonSQL string
 	//go:embed sql/tables.sql
 	tablesSQL string
+	//go:embed sql/type_definitions.sql
+	typeDefinitionsSQL string
 	//go:embed sql/fingerprints.sql
 	fingerprintsSQL string
 	//go:embed sql/can_act_as_owner.sql
@@ -25,7 +27,8 @@ var (
 
 	tablesQuery       = strings.Replace(WithUserTables(tablesSQL), "{{table_filter}}", "true", 1)
 	tableQuery        = strings.Replace(WithUserTables(tablesSQL), "{{table_filter}}", "nspname = $1 AND relname = $2", 1)
-	fingerprintsQuery = WithUserTables(fingerprintsSQL)
+	tablesByOIDQuery  = strings.Replace(WithUserTables(tablesSQL), "{{table_filter}}", "oid = ANY ($1)", 1)
+	fingerprintsQuery = WithUserTables(typeDefinitionsSQL + fingerprintsSQL)
 )
 
 // WithUserTables prefixes query with the common table expressions usable_key and user_table,
@@ -38,6 +41,7 @@ func WithUserTables(query string) string {
 func ExpandSQL(text string) string {
 	return strings.NewReplacer(
 		"{{user_schema}}", UserSchemaCondition,
+		"{{name_types}}", "'{regclass,regclass[],regtype,regtype[],regproc,regprocedure,regnamespace}'::regtype[]",
 		"{{later_keywords}}", laterKeywords,
 		"{{unquote_keywords}}", unquoteKeywordsArguments,
 		"{{publication_pattern}}", control.PublicationPattern,

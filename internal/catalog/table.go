@@ -95,6 +95,11 @@ func LoadTables(ctx context.Context, querier postgres.Querier, exclusions []stri
 	return slices.DeleteFunc(tables, func(table *Table) bool { return IsExcluded(exclusions, table.Name) }), err
 }
 
+// LoadTablesByOID returns those of the tables with oids that exist, in name order. It locks no table.
+func LoadTablesByOID(ctx context.Context, querier postgres.Querier, oids []uint32) ([]*Table, error) {
+	return queryTables(ctx, querier, tablesByOIDQuery, oids)
+}
+
 // LoadTable returns one table, or nil if there is none of that name. It locks no table.
 func LoadTable(ctx context.Context, querier postgres.Querier, name change.TableName) (*Table, error) {
 	tables, err := queryTables(ctx, querier, tableQuery, name.Schema, name.Table)

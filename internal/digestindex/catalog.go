@@ -10,6 +10,19 @@ import (
 // GetCatalogSignal returns a channel that receives a value when ReconcileTables is needed.
 func (x *Index) GetCatalogSignal() <-chan struct{} { return x.catalogSignal }
 
+// FindDefinitions returns for each fingerprint the definition that has it, or nil.
+func (x *Index) FindDefinitions(fingerprints []catalog.Fingerprint) []*Definition {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	definitions := make([]*Definition, len(fingerprints))
+	for index, fingerprint := range fingerprints {
+		if t := x.tablesByOID[fingerprint.OID]; t != nil && t.Fingerprint == fingerprint {
+			definitions[index] = t.Definition
+		}
+	}
+	return definitions
+}
+
 // ReconcileTables makes the tables of the index equal to definitions, which were read in the snapshot
 // catalogSnapshot. The feed must have passed every transaction that is visible in that snapshot.
 // A new or changed table starts empty and needs a scrub pass.

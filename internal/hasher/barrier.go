@@ -39,7 +39,7 @@ func (s *Service) NewBarrier() *Barrier {
 // Close releases the barrier.
 func (b *Barrier) Close() { b.service.barriers.Delete(b.marker.Token) }
 
-// Emit writes the marker without waiting for a standby. querier must not be in a transaction.
+// Emit writes the marker without waiting for a standby. A transaction of querier must commit before Wait.
 func (b *Barrier) Emit(ctx context.Context, querier postgres.Querier) error {
 	err := querier.QueryRow(ctx, `
 		SELECT pg_postmaster_start_time() FROM set_config('synchronous_commit', 'local', true), lagproof.emit_marker($1, $2, '')`,

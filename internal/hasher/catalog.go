@@ -1,10 +1,12 @@
 package hasher
 
 import (
+	"cmp"
 	"context"
 	_ "embed"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strconv"
 	"time"
@@ -15,6 +17,7 @@ import (
 	"lagproof.dev/lagproof/internal/catalog"
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/digestindex"
+	"lagproof.dev/lagproof/internal/host"
 	"lagproof.dev/lagproof/internal/postgres"
 	"lagproof.dev/lagproof/internal/snapshot"
 )
@@ -37,8 +40,8 @@ type serverProbe struct {
 	serverStartTime time.Time
 	databaseOID     uint32
 	// timeline is timelineID in hexadecimal.
-	timeline, catalogVersion string
-	timelineID               int32
+	timeline   string
+	timelineID int32
 }
 
 func probeServer(ctx context.Context, pool *pgxpool.Pool) (serverProbe, error) {
@@ -48,10 +51,10 @@ func probeServer(ctx context.Context, pool *pgxpool.Pool) (serverProbe, error) {
 	var snapshotText string
 	var laterXIDCount uint64
 	err := pool.QueryRow(ctx, probeSQL).Scan(&snapshotText, (*uint64)(&probe.insertLSN), &laterXIDCount,
-		&probe.serverStartTime, &probe.databaseOID, &probe.timeline, &probe.catalogVersion)
+		&probe.serverStartTime, &probe.databaseOID, &probe.timeline)
 	if err != nil {
 		pool.Reset()
-		return probe, fmt.Errorf("read the catalog version: %w", err)
+		return probe, fmt.Errorf("read the snapshot and the timeline: %w", err)
 	}
 	if probe.snapshot, err = snapshot.Parse(snapshotText); err != nil {
 		return probe, err
@@ -61,37 +64,47 @@ func probeServer(ctx context.Context, pool *pgxpool.Pool) (serverProbe, error) {
 	return probe, err
 }
 
-// fingerprintCache avoids the expensive fingerprint query while no catalog row changes.
-type fingerprintCache struct {
+// catalogReader reads the catalog of one timeline.
+type catalogReader struct {
 	timeline string
-	// version was read before fingerprints. It is empty before the first refresh.
-	version      string
-	fingerprints []catalog.Fingerprint
+	cache    catalog.FingerprintCache
 }
 
-// refresh brings the fingerprints up to date, and returns a probe that is no later than they are.
-func (c *fingerprintCache) refresh(ctx context.Context, pool *pgxpool.Pool, exclusions []string) (serverProbe, error) {
-	probe, err := probeServer(ctx, pool)
-	if err != nil {
-		return serverProbe{}, err
-	}
-	if probe.timeline != c.timeline {
-		return serverProbe{}, errFailover
-	}
-	if probe.catalogVersion != c.version {
-		fingerprints, err := catalog.LoadFingerprints(ctx, pool, exclusions)
-		if err != nil {
-			return serverProbe{}, err
+func (s *Service) newCatalogReader(timeline string) *catalogReader {
+	exclusions := s.env.Config.Schema.Exclude
+	return &catalogReader{timeline: timeline, cache: catalog.FingerprintCache{Pool: s.pool, Exclusions: exclusions}}
+}
+
+// read is catalog.FingerprintCache.Read.
+func (r *catalogReader) read(ctx context.Context, use func(context.Context, pgx.Tx, []catalog.Fingerprint) error) error {
+	// The read of many changed tables is slow, so it has no timeout. Further probes detect a frozen server.
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go func() {
+		for host.Sleep(ctx, probeTimeout) == nil {
+			if _, err := r.probeTimeline(ctx); err != nil {
+				cancel(err)
+			}
 		}
-		c.version, c.fingerprints = probe.catalogVersion, fingerprints
+	}()
+	err := r.cache.Read(ctx, func(transaction pgx.Tx, fingerprints []catalog.Fingerprint) error {
+		return use(ctx, transaction, fingerprints)
+	})
+	return cmp.Or(context.Cause(ctx), err)
+}
+
+func (r *catalogReader) probeTimeline(ctx context.Context) (serverProbe, error) {
+	probe, err := probeServer(ctx, r.cache.Pool)
+	if err == nil && probe.timeline != r.timeline {
+		err = errFailover
 	}
-	return probe, nil
+	return probe, err
 }
 
 // followCatalog reconciles the tables of the index with the catalog at once, and again whenever the index asks.
-func (s *Service) followCatalog(ctx context.Context, index *digestindex.Index) error {
+func (s *Service) followCatalog(ctx context.Context, index *digestindex.Index, reader *catalogReader) error {
 	for {
-		if err := s.reconcileTables(ctx, index); err != nil {
+		if err := s.reconcileTables(ctx, index, reader); err != nil {
 			return err
 		}
 		select {
@@ -102,22 +115,20 @@ func (s *Service) followCatalog(ctx context.Context, index *digestindex.Index) e
 	}
 }
 
-func (s *Service) reconcileTables(ctx context.Context, index *digestindex.Index) error {
+func (s *Service) reconcileTables(ctx context.Context, index *digestindex.Index, reader *catalogReader) error {
 	var definitions []*digestindex.Definition
 	var catalogSnapshot snapshot.Snapshot
-	readCatalog := func(transaction pgx.Tx) (err error) {
-		if catalogSnapshot, err = snapshot.ReadCurrent(ctx, transaction); err == nil {
-			definitions, err = loadDefinitions(ctx, transaction, s.env.Config.Schema.Exclude)
-		}
-		return err
-	}
 	barrier := s.NewBarrier()
 	defer barrier.Close()
-	err := s.pool.AcquireFunc(ctx, func(conn *pgxpool.Conn) error {
-		if err := pgx.BeginTxFunc(ctx, conn, pgx.TxOptions{IsoLevel: pgx.RepeatableRead}, readCatalog); err != nil {
+	err := reader.read(ctx, func(ctx context.Context, transaction pgx.Tx, fingerprints []catalog.Fingerprint) (err error) {
+		if catalogSnapshot, err = snapshot.ReadCurrent(ctx, transaction); err != nil {
 			return err
 		}
-		return barrier.Emit(ctx, conn)
+		definitions = index.FindDefinitions(fingerprints)
+		if err := loadMissingDefinitions(ctx, transaction, fingerprints, definitions); err != nil {
+			return err
+		}
+		return barrier.Emit(ctx, transaction)
 	})
 	if err == nil {
 		err = barrier.Wait(ctx)
@@ -128,25 +139,32 @@ func (s *Service) reconcileTables(ctx context.Context, index *digestindex.Index)
 	return index.ReconcileTables(definitions, catalogSnapshot)
 }
 
-func loadDefinitions(ctx context.Context, querier postgres.Querier, exclusions []string) ([]*digestindex.Definition, error) {
-	tables, err := catalog.LoadTables(ctx, querier, exclusions)
-	if err != nil {
-		return nil, err
+// loadMissingDefinitions replaces each nil element of definitions, which corresponds to fingerprints by index.
+func loadMissingDefinitions(
+	ctx context.Context, querier postgres.Querier, fingerprints []catalog.Fingerprint, definitions []*digestindex.Definition,
+) error {
+	missingIndexes := map[uint32]int{}
+	for index, definition := range definitions {
+		if definition == nil {
+			missingIndexes[fingerprints[index].OID] = index
+		}
 	}
-	fingerprints, err := catalog.LoadFingerprints(ctx, querier, exclusions)
-	if err != nil {
-		return nil, err
+	if len(missingIndexes) == 0 {
+		return nil
 	}
-	if !slices.EqualFunc(tables, fingerprints, func(table *catalog.Table, fingerprint catalog.Fingerprint) bool { return table.OID == fingerprint.OID }) {
-		return nil, errors.New("the tables and the fingerprints of one snapshot do not correspond")
+	tables, err := catalog.LoadTablesByOID(ctx, querier, slices.Collect(maps.Keys(missingIndexes)))
+	if err != nil {
+		return err
+	}
+	if len(tables) != len(missingIndexes) {
+		return errors.New("the tables and the fingerprints of one snapshot do not correspond")
 	}
 	expressions, err := catalog.LoadGenerationExpressions(ctx, querier, tables)
-	if err != nil {
-		return nil, err
+	for _, table := range tables {
+		index := missingIndexes[table.OID]
+		definitions[index] = &digestindex.Definition{
+			Catalog: table, Fingerprint: fingerprints[index], GenerationExpressions: expressions[table.OID],
+		}
 	}
-	definitions := make([]*digestindex.Definition, len(tables))
-	for index, table := range tables {
-		definitions[index] = &digestindex.Definition{Catalog: table, Fingerprint: fingerprints[index], GenerationExpressions: expressions[table.OID]}
-	}
-	return definitions, nil
+	return err
 }

@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
 
 	"lagproof.dev/lagproof/internal/capture"
+	"lagproof.dev/lagproof/internal/catalog"
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/control"
 	"lagproof.dev/lagproof/internal/digestindex"
@@ -33,8 +35,11 @@ var errFeedSwitched = errors.New("the feed of the digest index has changed")
 type feed struct {
 	service *Service
 	index   *digestindex.Index
-	catalog fingerprintCache
-	horizon horizonTracker
+	catalog *catalogReader
+	// fingerprints is nil before the first refreshCatalog.
+	fingerprints *[]catalog.Fingerprint
+	horizon      horizonTracker
+	idle         idleDetector
 	// cursor is the index's cursor.
 	cursor digestindex.Cursor
 	// receivedCount is the number of changes of the current transaction that this connection has received.
@@ -147,6 +152,9 @@ func (f *feed) applyFragment(ctx context.Context, fragment *change.Transaction, 
 		next = f.cursor
 		next.PartialCount, next.PartialXID, next.IsCheckpoint = max(next.PartialCount, f.receivedCount), fragment.XID, false
 	} else {
+		if f.receivedCount == 0 && len(fragment.Changes) > 0 {
+			f.idle.observeTransaction(fragment)
+		}
 		f.receivedCount = 0
 		next.Transaction = capture.GetCursor(fragment)
 	}
@@ -175,12 +183,12 @@ func (f *feed) sealIfNeeded(ctx context.Context) error {
 		return nil
 	}
 	startTime := time.Now()
-	for delay := time.Duration(0); f.catalog.version == "" || f.index.GetInvisibleCount() > 0 && time.Since(startTime) < visibilityTimeout; delay += visibilityPollInterval {
+	for delay := time.Duration(0); f.fingerprints == nil || f.index.GetInvisibleCount() > 0 && time.Since(startTime) < visibilityTimeout; delay += visibilityPollInterval {
 		if err := errors.Join(host.Sleep(ctx, delay), f.refreshCatalog(ctx)); err != nil {
 			return err
 		}
 	}
-	checkpoint, err := f.index.Seal(f.catalog.fingerprints)
+	checkpoint, err := f.index.Seal(*f.fingerprints)
 	if err != nil {
 		return err
 	}
@@ -193,8 +201,15 @@ func (f *feed) sealIfNeeded(ctx context.Context) error {
 }
 
 func (f *feed) refreshCatalog(ctx context.Context) error {
-	probe, err := f.catalog.refresh(ctx, f.service.pool, f.service.env.Config.Schema.Exclude)
+	probe, err := f.catalog.probeTimeline(ctx)
+	if err == nil && !f.idle.isIdleUntil(probe.snapshot) {
+		err = f.catalog.read(ctx, func(_ context.Context, _ pgx.Tx, fingerprints []catalog.Fingerprint) error {
+			f.fingerprints = &fingerprints
+			return nil
+		})
+	}
 	if err == nil {
+		f.idle.advance(probe.snapshot)
 		f.index.ObserveSnapshot(probe.snapshot)
 		f.index.SetHorizon(f.horizon.advance(f.index.GetHorizon(), f.cursor.Transaction.CommitLSN, &probe))
 	}

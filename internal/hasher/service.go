@@ -155,7 +155,7 @@ func (s *Service) maintainIndex(parent context.Context, index *digestindex.Index
 	s.index.Update(func(current **digestindex.Index) { *current = index })
 	defer s.index.Update(func(current **digestindex.Index) { *current = nil })
 
-	feed := &feed{service: s, index: index, catalog: fingerprintCache{timeline: server.timeline}}
+	feed := &feed{service: s, index: index, catalog: s.newCatalogReader(server.timeline)}
 	var group sync.WaitGroup
 	start := func(operation string, attempt func(context.Context) error) {
 		group.Go(func() { s.runWithRetry(ctx, operation, attempt) })
@@ -170,7 +170,7 @@ func (s *Service) maintainIndex(parent context.Context, index *digestindex.Index
 		}
 		return err
 	})
-	start("read the table definitions", func(ctx context.Context) error { return s.followCatalog(ctx, index) })
+	start("read the table definitions", func(ctx context.Context) error { return s.followCatalog(ctx, index, feed.catalog) })
 	start("drop the unused slot", func(ctx context.Context) error { return s.dropUnusedSlot(ctx, index) })
 	start("preserve the replicas' versions of damaged rows", func(ctx context.Context) error { return s.preserveDamagedRows(ctx, index) })
 	start("flush the digest index", func(ctx context.Context) error { return s.flushPeriodically(ctx, index) })

@@ -1,29 +1,5 @@
--- type_part: each user-defined column type with every type that it contains.
-, type_part (type_oid, part_oid) AS (
-    SELECT DISTINCT atttypid, atttypid FROM pg_attribute WHERE attrelid >= 16384 AND atttypid >= 16384
-    UNION
-    SELECT type_oid, contained.oid
-    FROM type_part JOIN pg_type ON pg_type.oid = part_oid, LATERAL (
-        VALUES (typelem), (typbasetype)
-        UNION ALL SELECT atttypid FROM pg_attribute WHERE attrelid = typrelid
-        UNION ALL SELECT rngsubtype FROM pg_range WHERE pg_type.oid IN (rngtypid, rngmultitypid)
-    ) AS contained (oid)
-    WHERE contained.oid >= 16384
-),
--- type_definition: what determines the text form of stored values. Renaming an enum label or adding
--- an attribute to a composite type changes that form without writing a row.
-type_definition AS (
-    SELECT type_oid, array_agg(definition ORDER BY definition COLLATE "C") AS definitions,
-        array_agg(concat(ARRAY(SELECT xmin FROM pg_attribute WHERE attrelid = typrelid ORDER BY attnum),
-                         ARRAY(SELECT xmin FROM pg_enum WHERE enumtypid = part_oid ORDER BY enumsortorder)) ORDER BY part_oid) AS type_versions
-    FROM type_part JOIN pg_type ON pg_type.oid = part_oid, concat(
-        ARRAY(SELECT enumlabel FROM pg_enum WHERE enumtypid = part_oid ORDER BY enumsortorder),
-        ARRAY(SELECT (attname, regexp_replace(format_type(atttypid, atttypmod), {{unquote_keywords}})) FROM pg_attribute
-              WHERE attrelid = typrelid AND attnum > 0 AND NOT attisdropped ORDER BY attnum)) AS definition
-    GROUP BY type_oid
-),
 -- application_object: the functions, operators and casts that belong to no extension. An operator or cast has no words.
-application_object AS MATERIALIZED (
+, application_object AS MATERIALIZED (
     SELECT catalog_oid, oid, regexp_replace(' ' || lower(name) || ' ', '\W+', ' ', 'g') AS name_words FROM (
         SELECT pg_proc.tableoid, pg_proc.oid, proname FROM pg_proc JOIN pg_namespace ON pg_namespace.oid = pronamespace
         WHERE pg_proc.oid >= 16384 AND {{user_schema}}
@@ -69,6 +45,10 @@ object_names AS MATERIALIZED (
         UNION ALL SELECT concat(oid, oid::regproc) FROM pg_proc WHERE oid >= 16384 AND NOT pg_is_other_temp_schema(pronamespace)
     ) AS object (name)
 ),
+-- selected_table: those with the OIDs in $1, or all if that is NULL.
+selected_table AS NOT MATERIALIZED (
+    SELECT * FROM user_table WHERE relkind = 'r' AND ($1::oid[] IS NULL OR oid = ANY ($1))
+),
 table_columns AS (
     SELECT attrelid,
         array_agg((attname, regexp_replace(format_type(atttypid, atttypmod), {{unquote_keywords}}), attgenerated, definitions, bodies)
@@ -77,10 +57,10 @@ table_columns AS (
         -- The rows that are older than a column take its value from the catalog.
         string_agg(attnum::text || attmissingval::text, '' ORDER BY attnum) FILTER (WHERE atthasmissing) AS missing_values,
         sum(pg_attribute.xmin::text::int8)::int8 AS attribute_version,
-        bool_or(atttypid = ANY ('{regclass,regclass[],regtype,regtype[],regproc,regprocedure,regnamespace}'::regtype[])) AS stores_names
+        bool_or(atttypid = ANY ({{name_types}})) AS stores_names
     FROM pg_attribute LEFT JOIN type_definition ON type_oid = atttypid
     LEFT JOIN generation_function ON table_oid = attrelid AND column_number = attnum
-    WHERE attrelid = ANY (ARRAY(SELECT oid FROM user_table WHERE relkind = 'r')) AND attnum > 0 AND NOT attisdropped
+    WHERE attrelid = ANY (ARRAY(SELECT oid FROM selected_table)) AND attnum > 0 AND NOT attisdropped
     GROUP BY attrelid
 )
 SELECT nspname, relname, oid, relfilenode,
@@ -97,6 +77,5 @@ SELECT nspname, relname, oid, relfilenode,
         pg_get_expr(relpartbound, 0)
     )::text)), 'hex'), 32),
     is_published, is_fenced
-FROM user_table LEFT JOIN table_columns ON attrelid = oid
-WHERE relkind = 'r'
+FROM selected_table AS user_table LEFT JOIN table_columns ON attrelid = oid
 ORDER BY nspname, relname

@@ -37,7 +37,7 @@ RETURNS TABLE (grant_statement text, revoke_statement text) LANGUAGE sql AS $fun
             THEN NOT granted.rolsuper AND NOT pg_has_role(granted.oid, author.oid, 'MEMBER') AND granted.oid IN (
                 SELECT refobjid FROM pg_shdepend, pg_database WHERE datname = current_database() AND deptype = 'o' AND oid IN (dbid, objid)) END
         UNION ALL
-        -- The role must be able to own execute_as_owner.
+        -- The role must be able to own execute_as_author.
         SELECT 'GRANT CREATE ON SCHEMA lagproof TO %I', 'REVOKE CREATE ON SCHEMA lagproof FROM %I', NULL
         WHERE NOT current_setting('is_superuser')::boolean AND NOT has_schema_privilege(author.oid, 'lagproof', 'CREATE')
     ) AS privilege (grant_format, revoke_format, object_name)
@@ -53,7 +53,7 @@ DECLARE
     grant_script text;
     revoke_script text;
 BEGIN
-    CREATE FUNCTION lagproof.execute_as_owner(statement text, settings jsonb, own_settings jsonb)
+    CREATE OR REPLACE FUNCTION lagproof.execute_as_author(statement text, settings jsonb, own_settings jsonb)
     RETURNS void LANGUAGE plpgsql SECURITY DEFINER AS $inner$
     BEGIN
         PERFORM pg_catalog.set_config(key, value, true) FROM pg_catalog.jsonb_each_text(settings);
@@ -62,9 +62,16 @@ BEGIN
     END $inner$;
     SELECT string_agg(grant_statement, ';'), string_agg(revoke_statement, ';') INTO grant_script, revoke_script
     FROM lagproof.list_temporary_grants(payload);
-    EXECUTE format('%s; ALTER FUNCTION lagproof.execute_as_owner OWNER TO %I', grant_script, payload ->> 'role');
-    EXECUTE 'SELECT lagproof.execute_as_owner($1, $2, $3)' USING payload ->> 'statement', payload -> 'settings', own_settings;
-    EXECUTE format('DROP FUNCTION IF EXISTS lagproof.execute_as_owner; %s', revoke_script);
+    EXECUTE format('%s; ALTER FUNCTION lagproof.execute_as_author OWNER TO %I', grant_script, payload ->> 'role');
+    EXECUTE 'SELECT lagproof.execute_as_author($1, $2, $3)' USING payload ->> 'statement', payload -> 'settings', own_settings;
+    -- The function keeps its OID, because a session never frees the cached plans of a dropped function, and visits
+    -- them at each catalog change. Only DROP OWNED removes it.
+    IF to_regproc('lagproof.execute_as_author') IS NOT NULL THEN
+        ALTER FUNCTION lagproof.execute_as_author SECURITY INVOKER;
+        EXECUTE format('ALTER FUNCTION lagproof.execute_as_author OWNER TO %s',
+            (SELECT proowner::regrole FROM pg_proc WHERE oid = 'lagproof.execute_as_role'::regproc));
+    END IF;
+    EXECUTE coalesce(revoke_script, '');
 END $function$;
 
 -- Runs a captured statement, and runs it again in another form after an error that only a replica can have.
