@@ -5,6 +5,7 @@ import (
 	"flag"
 	"fmt"
 	"net/url"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -163,7 +164,13 @@ func newPgbenchWorkload() application {
 			f.execute("ALTER TABLE pgbench_history REPLICA IDENTITY FULL")
 		},
 		writeBacklog: func(f *fixture) {
-			f.runPostgresProgram("pgbench", "--no-vacuum", "--protocol=prepared", fmt.Sprint("--client=", backlogClientCount), "--jobs=4",
+			// In a pipeline a transaction holds its branch's lock for no round trip.
+			script := harness.RunProgram(f.b.Context(), harness.FindPostgresProgram(f.b, "pgbench"), "--show-script=tpcb-like").Stderr
+			script = strings.NewReplacer("BEGIN;", "\\startpipeline\nBEGIN;", "END;", "END;\n\\endpipeline").Replace(script)
+			scriptPath := filepath.Join(f.b.TempDir(), "tpcb.sql")
+			require.NoError(f.b, os.WriteFile(scriptPath, []byte(script), 0o600))
+			f.runPostgresProgram("pgbench", "--no-vacuum", "--scale=20", "--file="+scriptPath,
+				"--protocol=prepared", fmt.Sprint("--client=", backlogClientCount), "--jobs=4",
 				fmt.Sprint("--transactions=", scaleCount(200_000)/backlogClientCount), f.sourceDSN+"&options=-csynchronous_commit%3Doff")
 		},
 	}
@@ -198,6 +205,6 @@ func newTPCCWorkload() application {
 			runTPCC(f, "prepare", "--no-check")
 			f.execute("ALTER TABLE history REPLICA IDENTITY FULL")
 		},
-		writeBacklog: func(f *fixture) { runTPCC(f, "run", fmt.Sprint("--count=", scaleCount(48_000)/backlogClientCount)) },
+		writeBacklog: func(f *fixture) { runTPCC(f, "run", fmt.Sprint("--count=", scaleCount(30_000))) },
 	}
 }
