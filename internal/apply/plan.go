@@ -12,6 +12,7 @@ import (
 //   - A write of a key follows the earlier sets that touch this key.
 //   - A write that takes a unique value follows the earlier sets that release this value.
 //   - A row whose key or unique value another row of the set takes is removed first, and inserted again afterwards.
+//     If it has an unchanged TOAST value, it is instead written in log order, in the last stage.
 //
 // The result of a set is a state of the primary, so these writes violate no constraint.
 type plan struct {
@@ -32,7 +33,11 @@ type tablePlan struct {
 	movers map[int]int
 	// storedValues and newValues are nil until they are needed.
 	storedValues, newValues uniqueValueMatrix
-	stages                  []writeGroup
+	// versions is nil unless a partial row can be contested.
+	versions []rowVersion
+	stages   []writeGroup
+	// orderedGroups follow the last stage.
+	orderedGroups []writeGroup
 }
 
 // writeGroup holds the writes of one table in one stage. They run in the order of the fields. A table without a key
@@ -59,6 +64,7 @@ func newPlan(changes *changeSet, mode insertMode, earlierSets []*changeSet) *pla
 		part.findKeyStages()
 		p.tables = append(p.tables, part)
 	}
+	p.collectVersions(changes)
 	return p
 }
 
@@ -95,6 +101,9 @@ func (p *plan) buildStatements(firstStage, lastStage int) (statements []*stateme
 			group.addGroup(&part.stages[stage])
 		}
 		statements = part.target.appendGroupStatements(statements, group, part.mode)
+		for index := 0; lastStage == p.stageCount-1 && index < len(part.orderedGroups); index++ {
+			statements = part.target.appendGroupStatements(statements, &part.orderedGroups[index], part.mode)
+		}
 	}
 	return statements
 }
@@ -136,16 +145,22 @@ func (p *tablePlan) findStoredRow(index int) int {
 func (p *tablePlan) assignStages() {
 	p.stages = make([]writeGroup, len(p.earlier)+1)
 	conflicts := p.findValueConflicts()
+	isOrdered := p.findOrderedKeys(conflicts)
+	if isOrdered != nil {
+		p.orderedGroups = p.groupOrderedWrites(p.listOrderedWrites(isOrdered))
+	}
 	for _, sorted := range sortByKey(p.netChanges) {
 		index, next := sorted.index, &p.netChanges[sorted.index]
+		if isOrdered != nil && isOrdered[index] {
+			continue
+		}
 		first := &p.stages[p.keyStages[index]]
 		if !p.target.hasKey() {
 			first.insertions = append(first.insertions, next)
 			continue
 		}
 		mover, hasMoved := p.movers[index]
-		isContested := p.isContested(index, conflicts)
-		isSplit := isContested && !next.isPartial
+		isSplit := p.isContested(index, conflicts)
 		switch {
 		case hasMoved || !next.isReplaced && !isSplit:
 		case next.wasStored:
@@ -160,14 +175,18 @@ func (p *tablePlan) assignStages() {
 		if hasMoved {
 			stage = max(stage, p.findWriteStage(mover, conflicts))
 		}
-		switch group := &p.stages[stage]; {
-		case next.isPartial && (isContested || next.sourceKey != "" && p.target.hasIdentityColumn):
-			group.reinsertions = append(group.reinsertions, next)
-		case next.isPartial || !next.isReplaced && !isSplit:
-			group.updates = append(group.updates, next)
-		default:
-			group.insertions = append(group.insertions, next)
-		}
+		p.addRowWrite(&p.stages[stage], next, !next.isPartial && (next.isReplaced || isSplit))
+	}
+}
+
+func (p *tablePlan) addRowWrite(group *writeGroup, next *netChange, isInsertion bool) {
+	switch {
+	case isInsertion:
+		group.insertions = append(group.insertions, next)
+	case next.sourceKey != "" && p.target.hasIdentityColumn:
+		group.reinsertions = append(group.reinsertions, next)
+	default:
+		group.updates = append(group.updates, next)
 	}
 }
 
@@ -184,10 +203,6 @@ func (p *tablePlan) isContested(index int, conflicts *valueConflicts) bool {
 // findWriteStage returns the stage that writes the row of the net change at index.
 func (p *tablePlan) findWriteStage(index int, conflicts *valueConflicts) int {
 	next, stage := &p.netChanges[index], p.keyStages[index]
-	if next.isPartial && p.isContested(index, conflicts) {
-		// One statement removes all such rows before it inserts any, because only the server has their unchanged values.
-		return len(p.earlier)
-	}
 	if next.sourceKey != "" {
 		stage = max(stage, p.keyStages[p.indexByKey[next.sourceKey]])
 	}

@@ -150,13 +150,12 @@ func (t *table) formatReinsertedValue(index int, column catalog.Column) string {
 }
 
 // formatReinsert deletes the rows that satisfy condition, and then inserts them with the values of formatValue.
-// The count makes the last deletion precede the first insertion.
 func (t *table) formatReinsert(inputColumnCount int, condition string, formatValue func(int, catalog.Column) string) string {
 	newValues := tablesql.Join(t.columns, ", ", func(index int, column catalog.Column) string {
 		return formatValue(index, column) + " AS " + postgres.QuoteIdentifier(column.Name)
 	})
 	return fmt.Sprintf("WITH moved AS (%s RETURNING %s) %s", t.formatDelete(inputColumnCount, condition), newValues,
-		t.formatInsert("*", "moved WHERE (SELECT pg_catalog.count(*) FROM moved) IS NOT NULL"))
+		t.formatInsert("*", "moved"))
 }
 
 // formatKeylessDelete compares rows as text, which needs no equality operator and matches NULL with NULL.

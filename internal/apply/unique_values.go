@@ -55,6 +55,7 @@ func (p *plan) findReleasedValues(ctx context.Context, reader *session) error {
 	for _, part := range parts {
 		part.releasedValues = map[uniqueValue]struct{}{}
 		part.visitReleases(func(_, _ int, value uniqueValue) { part.releasedValues[value] = struct{}{} })
+		part.traceVersions()
 	}
 	return nil
 }
@@ -109,6 +110,7 @@ func (p *tablePlan) appendStoredRowProbes(statements []*statement) []*statement 
 			p.newValues[index] = p.storedValues[storedIndex]
 		}
 	}
+	p.addVersionProbes(rows)
 	return rows.appendStatement(keys.appendStatement(statements))
 }
 
@@ -175,9 +177,7 @@ func (p *tablePlan) findValueConflicts() *valueConflicts {
 			return
 		}
 		if index >= 0 {
-			if conflicts.isContested[index] = true; p.netChanges[index].isPartial {
-				stage = len(p.earlier)
-			}
+			conflicts.isContested[index] = true
 		}
 		releaseStages[value] = max(stage, p.keyStages[storedIndex])
 	})

@@ -10,9 +10,12 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/jackc/pgx/v5"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"lagproof.dev/lagproof/internal/devcluster"
@@ -87,11 +90,24 @@ func (f *fixture) measureWorkload(measured application) float64 {
 			") FROM pg_replication_slots WHERE starts_with(slot_name, 'lagproof_log')")
 	})
 	changeCount := float64(f.getPosition() - startPosition)
+	var replicaConnections []*pgx.Conn
+	for _, dsn := range f.getReplicaDSNs() {
+		conn := pgtest.Connect(f.b, dsn)
+		defer postgres.Close(conn)
+		replicaConnections = append(replicaConnections, conn)
+	}
+	appliedSeconds := make([]float64, len(replicaConnections))
 	seconds := measureFromIdle(func() {
 		f.b.Log("the drain starts at", time.Now().Format(time.StampMilli))
+		var pollers sync.WaitGroup
+		defer pollers.Wait()
+		for index, conn := range replicaConnections {
+			pollers.Go(func() { appliedSeconds[index] = measureSeconds(func() { f.waitForBacklogEnd(conn) }) })
+		}
 		f.MustRun("resume")
 		f.verify()
 	})
+	f.b.Logf("the replicas had applied the backlog after %.2f s", appliedSeconds)
 	f.b.ReportMetric(seconds, "drain-s")
 	f.b.ReportMetric(changeCount/seconds, "verified-changes/s")
 	var baselineSeconds float64
@@ -104,6 +120,13 @@ func (f *fixture) measureWorkload(measured application) float64 {
 	}
 	f.requireIdentical()
 	return baselineSeconds / seconds
+}
+
+func (f *fixture) waitForBacklogEnd(conn *pgx.Conn) {
+	pollUntil(func() (isApplied bool) {
+		err := conn.QueryRow(f.b.Context(), "SELECT EXISTS (SELECT FROM bench.backlog_end)").Scan(&isApplied)
+		return !assert.NoError(f.b, err) || isApplied
+	})
 }
 
 func (f *fixture) execute(sql string) { pgtest.Exec(f.b, f.sourceDSN, sql) }
