@@ -25,6 +25,10 @@ type Fingerprint struct {
 	AttributeHash int64 `json:"attribute_hash"`
 	// AttributeVersion is local, and changes with any alteration of a column.
 	AttributeVersion int64 `json:"attribute_version"`
+	// ColumnVersions has a hash like AttributeHash of each column but not its name, in attribute order. AttributeCount
+	// includes the dropped columns. The first release stored neither.
+	ColumnVersions string `json:"column_versions,omitempty"`
+	AttributeCount int    `json:"attribute_count,omitempty"`
 	// PublicationVersion is local, and changes when the table joins the publication or that is altered.
 	PublicationVersion string `json:"publication_version"`
 	// SchemaDigest covers the columns (in any order), their types' definitions, the functions that generated
@@ -50,7 +54,8 @@ func queryFingerprints(ctx context.Context, querier postgres.Querier, exclusions
 	fingerprints, err := pgx.CollectRows(rows, func(row pgx.CollectableRow) (fingerprint Fingerprint, err error) {
 		err = row.Scan(&fingerprint.Name.Schema, &fingerprint.Name.Table, &fingerprint.OID, &fingerprint.FileNode,
 			&fingerprint.AttributeHash, &fingerprint.AttributeVersion, &fingerprint.PublicationVersion,
-			&fingerprint.SchemaDigest, &fingerprint.IsPublished, &fingerprint.IsFenced)
+			&fingerprint.SchemaDigest, &fingerprint.IsPublished, &fingerprint.IsFenced,
+			&fingerprint.ColumnVersions, &fingerprint.AttributeCount)
 		return fingerprint, err
 	})
 	if err != nil {

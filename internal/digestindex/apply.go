@@ -2,7 +2,6 @@ package digestindex
 
 import (
 	"errors"
-	"slices"
 	"time"
 
 	"lagproof.dev/lagproof/internal/change"
@@ -117,26 +116,6 @@ func (x *Index) bindRelationLocked(relation *change.Relation) tableBinding {
 	}
 	x.bindings[relation] = bound
 	return bound
-}
-
-// bindRelation returns nil unless relation has the table's name, key and order of columns. A rename
-// that is undone before the next checkpoint shows nowhere else.
-func (t *table) bindRelation(relation *change.Relation) *rowhash.Binding {
-	var columnNames, hashedNames []string
-	for _, column := range relation.Columns {
-		if !relation.HasFullIdentity && column.IsKey != slices.Contains(t.Catalog.KeyColumns, column.Name) {
-			return nil
-		}
-		columnNames = append(columnNames, column.Name)
-		if _, isHashed := slices.BinarySearch(t.Layout.GetColumnNames(), column.Name); isHashed {
-			hashedNames = append(hashedNames, column.Name)
-		}
-	}
-	if relation.Name != t.Catalog.Name || !slices.Equal(hashedNames, t.GetColumnNames()) {
-		return nil
-	}
-	binding, _ := t.Layout.Bind(columnNames)
-	return binding
 }
 
 func (x *Index) addOperationLocked(bound tableBinding, xid uint32, applied *change.Change) error {

@@ -25,21 +25,30 @@ func (x *Index) FindDefinitions(fingerprints []catalog.Fingerprint) []*Definitio
 
 // ReconcileTables makes the tables of the index equal to definitions, which were read in the snapshot
 // catalogSnapshot. The feed must have passed every transaction that is visible in that snapshot.
-// A new or changed table starts empty and needs a scrub pass.
+// A new or rewritten table starts empty and needs a scrub pass.
 func (x *Index) ReconcileTables(definitions []*Definition, catalogSnapshot snapshot.Snapshot) error {
 	return x.updateResolved(func() error {
 		obsoleteTables := maps.Clone(x.tables)
 		var newDefinitions []*Definition
+		redefinitions := map[*table]*Definition{}
 		for _, definition := range definitions {
-			t := x.tablesByName[definition.Catalog.Name]
-			if t != nil && t.hasSameRows(definition.Fingerprint) && t.GenerationExpressions == definition.GenerationExpressions {
+			t := x.tablesByOID[definition.Catalog.OID]
+			if kept := t.keepDigests(definition); kept != nil {
 				delete(obsoleteTables, t.ID)
+				if kept != t.Definition {
+					redefinitions[t] = kept
+				}
 			} else if definition.Fingerprint.IsPublished {
-				newDefinitions = append(newDefinitions, definition)
+				newDefinitions = append(newDefinitions, t.inheritLineage(definition))
 			}
 		}
 		for _, t := range obsoleteTables {
 			if err := x.dropTableLocked(t); err != nil {
+				return err
+			}
+		}
+		for t, definition := range redefinitions {
+			if err := x.redefineTableLocked(t, definition); err != nil {
 				return err
 			}
 		}
@@ -85,11 +94,29 @@ func (x *Index) addTableLocked(definition *Definition) (*table, error) {
 	return t, nil
 }
 
+// keepDigests returns the definition under which t continues as next, or nil if it must be built again.
+func (t *table) keepDigests(next *Definition) *Definition {
+	switch {
+	case t == nil:
+		return nil
+	case !t.hasSameRows(next.Fingerprint) || t.GenerationExpressions != next.GenerationExpressions:
+		return t.evolveDefinition(next)
+	case t.Fingerprint.ColumnVersions != next.Fingerprint.ColumnVersions:
+		return t.inheritLineage(next)
+	default:
+		return t.Definition
+	}
+}
+
 // hasSameRows reports whether every change of the rows up to the time of fingerprint had a row event.
 func (t *table) hasSameRows(fingerprint catalog.Fingerprint) bool {
 	// A rewrite that changes values also writes pg_attribute, which tells it from the TRUNCATE before it.
 	hasSameFile := fingerprint.FileNode == t.FileNode || t.AdoptsFileNode && fingerprint.AttributeVersion == t.Fingerprint.AttributeVersion
 	fingerprint.FileNode, fingerprint.AttributeVersion, fingerprint.IsFenced = t.Fingerprint.FileNode, t.Fingerprint.AttributeVersion, t.Fingerprint.IsFenced
+	if t.Fingerprint.AttributeCount == 0 {
+		// The first release stored the definition.
+		fingerprint.ColumnVersions, fingerprint.AttributeCount = "", 0
+	}
 	return hasSameFile && fingerprint == t.Fingerprint
 }
 

@@ -27,6 +27,8 @@ type Checkpoint struct {
 	Root         hashtree.Sum   `json:"root"`
 	SchemaDigest rowhash.Digest `json:"schema_digest"`
 	IsComplete   bool           `json:"is_complete"`
+	// LineageDigest covers the lineages of the tables, and is empty if all are new. Roots are comparable if it is equal.
+	LineageDigest string `json:"lineage_digest,omitempty"`
 	// PendingReason says why IsComplete is false.
 	PendingReason string `json:"pending_reason,omitempty"`
 	// IsCatalogStale is true if the set of tables is uncertain, so that no table can be compared.
@@ -138,11 +140,14 @@ func (x *Index) summarizeLocked(catalogReasons []tableReason) Checkpoint {
 		Position: cursor.Position, IsConsistent: cursor.IsConsistent, IsFinal: cursor.IsFinal, SealedAt: now, ScrubbedAt: now,
 		DigestVersion: version.Digest, IsCatalogStale: !x.state.hasCurrentCatalog() || x.observed == nil || len(x.state.InvisibleXIDs) > 0,
 	}
-	var schemaSum hashtree.Sum
+	var schemaSum, lineageSum hashtree.Sum
 	var firstPending *table
 	for _, t := range x.tables {
 		checkpoint.Root = checkpoint.Root.Add(t.Root)
 		schemaSum = schemaSum.Add(hashtree.NewSum(t.SchemaDigest, 1))
+		if t.LineageDigest != (rowhash.Digest{}) {
+			lineageSum = lineageSum.Add(hashtree.NewSum(t.LineageDigest, 1))
+		}
 		if t.ScrubbedAt.Before(checkpoint.ScrubbedAt) {
 			checkpoint.ScrubbedAt = t.ScrubbedAt
 		}
@@ -151,6 +156,9 @@ func (x *Index) summarizeLocked(catalogReasons []tableReason) Checkpoint {
 		}
 	}
 	checkpoint.SchemaDigest = rowhash.HashBytes([]byte(schemaSum.String()))
+	if lineageSum.Count > 0 {
+		checkpoint.LineageDigest = rowhash.HashBytes([]byte(lineageSum.String())).String()
+	}
 	switch {
 	case checkpoint.IsCatalogStale:
 		checkpoint.PendingReason = "the table definitions are being read"

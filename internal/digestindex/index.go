@@ -8,7 +8,7 @@
 //   - A table's root is the sum of its leaves, and a leaf is the sum of its rows.
 //   - History is a sequence of segments, each of which ends at a checkpoint or a flush and holds what
 //     undoes it. The state at a checkpoint is the stored state without the later segments.
-//   - A table whose definition or storage changes gets a new TableID and is built again.
+//   - A table whose rows may have changed without row events gets a new TableID and is built again.
 //
 // The index is recomputable. After a storage error it stops: Context ends, and the owner reopens it.
 package digestindex

@@ -13,6 +13,7 @@ import (
 	"lagproof.dev/lagproof/internal/catalog"
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/hashtree"
+	"lagproof.dev/lagproof/internal/rowhash"
 )
 
 var (
@@ -241,7 +242,7 @@ func FuzzDecodeRowAndUndoRecords(f *testing.F) {
 			again, err := decodeRow(appendRow(nil, &decoded))
 			require.NoError(t, err)
 			require.Equal(t, decoded, again)
-			require.Equal(t, decoded.getColumnDigests(), again.getColumnDigests())
+			require.Equal(t, decoded.getColumnDigests(&rowhash.Layout{}), again.getColumnDigests())
 		}
 	})
 }

@@ -65,6 +65,14 @@ func getTableKey(prefix byte, id TableID, suffix ...byte) []byte {
 	return append(appendTableID([]byte{prefix}, id), suffix...)
 }
 
+func getDefinitionKey(id TableID, definitionNumber uint32) []byte {
+	key := getTableKey(prefixDefinition, id)
+	if definitionNumber > 0 {
+		key = binary.BigEndian.AppendUint32(key, definitionNumber)
+	}
+	return key
+}
+
 func getSegmentKey(prefix byte, segment uint64, suffix ...byte) []byte {
 	return append(binary.BigEndian.AppendUint64([]byte{prefix}, segment), suffix...)
 }

@@ -77,7 +77,7 @@ func (s *store) openRows(runNumber uint64, logger *slog.Logger) (err error) {
 func (s *store) getRowFilter() (func(rowKey []byte) bool, error) {
 	var storedIDs []TableID
 	err := scanPrefix(s.db, []byte{prefixDefinition}, func(key, _ []byte) error {
-		storedIDs = append(storedIDs, getFinalTableID(key))
+		storedIDs = append(storedIDs, getFinalTableID(key[:keyHashOffset]))
 		return nil
 	})
 	return func(rowKey []byte) bool {

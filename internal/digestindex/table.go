@@ -19,7 +19,7 @@ import (
 // ErrTableDropped reports a TableID that the index no longer maintains.
 var ErrTableDropped = errors.New("table was dropped, altered, rewritten or truncated")
 
-// TableID identifies one definition of one table within an index.
+// TableID identifies one build of one table within an index.
 type TableID uint32
 
 // Definition is what the digests of a table depend on. It is immutable.
@@ -28,6 +28,10 @@ type Definition struct {
 	Fingerprint catalog.Fingerprint `json:"Fingerprint"`
 	// GenerationExpressions is the table's element of catalog.LoadGenerationExpressions.
 	GenerationExpressions string `json:"GenerationExpressions"`
+	// MissingValues is the table's element of catalog.LoadMissingValues. Only ReconcileTables reads it.
+	MissingValues [][]byte `json:"-"`
+	// Lineage is set by the index. It is nil for a new lineage.
+	Lineage *rowhash.Lineage `json:"Lineage,omitempty"`
 }
 
 // GetColumnNames returns the hashed columns in table order.
@@ -50,6 +54,8 @@ func (t *Table) HasGeneratedColumns() bool {
 // TableState is the mutable summary of a table.
 type TableState struct {
 	Root hashtree.Sum `json:"Root"`
+	// DefinitionNumber counts the replacements of the Definition that kept the digests.
+	DefinitionNumber uint32 `json:"DefinitionNumber,omitempty"`
 	// FileNode is that of the Definition until a TRUNCATE, after which the index adopts the catalog's.
 	FileNode uint32 `json:"FileNode"`
 	// AdoptsFileNode is true from a TRUNCATE to the next checkpoint.
@@ -91,6 +97,8 @@ type Table struct {
 	Layout *rowhash.Layout
 	// SchemaDigest covers the name and the definition.
 	SchemaDigest rowhash.Digest
+	// LineageDigest is zero for a new lineage.
+	LineageDigest rowhash.Digest
 	TableState
 	// instanceID is that of the index. It keeps a row that is unreadable on two copies from matching.
 	instanceID uint64
@@ -184,23 +192,29 @@ func (h *tableHistory) endTerm() {
 func (h *tableHistory) getSize() int { return len(h.previousState) + len(h.undoRecords) + len(h.terms) }
 
 func (x *Index) newTable(id TableID, definition *Definition) (Table, error) {
-	layout, err := rowhash.NewLayout(x.secret, definition.Catalog.Name, definition.GetColumnNames(), definition.Catalog.KeyColumns)
+	lineage := definition.getLineage()
+	layout, err := lineage.NewLayout(x.secret, definition.Catalog.KeyColumns)
 	schemaDigest := rowhash.HashBytes([]byte(definition.Catalog.Name.SQL() + definition.Fingerprint.SchemaDigest + definition.GenerationExpressions))
-	return Table{ID: id, Definition: definition, Layout: layout, SchemaDigest: schemaDigest, instanceID: x.instanceID}, err
+	return Table{
+		ID: id, Definition: definition, Layout: layout, SchemaDigest: schemaDigest, instanceID: x.instanceID,
+		LineageDigest: lineage.GetDigest(x.secret, definition.Catalog.Name),
+	}, err
 }
 
 func (x *Index) loadTable(reader pebble.Reader, id TableID, encodedState []byte) (Table, error) {
+	var state TableState
+	if err := decodeRecord(encodedState, &state); err != nil {
+		return Table{}, err
+	}
 	definition := &Definition{}
-	if _, err := getRecord(reader, getTableKey(prefixDefinition, id), definition); err != nil {
+	if _, err := getRecord(reader, getDefinitionKey(id, state.DefinitionNumber), definition); err != nil {
 		return Table{}, err
 	}
 	if definition.Catalog == nil {
 		return Table{}, fmt.Errorf("%w: table %d has no definition", ErrCorrupt, id)
 	}
 	loaded, err := x.newTable(id, definition)
-	if err == nil {
-		err = decodeRecord(encodedState, &loaded.TableState)
-	}
+	loaded.TableState = state
 	return loaded, err
 }
 

@@ -24,8 +24,8 @@ type Entry struct {
 	ColumnDigests []uint32 `json:"column_digests,omitempty"`
 }
 
-func (r *row) getColumnDigests() []uint32 {
-	checksums := r.appendChecksums(nil)
+func (r *row) getColumnDigests(layout *rowhash.Layout) []uint32 {
+	checksums := layout.PadChecksums(r.appendChecksums(nil))
 	digests := make([]uint32, len(checksums)/2)
 	for index := range digests {
 		digests[index] = uint32(binary.BigEndian.Uint16(checksums[2*index:]))
@@ -136,7 +136,7 @@ func (v *TableView) ScanChangedKeys(base *TableView, keyRange hashtree.Range, vi
 			if err := cmp.Or(rowError, keyError); err != nil || entry.Sum == baseRow.getSum() {
 				return err
 			}
-			entry.ColumnDigests = current.getColumnDigests()
+			entry.ColumnDigests = current.getColumnDigests(v.table.Layout)
 			return visit(entry, baseRow.getSum())
 		})
 	})
@@ -178,7 +178,8 @@ func (v *TableView) GetEntries(keys []change.Tuple) ([]Entry, error) {
 	getKey := func(index int) []byte { return lookups[order[index]].key }
 	return entries, v.readRows(len(keys), getKey, func(index int, found row) error {
 		entries[order[index]] = Entry{
-			KeyHash: getKeyHash(getKey(index)), Key: keys[order[index]], Sum: found.getSum(), Origin: found.origin, ColumnDigests: found.getColumnDigests(),
+			KeyHash: getKeyHash(getKey(index)), Key: keys[order[index]], Sum: found.getSum(), Origin: found.origin,
+			ColumnDigests: found.getColumnDigests(v.table.Layout),
 		}
 		return nil
 	})

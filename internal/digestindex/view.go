@@ -25,12 +25,14 @@ type TableSummary struct {
 	Name change.TableName `json:"name"`
 	// IndexID is local to the copy. It changes whenever the table is indexed again or the index is reopened.
 	IndexID uint64 `json:"index_id"`
-	// ColumnNames is sorted.
+	// ColumnNames is in the order of Entry.ColumnDigests.
 	ColumnNames []string `json:"column_names"`
 	// KeyColumns is empty for a keyless table.
 	KeyColumns   []string       `json:"key_columns"`
 	Root         hashtree.Sum   `json:"root"`
 	SchemaDigest rowhash.Digest `json:"schema_digest"`
+	// LineageDigest is equal on two copies if their digests of the table are comparable.
+	LineageDigest rowhash.Digest `json:"lineage_digest,omitzero"`
 	// PendingReason is not empty if the table cannot be compared. It may then not have existed at the checkpoint.
 	PendingReason string    `json:"pending_reason,omitempty"`
 	ScrubbedAt    time.Time `json:"scrubbed_at"`
@@ -105,7 +107,7 @@ func (v *View) load(position change.Position) error {
 		summaries[name] = TableSummary{
 			Name: name, KeyColumns: t.Catalog.KeyColumns, Root: t.Root, SchemaDigest: t.SchemaDigest,
 			IndexID: v.index.instanceID + uint64(t.ID), ColumnNames: t.Layout.GetColumnNames(),
-			PendingReason: t.getPendingReason(), ScrubbedAt: t.ScrubbedAt,
+			PendingReason: t.getPendingReason(), ScrubbedAt: t.ScrubbedAt, LineageDigest: t.LineageDigest,
 		}
 	}
 	for _, pending := range checkpoint.CatalogReasons {

@@ -152,18 +152,24 @@ func loadMissingDefinitions(
 	if len(missingIndexes) == 0 {
 		return nil
 	}
-	tables, err := catalog.LoadTablesByOID(ctx, querier, slices.Collect(maps.Keys(missingIndexes)))
+	oids := slices.Collect(maps.Keys(missingIndexes))
+	tables, err := catalog.LoadTablesByOID(ctx, querier, oids)
 	if err != nil {
 		return err
 	}
 	if len(tables) != len(missingIndexes) {
 		return errors.New("the tables and the fingerprints of one snapshot do not correspond")
 	}
+	missingValues, err := catalog.LoadMissingValues(ctx, querier, oids)
+	if err != nil {
+		return err
+	}
 	expressions, err := catalog.LoadGenerationExpressions(ctx, querier, tables)
 	for _, table := range tables {
 		index := missingIndexes[table.OID]
 		definitions[index] = &digestindex.Definition{
 			Catalog: table, Fingerprint: fingerprints[index], GenerationExpressions: expressions[table.OID],
+			MissingValues: missingValues[table.OID],
 		}
 	}
 	return err

@@ -40,6 +40,9 @@ type feed struct {
 	fingerprints *[]catalog.Fingerprint
 	horizon      horizonTracker
 	idle         idleDetector
+	// relations has by OID the last relation that describeAddedColumns checked, and lastRelation is the last of all.
+	relations    map[uint32]*change.Relation
+	lastRelation *change.Relation
 	// cursor is the index's cursor.
 	cursor digestindex.Cursor
 	// receivedCount is the number of changes of the current transaction that this connection has received.
@@ -87,6 +90,7 @@ func (f *feed) initialize(ctx context.Context) error {
 // run follows the feed of the cursor until it fails or is switched.
 func (f *feed) run(ctx context.Context) error {
 	f.cursor, f.receivedCount = f.index.GetCursor(), 0
+	f.relations, f.lastRelation = map[uint32]*change.Relation{}, nil
 	f.service.status.Update(func(status *Status) { status.Feed = f.cursor.Feed })
 	err := f.sealIfNeeded(ctx)
 	if err != nil {
@@ -145,6 +149,9 @@ func (f *feed) handleBatch(ctx context.Context, batch []*change.Transaction, han
 func (f *feed) applyFragment(ctx context.Context, fragment *change.Transaction, next digestindex.Cursor) error {
 	if f.cursor.PartialCount > 0 && f.cursor.PartialXID != fragment.XID {
 		return fmt.Errorf("%w: transaction %d follows an incomplete transaction %d", errRebuild, fragment.XID, f.cursor.PartialXID)
+	}
+	if err := f.describeAddedColumns(ctx, fragment); err != nil {
+		return err
 	}
 	newChanges := fragment.Changes[min(len(fragment.Changes), f.cursor.PartialCount-f.receivedCount):]
 	if fragment.HasMore {

@@ -95,6 +95,8 @@ func planTable(primary, replica tableStates) Outcome {
 		return OutcomePending
 	case primary.Current == nil || replica.Current == nil || primary.Current.SchemaDigest != replica.Current.SchemaDigest:
 		return OutcomeSchemaMismatch
+	case primary.Current.LineageDigest != replica.Current.LineageDigest:
+		return OutcomePending
 	case primary.Current.Root == replica.Current.Root:
 		return OutcomeEqual
 	case !primary.hasUsableBase() || !replica.hasUsableBase():

@@ -104,9 +104,14 @@ func (b *Binding) appendKey(key []byte, values []change.Value) []byte {
 func (h *Hasher) buildImage(binding *Binding, values []change.Value) Row {
 	var isPartial, hasLongValue bool
 	image, textLength := h.image[:0], 0
-	for _, tupleIndex := range binding.tupleIndexes {
-		value := values[tupleIndex]
+	lineage, trimmedLength := &binding.layout.lineage, 0
+	for index, tupleIndex := range binding.tupleIndexes {
+		value, addedIndex := values[tupleIndex], index-len(lineage.OriginalColumns)
 		textLength += len(value.Data)
+		if addedIndex >= 0 && isMissingValue(value, lineage.MissingValues[addedIndex]) {
+			image = append(image, tagMissing)
+			continue
+		}
 		switch {
 		case value.Kind == change.ValueNull:
 			image = append(image, tagNull)
@@ -117,7 +122,9 @@ func (h *Hasher) buildImage(binding *Binding, values []change.Value) Row {
 		default:
 			image, hasLongValue = append(append(image, tagDigest), h.hashValue(binding.layout, value.Data)...), true
 		}
+		trimmedLength = len(image)
 	}
+	image = image[:trimmedLength]
 	h.image = image
 	return Row{Image: image, IsPartial: isPartial, IsWide: isPartial || hasLongValue && textLength >= wideRowLength}
 }

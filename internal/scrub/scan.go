@@ -1,14 +1,17 @@
 package scrub
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgxpool"
 
+	"lagproof.dev/lagproof/internal/catalog"
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/digestindex"
 	"lagproof.dev/lagproof/internal/host"
@@ -82,13 +85,21 @@ func (s *tableScrubber) tryScan(ctx context.Context, read func(*scanReader) erro
 // prepare checks that the locked table is the indexed one, and creates the savepoint of readBisecting.
 func (r *scanReader) prepare(ctx context.Context) error {
 	var fileNode uint32
+	var attributeCount int
+	var columnNames []string
 	var batch pgx.Batch
-	batch.Queue("SELECT pg_relation_filenode($1::text::regclass)", r.table.Catalog.Name.SQL()).QueryRow(func(row pgx.Row) error { return row.Scan(&fileNode) })
+	batch.Queue(`
+		SELECT pg_relation_filenode(oid), relnatts,
+			ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = oid AND attnum > 0 AND NOT attisdropped ORDER BY attnum)
+		FROM pg_class WHERE oid = $1::text::regclass`, r.table.Catalog.Name.SQL(),
+	).QueryRow(func(row pgx.Row) error { return row.Scan(&fileNode, &attributeCount, &columnNames) })
 	batch.Queue("SAVEPOINT scrub")
 	if err := r.conn.SendBatch(ctx, &batch).Close(); err != nil {
 		return err
 	}
-	if fileNode != r.table.FileNode {
+	hasName := func(column catalog.Column, name string) bool { return column.Name == name }
+	if fileNode != r.table.FileNode || !slices.EqualFunc(r.table.Catalog.Columns, columnNames, hasName) ||
+		attributeCount != cmp.Or(r.table.Fingerprint.AttributeCount, attributeCount) {
 		return digestindex.ErrTableDropped
 	}
 	return nil

@@ -67,6 +67,7 @@ func (c *replicaComparer) followReplica(ctx context.Context) error {
 	group.Go(func() error {
 		request := replicaRequest{
 			Epoch: c.verifier.state.Epoch, Position: max(cursor.Position, c.verifier.getFirstPosition()) - 1, DigestVersion: version.Digest,
+			HasLineages: true,
 		}
 		return checkpointsEndpoint.Receive(ctx, c.verifier.env.Client, c.agent, request, func(message []byte) error {
 			var batch checkpointBatch
@@ -84,7 +85,7 @@ func (c *replicaComparer) compareBatch(ctx context.Context, batch checkpointBatc
 		current.isCopying, current.receivedAt, current.err = batch.IsCopying, time.Now(), nil
 	})
 	// An agent of the first release sends its digests whatever the version of the request.
-	for _, checkpoint := range convertCheckpoints(batch.Checkpoints, version.Digest) {
+	for index, checkpoint := range convertCheckpoints(batch.Checkpoints, version.Digest) {
 		primaryCheckpoints, err := c.verifier.service.hasher.ListCheckpoints(ctx, checkpoint.Position-1, 1)
 		if err != nil {
 			return err
@@ -93,6 +94,12 @@ func (c *replicaComparer) compareBatch(ctx context.Context, batch checkpointBatc
 		if primaryCheckpoints[0].Position != checkpoint.Position {
 			continue
 		}
+		if index == len(batch.Checkpoints)-1 {
+			if err := c.alignLineages(ctx, primaryCheckpoints[0], checkpoint); err != nil {
+				return err
+			}
+		}
+		checkpoint = maskOtherLineages(primaryCheckpoints[0], checkpoint)
 		if err := c.verifier.recordComparison(c.agent.Site, primaryCheckpoints[0], checkpoint); err != nil {
 			return err
 		}

@@ -54,6 +54,8 @@ type replicaRequest struct {
 	Position change.Position `json:"Position"`
 	// DigestVersion is the verifier's version.Digest, for checkpointsEndpoint.
 	DigestVersion int `json:"digest_version,omitempty"`
+	// HasLineages is false in the request of a verifier of the first release to checkpointsEndpoint.
+	HasLineages bool `json:"has_lineages,omitempty"`
 }
 
 type checkpointBatch struct {
@@ -82,6 +84,7 @@ func (s *Service) registerEndpoints() {
 	HandleOnPrimary(s, EvidenceEndpoint, (*Verifier).collectEvidence)
 	localize.RegisterEndpoints(s.env.Server, s.hasher)
 	tableDigestsEndpoint.Handle(s.env.Server, s.readTableDigests)
+	adoptLineagesEndpoint.Handle(s.env.Server, s.adoptLineages)
 	historyEndpoint.Handle(s.env.Server, s.exportHistory)
 	finishResyncEndpoint.Handle(s.env.Server, func(ctx context.Context, request replicaRequest) (rpc.Empty, error) {
 		if err := s.checkEpoch(request.Epoch); err != nil {
@@ -134,6 +137,11 @@ func (s *Service) streamCheckpoints(ctx context.Context, request replicaRequest,
 			return err
 		}
 		batch := checkpointBatch{Checkpoints: convertCheckpoints(checkpoints, request.DigestVersion)}
+		if !request.HasLineages {
+			if err := s.maskForFirstRelease(ctx, request.Epoch, batch.Checkpoints); err != nil {
+				return err
+			}
+		}
 		if len(checkpoints) > 0 {
 			after = checkpoints[len(checkpoints)-1].Position
 		} else {

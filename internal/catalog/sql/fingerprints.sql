@@ -56,6 +56,8 @@ table_columns AS (
         array_agg((attnum, atttypid, type_versions, generation_versions) ORDER BY attname) AS attributes,
         -- The rows that are older than a column take its value from the catalog.
         string_agg(attnum::text || attmissingval::text, '' ORDER BY attnum) FILTER (WHERE atthasmissing) AS missing_values,
+        string_agg(to_hex(hashtextextended((attnum, atttypid, attgenerated, type_versions, generation_versions,
+            CASE WHEN atthasmissing THEN attmissingval::text END)::text, 0)) || ' ', '' ORDER BY attnum) AS column_versions,
         sum(pg_attribute.xmin::text::int8)::int8 AS attribute_version,
         bool_or(atttypid = ANY ({{name_types}})) AS stores_names
     FROM pg_attribute LEFT JOIN type_definition ON type_oid = atttypid
@@ -76,6 +78,7 @@ SELECT nspname, relname, oid, relfilenode,
         ARRAY(SELECT regexp_replace(inhparent::regclass::text, {{unquote_keywords}}) FROM pg_inherits WHERE inhrelid = user_table.oid ORDER BY inhseqno),
         pg_get_expr(relpartbound, 0)
     )::text)), 'hex'), 32),
-    is_published, is_fenced
+    is_published, is_fenced,
+    concat(CASE WHEN stores_names AND relpages < 1000 THEN (SELECT names_hash FROM object_names) END, column_versions), relnatts
 FROM selected_table AS user_table LEFT JOIN table_columns ON attrelid = oid
 ORDER BY nspname, relname

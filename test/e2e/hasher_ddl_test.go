@@ -1,0 +1,64 @@
+package e2e
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"lagproof.dev/lagproof/internal/pgtest"
+	"lagproof.dev/lagproof/test/harness"
+)
+
+func TestAddedColumnsAndRenamesAreVerifiedWithoutReadingTheTable(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartVerified(t, harness.Options{
+		InitSQL: `CREATE TABLE item (id integer PRIMARY KEY, body text); ALTER TABLE item ALTER body SET STORAGE EXTERNAL;
+			INSERT INTO item SELECT generate_series(1, 20), repeat('x', 4000);
+			CREATE TABLE event AS SELECT generate_series(1, 20) AS code;`,
+		Settings: []string{"repair.mode=manual", "scrub.interval=1h"},
+	})
+	// cloud-c receives every statement at once.
+	cluster.InjectFault("partition", "cloud-c")
+	for _, statement := range []string{
+		"ALTER TABLE item ADD note text",
+		"ALTER TABLE item ADD amount integer NOT NULL DEFAULT 7; UPDATE item SET amount = id WHERE id BETWEEN 6 AND 8",
+		"ALTER TABLE item ADD created_at timestamptz DEFAULT now(), ADD tags text[] DEFAULT '{a,b}', ADD label text DEFAULT ''",
+		"UPDATE item SET label = NULL WHERE id = 1; UPDATE item SET note = '' WHERE id = 2; INSERT INTO item (id) VALUES (21)",
+		"ALTER TABLE item RENAME id TO number; ALTER TABLE item RENAME TO article; UPDATE article SET amount = 7 WHERE number = 6",
+		"ALTER TABLE event ADD is_open boolean DEFAULT true; DELETE FROM event WHERE code = 1",
+		"ALTER TABLE event RENAME code TO status; UPDATE event SET is_open = false WHERE status = 2",
+	} {
+		pgtest.Exec(t, cluster.GetGatewayDSN(0), statement)
+	}
+	cluster.InjectFault("heal")
+	// While this lock is held, the primary can match only if it needs no scan.
+	locker := pgtest.Connect(t, cluster.GetDSN(0, "onprem"))
+	cluster.InjectFault("pause", "onprem-0", "--only", "process")
+	_, err := locker.Exec(t.Context(), `BEGIN; ALTER TABLE article ADD rank integer DEFAULT 1; ALTER TABLE article RENAME note TO remark;
+		UPDATE article SET rank = 2 WHERE number = 9; COMMIT; BEGIN; LOCK TABLE article`)
+	require.NoError(t, err)
+	cluster.InjectFault("resume", "onprem-0", "--only", "process")
+	cluster.RequireMatch()
+	require.NoError(t, locker.Close(t.Context()))
+	cluster.MustRun("scrub", "--timeout", "1m")
+
+	// A copy whose index is new has to adopt the primary's form of the digests.
+	cluster.InjectFault("wipe", "cloud-a-0", "--only", "process")
+	cluster.InjectFault("start", "cloud-a-0")
+	cluster.InjectFault("restart", "cloud-b-0")
+	pgtest.Exec(t, cluster.GetDSN(0, "onprem"), "VACUUM FULL article")
+	cluster.RequireMatch()
+	require.Empty(t, cluster.ListMismatches())
+	require.NotContains(t, cluster.ReadLog("cloud-b-0")+cluster.ReadLog("cloud-c-0"), "indexing altered tables again")
+
+	cluster.WriteBypassingFence(0, "cloud-b", "UPDATE article SET label = NULL WHERE number = 3")
+	cluster.Verify().RequireExit(t, harness.ExitMismatch)
+	requireOpenMismatches(t, cluster, "cloud-b public.article 3 different")
+	cluster.WriteBypassingFence(0, "cloud-b", "UPDATE article SET label = '' WHERE number = 3")
+	cluster.RequireMatch()
+
+	// The copies differ only in the value that the older rows take from the catalog.
+	cluster.WriteBypassingFence(0, "cloud-b", "ALTER TABLE article ADD rate integer DEFAULT 2")
+	pgtest.Exec(t, cluster.GetGatewayDSN(0), "ALTER TABLE article ADD IF NOT EXISTS rate integer DEFAULT 1")
+	cluster.Verify().RequireExit(t, harness.ExitMismatch)
+}
