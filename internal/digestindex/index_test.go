@@ -242,7 +242,7 @@ func FuzzDecodeRowAndUndoRecords(f *testing.F) {
 			again, err := decodeRow(appendRow(nil, &decoded))
 			require.NoError(t, err)
 			require.Equal(t, decoded, again)
-			require.Equal(t, decoded.getColumnDigests(&rowhash.Layout{}), again.getColumnDigests())
+			require.Equal(t, decoded.getColumnDigests(&rowhash.Layout{}), again.getColumnDigests(&rowhash.Layout{}))
 		}
 	})
 }

@@ -13,6 +13,9 @@ import (
 // describeAddedColumns gives the index the missing values of the columns that fragment shows before the index has
 // read their definitions. Without them the index would build the table again.
 func (f *feed) describeAddedColumns(ctx context.Context, fragment *change.Transaction) error {
+	if f.relations == nil {
+		f.relations = map[uint32]*change.Relation{}
+	}
 	var oids []uint32
 	for index := range fragment.Changes {
 		relation := fragment.Changes[index].Relation
@@ -32,8 +35,7 @@ func (f *feed) describeAddedColumns(ctx context.Context, fragment *change.Transa
 		err = f.addMissingValues(ctx, fragment.XID, oids)
 	}
 	if err != nil || len(f.relations) > maxRelationCount {
-		f.lastRelation = nil
-		clear(f.relations)
+		f.relations, f.lastRelation = nil, nil
 	}
 	return err
 }

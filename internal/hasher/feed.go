@@ -90,7 +90,6 @@ func (f *feed) initialize(ctx context.Context) error {
 // run follows the feed of the cursor until it fails or is switched.
 func (f *feed) run(ctx context.Context) error {
 	f.cursor, f.receivedCount = f.index.GetCursor(), 0
-	f.relations, f.lastRelation = map[uint32]*change.Relation{}, nil
 	f.service.status.Update(func(status *Status) { status.Feed = f.cursor.Feed })
 	err := f.sealIfNeeded(ctx)
 	if err != nil {

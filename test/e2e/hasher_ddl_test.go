@@ -51,10 +51,12 @@ func TestAddedColumnsAndRenamesAreVerifiedWithoutReadingTheTable(t *testing.T) {
 	require.Empty(t, cluster.ListMismatches())
 	require.NotContains(t, cluster.ReadLog("cloud-b-0")+cluster.ReadLog("cloud-c-0"), "indexing altered tables again")
 
-	cluster.WriteBypassingFence(0, "cloud-b", "UPDATE article SET label = NULL WHERE number = 3")
+	pgtest.Exec(t, cluster.GetGatewayDSN(0), "ALTER TABLE article RENAME number TO id")
+	cluster.RequireMatch()
+	cluster.WriteBypassingFence(0, "cloud-b", "UPDATE article SET label = NULL WHERE id = 3")
 	cluster.Verify().RequireExit(t, harness.ExitMismatch)
 	requireOpenMismatches(t, cluster, "cloud-b public.article 3 different")
-	cluster.WriteBypassingFence(0, "cloud-b", "UPDATE article SET label = '' WHERE number = 3")
+	cluster.WriteBypassingFence(0, "cloud-b", "UPDATE article SET label = '' WHERE id = 3")
 	cluster.RequireMatch()
 
 	// The copies differ only in the value that the older rows take from the catalog.

@@ -44,34 +44,34 @@ RETURNS TABLE (grant_statement text, revoke_statement text) LANGUAGE sql AS $fun
     WHERE rolname = payload ->> 'role'
 $function$;
 
+-- execute_as_role gives this function to a role for one statement. A new function each time would slow the session down,
+-- because it never frees the cached plans of a dropped function, and visits them at each catalog change.
+CREATE OR REPLACE FUNCTION lagproof.execute_as_author(statement text, settings jsonb, own_settings jsonb)
+RETURNS void LANGUAGE plpgsql AS $function$
+BEGIN
+    PERFORM pg_catalog.set_config(key, value, true) FROM pg_catalog.jsonb_each_text(settings);
+    EXECUTE statement;
+    PERFORM pg_catalog.set_config(key, value, false) FROM pg_catalog.jsonb_each_text(own_settings);
+END $function$;
+
 -- Runs a statement as the role that sent it. Unlike SET ROLE, a SECURITY DEFINER function keeps
 -- code that the statement calls from returning to the privileges of lagproof's session.
 CREATE OR REPLACE FUNCTION lagproof.execute_as_role(payload jsonb)
 RETURNS void LANGUAGE plpgsql AS $function$
 DECLARE
     own_settings jsonb := (SELECT jsonb_object_agg(name, current_setting(name, true)) FROM jsonb_object_keys(payload -> 'settings') AS name);
+    invoker_definition text := pg_get_functiondef(to_regproc('lagproof.execute_as_author'));
     grant_script text;
     revoke_script text;
 BEGIN
-    CREATE OR REPLACE FUNCTION lagproof.execute_as_author(statement text, settings jsonb, own_settings jsonb)
-    RETURNS void LANGUAGE plpgsql SECURITY DEFINER AS $inner$
-    BEGIN
-        PERFORM pg_catalog.set_config(key, value, true) FROM pg_catalog.jsonb_each_text(settings);
-        EXECUTE statement;
-        PERFORM pg_catalog.set_config(key, value, false) FROM pg_catalog.jsonb_each_text(own_settings);
-    END $inner$;
     SELECT string_agg(grant_statement, ';'), string_agg(revoke_statement, ';') INTO grant_script, revoke_script
     FROM lagproof.list_temporary_grants(payload);
+    ALTER FUNCTION lagproof.execute_as_author SECURITY DEFINER;
     EXECUTE format('%s; ALTER FUNCTION lagproof.execute_as_author OWNER TO %I', grant_script, payload ->> 'role');
     EXECUTE 'SELECT lagproof.execute_as_author($1, $2, $3)' USING payload ->> 'statement', payload -> 'settings', own_settings;
-    -- The function keeps its OID, because a session never frees the cached plans of a dropped function, and visits
-    -- them at each catalog change. Only DROP OWNED removes it.
-    IF to_regproc('lagproof.execute_as_author') IS NOT NULL THEN
-        ALTER FUNCTION lagproof.execute_as_author SECURITY INVOKER;
-        EXECUTE format('ALTER FUNCTION lagproof.execute_as_author OWNER TO %s',
-            (SELECT proowner::regrole FROM pg_proc WHERE oid = 'lagproof.execute_as_role'::regproc));
-    END IF;
-    EXECUTE coalesce(revoke_script, '');
+    -- The definition also replaces a function that DROP OWNED has removed.
+    EXECUTE format('%s; ALTER FUNCTION lagproof.execute_as_author OWNER TO %s; %s', invoker_definition,
+        (SELECT proowner::regrole FROM pg_proc WHERE oid = 'lagproof.execute_as_role'::regproc), revoke_script);
 END $function$;
 
 -- Runs a captured statement, and runs it again in another form after an error that only a replica can have.
