@@ -6,7 +6,7 @@ restart. A damaged unique index was never read. Damage on a standby showed only 
 
 ## Restarts
 
-The server's identity is its system identifier and timeline, plus its start time if it has no data checksums. When the identity
+The server's identity is its system identifier and timeline, plus its start time. When the identity
 changes, the agent stores its own clock's time, and only a read that began later counts.
 
 | Option | Result |
@@ -16,6 +16,10 @@ changes, the agent stores its own clock's time, and only a read that began later
 | Poll the start time | Leaves a period in which the old evidence counts. |
 | Hold an idle connection (chosen) | It breaks before the server can be back, and costs no query. |
 
+Servers with data checksums were exempt at first, on the argument that a checksum reveals the damage. It does, but to the first
+client after the cutover: seed 4 of the chaos family `integrity` got "invalid page in block" twice on the new primary. The exemption
+is gone, at the cost of one pass after each restart.
+
 ## Indexes
 
 | Option | Result |
@@ -24,7 +28,7 @@ changes, the agent stores its own clock's time, and only a read that began later
 | The same in a transaction that rolls back | Holds a transaction ID for the whole check, which slot creation and the fence wait for. |
 | A temporary C function bound to amcheck's library (chosen) | Leaves nothing. Needs a superuser; an installed extension is used if the role may. |
 | Probe the index in SQL for each distinct key | Not built. The planner cannot be forced to one of two overlapping indexes, NULL keys escape, and GIN, GiST and BRIN have no general equality. |
-| Rebuild what cannot be checked (chosen, replicas only) | Right for every access method. Costs a build after a restart without checksums, every two thirds of `scrub.max_age`, and on the old primary after a cutover. |
+| Rebuild what cannot be checked (chosen, replicas only) | Right for every access method. Costs a build after a restart, every two thirds of `scrub.max_age`, and on the old primary after a cutover. |
 
 A build counts as evidence. No hook in the initial copy, DDL replay or repair is needed for that: an index file that the last
 listing lacked was built after that listing, so the listing's time is its evidence. Our first version let an index that
@@ -51,11 +55,19 @@ Reading without pause at the paced rate would keep a core busy on every idle cop
 duration of the last, and no sooner than `scrub.interval`. Copies of up to 16 MiB keep the fixed 2 MiB/s, because the governor
 samples `pg_stat_activity` every 15 ms for 10 s after any read.
 
-With data checksums, where a restart forces no pass, damage to the last row of the 300 MB table was reported after 63 s, most of it
+With data checksums, where a restart then forced no pass, damage to the last row of the 300 MB table was reported after 63 s, most of it
 `scrub.interval`. Without them the pass after the restart reported it after 2 s. Each is one run on a busy machine.
 
 ## Found on the way
 
 The standby scrub failed an existing test. After the repair of a zeroed page on the primary, its standby still had that page and had
-replayed the reinserted rows, so it held 185 rows twice. The report is right. A rewrite of the table clears it; repair does not do
-that by itself.
+replayed the reinserted rows, so it held 185 rows twice. The report was right, and it also failed seeds 1 to 3 of the
+chaos family `integrity`, which wait for a clean scrub after each repair.
+
+| Option | Result |
+|---|---|
+| Log an image of the zeroed page | No SQL function does that. An insert into the page would, but only the free space map chooses the page. |
+| Rewrite before or after the first batch of each repair | Locks the table also for a changed byte, and the new file's digest index forgets which rows are still damaged. |
+| Compare the standby once the leader has no damaged row left, and rewrite if it differs (chosen) | Derived from the leader's correction count, so it survives a restart. The standby has the duplicates until then. |
+
+A cutover waits for that comparison. If the table is too large to lock, the standby's damage blocks the cutover by name.

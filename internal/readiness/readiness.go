@@ -22,6 +22,7 @@ const (
 	KindRole             Kind = "role"
 	KindScrub            Kind = "scrub"
 	KindIndex            Kind = "index"
+	KindStandby          Kind = "standby"
 	KindMismatch         Kind = "mismatch"
 	KindSetting          Kind = "setting"
 	KindCollation        Kind = "collation"

@@ -3,6 +3,7 @@ package repair
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 
@@ -124,17 +125,12 @@ func (s *storageRepairs) finishTable(ctx context.Context, table change.TableName
 		return nil
 	}
 	return s.runMaintenance(ctx, table, func(conn *pgx.Conn, state *storageState) error {
-		var sizeBytes int64
-		if err := conn.QueryRow(ctx, "SELECT pg_total_relation_size($1::text) FROM set_config('lock_timeout', '1s', false)", table.SQL()).Scan(&sizeBytes); err != nil {
-			return err
-		}
-		rewriteSQL := "VACUUM FULL " + table.SQL()
-		if sizeBytes > int64(s.env.Config.Repair.MaxRewriteSize) {
+		err := scrub.RewriteTable(ctx, conn, table, int64(s.env.Config.Repair.MaxRewriteSize))
+		if errors.Is(err, scrub.ErrTableTooLarge) {
 			s.env.Logger.Error("a table with an unreadable page exceeds repair.max_rewrite_size; rewrite it by hand",
-				"table", table.String(), "sql", "SET zero_damaged_pages = on; "+rewriteSQL)
+				"table", table.String(), "sql", "SET zero_damaged_pages = on; VACUUM FULL "+table.SQL())
 			return nil
 		}
-		_, err := conn.Exec(ctx, rewriteSQL)
 		// The damaged rows of a later batch can still make the rewrite fail.
 		if state.hasUnreadablePages = err != nil; isCausedByDamage(err) {
 			return nil

@@ -19,11 +19,11 @@ const (
 	reconnectDelay     = 250 * time.Millisecond
 )
 
-// serverQuery identifies the storage of the server. Without data checksums the identity ends with the server's
-// process, because nothing would reveal a file that changed while the server was down.
+// serverQuery identifies the storage of the server. The identity ends with the server's process, because only a read
+// reveals a file that changed while the server was down, with or without data checksums.
 const serverQuery = `
 	SELECT concat_ws('/', (pg_control_system()).system_identifier, left(pg_walfile_name(pg_current_wal_lsn()), 8),
-			CASE WHEN current_setting('data_checksums') <> 'on' THEN pg_postmaster_start_time() END),
+			pg_postmaster_start_time()),
 		clock_timestamp() - pg_postmaster_start_time()`
 
 // serverStorage says which reads are evidence about the storage of the copy's current server.

@@ -14,9 +14,11 @@ import (
 	"github.com/dustin/go-humanize/english"
 
 	"lagproof.dev/lagproof/internal/catalog"
+	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/digestindex"
 	"lagproof.dev/lagproof/internal/host"
 	"lagproof.dev/lagproof/internal/postgres"
+	"lagproof.dev/lagproof/internal/readiness"
 )
 
 const (
@@ -52,12 +54,20 @@ type StandbyDamage struct {
 // DescribeDamage returns one sentence, with its remedy, for each damaged table.
 func (s StandbyStatus) DescribeDamage() (sentences []string) {
 	for _, damage := range s.Damage {
-		sentences = append(sentences, fmt.Sprintf(
-			"standby %s has %s in table %s; do not fail over to it: create it again with pg_basebackup, or run VACUUM FULL %[3]s "+
-				"on the server that it follows, and then run lagproof scrub",
-			s.Address, english.Plural(int(damage.RowCount), "damaged row", ""), damage.Table))
+		condition := s.describeTable(damage)
+		sentences = append(sentences, condition.Message+"; "+condition.Remedy)
 	}
 	return sentences
+}
+
+func (s StandbyStatus) describeTable(damage StandbyDamage) readiness.Condition {
+	rows := english.Plural(int(damage.RowCount), "damaged row", "")
+	return readiness.Condition{
+		Kind: readiness.KindStandby, IsTargetOnly: true, Name: readiness.FormatName(readiness.KindStandby, s.Address),
+		Message: fmt.Sprintf("standby %s has %s in table %s", s.Address, rows, damage.Table),
+		Remedy: "do not fail over to it: create it again with pg_basebackup, or run VACUUM FULL " + damage.Table +
+			" on the server that it follows, and then run lagproof scrub",
+	}
 }
 
 // standbyTable is the stored state of one file of one table on a standby.
@@ -71,6 +81,24 @@ type standbyTable struct {
 	StartedAt         time.Time `json:"started_at,omitzero"`
 	NextPage          uint32    `json:"next_page"`
 	DifferingRowCount int64     `json:"differing_row_count"`
+	// StartCorrectionCount is getRepairedCount at StartedAt, and CorrectionCount is the same at ComparedAt.
+	StartCorrectionCount int64 `json:"start_correction_count"`
+	CorrectionCount      int64 `json:"correction_count"`
+}
+
+// getRepairedCount returns the number of damaged rows that the leader has had, or 0 while one of them is not repaired.
+func getRepairedCount(table digestindex.Table) int64 {
+	if table.DamagedCount > 0 {
+		return 0
+	}
+	return table.CorrectionCount
+}
+
+// precedesRepair reports whether the leader was repaired after the last complete comparison began. A standby
+// that still has a page which the leader lost replays the repair too, and then has the rows of that page twice.
+func (r standbyTable) precedesRepair(table digestindex.Table) bool {
+	repairedCount := getRepairedCount(table)
+	return repairedCount > 0 && repairedCount != r.CorrectionCount
 }
 
 // standbyScrubber compares one host of the connection string with the copy's server, whenever that host is a standby.
@@ -174,7 +202,8 @@ func (s *standbyScrubber) adoptTables(tables []digestindex.Table) {
 }
 
 func (s *standbyScrubber) isRequested(table digestindex.Table) bool {
-	return s.tables[table.Catalog.OID].ComparedAt.Before(s.scheduler.getRequestTime(table.Catalog.Name))
+	record := s.tables[table.Catalog.OID]
+	return record.precedesRepair(table) || record.ComparedAt.Before(s.scheduler.getRequestTime(table.Catalog.Name))
 }
 
 func (s *standbyScrubber) isDue(table digestindex.Table) bool {
@@ -219,6 +248,10 @@ func (s *standbyScrubber) compareTables(ctx context.Context, tables []digestinde
 
 // compareTable continues the table's comparison, and begins it anew for a later request.
 func (s *standbyScrubber) compareTable(ctx context.Context, comparer *pageComparer, table digestindex.Table) error {
+	table, err := s.scheduler.index.GetTable(table.ID)
+	if err != nil {
+		return errTableChanged
+	}
 	definition, err := loadCurrentTable(ctx, comparer, table)
 	if err != nil {
 		return err
@@ -228,6 +261,9 @@ func (s *standbyScrubber) compareTable(ctx context.Context, comparer *pageCompar
 	pageCount := uint32(definition.PageCount)
 	pageSize := max(1, definition.SizeBytes/max(1, definition.PageCount))
 	chunkPageCount := uint32(max(1, backgroundChunkSize/pageSize))
+	if record.StartCorrectionCount != getRepairedCount(table) {
+		record.StartedAt, record.StartCorrectionCount = time.Time{}, getRepairedCount(table)
+	}
 	for {
 		if record.StartedAt.IsZero() || record.StartedAt.Before(s.scheduler.getRequestTime(definition.Name)) {
 			record.StartedAt, record.NextPage, record.DifferingRowCount = time.Now(), 0, 0
@@ -255,8 +291,31 @@ func (s *standbyScrubber) compareTable(ctx context.Context, comparer *pageCompar
 		}
 	}
 	record.ComparedAt, record.DamagedRowCount, record.StartedAt = record.StartedAt, record.DifferingRowCount, time.Time{}
-	storeRecord()
+	defer storeRecord()
+	if record.DamagedRowCount > 0 && record.precedesRepair(table) {
+		err := s.rewriteTable(ctx, definition.Name)
+		if err == nil {
+			record.DamagedRowCount = 0
+			err = comparer.waitForReplay(ctx)
+		}
+		if err != nil && !errors.Is(err, ErrTableTooLarge) {
+			return fmt.Errorf("rewrite the repaired table %s: %w", definition.Name, err)
+		}
+	}
+	record.CorrectionCount = record.StartCorrectionCount
 	return nil
+}
+
+// rewriteTable completes a repair of the leader, by replacing the pages of the standby.
+func (s *standbyScrubber) rewriteTable(ctx context.Context, table change.TableName) error {
+	env := s.service.env
+	conn, err := postgres.Connect(ctx, env.GetDatabase(), "scrub")
+	if err != nil {
+		return err
+	}
+	defer postgres.Close(conn)
+	env.Logger.Info("a standby differs from a repaired table", "address", s.address, "table", table.String())
+	return RewriteTable(ctx, conn, table, int64(env.Config.Repair.MaxRewriteSize))
 }
 
 func loadCurrentTable(ctx context.Context, comparer *pageComparer, table digestindex.Table) (*catalog.Table, error) {
@@ -307,6 +366,29 @@ func (s *standbyScrubber) getStatus() (StandbyStatus, bool) {
 		status.Error = s.err.Error()
 	}
 	return status, !errors.Is(s.err, postgres.ErrNotStandby)
+}
+
+// listConditions returns why a failover to this host could give wrong results after a cutover to the copy.
+func (s *standbyScrubber) listConditions(repairedTables []digestindex.Table) (conditions []readiness.Condition) {
+	status, isStandby := s.getStatus()
+	if !isStandby {
+		return nil
+	}
+	for _, damage := range status.Damage {
+		conditions = append(conditions, status.describeTable(damage))
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, table := range repairedTables {
+		if status.Error == "" && s.tables[table.Catalog.OID].precedesRepair(table) {
+			const format = "the scrub has not read table %s on standby %s since its repair"
+			conditions = append(conditions, readiness.Condition{
+				Kind: readiness.KindScrub, IsTargetOnly: true, Remedy: "wait for the scrub",
+				Message: fmt.Sprintf(format, table.Catalog.Name, s.address),
+			})
+		}
+	}
+	return conditions
 }
 
 // hasAnswered reports whether each of tables was compared since the start of polled, or the host cannot be read.

@@ -34,6 +34,8 @@ type Status struct {
 
 	// oldestPassTime is ScrubbedAt among the tables that have had a pass.
 	oldestPassTime time.Time
+	// repairedTables have had damaged rows, and have none now.
+	repairedTables []digestindex.Table
 }
 
 // ListConditions implements readiness.Source.
@@ -63,6 +65,9 @@ func (s *Service) GetStatus() Status {
 	if !status.oldestPassTime.IsZero() && !server.isCoveredBy(status.oldestPassTime) {
 		// The indexes wait for this.
 		status.Conditions = []readiness.Condition{restartedCondition}
+	}
+	for _, standby := range running.standbys {
+		status.Conditions = append(status.Conditions, standby.listConditions(status.repairedTables)...)
 	}
 	status.Standbys = running.describeStandbys()
 	for _, standby := range status.Standbys {
@@ -108,6 +113,9 @@ func (s *scheduler) publishStatusLocked(tables []digestindex.Table) {
 		}
 		if status.oldestPassTime.IsZero() || !table.ScrubbedAt.IsZero() && table.ScrubbedAt.Before(status.oldestPassTime) {
 			status.oldestPassTime = table.ScrubbedAt
+		}
+		if getRepairedCount(table) > 0 {
+			status.repairedTables = append(status.repairedTables, table)
 		}
 		status.CorrectionCount += table.CorrectionCount
 		status.UnreadablePageCount += table.Pass.UnreadablePageCount

@@ -79,26 +79,15 @@ func TestRepairOfStorageDamage(t *testing.T) {
 				requireArchiveDigest(t, cluster, expectedDigest)
 			}
 			filedamage.FindHeap(t, cluster, site, "archive").ModifyContent(func([]byte) {})
-			requireCleanScrub(t, cluster, "archive")
+			cluster.MustRun("scrub")
+			standbyDSN := getStandbyDSN(cluster, "onprem")
+			require.Equal(t, expectedDigest, pgtest.QueryValue[string](t, standbyDSN, archiveDigestSQL))
 			for _, mismatch := range cluster.ListMismatches() {
 				if mismatch.Site != site || !mismatch.IsRepaired {
 					t.Fatalf("mismatch %+v is open or blames another site than %s", mismatch, site)
 				}
 			}
 		})
-	}
-}
-
-// requireCleanScrub permits only one finding, whose remedy must work: the primary's standby has kept the rows of a
-// page that the primary lost, and has received them again from the repair.
-func requireCleanScrub(t *testing.T, cluster *harness.Cluster, table string) {
-	t.Helper()
-	if result := cluster.Run("scrub"); result.ExitStatus != harness.ExitSuccess {
-		if strings.Count(result.Stdout, "DAMAGED: standby") != 1 || strings.Count(result.Stdout, "DAMAGED") != 1 {
-			t.Fatalf("expected damage only on the standby: %s", result)
-		}
-		pgtest.Exec(t, cluster.GetGatewayDSN(0), "VACUUM FULL "+table)
-		cluster.MustRun("scrub")
 	}
 }
 
@@ -172,7 +161,7 @@ func TestRepairOfAPrimaryTableWithoutAKey(t *testing.T) {
 	require.Zero(t, pgtest.QueryValue[int](t, cluster.GetDSN(0, "cloud-b"), "SELECT count(*) FROM lagproof.quarantine"))
 
 	pgtest.Exec(t, cluster.GetDSN(0, "onprem"), "INSERT INTO event VALUES (7, 'event-7.')")
-	requireCleanScrub(t, cluster, "event")
+	cluster.MustRun("scrub")
 	cluster.RequireIdenticalCopies()
 }
 

@@ -28,7 +28,9 @@ INSERT INTO booking VALUES (1, '[1,5)');
 
 func TestCutoverWaitsForTheScrubOfARestartedTarget(t *testing.T) {
 	t.Parallel()
-	cluster := harness.StartVerified(t, harness.Options{InitSQL: indexedSchema, Settings: []string{"scrub.interval=1h", "repair.max_rewrite_size=1B"}})
+	cluster := harness.StartVerified(t, harness.Options{
+		InitSQL: indexedSchema, Settings: []string{"scrub.interval=1h", "repair.max_rewrite_size=1B"},
+	})
 	stored := &storedCopy{t: t, cluster: cluster, site: "cloud-a"}
 	stored.flipByte(filedamage.FindIndex(t, cluster, "cloud-a", "invoice_reference_key"), "reference 42.")
 	stored.flipByte(filedamage.FindIndex(t, cluster, "cloud-a", "invoice_tags"), "tag 42.")
@@ -62,11 +64,47 @@ func TestCutoverWaitsForTheScrubOfARestartedTarget(t *testing.T) {
 	cluster.MustRun("scrub", "--site", "cloud-a", "--timeout", "1m")
 }
 
+func TestCutoverWaitsForTheScrubOfARestartedTargetWithDataChecksums(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartVerified(t, harness.Options{
+		InitSQL: archiveSchema, Arguments: []string{"--initdb-argument=--data-checksums", "--set=scrub.interval=1h"},
+	})
+	expectedDigest := pgtest.QueryValue[string](t, cluster.GetDSN(0, "onprem"), archiveDigestSQL)
+	filedamage.FindHeap(t, cluster, "cloud-a", "archive").ModifyContent(func(content []byte) {
+		filedamage.FindText(t, content, "label-700.")[0] ^= 1
+	})
+	cluster.CutOver("cloud-a")
+	requireArchiveDigest(t, cluster, expectedDigest)
+}
+
+func TestDuplicateRowsOnTheTargetsStandbyBlockCutover(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartVerified(t, harness.Options{
+		InitSQL: archiveSchema, Settings: []string{"scrub.interval=1h", "repair.max_rewrite_size=1B"},
+	})
+	expectedDigest := pgtest.QueryValue[string](t, cluster.GetDSN(0, "onprem"), archiveDigestSQL)
+	filedamage.FindHeap(t, cluster, "cloud-a", "archive").ModifyContent(func(content []byte) {
+		clear(filedamage.GetPage(content, 2))
+	})
+	harness.WaitUntil(t, "the standby blocks the cutover", func() bool {
+		result := cluster.Run("cutover", "--to", "cloud-a", "--dry-run", "--timeout", "1s", "--json")
+		return strings.Contains(result.RequireExit(t, harness.ExitRefused).Stdout, "lagproof accept standby:")
+	})
+	pgtest.Exec(t, cluster.GetDSN(0, "cloud-a"), "VACUUM FULL archive")
+	cluster.MustRun("scrub")
+	cluster.CutOver("cloud-a")
+	require.Equal(t, expectedDigest, pgtest.QueryValue[string](t, getStandbyDSN(cluster, "cloud-a"), archiveDigestSQL))
+}
+
+func getStandbyDSN(cluster *harness.Cluster, site string) string {
+	return strings.Replace(cluster.GetDSN(0, site), "target_session_attrs=primary", "target_session_attrs=standby", 1)
+}
+
 func TestScrubReportsADamagedStandbyWithARemedyThatWorks(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartVerified(t, harness.Options{InitSQL: indexedSchema})
 	leaderDSN := cluster.GetDSN(0, "onprem")
-	standbyDSN := strings.Replace(leaderDSN, "target_session_attrs=primary", "target_session_attrs=standby", 1)
+	standbyDSN := getStandbyDSN(cluster, "onprem")
 	require.NotContains(t, cluster.MustRun("scrub", "--timeout", "1m").Stdout, "standby")
 
 	pgtest.Exec(t, leaderDSN, "VACUUM FREEZE invoice")
