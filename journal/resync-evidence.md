@@ -46,8 +46,17 @@ its WAL, and repair checks each difference against what follows. The WAL is read
 build can outlast it. Seeding the primary's index from a replica's would have been one mechanism instead of two, but it sends
 about 30 bytes a row over the wide-area link, 63 GB at the design point, and needs the replica to hold still meanwhile.
 
-Without decodable keys this check has only bounds (absent rows at most the logged removals), since the replica's count at the
-start of its gap is not stored.
+Without decodable keys this check first had only a bound: absent rows at most the logged removals. A table that is used as a queue
+defeats it, since 500 rows inserted and deleted in the gap excused a zeroed page, and in a table without a key a changed byte too.
+
+| Option | Result |
+|---|---|
+| Require that the differences add up to the gap's net inserts | The replica applies later changes to its stale rows, so the sum drifts under load. Not built. |
+| Accept no absent row | Every failover would need an operator if a table has no key. Not built. |
+| Count the replica's rows before it skips the gap (chosen) | The primary's count in one snapshot, less the net inserts of the commits that the snapshot sees, must equal it. Costs one scan of those tables on each side. |
+
+A changed byte keeps the count, so each row that only the primary has must also have a recent `xmin`. If one has not, every absent
+row of the table is a mismatch as well, or the replica would delete the intact version.
 
 ## The WAL can be gone
 

@@ -163,17 +163,6 @@ func encodeTableBounds(table change.TableName) (start, end []byte) {
 	return start, end
 }
 
-// CountUnpairedRows returns the numbers of rows of table that only the replica at site has, and that only the primary has.
-func (l *Ledger) CountUnpairedRows(site string, table change.TableName) (replicaCount, primaryCount int64, err error) {
-	start, end := encodeTableBounds(table)
-	err = scanValues(l.database, start, end, func(_ []byte, row DivergedRow) error {
-		surplus := row.Differences[site].getOffset().Count
-		replicaCount, primaryCount = replicaCount+max(0, -surplus), primaryCount+max(0, surplus)
-		return nil
-	})
-	return replicaCount, primaryCount, err
-}
-
 // encodeKey orders the rows of a table by key hash, after the row for its definition.
 func (r DivergedRow) encodeKey() []byte {
 	return append(binary.BigEndian.AppendUint32(encodeTablePrefix(r.Table), r.KeyHash), r.Key...)

@@ -8,8 +8,8 @@ import (
 	"lagproof.dev/lagproof/internal/config"
 	"lagproof.dev/lagproof/internal/digestindex"
 	"lagproof.dev/lagproof/internal/ledger"
-	"lagproof.dev/lagproof/internal/postgres"
 	"lagproof.dev/lagproof/internal/replica"
+	"lagproof.dev/lagproof/internal/rpc"
 	"lagproof.dev/lagproof/internal/snapshot"
 	"lagproof.dev/lagproof/internal/tablesql"
 	"lagproof.dev/lagproof/internal/walscan"
@@ -24,8 +24,9 @@ type resyncCheck struct {
 	// The other fields describe tableName, the table of the last checked rows.
 	tableName change.TableName
 	evidence  tableEvidence
-	// absentCount and addedCount are the rows that only the replica has, and that only the primary has.
-	absentCount, addedCount int64
+	// These describe a table whose keys the WAL does not name. Its absent rows are explained all or none.
+	unexplainedKeys        map[string]bool
+	areAbsentRowsExplained bool
 }
 
 // needsEvidence reports whether nothing but a write that the replica has missed justifies the repair of row.
@@ -75,16 +76,19 @@ func (p *pass) explainRows(ctx context.Context, rows []ledger.DivergedRow) (func
 	if err != nil || isWitness(table, *p.resync.start) || p.resync.evidence.isTruncated {
 		return acceptRow, err
 	}
-	writtenKeys, err := p.readWrittenKeys(ctx, table, rows)
+	var writtenKeys map[string]bool
+	if !table.IsKeyless() {
+		writtenKeys, err = p.readWrittenKeys(ctx, table, rows)
+	}
 	evidence := p.resync.evidence
 	return func(row ledger.DivergedRow) bool {
 		switch difference := row.Differences[p.site]; {
 		case difference.Primary.Sum.Count < difference.Replica.Sum.Count && evidence.removedKeys != nil:
 			return evidence.removedKeys[string(row.Key)]
 		case difference.Primary.Sum.Count < difference.Replica.Sum.Count:
-			return p.resync.absentCount <= evidence.RemovedCount
+			return p.resync.areAbsentRowsExplained
 		case table.IsKeyless():
-			return p.resync.addedCount <= evidence.RemovedCount+evidence.NetRowCount
+			return !p.resync.unexplainedKeys[string(row.Key)]
 		default:
 			return writtenKeys[string(row.Key)]
 		}
@@ -108,25 +112,33 @@ func (p *pass) prepareResyncCheck(ctx context.Context, name change.TableName) (t
 	if err != nil || isWitness(table, *check.start) || check.tableName == name {
 		return table, err
 	}
-	// The differences are counted first, so that the evidence covers all of them.
 	*check = resyncCheck{start: check.start}
-	if !walscan.CanDecodeKeys(table.Catalog) {
-		if check.absentCount, check.addedCount, err = p.verifier.GetLedger().CountUnpairedRows(p.site, name); err != nil {
-			return table, err
-		}
-	}
-	evidence := &p.targets[p.site].evidence
-	if err := p.extendEvidence(ctx, evidence, *check.start); err != nil {
+	if check.evidence, err = p.readEvidence(ctx, &p.targets[p.site].evidence, *check.start, &table); err != nil {
 		return table, err
 	}
-	check.tableName, check.evidence = name, evidence.describeTable(table.Catalog, table.FileNode)
+	if !walscan.CanDecodeKeys(table.Catalog) {
+		if check.unexplainedKeys, err = p.readUnexplainedKeys(ctx, table); err != nil {
+			return table, err
+		}
+		rowCounts, err := replica.RowCountsEndpoint.Call(ctx, p.env.Client, p.peer, rpc.Empty{})
+		if err != nil && rpc.GetCode(err) != rpc.CodeUnsupported {
+			return table, markNetworkFailure(err)
+		}
+		startRowCount, isKnown := rowCounts[name.SQL()]
+		isCountExact := isKnown && check.evidence.startRowCount == startRowCount
+		check.areAbsentRowsExplained = isCountExact && check.evidence.RemovedCount > 0 && len(check.unexplainedKeys) == 0
+	}
+	check.tableName = name
 	return table, nil
 }
 
 // readWrittenKeys returns the keys among rows whose xmin shows a write since the start of the resync.
 func (p *pass) readWrittenKeys(ctx context.Context, table digestindex.Table, rows []ledger.DivergedRow) (map[string]bool, error) {
-	if table.IsKeyless() || !p.resync.evidence.hasWrites {
+	if !p.resync.evidence.hasWrites || len(rows) == 0 {
 		return nil, nil
+	}
+	if table.IsKeyless() {
+		return p.readWrittenDigests(ctx, table, rows)
 	}
 	var keys []snapshot.Key
 	writtenKeys := map[string]bool{}
@@ -136,14 +148,8 @@ func (p *pass) readWrittenKeys(ctx context.Context, table digestindex.Table, row
 			keys, writtenKeys[string(row.Key)] = append(keys, snapshot.NewKey(row.Key.AppendValues(nil))), true
 		}
 	}
-	conn, err := postgres.Connect(ctx, p.env.GetDatabase(), component)
-	if err != nil {
-		return nil, err
-	}
-	defer postgres.Close(conn)
-	err = snapshot.Read(ctx, conn, table.Catalog, func(reader *snapshot.Reader) error {
+	err := p.readOldRows(ctx, table, func(reader *snapshot.Reader) error {
 		reader.Columns = tablesql.GetKeyColumns(table.Catalog)
-		reader.Condition = "NOT (" + tablesql.FormatWrittenSince(p.resync.evidence.OldestXID) + ")"
 		return reader.ReadKeys(ctx, keys, func(values []change.Value) error {
 			delete(writtenKeys, string(change.AppendTuple(nil, values...)))
 			return nil

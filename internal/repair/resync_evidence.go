@@ -9,10 +9,13 @@ import (
 	"lagproof.dev/lagproof/internal/catalog"
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/config"
+	"lagproof.dev/lagproof/internal/control"
 	"lagproof.dev/lagproof/internal/digestindex"
 	"lagproof.dev/lagproof/internal/host"
+	"lagproof.dev/lagproof/internal/postgres"
 	"lagproof.dev/lagproof/internal/replica"
 	"lagproof.dev/lagproof/internal/rpc"
+	"lagproof.dev/lagproof/internal/snapshot"
 	"lagproof.dev/lagproof/internal/verify"
 	"lagproof.dev/lagproof/internal/walscan"
 )
@@ -26,6 +29,11 @@ type resyncEvidence struct {
 	scannedLSN change.LSN
 	// truncatedOIDs lists the tables that those commits truncated.
 	truncatedOIDs map[uint32]bool
+	// netRowCounts has, by file node, the inserts minus the deletes of exactly the commits after start.
+	netRowCounts map[uint32]int64
+	// laterCommits are the commits that lastSnapshot, which precedes the last scan, does not contain.
+	lastSnapshot snapshot.Snapshot
+	laterCommits []walscan.Commit
 }
 
 // tableEvidence is the part of a resyncEvidence that concerns one table.
@@ -35,6 +43,9 @@ type tableEvidence struct {
 	hasWrites, isTruncated bool
 	// removedKeys is nil if the keys of the table cannot be decoded.
 	removedKeys map[string]bool
+	// startRowCount is set instead: the stored rows, less what the WAL has added since the start. It is -1 if damage
+	// prevents the count.
+	startRowCount int64
 }
 
 // readResyncStart takes lastMatch for the start if the replica has recorded none.
@@ -77,7 +88,7 @@ func (s *Service) collectEvidenceEarly(ctx context.Context, verifier *verify.Ver
 		return host.Sleep(ctx, minPassDelay)
 	}
 	if slices.ContainsFunc(tables, func(table digestindex.Table) bool { return !isWitness(table, start) }) {
-		if err := s.extendEvidence(ctx, evidence, start); err != nil {
+		if _, err := s.readEvidence(ctx, evidence, start, nil); err != nil {
 			return err
 		}
 	}
@@ -89,17 +100,57 @@ func (s *Service) collectEvidenceEarly(ctx context.Context, verifier *verify.Ver
 func (e *resyncEvidence) discard() {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	e.writes, e.truncatedOIDs = nil, nil
+	e.writes, e.truncatedOIDs, e.netRowCounts, e.laterCommits = nil, nil, nil, nil
+}
+
+// readEvidence extends evidence to the present and describes table, unless that is nil.
+func (s *Service) readEvidence(
+	ctx context.Context, evidence *resyncEvidence, start replica.ResyncStart, table *digestindex.Table,
+) (tableEvidence, error) {
+	evidence.mutex.Lock()
+	defer evidence.mutex.Unlock()
+	conn, err := postgres.Connect(ctx, s.env.GetDatabase(), component)
+	if err != nil {
+		return tableEvidence{}, err
+	}
+	defer postgres.Close(conn)
+	var rowCount int64
+	isCounted := table != nil && !walscan.CanDecodeKeys(table.Catalog)
+	if isCounted {
+		rowCount, evidence.lastSnapshot, err = snapshot.CountRows(ctx, conn, table.Catalog)
+		isCounted = !isCausedByDamage(err)
+	}
+	if !isCounted {
+		evidence.lastSnapshot, err = snapshot.ReadCurrent(ctx, conn)
+	} else if err == nil {
+		// The marker flushes the asynchronous commits that the count includes.
+		err = control.EmitMarker(ctx, conn, control.NewMarker(change.MarkerCheckpoint, nil))
+	}
+	if err == nil {
+		err = s.extendEvidence(ctx, evidence, start)
+	}
+	if err != nil || table == nil {
+		return tableEvidence{}, err
+	}
+	described := evidence.describeTable(table.Catalog, table.FileNode)
+	if isCounted {
+		described.startRowCount = rowCount - evidence.netRowCounts[table.FileNode]
+		for _, commit := range evidence.laterCommits {
+			described.startRowCount += commit.Writes[table.FileNode].NetRowCount
+		}
+	}
+	return described, nil
 }
 
 // extendEvidence adds the WAL up to the present.
 func (s *Service) extendEvidence(ctx context.Context, evidence *resyncEvidence, start replica.ResyncStart) error {
-	evidence.mutex.Lock()
-	defer evidence.mutex.Unlock()
 	if evidence.writes == nil || evidence.start.Position != start.Position {
 		evidence.start, evidence.scannedLSN = start, 0
 		evidence.writes, evidence.truncatedOIDs = walscan.TableWrites{}, map[uint32]bool{}
+		evidence.netRowCounts, evidence.laterCommits = map[uint32]int64{}, nil
 	}
+	isVisible := func(commit walscan.Commit) bool { return evidence.lastSnapshot.IsVisible(commit.XID) }
+	evidence.laterCommits = slices.DeleteFunc(evidence.laterCommits, isVisible)
 	server, err := walscan.Open(ctx, s.env.GetDatabase())
 	var oldestLSN change.LSN
 	if err == nil {
@@ -121,8 +172,17 @@ func (e *resyncEvidence) addCommit(commit walscan.Commit) {
 	if commit.LSN <= e.scannedLSN || e.scannedLSN == 0 && commit.Time.Before(e.start.CommitTime) {
 		return
 	}
-	if e.scannedLSN = commit.LSN; commit.Time.Equal(e.start.CommitTime) {
+	e.scannedLSN = commit.LSN
+	if commit.Time.Equal(e.start.CommitTime) {
+		// Commit times are not in WAL order, and the replica has every commit that precedes this one there.
+		e.netRowCounts, e.laterCommits = map[uint32]int64{}, nil
 		return
+	}
+	for fileNode, writes := range commit.Writes {
+		e.netRowCounts[fileNode] += writes.NetRowCount
+	}
+	if len(commit.Writes) > 0 && !e.lastSnapshot.IsVisible(commit.XID) {
+		e.laterCommits = append(e.laterCommits, commit)
 	}
 	e.writes.Add(commit.Writes)
 	for _, oid := range commit.TruncatedOIDs {
@@ -131,9 +191,7 @@ func (e *resyncEvidence) addCommit(commit walscan.Commit) {
 }
 
 func (e *resyncEvidence) describeTable(table *catalog.Table, fileNode uint32) tableEvidence {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	described := tableEvidence{isTruncated: e.truncatedOIDs[table.OID]}
+	described := tableEvidence{isTruncated: e.truncatedOIDs[table.OID], startRowCount: -1}
 	described.Writes, described.hasWrites = e.writes[fileNode]
 	if walscan.CanDecodeKeys(table) {
 		described.removedKeys = map[string]bool{}

@@ -44,6 +44,7 @@ func New(env *host.Environment, logClient *logstore.Client) (*Service, error) {
 	s := &Service{env: env, logClient: logClient, copier: backfill.NewCopier(env, logClient), finishRequests: make(chan *finishRequest)}
 	s.registerMetrics()
 	ResyncStartEndpoint.Handle(env.Server, s.readResyncStart)
+	RowCountsEndpoint.Handle(env.Server, s.readRowCounts)
 	logClient.RegisterRetainedLog()
 	return s, nil
 }

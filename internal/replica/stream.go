@@ -73,7 +73,8 @@ func (s *Service) streamLog(ctx context.Context, conn *pgx.Conn, start control.P
 		// Skipping a gap needs the primary, so the next call does that.
 		err = s.leaveGeneration(ctx, conn)
 	case isGap:
-		if err = host.Sleep(ctx, control.WithdrawalDelay); err == nil {
+		err = errors.Join(s.saveRowCounts(ctx, conn), host.Sleep(ctx, control.WithdrawalDelay))
+		if err == nil {
 			err = s.copier.SkipGap(ctx, conn, start.State, gap)
 		}
 	case request != nil:

@@ -194,6 +194,10 @@ func (r *run) damageRelationFile(path, kind string) error {
 	}
 	// The middle of a page holds a live row or index entry. The first pages of an index hold none, or pivot keys.
 	pageIndex := len(content)/pageSize - 2 - r.random.IntN(2)
+	// A parallel load leaves empty pages at the end of a table.
+	for pageIndex > 0 && !bytes.Contains(content[pageIndex*pageSize:][pageSize*3/4:pageSize], prefix) {
+		pageIndex--
+	}
 	page := content[pageIndex*pageSize:][:pageSize]
 	offset := bytes.Index(page[pageSize*3/4:], prefix)
 	switch {

@@ -76,7 +76,9 @@ func TestRepairOfStorageDamage(t *testing.T) {
 				}
 				cluster.MustRun("repair", "--from", "cloud-c", "--timeout", "1m")
 				cluster.RequireMatch()
+				cluster.MustRun("scrub")
 				requireArchiveDigest(t, cluster, expectedDigest)
+				cluster.RequireMatch()
 			}
 			filedamage.FindHeap(t, cluster, site, "archive").ModifyContent(func([]byte) {})
 			cluster.MustRun("scrub")

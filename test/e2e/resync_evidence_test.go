@@ -140,6 +140,35 @@ func TestResyncAcceptsOnlyWhatAWriteInTheGapExplains(t *testing.T) {
 	}
 }
 
+func TestDeletesInTheGapDoNotExplainOtherAbsentRows(t *testing.T) {
+	t.Parallel()
+	cluster := startWithGapSchema(t)
+	dsn := cluster.GetDSN(0, "onprem")
+	expectedDigest := pgtest.QueryValue[string](t, dsn, gapDigestSQL)
+	expectedMismatches := map[string]int{
+		"onprem public.rate missing":  pgtest.QueryValue[int](t, dsn, "SELECT count(*) FROM rate WHERE ctid < '(1,0)'"),
+		"onprem public.event missing": 1, "onprem public.event extra": 1,
+	}
+	runWithoutLogStores(cluster, func() {
+		for _, table := range []string{"rate", "event"} {
+			pgtest.Exec(t, dsn, "INSERT INTO "+table+" SELECT generate_series(2001, 2500)")
+			pgtest.Exec(t, dsn, "DELETE FROM "+table+" WHERE id > 2000")
+		}
+		filedamage.FindHeap(t, cluster, "onprem", "rate").ModifyContent(func(content []byte) {
+			clear(filedamage.GetPage(content, 0))
+		})
+		filedamage.FindHeap(t, cluster, "onprem", "event").ModifyContent(func(content []byte) {
+			filedamage.FindText(t, content, "event-500.")[0] ^= 1
+		})
+		cluster.InjectFault("kill", "onprem-0", "--only", "process")
+		dropLogSlot(t, cluster)
+		cluster.InjectFault("wipe", "onprem-0", "--only", "process")
+	})
+	waitForMismatches(t, cluster, "", expectedMismatches)
+	cluster.MustRun("repair", "--from", "cloud-b", "--timeout", "1m")
+	requireGapDigest(t, cluster, expectedDigest)
+}
+
 func TestDeleteWithoutItsWALNeedsAcceptance(t *testing.T) {
 	t.Parallel()
 	cluster := startWithGapSchema(t)

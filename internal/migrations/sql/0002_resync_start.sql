@@ -2,5 +2,6 @@
 CREATE TABLE lagproof.resync_start (
     is_singleton boolean PRIMARY KEY DEFAULT true CHECK (is_singleton),
     position bigint NOT NULL,
-    commit_time timestamptz
+    commit_time timestamptz,
+    row_counts jsonb
 );
