@@ -264,7 +264,7 @@ func (x *Index) buildRowLocked(resolved *operation, oldRow *row) row {
 	t := resolved.table
 	next := row{digest: resolved.digest, count: 1, pass: t.Pass.Number}
 	if !resolved.isPartial {
-		next.image, next.keepsImage = resolved.image, t.needsImage(resolved.isWide, oldRow)
+		next.image, next.keepsImage = resolved.image, t.getScrubState().needsImage(resolved.isWide, oldRow)
 		return next
 	}
 	next.image = rowhash.AppendMerged(x.imageBuffer[:0], resolved.image, oldRow.image)
@@ -281,11 +281,6 @@ func (x *Index) buildRowLocked(resolved *operation, oldRow *row) row {
 	}
 	t.StoresImages = t.StoresImages || oldRow.count > 0 && !oldRow.keepsImage
 	return next
-}
-
-// needsImage reports whether the row that replaces previous may have an out-of-line value.
-func (t *table) needsImage(isWide bool, previous *row) bool {
-	return isWide || t.StoresImages || previous.keepsImage
 }
 
 // carryDuplicates keeps the surplus rows of previous in r, because a change affects only one of the

@@ -151,33 +151,6 @@ func (t *table) countExpectedRows(oldLookup, newLookup lookup) {
 	}
 }
 
-// getRowAfterOldKeyRead returns the entry of a key whose stored row precedes the gap.
-func (t *table) getRowAfterOldKeyRead(previous *row) row {
-	next := *previous
-	if previous.count == 0 {
-		// No write explains the row. A read by key supplies its digest.
-		next = row{count: 1, origin: OriginScrub, isQueued: true}
-		t.CorrectionCount++
-	}
-	next.pass = t.Pass.Number
-	return next
-}
-
-// explainByGap returns the origin of a row that storage holds count times although previous differs, if the gap
-// can explain that.
-func (t *table) explainByGap(previous *row, stored *storedRow, count int64) (origin Origin, isExplained bool) {
-	isVerified := previous.count != 0 && !previous.isQueued && previous.pass == t.Pass.Number
-	switch {
-	case !t.Gap.IsOpen() || isVerified || previous.hasDuplicate:
-		return 0, false
-	case count == 0:
-		t.Gap.HasAbsentRows = true
-		return originAbsentAfterGap, true
-	default:
-		return OriginWAL, count == 1 && !stored.precedesGap && !stored.isUnreadable
-	}
-}
-
 // CloseGap follows the gap pass of a table. It accepts the absent rows as deleted if the WAL accounts for
 // the number of rows, and otherwise gives them OriginUnexplained and returns their number.
 func (x *Index) CloseGap(id TableID) (unexplainedCount int64, err error) {

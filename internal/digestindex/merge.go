@@ -21,7 +21,7 @@ func (s *Scan) MergePages(chunk *Chunk, pages PageRange, unreadablePageCount int
 		}
 		for index, fetched := range chunk.lookups {
 			previous := x.getRowLocked(fetched)
-			next := s.getRowAfterPageRead(t, fetched.key, &previous, &chunk.rows[index])
+			next := t.recordTransition(s.decidePageRead(t, fetched.key, &previous, &chunk.rows[index]))
 			x.putRowLocked(t, fetched, &previous, &next)
 		}
 		return s.rollForwardLocked(t, chunk)
@@ -35,62 +35,6 @@ func (s *Scan) updateTable(modify func(*table) error) error {
 		}
 		return modify(t)
 	})
-}
-
-func (s *Scan) getRowAfterPageRead(t *table, key []byte, previous *row, stored *storedRow) row {
-	if t.IsKeyless() {
-		next := t.carryKeylessRow(key, previous)
-		next.readCount++
-		if stored.precedesGap && previous.count <= 0 {
-			next.origin = OriginScrub
-			t.CorrectionCount++
-		}
-		return next
-	}
-	next, changed := *previous, s.changedKeys[string(key)]
-	switch {
-	case previous.hasDuplicate:
-		// Only a read by key counts the duplicates.
-	case changed != nil:
-		// The feed has since replaced the row. A difference from the version that the snapshot should
-		// see is damage that was either overwritten or is a second row with this key.
-		visible := &changed.visibleRow
-		next.isQueued = next.isQueued || stored.hasStaleValue && next.count > 0
-		if t.IsBuilt && !t.Gap.IsOpen() && visible.hasDigest() && (visible.count == 0 || visible.digest != stored.digest) {
-			next.hasDuplicate, next.isQueued = true, true
-			t.CorrectionCount++
-		}
-	case previous.isRead && previous.pass == t.Pass.Number:
-		next.hasDuplicate, next.isQueued = true, true
-	case stored.isKeyOnly:
-		next = t.getRowAfterOldKeyRead(previous)
-		next.isRead = true
-	default:
-		next = t.correctRow(previous, stored, 1)
-		next.isRead = true
-	}
-	return next
-}
-
-// correctRow returns the entry of a key of which storage holds count rows like stored.
-func (t *table) correctRow(previous *row, stored *storedRow, count int64) row {
-	next := row{digest: stored.digest, count: count, pass: t.Pass.Number, origin: previous.origin, hasDuplicate: count > 1}
-	next.image, next.keepsImage = stored.image, t.needsImage(stored.isWide, previous)
-	if !t.IsBuilt && previous.isAbsent() {
-		next.origin = t.BuildOrigin
-	} else if next.getSum() != previous.getSum() && (previous.hasDigest() || count != 1 || stored.isUnreadable) {
-		var isExplained bool
-		if next.origin, isExplained = t.explainByGap(previous, stored, count); !isExplained {
-			next.origin = OriginScrub
-			t.CorrectionCount++
-		}
-	}
-	if stored.isUnreadable {
-		next.origin = OriginUnreadable
-	} else if stored.hasStaleValue {
-		next.origin = OriginScrub
-	}
-	return next
 }
 
 // rollForwardLocked completes, or checks, the changed rows that still have values of a row of chunk.
@@ -119,7 +63,7 @@ func (s *Scan) rollForwardLocked(t *table, chunk *Chunk) error {
 			expected := previous
 			// The gap may have changed the values that the feed kept.
 			expected.isQueued = expected.isQueued || t.Gap.IsOpen()
-			next := t.correctRow(&expected, &stored, 1)
+			next := t.recordTransition(t.getScrubState().decideStoredRow(&expected, &stored, 1))
 			next.isQueued = sources[index].hasStaleValue
 			x.putRowLocked(t, fetched, &previous, &next)
 		}
@@ -145,38 +89,12 @@ func (s *Scan) MergeKeys(chunk *Chunk, keys []change.Tuple) error {
 		}
 		for _, fetched := range lookups {
 			previous := x.getRowLocked(fetched)
-			next := s.getRowAfterKeyRead(t, fetched.key, &previous, storedRows[string(fetched.key)])
+			stored, changed := storedRows[string(fetched.key)], s.changedKeys[string(fetched.key)]
+			next := t.recordTransition(t.getScrubState().decideKeyRead(&previous, stored, changed))
 			x.putRowLocked(t, fetched, &previous, &next)
 		}
 		return s.rollForwardLocked(t, chunk)
 	})
-}
-
-func (s *Scan) getRowAfterKeyRead(t *table, key []byte, previous *row, storedRows []storedRow) row {
-	count := int64(len(storedRows))
-	changed := s.changedKeys[string(key)]
-	if changed == nil {
-		var stored storedRow
-		if count > 0 {
-			stored = storedRows[0]
-		}
-		return t.correctRow(previous, &stored, count)
-	}
-	next := *previous
-	if previous.hasDuplicate {
-		next.count = max(0, previous.count+count-changed.visibleRow.count)
-		next.pass, next.hasDuplicate = t.Pass.Number, next.count > 1
-		// If a surplus row is the only one left, the feed has not shown its values.
-		next.isQueued = next.count == 1 && (count != 1 || previous.count != 1 || next.digest == rowhash.Digest{})
-		if next.count != previous.count {
-			next.origin = OriginScrub
-			t.CorrectionCount++
-		}
-	} else if count == 1 && changed.isUpdatedInPlace && !previous.image.HasUnknownColumn() {
-		// The read has settled the generated columns that the updates may have kept.
-		next.pass, next.isQueued = t.Pass.Number, storedRows[0].hasStaleValue
-	}
-	return next
 }
 
 // MergeCounts ends the Scan of a keyless table, whose pages are all merged: each row gets the number of
@@ -204,27 +122,35 @@ func (s *Scan) MergeCounts() error {
 				return err
 			}
 			for _, fetched := range lookups {
-				x.correctCountLocked(t, fetched)
+				previous := x.getRowLocked(fetched)
+				carried := t.carryKeylessRow(fetched.key, &previous)
+				next := t.recordTransition(t.getScrubState().decideKeylessCount(carried))
+				x.putRowLocked(t, fetched, &previous, &next)
 			}
 			return nil
 		})
 	})
 }
 
-func (x *Index) correctCountLocked(t *table, fetched lookup) {
-	previous := x.getRowLocked(fetched)
-	next := t.carryKeylessRow(fetched.key, &previous)
-	switch {
-	case !t.IsBuilt:
-		next.origin = t.BuildOrigin
-	case t.Gap.IsOpen():
-		if next.readCount < next.count && !next.origin.IsDamage() {
-			next.origin, t.Gap.HasAbsentRows = originAbsentAfterGap, true
-		}
-	case next.count != max(0, next.readCount):
-		next.origin = OriginScrub
-		t.CorrectionCount++
+func (s *Scan) decidePageRead(t *table, key []byte, previous *row, stored *storedRow) transition {
+	if t.IsKeyless() {
+		return decideKeylessPageRead(t.carryKeylessRow(key, previous), stored)
 	}
-	next.count = max(0, next.readCount)
-	x.putRowLocked(t, fetched, &previous, &next)
+	return t.getScrubState().decidePageRead(previous, stored, s.changedKeys[string(key)])
+}
+
+func (s *TableState) getScrubState() scrubState {
+	return scrubState{
+		passNumber: s.Pass.Number, buildOrigin: s.BuildOrigin,
+		isBuilt: s.IsBuilt, isGapOpen: s.Gap.IsOpen(), storesImages: s.StoresImages,
+	}
+}
+
+// recordTransition counts the findings of decided, and returns the row to store.
+func (s *TableState) recordTransition(decided transition) row {
+	if decided.isCorrection {
+		s.CorrectionCount++
+	}
+	s.Gap.HasAbsentRows = s.Gap.HasAbsentRows || decided.isAbsentAfterGap
+	return decided.next
 }
