@@ -158,7 +158,7 @@ func (x *Index) resolvePendingLocked() error {
 	if len(pending.operations) == 0 {
 		return nil
 	}
-	if err := x.fetchRowsLocked(pending.lookups); err != nil {
+	if err := x.rows.fetchRows(pending.lookups); err != nil {
 		return err
 	}
 	pending.dueTime = time.Now().Add(resolveInterval)
@@ -195,7 +195,7 @@ func (x *Index) adjustCountLocked(resolved *operation, fetched lookup, increment
 	if fetched.key == nil {
 		return
 	}
-	t, previous := resolved.table, x.getRowLocked(fetched)
+	t, previous := resolved.table, x.rows.getRow(fetched)
 	next := t.carryKeylessRow(fetched.key, &previous)
 	next.origin = OriginWAL
 	// During the build a row can be deleted before it is counted. Afterwards only a damaged row is uncounted.
@@ -226,7 +226,7 @@ func (x *Index) replaceRowLocked(resolved *operation, oldLookup, newLookup looku
 	t := resolved.table
 	var oldRow, replacedRow, next row
 	if oldLookup.key != nil {
-		oldRow = x.getRowLocked(oldLookup)
+		oldRow = x.rows.getRow(oldLookup)
 	}
 	if newLookup.key != nil {
 		next = x.buildRowLocked(resolved, &oldRow)
@@ -245,7 +245,7 @@ func (x *Index) replaceRowLocked(resolved *operation, oldLookup, newLookup looku
 			x.putRowLocked(t, oldLookup, &oldRow, &remainder)
 		}
 		if newLookup.key != nil {
-			replacedRow = x.getRowLocked(newLookup)
+			replacedRow = x.rows.getRow(newLookup)
 			next.carryDuplicates(&replacedRow, 1)
 		}
 	}

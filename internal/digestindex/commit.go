@@ -10,8 +10,8 @@ import (
 )
 
 // commitWriteSet stores frozen atomically, and then deletes what no retained checkpoint needs.
-func (x *Index) commitWriteSet(frozen *writeSet) error {
-	db := x.store.db
+func (s *store) commitWriteSet(frozen *writeSet) error {
+	db := s.db
 	firstSegment, err := findFirstNeededSegment(db, frozen)
 	if err != nil {
 		return err
@@ -27,7 +27,7 @@ func (x *Index) commitWriteSet(frozen *writeSet) error {
 	}
 	records[string(stateKey)] = encodeRecord(frozen.state)
 
-	if err := x.store.commit(frozen, records, history); err != nil {
+	if err := s.commit(frozen, records, history); err != nil {
 		return err
 	}
 	return deleteReleased(db, frozen, firstSegment)

@@ -71,34 +71,24 @@ func (x *Index) freezeLocked() error {
 	checkpoints, _ := x.checkpoints.Get()
 	x.state.ReleasedPosition = checkpoints.releasedPosition
 
-	if x.cache.dirtyCount > 0 {
-		x.state.RunNumber++
-	}
-	frozen := x.active
-	frozen.rows, frozen.state = x.cache.takeDirtyRows(x.getCacheSizeLocked()), x.state
+	frozen, isBuilding := x.active, false
 	for _, t := range x.tables {
 		frozen.keyCount += t.KeyCount
+		isBuilding = isBuilding || !t.IsBuilt
 	}
+	frozen.rows = x.rows.takeDirtyRows(isBuilding)
+	if len(frozen.rows.entries) > 0 {
+		x.state.RunNumber++
+	}
+	frozen.state = x.state
 	frozen.state.InvisibleXIDs = slices.Clone(x.state.InvisibleXIDs)
 	x.active, x.flushed = newWriteSet(), frozen.flushed
 	go func() {
 		defer close(frozen.flushed)
-		if x.store.use(func() error { return x.store.fail(x.commitWriteSet(frozen)) }) == nil {
+		if x.store.use(func() error { return x.store.fail(x.store.commitWriteSet(frozen)) }) == nil {
 			x.durable.Update(func(durable *state) { *durable = frozen.state })
 			x.checkpoints.Update(func(list *checkpointList) { list.markStored(frozen.state.SealedPosition) })
 		}
 	}()
 	return nil
-}
-
-// getCacheSizeLocked returns the size to which a flush reduces the row cache.
-func (x *Index) getCacheSizeLocked() int {
-	diskSize, memorySize := x.store.rows.GetUsage()
-	for _, t := range x.tables {
-		// Each row of a large build would only evict another, and the scrub needs the memory for its chunks.
-		if !t.IsBuilt && diskSize > int64(x.cache.maxSize) {
-			return 0
-		}
-	}
-	return max(0, x.cache.maxSize-int(memorySize))
 }

@@ -127,13 +127,13 @@ func (x *Index) openGapLocked(t *table, evidence GapEvidence) error {
 func (x *Index) modifyRowsLocked(t *table, keys []change.Tuple, modify func(previous *row) row) error {
 	lookups, err := t.encodeKeys(keys)
 	if err == nil {
-		err = x.fetchRowsLocked(lookups)
+		err = x.rows.fetchRows(lookups)
 	}
 	if err != nil {
 		return err
 	}
 	for _, fetched := range lookups {
-		previous := x.getRowLocked(fetched)
+		previous := x.rows.getRow(fetched)
 		next := modify(&previous)
 		x.putRowLocked(t, fetched, &previous, &next)
 	}

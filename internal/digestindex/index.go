@@ -114,14 +114,13 @@ type Index struct {
 	// damagedKeys awaits TakeDamagedKeys.
 	damagedKeys map[change.TableName][]change.Tuple
 	pending     pendingBatch
-	cache       rowCache
+	rows        rowStore
 	// active receives writes, and flushed is the channel of the previous write set.
 	active  *writeSet
 	flushed chan struct{}
 	// The other fields are scratch space.
-	lookupParts              [maxLookupWorkerCount][]*lookup
-	hasher                   *rowhash.Hasher
-	valueBuffer, imageBuffer []byte
+	hasher      *rowhash.Hasher
+	imageBuffer []byte
 }
 
 // Open opens or creates the index in directory. secret keys the row digests.
@@ -135,7 +134,8 @@ func Open(directory string, secret []byte, logger *slog.Logger) (*Index, error) 
 		catalogSignal: make(chan struct{}, 1), scrubSignal: make(chan struct{}, 1), damageSignal: make(chan struct{}, 1),
 		tables: map[TableID]*table{}, tablesByName: map[change.TableName]*table{}, tablesByOID: map[uint32]*table{},
 		bindings: map[*change.Relation]tableBinding{}, damagedKeys: map[change.TableName][]change.Tuple{},
-		active: newWriteSet(), flushed: make(chan struct{}), cache: rowCache{maxSize: maxRowCacheSize},
+		active: newWriteSet(), flushed: make(chan struct{}),
+		rows:   rowStore{store: store, cache: rowCache{maxSize: maxRowCacheSize}},
 		hasher: rowhash.NewHasher(),
 	}
 	close(index.flushed)
@@ -213,7 +213,7 @@ func (x *Index) update(modify func() error) error {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	return x.store.use(func() error {
-		if err := modify(); err != nil || x.cache.getUnflushedSize()+x.active.otherSize < maxWriteSetSize {
+		if err := modify(); err != nil || x.rows.cache.getUnflushedSize()+x.active.otherSize < maxWriteSetSize {
 			return err
 		}
 		return x.freezeLocked()

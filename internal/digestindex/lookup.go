@@ -5,10 +5,6 @@ import (
 	"encoding/binary"
 	"math/bits"
 	"slices"
-
-	"golang.org/x/sync/errgroup"
-
-	"lagproof.dev/lagproof/internal/runstore"
 )
 
 const (
@@ -43,43 +39,6 @@ func sortRowKeys(keyCount int, getKey func(index int) []byte) []uint64 {
 
 func sortLookups(lookups []lookup) []uint64 {
 	return sortRowKeys(len(lookups), func(index int) []byte { return lookups[index].key })
-}
-
-// fetchRowsLocked brings the row of each lookup into the cache. Each worker has its own partitions.
-func (x *Index) fetchRowsLocked(lookups []lookup) error {
-	workerCount := min(maxLookupWorkerCount, len(lookups)/minLookupsPerWorker+1)
-	for index := range lookups {
-		part := &x.lookupParts[int(lookups[index].partitionIndex)*workerCount>>partitionBits]
-		*part = append(*part, &lookups[index])
-	}
-	stored := x.store.rows.OpenSnapshot()
-	defer stored.Close()
-	var group errgroup.Group
-	for worker, part := range x.lookupParts[:workerCount] {
-		x.lookupParts[worker] = part[:0]
-		group.Go(func() error {
-			defer clear(part)
-			return loadRows(stored, x.cache.addKeys(part))
-		})
-	}
-	return x.store.fail(group.Wait())
-}
-
-// loadRows copies the rows of misses from the store to the cache, in key order.
-func loadRows(stored *runstore.Snapshot, misses []*lookup) error {
-	order := sortRowKeys(len(misses), func(index int) []byte { return misses[index].key })
-	return stored.FindValues(len(order), func(index int) []byte { return misses[order[index]].key }, func(index int, value []byte) {
-		loaded := misses[order[index]]
-		loaded.partition.setValue(int(loaded.entryIndex), value)
-	})
-}
-
-// getRowLocked returns the current row of a fetched lookup. A decoding error stops the index, which
-// then neither flushes nor seals.
-func (x *Index) getRowLocked(fetched lookup) row {
-	decoded, err := decodeRow(fetched.partition.getValue(int(fetched.entryIndex)))
-	_ = x.store.fail(err)
-	return decoded
 }
 
 // arena copies short slices into shared blocks, whose size doubles up to maxArenaBlockSize.

@@ -16,11 +16,11 @@ func (s *Scan) MergePages(chunk *Chunk, pages PageRange, unreadablePageCount int
 			return fmt.Errorf("pages [%d, %d) of table %s are not pending", pages.Start, pages.End, t.Catalog.Name)
 		}
 		t.Pass.UnreadablePageCount += int64(unreadablePageCount)
-		if err := x.fetchRowsLocked(chunk.lookups); err != nil {
+		if err := x.rows.fetchRows(chunk.lookups); err != nil {
 			return err
 		}
 		for index, fetched := range chunk.lookups {
-			previous := x.getRowLocked(fetched)
+			previous := x.rows.getRow(fetched)
 			next := t.recordTransition(s.decidePageRead(t, fetched.key, &previous, &chunk.rows[index]))
 			x.putRowLocked(t, fetched, &previous, &next)
 		}
@@ -53,11 +53,11 @@ func (s *Scan) rollForwardLocked(t *table, chunk *Chunk) error {
 		}
 	}
 	x := s.index
-	if err := x.fetchRowsLocked(lookups); err != nil {
+	if err := x.rows.fetchRows(lookups); err != nil {
 		return err
 	}
 	for index, fetched := range lookups {
-		if previous := x.getRowLocked(fetched); !previous.hasDuplicate {
+		if previous := x.rows.getRow(fetched); !previous.hasDuplicate {
 			image := rowhash.AppendMerged(nil, s.changedKeys[string(fetched.key)].image, sources[index].image)
 			stored := storedRow{digest: x.hasher.HashImage(t.Layout, image), image: image, isWide: true, isUnreadable: sources[index].isUnreadable}
 			expected := previous
@@ -84,11 +84,11 @@ func (s *Scan) MergeKeys(chunk *Chunk, keys []change.Tuple) error {
 	}
 	x := s.index
 	return s.updateTable(func(t *table) error {
-		if err := x.fetchRowsLocked(lookups); err != nil {
+		if err := x.rows.fetchRows(lookups); err != nil {
 			return err
 		}
 		for _, fetched := range lookups {
-			previous := x.getRowLocked(fetched)
+			previous := x.rows.getRow(fetched)
 			stored, changed := storedRows[string(fetched.key)], s.changedKeys[string(fetched.key)]
 			next := t.recordTransition(t.getScrubState().decideKeyRead(&previous, stored, changed))
 			x.putRowLocked(t, fetched, &previous, &next)
@@ -116,13 +116,13 @@ func (s *Scan) MergeCounts() error {
 		return s.updateTable(func(t *table) error {
 			lookups, err := t.encodeKeys(keys)
 			if err == nil {
-				err = x.fetchRowsLocked(lookups)
+				err = x.rows.fetchRows(lookups)
 			}
 			if err != nil {
 				return err
 			}
 			for _, fetched := range lookups {
-				previous := x.getRowLocked(fetched)
+				previous := x.rows.getRow(fetched)
 				carried := t.carryKeylessRow(fetched.key, &previous)
 				next := t.recordTransition(t.getScrubState().decideKeylessCount(carried))
 				x.putRowLocked(t, fetched, &previous, &next)

@@ -164,33 +164,6 @@ type table struct {
 	scans   []*Scan
 }
 
-// tableHistory undoes the changes of one table in one segment.
-type tableHistory struct {
-	segment                           uint64
-	tableID                           TableID
-	previousState, undoRecords, terms []byte
-	// lastTerm accumulates consecutive changes of one leaf and is not yet in terms.
-	lastTerm    hashtree.Term
-	hasLastTerm bool
-}
-
-func (h *tableHistory) addTerm(term hashtree.Term) {
-	if h.hasLastTerm && h.lastTerm.Leaf == term.Leaf {
-		h.lastTerm.Sum = h.lastTerm.Sum.Add(term.Sum)
-		return
-	}
-	h.endTerm()
-	h.lastTerm, h.hasLastTerm = term, true
-}
-
-func (h *tableHistory) endTerm() {
-	if h.hasLastTerm {
-		h.terms, h.hasLastTerm = hashtree.AppendTerm(h.terms, h.lastTerm), false
-	}
-}
-
-func (h *tableHistory) getSize() int { return len(h.previousState) + len(h.undoRecords) + len(h.terms) }
-
 func (x *Index) newTable(id TableID, definition *Definition) (Table, error) {
 	lineage := definition.getLineage()
 	layout, err := lineage.NewLayout(x.secret, definition.Catalog.KeyColumns)
@@ -303,7 +276,7 @@ func (x *Index) endSegmentLocked() {
 // putRowLocked replaces the row of fetched, which is previous, and updates the tree, the counters and the
 // history. It invalidates the slices of previous.
 func (x *Index) putRowLocked(t *table, fetched lookup, previous, next *row) {
-	key, entry := fetched.key, fetched.getEntry()
+	key := fetched.key
 	x.markDirtyLocked(t)
 	t.countRow(previous, -1)
 	t.countRow(next, 1)
@@ -311,19 +284,8 @@ func (x *Index) putRowLocked(t *table, fetched lookup, previous, next *row) {
 	if previous.isQueued != next.isQueued {
 		x.updateQueueLocked(t, key, next.isQueued)
 	}
-	if difference := next.getSum().Subtract(previous.getSum()); difference != (hashtree.Sum{}) || previous.origin != next.origin {
-		previousSize := t.history.getSize()
-		t.Root = t.Root.Add(difference)
-		t.history.addTerm(hashtree.Term{Leaf: hashtree.GetLeaf(getKeyHash(key)), Sum: difference})
-		// No checkpoint exposes the rows of a table that is being built.
-		if t.IsBuilt && entry.undoSegment != uint32(x.state.Segment) {
-			entry.undoSegment = uint32(x.state.Segment)
-			t.history.undoRecords = appendUndoRecord(t.history.undoRecords, key, *previous)
-		}
-		x.active.otherSize += t.history.getSize() - previousSize
-	}
-	x.valueBuffer = appendRow(x.valueBuffer[:0], next)
-	x.cache.writeValue(fetched, x.valueBuffer)
+	x.active.otherSize += t.updateTree(fetched, previous, next)
+	x.rows.putRow(fetched, next)
 }
 
 func (x *Index) updateQueueLocked(t *table, rowKey []byte, isQueued bool) {
