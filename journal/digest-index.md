@@ -125,3 +125,29 @@ We blamed the hasher: at 50 million rows a seal had to wait for up to a second o
 Timing a plain replicated write beside each `verify` showed where the time goes: replication took 18 ms at 5 million rows and 189 ms at 50 million, and
 `verify` 60 ms more at both. Without load it took 50 and 54 ms. The source itself fell 21 s behind its schedule at the larger size. We suspect full-page
 writes, since nearly every update is then the first of its page since a checkpoint, on one disk for six servers; we did not measure the disk.
+
+## Reads per change at the design point (arithmetic, not built)
+
+A change beyond the cache costs one read only while each run has its filter and its index pages in memory. A run of more
+than 33 million keys has no filter (16 MiB at 4 bits a key), and index pages above 32 MiB are left to the page cache. At
+2.1 billion rows several runs are that large, so a lookup reads a data page in each of them down to the one with the key.
+
+A narrow entry is about 40 bytes, so the index is 84 GB, or 20 million blocks of 4 KiB. With uniform keys:
+
+| Option | Arithmetic |
+|---|---|
+| Sort the changes of one checkpoint | 120,000 keys in 20 million blocks share 0.3% of their reads. |
+| Sort those of two minutes, the limit of P4 | 14 million keys need 0.72 reads each. |
+| An in-memory locator, or filters for every run | At least 1 GB at 4 bits a key. It removes the surplus reads, but one remains. |
+| The old digests in memory | 34 GB. |
+| Compare each checkpoint's changed keys and new digests, and fold them into the trees later | One sequential pass an hour reads 23 MB/s and covers 432 million changes. |
+
+Only the last gets near 0.1 reads a change, and it changes what a checkpoint is. Roots and row counts would be exact only
+at a fold. An update with an unchanged TOAST value has no new digest without the stored image, and the source and a replica
+can omit different values, so 19 KB rows would still need the read.
+
+## The parts of `Index`
+
+`rowStore` has the cache and the lookups, `tree.go` the sums and their undo history, and `scrubState` decides what a read of
+storage does to an entry. Those decisions used to increment the table's counters themselves, so only the simulation could test
+them. The parts still share one mutex: a row, its leaf and its undo record must change together, and a flush freezes all three.
