@@ -109,8 +109,8 @@ func (b *Builder) BuildBlock() Block {
 	return block
 }
 
-// trimBlock returns the part of block that follows position after.
-func trimBlock(block Block, after change.Position) (Block, error) {
+// TrimBlock returns the part of block that follows position after.
+func TrimBlock(block Block, after change.Position) (Block, error) {
 	fragments, err := new(Decoder).DecodeBlock(block)
 	var builder Builder
 	for _, fragment := range fragments {

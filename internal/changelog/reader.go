@@ -63,7 +63,7 @@ func (r *Reader) scanToPosition() (Block, error) {
 		if err != nil || block.After == r.position {
 			return block, err
 		}
-		return trimBlock(block, r.position)
+		return TrimBlock(block, r.position)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"lagproof.dev/lagproof/internal/change"
@@ -30,6 +31,9 @@ type Client struct {
 
 	mutex     sync.Mutex
 	positions map[Consumer]change.Position
+
+	// readAhead is nil until the first call of FollowWithReadAhead.
+	readAhead atomic.Pointer[readAhead]
 }
 
 // NewClient returns a Client of the node's own shard. It performs no I/O.
@@ -113,12 +117,16 @@ func (c *Client) Acknowledge(consumer Consumer, position change.Position) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.positions[consumer] = position
+	if current := c.readAhead.Load(); current != nil && consumer == ConsumerApplier {
+		current.buffer.setAppliedPosition(position)
+	}
 }
 
 // Run sends the acknowledgements until ctx ends. It repeats them, because stores do not persist them.
 func (c *Client) Run(ctx context.Context) error {
 	var saver sync.WaitGroup
 	defer saver.Wait()
+	defer c.replaceReadAhead(nil)
 	saver.Go(func() { c.witness.saveUntilDone(ctx) })
 	for host.Sleep(ctx, acknowledgementInterval) == nil {
 		c.mutex.Lock()

@@ -172,10 +172,16 @@ type testFollower struct {
 }
 
 func (c *testCluster) startFollower(generation uint64, after change.Position) *testFollower {
+	return c.startFollowerWith(c.client.Follow, generation, after)
+}
+
+type followFunc func(context.Context, change.Position, uint64, func([]*change.Transaction) error) error
+
+func (c *testCluster) startFollowerWith(follow followFunc, generation uint64, after change.Position) *testFollower {
 	follower := &testFollower{cluster: c}
 	follower.record.Update(func(record *followerRecord) { record.position = after })
 	hosttest.Start(c.t, func(ctx context.Context) error {
-		err := c.client.Follow(ctx, after, generation, func(batch []*change.Transaction) (err error) {
+		err := follow(ctx, after, generation, func(batch []*change.Transaction) (err error) {
 			follower.record.Update(func(record *followerRecord) { err = record.addBatch(batch) })
 			return err
 		})

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"lagproof.dev/lagproof/internal/change"
@@ -33,33 +34,52 @@ func (e *ResyncError) Error() string {
 // a batch. Follow returns only the error of handler or ctx, or a *ResyncError; each can interrupt a
 // transaction between two fragments.
 func (c *Client) Follow(ctx context.Context, after change.Position, generation uint64, handler func(batch []*change.Transaction) error) error {
-	return c.followLog(ctx, after, generation, nil, handler)
+	return c.followLog(ctx, changelog.Point{Generation: generation, Position: after}, false, handler)
 }
 
-// FollowAndRetain is Follow for the applier of a replica. It also keeps the newest blocks on the node's disk, for a promotion.
-func (c *Client) FollowAndRetain(ctx context.Context, after change.Position, generation uint64, handler func(batch []*change.Transaction) error) error {
-	return c.followLog(ctx, after, generation, c.retained.newWriter(), handler)
+// FollowWithReadAhead is Follow for the node's applier; calls must not overlap. On a replica it reads through a buffer
+// that keeps filling while handler blocks and between calls, and that shares one stream with the other replicas.
+func (c *Client) FollowWithReadAhead(
+	ctx context.Context, after change.Position, generation uint64, handler func(batch []*change.Transaction) error,
+) error {
+	return c.followLog(ctx, changelog.Point{Generation: generation, Position: after}, true, handler)
 }
 
-func (c *Client) followLog(ctx context.Context, after change.Position, generation uint64, writer *retainedWriter, handler func(batch []*change.Transaction) error) error {
+func (c *Client) followLog(
+	ctx context.Context, after changelog.Point, shouldReadAhead bool, handler func([]*change.Transaction) error,
+) error {
 	fetchCtx, cancel := context.WithCancelCause(ctx)
+	var fetcher sync.WaitGroup
+	defer fetcher.Wait()
 	defer cancel(nil)
-	fetcher := &follower{
-		Client: c, after: changelog.Point{Generation: generation, Position: after},
-		batches: make(chan []*change.Transaction, stageQueueSize), writer: writer,
-	}
-	go func() {
-		defer close(fetcher.batches)
-		defer writer.closeAppender()
+	batches := make(chan []*change.Transaction, stageQueueSize)
+	var decoder changelog.Decoder
+	reader := &follower{Client: c, after: after, deliver: func(ctx context.Context, block changelog.Block) error {
+		batch, err := decoder.DecodeBlock(block)
+		if err == nil {
+			err = host.SendValue(ctx, batches, batch)
+		}
+		if err == nil {
+			c.witness.recordPoint(block.End)
+		}
+		return err
+	}}
+	fetcher.Go(func() {
+		defer close(batches)
 		host.RunWithRetry(fetchCtx, c.env.Logger, "follow the change log", func(ctx context.Context) error {
-			err := c.callInEpoch(ctx, fetcher.fetchNext)
+			err := c.callInEpoch(ctx, func(ctx context.Context, state topology.State) error {
+				if site := c.env.Node.Site; shouldReadAhead && state.IsRunningAt(site) && site != state.PrimarySite {
+					return reader.readBuffer(ctx, state)
+				}
+				return reader.fetchBlocks(ctx, state)
+			})
 			if _, needsResync := errors.AsType[*ResyncError](err); needsResync {
 				cancel(err)
 			}
 			return err
 		})
-	}()
-	for batch := range fetcher.batches {
+	})
+	for batch := range batches {
 		if ctx.Err() != nil {
 			break
 		}
@@ -70,15 +90,32 @@ func (c *Client) followLog(ctx context.Context, after change.Position, generatio
 	return cmp.Or(ctx.Err(), context.Cause(fetchCtx))
 }
 
-// follower fetches and decodes blocks ahead of the handler of one Follow call.
+// follower passes consecutive blocks to deliver.
 type follower struct {
 	*Client
-	after   changelog.Point // the end of the last block fetched
-	batches chan []*change.Transaction
-	decoder changelog.Decoder
-	writer  *retainedWriter
+	after   changelog.Point // the end of the last block delivered
+	deliver func(context.Context, changelog.Block) error
+	// shouldDisconnect, unless nil, is called after each block from a store. True ends fetchBlocks with errRouteChanged.
+	shouldDisconnect func() bool
 	// missingSince is when the follower first found that the leader cannot serve it.
 	missingSince time.Time
+}
+
+// acceptBlock delivers a block from sender if it continues the previous one.
+func (f *follower) acceptBlock(ctx context.Context, sender config.Node, block changelog.Block) error {
+	if block.After != f.after.Position || block.End.Generation != f.after.Generation {
+		return fmt.Errorf("node %s sent the block after position %d; expected position %d",
+			sender.Name, block.After, f.after.Position)
+	}
+	if block.End.Epoch < f.after.Epoch {
+		return fmt.Errorf("node %s sent a block of epoch %d after one of epoch %d",
+			sender.Name, block.End.Epoch, f.after.Epoch)
+	}
+	if err := f.deliver(ctx, block); err != nil {
+		return err
+	}
+	f.after = block.End
+	return nil
 }
 
 // fetchBlocks reads from one store until that has nothing more to offer.
@@ -95,29 +132,19 @@ func (f *follower) fetchBlocks(ctx context.Context, state topology.State) error 
 		return err
 	}
 	f.missingSince = time.Time{}
-	err = receiveBlocks(ctx, f.env.Client, store, request, func(block changelog.Block) error { return f.acceptBlock(ctx, store, block) })
+	receive := followEndpoint.ReceiveStriped
+	if store.Site == f.env.Node.Site {
+		receive = followEndpoint.Receive
+	}
+	err = receive(ctx, f.env.Client, store, request, newBlockParser(func(block changelog.Block) error {
+		err := f.acceptBlock(ctx, store, block)
+		if err == nil && f.shouldDisconnect != nil && f.shouldDisconnect() {
+			return errRouteChanged
+		}
+		return err
+	}))
 	if rpc.GetCode(err) == codeDiverged && store.Site == state.PrimarySite {
 		return f.reportDivergence(ctx, state, err.Error())
-	}
-	return err
-}
-
-// acceptBlock queues the next block for the handler.
-func (f *follower) acceptBlock(ctx context.Context, sender config.Node, block changelog.Block) error {
-	if block.After != f.after.Position || block.End.Generation != f.after.Generation {
-		return fmt.Errorf("node %s sent the block after position %d; expected position %d", sender.Name, block.After, f.after.Position)
-	}
-	if block.End.Epoch < f.after.Epoch {
-		return fmt.Errorf("node %s sent a block of epoch %d after one of epoch %d", sender.Name, block.End.Epoch, f.after.Epoch)
-	}
-	batch, err := f.decoder.DecodeBlock(block)
-	if err == nil {
-		err = host.SendValue(ctx, f.batches, batch)
-	}
-	if err == nil {
-		f.after = block.End
-		f.witness.recordPoint(block.End)
-		f.writer.retainBlock(block)
 	}
 	return err
 }

@@ -91,13 +91,18 @@ func (d description) getResumePoint() changelog.Point {
 }
 
 func receiveBlocks(ctx context.Context, client *rpc.Client, store config.Node, request followRequest, receive func(changelog.Block) error) error {
-	return followEndpoint.Receive(ctx, client, store, request, func(message []byte) error {
+	return followEndpoint.Receive(ctx, client, store, request, newBlockParser(receive))
+}
+
+// newBlockParser adapts receive to the messages of a stream.
+func newBlockParser(receive func(changelog.Block) error) func(message []byte) error {
+	return func(message []byte) error {
 		block, err := changelog.ParseBlock(message)
 		if err != nil {
 			return err
 		}
 		return receive(block)
-	})
+	}
 }
 
 // callFirst calls every store, retrying the unreachable ones, and returns the first response or the

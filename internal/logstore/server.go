@@ -12,7 +12,7 @@ import (
 )
 
 func (s *Service) registerEndpoints() {
-	followEndpoint.Handle(s.env.Server, s.handleFollow)
+	followEndpoint.HandleStriped(s.env.Server, s.handleFollow)
 	describeEndpoint.Handle(s.env.Server, s.handleDescribe)
 	markerEndpoint.Handle(s.env.Server, s.handleMarker)
 	prepareEndpoint.Handle(s.env.Server, s.handlePrepare)
@@ -109,11 +109,19 @@ func (s *Service) checkHistory(follower changelog.Point) error {
 	} else if err != nil {
 		return err
 	}
+	err = compareHistory(block, follower)
+	if rpc.GetCode(err) == codeDiverged {
+		s.recordDivergence(follower)
+	}
+	return err
+}
+
+// compareHistory returns codeDiverged unless the first change of block belongs to the follower's last transaction.
+func compareHistory(block changelog.Block, follower changelog.Point) error {
 	fragments, err := new(changelog.Decoder).DecodeBlock(block)
 	if err != nil || capture.GetCursor(fragments[0]) == follower.Cursor {
 		return err
 	}
-	s.recordDivergence(follower)
 	return rpc.Errorf(codeDiverged, "position %d belongs to transaction %d in the log, and to transaction %d in the follower",
 		follower.Position, fragments[0].XID, follower.Cursor.XID)
 }

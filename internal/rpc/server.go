@@ -105,14 +105,19 @@ func registerHandler[Request any](server *Server, path string, handler func(cont
 	server.HandleHTTP("POST "+path, http.HandlerFunc(func(response http.ResponseWriter, httpRequest *http.Request) {
 		setProtocol(response.Header())
 		writer := &frameWriter{response: response}
-		kind, payload := frameEnd, []byte(nil)
-		if err := serveCall(httpRequest, writer); err != nil {
-			kind = frameError
-			payload, _ = Marshal(Error{Code: cmp.Or(GetCode(err), CodeInternal), Message: err.Error()})
-		}
+		kind, payload := encodeResult(serveCall(httpRequest, writer))
 		// A caller that misses the last frame reports a truncated response.
 		_ = writer.writeFrame(kind, payload, false)
 	}))
+}
+
+// encodeResult returns the last frame of a response whose handler returned err.
+func encodeResult(err error) (frameKind, []byte) {
+	if err == nil {
+		return frameEnd, nil
+	}
+	payload, _ := Marshal(Error{Code: cmp.Or(GetCode(err), CodeInternal), Message: err.Error()})
+	return frameError, payload
 }
 
 // convertPanic reports a handler's panic in the log and to the caller; net/http would only close the connection.
