@@ -30,9 +30,11 @@ type blockBuffer struct {
 	spill   *spillWriter
 	changes host.Watched[struct{}]
 
-	mutex            sync.Mutex
-	entries          []bufferEntry
-	held             changelog.Range
+	mutex   sync.Mutex
+	entries []bufferEntry
+	held    changelog.Range
+	// completePosition is the end of the last block that ends a transaction.
+	completePosition change.Position
 	size, memorySize int64
 	sizeLimit        int64
 	// The applier has received the log through readPosition, and committed it through appliedPosition.
@@ -124,6 +126,9 @@ func (b *blockBuffer) appendBlock(ctx context.Context, block changelog.Block) er
 		}
 		b.entries, b.size, b.sizeLimit = append(b.entries, entry), b.size+entry.size, sizeLimit
 		b.held.Through = entry.endPosition
+		if !block.Partial {
+			b.completePosition = entry.endPosition
+		}
 	})
 	return nil
 }
@@ -191,6 +196,16 @@ func (b *blockBuffer) getStatus() bufferStatus {
 	isNearLimit := b.size >= b.sizeLimit-b.sizeLimit/8
 	isMostlyUnread := b.readPosition <= b.held.After+(b.held.Through-b.held.After)/2
 	return bufferStatus{held: b.held, isFull: isNearLimit && isMostlyUnread, hasUnread: b.readPosition < b.held.Through}
+}
+
+// getCompleteRanges returns what the buffer holds without an incomplete last transaction: one range or none.
+func (b *blockBuffer) getCompleteRanges() []changelog.Range {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.completePosition <= b.held.After {
+		return nil
+	}
+	return []changelog.Range{{Generation: b.held.Generation, After: b.held.After, Through: b.completePosition}}
 }
 
 func (b *blockBuffer) waitUntilRead(ctx context.Context) error {

@@ -32,7 +32,7 @@ type Client struct {
 	mutex     sync.Mutex
 	positions map[Consumer]change.Position
 
-	// readAhead is nil until the first call of FollowWithReadAhead.
+	// readAhead is nil until the first call of FollowAndRetain.
 	readAhead atomic.Pointer[readAhead]
 }
 

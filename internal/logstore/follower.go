@@ -34,45 +34,43 @@ func (e *ResyncError) Error() string {
 // a batch. Follow returns only the error of handler or ctx, or a *ResyncError; each can interrupt a
 // transaction between two fragments.
 func (c *Client) Follow(ctx context.Context, after change.Position, generation uint64, handler func(batch []*change.Transaction) error) error {
-	return c.followLog(ctx, changelog.Point{Generation: generation, Position: after}, false, handler)
+	reader := &follower{Client: c, after: changelog.Point{Generation: generation, Position: after}}
+	return reader.followLog(ctx, nil, handler)
 }
 
-// FollowWithReadAhead is Follow for the node's applier; calls must not overlap. On a replica it reads through a buffer
+// FollowAndRetain is Follow for the node's applier; calls must not overlap. On a replica it reads through a buffer
 // that keeps filling while handler blocks and between calls, and that shares one stream with the other replicas.
-func (c *Client) FollowWithReadAhead(
+// It also keeps the newest blocks on the node's disk, for a promotion.
+func (c *Client) FollowAndRetain(
 	ctx context.Context, after change.Position, generation uint64, handler func(batch []*change.Transaction) error,
 ) error {
-	return c.followLog(ctx, changelog.Point{Generation: generation, Position: after}, true, handler)
+	reader := &follower{Client: c, after: changelog.Point{Generation: generation, Position: after}, shouldReadAhead: true}
+	return reader.followLog(ctx, c.retained.newWriter(), handler)
 }
 
-func (c *Client) followLog(
-	ctx context.Context, after changelog.Point, shouldReadAhead bool, handler func([]*change.Transaction) error,
-) error {
+func (f *follower) followLog(ctx context.Context, writer *retainedWriter, handler func([]*change.Transaction) error) error {
 	fetchCtx, cancel := context.WithCancelCause(ctx)
 	var fetcher sync.WaitGroup
 	defer fetcher.Wait()
 	defer cancel(nil)
 	batches := make(chan []*change.Transaction, stageQueueSize)
 	var decoder changelog.Decoder
-	reader := &follower{Client: c, after: after, deliver: func(ctx context.Context, block changelog.Block) error {
+	f.deliver = func(ctx context.Context, block changelog.Block) error {
 		batch, err := decoder.DecodeBlock(block)
 		if err == nil {
 			err = host.SendValue(ctx, batches, batch)
 		}
 		if err == nil {
-			c.witness.recordPoint(block.End)
+			f.witness.recordPoint(block.End)
+			writer.retainBlock(block)
 		}
 		return err
-	}}
+	}
 	fetcher.Go(func() {
 		defer close(batches)
-		host.RunWithRetry(fetchCtx, c.env.Logger, "follow the change log", func(ctx context.Context) error {
-			err := c.callInEpoch(ctx, func(ctx context.Context, state topology.State) error {
-				if site := c.env.Node.Site; shouldReadAhead && state.IsRunningAt(site) && site != state.PrimarySite {
-					return reader.readBuffer(ctx, state)
-				}
-				return reader.fetchBlocks(ctx, state)
-			})
+		defer writer.closeAppender()
+		host.RunWithRetry(fetchCtx, f.env.Logger, "follow the change log", func(ctx context.Context) error {
+			err := f.callInEpoch(ctx, f.fetchNext)
 			if _, needsResync := errors.AsType[*ResyncError](err); needsResync {
 				cancel(err)
 			}
@@ -95,6 +93,8 @@ type follower struct {
 	*Client
 	after   changelog.Point // the end of the last block delivered
 	deliver func(context.Context, changelog.Block) error
+	// shouldReadAhead makes a replica read through its buffer.
+	shouldReadAhead bool
 	// shouldDisconnect, unless nil, is called after each block from a store. True ends fetchBlocks with errRouteChanged.
 	shouldDisconnect func() bool
 	// missingSince is when the follower first found that the leader cannot serve it.

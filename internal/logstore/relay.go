@@ -29,8 +29,8 @@ type relayReport struct {
 	Position change.Position `json:"position"`
 }
 
-// RegisterRelay serves the buffer of FollowWithReadAhead to the other replicas.
-func (c *Client) RegisterRelay() {
+// registerRelay serves the buffer of FollowAndRetain to the other replicas.
+func (c *Client) registerRelay() {
 	relayFollowEndpoint.HandleStriped(c.env.Server, c.handleRelayFollow)
 	relayReportEndpoint.Handle(c.env.Server, func(_ context.Context, report relayReport) (changelog.Range, error) {
 		buffer := c.findBuffer(report.Epoch)

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"lagproof.dev/lagproof/internal/change"
+	"lagproof.dev/lagproof/internal/changelog"
 	"lagproof.dev/lagproof/internal/control"
 	"lagproof.dev/lagproof/internal/faultproxy"
 	"lagproof.dev/lagproof/internal/host"
@@ -60,7 +61,7 @@ func (c *testCluster) startReplica(name string, start change.Position) *testRepl
 	require.NoError(c.t, err)
 	env.Topology, env.Client = c.Topology, rpc.NewClient(env.Identity, rpc.NewDialer(routes))
 	replica.client = NewClient(env)
-	replica.client.RegisterRelay()
+	replica.client.RegisterRetainedLog()
 	listener, err := new(net.ListenConfig).Listen(c.ctx, "tcp", node.Address)
 	require.NoError(c.t, err)
 	hosttest.Start(c.t, func(ctx context.Context) error { return env.Server.Serve(ctx, listener) })
@@ -72,7 +73,7 @@ func (c *testCluster) startReplica(name string, start change.Position) *testRepl
 func (r *testReplica) followUnlessBlocked(
 	ctx context.Context, after change.Position, generation uint64, handler func([]*change.Transaction) error,
 ) error {
-	return r.client.FollowWithReadAhead(ctx, after, generation, func(batch []*change.Transaction) error {
+	return r.client.FollowAndRetain(ctx, after, generation, func(batch []*change.Transaction) error {
 		if _, err := r.isBlocked.WaitUntil(ctx, func(isBlocked bool) bool { return !isBlocked }); err != nil {
 			return err
 		}
@@ -174,6 +175,30 @@ func TestReplicasReadDirectlyDuringACutover(t *testing.T) {
 		state.Cutover = topology.Cutover{Phase: topology.CutoverPreparing, TargetSite: "c", Attempt: 1}
 	})
 	cluster.waitForRoute(replicas, false)
+}
+
+func TestPromotionRecoversBlocksThatOnlyABufferHolds(t *testing.T) {
+	t.Parallel()
+	cluster, replicas := startRelayedReplicas(t)
+	for _, replica := range replicas {
+		replica.setBlocked(true)
+	}
+	var end change.Position
+	for range 4 * stageQueueSize {
+		end = cluster.logMarker(change.MarkerBarrier)
+	}
+	buffer := replicas[0].client.findBuffer(1)
+	cluster.waitUntil("the log is buffered", func() bool { return buffer.getStatus().held.Through == end })
+	cluster.stopStores()
+
+	state, _ := cluster.Topology.Get()
+	survivor := follower{Client: replicas[1].client, after: changelog.Point{Generation: 1}}
+	survivor.deliver = func(context.Context, changelog.Block) error { return nil }
+	cluster.waitUntil("the survivors provide the whole log", func() bool {
+		_ = survivor.fetchFromSurvivor(cluster.ctx, state.Sites, "a", end)
+		log := ReadSurvivingLog(cluster.ctx, cluster.Config, survivor.env.Client, state, hosttest.ShardName)
+		return survivor.after.Position == end && log.FindEnd(1, 0) == end
+	})
 }
 
 func TestRelayRefusesAReplicaWithAnotherHistory(t *testing.T) {

@@ -31,16 +31,22 @@ type retainedLog struct {
 	log   *changelog.Log // nil until it has been opened
 }
 
-// RegisterRetainedLog serves the blocks that FollowAndRetain keeps.
+// RegisterRetainedLog serves the blocks that FollowAndRetain keeps or has read ahead.
 func (c *Client) RegisterRetainedLog() {
+	c.registerRelay()
 	describeRetainedEndpoint.Handle(c.env.Server, func(context.Context, describeRequest) (description, error) {
 		log, err := c.retained.openLog()
 		if err != nil {
 			return description{}, err
 		}
-		return description{Tail: log.GetTail(), Ranges: log.GetRanges()}, nil
+		// Blocks move from the buffer to the log, so reading the buffer first misses none.
+		var ranges []changelog.Range
+		if current := c.readAhead.Load(); current != nil {
+			ranges = current.buffer.getCompleteRanges()
+		}
+		return description{Tail: log.GetTail(), Ranges: append(log.GetRanges(), ranges...)}, nil
 	})
-	followRetainedEndpoint.Handle(c.env.Server, c.retained.sendBlocks)
+	followRetainedEndpoint.Handle(c.env.Server, c.sendRetainedBlocks)
 }
 
 func (r *retainedLog) getMaxSize() int64 {
@@ -57,18 +63,26 @@ func (r *retainedLog) openLog() (_ *changelog.Log, err error) {
 	return r.log, err
 }
 
-func (r *retainedLog) sendBlocks(_ context.Context, request followRequest, send func([]byte) error) error {
-	log, err := r.openLog()
+func (c *Client) sendRetainedBlocks(ctx context.Context, request followRequest, send func([]byte) error) error {
+	log, err := c.retained.openLog()
 	if err != nil {
 		return err
 	}
-	reader := log.NewReader(request.After.Generation, request.After.Position)
-	defer reader.Close()
+	generation := request.After.Generation
+	reader := log.NewReader(generation, request.After.Position)
+	defer func() { reader.Close() }()
 	for reader.GetPosition() < request.Through {
 		block, err := reader.ReadBlock()
 		if errors.Is(err, changelog.ErrNotHeld) {
-			return nil
-		} else if err == nil {
+			current := c.readAhead.Load()
+			if current == nil || !current.buffer.getStatus().held.HasNext(generation, reader.GetPosition()) {
+				return nil
+			}
+			block, err = current.buffer.readBlock(ctx, reader.GetPosition())
+			reader.Close()
+			reader = log.NewReader(generation, block.End.Position)
+		}
+		if err == nil {
 			err = send(block.AppendEncoding(nil))
 		}
 		if err != nil {

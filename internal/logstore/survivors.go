@@ -121,6 +121,9 @@ func (f *follower) fetchFromAnySource(ctx context.Context, state topology.State)
 			return err
 		}
 	}
+	if site := f.env.Node.Site; f.shouldReadAhead && state.IsRunningAt(site) && site != state.PrimarySite {
+		return f.readBuffer(ctx, state)
+	}
 	return f.fetchBlocks(ctx, state)
 }
 
@@ -131,13 +134,9 @@ func (f *follower) fetchFromSurvivor(ctx context.Context, sites []string, lostSi
 			continue
 		}
 		request := followRequest{After: f.after, Through: finalPosition, IncludesUnserved: true}
-		return source.follow.Receive(ctx, f.env.Client, source.node, request, func(message []byte) error {
-			block, err := changelog.ParseBlock(message)
-			if err != nil {
-				return err
-			}
+		return source.follow.Receive(ctx, f.env.Client, source.node, request, newBlockParser(func(block changelog.Block) error {
 			return f.acceptBlock(ctx, source.node, block)
-		})
+		}))
 	}
 	return fmt.Errorf("%w, at position %d of generation %d", errNoSurvivingSource, f.after.Position+1, f.after.Generation)
 }
