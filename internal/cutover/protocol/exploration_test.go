@@ -60,6 +60,10 @@ func TestEveryInterleavingIsSafeAndRecovers(t *testing.T) {
 	for _, limits := range []bounds{
 		{shardCount: 2, siteCount: 2, attemptCount: 2},
 		{shardCount: 1, siteCount: 3, attemptCount: 3},
+		{shardCount: 2, siteCount: 2, attemptCount: 2, isPromotion: [4]bool{1: true}},
+		{shardCount: 2, siteCount: 2, attemptCount: 2, isPromotion: [4]bool{2: true}},
+		{shardCount: 1, siteCount: 3, attemptCount: 3, isPromotion: [4]bool{2: true}},
+		{shardCount: 1, siteCount: 3, attemptCount: 3, isPromotion: [4]bool{1: true, 2: true, 3: true}},
 	} {
 		t.Run(fmt.Sprintf("%+v", limits), func(t *testing.T) {
 			t.Parallel()
@@ -173,6 +177,30 @@ func TestExplorationFindsPlantedBugs(t *testing.T) {
 			require.Error(t, err)
 			t.Log(err)
 		})
+	}
+}
+
+var plantedPromotionBugs = map[string]func(*rules){
+	"driver ignores a failed ready": func(r *rules) { r.handleResult = ignoreFailure(ActionReady) },
+	"lost primary stays open": func(r *rules) {
+		r.resolveFence = func(state fence.State, known topology.State, site string) (fence.State, bool) {
+			if next, isDue := state.Resolve(known, site); next.Phase != fence.PhaseSuperseded {
+				return next, isDue
+			}
+			return state, false
+		}
+	},
+	"commit overwrites an abort": plantedBugs["commit overwrites an abort"],
+}
+
+func TestExplorationFindsPlantedPromotionBugs(t *testing.T) {
+	t.Parallel()
+	limits := bounds{shardCount: 2, siteCount: 2, attemptCount: 1, isPromotion: [4]bool{1: true}}
+	for name, plantBug := range plantedPromotionBugs {
+		faultyRules := realRules
+		plantBug(&faultyRules)
+		_, err := exploreStates(model{faultyRules, limits})
+		require.Error(t, err, name)
 	}
 }
 

@@ -15,7 +15,9 @@ import (
 //   - any attempt is aborted, and any closed source times out, at any moment, so clocks are irrelevant;
 //   - a participant acts on any topology that ever existed, in any order;
 //   - a target loses its opening, which it commits asynchronously, until a later commit follows it;
-//   - clients write to every open fence, and replicas catch up, at any moment.
+//   - clients write to every open fence, and replicas catch up, at any moment;
+//   - the source of a promotion is stopped until the decision. After a commit it returns with its fence open,
+//     and its writes reach no other copy.
 //
 // It assumes that the coordinator is linearizable and that every other fence transaction is atomic
 // and durable. A participant keeps no other state, so its crash equals a lost message.
@@ -29,7 +31,11 @@ const (
 var siteNames = []string{"a", "b", "c"}
 
 // bounds limits an exploration.
-type bounds struct{ shardCount, siteCount, attemptCount int }
+type bounds struct {
+	shardCount, siteCount, attemptCount int
+	// isPromotion selects the kind of each attempt.
+	isPromotion [maxAttemptCount + 1]bool
+}
 
 // rules are the functions under test. A planted bug replaces one.
 type rules struct {
@@ -161,21 +167,47 @@ func (m model) visitCoordinatorSteps(current world, visit func(step, world)) {
 	if int(attempt) == m.attemptCount {
 		return
 	}
-	for _, site := range siteNames[:m.siteCount] {
+	isPromotion := m.isPromotion[attempt+1]
+	for siteIndex, site := range siteNames[:m.siteCount] {
 		next := current
 		var isBegun bool
 		next.topology, isBegun = current.topology.update(func(state *topology.State) error {
-			return state.BeginCutover(topology.Cutover{Attempt: attempt + 1, TargetSite: site})
+			state.Promotion = &topology.Promotion{}
+			if m.isFenced(current, siteIndex) {
+				state.AddSite(site)
+			}
+			return state.BeginCutover(topology.Cutover{Attempt: attempt + 1, TargetSite: site, IsPromotion: isPromotion})
 		})
 		if !isBegun {
 			continue
 		}
 		var commands []Command
 		next.machine, commands = Start(m.shardCount)
-		next.pending = newCommandSet(commands...)
-		next.sent[attempt], next.sent[attempt+1] = newCommandSet(allCommands[:4+4*m.shardCount]...), next.pending
+		next.machine.IsPromotion, next.pending = isPromotion, newCommandSet(commands...)
+		next.sent[attempt], next.sent[attempt+1] = m.listCommands(attempt), next.pending
 		visit(step{kind: "begin", attempt: attempt + 1, site: site}, next)
 	}
+}
+
+// isFenced is the condition on which a lost site rejoins.
+func (m model) isFenced(current world, siteIndex int) bool {
+	return !slices.ContainsFunc(current.copies[:m.shardCount], func(copies [maxSiteCount]modelCopy) bool {
+		return copies[siteIndex].fence.Mode != fence.ModeReplica
+	})
+}
+
+// listCommands returns every command that the driver of attempt can issue.
+func (m model) listCommands(attempt uint64) commandSet {
+	return newCommandSet(slices.DeleteFunc(slices.Clone(allCommands[:4+4*m.shardCount]), func(command Command) bool {
+		return m.isPromotion[attempt] && (command.Action == ActionClose || command.Action == ActionVote)
+	})...)
+}
+
+// isLostPrimary reports whether a promotion has replaced site, in an epoch from firstEpoch on.
+func isLostPrimary(decided topology.State, site string, firstEpoch uint64) bool {
+	return slices.ContainsFunc(decided.EpochStarts, func(start topology.EpochStart) bool {
+		return start.Promotion != nil && start.PreviousSite == site && start.Epoch > firstEpoch
+	})
 }
 
 // visitCommandSteps needs no step for a crash of the driver: that is a path on which it takes no further step.
@@ -256,7 +288,9 @@ func (m model) visitCopySteps(current world, shardIndex, siteIndex int, visit fu
 		ready := fence.State{Mode: fence.ModeReplica, Epoch: state.Epoch - 1, Attempt: state.Attempt, Phase: fence.PhaseReady}
 		visitChange("lose the opening", state.Attempt, func(copies *[maxSiteCount]modelCopy) { copies[siteIndex].setFence(ready) })
 	}
-	if state.Mode == fence.ModeOpen {
+	decided := current.topology.state
+	isStopped := decided.IsPromoting() && site == decided.PrimarySite
+	if state.Mode == fence.ModeOpen && !isStopped && !isLostPrimary(decided, site, state.Epoch) {
 		visitChange("client write", 0, func(copies *[maxSiteCount]modelCopy) {
 			copies[siteIndex].isOpeningVolatile = false
 			for index := range m.siteCount {
@@ -268,14 +302,15 @@ func (m model) visitCopySteps(current world, shardIndex, siteIndex int, visit fu
 
 // checkSafety requires that only the coordinator's primary site is writable, at its epoch and with
 // every acknowledged write. That excludes two primaries of a shard and a partly switched cluster.
+// A lost primary is exempt in its own epoch; checkRecovery requires that it is fenced once it reads the topology.
 func (m model) checkSafety(current world) error {
 	decided := current.topology.state
 	for shardIndex := range m.shardCount {
 		for siteIndex, site := range siteNames[:m.siteCount] {
 			switch state := current.copies[shardIndex][siteIndex]; {
-			case state.fence.Phase == fence.PhaseSuperseded:
+			case state.fence.Phase == fence.PhaseSuperseded && !isLostPrimary(decided, site, 0):
 				return fmt.Errorf("unsafe: the epoch of shard %d at site %s ended without its vote", shardIndex, site)
-			case state.fence.Mode != fence.ModeOpen:
+			case state.fence.Mode != fence.ModeOpen, isLostPrimary(decided, site, state.fence.Epoch):
 			case site != decided.PrimarySite || state.fence.Epoch != decided.Epoch:
 				return fmt.Errorf("unsafe: shard %d is writable at site %s (%s) in epoch %d of site %s", shardIndex, site, state.fence, decided.Epoch, decided.PrimarySite)
 			case state.isBehind:
