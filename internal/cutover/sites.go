@@ -58,6 +58,10 @@ func (o *Operator) ForceRemoveSite(ctx context.Context, site string) (Membership
 	if err != nil {
 		return Membership{}, err
 	}
+	if state, err := o.Topology.Read(ctx); err == nil && state.PrimarySite == site {
+		return Membership{}, rpc.Errorf(rpc.CodeRefused,
+			"the quorum is restored, but site %s stays the primary until you run lagproof promote --to SITE", site)
+	}
 	return o.RemoveSite(ctx, site)
 }
 

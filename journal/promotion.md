@@ -1,0 +1,39 @@
+# Promotion after the loss of the primary site
+
+## Problem
+
+With the primary site destroyed, `cutover`, `region remove --force-quorum` and `verify` all refused and named each other.
+Only `uninstall` made a survivor writable, after which gateways routed to the lost site and the first insert hit a duplicate key.
+
+## Decisions
+
+The alternatives below were rejected by argument; none was built or measured.
+
+- **A promotion is a cutover attempt without its source.** It reuses the attempt number, the single compare-and-swap, the
+  supervision of a dead driver and the fence's `ready` phase, so an interrupted command needs no recovery of its own.
+  A second protocol would have had to exclude cutovers and repeat their proof.
+- **Survivors catch up from each other.** The log stores are at the lost site, so each replica keeps its newest blocks
+  (`log.replica_size`). Promoting only the furthest survivor fails when that site has no log store, or differs by shard.
+  Resynchronizing the others costs a key scan. The price is one more sequential write of the log on each replica.
+- **The proof needs no marker.** No primary can emit one, so each survivor marks its own position row as a checkpoint.
+- **Positions jump by at least 10^12**, because an isolated primary goes on assigning them.
+- **Sequences are sampled from the primary.** The log shows only stored values, not those that `nextval` handed out.
+- **Lost changes are decoded from the old site's log and slot**, up to the transaction that fenced it. The rows that
+  the resync quarantines would give neither the order nor the transactions.
+
+## Results
+
+- The exhaustive test explores four mixes of promotions and cutovers, of 31,704 to 78,176 states, and finds three planted bugs.
+  It models a copy as behind or not, so the choice of the final position is tested only end to end.
+- With two shards and 160 transactions/s on one shared machine, two runs of the command took 447 and 454 ms until the
+  cluster was writable and verified. The lost nodes refused connections at once; nodes that drop packets add the 2 s of
+  `SurvivorTimeout`. This is not a measurement at peak load.
+
+## Failures and wrong guesses
+
+- The first end-to-end test and chaos seed 2 expected a coordinator member that restarts after the loss to restore the quorum.
+  By design it does not trust its disk until it has reached both others. `region remove --force-quorum` overrides that,
+  but then reported only that the site was the primary. It now says that the quorum is restored, and both tests take that step.
+- Seed 2 also destroyed the primary just after the rejoined site's first match, while one copy was still `rebuilding`.
+  Such a copy cannot be promoted, so the schedule now waits for `streaming`.
+- The test expected "may lack the last" during a partition. A `status` that reaches both sides gives the exact lag instead.

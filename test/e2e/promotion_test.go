@@ -1,0 +1,180 @@
+package e2e
+
+import (
+	"context"
+	"encoding/json"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/jackc/pgerrcode"
+	"github.com/stretchr/testify/require"
+
+	"lagproof.dev/lagproof/internal/pgtest"
+	"lagproof.dev/lagproof/internal/postgres"
+	"lagproof.dev/lagproof/test/harness"
+)
+
+var (
+	promoteArguments = []string{"promote", "--to", "cloud-a", "--accept-data-loss", "--json"}
+	sourceSiteNodes  = []string{"onprem-0", "onprem-0-standby", "onprem-gateway", "onprem-coordinator"}
+)
+
+const listNotesSQL = "SELECT array_agg(note ORDER BY id) FROM invoice"
+
+func TestPromotionKeepsWhatSurvivedAndTheLostSiteRejoins(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartVerified(t, harness.Options{InitSQL: `
+		CREATE TABLE invoice (id bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY, note text UNIQUE);
+		INSERT INTO invoice (note) VALUES ('first'), ('second'), ('untouched')`})
+	oldPrimaryDSN := cluster.GetDSN(0, "onprem")
+	const rowVersionSQL = "SELECT xmin::text FROM invoice WHERE note = 'untouched'"
+	rowVersion := pgtest.QueryValue[string](t, oldPrimaryDSN, rowVersionSQL)
+	requirePromotionRefusal(t, cluster, "the primary is reachable")
+
+	t.Log("only cloud-b receives one transaction, and no site the following ones")
+	cluster.InjectFault("kill", "cloud-a-0", "--only=process")
+	cluster.InjectFault("kill", "cloud-c-0", "--only=process")
+	pgtest.Exec(t, cluster.GetGatewayDSN(0), "INSERT INTO invoice (note) VALUES ('survives')")
+	harness.WaitUntil(t, "cloud-b applies the transaction", func() bool {
+		return slices.Contains(pgtest.QueryValue[[]string](t, cluster.GetDSN(0, "cloud-b"), listNotesSQL), "survives")
+	})
+	cluster.InjectFault("partition", "onprem")
+	pgtest.Exec(t, oldPrimaryDSN, `
+		INSERT INTO invoice (note) VALUES ('retried'); UPDATE invoice SET note = 'updated' WHERE id = 1`)
+	harness.WaitUntil(t, "status, which reaches both sides, counts the unreplicated changes", func() bool {
+		var status struct {
+			Shards []struct {
+				Copies []struct {
+					LagChanges int     `json:"lag_changes"`
+					LagSeconds float64 `json:"lag_seconds"`
+				} `json:"copies"`
+			} `json:"shards"`
+		}
+		cluster.Run("status", "--json").DecodeJSON(t, &status)
+		survivor := status.Shards[0].Copies[slices.Index(harness.Sites, "cloud-b")]
+		return survivor.LagChanges >= 2 && survivor.LagSeconds >= 1
+	})
+	for _, node := range sourceSiteNodes {
+		cluster.InjectFault("kill", node, "--only=process")
+	}
+	// No log store reads this transaction before the promotion.
+	pgtest.Exec(t, oldPrimaryDSN, "DELETE FROM invoice WHERE id = 2")
+	cluster.InjectFault("heal")
+	harness.WaitUntil(t, "status shows the exposure without the primary", func() bool {
+		return strings.Contains(cluster.Run("status").Stdout, "may lack the last")
+	})
+	requirePromotionRefusal(t, cluster, "the primary is reachable")
+	cluster.InjectFault("kill", "onprem-0")
+	cluster.InjectFault("start", "cloud-a-0")
+	requirePromotionRefusal(t, cluster, "may hold later transactions")
+	cluster.InjectFault("start", "cloud-c-0")
+	cluster.InjectFault("kill", "cloud-b-coordinator")
+	requirePromotionRefusal(t, cluster, "no quorum")
+	cluster.InjectFault("start", "cloud-b-coordinator")
+	require.Contains(t, cluster.Run("region", "remove", "onprem", "--force-quorum").Stderr, "the quorum is restored")
+
+	finalPosition := pgtest.QueryValue[int64](t, cluster.GetDSN(0, "cloud-b"), "SELECT position FROM lagproof.position")
+	requirePromotionPreview(t, cluster, finalPosition)
+	interruptPromotion(t, cluster)
+	for range 2 {
+		var outcome struct {
+			Epoch          int              `json:"epoch"`
+			FinalPositions map[string]int64 `json:"final_positions"`
+		}
+		cluster.MustRun(promoteArguments...).DecodeJSON(t, &outcome)
+		require.Equal(t, 2, outcome.Epoch)
+		require.Equal(t, finalPosition, outcome.FinalPositions["shard0"])
+	}
+	require.Regexp(t, "promotion_committed.*accept_data_loss", cluster.MustRun("audit").Stdout)
+	gatewayDSN := cluster.GetEndpoints().Shards[0].Copies["cloud-c"].Gateway
+	const retrySQL = "INSERT INTO invoice (note) VALUES ('retried') RETURNING id"
+	require.Greater(t, pgtest.QueryValue[int](t, gatewayDSN, retrySQL), 1_000_000)
+
+	t.Log("the lost site returns")
+	for _, node := range sourceSiteNodes {
+		cluster.InjectFault("start", node)
+	}
+	require.Equal(t, []string{"insert 5 retried", "update 1 updated", "delete 2 "}, waitForLostChanges(t, cluster))
+	_, err := pgtest.Connect(t, oldPrimaryDSN).Exec(t.Context(), "DELETE FROM invoice")
+	require.Equal(t, pgerrcode.ReadOnlySQLTransaction, postgres.GetSQLState(err))
+	harness.WaitUntil(t, "the lost site rejoins", func() bool {
+		return strings.Contains(cluster.Run("audit").Stdout, "region_rejoin")
+	})
+	cluster.CutOver("onprem")
+	cluster.RequireMatch()
+	cluster.RequireIdenticalCopies()
+	require.Equal(t, []string{"first", "second", "untouched", "survives", "retried"},
+		pgtest.QueryValue[[]string](t, oldPrimaryDSN, listNotesSQL))
+	require.Equal(t, rowVersion, pgtest.QueryValue[string](t, oldPrimaryDSN, rowVersionSQL), "the table was recopied")
+}
+
+func requirePromotionRefusal(t *testing.T, cluster *harness.Cluster, expectedReason string) {
+	t.Helper()
+	harness.WaitUntil(t, "promote is refused with the reason "+expectedReason, func() bool {
+		result := cluster.Run(promoteArguments...).RequireExit(t, harness.ExitRefused)
+		return strings.Contains(result.Stderr, expectedReason)
+	})
+}
+
+func requirePromotionPreview(t *testing.T, cluster *harness.Cluster, expectedPosition int64) {
+	var result harness.Result
+	harness.WaitUntil(t, "only --accept-data-loss is missing", func() bool {
+		result = cluster.Run("promote", "--to", "cloud-a", "--json").RequireExit(t, harness.ExitRefused)
+		return strings.Contains(result.Stderr, "nothing was changed")
+	})
+	var preview struct {
+		Shards []struct {
+			FinalPosition int64 `json:"final_position"`
+		} `json:"shards"`
+	}
+	result.DecodeJSON(t, &preview)
+	require.Equal(t, expectedPosition, preview.Shards[0].FinalPosition)
+}
+
+// interruptPromotion ends the command while a lock keeps the target from recording the phase "ready".
+func interruptPromotion(t *testing.T, cluster *harness.Cluster) {
+	targetDSN := cluster.GetDSN(0, "cloud-a")
+	lockHolder := pgtest.Connect(t, targetDSN)
+	defer postgres.Close(lockHolder)
+	_, err := lockHolder.Exec(t.Context(), "SELECT pg_advisory_lock(1)")
+	require.NoError(t, err)
+	cluster.WriteBypassingFence(0, "cloud-a", `ALTER TABLE lagproof.fence
+		ADD CHECK (phase <> 'ready' OR pg_advisory_xact_lock_shared(1) IS NOT NULL) NOT VALID`)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	results := make(chan harness.Result, 1)
+	arguments := slices.Concat(promoteArguments, []string{"--config", cluster.ConfigPath})
+	go func() { results <- harness.RunProgram(ctx, harness.GetBinaryPath(), arguments...) }()
+	harness.WaitUntil(t, "the attempt waits for the lock", func() bool {
+		if len(results) > 0 {
+			require.FailNow(t, "promote ended before the phase ready", <-results)
+		}
+		return pgtest.QueryValue[bool](t, targetDSN,
+			"SELECT EXISTS (SELECT FROM pg_locks WHERE NOT granted AND locktype = 'advisory' AND objid = 1)")
+	})
+	cancel()
+	<-results
+	harness.WaitUntil(t, "the attempt is aborted", func() bool {
+		return strings.Contains(cluster.Run("audit").Stdout, "promotion_aborted")
+	})
+}
+
+// waitForLostChanges returns the operation, id and note of each exported change.
+func waitForLostChanges(t *testing.T, cluster *harness.Cluster) (summaries []string) {
+	var result harness.Result
+	harness.WaitUntil(t, "the lost changes are saved", func() bool {
+		result = cluster.Run("lost-changes")
+		return result.ExitStatus == harness.ExitSuccess
+	})
+	for line := range strings.Lines(result.Stdout) {
+		var lost struct {
+			Operation string            `json:"operation"`
+			Old       map[string]string `json:"old"`
+			New       map[string]string `json:"new"`
+		}
+		require.NoError(t, json.Unmarshal([]byte(line), &lost))
+		summaries = append(summaries, lost.Operation+" "+lost.Old["id"]+lost.New["id"]+" "+lost.New["note"])
+	}
+	return summaries
+}
