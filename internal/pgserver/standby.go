@@ -46,7 +46,7 @@ func (s *Server) StartAsClone(ctx context.Context, original *Server, shouldPromo
 	if err := s.receiveBaseBackup(ctx, original.formatConnectionInfo(), "stream"); err != nil {
 		return err
 	}
-	err := s.writeFile("postgresql.auto.conf", "")
+	err := errors.Join(s.writeFile("postgresql.auto.conf", ""), s.copyInheritedSlot(original))
 	if err == nil && shouldPromote {
 		err = s.writeFile("standby.signal", "")
 	}

@@ -63,7 +63,7 @@ func (c *client) sendSlowWrite(ctx context.Context, isStamped bool) {
 		setupSQL += "; SELECT FROM lagproof.fence"
 	}
 	connection := c.getConnection(ctx, dsn)
-	if connection == nil {
+	if _, isSeed := c.run.unadoptedNodes.Load(write.Route); connection == nil || isSeed {
 		return
 	}
 	if _, err := connection.Exec(ctx, setupSQL); err != nil {

@@ -28,7 +28,7 @@ const coresPerSchedule = 4
 
 var generatorByFamily = map[string]func(seed uint64) schedule{
 	"mixed": generateMixedSchedule, "compound": generateCompoundSchedule, "storage": generateStorageSchedule, "standby": generateStandbySchedule,
-	"integrity":   generateIntegritySchedule,
+	"integrity": generateIntegritySchedule, "adoption": generateAdoptionSchedule,
 	"measurement": newMeasurementGenerator(measuredFaults), "full-disk": newMeasurementGenerator(measuredFullDisks), "peak": generatePeakSchedule,
 }
 

@@ -41,6 +41,8 @@ type run struct {
 	recoveries           []recovery
 	catalogChangeCount   int
 	acknowledgedChanges  []acknowledgedChange
+	// unadoptedNodes has the name of each agent whose database is a seed, and so not yet fenced.
+	unadoptedNodes sync.Map
 	// losses are the violations that steps have seen directly.
 	losses []checker.Violation
 
@@ -181,8 +183,8 @@ func (r *run) runAndCheck(ctx context.Context) result {
 func (r *run) runSteps(ctx context.Context) (err error) {
 	stopClients := r.startClients(ctx)
 	defer func() { err = errors.Join(err, stopClients()) }()
-	if result := r.runCommand(ctx, "start"); result.ExitStatus != harness.ExitSuccess {
-		return errors.New(result.String())
+	if err := r.startMigration(ctx); err != nil {
+		return err
 	}
 	for _, planned := range r.schedule.steps {
 		startedAt, primarySite := time.Now(), r.getPrimarySite()

@@ -21,6 +21,7 @@ const (
 // Actions that a step performs while its faults are active.
 const (
 	actionVerify  = "verify"
+	actionAdopt   = "adopt"
 	actionCorrupt = "corrupt"
 	actionCutover = "cutover"
 )
@@ -53,6 +54,8 @@ type schedule struct {
 	settings []string
 	// loadRate is the number of transactions per second of both loads together.
 	loadRate float64
+	// restorations precede start.
+	restorations []restoration
 	// steps begin during the initial copy.
 	steps []step
 	// recoveryTimeout is how long a cluster without faults may take to match, to accept writes or to cut over.
@@ -74,6 +77,8 @@ type step struct {
 	changesCatalog bool
 	// damage, if set, replaces the faults and the action.
 	damage *storageDamage
+	// restoration, if set, precedes the faults, and is adopted by the end of the step.
+	restoration *restoration
 	// waitsForMatch is false if the next step begins while the cluster is still recovering.
 	waitsForMatch bool
 	// isMeasured records the recovery from the step's only fault.

@@ -36,6 +36,9 @@ func (r *run) runStep(ctx context.Context, planned step) error {
 	if planned.damage != nil {
 		return r.runDamageStep(ctx, *planned.damage)
 	}
+	if planned.restoration != nil {
+		return r.restoreAndAdopt(ctx, []restoration{*planned.restoration}, planned)
+	}
 	var group errgroup.Group
 	if planned.cutoverStage != "" {
 		if err := r.startStagedCutover(ctx, &group, planned.cutoverStage); err != nil {
@@ -53,6 +56,8 @@ func (r *run) runStep(ctx context.Context, planned step) error {
 		switch planned.action {
 		case actionVerify:
 			r.runVerify(ctx, actionTimeout)
+		case actionAdopt:
+			r.runAdoption(ctx, actionTimeout)
 		case actionCorrupt:
 			r.corruptReplica(ctx)
 		case actionCutover:

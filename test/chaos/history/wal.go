@@ -29,6 +29,9 @@ const LabelUnstampedSQL = `SELECT pg_logical_emit_message(true, 'unstamped', (ex
 // LabelCorruptionSQL sets Commit.IsCorruption for the transaction that runs it.
 const LabelCorruptionSQL = `SELECT pg_logical_emit_message(true, 'corruption', '')`
 
+// LabelSeedSQL makes ReadCommits omit the earlier commits, which are another copy's, and keep their rows.
+const LabelSeedSQL = `SELECT pg_logical_emit_message(true, 'seed', '')`
+
 // ReadCommits returns every transaction that the copy at dsn has committed.
 func ReadCommits(ctx context.Context, dsn string) ([]Commit, error) {
 	connection, err := pgx.Connect(ctx, dsn)
@@ -80,6 +83,8 @@ func (r *replayer) addLine(line string) (err error) {
 		r.current.UnstampedBeginTime = time.UnixMicro(parseInteger(microseconds))
 	case strings.HasPrefix(line, "message: transactional: 1 prefix: corruption,"):
 		r.current.IsCorruption = true
+	case strings.HasPrefix(line, "message: transactional: 1 prefix: seed,"):
+		r.commits, r.current = nil, Commit{Digest: r.current.Digest}
 	}
 	return err
 }
