@@ -16,6 +16,7 @@ import (
 
 	"lagproof.dev/lagproof/internal/adopt"
 	"lagproof.dev/lagproof/internal/config"
+	"lagproof.dev/lagproof/internal/estimate"
 	"lagproof.dev/lagproof/internal/preflight"
 	"lagproof.dev/lagproof/internal/rpc"
 	"lagproof.dev/lagproof/internal/schema"
@@ -38,12 +39,14 @@ type shardPlan struct {
 }
 
 type checkResult struct {
-	IsReady     bool               `json:"ready"`
-	PrimarySite string             `json:"primary_site"`
-	Findings    []copyFinding      `json:"findings"`
-	Excluded    []string           `json:"excluded"`
-	Estimate    preflight.Estimate `json:"estimate"`
-	Plans       []shardPlan        `json:"plans,omitempty"`
+	IsReady     bool              `json:"ready"`
+	PrimarySite string            `json:"primary_site"`
+	Findings    []copyFinding     `json:"findings"`
+	Excluded    []string          `json:"excluded"`
+	Estimate    estimate.Estimate `json:"estimate"`
+	Plans       []shardPlan       `json:"plans,omitempty"`
+	// sourceReports has the report of each shard's primary.
+	sourceReports map[string]preflight.Report
 }
 
 func init() { registerCommand(newCheckCommand) }
@@ -72,6 +75,7 @@ func runCheck(command *cobra.Command, options *globalOptions, session *session, 
 		return err
 	}
 	result := checkSites(command, session, state, state.Sites)
+	result.computeEstimate(command.Context(), session, state)
 	printText := result.printReport
 	if printsPlan {
 		result.printFindings(command.ErrOrStderr())
@@ -122,17 +126,16 @@ func inspectCopies(
 
 	result := &checkResult{IsReady: true, PrimarySite: state.PrimarySite, Findings: []copyFinding{}, Excluded: append([]string{}, session.config.Schema.Exclude...)}
 	sourceReports := map[string]preflight.Report{}
-	var volumes []preflight.Volume
+	result.sourceReports = sourceReports
 	for _, response := range responses {
 		if response.Err == nil && response.Node.Site == state.PrimarySite {
 			sourceReports[response.Node.Shard] = response.Response
-			volumes = append(volumes, response.Response.Facts.Volume)
 		}
 	}
-	result.Estimate = preflight.ComputeEstimate(volumes, len(state.Sites)-1, cmp.Or(state.Controls.CopyRate, int64(session.config.Copy.Rate)))
 	for _, response := range responses {
 		result.addFindings(response.Node, response.Response.Findings...)
 		source, isFound := sourceReports[response.Node.Shard]
+		result.addFindings(response.Node, preflight.CheckWALRetention(source.Facts, response.Response.Facts)...)
 		result.addFindings(response.Node, preflight.AnnounceConditions(source, response.Response, response.Node.Site == state.PrimarySite)...)
 		if response.Err != nil {
 			result.addFindings(response.Node, preflight.Finding{
@@ -157,6 +160,24 @@ func inspectCopies(
 		result.addFindings(responses[index].Node, findings...)
 	}
 	return result
+}
+
+// computeEstimate measures no speed during a migration, whose change stream the measurement would delay.
+func (r *checkResult) computeEstimate(ctx context.Context, session *session, state topology.State) {
+	var samples map[string]estimate.ReadSample
+	var linkRate int64
+	isSourceRefused := slices.ContainsFunc(r.Findings, func(finding copyFinding) bool {
+		return finding.IsError() && finding.Site == state.PrimarySite
+	})
+	if !isSourceRefused && state.Phase == topology.PhaseIdle {
+		samples, linkRate = estimate.MeasureSpeeds(ctx, session.client, session.config, state)
+	}
+	var shards []estimate.Shard
+	for name, report := range r.sourceReports {
+		shards = append(shards, estimate.Shard{Volume: report.Facts.Volume, Sample: samples[name]})
+	}
+	copyRate := cmp.Or(state.Controls.CopyRate, int64(session.config.Copy.Rate))
+	r.Estimate = estimate.Compute(shards, len(state.Sites)-1, linkRate, copyRate)
 }
 
 func collectPlans(ctx context.Context, session *session, primarySite string) ([]shardPlan, error) {
@@ -209,6 +230,7 @@ func (r *checkResult) printFindings(output io.Writer) {
 
 func (r *checkResult) printReport(output io.Writer) {
 	r.printFindings(output)
+	const stalePercentage = 100 * estimate.StaleFraction
 	estimate := r.Estimate
 	formatSize := func(byteCount int64) string { return humanize.IBytes(uint64(byteCount)) }
 	fmt.Fprintf(output, "Data:\t%s, about %s rows, %s\n", english.Plural(estimate.TableCount, "table", ""), humanize.Comma(estimate.RowCount), formatSize(estimate.TableBytes))
@@ -216,8 +238,17 @@ func (r *checkResult) printReport(output io.Writer) {
 		formatSize(estimate.TableBytes+estimate.IndexBytes), formatSize(estimate.DigestIndexBytes))
 	fmt.Fprintf(output, "Bandwidth:\t%s for the copy, then about %s/s per target (the current WAL rate), before compression\n",
 		formatSize(estimate.TransferBytes), formatSize(estimate.WALBytesPerSecond))
-	fmt.Fprintf(output, "Duration:\tabout %s to the first match, at %s/s per shard; longer while the application is busy\n",
-		time.Duration(estimate.DurationSeconds)*time.Second, formatSize(estimate.CopyBytesPerSecond))
+	formatRate := func(rate int64) string {
+		if rate == 0 {
+			return "not measured"
+		}
+		return formatSize(rate) + "/s"
+	}
+	fmt.Fprintf(output, "Speed:\treading a shard %s, slowest link %s; lower while the application is busy\n",
+		formatRate(estimate.ReadBytesPerSecond), formatRate(estimate.LinkBytesPerSecond))
+	fmt.Fprintf(output, "Duration:\tabout %s to the first match by copying, %s with --adopt if %g%% of rows differ\n",
+		time.Duration(estimate.DurationSeconds)*time.Second, time.Duration(estimate.AdoptionSeconds)*time.Second,
+		stalePercentage)
 	if r.IsReady {
 		fmt.Fprintln(output, "Result:\tready")
 	}

@@ -59,6 +59,9 @@ type Facts struct {
 	Capacity Capacity `json:"capacity"`
 	Features Features `json:"features"`
 
+	// WALKeepBytes is the wal_keep_size after a failover, or nil if no failover loses the slots.
+	WALKeepBytes *int64 `json:"wal_keep_bytes,omitempty"`
+
 	// Volume is measured on the primary only.
 	Volume Volume `json:"volume"`
 }

@@ -112,6 +112,12 @@ func Inspect(ctx context.Context, database postgres.Database, options Options) (
 	if majorVersion := report.Facts.MajorVersion; err == nil && majorVersion >= minMajorVersion {
 		report.Profile, err = readProfile(ctx, database, connection, options)
 	}
+	losesSlots := slices.ContainsFunc(report.Findings, func(finding Finding) bool {
+		return finding.Object == failoverObject
+	})
+	if err == nil && losesSlots {
+		report.Facts.WALKeepBytes, err = readWALKeepSize(ctx, database, connection)
+	}
 	if err != nil {
 		return report, fmt.Errorf("inspect the database: %w", err)
 	}

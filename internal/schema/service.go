@@ -14,6 +14,7 @@ import (
 
 	"lagproof.dev/lagproof/internal/control"
 	"lagproof.dev/lagproof/internal/ddl"
+	"lagproof.dev/lagproof/internal/estimate"
 	"lagproof.dev/lagproof/internal/host"
 	"lagproof.dev/lagproof/internal/postgres"
 	"lagproof.dev/lagproof/internal/preflight"
@@ -105,6 +106,7 @@ func New(environment *host.Environment) (*Service, error) {
 	s.upgrader = &upgrader{environment: environment}
 	environment.PrepareConnection = s.upgrader.upgradeIfOutdated
 	CheckEndpoint.Handle(environment.Server, s.inspectDatabase)
+	estimate.RegisterEndpoints(environment)
 	handle(s, PlanEndpoint, s.buildPlan)
 	handle(s, InstallEndpoint, s.installPrimary)
 	handle(s, CheckCutoverEndpoint, func(ctx context.Context, connection *pgx.Conn) (Status, error) {
