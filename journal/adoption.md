@@ -1,0 +1,56 @@
+# Adopting a seeded target
+
+40 TB needs over four days on a 100 MB/s link, so such a database travels as a backup, and `start` refused it as not empty.
+
+## An adoption is a resync
+
+One transaction replaces schema `lagproof`, closes the fence, sets the identity and compares the schema. `check --adopt` runs
+the same transaction and rolls it back. The copy then starts in `resync_required`, so no new path moves rows.
+
+- Every stored property of a physical copy equals the source's. The target therefore holds a random advisory lock, and the
+  primary's agent tests it.
+- The fork LSN alone names no position for a backup that started without a promotion, because it stays on the same timeline.
+  The agent reads the log from the inherited anchor to the first transaction that `pg_xact_status` does not show as
+  committed, bounded by the timeline switch or the last checkpoint. A wrong result only adds rows to the resync.
+  Under load, a promoted standby and a backup of a replica each needed no repaired row.
+- A copy that has never matched is refused as a donor for the primary.
+
+## Localization was the worst gap
+
+Single runs on a busy 32-core machine, in tmpfs, with one target, 100 MB/s, 30 ms and 1% of the rows stale:
+
+| Rows | Copy | Adoption, first version | Its link bytes |
+|---|---|---|---|
+| 80,000 of 19 KB | 18.8 s | 7.2 s | 1.05% of the row text |
+| 3.2 million of 244 B | 9.6 s | 15.1 s | 4.4% |
+
+Adopting narrow rows was slower than copying them. The link counters showed why: at 1% nearly every leaf differs, so the
+primary listed a 9-byte fingerprint of every row, one request at a time.
+
+A deeper tree would need about 2.6 bytes a row by calculation, and was not built. An invertible Bloom lookup table needs
+about 0.4, and yields the same response as the list. Keys are hashed, so one batch predicts the density of the next. A sketch that
+does not decode, or a replica of the previous release, falls back to the list. The batches now also run concurrently.
+The sketch accounts for the bytes; the time was not measured for each change alone.
+
+| 4 million narrow rows | Before | After |
+|---|---|---|
+| `start` | 1.8 s | 1.8 s |
+| Hashing | 3 s | 3 s |
+| Localization | 7.6 s | 0.8 s |
+| Repair of 40,212 rows, to the match | 3.3 s | 5.2 s |
+| Total | 16.0 s | 10.8 s; later runs 10.9 s and, on a busier machine, 15.5 s |
+| Link bytes, both ways | 43 MB | 8.7 MB |
+
+The goal of a first match ten times sooner than a copy is missed. Repair, which writes about 10,000 rows a second on one
+connection, is now the longest step for narrow rows.
+
+## The estimate
+
+The link probe reported 95 MiB/s on a link capped at 100 MB/s. The read sample alone predicted 5 s for an adoption that took
+10.9 s, because it omits `start` and the writes of the digest index. A cost for each row now stands for the latter.
+
+## Chaos
+
+The first schedules failed for two reasons that were faults of the schedule. Direct clients wrote to seeds before their
+adoption, which no fence can prevent, and backups inherited prepared transactions, which `check` refuses. The clients now
+avoid a seed, and the schedule applies the printed remedy. Seeds 1 to 4 then passed, with 58 faults and 16 cutovers.
