@@ -87,7 +87,11 @@ func (r *route) describeRefusal(err error) error {
 
 // prepareTarget opens the connections that the clients of e will need on target.
 func (e *endpoint) prepareTarget(ctx context.Context, target *route) error {
-	if err := target.copy.CheckLogin(ctx); err != nil {
+	err := target.copy.CheckLogin(ctx)
+	if errors.Is(err, context.DeadlineExceeded) && len(e.listSessions()) == 0 {
+		// The link is too slow for a login, and no session has to move. An unreachable gateway blocks nothing either.
+		return nil
+	} else if err != nil {
 		return err
 	}
 	target.expireCatalog()
