@@ -94,3 +94,31 @@ Its purpose was to repeat the loss of hosts and the cutover at the full rate and
 - The first run's scaling figure, 25% of linear, compared one shard on four cores with three shards on four cores, and a backlog of 3 s
   with the fixed cost of three commands. Each pair now keeps the cores per shard equal. The pair of 1 and 8 shards ran separately, at 01c7a87.
   Its shards took 10 to 20 s for the same backlog, which is the spread of the machines' speeds.
+
+## Adoption, upgrade and promotion
+
+| Question | Options | Choice |
+|---|---|---|
+| The seed | A base backup; the source's script, run again at the seeded site | The script, made deterministic. It runs while the source fills, so it adds no time. It does not exercise a fork position. |
+| The load | `workloadgen`; more shapes in the freight load | Freight. Its transactions do not depend on the outcome of earlier ones, which faults leave unknown, and each can be found afterwards. |
+| Which transactions a promotion may lose | Read the log; compare clocks; probe positions | Probes. The log is the product's own account, and a probe every 100 ms would disturb the run. Counting changes from a probe every 2 s leaves only markers and overlapping transactions undecided. |
+| The host that is lost | With its agent; without | Both in one step, because only the first waits for a new machine. |
+
+Every step passed on one machine with 4 shards, 1,500 changes/s, SIGKILL for a power loss, and two network namespaces without
+delay. Of 56,177 acknowledged transactions, the 1,033 after the promotion's positions were missing, and no other.
+
+| Finding | Change |
+|---|---|
+| After an isolation the backlog was proven in 6 s, but cutover was permitted only after 38 to 40 s, in three runs. The comparison of settings sleeps for 20 times its own duration, which included the wait for the unreachable primary. | A failed comparison is repeated after at most 5 s. |
+| `gateway_backlog` was 0 to 19 ms in session mode, whose queue empties at the release whatever the server then does. | It lasts until the queued transactions have ended. |
+| A gateway without clients behind a link of 2 s refused every attempt, because its trial login timed out. | That timeout no longer blocks a cutover. A refused login still does. |
+
+### Latency on one machine
+
+One run with 4 shards at the full run's rate and connections for each (11,000 changes/s, 806 sessions), on 32 shared cores and tmpfs.
+
+- Four switches had a longest latency of 176 to 405 ms. The gateway's pause was 139 to 171 ms, and the queued transactions
+  ended 81 to 128 ms later. Over each step, 2.0 to 3.1 statements were running on a processor, against 0.5 without a fault, and at most
+  0.2 waited for a row lock. So our guess of row-lock queues has no support here. The 4.9 s did not reproduce; that run had one core for each primary, and transaction mode.
+- During repair the p99 rose from 5.2 to 19.3 ms, and that of the repaired shard from 6.9 to 20.6 ms. The wait events did not change,
+  and none was a lock. The machine went from 38% to 61% busy, but it also ran the replica and unrelated work. The cause is not established.
