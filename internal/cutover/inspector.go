@@ -2,7 +2,7 @@ package cutover
 
 import (
 	"context"
-	"fmt"
+	"strings"
 	"sync"
 	"time"
 
@@ -26,6 +26,8 @@ const (
 	blockedInspectionInterval = time.Second
 	// inspectionIdleRatio limits the share of time that the inspection of a large catalog takes.
 	inspectionIdleRatio = 20
+
+	comparisonFailurePrefix = "the server's settings could not be compared: "
 )
 
 // copyVersion changes with everything of one copy that the readiness conditions cover and the final match does not.
@@ -88,14 +90,19 @@ func (i *inspector) run(ctx context.Context) {
 		ctx, cancel := topology.CancelUnless(ctx, store, isRunning)
 		defer cancel()
 		for ctx.Err() == nil {
-			startTime, interval := time.Now(), inspectionInterval
+			startTime, interval, maxDelay := time.Now(), inspectionInterval, time.Minute
 			state, _ := store.Get()
 			for _, condition := range i.inspectCopy(ctx, false) {
 				if !state.IsAccepted(condition.Name) {
 					interval = blockedInspectionInterval
 				}
+				// The duration of a failure is usually a timeout, and says nothing about the size of the catalog.
+				if strings.HasPrefix(condition.Message, comparisonFailurePrefix) {
+					maxDelay = inspectionInterval
+				}
 			}
-			i.waitForNextInspection(ctx, state.Epoch, min(max(interval, inspectionIdleRatio*time.Since(startTime)), time.Minute))
+			delay := min(max(interval, inspectionIdleRatio*time.Since(startTime)), maxDelay)
+			i.waitForNextInspection(ctx, state.Epoch, delay)
 		}
 		i.reader.Disconnect()
 		return nil
@@ -119,7 +126,7 @@ func (i *inspector) inspectCopy(ctx context.Context, isForCutover bool) []readin
 	state, _ := i.environment.Topology.Get()
 	result, err := i.compareProfiles(ctx, state.PrimarySite, isForCutover)
 	if err != nil {
-		result.conditions = []readiness.Condition{i.newUnknownCondition(state, fmt.Sprintf("the server's settings could not be compared: %v", err))}
+		result.conditions = []readiness.Condition{i.newUnknownCondition(state, comparisonFailurePrefix+err.Error())}
 	}
 	// A caller's timeout says nothing about this copy.
 	if ctx.Err() == nil {
