@@ -192,10 +192,14 @@ func (b *blockBuffer) getStatus() bufferStatus {
 	if b.closeCause != nil {
 		return bufferStatus{}
 	}
+	return bufferStatus{held: b.held, isFull: b.isFullLocked(), hasUnread: b.readPosition < b.held.Through}
+}
+
+func (b *blockBuffer) isFullLocked() bool {
 	// A full buffer has space for a moment after each block that the applier reads.
 	isNearLimit := b.size >= b.sizeLimit-b.sizeLimit/8
 	isMostlyUnread := b.readPosition <= b.held.After+(b.held.Through-b.held.After)/2
-	return bufferStatus{held: b.held, isFull: isNearLimit && isMostlyUnread, hasUnread: b.readPosition < b.held.Through}
+	return isNearLimit && isMostlyUnread
 }
 
 // getCompleteRanges returns what the buffer holds without an incomplete last transaction: one range or none.

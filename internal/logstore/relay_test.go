@@ -201,6 +201,25 @@ func TestPromotionRecoversBlocksThatOnlyABufferHolds(t *testing.T) {
 	})
 }
 
+func TestReadAheadResumesAfterItsBufferWasFull(t *testing.T) {
+	t.Parallel()
+	cluster, replicas := startRelayedReplicas(t)
+	setSizeLimit := func(sizeLimit int64) {
+		for _, replica := range replicas[:2] {
+			buffer := replica.client.findBuffer(1)
+			buffer.updateState(func() { buffer.sizeLimit = sizeLimit })
+		}
+	}
+	setSizeLimit(0)
+	cluster.insertRows(1000)
+	replicas[2].requireRowsAfter(0)
+	time.Sleep(2 * fullBufferTimeout)
+	setSizeLimit(bufferMemorySize)
+	for _, replica := range replicas {
+		replica.requireRowsAfter(0)
+	}
+}
+
 func TestRelayRefusesAReplicaWithAnotherHistory(t *testing.T) {
 	t.Parallel()
 	cluster, replicas := startRelayedReplicas(t)

@@ -1,6 +1,7 @@
 package logstore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -16,9 +17,15 @@ import (
 const (
 	routeSampleInterval = 250 * time.Millisecond
 	failedPollDelay     = time.Second
+	// fullBufferTimeout is how long a stream stays open while the buffer is full. TCP probes a closed window with
+	// exponential backoff, so a stream that was blocked for long can resume seconds late.
+	fullBufferTimeout = 500 * time.Millisecond
 )
 
-var errRouteChanged = errors.New("the route of the change log has changed")
+var (
+	errRouteChanged = errors.New("the route of the change log has changed")
+	errBufferFull   = errors.New("the read-ahead buffer is full")
+)
 
 // router fills a buffer from the relay or from the stores, as its routePolicy decides.
 type router struct {
@@ -44,8 +51,10 @@ func newRouter(client *Client, epoch uint64, buffer *blockBuffer, after changelo
 }
 
 func (r *router) appendBlock(ctx context.Context, block changelog.Block) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, fullBufferTimeout, errBufferFull)
+	defer cancel()
 	if err := r.buffer.appendBlock(ctx, block); err != nil {
-		return err
+		return cmp.Or(context.Cause(ctx), err)
 	}
 	r.tail.Update(func(tail *changelog.Point) { *tail = block.End })
 	return nil
@@ -80,6 +89,9 @@ func (r *router) fetchBlocks(ctx context.Context) error {
 		newBlockParser(func(block changelog.Block) error {
 			return r.follower.acceptBlock(relayCtx, current.relay, block)
 		}))
+	if errors.Is(err, errBufferFull) {
+		return err
+	}
 	reason := "the relay is behind, or the topology has changed"
 	if relayCtx.Err() == nil && err != nil {
 		reason = err.Error()

@@ -1,0 +1,36 @@
+# Sending the log out of the primary's site once
+
+## Problem
+
+Three replicas each read the log on one TCP connection, which carries at most its send buffer (4 MiB by default) per round
+trip. Nothing moved while an applier was blocked, and after a block of 20 to 40 s a stream stayed silent for 3 to 7 s.
+
+## Options
+
+| Decision | Option | Assessment |
+|---|---|---|
+| Buffer | A durable log store in every region | Not built. Its segments would outlive the history that they belong to. |
+| | A volatile buffer in the agent, discarded at each epoch (chosen) | It behaves like a slow network. The stores still decide every resync and divergence. |
+| Transport | Larger socket buffers | Capped by a kernel setting that a node cannot change. |
+| | Chunks in rotation over eight connections | Not built. At low rates every connection would idle and restart its congestion window. |
+| | One connection, which overflows to seven more (chosen) | |
+| Fallback | Read directly whenever the relay lags | Not built. A saturated uplink looks the same, and would then carry three copies. |
+| | Probe the direct route and compare rates (chosen) | A pure state machine, tested on nine simulated networks. |
+| Full buffer | Stop reading the socket | The first version. We suspect TCP's zero-window backoff behind the silence above, but did not trace it. |
+| | Disconnect after 500 ms, and reconnect when there is space (chosen) | |
+
+The relay serves a replica only if that replica's last transaction is in its buffer, so two histories cannot be joined.
+A promotion also reads the buffers, which can hold transactions that no applier has received.
+
+## Results
+
+With three blocked appliers, of which two can reach only the relay, all three buffer the whole log, and the store sends it
+once within 20% (`TestLogLeavesThePrimarySiteOnceWhileAppliersAreBlocked`). Throughput on separate hosts is not measured here.
+
+We expected the policy to leave a relay with 80% of the write rate within 12 s, and blamed repeated returns when the simulation
+gave 20 s. A longer bypass changed nothing: the lag needs those 20 s to reach the 4 s window.
+
+## Costs
+
+Two replicas lag by one more hop. While the relay is down two copies leave the site, and during a cutover three.
+The initial copy still reads the log directly.
