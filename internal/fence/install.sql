@@ -49,23 +49,28 @@ BEGIN
 END $$;
 
 -- enforce_fence runs before every write statement. Every name in it is qualified, because a SET
--- clause would invalidate the session's search path cache on each call.
+-- clause would invalidate the session's search path cache on each call. It is STABLE so that PL/pgSQL
+-- takes no snapshot for each expression; a sequence is read without one.
 CREATE OR REPLACE FUNCTION lagproof.enforce_fence()
-RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER AS $$
+RETURNS trigger LANGUAGE plpgsql STABLE SECURITY DEFINER AS $$
 DECLARE
     accepted_epoch pg_catalog.int8 := pg_catalog.pg_sequence_last_value('lagproof.accepted_epoch');
 BEGIN
-    IF (accepted_epoch OPERATOR(pg_catalog.>) 0)
-        AND (pg_catalog.current_setting('lagproof.epoch', true) OPERATOR(pg_catalog.=) accepted_epoch::pg_catalog.text) THEN
-        RETURN NULL;
-    END IF;
-    -- check_fence has already accepted and recorded an unstamped write in this second. Calling it costs more than a one-row UPDATE.
-    -- The exclusive or then leaves the second in which the fence opened; in any other second it is at least 2^32.
-    IF (accepted_epoch OPERATOR(pg_catalog.>) 0)
-        AND (coalesce(pg_catalog.current_setting('lagproof.epoch', true), '') OPERATOR(pg_catalog.=) '')
-        AND ((pg_catalog.pg_sequence_last_value('lagproof.unstamped_window')
-                OPERATOR(pg_catalog.#) (pg_catalog.date_part('epoch', pg_catalog.clock_timestamp())::pg_catalog.int8 OPERATOR(pg_catalog.<<) 32))
-            OPERATOR(pg_catalog.<) pg_catalog.date_part('epoch', pg_catalog.now())::pg_catalog.int8) THEN
+    IF accepted_epoch OPERATOR(pg_catalog.>) 0 THEN
+        IF pg_catalog.current_setting('lagproof.epoch', true) OPERATOR(pg_catalog.<>) '' THEN
+            IF pg_catalog.current_setting('lagproof.epoch') OPERATOR(pg_catalog.=) accepted_epoch::pg_catalog.text THEN
+                RETURN NULL;
+            END IF;
+        -- check_fence, which costs more than a one-row UPDATE, has already recorded an unstamped write in this second.
+        -- The exclusive or then leaves the second in which the fence opened; in any other second it is at least 2^32.
+        ELSIF (pg_catalog.pg_sequence_last_value('lagproof.unstamped_window') OPERATOR(pg_catalog.#)
+            (pg_catalog.date_part('epoch', pg_catalog.clock_timestamp())::pg_catalog.int8 OPERATOR(pg_catalog.<<) 32))
+            OPERATOR(pg_catalog.<) pg_catalog.date_part('epoch', pg_catalog.now())::pg_catalog.int8 THEN
+            RETURN NULL;
+        END IF;
+    ELSIF (accepted_epoch OPERATOR(pg_catalog.=) 0) AND (session_user OPERATOR(pg_catalog.=) current_user)
+        AND (pg_catalog.current_setting('lagproof.agent', true) OPERATOR(pg_catalog.=) 'on') THEN
+        -- The applier of a replica.
         RETURN NULL;
     END IF;
     PERFORM lagproof.check_fence();

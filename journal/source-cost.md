@@ -1,0 +1,27 @@
+# The cost of the fence and of decoding
+
+## The trigger
+
+The applier's statements evaluated both of the primary's conditions and then called `check_fence`. The trigger now branches on
+the sequence first, has a branch for the applier, and is `STABLE`.
+
+Backend CPU time from `schedstat`, in µs per one-row `UPDATE` transaction above that without a trigger (124, 111, 158).
+Sixteen backends took turns on a busy machine, so caches were cold; three rounds of 2,000 transactions, PostgreSQL 15.
+
+| Trigger | With an epoch | No epoch | Applier |
+|---|---|---|---|
+| That of 084bbd8 | 31, 16, 36 | 39, 25, 44 | 71, 48, 85 |
+| Only `STABLE` added to the previous commit's | 24, 18, 33 | 35, 33, 39 | 67, 46, 74 |
+| Branches and `STABLE` (chosen) | 29, 18, 42 | 31, 21, 39 | 31, 21, 34 |
+
+The applier gains more than half, a client without an epoch about 15%, and one with an epoch nothing. We expected `STABLE` to
+gain by itself, because it avoids a snapshot per expression; with so few connections that is within the noise.
+
+## Decoding
+
+`pg_logical_slot_peek_binary_changes` decodes such a transaction in 3.5, 3.6 and 3.7 µs from warm WAL. That suggests that
+most of a walsender's 50 µs is its wake-up and sends for each commit, not the decoding.
+
+Decoding on the synchronous standby is not built. It needs PostgreSQL 16 and `hot_standby_feedback`, proof for each block that
+the standby is still the synchronous one, and a slot on the primary from which to continue when the standby's is invalidated.
+Advancing that slot decodes the WAL on the primary again, though in batches and without output.
