@@ -172,6 +172,9 @@ func (r *slotReader) receiveMessages(ctx context.Context, connection *replicatio
 			return nil, fmt.Errorf("read slot %s: %w", connection.start.name, err)
 		}
 		if err := connection.handleMessage(message, messages); err != nil {
+			if isOversizedRowError(message) {
+				err = r.explainOversizedRow(ctx, err)
+			}
 			return nil, err
 		}
 		if last := messages.output.last; r.options.IsReplica && last.XID != 0 && last != r.position.After {
