@@ -87,7 +87,7 @@ func Inspect(ctx context.Context, database postgres.Database, options Options) (
 
 	checks := []func(context.Context, postgres.Querier, Options, Facts) ([]Finding, error){checkServer, checkTarget}
 	if options.IsPrimary {
-		checks = append(checks[:1], checkSource, checkTables, checkEncoding, checkExclusions, checkPgDump)
+		checks = append(checks[:1], checkSource, checkTables, checkEncoding, checkRowSizes, checkExclusions, checkPgDump)
 	} else if options.ShouldAdopt {
 		checks = append(checks[:1], checkAdoption)
 	}
