@@ -83,3 +83,14 @@ last ended mismatch of each row of the primary.
 - The index simulation, with gaps added, passed 150 seeds of 3,000 steps; 4 seeds run in CI.
 - A replica's index survives a lost slot through the same pass. The slot itself is still lost when one replayed statement writes
   more than `max_slot_wal_keep_size`, because that transaction pins `restart_lsn`.
+
+## Two sizes
+
+The primary's slot was dropped on PostgreSQL 15 under a table of unchanged 19 KB rows, with the data in memory. Bytes are the
+primary's heap and TOAST block accesses in `pg_statio_user_tables`. The time runs from the drop to the next match. These are
+single, concurrent runs on a busy machine, and the times do not separate the builds at these sizes.
+
+| Rows | Table | `084bbd8` | With the kept index |
+|---|---|---|---|
+| 2,000 | 42 MB | 49 MB, 2.6 s | 0.21 MB, 2.6 s |
+| 20,000 | 415 MB | 493 MB, 2.2 s | 2.1 MB, 2.2 s |

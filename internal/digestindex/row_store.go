@@ -39,7 +39,8 @@ func (r *rowStore) fetchRows(lookups []lookup) error {
 // loadRows copies the rows of misses from the store to the cache, in key order.
 func loadRows(stored *runstore.Snapshot, misses []*lookup) error {
 	order := sortRowKeys(len(misses), func(index int) []byte { return misses[index].key })
-	return stored.FindValues(len(order), func(index int) []byte { return misses[order[index]].key }, func(index int, value []byte) {
+	getKey := func(index int) []byte { return misses[order[index]].key }
+	return stored.FindValues(len(order), getKey, func(index int, value []byte) {
 		loaded := misses[order[index]]
 		loaded.partition.setValue(int(loaded.entryIndex), value)
 	})
