@@ -30,13 +30,13 @@ import (
 
 // minFillDivisor gives the fraction of its limits at which a batch starts although others are running.
 // A smaller one keeps growing, which saves commits.
-const minFillDivisor = 4
+const minFillDivisor = 8
 
 // A statement costs as much as several rows. So the limits of a batch grow with each tablesPerBatch tables that it
 // writes, up to maxBatchFactor times.
 const (
-	tablesPerBatch = 400
-	maxBatchFactor = 6
+	tablesPerBatch = 1000
+	maxBatchFactor = 3
 )
 
 // maxTransactionBatches is the multiple of the batch limits up to which a transaction is held in memory.
