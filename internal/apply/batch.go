@@ -70,6 +70,7 @@ func (p *Pipeline) writeBatch(current *batch, earlierBatches []*batch) (err erro
 	commit := Commit{Row: current.row}
 	commit.Counts, err = p.writeConcurrently(current, earlierBatches)
 	if isConflict(err) {
+		recordConflict(err)
 		commit.UsedFallback = true
 		commit.Counts, err = p.rewriteBatch(current, earlierBatches, err)
 	}

@@ -39,9 +39,11 @@ func (s *session) writeChangeSet(ctx context.Context, changes *changeSet, mode i
 		return RowCounts{}, err
 	}
 	counts, violation, err := s.tryStatements(ctx, statements)
-	switch {
-	case err != nil || violation == nil:
+	if err != nil || violation == nil {
 		return counts, err
+	}
+	recordConflict(violation)
+	switch {
 	// The key that one move takes can equal the key that another releases, although their texts differ.
 	case mode == insertStrict && !changes.hasMove:
 		return s.writeChangeSet(ctx, changes, insertQuarantine)

@@ -4,8 +4,10 @@ import (
 	"context"
 	_ "embed"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"github.com/jackc/pgx/v5"
 
@@ -27,6 +29,16 @@ type uniqueProbe struct {
 	// keySQL takes the keys of stored rows, and rowSQL the columns inputIndexes of new rows.
 	keySQL, rowSQL string
 	inputIndexes   []int
+	// hasOverlaps is set once a row has conflicted with a different entry of an exclusion constraint. From then on, all
+	// rows that agree in the constraint's equality columns are ordered, which are all rows if it has no such column.
+	hasOverlaps atomic.Bool
+}
+
+// recordConflict sets uniqueProbe.hasOverlaps for the table of the statement that failed with conflict.
+func recordConflict(conflict error) {
+	if failed, isFound := errors.AsType[*statementError](conflict); isFound && failed.statement.table.probe != nil {
+		failed.statement.table.probe.hasOverlaps.Store(true)
+	}
 }
 
 // loadUniqueProbes sets table.probe for each of tables that has a key and another index that can refuse a row.
@@ -130,9 +142,13 @@ func (r *probeRequest) readResult(result []byte) {
 	if len(result) != len(r.destinations)*r.probe.indexCount*fingerprintSize {
 		return
 	}
+	hasOverlaps := r.probe.hasOverlaps.Load()
 	for _, destination := range r.destinations {
 		for index := range destination {
 			destination[index], result = fingerprint(binary.BigEndian.Uint64(result)), result[fingerprintSize:]
+			if !hasOverlaps {
+				destination[index] = destination[index].spread()
+			}
 		}
 	}
 }

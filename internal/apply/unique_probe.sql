@@ -9,11 +9,11 @@ WITH checked_index AS MATERIALIZED (
       AND concat(indexprs, indpred) NOT LIKE '%:varattno 0 %'
 ), fingerprint AS (
     SELECT indrelid, format(
-        'CASE WHEN %s THEN pg_catalog.hash_record_extended(ROW(%s), %s) OPERATOR(pg_catalog.&) -65536 OPERATOR(pg_catalog.|) (%s) ELSE 0 END',
+        'CASE WHEN %s THEN pg_catalog.hash_record_extended(ROW(%s), %s) OPERATOR(pg_catalog.&) -268435456 OPERATOR(pg_catalog.|) (%s) ELSE 0 END',
         concat_ws(' AND ', coalesce('(' || pg_get_expr(indpred, indrelid) || ')', 'true'),
             CASE WHEN NOT indnullsnotdistinct THEN 'pg_catalog.num_nulls(' || all_keys || ') OPERATOR(pg_catalog.=) 0' END),
         coalesce(equal_keys, '1'), indexrelid,
-        coalesce('pg_catalog.hash_record_extended(ROW(' || other_keys || '), 0) OPERATOR(pg_catalog.&) 65535', '1')) AS expression
+        coalesce('pg_catalog.hash_record_extended(ROW(' || other_keys || '), 0) OPERATOR(pg_catalog.&) 268435455', '1')) AS expression
     FROM checked_index, LATERAL (
         SELECT string_agg(key, ', ') AS all_keys,
             string_agg(hashed_key, ', ') FILTER (WHERE is_equality) AS equal_keys,

@@ -18,9 +18,12 @@ type fingerprint uint64
 type uniqueValue uint64
 
 // exclusionBits are the bits of a fingerprint that hash the columns with another operator than equality.
-const exclusionBits = 1<<16 - 1
+const exclusionBits = 1<<28 - 1
 
 func (f fingerprint) getValue() uniqueValue { return uniqueValue(f &^ exclusionBits) }
+
+// spread makes the uniqueValue depend on the whole entry, so that only identical entries have the same.
+func (f fingerprint) spread() fingerprint { return f * 0x9e3779b97f4a7c15 }
 
 // uniqueValueMatrix holds the fingerprints of each net change in each index.
 type uniqueValueMatrix [][]fingerprint
