@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"lagproof.dev/lagproof/internal/change"
+	"lagproof.dev/lagproof/internal/config"
 	"lagproof.dev/lagproof/internal/fence"
 	"lagproof.dev/lagproof/internal/rpc"
 	"lagproof.dev/lagproof/internal/topology"
@@ -47,6 +48,8 @@ const (
 type attemptRequest struct {
 	topology.Cutover
 	Epoch uint64 `json:"Epoch"`
+	// TargetDurability is declared in the command's configuration, which may be newer than the driver's.
+	TargetDurability config.Durability `json:"target_durability,omitempty"`
 	// Promotion is set if the attempt IsPromotion.
 	Promotion *topology.Promotion `json:"promotion,omitempty"`
 }

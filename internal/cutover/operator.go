@@ -95,7 +95,8 @@ func (o *Operator) Abort(ctx context.Context) (Outcome, error) {
 
 func (o *Operator) requestAttempt(ctx, completionContext context.Context, state topology.State, targetSite string, deadline time.Time) (Outcome, error) {
 	driver := o.chooseDriver(ctx, state, targetSite)
-	request := attemptRequest{Epoch: state.Epoch, Cutover: topology.Cutover{
+	site, _ := o.Config.FindSite(targetSite)
+	request := attemptRequest{Epoch: state.Epoch, TargetDurability: site.Durability, Cutover: topology.Cutover{
 		Attempt: state.Cutover.Attempt + 1, TargetSite: targetSite, DriverNode: driver.Name, MaxPause: o.Config.Cutover.MaxPause,
 		Actor: audit.GetOperator(), StartTime: time.Now(), AllowsDirectWriters: o.Config.Cutover.AllowDirectWriters,
 	}}

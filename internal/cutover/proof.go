@@ -108,6 +108,12 @@ type checkResult struct {
 func (e *executor) checkUntilStable(ctx context.Context, agents []config.Node, ignoredKinds []readiness.Kind) (result checkResult, err error) {
 	configuration := *e.environment.Config
 	configuration.Cutover.MaxPause, configuration.Cutover.AllowDirectWriters = e.request.MaxPause, e.request.AllowsDirectWriters
+	configuration.Sites = slices.Clone(configuration.Sites)
+	for index, site := range configuration.Sites {
+		if site.Name == e.request.TargetSite && e.request.TargetDurability != "" {
+			configuration.Sites[index].Durability = e.request.TargetDurability
+		}
+	}
 	later, err := e.readVersions(ctx, agents)
 	for checkCount := 0; err == nil && checkCount < maxCheckCount; checkCount++ {
 		result.versions = later
