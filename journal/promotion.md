@@ -27,7 +27,8 @@ The alternatives below were rejected by argument; none was built or measured.
   It models a copy as behind or not, so the choice of the final position is tested only end to end.
 - With two shards and 160 transactions/s on one shared machine, two runs of the command took 447 and 454 ms until the
   cluster was writable and verified. The lost nodes refused connections at once; nodes that drop packets add the 2 s of
-  `SurvivorTimeout`. This is not a measurement at peak load.
+  `SurvivorTimeout`: with eight idle shards and every node of the site paused, one run took 3.0 s until writable and 3.2 s
+  until verified. Neither is a measurement at peak load.
 
 ## Failures and wrong guesses
 

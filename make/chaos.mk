@@ -12,6 +12,7 @@ chaos: setup chaos-build
 	bin/chaos run --family compound --seed $(CHAOS_SEED) --count $(CHAOS_COUNT)
 	bin/chaos run --family storage --seed $(CHAOS_SEED) --count $(CHAOS_COUNT)
 	bin/chaos run --family standby --seed $(CHAOS_SEED) --count $(CHAOS_COUNT)
+	bin/chaos run --family promotion --seed $(CHAOS_SEED) --count $(CHAOS_COUNT)
 	bin/chaos run --family integrity --seed $(CHAOS_SEED) --count $(CHAOS_COUNT)
 	bin/chaos run --family adoption --seed $(CHAOS_SEED) --count $(CHAOS_COUNT)
 

@@ -27,7 +27,8 @@ import (
 const coresPerSchedule = 4
 
 var generatorByFamily = map[string]func(seed uint64) schedule{
-	"mixed": generateMixedSchedule, "compound": generateCompoundSchedule, "storage": generateStorageSchedule, "standby": generateStandbySchedule,
+	"promotion": generatePromotionSchedule,
+	"mixed":     generateMixedSchedule, "compound": generateCompoundSchedule, "storage": generateStorageSchedule, "standby": generateStandbySchedule,
 	"integrity": generateIntegritySchedule, "adoption": generateAdoptionSchedule,
 	"measurement": newMeasurementGenerator(measuredFaults), "full-disk": newMeasurementGenerator(measuredFullDisks), "peak": generatePeakSchedule,
 }

@@ -95,7 +95,11 @@ func runSchedule(ctx context.Context, binaryPath string, plan schedule) (result,
 	r.epoch.Store(1)
 	var outcome result
 	if err = r.startCluster(ctx); err == nil {
-		outcome = r.runAndCheck(ctx)
+		if len(plan.siteLosses) > 0 {
+			outcome = r.runAndCheckPromotions(ctx)
+		} else {
+			outcome = r.runAndCheck(ctx)
+		}
 		err = r.runDev(context.WithoutCancel(ctx), "down")
 	}
 	removedPath := directory

@@ -58,6 +58,8 @@ type schedule struct {
 	restorations []restoration
 	// steps begin during the initial copy.
 	steps []step
+	// siteLosses, if set, replace steps.
+	siteLosses []siteLoss
 	// recoveryTimeout is how long a cluster without faults may take to match, to accept writes or to cut over.
 	recoveryTimeout time.Duration
 }
