@@ -109,7 +109,7 @@ delay. Of 56,177 acknowledged transactions, the 1,033 after the promotion's posi
 
 | Finding | Change |
 |---|---|
-| After an isolation the backlog was proven in 6 s, but cutover was permitted only after 38 to 40 s, in three runs. The comparison of settings sleeps for 20 times its own duration, which included the wait for the unreachable primary. | A failed comparison is repeated after at most 5 s. |
+| After an isolation the backlog was proven in 6 s, but cutover was permitted only after 38 to 40 s, in three runs. The comparison of settings sleeps for 20 times its own duration, which included the wait for the unreachable primary. | A failed comparison is repeated after at most 5 s. In the next run, cutover was permitted after 6 s. |
 | `gateway_backlog` was 0 to 19 ms in session mode, whose queue empties at the release whatever the server then does. | It lasts until the queued transactions have ended. |
 | A gateway without clients behind a link of 2 s refused every attempt, because its trial login timed out. | That timeout no longer blocks a cutover. A refused login still does. |
 
