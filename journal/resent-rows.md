@@ -21,6 +21,9 @@ then agreed, so the verdict was `match`. The reinsertion also failed on a `NOT V
 A record literal uses each type's output function, as `pgoutput` does, and unlike JSON it keeps the bytes of a `SQL_ASCII`
 database. The cost is dead TOAST rows in `lagproof.marker`. We did not time the new path against the old one.
 
+A table with user code is read as its owner, through a function of that role. As a temporary function it still made `PREPARE
+TRANSACTION` fail, so the trigger now creates it in schema `lagproof` and drops it again. Without a superuser it stays temporary.
+
 ## Isolation levels
 
 A table that the statement created or rewrote is complete in any snapshot, because the transaction wrote every row. The catalog
@@ -52,7 +55,7 @@ changes, the applier skips them, and the written tables are resent, so `serial` 
 | Write | Decision |
 |---|---|
 | `pg_attribute.attmissingval` | Removed. The replica adds the column with the primary's value as its default, and sets the real default in the same statement. This also works without a superuser, where every row was updated before. |
-| `pg_constraint.convalidated` | Removed. `VALIDATE CONSTRAINT` runs as the owner, and a violated constraint stays `NOT VALID`. |
+| `pg_constraint.convalidated` | Removed. `VALIDATE CONSTRAINT` runs as the owner, and a violated constraint stays `NOT VALID`, which blocks cutover by name. |
 | `pg_class.relchecks`, twice | Kept. Dropping and adding the constraint would take an exclusive lock for each batch and cannot be done on one partition. A deferred trigger now fails the commit unless the count was restored. |
 
 ## Pending detach

@@ -59,7 +59,7 @@ func (s *session) waitUntilReadable(current *route) error {
 		if err != nil {
 			return err
 		}
-		if err := s.endpoint.shard.checkConsistency(progress); err != nil {
+		if err := s.endpoint.shard.checkConsistency(progress); err != nil && !progress.IsLocked {
 			if progress.ObservedAt.Before(startTime) {
 				continue
 			}
@@ -95,6 +95,9 @@ func (s *shard) checkConsistency(progress *upstream.Progress) error {
 
 // describeShortfall says why a consistent copy is not recent enough, or returns "".
 func (s *shard) describeShortfall(progress *upstream.Progress, requirement readRequirement) string {
+	if progress.IsLocked {
+		return "is applying a schema change or TRUNCATE, which can wait for its other readers"
+	}
 	if progress.State != control.StateStreaming {
 		// A primary has every write, unless a cutover that it has not completed has already replaced it.
 		if primary := s.primary.route.Load(); primary.site != s.service.env.Node.Site || primary.transactions.GetStatistics().IsPaused {

@@ -72,3 +72,16 @@ func checkRefusalAfterTheReadTimeout(t *testing.T, mode func(*config.Gateway)) {
 	executeSQL(t, reader, "SET lagproof.max_staleness = '10ms'")
 	require.ErrorContains(t, trySQL(reader, "TABLE item"), "behind the primary", "a primary clock in the future hides no stall")
 }
+
+func TestReadTimeoutHoldsWhileTheApplierLocksThePosition(t *testing.T) {
+	f := startFixture(t, withReadTimeout(50*time.Millisecond))
+	agent := f.installFence(targetSite, control.StateCopying)
+	executeSQL(t, agent, advanceSQL, 1, "0s")
+	reader := pgtest.Connect(t, f.getReadDSN(""))
+	executeSQL(t, agent, "BEGIN; LOCK lagproof.position")
+	time.Sleep(control.StateMaxAge)
+	require.ErrorContains(t, trySQL(reader, "TABLE item"), "is applying a schema change")
+	requireLoginFailure(t, pgerrcode.CannotConnectNow, f.getReadDSN(""))
+	executeSQL(t, agent, "COMMIT")
+	executeSQL(t, reader, "TABLE item")
+}

@@ -29,6 +29,11 @@ WITH user_schema AS (
     WHERE (relkind <> 'r' OR NOT relispartition AND oid IN (SELECT inhrelid FROM pg_inherits))
       AND ('pg_type'::regclass, reltype) NOT IN (SELECT classid, objid FROM extension_member)
     UNION ALL
+    -- A target leaves a check NOT VALID if its rows violate it, and then refuses each update of those rows.
+    SELECT user_relation.tableoid, conrelid, format('validation of %s on %s', conname, conrelid::regclass), 'NOT VALID', NULL
+    FROM user_relation JOIN pg_constraint ON conrelid = user_relation.oid
+    WHERE contype = 'c' AND NOT convalidated AND coninhcount = 0
+    UNION ALL
     -- Such an index refuses duplicates, and pg_dump omits it.
     SELECT user_relation.tableoid, oid, 'invalid unique index ' || indexrelid::regclass, 'ready', NULL
     FROM user_relation JOIN pg_index ON indrelid = oid WHERE relkind = 'r' AND indisunique AND indisready AND NOT indisvalid

@@ -19,6 +19,7 @@ var propertiesSQL string
 var propertyChanges = map[string]string{
 	"schema:extension_citext":                          "ALTER EXTENSION citext UPDATE TO '1.6'",
 	"schema:columns_of_public.cents":                   "ALTER TYPE cents ADD ATTRIBUTE currency text",
+	"schema:validation_of_positive_on_public.fee":      "ALTER TABLE fee VALIDATE CONSTRAINT positive",
 	"schema:relation_public.payroll":                   "DROP VIEW payroll",
 	"schema:cast_from_public.cents_to_integer":         "DROP CAST (cents AS int)",
 	"schema:operator_public.###(integer,integer)":      "DROP OPERATOR ### (int, int); CREATE OPERATOR ### (LEFTARG = int, RIGHTARG = int, FUNCTION = int4mi)",

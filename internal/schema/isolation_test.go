@@ -92,6 +92,8 @@ func TestCaptureAddsNoConflictBetweenSerializableTransactions(t *testing.T) {
 func TestResendingRowsWritesNoRowOfThePrimary(t *testing.T) {
 	t.Parallel()
 	m := newMigration(t, `CREATE TABLE payment (amount int); INSERT INTO payment VALUES (-1), (1);
+		CREATE FUNCTION is_positive(int) RETURNS boolean IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN $1 > 0; END';
+		CREATE ROLE clerk; ALTER TABLE payment OWNER TO clerk, ADD CHECK (is_positive(amount)) NOT VALID;
 		ALTER TABLE payment ADD CHECK (amount > 0) NOT VALID`, pgtest.WithSetting("max_prepared_transactions", "1"))
 	callEndpoint(t, m.source, schema.InstallEndpoint)
 	connection := pgtest.Connect(t, m.sourceServer.DSN())

@@ -69,6 +69,7 @@ func TestSchemaScenariosThroughTheGateway(t *testing.T) {
 			return strings.Contains(cluster.MustRun("accept").Stdout, "columns of hierarchies.truck")
 		})
 		cluster.MustRun("accept", "schema:columns_of_hierarchies.truck", "schema:columns_of_hierarchies.trailer")
+		cluster.MustRun("accept", "schema:validation_of_by_time_zone_check_on_checks.by_time_zone")
 		// The scenarios store a value of every type, and the two versions may be built with different ICU libraries.
 		acceptConditions(t, cluster, "xid8:builtin_types.", "xml:", "collation:icu")
 		expectedSequences, err := oracle.ReadSequences(t.Context(), cluster.GetDSN(0, "onprem"))
@@ -133,6 +134,8 @@ func TestFunctionsRunAsTheTablesOwnerWithItsSearchPath(t *testing.T) {
 	cluster.MustRun("repair", "--from", "onprem", "--timeout", harness.Timeout.String())
 	cluster.WaitForMatch()
 
+	cluster.MustRun("accept", "schema:validation_of_by_check_country_check_on_user_code.by_check")
+	cluster.MustRun("accept", "schema:validation_of_by_clock_expires_at_check_on_user_code.by_clock")
 	cluster.CutOver("cloud-a")
 	pgtest.Exec(t, cluster.GetGatewayDSN(0), asMerchant+"UPDATE by_index SET code = code || ' z'; ANALYZE by_index, by_later_index")
 	cluster.RequireMatch()

@@ -38,27 +38,35 @@ BEGIN
     FROM pg_class WHERE oid = relation;
 END $function$;
 
--- Returns the name of this session's SECURITY DEFINER function that runs a statement with parameter_count
--- parameters as role_oid, and creates it if necessary. Unlike after SET ROLE, the called code cannot reset the role.
+-- Creates a SECURITY DEFINER function that runs a statement with parameter_count parameters as role_oid. Unlike after
+-- SET ROLE, the called code cannot reset the role.
+CREATE OR REPLACE FUNCTION lagproof.create_role_function(function_name text, role_oid oid, parameter_count integer)
+RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET client_min_messages = warning AS $function$
+BEGIN
+    EXECUTE format($script$
+        DROP FUNCTION IF EXISTS %1$s(text, record, text);
+        CREATE FUNCTION %1$s(statement text, parameters record, path text)
+        RETURNS SETOF record LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $inner$
+        BEGIN
+            PERFORM set_config('search_path', path, true);
+            RETURN QUERY EXECUTE statement %2$s;
+        END $inner$;
+        ALTER FUNCTION %1$s(text, record, text) OWNER TO %3$s$script$,
+        function_name,
+        (SELECT 'USING ' || string_agg('parameters.f' || field_number::text, ', ')
+         FROM generate_series(1, parameter_count) AS field_number),
+        role_oid::regrole);
+END $function$;
+
+-- Returns the name of this session's function of create_role_function, and creates it if necessary.
 CREATE OR REPLACE FUNCTION lagproof.prepare_role_function(role_oid oid, parameter_count integer)
 RETURNS text LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $function$
 DECLARE
     function_name text := format('pg_temp.lagproof_role_%s_%s', role_oid, parameter_count);
-    signature text := function_name || '(text, record, text)';
+    function_oid oid := to_regprocedure(function_name || '(text, record, text)');
 BEGIN
-    IF NOT EXISTS (SELECT FROM pg_proc WHERE oid = to_regprocedure(signature) AND proowner = role_oid AND prosecdef) THEN
-        EXECUTE format($script$
-            DROP FUNCTION IF EXISTS %2$s;
-            CREATE FUNCTION %1$s(statement text, parameters record, path text)
-            RETURNS SETOF record LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $inner$
-            BEGIN
-                PERFORM set_config('search_path', path, true);
-                RETURN QUERY EXECUTE statement %3$s;
-            END $inner$;
-            ALTER FUNCTION %2$s OWNER TO %4$s$script$,
-            function_name, signature,
-            (SELECT 'USING ' || string_agg('parameters.f' || field_number::text, ', ') FROM generate_series(1, parameter_count) AS field_number),
-            role_oid::regrole);
+    IF NOT EXISTS (SELECT FROM pg_proc WHERE oid = function_oid AND proowner = role_oid AND prosecdef) THEN
+        PERFORM lagproof.create_role_function(function_name, role_oid, parameter_count);
     END IF;
     RETURN function_name;
 END $function$;

@@ -12,6 +12,7 @@ DECLARE
     column_list text;
     header text;
     query text;
+    function_name text;
     row_literal text;
     row_literals text[] := '{}';
     payload_size bigint := 0;
@@ -24,7 +25,13 @@ BEGIN
 
     query := format('SELECT ROW(%s)::text FROM ONLY %s', column_list, relation);
     IF EXISTS (SELECT FROM lagproof.list_user_functions(relation)) THEN
-        query := format('SELECT c0 FROM lagproof.query_as_owner(%L, %L, ROW(), 0, %L) AS result (c0 text)', relation, query, 'c0 text');
+        -- A temporary function would make PREPARE TRANSACTION fail, but only a superuser can give away another.
+        function_name := format('%s.lagproof_read_%s',
+            CASE WHEN rolsuper THEN 'lagproof' ELSE 'pg_temp' END, pg_current_xact_id())
+        FROM pg_roles WHERE rolname = current_user;
+        PERFORM lagproof.create_role_function(function_name, lagproof.choose_role(relation), 0);
+        query := format('SELECT c0 FROM %s(%L, ROW(), %L) AS result (c0 text)',
+            function_name, query, lagproof.get_search_path(relation));
     END IF;
     FOR row_literal IN EXECUTE query LOOP
         IF payload_size >= max_payload_size THEN
@@ -35,6 +42,9 @@ BEGIN
         payload_size := payload_size + octet_length(row_literal);
     END LOOP;
     PERFORM lagproof.emit_marker(gen_random_uuid()::text, 'rows', header || array_to_string(row_literals, '')) WHERE payload_size > 0;
+    IF function_name IS NOT NULL THEN
+        EXECUTE format('DROP FUNCTION %s(text, record, text)', function_name);
+    END IF;
 END $function$;
 
 CREATE OR REPLACE FUNCTION lagproof.save_rewritten_table()

@@ -30,6 +30,8 @@ type Progress struct {
 	ObservedAt time.Time
 	// AdvancedAt is when AppliedPosition was first observed.
 	AdvancedAt time.Time
+	// IsLocked is true if the applier holds or awaits the table's lock. PositionRow is then the previous one.
+	IsLocked bool
 }
 
 // checkInstalled keeps queries of the missing schema lagproof, and their errors, out of the server's log.
@@ -80,6 +82,16 @@ func readRole(ctx context.Context, connection *pgx.Conn, name string) (Role, err
 	return role, nil
 }
 
+// readPosition waits only briefly for a lock, because every login and every read endpoint shares the connection.
+func (m *monitor) readPosition(ctx context.Context) (row control.PositionRow, err error) {
+	options := pgx.TxOptions{BeginQuery: "BEGIN; SET LOCAL lock_timeout = '100ms'"}
+	err = pgx.BeginTxFunc(ctx, m.connection, options, func(transaction pgx.Tx) (err error) {
+		row, err = control.ReadPosition(ctx, transaction)
+		return err
+	})
+	return row, err
+}
+
 // GetProgress returns the latest observation.
 func (c *Copy) GetProgress() *Progress { return c.progress.Load() }
 
@@ -96,7 +108,10 @@ func (c *Copy) ReadProgress(ctx context.Context, oldest time.Time) (*Progress, e
 		next := &Progress{ObservedAt: now, AdvancedAt: now}
 		isInstalled, err := current.checkInstalled(ctx)
 		if isInstalled {
-			next.PositionRow, err = control.ReadPosition(ctx, current.connection)
+			next.PositionRow, err = current.readPosition(ctx)
+		}
+		if postgres.GetSQLState(err) == pgerrcode.LockNotAvailable {
+			next.PositionRow, next.IsLocked, err = previous.PositionRow, true, nil
 		}
 		if err != nil && !errors.Is(err, control.ErrNotInstalled) {
 			return err

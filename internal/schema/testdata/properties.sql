@@ -18,3 +18,5 @@ CREATE USER MAPPING FOR PUBLIC SERVER ledger OPTIONS (password 'first secret');
 CREATE FOREIGN TABLE entry (id int) SERVER ledger OPTIONS (table_name 'entry');
 CREATE TABLE reading (id int CHECK (id = 1)) PARTITION BY LIST (id);
 CREATE TABLE old_reading PARTITION OF reading FOR VALUES IN (1);
+CREATE TABLE fee (amount int);
+ALTER TABLE fee ADD CONSTRAINT positive CHECK (amount > 0) NOT VALID;
