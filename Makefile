@@ -5,7 +5,7 @@ export PATH := $(PATH):$(TOOLS_DIRECTORY)/bin
 
 VERSION ?= $(shell git describe --tags --always --dirty 2>/dev/null)
 PREFIX ?= /usr/local
-GO_BUILD = CGO_ENABLED=0 go build -ldflags '-X lagproof.dev/lagproof/internal/version.binary=$(VERSION)'
+GO_BUILD = CGO_ENABLED=0 go build -ldflags '-X lagproof.dev/lagproof/internal/platform/version.binary=$(VERSION)'
 
 .PHONY: build install setup setup-test lint test
 

@@ -1,77 +1,105 @@
 package changelog
 
 import (
-	"errors"
-	"fmt"
-	"os"
-	"path/filepath"
+	"context"
+	"math"
+	"sync"
+	"time"
 
 	"lagproof.dev/lagproof/internal/change"
+	"lagproof.dev/lagproof/internal/coordinator/topology"
+	"lagproof.dev/lagproof/internal/platform/host"
+	"lagproof.dev/lagproof/internal/platform/rpc"
 )
 
-// A tombstone is an empty file whose name preserves Log.deletedThrough across restarts.
 const (
-	deletedExtension    = ".deleted"
-	tombstoneNameFormat = "%d" + deletedExtension
+	retentionInterval = time.Second
+	// slackSegmentCount newest segments are kept after every copy has passed them, for short-lived
+	// readers and for a server that returns with a slightly older disk.
+	slackSegmentCount = 4
+	// growthSmoothing is the weight of the latest sample in the moving average of the growth rate.
+	growthSmoothing = 0.05
 )
 
-func (l *Log) getTombstonePath(position change.Position) string {
-	return filepath.Join(l.directory, fmt.Sprintf(tombstoneNameFormat, position))
+// Consumer is a reader of the log on whose progress retention depends.
+type Consumer string
+
+// Consumers. A store keeps the log for the applier of every replica and the hasher of the primary.
+const (
+	ConsumerApplier Consumer = "applier"
+	ConsumerHasher  Consumer = "hasher"
+)
+
+// acknowledgement holds the durable positions of the consumers of one site.
+type acknowledgement struct {
+	Site      string                       `json:"Site"`
+	Positions map[Consumer]change.Position `json:"Positions"`
 }
 
-func (l *Log) loadTombstone(name string) error {
-	var position change.Position
-	if _, err := fmt.Sscanf(name, tombstoneNameFormat, &position); err != nil {
-		return fmt.Errorf("%s is not a tombstone; move it out of the log directory: %w", filepath.Join(l.directory, name), err)
-	}
-	l.deletedThrough = max(l.deletedThrough, position)
-	return nil
+// retention is volatile: after a restart a store keeps everything until the consumers report again.
+type retention struct {
+	mutex      sync.Mutex
+	positions  map[string]map[Consumer]change.Position // by site
+	size       int64                                   // bytes, after the last deletion
+	growthRate float64                                 // bytes appended per second
 }
 
-// DeleteSegments deletes the oldest segments while they end at or before position released, or the
-// log is larger than maximumBytes. It keeps the last segment and the active ones. It returns the last
-// position deleted, or zero. Calls must not overlap.
-func (l *Log) DeleteSegments(released change.Position, maximumBytes int64) (deletedThrough change.Position, err error) {
-	size := l.GetSize()
-	var paths []string
-	l.mutex.Lock()
-	for last := l.getLastLocked(); last != nil; l.segments = l.segments[1:] {
-		oldest := l.segments[0]
-		if oldest == last || oldest.active || (oldest.end.Position > released && size <= maximumBytes) {
-			break
-		}
-		paths, deletedThrough, size = append(paths, oldest.path), max(deletedThrough, oldest.end.Position), size-oldest.size
+func (r *retention) handleAcknowledgement(_ context.Context, request acknowledgement) (rpc.Empty, error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.positions == nil {
+		r.positions = map[string]map[Consumer]change.Position{}
 	}
-	previous := l.deletedThrough
-	l.deletedThrough = max(previous, deletedThrough)
-	l.mutex.Unlock()
-
-	// A full disk may refuse the tombstone, and needs the deletions all the more.
-	if deletedThrough > previous {
-		if err = os.WriteFile(l.getTombstonePath(deletedThrough), nil, 0o600); err == nil {
-			paths = append(paths, l.getTombstonePath(previous))
-		}
-	}
-	for _, path := range paths {
-		err = errors.Join(err, os.RemoveAll(path))
-	}
-	return deletedThrough, err
+	r.positions[request.Site] = request.Positions
+	return rpc.Empty{}, nil
 }
 
-// FindGaps returns the parts of offered, which is ascending, that precede the last range of the log and
-// that the log neither holds nor has deleted.
-func (l *Log) FindGaps(offered []Range) []Range {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	var gaps []Range
-	after := l.deletedThrough
-	for _, held := range l.getRangesLocked() {
-		for _, gap := range offered {
-			if gap.After, gap.Through = max(gap.After, after), min(gap.Through, held.After); gap.After < gap.Through {
-				gaps = append(gaps, gap)
-			}
+// getReleasedPosition returns the last position that no consumer needs.
+func (r *retention) getReleasedPosition(state topology.State) change.Position {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	released := change.Position(math.MaxUint64)
+	for _, site := range state.Sites {
+		consumer := ConsumerApplier
+		if site == state.PrimarySite {
+			consumer = ConsumerHasher
 		}
-		after = max(after, held.Through)
+		released = min(released, r.positions[site][consumer])
 	}
-	return gaps
+	return released
+}
+
+// estimateSecondsLeft returns the time until the log would reach maxSize if nothing were deleted, or
+// zero if it is not growing.
+func (r *retention) estimateSecondsLeft(maxSize int64) float64 {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.growthRate < 1 {
+		return 0
+	}
+	return max(1, math.Round(float64(maxSize-r.size)/r.growthRate))
+}
+
+func (s *Service) enforceRetention(ctx context.Context) error {
+	previousSize := s.log.GetSize()
+	if err := host.Sleep(ctx, retentionInterval); err != nil {
+		return err
+	}
+	state, _ := s.env.Topology.Get()
+	released := s.retention.getReleasedPosition(state)
+	if slack := s.log.GetRecentRanges(slackSegmentCount * getSegmentSize(s.env.Config.Log)); len(slack) > 0 {
+		released = min(released, slack[0].After)
+	}
+	growthRate := float64(max(0, s.log.GetSize()-previousSize)) / retentionInterval.Seconds()
+	deletedThrough, err := s.log.DeleteSegments(released, int64(s.env.Config.Log.MaxSize))
+	if deletedThrough > released {
+		s.env.Logger.Warn("the log reached log.max_size; a copy that has not passed the deleted position must resync", "position", deletedThrough)
+	}
+
+	size := s.log.GetSize()
+	s.retention.mutex.Lock()
+	defer s.retention.mutex.Unlock()
+	s.retention.size = size
+	s.retention.growthRate += growthSmoothing * (growthRate - s.retention.growthRate)
+	return err
 }

@@ -8,12 +8,12 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lagproof.dev/lagproof/internal/adopt"
-	"lagproof.dev/lagproof/internal/audit"
 	"lagproof.dev/lagproof/internal/config"
-	"lagproof.dev/lagproof/internal/preflight"
-	"lagproof.dev/lagproof/internal/rpc"
-	"lagproof.dev/lagproof/internal/topology"
+	"lagproof.dev/lagproof/internal/coordinator/topology"
+	"lagproof.dev/lagproof/internal/observe/audit"
+	"lagproof.dev/lagproof/internal/platform/rpc"
+	"lagproof.dev/lagproof/internal/repair/adopt"
+	"lagproof.dev/lagproof/internal/schema/preflight"
 )
 
 const adoptFlagName = "adopt"

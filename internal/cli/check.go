@@ -14,13 +14,13 @@ import (
 	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
-	"lagproof.dev/lagproof/internal/adopt"
 	"lagproof.dev/lagproof/internal/config"
+	"lagproof.dev/lagproof/internal/coordinator/topology"
 	"lagproof.dev/lagproof/internal/estimate"
-	"lagproof.dev/lagproof/internal/preflight"
-	"lagproof.dev/lagproof/internal/rpc"
+	"lagproof.dev/lagproof/internal/platform/rpc"
+	"lagproof.dev/lagproof/internal/repair/adopt"
 	"lagproof.dev/lagproof/internal/schema"
-	"lagproof.dev/lagproof/internal/topology"
+	"lagproof.dev/lagproof/internal/schema/preflight"
 )
 
 const checkTimeout = 2 * time.Minute

@@ -7,7 +7,7 @@ import (
 
 	"lagproof.dev/lagproof/internal/config"
 	"lagproof.dev/lagproof/internal/gateway"
-	"lagproof.dev/lagproof/internal/rpc"
+	"lagproof.dev/lagproof/internal/platform/rpc"
 )
 
 // sessionInspectionTimeout bounds one query in each session of a gateway.

@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lagproof.dev/lagproof/internal/dashboard"
-	"lagproof.dev/lagproof/internal/rpc"
+	"lagproof.dev/lagproof/internal/observe/dashboard"
+	"lagproof.dev/lagproof/internal/platform/rpc"
 )
 
 func init() { registerCommand(newDashboardCommand) }

@@ -11,8 +11,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lagproof.dev/lagproof/internal/devcluster"
-	"lagproof.dev/lagproof/internal/workload"
+	"lagproof.dev/lagproof/internal/dev/devcluster"
+	"lagproof.dev/lagproof/internal/dev/workload"
 )
 
 const gatewayTarget = "gateway"

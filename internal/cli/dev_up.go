@@ -12,8 +12,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lagproof.dev/lagproof/internal/devcluster"
-	"lagproof.dev/lagproof/internal/host"
+	"lagproof.dev/lagproof/internal/dev/devcluster"
+	"lagproof.dev/lagproof/internal/platform/host"
 )
 
 const devReadyTimeout = 2 * time.Minute

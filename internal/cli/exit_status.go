@@ -5,7 +5,7 @@ import (
 	"errors"
 	"fmt"
 
-	"lagproof.dev/lagproof/internal/rpc"
+	"lagproof.dev/lagproof/internal/platform/rpc"
 )
 
 const (

@@ -9,10 +9,10 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"lagproof.dev/lagproof/internal/cli/layout"
 	"lagproof.dev/lagproof/internal/config"
-	"lagproof.dev/lagproof/internal/layout"
-	"lagproof.dev/lagproof/internal/loopback"
-	"lagproof.dev/lagproof/internal/pki"
+	"lagproof.dev/lagproof/internal/platform/loopback"
+	"lagproof.dev/lagproof/internal/platform/pki"
 )
 
 const defaultFirstPort = 7400

@@ -19,8 +19,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"lagproof.dev/lagproof/internal/config"
-	"lagproof.dev/lagproof/internal/ledger"
 	"lagproof.dev/lagproof/internal/verify"
+	"lagproof.dev/lagproof/internal/verify/ledger"
 )
 
 const (

@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lagproof.dev/lagproof/internal/ledger"
+	"lagproof.dev/lagproof/internal/verify/ledger"
 )
 
 func newShowMismatchCommand(options *mismatchOptions) *cobra.Command {

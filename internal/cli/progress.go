@@ -13,8 +13,8 @@ import (
 	"github.com/vbauerster/mpb/v8/decor"
 
 	"lagproof.dev/lagproof/internal/cutover"
-	"lagproof.dev/lagproof/internal/host"
-	"lagproof.dev/lagproof/internal/status"
+	"lagproof.dev/lagproof/internal/observe/status"
+	"lagproof.dev/lagproof/internal/platform/host"
 )
 
 const (

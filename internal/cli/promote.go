@@ -11,8 +11,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"lagproof.dev/lagproof/internal/cutover"
-	"lagproof.dev/lagproof/internal/fence"
-	"lagproof.dev/lagproof/internal/verdict"
+	"lagproof.dev/lagproof/internal/cutover/fence"
+	"lagproof.dev/lagproof/internal/verify/verdict"
 )
 
 func init() { registerCommand(newPromoteCommand) }

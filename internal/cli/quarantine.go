@@ -13,8 +13,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"lagproof.dev/lagproof/internal/config"
+	"lagproof.dev/lagproof/internal/platform/rpc"
 	"lagproof.dev/lagproof/internal/repair"
-	"lagproof.dev/lagproof/internal/rpc"
 )
 
 func init() { registerCommand(newQuarantineCommand) }

@@ -13,8 +13,8 @@ import (
 
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/config"
-	"lagproof.dev/lagproof/internal/host"
-	"lagproof.dev/lagproof/internal/report"
+	"lagproof.dev/lagproof/internal/observe/report"
+	"lagproof.dev/lagproof/internal/platform/host"
 	"lagproof.dev/lagproof/internal/verify"
 )
 

@@ -12,7 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"lagproof.dev/lagproof/internal/config"
-	"lagproof.dev/lagproof/internal/pki"
+	"lagproof.dev/lagproof/internal/platform/pki"
 )
 
 // prepareFiles writes the configuration and the certificates, or checks that the existing file agrees with the flags.

@@ -8,13 +8,13 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lagproof.dev/lagproof/internal/audit"
 	"lagproof.dev/lagproof/internal/config"
 	"lagproof.dev/lagproof/internal/coordinator"
-	"lagproof.dev/lagproof/internal/host"
-	"lagproof.dev/lagproof/internal/pki"
-	"lagproof.dev/lagproof/internal/rpc"
-	"lagproof.dev/lagproof/internal/topology"
+	"lagproof.dev/lagproof/internal/coordinator/topology"
+	"lagproof.dev/lagproof/internal/observe/audit"
+	"lagproof.dev/lagproof/internal/platform/host"
+	"lagproof.dev/lagproof/internal/platform/pki"
+	"lagproof.dev/lagproof/internal/platform/rpc"
 )
 
 const (

@@ -12,13 +12,13 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lagproof.dev/lagproof/internal/audit"
-	"lagproof.dev/lagproof/internal/catalog"
 	"lagproof.dev/lagproof/internal/config"
-	"lagproof.dev/lagproof/internal/rpc"
+	"lagproof.dev/lagproof/internal/coordinator/topology"
+	"lagproof.dev/lagproof/internal/observe/audit"
+	"lagproof.dev/lagproof/internal/pg/catalog"
+	"lagproof.dev/lagproof/internal/platform/rpc"
 	"lagproof.dev/lagproof/internal/schema"
-	"lagproof.dev/lagproof/internal/topology"
-	"lagproof.dev/lagproof/internal/verdict"
+	"lagproof.dev/lagproof/internal/verify/verdict"
 )
 
 type uninstallOutcome string

@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lagproof.dev/lagproof/internal/version"
+	"lagproof.dev/lagproof/internal/platform/version"
 )
 
 func init() { registerCommand(newVersionCommand) }

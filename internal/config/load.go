@@ -14,7 +14,7 @@ import (
 
 	"go.yaml.in/yaml/v3"
 
-	"lagproof.dev/lagproof/internal/statefile"
+	"lagproof.dev/lagproof/internal/platform/statefile"
 )
 
 // maxFileSize is several times the size of a configuration with a thousand shards at four sites.

@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"lagproof.dev/lagproof/internal/host"
-	"lagproof.dev/lagproof/internal/rpc"
-	"lagproof.dev/lagproof/internal/topology"
+	"lagproof.dev/lagproof/internal/coordinator/topology"
+	"lagproof.dev/lagproof/internal/platform/host"
+	"lagproof.dev/lagproof/internal/platform/rpc"
 )
 
 // operationTimeout bounds one try of a request. etcd drops a proposal that it forwarded to a dead

@@ -9,16 +9,16 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"lagproof.dev/lagproof/internal/audit"
 	"lagproof.dev/lagproof/internal/config"
-	"lagproof.dev/lagproof/internal/fence"
-	"lagproof.dev/lagproof/internal/host"
-	"lagproof.dev/lagproof/internal/postgres"
-	"lagproof.dev/lagproof/internal/rpc"
-	"lagproof.dev/lagproof/internal/topology"
+	"lagproof.dev/lagproof/internal/coordinator/topology"
+	"lagproof.dev/lagproof/internal/cutover/fence"
+	"lagproof.dev/lagproof/internal/observe/audit"
+	"lagproof.dev/lagproof/internal/pg/postgres"
+	"lagproof.dev/lagproof/internal/platform/host"
+	"lagproof.dev/lagproof/internal/platform/rpc"
 )
 
-// LostChangesEndpoint streams the JSON of each logstore.LostChange of an epoch, in order. It ends with an error if
+// LostChangesEndpoint streams the JSON of each changelog.LostChange of an epoch, in order. It ends with an error if
 // they have not been saved, or not all of them.
 const LostChangesEndpoint rpc.StreamEndpoint[uint64] = "/cutover/lost-changes"
 

@@ -11,14 +11,14 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"lagproof.dev/lagproof/internal/audit"
 	"lagproof.dev/lagproof/internal/config"
 	"lagproof.dev/lagproof/internal/coordinator"
-	"lagproof.dev/lagproof/internal/fence"
-	"lagproof.dev/lagproof/internal/host"
-	"lagproof.dev/lagproof/internal/readiness"
-	"lagproof.dev/lagproof/internal/rpc"
-	"lagproof.dev/lagproof/internal/topology"
+	"lagproof.dev/lagproof/internal/coordinator/topology"
+	"lagproof.dev/lagproof/internal/cutover/fence"
+	"lagproof.dev/lagproof/internal/cutover/readiness"
+	"lagproof.dev/lagproof/internal/observe/audit"
+	"lagproof.dev/lagproof/internal/platform/host"
+	"lagproof.dev/lagproof/internal/platform/rpc"
 )
 
 const (

@@ -12,17 +12,17 @@ import (
 	"github.com/jackc/pgx/v5/pgxpool"
 	"golang.org/x/sync/errgroup"
 
-	"lagproof.dev/lagproof/internal/catalog"
 	"lagproof.dev/lagproof/internal/change"
-	"lagproof.dev/lagproof/internal/compressed"
-	"lagproof.dev/lagproof/internal/control"
-	"lagproof.dev/lagproof/internal/fence"
-	"lagproof.dev/lagproof/internal/hasher"
-	"lagproof.dev/lagproof/internal/host"
-	"lagproof.dev/lagproof/internal/logstore"
-	"lagproof.dev/lagproof/internal/postgres"
-	"lagproof.dev/lagproof/internal/rpc"
-	"lagproof.dev/lagproof/internal/topology"
+	"lagproof.dev/lagproof/internal/changelog"
+	"lagproof.dev/lagproof/internal/coordinator/topology"
+	"lagproof.dev/lagproof/internal/cutover/fence"
+	"lagproof.dev/lagproof/internal/pg/catalog"
+	"lagproof.dev/lagproof/internal/pg/postgres"
+	"lagproof.dev/lagproof/internal/platform/compressed"
+	"lagproof.dev/lagproof/internal/platform/host"
+	"lagproof.dev/lagproof/internal/platform/rpc"
+	"lagproof.dev/lagproof/internal/schema/control"
+	"lagproof.dev/lagproof/internal/verify/hasher"
 )
 
 const (
@@ -34,7 +34,7 @@ const (
 // Participant is the service of an agent that performs its copy's steps of a cutover.
 type Participant struct {
 	*Resolver
-	logClient *logstore.Client
+	logClient *changelog.Client
 	inspector *inspector
 	status    host.Watched[Status]
 	// warmUpMutex keeps two calls of warmSessions from each holding a part of the pool.
@@ -46,7 +46,7 @@ type Participant struct {
 }
 
 // NewParticipant registers the participant's endpoints.
-func NewParticipant(environment *host.Environment, logClient *logstore.Client) (*Participant, error) {
+func NewParticipant(environment *host.Environment, logClient *changelog.Client) (*Participant, error) {
 	resolver, err := newResolver(environment, 0)
 	if err != nil {
 		return nil, err

@@ -10,11 +10,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lagproof.dev/lagproof/internal/config"
+	"lagproof.dev/lagproof/internal/cutover/fence"
 	"lagproof.dev/lagproof/internal/cutover/protocol"
-	"lagproof.dev/lagproof/internal/digestindex"
-	"lagproof.dev/lagproof/internal/fence"
-	"lagproof.dev/lagproof/internal/hasher"
-	"lagproof.dev/lagproof/internal/rpc"
+	"lagproof.dev/lagproof/internal/platform/rpc"
+	"lagproof.dev/lagproof/internal/verify/digestindex"
+	"lagproof.dev/lagproof/internal/verify/hasher"
 )
 
 // unverifiedRemedy ends the reason of an abort that a further attempt would repeat.

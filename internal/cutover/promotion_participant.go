@@ -10,16 +10,16 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"lagproof.dev/lagproof/internal/catalog"
 	"lagproof.dev/lagproof/internal/change"
+	"lagproof.dev/lagproof/internal/changelog"
 	"lagproof.dev/lagproof/internal/config"
-	"lagproof.dev/lagproof/internal/control"
-	"lagproof.dev/lagproof/internal/fence"
-	"lagproof.dev/lagproof/internal/host"
-	"lagproof.dev/lagproof/internal/logstore"
-	"lagproof.dev/lagproof/internal/rpc"
-	"lagproof.dev/lagproof/internal/statefile"
-	"lagproof.dev/lagproof/internal/topology"
+	"lagproof.dev/lagproof/internal/coordinator/topology"
+	"lagproof.dev/lagproof/internal/cutover/fence"
+	"lagproof.dev/lagproof/internal/pg/catalog"
+	"lagproof.dev/lagproof/internal/platform/host"
+	"lagproof.dev/lagproof/internal/platform/rpc"
+	"lagproof.dev/lagproof/internal/platform/statefile"
+	"lagproof.dev/lagproof/internal/schema/control"
 )
 
 // Endpoints of a Participant for a promotion.
@@ -85,7 +85,7 @@ func (r *Resolver) reportFence(ctx context.Context, _ rpc.Empty) (fence.State, e
 
 // findReachablePrimaryNode returns the name of a node that reads the fence of shard's database at site, or "".
 func findReachablePrimaryNode(ctx context.Context, configuration *config.Config, client *rpc.Client, shard, site string) string {
-	ctx, cancel := context.WithTimeout(ctx, logstore.SurvivorTimeout)
+	ctx, cancel := context.WithTimeout(ctx, changelog.SurvivorTimeout)
 	defer cancel()
 	nodes := slices.Concat(configuration.SelectNodes(config.RoleAgent, shard, site), configuration.SelectNodes(config.RoleLogStore, shard, site))
 	for _, result := range fenceEndpoint.CallAll(ctx, client, nodes, rpc.Empty{}) {

@@ -9,14 +9,14 @@ import (
 
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/changelog"
+	"lagproof.dev/lagproof/internal/changelog/segment"
 	"lagproof.dev/lagproof/internal/config"
-	"lagproof.dev/lagproof/internal/control"
-	"lagproof.dev/lagproof/internal/fence"
-	"lagproof.dev/lagproof/internal/logstore"
-	"lagproof.dev/lagproof/internal/postgres"
-	"lagproof.dev/lagproof/internal/readiness"
-	"lagproof.dev/lagproof/internal/rpc"
-	"lagproof.dev/lagproof/internal/topology"
+	"lagproof.dev/lagproof/internal/coordinator/topology"
+	"lagproof.dev/lagproof/internal/cutover/fence"
+	"lagproof.dev/lagproof/internal/cutover/readiness"
+	"lagproof.dev/lagproof/internal/pg/postgres"
+	"lagproof.dev/lagproof/internal/platform/rpc"
+	"lagproof.dev/lagproof/internal/schema/control"
 )
 
 // uncheckedConditions are the preconditions of a cutover that need the primary.
@@ -93,11 +93,11 @@ func (o *Operator) surveyShard(ctx context.Context, state topology.State, option
 	agents := slices.DeleteFunc(o.Config.SelectNodes(config.RoleAgent, shard, ""), func(agent config.Node) bool {
 		return agent.Site == state.PrimarySite || !state.IsRunningAt(agent.Site)
 	})
-	var log logstore.SurvivingLog
+	var log changelog.SurvivingLog
 	var reachableNode string
 	var isDatabaseReachable bool
 	var probes sync.WaitGroup
-	probes.Go(func() { log = logstore.ReadSurvivingLog(ctx, o.Config, o.Client, state, shard) })
+	probes.Go(func() { log = changelog.ReadSurvivingLog(ctx, o.Config, o.Client, state, shard) })
 	probes.Go(func() { reachableNode = findReachablePrimaryNode(ctx, o.Config, o.Client, shard, state.PrimarySite) })
 	probes.Go(func() { isDatabaseReachable = o.canReadFence(ctx, shard, state.PrimarySite) })
 	surveys := surveyEndpoint.CallAll(ctx, o.Client, agents, surveyRequest{state.PrimarySite, options.TargetSite, options.SequenceMargin})
@@ -111,7 +111,7 @@ func (o *Operator) surveyShard(ctx context.Context, state topology.State, option
 
 // canReadFence finds a primary whose nodes are down, and which clients may still be writing to.
 func (o *Operator) canReadFence(ctx context.Context, shardName, site string) bool {
-	ctx, cancel := context.WithTimeout(ctx, logstore.SurvivorTimeout)
+	ctx, cancel := context.WithTimeout(ctx, changelog.SurvivorTimeout)
 	defer cancel()
 	shard, _ := o.Config.FindShard(shardName)
 	connection, err := postgres.Connect(ctx, postgres.Database{DSN: shard.Copies[site]}, "promote")
@@ -136,9 +136,9 @@ func (p *shardPlanner) hasLogStore(site string) bool {
 }
 
 // planShard ends the epoch at the highest position that the target can reach. It performs no I/O.
-func (p *shardPlanner) planShard(log logstore.SurvivingLog, surveys []rpc.Result[copySurvey]) {
+func (p *shardPlanner) planShard(log changelog.SurvivingLog, surveys []rpc.Result[copySurvey]) {
 	var target copySurvey
-	var points []changelog.Point
+	var points []segment.Point
 	for _, result := range surveys {
 		site, survey := result.Node.Site, result.Response
 		if result.Err != nil {
@@ -146,7 +146,7 @@ func (p *shardPlanner) planShard(log logstore.SurvivingLog, surveys []rpc.Result
 			continue
 		}
 		p.preview.Copies = append(p.preview.Copies, SurvivingCopy{Site: site, State: survey.State, Position: survey.Position})
-		points = append(points, changelog.Point{Generation: survey.Generation, Position: survey.Position})
+		points = append(points, segment.Point{Generation: survey.Generation, Position: survey.Position})
 		if site == p.targetSite {
 			target = survey
 			p.checkTarget(target)
@@ -185,7 +185,7 @@ func (p *shardPlanner) checkTarget(target copySurvey) {
 	}
 }
 
-func (p *shardPlanner) planSurvivor(log logstore.SurvivingLog, site string, survey copySurvey) {
+func (p *shardPlanner) planSurvivor(log changelog.SurvivingLog, site string, survey copySurvey) {
 	plan, isStreaming := &p.preview.ShardPromotion, survey.State == control.StateStreaming
 	end := log.FindEnd(survey.Generation, survey.Position)
 	switch {

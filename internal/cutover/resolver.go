@@ -11,10 +11,10 @@ import (
 
 	"github.com/jackc/pgx/v5/pgxpool"
 
-	"lagproof.dev/lagproof/internal/fence"
-	"lagproof.dev/lagproof/internal/host"
-	"lagproof.dev/lagproof/internal/postgres"
-	"lagproof.dev/lagproof/internal/topology"
+	"lagproof.dev/lagproof/internal/coordinator/topology"
+	"lagproof.dev/lagproof/internal/cutover/fence"
+	"lagproof.dev/lagproof/internal/pg/postgres"
+	"lagproof.dev/lagproof/internal/platform/host"
 )
 
 const (

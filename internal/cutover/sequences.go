@@ -8,9 +8,9 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"lagproof.dev/lagproof/internal/catalog"
-	"lagproof.dev/lagproof/internal/fence"
-	"lagproof.dev/lagproof/internal/topology"
+	"lagproof.dev/lagproof/internal/coordinator/topology"
+	"lagproof.dev/lagproof/internal/cutover/fence"
+	"lagproof.dev/lagproof/internal/pg/catalog"
 )
 
 // idleStopLockTimeout bounds the time for which a former primary's fence row is locked outside a cutover.

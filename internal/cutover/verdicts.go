@@ -7,9 +7,9 @@ import (
 
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/config"
-	"lagproof.dev/lagproof/internal/rpc"
-	"lagproof.dev/lagproof/internal/verdict"
+	"lagproof.dev/lagproof/internal/platform/rpc"
 	"lagproof.dev/lagproof/internal/verify"
+	"lagproof.dev/lagproof/internal/verify/verdict"
 )
 
 // verifyShards emits a checkpoint in every shard and requires that all copies match there.

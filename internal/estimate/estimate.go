@@ -4,7 +4,7 @@ package estimate
 import (
 	"cmp"
 
-	"lagproof.dev/lagproof/internal/preflight"
+	"lagproof.dev/lagproof/internal/schema/preflight"
 )
 
 // StaleFraction is the part of an adopted target's rows that is assumed to differ.

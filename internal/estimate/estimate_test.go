@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"lagproof.dev/lagproof/internal/preflight"
+	"lagproof.dev/lagproof/internal/schema/preflight"
 )
 
 func TestShardsShareTheLinkButNotTheDisks(t *testing.T) {

@@ -12,7 +12,7 @@ import (
 	"lagproof.dev/lagproof/internal/gateway/sqlscan"
 	"lagproof.dev/lagproof/internal/gateway/upstream"
 	"lagproof.dev/lagproof/internal/gateway/wire"
-	"lagproof.dev/lagproof/internal/host"
+	"lagproof.dev/lagproof/internal/platform/host"
 )
 
 // reconnectInterval is the delay between one transaction's attempts to reach a server.

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"time"
 
-	"lagproof.dev/lagproof/internal/rpc"
+	"lagproof.dev/lagproof/internal/platform/rpc"
 )
 
 const (

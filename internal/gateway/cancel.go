@@ -5,7 +5,7 @@ import (
 	"errors"
 	"time"
 
-	"lagproof.dev/lagproof/internal/host"
+	"lagproof.dev/lagproof/internal/platform/host"
 )
 
 const (

@@ -15,10 +15,10 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/require"
 
-	"lagproof.dev/lagproof/internal/control"
-	"lagproof.dev/lagproof/internal/faultproxy"
-	"lagproof.dev/lagproof/internal/hosttest"
-	"lagproof.dev/lagproof/internal/pgtest"
+	"lagproof.dev/lagproof/internal/dev/faultproxy"
+	"lagproof.dev/lagproof/internal/dev/hosttest"
+	"lagproof.dev/lagproof/internal/dev/pgtest"
+	"lagproof.dev/lagproof/internal/schema/control"
 )
 
 // repeatWindow is the documented age of a statement up to which the gateway repeats a cancel request.

@@ -11,14 +11,14 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/require"
 
-	"lagproof.dev/lagproof/internal/control"
-	"lagproof.dev/lagproof/internal/fence"
+	"lagproof.dev/lagproof/internal/coordinator/topology"
+	"lagproof.dev/lagproof/internal/cutover/fence"
+	"lagproof.dev/lagproof/internal/dev/hosttest"
+	"lagproof.dev/lagproof/internal/dev/pgtest"
 	"lagproof.dev/lagproof/internal/gateway"
-	"lagproof.dev/lagproof/internal/hosttest"
-	"lagproof.dev/lagproof/internal/pgtest"
-	"lagproof.dev/lagproof/internal/postgres"
-	"lagproof.dev/lagproof/internal/rpc"
-	"lagproof.dev/lagproof/internal/topology"
+	"lagproof.dev/lagproof/internal/pg/postgres"
+	"lagproof.dev/lagproof/internal/platform/rpc"
+	"lagproof.dev/lagproof/internal/schema/control"
 )
 
 // connectAgent returns a connection that the fence of site exempts.

@@ -10,8 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"lagproof.dev/lagproof/internal/config"
+	"lagproof.dev/lagproof/internal/dev/pgtest"
 	"lagproof.dev/lagproof/internal/gateway"
-	"lagproof.dev/lagproof/internal/pgtest"
 )
 
 func startFixtureWithStandby(t *testing.T, options ...func(*config.Gateway)) (*fixture, *pgtest.Server) {

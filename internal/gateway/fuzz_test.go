@@ -9,9 +9,9 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/stretchr/testify/require"
 
+	"lagproof.dev/lagproof/internal/dev/hosttest"
+	"lagproof.dev/lagproof/internal/dev/pgtest"
 	"lagproof.dev/lagproof/internal/gateway/wire"
-	"lagproof.dev/lagproof/internal/hosttest"
-	"lagproof.dev/lagproof/internal/pgtest"
 )
 
 // FuzzSession sends arbitrary bytes, before or after a login, and checks that another client of the same

@@ -10,7 +10,7 @@ import (
 	"github.com/jackc/pgerrcode"
 	"golang.org/x/sync/errgroup"
 
-	"lagproof.dev/lagproof/internal/fence"
+	"lagproof.dev/lagproof/internal/cutover/fence"
 	"lagproof.dev/lagproof/internal/gateway/pool"
 )
 

@@ -9,9 +9,9 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	"lagproof.dev/lagproof/internal/change"
-	"lagproof.dev/lagproof/internal/control"
 	"lagproof.dev/lagproof/internal/gateway/upstream"
-	"lagproof.dev/lagproof/internal/host"
+	"lagproof.dev/lagproof/internal/platform/host"
+	"lagproof.dev/lagproof/internal/schema/control"
 )
 
 // progressPollInterval is the delay between observations while a read waits for the copy.

@@ -9,8 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"lagproof.dev/lagproof/internal/config"
-	"lagproof.dev/lagproof/internal/control"
-	"lagproof.dev/lagproof/internal/pgtest"
+	"lagproof.dev/lagproof/internal/dev/pgtest"
+	"lagproof.dev/lagproof/internal/schema/control"
 )
 
 const advanceSQL = "UPDATE lagproof.position SET state = 'streaming', position = $1, applied_position = $1, commit_time = now() - $2::interval"

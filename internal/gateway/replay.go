@@ -11,7 +11,7 @@ import (
 
 	"lagproof.dev/lagproof/internal/gateway/sqlscan"
 	"lagproof.dev/lagproof/internal/gateway/wire"
-	"lagproof.dev/lagproof/internal/postgres"
+	"lagproof.dev/lagproof/internal/pg/postgres"
 )
 
 // successor is the connection to a cutover's target that will replace a session's own.

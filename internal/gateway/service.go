@@ -16,7 +16,7 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	"lagproof.dev/lagproof/internal/config"
-	"lagproof.dev/lagproof/internal/host"
+	"lagproof.dev/lagproof/internal/platform/host"
 )
 
 // Service is the gateway role of a node.

@@ -13,7 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lagproof.dev/lagproof/internal/gateway"
-	"lagproof.dev/lagproof/internal/postgres"
+	"lagproof.dev/lagproof/internal/pg/postgres"
 )
 
 // runDisruptiveSession leaves state behind, cancels a statement and disconnects at an arbitrary point.

@@ -11,11 +11,11 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"lagproof.dev/lagproof/internal/change"
-	"lagproof.dev/lagproof/internal/control"
+	"lagproof.dev/lagproof/internal/changelog"
+	"lagproof.dev/lagproof/internal/coordinator/topology"
 	"lagproof.dev/lagproof/internal/gateway/sqlscan"
 	"lagproof.dev/lagproof/internal/gateway/wire"
-	"lagproof.dev/lagproof/internal/logstore"
-	"lagproof.dev/lagproof/internal/topology"
+	"lagproof.dev/lagproof/internal/schema/control"
 )
 
 // writeBarrier is the latest attempt to find the end of a shard's log.
@@ -75,5 +75,5 @@ func (s *shard) emitBarrier(ctx context.Context) (change.Position, error) {
 	}); err != nil {
 		return 0, err
 	}
-	return logstore.NewShardClient(s.service.env, s.name).WaitForMarker(ctx, marker.Token)
+	return changelog.NewShardClient(s.service.env, s.name).WaitForMarker(ctx, marker.Token)
 }

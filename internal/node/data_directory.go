@@ -7,8 +7,8 @@ import (
 	"path/filepath"
 	"syscall"
 
-	"lagproof.dev/lagproof/internal/host"
-	"lagproof.dev/lagproof/internal/statefile"
+	"lagproof.dev/lagproof/internal/platform/host"
+	"lagproof.dev/lagproof/internal/platform/statefile"
 )
 
 const ownerFormatVersion = 1

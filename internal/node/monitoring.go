@@ -9,7 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
-	"lagproof.dev/lagproof/internal/host"
+	"lagproof.dev/lagproof/internal/platform/host"
 )
 
 // registerMonitoring adds metrics, health checks and profiles to the admin API. The returned handler

@@ -10,9 +10,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lagproof.dev/lagproof/internal/config"
-	"lagproof.dev/lagproof/internal/host"
-	"lagproof.dev/lagproof/internal/rpc"
-	"lagproof.dev/lagproof/internal/status"
+	"lagproof.dev/lagproof/internal/observe/status"
+	"lagproof.dev/lagproof/internal/platform/host"
+	"lagproof.dev/lagproof/internal/platform/rpc"
 )
 
 // Run runs the node until ctx ends or one of its services fails.

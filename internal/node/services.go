@@ -3,24 +3,24 @@ package node
 import (
 	"context"
 
-	"lagproof.dev/lagproof/internal/adopt"
-	"lagproof.dev/lagproof/internal/backfill"
+	"lagproof.dev/lagproof/internal/changelog"
 	"lagproof.dev/lagproof/internal/config"
 	"lagproof.dev/lagproof/internal/coordinator"
 	"lagproof.dev/lagproof/internal/cutover"
-	"lagproof.dev/lagproof/internal/dashboard"
 	"lagproof.dev/lagproof/internal/gateway"
-	"lagproof.dev/lagproof/internal/hasher"
-	"lagproof.dev/lagproof/internal/host"
-	"lagproof.dev/lagproof/internal/logstore"
+	"lagproof.dev/lagproof/internal/observe/dashboard"
+	"lagproof.dev/lagproof/internal/observe/servermonitor"
+	"lagproof.dev/lagproof/internal/observe/status"
+	"lagproof.dev/lagproof/internal/platform/host"
+	"lagproof.dev/lagproof/internal/platform/throttle"
 	"lagproof.dev/lagproof/internal/repair"
+	"lagproof.dev/lagproof/internal/repair/adopt"
 	"lagproof.dev/lagproof/internal/replica"
+	"lagproof.dev/lagproof/internal/replica/backfill"
 	"lagproof.dev/lagproof/internal/schema"
-	"lagproof.dev/lagproof/internal/scrub"
-	"lagproof.dev/lagproof/internal/servermonitor"
-	"lagproof.dev/lagproof/internal/status"
-	"lagproof.dev/lagproof/internal/throttle"
 	"lagproof.dev/lagproof/internal/verify"
+	"lagproof.dev/lagproof/internal/verify/hasher"
+	"lagproof.dev/lagproof/internal/verify/scrub"
 )
 
 type service interface {
@@ -73,7 +73,7 @@ func (s *serviceSet) addCoordinator() {
 }
 
 func (s *serviceSet) addLogStore() {
-	store := addService(s, logstore.New)
+	store := addService(s, changelog.New)
 	if !s.environment.Node.HasRole(config.RoleAgent) {
 		addService(s, cutover.NewResolver)
 	}
@@ -87,7 +87,7 @@ func (s *serviceSet) addGateway() {
 }
 
 func (s *serviceSet) addAgent() {
-	logClient := logstore.NewClient(s.environment)
+	logClient := changelog.NewClient(s.environment)
 	s.runners = append(s.runners, logClient.Run)
 
 	schemaService := addService(s, schema.New)

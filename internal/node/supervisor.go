@@ -13,9 +13,9 @@ import (
 	"time"
 
 	"lagproof.dev/lagproof/internal/config"
-	"lagproof.dev/lagproof/internal/host"
-	"lagproof.dev/lagproof/internal/process"
-	"lagproof.dev/lagproof/internal/statefile"
+	"lagproof.dev/lagproof/internal/platform/host"
+	"lagproof.dev/lagproof/internal/platform/process"
+	"lagproof.dev/lagproof/internal/platform/statefile"
 )
 
 const (

@@ -10,9 +10,9 @@ import (
 	"sync"
 	"time"
 
-	"lagproof.dev/lagproof/internal/audit"
-	"lagproof.dev/lagproof/internal/host"
-	"lagproof.dev/lagproof/internal/statefile"
+	"lagproof.dev/lagproof/internal/observe/audit"
+	"lagproof.dev/lagproof/internal/platform/host"
+	"lagproof.dev/lagproof/internal/platform/statefile"
 )
 
 const (

@@ -11,12 +11,12 @@ import (
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 
-	"lagproof.dev/lagproof/internal/catalog"
 	"lagproof.dev/lagproof/internal/change"
-	"lagproof.dev/lagproof/internal/digestindex"
-	"lagproof.dev/lagproof/internal/postgres"
-	"lagproof.dev/lagproof/internal/snapshot"
-	"lagproof.dev/lagproof/internal/tablesql"
+	"lagproof.dev/lagproof/internal/pg/catalog"
+	"lagproof.dev/lagproof/internal/pg/postgres"
+	"lagproof.dev/lagproof/internal/pg/snapshot"
+	"lagproof.dev/lagproof/internal/pg/tablesql"
+	"lagproof.dev/lagproof/internal/verify/digestindex"
 )
 
 const (

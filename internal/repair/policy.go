@@ -1,8 +1,8 @@
 package repair
 
 import (
-	"lagproof.dev/lagproof/internal/ledger"
 	"lagproof.dev/lagproof/internal/verify"
+	"lagproof.dev/lagproof/internal/verify/ledger"
 )
 
 // obstacle says why a row is not repaired. The zero value permits the repair.

@@ -6,10 +6,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"lagproof.dev/lagproof/internal/change"
-	"lagproof.dev/lagproof/internal/hashtree"
-	"lagproof.dev/lagproof/internal/ledger"
-	"lagproof.dev/lagproof/internal/localize"
 	"lagproof.dev/lagproof/internal/verify"
+	"lagproof.dev/lagproof/internal/verify/digest/hashtree"
+	"lagproof.dev/lagproof/internal/verify/ledger"
+	"lagproof.dev/lagproof/internal/verify/localize"
 )
 
 func TestPolicyChoosesTargetsAndObstacles(t *testing.T) {

@@ -9,8 +9,8 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"lagproof.dev/lagproof/internal/change"
-	"lagproof.dev/lagproof/internal/postgres"
-	"lagproof.dev/lagproof/internal/rpc"
+	"lagproof.dev/lagproof/internal/pg/postgres"
+	"lagproof.dev/lagproof/internal/platform/rpc"
 )
 
 // QuarantineEndpoint streams the rows of the agent's lagproof.quarantine, oldest first, each as one QuarantinedRow.

@@ -6,9 +6,9 @@ import (
 	"errors"
 	"slices"
 
-	"lagproof.dev/lagproof/internal/audit"
-	"lagproof.dev/lagproof/internal/host"
-	"lagproof.dev/lagproof/internal/rpc"
+	"lagproof.dev/lagproof/internal/observe/audit"
+	"lagproof.dev/lagproof/internal/platform/host"
+	"lagproof.dev/lagproof/internal/platform/rpc"
 	"lagproof.dev/lagproof/internal/verify"
 )
 

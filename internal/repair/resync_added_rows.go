@@ -6,11 +6,11 @@ import (
 	"slices"
 
 	"lagproof.dev/lagproof/internal/change"
-	"lagproof.dev/lagproof/internal/digestindex"
-	"lagproof.dev/lagproof/internal/ledger"
-	"lagproof.dev/lagproof/internal/postgres"
-	"lagproof.dev/lagproof/internal/snapshot"
-	"lagproof.dev/lagproof/internal/tablesql"
+	"lagproof.dev/lagproof/internal/pg/postgres"
+	"lagproof.dev/lagproof/internal/pg/snapshot"
+	"lagproof.dev/lagproof/internal/pg/tablesql"
+	"lagproof.dev/lagproof/internal/verify/digestindex"
+	"lagproof.dev/lagproof/internal/verify/ledger"
 )
 
 // addedRowBatchSize bounds the rows in memory. Each batch of a table without a key costs two scans.

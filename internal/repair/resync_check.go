@@ -6,13 +6,13 @@ import (
 
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/config"
-	"lagproof.dev/lagproof/internal/digestindex"
-	"lagproof.dev/lagproof/internal/ledger"
+	"lagproof.dev/lagproof/internal/pg/snapshot"
+	"lagproof.dev/lagproof/internal/pg/tablesql"
+	"lagproof.dev/lagproof/internal/pg/walscan"
+	"lagproof.dev/lagproof/internal/platform/rpc"
 	"lagproof.dev/lagproof/internal/replica"
-	"lagproof.dev/lagproof/internal/rpc"
-	"lagproof.dev/lagproof/internal/snapshot"
-	"lagproof.dev/lagproof/internal/tablesql"
-	"lagproof.dev/lagproof/internal/walscan"
+	"lagproof.dev/lagproof/internal/verify/digestindex"
+	"lagproof.dev/lagproof/internal/verify/ledger"
 )
 
 // An index that the primary built after a replica fell off the log holds whatever storage held, damage included.

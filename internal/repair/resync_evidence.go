@@ -6,18 +6,18 @@ import (
 	"slices"
 	"sync"
 
-	"lagproof.dev/lagproof/internal/catalog"
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/config"
-	"lagproof.dev/lagproof/internal/control"
-	"lagproof.dev/lagproof/internal/digestindex"
-	"lagproof.dev/lagproof/internal/host"
-	"lagproof.dev/lagproof/internal/postgres"
+	"lagproof.dev/lagproof/internal/pg/catalog"
+	"lagproof.dev/lagproof/internal/pg/postgres"
+	"lagproof.dev/lagproof/internal/pg/snapshot"
+	"lagproof.dev/lagproof/internal/pg/walscan"
+	"lagproof.dev/lagproof/internal/platform/host"
+	"lagproof.dev/lagproof/internal/platform/rpc"
 	"lagproof.dev/lagproof/internal/replica"
-	"lagproof.dev/lagproof/internal/rpc"
-	"lagproof.dev/lagproof/internal/snapshot"
+	"lagproof.dev/lagproof/internal/schema/control"
 	"lagproof.dev/lagproof/internal/verify"
-	"lagproof.dev/lagproof/internal/walscan"
+	"lagproof.dev/lagproof/internal/verify/digestindex"
 )
 
 // resyncEvidence holds what the primary's WAL shows of the writes that one replica has missed.

@@ -16,14 +16,14 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"lagproof.dev/lagproof/internal/apply"
-	"lagproof.dev/lagproof/internal/hasher"
-	"lagproof.dev/lagproof/internal/host"
-	"lagproof.dev/lagproof/internal/logstore"
+	"lagproof.dev/lagproof/internal/changelog"
+	"lagproof.dev/lagproof/internal/platform/host"
+	"lagproof.dev/lagproof/internal/platform/throttle"
 	"lagproof.dev/lagproof/internal/replica"
-	"lagproof.dev/lagproof/internal/scrub"
-	"lagproof.dev/lagproof/internal/throttle"
+	"lagproof.dev/lagproof/internal/replica/apply"
 	"lagproof.dev/lagproof/internal/verify"
+	"lagproof.dev/lagproof/internal/verify/hasher"
+	"lagproof.dev/lagproof/internal/verify/scrub"
 )
 
 const (
@@ -35,7 +35,7 @@ const (
 // Service is the repair service of one agent.
 type Service struct {
 	env          *host.Environment
-	logClient    *logstore.Client
+	logClient    *changelog.Client
 	verification *verify.Service
 	replica      *replica.Service
 	hasher       *hasher.Service
@@ -73,7 +73,7 @@ type Status struct {
 }
 
 // New registers the endpoints.
-func New(env *host.Environment, logClient *logstore.Client, verification *verify.Service, replicaService *replica.Service, hasherService *hasher.Service,
+func New(env *host.Environment, logClient *changelog.Client, verification *verify.Service, replicaService *replica.Service, hasherService *hasher.Service,
 	scrubService *scrub.Service, governor *throttle.Governor) (*Service, error) {
 	outbox, err := openAuditOutbox(env)
 	if err != nil {

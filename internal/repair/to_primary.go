@@ -7,12 +7,12 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"lagproof.dev/lagproof/internal/catalog"
 	"lagproof.dev/lagproof/internal/change"
-	"lagproof.dev/lagproof/internal/compressed"
-	"lagproof.dev/lagproof/internal/control"
-	"lagproof.dev/lagproof/internal/digestindex"
-	"lagproof.dev/lagproof/internal/hashtree"
+	"lagproof.dev/lagproof/internal/pg/catalog"
+	"lagproof.dev/lagproof/internal/platform/compressed"
+	"lagproof.dev/lagproof/internal/schema/control"
+	"lagproof.dev/lagproof/internal/verify/digest/hashtree"
+	"lagproof.dev/lagproof/internal/verify/digestindex"
 )
 
 // maxTableLockWait bounds each wait for another service while a table of the primary is locked.

@@ -9,12 +9,12 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"lagproof.dev/lagproof/internal/backfill"
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/config"
-	"lagproof.dev/lagproof/internal/control"
-	"lagproof.dev/lagproof/internal/pgtest"
+	"lagproof.dev/lagproof/internal/dev/pgtest"
 	"lagproof.dev/lagproof/internal/replica"
+	"lagproof.dev/lagproof/internal/replica/backfill"
+	"lagproof.dev/lagproof/internal/schema/control"
 )
 
 var (

@@ -9,18 +9,18 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"lagproof.dev/lagproof/internal/backfill"
 	"lagproof.dev/lagproof/internal/change"
-	"lagproof.dev/lagproof/internal/control"
-	"lagproof.dev/lagproof/internal/host"
-	"lagproof.dev/lagproof/internal/hosttest"
-	"lagproof.dev/lagproof/internal/logstore"
-	"lagproof.dev/lagproof/internal/pgtest"
+	"lagproof.dev/lagproof/internal/changelog"
+	"lagproof.dev/lagproof/internal/coordinator/topology"
+	"lagproof.dev/lagproof/internal/dev/hosttest"
+	"lagproof.dev/lagproof/internal/dev/pgtest"
+	"lagproof.dev/lagproof/internal/platform/host"
+	"lagproof.dev/lagproof/internal/platform/rpc"
+	"lagproof.dev/lagproof/internal/platform/throttle"
 	"lagproof.dev/lagproof/internal/replica"
-	"lagproof.dev/lagproof/internal/rpc"
+	"lagproof.dev/lagproof/internal/replica/backfill"
 	"lagproof.dev/lagproof/internal/schema"
-	"lagproof.dev/lagproof/internal/throttle"
-	"lagproof.dev/lagproof/internal/topology"
+	"lagproof.dev/lagproof/internal/schema/control"
 	"lagproof.dev/lagproof/test/oracle"
 )
 
@@ -33,14 +33,14 @@ type testCluster struct {
 	source  *testSite
 	targets []*testSite
 
-	logStore     *logstore.Service
+	logStore     *changelog.Service
 	stopLogStore func()
 }
 
 type testSite struct {
 	*pgtest.Server
 	env         *host.Environment
-	logClient   *logstore.Client
+	logClient   *changelog.Client
 	service     *replica.Service
 	stopService func()
 }
@@ -70,7 +70,7 @@ func (c *testCluster) useShortRounds() {
 
 func (c *testCluster) startMigration() {
 	for _, site := range append([]*testSite{c.source}, c.targets...) {
-		site.logClient = logstore.NewClient(site.env)
+		site.logClient = changelog.NewClient(site.env)
 		schemaService, err := schema.New(site.env)
 		require.NoError(c.t, err)
 		governor, err := throttle.NewGovernor(site.env)
@@ -86,7 +86,7 @@ func (c *testCluster) startMigration() {
 		site.startService(c.t)
 	}
 	var err error
-	c.logStore, err = logstore.New(c.source.env)
+	c.logStore, err = changelog.New(c.source.env)
 	require.NoError(c.t, err)
 	c.stopLogStore = hosttest.Start(c.t, c.logStore.Run)
 	_, err = schema.InstallEndpoint.Call(c.t.Context(), c.source.env.Client, c.source.env.Node, rpc.Empty{})

@@ -7,11 +7,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"lagproof.dev/lagproof/internal/backfill"
-	"lagproof.dev/lagproof/internal/control"
-	"lagproof.dev/lagproof/internal/hosttest"
-	"lagproof.dev/lagproof/internal/pgtest"
+	"lagproof.dev/lagproof/internal/dev/hosttest"
+	"lagproof.dev/lagproof/internal/dev/pgtest"
 	"lagproof.dev/lagproof/internal/replica"
+	"lagproof.dev/lagproof/internal/replica/backfill"
+	"lagproof.dev/lagproof/internal/schema/control"
 )
 
 func TestCopyEndsAlthoughAppendsOutpaceIt(t *testing.T) {

@@ -7,13 +7,13 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
 
-	"lagproof.dev/lagproof/internal/backfill"
-	"lagproof.dev/lagproof/internal/capture"
 	"lagproof.dev/lagproof/internal/change"
-	"lagproof.dev/lagproof/internal/control"
-	"lagproof.dev/lagproof/internal/hosttest"
-	"lagproof.dev/lagproof/internal/pgtest"
+	"lagproof.dev/lagproof/internal/changelog/capture"
+	"lagproof.dev/lagproof/internal/dev/hosttest"
+	"lagproof.dev/lagproof/internal/dev/pgtest"
 	"lagproof.dev/lagproof/internal/replica"
+	"lagproof.dev/lagproof/internal/replica/backfill"
+	"lagproof.dev/lagproof/internal/schema/control"
 )
 
 func startStreamingCluster(t *testing.T, schemaSQL string) (*testCluster, *testSite) {

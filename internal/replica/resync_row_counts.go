@@ -6,11 +6,11 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"lagproof.dev/lagproof/internal/catalog"
-	"lagproof.dev/lagproof/internal/postgres"
-	"lagproof.dev/lagproof/internal/rpc"
-	"lagproof.dev/lagproof/internal/snapshot"
-	"lagproof.dev/lagproof/internal/walscan"
+	"lagproof.dev/lagproof/internal/pg/catalog"
+	"lagproof.dev/lagproof/internal/pg/postgres"
+	"lagproof.dev/lagproof/internal/pg/snapshot"
+	"lagproof.dev/lagproof/internal/pg/walscan"
+	"lagproof.dev/lagproof/internal/platform/rpc"
 )
 
 // RowCountsEndpoint returns, by SQL name, the number of rows at the ResyncStart of each table whose keys the WAL

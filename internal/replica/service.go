@@ -11,13 +11,13 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"lagproof.dev/lagproof/internal/apply"
-	"lagproof.dev/lagproof/internal/backfill"
-	"lagproof.dev/lagproof/internal/control"
-	"lagproof.dev/lagproof/internal/host"
-	"lagproof.dev/lagproof/internal/logstore"
-	"lagproof.dev/lagproof/internal/postgres"
-	"lagproof.dev/lagproof/internal/topology"
+	"lagproof.dev/lagproof/internal/changelog"
+	"lagproof.dev/lagproof/internal/coordinator/topology"
+	"lagproof.dev/lagproof/internal/pg/postgres"
+	"lagproof.dev/lagproof/internal/platform/host"
+	"lagproof.dev/lagproof/internal/replica/apply"
+	"lagproof.dev/lagproof/internal/replica/backfill"
+	"lagproof.dev/lagproof/internal/schema/control"
 )
 
 // A cutover changes the topology shortly before it changes lagproof.position, which is polled meanwhile.
@@ -29,7 +29,7 @@ const (
 // Service is the replica role of an agent.
 type Service struct {
 	env       *host.Environment
-	logClient *logstore.Client
+	logClient *changelog.Client
 	copier    *backfill.Copier
 	status    host.Watched[Status]
 
@@ -40,7 +40,7 @@ type Service struct {
 }
 
 // New returns the service of the node's own copy.
-func New(env *host.Environment, logClient *logstore.Client) (*Service, error) {
+func New(env *host.Environment, logClient *changelog.Client) (*Service, error) {
 	s := &Service{env: env, logClient: logClient, copier: backfill.NewCopier(env, logClient), finishRequests: make(chan *finishRequest)}
 	s.registerMetrics()
 	ResyncStartEndpoint.Handle(env.Server, s.readResyncStart)

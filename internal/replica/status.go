@@ -5,10 +5,10 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"lagproof.dev/lagproof/internal/apply"
-	"lagproof.dev/lagproof/internal/backfill"
 	"lagproof.dev/lagproof/internal/change"
-	"lagproof.dev/lagproof/internal/control"
+	"lagproof.dev/lagproof/internal/replica/apply"
+	"lagproof.dev/lagproof/internal/replica/backfill"
+	"lagproof.dev/lagproof/internal/schema/control"
 )
 
 // copyErrorLifetime is how long an error of the initial copy is reported unless it recurs.

@@ -10,13 +10,13 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
-	"lagproof.dev/lagproof/internal/apply"
 	"lagproof.dev/lagproof/internal/change"
-	"lagproof.dev/lagproof/internal/control"
-	"lagproof.dev/lagproof/internal/host"
-	"lagproof.dev/lagproof/internal/logstore"
-	"lagproof.dev/lagproof/internal/rpc"
-	"lagproof.dev/lagproof/internal/topology"
+	"lagproof.dev/lagproof/internal/changelog"
+	"lagproof.dev/lagproof/internal/coordinator/topology"
+	"lagproof.dev/lagproof/internal/platform/host"
+	"lagproof.dev/lagproof/internal/platform/rpc"
+	"lagproof.dev/lagproof/internal/replica/apply"
+	"lagproof.dev/lagproof/internal/schema/control"
 )
 
 const divergenceLogInterval = 30 * time.Second
@@ -58,7 +58,7 @@ func (s *Service) streamLog(ctx context.Context, conn *pgx.Conn, start control.P
 	group.Go(func() error { return s.applyLog(groupCtx, start) })
 	group.Go(func() (err error) {
 		// The match of a position that is already in the log may be that of a disk which has been replaced since.
-		var head logstore.Head
+		var head changelog.Head
 		if start.State != control.StateStreaming {
 			if head, err = s.logClient.GetHead(groupCtx); err != nil {
 				return err
@@ -68,7 +68,7 @@ func (s *Service) streamLog(ctx context.Context, conn *pgx.Conn, start control.P
 		return errFinishRequested
 	})
 	err := group.Wait()
-	switch gap, isGap := errors.AsType[*logstore.ResyncError](err); {
+	switch gap, isGap := errors.AsType[*changelog.ResyncError](err); {
 	case isGap && start.State == control.StateStreaming:
 		// Skipping a gap needs the primary, so the next call does that.
 		err = s.leaveGeneration(ctx, conn)
@@ -105,11 +105,11 @@ func (s *Service) receiveFinishRequest(ctx context.Context, state control.State,
 }
 
 func (s *Service) applyLog(ctx context.Context, start control.PositionRow) error {
-	s.logClient.Acknowledge(logstore.ConsumerApplier, start.AppliedPosition)
+	s.logClient.Acknowledge(changelog.ConsumerApplier, start.AppliedPosition)
 	divergenceLog := rate.Sometimes{Interval: divergenceLogInterval}
 	options := apply.Options{Database: s.env.GetDatabase(), Config: s.env.Config.Apply, Start: start, OnCommit: func(commit apply.Commit) {
 		s.publishCommit(commit)
-		s.logClient.Acknowledge(logstore.ConsumerApplier, commit.Row.AppliedPosition)
+		s.logClient.Acknowledge(changelog.ConsumerApplier, commit.Row.AppliedPosition)
 		if counts := commit.Counts; counts.Missing+counts.Quarantined > 0 && start.State == control.StateStreaming {
 			divergenceLog.Do(func() {
 				s.env.Logger.Warn("the applier found diverged rows",
@@ -141,7 +141,7 @@ func (s *Service) applyLog(ctx context.Context, start control.PositionRow) error
 			}
 			return nil
 		})
-		if _, isGap := errors.AsType[*logstore.ResyncError](err); isGap {
+		if _, isGap := errors.AsType[*changelog.ResyncError](err); isGap {
 			// The copy's position at the end of the log decides whether it has missed anything.
 			return cmp.Or(pipeline.Drain(), err)
 		}

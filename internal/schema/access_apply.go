@@ -8,8 +8,8 @@ import (
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 
-	"lagproof.dev/lagproof/internal/postgres"
-	"lagproof.dev/lagproof/internal/readiness"
+	"lagproof.dev/lagproof/internal/cutover/readiness"
+	"lagproof.dev/lagproof/internal/pg/postgres"
 )
 
 // accessResult is what remains of the differences between primary and local after applyAccess.

@@ -7,7 +7,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"lagproof.dev/lagproof/internal/postgres"
+	"lagproof.dev/lagproof/internal/pg/postgres"
 )
 
 // baseline is the row of lagproof.access_baseline, which each synchronization of a replica writes.

@@ -9,7 +9,7 @@ import (
 	"strconv"
 	"strings"
 
-	"lagproof.dev/lagproof/internal/postgres"
+	"lagproof.dev/lagproof/internal/pg/postgres"
 )
 
 // propertyKind orders the statements that change properties.

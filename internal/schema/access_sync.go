@@ -8,7 +8,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"lagproof.dev/lagproof/internal/rpc"
+	"lagproof.dev/lagproof/internal/platform/rpc"
 )
 
 var (

@@ -10,14 +10,14 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"lagproof.dev/lagproof/internal/catalog"
 	"lagproof.dev/lagproof/internal/change"
-	"lagproof.dev/lagproof/internal/control"
-	"lagproof.dev/lagproof/internal/ddl"
-	"lagproof.dev/lagproof/internal/fence"
-	"lagproof.dev/lagproof/internal/postgres"
-	"lagproof.dev/lagproof/internal/preflight"
-	"lagproof.dev/lagproof/internal/rpc"
+	"lagproof.dev/lagproof/internal/cutover/fence"
+	"lagproof.dev/lagproof/internal/pg/catalog"
+	"lagproof.dev/lagproof/internal/pg/postgres"
+	"lagproof.dev/lagproof/internal/platform/rpc"
+	"lagproof.dev/lagproof/internal/schema/control"
+	"lagproof.dev/lagproof/internal/schema/ddl"
+	"lagproof.dev/lagproof/internal/schema/preflight"
 )
 
 // referenceEndpoint returns the primary's schema for a database that is about to be adopted. It works before start too.

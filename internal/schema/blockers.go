@@ -9,11 +9,11 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"lagproof.dev/lagproof/internal/catalog"
 	"lagproof.dev/lagproof/internal/change"
-	"lagproof.dev/lagproof/internal/control"
-	"lagproof.dev/lagproof/internal/ddl"
-	"lagproof.dev/lagproof/internal/preflight"
+	"lagproof.dev/lagproof/internal/pg/catalog"
+	"lagproof.dev/lagproof/internal/schema/control"
+	"lagproof.dev/lagproof/internal/schema/ddl"
+	"lagproof.dev/lagproof/internal/schema/preflight"
 )
 
 // refreshStatus synchronizes the roles of a replica, compares its schema with the primary's, and stores the status.

@@ -7,9 +7,9 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"lagproof.dev/lagproof/internal/catalog"
-	"lagproof.dev/lagproof/internal/postgres"
-	"lagproof.dev/lagproof/internal/rpc"
+	"lagproof.dev/lagproof/internal/pg/catalog"
+	"lagproof.dev/lagproof/internal/pg/postgres"
+	"lagproof.dev/lagproof/internal/platform/rpc"
 )
 
 const clusteredIndexesSQL = `

@@ -11,7 +11,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"lagproof.dev/lagproof/internal/readiness"
+	"lagproof.dev/lagproof/internal/cutover/readiness"
 )
 
 // affectsWritesPattern matches an object and its properties if the object can refuse or change a write.

@@ -13,11 +13,11 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"lagproof.dev/lagproof/internal/catalog"
 	"lagproof.dev/lagproof/internal/change"
-	"lagproof.dev/lagproof/internal/control"
-	"lagproof.dev/lagproof/internal/ddl"
-	"lagproof.dev/lagproof/internal/rpc"
+	"lagproof.dev/lagproof/internal/pg/catalog"
+	"lagproof.dev/lagproof/internal/platform/rpc"
+	"lagproof.dev/lagproof/internal/schema/control"
+	"lagproof.dev/lagproof/internal/schema/ddl"
 )
 
 // dump is the primary's schema as of one snapshot.

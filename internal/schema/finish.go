@@ -7,8 +7,8 @@ import (
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
 
-	"lagproof.dev/lagproof/internal/host"
-	"lagproof.dev/lagproof/internal/postgres"
+	"lagproof.dev/lagproof/internal/pg/postgres"
+	"lagproof.dev/lagproof/internal/platform/host"
 )
 
 // task is one statement of Finish.

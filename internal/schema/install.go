@@ -10,13 +10,13 @@ import (
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 
-	"lagproof.dev/lagproof/internal/control"
-	"lagproof.dev/lagproof/internal/ddl"
-	"lagproof.dev/lagproof/internal/fence"
-	"lagproof.dev/lagproof/internal/host"
-	"lagproof.dev/lagproof/internal/migrations"
-	"lagproof.dev/lagproof/internal/postgres"
-	"lagproof.dev/lagproof/internal/rpc"
+	"lagproof.dev/lagproof/internal/cutover/fence"
+	"lagproof.dev/lagproof/internal/pg/postgres"
+	"lagproof.dev/lagproof/internal/platform/host"
+	"lagproof.dev/lagproof/internal/platform/rpc"
+	"lagproof.dev/lagproof/internal/schema/control"
+	"lagproof.dev/lagproof/internal/schema/ddl"
+	"lagproof.dev/lagproof/internal/schema/migrations"
 )
 
 var (

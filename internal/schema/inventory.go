@@ -9,7 +9,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"lagproof.dev/lagproof/internal/catalog"
+	"lagproof.dev/lagproof/internal/pg/catalog"
 )
 
 var (

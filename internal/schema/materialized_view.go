@@ -8,7 +8,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"lagproof.dev/lagproof/internal/catalog"
+	"lagproof.dev/lagproof/internal/pg/catalog"
 )
 
 // refreshStaleViews refreshes the materialized views of lagproof.stale_view, each after those that it reads.

@@ -8,8 +8,8 @@ import (
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 
-	"lagproof.dev/lagproof/internal/postgres"
-	"lagproof.dev/lagproof/internal/rpc"
+	"lagproof.dev/lagproof/internal/pg/postgres"
+	"lagproof.dev/lagproof/internal/platform/rpc"
 )
 
 const pendingDetachesEndpoint rpc.Endpoint[rpc.Empty, pendingDetaches] = "/schema/pending-detaches"

@@ -13,10 +13,10 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"lagproof.dev/lagproof/internal/control"
-	"lagproof.dev/lagproof/internal/ddl"
-	"lagproof.dev/lagproof/internal/host"
-	"lagproof.dev/lagproof/internal/migrations"
+	"lagproof.dev/lagproof/internal/platform/host"
+	"lagproof.dev/lagproof/internal/schema/control"
+	"lagproof.dev/lagproof/internal/schema/ddl"
+	"lagproof.dev/lagproof/internal/schema/migrations"
 )
 
 // upgradeTimeout bounds one attempt, which does not end with the timeout of the connection that started it.

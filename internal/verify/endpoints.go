@@ -6,12 +6,12 @@ import (
 	"time"
 
 	"lagproof.dev/lagproof/internal/change"
-	"lagproof.dev/lagproof/internal/control"
-	"lagproof.dev/lagproof/internal/digestindex"
-	"lagproof.dev/lagproof/internal/ledger"
-	"lagproof.dev/lagproof/internal/localize"
-	"lagproof.dev/lagproof/internal/rpc"
-	"lagproof.dev/lagproof/internal/verdict"
+	"lagproof.dev/lagproof/internal/platform/rpc"
+	"lagproof.dev/lagproof/internal/schema/control"
+	"lagproof.dev/lagproof/internal/verify/digestindex"
+	"lagproof.dev/lagproof/internal/verify/ledger"
+	"lagproof.dev/lagproof/internal/verify/localize"
+	"lagproof.dev/lagproof/internal/verify/verdict"
 )
 
 // Endpoints of the primary's agent.

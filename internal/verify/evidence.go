@@ -5,16 +5,16 @@ import (
 	"errors"
 	"slices"
 
-	"lagproof.dev/lagproof/internal/catalog"
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/config"
-	"lagproof.dev/lagproof/internal/digestindex"
-	"lagproof.dev/lagproof/internal/hashtree"
-	"lagproof.dev/lagproof/internal/postgres"
-	"lagproof.dev/lagproof/internal/report"
-	"lagproof.dev/lagproof/internal/rpc"
-	"lagproof.dev/lagproof/internal/topology"
-	"lagproof.dev/lagproof/internal/verdict"
+	"lagproof.dev/lagproof/internal/coordinator/topology"
+	"lagproof.dev/lagproof/internal/observe/report"
+	"lagproof.dev/lagproof/internal/pg/catalog"
+	"lagproof.dev/lagproof/internal/pg/postgres"
+	"lagproof.dev/lagproof/internal/platform/rpc"
+	"lagproof.dev/lagproof/internal/verify/digest/hashtree"
+	"lagproof.dev/lagproof/internal/verify/digestindex"
+	"lagproof.dev/lagproof/internal/verify/verdict"
 )
 
 const (

@@ -4,9 +4,9 @@ import (
 	"context"
 
 	"lagproof.dev/lagproof/internal/change"
-	"lagproof.dev/lagproof/internal/control"
-	"lagproof.dev/lagproof/internal/ledger"
-	"lagproof.dev/lagproof/internal/rpc"
+	"lagproof.dev/lagproof/internal/platform/rpc"
+	"lagproof.dev/lagproof/internal/schema/control"
+	"lagproof.dev/lagproof/internal/verify/ledger"
 )
 
 // historyEndpoint streams the pages of ledger.ExportHistory, once the agent's verifier has stopped.

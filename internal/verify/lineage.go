@@ -5,8 +5,8 @@ import (
 	"errors"
 
 	"lagproof.dev/lagproof/internal/change"
-	"lagproof.dev/lagproof/internal/digestindex"
-	"lagproof.dev/lagproof/internal/rpc"
+	"lagproof.dev/lagproof/internal/platform/rpc"
+	"lagproof.dev/lagproof/internal/verify/digestindex"
 )
 
 // adoptLineagesEndpoint calls digestindex.Index.AdoptLineages on a replica.

@@ -6,8 +6,8 @@ import (
 	"slices"
 
 	"lagproof.dev/lagproof/internal/change"
-	"lagproof.dev/lagproof/internal/ledger"
-	"lagproof.dev/lagproof/internal/localize"
+	"lagproof.dev/lagproof/internal/verify/ledger"
+	"lagproof.dev/lagproof/internal/verify/localize"
 )
 
 // ReplicaState is what repair needs to know about the comparison of one replica.

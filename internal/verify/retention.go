@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"lagproof.dev/lagproof/internal/change"
-	"lagproof.dev/lagproof/internal/host"
+	"lagproof.dev/lagproof/internal/platform/host"
 )
 
 const (

@@ -14,14 +14,14 @@ import (
 
 	"github.com/jackc/pgx/v5/pgxpool"
 
-	"lagproof.dev/lagproof/internal/hasher"
-	"lagproof.dev/lagproof/internal/host"
-	"lagproof.dev/lagproof/internal/ledger"
-	"lagproof.dev/lagproof/internal/logstore"
-	"lagproof.dev/lagproof/internal/postgres"
+	"lagproof.dev/lagproof/internal/changelog"
+	"lagproof.dev/lagproof/internal/coordinator/topology"
+	"lagproof.dev/lagproof/internal/pg/postgres"
+	"lagproof.dev/lagproof/internal/platform/host"
+	"lagproof.dev/lagproof/internal/platform/rpc"
 	"lagproof.dev/lagproof/internal/replica"
-	"lagproof.dev/lagproof/internal/rpc"
-	"lagproof.dev/lagproof/internal/topology"
+	"lagproof.dev/lagproof/internal/verify/hasher"
+	"lagproof.dev/lagproof/internal/verify/ledger"
 )
 
 const markerConnectionCount = 2
@@ -29,7 +29,7 @@ const markerConnectionCount = 2
 // Service is the verification service of one agent.
 type Service struct {
 	env        *host.Environment
-	logClient  *logstore.Client
+	logClient  *changelog.Client
 	hasher     *hasher.Service
 	replica    *replica.Service
 	markerPool *pgxpool.Pool
@@ -47,7 +47,7 @@ type Service struct {
 }
 
 // New registers the endpoints.
-func New(env *host.Environment, logClient *logstore.Client, hasherService *hasher.Service, replicaService *replica.Service) (*Service, error) {
+func New(env *host.Environment, logClient *changelog.Client, hasherService *hasher.Service, replicaService *replica.Service) (*Service, error) {
 	poolConfig, err := postgres.ParsePoolConfig(env.GetDatabase(), "verify")
 	if err != nil {
 		return nil, err

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"lagproof.dev/lagproof/internal/change"
-	"lagproof.dev/lagproof/internal/rpc"
-	"lagproof.dev/lagproof/internal/verdict"
+	"lagproof.dev/lagproof/internal/platform/rpc"
+	"lagproof.dev/lagproof/internal/verify/verdict"
 )
 
 // checkpointGracePeriod is how long after the checkpoint interval a silent copy becomes pending.

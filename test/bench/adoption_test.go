@@ -4,7 +4,7 @@ import (
 	"flag"
 	"testing"
 
-	"lagproof.dev/lagproof/internal/pgtest"
+	"lagproof.dev/lagproof/internal/dev/pgtest"
 )
 
 var adoptionLinkRate = flag.String("adoption-link", "100MB", "the `bytes` a second of the link in Adoption")

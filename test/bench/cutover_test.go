@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"lagproof.dev/lagproof/internal/workload"
+	"lagproof.dev/lagproof/internal/dev/workload"
 	"lagproof.dev/lagproof/test/harness"
 )
 

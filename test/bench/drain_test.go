@@ -4,7 +4,7 @@ import (
 	"sync"
 	"testing"
 
-	"lagproof.dev/lagproof/internal/pgtest"
+	"lagproof.dev/lagproof/internal/dev/pgtest"
 )
 
 var (

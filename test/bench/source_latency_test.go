@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"lagproof.dev/lagproof/internal/pgtest"
+	"lagproof.dev/lagproof/internal/dev/pgtest"
 	"lagproof.dev/lagproof/test/harness"
 )
 

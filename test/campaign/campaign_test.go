@@ -12,9 +12,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"lagproof.dev/lagproof/internal/host"
-	"lagproof.dev/lagproof/internal/pgtest"
-	"lagproof.dev/lagproof/internal/workload"
+	"lagproof.dev/lagproof/internal/dev/pgtest"
+	"lagproof.dev/lagproof/internal/dev/workload"
+	"lagproof.dev/lagproof/internal/platform/host"
 	"lagproof.dev/lagproof/test/filedamage"
 	"lagproof.dev/lagproof/test/harness"
 )

@@ -10,7 +10,7 @@ import (
 
 	// The import makes a change of the product invalidate the cached results of these tests.
 	_ "lagproof.dev/lagproof/internal/cli"
-	"lagproof.dev/lagproof/internal/devcluster"
+	"lagproof.dev/lagproof/internal/dev/devcluster"
 	"lagproof.dev/lagproof/test/chaos/checker"
 	"lagproof.dev/lagproof/test/chaos/history"
 	"lagproof.dev/lagproof/test/harness"

@@ -8,9 +8,9 @@ import (
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
 
-	"lagproof.dev/lagproof/internal/devcluster"
-	"lagproof.dev/lagproof/internal/host"
-	"lagproof.dev/lagproof/internal/workload"
+	"lagproof.dev/lagproof/internal/dev/devcluster"
+	"lagproof.dev/lagproof/internal/dev/workload"
+	"lagproof.dev/lagproof/internal/platform/host"
 	"lagproof.dev/lagproof/test/chaos/history"
 )
 

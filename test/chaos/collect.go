@@ -14,7 +14,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
 
-	"lagproof.dev/lagproof/internal/devcluster"
+	"lagproof.dev/lagproof/internal/dev/devcluster"
 	"lagproof.dev/lagproof/test/chaos/history"
 	"lagproof.dev/lagproof/test/harness"
 	"lagproof.dev/lagproof/test/oracle"

@@ -13,8 +13,8 @@ import (
 	"syscall"
 	"time"
 
-	"lagproof.dev/lagproof/internal/devcluster"
-	"lagproof.dev/lagproof/internal/host"
+	"lagproof.dev/lagproof/internal/dev/devcluster"
+	"lagproof.dev/lagproof/internal/platform/host"
 	"lagproof.dev/lagproof/test/chaos/history"
 )
 

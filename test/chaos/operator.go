@@ -10,8 +10,8 @@ import (
 	"strings"
 	"time"
 
-	"lagproof.dev/lagproof/internal/devcluster"
-	"lagproof.dev/lagproof/internal/host"
+	"lagproof.dev/lagproof/internal/dev/devcluster"
+	"lagproof.dev/lagproof/internal/platform/host"
 	"lagproof.dev/lagproof/test/chaos/history"
 	"lagproof.dev/lagproof/test/harness"
 )

@@ -33,7 +33,7 @@ var plantedBugs = []plantedBug{
 	{
 		checker.PromiseDurability, "the fence makes commits skip the wait for the disk and the standby",
 		harness.SourceEdit{
-			File: "internal/fence/install.sql",
+			File: "internal/cutover/fence/install.sql",
 			Old:  "BEGIN\n    IF (accepted_epoch OPERATOR(pg_catalog.>) 0)",
 			New:  "BEGIN\n    SET synchronous_commit = off;\n    IF (accepted_epoch OPERATOR(pg_catalog.>) 0)",
 		},
@@ -41,7 +41,7 @@ var plantedBugs = []plantedBug{
 	{
 		checker.PromisePrefix, "the applier commits a batch's rows before its position",
 		harness.SourceEdit{
-			File: "internal/apply/batch.go",
+			File: "internal/replica/apply/batch.go",
 			Old:  "	if err := control.SwapPosition(",
 			New:  "	_ = writer.executeSQL(p.ctx, \"COMMIT; BEGIN\")\n	if err := control.SwapPosition(",
 		},
@@ -49,7 +49,7 @@ var plantedBugs = []plantedBug{
 	{
 		checker.PromiseFence, "an open fence also accepts older epochs",
 		harness.SourceEdit{
-			File: "internal/fence/install.sql",
+			File: "internal/cutover/fence/install.sql",
 			Old:  "stamp = accepted_epoch::text",
 			New:  "stamp <= accepted_epoch::text",
 		},
@@ -57,7 +57,7 @@ var plantedBugs = []plantedBug{
 	{
 		checker.PromiseVerdicts, "the verdict compares only row counts",
 		harness.SourceEdit{
-			File: "internal/verdict/verdict.go",
+			File: "internal/verify/verdict/verdict.go",
 			Old:  "checkpoint.Root != reference.Root",
 			New:  "checkpoint.Root.Count != reference.Root.Count",
 		},
@@ -65,7 +65,7 @@ var plantedBugs = []plantedBug{
 	{
 		checker.PromiseNoGuess, "three matching copies out of four are a match",
 		harness.SourceEdit{
-			File: "internal/verdict/verdict.go",
+			File: "internal/verify/verdict/verdict.go",
 			Old:  "case len(pendingReasons) > 0:",
 			New:  "case len(pendingReasons) > 0 && len(comparableSites) < 3:",
 		},

@@ -9,7 +9,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"lagproof.dev/lagproof/internal/devcluster"
+	"lagproof.dev/lagproof/internal/dev/devcluster"
 	"lagproof.dev/lagproof/test/chaos/checker"
 	"lagproof.dev/lagproof/test/oracle"
 )

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"time"
 
-	"lagproof.dev/lagproof/internal/devcluster"
+	"lagproof.dev/lagproof/internal/dev/devcluster"
 )
 
 const (

@@ -4,7 +4,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"lagproof.dev/lagproof/internal/devcluster"
+	"lagproof.dev/lagproof/internal/dev/devcluster"
 )
 
 const standbyStepCount = 8

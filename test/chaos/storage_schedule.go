@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"lagproof.dev/lagproof/internal/devcluster"
+	"lagproof.dev/lagproof/internal/dev/devcluster"
 )
 
 // generateStorageSchedule fills the disk of every kind of node, puts unrelated databases at the addresses of lost ones,

@@ -9,9 +9,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"lagproof.dev/lagproof/internal/pgserver"
-	"lagproof.dev/lagproof/internal/pgtest"
-	"lagproof.dev/lagproof/internal/statefile"
+	"lagproof.dev/lagproof/internal/dev/pgserver"
+	"lagproof.dev/lagproof/internal/dev/pgtest"
+	"lagproof.dev/lagproof/internal/platform/statefile"
 	"lagproof.dev/lagproof/test/harness"
 )
 

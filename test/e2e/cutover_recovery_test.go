@@ -7,8 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"lagproof.dev/lagproof/internal/config"
-	"lagproof.dev/lagproof/internal/fence"
-	"lagproof.dev/lagproof/internal/pgtest"
+	"lagproof.dev/lagproof/internal/cutover/fence"
+	"lagproof.dev/lagproof/internal/dev/pgtest"
 	"lagproof.dev/lagproof/test/harness"
 )
 

@@ -23,8 +23,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"lagproof.dev/lagproof/internal/config"
-	"lagproof.dev/lagproof/internal/pgtest"
-	"lagproof.dev/lagproof/internal/pki"
+	"lagproof.dev/lagproof/internal/dev/pgtest"
+	"lagproof.dev/lagproof/internal/platform/pki"
 	"lagproof.dev/lagproof/test/harness"
 )
 

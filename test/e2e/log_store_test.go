@@ -11,7 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"lagproof.dev/lagproof/internal/config"
-	"lagproof.dev/lagproof/internal/pgtest"
+	"lagproof.dev/lagproof/internal/dev/pgtest"
 	"lagproof.dev/lagproof/test/harness"
 )
 

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"lagproof.dev/lagproof/internal/pgtest"
+	"lagproof.dev/lagproof/internal/dev/pgtest"
 	"lagproof.dev/lagproof/test/harness"
 )
 

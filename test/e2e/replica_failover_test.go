@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"lagproof.dev/lagproof/internal/status"
+	"lagproof.dev/lagproof/internal/observe/status"
 	"lagproof.dev/lagproof/test/harness"
 )
 

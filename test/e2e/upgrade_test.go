@@ -11,8 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"lagproof.dev/lagproof/internal/config"
-	"lagproof.dev/lagproof/internal/pgtest"
-	"lagproof.dev/lagproof/internal/version"
+	"lagproof.dev/lagproof/internal/dev/pgtest"
+	"lagproof.dev/lagproof/internal/platform/version"
 	"lagproof.dev/lagproof/test/harness"
 )
 
@@ -56,7 +56,7 @@ func TestUpgradeFromTheReleaseWithThePrimaryFirst(t *testing.T) {
 func TestUpgradeFromTheReleaseToAnotherDigestWithTheAgentsLast(t *testing.T) {
 	t.Parallel()
 	newBinary, err := harness.BuildBinary(t.Context(), t.TempDir(), harness.SourceEdit{
-		File: "internal/version/version.go", Old: fmt.Sprint("Digest = ", version.Digest), New: fmt.Sprint("Digest = ", version.Digest+1),
+		File: "internal/platform/version/version.go", Old: fmt.Sprint("Digest = ", version.Digest), New: fmt.Sprint("Digest = ", version.Digest+1),
 	})
 	require.NoError(t, err)
 	f := startUpgradeFixture(t, newBinary, version.Digest+1)

@@ -105,7 +105,7 @@ func (f finder) inspectPackage(loadedPackage *packages.Package) {
 
 func (f finder) inspectEndpoint(endpoint *types.Const) {
 	named, isNamed := endpoint.Type().(*types.Named)
-	if !isNamed || named.TypeArgs().Len() == 0 || !strings.HasPrefix(named.String(), modulePrefix+"rpc.") {
+	if !isNamed || named.TypeArgs().Len() == 0 || !strings.HasPrefix(named.String(), modulePrefix+"platform/rpc.") {
 		return
 	}
 	unscopedPath, _, _ := strings.Cut(constant.StringVal(endpoint.Val()), "{")

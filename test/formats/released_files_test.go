@@ -13,20 +13,20 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"lagproof.dev/lagproof/internal/audit"
 	"lagproof.dev/lagproof/internal/change"
-	"lagproof.dev/lagproof/internal/changelog"
+	"lagproof.dev/lagproof/internal/changelog/rollforward"
+	"lagproof.dev/lagproof/internal/changelog/segment"
 	"lagproof.dev/lagproof/internal/config"
-	"lagproof.dev/lagproof/internal/digestindex"
-	"lagproof.dev/lagproof/internal/hashtree"
-	"lagproof.dev/lagproof/internal/ledger"
-	"lagproof.dev/lagproof/internal/report"
-	"lagproof.dev/lagproof/internal/rollforward"
-	"lagproof.dev/lagproof/internal/rowhash"
-	"lagproof.dev/lagproof/internal/statefile"
-	"lagproof.dev/lagproof/internal/topology"
-	"lagproof.dev/lagproof/internal/verdict"
-	"lagproof.dev/lagproof/internal/version"
+	"lagproof.dev/lagproof/internal/coordinator/topology"
+	"lagproof.dev/lagproof/internal/observe/audit"
+	"lagproof.dev/lagproof/internal/observe/report"
+	"lagproof.dev/lagproof/internal/platform/statefile"
+	"lagproof.dev/lagproof/internal/platform/version"
+	"lagproof.dev/lagproof/internal/verify/digest/hashtree"
+	"lagproof.dev/lagproof/internal/verify/digest/rowhash"
+	"lagproof.dev/lagproof/internal/verify/digestindex"
+	"lagproof.dev/lagproof/internal/verify/ledger"
+	"lagproof.dev/lagproof/internal/verify/verdict"
 )
 
 // releasedDirectory holds files that the release wrote in a migration of the tables bill (id, note) and tag (name).
@@ -104,11 +104,11 @@ func TestReleasedReportsVerify(t *testing.T) {
 }
 
 func TestReleasedLogSegmentDecodes(t *testing.T) {
-	log, err := changelog.Open(extractStore(t, "log"), 1<<20)
+	log, err := segment.Open(extractStore(t, "log"), 1<<20)
 	require.NoError(t, err)
 	reader := log.NewReader(1, 0)
 	defer reader.Close()
-	var decoder changelog.Decoder
+	var decoder segment.Decoder
 	var operations []change.Operation
 	var rows []change.Tuple
 	for reader.GetPosition() < 40 {

@@ -24,9 +24,9 @@ import (
 
 	"lagproof.dev/lagproof/internal/config"
 	"lagproof.dev/lagproof/internal/gateway/scram"
-	"lagproof.dev/lagproof/internal/loopback"
-	"lagproof.dev/lagproof/internal/pki"
-	"lagproof.dev/lagproof/internal/process"
+	"lagproof.dev/lagproof/internal/platform/loopback"
+	"lagproof.dev/lagproof/internal/platform/pki"
+	"lagproof.dev/lagproof/internal/platform/process"
 	"lagproof.dev/lagproof/test/harness"
 )
 

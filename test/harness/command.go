@@ -13,7 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"lagproof.dev/lagproof/internal/pgserver"
+	"lagproof.dev/lagproof/internal/dev/pgserver"
 )
 
 // Exit statuses of the command line.

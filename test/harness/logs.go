@@ -8,7 +8,7 @@ import (
 	"regexp"
 	"strings"
 
-	"lagproof.dev/lagproof/internal/devcluster"
+	"lagproof.dev/lagproof/internal/dev/devcluster"
 )
 
 const summaryLinesPerLog = 3

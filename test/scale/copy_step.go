@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"time"
 
-	"lagproof.dev/lagproof/internal/status"
+	"lagproof.dev/lagproof/internal/observe/status"
 )
 
 // recopyDetector follows the status for a copy that loses its progress.

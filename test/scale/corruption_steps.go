@@ -12,11 +12,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lagproof.dev/lagproof/internal/change"
-	"lagproof.dev/lagproof/internal/devcluster"
-	"lagproof.dev/lagproof/internal/hashtree"
-	"lagproof.dev/lagproof/internal/host"
-	"lagproof.dev/lagproof/internal/rowhash"
-	"lagproof.dev/lagproof/internal/status"
+	"lagproof.dev/lagproof/internal/dev/devcluster"
+	"lagproof.dev/lagproof/internal/observe/status"
+	"lagproof.dev/lagproof/internal/platform/host"
+	"lagproof.dev/lagproof/internal/verify/digest/hashtree"
+	"lagproof.dev/lagproof/internal/verify/digest/rowhash"
 	"lagproof.dev/lagproof/test/harness"
 )
 

@@ -15,10 +15,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"lagproof.dev/lagproof/internal/devcluster"
-	"lagproof.dev/lagproof/internal/pgserver"
-	"lagproof.dev/lagproof/internal/postgres"
-	"lagproof.dev/lagproof/internal/workload"
+	"lagproof.dev/lagproof/internal/dev/devcluster"
+	"lagproof.dev/lagproof/internal/dev/pgserver"
+	"lagproof.dev/lagproof/internal/dev/workload"
+	"lagproof.dev/lagproof/internal/pg/postgres"
 )
 
 // isFilledSQL is true once createDatabase has finished on a server that is not a standby.

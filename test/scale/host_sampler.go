@@ -10,9 +10,9 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/prometheus/procfs"
 
-	"lagproof.dev/lagproof/internal/host"
-	"lagproof.dev/lagproof/internal/pgserver"
-	"lagproof.dev/lagproof/internal/postgres"
+	"lagproof.dev/lagproof/internal/dev/pgserver"
+	"lagproof.dev/lagproof/internal/pg/postgres"
+	"lagproof.dev/lagproof/internal/platform/host"
 )
 
 const (

@@ -14,9 +14,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lagproof.dev/lagproof/internal/config"
-	"lagproof.dev/lagproof/internal/loopback"
-	"lagproof.dev/lagproof/internal/pgserver"
-	"lagproof.dev/lagproof/internal/workload"
+	"lagproof.dev/lagproof/internal/dev/pgserver"
+	"lagproof.dev/lagproof/internal/dev/workload"
+	"lagproof.dev/lagproof/internal/platform/loopback"
 )
 
 // minChangesPerScan is a lower bound for the freight workload, so that the load reaches changes_per_second.

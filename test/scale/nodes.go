@@ -13,9 +13,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lagproof.dev/lagproof/internal/config"
-	"lagproof.dev/lagproof/internal/host"
 	"lagproof.dev/lagproof/internal/node"
-	"lagproof.dev/lagproof/internal/process"
+	"lagproof.dev/lagproof/internal/platform/host"
+	"lagproof.dev/lagproof/internal/platform/process"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"lagproof.dev/lagproof/internal/status"
+	"lagproof.dev/lagproof/internal/observe/status"
 )
 
 // shardSeconds maps the name of each shard to the time at which it reached a step's condition.

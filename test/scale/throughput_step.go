@@ -9,7 +9,7 @@ import (
 	"strings"
 	"time"
 
-	"lagproof.dev/lagproof/internal/status"
+	"lagproof.dev/lagproof/internal/observe/status"
 )
 
 const changesPerTransaction = 10

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"slices"
 
-	"lagproof.dev/lagproof/internal/status"
+	"lagproof.dev/lagproof/internal/observe/status"
 )
 
 // observeUpgrade lasts until the operator has restarted every node with the new binary.

@@ -13,7 +13,7 @@ import (
 
 	"lagproof.dev/lagproof/internal/gateway/socket"
 	"lagproof.dev/lagproof/internal/gateway/wire"
-	"lagproof.dev/lagproof/internal/postgres"
+	"lagproof.dev/lagproof/internal/pg/postgres"
 )
 
 const (

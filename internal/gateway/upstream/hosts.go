@@ -14,9 +14,9 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"lagproof.dev/lagproof/internal/postgres"
-	"lagproof.dev/lagproof/internal/rollforward"
-	"lagproof.dev/lagproof/internal/rpc"
+	"lagproof.dev/lagproof/internal/changelog/rollforward"
+	"lagproof.dev/lagproof/internal/pg/postgres"
+	"lagproof.dev/lagproof/internal/platform/rpc"
 )
 
 const (

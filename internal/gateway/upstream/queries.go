@@ -9,9 +9,9 @@ import (
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 
-	"lagproof.dev/lagproof/internal/control"
 	"lagproof.dev/lagproof/internal/gateway/scram"
-	"lagproof.dev/lagproof/internal/postgres"
+	"lagproof.dev/lagproof/internal/pg/postgres"
+	"lagproof.dev/lagproof/internal/schema/control"
 )
 
 // Role says how a client that names a role is authenticated.

@@ -1,6 +1,6 @@
 package checker
 
-import "lagproof.dev/lagproof/internal/workload"
+import "lagproof.dev/lagproof/internal/dev/workload"
 
 // checkDurability checks P1: the log holds each acknowledged write exactly once and no refused one, a cutover
 // loses none, and every copy ends with the log's final rows.

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"lagproof.dev/lagproof/internal/workload"
+	"lagproof.dev/lagproof/internal/dev/workload"
 	"lagproof.dev/lagproof/test/chaos/history"
 	"lagproof.dev/lagproof/test/harness"
 )

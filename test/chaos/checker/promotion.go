@@ -1,7 +1,7 @@
 package checker
 
 import (
-	"lagproof.dev/lagproof/internal/workload"
+	"lagproof.dev/lagproof/internal/dev/workload"
 	"lagproof.dev/lagproof/test/chaos/history"
 )
 

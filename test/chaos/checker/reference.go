@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"lagproof.dev/lagproof/internal/devcluster"
+	"lagproof.dev/lagproof/internal/dev/devcluster"
 	"lagproof.dev/lagproof/test/chaos/history"
 )
 

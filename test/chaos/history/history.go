@@ -6,7 +6,7 @@ package history
 import (
 	"time"
 
-	"lagproof.dev/lagproof/internal/workload"
+	"lagproof.dev/lagproof/internal/dev/workload"
 	"lagproof.dev/lagproof/test/harness"
 )
 

@@ -9,7 +9,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"lagproof.dev/lagproof/internal/devcluster"
+	"lagproof.dev/lagproof/internal/dev/devcluster"
 )
 
 // LabelClientsSQL makes every client transaction leave its epoch stamp in the WAL of the copy that runs it.

@@ -1,0 +1,76 @@
+package capture
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"lagproof.dev/lagproof/internal/pg/postgres"
+)
+
+const queryTimeout = 30 * time.Second
+
+// inspector asks the streaming server what the replication protocol does not tell. It connects on first use.
+type inspector struct {
+	database postgres.Database
+	// serverStartTime identifies the streaming server; after a failover, database leads to another.
+	serverStartTime time.Time
+
+	mutex      sync.Mutex
+	connection *pgx.Conn
+}
+
+// queryValue runs sql, which selects nothing if $1 is not the server's start time.
+func (i *inspector) queryValue(ctx context.Context, destination any, sql string, argument any) (err error) {
+	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+	defer cancel()
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	if i.connection == nil {
+		if i.connection, err = postgres.Connect(ctx, i.database, component); err != nil {
+			return err
+		}
+	}
+	err = i.connection.QueryRow(ctx, sql, i.serverStartTime, argument).Scan(destination)
+	if errors.Is(err, pgx.ErrNoRows) {
+		return errors.New("the server has restarted or was replaced")
+	}
+	return err
+}
+
+// selectAborted returns the aborted ones of xids, in ascending order. PostgreSQL omits Stream Abort for
+// a subtransaction that it spilled to disk before streaming it; see journal/streamed-subtransactions.md.
+func (i *inspector) selectAborted(ctx context.Context, xids []uint32) (abortedXIDs []uint32, err error) {
+	if len(xids) == 0 {
+		return nil, nil
+	}
+	// Each 32-bit XID is extended to the 64-bit XID that is nearest to the current one. The slot's
+	// catalog_xmin keeps its status from being discarded.
+	err = i.queryValue(ctx, &abortedXIDs, `
+		SELECT array_agg(xid ORDER BY xid) FILTER (WHERE status = 'aborted')
+		FROM unnest($2::bigint[]) AS xid,
+			CAST(pg_snapshot_xmax(pg_current_snapshot())::text AS bigint) AS current_xid,
+			pg_xact_status((current_xid + ((xid - current_xid) << 32 >> 32))::text::xid8) AS status
+		HAVING pg_postmaster_start_time() = $1 AND every(status IS NOT NULL)`, xids)
+	return abortedXIDs, err
+}
+
+// checkWalSender returns nil if a silent walsender still runs. Reconnecting to one that is only busy,
+// for example with a table rewrite, would make it repeat the same work for ever.
+func (i *inspector) checkWalSender(ctx context.Context, pid uint32) error {
+	var isRunning bool
+	err := i.queryValue(ctx, &isRunning, "SELECT EXISTS (SELECT FROM pg_replication_slots WHERE active_pid = $2) WHERE pg_postmaster_start_time() = $1", pid)
+	if err == nil && !isRunning {
+		return errors.New("the walsender has ended")
+	}
+	return err
+}
+
+func (i *inspector) close() {
+	if i.connection != nil {
+		postgres.Close(i.connection)
+	}
+}

@@ -1,0 +1,41 @@
+package capture
+
+import (
+	"context"
+	"time"
+
+	"lagproof.dev/lagproof/internal/pg/postgres"
+	"lagproof.dev/lagproof/internal/platform/host"
+)
+
+// The measurements behind these values are in journal/slot-restart.md.
+const (
+	restartPointInterval = 2 * time.Second
+	// restartPointDistance is the WAL, in bytes, that the reader must confirm between two restart points.
+	restartPointDistance = 32 << 20
+)
+
+// logRestartPoints shortens the WAL that a new connection must decode again, until ctx ends. A slot's restart_lsn
+// advances only to a record of the running transactions, which the server by itself logs every 15 s.
+func (s *Stream) logRestartPoints(ctx context.Context) {
+	for lastLSN := uint64(s.options.After.CommitLSN); host.Sleep(ctx, s.restartPointInterval) == nil; {
+		if confirmedLSN := s.confirmedLSN.Load(); confirmedLSN >= lastLSN+s.restartPointDistance {
+			lastLSN = confirmedLSN
+			_ = s.logRunningTransactions(ctx) // A failure only makes the next connection slower.
+		}
+	}
+}
+
+// logRunningTransactions creates a temporary slot, which ends with the session. Unlike pg_log_standby_snapshot,
+// that needs no further privilege and exists in version 15.
+func (s *Stream) logRunningTransactions(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+	defer cancel()
+	session, err := postgres.Connect(ctx, s.options.Database, component)
+	if err != nil {
+		return err
+	}
+	defer postgres.Close(session)
+	_, err = s.createTemporarySlot(ctx, session)
+	return err
+}

@@ -1,0 +1,221 @@
+package changelog
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"lagproof.dev/lagproof/internal/change"
+	"lagproof.dev/lagproof/internal/changelog/segment"
+	"lagproof.dev/lagproof/internal/config"
+	"lagproof.dev/lagproof/internal/coordinator/topology"
+	"lagproof.dev/lagproof/internal/platform/host"
+	"lagproof.dev/lagproof/internal/platform/rpc"
+)
+
+// ResyncError reports that no store will ever provide the change that a follower needs next.
+type ResyncError struct {
+	// Generation and Position are a transaction boundary from which Follow can resume.
+	Generation uint64
+	Position   change.Position
+	Reason     string
+}
+
+func (e *ResyncError) Error() string {
+	return fmt.Sprintf("resync required: %s; the log resumes after position %d of generation %d", e.Reason, e.Position, e.Generation)
+}
+
+// Follow passes every change of generation that follows position after to handler, once and in order,
+// across network failures, stores and epochs. The handler runs on the calling goroutine and may retain
+// a batch. Follow returns only the error of handler or ctx, or a *ResyncError; each can interrupt a
+// transaction between two fragments.
+func (c *Client) Follow(ctx context.Context, after change.Position, generation uint64, handler func(batch []*change.Transaction) error) error {
+	reader := &follower{Client: c, after: segment.Point{Generation: generation, Position: after}}
+	return reader.followLog(ctx, nil, handler)
+}
+
+// FollowAndRetain is Follow for the node's applier; calls must not overlap. On a replica it reads through a buffer
+// that keeps filling while handler blocks and between calls, and that shares one stream with the other replicas.
+// It also keeps the newest blocks on the node's disk, for a promotion.
+func (c *Client) FollowAndRetain(
+	ctx context.Context, after change.Position, generation uint64, handler func(batch []*change.Transaction) error,
+) error {
+	reader := &follower{Client: c, after: segment.Point{Generation: generation, Position: after}, shouldReadAhead: true}
+	return reader.followLog(ctx, c.retained.newWriter(), handler)
+}
+
+func (f *follower) followLog(ctx context.Context, writer *retainedWriter, handler func([]*change.Transaction) error) error {
+	fetchCtx, cancel := context.WithCancelCause(ctx)
+	var fetcher sync.WaitGroup
+	defer fetcher.Wait()
+	defer cancel(nil)
+	batches := make(chan []*change.Transaction, stageQueueSize)
+	var decoder segment.Decoder
+	f.deliver = func(ctx context.Context, block segment.Block) error {
+		batch, err := decoder.DecodeBlock(block)
+		if err == nil {
+			err = host.SendValue(ctx, batches, batch)
+		}
+		if err == nil {
+			f.witness.recordPoint(block.End)
+			writer.retainBlock(block)
+		}
+		return err
+	}
+	fetcher.Go(func() {
+		defer close(batches)
+		defer writer.closeAppender()
+		host.RunWithRetry(fetchCtx, f.env.Logger, "follow the change log", func(ctx context.Context) error {
+			err := f.callInEpoch(ctx, f.fetchNext)
+			if _, needsResync := errors.AsType[*ResyncError](err); needsResync {
+				cancel(err)
+			}
+			return err
+		})
+	})
+	for batch := range batches {
+		if ctx.Err() != nil {
+			break
+		}
+		if err := handler(batch); err != nil {
+			return err
+		}
+	}
+	return cmp.Or(ctx.Err(), context.Cause(fetchCtx))
+}
+
+// follower passes consecutive blocks to deliver.
+type follower struct {
+	*Client
+	after   segment.Point // the end of the last block delivered
+	deliver func(context.Context, segment.Block) error
+	// shouldReadAhead makes a replica read through its buffer.
+	shouldReadAhead bool
+	// shouldDisconnect, unless nil, is called after each block from a store. True ends fetchBlocks with errRouteChanged.
+	shouldDisconnect func() bool
+	// missingSince is when the follower first found that the leader cannot serve it.
+	missingSince time.Time
+}
+
+// acceptBlock delivers a block from sender if it continues the previous one.
+func (f *follower) acceptBlock(ctx context.Context, sender config.Node, block segment.Block) error {
+	if block.After != f.after.Position || block.End.Generation != f.after.Generation {
+		return fmt.Errorf("node %s sent the block after position %d; expected position %d",
+			sender.Name, block.After, f.after.Position)
+	}
+	if block.End.Epoch < f.after.Epoch {
+		return fmt.Errorf("node %s sent a block of epoch %d after one of epoch %d",
+			sender.Name, block.End.Epoch, f.after.Epoch)
+	}
+	if err := f.deliver(ctx, block); err != nil {
+		return err
+	}
+	f.after = block.End
+	return nil
+}
+
+// fetchBlocks reads from one store until that has nothing more to offer.
+func (f *follower) fetchBlocks(ctx context.Context, state topology.State) error {
+	request := followRequest{After: f.after}
+	request.After.Epoch = max(f.after.Epoch, state.Epoch)
+	if f.after.Cursor.XID == 0 {
+		request.Witness = f.witness.getPoint(f.after.Generation, state.Epoch)
+	}
+	sites, finalPosition := f.findOwners(state)
+	request.Through = finalPosition
+	store, err := f.locateStore(ctx, state, f.listStores(sites...), request)
+	if err != nil {
+		return err
+	}
+	f.missingSince = time.Time{}
+	receive := followEndpoint.ReceiveStriped
+	if store.Site == f.env.Node.Site {
+		receive = followEndpoint.Receive
+	}
+	err = receive(ctx, f.env.Client, store, request, newBlockParser(func(block segment.Block) error {
+		err := f.acceptBlock(ctx, store, block)
+		if err == nil && f.shouldDisconnect != nil && f.shouldDisconnect() {
+			return errRouteChanged
+		}
+		return err
+	}))
+	if rpc.GetCode(err) == codeDiverged && store.Site == state.PrimarySite {
+		return f.reportDivergence(ctx, state, err.Error())
+	}
+	return err
+}
+
+// findOwners returns the sites whose stores may provide the next change, and the end of its epoch if
+// that is over. A former primary that returned with an old disk may have logged beyond that end.
+func (f *follower) findOwners(state topology.State) (sites []string, finalPosition change.Position) {
+	for _, start := range state.EpochStarts {
+		if finalPosition := start.FinalPositions[f.shard]; f.after.Position < finalPosition {
+			return []string{state.PrimarySite, start.PreviousSite}, finalPosition
+		}
+	}
+	if state.Cutover.Phase == topology.CutoverPreparing {
+		return []string{state.PrimarySite, state.Cutover.TargetSite}, 0
+	}
+	return []string{state.PrimarySite}, 0
+}
+
+// locateStore returns a store that can serve request, or a *ResyncError if none ever will.
+func (f *follower) locateStore(ctx context.Context, state topology.State, stores []config.Node, request followRequest) (config.Node, error) {
+	first, err := callFirst(ctx, f.env.Client, describeEndpoint, stores,
+		describeRequest{ShouldWaitForLeader: true, MinEpoch: request.After.Epoch, After: request.After, Witness: request.Witness})
+	if err != nil || first.Response.canServe(request.After) {
+		return first.Node, err
+	}
+
+	leader := first.Response
+	var delayCause error // why a store may still provide the change
+	for _, result := range describeEndpoint.CallAll(ctx, f.env.Client, stores, describeRequest{}) {
+		// request.Through is set if the change is of an earlier epoch, which that epoch's site holds.
+		mayHoldChange := result.Node.Site == first.Node.Site || request.Through != 0 && slices.Contains(state.Sites, result.Node.Site)
+		switch {
+		case result.Response.canServe(request.After):
+			return result.Node, nil
+		case result.Response.hasNext(request.After):
+			delayCause = fmt.Errorf("node %s does not serve it yet", result.Node.Name)
+		case result.Err != nil && mayHoldChange:
+			delayCause = result.Err
+		}
+	}
+	if f.missingSince.IsZero() {
+		f.missingSince = time.Now()
+	}
+	shouldWait := time.Since(f.missingSince) < f.env.Config.Log.MissingStoreTimeout
+	reason := fmt.Sprintf("no log store holds position %d of generation %d", f.after.Position+1, f.after.Generation)
+	switch generation := leader.Head.Generation; {
+	case ctx.Err() != nil:
+		err = ctx.Err()
+	case generation > f.after.Generation:
+		err = newResyncError(leader, fmt.Sprintf("generation %d ended because the primary's slot could not continue it", f.after.Generation))
+	case shouldWait && (delayCause != nil || generation < f.after.Generation):
+		err = errors.Join(fmt.Errorf("the leader lacks position %d", f.after.Position+1), delayCause)
+	case generation < f.after.Generation:
+		err = f.reportDivergence(ctx, state, reason)
+	default:
+		err = newResyncError(leader, reason)
+	}
+	return config.Node{}, err
+}
+
+// reportDivergence makes the leader abandon a generation whose positions are no longer unique.
+func (f *follower) reportDivergence(ctx context.Context, state topology.State, reason string) error {
+	request := describeRequest{ShouldWaitForLeader: true, MinEpoch: state.Epoch, Diverged: f.after}
+	leader, err := callFirst(ctx, f.env.Client, describeEndpoint, f.listStores(state.PrimarySite), request)
+	if err != nil {
+		return err
+	}
+	return newResyncError(leader.Response, reason)
+}
+
+func newResyncError(leader description, reason string) error {
+	resume := leader.getResumePoint()
+	return &ResyncError{Generation: resume.Generation, Position: resume.Position, Reason: reason}
+}

@@ -1,0 +1,69 @@
+package changelog
+
+import (
+	"encoding/json"
+	"time"
+
+	"lagproof.dev/lagproof/internal/change"
+)
+
+const lostChangeFormatVersion = 1
+
+// LostChange is a change that a primary committed, and that a promotion left out of the migration.
+type LostChange struct {
+	Version  int             `json:"version"`
+	Shard    string          `json:"shard"`
+	Site     string          `json:"site"`
+	Epoch    uint64          `json:"epoch"`
+	Position change.Position `json:"position"`
+	// XID is the same for the consecutive changes of one transaction.
+	XID        uint32    `json:"xid"`
+	CommitTime time.Time `json:"commit_time"`
+	// Operation is insert, update, delete, truncate or ddl.
+	Operation string `json:"operation"`
+	Table     string `json:"table,omitempty"`
+	// Old has the replica identity of a deleted row, or of an updated one if it changed. New omits each out-of-line
+	// value that an update left unchanged. Values are PostgreSQL text.
+	Old map[string]*string `json:"old,omitempty"`
+	New map[string]*string `json:"new,omitempty"`
+	// DDL is the payload of a change.MarkerDDL.
+	DDL json.RawMessage `json:"ddl,omitempty"`
+}
+
+var operationNames = map[change.Operation]string{
+	change.OperationInsert: "insert", change.OperationUpdate: "update", change.OperationDelete: "delete",
+	change.OperationTruncate: "truncate", change.OperationMarker: "ddl",
+}
+
+// newLostChange describes the change at index of fragment. It returns false for a marker of lagproof's own.
+func newLostChange(fragment *change.Transaction, index int) (LostChange, bool) {
+	source := fragment.Changes[index]
+	lost := LostChange{
+		Version: lostChangeFormatVersion, Epoch: fragment.Epoch, Position: fragment.StartPosition + change.Position(index) + 1,
+		XID: fragment.XID, CommitTime: fragment.CommitTime.UTC(), Operation: operationNames[source.Operation],
+	}
+	if source.Marker != nil {
+		lost.DDL = source.Marker.Payload
+		return lost, source.Marker.Kind == change.MarkerDDL
+	}
+	lost.Table = source.Relation.Name.String()
+	lost.Old, lost.New = decodeColumns(source.Relation, source.Old, true), decodeColumns(source.Relation, source.New, false)
+	return lost, true
+}
+
+func decodeColumns(relation *change.Relation, tuple change.Tuple, isKeyOnly bool) map[string]*string {
+	if tuple == nil {
+		return nil
+	}
+	texts := map[string]*string{}
+	for index, value := range tuple.AppendValues(nil) {
+		switch column := relation.Columns[index]; {
+		case isKeyOnly && !column.IsKey, value.Kind == change.ValueUnchanged:
+		case value.Kind == change.ValueNull:
+			texts[column.Name] = nil
+		default:
+			texts[column.Name] = new(string(value.Data))
+		}
+	}
+	return texts
+}

@@ -1,0 +1,75 @@
+package changelog
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"lagproof.dev/lagproof/internal/change"
+	"lagproof.dev/lagproof/internal/changelog/rollforward"
+	"lagproof.dev/lagproof/internal/changelog/segment"
+	"lagproof.dev/lagproof/internal/config"
+	"lagproof.dev/lagproof/internal/coordinator/topology"
+	"lagproof.dev/lagproof/internal/cutover/fence"
+	"lagproof.dev/lagproof/internal/pg/postgres"
+	"lagproof.dev/lagproof/internal/platform/rpc"
+)
+
+// recoverPrimary makes sure that the primary holds the log through end, because it is the donor of the
+// resync that follows.
+func (l *leader) recoverPrimary(ctx context.Context, database databaseState, end segment.Point) error {
+	if err := l.checkCutoverDecided(ctx, end); err != nil {
+		return err
+	}
+	if end.Epoch < database.getEpoch() {
+		end = database.anchor.Point // The cutover to this site proved that it holds every earlier epoch.
+	}
+	diverged := l.getState().diverged
+	return rollforward.Run(ctx, rollforward.Options{
+		Database: l.env.GetDatabase(), Slot: l.slotName, SpoolDirectory: l.spoolDirectory, Config: l.env.Config, Logger: l.env.Logger,
+		Anchor: database.anchor.Anchor, End: end, HasDivergedFollower: diverged.Generation >= max(database.anchor.Generation, 1),
+		ReadLog: func(ctx context.Context, after change.Position, handle func(*change.Transaction) error) error {
+			return l.readSiteLog(ctx, segment.Range{Generation: end.Generation, After: after, Through: end.Position}, handle)
+		},
+	})
+}
+
+// checkCutoverDecided refuses a new generation while an attempt may still commit, because the target
+// would leave the final position to resync.
+func (l *leader) checkCutoverDecided(ctx context.Context, end segment.Point) error {
+	return l.lease.useConnection(ctx, queryTimeout, func(ctx context.Context, querier postgres.Querier) error {
+		state, err := fence.Read(ctx, querier)
+		if known, _ := l.env.Topology.Get(); state.Mode == fence.ModeClosed || (end.IsFinal && known.Cutover.Phase == topology.CutoverPreparing) {
+			return errors.New("the slot is lost; a new generation waits for the decision of the cutover in progress")
+		}
+		return err
+	})
+}
+
+// readSiteLog passes the fragments of a range to handle, from whichever store of the site has appended them.
+func (s *Service) readSiteLog(ctx context.Context, remaining segment.Range, handle func(*change.Transaction) error) error {
+	var decoder segment.Decoder
+	for remaining.After < remaining.Through {
+		stores := s.describeStores(ctx, append([]config.Node{s.env.Node}, s.peers...), noTimeout)
+		after := segment.Point{Generation: remaining.Generation, Position: remaining.After}
+		index := slices.IndexFunc(stores, func(store rpc.Result[description]) bool { return store.Response.hasNext(after) })
+		if index < 0 {
+			return segment.ErrNotHeld
+		}
+		request := followRequest{After: after, Through: remaining.Through, IncludesUnserved: true}
+		err := receiveBlocks(ctx, s.env.Client, stores[index].Node, request, func(block segment.Block) error {
+			fragments, err := decoder.DecodeBlock(block)
+			for _, fragment := range fragments {
+				if err := handle(fragment); err != nil {
+					return err
+				}
+			}
+			remaining.After = block.End.Position
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,329 @@
+package changelog
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"lagproof.dev/lagproof/internal/change"
+	"lagproof.dev/lagproof/internal/config"
+	"lagproof.dev/lagproof/internal/cutover/fence"
+	"lagproof.dev/lagproof/internal/dev/hosttest"
+	"lagproof.dev/lagproof/internal/dev/pgtest"
+	"lagproof.dev/lagproof/internal/schema/control"
+)
+
+// A transaction that is applied twice or not at all changes the content of this table without a key.
+const (
+	createEventSQL = "CREATE TABLE event (number serial); ALTER TABLE event REPLICA IDENTITY FULL"
+	insertEventSQL = "INSERT INTO event SELECT FROM generate_series(1, 100)"
+)
+
+func (c *testCluster) logEvents() {
+	pgtest.Exec(c.t, c.getPrimaryDSN(), insertEventSQL)
+	c.logMarker(change.MarkerCheckpoint)
+}
+
+func (c *testCluster) waitForReopenedGeneration() {
+	c.t.Helper()
+	c.waitUntil("generation 2 begins", func() bool { return c.getHead().Generation == 2 })
+	c.waitUntil("the fence opens", func() bool {
+		return pgtest.QueryValue[bool](c.t, c.getPrimaryDSN(), "SELECT mode = 'open' FROM lagproof.fence")
+	})
+}
+
+func (c *testCluster) requireRolledForward(expectedEventCount int) {
+	c.t.Helper()
+	c.waitForReopenedGeneration()
+	pgtest.Exec(c.t, c.getPrimaryDSN(), insertEventSQL)
+	counts := pgtest.QueryValue[[]int](c.t, c.getPrimaryDSN(), "SELECT ARRAY[count(*), count(DISTINCT number)] FROM event")
+	require.Equal(c.t, []int{expectedEventCount + 100, expectedEventCount + 100}, counts)
+}
+
+func (c *testCluster) requireFencedUntilForced(expectedReason string) {
+	c.t.Helper()
+	c.waitUntil("a store reports the divergence", func() bool {
+		for _, store := range c.stores {
+			if strings.Contains(store.GetStatus().LastError, expectedReason) {
+				return true
+			}
+		}
+		return false
+	})
+	_, err := pgtest.Connect(c.t, c.getPrimaryDSN()).Exec(c.ctx, "INSERT INTO item VALUES (0)")
+	require.True(c.t, fence.IsRefusal(err), "the write returned %v", err)
+	pgtest.Exec(c.t, c.getPrimaryDSN(), "UPDATE lagproof.fence SET phase = 'loss_accepted'")
+	c.waitForReopenedGeneration()
+}
+
+func (c *testCluster) stopStores() {
+	for _, store := range c.stores {
+		store.stop()
+	}
+}
+
+func TestPrimaryWithAnOldDiskIsRolledForwardFromTheMirror(t *testing.T) {
+	t.Parallel()
+	primary := startDatabase(t, control.StatePrimary)
+	pgtest.Exec(t, primary.DSN(), createEventSQL)
+	cluster := startMirroredSite(t, primary.DSN())
+	cluster.stopStores()
+	pgtest.Exec(t, primary.DSN(), insertEventSQL) // It lies between the old disk's anchor and the fork.
+	restoreDisk := primary.SaveDisk(t)
+	cluster.startLeaderAndMirror()
+	cluster.insertRows(20000)
+	cluster.logEvents()
+
+	cluster.stores[firstStore].stop()
+	require.NoError(t, os.RemoveAll(cluster.getLogDirectory(firstStore)))
+	restoreDisk()
+	cluster.startStore(firstStore)
+	cluster.requireRolledForward(200)
+	require.Equal(t, 20000, pgtest.QueryValue[int](t, primary.DSN(), "SELECT count(*) FROM item"))
+}
+
+func TestFailoverToAnAsynchronousStandby(t *testing.T) {
+	t.Parallel()
+	const insertSQL, writesReason, statisticsReason = "INSERT INTO item VALUES (1)", "it has accepted other writes since", "its statistics do not reach back"
+	for name, later := range map[string]struct {
+		statements     []string
+		crashes        bool
+		expectedReason string
+	}{
+		"no later write":   {},
+		"insert":           {statements: []string{insertSQL}, expectedReason: writesReason},
+		"truncate":         {statements: []string{"TRUNCATE event"}, expectedReason: writesReason},
+		"insert and crash": {statements: []string{insertSQL}, crashes: true, expectedReason: statisticsReason},
+		"statistics reset": {statements: []string{insertSQL + "; SELECT pg_stat_force_next_flush()", "SELECT pg_stat_reset()"}, expectedReason: statisticsReason},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			primary := startDatabase(t, control.StatePrimary, pgtest.WithVersion(15))
+			pgtest.Exec(t, primary.DSN(), createEventSQL)
+			standby := primary.StartStandby(t)
+			cluster := startMirroredSite(t, primary.GetFailoverDSN(standby))
+			cluster.logEvents()
+			standby.RunWhileStopped(t, func() {
+				pgtest.Exec(t, primary.DSN(), "ALTER SYSTEM SET synchronous_standby_names = ''")
+				pgtest.Exec(t, primary.DSN(), "SELECT pg_reload_conf()")
+				cluster.logEvents()
+				cluster.stopStores()
+				primary.Kill()
+			})
+			primary.FailOver(t, standby)
+			for _, statement := range later.statements {
+				pgtest.Exec(t, standby.DSN(), statement)
+			}
+			if later.crashes {
+				standby.Crash(t)
+			}
+			cluster.startStore(firstStore)
+			if later.expectedReason == "" {
+				cluster.requireRolledForward(200)
+			} else {
+				cluster.requireFencedUntilForced(later.expectedReason)
+			}
+		})
+	}
+}
+
+func TestPrimaryThatCannotBeRolledForwardStaysFenced(t *testing.T) {
+	t.Parallel()
+	for expectedReason, statement := range map[string]string{
+		"it has accepted other writes since": "INSERT INTO item VALUES (1, 'other')",
+		"its last transaction is unknown":    "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots",
+	} {
+		t.Run(expectedReason, func(t *testing.T) {
+			t.Parallel()
+			primary := startDatabase(t, control.StatePrimary)
+			cluster := startMirroredSite(t, primary.DSN())
+			restoreDisk := primary.SaveDisk(t)
+			cluster.insertRows(5000)
+			cluster.logMarker(change.MarkerCheckpoint)
+			cluster.stopStores()
+			restoreDisk()
+			pgtest.Exec(t, primary.DSN(), statement)
+			cluster.startStore(firstStore)
+			cluster.startStore(secondStore)
+			cluster.requireFencedUntilForced(expectedReason)
+		})
+	}
+}
+
+func TestFollowerDetectsSiteThatReturnedToAnEarlierState(t *testing.T) {
+	t.Parallel()
+	for _, laterRowCount := range []int{0, 3000} {
+		t.Run(fmt.Sprint(laterRowCount, " later rows"), func(t *testing.T) {
+			t.Parallel()
+			primary := startDatabase(t, control.StatePrimary)
+			cluster := newTestCluster(t, hosttest.Site{Name: "a", DSN: primary.DSN()})
+			cluster.Config.Log.OnDivergedPrimary = config.DivergedPrimaryResync
+			cluster.startStore(firstStore)
+			follower := cluster.startFollower(1, cluster.getHead().Position)
+			restoreDisk := primary.SaveDisk(t)
+			cluster.insertRows(1000)
+			follower.requireRowsAfter(0)
+
+			cluster.stopStores()
+			require.NoError(t, os.RemoveAll(cluster.getLogDirectory(firstStore)))
+			restoreDisk()
+			cluster.insertRows(laterRowCount)
+			cluster.startStore(firstStore)
+			require.EqualValues(t, 2, follower.requireResync().Generation)
+			record, _ := follower.record.Get()
+			require.Len(t, record.ids, 1000)
+			cluster.waitForReopenedGeneration()
+		})
+	}
+}
+
+func TestRestartedFollowerDetectsSiteThatReturnedToAnEarlierState(t *testing.T) {
+	t.Parallel()
+	for _, laterRowCount := range []int{0, 3000} {
+		t.Run(fmt.Sprint(laterRowCount, " later rows"), func(t *testing.T) {
+			t.Parallel()
+			primary := startDatabase(t, control.StatePrimary)
+			cluster := newTestCluster(t, hosttest.Site{Name: "a", DSN: primary.DSN()})
+			cluster.startStore(firstStore)
+			cluster.getHead()
+			restoreDisk := primary.SaveDisk(t)
+			cluster.insertRows(1000)
+			position := cluster.logMarker(change.MarkerCheckpoint)
+			stopClient, errReceived := hosttest.Start(t, cluster.client.Run), errors.New("received")
+			require.ErrorIs(t, cluster.client.Follow(cluster.ctx, position-1, 1, func([]*change.Transaction) error { return errReceived }), errReceived)
+			cluster.waitUntil("the witness is recorded", func() bool { return cluster.client.witness.getPoint(1, 1).Position == position })
+			stopClient()
+
+			cluster.stopStores()
+			require.NoError(t, os.RemoveAll(cluster.getLogDirectory(firstStore)))
+			restoreDisk()
+			cluster.insertRows(laterRowCount)
+			cluster.startStore(firstStore)
+			cluster.client = NewClient(cluster.Environments[firstStore])
+			follower := cluster.startFollower(1, position)
+			cluster.requireFencedUntilForced("the primary lacks logged transactions")
+			require.EqualValues(t, 2, follower.requireResync().Generation)
+			record, _ := follower.record.Get()
+			require.Empty(t, record.ids)
+		})
+	}
+}
+
+func TestWaitForLogContinuityEndsWhenAStoreHasCheckedTheServer(t *testing.T) {
+	t.Parallel()
+	primary := startDatabase(t, control.StatePrimary)
+	cluster := startMirroredSite(t, primary.DSN())
+	cluster.stopStores()
+	primary.Restart(t)
+	connection, startTime := pgtest.Connect(t, primary.DSN()), time.Now()
+	require.NoError(t, control.WaitForLogContinuity(cluster.ctx, connection, time.Second))
+	require.GreaterOrEqual(t, time.Since(startTime), time.Second)
+	cluster.startStore(firstStore)
+	require.NoError(t, control.WaitForLogContinuity(cluster.ctx, connection, time.Hour))
+}
+
+func TestInterruptedRollForwardIsResumedByTheOtherStore(t *testing.T) {
+	t.Parallel()
+	primary := startDatabase(t, control.StatePrimary)
+	pgtest.Exec(t, primary.DSN(), createEventSQL)
+	cluster := startMirroredSite(t, primary.DSN())
+	restoreDisk := primary.SaveDisk(t)
+	cluster.logEvents()
+	pgtest.Exec(t, primary.DSN(), "TRUNCATE item")
+	cluster.logEvents()
+	// SaveDisk restarts the server, after which either store may lead without waiting for the other.
+	cluster.waitForCompleteLog(firstStore)
+	cluster.waitForCompleteLog(secondStore)
+	cluster.stopStores()
+	restoreDisk()
+
+	blocker := pgtest.Connect(t, primary.DSN())
+	_, err := blocker.Exec(cluster.ctx, "BEGIN; LOCK item IN ACCESS SHARE MODE")
+	require.NoError(t, err)
+	cluster.startStore(firstStore)
+	cluster.waitUntil("the first events are applied", func() bool { return pgtest.QueryValue[int](t, primary.DSN(), "SELECT count(*) FROM event") == 100 })
+	cluster.stopStores()
+	require.NoError(t, blocker.Close(cluster.ctx))
+	cluster.startStore(secondStore)
+	cluster.requireRolledForward(200)
+}
+
+func TestStaleStoreDoesNotRollForwardShortOfAFollower(t *testing.T) {
+	t.Parallel()
+	primary := startDatabase(t, control.StatePrimary)
+	pgtest.Exec(t, primary.DSN(), createEventSQL)
+	cluster := startMirroredSite(t, primary.DSN())
+	follower, restoreDisk := cluster.startFollower(1, 0), primary.SaveDisk(t)
+	cluster.logEvents()
+	cluster.waitForCompleteLog(secondStore)
+	cluster.stores[secondStore].stop()
+	cluster.logEvents()
+	follower.requireRowsAfter(0)
+	cluster.stopStores()
+
+	primary.Kill()
+	cluster.startStore(secondStore)
+	stale := cluster.stores[secondStore]
+	cluster.waitUntil("the follower connects", func() bool { return stale.getState().furthestFollower.Position > 0 })
+	restoreDisk()
+	cluster.waitUntil("the store reports the gap", func() bool { return strings.Contains(stale.GetStatus().LastError, "no reachable log store") })
+	cluster.startStore(firstStore)
+	cluster.requireRolledForward(200)
+}
+
+func TestLeaderWaitsForASlowStoreAfterThePrimaryRestarts(t *testing.T) {
+	t.Parallel()
+	primary := startDatabase(t, control.StatePrimary)
+	pgtest.Exec(t, primary.DSN(), createEventSQL)
+	cluster := startMirroredSite(t, primary.DSN())
+	restoreDisk := primary.SaveDisk(t)
+	cluster.logEvents()
+	cluster.waitForCompleteLog(secondStore)
+	cluster.stores[firstStore].stop()
+	require.NoError(t, os.RemoveAll(cluster.getLogDirectory(firstStore)))
+
+	// While its state is locked, the store answers no request.
+	cluster.stores[secondStore].state.Update(func(*storeState) {
+		restoreDisk()
+		cluster.startStore(firstStore)
+		cluster.waitUntil("the empty store leads", func() bool { return cluster.stores[firstStore].GetStatus().Role == RoleLeader })
+		time.Sleep(2 * peerTimeout)
+	})
+	cluster.requireRolledForward(100)
+}
+
+func TestStoreThatReturnsToAnotherHistoryAbandonsNoTransaction(t *testing.T) {
+	t.Parallel()
+	for _, reusesPosition := range []bool{false, true} {
+		t.Run(fmt.Sprint("reused position ", reusesPosition), func(t *testing.T) {
+			t.Parallel()
+			primary := startDatabase(t, control.StatePrimary)
+			pgtest.Exec(t, primary.DSN(), createEventSQL)
+			cluster := startMirroredSite(t, primary.DSN())
+			restoreDisk := primary.SaveDisk(t)
+			cluster.logEvents()
+			cluster.waitForCompleteLog(secondStore)
+			cluster.stopStores()
+			require.NoError(t, os.RemoveAll(cluster.getLogDirectory(firstStore)))
+			restoreDisk()
+
+			cluster.startStore(firstStore)
+			if cluster.getHead(); reusesPosition {
+				cluster.logMarker(change.MarkerCheckpoint)
+				cluster.waitForConfirmation(firstStore)
+			}
+			cluster.stopStores()
+			cluster.startStore(secondStore)
+			if reusesPosition {
+				cluster.requireFencedUntilForced("the log has continued without them")
+			} else {
+				cluster.requireRolledForward(100)
+			}
+		})
+	}
+}

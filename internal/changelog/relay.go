@@ -1,0 +1,78 @@
+package changelog
+
+import (
+	"context"
+
+	"lagproof.dev/lagproof/internal/change"
+	"lagproof.dev/lagproof/internal/changelog/segment"
+	"lagproof.dev/lagproof/internal/platform/rpc"
+)
+
+// The relay is the agent of one replica that serves its read-ahead buffer to the other replicas, so that the log
+// leaves the primary's site once. It decides nothing: after any error a replica asks the stores.
+const (
+	relayFollowEndpoint rpc.StreamEndpoint[relayFollowRequest] = "/log/relay/follow"
+	// relayReportEndpoint renews the caller's readerLease and returns the range that the relay holds.
+	relayReportEndpoint rpc.Endpoint[relayReport, segment.Range] = "/log/relay/report"
+)
+
+type relayFollowRequest struct {
+	// Epoch is that of the caller's topology.
+	Epoch uint64 `json:"epoch"`
+	// After is the end of the last block that the caller received, from any sender.
+	After segment.Point `json:"after"`
+}
+
+type relayReport struct {
+	Epoch    uint64          `json:"epoch"`
+	Site     string          `json:"site"`
+	Position change.Position `json:"position"`
+}
+
+// registerRelay serves the buffer of FollowAndRetain to the other replicas.
+func (c *Client) registerRelay() {
+	relayFollowEndpoint.HandleStriped(c.env.Server, c.handleRelayFollow)
+	relayReportEndpoint.Handle(c.env.Server, func(_ context.Context, report relayReport) (segment.Range, error) {
+		buffer := c.findBuffer(report.Epoch)
+		if buffer == nil {
+			return segment.Range{}, nil
+		}
+		buffer.renewLease(report.Site, report.Position)
+		return buffer.getStatus().held, nil
+	})
+}
+
+func (c *Client) findBuffer(epoch uint64) *blockBuffer {
+	if current := c.readAhead.Load(); current != nil && current.epoch == epoch {
+		return current.buffer
+	}
+	return nil
+}
+
+// handleRelayFollow serves only a caller whose last transaction is in the buffer. Two replicas can hold different
+// histories of one generation if the primary's site has returned to an earlier state.
+func (c *Client) handleRelayFollow(ctx context.Context, request relayFollowRequest, send func([]byte) error) error {
+	after, buffer := request.After, c.findBuffer(request.Epoch)
+	if buffer == nil || buffer.getStatus().held.Generation != after.Generation {
+		return rpc.Errorf(rpc.CodeUnavailable, "the relay does not read generation %d in epoch %d",
+			after.Generation, request.Epoch)
+	}
+	block, err := buffer.readBlock(ctx, after.Position-1)
+	if err != nil {
+		return err
+	}
+	if err := compareHistory(block, after); err != nil {
+		return err
+	}
+	var message []byte
+	for position := after.Position; ; position = block.End.Position {
+		block, err = buffer.readBlock(ctx, position)
+		if err != nil {
+			return err
+		}
+		message = block.AppendEncoding(message[:0])
+		if err := send(message); err != nil {
+			return err
+		}
+	}
+}

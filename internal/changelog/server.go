@@ -1,0 +1,127 @@
+package changelog
+
+import (
+	"cmp"
+	"context"
+	"errors"
+
+	"lagproof.dev/lagproof/internal/changelog/capture"
+	"lagproof.dev/lagproof/internal/changelog/segment"
+	"lagproof.dev/lagproof/internal/platform/host"
+	"lagproof.dev/lagproof/internal/platform/rpc"
+)
+
+func (s *Service) registerEndpoints() {
+	followEndpoint.HandleStriped(s.env.Server, s.handleFollow)
+	describeEndpoint.Handle(s.env.Server, s.handleDescribe)
+	markerEndpoint.Handle(s.env.Server, s.handleMarker)
+	prepareEndpoint.Handle(s.env.Server, s.handlePrepare)
+	acknowledgeEndpoint.Handle(s.env.Server, s.retention.handleAcknowledgement)
+	mirroredEndpoint.Handle(s.env.Server, s.handleMirrored)
+}
+
+func (state storeState) describeHead() description {
+	return description{Head: state.head, IsExtending: state.isExtending}
+}
+
+func (s *Service) handleDescribe(ctx context.Context, request describeRequest) (result description, err error) {
+	s.recordFollower(request.After)
+	s.recordFollower(request.Witness)
+	if request.Diverged.Generation != 0 {
+		s.recordDivergence(request.Diverged)
+	}
+	_, err = s.state.WaitUntil(ctx, func(state storeState) bool {
+		result = state.describeHead()
+		result.Tail, result.Ranges = s.log.GetTail(), s.log.GetRanges()
+		isLeader := state.isExtending && state.head.Epoch >= request.MinEpoch && state.head.Generation > request.Diverged.Generation
+		return !request.ShouldWaitForLeader || isLeader || result.canServe(request.After)
+	})
+	return result, err
+}
+
+func (s *Service) recordFollower(point segment.Point) {
+	if point.Cursor.XID != 0 {
+		s.state.Update(func(state *storeState) { state.furthestFollower = selectLater(state.furthestFollower, point) })
+	}
+}
+
+func (s *Service) recordDivergence(point segment.Point) {
+	s.state.Update(func(state *storeState) { state.diverged = selectLater(state.diverged, point) })
+}
+
+// selectLater returns first unless second has a later position.
+func selectLater(first, second segment.Point) segment.Point {
+	if second.Position > first.Position {
+		return second
+	}
+	return first
+}
+
+func (s *Service) handlePrepare(ctx context.Context, attempt uint64) (rpc.Empty, error) {
+	_, err := s.state.WaitUntil(ctx, func(state storeState) bool { return state.preparedAttempt >= attempt })
+	return rpc.Empty{}, err
+}
+
+func (s *Service) handleFollow(ctx context.Context, request followRequest, send func([]byte) error) error {
+	reader := s.log.NewReader(request.After.Generation, request.After.Position)
+	defer reader.Close()
+	s.recordFollower(request.After)
+	var message []byte
+	for after := request.After; request.Through == 0 || after.Position < request.Through; after.Position = reader.GetPosition() {
+		state, changed := s.state.Get()
+		block, err := segment.Block{}, segment.ErrNotHeld
+		if request.IncludesUnserved || after.Position < state.head.Position {
+			block, err = reader.ReadBlock()
+		}
+		if err == nil && message == nil {
+			err = cmp.Or(s.checkHistory(request.After), s.checkHistory(request.Witness))
+		}
+		switch {
+		case err == nil:
+			message = block.AppendEncoding(message[:0])
+			err = send(message)
+		case errors.Is(err, segment.ErrCorrupt):
+			s.env.Logger.Error("removed the damaged part of a log segment", "error", err.Error())
+		case errors.Is(err, segment.ErrNotHeld):
+			if !state.describeHead().willAppend(after) {
+				return nil
+			}
+			_, err = host.ReceiveValue(ctx, changed)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkHistory compares a follower's last transaction with the one that the log holds at its position.
+// They differ only if the primary and this store have both returned to an earlier state.
+func (s *Service) checkHistory(follower segment.Point) error {
+	if follower.Cursor.XID == 0 {
+		return nil
+	}
+	reader := s.log.NewReader(follower.Generation, follower.Position-1)
+	defer reader.Close()
+	block, err := reader.ReadBlock()
+	if errors.Is(err, segment.ErrNotHeld) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	err = compareHistory(block, follower)
+	if rpc.GetCode(err) == codeDiverged {
+		s.recordDivergence(follower)
+	}
+	return err
+}
+
+// compareHistory returns codeDiverged unless the first change of block belongs to the follower's last transaction.
+func compareHistory(block segment.Block, follower segment.Point) error {
+	fragments, err := new(segment.Decoder).DecodeBlock(block)
+	if err != nil || capture.GetCursor(fragments[0]) == follower.Cursor {
+		return err
+	}
+	return rpc.Errorf(codeDiverged, "position %d belongs to transaction %d in the log, and to transaction %d in the follower",
+		follower.Position, fragments[0].XID, follower.Cursor.XID)
+}

@@ -1,8 +1,0 @@
-package control
-
-import "lagproof.dev/lagproof/internal/postgres"
-
-// BuildIdentitySQL returns the statement that records which copy of which migration a database is.
-func BuildIdentitySQL(identity string) string {
-	return "CREATE TABLE IF NOT EXISTS lagproof.identity AS SELECT " + postgres.QuoteLiteral(identity) + "::text AS copy;\n"
-}

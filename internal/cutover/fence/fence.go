@@ -1,0 +1,110 @@
+// Package fence refuses writes that carry the wrong epoch, inside PostgreSQL, so that safety
+// depends on no gateway, lease or clock.
+//
+// A statement trigger on every table compares the session's lagproof.epoch with a sequence. The row
+// in lagproof.fence determines that sequence and records the copy's part in the latest cutover
+// attempt. The methods of State are the only transitions of that row, and perform no I/O.
+package fence
+
+import (
+	"context"
+	_ "embed"
+	"fmt"
+	"time"
+
+	"github.com/jackc/pgerrcode"
+	"github.com/jackc/pgx/v5"
+
+	"lagproof.dev/lagproof/internal/pg/catalog"
+	"lagproof.dev/lagproof/internal/pg/postgres"
+)
+
+// TriggerName is the trigger that the SQL function lagproof.fence_table(regclass) creates.
+const TriggerName = "lagproof_fence"
+
+//go:embed install.sql
+var installSQL string
+
+//go:embed transition.sql
+var transitionSQL string
+
+//go:embed sequences.sql
+var sequencesSQL string
+
+// Options selects the initial state of a fence.
+type Options struct {
+	// IsPrimary opens the fence at Epoch.
+	IsPrimary bool
+	// Epoch defaults to 1. A replica ignores it.
+	Epoch uint64
+}
+
+// BuildInstallSQL returns the idempotent script that Install runs.
+func BuildInstallSQL(options Options) string {
+	initialState := State{Mode: ModeReplica}
+	if options.IsPrimary {
+		initialState = State{Mode: ModeOpen, Epoch: max(options.Epoch, 1)}
+	}
+	return installSQL + transitionSQL + catalog.ExpandSQL(sequencesSQL) + fmt.Sprintf(`
+DO $$ BEGIN
+    INSERT INTO lagproof.fence (mode, epoch) VALUES ('%s', %d) ON CONFLICT DO NOTHING;
+    IF FOUND THEN
+        PERFORM pg_catalog.setval('lagproof.accepted_epoch', epoch) FROM lagproof.fence;
+        PERFORM pg_catalog.setval('lagproof.unstamped_write', 0, %t);
+    END IF;
+    -- The original source, on which alone lagproof.unstamped_write starts with a value, has been open all along.
+    PERFORM pg_catalog.setval('lagproof.open_time', 0)
+    WHERE pg_catalog.pg_sequence_last_value('lagproof.open_time') IS NULL AND (SELECT attempt = 0 OR epoch = 1 FROM lagproof.fence)
+        AND pg_catalog.pg_sequence_last_value('lagproof.unstamped_write') IS NOT NULL;
+    -- A primary that an earlier release opened at a cutover has no such time.
+    PERFORM pg_catalog.setval('lagproof.open_time', lagproof.convert_to_microseconds(pg_catalog.clock_timestamp()))
+    WHERE pg_catalog.pg_sequence_last_value('lagproof.open_time') IS NULL AND (SELECT mode <> 'replica' FROM lagproof.fence);
+    PERFORM lagproof.fence_table('lagproof.marker');
+END $$;
+`, initialState.Mode, initialState.Epoch, options.IsPrimary)
+}
+
+// Install creates the objects of the fence after control.Install, and leaves an existing fence in
+// its state. The caller then runs lagproof.fence_table on each user table.
+func Install(ctx context.Context, querier postgres.Querier, options Options) error {
+	if _, err := querier.Exec(ctx, BuildInstallSQL(options)); err != nil {
+		return fmt.Errorf("create the epoch fence: %w", err)
+	}
+	return nil
+}
+
+// IsRefusal reports whether err is a write that the fence, or a read-only server, refused.
+func IsRefusal(err error) bool {
+	return postgres.GetSQLState(err) == pgerrcode.ReadOnlySQLTransaction
+}
+
+// WaitUntilOpen returns true as soon as the fence accepts epoch and no delayed close of
+// decidedAttempt can take effect. After timeout it reports whether the fence accepts epoch. It
+// waits on the server and prepares no statement, so it costs one round trip.
+// A database without a fence is open.
+func WaitUntilOpen(ctx context.Context, querier postgres.Querier, epoch, decidedAttempt uint64, timeout time.Duration) (isOpen bool, err error) {
+	err = querier.QueryRow(ctx, "SELECT lagproof.wait_for_epoch($1, $2, $3)", pgx.QueryExecModeExec, epoch, timeout.Milliseconds(), decidedAttempt).Scan(&isOpen)
+	if code := postgres.GetSQLState(err); code == pgerrcode.InvalidSchemaName || code == pgerrcode.UndefinedFunction {
+		return true, nil
+	}
+	if err != nil {
+		return false, fmt.Errorf("wait for the fence to accept epoch %d: %w", epoch, err)
+	}
+	return isOpen, nil
+}
+
+// DescribeUnstampedWriter returns the client that last wrote without an epoch, or "" if none did within maxAge.
+func DescribeUnstampedWriter(ctx context.Context, querier postgres.Querier, maxAge time.Duration) (description string, err error) {
+	// The absolute age keeps a backward clock jump from reporting an old write for a long time.
+	err = querier.QueryRow(ctx, `
+		SELECT CASE WHEN abs(date_part('epoch', clock_timestamp()) - (sample >> 32)) <= $1
+			THEN concat_ws(', ', 'backend ' || (sample & 4294967295)::text, nullif(backend_type, 'client backend'), 'role ' || usename,
+				'application ' || nullif(application_name, ''), 'address ' || host(client_addr))
+			ELSE '' END
+		FROM pg_sequence_last_value('lagproof.unstamped_write') AS sample
+		LEFT JOIN pg_stat_activity ON pid = sample & 4294967295`, maxAge.Seconds()).Scan(&description)
+	if err != nil {
+		return "", fmt.Errorf("read the latest unstamped write: %w", err)
+	}
+	return description, nil
+}

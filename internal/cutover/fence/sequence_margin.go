@@ -1,0 +1,138 @@
+package fence
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"lagproof.dev/lagproof/internal/change"
+	"lagproof.dev/lagproof/internal/pg/catalog"
+	"lagproof.dev/lagproof/internal/pg/postgres"
+)
+
+const (
+	// rateWindow is the least time over which SequenceHistory measures a rate, once it has samples that old.
+	rateWindow = time.Minute
+	// rateFactor allows for a primary whose load rose after the last sample.
+	rateFactor = 2
+)
+
+// SequenceSample is the state of the primary's sequences at one time of the replica's clock.
+type SequenceSample struct {
+	Time      time.Time          `json:"time"`
+	Sequences []catalog.Sequence `json:"sequences"`
+}
+
+// SequenceHistory is what a replica knows about the values that the primary has handed out. The log has only stored ones.
+type SequenceHistory struct {
+	Oldest SequenceSample `json:"oldest"`
+	Middle SequenceSample `json:"middle"`
+	Latest SequenceSample `json:"latest"`
+}
+
+// AddSample returns the history whose latest sample is sample.
+func (h SequenceHistory) AddSample(sample SequenceSample) SequenceHistory {
+	if h.Oldest.Time.IsZero() {
+		h.Oldest, h.Middle = sample, sample
+	} else if sample.Time.Sub(h.Middle.Time) >= rateWindow {
+		h.Oldest, h.Middle = h.Middle, sample
+	}
+	h.Latest = sample
+	return h
+}
+
+func indexSequences(sequences []catalog.Sequence) map[change.TableName]int64 {
+	values := make(map[change.TableName]int64, len(sequences))
+	for _, sequence := range sequences {
+		values[sequence.Name] = sequence.LastValue
+	}
+	return values
+}
+
+// SequenceAdvance is the state that a promotion gives one sequence.
+type SequenceAdvance struct {
+	Name      change.TableName `json:"name"`
+	LastValue int64            `json:"last_value"`
+	// Margin is the number of values that are skipped after the furthest known one.
+	Margin int64 `json:"margin"`
+	// IsReduced is true if the sequence has too few values left for the full margin, and skips half of them.
+	IsReduced bool `json:"is_reduced,omitempty"`
+}
+
+type sequenceDefinition struct {
+	Schema, Name                  string
+	Increment, MinValue, MaxValue int64
+}
+
+// planAdvance skips margin values after the furthest of knownValues, of which the first is within the sequence's range.
+func (d sequenceDefinition) planAdvance(margin float64, knownValues ...int64) SequenceAdvance {
+	furthest := knownValues[0]
+	for _, value := range knownValues {
+		if (value > furthest) == (d.Increment > 0) {
+			furthest = min(max(value, d.MinValue), d.MaxValue)
+		}
+	}
+	// The differences wrap around in int64, and are exact in uint64.
+	remainingCount := uint64(d.MaxValue-furthest) / uint64(d.Increment)
+	if d.Increment < 0 {
+		remainingCount = uint64(furthest-d.MinValue) / uint64(-d.Increment)
+	}
+	advance := SequenceAdvance{Name: change.TableName{Schema: d.Schema, Table: d.Name}, Margin: int64(remainingCount / 2), IsReduced: true}
+	if margin < float64(advance.Margin) {
+		advance.Margin, advance.IsReduced = int64(margin), false
+	}
+	advance.LastValue = furthest + advance.Margin*d.Increment
+	return advance
+}
+
+// PlanSequenceAdvances moves each sequence past this copy's value and the primary's last known one. It skips minMargin
+// values, and rateFactor times as many as the primary would have handed out between that sample and now.
+func PlanSequenceAdvances(ctx context.Context, querier postgres.Querier, history SequenceHistory, minMargin int64, now time.Time) ([]SequenceAdvance, error) {
+	sequences, err := LoadSequences(ctx, querier)
+	if err != nil {
+		return nil, err
+	}
+	rows, _ := querier.Query(ctx, `
+		SELECT nspname, relname, seqincrement, seqmin, seqmax
+		FROM lagproof.sequence_definition JOIN pg_class ON pg_class.oid = seqrelid JOIN pg_namespace ON pg_namespace.oid = relnamespace
+		WHERE `+catalog.UserSchemaCondition+` ORDER BY nspname, relname`)
+	definitions, err := pgx.CollectRows(rows, pgx.RowToStructByPos[sequenceDefinition])
+	if err != nil {
+		return nil, fmt.Errorf("read lagproof.sequence_definition: %w", err)
+	}
+	own, oldest, latest := indexSequences(sequences), indexSequences(history.Oldest.Sequences), indexSequences(history.Latest.Sequences)
+	windowSeconds := max(1, history.Latest.Time.Sub(history.Oldest.Time).Seconds())
+	advances := make([]SequenceAdvance, len(definitions))
+	for index, definition := range definitions {
+		name := change.TableName{Schema: definition.Schema, Table: definition.Name}
+		knownValues, margin := []int64{own[name]}, float64(minMargin)
+		if latestValue, isSampled := latest[name]; isSampled {
+			knownValues = append(knownValues, latestValue)
+			if oldestValue, hasRate := oldest[name]; hasRate {
+				valuesPerSecond := max(0, (float64(latestValue)-float64(oldestValue))/float64(definition.Increment)) / windowSeconds
+				margin += math.Ceil(rateFactor * valuesPerSecond * max(0, now.Sub(history.Latest.Time).Seconds()))
+			}
+		}
+		advances[index] = definition.planAdvance(margin, knownValues...)
+	}
+	return advances, nil
+}
+
+// AdvanceSequences resumes the sequences of a replica, moves them past its rows, and applies PlanSequenceAdvances.
+func AdvanceSequences(ctx context.Context, querier postgres.Querier, history SequenceHistory, minMargin int64) ([]SequenceAdvance, error) {
+	if err := ReleaseSequences(ctx, querier, nil); err != nil {
+		return nil, err
+	}
+	advances, err := PlanSequenceAdvances(ctx, querier, history, minMargin, time.Now())
+	if err != nil {
+		return nil, err
+	}
+	sequences := make([]catalog.Sequence, len(advances))
+	for index, advance := range advances {
+		sequences[index] = catalog.Sequence{Name: advance.Name, LastValue: advance.LastValue, IsCalled: true}
+	}
+	return advances, catalog.SetSequences(ctx, querier, sequences)
+}

@@ -1,0 +1,127 @@
+package fence
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"lagproof.dev/lagproof/internal/change"
+	"lagproof.dev/lagproof/internal/pg/catalog"
+	"lagproof.dev/lagproof/internal/pg/postgres"
+)
+
+// StopSequences makes nextval and setval fail on this copy until its fence opens, or ResumeSequences runs. It does
+// nothing unless the fence has mode and no later attempt than maxAttempt. Its commit does not wait for the standby.
+func StopSequences(ctx context.Context, querier postgres.Querier, mode Mode, maxAttempt uint64, lockTimeout time.Duration) error {
+	// The first condition keeps a call without effect from writing.
+	_, err := querier.Exec(ctx, fmt.Sprintf(`
+		SET LOCAL synchronous_commit = off; SET LOCAL lock_timeout = %d;
+		SELECT lagproof.stop_sequences() FROM (
+			SELECT FROM lagproof.fence WHERE EXISTS (%s) AND mode = %s AND attempt <= %d FOR UPDATE) AS locked`,
+		max(lockTimeout.Milliseconds(), 1), runningSequencesSQL, postgres.QuoteLiteral(string(mode)), maxAttempt))
+	if err != nil {
+		return fmt.Errorf("stop the sequences: %w", err)
+	}
+	return nil
+}
+
+const runningSequencesSQL = `
+	SELECT FROM pg_sequence JOIN pg_class ON pg_class.oid = seqrelid JOIN pg_namespace ON pg_namespace.oid = relnamespace
+	WHERE ` + catalog.UserSchemaCondition + ` AND seqrelid NOT IN (SELECT relation FROM lagproof.stopped_sequence WHERE is_narrowed)`
+
+// WidenSequences makes a later ResumeSequences on a replica fast. Afterwards nextval still fails, but setval succeeds.
+func WidenSequences(ctx context.Context, querier postgres.Querier, lockTimeout time.Duration) error {
+	_, err := querier.Exec(ctx, fmt.Sprintf(`
+		SET LOCAL synchronous_commit = off; SET LOCAL lock_timeout = %d;
+		SELECT lagproof.widen_sequences() FROM (SELECT FROM lagproof.fence WHERE mode = 'replica' FOR UPDATE) AS locked`,
+		max(lockTimeout.Milliseconds(), 1)))
+	if err != nil {
+		return fmt.Errorf("restore the definitions of the sequences: %w", err)
+	}
+	return nil
+}
+
+// ResumeSequences restores the definition and the value of each stopped sequence.
+func ResumeSequences(ctx context.Context, querier postgres.Querier) error {
+	if _, err := querier.Exec(ctx, "SELECT lagproof.resume_sequences()"); err != nil {
+		return fmt.Errorf("resume the sequences: %w", err)
+	}
+	return nil
+}
+
+// ReleaseSequences prepares the sequences of a copy that is about to lose its fence without a cutover. It gives them
+// the primary's states or, if there are none, advances those of a replica past its rows.
+func ReleaseSequences(ctx context.Context, querier postgres.Querier, primarySequences []catalog.Sequence) error {
+	if len(primarySequences) == 0 {
+		if _, err := querier.Exec(ctx, "SELECT lagproof.release_sequences()"); err != nil {
+			return fmt.Errorf("advance the sequences: %w", err)
+		}
+		return nil
+	}
+	if err := ResumeSequences(ctx, querier); err != nil {
+		return err
+	}
+	own, err := catalog.LoadSequences(ctx, querier)
+	if err != nil {
+		return err
+	}
+	// The primary may have created a sequence since this copy stopped following it.
+	ownNames := map[change.TableName]bool{}
+	for _, sequence := range own {
+		ownNames[sequence.Name] = true
+	}
+	isMissing := func(sequence catalog.Sequence) bool { return !ownNames[sequence.Name] }
+	return catalog.SetSequences(ctx, querier, slices.DeleteFunc(slices.Clone(primarySequences), isMissing))
+}
+
+// LoadSequences is catalog.LoadSequences with the value that each stopped sequence had when it was stopped.
+func LoadSequences(ctx context.Context, querier postgres.Querier) ([]catalog.Sequence, error) {
+	sequences, err := catalog.LoadSequences(ctx, querier)
+	if err != nil {
+		return nil, err
+	}
+	stopped, err := loadStoppedSequences(ctx, querier)
+	for index, sequence := range sequences {
+		if saved, isStopped := stopped[sequence.Name]; isStopped {
+			sequences[index] = saved
+		}
+	}
+	return sequences, err
+}
+
+// FindChangedSequence stops the sequences that are still running. It returns the name of one that was
+// stopped in another state than the expected one, or "".
+func FindChangedSequence(ctx context.Context, transaction pgx.Tx, expected []catalog.Sequence) (string, error) {
+	if _, err := transaction.Exec(ctx, "SELECT lagproof.stop_sequences()"); err != nil {
+		return "", fmt.Errorf("stop the sequences: %w", err)
+	}
+	stopped, err := loadStoppedSequences(ctx, transaction)
+	if err != nil {
+		return "", err
+	}
+	for _, sequence := range expected {
+		if stopped[sequence.Name] != sequence {
+			return sequence.Name.String(), nil
+		}
+	}
+	return "", nil
+}
+
+func loadStoppedSequences(ctx context.Context, querier postgres.Querier) (map[change.TableName]catalog.Sequence, error) {
+	rows, _ := querier.Query(ctx, `
+		SELECT nspname, relname, last_value, is_called
+		FROM lagproof.stopped_sequence JOIN pg_class ON pg_class.oid = relation JOIN pg_namespace ON pg_namespace.oid = relnamespace`)
+	stopped := map[change.TableName]catalog.Sequence{}
+	var sequence catalog.Sequence
+	_, err := pgx.ForEachRow(rows, []any{&sequence.Name.Schema, &sequence.Name.Table, &sequence.LastValue, &sequence.IsCalled}, func() error {
+		stopped[sequence.Name] = sequence
+		return nil
+	})
+	if err != nil {
+		return nil, fmt.Errorf("read lagproof.stopped_sequence: %w", err)
+	}
+	return stopped, nil
+}

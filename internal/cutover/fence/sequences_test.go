@@ -1,0 +1,126 @@
+package fence_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/jackc/pgerrcode"
+	"github.com/jackc/pgx/v5"
+	"github.com/stretchr/testify/require"
+
+	"lagproof.dev/lagproof/internal/cutover/fence"
+	"lagproof.dev/lagproof/internal/dev/pgtest"
+	"lagproof.dev/lagproof/internal/pg/catalog"
+	"lagproof.dev/lagproof/internal/pg/postgres"
+)
+
+const (
+	createSequencesSQL = `
+		CREATE SEQUENCE public.plain; CREATE SEQUENCE public.cached CACHE 50; CREATE SEQUENCE public.unused START 7;
+		CREATE SEQUENCE public.descending AS smallint INCREMENT -3; CREATE SEQUENCE public.cycling MAXVALUE 99 CYCLE;
+		CREATE UNLOGGED SEQUENCE public."Un'logged %s"; CREATE TABLE public.ticket (id int GENERATED ALWAYS AS IDENTITY)`
+	listDefinitionsSQL = "SELECT string_agg(definition::text, ' ' ORDER BY seqrelid) FROM %s AS definition"
+)
+
+func (f fixture) loadSequences() []catalog.Sequence {
+	sequences, err := fence.LoadSequences(f.t.Context(), f.connectAgent())
+	require.NoError(f.t, err)
+	return sequences
+}
+
+func (f fixture) findChangedSequence(expected []catalog.Sequence) (name string) {
+	require.NoError(f.t, pgx.BeginFunc(f.t.Context(), f.connectAgent(), func(transaction pgx.Tx) (err error) {
+		name, err = fence.FindChangedSequence(f.t.Context(), transaction, expected)
+		return err
+	}))
+	return name
+}
+
+func TestStoppedSequencesRefuseEverySessionUntilTheFenceReopens(t *testing.T) {
+	runOnEachVersion(t, fence.Options{IsPrimary: true}, func(t *testing.T, database fixture) {
+		agent, client := database.connectAgent(), database.connect("superuser")
+		require.NoError(t, execute(agent, createSequencesSQL))
+		require.NoError(t, execute(client, "SELECT nextval(name) FROM unnest('{plain,cached,descending,cycling}'::text[]) AS name"))
+		listDefinitions := func(relation string) string {
+			return pgtest.QueryValue[string](t, database.DSN(), fmt.Sprintf(listDefinitionsSQL, relation))
+		}
+		original, definitions := database.loadSequences(), listDefinitions("pg_sequence")
+		require.NoError(t, fence.StopSequences(t.Context(), agent, fence.ModeClosed, 1, testTimeout))
+		require.Equal(t, definitions, listDefinitions("pg_sequence"), "a delayed call has no effect on an open fence")
+
+		require.NoError(t, database.applyTransition(newCloseTransition(testTimeout)))
+		version, err := catalog.ReadSchemaVersion(t.Context(), agent)
+		require.NoError(t, err)
+		require.NoError(t, fence.StopSequences(t.Context(), agent, fence.ModeClosed, 1, testTimeout))
+		for _, sequence := range original {
+			name := postgres.QuoteLiteral(sequence.Name.SQL())
+			require.Equal(t, pgerrcode.SequenceGeneratorLimitExceeded, postgres.GetSQLState(execute(client, "SELECT nextval("+name+")")), name)
+			err := execute(client, fmt.Sprintf("SELECT setval(%s, %d)", name, sequence.LastValue))
+			require.Equal(t, pgerrcode.NumericValueOutOfRange, postgres.GetSQLState(err), name)
+		}
+		require.Equal(t, original, database.loadSequences())
+		require.Empty(t, database.findChangedSequence(original))
+		require.Equal(t, definitions, listDefinitions("lagproof.sequence_definition"))
+		laterVersion, err := catalog.ReadSchemaVersion(t.Context(), agent)
+		require.NoError(t, err)
+		require.Equal(t, version, laterVersion)
+
+		database.Restart(t)
+		require.NoError(t, execute(database.connectAgent(), "SELECT lagproof.force_decision(1, 'aborted')"))
+		require.Equal(t, definitions, listDefinitions("pg_sequence"))
+		resumed, err := catalog.LoadSequences(t.Context(), database.connectAgent())
+		require.NoError(t, err)
+		require.Equal(t, original, resumed)
+	})
+}
+
+func TestPreparedRollbackKeepsTheSequencesExhaustedAndTheirStates(t *testing.T) {
+	runOnEachVersion(t, fence.Options{}, func(t *testing.T, database fixture) {
+		agent := database.connectAgent()
+		require.NoError(t, execute(agent, createSequencesSQL+"; SELECT nextval('public.plain')"))
+		original := database.loadSequences()
+		for range 2 {
+			require.NoError(t, fence.StopSequences(t.Context(), agent, fence.ModeReplica, 0, testTimeout))
+			require.Error(t, execute(agent, "SELECT setval('public.plain', 1)"))
+			require.NoError(t, fence.WidenSequences(t.Context(), agent, testTimeout))
+			for _, sequence := range original {
+				err := execute(agent, "SELECT nextval("+postgres.QuoteLiteral(sequence.Name.SQL())+")")
+				require.Equal(t, pgerrcode.SequenceGeneratorLimitExceeded, postgres.GetSQLState(err), sequence.Name)
+			}
+		}
+		require.NoError(t, fence.ResumeSequences(t.Context(), agent))
+		require.Equal(t, original, database.loadSequences())
+	})
+}
+
+func TestSequenceUsedAfterItWasReadIsNamed(t *testing.T) {
+	runOnEachVersion(t, fence.Options{IsPrimary: true}, func(t *testing.T, database fixture) {
+		agent, client := database.connectAgent(), database.connect("superuser")
+		require.NoError(t, execute(agent, createSequencesSQL))
+		require.NoError(t, database.applyTransition(newCloseTransition(testTimeout)))
+		read := database.loadSequences()
+		require.NoError(t, execute(client, "BEGIN; SELECT nextval('cycling')"))
+		err := fence.StopSequences(t.Context(), agent, fence.ModeClosed, 1, 10*time.Millisecond)
+		require.ErrorContains(t, err, "an open transaction has used sequence public.cycling")
+		require.NoError(t, execute(client, "COMMIT"))
+		require.Equal(t, "public.cycling", database.findChangedSequence(read))
+	})
+}
+
+// BenchmarkStopSequences times the two directions for 100 sequences.
+func BenchmarkStopSequences(b *testing.B) {
+	client := startFencedDatabase(b)
+	require.NoError(b, execute(client, "DO $$ BEGIN FOR i IN 1..100 LOOP EXECUTE 'CREATE SEQUENCE s' || i; END LOOP; END $$"))
+	durations := map[string]time.Duration{}
+	for b.Loop() {
+		for _, function := range []string{"stop", "resume"} {
+			startTime := time.Now()
+			require.NoError(b, execute(client, "SELECT lagproof."+function+"_sequences()"))
+			durations[function] += time.Since(startTime)
+		}
+	}
+	for function, duration := range durations {
+		b.ReportMetric(float64(duration.Microseconds())/float64(100*b.N), function+"-µs/sequence")
+	}
+}

@@ -1,0 +1,85 @@
+package dashboard
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"os/exec"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/testutil"
+	"github.com/stretchr/testify/require"
+
+	"lagproof.dev/lagproof/internal/change"
+	"lagproof.dev/lagproof/internal/dev/hosttest"
+	"lagproof.dev/lagproof/internal/observe/status"
+)
+
+func TestHandlerNeedsTheTokenAndOnlyReads(t *testing.T) {
+	cluster := hosttest.NewCluster(t, hosttest.Site{Name: "a"})
+	env := cluster.Environments["a-0"]
+	handler := NewHandler(cluster.Config, env.Client, env.Topology, "secret")
+	for request, expectedStatus := range map[string]int{
+		"GET /":                                     http.StatusUnauthorized,
+		"GET /api/overview":                         http.StatusUnauthorized,
+		"GET /secret2/":                             http.StatusUnauthorized,
+		"GET /secret/":                              http.StatusOK,
+		"POST /secret/api/overview":                 http.StatusMethodNotAllowed,
+		"GET /secret/api/history?window=-1s":        http.StatusBadRequest,
+		"GET /secret/api/history?window=1s":         http.StatusBadGateway,
+		"GET /secret/api/incidents/x/1.1?primary=a": http.StatusBadRequest,
+	} {
+		method, target, _ := strings.Cut(request, " ")
+		response := httptest.NewRecorder()
+		handler.ServeHTTP(response, httptest.NewRequest(method, target, nil))
+		require.Equal(t, expectedStatus, response.Code, request)
+	}
+}
+
+func TestHistoryIsBoundedAndKeepsPeaks(t *testing.T) {
+	var points history
+	for minute := range 2000 {
+		points = points.addPoint(Point{Time: time.Unix(int64(minute)*60, 0), LagSeconds: map[string]float64{"a": float64(minute % 1002)}})
+	}
+	require.Len(t, points, 24*60+1)
+	require.Len(t, points.selectPoints(5*time.Minute), 6)
+	selected := points.selectPoints(historyDuration)
+	require.LessOrEqual(t, len(selected), maxPlotPointCount)
+	require.True(t, slices.ContainsFunc(selected, func(point Point) bool { return point.LagSeconds["a"] == 1001 }))
+}
+
+func TestUnknownLagAndAnIsolatedObserverExportNoSeries(t *testing.T) {
+	env := hosttest.NewCluster(t, hosttest.Site{Name: "a"}).Environments["a-0"]
+	service, err := New(env)
+	require.NoError(t, err)
+	shards := []status.Shard{{Name: "s", Copies: []status.Copy{
+		{Site: "a", State: status.StateStreaming, Position: new(change.Position(1))}, {Site: "b", State: status.StateUnreachable},
+	}}}
+	for hasQuorum, expectedCount := range map[bool]int{true: 1, false: 0} {
+		service.recordSample(&status.Cluster{HasQuorum: hasQuorum, Shards: shards}, time.Now())
+		seriesCount, err := testutil.GatherAndCount(env.Metrics, "lagproof_cluster_lag_seconds")
+		require.NoError(t, err)
+		require.Equal(t, expectedCount, seriesCount)
+	}
+}
+
+func TestSingleCopyExportsNoVerifiedAge(t *testing.T) {
+	env := hosttest.NewCluster(t, hosttest.Site{Name: "a"}).Environments["a-0"]
+	service, err := New(env)
+	require.NoError(t, err)
+	for expectedCount, copies := range [][]status.Copy{{{Site: "a"}}, {{Site: "a"}, {Site: "b"}}} {
+		service.recordSample(&status.Cluster{HasQuorum: true, Shards: []status.Shard{{Name: "s", VerifiedPosition: 1, Copies: copies}}}, time.Now())
+		seriesCount, err := testutil.GatherAndCount(env.Metrics, "lagproof_cluster_verified_age_seconds")
+		require.NoError(t, err)
+		require.Equal(t, expectedCount, seriesCount)
+	}
+}
+
+func TestAlertRules(t *testing.T) {
+	for _, arguments := range []string{"check rules ../../deploy/alerts.yml", "test rules ../../deploy/alerts_test.yml"} {
+		output, err := exec.CommandContext(t.Context(), "promtool", strings.Fields(arguments)...).CombinedOutput()
+		require.NoError(t, err, string(output))
+	}
+}

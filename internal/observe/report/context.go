@@ -1,0 +1,33 @@
+package report
+
+import (
+	"slices"
+
+	"lagproof.dev/lagproof/internal/coordinator/topology"
+	"lagproof.dev/lagproof/internal/cutover/readiness"
+	"lagproof.dev/lagproof/internal/schema/observable"
+)
+
+// Context says which servers a report concerns, and what its verdict does not cover. It is empty in a report
+// of a release that did not record it.
+type Context struct {
+	Servers []Server `json:"servers,omitempty"`
+	// Unproved are the conditions that lagproof could not prove harmless, whether accepted or not.
+	Unproved    []readiness.Condition `json:"unproved,omitempty"`
+	Acceptances []topology.Acceptance `json:"acceptances,omitempty"`
+}
+
+// Server identifies the server of one copy.
+type Server struct {
+	Shard string `json:"shard"`
+	Site  string `json:"site"`
+	// AgentVersion is the lagproof version of the copy's agent.
+	AgentVersion string `json:"agent_version,omitempty"`
+	observable.Server
+}
+
+// NewContext keeps those of conditions that the operator can accept.
+func NewContext(servers []Server, conditions []readiness.Condition, acceptances []topology.Acceptance) Context {
+	unproved := slices.DeleteFunc(slices.Clone(conditions), func(condition readiness.Condition) bool { return condition.Name == "" })
+	return Context{Servers: servers, Unproved: unproved, Acceptances: acceptances}
+}

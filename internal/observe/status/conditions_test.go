@@ -1,0 +1,39 @@
+package status
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"lagproof.dev/lagproof/internal/coordinator/topology"
+	"lagproof.dev/lagproof/internal/cutover/readiness"
+	"lagproof.dev/lagproof/internal/verify/verdict"
+)
+
+func TestAcceptanceRemovesOnlyTheConditionOfItsName(t *testing.T) {
+	f := newFixture(t, 1)
+	f.getReplica().Cutover.Conditions = []readiness.Condition{
+		{Kind: readiness.KindSetting, Name: "setting:TimeZone", Message: "differs", IsTargetOnly: true},
+		{Kind: readiness.KindMaterializedView, Name: "materialized_view:public.it's $x", Message: "differs", Remedy: "refresh it", IsTargetOnly: true},
+	}
+	f.state.AddAcceptance(topology.Acceptance{Name: "setting:TimeZone"})
+	cluster := f.summarize()
+	require.Equal(t, []string{`shard0 at cloud-a: differs; refresh it, or run lagproof accept 'materialized_view:public.it'\''s $x'`}, cluster.Blockers)
+	require.Len(t, cluster.AcceptedConditions, 1)
+	require.Empty(t, readiness.SelectForTarget(cluster.Conditions, "onprem"))
+}
+
+func TestEveryProblemOfANodeIsShown(t *testing.T) {
+	f := newFixture(t, 1)
+	log := f.nodes["onprem-0"].LogStore
+	log.RetentionSecondsLeft, log.IsMirrorStale, log.LastError = 10, true, "no space left on device"
+	f.getVerifier().Copies[1].Verdict = verdict.Mismatch
+	f.getReplica().Replica.AppliedPosition, f.getReplica().Replica.CommitTime = 1, log.CommitTime.Add(-time.Hour)
+	cluster := f.summarize()
+	findings := strings.Join(append(cluster.Blockers, cluster.Warnings...), "\n")
+	for _, expectedText := range []string{"no space left", "fall off the log", "mirror is stale", "diverged", "behind the primary"} {
+		require.Contains(t, findings, expectedText)
+	}
+}

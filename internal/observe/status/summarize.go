@@ -1,0 +1,125 @@
+package status
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"lagproof.dev/lagproof/internal/changelog"
+	"lagproof.dev/lagproof/internal/config"
+	"lagproof.dev/lagproof/internal/coordinator/topology"
+	"lagproof.dev/lagproof/internal/cutover/readiness"
+	"lagproof.dev/lagproof/internal/verify/verdict"
+)
+
+type summarizer struct {
+	config      *config.Config
+	state       topology.State
+	now         time.Time
+	hasQuorum   bool
+	nodesByName map[string]Node
+	warnings    findingList
+
+	conditions, acceptedConditions []readiness.Condition
+}
+
+// Summarize derives the status of the cluster from the reports of its nodes, without I/O.
+func Summarize(configuration *config.Config, state topology.State, hasQuorum bool, nodes []Node, now time.Time) *Cluster {
+	s := &summarizer{config: configuration, state: state, now: now, hasQuorum: hasQuorum, nodesByName: map[string]Node{}}
+	cluster := &Cluster{
+		Phase: state.Phase, Epoch: state.Epoch, PrimarySite: state.PrimarySite,
+		HasQuorum: hasQuorum, Cutover: state.Cutover, Controls: state.Controls, Nodes: nodes,
+	}
+	for _, node := range nodes {
+		s.nodesByName[node.Name] = node
+		if node.Gateway != nil {
+			cluster.ClientCount += node.Gateway.ClientCount
+			for _, served := range node.Gateway.Shards {
+				cluster.PinnedCount += served.PinnedCount
+			}
+		}
+	}
+	for _, shard := range configuration.Shards {
+		cluster.Shards = append(cluster.Shards, s.summarizeShard(shard.Name))
+	}
+	for _, site := range state.Sites {
+		cluster.Sites = append(cluster.Sites, s.summarizeSite(site))
+	}
+	for _, node := range nodes {
+		if !cluster.IsBehindSlowLink(node) {
+			s.checkNode(node)
+		}
+	}
+	s.checkCluster(cluster)
+	s.checkVersions(nodes)
+	s.fillBlockers(cluster)
+	cluster.Warnings = s.warnings.formatLines()
+	cluster.CutoverReady = len(cluster.Blockers) == 0
+
+	epochStart, _ := state.FindEpochStart(state.Epoch)
+	if index := slices.Index(state.Sites, epochStart.PreviousSite); index >= 0 && state.Phase == topology.PhaseRunning {
+		cluster.RollbackSite = epochStart.PreviousSite
+		cluster.RollbackReady = cluster.CutoverReady && len(cluster.Sites[index].TargetBlockers) == 0
+	}
+	return cluster
+}
+
+func (s *summarizer) summarizeSite(name string) Site {
+	configuredSite, _ := s.config.FindSite(name)
+	hasStandbys, hasWeakCommits, hasSlowLink := true, false, false
+	for _, agent := range s.config.SelectNodes(config.RoleAgent, "", name) {
+		report := s.nodesByName[agent.Name].Agent
+		hasStandbys = hasStandbys && report != nil && report.Cutover.HasSynchronousStandby
+		hasWeakCommits = hasWeakCommits || (report != nil && report.Server.IsWeakened())
+		hasSlowLink = hasSlowLink || s.isReportLate(agent.Shard, name)
+	}
+	return Site{
+		Name:             name,
+		SurvivesDiskLoss: !hasWeakCommits && (hasStandbys || configuredSite.Durability == config.DurabilityReplicatedStorage),
+		HasSlowLink:      hasSlowLink,
+	}
+}
+
+func (s *summarizer) summarizeShard(name string) Shard {
+	log := s.findLogStatus(name)
+	primary := cmp.Or(s.getAgent(name, s.state.PrimarySite).Agent, &AgentReport{})
+	shard := Shard{
+		Name: name, Epoch: s.state.Epoch, Generation: log.Generation,
+		Position:             max(log.Position, primary.Verify.VerifiedPosition),
+		VerifiedPosition:     primary.Verify.VerifiedPosition,
+		VerifiedAgeSeconds:   primary.Verify.VerifiedAge.Seconds(),
+		Verdict:              cmp.Or(primary.Verify.Verdict, verdict.Pending),
+		RetentionSecondsLeft: log.RetentionSecondsLeft,
+		DirectWriter:         primary.Cutover.DirectWriter,
+	}
+	for _, site := range s.state.Sites {
+		shardCopy := s.summarizeCopy(name, site, log.Head)
+		shard.Copies = append(shard.Copies, shardCopy)
+		// The nodes answer at slightly different times, so a replica can appear to be ahead of the log.
+		if shardCopy.Position != nil {
+			shard.Position = max(shard.Position, *shardCopy.Position)
+		}
+		if shard.Verdict == verdict.Match {
+			shard.Verdict = shardCopy.Verdict
+		}
+	}
+	return shard
+}
+
+func (s *summarizer) getAgent(shard, site string) Node {
+	agent, isFound := s.config.FindAgent(shard, site)
+	if !isFound {
+		return Node{Error: "the site is missing from this configuration file"}
+	}
+	return s.nodesByName[agent.Name]
+}
+
+// findLogStatus returns the status of the shard's leading log store, or else that of its mirror.
+func (s *summarizer) findLogStatus(shard string) (status changelog.Status) {
+	for _, store := range s.config.SelectNodes(config.RoleLogStore, shard, s.state.PrimarySite) {
+		if report := s.nodesByName[store.Name].LogStore; report != nil && status.Role != changelog.RoleLeader {
+			status = *report
+		}
+	}
+	return status
+}

@@ -1,0 +1,78 @@
+package status
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+
+	"lagproof.dev/lagproof/internal/cutover/readiness"
+	"lagproof.dev/lagproof/internal/platform/version"
+)
+
+// maxListedNodes is the number of nodes that a line names before it only counts them.
+const maxListedNodes = 3
+
+// Versions describes the software of one node.
+type Versions struct {
+	Binary   string `json:"binary"`
+	Protocol int    `json:"protocol"`
+	Digest   int    `json:"digest"`
+	// Schema is the version of schema lagproof in an agent's copy, or 0 if it is not installed or not known.
+	Schema int `json:"schema,omitempty"`
+}
+
+// firstReleaseVersions are those of a node that reports none.
+var firstReleaseVersions = Versions{Binary: "084bbd8", Protocol: 1, Digest: 1}
+
+// GetOwnVersions returns the versions of this executable.
+func GetOwnVersions() Versions {
+	return Versions{Binary: version.GetBinary(), Protocol: version.Protocol, Digest: version.Digest}
+}
+
+// groupNodesByVersions returns the names of the nodes that responded, by their versions other than Schema.
+func groupNodesByVersions(nodes []Node) map[Versions][]string {
+	groups := map[Versions][]string{}
+	for _, node := range nodes {
+		if versions := node.Versions; versions.Protocol != 0 {
+			versions.Schema = 0
+			groups[versions] = append(groups[versions], node.Name)
+		}
+	}
+	return groups
+}
+
+func formatNodeNames(names []string) string {
+	if len(names) > maxListedNodes {
+		return fmt.Sprintf("%s and %d more nodes", strings.Join(names[:maxListedNodes-1], ", "), len(names)-maxListedNodes+1)
+	}
+	return strings.Join(names, ", ")
+}
+
+// checkVersions blocks a cutover during an upgrade, because an older node omits the steps that a release added.
+func (s *summarizer) checkVersions(nodes []Node) {
+	latestProtocol := 0
+	for _, node := range nodes {
+		latestProtocol = max(latestProtocol, node.Versions.Protocol)
+	}
+	var messages []string
+	for versions, names := range groupNodesByVersions(nodes) {
+		if versions.Protocol < latestProtocol {
+			messages = append(messages, fmt.Sprintf("protocol version %d is still used by %s, and version %d by other nodes; finish the upgrade",
+				versions.Protocol, formatNodeNames(names), latestProtocol))
+		}
+	}
+	s.addBlockers(readiness.KindCluster, "", "", slices.Sorted(slices.Values(messages))...)
+}
+
+func (c *Cluster) writeVersions(output io.Writer) {
+	groups := groupNodesByVersions(c.Nodes)
+	for _, versions := range slices.SortedFunc(maps.Keys(groups), func(a, b Versions) int { return slices.Compare(groups[a], groups[b]) }) {
+		fmt.Fprintf(output, "Version:\t%s (protocol %d, digest %d)", versions.Binary, versions.Protocol, versions.Digest)
+		if len(groups) > 1 {
+			fmt.Fprintf(output, " on %s", formatNodeNames(groups[versions]))
+		}
+		fmt.Fprintln(output)
+	}
+}

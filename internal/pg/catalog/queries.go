@@ -1,0 +1,52 @@
+package catalog
+
+import (
+	_ "embed"
+	"strings"
+
+	"lagproof.dev/lagproof/internal/pg/postgres"
+	"lagproof.dev/lagproof/internal/schema/control"
+)
+
+// UserSchemaCondition selects the rows of pg_namespace that belong to the application. The schema of
+// pg_repack holds only the work tables of a run.
+const UserSchemaCondition = `nspname !~ '^pg_' AND nspname NOT IN ('information_schema', '` + control.SchemaName + `')
+	AND (nspname <> 'repack' OR (SELECT count(*) FROM pg_catalog.pg_extension WHERE extname = 'pg_repack') = 0)`
+
+var (
+	//go:embed sql/common.sql
+	commonSQL string
+	//go:embed sql/tables.sql
+	tablesSQL string
+	//go:embed sql/type_definitions.sql
+	typeDefinitionsSQL string
+	//go:embed sql/fingerprints.sql
+	fingerprintsSQL string
+	//go:embed sql/can_act_as_owner.sql
+	canActAsOwnerSQL string
+
+	tablesQuery       = strings.Replace(WithUserTables(tablesSQL), "{{table_filter}}", "true", 1)
+	tableQuery        = strings.Replace(WithUserTables(tablesSQL), "{{table_filter}}", "nspname = $1 AND relname = $2", 1)
+	tablesByOIDQuery  = strings.Replace(WithUserTables(tablesSQL), "{{table_filter}}", "oid = ANY ($1)", 1)
+	fingerprintsQuery = WithUserTables(typeDefinitionsSQL + fingerprintsSQL)
+)
+
+// WithUserTables prefixes query with the common table expressions usable_key and user_table,
+// which sql/common.sql describes.
+func WithUserTables(query string) string {
+	return ExpandSQL(commonSQL + query)
+}
+
+// ExpandSQL replaces the placeholders in the text of a SQL file.
+func ExpandSQL(text string) string {
+	return strings.NewReplacer(
+		"{{user_schema}}", UserSchemaCondition,
+		"{{name_types}}", "'{regclass,regclass[],regtype,regtype[],regproc,regprocedure,regnamespace}'::regtype[]",
+		"{{later_keywords}}", laterKeywords,
+		"{{unquote_keywords}}", unquoteKeywordsArguments,
+		"{{publication_pattern}}", control.PublicationPattern,
+		"{{safe_sqlstate_pattern}}", postgres.SafeSQLStatePattern,
+		"{{table_functions}}", formatUserFunctionsQuery("SELECT oid FROM selected_table"),
+		"{{relation_functions}}", formatUserFunctionsQuery("SELECT relation"),
+	).Replace(strings.ReplaceAll(text, "{{can_act_as_owner}}", canActAsOwnerSQL))
+}

@@ -1,0 +1,44 @@
+package postgres_test
+
+import (
+	"testing"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/stretchr/testify/require"
+
+	"lagproof.dev/lagproof/internal/dev/pgserver"
+	"lagproof.dev/lagproof/internal/dev/pgtest"
+	"lagproof.dev/lagproof/internal/pg/postgres"
+	"lagproof.dev/lagproof/internal/schema/control"
+)
+
+func TestConnectionSkipsAHostWithAnotherIdentity(t *testing.T) {
+	other, own := pgtest.Start(t), pgtest.Start(t)
+	pgtest.Exec(t, other.DSN(), "CREATE SCHEMA lagproof; "+control.BuildIdentitySQL("other"))
+	pgtest.Exec(t, other.DSN(), "ALTER ROLE CURRENT_USER PASSWORD "+postgres.QuoteLiteral(own.Config().Password))
+	buildDatabase := func(addresses ...string) postgres.Database {
+		dsn := pgserver.FormatDSN(pgserver.Superuser, own.Config().Password, pgserver.MaintenanceDatabase, addresses...)
+		return postgres.Database{DSN: dsn, ExpectedIdentity: "own"}
+	}
+	for _, replicationMode := range []string{"", "database"} {
+		config, err := postgres.ParseConfig(buildDatabase(other.Address()), "test")
+		require.NoError(t, err)
+		if replicationMode != "" {
+			config.RuntimeParams["replication"] = replicationMode
+		}
+		_, err = pgx.ConnectConfig(t.Context(), config)
+		require.ErrorIs(t, err, postgres.ErrOtherCopy, "replication=%s", replicationMode)
+	}
+
+	for _, expectedIdentity := range []string{"", "own"} {
+		if expectedIdentity != "" {
+			pgtest.Exec(t, own.DSN(), "CREATE SCHEMA lagproof; "+control.BuildIdentitySQL(expectedIdentity))
+		}
+		connection, err := postgres.Connect(t.Context(), buildDatabase(other.Address(), own.Address()), "test")
+		require.NoError(t, err)
+		identity, err := postgres.ReadIdentity(t.Context(), connection.PgConn())
+		postgres.Close(connection)
+		require.NoError(t, err)
+		require.Equal(t, expectedIdentity, identity)
+	}
+}

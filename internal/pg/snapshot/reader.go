@@ -1,0 +1,163 @@
+package snapshot
+
+import (
+	"context"
+	"fmt"
+	"io"
+
+	"github.com/jackc/pgx/v5"
+
+	"lagproof.dev/lagproof/internal/change"
+	"lagproof.dev/lagproof/internal/pg/catalog"
+	"lagproof.dev/lagproof/internal/pg/postgres"
+	"lagproof.dev/lagproof/internal/pg/tablesql"
+)
+
+// Reader reads one table in one snapshot.
+type Reader struct {
+	// Snapshot identifies the transactions whose rows the reader returns.
+	Snapshot Snapshot
+	// Columns are the columns to read: the table's writable columns, unless the caller replaces them.
+	Columns []catalog.Column
+	// ExtraExpression, if not empty, is a last value, of type text, of ReadPages and ReadKeys. It refers to the row as stored.
+	ExtraExpression string
+	// Condition, if not empty, selects the rows of ReadPages and ReadKeys. It also refers to the row as stored.
+	Condition string
+
+	conn  *pgx.Conn
+	table *catalog.Table
+}
+
+// RowHandler receives the values of one row. They are valid only during the call.
+type RowHandler func(values []change.Value) error
+
+// Read calls read inside a REPEATABLE READ transaction on conn, in which read may also run
+// its own queries. The table is locked before the snapshot is taken, because a snapshot that precedes
+// a rewrite or TRUNCATE sees an empty table. Rows always come from the heap, never from an index alone.
+func Read(ctx context.Context, conn *pgx.Conn, table *catalog.Table, read func(*Reader) error) error {
+	options := pgx.TxOptions{BeginQuery: `
+		BEGIN ISOLATION LEVEL REPEATABLE READ;
+		SET LOCAL enable_seqscan = off; SET LOCAL enable_indexonlyscan = off; SET LOCAL max_parallel_workers_per_gather = 0`}
+	err := pgx.BeginTxFunc(ctx, conn, options, func(transaction pgx.Tx) error {
+		if _, err := transaction.Exec(ctx, "LOCK TABLE ONLY "+table.Name.SQL()+" IN ACCESS SHARE MODE"); err != nil {
+			return err
+		}
+		current, err := ReadCurrent(ctx, transaction)
+		if err != nil {
+			return err
+		}
+		refreshed, err := catalog.RefreshUserCode(ctx, transaction, table)
+		if err != nil {
+			return err
+		}
+		return read(&Reader{Snapshot: current, Columns: table.GetWritableColumns(), conn: conn, table: refreshed})
+	})
+	if err != nil {
+		return fmt.Errorf("read table %s: %w", table.Name, postgres.RedactError(err))
+	}
+	return nil
+}
+
+// ReadRange streams the rows of keyRange, in no particular order.
+func (r *Reader) ReadRange(ctx context.Context, keyRange Range, handle RowHandler) error {
+	return QueryRows(ctx, r.conn, r.formatRangeQuery(keyRange), nil, handle)
+}
+
+// ReadPages streams the rows stored in the heap pages [startPage, endPage), without using an index.
+func (r *Reader) ReadPages(ctx context.Context, startPage, endPage uint32, handle RowHandler) error {
+	query := fmt.Sprintf("SELECT %s FROM ONLY %s AS stored WHERE ctid >= '(%d,0)' AND ctid < '(%d,0)'", r.formatSelectList(), r.table.Name.SQL(), startPage, endPage)
+	return QueryRows(ctx, r.conn, r.formatOwnerQuery(query, 0), nil, handle)
+}
+
+// ReadKeys streams the rows that have one of keys, in no particular order. The table must have a key.
+func (r *Reader) ReadKeys(ctx context.Context, keys []Key, handle RowHandler) error {
+	if len(keys) == 0 {
+		return nil
+	}
+	var input tablesql.InputRows
+	for _, key := range keys {
+		if len(key) == 0 || len(key) != len(r.table.KeyColumns) {
+			return fmt.Errorf("key has %d values but the table has %d key columns", len(key), len(r.table.KeyColumns))
+		}
+		input.AppendRow(key.GetValues()...)
+	}
+	query := fmt.Sprintf("SELECT %s FROM %s JOIN ONLY %s AS stored ON %s", r.formatSelectList(),
+		tablesql.FormatInputRows(len(r.table.KeyColumns)), r.table.Name.SQL(), tablesql.FormatKeyMatch(tablesql.GetKeyColumns(r.table), 0))
+	return QueryRows(ctx, r.conn, r.formatOwnerQuery(query, len(r.table.KeyColumns)), input.GetParameters(), handle)
+}
+
+// EvaluateRows streams the value of expression, of type text, for each row of input in order. The
+// expression sees the input values as the given columns of a row of the table.
+func (r *Reader) EvaluateRows(ctx context.Context, expression string, columns []catalog.Column, input *tablesql.InputRows, handle RowHandler) error {
+	// The empty branch gives each value the name and the collation of its column.
+	query := fmt.Sprintf("SELECT %s FROM (SELECT tableoid, %s FROM ONLY %s WHERE false UNION ALL SELECT %d::oid, %s FROM %s) AS evaluated_row",
+		expression, tablesql.FormatColumnList("", columns), r.table.Name.SQL(), r.table.OID,
+		tablesql.Join(columns, ", ", tablesql.FormatInputValue), tablesql.FormatInputRows(len(columns)))
+	return QueryRows(ctx, r.conn, tablesql.FormatOwnerQuery(r.table, query, len(columns), "text"), input.GetParameters(), handle)
+}
+
+func (r *Reader) formatSelectList() string {
+	columnList := tablesql.FormatColumnList("stored.", r.Columns)
+	if columnList != "" && r.ExtraExpression != "" {
+		columnList += ", "
+	}
+	return columnList + r.ExtraExpression
+}
+
+// formatOwnerQuery takes a query that has the select list of formatSelectList and ends with a conjunction.
+func (r *Reader) formatOwnerQuery(query string, parameterCount int) string {
+	if r.Condition != "" {
+		query += " AND " + r.Condition
+	}
+	resultTypes := tablesql.ListTypes(r.Columns)
+	if r.ExtraExpression != "" {
+		resultTypes = append(resultTypes, "text")
+	}
+	return tablesql.FormatOwnerQuery(r.table, query, parameterCount, resultTypes...)
+}
+
+// CopyFormat is the FORMAT option of COPY.
+type CopyFormat string
+
+// COPY formats.
+const (
+	CopyText   CopyFormat = "text"
+	CopyBinary CopyFormat = "binary"
+)
+
+// CopyRange writes the rows of keyRange to writer as COPY data, with one Write for each row.
+func (r *Reader) CopyRange(ctx context.Context, keyRange Range, format CopyFormat, writer io.Writer) error {
+	statement := fmt.Sprintf("COPY (%s) TO STDOUT (FORMAT %s)", r.formatRangeQuery(keyRange), pgx.Identifier{string(format)}.Sanitize())
+	_, err := r.conn.PgConn().CopyTo(ctx, writer, statement)
+	return err
+}
+
+func (r *Reader) formatRangeQuery(keyRange Range) string {
+	query := fmt.Sprintf("SELECT %s FROM ONLY %s WHERE %s",
+		tablesql.FormatColumnList("", r.Columns), r.table.Name.SQL(), keyRange.formatCondition(r.table))
+	return tablesql.FormatOwnerQuery(r.table, query, 0, tablesql.ListTypes(r.Columns)...)
+}
+
+// QueryRows streams the rows of query in text form. Its parameters are in tablesql.BinaryFormat.
+func QueryRows(ctx context.Context, conn *pgx.Conn, query string, parameters [][]byte, handle RowHandler) error {
+	// Cancellation closes the connection, which is faster than draining a large result after a handler error.
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	result := conn.PgConn().ExecParams(ctx, query, parameters, nil, tablesql.BinaryFormat, nil)
+	values := make([]change.Value, len(result.FieldDescriptions()))
+	for result.NextRow() {
+		for index, data := range result.Values() {
+			values[index] = change.Value{Kind: change.ValueText, Data: data}
+			if data == nil {
+				values[index].Kind = change.ValueNull
+			}
+		}
+		if err := handle(values); err != nil {
+			cancel()
+			_, _ = result.Close()
+			return err
+		}
+	}
+	_, err := result.Close()
+	return err
+}

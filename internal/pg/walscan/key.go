@@ -1,0 +1,100 @@
+package walscan
+
+import (
+	"slices"
+	"strconv"
+
+	"github.com/jackc/pgx/v5/pgtype"
+
+	"lagproof.dev/lagproof/internal/change"
+	"lagproof.dev/lagproof/internal/pg/catalog"
+)
+
+// A logged tuple has a header of 5 bytes, whose last is the offset of the values in the stored tuple. What follows
+// the first 23 bytes of the stored tuple comes next.
+const (
+	loggedHeaderSize = 5
+	storedHeaderSize = 23
+)
+
+// keyType describes how a type is stored.
+type keyType struct {
+	// alignment is that of a value that has no short length header.
+	alignment  int
+	decodeText func(*decoder) string
+}
+
+var keyTypes = map[uint32]keyType{
+	pgtype.Int2OID: {2, func(data *decoder) string { return strconv.Itoa(int(int16(data.readUint16()))) }},
+	pgtype.Int4OID: {4, func(data *decoder) string { return strconv.Itoa(int(int32(data.readUint32()))) }},
+	pgtype.Int8OID: {8, func(data *decoder) string { return strconv.FormatInt(int64(data.readUint64()), 10) }},
+	pgtype.UUIDOID: {1, func(data *decoder) string {
+		return pgtype.UUID{Bytes: [16]byte(data.readBytes(16)), Valid: true}.String()
+	}},
+	pgtype.DateOID: {4, func(data *decoder) string {
+		return postgresEpoch.AddDate(0, 0, int(int32(data.readUint32()))).Format("2006-01-02")
+	}},
+	pgtype.TimestampOID:   {8, decodeTimestamp},
+	pgtype.TimestamptzOID: {8, func(data *decoder) string { return decodeTimestamp(data) + "+00" }},
+	pgtype.TextOID:        {4, decodeString},
+	pgtype.VarcharOID:     {4, decodeString},
+	pgtype.BPCharOID:      {4, decodeString},
+}
+
+func decodeTimestamp(data *decoder) string {
+	return decodeTime(int64(data.readUint64())).Format("2006-01-02 15:04:05.999999")
+}
+
+func hasShortHeader(data *decoder) bool { return len(data.data) > 0 && data.data[0]&1 != 0 }
+
+func decodeString(data *decoder) string {
+	if hasShortHeader(data) {
+		return string(data.readBytes(int(data.readUint8()>>1) - 1))
+	}
+	header := data.readUint32()
+	if isCompressed := header&3 != 0; isCompressed {
+		return string(data.readBytes(-1))
+	}
+	return string(data.readBytes(int(header>>2) - 4))
+}
+
+// CanDecodeKeys reports whether DecodeKeys knows the type of each key column of table.
+func CanDecodeKeys(table *catalog.Table) bool {
+	return len(table.KeyColumns) > 0 && !table.HasFullIdentity && !slices.ContainsFunc(table.KeyColumns, func(name string) bool {
+		column, _ := table.FindColumn(name)
+		return keyTypes[column.TypeOID].decodeText == nil
+	})
+}
+
+// DecodeKeys returns the text of OldKeys. It omits a key that it cannot decode. A value that PostgreSQL prints
+// differently, such as a date before the year 1, yields a key that no row has.
+func (w Writes) DecodeKeys(table *catalog.Table) []change.Tuple {
+	if !CanDecodeKeys(table) {
+		return nil
+	}
+	var keys []change.Tuple
+	for _, oldKey := range w.OldKeys {
+		if key, isDecoded := decodeKey(table, oldKey); isDecoded {
+			keys = append(keys, key)
+		}
+	}
+	return keys
+}
+
+// decodeKey relies on every other column of the logged tuple being null, which takes no space.
+func decodeKey(table *catalog.Table, oldKey []byte) (key change.Tuple, isDecoded bool) {
+	data := &decoder{data: oldKey}
+	data.readBytes(int(data.readBytes(loggedHeaderSize)[loggedHeaderSize-1]) - storedHeaderSize)
+	totalLength, values := len(data.data), make([]change.Value, len(table.KeyColumns))
+	for _, column := range table.Columns {
+		index := slices.Index(table.KeyColumns, column.Name)
+		if index < 0 {
+			continue
+		}
+		if offset := totalLength - len(data.data); !column.IsVariableLength || !hasShortHeader(data) {
+			data.readBytes(alignOffset(offset, keyTypes[column.TypeOID].alignment) - offset)
+		}
+		values[index] = change.NewText(keyTypes[column.TypeOID].decodeText(data))
+	}
+	return change.AppendTuple(nil, values...), !data.isTruncated && len(data.data) == 0
+}

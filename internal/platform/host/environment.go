@@ -1,0 +1,83 @@
+// Package host gives the services of a node what they share: configuration,
+// identity, RPC, topology, logging and metrics.
+package host
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"lagproof.dev/lagproof/internal/config"
+	"lagproof.dev/lagproof/internal/coordinator/topology"
+	"lagproof.dev/lagproof/internal/pg/postgres"
+	"lagproof.dev/lagproof/internal/platform/pki"
+	"lagproof.dev/lagproof/internal/platform/rpc"
+	"lagproof.dev/lagproof/internal/platform/statefile"
+)
+
+// Environment is the context of one node. Its fields do not change while the node runs.
+type Environment struct {
+	Config   *config.Config
+	Node     config.Node
+	Identity *pki.Identity
+	Logger   *slog.Logger
+	Metrics  *prometheus.Registry
+	Topology topology.Store
+	Server   *rpc.Server
+	Client   *rpc.Client
+	// Dial applies the routes of the node's site.
+	Dial rpc.DialFunc
+	// PrepareConnection is the postgres.Database.Prepare of GetDatabase. An agent upgrades schema lagproof with it.
+	PrepareConnection func(context.Context, *pgconn.PgConn) error
+}
+
+// NewEnvironment loads the node's identity and builds every field except Topology, which the caller sets.
+func NewEnvironment(configuration *config.Config, node config.Node, logger *slog.Logger) (*Environment, error) {
+	identity, err := pki.Load(configuration.SecretsDirectory, node.Name)
+	if err != nil {
+		return nil, err
+	}
+	site, _ := configuration.FindSite(node.Site)
+	dial := rpc.NewDialer(site.Routes)
+	return &Environment{
+		Config:   configuration,
+		Node:     node,
+		Identity: identity,
+		Logger:   logger.With("node", node.Name),
+		Metrics:  prometheus.NewRegistry(),
+		Server:   rpc.NewServer(identity),
+		Client:   rpc.NewClient(identity, dial),
+		Dial:     dial,
+	}, nil
+}
+
+// GetDatabase returns the node's own copy. A connection to it refuses any other copy.
+func (e *Environment) GetDatabase() postgres.Database {
+	shard, _ := e.Config.FindShard(e.Node.Shard)
+	return postgres.Database{DSN: shard.Copies[e.Node.Site], ExpectedIdentity: e.GetOwnCopyIdentity(), Prepare: e.PrepareConnection}
+}
+
+// GetOwnCopyIdentity returns GetCopyIdentity for the node's own copy.
+func (e *Environment) GetOwnCopyIdentity() string {
+	return e.GetCopyIdentity(e.Node.Shard, e.Node.Site)
+}
+
+// GetCopyIdentity returns the text that distinguishes the copy of shard at site from every other database.
+func (e *Environment) GetCopyIdentity(shard, site string) string {
+	return fmt.Sprintf("shard %s at site %s of migration %s", shard, site, e.GetMigrationID())
+}
+
+// GetMigrationID returns a name for the migration that is derived from its secret key.
+func (e *Environment) GetMigrationID() string {
+	return fmt.Sprintf("%x", e.Identity.DeriveKey("migration identity")[:8])
+}
+
+// CreateDirectory returns the path of a service's subdirectory of the data directory, creating it if necessary.
+func (e *Environment) CreateDirectory(name string) (string, error) {
+	path := filepath.Join(e.Node.DataDirectory, name)
+	return path, statefile.CreateDirectory(path)
+}

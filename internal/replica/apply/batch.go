@@ -1,0 +1,229 @@
+package apply
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/jackc/pgerrcode"
+
+	"lagproof.dev/lagproof/internal/change"
+	"lagproof.dev/lagproof/internal/pg/postgres"
+	"lagproof.dev/lagproof/internal/schema/control"
+)
+
+// beginConcurrentSQL starts a transaction that can wait for a later batch, which in turn waits for this one
+// to commit. The server cannot see that cycle, so lock_timeout breaks it.
+var beginConcurrentSQL = "BEGIN; SET LOCAL lock_timeout = '300ms';" + useLookupPlansSQL
+
+var beginAloneSQL = "BEGIN;" + useLookupPlansSQL
+
+// batch is a sequence of whole source transactions. Its changes and row are immutable once it has started.
+type batch struct {
+	changes changeSet
+	// row is lagproof.position after the batch.
+	row     control.PositionRow
+	session *session
+	// isConnecting is true while a batch that started without a session has none. If its predecessor commits
+	// meanwhile, that one's session becomes spareSession. Pipeline.mutex guards both.
+	isConnecting bool
+	spareSession *session
+
+	// probed is closed once the releasedValues of changes are final.
+	probed            chan struct{}
+	committed         chan struct{}
+	rollbackRequested chan struct{}
+}
+
+func newBatch(previousPosition change.Position) *batch {
+	return &batch{
+		row:    control.PositionRow{PreviousPosition: previousPosition},
+		probed: make(chan struct{}), committed: make(chan struct{}), rollbackRequested: make(chan struct{}, 1),
+	}
+}
+
+func (b *batch) hasCommitted() bool {
+	select {
+	case <-b.committed:
+		return true
+	default:
+		return false
+	}
+}
+
+func (b *batch) requestRollback() {
+	select {
+	case b.rollbackRequested <- struct{}{}:
+	default:
+	}
+}
+
+// errRollbackRequested reports that the oldest batch may need a lock that speculative writes hold.
+var errRollbackRequested = errors.New("an earlier batch requested a rollback")
+
+// writeBatch writes and commits current after earlierBatches, which were uncommitted when it started.
+func (p *Pipeline) writeBatch(current *batch, earlierBatches []*batch) (err error) {
+	if current.session == nil {
+		if err := p.obtainSession(current, earlierBatches); err != nil {
+			return err
+		}
+	}
+	commit := Commit{Row: current.row}
+	commit.Counts, err = p.writeConcurrently(current, earlierBatches)
+	if isConflict(err) {
+		recordConflict(err)
+		commit.UsedFallback = true
+		commit.Counts, err = p.rewriteBatch(current, earlierBatches, err)
+	}
+	if err != nil {
+		return err
+	}
+	if err := p.recordMoves(current.session, &current.changes); err != nil {
+		return err
+	}
+	return p.commitTransaction(current.session, commit)
+}
+
+// obtainSession opens a session for current. At the server's connection limit it takes that of the previous batch instead.
+func (p *Pipeline) obtainSession(current *batch, earlierBatches []*batch) (err error) {
+	current.session, err = p.openSession()
+	if postgres.GetSQLState(err) == pgerrcode.TooManyConnections && len(earlierBatches) > 0 {
+		err = p.waitForCommits(earlierBatches, nil)
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if current.isConnecting = false; current.session == nil {
+		current.session = current.spareSession
+	} else if current.spareSession != nil {
+		p.idleSessions = append(p.idleSessions, current.spareSession)
+	}
+	return err
+}
+
+func isConflict(err error) bool {
+	return errors.Is(err, errRollbackRequested) || isRowViolation(err) || isCheckFailure(err) || isLockConflict(err)
+}
+
+func isLockConflict(err error) bool {
+	code := postgres.GetSQLState(err)
+	return code == pgerrcode.LockNotAvailable || code == pgerrcode.DeadlockDetected
+}
+
+// writeConcurrently writes each row as soon as the earlier batches on which it depends have committed. After a nil
+// result current is the oldest batch.
+func (p *Pipeline) writeConcurrently(current *batch, earlierBatches []*batch) (total RowCounts, err error) {
+	planned, err := p.planBatch(current, earlierBatches)
+	for firstStage := 0; err == nil && firstStage < planned.stageCount; {
+		// The stages that are ready together share their statements.
+		lastStage := firstStage
+		for lastStage < len(earlierBatches) && earlierBatches[lastStage].hasCommitted() {
+			lastStage++
+		}
+		statements := planned.buildStatements(firstStage, lastStage)
+		if err = p.waitForCommits(earlierBatches[:lastStage], current.rollbackRequested); err != nil {
+			break
+		}
+		var counts RowCounts
+		counts, err = current.session.executeStatements(p.ctx, statements)
+		total.Add(counts)
+		firstStage = lastStage + 1
+	}
+	return total, err
+}
+
+// planBatch begins the transaction of current.
+func (p *Pipeline) planBatch(current *batch, earlierBatches []*batch) (*plan, error) {
+	earlierSets := make([]*changeSet, len(earlierBatches))
+	for index, earlier := range earlierBatches {
+		earlierSets[index] = &earlier.changes
+	}
+	planned := newPlan(&current.changes, p.getInsertMode(), earlierSets)
+	err := current.session.executeSQL(p.ctx, beginConcurrentSQL)
+	if err == nil {
+		err = planned.findReleasedValues(p.ctx, current.session)
+	}
+	if close(current.probed); err != nil {
+		return nil, err
+	}
+	hasProbes := slices.ContainsFunc(planned.tables, func(part *tablePlan) bool { return part.target.probe != nil })
+	for index := 0; hasProbes && index < len(earlierBatches); index++ {
+		select {
+		case <-earlierBatches[index].probed:
+		case <-p.ctx.Done():
+			return nil, p.ctx.Err()
+		}
+	}
+	if err := planned.findInsertedValues(p.ctx, current.session); err != nil {
+		return nil, err
+	}
+	planned.assignStages()
+	return planned, nil
+}
+
+// rewriteBatch rolls back the transaction that met conflict, and writes current again once it is the oldest
+// batch. Later batches keep their speculative writes unless they may hold a lock that it needs.
+func (p *Pipeline) rewriteBatch(current *batch, earlierBatches []*batch, conflict error) (RowCounts, error) {
+	if err := current.session.executeSQL(p.ctx, "ROLLBACK"); err != nil {
+		return RowCounts{}, err
+	}
+	if err := p.waitForCommits(earlierBatches, nil); err != nil {
+		return RowCounts{}, err
+	}
+	beginSQL := beginConcurrentSQL
+	if len(earlierBatches) == 0 && isLockConflict(conflict) {
+		p.suspendSpeculation()
+		beginSQL = beginAloneSQL
+	}
+	if err := current.session.executeSQL(p.ctx, beginSQL); err != nil {
+		return RowCounts{}, err
+	}
+	counts, err := current.session.writeChangeSet(p.ctx, newChangeSet(current.changes.changes...), p.getInsertMode())
+	if isLockConflict(err) {
+		return p.rewriteBatch(current, nil, err)
+	}
+	return counts, err
+}
+
+func (p *Pipeline) waitForCommits(batches []*batch, rollbackRequested <-chan struct{}) error {
+	if len(batches) == 0 {
+		return nil
+	}
+	select {
+	case <-batches[len(batches)-1].committed:
+		return nil
+	case <-rollbackRequested:
+		return errRollbackRequested
+	case <-p.ctx.Done():
+		return p.ctx.Err()
+	}
+}
+
+func (p *Pipeline) recordMoves(writer *session, changes *changeSet) error {
+	if p.options.PartialCopy == nil {
+		return nil
+	}
+	var moves []Move
+	for _, next := range changes.changes {
+		if next.isMove() {
+			moves = append(moves, Move{
+				XID: next.xid, Table: next.table.Table, PreviousKey: change.Tuple(next.previousKey), Key: change.Tuple(next.key),
+			})
+		}
+	}
+	if len(moves) == 0 {
+		return nil
+	}
+	return p.options.PartialCopy.RecordMoves(p.ctx, writer.conn, moves)
+}
+
+func (p *Pipeline) commitTransaction(writer *session, commit Commit) error {
+	if err := control.SwapPosition(p.ctx, writer.conn, commit.Row.State, commit.Row); err != nil {
+		return err
+	}
+	if err := writer.executeSQL(p.ctx, "COMMIT"); err != nil {
+		return err
+	}
+	if p.options.OnCommit != nil {
+		p.options.OnCommit(commit)
+	}
+	return nil
+}

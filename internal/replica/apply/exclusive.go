@@ -1,0 +1,178 @@
+package apply
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"slices"
+
+	"lagproof.dev/lagproof/internal/change"
+	"lagproof.dev/lagproof/internal/pg/postgres"
+	"lagproof.dev/lagproof/internal/schema/ddl"
+)
+
+// hidePositionSQL rewrites lagproof.position without changing its row. TRUNCATE and some DDL alter what
+// older snapshots read; after this rewrite those snapshots read no position instead of one that is no longer
+// exact. A lock would not suffice, because a reader takes its snapshot before it waits for the lock.
+const hidePositionSQL = "ALTER TABLE lagproof.position ALTER is_checkpoint TYPE boolean USING is_checkpoint IS TRUE"
+
+// snapshotUnsafeTags are the commands that can change the rows, columns or values that a table name yields to
+// an older snapshot, directly or through CASCADE.
+var snapshotUnsafeTags = []string{
+	"ALTER TABLE", "ALTER SCHEMA", "ALTER TYPE", "ALTER EXTENSION", "CREATE EXTENSION",
+	"DROP TABLE", "DROP SCHEMA", "DROP TYPE", "DROP DOMAIN", "DROP EXTENSION", "DROP OWNED",
+}
+
+// exclusiveTransaction is a source transaction that is written while no batch runs, one change set at a time.
+type exclusiveTransaction struct {
+	pipeline         *Pipeline
+	session          *session
+	pending          changeSet
+	counts           RowCounts
+	isPositionHidden bool
+	// isInScript is true between a change.MarkerScriptStart and its change.MarkerScriptEnd.
+	isInScript bool
+	// stopEndingBlockers ends Pipeline.endBlockers, and waits for it.
+	stopEndingBlockers func()
+}
+
+// writeExclusively writes the buffered fragments, and commits if they complete their transaction.
+func (p *Pipeline) writeExclusively() error {
+	if p.exclusive == nil {
+		if err := p.Drain(); err != nil {
+			return err
+		}
+		p.exclusive = &exclusiveTransaction{pipeline: p, session: p.idleSessions[0]}
+		p.exclusive.startEndingBlockers()
+		if err := p.exclusive.session.executeSQL(p.ctx, beginAloneSQL); err != nil {
+			return err
+		}
+	}
+	for _, fragment := range p.fragments {
+		if err := p.exclusive.writeFragment(fragment); err != nil {
+			return fmt.Errorf("apply positions %d to %d: %w", p.appendedRow.AppliedPosition+1, fragment.EndPosition(), err)
+		}
+	}
+	if p.fragments[len(p.fragments)-1].HasMore {
+		return nil
+	}
+	finished := p.exclusive
+	p.exclusive = nil
+	finished.stopEndingBlockers()
+	p.advanceAppendedRow(p.appendedRow.AppliedPosition)
+	return p.commitTransaction(finished.session, Commit{Row: p.appendedRow, Counts: finished.counts})
+}
+
+func (t *exclusiveTransaction) startEndingBlockers() {
+	ctx, cancel := context.WithCancel(t.pipeline.ctx)
+	stopped, applierPID := make(chan struct{}), t.session.conn.PgConn().PID()
+	t.pipeline.workers.Go(func() {
+		defer close(stopped)
+		t.pipeline.endBlockers(ctx, applierPID)
+	})
+	t.stopEndingBlockers = func() {
+		cancel()
+		<-stopped
+	}
+}
+
+func (t *exclusiveTransaction) writeFragment(fragment *change.Transaction) (err error) {
+	for index := range fragment.Changes {
+		switch next := &fragment.Changes[index]; {
+		case isDDL(next):
+			err = t.applyMarker(fragment.XID, next.Marker)
+		case t.isInScript:
+		case next.Operation == change.OperationTruncate:
+			err = t.truncateTable(next.Relation.Name)
+		default:
+			err = t.addRowChange(fragment.XID, next)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if fragment.HasMore {
+		return nil
+	}
+	return t.flushPending()
+}
+
+func (t *exclusiveTransaction) addRowChange(xid uint32, next *change.Change) error {
+	if err := t.pipeline.convertChange(xid, next, &t.pending); err != nil || !t.pipeline.isFilled(&t.pending, 1) {
+		return err
+	}
+	return t.flushPending()
+}
+
+func (t *exclusiveTransaction) applyMarker(xid uint32, marker *change.Marker) error {
+	switch marker.Kind {
+	case change.MarkerDDL:
+		return t.replayDDL(marker.Payload)
+	case change.MarkerRows:
+		inserts, err := change.ParseResentRows(marker.Payload)
+		for index := 0; err == nil && index < len(inserts); index++ {
+			err = t.addRowChange(xid, &inserts[index])
+		}
+		return err
+	default:
+		t.isInScript = marker.Kind == change.MarkerScriptStart
+		return nil
+	}
+}
+
+func (t *exclusiveTransaction) flushPending() error {
+	changes := t.pending
+	t.pending = changes.newSuccessor()
+	counts, err := t.session.writeChangeSet(t.pipeline.ctx, &changes, t.pipeline.getInsertMode())
+	if err != nil {
+		return err
+	}
+	t.counts.Add(counts)
+	return t.pipeline.recordMoves(t.session, &changes)
+}
+
+// truncateTable uses CASCADE, because the primary's statement must have covered every referencing table too.
+func (t *exclusiveTransaction) truncateTable(name change.TableName) error {
+	if target, err := t.pipeline.findTable(name); err != nil || target == nil && t.pipeline.options.PartialCopy != nil {
+		return err
+	}
+	if err := t.flushPending(); err != nil {
+		return err
+	}
+	if err := t.hidePosition(); err != nil {
+		return err
+	}
+	return t.session.executeSQL(t.pipeline.ctx, "SELECT lagproof.truncate_table("+postgres.QuoteLiteral(name.SQL())+", cascades => true)")
+}
+
+func (t *exclusiveTransaction) replayDDL(payload []byte) error {
+	ctx := t.pipeline.ctx
+	if err := t.flushPending(); err != nil {
+		return err
+	}
+	var command struct {
+		Tag string `json:"tag"`
+	}
+	if json.Unmarshal(payload, &command) == nil && slices.Contains(snapshotUnsafeTags, command.Tag) {
+		if err := t.hidePosition(); err != nil {
+			return err
+		}
+	}
+	if err := t.session.executeSQL(ctx, useDefaultPlansSQL); err != nil {
+		return err
+	}
+	if err := ddl.Replay(ctx, t.session.conn.PgConn(), payload); err != nil {
+		return err
+	}
+	clear(t.pipeline.tableCache.tables)
+	clear(t.pipeline.converter.mappings)
+	return t.session.executeSQL(ctx, useLookupPlansSQL)
+}
+
+func (t *exclusiveTransaction) hidePosition() error {
+	if t.isPositionHidden {
+		return nil
+	}
+	t.isPositionHidden = true
+	return t.session.executeSQL(t.pipeline.ctx, hidePositionSQL)
+}

@@ -1,0 +1,349 @@
+// Package apply writes the change log to a replica, so that every snapshot of the replica shows a
+// gap-free prefix of the log and lagproof.position says which.
+//
+// A batch holds whole source transactions and is one target transaction, which also advances
+// lagproof.position by compare-and-swap. Several batches are written at once, on separate connections,
+// under these invariants:
+//
+//   - Batches commit in log order.
+//   - A batch writes a key that an uncommitted earlier batch touches only after that batch has committed.
+//     It takes a unique value that such a batch releases only then, too.
+//   - Whatever a batch writes before its predecessor has committed is speculative. It is rolled back on
+//     any error, and whenever the oldest batch times out on a lock.
+//   - A transaction with DDL or TRUNCATE, or one much larger than a batch, runs alone and in bounded memory.
+package apply
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/jackc/pgx/v5"
+
+	"lagproof.dev/lagproof/internal/change"
+	"lagproof.dev/lagproof/internal/config"
+	"lagproof.dev/lagproof/internal/pg/catalog"
+	"lagproof.dev/lagproof/internal/pg/postgres"
+	"lagproof.dev/lagproof/internal/schema/control"
+)
+
+// minFillDivisor gives the fraction of its limits at which a batch starts although others are running.
+// A smaller one keeps growing, which saves commits.
+const minFillDivisor = 8
+
+// A statement costs as much as several rows. So the limits of a batch grow with each tablesPerBatch tables that it
+// writes, up to maxBatchFactor times.
+const (
+	tablesPerBatch = 1000
+	maxBatchFactor = 3
+)
+
+// maxTransactionBatches is the multiple of the batch limits up to which a transaction is held in memory.
+const maxTransactionBatches = 3
+
+// Options configures a Pipeline.
+type Options struct {
+	Database postgres.Database
+	Config   config.Apply
+	// Start is the current row of lagproof.position. The pipeline preserves its State.
+	Start control.PositionRow
+	// PartialCopy must be set in control.StateCopying, and only then.
+	PartialCopy PartialCopy
+	// OnCommit, if set, is called in log order after each durable commit. It must not call the Pipeline.
+	OnCommit func(Commit)
+	// OnBlocked, if set, is called each second while another session's lock delays a schema change.
+	OnBlocked func(message string)
+}
+
+// PartialCopy adapts a Pipeline to tables in which rows are missing or ahead of the log.
+type PartialCopy interface {
+	// ShouldApply reports whether the row changes of transaction xid to table must be written.
+	ShouldApply(xid uint32, table *catalog.Table) bool
+	// RecordMoves is called in log order, inside the transaction that writes moves.
+	RecordMoves(ctx context.Context, conn *pgx.Conn, moves []Move) error
+}
+
+// Move is an update that changes a row's key and leaves a TOAST value unchanged. It is the only
+// change whose result depends on the stored row of another key.
+type Move struct {
+	XID              uint32
+	Table            *catalog.Table
+	PreviousKey, Key change.Tuple
+}
+
+// Commit describes one committed target transaction.
+type Commit struct {
+	Row    control.PositionRow
+	Counts RowCounts
+	// UsedFallback is true if the batch was rolled back and written again after its predecessors.
+	UsedFallback bool
+}
+
+// Pipeline applies consecutive transactions. Its methods must be called from one goroutine.
+type Pipeline struct {
+	options Options
+	ctx     context.Context
+	fail    context.CancelCauseFunc
+	workers sync.WaitGroup
+
+	// These fields belong to the calling goroutine.
+	converter  converter
+	tableCache tableCache
+	// catalogSession is nil until findTable needs it outside an exclusive transaction.
+	catalogSession *session
+	// appendedRow is lagproof.position after the last complete transaction passed to Append.
+	appendedRow control.PositionRow
+	// nextPosition is the StartPosition that the next fragment must have.
+	nextPosition change.Position
+	// fragments are the buffered start of the current transaction, unless that is exclusive.
+	fragments []*change.Transaction
+	exclusive *exclusiveTransaction
+
+	mutex sync.Mutex
+	// progressed is signalled when a batch commits or ctx ends.
+	progressed   sync.Cond
+	open         *batch
+	running      []*batch
+	idleSessions []*session
+	// isSpeculationSuspended is true while the oldest batch runs its fallback.
+	isSpeculationSuspended bool
+}
+
+// Run calls feed with a Pipeline and a context that ends when the pipeline fails. It returns the first
+// error of either. Whatever has not committed when feed returns is rolled back.
+func Run(ctx context.Context, options Options, feed func(context.Context, *Pipeline) error) error {
+	p := &Pipeline{options: options, appendedRow: options.Start, nextPosition: options.Start.AppliedPosition}
+	p.progressed.L = &p.mutex
+	p.ctx, p.fail = context.WithCancelCause(ctx)
+	context.AfterFunc(p.ctx, func() {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		p.progressed.Broadcast()
+	})
+	defer p.closeSessions()
+
+	first, err := p.openSession()
+	if err != nil {
+		return err
+	}
+	p.idleSessions = []*session{first}
+	p.converter.mappings = map[*change.Relation]*columnMapping{}
+	p.tableCache = tableCache{tables: map[change.TableName]*table{}, hasAllIndexes: options.Start.State == control.StateStreaming}
+	if err := p.tableCache.loadAll(p.ctx, first.conn); err != nil {
+		return err
+	}
+	if err := feed(p.ctx, p); err != nil {
+		p.fail(err)
+	}
+	return context.Cause(p.ctx)
+}
+
+func (p *Pipeline) openSession() (*session, error) {
+	conn, err := Connect(p.ctx, p.options.Database, "apply")
+	if err != nil {
+		return nil, err
+	}
+	return newSession(conn), nil
+}
+
+func (p *Pipeline) closeSessions() {
+	p.fail(nil)
+	p.workers.Wait()
+	if p.catalogSession != nil {
+		postgres.Close(p.catalogSession.conn)
+	}
+	for _, idle := range p.idleSessions {
+		postgres.Close(idle.conn)
+	}
+}
+
+// Append queues the next fragment of the log. It blocks while the pipeline is full.
+func (p *Pipeline) Append(fragment *change.Transaction) error {
+	if fragment.StartPosition != p.nextPosition {
+		return fmt.Errorf("the log continues after position %d, but the applier is at position %d", fragment.StartPosition, p.nextPosition)
+	}
+	p.nextPosition = fragment.EndPosition()
+	p.fragments = append(p.fragments, fragment)
+	var err error
+	switch {
+	case p.exclusive != nil || p.needsExclusiveTransaction():
+		err = p.writeExclusively()
+	case fragment.HasMore:
+		return nil
+	default:
+		err = p.addToOpenBatch()
+	}
+	clear(p.fragments)
+	p.fragments = p.fragments[:0]
+	return err
+}
+
+// Drain waits until every complete transaction passed to Append has committed.
+func (p *Pipeline) Drain() error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.waitUntilLocked(func() bool { return p.open == nil && len(p.running) == 0 })
+}
+
+func (p *Pipeline) waitUntilLocked(condition func() bool) error {
+	for p.ctx.Err() == nil {
+		if condition() {
+			return nil
+		}
+		p.progressed.Wait()
+	}
+	return context.Cause(p.ctx)
+}
+
+func (p *Pipeline) needsExclusiveTransaction() bool {
+	changeCount, byteCount := 0, 0
+	for _, fragment := range p.fragments {
+		changeCount += len(fragment.Changes)
+		for index := range fragment.Changes {
+			next := &fragment.Changes[index]
+			if next.Operation == change.OperationTruncate || isDDL(next) {
+				return true
+			}
+			byteCount += len(next.Old) + len(next.New)
+		}
+	}
+	return changeCount > maxTransactionBatches*p.options.Config.BatchSize || byteCount > maxTransactionBatches*int(p.options.Config.BatchBytes)
+}
+
+func isDDL(source *change.Change) bool {
+	return source.Marker != nil && source.Marker.Kind.IsSchemaChange()
+}
+
+func (p *Pipeline) addToOpenBatch() error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if err := p.waitUntilLocked(func() bool { return p.open == nil || !p.isReady(p.open, 1) }); err != nil {
+		return err
+	}
+	if p.open == nil {
+		p.open = newBatch(p.appendedRow.AppliedPosition)
+		if len(p.running) > 0 {
+			p.open.changes = p.running[len(p.running)-1].changes.newSuccessor()
+		}
+	}
+	for _, fragment := range p.fragments {
+		for index := range fragment.Changes {
+			if err := p.convertChange(fragment.XID, &fragment.Changes[index], &p.open.changes); err != nil {
+				// The open batch holds part of a transaction and must never start.
+				p.fail(err)
+				return err
+			}
+		}
+	}
+	p.advanceAppendedRow(p.open.row.PreviousPosition)
+	p.open.row = p.appendedRow
+	p.startBatchLocked()
+	return nil
+}
+
+// convertChange adds a row change to destination unless the initial copy supersedes it. It ignores markers.
+func (p *Pipeline) convertChange(xid uint32, source *change.Change, destination *changeSet) error {
+	if source.Marker != nil {
+		return nil
+	}
+	mapping := p.converter.mappings[source.Relation]
+	if mapping == nil || p.options.PartialCopy != nil {
+		target, err := p.findTable(source.Relation.Name)
+		if err != nil || p.options.PartialCopy != nil && (target == nil || !p.options.PartialCopy.ShouldApply(xid, target.Table)) {
+			return err
+		}
+		if mapping, err = p.converter.getMapping(source.Relation, target); err != nil {
+			return err
+		}
+	}
+	p.converter.convertChange(xid, mapping, source, destination)
+	return nil
+}
+
+// advanceAppendedRow moves appendedRow past the transaction that fragments completes, as part of a target
+// transaction that began at previousPosition.
+func (p *Pipeline) advanceAppendedRow(previousPosition change.Position) {
+	last := p.fragments[len(p.fragments)-1]
+	marker := GetLastMarker(last)
+	p.appendedRow = control.PositionRow{
+		State: p.options.Start.State, PreviousPosition: previousPosition, AppliedPosition: last.EndPosition(),
+		Generation: last.Generation, Epoch: last.Epoch, CommitTime: last.CommitTime,
+		IsCheckpoint: marker != nil && marker.Kind.IsCheckpoint() && p.options.PartialCopy == nil,
+	}
+}
+
+// GetLastMarker returns the marker that ends the transaction of fragment, or nil.
+func GetLastMarker(fragment *change.Transaction) *change.Marker {
+	if fragment.HasMore || len(fragment.Changes) == 0 {
+		return nil
+	}
+	return fragment.Changes[len(fragment.Changes)-1].Marker
+}
+
+// isReady reports whether candidate ends at a checkpoint or has reached 1/divisor of a batch limit.
+func (p *Pipeline) isReady(candidate *batch, divisor int) bool {
+	return candidate.row.IsCheckpoint || p.isFilled(&candidate.changes, divisor)
+}
+
+func (p *Pipeline) isFilled(changes *changeSet, divisor int) bool {
+	factor := min(1+len(changes.tables)/tablesPerBatch, maxBatchFactor)
+	return len(changes.changes)*divisor >= factor*p.options.Config.BatchSize || changes.byteCount*divisor >= factor*int(p.options.Config.BatchBytes)
+}
+
+func (p *Pipeline) getInsertMode() insertMode {
+	if p.options.PartialCopy != nil {
+		return insertReplace
+	}
+	return insertStrict
+}
+
+// startBatchLocked starts the open batch if nothing is running, or if it is large enough and a connection is free.
+func (p *Pipeline) startBatchLocked() {
+	if p.open == nil || p.ctx.Err() != nil {
+		return
+	}
+	if len(p.running) > 0 && (p.isSpeculationSuspended || len(p.running) >= p.options.Config.Connections || !p.isReady(p.open, minFillDivisor)) {
+		return
+	}
+	started, earlierBatches := p.open, slices.Clone(p.running)
+	p.open, p.running = nil, append(p.running, started)
+	if lastIndex := len(p.idleSessions) - 1; lastIndex >= 0 {
+		started.session, p.idleSessions = p.idleSessions[lastIndex], p.idleSessions[:lastIndex]
+	}
+	started.isConnecting = started.session == nil
+	p.workers.Go(func() {
+		if err := p.writeBatch(started, earlierBatches); err != nil {
+			p.fail(fmt.Errorf("apply positions %d to %d: %w", started.row.PreviousPosition+1, started.row.AppliedPosition, err))
+		}
+		p.releaseBatch(started)
+	})
+}
+
+func (p *Pipeline) releaseBatch(finished *batch) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	isStopped := p.ctx.Err() != nil
+	if !isStopped && len(p.running) > 1 && p.running[1].isConnecting {
+		p.running[1].spareSession = finished.session
+	} else if finished.session != nil {
+		p.idleSessions = append(p.idleSessions, finished.session)
+	}
+	if isStopped {
+		return
+	}
+	p.running, p.isSpeculationSuspended = slices.Delete(p.running, 0, 1), false
+	close(finished.committed)
+	p.startBatchLocked()
+	p.progressed.Broadcast()
+}
+
+// suspendSpeculation makes every batch after the oldest roll back, and starts no other until the oldest commits.
+func (p *Pipeline) suspendSpeculation() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.isSpeculationSuspended = true
+	for _, later := range p.running[1:] {
+		later.requestRollback()
+	}
+}

@@ -1,0 +1,239 @@
+package backfill
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgxpool"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"lagproof.dev/lagproof/internal/change"
+	"lagproof.dev/lagproof/internal/changelog"
+	"lagproof.dev/lagproof/internal/pg/catalog"
+	"lagproof.dev/lagproof/internal/pg/postgres"
+	"lagproof.dev/lagproof/internal/pg/snapshot"
+	"lagproof.dev/lagproof/internal/pg/tablesql"
+	"lagproof.dev/lagproof/internal/platform/host"
+	"lagproof.dev/lagproof/internal/platform/rpc"
+	"lagproof.dev/lagproof/internal/platform/throttle"
+	"lagproof.dev/lagproof/internal/schema/control"
+)
+
+// samplePageCount is the number of pages from which the row count of a table without current statistics is estimated.
+const samplePageCount = 64
+
+const markerTimeout = time.Minute
+
+// versionsQuery returns the sourceTable.Version of each named table. Enum labels and the attributes of
+// composite types count for every table, because they determine the text form of stored values.
+const versionsQuery = `
+	SELECT encode(sha256(convert_to((
+		oid, relfilenode,
+		ARRAY(SELECT (attnum, attname, atttypid, attcollation) FROM pg_attribute WHERE attrelid = pg_class.oid AND attnum > 0 ORDER BY attnum),
+		(SELECT sum(hashtextextended((oid, enumlabel)::text, 0)) FROM pg_enum),
+		(SELECT sum(hashtextextended((attrelid, attnum, atttypid)::text, 0))
+		 FROM pg_class AS composite JOIN pg_attribute ON attrelid = composite.oid WHERE composite.relkind = 'c')
+	)::text, 'UTF8')), 'hex')
+	FROM unnest($1::text[]) WITH ORDINALITY AS requested (table_name, ordinal) LEFT JOIN pg_class ON oid = to_regclass(table_name)
+	ORDER BY ordinal`
+
+// Donor serves the rows of the primary to the copies that are being loaded.
+type Donor struct {
+	env       *host.Environment
+	logClient *changelog.Client
+	// controlPool is separate from readPool, so that planning never waits for a chunk.
+	controlPool, readPool *pgxpool.Pool
+	pacer                 *readPacer
+	sentBytes             prometheus.Counter
+}
+
+// NewDonor registers the endpoints of the donor and the relay. Every agent has both; a donor refuses calls unless its copy is the primary.
+func NewDonor(env *host.Environment, logClient *changelog.Client, governor *throttle.Governor) (*Donor, error) {
+	targetCount := max(len(env.Config.Sites)-1, 1)
+	controlPool, err := postgres.NewPool(env.GetDatabase(), "copy planner", targetCount)
+	if err != nil {
+		return nil, err
+	}
+	readPool, err := postgres.NewPool(env.GetDatabase(), "copy reader", targetCount*env.Config.Copy.Workers)
+	if err != nil {
+		return nil, err
+	}
+	d := &Donor{env: env, logClient: logClient, controlPool: controlPool, readPool: readPool, pacer: newReadPacer(governor)}
+	d.sentBytes = promauto.With(env.Metrics).NewCounter(prometheus.CounterOpts{
+		Name: "lagproof_copy_sent_bytes_total", Help: "Compressed row data that the primary has sent for initial copies.",
+	})
+	barrierEndpoint.Handle(env.Server, d.emitBarrier)
+	snapshotEndpoint.Handle(env.Server, func(ctx context.Context, _ rpc.Empty) (snapshot.Snapshot, error) {
+		return snapshot.ReadCurrent(ctx, controlPool)
+	})
+	planEndpoint.Handle(env.Server, d.planChunks)
+	readEndpoint.Handle(env.Server, func(ctx context.Context, request readRequest, send func([]byte) error) error {
+		// A queued key that changes again before its read completes is queued again, so that read never waits.
+		if len(request.Keys) > 0 {
+			return d.sendRows(ctx, request, send, func(int) error { return nil })
+		}
+		return d.pacer.runRead(ctx, func(waitForBytes func(int) error) error { return d.sendRows(ctx, request, send, waitForBytes) })
+	})
+	registerRelay(env)
+	return d, nil
+}
+
+// Run closes the donor's connections when ctx ends.
+func (d *Donor) Run(ctx context.Context) error {
+	<-ctx.Done()
+	d.controlPool.Close()
+	d.readPool.Close()
+	return nil
+}
+
+func (d *Donor) emitBarrier(ctx context.Context, _ rpc.Empty) (result barrier, err error) {
+	if err := checkIsPrimary(ctx, d.controlPool); err != nil {
+		return result, err
+	}
+	head, err := d.logClient.GetHead(ctx)
+	if err != nil {
+		return result, err
+	}
+	result.Generation = head.Generation
+	if result.Tables, err = d.describeTables(ctx); err != nil {
+		return result, err
+	}
+	marker := control.NewMarker(change.MarkerBarrier, nil)
+	if err := control.EmitMarker(ctx, d.controlPool, marker); err != nil {
+		return result, err
+	}
+	// A marker is never logged if the slot is lost before it is decoded.
+	waitCtx, cancel := context.WithTimeout(ctx, markerTimeout)
+	defer cancel()
+	if result.Position, err = d.logClient.WaitForMarker(waitCtx, marker.Token); err != nil {
+		return result, fmt.Errorf("wait for the log to reach a barrier marker: %w", err)
+	}
+	result.Snapshot, err = snapshot.ReadCurrent(ctx, d.controlPool)
+	return result, err
+}
+
+func (d *Donor) describeTables(ctx context.Context) ([]sourceTable, error) {
+	tables, err := catalog.LoadTables(ctx, d.controlPool, d.env.Config.Schema.Exclude)
+	if err != nil {
+		return nil, err
+	}
+	names, analyzedPageCounts := make([]string, len(tables)), make([]int64, len(tables))
+	for index, table := range tables {
+		names[index], analyzedPageCounts[index] = table.Name.SQL(), table.PageCount
+	}
+	if err := catalog.MeasureSizes(ctx, d.controlPool, tables); err != nil {
+		return nil, err
+	}
+	versions, err := readVersions(ctx, d.controlPool, names)
+	if err != nil {
+		return nil, err
+	}
+	described := make([]sourceTable, len(tables))
+	for index, table := range tables {
+		if table.SizeBytes > d.getMinChunkSize() && table.PageCount > 2*analyzedPageCounts[index] {
+			fraction := min(samplePageCount/float64(table.PageCount), 1)
+			query := fmt.Sprintf("SELECT (count(*) / %g)::bigint FROM ONLY %s TABLESAMPLE SYSTEM (%g) REPEATABLE (0)", fraction, names[index], 100*fraction)
+			if err := d.controlPool.QueryRow(ctx, tablesql.FormatOwnerQuery(table, query, 0, "bigint")).Scan(&table.EstimatedRowCount); err != nil {
+				return nil, fmt.Errorf("estimate the row count of table %s: %w", table.Name, err)
+			}
+		}
+		described[index] = sourceTable{
+			Name: table.Name, Version: versions[index], EstimatedRowCount: table.EstimatedRowCount, SizeBytes: table.SizeBytes,
+			HasCompressibleIndex: table.HasCompressibleIndex,
+		}
+	}
+	return described, nil
+}
+
+func (d *Donor) getMinChunkSize() int64 {
+	return min(minChunkSize, int64(d.env.Config.Copy.ChunkSize))
+}
+
+func readVersions(ctx context.Context, querier postgres.Querier, quotedNames []string) ([]string, error) {
+	rows, _ := querier.Query(ctx, versionsQuery, quotedNames)
+	versions, err := pgx.CollectRows(rows, pgx.RowTo[string])
+	if err != nil {
+		return nil, fmt.Errorf("read table versions: %w", err)
+	}
+	return versions, nil
+}
+
+func checkIsPrimary(ctx context.Context, querier postgres.Querier) error {
+	row, err := control.ReadPosition(ctx, querier)
+	if err == nil && row.State != control.StatePrimary {
+		return rpc.Errorf(rpc.CodeUnavailable, "this copy is in state %s, not %s", row.State, control.StatePrimary)
+	}
+	return err
+}
+
+func checkVersion(ctx context.Context, querier postgres.Querier, table *catalog.Table, expectedVersion string) error {
+	versions, err := readVersions(ctx, querier, []string{table.Name.SQL()})
+	if err != nil {
+		return err
+	}
+	if versions[0] != expectedVersion {
+		return rpc.Errorf(rpc.CodeRefused, "table %s was altered or truncated after the position of the requesting copy", table.Name)
+	}
+	return checkIsPrimary(ctx, querier)
+}
+
+func (d *Donor) planChunks(ctx context.Context, request planRequest) (ranges []snapshot.Range, err error) {
+	err = d.controlPool.AcquireFunc(ctx, func(conn *pgxpool.Conn) (err error) {
+		ranges = request.collectRanges(func(rest snapshot.Range) (snapshot.Range, bool) {
+			rest, err = planRange(ctx, conn.Conn(), request, rest)
+			return rest, err == nil
+		})
+		return cmp.Or(checkVersion(ctx, conn, request.Table, request.Version), err)
+	})
+	return ranges, err
+}
+
+func planRange(ctx context.Context, conn *pgx.Conn, request planRequest, rest snapshot.Range) (snapshot.Range, error) {
+	if !rest.IsLast() {
+		return snapshot.PlanChunk(ctx, conn, request.Table, rest, request.RowCount)
+	}
+	lastKey, err := snapshot.FindLastKey(ctx, conn, request.Table, rest)
+	if lastKey != nil {
+		rest.After = lastKey
+	}
+	return rest, err
+}
+
+func (d *Donor) sendRows(ctx context.Context, request readRequest, send func([]byte) error, waitForBytes func(byteCount int) error) error {
+	writer := &blockWriter{send: func(block []byte, pacedSize int) error {
+		// A table without a key is read in one snapshot, which pacing would lengthen.
+		if len(request.Table.KeyColumns) == 0 {
+			pacedSize = 0
+		}
+		if err := waitForBytes(pacedSize); err != nil {
+			return err
+		}
+		d.sentBytes.Add(float64(len(block)))
+		return send(block)
+	}}
+	err := d.readPool.AcquireFunc(ctx, func(conn *pgxpool.Conn) error {
+		return snapshot.Read(ctx, conn.Conn(), request.Table, func(reader *snapshot.Reader) error {
+			if err := checkVersion(ctx, conn, request.Table, request.Version); err != nil {
+				return err
+			}
+			if err := send([]byte(reader.Snapshot.String())); err != nil {
+				return err
+			}
+			if len(request.Keys) == 0 {
+				return reader.CopyRange(ctx, request.Range, request.Format, writer)
+			}
+			return reader.ReadKeys(ctx, request.Keys, func(values []change.Value) error {
+				_, err := writer.Write(change.AppendTuple(nil, values...))
+				return err
+			})
+		})
+	})
+	if err != nil {
+		return err
+	}
+	return writer.flushBlock()
+}

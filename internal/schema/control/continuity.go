@@ -1,0 +1,28 @@
+package control
+
+import (
+	"context"
+	"time"
+
+	"github.com/jackc/pgerrcode"
+
+	"lagproof.dev/lagproof/internal/pg/postgres"
+)
+
+// WaitForLogContinuity gives the log store up to timeout to confirm that a restarted primary without a
+// synchronous standby holds every logged transaction, or else to fence it. A primary that lacks some can
+// be rolled forward only if it has accepted no write since.
+func WaitForLogContinuity(ctx context.Context, querier postgres.Querier, timeout time.Duration) error {
+	for deadline := time.Now().Add(timeout); time.Now().Before(deadline); {
+		tag, err := querier.Exec(ctx, `
+			SELECT pg_sleep(0.02) FROM lagproof.log_anchor, lagproof.position
+			WHERE state = 'primary' AND current_setting('synchronous_standby_names') = ''
+				AND (anchor ->> 'server_start_time')::timestamptz <> pg_postmaster_start_time()`)
+		if postgres.GetSQLState(err) == pgerrcode.UndefinedTable {
+			break
+		} else if err != nil || tag.RowsAffected() == 0 {
+			return err
+		}
+	}
+	return nil
+}

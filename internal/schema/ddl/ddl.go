@@ -1,0 +1,121 @@
+// Package ddl carries schema changes from the primary to the replicas.
+//
+// Event triggers on the primary emit each statement as a marker in the statement's own transaction,
+// with the role and the settings that determine its meaning. The same transaction fences and
+// publishes any new table. Replay runs the statement at the marker's position in the log. The logic
+// is in the SQL files, because it has to run inside the application's transactions.
+package ddl
+
+import (
+	"context"
+	_ "embed"
+	"fmt"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"lagproof.dev/lagproof/internal/pg/catalog"
+	"lagproof.dev/lagproof/internal/pg/postgres"
+)
+
+var (
+	//go:embed sql/statement.sql
+	statementSQL string
+	//go:embed sql/owner.sql
+	ownerSQL string
+	//go:embed sql/pinned_functions.sql
+	pinnedFunctionsSQL string
+	//go:embed sql/definitions.sql
+	definitionsSQL string
+	//go:embed sql/stale_views.sql
+	staleViewsSQL string
+	//go:embed sql/reconcile.sql
+	reconcileSQL string
+	//go:embed sql/deferred.sql
+	deferredSQL string
+	//go:embed sql/side_effects.sql
+	sideEffectsSQL string
+	//go:embed sql/isolation.sql
+	isolationSQL string
+	//go:embed sql/edit.sql
+	editSQL string
+	//go:embed sql/resend.sql
+	resendSQL string
+	//go:embed sql/generated_names.sql
+	generatedNamesSQL string
+	//go:embed sql/capture.sql
+	captureSQL string
+	//go:embed sql/replay.sql
+	replaySQL string
+)
+
+// CreateTriggersSQL is the idempotent script that starts the capture of DDL. It needs the objects
+// of BuildInstallSQL and the privilege to create event triggers.
+//
+//go:embed sql/triggers.sql
+var CreateTriggersSQL string
+
+// DropTriggersSQL undoes CreateTriggersSQL.
+const DropTriggersSQL = `DROP EVENT TRIGGER IF EXISTS "!lagproof_ddl_2_capture", "!lagproof_ddl_1_session",
+    lagproof_rewrite, "~lagproof_drop", lagproof_drop_index, lagproof_extension;
+`
+
+// BuildInstallSQL returns the idempotent script that creates this package's tables and functions.
+// It needs the objects of package control.
+func BuildInstallSQL() string {
+	return catalog.ExpandSQL(strings.Join([]string{
+		buildTableStatesFunction(), statementSQL, ownerSQL, pinnedFunctionsSQL, definitionsSQL, staleViewsSQL,
+		reconcileSQL, deferredSQL, isolationSQL, editSQL, sideEffectsSQL, resendSQL, generatedNamesSQL, captureSQL, replaySQL,
+	}, "\n"))
+}
+
+// Replay runs the statement of a change.MarkerDDL payload in the connection's open transaction. It
+// does nothing if the copy already includes the statement. A statement that cannot succeed is
+// recorded for LoadFailures, and is not an error. The caller must reload table definitions afterwards.
+func Replay(ctx context.Context, connection *pgconn.PgConn, payload []byte) error {
+	if _, err := connection.ExecParams(ctx, "SELECT lagproof.replay_ddl($1)", [][]byte{payload}, nil, nil, nil).Close(); err != nil {
+		return fmt.Errorf("replay DDL: %w", postgres.RedactError(err))
+	}
+	return nil
+}
+
+// LoadHistory returns the payload of every captured statement that the copy includes, oldest first.
+func LoadHistory(ctx context.Context, querier postgres.Querier) ([][]byte, error) {
+	rows, _ := querier.Query(ctx, "SELECT payload::text FROM lagproof.ddl_history ORDER BY local_lsn")
+	payloads, err := pgx.CollectRows(rows, pgx.RowTo[[]byte])
+	if err != nil {
+		return nil, fmt.Errorf("read lagproof.ddl_history: %w", err)
+	}
+	return payloads, nil
+}
+
+// SaveHistory records that the copy includes the given statements, so that Replay skips them.
+func SaveHistory(ctx context.Context, querier postgres.Querier, payloads [][]byte) error {
+	_, err := querier.Exec(ctx, `
+		INSERT INTO lagproof.ddl_history (token, payload)
+		SELECT (payload ->> 'token')::uuid, payload FROM unnest($1::text[]::jsonb[]) AS payload`, payloads)
+	if err != nil {
+		return fmt.Errorf("write lagproof.ddl_history: %w", err)
+	}
+	return nil
+}
+
+// Failure is a captured statement that failed on one copy.
+type Failure struct {
+	// ID is the key of its row in lagproof.ddl_failure.
+	ID      int64
+	Tag     string
+	Objects []string
+	Error   string
+}
+
+// LoadFailures returns the copy's failed statements, oldest first.
+func LoadFailures(ctx context.Context, querier postgres.Querier) ([]Failure, error) {
+	rows, _ := querier.Query(ctx, "SELECT id, payload ->> 'tag', payload -> 'objects', error FROM lagproof.ddl_failure ORDER BY id")
+	failures, err := pgx.CollectRows(rows, pgx.RowToStructByPos[Failure])
+	if err != nil {
+		return nil, fmt.Errorf("read lagproof.ddl_failure: %w", err)
+	}
+	return failures, nil
+}

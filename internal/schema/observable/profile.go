@@ -1,0 +1,194 @@
+// Package observable compares what an application can observe of a copy besides its tables and schema:
+// settings, collations, transaction IDs, replication slots and materialized views.
+package observable
+
+import (
+	"context"
+	"crypto/sha256"
+	_ "embed"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/jackc/pgerrcode"
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgxpool"
+
+	"lagproof.dev/lagproof/internal/change"
+	"lagproof.dev/lagproof/internal/pg/catalog"
+	"lagproof.dev/lagproof/internal/pg/postgres"
+	"lagproof.dev/lagproof/internal/schema/control"
+)
+
+var (
+	//go:embed sql/collations.sql
+	collationsSQL string
+	//go:embed sql/columns_by_type.sql
+	columnsByTypeSQL string
+)
+
+var (
+	transactionIDTypes     = []string{"xid", "xid8", "pg_snapshot", "txid_snapshot"}
+	transactionIDFunctions = []string{
+		"txid_current", "txid_current_if_assigned", "txid_current_snapshot",
+		"pg_current_xact_id", "pg_current_xact_id_if_assigned", "pg_current_snapshot",
+	}
+)
+
+// Profile describes one copy.
+type Profile struct {
+	Server   Server             `json:"server"`
+	Settings map[string]Setting `json:"settings"`
+	// Locale describes the default collation of the database.
+	Locale Locale `json:"locale"`
+	// Providers are keyed by icu, libc and builtin.
+	Providers map[string]CollationProvider `json:"providers"`
+	// TransactionIDColumns are the qualified names of the columns that store transaction IDs.
+	TransactionIDColumns []string `json:"transaction_id_columns"`
+	// XMLColumns are the qualified names of the columns that store xml.
+	XMLColumns []string `json:"xml_columns"`
+	// ConsumerSlots are the logical replication slots of the database that are not lagproof's.
+	ConsumerSlots []string `json:"consumer_slots"`
+	// Views are the populated materialized views, by qualified name.
+	Views map[string]View `json:"views"`
+	// HasLargeObjects is false if large objects are excluded.
+	HasLargeObjects bool `json:"has_large_objects"`
+}
+
+// Server identifies a PostgreSQL server and the database of the copy.
+type Server struct {
+	Version string `json:"version"`
+	// SystemIdentifier is shared by a server and its physical standbys. It is empty if the role may not read it.
+	SystemIdentifier string `json:"system_identifier,omitempty"`
+	// Address is the server's end of the connection. It is empty for a Unix socket.
+	Address  string `json:"address,omitempty"`
+	Database string `json:"database"`
+}
+
+// Locale holds the locale columns of pg_database.
+type Locale struct {
+	Provider string `json:"provider"`
+	Collate  string `json:"collate"`
+	CType    string `json:"ctype"`
+	// Name and Rules are empty for provider libc.
+	Name  string `json:"name"`
+	Rules string `json:"rules"`
+}
+
+// CollationProvider is a library that defines the order of text.
+type CollationProvider struct {
+	Version string `json:"version"`
+	// IsUsed is true if the database or one of its objects has a versioned collation of the provider.
+	IsUsed bool `json:"is_used"`
+}
+
+// Querier is satisfied by *pgx.Conn and *pgxpool.Pool.
+type Querier interface {
+	postgres.Querier
+	Begin(ctx context.Context) (pgx.Tx, error)
+}
+
+// Reader reads the Profile of one copy. It is safe for concurrent use if its Querier is.
+type Reader struct {
+	querier    Querier
+	exclusions []string
+
+	// settingsMutex guards sessionPool's connection and storedSettings.
+	settingsMutex sync.Mutex
+	// sessionPool has at most one connection, which has the settings of an application's session.
+	sessionPool *pgxpool.Pool
+	// storedSettings is the content of pg_db_role_setting when that connection was opened.
+	storedSettings string
+
+	viewsMutex sync.Mutex
+	knownViews map[string]View
+}
+
+// NewReader performs no I/O. querier is a connection or pool of database, and exclusions is schema.exclude.
+func NewReader(database postgres.Database, querier Querier, exclusions []string) (*Reader, error) {
+	sessionPool, err := newSessionPool(database)
+	return &Reader{querier: querier, exclusions: exclusions, sessionPool: sessionPool}, err
+}
+
+// Disconnect closes the Reader's own connection, which the next read opens again.
+func (r *Reader) Disconnect() { r.sessionPool.Reset() }
+
+// Close releases the Reader.
+func (r *Reader) Close() { r.sessionPool.Close() }
+
+// ReadProfile reads the rows of each materialized view that needsDigest selects, once after each of its refreshes.
+func (r *Reader) ReadProfile(ctx context.Context, needsDigest func(viewName string) bool) (Profile, error) {
+	profile, err := r.readUnversionedParts(ctx)
+	if err != nil {
+		return Profile{}, err
+	}
+	if profile.Server, err = r.readServer(ctx); err != nil {
+		return Profile{}, fmt.Errorf("identify the server: %w", err)
+	}
+	if err := r.querier.QueryRow(ctx, collationsSQL).Scan(&profile.Locale, &profile.Providers); err != nil {
+		return Profile{}, fmt.Errorf("read the collations: %w", err)
+	}
+	if profile.TransactionIDColumns, err = r.listColumns(ctx, transactionIDTypes, transactionIDFunctions); err != nil {
+		return Profile{}, fmt.Errorf("list the columns that store transaction IDs: %w", err)
+	}
+	if profile.XMLColumns, err = r.listColumns(ctx, []string{"xml"}, nil); err != nil {
+		return Profile{}, fmt.Errorf("list the columns that store xml: %w", err)
+	}
+	if !catalog.IsExcluded(r.exclusions, change.TableName{Schema: "pg_catalog", Table: "pg_largeobject"}) {
+		if err := r.querier.QueryRow(ctx, "SELECT EXISTS (SELECT FROM pg_largeobject_metadata)").Scan(&profile.HasLargeObjects); err != nil {
+			return Profile{}, fmt.Errorf("look for large objects: %w", err)
+		}
+	}
+	r.addViewDigests(ctx, profile.Views, needsDigest)
+	return profile, nil
+}
+
+// ReadVersion returns a value that changes with each part of the Profile that catalog.StateVersion does not cover.
+func (r *Reader) ReadVersion(ctx context.Context) (string, error) {
+	profile, err := r.readUnversionedParts(ctx)
+	return fmt.Sprintf("%x", sha256.Sum256(fmt.Append(nil, profile))), err
+}
+
+func (r *Reader) readUnversionedParts(ctx context.Context) (profile Profile, err error) {
+	if profile.Settings, err = r.readSettings(ctx); err != nil {
+		return Profile{}, fmt.Errorf("read the settings: %w", err)
+	}
+	err = r.querier.QueryRow(ctx, `
+		SELECT ARRAY(SELECT slot_name::text FROM pg_replication_slots WHERE database = current_database() AND NOT starts_with(slot_name, $1) ORDER BY 1)`,
+		control.SlotPrefix).Scan(&profile.ConsumerSlots)
+	if err != nil {
+		return Profile{}, fmt.Errorf("list the replication slots: %w", err)
+	}
+	if profile.Views, err = r.listViews(ctx); err != nil {
+		return Profile{}, fmt.Errorf("list the materialized views: %w", err)
+	}
+	return profile, nil
+}
+
+func (r *Reader) readServer(ctx context.Context) (server Server, err error) {
+	err = r.querier.QueryRow(ctx, `
+		SELECT current_setting('server_version'), concat_ws(':', host(inet_server_addr()), inet_server_port()), current_database()`,
+	).Scan(&server.Version, &server.Address, &server.Database)
+	if err == nil {
+		err = r.querier.QueryRow(ctx, "SELECT system_identifier::text FROM pg_control_system()").Scan(&server.SystemIdentifier)
+	}
+	if postgres.GetSQLState(err) == pgerrcode.InsufficientPrivilege {
+		return server, nil
+	}
+	return server, err
+}
+
+func (r *Reader) listColumns(ctx context.Context, typeNames, defaultFunctionNames []string) (names []string, err error) {
+	rows, _ := r.querier.Query(ctx, catalog.ExpandSQL(columnsByTypeSQL), typeNames, defaultFunctionNames)
+	var table change.TableName
+	var column string
+	_, err = pgx.ForEachRow(rows, []any{&table.Schema, &table.Table, &column}, func() error {
+		if !catalog.IsExcluded(r.exclusions, table) {
+			names = append(names, strings.ToValidUTF8(table.String()+"."+column, "?"))
+		}
+		return nil
+	})
+	slices.Sort(names)
+	return names, err
+}

@@ -1,0 +1,190 @@
+package digestindex
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"lagproof.dev/lagproof/internal/change"
+	"lagproof.dev/lagproof/internal/pg/walscan"
+)
+
+// A gap is a stretch of the copy's WAL that the feed has lost. The index continues after it, as a witness of
+// what the rows were before. One pass of each table, the gap pass, accepts only the differences that the gap explains:
+//
+//   - A stored row may differ from the index if its xmin is at least Gap.OldestXID. Of any other row the pass
+//     reads only the key.
+//   - An indexed row may be absent if the WAL shows the deletion of its key, or if the table has exactly as many
+//     rows as the inserts and deletes in the WAL leave.
+
+// pageSize is the usual size of a heap page. It only paces a gap pass.
+const pageSize = 8192
+
+// Horizon bounds the transactions that the index lacks.
+type Horizon struct {
+	// OldestXID is the lowest ID that such a transaction can have, or 0 if the horizon is unknown.
+	OldestXID uint64 `json:"OldestXID"`
+	// WALStart precedes all their writes, unless it is 0.
+	WALStart change.LSN `json:"WALStart"`
+	// The other fields describe the database whose WAL the feed followed.
+	DatabaseOID     uint32    `json:"DatabaseOID"`
+	Timeline        int32     `json:"Timeline"`
+	ServerStartTime time.Time `json:"ServerStartTime"`
+}
+
+// Gap describes the changes of one table that the feed has lost. It is the zero value once the gap pass has ended.
+type Gap struct {
+	// OldestXID is the lowest xmin of a row that was written in the gap.
+	OldestXID uint32 `json:"OldestXID"`
+	// ExpectedRowCount is the number of rows that the WAL leaves at the cursor, if HasRowCount.
+	ExpectedRowCount int64 `json:"ExpectedRowCount"`
+	HasRowCount      bool  `json:"HasRowCount"`
+	// HasAbsentRows is true if a row may have originAbsentAfterGap.
+	HasAbsentRows bool `json:"HasAbsentRows"`
+	// IsCounted is true once the pass of a keyless table has begun to replace its counts.
+	IsCounted bool `json:"IsCounted"`
+	// CorrectionCount and SizeBytes are those of the table and its pass before the gap.
+	CorrectionCount int64 `json:"CorrectionCount"`
+	SizeBytes       int64 `json:"SizeBytes"`
+}
+
+// IsOpen reports whether the table awaits its gap pass.
+func (g Gap) IsOpen() bool { return g.OldestXID != 0 }
+
+// GapEvidence is what is known about the transactions of a gap.
+type GapEvidence struct {
+	// OldestXID is the lowest ID that they can have.
+	OldestXID uint32
+	// Writes is nil if the server sends no WAL, and lacks their earliest writes unless IsComplete.
+	Writes     walscan.TableWrites
+	IsComplete bool
+	// NextXID follows all of them.
+	NextXID uint32
+}
+
+// GetHorizon returns the horizon of the last SetHorizon.
+func (x *Index) GetHorizon() Horizon {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	return x.state.Horizon
+}
+
+// SetHorizon records a horizon that holds at the cursor.
+func (x *Index) SetHorizon(horizon Horizon) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	x.state.Horizon = horizon
+}
+
+// SkipGap moves the feed to cursor, and makes each table pending until its gap pass ends. The history of the
+// server must contain every applied transaction. The owner must reopen the index, which ends the open scans.
+func (x *Index) SkipGap(cursor Cursor, horizon Horizon, evidence GapEvidence) error {
+	return x.updateResolved(func() error {
+		for _, t := range slices.Collect(maps.Values(x.tables)) {
+			// The file of a truncated table is unknown until the next checkpoint, so another TRUNCATE would not show.
+			var err error
+			if t.IsBuilt && !t.AdoptsFileNode {
+				err = x.openGapLocked(t, evidence)
+			} else {
+				err = x.dropTableLocked(t)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		x.state.Cursor, x.state.Horizon = cursor, horizon
+		return nil
+	})
+}
+
+func (x *Index) openGapLocked(t *table, evidence GapEvidence) error {
+	x.markDirtyLocked(t)
+	writes, hasWrites := evidence.Writes[t.FileNode]
+	oldestXID := evidence.OldestXID
+	if evidence.IsComplete && hasWrites {
+		oldestXID = writes.OldestXID
+	} else if evidence.IsComplete {
+		oldestXID = evidence.NextXID
+	}
+	if !t.Gap.IsOpen() {
+		t.Gap = Gap{OldestXID: oldestXID, ExpectedRowCount: t.Root.Count, HasRowCount: true, CorrectionCount: t.CorrectionCount, SizeBytes: t.Pass.SizeBytes}
+	} else if int32(oldestXID-t.Gap.OldestXID) < 0 {
+		t.Gap.OldestXID = oldestXID
+	}
+	t.Gap.ExpectedRowCount += writes.NetRowCount
+	t.Gap.HasRowCount = t.Gap.HasRowCount && evidence.Writes != nil
+	t.beginPass()
+	// A key that was inserted again has a new xmin, so the gap pass adds it.
+	for keys := range slices.Chunk(writes.DecodeKeys(t.Catalog), keyBatchLength) {
+		if err := x.modifyRowsLocked(t, keys, func(*row) row { return row{} }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// modifyRowsLocked replaces the row of each of keys with the result of modify.
+func (x *Index) modifyRowsLocked(t *table, keys []change.Tuple, modify func(previous *row) row) error {
+	lookups, err := t.encodeKeys(keys)
+	if err == nil {
+		err = x.rows.fetchRows(lookups)
+	}
+	if err != nil {
+		return err
+	}
+	for _, fetched := range lookups {
+		previous := x.rows.getRow(fetched)
+		next := modify(&previous)
+		x.putRowLocked(t, fetched, &previous, &next)
+	}
+	return nil
+}
+
+// countExpectedRows adds an operation of the feed to Gap.ExpectedRowCount.
+func (t *table) countExpectedRows(oldLookup, newLookup lookup) {
+	switch {
+	case !t.Gap.IsOpen():
+	case oldLookup.key == nil:
+		t.Gap.ExpectedRowCount++
+	case newLookup.key == nil:
+		t.Gap.ExpectedRowCount--
+	}
+}
+
+// CloseGap follows the gap pass of a table. It accepts the absent rows as deleted if the WAL accounts for
+// the number of rows, and otherwise gives them OriginUnexplained and returns their number.
+func (x *Index) CloseGap(id TableID) (unexplainedCount int64, err error) {
+	passed, err := x.GetTable(id)
+	if err != nil {
+		return 0, err
+	}
+	// A row that damage has added would conceal one that it has removed.
+	gap, origin := passed.Gap, OriginUnexplained
+	if gap.HasRowCount && gap.ExpectedRowCount == passed.Root.Count && gap.CorrectionCount == passed.CorrectionCount {
+		origin = OriginWAL
+	}
+	decide := func(previous *row) row {
+		next := *previous
+		if next.origin == originAbsentAfterGap {
+			next.origin = origin
+		}
+		if next.origin == OriginUnexplained {
+			unexplainedCount++
+		}
+		return next
+	}
+	if gap.HasAbsentRows {
+		isUndecided := func(_ *TableState, r *row) bool { return r.origin == originAbsentAfterGap }
+		err = x.listKeys(id, prefixRow, isUndecided, func(keys []change.Tuple) error {
+			return x.updateTable(id, func(t *table) error { return x.modifyRowsLocked(t, keys, decide) })
+		})
+	}
+	if err != nil {
+		return 0, err
+	}
+	return unexplainedCount, x.updateTable(id, func(t *table) error {
+		// The gap pass is no scrub, so it does not postpone the next one.
+		t.Gap, t.Pass.StartedAt, t.Pass.SizeBytes = Gap{}, t.ScrubbedAt, gap.SizeBytes
+		return nil
+	})
+}

@@ -1,0 +1,238 @@
+// Package digestindex stores the row digests and hash trees of one copy, and their history back to
+// the oldest checkpoint that has not been released.
+//
+// Invariants:
+//   - Everything that changed between two flushes, the Cursor included, is stored atomically: the
+//     rows go to a new run, and one Pebble write commits its number with the rest. The change stream
+//     is the redo log of what was still in memory.
+//   - A table's root is the sum of its leaves, and a leaf is the sum of its rows.
+//   - History is a sequence of segments, each of which ends at a checkpoint or a flush and holds what
+//     undoes it. The state at a checkpoint is the stored state without the later segments.
+//   - A table whose rows may have changed without row events gets a new TableID and is built again.
+//
+// The index is recomputable. After a storage error it stops: Context ends, and the owner reopens it.
+package digestindex
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+
+	"lagproof.dev/lagproof/internal/change"
+	"lagproof.dev/lagproof/internal/changelog/capture"
+	"lagproof.dev/lagproof/internal/pg/snapshot"
+	"lagproof.dev/lagproof/internal/platform/host"
+	"lagproof.dev/lagproof/internal/platform/pebblestore"
+	"lagproof.dev/lagproof/internal/verify/digest/rowhash"
+)
+
+const formatVersion = 3
+
+var (
+	// ErrClosed is the cause of Context after Close.
+	ErrClosed = errors.New("digest index is closed")
+	// ErrCorrupt reports an index that must be deleted and built again.
+	ErrCorrupt = pebblestore.ErrCorrupt
+)
+
+// Feed names the source of a copy's changes.
+type Feed string
+
+// Feeds. A new index has neither.
+const (
+	FeedLog  Feed = "log"
+	FeedSlot Feed = "slot"
+)
+
+// Cursor is the point of the feed that the index has reached. The index only stores it.
+type Cursor struct {
+	Feed Feed `json:"Feed"`
+	// Transaction is the last complete transaction, in the copy's own WAL.
+	Transaction capture.Cursor `json:"Transaction"`
+	// PartialCount is the number of changes of the next transaction, PartialXID, that the index already contains.
+	PartialCount int    `json:"PartialCount"`
+	PartialXID   uint32 `json:"PartialXID"`
+	// Epoch, Generation and Position locate Transaction in the log.
+	Epoch      uint64          `json:"Epoch"`
+	Generation uint64          `json:"Generation"`
+	Position   change.Position `json:"Position"`
+	// IsCheckpoint is true if Transaction ended at a checkpoint, which IsFinal and IsConsistent describe.
+	IsCheckpoint bool `json:"IsCheckpoint"`
+	IsFinal      bool `json:"IsFinal"`
+	IsConsistent bool `json:"IsConsistent"`
+}
+
+// state is the stored record that describes the whole index.
+type state struct {
+	Version int `json:"Version"`
+	// SecretDigest detects an index of another migration.
+	SecretDigest rowhash.Digest `json:"SecretDigest"`
+	Cursor       Cursor         `json:"Cursor"`
+	LastTableID  TableID        `json:"LastTableID"`
+	// RunNumber is the number of flushes that had rows.
+	RunNumber uint64 `json:"RunNumber"`
+	// Segment is the number of the open segment.
+	Segment          uint64          `json:"Segment"`
+	SealedPosition   change.Position `json:"SealedPosition"`
+	ReleasedPosition change.Position `json:"ReleasedPosition"`
+	// InvisibleXIDs lists the applied transactions that no observed snapshot has included.
+	InvisibleXIDs []uint32 `json:"InvisibleXIDs"`
+	// Timeline identifies the server whose storage the scrub passes have read.
+	Timeline string `json:"Timeline"`
+	// HasCatalog is true after the first ReconcileTables.
+	HasCatalog bool `json:"HasCatalog"`
+	// StaleXID is the latest transaction that changed the catalog since ReconcileTables, or zero.
+	StaleXID uint32  `json:"StaleXID"`
+	Horizon  Horizon `json:"Horizon"`
+}
+
+// Index is the digest index of one copy. It is safe for concurrent use.
+type Index struct {
+	store  *store
+	secret []byte
+	// instanceID is random.
+	instanceID uint64
+	// durable is the state of the last completed flush.
+	durable     host.Watched[state]
+	checkpoints host.Watched[checkpointList]
+	// The signals have capacity 1.
+	catalogSignal, scrubSignal, damageSignal chan struct{}
+
+	mutex        sync.Mutex
+	state        state
+	tables       map[TableID]*table
+	tablesByName map[change.TableName]*table
+	tablesByOID  map[uint32]*table
+	// dirtyTables have changed in the open segment.
+	dirtyTables []*table
+	bindings    map[*change.Relation]tableBinding
+	// observed includes every applied transaction outside state.InvisibleXIDs. It is nil after Open.
+	observed *snapshot.Snapshot
+	// damagedKeys awaits TakeDamagedKeys.
+	damagedKeys map[change.TableName][]change.Tuple
+	pending     pendingBatch
+	rows        rowStore
+	// active receives writes, and flushed is the channel of the previous write set.
+	active  *writeSet
+	flushed chan struct{}
+	// The other fields are scratch space.
+	hasher      *rowhash.Hasher
+	imageBuffer []byte
+}
+
+// Open opens or creates the index in directory. secret keys the row digests.
+func Open(directory string, secret []byte, logger *slog.Logger) (*Index, error) {
+	store, err := openStore(directory, logger)
+	if err != nil {
+		return nil, fmt.Errorf("open the digest index: %w", err)
+	}
+	index := &Index{
+		store: store, secret: bindDigestVersion(secret), instanceID: rand.Uint64(),
+		catalogSignal: make(chan struct{}, 1), scrubSignal: make(chan struct{}, 1), damageSignal: make(chan struct{}, 1),
+		tables: map[TableID]*table{}, tablesByName: map[change.TableName]*table{}, tablesByOID: map[uint32]*table{},
+		bindings: map[*change.Relation]tableBinding{}, damagedKeys: map[change.TableName][]change.Tuple{},
+		active: newWriteSet(), flushed: make(chan struct{}),
+		rows:   rowStore{store: store, cache: rowCache{maxSize: maxRowCacheSize}},
+		hasher: rowhash.NewHasher(),
+	}
+	close(index.flushed)
+	if err := index.loadState(logger); err != nil {
+		return nil, errors.Join(fmt.Errorf("load the digest index: %w", classifyError(err)), store.close())
+	}
+	return index, nil
+}
+
+func (x *Index) loadState(logger *slog.Logger) error {
+	secretDigest := rowhash.HashBytes(x.secret)
+	x.state = state{Version: formatVersion, SecretDigest: secretDigest, Segment: 1}
+	if _, err := getRecord(x.store.db, stateKey, &x.state); err != nil {
+		return err
+	}
+	if x.state.Version != formatVersion {
+		return fmt.Errorf("%w: format version is %d, expected %d", ErrCorrupt, x.state.Version, formatVersion)
+	}
+	if x.state.SecretDigest != secretDigest {
+		return fmt.Errorf("%w: it was built with another digest version, or with the secret of another migration", ErrCorrupt)
+	}
+	x.durable.Update(func(durable *state) { *durable = x.state })
+	x.checkpoints.Update(func(list *checkpointList) {
+		*list = checkpointList{storedPosition: x.state.SealedPosition, releasedPosition: x.state.ReleasedPosition}
+	})
+	if err := x.store.openRows(x.state.RunNumber, logger); err != nil {
+		return err
+	}
+	return x.loadTables()
+}
+
+// Close discards what has not been flushed and closes the index and its views.
+func (x *Index) Close() error {
+	return x.store.close()
+}
+
+// Context ends when the index is closed or has failed. Its cause is the reason.
+func (x *Index) Context() context.Context {
+	return x.store.ctx
+}
+
+// GetCursor returns the cursor of the last Apply.
+func (x *Index) GetCursor() Cursor {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	return x.state.Cursor
+}
+
+// GetDurableCursor returns the cursor from which the index would resume after a crash, and a
+// channel that the next flush closes.
+func (x *Index) GetDurableCursor() (Cursor, <-chan struct{}) {
+	durable, changed := x.durable.Get()
+	return durable.Cursor, changed
+}
+
+// SetCursor replaces the cursor without applying a change.
+func (x *Index) SetCursor(cursor Cursor) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	x.state.Cursor = cursor
+}
+
+// GetDiskUsage returns the size of the index's files in bytes.
+func (x *Index) GetDiskUsage() (byteCount uint64) {
+	_ = x.store.use(func() error {
+		rowsSize, _ := x.store.rows.GetUsage()
+		byteCount = x.store.db.Metrics().DiskSpaceUsage() + uint64(rowsSize)
+		return nil
+	})
+	return byteCount
+}
+
+// update calls modify under the mutex, and then starts a flush if the active write set is full.
+func (x *Index) update(modify func() error) error {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	return x.store.use(func() error {
+		if err := modify(); err != nil || x.rows.cache.getUnflushedSize()+x.active.otherSize < maxWriteSetSize {
+			return err
+		}
+		return x.freezeLocked()
+	})
+}
+
+// updateResolved is update for a function that needs the effects of every applied change.
+func (x *Index) updateResolved(modify func() error) error {
+	return x.update(func() error {
+		if err := x.resolvePendingLocked(); err != nil {
+			return err
+		}
+		return modify()
+	})
+}
+
+func sendSignal(signal chan<- struct{}) {
+	select {
+	case signal <- struct{}{}:
+	default:
+	}
+}

@@ -1,0 +1,198 @@
+package digestindex
+
+import (
+	"slices"
+	"strings"
+
+	"lagproof.dev/lagproof/internal/change"
+	"lagproof.dev/lagproof/internal/verify/digest/rowhash"
+)
+
+// A table keeps its digests through renames and added columns, which its rowhash.Lineage records. Each index derives
+// the lineage from its own catalog. A replica that arrives at another than the primary adopts the primary's.
+
+// TableLineage is the lineage of one table.
+type TableLineage struct {
+	Name    change.TableName `json:"name"`
+	Lineage rowhash.Lineage  `json:"lineage"`
+}
+
+func (d *Definition) getLineage() rowhash.Lineage {
+	if d.Lineage == nil {
+		return rowhash.NewLineage(d.Catalog.Name, d.GetColumnNames())
+	}
+	return *d.Lineage
+}
+
+func (d *Definition) withLineage(lineage rowhash.Lineage) *Definition {
+	copied := *d
+	copied.Lineage = &lineage
+	return &copied
+}
+
+// evolveDefinition returns next with a lineage under which the digests of t stay valid, or nil if there is none.
+func (t *table) evolveDefinition(next *Definition) *Definition {
+	old, current := t.Fingerprint, next.Fingerprint
+	oldNames, newNames := t.GetColumnNames(), next.GetColumnNames()
+	addedCount := len(newNames) - len(oldNames)
+	hasSameColumns := old.ColumnVersions != "" && strings.HasPrefix(current.ColumnVersions, old.ColumnVersions) &&
+		current.AttributeCount-old.AttributeCount == addedCount && len(next.MissingValues) == current.AttributeCount
+	if !hasSameColumns || current.FileNode != t.FileNode || next.GenerationExpressions != t.GenerationExpressions ||
+		!current.IsPublished || current.PublicationVersion != old.PublicationVersion {
+		return nil
+	}
+	hasSameKey := slices.EqualFunc(t.Catalog.KeyColumns, next.Catalog.KeyColumns, func(oldName, newName string) bool {
+		return slices.Index(oldNames, oldName) == slices.Index(newNames, newName)
+	})
+	lineage, isValid := t.getLineage().Evolve(oldNames, newNames, next.MissingValues[old.AttributeCount:])
+	if !hasSameKey || !isValid {
+		return nil
+	}
+	return next.withLineage(lineage)
+}
+
+// inheritLineage returns the definition with which t is built again. It keeps the lineage if it can, because
+// the other copies do after a rewrite of this copy alone.
+func (t *table) inheritLineage(next *Definition) *Definition {
+	if t == nil || t.Lineage == nil || !t.Lineage.HasColumns(next.GetColumnNames()) {
+		return next
+	}
+	return next.withLineage(t.Lineage.WithUnnamedValues(nil))
+}
+
+// redefineTableLocked gives t a definition under which its digests stay valid. Earlier checkpoints keep theirs.
+func (x *Index) redefineTableLocked(t *table, definition *Definition) error {
+	redefined, err := x.newTable(t.ID, definition)
+	if err != nil {
+		return err
+	}
+	x.markDirtyLocked(t)
+	if x.tablesByName[t.Catalog.Name] == t {
+		delete(x.tablesByName, t.Catalog.Name)
+	}
+	redefined.TableState = t.TableState
+	redefined.DefinitionNumber++
+	t.Table = redefined
+	x.registerTableLocked(t)
+	x.active.putRecord(getDefinitionKey(t.ID, t.DefinitionNumber), encodeRecord(definition))
+	return nil
+}
+
+// listStreamedColumns returns the indexes of the columns of relation that are not generated.
+func (t *table) listStreamedColumns(relation *change.Relation) (indexes []int) {
+	for index, column := range relation.Columns {
+		if known, _ := t.Catalog.FindColumn(column.Name); !known.IsGenerated {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
+}
+
+// bindRelation matches the columns by their order, which no rename changes. The next fingerprint shows a dropped
+// column. It returns nil if relation has another key or a column whose missing value is unknown.
+func (t *table) bindRelation(relation *change.Relation) *rowhash.Binding {
+	hashedNames, tupleNames := t.GetColumnNames(), make([]string, len(relation.Columns))
+	var unnamedIndexes []int
+	for columnIndex, tupleIndex := range t.listStreamedColumns(relation) {
+		column := relation.Columns[tupleIndex]
+		switch {
+		case columnIndex >= len(hashedNames):
+			unnamedIndexes = append(unnamedIndexes, tupleIndex)
+		case t.HasGeneratedColumns() && column.Name != hashedNames[columnIndex]:
+			// Only its name identifies a generated column in the stream.
+			return nil
+		default:
+			tupleNames[tupleIndex] = hashedNames[columnIndex]
+		}
+		if !relation.HasFullIdentity && column.IsKey != slices.Contains(t.Catalog.KeyColumns, tupleNames[tupleIndex]) {
+			return nil
+		}
+	}
+	binding, _ := t.Layout.Bind(tupleNames, unnamedIndexes...)
+	return binding
+}
+
+// NeedsMissingValues reports whether relation has an added column, which AddMissingValues must describe before Apply.
+func (x *Index) NeedsMissingValues(relation *change.Relation) bool {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	t := x.tablesByOID[relation.OID]
+	if t == nil || t.Fingerprint.ColumnVersions == "" {
+		return false
+	}
+	lineage := t.getLineage()
+	return len(t.listStreamedColumns(relation)) > len(lineage.OriginalColumns)+len(lineage.MissingValues)
+}
+
+// AddMissingValues takes a result of catalog.LoadMissingValues that includes the transaction xid, which is about to be
+// applied. ReconcileTables later checks that the values belonged to the streamed columns.
+func (x *Index) AddMissingValues(xid uint32, valuesByOID map[uint32][][]byte) error {
+	return x.updateResolved(func() error {
+		for oid, values := range valuesByOID {
+			t := x.tablesByOID[oid]
+			if t == nil {
+				continue
+			}
+			lineage := t.getLineage()
+			knownCount := min(len(values), t.Fingerprint.AttributeCount+len(lineage.GetUnnamedValues()))
+			lineage = lineage.WithUnnamedValues(slices.Concat(lineage.GetUnnamedValues(), values[knownCount:]))
+			if err := x.redefineTableLocked(t, t.withLineage(lineage)); err != nil {
+				return err
+			}
+		}
+		x.markCatalogStaleLocked(xid)
+		return nil
+	})
+}
+
+// ListLineages returns the lineages of the tables that were renamed or extended since they were first hashed.
+func (v *View) ListLineages() (lineages []TableLineage) {
+	for name, t := range v.tables {
+		if t.LineageDigest != (rowhash.Digest{}) {
+			lineages = append(lineages, TableLineage{Name: name, Lineage: t.Lineage.WithUnnamedValues(nil)})
+		}
+	}
+	return lineages
+}
+
+// AdoptLineages builds again each table whose lineage at position differed from that of another copy, unless it has been
+// altered since. lineages is that copy's ListLineages at position. It returns the names of those tables.
+func (x *Index) AdoptLineages(position change.Position, lineages []TableLineage) (names []change.TableName, err error) {
+	view, err := x.OpenView(position)
+	if err != nil {
+		return nil, err
+	}
+	defer view.Close()
+	lineagesByName := map[change.TableName]*rowhash.Lineage{}
+	for _, listed := range lineages {
+		lineagesByName[listed.Name] = &listed.Lineage
+	}
+	err = x.updateResolved(func() error {
+		for name, sealed := range view.tables {
+			t := x.tablesByOID[sealed.Catalog.OID]
+			if t == nil || t.SchemaDigest != sealed.SchemaDigest || t.LineageDigest != sealed.LineageDigest {
+				continue
+			}
+			definition := *t.Definition
+			definition.Lineage = lineagesByName[name]
+			lineage := definition.getLineage()
+			if !lineage.HasColumns(t.GetColumnNames()) || lineage.GetDigest(x.secret, name) == t.LineageDigest {
+				continue
+			}
+			if err := x.dropTableLocked(t); err != nil {
+				return err
+			}
+			added, err := x.addTableLocked(&definition)
+			if err != nil {
+				return err
+			}
+			added.FileNode, added.AdoptsFileNode, names = t.FileNode, t.AdoptsFileNode, append(names, name)
+			if !t.IsBuilt {
+				added.BuildOrigin = t.BuildOrigin
+			}
+		}
+		sendSignal(x.scrubSignal)
+		return nil
+	})
+	return names, err
+}

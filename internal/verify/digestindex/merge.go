@@ -1,0 +1,156 @@
+package digestindex
+
+import (
+	"fmt"
+
+	"lagproof.dev/lagproof/internal/change"
+	"lagproof.dev/lagproof/internal/verify/digest/rowhash"
+)
+
+// MergePages merges chunk, which has the rows of pages except those on unreadablePageCount of them.
+// For a table with a key, the feed must have passed every transaction that the snapshot includes.
+func (s *Scan) MergePages(chunk *Chunk, pages PageRange, unreadablePageCount int) error {
+	x := s.index
+	return s.updateTable(func(t *table) error {
+		if !t.Pass.removePendingPages(pages) {
+			return fmt.Errorf("pages [%d, %d) of table %s are not pending", pages.Start, pages.End, t.Catalog.Name)
+		}
+		t.Pass.UnreadablePageCount += int64(unreadablePageCount)
+		if err := x.rows.fetchRows(chunk.lookups); err != nil {
+			return err
+		}
+		for index, fetched := range chunk.lookups {
+			previous := x.rows.getRow(fetched)
+			next := t.recordTransition(s.decidePageRead(t, fetched.key, &previous, &chunk.rows[index]))
+			x.putRowLocked(t, fetched, &previous, &next)
+		}
+		return s.rollForwardLocked(t, chunk)
+	})
+}
+
+func (s *Scan) updateTable(modify func(*table) error) error {
+	return s.index.updateTable(s.tableID, func(t *table) error {
+		if s.size > maxScanSize {
+			return ErrSnapshotTooOld
+		}
+		return modify(t)
+	})
+}
+
+// rollForwardLocked completes, or checks, the changed rows that still have values of a row of chunk.
+func (s *Scan) rollForwardLocked(t *table, chunk *Chunk) error {
+	currentKeys := map[string]string{}
+	for key, changed := range s.changedKeys {
+		if changed.sourceKey != "" {
+			currentKeys[changed.sourceKey] = key
+		}
+	}
+	var lookups []lookup
+	var sources []*storedRow
+	for index := 0; index < len(chunk.lookups) && len(currentKeys) > 0; index++ {
+		if key, isFound := currentKeys[string(chunk.lookups[index].key)]; isFound && !chunk.rows[index].isKeyOnly {
+			lookups, sources = append(lookups, t.newLookup([]byte(key))), append(sources, &chunk.rows[index])
+		}
+	}
+	x := s.index
+	if err := x.rows.fetchRows(lookups); err != nil {
+		return err
+	}
+	for index, fetched := range lookups {
+		if previous := x.rows.getRow(fetched); !previous.hasDuplicate {
+			image := rowhash.AppendMerged(nil, s.changedKeys[string(fetched.key)].image, sources[index].image)
+			stored := storedRow{digest: x.hasher.HashImage(t.Layout, image), image: image, isWide: true, isUnreadable: sources[index].isUnreadable}
+			expected := previous
+			// The gap may have changed the values that the feed kept.
+			expected.isQueued = expected.isQueued || t.Gap.IsOpen()
+			next := t.recordTransition(t.getScrubState().decideStoredRow(&expected, &stored, 1))
+			next.isQueued = sources[index].hasStaleValue
+			x.putRowLocked(t, fetched, &previous, &next)
+		}
+	}
+	return nil
+}
+
+// MergeKeys merges chunk, which has every stored row with one of the distinct keys. The feed must have
+// passed every transaction that the snapshot includes.
+func (s *Scan) MergeKeys(chunk *Chunk, keys []change.Tuple) error {
+	lookups, err := chunk.table.encodeKeys(keys)
+	if err != nil {
+		return err
+	}
+	storedRows := map[string][]storedRow{}
+	for index, read := range chunk.lookups {
+		storedRows[string(read.key)] = append(storedRows[string(read.key)], chunk.rows[index])
+	}
+	x := s.index
+	return s.updateTable(func(t *table) error {
+		if err := x.rows.fetchRows(lookups); err != nil {
+			return err
+		}
+		for _, fetched := range lookups {
+			previous := x.rows.getRow(fetched)
+			stored, changed := storedRows[string(fetched.key)], s.changedKeys[string(fetched.key)]
+			next := t.recordTransition(t.getScrubState().decideKeyRead(&previous, stored, changed))
+			x.putRowLocked(t, fetched, &previous, &next)
+		}
+		return s.rollForwardLocked(t, chunk)
+	})
+}
+
+// MergeCounts ends the Scan of a keyless table, whose pages are all merged: each row gets the number of
+// occurrences that was read, plus the changes outside the snapshot. The feed must have passed every
+// transaction that the snapshot includes.
+func (s *Scan) MergeCounts() error {
+	x := s.index
+	err := s.updateTable(func(t *table) error {
+		t.Gap.IsCounted = t.Gap.IsOpen()
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	hasWrongCount := func(state *TableState, r *row) bool {
+		return state.isUnvisited(r) || r.count != r.readCount
+	}
+	return x.listKeys(s.tableID, prefixRow, hasWrongCount, func(keys []change.Tuple) error {
+		return s.updateTable(func(t *table) error {
+			lookups, err := t.encodeKeys(keys)
+			if err == nil {
+				err = x.rows.fetchRows(lookups)
+			}
+			if err != nil {
+				return err
+			}
+			for _, fetched := range lookups {
+				previous := x.rows.getRow(fetched)
+				carried := t.carryKeylessRow(fetched.key, &previous)
+				next := t.recordTransition(t.getScrubState().decideKeylessCount(carried))
+				x.putRowLocked(t, fetched, &previous, &next)
+			}
+			return nil
+		})
+	})
+}
+
+func (s *Scan) decidePageRead(t *table, key []byte, previous *row, stored *storedRow) transition {
+	if t.IsKeyless() {
+		return decideKeylessPageRead(t.carryKeylessRow(key, previous), stored)
+	}
+	return t.getScrubState().decidePageRead(previous, stored, s.changedKeys[string(key)])
+}
+
+func (s *TableState) getScrubState() scrubState {
+	return scrubState{
+		passNumber: s.Pass.Number, buildOrigin: s.BuildOrigin,
+		isBuilt: s.IsBuilt, isGapOpen: s.Gap.IsOpen(), storesImages: s.StoresImages,
+	}
+}
+
+// recordTransition counts the findings of decided, and returns the row to store.
+func (s *TableState) recordTransition(decided transition) row {
+	if decided.isCorrection {
+		s.CorrectionCount++
+	}
+	s.Gap.HasAbsentRows = s.Gap.HasAbsentRows || decided.isAbsentAfterGap
+	return decided.next
+}

@@ -1,0 +1,118 @@
+package digestindex
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
+
+	"lagproof.dev/lagproof/internal/platform/statefile"
+)
+
+// minIngestionSize is the size from which sorted files are cheaper than Pebble's log and memtable.
+const minIngestionSize = 1 << 20
+
+// keyWriter is a Pebble batch or file.
+type keyWriter struct {
+	setKey    func(key, value []byte) error
+	deleteKey func(key []byte) error
+}
+
+// writePairs writes pairs in key order. An empty value is a deletion.
+func (w keyWriter) writePairs(pairs map[string][]byte) (err error) {
+	for _, key := range slices.Sorted(maps.Keys(pairs)) {
+		if value := pairs[key]; len(value) == 0 {
+			err = w.deleteKey([]byte(key))
+		} else {
+			err = w.setKey([]byte(key), value)
+		}
+		if err != nil {
+			break
+		}
+	}
+	return err
+}
+
+// commit atomically and durably stores the rows of frozen as a run, and groups of Pebble pairs whose key
+// ranges do not overlap.
+func (s *store) commit(frozen *writeSet, groups ...map[string][]byte) error {
+	order := sortRowKeys(len(frozen.rows.entries), frozen.rows.getKey)
+	if len(order) == 0 {
+		return s.writeGroups(groups)
+	}
+	run, err := s.rows.WriteRun(frozen.state.RunNumber, len(order), func(index int) (key, value []byte) {
+		return frozen.rows.getKey(int(order[index])), frozen.rows.getValue(int(order[index]))
+	})
+	if err != nil {
+		return err
+	}
+	s.commitMutex.Lock()
+	defer s.commitMutex.Unlock()
+	if err := s.writeGroups(groups); err != nil {
+		s.rows.Discard(run)
+		return err
+	}
+	s.rows.Publish(run, frozen.keyCount)
+	return nil
+}
+
+func (s *store) writeGroups(groups []map[string][]byte) error {
+	size := 0
+	for _, pairs := range groups {
+		for key, value := range pairs {
+			size += len(key) + len(value)
+		}
+	}
+	if size >= minIngestionSize {
+		return s.ingestGroups(groups)
+	}
+	batch := s.db.NewBatch()
+	defer func() { _ = batch.Close() }()
+	writer := keyWriter{
+		setKey:    func(key, value []byte) error { return batch.Set(key, value, nil) },
+		deleteKey: func(key []byte) error { return batch.Delete(key, nil) },
+	}
+	for _, pairs := range groups {
+		if err := writer.writePairs(pairs); err != nil {
+			return err
+		}
+	}
+	return batch.Commit(pebble.Sync)
+}
+
+func (s *store) ingestGroups(groups []map[string][]byte) error {
+	// A file that a crash left here may be a hard link to a live one, so it is removed and never overwritten.
+	directory := filepath.Join(s.directory, "ingestion")
+	if err := errors.Join(os.RemoveAll(directory), statefile.CreateDirectory(directory)); err != nil {
+		return err
+	}
+	var paths []string
+	var group errgroup.Group
+	for index, pairs := range groups {
+		if path := filepath.Join(directory, fmt.Sprintf("%d.sst", index)); len(pairs) > 0 {
+			paths = append(paths, path)
+			group.Go(func() error { return s.writeFile(path, pairs) })
+		}
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return s.db.Ingest(s.ctx, paths)
+}
+
+func (s *store) writeFile(path string, pairs map[string][]byte) error {
+	file, err := s.options.FS.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	writer := sstable.NewWriter(objstorageprovider.NewFileWritable(file), s.options.MakeWriterOptions(0, s.db.TableFormat()))
+	return errors.Join(keyWriter{setKey: writer.Set, deleteKey: writer.Delete}.writePairs(pairs), writer.Close())
+}

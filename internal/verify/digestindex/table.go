@@ -1,0 +1,302 @@
+package digestindex
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"math/bits"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"lagproof.dev/lagproof/internal/change"
+	"lagproof.dev/lagproof/internal/pg/catalog"
+	"lagproof.dev/lagproof/internal/verify/digest/hashtree"
+	"lagproof.dev/lagproof/internal/verify/digest/rowhash"
+)
+
+// ErrTableDropped reports a TableID that the index no longer maintains.
+var ErrTableDropped = errors.New("table was dropped, altered, rewritten or truncated")
+
+// TableID identifies one build of one table within an index.
+type TableID uint32
+
+// Definition is what the digests of a table depend on. It is immutable.
+type Definition struct {
+	Catalog     *catalog.Table      `json:"Catalog"`
+	Fingerprint catalog.Fingerprint `json:"Fingerprint"`
+	// GenerationExpressions is the table's element of catalog.LoadGenerationExpressions.
+	GenerationExpressions string `json:"GenerationExpressions"`
+	// MissingValues is the table's element of catalog.LoadMissingValues. Only ReconcileTables reads it.
+	MissingValues [][]byte `json:"-"`
+	// Lineage is set by the index. It is nil for a new lineage.
+	Lineage *rowhash.Lineage `json:"Lineage,omitempty"`
+}
+
+// GetColumnNames returns the hashed columns in table order.
+func (d *Definition) GetColumnNames() []string {
+	var names []string
+	for _, column := range d.Catalog.GetWritableColumns() {
+		names = append(names, column.Name)
+	}
+	return names
+}
+
+// IsKeyless reports whether the table is a multiset of rows.
+func (d *Definition) IsKeyless() bool { return len(d.Catalog.KeyColumns) == 0 }
+
+// HasGeneratedColumns reports whether the table has columns that its digests omit.
+func (t *Table) HasGeneratedColumns() bool {
+	return len(t.Catalog.Columns) > len(t.Layout.GetColumnNames())
+}
+
+// TableState is the mutable summary of a table.
+type TableState struct {
+	Root hashtree.Sum `json:"Root"`
+	// DefinitionNumber counts the replacements of the Definition that kept the digests.
+	DefinitionNumber uint32 `json:"DefinitionNumber,omitempty"`
+	// FileNode is that of the Definition until a TRUNCATE, after which the index adopts the catalog's.
+	FileNode uint32 `json:"FileNode"`
+	// AdoptsFileNode is true from a TRUNCATE to the next checkpoint.
+	AdoptsFileNode bool `json:"AdoptsFileNode"`
+	// IsBuilt is true once the first scrub pass has ended.
+	IsBuilt bool `json:"IsBuilt"`
+	// BuildOrigin is the origin of the rows that the first pass adds.
+	BuildOrigin Origin `json:"BuildOrigin"`
+	// BuildPosition is the position at which the first pass began. The index shows no damage that preceded it.
+	BuildPosition change.Position `json:"BuildPosition"`
+	// SuspensionReason is that of SuspendTable, until a pass ends.
+	SuspensionReason string `json:"SuspensionReason"`
+	// StoresImages is set once a row that did not look wide had an out-of-line value.
+	StoresImages bool `json:"StoresImages"`
+
+	// KeyCount is the number of distinct keys. The current pass has neither read nor seen a complete
+	// write of UnvisitedCount of them.
+	KeyCount       int64 `json:"KeyCount"`
+	UnvisitedCount int64 `json:"UnvisitedCount"`
+	// QueuedCount is the number of keys that must be read again.
+	QueuedCount int64 `json:"QueuedCount"`
+	// DuplicateCount is the number of keys that may occur twice in the heap.
+	DuplicateCount int64 `json:"DuplicateCount"`
+	// DamagedCount is the number of keys with OriginScrub or OriginUnreadable.
+	DamagedCount int64 `json:"DamagedCount"`
+	// CorrectionCount is the number of times that a stored row differed from the index.
+	CorrectionCount int64 `json:"CorrectionCount"`
+
+	Pass Pass `json:"Pass"`
+	Gap  Gap  `json:"Gap"`
+	// ScrubbedAt is the start of the last pass that read every page of the current server, or zero.
+	ScrubbedAt time.Time `json:"ScrubbedAt"`
+}
+
+// Table describes a table of the index at one moment.
+type Table struct {
+	ID TableID
+	*Definition
+	Layout *rowhash.Layout
+	// SchemaDigest covers the name and the definition.
+	SchemaDigest rowhash.Digest
+	// LineageDigest is zero for a new lineage.
+	LineageDigest rowhash.Digest
+	TableState
+	// instanceID is that of the index. It keeps a row that is unreadable on two copies from matching.
+	instanceID uint64
+}
+
+// newLookup reserves the space of an ordinary row: flags, digest, pass, and checksums or counts.
+func (t *Table) newLookup(rowKey []byte) lookup {
+	checksumCount := len(t.Layout.GetColumnNames())
+	if t.IsKeyless() {
+		checksumCount = 1
+	}
+	passLength := 1 + bits.Len32(t.Pass.Number)/7
+	return newLookup(rowKey, uint8(min(1+rowhash.DigestSize+passLength+2*checksumCount, math.MaxUint8)))
+}
+
+// getPendingReason returns why the table's root cannot be compared, or "".
+func (s *TableState) getPendingReason() string {
+	switch {
+	case s.SuspensionReason != "":
+		return s.SuspensionReason
+	case !s.IsBuilt:
+		return "its digest index is being built"
+	case s.Gap.IsOpen():
+		return "the rows that were written in a gap of its feed are being read"
+	case s.QueuedCount > 0:
+		return fmt.Sprintf("%d of its rows must be read again", s.QueuedCount)
+	default:
+		return ""
+	}
+}
+
+// countRow adds increment to each counter that includes r.
+func (s *TableState) countRow(r *row, increment int64) {
+	if r.isAbsent() {
+		return
+	}
+	if r.count != 0 {
+		s.KeyCount += increment
+	}
+	if s.isUnvisited(r) {
+		s.UnvisitedCount += increment
+	}
+	if r.isQueued {
+		s.QueuedCount += increment
+	}
+	if r.hasDuplicate {
+		s.DuplicateCount += increment
+	}
+	if r.origin == OriginScrub || r.origin == OriginUnreadable {
+		s.DamagedCount += increment
+	}
+}
+
+func (s *TableState) isUnvisited(r *row) bool { return r.count != 0 && r.pass != s.Pass.Number }
+
+// table is a Table that the index maintains.
+type table struct {
+	Table
+	// encodedState is the TableState at the start of the open segment.
+	encodedState []byte
+	// history is nil unless the table has changed in the open segment.
+	history *tableHistory
+	scans   []*Scan
+}
+
+func (x *Index) newTable(id TableID, definition *Definition) (Table, error) {
+	lineage := definition.getLineage()
+	layout, err := lineage.NewLayout(x.secret, definition.Catalog.KeyColumns)
+	schemaDigest := rowhash.HashBytes([]byte(definition.Catalog.Name.SQL() + definition.Fingerprint.SchemaDigest + definition.GenerationExpressions))
+	return Table{
+		ID: id, Definition: definition, Layout: layout, SchemaDigest: schemaDigest, instanceID: x.instanceID,
+		LineageDigest: lineage.GetDigest(x.secret, definition.Catalog.Name),
+	}, err
+}
+
+func (x *Index) loadTable(reader pebble.Reader, id TableID, encodedState []byte) (Table, error) {
+	var state TableState
+	if err := decodeRecord(encodedState, &state); err != nil {
+		return Table{}, err
+	}
+	definition := &Definition{}
+	if _, err := getRecord(reader, getDefinitionKey(id, state.DefinitionNumber), definition); err != nil {
+		return Table{}, err
+	}
+	if definition.Catalog == nil {
+		return Table{}, fmt.Errorf("%w: table %d has no definition", ErrCorrupt, id)
+	}
+	loaded, err := x.newTable(id, definition)
+	loaded.TableState = state
+	return loaded, err
+}
+
+func (x *Index) loadTables() error {
+	return scanPrefix(x.store.db, []byte{prefixTableState}, func(key, value []byte) error {
+		loaded, err := x.loadTable(x.store.db, getFinalTableID(key), value)
+		if err == nil {
+			x.registerTableLocked(&table{Table: loaded, encodedState: slices.Clone(value)})
+		}
+		return err
+	})
+}
+
+func (x *Index) registerTableLocked(t *table) {
+	x.tables[t.ID], x.tablesByName[t.Catalog.Name], x.tablesByOID[t.Catalog.OID] = t, t, t
+	clear(x.bindings)
+}
+
+// GetTables returns every table, in no particular order, and whether ReconcileTables has run since the
+// last applied change of the catalog.
+func (x *Index) GetTables() (tables []Table, hasCurrentCatalog bool) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	tables = make([]Table, 0, len(x.tables))
+	for _, t := range x.tables {
+		tables = append(tables, t.Table)
+	}
+	return tables, x.state.hasCurrentCatalog()
+}
+
+// GetTable returns one table, or ErrTableDropped.
+func (x *Index) GetTable(id TableID) (Table, error) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	if t := x.tables[id]; t != nil {
+		return t.Table, nil
+	}
+	return Table{}, ErrTableDropped
+}
+
+// FindTable returns the table with the given name, or ErrTableDropped.
+func (x *Index) FindTable(name change.TableName) (Table, error) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	if t := x.tablesByName[name]; t != nil {
+		return t.Table, nil
+	}
+	return Table{}, fmt.Errorf("%s: %w", name, ErrTableDropped)
+}
+
+// updateTable is updateResolved for a function that modifies one table.
+func (x *Index) updateTable(id TableID, modify func(*table) error) error {
+	return x.updateResolved(func() error {
+		t := x.tables[id]
+		if t == nil {
+			return ErrTableDropped
+		}
+		x.markDirtyLocked(t)
+		return modify(t)
+	})
+}
+
+func (x *Index) markDirtyLocked(t *table) {
+	if t.history == nil {
+		t.history = &tableHistory{segment: x.state.Segment, tableID: t.ID, previousState: t.encodedState}
+		x.dirtyTables = append(x.dirtyTables, t)
+		x.active.histories = append(x.active.histories, t.history)
+		x.active.otherSize += t.history.getSize()
+	}
+}
+
+// endSegmentLocked stores the state of each table that changed in the open segment and opens the next one.
+func (x *Index) endSegmentLocked() {
+	for _, t := range x.dirtyTables {
+		t.history.endTerm()
+		t.history, t.encodedState = nil, nil
+		if x.tables[t.ID] != nil {
+			t.encodedState = encodeRecord(&t.TableState)
+		}
+		x.active.putRecord(getTableKey(prefixTableState, t.ID), t.encodedState)
+	}
+	x.dirtyTables = nil
+	x.state.Segment++
+}
+
+// putRowLocked replaces the row of fetched, which is previous, and updates the tree, the counters and the
+// history. It invalidates the slices of previous.
+func (x *Index) putRowLocked(t *table, fetched lookup, previous, next *row) {
+	key := fetched.key
+	x.markDirtyLocked(t)
+	t.countRow(previous, -1)
+	t.countRow(next, 1)
+	x.recordDamageLocked(t, key, previous.origin, next.origin)
+	if previous.isQueued != next.isQueued {
+		x.updateQueueLocked(t, key, next.isQueued)
+	}
+	x.active.otherSize += t.updateTree(fetched, previous, next)
+	x.rows.putRow(fetched, next)
+}
+
+func (x *Index) updateQueueLocked(t *table, rowKey []byte, isQueued bool) {
+	key := slices.Clone(rowKey)
+	key[0] = prefixQueue
+	if !isQueued {
+		x.active.putRecord(key, nil)
+		return
+	}
+	x.active.putRecord(key, presentValue)
+	if t.IsBuilt && t.QueuedCount == 1 {
+		sendSignal(x.scrubSignal)
+	}
+}

@@ -1,0 +1,143 @@
+package digestindex
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"lagproof.dev/lagproof/internal/change"
+	"lagproof.dev/lagproof/internal/verify/digest/hashtree"
+	"lagproof.dev/lagproof/internal/verify/digest/rowhash"
+)
+
+var (
+	// ErrCheckpointUnavailable reports a position at which the index has no retained checkpoint.
+	ErrCheckpointUnavailable = errors.New("checkpoint is not sealed or was released")
+	// ErrTableUnavailable reports a table that was missing or had no complete index at a checkpoint.
+	ErrTableUnavailable = errors.New("table is missing or not indexed at the checkpoint")
+)
+
+// TableSummary describes one table at a checkpoint.
+type TableSummary struct {
+	Name change.TableName `json:"name"`
+	// IndexID is local to the copy. It changes whenever the table is indexed again or the index is reopened.
+	IndexID uint64 `json:"index_id"`
+	// ColumnNames is in the order of Entry.ColumnDigests.
+	ColumnNames []string `json:"column_names"`
+	// KeyColumns is empty for a keyless table.
+	KeyColumns   []string       `json:"key_columns"`
+	Root         hashtree.Sum   `json:"root"`
+	SchemaDigest rowhash.Digest `json:"schema_digest"`
+	// LineageDigest is equal on two copies if their digests of the table are comparable.
+	LineageDigest rowhash.Digest `json:"lineage_digest,omitzero"`
+	// PendingReason is not empty if the table cannot be compared. It may then not have existed at the checkpoint.
+	PendingReason string    `json:"pending_reason,omitempty"`
+	ScrubbedAt    time.Time `json:"scrubbed_at"`
+}
+
+// View reads the index as of one checkpoint, without delaying its writers. It is not safe for concurrent use.
+type View struct {
+	index    *Index
+	snapshot *storeSnapshot
+	// The segments in [firstSegment, endSegment) follow the checkpoint.
+	firstSegment, endSegment uint64
+	tables                   map[change.TableName]Table
+	summaries                []TableSummary
+}
+
+// OpenView returns a view of the checkpoint at position, which the caller must close.
+func (x *Index) OpenView(position change.Position) (*View, error) {
+	list, _ := x.checkpoints.Get()
+	if position <= list.releasedPosition {
+		return nil, fmt.Errorf("position %d: %w", position, ErrCheckpointUnavailable)
+	}
+	if position > list.storedPosition && len(list.getUnstoredAfter(position-1)) > 0 {
+		if err := x.Flush(); err != nil {
+			return nil, err
+		}
+	}
+	view := &View{index: x, tables: map[change.TableName]Table{}}
+	err := view.read(func() error {
+		view.snapshot = x.store.openSnapshot()
+		return view.load(position)
+	})
+	if err != nil {
+		view.Close()
+		return nil, err
+	}
+	return view, nil
+}
+
+// Close releases the view and its table views.
+func (v *View) Close() { v.index.store.closeSnapshot(v.snapshot) }
+
+// GetTables returns the tables in name order.
+func (v *View) GetTables() []TableSummary { return v.summaries }
+
+// read calls access while the index is open, and stops the index if access finds it corrupt.
+func (v *View) read(access func() error) error {
+	err := v.index.store.use(access)
+	if errors.Is(err, ErrCorrupt) {
+		return v.index.store.fail(err)
+	}
+	return err
+}
+
+func (v *View) load(position change.Position) error {
+	var checkpoint storedCheckpoint
+	if isFound, err := getRecord(v.snapshot, getCheckpointKey(position), &checkpoint); err != nil {
+		return err
+	} else if !isFound {
+		return fmt.Errorf("position %d: %w", position, ErrCheckpointUnavailable)
+	}
+	var stored state
+	if _, err := getRecord(v.snapshot, stateKey, &stored); err != nil {
+		return err
+	}
+	v.firstSegment, v.endSegment = checkpoint.NextSegment, stored.Segment
+	if err := v.loadTables(); err != nil {
+		return err
+	}
+
+	summaries := map[change.TableName]TableSummary{}
+	for name, t := range v.tables {
+		summaries[name] = TableSummary{
+			Name: name, KeyColumns: t.Catalog.KeyColumns, Root: t.Root, SchemaDigest: t.SchemaDigest,
+			IndexID: v.index.instanceID + uint64(t.ID), ColumnNames: t.Layout.GetColumnNames(),
+			PendingReason: t.getPendingReason(), ScrubbedAt: t.ScrubbedAt, LineageDigest: t.LineageDigest,
+		}
+	}
+	for _, pending := range checkpoint.CatalogReasons {
+		summaries[pending.Name] = TableSummary{Name: pending.Name, PendingReason: pending.Reason}
+	}
+	v.summaries = slices.SortedFunc(maps.Values(summaries), func(a, b TableSummary) int { return a.Name.Compare(b.Name) })
+	return nil
+}
+
+// loadTables takes the state of each table from the first later segment that changed it, or else from the stored state.
+func (v *View) loadTables() error {
+	isLoaded := map[TableID]bool{}
+	loadTable := func(key, encodedState []byte) error {
+		id := getFinalTableID(key)
+		if isLoaded[id] {
+			return nil
+		}
+		if isLoaded[id] = true; bytes.Equal(encodedState, presentValue) {
+			return nil
+		}
+		loaded, err := v.index.loadTable(v.snapshot, id, encodedState)
+		if err == nil {
+			v.tables[loaded.Catalog.Name] = loaded
+		}
+		return err
+	}
+	for segment := v.firstSegment; segment < v.endSegment; segment++ {
+		if err := scanPrefix(v.snapshot, getSegmentKey(prefixHistory, segment, prefixTableState), loadTable); err != nil {
+			return err
+		}
+	}
+	return scanPrefix(v.snapshot, []byte{prefixTableState}, loadTable)
+}

@@ -1,0 +1,223 @@
+package hasher
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"golang.org/x/sync/errgroup"
+
+	"lagproof.dev/lagproof/internal/change"
+	"lagproof.dev/lagproof/internal/changelog/capture"
+	"lagproof.dev/lagproof/internal/pg/catalog"
+	"lagproof.dev/lagproof/internal/platform/host"
+	"lagproof.dev/lagproof/internal/schema/control"
+	"lagproof.dev/lagproof/internal/verify/digestindex"
+)
+
+const (
+	// A replica's hasher checks for the end of the initial copy at 1% of its duration, within these bounds.
+	minCopyPollInterval = 30 * time.Millisecond
+	maxCopyPollInterval = time.Second
+	// visibilityTimeout is how long a checkpoint waits for decoded commits to become visible.
+	visibilityTimeout      = time.Second
+	visibilityPollInterval = time.Millisecond
+	// maxInvisibleCount bounds the xids that the index remembers between checkpoints.
+	maxInvisibleCount = 1 << 16
+)
+
+// errFeedSwitched ends a feed whose successor the cursor names.
+var errFeedSwitched = errors.New("the feed of the digest index has changed")
+
+// feed applies the copy's transactions to an index. One goroutine uses it.
+type feed struct {
+	service *Service
+	index   *digestindex.Index
+	catalog *catalogReader
+	// fingerprints is nil before the first refreshCatalog.
+	fingerprints *[]catalog.Fingerprint
+	horizon      horizonTracker
+	idle         idleDetector
+	// relations has by OID the last relation that describeAddedColumns checked, and lastRelation is the last of all.
+	relations    map[uint32]*change.Relation
+	lastRelation *change.Relation
+	// cursor is the index's cursor.
+	cursor digestindex.Cursor
+	// receivedCount is the number of changes of the current transaction that this connection has received.
+	receivedCount int
+}
+
+// StartFeed makes a copy whose rows are loaded start its feed before it leaves control.StateCopying, and
+// returns once the slot exists.
+func (s *Service) StartFeed(ctx context.Context) error {
+	s.isLoaded.Update(func(isLoaded *bool) { *isLoaded = true })
+	defer s.isLoaded.Update(func(isLoaded *bool) { *isLoaded = false })
+	index, err := s.WaitForIndex(ctx)
+	for err == nil && index.GetCursor().Feed == "" {
+		err = host.Sleep(ctx, visibilityPollInterval)
+	}
+	return err
+}
+
+// initialize gives a new index the feed that fits the copy's state, starting at the present.
+func (f *feed) initialize(ctx context.Context) error {
+	for startTime := time.Now(); f.index.GetCursor().Feed == ""; {
+		isLoaded, changed := f.service.isLoaded.Get()
+		row, err := control.ReadPosition(ctx, f.service.pool)
+		switch {
+		case errors.Is(err, control.ErrNotInstalled) || err == nil && row.State == control.StateCopying && !isLoaded:
+			err = nil
+			select {
+			case <-changed:
+			case <-time.After(min(max(minCopyPollInterval, time.Since(startTime)/100), maxCopyPollInterval)):
+			case <-ctx.Done():
+				err = ctx.Err()
+			}
+		case err == nil && row.State == control.StatePrimary:
+			err = f.initializeFromLog(ctx, max(1, row.Epoch))
+		case err == nil:
+			err = f.initializeFromSlot(ctx)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return f.index.Flush()
+}
+
+// run follows the feed of the cursor until it fails or is switched.
+func (f *feed) run(ctx context.Context) error {
+	f.cursor, f.receivedCount = f.index.GetCursor(), 0
+	f.service.status.Update(func(status *Status) { status.Feed = f.cursor.Feed })
+	err := f.sealIfNeeded(ctx)
+	if err != nil {
+		return err
+	}
+	if f.cursor.Feed == digestindex.FeedLog {
+		err = f.followLog(ctx)
+	} else {
+		err = f.followSlot(ctx)
+	}
+	if errors.Is(err, errFeedSwitched) {
+		return f.index.Flush()
+	}
+	return err
+}
+
+// runConfirmed calls follow, and meanwhile passes each durable cursor to confirm.
+func (f *feed) runConfirmed(ctx context.Context, follow func(context.Context) error, confirm func(digestindex.Cursor)) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return follow(ctx) })
+	for {
+		cursor, changed := f.index.GetDurableCursor()
+		confirm(cursor)
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return group.Wait()
+		}
+	}
+}
+
+func (f *feed) switchFeed(cursor digestindex.Cursor) error {
+	f.service.env.Logger.Info("the hasher changes its feed", "feed", cursor.Feed, "position", cursor.Position)
+	f.index.SetCursor(cursor)
+	return errFeedSwitched
+}
+
+// handleBatch passes each fragment to handle and then does the work that is due between batches.
+func (f *feed) handleBatch(ctx context.Context, batch []*change.Transaction, handle func(context.Context, *change.Transaction) error) error {
+	changeCount := 0
+	for _, fragment := range batch {
+		if err := handle(ctx, fragment); err != nil {
+			return err
+		}
+		changeCount += len(fragment.Changes)
+	}
+	f.service.metrics.changeCount.Add(float64(changeCount))
+	if err := f.index.ResolveIfDue(); err != nil || f.index.GetInvisibleCount() <= maxInvisibleCount {
+		return err
+	}
+	return f.refreshCatalog(ctx)
+}
+
+// applyFragment applies the changes of fragment that the index lacks. next is the cursor after the
+// transaction, apart from its WAL location; it is used only for the last fragment.
+func (f *feed) applyFragment(ctx context.Context, fragment *change.Transaction, next digestindex.Cursor) error {
+	if f.cursor.PartialCount > 0 && f.cursor.PartialXID != fragment.XID {
+		return fmt.Errorf("%w: transaction %d follows an incomplete transaction %d", errRebuild, fragment.XID, f.cursor.PartialXID)
+	}
+	if err := f.describeAddedColumns(ctx, fragment); err != nil {
+		return err
+	}
+	newChanges := fragment.Changes[min(len(fragment.Changes), f.cursor.PartialCount-f.receivedCount):]
+	if fragment.HasMore {
+		f.receivedCount += len(fragment.Changes)
+		next = f.cursor
+		next.PartialCount, next.PartialXID, next.IsCheckpoint = max(next.PartialCount, f.receivedCount), fragment.XID, false
+	} else {
+		if f.receivedCount == 0 && len(fragment.Changes) > 0 {
+			f.idle.observeTransaction(fragment)
+		}
+		f.receivedCount = 0
+		next.Transaction = capture.GetCursor(fragment)
+	}
+	if err := f.index.Apply(fragment.XID, newChanges, next); err != nil {
+		return err
+	}
+	f.cursor = next
+	if marker := getLastMarker(fragment); marker.Kind == change.MarkerBarrier {
+		f.service.passBarrier(marker.Token)
+	}
+	return f.sealIfNeeded(ctx)
+}
+
+// getLastMarker returns the marker with which fragment ends, or the zero Marker.
+func getLastMarker(fragment *change.Transaction) change.Marker {
+	if count := len(fragment.Changes); count > 0 && fragment.Changes[count-1].Marker != nil {
+		return *fragment.Changes[count-1].Marker
+	}
+	return change.Marker{}
+}
+
+// sealIfNeeded seals the checkpoint at the cursor, with fingerprints that include every applied
+// transaction. While the feed is behind, one read of the catalog serves many checkpoints.
+func (f *feed) sealIfNeeded(ctx context.Context) error {
+	if !f.cursor.IsCheckpoint || !f.index.NeedsSeal() {
+		return nil
+	}
+	startTime := time.Now()
+	for delay := time.Duration(0); f.fingerprints == nil || f.index.GetInvisibleCount() > 0 && time.Since(startTime) < visibilityTimeout; delay += visibilityPollInterval {
+		if err := errors.Join(host.Sleep(ctx, delay), f.refreshCatalog(ctx)); err != nil {
+			return err
+		}
+	}
+	checkpoint, err := f.index.Seal(*f.fingerprints)
+	if err != nil {
+		return err
+	}
+	f.service.metrics.sealDuration.Observe(time.Since(startTime).Seconds())
+	f.service.status.Update(func(status *Status) {
+		status.SealedPosition, status.RowCount, status.LastError = checkpoint.Position, checkpoint.Root.Count, ""
+		status.IsComplete, status.PendingReason = checkpoint.IsComplete, checkpoint.PendingReason
+	})
+	return nil
+}
+
+func (f *feed) refreshCatalog(ctx context.Context) error {
+	probe, err := f.catalog.probeTimeline(ctx)
+	if err == nil && !f.idle.isIdleUntil(probe.snapshot) {
+		err = f.catalog.read(ctx, func(_ context.Context, _ pgx.Tx, fingerprints []catalog.Fingerprint) error {
+			f.fingerprints = &fingerprints
+			return nil
+		})
+	}
+	if err == nil {
+		f.idle.advance(probe.snapshot)
+		f.index.ObserveSnapshot(probe.snapshot)
+		f.index.SetHorizon(f.horizon.advance(f.index.GetHorizon(), f.cursor.Transaction.CommitLSN, &probe))
+	}
+	return err
+}

@@ -1,0 +1,115 @@
+package hasher
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"lagproof.dev/lagproof/internal/change"
+	"lagproof.dev/lagproof/internal/changelog"
+	"lagproof.dev/lagproof/internal/changelog/capture"
+	"lagproof.dev/lagproof/internal/pg/walscan"
+	"lagproof.dev/lagproof/internal/schema/control"
+	"lagproof.dev/lagproof/internal/verify/digestindex"
+)
+
+// maxGapTransactions keeps the xmin of a row that was written in a gap comparable in 32 bits.
+const maxGapTransactions = 1 << 30
+
+var (
+	// errGapSkipped makes the hasher reopen the index, which ends the waits for the barriers that the gap contains.
+	errGapSkipped     = errors.New("the digest index continues after a gap in its feed")
+	errFragmentIsRead = errors.New("the first fragment has been read")
+)
+
+// skipLogGap continues the primary's index where the log resumes.
+func (f *feed) skipLogGap(ctx context.Context, gap *changelog.ResyncError) error {
+	var first *change.Transaction
+	err := f.service.logClient.Follow(ctx, gap.Position, gap.Generation, func(batch []*change.Transaction) error {
+		first = batch[0]
+		return errFragmentIsRead
+	})
+	if !errors.Is(err, errFragmentIsRead) {
+		return err
+	}
+	if first.Epoch != f.cursor.Epoch {
+		return fmt.Errorf("%w: %w", errRebuild, gap)
+	}
+	return f.skipGap(ctx, gap, first.CommitLSN, digestindex.Cursor{
+		Feed: digestindex.FeedLog, Epoch: first.Epoch, Generation: gap.Generation, Position: gap.Position,
+		Transaction: capture.Cursor{CommitLSN: first.CommitLSN - 1},
+	})
+}
+
+// skipSlotGap continues a replica's index with a new slot.
+func (f *feed) skipSlotGap(ctx context.Context, cause error) error {
+	start, err := f.service.recreateSlot(ctx)
+	if err != nil {
+		return err
+	}
+	// The new slot of a copy that has become the primary may start after the epoch_start marker.
+	if row, err := control.ReadPosition(ctx, f.service.pool); err != nil || row.State == control.StatePrimary || row.State == control.StateCopying {
+		return errors.Join(errRebuild, cause, err)
+	}
+	return f.skipGap(ctx, cause, start.CommitLSN, digestindex.Cursor{Feed: digestindex.FeedSlot, Transaction: start})
+}
+
+// skipGap moves the index to resumed, from which the feed delivers the commits at end and later. It returns
+// errRebuild unless the history of the server contains the last transaction of the index.
+func (f *feed) skipGap(ctx context.Context, cause error, end change.LSN, resumed digestindex.Cursor) error {
+	probe, err := probeServer(ctx, f.service.pool)
+	if err != nil {
+		return err
+	}
+	last, horizon := f.cursor.Transaction, f.index.GetHorizon()
+	if last.CommitLSN == 0 || last.CommitLSN > end || horizon.OldestXID == 0 || horizon.DatabaseOID != probe.databaseOID ||
+		probe.nextXID-horizon.OldestXID > maxGapTransactions {
+		return fmt.Errorf("%w: %w", errRebuild, cause)
+	}
+	// The gap pass must see every transaction below probe.nextXID.
+	if err := capture.WaitForOpenTransactions(ctx, f.service.pool); err != nil {
+		return err
+	}
+	evidence := digestindex.GapEvidence{OldestXID: uint32(horizon.OldestXID), NextXID: uint32(probe.nextXID)}
+	isInHistory, err := f.readGapWAL(ctx, horizon, end, &evidence)
+	if err != nil && !errors.Is(err, walscan.ErrUnavailable) {
+		return err
+	}
+	if !isInHistory && !probe.serverStartTime.Equal(horizon.ServerStartTime) {
+		return fmt.Errorf("%w: the server may lack its last transaction, at %s: %w", errRebuild, last.CommitLSN, cause)
+	}
+	f.service.env.Logger.Warn("the feed of the digest index has a gap; the rows that were written in it are read again",
+		"cause", cause.Error(), "is_wal_complete", evidence.IsComplete, "wal_error", err)
+	horizon.Timeline, horizon.ServerStartTime = probe.timelineID, probe.serverStartTime
+	if err := f.index.SkipGap(resumed, horizon, evidence); err != nil {
+		return err
+	}
+	return errGapSkipped
+}
+
+// readGapWAL adds to evidence the transactions that committed after the cursor and before end, as far as the server
+// has their WAL. It reports whether that WAL or the timeline history contains the cursor's transaction.
+func (f *feed) readGapWAL(ctx context.Context, horizon digestindex.Horizon, end change.LSN, evidence *digestindex.GapEvidence) (isInHistory bool, err error) {
+	server, err := walscan.Open(ctx, f.service.env.GetDatabase())
+	if err != nil {
+		return false, err
+	}
+	last := f.cursor.Transaction
+	isInHistory = server.HasInherited(horizon.Timeline, last.CommitLSN)
+	neededLSN := min(horizon.WALStart, last.CommitLSN)
+	oldestLSN, err := server.FindOldestSegment(ctx, neededLSN)
+	if err != nil {
+		return isInHistory, err
+	}
+	writes := walscan.TableWrites{}
+	err = server.ScanCommits(ctx, max(neededLSN, oldestLSN), end, func(commit walscan.Commit) {
+		if commit.LSN > last.CommitLSN || commit.LSN == last.CommitLSN && last.XID == 0 {
+			writes.Add(commit.Writes)
+		}
+		isInHistory = isInHistory || last == capture.Cursor{CommitLSN: commit.LSN, CommitMicroseconds: commit.Time.UnixMicro(), XID: commit.XID}
+	})
+	if err == nil {
+		evidence.Writes, evidence.IsComplete = writes, horizon.WALStart != 0 && oldestLSN <= neededLSN
+	}
+	return isInHistory, err
+}

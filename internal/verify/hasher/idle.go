@@ -1,0 +1,56 @@
+package hasher
+
+import (
+	"slices"
+
+	"lagproof.dev/lagproof/internal/change"
+	"lagproof.dev/lagproof/internal/pg/snapshot"
+	"lagproof.dev/lagproof/internal/schema/control"
+)
+
+// idleDetector proves that a server has run no transaction other than lagproof's checkpoints and barriers, so
+// that its catalog cannot have changed.
+type idleDetector struct {
+	// previous is the snapshot of the last call of advance, or nil.
+	previous *snapshot.Snapshot
+	// markerXIDs lists the transactions outside previous that consist of such markers.
+	markerXIDs []uint32
+}
+
+// observeTransaction takes a fragment that is a whole transaction.
+func (d *idleDetector) observeTransaction(transaction *change.Transaction) {
+	for index := range transaction.Changes {
+		if !isCheckpointOrBarrier(&transaction.Changes[index]) {
+			return
+		}
+	}
+	if d.previous != nil && !d.previous.IsVisible(transaction.XID) {
+		d.markerXIDs = append(d.markerXIDs, transaction.XID)
+	}
+}
+
+func isCheckpointOrBarrier(candidate *change.Change) bool {
+	if marker := candidate.Marker; marker != nil {
+		return marker.Kind == change.MarkerCheckpoint || marker.Kind == change.MarkerBarrier
+	}
+	// A replica applies a checkpoint as an update of its position.
+	return candidate.Relation.Name == control.PositionTable
+}
+
+// isIdleUntil reports whether markerXIDs has every transaction that ended between previous and current.
+func (d *idleDetector) isIdleUntil(current snapshot.Snapshot) bool {
+	if d.previous == nil || !current.Includes(*d.previous) {
+		return false
+	}
+	endedCount := int(current.XMax-d.previous.XMax) + len(d.previous.InProgress) - len(current.InProgress)
+	for _, xid := range slices.Compact(slices.Sorted(slices.Values(d.markerXIDs))) {
+		if current.IsVisible(xid) {
+			endedCount--
+		}
+	}
+	return endedCount == 0
+}
+
+func (d *idleDetector) advance(current snapshot.Snapshot) {
+	d.previous, d.markerXIDs = &current, slices.DeleteFunc(d.markerXIDs, current.IsVisible)
+}

@@ -1,0 +1,152 @@
+package ledger
+
+import (
+	"maps"
+	"slices"
+
+	"lagproof.dev/lagproof/internal/change"
+	"lagproof.dev/lagproof/internal/verify/digestindex"
+	"lagproof.dev/lagproof/internal/verify/localize"
+)
+
+// sweepPageSize is the number of diverged rows that one write of a sweep covers.
+const sweepPageSize = 4096
+
+// Comparison identifies the localization of one replica at one checkpoint.
+type Comparison struct {
+	Epoch             uint64
+	PrimarySite, Site string
+	// ReplicaCount is the number of replicas of the shard.
+	ReplicaCount               int
+	Position, LastGoodPosition change.Position
+	IsResync                   bool
+	// PreserveRows, unless it is nil, is called before the ledger records the primary as the outlier of rows that a replica has.
+	PreserveRows func(keysByTable map[change.TableName][]change.Tuple) error
+	// isSiteRemoved is true if Site has left the migration.
+	isSiteRemoved bool
+}
+
+// copyTable is one table of one copy.
+type copyTable struct {
+	site  string
+	table change.TableName
+}
+
+// Counts summarizes the open differences, by site.
+type Counts struct {
+	// Differences counts the keys at which a replica differs from the primary, those of a resync included.
+	Differences map[string]int64
+	// Mismatches counts the keys for which a copy is the outlier.
+	Mismatches map[string]int64
+	// OverwrittenCount is the number of those with ResolutionOverwritten, at which the copies no longer differ.
+	OverwrittenCount int64
+	// Revisions increase whenever a key of a replica begins or ceases to differ.
+	Revisions map[string]uint64
+}
+
+// GetCounts returns the current counts without blocking. The caller must not modify them.
+func (l *Ledger) GetCounts() Counts { return *l.counts.Load() }
+
+// RecordDifferences opens, updates and closes mismatches. Repeating it has no further effect.
+func (l *Ledger) RecordDifferences(comparison Comparison, differences []localize.Difference) error {
+	return l.updateRows(comparison, func(writer *rowWriter) error {
+		for _, difference := range differences {
+			row := DivergedRow{Table: difference.Table, KeyColumns: difference.KeyColumns, KeyHash: difference.KeyHash, Key: difference.Key}
+			if err := writer.updateRow(row, func(row DivergedRow) { applyDifference(row, comparison, difference) }); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+func applyDifference(row DivergedRow, comparison Comparison, difference localize.Difference) {
+	if !row.IsSchema() && difference.Primary.Sum == difference.Replica.Sum {
+		delete(row.Differences, comparison.Site)
+		return
+	}
+	stored, isFound := row.Differences[comparison.Site]
+	if !isFound {
+		stored = ReplicaDifference{
+			FirstPosition: comparison.Position, LastGoodPosition: max(comparison.LastGoodPosition, difference.Base),
+			IsResync: comparison.IsResync && !row.IsSchema(), IsIncremental: difference.Base != 0,
+		}
+	}
+	switch {
+	case !isFound || row.IsSchema():
+	case stored.Primary.Sum == difference.Primary.Sum && stored.Primary.Origin == digestindex.OriginUnexplained && !difference.Primary.Origin.IsDamage():
+		difference.Primary.Origin = digestindex.OriginUnexplained
+	case stored.Primary.Sum != difference.Primary.Sum && comparison.IsResync:
+		// The application has written the row, and the replica may have missed that, so it is no donor.
+		stored.IsResync, stored.IsPrimaryDamaged = true, false
+	}
+	stored.Primary, stored.Replica, stored.Columns, stored.LatestPosition = difference.Primary, difference.Replica, difference.Columns, comparison.Position
+	stored.IsPrimaryDamaged = stored.IsPrimaryDamaged || difference.Primary.Origin.IsDamage()
+	stored.IsReplicaDamaged = stored.IsReplicaDamaged || difference.Replica.Origin.IsDamage()
+	row.Differences[comparison.Site] = stored
+}
+
+// FinishComparison records the schema mismatches among outcomes, and closes each difference that the
+// comparison would have reported again if it still existed.
+func (l *Ledger) FinishComparison(comparison Comparison, outcomes map[change.TableName]localize.Outcome) error {
+	var schemaDifferences []localize.Difference
+	for table, outcome := range outcomes {
+		if outcome == localize.OutcomeSchemaMismatch {
+			schemaDifferences = append(schemaDifferences, localize.Difference{Table: table})
+		}
+	}
+	for _, diverged := range l.listDivergedTables() {
+		if outcome := outcomes[diverged.table]; diverged.site == comparison.Site && (outcome == localize.OutcomeEqual || outcome == localize.OutcomeFull) {
+			isObsolete := func(difference ReplicaDifference) bool { return difference.LatestPosition < comparison.Position }
+			if err := l.sweepTable(comparison, diverged.table, isObsolete); err != nil {
+				return err
+			}
+		}
+	}
+	return l.RecordDifferences(comparison, schemaDifferences)
+}
+
+// CloseOtherDifferences closes the differences that the verifier of comparison cannot resolve: those of
+// sites outside replicaSites, and those that an earlier epoch found up to comparison.Position.
+func (l *Ledger) CloseOtherDifferences(comparison Comparison, replicaSites []string) error {
+	for _, diverged := range l.listDivergedTables() {
+		comparison.Site, comparison.isSiteRemoved = diverged.site, !slices.Contains(replicaSites, diverged.site)
+		isObsolete := func(difference ReplicaDifference) bool {
+			return comparison.isSiteRemoved || difference.LatestPosition <= comparison.Position
+		}
+		if err := l.sweepTable(comparison, diverged.table, isObsolete); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (l *Ledger) listDivergedTables() []copyTable {
+	l.rowMutex.Lock()
+	defer l.rowMutex.Unlock()
+	return slices.Collect(maps.Keys(l.summary.differenceCounts))
+}
+
+func (l *Ledger) sweepTable(comparison Comparison, table change.TableName, isObsolete func(ReplicaDifference) bool) error {
+	start, end := encodeTableBounds(table)
+	for {
+		rows, err := l.readDivergedRows(start, end, sweepPageSize)
+		if err != nil || len(rows) == 0 {
+			return err
+		}
+		start = append(rows[len(rows)-1].encodeKey(), 0)
+		rows = slices.DeleteFunc(rows, func(row DivergedRow) bool {
+			difference, isFound := row.Differences[comparison.Site]
+			return !isFound || !isObsolete(difference)
+		})
+		err = l.updateRows(comparison, func(writer *rowWriter) (err error) {
+			for index := 0; index < len(rows) && err == nil; index++ {
+				err = writer.updateRow(rows[index], func(row DivergedRow) { delete(row.Differences, comparison.Site) })
+			}
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+}

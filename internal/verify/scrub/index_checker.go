@@ -1,0 +1,342 @@
+package scrub
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"lagproof.dev/lagproof/internal/coordinator/topology"
+	"lagproof.dev/lagproof/internal/cutover/readiness"
+	"lagproof.dev/lagproof/internal/pg/postgres"
+	"lagproof.dev/lagproof/internal/platform/host"
+)
+
+const (
+	indexListInterval = 5 * time.Second
+	// saveInterval bounds the finished work that a restart of the agent repeats.
+	saveInterval = 2 * time.Second
+	// indexRetryDelay, plus idleTimeFactor times the duration of a failed attempt, separates it from the next.
+	indexRetryDelay = 3 * time.Second
+)
+
+var (
+	errCopyIsPrimary  = errors.New("lagproof rebuilds no index of the primary")
+	errTableIsDamaged = errors.New("its table has damaged rows")
+	errRebuildBlocks  = errors.New("that would lock a table larger than repair.max_rewrite_size")
+)
+
+// indexChecker keeps evidence that each PostgreSQL index of the copy is intact. It checks a B-tree with amcheck.
+// On a replica it rebuilds an index that is damaged, or that it cannot check and that was not built recently.
+type indexChecker struct {
+	scheduler *scheduler
+	service   *Service
+	// session is nil while there is no work. It and saveTime belong to the goroutine of run.
+	session  *indexSession
+	saveTime time.Time
+
+	// mutex guards the writes of run, and the reads of other goroutines.
+	mutex    sync.Mutex
+	state    indexState
+	isListed bool
+	// rebuildTimes has, by name, the start of the last attempt that rebuilt a damaged index.
+	rebuildTimes map[string]time.Time
+}
+
+func newIndexChecker(owner *scheduler) *indexChecker {
+	checker := &indexChecker{scheduler: owner, service: owner.service, rebuildTimes: map[string]time.Time{}}
+	if !owner.service.loadState(indexFileName, &checker.state) {
+		checker.state = indexState{}
+	}
+	return checker
+}
+
+// run works until a cutover attempt begins, which must not wait for a long snapshot.
+func (c *indexChecker) run(parent context.Context) error {
+	env := c.service.env
+	if _, err := topology.WaitUntil(parent, env.Topology, isOutsideCutover); err != nil {
+		return err
+	}
+	ctx, cancel := topology.CancelUnless(parent, env.Topology, isOutsideCutover)
+	defer cancel()
+	defer c.closeSession()
+	for listTime := (time.Time{}); ctx.Err() == nil; {
+		_, evaluation := c.scheduler.evaluations.Get()
+		var err error
+		server, _ := c.service.server.Get()
+		isOutdated := server.Identity != "" && !server.isCoveredBy(c.state.ListedAt)
+		if isOutdated || time.Now().After(listTime) || c.state.ListedAt.Before(c.scheduler.getLatestRequestTime()) {
+			err = c.refreshList(ctx)
+			listTime = time.Now().Add(max(indexListInterval, idleTimeFactor*time.Since(c.state.ListedAt)))
+		}
+		if err == nil {
+			err = c.processDueIndexes(ctx)
+		}
+		if err != nil && ctx.Err() == nil {
+			return err
+		}
+		_, _ = host.ReceiveValue(ctx, evaluation)
+	}
+	return nil
+}
+
+func (c *indexChecker) update(modify func()) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	modify()
+}
+
+func (c *indexChecker) save() error {
+	c.saveTime = time.Now()
+	return c.service.saveState(indexFileName, c.state)
+}
+
+func (c *indexChecker) refreshList(ctx context.Context) error {
+	listedAt := time.Now()
+	definitions, err := c.service.listIndexes(ctx)
+	if err != nil {
+		return err
+	}
+	var hasChanged bool
+	c.update(func() { hasChanged, c.isListed = c.state.replaceIndexes(definitions, listedAt), true })
+	if !hasChanged {
+		return nil
+	}
+	return c.save()
+}
+
+func (c *indexChecker) openSession(ctx context.Context) (err error) {
+	if c.session == nil || c.session.conn.IsClosed() {
+		c.session, err = c.service.openIndexSession(ctx)
+	}
+	return err
+}
+
+func (c *indexChecker) closeSession() {
+	if c.session != nil {
+		postgres.Close(c.session.conn)
+		c.session = nil
+	}
+}
+
+// processDueIndexes waits for the pass over an index's table, so that a damaged row is not taken for a damaged index.
+func (c *indexChecker) processDueIndexes(ctx context.Context) error {
+	defer c.closeSession()
+	if err := c.dropLeftovers(ctx); err != nil {
+		return err
+	}
+	heaps, hasCurrentCatalog := c.scheduler.describeHeaps()
+	server, _ := c.service.server.Get()
+	if !hasCurrentCatalog || server.Identity == "" {
+		return nil
+	}
+	var hasWorked bool
+	for position := range c.state.Indexes {
+		record := &c.state.Indexes[position]
+		heap := heaps[record.TableOID]
+		if heap.awaitsPass || !c.isDue(record, server) {
+			continue
+		}
+		if err := c.processIndex(ctx, record, heap, server); err != nil {
+			return err
+		}
+		hasWorked = true
+	}
+	if !hasWorked {
+		return nil
+	}
+	defer c.scheduler.notify()
+	return errors.Join(c.refreshList(ctx), c.save())
+}
+
+// isDue renews a check after a third of scrub.max_age, and a build after two thirds.
+func (c *indexChecker) isDue(record *indexRecord, server serverStorage) bool {
+	if record.awaitsAttempt(c.scheduler.getRequestTime(record.Table)) {
+		return true
+	}
+	renewalAge := c.service.env.Config.Scrub.MaxAge / passesPerMaxAge
+	if record.limitation != "" {
+		if c.getRebuildObstacle(record) != nil {
+			return false
+		}
+		renewalAge *= 2
+	}
+	return !record.hasEvidence(server, renewalAge) && time.Now().After(record.retryTime)
+}
+
+// getRebuildObstacle returns what the topology says against a rebuild.
+func (c *indexChecker) getRebuildObstacle(record *indexRecord) error {
+	switch state, _ := c.service.env.Topology.Get(); {
+	case state.PrimarySite == c.service.env.Node.Site:
+		return errCopyIsPrimary
+	case !record.IsDamaged && state.IsAccepted(record.getConditionName()):
+		return errors.New("the operator has accepted it")
+	}
+	return nil
+}
+
+// processIndex makes one attempt. It records a failure that concerns only this index, and returns any other.
+func (c *indexChecker) processIndex(ctx context.Context, record *indexRecord, heap heapSummary, server serverStorage) error {
+	if err := c.openSession(ctx); err != nil {
+		return err
+	}
+	next := *record
+	next.attemptTime, next.limitation, next.failure, next.retryTime = time.Now(), "", "", time.Time{}
+	if record.AccessMethod != "btree" {
+		next.limitation = "amcheck cannot compare a " + record.AccessMethod + " index with its table"
+	} else if c.session.checkFunction == "" {
+		next.limitation = "lagproof's role cannot use amcheck"
+	}
+
+	var err error
+	if next.limitation == "" {
+		err = c.checkIndex(ctx, &next, heap)
+	}
+	buildAge := 2 * c.service.env.Config.Scrub.MaxAge / passesPerMaxAge
+	needsBuild := next.limitation != "" && !next.hasEvidence(server, buildAge) && c.getRebuildObstacle(&next) == nil
+	if err == nil && (next.IsDamaged || needsBuild) {
+		c.update(func() { record.IsDamaged, record.limitation = next.IsDamaged, next.limitation })
+		err = c.rebuildIndex(ctx, &next, heap)
+	}
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	if err != nil {
+		next.failure = err.Error()
+		next.retryTime = time.Now().Add(indexRetryDelay + idleTimeFactor*time.Since(next.attemptTime))
+	}
+	c.update(func() { *record = next })
+	if err := c.dropLeftovers(ctx); err != nil || time.Since(c.saveTime) < saveInterval {
+		return err
+	}
+	return c.save()
+}
+
+// waitForRate applies the operator's limit to the whole table beforehand, and returns the table's size. The governor
+// cannot pause a single statement, and would take bytes that nothing reads yet for harmless reads.
+func (c *indexChecker) waitForRate(ctx context.Context, record *indexRecord) (sizeBytes int64, err error) {
+	const sizeSQL = "SELECT coalesce(pg_relation_size($1::oid), 0), coalesce(pg_relation_size($2::oid), 0)"
+	var indexBytes int64
+	if err := c.session.conn.QueryRow(ctx, sizeSQL, record.TableOID, record.OID).Scan(&sizeBytes, &indexBytes); err != nil {
+		return 0, err
+	}
+	return sizeBytes, c.scheduler.foregroundLimiter.WaitForBytes(ctx, int(sizeBytes+indexBytes))
+}
+
+func (c *indexChecker) checkIndex(ctx context.Context, record *indexRecord, heap heapSummary) error {
+	if heap.hasUnreadablePages {
+		return errTableIsDamaged
+	}
+	if _, err := c.waitForRate(ctx, record); err != nil {
+		return err
+	}
+	startTime := time.Now()
+	err := c.session.checkIndex(ctx, record.indexDefinition)
+	if err == nil {
+		record.VerifiedAt, record.IsDamaged = startTime, false
+	}
+	if !isDamage(err) {
+		return err
+	}
+	// A dropped index raises an internal error too.
+	var isPresent bool
+	const presenceSQL = "SELECT EXISTS (SELECT FROM pg_class WHERE oid = $1 AND relfilenode = $2)"
+	if queryErr := c.session.conn.QueryRow(ctx, presenceSQL, record.OID, record.FileNode).Scan(&isPresent); !isPresent {
+		return queryErr
+	}
+	if !record.IsDamaged {
+		c.service.env.Logger.Error("the scrub found a damaged index", "index", record.Name, "error", err)
+	}
+	record.IsDamaged = true
+	return nil
+}
+
+// rebuildIndex leaves the indexes of a damaged table to repair, which rebuilds them around its own writes.
+func (c *indexChecker) rebuildIndex(ctx context.Context, record *indexRecord, heap heapSummary) error {
+	if err := c.getRebuildObstacle(record); err != nil {
+		return err
+	}
+	if heap.hasDamagedRows || heap.hasUnreadablePages {
+		return errTableIsDamaged
+	}
+	sizeBytes, err := c.waitForRate(ctx, record)
+	if err != nil {
+		return err
+	}
+	if record.IsExclusion && sizeBytes > int64(c.service.env.Config.Repair.MaxRewriteSize) {
+		return errRebuildBlocks
+	}
+	c.update(func() { c.state.RebuiltTable = record.Table.SQL() })
+	if err := c.save(); err != nil {
+		return err
+	}
+	c.service.env.Logger.Info("rebuilding an index", "index", record.Name, "reason", cmp.Or(record.limitation, "it is damaged"))
+	startTime := time.Now()
+	if err := c.session.rebuildIndex(ctx, record.indexDefinition); err != nil {
+		return err
+	}
+	if record.IsDamaged {
+		c.update(func() { c.rebuildTimes[record.Name] = record.attemptTime })
+	}
+	const fileSQL = "SELECT oid, relfilenode FROM pg_class WHERE oid = $1::text::regclass"
+	if err := c.session.conn.QueryRow(ctx, fileSQL, record.Name).Scan(&record.OID, &record.FileNode); err != nil {
+		return err
+	}
+	record.VerifiedAt, record.IsDamaged = startTime, false
+	return nil
+}
+
+func (c *indexChecker) dropLeftovers(ctx context.Context) error {
+	if c.state.RebuiltTable == "" {
+		return nil
+	}
+	if err := c.openSession(ctx); err != nil {
+		return err
+	}
+	if err := DropLeftoverIndexes(ctx, c.session.conn, c.state.RebuiltTable); err != nil {
+		return fmt.Errorf("clean up after an interrupted rebuild: %w", err)
+	}
+	c.update(func() { c.state.RebuiltTable = "" })
+	return c.save()
+}
+
+// describeIndexes returns the conditions, and a warning for each damaged index.
+func (c *indexChecker) describeIndexes(server serverStorage) (conditions []readiness.Condition, warnings []string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	// An index that the list lacks was built after it, which is evidence only if the list is.
+	if !c.isListed || !server.isCoveredBy(c.state.ListedAt) {
+		return []readiness.Condition{notStartedCondition}, nil
+	}
+	for position := range c.state.Indexes {
+		if record := &c.state.Indexes[position]; record.IsDamaged {
+			warnings = append(warnings, record.describeDamage().Describe())
+		}
+	}
+	return c.state.listConditions(server, c.service.env.Config.Scrub.MaxAge), warnings
+}
+
+// listFindings returns the results of the attempts since the start of polled.
+func (c *indexChecker) listFindings(polled *request) (findings []IndexFinding, isDone bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	isDone = c.isListed && !c.state.ListedAt.Before(polled.startTime)
+	for _, record := range c.state.Indexes {
+		isRebuilt := !c.rebuildTimes[record.Name].Before(polled.startTime)
+		finding := IndexFinding{
+			Name: record.Name, IsDamaged: record.IsDamaged || isRebuilt, IsRebuilt: isRebuilt, Reason: cmp.Or(record.failure, record.limitation),
+		}
+		switch {
+		case polled.excludesName(record.Table):
+		case record.awaitsAttempt(polled.startTime):
+			isDone = false
+		case finding.IsDamaged || finding.Reason != "":
+			findings = append(findings, finding)
+		}
+	}
+	slices.SortFunc(findings, func(a, b IndexFinding) int { return cmp.Compare(a.Name, b.Name) })
+	return findings, isDone
+}

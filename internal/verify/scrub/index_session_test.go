@@ -1,0 +1,71 @@
+package scrub
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"lagproof.dev/lagproof/internal/dev/pgtest"
+	"lagproof.dev/lagproof/internal/pg/postgres"
+)
+
+// The index stands for a damaged one once table public.behavior changes the results of its function.
+const indexSessionSchema = `
+	CREATE SCHEMA lagproof;
+	CREATE FUNCTION lagproof.get_search_path(regclass) RETURNS text RETURN 'pg_catalog, public';
+	CREATE ROLE migrator LOGIN PASSWORD 'secret';
+	GRANT USAGE ON SCHEMA lagproof TO migrator;
+	CREATE TABLE behavior AS SELECT 0 AS increment, 0 AS delay_seconds;
+	CREATE FUNCTION compute_key(id integer) RETURNS integer IMMUTABLE LANGUAGE plpgsql
+		AS 'BEGIN PERFORM pg_sleep(delay_seconds) FROM public.behavior; RETURN id + increment FROM public.behavior; END';
+	CREATE TABLE item AS SELECT 1 AS id;
+	CREATE INDEX item_key ON item (compute_key(id));`
+
+func TestIndexSessionChecksWithoutAnExtensionAndYieldsToDDL(t *testing.T) {
+	t.Parallel()
+	for _, version := range []int{15, 18} {
+		t.Run(fmt.Sprint(version), func(t *testing.T) {
+			t.Parallel()
+			server := pgtest.Start(t, pgtest.WithVersion(version))
+			dsn := server.DSN()
+			pgtest.Exec(t, dsn, indexSessionSchema)
+			pool, err := postgres.NewPool(postgres.Database{DSN: dsn}, "test", 1)
+			require.NoError(t, err)
+			defer pool.Close()
+			openSession := func(dsn string) *indexSession {
+				conn, err := postgres.Connect(t.Context(), postgres.Database{DSN: dsn}, "test")
+				require.NoError(t, err)
+				t.Cleanup(func() { postgres.Close(conn) })
+				session := &indexSession{service: &Service{pool: pool}, conn: conn}
+				require.NoError(t, session.prepare(t.Context()))
+				return session
+			}
+			index := indexDefinition{Name: "public.item_key", TableOID: pgtest.QueryValue[uint32](t, dsn, "SELECT 'item'::regclass::oid")}
+			index.OID = pgtest.QueryValue[uint32](t, dsn, "SELECT 'item_key'::regclass::oid")
+			roleDSN := server.GetRoleDSN("migrator", "secret")
+
+			session := openSession(dsn)
+			require.NoError(t, session.checkIndex(t.Context(), index))
+			require.Empty(t, openSession(roleDSN).checkFunction)
+			pgtest.Exec(t, dsn, "UPDATE behavior SET increment = 1")
+			require.True(t, isDamage(session.checkIndex(t.Context(), index)))
+			pgtest.Exec(t, dsn, "CREATE EXTENSION amcheck; GRANT EXECUTE ON FUNCTION bt_index_check(regclass, boolean) TO migrator")
+			require.True(t, isDamage(openSession(roleDSN).checkIndex(t.Context(), index)))
+
+			pgtest.Exec(t, dsn, "UPDATE behavior SET delay_seconds = 600")
+			rebuildErr := make(chan error, 1)
+			go func() { rebuildErr <- session.rebuildIndex(t.Context(), index) }()
+			for !pgtest.QueryValue[bool](t, dsn, "SELECT EXISTS (SELECT FROM pg_stat_activity WHERE wait_event = 'PgSleep')") {
+				time.Sleep(10 * time.Millisecond)
+			}
+			pgtest.Exec(t, dsn, "ALTER TABLE item ADD note text")
+			require.ErrorIs(t, <-rebuildErr, errYieldedLock)
+			const invalidCountSQL = "SELECT count(*) FROM pg_index WHERE NOT indisvalid"
+			require.Equal(t, 1, pgtest.QueryValue[int](t, dsn, invalidCountSQL))
+			require.NoError(t, DropLeftoverIndexes(t.Context(), openSession(dsn).conn, "public.item"))
+			require.Zero(t, pgtest.QueryValue[int](t, dsn, invalidCountSQL))
+		})
+	}
+}

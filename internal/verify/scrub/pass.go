@@ -1,0 +1,194 @@
+package scrub
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"lagproof.dev/lagproof/internal/change"
+	"lagproof.dev/lagproof/internal/pg/catalog"
+	"lagproof.dev/lagproof/internal/pg/postgres"
+	"lagproof.dev/lagproof/internal/verify/digestindex"
+)
+
+// Chunk sizes include TOAST. A background chunk is small, because its merge delays the feed.
+const (
+	foregroundChunkSize = 4 << 20
+	backgroundChunkSize = 1 << 20
+	// chunkRowCount bounds the memory of a chunk of narrow rows, each of which takes about 200 bytes.
+	chunkRowCount = 20_000
+	// initialRowsPerPage is that of a table of a few numbers.
+	initialRowsPerPage = 128
+)
+
+var errUnreadablePages = errors.New("unreadable pages prevent its first complete scrub; the PostgreSQL log names them")
+
+// tableScrubber runs one job.
+type tableScrubber struct {
+	*scheduler
+	// The TableState of table is that at the start of the job.
+	table        digestindex.Table
+	isBackground bool
+	// rowsPerPage is that of the last chunk, rounded up, or 0 before the first.
+	rowsPerPage atomic.Int64
+}
+
+// runPass completes the table's current pass, or a new one if that has ended, or precedes requiredPass
+// or the start of the server.
+func (s *tableScrubber) runPass(ctx context.Context, requiredPass uint32) error {
+	readTable := s.readKeylessTable
+	if !s.table.IsKeyless() {
+		readTable = func(ctx context.Context) error { return s.readKeyedTable(ctx, requiredPass) }
+	}
+	if err := readTable(ctx); err != nil {
+		return err
+	}
+	table, err := s.index.GetTable(s.table.ID)
+	if err != nil {
+		return err
+	}
+	if rowCount := table.CorrectionCount - s.table.CorrectionCount; rowCount > 0 || table.Pass.UnreadablePageCount > 0 {
+		s.service.env.Logger.Error("the scrub found storage damage",
+			"table", table.Catalog.Name.String(), "row_count", rowCount, "unreadable_page_count", table.Pass.UnreadablePageCount)
+	}
+	if table.ScrubbedAt.IsZero() {
+		return fmt.Errorf("table %s: %w", table.Catalog.Name, errUnreadablePages)
+	}
+	return nil
+}
+
+func (s *tableScrubber) readKeyedTable(ctx context.Context, requiredPass uint32) (err error) {
+	pass := s.table.Pass
+	server, _ := s.service.server.Get()
+	isOutdated := pass.Number < requiredPass || server.Identity != "" && !server.isCoveredBy(pass.StartedAt)
+	if pass.Stage == digestindex.StageEnded || s.table.IsBuilt && isOutdated {
+		pass.Stage, err = digestindex.StageStarted, s.index.BeginPass(s.table.ID)
+	}
+	if err == nil && pass.Stage == digestindex.StageStarted {
+		pass, err = s.measurePages(ctx, s.service.pool)
+	}
+	if err == nil {
+		err = s.readPendingPages(ctx, pass)
+	}
+	for err == nil {
+		if hasEnded, err := s.index.EndPass(s.table.ID); hasEnded || err != nil {
+			return err
+		}
+		err = s.index.ListUnvisitedKeys(s.table.ID, func(keys []change.Tuple) error { return s.readKeys(ctx, keys) })
+	}
+	return err
+}
+
+func (s *tableScrubber) measurePages(ctx context.Context, querier postgres.Querier) (digestindex.Pass, error) {
+	measured := *s.table.Catalog
+	if err := catalog.MeasureSizes(ctx, querier, []*catalog.Table{&measured}); err != nil {
+		return digestindex.Pass{}, err
+	}
+	return s.index.SetPassPages(s.table.ID, uint32(measured.PageCount), measured.SizeBytes)
+}
+
+func (s *tableScrubber) readPendingPages(ctx context.Context, pass digestindex.Pass) error {
+	group, groupContext := errgroup.WithContext(ctx)
+	if s.isBackground {
+		group.SetLimit(chunksPerWorker)
+	}
+	for pages, byteCount := range s.splitPages(pass) {
+		if s.waitForRate(groupContext, byteCount, s.isBackground) != nil || s.chunkSlots.Acquire(groupContext, 1) != nil {
+			break
+		}
+		group.Go(func() error {
+			defer s.chunkSlots.Release(1)
+			return s.readPages(groupContext, pages)
+		})
+	}
+	return errors.Join(group.Wait(), ctx.Err())
+}
+
+// splitPages yields the chunks of the pending pages with their estimated sizes.
+func (s *tableScrubber) splitPages(pass digestindex.Pass) iter.Seq2[digestindex.PageRange, int64] {
+	chunkSize, pageSize := int64(foregroundChunkSize), max(1, pass.SizeBytes/int64(max(1, pass.PageCount)))
+	if s.isBackground {
+		chunkSize = backgroundChunkSize
+	}
+	return func(yield func(digestindex.PageRange, int64) bool) {
+		for _, pending := range pass.PendingPages {
+			for pending.Start < pending.End {
+				maxPageCount := min(chunkSize/pageSize, chunkRowCount/cmp.Or(s.rowsPerPage.Load(), initialRowsPerPage))
+				pageCount := min(uint32(max(1, maxPageCount)), pending.End-pending.Start)
+				if !yield(digestindex.PageRange{Start: pending.Start, End: pending.Start + pageCount}, int64(pageCount)*pageSize) {
+					return
+				}
+				pending.Start += pageCount
+			}
+		}
+	}
+}
+
+func (s *tableScrubber) readPages(ctx context.Context, pages digestindex.PageRange) error {
+	var chunk *digestindex.Chunk
+	var unreadableCount int
+	read := func(reader *scanReader) (err error) {
+		// A pause may have begun while the chunk waited for a connection.
+		if err := s.service.governor.WaitForPauseEnd(ctx); err != nil {
+			return err
+		}
+		if chunk, unreadableCount, err = reader.readPages(ctx, pages); err == nil {
+			s.rowsPerPage.Store(int64(chunk.GetRowCount())/int64(pages.End-pages.Start) + 1)
+		}
+		return err
+	}
+	return s.runScan(ctx, read, func(scan *digestindex.Scan) error { return scan.MergePages(chunk, pages, unreadableCount) })
+}
+
+func (s *tableScrubber) readQueuedKeys(ctx context.Context) error {
+	return s.index.ListQueuedKeys(s.table.ID, func(keys []change.Tuple) error { return s.readKeys(ctx, keys) })
+}
+
+func (s *tableScrubber) readKeys(ctx context.Context, keys []change.Tuple) error {
+	var chunk *digestindex.Chunk
+	read := func(reader *scanReader) error {
+		table, err := s.index.GetTable(s.table.ID)
+		if err == nil {
+			chunk, err = reader.readKeys(ctx, keys, table.DuplicateCount > 0)
+		}
+		return err
+	}
+	return s.runScan(ctx, read, func(scan *digestindex.Scan) error { return scan.MergeKeys(chunk, keys) })
+}
+
+// readKeylessTable reads the whole table in one snapshot: a change does not say which of several equal
+// rows it affects, so it cannot be attributed to a range of pages. The continuous scrub waits for its
+// rate beforehand, to keep that snapshot short.
+func (s *tableScrubber) readKeylessTable(ctx context.Context) error {
+	if s.isBackground {
+		if err := s.waitForRate(ctx, s.table.Pass.SizeBytes, true); err != nil {
+			return err
+		}
+	}
+	read := func(reader *scanReader) error {
+		pass, err := s.measurePages(ctx, reader.conn)
+		if err != nil {
+			return err
+		}
+		for pages, byteCount := range s.splitPages(pass) {
+			chunk, unreadableCount, err := reader.readPages(ctx, pages)
+			if err != nil {
+				return err
+			}
+			if err := errors.Join(reader.scan.MergePages(chunk, pages, unreadableCount), s.foregroundLimiter.WaitForBytes(ctx, int(byteCount))); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	if err := s.runScan(ctx, read, (*digestindex.Scan).MergeCounts); err != nil {
+		return err
+	}
+	_, err := s.index.EndPass(s.table.ID)
+	return err
+}

@@ -1,0 +1,76 @@
+package scrub
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"lagproof.dev/lagproof/internal/coordinator/topology"
+	"lagproof.dev/lagproof/internal/platform/throttle"
+)
+
+const (
+	// minChunkCost is the least that a chunk counts against the rate, for its queries and its barrier.
+	minChunkCost = 128 << 10
+	// The continuous scrub reads a copy of at most smallCopySize at smallCopyRate, in bytes per second, because
+	// measuring the application's load would cost more than the reads.
+	smallCopySize = 16 << 20
+	smallCopyRate = 2 << 20
+	// roundIntervalFactor keeps a continuous scrub without a configured rate idle for most of the time.
+	roundIntervalFactor = 4
+)
+
+// rates paces all reads of a scheduler.
+type rates struct {
+	service                              *Service
+	foregroundLimiter, backgroundLimiter *throttle.Limiter
+}
+
+func newRates(service *Service) *rates {
+	created := &rates{service: service}
+	created.foregroundLimiter = throttle.NewLimiter(func() int64 { return created.getRate(int64(service.env.Config.Scrub.ForegroundRate)) })
+	created.backgroundLimiter = throttle.NewLimiter(func() int64 {
+		if status, _ := service.status.Get(); status.TotalBytes <= smallCopySize {
+			return cmp.Or(created.getBackgroundRate(), smallCopyRate)
+		}
+		return created.getBackgroundRate()
+	})
+	return created
+}
+
+// getRate returns the rate of the throttle command, or else configuredRate.
+func (r *rates) getRate(configuredRate int64) int64 {
+	state, _ := r.service.env.Topology.Get()
+	return cmp.Or(state.Controls.ScrubRate, configuredRate)
+}
+
+func (r *rates) getBackgroundRate() int64 { return r.getRate(int64(r.service.env.Config.Scrub.Rate)) }
+
+// getPassInterval returns the time between the starts of two continuous passes, if one over all tables takes roundDuration.
+func (r *rates) getPassInterval(roundDuration time.Duration) time.Duration {
+	settings := r.service.env.Config.Scrub
+	if r.getBackgroundRate() > 0 {
+		roundDuration = 0
+	}
+	return min(max(settings.Interval, roundIntervalFactor*roundDuration), settings.MaxAge/passesPerMaxAge)
+}
+
+// waitForRate also suspends the continuous scrub during a cutover attempt.
+func (r *rates) waitForRate(ctx context.Context, byteCount int64, isBackground bool) error {
+	env, cost := r.service.env, int(max(byteCount, minChunkCost))
+	if !isBackground {
+		return cmp.Or(r.foregroundLimiter.WaitForBytes(ctx, cost), r.service.governor.WaitForBytes(ctx, cost))
+	}
+	err := r.backgroundLimiter.WaitForBytes(ctx, cost)
+	// The governor would permit a lower rate anyway, and would sample the server for as long as the scrub runs.
+	if rate := r.backgroundLimiter.GetRate(); err == nil && (rate == 0 || rate > int64(env.Config.Pacing.MinRate)) {
+		err = r.service.governor.WaitForBytes(ctx, cost)
+	}
+	if err != nil {
+		return err
+	}
+	_, err = topology.WaitUntil(ctx, env.Topology, isOutsideCutover)
+	return err
+}
+
+func isOutsideCutover(state topology.State) bool { return !state.IsPreparing(state.Cutover.Attempt) }

@@ -1,0 +1,91 @@
+// Package scrub reads the stored rows of one copy and merges them into its digest index. The first
+// pass of a table builds the index. Later passes find damage that bypassed the WAL and correct the
+// index to what storage holds, so that the damage surfaces as a mismatch.
+//
+// A pass reads ranges of heap pages, each in a short snapshot, and then reads by key every indexed
+// row that no page had. Its progress is stored with the index, so it resumes after a restart.
+//
+// The package also checks the copy's PostgreSQL indexes, and compares its physical standbys with it.
+package scrub
+
+import (
+	"context"
+	"sync"
+
+	"github.com/jackc/pgx/v5/pgxpool"
+
+	"lagproof.dev/lagproof/internal/coordinator/topology"
+	"lagproof.dev/lagproof/internal/pg/postgres"
+	"lagproof.dev/lagproof/internal/platform/host"
+	"lagproof.dev/lagproof/internal/platform/throttle"
+	"lagproof.dev/lagproof/internal/verify/hasher"
+)
+
+// Service is the scrub of one copy.
+type Service struct {
+	env      *host.Environment
+	hasher   *hasher.Service
+	pool     *pgxpool.Pool
+	governor *throttle.Governor
+	// directory holds the state files, and addresses are the hosts of the copy's connection string.
+	directory string
+	addresses []string
+	server    host.Watched[serverStorage]
+	// scheduler is nil while the scrub is paused or no index is open.
+	scheduler host.Watched[*scheduler]
+	status    host.Watched[Status]
+}
+
+// New returns the scrub of the node's copy.
+func New(env *host.Environment, copyHasher *hasher.Service, governor *throttle.Governor) (*Service, error) {
+	directory, err := env.CreateDirectory("scrub")
+	if err != nil {
+		return nil, err
+	}
+	addresses, err := postgres.ListAddresses(env.GetDatabase())
+	if err != nil {
+		return nil, err
+	}
+	pool, err := postgres.NewPool(env.GetDatabase(), "scrub", env.Config.Scrub.Workers)
+	if err != nil {
+		return nil, err
+	}
+	service := &Service{env: env, hasher: copyHasher, pool: pool, governor: governor, directory: directory, addresses: addresses}
+	service.registerMetrics()
+	RunEndpoint.Handle(env.Server, service.handleRequest)
+	generateEndpoint.Handle(env.Server, service.generateValues)
+	return service, nil
+}
+
+// Run scrubs the copy whenever its index is open and the migration is not paused.
+func (s *Service) Run(ctx context.Context) error {
+	defer s.pool.Close()
+	var group sync.WaitGroup
+	group.Go(func() { host.RunWithRetry(ctx, s.env.Logger, "watch the server for restarts", s.watchServer) })
+	host.RunWithRetry(ctx, s.env.Logger, "scrub", s.runScheduler)
+	group.Wait()
+	return nil
+}
+
+func (s *Service) runScheduler(ctx context.Context) error {
+	isResumed := func(state topology.State) bool { return !state.Controls.IsPaused }
+	if _, err := topology.WaitUntil(ctx, s.env.Topology, isResumed); err != nil {
+		return err
+	}
+	index, err := s.hasher.WaitForIndex(ctx)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := topology.CancelUnless(ctx, s.env.Topology, isResumed)
+	defer cancel()
+	defer context.AfterFunc(index.Context(), cancel)()
+	defer s.pool.Reset()
+
+	running := newScheduler(s, index)
+	// GetStatus must not combine the new scheduler with the tables of an earlier one.
+	running.schedule(ctx)
+	s.scheduler.Update(func(current **scheduler) { *current = running })
+	defer s.scheduler.Update(func(current **scheduler) { *current = nil })
+	running.run(ctx)
+	return nil
+}

@@ -1,0 +1,404 @@
+package scrub
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"net/url"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/dustin/go-humanize/english"
+
+	"lagproof.dev/lagproof/internal/change"
+	"lagproof.dev/lagproof/internal/cutover/readiness"
+	"lagproof.dev/lagproof/internal/pg/catalog"
+	"lagproof.dev/lagproof/internal/pg/postgres"
+	"lagproof.dev/lagproof/internal/platform/host"
+	"lagproof.dev/lagproof/internal/verify/digestindex"
+)
+
+const (
+	// standbyRetryDelay separates the attempts to read a host that failed or is no standby.
+	standbyRetryDelay = 10 * time.Second
+	// maxStandbyWait is the wait for replay after which the scrub command reports a standby as not read.
+	maxStandbyWait = 10 * time.Second
+)
+
+var (
+	errStandbyLags  = errors.New("its replay is behind")
+	errTableChanged = errors.New("the table was dropped or rewritten")
+)
+
+// StandbyStatus describes a physical standby that the copy's connection string lists.
+type StandbyStatus struct {
+	Address string `json:"address"`
+	// ComparedAt is the start of the oldest comparison of a table. It is zero until each has had one.
+	ComparedAt time.Time       `json:"compared_at,omitzero"`
+	Damage     []StandbyDamage `json:"damage,omitempty"`
+	// Error says why the standby is not being read.
+	Error string `json:"error,omitempty"`
+}
+
+// StandbyDamage is a table that a standby stores differently from its intact leader.
+type StandbyDamage struct {
+	// Table is quoted for SQL.
+	Table string `json:"table"`
+	// RowCount includes the rows of the pages that were read together with an unreadable one.
+	RowCount int64 `json:"row_count"`
+}
+
+// DescribeDamage returns one sentence, with its remedy, for each damaged table.
+func (s StandbyStatus) DescribeDamage() (sentences []string) {
+	for _, damage := range s.Damage {
+		condition := s.describeTable(damage)
+		sentences = append(sentences, condition.Message+"; "+condition.Remedy)
+	}
+	return sentences
+}
+
+func (s StandbyStatus) describeTable(damage StandbyDamage) readiness.Condition {
+	rows := english.Plural(int(damage.RowCount), "damaged row", "")
+	return readiness.Condition{
+		Kind: readiness.KindStandby, IsTargetOnly: true, Name: readiness.FormatName(readiness.KindStandby, s.Address),
+		Message: fmt.Sprintf("standby %s has %s in table %s", s.Address, rows, damage.Table),
+		Remedy: "do not fail over to it: create it again with pg_basebackup, or run VACUUM FULL " + damage.Table +
+			" on the server that it follows, and then run lagproof scrub",
+	}
+}
+
+// standbyTable is the stored state of one file of one table on a standby.
+type standbyTable struct {
+	Name     string `json:"name"`
+	FileNode uint32 `json:"file_node"`
+	// ComparedAt is the start of the last complete comparison, which found DamagedRowCount.
+	ComparedAt      time.Time `json:"compared_at,omitzero"`
+	DamagedRowCount int64     `json:"damaged_row_count"`
+	// The comparison that began at StartedAt has found DifferingRowCount before NextPage.
+	StartedAt         time.Time `json:"started_at,omitzero"`
+	NextPage          uint32    `json:"next_page"`
+	DifferingRowCount int64     `json:"differing_row_count"`
+	// StartCorrectionCount is getRepairedCount at StartedAt, and CorrectionCount is the same at ComparedAt.
+	StartCorrectionCount int64 `json:"start_correction_count"`
+	CorrectionCount      int64 `json:"correction_count"`
+}
+
+// getRepairedCount returns the number of damaged rows that the leader has had, or 0 while one of them is not repaired.
+func getRepairedCount(table digestindex.Table) int64 {
+	if table.DamagedCount > 0 {
+		return 0
+	}
+	return table.CorrectionCount
+}
+
+// precedesRepair reports whether the leader was repaired after the last complete comparison began. A standby
+// that still has a page which the leader lost replays the repair too, and then has the rows of that page twice.
+func (r standbyTable) precedesRepair(table digestindex.Table) bool {
+	repairedCount := getRepairedCount(table)
+	return repairedCount > 0 && repairedCount != r.CorrectionCount
+}
+
+// standbyScrubber compares one host of the connection string with the copy's server, whenever that host is a standby.
+type standbyScrubber struct {
+	scheduler *scheduler
+	service   *Service
+	address   string
+	// These belong to the goroutine of run.
+	saveTime, adoptionTime time.Time
+	roundDuration          time.Duration
+
+	// mutex guards the writes of run, and the reads of other goroutines.
+	mutex sync.Mutex
+	// tables is keyed by OID.
+	tables map[uint32]standbyTable
+	// err is that of the round that began at attemptTime.
+	err         error
+	attemptTime time.Time
+	isBehind    bool
+}
+
+func newStandbyScrubbers(owner *scheduler) (scrubbers []*standbyScrubber) {
+	if len(owner.service.addresses) < 2 {
+		return nil
+	}
+	for _, address := range owner.service.addresses {
+		scrubber := &standbyScrubber{scheduler: owner, service: owner.service, address: address, err: postgres.ErrNotStandby}
+		if !owner.service.loadState(scrubber.getFileName(), &scrubber.tables) || scrubber.tables == nil {
+			scrubber.tables = map[uint32]standbyTable{}
+		}
+		scrubbers = append(scrubbers, scrubber)
+	}
+	return scrubbers
+}
+
+func (s *standbyScrubber) getFileName() string {
+	return "standby-" + url.QueryEscape(s.address) + ".json"
+}
+
+func (s *standbyScrubber) update(modify func()) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	modify()
+}
+
+func (s *standbyScrubber) save() error {
+	s.saveTime = time.Now()
+	return s.service.saveState(s.getFileName(), s.tables)
+}
+
+func (s *standbyScrubber) run(ctx context.Context) {
+	for ctx.Err() == nil {
+		_, evaluation := s.scheduler.evaluations.Get()
+		isRequested := s.attemptTime.Before(s.scheduler.getLatestRequestTime())
+		if isRequested || s.err == nil || time.Since(s.attemptTime) > standbyRetryDelay {
+			s.runRound(ctx)
+		}
+		_, _ = host.ReceiveValue(ctx, evaluation)
+	}
+}
+
+func (s *standbyScrubber) runRound(ctx context.Context) {
+	tables, hasCurrentCatalog := s.scheduler.index.GetTables()
+	// The first round must not compete with the build of the digest index.
+	isBuilding := func(table digestindex.Table) bool {
+		return !table.IsBuilt && table.Pass.Stage != digestindex.StageEnded
+	}
+	if !hasCurrentCatalog || s.attemptTime.IsZero() && slices.ContainsFunc(tables, isBuilding) {
+		return
+	}
+	s.adoptTables(tables)
+	if s.err == nil && !slices.ContainsFunc(tables, s.isDue) {
+		return
+	}
+	startTime := time.Now()
+	err := s.compareTables(ctx, tables)
+	if errors.Is(err, postgres.ErrNotStandby) {
+		// The scrub of the copy reads this host now.
+		s.update(func() { s.tables, s.adoptionTime = map[uint32]standbyTable{}, time.Time{} })
+	} else {
+		s.roundDuration = time.Since(startTime)
+	}
+	err = cmp.Or(err, s.save())
+	s.update(func() { s.err, s.attemptTime = err, startTime })
+	s.scheduler.notify()
+}
+
+// adoptTables forgets the files that the leader no longer has, and with them their damage. A new file counts
+// as compared at the previous call, because the standby has written it since.
+func (s *standbyScrubber) adoptTables(tables []digestindex.Table) {
+	adopted := make(map[uint32]standbyTable, len(tables))
+	for _, table := range tables {
+		record := s.tables[table.Catalog.OID]
+		if record.FileNode != table.FileNode {
+			record = standbyTable{FileNode: table.FileNode, ComparedAt: s.adoptionTime}
+		}
+		record.Name = table.Catalog.Name.SQL()
+		adopted[table.Catalog.OID] = record
+	}
+	s.update(func() { s.tables, s.adoptionTime = adopted, time.Now() })
+}
+
+func (s *standbyScrubber) isRequested(table digestindex.Table) bool {
+	record := s.tables[table.Catalog.OID]
+	return record.precedesRepair(table) || record.ComparedAt.Before(s.scheduler.getRequestTime(table.Catalog.Name))
+}
+
+func (s *standbyScrubber) isDue(table digestindex.Table) bool {
+	age := time.Since(s.tables[table.Catalog.OID].ComparedAt.Round(0))
+	return s.isRequested(table) || age.Abs() >= s.scheduler.getPassInterval(s.roundDuration)
+}
+
+func (s *standbyScrubber) compareTables(ctx context.Context, tables []digestindex.Table) error {
+	database := s.service.env.GetDatabase()
+	standby, err := postgres.ConnectToStandby(ctx, database, s.address, "scrub")
+	if err != nil {
+		return err
+	}
+	defer postgres.Close(standby)
+	leader, err := postgres.Connect(ctx, database, "scrub")
+	if err != nil {
+		return err
+	}
+	defer postgres.Close(leader)
+	s.update(func() { s.err = nil })
+	comparer := &pageComparer{leader: leader, standby: standby, reportWait: func(duration time.Duration) {
+		s.update(func() { s.isBehind = duration > maxStandbyWait })
+	}}
+	// The standby needs the definitions of the tables.
+	if err := comparer.waitForReplay(ctx); err != nil {
+		return err
+	}
+	var firstErr error
+	for _, table := range tables {
+		if !s.isDue(table) {
+			continue
+		}
+		if err := s.compareTable(ctx, comparer, table); !errors.Is(err, errTableChanged) {
+			firstErr = cmp.Or(firstErr, err)
+		}
+		if leader.IsClosed() || standby.IsClosed() || errors.Is(firstErr, postgres.ErrNotStandby) {
+			break
+		}
+	}
+	return firstErr
+}
+
+// compareTable continues the table's comparison, and begins it anew for a later request.
+func (s *standbyScrubber) compareTable(ctx context.Context, comparer *pageComparer, table digestindex.Table) error {
+	table, err := s.scheduler.index.GetTable(table.ID)
+	if err != nil {
+		return errTableChanged
+	}
+	definition, err := loadCurrentTable(ctx, comparer, table)
+	if err != nil {
+		return err
+	}
+	record := s.tables[definition.OID]
+	storeRecord := func() { s.update(func() { s.tables[definition.OID] = record }) }
+	pageCount := uint32(definition.PageCount)
+	pageSize := max(1, definition.SizeBytes/max(1, definition.PageCount))
+	chunkPageCount := uint32(max(1, backgroundChunkSize/pageSize))
+	if record.StartCorrectionCount != getRepairedCount(table) {
+		record.StartedAt, record.StartCorrectionCount = time.Time{}, getRepairedCount(table)
+	}
+	for {
+		if record.StartedAt.IsZero() || record.StartedAt.Before(s.scheduler.getRequestTime(definition.Name)) {
+			record.StartedAt, record.NextPage, record.DifferingRowCount = time.Now(), 0, 0
+		}
+		if record.NextPage >= pageCount {
+			break
+		}
+		pages := digestindex.PageRange{Start: record.NextPage, End: min(pageCount, record.NextPage+chunkPageCount)}
+		if err := s.scheduler.waitForRate(ctx, int64(pages.End-pages.Start)*pageSize, !s.isRequested(table)); err != nil {
+			return err
+		}
+		rowCount, err := comparer.comparePages(ctx, definition, pages)
+		if err != nil && !errors.Is(err, errLeaderIsDamaged) {
+			return err
+		}
+		record.NextPage, record.DifferingRowCount = pages.End, record.DifferingRowCount+rowCount
+		storeRecord()
+		if time.Since(s.saveTime) > saveInterval {
+			_ = s.save() // The end of the round reports a lasting failure.
+		}
+	}
+	if record.DifferingRowCount > 0 {
+		if record.DifferingRowCount, err = s.attributeDifferences(ctx, table, record.DifferingRowCount); err != nil {
+			return err
+		}
+	}
+	record.ComparedAt, record.DamagedRowCount, record.StartedAt = record.StartedAt, record.DifferingRowCount, time.Time{}
+	defer storeRecord()
+	if record.DamagedRowCount > 0 && record.precedesRepair(table) {
+		err := s.rewriteTable(ctx, definition.Name)
+		if err == nil {
+			record.DamagedRowCount = 0
+			err = comparer.waitForReplay(ctx)
+		}
+		if err != nil && !errors.Is(err, ErrTableTooLarge) {
+			return fmt.Errorf("rewrite the repaired table %s: %w", definition.Name, err)
+		}
+	}
+	record.CorrectionCount = record.StartCorrectionCount
+	return nil
+}
+
+// rewriteTable completes a repair of the leader, by replacing the pages of the standby.
+func (s *standbyScrubber) rewriteTable(ctx context.Context, table change.TableName) error {
+	env := s.service.env
+	conn, err := postgres.Connect(ctx, env.GetDatabase(), "scrub")
+	if err != nil {
+		return err
+	}
+	defer postgres.Close(conn)
+	env.Logger.Info("a standby differs from a repaired table", "address", s.address, "table", table.String())
+	return RewriteTable(ctx, conn, table, int64(env.Config.Repair.MaxRewriteSize))
+}
+
+func loadCurrentTable(ctx context.Context, comparer *pageComparer, table digestindex.Table) (*catalog.Table, error) {
+	definition, err := catalog.LoadTable(ctx, comparer.leader, table.Catalog.Name)
+	if err != nil {
+		return nil, err
+	}
+	if definition == nil || definition.OID != table.Catalog.OID {
+		return nil, errTableChanged
+	}
+	return definition, catalog.MeasureSizes(ctx, comparer.leader, []*catalog.Table{definition})
+}
+
+// attributeDifferences returns rowCount if a new pass proves the leader intact. Otherwise the damage may be
+// the leader's, which is a mismatch, and the result is 0.
+func (s *standbyScrubber) attributeDifferences(ctx context.Context, before digestindex.Table, rowCount int64) (int64, error) {
+	if err := s.service.ScrubTable(ctx, before.Catalog.Name); err != nil {
+		return 0, err
+	}
+	after, err := s.scheduler.index.GetTable(before.ID)
+	if err != nil {
+		return 0, errTableChanged
+	}
+	if before.DamagedCount+after.DamagedCount+after.Pass.UnreadablePageCount > 0 || after.CorrectionCount != before.CorrectionCount {
+		return 0, nil
+	}
+	s.service.env.Logger.Error("the scrub found damage on a standby", "address", s.address, "table", before.Catalog.Name.String(), "row_count", rowCount)
+	return rowCount, nil
+}
+
+// getStatus returns false for a host that is not known to be a standby.
+func (s *standbyScrubber) getStatus() (StandbyStatus, bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	status := StandbyStatus{Address: s.address}
+	for position, oid := range slices.Sorted(maps.Keys(s.tables)) {
+		record := s.tables[oid]
+		if position == 0 || record.ComparedAt.Before(status.ComparedAt) {
+			status.ComparedAt = record.ComparedAt
+		}
+		if record.DamagedRowCount > 0 {
+			status.Damage = append(status.Damage, StandbyDamage{Table: record.Name, RowCount: record.DamagedRowCount})
+		}
+	}
+	if s.isBehind {
+		status.Error = errStandbyLags.Error()
+	} else if s.err != nil {
+		status.Error = s.err.Error()
+	}
+	return status, !errors.Is(s.err, postgres.ErrNotStandby)
+}
+
+// listConditions returns why a failover to this host could give wrong results after a cutover to the copy.
+func (s *standbyScrubber) listConditions(repairedTables []digestindex.Table) (conditions []readiness.Condition) {
+	status, isStandby := s.getStatus()
+	if !isStandby {
+		return nil
+	}
+	for _, damage := range status.Damage {
+		conditions = append(conditions, status.describeTable(damage))
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, table := range repairedTables {
+		if status.Error == "" && s.tables[table.Catalog.OID].precedesRepair(table) {
+			const format = "the scrub has not read table %s on standby %s since its repair"
+			conditions = append(conditions, readiness.Condition{
+				Kind: readiness.KindScrub, IsTargetOnly: true, Remedy: "wait for the scrub",
+				Message: fmt.Sprintf(format, table.Catalog.Name, s.address),
+			})
+		}
+	}
+	return conditions
+}
+
+// hasAnswered reports whether each of tables was compared since the start of polled, or the host cannot be read.
+func (s *standbyScrubber) hasAnswered(polled *request, tables []digestindex.Table) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.err != nil {
+		return !s.attemptTime.Before(polled.startTime)
+	}
+	return s.isBehind || !slices.ContainsFunc(tables, func(table digestindex.Table) bool {
+		return !polled.excludesTable(table) && s.tables[table.Catalog.OID].ComparedAt.Before(polled.startTime)
+	})
+}

@@ -1,0 +1,179 @@
+package scrub
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"lagproof.dev/lagproof/internal/change"
+	"lagproof.dev/lagproof/internal/pg/catalog"
+	"lagproof.dev/lagproof/internal/pg/postgres"
+	"lagproof.dev/lagproof/internal/pg/snapshot"
+	"lagproof.dev/lagproof/internal/pg/tablesql"
+	"lagproof.dev/lagproof/internal/platform/host"
+	"lagproof.dev/lagproof/internal/verify/digestindex"
+)
+
+const (
+	minPollDelay = 2 * time.Millisecond
+	maxPollDelay = 200 * time.Millisecond
+)
+
+// errLeaderIsDamaged reports pages that the server which the standby follows cannot read itself.
+var errLeaderIsDamaged = errors.New("the copy's own server has a damaged page")
+
+// versionSet holds the ctid, xmin and hash of the row versions that one snapshot sees in some pages.
+type versionSet map[string]bool
+
+// pageComparer compares a physical standby with the server that it follows, the leader. Both store a row
+// version at the same ctid, but they share no snapshot.
+type pageComparer struct {
+	leader, standby *pgx.Conn
+	// reportWait receives the duration of the current wait for the other server, and zero at its end.
+	reportWait func(time.Duration)
+}
+
+// comparePages returns the number of rows that differ. A version is visible for one interval of the WAL, so if
+// two reads of one server see it, a read of the other that lies between them in the WAL must see it too.
+func (c *pageComparer) comparePages(ctx context.Context, table *catalog.Table, pages digestindex.PageRange) (rowCount int64, err error) {
+	firstOfLeader, err := c.readLeader(ctx, table, pages)
+	if err != nil {
+		return 0, err
+	}
+	if early, err := readVersions(ctx, c.standby, table, pages, true); err == nil && maps.Equal(firstOfLeader, early) {
+		return 0, nil
+	}
+	firstOfStandby, err := c.readStandbyAfterReplay(ctx, table, pages)
+	if err != nil {
+		return 0, err
+	}
+	if err := c.waitForLeader(ctx); err != nil {
+		return 0, err
+	}
+	secondOfLeader, err := c.readLeader(ctx, table, pages)
+	if err != nil {
+		return 0, err
+	}
+	secondOfStandby, err := c.readStandbyAfterReplay(ctx, table, pages)
+	if err != nil {
+		return 0, err
+	}
+	return countDifferingRows([2]versionSet{firstOfLeader, secondOfLeader}, [2]versionSet{firstOfStandby, secondOfStandby}), nil
+}
+
+// countDifferingRows counts each ctid with a version that both reads of one server have, and no read of the other.
+func countDifferingRows(leader, standby [2]versionSet) int64 {
+	differingIDs := map[string]bool{}
+	for _, pair := range [][2][2]versionSet{{leader, standby}, {standby, leader}} {
+		own, other := pair[0], pair[1]
+		for version := range own[0] {
+			if own[1][version] && !other[0][version] && !other[1][version] {
+				tupleID, _, _ := strings.Cut(version, " ")
+				differingIDs[tupleID] = true
+			}
+		}
+	}
+	return int64(len(differingIDs))
+}
+
+func (c *pageComparer) readLeader(ctx context.Context, table *catalog.Table, pages digestindex.PageRange) (versionSet, error) {
+	versions, err := readVersions(ctx, c.leader, table, pages, false)
+	if isDamage(err) {
+		return nil, errLeaderIsDamaged
+	}
+	return versions, err
+}
+
+// readStandbyAfterReplay returns no rows for pages of which one is unreadable.
+func (c *pageComparer) readStandbyAfterReplay(ctx context.Context, table *catalog.Table, pages digestindex.PageRange) (versionSet, error) {
+	if err := c.waitForReplay(ctx); err != nil {
+		return nil, err
+	}
+	versions, err := readVersions(ctx, c.standby, table, pages, true)
+	if isDamage(err) {
+		return nil, nil
+	}
+	return versions, err
+}
+
+// waitForReplay returns once the standby shows every transaction that the leader showed before the call.
+func (c *pageComparer) waitForReplay(ctx context.Context) error {
+	var position string
+	if err := c.leader.QueryRow(ctx, "SELECT pg_current_wal_insert_lsn()::text").Scan(&position); err != nil {
+		return err
+	}
+	return c.pollUntil(ctx, func() (hasReplayed bool, err error) {
+		const replaySQL = "SELECT pg_last_wal_replay_lsn() >= $1::text::pg_lsn WHERE pg_is_in_recovery()"
+		if err = c.standby.QueryRow(ctx, replaySQL, position).Scan(&hasReplayed); errors.Is(err, pgx.ErrNoRows) {
+			err = postgres.ErrNotStandby
+		}
+		return hasReplayed, err
+	})
+}
+
+// waitForLeader returns once the leader shows every transaction that the standby showed before the call. A
+// commit is visible on the standby first, while the leader still waits for an acknowledgement.
+func (c *pageComparer) waitForLeader(ctx context.Context) error {
+	ofStandby, err := snapshot.ReadCurrent(ctx, c.standby)
+	if err != nil {
+		return err
+	}
+	return c.pollUntil(ctx, func() (isCurrent bool, err error) {
+		ofLeader, err := snapshot.ReadCurrent(ctx, c.leader)
+		if err != nil || ofLeader.XMax < ofStandby.XMax {
+			return false, err
+		}
+		// The snapshot of a standby does not list its running transactions.
+		candidates := slices.DeleteFunc(ofLeader.InProgress, func(xid uint64) bool { return xid >= ofStandby.XMax })
+		err = c.standby.QueryRow(ctx, `
+			SELECT NOT EXISTS (SELECT FROM unnest($1::bigint[]) AS xid WHERE pg_xact_status(xid::text::xid8) = 'committed')`,
+			candidates).Scan(&isCurrent)
+		return isCurrent, err
+	})
+}
+
+func (c *pageComparer) pollUntil(ctx context.Context, isMet func() (bool, error)) error {
+	defer c.reportWait(0)
+	for startTime, delay := time.Now(), minPollDelay; ; delay = min(2*delay, maxPollDelay) {
+		if isDone, err := isMet(); isDone || err != nil {
+			return err
+		}
+		c.reportWait(time.Since(startTime))
+		if err := host.Sleep(ctx, delay); err != nil {
+			return err
+		}
+	}
+}
+
+// readVersions hashes on the server. A standby cannot create the function through which the leader runs a table's
+// user code, so it changes its role instead.
+func readVersions(ctx context.Context, conn *pgx.Conn, table *catalog.Table, pages digestindex.PageRange, isStandby bool) (versionSet, error) {
+	query := fmt.Sprintf(`
+		SELECT concat_ws(' ', stored.ctid, stored.xmin, hashtextextended(textin(record_out(stored.*)), 0))
+		FROM ONLY %s AS stored WHERE ctid >= '(%d,0)' AND ctid < '(%d,0)'`, table.Name.SQL(), pages.Start, pages.End)
+	beginSQL := "BEGIN; SET LOCAL enable_seqscan = off; SET LOCAL max_parallel_workers_per_gather = 0"
+	if !isStandby {
+		query = tablesql.FormatOwnerQuery(table, query, 0, "text")
+	} else if table.HasUserCode {
+		beginSQL += fmt.Sprintf(`;
+			SELECT set_config('search_path', path, true), set_config('role', pg_get_userbyid(role_oid), true)
+			FROM lagproof.get_search_path(%[1]d) AS path, lagproof.choose_role(%[1]d) AS role_oid`, table.OID)
+	}
+	versions := versionSet{}
+	err := pgx.BeginTxFunc(ctx, conn, pgx.TxOptions{BeginQuery: beginSQL}, func(pgx.Tx) error {
+		return snapshot.QueryRows(ctx, conn, query, nil, func(values []change.Value) error {
+			versions[string(values[0].Data)] = true
+			return nil
+		})
+	})
+	if err != nil {
+		return nil, fmt.Errorf("read table %s: %w", table.Name, postgres.RedactError(err))
+	}
+	return versions, nil
+}

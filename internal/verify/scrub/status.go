@@ -1,0 +1,144 @@
+package scrub
+
+import (
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"lagproof.dev/lagproof/internal/cutover/readiness"
+	"lagproof.dev/lagproof/internal/verify/digestindex"
+)
+
+// Status describes the scrub of one copy.
+type Status struct {
+	// IsBuilding is true while a table has no complete index.
+	IsBuilding bool `json:"is_building"`
+	// ReadBytes of TotalBytes are covered by the current round of passes. They are equal while no pass is due.
+	ReadBytes  int64 `json:"read_bytes"`
+	TotalBytes int64 `json:"total_bytes"`
+	// SecondsLeft estimates the remaining time of the round. It is zero if unknown.
+	SecondsLeft float64 `json:"seconds_left"`
+	// ScrubbedAt is the start of the oldest complete pass. It is zero while IsBuilding, and after a failover.
+	ScrubbedAt time.Time `json:"scrubbed_at,omitzero"`
+	// CorrectionCount is the number of stored rows that have differed from the index.
+	CorrectionCount int64 `json:"correction_count"`
+	// UnreadablePageCount is the number of heap pages that the latest passes could not read.
+	UnreadablePageCount int64           `json:"unreadable_page_count"`
+	LastError           string          `json:"last_error,omitempty"`
+	Standbys            []StandbyStatus `json:"standbys,omitempty"`
+	// Conditions say why the evidence about the copy's storage does not suffice for a cutover to it.
+	Conditions []readiness.Condition `json:"conditions,omitempty"`
+	// Warnings describe the damaged indexes and standbys, each with its remedy.
+	Warnings []string `json:"warnings,omitempty"`
+
+	// oldestPassTime is ScrubbedAt among the tables that have had a pass.
+	oldestPassTime time.Time
+	// repairedTables have had damaged rows, and have none now.
+	repairedTables []digestindex.Table
+}
+
+// ListConditions implements readiness.Source.
+func (s Status) ListConditions() []readiness.Condition { return s.Conditions }
+
+var (
+	notStartedCondition = readiness.Condition{
+		Kind: readiness.KindScrub, IsTargetOnly: true, Message: "the scrub has not examined the server yet", Remedy: "wait for it",
+	}
+	restartedCondition = readiness.Condition{
+		Kind: readiness.KindScrub, IsTargetOnly: true, Remedy: "wait for the scrub",
+		Message: "the scrub has not read every row since the server started or was promoted",
+	}
+)
+
+// GetStatus returns the current status.
+func (s *Service) GetStatus() Status {
+	status, _ := s.status.Get()
+	server, _ := s.server.Get()
+	running, _ := s.scheduler.Get()
+	if running == nil || server.Identity == "" {
+		status.Conditions = []readiness.Condition{notStartedCondition}
+		return status
+	}
+	status.Conditions, status.Warnings = running.indexChecker.describeIndexes(server)
+	// A table without any pass blocks every cutover through the verdict.
+	if !status.oldestPassTime.IsZero() && !server.isCoveredBy(status.oldestPassTime) {
+		// The indexes wait for this.
+		status.Conditions = []readiness.Condition{restartedCondition}
+	}
+	for _, standby := range running.standbys {
+		status.Conditions = append(status.Conditions, standby.listConditions(status.repairedTables)...)
+	}
+	status.Standbys = running.describeStandbys()
+	for _, standby := range status.Standbys {
+		status.Warnings = append(status.Warnings, standby.DescribeDamage()...)
+	}
+	return status
+}
+
+func (s *scheduler) describeStandbys() (statuses []StandbyStatus) {
+	for _, standby := range s.standbys {
+		if status, isStandby := standby.getStatus(); isStandby {
+			statuses = append(statuses, status)
+		}
+	}
+	return statuses
+}
+
+// progressSample is the progress at the first observation of a round.
+type progressSample struct {
+	time           time.Time
+	remainingBytes int64
+}
+
+// estimateSecondsLeft extrapolates the mean rate since the sample, which it resets when a round starts.
+func (s *progressSample) estimateSecondsLeft(remainingBytes int64) float64 {
+	if remainingBytes == 0 || remainingBytes >= s.remainingBytes {
+		*s = progressSample{time: time.Now(), remainingBytes: remainingBytes}
+		return 0
+	}
+	return time.Since(s.time).Seconds() * float64(remainingBytes) / float64(s.remainingBytes-remainingBytes)
+}
+
+func (s *scheduler) publishStatusLocked(tables []digestindex.Table) {
+	var status Status
+	for index, table := range tables {
+		status.IsBuilding = status.IsBuilding || !table.IsBuilt
+		status.TotalBytes += table.Pass.SizeBytes
+		if table.Pass.Stage != digestindex.StageEnded || !s.isDueLocked(table) {
+			status.ReadBytes += table.Pass.GetReadBytes()
+		}
+		if index == 0 || table.ScrubbedAt.Before(status.ScrubbedAt) {
+			status.ScrubbedAt = table.ScrubbedAt
+		}
+		if status.oldestPassTime.IsZero() || !table.ScrubbedAt.IsZero() && table.ScrubbedAt.Before(status.oldestPassTime) {
+			status.oldestPassTime = table.ScrubbedAt
+		}
+		if getRepairedCount(table) > 0 {
+			status.repairedTables = append(status.repairedTables, table)
+		}
+		status.CorrectionCount += table.CorrectionCount
+		status.UnreadablePageCount += table.Pass.UnreadablePageCount
+	}
+	for _, failed := range s.failures {
+		status.LastError = max(status.LastError, failed.message)
+	}
+	status.SecondsLeft = s.sample.estimateSecondsLeft(status.TotalBytes - status.ReadBytes)
+	s.service.status.Update(func(current *Status) { *current = status })
+}
+
+func (s *Service) registerMetrics() {
+	addGauge := func(name, help string, getValue func(Status) int64) {
+		promauto.With(s.env.Metrics).NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(getValue(s.GetStatus())) })
+	}
+	addGauge("lagproof_scrub_remaining_bytes", "Bytes that the current round of scrub passes has yet to read.",
+		func(status Status) int64 { return status.TotalBytes - status.ReadBytes })
+	addGauge("lagproof_scrub_oldest_pass_timestamp_seconds", "Start of the oldest complete pass of a table, or 0 if a table has none.",
+		func(status Status) int64 { return max(0, status.ScrubbedAt.Unix()) })
+	addGauge("lagproof_scrub_corrected_rows", "Stored rows that have differed from the digest index of the current tables.",
+		func(status Status) int64 { return status.CorrectionCount })
+	addGauge("lagproof_scrub_unreadable_pages", "Heap pages that the latest passes could not read.",
+		func(status Status) int64 { return status.UnreadablePageCount })
+	addGauge("lagproof_scrub_damaged_objects", "Damaged indexes of the copy, and damaged tables of its standbys.",
+		func(status Status) int64 { return int64(len(status.Warnings)) })
+}
