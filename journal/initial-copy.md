@@ -134,3 +134,9 @@ host can explain the 44 s, although that run was not reproduced:
   baseline before it and used 522 CPU-seconds. Memory is now touched once before a series of runs.
 
 These runs had MD5 digits as their payload. The benchmarks have since used SHA-512 digits, which makes narrow rows a little faster to generate.
+
+## Under load on separate hosts
+
+`LiveCopy/wide` has 2.5 GB and 2,000 updates/s. In one run, before standbys served chunks, the first match came at 61 MB/s, against 32 for
+the built-in sync and 80 for pgcopydb, which each load one replica. Only 268 MB had been loaded after 15 s, while the paced rate rose and
+the source's first scrub shared it. The rest took 22 s, with the targets waiting for relation extension and buffer locks.

@@ -152,3 +152,20 @@ and hint bits set by the scrub. The logs of a later, smaller run support neither
 - Stalls of 1.0-1.3 s recurred every 21.5 s on several hosts at once, and began before `lagproof start`.
 
 So they look like queues on row locks on hosts short of CPU. What recurs every 21.5 s is unknown.
+
+## The floor under TPC-C
+
+On an overloaded machine, `LiveCopy/tpcc` loaded 416 MB in 120 s, mostly with one read at a time (one run). Reading the controller
+gave four causes, which we did not measure apart:
+
+- Its tolerance was 3% of a statement's duration. On a saturated server that is about 3% of the processors.
+- Each step came from one pause, whose noise exceeds that tolerance, so nearly every step had the maximum size in a random direction.
+- The rate was cut to twice the last cycle's throughput, so each phase without reads reset it.
+- The fence and the decoding cost the application the same at any rate, so the floor could not give that loss back.
+
+The controller now measures throughput too, as transaction IDs per second without the scrub's own markers. It fits
+slowdown = cost x rate over about twelve pauses, subtracts one standard error, and solves for the tolerance. In the simulation, with 10%
+noise in throughput and 20% in latency, harmless reads get over 99% of the link, and harmful ones 1.0 to 1.5 times the ideal rate.
+Pauses took 27% of the time even when the link was the limit; they now take 7% there.
+
+An index check used to pay for its table beforehand. That protected nothing, and the fit would take those bytes for harmless reads.

@@ -167,7 +167,9 @@ func (c *liveCopy) measureLagproof() {
 	})
 	if result.ExitStatus == harness.ExitSuccess {
 		c.reportFirstMatch(seconds)
-		seconds += c.reportThroughput("scrub", func() { runUntilDeadline("cutover", "--to", "cloud-a", "--dry-run") })
+		seconds += c.reportThroughput("scrub", func() {
+			runUntilDeadline("cutover", "--to", "cloud-a", "--dry-run", "--allow-direct-writers")
+		})
 	}
 	stopTimeline()
 	if result.ExitStatus == harness.ExitRefused {
