@@ -41,6 +41,7 @@ The sketch accounts for the bytes; the time was not measured for each change alo
 | Total | 16.0 s | 10.8 s; later runs 10.9 s and, on a busier machine, 15.5 s |
 | Link bytes, both ways | 43 MB | 8.7 MB |
 
+The benchmark then adopted 3.2 million narrow rows in 9.9 s with 0.92% of their bytes on the link, and copied them in 10.5 s.
 The goal of a first match ten times sooner than a copy is missed. Repair, which writes about 10,000 rows a second on one
 connection, is now the longest step for narrow rows.
 
@@ -53,4 +54,4 @@ The link probe reported 95 MiB/s on a link capped at 100 MB/s. The read sample a
 
 The first schedules failed for two reasons that were faults of the schedule. Direct clients wrote to seeds before their
 adoption, which no fence can prevent, and backups inherited prepared transactions, which `check` refuses. The clients now
-avoid a seed, and the schedule applies the printed remedy. Seeds 1 to 4 then passed, with 58 faults and 16 cutovers.
+avoid a seed, and the schedule applies the printed remedy. Seeds 1 to 8 then passed, with 117 faults and 32 cutovers.
