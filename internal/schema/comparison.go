@@ -8,6 +8,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 
@@ -27,11 +28,28 @@ type comparison struct {
 	isCurrent  bool
 	blockers   []string
 	conditions []readiness.Condition
+	// comparedAt is when the versions of the two catalogs were last read.
+	comparedAt time.Time
+}
+
+// Reading a catalog's version takes time in proportion to its size, so equal schemas are compared at an interval that
+// grows with their objects.
+const (
+	comparisonIntervalPerObject = time.Millisecond
+	maxComparisonInterval       = time.Minute
+)
+
+func (c *comparison) isRecentMatch() bool {
+	interval := min(time.Duration(len(c.primary.Objects))*comparisonIntervalPerObject, maxComparisonInterval)
+	return c.isCurrent && len(c.blockers)+len(c.conditions) == 0 && time.Since(c.comparedAt) < interval
 }
 
 // compareWithPrimaryLocked reads and compares the objects if a catalog has changed since the last call, or if isForCutover.
 func (s *Service) compareWithPrimaryLocked(ctx context.Context, connection *pgx.Conn, isForCutover bool) ([]string, error) {
 	last := &s.comparison
+	if !isForCutover && last.isRecentMatch() {
+		return nil, nil
+	}
 	var primaryRequest, localRequest inventoryRequest
 	if lockTimeout := s.environment.Config.Schema.LockTimeout; !isForCutover {
 		primaryRequest, localRequest = inventoryRequest{last.primary.Version, lockTimeout}, inventoryRequest{last.local.Version, lockTimeout}
@@ -55,6 +73,7 @@ func (s *Service) compareWithPrimaryLocked(ctx context.Context, connection *pgx.
 		last.conditions = append(compareProperties(last.local, last.primary), listAdditionalObjects(last.local, last.primary)...)
 		last.isCurrent = err == nil
 	}
+	last.comparedAt = time.Now()
 	return last.blockers, err
 }
 
