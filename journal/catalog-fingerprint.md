@@ -57,3 +57,23 @@ repair would only compute the same value again, for ever.
 The text of an expression is not stable under dump and restore: `code IN ('a', 'b')` on a `varchar` column moves its cast from the array to
 the elements, and `BETWEEN` inside `AND` loses parentheses. Comparing it as printed would have blocked ordinary migrations, so we use the pretty
 form without casts at array elements. `pg_get_expr` also locks the table, so the text is read with the definitions and not at each checkpoint.
+
+## Ten thousand tables
+
+Each statement made every copy read all fingerprints twice and all definitions once. There are now four steps, and each runs only if
+the one before finds a change. The times are CPU times at 10,000 tables on an overloaded machine.
+
+| Step | Cost |
+|---|---|
+| Has any transaction ended, other than a checkpoint or barrier that the feed has seen? | One snapshot |
+| The count and the sum of `xmin` of the catalogs, without a join | 80 ms; the earlier probe took 107 to 165 ms of wall time |
+| A version for each table | 270 ms |
+| The fingerprint and the definition of each changed table | 20 ms for one |
+
+Counting `pg_attribute` alone takes 18 ms, so no query makes the second step free. The statistics counters of the catalogs would, but they
+arrive late and could give a false match. Two statements took 7.0 to 8.4 s to a match before (three runs). They now take 1.1 to 1.7 s
+(four runs), and took 3.3 and 4.8 s directly after a restart of the agents.
+
+The first step works on an idle replica. It does not on the primary, where another transaction updates one row each second.
+An idle copy still misses the goal of 5% of a core: PostgreSQL used 27% on the primary and 10% on a replica, and each agent 15%, in one sample
+of 10 s. Over half of the agent's share is the scrub's loops over all tables and indexes. A round of the continuous scrub took over a core.

@@ -144,3 +144,10 @@ repair off, a cutover and a comparison in SQL.
 | `standard_conforming_strings = off` | Each `DROP` printed a warning about one of lagproof's patterns. | The trigger function sets it. |
 | `GRANT` on a temporary table | It was replayed, failed and blocked cutover. The event trigger lists no object for a grant. | The names are read from the statement. |
 | A new column of a domain with a volatile default | Each copy computed its own values; a mismatch. | The defaults of named domains count as part of the statement. |
+
+## A replay that slowed down
+
+The CPU time of a replayed statement grew from 18 to 67 ms over 2,500 statements. A backend never frees a compiled PL/pgSQL function,
+and visits every cached plan at each catalog change. We created and dropped one function for each statement; keeping one and changing its owner
+gave 17 to 25 ms. We had expected that to be all, but PL/pgSQL also compiles the fence's function once for each trigger, about 60 KB for each
+dropped table. The applier therefore replaces its sessions after 200 statements.

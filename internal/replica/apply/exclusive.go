@@ -42,6 +42,7 @@ func (p *Pipeline) writeExclusively() error {
 		if err := p.Drain(); err != nil {
 			return err
 		}
+		p.replaceSessionsIfDue()
 		p.exclusive = &exclusiveTransaction{pipeline: p, session: p.idleSessions[0]}
 		p.exclusive.startEndingBlockers()
 		if err := p.exclusive.session.executeSQL(p.ctx, beginAloneSQL); err != nil {
@@ -61,6 +62,25 @@ func (p *Pipeline) writeExclusively() error {
 	finished.stopEndingBlockers()
 	p.advanceAppendedRow(p.appendedRow.AppliedPosition)
 	return p.commitTransaction(finished.session, Commit{Row: p.appendedRow, Counts: finished.counts})
+}
+
+// maxDDLCountPerSession bounds the plans that a backend keeps for the fence triggers of dropped tables. It never frees
+// them, and visits them at each catalog change.
+const maxDDLCountPerSession = 200
+
+// replaceSessionsIfDue needs a drained pipeline. The old sessions continue while the server refuses a new one.
+func (p *Pipeline) replaceSessionsIfDue() {
+	if p.ddlCount < maxDDLCountPerSession {
+		return
+	}
+	replacement, err := p.openSession()
+	if err != nil {
+		return
+	}
+	for _, idle := range p.idleSessions {
+		postgres.Close(idle.conn)
+	}
+	p.idleSessions, p.ddlCount = []*session{replacement}, 0
 }
 
 func (t *exclusiveTransaction) startEndingBlockers() {
@@ -166,6 +186,7 @@ func (t *exclusiveTransaction) replayDDL(payload []byte) error {
 	}
 	clear(t.pipeline.tableCache.tables)
 	clear(t.pipeline.converter.mappings)
+	t.pipeline.ddlCount++
 	return t.session.executeSQL(ctx, useLookupPlansSQL)
 }
 

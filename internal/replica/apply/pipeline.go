@@ -92,6 +92,8 @@ type Pipeline struct {
 	tableCache tableCache
 	// catalogSession is nil until findTable needs it outside an exclusive transaction.
 	catalogSession *session
+	// ddlCount is the number of statements replayed since the sessions were last replaced.
+	ddlCount int
 	// appendedRow is lagproof.position after the last complete transaction passed to Append.
 	appendedRow control.PositionRow
 	// nextPosition is the StartPosition that the next fragment must have.
