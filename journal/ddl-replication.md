@@ -151,3 +151,5 @@ The CPU time of a replayed statement grew from 18 to 67 ms over 2,500 statements
 and visits every cached plan at each catalog change. We created and dropped one function for each statement; keeping one and changing its owner
 gave 17 to 25 ms. We had expected that to be all, but PL/pgSQL also compiles the fence's function once for each trigger, about 60 KB for each
 dropped table. The applier therefore replaces its sessions after 200 statements.
+Their memory then stayed at 60 MiB instead of reaching 277 MiB, but the CPU time still rose from 14 to 25 ms. We suspect the dead rows of
+the catalogs, and have not profiled it.
