@@ -78,7 +78,7 @@ func TestSingleCopyExportsNoVerifiedAge(t *testing.T) {
 }
 
 func TestAlertRules(t *testing.T) {
-	for _, arguments := range []string{"check rules ../../deploy/alerts.yml", "test rules ../../deploy/alerts_test.yml"} {
+	for _, arguments := range []string{"check rules ../../../deploy/alerts.yml", "test rules ../../../deploy/alerts_test.yml"} {
 		output, err := exec.CommandContext(t.Context(), "promtool", strings.Fields(arguments)...).CombinedOutput()
 		require.NoError(t, err, string(output))
 	}
