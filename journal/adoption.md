@@ -55,3 +55,17 @@ The link probe reported 95 MiB/s on a link capped at 100 MB/s. The read sample a
 The first schedules failed for two reasons that were faults of the schedule. Direct clients wrote to seeds before their
 adoption, which no fence can prevent, and backups inherited prepared transactions, which `check` refuses. The clients now
 avoid a seed, and the schedule applies the printed remedy. Seeds 1 to 8 then passed, with 117 faults and 32 cutovers.
+
+## Details omitted from the manual
+
+### Adopting a seeded target
+
+A physical copy taken during the migration continues from the position at which it was copied, if the log still has
+that position. Any other seed continues from the head of the log. DDL that ran between `start` and the adoption is replayed
+on a seed that was taken after `start` and includes schema `lagproof`.
+
+### Duration
+
+Before `start`, `check` reads random pages of the largest tables for half a second, and measures each link for up to a second.
+It estimates both ways from those speeds. It cannot measure writes, so it assumes that indexes are built at 100 MiB/s and that
+repair corrects 10,000 rows a second in each shard. `make bench BENCH=Adoption` measures both ways.

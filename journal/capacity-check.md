@@ -16,3 +16,19 @@ shard, although shards can share a server. A view on a removed catalog column fa
   use, and the target reports those that it has. Function bodies that are strings stay unchecked.
 - The primary cannot read a standby's `sync_replication_slots`. The synchronizing worker's session is visible there, though. It has the standby's
   `application_name` if `primary_conninfo` sets one, so its query text identifies it.
+
+## Details omitted from the manual
+
+### Connections
+
+`check` adds up the connections of every shard on a server, and refuses if they exceed `max_connections` without its
+reserved connections, or the connection limit of the database or of lagproof's role.
+
+| Connections of | Number |
+|---|---|
+| lagproof on a target | 12, one per gateway, `scrub.workers`, and the largest of `apply.connections`, `copy.workers` and `schema.index_workers`. That is 32 with four sites and the defaults. |
+| lagproof on the source | The same, but during the initial copy the last term is `copy.workers` + 1 for each target. That is 51 with three targets. |
+| The application on a target, with `gateway.pool_mode: session` | As many as it has on the source when `check` runs. Leave room for its peak. |
+| The same, with `gateway.pool_mode: transaction` | `gateway.pool_size` for each gateway. |
+
+These are upper bounds. A local copy of 345 MiB to three targets used at most 34 on the source and 25 on a target (one run).

@@ -215,3 +215,114 @@ refused six writes. The preparation now probes the skipped gateways again at its
 Power loss needs separate machines, and is part of the scale test. Damage to PostgreSQL's files and a corrupted primary
 have their own tests, but are not in the schedules. No pause lasts longer than about 7 s. A run loses at most one
 coordinator disk. Clock jumps are tested for PostgreSQL servers only: libfaketime does not affect Go programs.
+
+## Details omitted from the manual
+
+### Chaos test
+
+`make chaos` checks all five promises on a [local cluster](../docs/local-cluster.md) of two shards, under seeded faults. It
+was written apart from the code under test, and uses only the binary and SQL. Four schedules run in `make test`.
+
+| Part | Content |
+|---|---|
+| Node faults | SIGKILL, pause, an empty disk, an old disk, a full disk, a truncated or corrupt file, PostgreSQL failover, and an unrelated database at a lost one's address, on 15 and 18 |
+| Link faults | Partition, silent stall in one or both directions, flapping, delay, low bandwidth |
+| Schedules | `mixed`: one or two faults at a time through copy, streaming, repair and cutovers. `compound`: faults within a cutover's pause, and during the recovery from a lost disk or slot. `storage`: full disks, unrelated databases, a coordinator member with an old disk while another is down, and a lost quorum. `standby`: servers replaced by a standby that has been down for up to 3 s |
+| Clients | Skewed load through two gateways; slow, large and prepared transactions with current, old and future epochs, to every copy; snapshot reads; DDL; deliberate corruption of replicas |
+| Record | Every client's outcome, every read with its position, every verdict, and every transaction in every copy's WAL |
+
+The checker decodes each copy's WAL with `test_decoding` and rebuilds the rows after every commit. The primaries'
+transactions, in order, are the true log.
+
+A fault that destroys a server's disk first moves it aside. After the run the test recovers that disk on a private port and
+decodes it too. If a standby replaced the server, the commits that the standby lacked can prove a verdict, and must pass the
+checks of P2, P3 and resyncs. They are not part of the true log: they keep no write for P1 and justify no cutover.
+
+| Promise | Check | Planted bug that it detects |
+|---|---|---|
+| P1 | The log has each acknowledged write once and no refused write. A new primary starts with its predecessor's rows. Every copy ends with the log's rows. | Commits do not wait for the disk or the standby |
+| P2 | Every state that a replica committed, and every snapshot read, equals the log at the reported position. | Rows commit before their position |
+| P3 | Only a primary commits client writes, and only of its epoch. All shards have the same primaries, and none writes once another has moved on. | An open fence accepts older epochs |
+| P4 | At a `match` every copy had the log's rows, and at a `mismatch` one did not. Every divergence is reported in time. | The verdict compares only row counts |
+| P5 | Every copy reached the checkpoint before a `match` or a cutover. A refused cutover changes nothing. | Three copies of four make a match |
+| Recovery | Once faults are removed, the cluster matches, accepts writes and cuts over within two minutes. It matches without a quorum, and with one log store down. No node crashes. A resync or a rebuilt digest index needs lost state, and a client error needs a fault on that client's own path. | |
+
+```sh
+make chaos CHAOS_SEED=1 CHAOS_COUNT=8   # of each family; a schedule takes about 90 s and 4 cores
+bin/chaos run --pool-mode session       # by default, odd seeds use session mode and even ones transaction mode
+make chaos-planted                      # builds each planted bug, and requires that it is detected
+make chaos-measure chaos-peak           # the tables below
+bin/chaos check DIRECTORY/history.json  # checks the saved history of a failed schedule again
+```
+
+The `storage` family mounts a tmpfs for each disk, so it needs root or unprivileged user namespaces.
+
+A seed fixes the faults and the load, not their timing. A failed schedule keeps its timeline, history and logs. To use
+several machines, copy `bin/lagproof` and `bin/chaos`, run `chaos run --seed N --count N --results FILE` on each, and
+pipe the files to `chaos summarize`.
+
+### Results
+
+| Commit | Schedules | Failed | Faults | Cutovers | Acknowledged writes | Replica states | Matches |
+|---|---|---|---|---|---|---|---|
+| `4311640` | 240 | 0 | 3,731 | 1,274 | 3.4 million | 4.1 million | 78,236 |
+| `f80b8c9` | 96 | 0 | 1,505 | 491 | 1.4 million | 1.6 million | 31,695 |
+
+The two builds behave differently only in the coordinator. Their seeds start at 70000 and 100000 for `mixed`, and 1,000 higher for each of `compound`,
+`storage` and `standby`. Each family ran a quarter of the schedules, two at once on each of twelve 8-core virtual machines. Every schedule that started is
+counted. Of the matches, 1,166 are proved only by commits that a standby lacked. All five planted bugs were detected in the first build.
+
+### Recovery times
+
+`make chaos-measure` injects one fault at a time into a matching cluster, and removes it after 3 s; a failover lasts
+until the new standby streams. These are 6 runs on 8-core AMD EPYC virtual machines, each with a whole cluster of two
+small shards (a few MB) at 1,000 transactions/s, about 4,500 row changes/s. A rebuilt index, a resync and a new copy take
+longer with more data. The full disks are 5 separate runs, with every disk in memory. Power loss is part of the [scale test](../docs/scale-test.md).
+
+Times are seconds, as median (maximum). The stall is the longest time without an acknowledgement at the primary site's
+gateway, and includes the 3 s. The next match counts from the removal of the fault. That gateway has 20 client connections.
+
+| Target | Fault | Client stall | Next match | Errors per run |
+|---|---|---|---|---|
+| Primary's agent and log store | SIGKILL | 0.0 (0.1) | 0.3 (0.4) | 0 |
+| | Pause | 0.1 (0.1) | 0.2 (0.8) | 0 |
+| | Corrupt or truncated file | 0.1 (0.1) | 0.8 (2.8) | 0 |
+| | Old disk | 0.1 (0.1) | 0.4 (0.5) | 0 |
+| | Empty disk | 0.1 (0.1) | 1.0 (1.4) | 0 |
+| | Full disk | 0.0 (0.0) | 0.1 (0.1) | 0 |
+| Primary's second log store | SIGKILL | 0.1 (0.1) | 0.2 (0.2) | 0 |
+| | Full disk | 0.0 (0.0) | 0.1 (0.1) | 0 |
+| Primary's PostgreSQL and node | SIGKILL | 3.8 (4.3) | 0.5 (1.1) | 9 |
+| | Empty disk, restored from the standby | 6.1 (8.5) | 3.2 (4.5) | 9 |
+| Primary's PostgreSQL | Failover that loses the slot | 2.1 (2.6) | 2.7 (3.0) | 8 |
+| | Replaced by an unrelated database, then restored from the standby | 9.5 (12.1) | 4.4 (5.3) | 7 |
+| | Full disk | 2.8 (3.1) | 0.1 (0.1) | 716 |
+| Synchronous standby and its node | SIGKILL | 3.6 (3.7) | 0.3 (0.4) | 0 |
+| The clients' gateway | SIGKILL | 3.4 (3.4) | 0.1 (0.3) | 20 |
+| | Full disk | 0.0 (0.0) | 0.1 (0.1) | 0 |
+| Another gateway | SIGKILL | 0.0 (0.1) | 0.1 (0.1) | 0 |
+| Coordinator member | SIGKILL | 0.1 (0.1) | 0.5 (0.6) | 0 |
+| | Empty disk | 0.0 (0.1) | 0.2 (0.3) | 0 |
+| | Full disk | 0.0 (0.1) | 0.1 (0.2) | 0 |
+| Replica's PostgreSQL and node | SIGKILL | 0.0 (0.1) | 0.7 (1.3) | 0 |
+| | Pause | 0.1 (0.1) | 0.3 (0.6) | 0 |
+| | Old disk | 0.1 (0.2) | 1.0 (1.8) | 0 |
+| | Empty disk | 0.1 (0.2) | 4.4 (4.9) | 0 |
+| | Full disk | 0.0 (0.0) | 1.0 (1.2) | 0 |
+| Replica's PostgreSQL | Failover | 0.1 (0.1) | 0.1 (0.3) | 0 |
+| Primary site's links | Partition | 0.1 (0.1) | 0.8 (1.0) | 0 |
+| | Silent stall | 0.0 (0.1) | 0.5 (0.8) | 0 |
+| A region's links | Partition | 0.1 (0.1) | 0.8 (1.0) | 0 |
+| | One-way stall | 0.1 (0.1) | 0.2 (1.2) | 0 |
+| | Flapping | 0.1 (0.1) | 0.7 (0.7) | 0 |
+
+### Other tests of each guarantee
+
+- P1: `TestMigrationUnderLoadKeepsEveryWriteThroughCutoverAndRollback`,
+  `TestFailoversThatLoseTheSlotKeepEveryAcknowledgedWrite`, `TestPatroniFailoverWithPermanentSlotNeedsNoResync`.
+- P2: `TestPgbenchRunsAcrossCutoverAndRollbackWithBalancedReplicas`.
+- P3: `TestCutoverSurvivesFaultAtEachStep`, `TestCloseWaitsForOpenWritersAndRefusesLaterOnes`, and
+  `TestEveryInterleavingIsSafeAndRecovers`, which explores the protocol's state machines exhaustively.
+- P4: `TestRowChangedOnReplicaIsMismatchUntilRestored`, `TestScrubNamesEveryKindOfFileDamage`,
+  `TestChangeWithoutRowEventsNeverMatches`, `TestCutoverWaitsForTheScrubOfARestartedTarget`, `make campaign`.
+- P5: `TestLagAndPartitionDelayVerdictsWithoutAlarmOrRecopy`, `TestMismatchAtTheFinalPositionAbortsCutover`.

@@ -167,3 +167,34 @@ under election timeouts of 1 s, but did not trace each failure. `make test` now 
 `TestCacheOfAnEarlierMigrationDoesNotReplaceTheTopology` failed in one of five full test runs. A member compared `run_id` only when a watch
 began, with a state that trails each commit. A watch that began just after `start` therefore stayed open, and its node logged no error.
 No topology was replaced, because each store checks `run_id` itself. The member now compares it for every state of the watch.
+
+## Details omitted from the manual
+
+### The coordinator
+
+The members are the coordinator nodes of the participating sites, in configuration order. Of four or six,
+the last is a spare that joins when a site is removed. Use one node in each of four sites, so that three
+remain after `finish`.
+
+| A member starts, and | It |
+|---|---|
+| the others have a quorum | discards its data, joins as a learner and votes once it has caught up, so an old, corrupt or empty disk is harmless |
+| they have none, and it has data | waits until every member is reachable (four of five), then resumes from its disk after those whose log is more recent |
+| they have none, and it has no data | waits |
+| it is the only one with data | restarts the cluster alone, and the others join it |
+| every member is reachable and has no data | starts a new cluster, and nodes restore the topology from their caches; the audit log is lost |
+
+A restarted member cannot tell a current disk from an old one. So **if one member of three is down and another restarts,
+there is no quorum until the first returns.** If its site is permanently lost, `lagproof region remove SITE --force-quorum`
+lets the others resume from their disks, with the latest topology that any reachable node knows. Stop every node and
+database of that site first: a decision that only they know is lost.
+
+A member that resumes from its disk first waits up to 8 s for every other node's topology, and a single member up to 30 s.
+That is its only protection against an old disk, so use three.
+
+A member waits for 160 MiB of free space before it starts, and one whose disk fills up while it runs exits until the
+disk is freed. While the others have no quorum, a member with a corrupt raft log or a truncated database counts as empty if another
+member runs with data. After other corruption, or as the only member, it fails until its `etcd` directory is removed. etcd's database
+has no checksums, so a member that resumes from its disk may not detect damage within a stored value.
+
+A member of a removed site keeps voting, also after a restart, for as long as the quorum needs it.

@@ -37,3 +37,16 @@ Two stalls of a minute, the limit for which a read waits:
 
 Planned ranges are held in memory. After the relay restarts, targets that stood at different keys do not share the
 rest of that table.
+
+## Details omitted from the manual
+
+### Several targets
+
+Row data leaves the primary's site once. The agent of the first target site in the configuration gathers the
+targets' requests for a chunk and sends one read to all of them, so they advance at the speed of the slowest.
+
+| Fault | Effect |
+|---|---|
+| A target is unreachable | The others go on after 3 s. Its missing chunks are read again later. |
+| A target is reachable but behind or stuck | The others wait for up to a minute, then ignore it until it reaches that chunk. |
+| The relay is unreachable | Targets read from the primary directly. They may not share reads again before the next table. |

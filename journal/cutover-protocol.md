@@ -135,3 +135,69 @@ gave 37 to 79 ms against v0.1.0's 68 to 150 ms, so most of the improvement on th
 `Cutover/remote`, with the whole cluster on eight cores, gave 315 to 621 ms after the first three changes and the last,
 and 360 to 680 ms before. Its sites compete for the same cores, so it cannot show what a target alone gains.
 The benchmark with 80 ms round trips was repeated only at a load average above 200, where it gave 876 to 1,763 ms.
+
+## Details omitted from the manual
+
+### Protocol
+
+A driver on a coordinator node, in the source site if possible, runs each attempt.
+
+| Step | Action | Wide-area round trips |
+|---|---|---|
+| prepare | Record the attempt in etcd. Create the slots of the next epoch, open the gateways' connections to the target and plan the clients' statements on them, and move the etcd leader to the driver. Then evaluate the conditions of the source and the target. Abort if one is unmet, or if a trial checkpoint, or a transaction open in a gateway, has taken longer than the maximum pause. | writes continue |
+| hold | Gateways queue new transactions and finish open ones; those outside the source site go first. | 0 for clients in the source site |
+| close | Each source waits for its writers, closes its fence and emits the final marker, in one transaction. | 0 |
+| match, ready | Every copy matches at the final marker, and nothing that the conditions cover has changed. Meanwhile each target sets its sequences and commits synchronously at that position. | 1 |
+| vote | Each source durably gives up its right to reopen by itself. | 0 |
+| commit | One compare-and-swap in etcd decides for all shards. | 1, to the nearest member |
+| open | Each node reads the decision. Targets open at the next epoch without waiting for their disks, sources become replicas, and gateways release each shard when its fence is open. | 1 |
+
+The log carries no role, large object, unlogged table or setting. So the source and the target each have a version of that state and of
+their schema, which the driver reads around its check and again behind the closed fence. If one has changed, the driver repeats the check
+within the pause: a new role then reaches the target, and a new large object aborts the attempt.
+
+No fence can stop a later change of a role or a large object on the old primary. `status` names it as a difference from the new primary,
+and so does `finish`. A role that lagproof created there is reset to the primary's instead.
+
+The stall is three round trips plus local work, whatever the number of shards; [benchmarks.md](../docs/benchmarks.md) has
+measurements. [gateway.md](../docs/gateway.md#sessions-at-a-cutover) describes how sessions move.
+
+### Where the time went
+
+`--json` and the driver's log line `cutover attempt decided` have two fields. `step_milliseconds` is the time from the
+hold until each step had finished on every shard. `timings` gives the median and the maximum duration of each part,
+names the slowest shard or gateway, and has the duration on each of them in `each_ms`.
+
+| Part | Duration of | If it is long, check |
+|---|---|---|
+| `hold_gateway` | The open transactions of one gateway | The application; the source's commit latency |
+| `close_fence` | The source's wait for writers and its synchronous commit | Direct writers; the source's disks |
+| `close_log`, `close_sequences` | Then, concurrently: logging the final marker, reading the sequences | The log stores' lag and disks |
+| `match` | The wait until every copy has applied and hashed the marker | The farthest or slowest replica |
+| `match_versions`, `match_recheck` | Within `match`: reading the versions, and repeating the check if one has changed | The size of the catalog; DDL or role changes during the attempt |
+| `ready_apply`, `ready_fence` | The target's wait for the marker, then its synchronous commit | The target's lag and disks |
+| `vote`, `commit` | The source's synchronous commit; etcd's | The source's disks; the coordinators' |
+| `open_fence` | The target's opening, until it is durable. Clients do not wait for its end. | The target's processors and disks |
+| `gateway_pause` | One gateway's hold of one shard, until it saw the fence open | The parts above |
+| `gateway_backlog` | Then the time until the queued transactions had ended, up to 5 s | The target's processors and disks; `gateway.pool_size` |
+
+`hold`, `close`, `ready` and `open` are the same steps as the driver sees them, with their round trips. `prepare`
+precedes the pause.
+
+### Failures
+
+| Failure | Result |
+|---|---|
+| A step fails, a copy differs, or the maximum pause elapses | The attempt aborts and the sources reopen. |
+| The driver dies or is cut off | Another coordinator node, or a closed source, aborts the attempt. |
+| The source site is cut off, or the quorum is lost, before a shard votes | That shard reopens by itself after the maximum pause. |
+| The same, between a shard's vote and its receipt of the decision | **That shard stays closed until it reaches a quorum.** The window is one round trip. |
+| A source or target agent dies | The copy's second log store node applies the decision; without one, the agent does when it restarts. |
+| A target database is down after the commit | Its shard opens when it or its promoted standby is up. The other shards are already open. |
+| An old primary restarts | It stays fenced. |
+| An old primary is restored from a backup older than the cutover | Gateways do not use it: one that missed the cutover first asks the shard's nodes and the coordinator nodes for the epoch. Its agent checks it every 50 ms, fences it and resynchronizes it. Until then it accepts direct writes of the old epoch, which reach no other copy. If a whole site is restored, keep its clients away until its nodes reach another site. |
+| A message of an earlier attempt arrives late | The fence has recorded a later step and ignores it. |
+| A clock jumps | No decision depends on a clock, and timeouts use the monotonic clock. |
+
+`make test` explores every interleaving of the protocol's state machines, for two shards and two attempts
+and for three sites and three attempts. `make cutover-faults` injects each fault at each step of a real cluster.

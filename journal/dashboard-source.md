@@ -14,3 +14,15 @@ answer when the next one takes 500 ms longer than the last.
 
 **Unknown lag.** Without the head of the log, the lag was computed against position 0 and came out as zero. It is now marked unknown,
 and the exposure is the age of the replica's last commit, which checkpoints bound to a second while the primary is reachable.
+
+## Details omitted from the manual
+
+### What is unknown
+
+| Situation | The page |
+|---|---|
+| An answer takes half a second longer than the last one | Withdraws "Safe to cut over" until it arrives. |
+| No node answers, or the command has stopped | Turns grey and says that the status is unknown. |
+| The primary is cut off | Shows each replica's lag as unknown, with the time since the last commit that it has. `status` prints the same. That time compares your clock with the primary's. |
+| A shard's verifier does not answer | Shows the number of incidents as unknown. |
+| A lag was unknown | Leaves a gap in the plot. The coordinator nodes keep the history in memory, and the page uses the most complete one. |

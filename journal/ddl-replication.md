@@ -153,3 +153,74 @@ gave 17 to 25 ms. We had expected that to be all, but PL/pgSQL also compiles the
 dropped table. The applier therefore replaces its sessions after 200 statements.
 Their memory then stayed at 60 MiB instead of reaching 277 MiB, but the CPU time still rose from 14 to 25 ms. We suspect the dead rows of
 the catalogs, and have not profiled it.
+
+## Details omitted from the manual
+
+### DDL during a migration
+
+A statement reaches every copy at the same log position, with its role, `search_path` and formatting settings, and
+with each setting that an `ALTER TABLE` reads through `current_setting`. A new
+table is fenced and published in the transaction that creates it. DDL on a replica or an old primary fails with SQLSTATE
+25006, like a write. These forms work, also during the initial copy:
+
+- several statements in one transaction or one query string, mixed with DML and savepoints;
+- statements in `DO` blocks, PL/pgSQL functions and event triggers, including `EXECUTE`;
+- `CREATE INDEX`, `DROP INDEX` and `DETACH PARTITION` with `CONCURRENTLY`;
+- `CREATE TABLE AS`, `SELECT INTO`, `SET LOGGED` and `CREATE EXTENSION`, whose rows lagproof reads and sends through the log;
+- `ALTER EXTENSION ... UPDATE`. A replica runs the script, and then receives the primary's rows of each table that the script wrote;
+- `REFRESH MATERIALIZED VIEW` in a function of any language, and `pg_repack`, whose work tables and trigger stay on the primary;
+- `ADD COLUMN` with a constant or stable default. Existing rows get the primary's value of `now()` without being written,
+  unless the default is a domain's or in an extension's script.
+
+lagproof's triggers never insert, update or delete a row of your tables. Tablespace clauses and statements on publications are not
+replayed. An index or constraint without a name gets the primary's generated name on every copy. On a target without a superuser,
+a superuser's statement runs with the privileges of the roles that own the database's objects.
+
+| Statement | Cost |
+|---|---|
+| Any change of a table's name, columns, types or storage | The table is `pending` until it has been scrubbed again. |
+| A rewrite with a volatile expression, such as adding a `serial` column or `DEFAULT gen_random_uuid()` | The rows are sent through the log, so the statement holds its lock longer, and `lagproof.marker` grows by up to their size until it is vacuumed. Under `SET lagproof.resend_rewritten_rows = off` they are not sent; the table is then a mismatch until `repair --from` the primary site. |
+| An extension's script that writes a table | All rows of the table are sent in the same way, under a `SHARE` lock. |
+| An index build, validation, rewrite or refresh | A replica runs it in log order, so its lag grows by that time. It builds an index without `CONCURRENTLY`. |
+| A rename, drop or type change during the initial copy | The table's deferred indexes are built early. |
+| Renaming an object that a `regclass` or similar value names | A table of up to 8 MB with such a column is scrubbed again whenever an object is created, renamed or dropped. In a larger one, the next scrub reports the renamed values as damage. |
+| Renaming a schema or an enum label, or changing a composite type's attributes | The statement takes a `SHARE` lock on each dependent table, so it waits for their open writers and blocks new ones until it commits. |
+| `CREATE TABLE` in more than 16 open transactions | The further ones wait. |
+
+With 2,000 small tables and partitions on a local four-site cluster, on a busy machine, `start` took 12 to 16 s and the
+first match 34 to 45 s more. A burst of 90 statements was replayed and verified 2.3 to 5.2 s after its last commit (three runs).
+
+These fail on the primary, with a remedy:
+
+- DDL other than `REFRESH` in a function that is not PL/pgSQL, and one `EXECUTE` string with two statements of the same kind;
+- one statement that names both temporary and permanent objects, as in `CREATE TABLE (LIKE a_temporary_table)` or `USING pg_temp.convert(code)`;
+- renaming a table to or from an excluded name, and `SET UNLOGGED`;
+- `DROP INDEX CONCURRENTLY` of an index that lagproof made a replica identity, and `DROP NOT NULL` on one of its columns,
+  for which PostgreSQL's own error has no hint. Run `ALTER TABLE ... REPLICA IDENTITY FULL` first;
+- a trigger, rule, column or domain constraint that `check` would refuse.
+
+Under `REPEATABLE READ` and `SERIALIZABLE`, a trigger reads the catalog as of the transaction's snapshot. Therefore:
+
+| Statement | Result |
+|---|---|
+| DDL on a table that another transaction has created, altered or truncated since the snapshot | Fails with SQLSTATE 40001 where that matters to replication. Retry the transaction. |
+| Renaming a schema or an enum label, changing a composite type's attributes, or an extension's script that writes an existing table | Fails. Run it under `READ COMMITTED`. |
+| A rewrite with `USING` or a new column | Its rows are always sent through the log. |
+
+An interrupted `DETACH PARTITION CONCURRENTLY` fires no event trigger. Each replica marks the partition as pending detach within
+5 seconds and before cutover, so `FINALIZE` works on either side of a cutover.
+
+These succeed on the primary and block cutover, naming the object:
+
+- a new unlogged table or large object;
+- a partition bound such as `now()`, or a default with the literal `'now'`, which each copy evaluates for itself;
+- a change that fires no event trigger, such as `REASSIGN OWNED`, renaming a role, DDL on an event trigger, or a direct client's
+  [`EXPLAIN ANALYZE CREATE TABLE AS`](../docs/cutover.md#the-fence). Drop that table; statements that would publish it are refused;
+- `REINDEX` of the invalid index that a failed `CREATE INDEX CONCURRENTLY` left, because no replica has that index. Drop it
+  and create it again;
+- a statement that fails on a replica, for example because an extension is not installed there. The stream continues, and the
+  statement is kept in `lagproof.ddl_failure` there. Remove the cause and run `SELECT lagproof.retry_failed_ddl()`,
+  or make the change by hand under `SET lagproof.bypass_fence = on` and delete the row.
+
+A replica does stop, with an error in `status`, if later rows need a table or column that it lacks. Create it by hand in the
+same way. Likewise, correct or delete a row of `lagproof.deferred_statement` that fails after the initial copy.

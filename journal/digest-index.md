@@ -151,3 +151,43 @@ can omit different values, so 19 KB rows would still need the read.
 `rowStore` has the cache and the lookups, `tree.go` the sums and their undo history, and `scrubState` decides what a read of
 storage does to an entry. Those decisions used to increment the table's counters themselves, so only the simulation could test
 them. The parts still share one mutex: a row, its leaf and its undo record must change together, and a flush freezes all three.
+
+## Details omitted from the manual
+
+### The digest index
+
+The index is in `hasher/index` under the node's data directory. It maps each key to its row digest, so that an update
+needs neither the old row nor a read of the database. The rows are in immutable sorted files, where a lookup costs about one
+read of 512 bytes; trees, checkpoints and history are in Pebble. The index is recomputable: deleting it while the node is
+stopped costs one scrub of that copy.
+
+| Content | Size |
+|---|---|
+| A narrow row: key, digest, and a 2-byte checksum of each column | about 30 bytes plus 2 per column, with a serial key |
+| A row that may have out-of-line values | in place of the checksums, its values of up to 40 bytes and 17 bytes for each longer one |
+| History, which answers for an old checkpoint | about 45 bytes per changed row and checkpoint, until that checkpoint has been compared |
+| Replaced rows, and those of dropped tables | up to the size of the live rows, until the files are merged, and less when the disk is short of space. A merge writes the live rows once more, so **provide 2.5 times their size**; the node logs an error while a merge does not fit. |
+| Memory | 200 MiB for cached rows (about two million) and the files' filters and indexes, 16 MiB of Pebble blocks, two write sets of 48 MiB and a batch of 32 MiB |
+
+The index contains keys and some short values, so protect it like the database. The primary keeps history for as long
+as any replica is cut off, up to `verify.max_checkpoint_age`.
+
+The index is written every two seconds. After a crash the hasher replays the rest from its feed: the change log on
+the primary, and a replication slot of its own on a replica. A cutover exchanges the feeds and rebuilds nothing.
+
+| Event | Effect |
+|---|---|
+| Restart of the node or of PostgreSQL | The index continues. |
+| Full disk | The hasher continues in memory until its write sets are full, and then waits for space. |
+| Lost slot, a new log generation, an old disk of the node | The index continues. Verdicts are `pending` until a pass over keys and `xmin` has found the [writes of the gap](../docs/repair.md#resync). |
+| Corrupt or missing index, or a server whose history lacks the index's last transaction | The index is deleted and built again; verdicts are `pending`. No row is recopied. |
+| Failover in which the slot survives | The index continues. The promoted server is scrubbed at once, and cutover waits for that. |
+| `TRUNCATE` | The table is empty and stays verified. |
+| `ADD COLUMN` without a rewrite, a rename of a table or column, `ATTACH` or `DETACH PARTITION` | The table keeps its digests, and no row is read. |
+| The primary's index is rebuilt after an added column or a rename | The replicas index that table again too. |
+| A dropped column, or a change of a table's types, key or file (`VACUUM FULL` too), or of a function that its generated columns may call (`GRANT` too) | That table is `pending` until it is indexed again. |
+| The options or the owner of publication `lagproof` change | Every table of that copy is indexed again. |
+| A table leaves the publication, or its fence trigger is disabled | That table is `pending` until this is undone. |
+
+Each checkpoint checks the copy's own catalog, so a change that bypasses DDL replication is noticed as well. That query
+grows with the number of columns: about 12 ms per 1,000 tables of 10 columns.

@@ -77,3 +77,29 @@ that began earlier: it may have read a replica's stale rows.
 
 The time is recorded after the opening has committed, so no transaction falls between the two. An abort keeps the old time, because no row changed.
 A second sequence read would have cost every such write, so the trigger's shortcut reads one value that packs the current second and the opening's.
+
+## Details omitted from the manual
+
+### The fence
+
+| Session | Primary | Closed for a cutover | Replica |
+|---|---|---|---|
+| Current epoch | writes | refused | refused |
+| Any other epoch | refused | refused | refused |
+| No epoch | writes, if its transaction began after this copy became the primary | refused | refused |
+| Superuser with no epoch and `SET lagproof.bypass_fence = on` | writes | refused | writes, and causes a mismatch |
+| lagproof's role with `lagproof.agent = on` | writes | refused | writes |
+
+Background jobs that run on every copy, such as pg_cron's, therefore succeed only on the current primary. Every primary records
+its latest writer without an epoch, which `status` names. The start of such a transaction is compared on the server's own clock;
+after that clock is set back to before the opening, these writes are refused until it has caught up.
+
+`SELECT * FROM lagproof.fence` shows the state of a copy. Mode `held`, for a primary that lacks logged
+transactions, admits the same sessions as a replica. The fence does not cover excluded tables without a
+migrated descendant, temporary tables, large objects or roles, for which PostgreSQL has no trigger. A role change that commits on the
+current primary therefore reaches every region, whatever the epoch of its session.
+
+PostgreSQL runs no trigger for `EXPLAIN ANALYZE` of `CREATE TABLE AS`, `SELECT INTO` or `CREATE MATERIALIZED VIEW`, and
+allows it even in a read-only transaction. Read endpoints refuse it. Any other client, a function or a SQL `PREPARE` can still
+create the relation. On any copy, such a table makes verdicts `pending` and blocks cutover until it is dropped, and `status`
+names it. Such a view blocks cutover if it is on the primary.

@@ -57,3 +57,17 @@ A statement that joins an unanswered batch can still receive a repetition.
 PostgreSQL signals both the backend and its process group, so one request can interrupt twice. On a direct connection, a handler for
 `query_canceled` was itself cancelled in 3 of 200 runs. A test that an old statement's handler survives therefore failed in one of four runs.
 The tests now count cancel connections at a proxy that forwards none of them, which also covers the end of the 0.5 s.
+
+## Details omitted from the manual
+
+### Cancelled commits
+
+If a commit's wait for the synchronous standby is cancelled, PostgreSQL reports success and shows the rows, although a failover can
+still lose them. The gateway therefore forwards no cancel request to such a wait. It ends the session with 08007, the
+transaction keeps its locks, and a retry waits for it. To see the wait, lagproof's role must be a superuser or have `pg_read_all_stats`.
+
+If the wait ends all the same, for example by `pg_cancel_backend`, the session ends with 08007. That gateway then acknowledges no transaction
+until a later synchronous commit succeeds, and ends a session with 08007 after 4 s. Other gateways do not learn of it, so do not cancel such a backend.
+
+PostgreSQL reports the cancellation only by a warning, which `client_min_messages = error` suppresses. Each write of a session that
+selects this level, and any write that took over a second, waits for one more synchronous commit before it is acknowledged.

@@ -84,3 +84,59 @@ One cutover each, on the same loaded machine, without a client error:
 
 The preparation takes so long that nearly every session has run since its read, which the first version of the hold had not expected. 9,000 sessions were not run.
 At this speed their preparation would exceed the driver's 30 s; the next attempt keeps the connections that are open.
+
+## Details omitted from the manual
+
+### Authentication and TLS
+
+Every client logs in with its own PostgreSQL role and password. Each login is also a login to the server, so connection
+limits, `ALTER ROLE ... SET` and revocations apply at once.
+
+| Situation | Method |
+|---|---|
+| The role has a SCRAM password, and lagproof's role can read `pg_authid` | SCRAM-SHA-256, with channel binding over TLS. The gateway never learns the password. |
+| `pg_authid` is unreadable, as on managed services, or the role uses MD5 or LDAP | The client sends its password over TLS, and the server checks it. |
+| As above, but the client and every server are on loopback TCP, and `pg_hba.conf` says `trust` | No password. |
+
+- With SCRAM, a role needs the same verifier at every site. Cutover is refused while the target rejects a connected client,
+  such as one that logged in with an older password. lagproof's own role is exempt, because the gateway has its password for each site.
+- Clients that are not on loopback must use TLS (`gateway.require_tls`). `sslnegotiation=direct` is accepted. The default
+  certificate is the node's, signed by `_ca.crt` in the secrets directory; `gateway.certificate_file` and `gateway.key_file`
+  replace it. A changed certificate or password file applies to the next connection.
+- Server connections use the TLS options of the copy's connection string.
+- Client certificates, GSSAPI and replication connections are not supported.
+
+### Transaction mode
+
+With `gateway.pool_mode: transaction`, clients with the same role and startup parameters share server connections between
+transactions. A connection runs `DISCARD ALL` at every change of client.
+
+| State | In transaction mode |
+|---|---|
+| Startup parameters, `SET`, `set_config` in the client's own SQL, protocol-level prepared statements | They follow the session, also through a cutover or failover. |
+| `LISTEN`, session advisory locks, SQL `PREPARE`, `WITH HOLD` cursors, temporary objects without `ON COMMIT DROP`, `LOAD`, `setseed`, `dblink_connect` | The statement fails with 0A000 before it runs. |
+| `currval`, `lastval`, and any setting, lock or other state that a function or trigger creates | They are certain to last only until the end of the transaction. |
+
+Use session mode if a function takes a session advisory lock, or keeps data in a library's memory, which `DISCARD ALL` does not clear.
+An unassigned custom setting may read as `''` instead of `NULL`. The reset also drops the values that a sequence with `CACHE`
+has reserved, so give an `integer` or `smallint` sequence `CACHE 1`; `check` names them.
+
+Every three seconds the gateway repeats each distinct login, and ends the sessions whose login the server now refuses.
+
+### Sizing
+
+| Mode | Server connections of one gateway, for each endpoint of a shard | File descriptors for each client |
+|---|---|---|
+| `session` | One for each client. The target of a cutover needs as many, from the preparation on. | Two; three during a cutover |
+| `transaction` | Up to twice `gateway.pool_size`, plus 13 for logins and preparations | One |
+
+The gateway also keeps up to three connections of its own on each primary server, and one on each standby. In transaction mode it runs at most
+`gateway.pool_size` concurrent transactions. A transaction occupies its connection for every round trip, so a gateway that is far from the
+primary needs a larger pool.
+
+The gateway runs one event loop per core. On a host that it shares, the environment variable `GOMAXPROCS` lowers their number,
+which saves CPU time at low rates. A new CPU limit takes effect at the next start.
+
+[configuration.md](../docs/configuration.md) lists the `gateway` keys, [metrics.md](../docs/metrics.md) its metrics, and
+[benchmarks.md](../docs/benchmarks.md) the comparison with PgBouncer (`make bench-gateway`).
+`make regress-gateway REGRESS_DIRECTORY=...` compares PostgreSQL's regression suite through the gateway with a direct run.

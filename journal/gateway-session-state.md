@@ -189,3 +189,35 @@ code was guarded, `LOCK` of a table with a dynamic-SQL trigger got one too. In `
 rows of the writer for which the lock had waited, and `SET TRANSACTION` failed with 25001. Such statements run no object's code,
 so their names no longer count. A query string that continues with unknown code runs unguarded and switches on the discard at
 each handoff. Ending the session instead would refuse `LOCK t; UPDATE t`, which is correct at every isolation level.
+
+## Details omitted from the manual
+
+### Sessions at a cutover
+
+Before the pause, the gateway opens a connection to the target for each session, and recreates the session's state there.
+It repeats that for the sessions that have run a transaction since.
+
+| State | At a cutover |
+|---|---|
+| Settings, `SET ROLE`, `SET SESSION AUTHORIZATION` | They move. If the target refuses a value, the session ends with 57P01. |
+| Prepared statements: named, unnamed, SQL `PREPARE` | They are parsed again under the current settings. One that DDL has invalidated fails when it is executed. |
+| `LISTEN` | It is active on the target before the first write, so no notification is lost. A gateway that missed the cutover ends the session with 57P01. |
+| Temporary objects, session advisory locks, `WITH HOLD` cursors, `LOAD`, `setseed`, `dblink_connect` | The session ends with 57P01, and the error names the state. |
+| `currval` and `lastval` | They fail with 55000 until the session's next `nextval`. |
+
+`lagproof cutover --dry-run` asks every session and names those that would end. `lagproof status` names those that hold an advisory lock or
+whose own SQL created such state, and those that the last dry run found. Neither blocks the cutover.
+
+PostgreSQL cannot list custom settings such as `app.tenant`. The gateway moves those whose names occur in the session's SQL, in a
+function, view, policy or default, or in `gateway.custom_settings`. Both commands show that list. Add any name that your code computes.
+
+The gateway cannot see a library's private memory, such as PL/Python's `GD`, nor a call of `setseed` or `dblink_connect` inside a
+function. A session loses that state at a cutover.
+
+### User-defined types
+
+Object IDs of enums, domains and composite types differ between sites, and drivers cache them. A session keeps the IDs
+that it learned: after a cutover the gateway translates them in statements, in result descriptions and inside binary arrays and
+composite values. If a session that learned such an ID before the cutover reads `pg_type` or uses `regtype` afterwards, the answer would
+contradict its cache, so it ends with 57P01 and must reconnect. A new connection sees the new IDs. An application that shares one
+type cache between connections must reload it.

@@ -140,3 +140,46 @@ These runs had MD5 digits as their payload. The benchmarks have since used SHA-5
 `LiveCopy/wide` has 2.5 GB and 2,000 updates/s. In one run, before standbys served chunks, the first match came at 61 MB/s, against 32 for
 the built-in sync and 80 for pgcopydb, which each load one replica. Only 268 MB had been loaded after 15 s, while the paced rate rose and
 the source's first scrub shared it. The rest took 22 s, with the targets waiting for relation extension and buffer locks.
+
+## Details omitted from the manual
+
+### States
+
+| `lagproof.position.state` | `position` | Meaning | Next |
+|---|---|---|---|
+| `copying` | NULL | Rows are being loaded, or indexes built. | `streaming`, or `resync_required` |
+| `streaming` | exact | Every snapshot shows the log up to `position`. | `resync_required`, or `primary` at a cutover |
+| `resync_required` | NULL | The copy applies the log but lacks part of it. Repair moves the differing rows. | `streaming`, at the first equal checkpoint |
+| `primary` | NULL | The copy accepts writes. | `streaming`, at a cutover |
+
+| Event | Response |
+|---|---|
+| The agent or the server restarts, or the server fails over | Resumes from the stored position. |
+| The server returns with an old disk | Resumes from the old position; resyncs if the log no longer holds it. |
+| The server returns with an empty database | Copies again. |
+| The primary loses its slot, or the copy exceeds log retention | Replays the missed DDL, skips the gap and resyncs. An initial copy first runs to its end. |
+| Loaded rows violate a deferred constraint | Resyncs, then creates the constraint. |
+| A loaded row conflicts with an older logged row in a unique index that is not deferred | Removes the loaded row, and resyncs after the copy. |
+
+### Initial copy
+
+| Phase in `status` | Work |
+|---|---|
+| `waiting_for_transactions` | Waits for the write transactions that were open at the start, in any database of the primary's server, prepared ones included. |
+| `restoring_schema` | Creates the roles and the tables with their keys. |
+| `copying_rows` | `copy.workers` connections each load a key range of about `copy.chunk_size`, read in its own snapshot. |
+| `applying_log` | About every `copy.round_duration`, loading stops while the log is applied, so the log need not be kept for the whole copy. |
+| `building_indexes` | Builds the other indexes and analyzes. The log accumulates meanwhile. The first scrub runs at the same time if the tables are smaller than `max_wal_size` and `max_slot_wal_keep_size`, because its slot retains the WAL of each build. |
+| `paused` | After `lagproof pause`, once the running chunks have ended. |
+
+Reads [yield to the application](../docs/pacing.md), and `lagproof throttle --copy 50MB` takes effect inside running chunks. Rows travel as zstd-compressed `COPY` data:
+binary if every column has a common built-in type, and otherwise text. If lagproof's role may, the loading sessions set `wal_init_zero = off` and `wal_compression = lz4`.
+
+A loaded row can be ahead of the log, but never behind it, because the copy applies a transaction only once the
+primary's snapshots show it. Replaying the log over such rows converges. Three cases need more:
+
+| Case | Handling |
+|---|---|
+| An update changes a key and leaves a TOAST value unchanged | The new key is queued and read again. The copy ends only when the queue is empty, so it does not end while writes change those keys again faster than they are read. |
+| A table has no key | It is read in one snapshot, and receives only the transactions that this snapshot lacks. |
+| DDL or `TRUNCATE` | Reads of the table are refused until the copy has replayed the statement. A table that is rewritten, truncated or given another key while it is being loaded is loaded again. |

@@ -34,3 +34,18 @@ gave 20 s. A longer bypass changed nothing: the lag needs those 20 s to reach th
 
 Two replicas lag by one more hop. While the relay is down two copies leave the site, and during a cutover three.
 The initial copy still reads the log directly.
+
+## Details omitted from the manual
+
+### Path to the replicas
+
+The log leaves the primary's site once. The agent of the first replica in the list of sites is the relay: it reads from a
+store, and the other replicas read from it. List first the site with the best links. A stream between sites uses up to
+eight TCP connections.
+
+Each replica's agent reads ahead while its applier is blocked or paused. It keeps 32 MiB in memory and the rest in
+unlinked files in its data directory, up to an eighth of `log.max_size` or a quarter of the free space, whichever is less.
+
+A replica reads directly from a store when the relay is unreachable, delivers nothing for 1 s, or is measurably slower
+than the direct route. It returns once the relay keeps up, and its log records each change. During a cutover every replica
+reads directly, so the relay adds nothing to the pause.

@@ -80,3 +80,50 @@ A second `epoch_start` in one pipeline is now an error, so that no such block ca
 The test of that fix, under the same delays, found another fault. A follower waited only for unreachable stores of the leader's
 site. One that was still in an earlier epoch therefore resynced at once if that epoch's stores were restarting. It now waits for
 them too, unless their site has been removed.
+
+## Details omitted from the manual
+
+### Change log
+
+| Term | Meaning |
+|---|---|
+| Position | The number of row changes and markers so far. It continues across cutovers. |
+| Generation | A run of the log without a hole. A lost slot starts the next one at least 10 billion positions further on, so no position is used twice. |
+| Leader | The log store that reads the slot. It holds an advisory lock in the primary, so takeover needs no coordinator. |
+| Mirror | The site's optional second node with the role `log_store`. It copies the log and takes over when the lock is free. |
+| Anchor | The row of `lagproof.log_anchor`: a position and its location in the WAL, written every second. Any store can continue the log from it, even with an empty disk. |
+
+Changes are grouped for up to 40 ms; a marker ends the group at once. A transaction is served after
+the synchronous standby has flushed it and both stores have synced it. After waiting
+1 s for the mirror, the leader continues alone until the mirror has caught up. While a configured synchronous standby
+is down, nothing is served, as nothing is acknowledged to clients.
+
+### Faults
+
+| Fault | Effect |
+|---|---|
+| The leader is killed, or its disk is full | The mirror takes over within 1 s. |
+| The leader is paused or loses power | Its lock expires after 3 s, and the mirror takes over. |
+| A store has a torn or corrupt segment, or an old or empty disk | It keeps what is valid and copies the rest from the other store. Corruption is found when a segment is read. |
+| The only store that holds a copy's next change is unreachable | The copy waits for `log.missing_store_timeout`, then resyncs. |
+| No store runs | The slot retains WAL up to `max_slot_wal_keep_size`. Beyond that the slot is lost. |
+| PostgreSQL restarts, or fails over with the slot | Streaming resumes. |
+| The slot is lost | A new generation starts, and every replica resyncs: only differing rows move. |
+| The primary lacks logged transactions | See [below](../docs/change-log.md#a-primary-that-lost-transactions). |
+
+After a takeover or restart, PostgreSQL first decodes its last 15 to 30 s of WAL again.
+
+### Retention
+
+A segment is deleted once every replica has applied it and the primary has hashed it; the newest 256 MiB stay. At
+`log.max_size` the oldest segments are deleted regardless, and a copy that needed them resyncs. `lagproof status` shows
+the time left at the current write rate.
+
+Each store needs disk space for `log.max_size`, plus the uncompressed size of the large transactions that are open at
+one time. Those are spooled under its data directory until they commit.
+
+### Files
+
+Segments are in `log/` under the node's data directory, named by generation and position range. They hold row values,
+compressed but not encrypted. An empty `.deleted` file names the last position that retention removed, so that a store
+does not copy it back from the other. The format is versioned, and described in `internal/changelog/segment/format.go`.

@@ -78,3 +78,34 @@ faster-growing idle timeout together gave 87 s (one run each).
 Pebble ends the process on a full disk and on a corrupt block. A block is first read long after the database opens, so
 deleting a ledger that fails to open left a crash loop. The ledger now waits for space, and is deleted and reopened when any
 read finds corruption. What cannot be recomputed, the audit log and the evidence of cutovers, is in the coordinator.
+
+## Details omitted from the manual
+
+### Reports
+
+| JSON field | Content |
+|---|---|
+| `lagproof_version` | The version of the command that signed the report. |
+| `servers` | Each copy's address, database, PostgreSQL version, system identifier and agent version. |
+| `unproved` | The settings, materialized views and other [differences](../docs/cutover.md#accepting-a-difference) that the verdict does not cover. |
+| `acceptances` | The names that an operator accepted, by whom and when. |
+
+A cutover's report has the last three for its source and target, as of its preparation. Any other report has them for every copy, as of
+its creation.
+
+| Report | Evidence for tables |
+|---|---|
+| New checkpoint | The root of each table or range on every copy. |
+| Cutover | The root of each table on the new primary. The coordinator keeps it. |
+| Earlier position | `match` if the shard matched, `mismatch` if one was open in the table or range, and otherwise `pending`. |
+
+Reports are signed with an Ed25519 key derived from the migration's secret. Give an auditor the public key through
+a separate channel. The check needs no cluster and no configuration:
+
+```sh
+lagproof report key
+lagproof report check cutover.json --public-key KEY
+```
+
+It verifies the signature, which also covers the visible text of a page, and derives each verdict again from the
+roots. An invalid report exits with status 4. Anyone who can read the secrets directory can sign.

@@ -169,3 +169,26 @@ noise in throughput and 20% in latency, harmless reads get over 99% of the link,
 Pauses took 27% of the time even when the link was the limit; they now take 7% there.
 
 An index check used to pay for its table beforehand. That protected nothing, and the fit would take those bytes for harmless reads.
+
+## Details omitted from the manual
+
+### Pacing
+
+| The application runs, on average | Reads |
+|---|---|
+| Fewer than half a statement at a time | Have no limit. |
+| More | Share one rate, which starts at twice `pacing.min_rate` and adapts every 1.3 s. |
+
+On a busy copy the reads pause for 0.35 s of every 1.3 s, or of every 5.2 s while something other than the rate limits them.
+The agent compares the application during the pauses with the rest of the time, over about the last twelve pauses. It chooses
+the rate at which running reads cost about 7% of the write transactions or lengthen statements by about 20%, whichever is lower.
+The comparison needs no baseline, so it follows a workload that changes.
+The initial copy also reads fewer chunks at a time, so that a low rate does not lengthen every snapshot.
+
+The metric `lagproof_pacing_bytes_per_second` shows the rate. [Benchmarks](../docs/benchmarks.md#sustained-load-and-source-latency) has the effect.
+
+| To | Use |
+|---|---|
+| Finish sooner at the application's expense | A higher `pacing.min_rate`. The default of 8 MiB/s reads 500 GB a day. |
+| Read less | `lagproof throttle`, or `copy.rate`, `scrub.rate`, `scrub.foreground_rate` and `repair.rate`. The lower limit applies. |
+| Stop reading | `lagproof pause` |

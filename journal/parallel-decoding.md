@@ -148,3 +148,25 @@ the first autovacuum of each new copy took the disk, and now vacuum first; that 
 Nearly all processes that waited for the disk during the drain were the appliers' backends. The machine read 10-13 GB and wrote about
 as much, some 30 KB each way for each change and server. Four servers on one disk do 2.2 times the subscription's work in a second, but have four
 times as much to do. No change was tried.
+
+## Details omitted from the manual
+
+### Decoding a replica's WAL
+
+A replica's hasher reads what the applier wrote through a replication slot, and one walsender is slower than the
+applier. When it lags by half a second, the agent creates a temporary slot at the end of the WAL, so that a second
+walsender decodes the newer changes into a file of up to 512 MiB. That slot takes over after a transaction that both have
+delivered identically, and can get a successor in turn.
+
+| Aspect | Behavior |
+|---|---|
+| Requirements | PostgreSQL 15.14, 16.10, 17.6 or later. Three slots and three walsenders must remain free. Otherwise one walsender is used. |
+| The permanent slot | Shows as inactive meanwhile, and is advanced every 5 s. Reading returns to it when it is within 64 MiB of the end of the WAL. |
+| Any failure | Reading resumes from the permanent slot. |
+| PostgreSQL 18.0 to 18.6 | These can crash while any slot is created. lagproof avoids that with `debug_logical_replication_streaming = immediate` during its own creations, on the primary too. |
+| Server log | Each handover adds a slot creation and a closed connection. |
+
+After a restart of the agent, PostgreSQL decodes the WAL again from the slot's `restart_lsn`. That advances only to a
+record of the running transactions, which the server logs every 15 s and whenever a slot is created. So after each 32 MiB
+of WAL, and at most every 2 s, the agent creates a temporary slot on its replica and drops it at once. This has the same
+requirements as a handover, and also appears in the server's log. It is never done on the primary.

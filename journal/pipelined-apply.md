@@ -142,3 +142,39 @@ single runs. The added connections mostly waited for their predecessors.
 
 Asynchronous commits between checkpoints would take the flush off the serial path, but a reader could then see a
 position that a crash takes back. [parallel-decoding.md](parallel-decoding.md) has the limit of each stage of a drain.
+
+## Details omitted from the manual
+
+### Apply
+
+A batch holds whole source transactions, up to `apply.batch_size` changes or `apply.batch_bytes`, and ends at a
+checkpoint at the latest. It is one transaction on the copy, together with the new position. An idle applier starts
+a batch at once; batches grow only under load.
+
+- Changes are coalesced per key and column, sorted, and written with a few statements for each table. A large
+  `UPDATE` carries integers, UUIDs, dates and timestamps in binary form, and other values as text.
+- Up to `apply.connections` batches are written at once, and commit in log order. A key that an uncommitted earlier
+  batch touches is written after that batch commits. If the server is at its connection limit, a batch waits for the
+  connection of the previous one.
+- Before it writes, a batch asks the server which unique values its rows release and take. A row that takes a value
+  waits for the row that releases it, and rows that exchange values are deleted and inserted again. So a copy that has
+  not diverged meets no violation. After one, the batch is written again in smaller parts, down to single changes.
+- A transaction with DDL or `TRUNCATE`, or one larger than three batches, runs alone on one connection. Its size does
+  not affect the agent's memory.
+- A check constraint can depend on the clock, the time zone, a setting or other rows, or be `NOT VALID`. If a table with such a constraint
+  rejects a row that the primary accepted, the row is written without the table's check constraints. For that, a superuser's
+  applier sets `pg_class.relchecks` to 0 and back in one transaction, which cannot commit in between, so no other session is affected.
+  This is lagproof's only direct write to a system catalog, and `check --plan` shows it.
+- Triggers and foreign key actions do not fire. Commits are flushed locally and do not wait for a standby.
+
+`TRUNCATE`, and altering or dropping a table, schema, type or extension, change what older snapshots read. Afterwards
+an older snapshot finds **no row** in `lagproof.position`; retry in a new transaction. The applier locks that table for
+these statements, so it waits for open transactions that have read it, and new readers of it wait for the applier.
+`status` names a session that delays such a statement. After `apply.max_lock_wait` its query is cancelled, as on a standby, and
+if that does not release the lock, the session is ended. Without a superuser this needs `pg_signal_backend`.
+
+### Large values
+
+The loading sessions compress large values with LZ4, and so does a `streaming` applier for 32 KiB or more of large rows in a
+batch. The default, pglz, would double their CPU time. A column that names a method keeps it. A table with an index on an
+expression or a compressible column keeps the default, under which its values fit their index entries.

@@ -53,3 +53,34 @@ updates that row. The read is not paced and holds a lock that delays a REFRESH, 
 Comparing the two counters would accept a target that is ahead. Ordering would then hold, but `pg_xact_status` and snapshot
 visibility of stored values would still describe other transactions, and the rollback would go backwards. So the column always needs
 an acceptance.
+
+## Details omitted from the manual
+
+### Preconditions
+
+`status`, `--dry-run` and the attempt itself evaluate one list of conditions. `status` shows results that are up to 10 s old;
+the other two query the databases again. `--json` has each condition as text in `blockers`, and with its `kind`, `shard`, `site`,
+`message`, `remedy` and `name` in `conditions`.
+
+- The coordinator has a quorum, and every copy is reachable, recently matched, scrubbed and within `cutover.max_lag`.
+- The target has log stores, all indexes, the primary's [schema and roles](../docs/schema-support.md#the-comparison-before-a-cutover),
+  and a synchronous standby unless its site declares another `durability`.
+- No client has written to the primary without an epoch within `cutover.direct_write_window`.
+- Every gateway can log in to the target, also for its clients. Only the attempt tries that, before it pauses writes.
+- No write transaction, prepared transaction or transaction of a gateway on the primary is older than the maximum pause.
+- No write transaction in any database of the source's or the target's server is older than 5 s and the maximum pause, because
+  the creation of a slot waits for it.
+- Whatever else an application can observe is equal, or has been accepted.
+
+A blocker names the backend of a transaction; lagproof never terminates one. Without `pg_read_all_stats` it cannot see other
+roles' open transactions, which then abort the attempt instead.
+
+A gateway that is still unreachable at the end of the preparation does not block a cutover. The command names it, and the fence refuses its writes
+until it learns the new epoch.
+
+### Accepting a difference
+
+Every setting is compared unless it is known to affect only speed, capacity, logging or administration. That includes those of
+later PostgreSQL versions, those of extensions that any user can set, and custom parameters such as `app.region` if lagproof's role
+can read `pg_file_settings`; the values of the last are never printed. A setting that only one version has counts if it was changed.
+`max_prepared_transactions`, `max_locks_per_transaction`, `track_commit_timestamp` and the compiled limits count only if the target has less.

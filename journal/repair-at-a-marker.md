@@ -132,3 +132,60 @@ So the agent's CPU time is not the cause, or not the only one. Not examined: whe
   index, no REINDEX noticed the page either. Such rows are now deleted by their text, and the table is scanned and rewritten before the first batch.
 - **Thousands of unique conflicts in a batch.** Each built and sent two groups of 256 statements. Restarting at a group size of 1 cut a batch of about 2,000
   conflicts from 16 to 9 s (one run each, at a load average near 200). It still takes about ten round trips a conflict; a set-based eviction was not tried.
+
+## Details omitted from the manual
+
+### How a mismatch ends
+
+| State | `resolution` in JSON | Meaning |
+|---|---|---|
+| `repaired` | `repaired` | The outlier has the right row again. |
+| `accepted` | `accepted` | An operator kept the primary's row. |
+| `site removed` | `site_removed` | The outlier left the migration with its wrong row. |
+| `open, overwritten` | `overwritten` | The primary was the outlier, and no copy has the replicas' version any more. This blocks cutover. |
+
+A mismatch is overwritten when the application writes the primary's wrong row, which replaces the row on every replica, or when
+the last replica with the other version is removed. As soon as the primary is found to be the outlier, each replica therefore
+copies its version to the quarantine, with the reason `preserved`. The request travels in the log, so a replica that is behind
+saves the row before it applies any later write. If a key was preserved several times, the oldest entry is the intact one.
+
+lagproof cannot tell which columns the application meant to change. Compare the rows, correct the primary with SQL, and close the mismatches:
+
+```sh
+lagproof quarantine export --site cloud-a --table public.invoice
+lagproof repair --accept-overwritten --table public.invoice
+```
+
+### Effect on the databases
+
+| Step | Locks |
+|---|---|
+| Read on the primary | None for a large batch. Up to 256 rows, such as those that changed during their batch, are read `FOR SHARE` until one marker commits. |
+| Write on a replica | The applier waits for one batch, which is sized to take 0.4 s: 2,000 to 20,000 rows, and at most about 8 MiB. Readers are not blocked. |
+| Write on the primary | `EXCLUSIVE` on the table for one batch, which blocks its writers. The rows are deleted and inserted without triggers, and reach the replicas through the log. |
+| After storage damage | `REINDEX TABLE CONCURRENTLY` first, because stale index entries can point to other rows. The index of an exclusion constraint is rebuilt under a lock. |
+| After an unreadable page | `VACUUM FULL` with `zero_damaged_pages`, which needs a superuser and blocks all access to the table. |
+| After a repair that leaves a standby with other rows | `VACUUM FULL`, which blocks all access to the table. |
+| When damage stops the applier | A scrub of that table, so that the lost rows are a mismatch before the applier continues; then the two steps above, also with `repair.mode: manual`. |
+
+A table above `repair.max_rewrite_size` is not rewritten. Its rows are repaired, but the page stays unreadable and blocks
+cutover until you run this on that copy:
+
+```sql
+SET zero_damaged_pages = on;
+VACUUM FULL public.invoice;
+```
+
+A row that the application writes between the donor's read and the primary's lock is read again under the lock, in batches of 256.
+If equal keys can differ in text, as with `numeric` without a scale, `citext` or `float8`, any write to the table has that effect on the whole batch.
+
+In a table without a key, each batch scans the table on both copies, on the primary under its lock. The replicas skip
+that write of the primary, because its inserts would duplicate their rows.
+
+### Pacing
+
+After each batch, repair lets the applier run for at least half as long as it stopped it, and longer when replica lag or the primary's commit latency has risen.
+It reads 128 keys a statement, and [yields to the application](../docs/pacing.md). `pause` suspends it, and `throttle` changes its rate.
+
+The `repair` keys are in [configuration.md](../docs/configuration.md#tuning). `repair.max_concurrency` applies to repairs of more
+than 256 rows. The primary's agent of the first shard enforces it, and while that is down there is no cap.

@@ -94,3 +94,43 @@ single, concurrent runs on a busy machine, and the times do not separate the bui
 |---|---|---|---|
 | 2,000 | 42 MB | 49 MB, 2.6 s | 0.21 MB, 2.6 s |
 | 20,000 | 415 MB | 493 MB, 2.2 s | 2.1 MB, 2.2 s |
+
+## Details omitted from the manual
+
+### Resync
+
+A resync accepts only what a write in the gap explains.
+
+| The primary's row is | Evidence |
+|---|---|
+| New or changed | Its `xmin` belongs to a transaction of the gap. |
+| Absent, with a key of `smallint`, `integer`, `bigint`, `uuid`, `text`, `varchar`, `char`, `date`, `timestamp` or `timestamptz` columns | The primary's WAL has a committed delete or change of that key. |
+| Absent, with another key, none, or `REPLICA IDENTITY FULL` | The table has as many rows as the committed inserts and deletes in the WAL leave. |
+
+Any other difference is a mismatch of the primary. The replicas keep their rows and stay in the resync, `verify` exits with
+status 1, and cutover is refused until you choose. The version that loses goes to the quarantine.
+
+```sh
+lagproof mismatches --open
+lagproof repair --from cloud-a   # restore the primary's rows from a replica
+lagproof repair --from onprem    # accept the primary's rows; refused for rows that a scrub has proved damaged
+```
+
+A replica in a resync is a donor only if no other replica has followed the log without a gap.
+
+lagproof reads the WAL over the replication protocol, so it needs no extension or superuser. **Set `wal_keep_size` on each
+standby to about a minute of WAL**, or a checkpoint after the promotion can remove it first. If the WAL is gone, as when
+`max_slot_wal_keep_size` cost the slot, or the server refuses physical replication, each row that was deleted in the gap is a
+mismatch for you to accept.
+
+The primary keeps its digest index through the gap if the server's history contains the index's last transaction. One pass
+then reads the keys and `xmin` of each table, and the values of only those rows that the gap wrote; a table without a key is
+read whole. A replica that loses its own slot keeps its index in the same way.
+
+If the primary's index is lost too, it is built again, and each replica's rows are checked against the WAL since that
+replica's last transaction, unless another replica confirms the primary's row. Without that WAL, inserts and updates need
+acceptance as well. `log.on_diverged_primary: resync` turns this check off. For the count of rows, each replica scans
+the tables whose keys the WAL does not name before it resumes.
+
+`lagproof resync --site SITE` or `--table SCHEMA.TABLE` does the same on demand: it scrubs the selection, repairs it from
+the primary and waits.

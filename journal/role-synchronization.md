@@ -34,3 +34,28 @@ Acceptances outlast cutovers, so the condition for passwords has the epoch in it
   the periodic one stops.
 - For `rds_iam`, leaving the copied role after creating it. From version 16 the creator's membership is granted by the bootstrap
   superuser and cannot be revoked. lagproof instead withholds a grant that would make it a member of one of the server's own groups.
+
+## Details omitted from the manual
+
+### Roles
+
+Every 5 seconds and before a cutover, each replica adopts the primary's roles and compares what remains. How much it
+adopts depends on where a role came from.
+
+| Role on this copy | Behavior |
+|---|---|
+| Created by lagproof | It follows the primary in everything. |
+| Of the original source | It adopts the changes that are made on the new primary, so a rollback keeps them. If the role is also used in another database, it adopts only a password and login attributes. A superuser or replication role adopts nothing. |
+| Already on the target before `start` | It only joins the roles that lagproof created, and gets its grants and settings in this database. |
+
+A role that was dropped on the primary loses `LOGIN`, its other attributes and its memberships, but it is not dropped,
+because it can own objects in other databases.
+
+Each remaining difference blocks a cutover to that copy until you remove it or accept its name, such as
+`role:clerk:member_of:billing_admin`. These do not block: lagproof's own role, a superuser or replication role that both
+servers had, a role that only a target had before `start`, a membership of a role that lagproof did not create if it gives no
+privilege in this database, and settings that affect only performance or logging. Two passwords are equal only if their
+stored verifiers are, so a password that was set separately on each server must be accepted.
+
+PostgreSQL fires no trigger for a role, so the fence cannot refuse `CREATE ROLE` or `GRANT role`. On the current primary such a
+statement takes effect everywhere, whatever the session's epoch. On an old primary it reaches no other copy, and blocks the rollback.

@@ -71,3 +71,44 @@ list for 084bbd8 is the golden file of the messages. The stored formats have rea
 An old driver or participant omits the checks that a release adds. Supporting every mixture would double the protocol's
 cases for an operation that can wait a few minutes, so a differing protocol version blocks cutover. The released command
 and driver do not know that blocker, so the path of the cutover's first call also has the protocol version.
+
+## Details omitted from the manual
+
+### Versions
+
+`status` lists the versions in use, and `status --json` has them for each node, as `nodes[].versions`.
+
+| Version | Meaning | If it differs between nodes |
+|---|---|---|
+| `binary` | The output of `lagproof version` | No effect |
+| `protocol` | The messages between nodes | Replication, verification and repair continue, and cutover is blocked. A node refuses a peer that is too old. |
+| `digest` | The row digests and hash trees | The copy is `pending`, with that reason. It is never a mismatch, and it is not repaired. |
+| `schema` | The last migration of schema `lagproof` in an agent's copy | No effect, except that an old replica can stop as described above |
+
+An agent whose digest version has changed deletes its digest index, and the scrub builds it again once. Verdicts are
+pending until then. Repair open mismatches before such an upgrade, because a rebuilt index no longer knows which
+copy's storage was damaged.
+
+### Schema `lagproof`
+
+Each agent upgrades its own copy before it uses a connection to it, and so also after a failover to a standby that
+lacks the upgrade. In one transaction it runs the migrations that `lagproof.migration` does not list, replaces all
+functions and event triggers if their text has changed, and drops the functions of the old release.
+
+The upgrade locks none of the application's tables and is not replicated as DDL. The application's DDL statements wait
+for it. If one of them has been running for more than a second, the agent names that backend in its log and tries again;
+until then the agent, and a log store in the same node, do no work.
+
+An agent leaves alone a schema that has a migration of a later release. Going back to an earlier release after its
+copy was upgraded is not supported.
+
+### Stored formats
+
+| Data | Format version |
+|---|---|
+| Configuration, state files, topology, audit records, log anchor | 1 |
+| Log segments, ledger, run files | 2 |
+| Digest index | 3 |
+| Reports | 1; `report check` verifies those of every release |
+
+A node rebuilds a digest index of another version, and refuses any other data whose version it cannot read.

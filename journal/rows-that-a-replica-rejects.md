@@ -24,3 +24,39 @@ Keys of 37 other types, with moves and TOAST values, matched without a change.
 | Set `pg_class.relchecks` to 0 and back within the transaction | Chosen. It locks no table and runs only after a failure. It needs a superuser. |
 
 A table whose checks are all immutable is not bypassed: a failure there means divergence or damage.
+
+## Details omitted from the manual
+
+### Diverged rows
+
+A diverged row does not stop the applier. It logs a warning and increments a [metric](../docs/metrics.md); the verifier
+names the row and [repair](../docs/repair.md) corrects it.
+
+| Finding | Action | Reason in `lagproof.quarantine` |
+|---|---|---|
+| An update or delete finds no row | Skips the change. | |
+| An insert finds its key | Replaces the stored row. | `duplicate_key` |
+| Another row conflicts in a unique or exclusion index | Removes that row. | `unique_conflict` |
+| The copy rejects the new row or one of its values | Skips the change and saves its row. | `rejected` |
+
+A missing table or column does stop it, before the transaction concerned. `status` names the object, and the applier
+continues once the schema has been corrected.
+
+### Limits
+
+- A transaction with `TRUNCATE` costs a replica more than the primary, because it also rewrites `lagproof.position`. Dozens a second
+  can build a backlog on a slow disk.
+- A table without a key is loaded by one connection in one snapshot, and from its start after an interruption. The
+  log accumulates meanwhile. Each batch that updates or deletes in it scans it, unless one of its first three
+  integer, `uuid`, `text` or `varchar` columns has an index. Give a large table a key before the migration.
+- A parallel load leaves the key index up to twice as large as a new one. `REINDEX CONCURRENTLY` compacts it.
+- LZ4 can compress a value less than pglz. If an index that is created later holds compressed values near
+  the limit of an entry, 2,704 bytes, it can fail on a replica only, which blocks cutover. Run `ALTER COLUMN c SET COMPRESSION pglz`
+  and `UPDATE t SET c = c || ''` for those rows on the primary, and then `SELECT lagproof.retry_failed_ddl()` on each replica.
+- The copy cannot end while the key of one row with a TOAST value changes several times a second without pause.
+- A table whose constraints, indexes or domains call [user code](../docs/schema-support.md#functions-in-constraints-indexes-and-domains)
+  is written as its owner, with `INSERT` instead of `COPY`. A table with an `xml` column is also written with `INSERT`.
+- `xml` travels in its output form, as in `pg_dump`, which omits a default XML declaration and the first leading newline. A cast to
+  `text` shows the difference, so each such column blocks cutover until you run `lagproof accept xml:SCHEMA.TABLE.COLUMN`. In an array, domain or composite, a value with a further leading newline is a mismatch.
+- Only a superuser can bypass a check constraint, and only that of a table. Under another role, or for a domain, a row
+  that fails one on the replica is `rejected`, and an initial row that fails a domain's stops the copy. Replicas evaluate constraints in UTC.

@@ -122,3 +122,37 @@ One run with 4 shards at the full run's rate and connections for each (11,000 ch
   0.2 waited for a row lock. So our guess of row-lock queues has no support here. The 4.9 s did not reproduce; that run had one core for each primary, and transaction mode.
 - During repair the p99 rose from 5.2 to 19.3 ms, and that of the repaired shard from 6.9 to 20.6 ms. The wait events did not change,
   and none was a lock. The machine went from 38% to 61% busy, but it also ran the replica and unrelated work. The cause is not established.
+
+## Details omitted from the manual
+
+### Scale test
+
+The load has Zipf keys, 19 KB rows, changes of primary keys and a partitioned table. In 2% of its transactions, two rows
+exchange a unique value. The plan's `seeded_site` starts with the source's initial rows.
+
+| Step | You | It requires | Goal |
+|---|---|---|---|
+| `ready` | | Every database and standby is up. | |
+| `steady` | | Nothing; it marks 30 s as a reference for latency. | |
+| `copy` | Kill nodes meanwhile. | Cutover becomes permitted, and `seeded_site` is adopted without a copy. | A crash loses only open chunks. |
+| `lag` | | With `cloud-b` 30 s behind, exactly the rows corrupted there are reported. | |
+| `isolation` | Cut the source site off, and later restore the links. | `verify` and `cutover` exit with status 3. | |
+| `heal` | | A match, with every copy streaming throughout. | 45 s |
+| `subtree` | | A whole corrupted subtree is reported and repaired, repeatedly for at least 15 s. | Client p99 within 10% of `steady` |
+| `outage` | Cut the power of database hosts, a source primary among them, then run `scale host` there. | A match. | |
+| `failover` | Destroy the plan's `lost_hosts`, then run `scale host` on their replacements. | A match after it has promoted the standbys. | 30 s |
+| `upgrade` | On one host after another, put `upgraded_version` in `PATH` and send SIGHUP to `scale host`. | No mismatch and no gap in a log. | |
+| `cutover`, `rollback` | | The switch, a refusal of the old epoch by every copy, and a match. The report also requires no client error. | Longest latency under 1 s |
+| `promote` | Cut the source site off for at least 4 s, then destroy it except for the client hosts. | `cloud-a` is writable and verified at the positions of the preview. | 10 s |
+| `compare` | Stop the load first. | Equal full-scan checksums at every surviving site. | |
+| `throughput` | Stop the load first. | A match after an equal backlog on 1, 8 and 64 shards. | |
+
+A missed goal is recorded, and the next step runs. A failure ends `scale run`. Repeat that step alone, with `scale -rerun run STEP`
+if its fault has already happened.
+
+After `promote`, each client host requires that the missing transactions are those after the reported positions. It reads
+`lagproof.write_position` every 2 s, and counts the acknowledged row changes from there. That bound leaves out lagproof's
+markers and the transactions that overlap such a read.
+
+The report names the slowest shard of each step. To explain a latency, it shows the application's wait events, the use of the
+processors, and the duration of each part of a cutover.

@@ -73,3 +73,41 @@ refreshes it, and the mark blocks cutover.
 - The extreme intervals were already a mismatch, because digests are of text. Three targets of version 18 outvote the source, so `check` names them first.
 - Operators, casts, extension versions and the like are in a second list. An agent of the earlier release ignores it, and its differences can
   be accepted, because a target may be unable to have the source's extension version.
+
+## Details omitted from the manual
+
+### The comparison before a cutover
+
+The target must have each of the primary's objects below, and no additional one that affects writes.
+
+| Object | Compared |
+|---|---|
+| Schema, extension | Name; a schema's grants and, except for `public`, its owner |
+| Default privileges | Grants |
+| Event trigger | Event, tags, function, whether it is enabled |
+| Table, view, materialized view, sequence | Kind, owner, grants, row-level security, a view's query and options, a sequence's bounds and increment |
+| Column | Default, generation expression, `NOT NULL`, identity, collation, grants |
+| Index, constraint, trigger, rule, policy | Definition, with its expressions |
+| Domain, enum, composite or range type | Owner, grants; base type, default, constraints, labels |
+| Function | Body, defaults, result, volatility, settings, owner, grants |
+
+The target parses and prints both versions of an expression in a transaction that it rolls back, so the server version
+makes no difference. A difference in the objects below blocks a cutover too, but you can accept it by its name, such as
+`schema:extension_citext`.
+
+| Object | Compared |
+|---|---|
+| Extension | Version, schema, the bodies of its functions |
+| Partitioned or foreign table, composite type, inheritance child | Columns in order; partition key, parents and bound; a pending `DETACH CONCURRENTLY` |
+| Invalid unique index that refuses duplicates | Existence |
+| Operator, operator family, cast, aggregate, range type, collation, conversion | Definition |
+| Text search configuration or dictionary | Parser, mappings, template, options |
+| Foreign data wrapper, server, user mapping, foreign table | Options, as far as lagproof's role can read them |
+
+A view, sequence, function, type or default privilege that only the target has can be accepted in the same way.
+Comments, storage parameters and the owners and grants of an extension's objects are not compared.
+
+Each replica's agent checks every 5 seconds whether its catalog or the primary's has changed, and then compares them again.
+`status` names a differing site as no target: its differences are blockers if no target is left, and otherwise warnings.
+With 2,000 tables on a local four-site cluster, on a busy machine, the first comparison ended 10 s after the first match (one run).
+`status` then took 0.1 s, `cutover --dry-run` 1.2 to 1.6 s, and a dropped index appeared after 3.8 to 5.7 s (three runs).

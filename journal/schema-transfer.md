@@ -72,3 +72,52 @@ Each fault was reproduced with the binary or with two real servers before it was
 Two other answers to the unassigned byte were not built. Replacing the slot automatically can fence the primary and starts a
 resync, for each such write. Sessions without conversion would serve only targets of the same encoding, and names outside
 ASCII travel as UTF-8.
+
+## Details omitted from the manual
+
+### What is migrated
+
+| Object | Behavior |
+|---|---|
+| Definitions, owners, grants and comments | As `pg_dump --schema-only` reproduces them. That puts the inherited columns of an inheritance child first, which blocks cutover until you accept it. An extension keeps its version if the target has that version. |
+| Rows of any built-in or user-defined type | Copied, streamed and verified. Generated columns are computed by each copy, and [checked against the primary](../docs/hashing.md#generated-columns). |
+| `regclass`, `regproc` and similar values | Copied by name. A value that names a temporary or dropped object, or an overloaded function in a `regproc`, is a mismatch, or delays the initial copy, until you correct it on the primary. |
+| Table without a usable key | `start` sets the replica identity to a unique index on `NOT NULL` columns, or else to `FULL`. A key is not usable if it is deferrable, has a generated column, has another collation than its column, is `WITHOUT OVERLAPS`, or includes an `hstore` or a domain over an enum. Duplicate rows are supported. |
+| Triggers, event triggers, rules and foreign keys | Present on the replicas, but they act only on the primary. |
+| Sequences | Set at cutover. |
+| Materialized views | Refreshed after the initial copy, at each `REFRESH` on the primary, and after a repair of a table that they read. A refresh that is due or has failed blocks cutover. Their rows are outside the verdicts and can be newer than the primary's; a view that differs blocks cutover until it is refreshed or [accepted](../docs/cutover.md#accepting-a-difference). |
+| Roles | Created with passwords, attributes, memberships, settings and privileges on parameters. See [Roles](../docs/schema-support.md#roles). |
+| The database's owner, grants and settings | Copied, and later additions and removals follow on every copy. What you set on a target alone is kept. |
+| A table's clustered index | The mark that `CLUSTER ON` or `CLUSTER ... USING` sets follows within 5 seconds and before cutover. Run `CLUSTER` on a copy to reorder its rows. |
+| Foreign tables | Definition only. |
+| Tablespaces | Not migrated. Every object goes to the target's default tablespace. |
+| `ALTER ROLE ALL SET`, the database's connection limit | Not migrated, because they affect other databases and lagproof's own connections. A difference blocks cutover until you accept it. |
+| Other publications, subscriptions, `postgresql.conf`, `pg_hba.conf`, comments on extensions, roles and the database | Not migrated. |
+
+After a cutover to a newer version, the old source is a replica. Until `finish`, avoid syntax and values that only the
+newer version accepts, such as `'infinity'::interval`.
+
+### Encodings
+
+A target has the source's encoding or UTF8.
+
+| Source | Behavior |
+|---|---|
+| UTF8, LATIN1 and other encodings in which every byte is a character | Every value is migrated. |
+| `SQL_ASCII` | A `SQL_ASCII` target gets every byte. On a UTF8 target, a value that is not UTF-8 delays the copy, or is a mismatch, until you correct it on the source. |
+| WIN1252, EUC_JP and others with unassigned bytes | `check` searches the tables for such bytes, smallest first, for up to 30 seconds, and names the first row of each. One that it missed stops the copy until you correct it. One that is written later stops the stream: correct it, then drop the slot that the error names, and the replicas resynchronize. |
+
+### Installation
+
+`start` creates schema `lagproof`, 16 publications and 6 event triggers, and gives each table the trigger
+`lagproof_fence`. Each table is prepared in its own transaction. A write queues behind an attempt for at most
+`schema.lock_timeout` (50 ms) plus the few milliseconds of the transaction. A table with a long write transaction is tried
+again until `schema.lock_retry_timeout` (1 minute); `start` then exits with status 3, names the table and its writers, and can be run again.
+Autovacuum yields after `deadlock_timeout`, during which no write waits, unless it is preventing wraparound.
+
+While `pg_dump` runs for a target, it holds `ACCESS SHARE` locks, for which `TRUNCATE` and most DDL wait.
+
+Only lagproof's role, superusers and members of `pg_read_all_data` can read the tables of schema `lagproof`. Before `start`,
+add `--exclude-schema=lagproof` to any `pg_dump` backup that runs as another role.
+A dump includes each table's `lagproof_fence` trigger. Restoring it into a migrating database reports that the trigger
+already exists; omit those entries with `pg_restore --use-list` if the restore must not report an error.

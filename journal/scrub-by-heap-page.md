@@ -30,3 +30,47 @@ pass has read, so the evidence is now tied to the timeline.
 
 **Many tables.** With 3,000 tables, 44% of a core went into deriving the job list after each finished table. Jobs now start from
 a queue, and the list is derived at most every 100 ms at that size.
+
+## Details omitted from the manual
+
+### Scrub
+
+A pass reads a table by ranges of heap pages, each in a short snapshot, and compares every row with the version
+that the WAL wrote for that snapshot. It then reads by key each indexed row that it has not met. A difference is written
+to the index, so the next checkpoint reports it as a mismatch. A pass resumes after a restart.
+
+| Damage | Reported as |
+|---|---|
+| A changed byte in a heap or TOAST page | `different`; `missing` and `extra` if it is in the key or the table has none |
+| A zeroed heap page | `missing`, for each row of the page |
+| A page of an older version | `different`, `missing` or `extra`; a key that now occurs twice is `extra` |
+| A stored generated column that differs from its expression | `different` |
+| An unreadable page, a failed checksum or a missing TOAST chunk | `different`, for each row that cannot be read |
+
+A pass that met an unreadable page does not count towards `scrub.max_age`, and an index cannot be built over such a page.
+After the [repair](../docs/repair.md), run `scrub` for that table.
+
+```
+lagproof scrub    # rows, indexes and standbys of every copy, now; exit 1 if damage was found
+lagproof scrub --site cloud-b --table public.shipment
+```
+
+The continuous scrub reads as fast as [pacing](../docs/pacing.md) allows, for at most a quarter of the time, and starts a pass of a
+table at most once per `scrub.interval`. Damage in an idle table of a few hundred megabytes is therefore reported in about a minute.
+A copy of up to 16 MiB is read at 2 MiB/s, and `scrub.rate` sets a fixed rate instead. An index build, the command, and a pass that
+a cutover needs read on `scrub.workers` connections at `scrub.foreground_rate`; see [configuration.md](../docs/configuration.md).
+`throttle` overrides both rates, and `pause` suspends both.
+
+### Generated columns
+
+The WAL feed omits stored generated values, so three checks cover them.
+
+| Check | When | A difference is |
+|---|---|---|
+| The expressions, and every function, operator and cast that they may reach, are equal on all copies | Each checkpoint | A `schema` mismatch |
+| Each stored value equals its expression on its own copy | Each scrub, and after such a function changes | `different` |
+| Each stored value of a replica equals what the primary computes from the same inputs | The same | `pending`, naming the table; the replica's log names the key |
+
+The last check finds what no catalog shows, such as another version of a collation or stemmer. It sends the keys and input
+columns of the table to the primary, so a replica's scrub of such a table waits while the primary is unreachable. To clear a
+difference, make the servers agree and rewrite the row, or drop the expression with `ALTER COLUMN ... DROP EXPRESSION`.

@@ -12,3 +12,21 @@ Three faults had one cause: settings and slots were examined once, by `check`, o
 
 A standby's slot is dropped only if `sync_replication_slots` is on and the slot is not synchronized. Patroni's copies look the same
 without that setting, so other stale slots are only named.
+
+## Details omitted from the manual
+
+### WAL that a slot retains
+
+PostgreSQL drops a slot that retains more WAL than `max_slot_wal_keep_size`. An open write transaction in any database of
+the server holds a slot back, as does a stopped reader. Each agent checks its copy's slots every second. Once one
+retains a quarter of the limit, or has not advanced for a minute and has less than an hour left, `status` warns with the
+WAL left, the time left and the blocking backend. The metrics `lagproof_slot_*` and the alert `LagproofSlotAtRisk` report the same.
+
+### Durability of the primary
+
+`status` shows a site as surviving a lost disk only if each of its servers has a connected synchronous standby, or the
+site declares replicated storage, and no default of the server, the database or a role sets `synchronous_commit` to `off`, or to `local`
+beside a standby. It names each such default. A client that changes the setting in its own session accepts that loss itself.
+
+lagproof's replication connections never count as a standby. With `*` in `synchronous_standby_names` another client's could, so that value
+blocks `start` and cutover.

@@ -75,3 +75,29 @@ series did not alternate, their ranges meet or overlap, and the builds differ by
 No cost is visible. The median is 8% higher, but the ranges overlap, so that is no proven gain. The comparison covers every change
 between the two builds, not this one alone. Each build ran its own benchmark code, whose payloads have the same size: MD5 digits
 in the older and SHA-512 digits in the newer. Each of the newer build's drains followed a peak schedule.
+
+## Details omitted from the manual
+
+### Losing a node at peak load
+
+The goal is that verdicts resume within 5 s of a node's takeover or restart, and that only a dead gateway's own clients
+see an error. **Every node meets it** in all three runs; the slowest first verdict came 3.2 s after a restart.
+
+`make chaos-peak` kills one lagproof process at a time and restarts it after 5 s. These are 3 runs of `27e895f` on a 32-core AMD EPYC
+machine with every disk in memory: one shard of 2 million rows, and 119,000 changes/s in 3,000 transactions/s through two
+gateways. A dead gateway takes its half of the load away, and its clients then catch up at about 160,000 changes/s.
+
+Times are seconds, as median (range). The first verdict and the match of a new checkpoint count from the restart.
+
+| Process | Longest time without a verdict | First verdict | Match of a new checkpoint | Clients with an error |
+|---|---|---|---|---|
+| Primary's agent and log store | 5.6 (5.5-5.8) | 0.0 (0.0-0.4) | 1.8 (1.4-2.6) | None |
+| Primary's second log store | 2.5 (1.6-2.7) | 0.2 (0.1-0.2) | 0.2 (0.2-1.8) | None |
+| Replica's agent | 7.9 (7.6-8.6) | 2.5 (2.2-3.2) | 5.4 (4.9-7.1) | None |
+| Gateway in the primary site | 1.0 (1.0-1.0) | 0.1 (0.0-0.1) | 0.1 (0.1-0.1) | Its own |
+| Another gateway | 1.0 (1.0-1.0) | 0.1 (0.1-0.1) | 0.1 (0.1-0.1) | Its own |
+| Coordinator member | 1.1 (1.0-1.1) | 0.3 (0.2-0.5) | 0.4 (0.3-0.5) | None |
+
+A replica's agent is the slowest. Its hasher reconnects to its slot, and PostgreSQL decodes the WAL again from the slot's `restart_lsn`,
+which the agent [keeps recent](../docs/apply.md#decoding-a-replicas-wal). The first verdict can be for an older checkpoint: the replica
+still has to apply the backlog, so **the match of a new checkpoint took more than 5 s in two of the three runs**.

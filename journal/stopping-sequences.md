@@ -41,3 +41,18 @@ A repeated close request first read the exhausted values, in the design on paper
 substitutes the saved states.
 
 Replicas that were never primary are not stopped: every cutover would then pay for resuming.
+
+## Details omitted from the manual
+
+### Sequences
+
+No trigger fires for `nextval` or `setval`, so the source stops its sequences before it votes: it saves each one in
+`lagproof.stopped_sequence`, narrows its range to the last two values and exhausts it. `nextval` then fails with SQLSTATE 2200H for
+every role, also in a session that has cached values, and `setval` of any other value fails with 22003. They stay stopped while the copy is a
+replica. An abort, a rollback, the emergency SQL and `uninstall --unfence-old-primary` restore them.
+
+Stopping takes up to 1 ms per sequence and overlaps the steps match and ready, so only the remainder lengthens the
+stall, as part of `vote`. An attempt aborts if a direct client uses a sequence in that time, and the next attempt stops the sequences
+before it reads them. A rollback restores the definitions in its preparation, from when on `setval` is no longer refused.
+
+A replica that has never been the primary has sequences that run but are not current; the read endpoints refuse `nextval`.

@@ -71,3 +71,39 @@ chaos family `integrity`, which wait for a clean scrub after each repair.
 | Compare the standby once the leader has no damaged row left, and rewrite if it differs (chosen) | Derived from the leader's correction count, so it survives a restart. The standby has the duplicates until then. |
 
 A cutover waits for that comparison. If the table is too large to lock, the standby's damage blocks the cutover by name.
+
+## Details omitted from the manual
+
+### Indexes
+
+| Index | On a replica | On the primary |
+|---|---|---|
+| A B-tree, if amcheck is usable | Checked against every row of its table, each third of `scrub.max_age`. | The same. |
+| A damaged B-tree | Rebuilt. If that fails, it blocks a cutover to the site and cannot be accepted. | Named in `status`. Run `REINDEX INDEX CONCURRENTLY`. |
+| Any other, such as GIN, GiST or hash | Rebuilt if its last build precedes the period above, or is two thirds of `scrub.max_age` old. | Left alone. It is rebuilt once the site is a replica, before a rollback. |
+
+A rebuild is concurrent, and needs disk space for a second copy of one index. The index of an exclusion constraint cannot be
+rebuilt concurrently, so it is rebuilt only if its table is within `repair.max_rewrite_size`. To skip a rebuild, or to cut over with an
+index that can be neither checked nor rebuilt, run `lagproof accept index:SCHEMA.NAME`. A check or a concurrent rebuild ends as soon
+as DDL waits for its lock or a cutover attempt begins, and is repeated later.
+
+A superuser needs only amcheck's library on the server: lagproof binds it to a temporary function, and installs nothing. Without a
+superuser, run the following on every database before `start`. Otherwise B-trees are rebuilt like the other indexes.
+
+```sql
+CREATE EXTENSION amcheck;
+GRANT EXECUTE ON FUNCTION bt_index_check(regclass, boolean) TO migrator;
+```
+
+### Standbys
+
+The scrub also reads each physical standby that the copy's connection string lists, and compares its rows page by page with the
+server that it follows. A difference counts only if it persists across reads that alternate in WAL order, so lag is never damage.
+
+Damage on a standby is no mismatch, but it blocks a cutover to that site unless you run `lagproof accept standby:HOST:PORT`.
+`scrub` exits with status 1, `status` shows a warning, and
+`LagproofIndexOrStandbyDamaged` fires. Do not fail over to that standby. Create it again with `pg_basebackup`, or run `VACUUM FULL`
+for the table on the server that it follows, which locks the table while it runs. `scrub` also names a standby that it could not read.
+
+After the repair of a lost page, a standby still has that page and receives its rows a second time. The scrub therefore compares
+each repaired table at once, and rewrites it if the standby differs. A table above `repair.max_rewrite_size` is reported instead.

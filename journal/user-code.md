@@ -47,3 +47,28 @@ and only if an index, statistics object or materialized view uses the function a
 
 A check that looks up another table failed during the copy, whose tables are incomplete, and `CHECK (expires_at > now())`
 failed on old rows. Both are deferred now. A superuser marks them valid without a scan, as the rows are the primary's.
+
+## Details omitted from the manual
+
+### Functions in constraints, indexes and domains
+
+A table has user code if a check constraint, index, domain, generated column, partition key or statistics object calls a
+function that is not written in C. lagproof reads and writes such a table as its owner, and the function cannot reset
+the role. Names need not be qualified. `search_path` holds the schemas of the table and its functions, those in the
+settings of the database and its roles, `public`, those of extensions, and up to 20 others.
+
+- Each statement on such a table costs about 0.4 ms more, and each row about 1 µs (the fastest of 60 inserts of 1 and of
+  1,000 rows). Other tables pay nothing.
+- A check constraint that calls such a function or depends on the clock or a setting is added after the initial copy, because rows that were
+  valid once can fail it today. It stays `NOT VALID` on that target if they do, and blocks a cutover there until you
+  correct the rows and validate it, or accept it by name.
+- From version 17 on, PostgreSQL builds indexes and refreshes materialized views with none of your schemas in
+  `search_path`. On such a target, a function that needs them gets a `SET search_path` clause and keeps it.
+- If the owner lacks a privilege on the table, its types or its functions, or is subject to `FORCE ROW LEVEL SECURITY`, the
+  functions run as lagproof's role. `check` refuses such a table unless `schema.allow_privileged_functions` is set, and warns
+  about one that became so after `start`.
+- This is no sandbox, because the functions share lagproof's session. If you do not trust a table's owner with the
+  privileges of lagproof's role, migrate [without a superuser](../docs/schema-support.md#without-a-superuser).
+
+A server error that can quote a row value, such as a function's `RAISE`, appears in logs and in `status` only with its
+SQLSTATE and location. PostgreSQL's own log has the message.
