@@ -89,11 +89,10 @@ func TestCampaignNamesExactlyTheCorruptedKeys(t *testing.T) {
 	cluster.WaitForMatch()
 	stopUpdates()
 	load.StopAndVerify()
-	var reported []finding
 	for _, mismatch := range cluster.ListMismatches() {
 		require.True(t, mismatch.IsRepaired, "mismatch %+v is open", mismatch)
-		reported = append(reported, finding{mismatch.Site, strings.TrimPrefix(mismatch.Table, "public."), mismatch.Key["id"], mismatch.Kind})
 	}
+	reported := run.listFindings()
 	require.ElementsMatch(t, run.expected, reported, "list A holds the misses, and list B the false alarms")
 	t.Logf("seed %d: %d corrupted keys, each reported once and repaired", *seed, len(reported))
 }
@@ -166,5 +165,18 @@ func (c *campaign) damageFile(rowCount int) {
 			c.expectMismatch(site, "archive", id, "different")
 		}
 	})
-	c.cluster.Run("scrub").RequireExit(c.t, harness.ExitMismatch)
+	if result := c.cluster.Run("scrub"); result.ExitStatus != harness.ExitSuccess {
+		result.RequireExit(c.t, harness.ExitMismatch)
+		return
+	}
+	// The server's restart also starts a scrub, whose findings can be repaired before the command reads the table.
+	require.Subset(c.t, c.listFindings(), c.expected[len(c.expected)-rowCount:], "scrub found no damage at %s", site)
+}
+
+func (c *campaign) listFindings() (findings []finding) {
+	for _, mismatch := range c.cluster.ListMismatches() {
+		table := strings.TrimPrefix(mismatch.Table, "public.")
+		findings = append(findings, finding{mismatch.Site, table, mismatch.Key["id"], mismatch.Kind})
+	}
+	return findings
 }

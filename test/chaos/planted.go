@@ -34,8 +34,8 @@ var plantedBugs = []plantedBug{
 		checker.PromiseDurability, "the fence makes commits skip the wait for the disk and the standby",
 		harness.SourceEdit{
 			File: "internal/cutover/fence/install.sql",
-			Old:  "BEGIN\n    IF (accepted_epoch OPERATOR(pg_catalog.>) 0)",
-			New:  "BEGIN\n    SET synchronous_commit = off;\n    IF (accepted_epoch OPERATOR(pg_catalog.>) 0)",
+			Old:  "BEGIN\n    IF accepted_epoch OPERATOR",
+			New:  "BEGIN\n    PERFORM set_config('synchronous_commit', 'off', false);\n    IF accepted_epoch OPERATOR",
 		},
 	},
 	{
