@@ -46,3 +46,5 @@ We guessed that the nodes had used up the source's processors. The first of thos
 were about 58% idle or waiting for I/O under load, against about 73% without lagproof, and all nodes of the cluster together used at most 0.84 cores. The disk took 2,000 to
 4,100 flushes a second, and 3,900 to 4,800 without lagproof. The source's 32 client connections cannot keep up once a commit takes 3.6 ms, so a small delay in each commit
 becomes a long queue. Whether the delay comes from the log stores' flushes or from scheduling was not separated, and no change was tried.
+
+The complete tables of 084bbd8 and v0.1.0 are in `docs/benchmarks.md` of commit 084bbd8.
