@@ -32,9 +32,12 @@ func TestCutoverWaitsForTheScrubOfARestartedTarget(t *testing.T) {
 		InitSQL: indexedSchema, Settings: []string{"scrub.interval=1h", "repair.max_rewrite_size=1B"},
 	})
 	stored := &storedCopy{t: t, cluster: cluster, site: "cloud-a"}
+	// Without the pause, the scrub after the first restart can replace an index file before flipByte modifies it.
+	cluster.MustRun("pause")
 	stored.flipByte(filedamage.FindIndex(t, cluster, "cloud-a", "invoice_reference_key"), "reference 42.")
 	stored.flipByte(filedamage.FindIndex(t, cluster, "cloud-a", "invoice_tags"), "tag 42.")
 	stored.flipByte(stored.findHeap("payment"), "label 42.")
+	cluster.MustRun("resume")
 
 	const remedy = "lagproof accept index:public.booking_overlap"
 	harness.WaitUntil(t, "only the index that can be neither checked nor rebuilt blocks", func() bool {

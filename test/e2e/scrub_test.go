@@ -160,7 +160,9 @@ func TestStoredGeneratedValueThatDiffersFromItsExpressionNeverMatches(t *testing
 	cluster.Verify().RequireExit(t, harness.ExitMismatch)
 	cluster.WriteBypassingFence(0, "cloud-b", "CREATE OR REPLACE FUNCTION get_price() RETURNS integer IMMUTABLE RETURN 4; UPDATE item SET quantity = quantity")
 	cluster.WriteBypassingFence(0, "cloud-c", "ALTER TABLE item DROP total, ADD total numeric(8, 2) GENERATED ALWAYS AS (compute_total(quantity) + 1) STORED")
-	waitForOpenMismatches(t, cluster, "cloud-a public.item 2 different", "cloud-b public.item  schema", "cloud-c public.item  schema")
+	// The mismatch of the primary's row that the application overwrote stays open until an operator accepts it.
+	waitForOpenMismatches(t, cluster, "cloud-a public.item 2 different", "cloud-b public.item  schema",
+		"cloud-c public.item  schema", "onprem public.item 1 different")
 }
 
 // The function stands for a library whose result depends on the server, which no catalog shows.
