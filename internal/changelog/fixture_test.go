@@ -3,11 +3,8 @@ package changelog
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
-	"net"
 	"strconv"
-	"syscall"
 	"testing"
 	"time"
 
@@ -95,13 +92,7 @@ func (c *testCluster) startStore(name string) {
 	env.Topology = c.Topology
 	service, err := New(env)
 	require.NoError(c.t, err)
-	// A child process that a parallel test has forked holds the previous listener until its exec.
-	var listener net.Listener
-	c.waitUntil(node.Address+" is free", func() bool {
-		listener, err = new(net.ListenConfig).Listen(c.ctx, "tcp", node.Address)
-		return !errors.Is(err, syscall.EADDRINUSE)
-	})
-	require.NoError(c.t, err)
+	listener := hosttest.Listen(c.t, node.Address)
 	stopServer := hosttest.Start(c.t, func(ctx context.Context) error { return env.Server.Serve(ctx, listener) })
 	stopService := hosttest.Start(c.t, service.Run)
 	c.stores[name] = &testStore{Service: service, stop: func() {

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
-	"net"
 	"os"
 	"path/filepath"
 	"testing"
@@ -92,8 +91,7 @@ func (c *testCluster) startSlowNode(index int, responseDelay time.Duration) {
 			node.member.minFreeBytes = math.MaxUint64
 		}
 	}
-	listener, err := net.Listen("tcp", environment.Node.Address)
-	require.NoError(c.t, err)
+	listener := hosttest.Listen(c.t, environment.Node.Address)
 	node.stop = hosttest.Start(c.t, func(ctx context.Context) error {
 		defer environment.Client.Close()
 		var group errgroup.Group

@@ -3,10 +3,13 @@ package hosttest
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"net"
 	"path/filepath"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -113,4 +116,17 @@ func ReserveAddress(t testing.TB) string {
 	require.NoError(t, err)
 	t.Cleanup(port.Release)
 	return port.Address()
+}
+
+// Listen opens the listener of a server that may just have stopped. It retries while address is in use, because a
+// child process that a parallel test has forked holds the previous listener until its exec.
+func Listen(t testing.TB, address string) net.Listener {
+	t.Helper()
+	for deadline := time.Now().Add(time.Minute); ; time.Sleep(10 * time.Millisecond) {
+		listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", address)
+		if !errors.Is(err, syscall.EADDRINUSE) || time.Now().After(deadline) {
+			require.NoError(t, err)
+			return listener
+		}
+	}
 }
