@@ -178,7 +178,7 @@ a superuser's statement runs with the privileges of the roles that own the datab
 
 | Statement | Cost |
 |---|---|
-| Any change of a table's name, columns, types or storage | The table is `pending` until it has been scrubbed again. |
+| A dropped column, or a change of a table's types or storage | The table is `pending` until it has been scrubbed again. |
 | A rewrite with a volatile expression, such as adding a `serial` column or `DEFAULT gen_random_uuid()` | The rows are sent through the log, so the statement holds its lock longer, and `lagproof.marker` grows by up to their size until it is vacuumed. Under `SET lagproof.resend_rewritten_rows = off` they are not sent; the table is then a mismatch until `repair --from` the primary site. |
 | An extension's script that writes a table | All rows of the table are sent in the same way, under a `SHARE` lock. |
 | An index build, validation, rewrite or refresh | A replica runs it in log order, so its lag grows by that time. It builds an index without `CONCURRENTLY`. |

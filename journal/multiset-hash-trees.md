@@ -47,7 +47,7 @@ live rows fails for a row that changed again; 8 bits would miss one differing co
 
 | Term | Definition |
 |---|---|
-| Row digest | SHA-256, truncated to 128 bits, of a table key and the row's length-framed text values in column name order. The table key is derived from the migration's secret, the table name and the column names. A value longer than 40 bytes enters as its own digest. |
+| Row digest | SHA-256, truncated to 128 bits, of a table key and the row's length-framed text values in column name order. The table key is derived from the migration's secret, and the table and column names of its [lineage](digest-lineage.md). A value longer than 40 bytes enters as its own digest. |
 | Key | The replica identity. A table without one is a multiset, in which the key of a row is its digest. |
 | Range | A table and a prefix of the 32-bit key hash. The hash ignores the last two bytes of the key. |
 | Sum | The row digests of a range added modulo 2^128, and their count. The root of a table is its sum, and that of a copy is the sum of its tables. |

@@ -52,7 +52,7 @@ Seconds, as median (range) of three runs of `make chaos-peak`, on 32 AMD EPYC co
 | Coordinator member | 1.0 (0.9-2.4) | 0.5 (0.5-0.5) | 0.7 (0.5-1.1) | None |
 
 After, on `27e895f` and an otherwise idle machine, seeds 1 to 3 had no violation. The
-[guarantees](../docs/guarantees.md#losing-a-node-at-peak-load) have the whole table. For the replica's agent:
+[results below](#losing-a-node-at-peak-load) have the whole table. For the replica's agent:
 
 | Seed | Longest time without a verdict | First verdict | Match of a new checkpoint |
 |---|---|---|---|
