@@ -34,6 +34,28 @@ func BenchmarkSustained(b *testing.B) {
 	}
 }
 
+// BenchmarkCatchUp measures the rate at which the backlog of an outage is applied and verified on three replicas
+// while the source keeps writing offeredChangeRate.
+func BenchmarkCatchUp(b *testing.B) {
+	const outageDuration = 40 * time.Second
+	pattern := updatePattern{changeCount: 50}
+	f := newVerifiedFixture(b, narrowRows)
+	f.clientCount = 48
+	f.runUnderLoad(pattern, offeredChangeRate/float64(pattern.changeCount), func() {
+		startPosition := f.getPosition()
+		endOutage := f.startOutage()
+		time.Sleep(outageDuration)
+		endPosition := f.getPosition()
+		seconds := measureSeconds(func() {
+			endOutage()
+			f.verify()
+		})
+		b.ReportMetric(float64(f.getPosition()-endPosition)/seconds, "written-changes/s")
+		b.ReportMetric(float64(endPosition-startPosition)/seconds, "verified-changes/s")
+	})
+	f.requireIdentical()
+}
+
 // reportLag samples the age of each replica's last applied commit for duration. All servers share one clock.
 func (f *fixture) reportLag(duration time.Duration) {
 	var replicas []*pgx.Conn
