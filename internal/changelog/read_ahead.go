@@ -6,8 +6,8 @@ import (
 	"sync"
 
 	"lagproof.dev/lagproof/internal/changelog/segment"
-	"lagproof.dev/lagproof/internal/coordinator/topology"
 	"lagproof.dev/lagproof/internal/platform/host"
+	"lagproof.dev/lagproof/internal/topology"
 )
 
 // readAheadDivisor gives the size limit of a replica's buffer as a fraction of log.max_size.

@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lagproof.dev/lagproof/internal/observe/audit"
+	"lagproof.dev/lagproof/internal/coordinator/audit"
 )
 
 func init() { registerCommand(newAuditCommand) }

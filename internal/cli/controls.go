@@ -8,9 +8,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"lagproof.dev/lagproof/internal/config"
-	"lagproof.dev/lagproof/internal/coordinator/topology"
-	"lagproof.dev/lagproof/internal/observe/audit"
+	"lagproof.dev/lagproof/internal/coordinator/audit"
 	"lagproof.dev/lagproof/internal/observe/status"
+	"lagproof.dev/lagproof/internal/topology"
 )
 
 func init() {

@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"lagproof.dev/lagproof/internal/cutover"
-	"lagproof.dev/lagproof/internal/cutover/fence"
+	"lagproof.dev/lagproof/internal/schema/fence"
 	"lagproof.dev/lagproof/internal/verify/verdict"
 )
 

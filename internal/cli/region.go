@@ -10,8 +10,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lagproof.dev/lagproof/internal/coordinator/topology"
 	"lagproof.dev/lagproof/internal/cutover"
+	"lagproof.dev/lagproof/internal/topology"
 )
 
 func init() { registerCommand(newRegionCommand) }

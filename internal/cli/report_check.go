@@ -10,7 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lagproof.dev/lagproof/internal/observe/report"
+	"lagproof.dev/lagproof/internal/verify/report"
 )
 
 func newReportKeyCommand(options *globalOptions) *cobra.Command {

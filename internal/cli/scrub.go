@@ -17,9 +17,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lagproof.dev/lagproof/internal/config"
-	"lagproof.dev/lagproof/internal/coordinator/topology"
 	"lagproof.dev/lagproof/internal/platform/host"
 	"lagproof.dev/lagproof/internal/platform/rpc"
+	"lagproof.dev/lagproof/internal/topology"
 	"lagproof.dev/lagproof/internal/verify/scrub"
 	"lagproof.dev/lagproof/internal/verify/verdict"
 )

@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"lagproof.dev/lagproof/internal/coordinator/topology"
 	"lagproof.dev/lagproof/internal/platform/host"
 	"lagproof.dev/lagproof/internal/platform/rpc"
+	"lagproof.dev/lagproof/internal/topology"
 )
 
 // operationTimeout bounds one try of a request. etcd drops a proposal that it forwarded to a dead

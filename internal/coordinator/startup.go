@@ -15,10 +15,10 @@ import (
 	"go.uber.org/zap"
 
 	"lagproof.dev/lagproof/internal/config"
-	"lagproof.dev/lagproof/internal/coordinator/topology"
 	"lagproof.dev/lagproof/internal/platform/host"
 	"lagproof.dev/lagproof/internal/platform/rpc"
 	"lagproof.dev/lagproof/internal/platform/statefile"
+	"lagproof.dev/lagproof/internal/topology"
 )
 
 // minFreeBytes covers the two WAL segments that etcd preallocates, and its database.
@@ -132,7 +132,7 @@ func (m *Member) catchUpWithNodes(ctx context.Context, survey peerSurvey) {
 	if survey.peerCount == 0 {
 		timeout = onlyMemberCatchUpTimeout
 	}
-	topology.CatchUp(ctx, m.environment.Topology, m.environment.Client, m.environment.Config.Nodes, timeout)
+	host.CatchUpTopology(ctx, m.environment.Topology, m.environment.Client, m.environment.Config.Nodes, timeout)
 }
 
 // checkFreeSpace prevents a start that would end in a panic of etcd, and so of the whole node.

@@ -10,10 +10,10 @@ import (
 	"time"
 
 	"lagproof.dev/lagproof/internal/config"
-	"lagproof.dev/lagproof/internal/coordinator/topology"
 	"lagproof.dev/lagproof/internal/platform/host"
 	"lagproof.dev/lagproof/internal/platform/rpc"
 	"lagproof.dev/lagproof/internal/platform/statefile"
+	"lagproof.dev/lagproof/internal/topology"
 )
 
 // cacheDelay keeps the cache's fsync calls from competing with the commit that opens a new primary.
@@ -37,7 +37,7 @@ func NewWatcher(environment *host.Environment) (*Watcher, error) {
 	ConfiguredSitesEndpoint.Handle(environment.Server, func(context.Context, rpc.Empty) ([]string, error) {
 		return environment.Config.GetSiteNames(), nil
 	})
-	topology.KnownStateEndpoint.Handle(environment.Server, func(context.Context, rpc.Empty) (topology.State, error) {
+	host.KnownTopologyEndpoint.Handle(environment.Server, func(context.Context, rpc.Empty) (topology.State, error) {
 		known, _ := watcher.Get()
 		return known, nil
 	})

@@ -7,10 +7,10 @@ import (
 	"strings"
 	"sync"
 
-	"lagproof.dev/lagproof/internal/coordinator/topology"
-	"lagproof.dev/lagproof/internal/observe/audit"
+	"lagproof.dev/lagproof/internal/coordinator/audit"
 	"lagproof.dev/lagproof/internal/platform/host"
 	"lagproof.dev/lagproof/internal/platform/rpc"
+	"lagproof.dev/lagproof/internal/topology"
 )
 
 // Driver is the service of a coordinator node that runs cutover attempts, and aborts those whose

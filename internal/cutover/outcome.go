@@ -4,8 +4,8 @@ import (
 	"time"
 
 	"lagproof.dev/lagproof/internal/change"
-	"lagproof.dev/lagproof/internal/coordinator/topology"
 	"lagproof.dev/lagproof/internal/cutover/protocol"
+	"lagproof.dev/lagproof/internal/topology"
 )
 
 // Outcome is a decided attempt.

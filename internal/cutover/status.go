@@ -11,11 +11,11 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"lagproof.dev/lagproof/internal/config"
-	"lagproof.dev/lagproof/internal/coordinator/topology"
-	"lagproof.dev/lagproof/internal/cutover/fence"
-	"lagproof.dev/lagproof/internal/cutover/readiness"
+	"lagproof.dev/lagproof/internal/readiness"
 	"lagproof.dev/lagproof/internal/schema/control"
+	"lagproof.dev/lagproof/internal/schema/fence"
 	"lagproof.dev/lagproof/internal/schema/observable"
+	"lagproof.dev/lagproof/internal/topology"
 )
 
 const (

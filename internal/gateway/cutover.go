@@ -10,9 +10,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lagproof.dev/lagproof/internal/config"
-	"lagproof.dev/lagproof/internal/coordinator/topology"
 	"lagproof.dev/lagproof/internal/platform/host"
 	"lagproof.dev/lagproof/internal/platform/rpc"
+	"lagproof.dev/lagproof/internal/topology"
 )
 
 const (
@@ -83,7 +83,7 @@ func (s *shard) findLatestEpoch(ctx context.Context) uint64 {
 	nodes := slices.DeleteFunc(slices.Clone(env.Config.Nodes), func(node config.Node) bool {
 		return node.Shard != s.name && !node.HasRole(config.RoleCoordinator)
 	})
-	return topology.CatchUp(ctx, env.Topology, env.Client, nodes, catchUpTimeout).Epoch
+	return host.CatchUpTopology(ctx, env.Topology, env.Client, nodes, catchUpTimeout).Epoch
 }
 
 // switchRoute makes the route of state's primary and epoch current. A new route starts paused.

@@ -11,14 +11,15 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/require"
 
-	"lagproof.dev/lagproof/internal/coordinator/topology"
-	"lagproof.dev/lagproof/internal/cutover/fence"
 	"lagproof.dev/lagproof/internal/dev/hosttest"
 	"lagproof.dev/lagproof/internal/dev/pgtest"
 	"lagproof.dev/lagproof/internal/gateway"
 	"lagproof.dev/lagproof/internal/pg/postgres"
+	"lagproof.dev/lagproof/internal/platform/host"
 	"lagproof.dev/lagproof/internal/platform/rpc"
 	"lagproof.dev/lagproof/internal/schema/control"
+	"lagproof.dev/lagproof/internal/schema/fence"
+	"lagproof.dev/lagproof/internal/topology"
 )
 
 // connectAgent returns a connection that the fence of site exempts.
@@ -218,7 +219,7 @@ func TestGatewayThatMissedTheCutoverDoesNotRouteToARestoredPrimary(t *testing.T)
 	executeSQL(t, client, "INSERT INTO item VALUES (1)")
 	latest, _ := f.Topology.Get()
 	latest.Revision, latest.Epoch, latest.PrimarySite = latest.Revision+2, 2, targetSite
-	topology.KnownStateEndpoint.Handle(f.Environments[sourceSite+"-0"].Server, func(context.Context, rpc.Empty) (topology.State, error) { return latest, nil })
+	host.KnownTopologyEndpoint.Handle(f.Environments[sourceSite+"-0"].Server, func(context.Context, rpc.Empty) (topology.State, error) { return latest, nil })
 	pgtest.Exec(t, f.server.DSN(), "SELECT pg_terminate_backend(pid, 10000) FROM pg_stat_activity WHERE backend_type = 'client backend' AND pid <> pg_backend_pid()")
 	require.Equal(t, "test1 2", queryValue[string](t, f.connectClient(), "SELECT current_database() || ' ' || current_setting('lagproof.epoch')"))
 }

@@ -10,8 +10,8 @@ import (
 	"github.com/jackc/pgerrcode"
 	"golang.org/x/sync/errgroup"
 
-	"lagproof.dev/lagproof/internal/cutover/fence"
 	"lagproof.dev/lagproof/internal/gateway/pool"
+	"lagproof.dev/lagproof/internal/schema/fence"
 )
 
 // A session moves in up to four steps, each of which does only what the earlier ones left:

@@ -5,10 +5,10 @@ import (
 	"context"
 	"time"
 
-	"lagproof.dev/lagproof/internal/coordinator/topology"
 	"lagproof.dev/lagproof/internal/platform/host"
 	"lagproof.dev/lagproof/internal/platform/rpc"
 	"lagproof.dev/lagproof/internal/platform/throttle"
+	"lagproof.dev/lagproof/internal/topology"
 )
 
 // permitEndpoint sends one message once the caller may run a large repair. The permit ends with the call.

@@ -4,9 +4,9 @@ import (
 	"context"
 	"sync"
 
+	"lagproof.dev/lagproof/internal/apply"
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/platform/host"
-	"lagproof.dev/lagproof/internal/replica/apply"
 )
 
 // Hold stops the applier at one marker, so that repair can write rows as of that marker's position.

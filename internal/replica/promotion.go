@@ -5,9 +5,9 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"lagproof.dev/lagproof/internal/coordinator/topology"
-	"lagproof.dev/lagproof/internal/replica/apply"
+	"lagproof.dev/lagproof/internal/apply"
 	"lagproof.dev/lagproof/internal/schema/control"
+	"lagproof.dev/lagproof/internal/topology"
 )
 
 // cancelAtPromotion returns a context that ends when a promotion begins. The applier then rolls back a transaction

@@ -11,13 +11,13 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"lagproof.dev/lagproof/internal/apply"
 	"lagproof.dev/lagproof/internal/changelog"
-	"lagproof.dev/lagproof/internal/coordinator/topology"
 	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/internal/platform/host"
-	"lagproof.dev/lagproof/internal/replica/apply"
 	"lagproof.dev/lagproof/internal/replica/backfill"
 	"lagproof.dev/lagproof/internal/schema/control"
+	"lagproof.dev/lagproof/internal/topology"
 )
 
 // A cutover changes the topology shortly before it changes lagproof.position, which is polled meanwhile.

@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"strings"
 
-	"lagproof.dev/lagproof/internal/cutover/readiness"
 	"lagproof.dev/lagproof/internal/pg/postgres"
+	"lagproof.dev/lagproof/internal/readiness"
 )
 
 // describeDifferences turns each difference that the application can observe into a condition. failures has

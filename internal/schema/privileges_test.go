@@ -9,9 +9,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"lagproof.dev/lagproof/internal/coordinator/topology"
 	"lagproof.dev/lagproof/internal/dev/pgtest"
 	"lagproof.dev/lagproof/internal/schema"
+	"lagproof.dev/lagproof/internal/topology"
 )
 
 func TestParameterGrantsAndGrantOptionsFollowThePrimary(t *testing.T) {

@@ -33,7 +33,7 @@ var plantedBugs = []plantedBug{
 	{
 		checker.PromiseDurability, "the fence makes commits skip the wait for the disk and the standby",
 		harness.SourceEdit{
-			File: "internal/cutover/fence/install.sql",
+			File: "internal/schema/fence/install.sql",
 			Old:  "BEGIN\n    IF accepted_epoch OPERATOR",
 			New:  "BEGIN\n    PERFORM set_config('synchronous_commit', 'off', false);\n    IF accepted_epoch OPERATOR",
 		},
@@ -41,7 +41,7 @@ var plantedBugs = []plantedBug{
 	{
 		checker.PromisePrefix, "the applier commits a batch's rows before its position",
 		harness.SourceEdit{
-			File: "internal/replica/apply/batch.go",
+			File: "internal/apply/batch.go",
 			Old:  "	if err := control.SwapPosition(",
 			New:  "	_ = writer.executeSQL(p.ctx, \"COMMIT; BEGIN\")\n	if err := control.SwapPosition(",
 		},
@@ -49,7 +49,7 @@ var plantedBugs = []plantedBug{
 	{
 		checker.PromiseFence, "an open fence also accepts older epochs",
 		harness.SourceEdit{
-			File: "internal/cutover/fence/install.sql",
+			File: "internal/schema/fence/install.sql",
 			Old:  "stamp = accepted_epoch::text",
 			New:  "stamp <= accepted_epoch::text",
 		},

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"lagproof.dev/lagproof/internal/observe/report"
+	"lagproof.dev/lagproof/internal/verify/report"
 	"lagproof.dev/lagproof/test/harness"
 )
 

@@ -10,8 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"lagproof.dev/lagproof/internal/change"
-	"lagproof.dev/lagproof/internal/coordinator/topology"
-	"lagproof.dev/lagproof/internal/cutover/fence"
+	"lagproof.dev/lagproof/internal/schema/fence"
+	"lagproof.dev/lagproof/internal/topology"
 )
 
 type exploration struct {

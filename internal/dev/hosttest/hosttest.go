@@ -14,10 +14,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"lagproof.dev/lagproof/internal/config"
-	"lagproof.dev/lagproof/internal/coordinator/topology"
 	"lagproof.dev/lagproof/internal/platform/host"
 	"lagproof.dev/lagproof/internal/platform/loopback"
 	"lagproof.dev/lagproof/internal/platform/pki"
+	"lagproof.dev/lagproof/internal/topology"
 )
 
 // ShardName is the only shard of a Cluster.

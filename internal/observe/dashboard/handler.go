@@ -12,9 +12,9 @@ import (
 	"time"
 
 	"lagproof.dev/lagproof/internal/config"
-	"lagproof.dev/lagproof/internal/coordinator/topology"
 	"lagproof.dev/lagproof/internal/observe/status"
 	"lagproof.dev/lagproof/internal/platform/rpc"
+	"lagproof.dev/lagproof/internal/topology"
 )
 
 // callTimeout bounds each call to a node.

@@ -7,11 +7,11 @@ import (
 	"time"
 
 	"lagproof.dev/lagproof/internal/config"
-	"lagproof.dev/lagproof/internal/coordinator/topology"
 	"lagproof.dev/lagproof/internal/cutover"
-	"lagproof.dev/lagproof/internal/cutover/readiness"
-	"lagproof.dev/lagproof/internal/observe/report"
 	"lagproof.dev/lagproof/internal/platform/rpc"
+	"lagproof.dev/lagproof/internal/readiness"
+	"lagproof.dev/lagproof/internal/topology"
+	"lagproof.dev/lagproof/internal/verify/report"
 )
 
 // AssessCopies is a cutover.AssessFunc. It omits the conditions of kind readiness.KindCluster and those of other

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"lagproof.dev/lagproof/internal/cutover/readiness"
+	"lagproof.dev/lagproof/internal/readiness"
 )
 
 func (n Node) listAgentConditions() []readiness.Condition {

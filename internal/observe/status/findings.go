@@ -7,8 +7,8 @@ import (
 
 	"lagproof.dev/lagproof/internal/changelog"
 	"lagproof.dev/lagproof/internal/config"
-	"lagproof.dev/lagproof/internal/coordinator/topology"
-	"lagproof.dev/lagproof/internal/cutover/readiness"
+	"lagproof.dev/lagproof/internal/readiness"
+	"lagproof.dev/lagproof/internal/topology"
 	"lagproof.dev/lagproof/internal/verify"
 	"lagproof.dev/lagproof/internal/verify/verdict"
 )

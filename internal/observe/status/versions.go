@@ -7,8 +7,8 @@ import (
 	"slices"
 	"strings"
 
-	"lagproof.dev/lagproof/internal/cutover/readiness"
 	"lagproof.dev/lagproof/internal/platform/version"
+	"lagproof.dev/lagproof/internal/readiness"
 )
 
 // maxListedNodes is the number of nodes that a line names before it only counts them.

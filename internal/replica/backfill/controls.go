@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"context"
 
-	"lagproof.dev/lagproof/internal/coordinator/topology"
 	"lagproof.dev/lagproof/internal/platform/host"
 	"lagproof.dev/lagproof/internal/platform/throttle"
+	"lagproof.dev/lagproof/internal/topology"
 )
 
 // controls applies the operator's pause and copy rate.

@@ -5,9 +5,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"lagproof.dev/lagproof/internal/apply"
 	"lagproof.dev/lagproof/internal/dev/pgtest"
 	"lagproof.dev/lagproof/internal/pg/catalog"
-	"lagproof.dev/lagproof/internal/replica/apply"
 )
 
 // The move overwrites the row that was read, possibly with an incomplete one.

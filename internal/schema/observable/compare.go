@@ -8,7 +8,7 @@ import (
 	"strconv"
 	"strings"
 
-	"lagproof.dev/lagproof/internal/cutover/readiness"
+	"lagproof.dev/lagproof/internal/readiness"
 )
 
 func newCondition(kind readiness.Kind, subject, message, remedy string) readiness.Condition {

@@ -4,8 +4,8 @@ import (
 	"context"
 
 	"lagproof.dev/lagproof/internal/changelog/capture"
-	"lagproof.dev/lagproof/internal/coordinator/topology"
 	"lagproof.dev/lagproof/internal/platform/rpc"
+	"lagproof.dev/lagproof/internal/topology"
 	"lagproof.dev/lagproof/internal/verify/digestindex"
 )
 

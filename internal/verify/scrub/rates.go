@@ -5,8 +5,8 @@ import (
 	"context"
 	"time"
 
-	"lagproof.dev/lagproof/internal/coordinator/topology"
 	"lagproof.dev/lagproof/internal/platform/throttle"
+	"lagproof.dev/lagproof/internal/topology"
 )
 
 const (

@@ -7,10 +7,10 @@ import (
 	"path/filepath"
 	"time"
 
-	"lagproof.dev/lagproof/internal/coordinator/topology"
 	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/internal/platform/host"
 	"lagproof.dev/lagproof/internal/platform/statefile"
+	"lagproof.dev/lagproof/internal/topology"
 )
 
 const (

@@ -4,7 +4,7 @@ import (
 	"fmt"
 
 	"lagproof.dev/lagproof/internal/change"
-	"lagproof.dev/lagproof/internal/coordinator/topology"
+	"lagproof.dev/lagproof/internal/topology"
 )
 
 // Mode says which sessions may write.

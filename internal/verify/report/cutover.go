@@ -8,7 +8,7 @@ import (
 	"errors"
 	"fmt"
 
-	"lagproof.dev/lagproof/internal/coordinator/topology"
+	"lagproof.dev/lagproof/internal/topology"
 )
 
 // The coordinator holds the evidence of each cutover as records of compressed JSON: one for each shard, and

@@ -14,8 +14,8 @@ import (
 	"strconv"
 	"time"
 
-	"lagproof.dev/lagproof/internal/coordinator/topology"
 	"lagproof.dev/lagproof/internal/platform/version"
+	"lagproof.dev/lagproof/internal/topology"
 )
 
 const (

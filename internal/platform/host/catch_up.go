@@ -1,4 +1,4 @@
-package topology
+package host
 
 import (
 	"context"
@@ -8,20 +8,21 @@ import (
 
 	"lagproof.dev/lagproof/internal/config"
 	"lagproof.dev/lagproof/internal/platform/rpc"
+	"lagproof.dev/lagproof/internal/topology"
 )
 
-// KnownStateEndpoint, on every node, returns its Store.Get. It needs no quorum.
-const KnownStateEndpoint rpc.Endpoint[rpc.Empty, State] = "/topology/known"
+// KnownTopologyEndpoint, on every node, returns its topology.Store.Get. It needs no quorum.
+const KnownTopologyEndpoint rpc.Endpoint[rpc.Empty, topology.State] = "/topology/known"
 
-// CatchUp advances store to the latest state that any of nodes reports within timeout, and returns the
+// CatchUpTopology advances store to the latest state that any of nodes reports within timeout, and returns the
 // result. It does not wait for the nodes of removed sites.
-func CatchUp(ctx context.Context, store Store, client *rpc.Client, nodes []config.Node, timeout time.Duration) State {
+func CatchUpTopology(ctx context.Context, store topology.Store, client *rpc.Client, nodes []config.Node, timeout time.Duration) topology.State {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	known, _ := store.Get()
 	nodes = slices.DeleteFunc(slices.Clone(nodes), func(node config.Node) bool { return !slices.Contains(known.Sites, node.Site) })
 	for len(nodes) > 0 && ctx.Err() == nil {
-		results := KnownStateEndpoint.CallAll(ctx, client, nodes, rpc.Empty{})
+		results := KnownTopologyEndpoint.CallAll(ctx, client, nodes, rpc.Empty{})
 		nodes = nil
 		for _, result := range results {
 			// A call's idle timeout can be shorter than timeout.

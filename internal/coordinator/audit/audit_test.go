@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"lagproof.dev/lagproof/internal/coordinator/topology"
-	"lagproof.dev/lagproof/internal/observe/audit"
+	"lagproof.dev/lagproof/internal/coordinator/audit"
+	"lagproof.dev/lagproof/internal/topology"
 )
 
 func TestAppendKeepsOrderAndNeverReplacesAnEntry(t *testing.T) {

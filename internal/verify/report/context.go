@@ -3,9 +3,9 @@ package report
 import (
 	"slices"
 
-	"lagproof.dev/lagproof/internal/coordinator/topology"
-	"lagproof.dev/lagproof/internal/cutover/readiness"
+	"lagproof.dev/lagproof/internal/readiness"
 	"lagproof.dev/lagproof/internal/schema/observable"
+	"lagproof.dev/lagproof/internal/topology"
 )
 
 // Context says which servers a report concerns, and what its verdict does not cover. It is empty in a report
