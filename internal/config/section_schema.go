@@ -18,10 +18,12 @@ type Schema struct {
 	AllowUnlimitedSlotSize bool `yaml:"allow_unlimited_slot_size"`
 	// PgDump is the pg_dump program on the agents. It must be at least as new as the server.
 	PgDump string `yaml:"pg_dump"`
-	// LockTimeout is the longest that the application's writes queue behind one attempt of start or
+	// LockTimeout is the longest that the application's writes queue behind the first attempt of start or
 	// uninstall to lock a table. The periodic schema comparison waits as long for one.
 	LockTimeout time.Duration `yaml:"lock_timeout" validate:"positive"`
-	// LockRetryTimeout is how long start and uninstall keep trying to lock a busy table.
+	// MaxLockTimeout is the limit up to which each failed attempt doubles LockTimeout.
+	MaxLockTimeout time.Duration `yaml:"max_lock_timeout" validate:"positive"`
+	// LockRetryTimeout is how long start and uninstall keep trying without locking any further table.
 	LockRetryTimeout time.Duration `yaml:"lock_retry_timeout" validate:"positive"`
 	// IndexWorkers is the number of indexes that a target builds at once after the initial copy.
 	IndexWorkers int `yaml:"index_workers" validate:"positive"`
@@ -33,6 +35,7 @@ func newDefaultSchema() Schema {
 	return Schema{
 		PgDump:           "pg_dump",
 		LockTimeout:      50 * time.Millisecond,
+		MaxLockTimeout:   5 * time.Second,
 		LockRetryTimeout: time.Minute,
 		IndexWorkers:     4,
 		IndexMemory:      256 << 20,

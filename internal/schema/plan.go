@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 
@@ -23,6 +24,8 @@ type Step struct {
 	Lock    string `json:"lock,omitempty"`
 	SQL     string `json:"sql"`
 	UndoSQL string `json:"undo_sql"`
+	// formatSQL returns SQL with another timeout for the lock on Table.
+	formatSQL func(lockTimeout time.Duration) string
 }
 
 // PlanHeader is the SQL comment that precedes a printed plan.
@@ -87,9 +90,13 @@ func (s *Service) planTables(ctx context.Context, connection *pgx.Conn) ([]Step,
 
 func planTable(state ddl.TableState, options config.Schema) Step {
 	table := state.Name.SQL()
-	step := newTableStep(state.Name, fmt.Sprintf("SELECT lagproof.reconcile_table(%s::regclass);\n", postgres.QuoteLiteral(table)), options)
+	lockMode := shareRowExclusive
+	if state.RequiredIdentityClause != "" {
+		lockMode = accessExclusive
+	}
+	statement := fmt.Sprintf("SELECT lagproof.reconcile_table(%s::regclass);\n", postgres.QuoteLiteral(table))
+	step := newTableStep(state.Name, lockMode, statement, options)
 	step.Description = fmt.Sprintf("Prepare %s: CREATE TRIGGER %s", state.Name, fence.TriggerName)
-	step.Lock = "SHARE ROW EXCLUSIVE"
 	step.UndoSQL = fmt.Sprintf("DROP TRIGGER %s ON %s;\n", fence.TriggerName, table)
 	if state.NeedsPublication {
 		step.Description += fmt.Sprintf("; ALTER PUBLICATION %s ADD TABLE", control.PublicationName)
@@ -97,7 +104,6 @@ func planTable(state ddl.TableState, options config.Schema) Step {
 	}
 	if state.RequiredIdentityClause != "" {
 		step.Description += "; ALTER TABLE REPLICA IDENTITY " + state.RequiredIdentityClause
-		step.Lock = "ACCESS EXCLUSIVE"
 		step.UndoSQL += fmt.Sprintf("ALTER TABLE ONLY %s REPLICA IDENTITY %s;\n", table, state.IdentityClause)
 	}
 	return step

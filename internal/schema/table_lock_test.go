@@ -1,11 +1,15 @@
 package schema_test
 
 import (
+	"context"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"lagproof.dev/lagproof/internal/dev/hosttest"
 	"lagproof.dev/lagproof/internal/dev/pgtest"
 	"lagproof.dev/lagproof/internal/platform/rpc"
 	"lagproof.dev/lagproof/internal/schema"
@@ -26,4 +30,68 @@ func TestInstallationWaitsUntilAutovacuumYields(t *testing.T) {
 	require.ErrorContains(t, err, "which yields only after deadlock_timeout")
 	m.Config.Schema.LockRetryTimeout = 10 * time.Second
 	callEndpoint(t, m.source, schema.InstallEndpoint)
+}
+
+func TestInstallationLocksTablesWithRowLockQueues(t *testing.T) {
+	t.Parallel()
+	// A table without a key needs ACCESS EXCLUSIVE, and the read before each write could deadlock with a lock upgrade.
+	for name, columns := range map[string]string{"key": "id int PRIMARY KEY, n int", "keyless": "id int, n int"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			m := newMigration(t, "CREATE TABLE hot ("+columns+"); INSERT INTO hot VALUES (1, 0)")
+			// The queue of 24 writers takes at least 1.2 s to drain, which exceeds deadlock_timeout.
+			const writeSQL = "SELECT n FROM hot; UPDATE hot SET n = n + 1; SELECT pg_sleep(0.05)"
+			var commitCount atomic.Int64
+			var stopWriters []func()
+			for range 24 {
+				writer := pgtest.Connect(t, m.sourceServer.DSN())
+				stopWriters = append(stopWriters, hosttest.Start(t, func(ctx context.Context) error {
+					for ; ctx.Err() == nil; commitCount.Add(1) {
+						if _, err := writer.Exec(context.WithoutCancel(ctx), writeSQL); err != nil {
+							return err
+						}
+					}
+					return nil
+				}))
+			}
+			require.Eventually(t, func() bool { return commitCount.Load() > 10 }, time.Minute, 10*time.Millisecond)
+
+			m.Config.Schema.MaxLockTimeout, m.Config.Schema.LockRetryTimeout = 100*time.Millisecond, 3*time.Second
+			_, err := schema.InstallEndpoint.Call(t.Context(), m.source.Client, m.source.Node, rpc.Empty{})
+			require.ErrorContains(t, err, "could not lock public.hot within schema.max_lock_timeout (100ms)")
+
+			m.Config.Schema.MaxLockTimeout, m.Config.Schema.LockRetryTimeout = 5*time.Second, time.Minute
+			callEndpoint(t, m.source, schema.InstallEndpoint)
+			var writers sync.WaitGroup
+			for _, stopWriter := range stopWriters {
+				writers.Go(stopWriter)
+			}
+			writers.Wait()
+			require.Equal(t, commitCount.Load(), pgtest.QueryValue[int64](t, m.sourceServer.DSN(), "SELECT n::int8 FROM hot"))
+		})
+	}
+}
+
+func TestLockTimeoutDoesNotGrowBehindALongTransaction(t *testing.T) {
+	t.Parallel()
+	m := newMigration(t, "CREATE TABLE busy (n int PRIMARY KEY)")
+	_, err := pgtest.Connect(t, m.sourceServer.DSN()).Exec(t.Context(), "BEGIN; INSERT INTO busy VALUES (1); SELECT pg_sleep(1)")
+	require.NoError(t, err)
+	m.Config.Schema.MaxLockTimeout, m.Config.Schema.LockRetryTimeout = time.Second, 3*time.Second
+	results := make(chan error, 1)
+	go func() {
+		_, err := schema.InstallEndpoint.Call(t.Context(), m.source.Client, m.source.Node, rpc.Empty{})
+		results <- err
+	}()
+	attempts := map[string]bool{}
+	for observer := pgtest.Connect(t, m.sourceServer.DSN()); len(results) == 0; time.Sleep(5 * time.Millisecond) {
+		var query string
+		require.NoError(t, observer.QueryRow(t.Context(),
+			"SELECT coalesce(max(query), '') FROM pg_stat_activity WHERE wait_event = 'relation'").Scan(&query))
+		if query != "" {
+			attempts[query] = true
+		}
+	}
+	require.ErrorContains(t, <-results, "could not lock public.busy within")
+	require.Len(t, attempts, 1, "every attempt has the same lock timeout")
 }

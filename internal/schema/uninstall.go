@@ -144,7 +144,7 @@ func (s *Service) uninstallTables(ctx context.Context, connection *pgx.Conn, req
 		var table change.TableName
 		var statements string
 		err := row.Scan(&table.Schema, &table.Table, &statements)
-		return newTableStep(table, statements, s.environment.Config.Schema), err
+		return newTableStep(table, accessExclusive, statements, s.environment.Config.Schema), err
 	})
 	if err != nil {
 		return fmt.Errorf("list the installed tables: %w", err)
