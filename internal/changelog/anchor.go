@@ -53,7 +53,7 @@ func (l *lease) writeAnchor(ctx context.Context, value anchor) error {
 	return l.useConnection(ctx, queryTimeout, func(ctx context.Context, querier postgres.Querier) error {
 		_, err := querier.Exec(ctx, `
 			INSERT INTO lagproof.log_anchor (anchor) VALUES ($1::jsonb || jsonb_build_object(
-				'server_start_time', pg_postmaster_start_time(), 'write_time', now(), 'timeline', `+rollforward.TimelineSQL+`))
+				'server_start_time', pg_postmaster_start_time(), 'write_time', now(), 'timeline', `+postgres.TimelineSQL+`))
 			ON CONFLICT (is_singleton) DO UPDATE SET anchor = excluded.anchor`, value)
 		if err != nil {
 			return fmt.Errorf("write lagproof.log_anchor: %w", err)

@@ -15,10 +15,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"lagproof.dev/lagproof/internal/config"
+	"lagproof.dev/lagproof/internal/observe/estimate"
 	"lagproof.dev/lagproof/internal/platform/rpc"
 	"lagproof.dev/lagproof/internal/repair/adopt"
 	"lagproof.dev/lagproof/internal/schema"
-	"lagproof.dev/lagproof/internal/schema/estimate"
 	"lagproof.dev/lagproof/internal/schema/preflight"
 	"lagproof.dev/lagproof/internal/topology"
 )

@@ -13,6 +13,7 @@ import (
 	"lagproof.dev/lagproof/internal/config"
 	"lagproof.dev/lagproof/internal/platform/loopback"
 	"lagproof.dev/lagproof/internal/platform/pki"
+	"lagproof.dev/lagproof/internal/platform/statefile"
 )
 
 const defaultFirstPort = 7400
@@ -89,7 +90,7 @@ func (o *layoutOptions) writeConfig(ctx context.Context, path string) error {
 	if err != nil {
 		return err
 	}
-	if err := configuration.Save(path); err != nil {
+	if err := statefile.WriteEncoded(path, configuration.Encode); err != nil {
 		return err
 	}
 	saved, err := config.Load(path)

@@ -13,7 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"lagproof.dev/lagproof/internal/config"
-	"lagproof.dev/lagproof/internal/platform/rpc"
+	"lagproof.dev/lagproof/internal/platform/codec"
 	"lagproof.dev/lagproof/internal/repair"
 )
 
@@ -60,7 +60,7 @@ func (o *quarantineOptions) visitRows(command *cobra.Command, session *session, 
 	for _, agent := range agents {
 		err = errors.Join(err, repair.QuarantineEndpoint.Receive(command.Context(), session.client, agent, request, func(message []byte) error {
 			var row repair.QuarantinedRow
-			if err := rpc.Unmarshal(message, &row); err != nil {
+			if err := codec.Unmarshal(message, &row); err != nil {
 				return err
 			}
 			return visit(row)

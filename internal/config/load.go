@@ -13,8 +13,6 @@ import (
 	"strings"
 
 	"go.yaml.in/yaml/v3"
-
-	"lagproof.dev/lagproof/internal/platform/statefile"
 )
 
 // maxFileSize is several times the size of a configuration with a thousand shards at four sites.
@@ -87,19 +85,19 @@ func (c *Config) Set(assignment string) error {
 	return errors.Join(problems.errors...)
 }
 
-// Save writes the configuration, readable only by its owner.
-func (c *Config) Save(path string) error { return saveDocument(path, c) }
+// Encode returns the configuration as YAML, passwords included.
+func (c *Config) Encode() ([]byte, error) { return encodeDocument(c) }
 
-// SaveWithoutDefaults is Save without the keys that have their default values, which an earlier release may not know.
-func (c *Config) SaveWithoutDefaults(path string) error {
+// EncodeWithoutDefaults is Encode without the keys that have their default values, which an earlier release may not know.
+func (c *Config) EncodeWithoutDefaults() ([]byte, error) {
 	var document, defaults yaml.Node
 	unversioned := NewDefault()
 	unversioned.Version = 0
 	if err := errors.Join(document.Encode(c), defaults.Encode(unversioned)); err != nil {
-		return fmt.Errorf("encode configuration: %w", err)
+		return nil, fmt.Errorf("encode configuration: %w", err)
 	}
 	removeDefaults(&document, &defaults)
-	return saveDocument(path, &document)
+	return encodeDocument(&document)
 }
 
 // removeDefaults deletes from mapping the keys whose values equal those in defaults.
@@ -126,14 +124,14 @@ func areEqual(first, second []*yaml.Node) bool {
 	return slices.EqualFunc(first, second, func(a, b *yaml.Node) bool { return a.Value == b.Value && areEqual(a.Content, b.Content) })
 }
 
-func saveDocument(path string, document any) error {
+func encodeDocument(document any) ([]byte, error) {
 	var content bytes.Buffer
 	encoder := yaml.NewEncoder(&content)
 	encoder.SetIndent(2)
 	if err := encoder.Encode(document); err != nil {
-		return fmt.Errorf("encode configuration: %w", err)
+		return nil, fmt.Errorf("encode configuration: %w", err)
 	}
-	return statefile.WriteAtomically(path, content.Bytes())
+	return content.Bytes(), nil
 }
 
 func (c *Config) resolveDefaults(baseDirectory string) {

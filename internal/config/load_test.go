@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"lagproof.dev/lagproof/internal/platform/statefile"
 )
 
 const samplePath = "testdata/lagproof.yaml"
@@ -89,7 +91,7 @@ func TestSavedOverridesLoadUnchanged(t *testing.T) {
 	require.NoError(t, config.Set("schema.exclude=[public.cache]"))
 
 	config.Path = filepath.Join(t.TempDir(), "lagproof.yaml")
-	require.NoError(t, config.Save(config.Path))
+	require.NoError(t, statefile.WriteEncoded(config.Path, config.Encode))
 	reloaded, err := Load(config.Path)
 	require.NoError(t, err)
 	require.Equal(t, ByteSize(1000001), reloaded.Log.MaxSize)
@@ -106,11 +108,11 @@ func TestLoadRefusesAnOversizedOrEndlessFile(t *testing.T) {
 	}
 }
 
-func TestSaveWithoutDefaultsKeepsOnlyChangedKeys(t *testing.T) {
+func TestEncodeWithoutDefaultsKeepsOnlyChangedKeys(t *testing.T) {
 	expected, err := loadEditedSample(t, "", "")
 	require.NoError(t, err)
 	require.NoError(t, expected.Set("repair.mode=manual"))
-	require.NoError(t, expected.SaveWithoutDefaults(expected.Path))
+	require.NoError(t, statefile.WriteEncoded(expected.Path, expected.EncodeWithoutDefaults))
 	actual, err := Load(expected.Path)
 	require.NoError(t, err)
 	require.Equal(t, expected, actual)

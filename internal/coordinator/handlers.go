@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"lagproof.dev/lagproof/internal/platform/codec"
 	"lagproof.dev/lagproof/internal/platform/host"
 	"lagproof.dev/lagproof/internal/platform/rpc"
 	"lagproof.dev/lagproof/internal/topology"
@@ -105,7 +106,7 @@ func (m *Member) serveWatch(ctx context.Context, known topology.State, send func
 		}
 		known.Revision = state.latest.Revision
 		var message []byte
-		if message, err = rpc.Marshal(state.latest); err == nil {
+		if message, err = codec.Marshal(state.latest); err == nil {
 			err = send(message)
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"lagproof.dev/lagproof/internal/config"
+	"lagproof.dev/lagproof/internal/platform/codec"
 	"lagproof.dev/lagproof/internal/platform/host"
 	"lagproof.dev/lagproof/internal/platform/rpc"
 	"lagproof.dev/lagproof/internal/platform/statefile"
@@ -87,7 +88,7 @@ func (w *Watcher) followMember(ctx context.Context, member config.Node) error {
 	defer cancel()
 	err = watchEndpoint.Receive(ctx, w.rpcClient, member, knownState, func(message []byte) error {
 		var state topology.State
-		if err := rpc.Unmarshal(message, &state); err != nil {
+		if err := codec.Unmarshal(message, &state); err != nil {
 			return err
 		}
 		w.known.Advance(state)

@@ -13,7 +13,7 @@ import (
 	"lagproof.dev/lagproof/internal/cutover/protocol"
 	"lagproof.dev/lagproof/internal/platform/rpc"
 	"lagproof.dev/lagproof/internal/schema/fence"
-	"lagproof.dev/lagproof/internal/verify/digestindex"
+	"lagproof.dev/lagproof/internal/verify/digest"
 	"lagproof.dev/lagproof/internal/verify/hasher"
 )
 
@@ -85,7 +85,7 @@ func (e *executor) proveSurvivors(ctx context.Context, shard *shardProgress) err
 }
 
 // compareSurvivors compares each checkpoint with the first, which is the target's.
-func compareSurvivors(results []rpc.Result[digestindex.Checkpoint]) PromotedShard {
+func compareSurvivors(results []rpc.Result[digest.Checkpoint]) PromotedShard {
 	target := results[0].Response
 	evidence := PromotedShard{Name: results[0].Node.Shard, ConfirmingSites: []string{}}
 	for index, result := range results {

@@ -9,6 +9,7 @@ import (
 	"lagproof.dev/lagproof/internal/cutover"
 	"lagproof.dev/lagproof/internal/gateway"
 	"lagproof.dev/lagproof/internal/observe/dashboard"
+	"lagproof.dev/lagproof/internal/observe/estimate"
 	"lagproof.dev/lagproof/internal/observe/servermonitor"
 	"lagproof.dev/lagproof/internal/observe/status"
 	"lagproof.dev/lagproof/internal/platform/host"
@@ -91,6 +92,7 @@ func (s *serviceSet) addAgent() {
 	s.runners = append(s.runners, logClient.Run)
 
 	schemaService := addService(s, schema.New)
+	estimate.RegisterEndpoints(s.environment)
 	governor := addService(s, throttle.NewGovernor)
 	monitor := addService(s, servermonitor.New)
 	addService(s, func(environment *host.Environment) (*backfill.Donor, error) {

@@ -10,6 +10,7 @@ import (
 
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/pg/postgres"
+	"lagproof.dev/lagproof/internal/platform/codec"
 	"lagproof.dev/lagproof/internal/platform/rpc"
 )
 
@@ -52,7 +53,7 @@ func (s *Service) listQuarantine(ctx context.Context, request QuarantineRequest,
 		if row.Table, row.Values = table.String(), values; request.Table != "" && request.Table != row.Table {
 			return nil
 		}
-		message, err := rpc.Marshal(row)
+		message, err := codec.Marshal(row)
 		if err != nil {
 			return err
 		}

@@ -8,7 +8,6 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"lagproof.dev/lagproof/internal/changelog/capture"
 	"lagproof.dev/lagproof/internal/config"
 	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/internal/schema/control"
@@ -71,7 +70,7 @@ func (s *Service) buildPlan(ctx context.Context, connection *pgx.Conn) ([]Step, 
 		Step{Description: "Create the event triggers that capture DDL", SQL: ddl.CreateTriggersSQL, UndoSQL: ddl.DropTriggersSQL},
 		Step{
 			Description: "Create the log store's replication slot, which waits for open write transactions and blocks none",
-			SQL:         capture.FormatSlotCreation(slotName, "") + ";\n",
+			SQL:         postgres.FormatSlotCreation(slotName, "") + ";\n",
 			UndoSQL:     "SELECT pg_drop_replication_slot(" + slotName + ");\n",
 		}), nil
 }

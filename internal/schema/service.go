@@ -18,7 +18,6 @@ import (
 	"lagproof.dev/lagproof/internal/readiness"
 	"lagproof.dev/lagproof/internal/schema/control"
 	"lagproof.dev/lagproof/internal/schema/ddl"
-	"lagproof.dev/lagproof/internal/schema/estimate"
 	"lagproof.dev/lagproof/internal/schema/preflight"
 	"lagproof.dev/lagproof/internal/topology"
 )
@@ -106,7 +105,6 @@ func New(environment *host.Environment) (*Service, error) {
 	s.upgrader = &upgrader{environment: environment}
 	environment.PrepareConnection = s.upgrader.upgradeIfOutdated
 	CheckEndpoint.Handle(environment.Server, s.inspectDatabase)
-	estimate.RegisterEndpoints(environment)
 	handle(s, PlanEndpoint, s.buildPlan)
 	handle(s, InstallEndpoint, s.installPrimary)
 	handle(s, CheckCutoverEndpoint, func(ctx context.Context, connection *pgx.Conn) (Status, error) {

@@ -8,10 +8,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lagproof.dev/lagproof/internal/config"
+	"lagproof.dev/lagproof/internal/platform/codec"
 	"lagproof.dev/lagproof/internal/platform/host"
 	"lagproof.dev/lagproof/internal/platform/rpc"
 	"lagproof.dev/lagproof/internal/platform/version"
-	"lagproof.dev/lagproof/internal/verify/digestindex"
+	"lagproof.dev/lagproof/internal/verify/digest"
 	"lagproof.dev/lagproof/internal/verify/ledger"
 )
 
@@ -30,7 +31,7 @@ type replicaComparer struct {
 
 // checkpointPair holds what the primary and one replica sealed at the same position.
 type checkpointPair struct {
-	primary, replica digestindex.Checkpoint
+	primary, replica digest.Checkpoint
 	comparedAt       time.Time
 }
 
@@ -71,7 +72,7 @@ func (c *replicaComparer) followReplica(ctx context.Context) error {
 		}
 		return checkpointsEndpoint.Receive(ctx, c.verifier.env.Client, c.agent, request, func(message []byte) error {
 			var batch checkpointBatch
-			if err := rpc.Unmarshal(message, &batch); err != nil {
+			if err := codec.Unmarshal(message, &batch); err != nil {
 				return err
 			}
 			return c.compareBatch(ctx, batch, queue)

@@ -6,8 +6,10 @@ import (
 	"time"
 
 	"lagproof.dev/lagproof/internal/change"
+	"lagproof.dev/lagproof/internal/platform/codec"
 	"lagproof.dev/lagproof/internal/platform/rpc"
 	"lagproof.dev/lagproof/internal/schema/control"
+	"lagproof.dev/lagproof/internal/verify/digest"
 	"lagproof.dev/lagproof/internal/verify/digestindex"
 	"lagproof.dev/lagproof/internal/verify/ledger"
 	"lagproof.dev/lagproof/internal/verify/localize"
@@ -59,8 +61,8 @@ type replicaRequest struct {
 }
 
 type checkpointBatch struct {
-	Checkpoints []digestindex.Checkpoint `json:"Checkpoints"`
-	IsCopying   bool                     `json:"IsCopying"`
+	Checkpoints []digest.Checkpoint `json:"Checkpoints"`
+	IsCopying   bool                `json:"IsCopying"`
 }
 
 func (s *Service) registerEndpoints() {
@@ -115,7 +117,7 @@ func (s *Service) checkEpoch(epoch uint64) error {
 func (s *Service) streamCheckpoints(ctx context.Context, request replicaRequest, send func([]byte) error) error {
 	var index *digestindex.Index
 	for after := request.Position; ; {
-		var checkpoints []digestindex.Checkpoint
+		var checkpoints []digest.Checkpoint
 		var err error
 		listCtx, cancel := context.WithTimeout(ctx, emptyBatchInterval)
 		if after == request.Position {
@@ -153,7 +155,7 @@ func (s *Service) streamCheckpoints(ctx context.Context, request replicaRequest,
 	}
 }
 
-func convertCheckpoints(checkpoints []digestindex.Checkpoint, verifierDigestVersion int) (converted []digestindex.Checkpoint) {
+func convertCheckpoints(checkpoints []digest.Checkpoint, verifierDigestVersion int) (converted []digest.Checkpoint) {
 	for _, checkpoint := range checkpoints {
 		converted = append(converted, checkpoint.ConvertForVerifier(verifierDigestVersion))
 	}
@@ -161,7 +163,7 @@ func convertCheckpoints(checkpoints []digestindex.Checkpoint, verifierDigestVers
 }
 
 func sendMessage(send func([]byte) error, value any) error {
-	message, err := rpc.Marshal(value)
+	message, err := codec.Marshal(value)
 	if err != nil {
 		return err
 	}

@@ -11,6 +11,7 @@ import (
 	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/internal/platform/rpc"
 	"lagproof.dev/lagproof/internal/topology"
+	"lagproof.dev/lagproof/internal/verify/digest"
 	"lagproof.dev/lagproof/internal/verify/digest/hashtree"
 	"lagproof.dev/lagproof/internal/verify/digestindex"
 	"lagproof.dev/lagproof/internal/verify/report"
@@ -152,7 +153,7 @@ func (s *Service) readTableDigests(_ context.Context, request EvidenceRequest) (
 }
 
 // saveTableNames records, once for each schema, the tables that a complete checkpoint covers.
-func (v *Verifier) saveTableNames(ctx context.Context, checkpoint digestindex.Checkpoint) error {
+func (v *Verifier) saveTableNames(ctx context.Context, checkpoint digest.Checkpoint) error {
 	names, err := v.service.ledger.GetTableNames(checkpoint.SchemaDigest)
 	if err != nil || names != nil || !checkpoint.IsComplete {
 		return err

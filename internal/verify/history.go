@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"lagproof.dev/lagproof/internal/change"
+	"lagproof.dev/lagproof/internal/platform/codec"
 	"lagproof.dev/lagproof/internal/platform/rpc"
 	"lagproof.dev/lagproof/internal/schema/control"
 	"lagproof.dev/lagproof/internal/verify/ledger"
@@ -45,7 +46,7 @@ func (c *replicaComparer) importHistory(ctx context.Context) error {
 	}
 	err := historyEndpoint.Receive(ctx, verifier.env.Client, c.agent, rpc.Empty{}, func(message []byte) error {
 		var page []ledger.HistoryEntry
-		if err := rpc.Unmarshal(message, &page); err != nil {
+		if err := codec.Unmarshal(message, &page); err != nil {
 			return err
 		}
 		return history.ImportHistory(page)

@@ -6,6 +6,7 @@ import (
 
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/platform/rpc"
+	"lagproof.dev/lagproof/internal/verify/digest"
 	"lagproof.dev/lagproof/internal/verify/digestindex"
 )
 
@@ -20,7 +21,7 @@ type lineagesRequest struct {
 
 // maskOtherLineages makes a replica's checkpoint pending if its lineages differ from the primary's, unless the
 // definitions are a mismatch anyway.
-func maskOtherLineages(primary, replica digestindex.Checkpoint) digestindex.Checkpoint {
+func maskOtherLineages(primary, replica digest.Checkpoint) digest.Checkpoint {
 	if primary.LineageDigest != replica.LineageDigest && !replica.IsCatalogStale &&
 		(!primary.IsComplete || primary.SchemaDigest == replica.SchemaDigest) {
 		replica.IsComplete, replica.IsCatalogStale = false, true
@@ -30,7 +31,7 @@ func maskOtherLineages(primary, replica digestindex.Checkpoint) digestindex.Chec
 }
 
 // alignLineages makes the later checkpoints of the replica comparable with the primary's.
-func (c *replicaComparer) alignLineages(ctx context.Context, primary, replica digestindex.Checkpoint) error {
+func (c *replicaComparer) alignLineages(ctx context.Context, primary, replica digest.Checkpoint) error {
 	if primary.LineageDigest == replica.LineageDigest || primary.SchemaDigest != replica.SchemaDigest ||
 		primary.IsCatalogStale || replica.IsCatalogStale {
 		return nil
@@ -51,9 +52,9 @@ func (c *replicaComparer) alignLineages(ctx context.Context, primary, replica di
 }
 
 // maskForFirstRelease prepares checkpoints for a verifier that has only new lineages, and returns the index to those.
-func (s *Service) maskForFirstRelease(ctx context.Context, epoch uint64, checkpoints []digestindex.Checkpoint) (err error) {
+func (s *Service) maskForFirstRelease(ctx context.Context, epoch uint64, checkpoints []digest.Checkpoint) (err error) {
 	for index, checkpoint := range checkpoints {
-		checkpoints[index] = maskOtherLineages(digestindex.Checkpoint{}, checkpoint)
+		checkpoints[index] = maskOtherLineages(digest.Checkpoint{}, checkpoint)
 		if index == len(checkpoints)-1 && checkpoint.LineageDigest != "" {
 			_, err = s.adoptLineages(ctx, lineagesRequest{Epoch: epoch, Position: checkpoint.Position})
 		}

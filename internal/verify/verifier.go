@@ -12,7 +12,7 @@ import (
 	"lagproof.dev/lagproof/internal/schema/control"
 	"lagproof.dev/lagproof/internal/schema/fence"
 	"lagproof.dev/lagproof/internal/topology"
-	"lagproof.dev/lagproof/internal/verify/digestindex"
+	"lagproof.dev/lagproof/internal/verify/digest"
 	"lagproof.dev/lagproof/internal/verify/ledger"
 	"lagproof.dev/lagproof/internal/verify/localize"
 	"lagproof.dev/lagproof/internal/verify/verdict"
@@ -45,7 +45,7 @@ type progress struct {
 }
 
 type copyProgress struct {
-	checkpoint digestindex.Checkpoint
+	checkpoint digest.Checkpoint
 	// decision compares checkpoint with that of the primary alone.
 	decision   verdict.Decision
 	comparedAt time.Time
@@ -164,10 +164,10 @@ func (v *Verifier) followPrimary(ctx context.Context) error {
 }
 
 // recordComparison stores what the primary and the copy at site sealed at one position, and publishes the resulting verdict.
-func (v *Verifier) recordComparison(site string, primary, checkpoint digestindex.Checkpoint) error {
+func (v *Verifier) recordComparison(site string, primary, checkpoint digest.Checkpoint) error {
 	part := verdict.Record{
 		Position: primary.Position, Epoch: v.state.Epoch, PrimarySite: v.state.PrimarySite, Sites: v.state.Sites,
-		Checkpoints: map[string]digestindex.Checkpoint{v.state.PrimarySite: primary, site: checkpoint},
+		Checkpoints: map[string]digest.Checkpoint{v.state.PrimarySite: primary, site: checkpoint},
 	}
 	record, isNewlyDecided, err := v.service.ledger.MergeRecord(part)
 	if err != nil {

@@ -10,6 +10,7 @@ import (
 	"lagproof.dev/lagproof/internal/config"
 	"lagproof.dev/lagproof/internal/dev/pgtest"
 	"lagproof.dev/lagproof/internal/platform/pki"
+	"lagproof.dev/lagproof/internal/platform/statefile"
 	"lagproof.dev/lagproof/test/harness"
 )
 
@@ -44,7 +45,7 @@ func TestEditedConnectionStringReachesNoOtherCopy(t *testing.T) {
 	require.Equal(t, 1, pgtest.QueryValue[int](t, cluster.GetDSN(0, "cloud-a"),
 		"SELECT count(*) FROM pg_replication_slots WHERE slot_type = 'logical' AND NOT temporary"), "only cloud-a's own hasher has a slot there")
 
-	require.NoError(t, original.Save(cluster.ConfigPath))
+	require.NoError(t, statefile.WriteEncoded(cluster.ConfigPath, original.Encode))
 	restartNodes()
 	cluster.RequireMatch()
 	cluster.RequireIdenticalCopies()
@@ -63,7 +64,7 @@ func TestNodeRefusesTheDataDirectoryOfAnotherMigration(t *testing.T) {
 
 	configuration.SecretsDirectory = t.TempDir()
 	require.NoError(t, pki.Generate(configuration.SecretsDirectory, configuration.Nodes))
-	require.NoError(t, configuration.Save(directory.configPath))
+	require.NoError(t, statefile.WriteEncoded(directory.configPath, configuration.Encode))
 	ctx, cancel := context.WithTimeout(t.Context(), harness.Timeout)
 	defer cancel()
 	refusal := directory.runCommand(ctx, "node", "--name", nodeName).RequireExit(t, harness.ExitFailure)

@@ -9,6 +9,7 @@ import (
 
 	"lagproof.dev/lagproof/internal/config"
 	"lagproof.dev/lagproof/internal/dev/pgtest"
+	"lagproof.dev/lagproof/internal/platform/statefile"
 	"lagproof.dev/lagproof/test/harness"
 )
 
@@ -25,7 +26,7 @@ func editSitesConfig(t *testing.T, cluster *harness.Cluster, modify func(*config
 	configuration, err := config.Load(cluster.ConfigPath)
 	require.NoError(t, err)
 	modify(configuration)
-	require.NoError(t, configuration.Save(cluster.ConfigPath))
+	require.NoError(t, statefile.WriteEncoded(cluster.ConfigPath, configuration.Encode))
 }
 
 func TestRegionIsAddedOnlyWhenEveryNodeKnowsIt(t *testing.T) {
@@ -48,7 +49,7 @@ func TestRegionIsAddedOnlyWhenEveryNodeKnowsIt(t *testing.T) {
 	cluster.RequireMatch()
 	load := cluster.StartLoad(100)
 
-	require.NoError(t, completeConfig.Save(cluster.ConfigPath))
+	require.NoError(t, statefile.WriteEncoded(cluster.ConfigPath, completeConfig.Encode))
 	refusal := cluster.Run("region", "add", "cloud-c", "--timeout", "3s").RequireExit(t, harness.ExitRefused)
 	require.Contains(t, refusal.Stderr, "node onprem-0 runs with a configuration that lacks site cloud-c")
 	restartPrimaryAgent()

@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"lagproof.dev/lagproof/internal/config"
+	"lagproof.dev/lagproof/internal/platform/statefile"
 	"lagproof.dev/lagproof/test/harness"
 )
 
@@ -75,7 +76,7 @@ func startRegressionCluster(t *testing.T) *harness.Cluster {
 	configuration, err := config.Load(cluster.ConfigPath)
 	require.NoError(t, err)
 	configuration.Shards[0].Database = getDatabaseName(t, cluster)
-	require.NoError(t, configuration.Save(cluster.ConfigPath))
+	require.NoError(t, statefile.WriteEncoded(cluster.ConfigPath, configuration.Encode))
 	cluster.InjectFault("kill", gatewayNode)
 	cluster.InjectFault("start", gatewayNode)
 	cluster.MustRun("start")

@@ -17,6 +17,7 @@ import (
 	"lagproof.dev/lagproof/internal/dev/devcluster"
 	"lagproof.dev/lagproof/internal/dev/pgserver"
 	"lagproof.dev/lagproof/internal/platform/pki"
+	"lagproof.dev/lagproof/internal/platform/statefile"
 )
 
 const (
@@ -205,7 +206,7 @@ func (p *plan) listCopies(site string) []databaseCopy {
 
 // prepareFiles writes the configuration and certificates beside the plan, for distribution to every host.
 func prepareFiles(_ context.Context, p *plan, _ []string) error {
-	if err := p.config.Save(p.configPath); err != nil {
+	if err := statefile.WriteEncoded(p.configPath, p.config.Encode); err != nil {
 		return err
 	}
 	saved, err := config.Load(p.configPath)

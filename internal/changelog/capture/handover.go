@@ -107,7 +107,7 @@ func (s *Stream) createTemporarySlot(ctx context.Context, session *pgx.Conn) (sl
 	}
 	name := fmt.Sprintf("%s_%d", s.options.Slot, session.PgConn().PID())
 	var lsn uint64
-	err := session.QueryRow(ctx, FormatSlotCreation("$1", ", temporary => true"), name).Scan(&lsn)
+	err := session.QueryRow(ctx, postgres.FormatSlotCreation("$1", ", temporary => true"), name).Scan(&lsn)
 	return slotLocation{name: name, lsn: change.LSN(lsn)}, err
 }
 

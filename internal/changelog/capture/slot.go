@@ -83,24 +83,14 @@ func replaceSlot(ctx context.Context, querier postgres.Querier, name string) err
 	if err := querier.QueryRow(ctx, "SELECT current_setting('server_version_num')::int").Scan(&version); err != nil {
 		return err
 	}
-	statement := FormatSlotCreation("$1", "")
+	statement := postgres.FormatSlotCreation("$1", "")
 	if version >= failoverSlotVersion {
-		statement = FormatSlotCreation("$1", ", failover => true")
+		statement = postgres.FormatSlotCreation("$1", ", failover => true")
 	}
 	if _, err = querier.Exec(ctx, statement, name); postgres.GetSQLState(err) == pgerrcode.DuplicateObject {
 		return nil
 	}
 	return err
-}
-
-// FormatSlotCreation returns a query that creates a slot and returns its location. moreArguments is empty or starts with a comma.
-//
-// PostgreSQL 18.0 to 18.6 crash in pgoutput if a new slot discards an aborted transaction with subtransactions to free
-// memory. With debug_logical_replication_streaming the slot writes each change to disk and discards none.
-func FormatSlotCreation(nameSQL, moreArguments string) string {
-	return `SELECT (pg_create_logical_replication_slot(` + nameSQL + `, 'pgoutput'` + moreArguments + `)).lsn - '0/0' FROM (
-		SELECT count(set_config('debug_logical_replication_streaming', 'immediate', true))
-		WHERE current_setting('server_version_num')::int BETWEEN 180000 AND 180006) AS workaround`
 }
 
 // WaitForOpenTransactions blocks until every write transaction that is open now has ended. A commit

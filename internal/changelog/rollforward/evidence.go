@@ -41,7 +41,7 @@ func (r *recovery) collectEvidence(ctx context.Context) (found evidence, err err
 	var hasRestarted bool
 	var timeline int32
 	var flushedLSN uint64
-	err = r.connection.QueryRow(ctx, "SELECT pg_postmaster_start_time() <> $1, "+TimelineSQL+", pg_current_wal_flush_lsn() - '0/0'",
+	err = r.connection.QueryRow(ctx, "SELECT pg_postmaster_start_time() <> $1, "+postgres.TimelineSQL+", pg_current_wal_flush_lsn() - '0/0'",
 		r.Anchor.ServerStartTime).Scan(&hasRestarted, &timeline, &flushedLSN)
 	if err != nil {
 		return found, err
@@ -63,9 +63,6 @@ func (r *recovery) collectEvidence(ctx context.Context) (found evidence, err err
 	found.mayBeBehind = found.isBehind || found.canDecode
 	return found, nil
 }
-
-// TimelineSQL is an expression for the current timeline of a primary.
-const TimelineSQL = "('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::int"
 
 // readSwitchLSN returns the end of the WAL that currentTimeline inherited from earlierTimeline.
 func readSwitchLSN(ctx context.Context, database postgres.Database, earlierTimeline, currentTimeline int32) (change.LSN, error) {

@@ -82,9 +82,9 @@ func (c *cluster) writeConfig(ctx context.Context) error {
 		return err
 	}
 	if c.options.NodeBinary != "" {
-		return configuration.SaveWithoutDefaults(filepath.Join(c.options.Directory, ConfigFileName))
+		return statefile.WriteEncoded(filepath.Join(c.options.Directory, ConfigFileName), configuration.EncodeWithoutDefaults)
 	}
-	return configuration.Save(filepath.Join(c.options.Directory, ConfigFileName))
+	return statefile.WriteEncoded(filepath.Join(c.options.Directory, ConfigFileName), configuration.Encode)
 }
 
 func (c *cluster) createDatabase(ctx context.Context, database *database) error {

@@ -14,7 +14,6 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"lagproof.dev/lagproof/internal/changelog/rollforward"
 	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/internal/platform/rpc"
 )
@@ -78,7 +77,7 @@ func splitHosts(config *pgx.ConnConfig, dial rpc.DialFunc) (hosts []*host) {
 func (h *host) readServerRun(ctx context.Context, connection *pgx.Conn) (serverRun, error) {
 	run := serverRun{host: h}
 	err := connection.QueryRow(ctx, "SELECT "+startTimeSQL+", system_identifier, CASE WHEN pg_is_in_recovery() THEN 0 ELSE "+
-		rollforward.TimelineSQL+" END FROM pg_control_system()", pgx.QueryExecModeExec).Scan(&run.startTime, &run.systemID, &run.timeline)
+		postgres.TimelineSQL+" END FROM pg_control_system()", pgx.QueryExecModeExec).Scan(&run.startTime, &run.systemID, &run.timeline)
 	return run, err
 }
 

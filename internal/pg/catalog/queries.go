@@ -5,12 +5,18 @@ import (
 	"strings"
 
 	"lagproof.dev/lagproof/internal/pg/postgres"
-	"lagproof.dev/lagproof/internal/schema/control"
+)
+
+const (
+	// ControlSchemaName is the schema of lagproof's own objects.
+	ControlSchemaName = "lagproof"
+	// PublicationPattern matches every publication that capture reads. The set is fixed at installation.
+	PublicationPattern = `^lagproof(_[0-9]+)?$`
 )
 
 // UserSchemaCondition selects the rows of pg_namespace that belong to the application. The schema of
 // pg_repack holds only the work tables of a run.
-const UserSchemaCondition = `nspname !~ '^pg_' AND nspname NOT IN ('information_schema', '` + control.SchemaName + `')
+const UserSchemaCondition = `nspname !~ '^pg_' AND nspname NOT IN ('information_schema', '` + ControlSchemaName + `')
 	AND (nspname <> 'repack' OR (SELECT count(*) FROM pg_catalog.pg_extension WHERE extname = 'pg_repack') = 0)`
 
 var (
@@ -44,7 +50,7 @@ func ExpandSQL(text string) string {
 		"{{name_types}}", "'{regclass,regclass[],regtype,regtype[],regproc,regprocedure,regnamespace}'::regtype[]",
 		"{{later_keywords}}", laterKeywords,
 		"{{unquote_keywords}}", unquoteKeywordsArguments,
-		"{{publication_pattern}}", control.PublicationPattern,
+		"{{publication_pattern}}", PublicationPattern,
 		"{{safe_sqlstate_pattern}}", postgres.SafeSQLStatePattern,
 		"{{table_functions}}", formatUserFunctionsQuery("SELECT oid FROM selected_table"),
 		"{{relation_functions}}", formatUserFunctionsQuery("SELECT relation"),

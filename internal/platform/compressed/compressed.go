@@ -1,10 +1,10 @@
-// Package compressed encodes the bulk messages of localization, repair and cutover: RPC encoding inside a Zstandard frame.
+// Package compressed encodes the bulk messages of localization, repair and cutover: CBOR inside a Zstandard frame.
 package compressed
 
 import (
 	"github.com/klauspost/compress/zstd"
 
-	"lagproof.dev/lagproof/internal/platform/rpc"
+	"lagproof.dev/lagproof/internal/platform/codec"
 )
 
 var (
@@ -14,14 +14,14 @@ var (
 
 // Marshal encodes and compresses value.
 func Marshal(value any) ([]byte, error) {
-	encoded, err := rpc.Marshal(value)
+	encoded, err := codec.Marshal(value)
 	return encoder.EncodeAll(encoded, nil), err
 }
 
 // Unmarshal is the inverse of Marshal.
 func Unmarshal[T any](data []byte) (value T, err error) {
 	if data, err = decoder.DecodeAll(data, nil); err == nil {
-		err = rpc.Unmarshal(data, &value)
+		err = codec.Unmarshal(data, &value)
 	}
 	return value, err
 }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"lagproof.dev/lagproof/internal/config"
+	"lagproof.dev/lagproof/internal/platform/codec"
 	"lagproof.dev/lagproof/internal/platform/pki"
 )
 
@@ -71,7 +72,7 @@ func (c *Client) Close() {
 func (e Endpoint[Request, Response]) Call(ctx context.Context, client *Client, node config.Node, request Request) (Response, error) {
 	var response Response
 	err := StreamEndpoint[Request](e).Receive(ctx, client, node, request, func(message []byte) error {
-		return Unmarshal(message, &response)
+		return codec.Unmarshal(message, &response)
 	})
 	return response, err
 }
@@ -79,7 +80,7 @@ func (e Endpoint[Request, Response]) Call(ctx context.Context, client *Client, n
 // Receive sends request to node and passes each message to receive, which may retain it. It returns
 // nil only if the handler did, and returns an error of receive unchanged.
 func (e StreamEndpoint[Request]) Receive(ctx context.Context, client *Client, node config.Node, request Request, receive func(message []byte) error) error {
-	body, err := Marshal(request)
+	body, err := codec.Marshal(request)
 	if err != nil {
 		return fmt.Errorf("encode request for %s: %w", string(e), err)
 	}
@@ -156,7 +157,7 @@ func decodeResult(node config.Node, kind frameKind, payload []byte) error {
 		return nil
 	}
 	var handlerError Error
-	if err := Unmarshal(payload, &handlerError); err != nil {
+	if err := codec.Unmarshal(payload, &handlerError); err != nil {
 		return fmt.Errorf("node %s: decode error frame: %w", node.Name, err)
 	}
 	return fmt.Errorf("node %s: %w", node.Name, &handlerError)

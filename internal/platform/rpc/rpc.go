@@ -16,9 +16,6 @@ package rpc
 import (
 	"errors"
 	"fmt"
-	"math"
-
-	"github.com/fxamacker/cbor/v2"
 )
 
 // Code classifies an Error. Packages may define further codes.
@@ -68,14 +65,3 @@ type Endpoint[Request, Response any] string
 
 // StreamEndpoint is a call whose response is a sequence of byte messages. Its value is its path.
 type StreamEndpoint[Request any] string
-
-var (
-	encoding, _ = cbor.EncOptions{Time: cbor.TimeRFC3339Nano}.EncMode()
-	decoding, _ = cbor.DecOptions{MaxArrayElements: math.MaxInt32, MaxMapPairs: math.MaxInt32, UTF8: cbor.UTF8DecodeInvalid}.DecMode()
-)
-
-// Marshal encodes value as calls do, for use in stream messages.
-func Marshal(value any) ([]byte, error) { return encoding.Marshal(value) }
-
-// Unmarshal decodes what Marshal encoded.
-func Unmarshal(data []byte, value any) error { return decoding.Unmarshal(data, value) }

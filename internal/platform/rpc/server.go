@@ -12,6 +12,7 @@ import (
 	"runtime/debug"
 	"time"
 
+	"lagproof.dev/lagproof/internal/platform/codec"
 	"lagproof.dev/lagproof/internal/platform/pki"
 	"lagproof.dev/lagproof/internal/platform/version"
 )
@@ -65,7 +66,7 @@ func (e Endpoint[Request, Response]) Handle(server *Server, handler func(context
 		if err != nil {
 			return err
 		}
-		payload, err := Marshal(response)
+		payload, err := codec.Marshal(response)
 		if err != nil {
 			return err
 		}
@@ -96,7 +97,7 @@ func registerHandler[Request any](server *Server, path string, handler func(cont
 			return err
 		}
 		var request Request
-		if err := Unmarshal(body, &request); err != nil {
+		if err := codec.Unmarshal(body, &request); err != nil {
 			return Errorf(CodeInvalid, "decode request for %s: %v", path, err)
 		}
 		go sendHeartbeats(httpRequest.Context(), writer)
@@ -116,7 +117,7 @@ func encodeResult(err error) (frameKind, []byte) {
 	if err == nil {
 		return frameEnd, nil
 	}
-	payload, _ := Marshal(Error{Code: cmp.Or(GetCode(err), CodeInternal), Message: err.Error()})
+	payload, _ := codec.Marshal(Error{Code: cmp.Or(GetCode(err), CodeInternal), Message: err.Error()})
 	return frameError, payload
 }
 

@@ -103,3 +103,12 @@ func SyncDirectory(directory string) error {
 	}
 	return errors.Join(file.Sync(), file.Close())
 }
+
+// WriteEncoded is WriteAtomically for the result of encode.
+func WriteEncoded(path string, encode func() ([]byte, error)) error {
+	content, err := encode()
+	if err != nil {
+		return err
+	}
+	return WriteAtomically(path, content)
+}

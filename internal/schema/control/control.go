@@ -10,16 +10,17 @@ import (
 	"fmt"
 
 	"lagproof.dev/lagproof/internal/change"
+	"lagproof.dev/lagproof/internal/pg/catalog"
 	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/internal/schema/migrations"
 )
 
 // Names of the objects in each copy. The publication includes both control tables.
 const (
-	SchemaName      = "lagproof"
+	SchemaName      = catalog.ControlSchemaName
 	PublicationName = "lagproof"
-	// PublicationPattern matches every publication that capture reads. The set is fixed at installation.
-	PublicationPattern = `^lagproof(_[0-9]+)?$`
+	// PublicationPattern matches every publication that capture reads.
+	PublicationPattern = catalog.PublicationPattern
 )
 
 // formatVersion is the value of lagproof.format.version that this release reads and writes. Only a migration

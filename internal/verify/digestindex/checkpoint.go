@@ -13,37 +13,13 @@ import (
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/pg/catalog"
 	"lagproof.dev/lagproof/internal/platform/version"
+	"lagproof.dev/lagproof/internal/verify/digest"
 	"lagproof.dev/lagproof/internal/verify/digest/hashtree"
 	"lagproof.dev/lagproof/internal/verify/digest/rowhash"
 )
 
-// Checkpoint summarizes a copy at one log position.
-type Checkpoint struct {
-	Position change.Position `json:"position"`
-	// DigestVersion is the version.Digest of the agent that sealed the checkpoint.
-	DigestVersion int `json:"digest_version,omitempty"`
-	// Root is the sum of the roots of all tables, and SchemaDigest covers their names and definitions.
-	// Both are meaningful only if IsComplete.
-	Root         hashtree.Sum   `json:"root"`
-	SchemaDigest rowhash.Digest `json:"schema_digest"`
-	IsComplete   bool           `json:"is_complete"`
-	// LineageDigest covers the lineages of the tables, and is empty if all are new. Roots are comparable if it is equal.
-	LineageDigest string `json:"lineage_digest,omitempty"`
-	// PendingReason says why IsComplete is false.
-	PendingReason string `json:"pending_reason,omitempty"`
-	// IsCatalogStale is true if the set of tables is uncertain, so that no table can be compared.
-	IsCatalogStale bool `json:"is_catalog_stale"`
-	// IsConsistent is false during a resync.
-	IsConsistent bool `json:"is_consistent"`
-	// IsFinal is true if the primary sealed the checkpoint at the final marker of a cutover attempt.
-	IsFinal  bool      `json:"is_final"`
-	SealedAt time.Time `json:"sealed_at"`
-	// ScrubbedAt is the oldest TableState.ScrubbedAt.
-	ScrubbedAt time.Time `json:"scrubbed_at"`
-}
-
 type storedCheckpoint struct {
-	Checkpoint
+	digest.Checkpoint
 	// NextSegment is the first segment after the checkpoint.
 	NextSegment uint64 `json:"NextSegment"`
 	// CatalogReasons has the tables that are pending because of their fingerprint.
@@ -58,12 +34,12 @@ type tableReason struct {
 // checkpointList is the part of the checkpoints that is in memory.
 type checkpointList struct {
 	// unstored lists the checkpoints after storedPosition. Its elements are never modified.
-	unstored                         []Checkpoint
+	unstored                         []digest.Checkpoint
 	storedPosition, releasedPosition change.Position
 }
 
-func (l *checkpointList) getUnstoredAfter(position change.Position) []Checkpoint {
-	index, _ := slices.BinarySearchFunc(l.unstored, position+1, func(checkpoint Checkpoint, target change.Position) int {
+func (l *checkpointList) getUnstoredAfter(position change.Position) []digest.Checkpoint {
+	index, _ := slices.BinarySearchFunc(l.unstored, position+1, func(checkpoint digest.Checkpoint, target change.Position) int {
 		return cmp.Compare(checkpoint.Position, target)
 	})
 	return l.unstored[index:]
@@ -83,7 +59,7 @@ func (x *Index) NeedsSeal() bool {
 // Seal records a checkpoint at the cursor, for which NeedsSeal is true. fingerprints were read in the
 // last observed snapshot. The checkpoint is listed at once and is stored by the next flush; after a
 // crash the feed seals it again.
-func (x *Index) Seal(fingerprints []catalog.Fingerprint) (Checkpoint, error) {
+func (x *Index) Seal(fingerprints []catalog.Fingerprint) (digest.Checkpoint, error) {
 	var sealed storedCheckpoint
 	err := x.updateResolved(func() error {
 		if err := context.Cause(x.store.ctx); err != nil {
@@ -134,9 +110,9 @@ func (x *Index) compareCatalogLocked(fingerprints []catalog.Fingerprint) []table
 	return reasons
 }
 
-func (x *Index) summarizeLocked(catalogReasons []tableReason) Checkpoint {
+func (x *Index) summarizeLocked(catalogReasons []tableReason) digest.Checkpoint {
 	cursor, now := x.state.Cursor, time.Now()
-	checkpoint := Checkpoint{
+	checkpoint := digest.Checkpoint{
 		Position: cursor.Position, IsConsistent: cursor.IsConsistent, IsFinal: cursor.IsFinal, SealedAt: now, ScrubbedAt: now,
 		DigestVersion: version.Digest, IsCatalogStale: !x.state.hasCurrentCatalog() || x.observed == nil || len(x.state.InvisibleXIDs) > 0,
 	}
@@ -173,7 +149,7 @@ func (x *Index) summarizeLocked(catalogReasons []tableReason) Checkpoint {
 }
 
 // ListCheckpoints waits for a retained checkpoint after the given position and returns up to limit of them, in order.
-func (x *Index) ListCheckpoints(ctx context.Context, after change.Position, limit int) ([]Checkpoint, error) {
+func (x *Index) ListCheckpoints(ctx context.Context, after change.Position, limit int) ([]digest.Checkpoint, error) {
 	for {
 		list, changed := x.checkpoints.Get()
 		checkpoints, err := x.collectCheckpoints(list, max(after, list.releasedPosition), limit)
@@ -190,8 +166,8 @@ func (x *Index) ListCheckpoints(ctx context.Context, after change.Position, limi
 	}
 }
 
-func (x *Index) collectCheckpoints(list checkpointList, after change.Position, limit int) ([]Checkpoint, error) {
-	var checkpoints []Checkpoint
+func (x *Index) collectCheckpoints(list checkpointList, after change.Position, limit int) ([]digest.Checkpoint, error) {
+	var checkpoints []digest.Checkpoint
 	err := x.store.use(func() error {
 		if after >= list.storedPosition {
 			return nil

@@ -11,6 +11,7 @@ import (
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/pg/catalog"
 	"lagproof.dev/lagproof/internal/pg/snapshot"
+	"lagproof.dev/lagproof/internal/verify/digest"
 	"lagproof.dev/lagproof/internal/verify/digest/hashtree"
 )
 
@@ -117,7 +118,7 @@ func (f *fixture) applyChanges(changes ...change.Change) {
 	}
 }
 
-func (f *fixture) sealAtCursor() Checkpoint {
+func (f *fixture) sealAtCursor() digest.Checkpoint {
 	var fingerprints []catalog.Fingerprint
 	for _, table := range f.tables {
 		fingerprints = append(fingerprints, table.Fingerprint)
@@ -128,7 +129,7 @@ func (f *fixture) sealAtCursor() Checkpoint {
 	return checkpoint
 }
 
-func (f *fixture) sealCheckpoint() Checkpoint {
+func (f *fixture) sealCheckpoint() digest.Checkpoint {
 	f.applyChanges()
 	return f.sealAtCursor()
 }

@@ -12,6 +12,7 @@ import (
 
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/pg/catalog"
+	"lagproof.dev/lagproof/internal/verify/digest"
 	"lagproof.dev/lagproof/internal/verify/digest/hashtree"
 	"lagproof.dev/lagproof/internal/verify/digest/rowhash"
 )
@@ -22,7 +23,7 @@ var (
 )
 
 // newBuiltFixture returns an index of one table with firstRow and secondRow, and its first checkpoint.
-func newBuiltFixture(t *testing.T, isKeyless bool) (*fixture, testTable, Checkpoint) {
+func newBuiltFixture(t *testing.T, isKeyless bool) (*fixture, testTable, digest.Checkpoint) {
 	t.Parallel()
 	table := newTestTable("item", isKeyless)
 	f := newFixture(t, table)

@@ -14,6 +14,7 @@ import (
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/pg/catalog"
 	"lagproof.dev/lagproof/internal/pg/walscan"
+	"lagproof.dev/lagproof/internal/verify/digest"
 	"lagproof.dev/lagproof/internal/verify/digest/hashtree"
 	"lagproof.dev/lagproof/internal/verify/digest/rowhash"
 )
@@ -284,7 +285,7 @@ func (s *simulation) checkRandomCheckpoint() {
 	list, _ := s.index.checkpoints.Get()
 	checkpoints, err := s.index.collectCheckpoints(list, list.releasedPosition, 1000)
 	require.NoError(s, err)
-	if checkpoints = slices.DeleteFunc(checkpoints, func(checkpoint Checkpoint) bool { return !checkpoint.IsComplete }); len(checkpoints) == 0 {
+	if checkpoints = slices.DeleteFunc(checkpoints, func(checkpoint digest.Checkpoint) bool { return !checkpoint.IsComplete }); len(checkpoints) == 0 {
 		return
 	}
 	checkpoint := checkpoints[s.random.IntN(len(checkpoints))]

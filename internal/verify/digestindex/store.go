@@ -13,8 +13,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 
+	"lagproof.dev/lagproof/internal/platform/codec"
 	"lagproof.dev/lagproof/internal/platform/pebblestore"
-	"lagproof.dev/lagproof/internal/platform/rpc"
 	"lagproof.dev/lagproof/internal/verify/digestindex/internal/runstore"
 )
 
@@ -205,7 +205,7 @@ func scanPrefix(reader pebble.Reader, prefix []byte, visit func(key, value []byt
 }
 
 func encodeRecord(record any) []byte {
-	encoded, err := rpc.Marshal(record)
+	encoded, err := codec.Marshal(record)
 	if err != nil {
 		panic(fmt.Sprintf("encode a record of type %T: %v", record, err))
 	}
@@ -213,7 +213,7 @@ func encodeRecord(record any) []byte {
 }
 
 func decodeRecord(encoded []byte, record any) error {
-	if err := rpc.Unmarshal(encoded, record); err != nil {
+	if err := codec.Unmarshal(encoded, record); err != nil {
 		return fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}
 	return nil

@@ -6,11 +6,9 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"time"
 
 	"lagproof.dev/lagproof/internal/change"
-	"lagproof.dev/lagproof/internal/verify/digest/hashtree"
-	"lagproof.dev/lagproof/internal/verify/digest/rowhash"
+	"lagproof.dev/lagproof/internal/verify/digest"
 )
 
 var (
@@ -20,24 +18,6 @@ var (
 	ErrTableUnavailable = errors.New("table is missing or not indexed at the checkpoint")
 )
 
-// TableSummary describes one table at a checkpoint.
-type TableSummary struct {
-	Name change.TableName `json:"name"`
-	// IndexID is local to the copy. It changes whenever the table is indexed again or the index is reopened.
-	IndexID uint64 `json:"index_id"`
-	// ColumnNames is in the order of Entry.ColumnDigests.
-	ColumnNames []string `json:"column_names"`
-	// KeyColumns is empty for a keyless table.
-	KeyColumns   []string       `json:"key_columns"`
-	Root         hashtree.Sum   `json:"root"`
-	SchemaDigest rowhash.Digest `json:"schema_digest"`
-	// LineageDigest is equal on two copies if their digests of the table are comparable.
-	LineageDigest rowhash.Digest `json:"lineage_digest,omitzero"`
-	// PendingReason is not empty if the table cannot be compared. It may then not have existed at the checkpoint.
-	PendingReason string    `json:"pending_reason,omitempty"`
-	ScrubbedAt    time.Time `json:"scrubbed_at"`
-}
-
 // View reads the index as of one checkpoint, without delaying its writers. It is not safe for concurrent use.
 type View struct {
 	index    *Index
@@ -45,7 +25,7 @@ type View struct {
 	// The segments in [firstSegment, endSegment) follow the checkpoint.
 	firstSegment, endSegment uint64
 	tables                   map[change.TableName]Table
-	summaries                []TableSummary
+	summaries                []digest.TableSummary
 }
 
 // OpenView returns a view of the checkpoint at position, which the caller must close.
@@ -75,7 +55,7 @@ func (x *Index) OpenView(position change.Position) (*View, error) {
 func (v *View) Close() { v.index.store.closeSnapshot(v.snapshot) }
 
 // GetTables returns the tables in name order.
-func (v *View) GetTables() []TableSummary { return v.summaries }
+func (v *View) GetTables() []digest.TableSummary { return v.summaries }
 
 // read calls access while the index is open, and stops the index if access finds it corrupt.
 func (v *View) read(access func() error) error {
@@ -102,18 +82,18 @@ func (v *View) load(position change.Position) error {
 		return err
 	}
 
-	summaries := map[change.TableName]TableSummary{}
+	summaries := map[change.TableName]digest.TableSummary{}
 	for name, t := range v.tables {
-		summaries[name] = TableSummary{
+		summaries[name] = digest.TableSummary{
 			Name: name, KeyColumns: t.Catalog.KeyColumns, Root: t.Root, SchemaDigest: t.SchemaDigest,
 			IndexID: v.index.instanceID + uint64(t.ID), ColumnNames: t.Layout.GetColumnNames(),
 			PendingReason: t.getPendingReason(), ScrubbedAt: t.ScrubbedAt, LineageDigest: t.LineageDigest,
 		}
 	}
 	for _, pending := range checkpoint.CatalogReasons {
-		summaries[pending.Name] = TableSummary{Name: pending.Name, PendingReason: pending.Reason}
+		summaries[pending.Name] = digest.TableSummary{Name: pending.Name, PendingReason: pending.Reason}
 	}
-	v.summaries = slices.SortedFunc(maps.Values(summaries), func(a, b TableSummary) int { return a.Name.Compare(b.Name) })
+	v.summaries = slices.SortedFunc(maps.Values(summaries), func(a, b digest.TableSummary) int { return a.Name.Compare(b.Name) })
 	return nil
 }
 

@@ -7,6 +7,7 @@ import (
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/internal/pg/snapshot"
+	"lagproof.dev/lagproof/internal/verify/digest"
 	"lagproof.dev/lagproof/internal/verify/digest/rowhash"
 	"lagproof.dev/lagproof/internal/verify/digestindex"
 )
@@ -18,7 +19,7 @@ func (s *Service) WaitForIndex(ctx context.Context) (*digestindex.Index, error) 
 
 // ListCheckpoints waits for a retained checkpoint after the given position and returns up to limit of
 // them, in order. A checkpoint that is missing before a listed one will never be sealed.
-func (s *Service) ListCheckpoints(ctx context.Context, after change.Position, limit int) ([]digestindex.Checkpoint, error) {
+func (s *Service) ListCheckpoints(ctx context.Context, after change.Position, limit int) ([]digest.Checkpoint, error) {
 	for {
 		index, err := s.WaitForIndex(ctx)
 		if err != nil {

@@ -7,7 +7,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
-	"lagproof.dev/lagproof/internal/platform/rpc"
+	"lagproof.dev/lagproof/internal/platform/codec"
 	"lagproof.dev/lagproof/internal/verify/verdict"
 )
 
@@ -58,7 +58,7 @@ func (l *Ledger) ImportHistory(page []HistoryEntry) error {
 func (l *Ledger) importEntry(entry HistoryEntry) error {
 	if entry.Key[0] == prefixVerdict {
 		var record verdict.Record
-		if err := rpc.Unmarshal(entry.Value, &record); err != nil {
+		if err := codec.Unmarshal(entry.Value, &record); err != nil {
 			return err
 		}
 		_, _, err := l.MergeRecord(record)

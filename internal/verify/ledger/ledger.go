@@ -20,8 +20,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 
+	"lagproof.dev/lagproof/internal/platform/codec"
 	"lagproof.dev/lagproof/internal/platform/pebblestore"
-	"lagproof.dev/lagproof/internal/platform/rpc"
 	"lagproof.dev/lagproof/internal/platform/version"
 )
 
@@ -129,12 +129,12 @@ func getValue[T any](reader pebble.Reader, key []byte) (value T, isFound bool, e
 	if err != nil {
 		return value, false, err
 	}
-	err = rpc.Unmarshal(data, &value)
+	err = codec.Unmarshal(data, &value)
 	return value, true, errors.Join(err, closer.Close())
 }
 
 func setValue(writer pebble.Writer, key []byte, value any) error {
-	data, err := rpc.Marshal(value)
+	data, err := codec.Marshal(value)
 	if err != nil {
 		return err
 	}
@@ -149,7 +149,7 @@ func scanValues[T any](reader pebble.Reader, start, end []byte, visit func(key [
 	}
 	for isValid := iterator.First(); isValid && err == nil; isValid = iterator.Next() {
 		var value T
-		if err = rpc.Unmarshal(iterator.Value(), &value); err == nil {
+		if err = codec.Unmarshal(iterator.Value(), &value); err == nil {
 			err = visit(iterator.Key(), value)
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"lagproof.dev/lagproof/internal/change"
+	"lagproof.dev/lagproof/internal/verify/digest"
 	"lagproof.dev/lagproof/internal/verify/digest/hashtree"
 	"lagproof.dev/lagproof/internal/verify/digestindex"
 	"lagproof.dev/lagproof/internal/verify/ledger"
@@ -106,10 +107,10 @@ func TestResyncDifferencesAreNoMismatchesAndDoNotOutvoteThePrimary(t *testing.T)
 
 func TestRecordIsDecidedOnceAndPruned(t *testing.T) {
 	opened := openLedger(t, t.TempDir())
-	checkpoint := digestindex.Checkpoint{Position: 10, IsComplete: true, IsConsistent: true, SealedAt: time.Unix(100, 0)}
+	checkpoint := digest.Checkpoint{Position: 10, IsComplete: true, IsConsistent: true, SealedAt: time.Unix(100, 0)}
 	for index, site := range []string{"primary", "a", "a"} {
 		_, isNewlyDecided, err := opened.MergeRecord(verdict.Record{
-			Position: 10, PrimarySite: "primary", Sites: []string{"primary", "a"}, Checkpoints: map[string]digestindex.Checkpoint{site: checkpoint},
+			Position: 10, PrimarySite: "primary", Sites: []string{"primary", "a"}, Checkpoints: map[string]digest.Checkpoint{site: checkpoint},
 		})
 		require.NoError(t, err)
 		require.Equal(t, index == 1, isNewlyDecided)

@@ -12,8 +12,8 @@ import (
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/config"
 	"lagproof.dev/lagproof/internal/platform/rpc"
+	"lagproof.dev/lagproof/internal/verify/digest"
 	"lagproof.dev/lagproof/internal/verify/digest/hashtree"
-	"lagproof.dev/lagproof/internal/verify/digestindex"
 )
 
 const (
@@ -77,7 +77,7 @@ func (c *Comparison) Run(ctx context.Context) (map[change.TableName]Outcome, err
 type descent struct {
 	*Comparison
 	interval  tableInterval
-	summary   *digestindex.TableSummary
+	summary   *digest.TableSummary
 	exchanges *semaphore.Weighted
 	// density is the number of unmatched fingerprints for each row of the last batch. Keys are hashed, so it predicts
 	// that of the next.

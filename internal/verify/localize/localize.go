@@ -19,6 +19,7 @@ import (
 	"errors"
 
 	"lagproof.dev/lagproof/internal/change"
+	"lagproof.dev/lagproof/internal/verify/digest"
 	"lagproof.dev/lagproof/internal/verify/digest/hashtree"
 	"lagproof.dev/lagproof/internal/verify/digestindex"
 )
@@ -76,8 +77,8 @@ const (
 
 // tableStates describes one table of one copy. A summary is nil if the table did not exist.
 type tableStates struct {
-	Base    *digestindex.TableSummary `json:"Base"`
-	Current *digestindex.TableSummary `json:"Current"`
+	Base    *digest.TableSummary `json:"Base"`
+	Current *digest.TableSummary `json:"Current"`
 }
 
 func (s tableStates) isPending() bool {

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"lagproof.dev/lagproof/internal/change"
-	"lagproof.dev/lagproof/internal/verify/digestindex"
+	"lagproof.dev/lagproof/internal/verify/digest"
 	"lagproof.dev/lagproof/internal/verify/verdict"
 )
 
@@ -84,7 +84,7 @@ type Copy struct {
 }
 
 // NewCopy returns the digests of summary.
-func NewCopy(site string, summary digestindex.TableSummary) Copy {
+func NewCopy(site string, summary digest.TableSummary) Copy {
 	if summary.PendingReason != "" {
 		return Copy{Site: site, PendingReason: summary.PendingReason}
 	}
@@ -103,7 +103,7 @@ func NewShard(name string, record verdict.Record, excluded []string) Shard {
 	}
 	for _, site := range record.Sites {
 		checkpoint := record.Checkpoints[site]
-		shard.Copies = append(shard.Copies, NewCopy(site, digestindex.TableSummary{
+		shard.Copies = append(shard.Copies, NewCopy(site, digest.TableSummary{
 			Root: checkpoint.Root, SchemaDigest: checkpoint.SchemaDigest, ScrubbedAt: checkpoint.ScrubbedAt, PendingReason: record.GetPendingReason(site),
 		}))
 	}

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"lagproof.dev/lagproof/internal/change"
-	"lagproof.dev/lagproof/internal/verify/digestindex"
+	"lagproof.dev/lagproof/internal/verify/digest"
 )
 
 // Verdict is the outcome of a comparison.
@@ -50,7 +50,7 @@ type Record struct {
 	// Sites lists every copy that a match requires, the primary included.
 	Sites []string `json:"sites"`
 	// Checkpoints is keyed by site, and lacks the copies that have not sealed Position.
-	Checkpoints map[string]digestindex.Checkpoint `json:"checkpoints"`
+	Checkpoints map[string]digest.Checkpoint `json:"checkpoints"`
 }
 
 // Decision is the verdict of one checkpoint.

@@ -5,14 +5,14 @@ import (
 	"strings"
 	"testing"
 
+	"lagproof.dev/lagproof/internal/verify/digest"
 	"lagproof.dev/lagproof/internal/verify/digest/hashtree"
-	"lagproof.dev/lagproof/internal/verify/digestindex"
 	"lagproof.dev/lagproof/internal/verify/verdict"
 )
 
 func TestDecide(t *testing.T) {
-	type checkpoints = map[string]digestindex.Checkpoint
-	equal := digestindex.Checkpoint{Position: 7, Root: hashtree.Sum{Low: 1, Count: 1}, IsComplete: true, IsConsistent: true}
+	type checkpoints = map[string]digest.Checkpoint
+	equal := digest.Checkpoint{Position: 7, Root: hashtree.Sum{Low: 1, Count: 1}, IsComplete: true, IsConsistent: true}
 	otherRoot, otherCount, otherSchema, otherPosition, incomplete, inconsistent, stale := equal, equal, equal, equal, equal, equal, equal
 	otherRoot.Root.High++
 	otherCount.Root.Count++
@@ -59,7 +59,7 @@ func TestDecide(t *testing.T) {
 
 func TestSingleCopyIsPending(t *testing.T) {
 	record := verdict.Record{Position: 7, PrimarySite: "primary", Sites: []string{"primary"},
-		Checkpoints: map[string]digestindex.Checkpoint{"primary": {Position: 7, IsComplete: true, IsConsistent: true}}}
+		Checkpoints: map[string]digest.Checkpoint{"primary": {Position: 7, IsComplete: true, IsConsistent: true}}}
 	if decision := record.Decide(); decision.Verdict != verdict.Pending || !strings.Contains(decision.Reason, "nothing to compare") {
 		t.Errorf("decision = %+v, expected pending with nothing to compare", decision)
 	}
