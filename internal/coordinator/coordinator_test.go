@@ -1,15 +1,19 @@
 package coordinator
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"log"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -21,6 +25,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"go.uber.org/zap"
 
+	"lagproof.dev/lagproof/internal/dev/hosttest"
 	"lagproof.dev/lagproof/internal/platform/pki"
 	"lagproof.dev/lagproof/internal/platform/rpc"
 	"lagproof.dev/lagproof/internal/platform/statefile"
@@ -109,15 +114,60 @@ func TestPeerPortRequiresClientCertificate(t *testing.T) {
 		}
 		return errors.Join(err, response.Body.Close())
 	}
-	identity := cluster.nodes[0].member.environment.Identity
+	identity, err := pki.Load(cluster.configuration.SecretsDirectory, cluster.configuration.Nodes[1].Name)
+	require.NoError(t, err)
 	require.NoError(t, getMembers(identity.NewClientTLS()))
 	require.Error(t, getMembers(&tls.Config{RootCAs: identity.NewClientTLS().RootCAs}))
 
 	revokedTLS := identity.NewClientTLS()
-	revokedTLS.VerifyConnection = nil
 	require.NoError(t, os.Remove(identity.CertificateFile))
 	require.NoError(t, pki.Generate(cluster.configuration.SecretsDirectory, cluster.configuration.Nodes))
 	require.ErrorContains(t, getMembers(revokedTLS), "403")
+}
+
+func TestMembersStopDialingARevokedPeerAndKeepTheQuorum(t *testing.T) {
+	t.Parallel()
+	cluster := startTestCluster(t, 3)
+	identity := cluster.nodes[2].member.environment.Identity
+	cluster.nodes[2].stop()
+
+	// This server replaces the stopped member, with the certificate that is about to be revoked.
+	var requestCount, refusalCount atomic.Int64
+	peer := httptest.NewUnstartedServer(http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) {
+		requestCount.Add(1)
+		refusalCount.Store(0)
+		response.Header().Set("Connection", "close")
+		response.WriteHeader(http.StatusServiceUnavailable)
+	}))
+	require.NoError(t, peer.Listener.Close())
+	peer.Listener, peer.TLS = hosttest.Listen(t, cluster.configuration.Nodes[2].EtcdPeerAddress), identity.NewServerTLS()
+	peer.Config.ErrorLog = log.New(writerFunc(func(line []byte) {
+		if bytes.Contains(line, []byte("remote error: tls: bad certificate")) {
+			refusalCount.Add(1)
+		}
+	}), "", 0)
+	peer.StartTLS()
+	defer peer.Close()
+	require.Eventually(t, func() bool { return requestCount.Load() > 0 }, testTimeout, pollInterval)
+
+	require.NoError(t, os.Remove(identity.CertificateFile))
+	require.NoError(t, pki.Generate(cluster.configuration.SecretsDirectory, cluster.configuration.Nodes))
+	const consecutiveRefusalCount = 50
+	require.Eventually(t, func() bool { return refusalCount.Load() > consecutiveRefusalCount }, testTimeout, pollInterval)
+	cluster.setCopyRate(5)
+
+	peer.Close()
+	cluster.startNode(2)
+	cluster.waitForMembers()
+	cluster.nodes[0].stop()
+	require.EqualValues(t, 5, cluster.readCopyRate())
+}
+
+type writerFunc func(content []byte)
+
+func (write writerFunc) Write(content []byte) (int, error) {
+	write(content)
+	return len(content), nil
 }
 
 func TestNodeStartsFromCacheWithoutQuorum(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/url"
+	"slices"
 	"strings"
 	"time"
 
@@ -32,6 +33,8 @@ import (
 type instance struct {
 	keyspace
 	server *etcdserver.EtcdServer
+	// peerCommonNames are the certificates that server accepts from the peers that it dials.
+	peerCommonNames []string
 }
 
 // startInstance starts etcd on directory. initialCluster is used only if directory is empty.
@@ -43,7 +46,12 @@ func startInstance(environment *host.Environment, directory string, mode startMo
 	if err := checkDatabase(directory); err != nil {
 		return nil, err
 	}
+	peerCommonNames, err := listPeerCommonNames(environment)
+	if err != nil {
+		return nil, err
+	}
 	serverConfig := buildServerConfig(environment)
+	serverConfig.PeerTLSInfo.AllowedCNs = peerCommonNames
 	serverConfig.DataDir, serverConfig.InitialPeerURLsMap = directory, initialPeerURLs
 	serverConfig.NewCluster, serverConfig.ForceNewCluster = mode == startNewCluster, mode == startAlone
 	server, err := etcdserver.NewServer(serverConfig)
@@ -51,7 +59,24 @@ func startInstance(environment *host.Environment, directory string, mode startMo
 		return nil, fmt.Errorf("start etcd (%s): %w", mode, err)
 	}
 	server.Start()
-	return &instance{keyspace: keyspace{client: v3client.New(server)}, server: server}, nil
+	client := v3client.New(server)
+	return &instance{keyspace: keyspace{client: client}, server: server, peerCommonNames: peerCommonNames}, nil
+}
+
+// listPeerCommonNames returns the common names of the coordinators' valid certificates. etcd's dialer has no other
+// means of revocation, and reads the list only when it starts.
+func listPeerCommonNames(environment *host.Environment) ([]string, error) {
+	var nodeNames []string
+	for _, node := range environment.Config.SelectNodes(config.RoleCoordinator, "", "") {
+		nodeNames = append(nodeNames, node.Name)
+	}
+	return environment.Identity.ListValidCommonNames(nodeNames)
+}
+
+// isPeerListOutdated reports whether a coordinator's certificate was revoked after the instance had started.
+func (i *instance) isPeerListOutdated(environment *host.Environment) bool {
+	commonNames, err := listPeerCommonNames(environment)
+	return err == nil && !slices.Equal(commonNames, i.peerCommonNames)
 }
 
 // buildServerConfig replaces package embed, which cannot set the source address of peer connections.
@@ -116,8 +141,8 @@ func (i *instance) isLeader() bool {
 }
 
 func buildPeerTLS(environment *host.Environment) *transport.TLSInfo {
-	// Any certificate of the migration's authority identifies a peer, whatever address it is reached
-	// at or connects from. Every node certificate names localhost.
+	// A certificate identifies a peer whatever address it is reached at or connects from. Every node
+	// certificate names localhost.
 	return &transport.TLSInfo{
 		CertFile:            environment.Identity.CertificateFile,
 		KeyFile:             environment.Identity.KeyFile,

@@ -29,6 +29,8 @@ const (
 	maintenanceInterval = 200 * time.Millisecond
 )
 
+var errPeerRevoked = errors.New("the certificate of a coordinator was revoked")
+
 // Status describes one member.
 type Status struct {
 	// IsRunning is also true while the member is about to resume from its disk.
@@ -124,9 +126,25 @@ func (m *Member) getVoterFilePath() string {
 func (m *Member) runInstance(ctx context.Context) error {
 	defer m.inspectDisk()
 	running, err := m.startWhenSafe(ctx)
-	if running == nil {
-		return err
+	for running != nil {
+		err = m.superviseInstance(ctx, running)
+		if !errors.Is(err, errPeerRevoked) || !m.GetStatus().HasData {
+			break
+		}
+		// The disk is known to be current, so the restart needs no survey, which the revoked peer could not answer.
+		m.environment.Logger.Info("restarting etcd", "reason", err)
+		m.state.Update(func(state *memberState) {
+			state.instance, state.latest, state.isResuming = nil, topology.State{}, true
+		})
+		known, _ := m.environment.Topology.Get()
+		initialCluster := formatInitialCluster(SelectMembers(m.environment.Config, known.Sites))
+		running, err = startInstance(m.environment, m.directory, startFromDisk, initialCluster)
 	}
+	return err
+}
+
+// superviseInstance runs the background tasks of running, and closes it when a restart is due.
+func (m *Member) superviseInstance(ctx context.Context, running *instance) error {
 	m.state.Update(func(state *memberState) { state.instance, state.lastError = running, "" })
 	defer running.close()
 
@@ -176,7 +194,7 @@ func pollUntil(ctx context.Context, condition func() bool) error {
 	return nil
 }
 
-// waitUntilRestartIsDue returns when running has stopped or can no longer reach a quorum.
+// waitUntilRestartIsDue returns when running has stopped, trusts a revoked peer or can no longer reach a quorum.
 func (m *Member) waitUntilRestartIsDue(ctx context.Context, running *instance) error {
 	for lastLeaderTime := time.Now(); ; {
 		select {
@@ -186,6 +204,9 @@ func (m *Member) waitUntilRestartIsDue(ctx context.Context, running *instance) e
 			m.environment.Logger.Info("this node was removed from the etcd membership")
 			return m.discardData()
 		case <-time.After(time.Second):
+		}
+		if running.isPeerListOutdated(m.environment) {
+			return errPeerRevoked
 		}
 		hasData := m.GetStatus().HasData
 		if hasData && running.hasLeader() {

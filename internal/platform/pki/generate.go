@@ -117,7 +117,7 @@ func issueIfMissing(directory, name string, template *x509.Certificate, isFirstI
 		}
 	}
 	if !isFirstIssue {
-		if template.Subject.SerialNumber, err = revokeCertificates(directory, name); err != nil {
+		if template.Subject.CommonName, err = revokeCertificates(directory, name); err != nil {
 			return fmt.Errorf("revoke the earlier certificates of %s: %w", name, err)
 		}
 	}

@@ -7,32 +7,64 @@ import (
 	"net/http"
 	"path/filepath"
 	"strconv"
+	"strings"
 
 	"lagproof.dev/lagproof/internal/platform/statefile"
 )
 
 const (
 	// revocationsFileName maps the name of each certificate that was issued after the first ones to its generation.
-	// A certificate has its generation as the serial number of its subject, or else generation 0. A certificate is
+	// A certificate has its generation as a suffix of its common name, or else generation 0. A certificate is
 	// revoked only by a higher generation, so a host with an outdated file still accepts the new one.
 	revocationsFileName      = "_revocations.json"
 	revocationsFormatVersion = 1
+	// generationSeparator occurs in no node name.
+	generationSeparator = "#"
+	// listedGenerationCount is the number of generations of each name that ListValidCommonNames returns.
+	listedGenerationCount = 100
 )
+
+func formatCommonName(name string, generation int) string {
+	if generation == 0 {
+		return name
+	}
+	return name + generationSeparator + strconv.Itoa(generation)
+}
 
 func loadGenerations(directory string) (map[string]int, error) {
 	generations := map[string]int{}
-	_, err := statefile.Load(filepath.Join(directory, revocationsFileName), revocationsFormatVersion, &generations)
-	return generations, err
+	path := filepath.Join(directory, revocationsFileName)
+	if _, err := statefile.Load(path, revocationsFormatVersion, &generations); err != nil {
+		return nil, fmt.Errorf("read the revoked certificates: %w", err)
+	}
+	return generations, nil
 }
 
-// revokeCertificates revokes every existing certificate called name, and returns the generation of the next.
+// revokeCertificates revokes every existing certificate called name, and returns the common name of the next.
 func revokeCertificates(directory, name string) (string, error) {
 	generations, err := loadGenerations(directory)
 	if err != nil {
 		return "", err
 	}
 	generations[name]++
-	return strconv.Itoa(generations[name]), statefile.Save(filepath.Join(directory, revocationsFileName), revocationsFormatVersion, generations)
+	err = statefile.Save(filepath.Join(directory, revocationsFileName), revocationsFormatVersion, generations)
+	return formatCommonName(name, generations[name]), err
+}
+
+// ListValidCommonNames returns the common names of the certificates called names that are not revoked, including those
+// of the next reissues. It serves a TLS client that accepts a list of common names, but no verification function.
+func (i *Identity) ListValidCommonNames(names []string) ([]string, error) {
+	generations, err := loadGenerations(filepath.Dir(i.AuthorityFile))
+	if err != nil {
+		return nil, err
+	}
+	var commonNames []string
+	for _, name := range names {
+		for offset := range listedGenerationCount {
+			commonNames = append(commonNames, formatCommonName(name, generations[name]+offset))
+		}
+	}
+	return commonNames, nil
 }
 
 // checkRevocation reads the file on each call, so that a revocation needs no restart.
@@ -42,11 +74,12 @@ func (i *Identity) checkRevocation(connection *tls.ConnectionState) error {
 	}
 	generations, err := loadGenerations(filepath.Dir(i.AuthorityFile))
 	if err != nil {
-		return fmt.Errorf("read the revoked certificates: %w", err)
+		return err
 	}
-	subject := connection.PeerCertificates[0].Subject
-	if generation, _ := strconv.Atoi(subject.SerialNumber); generation < generations[subject.CommonName] {
-		return fmt.Errorf("the certificate of %s was revoked when it was reissued; install the new one and restart its node", subject.CommonName)
+	name, suffix, _ := strings.Cut(connection.PeerCertificates[0].Subject.CommonName, generationSeparator)
+	if generation, _ := strconv.Atoi(suffix); generation < generations[name] {
+		return fmt.Errorf("the certificate of %s was revoked when it was reissued; "+
+			"install the new one and restart its node", name)
 	}
 	return nil
 }
