@@ -3,6 +3,7 @@ package e2e
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -107,6 +108,77 @@ func TestPromotionKeepsWhatSurvivedAndTheLostSiteRejoins(t *testing.T) {
 	require.Equal(t, []string{"first", "second", "untouched", "survives", "retried"},
 		pgtest.QueryValue[[]string](t, oldPrimaryDSN, listNotesSQL))
 	require.Equal(t, rowVersion, pgtest.QueryValue[string](t, oldPrimaryDSN, rowVersionSQL), "the table was recopied")
+}
+
+const promotionSchemaSQL = "CREATE TABLE invoice (id bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY, note text)"
+
+func TestPromotionBringsEverySurvivorToTheHighestPositionOfEachShard(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartVerified(t, harness.Options{ShardCount: 2, InitSQL: promotionSchemaSQL})
+	// Each survivor misses one transaction more than the next. The target is last in shard 0, and between in shard 1.
+	stopOrders := [][]string{{"cloud-a", "cloud-c", "cloud-b"}, {"cloud-b", "cloud-a", "cloud-c"}}
+	for shardIndex, sites := range stopOrders {
+		for index, site := range sites {
+			pgtest.Exec(t, cluster.GetGatewayDSN(shardIndex), "INSERT INTO invoice (note) VALUES ('"+site+"')")
+			harness.WaitUntil(t, site+" applies the transaction", func() bool {
+				return len(pgtest.QueryValue[[]string](t, cluster.GetDSN(shardIndex, site), listNotesSQL)) == index+1
+			})
+			cluster.InjectFault("kill", fmt.Sprintf("%s-%d", site, shardIndex), "--only=process")
+		}
+	}
+	killSourceSite(cluster, len(stopOrders))
+	for shardIndex, sites := range stopOrders {
+		for _, site := range sites {
+			cluster.InjectFault("start", fmt.Sprintf("%s-%d", site, shardIndex))
+		}
+	}
+	requirePromotionWithoutResync(t, cluster, stopOrders)
+}
+
+func TestPromotionIsRefusedUntilACutoverIsDecided(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartVerified(t, harness.Options{ShardCount: 2, InitSQL: promotionSchemaSQL})
+	for shardIndex := range 2 {
+		pgtest.Exec(t, cluster.GetGatewayDSN(shardIndex), "INSERT INTO invoice (note) VALUES ('first')")
+	}
+	fixture := &cutoverFixture{Cluster: cluster, t: t, source: "onprem", target: "cloud-a"}
+	suspended := fixture.runUntilStep("vote", "10m")
+	require.Contains(t, cluster.Run(promoteArguments...).RequireExit(t, harness.ExitRefused).Stderr, "undecided")
+
+	t.Log("the primary site is lost before shard 1 has voted")
+	killSourceSite(cluster, 2)
+	suspended.stopCommand()
+	<-suspended.result
+	requirePromotionWithoutResync(t, cluster, [][]string{{"first"}, {"first"}})
+}
+
+func killSourceSite(cluster *harness.Cluster, shardCount int) {
+	cluster.InjectFault("partition", "onprem")
+	for shardIndex := range shardCount {
+		cluster.InjectFault("kill", fmt.Sprintf("onprem-%d", shardIndex))
+		cluster.InjectFault("kill", fmt.Sprintf("onprem-%d-standby", shardIndex))
+	}
+	cluster.InjectFault("kill", "onprem-gateway")
+	cluster.InjectFault("kill", "onprem-coordinator")
+	cluster.InjectFault("heal")
+}
+
+// requirePromotionWithoutResync promotes cloud-a. expectedNotes has the rows that every survivor must hold, by shard.
+func requirePromotionWithoutResync(t *testing.T, cluster *harness.Cluster, expectedNotes [][]string) {
+	t.Helper()
+	harness.WaitUntil(t, "only --accept-data-loss is missing", func() bool {
+		return strings.Contains(cluster.Run("promote", "--to", "cloud-a").Stderr, "nothing was changed")
+	})
+	require.NotContains(t, cluster.MustRun(promoteArguments...).Stderr, "resync")
+	for shardIndex, notes := range expectedNotes {
+		for _, site := range harness.Sites[1:] {
+			require.Equal(t, notes, pgtest.QueryValue[[]string](t, cluster.GetDSN(shardIndex, site), listNotesSQL), site)
+		}
+		gatewayDSN := cluster.GetEndpoints().Shards[shardIndex].Copies["cloud-b"].Gateway
+		pgtest.Exec(t, gatewayDSN, "INSERT INTO invoice (note) VALUES ('promoted')")
+	}
+	cluster.RequireMatch()
+	require.Empty(t, cluster.ListMismatches())
 }
 
 func requirePromotionRefusal(t *testing.T, cluster *harness.Cluster, expectedReason string) {
