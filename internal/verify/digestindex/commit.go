@@ -2,11 +2,10 @@ package digestindex
 
 import (
 	"errors"
+	"maps"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
-
-	"lagproof.dev/lagproof/internal/verify/digest/hashtree"
 )
 
 // commitWriteSet stores frozen atomically, and then deletes what no retained checkpoint needs.
@@ -16,10 +15,7 @@ func (s *store) commitWriteSet(frozen *writeSet) error {
 	if err != nil {
 		return err
 	}
-	records, history := frozen.records, map[string][]byte{}
-	if err := encodeHistories(db, frozen.histories, firstSegment, records, history); err != nil {
-		return err
-	}
+	records := frozen.records
 	for _, checkpoint := range frozen.checkpoints {
 		if checkpoint.Position > frozen.state.ReleasedPosition {
 			records[string(getCheckpointKey(checkpoint.Position))] = encodeRecord(checkpoint)
@@ -27,10 +23,29 @@ func (s *store) commitWriteSet(frozen *writeSet) error {
 	}
 	records[string(stateKey)] = encodeRecord(frozen.state)
 
-	if err := s.commit(frozen, records, history); err != nil {
+	leaves, err := encodeLeafPages(db, frozen.histories)
+	if err != nil {
+		return err
+	}
+	history, err := encodeHistories(frozen.histories, firstSegment)
+	if err != nil {
+		return err
+	}
+	if err := s.commit(frozen, sortRecords(records, leaves), history); err != nil {
 		return err
 	}
 	return deleteReleased(db, frozen, firstSegment)
+}
+
+// sortRecords returns records and leaves in key order. No key of records starts with prefixLeaves.
+func sortRecords(records map[string][]byte, leaves []pair) []pair {
+	pairs, leavesIndex := make([]pair, 0, len(records)+len(leaves)), 0
+	for _, key := range slices.Sorted(maps.Keys(records)) {
+		if pairs = append(pairs, pair{[]byte(key), records[key]}); key[0] < prefixLeaves {
+			leavesIndex++
+		}
+	}
+	return slices.Insert(pairs, leavesIndex, leaves...)
 }
 
 // findFirstNeededSegment returns the segment that follows the oldest checkpoint that is not released.
@@ -68,82 +83,4 @@ func deleteReleased(db *pebble.DB, frozen *writeSet, firstSegment uint64) error 
 		return err
 	}
 	return batch.Commit(pebble.NoSync)
-}
-
-type leafPageID struct {
-	tableID TableID
-	page    byte
-}
-
-type leafPage [leavesPerPage]hashtree.Sum
-
-func (p *leafPage) add(term hashtree.Term) {
-	p[term.Leaf%leavesPerPage] = p[term.Leaf%leavesPerPage].Add(term.Sum)
-}
-
-// encodeHistories puts the leaves that histories change into records, and the histories from firstSegment on into history.
-func encodeHistories(reader pebble.Reader, histories []*tableHistory, firstSegment uint64, records, history map[string][]byte) error {
-	pages, combiner := map[leafPageID]*leafPage{}, &hashtree.Combiner{}
-	for _, changes := range histories {
-		terms, err := combiner.Combine(changes.terms)
-		if err != nil {
-			return err
-		}
-		for _, term := range terms {
-			id := leafPageID{changes.tableID, byte(term.Leaf / leavesPerPage)}
-			if pages[id] == nil {
-				pages[id] = &leafPage{}
-			}
-			pages[id].add(term)
-		}
-		if changes.segment >= firstSegment {
-			if err := changes.encode(terms, history); err != nil {
-				return err
-			}
-		}
-	}
-	for id, page := range pages {
-		if err := encodeLeafPage(reader, id, page, records); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// encode keeps a zero element of leafTerms, which tells a view that the leaf has undo records.
-func (h *tableHistory) encode(leafTerms []hashtree.Term, history map[string][]byte) error {
-	putValue := func(value []byte, kind byte, suffix ...byte) {
-		if len(value) > 0 {
-			history[string(getHistoryKey(h.segment, kind, h.tableID, suffix...))] = value
-		}
-	}
-	putValue(presentValue, prefixTableState)
-	putValue(h.previousState, prefixTableState)
-	var terms []byte
-	for _, term := range leafTerms {
-		terms = hashtree.AppendTerm(terms, term)
-	}
-	putValue(terms, prefixLeaves)
-	var buckets [1 << bucketBits][]byte
-	err := decodeUndoRecords(h.undoRecords, func(record, keySuffix, _ []byte) {
-		buckets[keySuffix[0]] = append(buckets[keySuffix[0]], record...)
-	})
-	for bucket, undoRecords := range buckets {
-		putValue(undoRecords, prefixRow, byte(bucket))
-	}
-	return err
-}
-
-// encodeLeafPage puts the sum of page and the stored page into records.
-func encodeLeafPage(reader pebble.Reader, id leafPageID, page *leafPage, records map[string][]byte) error {
-	key := getTableKey(prefixLeaves, id.tableID, id.page)
-	_, err := getValue(reader, key, func(value []byte) error { return hashtree.DecodeTerms(value, page.add) })
-	var terms []byte
-	for offset, sum := range page {
-		if sum != (hashtree.Sum{}) {
-			terms = hashtree.AppendTerm(terms, hashtree.Term{Leaf: hashtree.Leaf(int(id.page)*leavesPerPage + offset), Sum: sum})
-		}
-	}
-	records[string(key)] = terms
-	return err
 }

@@ -3,10 +3,8 @@ package digestindex
 import (
 	"errors"
 	"fmt"
-	"maps"
 	"os"
 	"path/filepath"
-	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
@@ -20,19 +18,21 @@ import (
 // minIngestionSize is the size from which sorted files are cheaper than Pebble's log and memtable.
 const minIngestionSize = 1 << 20
 
+// pair is a write to Pebble. An empty value is a deletion.
+type pair struct{ key, value []byte }
+
 // keyWriter is a Pebble batch or file.
 type keyWriter struct {
 	setKey    func(key, value []byte) error
 	deleteKey func(key []byte) error
 }
 
-// writePairs writes pairs in key order. An empty value is a deletion.
-func (w keyWriter) writePairs(pairs map[string][]byte) (err error) {
-	for _, key := range slices.Sorted(maps.Keys(pairs)) {
-		if value := pairs[key]; len(value) == 0 {
-			err = w.deleteKey([]byte(key))
+func (w keyWriter) writePairs(pairs []pair) (err error) {
+	for _, next := range pairs {
+		if len(next.value) == 0 {
+			err = w.deleteKey(next.key)
 		} else {
-			err = w.setKey([]byte(key), value)
+			err = w.setKey(next.key, next.value)
 		}
 		if err != nil {
 			break
@@ -41,9 +41,9 @@ func (w keyWriter) writePairs(pairs map[string][]byte) (err error) {
 	return err
 }
 
-// commit atomically and durably stores the rows of frozen as a run, and groups of Pebble pairs whose key
-// ranges do not overlap.
-func (s *store) commit(frozen *writeSet, groups ...map[string][]byte) error {
+// commit atomically and durably stores the rows of frozen as a run, and sorted groups of Pebble pairs whose
+// key ranges do not overlap.
+func (s *store) commit(frozen *writeSet, groups ...[]pair) error {
 	order := sortRowKeys(len(frozen.rows.entries), frozen.rows.getKey)
 	if len(order) == 0 {
 		return s.writeGroups(groups)
@@ -64,11 +64,11 @@ func (s *store) commit(frozen *writeSet, groups ...map[string][]byte) error {
 	return nil
 }
 
-func (s *store) writeGroups(groups []map[string][]byte) error {
+func (s *store) writeGroups(groups [][]pair) error {
 	size := 0
 	for _, pairs := range groups {
-		for key, value := range pairs {
-			size += len(key) + len(value)
+		for _, next := range pairs {
+			size += len(next.key) + len(next.value)
 		}
 	}
 	if size >= minIngestionSize {
@@ -88,7 +88,7 @@ func (s *store) writeGroups(groups []map[string][]byte) error {
 	return batch.Commit(pebble.Sync)
 }
 
-func (s *store) ingestGroups(groups []map[string][]byte) error {
+func (s *store) ingestGroups(groups [][]pair) error {
 	// A file that a crash left here may be a hard link to a live one, so it is removed and never overwritten.
 	directory := filepath.Join(s.directory, "ingestion")
 	if err := errors.Join(os.RemoveAll(directory), statefile.CreateDirectory(directory)); err != nil {
@@ -108,7 +108,7 @@ func (s *store) ingestGroups(groups []map[string][]byte) error {
 	return s.db.Ingest(s.ctx, paths)
 }
 
-func (s *store) writeFile(path string, pairs map[string][]byte) error {
+func (s *store) writeFile(path string, pairs []pair) error {
 	file, err := s.options.FS.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
