@@ -379,6 +379,29 @@ func TestSpareReplacesTheMemberOfARemovedSite(t *testing.T) {
 	cluster.waitForCopyRate(4, 3)
 }
 
+func TestSpareVotesUntilTheMemberOfAReturnedSiteDoes(t *testing.T) {
+	t.Parallel()
+	cluster := startTestCluster(t, 4)
+	allSites := []string{"site0", "site1", "site2", "site3", "site4"}
+	cluster.updateState(func(state *topology.State) { state.Sites = allSites[1:] })
+	cluster.waitForMembers()
+	cluster.nodes[0].stop()
+	cluster.updateState(func(state *topology.State) { state.Sites, state.Controls.CopyRate = allSites, 1 })
+	require.Eventually(t, func() bool {
+		return slices.ContainsFunc(cluster.nodes[1:4], func(node *testNode) bool {
+			state, _ := node.member.state.Get()
+			return state.latest.Controls.CopyRate == 1 && state.instance.isLeader() &&
+				node.member.reconcileMembership(t.Context(), state.instance) == nil
+		})
+	}, testTimeout, pollInterval)
+
+	cluster.nodes[1].stop()
+	cluster.setCopyRate(2)
+	cluster.startNode(0)
+	cluster.startNode(1)
+	cluster.waitForMembers()
+}
+
 func TestRemainingMembersRestartWithoutTheMemberOfARemovedSite(t *testing.T) {
 	t.Parallel()
 	for _, remainingCount := range []int{1, 2} {

@@ -14,6 +14,7 @@ import (
 
 	"lagproof.dev/lagproof/internal/config"
 	"lagproof.dev/lagproof/internal/platform/rpc"
+	"lagproof.dev/lagproof/internal/topology"
 )
 
 func (i *instance) listVoters() []string {
@@ -84,7 +85,7 @@ func (m *Member) reconcileMembership(ctx context.Context, running *instance) err
 		switch {
 		case isSelected(member.Name) && member.IsLearner:
 			_, err = server.PromoteMember(ctx, uint64(member.ID))
-		case !isSelected(member.Name) && m.hasQuorumWithout(ctx, running.listVoters(), member.Name):
+		case !isSelected(member.Name) && m.canRemoveMember(ctx, state.latest, running.listVoters(), member.Name):
 			_, err = server.RemoveMember(ctx, uint64(member.ID))
 		}
 		if err != nil && !errors.Is(err, etcderrors.ErrLearnerNotReady) {
@@ -94,15 +95,25 @@ func (m *Member) reconcileMembership(ctx context.Context, running *instance) err
 	return nil
 }
 
-// hasQuorumWithout reports whether a majority of the voters other than excludedName is running.
-func (m *Member) hasQuorumWithout(ctx context.Context, voterNames []string, excludedName string) bool {
-	voterNames = slices.DeleteFunc(voterNames, func(name string) bool { return name == excludedName })
-	nodes := slices.DeleteFunc(slices.Clone(m.environment.Config.Nodes), func(node config.Node) bool { return !slices.Contains(voterNames, node.Name) })
-	runningCount := 0
-	for _, result := range m.collectStatuses(ctx, nodes) {
-		countIf(&runningCount, result.Response.HasLeader)
+// canRemoveMember reports whether a majority of the voters other than removedName is running. A running member also
+// stays until every selected one is a voter, because the quorum would otherwise tolerate one failure less meanwhile.
+func (m *Member) canRemoveMember(ctx context.Context, state topology.State, voterNames []string, removedName string) bool {
+	isReplacementPending := slices.ContainsFunc(SelectMembers(m.environment.Config, state.Sites), func(node config.Node) bool {
+		return !slices.Contains(voterNames, node.Name)
+	})
+	voters := slices.DeleteFunc(slices.Clone(m.environment.Config.Nodes), func(node config.Node) bool {
+		return !slices.Contains(voterNames, node.Name)
+	})
+	var otherCount, runningCount int
+	for _, result := range m.collectStatuses(ctx, voters) {
+		if result.Node.Name != removedName {
+			otherCount++
+			countIf(&runningCount, result.Response.HasLeader)
+		} else if result.Response.HasLeader && isReplacementPending {
+			return false
+		}
 	}
-	return runningCount > len(voterNames)/2
+	return runningCount > otherCount/2
 }
 
 // acquireLeadership moves the leader to this member, where a write then costs one round trip instead of two.
