@@ -2,6 +2,7 @@ package gateway_test
 
 import (
 	"context"
+	"fmt"
 	"testing"
 	"time"
 
@@ -25,6 +26,40 @@ func startFixtureWithStandby(t *testing.T, options ...func(*config.Gateway)) (*f
 func (f *fixture) waitForNoServerConnections() {
 	f.t.Helper()
 	f.waitForStatus(func(status gateway.ShardStatus) bool { return len(status.ServerProcessIDs) == 0 })
+}
+
+// recoveringClient outlasts the loss of a server. Its session must survive in transaction mode. In session mode,
+// where that loss ends an idle session, it logs in for each statement.
+type recoveringClient struct {
+	fixture *fixture
+	session *pgx.Conn
+}
+
+func (f *fixture) connectRecoveringClient() recoveringClient {
+	return recoveringClient{f, f.connectClient()}
+}
+
+func (c recoveringClient) startSQL(sql string) <-chan error {
+	if c.fixture.Config.Gateway.PoolMode == config.PoolModeTransaction {
+		return startSQL(c.session, sql)
+	}
+	result := make(chan error, 1)
+	go func() {
+		connection, err := pgx.Connect(c.fixture.t.Context(), c.fixture.getDSN(""))
+		if err == nil {
+			// The gateway monitors a server only while it has a connection, so this one stays open.
+			context.AfterFunc(c.fixture.t.Context(), func() { _ = connection.PgConn().Conn().Close() })
+			err = trySQL(connection, sql)
+		}
+		result <- err
+	}()
+	return result
+}
+
+func (c recoveringClient) requireServer(expected *pgtest.Server) {
+	c.fixture.t.Helper()
+	sql := fmt.Sprintf("DO 'BEGIN ASSERT inet_server_port() = %d; END'", expected.Config().Port)
+	require.NoError(c.fixture.t, <-c.startSQL(sql))
 }
 
 func TestIdlePooledSessionsSurviveAFailoverAndOpenTransactionsFail(t *testing.T) {
@@ -52,25 +87,33 @@ func TestFailoverEndsSessionsThatHaveTheirOwnConnection(t *testing.T) {
 }
 
 func TestGatewayLeavesAnUnresponsivePrimaryForThePromotedStandby(t *testing.T) {
-	f, standby := startFixtureWithStandby(t, withPoolSize(4))
-	blocked, idle := f.connectClient(), f.connectClient()
+	forEachMode(t, 4, checkGatewayLeavesAnUnresponsivePrimaryForThePromotedStandby)
+}
+
+func checkGatewayLeavesAnUnresponsivePrimaryForThePromotedStandby(t *testing.T, mode func(*config.Gateway)) {
+	f, standby := startFixtureWithStandby(t, mode)
+	blocked, idle := f.connectClient(), f.connectRecoveringClient()
 	f.server.Pause()
 	defer f.server.Resume()
 	result := startSQL(blocked, "SELECT 1")
 	f.waitForActiveCount(1)
 	promoteStandby(t, standby)
 	requireSQLState(t, pgerrcode.ConnectionFailure, <-result)
-	executeSQL(t, idle, "INSERT INTO item VALUES (1)")
+	require.NoError(t, <-idle.startSQL("INSERT INTO item VALUES (1)"))
 }
 
 func TestRestartedPrimaryServesNothingBeforeASynchronousCommit(t *testing.T) {
-	f, standby := startFixtureWithStandby(t, withPoolSize(4))
-	client := f.connectClient()
+	forEachMode(t, 4, checkRestartedPrimaryServesNothingBeforeASynchronousCommit)
+}
+
+func checkRestartedPrimaryServesNothingBeforeASynchronousCommit(t *testing.T, mode func(*config.Gateway)) {
+	f, standby := startFixtureWithStandby(t, mode)
+	client := f.connectRecoveringClient()
 	var result <-chan error
 	standby.RunWhileStopped(t, func() {
 		f.server.Crash(t)
 		f.waitForNoServerConnections()
-		result = startSQL(client, "TABLE item")
+		result = client.startSQL("TABLE item")
 		f.waitForWaitEvent("SyncRep")
 		require.Empty(t, result)
 	})

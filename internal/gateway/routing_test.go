@@ -13,6 +13,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
 
+	"lagproof.dev/lagproof/internal/config"
 	"lagproof.dev/lagproof/internal/dev/pgtest"
 	"lagproof.dev/lagproof/internal/gateway"
 	"lagproof.dev/lagproof/internal/schema/control"
@@ -52,9 +53,9 @@ func promoteStandby(t testing.TB, standby *pgtest.Server) {
 }
 
 // requireRefusal runs a statement until the gateway reports cause, and returns the statement's pending result.
-func (f *fixture) requireRefusal(client *pgx.Conn, cause string) <-chan error {
+func (f *fixture) requireRefusal(client recoveringClient, cause string) <-chan error {
 	f.t.Helper()
-	result := startSQL(client, "SELECT 1")
+	result := client.startSQL("SELECT 1")
 	f.waitForStatus(func(status gateway.ShardStatus) bool {
 		return len(result) > 0 || strings.Contains(status.LastError, cause)
 	})
@@ -111,12 +112,16 @@ func TestAddressThatLeadsToAnotherServerThanTheMonitorsIsNotUsed(t *testing.T) {
 }
 
 func TestGatewayLeavesADeposedPrimaryThatStillRunsAndNeverReturns(t *testing.T) {
-	f, standby := startFixtureWithStandby(t, withPoolSize(4))
-	client := f.connectClient()
+	forEachMode(t, 4, checkGatewayLeavesADeposedPrimaryThatStillRunsAndNeverReturns)
+}
+
+func checkGatewayLeavesADeposedPrimaryThatStillRunsAndNeverReturns(t *testing.T, mode func(*config.Gateway)) {
+	f, standby := startFixtureWithStandby(t, mode)
+	client := f.connectRecoveringClient()
 	promoteStandby(t, standby)
 	require.NoError(t, f.server.AlterSystem(t.Context(), "synchronous_standby_names", ""))
 	f.waitForNoServerConnections()
-	requireServer(t, standby, client)
+	client.requireServer(standby)
 
 	started := startGateway(t, f.server, f.getCopyDSN(sourceSite), f.server.DSN())
 	waitUntil(t, func() bool {
@@ -130,10 +135,14 @@ func TestGatewayLeavesADeposedPrimaryThatStillRunsAndNeverReturns(t *testing.T) 
 		result = f.requireRefusal(client, "is a deposed primary")
 	})
 	require.NoError(t, <-result)
-	requireServer(t, standby, client)
+	client.requireServer(standby)
 }
 
 func TestDeposedPrimaryThatAnswersFirstDoesNotHideASlowSuccessor(t *testing.T) {
+	forEachMode(t, 4, checkDeposedPrimaryThatAnswersFirstDoesNotHideASlowSuccessor)
+}
+
+func checkDeposedPrimaryThatAnswersFirstDoesNotHideASlowSuccessor(t *testing.T, mode func(*config.Gateway)) {
 	t.Parallel()
 	server := pgtest.Start(t)
 	standby := server.StartStandby(t)
@@ -147,31 +156,35 @@ func TestDeposedPrimaryThatAnswersFirstDoesNotHideASlowSuccessor(t *testing.T) {
 		}
 		return dial(ctx, network, address)
 	}
-	withPoolSize(4)(&f.Config.Gateway)
+	mode(&f.Config.Gateway)
 	f.startService()
-	client := f.connectClient()
+	client := f.connectRecoveringClient()
 	promoteStandby(t, standby)
 	require.NoError(t, server.AlterSystem(t.Context(), "synchronous_standby_names", ""))
 	f.waitForNoServerConnections()
-	requireServer(t, standby, client)
+	client.requireServer(standby)
 
 	standby.RunWhileStopped(t, func() {
 		f.waitForNoServerConnections()
 		isSlow.Store(true)
 	})
-	requireServer(t, standby, client)
+	client.requireServer(standby)
 }
 
 func TestRunningMigrationAdmitsOnlyTheCopyWithItsIdentityAndEpoch(t *testing.T) {
+	forEachMode(t, 4, checkRunningMigrationAdmitsOnlyTheCopyWithItsIdentityAndEpoch)
+}
+
+func checkRunningMigrationAdmitsOnlyTheCopyWithItsIdentityAndEpoch(t *testing.T, mode func(*config.Gateway)) {
 	t.Parallel()
 	server := pgtest.Start(t)
 	f := newFixture(t, server, server.DSN(), server.DSN())
 	restoreEmptyDatabase := server.SaveDisk(t)
 	f.installFence(sourceSite, control.StatePrimary)
 	f.UpdateTopology(func(state *topology.State) { state.Phase = topology.PhaseRunning })
-	withPoolSize(4)(&f.Config.Gateway)
+	mode(&f.Config.Gateway)
 	f.startService()
-	client := f.connectClient()
+	client := f.connectRecoveringClient()
 
 	for cause, sql := range map[string][2]string{
 		"at site source of migration 0": {"UPDATE lagproof.identity SET copy = replace(copy, 'migration ', 'migration 0')",
@@ -181,7 +194,7 @@ func TestRunningMigrationAdmitsOnlyTheCopyWithItsIdentityAndEpoch(t *testing.T) 
 		server.RunWhileStopped(t, f.waitForNoServerConnections)
 		pgtest.Exec(t, server.DSN(), sql[0])
 		server.Restart(t)
-		result := startSQL(client, "SELECT 1")
+		result := client.startSQL("SELECT 1")
 		f.waitForStatus(func(status gateway.ShardStatus) bool {
 			return len(result) > 0 || status.IsHeld || strings.Contains(status.LastError, cause)
 		})
