@@ -10,8 +10,8 @@ type Schema struct {
 	// AllowAllTablesPublications lets the migration start although a publication FOR ALL TABLES may be in use.
 	// Its consumers then receive the changes of schema lagproof, on which a PostgreSQL subscriber stops.
 	AllowAllTablesPublications bool `yaml:"allow_all_tables_publications"`
-	// AllowPrivilegedFunctions lets the migration start although a table's functions would run as lagproof's role,
-	// because the table's owner cannot call them or cannot write every row.
+	// AllowPrivilegedFunctions lets a table's functions run as lagproof's role
+	// if the table's owner cannot call them or cannot write every row.
 	AllowPrivilegedFunctions bool `yaml:"allow_privileged_functions"`
 	// AllowUnlimitedSlotSize lets the migration start although max_slot_wal_keep_size is -1, which some providers fix.
 	// The primary's disk then fills if every log store stays down.

@@ -28,6 +28,9 @@ func (s *Service) refreshStatus(ctx context.Context, connection *pgx.Conn, isFor
 	} else if err != nil {
 		return status, err
 	}
+	if _, err := connection.Exec(ctx, buildOptionsSQL(s.environment.Config.Schema)); err != nil {
+		return status, fmt.Errorf("write lagproof.enabled_option: %w", err)
+	}
 	if status.Blockers, err = s.findBlockers(ctx, connection); err != nil {
 		return status, err
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 
+	"lagproof.dev/lagproof/internal/config"
 	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/internal/platform/host"
 	"lagproof.dev/lagproof/internal/platform/rpc"
@@ -46,11 +47,21 @@ func buildBaseSQL(environment *host.Environment, state control.State, epoch uint
 		publicationsSQL,
 		completeInstallSQL,
 		migrations.BuildRecordSQL(getDefinitionsDigest()),
+		buildOptionsSQL(environment.Config.Schema),
 	}
 	for _, name := range environment.Config.Schema.Exclude {
 		parts = append(parts, "INSERT INTO lagproof.excluded_table VALUES ("+postgres.QuoteLiteral(name)+") ON CONFLICT DO NOTHING;")
 	}
 	return strings.Join(parts, "\n") + "\n"
+}
+
+// buildOptionsSQL returns the statement that makes lagproof.enabled_option follow settings. It writes only a change.
+func buildOptionsSQL(settings config.Schema) string {
+	const name = "'schema.allow_privileged_functions'"
+	if settings.AllowPrivilegedFunctions {
+		return "INSERT INTO lagproof.enabled_option VALUES (" + name + ") ON CONFLICT DO NOTHING;"
+	}
+	return "DELETE FROM lagproof.enabled_option WHERE name = " + name + ";"
 }
 
 func (s *Service) installPrimary(ctx context.Context, connection *pgx.Conn) (rpc.Empty, error) {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"lagproof.dev/lagproof/internal/config"
 	"lagproof.dev/lagproof/internal/dev/pgtest"
 	"lagproof.dev/lagproof/test/harness"
 	"lagproof.dev/lagproof/test/oracle"
@@ -140,4 +141,26 @@ func TestFunctionsRunAsTheTablesOwnerWithItsSearchPath(t *testing.T) {
 	pgtest.Exec(t, cluster.GetGatewayDSN(0), asMerchant+"UPDATE by_index SET code = code || ' z'; ANALYZE by_index, by_later_index")
 	cluster.RequireMatch()
 	cluster.RequireIdenticalCopies()
+}
+
+func TestFunctionsThatBecomePrivilegedRunOnlyWithTheOption(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartVerified(t, harness.Options{InitSQL: `
+		CREATE ROLE merchant;
+		CREATE FUNCTION is_valid(int) RETURNS boolean LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN $1 > 0; END';
+		CREATE TABLE booking (id int PRIMARY KEY CHECK (is_valid(id)));
+		ALTER TABLE booking OWNER TO merchant`})
+	pgtest.Exec(t, cluster.GetGatewayDSN(0), "ALTER TABLE booking ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY")
+	pgtest.Exec(t, cluster.GetGatewayDSN(0), "INSERT INTO booking VALUES (1)")
+	harness.WaitUntil(t, "status names the option", func() bool {
+		return strings.Contains(cluster.Run("status").Stdout, "schema.allow_privileged_functions")
+	})
+	require.Zero(t, pgtest.QueryValue[int](t, cluster.GetDSN(0, "cloud-a"), "SELECT count(*) FROM booking"))
+	cluster.Run("check").RequireExit(t, harness.ExitRefused)
+
+	editSitesConfig(t, cluster, func(configuration *config.Config) { configuration.Schema.AllowPrivilegedFunctions = true })
+	for _, site := range []string{"onprem", "cloud-a", "cloud-b", "cloud-c"} {
+		cluster.InjectFault("restart", site+"-0")
+	}
+	requireMatchWithoutRepair(t, cluster)
 }

@@ -187,7 +187,7 @@ func checkTarget(ctx context.Context, querier postgres.Querier, _ Options, facts
 
 func checkSource(ctx context.Context, querier postgres.Querier, options Options, facts Facts) ([]Finding, error) {
 	return queryFindings(ctx, querier, options.Schema.Exclude, "("+unreplicatedSQL+") UNION ALL ("+sourceSQL+")",
-		facts.IsInstalled || options.Schema.AllowAllTablesPublications, facts.IsInstalled || options.Schema.AllowPrivilegedFunctions)
+		facts.IsInstalled || options.Schema.AllowAllTablesPublications, options.Schema.AllowPrivilegedFunctions)
 }
 
 func checkTables(ctx context.Context, querier postgres.Querier, options Options, _ Facts) ([]Finding, error) {

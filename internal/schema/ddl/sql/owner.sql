@@ -71,10 +71,24 @@ BEGIN
     RETURN function_name;
 END $function$;
 
+-- Returns the role that runs the functions of relation. It refuses to give them privileges that the owner lacks.
 CREATE OR REPLACE FUNCTION lagproof.choose_role(relation regclass)
 RETURNS oid LANGUAGE plpgsql STABLE SET plan_cache_mode = force_generic_plan AS $function$
+DECLARE
+    own_oid oid := quote_ident(current_user)::regrole;
+    owner_oid oid := (SELECT relowner FROM pg_class WHERE oid = relation);
 BEGIN
-    RETURN (SELECT CASE WHEN {{can_act_as_owner}} THEN relowner ELSE quote_ident(current_user)::regrole END FROM pg_class WHERE oid = relation);
+    IF owner_oid = own_oid OR (SELECT {{can_act_as_owner}} FROM pg_class WHERE oid = relation) THEN
+        RETURN owner_oid;
+    END IF;
+    IF EXISTS (SELECT FROM lagproof.list_user_functions(relation))
+        AND NOT EXISTS (SELECT FROM lagproof.enabled_option WHERE name = 'schema.allow_privileged_functions') THEN
+        RAISE object_not_in_prerequisite_state USING MESSAGE = format(
+            'the functions of table %s would run as lagproof''s role, because its owner %s cannot call them or cannot '
+            'read and write every row; give the owner those privileges on this copy, or set schema.allow_privileged_functions',
+            relation, owner_oid::regrole);
+    END IF;
+    RETURN own_oid;
 END $function$;
 
 -- Returns the rows of a statement on relation. parameters is a row of parameter_count text arrays, and
