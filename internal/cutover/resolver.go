@@ -114,10 +114,12 @@ func (r *Resolver) resolveAndWait(ctx context.Context) error {
 	return nil
 }
 
+func (r *Resolver) isOfAgent() bool { return r.reactionDelay == 0 }
+
 // isFormerPrimary is false for the fallback Resolver, so that only one node polls the copy.
 func (r *Resolver) isFormerPrimary(known topology.State) bool {
 	site := r.environment.Node.Site
-	return r.reactionDelay == 0 && site != known.PrimarySite && known.Phase == topology.PhaseRunning &&
+	return r.isOfAgent() && site != known.PrimarySite && known.Phase == topology.PhaseRunning &&
 		slices.ContainsFunc(known.EpochStarts, func(start topology.EpochStart) bool { return start.PreviousSite == site })
 }
 
@@ -151,6 +153,9 @@ func (r *Resolver) resolveFence(ctx context.Context, known topology.State) (fenc
 		}
 	}
 	state, err := r.readFence(ctx)
+	if err == nil && state.Mode == fence.ModeOpen && r.isOfAgent() {
+		err = r.confirmServerStart(ctx)
+	}
 	if err != nil {
 		return state, err
 	}
@@ -161,6 +166,15 @@ func (r *Resolver) resolveFence(ctx context.Context, known topology.State) (fenc
 		err = fence.PublishEpoch(ctx, r.pool)
 	}
 	return state, err
+}
+
+// confirmServerStart decides the writes that wait after a start of the server. It asks the other nodes, because this
+// node's own topology may have been restored together with the database.
+func (r *Resolver) confirmServerStart(ctx context.Context) error {
+	if isConfirmed, err := fence.IsStartConfirmed(ctx, r.pool); err != nil || isConfirmed {
+		return err
+	}
+	return fence.ConfirmStart(ctx, r.pool, r.environment.CatchUpWithShard(ctx, r.environment.Node.Shard).Epoch)
 }
 
 // readFence sends no query before the migration starts, when it would only log an error on the server.

@@ -9,7 +9,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"lagproof.dev/lagproof/internal/config"
 	"lagproof.dev/lagproof/internal/platform/host"
 	"lagproof.dev/lagproof/internal/platform/rpc"
 	"lagproof.dev/lagproof/internal/topology"
@@ -20,8 +19,6 @@ const (
 	holdGracePeriod = time.Second
 	// fenceWaitTimeout bounds one wait for the fence, during which the monitor connection is busy.
 	fenceWaitTimeout = 200 * time.Millisecond
-	// catchUpTimeout covers a new connection across a wide-area link. Clients wait for it if a site is cut off.
-	catchUpTimeout = time.Second
 	// disconnectDelay keeps the disconnection from the old primary out of the pause and the backlog.
 	disconnectDelay = time.Second
 	// backlogTimeout bounds the measurement of a release, because a transaction can stay open for any time.
@@ -77,13 +74,8 @@ func (s *shard) followTopology(ctx context.Context) error {
 	return nil
 }
 
-// findLatestEpoch updates the topology from the shard's nodes and the coordinator's, which needs no quorum.
 func (s *shard) findLatestEpoch(ctx context.Context) uint64 {
-	env := s.service.env
-	nodes := slices.DeleteFunc(slices.Clone(env.Config.Nodes), func(node config.Node) bool {
-		return node.Shard != s.name && !node.HasRole(config.RoleCoordinator)
-	})
-	return host.CatchUpTopology(ctx, env.Topology, env.Client, nodes, catchUpTimeout).Epoch
+	return s.service.env.CatchUpWithShard(ctx, s.name).Epoch
 }
 
 // switchRoute makes the route of state's primary and epoch current. A new route starts paused.

@@ -80,6 +80,7 @@ func TestOldPrimaryRestoredFromAnOldDiskIsFencedAndResynchronized(t *testing.T) 
 	cluster.CutOver("cloud-a")
 	cluster.InjectFault("rewind", "cloud-b-0")
 	cluster.InjectFault("start", "cloud-b-0")
+	requireFenceRefusal(t, cluster.GetDSN(0, "cloud-b"))
 	restoredDSN := harness.AddEpochOption(cluster.GetDSN(0, "cloud-b"), 2)
 	harness.WaitUntil(t, "the agent fences the restored database", func() bool {
 		return pgtest.QueryValue[fence.Phase](t, restoredDSN, "SELECT phase FROM lagproof.fence") == fence.PhaseSuperseded

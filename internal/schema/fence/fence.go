@@ -45,7 +45,7 @@ func BuildInstallSQL(options Options) string {
 	if options.IsPrimary {
 		initialState = State{Mode: ModeOpen, Epoch: max(options.Epoch, 1)}
 	}
-	return installSQL + transitionSQL + catalog.ExpandSQL(sequencesSQL) + fmt.Sprintf(`
+	return installSQL + confirmationSQL + transitionSQL + catalog.ExpandSQL(sequencesSQL) + fmt.Sprintf(`
 DO $$ BEGIN
     INSERT INTO lagproof.fence (mode, epoch) VALUES ('%s', %d) ON CONFLICT DO NOTHING;
     IF FOUND THEN
@@ -59,6 +59,8 @@ DO $$ BEGIN
     -- A primary that an earlier release opened at a cutover has no such time.
     PERFORM pg_catalog.setval('lagproof.open_time', lagproof.convert_to_microseconds(pg_catalog.clock_timestamp()))
     WHERE pg_catalog.pg_sequence_last_value('lagproof.open_time') IS NULL AND (SELECT mode <> 'replica' FROM lagproof.fence);
+    PERFORM pg_catalog.setval('lagproof.confirmed_start', lagproof.get_start_time())
+    WHERE pg_catalog.pg_sequence_last_value('lagproof.confirmed_start') IS NULL;
     PERFORM lagproof.fence_table('lagproof.marker');
 END $$;
 `, initialState.Mode, initialState.Epoch, options.IsPrimary)

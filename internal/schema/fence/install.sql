@@ -25,6 +25,9 @@ BEGIN
         END IF;
     END IF;
     IF stamp IS NULL AND accepted_epoch > 0 THEN
+        IF pg_sequence_last_value('lagproof.confirmed_start') IS DISTINCT FROM lagproof.get_start_time() THEN
+            PERFORM lagproof.wait_for_confirmation();
+        END IF;
         -- An older transaction may have read rows that this copy then lacked.
         open_time := pg_sequence_last_value('lagproof.open_time');
         IF lagproof.convert_to_microseconds(transaction_timestamp()) > open_time THEN
