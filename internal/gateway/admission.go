@@ -33,6 +33,8 @@ const (
 	purposeAssignment
 )
 
+func (p purpose) readsRows() bool { return p == purposeTransaction || p == purposeSecondPhase }
+
 // findPurpose classifies a batch by its first message and the input that is buffered after it.
 func findPurpose(firstType byte, summary *sqlscan.Summary, rest []byte) purpose {
 	switch {
@@ -80,7 +82,7 @@ func (s *session) tryAdmission(current *route, reason purpose) error {
 	if s.queuedPool != nil {
 		return s.receivePermit()
 	}
-	if s.endpoint.kind == readEndpoint && (reason == purposeTransaction || reason == purposeSecondPhase) {
+	if s.endpoint.kind == readEndpoint && reason.readsRows() {
 		if err := s.waitUntilReadable(current); err != nil {
 			return err
 		}
@@ -170,7 +172,7 @@ func (s *session) resumeOwnServer(current *route, source *serverPool) error {
 // finishIfIdleLocked ends the transaction if the server is idle and nothing is in flight in either direction.
 func (s *session) finishIfIdleLocked() {
 	if s.permit == nil || !s.requests.isIdle() || s.isAcquiring || s.isForwardingMessage || s.isClaimed ||
-		s.cancels.count > 0 || s.commits.isConfirming || s.isTerminated {
+		s.cancels.count > 0 || s.isConfirming || s.isTerminated {
 		return
 	}
 	if s.observations.hasChangedSettings && (s.isPooled || s.endpoint.kind == readEndpoint) {

@@ -31,8 +31,8 @@ type commitWatch struct {
 	hasWritten bool
 	// mayAcknowledge is set if the collected responses may acknowledge a commit.
 	mayAcknowledge bool
-	// isCancelled is set by the warning, and isConfirming while responses wait for a confirmation.
-	isCancelled, isConfirming bool
+	// isCancelled is set by the warning.
+	isCancelled bool
 }
 
 // trackResponse handles one response. isInTransaction is the status at the start of its batch.
@@ -73,9 +73,9 @@ func (s *session) confirmCommitsLocked() bool {
 		return true
 	}
 	source.Socket.Detach()
-	watch.isConfirming = true
+	s.isConfirming = true
 	err := s.runUnlocked(func() error { return source.ConfirmCommits(s.ctx) })
-	if watch.isConfirming = false; err != nil {
+	if s.isConfirming = false; err != nil {
 		source.ReportUnconfirmedCommit()
 		s.service.env.Logger.Warn("cannot confirm that the synchronous standby holds a commit", "error", err)
 	}

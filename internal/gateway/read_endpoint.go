@@ -67,6 +67,7 @@ func (s *session) waitUntilReadable(current *route) error {
 		}
 		shortfall := s.endpoint.shard.describeShortfall(progress, requirement)
 		if shortfall == "" {
+			s.runLocked(func() { s.admittedResyncCount = progress.ResyncCount })
 			return nil
 		}
 		if time.Since(startTime) > s.service.settings.ReadTimeout {
@@ -114,6 +115,34 @@ func (s *shard) describeShortfall(progress *upstream.Progress, requirement readR
 		return fmt.Sprintf("is %v behind the primary, above %s = %v", staleness.Round(time.Millisecond), maxStalenessSetting, requirement.maxStaleness)
 	}
 	return ""
+}
+
+// confirmReadLocked returns an error unless the copy has been consistent from the admission of the open transaction
+// until now, when the server has produced the collected responses. It relies on no clock, so it holds however long
+// the gateway or the request was delayed. The server's handler calls it.
+func (s *session) confirmReadLocked() error {
+	if s.endpoint.kind != readEndpoint || s.permit == nil || !s.purpose.readsRows() {
+		return nil
+	}
+	source := s.server
+	source.Socket.Detach()
+	var count int64
+	s.isConfirming = true
+	err := s.runUnlocked(func() (err error) {
+		count, err = source.ReadResyncCount(s.ctx)
+		return err
+	})
+	switch s.isConfirming = false; {
+	case err != nil:
+		s.service.env.Logger.Warn("cannot confirm that a read was consistent", "error", err)
+		return newFatalError(pgerrcode.CannotConnectNow,
+			"cannot confirm that the copy at site %s is still consistent", source.route.site)
+	case count != s.admittedResyncCount:
+		return newFatalError(pgerrcode.CannotConnectNow,
+			"the copy at site %s began a resync during this transaction", source.route.site)
+	default:
+		return nil
+	}
 }
 
 // watchReadConsistency ends the open reads of a copy that has become inconsistent.

@@ -41,6 +41,26 @@ func TestReadEndpointServesOnlyAConsistentCopyAndRefusesWrites(t *testing.T) {
 	require.ErrorContains(t, trySQL(reader, "TABLE item"), "resync_required")
 }
 
+// The gateway observes no state other than streaming here, as if it had been suspended throughout the resync.
+func TestReadEndpointDiscardsRowsReadDuringAnUnobservedResync(t *testing.T) {
+	forEachMode(t, 1, func(t *testing.T, mode func(*config.Gateway)) {
+		f := startFixture(t, mode, withReadTimeout(testTimeout))
+		agent := f.installFence(targetSite, control.StateCopying)
+		executeSQL(t, agent, advanceSQL, 1, "0s")
+		reader := pgtest.Connect(t, f.getReadDSN(""))
+		executeSQL(t, reader, "BEGIN; TABLE item")
+
+		require.NoError(t, control.AdvanceResyncCount(t.Context(), agent))
+		executeSQL(t, agent, "INSERT INTO public.item VALUES (1)")
+		results, err := reader.PgConn().Exec(t.Context(), "TABLE item").ReadAll()
+		requireSQLState(t, pgerrcode.CannotConnectNow, err)
+		require.Empty(t, results)
+
+		time.Sleep(control.StateMaxAge)
+		require.Equal(t, 1, queryValue[int](t, pgtest.Connect(t, f.getReadDSN("")), "SELECT count(*) FROM item"))
+	})
+}
+
 func TestReadEndpointWaitsForTheMinimumPosition(t *testing.T) {
 	f := startFixture(t, withReadTimeout(testTimeout))
 	agent := f.installFence(targetSite, control.StateCopying)

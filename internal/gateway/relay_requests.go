@@ -107,7 +107,14 @@ func (s *session) handleRequestLocked(frame *wire.Frame) error {
 	}
 	// The open batch keeps the transaction from ending while the mutex is released.
 	s.requests.isBatchOpen = s.requests.isBatchOpen || !s.requests.isCopying
-	if refusal := s.findRefusal(&message.summary); refusal != nil && frame.Type != wire.Bind {
+	refusal := s.findRefusal(&message.summary)
+	if refusal == nil && s.needsFenceCheckLocked(frame.Type, &message.summary) {
+		var err error
+		if refusal, err = s.checkFenceLocked(frame.Type); err != nil {
+			return err
+		}
+	}
+	if refusal != nil && frame.Type != wire.Bind {
 		s.refuseStatementLocked(frame.Type, refusal)
 		return nil
 	}
@@ -176,7 +183,7 @@ func (s *session) beginBatchLocked(firstType byte, summary *sqlscan.Summary) err
 	mustDrain := firstType != wire.Sync && s.mustInterruptPipelineLocked()
 	if err := s.waitUntilLocked(func() bool {
 		// The outcome of earlier batches determines which statements a pooled connection has.
-		return (!mustDrain || s.requests.isEmpty() && !s.commits.isConfirming) && s.cancels.count == 0 &&
+		return (!mustDrain || s.requests.isEmpty() && !s.isConfirming) && s.cancels.count == 0 &&
 			(!s.isClaimed || s.permit == nil) && (!s.isPooled || s.requests.changeCount == 0)
 	}); err != nil {
 		return err
@@ -192,7 +199,7 @@ func (s *session) beginBatchLocked(firstType byte, summary *sqlscan.Summary) err
 // mustInterruptPipelineLocked reports whether the next batch must wait for the outstanding ones. A client
 // that always has a batch in flight would otherwise never release its permit.
 func (s *session) mustInterruptPipelineLocked() bool {
-	if s.requests.isEmpty() && !s.commits.isConfirming {
+	if s.requests.isEmpty() && !s.isConfirming {
 		return false
 	}
 	statistics, isRead := s.permit.GetStatistics(), s.endpoint.kind == readEndpoint
@@ -261,6 +268,14 @@ func (s *session) injectStatementLocked(name, sql string, isReset bool) {
 	s.injectLocked(request{messageType: wire.Parse, isReset: isReset}, &pgproto3.Parse{Name: name, Query: sql})
 	s.injectLocked(request{messageType: wire.Bind, isReset: isReset}, &pgproto3.Bind{DestinationPortal: name, PreparedStatement: name})
 	s.injectLocked(request{messageType: wire.Execute, isReset: isReset}, &pgproto3.Execute{Portal: name})
+}
+
+// injectNamedStatementLocked executes sql in the open batch, and keeps the unnamed statement and portal.
+func (s *session) injectNamedStatementLocked(sql string) {
+	s.injectLocked(request{messageType: wire.Close}, newClose(internalName))
+	s.injectStatementLocked(internalName, sql, false)
+	s.injectLocked(request{messageType: wire.Close}, &pgproto3.Close{ObjectType: wire.TargetPortal, Name: internalName})
+	s.injectLocked(request{messageType: wire.Close}, newClose(internalName))
 }
 
 // handleBeginFailureLocked reports a non-fatal error as the server would, and returns any other.

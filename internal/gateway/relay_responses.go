@@ -21,10 +21,10 @@ func (s *session) handleServerInput(source *server) bool {
 	}
 	wasResponseIncomplete := s.isResponseIncomplete
 	output, err := s.collectResponsesLocked(source.clientOutput)
-	if s.confirmCommitsLocked() {
+	if refusal := s.confirmResponsesLocked(output); refusal == nil {
 		s.writeToClientLocked(output)
 	} else {
-		s.isResponseIncomplete, err = wasResponseIncomplete, errCommitUnconfirmed
+		s.isResponseIncomplete, err = wasResponseIncomplete, refusal
 	}
 	if source.clientOutput = resetBuffer(output); err != nil {
 		s.terminateLocked(err)
@@ -39,6 +39,17 @@ func (s *session) handleServerInput(source *server) bool {
 		_ = s.socket.WaitUntilFlushed(source.Socket)
 	}
 	return true
+}
+
+// confirmResponsesLocked returns the error that must replace output, or nil. It may release the mutex.
+func (s *session) confirmResponsesLocked(output []byte) error {
+	if !s.confirmCommitsLocked() {
+		return errCommitUnconfirmed
+	}
+	if len(output) == 0 {
+		return nil
+	}
+	return s.confirmReadLocked()
 }
 
 func (s *session) writeToClientLocked(data []byte) {
@@ -125,6 +136,8 @@ func (s *session) trackResponseLocked(frame *wire.Frame) (isForClient bool, err 
 			return true, io.EOF
 		case oldest.isReset:
 			return false, newRestoreError(decodeError(body))
+		case oldest.receivedError != nil:
+			*oldest.receivedError = *decodeError(body)
 		case oldest.failure != nil:
 			frame.Bytes = wire.AppendMessages(nil, oldest.failure)
 		}

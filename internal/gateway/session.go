@@ -85,6 +85,10 @@ type session struct {
 	// claimCount is the number of tasks that use server for the gateway's own queries, or wait to. No transaction begins meanwhile.
 	claimCount int
 	isClaimed  bool
+	// isConfirming is set while collected responses wait for confirmResponsesLocked.
+	isConfirming bool
+	// admittedResyncCount is upstream.Progress.ResyncCount at the admission of a read endpoint's open transaction.
+	admittedResyncCount int64
 	// isForwardingMessage and isResponseIncomplete are set between the frames of one message.
 	isForwardingMessage, isResponseIncomplete bool
 	cancels                                   cancelState

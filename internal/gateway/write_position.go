@@ -42,10 +42,7 @@ func (s *session) assignWritePositionLocked(messageType byte) error {
 		s.injectLocked(request{messageType: wire.Query}, &pgproto3.Query{String: sql})
 		return nil
 	}
-	s.injectLocked(request{messageType: wire.Close}, newClose(internalName))
-	s.injectStatementLocked(internalName, sql, false)
-	s.injectLocked(request{messageType: wire.Close}, &pgproto3.Close{ObjectType: wire.TargetPortal, Name: internalName})
-	s.injectLocked(request{messageType: wire.Close}, newClose(internalName))
+	s.injectNamedStatementLocked(sql)
 	return nil
 }
 

@@ -129,6 +129,12 @@ func TestLostSlotLeadsToResyncWithTheCurrentSchema(t *testing.T) {
 				return status.State == control.StateResyncRequired && status.Generation > 1
 			})
 
+			if !isDuringCopy {
+				resyncCount, err := control.ReadResyncCount(t.Context(), pgtest.Connect(t, target.DSN()))
+				require.NoError(t, err)
+				require.Positive(t, resyncCount)
+			}
+
 			pgtest.Exec(t, cluster.source.DSN(), "UPDATE item SET note = 'logged' WHERE id < 9")
 			position := cluster.waitForCheckpoint(control.StateResyncRequired)
 			require.NoError(t, target.service.FinishResync(t.Context(), stalePosition))

@@ -75,6 +75,9 @@ func (s *Service) streamLog(ctx context.Context, conn *pgx.Conn, start control.P
 	case isGap:
 		err = errors.Join(s.saveRowCounts(ctx, conn), host.Sleep(ctx, control.WithdrawalDelay))
 		if err == nil {
+			err = control.AdvanceResyncCount(ctx, conn)
+		}
+		if err == nil {
 			err = s.copier.SkipGap(ctx, conn, start.State, gap)
 		}
 	case request != nil:

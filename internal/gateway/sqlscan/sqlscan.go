@@ -48,6 +48,10 @@ const (
 	ExplainsTableCreation
 	// CreatesHiddenState marks session state that no query can list.
 	CreatesHiddenState
+	// ChangesRoles marks a statement on roles or their privileges that fires no event trigger.
+	ChangesRoles
+	// SetsTransactionMode marks SET TRANSACTION, which must precede every query of its transaction.
+	SetsTransactionMode
 )
 
 // Summary is the result of Scan.
@@ -77,6 +81,9 @@ func Scan(sql []byte, hasBackslashEscapes bool) (summary Summary) {
 		}
 		if statementCount++; first.isKeyword("set", "reset") {
 			assignmentCount++
+		}
+		if changesRoles(first, input) {
+			summary.Flags |= ChangesRoles
 		}
 		summary.scanCommand(first, input)
 		summary.scanWords(&input)
@@ -194,7 +201,10 @@ func readSettingName(rest lexer) string {
 func (s *Summary) scanSet(rest lexer) {
 	afterScope := rest
 	switch scope := afterScope.readToken(); {
-	case scope.isKeyword("local", "transaction", "constraints") && !afterScope.hasPrefix("."):
+	case scope.isKeyword("transaction") && !afterScope.hasPrefix("."):
+		s.Flags |= SetsTransactionMode
+		return
+	case scope.isKeyword("local", "constraints") && !afterScope.hasPrefix("."):
 		return
 	case scope.isKeyword("session") && !afterScope.hasPrefix("."):
 		rest = afterScope
@@ -292,6 +302,9 @@ func (s *Summary) scanBlock(rest lexer) {
 		}
 		if bytes.Contains(bytes.ToLower(current.text), []byte("set")) {
 			s.Flags |= AssignsSetting
+		}
+		if containsRoleChange(lexer{input: current.text}) {
+			s.Flags |= ChangesRoles
 		}
 		for body := (lexer{input: current.text}); len(body.input) > 0; {
 			s.scanWords(&body)

@@ -1,27 +1,21 @@
 package upstream
 
 import (
-	"cmp"
 	"context"
 	"sync/atomic"
 	"time"
 
-	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
-
-	"lagproof.dev/lagproof/internal/pg/postgres"
 )
 
 // waitEventTimeout bounds the delay that IsWaitingForStandby adds to a cancel request.
 const waitEventTimeout = time.Second
 
-// commitConfirmer proves that the synchronous standby holds the earlier commits of a server. It has a connection
-// of its own, because logins and cutovers wait for the monitor's.
+// commitConfirmer proves that the synchronous standby holds the earlier commits of a server.
 type commitConfirmer struct {
-	// confirmation yields the run whose commits were confirmed. Its mutex guards connection and run.
+	// confirmation yields the run whose commits were confirmed.
 	confirmation sharedRead[serverRun]
-	connection   *pgx.Conn
-	run          serverRun
+	connection   sideConnection
 	// doubt is set while the server may show a commit that its standby lacks.
 	doubt atomic.Pointer[serverRun]
 }
@@ -40,16 +34,10 @@ func (c *Connection) ConfirmCommits(ctx context.Context) error {
 	confirmer, requestedAt := &c.source.commits, time.Now()
 	run, err := confirmer.confirmation.getSince(requestedAt, func(serverRun) (serverRun, error) {
 		doubt := confirmer.doubt.Load()
-		err := confirmer.commit(context.WithoutCancel(ctx), c.run)
-		if postgres.GetSQLState(err) == pgerrcode.TooManyConnections {
-			err = c.source.useMonitor(ctx, func(ctx context.Context, current *monitor) error {
-				if current.run != c.run {
-					return errOtherServer
-				}
-				_, err := current.connection.Exec(ctx, synchronousCommitSQL)
-				return err
-			})
-		}
+		err := confirmer.connection.runQueries(ctx, c, func(ctx context.Context, connection *pgx.Conn) error {
+			_, err := connection.Exec(ctx, synchronousCommitSQL)
+			return err
+		})
 		if err == nil && doubt != nil && *doubt == c.run {
 			confirmer.doubt.CompareAndSwap(doubt, nil)
 		}
@@ -59,32 +47,6 @@ func (c *Connection) ConfirmCommits(ctx context.Context) error {
 		return errOtherServer
 	}
 	return err
-}
-
-func (c *commitConfirmer) commit(ctx context.Context, expected serverRun) (err error) {
-	ctx, cancel := context.WithTimeout(ctx, monitorTimeout)
-	defer cancel()
-	if c.connection != nil && c.run != expected {
-		postgres.Close(c.connection)
-	}
-	if c.connection == nil || c.connection.IsClosed() {
-		if c.connection, err = pgx.ConnectConfig(ctx, expected.host.config); err != nil {
-			return err
-		}
-		if c.run, err = expected.host.readServerRun(ctx, c.connection); err != nil || c.run != expected {
-			return cmp.Or(err, errOtherServer)
-		}
-	}
-	_, err = c.connection.Exec(ctx, synchronousCommitSQL)
-	return err
-}
-
-func (c *commitConfirmer) close() {
-	c.confirmation.mutex.Lock()
-	defer c.confirmation.mutex.Unlock()
-	if c.connection != nil {
-		postgres.Close(c.connection)
-	}
 }
 
 // IsWaitingForStandby reports whether the connection's backend is known to wait for the synchronous standby.

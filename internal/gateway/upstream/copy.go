@@ -78,6 +78,7 @@ type Copy struct {
 	settingNames sharedRead[[]string]
 	lockHolders  sharedRead[[]uint32]
 	commits      commitConfirmer
+	resyncs      resyncCounter
 
 	mutex sync.Mutex
 	// connections includes those that are still logging in. Each value closes its connection.
@@ -147,6 +148,9 @@ func (c *Copy) RunQueries(ctx context.Context, run func(context.Context, *pgx.Co
 
 // Close closes the monitor connection and every client connection.
 func (c *Copy) Close() {
+	// A side connection can wait for monitorLock.
+	c.commits.connection.close()
+	c.resyncs.connection.close()
 	c.monitorLock <- struct{}{}
 	defer func() { <-c.monitorLock }()
 	if c.monitor != nil {
@@ -154,7 +158,6 @@ func (c *Copy) Close() {
 		c.monitor = nil
 	}
 	c.closeProbes()
-	c.commits.close()
 	c.closeConnections(func(serverRun) bool { return true })
 }
 

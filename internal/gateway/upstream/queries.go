@@ -26,6 +26,8 @@ type Role struct {
 type Progress struct {
 	// PositionRow is the zero value before the migration has started.
 	control.PositionRow
+	// ResyncCount was read before PositionRow.
+	ResyncCount int64
 	// ObservedAt is when the query started.
 	ObservedAt time.Time
 	// AdvancedAt is when AppliedPosition was first observed.
@@ -108,6 +110,9 @@ func (c *Copy) ReadProgress(ctx context.Context, oldest time.Time) (*Progress, e
 		next := &Progress{ObservedAt: now, AdvancedAt: now}
 		isInstalled, err := current.checkInstalled(ctx)
 		if isInstalled {
+			next.ResyncCount, err = control.ReadResyncCount(ctx, current.connection)
+		}
+		if isInstalled && err == nil {
 			next.PositionRow, err = current.readPosition(ctx)
 		}
 		if postgres.GetSQLState(err) == pgerrcode.LockNotAvailable {

@@ -1,0 +1,74 @@
+package upstream
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"sync"
+
+	"github.com/jackc/pgerrcode"
+	"github.com/jackc/pgx/v5"
+
+	"lagproof.dev/lagproof/internal/pg/postgres"
+)
+
+// sideConnection runs the queries that a client's response waits for. They avoid the monitor connection, for which
+// logins and cutovers wait, unless the server has no free connection.
+type sideConnection struct {
+	mutex      sync.Mutex
+	connection *pgx.Conn
+	run        serverRun
+}
+
+// runQueries calls use with a connection to the server of client. use must be safe to repeat.
+func (s *sideConnection) runQueries(
+	ctx context.Context, client *Connection, use func(context.Context, *pgx.Conn) error,
+) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	wasConnected := s.isConnectedLocked()
+	err := s.tryQueriesLocked(context.WithoutCancel(ctx), client.run, use)
+	if wasConnected && !s.isConnectedLocked() && !errors.Is(err, context.DeadlineExceeded) {
+		err = s.tryQueriesLocked(context.WithoutCancel(ctx), client.run, use)
+	}
+	if postgres.GetSQLState(err) != pgerrcode.TooManyConnections {
+		return err
+	}
+	return client.source.useMonitor(ctx, func(ctx context.Context, current *monitor) error {
+		if current.run != client.run {
+			return errOtherServer
+		}
+		return use(ctx, current.connection)
+	})
+}
+
+func (s *sideConnection) isConnectedLocked() bool {
+	return s.connection != nil && !s.connection.IsClosed()
+}
+
+func (s *sideConnection) tryQueriesLocked(
+	ctx context.Context, expected serverRun, use func(context.Context, *pgx.Conn) error,
+) (err error) {
+	ctx, cancel := context.WithTimeout(ctx, monitorTimeout)
+	defer cancel()
+	if s.connection != nil && s.run != expected {
+		postgres.Close(s.connection)
+	}
+	if !s.isConnectedLocked() {
+		if s.connection, err = pgx.ConnectConfig(ctx, expected.host.config); err != nil {
+			return err
+		}
+		if s.run, err = expected.host.readServerRun(ctx, s.connection); err != nil || s.run != expected {
+			return cmp.Or(err, errOtherServer)
+		}
+	}
+	return use(ctx, s.connection)
+}
+
+func (s *sideConnection) close() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.connection != nil {
+		postgres.Close(s.connection)
+	}
+}
