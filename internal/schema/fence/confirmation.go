@@ -13,7 +13,8 @@ var confirmationSQL string
 
 // IsStartConfirmed is false while an open fence delays or refuses writes without an epoch, after its server started.
 func IsStartConfirmed(ctx context.Context, querier postgres.Querier) (isConfirmed bool, err error) {
-	const sql = "SELECT pg_sequence_last_value('lagproof.confirmed_start') IS NOT DISTINCT FROM lagproof.get_start_time()"
+	const sql = `
+		SELECT pg_sequence_last_value('lagproof.confirmed_start') IS NOT DISTINCT FROM lagproof.get_start_time()`
 	if err := querier.QueryRow(ctx, sql).Scan(&isConfirmed); err != nil {
 		return false, fmt.Errorf("read lagproof.confirmed_start: %w", err)
 	}

@@ -38,7 +38,8 @@ CREATE OR REPLACE FUNCTION lagproof.confirm_start(latest_epoch bigint)
 RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     SET LOCAL synchronous_commit = off;
-    PERFORM setval('lagproof.confirmed_start', lagproof.get_start_time() * CASE WHEN epoch >= latest_epoch THEN 1 ELSE -1 END)
+    PERFORM setval('lagproof.confirmed_start',
+        lagproof.get_start_time() * CASE WHEN epoch >= latest_epoch THEN 1 ELSE -1 END)
     FROM lagproof.fence WHERE mode = 'open';
 END $$;
 REVOKE ALL ON FUNCTION lagproof.wait_for_confirmation, lagproof.confirm_start FROM PUBLIC;

@@ -85,7 +85,8 @@ BEGIN
         AND NOT EXISTS (SELECT FROM lagproof.enabled_option WHERE name = 'schema.allow_privileged_functions') THEN
         RAISE object_not_in_prerequisite_state USING MESSAGE = format(
             'the functions of table %s would run as lagproof''s role, because its owner %s cannot call them or cannot '
-            'read and write every row; give the owner those privileges on this copy, or set schema.allow_privileged_functions',
+            'read and write every row; give the owner those privileges on this copy, '
+            'or set schema.allow_privileged_functions',
             relation, owner_oid::regrole);
     END IF;
     RETURN own_oid;
