@@ -2,7 +2,6 @@ package cutover
 
 import (
 	"context"
-	"strings"
 	"sync"
 	"time"
 
@@ -26,8 +25,6 @@ const (
 	blockedInspectionInterval = time.Second
 	// inspectionIdleRatio limits the share of time that the inspection of a large catalog takes.
 	inspectionIdleRatio = 20
-
-	comparisonFailurePrefix = "the server's settings could not be compared: "
 )
 
 // copyVersion changes with everything of one copy that the readiness conditions cover and the final match does not.
@@ -49,6 +46,8 @@ type inspection struct {
 	primarySite string
 	server      observable.Server
 	conditions  []readiness.Condition
+	// hasFailed is true if the profiles could not be compared.
+	hasFailed bool
 }
 
 // inspector compares the profile of an agent's copy with the primary's.
@@ -92,14 +91,15 @@ func (i *inspector) run(ctx context.Context) {
 		for ctx.Err() == nil {
 			startTime, interval, maxDelay := time.Now(), inspectionInterval, time.Minute
 			state, _ := store.Get()
-			for _, condition := range i.inspectCopy(ctx, false) {
+			result := i.inspectCopy(ctx, false)
+			for _, condition := range result.conditions {
 				if !state.IsAccepted(condition.Name) {
 					interval = blockedInspectionInterval
 				}
-				// The duration of a failure is usually a timeout, and says nothing about the size of the catalog.
-				if strings.HasPrefix(condition.Message, comparisonFailurePrefix) {
-					maxDelay = inspectionInterval
-				}
+			}
+			// The duration of a failure is usually a timeout, and says nothing about the size of the catalog.
+			if result.hasFailed {
+				maxDelay = inspectionInterval
 			}
 			delay := min(max(interval, inspectionIdleRatio*time.Since(startTime)), maxDelay)
 			i.waitForNextInspection(ctx, state.Epoch, delay)
@@ -119,20 +119,21 @@ func (i *inspector) waitForNextInspection(ctx context.Context, epoch uint64, del
 	}
 }
 
-// inspectCopy stores and returns the copy's conditions. With isForCutover it relies on no earlier profile of the primary.
-func (i *inspector) inspectCopy(ctx context.Context, isForCutover bool) []readiness.Condition {
+// inspectCopy stores and returns the result. With isForCutover it relies on no earlier profile of the primary.
+func (i *inspector) inspectCopy(ctx context.Context, isForCutover bool) inspection {
 	i.inspectionMutex.Lock()
 	defer i.inspectionMutex.Unlock()
 	state, _ := i.environment.Topology.Get()
 	result, err := i.compareProfiles(ctx, state.PrimarySite, isForCutover)
 	if err != nil {
-		result.conditions = []readiness.Condition{i.newUnknownCondition(state, comparisonFailurePrefix+err.Error())}
+		condition := i.newUnknownCondition(state, "the server's settings could not be compared: "+err.Error())
+		result.conditions, result.hasFailed = []readiness.Condition{condition}, true
 	}
 	// A caller's timeout says nothing about this copy.
 	if ctx.Err() == nil {
 		i.latest.Update(func(latest *inspection) { *latest = result })
 	}
-	return result.conditions
+	return result
 }
 
 func (i *inspector) compareProfiles(ctx context.Context, primarySite string, isForCutover bool) (inspection, error) {
