@@ -115,13 +115,14 @@ func callFirst[Request, Response any](ctx context.Context, client *rpc.Client, e
 	results := make(chan rpc.Result[Response], len(stores))
 	for _, store := range stores {
 		go func() {
-			for delay := minCallRetryDelay; callCtx.Err() == nil; delay = min(2*delay, maxCallRetryDelay) {
+			backoff := host.Backoff{Min: minCallRetryDelay, Max: maxCallRetryDelay}
+			for callCtx.Err() == nil {
 				response, err := endpoint.Call(callCtx, client, store, request)
 				if err == nil || rpc.GetCode(err) == codeMarkerLost {
 					results <- rpc.Result[Response]{Node: store, Response: response, Err: err}
 					return
 				}
-				_ = host.Sleep(callCtx, delay)
+				_ = backoff.Sleep(callCtx)
 			}
 		}()
 	}

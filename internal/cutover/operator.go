@@ -49,7 +49,8 @@ type Operator struct {
 func (o *Operator) CutOver(ctx context.Context, targetSite string, deadline time.Time) (Outcome, error) {
 	completionContext, cancel := newCompletionContext(ctx)
 	defer cancel()
-	for delay := minAttemptDelay; ; delay = min(2*delay, maxAttemptDelay) {
+	backoff := host.Backoff{Min: minAttemptDelay, Max: maxAttemptDelay}
+	for {
 		checked, err := o.WaitForPreconditions(ctx, targetSite, deadline)
 		if err != nil {
 			return Outcome{}, err
@@ -64,11 +65,11 @@ func (o *Operator) CutOver(ctx context.Context, targetSite string, deadline time
 			return outcome, err
 		}
 		message := fmt.Sprintf("attempt %d was aborted and site %s is still the primary: %s", outcome.Attempt, outcome.PrimarySite, outcome.AbortReason)
-		if ctx.Err() != nil || time.Until(deadline) < delay || strings.HasPrefix(outcome.AbortReason, operatorAbortPrefix) {
+		if ctx.Err() != nil || time.Until(deadline) < backoff.GetDelay() || strings.HasPrefix(outcome.AbortReason, operatorAbortPrefix) {
 			return outcome, rpc.Errorf(rpc.CodeRefused, "%s", message)
 		}
 		o.ReportProgress(message)
-		if err := host.Sleep(ctx, delay); err != nil {
+		if err := backoff.Sleep(ctx); err != nil {
 			return outcome, err
 		}
 	}

@@ -75,7 +75,8 @@ func (s *Service) runRequest(ctx context.Context, verifier *verify.Verifier, req
 			_ = s.audit.flushEntries(flushCtx)
 		}
 	}()
-	for failedRounds, delay := 0, minPassDelay; ; delay = min(2*delay, maxRetryDelay) {
+	backoff := host.Backoff{Min: minPassDelay, Max: maxRetryDelay}
+	for failedRounds := 0; ; {
 		round, err := s.runRound(ctx, verifier, request)
 		total = Result{RepairedCount: total.RepairedCount + round.RepairedCount, Remaining: round.Remaining}
 		isResyncUnfinished := len(round.Remaining) == 0 && findSiteInResync(verifier, request.Site) != ""
@@ -90,7 +91,7 @@ func (s *Service) runRequest(ctx context.Context, verifier *verify.Verifier, req
 		default:
 			failedRounds++
 		}
-		if err := host.Sleep(ctx, delay); err != nil {
+		if err := backoff.Sleep(ctx); err != nil {
 			return total, err
 		}
 	}

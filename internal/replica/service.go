@@ -104,7 +104,8 @@ func (s *Service) followCurrentState(ctx context.Context, isPrimarySite bool) er
 
 // waitForRole returns lagproof.position once it agrees with the topology on whether this copy is the primary.
 func (s *Service) waitForRole(ctx context.Context, conn *pgx.Conn, isPrimarySite bool) (control.PositionRow, error) {
-	for interval := minStatePollInterval; ; interval = min(2*interval, maxStatePollInterval) {
+	backoff := host.Backoff{Min: minStatePollInterval, Max: maxStatePollInterval}
+	for {
 		row, err := control.ReadPosition(ctx, conn)
 		if err != nil {
 			return row, err
@@ -113,7 +114,7 @@ func (s *Service) waitForRole(ctx context.Context, conn *pgx.Conn, isPrimarySite
 		if (row.State == control.StatePrimary) == isPrimarySite {
 			return row, nil
 		}
-		if err := host.Sleep(ctx, interval); err != nil {
+		if err := backoff.Sleep(ctx); err != nil {
 			return row, err
 		}
 	}

@@ -144,7 +144,8 @@ func (s *Service) Run(ctx context.Context) error {
 
 // refreshPeriodically always returns an error.
 func (s *Service) refreshPeriodically(ctx context.Context, connection *pgx.Conn) error {
-	for retryDelay := minRefreshInterval; ; {
+	backoff := host.Backoff{Min: minRefreshInterval, Max: refreshInterval}
+	for {
 		state := s.readCopyState(ctx, connection)
 		status, err := s.refreshStatus(ctx, connection, false)
 		if err == nil && state.position == control.StateStreaming {
@@ -155,9 +156,9 @@ func (s *Service) refreshPeriodically(ctx context.Context, connection *pgx.Conn)
 		}
 		delay := refreshInterval
 		if len(status.TargetBlockers)+len(status.Conditions) > 0 && state.position == control.StateStreaming {
-			delay, retryDelay = retryDelay, min(2*retryDelay, refreshInterval)
+			delay = backoff.Advance()
 		} else {
-			retryDelay = minRefreshInterval
+			backoff.Reset()
 		}
 		for deadline := time.Now().Add(delay); time.Now().Before(deadline) && s.readCopyState(ctx, connection) == state; {
 			if err := host.Sleep(ctx, minRefreshInterval); err != nil {

@@ -18,13 +18,13 @@ const (
 func RunWithRetry(ctx context.Context, logger *slog.Logger, operation string, attempt func(context.Context) error) {
 	var lastMessage string
 	var lastLogTime time.Time
-	delay := minRetryDelay
+	backoff := Backoff{Min: minRetryDelay, Max: maxRetryDelay}
 	for ctx.Err() == nil {
 		startTime := time.Now()
 		err := attempt(ctx)
 		recordResult(ctx, operation, err)
 		if err == nil || time.Since(startTime) > maxRetryDelay {
-			delay = minRetryDelay
+			backoff.Reset()
 		}
 		if err == nil || ctx.Err() != nil {
 			continue
@@ -33,8 +33,7 @@ func RunWithRetry(ctx context.Context, logger *slog.Logger, operation string, at
 			lastMessage, lastLogTime = err.Error(), time.Now()
 			logger.Warn("operation failed and will be retried", "operation", operation, "error", lastMessage)
 		}
-		_ = Sleep(ctx, delay)
-		delay = min(2*delay, maxRetryDelay)
+		_ = backoff.Sleep(ctx)
 	}
 }
 
