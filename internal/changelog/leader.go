@@ -104,7 +104,7 @@ func (l *leader) readDatabaseState(ctx context.Context) (database databaseState,
 		if database.anchor, err = readAnchor(ctx, querier); err != nil {
 			return err
 		}
-		err = querier.QueryRow(ctx, "SELECT pg_postmaster_start_time() <> $1 AND current_setting('synchronous_standby_names') = ''",
+		err = querier.QueryRow(ctx, "SELECT "+control.FormatMayHaveLostWAL("$1"),
 			database.anchor.ServerStartTime).Scan(&database.mayHaveLostWAL)
 		if err != nil {
 			return err

@@ -9,6 +9,12 @@ import (
 	"lagproof.dev/lagproof/internal/pg/postgres"
 )
 
+// FormatMayHaveLostWAL returns a condition that holds if the server has restarted since startTimeSQL, and no
+// synchronous standby guarantees that it kept every commit.
+func FormatMayHaveLostWAL(startTimeSQL string) string {
+	return "pg_postmaster_start_time() <> " + startTimeSQL + " AND current_setting('synchronous_standby_names') = ''"
+}
+
 // WaitForLogContinuity gives the log store up to timeout to confirm that a restarted primary without a
 // synchronous standby holds every logged transaction, or else to fence it. A primary that lacks some can
 // be rolled forward only if it has accepted no write since.
@@ -16,8 +22,7 @@ func WaitForLogContinuity(ctx context.Context, querier postgres.Querier, timeout
 	for deadline := time.Now().Add(timeout); time.Now().Before(deadline); {
 		tag, err := querier.Exec(ctx, `
 			SELECT pg_sleep(0.02) FROM lagproof.log_anchor, lagproof.position
-			WHERE state = 'primary' AND current_setting('synchronous_standby_names') = ''
-				AND (anchor ->> 'server_start_time')::timestamptz <> pg_postmaster_start_time()`)
+			WHERE state = 'primary' AND `+FormatMayHaveLostWAL("(anchor ->> 'server_start_time')::timestamptz"))
 		if postgres.GetSQLState(err) == pgerrcode.UndefinedTable {
 			break
 		} else if err != nil || tag.RowsAffected() == 0 {
