@@ -30,9 +30,9 @@ type blockBuffer struct {
 	spill   *spillWriter
 	changes host.Watched[struct{}]
 
-	mutex   sync.Mutex
-	entries []bufferEntry
-	held    segment.Range
+	mutex       sync.Mutex
+	entries     []bufferEntry
+	storedRange segment.Range
 	// completePosition is the end of the last block that ends a transaction.
 	completePosition change.Position
 	size, memorySize int64
@@ -59,7 +59,7 @@ type readerLease struct {
 func newBlockBuffer(start segment.Point, spill *spillWriter) *blockBuffer {
 	return &blockBuffer{
 		spill: spill, sizeLimit: spill.getSizeLimit(), readPosition: start.Position, leases: map[string]readerLease{},
-		held: segment.Range{Generation: start.Generation, After: start.Position, Through: start.Position},
+		storedRange: segment.Range{Generation: start.Generation, After: start.Position, Through: start.Position},
 	}
 }
 
@@ -87,7 +87,7 @@ func (b *blockBuffer) updateState(modify func()) {
 		}
 		oldest.extent.file.releaseReference()
 		b.entries[0] = bufferEntry{}
-		b.entries, b.size, b.held.After = b.entries[1:], b.size-oldest.size, oldest.endPosition
+		b.entries, b.size, b.storedRange.After = b.entries[1:], b.size-oldest.size, oldest.endPosition
 	}
 }
 
@@ -125,7 +125,7 @@ func (b *blockBuffer) appendBlock(ctx context.Context, block segment.Block) erro
 			entry.block, b.memorySize = &block, b.memorySize+entry.size
 		}
 		b.entries, b.size, b.sizeLimit = append(b.entries, entry), b.size+entry.size, sizeLimit
-		b.held.Through = entry.endPosition
+		b.storedRange.Through = entry.endPosition
 		if !block.Partial {
 			b.completePosition = entry.endPosition
 		}
@@ -135,7 +135,7 @@ func (b *blockBuffer) appendBlock(ctx context.Context, block segment.Block) erro
 
 // readBlock waits for the block that begins exactly after position.
 func (b *blockBuffer) readBlock(ctx context.Context, position change.Position) (block segment.Block, err error) {
-	if err := b.waitUntil(ctx, func() bool { return b.held.Through > position }); err != nil {
+	if err := b.waitUntil(ctx, func() bool { return b.storedRange.Through > position }); err != nil {
 		return block, err
 	}
 	entry, err := b.findEntry(position)
@@ -155,20 +155,20 @@ func (b *blockBuffer) readBlock(ctx context.Context, position change.Position) (
 func (b *blockBuffer) findEntry(after change.Position) (bufferEntry, error) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if !b.held.HasNext(b.held.Generation, after) {
+	if !b.storedRange.HasNext(b.storedRange.Generation, after) {
 		return bufferEntry{}, fmt.Errorf("the read-ahead buffer does not hold position %d", after+1)
 	}
 	return b.entries[sort.Search(len(b.entries), func(i int) bool { return b.entries[i].endPosition > after })], nil
 }
 
 // seekApplier makes position the applier's read position, and reports whether the buffer continues from there.
-func (b *blockBuffer) seekApplier(generation uint64, position change.Position) (isHeld bool) {
+func (b *blockBuffer) seekApplier(generation uint64, position change.Position) (isStored bool) {
 	b.updateState(func() {
-		isInRange := b.held.After <= position && position <= b.held.Through
-		isHeld = b.closeCause == nil && b.held.Generation == generation && isInRange
+		isInRange := b.storedRange.After <= position && position <= b.storedRange.Through
+		isStored = b.closeCause == nil && b.storedRange.Generation == generation && isInRange
 		b.readPosition = position
 	})
-	return isHeld
+	return isStored
 }
 
 func (b *blockBuffer) setAppliedPosition(position change.Position) {
@@ -182,7 +182,7 @@ func (b *blockBuffer) renewLease(site string, position change.Position) {
 
 // bufferStatus is the zero value for a closed buffer.
 type bufferStatus struct {
-	held              segment.Range
+	storedRange       segment.Range
 	isFull, hasUnread bool
 }
 
@@ -192,13 +192,13 @@ func (b *blockBuffer) getStatus() bufferStatus {
 	if b.closeCause != nil {
 		return bufferStatus{}
 	}
-	return bufferStatus{held: b.held, isFull: b.isFullLocked(), hasUnread: b.readPosition < b.held.Through}
+	return bufferStatus{storedRange: b.storedRange, isFull: b.isFullLocked(), hasUnread: b.readPosition < b.storedRange.Through}
 }
 
 func (b *blockBuffer) isFullLocked() bool {
 	// A full buffer has space for a moment after each block that the applier reads.
 	isNearLimit := b.size >= b.sizeLimit-b.sizeLimit/8
-	isMostlyUnread := b.readPosition <= b.held.After+(b.held.Through-b.held.After)/2
+	isMostlyUnread := b.readPosition <= b.storedRange.After+(b.storedRange.Through-b.storedRange.After)/2
 	return isNearLimit && isMostlyUnread
 }
 
@@ -206,14 +206,14 @@ func (b *blockBuffer) isFullLocked() bool {
 func (b *blockBuffer) getCompleteRanges() []segment.Range {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if b.completePosition <= b.held.After {
+	if b.completePosition <= b.storedRange.After {
 		return nil
 	}
-	return []segment.Range{{Generation: b.held.Generation, After: b.held.After, Through: b.completePosition}}
+	return []segment.Range{{Generation: b.storedRange.Generation, After: b.storedRange.After, Through: b.completePosition}}
 }
 
 func (b *blockBuffer) waitUntilRead(ctx context.Context) error {
-	return b.waitUntil(ctx, func() bool { return b.readPosition >= b.held.Through })
+	return b.waitUntil(ctx, func() bool { return b.readPosition >= b.storedRange.Through })
 }
 
 // close discards every block and makes readers fail with cause. Only the appender may call it.

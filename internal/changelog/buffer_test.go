@@ -18,7 +18,7 @@ const testBlockSize = 1 << 20
 func fillBuffer(t *testing.T, buffer *blockBuffer) change.Position {
 	cancelledCtx, cancel := context.WithCancel(t.Context())
 	cancel()
-	for position := buffer.getStatus().held.Through; ; position++ {
+	for position := buffer.getStatus().storedRange.Through; ; position++ {
 		block := segment.Block{After: position, End: segment.Point{Position: position + 1}}
 		block.Payload = make([]byte, testBlockSize)
 		block.Payload[0] = byte(position)
@@ -58,9 +58,9 @@ func TestBufferKeepsBlocksForTheApplierAndEachLease(t *testing.T) {
 	buffer.renewLease("c", 10)
 	buffer.seekApplier(0, 30)
 	buffer.setAppliedPosition(20)
-	require.EqualValues(t, 9, buffer.getStatus().held.After)
+	require.EqualValues(t, 9, buffer.getStatus().storedRange.After)
 	buffer.renewLease("c", 40)
-	require.EqualValues(t, 19, buffer.getStatus().held.After)
+	require.EqualValues(t, 19, buffer.getStatus().storedRange.After)
 	require.True(t, buffer.seekApplier(0, 20))
 	require.False(t, buffer.seekApplier(1, 20))
 }

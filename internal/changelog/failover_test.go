@@ -80,12 +80,12 @@ func TestLeaseOfSilentLeaderExpires(t *testing.T) {
 	t.Parallel()
 	dsn := startDatabase(t, control.StatePrimary).DSN()
 	cluster := newTestCluster(t, hosttest.Site{Name: "a", DSN: dsn})
-	err := runWithLease(cluster.ctx, postgres.Database{DSN: dsn}, func(_ context.Context, held *lease) error {
-		held.mutex.Lock() // This stops the pings, as a paused process would.
+	err := runWithLease(cluster.ctx, postgres.Database{DSN: dsn}, func(_ context.Context, storedRange *lease) error {
+		storedRange.mutex.Lock() // This stops the pings, as a paused process would.
 		cluster.startStore(firstStore)
 		cluster.getHead()
-		held.mutex.Unlock()
-		require.Error(t, held.writeAnchor(cluster.ctx, anchor{}))
+		storedRange.mutex.Unlock()
+		require.Error(t, storedRange.writeAnchor(cluster.ctx, anchor{}))
 		return context.Canceled
 	})
 	require.Error(t, err)

@@ -175,13 +175,13 @@ func (f *follower) locateStore(ctx context.Context, state topology.State, stores
 	var delayCause error // why a store may still provide the change
 	for _, result := range describeEndpoint.CallAll(ctx, f.env.Client, stores, describeRequest{}) {
 		// request.Through is set if the change is of an earlier epoch, which that epoch's site holds.
-		mayHoldChange := result.Node.Site == first.Node.Site || request.Through != 0 && slices.Contains(state.Sites, result.Node.Site)
+		mayStoreChange := result.Node.Site == first.Node.Site || request.Through != 0 && slices.Contains(state.Sites, result.Node.Site)
 		switch {
 		case result.Response.canServe(request.After):
 			return result.Node, nil
 		case result.Response.hasNext(request.After):
 			delayCause = fmt.Errorf("node %s does not serve it yet", result.Node.Name)
-		case result.Err != nil && mayHoldChange:
+		case result.Err != nil && mayStoreChange:
 			delayCause = result.Err
 		}
 	}

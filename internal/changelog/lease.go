@@ -40,21 +40,21 @@ func runWithLease(ctx context.Context, database postgres.Database, run func(cont
 	}
 	config.RuntimeParams["idle_session_timeout"] = leaseTimeout
 	config.RuntimeParams["synchronous_commit"] = "local"
-	held := &lease{}
-	if held.connection, err = pgx.ConnectConfig(ctx, config); err != nil {
+	acquired := &lease{}
+	if acquired.connection, err = pgx.ConnectConfig(ctx, config); err != nil {
 		return err
 	}
-	defer postgres.Close(held.connection)
-	if err := held.acquireLock(ctx); err != nil {
+	defer postgres.Close(acquired.connection)
+	if err := acquired.acquireLock(ctx); err != nil {
 		return fmt.Errorf("acquire the log store lease: %w", err)
 	}
 
 	group, ctx := errgroup.WithContext(ctx)
 	done := make(chan struct{})
-	group.Go(func() error { return held.keepAlive(ctx, done) })
+	group.Go(func() error { return acquired.keepAlive(ctx, done) })
 	group.Go(func() error {
 		defer close(done)
-		return run(ctx, held)
+		return run(ctx, acquired)
 	})
 	return group.Wait()
 }

@@ -132,9 +132,9 @@ func (s *lostEpochSaver) describeSiteLog(ctx context.Context, stored segment.Poi
 
 func (s *lostEpochSaver) saveRanges(ctx context.Context, ranges SurvivingLog) error {
 	slices.SortFunc(ranges, func(left, right segment.Range) int { return cmp.Compare(left.After, right.After) })
-	for _, held := range ranges {
-		if held.After = max(held.After, s.position); held.After < min(held.Through, s.plan.StartPosition) {
-			if err := s.readSiteLog(ctx, held, func(fragment *change.Transaction) error { return s.saveFragment(ctx, fragment) }); err != nil {
+	for _, storedRange := range ranges {
+		if storedRange.After = max(storedRange.After, s.position); storedRange.After < min(storedRange.Through, s.plan.StartPosition) {
+			if err := s.readSiteLog(ctx, storedRange, func(fragment *change.Transaction) error { return s.saveFragment(ctx, fragment) }); err != nil {
 				return err
 			}
 		}

@@ -72,7 +72,7 @@ func (d description) willAppend(after segment.Point) bool {
 }
 
 func (d description) hasNext(after segment.Point) bool {
-	return slices.ContainsFunc(d.Ranges, func(held segment.Range) bool { return held.HasNext(after.Generation, after.Position) })
+	return slices.ContainsFunc(d.Ranges, func(storedRange segment.Range) bool { return storedRange.HasNext(after.Generation, after.Position) })
 }
 
 func (d description) canServe(after segment.Point) bool {
@@ -82,9 +82,9 @@ func (d description) canServe(after segment.Point) bool {
 // getResumePoint returns the earliest point from which the store's log is contiguous up to its head.
 func (d description) getResumePoint() segment.Point {
 	point := segment.Point{Generation: d.Head.Generation, Position: d.Head.Position}
-	for _, held := range d.Ranges {
-		if held.Generation == d.Head.Generation && held.After <= d.Head.Position && d.Head.Position <= held.Through {
-			point.Position = held.After
+	for _, storedRange := range d.Ranges {
+		if storedRange.Generation == d.Head.Generation && storedRange.After <= d.Head.Position && d.Head.Position <= storedRange.Through {
+			point.Position = storedRange.After
 		}
 	}
 	return point

@@ -54,7 +54,7 @@ func (s *Service) readSiteLog(ctx context.Context, remaining segment.Range, hand
 		after := segment.Point{Generation: remaining.Generation, Position: remaining.After}
 		index := slices.IndexFunc(stores, func(store rpc.Result[description]) bool { return store.Response.hasNext(after) })
 		if index < 0 {
-			return segment.ErrNotHeld
+			return segment.ErrNotStored
 		}
 		request := followRequest{After: after, Through: remaining.Through, IncludesUnserved: true}
 		err := receiveBlocks(ctx, s.env.Client, stores[index].Node, request, func(block segment.Block) error {

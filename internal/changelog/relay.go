@@ -38,7 +38,7 @@ func (c *Client) registerRelay() {
 			return segment.Range{}, nil
 		}
 		buffer.renewLease(report.Site, report.Position)
-		return buffer.getStatus().held, nil
+		return buffer.getStatus().storedRange, nil
 	})
 }
 
@@ -53,7 +53,7 @@ func (c *Client) findBuffer(epoch uint64) *blockBuffer {
 // histories of one generation if the primary's site has returned to an earlier state.
 func (c *Client) handleRelayFollow(ctx context.Context, request relayFollowRequest, send func([]byte) error) error {
 	after, buffer := request.After, c.findBuffer(request.Epoch)
-	if buffer == nil || buffer.getStatus().held.Generation != after.Generation {
+	if buffer == nil || buffer.getStatus().storedRange.Generation != after.Generation {
 		return rpc.Errorf(rpc.CodeUnavailable, "the relay does not read generation %d in epoch %d",
 			after.Generation, request.Epoch)
 	}

@@ -123,7 +123,7 @@ func TestLogLeavesThePrimarySiteOnceWhileAppliersAreBlocked(t *testing.T) {
 	var sentByteCount int64
 	for _, replica := range replicas {
 		buffer := replica.client.findBuffer(1)
-		cluster.waitUntil("the log is buffered", func() bool { return buffer.getStatus().held.Through >= end })
+		cluster.waitUntil("the log is buffered", func() bool { return buffer.getStatus().storedRange.Through >= end })
 		sentByteCount += replica.fromStore.GetByteCount()
 	}
 	require.InEpsilon(t, logSize, sentByteCount, 0.2)
@@ -187,7 +187,7 @@ func TestPromotionRecoversBlocksThatOnlyABufferHolds(t *testing.T) {
 		end = cluster.logMarker(change.MarkerBarrier)
 	}
 	buffer := replicas[0].client.findBuffer(1)
-	cluster.waitUntil("the log is buffered", func() bool { return buffer.getStatus().held.Through == end })
+	cluster.waitUntil("the log is buffered", func() bool { return buffer.getStatus().storedRange.Through == end })
 	cluster.stopStores()
 
 	state, _ := cluster.Topology.Get()

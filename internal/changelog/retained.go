@@ -73,9 +73,9 @@ func (c *Client) sendRetainedBlocks(ctx context.Context, request followRequest, 
 	defer func() { reader.Close() }()
 	for reader.GetPosition() < request.Through {
 		block, err := reader.ReadBlock()
-		if errors.Is(err, segment.ErrNotHeld) {
+		if errors.Is(err, segment.ErrNotStored) {
 			current := c.readAhead.Load()
-			if current == nil || !current.buffer.getStatus().held.HasNext(generation, reader.GetPosition()) {
+			if current == nil || !current.buffer.getStatus().storedRange.HasNext(generation, reader.GetPosition()) {
 				return nil
 			}
 			block, err = current.buffer.readBlock(ctx, reader.GetPosition())

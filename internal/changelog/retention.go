@@ -14,9 +14,9 @@ import (
 
 const (
 	retentionInterval = time.Second
-	// slackSegmentCount newest segments are kept after every copy has passed them, for short-lived
+	// spareSegmentCount newest segments are kept after every copy has passed them, for short-lived
 	// readers and for a server that returns with a slightly older disk.
-	slackSegmentCount = 4
+	spareSegmentCount = 4
 	// growthSmoothing is the weight of the latest sample in the moving average of the growth rate.
 	growthSmoothing = 0.05
 )
@@ -87,7 +87,7 @@ func (s *Service) enforceRetention(ctx context.Context) error {
 	}
 	state, _ := s.env.Topology.Get()
 	released := s.retention.getReleasedPosition(state)
-	if slack := s.log.GetRecentRanges(slackSegmentCount * getSegmentSize(s.env.Config.Log)); len(slack) > 0 {
+	if slack := s.log.GetRecentRanges(spareSegmentCount * getSegmentSize(s.env.Config.Log)); len(slack) > 0 {
 		released = min(released, slack[0].After)
 	}
 	growthRate := float64(max(0, s.log.GetSize()-previousSize)) / retentionInterval.Seconds()

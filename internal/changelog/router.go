@@ -140,8 +140,8 @@ func (r *router) monitorRelay(ctx context.Context) error {
 	for host.Sleep(ctx, routeSampleInterval) == nil {
 		sample, _ := latest.Get()
 		status := r.buffer.getStatus()
-		sample.time, sample.position, sample.isBufferFull = time.Now(), status.held.Through, status.isFull
-		if sample.relay.Generation != status.held.Generation {
+		sample.time, sample.position, sample.isBufferFull = time.Now(), status.storedRange.Through, status.isFull
+		if sample.relay.Generation != status.storedRange.Generation {
 			sample.relay = segment.Range{}
 		}
 		r.route.Update(func(current *route) { current.policy.addSample(sample) })
@@ -151,9 +151,9 @@ func (r *router) monitorRelay(ctx context.Context) error {
 
 func (r *router) pollRelay(ctx context.Context, relay config.Node, latest *host.Watched[routeSample]) {
 	pollUntilDone(ctx, func() error {
-		report := relayReport{Epoch: r.epoch, Site: r.client.env.Node.Site, Position: r.buffer.getStatus().held.Through}
-		held, err := relayReportEndpoint.Call(ctx, r.client.env.Client, relay, report)
-		latest.Update(func(sample *routeSample) { sample.relay, sample.relayTime = held, time.Now() })
+		report := relayReport{Epoch: r.epoch, Site: r.client.env.Node.Site, Position: r.buffer.getStatus().storedRange.Through}
+		storedRange, err := relayReportEndpoint.Call(ctx, r.client.env.Client, relay, report)
+		latest.Update(func(sample *routeSample) { sample.relay, sample.relayTime = storedRange, time.Now() })
 		return err
 	})
 }

@@ -69,7 +69,7 @@ func (s *Service) handleFollow(ctx context.Context, request followRequest, send 
 	var message []byte
 	for after := request.After; request.Through == 0 || after.Position < request.Through; after.Position = reader.GetPosition() {
 		state, changed := s.state.Get()
-		block, err := segment.Block{}, segment.ErrNotHeld
+		block, err := segment.Block{}, segment.ErrNotStored
 		if request.IncludesUnserved || after.Position < state.head.Position {
 			block, err = reader.ReadBlock()
 		}
@@ -82,7 +82,7 @@ func (s *Service) handleFollow(ctx context.Context, request followRequest, send 
 			err = send(message)
 		case errors.Is(err, segment.ErrCorrupt):
 			s.env.Logger.Error("removed the damaged part of a log segment", "error", err.Error())
-		case errors.Is(err, segment.ErrNotHeld):
+		case errors.Is(err, segment.ErrNotStored):
 			if !state.describeHead().willAppend(after) {
 				return nil
 			}
@@ -104,7 +104,7 @@ func (s *Service) checkHistory(follower segment.Point) error {
 	reader := s.log.NewReader(follower.Generation, follower.Position-1)
 	defer reader.Close()
 	block, err := reader.ReadBlock()
-	if errors.Is(err, segment.ErrNotHeld) {
+	if errors.Is(err, segment.ErrNotStored) {
 		return nil
 	} else if err != nil {
 		return err

@@ -51,8 +51,8 @@ func describeSources(ctx context.Context, configuration *config.Config, client *
 		var calls sync.WaitGroup
 		for _, source := range sources {
 			calls.Go(func() {
-				if held, err := source.describe.Call(ctx, client, source.node, describeRequest{}); err == nil {
-					source.ranges = held.Ranges
+				if described, err := source.describe.Call(ctx, client, source.node, describeRequest{}); err == nil {
+					source.ranges = described.Ranges
 					answers <- source
 				}
 			})
@@ -76,7 +76,7 @@ func ReadSurvivingLog(ctx context.Context, configuration *config.Config, client 
 // FindEnd returns the highest position that a copy at position can reach.
 func (l SurvivingLog) FindEnd(generation uint64, position change.Position) change.Position {
 	for {
-		index := slices.IndexFunc(l, func(held segment.Range) bool { return held.HasNext(generation, position) })
+		index := slices.IndexFunc(l, func(storedRange segment.Range) bool { return storedRange.HasNext(generation, position) })
 		if index < 0 {
 			return position
 		}
@@ -87,8 +87,8 @@ func (l SurvivingLog) FindEnd(generation uint64, position change.Position) chang
 // PlanGeneration returns the number and start of a generation that follows the log, every one of known, and whatever
 // the lost primary may have logged unseen.
 func (l SurvivingLog) PlanGeneration(known []segment.Point) (generation uint64, start change.Position) {
-	for _, held := range l {
-		known = append(known, segment.Point{Generation: held.Generation, Position: held.Through})
+	for _, storedRange := range l {
+		known = append(known, segment.Point{Generation: storedRange.Generation, Position: storedRange.Through})
 	}
 	generation, start = planGeneration(known...)
 	return generation, (start/promotionStride + 2) * promotionStride

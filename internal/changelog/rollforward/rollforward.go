@@ -61,7 +61,7 @@ type Options struct {
 	// HasDivergedFollower is set if a replica or store holds transactions that the current log contradicts.
 	HasDivergedFollower bool
 	// ReadLog passes the fragments between position after and End to handle. It returns
-	// segment.ErrNotHeld if no store holds one of them.
+	// segment.ErrNotStored if no store holds one of them.
 	ReadLog func(ctx context.Context, after change.Position, handle func(*change.Transaction) error) error
 }
 
@@ -150,7 +150,7 @@ func (r *recovery) applyLog(ctx context.Context) error {
 
 func (r *recovery) readLog(ctx context.Context, after change.Position, handle func(*change.Transaction) error) error {
 	err := r.ReadLog(ctx, after, handle)
-	if errors.Is(err, segment.ErrNotHeld) {
+	if errors.Is(err, segment.ErrNotStored) {
 		return fmt.Errorf("%w: no reachable log store holds all of them", ErrDiverged)
 	}
 	return err

@@ -84,7 +84,7 @@ func appendBlocks(t testing.TB, log *Log, blocks []Block) *Appender {
 	return appender
 }
 
-// readChanges reads until the first error, which it returns unless it is ErrNotHeld.
+// readChanges reads until the first error, which it returns unless it is ErrNotStored.
 func readChanges(log *Log, after change.Position) ([]change.Transaction, error) {
 	reader := log.NewReader(1, after)
 	defer reader.Close()
@@ -92,7 +92,7 @@ func readChanges(log *Log, after change.Position) ([]change.Transaction, error) 
 	var decoder Decoder
 	for {
 		block, err := reader.ReadBlock()
-		if errors.Is(err, ErrNotHeld) {
+		if errors.Is(err, ErrNotStored) {
 			return result, nil
 		} else if err != nil {
 			return result, err

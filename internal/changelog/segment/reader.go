@@ -11,8 +11,8 @@ import (
 	"lagproof.dev/lagproof/internal/change"
 )
 
-// ErrNotHeld reports that the log does not hold the next position, at its tail or at a gap.
-var ErrNotHeld = errors.New("the log does not hold the next position")
+// ErrNotStored reports that the log does not hold the next position, at its tail or at a gap.
+var ErrNotStored = errors.New("the log does not hold the next position")
 
 // Reader returns the blocks of one generation in order. It is not safe for concurrent use.
 type Reader struct {
@@ -32,7 +32,7 @@ func (l *Log) NewReader(generation uint64, after change.Position) *Reader {
 func (r *Reader) GetPosition() change.Position { return r.position }
 
 // ReadBlock returns a block that begins exactly after GetPosition, and whose transaction is complete
-// in the log. After ErrNotHeld it may be called again. If the segment is damaged, ReadBlock truncates
+// in the log. After ErrNotStored it may be called again. If the segment is damaged, ReadBlock truncates
 // it to its valid prefix, which leaves a gap, and returns ErrCorrupt.
 func (r *Reader) ReadBlock() (Block, error) {
 	if err := r.selectSegment(); err != nil {
@@ -77,7 +77,7 @@ func (r *Reader) selectSegment() error {
 	}
 	segmentIndex := slices.IndexFunc(r.log.segments, hasNext)
 	if segmentIndex < 0 {
-		return ErrNotHeld
+		return ErrNotStored
 	}
 	r.Close()
 	selected := r.log.segments[segmentIndex]

@@ -65,13 +65,13 @@ func (l *Log) FindGaps(offered []Range) []Range {
 	defer l.mutex.Unlock()
 	var gaps []Range
 	after := l.deletedThrough
-	for _, held := range l.getRangesLocked() {
+	for _, storedRange := range l.getRangesLocked() {
 		for _, gap := range offered {
-			if gap.After, gap.Through = max(gap.After, after), min(gap.Through, held.After); gap.After < gap.Through {
+			if gap.After, gap.Through = max(gap.After, after), min(gap.Through, storedRange.After); gap.After < gap.Through {
 				gaps = append(gaps, gap)
 			}
 		}
-		after = max(after, held.Through)
+		after = max(after, storedRange.Through)
 	}
 	return gaps
 }
