@@ -27,8 +27,8 @@ const (
 	// fenceEndpoint, which a Resolver serves too, reads the fence. It returns the zero State if there is none.
 	fenceEndpoint rpc.Endpoint[rpc.Empty, fence.State] = "/cutover/fence"
 	// sequencesEndpoint returns the sequences of an open primary.
-	sequencesEndpoint rpc.Endpoint[rpc.Empty, []catalog.Sequence] = "/cutover/sequences"
-	surveyEndpoint    rpc.Endpoint[surveyRequest, copySurvey]     = "/cutover/survey" + rpc.ProtocolScoped
+	sequencesEndpoint rpc.Endpoint[rpc.Empty, []catalog.Sequence]  = "/cutover/sequences"
+	survivorEndpoint  rpc.Endpoint[survivorRequest, survivorState] = "/cutover/survey" + rpc.ProtocolScoped
 	// catchUpEndpoint returns once the copy is streaming at exactly the position.
 	catchUpEndpoint      rpc.Endpoint[change.Position, rpc.Empty]              = "/cutover/catch-up"
 	promoteReadyEndpoint rpc.Endpoint[attemptRequest, []fence.SequenceAdvance] = "/cutover/promote-ready"
@@ -39,14 +39,14 @@ const (
 	sequenceSampleInterval       = 2 * time.Second
 )
 
-type surveyRequest struct {
+type survivorRequest struct {
 	PrimarySite    string `json:"primary_site"`
 	TargetSite     string `json:"target_site"`
 	SequenceMargin int64  `json:"sequence_margin"`
 }
 
-// copySurvey is what a surviving copy holds and sees.
-type copySurvey struct {
+// survivorState is what a surviving copy holds and sees.
+type survivorState struct {
 	State      control.State   `json:"state"`
 	Generation uint64          `json:"generation"`
 	Position   change.Position `json:"position"`
@@ -66,7 +66,7 @@ func (p *Participant) registerPromotionEndpoints() {
 		}
 		return fence.LoadSequences(ctx, p.pool)
 	})
-	surveyEndpoint.Handle(server, p.surveyCopy)
+	survivorEndpoint.Handle(server, p.describeSurvivor)
 	catchUpEndpoint.Handle(server, func(ctx context.Context, finalPosition change.Position) (rpc.Empty, error) {
 		_, err := waitForPosition(ctx, p.pool, finalPosition)
 		return rpc.Empty{}, err
@@ -96,21 +96,21 @@ func findReachablePrimaryNode(ctx context.Context, configuration *config.Config,
 	return ""
 }
 
-func (p *Participant) surveyCopy(ctx context.Context, request surveyRequest) (survey copySurvey, err error) {
+func (p *Participant) describeSurvivor(ctx context.Context, request survivorRequest) (survivor survivorState, err error) {
 	environment := p.environment
-	survey.ReachablePrimaryNode = findReachablePrimaryNode(ctx, environment.Config, environment.Client, environment.Node.Shard, request.PrimarySite)
+	survivor.ReachablePrimaryNode = findReachablePrimaryNode(ctx, environment.Config, environment.Client, environment.Node.Shard, request.PrimarySite)
 	row, err := control.ReadPosition(ctx, p.pool)
 	if errors.Is(err, control.ErrNotInstalled) {
-		survey.State = control.StateCopying
-		return survey, nil
+		survivor.State = control.StateCopying
+		return survivor, nil
 	}
-	survey.State, survey.Generation, survey.Position, survey.CommitTime = row.State, row.Generation, row.AppliedPosition, row.CommitTime
+	survivor.State, survivor.Generation, survivor.Position, survivor.CommitTime = row.State, row.Generation, row.AppliedPosition, row.CommitTime
 	if err == nil && environment.Node.Site == request.TargetSite && row.State == control.StateStreaming {
 		history := p.loadSequenceHistory()
-		survey.SequenceSampleTime = history.Latest.Time
-		survey.Sequences, err = fence.PlanSequenceAdvances(ctx, p.pool, history, request.SequenceMargin, time.Now())
+		survivor.SequenceSampleTime = history.Latest.Time
+		survivor.Sequences, err = fence.PlanSequenceAdvances(ctx, p.pool, history, request.SequenceMargin, time.Now())
 	}
-	return survey, err
+	return survivor, err
 }
 
 // markSurvivorReady is markTargetReady without a source. Its LogEnd is the start of the next generation.

@@ -70,7 +70,7 @@ func (o *Operator) previewPromotion(ctx context.Context, state topology.State, o
 	var tasks sync.WaitGroup
 	for index, shard := range o.Config.Shards {
 		planners[index] = shardPlanner{configuration: o.Config, targetSite: options.TargetSite, preview: ShardPreview{Name: shard.Name}}
-		tasks.Go(func() { o.surveyShard(ctx, state, options, &planners[index]) })
+		tasks.Go(func() { o.inspectShard(ctx, state, options, &planners[index]) })
 	}
 	tasks.Wait()
 	preview := PromotionPreview{LostSite: state.PrimarySite, TargetSite: options.TargetSite, Unchecked: uncheckedConditions}
@@ -86,7 +86,7 @@ func (o *Operator) previewPromotion(ctx context.Context, state topology.State, o
 	return preview
 }
 
-func (o *Operator) surveyShard(ctx context.Context, state topology.State, options PromotionOptions, planner *shardPlanner) {
+func (o *Operator) inspectShard(ctx context.Context, state topology.State, options PromotionOptions, planner *shardPlanner) {
 	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
 	defer cancel()
 	shard := planner.preview.Name
@@ -100,13 +100,13 @@ func (o *Operator) surveyShard(ctx context.Context, state topology.State, option
 	probes.Go(func() { log = changelog.ReadSurvivingLog(ctx, o.Config, o.Client, state, shard) })
 	probes.Go(func() { reachableNode = findReachablePrimaryNode(ctx, o.Config, o.Client, shard, state.PrimarySite) })
 	probes.Go(func() { isDatabaseReachable = o.canReadFence(ctx, shard, state.PrimarySite) })
-	surveys := surveyEndpoint.CallAll(ctx, o.Client, agents, surveyRequest{state.PrimarySite, options.TargetSite, options.SequenceMargin})
+	survivorStates := survivorEndpoint.CallAll(ctx, o.Client, agents, survivorRequest{state.PrimarySite, options.TargetSite, options.SequenceMargin})
 	probes.Wait()
-	isReachedBySurvivor := slices.ContainsFunc(surveys, func(survey rpc.Result[copySurvey]) bool { return survey.Response.ReachablePrimaryNode != "" })
+	isReachedBySurvivor := slices.ContainsFunc(survivorStates, func(survivor rpc.Result[survivorState]) bool { return survivor.Response.ReachablePrimaryNode != "" })
 	if isDatabaseReachable || reachableNode != "" || isReachedBySurvivor {
 		planner.addBlocker(state.PrimarySite, "the primary is reachable; use lagproof cutover, which loses nothing, or stop every database of the site first")
 	}
-	planner.planShard(log, surveys)
+	planner.planShard(log, survivorStates)
 }
 
 // canReadFence finds a primary whose nodes are down, and which clients may still be writing to.
@@ -136,19 +136,19 @@ func (p *shardPlanner) hasLogStore(site string) bool {
 }
 
 // planShard ends the epoch at the highest position that the target can reach. It performs no I/O.
-func (p *shardPlanner) planShard(log changelog.SurvivingLog, surveys []rpc.Result[copySurvey]) {
-	var target copySurvey
+func (p *shardPlanner) planShard(log changelog.SurvivingLog, survivorStates []rpc.Result[survivorState]) {
+	var target survivorState
 	var points []segment.Point
-	for _, result := range surveys {
-		site, survey := result.Node.Site, result.Response
+	for _, result := range survivorStates {
+		site, survivor := result.Node.Site, result.Response
 		if result.Err != nil {
 			p.addBlocker(site, "it does not answer, and may hold later transactions; restore it, or drop a lost site with lagproof region remove (%v)", result.Err)
 			continue
 		}
-		p.preview.Copies = append(p.preview.Copies, SurvivingCopy{Site: site, State: survey.State, Position: survey.Position})
-		points = append(points, segment.Point{Generation: survey.Generation, Position: survey.Position})
+		p.preview.Copies = append(p.preview.Copies, SurvivingCopy{Site: site, State: survivor.State, Position: survivor.Position})
+		points = append(points, segment.Point{Generation: survivor.Generation, Position: survivor.Position})
 		if site == p.targetSite {
-			target = survey
+			target = survivor
 			p.checkTarget(target)
 		}
 	}
@@ -158,14 +158,14 @@ func (p *shardPlanner) planShard(log changelog.SurvivingLog, surveys []rpc.Resul
 	plan := &p.preview.ShardPromotion
 	plan.Generation, plan.FinalPosition = target.Generation, log.FindEnd(target.Generation, target.Position)
 	plan.NextGeneration, plan.StartPosition = log.PlanGeneration(points)
-	for _, result := range surveys {
+	for _, result := range survivorStates {
 		if result.Err == nil {
 			p.planSurvivor(log, result.Node.Site, result.Response)
 		}
 	}
 }
 
-func (p *shardPlanner) checkTarget(target copySurvey) {
+func (p *shardPlanner) checkTarget(target survivorState) {
 	if !p.hasLogStore(p.targetSite) {
 		p.addBlocker(p.targetSite, "no node has role log_store; promote another site, or add one to the configuration")
 		return
@@ -185,13 +185,13 @@ func (p *shardPlanner) checkTarget(target copySurvey) {
 	}
 }
 
-func (p *shardPlanner) planSurvivor(log changelog.SurvivingLog, site string, survey copySurvey) {
-	plan, isStreaming := &p.preview.ShardPromotion, survey.State == control.StateStreaming
-	end := log.FindEnd(survey.Generation, survey.Position)
+func (p *shardPlanner) planSurvivor(log changelog.SurvivingLog, site string, survivor survivorState) {
+	plan, isStreaming := &p.preview.ShardPromotion, survivor.State == control.StateStreaming
+	end := log.FindEnd(survivor.Generation, survivor.Position)
 	switch {
-	case isStreaming && survey.Generation == plan.Generation && end == plan.FinalPosition:
-		if survey.CommitTime.After(p.preview.CommitTime) {
-			p.preview.CommitTime = survey.CommitTime
+	case isStreaming && survivor.Generation == plan.Generation && end == plan.FinalPosition:
+		if survivor.CommitTime.After(p.preview.CommitTime) {
+			p.preview.CommitTime = survivor.CommitTime
 		}
 		return
 	case isStreaming && end > plan.FinalPosition && p.hasLogStore(site):
