@@ -32,6 +32,8 @@ type exclusiveTransaction struct {
 	isPositionHidden bool
 	// isInScript is true between a change.MarkerScriptStart and its change.MarkerScriptEnd.
 	isInScript bool
+	// hasBuiltIndexes is true if buildLeadingIndexes has run a build.
+	hasBuiltIndexes bool
 	// stopEndingBlockers ends Pipeline.endBlockers, and waits for it.
 	stopEndingBlockers func()
 }
@@ -44,7 +46,10 @@ func (p *Pipeline) writeExclusively() error {
 		}
 		p.replaceSessionsIfDue()
 		p.exclusive = &exclusiveTransaction{pipeline: p, session: p.idleSessions[0]}
-		p.exclusive.startEndingBlockers()
+		p.exclusive.stopEndingBlockers = p.startEndingBlockers(p.exclusive.session)
+		if err := p.exclusive.buildLeadingIndexes(); err != nil {
+			return err
+		}
 		if err := p.exclusive.session.executeSQL(p.ctx, beginAloneSQL); err != nil {
 			return err
 		}
@@ -61,7 +66,11 @@ func (p *Pipeline) writeExclusively() error {
 	p.exclusive = nil
 	finished.stopEndingBlockers()
 	p.advanceAppendedRow(p.appendedRow.AppliedPosition)
-	return p.commitTransaction(finished.session, Commit{Row: p.appendedRow, Counts: finished.counts})
+	err := p.commitTransaction(finished.session, Commit{Row: p.appendedRow, Counts: finished.counts})
+	if err != nil || !finished.hasBuiltIndexes {
+		return err
+	}
+	return p.dropTemporaryIndexes(finished.session)
 }
 
 // maxDDLCountPerSession bounds the plans that a backend keeps for the fence triggers of dropped tables. It never frees
@@ -83,14 +92,14 @@ func (p *Pipeline) replaceSessionsIfDue() {
 	p.idleSessions, p.ddlCount = []*session{replacement}, 0
 }
 
-func (t *exclusiveTransaction) startEndingBlockers() {
-	ctx, cancel := context.WithCancel(t.pipeline.ctx)
-	stopped, applierPID := make(chan struct{}), t.session.conn.PgConn().PID()
-	t.pipeline.workers.Go(func() {
+func (p *Pipeline) startEndingBlockers(applier *session) (stop func()) {
+	ctx, cancel := context.WithCancel(p.ctx)
+	stopped, applierPID := make(chan struct{}), applier.conn.PgConn().PID()
+	p.workers.Go(func() {
 		defer close(stopped)
-		t.pipeline.endBlockers(ctx, applierPID)
+		p.endBlockers(ctx, applierPID)
 	})
-	t.stopEndingBlockers = func() {
+	return func() {
 		cancel()
 		<-stopped
 	}
@@ -170,10 +179,7 @@ func (t *exclusiveTransaction) replayDDL(payload []byte) error {
 	if err := t.flushPending(); err != nil {
 		return err
 	}
-	var command struct {
-		Tag string `json:"tag"`
-	}
-	if json.Unmarshal(payload, &command) == nil && slices.Contains(snapshotUnsafeTags, command.Tag) {
+	if slices.Contains(snapshotUnsafeTags, getTag(payload)) {
 		if err := t.hidePosition(); err != nil {
 			return err
 		}
@@ -188,6 +194,15 @@ func (t *exclusiveTransaction) replayDDL(payload []byte) error {
 	clear(t.pipeline.converter.mappings)
 	t.pipeline.ddlCount++
 	return t.session.executeSQL(ctx, useLookupPlansSQL)
+}
+
+// getTag returns the command tag of a change.MarkerDDL payload, or "" if the payload is invalid.
+func getTag(payload []byte) string {
+	var command struct {
+		Tag string `json:"tag"`
+	}
+	_ = json.Unmarshal(payload, &command) // ddl.Replay reports an invalid payload.
+	return command.Tag
 }
 
 func (t *exclusiveTransaction) hidePosition() error {

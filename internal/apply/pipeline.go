@@ -130,6 +130,9 @@ func Run(ctx context.Context, options Options, feed func(context.Context, *Pipel
 		return err
 	}
 	p.idleSessions = []*session{first}
+	if err := p.dropTemporaryIndexes(first); err != nil {
+		return err
+	}
 	p.converter.mappings = map[*change.Relation]*columnMapping{}
 	p.tableCache = tableCache{tables: map[change.TableName]*table{}, hasAllIndexes: options.Start.State == control.StateStreaming}
 	if err := p.tableCache.loadAll(p.ctx, first.conn); err != nil {

@@ -88,7 +88,7 @@ func (s *Stream) connect(ctx context.Context, selectSlot func(context.Context, *
 		c.close()
 		return nil, err
 	}
-	go c.sendStatusUpdates(ctx, &s.confirmedLSN)
+	go c.sendStatusUpdates(ctx, s)
 	return c, nil
 }
 
@@ -196,25 +196,27 @@ func (c *replicationConnection) requestReply() {
 
 // sendStatusUpdates keeps the connection alive even while the handler blocks. It starts at the first
 // reply request. The reader reports a broken connection.
-func (c *replicationConnection) sendStatusUpdates(ctx context.Context, confirmedLSN *atomic.Uint64) {
+func (c *replicationConnection) sendStatusUpdates(ctx context.Context, stream *Stream) {
 	var ticks <-chan time.Time
+	var confirmations <-chan struct{}
 	for {
 		shouldRequestKeepalive := false
 		select {
 		case <-ctx.Done():
 			return
 		case <-c.replyRequests:
+		case <-confirmations:
 		case <-ticks:
 			shouldRequestKeepalive = true
 		}
 		if ticks == nil {
-			ticks = time.Tick(statusInterval)
+			ticks, confirmations = time.Tick(statusInterval), stream.confirmations
 		}
 		// At shutdown the server waits until the flush location, or the write location if that is zero,
 		// reaches the end of the WAL. The confirmed location never does, so a second update withdraws it.
 		// Only an update with a flush location releases commits that wait for a standby. This connection matches
 		// synchronous_standby_names = '*', so that update reports nothing beyond the confirmed location.
-		confirmed := confirmedLSN.Load()
+		confirmed := stream.confirmedLSN.Load()
 		updates := appendStatusUpdate(nil, confirmed, confirmed, false)
 		updates = appendStatusUpdate(updates, c.receivedLSN.Load(), 0, shouldRequestKeepalive)
 		if _, err := c.Write(updates); err != nil {

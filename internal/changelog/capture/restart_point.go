@@ -21,14 +21,14 @@ func (s *Stream) logRestartPoints(ctx context.Context) {
 	for lastLSN := uint64(s.options.After.CommitLSN); host.Sleep(ctx, s.restartPointInterval) == nil; {
 		if confirmedLSN := s.confirmedLSN.Load(); confirmedLSN >= lastLSN+s.restartPointDistance {
 			lastLSN = confirmedLSN
-			_ = s.logRunningTransactions(ctx) // A failure only makes the next connection slower.
+			_ = s.LogRunningTransactions(ctx) // A failure only makes the next connection slower.
 		}
 	}
 }
 
-// logRunningTransactions creates a temporary slot, which ends with the session. Unlike pg_log_standby_snapshot,
-// that needs no further privilege and exists in version 15.
-func (s *Stream) logRunningTransactions(ctx context.Context) error {
+// LogRunningTransactions logs a restart point by creating a temporary slot, which ends with the session. Unlike
+// pg_log_standby_snapshot, that needs no further privilege and exists in version 15.
+func (s *Stream) LogRunningTransactions(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()
 	session, err := postgres.Connect(ctx, s.options.Database, component)

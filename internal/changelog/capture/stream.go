@@ -53,6 +53,8 @@ type Options struct {
 type Stream struct {
 	options      Options
 	confirmedLSN atomic.Uint64
+	// confirmations signals a change of confirmedLSN that should not wait for the next periodic status update.
+	confirmations chan struct{}
 	// batches lets the walsender continue while the handler works through a large transaction.
 	batches chan []*change.Transaction
 
@@ -65,6 +67,7 @@ type Stream struct {
 func NewStream(options Options) *Stream {
 	return &Stream{
 		options: options, batches: make(chan []*change.Transaction, batchQueueSize),
+		confirmations:   make(chan struct{}, 1),
 		maxReadInterval: maxReadInterval, minHandoverLag: minHandoverLag, slotAdvanceInterval: slotAdvanceInterval,
 		restartPointInterval: restartPointInterval, restartPointDistance: restartPointDistance,
 	}
@@ -74,6 +77,12 @@ func NewStream(options Options) *Stream {
 // start from an earlier one. It does not block and is safe for concurrent use.
 func (s *Stream) Confirm(cursor Cursor) {
 	s.confirmedLSN.Store(uint64(cursor.CommitLSN))
+	if s.options.IsReplica {
+		select {
+		case s.confirmations <- struct{}{}:
+		default:
+		}
+	}
 }
 
 // Run passes the transactions that follow Options.After to handler. It may be called once, and always returns an

@@ -44,6 +44,8 @@ var (
 	resendSQL string
 	//go:embed sql/generated_names.sql
 	generatedNamesSQL string
+	//go:embed sql/index_builds.sql
+	indexBuildsSQL string
 	//go:embed sql/capture.sql
 	captureSQL string
 	//go:embed sql/replay.sql
@@ -66,7 +68,8 @@ const DropTriggersSQL = `DROP EVENT TRIGGER IF EXISTS "!lagproof_ddl_2_capture",
 func BuildInstallSQL() string {
 	return catalog.ExpandSQL(strings.Join([]string{
 		buildTableStatesFunction(), statementSQL, ownerSQL, pinnedFunctionsSQL, definitionsSQL, staleViewsSQL,
-		reconcileSQL, deferredSQL, isolationSQL, editSQL, sideEffectsSQL, resendSQL, generatedNamesSQL, captureSQL, replaySQL,
+		reconcileSQL, deferredSQL, isolationSQL, editSQL, sideEffectsSQL, resendSQL, generatedNamesSQL,
+		indexBuildsSQL, captureSQL, replaySQL,
 	}, "\n"))
 }
 

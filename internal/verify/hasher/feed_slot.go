@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"strconv"
+	"sync"
 
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/changelog/capture"
@@ -41,6 +42,11 @@ func (f *feed) followSlot(ctx context.Context) error {
 		IsReplica: true,
 	})
 	follow := func(ctx context.Context) error {
+		var workers sync.WaitGroup
+		defer workers.Wait()
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		workers.Go(func() { f.limitSlotRetention(ctx, stream) })
 		return stream.Run(ctx, func(batch []*change.Transaction) error { return f.handleBatch(ctx, batch, connection.handleFragment) })
 	}
 	err := f.runConfirmed(ctx, follow, func(durable digestindex.Cursor) { stream.Confirm(durable.Transaction) })

@@ -149,6 +149,7 @@ DECLARE
         'final_statement', (SELECT lagproof.build_role_clause_statement() WHERE without_role_clauses IS NOT NULL),
         'named_objects', (SELECT lagproof.describe_named_objects() WHERE command_tag IN ('CREATE TABLE', 'ALTER TABLE', 'CREATE INDEX')
             AND statement ~* '\m(INDEX|UNIQUE|PRIMARY|EXCLUDE|CHECK|REFERENCES|PARTITION|LIKE)\M'),
+        'index_builds', (SELECT lagproof.describe_index_builds(token) WHERE command_tag = 'CREATE INDEX'),
         'role_names', ARRAY(
             SELECT role_name FROM (SELECT author UNION SELECT lagproof.list_mentioned_roles(statement)) AS named (role_name) WHERE role_name !~ '^pg_'),
         'is_superuser', (SELECT rolsuper FROM pg_roles WHERE rolname = author),

@@ -146,7 +146,7 @@ BEGIN
             payload ->> 'statement', (payload #>> '{settings,standard_conforming_strings}')::boolean,
             (SELECT jsonb_object_agg(missing ->> 'column_name', missing -> 'value_text') FROM unnest(new_missing_values) AS missing)));
     END IF;
-    PERFORM lagproof.execute_with_fallbacks(payload);
+    PERFORM lagproof.execute_with_fallbacks(lagproof.adopt_index_builds(payload));
     EXECUTE coalesce(payload ->> 'final_statement', '');
     PERFORM lagproof.adopt_names(nullif(payload -> 'named_objects', 'null'));
     FOR missing_check IN
