@@ -1,14 +1,9 @@
 package digestindex
 
 import (
-	"cmp"
 	"context"
 	"fmt"
-	"maps"
-	"slices"
 	"time"
-
-	"github.com/cockroachdb/pebble/v2"
 
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/pg/catalog"
@@ -31,24 +26,6 @@ type tableReason struct {
 	Reason string           `json:"Reason"`
 }
 
-// checkpointList is the part of the checkpoints that is in memory.
-type checkpointList struct {
-	// unstored lists the checkpoints after storedPosition. Its elements are never modified.
-	unstored                         []digest.Checkpoint
-	storedPosition, releasedPosition change.Position
-}
-
-func (l *checkpointList) getUnstoredAfter(position change.Position) []digest.Checkpoint {
-	index, _ := slices.BinarySearchFunc(l.unstored, position+1, func(checkpoint digest.Checkpoint, target change.Position) int {
-		return cmp.Compare(checkpoint.Position, target)
-	})
-	return l.unstored[index:]
-}
-
-func (l *checkpointList) markStored(position change.Position) {
-	l.unstored, l.storedPosition = l.getUnstoredAfter(position), position
-}
-
 // NeedsSeal reports whether the cursor is at a checkpoint that has not been sealed.
 func (x *Index) NeedsSeal() bool {
 	x.mutex.Lock()
@@ -65,60 +42,29 @@ func (x *Index) Seal(fingerprints []catalog.Fingerprint) (digest.Checkpoint, err
 		if err := context.Cause(x.store.ctx); err != nil {
 			return err
 		}
-		x.endSegmentLocked()
-		reasons := x.compareCatalogLocked(fingerprints)
-		sealed = storedCheckpoint{Checkpoint: x.summarizeLocked(reasons), NextSegment: x.state.Segment, CatalogReasons: reasons}
+		x.trees.endSegment()
+		reasons := x.catalog.compareFingerprints(fingerprints)
+		summary := x.trees.summarize(reasons, x.visibility.isAppliedVisible())
+		sealed = storedCheckpoint{Checkpoint: summary, NextSegment: x.state.Segment, CatalogReasons: reasons}
 		x.state.SealedPosition = sealed.Position
-		x.active.checkpoints = append(x.active.checkpoints, sealed)
+		x.trees.active.checkpoints = append(x.trees.active.checkpoints, sealed)
 		x.checkpoints.Update(func(list *checkpointList) { list.unstored = append(list.unstored, sealed.Checkpoint) })
 		return nil
 	})
 	return sealed.Checkpoint, err
 }
 
-// compareCatalogLocked returns the tables whose fingerprint prevents their comparison. The fingerprints
-// are later than the checkpoint, so an equal one proves that the table had no silent change before it.
-func (x *Index) compareCatalogLocked(fingerprints []catalog.Fingerprint) []tableReason {
-	var reasons []tableReason
-	unlistedTables := maps.Clone(x.tables)
-	for _, fingerprint := range fingerprints {
-		t := x.tablesByName[fingerprint.Name]
-		if t != nil {
-			delete(unlistedTables, t.ID)
-		}
-		if t != nil && t.AdoptsFileNode && t.hasSameRows(fingerprint) {
-			x.markDirtyLocked(t)
-			t.FileNode, t.AdoptsFileNode = fingerprint.FileNode, false
-		}
-		hasChanged := t == nil && fingerprint.IsPublished || t != nil && !t.hasSameRows(fingerprint)
-		if hasChanged {
-			sendSignal(x.catalogSignal)
-		}
-		switch {
-		case !fingerprint.IsPublished:
-			reasons = append(reasons, tableReason{fingerprint.Name, "publication lagproof does not send all its changes"})
-		case hasChanged:
-			reasons = append(reasons, tableReason{fingerprint.Name, "it was created, altered or rewritten and must be scrubbed"})
-		case !fingerprint.IsFenced:
-			reasons = append(reasons, tableReason{fingerprint.Name, "its fence trigger is missing or disabled"})
-		}
-	}
-	for _, t := range unlistedTables {
-		reasons = append(reasons, tableReason{t.Catalog.Name, "it was dropped or renamed"})
-		sendSignal(x.catalogSignal)
-	}
-	return reasons
-}
-
-func (x *Index) summarizeLocked(catalogReasons []tableReason) digest.Checkpoint {
-	cursor, now := x.state.Cursor, time.Now()
+// summarize describes the trees at the cursor. isVisible says that the catalog was read after every applied
+// transaction became visible.
+func (s *treeStore) summarize(catalogReasons []tableReason, isVisible bool) digest.Checkpoint {
+	cursor, now := s.state.Cursor, time.Now()
 	checkpoint := digest.Checkpoint{
 		Position: cursor.Position, IsConsistent: cursor.IsConsistent, IsFinal: cursor.IsFinal, SealedAt: now, ScrubbedAt: now,
-		DigestVersion: version.Digest, IsCatalogStale: !x.state.hasCurrentCatalog() || x.observed == nil || len(x.state.InvisibleXIDs) > 0,
+		DigestVersion: version.Digest, IsCatalogStale: !s.state.hasCurrentCatalog() || !isVisible,
 	}
 	var schemaSum, lineageSum hashtree.Sum
 	var firstPending *table
-	for _, t := range x.tables {
+	for _, t := range s.tables.byID {
 		checkpoint.Root = checkpoint.Root.Add(t.Root)
 		schemaSum = schemaSum.Add(hashtree.NewSum(t.SchemaDigest, 1))
 		if t.LineageDigest != (rowhash.Digest{}) {
@@ -146,58 +92,4 @@ func (x *Index) summarizeLocked(catalogReasons []tableReason) digest.Checkpoint 
 		checkpoint.IsComplete = true
 	}
 	return checkpoint
-}
-
-// ListCheckpoints waits for a retained checkpoint after the given position and returns up to limit of them, in order.
-func (x *Index) ListCheckpoints(ctx context.Context, after change.Position, limit int) ([]digest.Checkpoint, error) {
-	for {
-		list, changed := x.checkpoints.Get()
-		checkpoints, err := x.collectCheckpoints(list, max(after, list.releasedPosition), limit)
-		if err != nil || len(checkpoints) > 0 {
-			return checkpoints, err
-		}
-		select {
-		case <-changed:
-		case <-x.store.ctx.Done():
-			return nil, context.Cause(x.store.ctx)
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		}
-	}
-}
-
-func (x *Index) collectCheckpoints(list checkpointList, after change.Position, limit int) ([]digest.Checkpoint, error) {
-	var checkpoints []digest.Checkpoint
-	err := x.store.use(func() error {
-		if after >= list.storedPosition {
-			return nil
-		}
-		stored, err := readCheckpoints(x.store.db, after, limit)
-		for _, checkpoint := range stored {
-			checkpoints, after = append(checkpoints, checkpoint.Checkpoint), checkpoint.Position
-		}
-		return x.store.fail(err)
-	})
-	if err != nil {
-		return nil, err
-	}
-	unstored := list.getUnstoredAfter(after)
-	return append(checkpoints, unstored[:max(0, min(len(unstored), limit-len(checkpoints)))]...), nil
-}
-
-func readCheckpoints(reader pebble.Reader, after change.Position, limit int) ([]storedCheckpoint, error) {
-	var checkpoints []storedCheckpoint
-	err := scanRange(reader, getCheckpointKey(after+1), []byte{prefixCheckpoint + 1}, func(_, value []byte) error {
-		if len(checkpoints) >= limit {
-			return errStopScan
-		}
-		checkpoints = append(checkpoints, storedCheckpoint{})
-		return decodeRecord(value, &checkpoints[len(checkpoints)-1])
-	})
-	return checkpoints, err
-}
-
-// Release discards the checkpoints up to and including position. Open views stay valid.
-func (x *Index) Release(position change.Position) {
-	x.checkpoints.Update(func(list *checkpointList) { list.releasedPosition = max(list.releasedPosition, position) })
 }

@@ -58,21 +58,21 @@ func (x *Index) waitForFlush() {
 func (x *Index) HasUnflushedChanges() bool {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	return len(x.active.histories) > 0 || len(x.pending.operations) > 0
+	return len(x.trees.active.histories) > 0 || len(x.pending.operations) > 0
 }
 
 // freezeLocked starts to flush the active write set, after the previous flush has ended.
 func (x *Index) freezeLocked() error {
-	if err := x.resolvePendingLocked(); err != nil {
+	if err := x.pending.resolve(); err != nil {
 		return err
 	}
 	<-x.flushed
-	x.endSegmentLocked()
+	x.trees.endSegment()
 	checkpoints, _ := x.checkpoints.Get()
 	x.state.ReleasedPosition = checkpoints.releasedPosition
 
-	frozen, isBuilding := x.active, false
-	for _, t := range x.tables {
+	frozen, isBuilding := x.trees.active, false
+	for _, t := range x.trees.tables.byID {
 		frozen.keyCount += t.KeyCount
 		isBuilding = isBuilding || !t.IsBuilt
 	}
@@ -82,7 +82,7 @@ func (x *Index) freezeLocked() error {
 	}
 	frozen.state = x.state
 	frozen.state.InvisibleXIDs = slices.Clone(x.state.InvisibleXIDs)
-	x.active, x.flushed = newWriteSet(), frozen.flushed
+	x.trees.active, x.flushed = newWriteSet(), frozen.flushed
 	go func() {
 		defer close(frozen.flushed)
 		if x.store.use(func() error { return x.store.fail(x.store.commitWriteSet(frozen)) }) == nil {

@@ -80,13 +80,13 @@ func (x *Index) SetHorizon(horizon Horizon) {
 // server must contain every applied transaction. The owner must reopen the index, which ends the open scans.
 func (x *Index) SkipGap(cursor Cursor, horizon Horizon, evidence GapEvidence) error {
 	return x.updateResolved(func() error {
-		for _, t := range slices.Collect(maps.Values(x.tables)) {
+		for _, t := range slices.Collect(maps.Values(x.trees.tables.byID)) {
 			// The file of a truncated table is unknown until the next checkpoint, so another TRUNCATE would not show.
 			var err error
 			if t.IsBuilt && !t.AdoptsFileNode {
-				err = x.openGapLocked(t, evidence)
+				err = x.writer.openGap(t, evidence)
 			} else {
-				err = x.dropTableLocked(t)
+				err = x.catalog.dropTable(t)
 			}
 			if err != nil {
 				return err
@@ -97,8 +97,8 @@ func (x *Index) SkipGap(cursor Cursor, horizon Horizon, evidence GapEvidence) er
 	})
 }
 
-func (x *Index) openGapLocked(t *table, evidence GapEvidence) error {
-	x.markDirtyLocked(t)
+func (w *rowWriter) openGap(t *table, evidence GapEvidence) error {
+	w.trees.markDirty(t)
 	writes, hasWrites := evidence.Writes[t.FileNode]
 	oldestXID := evidence.OldestXID
 	if evidence.IsComplete && hasWrites {
@@ -116,26 +116,9 @@ func (x *Index) openGapLocked(t *table, evidence GapEvidence) error {
 	t.beginPass()
 	// A key that was inserted again has a new xmin, so the gap pass adds it.
 	for keys := range slices.Chunk(writes.DecodeKeys(t.Catalog), keyBatchLength) {
-		if err := x.modifyRowsLocked(t, keys, func(*row) row { return row{} }); err != nil {
+		if err := w.modifyRows(t, keys, func([]byte, *row) row { return row{} }); err != nil {
 			return err
 		}
-	}
-	return nil
-}
-
-// modifyRowsLocked replaces the row of each of keys with the result of modify.
-func (x *Index) modifyRowsLocked(t *table, keys []change.Tuple, modify func(previous *row) row) error {
-	lookups, err := t.encodeKeys(keys)
-	if err == nil {
-		err = x.rows.fetchRows(lookups)
-	}
-	if err != nil {
-		return err
-	}
-	for _, fetched := range lookups {
-		previous := x.rows.getRow(fetched)
-		next := modify(&previous)
-		x.putRowLocked(t, fetched, &previous, &next)
 	}
 	return nil
 }
@@ -163,7 +146,7 @@ func (x *Index) CloseGap(id TableID) (unexplainedCount int64, err error) {
 	if gap.HasRowCount && gap.ExpectedRowCount == passed.Root.Count && gap.CorrectionCount == passed.CorrectionCount {
 		origin = OriginWAL
 	}
-	decide := func(previous *row) row {
+	decide := func(_ []byte, previous *row) row {
 		next := *previous
 		if next.origin == originAbsentAfterGap {
 			next.origin = origin
@@ -176,7 +159,7 @@ func (x *Index) CloseGap(id TableID) (unexplainedCount int64, err error) {
 	if gap.HasAbsentRows {
 		isUndecided := func(_ *TableState, r *row) bool { return r.origin == originAbsentAfterGap }
 		err = x.listKeys(id, prefixRow, isUndecided, func(keys []change.Tuple) error {
-			return x.updateTable(id, func(t *table) error { return x.modifyRowsLocked(t, keys, decide) })
+			return x.updateTable(id, func(t *table) error { return x.writer.modifyRows(t, keys, decide) })
 		})
 	}
 	if err != nil {

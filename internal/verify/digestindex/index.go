@@ -23,7 +23,6 @@ import (
 
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/changelog/capture"
-	"lagproof.dev/lagproof/internal/pg/snapshot"
 	"lagproof.dev/lagproof/internal/platform/host"
 	"lagproof.dev/lagproof/internal/platform/pebblestore"
 	"lagproof.dev/lagproof/internal/verify/digest/rowhash"
@@ -89,38 +88,49 @@ type state struct {
 	Horizon  Horizon `json:"Horizon"`
 }
 
-// Index is the digest index of one copy. It is safe for concurrent use.
+// Index is the digest index of one copy. It is safe for concurrent use. Its methods lock its parts and delegate
+// to them; each part uses only those listed before it.
 type Index struct {
-	store  *store
-	secret []byte
-	// instanceID is random.
-	instanceID uint64
+	store   *store
+	factory tableFactory
 	// durable is the state of the last completed flush.
-	durable     host.Watched[state]
-	checkpoints host.Watched[checkpointList]
-	// The signals have capacity 1.
-	catalogSignal, scrubSignal, damageSignal chan struct{}
+	durable host.Watched[state]
+	// scrubSignal has capacity 1.
+	scrubSignal chan struct{}
+	*checkpointLog
+	*damageLog
 
-	mutex        sync.Mutex
-	state        state
-	tables       map[TableID]*table
-	tablesByName map[change.TableName]*table
-	tablesByOID  map[uint32]*table
-	// dirtyTables have changed in the open segment.
-	dirtyTables []*table
-	bindings    map[*change.Relation]tableBinding
-	// observed includes every applied transaction outside state.InvisibleXIDs. It is nil after Open.
-	observed *snapshot.Snapshot
-	// damagedKeys awaits TakeDamagedKeys.
-	damagedKeys map[change.TableName][]change.Tuple
-	pending     pendingBatch
-	rows        rowStore
-	// active receives writes, and flushed is the channel of the previous write set.
-	active  *writeSet
+	// One mutex guards the other parts, because a row, its leaf and its undo record change together.
+	mutex      sync.Mutex
+	state      state
+	hasher     *rowhash.Hasher
+	visibility visibilityTracker
+	rows       rowStore
+	trees      treeStore
+	writer     rowWriter
+	pending    pendingBatch
+	catalog    catalogTracker
+	// flushed is the channel of the previous write set.
 	flushed chan struct{}
-	// The other fields are scratch space.
-	hasher      *rowhash.Hasher
-	imageBuffer []byte
+}
+
+func newIndex(store *store, secret []byte) *Index {
+	x := &Index{
+		store: store, factory: tableFactory{secret: bindDigestVersion(secret), instanceID: rand.Uint64()},
+		checkpointLog: &checkpointLog{store: store}, damageLog: newDamageLog(),
+		scrubSignal: make(chan struct{}, 1), hasher: rowhash.NewHasher(), flushed: make(chan struct{}),
+	}
+	close(x.flushed)
+	x.visibility = visibilityTracker{state: &x.state}
+	x.rows = rowStore{store: store, cache: rowCache{maxSize: maxRowCacheSize}}
+	x.trees = treeStore{state: &x.state, tables: newTableSet(), active: newWriteSet()}
+	x.writer = rowWriter{rows: &x.rows, trees: &x.trees, damage: x.damageLog, scrubSignal: x.scrubSignal}
+	x.pending = pendingBatch{writer: &x.writer, hasher: x.hasher}
+	x.catalog = catalogTracker{
+		state: &x.state, trees: &x.trees, pending: &x.pending, factory: x.factory,
+		signal: make(chan struct{}, 1), scrubSignal: x.scrubSignal,
+	}
+	return x
 }
 
 // Open opens or creates the index in directory. secret keys the row digests.
@@ -129,16 +139,7 @@ func Open(directory string, secret []byte, logger *slog.Logger) (*Index, error) 
 	if err != nil {
 		return nil, fmt.Errorf("open the digest index: %w", err)
 	}
-	index := &Index{
-		store: store, secret: bindDigestVersion(secret), instanceID: rand.Uint64(),
-		catalogSignal: make(chan struct{}, 1), scrubSignal: make(chan struct{}, 1), damageSignal: make(chan struct{}, 1),
-		tables: map[TableID]*table{}, tablesByName: map[change.TableName]*table{}, tablesByOID: map[uint32]*table{},
-		bindings: map[*change.Relation]tableBinding{}, damagedKeys: map[change.TableName][]change.Tuple{},
-		active: newWriteSet(), flushed: make(chan struct{}),
-		rows:   rowStore{store: store, cache: rowCache{maxSize: maxRowCacheSize}},
-		hasher: rowhash.NewHasher(),
-	}
-	close(index.flushed)
+	index := newIndex(store, secret)
 	if err := index.loadState(logger); err != nil {
 		return nil, errors.Join(fmt.Errorf("load the digest index: %w", classifyError(err)), store.close())
 	}
@@ -146,7 +147,7 @@ func Open(directory string, secret []byte, logger *slog.Logger) (*Index, error) 
 }
 
 func (x *Index) loadState(logger *slog.Logger) error {
-	secretDigest := rowhash.HashBytes(x.secret)
+	secretDigest := rowhash.HashBytes(x.factory.secret)
 	x.state = state{Version: formatVersion, SecretDigest: secretDigest, Segment: 1}
 	if _, err := getRecord(x.store.db, stateKey, &x.state); err != nil {
 		return err
@@ -213,7 +214,7 @@ func (x *Index) update(modify func() error) error {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	return x.store.use(func() error {
-		if err := modify(); err != nil || x.rows.cache.getUnflushedSize()+x.active.otherSize < maxWriteSetSize {
+		if err := modify(); err != nil || x.rows.cache.getUnflushedSize()+x.trees.active.otherSize < maxWriteSetSize {
 			return err
 		}
 		return x.freezeLocked()
@@ -223,7 +224,7 @@ func (x *Index) update(modify func() error) error {
 // updateResolved is update for a function that needs the effects of every applied change.
 func (x *Index) updateResolved(modify func() error) error {
 	return x.update(func() error {
-		if err := x.resolvePendingLocked(); err != nil {
+		if err := x.pending.resolve(); err != nil {
 			return err
 		}
 		return modify()

@@ -60,24 +60,6 @@ func (t *table) inheritLineage(next *Definition) *Definition {
 	return next.withLineage(t.Lineage.WithUnnamedValues(nil))
 }
 
-// redefineTableLocked gives t a definition under which its digests stay valid. Earlier checkpoints keep theirs.
-func (x *Index) redefineTableLocked(t *table, definition *Definition) error {
-	redefined, err := x.newTable(t.ID, definition)
-	if err != nil {
-		return err
-	}
-	x.markDirtyLocked(t)
-	if x.tablesByName[t.Catalog.Name] == t {
-		delete(x.tablesByName, t.Catalog.Name)
-	}
-	redefined.TableState = t.TableState
-	redefined.DefinitionNumber++
-	t.Table = redefined
-	x.registerTableLocked(t)
-	x.active.putRecord(getDefinitionKey(t.ID, t.DefinitionNumber), encodeRecord(definition))
-	return nil
-}
-
 // listStreamedColumns returns the indexes of the columns of relation that are not generated.
 func (t *table) listStreamedColumns(relation *change.Relation) (indexes []int) {
 	for index, column := range relation.Columns {
@@ -116,7 +98,7 @@ func (t *table) bindRelation(relation *change.Relation) *rowhash.Binding {
 func (x *Index) NeedsMissingValues(relation *change.Relation) bool {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	t := x.tablesByOID[relation.OID]
+	t := x.trees.tables.byOID[relation.OID]
 	if t == nil || t.Fingerprint.ColumnVersions == "" {
 		return false
 	}
@@ -127,22 +109,7 @@ func (x *Index) NeedsMissingValues(relation *change.Relation) bool {
 // AddMissingValues takes a result of catalog.LoadMissingValues that includes the transaction xid, which is about to be
 // applied. ReconcileTables later checks that the values belonged to the streamed columns.
 func (x *Index) AddMissingValues(xid uint32, valuesByOID map[uint32][][]byte) error {
-	return x.updateResolved(func() error {
-		for oid, values := range valuesByOID {
-			t := x.tablesByOID[oid]
-			if t == nil {
-				continue
-			}
-			lineage := t.getLineage()
-			knownCount := min(len(values), t.Fingerprint.AttributeCount+len(lineage.GetUnnamedValues()))
-			lineage = lineage.WithUnnamedValues(slices.Concat(lineage.GetUnnamedValues(), values[knownCount:]))
-			if err := x.redefineTableLocked(t, t.withLineage(lineage)); err != nil {
-				return err
-			}
-		}
-		x.markCatalogStaleLocked(xid)
-		return nil
-	})
+	return x.updateResolved(func() error { return x.catalog.addMissingValues(xid, valuesByOID) })
 }
 
 // ListLineages returns the lineages of the tables that were renamed or extended since they were first hashed.
@@ -168,31 +135,73 @@ func (x *Index) AdoptLineages(position change.Position, lineages []TableLineage)
 		lineagesByName[listed.Name] = &listed.Lineage
 	}
 	err = x.updateResolved(func() error {
-		for name, sealed := range view.tables {
-			t := x.tablesByOID[sealed.Catalog.OID]
-			if t == nil || t.SchemaDigest != sealed.SchemaDigest || t.LineageDigest != sealed.LineageDigest {
-				continue
-			}
-			definition := *t.Definition
-			definition.Lineage = lineagesByName[name]
-			lineage := definition.getLineage()
-			if !lineage.HasColumns(t.GetColumnNames()) || lineage.GetDigest(x.secret, name) == t.LineageDigest {
-				continue
-			}
-			if err := x.dropTableLocked(t); err != nil {
-				return err
-			}
-			added, err := x.addTableLocked(&definition)
-			if err != nil {
-				return err
-			}
-			added.FileNode, added.AdoptsFileNode, names = t.FileNode, t.AdoptsFileNode, append(names, name)
-			if !t.IsBuilt {
-				added.BuildOrigin = t.BuildOrigin
-			}
-		}
-		sendSignal(x.scrubSignal)
-		return nil
+		names, err = x.catalog.adoptLineages(view.tables, lineagesByName)
+		return err
 	})
 	return names, err
+}
+
+// redefineTable gives t a definition under which its digests stay valid. Earlier checkpoints keep theirs.
+func (c *catalogTracker) redefineTable(t *table, definition *Definition) error {
+	redefined, err := c.factory.newTable(t.ID, definition)
+	if err != nil {
+		return err
+	}
+	c.trees.markDirty(t)
+	if c.trees.tables.byName[t.Catalog.Name] == t {
+		delete(c.trees.tables.byName, t.Catalog.Name)
+	}
+	redefined.TableState = t.TableState
+	redefined.DefinitionNumber++
+	t.Table = redefined
+	c.trees.tables.register(t)
+	c.trees.active.putRecord(getDefinitionKey(t.ID, t.DefinitionNumber), encodeRecord(definition))
+	return nil
+}
+
+func (c *catalogTracker) addMissingValues(xid uint32, valuesByOID map[uint32][][]byte) error {
+	for oid, values := range valuesByOID {
+		t := c.trees.tables.byOID[oid]
+		if t == nil {
+			continue
+		}
+		lineage := t.getLineage()
+		knownCount := min(len(values), t.Fingerprint.AttributeCount+len(lineage.GetUnnamedValues()))
+		lineage = lineage.WithUnnamedValues(slices.Concat(lineage.GetUnnamedValues(), values[knownCount:]))
+		if err := c.redefineTable(t, t.withLineage(lineage)); err != nil {
+			return err
+		}
+	}
+	c.markStale(xid)
+	return nil
+}
+
+func (c *catalogTracker) adoptLineages(
+	sealedTables map[change.TableName]Table, lineagesByName map[change.TableName]*rowhash.Lineage,
+) (names []change.TableName, err error) {
+	for name, sealed := range sealedTables {
+		t := c.trees.tables.byOID[sealed.Catalog.OID]
+		if t == nil || t.SchemaDigest != sealed.SchemaDigest || t.LineageDigest != sealed.LineageDigest {
+			continue
+		}
+		definition := *t.Definition
+		definition.Lineage = lineagesByName[name]
+		lineage := definition.getLineage()
+		if !lineage.HasColumns(t.GetColumnNames()) || lineage.GetDigest(c.factory.secret, name) == t.LineageDigest {
+			continue
+		}
+		if err := c.dropTable(t); err != nil {
+			return names, err
+		}
+		added, err := c.addTable(&definition)
+		if err != nil {
+			return names, err
+		}
+		added.FileNode, added.AdoptsFileNode, names = t.FileNode, t.AdoptsFileNode, append(names, name)
+		if !t.IsBuilt {
+			added.BuildOrigin = t.BuildOrigin
+		}
+	}
+	sendSignal(c.scrubSignal)
+	return names, nil
 }

@@ -22,7 +22,7 @@ func (s *Scan) MergePages(chunk *Chunk, pages PageRange, unreadablePageCount int
 		for index, fetched := range chunk.lookups {
 			previous := x.rows.getRow(fetched)
 			next := t.recordTransition(s.decidePageRead(t, fetched.key, &previous, &chunk.rows[index]))
-			x.putRowLocked(t, fetched, &previous, &next)
+			x.writer.putRow(t, fetched, &previous, &next)
 		}
 		return s.rollForwardLocked(t, chunk)
 	})
@@ -65,7 +65,7 @@ func (s *Scan) rollForwardLocked(t *table, chunk *Chunk) error {
 			expected.isQueued = expected.isQueued || t.Gap.IsOpen()
 			next := t.recordTransition(t.getScrubState().decideStoredRow(&expected, &stored, 1))
 			next.isQueued = sources[index].hasStaleValue
-			x.putRowLocked(t, fetched, &previous, &next)
+			x.writer.putRow(t, fetched, &previous, &next)
 		}
 	}
 	return nil
@@ -91,7 +91,7 @@ func (s *Scan) MergeKeys(chunk *Chunk, keys []change.Tuple) error {
 			previous := x.rows.getRow(fetched)
 			stored, changed := storedRows[string(fetched.key)], s.changedKeys[string(fetched.key)]
 			next := t.recordTransition(t.getScrubState().decideKeyRead(&previous, stored, changed))
-			x.putRowLocked(t, fetched, &previous, &next)
+			x.writer.putRow(t, fetched, &previous, &next)
 		}
 		return s.rollForwardLocked(t, chunk)
 	})
@@ -114,20 +114,9 @@ func (s *Scan) MergeCounts() error {
 	}
 	return x.listKeys(s.tableID, prefixRow, hasWrongCount, func(keys []change.Tuple) error {
 		return s.updateTable(func(t *table) error {
-			lookups, err := t.encodeKeys(keys)
-			if err == nil {
-				err = x.rows.fetchRows(lookups)
-			}
-			if err != nil {
-				return err
-			}
-			for _, fetched := range lookups {
-				previous := x.rows.getRow(fetched)
-				carried := t.carryKeylessRow(fetched.key, &previous)
-				next := t.recordTransition(t.getScrubState().decideKeylessCount(carried))
-				x.putRowLocked(t, fetched, &previous, &next)
-			}
-			return nil
+			return x.writer.modifyRows(t, keys, func(rowKey []byte, previous *row) row {
+				return t.recordTransition(t.getScrubState().decideKeylessCount(t.carryKeylessRow(rowKey, previous)))
+			})
 		})
 	})
 }

@@ -88,8 +88,8 @@ func (x *Index) SetTimeline(timeline string) {
 		return
 	}
 	x.state.Timeline = timeline
-	for _, t := range x.tables {
-		x.markDirtyLocked(t)
+	for _, t := range x.trees.tables.byID {
+		x.trees.markDirty(t)
 		t.beginPass()
 		t.ScrubbedAt = time.Time{}
 	}

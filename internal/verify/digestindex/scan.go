@@ -49,15 +49,15 @@ type changedKey struct {
 func (x *Index) BeginScan(id TableID, readSnapshot snapshot.Snapshot) (*Scan, error) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	t := x.tables[id]
+	t := x.trees.tables.byID[id]
 	if t == nil {
 		return nil, ErrTableDropped
 	}
-	if !x.includesAppliedLocked(readSnapshot) {
+	if !x.visibility.includesApplied(readSnapshot) {
 		return nil, ErrSnapshotTooOld
 	}
 	if t.IsKeyless() {
-		x.markDirtyLocked(t)
+		x.trees.markDirty(t)
 		t.beginPass()
 	}
 	scan := &Scan{index: x, tableID: id, snapshot: readSnapshot, changedKeys: map[string]*changedKey{}}
@@ -69,7 +69,7 @@ func (x *Index) BeginScan(id TableID, readSnapshot snapshot.Snapshot) (*Scan, er
 func (s *Scan) Close() {
 	s.index.mutex.Lock()
 	defer s.index.mutex.Unlock()
-	if t := s.index.tables[s.tableID]; t != nil {
+	if t := s.index.trees.tables.byID[s.tableID]; t != nil {
 		t.scans = slices.DeleteFunc(t.scans, func(other *Scan) bool { return other == s })
 	}
 }

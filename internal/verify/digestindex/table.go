@@ -164,17 +164,24 @@ type table struct {
 	scans   []*Scan
 }
 
-func (x *Index) newTable(id TableID, definition *Definition) (Table, error) {
+// tableFactory derives the layout and the digests of a table from its definition. It is immutable.
+type tableFactory struct {
+	secret []byte
+	// instanceID is random for each Open.
+	instanceID uint64
+}
+
+func (f tableFactory) newTable(id TableID, definition *Definition) (Table, error) {
 	lineage := definition.getLineage()
-	layout, err := lineage.NewLayout(x.secret, definition.Catalog.KeyColumns)
+	layout, err := lineage.NewLayout(f.secret, definition.Catalog.KeyColumns)
 	schemaDigest := rowhash.HashBytes([]byte(definition.Catalog.Name.SQL() + definition.Fingerprint.SchemaDigest + definition.GenerationExpressions))
 	return Table{
-		ID: id, Definition: definition, Layout: layout, SchemaDigest: schemaDigest, instanceID: x.instanceID,
-		LineageDigest: lineage.GetDigest(x.secret, definition.Catalog.Name),
+		ID: id, Definition: definition, Layout: layout, SchemaDigest: schemaDigest, instanceID: f.instanceID,
+		LineageDigest: lineage.GetDigest(f.secret, definition.Catalog.Name),
 	}, err
 }
 
-func (x *Index) loadTable(reader pebble.Reader, id TableID, encodedState []byte) (Table, error) {
+func (f tableFactory) loadTable(reader pebble.Reader, id TableID, encodedState []byte) (Table, error) {
 	var state TableState
 	if err := decodeRecord(encodedState, &state); err != nil {
 		return Table{}, err
@@ -186,24 +193,19 @@ func (x *Index) loadTable(reader pebble.Reader, id TableID, encodedState []byte)
 	if definition.Catalog == nil {
 		return Table{}, fmt.Errorf("%w: table %d has no definition", ErrCorrupt, id)
 	}
-	loaded, err := x.newTable(id, definition)
+	loaded, err := f.newTable(id, definition)
 	loaded.TableState = state
 	return loaded, err
 }
 
 func (x *Index) loadTables() error {
 	return scanPrefix(x.store.db, []byte{prefixTableState}, func(key, value []byte) error {
-		loaded, err := x.loadTable(x.store.db, getFinalTableID(key), value)
+		loaded, err := x.factory.loadTable(x.store.db, getFinalTableID(key), value)
 		if err == nil {
-			x.registerTableLocked(&table{Table: loaded, encodedState: slices.Clone(value)})
+			x.trees.tables.register(&table{Table: loaded, encodedState: slices.Clone(value)})
 		}
 		return err
 	})
-}
-
-func (x *Index) registerTableLocked(t *table) {
-	x.tables[t.ID], x.tablesByName[t.Catalog.Name], x.tablesByOID[t.Catalog.OID] = t, t, t
-	clear(x.bindings)
 }
 
 // GetTables returns every table, in no particular order, and whether ReconcileTables has run since the
@@ -211,8 +213,8 @@ func (x *Index) registerTableLocked(t *table) {
 func (x *Index) GetTables() (tables []Table, hasCurrentCatalog bool) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	tables = make([]Table, 0, len(x.tables))
-	for _, t := range x.tables {
+	tables = make([]Table, 0, len(x.trees.tables.byID))
+	for _, t := range x.trees.tables.byID {
 		tables = append(tables, t.Table)
 	}
 	return tables, x.state.hasCurrentCatalog()
@@ -222,7 +224,7 @@ func (x *Index) GetTables() (tables []Table, hasCurrentCatalog bool) {
 func (x *Index) GetTable(id TableID) (Table, error) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	if t := x.tables[id]; t != nil {
+	if t := x.trees.tables.byID[id]; t != nil {
 		return t.Table, nil
 	}
 	return Table{}, ErrTableDropped
@@ -232,7 +234,7 @@ func (x *Index) GetTable(id TableID) (Table, error) {
 func (x *Index) FindTable(name change.TableName) (Table, error) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	if t := x.tablesByName[name]; t != nil {
+	if t := x.trees.tables.byName[name]; t != nil {
 		return t.Table, nil
 	}
 	return Table{}, fmt.Errorf("%s: %w", name, ErrTableDropped)
@@ -241,62 +243,11 @@ func (x *Index) FindTable(name change.TableName) (Table, error) {
 // updateTable is updateResolved for a function that modifies one table.
 func (x *Index) updateTable(id TableID, modify func(*table) error) error {
 	return x.updateResolved(func() error {
-		t := x.tables[id]
+		t := x.trees.tables.byID[id]
 		if t == nil {
 			return ErrTableDropped
 		}
-		x.markDirtyLocked(t)
+		x.trees.markDirty(t)
 		return modify(t)
 	})
-}
-
-func (x *Index) markDirtyLocked(t *table) {
-	if t.history == nil {
-		t.history = &tableHistory{segment: x.state.Segment, tableID: t.ID, previousState: t.encodedState}
-		x.dirtyTables = append(x.dirtyTables, t)
-		x.active.histories = append(x.active.histories, t.history)
-		x.active.otherSize += t.history.getSize()
-	}
-}
-
-// endSegmentLocked stores the state of each table that changed in the open segment and opens the next one.
-func (x *Index) endSegmentLocked() {
-	for _, t := range x.dirtyTables {
-		t.history.endTerm()
-		t.history, t.encodedState = nil, nil
-		if x.tables[t.ID] != nil {
-			t.encodedState = encodeRecord(&t.TableState)
-		}
-		x.active.putRecord(getTableKey(prefixTableState, t.ID), t.encodedState)
-	}
-	x.dirtyTables = nil
-	x.state.Segment++
-}
-
-// putRowLocked replaces the row of fetched, which is previous, and updates the tree, the counters and the
-// history. It invalidates the slices of previous.
-func (x *Index) putRowLocked(t *table, fetched lookup, previous, next *row) {
-	key := fetched.key
-	x.markDirtyLocked(t)
-	t.countRow(previous, -1)
-	t.countRow(next, 1)
-	x.recordDamageLocked(t, key, previous.origin, next.origin)
-	if previous.isQueued != next.isQueued {
-		x.updateQueueLocked(t, key, next.isQueued)
-	}
-	x.active.otherSize += t.updateTree(fetched, previous, next)
-	x.rows.putRow(fetched, next)
-}
-
-func (x *Index) updateQueueLocked(t *table, rowKey []byte, isQueued bool) {
-	key := slices.Clone(rowKey)
-	key[0] = prefixQueue
-	if !isQueued {
-		x.active.putRecord(key, nil)
-		return
-	}
-	x.active.putRecord(key, presentValue)
-	if t.IsBuilt && t.QueuedCount == 1 {
-		sendSignal(x.scrubSignal)
-	}
 }

@@ -2,6 +2,40 @@ package digestindex
 
 import "lagproof.dev/lagproof/internal/verify/digest/hashtree"
 
+// treeStore holds the tables with their roots, and the history that undoes their changes. It reads no row, and is
+// not safe for concurrent use.
+type treeStore struct {
+	state  *state
+	tables tableSet
+	// dirtyTables have changed in the open segment.
+	dirtyTables []*table
+	// active receives the records and histories of the next flush.
+	active *writeSet
+}
+
+func (s *treeStore) markDirty(t *table) {
+	if t.history == nil {
+		t.history = &tableHistory{segment: s.state.Segment, tableID: t.ID, previousState: t.encodedState}
+		s.dirtyTables = append(s.dirtyTables, t)
+		s.active.histories = append(s.active.histories, t.history)
+		s.active.otherSize += t.history.getSize()
+	}
+}
+
+// endSegment stores the state of each table that changed in the open segment and opens the next one.
+func (s *treeStore) endSegment() {
+	for _, t := range s.dirtyTables {
+		t.history.endTerm()
+		t.history, t.encodedState = nil, nil
+		if s.tables.byID[t.ID] != nil {
+			t.encodedState = encodeRecord(&t.TableState)
+		}
+		s.active.putRecord(getTableKey(prefixTableState, t.ID), t.encodedState)
+	}
+	s.dirtyTables = nil
+	s.state.Segment++
+}
+
 // tableHistory undoes the changes of one table in one segment.
 type tableHistory struct {
 	segment                           uint64

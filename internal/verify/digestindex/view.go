@@ -86,7 +86,7 @@ func (v *View) load(position change.Position) error {
 	for name, t := range v.tables {
 		summaries[name] = digest.TableSummary{
 			Name: name, KeyColumns: t.Catalog.KeyColumns, Root: t.Root, SchemaDigest: t.SchemaDigest,
-			IndexID: v.index.instanceID + uint64(t.ID), ColumnNames: t.Layout.GetColumnNames(),
+			IndexID: v.index.factory.instanceID + uint64(t.ID), ColumnNames: t.Layout.GetColumnNames(),
 			PendingReason: t.getPendingReason(), ScrubbedAt: t.ScrubbedAt, LineageDigest: t.LineageDigest,
 		}
 	}
@@ -108,7 +108,7 @@ func (v *View) loadTables() error {
 		if isLoaded[id] = true; bytes.Equal(encodedState, presentValue) {
 			return nil
 		}
-		loaded, err := v.index.loadTable(v.snapshot, id, encodedState)
+		loaded, err := v.index.factory.loadTable(v.snapshot, id, encodedState)
 		if err == nil {
 			v.tables[loaded.Catalog.Name] = loaded
 		}

@@ -6,22 +6,44 @@ import (
 	"lagproof.dev/lagproof/internal/pg/snapshot"
 )
 
-// A commit can be decoded before it is visible. The index therefore remembers each applied
-// transaction until it has seen a snapshot that includes it.
+// visibilityTracker remembers each applied transaction until it has seen a snapshot that includes it, because a
+// commit can be decoded before it is visible. It is not safe for concurrent use.
+type visibilityTracker struct {
+	state *state
+	// observed includes every applied transaction outside state.InvisibleXIDs. It is nil after Open.
+	observed *snapshot.Snapshot
+}
 
-func (x *Index) recordTransactionLocked(xid uint32) {
-	xids := x.state.InvisibleXIDs
-	if (x.observed == nil || !x.observed.IsVisible(xid)) && (len(xids) == 0 || xids[len(xids)-1] != xid) {
-		x.state.InvisibleXIDs = append(xids, xid)
+func (v *visibilityTracker) recordTransaction(xid uint32) {
+	xids := v.state.InvisibleXIDs
+	if (v.observed == nil || !v.observed.IsVisible(xid)) && (len(xids) == 0 || xids[len(xids)-1] != xid) {
+		v.state.InvisibleXIDs = append(xids, xid)
 	}
+}
+
+// includesApplied reports whether every applied transaction is visible in candidate.
+func (v *visibilityTracker) includesApplied(candidate snapshot.Snapshot) bool {
+	if v.observed != nil && !candidate.Includes(*v.observed) {
+		return false
+	}
+	return !slices.ContainsFunc(v.state.InvisibleXIDs, func(xid uint32) bool { return !candidate.IsVisible(xid) })
+}
+
+func (v *visibilityTracker) observe(observed snapshot.Snapshot) {
+	v.observed = &observed
+	v.state.InvisibleXIDs = slices.DeleteFunc(v.state.InvisibleXIDs, observed.IsVisible)
+}
+
+// isAppliedVisible reports whether the last observed snapshot includes every applied transaction.
+func (v *visibilityTracker) isAppliedVisible() bool {
+	return v.observed != nil && len(v.state.InvisibleXIDs) == 0
 }
 
 // ObserveSnapshot records a snapshot of the copy that was taken after the one of the previous call.
 func (x *Index) ObserveSnapshot(observed snapshot.Snapshot) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	x.observed = &observed
-	x.state.InvisibleXIDs = slices.DeleteFunc(x.state.InvisibleXIDs, observed.IsVisible)
+	x.visibility.observe(observed)
 }
 
 // GetInvisibleCount returns the number of applied transactions that the last observed snapshot lacks.
@@ -29,12 +51,4 @@ func (x *Index) GetInvisibleCount() int {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	return len(x.state.InvisibleXIDs)
-}
-
-// includesAppliedLocked reports whether every applied transaction is visible in candidate.
-func (x *Index) includesAppliedLocked(candidate snapshot.Snapshot) bool {
-	if x.observed != nil && !candidate.Includes(*x.observed) {
-		return false
-	}
-	return !slices.ContainsFunc(x.state.InvisibleXIDs, func(xid uint32) bool { return !candidate.IsVisible(xid) })
 }
