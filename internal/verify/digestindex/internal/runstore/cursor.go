@@ -7,12 +7,14 @@ import (
 
 const maxReadAheadSize = 256 << 10
 
-// cursor moves forward through one run. Its first move must be seekKey.
+// cursor moves forward through one run. Its first move must be seekKey or findKey.
 type cursor struct {
 	run *Run
 	// pageNumber is that of the page of index, whose current record describes the page of data.
 	pageNumber  int
 	index, data pageIterator
+	// isDataLoaded is true if data is in the page that the current record of index describes.
+	isDataLoaded bool
 	// buffer has the bytes of the file from bufferOffset on.
 	buffer                      []byte
 	bufferOffset, readAheadSize int64
@@ -20,6 +22,25 @@ type cursor struct {
 
 // seekKey moves to the only data page that can hold target, and there to the first record at or above it, if any.
 func (c *cursor) seekKey(target []byte) error {
+	if err := c.seekIndex(target); err != nil {
+		return err
+	}
+	return c.seekData(target)
+}
+
+// findKey is seekKey that reports whether target exists, and reads no data page whose filter excludes keyHash.
+func (c *cursor) findKey(target []byte, keyHash uint64) (isFound bool, err error) {
+	if err := c.seekIndex(target); err != nil || !c.index.isValid {
+		return false, err
+	}
+	if _, pageFilter := decodeLocation(c.index.value); !pageFilter.mayContain(getPageHash(keyHash)) {
+		return false, nil
+	}
+	err = c.seekData(target)
+	return c.data.isValid && bytes.Equal(c.data.key, target), err
+}
+
+func (c *cursor) seekIndex(target []byte) error {
 	if !c.index.isValid || bytes.Compare(target, c.index.key) > 0 {
 		if !c.index.isValid || bytes.Compare(target, c.run.getUpperBound(c.pageNumber)) > 0 {
 			c.pageNumber = c.run.findIndexPage(c.pageNumber, target)
@@ -28,6 +49,13 @@ func (c *cursor) seekKey(target []byte) error {
 			}
 		}
 		c.index.seekKey(target)
+		c.isDataLoaded = false
+	}
+	return nil
+}
+
+func (c *cursor) seekData(target []byte) error {
+	if !c.isDataLoaded {
 		if err := c.loadDataPage(); err != nil {
 			return err
 		}
@@ -61,10 +89,11 @@ func (c *cursor) loadIndexPage() (err error) {
 }
 
 func (c *cursor) loadDataPage() error {
+	c.isDataLoaded = true
 	if c.data.start(nil); !c.index.isValid {
 		return nil
 	}
-	block := decodeLocation(c.index.value)
+	block, _ := decodeLocation(c.index.value)
 	if block.Offset+block.Length > c.bufferOffset+int64(len(c.buffer)) {
 		length := int(min(block.Length+c.readAheadSize, c.run.size-block.Offset))
 		c.buffer, c.bufferOffset = slices.Grow(c.buffer[:0], length)[:length], block.Offset

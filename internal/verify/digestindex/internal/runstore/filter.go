@@ -9,9 +9,11 @@ import (
 
 const (
 	filterBitsPerKey = 16
-	// maxFilterSize bounds the memory of a large run, which has no filter if that leaves it fewer than minFilterBitsPerKey.
-	maxFilterSize       = 16 << 20
-	minFilterBitsPerKey = 4
+	// maxFilterSize bounds the memory of a large run. If that leaves it fewer than minFilterBitsPerKey, each of its data
+	// pages has a filter instead, which is stored in the index page and so stays on disk.
+	maxFilterSize        = 16 << 20
+	minFilterBitsPerKey  = 4
+	pageFilterBitsPerKey = 10
 )
 
 // filter is a Bloom filter that keeps the bits of a key in one 64-bit word, so that a probe is one
@@ -24,6 +26,20 @@ func newFilter(keyCount int64) filter {
 	}
 	return make(filter, min(maxFilterSize, 8*(keyCount*filterBitsPerKey/64+1)))
 }
+
+// appendPageFilter appends the filter of a data page whose keys have keyHashes, which it modifies.
+func appendPageFilter(buffer []byte, keyHashes []uint64) []byte {
+	start := len(buffer)
+	buffer = append(buffer, make([]byte, 8*((len(keyHashes)*pageFilterBitsPerKey+63)/64))...)
+	for index, keyHash := range keyHashes {
+		keyHashes[index] = getPageHash(keyHash)
+	}
+	filter(buffer[start:]).addHashes(keyHashes)
+	return buffer
+}
+
+// getPageHash mixes the low bits of keyHash into the high ones, which are equal for the keys of a page.
+func getPageHash(keyHash uint64) uint64 { return keyHash * 0x9E3779B97F4A7C15 }
 
 // hashKey starts with the key's partition, so that keys in sorted order touch one part of a filter at a time.
 func (s *Store) hashKey(key []byte) uint64 {

@@ -18,7 +18,8 @@ import (
 // A run file is a sequence of blocks, each followed by a CRC-32C that also covers its offset and the
 // run's numbers:
 //
-//   - data pages, and after each group of them an index page, which maps the upper bound of each to its location
+//   - data pages, and after each group of them an index page, which maps the upper bound of each to its location,
+//     followed by its filter if the run has page filters
 //   - the root page, which does the same for the index pages
 //   - the filter
 //   - the footer
@@ -46,10 +47,10 @@ func appendLocation(buffer []byte, block location) []byte {
 	return binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(block.Offset)), uint64(block.Length))
 }
 
-func decodeLocation(encoded []byte) location {
-	offset, size := binary.Uvarint(encoded)
-	length, _ := binary.Uvarint(encoded[size:])
-	return location{Offset: int64(offset), Length: int64(length)}
+func decodeLocation(encoded []byte) (block location, pageFilter filter) {
+	offset, offsetSize := binary.Uvarint(encoded)
+	length, lengthSize := binary.Uvarint(encoded[offsetSize:])
+	return location{Offset: int64(offset), Length: int64(length)}, encoded[offsetSize+lengthSize:]
 }
 
 // span is the writes, numbered from 1, whose result a run holds. It names the file.
@@ -128,8 +129,9 @@ func (r *Run) loadFooter() error {
 	var root pageIterator
 	for root.start(rootPage); root.isValid; root.advance() {
 		boundStart := uint32(len(r.upperBounds))
-		r.upperBounds, r.indexSize = append(r.upperBounds, root.key...), r.indexSize+decodeLocation(root.value).Length
-		r.indexPages = append(r.indexPages, indexPage{location: decodeLocation(root.value), boundStart: boundStart, boundEnd: uint32(len(r.upperBounds))})
+		block, _ := decodeLocation(root.value)
+		r.upperBounds, r.indexSize = append(r.upperBounds, root.key...), r.indexSize+block.Length
+		r.indexPages = append(r.indexPages, indexPage{location: block, boundStart: boundStart, boundEnd: uint32(len(r.upperBounds))})
 	}
 	return err
 }

@@ -27,11 +27,12 @@ type runWriter struct {
 	data, index, root pageBuilder
 	pageSize          int
 	filter            filter
+	hasPageFilters    bool
 	hashKey           func(key []byte) uint64
 	// keyHashes has the keys of the open data page.
-	keyHashes []uint64
-	buffer    []byte
-	err       error
+	keyHashes          []uint64
+	buffer, pageFilter []byte
+	err                error
 }
 
 // createRun durably writes and opens the run of numbers. writePairs adds at most maxKeyCount pairs, in key order.
@@ -46,6 +47,8 @@ func (s *Store) createRun(numbers span, maxKeyCount int64, writePairs func(*runW
 		span: numbers, output: bufio.NewWriterSize(file, int(min(writeBufferSize, maxKeyCount*minPageSize))),
 		pageSize: getPageSize(maxKeyCount), filter: newFilter(maxKeyCount), hashKey: s.hashKey,
 	}
+	// An update finds its row in the oldest run at the latest, so page filters would only enlarge that run's index.
+	writer.hasPageFilters = writer.filter == nil && numbers.first > 1
 	if err = writePairs(writer); err == nil {
 		err = errors.Join(writer.finish(), file.Sync())
 	}
@@ -65,11 +68,9 @@ func (w *runWriter) addPair(key, value []byte) error {
 		if length := getSharedLength(upperBound, key) + 1; length < len(key) {
 			upperBound = key[:length]
 		}
-		if w.endPage(&w.data, &w.index, upperBound); w.index.isFull(w.pageSize) {
-			w.endPage(&w.index, &w.root, upperBound)
+		if w.endDataPage(upperBound); w.isIndexPageFull() {
+			w.endPage(&w.index, &w.root, upperBound, nil)
 		}
-		w.filter.addHashes(w.keyHashes)
-		w.keyHashes = w.keyHashes[:0]
 	}
 	w.data.addRecord(key, value)
 	w.keyHashes = append(w.keyHashes, w.hashKey(key))
@@ -77,11 +78,29 @@ func (w *runWriter) addPair(key, value []byte) error {
 	return w.err
 }
 
-// endPage writes page, unless it is empty, and lists it in parent. No key of page exceeds upperBound, and every later key does.
-func (w *runWriter) endPage(page, parent *pageBuilder, upperBound []byte) {
+// isIndexPageFull allows for page filters, so that they do not enlarge the root page, which stays in memory, as much.
+func (w *runWriter) isIndexPageFull() bool {
+	if w.hasPageFilters {
+		return w.index.isFull(2 * w.pageSize)
+	}
+	return w.index.isFull(w.pageSize)
+}
+
+func (w *runWriter) endDataPage(upperBound []byte) {
+	w.filter.addHashes(w.keyHashes)
+	if w.pageFilter = w.pageFilter[:0]; w.hasPageFilters {
+		w.pageFilter = appendPageFilter(w.pageFilter, w.keyHashes)
+	}
+	w.endPage(&w.data, &w.index, upperBound, w.pageFilter)
+	w.keyHashes = w.keyHashes[:0]
+}
+
+// endPage writes page, unless it is empty, and lists it in parent. No key of page exceeds upperBound, and every later
+// key does.
+func (w *runWriter) endPage(page, parent *pageBuilder, upperBound, pageFilter []byte) {
 	if page.recordCount > 0 {
 		block := w.writeBlock(page.takePage())
-		w.buffer = appendLocation(w.buffer[:0], block)
+		w.buffer = append(appendLocation(w.buffer[:0], block), pageFilter...)
 		parent.addRecord(upperBound, w.buffer)
 	}
 }
@@ -96,9 +115,8 @@ func (w *runWriter) writeBlock(data []byte) location {
 }
 
 func (w *runWriter) finish() error {
-	w.endPage(&w.data, &w.index, w.data.lastKey)
-	w.endPage(&w.index, &w.root, w.data.lastKey)
-	w.filter.addHashes(w.keyHashes)
+	w.endDataPage(w.data.lastKey)
+	w.endPage(&w.index, &w.root, w.data.lastKey, nil)
 	stored := footer{Version: formatVersion, KeyCount: w.keyCount, Root: w.writeBlock(w.root.takePage()), Filter: w.writeBlock(w.filter)}
 	encoded, err := binary.Append(nil, binary.LittleEndian, stored)
 	w.writeBlock(encoded)

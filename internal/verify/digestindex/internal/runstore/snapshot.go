@@ -57,11 +57,11 @@ func (s *Snapshot) FindValues(keyCount int, getKey func(index int) []byte, visit
 		unfound := sought[:0]
 		for position, key := range sought {
 			if mayExist[position] {
-				target := getKey(key.index)
-				if err := stored.seekKey(target); err != nil {
+				isFound, err := stored.findKey(getKey(key.index), key.keyHash)
+				if err != nil {
 					return err
 				}
-				if stored.data.isValid && bytes.Equal(stored.data.key, target) {
+				if isFound {
 					if len(stored.data.value) > 0 {
 						visit(key.index, stored.data.value)
 					}
