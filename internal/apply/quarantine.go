@@ -51,12 +51,7 @@ func ReplaceRows(ctx context.Context, conn *pgx.Conn, definition *catalog.Table,
 	if err != nil {
 		return counts, err
 	}
-	var insertions changeSet
-	var keyEncoder converter
-	for _, row := range rows {
-		insertions.addChange(rowChange{table: target, operation: change.OperationInsert, key: keyEncoder.encodeKey(target, row.AppendValues(nil)), row: row})
-	}
-	insertedCounts, err := writer.writeChangeSet(ctx, &insertions, insertStrict)
+	insertedCounts, err := writer.insertEvictingConflicts(ctx, target, rows)
 	counts.Add(insertedCounts)
 	return counts, err
 }

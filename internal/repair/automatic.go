@@ -62,13 +62,24 @@ func (s *Service) repairReplicaAutomatically(ctx context.Context, verifier *veri
 			delay = min(delay, maxRetryDelay)
 		}
 		if sitePass.result.RepairedCount == 0 {
-			_ = host.Sleep(ctx, idlePassFactor*sitePass.scanDuration)
+			sitePass.waitAfterIdlePass(ctx)
 		}
 		for endTime := time.Now().Add(delay); host.Sleep(ctx, minPassDelay) == nil && time.Now().Before(endTime); {
 			if getRevision() != revision {
 				delay = minPassDelay
 				break
 			}
+		}
+	}
+}
+
+// waitAfterIdlePass ends early once the localization that the pass overtook has ended.
+func (p *pass) waitAfterIdlePass(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, idlePassFactor*p.scanDuration)
+	defer cancel()
+	for host.Sleep(ctx, minPassDelay) == nil {
+		if p.policy.replicas = p.verifier.GetReplicaStates(); p.unlocalizedRow != nil && p.isLocalized(*p.unlocalizedRow) {
+			return
 		}
 	}
 }

@@ -56,6 +56,14 @@ func (i item) getDonorKey() change.Tuple {
 	return i.Key
 }
 
+func (b batch) countItems() int {
+	itemCount := 0
+	for _, part := range b {
+		itemCount += len(part.Items)
+	}
+	return itemCount
+}
+
 func (b batch) countBytes() int {
 	byteCount := 0
 	for _, part := range b {

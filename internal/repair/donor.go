@@ -28,6 +28,8 @@ const (
 	// processor of the donor delays commits (journal/repair-at-a-marker.md).
 	maxReadKeys  = 128
 	readInterval = time.Millisecond
+	// maxIdleReadKeys applies instead, without an interval, while the application does not use the donor.
+	maxIdleReadKeys = 2048
 )
 
 // lockMode is the locking clause of a read. A row that is locked in the transaction of the marker cannot
@@ -57,8 +59,11 @@ func (s *Service) readBatch(ctx context.Context, conn *pgx.Conn, parts batch) (b
 				return err
 			}
 			readCount, byteCount = readCount+len(items), byteCount+countItemBytes(items)
-			keyCount = min(maxReadKeys, 4*keyCount, 1+keyCount*(maxBatchBytes-byteCount)/countItemBytes(items))
-			time.Sleep(readInterval)
+			keyCount = min(maxIdleReadKeys, 4*keyCount, 1+keyCount*(maxBatchBytes-byteCount)/countItemBytes(items))
+			if s.governor.GetRate() > 0 {
+				keyCount = min(keyCount, maxReadKeys)
+				time.Sleep(readInterval)
+			}
 		}
 		part.Items = part.Items[:readCount]
 		return nil

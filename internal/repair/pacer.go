@@ -19,6 +19,8 @@ const (
 	minBatchRows        = 2000
 	maxBatchRows        = 20000
 	targetWriteDuration = 400 * time.Millisecond
+	// resyncBatchRows applies instead to a copy that serves no reads.
+	resyncBatchRows = 10000
 	// A delay above the tolerance, over the lowest of the pass, is repaid with a pause of backoffFactor times that excess.
 	lagTolerance           = 250 * time.Millisecond
 	commitLatencyTolerance = 10 * time.Millisecond
@@ -37,9 +39,12 @@ type pacer struct {
 	limiter  *throttle.Limiter
 	governor *throttle.Governor
 
+	// isResync is true while the target serves no reads. Only the primary's load then limits the pace.
+	isResync bool
+
 	batchRows                int
+	unpaidRows, unpaidBytes  int
 	nextBatchTime            time.Time
-	unpaid                   batchCost
 	minLag, minCommitLatency time.Duration
 	cancelPermit             context.CancelFunc
 	permitTime               time.Time
@@ -47,7 +52,7 @@ type pacer struct {
 
 // batchCost is what one batch measured.
 type batchCost struct {
-	rowCount, byteCount int
+	rowCount int
 	// writeDuration is how long the batch blocked other writers of the target.
 	writeDuration time.Duration
 	// preparationDuration is the time before the marker, in which the applier ran.
@@ -56,7 +61,22 @@ type batchCost struct {
 	lag, commitLatency time.Duration
 }
 
-func (p *pacer) recordBatch(cost batchCost) {
+func (p *pacer) getBatchRows() int {
+	if p.isResync {
+		return resyncBatchRows
+	}
+	return p.batchRows
+}
+
+// recordRead makes the next batch wait for the rate limits of this one.
+func (p *pacer) recordRead(parts batch) {
+	p.unpaidRows, p.unpaidBytes = parts.countItems(), parts.countBytes()
+}
+
+func (p *pacer) recordWrite(cost batchCost) {
+	if p.isResync {
+		return
+	}
 	if p.nextBatchTime.IsZero() {
 		p.minLag, p.minCommitLatency = cost.lag, cost.commitLatency
 	}
@@ -67,18 +87,19 @@ func (p *pacer) recordBatch(cost batchCost) {
 	pause := max(0, cost.writeDuration/2-cost.preparationDuration) +
 		lagBackoffFactor*max(0, cost.lag-p.minLag-lagTolerance) +
 		commitBackoffFactor*max(0, cost.commitLatency-p.minCommitLatency-commitLatencyTolerance)
-	p.nextBatchTime, p.unpaid = time.Now().Add(min(pause, maxPause)), cost
+	p.nextBatchTime = time.Now().Add(min(pause, maxPause))
 }
 
-func (p *pacer) waitForNextBatch(ctx context.Context, needsPermit bool) error {
-	err := cmp.Or(p.limiter.WaitForBytes(ctx, p.unpaid.byteCount), host.Sleep(ctx, time.Until(p.nextBatchTime)))
-	if err == nil && needsPermit {
-		err = p.governor.WaitForBytes(ctx, p.unpaid.byteCount+rowLookupCost*p.unpaid.rowCount)
+func (p *pacer) waitForNextBatch(ctx context.Context, isLarge bool) error {
+	err := cmp.Or(p.limiter.WaitForBytes(ctx, p.unpaidBytes), host.Sleep(ctx, time.Until(p.nextBatchTime)))
+	if err == nil && isLarge {
+		err = p.governor.WaitForBytes(ctx, p.unpaidBytes+rowLookupCost*p.unpaidRows)
 	}
-	if p.unpaid = (batchCost{}); err != nil {
+	if p.unpaidRows, p.unpaidBytes = 0, 0; err != nil {
 		return err
 	}
-	if needsPermit && time.Since(p.permitTime) > maxPermitDuration {
+	// A resync takes the place of a copy, and copies do not queue either.
+	if isLarge && !p.isResync && time.Since(p.permitTime) > maxPermitDuration {
 		p.releasePermit()
 		p.acquirePermit(ctx)
 	}

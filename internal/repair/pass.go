@@ -7,9 +7,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/jackc/pgx/v5"
-
-	"lagproof.dev/lagproof/internal/apply"
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/config"
 	"lagproof.dev/lagproof/internal/pg/postgres"
@@ -17,15 +14,6 @@ import (
 	"lagproof.dev/lagproof/internal/verify"
 	"lagproof.dev/lagproof/internal/verify/ledger"
 )
-
-const (
-	// maxLockedRows is the size of the largest batch that is read under row locks.
-	maxLockedRows = 256
-	// maxSingleRetries is the number of rows of a locked batch that are tried again one at a time.
-	maxSingleRetries = 8
-)
-
-var errUnprovenRows = errors.New("the donor's rows kept changing or do not match its digest index; if this persists, run 'lagproof scrub'")
 
 // pass goes once through the diverged rows, and repairs those of one copy.
 type pass struct {
@@ -35,14 +23,15 @@ type pass struct {
 	request  Request
 	policy   policy
 	// peer is the replica's agent: the target, or the donor if the target is the primary.
-	peer config.Node
-	// conn is a connection to the primary, opened by the first batch.
-	conn   *pgx.Conn
+	peer   config.Node
+	queue  transferQueue
 	pacer  pacer
 	resync resyncCheck
 
 	result       Result
 	scanDuration time.Duration
+	// unlocalizedRow is nil, or a row of a resync whose localization was still running.
+	unlocalizedRow *ledger.DivergedRow
 	// firstFailure is an error that affected some rows and did not end the pass.
 	firstFailure    error
 	reindexedTables map[change.TableName]bool
@@ -57,6 +46,7 @@ func (s *Service) newPass(verifier *verify.Verifier, site string, request Reques
 		Service: s, verifier: verifier, site: site, request: request, peer: peer,
 		policy:          policy{primarySite: s.env.Node.Site, donorSite: request.DonorSite},
 		pacer:           pacer{env: s.env, governor: s.governor, limiter: s.targets[site].limiter, batchRows: minBatchRows},
+		queue:           transferQueue{unprovenRows: map[lockMode][]ledger.DivergedRow{}},
 		reindexedTables: map[change.TableName]bool{},
 	}
 }
@@ -71,10 +61,8 @@ func (p *pass) run(ctx context.Context) error {
 	}
 	err := p.scanRows(ctx)
 	err = cmp.Or(err, p.firstFailure)
+	p.queue.close()
 	p.pacer.releasePermit()
-	if p.conn != nil {
-		postgres.Close(p.conn)
-	}
 	if err != nil && ctx.Err() == nil {
 		err = fmt.Errorf("repair %s: %w", p.site, postgres.RedactError(err))
 		if p.GetStatus().LastError != err.Error() {
@@ -120,10 +108,14 @@ func (p *pass) scanRows(ctx context.Context) error {
 	for ctx.Err() == nil {
 		// A replica confirms a row by its absence from the row's differences, so its state is read first.
 		p.policy.replicas = p.verifier.GetReplicaStates()
+		p.pacer.isResync = p.policy.replicas[p.site].IsInResync
 		startTime := time.Now()
-		rows, err := p.verifier.GetLedger().ListDivergedRows(lastRow, p.pacer.batchRows)
-		if p.scanDuration += time.Since(startTime); err != nil || len(rows) == 0 {
+		rows, err := p.verifier.GetLedger().ListDivergedRows(lastRow, p.pacer.getBatchRows())
+		if p.scanDuration += time.Since(startTime); err != nil {
 			return err
+		}
+		if len(rows) == 0 {
+			return p.drainTransfers(ctx)
 		}
 		lastRow = rows[len(rows)-1]
 		if rows, err = p.selectExplainedRows(ctx, p.selectRows(rows, &schemaMismatchTable)); err == nil {
@@ -147,6 +139,9 @@ func (p *pass) selectRows(rows []ledger.DivergedRow, schemaMismatchTable *change
 		if reason == obstacleSchema || row.Table == *schemaMismatchTable {
 			reason, *schemaMismatchTable = obstacleSchema, row.Table
 		}
+		if difference := row.Differences[p.site]; difference.IsResync && !p.isLocalized(row) {
+			p.unlocalizedRow = &row
+		}
 		if reason != "" || p.request.IsDryRun {
 			p.result.addRemainingRow(p.site, row.Table.String(), reason)
 		} else {
@@ -156,52 +151,9 @@ func (p *pass) selectRows(rows []ledger.DivergedRow, schemaMismatchTable *change
 	return selected
 }
 
-// repairRows tries the rows that changed during their batch again, in smaller batches under stronger locks.
-func (p *pass) repairRows(ctx context.Context, rows []ledger.DivergedRow) (err error) {
-	if len(rows) > maxLockedRows || p.site == p.policy.primarySite {
-		if rows, err = p.transferRows(ctx, rows, maxBatchRows, lockNone); err != nil {
-			return err
-		}
-	}
-	if rows, err = p.transferRows(ctx, rows, maxLockedRows, lockAvailable); err != nil {
-		return err
-	}
-	retriedRows := rows[:min(len(rows), maxSingleRetries)]
-	unprovenRows, err := p.transferRows(ctx, retriedRows, 1, lockAll)
-	if len(unprovenRows) > 0 {
-		p.recordFailure(unprovenRows[0].Table, errUnprovenRows)
-	}
-	return err
-}
-
-// transferRows repairs rows in batches, and returns those of which the donor could not prove a version.
-func (p *pass) transferRows(ctx context.Context, rows []ledger.DivergedRow, batchSize int, mode lockMode) (unprovenRows []ledger.DivergedRow, err error) {
-	transferBatch := p.repairReplica
-	if p.site == p.policy.primarySite {
-		transferBatch = p.repairPrimary
-	}
-	for len(rows) > 0 {
-		if err := p.pacer.waitForNextBatch(ctx, len(rows) > maxLockedRows); err != nil {
-			return nil, err
-		}
-		if p.conn == nil {
-			if p.conn, err = apply.Connect(ctx, p.env.GetDatabase(), component); err != nil {
-				return nil, err
-			}
-		}
-		transferred, err := transferBatch(ctx, p.newBatch(rows[:min(len(rows), batchSize, p.pacer.batchRows)]), mode)
-		if err != nil {
-			return nil, err
-		}
-		for _, part := range transferred {
-			if err := p.recordDecisions(ctx, part, rows); err != nil {
-				return nil, err
-			}
-			unprovenRows = append(unprovenRows, p.countRows(part, rows)...)
-			rows = rows[len(part.Items):]
-		}
-	}
-	return unprovenRows, nil
+// isLocalized reports whether the localization that found row had ended when the pass last read the replicas' states.
+func (p *pass) isLocalized(row ledger.DivergedRow) bool {
+	return p.policy.replicas[p.site].HasCompared(row.Table, row.Differences[p.site].FirstPosition)
 }
 
 func (p *pass) newBatch(rows []ledger.DivergedRow) batch {

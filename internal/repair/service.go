@@ -11,6 +11,7 @@ import (
 	"cmp"
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -51,7 +52,8 @@ type Service struct {
 	status  host.Watched[Status]
 
 	stagedMutex sync.Mutex
-	staged      *stagedBatch
+	// staged has the oldest batch first.
+	staged []*stagedBatch
 
 	rowCounter, byteCounter *prometheus.CounterVec
 }
@@ -61,9 +63,11 @@ type target struct {
 	// passLock has one element while a pass runs.
 	passLock chan struct{}
 	limiter  *throttle.Limiter
-	// claimTimeout is how long the applier waits at a marker. It grows while that is too short. passLock guards it.
-	claimTimeout time.Duration
-	evidence     resyncEvidence
+	// claimTimeout is how long the applier waits at a marker. It grows while that is too short.
+	claimTimeout host.Watched[time.Duration]
+	// stagesOneBatch is true if the copy's agent is of a release that discards a staged batch when the next arrives.
+	stagesOneBatch atomic.Bool
+	evidence       resyncEvidence
 }
 
 // Status describes the repairs that this agent has directed since it started.
@@ -96,7 +100,7 @@ func New(env *host.Environment, logClient *changelog.Client, verification *verif
 		return cmp.Or(state.Controls.RepairRate, int64(env.Config.Repair.Rate))
 	}
 	for _, site := range env.Config.GetSiteNames() {
-		service.targets[site] = &target{passLock: make(chan struct{}, 1), limiter: throttle.NewLimiter(getRate), claimTimeout: minClaimTimeout}
+		service.targets[site] = &target{passLock: make(chan struct{}, 1), limiter: throttle.NewLimiter(getRate)}
 	}
 	verify.HandleOnPrimary(verification, RunEndpoint, func(verifier *verify.Verifier, ctx context.Context, request Request) (Result, error) {
 		return service.runRequest(ctx, verifier, request)
@@ -116,7 +120,7 @@ func (s *Service) Run(ctx context.Context) error {
 	group.Go(func() { host.RunWithRetry(ctx, s.env.Logger, "restore a damaged table", s.unblockApplier) })
 	host.RunWithRetry(ctx, s.env.Logger, "repair replicas", s.repairAutomatically)
 	group.Wait()
-	s.replaceStaged(nil)
+	s.expireStaged(0)
 	return nil
 }
 

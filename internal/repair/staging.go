@@ -3,6 +3,7 @@ package repair
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -24,7 +25,7 @@ import (
 // calls one of the others.
 const (
 	// stageEndpoint makes the applier stop at the marker, and keeps the batch.
-	stageEndpoint rpc.Endpoint[batchRequest, rpc.Empty] = "/repair/stage" + rpc.DigestScoped
+	stageEndpoint rpc.Endpoint[batchRequest, stageResponse] = "/repair/stage" + rpc.DigestScoped
 	// commitEndpoint amends the staged batch and writes it at the marker.
 	commitEndpoint rpc.Endpoint[batchRequest, commitResponse] = "/repair/commit" + rpc.DigestScoped
 	// fetchEndpoint returns a prefix of the batch with the replica's rows at the marker.
@@ -46,12 +47,17 @@ type batchRequest struct {
 	ClaimTimeout time.Duration `json:"ClaimTimeout"`
 }
 
+type stageResponse struct {
+	// MaxStagedCount is the number of batches that the agent keeps. The first release omits it, and keeps one.
+	MaxStagedCount int `json:"max_staged_count"`
+}
+
 type commitResponse struct {
 	Failures      map[change.TableName]string `json:"Failures"`
 	WriteDuration time.Duration               `json:"WriteDuration"`
 }
 
-// stagedBatch is the state between the two calls. A replica has at most one.
+// stagedBatch is the state between the two calls. A replica has at most maxTransfers.
 type stagedBatch struct {
 	token string
 	parts batch
@@ -72,13 +78,13 @@ func (b *stagedBatch) release() {
 	b.parts, b.localRows = nil, nil
 }
 
-func (s *Service) stageBatch(ctx context.Context, request batchRequest) (_ rpc.Empty, err error) {
+func (s *Service) stageBatch(ctx context.Context, request batchRequest) (response stageResponse, err error) {
 	staged := &stagedBatch{token: request.Token, localRows: map[change.TableName]map[string]change.Tuple{}}
 	if staged.parts, err = compressed.Unmarshal[batch](request.Batch); err != nil {
-		return rpc.Empty{}, err
+		return response, err
 	}
 	if staged.conn, err = apply.Connect(ctx, s.env.GetDatabase(), component); err != nil {
-		return rpc.Empty{}, rpc.Errorf(rpc.CodeUnavailable, "%v", err)
+		return response, rpc.Errorf(rpc.CodeUnavailable, "%v", err)
 	}
 	err = staged.parts.visitTables(ctx, staged.conn, func(part *tableBatch, table *catalog.Table) (err error) {
 		if part.NeedsReindex {
@@ -91,7 +97,7 @@ func (s *Service) stageBatch(ctx context.Context, request batchRequest) (_ rpc.E
 	})
 	if err != nil {
 		postgres.Close(staged.conn)
-		return rpc.Empty{}, err
+		return response, err
 	}
 	staged.hold = s.replica.HoldAtMarker(request.Token)
 	ctx, staged.expire = context.WithCancel(context.WithoutCancel(ctx))
@@ -102,8 +108,11 @@ func (s *Service) stageBatch(ctx context.Context, request batchRequest) (_ rpc.E
 			staged.release()
 		}
 	}()
-	s.replaceStaged(staged)
-	return rpc.Empty{}, nil
+	s.stagedMutex.Lock()
+	s.staged = append(s.staged, staged)
+	s.stagedMutex.Unlock()
+	s.expireStaged(maxTransfers)
+	return stageResponse{MaxStagedCount: maxTransfers}, nil
 }
 
 // explainUnreadableRows adds the remedy to a replica's error about stored bytes. PostgreSQL cannot delete a row
@@ -136,21 +145,32 @@ func listReplacedRows(digests []change.Tuple, localRows map[string]change.Tuple,
 	return append(rows, donorRows...)
 }
 
-func (s *Service) replaceStaged(staged *stagedBatch) {
+// expireStaged keeps the newest keptCount unclaimed batches. The marker of an older one will never arrive.
+func (s *Service) expireStaged(keptCount int) {
 	s.stagedMutex.Lock()
 	defer s.stagedMutex.Unlock()
-	if s.staged != nil {
-		s.staged.expire()
+	s.staged = slices.DeleteFunc(s.staged, func(staged *stagedBatch) bool { return staged.isClaimed.Load() })
+	for ; len(s.staged) > keptCount; s.staged = s.staged[1:] {
+		s.staged[0].expire()
 	}
-	s.staged = staged
+}
+
+// claimStaged returns nil unless the batch with token is staged and unclaimed.
+func (s *Service) claimStaged(token string) *stagedBatch {
+	s.stagedMutex.Lock()
+	defer s.stagedMutex.Unlock()
+	for _, staged := range s.staged {
+		if staged.token == token && !staged.isClaimed.Swap(true) {
+			return staged
+		}
+	}
+	return nil
 }
 
 // runAtMarker calls run, with the batch of request, while the applier is stopped at the staged marker.
 func (s *Service) runAtMarker(ctx context.Context, request batchRequest, run func(*stagedBatch, batch, change.Position) error) error {
-	s.stagedMutex.Lock()
-	staged := s.staged
-	s.stagedMutex.Unlock()
-	if staged == nil || staged.token != request.Token || staged.isClaimed.Swap(true) {
+	staged := s.claimStaged(request.Token)
+	if staged == nil {
 		return rpc.Errorf(codeClaimExpired, "the applier no longer waits at the marker of the batch")
 	}
 	defer staged.release()

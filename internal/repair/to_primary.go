@@ -18,16 +18,16 @@ import (
 // maxTableLockWait bounds each wait for another service while a table of the primary is locked.
 const maxTableLockWait = 2 * time.Second
 
-// repairPrimary writes a prefix of the first table of parts from the donor to the primary, and returns
-// that prefix. The write reaches every replica through the log, except in a table without a key: there its
+// repairPrimary writes a prefix of the first table of parts from the donor to the primary, as the
+// transfer started. The write reaches every replica through the log, except in a table without a key: there its
 // inserts would duplicate the rows of a correct replica. A replica that shared the error is repaired afterwards.
 //
 // The rows are deleted and inserted, which would make a concurrent UPDATE miss them, so the table is
 // locked against writers for the write. With a mode other than lockNone it is locked for the fetch too.
-func (p *pass) repairPrimary(ctx context.Context, parts batch, mode lockMode) (batch, error) {
+func (p *pass) repairPrimary(ctx context.Context, started *transfer, parts batch) error {
 	defer p.verifier.PinCheckpoints()()
-	parts = parts[:1]
-	return parts, parts.visitTables(ctx, p.conn, func(part *tableBatch, table *catalog.Table) (err error) {
+	started.parts = parts[:1]
+	return started.parts.visitTables(ctx, started.conn, func(part *tableBatch, table *catalog.Table) (err error) {
 		if part.NeedsReindex {
 			if err := p.storage.prepareTable(ctx, table); err != nil {
 				return err
@@ -40,16 +40,16 @@ func (p *pass) repairPrimary(ctx context.Context, parts batch, mode lockMode) (b
 			}
 		}
 		var fetchPosition change.Position
-		if mode == lockNone {
+		if started.mode == lockNone {
 			if fetchPosition, err = p.fetchRows(ctx, part); err != nil {
 				return err
 			}
 		}
 		startTime := time.Now()
-		err = pgx.BeginTxFunc(ctx, p.conn, pgx.TxOptions{BeginQuery: beginWithLockTimeout}, func(transaction pgx.Tx) error {
+		err = pgx.BeginTxFunc(ctx, started.conn, pgx.TxOptions{BeginQuery: beginWithLockTimeout}, func(transaction pgx.Tx) error {
 			return p.writeUnderTableLock(ctx, transaction, part, table, fetchPosition, localRows)
 		})
-		p.pacer.recordBatch(batchCost{byteCount: parts.countBytes(), writeDuration: time.Since(startTime)})
+		started.cost.writeDuration = time.Since(startTime)
 		if err != nil {
 			return err
 		}
@@ -71,7 +71,7 @@ func (p *pass) writeUnderTableLock(ctx context.Context, transaction pgx.Tx, part
 		fetchPosition, err = p.fetchRows(waitCtx, part)
 	}
 	if err == nil {
-		err = p.rejectChangedRows(waitCtx, part, table, fetchPosition)
+		err = p.rejectChangedRows(waitCtx, transaction, part, table, fetchPosition)
 	}
 	if err != nil {
 		return err
@@ -124,7 +124,9 @@ func (p *pass) fetchRows(ctx context.Context, part *tableBatch) (change.Position
 }
 
 // rejectChangedRows clears IsProven where the application may have written the row after fetchPosition. The table is locked.
-func (p *pass) rejectChangedRows(ctx context.Context, part *tableBatch, table *catalog.Table, fetchPosition change.Position) error {
+func (p *pass) rejectChangedRows(
+	ctx context.Context, transaction pgx.Tx, part *tableBatch, table *catalog.Table, fetchPosition change.Position,
+) error {
 	lockPosition, err := p.verifier.CreateCheckpoint(ctx)
 	if err != nil {
 		return err
@@ -139,7 +141,7 @@ func (p *pass) rejectChangedRows(ctx context.Context, part *tableBatch, table *c
 	hasUnattributedWrite := false
 	if err == nil && currentRoot != fetchedRoot {
 		// The key's type may have changed before the lock.
-		table, err = catalog.LoadTable(ctx, p.conn, table.Name)
+		table, err = catalog.LoadTable(ctx, transaction, table.Name)
 		hasUnattributedWrite = table == nil || !table.HasCanonicalKey
 	}
 	for index, fetched := range fetchedEntries {

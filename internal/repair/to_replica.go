@@ -26,51 +26,49 @@ const (
 	markerTimeout = time.Minute
 )
 
-// repairReplica writes a prefix of parts from the primary to the replica, and returns that prefix. Rows
-// that are not read under locks travel before the marker, so that the applier does not wait for them.
-func (p *pass) repairReplica(ctx context.Context, parts batch, mode lockMode) (batch, error) {
-	readTime := time.Now()
-	parts, err := p.readBatch(ctx, p.conn, parts)
-	if err != nil {
-		return nil, err
-	}
+// readFromPrimary sets the parts of started to a prefix of parts, with their rows.
+func (p *pass) readFromPrimary(ctx context.Context, started *transfer, parts batch) (err error) {
+	startTime := time.Now()
+	started.parts, err = p.readBatch(ctx, started.conn, parts)
+	started.cost = batchCost{rowCount: started.parts.countItems(), preparationDuration: time.Since(startTime)}
+	return err
+}
+
+// writeToReplica runs beside other transfers of the pass. Rows that are not read under locks travel before the
+// marker, so that the applier does not wait for them.
+func (p *pass) writeToReplica(ctx context.Context, started *transfer) error {
+	parts, stageTime := started.parts, time.Now()
 	marker := control.NewMarker(change.MarkerCheckpoint, nil)
 	if err := p.stageOnPeer(ctx, marker.Token, parts); err != nil {
-		return nil, err
+		return err
 	}
-	stagedRows, preparationDuration := parts.cloneRows(), time.Since(readTime)
-	cost, err := p.emitMarkerAndProve(ctx, marker, parts, mode)
+	started.cost.preparationDuration += time.Since(stageTime)
+	stagedRows := parts.cloneRows()
+	err := p.emitMarkerAndProve(ctx, marker, started)
 	if err == nil {
 		err = p.auditWrite(parts)
 	}
 	if err != nil {
-		return nil, err
+		return err
 	}
 	amendments, err := compressed.Marshal(parts.getAmendments(stagedRows))
 	if err != nil {
-		return nil, err
+		return err
 	}
 	p.byteCounter.WithLabelValues(p.site).Add(float64(len(amendments)))
 	startTime := time.Now()
 	response, err := commitEndpoint.Call(ctx, p.env.Client, p.peer, batchRequest{Token: marker.Token, Batch: amendments})
 	if p.adjustClaimTimeout(err); rpc.GetCode(err) == codeClaimExpired {
-		_ = host.Sleep(ctx, p.targets[p.site].claimTimeout)
+		_ = host.Sleep(ctx, p.getClaimTimeout())
 	}
 	if err != nil {
-		return nil, markNetworkFailure(err)
+		return markNetworkFailure(err)
 	}
 	for _, part := range parts {
 		part.Failure = response.Failures[part.Table]
-		cost.rowCount += len(part.Items)
 	}
-	cost.byteCount, cost.lag = parts.countBytes(), time.Since(startTime)-response.WriteDuration
-	cost.preparationDuration = preparationDuration
-	// A copy in a resync serves no reads, so only its lag limits the pace.
-	if !p.policy.replicas[p.site].IsInResync {
-		cost.writeDuration = response.WriteDuration
-	}
-	p.pacer.recordBatch(cost)
-	return parts, nil
+	started.cost.writeDuration, started.cost.lag = response.WriteDuration, time.Since(startTime)-response.WriteDuration
+	return nil
 }
 
 func (p *pass) stageOnPeer(ctx context.Context, token string, parts batch) error {
@@ -79,42 +77,54 @@ func (p *pass) stageOnPeer(ctx context.Context, token string, parts batch) error
 		return err
 	}
 	p.byteCounter.WithLabelValues(p.site).Add(float64(len(encoded)))
-	_, err = stageEndpoint.Call(ctx, p.env.Client, p.peer, batchRequest{Token: token, Batch: encoded, ClaimTimeout: p.targets[p.site].claimTimeout})
+	request := batchRequest{Token: token, Batch: encoded, ClaimTimeout: p.getClaimTimeout()}
+	response, err := stageEndpoint.Call(ctx, p.env.Client, p.peer, request)
+	if err == nil {
+		p.targets[p.site].stagesOneBatch.Store(response.MaxStagedCount < maxTransfers)
+	}
 	return markNetworkFailure(err)
+}
+
+func (p *pass) getClaimTimeout() time.Duration {
+	timeout, _ := p.targets[p.site].claimTimeout.Get()
+	return max(timeout, minClaimTimeout)
 }
 
 // adjustClaimTimeout takes the result of a call that claims a staged batch.
 func (p *pass) adjustClaimTimeout(err error) {
-	if written := p.targets[p.site]; rpc.GetCode(err) == codeClaimExpired {
-		written.claimTimeout = min(2*written.claimTimeout, maxClaimTimeout)
-	} else {
-		written.claimTimeout = max(written.claimTimeout*9/10, minClaimTimeout)
-	}
+	p.targets[p.site].claimTimeout.Update(func(timeout *time.Duration) {
+		if rpc.GetCode(err) == codeClaimExpired {
+			*timeout = min(2*max(*timeout, minClaimTimeout), maxClaimTimeout)
+		} else {
+			*timeout = *timeout * 9 / 10
+		}
+	})
 }
 
-func (p *pass) emitMarkerAndProve(ctx context.Context, marker change.Marker, parts batch, mode lockMode) (batchCost, error) {
+func (p *pass) emitMarkerAndProve(ctx context.Context, marker change.Marker, started *transfer) error {
 	defer p.verifier.PinCheckpoints()()
 	ctx, cancel := context.WithTimeout(ctx, markerTimeout)
 	defer cancel()
 	var commitTime time.Time
-	err := pgx.BeginTxFunc(ctx, p.conn, pgx.TxOptions{BeginQuery: beginWithLockTimeout}, func(transaction pgx.Tx) error {
-		if mode != lockNone {
-			if err := lockRows(ctx, transaction, parts, mode); err != nil {
+	err := pgx.BeginTxFunc(ctx, started.conn, pgx.TxOptions{BeginQuery: beginWithLockTimeout}, func(transaction pgx.Tx) error {
+		if started.mode != lockNone {
+			if err := lockRows(ctx, transaction, started.parts, started.mode); err != nil {
 				return err
 			}
 		}
 		commitTime = time.Now()
 		return control.EmitMarker(ctx, transaction, marker)
 	})
-	cost := batchCost{commitLatency: time.Since(commitTime)}
+	started.cost.commitLatency = time.Since(commitTime)
+	p.governor.RecordOwnTransaction()
 	if err != nil {
-		return cost, err
+		return err
 	}
 	position, err := p.logClient.WaitForMarker(ctx, marker.Token)
 	if err != nil {
-		return cost, err
+		return err
 	}
-	return cost, p.proveBatch(ctx, position, parts)
+	return p.proveBatch(ctx, position, started.parts)
 }
 
 // lockRows reads the rows again, under locks. A row that it cannot lock keeps the version of the first read.

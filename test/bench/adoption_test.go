@@ -2,9 +2,11 @@ package bench
 
 import (
 	"flag"
+	"fmt"
 	"testing"
 
 	"lagproof.dev/lagproof/internal/dev/pgtest"
+	"lagproof.dev/lagproof/internal/dev/workload"
 )
 
 var adoptionLinkRate = flag.String("adoption-link", "100MB", "the `bytes` a second of the link in Adoption")
@@ -26,11 +28,38 @@ func BenchmarkAdoption(b *testing.B) {
 	}
 }
 
-func newSingleTargetFixture(b *testing.B, data dataSet) *fixture {
+// BenchmarkStaleSeedUnderLoad measures the adoption of a seed that has missed writes to a large share of the freight
+// tables, while about 2,300 changes a second continue over a round trip of 60 ms.
+func BenchmarkStaleSeedUnderLoad(b *testing.B) {
+	for _, stalePercent := range []int{10, 50} {
+		b.Run(fmt.Sprint(stalePercent, "%"), func(b *testing.B) {
+			skipOnSeparateHosts(b)
+			variables := fmt.Sprintf("\\set shipments %d\n\\set documents %d\n\\set partitions 4\n",
+				scaleCount(1_000_000), scaleCount(20_000))
+			f := startFixture(b, dataSet{}, variables+workload.FreightSchema).keepSingleTarget()
+			f.RestoreStaleSeed("cloud-b", stalePercent)
+			load := f.StartExchangingLoad(250)
+			f.MustRun("start", "--adopt")
+			b.ReportMetric(measureSeconds(f.verify), "first-match-s")
+			load.Stop()
+			f.verify()
+			f.requireEqualChecksums(f.GetDSN(0, "cloud-b"))
+		})
+	}
+}
+
+func skipOnSeparateHosts(b *testing.B) {
 	if usesSeparateHosts() {
 		b.Skip("the benchmark needs the seed and the link counters of a local cluster")
 	}
-	f := newFixture(b, data)
+}
+
+func newSingleTargetFixture(b *testing.B, data dataSet) *fixture {
+	skipOnSeparateHosts(b)
+	return newFixture(b, data).keepSingleTarget()
+}
+
+func (f *fixture) keepSingleTarget() *fixture {
 	f.MustRun("region", "remove", "cloud-a")
 	f.MustRun("region", "remove", "cloud-c")
 	f.InjectFault("bandwidth", sourceSite, *adoptionLinkRate)

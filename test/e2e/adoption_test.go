@@ -178,3 +178,17 @@ func TestAdoptionCorrectsExactlyTheSparseOrDenseDifferences(t *testing.T) {
 			pgtest.QueryValue[int](t, cluster.GetDSN(0, site), "SELECT count(*) FROM lagproof.quarantine"))
 	}
 }
+
+func TestSeedWithManyStaleRowsConvergesUnderLoad(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Start(t, harness.Options{
+		Variables: []string{"shipments=40000", "documents=3000", "partitions=3"}, Settings: []string{"repair.mode=manual"},
+	})
+	cluster.RestoreStaleSeed("cloud-b", 50)
+	cluster.InjectFault("delay", "cloud-b", "30ms")
+	load := cluster.StartExchangingLoad(50)
+	cluster.MustRun("start", "--adopt")
+	cluster.RequireMatch()
+	require.Empty(t, load.StopAndVerify().FirstError)
+	require.Empty(t, cluster.ListMismatches())
+}

@@ -41,9 +41,22 @@ func (c *Cluster) StartLoad(transactionsPerSecond float64) *Load {
 // StartShapedLoad is StartLoad with a chosen number of connections and size of transaction.
 func (c *Cluster) StartShapedLoad(transactionsPerSecond float64, connectionsPerShard, scansPerTransaction int) *Load {
 	c.t.Helper()
+	options := workload.Options{Rate: transactionsPerSecond, ScansPerTransaction: scansPerTransaction}
+	return c.startLoad(options, connectionsPerShard)
+}
+
+// StartExchangingLoad is StartLoad with larger transactions, some of which exchange the unique values of two rows.
+func (c *Cluster) StartExchangingLoad(transactionsPerSecond float64) *Load {
+	c.t.Helper()
+	options := workload.Options{Rate: transactionsPerSecond, ScansPerTransaction: 4, ExchangeFraction: 0.02}
+	return c.startLoad(options, 2*loadConnectionsPerShard)
+}
+
+func (c *Cluster) startLoad(options workload.Options, connectionsPerShard int) *Load {
+	c.t.Helper()
 	ctx, cancel := context.WithCancel(c.t.Context())
 	load := &Load{cluster: c, cancel: cancel, done: make(chan struct{}), acknowledgedByShard: map[string][]int64{}}
-	options := workload.Options{Rate: transactionsPerSecond, Seed: 1, Skew: workload.DefaultSkew, ScansPerTransaction: scansPerTransaction, Observe: load.addRecord}
+	options.Seed, options.Skew, options.Observe = 1, workload.DefaultSkew, load.addRecord
 	for _, shard := range c.GetEndpoints().Shards {
 		options.Targets = append(options.Targets, workload.Target{Shard: shard.Name, DSN: shard.Gateway})
 		options.ConnectionCount += connectionsPerShard

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"maps"
 	"slices"
 
 	"lagproof.dev/lagproof/internal/change"
@@ -95,8 +94,10 @@ func (l *Ledger) FinishComparison(comparison Comparison, outcomes map[change.Tab
 			schemaDifferences = append(schemaDifferences, localize.Difference{Table: table})
 		}
 	}
-	for _, diverged := range l.listDivergedTables() {
-		if outcome := outcomes[diverged.table]; diverged.site == comparison.Site && (outcome == localize.OutcomeEqual || outcome == localize.OutcomeFull) {
+	for diverged, count := range l.getDifferenceCounts() {
+		outcome := outcomes[diverged.table]
+		isReportedAgain := outcome == localize.OutcomeEqual || outcome == localize.OutcomeFull
+		if diverged.site == comparison.Site && isReportedAgain && count.minPosition < comparison.Position {
 			isObsolete := func(difference ReplicaDifference) bool { return difference.LatestPosition < comparison.Position }
 			if err := l.sweepTable(comparison, diverged.table, isObsolete); err != nil {
 				return err
@@ -109,7 +110,7 @@ func (l *Ledger) FinishComparison(comparison Comparison, outcomes map[change.Tab
 // CloseOtherDifferences closes the differences that the verifier of comparison cannot resolve: those of
 // sites outside replicaSites, and those that an earlier epoch found up to comparison.Position.
 func (l *Ledger) CloseOtherDifferences(comparison Comparison, replicaSites []string) error {
-	for _, diverged := range l.listDivergedTables() {
+	for diverged := range l.getDifferenceCounts() {
 		comparison.Site, comparison.isSiteRemoved = diverged.site, !slices.Contains(replicaSites, diverged.site)
 		isObsolete := func(difference ReplicaDifference) bool {
 			return comparison.isSiteRemoved || difference.LatestPosition <= comparison.Position
@@ -121,10 +122,11 @@ func (l *Ledger) CloseOtherDifferences(comparison Comparison, replicaSites []str
 	return nil
 }
 
-func (l *Ledger) listDivergedTables() []copyTable {
+// getDifferenceCounts returns a map that is never modified.
+func (l *Ledger) getDifferenceCounts() map[copyTable]differenceCount {
 	l.rowMutex.Lock()
 	defer l.rowMutex.Unlock()
-	return slices.Collect(maps.Keys(l.summary.differenceCounts))
+	return l.summary.differenceCounts
 }
 
 func (l *Ledger) sweepTable(comparison Comparison, table change.TableName, isObsolete func(ReplicaDifference) bool) error {

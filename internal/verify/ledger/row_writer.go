@@ -13,15 +13,22 @@ import (
 // rowSummary is derived from the stored rows and mismatches when the ledger opens.
 type rowSummary struct {
 	lastID           ID
-	differenceCounts map[copyTable]int64
+	differenceCounts map[copyTable]differenceCount
 	openIncidents    map[incidentKey]Incident
 	revisions        map[string]uint64
+}
+
+// differenceCount summarizes the differences in one table of one copy.
+type differenceCount struct {
+	rowCount int64
+	// minPosition is at most the LatestPosition of each.
+	minPosition change.Position
 }
 
 type incidentKey struct{ site, table string }
 
 func (l *Ledger) loadSummary() error {
-	summary := rowSummary{differenceCounts: map[copyTable]int64{}, openIncidents: map[incidentKey]Incident{}, revisions: map[string]uint64{}}
+	summary := rowSummary{differenceCounts: map[copyTable]differenceCount{}, openIncidents: map[incidentKey]Incident{}, revisions: map[string]uint64{}}
 	incidents, err := l.ListIncidents(Filter{IsOpenOnly: true})
 	if err != nil {
 		return err
@@ -41,9 +48,14 @@ func (l *Ledger) loadSummary() error {
 }
 
 func (s rowSummary) countDifferences(row DivergedRow, increment int64) {
-	for site := range row.Differences {
+	for site, difference := range row.Differences {
 		key := copyTable{site, row.Table}
-		if s.differenceCounts[key] += increment; s.differenceCounts[key] == 0 {
+		count := s.differenceCounts[key]
+		if count.rowCount == 0 || difference.LatestPosition < count.minPosition {
+			count.minPosition = difference.LatestPosition
+		}
+		count.rowCount += increment
+		if s.differenceCounts[key] = count; count.rowCount == 0 {
 			delete(s.differenceCounts, key)
 		}
 	}
@@ -52,7 +64,7 @@ func (s rowSummary) countDifferences(row DivergedRow, increment int64) {
 func (l *Ledger) publishSummary(summary rowSummary) {
 	counts := Counts{Differences: map[string]int64{}, Mismatches: map[string]int64{}, Revisions: summary.revisions}
 	for key, count := range summary.differenceCounts {
-		counts.Differences[key.site] += count
+		counts.Differences[key.site] += count.rowCount
 	}
 	for key, incident := range summary.openIncidents {
 		counts.Mismatches[key.site] += incident.OpenCount
