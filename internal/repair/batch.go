@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/jackc/pgx/v5"
-
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/pg/catalog"
 	"lagproof.dev/lagproof/internal/pg/postgres"
@@ -107,8 +105,10 @@ func (t *tableBatch) recordFailure(err error) {
 
 // visitTables calls visit for each part that has not failed, with the local definition of its table.
 // An error of visit fails only that part.
-func (b batch) visitTables(ctx context.Context, conn *pgx.Conn, visit func(*tableBatch, *catalog.Table) error) error {
-	tables, err := catalog.LoadTables(ctx, conn, nil)
+func (b batch) visitTables(
+	ctx context.Context, querier postgres.Querier, visit func(*tableBatch, *catalog.Table) error,
+) error {
+	tables, err := catalog.LoadTables(ctx, querier, nil)
 	if err != nil {
 		return err
 	}

@@ -28,8 +28,8 @@ const (
 	// processor of the donor delays commits (journal/repair-at-a-marker.md).
 	maxReadKeys  = 128
 	readInterval = time.Millisecond
-	// maxIdleReadKeys applies instead, without an interval, while the application does not use the donor.
-	maxIdleReadKeys = 2048
+	// maxUrgentReadKeys applies instead, without an interval, while a copy serves no reads or its applier waits.
+	maxUrgentReadKeys = 2048
 )
 
 // lockMode is the locking clause of a read. A row that is locked in the transaction of the marker cannot
@@ -45,7 +45,7 @@ const (
 )
 
 // readBatch reads the rows of the first keys of parts, up to about maxBatchBytes, and returns that prefix.
-func (s *Service) readBatch(ctx context.Context, conn *pgx.Conn, parts batch) (batch, error) {
+func (s *Service) readBatch(ctx context.Context, conn *pgx.Conn, parts batch, isUrgent bool) (batch, error) {
 	byteCount := 0
 	err := parts.visitTables(ctx, conn, func(part *tableBatch, table *catalog.Table) error {
 		part.ColumnNames = getColumnNames(table)
@@ -59,8 +59,8 @@ func (s *Service) readBatch(ctx context.Context, conn *pgx.Conn, parts batch) (b
 				return err
 			}
 			readCount, byteCount = readCount+len(items), byteCount+countItemBytes(items)
-			keyCount = min(maxIdleReadKeys, 4*keyCount, 1+keyCount*(maxBatchBytes-byteCount)/countItemBytes(items))
-			if s.governor.GetRate() > 0 {
+			keyCount = min(maxUrgentReadKeys, 4*keyCount, 1+keyCount*(maxBatchBytes-byteCount)/countItemBytes(items))
+			if !isUrgent {
 				keyCount = min(keyCount, maxReadKeys)
 				time.Sleep(readInterval)
 			}

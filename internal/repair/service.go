@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/jackc/pgx/v5/pgxpool"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
@@ -46,7 +47,9 @@ type Service struct {
 	// targets is keyed by site, and does not change.
 	targets map[string]*target
 	storage storageRepairs
-	audit   *auditOutbox
+	// writerPool serves the endpoints of a replica.
+	writerPool *pgxpool.Pool
+	audit      *auditOutbox
 	// permits has one element for each large repair in the cluster. One agent's is used.
 	permits chan struct{}
 	status  host.Watched[Status]
@@ -83,10 +86,15 @@ func New(env *host.Environment, logClient *changelog.Client, verification *verif
 	if err != nil {
 		return nil, err
 	}
+	// One more connection stages the next batch.
+	writerPool, err := apply.NewPool(env.GetDatabase(), component, maxWriters+1)
+	if err != nil {
+		return nil, err
+	}
 	factory := promauto.With(env.Metrics)
 	service := &Service{
 		env: env, logClient: logClient, verification: verification, replica: replicaService, hasher: hasherService, scrub: scrubService, governor: governor,
-		targets: map[string]*target{}, storage: storageRepairs{env: env},
+		targets: map[string]*target{}, storage: storageRepairs{env: env}, writerPool: writerPool,
 		audit: outbox, permits: make(chan struct{}, env.Config.Repair.MaxConcurrency),
 		rowCounter: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "lagproof_repair_rows_total", Help: "Keys that repair has rewritten, by the site written.",
@@ -121,6 +129,7 @@ func (s *Service) Run(ctx context.Context) error {
 	host.RunWithRetry(ctx, s.env.Logger, "repair replicas", s.repairAutomatically)
 	group.Wait()
 	s.expireStaged(0)
+	s.writerPool.Close()
 	return nil
 }
 

@@ -8,9 +8,8 @@ import (
 	"time"
 
 	"github.com/jackc/pgerrcode"
-	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgxpool"
 
-	"lagproof.dev/lagproof/internal/apply"
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/pg/catalog"
 	"lagproof.dev/lagproof/internal/pg/postgres"
@@ -18,7 +17,6 @@ import (
 	"lagproof.dev/lagproof/internal/platform/host"
 	"lagproof.dev/lagproof/internal/platform/rpc"
 	"lagproof.dev/lagproof/internal/replica"
-	"lagproof.dev/lagproof/internal/schema/control"
 )
 
 // The endpoints of a replica's agent. The primary's agent calls stageEndpoint, emits the marker, and then
@@ -63,7 +61,6 @@ type stagedBatch struct {
 	parts batch
 	// localRows holds, for each table without a key, this copy's rows by their digest.
 	localRows map[change.TableName]map[string]change.Tuple
-	conn      *pgx.Conn
 	hold      *replica.Hold
 	// Whoever sets isClaimed must call release.
 	isClaimed atomic.Bool
@@ -74,7 +71,6 @@ type stagedBatch struct {
 func (b *stagedBatch) release() {
 	b.hold.Release()
 	b.expire()
-	postgres.Close(b.conn)
 	b.parts, b.localRows = nil, nil
 }
 
@@ -83,10 +79,7 @@ func (s *Service) stageBatch(ctx context.Context, request batchRequest) (respons
 	if staged.parts, err = compressed.Unmarshal[batch](request.Batch); err != nil {
 		return response, err
 	}
-	if staged.conn, err = apply.Connect(ctx, s.env.GetDatabase(), component); err != nil {
-		return response, rpc.Errorf(rpc.CodeUnavailable, "%v", err)
-	}
-	err = staged.parts.visitTables(ctx, staged.conn, func(part *tableBatch, table *catalog.Table) (err error) {
+	err = staged.parts.visitTables(ctx, s.writerPool, func(part *tableBatch, table *catalog.Table) (err error) {
 		if part.NeedsReindex {
 			err = s.storage.prepareTable(ctx, table)
 		}
@@ -96,8 +89,7 @@ func (s *Service) stageBatch(ctx context.Context, request batchRequest) (respons
 		return explainUnreadableRows(err)
 	})
 	if err != nil {
-		postgres.Close(staged.conn)
-		return response, err
+		return response, rpc.Errorf(rpc.CodeUnavailable, "%v", err)
 	}
 	staged.hold = s.replica.HoldAtMarker(request.Token)
 	ctx, staged.expire = context.WithCancel(context.WithoutCancel(ctx))
@@ -197,8 +189,9 @@ func (s *Service) commitBatch(ctx context.Context, request batchRequest) (commit
 		if err := parts.applyAmendments(amendments); err != nil {
 			return err
 		}
-		return parts.visitTables(ctx, staged.conn, func(part *tableBatch, table *catalog.Table) error {
-			return explainUnreadableRows(s.writeAtPosition(ctx, staged, part, table, position))
+		return parts.visitTables(ctx, s.writerPool, func(part *tableBatch, table *catalog.Table) error {
+			write := replicaWrite{Service: s, table: table, position: position}
+			return explainUnreadableRows(write.writePart(ctx, part, staged.localRows[table.Name]))
 		})
 	})
 	if err != nil {
@@ -213,40 +206,15 @@ func (s *Service) commitBatch(ctx context.Context, request batchRequest) (commit
 	return response, nil
 }
 
-func (s *Service) writeAtPosition(ctx context.Context, staged *stagedBatch, part *tableBatch, table *catalog.Table, position change.Position) error {
-	keys, rows, err := part.getProvenRows(table)
-	if err != nil || len(keys) == 0 {
-		return err
-	}
-	if len(table.KeyColumns) == 0 {
-		keys = listReplacedRows(keys, staged.localRows[table.Name], rows)
-	}
-	var rejectedCount int64
-	err = pgx.BeginTxFunc(ctx, staged.conn, pgx.TxOptions{BeginQuery: beginWithLockTimeout}, func(transaction pgx.Tx) error {
-		current, err := control.ReadPosition(ctx, transaction)
-		if err != nil {
-			return err
-		}
-		if current.AppliedPosition != position || current.State == control.StatePrimary {
-			return fmt.Errorf("the copy is at position %d (%s), not at the marker's position %d", current.AppliedPosition, current.State, position)
-		}
-		rejectedCount, err = s.storage.replaceRows(ctx, transaction, table, keys, rows, true)
-		return err
-	})
-	if err == nil && rejectedCount > 0 {
-		return fmt.Errorf("the copy rejects %d of the primary's rows, which 'lagproof quarantine export' shows with the reason %q; "+
-			"correct them on the primary, or drop the constraint that they violate", rejectedCount, apply.ReasonRejected)
-	}
-	return err
-}
-
 func (s *Service) fetchBatch(ctx context.Context, request batchRequest) ([]byte, error) {
 	var fetched batch
 	var markerPosition change.Position
-	err := s.runAtMarker(ctx, request, func(staged *stagedBatch, parts batch, position change.Position) (err error) {
+	err := s.runAtMarker(ctx, request, func(_ *stagedBatch, parts batch, position change.Position) error {
 		markerPosition = position
-		fetched, err = s.readBatch(ctx, staged.conn, parts)
-		return err
+		return s.writerPool.AcquireFunc(ctx, func(conn *pgxpool.Conn) (err error) {
+			fetched, err = s.readBatch(ctx, conn.Conn(), parts, true)
+			return err
+		})
 	})
 	if err == nil {
 		err = s.proveBatch(ctx, markerPosition, fetched)

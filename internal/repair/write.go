@@ -27,8 +27,17 @@ func (s *storageRepairs) replaceRows(ctx context.Context, transaction pgx.Tx, ta
 	if _, err := transaction.Exec(ctx, "SELECT lagproof.mark_dependent_views($1::text::regclass)", table.Name.SQL()); err != nil {
 		return 0, err
 	}
+	// The default, pglz, takes several times as long as the rest of the write.
+	if _, err := transaction.Exec(ctx, postgres.UseLZ4SQL); err != nil {
+		return 0, err
+	}
 	if err := deleteRows(ctx, transaction, table, keys, state.hasStaleIndexes); err != nil {
 		return 0, err
+	}
+	if !isReplica || table.HasCompressibleIndex {
+		if _, err := transaction.Exec(ctx, postgres.ResetCompressionSQL); err != nil {
+			return 0, err
+		}
 	}
 	counts, err := apply.ReplaceRows(ctx, transaction.Conn(), table, nil, rows, quarantineReason)
 	// A stale index entry makes an unrelated row appear to conflict.

@@ -1,0 +1,28 @@
+package apply
+
+import (
+	"context"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgxpool"
+
+	"lagproof.dev/lagproof/internal/pg/postgres"
+)
+
+const maxIdleDuration = 5 * time.Second
+
+// NewPool returns a pool of connections like that of Connect. It connects on demand, and soon closes idle connections.
+func NewPool(database postgres.Database, component string, maxConnections int) (*pgxpool.Pool, error) {
+	config, err := postgres.ParsePoolConfig(database, component)
+	if err != nil {
+		return nil, err
+	}
+	config.MaxConns, config.MaxConnIdleTime = int32(maxConnections), maxIdleDuration
+	config.HealthCheckPeriod, config.ConnConfig.AfterConnect = maxIdleDuration, configureWriter
+	return pgxpool.NewWithConfig(context.Background(), config)
+}
+
+func configureWriter(ctx context.Context, conn *pgconn.PgConn) error {
+	return conn.Exec(ctx, "SET session_replication_role = replica; SET synchronous_commit = local").Close()
+}

@@ -1,0 +1,126 @@
+package repair
+
+import (
+	"context"
+	"fmt"
+	"runtime"
+	"sync"
+
+	"github.com/jackc/pgx/v5"
+
+	"lagproof.dev/lagproof/internal/apply"
+	"lagproof.dev/lagproof/internal/change"
+	"lagproof.dev/lagproof/internal/pg/catalog"
+	"lagproof.dev/lagproof/internal/schema/control"
+)
+
+const (
+	// maxWriters is the number of connections that write one batch to a copy in a resync.
+	maxWriters = 4
+	// A batch takes one more connection for each writerRowCount keys and each writerByteCount bytes.
+	writerRowCount  = 1000
+	writerByteCount = 1 << 20
+)
+
+// replicaWrite replaces rows of one table of the local replica, whose applier waits at position.
+type replicaWrite struct {
+	*Service
+	table    *catalog.Table
+	position change.Position
+}
+
+// rowChunk is the work of one transaction: the deletion of keys, and then the insertion of rows.
+type rowChunk struct{ keys, rows []change.Tuple }
+
+// writePart writes the proven rows of part. localRows serves a table without a key.
+func (w replicaWrite) writePart(ctx context.Context, part *tableBatch, localRows map[string]change.Tuple) error {
+	keys, rows, err := part.getProvenRows(w.table)
+	if err != nil || len(keys) == 0 {
+		return err
+	}
+	if len(w.table.KeyColumns) == 0 {
+		keys = listReplacedRows(keys, localRows, rows)
+	}
+	writerCount, err := w.chooseWriterCount(ctx, part)
+	if err != nil {
+		return err
+	}
+	phases := [][]rowChunk{{{keys, rows}}}
+	if writerCount > 1 {
+		// Every deletion commits first, or an insertion could wait for the unique value that another chunk releases.
+		phases = make([][]rowChunk, 2)
+		for index := range writerCount {
+			phases[0] = append(phases[0], rowChunk{keys: selectShare(keys, index, writerCount)})
+			phases[1] = append(phases[1], rowChunk{rows: selectShare(rows, index, writerCount)})
+		}
+	}
+	var rejectedCount int64
+	for _, chunks := range phases {
+		if rejectedCount, err = w.writeChunks(ctx, chunks); err != nil {
+			return err
+		}
+	}
+	if rejectedCount > 0 {
+		return fmt.Errorf("the copy rejects %d of the primary's rows, which 'lagproof quarantine export' shows with the "+
+			"reason %q; correct them on the primary, or drop the constraint that they violate",
+			rejectedCount, apply.ReasonRejected)
+	}
+	return nil
+}
+
+func selectShare(tuples []change.Tuple, index, shareCount int) []change.Tuple {
+	return tuples[index*len(tuples)/shareCount : (index+1)*len(tuples)/shareCount]
+}
+
+// chooseWriterCount returns 1 if the batch must be one transaction, because the copy has readers, or if each
+// transaction would scan the table.
+func (w replicaWrite) chooseWriterCount(ctx context.Context, part *tableBatch) (int, error) {
+	writerCount := min(maxWriters, runtime.GOMAXPROCS(0),
+		len(part.Items)/writerRowCount+countItemBytes(part.Items)/writerByteCount)
+	if writerCount <= 1 || len(w.table.KeyColumns) == 0 || w.storage.getState(w.table.Name) != (storageState{}) {
+		return 1, nil
+	}
+	current, err := control.ReadPosition(ctx, w.writerPool)
+	if current.State != control.StateResyncRequired {
+		return 1, err
+	}
+	return writerCount, err
+}
+
+// writeChunks writes chunks concurrently. Two of them can remove the same row and deadlock, so it then repeats each
+// that failed alone.
+func (w replicaWrite) writeChunks(ctx context.Context, chunks []rowChunk) (rejectedCount int64, err error) {
+	rejectedCounts, failures := make([]int64, len(chunks)), make([]error, len(chunks))
+	var group sync.WaitGroup
+	for index, chunk := range chunks {
+		group.Go(func() { rejectedCounts[index], failures[index] = w.writeChunk(ctx, chunk) })
+	}
+	group.Wait()
+	for index, chunk := range chunks {
+		if failures[index] != nil && len(chunks) > 1 {
+			rejectedCounts[index], failures[index] = w.writeChunk(ctx, chunk)
+		}
+		if failures[index] != nil {
+			return 0, failures[index]
+		}
+		rejectedCount += rejectedCounts[index]
+	}
+	return rejectedCount, nil
+}
+
+func (w replicaWrite) writeChunk(ctx context.Context, chunk rowChunk) (rejectedCount int64, err error) {
+	options := pgx.TxOptions{BeginQuery: beginWithLockTimeout}
+	err = pgx.BeginTxFunc(ctx, w.writerPool, options, func(transaction pgx.Tx) error {
+		current, err := control.ReadPosition(ctx, transaction)
+		if err != nil {
+			return err
+		}
+		if current.AppliedPosition != w.position || current.State == control.StatePrimary {
+			return fmt.Errorf("the copy is at position %d (%s), not at the marker's position %d",
+				current.AppliedPosition, current.State, w.position)
+		}
+		rejectedCount, err = w.storage.replaceRows(ctx, transaction, w.table, chunk.keys, chunk.rows, true)
+		return err
+	})
+	return rejectedCount, err
+}
