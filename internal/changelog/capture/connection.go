@@ -154,8 +154,13 @@ func (c *replicationConnection) handleMessage(message pgproto3.BackendMessage, m
 			return fmt.Errorf("%w: %w", ErrContinuity, err)
 		}
 		// Replacing the slot costs a resync, which cannot finish until the operator has corrected the value.
-		if message.Code == pgerrcode.UntranslatableCharacter {
-			return fmt.Errorf("%w; correct the row that lagproof check names, then run SELECT pg_drop_replication_slot('%s') to resync", err, c.start.name)
+		if pgerrcode.IsDataException(message.Code) {
+			row := "that holds a value which a SELECT cannot output either"
+			if message.Code == pgerrcode.UntranslatableCharacter {
+				row = "that lagproof check names"
+			}
+			return fmt.Errorf("%w; correct the row %s, then run SELECT pg_drop_replication_slot('%s') to resync",
+				err, row, c.start.name)
 		}
 		return err
 	case *pgproto3.CopyDone, *pgproto3.CommandComplete:
