@@ -33,6 +33,44 @@ func TestStatementsThatCannotBeReplayedVerbatim(t *testing.T) {
 	})
 }
 
+func TestDroppedTableCanHaveTheRowTypeOfAnother(t *testing.T) {
+	t.Parallel()
+	m := newMigration(t, "CREATE TABLE address (street text); CREATE TABLE customer (home address)")
+	m.transferSchema(t)
+	m.replicateDDL(t, "DROP TABLE address, customer")
+	m.requireEqualSchemas(t)
+}
+
+func TestIndexOfAFailedBuildCanBeAttachedOnceItIsValid(t *testing.T) {
+	runForEachVersion(t, func(t *testing.T, version pgtest.Option) {
+		m := newMigration(t, `CREATE TABLE item (code int) PARTITION BY LIST (code);
+			CREATE TABLE item_1 PARTITION OF item DEFAULT; INSERT INTO item VALUES (1), (1)`, version)
+		m.transferSchema(t)
+		connection := pgtest.Connect(t, m.sourceServer.DSN())
+		_, err := connection.Exec(t.Context(), "CREATE UNIQUE INDEX CONCURRENTLY leaf ON item_1 (code)")
+		require.Equal(t, pgerrcode.UniqueViolation, postgres.GetSQLState(err))
+		const attachSQL = "CREATE UNIQUE INDEX root ON ONLY item (code); ALTER INDEX root ATTACH PARTITION leaf"
+		for _, statement := range []string{attachSQL, "CREATE UNIQUE INDEX ON item (code)"} {
+			_, err = connection.Exec(t.Context(), statement)
+			require.ErrorContains(t, err, "it attaches invalid index public.leaf")
+		}
+		m.replicateDDL(t, "DELETE FROM item\n\nREINDEX INDEX CONCURRENTLY leaf\n\n"+attachSQL)
+		m.requireEqualSchemas(t)
+	})
+}
+
+func TestViewFromExplainAnalyzeBlocksCutoverOnlyUntilItIsDropped(t *testing.T) {
+	t.Parallel()
+	m := newMigration(t, "")
+	m.transferSchema(t)
+	m.replicateDDL(t, "EXPLAIN ANALYZE CREATE MATERIALIZED VIEW total AS SELECT 1 AS n; REFRESH MATERIALIZED VIEW total")
+	blockers := callEndpoint(t, m.target, schema.CheckCutoverEndpoint).ListBlockers()
+	require.NotEmpty(t, blockers)
+	require.Contains(t, blockers[0], "public.total")
+	m.replicateDDL(t, "DROP MATERIALIZED VIEW total")
+	m.requireEqualSchemas(t)
+}
+
 func TestViolatedCheckIsNotMarkedValidated(t *testing.T) {
 	t.Parallel()
 	m := newMigration(t, `CREATE TABLE offer (ends_at timestamptz CONSTRAINT expired CHECK (ends_at > now()) CONSTRAINT held CHECK (ends_at < now()))`)

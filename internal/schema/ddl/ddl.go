@@ -46,6 +46,8 @@ var (
 	generatedNamesSQL string
 	//go:embed sql/index_builds.sql
 	indexBuildsSQL string
+	//go:embed sql/primary_only.sql
+	primaryOnlySQL string
 	//go:embed sql/capture.sql
 	captureSQL string
 	//go:embed sql/replay.sql
@@ -69,7 +71,7 @@ func BuildInstallSQL() string {
 	return catalog.ExpandSQL(strings.Join([]string{
 		buildTableStatesFunction(), statementSQL, ownerSQL, pinnedFunctionsSQL, definitionsSQL, staleViewsSQL,
 		reconcileSQL, deferredSQL, isolationSQL, editSQL, sideEffectsSQL, resendSQL, generatedNamesSQL,
-		indexBuildsSQL, captureSQL, replaySQL,
+		indexBuildsSQL, primaryOnlySQL, captureSQL, replaySQL,
 	}, "\n"))
 }
 

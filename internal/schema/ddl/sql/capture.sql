@@ -94,7 +94,8 @@ BEGIN
         SELECT DISTINCT is_temporary OR lagproof.is_local_object(schema_name, object_identity)
         FROM pg_event_trigger_dropped_objects() WHERE original)::text, true);
     PERFORM set_config('lagproof.dropped_identities',
-        (SELECT string_agg(object_identity, ', ') FROM pg_event_trigger_dropped_objects() WHERE original), true)
+        -- PostgreSQL also marks a column as original if it has the row type of one dropped table and belongs to another.
+        (SELECT string_agg(object_identity, ', ') FROM pg_event_trigger_dropped_objects() WHERE original AND objsubid = 0), true)
     WHERE tg_tag ~ '^DROP (INDEX|TABLE|MATERIALIZED VIEW|FUNCTION|PROCEDURE|DOMAIN)$';
 END $function$;
 
@@ -150,6 +151,7 @@ DECLARE
         'named_objects', (SELECT lagproof.describe_named_objects() WHERE command_tag IN ('CREATE TABLE', 'ALTER TABLE', 'CREATE INDEX')
             AND statement ~* '\m(INDEX|UNIQUE|PRIMARY|EXCLUDE|CHECK|REFERENCES|PARTITION|LIKE)\M'),
         'index_builds', (SELECT lagproof.describe_index_builds(token) WHERE command_tag = 'CREATE INDEX'),
+        'attached_indexes', (SELECT lagproof.describe_attached_indexes() WHERE command_tag = 'ALTER INDEX' AND statement ~* '\mATTACH\M'),
         'role_names', ARRAY(
             SELECT role_name FROM (SELECT author UNION SELECT lagproof.list_mentioned_roles(statement)) AS named (role_name) WHERE role_name !~ '^pg_'),
         'is_superuser', (SELECT rolsuper FROM pg_roles WHERE rolname = author),
@@ -241,6 +243,7 @@ BEGIN
         'Correct the values, then add the constraint without NOT VALID.')
     FROM pg_event_trigger_ddl_commands() JOIN pg_constraint ON contypid = objid
     WHERE tg_tag = 'ALTER DOMAIN' AND NOT convalidated AND statement ~* '\mNOT\s+VALID\M';
+    PERFORM lagproof.refuse_invalid_attachment(tg_tag) WHERE tg_tag IN ('CREATE INDEX', 'ALTER INDEX');
     PERFORM lagproof.check_exclusions(tg_tag) WHERE tg_tag = 'ALTER TABLE' AND statement ~* '\m(RENAME\s+TO|SET\s+SCHEMA)\M';
     PERFORM lagproof.lock_dependent_tables(tg_tag)
     WHERE (tg_tag = 'ALTER SCHEMA' AND statement ~* '\mRENAME\M') OR (tg_tag = 'ALTER TYPE' AND statement ~* '\mRENAME\M.*\mVALUE\M|\mATTRIBUTE\M');

@@ -146,6 +146,7 @@ BEGIN
             payload ->> 'statement', (payload #>> '{settings,standard_conforming_strings}')::boolean,
             (SELECT jsonb_object_agg(missing ->> 'column_name', missing -> 'value_text') FROM unnest(new_missing_values) AS missing)));
     END IF;
+    payload := lagproof.adapt_to_missing_objects(payload);
     PERFORM lagproof.execute_with_fallbacks(lagproof.adopt_index_builds(payload));
     EXECUTE coalesce(payload ->> 'final_statement', '');
     PERFORM lagproof.adopt_names(nullif(payload -> 'named_objects', 'null'));
