@@ -1,17 +1,12 @@
-package gatewaybench
+package regression
 
 import (
-	"flag"
-	"net/url"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"regexp"
-	"strconv"
 	"sync"
 	"testing"
 
-	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -20,19 +15,13 @@ import (
 	"lagproof.dev/lagproof/test/harness"
 )
 
+const gatewayNode = "onprem-gateway"
+
 var relationIDsPattern = regexp.MustCompile(`(relkind \| relfrozenxid *\n[-+]+\n) *\d+ \| r +\| +\d+`)
 
-var regressDirectory = flag.String("regress-directory", "", "src/test/regress of a built PostgreSQL tree of the servers' version")
-
-// TestRegressionSuiteGivesTheSameOutputThroughTheGateway runs PostgreSQL's core suite on two migrating sources.
-func TestRegressionSuiteGivesTheSameOutputThroughTheGateway(t *testing.T) {
-	if *regressDirectory == "" {
-		t.Skip("run make regress-gateway REGRESS_DIRECTORY=...")
-	}
-	// The servers read the suite's data and libraries, and write to its results.
-	directory, err := os.MkdirTemp("", "lagproof-regress-")
-	require.NoError(t, err)
-	require.NoError(t, os.Chmod(directory, 0o755))
+// TestSuiteGivesTheSameOutputThroughTheGateway runs PostgreSQL's core suite on two migrating sources.
+func TestSuiteGivesTheSameOutputThroughTheGateway(t *testing.T) {
+	directory := createWorkDirectory(t)
 	var runs sync.WaitGroup
 	for _, name := range []string{"direct", "gateway"} {
 		cluster := startRegressionCluster(t)
@@ -40,7 +29,9 @@ func TestRegressionSuiteGivesTheSameOutputThroughTheGateway(t *testing.T) {
 		if name == "gateway" {
 			dsn = cluster.GetGatewayDSN(0)
 		}
-		command := newRegressCommand(t, cluster, dsn, filepath.Join(directory, name))
+		// Concurrent scripts would see each other's objects at different times in the two runs.
+		command := newRegressCommand(t, cluster, dsn, filepath.Join(directory, name),
+			"--max-connections=1", "--schedule="+getSchedulePath())
 		runs.Go(func() {
 			// The fence and the log change some outputs in both runs, so the suite's own verdict does not count.
 			output, _ := command.CombinedOutput()
@@ -84,31 +75,4 @@ func startRegressionCluster(t *testing.T) *harness.Cluster {
 	// The snapshot of a scrub would keep VACUUM from marking pages visible, which changes query plans.
 	cluster.MustRun("pause")
 	return cluster
-}
-
-func getDatabaseName(t *testing.T, cluster *harness.Cluster) string {
-	dsn, err := url.Parse(cluster.GetDSN(0, "onprem"))
-	require.NoError(t, err)
-	return dsn.Path[1:]
-}
-
-func newRegressCommand(t *testing.T, cluster *harness.Cluster, dsn, outputDirectory string) *exec.Cmd {
-	server, err := pgconn.ParseConfig(dsn)
-	require.NoError(t, err)
-	for _, path := range []string{outputDirectory, filepath.Join(outputDirectory, "results")} {
-		require.NoError(t, os.Mkdir(path, 0o777))
-		require.NoError(t, os.Chmod(path, 0o777))
-	}
-	binDirectory := filepath.Dir(harness.FindPostgresProgram(t, "psql"))
-	program := filepath.Join(*regressDirectory, "pg_regress")
-	if _, err := os.Stat(program); err != nil {
-		program = filepath.Join(binDirectory, "../lib/pgxs/src/test/regress/pg_regress")
-	}
-	// Concurrent scripts would see each other's objects at different times in the two runs.
-	command := exec.CommandContext(t.Context(), program, "--use-existing", "--max-connections=1", "--bindir="+binDirectory,
-		"--inputdir="+*regressDirectory, "--dlpath="+*regressDirectory, "--schedule="+filepath.Join(*regressDirectory, "parallel_schedule"),
-		"--outputdir="+outputDirectory, "--host="+server.Host, "--port="+strconv.Itoa(int(server.Port)), "--user="+server.User,
-		"--dbname="+getDatabaseName(t, cluster))
-	command.Env = append(os.Environ(), "PGPASSWORD="+server.Password, "PGSSLMODE=disable", "PGOPTIONS=-c lagproof.epoch=1")
-	return command
 }
