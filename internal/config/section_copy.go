@@ -12,8 +12,10 @@ type Copy struct {
 	RoundDuration time.Duration `yaml:"round_duration" validate:"positive"`
 	// Rate limits the uncompressed bytes per second that each copy loads. Zero is unlimited.
 	Rate ByteSize `yaml:"rate"`
+	// ReadsStandbys lets the standbys in the connection string of the primary serve chunks.
+	ReadsStandbys bool `yaml:"read_standbys"`
 }
 
 func newDefaultCopy() Copy {
-	return Copy{Workers: 8, ChunkSize: 32 << 20, RoundDuration: time.Minute}
+	return Copy{Workers: 8, ChunkSize: 32 << 20, RoundDuration: time.Minute, ReadsStandbys: true}
 }

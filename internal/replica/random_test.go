@@ -2,7 +2,6 @@ package replica_test
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"strings"
@@ -10,14 +9,11 @@ import (
 	"time"
 
 	"github.com/jackc/pgerrcode"
-	"github.com/stretchr/testify/require"
 
-	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/dev/hosttest"
 	"lagproof.dev/lagproof/internal/dev/pgtest"
 	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/internal/replica"
-	"lagproof.dev/lagproof/internal/schema/control"
 	"lagproof.dev/lagproof/internal/topology"
 )
 
@@ -63,29 +59,6 @@ func (c *testCluster) newRandomWriter(seed uint64) func() error {
 	}
 }
 
-// limitLag makes writeTransaction do nothing while target lacks the last two groups of transactions. A copy cannot end
-// under writes that move most keys within each round, and a fixed rate does that on a slow machine.
-func (c *testCluster) limitLag(target *testSite, writeTransaction func() error) func() error {
-	const groupSize = 100
-	pool, err := postgres.NewPool(target.env.GetDatabase(), "test", 1)
-	require.NoError(c.t, err)
-	c.t.Cleanup(pool.Close)
-	var writtenCount int
-	var previousGroupEnd change.Position
-	return func() error {
-		if writtenCount == groupSize {
-			row, err := control.ReadPosition(c.t.Context(), pool)
-			if row.AppliedPosition < previousGroupEnd && !errors.Is(err, control.ErrNotInstalled) {
-				time.Sleep(20 * time.Millisecond)
-				return nil
-			}
-			writtenCount, previousGroupEnd = 0, c.logStore.GetStatus().Position
-		}
-		writtenCount++
-		return writeTransaction()
-	}
-}
-
 func (c *testCluster) startWrites(writeTransaction func() error) (stop func()) {
 	return hosttest.Start(c.t, func(ctx context.Context) (err error) {
 		for ; err == nil && ctx.Err() == nil; time.Sleep(2 * time.Millisecond) {
@@ -110,8 +83,6 @@ func TestCopyConvergesUnderRandomWritesAndRestarts(t *testing.T) {
 			target, writeTransaction := cluster.targets[seed%2], cluster.newRandomWriter(seed)
 			stopWrites := cluster.startWrites(writeTransaction)
 			cluster.startMigration()
-			stopWrites()
-			stopWrites = cluster.startWrites(cluster.limitLag(target, writeTransaction))
 			target.waitForCopiedRows(t, 250)
 			target.stopService()
 			target.startService(t)

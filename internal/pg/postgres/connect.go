@@ -182,6 +182,10 @@ func NewPool(database Database, component string, maxConnections int) (*pgxpool.
 	if err != nil {
 		return nil, err
 	}
+	return newPool(config, maxConnections)
+}
+
+func newPool(config *pgxpool.Config, maxConnections int) (*pgxpool.Pool, error) {
 	config.MaxConns = int32(maxConnections)
 	config.MaxConnIdleTime = time.Minute
 	return pgxpool.NewWithConfig(context.Background(), config)

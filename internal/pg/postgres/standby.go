@@ -10,6 +10,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgxpool"
 )
 
 // ErrNotStandby reports a server that is not in recovery.
@@ -43,28 +44,44 @@ func ListAddresses(database Database) (addresses []string, err error) {
 
 // ConnectToStandby opens a connection to one of ListAddresses. It returns ErrNotStandby for a primary.
 func ConnectToStandby(ctx context.Context, database Database, address, component string) (*pgx.Conn, error) {
-	config, err := ParseConfig(database, component)
+	config, err := parseStandbyConfig(database, address, component)
 	if err != nil {
 		return nil, err
 	}
-	hosts := slices.DeleteFunc(listHosts(&config.Config), func(host *pgconn.FallbackConfig) bool { return formatAddress(host) != address })
+	return pgx.ConnectConfig(ctx, config.ConnConfig)
+}
+
+// NewStandbyPool is NewPool for the connections of ConnectToStandby.
+func NewStandbyPool(database Database, address, component string, maxConnections int) (*pgxpool.Pool, error) {
+	config, err := parseStandbyConfig(database, address, component)
+	if err != nil {
+		return nil, err
+	}
+	return newPool(config, maxConnections)
+}
+
+func parseStandbyConfig(database Database, address, component string) (*pgxpool.Config, error) {
+	poolConfig, err := ParsePoolConfig(database, component)
+	if err != nil {
+		return nil, err
+	}
+	config := &poolConfig.ConnConfig.Config
+	hosts := slices.DeleteFunc(listHosts(config), func(host *pgconn.FallbackConfig) bool {
+		return formatAddress(host) != address
+	})
 	if len(hosts) == 0 {
 		return nil, fmt.Errorf("the connection string does not list address %s", address)
 	}
-	setHosts(&config.Config, hosts)
+	setHosts(config, hosts)
 	config.ValidateConnect = nil
-	conn, err := pgx.ConnectConfig(ctx, config)
-	if err != nil {
-		return nil, err
+	config.AfterConnect = func(ctx context.Context, connection *pgconn.PgConn) error {
+		if connection.ParameterStatus("in_hot_standby") != "on" {
+			return ErrNotStandby
+		}
+		if err := checkIdentity(ctx, connection, database.ExpectedIdentity); err != nil {
+			return err
+		}
+		return PrepareSession(ctx, connection)
 	}
-	if conn.PgConn().ParameterStatus("in_hot_standby") != "on" {
-		err = ErrNotStandby
-	} else if err = checkIdentity(ctx, conn.PgConn(), database.ExpectedIdentity); err == nil {
-		err = PrepareSession(ctx, conn.PgConn())
-	}
-	if err != nil {
-		Close(conn)
-		return nil, err
-	}
-	return conn, nil
+	return poolConfig, nil
 }

@@ -55,7 +55,8 @@ func (k Key) GetValues() []change.Value {
 }
 
 // Range selects the keys in (After, Through]. An empty bound is unlimited. Only the server that
-// planned a Range may evaluate it, because another server can sort text differently.
+// planned a Range may evaluate it, because another server can sort text differently. For a table without
+// a key, each bound is a ctid.
 type Range struct {
 	After   Key `json:"after,omitempty"`
 	Through Key `json:"through,omitempty"`
@@ -107,6 +108,9 @@ func findKey(ctx context.Context, conn *pgx.Conn, table *catalog.Table, keyRange
 
 func (r Range) formatCondition(table *catalog.Table) string {
 	columns, after, through := tablesql.GetKeyColumns(table), r.After, r.Through
+	if len(columns) == 0 {
+		columns = []catalog.Column{{Name: "ctid", SQLType: "tid", OperatorSchema: "pg_catalog"}}
+	}
 	conditions := []string{"true"}
 	// A B-tree scan ends only on the first column of a row comparison, so the prefix that both bounds
 	// share becomes equalities. Otherwise each chunk would scan every later key with that prefix.

@@ -35,11 +35,25 @@ type RowHandler func(values []change.Value) error
 // its own queries. The table is locked before the snapshot is taken, because a snapshot that precedes
 // a rewrite or TRUNCATE sees an empty table. Rows always come from the heap, never from an index alone.
 func Read(ctx context.Context, conn *pgx.Conn, table *catalog.Table, read func(*Reader) error) error {
+	return ReadExported(ctx, conn, table, "", read)
+}
+
+// ReadExported is Read in the snapshot that pg_export_snapshot named snapshotName, unless that is empty. The
+// exporting transaction must hold a lock on the table.
+func ReadExported(
+	ctx context.Context, conn *pgx.Conn, table *catalog.Table, snapshotName string, read func(*Reader) error,
+) error {
 	options := pgx.TxOptions{BeginQuery: `
 		BEGIN ISOLATION LEVEL REPEATABLE READ;
 		SET LOCAL enable_seqscan = off; SET LOCAL enable_indexonlyscan = off; SET LOCAL max_parallel_workers_per_gather = 0`}
+	lockSQL := "LOCK TABLE ONLY " + table.Name.SQL() + " IN ACCESS SHARE MODE"
+	if snapshotName != "" {
+		// Behind DDL that waits for the exporting transaction, the lock would be a deadlock that the server cannot detect.
+		lockSQL = "SET TRANSACTION SNAPSHOT " + postgres.QuoteLiteral(snapshotName) +
+			"; SET LOCAL lock_timeout = '2s'; " + lockSQL
+	}
 	err := pgx.BeginTxFunc(ctx, conn, options, func(transaction pgx.Tx) error {
-		if _, err := transaction.Exec(ctx, "LOCK TABLE ONLY "+table.Name.SQL()+" IN ACCESS SHARE MODE"); err != nil {
+		if _, err := transaction.Exec(ctx, lockSQL); err != nil {
 			return err
 		}
 		current, err := ReadCurrent(ctx, transaction)

@@ -4,6 +4,7 @@
 //
 //   - A transaction is applied only once it is visible on the primary. Every later chunk therefore includes
 //     every applied transaction: a loaded row is never behind the log, although it may be ahead.
+//     A standby serves a chunk only after it has replayed the WAL that preceded the request.
 //   - Applying a change to a row that is ahead is harmless. An insert replaces the row, a delete removes it,
 //     and an update assigns every column that it changed, so each column ends with its last logged value,
 //     or with the loaded one if the log has none.
@@ -19,6 +20,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"time"
 
@@ -44,7 +46,7 @@ const (
 	indexBuildHookTimeout   = 3 * time.Second
 )
 
-var errBarrierReached = errors.New("the log has reached the barrier")
+var errEndReached = errors.New("the log has been applied as far as requested")
 
 // Copier runs the initial copy of one target.
 type Copier struct {
@@ -61,6 +63,8 @@ type Copier struct {
 	epoch  uint64
 	// visible is a snapshot of the primary that includes every applied transaction.
 	visible snapshot.Snapshot
+	// queueSnapshot is that of partialCopy.
+	queueSnapshot *snapshot.Snapshot
 }
 
 // NewCopier returns a Copier for the node's own copy.
@@ -86,7 +90,7 @@ func (c *Copier) Copy(ctx context.Context, conn *pgx.Conn) error {
 	state, _ := c.env.Topology.Get()
 	ctx, cancel := topology.CancelUnless(ctx, c.env.Topology, func(current topology.State) bool { return current.Epoch == state.Epoch })
 	defer cancel()
-	c.conn, c.epoch, c.source = conn, state.Epoch, newChunkSource(c.env)
+	c.conn, c.epoch, c.source, c.queueSnapshot = conn, state.Epoch, newChunkSource(c.env), nil
 	if err := c.copyUntilConsistent(ctx); err != nil {
 		return err
 	}
@@ -203,11 +207,11 @@ func (c *Copier) runRound(ctx context.Context) (isConsistent bool, err error) {
 		return false, err
 	}
 	c.visible = target.Snapshot
-	err = c.applyLog(ctx, target.Position)
+	err = c.applyLogToBarrier(ctx, target.Position)
 	if gap, isGap := errors.AsType[*changelog.ResyncError](err); isGap {
 		return false, c.SkipGap(ctx, c.conn, control.StateCopying, gap)
 	}
-	if !errors.Is(err, errBarrierReached) {
+	if err != nil {
 		return false, err
 	}
 
@@ -227,11 +231,50 @@ func (c *Copier) runRound(ctx context.Context) (isConsistent bool, err error) {
 	if len(tables) == 0 {
 		return true, nil
 	}
-	return false, c.loadTables(ctx, tables)
+	unsettled := slices.DeleteFunc(slices.Clone(tables), (*tableLoad).isSettled)
+	if len(unsettled) == 0 {
+		return false, c.loadQueuedKeys(ctx, tables[0])
+	}
+	return false, c.loadTables(ctx, unsettled)
 }
 
-// applyLog returns errBarrierReached once barrierPosition has been applied.
-func (c *Copier) applyLog(ctx context.Context, barrierPosition change.Position) error {
+// loadQueuedKeys takes a snapshot first and then applies the log up to it, so that the queue holds the keys that the
+// rows have in that snapshot, however often they move.
+func (c *Copier) loadQueuedKeys(ctx context.Context, table *tableLoad) error {
+	c.source.endSchedule()
+	return c.runInExportedSnapshot(ctx, table, func(exported exportedSnapshot) error {
+		err := c.applyLog(ctx, func(_ context.Context, pipeline *apply.Pipeline, fragment *change.Transaction) error {
+			if !exported.Snapshot.IsVisible(fragment.XID) {
+				return errEndReached
+			}
+			return pipeline.Append(fragment)
+		})
+		if err != nil {
+			return err
+		}
+		c.queueSnapshot = &exported.Snapshot
+		return c.loadTables(ctx, []*tableLoad{table})
+	})
+}
+
+func (c *Copier) applyLogToBarrier(ctx context.Context, barrierPosition change.Position) error {
+	return c.applyLog(ctx, func(ctx context.Context, pipeline *apply.Pipeline, fragment *change.Transaction) error {
+		// The primary applied the transactions of earlier epochs before it became the primary.
+		isVisible := func() bool { return fragment.Epoch < c.epoch || c.visible.IsVisible(fragment.XID) }
+		if err := c.waitForSnapshot(ctx, isVisible); err != nil {
+			return err
+		}
+		if err := pipeline.Append(fragment); err != nil || fragment.EndPosition() < barrierPosition || fragment.HasMore {
+			return err
+		}
+		return errEndReached
+	})
+}
+
+// applyLog passes the log to appendFragment until that returns errEndReached, between two transactions.
+func (c *Copier) applyLog(
+	ctx context.Context, appendFragment func(context.Context, *apply.Pipeline, *change.Transaction) error,
+) error {
 	state, err := c.loadState(ctx)
 	if err != nil {
 		return err
@@ -242,28 +285,28 @@ func (c *Copier) applyLog(ctx context.Context, barrierPosition change.Position) 
 	}
 	c.logClient.Acknowledge(changelog.ConsumerApplier, start.AppliedPosition)
 	options := apply.Options{
-		Database: c.env.GetDatabase(), Config: c.env.Config.Apply, Start: start, PartialCopy: state,
+		Database: c.env.GetDatabase(), Config: c.env.Config.Apply, Start: start,
+		PartialCopy: partialCopy{copyState: state, queueSnapshot: c.queueSnapshot},
 		OnCommit: func(commit apply.Commit) {
 			c.logClient.Acknowledge(changelog.ConsumerApplier, commit.Row.AppliedPosition)
 		},
 	}
-	return apply.Run(ctx, options, func(ctx context.Context, pipeline *apply.Pipeline) error {
+	err = apply.Run(ctx, options, func(ctx context.Context, pipeline *apply.Pipeline) error {
 		return c.logClient.Follow(ctx, start.AppliedPosition, start.Generation, func(fragments []*change.Transaction) error {
 			for _, fragment := range fragments {
-				// The primary applied the transactions of earlier epochs before it became the primary.
-				if err := c.waitForSnapshot(ctx, func() bool { return fragment.Epoch < c.epoch || c.visible.IsVisible(fragment.XID) }); err != nil {
+				if err := appendFragment(ctx, pipeline, fragment); errors.Is(err, errEndReached) {
+					return cmp.Or(pipeline.Drain(), err)
+				} else if err != nil {
 					return err
-				}
-				if err := pipeline.Append(fragment); err != nil {
-					return err
-				}
-				if fragment.EndPosition() >= barrierPosition && !fragment.HasMore {
-					return cmp.Or(pipeline.Drain(), errBarrierReached)
 				}
 			}
 			return nil
 		})
 	})
+	if errors.Is(err, errEndReached) {
+		return nil
+	}
+	return cmp.Or(err, io.ErrUnexpectedEOF)
 }
 
 // waitForSnapshot replaces c.visible with newer snapshots until isSufficient returns true.

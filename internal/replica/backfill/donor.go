@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -48,7 +49,10 @@ type Donor struct {
 	// controlPool is separate from readPool, so that planning never waits for a chunk.
 	controlPool, readPool *pgxpool.Pool
 	pacer                 *readPacer
-	sentBytes             prometheus.Counter
+	standbys              []*standby
+	// unpacedRead is held by the one read that bypasses pacer.
+	unpacedRead              sync.Mutex
+	sentBytes, standbyChunks prometheus.Counter
 }
 
 // NewDonor registers the endpoints of the donor and the relay. Every agent has both; a donor refuses calls unless its copy is the primary.
@@ -58,7 +62,7 @@ func NewDonor(env *host.Environment, logClient *changelog.Client, governor *thro
 	if err != nil {
 		return nil, err
 	}
-	readPool, err := postgres.NewPool(env.GetDatabase(), "copy reader", targetCount*env.Config.Copy.Workers)
+	readPool, err := postgres.NewPool(env.GetDatabase(), "copy reader", targetCount*(env.Config.Copy.Workers+1))
 	if err != nil {
 		return nil, err
 	}
@@ -66,18 +70,18 @@ func NewDonor(env *host.Environment, logClient *changelog.Client, governor *thro
 	d.sentBytes = promauto.With(env.Metrics).NewCounter(prometheus.CounterOpts{
 		Name: "lagproof_copy_sent_bytes_total", Help: "Compressed row data that the primary has sent for initial copies.",
 	})
+	d.standbyChunks = promauto.With(env.Metrics).NewCounter(prometheus.CounterOpts{
+		Name: "lagproof_copy_standby_chunks_total", Help: "Chunks of initial copies that were read from a standby.",
+	})
+	if d.standbys, err = newStandbys(env, controlPool, targetCount*env.Config.Copy.Workers); err != nil {
+		return nil, err
+	}
 	barrierEndpoint.Handle(env.Server, d.emitBarrier)
 	snapshotEndpoint.Handle(env.Server, func(ctx context.Context, _ rpc.Empty) (snapshot.Snapshot, error) {
 		return snapshot.ReadCurrent(ctx, controlPool)
 	})
 	planEndpoint.Handle(env.Server, d.planChunks)
-	readEndpoint.Handle(env.Server, func(ctx context.Context, request readRequest, send func([]byte) error) error {
-		// A queued key that changes again before its read completes is queued again, so that read never waits.
-		if len(request.Keys) > 0 {
-			return d.sendRows(ctx, request, send, func(int) error { return nil })
-		}
-		return d.pacer.runRead(ctx, func(waitForBytes func(int) error) error { return d.sendRows(ctx, request, send, waitForBytes) })
-	})
+	readEndpoint.Handle(env.Server, d.handleRead)
 	registerRelay(env)
 	return d, nil
 }
@@ -87,6 +91,9 @@ func (d *Donor) Run(ctx context.Context) error {
 	<-ctx.Done()
 	d.controlPool.Close()
 	d.readPool.Close()
+	for _, server := range d.standbys {
+		server.pool.Close()
+	}
 	return nil
 }
 
@@ -201,39 +208,4 @@ func planRange(ctx context.Context, conn *pgx.Conn, request planRequest, rest sn
 		rest.After = lastKey
 	}
 	return rest, err
-}
-
-func (d *Donor) sendRows(ctx context.Context, request readRequest, send func([]byte) error, waitForBytes func(byteCount int) error) error {
-	writer := &blockWriter{send: func(block []byte, pacedSize int) error {
-		// A table without a key is read in one snapshot, which pacing would lengthen.
-		if len(request.Table.KeyColumns) == 0 {
-			pacedSize = 0
-		}
-		if err := waitForBytes(pacedSize); err != nil {
-			return err
-		}
-		d.sentBytes.Add(float64(len(block)))
-		return send(block)
-	}}
-	err := d.readPool.AcquireFunc(ctx, func(conn *pgxpool.Conn) error {
-		return snapshot.Read(ctx, conn.Conn(), request.Table, func(reader *snapshot.Reader) error {
-			if err := checkVersion(ctx, conn, request.Table, request.Version); err != nil {
-				return err
-			}
-			if err := send([]byte(reader.Snapshot.String())); err != nil {
-				return err
-			}
-			if len(request.Keys) == 0 {
-				return reader.CopyRange(ctx, request.Range, request.Format, writer)
-			}
-			return reader.ReadKeys(ctx, request.Keys, func(values []change.Value) error {
-				_, err := writer.Write(change.AppendTuple(nil, values...))
-				return err
-			})
-		})
-	})
-	if err != nil {
-		return err
-	}
-	return writer.flushBlock()
 }

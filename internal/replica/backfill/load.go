@@ -108,7 +108,8 @@ func (c *Copier) copyThroughStaging(ctx context.Context, conn *pgx.Conn, table *
 // copyRange pipes the donor's COPY data into the table destinationSQL without parsing it.
 func (c *Copier) copyRange(ctx context.Context, conn *pgx.Conn, table *tableLoad, next chunk, destinationSQL string) (snapshot.Snapshot, int64, error) {
 	columns := table.definition.GetWritableColumns()
-	request := readRequest{Table: table.definition, Version: table.source.Version, ChunkIndex: next.index, Range: next.keyRange, Format: chooseCopyFormat(table.definition)}
+	request := table.newReadRequest()
+	request.ChunkIndex, request.Range, request.Format = next.index, next.keyRange, chooseCopyFormat(table.definition)
 	pipeReader, pipeWriter := io.Pipe()
 	var source snapshot.Snapshot
 	receiveResult := make(chan error)
@@ -126,12 +127,15 @@ func (c *Copier) copyRange(ctx context.Context, conn *pgx.Conn, table *tableLoad
 	if receiveErr := <-receiveResult; err == nil || receiveErr != nil && !errors.Is(receiveErr, io.ErrClosedPipe) {
 		err = receiveErr
 	}
+	if err == nil && request.SnapshotName != "" && source.String() != table.exported.Snapshot.String() {
+		err = fmt.Errorf("the chunk has snapshot %s instead of the exported %s", source, table.exported.Snapshot)
+	}
 	return source, tag.RowsAffected(), err
 }
 
 // reloadKeys replaces the rows of keys, whose entries in lagproof.copy_queue have queueIDs.
 func (c *Copier) reloadKeys(ctx context.Context, conn *pgx.Conn, table *tableLoad, queueIDs []int64, keys []change.Tuple) error {
-	request := readRequest{Table: table.definition, Version: table.source.Version}
+	request := table.newReadRequest()
 	for _, key := range keys {
 		request.Keys = append(request.Keys, snapshot.NewKey(key.AppendValues(nil)))
 	}

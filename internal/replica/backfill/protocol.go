@@ -19,7 +19,7 @@ const (
 	barrierEndpoint  rpc.Endpoint[rpc.Empty, barrier]            = "/backfill/barrier"
 	snapshotEndpoint rpc.Endpoint[rpc.Empty, snapshot.Snapshot]  = "/backfill/snapshot"
 	planEndpoint     rpc.Endpoint[planRequest, []snapshot.Range] = "/backfill/plan"
-	// readEndpoint sends the text of its snapshot, then zstd blocks of row data.
+	// readEndpoint sends the text of its snapshot, then zstd blocks of row data; or else one exportedSnapshot.
 	readEndpoint rpc.StreamEndpoint[readRequest] = "/backfill/read"
 )
 
@@ -118,6 +118,9 @@ type readRequest struct {
 	Range      snapshot.Range      `json:"Range"`
 	Format     snapshot.CopyFormat `json:"Format"`
 	Keys       []snapshot.Key      `json:"Keys"`
+	// ExportsSnapshot asks for an exportedSnapshot instead of rows. SnapshotName, if not empty, is the one to read in.
+	ExportsSnapshot bool   `json:"ExportsSnapshot,omitempty"`
+	SnapshotName    string `json:"SnapshotName,omitempty"`
 }
 
 func (r readRequest) getChunkID() chunkID {
@@ -127,7 +130,14 @@ func (r readRequest) getChunkID() chunkID {
 // getIdentity is equal for two requests of a Range if one response serves both.
 func (r readRequest) getIdentity() string {
 	columns := tablesql.FormatColumnList("", r.Table.GetWritableColumns())
-	return fmt.Sprintf("%q", []any{r.Table.Name, r.Version, columns, r.Table.KeyColumns, r.Range.After, r.Range.Through, r.Format})
+	return fmt.Sprintf("%q", []any{
+		r.Table.Name, r.Version, columns, r.Table.KeyColumns, r.Range.After, r.Range.Through, r.Format, r.SnapshotName,
+	})
+}
+
+// isShareable is false for the reads of queued keys, which differ between targets, and for their snapshot.
+func (r readRequest) isShareable() bool {
+	return len(r.Table.KeyColumns) == 0 || !r.ExportsSnapshot && len(r.Keys) == 0
 }
 
 const (
@@ -142,9 +152,11 @@ var (
 	blockDecoder, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecoderMaxMemory(maxBlockSize))
 )
 
+type blockSender func(block []byte, uncompressedSize int) error
+
 // blockWriter sends what is written to it as compressed blocks.
 type blockWriter struct {
-	send               func(block []byte, uncompressedSize int) error
+	send               blockSender
 	buffer, compressed []byte
 }
 

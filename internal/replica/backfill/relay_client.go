@@ -101,10 +101,9 @@ func (s *chunkSource) planChunks(ctx context.Context, request planRequest) ([]sn
 	return ranges, s.recordResult(ctx, err)
 }
 
-// readRows reads queued keys, which differ between targets, on the donor.
 func (s *chunkSource) readRows(ctx context.Context, request readRequest, receive func(message []byte) error) error {
 	report, usesRelay := s.prepareCall()
-	if !usesRelay || len(request.Keys) > 0 {
+	if !usesRelay || !request.isShareable() {
 		return readEndpoint.Receive(ctx, s.env.Client, s.donor, request, receive)
 	}
 	return s.recordResult(ctx, relayReadEndpoint.Receive(ctx, s.env.Client, s.relay, relayReadRequest{Read: request, Report: report}, receive))

@@ -15,6 +15,7 @@ import (
 	"lagproof.dev/lagproof/internal/apply"
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/pg/postgres"
+	"lagproof.dev/lagproof/internal/pg/snapshot"
 	"lagproof.dev/lagproof/internal/platform/host"
 	"lagproof.dev/lagproof/internal/platform/rpc"
 )
@@ -32,6 +33,8 @@ var errRoundEnded = errors.New("the round has ended")
 type tableLoad struct {
 	*tableState
 	source sourceTable
+	// exported is the zero value unless all reads of the round share a snapshot.
+	exported exportedSnapshot
 	// hasLoggedRows is set once a chunk has collided with a row that came from the log.
 	hasLoggedRows atomic.Bool
 	// failure is the donor's first error for this table. It ends the round for this table only.
@@ -63,6 +66,10 @@ func (t *tableLoad) isolateFailure(err error) error {
 	}
 	t.failure.CompareAndSwap(nil, &err)
 	return nil
+}
+
+func (t *tableLoad) newReadRequest() readRequest {
+	return readRequest{Table: t.definition, Version: t.source.Version, SnapshotName: t.exported.Name}
 }
 
 func (t *tableLoad) getFailure() error {
@@ -151,9 +158,14 @@ func (s *scheduler) submitChunk(ctx context.Context, table *tableLoad, next chun
 	if err := s.admitTask(table); err != nil {
 		return err
 	}
+	return s.submitAdmittedChunk(ctx, table, next, func() {})
+}
+
+func (s *scheduler) submitAdmittedChunk(ctx context.Context, table *tableLoad, next chunk, onEnd func()) error {
 	id := chunkID{Table: table.definition.Name, Index: next.index}
 	s.source.beginChunk(id)
 	return s.submitTask(ctx, table, func(ctx context.Context, conn *pgx.Conn) error {
+		defer onEnd()
 		defer s.source.endChunk(id)
 		return s.loadChunk(ctx, conn, table, next)
 	})
@@ -169,6 +181,9 @@ func (s *scheduler) scheduleTable(ctx context.Context, table *tableLoad) error {
 	}
 	if table.isSettled() {
 		return s.scheduleQueuedKeys(ctx, table)
+	}
+	if !table.hasKey() && table.source.SizeBytes > int64(s.env.Config.Copy.ChunkSize) {
+		return s.schedulePageRanges(ctx, table)
 	}
 	missing := table.findMissingChunks()
 	rest := missing[len(missing)-1]
@@ -209,6 +224,32 @@ func (s *scheduler) scheduleInChunks(ctx context.Context, table *tableLoad, rest
 			}
 		}
 	}
+}
+
+// schedulePageRanges loads a table without a key in one snapshot, and so ignores the end of the round.
+func (s *scheduler) schedulePageRanges(ctx context.Context, table *tableLoad) error {
+	exportID := chunkID{Table: table.definition.Name, Index: exportChunkIndex}
+	s.source.beginChunk(exportID)
+	defer s.source.endChunk(exportID)
+	return s.runInExportedSnapshot(ctx, table, func(exported exportedSnapshot) error {
+		chunkCount := exported.SizeBytes/int64(s.env.Config.Copy.ChunkSize) + 1
+		chunkPageCount := exported.PageCount/chunkCount + 1
+		var endedCount host.Watched[int64]
+		onEnd := func() { endedCount.Update(func(count *int64) { *count++ }) }
+		var next chunk
+		for hasMore := true; hasMore && table.getFailure() == nil; next.index++ {
+			next.keyRange = snapshot.Range{After: next.keyRange.Through}
+			endPage := (next.index + 1) * chunkPageCount
+			if hasMore = endPage < exported.PageCount; hasMore {
+				next.keyRange.Through = snapshot.Key{fmt.Sprintf("(%d,0)", endPage)}
+			}
+			if err := s.submitAdmittedChunk(ctx, table, next, onEnd); err != nil {
+				return err
+			}
+		}
+		_, err := endedCount.WaitUntil(ctx, func(count int64) bool { return count == next.index })
+		return err
+	})
 }
 
 // chooseChunkRowCount returns 0 for a table that is read as one chunk.

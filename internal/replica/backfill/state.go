@@ -17,7 +17,7 @@ import (
 //go:embed state.sql
 var createStateSQL string
 
-// copyState is the content of the lagproof.copy_* tables, keyed by the target's table OIDs. It implements apply.PartialCopy.
+// copyState is the content of the lagproof.copy_* tables, keyed by the target's table OIDs.
 type copyState map[uint32]*tableState
 
 type tableState struct {
@@ -106,7 +106,7 @@ func (s copyState) readChunks(ctx context.Context, transaction pgx.Tx) error {
 }
 
 // ShouldApply skips a table without loaded rows, whose chunks will include the transaction. Changes to a
-// table without a key are not idempotent, so it receives exactly those that its only chunk lacks.
+// table without a key are not idempotent, so it receives exactly those that its only snapshot lacks.
 func (s copyState) ShouldApply(xid uint32, definition *catalog.Table) bool {
 	table := s[definition.OID]
 	if table == nil || len(table.chunks) == 0 {
@@ -115,15 +115,26 @@ func (s copyState) ShouldApply(xid uint32, definition *catalog.Table) bool {
 	return table.hasKey() || table.isSettled() || !table.chunks[0].snapshot.IsVisible(xid)
 }
 
-// RecordMoves queues the new key of each move whose previous row may have been missing or ahead of the log.
-func (s copyState) RecordMoves(ctx context.Context, conn *pgx.Conn, moves []apply.Move) error {
+// partialCopy implements apply.PartialCopy.
+type partialCopy struct {
+	copyState
+	// queueSnapshot is the snapshot in which the queued keys with is_read were read, or nil if that is unknown.
+	queueSnapshot *snapshot.Snapshot
+}
+
+// RecordMoves queues the new key of each move whose previous row may have been missing or ahead of the log. A row
+// that was read again is neither, for a move that its snapshot lacks: every change that it shows precedes that move.
+func (p partialCopy) RecordMoves(ctx context.Context, conn *pgx.Conn, moves []apply.Move) error {
 	var queries pgx.Batch
 	for _, move := range moves {
+		followsRead := p.queueSnapshot != nil && !p.queueSnapshot.IsVisible(move.XID)
 		queries.Queue(`
+			WITH previous AS (
+				DELETE FROM lagproof.copy_queue WHERE table_oid = $1 AND sha256(row_key) = sha256($2) RETURNING is_read)
 			INSERT INTO lagproof.copy_queue (table_oid, row_key) SELECT $1, $3
-			WHERE NOT $4 OR EXISTS (SELECT FROM lagproof.copy_queue WHERE table_oid = $1 AND sha256(row_key) = sha256($2))
+			WHERE NOT $4 OR EXISTS (SELECT FROM previous WHERE NOT (is_read AND $5))
 			ON CONFLICT (table_oid, sha256(row_key)) DO UPDATE SET is_read = false`,
-			move.Table.OID, []byte(move.PreviousKey), []byte(move.Key), s[move.Table.OID].isSettled())
+			move.Table.OID, []byte(move.PreviousKey), []byte(move.Key), p.copyState[move.Table.OID].isSettled(), followsRead)
 	}
 	if err := conn.SendBatch(ctx, &queries).Close(); err != nil {
 		return fmt.Errorf("write lagproof.copy_queue: %w", err)
@@ -166,10 +177,11 @@ func (t *tableState) findMissingChunks() []chunk {
 func (s copyState) settleTables(ctx context.Context, conn *pgx.Conn) error {
 	var queries pgx.Batch
 	for tableOID, table := range s {
-		switch {
+		// The chunks of a table without a key are of no use once their snapshot has ended.
+		switch isLoaded := len(table.findMissingChunks()) == 0; {
 		case len(table.chunks) == 0:
-		case table.chunks[0].signature == table.signature:
-			if !table.isSettled() && len(table.findMissingChunks()) == 0 {
+		case table.chunks[0].signature == table.signature && (table.hasKey() || isLoaded):
+			if !table.isSettled() && isLoaded {
 				queries.Queue(`
 					WITH collapsed AS (DELETE FROM lagproof.copy_chunk WHERE table_oid = $1 AND chunk_index <> 0 RETURNING row_count)
 					UPDATE lagproof.copy_chunk
