@@ -3,13 +3,32 @@ package replica_test
 import (
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"lagproof.dev/lagproof/internal/dev/pgtest"
 	"lagproof.dev/lagproof/internal/replica"
 	"lagproof.dev/lagproof/internal/replica/backfill"
 	"lagproof.dev/lagproof/internal/schema/control"
 )
 
-const standbyChunkCounter = "lagproof_copy_standby_chunks_total"
+const (
+	standbyChunkCounter = "lagproof_copy_standby_chunks_total"
+	itemSchemaSQL       = "CREATE TABLE item (id int PRIMARY KEY); INSERT INTO item SELECT generate_series(1, 100)"
+)
+
+func (c *testCluster) startPausedCopy() {
+	c.setPaused(true)
+	c.startMigration()
+	c.targets[0].waitForStatus(c.t, func(status replica.Status) bool {
+		return status.Copy != nil && status.Copy.Phase == backfill.PhasePaused
+	})
+}
+
+func (c *testCluster) waitForStandbyChunks(chunkCount float64) {
+	c.targets[0].waitForStatus(c.t, func(replica.Status) bool {
+		return c.source.readCounter(c.t, standbyChunkCounter) >= chunkCount
+	})
+}
 
 func (c *testCluster) addSourceStandby() *pgtest.Server {
 	standby := c.source.StartStandby(c.t)
@@ -25,7 +44,7 @@ func TestCopyReadsNoChunkFromAStandbyThatIsBehindTheLog(t *testing.T) {
 	cluster.useShortRounds()
 	cluster.setCopyRate(10_000)
 	cluster.startMigration()
-	target.waitForStatus(t, func(replica.Status) bool { return cluster.source.readCounter(t, standbyChunkCounter) > 0 })
+	cluster.waitForStandbyChunks(1)
 	cluster.setPaused(true)
 	cluster.setCopyRate(0)
 	target.waitForStatus(t, func(status replica.Status) bool { return status.Copy.Phase == backfill.PhasePaused })
@@ -46,7 +65,7 @@ func TestCopyFromAStandbyConvergesUnderRandomWrites(t *testing.T) {
 	stopWrites := cluster.startWrites(cluster.newRandomWriter(11))
 	cluster.startMigration()
 	target := cluster.targets[0]
-	target.waitForStatus(t, func(replica.Status) bool { return cluster.source.readCounter(t, standbyChunkCounter) > 0 })
+	cluster.waitForStandbyChunks(1)
 	cluster.setCopyRate(250_000)
 	target.waitForState(t, control.StateStreaming)
 	stopWrites()
@@ -55,25 +74,60 @@ func TestCopyFromAStandbyConvergesUnderRandomWrites(t *testing.T) {
 
 func TestCopyContinuesOnThePrimaryAfterARecoveryConflict(t *testing.T) {
 	t.Parallel()
-	// Each chunk is larger than the socket buffers, so its statement runs for as long as the rate is low.
+	cluster := newTestCluster(t, 1, itemSchemaSQL, pgtest.WithSetting("max_standby_streaming_delay", "0"))
+	standby := cluster.addSourceStandby()
+	cluster.startPausedCopy()
+	// The lock on the index blocks the standby's read while that holds its lock on the table.
+	locker := pgtest.Connect(t, cluster.source.DSN())
+	takeLock := func(statement string) {
+		_, err := locker.Exec(t.Context(), statement+"; SELECT pg_switch_wal()")
+		require.NoError(t, err)
+	}
+	takeLock("BEGIN; REINDEX INDEX item_pkey")
+	cluster.setPaused(false)
+	waitUntilTrue(t, standby.DSN(), "SELECT EXISTS (SELECT FROM pg_locks WHERE NOT granted)")
+	takeLock("LOCK TABLE item")
+	waitUntilTrue(t, standby.DSN(), "SELECT sum(confl_lock + confl_deadlock) > 0 FROM pg_stat_database_conflicts")
+	_, err := locker.Exec(t.Context(), "ROLLBACK")
+	require.NoError(t, err)
+	cluster.requireExactReplication()
+	require.Zero(t, cluster.source.readCounter(t, standbyChunkCounter))
+}
+
+// A backend that waits to write to its client ignores recovery conflicts, and so stops the standby's replay.
+func TestStalledTargetKeepsNoSnapshotOnAStandby(t *testing.T) {
+	t.Parallel()
+	// Each chunk is half of the table, which exceeds the socket buffers.
 	cluster := newTestCluster(t, 1, `
-		CREATE TABLE item (id int PRIMARY KEY, revision int, noise bytea);
+		CREATE TABLE item (id int PRIMARY KEY, noise bytea);
 		ALTER TABLE item ALTER noise SET STORAGE EXTERNAL;
-		INSERT INTO item SELECT generate_series(1, 80), 0, string_agg(sha512(int4send(n)), '')
+		INSERT INTO item SELECT generate_series(1, 120), string_agg(sha512(int4send(n)), '')
 		FROM generate_series(1, 8000) AS n;
-		ANALYZE item`, pgtest.WithSetting("max_standby_streaming_delay", "0"))
+		ANALYZE item`)
 	standby := cluster.addSourceStandby()
 	cluster.Config.Copy.Workers = 1
-	cluster.setCopyRate(1000)
-	cluster.startMigration()
-	waitUntilTrue(t, standby.DSN(), "SELECT EXISTS (SELECT FROM pg_stat_progress_copy WHERE tuples_processed > 0)")
-	causeConflict := func() bool {
-		pgtest.Exec(t, cluster.source.DSN(), "UPDATE item SET revision = revision + 1")
-		pgtest.Exec(t, cluster.source.DSN(), "VACUUM (PROCESS_TOAST off) item")
-		return pgtest.QueryValue[bool](t, standby.DSN(), "SELECT sum(confl_snapshot) > 0 FROM pg_stat_database_conflicts")
-	}
-	cluster.setCopyRate(2 << 20)
-	cluster.targets[0].waitForStatus(t, func(replica.Status) bool { return causeConflict() })
-	cluster.setCopyRate(0)
+	cluster.startPausedCopy()
+	locker := pgtest.Connect(t, cluster.targets[0].DSN())
+	_, err := locker.Exec(t.Context(), "BEGIN; LOCK TABLE item IN SHARE MODE")
+	require.NoError(t, err)
+	cluster.setPaused(false)
+	// The first chunk is the empty range after the last key.
+	cluster.waitForStandbyChunks(1)
+	_, err = locker.Exec(t.Context(), "ROLLBACK; BEGIN; LOCK TABLE item IN SHARE MODE")
+	require.NoError(t, err)
+	cluster.waitForStandbyChunks(2)
+	require.Zero(t, pgtest.QueryValue[int](t, standby.DSN(),
+		"SELECT count(backend_xmin) FROM pg_stat_activity WHERE application_name LIKE '%copy reader'"))
+	_, err = locker.Exec(t.Context(), "ROLLBACK")
+	require.NoError(t, err)
 	cluster.requireExactReplication()
+}
+
+func TestCopyReadsNoStandbyThatCommitsWaitFor(t *testing.T) {
+	t.Parallel()
+	cluster := newTestCluster(t, 1, itemSchemaSQL+"; CREATE ROLE strict; ALTER ROLE strict SET synchronous_commit = remote_apply")
+	cluster.addSourceStandby()
+	cluster.startMigration()
+	cluster.requireExactReplication()
+	require.Zero(t, cluster.source.readCounter(t, standbyChunkCounter))
 }

@@ -8,7 +8,6 @@ import (
 
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/pg/snapshot"
-	"lagproof.dev/lagproof/internal/platform/rpc"
 )
 
 // handleRead serves readEndpoint.
@@ -16,14 +15,12 @@ func (d *Donor) handleRead(ctx context.Context, request readRequest, send func([
 	if request.ExportsSnapshot {
 		return d.exportSnapshot(ctx, request, send)
 	}
+	sendBlock := func(block []byte) error {
+		d.sentBytes.Add(float64(len(block)))
+		return send(block)
+	}
 	read := func(waitForBytes func(byteCount int) error) error {
-		return d.readFromAnyServer(ctx, request, func(block []byte, uncompressedSize int) error {
-			if err := waitForBytes(uncompressedSize); err != nil {
-				return err
-			}
-			d.sentBytes.Add(float64(len(block)))
-			return send(block)
-		})
+		return d.readFromAnyServer(ctx, request, waitForBytes, sendBlock)
 	}
 	// An exported snapshot holds back vacuum and the log until its last read ends, so one read at a time is not paced.
 	if request.SnapshotName != "" && d.unpacedRead.TryLock() {
@@ -33,21 +30,32 @@ func (d *Donor) handleRead(ctx context.Context, request readRequest, send func([
 	return d.pacer.runRead(ctx, read)
 }
 
-// readFromAnyServer prefers a standby. If that fails after the first message, the target requests the chunk again.
-func (d *Donor) readFromAnyServer(ctx context.Context, request readRequest, send blockSender) error {
+// readFromAnyServer prefers a standby, and reads on the primary if none can supply the whole chunk.
+func (d *Donor) readFromAnyServer(
+	ctx context.Context, request readRequest, waitForBytes func(byteCount int) error, send func([]byte) error,
+) error {
 	for _, server := range d.standbys {
 		if !request.allowsStandby() || !server.isUsable() {
 			continue
 		}
-		hasSent, err := server.sendRows(ctx, request, send)
-		if err == nil {
-			d.standbyChunks.Inc()
+		blocks, err := server.readBlocks(ctx, request, waitForBytes)
+		if err != nil {
+			continue
 		}
-		if hasSent {
-			return err
+		d.standbyChunks.Inc()
+		for index := 0; index < len(blocks) && err == nil; index++ {
+			err, blocks[index] = send(blocks[index]), nil
 		}
+		return err
 	}
-	return d.readPool.AcquireFunc(ctx, func(conn *pgxpool.Conn) error { return sendRows(ctx, conn.Conn(), request, send) })
+	return d.readPool.AcquireFunc(ctx, func(conn *pgxpool.Conn) error {
+		return sendRows(ctx, conn.Conn(), request, func(block []byte, uncompressedSize int) error {
+			if err := waitForBytes(uncompressedSize); err != nil {
+				return err
+			}
+			return send(block)
+		})
+	})
 }
 
 // allowsStandby is false where the target evaluates the snapshot, because pg_current_snapshot omits the running
@@ -55,8 +63,6 @@ func (d *Donor) readFromAnyServer(ctx context.Context, request readRequest, send
 func (r readRequest) allowsStandby() bool {
 	return len(r.Table.KeyColumns) > 0 && len(r.Keys) == 0 && !r.Table.HasUserCode
 }
-
-func isRefusal(err error) bool { return rpc.GetCode(err) == rpc.CodeRefused }
 
 func sendRows(ctx context.Context, conn *pgx.Conn, request readRequest, send blockSender) error {
 	writer := &blockWriter{send: send}

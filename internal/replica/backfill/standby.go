@@ -1,18 +1,23 @@
 package backfill
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgxpool"
 
+	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/internal/platform/host"
+	"lagproof.dev/lagproof/internal/platform/rpc"
+	"lagproof.dev/lagproof/internal/schema/control"
 )
 
 const (
@@ -25,8 +30,11 @@ const (
 	standbyFailureDelay = time.Minute
 
 	walPositionQuery = `
-		SELECT system_identifier, ('x' || left(pg_walfile_name(lsn), 8))::bit(32)::int, lsn::text
+		SELECT system_identifier, ('x' || left(pg_walfile_name(lsn), 8))::bit(32)::int, lsn::text,
+			current_setting('synchronous_commit') = 'remote_apply' OR EXISTS (
+				SELECT FROM pg_db_role_setting, unnest(setconfig) AS setting WHERE setting ILIKE 'synchronous_commit=remote_apply')
 		FROM pg_control_system(), pg_current_wal_flush_lsn() AS lsn`
+	receivedPositionQuery = "SELECT (greatest(pg_last_wal_receive_lsn(), pg_last_wal_replay_lsn()) - '0/0')::bigint"
 	// replayQuery returns no row unless the server streams that timeline, because LSNs of two histories do not compare.
 	replayQuery = `
 		SELECT pg_last_wal_replay_lsn() >= $3::text::pg_lsn FROM pg_control_system(), pg_stat_wal_receiver
@@ -34,8 +42,9 @@ const (
 )
 
 var (
-	errStandbyLags   = fmt.Errorf("its replay is more than %s behind", replayTimeout)
-	errStandbyIsIdle = fmt.Errorf("it sent nothing for %s", standbyIdleTimeout)
+	errStandbyLags     = fmt.Errorf("its replay, or a synchronous standby, is more than %s behind", replayTimeout)
+	errUsesRemoteApply = errors.New("a read could delay replay, for which synchronous_commit = remote_apply makes commits wait")
+	errStandbyIsIdle   = fmt.Errorf("it sent nothing for %s", standbyIdleTimeout)
 )
 
 // standby is a host of the primary's connection string, which serves chunks whenever it is a current standby.
@@ -44,6 +53,8 @@ type standby struct {
 	pool    *pgxpool.Pool
 	primary postgres.Querier
 	logger  *slog.Logger
+	// maxBufferSize limits the compressed bytes of one chunk.
+	maxBufferSize int64
 	// retryTime is nil until a read has failed.
 	retryTime atomic.Pointer[time.Time]
 }
@@ -58,7 +69,10 @@ func newStandbys(env *host.Environment, primary postgres.Querier, maxConnections
 		if err != nil {
 			return nil, err
 		}
-		standbys = append(standbys, &standby{address: address, pool: pool, primary: primary, logger: env.Logger})
+		standbys = append(standbys, &standby{
+			address: address, pool: pool, primary: primary, logger: env.Logger,
+			maxBufferSize: 2 * max(int64(env.Config.Copy.ChunkSize), minChunkSize),
+		})
 	}
 	return standbys, nil
 }
@@ -68,33 +82,39 @@ func (s *standby) isUsable() bool {
 	return retryTime == nil || time.Now().After(*retryTime)
 }
 
-// sendRows serves request from a snapshot that includes every transaction that was in the log before the call.
-// After an error, another server can continue the response unless hasSent is true.
-func (s *standby) sendRows(parent context.Context, request readRequest, send blockSender) (hasSent bool, err error) {
+// readBlocks returns the response to request, from a snapshot that includes every transaction that was in the log
+// before the call and none that a failover can lose. It buffers the whole response, because a backend that waits for
+// a slow target would not even yield to a recovery conflict.
+func (s *standby) readBlocks(
+	parent context.Context, request readRequest, waitForBytes func(byteCount int) error,
+) (blocks [][]byte, err error) {
 	ctx, cancel := context.WithCancelCause(parent)
 	defer cancel(nil)
 	watchdog := time.AfterFunc(standbyIdleTimeout, func() { cancel(errStandbyIsIdle) })
 	defer watchdog.Stop()
-	var sendErr error
+	var bufferedSize int64
+	appendBlock := func(block []byte, uncompressedSize int) error {
+		if bufferedSize += int64(len(block)); bufferedSize > s.maxBufferSize {
+			return fmt.Errorf("a chunk of table %s exceeds the buffer of %d bytes", request.Table.Name, s.maxBufferSize)
+		}
+		watchdog.Stop()
+		defer watchdog.Reset(standbyIdleTimeout)
+		blocks = append(blocks, slices.Clone(block))
+		return waitForBytes(uncompressedSize)
+	}
 	err = s.pool.AcquireFunc(ctx, func(conn *pgxpool.Conn) error {
 		if err := s.waitForReplay(ctx, conn); err != nil {
 			return err
 		}
-		return sendRows(ctx, conn.Conn(), request, func(block []byte, uncompressedSize int) error {
-			watchdog.Stop()
-			defer watchdog.Reset(standbyIdleTimeout)
-			hasSent, sendErr = true, send(block, uncompressedSize)
-			return sendErr
-		})
+		if err := sendRows(ctx, conn.Conn(), request, appendBlock); err != nil {
+			return err
+		}
+		return s.waitForReplication(ctx, conn)
 	})
-	if err == nil || sendErr != nil || parent.Err() != nil || isRefusal(err) {
-		return hasSent, err
+	if err != nil && parent.Err() == nil && rpc.GetCode(err) != rpc.CodeRefused {
+		s.recordFailure(cmp.Or(context.Cause(ctx), err))
 	}
-	if ctx.Err() != nil {
-		err = context.Cause(ctx)
-	}
-	s.recordFailure(err)
-	return hasSent, fmt.Errorf("standby %s: %w", s.address, err)
+	return blocks, err
 }
 
 func (s *standby) recordFailure(err error) {
@@ -113,22 +133,49 @@ func (s *standby) recordFailure(err error) {
 func (s *standby) waitForReplay(ctx context.Context, conn postgres.Querier) error {
 	var systemID, timeline int64
 	var lsn string
-	if err := s.primary.QueryRow(ctx, walPositionQuery).Scan(&systemID, &timeline, &lsn); err != nil {
+	var usesRemoteApply bool
+	if err := s.primary.QueryRow(ctx, walPositionQuery).Scan(&systemID, &timeline, &lsn, &usesRemoteApply); err != nil {
 		return fmt.Errorf("read the primary's WAL position: %w", err)
 	}
+	if usesRemoteApply {
+		return errUsesRemoteApply
+	}
+	return pollUntilCurrent(ctx, func() (hasReplayed bool, err error) {
+		err = conn.QueryRow(ctx, replayQuery, systemID, timeline, lsn).Scan(&hasReplayed)
+		if errors.Is(err, pgx.ErrNoRows) {
+			err = fmt.Errorf("pg_stat_wal_receiver shows no stream of the primary's timeline %d", timeline)
+		}
+		return hasReplayed, err
+	})
+}
+
+// waitForReplication waits until the received WAL survives a failover, because this standby can be ahead of the
+// synchronous ones.
+func (s *standby) waitForReplication(ctx context.Context, conn postgres.Querier) error {
+	var receivedLSN uint64
+	if err := conn.QueryRow(ctx, receivedPositionQuery).Scan(&receivedLSN); err != nil {
+		return fmt.Errorf("read the standby's WAL position: %w", err)
+	}
+	return pollUntilCurrent(ctx, func() (bool, error) {
+		standbys, err := control.ReadStandbys(ctx, s.primary)
+		if err != nil {
+			return false, err
+		}
+		replicatedLSN, err := standbys.GetReplicatedLSN()
+		return replicatedLSN >= change.LSN(receivedLSN), err
+	})
+}
+
+// pollUntilCurrent returns errStandbyLags unless isCurrent returns true or an error within replayTimeout.
+func pollUntilCurrent(ctx context.Context, isCurrent func() (bool, error)) error {
 	deadline := time.Now().Add(replayTimeout)
-	for interval := minSnapshotPollInterval; ; interval = min(2*interval, replayTimeout/20) {
-		var hasReplayed bool
-		switch err := conn.QueryRow(ctx, replayQuery, systemID, timeline, lsn).Scan(&hasReplayed); {
-		case errors.Is(err, pgx.ErrNoRows):
-			return fmt.Errorf("pg_stat_wal_receiver shows no stream of the primary's timeline %d", timeline)
-		case err != nil || hasReplayed:
+	for interval := minSnapshotPollInterval; time.Now().Before(deadline); interval = min(2*interval, replayTimeout/20) {
+		if hasCaughtUp, err := isCurrent(); err != nil || hasCaughtUp {
 			return err
-		case time.Now().After(deadline):
-			return errStandbyLags
 		}
 		if err := host.Sleep(ctx, interval); err != nil {
 			return err
 		}
 	}
+	return errStandbyLags
 }
