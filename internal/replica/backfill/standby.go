@@ -21,8 +21,10 @@ import (
 )
 
 const (
-	// replayTimeout is how long a read waits for a standby to reach the primary's position.
-	replayTimeout = 500 * time.Millisecond
+	// replayTimeout is how long a read waits for a standby to reach the primary's position, and
+	// replicationTimeout how long its result waits for the synchronous standbys.
+	replayTimeout      = 100 * time.Millisecond
+	replicationTimeout = time.Second
 	// standbyIdleTimeout is how long a read waits for a standby's next block.
 	standbyIdleTimeout = 15 * time.Second
 	// A standby is not read for standbyLagDelay after it was behind, and for standbyFailureDelay after any other error.
@@ -42,7 +44,7 @@ const (
 )
 
 var (
-	errStandbyLags     = fmt.Errorf("its replay, or a synchronous standby, is more than %s behind", replayTimeout)
+	errStandbyLags     = errors.New("its replay, or a synchronous standby, is behind")
 	errUsesRemoteApply = errors.New("a read could delay replay, for which synchronous_commit = remote_apply makes commits wait")
 	errStandbyIsIdle   = fmt.Errorf("it sent nothing for %s", standbyIdleTimeout)
 )
@@ -140,7 +142,7 @@ func (s *standby) waitForReplay(ctx context.Context, conn postgres.Querier) erro
 	if usesRemoteApply {
 		return errUsesRemoteApply
 	}
-	return pollUntilCurrent(ctx, func() (hasReplayed bool, err error) {
+	return pollUntilCurrent(ctx, replayTimeout, func() (hasReplayed bool, err error) {
 		err = conn.QueryRow(ctx, replayQuery, systemID, timeline, lsn).Scan(&hasReplayed)
 		if errors.Is(err, pgx.ErrNoRows) {
 			err = fmt.Errorf("pg_stat_wal_receiver shows no stream of the primary's timeline %d", timeline)
@@ -156,7 +158,7 @@ func (s *standby) waitForReplication(ctx context.Context, conn postgres.Querier)
 	if err := conn.QueryRow(ctx, receivedPositionQuery).Scan(&receivedLSN); err != nil {
 		return fmt.Errorf("read the standby's WAL position: %w", err)
 	}
-	return pollUntilCurrent(ctx, func() (bool, error) {
+	return pollUntilCurrent(ctx, replicationTimeout, func() (bool, error) {
 		standbys, err := control.ReadStandbys(ctx, s.primary)
 		if err != nil {
 			return false, err
@@ -166,10 +168,10 @@ func (s *standby) waitForReplication(ctx context.Context, conn postgres.Querier)
 	})
 }
 
-// pollUntilCurrent returns errStandbyLags unless isCurrent returns true or an error within replayTimeout.
-func pollUntilCurrent(ctx context.Context, isCurrent func() (bool, error)) error {
-	deadline := time.Now().Add(replayTimeout)
-	for interval := minSnapshotPollInterval; time.Now().Before(deadline); interval = min(2*interval, replayTimeout/20) {
+// pollUntilCurrent returns errStandbyLags unless isCurrent returns true or an error within timeout.
+func pollUntilCurrent(ctx context.Context, timeout time.Duration, isCurrent func() (bool, error)) error {
+	deadline := time.Now().Add(timeout)
+	for interval := minSnapshotPollInterval; time.Now().Before(deadline); interval = min(2*interval, timeout/20) {
 		if hasCaughtUp, err := isCurrent(); err != nil || hasCaughtUp {
 			return err
 		}
