@@ -13,8 +13,13 @@ const (
 	// A server is busy if it runs minBusyStatements of the application on average, over at least minSampleCount samples.
 	minBusyStatements = 0.5
 	minSampleCount    = 10
-	// The rate starts at growthFactor times the minimum, and rises to at most growthFactor times the measured read rate.
+	// The rate rises to at most growthFactor times the measured read rate. It starts at startFactor times the minimum,
+	// and rises by that factor too after the first two observations, which weigh less than startWeight.
 	growthFactor = 2
+	startFactor  = 4
+	startWeight  = 2
+	// The rate does not rise after a slowdown of severeFactor times a tolerance, however uncertain the estimate is.
+	severeFactor = 4
 	// The rate counts as the limit of the reads while they use more than limitingFraction of it.
 	limitingFraction = 0.7
 )
@@ -65,7 +70,7 @@ func (c *controller) recordSample(sample activity, part *activity) {
 	c.cycle.add(sample)
 	switch {
 	case c.rate == 0 && c.cycle.isBusy():
-		c.rate, c.hasSpareRate = growthFactor*c.minRate, false
+		c.rate, c.hasSpareRate = startFactor*c.minRate, false
 	case c.rate > 0 && part != nil:
 		part.add(sample)
 	}
@@ -82,21 +87,30 @@ func (c *controller) endCycle(readRate float64) {
 	switch {
 	case c.rate == 0:
 	case c.cycle.isBusy():
-		c.recordSlowdown(readRate)
-		c.rate = max(c.minRate, min(max(c.rate, growthFactor*readRate),
+		if isSevere := c.recordSlowdown(readRate); !isSevere {
+			c.rate = c.getGrownRate(readRate)
+		}
+		c.rate = max(c.minRate, min(c.rate,
 			c.throughputCost.findMaxRate(throughputTolerance), c.latencyCost.findMaxRate(latencyTolerance)))
 	case c.cycle.statementCount == 0:
 		c.rate = 0
 	default:
-		c.rate = max(c.rate, growthFactor*readRate)
+		c.rate = c.getGrownRate(readRate)
 	}
 	c.hasSpareRate = !wasLimiting && readRate <= limitingFraction*c.rate
 	c.cycle, c.reading, c.paused = activity{}, activity{}, activity{}
 }
 
-func (c *controller) recordSlowdown(readRate float64) {
+func (c *controller) getGrownRate(readRate float64) float64 {
+	if weight := c.throughputCost.weight; weight > 0 && weight < startWeight {
+		return max(c.rate, startFactor*readRate)
+	}
+	return max(c.rate, growthFactor*readRate)
+}
+
+func (c *controller) recordSlowdown(readRate float64) (isSevere bool) {
 	if c.paused.duration == 0 || c.reading.duration == 0 || readRate == 0 {
-		return
+		return false
 	}
 	var throughputLoss, latencyIncrease float64
 	if paused, reading := c.paused.getTransactionRate(), c.reading.getTransactionRate(); paused+reading > 0 {
@@ -108,6 +122,7 @@ func (c *controller) recordSlowdown(readRate float64) {
 	}
 	c.throughputCost.addObservation(readRate, throughputLoss)
 	c.latencyCost.addObservation(readRate, latencyIncrease)
+	return throughputLoss > severeFactor*throughputTolerance || latencyIncrease > severeFactor*latencyTolerance
 }
 
 // observationDecay is the factor by which each observation reduces the weight of the earlier ones.
@@ -134,5 +149,7 @@ func (e costEstimate) findMaxRate(tolerance float64) float64 {
 	}
 	cost := e.productSum / e.rateSquareSum
 	variance := max(e.slowdownSquareSum-cost*e.productSum, 0) / (e.weight - 1)
-	return tolerance / max(cost-math.Sqrt(variance/e.rateSquareSum), 0)
+	// A few observations often underestimate the variance, as in Student's distribution.
+	smallSampleFactor := 1 + 3/((e.weight-1)*(e.weight-1))
+	return tolerance / max(cost-smallSampleFactor*math.Sqrt(variance/e.rateSquareSum), 0)
 }

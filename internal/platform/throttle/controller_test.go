@@ -86,3 +86,16 @@ func TestModerateLoadIsClassifiedOnlyOnceItCountsAsBusy(t *testing.T) {
 	}
 	require.True(t, c.hasClassifiedLoad())
 }
+
+// With the default minimum of 8 MiB/s, 30 times that is the rate of a copy and a scrub on a link of 1 Gbit/s.
+func TestHarmlessReadsReachAHighRateInAFewCycles(t *testing.T) {
+	const runCount = 1000
+	var cycleCount int
+	for seed := range uint64(runCount) {
+		server := &simulation{controller: controller{minRate: 1}, random: rand.New(rand.NewPCG(seed, 2))}
+		for ; server.rate < 30; cycleCount++ {
+			server.runCycles(1, 0, 0)
+		}
+	}
+	require.Less(t, float64(cycleCount)/runCount, 2.5)
+}

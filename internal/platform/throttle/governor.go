@@ -44,7 +44,7 @@ const sampleQuery = `
 // application's throughput and latency between the pauses and the rest of the time.
 type Governor struct {
 	env     *host.Environment
-	limiter *Limiter
+	limiter *priorityLimiter
 	// rate is in bytes per second, or 0 for no limit.
 	rate                atomic.Int64
 	byteCount           atomic.Int64
@@ -59,7 +59,7 @@ type Governor struct {
 // NewGovernor returns the Governor of the node's copy. Reads wait until it runs.
 func NewGovernor(env *host.Environment) (*Governor, error) {
 	g := &Governor{env: env, demand: make(chan struct{}, 1)}
-	g.limiter = NewLimiter(g.GetRate)
+	g.limiter = newPriorityLimiter(g.GetRate)
 	promauto.With(env.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "lagproof_pacing_bytes_per_second", Help: "Rate to which the application's load limits copy, scrub and repair, or 0 for no limit.",
 	}, func() float64 { return float64(g.GetRate()) })
@@ -71,6 +71,15 @@ func (g *Governor) GetRate() int64 { return g.rate.Load() }
 
 // WaitForBytes blocks until byteCount more bytes may be read.
 func (g *Governor) WaitForBytes(ctx context.Context, byteCount int) error {
+	return g.waitForLimiter(ctx, byteCount, g.limiter.waitForBytes)
+}
+
+// WaitForLowPriorityBytes is WaitForBytes for a read that leaves most of the rate to the others.
+func (g *Governor) WaitForLowPriorityBytes(ctx context.Context, byteCount int) error {
+	return g.waitForLimiter(ctx, byteCount, g.limiter.waitForLowPriorityBytes)
+}
+
+func (g *Governor) waitForLimiter(ctx context.Context, byteCount int, wait func(context.Context, int) error) error {
 	select {
 	case g.demand <- struct{}{}:
 	default:
@@ -78,7 +87,7 @@ func (g *Governor) WaitForBytes(ctx context.Context, byteCount int) error {
 	if _, err := g.isRateCurrent.WaitUntil(ctx, func(isCurrent bool) bool { return isCurrent }); err != nil {
 		return err
 	}
-	if err := g.limiter.WaitForBytes(ctx, byteCount); err != nil {
+	if err := wait(ctx, byteCount); err != nil {
 		return err
 	}
 	g.byteCount.Add(int64(byteCount))

@@ -59,12 +59,13 @@ func (r *rates) getPassInterval(roundDuration time.Duration) time.Duration {
 func (r *rates) waitForRate(ctx context.Context, byteCount int64, isBackground bool) error {
 	env, cost := r.service.env, int(max(byteCount, minChunkCost))
 	if !isBackground {
-		return cmp.Or(r.foregroundLimiter.WaitForBytes(ctx, cost), r.service.governor.WaitForBytes(ctx, cost))
+		err := r.foregroundLimiter.WaitForBytes(ctx, cost)
+		return cmp.Or(err, r.service.governor.WaitForLowPriorityBytes(ctx, cost))
 	}
 	err := r.backgroundLimiter.WaitForBytes(ctx, cost)
 	// The governor would permit a lower rate anyway, and would sample the server for as long as the scrub runs.
 	if rate := r.backgroundLimiter.GetRate(); err == nil && (rate == 0 || rate > int64(env.Config.Pacing.MinRate)) {
-		err = r.service.governor.WaitForBytes(ctx, cost)
+		err = r.service.governor.WaitForLowPriorityBytes(ctx, cost)
 	}
 	if err != nil {
 		return err
