@@ -110,10 +110,9 @@ different snapshots nothing says whether the row was counted.
 |---|---|
 | Read only the rows whose `xmin` the first snapshot shows | `xmin` can be a subtransaction, which no snapshot lists, and a frozen row keeps an `xmin` from before a wraparound. A delete of one of two equal rows stays ambiguous too. |
 | Chunks by a hash of the row | Each chunk scans the whole table. |
-| Several connections in one exported snapshot | The snapshot stays single, and the target's speed rises only about twofold. |
 | Spool the table on the agent's disk | It shortens the snapshot on a slow link, but writes the table to the disk of the log store, and often of the source. |
 
-Instead, pacing never lengthens that snapshot, and `check` warns of it.
+Instead, all workers share that snapshot (see "Exported snapshots"), one of them is not paced, and `check` warns of it.
 
 ## A suspected regression
 
@@ -134,6 +133,33 @@ host can explain the 44 s, although that run was not reproduced:
   baseline before it and used 522 CPU-seconds. Memory is now touched once before a series of runs.
 
 These runs had MD5 digits as their payload. The benchmarks have since used SHA-512 digits, which makes narrow rows a little faster to generate.
+
+## Reading from a standby
+
+| Option | Verdict |
+|---|---|
+| Apply a transaction only once the standby's snapshot shows it | Not built. `pg_current_snapshot` omits the running transactions there, and after a fallback the log is already ahead of the standby. |
+| Start a read only after the standby has replayed the primary's flush position | Chosen. It gives the same invariant without state, and a standby whose replay is delayed gets no further read. |
+
+The first version streamed a standby's rows to the target. Its test of a recovery conflict failed for a harmless reason: the low rate
+that was to hold the read open also shrank the chunks to 1 MB, which fit in the socket buffers, so no read was running. Reviewing it
+showed three faults, which we derived from PostgreSQL's behaviour and did not reproduce:
+
+| Fault | Fix |
+|---|---|
+| A backend that is blocked on its client does not act on a recovery conflict, so a stalled target would stop the standby's replay. | The donor buffers the whole compressed chunk. A failed read then also falls back to the primary without ending the round. |
+| An asynchronous standby can show a commit that the synchronous one lacks, and that a failover loses. | The chunk is sent only once the standby's WAL position has reached the synchronous standbys. |
+| Without `hot_standby_feedback` a read delays replay, for which `remote_apply` makes commits wait. | No standby is read if the server, a database or a role has that default. |
+
+## Exported snapshots
+
+Two cases share one mechanism, a snapshot that the donor keeps open.
+
+- A queued key that moved again before the next barrier was queued again, so a hot row kept the copy from ending. The snapshot now
+  comes first, and the log is applied up to it. A move that this snapshot lacks starts from an exact row and is not queued.
+  The random test no longer limits its writer to let the copy end.
+- A table without a key is read as page ranges on all workers. We had rejected that because the target's speed rises only about twofold,
+  but on a distant link one TCP stream can be the limit. The gain is not measured. The log is still not applied until that table is loaded.
 
 ## Under load on separate hosts
 
@@ -180,6 +206,6 @@ primary's snapshots show it. Replaying the log over such rows converges. Three c
 
 | Case | Handling |
 |---|---|
-| An update changes a key and leaves a TOAST value unchanged | The new key is queued and read again. The copy ends only when the queue is empty, so it does not end while writes change those keys again faster than they are read. |
-| A table has no key | It is read in one snapshot, and receives only the transactions that this snapshot lacks. |
+| An update changes a key and leaves a TOAST value unchanged | The new key is queued. After the last chunk, the copy takes a snapshot, applies the log up to it, and reads the queued keys in it. |
+| A table has no key | All workers read ranges of its pages in one snapshot, and it receives only the transactions that this snapshot lacks. After an interruption it is loaded again. |
 | DDL or `TRUNCATE` | Reads of the table are refused until the copy has replayed the statement. A table that is rewritten, truncated or given another key while it is being loaded is loaded again. |

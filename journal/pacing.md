@@ -170,6 +170,18 @@ Pauses took 27% of the time even when the link was the limit; they now take 7% t
 
 An index check used to pay for its table beforehand. That protected nothing, and the fit would take those bytes for harmless reads.
 
+## The ramp
+
+On separate hosts a copy loaded 268 MB in its first 15 s. Three causes follow from the code; the figures are from simulations:
+
+- The rate started at 16 MiB/s and doubled every 1.3 s, and the standard error of two or three observations was often so small that noise
+  stopped it. It now starts at 32 MiB/s, quadruples twice, and widens the error of a small sample. Reaching 240 MiB/s takes 2 cycles instead of 4.9.
+- The source's first scrub asks for whole chunks on several connections, and the copy admits no second read while the first one waits. The scrub
+  now gets a fifth of the rate while the rate delays the copy or repair. The total time at a binding rate stays the same, but the targets'
+  index builds and scrubs now overlap the rest of the source's scrub.
+- With the wider error, an application that had all but stopped let the rate run away for a few cycles, because its loss cannot exceed 100% and
+  so fits no line. A slowdown of four times the tolerance now stops the growth.
+
 ## Details omitted from the manual
 
 ### Pacing

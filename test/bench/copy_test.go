@@ -41,7 +41,9 @@ func BenchmarkFirstMatch(b *testing.B) {
 				f.reportCopyBaselines()
 			}
 			seconds := measureFromIdle(f.migrateWithTimeline)
-			readySeconds := seconds + measureSeconds(func() { f.MustRun("cutover", "--to", "cloud-a", "--dry-run", "--timeout", commandTimeout) })
+			readySeconds := seconds + measureSeconds(func() {
+				f.MustRun("cutover", "--to", "cloud-a", "--dry-run", "--allow-direct-writers", "--timeout", commandTimeout)
+			})
 			f.requireEqualChecksums(f.getReplicaDSNs()...)
 			b.ReportMetric(seconds, "first-match-s")
 			b.ReportMetric(readySeconds, "cutover-ready-s")
