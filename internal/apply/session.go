@@ -2,14 +2,11 @@ package apply
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"regexp"
 	"slices"
-	"strconv"
-	"sync/atomic"
 
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
@@ -18,11 +15,7 @@ import (
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/pg/catalog"
 	"lagproof.dev/lagproof/internal/pg/postgres"
-	"lagproof.dev/lagproof/internal/pg/tablesql"
 )
-
-// maxPreparedStatements bounds the server memory of one session. It suffices for a batch that writes thousands of tables.
-const maxPreparedStatements = 20_000
 
 // The planner settings of a transaction. Statements on a table with a key are planned once, as index
 // lookups driven by the input rows, whatever the statistics say. A table without a key is scanned once.
@@ -76,21 +69,24 @@ type statement struct {
 	sql        string
 	parameters [][]byte
 	copyData   []byte
+	// singleRowSQL, if set, has the effect of sql when it is executed for each row of parameters in turn.
+	singleRowSQL string
 	// expectedRowCount is the number of rows that the statement writes on a copy that has not diverged.
 	expectedRowCount int
 	isQuarantine     bool
-	// readResult, if set, receives the binary form of the single value that the statement returns.
-	readResult func([]byte)
+	// readResult, if set, receives the binary form of the single value that an execution returns, and the index of
+	// the first input row of that execution.
+	readResult func(firstRowIndex int, result []byte)
 }
 
-func (s *statement) countRows(tag pgconn.CommandTag) RowCounts {
+func (s *statement) countRows(affectedCount int64) RowCounts {
 	switch {
 	case s.isQuarantine:
-		return RowCounts{Quarantined: tag.RowsAffected()}
+		return RowCounts{Quarantined: affectedCount}
 	case s.expectedRowCount == 0:
 		return RowCounts{}
 	default:
-		return RowCounts{Written: tag.RowsAffected(), Missing: max(int64(s.expectedRowCount)-tag.RowsAffected(), 0)}
+		return RowCounts{Written: affectedCount, Missing: max(int64(s.expectedRowCount)-affectedCount, 0)}
 	}
 }
 
@@ -120,20 +116,12 @@ type session struct {
 	conn *pgx.Conn
 	// preparedNames maps the text of each prepared statement to its name.
 	preparedNames map[string]string
+	// missCount is the number of statements that have found preparedNames full.
+	missCount int
 }
-
-// preparedCount makes the names of prepared statements unique, also among the sessions that share a connection.
-var preparedCount atomic.Uint64
 
 func newSession(conn *pgx.Conn) *session {
 	return &session{conn: conn, preparedNames: map[string]string{}}
-}
-
-// deallocateStatements frees the statements of a session whose connection lives on.
-func (s *session) deallocateStatements(ctx context.Context) {
-	for _, name := range s.preparedNames {
-		_ = s.conn.PgConn().Deallocate(ctx, name)
-	}
 }
 
 func (s *session) executeSQL(ctx context.Context, sql string) error {
@@ -157,62 +145,10 @@ func (s *session) executeStatements(ctx context.Context, statements []*statement
 		if err != nil {
 			return counts, &statementError{copyStatement, err}
 		}
-		counts.Add(copyStatement.countRows(tag))
+		counts.Add(copyStatement.countRows(tag.RowsAffected()))
 		statements = statements[copyIndex+1:]
 	}
 	return counts, nil
-}
-
-func (s *session) executePrepared(ctx context.Context, statements []*statement, counts *RowCounts) error {
-	if len(statements) == 0 {
-		return nil
-	}
-	if len(s.preparedNames) > maxPreparedStatements {
-		clear(s.preparedNames)
-		if err := s.conn.DeallocateAll(ctx); err != nil {
-			return err
-		}
-	}
-	requests := s.conn.PgConn().StartPipeline(ctx)
-	newNames := map[string]string{}
-	for _, next := range statements {
-		name := cmp.Or(s.preparedNames[next.sql], newNames[next.sql])
-		if name == "" {
-			name = "apply_" + strconv.FormatUint(preparedCount.Add(1), 10)
-			newNames[next.sql] = name
-			requests.SendPrepare(name, next.sql, nil)
-		}
-		requests.SendQueryPrepared(name, next.parameters, tablesql.BinaryFormat, tablesql.BinaryFormat)
-	}
-	if err := requests.Sync(); err != nil {
-		return errors.Join(err, requests.Close())
-	}
-	for _, next := range statements {
-		if err := s.receiveResult(requests, next, newNames[next.sql], counts); err != nil {
-			_ = requests.Close() // The server skips the remaining statements.
-			return &statementError{next, err}
-		}
-	}
-	return requests.Close()
-}
-
-// receiveResult records newName once the server has prepared executed.
-func (s *session) receiveResult(requests *pgconn.Pipeline, executed *statement, newName string, counts *RowCounts) error {
-	response, err := requests.GetResults()
-	if _, isDescription := response.(*pgconn.StatementDescription); isDescription && err == nil {
-		s.preparedNames[executed.sql] = newName
-		response, err = requests.GetResults()
-	}
-	if err != nil {
-		return err
-	}
-	rows := response.(*pgconn.ResultReader)
-	if executed.readResult != nil && rows.NextRow() {
-		executed.readResult(rows.Values()[0])
-	}
-	tag, err := rows.Close()
-	counts.Add(executed.countRows(tag))
-	return err
 }
 
 // isRowViolation reports whether the server refused a row: it violates a constraint, makes a constraint's

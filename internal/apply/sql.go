@@ -36,6 +36,8 @@ type sqlKey struct {
 	reason Reason
 	// inputTypes lists the element types of an sqlUpdate's parameters, separated by spaces. It is empty if all are text.
 	inputTypes string
+	// isSingleRow selects the form whose parameters are one input row. Its text is "" if there is no such form.
+	isSingleRow bool
 }
 
 // maxFilterColumns is the number of columns of filterTypeOIDs by which a delete from a table without
@@ -67,7 +69,29 @@ func (t *table) selectColumns(mask string) (selected []catalog.Column) {
 	return selected
 }
 
+func (t *table) formatSingleRowSQL(key sqlKey) string {
+	keyMatch := tablesql.FormatParameterKeyMatch(t.keyColumns)
+	switch key.kind {
+	case sqlInsert:
+		return t.formatInsert("VALUES (" + tablesql.Join(t.columns, ", ", tablesql.FormatParameter) + ")")
+	case sqlDelete:
+		return fmt.Sprintf("DELETE FROM ONLY %s AS stored WHERE %s", t.Name.SQL(), keyMatch)
+	case sqlUpdate:
+		assigned := t.selectColumns(key.assignedMask)
+		if slices.ContainsFunc(assigned, func(column catalog.Column) bool { return column.IsIdentityAlways }) {
+			// The server cannot infer the type of that unused parameter.
+			return ""
+		}
+		return t.formatUpdate(assigned, tablesql.FormatParameter, "WHERE "+keyMatch)
+	default:
+		return ""
+	}
+}
+
 func (t *table) formatSQL(key sqlKey) string {
+	if key.isSingleRow {
+		return t.formatSingleRowSQL(key)
+	}
 	keyCount := len(t.keyColumns)
 	keyMatch := tablesql.FormatKeyMatch(t.keyColumns, 0)
 	assigned := t.selectColumns(key.assignedMask)
@@ -75,14 +99,16 @@ func (t *table) formatSQL(key sqlKey) string {
 	case sqlCopy:
 		return "COPY " + tablesql.FormatTarget(t.Name.SQL(), t.columns) + " FROM STDIN"
 	case sqlInsert:
-		return t.formatInsert(tablesql.Join(t.columns, ", ", tablesql.FormatInputValue), tablesql.FormatInputRows(len(t.columns)))
+		return t.formatInsert("SELECT " + tablesql.Join(t.columns, ", ", tablesql.FormatInputValue) +
+			" FROM " + tablesql.FormatInputRows(len(t.columns)))
 	case sqlDelete:
 		return t.formatDelete(keyCount, keyMatch)
 	case sqlUpdate:
+		inputRows := tablesql.FormatInputRows(keyCount + len(assigned))
 		if key.inputTypes != "" {
-			return t.formatUpdate(assigned, tablesql.FormatTypedInputRows(strings.Fields(key.inputTypes)), keyMatch)
+			inputRows = tablesql.FormatTypedInputRows(strings.Fields(key.inputTypes))
 		}
-		return t.formatUpdate(assigned, tablesql.FormatInputRows(keyCount+len(assigned)), keyMatch)
+		return t.formatUpdate(assigned, tablesql.FormatInputValue, "FROM "+inputRows+" WHERE "+keyMatch)
 	case sqlUpdateIdentity:
 		return t.formatIdentityUpdate(assigned, keyMatch)
 	case sqlReinsert:
@@ -95,8 +121,8 @@ func (t *table) formatSQL(key sqlKey) string {
 	}
 }
 
-func (t *table) formatInsert(selectList, source string) string {
-	return fmt.Sprintf("INSERT INTO %s OVERRIDING SYSTEM VALUE SELECT %s FROM %s", tablesql.FormatTarget(t.Name.SQL(), t.columns), selectList, source)
+func (t *table) formatInsert(source string) string {
+	return fmt.Sprintf("INSERT INTO %s OVERRIDING SYSTEM VALUE %s", tablesql.FormatTarget(t.Name.SQL(), t.columns), source)
 }
 
 func (t *table) formatDelete(inputColumnCount int, condition string) string {
@@ -105,17 +131,17 @@ func (t *table) formatDelete(inputColumnCount int, condition string) string {
 
 // formatUpdate returns "" if there is no column to assign. UPDATE cannot assign a column that is
 // GENERATED ALWAYS AS IDENTITY; sqlUpdateIdentity handles the rows in which one changed.
-func (t *table) formatUpdate(assigned []catalog.Column, inputRows, keyMatch string) string {
+func (t *table) formatUpdate(assigned []catalog.Column, formatValue func(int, catalog.Column) string, clauses string) string {
 	var assignments []string
 	for index, column := range assigned {
 		if !column.IsIdentityAlways {
-			assignments = append(assignments, postgres.QuoteIdentifier(column.Name)+" = "+tablesql.FormatInputValue(len(t.keyColumns)+index, column))
+			assignments = append(assignments, postgres.QuoteIdentifier(column.Name)+" = "+formatValue(len(t.keyColumns)+index, column))
 		}
 	}
 	if len(assignments) == 0 {
 		return ""
 	}
-	return fmt.Sprintf("UPDATE ONLY %s AS stored SET %s FROM %s WHERE %s", t.Name.SQL(), strings.Join(assignments, ", "), inputRows, keyMatch)
+	return fmt.Sprintf("UPDATE ONLY %s AS stored SET %s %s", t.Name.SQL(), strings.Join(assignments, ", "), clauses)
 }
 
 // formatIdentityUpdate writes the rows in which a column that is GENERATED ALWAYS AS IDENTITY has changed.
@@ -155,7 +181,7 @@ func (t *table) formatReinsert(inputColumnCount int, condition string, formatVal
 		return formatValue(index, column) + " AS " + postgres.QuoteIdentifier(column.Name)
 	})
 	return fmt.Sprintf("WITH moved AS (%s RETURNING %s) %s", t.formatDelete(inputColumnCount, condition), newValues,
-		t.formatInsert("*", "moved"))
+		t.formatInsert("SELECT * FROM moved"))
 }
 
 // formatKeylessDelete compares rows as text, which needs no equality operator and matches NULL with NULL.

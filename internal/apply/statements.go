@@ -27,6 +27,7 @@ const (
 const minCopyRowCount = 64
 
 // minTypedRowCount is the number of updated rows from which binary values are worth a second prepared statement.
+// It is at least minUnpreparedSetRowCount, because a single row is passed as text.
 const minTypedRowCount = 64
 
 const (
@@ -214,9 +215,14 @@ func (t *table) appendStatement(statements []*statement, key sqlKey, input *tabl
 	if sql == "" {
 		return statements
 	}
-	return append(statements, &statement{
+	built := &statement{
 		table: t, sql: sql, parameters: parameters, expectedRowCount: input.GetRowCount(), isQuarantine: key.reason != "",
-	})
+	}
+	if input.GetRowCount() < minUnpreparedSetRowCount && key.reason == "" && !t.HasUserCode {
+		key.isSingleRow = true
+		built.singleRowSQL = t.getSQL(key, len(parameters))
+	}
+	return append(statements, built)
 }
 
 // copyEscapes maps a byte to the letter that follows a backslash in COPY's text format.

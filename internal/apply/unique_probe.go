@@ -29,6 +29,9 @@ type uniqueProbe struct {
 	// keySQL takes the keys of stored rows, and rowSQL the columns inputIndexes of new rows.
 	keySQL, rowSQL string
 	inputIndexes   []int
+	// singleKeySQL is the statement.singleRowSQL of keySQL. rowSQL needs none: it does not name the table, so tables
+	// with equal indexes share its plan.
+	singleKeySQL string
 	// hasOverlaps is set once a row has conflicted with a different entry of an exclusion constraint. From then on, all
 	// rows that agree in the constraint's equality columns are ordered, which are all rows if it has no such column.
 	hasOverlaps atomic.Bool
@@ -90,6 +93,10 @@ func newUniqueProbe(target *table, expressions, inputNames []string, generatedCo
 		fmt.Sprintf(`coalesce((SELECT %s FROM ONLY %s AS stored WHERE %s LIMIT 1), '\x%0*d')`,
 			fingerprints, target.Name.SQL(), tablesql.FormatKeyMatch(target.keyColumns, 0), 2*fingerprintSize*len(expressions), 0),
 		tablesql.FormatInputRows(len(target.keyColumns)), len(target.keyColumns))
+	if !target.HasUserCode {
+		probe.singleKeySQL = fmt.Sprintf("SELECT %s FROM ONLY %s AS stored WHERE %s",
+			fingerprints, target.Name.SQL(), tablesql.FormatParameterKeyMatch(target.keyColumns))
+	}
 	newValues := tablesql.Join(inputColumns, ", ", func(index int, column catalog.Column) string {
 		return tablesql.FormatInputValue(index, column) + " AS " + postgres.QuoteIdentifier(column.Name)
 	})
@@ -101,15 +108,17 @@ func newUniqueProbe(target *table, expressions, inputNames []string, generatedCo
 
 // probeRequest collects the input of one of the queries, and where each row's fingerprints belong.
 type probeRequest struct {
-	probe        *uniqueProbe
-	sql          string
-	input        tablesql.InputRows
-	destinations [][]fingerprint
+	probe             *uniqueProbe
+	sql, singleRowSQL string
+	input             tablesql.InputRows
+	destinations      [][]fingerprint
 
 	values, selectedValues []change.Value
 }
 
-func (p *uniqueProbe) newKeyProbe() *probeRequest { return &probeRequest{probe: p, sql: p.keySQL} }
+func (p *uniqueProbe) newKeyProbe() *probeRequest {
+	return &probeRequest{probe: p, sql: p.keySQL, singleRowSQL: p.singleKeySQL}
+}
 
 func (p *uniqueProbe) newRowProbe() *probeRequest { return &probeRequest{probe: p, sql: p.rowSQL} }
 
@@ -135,15 +144,16 @@ func (r *probeRequest) appendStatement(statements []*statement) []*statement {
 	if len(r.destinations) == 0 {
 		return statements
 	}
-	return append(statements, &statement{table: r.probe.target, sql: r.sql, parameters: r.input.GetParameters(), readResult: r.readResult})
+	return append(statements, &statement{
+		table: r.probe.target, sql: r.sql, singleRowSQL: r.singleRowSQL, parameters: r.input.GetParameters(),
+		readResult: r.readResult,
+	})
 }
 
-func (r *probeRequest) readResult(result []byte) {
-	if len(result) != len(r.destinations)*r.probe.indexCount*fingerprintSize {
-		return
-	}
+func (r *probeRequest) readResult(firstRowIndex int, result []byte) {
+	rowCount := min(len(result)/(r.probe.indexCount*fingerprintSize), len(r.destinations)-firstRowIndex)
 	hasOverlaps := r.probe.hasOverlaps.Load()
-	for _, destination := range r.destinations {
+	for _, destination := range r.destinations[firstRowIndex : firstRowIndex+rowCount] {
 		for index := range destination {
 			destination[index], result = fingerprint(binary.BigEndian.Uint64(result)), result[fingerprintSize:]
 			if !hasOverlaps {

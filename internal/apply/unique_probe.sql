@@ -1,18 +1,19 @@
 -- For each table of $1 with an index that can refuse a row at once: the expression of each index's fingerprint, the
 -- stored columns that those read, and the select list of the generated ones. A replica checks no deferrable constraint.
 WITH checked_index AS MATERIALIZED (
-    SELECT *, concat(indexprs, indpred) AS expression_trees FROM pg_index
+    SELECT *, concat(indexprs, indpred) AS expression_trees, rank() OVER (PARTITION BY indrelid ORDER BY indexrelid) AS ordinal
+    FROM pg_index
     WHERE indrelid = ANY ($1) AND (indisunique OR indisexclusion) AND indimmediate AND indisready AND indexrelid IN (
         SELECT oid FROM pg_class JOIN unnest($1::oid[], $2::text[]) AS listed (table_oid, index_name)
             ON (relname, relnamespace) = (index_name::name, (SELECT relnamespace FROM pg_class WHERE oid = table_oid)))
       -- An expression on the whole row cannot be evaluated for a new row.
       AND concat(indexprs, indpred) NOT LIKE '%:varattno 0 %'
 ), fingerprint AS (
-    SELECT indrelid, format(
+    SELECT indrelid, ordinal, format(
         'CASE WHEN %s THEN pg_catalog.hash_record_extended(ROW(%s), %s) OPERATOR(pg_catalog.&) -268435456 OPERATOR(pg_catalog.|) (%s) ELSE 0 END',
         concat_ws(' AND ', coalesce('(' || pg_get_expr(indpred, indrelid) || ')', 'true'),
             CASE WHEN NOT indnullsnotdistinct THEN 'pg_catalog.num_nulls(' || all_keys || ') OPERATOR(pg_catalog.=) 0' END),
-        coalesce(equal_keys, '1'), indexrelid,
+        coalesce(equal_keys, '1'), ordinal,
         coalesce('pg_catalog.hash_record_extended(ROW(' || other_keys || '), 0) OPERATOR(pg_catalog.&) 268435455', '1')) AS expression
     FROM checked_index, LATERAL (
         SELECT string_agg(key, ', ') AS all_keys,
@@ -44,7 +45,7 @@ WITH checked_index AS MATERIALIZED (
     FROM generated_column JOIN pg_attribute ON attrelid = indrelid AND adbin::text LIKE '%:varattno ' || attnum || ' %' AND attnum > 0
 )
 SELECT indrelid, expressions, names, coalesce(select_list, '')
-FROM (SELECT indrelid, array_agg(expression) AS expressions FROM fingerprint GROUP BY 1) AS fingerprints
+FROM (SELECT indrelid, array_agg(expression ORDER BY ordinal) AS expressions FROM fingerprint GROUP BY 1) AS fingerprints
 JOIN (SELECT indrelid, array_agg(attname::text) AS names FROM input_column GROUP BY 1) AS inputs USING (indrelid)
 LEFT JOIN (
     SELECT indrelid, string_agg(format(', %s AS %I', pg_get_expr(adbin, indrelid), attname), '') AS select_list FROM generated_column GROUP BY 1
