@@ -190,7 +190,9 @@ func (t *exclusiveTransaction) replayDDL(payload []byte) error {
 	if err := ddl.Replay(ctx, t.session.conn.PgConn(), payload); err != nil {
 		return err
 	}
-	clear(t.pipeline.tableCache.tables)
+	if err := t.pipeline.tableCache.evictAltered(ctx, t.session.conn, getTag(payload)); err != nil {
+		return err
+	}
 	clear(t.pipeline.converter.mappings)
 	t.pipeline.ddlCount++
 	return t.session.executeSQL(ctx, useLookupPlansSQL)

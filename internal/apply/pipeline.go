@@ -32,11 +32,12 @@ import (
 // A smaller one keeps growing, which saves commits.
 const minFillDivisor = 8
 
-// A statement costs as much as several rows. So the limits of a batch grow with each tablesPerBatch tables that it
-// writes, up to maxBatchFactor times.
+// Each table costs a batch as much as dozens of rows. So the limits of a batch grow with each tablesPerBatch tables that
+// it writes, up to maxBatchFactor times. The size at which it starts beside others grows with each tablesPerMinFill.
 const (
-	tablesPerBatch = 1000
-	maxBatchFactor = 3
+	tablesPerBatch   = 1000
+	maxBatchFactor   = 3
+	tablesPerMinFill = 100
 )
 
 // maxTransactionBatches is the multiple of the batch limits up to which a transaction is held in memory.
@@ -223,7 +224,7 @@ func isDDL(source *change.Change) bool {
 func (p *Pipeline) addToOpenBatch() error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if err := p.waitUntilLocked(func() bool { return p.open == nil || !p.isReady(p.open, 1) }); err != nil {
+	if err := p.waitUntilLocked(func() bool { return p.open == nil || !p.isClosed(p.open) }); err != nil {
 		return err
 	}
 	if p.open == nil {
@@ -286,8 +287,14 @@ func GetLastMarker(fragment *change.Transaction) *change.Marker {
 	return fragment.Changes[len(fragment.Changes)-1].Marker
 }
 
-// isReady reports whether candidate ends at a checkpoint or has reached 1/divisor of a batch limit.
-func (p *Pipeline) isReady(candidate *batch, divisor int) bool {
+// isClosed reports whether candidate accepts no further transaction.
+func (p *Pipeline) isClosed(candidate *batch) bool {
+	return candidate.row.IsCheckpoint || p.isFilled(&candidate.changes, 1)
+}
+
+// isReady reports whether candidate is worth a connection of its own.
+func (p *Pipeline) isReady(candidate *batch) bool {
+	divisor := max(1, minFillDivisor/(1+len(candidate.changes.tables)/tablesPerMinFill))
 	return candidate.row.IsCheckpoint || p.isFilled(&candidate.changes, divisor)
 }
 
@@ -308,7 +315,7 @@ func (p *Pipeline) startBatchLocked() {
 	if p.open == nil || p.ctx.Err() != nil {
 		return
 	}
-	if len(p.running) > 0 && (p.isSpeculationSuspended || len(p.running) >= p.options.Config.Connections || !p.isReady(p.open, minFillDivisor)) {
+	if len(p.running) > 0 && (p.isSpeculationSuspended || len(p.running) >= p.options.Config.Connections || !p.isReady(p.open)) {
 		return
 	}
 	started, earlierBatches := p.open, slices.Clone(p.running)

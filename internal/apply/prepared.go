@@ -66,7 +66,7 @@ func (s *session) executePrepared(ctx context.Context, statements []*statement, 
 		return nil
 	}
 	if s.missCount > maxMissCount {
-		s.preparedNames, s.missCount = map[string]string{}, 0
+		*s = *newSession(s.conn)
 		if err := s.conn.DeallocateAll(ctx); err != nil {
 			return err
 		}
@@ -117,16 +117,32 @@ func (p *requestPipeline) findName(sql string) string {
 	return cmp.Or(p.session.preparedNames[sql], p.pendingNames[sql])
 }
 
+func (p *requestPipeline) canKeepPlan() bool {
+	return len(p.session.preparedNames)+len(p.pendingNames) < maxPreparedStatements
+}
+
+// prefersSingleRows is false once the rows that would have been faster in next.sql have cost as much as its plan.
+func (p *requestPipeline) prefersSingleRows(next *statement) bool {
+	rowCount := tablesql.CountRows(next.parameters)
+	switch {
+	case rowCount < minPreparedSetRowCount:
+		return true
+	case p.findName(next.sql) != "":
+		return false
+	case p.canKeepPlan():
+		p.session.singleRowCounts[next.sql] += rowCount
+		rowCount = p.session.singleRowCounts[next.sql]
+	}
+	return rowCount < minUnpreparedSetRowCount
+}
+
 func (p *requestPipeline) sendStatement(next *statement) request {
 	sent, sql := request{statement: next}, next.sql
-	if next.singleRowSQL != "" {
-		rowCount := tablesql.CountRows(next.parameters)
-		if rowCount < minPreparedSetRowCount || rowCount < minUnpreparedSetRowCount && p.findName(sql) == "" {
-			sent.singleRowCount, sql = rowCount, next.singleRowSQL
-		}
+	if next.singleRowSQL != "" && p.prefersSingleRows(next) {
+		sent.singleRowCount, sql = tablesql.CountRows(next.parameters), next.singleRowSQL
 	}
 	if sent.name = p.findName(sql); sent.name == "" {
-		if len(p.session.preparedNames)+len(p.pendingNames) < maxPreparedStatements {
+		if p.canKeepPlan() {
 			sent.name = "apply_" + strconv.FormatUint(preparedCount.Add(1), 10)
 			p.pendingNames[sql] = sent.name
 		} else {

@@ -116,12 +116,14 @@ type session struct {
 	conn *pgx.Conn
 	// preparedNames maps the text of each prepared statement to its name.
 	preparedNames map[string]string
+	// singleRowCounts has, by statement.sql, the rows that were executed singly because that was not prepared.
+	singleRowCounts map[string]int
 	// missCount is the number of statements that have found preparedNames full.
 	missCount int
 }
 
 func newSession(conn *pgx.Conn) *session {
-	return &session{conn: conn, preparedNames: map[string]string{}}
+	return &session{conn: conn, preparedNames: map[string]string{}, singleRowCounts: map[string]int{}}
 }
 
 func (s *session) executeSQL(ctx context.Context, sql string) error {

@@ -2,6 +2,10 @@ package apply
 
 import (
 	"context"
+	_ "embed"
+	"fmt"
+	"maps"
+	"slices"
 
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/pg/catalog"
@@ -11,12 +15,23 @@ import (
 // tablesPerSingleLoad is about the number of definitions that a query for all tables reads in the time of a query for one.
 const tablesPerSingleLoad = 30
 
-// tableCache holds the definitions of the copy's tables until the next schema change.
+//go:embed locked_tables.sql
+var lockedTablesQuery string
+
+// lockingTags are the commands that lock every table whose definition they change, apart from the users of a row type.
+var lockingTags = []string{
+	"CREATE TABLE", "CREATE TABLE AS", "ALTER TABLE", "DROP TABLE", "CREATE INDEX", "ALTER INDEX", "DROP INDEX",
+	"CREATE SEQUENCE", "ALTER SEQUENCE", "CREATE VIEW", "REFRESH MATERIALIZED VIEW", "COMMENT",
+}
+
+// tableCache holds the definitions of the copy's tables until a schema change may have altered them.
 type tableCache struct {
 	// tables holds nil for a table that does not exist.
 	tables map[change.TableName]*table
 	// totalCount is the number of tables that loadAll last found.
 	totalCount int
+	// singleLoadCount is the number of calls of loadTable since the last schema change.
+	singleLoadCount int
 	// hasAllIndexes is false while the copy may lack an index that the initial copy deferred.
 	hasAllIndexes bool
 }
@@ -46,7 +61,7 @@ func (c *tableCache) addTables(ctx context.Context, querier postgres.Querier, de
 // loadTable reads only the tables that the log writes after a schema change, until one query for all would have been cheaper.
 func (c *tableCache) loadTable(ctx context.Context, querier postgres.Querier, name change.TableName) error {
 	c.tables[name] = nil
-	if len(c.tables) == c.totalCount/tablesPerSingleLoad+2 {
+	if c.singleLoadCount++; c.singleLoadCount == c.totalCount/tablesPerSingleLoad+2 {
 		return c.loadAll(ctx, querier)
 	}
 	definition, err := catalog.LoadTable(ctx, querier, name)
@@ -54,6 +69,27 @@ func (c *tableCache) loadTable(ctx context.Context, querier postgres.Querier, na
 		return err
 	}
 	return c.addTables(ctx, querier, []*catalog.Table{definition})
+}
+
+// evictAltered forgets the definitions that a statement with tag may have changed, in the open transaction of querier.
+func (c *tableCache) evictAltered(ctx context.Context, querier postgres.Querier, tag string) error {
+	var lockedOIDs []uint32
+	evictsAll := !slices.Contains(lockingTags, tag)
+	if !evictsAll && len(c.tables) > 0 {
+		if err := querier.QueryRow(ctx, lockedTablesQuery).Scan(&lockedOIDs, &evictsAll); err != nil {
+			return fmt.Errorf("list the tables that %s has locked: %w", tag, err)
+		}
+	}
+	slices.Sort(lockedOIDs)
+	maps.DeleteFunc(c.tables, func(_ change.TableName, cached *table) bool {
+		if evictsAll || cached == nil {
+			return true
+		}
+		_, isLocked := slices.BinarySearch(lockedOIDs, cached.OID)
+		return isLocked
+	})
+	c.singleLoadCount = 0
+	return nil
 }
 
 // findTable returns nil if the copy has no such table.
