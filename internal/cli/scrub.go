@@ -199,7 +199,7 @@ func (r scrubResult) printText(output io.Writer) {
 // hasOtherDamage reports whether an index or a standby is damaged.
 func (c copyScrub) hasOtherDamage() bool {
 	return slices.ContainsFunc(c.Indexes, func(index scrub.IndexFinding) bool { return index.IsDamaged }) ||
-		slices.ContainsFunc(c.Standbys, func(standby scrub.StandbyStatus) bool { return len(standby.Damage) > 0 })
+		slices.ContainsFunc(c.Standbys, func(standby scrub.StandbyStatus) bool { return len(standby.DescribeDamage()) > 0 })
 }
 
 // describeFindings returns a line for each index or standby that is not known to be intact.

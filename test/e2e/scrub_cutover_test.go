@@ -103,13 +103,9 @@ func getStandbyDSN(cluster *harness.Cluster, site string) string {
 	return strings.Replace(cluster.GetDSN(0, site), "target_session_attrs=primary", "target_session_attrs=standby", 1)
 }
 
-func TestScrubReportsADamagedStandbyWithARemedyThatWorks(t *testing.T) {
-	t.Parallel()
-	cluster := harness.StartVerified(t, harness.Options{InitSQL: indexedSchema})
-	leaderDSN := cluster.GetDSN(0, "onprem")
-	standbyDSN := getStandbyDSN(cluster, "onprem")
-	require.NotContains(t, cluster.MustRun("scrub", "--timeout", "1m").Stdout, "standby")
-
+// damageSourceStandby flips a bit of the reference of invoice 42 in the file of relation.
+func damageSourceStandby(t *testing.T, cluster *harness.Cluster, relation string) {
+	leaderDSN, standbyDSN := cluster.GetDSN(0, "onprem"), getStandbyDSN(cluster, "onprem")
 	pgtest.Exec(t, leaderDSN, "VACUUM FREEZE invoice")
 	pgtest.Exec(t, leaderDSN, "CHECKPOINT")
 	position := pgtest.QueryValue[string](t, leaderDSN, "SELECT pg_current_wal_lsn()::text")
@@ -119,13 +115,36 @@ func TestScrubReportsADamagedStandbyWithARemedyThatWorks(t *testing.T) {
 	pgtest.Exec(t, standbyDSN, "CHECKPOINT")
 	signalPaths, _ := filepath.Glob(filepath.Join(cluster.Directory, "data", "onprem-0*", "standby.signal"))
 	require.Len(t, signalPaths, 1)
-	path := filepath.Join(filepath.Dir(signalPaths[0]), pgtest.QueryValue[string](t, standbyDSN, "SELECT pg_relation_filepath('invoice')"))
+	path := filepath.Join(filepath.Dir(signalPaths[0]), pgtest.QueryValue[string](t, standbyDSN, "SELECT pg_relation_filepath($1::text)", relation))
 	cluster.InjectFault("kill", "onprem-0-standby", "--only", "database")
 	content, err := os.ReadFile(path)
 	require.NoError(t, err)
 	filedamage.FindText(t, content, "reference 42.")[0] ^= 1
 	require.NoError(t, os.WriteFile(path, content, 0o600))
 	cluster.InjectFault("start", "onprem-0-standby")
+}
+
+func TestScrubReportsADamagedIndexOfAStandby(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartVerified(t, harness.Options{InitSQL: indexedSchema})
+	damageSourceStandby(t, cluster, "invoice_reference_key")
+	const remedy = "REINDEX INDEX CONCURRENTLY public.invoice_reference_key"
+	output := cluster.Run("scrub", "--timeout", "1m").RequireExit(t, harness.ExitMismatch).Stdout
+	require.Regexp(t, "standby .* has the damaged index public.invoice_reference_key.*"+remedy, output)
+	require.Contains(t, cluster.MustRun("status").Stdout, remedy)
+
+	pgtest.Exec(t, cluster.GetGatewayDSN(0), remedy)
+	cluster.MustRun("scrub", "--timeout", "1m")
+	require.NotContains(t, cluster.MustRun("status").Stdout, "damaged")
+}
+
+func TestScrubReportsADamagedStandbyWithARemedyThatWorks(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartVerified(t, harness.Options{InitSQL: indexedSchema})
+	standbyDSN := getStandbyDSN(cluster, "onprem")
+	require.NotContains(t, cluster.MustRun("scrub", "--timeout", "1m").Stdout, "standby")
+
+	damageSourceStandby(t, cluster, "invoice")
 
 	const finding, remedy = `has 1 damaged row in table "public"."invoice"`, `VACUUM FULL "public"."invoice"`
 	require.Contains(t, cluster.Run("scrub", "--timeout", "1m").RequireExit(t, harness.ExitMismatch).Stdout, finding)

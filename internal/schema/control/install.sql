@@ -8,3 +8,14 @@ BEGIN
     DELETE FROM lagproof.marker WHERE ctid OPERATOR(pg_catalog.=) inserted_ctid;
 END $$;
 REVOKE ALL ON FUNCTION lagproof.emit_marker FROM PUBLIC;
+
+-- Binds amcheck's bt_index_check(index, heapallindexed) without the extension, which the application would see. A standby
+-- cannot create a temporary function. Only a superuser may do this, and only if the server has the library.
+DO $block$ BEGIN
+    IF pg_catalog.current_setting('is_superuser')::boolean THEN
+        CREATE OR REPLACE FUNCTION lagproof.check_btree(regclass, boolean)
+        RETURNS void LANGUAGE C STRICT AS '$libdir/amcheck', 'bt_index_check';
+        REVOKE ALL ON FUNCTION lagproof.check_btree FROM PUBLIC;
+    END IF;
+EXCEPTION WHEN undefined_file THEN
+END $block$;

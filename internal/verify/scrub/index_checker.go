@@ -215,22 +215,11 @@ func (c *indexChecker) processIndex(ctx context.Context, record *indexRecord, he
 	return c.save()
 }
 
-// waitForRate applies the operator's limit to the whole table beforehand, and returns the table's size. The governor
-// cannot pause a single statement, and would take bytes that nothing reads yet for harmless reads.
-func (c *indexChecker) waitForRate(ctx context.Context, record *indexRecord) (sizeBytes int64, err error) {
-	const sizeSQL = "SELECT coalesce(pg_relation_size($1::oid), 0), coalesce(pg_relation_size($2::oid), 0)"
-	var indexBytes int64
-	if err := c.session.conn.QueryRow(ctx, sizeSQL, record.TableOID, record.OID).Scan(&sizeBytes, &indexBytes); err != nil {
-		return 0, err
-	}
-	return sizeBytes, c.scheduler.foregroundLimiter.WaitForBytes(ctx, int(sizeBytes+indexBytes))
-}
-
 func (c *indexChecker) checkIndex(ctx context.Context, record *indexRecord, heap heapSummary) error {
 	if heap.hasUnreadablePages {
 		return errTableIsDamaged
 	}
-	if _, err := c.waitForRate(ctx, record); err != nil {
+	if _, err := c.session.waitForRate(ctx, c.scheduler, record.indexDefinition); err != nil {
 		return err
 	}
 	startTime := time.Now()
@@ -241,10 +230,7 @@ func (c *indexChecker) checkIndex(ctx context.Context, record *indexRecord, heap
 	if !isDamage(err) {
 		return err
 	}
-	// A dropped index raises an internal error too.
-	var isPresent bool
-	const presenceSQL = "SELECT EXISTS (SELECT FROM pg_class WHERE oid = $1 AND relfilenode = $2)"
-	if queryErr := c.session.conn.QueryRow(ctx, presenceSQL, record.OID, record.FileNode).Scan(&isPresent); !isPresent {
+	if isPresent, queryErr := c.session.hasIndexFile(ctx, record.indexFile); !isPresent {
 		return queryErr
 	}
 	if !record.IsDamaged {
@@ -262,7 +248,7 @@ func (c *indexChecker) rebuildIndex(ctx context.Context, record *indexRecord, he
 	if heap.hasDamagedRows || heap.hasUnreadablePages {
 		return errTableIsDamaged
 	}
-	sizeBytes, err := c.waitForRate(ctx, record)
+	sizeBytes, err := c.session.waitForRate(ctx, c.scheduler, record.indexDefinition)
 	if err != nil {
 		return err
 	}

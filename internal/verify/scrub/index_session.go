@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/jackc/pgerrcode"
@@ -19,18 +20,17 @@ const lockPollInterval = 100 * time.Millisecond
 var errYieldedLock = errors.New("interrupted for a session that waited for the table's lock")
 
 const (
-	// findCheckFunctionSQL finds bt_index_check(index, heapallindexed) if the database has extension amcheck.
+	// findCheckFunctionSQL finds bt_index_check(index, heapallindexed) of extension amcheck, or lagproof's binding of it.
 	findCheckFunctionSQL = `
-		SELECT format('%s.%I', pronamespace::regnamespace, proname)
-		FROM pg_extension JOIN pg_depend ON refclassid = pg_extension.tableoid AND refobjid = pg_extension.oid
-		JOIN pg_proc ON classid = pg_proc.tableoid AND objid = pg_proc.oid
-		WHERE extname = 'amcheck' AND proname = 'bt_index_check' AND pronargs = 2
-			AND has_function_privilege(pg_proc.oid, 'EXECUTE') AND has_schema_privilege(pronamespace, 'USAGE')`
+		SELECT format('%s.%I', pronamespace::regnamespace, proname) FROM pg_proc
+		WHERE proname IN ('bt_index_check', 'check_btree') AND prosrc = 'bt_index_check' AND probin = '$libdir/amcheck'
+			AND pronargs = 2 AND has_function_privilege(oid, 'EXECUTE') AND has_schema_privilege(pronamespace, 'USAGE')
+		LIMIT 1`
 
-	// createCheckFunctionSQL binds the same function for this session only, which leaves nothing in the schema.
-	temporaryCheckFunction = "pg_temp.lagproof_check_btree"
-	createCheckFunctionSQL = "CREATE FUNCTION " + temporaryCheckFunction +
-		"(regclass, boolean) RETURNS void LANGUAGE C STRICT AS '$libdir/amcheck', 'bt_index_check'"
+	// isBlockingSQL is true while DDL waits for backend $1. Every later query would queue behind that DDL.
+	isBlockingSQL = `
+		SELECT EXISTS (
+			SELECT FROM pg_locks WHERE NOT granted AND locktype = 'relation' AND $1 = ANY (pg_blocking_pids(pid)))`
 
 	// listLeftoverIndexesSQL returns a DROP statement for each invalid index that a failed REINDEX CONCURRENTLY
 	// left on table $1 or its TOAST table.
@@ -55,8 +55,9 @@ func DropLeftoverIndexes(ctx context.Context, conn *pgx.Conn, tableSQL string) e
 
 // indexSession is the connection on which indexes are checked and rebuilt.
 type indexSession struct {
-	service *Service
-	conn    *pgx.Conn
+	conn *pgx.Conn
+	// isBlocking reports, through another connection, whether the backend of conn must yield.
+	isBlocking func(ctx context.Context, backendID uint32) bool
 	// checkFunction is empty if the role cannot use amcheck.
 	checkFunction string
 }
@@ -66,7 +67,7 @@ func (s *Service) openIndexSession(ctx context.Context) (*indexSession, error) {
 	if err != nil {
 		return nil, err
 	}
-	session := &indexSession{service: s, conn: conn}
+	session := &indexSession{conn: conn, isBlocking: s.isBlockingDDL}
 	if err := session.prepare(ctx); err != nil {
 		postgres.Close(conn)
 		return nil, fmt.Errorf("look for amcheck: %w", err)
@@ -74,25 +75,44 @@ func (s *Service) openIndexSession(ctx context.Context) (*indexSession, error) {
 	return session, nil
 }
 
+func (s *Service) isBlockingDDL(ctx context.Context, backendID uint32) (isBlocking bool) {
+	_ = s.pool.QueryRow(ctx, isBlockingSQL, backendID).Scan(&isBlocking)
+	return isBlocking
+}
+
 func (s *indexSession) prepare(ctx context.Context) error {
 	const settingsSQL = "SET synchronous_commit = local; SET max_parallel_maintenance_workers = 0"
 	if _, err := s.conn.Exec(ctx, settingsSQL); err != nil {
 		return err
 	}
-	if err := s.conn.QueryRow(ctx, findCheckFunctionSQL).Scan(&s.checkFunction); !errors.Is(err, pgx.ErrNoRows) {
-		return err
+	err := s.conn.QueryRow(ctx, findCheckFunctionSQL).Scan(&s.checkFunction)
+	if err == nil {
+		// This loads the library, which a standby or a physical copy may lack.
+		_, err = s.conn.Exec(ctx, "SELECT "+s.checkFunction+"((SELECT NULL::pg_catalog.regclass), true)")
 	}
-	var isSuperuser bool
-	err := s.conn.QueryRow(ctx, "SELECT current_setting('is_superuser')::boolean").Scan(&isSuperuser)
-	if err != nil || !isSuperuser {
-		return err
-	}
-	if _, err = s.conn.Exec(ctx, createCheckFunctionSQL); err == nil {
-		s.checkFunction = temporaryCheckFunction
-	} else if postgres.GetSQLState(err) == pgerrcode.UndefinedFile {
+	if errors.Is(err, pgx.ErrNoRows) || postgres.GetSQLState(err) == pgerrcode.UndefinedFile {
+		s.checkFunction = ""
 		return nil
 	}
 	return err
+}
+
+// waitForRate applies the operator's limit to the whole table beforehand, and returns the table's size. The governor
+// cannot pause a single statement, and would take bytes that nothing reads yet for harmless reads.
+func (s *indexSession) waitForRate(ctx context.Context, owner *scheduler, index indexDefinition) (sizeBytes int64, err error) {
+	const sizeSQL = "SELECT coalesce(pg_relation_size($1::oid), 0), coalesce(pg_relation_size($2::oid), 0)"
+	var indexBytes int64
+	if err := s.conn.QueryRow(ctx, sizeSQL, index.TableOID, index.OID).Scan(&sizeBytes, &indexBytes); err != nil {
+		return 0, err
+	}
+	return sizeBytes, owner.foregroundLimiter.WaitForBytes(ctx, int(sizeBytes+indexBytes))
+}
+
+// hasIndexFile distinguishes damage from a dropped index, which raises an internal error too.
+func (s *indexSession) hasIndexFile(ctx context.Context, file indexFile) (isPresent bool, err error) {
+	const presenceSQL = "SELECT EXISTS (SELECT FROM pg_class WHERE oid = $1 AND relfilenode = $2)"
+	err = s.conn.QueryRow(ctx, presenceSQL, file.OID, file.FileNode).Scan(&isPresent)
+	return isPresent, err
 }
 
 // checkIndex verifies the structure of a B-tree, and that it has an entry for every row of its table.
@@ -119,25 +139,21 @@ func (s *indexSession) runStatement(ctx context.Context, index indexDefinition, 
 	return cmp.Or(postgres.RedactError(err), resetErr)
 }
 
-// runYielding cancels statement once DDL waits for it, because every later query would queue behind that DDL.
+// runYielding cancels statement once isBlocking returns true.
 func (s *indexSession) runYielding(parent context.Context, index indexDefinition, statement string) error {
+	var polls sync.WaitGroup
+	defer polls.Wait()
 	ctx, cancel := context.WithCancelCause(parent)
 	defer cancel(nil)
 	backendID := s.conn.PgConn().PID()
-	go func() {
+	polls.Go(func() {
 		for host.Sleep(ctx, lockPollInterval) == nil {
-			var isBlocking bool
 			// The end of the statement must not close the connection of a running poll.
-			_ = s.service.pool.QueryRow(parent, `
-				SELECT EXISTS (
-					SELECT FROM pg_locks
-					WHERE NOT granted AND locktype = 'relation' AND $1 = ANY (pg_blocking_pids(pid)))`, backendID,
-			).Scan(&isBlocking)
-			if isBlocking {
+			if s.isBlocking(parent, backendID) {
 				cancel(errYieldedLock)
 			}
 		}
-	}()
+	})
 	err := s.runStatement(ctx, index, statement)
 	return cmp.Or(context.Cause(ctx), err)
 }

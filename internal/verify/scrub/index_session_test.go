@@ -9,11 +9,11 @@ import (
 
 	"lagproof.dev/lagproof/internal/dev/pgtest"
 	"lagproof.dev/lagproof/internal/pg/postgres"
+	"lagproof.dev/lagproof/internal/schema/control"
 )
 
 // The index stands for a damaged one once table public.behavior changes the results of its function.
 const indexSessionSchema = `
-	CREATE SCHEMA lagproof;
 	CREATE FUNCTION lagproof.get_search_path(regclass) RETURNS text RETURN 'pg_catalog, public';
 	CREATE ROLE migrator LOGIN PASSWORD 'secret';
 	GRANT USAGE ON SCHEMA lagproof TO migrator;
@@ -30,6 +30,7 @@ func TestIndexSessionChecksWithoutAnExtensionAndYieldsToDDL(t *testing.T) {
 			t.Parallel()
 			server := pgtest.Start(t, pgtest.WithVersion(version))
 			dsn := server.DSN()
+			require.NoError(t, control.Install(t.Context(), pgtest.Connect(t, dsn), control.StatePrimary))
 			pgtest.Exec(t, dsn, indexSessionSchema)
 			pool, err := postgres.NewPool(postgres.Database{DSN: dsn}, "test", 1)
 			require.NoError(t, err)
@@ -38,7 +39,7 @@ func TestIndexSessionChecksWithoutAnExtensionAndYieldsToDDL(t *testing.T) {
 				conn, err := postgres.Connect(t.Context(), postgres.Database{DSN: dsn}, "test")
 				require.NoError(t, err)
 				t.Cleanup(func() { postgres.Close(conn) })
-				session := &indexSession{service: &Service{pool: pool}, conn: conn}
+				session := &indexSession{conn: conn, isBlocking: (&Service{pool: pool}).isBlockingDDL}
 				require.NoError(t, session.prepare(t.Context()))
 				return session
 			}

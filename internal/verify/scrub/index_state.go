@@ -11,6 +11,7 @@ import (
 
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/pg/catalog"
+	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/internal/readiness"
 )
 
@@ -22,6 +23,7 @@ const listIndexesSQL = `
 	FROM pg_index JOIN pg_class AS index ON index.oid = indexrelid JOIN pg_class AS heap ON heap.oid = indrelid
 	JOIN pg_namespace ON pg_namespace.oid = heap.relnamespace JOIN pg_am ON pg_am.oid = index.relam
 	WHERE indisvalid AND index.relkind = 'i' AND heap.relpersistence = 'p' AND nspname !~ '^(pg_|(information_schema|lagproof)$)'
+		AND ($1::oid = 0 OR indrelid = $1)
 	ORDER BY index.oid`
 
 // indexFile identifies one build of an index.
@@ -73,8 +75,9 @@ type IndexFinding struct {
 	Reason string `json:"reason,omitempty"`
 }
 
-func (s *Service) listIndexes(ctx context.Context) ([]indexDefinition, error) {
-	rows, _ := s.pool.Query(ctx, listIndexesSQL)
+// queryIndexes returns the indexes of the table with tableOID, or of every table if that is 0.
+func queryIndexes(ctx context.Context, querier postgres.Querier, tableOID uint32) ([]indexDefinition, error) {
+	rows, _ := querier.Query(ctx, listIndexesSQL, pgx.QueryExecModeDescribeExec, tableOID)
 	indexes, err := pgx.CollectRows(rows, func(row pgx.CollectableRow) (index indexDefinition, err error) {
 		err = row.Scan(&index.OID, &index.FileNode, &index.Name, &index.TableOID, &index.Table.Schema, &index.Table.Table,
 			&index.AccessMethod, &index.IsExclusion)
@@ -83,8 +86,13 @@ func (s *Service) listIndexes(ctx context.Context) ([]indexDefinition, error) {
 	if err != nil {
 		return nil, fmt.Errorf("list the indexes: %w", err)
 	}
+	return indexes, nil
+}
+
+func (s *Service) listIndexes(ctx context.Context) ([]indexDefinition, error) {
+	indexes, err := queryIndexes(ctx, s.pool, 0)
 	isExcluded := func(index indexDefinition) bool { return catalog.IsExcluded(s.env.Config.Schema.Exclude, index.Table) }
-	return slices.DeleteFunc(indexes, isExcluded), nil
+	return slices.DeleteFunc(indexes, isExcluded), err
 }
 
 // replaceIndexes adopts the result of a query that began at listedAt, and reports whether an index came or went.

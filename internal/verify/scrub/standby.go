@@ -39,6 +39,8 @@ type StandbyStatus struct {
 	// ComparedAt is the start of the oldest comparison of a table. It is zero until each has had one.
 	ComparedAt time.Time       `json:"compared_at,omitzero"`
 	Damage     []StandbyDamage `json:"damage,omitempty"`
+	// DamagedIndexes are qualified and quoted for SQL.
+	DamagedIndexes []string `json:"damaged_indexes,omitempty"`
 	// Error says why the standby is not being read.
 	Error string `json:"error,omitempty"`
 }
@@ -51,21 +53,32 @@ type StandbyDamage struct {
 	RowCount int64 `json:"row_count"`
 }
 
-// DescribeDamage returns one sentence, with its remedy, for each damaged table.
+// DescribeDamage returns one sentence, with its remedy, for each damaged table or index.
 func (s StandbyStatus) DescribeDamage() (sentences []string) {
-	for _, damage := range s.Damage {
-		condition := s.describeTable(damage)
+	for _, condition := range s.listDamage() {
 		sentences = append(sentences, condition.Message+"; "+condition.Remedy)
 	}
 	return sentences
 }
 
-func (s StandbyStatus) describeTable(damage StandbyDamage) readiness.Condition {
-	rows := english.Plural(int(damage.RowCount), "damaged row", "")
+func (s StandbyStatus) listDamage() (conditions []readiness.Condition) {
+	for _, damage := range s.Damage {
+		rows := english.Plural(int(damage.RowCount), "damaged row", "")
+		message := fmt.Sprintf("standby %s has %s in table %s", s.Address, rows, damage.Table)
+		conditions = append(conditions, s.newCondition(message, "VACUUM FULL "+damage.Table))
+	}
+	for _, name := range s.DamagedIndexes {
+		message := fmt.Sprintf("standby %s has the damaged index %s", s.Address, name)
+		conditions = append(conditions, s.newCondition(message, "REINDEX INDEX CONCURRENTLY "+name))
+	}
+	return conditions
+}
+
+func (s StandbyStatus) newCondition(message, remedySQL string) readiness.Condition {
 	return readiness.Condition{
 		Kind: readiness.KindStandby, IsTargetOnly: true, Name: readiness.FormatName(readiness.KindStandby, s.Address),
-		Message: fmt.Sprintf("standby %s has %s in table %s", s.Address, rows, damage.Table),
-		Remedy: "do not fail over to it: create it again with pg_basebackup, or run VACUUM FULL " + damage.Table +
+		Message: message,
+		Remedy: "do not fail over to it: create it again with pg_basebackup, or run " + remedySQL +
 			" on the server that it follows, and then run lagproof scrub",
 	}
 }
@@ -84,6 +97,9 @@ type standbyTable struct {
 	// StartCorrectionCount is getRepairedCount at StartedAt, and CorrectionCount is the same at ComparedAt.
 	StartCorrectionCount int64 `json:"start_correction_count"`
 	CorrectionCount      int64 `json:"correction_count"`
+	// IndexesCheckedAt is the start of the last check of the table's B-trees, which found DamagedIndexes.
+	IndexesCheckedAt time.Time `json:"indexes_checked_at,omitzero"`
+	DamagedIndexes   []string  `json:"damaged_indexes,omitempty"`
 }
 
 // getRepairedCount returns the number of damaged rows that the leader has had, or 0 while one of them is not repaired.
@@ -193,7 +209,7 @@ func (s *standbyScrubber) adoptTables(tables []digestindex.Table) {
 	for _, table := range tables {
 		record := s.tables[table.Catalog.OID]
 		if record.FileNode != table.FileNode {
-			record = standbyTable{FileNode: table.FileNode, ComparedAt: s.adoptionTime}
+			record = standbyTable{FileNode: table.FileNode, ComparedAt: s.adoptionTime, IndexesCheckedAt: s.adoptionTime}
 		}
 		record.Name = table.Catalog.Name.SQL()
 		adopted[table.Catalog.OID] = record
@@ -231,12 +247,14 @@ func (s *standbyScrubber) compareTables(ctx context.Context, tables []digestinde
 	if err := comparer.waitForReplay(ctx); err != nil {
 		return err
 	}
+	checker := &standbyIndexChecker{scrubber: s, comparer: comparer}
+	defer checker.close()
 	var firstErr error
 	for _, table := range tables {
 		if !s.isDue(table) {
 			continue
 		}
-		if err := s.compareTable(ctx, comparer, table); !errors.Is(err, errTableChanged) {
+		if err := s.compareTable(ctx, checker, table); !errors.Is(err, errTableChanged) {
 			firstErr = cmp.Or(firstErr, err)
 		}
 		if leader.IsClosed() || standby.IsClosed() || errors.Is(firstErr, postgres.ErrNotStandby) {
@@ -247,7 +265,8 @@ func (s *standbyScrubber) compareTables(ctx context.Context, tables []digestinde
 }
 
 // compareTable continues the table's comparison, and begins it anew for a later request.
-func (s *standbyScrubber) compareTable(ctx context.Context, comparer *pageComparer, table digestindex.Table) error {
+func (s *standbyScrubber) compareTable(ctx context.Context, checker *standbyIndexChecker, table digestindex.Table) error {
+	comparer := checker.comparer
 	table, err := s.scheduler.index.GetTable(table.ID)
 	if err != nil {
 		return errTableChanged
@@ -285,7 +304,8 @@ func (s *standbyScrubber) compareTable(ctx context.Context, comparer *pageCompar
 			_ = s.save() // The end of the round reports a lasting failure.
 		}
 	}
-	if record.DifferingRowCount > 0 {
+	hasDifferences := record.DifferingRowCount > 0
+	if hasDifferences {
 		if record.DifferingRowCount, err = s.attributeDifferences(ctx, table, record.DifferingRowCount); err != nil {
 			return err
 		}
@@ -303,7 +323,11 @@ func (s *standbyScrubber) compareTable(ctx context.Context, comparer *pageCompar
 		}
 	}
 	record.CorrectionCount = record.StartCorrectionCount
-	return nil
+	// amcheck reports a damaged row as a missing index entry.
+	if hasDifferences || table.DamagedCount > 0 {
+		return nil
+	}
+	return checker.checkTable(ctx, table, &record)
 }
 
 // rewriteTable completes a repair of the leader, by replacing the pages of the standby.
@@ -356,6 +380,7 @@ func (s *standbyScrubber) getStatus() (StandbyStatus, bool) {
 		if position == 0 || record.ComparedAt.Before(status.ComparedAt) {
 			status.ComparedAt = record.ComparedAt
 		}
+		status.DamagedIndexes = append(status.DamagedIndexes, record.DamagedIndexes...)
 		if record.DamagedRowCount > 0 {
 			status.Damage = append(status.Damage, StandbyDamage{Table: record.Name, RowCount: record.DamagedRowCount})
 		}
@@ -374,9 +399,7 @@ func (s *standbyScrubber) listConditions(repairedTables []digestindex.Table) (co
 	if !isStandby {
 		return nil
 	}
-	for _, damage := range status.Damage {
-		conditions = append(conditions, status.describeTable(damage))
-	}
+	conditions = status.listDamage()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, table := range repairedTables {

@@ -139,6 +139,6 @@ func (s *Service) registerMetrics() {
 		func(status Status) int64 { return status.CorrectionCount })
 	addGauge("lagproof_scrub_unreadable_pages", "Heap pages that the latest passes could not read.",
 		func(status Status) int64 { return status.UnreadablePageCount })
-	addGauge("lagproof_scrub_damaged_objects", "Damaged indexes of the copy, and damaged tables of its standbys.",
+	addGauge("lagproof_scrub_damaged_objects", "Damaged indexes of the copy, and damaged tables and indexes of its standbys.",
 		func(status Status) int64 { return int64(len(status.Warnings)) })
 }
