@@ -50,7 +50,12 @@ Its fence is open at the old epoch, and nothing in the database distinguishes a 
 | Option | Assessment |
 |---|---|
 | The fence refuses writes after every start until an agent confirms it | Closes the window, but an application could then not survive a restart of its primary without lagproof's nodes. |
-| The agent of a former primary reads the fence every 50 ms, and reconnects as often (chosen) | The window was up to 2 s, and 24, 44 and 77 ms in three runs afterwards. |
+| The agent of a former primary reads the fence every 50 ms, and reconnects as often (kept) | The window was up to 2 s, and 24, 44 and 77 ms in three runs afterwards. |
+| Writes without an epoch wait up to 5 s for that confirmation (chosen) | No window while the agent runs. A restart delays direct writers until the agent's next read of the fence. |
+
+The waiting writers hold the lock that a change of the fence needs, so the agent answers with `setval`. Their deadline is a sequence too:
+with one for each statement, a `statement_timeout` below 5 s would have refused every write for ever while no agent ran. Stamped writes
+do not wait. That would cost a second sequence read in every statement, and make each gateway depend on the agent after a failover.
 
 A gateway that knows the cutover never used such a server, but one that had missed it did. It now asks the shard's nodes
 and the coordinator nodes for their topology whenever it connects to a new run of a server. It waits at most a second,
@@ -78,6 +83,19 @@ that began earlier: it may have read a replica's stale rows.
 The time is recorded after the opening has committed, so no transaction falls between the two. An abort keeps the old time, because no row changed.
 A second sequence read would have cost every such write, so the trigger's shortcut reads one value that packs the current second and the opening's.
 
+## Role changes
+
+PostgreSQL fires no trigger for a role, and does not record which session changed one, so nothing inside it can apply the fence.
+The gateway therefore runs `check_fence` before a statement whose own words change a role.
+
+| Option for the simple protocol | Assessment |
+|---|---|
+| Add the check to the query's text | Atomic, but changes error positions and `current_query()`. Not built. |
+| Execute it without Sync before the query | Atomic, but after an error the server skips the query and never answers. Not built. |
+| A query of its own, whose result the gateway awaits (chosen) | Atomic inside a transaction block. Otherwise a cutover can fall between the two; the change then stays on the old primary, where it blocks the rollback. |
+
+In the extended protocol the check shares the statement's transaction.
+
 ## Details omitted from the manual
 
 ### The fence
@@ -97,7 +115,7 @@ after that clock is set back to before the opening, these writes are refused unt
 `SELECT * FROM lagproof.fence` shows the state of a copy. Mode `held`, for a primary that lacks logged
 transactions, admits the same sessions as a replica. The fence does not cover excluded tables without a
 migrated descendant, temporary tables, large objects or roles, for which PostgreSQL has no trigger. A role change that commits on the
-current primary therefore reaches every region, whatever the epoch of its session.
+current primary without a gateway therefore reaches every region, whatever the epoch of its session.
 
 PostgreSQL runs no trigger for `EXPLAIN ANALYZE` of `CREATE TABLE AS`, `SELECT INTO` or `CREATE MATERIALIZED VIEW`, and
 allows it even in a read-only transaction. Read endpoints refuse it. Any other client, a function or a SQL `PREPARE` can still

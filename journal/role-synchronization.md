@@ -57,5 +57,5 @@ servers had, a role that only a target had before `start`, a membership of a rol
 privilege in this database, and settings that affect only performance or logging. Two passwords are equal only if their
 stored verifiers are, so a password that was set separately on each server must be accepted.
 
-PostgreSQL fires no trigger for a role, so the fence cannot refuse `CREATE ROLE` or `GRANT role`. On the current primary such a
+PostgreSQL fires no trigger for a role, so only a gateway can refuse `CREATE ROLE` or `GRANT role`. On the current primary a direct client's
 statement takes effect everywhere, whatever the session's epoch. On an old primary it reaches no other copy, and blocks the rollback.

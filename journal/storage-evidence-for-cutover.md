@@ -26,7 +26,8 @@ is gone, at the cost of one pass after each restart.
 |---|---|
 | `CREATE EXTENSION amcheck` | The schema comparison and `pg_dump` see it, and it collides with the application's own. |
 | The same in a transaction that rolls back | Holds a transaction ID for the whole check, which slot creation and the fence wait for. |
-| A temporary C function bound to amcheck's library (chosen) | Leaves nothing. Needs a superuser; an installed extension is used if the role may. |
+| A temporary C function bound to amcheck's library | Used at first. Leaves nothing, but a standby cannot create it. |
+| The same function in schema `lagproof` (chosen) | Needs a superuser; an installed extension is used if the role may. |
 | Probe the index in SQL for each distinct key | Not built. The planner cannot be forced to one of two overlapping indexes, NULL keys escape, and GIN, GiST and BRIN have no general equality. |
 | Rebuild what cannot be checked (chosen, replicas only) | Right for every access method. Costs a build after a restart, every two thirds of `scrub.max_age`, and on the old primary after a cutover. |
 
@@ -48,6 +49,10 @@ for one interval of the WAL, so one that both reads of a server see must be in t
 Waiting for replay is not enough. A commit is visible on the standby while the leader still waits for an acknowledgement, so the
 standby can be ahead. A standby's snapshot lists no running transactions, so the leader's running ones are looked up there with
 `pg_xact_status`. A difference is attributed to the standby only after a new pass has found the leader intact.
+
+A standby's B-trees are checked with amcheck after its rows have compared equal. The check holds one snapshot, and a standby without
+`hot_standby_feedback` stops its replay for such a query for up to 30 s, which would lengthen a failover. The check is therefore cancelled
+within 100 ms of a wait of the startup process. Comparing index files instead would read pages that the buffers have since replaced.
 
 ## Rate
 
@@ -87,7 +92,7 @@ rebuilt concurrently, so it is rebuilt only if its table is within `repair.max_r
 index that can be neither checked nor rebuilt, run `lagproof accept index:SCHEMA.NAME`. A check or a concurrent rebuild ends as soon
 as DDL waits for its lock or a cutover attempt begins, and is repeated later.
 
-A superuser needs only amcheck's library on the server: lagproof binds it to a temporary function, and installs nothing. Without a
+A superuser needs only amcheck's library on the server: lagproof binds it to a function in its own schema. Without a
 superuser, run the following on every database before `start`. Otherwise B-trees are rebuilt like the other indexes.
 
 ```sql

@@ -37,6 +37,13 @@ question and the read, or choose `FORCE ROW LEVEL SECURITY`, under which it cann
 role. Closing the race would mean wrapping every table. We considered `ANALYZE` of a one-row table with a partial index as
 a way into a restricted operation, and rejected it as too obscure. A role without superuser is the answer for untrusted owners.
 
+## Tables that change after `start`
+
+At first `check` refused a table whose functions would run as lagproof's role, but only warned once the migration had started, so
+an owner could gain that role's privileges with `FORCE ROW LEVEL SECURITY`. Refusing the DDL would miss `ALTER ROLE`, and would
+reject a transaction that grants the privilege in its next statement. `lagproof.choose_role`, through which every such call passes,
+now raises an error instead. It reads the option from a table, because it also runs in the application's sessions, where a setting could be forged.
+
 ## Index builds
 
 From version 17 on, `CREATE INDEX`, `ANALYZE` and `REFRESH` ignore the session's `search_path`, so only a clause on the
@@ -65,8 +72,7 @@ settings of the database and its roles, `public`, those of extensions, and up to
 - From version 17 on, PostgreSQL builds indexes and refreshes materialized views with none of your schemas in
   `search_path`. On such a target, a function that needs them gets a `SET search_path` clause and keeps it.
 - If the owner lacks a privilege on the table, its types or its functions, or is subject to `FORCE ROW LEVEL SECURITY`, the
-  functions run as lagproof's role. `check` refuses such a table unless `schema.allow_privileged_functions` is set, and warns
-  about one that became so after `start`.
+  functions run as lagproof's role. `check` refuses such a table unless `schema.allow_privileged_functions` is set.
 - This is no sandbox, because the functions share lagproof's session. If you do not trust a table's owner with the
   privileges of lagproof's role, migrate [without a superuser](../docs/schema-support.md#without-a-superuser).
 
