@@ -171,6 +171,9 @@ func (c *campaign) damageFile(rowCount int) {
 	}
 	// The server's restart also starts a scrub, whose findings can be repaired before the command reads the table.
 	require.Subset(c.t, c.listFindings(), c.expected[len(c.expected)-rowCount:], "scrub found no damage at %s", site)
+	const digestSQL = "SELECT md5(string_agg(archive::text, ',' ORDER BY id)) FROM archive"
+	require.Equal(c.t, pgtest.QueryValue[string](c.t, c.cluster.GetDSN(0, "onprem"), digestSQL),
+		pgtest.QueryValue[string](c.t, c.cluster.GetDSN(0, site), digestSQL), "scrub passed while %s was damaged", site)
 }
 
 func (c *campaign) listFindings() (findings []finding) {
