@@ -2,6 +2,7 @@ package schema_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/jackc/pgerrcode"
 	"github.com/stretchr/testify/require"
@@ -57,6 +58,29 @@ func TestIndexOfAFailedBuildCanBeAttachedOnceItIsValid(t *testing.T) {
 		m.replicateDDL(t, "DELETE FROM item\n\nREINDEX INDEX CONCURRENTLY leaf\n\n"+attachSQL)
 		m.requireEqualSchemas(t)
 	})
+}
+
+func TestIndexBuildWaitsForTheReadersOfADeletedRowThatItsExpressionRejects(t *testing.T) {
+	t.Parallel()
+	m := newMigration(t, "CREATE TABLE item (quantity int)")
+	m.transferSchema(t)
+	targetDSN := m.targetServer.DSN()
+	pgtest.Exec(t, targetDSN, "SET lagproof.agent = on; INSERT INTO item VALUES (0)")
+	reader := pgtest.Connect(t, targetDSN)
+	_, err := reader.Exec(t.Context(), "BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE item")
+	require.NoError(t, err)
+	pgtest.Exec(t, targetDSN, "SET lagproof.agent = on; DELETE FROM item")
+	m.execOnSource(t, "CREATE INDEX CONCURRENTLY ON item ((1 / quantity))")
+
+	replayErrors := make(chan error, 1)
+	go func() { replayErrors <- schema.ReplayMissedDDL(t.Context(), m.target) }()
+	const isWaitingSQL = "SELECT EXISTS (SELECT FROM pg_stat_activity WHERE wait_event = 'PgSleep')"
+	for len(replayErrors) == 0 && !pgtest.QueryValue[bool](t, targetDSN, isWaitingSQL) {
+		time.Sleep(10 * time.Millisecond)
+	}
+	postgres.Close(reader)
+	require.NoError(t, <-replayErrors)
+	m.requireEqualSchemas(t)
 }
 
 func TestViewFromExplainAnalyzeBlocksCutoverOnlyUntilItIsDropped(t *testing.T) {

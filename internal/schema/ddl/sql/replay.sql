@@ -74,6 +74,23 @@ BEGIN
         (SELECT proowner::regrole FROM pg_proc WHERE oid = 'lagproof.execute_as_role'::regproc), revoke_script);
 END $function$;
 
+-- Waits up to 30 seconds for the end of every snapshot that is older than the caller's, also on a standby.
+CREATE OR REPLACE FUNCTION lagproof.wait_for_older_snapshots()
+RETURNS void LANGUAGE plpgsql AS $function$
+DECLARE
+    own_age integer := age(xid(pg_snapshot_xmin(pg_current_snapshot())));
+    deadline timestamptz := clock_timestamp() + '30 seconds';
+BEGIN
+    WHILE clock_timestamp() < deadline AND own_age < ANY (
+        SELECT age(backend_xmin) FROM pg_stat_activity
+        WHERE pid <> pg_backend_pid() AND coalesce(datname = current_database(), true)
+        UNION ALL
+        SELECT age(xmin) FROM pg_replication_slots
+    ) LOOP
+        PERFORM pg_sleep(0.05), pg_stat_clear_snapshot();
+    END LOOP;
+END $function$;
+
 -- Runs a captured statement, and runs it again in another form after an error that only a replica can have.
 CREATE OR REPLACE FUNCTION lagproof.execute_with_fallbacks(payload jsonb)
 RETURNS void LANGUAGE plpgsql AS $function$
@@ -105,6 +122,13 @@ EXCEPTION
         END IF;
         -- The partition is pending detach on this copy too.
         PERFORM lagproof.execute_as_role(payload || jsonb_build_object('statement', payload ->> 'statement' || ' FINALIZE'));
+    WHEN data_exception OR raise_exception THEN
+        IF payload ->> 'tag' NOT IN ('CREATE INDEX', 'ALTER INDEX') THEN
+            RAISE;
+        END IF;
+        -- Unlike the primary's concurrent build, this one evaluates the deleted rows that a snapshot can still see.
+        PERFORM lagproof.wait_for_older_snapshots();
+        PERFORM lagproof.execute_as_role(payload);
     WHEN integrity_constraint_violation THEN
         IF payload ->> 'tag' !~ ' EXTENSION$' THEN
             RAISE;
