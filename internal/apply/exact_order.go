@@ -28,7 +28,7 @@ const fallbackPartCount = 16
 var conflictConditionQuery string
 
 // writeChangeSet writes changes in the session's open transaction, after every earlier change. It tries the
-// coalesced statements, then the same with quarantine of duplicate keys, then smaller sets, and
+// coalesced statements, then each table alone, then the same with quarantine of duplicate keys, then smaller sets, and
 // finally each change in log order.
 func (s *session) writeChangeSet(ctx context.Context, changes *changeSet, mode insertMode) (RowCounts, error) {
 	if len(changes.changes) == 0 {
@@ -44,6 +44,8 @@ func (s *session) writeChangeSet(ctx context.Context, changes *changeSet, mode i
 	}
 	recordConflict(violation)
 	switch {
+	case len(changes.tables) > 1:
+		return s.writeTablesSeparately(ctx, changes.changes, mode)
 	// The key that one move takes can equal the key that another releases, although their texts differ.
 	case mode == insertStrict && !changes.hasMove:
 		return s.writeChangeSet(ctx, changes, insertQuarantine)
@@ -52,6 +54,25 @@ func (s *session) writeChangeSet(ctx context.Context, changes *changeSet, mode i
 	default:
 		return s.writeInExactOrder(ctx, changes.changes, max(mode, insertQuarantine))
 	}
+}
+
+// writeTablesSeparately keeps the violations of one table from slowing the others.
+func (s *session) writeTablesSeparately(ctx context.Context, changes []rowChange, mode insertMode) (RowCounts, error) {
+	setsByTable := map[*table]*changeSet{}
+	for _, next := range changes {
+		if setsByTable[next.table] == nil {
+			setsByTable[next.table] = &changeSet{}
+		}
+		setsByTable[next.table].addChange(next)
+	}
+	var total RowCounts
+	for _, tableSet := range setsByTable {
+		counts, err := s.writeChangeSet(ctx, tableSet, mode)
+		if total.Add(counts); err != nil {
+			return total, err
+		}
+	}
+	return total, nil
 }
 
 // writeInParts coalesces consecutive parts of changes separately, so that only those with a violation need exact order.

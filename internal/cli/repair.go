@@ -51,6 +51,8 @@ func newRepairCommand(options *globalOptions) *cobra.Command {
 	addTableFlag(flags, &request.Table, "repair only this table")
 	flags.BoolVar(&request.IsDryRun, "dry-run", false, "list what would be repaired, and change nothing")
 	flags.BoolVar(&request.AcceptsOverwritten, "accept-overwritten", false, "close the mismatches of the primary whose rows the application has since overwritten")
+	flags.BoolVar(&request.RestoresDeleted, "restore-deleted", false,
+		"with --from REPLICA, also restore rows that the application may have deleted in a gap of the log")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		return options.runWithTimeout(command, *timeout, func(ctx context.Context, session *session) error {
 			shards, err := session.selectShards(*shardName, request.DonorSite, request.Site)

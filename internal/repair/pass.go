@@ -27,6 +27,8 @@ type pass struct {
 	queue  transferQueue
 	pacer  pacer
 	resync resyncCheck
+	// areAbsentRowsLost caches the results of checkAbsentRows.
+	areAbsentRowsLost map[change.TableName]bool
 
 	result       Result
 	scanDuration time.Duration
@@ -47,7 +49,7 @@ func (s *Service) newPass(verifier *verify.Verifier, site string, request Reques
 		policy:          policy{primarySite: s.env.Node.Site, donorSite: request.DonorSite},
 		pacer:           pacer{env: s.env, governor: s.governor, limiter: s.targets[site].limiter, batchRows: minBatchRows},
 		queue:           transferQueue{unprovenRows: map[lockMode][]ledger.DivergedRow{}},
-		reindexedTables: map[change.TableName]bool{},
+		reindexedTables: map[change.TableName]bool{}, areAbsentRowsLost: map[change.TableName]bool{},
 	}
 }
 
@@ -118,7 +120,10 @@ func (p *pass) scanRows(ctx context.Context) error {
 			return p.drainTransfers(ctx)
 		}
 		lastRow = rows[len(rows)-1]
-		if rows, err = p.selectExplainedRows(ctx, p.selectRows(rows, &schemaMismatchTable)); err == nil {
+		if rows, err = p.selectRows(ctx, rows, &schemaMismatchTable); err == nil {
+			rows, err = p.selectExplainedRows(ctx, rows)
+		}
+		if err == nil {
 			err = p.repairRows(ctx, rows)
 		}
 		if err != nil {
@@ -128,8 +133,11 @@ func (p *pass) scanRows(ctx context.Context) error {
 	return ctx.Err()
 }
 
-// selectRows returns the rows to repair, and counts the others. schemaMismatchTable is the last table whose definition differs.
-func (p *pass) selectRows(rows []ledger.DivergedRow, schemaMismatchTable *change.TableName) []ledger.DivergedRow {
+// selectRows returns the rows to repair, and counts the others. schemaMismatchTable is the last table whose
+// definition differs.
+func (p *pass) selectRows(
+	ctx context.Context, rows []ledger.DivergedRow, schemaMismatchTable *change.TableName,
+) (_ []ledger.DivergedRow, err error) {
 	var selected []ledger.DivergedRow
 	for _, row := range rows {
 		if !p.policy.isTarget(row, p.site) || p.request.Table != "" && p.request.Table != row.Table.String() {
@@ -138,6 +146,11 @@ func (p *pass) selectRows(rows []ledger.DivergedRow, schemaMismatchTable *change
 		reason := p.policy.findObstacle(row, p.site)
 		if reason == obstacleSchema || row.Table == *schemaMismatchTable {
 			reason, *schemaMismatchTable = obstacleSchema, row.Table
+		}
+		if reason == "" && p.site == p.policy.primarySite {
+			if reason, err = p.findRestoreObstacle(ctx, row); err != nil {
+				return nil, err
+			}
 		}
 		if difference := row.Differences[p.site]; difference.IsResync && !p.isLocalized(row) {
 			p.unlocalizedRow = &row
@@ -148,7 +161,7 @@ func (p *pass) selectRows(rows []ledger.DivergedRow, schemaMismatchTable *change
 			selected = append(selected, row)
 		}
 	}
-	return selected
+	return selected, nil
 }
 
 // isLocalized reports whether the localization that found row had ended when the pass last read the replicas' states.

@@ -24,6 +24,8 @@ const (
 	obstacleAmbiguous      obstacle = "nothing shows which copy is right; name the donor with 'repair --from SITE'"
 	obstacleUnexplained    obstacle = "no write in the gap of the log explains the primary's rows; " +
 		"restore them with 'repair --from REPLICA', or accept them with 'repair --from PRIMARY'"
+	obstacleMayBeDeleted obstacle = "the application may have deleted some of these rows in the gap of the log; " +
+		"insert the lost ones with SQL and run 'repair --from PRIMARY', or restore all with --restore-deleted"
 	obstacleOverwritten obstacle = "no copy has the replicas' version any more; compare the primary's rows with 'quarantine export', " +
 		"correct them with SQL, and run 'repair --accept-overwritten'"
 	obstacleDonorUnverified obstacle = "the donor has never matched the primary; " +

@@ -29,6 +29,8 @@ type Request struct {
 	IsDryRun bool   `json:"IsDryRun"`
 	// AcceptsOverwritten closes the selected mismatches with ledger.ResolutionOverwritten.
 	AcceptsOverwritten bool `json:"AcceptsOverwritten"`
+	// RestoresDeleted lets a replica restore the rows that the application may have deleted in a gap of the log.
+	RestoresDeleted bool `json:"restores_deleted,omitempty"`
 }
 
 // Result describes the repair of one shard.

@@ -20,14 +20,7 @@ const addedRowBatchSize = 50_000
 // stored. It examines the whole table, because damage that turns one row into another keeps the row count.
 func (p *pass) readUnexplainedKeys(ctx context.Context, table digestindex.Table) (map[string]bool, error) {
 	unexplainedKeys := map[string]bool{}
-	isOfOtherTable := func(row ledger.DivergedRow) bool { return row.Table != table.Catalog.Name }
-	for after := (ledger.DivergedRow{Table: table.Catalog.Name}); ; {
-		rows, err := p.verifier.GetLedger().ListDivergedRows(after, addedRowBatchSize)
-		rows = slices.DeleteFunc(rows, isOfOtherTable)
-		if err != nil || len(rows) == 0 {
-			return unexplainedKeys, err
-		}
-		after = rows[len(rows)-1]
+	return unexplainedKeys, p.scanDivergedRows(table.Catalog.Name, func(rows []ledger.DivergedRow) error {
 		var addedRows []ledger.DivergedRow
 		for _, row := range rows {
 			difference := row.Differences[p.site]
@@ -37,13 +30,29 @@ func (p *pass) readUnexplainedKeys(ctx context.Context, table digestindex.Table)
 		}
 		writtenKeys, err := p.readWrittenKeys(ctx, table, addedRows)
 		if err != nil {
-			return unexplainedKeys, err
+			return err
 		}
 		for _, row := range addedRows {
 			if !writtenKeys[string(row.Key)] {
 				unexplainedKeys[string(row.Key)] = true
 			}
 		}
+		return nil
+	})
+}
+
+// scanDivergedRows passes the diverged rows of the table with name to visit, in batches.
+func (p *pass) scanDivergedRows(name change.TableName, visit func([]ledger.DivergedRow) error) error {
+	for after := (ledger.DivergedRow{Table: name}); ; {
+		rows, err := p.verifier.GetLedger().ListDivergedRows(after, addedRowBatchSize)
+		rows = slices.DeleteFunc(rows, func(row ledger.DivergedRow) bool { return row.Table != name })
+		if err != nil || len(rows) == 0 {
+			return err
+		}
+		if err := visit(rows); err != nil {
+			return err
+		}
+		after = rows[len(rows)-1]
 	}
 }
 

@@ -120,16 +120,25 @@ func (p *pass) prepareResyncCheck(ctx context.Context, name change.TableName) (t
 		if check.unexplainedKeys, err = p.readUnexplainedKeys(ctx, table); err != nil {
 			return table, err
 		}
-		rowCounts, err := replica.RowCountsEndpoint.Call(ctx, p.env.Client, p.peer, rpc.Empty{})
-		if err != nil && rpc.GetCode(err) != rpc.CodeUnsupported {
-			return table, markNetworkFailure(err)
+		startRowCount, isKnown, err := p.readStartRowCount(ctx, name)
+		if err != nil {
+			return table, err
 		}
-		startRowCount, isKnown := rowCounts[name.SQL()]
 		isCountExact := isKnown && check.evidence.startRowCount == startRowCount
 		check.areAbsentRowsExplained = isCountExact && check.evidence.RemovedCount > 0 && len(check.unexplainedKeys) == 0
 	}
 	check.tableName = name
 	return table, nil
+}
+
+// readStartRowCount returns the number of rows that the peer had at the start of its resync.
+func (p *pass) readStartRowCount(ctx context.Context, name change.TableName) (rowCount int64, isKnown bool, err error) {
+	rowCounts, err := replica.RowCountsEndpoint.Call(ctx, p.env.Client, p.peer, rpc.Empty{})
+	if err != nil && rpc.GetCode(err) != rpc.CodeUnsupported {
+		return 0, false, markNetworkFailure(err)
+	}
+	rowCount, isKnown = rowCounts[name.SQL()]
+	return rowCount, isKnown, nil
 }
 
 // readWrittenKeys returns the keys among rows whose xmin shows a write since the start of the resync.

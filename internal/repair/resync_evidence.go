@@ -27,6 +27,8 @@ type resyncEvidence struct {
 	// writes has the commits from start to scannedLSN whose WAL was available. It is nil before the first scan.
 	writes     walscan.TableWrites
 	scannedLSN change.LSN
+	// isComplete is true if that WAL included the commit of start.
+	isComplete bool
 	// truncatedOIDs lists the tables that those commits truncated.
 	truncatedOIDs map[uint32]bool
 	// netRowCounts has, by file node, the inserts minus the deletes of exactly the commits after start.
@@ -40,7 +42,7 @@ type resyncEvidence struct {
 type tableEvidence struct {
 	walscan.Writes
 	// hasWrites is false if Writes is the zero value.
-	hasWrites, isTruncated bool
+	hasWrites, isTruncated, isComplete bool
 	// removedKeys is nil if the keys of the table cannot be decoded.
 	removedKeys map[string]bool
 	// startRowCount is set instead: the stored rows, less what the WAL has added since the start. It is -1 if damage
@@ -145,7 +147,7 @@ func (s *Service) readEvidence(
 // extendEvidence adds the WAL up to the present.
 func (s *Service) extendEvidence(ctx context.Context, evidence *resyncEvidence, start replica.ResyncStart) error {
 	if evidence.writes == nil || evidence.start.Position != start.Position {
-		evidence.start, evidence.scannedLSN = start, 0
+		evidence.start, evidence.scannedLSN, evidence.isComplete = start, 0, false
 		evidence.writes, evidence.truncatedOIDs = walscan.TableWrites{}, map[uint32]bool{}
 		evidence.netRowCounts, evidence.laterCommits = map[uint32]int64{}, nil
 	}
@@ -161,6 +163,7 @@ func (s *Service) extendEvidence(ctx context.Context, evidence *resyncEvidence, 
 		err = server.ScanCommits(ctx, oldestLSN, server.GetEnd(), evidence.addCommit)
 	}
 	if errors.Is(err, walscan.ErrUnavailable) {
+		evidence.isComplete = false
 		s.env.Logger.Warn("the writes that a replica has missed cannot be confirmed", "error", err)
 		return nil
 	}
@@ -175,7 +178,7 @@ func (e *resyncEvidence) addCommit(commit walscan.Commit) {
 	e.scannedLSN = commit.LSN
 	if commit.Time.Equal(e.start.CommitTime) {
 		// Commit times are not in WAL order, and the replica has every commit that precedes this one there.
-		e.netRowCounts, e.laterCommits = map[uint32]int64{}, nil
+		e.netRowCounts, e.laterCommits, e.isComplete = map[uint32]int64{}, nil, true
 		return
 	}
 	for fileNode, writes := range commit.Writes {
@@ -191,7 +194,7 @@ func (e *resyncEvidence) addCommit(commit walscan.Commit) {
 }
 
 func (e *resyncEvidence) describeTable(table *catalog.Table, fileNode uint32) tableEvidence {
-	described := tableEvidence{isTruncated: e.truncatedOIDs[table.OID], startRowCount: -1}
+	described := tableEvidence{isTruncated: e.truncatedOIDs[table.OID], isComplete: e.isComplete, startRowCount: -1}
 	described.Writes, described.hasWrites = e.writes[fileNode]
 	if walscan.CanDecodeKeys(table) {
 		described.removedKeys = map[string]bool{}

@@ -169,6 +169,43 @@ func TestDeletesInTheGapDoNotExplainOtherAbsentRows(t *testing.T) {
 	requireGapDigest(t, cluster, expectedDigest)
 }
 
+func TestRowsThatMayBeDeletedAreRestoredOnlyOnRequest(t *testing.T) {
+	t.Parallel()
+	for _, losesIndex := range []bool{false, true} {
+		t.Run(fmt.Sprintf("losesIndex=%t", losesIndex), func(t *testing.T) {
+			t.Parallel()
+			cluster := startWithGapSchema(t)
+			dsn := cluster.GetDSN(0, "onprem")
+			countRows := func(source string) int { return pgtest.QueryValue[int](t, dsn, "SELECT count(*) FROM "+source) }
+			expectedMismatches := map[string]int{}
+			runWithoutLogStores(cluster, func() {
+				for _, table := range []string{"rate", "event"} {
+					expectedMismatches["onprem public."+table+" missing"] = 3 + countRows(table+" WHERE ctid < '(1,0)'")
+					filedamage.FindHeap(t, cluster, "onprem", table).ModifyContent(func(content []byte) {
+						clear(filedamage.GetPage(content, 0))
+					})
+				}
+				cluster.InjectFault("kill", "onprem-0", "--only", "process")
+				dropLogSlot(t, cluster)
+				pgtest.Exec(t, dsn, "DELETE FROM rate WHERE id BETWEEN 901 AND 903; DELETE FROM event WHERE id BETWEEN 901 AND 903")
+				if losesIndex {
+					cluster.InjectFault("wipe", "onprem-0", "--only", "process")
+				}
+			})
+			waitForMismatches(t, cluster, "", expectedMismatches)
+			refusal := cluster.Run("repair", "--from", "cloud-b", "--timeout", "1m").RequireExit(t, harness.ExitRefused)
+			requireStdout(t, refusal, "may have deleted")
+			require.Zero(t, countRows("rate WHERE id BETWEEN 901 AND 903")+countRows("event WHERE id BETWEEN 901 AND 903"))
+
+			cluster.MustRun("repair", "--from", "cloud-b", "--table", "public.event", "--restore-deleted", "--site", "onprem")
+			cluster.MustRun("repair", "--from", "onprem", "--timeout", "1m")
+			require.Equal(t, 1000, countRows("event"))
+			require.Equal(t, 1000-expectedMismatches["onprem public.rate missing"], countRows("rate"))
+			requireGapDigest(t, cluster, pgtest.QueryValue[string](t, dsn, gapDigestSQL))
+		})
+	}
+}
+
 func TestDeleteWithoutItsWALNeedsAcceptance(t *testing.T) {
 	t.Parallel()
 	cluster := startWithGapSchema(t)
