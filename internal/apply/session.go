@@ -40,9 +40,7 @@ func Connect(ctx context.Context, database postgres.Database, component string) 
 	if err != nil {
 		return nil, err
 	}
-	config.AfterConnect = func(ctx context.Context, conn *pgconn.PgConn) error {
-		return conn.Exec(ctx, "SET session_replication_role = replica; SET synchronous_commit = local").Close()
-	}
+	config.AfterConnect = configureWriter
 	return pgx.ConnectConfig(ctx, config)
 }
 

@@ -1,10 +1,15 @@
 package bench
 
 import (
+	"crypto/sha256"
 	"flag"
 	"fmt"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"lagproof.dev/lagproof/internal/config"
 	"lagproof.dev/lagproof/internal/dev/pgtest"
 	"lagproof.dev/lagproof/internal/dev/workload"
 )
@@ -24,8 +29,29 @@ func BenchmarkAdoption(b *testing.B) {
 			f.InjectFault("restore-backup", "cloud-b-0", sourceSite)
 			pgtest.Exec(b, f.sourceDSN, "UPDATE account SET payload = reverse(payload) WHERE hashint8(id) % 100 = 0")
 			f.reportFirstMatch("start", "--adopt")
+			b.ReportMetric(measureSeconds(func() { f.hashRows(f.sourceDSN, f.GetDSN(0, "cloud-b")) }), "read-limit-s")
 		})
 	}
+}
+
+// hashRows is the least that an adoption must do. It reads the rows of each of dsns as text, on as many connections as
+// the scrub has, and hashes them.
+func (f *fixture) hashRows(dsns ...string) {
+	const copySQL = "COPY (SELECT * FROM account WHERE ctid >= '(%d,0)' AND ctid < '(%d,0)') TO STDOUT"
+	workerCount := config.NewDefault().Scrub.Workers
+	var group errgroup.Group
+	for _, dsn := range dsns {
+		pageCount := pgtest.QueryValue[int](f.b, dsn, "SELECT pg_relation_size('account') / 8192")
+		for index := range workerCount {
+			conn := pgtest.Connect(f.b, dsn).PgConn()
+			sql := fmt.Sprintf(copySQL, index*pageCount/workerCount, (index+1)*pageCount/workerCount)
+			group.Go(func() error {
+				_, err := conn.CopyTo(f.b.Context(), sha256.New(), sql)
+				return err
+			})
+		}
+	}
+	require.NoError(f.b, group.Wait())
 }
 
 // BenchmarkStaleSeedUnderLoad measures the adoption of a seed that has missed writes to a large share of the freight
