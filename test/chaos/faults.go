@@ -77,6 +77,8 @@ func (r *run) injectFault(ctx context.Context, planned fault, record *history.Fa
 				r.runDev(ctx, "fault", "heal"), host.Sleep(ctx, flapInterval))
 		}
 		return err
+	case kindDropSlot:
+		return r.dropSlots(ctx, planned)
 	case "damage":
 		return errors.Join(r.runDev(ctx, "fault", "kill", target, onlyProcessOption), r.damageFile(planned, record))
 	case "rewind":

@@ -29,7 +29,7 @@ const coresPerSchedule = 4
 var generatorByFamily = map[string]func(seed uint64) schedule{
 	"promotion": generatePromotionSchedule,
 	"mixed":     generateMixedSchedule, "compound": generateCompoundSchedule, "storage": generateStorageSchedule, "standby": generateStandbySchedule,
-	"integrity": generateIntegritySchedule, "adoption": generateAdoptionSchedule,
+	"integrity": generateIntegritySchedule, "adoption": generateAdoptionSchedule, "slot": generateSlotSchedule,
 	"measurement": newMeasurementGenerator(measuredFaults), "full-disk": newMeasurementGenerator(measuredFullDisks), "peak": generatePeakSchedule,
 }
 
