@@ -3,12 +3,11 @@ package capture
 import (
 	"context"
 	"fmt"
-	"strings"
 	"sync"
 	"time"
 
-	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"lagproof.dev/lagproof/internal/pg/catalog"
@@ -27,8 +26,7 @@ var oversizedDescriptions sync.Map
 // isOversizedRowError reports whether the walsender failed to allocate more than 1 GiB for a value or a message.
 func isOversizedRowError(message pgproto3.BackendMessage) bool {
 	response, isError := message.(*pgproto3.ErrorResponse)
-	return isError && (response.Code == pgerrcode.ProgramLimitExceeded ||
-		strings.HasPrefix(response.Message, "invalid memory alloc request size"))
+	return isError && catalog.IsSizeError(pgconn.ErrorResponseToPgError(response))
 }
 
 // explainOversizedRow adds the table, which the server's error omits, and the remedy to cause.

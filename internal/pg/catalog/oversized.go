@@ -9,7 +9,9 @@ import (
 	"strings"
 	"time"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgtype"
 
 	"lagproof.dev/lagproof/internal/change"
@@ -31,13 +33,54 @@ type OversizedRow struct {
 	Table change.TableName
 	// RowID is the ctid. Key is the text of the key columns, or empty if the table has none.
 	RowID, Key string
-	TextSize   int64
+	// HasSurrogateKey is that of the table.
+	HasSurrogateKey bool
+	// TextSize is 0 if it was not measured.
+	TextSize int64
 }
 
-// DescribeProblem returns a predicate for the table's name. It contains no value of the row.
+// OversizedRowError reports an intact row that cannot be read as text.
+type OversizedRowError struct{ Row OversizedRow }
+
+func (e *OversizedRowError) Error() string {
+	return fmt.Sprintf("table %s %s. %s", e.Row.Table, e.Row.DescribeProblem(), OversizedRowRemedy)
+}
+
+// IsSizeError reports whether the server failed to allocate more than 1 GiB for a value or a message.
+func IsSizeError(err error) bool {
+	serverError, isFound := errors.AsType[*pgconn.PgError](err)
+	return isFound && (serverError.Code == pgerrcode.ProgramLimitExceeded ||
+		strings.HasPrefix(serverError.Message, "invalid memory alloc request size"))
+}
+
+// HasSurrogateKey reports whether the table has a key of only integers and UUIDs, which a log message may contain.
+func (t *Table) HasSurrogateKey() bool {
+	surrogateTypeOIDs := []uint32{pgtype.Int2OID, pgtype.Int4OID, pgtype.Int8OID, pgtype.UUIDOID}
+	return len(t.KeyColumns) > 0 && !slices.ContainsFunc(t.KeyColumns, func(name string) bool {
+		column, _ := t.FindColumn(name)
+		return !slices.Contains(surrogateTypeOIDs, column.TypeOID)
+	})
+}
+
+// FormatKeyText returns the expression for OversizedRow.Key of the row called stored.
+func FormatKeyText(table *Table) string {
+	keys := []string{"NULL"}
+	for _, name := range table.KeyColumns {
+		keys = append(keys, "stored."+postgres.QuoteIdentifier(name))
+	}
+	return "concat_ws(', ', " + strings.Join(keys, ", ") + ")"
+}
+
+// DescribeProblem returns a predicate for the table's name. Of the row's values it contains only a surrogate key.
 func (r OversizedRow) DescribeProblem() string {
-	return fmt.Sprintf("has a row of %d MiB as text at ctid %s, which exceeds the size of 1 GiB that PostgreSQL can send",
-		r.TextSize>>20, r.RowID)
+	description := "has a row"
+	if r.TextSize > 0 {
+		description += fmt.Sprintf(" of %d MiB as text", r.TextSize>>20)
+	}
+	if r.HasSurrogateKey {
+		description += fmt.Sprintf(" with key (%s)", r.Key)
+	}
+	return fmt.Sprintf("%s at ctid %s, which exceeds the size of 1 GiB that PostgreSQL can send", description, r.RowID)
 }
 
 // FindOversizedRows returns the first row of each table whose text exceeds sizeLimit, and the tables that it could not
@@ -70,7 +113,7 @@ func FindOversizedRows(
 			continue
 		}
 		setup := fmt.Sprint("SAVEPOINT search; SET LOCAL statement_timeout = ", max(1, time.Until(deadline).Milliseconds()))
-		row := OversizedRow{Table: table.Name}
+		row := OversizedRow{Table: table.Name, HasSurrogateKey: table.HasSurrogateKey()}
 		_, searchError := querier.Exec(ctx, setup)
 		if searchError == nil {
 			searchError = querier.QueryRow(ctx, buildOversizedQuery(table), sizeLimit).Scan(&row.RowID, &row.Key, &row.TextSize)
@@ -89,7 +132,7 @@ func FindOversizedRows(
 
 // buildOversizedQuery measures bytea and character strings exactly, and other types by their stored size.
 func buildOversizedQuery(table *Table) string {
-	sizes, keys := []string{"0"}, []string{"NULL"}
+	sizes := []string{"0"}
 	for _, column := range table.Columns {
 		format := "coalesce(pg_column_size(%s)::bigint, 0)"
 		switch column.TypeOID {
@@ -102,9 +145,6 @@ func buildOversizedQuery(table *Table) string {
 			sizes = append(sizes, fmt.Sprintf(format, postgres.QuoteIdentifier(column.Name)))
 		}
 	}
-	for _, name := range table.KeyColumns {
-		keys = append(keys, postgres.QuoteIdentifier(name))
-	}
-	return fmt.Sprintf("SELECT ctid::text, concat_ws(', ', %s), %[2]s FROM ONLY %[3]s WHERE %[2]s > $1::bigint LIMIT 1",
-		strings.Join(keys, ", "), strings.Join(sizes, " + "), table.Name.SQL())
+	return fmt.Sprintf("SELECT ctid::text, %s, %[2]s FROM ONLY %[3]s AS stored WHERE %[2]s > $1::bigint LIMIT 1",
+		FormatKeyText(table), strings.Join(sizes, " + "), table.Name.SQL())
 }

@@ -24,7 +24,8 @@ func TestOversizedRowIsFoundByTheSumOfItsTextSizes(t *testing.T) {
 	found, skipped, err := catalog.FindOversizedRows(t.Context(), transaction, nil, 1_000_000, time.Minute)
 	require.NoError(t, err)
 	require.Empty(t, skipped)
-	require.Equal(t, []catalog.OversizedRow{{Table: name, RowID: "(0,2)", Key: "2", TextSize: 1_100_000}}, found)
+	expected := catalog.OversizedRow{Table: name, RowID: "(0,2)", Key: "2", HasSurrogateKey: true, TextSize: 1_100_000}
+	require.Equal(t, []catalog.OversizedRow{expected}, found)
 
 	_, skipped, err = catalog.FindOversizedRows(t.Context(), transaction, nil, 1_000_000, -time.Second)
 	require.NoError(t, err)

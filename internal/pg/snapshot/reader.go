@@ -26,6 +26,8 @@ type Reader struct {
 
 	conn  *pgx.Conn
 	table *catalog.Table
+	// last is shared by the copies of a reader.
+	last *selection
 }
 
 // RowHandler receives the values of one row. They are valid only during the call.
@@ -43,6 +45,7 @@ func Read(ctx context.Context, conn *pgx.Conn, table *catalog.Table, read func(*
 func ReadExported(
 	ctx context.Context, conn *pgx.Conn, table *catalog.Table, snapshotName string, read func(*Reader) error,
 ) error {
+	reader := &Reader{conn: conn, last: &selection{}}
 	options := pgx.TxOptions{BeginQuery: `
 		BEGIN ISOLATION LEVEL REPEATABLE READ;
 		SET LOCAL enable_seqscan = off; SET LOCAL enable_indexonlyscan = off; SET LOCAL max_parallel_workers_per_gather = 0`}
@@ -64,9 +67,11 @@ func ReadExported(
 		if err != nil {
 			return err
 		}
-		return read(&Reader{Snapshot: current, Columns: table.GetWritableColumns(), conn: conn, table: refreshed})
+		reader.Snapshot, reader.Columns, reader.table = current, table.GetWritableColumns(), refreshed
+		return read(reader)
 	})
 	if err != nil {
+		err = reader.ExplainSizeError(ctx, err)
 		return fmt.Errorf("read table %s: %w", table.Name, postgres.RedactError(err))
 	}
 	return nil
@@ -74,13 +79,14 @@ func ReadExported(
 
 // ReadRange streams the rows of keyRange, in no particular order.
 func (r *Reader) ReadRange(ctx context.Context, keyRange Range, handle RowHandler) error {
-	return QueryRows(ctx, r.conn, r.formatRangeQuery(keyRange), nil, handle)
+	return QueryRows(ctx, r.conn, r.selectRange(keyRange), nil, handle)
 }
 
 // ReadPages streams the rows stored in the heap pages [startPage, endPage), without using an index.
 func (r *Reader) ReadPages(ctx context.Context, startPage, endPage uint32, handle RowHandler) error {
-	query := fmt.Sprintf("SELECT %s FROM ONLY %s AS stored WHERE ctid >= '(%d,0)' AND ctid < '(%d,0)'", r.formatSelectList(), r.table.Name.SQL(), startPage, endPage)
-	return QueryRows(ctx, r.conn, r.formatOwnerQuery(query, 0), nil, handle)
+	clauses := fmt.Sprintf("FROM ONLY %s AS stored WHERE ctid >= '(%d,0)' AND ctid < '(%d,0)'",
+		r.table.Name.SQL(), startPage, endPage)
+	return r.readSelection(ctx, selection{clauses: clauses}, handle)
 }
 
 // ReadKeys streams the rows that have one of keys, in no particular order. The table must have a key.
@@ -95,9 +101,15 @@ func (r *Reader) ReadKeys(ctx context.Context, keys []Key, handle RowHandler) er
 		}
 		input.AppendRow(key.GetValues()...)
 	}
-	query := fmt.Sprintf("SELECT %s FROM %s JOIN ONLY %s AS stored ON %s", r.formatSelectList(),
+	clauses := fmt.Sprintf("FROM %s JOIN ONLY %s AS stored ON %s",
 		tablesql.FormatInputRows(len(r.table.KeyColumns)), r.table.Name.SQL(), tablesql.FormatKeyMatch(tablesql.GetKeyColumns(r.table), 0))
-	return QueryRows(ctx, r.conn, r.formatOwnerQuery(query, len(r.table.KeyColumns)), input.GetParameters(), handle)
+	return r.readSelection(ctx, selection{clauses: clauses, parameters: input.GetParameters()}, handle)
+}
+
+func (r *Reader) readSelection(ctx context.Context, rows selection, handle RowHandler) error {
+	*r.last = rows
+	query := r.formatOwnerQuery("SELECT "+r.formatSelectList()+" "+rows.clauses, len(rows.parameters))
+	return QueryRows(ctx, r.conn, query, rows.parameters, handle)
 }
 
 // EvaluateRows streams the value of expression, of type text, for each row of input in order. The
@@ -141,14 +153,16 @@ const (
 
 // CopyRange writes the rows of keyRange to writer as COPY data, with one Write for each row.
 func (r *Reader) CopyRange(ctx context.Context, keyRange Range, format CopyFormat, writer io.Writer) error {
-	statement := fmt.Sprintf("COPY (%s) TO STDOUT (FORMAT %s)", r.formatRangeQuery(keyRange), pgx.Identifier{string(format)}.Sanitize())
+	statement := fmt.Sprintf("COPY (%s) TO STDOUT (FORMAT %s)", r.selectRange(keyRange), pgx.Identifier{string(format)}.Sanitize())
 	_, err := r.conn.PgConn().CopyTo(ctx, writer, statement)
 	return err
 }
 
-func (r *Reader) formatRangeQuery(keyRange Range) string {
-	query := fmt.Sprintf("SELECT %s FROM ONLY %s WHERE %s",
-		tablesql.FormatColumnList("", r.Columns), r.table.Name.SQL(), keyRange.formatCondition(r.table))
+// selectRange returns the query for keyRange, and records it as the last read.
+func (r *Reader) selectRange(keyRange Range) string {
+	clauses := fmt.Sprintf("FROM ONLY %s AS stored WHERE %s", r.table.Name.SQL(), keyRange.formatCondition(r.table))
+	*r.last = selection{clauses: clauses}
+	query := "SELECT " + tablesql.FormatColumnList("", r.Columns) + " " + clauses
 	return tablesql.FormatOwnerQuery(r.table, query, 0, tablesql.ListTypes(r.Columns)...)
 }
 

@@ -23,7 +23,7 @@ func checkRowSizes(ctx context.Context, querier postgres.Querier, options Option
 	var findings []Finding
 	for _, row := range rows {
 		problem := row.DescribeProblem()
-		if row.Key != "" {
+		if row.Key != "" && !row.HasSurrogateKey {
 			problem += fmt.Sprintf("; its key is %q", row.Key)
 		}
 		findings = append(findings, newFinding(row.Table.String(), problem, catalog.OversizedRowRemedy))

@@ -155,15 +155,19 @@ func (r *scanReader) readKeys(ctx context.Context, keys []change.Tuple, bypasses
 // interval that fails because of damage, and returns the single elements that still fail.
 func (r *scanReader) readBisecting(ctx context.Context, chunk *digestindex.Chunk, start, end int, read func(start, end int) error) ([]int, error) {
 	rowCount := chunk.GetRowCount()
-	if err := read(start, end); !isDamage(err) {
-		return nil, err
+	readError := read(start, end)
+	if !isDamage(readError) {
+		return nil, readError
 	}
 	chunk.Truncate(rowCount)
-	if _, err := r.conn.Exec(ctx, "ROLLBACK TO SAVEPOINT scrub"); err != nil {
+	if err := r.rollBackRead(ctx); err != nil {
 		return nil, err
 	}
 	if end-start == 1 {
-		return []int{start}, nil
+		if err := r.reader.ExplainSizeError(ctx, readError); !isDamage(err) {
+			return nil, err
+		}
+		return []int{start}, r.rollBackRead(ctx)
 	}
 	middle := (start + end) / 2
 	firstHalf, err := r.readBisecting(ctx, chunk, start, middle, read)
@@ -174,8 +178,14 @@ func (r *scanReader) readBisecting(ctx context.Context, chunk *digestindex.Chunk
 	return append(firstHalf, secondHalf...), err
 }
 
+func (r *scanReader) rollBackRead(ctx context.Context) error {
+	_, err := r.conn.Exec(ctx, "ROLLBACK TO SAVEPOINT scrub")
+	return err
+}
+
 // isDamage reports whether err is one that a plain SELECT raises only for invalid stored bytes: a
-// failed checksum or read, a missing TOAST chunk or commit status, or a value that cannot be printed.
+// failed checksum or read, a missing TOAST chunk or commit status, or a value that cannot be printed. The last
+// also holds for an intact row that is too large; see snapshot.Reader.ExplainSizeError.
 func isDamage(err error) bool {
 	code := postgres.GetSQLState(err)
 	return pgerrcode.IsInternalError(code) || pgerrcode.IsDataException(code) ||

@@ -1,0 +1,43 @@
+package e2e
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"lagproof.dev/lagproof/internal/dev/pgtest"
+	"lagproof.dev/lagproof/test/harness"
+)
+
+func TestOversizedRowIsNamedByCaptureAndScrubAndIsNoDamage(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartVerified(t, harness.Options{
+		InitSQL: "CREATE TABLE attachment (id integer PRIMARY KEY, content bytea); INSERT INTO attachment VALUES (1, 'x')",
+	})
+	flushIndexes(cluster)
+	waitUntilNamedBy := func(component string) {
+		harness.WaitUntil(t, component+" to name the row", func() bool {
+			for line := range strings.Lines(cluster.Run("status").Stdout) {
+				if strings.Contains(line, component) && strings.Contains(line, "table public.attachment has a row") &&
+					strings.Contains(line, "with key (77)") && strings.Contains(line, "Delete the row") {
+					return true
+				}
+			}
+			return false
+		})
+	}
+	primary := cluster.GetDSN(0, "onprem")
+	pgtest.Exec(t, primary, "INSERT INTO attachment VALUES (77, repeat(repeat('x', 1024), 540 * 1024)::bytea)")
+	waitUntilNamedBy("log store:")
+
+	// The operator drops the slot without correcting the row.
+	runWithoutLogStores(cluster, func() { dropLogSlot(t, cluster) })
+	waitUntilNamedBy("scrub:")
+	require.False(t, cluster.GetStatus().IsCutoverReady)
+
+	pgtest.Exec(t, primary, "UPDATE attachment SET content = 'y' WHERE id = 77")
+	cluster.WaitForMatch()
+	cluster.RequireIdenticalCopies()
+	require.NotContains(t, cluster.ReadLog("onprem-0"), "storage damage")
+}
