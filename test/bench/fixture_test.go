@@ -80,7 +80,11 @@ type fixture struct {
 
 func newFixture(b *testing.B, data dataSet) *fixture {
 	data.rowCount = scaleCount(data.rowCount)
-	initSQL := createTableSQL + fmt.Sprintf(`
+	return startFixture(b, data, data.getInitSQL())
+}
+
+func (d dataSet) getInitSQL() string {
+	return createTableSQL + fmt.Sprintf(`
 		SET maintenance_work_mem = '1GB';
 		SET jit = off;
 		INSERT INTO account SELECT n, -n, 0, now(), %s
@@ -88,8 +92,7 @@ func newFixture(b *testing.B, data dataSet) *fixture {
 		%s
 		VACUUM (FREEZE, ANALYZE) account;
 		CREATE PUBLICATION baseline FOR TABLE account;
-		CHECKPOINT;`, data.getPayloadSQL(), data.rowCount, data.getIndexSQL())
-	return startFixture(b, data, initSQL)
+		CHECKPOINT;`, d.getPayloadSQL(), d.rowCount, d.getIndexSQL())
 }
 
 func startFixture(b *testing.B, data dataSet, initSQL string) *fixture {

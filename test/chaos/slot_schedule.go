@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"time"
@@ -72,5 +73,5 @@ func (r *run) dropSlots(ctx context.Context, planned fault) error {
 			return nil
 		}
 	}
-	return fmt.Errorf("no slot of %s was dropped within %s; last error: %v", planned.getTarget(), dropSlotTimeout, err)
+	return errors.Join(fmt.Errorf("no slot of %s was dropped within %s", planned.getTarget(), dropSlotTimeout), err)
 }
