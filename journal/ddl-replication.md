@@ -75,18 +75,22 @@ tables, `EXPLAIN ANALYZE CREATE TABLE AS`, functions with `SET role`, invalid in
 violated that domain constraint. Adding such a constraint is now refused. The replicas drained 13 to 20 statements a second
 on a busy machine, several times slower than the primary ran them; we did not profile that.
 
-A later run used the suite of 15.20 without `encoding`, `publication`, `subscription`, `prepared_xacts`, `stats` and `misc_functions`.
-The walsender failed with SQLSTATE 22P07, probably on a value from the tests that alter a row type under an existing datum, so the
-11,107 captured statements were replayed into an empty database instead. 19 failed:
+`make regress REGRESS_TEST=Replayed` now runs the suite of 15.20 against a migration, and requires that no replica records a
+failure. Its runs found:
 
-| Count | Cause | Result |
-|---|---|---|
-| 11 | A function or domain that uses a temporary table's row type | Such an object is now local, and is dropped with `IF EXISTS`. |
-| 1 | `DROP TABLE` of a table from `EXPLAIN ANALYZE` | Dropped with `IF EXISTS`. |
-| 2 | `REFRESH` of a materialized view from `EXPLAIN ANALYZE` | Left. It blocks cutover. |
-| 5 | `ALTER INDEX ... ATTACH PARTITION` of an index that the replica lacks, apparently after a failed concurrent build | Left. It blocks cutover. |
+| Cause | Result |
+|---|---|
+| A function or domain that uses a temporary table's row type | Such an object is local, and is dropped with `IF EXISTS`. |
+| `DROP TABLE` of a table from `EXPLAIN ANALYZE` | Dropped with `IF EXISTS`. |
+| `DROP TABLE a, b`, where a column of `b` has the row type of `a` | The previous fix caused this one: PostgreSQL lists that column as an original object, and we named it as a table. Four such statements made 16 more fail. |
+| `REFRESH` of a materialized view from `EXPLAIN ANALYZE` | Skipped. The schema comparison names the view until it is dropped. |
+| `ATTACH PARTITION` of the index of a failed concurrent build | Refused while it is invalid. After `REINDEX`, the marker carries its definition and the replica builds it. |
+| That build then divided by zero, in a row that was already deleted | A plain build evaluates every row that some snapshot can see; the primary's concurrent build does not. After such an error the replica waits up to 30 s for older snapshots and tries once more. Always building concurrently would make each partial index wait for, and cancel, unrelated readers. |
 
-The suite was not run again after these fixes.
+The walsender's SQLSTATE 22P07 came from `rowtypes_alter` and `attribute_version`. They deliberately store composite values
+of an outdated row type, which a `SELECT` on the primary rejects with the same error. No slot can pass such a value, so
+the error now names the remedy, a resync. The test leaves out those two scripts, `encoding`, which stores invalid
+bytes, and `subscription`.
 
 ## Cost
 

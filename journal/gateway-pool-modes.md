@@ -139,4 +139,4 @@ which saves CPU time at low rates. A new CPU limit takes effect at the next star
 
 [configuration.md](../docs/configuration.md) lists the `gateway` keys, [metrics.md](../docs/metrics.md) its metrics, and
 [benchmarks.md](../docs/benchmarks.md) the comparison with PgBouncer (`make bench-gateway`).
-`make regress-gateway REGRESS_DIRECTORY=...` compares PostgreSQL's regression suite through the gateway with a direct run.
+`make regress REGRESS_TEST=Gateway REGRESS_DIRECTORY=...` compares PostgreSQL's regression suite through the gateway with a direct run.

@@ -38,3 +38,8 @@ The alternatives below were rejected by argument; none was built or measured.
 - Seed 2 also destroyed the primary just after the rejoined site's first match, while one copy was still `rebuilding`.
   Such a copy cannot be promoted, so the schedule now waits for `streaming`.
 - The test expected "may lack the last" during a partition. A `status` that reaches both sides gives the exact lag instead.
+- The chaos family once exited with 1, and seeds 1 to 8 did not reproduce it. Seeds 12, 13, 15 and 16 did: the second or
+  third promotion found no quorum. When a lost site rejoined, the leader removed the spare coordinator at once, while the
+  returned member needed up to 5 s to become a voter. A site lost in that interval took one of only two voters with it.
+  A running member now stays until every selected one votes; a dead one is still removed at once. Seeds 12 to 30 then
+  passed. Making the schedule wait for three voters would have hidden the fault.
