@@ -48,12 +48,14 @@ func readAnchor(ctx context.Context, querier postgres.Querier) (anchor, error) {
 	return stored, nil
 }
 
+// writeAnchor must be alone in its transaction; see control.ReadAnchorXID.
 func (l *lease) writeAnchor(ctx context.Context, value anchor) error {
 	value.FormatVersion = anchorFormatVersion
 	return l.useConnection(ctx, queryTimeout, func(ctx context.Context, querier postgres.Querier) error {
 		_, err := querier.Exec(ctx, `
 			INSERT INTO lagproof.log_anchor (anchor) VALUES ($1::jsonb || jsonb_build_object(
-				'server_start_time', pg_postmaster_start_time(), 'write_time', now(), 'timeline', `+postgres.TimelineSQL+`))
+				'server_start_time', pg_postmaster_start_time(), 'write_time', now(), 'xid', pg_current_xact_id(),
+				'timeline', `+postgres.TimelineSQL+`))
 			ON CONFLICT (is_singleton) DO UPDATE SET anchor = excluded.anchor`, value)
 		if err != nil {
 			return fmt.Errorf("write lagproof.log_anchor: %w", err)

@@ -89,9 +89,13 @@ func (i *inspector) run(ctx context.Context) {
 		ctx, cancel := topology.CancelUnless(ctx, store, isRunning)
 		defer cancel()
 		for ctx.Err() == nil {
-			startTime, interval, maxDelay := time.Now(), inspectionInterval, time.Minute
+			startTime, maxDelay := time.Now(), time.Minute
 			state, _ := store.Get()
 			result := i.inspectCopy(ctx, false)
+			interval := inspectionInterval
+			if !result.hasFailed {
+				interval = max(interval, i.readScanInterval(ctx))
+			}
 			for _, condition := range result.conditions {
 				if !state.IsAccepted(condition.Name) {
 					interval = blockedInspectionInterval
@@ -107,6 +111,12 @@ func (i *inspector) run(ctx context.Context) {
 		i.reader.Disconnect()
 		return nil
 	})
+}
+
+func (i *inspector) readScanInterval(ctx context.Context) time.Duration {
+	ctx, cancel := context.WithTimeout(ctx, inspectionInterval)
+	defer cancel()
+	return catalog.ReadScanInterval(ctx, i.querier)
 }
 
 // waitForNextInspection returns after delay, or soon after the cutover that ends epoch.

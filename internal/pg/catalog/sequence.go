@@ -24,7 +24,7 @@ type Sequence struct {
 func LoadSequences(ctx context.Context, querier postgres.Querier) ([]Sequence, error) {
 	names, err := loadNames(ctx, querier, `
 		SELECT nspname, relname FROM pg_class JOIN pg_namespace ON pg_namespace.oid = relnamespace
-		WHERE relkind = 'S' AND `+UserSchemaCondition+` ORDER BY nspname, relname`)
+		WHERE pg_class.oid = ANY (ARRAY(SELECT seqrelid FROM pg_sequence)) AND `+UserSchemaCondition+` ORDER BY nspname, relname`)
 	if err != nil {
 		return nil, fmt.Errorf("list sequences: %w", err)
 	}

@@ -111,11 +111,11 @@ func (c *catalogTracker) dropTable(t *table) error {
 // are later than the checkpoint, so an equal one proves that the table had no silent change before it.
 func (c *catalogTracker) compareFingerprints(fingerprints []catalog.Fingerprint) []tableReason {
 	var reasons []tableReason
-	unlistedTables := maps.Clone(c.trees.tables.byID)
+	listedTables := make([]*table, 0, len(fingerprints))
 	for _, fingerprint := range fingerprints {
 		t := c.trees.tables.byName[fingerprint.Name]
 		if t != nil {
-			delete(unlistedTables, t.ID)
+			listedTables = append(listedTables, t)
 		}
 		if t != nil && t.AdoptsFileNode && t.hasSameRows(fingerprint) {
 			c.trees.markDirty(t)
@@ -133,6 +133,13 @@ func (c *catalogTracker) compareFingerprints(fingerprints []catalog.Fingerprint)
 		case !fingerprint.IsFenced:
 			reasons = append(reasons, tableReason{fingerprint.Name, "its fence trigger is missing or disabled"})
 		}
+	}
+	if len(listedTables) == len(c.trees.tables.byID) {
+		return reasons
+	}
+	unlistedTables := maps.Clone(c.trees.tables.byID)
+	for _, t := range listedTables {
+		delete(unlistedTables, t.ID)
 	}
 	for _, t := range unlistedTables {
 		reasons = append(reasons, tableReason{t.Catalog.Name, "it was dropped or renamed"})

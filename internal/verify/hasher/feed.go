@@ -12,6 +12,7 @@ import (
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/changelog/capture"
 	"lagproof.dev/lagproof/internal/pg/catalog"
+	"lagproof.dev/lagproof/internal/pg/snapshot"
 	"lagproof.dev/lagproof/internal/platform/host"
 	"lagproof.dev/lagproof/internal/schema/control"
 	"lagproof.dev/lagproof/internal/verify/digestindex"
@@ -206,9 +207,22 @@ func (f *feed) sealIfNeeded(ctx context.Context) error {
 	return nil
 }
 
+// isServerIdle reports whether the catalog is known to be the same in current as at the last refreshCatalog.
+func (f *feed) isServerIdle(ctx context.Context, current snapshot.Snapshot) bool {
+	if f.cursor.Feed == digestindex.FeedLog && !f.idle.isIdleUntil(current) {
+		ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+		defer cancel()
+		// After an error the catalog is read.
+		if xid, err := control.ReadAnchorXID(ctx, f.service.pool); err == nil {
+			f.idle.observeAnchor(xid, current)
+		}
+	}
+	return f.idle.isIdleUntil(current)
+}
+
 func (f *feed) refreshCatalog(ctx context.Context) error {
 	probe, err := f.catalog.probeTimeline(ctx)
-	if err == nil && !f.idle.isIdleUntil(probe.snapshot) {
+	if err == nil && !f.isServerIdle(ctx, probe.snapshot) {
 		err = f.catalog.read(ctx, func(_ context.Context, _ pgx.Tx, fingerprints []catalog.Fingerprint) error {
 			f.fingerprints = &fingerprints
 			return nil

@@ -8,12 +8,12 @@ import (
 	"lagproof.dev/lagproof/internal/schema/control"
 )
 
-// idleDetector proves that a server has run no transaction other than lagproof's checkpoints and barriers, so
-// that its catalog cannot have changed.
+// idleDetector proves that a server has run no transaction other than lagproof's checkpoints, barriers and log
+// anchors, so that its catalog cannot have changed.
 type idleDetector struct {
 	// previous is the snapshot of the last call of advance, or nil.
 	previous *snapshot.Snapshot
-	// markerXIDs lists the transactions outside previous that consist of such markers.
+	// markerXIDs lists the transactions outside previous that consist of such writes.
 	markerXIDs []uint32
 }
 
@@ -26,6 +26,13 @@ func (d *idleDetector) observeTransaction(transaction *change.Transaction) {
 	}
 	if d.previous != nil && !d.previous.IsVisible(transaction.XID) {
 		d.markerXIDs = append(d.markerXIDs, transaction.XID)
+	}
+}
+
+// observeAnchor takes the result of control.ReadAnchorXID, whose transaction no feed shows.
+func (d *idleDetector) observeAnchor(xid uint64, current snapshot.Snapshot) {
+	if d.previous != nil && xid >= d.previous.XMin && !d.previous.IsVisible(uint32(xid)) && current.IsVisible(uint32(xid)) {
+		d.markerXIDs = append(d.markerXIDs, uint32(xid))
 	}
 }
 

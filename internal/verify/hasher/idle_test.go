@@ -29,3 +29,15 @@ func TestServerIsIdleOnlyIfEveryEndedTransactionIsACheckpoint(t *testing.T) {
 		require.Equal(t, expected, detector.isIdleUntil(current), text)
 	}
 }
+
+func TestLogAnchorExplainsOnlyItsOwnTransaction(t *testing.T) {
+	t.Parallel()
+	current := snapshot.Snapshot{XMin: 11, XMax: 11}
+	for xid, expected := range map[uint64]bool{0: false, 9: false, 10: true, 11: false} {
+		var detector idleDetector
+		detector.advance(snapshot.Snapshot{XMin: 10, XMax: 10})
+		detector.observeAnchor(xid, current)
+		require.Equal(t, expected, detector.isIdleUntil(current), "xid %d", xid)
+		require.False(t, detector.isIdleUntil(snapshot.Snapshot{XMin: 12, XMax: 12}), "xid %d", xid)
+	}
+}

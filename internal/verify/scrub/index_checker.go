@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"lagproof.dev/lagproof/internal/pg/catalog"
 	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/internal/platform/host"
 	"lagproof.dev/lagproof/internal/readiness"
@@ -70,7 +71,8 @@ func (c *indexChecker) run(parent context.Context) error {
 		isOutdated := server.Identity != "" && !server.isCoveredBy(c.state.ListedAt)
 		if isOutdated || time.Now().After(listTime) || c.state.ListedAt.Before(c.scheduler.getLatestRequestTime()) {
 			err = c.refreshList(ctx)
-			listTime = time.Now().Add(max(indexListInterval, idleTimeFactor*time.Since(c.state.ListedAt)))
+			interval := max(indexListInterval, catalog.ReadScanInterval(ctx, c.service.pool))
+			listTime = time.Now().Add(max(interval, idleTimeFactor*time.Since(c.state.ListedAt)))
 		}
 		if err == nil {
 			err = c.processDueIndexes(ctx)

@@ -3,6 +3,7 @@ package scrub
 import (
 	"cmp"
 	"context"
+	"sync/atomic"
 	"time"
 
 	"lagproof.dev/lagproof/internal/platform/throttle"
@@ -18,12 +19,16 @@ const (
 	smallCopyRate = 2 << 20
 	// roundIntervalFactor keeps a continuous scrub without a configured rate idle for most of the time.
 	roundIntervalFactor = 4
+	// tablesPerInterval is the number of tables above which scrub.interval grows in proportion, because a pass costs
+	// milliseconds of CPU time even if the table is empty.
+	tablesPerInterval = 200
 )
 
 // rates paces all reads of a scheduler.
 type rates struct {
 	service                              *Service
 	foregroundLimiter, backgroundLimiter *throttle.Limiter
+	tableCount                           atomic.Int64
 }
 
 func newRates(service *Service) *rates {
@@ -49,10 +54,11 @@ func (r *rates) getBackgroundRate() int64 { return r.getRate(int64(r.service.env
 // getPassInterval returns the time between the starts of two continuous passes, if one over all tables takes roundDuration.
 func (r *rates) getPassInterval(roundDuration time.Duration) time.Duration {
 	settings := r.service.env.Config.Scrub
-	if r.getBackgroundRate() > 0 {
-		roundDuration = 0
+	interval := min(settings.Interval, settings.MaxAge/passesPerMaxAge)
+	if r.getBackgroundRate() == 0 {
+		interval = max(interval, interval/tablesPerInterval*time.Duration(r.tableCount.Load()), roundIntervalFactor*roundDuration)
 	}
-	return min(max(settings.Interval, roundIntervalFactor*roundDuration), settings.MaxAge/passesPerMaxAge)
+	return min(interval, settings.MaxAge/passesPerMaxAge)
 }
 
 // waitForRate also suspends the continuous scrub during a cutover attempt.

@@ -16,6 +16,8 @@ import (
 
 const (
 	scheduleInterval = time.Second
+	// idleIntervalPerTable gives the time between two runs of schedule while nobody waits for the scrub.
+	idleIntervalPerTable = time.Millisecond
 	// idleTimeFactor limits schedule, which visits every table, to a small part of the time.
 	idleTimeFactor = 20
 	// passesPerMaxAge leaves a margin: the evidence of a pass is two passes old just before it is replaced.
@@ -62,7 +64,7 @@ type scheduler struct {
 	*rates
 	indexChecker *indexChecker
 	standbys     []*standbyScrubber
-	// events is updated when a job ends or a request arrives, and evaluations after each run of schedule.
+	// events is updated when an awaited job ends or a request arrives, and evaluations after each run of schedule.
 	events, evaluations host.Watched[struct{}]
 	workers             sync.WaitGroup
 
@@ -97,13 +99,13 @@ func (s *scheduler) run(ctx context.Context) {
 	for ctx.Err() == nil {
 		_, event := s.events.Get()
 		startTime := time.Now()
-		s.schedule(ctx)
+		interval := s.schedule(ctx)
 		s.evaluations.Update(func(*struct{}) {})
 		_ = host.Sleep(ctx, min(idleTimeFactor*time.Since(startTime), scheduleInterval/10))
 		select {
 		case <-event:
 		case <-s.index.GetScrubSignal():
-		case <-time.After(scheduleInterval):
+		case <-time.After(interval):
 		case <-ctx.Done():
 		}
 	}
@@ -111,16 +113,18 @@ func (s *scheduler) run(ctx context.Context) {
 
 func (s *scheduler) notify() { s.events.Update(func(*struct{}) {}) }
 
-// schedule cancels the jobs that are no longer needed and starts the needed ones, oldest table first.
-func (s *scheduler) schedule(ctx context.Context) {
+// schedule cancels the jobs that are no longer needed and starts the needed ones, oldest table first. It returns
+// the time after which it must run again without an event.
+func (s *scheduler) schedule(ctx context.Context) time.Duration {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	tables, hasCurrentCatalog := s.index.GetTables()
-	slices.SortFunc(tables, func(a, b digestindex.Table) int { return a.Pass.StartedAt.Compare(b.Pass.StartedAt) })
+	s.tableCount.Store(int64(len(tables)))
 	s.updateRequestsLocked(tables, hasCurrentCatalog)
 	s.measureRoundLocked(tables)
 
 	s.waiting = s.listJobsLocked(tables)
+	isAwaited := !hasCurrentCatalog || len(s.requests)+len(s.waiting[jobQueue])+len(s.waiting[jobForeground]) > 0
 	for running, cancel := range s.running {
 		if !slices.Contains(s.waiting[running.kind], running) {
 			cancel()
@@ -132,6 +136,10 @@ func (s *scheduler) schedule(ctx context.Context) {
 		s.startWaitingJobsLocked(ctx, kind)
 	}
 	s.publishStatusLocked(tables)
+	if isAwaited {
+		return scheduleInterval
+	}
+	return max(scheduleInterval, idleIntervalPerTable*time.Duration(len(tables)))
 }
 
 func (s *scheduler) startWaitingJobsLocked(ctx context.Context, kind jobKind) {
@@ -151,14 +159,21 @@ func (s *scheduler) startWaitingJobsLocked(ctx context.Context, kind jobKind) {
 }
 
 func (s *scheduler) listJobsLocked(tables []digestindex.Table) (jobs [jobKindCount][]job) {
-	for _, table := range tables {
+	var selected [jobKindCount][]*digestindex.Table
+	for index, table := range tables {
 		if table.IsBuilt && table.QueuedCount > 0 {
-			jobs[jobQueue] = append(jobs[jobQueue], job{table.ID, jobQueue})
+			selected[jobQueue] = append(selected[jobQueue], &tables[index])
 		}
 		if s.awaitsPassLocked(table) {
-			jobs[jobForeground] = append(jobs[jobForeground], job{table.ID, jobForeground})
+			selected[jobForeground] = append(selected[jobForeground], &tables[index])
 		} else if s.isDueLocked(table) {
-			jobs[jobBackground] = append(jobs[jobBackground], job{table.ID, jobBackground})
+			selected[jobBackground] = append(selected[jobBackground], &tables[index])
+		}
+	}
+	for kind := range jobKindCount {
+		slices.SortFunc(selected[kind], func(a, b *digestindex.Table) int { return a.Pass.StartedAt.Compare(b.Pass.StartedAt) })
+		for _, table := range selected[kind] {
+			jobs[kind] = append(jobs[kind], job{table.ID, kind})
 		}
 	}
 	return jobs
@@ -225,7 +240,6 @@ func (s *scheduler) startJobLocked(parent context.Context, started job) {
 	s.running[started] = cancel
 	requiredPass := s.getRequiredPassLocked(started.tableID)
 	s.workers.Go(func() {
-		defer s.notify()
 		defer cancel()
 		startTime := time.Now()
 		err := s.runJob(ctx, started, requiredPass)
@@ -242,6 +256,10 @@ func (s *scheduler) startJobLocked(parent context.Context, started job) {
 			s.recordFailureLocked(started, err)
 		}
 		s.startWaitingJobsLocked(parent, started.kind)
+		// The continuous scrub goes on to its next table without another visit of all.
+		if started.kind != jobBackground || err != nil || len(s.waiting[jobBackground]) == 0 || len(s.requests) > 0 {
+			s.notify()
+		}
 	})
 }
 
