@@ -12,19 +12,27 @@ import (
 
 // indexBuildSQL has a function that waits for advisory lock 1, with which a test suspends a build.
 const indexBuildSQL = `
-	CREATE FUNCTION widen(value integer) RETURNS text LANGUAGE plpgsql IMMUTABLE AS $$
+	CREATE FUNCTION widen(value integer) RETURNS text LANGUAGE plpgsql IMMUTABLE SET search_path = public AS $$
 	BEGIN
 		PERFORM pg_advisory_xact_lock_shared(1) WHERE value = 1;
 		RETURN repeat(md5(value::text), 12);
 	END $$;
-	CREATE FUNCTION widen_indirectly(value integer) RETURNS text LANGUAGE plpgsql IMMUTABLE
-		AS 'BEGIN RETURN widen(value); END';
+	CREATE FUNCTION widen_exclusively(value integer) RETURNS text LANGUAGE plpgsql IMMUTABLE SET search_path = public AS $$
+	BEGIN
+		ASSERT current_query() !~ 'CONCURRENTLY';
+		RETURN widen(value);
+	END $$;
+	CREATE FUNCTION widen_in_path(value integer) RETURNS text LANGUAGE plpgsql IMMUTABLE AS $$
+	BEGIN
+		RETURN public.widen(value) || current_setting('search_path');
+	END $$;
 	CREATE TABLE item (id integer PRIMARY KEY);
 	CREATE TABLE event (id integer PRIMARY KEY) PARTITION BY HASH (id);
 	CREATE TABLE event_0 PARTITION OF event FOR VALUES WITH (MODULUS 2, REMAINDER 0);
 	CREATE TABLE event_1 PARTITION OF event FOR VALUES WITH (MODULUS 2, REMAINDER 1);
 	INSERT INTO item SELECT generate_series(1, 50000);
-	INSERT INTO event TABLE item;`
+	INSERT INTO event TABLE item;
+	CREATE MATERIALIZED VIEW summary AS TABLE item;`
 
 const listIndexesSQL = `
 	SELECT array_agg(concat_ws(' ', pg_get_indexdef(oid), indisvalid, relispartition) ORDER BY relname)
@@ -66,15 +74,22 @@ func TestReplicaSlotAdvancesDuringALargeIndexBuild(t *testing.T) {
 	}
 	suspendBuild("CREATE UNIQUE INDEX CONCURRENTLY ON item (widen(id))", exceedSlotLimit)
 	suspendBuild("CREATE INDEX ON event (widen(id))", exceedSlotLimit)
+	suspendBuild("CREATE INDEX ON summary (widen(id))", exceedSlotLimit)
 	suspendBuild(`CREATE INDEX "After a restart" ON item (widen(id) DESC)`, func() {
 		cluster.InjectFault("restart", "cloud-b-0", "--only", "process")
 	})
 	require.NotContains(t, cluster.ReadLog("cloud-b-0"), "deleting the digest index")
 	require.NotContains(t, cluster.ReadLog("cloud-b-0"), "indexing altered tables again")
 
-	// The concurrent build fails without the author's search_path, and the replay builds the index.
-	pgtest.Exec(t, cluster.GetGatewayDSN(0), "CREATE INDEX ON item (widen_indirectly(id))")
+	// The replay builds an index whose concurrent build fails, and one that depends on its author's search_path.
+	pgtest.Exec(t, cluster.GetGatewayDSN(0), "CREATE INDEX ON event (widen_exclusively(id))")
+	pgtest.Exec(t, cluster.GetGatewayDSN(0), "CREATE INDEX ON item (widen_in_path(id))")
 	requireEqualIndexes()
+	reader := pgtest.Connect(t, replica)
+	tag, err := reader.Exec(t.Context(),
+		"SET enable_seqscan = off; SELECT FROM item WHERE widen_in_path(id) = widen_in_path(7)")
+	require.NoError(t, err)
+	require.EqualValues(t, 1, tag.RowsAffected())
 	require.Zero(t, pgtest.QueryValue[int](t, replica, "SELECT count(*) FROM lagproof.ddl_failure"))
 	cluster.RequireIdenticalCopies()
 }

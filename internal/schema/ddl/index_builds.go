@@ -30,7 +30,7 @@ const listTemporaryIndexesSQL = `
 // transaction ID while it writes. conn must be outside a transaction. See journal/index-build-and-slot.md.
 //
 // It returns whether it has run a build. The caller must then call DropTemporaryIndexes after Replay has committed.
-// A statement that fails for a lasting reason is left to Replay.
+// After a lasting error it leaves all builds to Replay.
 func BuildIndexes(ctx context.Context, conn *pgx.Conn, payload []byte) (hasRun bool, err error) {
 	statements, err := listStatements(ctx, conn, listIndexBuildsSQL, payload)
 	if err != nil {
@@ -40,6 +40,9 @@ func BuildIndexes(ctx context.Context, conn *pgx.Conn, payload []byte) (hasRun b
 		_, err := conn.PgConn().ExecParams(ctx, statement, nil, nil, nil, nil).Close()
 		if err != nil && isTransientError(err) {
 			return true, fmt.Errorf("build an index concurrently: %w", postgres.RedactError(err))
+		} else if err != nil {
+			// The replay of a partitioned index would attach the invalid one.
+			return true, DropTemporaryIndexes(ctx, conn)
 		}
 	}
 	return len(statements) > 0, nil

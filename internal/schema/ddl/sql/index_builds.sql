@@ -1,8 +1,29 @@
 -- A replica can build the indexes of a CREATE INDEX statement concurrently, before it replays that statement.
 -- See index_builds.go.
 
--- Describes the indexes that the current CREATE INDEX command has built, unless they are small. lagproof's role parses
--- these statements, so an index is omitted if the input of one of its constants could run a domain's constraint.
+-- Reports whether an index must be built in a session like its author's. lagproof's role must not parse a constant whose
+-- input can run a domain's constraint, and the body of a function can resolve names in the session's search_path.
+CREATE OR REPLACE FUNCTION lagproof.needs_author_session(index_oid oid)
+RETURNS boolean LANGUAGE sql STABLE AS $function$
+    WITH used AS (SELECT refclassid, refobjid FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = index_oid)
+    SELECT EXISTS (
+        SELECT FROM used JOIN pg_type ON pg_type.oid = refobjid AND refclassid = 'pg_type'::regclass
+        JOIN pg_type AS element ON element.oid IN (pg_type.oid, pg_type.typelem)
+        WHERE element.typtype NOT IN ('b', 'e')
+    ) OR EXISTS (
+        SELECT FROM pg_proc JOIN pg_language ON pg_language.oid = prolang
+        WHERE lanname NOT IN ('c', 'internal') AND NOT 'search_path' = ANY (
+                SELECT split_part(setting, '=', 1) FROM unnest(proconfig) AS setting)
+          AND pg_proc.oid IN (
+                SELECT refobjid FROM used WHERE refclassid = 'pg_proc'::regclass
+                UNION ALL
+                SELECT oprcode FROM used JOIN pg_operator ON oid = refobjid AND refclassid = 'pg_operator'::regclass
+                UNION ALL
+                SELECT amproc FROM used JOIN pg_opclass ON oid = refobjid AND refclassid = 'pg_opclass'::regclass
+                JOIN pg_amproc ON amprocfamily = opcfamily))
+$function$;
+
+-- Describes the indexes that the current CREATE INDEX command has built, unless they are small.
 CREATE OR REPLACE FUNCTION lagproof.describe_index_builds(token uuid)
 RETURNS jsonb LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET quote_all_identifiers = off
 SET datestyle = 'ISO, YMD' SET intervalstyle = postgres SET extra_float_digits = 3 AS $function$
@@ -18,11 +39,7 @@ BEGIN
             concat('CREATE ', CASE WHEN indisunique THEN 'UNIQUE ' END, 'INDEX ') AS prefix,
             concat('lagproof_build_', left(encode(sha256(uuid_send(token) || oidsend(index_oid)), 'hex'), 32))
                 AS temporary_name
-        WHERE relkind = 'i' AND NOT EXISTS (
-            SELECT FROM pg_depend JOIN pg_type AS used ON used.oid = refobjid AND refclassid = 'pg_type'::regclass
-            JOIN pg_type AS element ON element.oid IN (used.oid, used.typelem)
-            WHERE pg_depend.classid = 'pg_class'::regclass AND pg_depend.objid = index_oid
-              AND element.typtype NOT IN ('b', 'e'))
+        WHERE relkind = 'i' AND relpersistence = 'p' AND NOT lagproof.needs_author_session(index_oid)
     ) AS build HAVING sum(size_bytes) > 1024 * 1024;
 END $function$;
 
@@ -39,8 +56,10 @@ BEGIN
         JOIN pg_index ON indexrelid = to_regclass(schema_name || '.' || temporary_name) AND indisvalid
     LOOP
         -- reconcile_altered_tables finds the table by the lock that CREATE INDEX takes.
-        EXECUTE format('LOCK TABLE ONLY %s IN SHARE MODE; ALTER INDEX %s RENAME TO %I',
-            build.indrelid::regclass, build.indexrelid::regclass, build.index_name);
+        IF (SELECT relkind = 'r' FROM pg_class WHERE oid = build.indrelid) THEN
+            EXECUTE format('LOCK TABLE ONLY %s IN SHARE MODE', build.indrelid::regclass);
+        END IF;
+        EXECUTE format('ALTER INDEX %s RENAME TO %I', build.indexrelid::regclass, build.index_name);
         IF NOT build.is_partition THEN
             payload := payload || '{"statement": ""}';
         END IF;
