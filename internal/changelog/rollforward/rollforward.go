@@ -28,7 +28,7 @@ const (
 	component        = "roll forward"
 	fenceLockTimeout = 2 * time.Second
 
-	// These are the phases of fence.ModeHeld. In phaseRollingForward,
+	// These are the phases of fence.ModeRecovering. In phaseRollingForward,
 	// lagproof.position holds the progress, so that any log store can resume.
 	phaseBehindLog      fence.Phase = "behind_log"
 	phaseRollingForward fence.Phase = "rolling_forward"
@@ -125,9 +125,9 @@ func (r *recovery) recoverPrimary(ctx context.Context, found evidence) error {
 func (r *recovery) enterPhase(ctx context.Context, phase fence.Phase, runBefore func(context.Context, pgx.Tx) error) (fence.State, error) {
 	return fence.Apply(ctx, r.connection, fence.Transition{LockTimeout: fenceLockTimeout, RunBefore: runBefore, GetNext: func(state fence.State) (fence.State, bool) {
 		if state.Mode == fence.ModeOpen || state.Phase == phaseBehindLog {
-			state.Mode, state.Phase = fence.ModeHeld, phase
+			state.Mode, state.Phase = fence.ModeRecovering, phase
 		}
-		return state, state.Mode == fence.ModeHeld
+		return state, state.Mode == fence.ModeRecovering
 	}})
 }
 
@@ -163,11 +163,11 @@ func ReopenFence(ctx context.Context, database postgres.Database) error {
 		return err
 	}
 	defer postgres.Close(connection)
-	if state, err := fence.Read(ctx, connection); err != nil || state.Mode != fence.ModeHeld {
+	if state, err := fence.Read(ctx, connection); err != nil || state.Mode != fence.ModeRecovering {
 		return err
 	}
 	_, err = fence.Apply(ctx, connection, fence.Transition{LockTimeout: fenceLockTimeout, GetNext: func(state fence.State) (fence.State, bool) {
-		return fence.State{Mode: fence.ModeOpen, Epoch: state.Epoch, Attempt: state.Attempt}, state.Mode == fence.ModeHeld
+		return fence.State{Mode: fence.ModeOpen, Epoch: state.Epoch, Attempt: state.Attempt}, state.Mode == fence.ModeRecovering
 	}})
 	return err
 }

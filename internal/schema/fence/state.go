@@ -18,9 +18,9 @@ const (
 	ModeClosed Mode = "closed"
 	// ModeReplica accepts only lagproof's own sessions.
 	ModeReplica Mode = "replica"
-	// ModeHeld is a primary that lacks logged transactions. It accepts only lagproof's own sessions.
+	// ModeRecovering is a primary that lacks logged transactions. It accepts only lagproof's own sessions.
 	// The log store enters and leaves it, from and to ModeOpen, with phases of its own.
-	ModeHeld Mode = "held"
+	ModeRecovering Mode = "held"
 )
 
 // Phase is a copy's progress in a cutover attempt.
@@ -111,7 +111,7 @@ func (s State) Resolve(known topology.State, site string) (State, bool) {
 		return s.commit(ModeReplica), true
 	case isEpochOver:
 		return State{Mode: ModeReplica, Epoch: known.Epoch, Attempt: s.Attempt, Phase: PhaseSuperseded}, true
-	case s.Mode == ModeHeld:
+	case s.Mode == ModeRecovering:
 		return s, false
 	case known.Epoch == s.Epoch && known.Cutover.Phase == topology.CutoverAborted && known.Cutover.Attempt > s.Attempt:
 		// Recording an attempt that never closed this fence makes its delayed close a no-op.
