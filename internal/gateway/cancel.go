@@ -36,7 +36,7 @@ func (s *session) cancelStatement(ctx context.Context, processID uint32) {
 	if processID != s.key.ProcessID {
 		return
 	}
-	for s.mayOvertakeStatementLocked() {
+	for s.mayPrecedeStatementLocked() {
 		if s.runUnlocked(func() error { return host.Sleep(s.ctx, inputPollInterval) }) != nil {
 			return
 		}
@@ -57,9 +57,9 @@ func (s *session) cancelStatement(ctx context.Context, processID uint32) {
 	}
 }
 
-// mayOvertakeStatementLocked reports whether the server is idle while a message of the client is unread, or is
+// mayPrecedeStatementLocked reports whether the server is idle while a message of the client is unread, or is
 // delayed within a transaction. The server would discard a cancel request that precedes that message.
-func (s *session) mayOvertakeStatementLocked() bool {
+func (s *session) mayPrecedeStatementLocked() bool {
 	return s.requests.isEmpty() && !s.isAcquiring && s.socket.HasUnhandledInput()
 }
 

@@ -81,7 +81,7 @@ func (s *shard) findLatestEpoch(ctx context.Context) uint64 {
 // switchRoute makes the route of state's primary and epoch current. A new route starts paused.
 func (s *shard) switchRoute(state topology.State) error {
 	previous := s.primary.route.Load()
-	if previous.leadsTo(state.PrimarySite, state.Epoch) {
+	if previous.hasDestination(state.PrimarySite, state.Epoch) {
 		return nil
 	}
 	if s.copies[state.PrimarySite] == nil {
@@ -109,7 +109,7 @@ func (s *shard) switchRoute(state topology.State) error {
 
 func (s *shard) prepareRouteLocked(routing *routingState, site string, epoch uint64) *route {
 	if prepared := routing.preparedRoute; prepared != nil {
-		if prepared.leadsTo(site, epoch) {
+		if prepared.hasDestination(site, epoch) {
 			return prepared
 		}
 		prepared.discard()

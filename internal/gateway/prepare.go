@@ -204,7 +204,7 @@ func (s *shard) discardStaleRoute() {
 		return
 	}
 	s.routing.Update(func(routing *routingState) {
-		if isStale(*routing) && !routing.preparedRoute.leadsTo(state.PrimarySite, state.Epoch) {
+		if isStale(*routing) && !routing.preparedRoute.hasDestination(state.PrimarySite, state.Epoch) {
 			routing.preparedRoute.discard()
 			routing.preparedRoute = nil
 		}

@@ -43,10 +43,12 @@ type (
 
 // route is the set of server connections to one copy that carry one epoch.
 type route struct {
-	site    string
-	epoch   uint64
-	copy    *upstream.Copy
-	service *Service
+	site  string
+	epoch uint64
+	// isReadOnly is true for a read endpoint, which needs neither a fence nor a synchronous commit.
+	isReadOnly bool
+	copy       *upstream.Copy
+	service    *Service
 
 	// transactions admits each transaction. In session mode it holds no connections.
 	transactions *serverPool
@@ -62,6 +64,13 @@ type route struct {
 
 	mutex   sync.Mutex
 	servers map[*server]bool
+}
+
+// newReadOnlyRoute returns the route of a read endpoint to the copy at site.
+func newReadOnlyRoute(owner *shard, site string) *route {
+	created := newRoute(owner, site, readOnlyEpoch)
+	created.isReadOnly = true
+	return created
 }
 
 func newRoute(owner *shard, site string, epoch uint64) *route {
@@ -108,7 +117,9 @@ func (r *route) waitUntilOpened(ctx context.Context) error {
 	return nil
 }
 
-func (r *route) leadsTo(site string, epoch uint64) bool { return r.site == site && r.epoch == epoch }
+func (r *route) hasDestination(site string, epoch uint64) bool {
+	return r.site == site && r.epoch == epoch
+}
 
 func (r *route) listPools() []*serverPool { return []*serverPool{r.transactions, r.auxiliary} }
 
@@ -167,7 +178,7 @@ func (r *route) listBusyProcessIDs(minDuration time.Duration) (processIDs []uint
 
 // openServer opens a connection that belongs to no pool and no session. peer is its only client, or nil.
 func (r *route) openServer(ctx context.Context, key profileKey, peer *socket.Conn) (*server, error) {
-	requirement := upstream.Requirement{IsDurable: r.epoch != readOnlyEpoch}
+	requirement := upstream.Requirement{IsDurable: !r.isReadOnly}
 	// Before its first release a route serves no client, and that release checks the epoch.
 	if r.hasOpened() {
 		requirement.Epoch = r.epoch
@@ -202,7 +213,7 @@ func (r *route) buildLogin(client profile, peer *socket.Conn) upstream.Login {
 	options := fmt.Sprintf("-c %s=%d -c client_connection_check_interval=%d ", sqlscan.EpochSetting, r.epoch, connectionCheckInterval)
 	// PostgreSQL prepares SHOW only for a setting that exists.
 	options += "-c " + sqlscan.WritePositionSetting + "=unknown "
-	if r.epoch == readOnlyEpoch {
+	if r.isReadOnly {
 		options += "-c default_transaction_read_only=on "
 	}
 	login.Parameters["options"] = options + login.Parameters["options"]

@@ -88,7 +88,7 @@ func newShard(service *Service, shardConfig config.Shard) (*shard, error) {
 
 func (s *shard) newEndpoint(kind endpointKind) *endpoint {
 	created := &endpoint{kind: kind, shard: s, sessions: map[*session]bool{}, loginSlots: semaphore.NewWeighted(maxPooledLogins)}
-	created.route.Store(newRoute(s, s.service.env.Node.Site, readOnlyEpoch))
+	created.route.Store(newReadOnlyRoute(s, s.service.env.Node.Site))
 	created.transactionCount = s.service.metrics.registerEndpoint(created)
 	return created
 }
