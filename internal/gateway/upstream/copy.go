@@ -33,7 +33,7 @@ type monitor struct {
 	// tlsConfig is nil for a plaintext connection.
 	tlsConfig *tls.Config
 	// identity caches postgres.ReadIdentity once it equals Copy.identity.
-	identity string
+	identity postgres.Identity
 	// acceptedEpoch is the latest epoch for which the server was seen to be the primary.
 	acceptedEpoch uint64
 	// latestEpoch is the highest epoch that any reachable node knew when connection was opened.
@@ -60,7 +60,7 @@ type Copy struct {
 	hosts  []*host
 	dial   rpc.DialFunc
 	// identity is what lagproof.identity must hold while isMigrationRunning.
-	identity           string
+	identity           postgres.Identity
 	isMigrationRunning func() bool
 	findLatestEpoch    func(context.Context) uint64
 
@@ -88,7 +88,7 @@ type Copy struct {
 }
 
 // NewCopy returns the copy at dsn, which may list several hosts. It performs no I/O.
-func NewCopy(dsn string, dial rpc.DialFunc, identity string, isMigrationRunning func() bool, findLatestEpoch func(context.Context) uint64) (*Copy, error) {
+func NewCopy(dsn string, dial rpc.DialFunc, identity postgres.Identity, isMigrationRunning func() bool, findLatestEpoch func(context.Context) uint64) (*Copy, error) {
 	config, err := postgres.ParseConfig(postgres.Database{DSN: dsn}, "gateway")
 	if err != nil {
 		return nil, err

@@ -30,7 +30,7 @@ func TestConnectionSkipsAHostWithAnotherIdentity(t *testing.T) {
 		require.ErrorIs(t, err, postgres.ErrOtherCopy, "replication=%s", replicationMode)
 	}
 
-	for _, expectedIdentity := range []string{"", "own"} {
+	for _, expectedIdentity := range []postgres.Identity{"", "own"} {
 		if expectedIdentity != "" {
 			pgtest.Exec(t, own.DSN(), "CREATE SCHEMA lagproof; "+control.BuildIdentitySQL(expectedIdentity))
 		}
@@ -41,4 +41,10 @@ func TestConnectionSkipsAHostWithAnotherIdentity(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, expectedIdentity, identity)
 	}
+}
+
+func TestIdentityAndSlotNameKeepTheirReleasedEncoding(t *testing.T) {
+	identity := postgres.NewIdentity("0123456789abcdef", "main", "east")
+	require.EqualValues(t, "shard main at site east of migration 0123456789abcdef", identity)
+	require.Equal(t, "lagproof_log_02fd07ab0506", control.GetSlotName(control.SlotLog, identity))
 }

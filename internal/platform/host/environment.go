@@ -62,13 +62,13 @@ func (e *Environment) GetDatabase() postgres.Database {
 }
 
 // GetOwnCopyIdentity returns GetCopyIdentity for the node's own copy.
-func (e *Environment) GetOwnCopyIdentity() string {
+func (e *Environment) GetOwnCopyIdentity() postgres.Identity {
 	return e.GetCopyIdentity(e.Node.Shard, e.Node.Site)
 }
 
-// GetCopyIdentity returns the text that distinguishes the copy of shard at site from every other database.
-func (e *Environment) GetCopyIdentity(shard, site string) string {
-	return fmt.Sprintf("shard %s at site %s of migration %s", shard, site, e.GetMigrationID())
+// GetCopyIdentity returns the identity of the copy of shard at site.
+func (e *Environment) GetCopyIdentity(shard, site string) postgres.Identity {
+	return postgres.NewIdentity(e.GetMigrationID(), shard, site)
 }
 
 // GetMigrationID returns a name for the migration that is derived from its secret key.

@@ -54,7 +54,7 @@ func (a *adopter) answerProbe(ctx context.Context, key int64) (response probeRes
 func (a *adopter) probeOtherCopies(
 	ctx context.Context,
 	conn *pgx.Conn,
-	identity string,
+	identity postgres.Identity,
 ) (primary origin, _ []preflight.Finding, err error) {
 	state, err := a.env.Topology.Read(ctx)
 	if err != nil {

@@ -76,7 +76,7 @@ const (
 const SlotPrefix = "lagproof_"
 
 // GetSlotName returns a slot name that is valid and unique even if several copies or migrations share a server.
-func GetSlotName(purpose SlotPurpose, copyIdentity string) string {
+func GetSlotName(purpose SlotPurpose, copyIdentity postgres.Identity) string {
 	digest := sha256.Sum256([]byte(copyIdentity))
 	return fmt.Sprintf("%s%s_%x", SlotPrefix, purpose, digest[:6])
 }
