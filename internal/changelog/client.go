@@ -80,6 +80,22 @@ func (c *Client) GetHead(ctx context.Context) (head Head, err error) {
 	return head, err
 }
 
+// EmitFunc writes marker to the WAL of the primary, and commits it.
+type EmitFunc func(ctx context.Context, marker change.Marker) error
+
+// LogMarker emits marker and returns its position in the log. timeout covers both steps, because a
+// marker is never logged if the slot is lost before it is decoded.
+func (c *Client) LogMarker(
+	ctx context.Context, marker change.Marker, timeout time.Duration, emit EmitFunc,
+) (change.Position, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	if err := emit(ctx, marker); err != nil {
+		return 0, err
+	}
+	return c.WaitForMarker(ctx, marker.Token)
+}
+
 // WaitForMarker returns the position of a recent or future marker. A marker that is emitted while the
 // slot is lost is never logged and does not always cause ErrMarkerLost, so ctx needs a deadline.
 func (c *Client) WaitForMarker(ctx context.Context, token string) (position change.Position, err error) {

@@ -115,15 +115,12 @@ func (v *Verifier) CreateCheckpoint(ctx context.Context) (change.Position, error
 
 // EmitCheckpoint emits marker, and waits up to timeout for its position.
 func (v *Verifier) EmitCheckpoint(ctx context.Context, marker change.Marker, timeout time.Duration) (change.Position, error) {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	if _, err := v.service.logClient.GetHead(ctx); err != nil {
-		return 0, err
-	}
-	if err := v.emitMarker(ctx, marker); err != nil {
-		return 0, err
-	}
-	return v.service.logClient.WaitForMarker(ctx, marker.Token)
+	return v.service.logClient.LogMarker(ctx, marker, timeout, func(ctx context.Context, marker change.Marker) error {
+		if _, err := v.service.logClient.GetHead(ctx); err != nil {
+			return err
+		}
+		return v.emitMarker(ctx, marker)
+	})
 }
 
 // waitForRecord waits until the checkpoint at position is a mismatch, or every copy has sealed it.
