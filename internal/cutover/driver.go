@@ -70,12 +70,12 @@ func (d *Driver) superviseAttempt(ctx context.Context) error {
 	attempt := state.Cutover.Attempt
 	ctx, cancel := topology.CancelUnless(ctx, store, func(state topology.State) bool { return state.IsPreparing(attempt) })
 	defer cancel()
-	reason := fmt.Sprintf("driver %s stopped before the decision", state.Cutover.DriverNode)
+	cause := fmt.Errorf("driver %s stopped before the decision", state.Cutover.DriverNode)
 	driverNode, _ := d.environment.Config.FindNode(state.Cutover.DriverNode)
 	if _, err := waitIdleEndpoint.Call(ctx, d.environment.Client, driverNode, rpc.Empty{}); err != nil {
-		reason += ": " + err.Error()
+		cause = fmt.Errorf("%w: %w", cause, err)
 	}
-	if _, err := abortAttempt(ctx, store, attempt, reason); !errors.Is(context.Cause(ctx), topology.ErrChanged) {
+	if _, err := abortAttempt(ctx, store, attempt, cause); !errors.Is(context.Cause(ctx), topology.ErrChanged) {
 		return err
 	}
 	return nil

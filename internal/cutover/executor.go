@@ -248,7 +248,7 @@ func (e *executor) proposeDecision(ctx context.Context, action protocol.Action, 
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), operationTimeout)
 	defer cancel()
 	if action == protocol.ActionAbort {
-		_, err := abortAttempt(ctx, e.environment.Topology, e.request.Attempt, firstFailure.Error())
+		_, err := abortAttempt(ctx, e.environment.Topology, e.request.Attempt, firstFailure)
 		return err
 	}
 	finalPositions := make(map[string]change.Position, len(e.shards))

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -29,8 +28,6 @@ const (
 	// minCompletionTimeout is the least time allowed for learning and applying a decision.
 	minCompletionTimeout = 30 * time.Second
 	interruptGracePeriod = 2 * time.Second
-	// operatorAbortPrefix starts the reason of an abort after which CutOver makes no further attempt.
-	operatorAbortPrefix = "aborted by operator "
 )
 
 // Operator performs the command line's side of a cutover. An error with code rpc.CodeRefused or
@@ -64,8 +61,8 @@ func (o *Operator) CutOver(ctx context.Context, targetSite string, deadline time
 		if err := o.waitForCompletion(completionContext, outcome, deadline); err != nil || outcome.PrimarySite == targetSite {
 			return outcome, err
 		}
-		message := fmt.Sprintf("attempt %d was aborted and site %s is still the primary: %s", outcome.Attempt, outcome.PrimarySite, outcome.AbortReason)
-		if ctx.Err() != nil || time.Until(deadline) < backoff.GetDelay() || strings.HasPrefix(outcome.AbortReason, operatorAbortPrefix) {
+		message := outcome.describeAbort()
+		if ctx.Err() != nil || time.Until(deadline) < backoff.GetDelay() || !outcome.permitsRetry() {
 			return outcome, rpc.Errorf(rpc.CodeRefused, "%s", message)
 		}
 		o.ReportProgress(message)
@@ -89,7 +86,8 @@ func newCompletionContext(ctx context.Context) (context.Context, context.CancelF
 func (o *Operator) Abort(ctx context.Context) (Outcome, error) {
 	state, err := o.Topology.Read(ctx)
 	if err == nil {
-		state, err = abortAttempt(ctx, o.Topology, state.Cutover.Attempt, operatorAbortPrefix+audit.GetOperator())
+		cause := finalError{errors.New(operatorAbortPrefix + audit.GetOperator())}
+		state, err = abortAttempt(ctx, o.Topology, state.Cutover.Attempt, cause)
 	}
 	return newOutcome(state), err
 }

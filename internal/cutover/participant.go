@@ -47,7 +47,7 @@ type Participant struct {
 
 // NewParticipant registers the participant's endpoints.
 func NewParticipant(environment *host.Environment, logClient *changelog.Client) (*Participant, error) {
-	resolver, err := newResolver(environment, 0)
+	resolver, err := newResolver(environment, resolverAgent)
 	if err != nil {
 		return nil, err
 	}

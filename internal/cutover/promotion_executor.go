@@ -17,9 +17,6 @@ import (
 	"lagproof.dev/lagproof/internal/verify/hasher"
 )
 
-// unverifiedRemedy ends the reason of an abort that a further attempt would repeat.
-const unverifiedRemedy = "promote another site, or pass --allow-unverified"
-
 // PromotedShard is the evidence of a promotion for one shard.
 type PromotedShard struct {
 	Name string `json:"name"`
@@ -78,8 +75,9 @@ func (e *executor) proveSurvivors(ctx context.Context, shard *shardProgress) err
 	defer cancel()
 	shard.promoted = compareSurvivors(hasher.SealEndpoint.CallAll(sealContext, client, agents, plan.FinalPosition))
 	if len(shard.promoted.ConfirmingSites) == 0 && len(shard.promoted.Unconfirmed) > 0 && !e.request.Promotion.AllowsUnverified && ctx.Err() == nil {
-		return fmt.Errorf("no survivor confirms shard %s of site %s at position %d (%s); %s",
-			shard.target.Shard, shard.target.Site, plan.FinalPosition, strings.Join(shard.promoted.Unconfirmed, "; "), unverifiedRemedy)
+		return finalError{fmt.Errorf("no survivor confirms shard %s of site %s at position %d (%s); "+
+			"promote another site, or pass --allow-unverified",
+			shard.target.Shard, shard.target.Site, plan.FinalPosition, strings.Join(shard.promoted.Unconfirmed, "; "))}
 	}
 	return ctx.Err()
 }

@@ -3,7 +3,6 @@ package cutover
 import (
 	"context"
 	"fmt"
-	"strings"
 	"time"
 
 	"lagproof.dev/lagproof/internal/coordinator/audit"
@@ -58,9 +57,8 @@ func (o *Operator) Promote(ctx context.Context, options PromotionOptions, deadli
 		if outcome.PrimarySite == options.TargetSite {
 			return outcome, o.waitForCompletion(completionContext, outcome, deadline)
 		}
-		message := fmt.Sprintf("attempt %d was aborted and site %s is still the primary: %s", outcome.Attempt, outcome.PrimarySite, outcome.AbortReason)
-		isPermanent := strings.HasPrefix(outcome.AbortReason, operatorAbortPrefix) || strings.HasSuffix(outcome.AbortReason, unverifiedRemedy)
-		if isPermanent || time.Until(deadline) < minAttemptDelay || host.Sleep(ctx, minAttemptDelay) != nil {
+		message := outcome.describeAbort()
+		if !outcome.permitsRetry() || time.Until(deadline) < minAttemptDelay || host.Sleep(ctx, minAttemptDelay) != nil {
 			return outcome, rpc.Errorf(rpc.CodeRefused, "%s", message)
 		}
 		o.ReportProgress(message)

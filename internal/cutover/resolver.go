@@ -28,6 +28,16 @@ const (
 	fallbackDelay = 200 * time.Millisecond
 )
 
+// resolverRole distinguishes the resolvers of one copy.
+type resolverRole int
+
+const (
+	// resolverAgent reacts to a decision at once, and polls a former primary.
+	resolverAgent resolverRole = iota
+	// resolverFallback reacts after fallbackDelay.
+	resolverFallback
+)
+
 // Resolver applies the coordinator's decisions to the fence of one copy, and ends a pause that
 // outlasts its limit. Its actions are idempotent, so it may run on several nodes of the copy.
 type Resolver struct {
@@ -36,22 +46,21 @@ type Resolver struct {
 	observation host.Watched[resolution]
 	// readyState is the fence as this process marked it ready, which saves a read after the commit.
 	readyState atomic.Pointer[fence.State]
-	// reactionDelay postpones the reaction to a new topology.
-	reactionDelay time.Duration
+	role       resolverRole
 }
 
 // NewResolver returns the service for a log store node without an agent, so that writes resume
 // although the agent died with the fence closed. A Participant includes its own.
 func NewResolver(environment *host.Environment) (*Resolver, error) {
-	return newResolver(environment, fallbackDelay)
+	return newResolver(environment, resolverFallback)
 }
 
-func newResolver(environment *host.Environment, reactionDelay time.Duration) (*Resolver, error) {
+func newResolver(environment *host.Environment, role resolverRole) (*Resolver, error) {
 	pool, err := postgres.NewPool(environment.GetDatabase(), "cutover", maxConnectionCount)
 	if err != nil {
 		return nil, err
 	}
-	resolver := &Resolver{environment: environment, pool: pool, reactionDelay: reactionDelay}
+	resolver := &Resolver{environment: environment, pool: pool, role: role}
 	fenceEndpoint.Handle(environment.Server, resolver.reportFence)
 	return resolver, nil
 }
@@ -107,14 +116,16 @@ func (r *Resolver) resolveAndWait(ctx context.Context) error {
 	}
 	select {
 	case <-changed:
-		return host.Sleep(ctx, r.reactionDelay)
+		if r.role == resolverFallback {
+			return host.Sleep(ctx, fallbackDelay)
+		}
 	case <-time.After(interval):
 	case <-ctx.Done():
 	}
 	return nil
 }
 
-func (r *Resolver) isOfAgent() bool { return r.reactionDelay == 0 }
+func (r *Resolver) isOfAgent() bool { return r.role == resolverAgent }
 
 // isFormerPrimary is false for the fallback Resolver, so that only one node polls the copy.
 func (r *Resolver) isFormerPrimary(known topology.State) bool {
@@ -213,7 +224,8 @@ func (r *Resolver) enforcePauseLimit(ctx context.Context) error {
 	if err != nil && !errors.Is(err, fence.ErrTransitionRefused) {
 		return err
 	}
-	_, err = abortAttempt(ctx, r.environment.Topology, attempt, fmt.Sprintf("shard %s was closed for more than %s", r.environment.Node.Shard, known.Cutover.MaxPause))
+	cause := fmt.Errorf("shard %s was closed for more than %s", r.environment.Node.Shard, known.Cutover.MaxPause)
+	_, err = abortAttempt(ctx, r.environment.Topology, attempt, cause)
 	return err
 }
 
@@ -240,13 +252,4 @@ func (r *Resolver) waitUntilResolved(ctx context.Context, attempt uint64) (resol
 		return resolution{}, err
 	}
 	return r.observation.WaitUntil(ctx, func(latest resolution) bool { return latest.Revision >= known.Revision })
-}
-
-// abortAttempt returns a state in which attempt is decided, as aborted unless it was already committed.
-func abortAttempt(ctx context.Context, store topology.Store, attempt uint64, reason string) (topology.State, error) {
-	state, err := store.Update(ctx, func(state *topology.State) error { return state.AbortCutover(attempt, reason) })
-	if errors.Is(err, topology.ErrAlreadyDecided) {
-		return state, nil
-	}
-	return state, err
 }

@@ -45,6 +45,8 @@ type Cutover struct {
 	AllowsDirectWriters bool      `json:"allows_direct_writers,omitempty"`
 	// AbortReason is set in CutoverAborted.
 	AbortReason string `json:"abort_reason,omitempty"`
+	// IsAbortFinal is true if the command that requested the attempt must not make another.
+	IsAbortFinal bool `json:"is_abort_final,omitempty"`
 }
 
 // EpochStart records a committed cutover.
