@@ -26,6 +26,7 @@ import (
 	"go.uber.org/zap"
 
 	"lagproof.dev/lagproof/internal/dev/hosttest"
+	"lagproof.dev/lagproof/internal/platform/codec"
 	"lagproof.dev/lagproof/internal/platform/pki"
 	"lagproof.dev/lagproof/internal/platform/rpc"
 	"lagproof.dev/lagproof/internal/platform/statefile"
@@ -233,7 +234,7 @@ func TestWatchOfAnotherMigrationIsRefusedOnceTheMemberHasARunID(t *testing.T) {
 	defer cancel()
 	err := watchEndpoint.Receive(ctx, cluster.client.rpcClient, cluster.configuration.Nodes[0], topology.State{RunID: "earlier"}, func(message []byte) error {
 		var state topology.State
-		require.NoError(t, rpc.Unmarshal(message, &state))
+		require.NoError(t, codec.Unmarshal(message, &state))
 		require.Empty(t, state.RunID)
 		cluster.updateState(func(state *topology.State) { state.RunID = "current" })
 		return nil
