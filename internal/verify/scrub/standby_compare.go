@@ -140,12 +140,13 @@ func (c *pageComparer) waitForLeader(ctx context.Context) error {
 
 func (c *pageComparer) pollUntil(ctx context.Context, isMet func() (bool, error)) error {
 	defer c.reportWait(0)
-	for startTime, delay := time.Now(), minPollDelay; ; delay = min(2*delay, maxPollDelay) {
+	backoff := host.Backoff{Min: minPollDelay, Max: maxPollDelay}
+	for startTime := time.Now(); ; {
 		if isDone, err := isMet(); isDone || err != nil {
 			return err
 		}
 		c.reportWait(time.Since(startTime))
-		if err := host.Sleep(ctx, delay); err != nil {
+		if err := backoff.Sleep(ctx); err != nil {
 			return err
 		}
 	}
