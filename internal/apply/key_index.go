@@ -33,8 +33,8 @@ func (k *keyIndex) locateBit(hash uint64) (word *uint64, mask uint64) {
 func (k *keyIndex) hasKey(key string, hash uint64) bool {
 	k.filterOnce.Do(func() {
 		k.filter = make([]uint64, len(k.indexByKey)/keysPerFilterWord+1)
-		for held := range k.indexByKey {
-			word, mask := k.locateBit(hashKey(held))
+		for indexedKey := range k.indexByKey {
+			word, mask := k.locateBit(hashKey(indexedKey))
 			*word |= mask
 		}
 	})

@@ -101,17 +101,17 @@ func (s disjointSets) mergeSets(left, right int) { s[s.findRoot(left)] = s.findR
 
 // findDependentKeys joins the keys between which a row or a unique value moves.
 func (p *tablePlan) findDependentKeys() disjointSets {
-	sets, holders := newDisjointSets(len(p.netChanges)), map[uniqueValue]int{}
+	sets, ownerIndexes := newDisjointSets(len(p.netChanges)), map[uniqueValue]int{}
 	for _, version := range p.versions {
 		if version.isNeutral() {
 			continue
 		}
 		sets.mergeSets(version.previousIndex, version.index)
-		for _, held := range slices.Concat(version.previousValues, version.values) {
-			if holder, isFound := holders[held.getValue()]; isFound {
-				sets.mergeSets(holder, version.index)
-			} else if held != 0 {
-				holders[held.getValue()] = version.index
+		for _, usedValue := range slices.Concat(version.previousValues, version.values) {
+			if ownerIndex, isFound := ownerIndexes[usedValue.getValue()]; isFound {
+				sets.mergeSets(ownerIndex, version.index)
+			} else if usedValue != 0 {
+				ownerIndexes[usedValue.getValue()] = version.index
 			}
 		}
 	}
