@@ -79,7 +79,7 @@ type UnmovableSession struct {
 	Role            string   `json:"role"`
 	ApplicationName string   `json:"application_name,omitempty"`
 	ClientAddress   string   `json:"client_address"`
-	Obstacles       []string `json:"obstacles"`
+	MoveBlockers    []string `json:"obstacles"`
 }
 
 // DescribeSessions returns a line for each listed session that a cutover would end, and one for the custom settings.
@@ -90,7 +90,7 @@ func DescribeSessions(statuses []Status) (lines []string) {
 			settingNames = append(settingNames, served.CustomSettings...)
 			for _, listed := range served.UnmovableSessions {
 				lines = append(lines, fmt.Sprintf("a cutover will end the session of role %q, application %q, from %s (%s, server process %d): it has %s",
-					listed.Role, listed.ApplicationName, listed.ClientAddress, served.Name, listed.ProcessID, strings.Join(listed.Obstacles, ", ")))
+					listed.Role, listed.ApplicationName, listed.ClientAddress, served.Name, listed.ProcessID, strings.Join(listed.MoveBlockers, ", ")))
 			}
 			if unlistedCount := served.PinnedCount - len(served.UnmovableSessions); unlistedCount > 0 {
 				lines = append(lines, fmt.Sprintf("a cutover will end %d further sessions of %s", unlistedCount, served.Name))

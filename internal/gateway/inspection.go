@@ -42,9 +42,9 @@ func (e *endpoint) inspectSessions(ctx context.Context, isComplete bool) error {
 			return nil
 		}
 		return client.claimServer(waitContext, func(attached *server) error {
-			rows, err := attached.queryRows(client.ctx, obstaclesSQL)
+			rows, err := attached.queryRows(client.ctx, moveBlockersSQL)
 			if err == nil {
-				_, err = client.recordObstacles(attached, rows)
+				_, err = client.recordMoveBlockers(attached, rows)
 			}
 			return err
 		})
@@ -57,7 +57,7 @@ func (s *session) needsInspection(lockHolders []uint32, isComplete bool) bool {
 	known := &s.observations
 	_, isHolder := slices.BinarySearch(lockHolders, s.server.Key.ProcessID)
 	return known.inspectedCount != s.transactionCount &&
-		(isComplete || s.permit == nil && (isHolder || known.mayBeUnmovable || len(known.obstacles) > 0))
+		(isComplete || s.permit == nil && (isHolder || known.mayBeUnmovable || len(known.moveBlockers) > 0))
 }
 
 func (s *Service) handleInspect(ctx context.Context, _ rpc.Empty) (Status, error) {
@@ -75,14 +75,14 @@ func (e *endpoint) describeSessions(status *ShardStatus) {
 	for _, client := range e.listSessions() {
 		client.runLocked(func() {
 			maps.Copy(names, client.observations.settingNames)
-			if len(client.observations.obstacles) == 0 {
+			if len(client.observations.moveBlockers) == 0 {
 				return
 			}
 			if status.PinnedCount++; status.PinnedCount <= maxListedSessions {
 				status.UnmovableSessions = append(status.UnmovableSessions, UnmovableSession{
 					ProcessID: client.server.Key.ProcessID, Role: client.profile.Value().credentials.Role,
 					ApplicationName: client.applicationName, ClientAddress: client.socket.RemoteAddr().String(),
-					Obstacles: client.observations.obstacles,
+					MoveBlockers: client.observations.moveBlockers,
 				})
 			}
 		})

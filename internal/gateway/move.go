@@ -28,9 +28,9 @@ const (
 	claimTimeout = time.Second
 )
 
-func newUnmovableError(obstacles ...string) error {
+func newUnmovableError(moveBlockers ...string) error {
 	return newFatalError(pgerrcode.AdminShutdown,
-		"terminating connection because the primary changed and this session cannot move: it has %s", strings.Join(obstacles, ", "))
+		"terminating connection because the primary changed and this session cannot move: it has %s", strings.Join(moveBlockers, ", "))
 }
 
 // forEachSession calls visit concurrently for each session of e. It returns the first error of a session that is
@@ -217,17 +217,17 @@ func (s *session) updateSuccessor(waitContext context.Context, mayListen bool) e
 		return err
 	}
 	next.isComplete = false
-	if len(state.obstacles) > 0 {
-		return newUnmovableError(state.obstacles...)
+	if len(state.moveBlockers) > 0 {
+		return newUnmovableError(state.moveBlockers...)
 	}
 	if !mayListen && len(formatChannelCommands("LISTEN", state.channels, next.state.channels)) > 0 {
 		return newUnmovableError("a LISTEN channel that may have missed notifications")
 	}
 	err := next.replayState(s.ctx, state, source)
 	if failure := findClientError(err); failure != nil {
-		obstacle := "a setting that site " + next.server.route.site + " refuses (" + failure.message + ")"
-		s.runLocked(func() { s.observations.obstacles = []string{obstacle} })
-		return newUnmovableError(obstacle)
+		moveBlocker := "a setting that site " + next.server.route.site + " refuses (" + failure.message + ")"
+		s.runLocked(func() { s.observations.moveBlockers = []string{moveBlocker} })
+		return newUnmovableError(moveBlocker)
 	}
 	return err
 }
@@ -244,8 +244,8 @@ func (s *session) discardSuccessor() {
 func (s *session) endIfUnmovable() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if known := &s.observations; s.permit == nil && len(known.obstacles) > 0 && known.inspectedCount == s.transactionCount {
-		s.terminateLocked(newUnmovableError(known.obstacles...))
+	if known := &s.observations; s.permit == nil && len(known.moveBlockers) > 0 && known.inspectedCount == s.transactionCount {
+		s.terminateLocked(newUnmovableError(known.moveBlockers...))
 	}
 }
 

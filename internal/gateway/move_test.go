@@ -100,12 +100,12 @@ func TestUnmovableSessionsAreNamedAndEndWithAnError(t *testing.T) {
 	f.executeAtBothSites(`CREATE FUNCTION stage() RETURNS void LANGUAGE plpgsql AS $$ BEGIN CREATE TEMP TABLE scratch (id int); END $$;
 		CREATE TABLE account (tenant text); CREATE POLICY own ON account USING (tenant = current_setting('app.tenant'))`)
 	clients := map[string]*pgx.Conn{}
-	for obstacle, sql := range map[string]string{
+	for moveBlocker, sql := range map[string]string{
 		"a session advisory lock": "SELECT pg_advisory_lock(1)", "a cursor WITH HOLD": "DECLARE rows CURSOR WITH HOLD FOR SELECT 1",
 		"state of setseed": "SELECT setseed(0)", "temporary objects": "SELECT stage()",
 	} {
-		clients[obstacle] = f.connectClient()
-		executeSQL(t, clients[obstacle], sql)
+		clients[moveBlocker] = f.connectClient()
+		executeSQL(t, clients[moveBlocker], sql)
 	}
 	movable := f.connectClient()
 	executeSQL(t, movable, "SELECT stage(), pg_advisory_lock(2); SET app.region = 'a'")
@@ -117,17 +117,17 @@ func TestUnmovableSessionsAreNamedAndEndWithAnError(t *testing.T) {
 	require.Equal(t, []string{"app.region", "app.tenant"}, status.Shards[0].CustomSettings)
 	require.Len(t, status.Shards[0].UnmovableSessions, len(clients))
 	for _, listed := range status.Shards[0].UnmovableSessions {
-		require.Equal(t, clients[listed.Obstacles[0]].PgConn().PID(), listed.ProcessID)
+		require.Equal(t, clients[listed.MoveBlockers[0]].PgConn().PID(), listed.ProcessID)
 	}
 
 	require.NoError(t, f.beginAttempt(targetSite, testTimeout))
 	f.decideAttempt(topology.CutoverAborted)
 	executeSQL(t, clients["temporary objects"], "TABLE scratch")
 	f.cutOver(targetSite)
-	for obstacle, client := range clients {
+	for moveBlocker, client := range clients {
 		_, err := client.WaitForNotification(t.Context())
 		requireSQLState(t, pgerrcode.AdminShutdown, err)
-		require.ErrorContains(t, err, obstacle)
+		require.ErrorContains(t, err, moveBlocker)
 	}
 	require.Equal(t, "a", getSetting(t, movable, "app.region"))
 }

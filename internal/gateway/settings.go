@@ -57,8 +57,8 @@ type observations struct {
 	hiddenState string
 	// mayBeUnmovable is set by a statement that creates session state, until the session is inspected.
 	mayBeUnmovable bool
-	// obstacles is the result of the last inspection, which followed inspectedCount transactions.
-	obstacles      []string
+	// moveBlockers is the result of the last inspection, which followed inspectedCount transactions.
+	moveBlockers   []string
 	inspectedCount uint64
 }
 

@@ -12,15 +12,15 @@ import (
 )
 
 const (
-	// obstaclesSQL names the state that cannot be recreated, other than advisory locks.
-	obstaclesSQL = `SELECT 'obstacle', 'a cursor WITH HOLD', '', '', '' WHERE EXISTS (SELECT FROM pg_catalog.pg_cursor() WHERE is_holdable)
-		UNION ALL SELECT 'obstacle', 'temporary objects', '', '', '' WHERE EXISTS (SELECT FROM pg_catalog.pg_depend
+	// moveBlockersSQL names the state that cannot be recreated, other than advisory locks.
+	moveBlockersSQL = `SELECT 'blocker', 'a cursor WITH HOLD', '', '', '' WHERE EXISTS (SELECT FROM pg_catalog.pg_cursor() WHERE is_holdable)
+		UNION ALL SELECT 'blocker', 'temporary objects', '', '', '' WHERE EXISTS (SELECT FROM pg_catalog.pg_depend
 			WHERE refclassid = 'pg_catalog.pg_namespace'::pg_catalog.regclass AND refobjid = pg_catalog.pg_my_temp_schema())`
 	channelsSQL   = "SELECT 'channel', name, '', '', '' FROM pg_catalog.pg_listening_channels() AS name"
 	statementsSQL = `SELECT CASE WHEN from_sql THEN 'PREPARE' ELSE 'Parse' END, name, statement,
 			pg_catalog.array_to_string(parameter_types::pg_catalog.oid[], ' '), EXTRACT(epoch FROM prepare_time)::pg_catalog.text
 		FROM pg_catalog.pg_prepared_statement() WHERE name <> '` + internalName + "'"
-	advisoryLockObstacle = "a session advisory lock"
+	advisoryLockMoveBlocker = "a session advisory lock"
 )
 
 // sessionState is what one read of an idle session found. Text is in the session's client_encoding.
@@ -31,8 +31,8 @@ type sessionState struct {
 	statements map[string]preparedStatement
 	// unnamed is the definition of the unnamed statement, or is empty.
 	unnamed string
-	// obstacles names the state that cannot move.
-	obstacles []string
+	// moveBlockers names the state that cannot move.
+	moveBlockers []string
 	// transactionCount is the session's at the time of the read.
 	transactionCount uint64
 }
@@ -85,14 +85,14 @@ func (s *session) readState(attached *server, known map[string]preparedStatement
 			state.unnamed = s.types.translateDefinition(unnamed.definition)
 		}
 	})
-	rows, err := attached.queryRows(s.ctx, strings.Join([]string{query.buildQuery(), channelsSQL, statementsSQL, obstaclesSQL}, " UNION ALL "))
+	rows, err := attached.queryRows(s.ctx, strings.Join([]string{query.buildQuery(), channelsSQL, statementsSQL, moveBlockersSQL}, " UNION ALL "))
 	if failure := findClientError(err); failure != nil {
-		rows = [][]string{{"obstacle", fmt.Sprintf("state that the gateway cannot read (%s)", failure.message)}}
+		rows = [][]string{{"blocker", fmt.Sprintf("state that the gateway cannot read (%s)", failure.message)}}
 	} else if err != nil {
 		return state, err
 	}
 	state.settingsSQL, state.channels = s.parseSettings(rows, query, attached.route).sql, selectNames(rows, "channel")
-	if state.obstacles, err = s.recordObstacles(attached, rows); err != nil {
+	if state.moveBlockers, err = s.recordMoveBlockers(attached, rows); err != nil {
 		return state, err
 	}
 	state.statements = parseStatements(rows)
@@ -110,9 +110,9 @@ func selectNames(rows [][]string, kind string) (names []string) {
 	return names
 }
 
-// recordObstacles completes the rows of obstaclesSQL, and stores the result for the gateway's status.
-func (s *session) recordObstacles(attached *server, rows [][]string) ([]string, error) {
-	obstacles := selectNames(rows, "obstacle")
+// recordMoveBlockers completes the rows of moveBlockersSQL, and stores the result for the gateway's status.
+func (s *session) recordMoveBlockers(attached *server, rows [][]string) ([]string, error) {
+	moveBlockers := selectNames(rows, "blocker")
 	var idleSince time.Time
 	s.runLocked(func() { idleSince = s.transactionEndTime })
 	holders, err := attached.route.copy.ListAdvisoryLockHolders(s.ctx, idleSince)
@@ -120,16 +120,16 @@ func (s *session) recordObstacles(attached *server, rows [][]string) ([]string, 
 		return nil, fmt.Errorf("list advisory locks: %w", err)
 	}
 	if _, isHolder := slices.BinarySearch(holders, attached.Key.ProcessID); isHolder && !idleSince.IsZero() {
-		obstacles = append(obstacles, advisoryLockObstacle)
+		moveBlockers = append(moveBlockers, advisoryLockMoveBlocker)
 	}
 	s.runLocked(func() {
 		if s.observations.hiddenState != "" {
-			obstacles = append(obstacles, s.observations.hiddenState)
+			moveBlockers = append(moveBlockers, s.observations.hiddenState)
 		}
-		s.observations.obstacles, s.observations.mayBeUnmovable = obstacles, false
+		s.observations.moveBlockers, s.observations.mayBeUnmovable = moveBlockers, false
 		s.observations.inspectedCount = s.transactionCount
 	})
-	return obstacles, nil
+	return moveBlockers, nil
 }
 
 func parseStatements(rows [][]string) map[string]preparedStatement {

@@ -145,7 +145,7 @@ func TestReplicaBehindASlowLinkIsUnreachableOnlyOnceItsStreamIsSilent(t *testing
 func TestTextShowsGatewayAndRepairProblems(t *testing.T) {
 	f := newFixture(t, 1)
 	served := gateway.ShardStatus{Name: "shard0", Site: "onprem", PinnedCount: 2, LastError: "the timeline is old"}
-	served.UnmovableSessions = []gateway.UnmovableSession{{Role: "billing", Obstacles: []string{"temporary objects"}}}
+	served.UnmovableSessions = []gateway.UnmovableSession{{Role: "billing", MoveBlockers: []string{"temporary objects"}}}
 	f.nodes["onprem-gateway"] = &Node{Name: "onprem-gateway", Report: Report{Gateway: &gateway.Status{Shards: []gateway.ShardStatus{served}}}}
 	f.nodes["onprem-0"].Agent.Repair.LastError = "repair cloud-a: lock timeout"
 	require.Equal(t, []string{"shard0 at onprem: gateway onprem-gateway: the timeline is old"}, f.summarize().Warnings)
