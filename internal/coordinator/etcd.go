@@ -53,7 +53,7 @@ func startInstance(environment *host.Environment, directory string, mode startMo
 	serverConfig := buildServerConfig(environment)
 	serverConfig.PeerTLSInfo.AllowedCNs = peerCommonNames
 	serverConfig.DataDir, serverConfig.InitialPeerURLsMap = directory, initialPeerURLs
-	serverConfig.NewCluster, serverConfig.ForceNewCluster = mode == startNewCluster, mode == startAlone
+	serverConfig.NewCluster, serverConfig.ForceNewCluster = mode == startNewCluster, mode == startSingleMember
 	server, err := etcdserver.NewServer(serverConfig)
 	if err != nil {
 		return nil, fmt.Errorf("start etcd (%s): %w", mode, err)

@@ -18,8 +18,8 @@ import (
 const (
 	// requestTimeout bounds one request, which may span an election.
 	requestTimeout = 4 * time.Second
-	// surveyTimeout bounds the wait for the status of an unreachable peer.
-	surveyTimeout = 2 * time.Second
+	// peerStatusTimeout bounds the wait for the status of an unreachable peer.
+	peerStatusTimeout = 2 * time.Second
 	// catchUpTimeout is how long a member that starts without a running quorum waits for a silent node.
 	// The only member waits longer, because nothing else protects it against an old disk.
 	catchUpTimeout, onlyMemberCatchUpTimeout = 2 * requestTimeout, 30 * time.Second
@@ -214,10 +214,10 @@ func (m *Member) waitUntilRestartIsDue(ctx context.Context, running *instance) e
 			continue
 		}
 		// A learner never notices that its leader is gone, so it asks the voters.
-		switch survey, _ := m.surveyPeers(ctx); {
-		case hasData && survey.isEveryPeerEmpty():
+		switch summary, _ := m.pollPeers(ctx); {
+		case hasData && summary.isEveryPeerEmpty():
 			return errors.New("every other etcd member has lost its data")
-		case survey.withLeaderCount > 0:
+		case summary.withLeaderCount > 0:
 			lastLeaderTime = time.Now()
 		case !hasData && time.Since(lastLeaderTime) > joinTimeout:
 			return fmt.Errorf("a new etcd member found no leader within %s", joinTimeout)

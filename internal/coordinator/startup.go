@@ -71,7 +71,7 @@ func (m *Member) inspectDisk() {
 	})
 }
 
-// startWhenSafe surveys the peers until chooseStartMode permits a start. A member announces that it
+// startWhenSafe polls the peers until chooseStartMode permits a start. A member announces that it
 // will resume and then surveys again, so that of two members that start together, one sees the other.
 // It returns no instance after it has discarded the member's data.
 func (m *Member) startWhenSafe(ctx context.Context) (*instance, error) {
@@ -82,9 +82,9 @@ func (m *Member) startWhenSafe(ctx context.Context) (*instance, error) {
 		if err != nil {
 			return nil, err
 		}
-		survey, nodeWithLeader := m.surveyPeers(ctx)
-		mode := chooseStartMode(status.HasData, survey)
-		if state, _ := m.state.Get(); mode == startFromDisk && state.isCorrupt && survey.runningVoterCount > 0 {
+		summary, nodeWithLeader := m.pollPeers(ctx)
+		mode := chooseStartMode(status.HasData, summary)
+		if state, _ := m.state.Get(); mode == startFromDisk && state.isCorrupt && summary.runningVoterCount > 0 {
 			m.environment.Logger.Warn("discarding the corrupt etcd data, because another member has its own")
 			return nil, m.discardData()
 		}
@@ -97,11 +97,11 @@ func (m *Member) startWhenSafe(ctx context.Context) (*instance, error) {
 		case err != nil:
 		case mode == startFromDisk && !status.IsRunning:
 			continue
-		case mode == startLater && !survey.isComplete():
+		case mode == startLater && !summary.isComplete():
 			err = fmt.Errorf("waiting to catch up: %d of %d other members are reachable; if a member's site is permanently lost, "+
-				"run lagproof region remove SITE --force-quorum", survey.reachableCount, survey.peerCount)
+				"run lagproof region remove SITE --force-quorum", summary.reachableCount, summary.peerCount)
 		case mode == startLater:
-			err = fmt.Errorf("waiting for a quorum: %d of %d other members are reachable", survey.reachableCount, survey.peerCount)
+			err = fmt.Errorf("waiting for a quorum: %d of %d other members are reachable", summary.reachableCount, summary.peerCount)
 		case mode == startAsLearner:
 			initialCluster, err = joinEndpoint.Call(ctx, m.environment.Client, nodeWithLeader, m.environment.Node.Name)
 			if rpc.GetCode(err) == rpc.CodeRefused && status.HasData {
@@ -114,7 +114,7 @@ func (m *Member) startWhenSafe(ctx context.Context) (*instance, error) {
 		}
 		if err == nil {
 			if mode != startAsLearner {
-				m.catchUpWithNodes(ctx, survey)
+				m.catchUpWithNodes(ctx, summary)
 			}
 			m.environment.Logger.Info("starting etcd", "mode", mode)
 			return startInstance(m.environment, m.directory, mode, initialCluster)
@@ -127,9 +127,9 @@ func (m *Member) startWhenSafe(ctx context.Context) (*instance, error) {
 }
 
 // catchUpWithNodes precedes a start without a running quorum, when other nodes may know a later state than any member's disk.
-func (m *Member) catchUpWithNodes(ctx context.Context, survey peerSurvey) {
+func (m *Member) catchUpWithNodes(ctx context.Context, summary peerSummary) {
 	timeout := catchUpTimeout
-	if survey.peerCount == 0 {
+	if summary.peerCount == 0 {
 		timeout = onlyMemberCatchUpTimeout
 	}
 	host.CatchUpTopology(ctx, m.environment.Topology, m.environment.Client, m.environment.Config.Nodes, timeout)
@@ -147,13 +147,13 @@ func checkFreeSpace(directory string, minFreeBytes uint64) error {
 	return nil
 }
 
-// surveyPeers also asks the nodes that are not selected: the known state may be stale, and a
+// pollPeers also asks the nodes that are not selected: the known state may be stale, and a
 // removed site's member keeps running for as long as the quorum needs it. An unreachable member of
 // a lost site counts as an empty one.
-func (m *Member) surveyPeers(ctx context.Context) (survey peerSurvey, nodeWithLeader config.Node) {
+func (m *Member) pollPeers(ctx context.Context) (summary peerSummary, nodeWithLeader config.Node) {
 	known, _ := m.environment.Topology.Get()
 	state, _ := m.state.Get()
-	survey.isUnneeded = !m.isSelected(known)
+	summary.isUnneeded = !m.isSelected(known)
 	ownName, ownLogEnd := m.environment.Node.Name, state.logEnd
 	nodes := slices.DeleteFunc(m.environment.Config.SelectNodes(config.RoleCoordinator, "", ""), func(node config.Node) bool { return node.Name == ownName })
 	for _, result := range m.collectStatuses(ctx, nodes) {
@@ -161,26 +161,26 @@ func (m *Member) surveyPeers(ctx context.Context) (survey peerSurvey, nodeWithLe
 		if !status.IsRunning && !isMember(m.environment.Config, known, result.Node.Name) {
 			continue
 		}
-		survey.peerCount++
-		countIf(&survey.reachableCount, result.Err == nil || slices.Contains(state.lostSites, result.Node.Site))
-		countIf(&survey.runningCount, status.IsRunning)
-		countIf(&survey.runningVoterCount, status.IsRunning && status.HasData)
-		survey.voterCount = max(survey.voterCount, len(status.Voters))
-		survey.isUnneeded = survey.isUnneeded && !slices.Contains(status.Voters, ownName)
-		countIf(&survey.withDataCount, status.HasData)
-		countIf(&survey.formingCount, status.HasLeader && !status.HasData)
+		summary.peerCount++
+		countIf(&summary.reachableCount, result.Err == nil || slices.Contains(state.lostSites, result.Node.Site))
+		countIf(&summary.runningCount, status.IsRunning)
+		countIf(&summary.runningVoterCount, status.IsRunning && status.HasData)
+		summary.voterCount = max(summary.voterCount, len(status.Voters))
+		summary.isUnneeded = summary.isUnneeded && !slices.Contains(status.Voters, ownName)
+		countIf(&summary.withDataCount, status.HasData)
+		countIf(&summary.formingCount, status.HasLeader && !status.HasData)
 		logOrder, winsTie := status.LogEnd.compare(ownLogEnd), result.Node.Name < ownName && !status.LacksSpace
-		countIf(&survey.precedingCount, status.HasData && !status.IsRunning && (logOrder > 0 || logOrder == 0 && winsTie))
+		countIf(&summary.precedingCount, status.HasData && !status.IsRunning && (logOrder > 0 || logOrder == 0 && winsTie))
 		if status.HasLeader && status.HasData {
-			survey.withLeaderCount++
+			summary.withLeaderCount++
 			nodeWithLeader = result.Node
 		}
 	}
-	return survey, nodeWithLeader
+	return summary, nodeWithLeader
 }
 
 func (m *Member) collectStatuses(ctx context.Context, nodes []config.Node) []rpc.Result[Status] {
-	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
+	ctx, cancel := context.WithTimeout(ctx, peerStatusTimeout)
 	defer cancel()
 	return StatusEndpoint.CallAll(ctx, m.environment.Client, nodes, rpc.Empty{})
 }
