@@ -10,7 +10,7 @@ import (
 
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/pg/snapshot"
-	"lagproof.dev/lagproof/internal/platform/rpc"
+	"lagproof.dev/lagproof/internal/platform/codec"
 	"lagproof.dev/lagproof/internal/schema/control"
 )
 
@@ -44,7 +44,7 @@ func (d *Donor) exportSnapshot(ctx context.Context, request readRequest, send fu
 			if err := control.EmitMarker(ctx, d.controlPool, control.NewMarker(change.MarkerBarrier, nil)); err != nil {
 				return err
 			}
-			message, err := rpc.Marshal(exported)
+			message, err := codec.Marshal(exported)
 			if err != nil {
 				return err
 			}
@@ -63,7 +63,7 @@ func (c *Copier) runInExportedSnapshot(ctx context.Context, table *tableLoad, ac
 	request.ExportsSnapshot, request.ChunkIndex = true, exportChunkIndex
 	var actionErr error
 	err := c.source.readRows(ctx, request, func(message []byte) error {
-		if actionErr = rpc.Unmarshal(message, &table.exported); actionErr != nil {
+		if actionErr = codec.Unmarshal(message, &table.exported); actionErr != nil {
 			actionErr = fmt.Errorf("the copy of table %s needs the upgrade of every agent of its shard: %w",
 				request.Table.Name, actionErr)
 		} else {
