@@ -16,6 +16,7 @@ import (
 	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/internal/pg/snapshot"
 	"lagproof.dev/lagproof/internal/pg/tablesql"
+	"lagproof.dev/lagproof/internal/verify/digest"
 	"lagproof.dev/lagproof/internal/verify/digestindex"
 )
 
@@ -151,14 +152,14 @@ func (s *Service) useIndexAt(ctx context.Context, position change.Position, use 
 	return use(view)
 }
 
-func openComparableTable(view *digestindex.View, name change.TableName) (*digestindex.TableView, digestindex.TableSummary, error) {
+func openComparableTable(view *digestindex.View, name change.TableName) (*digestindex.TableView, digest.TableSummary, error) {
 	for _, summary := range view.GetTables() {
 		if summary.Name == name && summary.PendingReason == "" {
 			table, err := view.OpenTable(name)
 			return table, summary, err
 		}
 	}
-	return nil, digestindex.TableSummary{}, digestindex.ErrTableUnavailable
+	return nil, digest.TableSummary{}, digestindex.ErrTableUnavailable
 }
 
 // proveBatch sets IsProven on each item that equals the local digest index at position.
