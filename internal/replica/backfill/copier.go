@@ -311,8 +311,9 @@ func (c *Copier) applyLog(
 
 // waitForSnapshot replaces c.visible with newer snapshots until isSufficient returns true.
 func (c *Copier) waitForSnapshot(ctx context.Context, isSufficient func() bool) (err error) {
-	for interval := minSnapshotPollInterval; !isSufficient(); interval = min(2*interval, maxSnapshotPollInterval) {
-		if err := host.Sleep(ctx, interval); err != nil {
+	backoff := host.Backoff{Min: minSnapshotPollInterval, Max: maxSnapshotPollInterval}
+	for !isSufficient() {
+		if err := backoff.Sleep(ctx); err != nil {
 			return err
 		}
 		if c.visible, err = snapshotEndpoint.Call(ctx, c.env.Client, c.source.donor, rpc.Empty{}); err != nil {
