@@ -29,8 +29,8 @@ func (v *rowVersion) isNeutral() bool {
 func (p *plan) collectVersions(changes *changeSet) {
 	parts := map[*table]*tablePlan{}
 	for _, part := range p.tables {
-		canBeContested := part.target.probe != nil || part.movers != nil
-		if canBeContested && slices.ContainsFunc(part.netChanges, func(next netChange) bool { return next.isPartial }) {
+		canConflict := part.target.probe != nil || part.movers != nil
+		if canConflict && slices.ContainsFunc(part.netChanges, func(next netChange) bool { return next.isPartial }) {
 			parts[part.target] = part
 		}
 	}
@@ -122,7 +122,7 @@ func (p *tablePlan) findDependentKeys() disjointSets {
 func (p *tablePlan) findOrderedKeys(conflicts *valueConflicts) (isOrdered []bool) {
 	var sets disjointSets
 	for index := range p.netChanges {
-		if !p.netChanges[index].isPartial || !p.isContested(index, conflicts) {
+		if !p.netChanges[index].isPartial || !p.hasConflict(index, conflicts) {
 			continue
 		}
 		if sets == nil {

@@ -160,7 +160,7 @@ func (p *tablePlan) assignStages() {
 			continue
 		}
 		mover, hasMoved := p.movers[index]
-		isSplit := p.isContested(index, conflicts)
+		isSplit := p.hasConflict(index, conflicts)
 		switch {
 		case hasMoved || !next.isReplaced && !isSplit:
 		case next.wasStored:
@@ -190,14 +190,14 @@ func (p *tablePlan) addRowWrite(group *writeGroup, next *netChange, isInsertion 
 	}
 }
 
-// isContested reports whether an update or a move releases a key or a unique value that another update or move may
+// hasConflict reports whether an update or a move releases a key or a unique value that another update or move may
 // take. PostgreSQL checks each row as it writes it, so no order of such updates is valid if they form a cycle.
-func (p *tablePlan) isContested(index int, conflicts *valueConflicts) bool {
+func (p *tablePlan) hasConflict(index int, conflicts *valueConflicts) bool {
 	next := &p.netChanges[index]
 	if next.sourceKey != "" && p.netChanges[p.indexByKey[next.sourceKey]].sourceKey != "" {
 		return true
 	}
-	return conflicts != nil && conflicts.isContested[index]
+	return conflicts != nil && conflicts.hasConflict[index]
 }
 
 // findWriteStage returns the stage that writes the row of the net change at index.

@@ -36,7 +36,7 @@ func newUniqueValueMatrix(rowCount, indexCount int) uniqueValueMatrix {
 type valueConflicts struct {
 	// valueStages holds the first stage in which the unique values of each row are free.
 	valueStages []int
-	isContested []bool
+	hasConflict []bool
 }
 
 func (p *tablePlan) canReleaseValues() bool {
@@ -166,7 +166,7 @@ func (p *tablePlan) findValueConflicts() *valueConflicts {
 	if p.newValues == nil || !p.hasReleases() {
 		return nil
 	}
-	conflicts := &valueConflicts{valueStages: make([]int, len(p.netChanges)), isContested: make([]bool, len(p.netChanges))}
+	conflicts := &valueConflicts{valueStages: make([]int, len(p.netChanges)), hasConflict: make([]bool, len(p.netChanges))}
 	// releaseStages has the values that this set both releases and takes.
 	releaseStages := map[uniqueValue]int{}
 	p.visitAcquisitions(func(_ int, value uniqueValue) {
@@ -180,7 +180,7 @@ func (p *tablePlan) findValueConflicts() *valueConflicts {
 			return
 		}
 		if index >= 0 {
-			conflicts.isContested[index] = true
+			conflicts.hasConflict[index] = true
 		}
 		releaseStages[value] = max(stage, p.keyStages[storedIndex])
 	})

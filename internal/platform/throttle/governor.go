@@ -19,8 +19,8 @@ const (
 	// host pause together, and their duration is no multiple of the checkpoint interval.
 	cycleDuration = 1300 * time.Millisecond
 	pauseDuration = 350 * time.Millisecond
-	// settlingDuration is the start of a pause, in which earlier reads are still running.
-	settlingDuration = 80 * time.Millisecond
+	// drainDuration is the start of a pause, in which earlier reads are still running.
+	drainDuration = 80 * time.Millisecond
 	// While the rate does not limit the reads, a pause costs time, so only one in sparsePauseInterval cycles has one.
 	sparsePauseInterval = 4
 	// Samples are sampleCostFactor times their duration apart, which grows with the number of sessions.
@@ -166,7 +166,7 @@ func (g *Governor) controlRate(ctx context.Context, conn *pgx.Conn) error {
 		switch {
 		case remainingPause == 0 && previousPause == 0:
 			state.recordSample(sample, &state.reading)
-		case remainingPause > 0 && remainingPause < pauseDuration-settlingDuration:
+		case remainingPause > 0 && remainingPause < pauseDuration-drainDuration:
 			state.recordSample(sample, &state.paused)
 		default:
 			state.recordSample(sample, nil)

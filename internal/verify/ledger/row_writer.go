@@ -81,8 +81,8 @@ type rowWriter struct {
 	comparison       Comparison
 	time             time.Time
 	changedIncidents map[ID]Incident
-	// contestedKeys has the rows of which the primary has become the outlier.
-	contestedKeys map[change.TableName][]change.Tuple
+	// conflictingKeys has the rows of which the primary has become the outlier.
+	conflictingKeys map[change.TableName][]change.Tuple
 }
 
 func (l *Ledger) updateRows(comparison Comparison, update func(*rowWriter) error) (err error) {
@@ -91,14 +91,14 @@ func (l *Ledger) updateRows(comparison Comparison, update func(*rowWriter) error
 	writer := &rowWriter{
 		rowSummary: rowSummary{l.summary.lastID, maps.Clone(l.summary.differenceCounts), maps.Clone(l.summary.openIncidents), maps.Clone(l.summary.revisions)},
 		batch:      l.database.NewIndexedBatch(), comparison: comparison, time: time.Now().UTC(), changedIncidents: map[ID]Incident{},
-		contestedKeys: map[change.TableName][]change.Tuple{},
+		conflictingKeys: map[change.TableName][]change.Tuple{},
 	}
 	defer func() { err = errors.Join(err, writer.batch.Close()) }()
 	if err := update(writer); err != nil || writer.batch.Empty() {
 		return err
 	}
-	if len(writer.contestedKeys) > 0 && comparison.PreserveRows != nil {
-		if err := comparison.PreserveRows(writer.contestedKeys); err != nil {
+	if len(writer.conflictingKeys) > 0 && comparison.PreserveRows != nil {
+		if err := comparison.PreserveRows(writer.conflictingKeys); err != nil {
 			return err
 		}
 	}
@@ -175,7 +175,7 @@ func (w *rowWriter) openMismatch(row DivergedRow, site string, difference Replic
 		Site: site, Table: row.Table.String(), Position: difference.FirstPosition, LastGoodPosition: difference.LastGoodPosition, DetectedAt: w.time,
 	}
 	if site == w.comparison.PrimarySite && len(row.KeyColumns) > 0 && difference.Replica.Sum.Count > 0 {
-		w.contestedKeys[row.Table] = append(w.contestedKeys[row.Table], row.Key)
+		w.conflictingKeys[row.Table] = append(w.conflictingKeys[row.Table], row.Key)
 	}
 	incident, isOpen := w.openIncidents[incidentKey{site, mismatch.Table}]
 	if !isOpen {
