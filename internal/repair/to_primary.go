@@ -25,7 +25,7 @@ const maxTableLockWait = 2 * time.Second
 // The rows are deleted and inserted, which would make a concurrent UPDATE miss them, so the table is
 // locked against writers for the write. With a mode other than lockNone it is locked for the fetch too.
 func (p *pass) repairPrimary(ctx context.Context, started *transfer, parts batch) error {
-	defer p.verifier.PinCheckpoints()()
+	defer p.verifier.RetainCheckpoints()()
 	started.parts = parts[:1]
 	return started.parts.visitTables(ctx, started.conn, func(part *tableBatch, table *catalog.Table) (err error) {
 		if part.NeedsReindex {

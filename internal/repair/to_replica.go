@@ -102,7 +102,7 @@ func (p *pass) adjustClaimTimeout(err error) {
 }
 
 func (p *pass) emitMarkerAndProve(ctx context.Context, marker change.Marker, started *transfer) error {
-	defer p.verifier.PinCheckpoints()()
+	defer p.verifier.RetainCheckpoints()()
 	ctx, cancel := context.WithTimeout(ctx, markerTimeout)
 	defer cancel()
 	var commitTime time.Time

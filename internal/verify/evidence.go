@@ -38,7 +38,7 @@ func (v *Verifier) collectEvidence(ctx context.Context, request EvidenceRequest)
 	if request.Position != 0 {
 		return v.collectStoredEvidence(request)
 	}
-	defer v.PinCheckpoints()()
+	defer v.RetainCheckpoints()()
 	decision, err := v.VerifyNow(ctx)
 	if err != nil {
 		return report.Shard{}, err
@@ -173,7 +173,7 @@ func (v *Verifier) saveTableNames(ctx context.Context, checkpoint digest.Checkpo
 // record of the final checkpoint comes from the previous verifier's history, or from a new comparison.
 func (v *Verifier) startCutoverEvidence(start topology.EpochStart) {
 	request := EvidenceRequest{Position: start.FinalPositions[v.env.Node.Shard]}
-	unpin := v.PinCheckpoints()
+	endRetention := v.RetainCheckpoints()
 	var digests map[string]report.Copy
 	v.startFiniteTask("save the cutover evidence", func(ctx context.Context) (err error) {
 		if _, err = v.service.hasher.ListCheckpoints(ctx, request.Position-1, 1); err == nil && digests == nil {
@@ -182,7 +182,7 @@ func (v *Verifier) startCutoverEvidence(start topology.EpochStart) {
 		if err != nil && !errors.Is(err, digestindex.ErrCheckpointUnavailable) {
 			return err
 		}
-		unpin()
+		endRetention()
 		record, err := v.waitForRecord(ctx, request.Position)
 		if err != nil {
 			return err

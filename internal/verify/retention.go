@@ -13,17 +13,18 @@ const (
 	pruneInterval   = time.Hour
 )
 
-// PinCheckpoints makes every copy retain the checkpoints that the primary seals from now on, until unpin is called.
-func (v *Verifier) PinCheckpoints() (unpin func()) {
+// RetainCheckpoints makes every copy retain the checkpoints that the primary seals from now on, until
+// endRetention is called.
+func (v *Verifier) RetainCheckpoints() (endRetention func()) {
 	current, _ := v.progress.Get()
-	pin := new(current.copies[v.state.PrimarySite].releasablePosition)
-	v.pins.Store(pin, nil)
-	return func() { v.pins.Delete(pin) }
+	retained := new(current.copies[v.state.PrimarySite].releasablePosition)
+	v.retainedPositions.Store(retained, nil)
+	return func() { v.retainedPositions.Delete(retained) }
 }
 
-func (v *Verifier) limitToPins(position change.Position) change.Position {
-	for pin := range v.pins.Range {
-		position = min(position, *pin.(*change.Position))
+func (v *Verifier) limitToRetained(position change.Position) change.Position {
+	for retained := range v.retainedPositions.Range {
+		position = min(position, *retained.(*change.Position))
 	}
 	return position
 }
@@ -34,7 +35,7 @@ func (c *replicaComparer) releaseReplica(ctx context.Context) error {
 	request := replicaRequest{Epoch: verifier.state.Epoch}
 	for host.Sleep(ctx, releaseInterval) == nil {
 		current, _ := verifier.progress.Get()
-		position := verifier.limitToPins(current.copies[c.agent.Site].releasablePosition)
+		position := verifier.limitToRetained(current.copies[c.agent.Site].releasablePosition)
 		if position <= request.Position {
 			continue
 		}
@@ -57,7 +58,7 @@ func (v *Verifier) releasePrimary(ctx context.Context) error {
 		return err
 	}
 	current, _ := v.progress.Get()
-	position := v.limitToPins(current.copies[v.state.PrimarySite].releasablePosition)
+	position := v.limitToRetained(current.copies[v.state.PrimarySite].releasablePosition)
 	for _, site := range v.state.Sites {
 		if !current.copies[site].isCopying {
 			position = min(position, current.copies[site].releasablePosition)

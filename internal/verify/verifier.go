@@ -30,8 +30,8 @@ type Verifier struct {
 	ctx      context.Context
 	tasks    sync.WaitGroup
 	progress host.Watched[progress]
-	// pins is a set of *change.Position, after each of which no checkpoint is released.
-	pins sync.Map
+	// retainedPositions is a set of *change.Position, after each of which no checkpoint is released.
+	retainedPositions sync.Map
 }
 
 // progress is replaced by copy on write.
