@@ -88,13 +88,13 @@ func (s *Service) dumpCurrentSnapshot(ctx context.Context, connection *pgx.Conn)
 	if err != nil {
 		return result, err
 	}
-	result.Script, err = pinFunctions(ctx, connection, script+identitiesScript)
+	result.Script, err = setFunctionSearchPaths(ctx, connection, script+identitiesScript)
 	return result, err
 }
 
-// pinFunctions gives each function of script a search_path for the duration of the restore. The script has none,
+// setFunctionSearchPaths gives each function of script a search_path for the duration of the restore. The script has none,
 // and the server parses the bodies of the functions that an index, a generated column or a partition key calls.
-func pinFunctions(ctx context.Context, connection *pgx.Conn, script string) ([]byte, error) {
+func setFunctionSearchPaths(ctx context.Context, connection *pgx.Conn, script string) ([]byte, error) {
 	rows, _ := connection.Query(ctx, "SELECT * FROM lagproof.list_dump_edits()")
 	var replacements, finalStatements []string
 	var line, newLine, finalStatement string

@@ -25,7 +25,7 @@ const connectTimeout = 3 * time.Second
 
 var sslPasswordPattern = regexp.MustCompile(`(^|[\s?&])sslpassword\s*=`)
 
-var pinnedSettings = map[string]string{
+var fixedSettings = map[string]string{
 	"client_encoding":             "UTF8",
 	"datestyle":                   "ISO, YMD",
 	"intervalstyle":               "postgres",
@@ -85,9 +85,9 @@ func ParsePoolConfig(database Database, component string) (*pgxpool.Config, erro
 	config.AfterNetConnect = newPasswordReloader(database.DSN, config.User, config.Password)
 	// pgx would send libpq's keepalives parameters to the server. The dialer below has its own.
 	maps.DeleteFunc(config.RuntimeParams, func(name, _ string) bool {
-		return pinnedSettings[strings.ToLower(name)] != "" || strings.HasPrefix(name, "keepalives")
+		return fixedSettings[strings.ToLower(name)] != "" || strings.HasPrefix(name, "keepalives")
 	})
-	maps.Copy(config.RuntimeParams, pinnedSettings)
+	maps.Copy(config.RuntimeParams, fixedSettings)
 	config.RuntimeParams["application_name"] = ApplicationNamePrefix + component
 	config.LookupFunc = primaryHistory.lookupHost
 	config.ValidateConnect = func(ctx context.Context, connection *pgconn.PgConn) error {
