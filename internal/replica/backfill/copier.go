@@ -219,7 +219,7 @@ func (c *Copier) runRound(ctx context.Context) (isConsistent bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	if err := state.settleTables(ctx, c.conn); err != nil {
+	if err := state.consolidateTables(ctx, c.conn); err != nil {
 		return false, err
 	}
 	if state, err = c.loadState(ctx); err != nil {
@@ -231,7 +231,7 @@ func (c *Copier) runRound(ctx context.Context) (isConsistent bool, err error) {
 	if len(tables) == 0 {
 		return true, nil
 	}
-	unsettled := slices.DeleteFunc(slices.Clone(tables), (*tableLoad).isSettled)
+	unsettled := slices.DeleteFunc(slices.Clone(tables), (*tableLoad).isConsolidated)
 	if len(unsettled) == 0 {
 		return false, c.loadQueuedKeys(ctx, tables[0])
 	}

@@ -85,7 +85,7 @@ func (t *progressTracker) beginRound(tables []*tableLoad) {
 			rowCount += loaded.rowCount
 		}
 		copiedBytes := table.source.estimateSize(rowCount)
-		if table.isSettled() {
+		if table.isConsolidated() {
 			progress.CompletedTableCount++
 			copiedBytes = table.source.SizeBytes
 		}

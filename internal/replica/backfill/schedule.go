@@ -179,7 +179,7 @@ func (s *scheduler) scheduleTable(ctx context.Context, table *tableLoad) error {
 	if table.source.Version == "" {
 		return rpc.Errorf(rpc.CodeRefused, "table %s of this copy did not exist on the primary at the last barrier", table.definition.Name)
 	}
-	if table.isSettled() {
+	if table.isConsolidated() {
 		return s.scheduleQueuedKeys(ctx, table)
 	}
 	if !table.hasKey() && table.source.SizeBytes > int64(s.env.Config.Copy.ChunkSize) {

@@ -41,10 +41,10 @@ type chunk struct {
 
 type loadedChunk struct {
 	chunk
-	rowCount  int64
-	snapshot  snapshot.Snapshot
-	signature string
-	isSettled bool
+	rowCount       int64
+	snapshot       snapshot.Snapshot
+	signature      string
+	isConsolidated bool
 }
 
 func (c *Copier) loadState(ctx context.Context) (copyState, error) {
@@ -93,7 +93,7 @@ func (s copyState) readChunks(ctx context.Context, transaction pgx.Tx) error {
 	var tableOID uint32
 	var next loadedChunk
 	var snapshotText string
-	destinations := []any{&tableOID, &next.index, &next.keyRange.After, &next.keyRange.Through, &next.rowCount, &snapshotText, &next.signature, &next.isSettled}
+	destinations := []any{&tableOID, &next.index, &next.keyRange.After, &next.keyRange.Through, &next.rowCount, &snapshotText, &next.signature, &next.isConsolidated}
 	_, err := pgx.ForEachRow(rows, destinations, func() (err error) {
 		if table := s[tableOID]; table != nil {
 			next.snapshot, err = snapshot.Parse(snapshotText)
@@ -112,7 +112,7 @@ func (s copyState) ShouldApply(xid uint32, definition *catalog.Table) bool {
 	if table == nil || len(table.chunks) == 0 {
 		return false
 	}
-	return table.hasKey() || table.isSettled() || !table.chunks[0].snapshot.IsVisible(xid)
+	return table.hasKey() || table.isConsolidated() || !table.chunks[0].snapshot.IsVisible(xid)
 }
 
 // partialCopy implements apply.PartialCopy.
@@ -134,7 +134,7 @@ func (p partialCopy) RecordMoves(ctx context.Context, conn *pgx.Conn, moves []ap
 			INSERT INTO lagproof.copy_queue (table_oid, row_key) SELECT $1, $3
 			WHERE NOT $4 OR EXISTS (SELECT FROM previous WHERE NOT (is_read AND $5))
 			ON CONFLICT (table_oid, sha256(row_key)) DO UPDATE SET is_read = false`,
-			move.Table.OID, []byte(move.PreviousKey), []byte(move.Key), p.copyState[move.Table.OID].isSettled(), followsRead)
+			move.Table.OID, []byte(move.PreviousKey), []byte(move.Key), p.copyState[move.Table.OID].isConsolidated(), followsRead)
 	}
 	if err := conn.SendBatch(ctx, &queries).Close(); err != nil {
 		return fmt.Errorf("write lagproof.copy_queue: %w", err)
@@ -146,13 +146,13 @@ func (t *tableState) hasKey() bool {
 	return len(t.definition.KeyColumns) > 0
 }
 
-// isSettled reports whether every row outside the queue equals the primary's at the applied position.
-func (t *tableState) isSettled() bool {
-	return len(t.chunks) == 1 && t.chunks[0].isSettled
+// isConsolidated reports whether every row outside the queue equals the primary's at the applied position.
+func (t *tableState) isConsolidated() bool {
+	return len(t.chunks) == 1 && t.chunks[0].isConsolidated
 }
 
 func (t *tableState) isConsistent() bool {
-	return t.isSettled() && t.queuedKeyCount == 0
+	return t.isConsolidated() && t.queuedKeyCount == 0
 }
 
 // findMissingChunks returns the gaps between the loaded chunks. The last one extends to the end of the
@@ -173,15 +173,15 @@ func (t *tableState) findMissingChunks() []chunk {
 	return append(missing, next)
 }
 
-// settleTables updates the durable state after the log has passed the snapshot of every earlier read.
-func (s copyState) settleTables(ctx context.Context, conn *pgx.Conn) error {
+// consolidateTables updates the durable state after the log has passed the snapshot of every earlier read.
+func (s copyState) consolidateTables(ctx context.Context, conn *pgx.Conn) error {
 	var queries pgx.Batch
 	for tableOID, table := range s {
 		// The chunks of a table without a key are of no use once their snapshot has ended.
 		switch isLoaded := len(table.findMissingChunks()) == 0; {
 		case len(table.chunks) == 0:
 		case table.chunks[0].signature == table.signature && (table.hasKey() || isLoaded):
-			if !table.isSettled() && isLoaded {
+			if !table.isConsolidated() && isLoaded {
 				queries.Queue(`
 					WITH collapsed AS (DELETE FROM lagproof.copy_chunk WHERE table_oid = $1 AND chunk_index <> 0 RETURNING row_count)
 					UPDATE lagproof.copy_chunk

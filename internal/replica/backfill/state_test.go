@@ -20,6 +20,6 @@ func TestKeyThatWasReadStaysQueuedAfterAnotherMoveToIt(t *testing.T) {
 	state := copyState{definition.OID: {definition: definition}}
 
 	require.NoError(t, partialCopy{copyState: state}.RecordMoves(t.Context(), conn, []apply.Move{{Table: definition, PreviousKey: []byte("c"), Key: []byte("a")}}))
-	require.NoError(t, state.settleTables(t.Context(), conn))
+	require.NoError(t, state.consolidateTables(t.Context(), conn))
 	require.Equal(t, []string{"a"}, pgtest.QueryValue[[]string](t, dsn, "SELECT array_agg(encode(row_key, 'escape')) FROM lagproof.copy_queue"))
 }
