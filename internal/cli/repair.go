@@ -144,7 +144,7 @@ func (r repairResult) printText(output io.Writer) {
 			fmt.Fprintf(output, "%s: %s is unreachable and was not compared\n", shard.Name, site)
 		}
 		for _, group := range shard.Remaining {
-			fmt.Fprintf(output, "%s\t%s\t%s\trows: %d\t%s\n", shard.Name, group.Site, group.Table, group.RowCount, cmp.Or(group.Obstacle, "would be repaired"))
+			fmt.Fprintf(output, "%s\t%s\t%s\trows: %d\t%s\n", shard.Name, group.Site, group.Table, group.RowCount, cmp.Or(group.Blocker, "would be repaired"))
 		}
 	}
 }

@@ -23,7 +23,7 @@ func (s *Service) reviewOverwritten(ctx context.Context, history *ledger.Ledger,
 		case incident.OverwrittenCount == 0:
 		case !request.AcceptsOverwritten || request.IsDryRun:
 			result.Remaining = append(result.Remaining, RowGroup{
-				Site: incident.Site, Table: incident.Table, RowCount: incident.OverwrittenCount, Obstacle: string(obstacleOverwritten),
+				Site: incident.Site, Table: incident.Table, RowCount: incident.OverwrittenCount, Blocker: string(blockerOverwritten),
 			})
 		default:
 			if err := s.acceptOverwritten(ctx, history, request.Actor, incident); err != nil {

@@ -143,12 +143,12 @@ func (p *pass) selectRows(
 		if !p.policy.isTarget(row, p.site) || p.request.Table != "" && p.request.Table != row.Table.String() {
 			continue
 		}
-		reason := p.policy.findObstacle(row, p.site)
-		if reason == obstacleSchema || row.Table == *schemaMismatchTable {
-			reason, *schemaMismatchTable = obstacleSchema, row.Table
+		reason := p.policy.findBlocker(row, p.site)
+		if reason == blockerSchema || row.Table == *schemaMismatchTable {
+			reason, *schemaMismatchTable = blockerSchema, row.Table
 		}
 		if reason == "" && p.site == p.policy.primarySite {
-			if reason, err = p.findRestoreObstacle(ctx, row); err != nil {
+			if reason, err = p.findRestoreBlocker(ctx, row); err != nil {
 				return nil, err
 			}
 		}

@@ -5,35 +5,35 @@ import (
 	"lagproof.dev/lagproof/internal/verify/ledger"
 )
 
-// obstacle says why a row is not repaired. The zero value permits the repair.
-type obstacle string
+// blocker says why a row is not repaired. The zero value permits the repair.
+type blocker string
 
-// Obstacles that go away without an operator.
+// Blockers that go away without an operator.
 const (
-	obstaclePendingTable obstacle = "the table is being scrubbed"
-	obstacleUnconfirmed  obstacle = "no other replica has confirmed the primary's row yet"
+	blockerPendingTable blocker = "the table is being scrubbed"
+	blockerUnconfirmed  blocker = "no other replica has confirmed the primary's row yet"
 )
 
-// Obstacles that need an operator.
+// Blockers that need an operator.
 const (
-	obstacleManualMode     obstacle = "repair.mode is manual"
-	obstacleSchema         obstacle = "the table definitions differ; correct the outlier with SQL"
-	obstaclePrimaryDamaged obstacle = "the primary is damaged; name a replica as the donor with 'repair --from SITE'"
-	obstaclePrimaryOutlier obstacle = "the primary is the outlier; name the donor with 'repair --from SITE'"
-	obstacleDonorInResync  obstacle = "the donor has missed part of the log; name a replica that has not"
-	obstacleAmbiguous      obstacle = "nothing shows which copy is right; name the donor with 'repair --from SITE'"
-	obstacleUnexplained    obstacle = "no write in the gap of the log explains the primary's rows; " +
+	blockerManualMode     blocker = "repair.mode is manual"
+	blockerSchema         blocker = "the table definitions differ; correct the outlier with SQL"
+	blockerPrimaryDamaged blocker = "the primary is damaged; name a replica as the donor with 'repair --from SITE'"
+	blockerPrimaryOutlier blocker = "the primary is the outlier; name the donor with 'repair --from SITE'"
+	blockerDonorInResync  blocker = "the donor has missed part of the log; name a replica that has not"
+	blockerAmbiguous      blocker = "nothing shows which copy is right; name the donor with 'repair --from SITE'"
+	blockerUnexplained    blocker = "no write in the gap of the log explains the primary's rows; " +
 		"restore them with 'repair --from REPLICA', or accept them with 'repair --from PRIMARY'"
-	obstacleMayBeDeleted obstacle = "the application may have deleted some of these rows in the gap of the log; " +
+	blockerMayBeDeleted blocker = "the application may have deleted some of these rows in the gap of the log; " +
 		"insert the lost ones with SQL and run 'repair --from PRIMARY', or restore all with --restore-deleted"
-	obstacleOverwritten obstacle = "no copy has the replicas' version any more; compare the primary's rows with 'quarantine export', " +
+	blockerOverwritten blocker = "no copy has the replicas' version any more; compare the primary's rows with 'quarantine export', " +
 		"correct them with SQL, and run 'repair --accept-overwritten'"
-	obstacleDonorUnverified obstacle = "the donor has never matched the primary; " +
+	blockerDonorUnverified blocker = "the donor has never matched the primary; " +
 		"name a replica that has, or correct the primary with SQL"
-	obstacleDonorOutlier obstacle = "the donor's row is damaged or outvoted; name another donor"
+	blockerDonorOutlier blocker = "the donor's row is damaged or outvoted; name another donor"
 )
 
-func (o obstacle) isTemporary() bool { return o == obstaclePendingTable || o == obstacleUnconfirmed }
+func (o blocker) isTemporary() bool { return o == blockerPendingTable || o == blockerUnconfirmed }
 
 // policy decides which copy of a diverged row is overwritten. It performs no I/O.
 type policy struct {
@@ -57,49 +57,49 @@ func (p policy) isTarget(row ledger.DivergedRow, site string) bool {
 	return differs
 }
 
-// findObstacle says what prevents the repair of the target at site.
-func (p policy) findObstacle(row ledger.DivergedRow, site string) obstacle {
+// findBlocker says what prevents the repair of the target at site.
+func (p policy) findBlocker(row ledger.DivergedRow, site string) blocker {
 	difference := row.Differences[site]
 	switch {
 	case row.IsSchema():
-		return obstacleSchema
+		return blockerSchema
 	case site == p.primarySite:
-		return p.findPrimaryObstacle(row)
+		return p.findPrimaryBlocker(row)
 	case !p.replicas[site].HasCompared(row.Table, difference.LatestPosition):
-		return obstaclePendingTable
+		return blockerPendingTable
 	case difference.IsResync:
 		return ""
 	case p.isResyncOnly && !p.replicas[site].IsInResync:
-		return obstacleManualMode
+		return blockerManualMode
 	case p.donorSite == p.primarySite || difference.IsReplicaDamaged || p.countConfirmations(row, site) > 0:
 		return ""
 	case len(row.Differences) < len(p.replicas):
-		return obstacleUnconfirmed
+		return blockerUnconfirmed
 	case difference.IsCausedByReplica():
 		return ""
 	default:
-		return obstacleAmbiguous
+		return blockerAmbiguous
 	}
 }
 
-func (p policy) findPrimaryObstacle(row ledger.DivergedRow) obstacle {
+func (p policy) findPrimaryBlocker(row ledger.DivergedRow) blocker {
 	donor, isDonorReplica := p.replicas[p.donorSite]
 	difference, differsAtDonor := row.Differences[p.donorSite]
 	switch {
 	case !isDonorReplica && row.IsUnexplained():
-		return obstacleUnexplained
+		return blockerUnexplained
 	case !isDonorReplica && row.IsPrimaryDamaged():
-		return obstaclePrimaryDamaged
+		return blockerPrimaryDamaged
 	case !isDonorReplica:
-		return obstaclePrimaryOutlier
+		return blockerPrimaryOutlier
 	case p.isDonorUnverified:
-		return obstacleDonorUnverified
+		return blockerDonorUnverified
 	case !donor.HasCompared(row.Table, difference.LatestPosition):
-		return obstaclePendingTable
+		return blockerPendingTable
 	case !differsAtDonor || difference.IsReplicaDamaged || p.isDonorOutvoted(row):
-		return obstacleDonorOutlier
+		return blockerDonorOutlier
 	case difference.IsResync && p.hasConsistentDonor(row):
-		return obstacleDonorInResync
+		return blockerDonorInResync
 	default:
 		return ""
 	}

@@ -12,9 +12,9 @@ import (
 	"lagproof.dev/lagproof/internal/verify/localize"
 )
 
-func TestPolicyChoosesTargetsAndObstacles(t *testing.T) {
+func TestPolicyChoosesTargetsAndBlockers(t *testing.T) {
 	type differences = map[string]ledger.ReplicaDifference
-	type targets = map[string]obstacle
+	type targets = map[string]blocker
 	wrong := ledger.ReplicaDifference{FirstPosition: 10, LatestPosition: 10, Replica: localize.Version{Sum: hashtree.Sum{Low: 1}}}
 	resync, replicaDamage, primaryDamage := wrong, wrong, wrong
 	resync.IsResync, replicaDamage.IsReplicaDamaged, primaryDamage.IsPrimaryDamaged = true, true, true
@@ -32,22 +32,22 @@ func TestPolicyChoosesTargetsAndObstacles(t *testing.T) {
 	}{
 		"confirmed primary":        {differences: differences{"a": wrong}, expected: targets{"a": ""}},
 		"two equally wrong copies": {differences: differences{"a": wrong, "b": wrong}, expected: targets{"a": "", "b": ""}},
-		"unconfirmed primary":      {differences: differences{"a": wrong}, areOthersBehind: true, expected: targets{"a": obstacleUnconfirmed}},
+		"unconfirmed primary":      {differences: differences{"a": wrong}, areOthersBehind: true, expected: targets{"a": blockerUnconfirmed}},
 		"named primary":            {differences: differences{"a": wrong}, areOthersBehind: true, donorSite: "primary", expected: targets{"a": ""}},
 		"damaged replica":          {differences: differences{"a": replicaDamage}, areOthersBehind: true, expected: targets{"a": ""}},
 		"resync":                   {differences: differences{"a": resync}, areOthersBehind: true, expected: targets{"a": ""}},
-		"outlier as donor":         {differences: differences{"a": wrong}, donorSite: "a", expected: targets{"primary": obstacleDonorOutlier}},
+		"outlier as donor":         {differences: differences{"a": wrong}, donorSite: "a", expected: targets{"primary": blockerDonorOutlier}},
 		"good replica as donor":    {differences: differences{"a": wrong}, donorSite: "b", expected: targets{"a": ""}},
 		"no confirmation": {
-			differences: differences{"a": wrong, "b": incremental, "c": replicaDamage}, expected: targets{"a": obstacleAmbiguous, "b": "", "c": ""},
+			differences: differences{"a": wrong, "b": incremental, "c": replicaDamage}, expected: targets{"a": blockerAmbiguous, "b": "", "c": ""},
 		},
 		"outvoted primary": {
-			differences: differences{"a": wrong, "b": wrong, "c": wrong}, isPrimaryOutvoted: true, expected: targets{"primary": obstaclePrimaryOutlier},
+			differences: differences{"a": wrong, "b": wrong, "c": wrong}, isPrimaryOutvoted: true, expected: targets{"primary": blockerPrimaryOutlier},
 		},
-		"damaged primary as donor": {differences: differences{"a": primaryDamage}, donorSite: "primary", expected: targets{"primary": obstaclePrimaryDamaged}},
+		"damaged primary as donor": {differences: differences{"a": primaryDamage}, donorSite: "primary", expected: targets{"primary": blockerPrimaryDamaged}},
 		"damaged primary":          {differences: differences{"a": primaryDamage}, donorSite: "a", expected: targets{"primary": ""}},
 		"outvoted donor": {
-			differences: differences{"a": otherVersion, "b": primaryDamage, "c": primaryDamage}, donorSite: "a", expected: targets{"primary": obstacleDonorOutlier},
+			differences: differences{"a": otherVersion, "b": primaryDamage, "c": primaryDamage}, donorSite: "a", expected: targets{"primary": blockerDonorOutlier},
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -63,7 +63,7 @@ func TestPolicyChoosesTargetsAndObstacles(t *testing.T) {
 			actual := targets{}
 			for _, site := range []string{"primary", "a", "b", "c"} {
 				if tested.isTarget(row, site) {
-					actual[site] = tested.findObstacle(row, site)
+					actual[site] = tested.findBlocker(row, site)
 				}
 			}
 			require.Equal(t, testCase.expected, actual)

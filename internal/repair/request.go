@@ -46,22 +46,22 @@ type RowGroup struct {
 	Site     string `json:"site"`
 	Table    string `json:"table"`
 	RowCount int64  `json:"row_count"`
-	// Obstacle is empty for the rows that a dry run would repair.
-	Obstacle string `json:"obstacle,omitempty"`
+	// Blocker is empty for the rows that a dry run would repair.
+	Blocker string `json:"obstacle,omitempty"`
 }
 
-func (r *Result) addRemainingRow(site, table string, reason obstacle) {
+func (r *Result) addRemainingRow(site, table string, reason blocker) {
 	for index := len(r.Remaining) - 1; index >= 0 && r.Remaining[index].Table == table; index-- {
-		if group := &r.Remaining[index]; group.Obstacle == string(reason) {
+		if group := &r.Remaining[index]; group.Blocker == string(reason) {
 			group.RowCount++
 			return
 		}
 	}
-	r.Remaining = append(r.Remaining, RowGroup{Site: site, Table: table, RowCount: 1, Obstacle: string(reason)})
+	r.Remaining = append(r.Remaining, RowGroup{Site: site, Table: table, RowCount: 1, Blocker: string(reason)})
 }
 
 func (r *Result) isWaiting() bool {
-	return slices.ContainsFunc(r.Remaining, func(group RowGroup) bool { return obstacle(group.Obstacle).isTemporary() })
+	return slices.ContainsFunc(r.Remaining, func(group RowGroup) bool { return blocker(group.Blocker).isTemporary() })
 }
 
 func (s *Service) runRequest(ctx context.Context, verifier *verify.Verifier, request Request) (Result, error) {

@@ -11,9 +11,9 @@ import (
 // If the WAL does not name the deleted keys of a table, a wrong row count makes every row that the primary lacks after
 // a gap a mismatch, whether storage lost it or the application deleted it.
 
-// findRestoreObstacle prevents the write of row to the primary if the application may have deleted it in the gap that
+// findRestoreBlocker prevents the write of row to the primary if the application may have deleted it in the gap that
 // the donor has missed.
-func (p *pass) findRestoreObstacle(ctx context.Context, row ledger.DivergedRow) (_ obstacle, err error) {
+func (p *pass) findRestoreBlocker(ctx context.Context, row ledger.DivergedRow) (_ blocker, err error) {
 	difference := row.Differences[p.peer.Site]
 	isAbsent := difference.Primary.Sum.Count < difference.Replica.Sum.Count
 	if !isAbsent || !difference.IsResync || !row.IsUnexplained() || p.request.RestoresDeleted {
@@ -23,7 +23,7 @@ func (p *pass) findRestoreObstacle(ctx context.Context, row ledger.DivergedRow) 
 		p.areAbsentRowsLost[row.Table], err = p.checkAbsentRows(ctx, row.Table)
 	}
 	if !p.areAbsentRowsLost[row.Table] {
-		return obstacleMayBeDeleted, err
+		return blockerMayBeDeleted, err
 	}
 	return "", err
 }

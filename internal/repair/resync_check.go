@@ -55,10 +55,10 @@ func (p *pass) selectExplainedRows(ctx context.Context, rows []ledger.DivergedRo
 				explained = append(explained, row)
 			case len(row.Differences) < len(p.policy.replicas):
 				// A replica that fell off the log later may have the primary's row.
-				p.result.addRemainingRow(p.site, row.Table.String(), obstacleUnconfirmed)
+				p.result.addRemainingRow(p.site, row.Table.String(), blockerUnconfirmed)
 			default:
 				unexplained = append(unexplained, row)
-				p.result.addRemainingRow(p.site, row.Table.String(), obstacleUnexplained)
+				p.result.addRemainingRow(p.site, row.Table.String(), blockerUnexplained)
 			}
 		}
 		rows = rows[tableLength:]
@@ -73,7 +73,7 @@ func (p *pass) explainRows(ctx context.Context, rows []ledger.DivergedRow) (func
 		return acceptRow, nil
 	}
 	table, err := p.prepareResyncCheck(ctx, rows[0].Table)
-	if err != nil || isWitness(table, *p.resync.start) || p.resync.evidence.isTruncated {
+	if err != nil || hasTrackedWritesSince(table, *p.resync.start) || p.resync.evidence.isTruncated {
 		return acceptRow, err
 	}
 	var writtenKeys map[string]bool
@@ -109,7 +109,7 @@ func (p *pass) prepareResyncCheck(ctx context.Context, name change.TableName) (t
 	if err == nil {
 		table, err = index.FindTable(name)
 	}
-	if err != nil || isWitness(table, *check.start) || check.tableName == name {
+	if err != nil || hasTrackedWritesSince(table, *check.start) || check.tableName == name {
 		return table, err
 	}
 	*check = resyncCheck{start: check.start}

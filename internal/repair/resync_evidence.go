@@ -62,9 +62,9 @@ func (s *Service) readResyncStart(ctx context.Context, agent config.Node, lastMa
 	return start, nil
 }
 
-// isWitness reports whether the primary's index of table has followed every write since start. It has then marked
+// hasTrackedWritesSince reports whether the primary's index of table has followed every write since start. It has then marked
 // each row that no write explains. A replica that never was consistent, or was superseded, cannot contradict it.
-func isWitness(table digestindex.Table, start replica.ResyncStart) bool {
+func hasTrackedWritesSince(table digestindex.Table, start replica.ResyncStart) bool {
 	return table.BuildPosition <= start.Position || start.Position == 0
 }
 
@@ -89,7 +89,7 @@ func (s *Service) collectEvidenceEarly(ctx context.Context, verifier *verify.Ver
 	if !hasCurrentCatalog {
 		return host.Sleep(ctx, minPassDelay)
 	}
-	if slices.ContainsFunc(tables, func(table digestindex.Table) bool { return !isWitness(table, start) }) {
+	if slices.ContainsFunc(tables, func(table digestindex.Table) bool { return !hasTrackedWritesSince(table, start) }) {
 		if _, err := s.readEvidence(ctx, evidence, start, nil); err != nil {
 			return err
 		}
