@@ -127,7 +127,7 @@ func (p *pacer) releasePermit() {
 	}
 }
 
-func (s *Service) holdPermit(ctx context.Context, _ rpc.Empty, send func([]byte) error) error {
+func (s *Service) grantPermit(ctx context.Context, _ rpc.Empty, send func([]byte) error) error {
 	if err := host.SendValue(ctx, s.permits, struct{}{}); err != nil {
 		return err
 	}

@@ -118,7 +118,7 @@ func New(env *host.Environment, logClient *changelog.Client, verification *verif
 	stageEndpoint.Handle(env.Server, service.stageBatch)
 	commitEndpoint.Handle(env.Server, service.commitBatch)
 	fetchEndpoint.Handle(env.Server, service.fetchBatch)
-	permitEndpoint.Handle(env.Server, service.holdPermit)
+	permitEndpoint.Handle(env.Server, service.grantPermit)
 	QuarantineEndpoint.Handle(env.Server, service.listQuarantine)
 	return service, nil
 }

@@ -60,8 +60,8 @@ type stagedBatch struct {
 	token string
 	parts batch
 	// localRows holds, for each table without a key, this copy's rows by their digest.
-	localRows map[change.TableName]map[string]change.Tuple
-	hold      *replica.Hold
+	localRows  map[change.TableName]map[string]change.Tuple
+	breakpoint *replica.Breakpoint
 	// Whoever sets isClaimed must call release.
 	isClaimed atomic.Bool
 	// expire releases the batch unless it is claimed.
@@ -69,7 +69,7 @@ type stagedBatch struct {
 }
 
 func (b *stagedBatch) release() {
-	b.hold.Release()
+	b.breakpoint.Release()
 	b.expire()
 	b.parts, b.localRows = nil, nil
 }
@@ -91,10 +91,10 @@ func (s *Service) stageBatch(ctx context.Context, request batchRequest) (respons
 	if err != nil {
 		return response, rpc.Errorf(rpc.CodeUnavailable, "%v", err)
 	}
-	staged.hold = s.replica.HoldAtMarker(request.Token)
+	staged.breakpoint = s.replica.SetBreakpoint(request.Token)
 	ctx, staged.expire = context.WithCancel(context.WithoutCancel(ctx))
 	go func() {
-		_, _ = staged.hold.Wait(ctx)
+		_, _ = staged.breakpoint.Wait(ctx)
 		_ = host.Sleep(ctx, request.ClaimTimeout)
 		if !staged.isClaimed.Swap(true) {
 			staged.release()
@@ -172,7 +172,7 @@ func (s *Service) runAtMarker(ctx context.Context, request batchRequest, run fun
 	}
 	waitCtx, cancel := context.WithTimeout(ctx, markerTimeout)
 	defer cancel()
-	position, err := staged.hold.Wait(waitCtx)
+	position, err := staged.breakpoint.Wait(waitCtx)
 	if err != nil {
 		return rpc.Errorf(rpc.CodeUnavailable, "the applier has not reached the marker of the batch: %v", err)
 	}

@@ -156,17 +156,17 @@ func TestHoldStopsTheApplierAtItsMarker(t *testing.T) {
 	t.Parallel()
 	cluster, target := startStreamingCluster(t, "CREATE TABLE item (id int PRIMARY KEY)")
 	marker := control.NewMarker(change.MarkerCheckpoint, nil)
-	hold := target.service.HoldAtMarker(marker.Token)
-	defer hold.Release()
+	breakpoint := target.service.SetBreakpoint(marker.Token)
+	defer breakpoint.Release()
 	expectedPosition := cluster.emitMarker(marker)
 	pgtest.Exec(t, cluster.source.DSN(), "INSERT INTO item VALUES (1)")
 	cluster.emitMarker(control.NewMarker(change.MarkerCheckpoint, nil))
 
-	position, err := hold.Wait(t.Context())
+	position, err := breakpoint.Wait(t.Context())
 	require.NoError(t, err)
 	require.Equal(t, expectedPosition, position)
 	require.Never(t, func() bool { return target.service.GetStatus().AppliedPosition != position }, 300*time.Millisecond, 10*time.Millisecond)
-	hold.Release()
+	breakpoint.Release()
 	cluster.requireExactReplication()
 }
 

@@ -35,8 +35,8 @@ type Service struct {
 
 	// finishRequests is received from while the applier runs.
 	finishRequests chan *finishRequest
-	// holds maps a marker token to its *Hold.
-	holds sync.Map
+	// breakpoints maps a marker token to its *Hold.
+	breakpoints sync.Map
 }
 
 // New returns the service of the node's own copy.

@@ -138,7 +138,7 @@ func (s *Service) applyLog(ctx context.Context, start control.PositionRow) error
 				if err := pipeline.Append(fragment); err != nil {
 					return err
 				}
-				if err := s.waitAtHold(ctx, pipeline, fragment); err != nil {
+				if err := s.waitAtBreakpoint(ctx, pipeline, fragment); err != nil {
 					return err
 				}
 			}
