@@ -59,7 +59,8 @@ func (f *fixture) reportCopyBaselines() {
 		baseline.copyInitialData()
 		f.requireEqualChecksums(baseline.dsn)
 	}), "builtin-s")
-	baseline.disable()
+	// Its slot would block the cutover.
+	pgtest.Exec(b, baseline.dsn, "DROP SUBSCRIPTION baseline")
 	if _, err := exec.LookPath("pgcopydb"); err == nil {
 		dsn := f.createBaselineDatabase("pgcopydb")
 		b.ReportMetric(measureFromIdle(func() {
