@@ -64,13 +64,11 @@ func (s *shard) findWritePosition(ctx context.Context) (change.Position, error) 
 }
 
 func (s *shard) emitBarrier(ctx context.Context) (change.Position, error) {
-	ctx, cancel := context.WithTimeout(ctx, s.service.settings.ReadTimeout)
-	defer cancel()
-	marker := control.NewMarker(change.MarkerBarrier, nil)
-	if err := s.primary.route.Load().copy.RunQueries(ctx, func(ctx context.Context, connection *pgx.Conn) error {
-		return control.EmitMarker(ctx, connection, marker)
-	}); err != nil {
-		return 0, err
+	emit := func(ctx context.Context, marker change.Marker) error {
+		return s.primary.route.Load().copy.RunQueries(ctx, func(ctx context.Context, connection *pgx.Conn) error {
+			return control.EmitMarker(ctx, connection, marker)
+		})
 	}
-	return changelog.NewShardClient(s.service.env, s.name).WaitForMarker(ctx, marker.Token)
+	logClient := changelog.NewShardClient(s.service.env, s.name)
+	return logClient.LogMarker(ctx, control.NewMarker(change.MarkerBarrier, nil), s.service.settings.ReadTimeout, emit)
 }

@@ -110,13 +110,10 @@ func (d *Donor) emitBarrier(ctx context.Context, _ rpc.Empty) (result barrier, e
 		return result, err
 	}
 	marker := control.NewMarker(change.MarkerBarrier, nil)
-	if err := control.EmitMarker(ctx, d.controlPool, marker); err != nil {
-		return result, err
+	emit := func(ctx context.Context, marker change.Marker) error {
+		return control.EmitMarker(ctx, d.controlPool, marker)
 	}
-	// A marker is never logged if the slot is lost before it is decoded.
-	waitCtx, cancel := context.WithTimeout(ctx, markerTimeout)
-	defer cancel()
-	if result.Position, err = d.logClient.WaitForMarker(waitCtx, marker.Token); err != nil {
+	if result.Position, err = d.logClient.LogMarker(ctx, marker, markerTimeout, emit); err != nil {
 		return result, fmt.Errorf("wait for the log to reach a barrier marker: %w", err)
 	}
 	result.Snapshot, err = snapshot.ReadCurrent(ctx, d.controlPool)
