@@ -105,6 +105,16 @@ func (p *pass) emitMarkerAndProve(ctx context.Context, marker change.Marker, sta
 	defer p.verifier.RetainCheckpoints()()
 	ctx, cancel := context.WithTimeout(ctx, markerTimeout)
 	defer cancel()
+	emit := func(ctx context.Context, marker change.Marker) error { return p.commitMarker(ctx, marker, started) }
+	position, err := p.logClient.LogMarker(ctx, marker, markerTimeout, emit)
+	if err != nil {
+		return err
+	}
+	return p.proveBatch(ctx, position, started.parts)
+}
+
+// commitMarker emits marker under the row locks of started.mode.
+func (p *pass) commitMarker(ctx context.Context, marker change.Marker, started *transfer) error {
 	var commitTime time.Time
 	err := pgx.BeginTxFunc(ctx, started.conn, pgx.TxOptions{BeginQuery: beginWithLockTimeout}, func(transaction pgx.Tx) error {
 		if started.mode != lockNone {
@@ -117,14 +127,7 @@ func (p *pass) emitMarkerAndProve(ctx context.Context, marker change.Marker, sta
 	})
 	started.cost.commitLatency = time.Since(commitTime)
 	p.governor.RecordOwnTransaction()
-	if err != nil {
-		return err
-	}
-	position, err := p.logClient.WaitForMarker(ctx, marker.Token)
-	if err != nil {
-		return err
-	}
-	return p.proveBatch(ctx, position, started.parts)
+	return err
 }
 
 // lockRows reads the rows again, under locks. A row that it cannot lock keeps the version of the first read.
