@@ -21,7 +21,7 @@ const (
 	targetWriteDuration = 400 * time.Millisecond
 	// resyncBatchRows applies instead to a copy that serves no reads.
 	resyncBatchRows = 10000
-	// A delay above the tolerance, over the lowest of the pass, is repaid with a pause of backoffFactor times that excess.
+	// A delay above the tolerance, over the lowest of the pass, causes a pause of backoffFactor times that excess.
 	lagTolerance           = 250 * time.Millisecond
 	commitLatencyTolerance = 10 * time.Millisecond
 	lagBackoffFactor       = 2
@@ -42,12 +42,12 @@ type pacer struct {
 	// isResync is true while the target serves no reads. Only the primary's load then limits the pace.
 	isResync bool
 
-	batchRows                int
-	unpaidRows, unpaidBytes  int
-	nextBatchTime            time.Time
-	minLag, minCommitLatency time.Duration
-	cancelPermit             context.CancelFunc
-	permitTime               time.Time
+	batchRows                   int
+	lastReadRows, lastReadBytes int
+	nextBatchTime               time.Time
+	minLag, minCommitLatency    time.Duration
+	cancelPermit                context.CancelFunc
+	permitTime                  time.Time
 }
 
 // batchCost is what one batch measured.
@@ -70,7 +70,7 @@ func (p *pacer) getBatchRows() int {
 
 // recordRead makes the next batch wait for the rate limits of this one.
 func (p *pacer) recordRead(parts batch) {
-	p.unpaidRows, p.unpaidBytes = parts.countItems(), parts.countBytes()
+	p.lastReadRows, p.lastReadBytes = parts.countItems(), parts.countBytes()
 }
 
 func (p *pacer) recordWrite(cost batchCost) {
@@ -91,11 +91,11 @@ func (p *pacer) recordWrite(cost batchCost) {
 }
 
 func (p *pacer) waitForNextBatch(ctx context.Context, isLarge bool) error {
-	err := cmp.Or(p.limiter.WaitForBytes(ctx, p.unpaidBytes), host.Sleep(ctx, time.Until(p.nextBatchTime)))
+	err := cmp.Or(p.limiter.WaitForBytes(ctx, p.lastReadBytes), host.Sleep(ctx, time.Until(p.nextBatchTime)))
 	if err == nil && isLarge {
-		err = p.governor.WaitForBytes(ctx, p.unpaidBytes+rowLookupCost*p.unpaidRows)
+		err = p.governor.WaitForBytes(ctx, p.lastReadBytes+rowLookupCost*p.lastReadRows)
 	}
-	if p.unpaidRows, p.unpaidBytes = 0, 0; err != nil {
+	if p.lastReadRows, p.lastReadBytes = 0, 0; err != nil {
 		return err
 	}
 	// A resync takes the place of a copy, and copies do not queue either.

@@ -33,7 +33,7 @@ const (
 	blockerDonorOutlier blocker = "the donor's row is damaged or outvoted; name another donor"
 )
 
-func (o blocker) isTemporary() bool { return o == blockerPendingTable || o == blockerUnconfirmed }
+func (b blocker) isTemporary() bool { return b == blockerPendingTable || b == blockerUnconfirmed }
 
 // policy decides which copy of a diverged row is overwritten. It performs no I/O.
 type policy struct {

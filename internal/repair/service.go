@@ -1,6 +1,6 @@
 // Package repair replaces the rows that the verifier found to differ, while replication continues.
 //
-// A batch of rows is exact as of one checkpoint marker. The replica first registers a hold for that
+// A batch of rows is exact as of one checkpoint marker. The replica first sets a breakpoint for that
 // marker. The primary's agent then emits it and checks each row against its own digest index at the
 // marker's position. The replica's applier stops at the marker while the proven rows are written.
 //

@@ -35,7 +35,7 @@ type Service struct {
 
 	// finishRequests is received from while the applier runs.
 	finishRequests chan *finishRequest
-	// breakpoints maps a marker token to its *Hold.
+	// breakpoints maps a marker token to its *Breakpoint.
 	breakpoints sync.Map
 }
 
