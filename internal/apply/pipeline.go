@@ -271,20 +271,12 @@ func (p *Pipeline) convertChange(xid uint32, source *change.Change, destination 
 // transaction that began at previousPosition.
 func (p *Pipeline) advanceAppendedRow(previousPosition change.Position) {
 	last := p.fragments[len(p.fragments)-1]
-	marker := GetLastMarker(last)
+	marker := last.GetCommitMarker()
 	p.appendedRow = control.PositionRow{
 		State: p.options.Start.State, PreviousPosition: previousPosition, AppliedPosition: last.EndPosition(),
 		Generation: last.Generation, Epoch: last.Epoch, CommitTime: last.CommitTime,
 		IsCheckpoint: marker != nil && marker.Kind.IsCheckpoint() && p.options.PartialCopy == nil,
 	}
-}
-
-// GetLastMarker returns the marker that ends the transaction of fragment, or nil.
-func GetLastMarker(fragment *change.Transaction) *change.Marker {
-	if fragment.HasMore || len(fragment.Changes) == 0 {
-		return nil
-	}
-	return fragment.Changes[len(fragment.Changes)-1].Marker
 }
 
 // isClosed reports whether candidate accepts no further transaction.

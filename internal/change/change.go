@@ -137,3 +137,11 @@ func (t *Transaction) GetLastMarker() *Marker {
 	}
 	return t.Changes[len(t.Changes)-1].Marker
 }
+
+// GetCommitMarker returns the marker that ends the whole transaction, if this fragment has it, and otherwise nil.
+func (t *Transaction) GetCommitMarker() *Marker {
+	if t.HasMore {
+		return nil
+	}
+	return t.GetLastMarker()
+}

@@ -44,7 +44,7 @@ func (h *Breakpoint) Release() {
 
 // waitAtBreakpoint blocks while a Breakpoint is registered for the marker that ends fragment.
 func (s *Service) waitAtBreakpoint(ctx context.Context, pipeline *apply.Pipeline, fragment *change.Transaction) error {
-	marker := apply.GetLastMarker(fragment)
+	marker := fragment.GetCommitMarker()
 	if marker == nil {
 		return nil
 	}

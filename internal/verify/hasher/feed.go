@@ -169,18 +169,10 @@ func (f *feed) applyFragment(ctx context.Context, fragment *change.Transaction, 
 		return err
 	}
 	f.cursor = next
-	if marker := getLastMarker(fragment); marker.Kind == change.MarkerBarrier {
+	if marker := fragment.GetLastMarker(); marker != nil && marker.Kind == change.MarkerBarrier {
 		f.service.passBarrier(marker.Token)
 	}
 	return f.sealIfNeeded(ctx)
-}
-
-// getLastMarker returns the marker with which fragment ends, or the zero Marker.
-func getLastMarker(fragment *change.Transaction) change.Marker {
-	if count := len(fragment.Changes); count > 0 && fragment.Changes[count-1].Marker != nil {
-		return *fragment.Changes[count-1].Marker
-	}
-	return change.Marker{}
 }
 
 // sealIfNeeded seals the checkpoint at the cursor, with fingerprints that include every applied

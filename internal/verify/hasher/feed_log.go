@@ -53,7 +53,10 @@ func (f *feed) handleLogFragment(ctx context.Context, fragment *change.Transacti
 	case fragment.Epoch > f.cursor.Epoch:
 		return f.switchFeed(digestindex.Cursor{Feed: digestindex.FeedSlot, Transaction: f.cursor.Transaction, Position: f.cursor.Position})
 	}
-	kind := getLastMarker(fragment).Kind
+	var kind change.MarkerKind
+	if marker := fragment.GetLastMarker(); marker != nil {
+		kind = marker.Kind
+	}
 	return f.applyFragment(ctx, fragment, digestindex.Cursor{
 		Feed: digestindex.FeedLog, Epoch: fragment.Epoch, Generation: fragment.Generation, Position: fragment.EndPosition(),
 		IsCheckpoint: kind.IsCheckpoint(), IsFinal: kind == change.MarkerFinal, IsConsistent: true,

@@ -58,7 +58,7 @@ func (f *feed) followSlot(ctx context.Context) error {
 
 func (f *slotFeed) handleFragment(ctx context.Context, fragment *change.Transaction) error {
 	// Appliers do not copy markers, so only the new primary has this one in its WAL.
-	if marker := getLastMarker(fragment); marker.Kind == change.MarkerEpochStart {
+	if marker := fragment.GetLastMarker(); marker != nil && marker.Kind == change.MarkerEpochStart {
 		var payload change.EpochStartPayload
 		if err := json.Unmarshal(marker.Payload, &payload); err != nil {
 			return fmt.Errorf("%w: invalid %s marker: %w", errRebuild, marker.Kind, err)
