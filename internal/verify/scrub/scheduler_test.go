@@ -1,0 +1,96 @@
+package scrub
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"lagproof.dev/lagproof/internal/config"
+	"lagproof.dev/lagproof/internal/platform/host"
+	"lagproof.dev/lagproof/internal/topology"
+	"lagproof.dev/lagproof/internal/verify/digestindex"
+)
+
+// newTestScheduler returns a scheduler with a pass interval of 2 hours, on storage that changed 10 hours before now.
+func newTestScheduler(now time.Time) *scheduler {
+	env := &host.Environment{Config: config.NewDefault(), Topology: topology.NewMemoryStore(topology.State{})}
+	env.Config.Scrub.Interval, env.Config.Scrub.MaxAge = 2*time.Hour, 24*time.Hour
+	service := &Service{env: env}
+	service.server.Update(func(server *serverStorage) {
+		server.Identity, server.ValidFrom = "server", now.Add(-10*time.Hour)
+	})
+	return &scheduler{
+		service: service, rates: newRates(service), running: map[job]context.CancelFunc{}, failures: map[job]failure{},
+	}
+}
+
+func newScrubbedTable(id digestindex.TableID, scrubbedAt time.Time) digestindex.Table {
+	var table digestindex.Table
+	table.ID, table.IsBuilt, table.ScrubbedAt = id, true, scrubbedAt
+	table.Pass.Stage, table.Pass.StartedAt = digestindex.StageEnded, scrubbedAt
+	return table
+}
+
+func TestStateOfATableSelectsItsJobs(t *testing.T) {
+	now := time.Now()
+	recent, beforeStorageChange :=
+		newScrubbedTable(1, now.Add(-time.Minute)), newScrubbedTable(1, now.Add(-11*time.Hour))
+	queued, unbuilt, unreadable := recent, newScrubbedTable(1, time.Time{}), beforeStorageChange
+	queued.QueuedCount = 1
+	unbuilt.IsBuilt, unbuilt.QueuedCount = false, 1
+	unreadable.Pass.StartedAt, unreadable.Pass.UnreadablePageCount = now.Add(-3*time.Hour), 1
+
+	for name, testCase := range map[string]struct {
+		table    digestindex.Table
+		expected []jobKind
+	}{
+		"recent pass":                       {recent, nil},
+		"pass older than the interval":      {newScrubbedTable(1, now.Add(-3*time.Hour)), []jobKind{jobBackground}},
+		"pass before a change of storage":   {beforeStorageChange, []jobKind{jobForeground}},
+		"queued keys":                       {queued, []jobKind{jobQueue}},
+		"queued keys before the first pass": {unbuilt, []jobKind{jobForeground}},
+		"unreadable page on this storage":   {unreadable, []jobKind{jobBackground}},
+	} {
+		var actual []jobKind
+		for _, jobs := range newTestScheduler(now).listJobsLocked([]digestindex.Table{testCase.table}) {
+			for _, listed := range jobs {
+				actual = append(actual, listed.kind)
+			}
+		}
+		require.Equal(t, testCase.expected, actual, name)
+	}
+}
+
+func TestTableWithTheOldestPassIsScrubbedFirst(t *testing.T) {
+	now := time.Now()
+	jobs := newTestScheduler(now).listJobsLocked([]digestindex.Table{
+		newScrubbedTable(1, now.Add(-4*time.Hour)), newScrubbedTable(2, now.Add(-5*time.Hour)),
+		newScrubbedTable(3, now.Add(-3*time.Hour)),
+	})
+	require.Equal(t, []job{{2, jobBackground}, {1, jobBackground}, {3, jobBackground}}, jobs[jobBackground])
+}
+
+func TestTableHasAtMostOnePassAndOneQueueJob(t *testing.T) {
+	tested := newTestScheduler(time.Now())
+	tested.running[job{1, jobBackground}] = nil
+	require.False(t, tested.canStartLocked(job{1, jobForeground}))
+	require.True(t, tested.canStartLocked(job{1, jobQueue}))
+	require.True(t, tested.canStartLocked(job{2, jobForeground}))
+
+	tested.failures[job{2, jobForeground}] = failure{retryTime: time.Now().Add(time.Hour)}
+	require.False(t, tested.canStartLocked(job{2, jobForeground}))
+}
+
+func TestPassIntervalGrowsWithItsCostUpToAThirdOfMaxAge(t *testing.T) {
+	tested := newTestScheduler(time.Now())
+	require.Equal(t, 2*time.Hour, tested.getPassInterval(time.Minute))
+	require.Equal(t, 4*time.Hour, tested.getPassInterval(time.Hour))
+	require.Equal(t, 8*time.Hour, tested.getPassInterval(10*time.Hour))
+	tested.tableCount.Store(3 * tablesPerInterval)
+	require.Equal(t, 6*time.Hour, tested.getPassInterval(time.Minute))
+
+	tested.service.env.Config.Scrub.Rate = 1 << 20
+	require.Equal(t, 2*time.Hour, tested.getPassInterval(time.Hour), "a configured rate limits the cost instead")
+}
