@@ -161,7 +161,7 @@ func (c *indexChecker) isDue(record *indexRecord, server serverStorage) bool {
 	}
 	renewalAge := c.service.env.Config.Scrub.MaxAge / passesPerMaxAge
 	if record.limitation != "" {
-		if c.getRebuildObstacle(record) != nil {
+		if c.checkRebuildAllowed(record) != nil {
 			return false
 		}
 		renewalAge *= 2
@@ -169,8 +169,8 @@ func (c *indexChecker) isDue(record *indexRecord, server serverStorage) bool {
 	return !record.hasEvidence(server, renewalAge) && time.Now().After(record.retryTime)
 }
 
-// getRebuildObstacle returns what the topology says against a rebuild.
-func (c *indexChecker) getRebuildObstacle(record *indexRecord) error {
+// checkRebuildAllowed returns an error if the topology forbids a rebuild.
+func (c *indexChecker) checkRebuildAllowed(record *indexRecord) error {
 	switch state, _ := c.service.env.Topology.Get(); {
 	case state.PrimarySite == c.service.env.Node.Site:
 		return errCopyIsPrimary
@@ -198,7 +198,7 @@ func (c *indexChecker) processIndex(ctx context.Context, record *indexRecord, he
 		err = c.checkIndex(ctx, &next, heap)
 	}
 	buildAge := 2 * c.service.env.Config.Scrub.MaxAge / passesPerMaxAge
-	needsBuild := next.limitation != "" && !next.hasEvidence(server, buildAge) && c.getRebuildObstacle(&next) == nil
+	needsBuild := next.limitation != "" && !next.hasEvidence(server, buildAge) && c.checkRebuildAllowed(&next) == nil
 	if err == nil && (next.IsDamaged || needsBuild) {
 		c.update(func() { record.IsDamaged, record.limitation = next.IsDamaged, next.limitation })
 		err = c.rebuildIndex(ctx, &next, heap)
@@ -244,7 +244,7 @@ func (c *indexChecker) checkIndex(ctx context.Context, record *indexRecord, heap
 
 // rebuildIndex leaves the indexes of a damaged table to repair, which rebuilds them around its own writes.
 func (c *indexChecker) rebuildIndex(ctx context.Context, record *indexRecord, heap heapSummary) error {
-	if err := c.getRebuildObstacle(record); err != nil {
+	if err := c.checkRebuildAllowed(record); err != nil {
 		return err
 	}
 	if heap.hasDamagedRows || heap.hasUnreadablePages {
