@@ -31,6 +31,7 @@ const (
 func (r *run) runFault(ctx context.Context, planned fault) error {
 	_ = host.Sleep(ctx, planned.delay) // The injection reports a canceled ctx.
 	record := history.Fault{Description: planned.String(), LosesState: planned.losesState(), CanFailWrites: planned.canFailWrites(), InjectedAt: time.Now()}
+	record.KeepsDigests = planned.kind == kindDropSlot
 	if planned.hasDatabase() {
 		record.Shard = r.endpoints.Shards[planned.shardIndex].Name
 	} else if planned.role == roleGateway {

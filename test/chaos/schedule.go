@@ -24,6 +24,7 @@ const (
 	actionAdopt   = "adopt"
 	actionCorrupt = "corrupt"
 	actionCutover = "cutover"
+	actionScrub   = "scrub"
 )
 
 // Roles of the node that a fault hits.
@@ -126,7 +127,7 @@ func (f fault) String() string {
 }
 
 func (f fault) losesState() bool {
-	return slices.Contains([]string{"wipe", "rewind", "damage", "failover"}, f.kind) || f.replacesDatabase()
+	return slices.Contains([]string{"wipe", "rewind", "damage", "failover", kindDropSlot}, f.kind) || f.replacesDatabase()
 }
 
 func (f fault) replacesDatabase() bool { return f.kind == "recreate" || f.kind == "reload" }

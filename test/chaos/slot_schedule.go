@@ -31,7 +31,8 @@ const dropSlotsSQL = `
 func generateSlotSchedule(seed uint64) schedule {
 	plan := generateMixedSchedule(seed)
 	g := scheduleGenerator{Rand: rand.New(rand.NewPCG(seed, 6))}
-	plan.usesNewPostgres, plan.steps = false, []step{{waitsForMatch: true}}
+	// The scrub makes the new digest indexes durable.
+	plan.usesNewPostgres, plan.steps = false, []step{{waitsForMatch: true}, {action: actionScrub, waitsForMatch: true}}
 	losses := []fault{
 		{kind: kindDropSlot, site: "onprem"}, {kind: kindDropSlot, site: "cloud-a"}, {kind: kindDropSlot, site: "cloud-b"},
 		{kind: "failover", site: "onprem"}, {kind: "failover", site: "cloud-a"},

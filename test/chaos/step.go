@@ -58,6 +58,8 @@ func (r *run) runStep(ctx context.Context, planned step) error {
 			r.runVerify(ctx, actionTimeout)
 		case actionAdopt:
 			r.runAdoption(ctx, actionTimeout)
+		case actionScrub:
+			r.runCommand(ctx, "scrub", "--timeout", r.schedule.recoveryTimeout.String())
 		case actionCorrupt:
 			r.corruptReplica(ctx)
 		case actionCutover:

@@ -76,9 +76,14 @@ func (c *shardChecker) getNextMatchTime(position int64) time.Time {
 // isRecoveringLostState reports whether, at some time from start to end, the shard had not matched since the
 // migration began or since a fault destroyed state.
 func (c *shardChecker) isRecoveringLostState(start, end time.Time) bool {
+	return c.isRecovering(start, end, func(fault history.Fault) bool { return fault.LosesState })
+}
+
+// isRecovering is isRecoveringLostState for the faults that isLoss selects.
+func (c *shardChecker) isRecovering(start, end time.Time, isLoss func(history.Fault) bool) bool {
 	var lastLossAt time.Time
 	for _, fault := range c.record.Faults {
-		if fault.Shard == c.shard && fault.LosesState && fault.InjectedAt.Before(end) && fault.RecoveredAt.After(lastLossAt) {
+		if fault.Shard == c.shard && isLoss(fault) && fault.InjectedAt.Before(end) && fault.RecoveredAt.After(lastLossAt) {
 			lastLossAt = fault.RecoveredAt
 		}
 	}

@@ -40,12 +40,13 @@ func (c *shardChecker) checkResyncsOfCopy(site string, commits []history.Commit)
 
 // checkAlarms requires that no healthy copy is hashed again or reported as damaged.
 func (c *shardChecker) checkAlarms() {
+	losesDigests := func(fault history.Fault) bool { return fault.LosesState && !fault.KeepsDigests }
 	for _, alarm := range c.record.Alarms {
 		if alarm.Shard != c.shard {
 			continue
 		}
 		c.coverage[CoveredAlarms]++
-		if !c.isRecoveringLostState(alarm.At, alarm.At) && !c.isCausedByDamagedFile(alarm) {
+		if !c.isRecovering(alarm.At, alarm.At, losesDigests) && !c.isCausedByDamagedFile(alarm) {
 			c.reportf(PromiseRecovery, "%s logged %q at %s although no state was lost", alarm.Node, alarm.Message, formatTime(alarm.At))
 		}
 	}

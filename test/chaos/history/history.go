@@ -119,6 +119,8 @@ type Fault struct {
 	Shard string
 	// LosesState is true if the fault destroys a disk's content, a replication slot or a table's digests.
 	LosesState bool
+	// KeepsDigests is true if the only state that is lost is a slot.
+	KeepsDigests bool `json:",omitempty"`
 	// DamagesStorage is true if the fault changes pages of ArchiveTable without WAL, until it is recovered.
 	DamagesStorage bool `json:",omitempty"`
 	// DamagedFile is the name, without directory and extension, of the file that the fault damaged on DamagedNode.
