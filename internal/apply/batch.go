@@ -83,7 +83,8 @@ func (p *Pipeline) writeBatch(current *batch, earlierBatches []*batch) (err erro
 	return p.commitTransaction(current.session, commit)
 }
 
-// obtainSession opens a session for current. At the server's connection limit it takes that of the previous batch instead.
+// obtainSession opens a session for current. At the server's connection limit it takes that of the previous batch
+// instead.
 func (p *Pipeline) obtainSession(current *batch, earlierBatches []*batch) (err error) {
 	current.session, err = p.openSession()
 	if postgres.GetSQLState(err) == pgerrcode.TooManyConnections && len(earlierBatches) > 0 {
@@ -91,7 +92,8 @@ func (p *Pipeline) obtainSession(current *batch, earlierBatches []*batch) (err e
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if current.isConnecting = false; current.session == nil {
+	current.isConnecting = false
+	if current.session == nil {
 		current.session = current.spareSession
 	} else if current.spareSession != nil {
 		p.idleSessions = append(p.idleSessions, current.spareSession)
@@ -141,7 +143,8 @@ func (p *Pipeline) planBatch(current *batch, earlierBatches []*batch) (*plan, er
 	if err == nil {
 		err = planned.findReleasedValues(p.ctx, current.session)
 	}
-	if close(current.probed); err != nil {
+	close(current.probed)
+	if err != nil {
 		return nil, err
 	}
 	hasProbes := slices.ContainsFunc(planned.tables, func(part *tablePlan) bool { return part.target.probe != nil })
@@ -205,7 +208,8 @@ func (p *Pipeline) recordMoves(writer *session, changes *changeSet) error {
 	for _, next := range changes.changes {
 		if next.isMove() {
 			moves = append(moves, Move{
-				XID: next.xid, Table: next.table.Table, PreviousKey: change.Tuple(next.previousKey), Key: change.Tuple(next.key),
+				XID: next.xid, Table: next.table.Table, PreviousKey: change.Tuple(next.previousKey),
+				Key: change.Tuple(next.key),
 			})
 		}
 	}

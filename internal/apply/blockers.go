@@ -45,7 +45,8 @@ func (p *Pipeline) endBlockers(ctx context.Context, applierPID uint32) {
 			continue
 		}
 		waitDuration += blockerPollInterval
-		message := fmt.Sprintf("a schema change waits for a lock of backend %d, whose transaction is ended after %s (apply.max_lock_wait)",
+		message := fmt.Sprintf("a schema change waits for a lock of backend %d, "+
+			"whose transaction is ended after %s (apply.max_lock_wait)",
 			blockers[0].PID, p.options.Config.MaxLockWait)
 		for _, next := range blockers {
 			if waitDuration < p.options.Config.MaxLockWait {

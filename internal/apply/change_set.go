@@ -49,10 +49,13 @@ func newChangeSet(changes ...rowChange) *changeSet {
 	return s
 }
 
-// newSuccessor returns an empty set with room for about as many changes as s has, because growth would copy them several times.
+// newSuccessor returns an empty set with room for about as many changes as s has, because growth would copy them
+// several times.
 func (s *changeSet) newSuccessor() changeSet {
 	addMargin := func(count int) int { return count + count/16 }
-	successor := changeSet{changes: make([]rowChange, 0, addMargin(len(s.changes))), expectedKeyCounts: map[*table]int{}}
+	successor := changeSet{
+		changes: make([]rowChange, 0, addMargin(len(s.changes))), expectedKeyCounts: map[*table]int{},
+	}
 	for target, changes := range s.tables {
 		successor.expectedKeyCounts[target] = addMargin(len(changes.netChanges))
 	}
@@ -68,7 +71,9 @@ func (s *changeSet) addChange(next rowChange) {
 			s.tables = map[*table]*tableChanges{}
 		}
 		keyCount := s.expectedKeyCounts[next.table]
-		changes = &tableChanges{netChanges: make([]netChange, 0, keyCount), keyIndex: keyIndex{indexByKey: make(map[string]int, keyCount)}}
+		changes = &tableChanges{
+			netChanges: make([]netChange, 0, keyCount), keyIndex: keyIndex{indexByKey: make(map[string]int, keyCount)},
+		}
 		s.tables[next.table] = changes
 	}
 	changes.hasDelete = changes.hasDelete || next.operation == change.OperationDelete || next.isMove()

@@ -37,7 +37,8 @@ func (s *session) insertEvictingConflicts(ctx context.Context, target *table, ro
 		if err == nil && violation != nil {
 			counts, err = s.evictConflictingRows(ctx, target, rows, violation)
 		}
-		if total.Add(counts); err != nil || violation == nil {
+		total.Add(counts)
+		if err != nil || violation == nil {
 			return total, err
 		}
 		isEvicting = counts.Quarantined > 0

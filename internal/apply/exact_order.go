@@ -68,7 +68,8 @@ func (s *session) writeTablesSeparately(ctx context.Context, changes []rowChange
 	var total RowCounts
 	for _, tableSet := range setsByTable {
 		counts, err := s.writeChangeSet(ctx, tableSet, mode)
-		if total.Add(counts); err != nil {
+		total.Add(counts)
+		if err != nil {
 			return total, err
 		}
 	}
@@ -111,7 +112,8 @@ func (s *session) writeInExactOrder(ctx context.Context, changes []rowChange, mo
 		case changeIndexes[violation.statement] > 0:
 			groupSize = changeIndexes[violation.statement]
 		default:
-			// Each violation discards the statements of its group, so the groups stay small while violations are frequent.
+			// Each violation discards the statements of its group, so the groups stay small while violations are
+			// frequent.
 			groupSize = 1
 			counts, err = s.quarantineConflictingRows(ctx, &group[0], violation)
 			if err == nil && counts.Quarantined == 0 {
@@ -129,19 +131,24 @@ func (s *session) writeInExactOrder(ctx context.Context, changes []rowChange, mo
 
 // quarantineConflictingRows removes the stored rows that conflict with the new row of failed in the index
 // that violation names. It removes none if the violated constraint has no index.
-func (s *session) quarantineConflictingRows(ctx context.Context, failed *rowChange, violation *statementError) (RowCounts, error) {
+func (s *session) quarantineConflictingRows(
+	ctx context.Context, failed *rowChange, violation *statementError,
+) (RowCounts, error) {
 	if failed.row == nil {
 		return RowCounts{}, nil
 	}
 	target := failed.table
 	serverError, _ := errors.AsType[*pgconn.PgError](violation)
 	var condition, generatedColumns string
-	err := s.conn.QueryRow(ctx, conflictConditionQuery, target.Name.SQL(), serverError.ConstraintName).Scan(&condition, &generatedColumns)
+	err := s.conn.QueryRow(ctx, conflictConditionQuery, target.Name.SQL(), serverError.ConstraintName).Scan(
+		&condition, &generatedColumns,
+	)
 	if errors.Is(err, pgx.ErrNoRows) {
 		return RowCounts{}, nil
 	}
 	if err != nil {
-		return RowCounts{}, fmt.Errorf("read the definition of index %q of table %s: %w", serverError.ConstraintName, target.Name, err)
+		return RowCounts{}, fmt.Errorf("read the definition of index %q of table %s: %w",
+			serverError.ConstraintName, target.Name, err)
 	}
 
 	values := failed.row.AppendValues(nil)
@@ -161,8 +168,10 @@ func (s *session) quarantineConflictingRows(ctx context.Context, failed *rowChan
 		WITH candidate AS (
 			SELECT * %[6]s FROM (SELECT stored.ctid, %[2]s FROM %[3]s LEFT JOIN ONLY %[1]s AS stored ON %[4]s) AS new_row)
 		DELETE FROM ONLY %[1]s AS stored WHERE %[5]s AND ctid IS DISTINCT FROM (SELECT ctid FROM candidate)`,
-		target.Name.SQL(), newValues, tablesql.FormatInputRows(len(values)), updatedRowMatch, condition, generatedColumns)
-	return s.executeQuarantine(ctx, target, target.formatQuarantiningDelete(deleteSQL, len(values), ReasonUniqueConflict), values)
+		target.Name.SQL(), newValues, tablesql.FormatInputRows(len(values)), updatedRowMatch, condition,
+		generatedColumns)
+	return s.executeQuarantine(ctx, target,
+		target.formatQuarantiningDelete(deleteSQL, len(values), ReasonUniqueConflict), values)
 }
 
 // quarantineRejectedRow saves the new row of a change that is skipped. Bytes that text cannot hold become U+FFFD.
@@ -174,13 +183,20 @@ func (s *session) quarantineRejectedRow(ctx context.Context, failed *rowChange) 
 	for index, value := range values {
 		values[index].Data = bytes.ReplaceAll(bytes.ToValidUTF8(value.Data, replacement), []byte{0}, replacement)
 	}
-	texts := tablesql.Join(values, ", ", func(index int, _ change.Value) string { return fmt.Sprintf("input.c%d", index) })
+	texts := tablesql.Join(values, ", ", func(index int, _ change.Value) string {
+		return fmt.Sprintf("input.c%d", index)
+	})
 	sourceSQL := "SELECT ARRAY[" + texts + "] FROM " + tablesql.FormatInputRows(len(values))
-	return s.executeQuarantine(ctx, failed.table, failed.table.formatQuarantineInsert(sourceSQL, ReasonRejected), values)
+	return s.executeQuarantine(ctx, failed.table,
+		failed.table.formatQuarantineInsert(sourceSQL, ReasonRejected), values)
 }
 
-func (s *session) executeQuarantine(ctx context.Context, target *table, sql string, inputRow []change.Value) (RowCounts, error) {
+func (s *session) executeQuarantine(
+	ctx context.Context, target *table, sql string, inputRow []change.Value,
+) (RowCounts, error) {
 	var input tablesql.InputRows
 	input.AppendRow(inputRow...)
-	return s.executeStatements(ctx, []*statement{{table: target, sql: sql, parameters: input.GetParameters(), isQuarantine: true}})
+	return s.executeStatements(ctx, []*statement{
+		{table: target, sql: sql, parameters: input.GetParameters(), isQuarantine: true},
+	})
 }

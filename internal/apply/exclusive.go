@@ -56,7 +56,8 @@ func (p *Pipeline) writeExclusively() error {
 	}
 	for _, fragment := range p.fragments {
 		if err := p.exclusive.writeFragment(fragment); err != nil {
-			return fmt.Errorf("apply positions %d to %d: %w", p.appendedRow.AppliedPosition+1, fragment.EndPosition(), err)
+			return fmt.Errorf("apply positions %d to %d: %w",
+				p.appendedRow.AppliedPosition+1, fragment.EndPosition(), err)
 		}
 	}
 	if p.fragments[len(p.fragments)-1].HasMore {
@@ -171,7 +172,8 @@ func (t *exclusiveTransaction) truncateTable(name change.TableName) error {
 	if err := t.hidePosition(); err != nil {
 		return err
 	}
-	return t.session.executeSQL(t.pipeline.ctx, "SELECT lagproof.truncate_table("+postgres.QuoteLiteral(name.SQL())+", cascades => true)")
+	return t.session.executeSQL(t.pipeline.ctx,
+		"SELECT lagproof.truncate_table("+postgres.QuoteLiteral(name.SQL())+", cascades => true)")
 }
 
 func (t *exclusiveTransaction) replayDDL(payload []byte) error {

@@ -59,7 +59,9 @@ func sortByKey(netChanges []netChange) []sortEntry {
 	for index := range netChanges {
 		var prefix [16]byte
 		copy(prefix[:], netChanges[index].key[columnCountSize:])
-		entries[index] = sortEntry{[2]uint64{binary.BigEndian.Uint64(prefix[:]), binary.BigEndian.Uint64(prefix[8:])}, index}
+		entries[index] = sortEntry{
+			[2]uint64{binary.BigEndian.Uint64(prefix[:]), binary.BigEndian.Uint64(prefix[8:])}, index,
+		}
 	}
 	slices.SortFunc(entries, func(left, right sortEntry) int {
 		switch {

@@ -32,8 +32,9 @@ import (
 // A smaller one keeps growing, which saves commits.
 const minFillDivisor = 8
 
-// Each table costs a batch as much as dozens of rows. So the limits of a batch grow with each tablesPerBatch tables that
-// it writes, up to maxBatchFactor times. The size at which it starts beside others grows with each tablesPerMinFill.
+// Each table costs a batch as much as dozens of rows. So the limits of a batch grow with each tablesPerBatch tables
+// that it writes, up to maxBatchFactor times. The size at which it starts beside others grows with each
+// tablesPerMinFill.
 const (
 	tablesPerBatch   = 1000
 	maxBatchFactor   = 3
@@ -135,7 +136,9 @@ func Run(ctx context.Context, options Options, feed func(context.Context, *Pipel
 		return err
 	}
 	p.converter.mappings = map[*change.Relation]*columnMapping{}
-	p.tableCache = tableCache{tables: map[change.TableName]*table{}, hasAllIndexes: options.Start.State == control.StateStreaming}
+	p.tableCache = tableCache{
+		tables: map[change.TableName]*table{}, hasAllIndexes: options.Start.State == control.StateStreaming,
+	}
 	if err := p.tableCache.loadAll(p.ctx, first.conn); err != nil {
 		return err
 	}
@@ -167,7 +170,8 @@ func (p *Pipeline) closeSessions() {
 // Append queues the next fragment of the log. It blocks while the pipeline is full.
 func (p *Pipeline) Append(fragment *change.Transaction) error {
 	if fragment.StartPosition != p.nextPosition {
-		return fmt.Errorf("the log continues after position %d, but the applier is at position %d", fragment.StartPosition, p.nextPosition)
+		return fmt.Errorf("the log continues after position %d, but the applier is at position %d",
+			fragment.StartPosition, p.nextPosition)
 	}
 	p.nextPosition = fragment.EndPosition()
 	p.fragments = append(p.fragments, fragment)
@@ -214,7 +218,8 @@ func (p *Pipeline) needsExclusiveTransaction() bool {
 			byteCount += len(next.Old) + len(next.New)
 		}
 	}
-	return changeCount > maxTransactionBatches*p.options.Config.BatchSize || byteCount > maxTransactionBatches*int(p.options.Config.BatchBytes)
+	return changeCount > maxTransactionBatches*p.options.Config.BatchSize ||
+		byteCount > maxTransactionBatches*int(p.options.Config.BatchBytes)
 }
 
 func isDDL(source *change.Change) bool {
@@ -256,7 +261,8 @@ func (p *Pipeline) convertChange(xid uint32, source *change.Change, destination 
 	mapping := p.converter.mappings[source.Relation]
 	if mapping == nil || p.options.PartialCopy != nil {
 		target, err := p.findTable(source.Relation.Name)
-		if err != nil || p.options.PartialCopy != nil && (target == nil || !p.options.PartialCopy.ShouldApply(xid, target.Table)) {
+		if err != nil ||
+			p.options.PartialCopy != nil && (target == nil || !p.options.PartialCopy.ShouldApply(xid, target.Table)) {
 			return err
 		}
 		if mapping, err = p.converter.getMapping(source.Relation, target); err != nil {
@@ -292,7 +298,8 @@ func (p *Pipeline) isReady(candidate *batch) bool {
 
 func (p *Pipeline) isFilled(changes *changeSet, divisor int) bool {
 	factor := min(1+len(changes.tables)/tablesPerBatch, maxBatchFactor)
-	return len(changes.changes)*divisor >= factor*p.options.Config.BatchSize || changes.byteCount*divisor >= factor*int(p.options.Config.BatchBytes)
+	return len(changes.changes)*divisor >= factor*p.options.Config.BatchSize ||
+		changes.byteCount*divisor >= factor*int(p.options.Config.BatchBytes)
 }
 
 func (p *Pipeline) getInsertMode() insertMode {
@@ -307,7 +314,8 @@ func (p *Pipeline) startBatchLocked() {
 	if p.open == nil || p.ctx.Err() != nil {
 		return
 	}
-	if len(p.running) > 0 && (p.isSpeculationSuspended || len(p.running) >= p.options.Config.Connections || !p.isReady(p.open)) {
+	if len(p.running) > 0 && (p.isSpeculationSuspended || len(p.running) >= p.options.Config.Connections ||
+		!p.isReady(p.open)) {
 		return
 	}
 	started, earlierBatches := p.open, slices.Clone(p.running)
@@ -318,7 +326,8 @@ func (p *Pipeline) startBatchLocked() {
 	started.isConnecting = started.session == nil
 	p.workers.Go(func() {
 		if err := p.writeBatch(started, earlierBatches); err != nil {
-			p.fail(fmt.Errorf("apply positions %d to %d: %w", started.row.PreviousPosition+1, started.row.AppliedPosition, err))
+			p.fail(fmt.Errorf("apply positions %d to %d: %w",
+				started.row.PreviousPosition+1, started.row.AppliedPosition, err))
 		}
 		p.releaseBatch(started)
 	})

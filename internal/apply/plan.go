@@ -57,7 +57,9 @@ func (g *writeGroup) addGroup(later *writeGroup) {
 func newPlan(changes *changeSet, mode insertMode, earlierSets []*changeSet) *plan {
 	p := &plan{stageCount: len(earlierSets) + 1}
 	for target, changes := range changes.tables {
-		part := &tablePlan{tableChanges: changes, target: target, mode: mode, earlier: make([]*tableChanges, len(earlierSets))}
+		part := &tablePlan{
+			tableChanges: changes, target: target, mode: mode, earlier: make([]*tableChanges, len(earlierSets)),
+		}
 		for index, earlierSet := range earlierSets {
 			part.earlier[index] = earlierSet.tables[target]
 		}

@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// maxPreparedStatements bounds the plans of one session. Each takes up to 100 KB, and the backend visits all of them
-	// whenever any table is vacuumed or analyzed. Further statements are planned for each use.
+	// maxPreparedStatements bounds the plans of one session. Each takes up to 100 KB, and the backend visits all of
+	// them whenever any table is vacuumed or analyzed. Further statements are planned for each use.
 	maxPreparedStatements = 2000
 	// maxMissCount is the number of such uses after which a session drops its plans, which may be of idle tables.
 	maxMissCount = 50 * maxPreparedStatements
@@ -141,7 +141,8 @@ func (p *requestPipeline) sendStatement(next *statement) request {
 	if next.singleRowSQL != "" && p.prefersSingleRows(next) {
 		sent.singleRowCount, sql = tablesql.CountRows(next.parameters), next.singleRowSQL
 	}
-	if sent.name = p.findName(sql); sent.name == "" {
+	sent.name = p.findName(sql)
+	if sent.name == "" {
 		if p.canKeepPlan() {
 			sent.name = "apply_" + strconv.FormatUint(preparedCount.Add(1), 10)
 			p.pendingNames[sql] = sent.name

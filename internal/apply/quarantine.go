@@ -31,7 +31,9 @@ const (
 //
 // A key holds the table's KeyColumns and a row its writable columns. In a table without a key, a key is a
 // whole row and selects every duplicate. Constraint violations are resolved as they are for the log.
-func ReplaceRows(ctx context.Context, conn *pgx.Conn, definition *catalog.Table, keys, rows []change.Tuple, reason Reason) (RowCounts, error) {
+func ReplaceRows(
+	ctx context.Context, conn *pgx.Conn, definition *catalog.Table, keys, rows []change.Tuple, reason Reason,
+) (RowCounts, error) {
 	target, writer := newTable(definition), newSession(conn)
 	defer writer.deallocateStatements(ctx)
 	var input tablesql.InputRows
@@ -40,7 +42,8 @@ func ReplaceRows(ctx context.Context, conn *pgx.Conn, definition *catalog.Table,
 		for _, key := range keys {
 			input.AppendRow(key.AppendValues(nil)...)
 		}
-		deletions = target.appendStatement([]*statement{{table: target, sql: useLookupPlansSQL}}, sqlKey{kind: sqlDelete, reason: reason}, &input)
+		deletions = target.appendStatement([]*statement{{table: target, sql: useLookupPlansSQL}},
+			sqlKey{kind: sqlDelete, reason: reason}, &input)
 	} else {
 		for _, key := range keys {
 			appendKeylessDeletion(&input, key, math.MaxInt)
@@ -56,7 +59,8 @@ func ReplaceRows(ctx context.Context, conn *pgx.Conn, definition *catalog.Table,
 	return counts, err
 }
 
-// FormatQuarantiningDelete extends a DELETE without parameters on the alias "stored" so that it saves the rows that it deletes.
+// FormatQuarantiningDelete extends a DELETE without parameters on the alias "stored" so that it saves the rows that it
+// deletes.
 func FormatQuarantiningDelete(definition *catalog.Table, deleteSQL string, reason Reason) string {
 	return newTable(definition).formatQuarantiningDelete(deleteSQL, 0, reason)
 }
@@ -64,17 +68,27 @@ func FormatQuarantiningDelete(definition *catalog.Table, deleteSQL string, reaso
 func (t *table) formatQuarantiningDelete(deleteSQL string, parameterCount int, reason Reason) string {
 	// format calls the type's output function, as the log does; a cast to text differs for some types.
 	texts := tablesql.Join(t.columns, ", ", func(_ int, column catalog.Column) string {
-		return fmt.Sprintf("CASE pg_catalog.num_nulls(stored.%[1]s) WHEN 0 THEN pg_catalog.format('%%s', stored.%[1]s) COLLATE \"C\" END", postgres.QuoteIdentifier(column.Name))
+		return fmt.Sprintf(
+			"CASE pg_catalog.num_nulls(stored.%[1]s) WHEN 0 THEN pg_catalog.format('%%s', "+
+				"stored.%[1]s) COLLATE \"C\" END",
+			postgres.QuoteIdentifier(column.Name),
+		)
 	})
-	return t.formatQuarantineInsert(tablesql.FormatOwnerQuery(t.Table, deleteSQL+" RETURNING ARRAY["+texts+"]::text[]", parameterCount, "text[]"), reason)
+	return t.formatQuarantineInsert(
+		tablesql.FormatOwnerQuery(t.Table, deleteSQL+" RETURNING ARRAY["+texts+"]::text[]", parameterCount, "text[]"),
+		reason,
+	)
 }
 
 // formatQuarantineInsert saves the rows of sourceSQL, which returns each row as a text array.
 func (t *table) formatQuarantineInsert(sourceSQL string, reason Reason) string {
-	names := tablesql.Join(t.columns, ", ", func(_ int, column catalog.Column) string { return postgres.QuoteLiteral(column.Name) })
+	names := tablesql.Join(t.columns, ", ", func(_ int, column catalog.Column) string {
+		return postgres.QuoteLiteral(column.Name)
+	})
 	return fmt.Sprintf(`
 		WITH saved (texts) AS (%s)
 		INSERT INTO lagproof.quarantine (position, table_schema, table_name, reason, row_values)
 		SELECT (SELECT applied_position FROM lagproof.position), %s, %s, %s, json_object(ARRAY[%s]::text[], texts) FROM saved`,
-		sourceSQL, postgres.QuoteLiteral(t.Name.Schema), postgres.QuoteLiteral(t.Name.Table), postgres.QuoteLiteral(string(reason)), names)
+		sourceSQL, postgres.QuoteLiteral(t.Name.Schema), postgres.QuoteLiteral(t.Name.Table),
+		postgres.QuoteLiteral(string(reason)), names)
 }

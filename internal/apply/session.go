@@ -103,7 +103,8 @@ func (e *statementError) Unwrap() error { return e.cause }
 // GetDamagedTable returns the table whose write failed with an internal error, as it does on an unreadable
 // page. It returns the zero value for any other error.
 func GetDamagedTable(err error) change.TableName {
-	if failed, isFound := errors.AsType[*statementError](err); isFound && pgerrcode.IsInternalError(postgres.GetSQLState(err)) {
+	failed, isFound := errors.AsType[*statementError](err)
+	if isFound && pgerrcode.IsInternalError(postgres.GetSQLState(err)) {
 		return failed.statement.table.Name
 	}
 	return change.TableName{}
@@ -155,12 +156,15 @@ func (s *session) executeStatements(ctx context.Context, statements []*statement
 // function raise an exception, or has an invalid value, as a damaged row of the primary can.
 func isRowViolation(err error) bool {
 	code := postgres.GetSQLState(err)
-	return pgerrcode.IsIntegrityConstraintViolation(code) || pgerrcode.IsDataException(code) || pgerrcode.IsPLpgSQLError(code) || isUnresolvedName(err)
+	return pgerrcode.IsIntegrityConstraintViolation(code) || pgerrcode.IsDataException(code) ||
+		pgerrcode.IsPLpgSQLError(code) || isUnresolvedName(err)
 }
 
 // objectNameTypePattern matches the types whose input is the name of an object. It omits regrole, because role
 // synchronization creates a missing role within seconds.
-var objectNameTypePattern = regexp.MustCompile(`^reg(class|proc|procedure|oper|operator|type|namespace|config|dictionary|collation)(\[\])?$`)
+var objectNameTypePattern = regexp.MustCompile(
+	`^reg(class|proc|procedure|oper|operator|type|namespace|config|dictionary|collation)(\[\])?$`,
+)
 
 // isUnresolvedName reports whether a regclass or similar value names no single object here, such as a temporary table
 // of the primary or an overloaded function. An error about a name in the statement itself has a position.
@@ -171,15 +175,20 @@ func isUnresolvedName(err error) bool {
 		return false
 	}
 	switch serverError.Code {
-	case pgerrcode.UndefinedTable, pgerrcode.UndefinedObject, pgerrcode.UndefinedFunction, pgerrcode.AmbiguousFunction, pgerrcode.InvalidSchemaName:
-		return slices.ContainsFunc(failed.statement.table.columns, func(column catalog.Column) bool { return objectNameTypePattern.MatchString(column.SQLType) })
+	case pgerrcode.UndefinedTable, pgerrcode.UndefinedObject, pgerrcode.UndefinedFunction, pgerrcode.AmbiguousFunction,
+		pgerrcode.InvalidSchemaName:
+		return slices.ContainsFunc(failed.statement.table.columns, func(column catalog.Column) bool {
+			return objectNameTypePattern.MatchString(column.SQLType)
+		})
 	}
 	return false
 }
 
 // tryStatements runs statements under a savepoint. If one has a row violation, it undoes all of
 // them and returns that violation, and the transaction remains usable. After an error it must be rolled back.
-func (s *session) tryStatements(ctx context.Context, statements []*statement) (counts RowCounts, violation *statementError, err error) {
+func (s *session) tryStatements(
+	ctx context.Context, statements []*statement,
+) (counts RowCounts, violation *statementError, err error) {
 	violation, err = s.tryInSavepoint(ctx, func() (err error) {
 		counts, err = s.executeStatements(ctx, statements)
 		return err
@@ -218,12 +227,17 @@ func isCheckFailure(err error) bool {
 	return code == pgerrcode.CheckViolation || code == pgerrcode.UndefinedObject || pgerrcode.IsPLpgSQLError(code)
 }
 
-// retryWithoutChecks repeats tryStatements without the check constraints of the table that failed, if one of them depends
-// on more than the row or is NOT VALID. The primary accepted the row at another time, with other settings and other rows around it.
-func (s *session) retryWithoutChecks(ctx context.Context, statements []*statement, failure *statementError) (RowCounts, *statementError, error) {
+// retryWithoutChecks repeats tryStatements without the check constraints of the table that failed, if one of them
+// depends on more than the row or is NOT VALID. The primary accepted the row at another time, with other settings and
+// other rows around it.
+func (s *session) retryWithoutChecks(
+	ctx context.Context, statements []*statement, failure *statementError,
+) (RowCounts, *statementError, error) {
 	name := failure.statement.table.Name
 	var checkCount int
-	if err := s.conn.QueryRow(ctx, "SELECT lagproof.suspend_checks($1::text::regclass)", name.SQL()).Scan(&checkCount); err != nil {
+	if err := s.conn.QueryRow(
+		ctx, "SELECT lagproof.suspend_checks($1::text::regclass)", name.SQL(),
+	).Scan(&checkCount); err != nil {
 		return RowCounts{}, nil, fmt.Errorf("suspend the check constraints of table %s: %w", name, err)
 	}
 	if checkCount == 0 {

@@ -34,7 +34,8 @@ type sqlKey struct {
 	assignedMask string
 	// reason makes a delete save its rows to lagproof.quarantine.
 	reason Reason
-	// inputTypes lists the element types of an sqlUpdate's parameters, separated by spaces. It is empty if all are text.
+	// inputTypes lists the element types of an sqlUpdate's parameters, separated by spaces. It is empty if all are
+	// text.
 	inputTypes string
 	// isSingleRow selects the form whose parameters are one input row. Its text is "" if there is no such form.
 	isSingleRow bool
@@ -44,7 +45,9 @@ type sqlKey struct {
 // a key discards rows, or searches an index, before it compares whole rows as text.
 const maxFilterColumns = 3
 
-var filterTypeOIDs = []uint32{pgtype.Int2OID, pgtype.Int4OID, pgtype.Int8OID, pgtype.UUIDOID, pgtype.TextOID, pgtype.VarcharOID}
+var filterTypeOIDs = []uint32{
+	pgtype.Int2OID, pgtype.Int4OID, pgtype.Int8OID, pgtype.UUIDOID, pgtype.TextOID, pgtype.VarcharOID,
+}
 
 func (t *table) getSQL(key sqlKey, parameterCount int) string {
 	if sql, isFound := t.sqlCache.Load(key); isFound {
@@ -122,20 +125,25 @@ func (t *table) formatSQL(key sqlKey) string {
 }
 
 func (t *table) formatInsert(source string) string {
-	return fmt.Sprintf("INSERT INTO %s OVERRIDING SYSTEM VALUE %s", tablesql.FormatTarget(t.Name.SQL(), t.columns), source)
+	return fmt.Sprintf("INSERT INTO %s OVERRIDING SYSTEM VALUE %s",
+		tablesql.FormatTarget(t.Name.SQL(), t.columns), source)
 }
 
 func (t *table) formatDelete(inputColumnCount int, condition string) string {
-	return fmt.Sprintf("DELETE FROM ONLY %s AS stored USING %s WHERE %s", t.Name.SQL(), tablesql.FormatInputRows(inputColumnCount), condition)
+	return fmt.Sprintf("DELETE FROM ONLY %s AS stored USING %s WHERE %s",
+		t.Name.SQL(), tablesql.FormatInputRows(inputColumnCount), condition)
 }
 
 // formatUpdate returns "" if there is no column to assign. UPDATE cannot assign a column that is
 // GENERATED ALWAYS AS IDENTITY; sqlUpdateIdentity handles the rows in which one changed.
-func (t *table) formatUpdate(assigned []catalog.Column, formatValue func(int, catalog.Column) string, clauses string) string {
+func (t *table) formatUpdate(
+	assigned []catalog.Column, formatValue func(int, catalog.Column) string, clauses string,
+) string {
 	var assignments []string
 	for index, column := range assigned {
 		if !column.IsIdentityAlways {
-			assignments = append(assignments, postgres.QuoteIdentifier(column.Name)+" = "+formatValue(len(t.keyColumns)+index, column))
+			assignments = append(assignments,
+				postgres.QuoteIdentifier(column.Name)+" = "+formatValue(len(t.keyColumns)+index, column))
 		}
 	}
 	if len(assignments) == 0 {
@@ -149,7 +157,8 @@ func (t *table) formatIdentityUpdate(assigned []catalog.Column, keyMatch string)
 	var differences []string
 	for index, column := range assigned {
 		if column.IsIdentityAlways {
-			differences = append(differences, formatStoredValue(column)+" <> "+tablesql.FormatInputValue(len(t.keyColumns)+index, column))
+			differences = append(differences,
+				formatStoredValue(column)+" <> "+tablesql.FormatInputValue(len(t.keyColumns)+index, column))
 		}
 	}
 	condition := keyMatch + " AND (" + strings.Join(differences, " OR ") + ")"
@@ -176,7 +185,9 @@ func (t *table) formatReinsertedValue(index int, column catalog.Column) string {
 }
 
 // formatReinsert deletes the rows that satisfy condition, and then inserts them with the values of formatValue.
-func (t *table) formatReinsert(inputColumnCount int, condition string, formatValue func(int, catalog.Column) string) string {
+func (t *table) formatReinsert(
+	inputColumnCount int, condition string, formatValue func(int, catalog.Column) string,
+) string {
 	newValues := tablesql.Join(t.columns, ", ", func(index int, column catalog.Column) string {
 		return formatValue(index, column) + " AS " + postgres.QuoteIdentifier(column.Name)
 	})
@@ -190,7 +201,8 @@ func (t *table) formatKeylessDelete() string {
 		tablesql.FormatColumnList("stored.", t.columns), tablesql.Join(t.columns, ", ", tablesql.FormatInputValue))}
 	for index, column := range t.columns {
 		if len(conditions) <= maxFilterColumns && slices.Contains(filterTypeOIDs, column.TypeOID) {
-			conditions = append(conditions, fmt.Sprintf("(stored.%[1]s OPERATOR(pg_catalog.=) ANY ($%[2]d::text[]::%[3]s[]) OR stored.%[1]s IS NULL)",
+			conditions = append(conditions, fmt.Sprintf("(stored.%[1]s OPERATOR(pg_catalog.=) ANY "+
+				"($%[2]d::text[]::%[3]s[]) OR stored.%[1]s IS NULL)",
 				postgres.QuoteIdentifier(column.Name), index+1, column.SQLType))
 		}
 	}
@@ -200,5 +212,6 @@ func (t *table) formatKeylessDelete() string {
 				SELECT stored.ctid, row_number() OVER (PARTITION BY input.c%[5]d) <= input.c%[4]d::bigint AS is_deleted
 				FROM %[2]s JOIN ONLY %[1]s AS stored ON %[3]s) AS matched
 			WHERE is_deleted))`,
-		t.Name.SQL(), tablesql.FormatInputRows(len(t.columns)+2), strings.Join(conditions, " AND "), len(t.columns), len(t.columns)+1)
+		t.Name.SQL(), tablesql.FormatInputRows(len(t.columns)+2), strings.Join(conditions, " AND "), len(t.columns),
+		len(t.columns)+1)
 }

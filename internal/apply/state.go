@@ -14,13 +14,18 @@ func ChangeState(ctx context.Context, querier postgres.Querier, expectedState, n
 }
 
 // SkipToPosition makes a copy in expectedState resume at position, without applying what precedes it.
-func SkipToPosition(ctx context.Context, querier postgres.Querier, expectedState control.State, generation uint64, position change.Position) error {
+func SkipToPosition(
+	ctx context.Context, querier postgres.Querier, expectedState control.State, generation uint64,
+	position change.Position,
+) error {
 	return updatePosition(ctx, querier, expectedState, func(row *control.PositionRow) {
 		row.Generation, row.AppliedPosition = generation, position
 	})
 }
 
-func updatePosition(ctx context.Context, querier postgres.Querier, expectedState control.State, modify func(*control.PositionRow)) error {
+func updatePosition(
+	ctx context.Context, querier postgres.Querier, expectedState control.State, modify func(*control.PositionRow),
+) error {
 	// The lock waits for a commit that a stopped pipeline had already sent.
 	if _, err := querier.Exec(ctx, "SELECT FROM lagproof.position FOR SHARE"); err != nil {
 		return err

@@ -40,7 +40,8 @@ const (
 // appendGroupStatements appends the statements that write group. Large rows get LZ4, because the default, pglz,
 // takes several times as long as the rest of the write.
 func (t *table) appendGroupStatements(statements []*statement, group *writeGroup, mode insertMode) []*statement {
-	usesLZ4 := t.allowsLZ4 && countCompressibleBytes(group.reinsertions, group.updates, group.insertions) >= minLZ4ByteCount
+	usesLZ4 := t.allowsLZ4 && countCompressibleBytes(group.reinsertions,
+		group.updates, group.insertions) >= minLZ4ByteCount
 	if usesLZ4 {
 		statements = append(statements, &statement{table: t, sql: postgres.UseLZ4SQL})
 	}
@@ -74,7 +75,8 @@ func (t *table) appendKeyedStatements(statements []*statement, group *writeGroup
 		deletedKeys.AppendRow(key...)
 	}
 	for _, next := range group.clearedKeys {
-		if key = appendKeyValues(appendKeyValues(key[:0], next.sourceKey), next.key); next.sourceKey == "" {
+		key = appendKeyValues(appendKeyValues(key[:0], next.sourceKey), next.key)
+		if next.sourceKey == "" {
 			clearedKeys.AppendRow(key...)
 		} else {
 			clearedDestinations.AppendRow(key...)
@@ -111,7 +113,8 @@ func (t *table) appendKeylessStatements(statements []*statement, netChanges []*n
 
 // appendKeylessDeletion adds the input of sqlKeylessDelete that removes up to rowCount duplicates of row.
 func appendKeylessDeletion(input *tablesql.InputRows, row change.Tuple, rowCount int) {
-	input.AppendRow(append(row.AppendValues(nil), change.NewText(strconv.Itoa(rowCount)), change.NewText(strconv.Itoa(input.GetRowCount())))...)
+	input.AppendRow(append(row.AppendValues(nil), change.NewText(strconv.Itoa(rowCount)),
+		change.NewText(strconv.Itoa(input.GetRowCount())))...)
 }
 
 func (t *table) appendKeylessDelete(statements []*statement, input *tablesql.InputRows, reason Reason) []*statement {
@@ -134,7 +137,8 @@ func (t *table) appendUpdateStatements(statements []*statement, updates []*netCh
 	for _, next := range updates {
 		values = next.row.AppendValues(values[:0])
 		if next.sourceKey == "" {
-			inputRow, mask = appendAssignedValues(appendSelectedValues(inputRow[:0], values, t.keyIndexes), mask[:0], values, t.keyIndexes)
+			inputRow, mask = appendAssignedValues(appendSelectedValues(inputRow[:0], values, t.keyIndexes),
+				mask[:0], values, t.keyIndexes)
 		} else {
 			inputRow, mask = appendAssignedValues(appendKeyValues(inputRow[:0], next.sourceKey), mask[:0], values, nil)
 		}
@@ -161,7 +165,9 @@ func (t *table) appendUpdateStatements(statements []*statement, updates []*netCh
 
 // appendAssignedValues appends the values that are neither at omittedIndexes nor unchanged to inputRow, and
 // builds the sqlKey.assignedMask that identifies them.
-func appendAssignedValues(inputRow []change.Value, mask []byte, values []change.Value, omittedIndexes []int) ([]change.Value, []byte) {
+func appendAssignedValues(
+	inputRow []change.Value, mask []byte, values []change.Value, omittedIndexes []int,
+) ([]change.Value, []byte) {
 	for index, value := range values {
 		if value.Kind == change.ValueUnchanged || slices.Contains(omittedIndexes, index) {
 			mask = append(mask, 0)
@@ -189,7 +195,10 @@ func (t *table) appendReinsertStatement(statements []*statement, reinsertions []
 
 func (t *table) appendInsertStatement(statements []*statement, rows []change.Tuple) []*statement {
 	if len(rows) >= minCopyRowCount && tablesql.AcceptsCopy(t.Table) || len(rows) > 0 && len(t.columns) == 0 {
-		return append(statements, &statement{table: t, sql: t.getSQL(sqlKey{kind: sqlCopy}, 0), copyData: encodeCopyText(rows), expectedRowCount: len(rows)})
+		return append(statements, &statement{
+			table: t, sql: t.getSQL(sqlKey{kind: sqlCopy}, 0), copyData: encodeCopyText(rows),
+			expectedRowCount: len(rows),
+		})
 	}
 	var input tablesql.InputRows
 	var values []change.Value
@@ -208,7 +217,8 @@ func (t *table) appendStatement(statements []*statement, key sqlKey, input *tabl
 	parameters := input.GetParameters()
 	if key.kind == sqlUpdate && input.GetRowCount() >= minTypedRowCount && !t.HasUserCode {
 		var elementTypes []string
-		parameters, elementTypes = input.GetTypedParameters(slices.Concat(t.keyColumns, t.selectColumns(key.assignedMask)))
+		parameters, elementTypes = input.GetTypedParameters(slices.Concat(t.keyColumns,
+			t.selectColumns(key.assignedMask)))
 		key.inputTypes = strings.Join(elementTypes, " ")
 	}
 	sql := t.getSQL(key, len(parameters))
@@ -216,7 +226,8 @@ func (t *table) appendStatement(statements []*statement, key sqlKey, input *tabl
 		return statements
 	}
 	built := &statement{
-		table: t, sql: sql, parameters: parameters, expectedRowCount: input.GetRowCount(), isQuarantine: key.reason != "",
+		table: t, sql: sql, parameters: parameters, expectedRowCount: input.GetRowCount(),
+		isQuarantine: key.reason != "",
 	}
 	if input.GetRowCount() < minUnpreparedSetRowCount && key.reason == "" && !t.HasUserCode {
 		key.isSingleRow = true

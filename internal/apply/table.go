@@ -18,7 +18,8 @@ type table struct {
 	keyColumns []catalog.Column
 	// keyIndexes locates keyColumns in columns.
 	keyIndexes []int
-	// hasIdentityColumn is true if a column is GENERATED ALWAYS AS IDENTITY, and hasIdentityValue if one outside the key is.
+	// hasIdentityColumn is true if a column is GENERATED ALWAYS AS IDENTITY, and hasIdentityValue if one outside the
+	// key is.
 	hasIdentityColumn, hasIdentityValue bool
 	// probe is nil if only the key can refuse a row.
 	probe *uniqueProbe
@@ -30,11 +31,15 @@ type table struct {
 }
 
 func newTable(definition *catalog.Table) *table {
-	t := &table{Table: definition, columns: definition.GetWritableColumns(), keyColumns: tablesql.GetKeyColumns(definition)}
+	t := &table{
+		Table: definition, columns: definition.GetWritableColumns(), keyColumns: tablesql.GetKeyColumns(definition),
+	}
 	for _, column := range t.keyColumns {
 		t.keyIndexes = append(t.keyIndexes, slices.Index(t.columns, column))
 	}
-	t.hasIdentityColumn = slices.ContainsFunc(t.columns, func(column catalog.Column) bool { return column.IsIdentityAlways })
+	t.hasIdentityColumn = slices.ContainsFunc(t.columns, func(column catalog.Column) bool {
+		return column.IsIdentityAlways
+	})
 	t.hasIdentityValue = slices.ContainsFunc(t.columns, func(column catalog.Column) bool {
 		return column.IsIdentityAlways && !slices.Contains(t.keyColumns, column)
 	})
@@ -93,15 +98,19 @@ func (c *converter) getMapping(relation *change.Relation, target *table) (*colum
 	}
 	mapping := &columnMapping{table: target}
 	for _, column := range target.columns {
-		index := slices.IndexFunc(relation.Columns, func(candidate change.Column) bool { return candidate.Name == column.Name })
+		index := slices.IndexFunc(relation.Columns, func(candidate change.Column) bool {
+			return candidate.Name == column.Name
+		})
 		if index < 0 {
-			return nil, fmt.Errorf("column %q of table %s exists on this copy but is not in the log", column.Name, relation.Name)
+			return nil, fmt.Errorf("column %q of table %s exists on this copy but is not in the log",
+				column.Name, relation.Name)
 		}
 		mapping.streamIndexes = append(mapping.streamIndexes, index)
 	}
 	for _, column := range relation.Columns {
 		if _, isFound := target.FindColumn(column.Name); !isFound {
-			return nil, fmt.Errorf("column %q of table %s is in the log but does not exist on this copy", column.Name, relation.Name)
+			return nil, fmt.Errorf("column %q of table %s is in the log but does not exist on this copy",
+				column.Name, relation.Name)
 		}
 	}
 	mapping.isSameLayout = len(relation.Columns) == len(target.columns) && slices.IsSorted(mapping.streamIndexes)

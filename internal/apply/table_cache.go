@@ -12,7 +12,8 @@ import (
 	"lagproof.dev/lagproof/internal/pg/postgres"
 )
 
-// tablesPerSingleLoad is about the number of definitions that a query for all tables reads in the time of a query for one.
+// tablesPerSingleLoad is about the number of definitions that a query for all tables reads in the time of a query for
+// one.
 const tablesPerSingleLoad = 30
 
 //go:embed locked_tables.sql
@@ -58,10 +59,12 @@ func (c *tableCache) addTables(ctx context.Context, querier postgres.Querier, de
 	return loadUniqueProbes(ctx, querier, added)
 }
 
-// loadTable reads only the tables that the log writes after a schema change, until one query for all would have been cheaper.
+// loadTable reads only the tables that the log writes after a schema change, until one query for all would have been
+// cheaper.
 func (c *tableCache) loadTable(ctx context.Context, querier postgres.Querier, name change.TableName) error {
 	c.tables[name] = nil
-	if c.singleLoadCount++; c.singleLoadCount == c.totalCount/tablesPerSingleLoad+2 {
+	c.singleLoadCount++
+	if c.singleLoadCount == c.totalCount/tablesPerSingleLoad+2 {
 		return c.loadAll(ctx, querier)
 	}
 	definition, err := catalog.LoadTable(ctx, querier, name)

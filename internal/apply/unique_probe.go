@@ -52,7 +52,8 @@ func loadUniqueProbes(ctx context.Context, querier postgres.Querier, tables []*t
 	for _, target := range tables {
 		for _, index := range target.UniqueIndexes {
 			if target.hasKey() {
-				tableOIDs, indexNames, tableByOID[target.OID] = append(tableOIDs, target.OID), append(indexNames, index.Name), target
+				tableOIDs, indexNames, tableByOID[target.OID] =
+					append(tableOIDs, target.OID), append(indexNames, index.Name), target
 			}
 		}
 	}
@@ -91,7 +92,8 @@ func newUniqueProbe(target *table, expressions, inputNames []string, generatedCo
 	}
 	probe.keySQL = formatQuery(
 		fmt.Sprintf(`coalesce((SELECT %s FROM ONLY %s AS stored WHERE %s LIMIT 1), '\x%0*d')`,
-			fingerprints, target.Name.SQL(), tablesql.FormatKeyMatch(target.keyColumns, 0), 2*fingerprintSize*len(expressions), 0),
+			fingerprints, target.Name.SQL(), tablesql.FormatKeyMatch(target.keyColumns, 0),
+			2*fingerprintSize*len(expressions), 0),
 		tablesql.FormatInputRows(len(target.keyColumns)), len(target.keyColumns))
 	if !target.HasUserCode {
 		probe.singleKeySQL = fmt.Sprintf("SELECT %s FROM ONLY %s AS stored WHERE %s",
@@ -132,7 +134,9 @@ func (r *probeRequest) addKey(key string, destination []fingerprint) {
 func (r *probeRequest) addRow(row change.Tuple, destination []fingerprint) bool {
 	r.values = row.AppendValues(r.values[:0])
 	r.selectedValues = appendSelectedValues(r.selectedValues[:0], r.values, r.probe.inputIndexes)
-	if slices.ContainsFunc(r.selectedValues, func(value change.Value) bool { return value.Kind == change.ValueUnchanged }) {
+	if slices.ContainsFunc(r.selectedValues, func(value change.Value) bool {
+		return value.Kind == change.ValueUnchanged
+	}) {
 		return false
 	}
 	r.input.AppendRow(r.selectedValues...)

@@ -40,7 +40,9 @@ type valueConflicts struct {
 }
 
 func (p *tablePlan) canReleaseValues() bool {
-	return p.target.probe != nil && slices.ContainsFunc(p.netChanges, func(next netChange) bool { return next.wasStored })
+	return p.target.probe != nil && slices.ContainsFunc(p.netChanges, func(next netChange) bool {
+		return next.wasStored
+	})
 }
 
 // findReleasedValues sets tableChanges.releasedValues. It needs no earlier set to have committed.
@@ -86,7 +88,9 @@ func (p *plan) findInsertedValues(ctx context.Context, reader *session) error {
 
 func (p *tablePlan) hasReleases() bool {
 	return len(p.releasedValues) > 0 ||
-		slices.ContainsFunc(p.earlier, func(earlier *tableChanges) bool { return earlier != nil && len(earlier.releasedValues) > 0 })
+		slices.ContainsFunc(p.earlier, func(earlier *tableChanges) bool {
+			return earlier != nil && len(earlier.releasedValues) > 0
+		})
 }
 
 func (p *tablePlan) allocateValues() {
@@ -96,7 +100,8 @@ func (p *tablePlan) allocateValues() {
 	}
 }
 
-// appendStoredRowProbes appends the statements that read the fingerprints of each stored row before and after its change.
+// appendStoredRowProbes appends the statements that read the fingerprints of each stored row before and after its
+// change.
 func (p *tablePlan) appendStoredRowProbes(statements []*statement) []*statement {
 	p.allocateValues()
 	keys, rows := p.target.probe.newKeyProbe(), p.target.probe.newRowProbe()
@@ -109,7 +114,8 @@ func (p *tablePlan) appendStoredRowProbes(statements []*statement) []*statement 
 				keys.addKey(next.key, p.storedValues[index])
 			}
 		}
-		if storedIndex := p.findStoredRow(index); next.row != nil && storedIndex >= 0 && !rows.addRow(next.row, p.newValues[index]) {
+		storedIndex := p.findStoredRow(index)
+		if next.row != nil && storedIndex >= 0 && !rows.addRow(next.row, p.newValues[index]) {
 			p.newValues[index] = p.storedValues[storedIndex]
 		}
 	}
@@ -166,7 +172,9 @@ func (p *tablePlan) findValueConflicts() *valueConflicts {
 	if p.newValues == nil || !p.hasReleases() {
 		return nil
 	}
-	conflicts := &valueConflicts{valueStages: make([]int, len(p.netChanges)), hasConflict: make([]bool, len(p.netChanges))}
+	conflicts := &valueConflicts{
+		valueStages: make([]int, len(p.netChanges)), hasConflict: make([]bool, len(p.netChanges)),
+	}
 	// releaseStages has the values that this set both releases and takes.
 	releaseStages := map[uniqueValue]int{}
 	p.visitAcquisitions(func(_ int, value uniqueValue) {

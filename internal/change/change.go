@@ -56,7 +56,8 @@ type Relation struct {
 
 // Equal reports whether both describe the same table with the same columns.
 func (r *Relation) Equal(other *Relation) bool {
-	return r.OID == other.OID && r.Name == other.Name && r.HasFullIdentity == other.HasFullIdentity && slices.Equal(r.Columns, other.Columns)
+	return r.OID == other.OID && r.Name == other.Name && r.HasFullIdentity == other.HasFullIdentity &&
+		slices.Equal(r.Columns, other.Columns)
 }
 
 // Change is one row change or marker. It occupies one Position.

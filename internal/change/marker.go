@@ -11,12 +11,14 @@ const (
 	MarkerBarrier MarkerKind = "barrier"
 	// MarkerDDL carries a schema change, inside the transaction that made it.
 	MarkerDDL MarkerKind = "ddl"
-	// MarkerRows follows a MarkerDDL, with rows of a table that replaying the statement leaves empty. See ParseResentRows.
+	// MarkerRows follows a MarkerDDL, with rows of a table that replaying the statement leaves empty. See
+	// ParseResentRows.
 	MarkerRows MarkerKind = "rows"
 	// MarkerScriptStart and MarkerScriptEnd enclose the row changes of an extension's script, which appliers skip.
 	MarkerScriptStart MarkerKind = "script_start"
 	MarkerScriptEnd   MarkerKind = "script_end"
-	// MarkerPrimaryRepair starts a transaction that gives the primary rows which the replicas already have. Appliers skip it.
+	// MarkerPrimaryRepair starts a transaction that gives the primary rows which the replicas already have. Appliers
+	// skip it.
 	MarkerPrimaryRepair MarkerKind = "primary_repair"
 	// MarkerPreserve names rows of which the primary has a wrong version. Replicas copy theirs to the quarantine.
 	MarkerPreserve MarkerKind = "preserve"

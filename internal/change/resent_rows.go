@@ -34,9 +34,12 @@ func ParseResentRows(payload []byte) ([]Change, error) {
 		}
 		// The literal of a row without columns is that of a single NULL.
 		if len(values) != max(len(relation.Columns), 1) {
-			return nil, fmt.Errorf("a resent row of table %s has %d values; expected %d", relation.Name, len(values), len(relation.Columns))
+			return nil, fmt.Errorf("a resent row of table %s has %d values; expected %d",
+				relation.Name, len(values), len(relation.Columns))
 		}
-		inserts = append(inserts, Change{Operation: OperationInsert, Relation: relation, New: AppendTuple(nil, values[:len(relation.Columns)]...)})
+		inserts = append(inserts, Change{
+			Operation: OperationInsert, Relation: relation, New: AppendTuple(nil, values[:len(relation.Columns)]...),
+		})
 	}
 	return inserts, nil
 }

@@ -32,7 +32,9 @@ func (a anchor) isAwaitingEpoch() bool { return a.Attempt != 0 }
 // readAnchor returns the zero anchor if there is no row.
 func readAnchor(ctx context.Context, querier postgres.Querier) (anchor, error) {
 	var isInstalled bool
-	if err := querier.QueryRow(ctx, "SELECT to_regclass('lagproof.log_anchor') IS NOT NULL").Scan(&isInstalled); err != nil || !isInstalled {
+	if err := querier.QueryRow(
+		ctx, "SELECT to_regclass('lagproof.log_anchor') IS NOT NULL",
+	).Scan(&isInstalled); err != nil || !isInstalled {
 		return anchor{}, err
 	}
 	var stored anchor

@@ -192,7 +192,9 @@ func (b *blockBuffer) getStatus() bufferStatus {
 	if b.closeCause != nil {
 		return bufferStatus{}
 	}
-	return bufferStatus{storedRange: b.storedRange, isFull: b.isFullLocked(), hasUnread: b.readPosition < b.storedRange.Through}
+	return bufferStatus{
+		storedRange: b.storedRange, isFull: b.isFullLocked(), hasUnread: b.readPosition < b.storedRange.Through,
+	}
 }
 
 func (b *blockBuffer) isFullLocked() bool {
@@ -209,7 +211,9 @@ func (b *blockBuffer) getCompleteRanges() []segment.Range {
 	if b.completePosition <= b.storedRange.After {
 		return nil
 	}
-	return []segment.Range{{Generation: b.storedRange.Generation, After: b.storedRange.After, Through: b.completePosition}}
+	return []segment.Range{
+		{Generation: b.storedRange.Generation, After: b.storedRange.After, Through: b.completePosition},
+	}
 }
 
 func (b *blockBuffer) waitUntilRead(ctx context.Context) error {

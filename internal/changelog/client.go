@@ -43,7 +43,10 @@ func NewClient(env *host.Environment) *Client {
 
 // NewShardClient returns a Client of any shard. It performs no I/O.
 func NewShardClient(env *host.Environment, shard string) *Client {
-	return &Client{env: env, shard: shard, witness: newWitness(env, shard), retained: &retainedLog{env: env}, positions: map[Consumer]change.Position{}}
+	return &Client{
+		env: env, shard: shard, witness: newWitness(env, shard), retained: &retainedLog{env: env},
+		positions: map[Consumer]change.Position{},
+	}
 }
 
 // listStores returns the shard's stores at the given sites.
@@ -56,7 +59,9 @@ func (c *Client) listStores(sites ...string) []config.Node {
 func (c *Client) callInEpoch(ctx context.Context, action func(context.Context, topology.State) error) error {
 	for {
 		initial, _ := c.env.Topology.Get()
-		epochCtx, cancel := topology.CancelUnless(ctx, c.env.Topology, func(state topology.State) bool { return state.Epoch == initial.Epoch })
+		epochCtx, cancel := topology.CancelUnless(ctx, c.env.Topology, func(state topology.State) bool {
+			return state.Epoch == initial.Epoch
+		})
 		err := action(epochCtx, initial)
 		isInterrupted := epochCtx.Err() != nil && ctx.Err() == nil
 		cancel()
@@ -72,7 +77,8 @@ func (c *Client) GetHead(ctx context.Context) (head Head, err error) {
 	err = c.callInEpoch(ctx, func(ctx context.Context, state topology.State) error {
 		request := describeRequest{ShouldWaitForLeader: true, MinEpoch: state.Epoch}
 		leader, err := callFirst(ctx, c.env.Client, describeEndpoint, c.listStores(state.PrimarySite), request)
-		if head = newHead(leader.Response.Head); err != nil {
+		head = newHead(leader.Response.Head)
+		if err != nil {
 			return fmt.Errorf("wait for a log store of site %s to read its slot: %w", state.PrimarySite, err)
 		}
 		return nil
@@ -121,7 +127,8 @@ func (c *Client) PrepareSlot(ctx context.Context) error {
 	if state.Cutover.Phase != topology.CutoverPreparing || state.Cutover.TargetSite != c.env.Node.Site {
 		return fmt.Errorf("site %s is not the target of a cutover in progress", c.env.Node.Site)
 	}
-	if _, err := callFirst(ctx, c.env.Client, prepareEndpoint, c.listStores(c.env.Node.Site), state.Cutover.Attempt); err != nil {
+	_, err := callFirst(ctx, c.env.Client, prepareEndpoint, c.listStores(c.env.Node.Site), state.Cutover.Attempt)
+	if err != nil {
 		return fmt.Errorf("wait for the log slot of site %s: %w", c.env.Node.Site, err)
 	}
 	return nil

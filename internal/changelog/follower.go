@@ -26,14 +26,17 @@ type ResyncError struct {
 }
 
 func (e *ResyncError) Error() string {
-	return fmt.Sprintf("resync required: %s; the log resumes after position %d of generation %d", e.Reason, e.Position, e.Generation)
+	return fmt.Sprintf("resync required: %s; the log resumes after position %d of generation %d",
+		e.Reason, e.Position, e.Generation)
 }
 
 // Follow passes every change of generation that follows position after to handler, once and in order,
 // across network failures, stores and epochs. The handler runs on the calling goroutine and may retain
 // a batch. Follow returns only the error of handler or ctx, or a *ResyncError; each can interrupt a
 // transaction between two fragments.
-func (c *Client) Follow(ctx context.Context, after change.Position, generation uint64, handler func(batch []*change.Transaction) error) error {
+func (c *Client) Follow(
+	ctx context.Context, after change.Position, generation uint64, handler func(batch []*change.Transaction) error,
+) error {
 	reader := &follower{Client: c, after: segment.Point{Generation: generation, Position: after}}
 	return reader.followLog(ctx, nil, handler)
 }
@@ -48,7 +51,9 @@ func (c *Client) FollowAndRetain(
 	return reader.followLog(ctx, c.retained.newWriter(), handler)
 }
 
-func (f *follower) followLog(ctx context.Context, writer *retainedWriter, handler func([]*change.Transaction) error) error {
+func (f *follower) followLog(
+	ctx context.Context, writer *retainedWriter, handler func([]*change.Transaction) error,
+) error {
 	fetchCtx, cancel := context.WithCancelCause(ctx)
 	var fetcher sync.WaitGroup
 	defer fetcher.Wait()
@@ -95,7 +100,8 @@ type follower struct {
 	deliver func(context.Context, segment.Block) error
 	// shouldReadAhead makes a replica read through its buffer.
 	shouldReadAhead bool
-	// shouldDisconnect, unless nil, is called after each block from a store. True ends fetchBlocks with errRouteChanged.
+	// shouldDisconnect, unless nil, is called after each block from a store. True ends fetchBlocks with
+	// errRouteChanged.
 	shouldDisconnect func() bool
 	// missingSince is when the follower first found that the leader cannot serve it.
 	missingSince time.Time
@@ -164,9 +170,13 @@ func (f *follower) findOwners(state topology.State) (sites []string, finalPositi
 }
 
 // locateStore returns a store that can serve request, or a *ResyncError if none ever will.
-func (f *follower) locateStore(ctx context.Context, state topology.State, stores []config.Node, request followRequest) (config.Node, error) {
+func (f *follower) locateStore(
+	ctx context.Context, state topology.State, stores []config.Node, request followRequest,
+) (config.Node, error) {
 	first, err := callFirst(ctx, f.env.Client, describeEndpoint, stores,
-		describeRequest{ShouldWaitForLeader: true, MinEpoch: request.After.Epoch, After: request.After, Witness: request.Witness})
+		describeRequest{
+			ShouldWaitForLeader: true, MinEpoch: request.After.Epoch, After: request.After, Witness: request.Witness,
+		})
 	if err != nil || first.Response.canServe(request.After) {
 		return first.Node, err
 	}
@@ -175,7 +185,8 @@ func (f *follower) locateStore(ctx context.Context, state topology.State, stores
 	var delayCause error // why a store may still provide the change
 	for _, result := range describeEndpoint.CallAll(ctx, f.env.Client, stores, describeRequest{}) {
 		// request.Through is set if the change is of an earlier epoch, which that epoch's site holds.
-		mayStoreChange := result.Node.Site == first.Node.Site || request.Through != 0 && slices.Contains(state.Sites, result.Node.Site)
+		mayStoreChange := result.Node.Site == first.Node.Site ||
+			request.Through != 0 && slices.Contains(state.Sites, result.Node.Site)
 		switch {
 		case result.Response.canServe(request.After):
 			return result.Node, nil
@@ -194,7 +205,8 @@ func (f *follower) locateStore(ctx context.Context, state topology.State, stores
 	case ctx.Err() != nil:
 		err = ctx.Err()
 	case generation > f.after.Generation:
-		err = newResyncError(leader, fmt.Sprintf("generation %d ended because the primary's slot could not continue it", f.after.Generation))
+		err = newResyncError(leader, fmt.Sprintf("generation %d ended because the primary's slot could not continue it",
+			f.after.Generation))
 	case shouldWait && (delayCause != nil || generation < f.after.Generation):
 		err = errors.Join(fmt.Errorf("the leader lacks position %d", f.after.Position+1), delayCause)
 	case generation < f.after.Generation:

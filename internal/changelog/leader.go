@@ -21,7 +21,9 @@ const generationStride change.Position = 10_000_000_000
 // errNoStartPoint reports that neither the anchor nor the local log belongs to the copy's current epoch.
 var errNoStartPoint = errors.New("the log has no point to continue from")
 
-var errSlotCreationBlocked = errors.New("creating the slot waits for open or prepared write transactions; see pg_stat_activity and pg_prepared_xacts")
+var errSlotCreationBlocked = errors.New(
+	"creating the slot waits for open or prepared write transactions; see pg_stat_activity and pg_prepared_xacts",
+)
 
 // leader is a store while it holds the lease.
 type leader struct {
@@ -93,7 +95,9 @@ func (l *leader) captureLog(ctx context.Context) error {
 func (l *leader) readDatabaseState(ctx context.Context) (database databaseState, err error) {
 	err = l.lease.useConnection(ctx, queryTimeout, func(ctx context.Context, querier postgres.Querier) (err error) {
 		var hasPublication bool
-		if err := querier.QueryRow(ctx, "SELECT EXISTS (SELECT FROM pg_publication WHERE pubname = $1)", control.PublicationName).Scan(&hasPublication); err != nil {
+		if err := querier.QueryRow(
+			ctx, "SELECT EXISTS (SELECT FROM pg_publication WHERE pubname = $1)", control.PublicationName,
+		).Scan(&hasPublication); err != nil {
 			return err
 		} else if !hasPublication {
 			return fmt.Errorf("publication %s does not exist", control.PublicationName)

@@ -82,7 +82,9 @@ func (l *lease) keepAlive(ctx context.Context, done <-chan struct{}) error {
 			return nil
 		case <-ticks:
 		}
-		err := l.useConnection(ctx, queryTimeout, func(ctx context.Context, _ postgres.Querier) error { return l.connection.Ping(ctx) })
+		err := l.useConnection(ctx, queryTimeout, func(ctx context.Context, _ postgres.Querier) error {
+			return l.connection.Ping(ctx)
+		})
 		if err != nil {
 			return fmt.Errorf("renew the log store lease: %w", err)
 		}
@@ -90,7 +92,9 @@ func (l *lease) keepAlive(ctx context.Context, done <-chan struct{}) error {
 }
 
 // useConnection gives action exclusive use of the session for at most timeout.
-func (l *lease) useConnection(ctx context.Context, timeout time.Duration, action func(context.Context, postgres.Querier) error) error {
+func (l *lease) useConnection(
+	ctx context.Context, timeout time.Duration, action func(context.Context, postgres.Querier) error,
+) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	ctx, cancel := context.WithTimeout(ctx, timeout)

@@ -39,15 +39,17 @@ var operationNames = map[change.Operation]string{
 func newLostChange(fragment *change.Transaction, index int) (LostChange, bool) {
 	source := fragment.Changes[index]
 	lost := LostChange{
-		Version: lostChangeFormatVersion, Epoch: fragment.Epoch, Position: fragment.StartPosition + change.Position(index) + 1,
-		XID: fragment.XID, CommitTime: fragment.CommitTime.UTC(), Operation: operationNames[source.Operation],
+		Version: lostChangeFormatVersion, Epoch: fragment.Epoch,
+		Position: fragment.StartPosition + change.Position(index) + 1,
+		XID:      fragment.XID, CommitTime: fragment.CommitTime.UTC(), Operation: operationNames[source.Operation],
 	}
 	if source.Marker != nil {
 		lost.DDL = source.Marker.Payload
 		return lost, source.Marker.Kind == change.MarkerDDL
 	}
 	lost.Table = source.Relation.Name.String()
-	lost.Old, lost.New = decodeColumns(source.Relation, source.Old, true), decodeColumns(source.Relation, source.New, false)
+	lost.Old, lost.New =
+		decodeColumns(source.Relation, source.Old, true), decodeColumns(source.Relation, source.New, false)
 	return lost, true
 }
 

@@ -63,7 +63,9 @@ func (s *lostEpochSaver) saveEpoch(ctx context.Context) error {
 		return err
 	}
 	var isSaved bool
-	if err := connection.QueryRow(ctx, "SELECT EXISTS (SELECT FROM lagproof.lost_epoch WHERE epoch = $1)", s.epoch).Scan(&isSaved); err != nil || isSaved {
+	if err := connection.QueryRow(
+		ctx, "SELECT EXISTS (SELECT FROM lagproof.lost_epoch WHERE epoch = $1)", s.epoch,
+	).Scan(&isSaved); err != nil || isSaved {
 		return err
 	}
 	stored, err := readAnchor(ctx, connection)
@@ -86,7 +88,8 @@ func (s *lostEpochSaver) saveEpoch(ctx context.Context) error {
 			return err
 		}
 		s.env.Logger.Warn("saving the transactions that a promotion left out; see lagproof lost-changes",
-			"epoch", s.epoch, "position_count", s.position-s.plan.FinalPosition, "incomplete_reason", s.incompleteReason)
+			"epoch", s.epoch, "position_count", s.position-s.plan.FinalPosition,
+			"incomplete_reason", s.incompleteReason)
 		_, err := transaction.Exec(ctx, "INSERT INTO lagproof.lost_epoch VALUES ($1, $2)", s.epoch, s.incompleteReason)
 		return err
 	})
@@ -111,7 +114,9 @@ func waitUntilFenced(ctx context.Context, querier postgres.Querier) (fence.State
 
 // describeSiteLog returns the ranges and the tail of the site's stores. It waits up to log.missing_store_timeout
 // for the other store, unless this one holds the log from the final position to the anchor.
-func (s *lostEpochSaver) describeSiteLog(ctx context.Context, stored segment.Point) (SurvivingLog, segment.Point, error) {
+func (s *lostEpochSaver) describeSiteLog(
+	ctx context.Context, stored segment.Point,
+) (SurvivingLog, segment.Point, error) {
 	for deadline := time.Now().Add(s.env.Config.Log.MissingStoreTimeout); ; {
 		var ranges SurvivingLog
 		var tail segment.Point
@@ -133,8 +138,12 @@ func (s *lostEpochSaver) describeSiteLog(ctx context.Context, stored segment.Poi
 func (s *lostEpochSaver) saveRanges(ctx context.Context, ranges SurvivingLog) error {
 	slices.SortFunc(ranges, func(left, right segment.Range) int { return cmp.Compare(left.After, right.After) })
 	for _, storedRange := range ranges {
-		if storedRange.After = max(storedRange.After, s.position); storedRange.After < min(storedRange.Through, s.plan.StartPosition) {
-			if err := s.readSiteLog(ctx, storedRange, func(fragment *change.Transaction) error { return s.saveFragment(ctx, fragment) }); err != nil {
+		storedRange.After = max(storedRange.After, s.position)
+		if storedRange.After < min(storedRange.Through, s.plan.StartPosition) {
+			err := s.readSiteLog(ctx, storedRange, func(fragment *change.Transaction) error {
+				return s.saveFragment(ctx, fragment)
+			})
+			if err != nil {
 				return err
 			}
 		}
@@ -154,8 +163,13 @@ func (s *lostEpochSaver) saveSlot(ctx context.Context, state fence.State, stored
 	if tail.Epoch == s.epoch {
 		start = selectLater(start, tail)
 	}
-	sequence := sequencer{point: start, firstEpoch: s.epoch, emit: func(fragment *change.Transaction) error { return s.saveFragment(ctx, fragment) }}
-	stream := capture.NewStream(capture.Options{Database: s.env.GetDatabase(), Slot: s.slotName, SpoolDirectory: s.spoolDirectory, After: start.Cursor})
+	sequence := sequencer{
+		point: start, firstEpoch: s.epoch,
+		emit: func(fragment *change.Transaction) error { return s.saveFragment(ctx, fragment) },
+	}
+	stream := capture.NewStream(capture.Options{
+		Database: s.env.GetDatabase(), Slot: s.slotName, SpoolDirectory: s.spoolDirectory, After: start.Cursor,
+	})
 	err := stream.Run(ctx, func(batch []*change.Transaction) error {
 		for _, fragment := range batch {
 			if slices.ContainsFunc(fragment.Changes, isResyncStart) {
@@ -204,7 +218,8 @@ func (s *lostEpochSaver) saveFragment(ctx context.Context, fragment *change.Tran
 		}
 		s.rows = append(s.rows, []any{s.epoch, uint64(lost.Position), string(content)})
 	}
-	if s.position = max(s.position, fragment.EndPosition()); len(s.rows) < lostChangeBatchSize {
+	s.position = max(s.position, fragment.EndPosition())
+	if len(s.rows) < lostChangeBatchSize {
 		return nil
 	}
 	return s.flushRows(ctx)
@@ -213,7 +228,8 @@ func (s *lostEpochSaver) saveFragment(ctx context.Context, fragment *change.Tran
 const lostChangeBatchSize = 1000
 
 func (s *lostEpochSaver) flushRows(ctx context.Context) error {
-	_, err := s.transaction.CopyFrom(ctx, pgx.Identifier{control.SchemaName, "lost_change"}, []string{"epoch", "position", "content"}, pgx.CopyFromRows(s.rows))
+	_, err := s.transaction.CopyFrom(ctx, pgx.Identifier{control.SchemaName, "lost_change"},
+		[]string{"epoch", "position", "content"}, pgx.CopyFromRows(s.rows))
 	s.rows = s.rows[:0]
 	return err
 }

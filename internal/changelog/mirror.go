@@ -37,7 +37,8 @@ func (s *Service) mirrorLeader(ctx context.Context) error {
 			return err
 		}
 		s.state.Update(func(state *storeState) {
-			if state.head = point; served.Position < point.Position {
+			state.head = point
+			if served.Position < point.Position {
 				state.head = served
 			}
 			if point.Position >= served.Position {
@@ -60,7 +61,9 @@ func (s *Service) mirrorLeader(ctx context.Context) error {
 		return err
 	})
 	group.Go(func() error {
-		err := receiveBlocks(ctx, s.env.Client, peer.Node, request, func(block segment.Block) error { return host.SendValue(ctx, blocks, block) })
+		err := receiveBlocks(ctx, s.env.Client, peer.Node, request, func(block segment.Block) error {
+			return host.SendValue(ctx, blocks, block)
+		})
 		if err == nil {
 			err = errors.New("the leader stopped extending the log")
 		}
@@ -74,7 +77,8 @@ func (s *Service) handleMirrored(_ context.Context, point segment.Point) (head s
 	s.state.Update(func(state *storeState) {
 		head, state.mirrored = state.head, point
 		lag := time.Duration(head.Cursor.CommitMicroseconds-point.Cursor.CommitMicroseconds) * time.Microsecond
-		if state.isExtending && point.Generation == head.Generation && (point.Position >= head.Position || lag < mirrorCatchUpLag) {
+		if state.isExtending && point.Generation == head.Generation &&
+			(point.Position >= head.Position || lag < mirrorCatchUpLag) {
 			state.isMirrorInSync = true
 		}
 	})
@@ -82,7 +86,9 @@ func (s *Service) handleMirrored(_ context.Context, point segment.Point) (head s
 }
 
 // describeStores returns a zero description for a store that does not answer.
-func (s *Service) describeStores(ctx context.Context, stores []config.Node, timeout time.Duration) []rpc.Result[description] {
+func (s *Service) describeStores(
+	ctx context.Context, stores []config.Node, timeout time.Duration,
+) []rpc.Result[description] {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	return describeEndpoint.CallAll(ctx, s.env.Client, stores, describeRequest{})
@@ -111,6 +117,9 @@ func (s *Service) refillGaps(ctx context.Context) error {
 func (s *Service) copyRange(ctx context.Context, peer config.Node, gap segment.Range) (err error) {
 	writer := blockWriter{store: s}
 	defer writer.close(&err)
-	request := followRequest{After: segment.Point{Generation: gap.Generation, Position: gap.After}, Through: gap.Through, IncludesUnserved: true}
+	request := followRequest{
+		After: segment.Point{Generation: gap.Generation, Position: gap.After}, Through: gap.Through,
+		IncludesUnserved: true,
+	}
 	return receiveBlocks(ctx, s.env.Client, peer, request, writer.appendBlock)
 }

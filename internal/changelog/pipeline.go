@@ -67,7 +67,8 @@ func (l *leader) runPipeline(ctx context.Context, start anchor, firstEpoch uint6
 	p := &pipeline{
 		leader: l, start: start, builder: &segment.Builder{},
 		stream: capture.NewStream(capture.Options{
-			Database: l.env.GetDatabase(), Slot: l.slotName, SpoolDirectory: l.spoolDirectory, After: start.Cursor, OnContinuity: func() { close(continuity) },
+			Database: l.env.GetDatabase(), Slot: l.slotName, SpoolDirectory: l.spoolDirectory, After: start.Cursor,
+			OnContinuity: func() { close(continuity) },
 		}),
 		batches: make(chan []*change.Transaction, stageQueueSize),
 		pending: make(chan pendingBlock, stageQueueSize),
@@ -79,7 +80,9 @@ func (l *leader) runPipeline(ctx context.Context, start anchor, firstEpoch uint6
 
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
-		return p.stream.Run(ctx, func(batch []*change.Transaction) error { return host.SendValue(ctx, p.batches, batch) })
+		return p.stream.Run(ctx, func(batch []*change.Transaction) error {
+			return host.SendValue(ctx, p.batches, batch)
+		})
 	})
 	group.Go(func() error {
 		if _, err := host.ReceiveValue(ctx, continuity); err != nil {
@@ -249,7 +252,8 @@ func (p *pipeline) checkFollowers(ctx context.Context, state storeState) error {
 		ahead.Generation == state.head.Generation && ahead.Epoch == state.head.Epoch {
 		var isInWAL bool
 		err := p.lease.useConnection(ctx, queryTimeout, func(ctx context.Context, querier postgres.Querier) error {
-			return querier.QueryRow(ctx, "SELECT $1::text::pg_lsn < pg_current_wal_flush_lsn()", ahead.Cursor.CommitLSN.String()).Scan(&isInWAL)
+			return querier.QueryRow(ctx, "SELECT $1::text::pg_lsn < pg_current_wal_flush_lsn()",
+				ahead.Cursor.CommitLSN.String()).Scan(&isInWAL)
 		})
 		if err != nil {
 			return err
@@ -264,7 +268,8 @@ func (p *pipeline) checkFollowers(ctx context.Context, state storeState) error {
 // checkDivergence returns capture.ErrContinuity if a follower is known to contradict generation.
 func (s *Service) checkDivergence(generation uint64) error {
 	if diverged := s.getState().diverged; generation != 0 && diverged.Generation >= generation {
-		return fmt.Errorf("%w: a follower holds another transaction at position %d", capture.ErrContinuity, diverged.Position)
+		return fmt.Errorf("%w: a follower holds another transaction at position %d",
+			capture.ErrContinuity, diverged.Position)
 	}
 	return nil
 }

@@ -68,11 +68,14 @@ type description struct {
 
 // willAppend reports whether the change after a point is a future part of the store's log.
 func (d description) willAppend(after segment.Point) bool {
-	return d.IsExtending && d.Head.Generation == after.Generation && d.Head.Epoch >= after.Epoch && d.Head.Position <= after.Position
+	return d.IsExtending && d.Head.Generation == after.Generation && d.Head.Epoch >= after.Epoch &&
+		d.Head.Position <= after.Position
 }
 
 func (d description) hasNext(after segment.Point) bool {
-	return slices.ContainsFunc(d.Ranges, func(storedRange segment.Range) bool { return storedRange.HasNext(after.Generation, after.Position) })
+	return slices.ContainsFunc(d.Ranges, func(storedRange segment.Range) bool {
+		return storedRange.HasNext(after.Generation, after.Position)
+	})
 }
 
 func (d description) canServe(after segment.Point) bool {
@@ -83,14 +86,18 @@ func (d description) canServe(after segment.Point) bool {
 func (d description) getResumePoint() segment.Point {
 	point := segment.Point{Generation: d.Head.Generation, Position: d.Head.Position}
 	for _, storedRange := range d.Ranges {
-		if storedRange.Generation == d.Head.Generation && storedRange.After <= d.Head.Position && d.Head.Position <= storedRange.Through {
+		if storedRange.Generation == d.Head.Generation && storedRange.After <= d.Head.Position &&
+			d.Head.Position <= storedRange.Through {
 			point.Position = storedRange.After
 		}
 	}
 	return point
 }
 
-func receiveBlocks(ctx context.Context, client *rpc.Client, store config.Node, request followRequest, receive func(segment.Block) error) error {
+func receiveBlocks(
+	ctx context.Context, client *rpc.Client, store config.Node, request followRequest,
+	receive func(segment.Block) error,
+) error {
 	return followEndpoint.Receive(ctx, client, store, request, newBlockParser(receive))
 }
 
@@ -107,7 +114,10 @@ func newBlockParser(receive func(segment.Block) error) func(message []byte) erro
 
 // callFirst calls every store, retrying the unreachable ones, and returns the first response or the
 // first error with codeMarkerLost.
-func callFirst[Request, Response any](ctx context.Context, client *rpc.Client, endpoint rpc.Endpoint[Request, Response], stores []config.Node, request Request) (rpc.Result[Response], error) {
+func callFirst[Request, Response any](
+	ctx context.Context, client *rpc.Client, endpoint rpc.Endpoint[Request, Response], stores []config.Node,
+	request Request,
+) (rpc.Result[Response], error) {
 	if len(stores) == 0 {
 		return rpc.Result[Response]{}, errors.New("the site has no node with the role log_store for this shard")
 	}

@@ -71,12 +71,16 @@ func (c *Client) startReadAhead(ctx context.Context, initial topology.State, aft
 		var monitor sync.WaitGroup
 		defer monitor.Wait()
 		defer stop()
-		monitor.Go(func() { host.RunWithRetry(ctx, c.env.Logger, "monitor the log relay", started.router.monitorRelay) })
+		monitor.Go(func() {
+			host.RunWithRetry(ctx, c.env.Logger, "monitor the log relay", started.router.monitorRelay)
+		})
 		closeCause := errBufferClosed
 		host.RunWithRetry(ctx, c.env.Logger, "read the change log ahead", func(ctx context.Context) error {
 			err := started.router.fetchBlocks(ctx)
 			if errors.Is(err, errBufferFull) {
-				return buffer.waitUntil(ctx, func() bool { return !buffer.isFullLocked() && buffer.size < buffer.sizeLimit })
+				return buffer.waitUntil(ctx, func() bool {
+					return !buffer.isFullLocked() && buffer.size < buffer.sizeLimit
+				})
 			}
 			if _, needsResync := errors.AsType[*ResyncError](err); !needsResync {
 				return err

@@ -26,10 +26,14 @@ func (l *leader) recoverPrimary(ctx context.Context, database databaseState, end
 	}
 	diverged := l.getState().diverged
 	return rollforward.Run(ctx, rollforward.Options{
-		Database: l.env.GetDatabase(), Slot: l.slotName, SpoolDirectory: l.spoolDirectory, Config: l.env.Config, Logger: l.env.Logger,
-		Anchor: database.anchor.Anchor, End: end, HasDivergedFollower: diverged.Generation >= max(database.anchor.Generation, 1),
+		Database: l.env.GetDatabase(), Slot: l.slotName, SpoolDirectory: l.spoolDirectory, Config: l.env.Config,
+		Logger: l.env.Logger,
+		Anchor: database.anchor.Anchor, End: end,
+		HasDivergedFollower: diverged.Generation >= max(database.anchor.Generation, 1),
 		ReadLog: func(ctx context.Context, after change.Position, handle func(*change.Transaction) error) error {
-			return l.readSiteLog(ctx, segment.Range{Generation: end.Generation, After: after, Through: end.Position}, handle)
+			return l.readSiteLog(
+				ctx, segment.Range{Generation: end.Generation, After: after, Through: end.Position}, handle,
+			)
 		},
 	})
 }
@@ -39,7 +43,8 @@ func (l *leader) recoverPrimary(ctx context.Context, database databaseState, end
 func (l *leader) checkCutoverDecided(ctx context.Context, end segment.Point) error {
 	return l.lease.useConnection(ctx, queryTimeout, func(ctx context.Context, querier postgres.Querier) error {
 		state, err := fence.Read(ctx, querier)
-		if known, _ := l.env.Topology.Get(); state.Mode == fence.ModeClosed || (end.IsFinal && known.Cutover.Phase == topology.CutoverPreparing) {
+		known, _ := l.env.Topology.Get()
+		if state.Mode == fence.ModeClosed || (end.IsFinal && known.Cutover.Phase == topology.CutoverPreparing) {
 			return errors.New("the slot is lost; a new generation waits for the decision of the cutover in progress")
 		}
 		return err
@@ -47,12 +52,16 @@ func (l *leader) checkCutoverDecided(ctx context.Context, end segment.Point) err
 }
 
 // readSiteLog passes the fragments of a range to handle, from whichever store of the site has appended them.
-func (s *Service) readSiteLog(ctx context.Context, remaining segment.Range, handle func(*change.Transaction) error) error {
+func (s *Service) readSiteLog(
+	ctx context.Context, remaining segment.Range, handle func(*change.Transaction) error,
+) error {
 	var decoder segment.Decoder
 	for remaining.After < remaining.Through {
 		stores := s.describeStores(ctx, append([]config.Node{s.env.Node}, s.peers...), noTimeout)
 		after := segment.Point{Generation: remaining.Generation, Position: remaining.After}
-		index := slices.IndexFunc(stores, func(store rpc.Result[description]) bool { return store.Response.hasNext(after) })
+		index := slices.IndexFunc(stores, func(store rpc.Result[description]) bool {
+			return store.Response.hasNext(after)
+		})
 		if index < 0 {
 			return segment.ErrNotStored
 		}

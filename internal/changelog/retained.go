@@ -112,7 +112,8 @@ func (w *retainedWriter) retainBlock(block segment.Block) {
 	}
 	if w.appender != nil || !w.isInsideTransaction && time.Now().After(w.retryTime) {
 		if err := w.appendBlock(block); err != nil {
-			w.env.Logger.Warn("the retained log has a gap, across which a promotion needs a resync", "error", err.Error())
+			w.env.Logger.Warn("the retained log has a gap, across which a promotion needs a resync",
+				"error", err.Error())
 			w.closeAppender()
 			w.retryTime = time.Now().Add(retainedLogRetryDelay)
 		}

@@ -93,7 +93,8 @@ func (s *Service) enforceRetention(ctx context.Context) error {
 	growthRate := float64(max(0, s.log.GetSize()-previousSize)) / retentionInterval.Seconds()
 	deletedThrough, err := s.log.DeleteSegments(released, int64(s.env.Config.Log.MaxSize))
 	if deletedThrough > released {
-		s.env.Logger.Warn("the log reached log.max_size; a copy that has not passed the deleted position must resync", "position", deletedThrough)
+		s.env.Logger.Warn("the log reached log.max_size; a copy that has not passed the deleted position must resync",
+			"position", deletedThrough)
 	}
 
 	size := s.log.GetSize()

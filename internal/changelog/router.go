@@ -151,7 +151,9 @@ func (r *router) monitorRelay(ctx context.Context) error {
 
 func (r *router) pollRelay(ctx context.Context, relay config.Node, latest *host.Watched[routeSample]) {
 	pollUntilDone(ctx, func() error {
-		report := relayReport{Epoch: r.epoch, Site: r.client.env.Node.Site, Position: r.buffer.getStatus().storedRange.Through}
+		report := relayReport{
+			Epoch: r.epoch, Site: r.client.env.Node.Site, Position: r.buffer.getStatus().storedRange.Through,
+		}
 		storedRange, err := relayReportEndpoint.Call(ctx, r.client.env.Client, relay, report)
 		latest.Update(func(sample *routeSample) { sample.relay, sample.relayTime = storedRange, time.Now() })
 		return err

@@ -81,7 +81,8 @@ func (s *sequencer) resumeAt(fragment *change.Transaction) (bool, error) {
 	case marker.Kind == change.MarkerEpochStart:
 		var payload change.EpochStartPayload
 		// The blocks of one pipeline are consecutive, so it cannot pass from one epoch to another.
-		if err := json.Unmarshal(marker.Payload, &payload); err != nil || payload.Generation == 0 || s.point.Generation != 0 {
+		err := json.Unmarshal(marker.Payload, &payload)
+		if err != nil || payload.Generation == 0 || s.point.Generation != 0 {
 			return false, fmt.Errorf("invalid epoch_start marker after epoch %d: %s", s.point.Epoch, marker.Payload)
 		}
 		if payload.Epoch < s.firstEpoch {

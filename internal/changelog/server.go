@@ -33,7 +33,8 @@ func (s *Service) handleDescribe(ctx context.Context, request describeRequest) (
 	_, err = s.state.WaitUntil(ctx, func(state storeState) bool {
 		result = state.describeHead()
 		result.Tail, result.Ranges = s.log.GetTail(), s.log.GetRanges()
-		isLeader := state.isExtending && state.head.Epoch >= request.MinEpoch && state.head.Generation > request.Diverged.Generation
+		isLeader := state.isExtending && state.head.Epoch >= request.MinEpoch &&
+			state.head.Generation > request.Diverged.Generation
 		return !request.ShouldWaitForLeader || isLeader || result.canServe(request.After)
 	})
 	return result, err
@@ -67,7 +68,8 @@ func (s *Service) handleFollow(ctx context.Context, request followRequest, send 
 	defer reader.Close()
 	s.recordFollower(request.After)
 	var message []byte
-	for after := request.After; request.Through == 0 || after.Position < request.Through; after.Position = reader.GetPosition() {
+	for after := request.After; request.Through == 0 ||
+		after.Position < request.Through; after.Position = reader.GetPosition() {
 		state, changed := s.state.Get()
 		block, err := segment.Block{}, segment.ErrNotStored
 		if request.IncludesUnserved || after.Position < state.head.Position {
@@ -122,6 +124,7 @@ func compareHistory(block segment.Block, follower segment.Point) error {
 	if err != nil || capture.GetCursor(fragments[0]) == follower.Cursor {
 		return err
 	}
-	return rpc.Errorf(codeDiverged, "position %d belongs to transaction %d in the log, and to transaction %d in the follower",
+	return rpc.Errorf(codeDiverged,
+		"position %d belongs to transaction %d in the log, and to transaction %d in the follower",
 		follower.Position, fragments[0].XID, follower.Cursor.XID)
 }

@@ -51,8 +51,9 @@ func (s *Service) GetStatus() Status {
 	state, maxSize := s.getState(), int64(s.env.Config.Log.MaxSize)
 	status := Status{
 		Role: state.role, Slot: s.slotName, Head: newHead(state.head), OldestPosition: state.head.Position,
-		SizeBytes: s.log.GetSize(), MaxSizeBytes: maxSize, RetentionSecondsLeft: s.retention.estimateSecondsLeft(maxSize),
-		IsMirrorStale: state.isExtending && len(s.peers) > 0 && !state.isMirrorInSync,
+		SizeBytes: s.log.GetSize(), MaxSizeBytes: maxSize,
+		RetentionSecondsLeft: s.retention.estimateSecondsLeft(maxSize),
+		IsMirrorStale:        state.isExtending && len(s.peers) > 0 && !state.isMirrorInSync,
 	}
 	if ranges := s.log.GetRanges(); len(ranges) > 0 {
 		status.OldestPosition = ranges[0].After
@@ -69,7 +70,10 @@ func (s *Service) GetStatus() Status {
 func (s *Service) registerMetrics() (err error) {
 	registerGauge := func(name, help string, getValue func(Status) float64) {
 		options := prometheus.GaugeOpts{Name: name, Help: help}
-		err = errors.Join(err, s.env.Metrics.Register(prometheus.NewGaugeFunc(options, func() float64 { return getValue(s.GetStatus()) })))
+		err = errors.Join(
+			err,
+			s.env.Metrics.Register(prometheus.NewGaugeFunc(options, func() float64 { return getValue(s.GetStatus()) })),
+		)
 	}
 	indicators := map[bool]float64{true: 1}
 	registerGauge("lagproof_log_position", "Last position that the log store serves.",
@@ -84,7 +88,8 @@ func (s *Service) registerMetrics() (err error) {
 		func(status Status) float64 { return indicators[status.Role == RoleLeader] })
 	registerGauge("lagproof_log_mirror_stale", "1 if the leader serves the log without its mirror.",
 		func(status Status) float64 { return indicators[status.IsMirrorStale] })
-	registerGauge("lagproof_log_standby_wait_seconds", "Time that the next transaction has waited for the synchronous standby.",
+	registerGauge("lagproof_log_standby_wait_seconds", "Time that the next transaction has waited for the "+
+		"synchronous standby.",
 		func(status Status) float64 { return status.StandbyWaitSeconds })
 	return err
 }

@@ -33,14 +33,19 @@ type survivingSource struct {
 
 // describeSources asks the agents of the other sites, and the log stores of lostSite, which may have outlived their
 // database. The result receives each answer as it arrives, and is closed after the last one or SurvivorTimeout.
-func describeSources(ctx context.Context, configuration *config.Config, client *rpc.Client, shard string, sites []string, lostSite string) <-chan survivingSource {
+func describeSources(
+	ctx context.Context, configuration *config.Config, client *rpc.Client, shard string, sites []string,
+	lostSite string,
+) <-chan survivingSource {
 	var sources []survivingSource
 	for _, store := range configuration.SelectNodes(config.RoleLogStore, shard, lostSite) {
 		sources = append(sources, survivingSource{node: store, describe: describeEndpoint, follow: followEndpoint})
 	}
 	for _, agent := range configuration.SelectNodes(config.RoleAgent, shard, "") {
 		if agent.Site != lostSite && slices.Contains(sites, agent.Site) {
-			sources = append(sources, survivingSource{node: agent, describe: describeRetainedEndpoint, follow: followRetainedEndpoint})
+			sources = append(sources, survivingSource{
+				node: agent, describe: describeRetainedEndpoint, follow: followRetainedEndpoint,
+			})
 		}
 	}
 	answers := make(chan survivingSource, len(sources))
@@ -66,7 +71,9 @@ func describeSources(ctx context.Context, configuration *config.Config, client *
 type SurvivingLog []segment.Range
 
 // ReadSurvivingLog asks the nodes that may hold part of it, for up to SurvivorTimeout.
-func ReadSurvivingLog(ctx context.Context, configuration *config.Config, client *rpc.Client, state topology.State, shard string) (log SurvivingLog) {
+func ReadSurvivingLog(
+	ctx context.Context, configuration *config.Config, client *rpc.Client, state topology.State, shard string,
+) (log SurvivingLog) {
 	for source := range describeSources(ctx, configuration, client, shard, state.Sites, state.PrimarySite) {
 		log = append(log, source.ranges...)
 	}
@@ -76,7 +83,9 @@ func ReadSurvivingLog(ctx context.Context, configuration *config.Config, client 
 // FindEnd returns the highest position that a copy at position can reach.
 func (l SurvivingLog) FindEnd(generation uint64, position change.Position) change.Position {
 	for {
-		index := slices.IndexFunc(l, func(storedRange segment.Range) bool { return storedRange.HasNext(generation, position) })
+		index := slices.IndexFunc(l, func(storedRange segment.Range) bool {
+			return storedRange.HasNext(generation, position)
+		})
 		if index < 0 {
 			return position
 		}
@@ -116,8 +125,10 @@ func (f *follower) fetchFromAnySource(ctx context.Context, state topology.State)
 		<-ctx.Done()
 		return ctx.Err()
 	}
-	if start, isFound := state.FindPromotion(f.shard, f.after.Generation); isFound && f.after.Position < start.FinalPositions[f.shard] {
-		if err := f.fetchFromSurvivor(ctx, state.Sites, start.PreviousSite, start.FinalPositions[f.shard]); !errors.Is(err, errNoSurvivingSource) {
+	start, isFound := state.FindPromotion(f.shard, f.after.Generation)
+	if isFound && f.after.Position < start.FinalPositions[f.shard] {
+		err := f.fetchFromSurvivor(ctx, state.Sites, start.PreviousSite, start.FinalPositions[f.shard])
+		if !errors.Is(err, errNoSurvivingSource) {
 			return err
 		}
 	}
@@ -128,7 +139,9 @@ func (f *follower) fetchFromAnySource(ctx context.Context, state topology.State)
 }
 
 // fetchFromSurvivor reads from the first node that reports the next change.
-func (f *follower) fetchFromSurvivor(ctx context.Context, sites []string, lostSite string, finalPosition change.Position) error {
+func (f *follower) fetchFromSurvivor(
+	ctx context.Context, sites []string, lostSite string, finalPosition change.Position,
+) error {
 	for source := range describeSources(ctx, f.env.Config, f.env.Client, f.shard, sites, lostSite) {
 		if !(description{Ranges: source.ranges}).hasNext(f.after) {
 			continue
@@ -138,5 +151,6 @@ func (f *follower) fetchFromSurvivor(ctx context.Context, sites []string, lostSi
 			return f.acceptBlock(ctx, source.node, block)
 		}))
 	}
-	return fmt.Errorf("%w, at position %d of generation %d", errNoSurvivingSource, f.after.Position+1, f.after.Generation)
+	return fmt.Errorf("%w, at position %d of generation %d",
+		errNoSurvivingSource, f.after.Position+1, f.after.Generation)
 }

@@ -11,7 +11,9 @@ import (
 
 // writeBlocks appends consecutive blocks until ctx ends, with one fsync for all that are
 // waiting. It calls onDurable after each fsync that completes a transaction.
-func (s *Service) writeBlocks(ctx context.Context, blocks <-chan segment.Block, onDurable func(context.Context, segment.Point) error) (err error) {
+func (s *Service) writeBlocks(
+	ctx context.Context, blocks <-chan segment.Block, onDurable func(context.Context, segment.Point) error,
+) (err error) {
 	writer := blockWriter{store: s}
 	defer writer.close(&err)
 	var durable segment.Point

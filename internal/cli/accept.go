@@ -38,7 +38,9 @@ func newAcceptCommand(global *globalOptions) *cobra.Command {
 			"Without a name, list the accepted names and the conditions that can be accepted.",
 		Example: "  lagproof accept\n  lagproof accept setting:TimeZone\n  lagproof accept --revoke setting:TimeZone",
 		RunE: func(command *cobra.Command, names []string) error {
-			return global.runWithSession(command, func(command *cobra.Command, session *session) error { return options.run(command, session, names) })
+			return global.runWithSession(command, func(command *cobra.Command, session *session) error {
+				return options.run(command, session, names)
+			})
 		},
 	}
 	command.Flags().BoolVar(&options.shouldRevoke, "revoke", false, "withdraw the acceptance of each NAME")
@@ -55,7 +57,9 @@ func (o *acceptOptions) run(command *cobra.Command, session *session, names []st
 	}
 	cluster := session.collectStatus(command.Context())
 	for _, name := range names {
-		isCurrent := name != "" && slices.ContainsFunc(cluster.Conditions, func(condition readiness.Condition) bool { return condition.Name == name })
+		isCurrent := name != "" && slices.ContainsFunc(cluster.Conditions, func(condition readiness.Condition) bool {
+			return condition.Name == name
+		})
 		if !state.IsAccepted(name) && !isCurrent {
 			return exitErrorf(exitUsage, "no condition is called %q; lagproof accept lists the names", name)
 		}
@@ -65,7 +69,9 @@ func (o *acceptOptions) run(command *cobra.Command, session *session, names []st
 			return err
 		}
 	}
-	list := acceptanceList{Accepted: append([]topology.Acceptance{}, state.Acceptances...), Unaccepted: []readiness.Condition{}}
+	list := acceptanceList{
+		Accepted: append([]topology.Acceptance{}, state.Acceptances...), Unaccepted: []readiness.Condition{},
+	}
 	for _, condition := range slices.Concat(cluster.Conditions, cluster.AcceptedConditions) {
 		if condition.Name != "" && !state.IsAccepted(condition.Name) {
 			list.Unaccepted = append(list.Unaccepted, condition)
@@ -74,8 +80,12 @@ func (o *acceptOptions) run(command *cobra.Command, session *session, names []st
 	return o.printResult(command, list, list.writeText)
 }
 
-func (o *acceptOptions) updateAcceptances(command *cobra.Command, session *session, names []string) (topology.State, error) {
-	entry := audit.FillDefaults(audit.Entry{Action: "accept", Details: map[string]string{"names": strings.Join(names, ", ")}})
+func (o *acceptOptions) updateAcceptances(
+	command *cobra.Command, session *session, names []string,
+) (topology.State, error) {
+	entry := audit.FillDefaults(audit.Entry{
+		Action: "accept", Details: map[string]string{"names": strings.Join(names, ", ")},
+	})
 	if o.shouldRevoke {
 		entry.Action = "revoke_acceptance"
 	}
@@ -96,7 +106,8 @@ func (o *acceptOptions) updateAcceptances(command *cobra.Command, session *sessi
 
 func (l acceptanceList) writeText(output io.Writer) {
 	for _, acceptance := range l.Accepted {
-		fmt.Fprintf(output, "Accepted %s (%s, %s)\n", acceptance.Name, acceptance.Actor, acceptance.Time.Format(time.RFC3339))
+		fmt.Fprintf(output, "Accepted %s (%s, %s)\n",
+			acceptance.Name, acceptance.Actor, acceptance.Time.Format(time.RFC3339))
 	}
 	if len(l.Unaccepted) == 0 {
 		fmt.Fprintln(output, "Nothing is waiting to be accepted.")

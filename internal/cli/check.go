@@ -65,7 +65,8 @@ func newCheckCommand(options *globalOptions) *cobra.Command {
 		}),
 	}
 	addAdoptFlag(command)
-	command.Flags().BoolVar(&printsPlan, "plan", false, "print the SQL that start will run, with its grants, locks and undo steps")
+	command.Flags().BoolVar(&printsPlan, "plan", false,
+		"print the SQL that start will run, with its grants, locks and undo steps")
 	return command
 }
 
@@ -124,7 +125,10 @@ func inspectCopies(
 	})
 	responses := schema.CheckEndpoint.CallAll(ctx, session.client, agents, request)
 
-	result := &checkResult{IsReady: true, PrimarySite: state.PrimarySite, Findings: []copyFinding{}, Excluded: append([]string{}, session.config.Schema.Exclude...)}
+	result := &checkResult{
+		IsReady: true, PrimarySite: state.PrimarySite, Findings: []copyFinding{},
+		Excluded: append([]string{}, session.config.Schema.Exclude...),
+	}
 	sourceReports := map[string]preflight.Report{}
 	result.sourceReports = sourceReports
 	for _, response := range responses {
@@ -136,11 +140,13 @@ func inspectCopies(
 		result.addFindings(response.Node, response.Response.Findings...)
 		source, isFound := sourceReports[response.Node.Shard]
 		result.addFindings(response.Node, preflight.CheckWALRetention(source.Facts, response.Response.Facts)...)
-		result.addFindings(response.Node, preflight.AnnounceConditions(source, response.Response, response.Node.Site == state.PrimarySite)...)
+		result.addFindings(response.Node, preflight.AnnounceConditions(source, response.Response,
+			response.Node.Site == state.PrimarySite)...)
 		if response.Err != nil {
 			result.addFindings(response.Node, preflight.Finding{
 				Severity: preflight.SeverityError, Object: "node " + response.Node.Name,
-				Problem: fmt.Sprintf("could not inspect its database: %v", response.Err), Remedy: "Make sure that the node is running (lagproof node).",
+				Problem: fmt.Sprintf("could not inspect its database: %v", response.Err),
+				Remedy:  "Make sure that the node is running (lagproof node).",
 			})
 		} else if isFound && response.Node.Site != state.PrimarySite {
 			result.addFindings(response.Node, preflight.Compare(source.Facts, response.Response.Facts)...)
@@ -148,7 +154,10 @@ func inspectCopies(
 	}
 	copies := make([]preflight.Copy, len(responses))
 	for index, response := range responses {
-		copies[index] = preflight.Copy{Shard: response.Node.Shard, IsPrimary: response.Node.Site == state.PrimarySite, Facts: response.Response.Facts}
+		copies[index] = preflight.Copy{
+			Shard: response.Node.Shard, IsPrimary: response.Node.Site == state.PrimarySite,
+			Facts: response.Response.Facts,
+		}
 	}
 	for index, response := range responses {
 		if otherIndex := preflight.FindSharedDatabase(copies, index); otherIndex >= 0 {
@@ -182,7 +191,9 @@ func (r *checkResult) computeEstimate(ctx context.Context, session *session, sta
 
 func collectPlans(ctx context.Context, session *session, primarySite string) ([]shardPlan, error) {
 	var plans []shardPlan
-	for _, response := range schema.PlanEndpoint.CallAll(ctx, session.client, session.config.SelectNodes(config.RoleAgent, "", primarySite), rpc.Empty{}) {
+	for _, response := range schema.PlanEndpoint.CallAll(
+		ctx, session.client, session.config.SelectNodes(config.RoleAgent, "", primarySite), rpc.Empty{},
+	) {
 		if response.Err != nil {
 			return nil, withExitStatus(exitRefused, response.Err)
 		}
@@ -208,7 +219,8 @@ func (r *checkResult) getRefusal() error {
 	if len(objects) == 0 {
 		return nil
 	}
-	return exitErrorf(exitRefused, "%w because of %s; nothing was changed", errCheckRefused, strings.Join(objects, ", "))
+	return exitErrorf(exitRefused, "%w because of %s; nothing was changed",
+		errCheckRefused, strings.Join(objects, ", "))
 }
 
 // printFindings prints a finding that several copies share once.
@@ -219,7 +231,8 @@ func (r *checkResult) printFindings(output io.Writer) {
 	}
 	for _, finding := range r.Findings {
 		if names, isFound := copyNames[finding.Finding]; isFound {
-			fmt.Fprintf(output, "%s: %s %s\n  at: %s\n  remedy: %s\n", finding.Severity, finding.Object, finding.Problem, strings.Join(names, ", "), finding.Remedy)
+			fmt.Fprintf(output, "%s: %s %s\n  at: %s\n  remedy: %s\n",
+				finding.Severity, finding.Object, finding.Problem, strings.Join(names, ", "), finding.Remedy)
 			delete(copyNames, finding.Finding)
 		}
 	}
@@ -233,10 +246,13 @@ func (r *checkResult) printReport(output io.Writer) {
 	const stalePercentage = 100 * estimate.StaleFraction
 	estimate := r.Estimate
 	formatSize := func(byteCount int64) string { return humanize.IBytes(uint64(byteCount)) }
-	fmt.Fprintf(output, "Data:\t%s, about %s rows, %s\n", english.Plural(estimate.TableCount, "table", ""), humanize.Comma(estimate.RowCount), formatSize(estimate.TableBytes))
+	fmt.Fprintf(output, "Data:\t%s, about %s rows, %s\n",
+		english.Plural(estimate.TableCount, "table", ""), humanize.Comma(estimate.RowCount),
+		formatSize(estimate.TableBytes))
 	fmt.Fprintf(output, "Disk per site:\t%s for PostgreSQL, %s for lagproof's digest index\n",
 		formatSize(estimate.TableBytes+estimate.IndexBytes), formatSize(estimate.DigestIndexBytes))
-	fmt.Fprintf(output, "Bandwidth:\t%s for the copy, then about %s/s per target (the current WAL rate), before compression\n",
+	fmt.Fprintf(output,
+		"Bandwidth:\t%s for the copy, then about %s/s per target (the current WAL rate), before compression\n",
 		formatSize(estimate.TransferBytes), formatSize(estimate.WALBytesPerSecond))
 	formatRate := func(rate int64) string {
 		if rate == 0 {
@@ -257,7 +273,10 @@ func (r *checkResult) printReport(output io.Writer) {
 func (r *checkResult) printPlans(output io.Writer) {
 	fmt.Fprint(output, schema.PlanHeader)
 	for _, plan := range r.Plans {
-		fmt.Fprintf(output, "\n-- Shard %s at site %s\nSET lagproof.agent = on;\nSET search_path = pg_catalog, pg_temp;\n", plan.Shard, r.PrimarySite)
+		fmt.Fprintf(
+			output, "\n-- Shard %s at site %s\nSET lagproof.agent = on;\nSET search_path = pg_catalog, pg_temp;\n",
+			plan.Shard, r.PrimarySite,
+		)
 		for _, step := range plan.Steps {
 			fmt.Fprint(output, "\n", step.FormatScript())
 		}

@@ -27,7 +27,9 @@ func newPauseCommand(options *globalOptions) *cobra.Command {
 			"capturing, so the primary retains no WAL. status shows how long the log can hold the backlog.",
 		Args: cobra.NoArgs,
 		RunE: options.withSession(func(command *cobra.Command, session *session) error {
-			return options.updateControls(command, session, nil, func(controls *topology.Controls) { controls.IsPaused = true })
+			return options.updateControls(command, session, nil, func(controls *topology.Controls) {
+				controls.IsPaused = true
+			})
 		}),
 	}
 }
@@ -38,7 +40,9 @@ func newResumeCommand(options *globalOptions) *cobra.Command {
 		Short: "Continue after pause",
 		Args:  cobra.NoArgs,
 		RunE: options.withSession(func(command *cobra.Command, session *session) error {
-			return options.updateControls(command, session, nil, func(controls *topology.Controls) { controls.IsPaused = false })
+			return options.updateControls(command, session, nil, func(controls *topology.Controls) {
+				controls.IsPaused = false
+			})
 		}),
 	}
 }
@@ -50,9 +54,10 @@ func getRateFields(controls *topology.Controls) map[string]*int64 {
 func newThrottleCommand(options *globalOptions) *cobra.Command {
 	rates, rateTexts := map[string]config.ByteSize{}, map[string]string{}
 	command := &cobra.Command{
-		Use:     "throttle [--copy RATE] [--scrub RATE] [--repair RATE]",
-		Short:   "Show or change the rate limits of the running migration",
-		Long:    "Limit the bytes per second of each copy. The limits take effect at once and survive restarts.\nA rate of 0 restores the value in the configuration file.",
+		Use:   "throttle [--copy RATE] [--scrub RATE] [--repair RATE]",
+		Short: "Show or change the rate limits of the running migration",
+		Long: "Limit the bytes per second of each copy. The limits take effect at once and survive restarts.\n" +
+			"A rate of 0 restores the value in the configuration file.",
 		Example: "  lagproof throttle --copy 50MB --scrub 10MiB/s\n  lagproof throttle --copy 0",
 		Args:    cobra.NoArgs,
 		RunE: options.withSession(func(command *cobra.Command, session *session) error {
@@ -67,7 +72,8 @@ func newThrottleCommand(options *globalOptions) *cobra.Command {
 		}),
 	}
 	for name := range getRateFields(&topology.Controls{}) {
-		command.Flags().Func(name, "bytes per second of the "+name+", as a `rate` such as 50MB", func(text string) error {
+		command.Flags().Func(name, "bytes per second of the "+name+
+			", as a `rate` such as 50MB", func(text string) error {
 			var rate config.ByteSize
 			err := rate.UnmarshalText([]byte(strings.TrimSuffix(text, "/s")))
 			rates[name], rateTexts[name] = rate, text
@@ -78,12 +84,16 @@ func newThrottleCommand(options *globalOptions) *cobra.Command {
 }
 
 // updateControls applies modify, unless it is nil, and prints the resulting controls.
-func (o *globalOptions) updateControls(command *cobra.Command, session *session, auditDetails map[string]string, modify func(*topology.Controls)) (err error) {
+func (o *globalOptions) updateControls(
+	command *cobra.Command, session *session, auditDetails map[string]string, modify func(*topology.Controls),
+) (err error) {
 	var state topology.State
 	if modify == nil {
 		state, err = session.readState(command.Context())
 	} else {
-		state, err = session.updateState(command.Context(), audit.Entry{Action: command.Name(), Details: auditDetails}, func(state *topology.State) error {
+		state, err = session.updateState(command.Context(), audit.Entry{
+			Action: command.Name(), Details: auditDetails,
+		}, func(state *topology.State) error {
 			modify(&state.Controls)
 			return nil
 		})

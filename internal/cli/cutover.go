@@ -33,17 +33,21 @@ func newCutoverCommand(global *globalOptions) *cobra.Command {
 			"together. The old primary becomes a verified replica, so a rollback is a cutover to it.\n\n" +
 			"Exit status 3 leaves the primary unchanged. Exit status 4 means that the decision is unknown\n" +
 			"or not yet applied everywhere; the nodes complete it by themselves, and the command can be repeated.",
-		Example: "  lagproof cutover --to cloud-a --dry-run\n  lagproof cutover --to cloud-a --timeout 10m --max-pause 1s",
-		Args:    cobra.NoArgs,
-		RunE:    global.withSession(options.run),
+		Example: "  lagproof cutover --to cloud-a --dry-run\n" +
+			"  lagproof cutover --to cloud-a --timeout 10m --max-pause 1s",
+		Args: cobra.NoArgs,
+		RunE: global.withSession(options.run),
 	}
 	flags := command.Flags()
 	flags.StringVar(&options.targetSite, "to", "", "the `site` that becomes the primary")
-	flags.DurationVar(&options.timeout, "timeout", 5*time.Minute, "how long to wait for the preconditions and repeat aborted attempts (--dry-run waits only if this is given)")
-	flags.DurationVar(&options.maxPause, "max-pause", 0, "abort an attempt that pauses writes for longer (default: cutover.max_pause)")
+	flags.DurationVar(&options.timeout, "timeout", 5*time.Minute,
+		"how long to wait for the preconditions and repeat aborted attempts (--dry-run waits only if this is given)")
+	flags.DurationVar(&options.maxPause, "max-pause", 0,
+		"abort an attempt that pauses writes for longer (default: cutover.max_pause)")
 	flags.BoolVar(&options.isDryRun, "dry-run", false, "check the preconditions and change nothing")
 	flags.BoolVar(&options.shouldAbort, "abort", false, "abort the attempt in progress, unless it has committed")
-	flags.BoolVar(&options.allowsDirectWriters, "allow-direct-writers", false, "proceed although clients bypass the gateway; the old primary refuses their later writes")
+	flags.BoolVar(&options.allowsDirectWriters, "allow-direct-writers", false,
+		"proceed although clients bypass the gateway; the old primary refuses their later writes")
 	command.MarkFlagsOneRequired("to", "abort")
 	command.MarkFlagsMutuallyExclusive("dry-run", "abort")
 	return command
@@ -80,17 +84,21 @@ func (o *cutoverOptions) switchPrimary(command *cobra.Command, operator *cutover
 		return err
 	}
 	if len(outcome.SkippedGateways) > 0 {
-		printProgressf(command, "warning: unreachable gateways were not drained: %s", strings.Join(outcome.SkippedGateways, ", "))
+		printProgressf(command, "warning: unreachable gateways were not drained: %s",
+			strings.Join(outcome.SkippedGateways, ", "))
 	}
 	return o.printResult(command, outcome, func(output io.Writer) {
 		fmt.Fprintf(output, "Site %s is the primary at epoch %d.\n", outcome.PrimarySite, outcome.Epoch)
 		if pause := outcome.GetPause(); pause > 0 {
-			fmt.Fprintf(output, "Writes were paused for %s. To roll back: lagproof cutover --to %s\n", pause.Round(time.Millisecond), outcome.SourceSite)
+			fmt.Fprintf(output, "Writes were paused for %s. To roll back: lagproof cutover --to %s\n",
+				pause.Round(time.Millisecond), outcome.SourceSite)
 		}
 	})
 }
 
-func (o *cutoverOptions) checkPreconditions(command *cobra.Command, session *session, operator *cutover.Operator) error {
+func (o *cutoverOptions) checkPreconditions(
+	command *cobra.Command, session *session, operator *cutover.Operator,
+) error {
 	deadline := time.Now()
 	if command.Flags().Changed("timeout") {
 		deadline = deadline.Add(o.timeout)
@@ -118,10 +126,12 @@ func (o *cutoverOptions) abortAttempt(command *cobra.Command, operator *cutover.
 		return exitErrorf(exitFailure, "the abort may not have been recorded: %w", err)
 	}
 	if outcome.Phase == topology.CutoverCommitted {
-		return exitErrorf(exitRefused, "attempt %d has committed and site %s is the primary; to roll back, run lagproof cutover --to %s",
+		return exitErrorf(exitRefused,
+			"attempt %d has committed and site %s is the primary; to roll back, run lagproof cutover --to %s",
 			outcome.Attempt, outcome.PrimarySite, outcome.SourceSite)
 	}
 	return o.printResult(command, outcome, func(output io.Writer) {
-		fmt.Fprintf(output, "No attempt is in progress. Site %s is the primary at epoch %d.\n", outcome.PrimarySite, outcome.Epoch)
+		fmt.Fprintf(output, "No attempt is in progress. Site %s is the primary at epoch %d.\n",
+			outcome.PrimarySite, outcome.Epoch)
 	})
 }

@@ -19,9 +19,12 @@ func (s *session) describeGatewaySessions(ctx context.Context) []string {
 	defer cancel()
 	var failures []string
 	var statuses []gateway.Status
-	for _, result := range gateway.InspectEndpoint.CallAll(ctx, s.client, s.config.SelectNodes(config.RoleGateway, "", ""), rpc.Empty{}) {
+	for _, result := range gateway.InspectEndpoint.CallAll(
+		ctx, s.client, s.config.SelectNodes(config.RoleGateway, "", ""), rpc.Empty{},
+	) {
 		if result.Err != nil {
-			failures = append(failures, fmt.Sprintf("the sessions of gateway %s are unknown: %v", result.Node.Name, result.Err))
+			failures = append(failures, fmt.Sprintf("the sessions of gateway %s are unknown: %v",
+				result.Node.Name, result.Err))
 		}
 		statuses = append(statuses, result.Response)
 	}

@@ -31,12 +31,16 @@ func newDashboardCommand(options *globalOptions) *cobra.Command {
 			defer func() { _ = listener.Close() }()
 			token := rand.Text()
 			address := fmt.Sprintf("http://%s/%s/", listener.Addr(), token)
-			if err := options.printResult(command, map[string]string{"url": address}, func(output io.Writer) { fmt.Fprintln(output, address) }); err != nil {
+			if err := options.printResult(command, map[string]string{"url": address}, func(output io.Writer) {
+				fmt.Fprintln(output, address)
+			}); err != nil {
 				return err
 			}
 			fmt.Fprintf(command.ErrOrStderr(), "Open this address in a browser, and keep it private. Press Ctrl-C to stop.\n"+
-				"If the browser is on another machine, first run there: ssh -N -L %[1]s:%[1]s THIS_HOST\n", listener.Addr())
-			return rpc.ServeHTTP(command.Context(), listener, dashboard.NewHandler(session.config, session.client, session.topology, token))
+				"If the browser is on another machine, first run there: ssh -N -L %[1]s:%[1]s THIS_HOST\n",
+				listener.Addr())
+			return rpc.ServeHTTP(command.Context(), listener,
+				dashboard.NewHandler(session.config, session.client, session.topology, token))
 		}),
 	}
 	command.Flags().Uint16Var(&port, "port", 0, "local `port` (default: any free port)")

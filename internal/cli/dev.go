@@ -84,7 +84,8 @@ A node's process:
 			return devcluster.InjectFault(command.Context(), options.directory, fault)
 		},
 	}
-	command.Flags().StringVar(&fault.Direction, "direction", "", "traffic that a link fault affects: in, out or both (default both; in for delay)")
+	command.Flags().StringVar(&fault.Direction, "direction",
+		"", "traffic that a link fault affects: in, out or both (default both; in for delay)")
 	command.Flags().StringVar(&fault.Peer, "peer", "", "limit a link fault to the link with this `site`")
 	command.Flags().StringVar(&fault.Binary, "binary", "", "executable `file` that the node runs from its restart on")
 	command.Flags().StringVar(&fault.Only, "only", "", "limit a node fault to the node's process or its database")
@@ -104,12 +105,14 @@ func newDevStatusCommand(options *devOptions) *cobra.Command {
 			return options.printResult(command, status, func(output io.Writer) {
 				fmt.Fprintln(output, "NODE\tRUNNING\tPID\tMETRICS")
 				for _, node := range status.Nodes {
-					fmt.Fprintf(output, "%s\t%t\t%d\thttp://%s/metrics\n", node.Name, node.PID != 0, node.PID, node.MonitoringAddress)
+					fmt.Fprintf(output, "%s\t%t\t%d\thttp://%s/metrics\n",
+						node.Name, node.PID != 0, node.PID, node.MonitoringAddress)
 				}
 				fmt.Fprintln(output, "\nFROM\tTO\tDELIVERED\tCUT\tSTALLED\tDELAY\tCAP (BYTES/S)")
 				for _, link := range status.Links {
 					fmt.Fprintf(output, "%s\t%s\t%s\t%t\t%t\t%s\t%d\n", link.From, link.To,
-						humanize.Bytes(uint64(link.ByteCount)), link.IsCut, link.IsStalled, link.Delay, link.BytesPerSecond)
+						humanize.Bytes(uint64(link.ByteCount)), link.IsCut, link.IsStalled, link.Delay,
+						link.BytesPerSecond)
 				}
 			})
 		},
@@ -132,7 +135,9 @@ func newDevDSNCommand(options *devOptions) *cobra.Command {
 				return exitErrorf(exitUsage, "--shard is %d; expected 0 to %d", shardIndex, len(targets)-1)
 			}
 			dsn := targets[shardIndex].DSN
-			return options.printResult(command, map[string]string{"dsn": dsn}, func(output io.Writer) { fmt.Fprintln(output, dsn) })
+			return options.printResult(command, map[string]string{"dsn": dsn}, func(output io.Writer) {
+				fmt.Fprintln(output, dsn)
+			})
 		},
 	}
 	command.Flags().UintVar(&shardIndex, "shard", 0, "`index` of the shard")

@@ -66,7 +66,8 @@ func (o *devOptions) readTargets(target string) ([]workload.Target, error) {
 			dsn = shard.Gateway
 		}
 		if dsn == "" {
-			return nil, exitErrorf(exitUsage, "unknown target %q; expected %s or one of the sites %v", target, gatewayTarget, devcluster.Sites)
+			return nil, exitErrorf(exitUsage, "unknown target %q; expected %s or one of the sites %v",
+				target, gatewayTarget, devcluster.Sites)
 		}
 		targets = append(targets, workload.Target{Shard: shard.Name, DSN: dsn})
 	}
@@ -92,7 +93,8 @@ func printLoadSummary(output io.Writer, summary workload.Summary) {
 	fmt.Fprintf(output, "transactions\t%d acknowledged, %d refused, %d of unknown outcome, %d unsent\n",
 		summary.AcknowledgedCount, summary.RefusedCount, summary.UnknownCount, summary.UnsentCount)
 	fmt.Fprintf(output, "throughput\t%.0f transactions/s and %.0f row changes/s for %.1f s\n",
-		float64(summary.AcknowledgedCount)/summary.Seconds, float64(summary.ChangeCount)/summary.Seconds, summary.Seconds)
+		float64(summary.AcknowledgedCount)/summary.Seconds, float64(summary.ChangeCount)/summary.Seconds,
+		summary.Seconds)
 	latency := summary.Latency
 	fmt.Fprintf(output, "latency\tp50 %.1f ms, p90 %.1f ms, p99 %.1f ms, p99.9 %.1f ms, max %.1f ms\n",
 		latency.P50, latency.P90, latency.P99, latency.P999, latency.Max)

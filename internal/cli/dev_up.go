@@ -28,16 +28,25 @@ func newDevUpCommand(options *devOptions) *cobra.Command {
 	}
 	flags := command.Flags()
 	flags.IntVar(&cluster.ShardCount, "shards", 1, "number of shards")
-	flags.StringVar(&cluster.InitSQLPath, "init-sql", "", "psql script `file` that fills each source shard (default: the freight sample schema)")
-	flags.StringArrayVar(&cluster.Variables, "var", nil, "psql variable of the script, as `NAME=VALUE`; the sample has shipments and documents")
+	flags.StringVar(&cluster.InitSQLPath, "init-sql",
+		"", "psql script `file` that fills each source shard (default: the freight sample schema)")
+	flags.StringArrayVar(&cluster.Variables, "var", nil,
+		"psql variable of the script, as `NAME=VALUE`; the sample has shipments and documents")
 	flags.StringArrayVar(&cluster.ConfigOverrides, "set", nil, "override a configuration key, as `KEY=VALUE`")
-	flags.StringArrayVar(&cluster.PostgresSettings, "postgres-setting", nil, "PostgreSQL setting, as `[SITE:]NAME=VALUE`")
-	flags.StringArrayVar(&cluster.PostgresBinDirectories, "postgres-bin", nil, "PostgreSQL's programs, as `[SITE:]DIRECTORY`")
-	flags.StringArrayVar(&cluster.InitdbArguments, "initdb-argument", nil, "`argument` for initdb, such as --data-checksums")
-	flags.BoolVar(&cluster.ShouldRecordHistory, "record-history", false, "keep every change of every copy in the test_decoding slot "+devcluster.HistorySlot)
-	flags.BoolVar(&cluster.ShouldUseTmpfs, "tmpfs", false, "keep each disk in memory, as a file system that the fault fill can fill")
-	flags.TextVar(&cluster.LogLevel, "log-level", slog.LevelInfo, "lowest `level` that nodes log: debug, info, warn or error")
-	flags.StringVar(&cluster.NodeBinary, "node-binary", "", "executable `file` that the nodes run, such as an earlier release (default: this one)")
+	flags.StringArrayVar(&cluster.PostgresSettings, "postgres-setting", nil,
+		"PostgreSQL setting, as `[SITE:]NAME=VALUE`")
+	flags.StringArrayVar(&cluster.PostgresBinDirectories, "postgres-bin", nil,
+		"PostgreSQL's programs, as `[SITE:]DIRECTORY`")
+	flags.StringArrayVar(&cluster.InitdbArguments, "initdb-argument", nil,
+		"`argument` for initdb, such as --data-checksums")
+	flags.BoolVar(&cluster.ShouldRecordHistory, "record-history", false,
+		"keep every change of every copy in the test_decoding slot "+devcluster.HistorySlot)
+	flags.BoolVar(&cluster.ShouldUseTmpfs, "tmpfs", false,
+		"keep each disk in memory, as a file system that the fault fill can fill")
+	flags.TextVar(&cluster.LogLevel, "log-level", slog.LevelInfo,
+		"lowest `level` that nodes log: debug, info, warn or error")
+	flags.StringVar(&cluster.NodeBinary, "node-binary",
+		"", "executable `file` that the nodes run, such as an earlier release (default: this one)")
 	flags.IntVar(&cluster.OwnerPID, "owner-pid", 0, "stop the cluster when the process with this `PID` exits")
 	return command
 }
@@ -53,7 +62,9 @@ func runDevUp(command *cobra.Command, options *devOptions, cluster devcluster.Op
 		return withExitStatus(exitUsage, err)
 	}
 	reportProgress := func(message string) { printProgressf(command, "%s", message) }
-	if err := devcluster.Up(command.Context(), cluster, []string{"dev", "supervise", "--dir", cluster.Directory}, reportProgress); err != nil {
+	if err := devcluster.Up(
+		command.Context(), cluster, []string{"dev", "supervise", "--dir", cluster.Directory}, reportProgress,
+	); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(command.Context(), devReadyTimeout)
@@ -67,7 +78,8 @@ func runDevUp(command *cobra.Command, options *devOptions, cluster devcluster.Op
 		return err
 	}
 	return options.printResult(command, endpoints, func(output io.Writer) {
-		fmt.Fprintf(output, "The cluster is ready. Begin the migration with:\n  lagproof start --config %s\n", options.configPath)
+		fmt.Fprintf(output, "The cluster is ready. Begin the migration with:\n  lagproof start --config %s\n",
+			options.configPath)
 	})
 }
 

@@ -9,7 +9,10 @@ import (
 func init() { registerCommand(newFinishCommand) }
 
 func newFinishCommand(options *globalOptions) *cobra.Command {
-	retirement := siteChange{options, (*cutover.Operator).RetireSite, "Site %s is retired and stays fenced. Move clients off its gateways, then shut its machines down.\n"}
+	retirement := siteChange{
+		options, (*cutover.Operator).RetireSite,
+		"Site %s is retired and stays fenced. Move clients off its gateways, then shut its machines down.\n",
+	}
 	return retirement.attachTo(&cobra.Command{
 		Use:   "finish [SITE]",
 		Short: "Retire the old site after a cutover",

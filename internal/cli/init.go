@@ -30,11 +30,14 @@ type layoutOptions struct {
 func (o *layoutOptions) addFlags(command *cobra.Command) {
 	flags := command.Flags()
 	flags.StringArrayVar(&o.Sources, "source", nil, "`DSN` of the source database; repeat it for each shard")
-	flags.StringArrayVar(&o.Targets, "target", nil, "`DSN` of an empty target database; repeat it for each site, and within a site for each shard")
-	flags.StringSliceVar(&o.Sites, "sites", nil, "`names` of the sites, the source first (default onprem,cloud-a,cloud-b,...)")
+	flags.StringArrayVar(&o.Targets, "target", nil,
+		"`DSN` of an empty target database; repeat it for each site, and within a site for each shard")
+	flags.StringSliceVar(&o.Sites, "sites", nil,
+		"`names` of the sites, the source first (default onprem,cloud-a,cloud-b,...)")
 	flags.StringVar((*string)(&o.Durability), "durability", string(config.DurabilitySynchronousStandby),
 		"what a site needs to become the primary: synchronous_standby, replicated_storage or single_disk")
-	flags.IntVar(&o.firstPort, "first-port", 0, "first of the consecutive `port`s that the nodes use (default: any free ports; 7400 with --hosts)")
+	flags.IntVar(&o.firstPort, "first-port", 0,
+		"first of the consecutive `port`s that the nodes use (default: any free ports; 7400 with --hosts)")
 	flags.StringArrayVar(&o.overrides, "set", nil, "override a configuration key, as `KEY=VALUE`")
 	// Further operands continue the list of --target.
 	command.Args = func(command *cobra.Command, operands []string) error {
@@ -52,7 +55,8 @@ func newInitCommand(global *globalOptions) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "init --source DSN --target DSN...",
 		Short: "Write a configuration and certificates",
-		Long:  "Write the configuration file and, beside it, the directory of certificates. It connects to no\ndatabase and never replaces a file.",
+		Long: "Write the configuration file and, beside it, the directory of certificates. It connects to no\n" +
+			"database and never replaces a file.",
 		Example: "  lagproof init --source postgres://dba@db1/billing --target postgres://dba@db2/billing\n" +
 			"  lagproof init --source ... --target ... --target ... --sites paris,east,west --hosts paris1,east1,west1",
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -68,16 +72,23 @@ func newInitCommand(global *globalOptions) *cobra.Command {
 			if err := pki.Generate(configuration.SecretsDirectory, configuration.Nodes); err != nil {
 				return err
 			}
-			paths := map[string]string{"config": configuration.Path, "secrets_directory": configuration.SecretsDirectory}
+			paths := map[string]string{
+				"config": configuration.Path, "secrets_directory": configuration.SecretsDirectory,
+			}
 			return global.printResult(command, paths, func(output io.Writer) {
-				fmt.Fprintf(output, "Configuration:\t%s\nCertificates:\t%s\n", configuration.Path, configuration.SecretsDirectory)
-				fmt.Fprintln(output, "Next, run lagproof node --all on each host, then lagproof check and lagproof start.")
+				fmt.Fprintf(output, "Configuration:\t%s\nCertificates:\t%s\n",
+					configuration.Path, configuration.SecretsDirectory)
+				fmt.Fprintln(
+					output, "Next, run lagproof node --all on each host, then lagproof check and lagproof start.",
+				)
 			})
 		},
 	}
 	options.addFlags(command)
-	command.Flags().StringSliceVar(&options.Hosts, "hosts", nil, "`host` of each site's nodes, the source first (default: this host)")
-	command.Flags().BoolVar(&isCertificatesOnly, "certificates-only", false, "create the missing certificates of an existing configuration")
+	command.Flags().StringSliceVar(&options.Hosts, "hosts", nil,
+		"`host` of each site's nodes, the source first (default: this host)")
+	command.Flags().BoolVar(&isCertificatesOnly, "certificates-only", false,
+		"create the missing certificates of an existing configuration")
 	command.MarkFlagsMutuallyExclusive("certificates-only", "source")
 	return command
 }
@@ -95,9 +106,12 @@ func (o *layoutOptions) writeConfig(ctx context.Context, path string) error {
 	}
 	saved, err := config.Load(path)
 	if err == nil && pki.HasSecrets(saved.SecretsDirectory) {
-		// The secrets are the migration's identity, so the nodes would resume the earlier migration on the new databases.
-		err = fmt.Errorf("%s holds the secrets of an earlier configuration, and each migration needs its own; use another directory, "+
-			"or delete these secrets and the data directories if that migration never started or was uninstalled", saved.SecretsDirectory)
+		// The secrets are the migration's identity, so the nodes would resume the earlier migration on the new
+		// databases.
+		err = fmt.Errorf("%s holds the secrets of an earlier configuration, and each migration needs its own; "+
+			"use another directory, "+
+			"or delete these secrets and the data directories if that migration never started or was uninstalled",
+			saved.SecretsDirectory)
 	}
 	if err != nil {
 		return withExitStatus(exitUsage, errors.Join(err, os.Remove(path)))

@@ -17,11 +17,13 @@ func newLostChangesCommand(global *globalOptions) *cobra.Command {
 		Use:   "lost-changes",
 		Short: "Export the transactions that a promotion left out, once the old primary has returned",
 		Long: "Write each change that the old primary committed and no survivor received to stdout, as one line of JSON,\n" +
-			"in commit order for each shard. A shard that has not returned, or whose changes are incomplete, is an error.",
+			"in commit order for each shard. A shard that has not returned, " +
+			"or whose changes are incomplete, is an error.",
 		Args: cobra.NoArgs,
 	}
 	shard := command.Flags().String("shard", "", "select only this `shard`")
-	epoch := command.Flags().Uint64("epoch", 0, "the `epoch` that the promotion ended (default: that of the latest promotion)")
+	epoch := command.Flags().Uint64("epoch", 0,
+		"the `epoch` that the promotion ended (default: that of the latest promotion)")
 	command.RunE = global.withSession(func(command *cobra.Command, session *session) error {
 		return exportLostChanges(command, session, *shard, *epoch)
 	})

@@ -64,7 +64,8 @@ func newMismatchesCommand(global *globalOptions) *cobra.Command {
 			return options.runWithLister(command, options.printList)
 		},
 	}
-	command.PersistentFlags().DurationVar(&options.timeout, "timeout", 30*time.Second, "how long to wait for each response")
+	command.PersistentFlags().DurationVar(&options.timeout, "timeout", 30*time.Second,
+		"how long to wait for each response")
 	flags := command.Flags()
 	flags.StringVar(&options.shard, "shard", "", "select only this `shard`")
 	flags.StringVar(&options.filter.Site, "site", "", "select only this outlier `site`")
@@ -93,7 +94,9 @@ type findingLister struct {
 	timeout time.Duration
 }
 
-func (o *mismatchOptions) runWithLister(command *cobra.Command, run func(*cobra.Command, findingLister) error) (err error) {
+func (o *mismatchOptions) runWithLister(
+	command *cobra.Command, run func(*cobra.Command, findingLister) error,
+) (err error) {
 	if o.incident != "" {
 		if o.shard, o.filter.IncidentID, err = parseFindingID(o.incident); err != nil {
 			return err
@@ -109,18 +112,23 @@ func (o *mismatchOptions) runWithLister(command *cobra.Command, run func(*cobra.
 }
 
 // listIncidents also returns the agents that hold the incidents.
-func (l findingLister) listIncidents(ctx context.Context, filter ledger.Filter) ([]listedIncident, []config.Node, error) {
+func (l findingLister) listIncidents(
+	ctx context.Context, filter ledger.Filter,
+) ([]listedIncident, []config.Node, error) {
 	ctx, cancel := context.WithTimeout(ctx, l.timeout)
 	defer cancel()
 	results, err := callPrimaries(ctx, l.session, l.shards, verify.IncidentsEndpoint, filter)
 	incidents := []listedIncident{}
 	var agents []config.Node
 	for _, result := range results {
-		if err = cmp.Or(err, result.Err); len(result.Response) > 0 {
+		err = cmp.Or(err, result.Err)
+		if len(result.Response) > 0 {
 			agents = append(agents, result.Node)
 		}
 		for _, incident := range result.Response {
-			incidents = append(incidents, listedIncident{ID: formatFindingID(result.Node.Shard, incident.ID), Shard: result.Node.Shard, Incident: incident})
+			incidents = append(incidents, listedIncident{
+				ID: formatFindingID(result.Node.Shard, incident.ID), Shard: result.Node.Shard, Incident: incident,
+			})
 		}
 	}
 	if errors.Is(err, errNotStarted) {
@@ -130,7 +138,9 @@ func (l findingLister) listIncidents(ctx context.Context, filter ledger.Filter) 
 }
 
 // visitMismatches visits up to limit mismatches, a page at a time.
-func (l findingLister) visitMismatches(ctx context.Context, agents []config.Node, filter ledger.Filter, limit int, visit func(listedMismatch)) error {
+func (l findingLister) visitMismatches(
+	ctx context.Context, agents []config.Node, filter ledger.Filter, limit int, visit func(listedMismatch),
+) error {
 	for page := filter; len(agents) > 0 && limit > 0; {
 		page.Limit = min(limit, mismatchPageSize)
 		pageCtx, cancel := context.WithTimeout(ctx, l.timeout)
@@ -141,10 +151,14 @@ func (l findingLister) visitMismatches(ctx context.Context, agents []config.Node
 		}
 		shard := agents[0].Shard
 		for _, mismatch := range mismatches {
-			visit(listedMismatch{ID: formatFindingID(shard, mismatch.ID), IncidentID: formatFindingID(shard, mismatch.IncidentID), Shard: shard, Mismatch: mismatch})
+			visit(listedMismatch{
+				ID: formatFindingID(shard, mismatch.ID), IncidentID: formatFindingID(shard, mismatch.IncidentID),
+				Shard: shard, Mismatch: mismatch,
+			})
 			page.FirstID = mismatch.ID + 1
 		}
-		if limit -= len(mismatches); len(mismatches) < page.Limit {
+		limit -= len(mismatches)
+		if len(mismatches) < page.Limit {
 			agents, page = agents[1:], filter
 		}
 	}
@@ -166,7 +180,9 @@ func (o *mismatchOptions) printList(command *cobra.Command, lister findingLister
 	}
 	var mismatches []listedMismatch
 	limit := cmp.Or(o.limit, defaultTextMismatchLimit)
-	if err := lister.visitMismatches(command.Context(), agents, o.filter, limit+1, func(mismatch listedMismatch) { mismatches = append(mismatches, mismatch) }); err != nil {
+	if err := lister.visitMismatches(command.Context(), agents, o.filter, limit+1, func(mismatch listedMismatch) {
+		mismatches = append(mismatches, mismatch)
+	}); err != nil {
 		return err
 	}
 	return o.printResult(command, nil, func(output io.Writer) {
@@ -176,13 +192,16 @@ func (o *mismatchOptions) printList(command *cobra.Command, lister findingLister
 		}
 		printFindings(output, incidents, mismatches[:min(limit, len(mismatches))])
 		if len(mismatches) > limit {
-			fmt.Fprintf(output, "\nThese are the first %d mismatches; see --open, --incident, --limit and --json.\n", limit)
+			fmt.Fprintf(output, "\nThese are the first %d mismatches; see --open, --incident, --limit and --json.\n",
+				limit)
 		}
 	})
 }
 
 // streamMismatchJSON writes one element a line, so that memory use does not grow with the number of mismatches.
-func streamMismatchJSON(stdout io.Writer, incidents []listedIncident, visitMismatches func(func(listedMismatch)) error) error {
+func streamMismatchJSON(
+	stdout io.Writer, incidents []listedIncident, visitMismatches func(func(listedMismatch)) error,
+) error {
 	output, separator := bufio.NewWriter(stdout), ""
 	writeElement := func(element any) {
 		encoded, _ := json.Marshal(element)
@@ -209,12 +228,14 @@ func printFindings(output io.Writer, incidents []listedIncident, mismatches []li
 	}
 	fmt.Fprintln(output, "INCIDENT\tSITE\tTABLE\tPOSITION\tROWS\tOPEN\tDETECTED")
 	for _, incident := range incidents {
-		fmt.Fprintf(output, "%s\t%s\t%s\t%d\t%d\t%d\t%s\n", incident.ID, incident.Site, incident.Table, incident.Position,
+		fmt.Fprintf(output, "%s\t%s\t%s\t%d\t%d\t%d\t%s\n", incident.ID, incident.Site, incident.Table,
+			incident.Position,
 			incident.MismatchCount, incident.OpenCount, incident.DetectedAt.Format(time.RFC3339))
 	}
 	fmt.Fprintln(output, "\nMISMATCH\tSITE\tTABLE\tPOSITION\tKEY\tKIND\tSTATE")
 	for _, mismatch := range mismatches {
-		fmt.Fprintf(output, "%s\t%s\t%s\t%d\t%s\t%s\t%s\n", mismatch.ID, mismatch.Site, mismatch.Table, mismatch.Position,
+		fmt.Fprintf(output, "%s\t%s\t%s\t%d\t%s\t%s\t%s\n", mismatch.ID, mismatch.Site, mismatch.Table,
+			mismatch.Position,
 			formatPairs(mismatch.Key), mismatch.Kind, mismatch.formatState())
 	}
 }

@@ -41,7 +41,11 @@ func (o *mismatchOptions) printFinding(command *cobra.Command, lister findingLis
 		return o.printList(command, lister)
 	}
 	var mismatch listedMismatch
-	if err := lister.visitMismatches(command.Context(), agents, ledger.Filter{FirstID: id, LastID: id}, 1, func(found listedMismatch) { mismatch = found }); err != nil {
+	if err := lister.visitMismatches(
+		command.Context(), agents, ledger.Filter{FirstID: id, LastID: id}, 1, func(found listedMismatch) {
+			mismatch = found
+		},
+	); err != nil {
 		return err
 	}
 	if mismatch.ID == "" {
@@ -59,5 +63,6 @@ func (m listedMismatch) printDetails(output io.Writer) {
 	fmt.Fprintf(output, "Outlier\t%s\nTable\t%s\nKey\t%s\nKind\t%s\n", m.Site, m.Table, formatPairs(m.Key), m.Kind)
 	fmt.Fprintf(output, "Differing columns\t%s\n", cmp.Or(strings.Join(m.Columns, ", "), "-"))
 	fmt.Fprintf(output, "Position\t%d\nLast good position\t%s\n", m.Position, lastGoodPosition)
-	fmt.Fprintf(output, "Detected\t%s\nFound by\t%s\nState\t%s\n", m.DetectedAt.Format(time.RFC3339), m.Detector, m.formatState())
+	fmt.Fprintf(output, "Detected\t%s\nFound by\t%s\nState\t%s\n",
+		m.DetectedAt.Format(time.RFC3339), m.Detector, m.formatState())
 }

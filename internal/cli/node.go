@@ -75,7 +75,8 @@ func superviseLocalNodes(command *cobra.Command, configuration *config.Config) e
 		return exitErrorf(exitUsage, "no node in %s has an address of this host", configuration.Path)
 	}
 	ignoreBrokenPipes()
-	printProgressf(command, "Starting %s. Each logs to its data directory, as in %s", english.Plural(len(nodes), "node", ""), node.GetLogPath(nodes[0]))
+	printProgressf(command, "Starting %s. Each logs to its data directory, as in %s",
+		english.Plural(len(nodes), "node", ""), node.GetLogPath(nodes[0]))
 	return node.Supervise(command.Context(), configuration.Path, nodes)
 }
 

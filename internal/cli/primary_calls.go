@@ -35,11 +35,15 @@ func findVerifier(ctx context.Context, session *session, shard string) (config.N
 			return result.Node, result.Response, nil
 		}
 	}
-	return config.Node{}, verify.Status{}, rpc.Errorf(rpc.CodeUnavailable, "the agent of the primary of %s is unreachable; if its site is lost, run lagproof promote --to SITE", shard)
+	return config.Node{}, verify.Status{}, rpc.Errorf(rpc.CodeUnavailable,
+		"the agent of the primary of %s is unreachable; if its site is lost, run lagproof promote --to SITE", shard)
 }
 
 // callPrimaries calls endpoint on the primary's agent of each of shards, and returns the results in that order.
-func callPrimaries[Request, Response any](ctx context.Context, session *session, shards []config.Shard, endpoint rpc.Endpoint[Request, Response], request Request) ([]rpc.Result[Response], error) {
+func callPrimaries[Request, Response any](
+	ctx context.Context, session *session, shards []config.Shard, endpoint rpc.Endpoint[Request, Response],
+	request Request,
+) ([]rpc.Result[Response], error) {
 	state, _ := session.findState(ctx)
 	if err := checkRunning(state); err != nil {
 		return nil, err
@@ -47,17 +51,23 @@ func callPrimaries[Request, Response any](ctx context.Context, session *session,
 	results := make([]rpc.Result[Response], len(shards))
 	var group sync.WaitGroup
 	for index, shard := range shards {
-		group.Go(func() { results[index] = callPrimary(ctx, session, shard.Name, state.PrimarySite, endpoint, request) })
+		group.Go(func() {
+			results[index] = callPrimary(ctx, session, shard.Name, state.PrimarySite, endpoint, request)
+		})
 	}
 	group.Wait()
 	return results, nil
 }
 
 // callPrimary repeats a call until the primary's agent answers it or ctx ends. primarySite is empty if it is unknown.
-func callPrimary[Request, Response any](ctx context.Context, session *session, shard, primarySite string, endpoint rpc.Endpoint[Request, Response], request Request) rpc.Result[Response] {
+func callPrimary[Request, Response any](
+	ctx context.Context, session *session, shard, primarySite string, endpoint rpc.Endpoint[Request, Response],
+	request Request,
+) rpc.Result[Response] {
 	for {
 		var result rpc.Result[Response]
-		if result.Node, _ = session.config.FindAgent(shard, primarySite); primarySite == "" {
+		result.Node, _ = session.config.FindAgent(shard, primarySite)
+		if primarySite == "" {
 			result.Node, _, result.Err = findVerifier(ctx, session, shard)
 		}
 		if result.Err == nil {
@@ -81,7 +91,8 @@ func callPrimary[Request, Response any](ctx context.Context, session *session, s
 	}
 }
 
-// selectShards returns the shard called name, or every shard if name is empty. It also checks the names of sites that are not empty.
+// selectShards returns the shard called name, or every shard if name is empty. It also checks the names of sites that
+// are not empty.
 func (s *session) selectShards(name string, sites ...string) ([]config.Shard, error) {
 	for _, site := range sites {
 		if _, isFound := s.config.FindSite(site); site != "" && !isFound {

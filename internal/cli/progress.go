@@ -62,7 +62,8 @@ func (d *progressDisplay) update(name, step string, percent int64, detail string
 	}
 	previousText := task.text.Swap(&text)
 	if d.bars == nil {
-		if !isKnown || step != task.step || (text != *previousText && time.Since(task.lastLineTime) > plainLineInterval) {
+		if !isKnown || step != task.step ||
+			(text != *previousText && time.Since(task.lastLineTime) > plainLineInterval) {
 			task.step, task.lastLineTime = step, time.Now()
 			fmt.Fprintf(d.output, "%s: %s\n", name, text)
 		}
@@ -85,7 +86,8 @@ func (d *progressDisplay) showCluster(cluster *status.Cluster) {
 		case site.LoadProgress != nil:
 			d.update(site.Name, states, site.LoadProgress.GetPercent(), site.LoadProgress.String())
 		case states == string(status.StateStreaming):
-			d.update(site.Name, states, 100, fmt.Sprintf("%s, %d changes behind", site.DescribeVerdict(), site.LagChanges))
+			d.update(site.Name, states, 100,
+				fmt.Sprintf("%s, %d changes behind", site.DescribeVerdict(), site.LagChanges))
 		default:
 			d.update(site.Name, states, 0, "")
 		}

@@ -53,10 +53,14 @@ func newPromoteCommand(global *globalOptions) *cobra.Command {
 	}
 	flags := command.Flags()
 	flags.StringVar(&options.TargetSite, "to", "", "the `site` that becomes the primary")
-	flags.BoolVar(&options.acceptsDataLoss, "accept-data-loss", false, "give up the transactions that reached no survivor, and attest that the old primary is stopped")
-	flags.Int64Var(&options.SequenceMargin, "sequence-margin", defaultSequenceMargin, "the least `number` of values that each sequence skips")
-	flags.BoolVar(&options.AllowsUnverified, "allow-unverified", false, "proceed although no other survivor confirms the site's rows")
-	flags.DurationVar(&options.timeout, "timeout", 5*time.Minute, "how long the survivors may take to catch up and to reach a verdict")
+	flags.BoolVar(&options.acceptsDataLoss, "accept-data-loss", false,
+		"give up the transactions that reached no survivor, and attest that the old primary is stopped")
+	flags.Int64Var(&options.SequenceMargin, "sequence-margin", defaultSequenceMargin,
+		"the least `number` of values that each sequence skips")
+	flags.BoolVar(&options.AllowsUnverified, "allow-unverified", false,
+		"proceed although no other survivor confirms the site's rows")
+	flags.DurationVar(&options.timeout, "timeout", 5*time.Minute,
+		"how long the survivors may take to catch up and to reach a verdict")
 	_ = command.MarkFlagRequired("to") // The flag exists.
 	return command
 }
@@ -75,12 +79,19 @@ func (o *promoteOptions) run(command *cobra.Command, session *session) error {
 	if len(preview.Shards) == 0 {
 		return exitErrorf(exitRefused, "site %s is already the primary", o.TargetSite)
 	}
-	return cmp.Or(o.printResult(command, preview, func(output io.Writer) { printPromotionPreview(output, preview) }), preview.CheckBlockers(),
-		exitErrorf(exitRefused, "nothing was changed; make sure that every database of site %s is stopped, and repeat the command with --accept-data-loss", preview.LostSite))
+	return cmp.Or(o.printResult(command, preview, func(output io.Writer) { printPromotionPreview(output, preview) }),
+		preview.CheckBlockers(),
+		exitErrorf(
+			exitRefused,
+			"nothing was changed; make sure that every database of site %s is stopped, "+
+				"and repeat the command with --accept-data-loss",
+			preview.LostSite,
+		))
 }
 
 func printPromotionPreview(output io.Writer, preview cutover.PromotionPreview) {
-	fmt.Fprintf(output, "Promoting %s loses every transaction that %s committed after these positions.\n\n", preview.TargetSite, preview.LostSite)
+	fmt.Fprintf(output, "Promoting %s loses every transaction that %s committed after these positions.\n\n",
+		preview.TargetSite, preview.LostSite)
 	fmt.Fprintln(output, "SHARD\tLAST SURVIVING POSITION\tLAST APPLIED COMMIT\tSURVIVORS\tSEQUENCES")
 	for _, shard := range preview.Shards {
 		var copies []string
@@ -94,12 +105,14 @@ func printPromotionPreview(output io.Writer, preview cutover.PromotionPreview) {
 		if !shard.CommitTime.IsZero() {
 			commitTime = shard.CommitTime.UTC().Format("2006-01-02T15:04:05.000Z")
 		}
-		fmt.Fprintf(output, "%s\t%s\t%s\t%s\t%s\n", shard.Name, position, commitTime, strings.Join(copies, ", "), describeMargins(shard.Sequences))
+		fmt.Fprintf(output, "%s\t%s\t%s\t%s\t%s\n",
+			shard.Name, position, commitTime, strings.Join(copies, ", "), describeMargins(shard.Sequences))
 	}
 	if len(preview.Warnings) > 0 {
 		fmt.Fprintf(output, "\nWarnings:\n  - %s\n", strings.Join(preview.Warnings, "\n  - "))
 	}
-	fmt.Fprintf(output, "\nNot checked, because that needs the primary:\n  - %s\n", strings.Join(preview.Unchecked, "\n  - "))
+	fmt.Fprintf(output, "\nNot checked, because that needs the primary:\n  - %s\n",
+		strings.Join(preview.Unchecked, "\n  - "))
 }
 
 func describeMargins(advances []fence.SequenceAdvance) string {
@@ -117,7 +130,8 @@ func describeMargins(advances []fence.SequenceAdvance) string {
 
 func (o *promoteOptions) promoteSite(command *cobra.Command, session *session) error {
 	startTime := time.Now()
-	outcome, err := session.newOperator(command).Promote(command.Context(), o.PromotionOptions, startTime.Add(o.timeout))
+	outcome, err := session.newOperator(command).Promote(command.Context(), o.PromotionOptions,
+		startTime.Add(o.timeout))
 	if err != nil {
 		return err
 	}
@@ -132,7 +146,10 @@ func (o *promoteOptions) promoteSite(command *cobra.Command, session *session) e
 	case err == nil && result.Verification.Verdict == verdict.Mismatch:
 		err = convertVerdictToError(verdict.Mismatch)
 	case err != nil || result.Verification.Verdict == verdict.Pending && !verdict.IsUndecidable(len(state.Sites)):
-		err = exitErrorf(exitFailure, "site %s is the primary and accepts writes, but there is no verdict yet; run lagproof verify", outcome.PrimarySite)
+		err = exitErrorf(
+			exitFailure, "site %s is the primary and accepts writes, but there is no verdict yet; run lagproof verify",
+			outcome.PrimarySite,
+		)
 	}
 	return cmp.Or(o.printResult(command, result, result.printText), err)
 }
@@ -145,10 +162,15 @@ func (r promoteResult) printText(output io.Writer) {
 			proof = "equal at " + strings.Join(shard.ConfirmingSites, ", ")
 		}
 		proof = strings.Join(append([]string{proof}, shard.Unconfirmed...), "; ")
-		fmt.Fprintf(output, "%s\tkept through position %d\t%s; %s\n", shard.Name, r.FinalPositions[shard.Name], proof, describeMargins(shard.Sequences))
+		fmt.Fprintf(output, "%s\tkept through position %d\t%s; %s\n",
+			shard.Name, r.FinalPositions[shard.Name], proof, describeMargins(shard.Sequences))
 	}
 	r.Verification.printText(output)
 	if r.IsPromotion {
-		fmt.Fprintf(output, "When site %s returns, it is fenced and rejoins as a replica. Then export what it had not replicated: lagproof lost-changes\n", r.SourceSite)
+		fmt.Fprintf(
+			output,
+			"When site %s returns, it is fenced and rejoins as a replica. Then export what it had not replicated: lagproof lost-changes\n",
+			r.SourceSite,
+		)
 	}
 }

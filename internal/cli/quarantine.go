@@ -35,26 +35,38 @@ type quarantineGroup struct {
 
 func newQuarantineCommand(global *globalOptions) *cobra.Command {
 	options := &quarantineOptions{globalOptions: global}
-	command := &cobra.Command{Use: "quarantine", Short: "List or export the rows that repair and apply removed from a copy"}
+	command := &cobra.Command{
+		Use: "quarantine", Short: "List or export the rows that repair and apply removed from a copy",
+	}
 	flags := command.PersistentFlags()
 	flags.StringVar(&options.shard, "shard", "", "select only this `shard`")
 	flags.StringVar(&options.site, "site", "", "select only this `site`")
 	addTableFlag(flags, &options.table, "select only this table")
 	command.AddCommand(
-		&cobra.Command{Use: "list", Short: "Count the quarantined rows by copy, table and reason", Args: cobra.NoArgs, RunE: global.withSession(options.listRows)},
-		&cobra.Command{Use: "export", Short: "Write each quarantined row to stdout, as one line of JSON", Args: cobra.NoArgs, RunE: global.withSession(options.exportRows)},
+		&cobra.Command{
+			Use: "list", Short: "Count the quarantined rows by copy, table and reason", Args: cobra.NoArgs,
+			RunE: global.withSession(options.listRows),
+		},
+		&cobra.Command{
+			Use: "export", Short: "Write each quarantined row to stdout, as one line of JSON", Args: cobra.NoArgs,
+			RunE: global.withSession(options.exportRows),
+		},
 	)
 	return command
 }
 
 // visitRows goes on after a copy fails, and then returns the errors.
-func (o *quarantineOptions) visitRows(command *cobra.Command, session *session, includesValues bool, visit func(repair.QuarantinedRow) error) (err error) {
+func (o *quarantineOptions) visitRows(
+	command *cobra.Command, session *session, includesValues bool, visit func(repair.QuarantinedRow) error,
+) (err error) {
 	if _, err := session.selectShards(o.shard, o.site); err != nil {
 		return err
 	}
 	agents := session.config.SelectNodes(config.RoleAgent, o.shard, o.site)
 	if state, isKnown := session.findState(command.Context()); isKnown && o.site == "" {
-		agents = slices.DeleteFunc(agents, func(agent config.Node) bool { return !slices.Contains(state.Sites, agent.Site) })
+		agents = slices.DeleteFunc(agents, func(agent config.Node) bool {
+			return !slices.Contains(state.Sites, agent.Site)
+		})
 	}
 	request := repair.QuarantineRequest{Table: o.table, IncludesValues: includesValues}
 	for _, agent := range agents {
@@ -73,7 +85,10 @@ func (o *quarantineOptions) exportRows(command *cobra.Command, session *session)
 	output := bufio.NewWriter(command.OutOrStdout())
 	encoder := json.NewEncoder(output)
 	encoder.SetEscapeHTML(false)
-	return errors.Join(o.visitRows(command, session, true, func(row repair.QuarantinedRow) error { return encoder.Encode(row) }), output.Flush())
+	return errors.Join(
+		o.visitRows(command, session, true, func(row repair.QuarantinedRow) error { return encoder.Encode(row) }),
+		output.Flush(),
+	)
 }
 
 func (o *quarantineOptions) listRows(command *cobra.Command, session *session) error {
@@ -94,7 +109,8 @@ func (o *quarantineOptions) listRows(command *cobra.Command, session *session) e
 	return cmp.Or(o.printResult(command, map[string]any{"quarantine": groups}, func(output io.Writer) {
 		fmt.Fprintln(output, "SHARD\tSITE\tTABLE\tREASON\tROWS\tLATEST")
 		for _, group := range groups {
-			fmt.Fprintf(output, "%s\t%s\t%s\t%s\t%d\t%s\n", group.Shard, group.Site, group.Table, group.Reason, group.RowCount, group.LatestAt.Format(time.RFC3339))
+			fmt.Fprintf(output, "%s\t%s\t%s\t%s\t%d\t%s\n",
+				group.Shard, group.Site, group.Table, group.Reason, group.RowCount, group.LatestAt.Format(time.RFC3339))
 		}
 	}), err)
 }

@@ -25,7 +25,10 @@ type siteChange struct {
 }
 
 func newRegionCommand(options *globalOptions) *cobra.Command {
-	addition := siteChange{options, (*cutover.Operator).AddSite, "Site %s takes part in the migration. Verdicts are pending until its copies are complete.\n"}
+	addition := siteChange{
+		options, (*cutover.Operator).AddSite,
+		"Site %s takes part in the migration. Verdicts are pending until its copies are complete.\n",
+	}
 	var forcesQuorum bool
 	removeSite := func(operator *cutover.Operator, ctx context.Context, site string) (cutover.Membership, error) {
 		if forcesQuorum {
@@ -33,14 +36,17 @@ func newRegionCommand(options *globalOptions) *cobra.Command {
 		}
 		return operator.RemoveSite(ctx, site)
 	}
-	removal := siteChange{options, removeSite, "Site %s is no longer replicated or verified. Its databases stay fenced.\n"}
+	removal := siteChange{
+		options, removeSite, "Site %s is no longer replicated or verified. Its databases stay fenced.\n",
+	}
 	removeCommand := removal.attachTo(&cobra.Command{
 		Use:   "remove SITE",
 		Short: "Take a site out of verdicts, log retention and the coordinator",
 		Long:  "The site need not be reachable, so a lost region does not block cutover. The removal is audited.",
 		Args:  cobra.ExactArgs(1),
 	})
-	removeCommand.Flags().BoolVar(&forcesQuorum, "force-quorum", false, "the site is permanently lost: let restarted coordinator members resume from their disks without it")
+	removeCommand.Flags().BoolVar(&forcesQuorum, "force-quorum", false,
+		"the site is permanently lost: let restarted coordinator members resume from their disks without it")
 	command := &cobra.Command{Use: "region", Short: "Add or remove a read region"}
 	addCommand := addition.attachTo(&cobra.Command{
 		Use:   "add SITE",
@@ -85,7 +91,8 @@ func admitTargets(command *cobra.Command, session *session, state topology.State
 
 // attachTo makes command change the site that its argument names, by default the source site.
 func (c siteChange) attachTo(command *cobra.Command) *cobra.Command {
-	timeout := command.Flags().Duration("timeout", time.Minute, "how long to wait for the preconditions and the coordinator")
+	timeout := command.Flags().Duration("timeout", time.Minute,
+		"how long to wait for the preconditions and the coordinator")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		return c.options.runWithTimeout(command, *timeout, func(ctx context.Context, session *session) error {
 			site := session.config.SourceSite
@@ -98,7 +105,8 @@ func (c siteChange) attachTo(command *cobra.Command) *cobra.Command {
 			}
 			return c.options.printResult(command, membership, func(output io.Writer) {
 				fmt.Fprintf(output, c.resultFormat, site)
-				fmt.Fprintf(output, "Sites:\t%s (primary: %s)\n", strings.Join(membership.Sites, ", "), membership.PrimarySite)
+				fmt.Fprintf(output, "Sites:\t%s (primary: %s)\n",
+					strings.Join(membership.Sites, ", "), membership.PrimarySite)
 				fmt.Fprintf(output, "Coordinator members:\t%s\n", strings.Join(membership.CoordinatorMembers, ", "))
 			})
 		})

@@ -50,7 +50,8 @@ func newRepairCommand(options *globalOptions) *cobra.Command {
 	flags.StringVar(&request.Site, "site", "", "write only the copy at this `site`")
 	addTableFlag(flags, &request.Table, "repair only this table")
 	flags.BoolVar(&request.IsDryRun, "dry-run", false, "list what would be repaired, and change nothing")
-	flags.BoolVar(&request.AcceptsOverwritten, "accept-overwritten", false, "close the mismatches of the primary whose rows the application has since overwritten")
+	flags.BoolVar(&request.AcceptsOverwritten, "accept-overwritten", false,
+		"close the mismatches of the primary whose rows the application has since overwritten")
 	flags.BoolVar(&request.RestoresDeleted, "restore-deleted", false,
 		"with --from REPLICA, also restore rows that the application may have deleted in a gap of the log")
 	command.RunE = func(command *cobra.Command, _ []string) error {
@@ -65,7 +66,9 @@ func newRepairCommand(options *globalOptions) *cobra.Command {
 	return command
 }
 
-func (o *globalOptions) runRepair(ctx context.Context, command *cobra.Command, session *session, shards []config.Shard, request repair.Request) error {
+func (o *globalOptions) runRepair(
+	ctx context.Context, command *cobra.Command, session *session, shards []config.Shard, request repair.Request,
+) error {
 	request.Actor = audit.GetOperator()
 	stopProgress := showRepairProgress(command, session, shards)
 	responses, err := callPrimaries(ctx, session, shards, repair.RunEndpoint, request)
@@ -80,7 +83,8 @@ func (o *globalOptions) runRepair(ctx context.Context, command *cobra.Command, s
 		group.Go(func() {
 			shard := &result.Shards[index]
 			*shard = shardRepair{Name: shards[index].Name, Result: response.Response}
-			if failures[index] = shard.checkOutcome(command.Context(), session, response.Err, request.IsDryRun); failures[index] != nil {
+			failures[index] = shard.checkOutcome(command.Context(), session, response.Err, request.IsDryRun)
+			if failures[index] != nil {
 				shard.Error = failures[index].Error()
 			}
 		})
@@ -93,7 +97,8 @@ func (o *globalOptions) runRepair(ctx context.Context, command *cobra.Command, s
 func (r *shardRepair) checkOutcome(ctx context.Context, session *session, callErr error, isDryRun bool) error {
 	switch {
 	case errors.Is(callErr, context.DeadlineExceeded):
-		return exitErrorf(exitRefused, "the repair of %s did not finish before --timeout: %s", r.Name, getPendingReason(ctx, session, r.Name))
+		return exitErrorf(exitRefused, "the repair of %s did not finish before --timeout: %s",
+			r.Name, getPendingReason(ctx, session, r.Name))
 	case callErr != nil:
 		return callErr
 	case len(r.Remaining) > 0 && !isDryRun:
@@ -120,8 +125,10 @@ func showRepairProgress(command *cobra.Command, session *session, shards []confi
 				_, status, _ := findVerifier(ctx, session, shard.Name)
 				for _, compared := range status.Copies {
 					name, rowCount := shard.Name+" "+compared.Site, compared.DifferingRowCount
-					if maxCounts[name] = max(maxCounts[name], rowCount); maxCounts[name] > 0 {
-						display.update(name, "repairing", 100-100*rowCount/maxCounts[name], fmt.Sprintf("differing rows: %d", rowCount))
+					maxCounts[name] = max(maxCounts[name], rowCount)
+					if maxCounts[name] > 0 {
+						display.update(name, "repairing", 100-100*rowCount/maxCounts[name],
+							fmt.Sprintf("differing rows: %d", rowCount))
 					}
 				}
 			}
@@ -144,7 +151,8 @@ func (r repairResult) printText(output io.Writer) {
 			fmt.Fprintf(output, "%s: %s is unreachable and was not compared\n", shard.Name, site)
 		}
 		for _, group := range shard.Remaining {
-			fmt.Fprintf(output, "%s\t%s\t%s\trows: %d\t%s\n", shard.Name, group.Site, group.Table, group.RowCount, cmp.Or(group.Blocker, "would be repaired"))
+			fmt.Fprintf(output, "%s\t%s\t%s\trows: %d\t%s\n",
+				shard.Name, group.Site, group.Table, group.RowCount, cmp.Or(group.Blocker, "would be repaired"))
 		}
 	}
 }

@@ -34,7 +34,8 @@ func newReportCommand(global *globalOptions) *cobra.Command {
 		Long: "Write a signed record of a new checkpoint, of an earlier one, or of a cutover: positions, roots, row\n" +
 			"counts, scrub ages and exclusions. Exit status: 0 match; 1 mismatch; 3 no verdict.",
 		Example: "  lagproof report --output checkpoint.html\n  lagproof report --cutover --output cutover.json\n" +
-			"  lagproof report --shard shard0 --position 901 --table public.invoice\n  lagproof report check cutover.json --public-key KEY",
+			"  lagproof report --shard shard0 --position 901 --table public.invoice\n" +
+			"  lagproof report check cutover.json --public-key KEY",
 		Args: cobra.NoArgs,
 	}
 	options := &reportOptions{}
@@ -42,7 +43,8 @@ func newReportCommand(global *globalOptions) *cobra.Command {
 	timeout := flags.Duration("timeout", time.Minute, "how long to wait for the evidence")
 	flags.StringVar(&options.scope.Shard, "shard", "", "cover only this `shard`")
 	addTableFlag(flags, &options.scope.Table, "answer for this table")
-	flags.StringVar(&options.scope.Range, "range", "", "answer for the keys of --table whose hash has this `PREFIX/BITS`, such as a3f00000/12")
+	flags.StringVar(&options.scope.Range, "range",
+		"", "answer for the keys of --table whose hash has this `PREFIX/BITS`, such as a3f00000/12")
 	flags.Uint64Var(&options.position, "position", 0, "report the checkpoint at this position instead of a new one")
 	flags.BoolVar(&options.isCutover, "cutover", false, "report the final checkpoints of the latest cutover")
 	flags.Uint64Var(&options.epoch, "epoch", 0, "report the cutover that began this epoch")
@@ -108,17 +110,23 @@ func (o *reportOptions) buildRequest(shardCount int) (verify.EvidenceRequest, er
 	}
 	_, err := fmt.Sscanf(o.scope.Range, "%x/%d", &request.Range.Prefix, &request.Range.Bits)
 	if err != nil || request.Range.Validate(0) != nil || request.Range.String() != o.scope.Range {
-		return request, exitErrorf(exitUsage, "--range is %q; it must be 8 hexadecimal digits and a prefix length that covers their set bits, such as a3f00000/12", o.scope.Range)
+		return request, exitErrorf(exitUsage,
+			"--range is %q; it must be 8 hexadecimal digits and a prefix length that covers their set bits, "+
+				"such as a3f00000/12",
+			o.scope.Range)
 	}
 	return request, nil
 }
 
-func (o *reportOptions) collectCheckpoints(ctx context.Context, session *session, shards []config.Shard, request verify.EvidenceRequest) (report.Report, error) {
+func (o *reportOptions) collectCheckpoints(
+	ctx context.Context, session *session, shards []config.Shard, request verify.EvidenceRequest,
+) (report.Report, error) {
 	results, err := callPrimaries(ctx, session, shards, verify.EvidenceEndpoint, request)
 	var evidence []report.Shard
 	for index, result := range results {
 		if name := shards[index].Name; result.Err != nil && ctx.Err() != nil {
-			return report.Report{}, exitErrorf(exitRefused, "%s has no verdict: %s", name, getPendingReason(ctx, session, name))
+			return report.Report{}, exitErrorf(exitRefused, "%s has no verdict: %s",
+				name, getPendingReason(ctx, session, name))
 		}
 		evidence, err = append(evidence, result.Response), cmp.Or(err, result.Err)
 	}
@@ -127,11 +135,14 @@ func (o *reportOptions) collectCheckpoints(ctx context.Context, session *session
 	}
 	cluster, result := session.collectStatus(ctx), report.New(o.scope, evidence)
 	state, _ := session.topology.Get()
-	result.Context = report.NewContext(cluster.ListServers(), slices.Concat(cluster.AcceptedConditions, cluster.Conditions), state.Acceptances)
+	result.Context = report.NewContext(cluster.ListServers(),
+		slices.Concat(cluster.AcceptedConditions, cluster.Conditions), state.Acceptances)
 	return result, nil
 }
 
-func (o *reportOptions) collectCutover(ctx context.Context, session *session, shards []config.Shard) (report.Report, error) {
+func (o *reportOptions) collectCutover(
+	ctx context.Context, session *session, shards []config.Shard,
+) (report.Report, error) {
 	state, err := session.readState(ctx)
 	if err != nil {
 		return report.Report{}, err

@@ -23,7 +23,9 @@ func newReportKeyCommand(options *globalOptions) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return options.printResult(command, map[string]string{"public_key": publicKey}, func(output io.Writer) { fmt.Fprintln(output, publicKey) })
+			return options.printResult(command, map[string]string{"public_key": publicKey}, func(output io.Writer) {
+				fmt.Fprintln(output, publicKey)
+			})
 		},
 	}
 }
@@ -42,10 +44,12 @@ func newReportCheckCommand(options *globalOptions) *cobra.Command {
 		Short: "Check the signature and the verdicts of a report, offline",
 		Long: "Check that a JSON or HTML report is unmodified and that its verdicts follow from its digests.\n" +
 			"With --public-key it needs no configuration.\n" +
-			"Exit status: 0 a valid match; 1 a valid mismatch; 3 a valid report without a verdict; 4 an invalid report.",
+			"Exit status: 0 a valid match; 1 a valid mismatch; 3 a valid report without a verdict; " +
+			"4 an invalid report.",
 		Args: cobra.ExactArgs(1),
 	}
-	keyText := command.Flags().String("public-key", "", "the output of 'lagproof report key' (default: the `key` of --config)")
+	keyText := command.Flags().String("public-key",
+		"", "the output of 'lagproof report key' (default: the `key` of --config)")
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
 		if *keyText == "" {
 			if *keyText, err = options.loadReportKey(); err != nil {
@@ -61,19 +65,27 @@ func newReportCheckCommand(options *globalOptions) *cobra.Command {
 		if err != nil {
 			return fmt.Errorf("%s: %w", arguments[0], err)
 		}
-		return cmp.Or(options.printResult(command, checked, func(output io.Writer) { printReportSummary(output, checked) }), convertVerdictToError(checked.Verdict))
+		return cmp.Or(
+			options.printResult(command, checked, func(output io.Writer) { printReportSummary(output, checked) }),
+			convertVerdictToError(checked.Verdict),
+		)
 	}
 	return command
 }
 
 func printReportSummary(output io.Writer, checked report.Report) {
-	fmt.Fprintf(output, "Signature\tvalid\nCreated\t%s\nVerdict\t%s\n", checked.CreatedAt.Format(time.RFC3339), checked.Verdict)
-	fmt.Fprintf(output, "Scope\t%s %s\nExcluded\t%s\n", cmp.Or(checked.Scope.Table, "every table"), checked.Scope.Range, cmp.Or(strings.Join(checked.Excluded, ", "), "nothing"))
+	fmt.Fprintf(output, "Signature\tvalid\nCreated\t%s\nVerdict\t%s\n",
+		checked.CreatedAt.Format(time.RFC3339), checked.Verdict)
+	fmt.Fprintf(output, "Scope\t%s %s\nExcluded\t%s\n",
+		cmp.Or(checked.Scope.Table, "every table"), checked.Scope.Range,
+		cmp.Or(strings.Join(checked.Excluded, ", "), "nothing"))
 	if cutover := checked.Cutover; cutover != nil {
-		fmt.Fprintf(output, "Cutover\tfrom %s to %s, beginning epoch %d\n", cutover.SourceSite, cutover.TargetSite, cutover.Epoch)
+		fmt.Fprintf(output, "Cutover\tfrom %s to %s, beginning epoch %d\n",
+			cutover.SourceSite, cutover.TargetSite, cutover.Epoch)
 	}
 	for _, server := range checked.Servers {
-		fmt.Fprintf(output, "Server\t%s at %s: PostgreSQL %s, system identifier %s\n", server.Shard, server.Site, server.Version, server.SystemIdentifier)
+		fmt.Fprintf(output, "Server\t%s at %s: PostgreSQL %s, system identifier %s\n",
+			server.Shard, server.Site, server.Version, server.SystemIdentifier)
 	}
 	for _, condition := range checked.Unproved {
 		fmt.Fprintf(output, "Not proved\t%s at %s: %s\n", condition.Shard, condition.Site, condition.Message)
@@ -82,6 +94,7 @@ func printReportSummary(output io.Writer, checked report.Report) {
 		fmt.Fprintf(output, "Accepted\t%s, by %s\n", acceptance.Name, acceptance.Actor)
 	}
 	for _, shard := range checked.Shards {
-		fmt.Fprintf(output, "%s\t%s at position %d, on %d copies\n", shard.Name, shard.Verdict, shard.Position, len(shard.Copies))
+		fmt.Fprintf(output, "%s\t%s at position %d, on %d copies\n",
+			shard.Name, shard.Verdict, shard.Position, len(shard.Copies))
 	}
 }

@@ -38,8 +38,10 @@ func newResyncCommand(options *globalOptions) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if request.DonorSite = state.PrimarySite; request.Site == state.PrimarySite {
-				return exitErrorf(exitUsage, "site %s is the primary; use 'lagproof repair --from SITE' to write it", request.Site)
+			request.DonorSite = state.PrimarySite
+			if request.Site == state.PrimarySite {
+				return exitErrorf(exitUsage, "site %s is the primary; use 'lagproof repair --from SITE' to write it",
+					request.Site)
 			}
 			agents, err := selectScrubAgents(ctx, session, *shardName, request.Site)
 			if err != nil {

@@ -38,7 +38,11 @@ func newRunCommand(global *globalOptions) *cobra.Command {
 			}
 			err = global.runWithSession(command, global.runMigration)
 			if errors.Is(err, errCheckRefused) && len(createdPaths) > 0 {
-				printProgressf(command, "Apply the remedies and repeat the command. Its flags may change; --set KEY=VALUE sets a configuration key.")
+				printProgressf(
+					command,
+					"Apply the remedies and repeat the command. Its flags may change; "+
+						"--set KEY=VALUE sets a configuration key.",
+				)
 				return errors.Join(err, removePaths(createdPaths))
 			}
 			return err
@@ -69,7 +73,11 @@ func (o *globalOptions) runMigration(command *cobra.Command, session *session) e
 		return err
 	}
 	if lastPhase != topology.PhaseStopped {
-		printProgressf(command, "Stopped. The primary retains WAL until lagproof run resumes the migration. To end it, run lagproof uninstall while it runs.")
+		printProgressf(
+			command,
+			"Stopped. The primary retains WAL until lagproof run resumes the migration. To end it, "+
+				"run lagproof uninstall while it runs.",
+		)
 	}
 	return nil
 }
@@ -78,19 +86,25 @@ func waitForNodes(ctx context.Context, session *session) error {
 	ctx, cancel := context.WithTimeout(ctx, nodeStartTimeout)
 	defer cancel()
 	for cluster := range session.pollStatus(ctx, progressInterval) {
-		if cluster.HasQuorum && !slices.ContainsFunc(cluster.Nodes, func(node status.Node) bool { return node.Error != "" }) {
+		if cluster.HasQuorum && !slices.ContainsFunc(cluster.Nodes, func(node status.Node) bool {
+			return node.Error != ""
+		}) {
 			return nil
 		}
 	}
-	return fmt.Errorf("the nodes did not start within %s; see their logs, such as %s", nodeStartTimeout, node.GetLogPath(session.config.Nodes[0]))
+	return fmt.Errorf("the nodes did not start within %s; see their logs, such as %s",
+		nodeStartTimeout, node.GetLogPath(session.config.Nodes[0]))
 }
 
-// followMigration shows progress until every shard has a verdict, and then the status whenever its blockers or epoch change.
+// followMigration shows progress until every shard has a verdict, and then the status whenever its blockers or epoch
+// change.
 func followMigration(command *cobra.Command, global *globalOptions, session *session) (lastPhase topology.Phase) {
 	display := newProgressDisplay(command.ErrOrStderr())
 	for cluster := range session.pollStatus(command.Context(), progressInterval) {
 		display.showCluster(cluster)
-		isPending := slices.ContainsFunc(cluster.Shards, func(shard status.Shard) bool { return shard.Verdict == verdict.Pending })
+		isPending := slices.ContainsFunc(cluster.Shards, func(shard status.Shard) bool {
+			return shard.Verdict == verdict.Pending
+		})
 		if cluster.Phase == topology.PhaseStopped || verdict.IsUndecidable(len(cluster.Sites)) || !isPending {
 			break
 		}
@@ -104,7 +118,10 @@ func followMigration(command *cobra.Command, global *globalOptions, session *ses
 			continue
 		}
 		lastSummary, lastPhase = summary, cluster.Phase
-		if err := global.printResult(command, cluster, func(output io.Writer) { printRunStatus(output, session.config, cluster) }); err != nil {
+		err := global.printResult(command, cluster, func(output io.Writer) {
+			printRunStatus(output, session.config, cluster)
+		})
+		if err != nil {
 			// A closed terminal or a full disk must not stop the gateways.
 			printProgressf(command, "warning: the status was not printed: %v", err)
 		}

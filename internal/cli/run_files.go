@@ -33,7 +33,9 @@ func (o *layoutOptions) prepareFiles(command *cobra.Command, global *globalOptio
 	} else if flag, err := o.findConflictingFlag(command, configuration); err != nil {
 		return nil, err
 	} else if flag != "" {
-		return nil, exitErrorf(exitUsage, "%s differs from the existing %s; edit that file and omit the flag, or run in another directory", flag, configuration.Path)
+		return nil, exitErrorf(exitUsage,
+			"%s differs from the existing %s; edit that file and omit the flag, or run in another directory", flag,
+			configuration.Path)
 	}
 	return createdPaths, pki.Generate(configuration.SecretsDirectory, configuration.Nodes)
 }
@@ -61,11 +63,15 @@ func removePaths(paths []string) (err error) {
 func (o *layoutOptions) findConflictingFlag(command *cobra.Command, existing *config.Config) (string, error) {
 	if len(o.Sources)+len(o.Targets) > 0 {
 		expected, err := o.newConfig(command.Context())
-		if err != nil || !slices.EqualFunc(expected.Shards, existing.Shards, func(a, b config.Shard) bool { return maps.Equal(a.Copies, b.Copies) }) {
+		if err != nil ||
+			!slices.EqualFunc(expected.Shards, existing.Shards, func(a, b config.Shard) bool {
+				return maps.Equal(a.Copies, b.Copies)
+			}) {
 			return "--source, --target or --sites", err
 		}
 	}
-	if command.Flags().Changed("durability") && slices.ContainsFunc(existing.Sites, func(site config.Site) bool { return site.Durability != o.Durability }) {
+	if command.Flags().Changed("durability") &&
+		slices.ContainsFunc(existing.Sites, func(site config.Site) bool { return site.Durability != o.Durability }) {
 		return "--durability", nil
 	}
 	if len(o.Sites) > 0 && !slices.Equal(o.Sites, existing.GetSiteNames()) {

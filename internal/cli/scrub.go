@@ -55,7 +55,8 @@ func newScrubCommand(options *globalOptions) *cobra.Command {
 			"Exit status: 0 no damage; 1 damage was found; 3 not complete before --timeout.",
 		Args: cobra.NoArgs,
 	}
-	timeout := command.Flags().Duration("timeout", 24*time.Hour, "how long to wait; the scrub then continues at its background rate")
+	timeout := command.Flags().Duration("timeout", 24*time.Hour,
+		"how long to wait; the scrub then continues at its background rate")
 	site := command.Flags().String("site", "", "read only the copies at this `site`")
 	shard := command.Flags().String("shard", "", "read only the copies of this `shard`")
 	var table string
@@ -88,7 +89,8 @@ func selectScrubAgents(ctx context.Context, session *session, shard, site string
 	case state.Controls.IsPaused:
 		return nil, exitErrorf(exitRefused, "the migration is paused; run 'lagproof resume' first")
 	}
-	agents := slices.DeleteFunc(session.config.SelectNodes(config.RoleAgent, shard, site), func(agent config.Node) bool { return !state.IsRunningAt(agent.Site) })
+	agents := slices.DeleteFunc(session.config.SelectNodes(config.RoleAgent, shard, site),
+		func(agent config.Node) bool { return !state.IsRunningAt(agent.Site) })
 	if len(agents) == 0 {
 		return nil, exitErrorf(exitUsage, "no copy of the migration has --shard %q and --site %q", shard, site)
 	}
@@ -97,11 +99,15 @@ func selectScrubAgents(ctx context.Context, session *session, shard, site string
 
 // runScrub reads the rows of table, or of every table if it is empty, on each of agents. If ctx ends first, the
 // unfinished copies are not IsDone.
-func runScrub(ctx context.Context, command *cobra.Command, session *session, agents []config.Node, table string) ([]copyScrub, error) {
+func runScrub(
+	ctx context.Context, command *cobra.Command, session *session, agents []config.Node, table string,
+) ([]copyScrub, error) {
 	return runScrubRequest(ctx, command, session, agents, scrub.Request{Table: table})
 }
 
-func runScrubRequest(ctx context.Context, command *cobra.Command, session *session, agents []config.Node, request scrub.Request) ([]copyScrub, error) {
+func runScrubRequest(
+	ctx context.Context, command *cobra.Command, session *session, agents []config.Node, request scrub.Request,
+) ([]copyScrub, error) {
 	copies := make([]copyScrub, len(agents))
 	request.ID = rand.Text()
 	progress := newProgressDisplay(command.ErrOrStderr())
@@ -139,7 +145,9 @@ func formatByteProgress(readBytes, totalBytes int64) string {
 
 // followScrub repeats request until the agent has completed it or ctx ends, and reports each state.
 // It returns an error only for an invalid request.
-func followScrub(ctx context.Context, session *session, agent config.Node, request scrub.Request, report func(copyScrub)) error {
+func followScrub(
+	ctx context.Context, session *session, agent config.Node, request scrub.Request, report func(copyScrub),
+) error {
 	current := copyScrub{Shard: agent.Shard, Site: agent.Site}
 	for report(current); !current.IsDone && ctx.Err() == nil; report(current) {
 		switch progress, err := scrub.RunEndpoint.Call(ctx, session.client, agent, request); {
@@ -161,7 +169,8 @@ func confirmDamage(ctx context.Context, command *cobra.Command, session *session
 	var hasFindings, hasNewFindings bool
 	for _, scrubbed := range copies {
 		for _, damage := range scrubbed.Damage {
-			hasFindings, hasNewFindings = true, hasNewFindings || damage.NewRowCount > 0 || damage.UnreadablePageCount > 0
+			hasFindings, hasNewFindings = true, hasNewFindings || damage.NewRowCount > 0 ||
+				damage.UnreadablePageCount > 0
 		}
 	}
 	if !hasFindings {
@@ -177,13 +186,15 @@ func (r scrubResult) printText(output io.Writer) {
 	for _, scrubbed := range r.Copies {
 		outcome := fmt.Sprintf("read %d rows, %s", scrubbed.RowCount, humanize.IBytes(uint64(scrubbed.TotalBytes)))
 		if !scrubbed.IsDone {
-			outcome = "not complete: " + cmp.Or(scrubbed.Error, formatByteProgress(scrubbed.ReadBytes, scrubbed.TotalBytes))
+			outcome = "not complete: " +
+				cmp.Or(scrubbed.Error, formatByteProgress(scrubbed.ReadBytes, scrubbed.TotalBytes))
 		}
 		switch {
 		case len(scrubbed.Damage) > 0 && r.hasDamagedRows:
 			for _, damage := range scrubbed.Damage {
 				fmt.Fprintf(output, "%s\t%s\tDAMAGED: %s has %d damaged rows and %d unreadable pages; %s\n",
-					scrubbed.Shard, scrubbed.Site, damage.Table, max(damage.NewRowCount, damage.KnownRowCount), damage.UnreadablePageCount, outcome)
+					scrubbed.Shard, scrubbed.Site, damage.Table, max(damage.NewRowCount, damage.KnownRowCount),
+					damage.UnreadablePageCount, outcome)
 			}
 		case scrubbed.IsDone && !scrubbed.hasOtherDamage():
 			fmt.Fprintf(output, "%s\t%s\tno damage found; %s\n", scrubbed.Shard, scrubbed.Site, outcome)
@@ -199,7 +210,9 @@ func (r scrubResult) printText(output io.Writer) {
 // hasOtherDamage reports whether an index or a standby is damaged.
 func (c copyScrub) hasOtherDamage() bool {
 	return slices.ContainsFunc(c.Indexes, func(index scrub.IndexFinding) bool { return index.IsDamaged }) ||
-		slices.ContainsFunc(c.Standbys, func(standby scrub.StandbyStatus) bool { return len(standby.DescribeDamage()) > 0 })
+		slices.ContainsFunc(c.Standbys, func(standby scrub.StandbyStatus) bool {
+			return len(standby.DescribeDamage()) > 0
+		})
 }
 
 // describeFindings returns a line for each index or standby that is not known to be intact.
@@ -210,7 +223,8 @@ func (c copyScrub) describeFindings() (lines []string) {
 		case index.IsRebuilt:
 			lines = append(lines, fmt.Sprintf("DAMAGED: index %s, which has been rebuilt", index.Name))
 		case index.IsDamaged:
-			lines = append(lines, fmt.Sprintf("DAMAGED: index %s, which is not rebuilt: %s; see lagproof status", index.Name, index.Reason))
+			lines = append(lines, fmt.Sprintf("DAMAGED: index %s, which is not rebuilt: %s; see lagproof status",
+				index.Name, index.Reason))
 		default:
 			unchecked = append(unchecked, index)
 		}
@@ -224,7 +238,8 @@ func (c copyScrub) describeFindings() (lines []string) {
 			lines = append(lines, "DAMAGED: "+sentence)
 		}
 		if standby.Error != "" {
-			lines = append(lines, fmt.Sprintf("standby %s was not read: %s", standby.Address, strings.Join(strings.Fields(standby.Error), " ")))
+			lines = append(lines, fmt.Sprintf("standby %s was not read: %s",
+				standby.Address, strings.Join(strings.Fields(standby.Error), " ")))
 		}
 	}
 	return lines

@@ -56,7 +56,9 @@ func (o *globalOptions) runWithSession(command *cobra.Command, run func(*cobra.C
 }
 
 // runWithTimeout opens a session and calls run with a context that ends after timeout.
-func (o *globalOptions) runWithTimeout(command *cobra.Command, timeout time.Duration, run func(context.Context, *session) error) error {
+func (o *globalOptions) runWithTimeout(
+	command *cobra.Command, timeout time.Duration, run func(context.Context, *session) error,
+) error {
 	if timeout <= 0 {
 		return exitErrorf(exitUsage, "--timeout is %s; it must be positive", timeout)
 	}
@@ -78,7 +80,10 @@ func (o *globalOptions) openSession() (*session, error) {
 		return nil, withExitStatus(exitUsage, err)
 	}
 	client := rpc.NewClient(identity, rpc.NewDialer(nil))
-	return &session{config: configuration, identity: identity, client: client, topology: coordinator.NewClient(configuration, client)}, nil
+	return &session{
+		config: configuration, identity: identity, client: client,
+		topology: coordinator.NewClient(configuration, client),
+	}, nil
 }
 
 // readState returns the current topology. It waits through a leader election.
@@ -88,7 +93,9 @@ func (s *session) readState(ctx context.Context) (topology.State, error) {
 	state, err := s.topology.Read(ctx)
 	for firstErr := err; err != nil; state, err = s.topology.Read(ctx) {
 		if host.Sleep(ctx, coordinatorRetryDelay) != nil {
-			return state, fmt.Errorf("%w\nThis command needs running nodes; start them with lagproof node or lagproof run", firstErr)
+			return state, fmt.Errorf(
+				"%w\nThis command needs running nodes; start them with lagproof node or lagproof run", firstErr,
+			)
 		}
 	}
 	return state, nil
@@ -111,14 +118,19 @@ func checkRunning(state topology.State) error {
 	case topology.PhaseIdle:
 		return withExitStatus(exitRefused, errNotStarted)
 	case topology.PhaseStopped:
-		return exitErrorf(exitRefused, "this migration was uninstalled; a new one needs new secrets, empty data directories and empty targets")
+		return exitErrorf(
+			exitRefused,
+			"this migration was uninstalled; a new one needs new secrets, empty data directories and empty targets",
+		)
 	default:
 		return nil
 	}
 }
 
 // updateState changes the topology and records the change in the audit log.
-func (s *session) updateState(ctx context.Context, entry audit.Entry, modify func(*topology.State) error) (topology.State, error) {
+func (s *session) updateState(
+	ctx context.Context, entry audit.Entry, modify func(*topology.State) error,
+) (topology.State, error) {
 	if state, err := s.readState(ctx); err != nil {
 		return state, err
 	}

@@ -23,8 +23,9 @@ func newStartCommand(options *globalOptions) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "start",
 		Short: "Run check, then begin copying and streaming",
-		Long:  "Run check, prepare the source and begin copying and streaming. It returns once the migration\nhas begun, and changes nothing if it is already running.",
-		Args:  cobra.NoArgs,
+		Long: "Run check, prepare the source and begin copying and streaming. It returns once the migration\n" +
+			"has begun, and changes nothing if it is already running.",
+		Args: cobra.NoArgs,
 		RunE: options.withSession(func(command *cobra.Command, session *session) error {
 			state, err := startMigration(command, session)
 			if err != nil {

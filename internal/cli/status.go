@@ -28,18 +28,22 @@ func newStatusCommand(options *globalOptions) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "status",
 		Short: "Show whether it is safe to cut over and, if not, what to do",
-		Long:  "Show the phase, positions, lag, verdicts, progress and what blocks a cutover.\nThe exit status is 4 if no node answers, and otherwise 0.",
-		Args:  cobra.NoArgs,
+		Long: "Show the phase, positions, lag, verdicts, progress and what blocks a cutover.\n" +
+			"The exit status is 4 if no node answers, and otherwise 0.",
+		Args: cobra.NoArgs,
 		RunE: options.withSession(func(command *cobra.Command, session *session) error {
 			printStatus := func(cluster *status.Cluster) error {
-				return options.printResult(command, cluster, func(output io.Writer) { cluster.WriteText(output, isComplete) })
+				return options.printResult(command, cluster, func(output io.Writer) {
+					cluster.WriteText(output, isComplete)
+				})
 			}
 			if shouldWatch {
 				return watchStatus(command, session, options.isJSON, printStatus)
 			}
 			cluster := session.collectStatus(command.Context())
 			if !cluster.HasAnsweringNode() {
-				return cmp.Or(printStatus(cluster), exitErrorf(exitFailure, "no node answers; start the nodes with lagproof node"))
+				return cmp.Or(printStatus(cluster), exitErrorf(exitFailure,
+					"no node answers; start the nodes with lagproof node"))
 			}
 			return printStatus(cluster)
 		}),

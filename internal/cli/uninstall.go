@@ -83,11 +83,15 @@ func newUninstallCommand(global *globalOptions) *cobra.Command {
 		},
 	}
 	flags := command.Flags()
-	flags.BoolVar(&options.unfencesOldPrimary, "unfence-old-primary", false, "also remove the fence of each former primary, which then accepts writes")
-	flags.BoolVar(&options.unfencesReplicas, "unfence-replicas", false, "also remove the fence of each other replica, which then accepts writes")
-	flags.BoolVar(&options.allowsUnverified, "allow-unverified", false, "proceed although a copy lags, differs or is unreachable")
+	flags.BoolVar(&options.unfencesOldPrimary, "unfence-old-primary", false,
+		"also remove the fence of each former primary, which then accepts writes")
+	flags.BoolVar(&options.unfencesReplicas, "unfence-replicas", false,
+		"also remove the fence of each other replica, which then accepts writes")
+	flags.BoolVar(&options.allowsUnverified, "allow-unverified", false,
+		"proceed although a copy lags, differs or is unreachable")
 	flags.DurationVar(&options.timeout, "timeout", time.Minute, "how long to wait for every copy to match")
-	flags.BoolVar(&printsSQL, "sql", false, "only print the psql script that removes lagproof from one database without any node")
+	flags.BoolVar(&printsSQL, "sql", false,
+		"only print the psql script that removes lagproof from one database without any node")
 	return command
 }
 
@@ -126,7 +130,8 @@ func (o *uninstallOptions) runUninstall(command *cobra.Command, session *session
 func (o *uninstallOptions) requireMatch(command *cobra.Command, session *session) error {
 	state, err := session.readState(command.Context())
 	isAbandoned := state.Epoch == 1 && !o.unfencesReplicas
-	if err != nil || o.allowsUnverified || isAbandoned || state.Phase != topology.PhaseRunning || verdict.IsUndecidable(len(state.Sites)) {
+	if err != nil || o.allowsUnverified || isAbandoned || state.Phase != topology.PhaseRunning ||
+		verdict.IsUndecidable(len(state.Sites)) {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(command.Context(), o.timeout)
@@ -135,9 +140,12 @@ func (o *uninstallOptions) requireMatch(command *cobra.Command, session *session
 	if err != nil || result.Verdict == verdict.Match {
 		return err
 	}
-	shard := result.Shards[slices.IndexFunc(result.Shards, func(shard shardDecision) bool { return shard.Verdict != verdict.Match })]
+	shard := result.Shards[slices.IndexFunc(result.Shards, func(shard shardDecision) bool {
+		return shard.Verdict != verdict.Match
+	})]
 	return exitErrorf(exitRefused, "the verdict of shard %s is %s (%s), and no copy can catch up after uninstall; "+
-		"resolve what lagproof status names, run region remove, or pass --allow-unverified", shard.Name, shard.Verdict, shard.Reason)
+		"resolve what lagproof status names, run region remove, or pass --allow-unverified", shard.Name, shard.Verdict,
+		shard.Reason)
 }
 
 func (o *uninstallOptions) stopMigration(ctx context.Context, session *session) (topology.State, error) {
@@ -148,7 +156,8 @@ func (o *uninstallOptions) stopMigration(ctx context.Context, session *session) 
 	}}
 	return session.updateState(ctx, entry, func(state *topology.State) error {
 		if state.IsPreparing(state.Cutover.Attempt) {
-			return exitErrorf(exitRefused, "cutover attempt %d is in progress; wait for it or run cutover --abort", state.Cutover.Attempt)
+			return exitErrorf(exitRefused, "cutover attempt %d is in progress; wait for it or run cutover --abort",
+				state.Cutover.Attempt)
 		}
 		// An installation that start left incomplete can be removed and started again.
 		if state.Phase == topology.PhaseRunning {
@@ -159,13 +168,16 @@ func (o *uninstallOptions) stopMigration(ctx context.Context, session *session) 
 }
 
 // chooseOutcome returns what uninstall does at site, and the flag that governs it.
-func (o *uninstallOptions) chooseOutcome(session *session, state topology.State, site string) (outcome uninstallOutcome, flag string) {
+func (o *uninstallOptions) chooseOutcome(
+	session *session, state topology.State, site string,
+) (outcome uninstallOutcome, flag string) {
 	// Before start has finished, no target has been touched.
 	if site == state.PrimarySite || state.Phase == topology.PhaseIdle {
 		return outcomeRemoved, ""
 	}
 	unfences, flag := o.unfencesReplicas, "--unfence-replicas"
-	if site == session.config.SourceSite || slices.ContainsFunc(state.EpochStarts, func(start topology.EpochStart) bool { return start.Site == site }) {
+	if site == session.config.SourceSite ||
+		slices.ContainsFunc(state.EpochStarts, func(start topology.EpochStart) bool { return start.Site == site }) {
 		unfences, flag = o.unfencesOldPrimary, "--unfence-old-primary"
 	}
 	if unfences {
@@ -174,9 +186,11 @@ func (o *uninstallOptions) chooseOutcome(session *session, state topology.State,
 	return outcomeLeftFenced, flag
 }
 
-// uninstallSite records the sequences of the primary in sequencesByShard, and gives them to each copy that loses its fence.
+// uninstallSite records the sequences of the primary in sequencesByShard, and gives them to each copy that loses its
+// fence.
 func (o *uninstallOptions) uninstallSite(
-	ctx context.Context, session *session, state topology.State, site string, sequencesByShard map[string][]catalog.Sequence,
+	ctx context.Context, session *session, state topology.State, site string,
+	sequencesByShard map[string][]catalog.Sequence,
 ) ([]uninstalledCopy, error) {
 	expectedOutcome, unfenceFlag := o.chooseOutcome(session, state, site)
 	agents := session.config.SelectNodes(config.RoleAgent, "", site)
@@ -207,7 +221,9 @@ func (o *uninstallOptions) uninstallSite(
 		if site == state.PrimarySite {
 			sequencesByShard[agent.Shard] = responses[index].Sequences
 		}
-		copies = append(copies, uninstalledCopy{Shard: agent.Shard, Site: site, Outcome: outcome, unfenceFlag: unfenceFlag})
+		copies = append(copies, uninstalledCopy{
+			Shard: agent.Shard, Site: site, Outcome: outcome, unfenceFlag: unfenceFlag,
+		})
 	}
 	return copies, errors.Join(failures...)
 }

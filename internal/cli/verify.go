@@ -39,7 +39,8 @@ func newVerifyCommand(options *globalOptions) *cobra.Command {
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		return options.runWithTimeout(command, *timeout, func(ctx context.Context, session *session) error {
 			result, err := verifyShards(ctx, command, session)
-			return cmp.Or(options.printResult(command, result, result.printText), err, convertVerdictToError(result.Verdict))
+			return cmp.Or(options.printResult(command, result, result.printText), err,
+				convertVerdictToError(result.Verdict))
 		})
 	}
 	return command
@@ -82,9 +83,11 @@ func (r verifyResult) printText(output io.Writer) {
 		case verdict.Match:
 			scrubAge := "not yet read from storage since a failover"
 			if !shard.ScrubbedAt.IsZero() {
-				scrubAge = "read from storage within the last " + (time.Since(shard.ScrubbedAt) + time.Second).Truncate(time.Second).String()
+				scrubAge = "read from storage within the last " +
+					(time.Since(shard.ScrubbedAt) + time.Second).Truncate(time.Second).String()
 			}
-			fmt.Fprintf(output, "%s\tmatch at position %d\t%d rows, %s\n", shard.Name, shard.Position, shard.RowCount, scrubAge)
+			fmt.Fprintf(output, "%s\tmatch at position %d\t%d rows, %s\n",
+				shard.Name, shard.Position, shard.RowCount, scrubAge)
 		case verdict.Mismatch:
 			fmt.Fprintf(output, "%s\tmismatch at position %d\t%s\n", shard.Name, shard.Position, shard.Reason)
 		default:

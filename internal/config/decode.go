@@ -96,7 +96,8 @@ func (p *problemList) decodeStruct(node *yaml.Node, target reflect.Value, key st
 	for _, name := range slices.Sorted(maps.Keys(values)) {
 		field, isKnown := fields[name]
 		if !isKnown {
-			p.addf(joinKey(name), "unknown key; expected one of %s", strings.Join(slices.Sorted(maps.Keys(fields)), ", "))
+			p.addf(joinKey(name), "unknown key; expected one of %s",
+				strings.Join(slices.Sorted(maps.Keys(fields)), ", "))
 			continue
 		}
 		value := target.FieldByIndex(field.Index)

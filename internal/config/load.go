@@ -31,7 +31,8 @@ func Load(path string) (*Config, error) {
 	} else if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	if err := decoder.Decode(&nextDocument); !errors.Is(err, io.EOF) && (err != nil || nextDocument.Content[0].Tag != nullTag) {
+	if err := decoder.Decode(&nextDocument); !errors.Is(err, io.EOF) &&
+		(err != nil || nextDocument.Content[0].Tag != nullTag) {
 		return nil, fmt.Errorf("%s holds more than one YAML document; remove the --- separator", path)
 	}
 
@@ -60,7 +61,8 @@ func readBoundedFile(path string) ([]byte, error) {
 	defer func() { _ = file.Close() }()
 	content, err := io.ReadAll(io.LimitReader(file, maxFileSize+1))
 	if len(content) > maxFileSize {
-		return nil, fmt.Errorf("%s is larger than the limit of %d MiB; check that --config names a configuration file", path, maxFileSize>>20)
+		return nil, fmt.Errorf("%s is larger than the limit of %d MiB; check that --config names a configuration file",
+			path, maxFileSize>>20)
 	}
 	return content, err
 }
@@ -88,7 +90,8 @@ func (c *Config) Set(assignment string) error {
 // Encode returns the configuration as YAML, passwords included.
 func (c *Config) Encode() ([]byte, error) { return encodeDocument(c) }
 
-// EncodeWithoutDefaults is Encode without the keys that have their default values, which an earlier release may not know.
+// EncodeWithoutDefaults is Encode without the keys that have their default values, which an earlier release may not
+// know.
 func (c *Config) EncodeWithoutDefaults() ([]byte, error) {
 	var document, defaults yaml.Node
 	unversioned := NewDefault()
@@ -109,7 +112,8 @@ func removeDefaults(mapping, defaults *yaml.Node) {
 	var kept []*yaml.Node
 	for pair := range slices.Chunk(mapping.Content, 2) {
 		defaultValue := defaultValues[pair[0].Value]
-		if defaultValue != nil && defaultValue.Value == pair[1].Value && areEqual(pair[1].Content, defaultValue.Content) {
+		if defaultValue != nil && defaultValue.Value == pair[1].Value &&
+			areEqual(pair[1].Content, defaultValue.Content) {
 			continue
 		}
 		if defaultValue != nil && pair[1].Kind == yaml.MappingNode {
@@ -121,7 +125,9 @@ func removeDefaults(mapping, defaults *yaml.Node) {
 }
 
 func areEqual(first, second []*yaml.Node) bool {
-	return slices.EqualFunc(first, second, func(a, b *yaml.Node) bool { return a.Value == b.Value && areEqual(a.Content, b.Content) })
+	return slices.EqualFunc(first, second, func(a, b *yaml.Node) bool {
+		return a.Value == b.Value && areEqual(a.Content, b.Content)
+	})
 }
 
 func encodeDocument(document any) ([]byte, error) {
@@ -142,7 +148,8 @@ func (c *Config) resolveDefaults(baseDirectory string) {
 		return filepath.Join(baseDirectory, path)
 	}
 	c.SecretsDirectory = resolvePath(c.SecretsDirectory)
-	c.Gateway.CertificateFile, c.Gateway.KeyFile = resolvePath(c.Gateway.CertificateFile), resolvePath(c.Gateway.KeyFile)
+	c.Gateway.CertificateFile, c.Gateway.KeyFile =
+		resolvePath(c.Gateway.CertificateFile), resolvePath(c.Gateway.KeyFile)
 	// A program name without a directory is looked up in PATH.
 	if strings.ContainsRune(c.Schema.PgDump, filepath.Separator) {
 		c.Schema.PgDump = resolvePath(c.Schema.PgDump)

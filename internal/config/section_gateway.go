@@ -62,7 +62,8 @@ func newDefaultGateway() Gateway {
 func (g Gateway) validateNetworks(problems *problemList) {
 	for index, network := range g.AllowedNetworks {
 		if _, err := netip.ParsePrefix(network); err != nil {
-			problems.addf(fmt.Sprintf("gateway.allowed_networks[%d]", index), "expected a network such as 10.0.0.0/8, found %q", network)
+			problems.addf(fmt.Sprintf("gateway.allowed_networks[%d]", index),
+				"expected a network such as 10.0.0.0/8, found %q", network)
 		}
 	}
 }

@@ -23,5 +23,8 @@ type Log struct {
 }
 
 func newDefaultLog() Log {
-	return Log{MaxSize: 64 << 30, ReplicaSize: 256 << 20, MissingStoreTimeout: 5 * time.Minute, OnDivergedPrimary: DivergedPrimaryFence}
+	return Log{
+		MaxSize: 64 << 30, ReplicaSize: 256 << 20, MissingStoreTimeout: 5 * time.Minute,
+		OnDivergedPrimary: DivergedPrimaryFence,
+	}
 }

@@ -15,7 +15,8 @@ type Repair struct {
 	Rate ByteSize `yaml:"rate"`
 	// MaxConcurrency is the number of copies in the cluster that a large repair may write at one time.
 	MaxConcurrency int `yaml:"max_concurrency" validate:"positive"`
-	// MaxRewriteSize is the size of the largest table that repair rewrites, under an exclusive lock, to drop an unreadable page.
+	// MaxRewriteSize is the size of the largest table that repair rewrites, under an exclusive lock, to drop an
+	// unreadable page.
 	MaxRewriteSize ByteSize `yaml:"max_rewrite_size"`
 }
 

@@ -99,7 +99,9 @@ func (c *Client) ListRecords(ctx context.Context, prefix, afterKey string, limit
 
 // callAnyMember returns the first successful response to an idempotent request. It adds a member
 // after each failure and after each hedgeDelay, and fails once every member has failed.
-func callAnyMember[Request, Response any](ctx context.Context, client *Client, endpoint rpc.Endpoint[Request, Response], request Request) (Response, error) {
+func callAnyMember[Request, Response any](
+	ctx context.Context, client *Client, endpoint rpc.Endpoint[Request, Response], request Request,
+) (Response, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type result struct {
@@ -130,5 +132,6 @@ func callAnyMember[Request, Response any](ctx context.Context, client *Client, e
 		case <-time.After(hedgeDelay):
 		}
 	}
-	return *new(Response), rpc.Errorf(rpc.CodeUnavailable, "no coordinator member has a quorum: %s", strings.Join(failures, "; "))
+	return *new(Response), rpc.Errorf(rpc.CodeUnavailable, "no coordinator member has a quorum: %s",
+		strings.Join(failures, "; "))
 }

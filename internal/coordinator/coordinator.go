@@ -52,7 +52,9 @@ type listRequest struct {
 // nodes, in configuration order. The last of an even number above two is a spare, because it would
 // enlarge the quorum without tolerating another failure.
 func SelectMembers(configuration *config.Config, sites []string) []config.Node {
-	members := slices.DeleteFunc(configuration.SelectNodes(config.RoleCoordinator, "", ""), func(node config.Node) bool {
+	members := slices.DeleteFunc(configuration.SelectNodes(
+		config.RoleCoordinator, "", "",
+	), func(node config.Node) bool {
 		return !slices.Contains(sites, node.Site)
 	})
 	if len(members) > 2 && len(members)%2 == 0 {
@@ -62,5 +64,7 @@ func SelectMembers(configuration *config.Config, sites []string) []config.Node {
 }
 
 func isMember(configuration *config.Config, state topology.State, nodeName string) bool {
-	return slices.ContainsFunc(SelectMembers(configuration, state.Sites), func(node config.Node) bool { return node.Name == nodeName })
+	return slices.ContainsFunc(SelectMembers(configuration, state.Sites), func(node config.Node) bool {
+		return node.Name == nodeName
+	})
 }

@@ -38,7 +38,9 @@ type instance struct {
 }
 
 // startInstance starts etcd on directory. initialCluster is used only if directory is empty.
-func startInstance(environment *host.Environment, directory string, mode startMode, initialCluster string) (*instance, error) {
+func startInstance(
+	environment *host.Environment, directory string, mode startMode, initialCluster string,
+) (*instance, error) {
 	initialPeerURLs, err := types.NewURLsMap(initialCluster)
 	if err != nil {
 		return nil, fmt.Errorf("parse the etcd peer addresses: %w", err)
@@ -123,7 +125,9 @@ func (i *instance) servePeers(ctx context.Context, environment *host.Environment
 	if err != nil {
 		return fmt.Errorf("listen on etcd_peer_address: %w", err)
 	}
-	return rpc.ServeHTTP(ctx, listener, environment.Identity.RefuseRevoked(etcdhttp.NewPeerHandler(i.server.Logger(), i.server)))
+	return rpc.ServeHTTP(
+		ctx, listener, environment.Identity.RefuseRevoked(etcdhttp.NewPeerHandler(i.server.Logger(), i.server)),
+	)
 }
 
 func (i *instance) close() {

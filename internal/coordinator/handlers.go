@@ -56,7 +56,10 @@ func (m *Member) registerEndpoints() {
 }
 
 // handleWithQuorum serves endpoint by repeating the idempotent operation for up to requestTimeout.
-func handleWithQuorum[Request, Response any](m *Member, endpoint rpc.Endpoint[Request, Response], operation func(context.Context, *instance, Request) (Response, error)) {
+func handleWithQuorum[Request, Response any](
+	m *Member, endpoint rpc.Endpoint[Request, Response],
+	operation func(context.Context, *instance, Request) (Response, error),
+) {
 	endpoint.Handle(m.environment.Server, func(ctx context.Context, request Request) (Response, error) {
 		ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 		defer cancel()
@@ -72,7 +75,8 @@ func handleWithQuorum[Request, Response any](m *Member, endpoint rpc.Endpoint[Re
 				return response, err
 			}
 			if host.Sleep(ctx, 50*time.Millisecond) != nil {
-				return response, rpc.Errorf(rpc.CodeUnavailable, "etcd did not answer within %s: %v", requestTimeout, err)
+				return response, rpc.Errorf(rpc.CodeUnavailable, "etcd did not answer within %s: %v",
+					requestTimeout, err)
 			}
 		}
 	})
@@ -102,7 +106,8 @@ func (m *Member) serveWatch(ctx context.Context, known topology.State, send func
 			return errors.Join(errMemberStopped, err)
 		}
 		if isOtherRun(state) {
-			return rpc.Errorf(rpc.CodeRefused, "the coordinator has run_id %s, and this node %s", state.latest.RunID, known.RunID)
+			return rpc.Errorf(rpc.CodeRefused, "the coordinator has run_id %s, and this node %s",
+				state.latest.RunID, known.RunID)
 		}
 		known.Revision = state.latest.Revision
 		var message []byte

@@ -63,7 +63,9 @@ func (k keyspace) swapState(ctx context.Context, request swapRequest) (swapRespo
 		return swapResponse{IsSwapped: true, State: request.State}, nil
 	}
 	state, err := decodeState(response.Responses[0].GetResponseRange().Kvs)
-	return swapResponse{IsSwapped: hasValue(response.Responses[1].GetResponseRange().Kvs, []byte(request.Token)), State: state}, err
+	return swapResponse{
+		IsSwapped: hasValue(response.Responses[1].GetResponseRange().Kvs, []byte(request.Token)), State: state,
+	}, err
 }
 
 // advanceState stores state if it supersedes the stored one. Every state that a node
@@ -78,7 +80,8 @@ func (k keyspace) advanceState(ctx context.Context, state topology.State) error 
 		return err
 	}
 	// The comparison is also false if the key is missing.
-	_, err = k.client.Txn(ctx).If(clientv3.Compare(clientv3.Value(revisionKey), ">", formatRevision(state.Revision-1))).Else(writes...).Commit()
+	_, err = k.client.Txn(ctx).If(clientv3.Compare(clientv3.Value(revisionKey),
+		">", formatRevision(state.Revision-1))).Else(writes...).Commit()
 	return err
 }
 
@@ -121,20 +124,25 @@ func (k keyspace) createRecord(ctx context.Context, record topology.Record) (isS
 func (k keyspace) listRecords(ctx context.Context, request listRequest) ([]topology.Record, error) {
 	firstKey := recordPrefix + max(request.Prefix, request.AfterKey+"\x00")
 	response, err := k.client.Get(ctx, firstKey,
-		clientv3.WithRange(clientv3.GetPrefixRangeEnd(recordPrefix+request.Prefix)), clientv3.WithLimit(int64(request.Limit)))
+		clientv3.WithRange(clientv3.GetPrefixRangeEnd(recordPrefix+request.Prefix)),
+		clientv3.WithLimit(int64(request.Limit)))
 	if err != nil {
 		return nil, err
 	}
 	var records []topology.Record
 	for _, entry := range response.Kvs {
-		records = append(records, topology.Record{Key: strings.TrimPrefix(string(entry.Key), recordPrefix), Value: entry.Value})
+		records = append(records, topology.Record{
+			Key: strings.TrimPrefix(string(entry.Key), recordPrefix), Value: entry.Value,
+		})
 	}
 	return records, nil
 }
 
 func buildStateWrites(state topology.State) ([]clientv3.Op, error) {
 	value, err := json.Marshal(storedState{FormatVersion: topology.FormatVersion, State: state})
-	return []clientv3.Op{clientv3.OpPut(stateKey, string(value)), clientv3.OpPut(revisionKey, formatRevision(state.Revision))}, err
+	return []clientv3.Op{
+		clientv3.OpPut(stateKey, string(value)), clientv3.OpPut(revisionKey, formatRevision(state.Revision)),
+	}, err
 }
 
 func decodeState(entries []*mvccpb.KeyValue) (topology.State, error) {
@@ -146,7 +154,8 @@ func decodeState(entries []*mvccpb.KeyValue) (topology.State, error) {
 		return topology.State{}, fmt.Errorf("decode the stored topology: %w", err)
 	}
 	if stored.FormatVersion != topology.FormatVersion {
-		return topology.State{}, version.NewFormatError("the stored topology", stored.FormatVersion, topology.FormatVersion)
+		return topology.State{}, version.NewFormatError("the stored topology", stored.FormatVersion,
+			topology.FormatVersion)
 	}
 	return stored.State, nil
 }

@@ -95,9 +95,13 @@ func NewMember(environment *host.Environment) (*Member, error) {
 // GetStatus returns the member's status.
 func (m *Member) GetStatus() Status {
 	state, _ := m.state.Get()
-	status := Status{IsRunning: state.isResuming, HasData: state.hasData, LacksSpace: state.lacksSpace, LogEnd: state.logEnd, LastError: state.lastError}
+	status := Status{
+		IsRunning: state.isResuming, HasData: state.hasData, LacksSpace: state.lacksSpace, LogEnd: state.logEnd,
+		LastError: state.lastError,
+	}
 	if running := state.instance; running != nil {
-		status.IsRunning, status.HasLeader, status.IsLeader, status.Voters = true, running.hasLeader(), running.isLeader(), running.listVoters()
+		status.IsRunning, status.HasLeader, status.IsLeader, status.Voters =
+			true, running.hasLeader(), running.isLeader(), running.listVoters()
 	}
 	return status
 }
@@ -153,7 +157,9 @@ func (m *Member) superviseInstance(ctx context.Context, running *instance) error
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	for operation, run := range map[string]func(context.Context) error{
-		"serve etcd peers":            func(ctx context.Context) error { return running.servePeers(ctx, m.environment) },
+		"serve etcd peers": func(ctx context.Context) error {
+			return running.servePeers(ctx, m.environment)
+		},
 		"read the topology from etcd": func(ctx context.Context) error { return m.publishStates(ctx, running) },
 		"update the etcd membership": func(ctx context.Context) error {
 			return errors.Join(m.reconcileMembership(ctx, running), host.Sleep(ctx, maintenanceInterval))

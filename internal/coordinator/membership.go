@@ -34,14 +34,17 @@ func (i *instance) isVoter() bool {
 }
 
 // replaceWithLearner gives nodeName a new identity as a learner, and returns its initial-cluster value.
-func (m *Member) replaceWithLearner(ctx context.Context, running *instance, nodeName string) (initialCluster string, err error) {
+func (m *Member) replaceWithLearner(
+	ctx context.Context, running *instance, nodeName string,
+) (initialCluster string, err error) {
 	// The caller's etcd is stopped, so this read proves that the other members form a quorum.
 	state, err := running.readState(ctx)
 	if err != nil {
 		return "", err
 	}
 	if !isMember(m.environment.Config, state, nodeName) {
-		return "", rpc.Errorf(rpc.CodeRefused, "node %s is not a coordinator member for sites %v", nodeName, state.Sites)
+		return "", rpc.Errorf(rpc.CodeRefused, "node %s is not a coordinator member for sites %v",
+			nodeName, state.Sites)
 	}
 	server := running.server
 	for _, member := range server.Cluster().Members() {
@@ -97,8 +100,12 @@ func (m *Member) reconcileMembership(ctx context.Context, running *instance) err
 
 // canRemoveMember reports whether a majority of the voters other than removedName is running. A running member also
 // stays until every selected one is a voter, because the quorum would otherwise tolerate one failure less meanwhile.
-func (m *Member) canRemoveMember(ctx context.Context, state topology.State, voterNames []string, removedName string) bool {
-	isReplacementPending := slices.ContainsFunc(SelectMembers(m.environment.Config, state.Sites), func(node config.Node) bool {
+func (m *Member) canRemoveMember(
+	ctx context.Context, state topology.State, voterNames []string, removedName string,
+) bool {
+	isReplacementPending := slices.ContainsFunc(SelectMembers(
+		m.environment.Config, state.Sites,
+	), func(node config.Node) bool {
 		return !slices.Contains(voterNames, node.Name)
 	})
 	voters := slices.DeleteFunc(slices.Clone(m.environment.Config.Nodes), func(node config.Node) bool {

@@ -58,7 +58,8 @@ func chooseStartMode(hasData bool, summary peerSummary) startMode {
 		return startAsLearner
 	case summary.isUnneeded:
 		return startLater
-	case !hasData && summary.withDataCount == 0 && summary.formingCount == 0 && summary.reachableCount == summary.peerCount:
+	case !hasData && summary.withDataCount == 0 && summary.formingCount == 0 &&
+		summary.reachableCount == summary.peerCount:
 		// Every bootstrap gives this member the same ID, so a leader could take it for one that acknowledged entries.
 		return startNewCluster
 	case !hasData:

@@ -53,8 +53,8 @@ func readLogEnd(directory string) (raftLogEnd, error) {
 	return raftLogEnd{Term: entries[len(entries)-1].GetTerm(), Index: entries[len(entries)-1].GetIndex()}, nil
 }
 
-// inspectDisk sets the state of a member whose etcd is stopped. An unreadable log, or one with a corrupt database, ranks
-// below every other.
+// inspectDisk sets the state of a member whose etcd is stopped. An unreadable log, or one with a corrupt database,
+// ranks below every other.
 func (m *Member) inspectDisk() {
 	_, err := os.Stat(m.getVoterFilePath())
 	hasData := err == nil
@@ -67,7 +67,9 @@ func (m *Member) inspectDisk() {
 	}
 	_, isIOError := errors.AsType[*fs.PathError](err)
 	m.state.Update(func(state *memberState) {
-		*state = memberState{hasData: hasData, logEnd: logEnd, isCorrupt: err != nil && !isIOError, lostSites: state.lostSites}
+		*state = memberState{
+			hasData: hasData, logEnd: logEnd, isCorrupt: err != nil && !isIOError, lostSites: state.lostSites,
+		}
 	})
 }
 
@@ -78,7 +80,9 @@ func (m *Member) startWhenSafe(ctx context.Context) (*instance, error) {
 	for {
 		status := m.GetStatus()
 		// A member of a removed site that still has data may still be a voter, and the quorum may need it.
-		known, err := topology.WaitUntil(ctx, m.environment.Topology, func(state topology.State) bool { return status.HasData || m.isSelected(state) })
+		known, err := topology.WaitUntil(ctx, m.environment.Topology, func(state topology.State) bool {
+			return status.HasData || m.isSelected(state)
+		})
 		if err != nil {
 			return nil, err
 		}
@@ -91,17 +95,21 @@ func (m *Member) startWhenSafe(ctx context.Context) (*instance, error) {
 		if err = checkFreeSpace(m.directory, m.minFreeBytes); err != nil {
 			mode = startLater
 		}
-		m.state.Update(func(state *memberState) { state.isResuming, state.lacksSpace = mode == startFromDisk, err != nil })
+		m.state.Update(func(state *memberState) {
+			state.isResuming, state.lacksSpace = mode == startFromDisk, err != nil
+		})
 		initialCluster := formatInitialCluster(SelectMembers(m.environment.Config, known.Sites))
 		switch {
 		case err != nil:
 		case mode == startFromDisk && !status.IsRunning:
 			continue
 		case mode == startLater && !summary.isComplete():
-			err = fmt.Errorf("waiting to catch up: %d of %d other members are reachable; if a member's site is permanently lost, "+
+			err = fmt.Errorf("waiting to catch up: %d of %d other members are reachable; "+
+				"if a member's site is permanently lost, "+
 				"run lagproof region remove SITE --force-quorum", summary.reachableCount, summary.peerCount)
 		case mode == startLater:
-			err = fmt.Errorf("waiting for a quorum: %d of %d other members are reachable", summary.reachableCount, summary.peerCount)
+			err = fmt.Errorf("waiting for a quorum: %d of %d other members are reachable",
+				summary.reachableCount, summary.peerCount)
 		case mode == startAsLearner:
 			initialCluster, err = joinEndpoint.Call(ctx, m.environment.Client, nodeWithLeader, m.environment.Node.Name)
 			if rpc.GetCode(err) == rpc.CodeRefused && status.HasData {
@@ -126,7 +134,8 @@ func (m *Member) startWhenSafe(ctx context.Context) (*instance, error) {
 	}
 }
 
-// catchUpWithNodes precedes a start without a running quorum, when other nodes may know a later state than any member's disk.
+// catchUpWithNodes precedes a start without a running quorum, when other nodes may know a later state than any member's
+// disk.
 func (m *Member) catchUpWithNodes(ctx context.Context, summary peerSummary) {
 	timeout := catchUpTimeout
 	if summary.peerCount == 0 {
@@ -155,7 +164,8 @@ func (m *Member) pollPeers(ctx context.Context) (summary peerSummary, nodeWithLe
 	state, _ := m.state.Get()
 	summary.isUnneeded = !m.isSelected(known)
 	ownName, ownLogEnd := m.environment.Node.Name, state.logEnd
-	nodes := slices.DeleteFunc(m.environment.Config.SelectNodes(config.RoleCoordinator, "", ""), func(node config.Node) bool { return node.Name == ownName })
+	nodes := slices.DeleteFunc(m.environment.Config.SelectNodes(config.RoleCoordinator, "", ""),
+		func(node config.Node) bool { return node.Name == ownName })
 	for _, result := range m.collectStatuses(ctx, nodes) {
 		status := result.Response
 		if !status.IsRunning && !isMember(m.environment.Config, known, result.Node.Name) {
@@ -170,7 +180,8 @@ func (m *Member) pollPeers(ctx context.Context) (summary peerSummary, nodeWithLe
 		countIf(&summary.withDataCount, status.HasData)
 		countIf(&summary.formingCount, status.HasLeader && !status.HasData)
 		logOrder, winsTie := status.LogEnd.compare(ownLogEnd), result.Node.Name < ownName && !status.LacksSpace
-		countIf(&summary.precedingCount, status.HasData && !status.IsRunning && (logOrder > 0 || logOrder == 0 && winsTie))
+		countIf(&summary.precedingCount,
+			status.HasData && !status.IsRunning && (logOrder > 0 || logOrder == 0 && winsTie))
 		if status.HasLeader && status.HasData {
 			summary.withLeaderCount++
 			nodeWithLeader = result.Node

@@ -55,7 +55,9 @@ func NewWatcher(environment *host.Environment) (*Watcher, error) {
 // node always does, because its cutover driver commits there while writes are paused.
 func newSiteClient(environment *host.Environment) *Client {
 	client := NewClient(environment.Config, environment.Client)
-	index := slices.IndexFunc(client.members, func(member config.Node) bool { return member.Site == environment.Node.Site })
+	index := slices.IndexFunc(client.members, func(member config.Node) bool {
+		return member.Site == environment.Node.Site
+	})
 	client.preferredIndex.Store(int64(max(index, 0)))
 	client.isPreferenceFixed = environment.Node.HasRole(config.RoleCoordinator)
 	return client
@@ -99,7 +101,11 @@ func (w *Watcher) followMember(ctx context.Context, member config.Node) error {
 	}
 	if rpc.GetCode(err) == rpc.CodeRefused {
 		w.refusalReport.Do(func() {
-			w.environment.Logger.Error("this node's data directory is from another migration than the coordinator's; stop the node and empty it", "error", err)
+			w.environment.Logger.Error(
+				"this node's data directory is from another migration than the coordinator's; "+
+					"stop the node and empty it",
+				"error", err,
+			)
 		})
 	}
 	return err
@@ -109,7 +115,9 @@ func (w *Watcher) followMember(ctx context.Context, member config.Node) error {
 // reader of Get already tolerates a stale state.
 func (w *Watcher) maintainCache(ctx context.Context) error {
 	for savedRevision := int64(0); ; {
-		state, err := topology.WaitUntil(ctx, w, func(state topology.State) bool { return state.Revision > savedRevision })
+		state, err := topology.WaitUntil(ctx, w, func(state topology.State) bool {
+			return state.Revision > savedRevision
+		})
 		if err != nil {
 			return err
 		}

@@ -37,5 +37,6 @@ func (o Outcome) permitsRetry() bool {
 }
 
 func (o Outcome) describeAbort() string {
-	return fmt.Sprintf("attempt %d was aborted and site %s is still the primary: %s", o.Attempt, o.PrimarySite, o.AbortReason)
+	return fmt.Sprintf("attempt %d was aborted and site %s is still the primary: %s",
+		o.Attempt, o.PrimarySite, o.AbortReason)
 }

@@ -68,7 +68,9 @@ func (d *Driver) superviseAttempt(ctx context.Context) error {
 		return err
 	}
 	attempt := state.Cutover.Attempt
-	ctx, cancel := topology.CancelUnless(ctx, store, func(state topology.State) bool { return state.IsPreparing(attempt) })
+	ctx, cancel := topology.CancelUnless(ctx, store, func(state topology.State) bool {
+		return state.IsPreparing(attempt)
+	})
 	defer cancel()
 	cause := fmt.Errorf("driver %s stopped before the decision", state.Cutover.DriverNode)
 	driverNode, _ := d.environment.Config.FindNode(state.Cutover.DriverNode)
@@ -100,8 +102,12 @@ func (d *Driver) auditDecisions(ctx context.Context) error {
 // auditDecision derives the entry's ID from the attempt, so that any number of callers create one entry.
 func auditDecision(ctx context.Context, store topology.Store, outcome Outcome) error {
 	entry := audit.FillDefaults(audit.Entry{
-		Time: outcome.StartTime, Action: "cutover_" + string(outcome.Phase), Actor: outcome.Actor, Site: outcome.TargetSite,
-		Details: map[string]string{"attempt": fmt.Sprint(outcome.Attempt), "epoch": fmt.Sprint(outcome.Epoch), "source_site": outcome.SourceSite},
+		Time: outcome.StartTime, Action: "cutover_" + string(outcome.Phase), Actor: outcome.Actor,
+		Site: outcome.TargetSite,
+		Details: map[string]string{
+			"attempt": fmt.Sprint(outcome.Attempt), "epoch": fmt.Sprint(outcome.Epoch),
+			"source_site": outcome.SourceSite,
+		},
 	})
 	if outcome.AbortReason != "" {
 		entry.Details["reason"] = outcome.AbortReason
@@ -113,7 +119,8 @@ func auditDecision(ctx context.Context, store topology.Store, outcome Outcome) e
 		entry.Action, entry.Details["override"] = "promotion_"+string(outcome.Phase), "accept_data_loss"
 	}
 	if plan := outcome.Promotion; plan != nil {
-		entry.Details["sequence_margin"], entry.Details["allows_unverified"] = fmt.Sprint(plan.SequenceMargin), fmt.Sprint(plan.AllowsUnverified)
+		entry.Details["sequence_margin"], entry.Details["allows_unverified"] =
+			fmt.Sprint(plan.SequenceMargin), fmt.Sprint(plan.AllowsUnverified)
 		for shard, position := range outcome.FinalPositions {
 			entry.Details["final_position."+shard] = fmt.Sprint(position)
 		}

@@ -24,7 +24,8 @@ const optionalStepTimeout = 5 * time.Second
 
 var (
 	errPauseLimit  = errors.New("the maximum pause has elapsed")
-	errNotPrepared = fmt.Errorf("not prepared within %s; a long transaction may block the creation of a slot", prepareTimeout)
+	errNotPrepared = fmt.Errorf("not prepared within %s; a long transaction may block the creation of a slot",
+		prepareTimeout)
 )
 
 // shardProgress holds the results that later commands of a shard need.
@@ -55,7 +56,9 @@ type commandResult struct {
 	err     error
 }
 
-func newExecutor(environment *host.Environment, assess AssessFunc, state topology.State, request attemptRequest) *executor {
+func newExecutor(
+	environment *host.Environment, assess AssessFunc, state topology.State, request attemptRequest,
+) *executor {
 	shards := make([]shardProgress, len(environment.Config.Shards))
 	for index, shard := range environment.Config.Shards {
 		shards[index].source, _ = environment.Config.FindAgent(shard.Name, state.PrimarySite)
@@ -63,7 +66,10 @@ func newExecutor(environment *host.Environment, assess AssessFunc, state topolog
 	}
 	timings := &timingRecorder{}
 	gateways := newGatewayGroup(environment, state, timings)
-	return &executor{environment: environment, assess: assess, state: state, request: request, shards: shards, gateways: gateways, timings: timings}
+	return &executor{
+		environment: environment, assess: assess, state: state, request: request, shards: shards, gateways: gateways,
+		timings: timings,
+	}
 }
 
 // run returns the decision, or an error if the coordinator could not be reached to make one.
@@ -90,7 +96,8 @@ func (e *executor) run(ctx context.Context) (Outcome, error) {
 		outcome.StepMilliseconds, outcome.SkippedGateways = stepMilliseconds, e.gateways.listSkippedNames()
 	}
 	outcome.Timings = e.timings.summarize()
-	e.environment.Logger.Info("cutover attempt decided", "attempt", outcome.Attempt, "phase", outcome.Phase, "reason", outcome.AbortReason,
+	e.environment.Logger.Info("cutover attempt decided", "attempt", outcome.Attempt, "phase", outcome.Phase,
+		"reason", outcome.AbortReason,
 		"step_milliseconds", stepMilliseconds, "timings", outcome.Timings)
 	return outcome, nil
 }
@@ -111,8 +118,12 @@ func (e *executor) waitUntilTargetsOpen(ctx context.Context, outcome Outcome) er
 
 // runMachine executes commands until each has reported. The pause limit, the first failure and a
 // decision by another node cancel the running commands.
-func (e *executor) runMachine(ctx context.Context) (pauseStartTime time.Time, stepMilliseconds map[protocol.Action]int64) {
-	ctx, stopWatching := topology.CancelUnless(ctx, e.environment.Topology, func(state topology.State) bool { return state.IsPreparing(e.request.Attempt) })
+func (e *executor) runMachine(
+	ctx context.Context,
+) (pauseStartTime time.Time, stepMilliseconds map[protocol.Action]int64) {
+	ctx, stopWatching := topology.CancelUnless(ctx, e.environment.Topology, func(state topology.State) bool {
+		return state.IsPreparing(e.request.Attempt)
+	})
 	defer stopWatching()
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
@@ -177,7 +188,8 @@ func (e *executor) executeCommand(ctx context.Context, command protocol.Command,
 	case errors.Is(err, errPauseLimit) && command.Action == protocol.ActionHold:
 		return fmt.Errorf("the gateways still had open transactions after the maximum pause of %s", e.request.MaxPause)
 	case errors.Is(err, errPauseLimit):
-		return fmt.Errorf("step %s of shard %s did not finish within the maximum pause of %s", command.Action, shard.source.Shard, e.request.MaxPause)
+		return fmt.Errorf("step %s of shard %s did not finish within the maximum pause of %s",
+			command.Action, shard.source.Shard, e.request.MaxPause)
 	case err != nil:
 		return fmt.Errorf("step %s: %w", command.Action, err)
 	}
@@ -217,14 +229,18 @@ func (e *executor) prepareCluster(ctx context.Context) error {
 	optionalContext, cancelOptional := context.WithTimeout(groupContext, optionalStepTimeout)
 	defer cancelOptional()
 	group.Go(func() error { return e.gateways.prepareConnections(groupContext, optionalStepTimeout) })
-	if _, err := coordinator.AcquireLeadershipEndpoint.Call(optionalContext, e.environment.Client, e.environment.Node, rpc.Empty{}); err != nil {
-		e.environment.Logger.Warn("the decision will take one more round trip, because the etcd leader was not moved", "error", err)
+	_, err := coordinator.AcquireLeadershipEndpoint.Call(optionalContext, e.environment.Client,
+		e.environment.Node, rpc.Empty{})
+	if err != nil {
+		e.environment.Logger.Warn("the decision will take one more round trip, because the etcd leader was not moved",
+			"error", err)
 	}
 	return group.Wait()
 }
 
 // checkVerdictLatency aborts, before any client waits, an attempt whose match would exceed the maximum pause.
-// It repeats the trial while that gets much faster, so that the pause does not include the lag that prepareCluster caused.
+// It repeats the trial while that gets much faster, so that the pause does not include the lag that prepareCluster
+// caused.
 func (e *executor) checkVerdictLatency(ctx context.Context) error {
 	for previousDuration := time.Duration(0); ; {
 		var duration time.Duration
@@ -234,7 +250,8 @@ func (e *executor) checkVerdictLatency(ctx context.Context) error {
 			return verifyShards(ctx, e.environment.Config, e.environment.Client, e.shards[0].source.Site)
 		})
 		if err != nil {
-			return fmt.Errorf("a trial checkpoint did not match within the maximum pause of %s: %w", e.request.MaxPause, err)
+			return fmt.Errorf("a trial checkpoint did not match within the maximum pause of %s: %w",
+				e.request.MaxPause, err)
 		}
 		if previousDuration > 0 && duration > previousDuration*3/4 {
 			return nil
@@ -258,6 +275,8 @@ func (e *executor) proposeDecision(ctx context.Context, action protocol.Action, 
 			finalPositions[shard.source.Shard] = plan.Shards[shard.source.Shard].FinalPosition
 		}
 	}
-	_, err := e.environment.Topology.Update(ctx, func(state *topology.State) error { return state.CommitCutover(e.request.Attempt, finalPositions) })
+	_, err := e.environment.Topology.Update(ctx, func(state *topology.State) error {
+		return state.CommitCutover(e.request.Attempt, finalPositions)
+	})
 	return err
 }

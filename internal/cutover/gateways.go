@@ -28,7 +28,10 @@ type gatewayGroup struct {
 }
 
 func newGatewayGroup(environment *host.Environment, state topology.State, timings *timingRecorder) *gatewayGroup {
-	return &gatewayGroup{environment: environment, state: state, timings: timings, skippedNodes: environment.Config.SelectNodes(config.RoleGateway, "", "")}
+	return &gatewayGroup{
+		environment: environment, state: state, timings: timings,
+		skippedNodes: environment.Config.SelectNodes(config.RoleGateway, "", ""),
+	}
 }
 
 // listSkippedNames leaves out the gateways of removed sites.
@@ -44,8 +47,12 @@ func (g *gatewayGroup) listSkippedNames() (names []string) {
 // prepareConnections adds the skipped gateways that answer within probeTimeout. It fails if one answers
 // with an error, as when it cannot log in to the target. One that does not answer is left to the hold.
 func (g *gatewayGroup) prepareConnections(ctx context.Context, probeTimeout time.Duration) error {
-	request := gateway.PrepareRequest{Attempt: g.state.Cutover.Attempt, TargetSite: g.state.Cutover.TargetSite, MaxPause: g.state.Cutover.MaxPause}
-	for _, result := range gateway.PrepareEndpoint.CallAll(ctx, g.environment.Client, g.takeReachableNodes(ctx, probeTimeout), request) {
+	request := gateway.PrepareRequest{
+		Attempt: g.state.Cutover.Attempt, TargetSite: g.state.Cutover.TargetSite, MaxPause: g.state.Cutover.MaxPause,
+	}
+	for _, result := range gateway.PrepareEndpoint.CallAll(
+		ctx, g.environment.Client, g.takeReachableNodes(ctx, probeTimeout), request,
+	) {
 		switch code := rpc.GetCode(result.Err); {
 		case code != "" && code != rpc.CodeUnavailable:
 			return result.Err
@@ -99,7 +106,9 @@ func (g *gatewayGroup) holdNodes(ctx context.Context, nodes []config.Node) error
 
 // measureRelease records how long each gateway paused each shard. A gateway that does not answer is left out.
 func (g *gatewayGroup) measureRelease(ctx context.Context) {
-	for _, result := range gateway.MeasureReleaseEndpoint.CallAll(ctx, g.environment.Client, slices.Concat(g.localNodes, g.remoteNodes), g.state.Cutover.Attempt) {
+	for _, result := range gateway.MeasureReleaseEndpoint.CallAll(
+		ctx, g.environment.Client, slices.Concat(g.localNodes, g.remoteNodes), g.state.Cutover.Attempt,
+	) {
 		for _, release := range result.Response {
 			subject := release.Shard + " at " + result.Node.Name
 			g.timings.addDuration("gateway_pause", subject, release.Pause)

@@ -73,7 +73,9 @@ func newInspector(environment *host.Environment, querier observable.Querier) (*i
 		}
 		return i.readProfile(ctx)
 	})
-	versionEndpoint.Handle(environment.Server, func(ctx context.Context, _ rpc.Empty) (copyVersion, error) { return i.readVersion(ctx) })
+	versionEndpoint.Handle(environment.Server, func(ctx context.Context, _ rpc.Empty) (copyVersion, error) {
+		return i.readVersion(ctx)
+	})
 	return i, nil
 }
 
@@ -123,7 +125,10 @@ func (i *inspector) readScanInterval(ctx context.Context) time.Duration {
 func (i *inspector) waitForNextInspection(ctx context.Context, epoch uint64, delay time.Duration) {
 	ctx, cancel := context.WithTimeout(ctx, delay)
 	defer cancel()
-	if _, err := topology.WaitUntil(ctx, i.environment.Topology, func(state topology.State) bool { return state.Epoch != epoch }); err == nil {
+	_, err := topology.WaitUntil(ctx, i.environment.Topology, func(state topology.State) bool {
+		return state.Epoch != epoch
+	})
+	if err == nil {
 		// The new primary first serves the transactions that the gateways held.
 		_ = host.Sleep(ctx, fallbackDelay)
 	}
@@ -185,11 +190,15 @@ func (i *inspector) readVersion(ctx context.Context) (version copyVersion, err e
 func (i *inspector) getInspection() inspection {
 	latest, _ := i.latest.Get()
 	if state, _ := i.environment.Topology.Get(); latest.primarySite != state.PrimarySite {
-		latest.conditions = []readiness.Condition{i.newUnknownCondition(state, "the server's settings have not been compared yet; wait")}
+		latest.conditions = []readiness.Condition{
+			i.newUnknownCondition(state, "the server's settings have not been compared yet; wait"),
+		}
 	}
 	return latest
 }
 
 func (i *inspector) newUnknownCondition(state topology.State, message string) readiness.Condition {
-	return readiness.Condition{Kind: readiness.KindSetting, Message: message, IsTargetOnly: state.PrimarySite != i.environment.Node.Site}
+	return readiness.Condition{
+		Kind: readiness.KindSetting, Message: message, IsTargetOnly: state.PrimarySite != i.environment.Node.Site,
+	}
 }

@@ -26,7 +26,8 @@ const lostSitePollInterval = time.Second
 
 var errSiteIsNotLost = errors.New("the site has already rejoined or been removed")
 
-// readmitLostSites makes each former primary that a promotion removed a replica again, once none of its databases is open.
+// readmitLostSites makes each former primary that a promotion removed a replica again, once none of its databases is
+// open.
 func (d *Driver) readmitLostSites(ctx context.Context) error {
 	environment := d.environment
 	state, err := topology.WaitUntil(ctx, environment.Topology, func(state topology.State) bool {
@@ -36,7 +37,8 @@ func (d *Driver) readmitLostSites(ctx context.Context) error {
 		return err
 	}
 	for _, site := range state.LostSites {
-		fences := fenceEndpoint.CallAll(ctx, environment.Client, environment.Config.SelectNodes(config.RoleAgent, "", site), rpc.Empty{})
+		fences := fenceEndpoint.CallAll(ctx, environment.Client,
+			environment.Config.SelectNodes(config.RoleAgent, "", site), rpc.Empty{})
 		if slices.ContainsFunc(fences, func(result rpc.Result[fence.State]) bool {
 			return result.Err != nil || result.Response.Mode != fence.ModeReplica && result.Response.Mode != ""
 		}) {
@@ -60,7 +62,9 @@ func (d *Driver) readmitSite(ctx context.Context, site string) error {
 	if err != nil {
 		return err
 	}
-	return audit.Append(ctx, d.environment.Topology, audit.Entry{Action: "region_rejoin", Actor: d.environment.Node.Name, Site: site})
+	return audit.Append(ctx, d.environment.Topology, audit.Entry{
+		Action: "region_rejoin", Actor: d.environment.Node.Name, Site: site,
+	})
 }
 
 func (p *Participant) sendLostChanges(ctx context.Context, epoch uint64, send func([]byte) error) error {
@@ -71,16 +75,26 @@ func (p *Participant) sendLostChanges(ctx context.Context, epoch uint64, send fu
 	}
 	defer postgres.Close(connection)
 	var incompleteReason string
-	err = connection.QueryRow(ctx, "SELECT incomplete_reason FROM lagproof.lost_epoch WHERE epoch = $1", epoch).Scan(&incompleteReason)
+	err = connection.QueryRow(
+		ctx, "SELECT incomplete_reason FROM lagproof.lost_epoch WHERE epoch = $1", epoch,
+	).Scan(&incompleteReason)
 	if errors.Is(err, pgx.ErrNoRows) {
-		return rpc.Errorf(rpc.CodeUnavailable, "the changes of epoch %d have not been saved yet; start the site's log stores, and see lagproof status", epoch)
+		return rpc.Errorf(rpc.CodeUnavailable,
+			"the changes of epoch %d have not been saved yet; start the site's log stores, and see lagproof status",
+			epoch)
 	} else if err != nil {
 		return err
 	}
-	rows, _ := connection.Query(ctx, "SELECT content FROM lagproof.lost_change WHERE epoch = $1 ORDER BY position", epoch)
+	rows, _ := connection.Query(
+		ctx, "SELECT content FROM lagproof.lost_change WHERE epoch = $1 ORDER BY position", epoch,
+	)
 	var content []byte
-	if _, err := pgx.ForEachRow(rows, []any{&content}, func() error { return send(content) }); err != nil || incompleteReason == "" {
+	if _, err := pgx.ForEachRow(rows, []any{&content}, func() error { return send(content) }); err != nil ||
+		incompleteReason == "" {
 		return err
 	}
-	return fmt.Errorf("the changes of epoch %d are incomplete: %s; see lagproof quarantine export for the rows that differed", epoch, incompleteReason)
+	return fmt.Errorf(
+		"the changes of epoch %d are incomplete: %s; see lagproof quarantine export for the rows that differed", epoch,
+		incompleteReason,
+	)
 }

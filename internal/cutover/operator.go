@@ -54,11 +54,13 @@ func (o *Operator) CutOver(ctx context.Context, targetSite string, deadline time
 		}
 		outcome := newOutcome(checked.State)
 		if outcome.PrimarySite != targetSite {
-			if outcome, err = o.requestAttempt(ctx, completionContext, checked.State, targetSite, deadline); err != nil {
+			outcome, err = o.requestAttempt(ctx, completionContext, checked.State, targetSite, deadline)
+			if err != nil {
 				return outcome, err
 			}
 		}
-		if err := o.waitForCompletion(completionContext, outcome, deadline); err != nil || outcome.PrimarySite == targetSite {
+		if err := o.waitForCompletion(completionContext, outcome, deadline); err != nil ||
+			outcome.PrimarySite == targetSite {
 			return outcome, err
 		}
 		message := outcome.describeAbort()
@@ -92,19 +94,25 @@ func (o *Operator) Abort(ctx context.Context) (Outcome, error) {
 	return newOutcome(state), err
 }
 
-func (o *Operator) requestAttempt(ctx, completionContext context.Context, state topology.State, targetSite string, deadline time.Time) (Outcome, error) {
+func (o *Operator) requestAttempt(
+	ctx, completionContext context.Context, state topology.State, targetSite string, deadline time.Time,
+) (Outcome, error) {
 	driver := o.chooseDriver(ctx, state, targetSite)
 	site, _ := o.Config.FindSite(targetSite)
 	request := attemptRequest{Epoch: state.Epoch, TargetDurability: site.Durability, Cutover: topology.Cutover{
-		Attempt: state.Cutover.Attempt + 1, TargetSite: targetSite, DriverNode: driver.Name, MaxPause: o.Config.Cutover.MaxPause,
-		Actor: audit.GetOperator(), StartTime: time.Now(), AllowsDirectWriters: o.Config.Cutover.AllowDirectWriters,
+		Attempt: state.Cutover.Attempt + 1, TargetSite: targetSite, DriverNode: driver.Name,
+		MaxPause: o.Config.Cutover.MaxPause,
+		Actor:    audit.GetOperator(), StartTime: time.Now(), AllowsDirectWriters: o.Config.Cutover.AllowDirectWriters,
 	}}
-	o.ReportProgress(fmt.Sprintf("attempt %d: switching from %s to %s, pausing writes for at most %s", request.Attempt, state.PrimarySite, targetSite, request.MaxPause))
+	o.ReportProgress(fmt.Sprintf("attempt %d: switching from %s to %s, pausing writes for at most %s",
+		request.Attempt, state.PrimarySite, targetSite, request.MaxPause))
 	return o.submitAttempt(ctx, completionContext, driver, request, deadline)
 }
 
 // submitAttempt returns the decision on the attempt, also if the driver is lost.
-func (o *Operator) submitAttempt(ctx, completionContext context.Context, driver config.Node, request attemptRequest, deadline time.Time) (Outcome, error) {
+func (o *Operator) submitAttempt(
+	ctx, completionContext context.Context, driver config.Node, request attemptRequest, deadline time.Time,
+) (Outcome, error) {
 	outcome, driverError := runAttemptEndpoint.Call(ctx, o.Client, driver, request)
 	if driverError == nil {
 		return outcome, nil
@@ -113,7 +121,8 @@ func (o *Operator) submitAttempt(ctx, completionContext context.Context, driver 
 	var state topology.State
 	err := retryUntilDeadline(completionContext, deadline, func(ctx context.Context) (err error) {
 		state, err = o.Topology.Update(ctx, func(state *topology.State) error {
-			if err := state.BeginCutover(request.Cutover); state.IsPreparing(request.Attempt) && !state.Cutover.StartTime.Equal(request.StartTime) {
+			if err := state.BeginCutover(request.Cutover); state.IsPreparing(request.Attempt) &&
+				!state.Cutover.StartTime.Equal(request.StartTime) {
 				return err // Another operator took the attempt number; wait for that decision.
 			}
 			return state.AbortCutover(request.Attempt, driverError.Error())
@@ -124,7 +133,11 @@ func (o *Operator) submitAttempt(ctx, completionContext context.Context, driver 
 		return err
 	})
 	if err != nil {
-		return outcome, fmt.Errorf("the decision on attempt %d is unknown, and shards that voted stay closed until the coordinator has a quorum: %s", request.Attempt, err.Error())
+		return outcome, fmt.Errorf(
+			"the decision on attempt %d is unknown, and shards that voted stay closed until the coordinator "+
+				"has a quorum: %s",
+			request.Attempt, err.Error(),
+		)
 	}
 	return newOutcome(state), nil
 }
@@ -152,7 +165,8 @@ func (o *Operator) waitForCompletion(ctx context.Context, outcome Outcome, deadl
 		return waitUntilSiteResolved(ctx, o.Config, o.Client, outcome, outcome.PrimarySite)
 	})
 	if err != nil {
-		return fmt.Errorf("attempt %d is %s and site %s is the primary, but not every shard there is known to accept writes; each opens when its node returns: %s",
+		return fmt.Errorf("attempt %d is %s and site %s is the primary, "+
+			"but not every shard there is known to accept writes; each opens when its node returns: %s",
 			outcome.Attempt, outcome.Phase, outcome.PrimarySite, err.Error())
 	}
 	if outcome.Phase == topology.CutoverCommitted && !outcome.IsPromotion {
@@ -166,7 +180,9 @@ func (o *Operator) waitForCompletion(ctx context.Context, outcome Outcome, deadl
 }
 
 // waitUntilSiteResolved returns once every fence at site reflects outcome.
-func waitUntilSiteResolved(ctx context.Context, configuration *config.Config, client *rpc.Client, outcome Outcome, site string) error {
+func waitUntilSiteResolved(
+	ctx context.Context, configuration *config.Config, client *rpc.Client, outcome Outcome, site string,
+) error {
 	var group errgroup.Group
 	for _, agent := range configuration.SelectNodes(config.RoleAgent, "", site) {
 		group.Go(func() error {
@@ -177,7 +193,9 @@ func waitUntilSiteResolved(ctx context.Context, configuration *config.Config, cl
 	return group.Wait()
 }
 
-func waitUntilCopyResolved(ctx context.Context, client *rpc.Client, outcome Outcome, agent config.Node) (resolution, error) {
+func waitUntilCopyResolved(
+	ctx context.Context, client *rpc.Client, outcome Outcome, agent config.Node,
+) (resolution, error) {
 	expectedMode := fence.ModeReplica
 	if agent.Site == outcome.PrimarySite {
 		expectedMode = fence.ModeOpen

@@ -15,7 +15,8 @@ type Outcome struct {
 	Epoch          uint64                     `json:"epoch"`
 	PrimarySite    string                     `json:"primary_site"`
 	FinalPositions map[string]change.Position `json:"final_positions,omitempty"`
-	// Promotion is the plan of a committed promotion. PromotedShards is its evidence, and is empty if the driver was lost.
+	// Promotion is the plan of a committed promotion. PromotedShards is its evidence, and is empty if the driver was
+	// lost.
 	Promotion      *topology.Promotion `json:"promotion,omitempty"`
 	PromotedShards []PromotedShard     `json:"promoted_shards,omitempty"`
 	// StepMilliseconds maps each action of the pause, and "open", to the time from the start of the

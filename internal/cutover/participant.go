@@ -89,7 +89,9 @@ func (p *Participant) Run(ctx context.Context) error {
 }
 
 func (p *Participant) prepareCopy(ctx context.Context, request attemptRequest) (rpc.Empty, error) {
-	known, err := topology.WaitUntil(ctx, p.environment.Topology, func(state topology.State) bool { return state.Cutover.Attempt >= request.Attempt })
+	known, err := topology.WaitUntil(ctx, p.environment.Topology, func(state topology.State) bool {
+		return state.Cutover.Attempt >= request.Attempt
+	})
 	if err != nil {
 		return rpc.Empty{}, err
 	}
@@ -139,7 +141,9 @@ func (p *Participant) createSlot(ctx context.Context, request attemptRequest) er
 	if p.environment.Node.Site == request.TargetSite {
 		return p.logClient.PrepareSlot(ctx)
 	}
-	_, err := hasher.PrepareSlotEndpoint.Call(ctx, p.environment.Client, p.environment.Node, hasher.PrepareSlotRequest{Attempt: request.Attempt})
+	_, err := hasher.PrepareSlotEndpoint.Call(ctx, p.environment.Client, p.environment.Node, hasher.PrepareSlotRequest{
+		Attempt: request.Attempt,
+	})
 	return err
 }
 
@@ -149,7 +153,9 @@ func (p *Participant) closeSource(ctx context.Context, request attemptRequest) (
 	}
 	err = measureDuration(&response.FenceDuration, func() error {
 		return p.applyTransition(ctx, fence.Transition{
-			GetNext:     func(state fence.State) (fence.State, bool) { return state.Close(request.Attempt, request.Epoch) },
+			GetNext: func(state fence.State) (fence.State, bool) {
+				return state.Close(request.Attempt, request.Epoch)
+			},
 			LockTimeout: request.MaxPause,
 		})
 	})
@@ -221,14 +227,19 @@ func (p *Participant) recordVote(ctx context.Context, request voteRequest) (rpc.
 }
 
 // waitForPosition returns once the copy is streaming at exactly finalPosition.
-func waitForPosition(ctx context.Context, querier postgres.Querier, finalPosition change.Position) (fence.LogEnd, error) {
+func waitForPosition(
+	ctx context.Context, querier postgres.Querier, finalPosition change.Position,
+) (fence.LogEnd, error) {
 	for {
 		row, err := control.ReadPosition(ctx, querier)
 		switch {
 		case err != nil:
 			return fence.LogEnd{}, err
 		case row.State != control.StateStreaming || row.AppliedPosition > finalPosition:
-			return fence.LogEnd{}, fmt.Errorf("the target is in state %s at position %d; expected streaming at position %d", row.State, row.AppliedPosition, finalPosition)
+			return fence.LogEnd{}, fmt.Errorf(
+				"the target is in state %s at position %d; expected streaming at position %d", row.State,
+				row.AppliedPosition, finalPosition,
+			)
 		case row.AppliedPosition == finalPosition:
 			return fence.LogEnd{Position: finalPosition, Generation: row.Generation}, nil
 		}

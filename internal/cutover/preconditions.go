@@ -25,7 +25,9 @@ const (
 )
 
 // promptKinds are the kinds of conditions that leave the statuses promptly by themselves.
-var promptKinds = []readiness.Kind{readiness.KindCluster, readiness.KindCopy, readiness.KindScrub, readiness.KindMismatch}
+var promptKinds = []readiness.Kind{
+	readiness.KindCluster, readiness.KindCopy, readiness.KindScrub, readiness.KindMismatch,
+}
 
 // Readiness is the result of checking the preconditions.
 type Readiness struct {
@@ -48,12 +50,17 @@ func (o *Operator) WaitForPreconditions(ctx context.Context, targetSite string, 
 	for lastReportTime := (time.Time{}); ; {
 		state, conditions, delay := o.checkPreconditions(ctx, targetSite)
 		blockers := readiness.FormatLines(conditions)
-		result := Readiness{IsReady: len(blockers) == 0, Blockers: blockers, Conditions: append([]readiness.Condition{}, conditions...), State: state}
+		result := Readiness{
+			IsReady: len(blockers) == 0, Blockers: blockers, Conditions: append([]readiness.Condition{}, conditions...),
+			State: state,
+		}
 		switch causes := RemoveNumbers(blockers...); {
 		case result.IsReady:
 			return result, nil
-		case time.Until(deadline) < preconditionPollInterval, state.Revision > 0 && state.Phase != topology.PhaseRunning:
-			return result, rpc.Errorf(rpc.CodeRefused, "cutover to site %s is refused:%s", targetSite, formatBlockers(blockers))
+		case time.Until(deadline) < preconditionPollInterval,
+			state.Revision > 0 && state.Phase != topology.PhaseRunning:
+			return result, rpc.Errorf(rpc.CodeRefused, "cutover to site %s is refused:%s",
+				targetSite, formatBlockers(blockers))
 		case time.Since(lastReportTime) > minReportInterval && causes != lastCauses:
 			lastCauses, lastReportTime = causes, time.Now()
 			o.ReportProgress("waiting for the preconditions:" + formatBlockers(blockers))
@@ -66,7 +73,8 @@ func (o *Operator) WaitForPreconditions(ctx context.Context, targetSite string, 
 
 func (o *Operator) checkSiteName(site string) error {
 	if _, isFound := o.Config.FindSite(site); !isFound {
-		return rpc.Errorf(rpc.CodeInvalid, "site %q is not one of the configured sites %v", site, o.Config.GetSiteNames())
+		return rpc.Errorf(rpc.CodeInvalid, "site %q is not one of the configured sites %v",
+			site, o.Config.GetSiteNames())
 	}
 	return nil
 }
@@ -80,14 +88,17 @@ func RemoveNumbers(messages ...string) string {
 
 func formatBlockers(blockers []string) string {
 	if omittedCount := len(blockers) - maxListedBlockerCount; omittedCount > 0 {
-		blockers = append(slices.Clip(blockers[:maxListedBlockerCount]), fmt.Sprintf("and %d more; see lagproof status", omittedCount))
+		blockers = append(slices.Clip(blockers[:maxListedBlockerCount]), fmt.Sprintf("and %d more; see lagproof status",
+			omittedCount))
 	}
 	return "\n  - " + strings.Join(blockers, "\n  - ")
 }
 
 // checkPreconditions returns the current state, why targetSite cannot become its primary now, and the least delay
 // before the next check. It makes the agents query their databases unless a condition blocks that this cannot remove.
-func (o *Operator) checkPreconditions(ctx context.Context, targetSite string) (topology.State, []readiness.Condition, time.Duration) {
+func (o *Operator) checkPreconditions(
+	ctx context.Context, targetSite string,
+) (topology.State, []readiness.Condition, time.Duration) {
 	ctx, cancel := context.WithTimeout(ctx, prepareTimeout)
 	defer cancel()
 	state, err := o.Topology.Read(ctx)
@@ -103,11 +114,14 @@ func (o *Operator) checkPreconditions(ctx context.Context, targetSite string) (t
 		return state, nil, 0
 	}
 	conditions := readiness.SelectForTarget(o.ListConditions(ctx), targetSite)
-	if slices.ContainsFunc(conditions, func(condition readiness.Condition) bool { return slices.Contains(promptKinds, condition.Kind) }) {
+	if slices.ContainsFunc(conditions, func(condition readiness.Condition) bool {
+		return slices.Contains(promptKinds, condition.Kind)
+	}) {
 		return state, conditions, 0
 	}
 	startTime := time.Now()
-	agents := append(o.Config.SelectNodes(config.RoleAgent, "", state.PrimarySite), o.Config.SelectNodes(config.RoleAgent, "", targetSite)...)
+	agents := append(o.Config.SelectNodes(config.RoleAgent, "", state.PrimarySite),
+		o.Config.SelectNodes(config.RoleAgent, "", targetSite)...)
 	conditions = refreshStatuses(ctx, o.Client, agents)
 	delay := checkIdleRatio * time.Since(startTime)
 	if len(conditions) == 0 {
@@ -128,7 +142,9 @@ func refreshStatuses(ctx context.Context, client *rpc.Client, agents []config.No
 				_, err = checkEndpoint.Call(ctx, client, agent, rpc.Empty{})
 			}
 			if err != nil {
-				failures[index] = []readiness.Condition{{Kind: readiness.KindCopy, Shard: agent.Shard, Site: agent.Site, Message: err.Error()}}
+				failures[index] = []readiness.Condition{
+					{Kind: readiness.KindCopy, Shard: agent.Shard, Site: agent.Site, Message: err.Error()},
+				}
 			}
 		})
 	}
@@ -139,8 +155,13 @@ func refreshStatuses(ctx context.Context, client *rpc.Client, agents []config.No
 // ListTargetBlockers returns why the copy of agent cannot be a primary.
 func (s Status) ListTargetBlockers(configuration *config.Config, agent config.Node) []string {
 	var blockers []string
-	if site, _ := configuration.FindSite(agent.Site); site.Durability == config.DurabilitySynchronousStandby && !s.HasSynchronousStandby {
-		blockers = append(blockers, "the database has no synchronous standby; add one, or declare durability: replicated_storage or single_disk for the site")
+	site, _ := configuration.FindSite(agent.Site)
+	if site.Durability == config.DurabilitySynchronousStandby && !s.HasSynchronousStandby {
+		blockers = append(
+			blockers,
+			"the database has no synchronous standby; add one, or declare durability: "+
+				"replicated_storage or single_disk for the site",
+		)
 	}
 	if len(configuration.SelectNodes(config.RoleLogStore, agent.Shard, agent.Site)) == 0 {
 		blockers = append(blockers, "no node has role log_store; add one to the configuration")

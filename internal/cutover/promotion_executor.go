@@ -27,7 +27,9 @@ type PromotedShard struct {
 }
 
 // executePromotionCommand performs the commands of a protocol.Machine that IsPromotion, other than the decision.
-func (e *executor) executePromotionCommand(ctx context.Context, action protocol.Action, shard *shardProgress) (err error) {
+func (e *executor) executePromotionCommand(
+	ctx context.Context, action protocol.Action, shard *shardProgress,
+) (err error) {
 	switch action {
 	case protocol.ActionMatch:
 		err = e.proveSurvivors(ctx, shard)
@@ -46,7 +48,10 @@ func (e *executor) prepareTargets(ctx context.Context) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, prepareTimeout, errNotPrepared)
 	defer cancel()
 	var failures []error
-	for _, result := range prepareEndpoint.CallAll(ctx, e.environment.Client, e.environment.Config.SelectNodes(config.RoleAgent, "", e.request.TargetSite), e.request) {
+	for _, result := range prepareEndpoint.CallAll(
+		ctx, e.environment.Client, e.environment.Config.SelectNodes(config.RoleAgent, "", e.request.TargetSite),
+		e.request,
+	) {
 		failures = append(failures, result.Err)
 	}
 	return errors.Join(failures...)
@@ -57,7 +62,8 @@ func (e *executor) proveSurvivors(ctx context.Context, shard *shardProgress) err
 	client, plan := e.environment.Client, e.request.Promotion.Shards[shard.target.Shard]
 	agents := []config.Node{shard.target}
 	for _, agent := range e.environment.Config.SelectNodes(config.RoleAgent, shard.target.Shard, "") {
-		if e.state.IsRunningAt(agent.Site) && !slices.Contains(append([]string{shard.source.Site, shard.target.Site}, plan.ResyncSites...), agent.Site) {
+		if e.state.IsRunningAt(agent.Site) &&
+			!slices.Contains(append([]string{shard.source.Site, shard.target.Site}, plan.ResyncSites...), agent.Site) {
 			agents = append(agents, agent)
 		}
 	}
@@ -74,7 +80,8 @@ func (e *executor) proveSurvivors(ctx context.Context, shard *shardProgress) err
 	sealContext, cancel := context.WithTimeout(ctx, prepareTimeout)
 	defer cancel()
 	shard.promoted = compareSurvivors(hasher.SealEndpoint.CallAll(sealContext, client, agents, plan.FinalPosition))
-	if len(shard.promoted.ConfirmingSites) == 0 && len(shard.promoted.Unconfirmed) > 0 && !e.request.Promotion.AllowsUnverified && ctx.Err() == nil {
+	if len(shard.promoted.ConfirmingSites) == 0 && len(shard.promoted.Unconfirmed) > 0 &&
+		!e.request.Promotion.AllowsUnverified && ctx.Err() == nil {
 		return finalError{fmt.Errorf("no survivor confirms shard %s of site %s at position %d (%s); "+
 			"promote another site, or pass --allow-unverified",
 			shard.target.Shard, shard.target.Site, plan.FinalPosition, strings.Join(shard.promoted.Unconfirmed, "; "))}
@@ -90,9 +97,11 @@ func compareSurvivors(results []rpc.Result[digest.Checkpoint]) PromotedShard {
 		site, checkpoint := result.Node.Site, result.Response
 		switch {
 		case result.Err != nil:
-			evidence.Unconfirmed = append(evidence.Unconfirmed, fmt.Sprintf("%s has no checkpoint: %v", site, result.Err))
+			evidence.Unconfirmed = append(evidence.Unconfirmed,
+				fmt.Sprintf("%s has no checkpoint: %v", site, result.Err))
 		case !checkpoint.IsComplete:
-			evidence.Unconfirmed = append(evidence.Unconfirmed, fmt.Sprintf("%s is not comparable: %s", site, checkpoint.PendingReason))
+			evidence.Unconfirmed = append(evidence.Unconfirmed, fmt.Sprintf("%s is not comparable: %s",
+				site, checkpoint.PendingReason))
 		case index == 0 || !target.IsComplete:
 		case checkpoint.Root != target.Root || checkpoint.SchemaDigest != target.SchemaDigest:
 			evidence.Unconfirmed = append(evidence.Unconfirmed, site+" differs")

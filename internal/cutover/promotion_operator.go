@@ -58,7 +58,8 @@ func (o *Operator) Promote(ctx context.Context, options PromotionOptions, deadli
 			return outcome, o.waitForCompletion(completionContext, outcome, deadline)
 		}
 		message := outcome.describeAbort()
-		if !outcome.permitsRetry() || time.Until(deadline) < minAttemptDelay || host.Sleep(ctx, minAttemptDelay) != nil {
+		if !outcome.permitsRetry() || time.Until(deadline) < minAttemptDelay ||
+			host.Sleep(ctx, minAttemptDelay) != nil {
 			return outcome, rpc.Errorf(rpc.CodeRefused, "%s", message)
 		}
 		o.ReportProgress(message)
@@ -75,9 +76,14 @@ func (o *Operator) readPromotionState(ctx context.Context, targetSite string) (s
 	defer cancel()
 	err = retryUntilDone(ctx, func(ctx context.Context) (err error) {
 		if state, err = o.Topology.Read(ctx); err != nil {
-			return fmt.Errorf("the coordinator has no quorum; start its nodes, or run lagproof region remove SITE --force-quorum for the lost site (%w)", err)
+			return fmt.Errorf(
+				"the coordinator has no quorum; start its nodes, or run lagproof region remove SITE --force-quorum "+
+					"for the lost site (%w)",
+				err,
+			)
 		} else if state.IsPreparing(state.Cutover.Attempt) {
-			return fmt.Errorf("%w and undecided; wait for it, or run lagproof cutover --abort", state.CheckChangeAllowed())
+			return fmt.Errorf("%w and undecided; wait for it, or run lagproof cutover --abort",
+				state.CheckChangeAllowed())
 		}
 		return nil
 	})
@@ -93,7 +99,9 @@ func (o *Operator) readPromotionState(ctx context.Context, targetSite string) (s
 	return state, nil
 }
 
-func (o *Operator) attemptPromotion(ctx, completionContext context.Context, state topology.State, options PromotionOptions, deadline time.Time) (Outcome, error) {
+func (o *Operator) attemptPromotion(
+	ctx, completionContext context.Context, state topology.State, options PromotionOptions, deadline time.Time,
+) (Outcome, error) {
 	preview := o.previewPromotion(ctx, state, options)
 	if err := preview.CheckBlockers(); err != nil {
 		return Outcome{}, err
@@ -101,7 +109,10 @@ func (o *Operator) attemptPromotion(ctx, completionContext context.Context, stat
 	for _, warning := range preview.Warnings {
 		o.ReportProgress("warning: " + warning)
 	}
-	plan := &topology.Promotion{Shards: map[string]topology.ShardPromotion{}, SequenceMargin: options.SequenceMargin, AllowsUnverified: options.AllowsUnverified}
+	plan := &topology.Promotion{
+		Shards: map[string]topology.ShardPromotion{}, SequenceMargin: options.SequenceMargin,
+		AllowsUnverified: options.AllowsUnverified,
+	}
 	for _, shard := range preview.Shards {
 		plan.Shards[shard.Name] = shard.ShardPromotion
 	}
@@ -109,10 +120,12 @@ func (o *Operator) attemptPromotion(ctx, completionContext context.Context, stat
 	survivors.RemoveSite(state.PrimarySite)
 	driver := o.chooseDriver(ctx, survivors, options.TargetSite)
 	request := attemptRequest{Epoch: state.Epoch, Promotion: plan, Cutover: topology.Cutover{
-		Attempt: state.Cutover.Attempt + 1, TargetSite: options.TargetSite, DriverNode: driver.Name, MaxPause: operationTimeout,
-		Actor: audit.GetOperator(), StartTime: time.Now(), IsPromotion: true,
+		Attempt: state.Cutover.Attempt + 1, TargetSite: options.TargetSite, DriverNode: driver.Name,
+		MaxPause: operationTimeout,
+		Actor:    audit.GetOperator(), StartTime: time.Now(), IsPromotion: true,
 	}}
-	o.ReportProgress(fmt.Sprintf("attempt %d: promoting %s without %s", request.Attempt, options.TargetSite, state.PrimarySite))
+	o.ReportProgress(fmt.Sprintf("attempt %d: promoting %s without %s",
+		request.Attempt, options.TargetSite, state.PrimarySite))
 	// No pause limit ends this attempt, whose survivors may need any time to catch up.
 	ctx, cancel := context.WithTimeout(ctx, max(time.Until(deadline), minCompletionTimeout))
 	defer cancel()

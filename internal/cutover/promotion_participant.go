@@ -84,10 +84,13 @@ func (r *Resolver) reportFence(ctx context.Context, _ rpc.Empty) (fence.State, e
 }
 
 // findReachablePrimaryNode returns the name of a node that reads the fence of shard's database at site, or "".
-func findReachablePrimaryNode(ctx context.Context, configuration *config.Config, client *rpc.Client, shard, site string) string {
+func findReachablePrimaryNode(
+	ctx context.Context, configuration *config.Config, client *rpc.Client, shard, site string,
+) string {
 	ctx, cancel := context.WithTimeout(ctx, changelog.SurvivorTimeout)
 	defer cancel()
-	nodes := slices.Concat(configuration.SelectNodes(config.RoleAgent, shard, site), configuration.SelectNodes(config.RoleLogStore, shard, site))
+	nodes := slices.Concat(configuration.SelectNodes(config.RoleAgent, shard, site),
+		configuration.SelectNodes(config.RoleLogStore, shard, site))
 	for _, result := range fenceEndpoint.CallAll(ctx, client, nodes, rpc.Empty{}) {
 		if result.Response.Mode != "" {
 			return result.Node.Name
@@ -96,15 +99,19 @@ func findReachablePrimaryNode(ctx context.Context, configuration *config.Config,
 	return ""
 }
 
-func (p *Participant) describeSurvivor(ctx context.Context, request survivorRequest) (survivor survivorState, err error) {
+func (p *Participant) describeSurvivor(
+	ctx context.Context, request survivorRequest,
+) (survivor survivorState, err error) {
 	environment := p.environment
-	survivor.ReachablePrimaryNode = findReachablePrimaryNode(ctx, environment.Config, environment.Client, environment.Node.Shard, request.PrimarySite)
+	survivor.ReachablePrimaryNode = findReachablePrimaryNode(ctx, environment.Config, environment.Client,
+		environment.Node.Shard, request.PrimarySite)
 	row, err := control.ReadPosition(ctx, p.pool)
 	if errors.Is(err, control.ErrNotInstalled) {
 		survivor.State = control.StateCopying
 		return survivor, nil
 	}
-	survivor.State, survivor.Generation, survivor.Position, survivor.CommitTime = row.State, row.Generation, row.AppliedPosition, row.CommitTime
+	survivor.State, survivor.Generation, survivor.Position, survivor.CommitTime =
+		row.State, row.Generation, row.AppliedPosition, row.CommitTime
 	if err == nil && environment.Node.Site == request.TargetSite && row.State == control.StateStreaming {
 		history := p.loadSequenceHistory()
 		survivor.SequenceSampleTime = history.Latest.Time
@@ -114,16 +121,21 @@ func (p *Participant) describeSurvivor(ctx context.Context, request survivorRequ
 }
 
 // markSurvivorReady is markTargetReady without a source. Its LogEnd is the start of the next generation.
-func (p *Participant) markSurvivorReady(ctx context.Context, request attemptRequest) (advances []fence.SequenceAdvance, err error) {
+func (p *Participant) markSurvivorReady(
+	ctx context.Context, request attemptRequest,
+) (advances []fence.SequenceAdvance, err error) {
 	plan := request.Promotion.Shards[p.environment.Node.Shard]
 	err = p.applyTransition(ctx, fence.Transition{
 		GetNext: func(state fence.State) (fence.State, bool) {
-			return state.MarkReady(request.Attempt, request.Epoch, fence.LogEnd{Position: plan.StartPosition, Generation: plan.NextGeneration})
+			return state.MarkReady(request.Attempt, request.Epoch, fence.LogEnd{
+				Position: plan.StartPosition, Generation: plan.NextGeneration,
+			})
 		},
 		LockTimeout: operationTimeout,
 		RunBefore: func(ctx context.Context, transaction pgx.Tx) (err error) {
 			if _, err = waitForPosition(ctx, transaction, plan.FinalPosition); err == nil {
-				advances, err = fence.AdvanceSequences(ctx, transaction, p.loadSequenceHistory(), request.Promotion.SequenceMargin)
+				advances, err = fence.AdvanceSequences(ctx, transaction, p.loadSequenceHistory(),
+					request.Promotion.SequenceMargin)
 			}
 			return err
 		},
@@ -148,12 +160,14 @@ func (p *Participant) loadSequenceHistory() fence.SequenceHistory {
 	return history
 }
 
-// sampleSequences records the primary's sequences on a replica that can be promoted, and then waits for the next sample.
+// sampleSequences records the primary's sequences on a replica that can be promoted, and then waits for the next
+// sample.
 func (p *Participant) sampleSequences(ctx context.Context) error {
 	environment, node := p.environment, p.environment.Node
 	canBePrimary := len(environment.Config.SelectNodes(config.RoleLogStore, node.Shard, node.Site)) > 0
 	state, err := topology.WaitUntil(ctx, environment.Topology, func(state topology.State) bool {
-		return canBePrimary && state.IsRunningAt(node.Site) && state.PrimarySite != node.Site && !state.IsPreparing(state.Cutover.Attempt)
+		return canBePrimary && state.IsRunningAt(node.Site) && state.PrimarySite != node.Site &&
+			!state.IsPreparing(state.Cutover.Attempt)
 	})
 	if err != nil {
 		return err
@@ -165,7 +179,8 @@ func (p *Participant) sampleSequences(ctx context.Context) error {
 		previous := p.loadSequenceHistory()
 		history := previous.AddSample(sample)
 		p.sequenceHistory.Store(&history)
-		if !history.Middle.Time.Equal(previous.Middle.Time) || !slices.Equal(sample.Sequences, previous.Latest.Sequences) {
+		if !history.Middle.Time.Equal(previous.Middle.Time) ||
+			!slices.Equal(sample.Sequences, previous.Latest.Sequences) {
 			if err := statefile.Save(p.getSequenceHistoryPath(), sequenceHistoryFormatVersion, history); err != nil {
 				return fmt.Errorf("save the primary's sequences: %w", err)
 			}

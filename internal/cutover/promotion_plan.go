@@ -65,18 +65,26 @@ type shardPlanner struct {
 	blockers, warnings []readiness.Condition
 }
 
-func (o *Operator) previewPromotion(ctx context.Context, state topology.State, options PromotionOptions) PromotionPreview {
+func (o *Operator) previewPromotion(
+	ctx context.Context, state topology.State, options PromotionOptions,
+) PromotionPreview {
 	planners := make([]shardPlanner, len(o.Config.Shards))
 	var tasks sync.WaitGroup
 	for index, shard := range o.Config.Shards {
-		planners[index] = shardPlanner{configuration: o.Config, targetSite: options.TargetSite, preview: ShardPreview{Name: shard.Name}}
+		planners[index] = shardPlanner{
+			configuration: o.Config, targetSite: options.TargetSite, preview: ShardPreview{Name: shard.Name},
+		}
 		tasks.Go(func() { o.inspectShard(ctx, state, options, &planners[index]) })
 	}
 	tasks.Wait()
-	preview := PromotionPreview{LostSite: state.PrimarySite, TargetSite: options.TargetSite, Unchecked: uncheckedConditions}
+	preview := PromotionPreview{
+		LostSite: state.PrimarySite, TargetSite: options.TargetSite, Unchecked: uncheckedConditions,
+	}
 	var blockers, warnings []readiness.Condition
 	if state.Controls.IsPaused {
-		blockers = append(blockers, readiness.Condition{Message: "the migration is paused, so no survivor can catch up; run lagproof resume"})
+		blockers = append(blockers, readiness.Condition{
+			Message: "the migration is paused, so no survivor can catch up; run lagproof resume",
+		})
 	}
 	for _, planner := range planners {
 		preview.Shards = append(preview.Shards, planner.preview)
@@ -86,7 +94,9 @@ func (o *Operator) previewPromotion(ctx context.Context, state topology.State, o
 	return preview
 }
 
-func (o *Operator) inspectShard(ctx context.Context, state topology.State, options PromotionOptions, planner *shardPlanner) {
+func (o *Operator) inspectShard(
+	ctx context.Context, state topology.State, options PromotionOptions, planner *shardPlanner,
+) {
 	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
 	defer cancel()
 	shard := planner.preview.Name
@@ -100,11 +110,17 @@ func (o *Operator) inspectShard(ctx context.Context, state topology.State, optio
 	probes.Go(func() { log = changelog.ReadSurvivingLog(ctx, o.Config, o.Client, state, shard) })
 	probes.Go(func() { reachableNode = findReachablePrimaryNode(ctx, o.Config, o.Client, shard, state.PrimarySite) })
 	probes.Go(func() { isDatabaseReachable = o.canReadFence(ctx, shard, state.PrimarySite) })
-	survivorStates := survivorEndpoint.CallAll(ctx, o.Client, agents, survivorRequest{state.PrimarySite, options.TargetSite, options.SequenceMargin})
+	survivorStates := survivorEndpoint.CallAll(ctx, o.Client, agents, survivorRequest{
+		state.PrimarySite, options.TargetSite, options.SequenceMargin,
+	})
 	probes.Wait()
-	isReachedBySurvivor := slices.ContainsFunc(survivorStates, func(survivor rpc.Result[survivorState]) bool { return survivor.Response.ReachablePrimaryNode != "" })
+	isReachedBySurvivor := slices.ContainsFunc(survivorStates, func(survivor rpc.Result[survivorState]) bool {
+		return survivor.Response.ReachablePrimaryNode != ""
+	})
 	if isDatabaseReachable || reachableNode != "" || isReachedBySurvivor {
-		planner.addBlocker(state.PrimarySite, "the primary is reachable; use lagproof cutover, which loses nothing, or stop every database of the site first")
+		planner.addBlocker(state.PrimarySite,
+			"the primary is reachable; use lagproof cutover, which loses nothing, "+
+				"or stop every database of the site first")
 	}
 	planner.planShard(log, survivorStates)
 }
@@ -124,11 +140,15 @@ func (o *Operator) canReadFence(ctx context.Context, shardName, site string) boo
 }
 
 func (p *shardPlanner) addBlocker(site, format string, arguments ...any) {
-	p.blockers = append(p.blockers, readiness.Condition{Shard: p.preview.Name, Site: site, Message: fmt.Sprintf(format, arguments...)})
+	p.blockers = append(p.blockers, readiness.Condition{
+		Shard: p.preview.Name, Site: site, Message: fmt.Sprintf(format, arguments...),
+	})
 }
 
 func (p *shardPlanner) addWarning(site, format string, arguments ...any) {
-	p.warnings = append(p.warnings, readiness.Condition{Shard: p.preview.Name, Site: site, Message: fmt.Sprintf(format, arguments...)})
+	p.warnings = append(p.warnings, readiness.Condition{
+		Shard: p.preview.Name, Site: site, Message: fmt.Sprintf(format, arguments...),
+	})
 }
 
 func (p *shardPlanner) hasLogStore(site string) bool {
@@ -142,10 +162,17 @@ func (p *shardPlanner) planShard(log changelog.SurvivingLog, survivorStates []rp
 	for _, result := range survivorStates {
 		site, survivor := result.Node.Site, result.Response
 		if result.Err != nil {
-			p.addBlocker(site, "it does not answer, and may hold later transactions; restore it, or drop a lost site with lagproof region remove (%v)", result.Err)
+			p.addBlocker(
+				site,
+				"it does not answer, and may hold later transactions; restore it, "+
+					"or drop a lost site with lagproof region remove (%v)",
+				result.Err,
+			)
 			continue
 		}
-		p.preview.Copies = append(p.preview.Copies, SurvivingCopy{Site: site, State: survivor.State, Position: survivor.Position})
+		p.preview.Copies = append(p.preview.Copies, SurvivingCopy{
+			Site: site, State: survivor.State, Position: survivor.Position,
+		})
 		points = append(points, segment.Point{Generation: survivor.Generation, Position: survivor.Position})
 		if site == p.targetSite {
 			target = survivor
@@ -171,12 +198,15 @@ func (p *shardPlanner) checkTarget(target survivorState) {
 		return
 	}
 	if target.State != control.StateStreaming {
-		p.addBlocker(p.targetSite, "the copy is in state %s, so it holds no position of the log; promote another site", target.State)
+		p.addBlocker(p.targetSite, "the copy is in state %s, so it holds no position of the log; promote another site",
+			target.State)
 		return
 	}
 	p.preview.Sequences = target.Sequences
 	if target.SequenceSampleTime.IsZero() && len(target.Sequences) > 0 {
-		p.addWarning(p.targetSite, "the primary's sequences were never read, so the margin follows only the stored values")
+		p.addWarning(
+			p.targetSite, "the primary's sequences were never read, so the margin follows only the stored values",
+		)
 	}
 	for _, advance := range target.Sequences {
 		if advance.IsReduced {
@@ -195,9 +225,15 @@ func (p *shardPlanner) planSurvivor(log changelog.SurvivingLog, site string, sur
 		}
 		return
 	case isStreaming && end > plan.FinalPosition && p.hasLogStore(site):
-		p.addBlocker(site, "it holds later transactions than the surviving log can bring to %s; promote %s instead", p.targetSite, site)
+		p.addBlocker(site, "it holds later transactions than the surviving log can bring to %s; promote %s instead",
+			p.targetSite, site)
 	case isStreaming && end > plan.FinalPosition:
-		p.addWarning(site, "it holds later transactions than the surviving log can bring to %s; its resync moves their rows to its quarantine", p.targetSite)
+		p.addWarning(
+			site,
+			"it holds later transactions than the surviving log can bring to %s; "+
+				"its resync moves their rows to its quarantine",
+			p.targetSite,
+		)
 	default:
 		p.addWarning(site, "it cannot reach the final position through the log, and resyncs afterwards")
 	}

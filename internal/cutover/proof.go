@@ -47,7 +47,8 @@ func (e *executor) establishReadiness(ctx context.Context) error {
 	}
 	e.checkedVersions = result.versions
 	accepted := readiness.SelectForTarget(result.AcceptedConditions, e.request.TargetSite)
-	return report.SaveAttemptContext(ctx, e.environment.Topology, e.request.Attempt, report.NewContext(result.Servers, accepted, e.state.Acceptances))
+	return report.SaveAttemptContext(ctx, e.environment.Topology, e.request.Attempt,
+		report.NewContext(result.Servers, accepted, e.state.Acceptances))
 }
 
 // proveShard requires, behind the closed fence, that all copies match and that the conditions still hold. They
@@ -105,9 +106,12 @@ type checkResult struct {
 
 // checkUntilStable returns an error if a condition other than ignoredKinds blocks the attempt. It repeats the check
 // until no copy has changed during it, at most maxCheckCount times.
-func (e *executor) checkUntilStable(ctx context.Context, agents []config.Node, ignoredKinds []readiness.Kind) (result checkResult, err error) {
+func (e *executor) checkUntilStable(
+	ctx context.Context, agents []config.Node, ignoredKinds []readiness.Kind,
+) (result checkResult, err error) {
 	configuration := *e.environment.Config
-	configuration.Cutover.MaxPause, configuration.Cutover.AllowDirectWriters = e.request.MaxPause, e.request.AllowsDirectWriters
+	configuration.Cutover.MaxPause, configuration.Cutover.AllowDirectWriters =
+		e.request.MaxPause, e.request.AllowsDirectWriters
 	configuration.Sites = slices.Clone(configuration.Sites)
 	for index, site := range configuration.Sites {
 		if site.Name == e.request.TargetSite && e.request.TargetDurability != "" {
@@ -120,15 +124,19 @@ func (e *executor) checkUntilStable(ctx context.Context, agents []config.Node, i
 		conditions := refreshStatuses(ctx, e.environment.Client, agents)
 		if len(conditions) == 0 {
 			result.Assessment = e.assess(ctx, &configuration, e.environment.Client, e.state, agents)
-			conditions = slices.DeleteFunc(readiness.SelectForTarget(result.Conditions, e.request.TargetSite), func(condition readiness.Condition) bool {
+			conditions = slices.DeleteFunc(readiness.SelectForTarget(
+				result.Conditions, e.request.TargetSite,
+			), func(condition readiness.Condition) bool {
 				return slices.Contains(ignoredKinds, condition.Kind)
 			})
 		}
 		if len(conditions) > 0 {
-			return result, fmt.Errorf("the preconditions do not hold:%s", formatBlockers(readiness.FormatLines(conditions)))
+			return result, fmt.Errorf("the preconditions do not hold:%s",
+				formatBlockers(readiness.FormatLines(conditions)))
 		}
 		later, err = e.readVersions(ctx, agents)
-		if result.changes = later.listChanges(result.versions, agents); len(result.changes) == 0 {
+		result.changes = later.listChanges(result.versions, agents)
+		if len(result.changes) == 0 {
 			break
 		}
 	}

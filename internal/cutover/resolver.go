@@ -131,7 +131,9 @@ func (r *Resolver) isOfAgent() bool { return r.role == resolverAgent }
 func (r *Resolver) isFormerPrimary(known topology.State) bool {
 	site := r.environment.Node.Site
 	return r.isOfAgent() && site != known.PrimarySite && known.Phase == topology.PhaseRunning &&
-		slices.ContainsFunc(known.EpochStarts, func(start topology.EpochStart) bool { return start.PreviousSite == site })
+		slices.ContainsFunc(known.EpochStarts, func(start topology.EpochStart) bool {
+			return start.PreviousSite == site
+		})
 }
 
 // waitForServer returns nil as soon as a server that was down accepts a connection, without the backoff
@@ -154,7 +156,8 @@ func (r *Resolver) resolveFence(ctx context.Context, known topology.State) (fenc
 	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
 	defer cancel()
 	getNext := func(state fence.State) (fence.State, bool) { return state.Resolve(known, r.environment.Node.Site) }
-	if ready := r.readyState.Load(); ready != nil && known.IsDecided(ready.Attempt) && r.readyState.CompareAndSwap(ready, nil) {
+	ready := r.readyState.Load()
+	if ready != nil && known.IsDecided(ready.Attempt) && r.readyState.CompareAndSwap(ready, nil) {
 		if opened, isDue := getNext(*ready); isDue {
 			startTime := time.Now()
 			if err := fence.OpenTarget(ctx, r.pool, *ready, opened, operationTimeout); err != nil {
@@ -243,11 +246,15 @@ func (r *Resolver) applyTransition(ctx context.Context, transition fence.Transit
 }
 
 func (r *Resolver) logTransition(state fence.State, startTime time.Time) {
-	r.environment.Logger.Info("fence updated", "mode", state.Mode, "epoch", state.Epoch, "attempt", state.Attempt, "phase", state.Phase, "duration", time.Since(startTime))
+	r.environment.Logger.Info("fence updated",
+		"mode", state.Mode, "epoch", state.Epoch, "attempt", state.Attempt, "phase", state.Phase,
+		"duration", time.Since(startTime))
 }
 
 func (r *Resolver) waitUntilResolved(ctx context.Context, attempt uint64) (resolution, error) {
-	known, err := topology.WaitUntil(ctx, r.environment.Topology, func(state topology.State) bool { return state.IsDecided(attempt) })
+	known, err := topology.WaitUntil(ctx, r.environment.Topology, func(state topology.State) bool {
+		return state.IsDecided(attempt)
+	})
 	if err != nil {
 		return resolution{}, err
 	}

@@ -68,7 +68,9 @@ func (p *Participant) checkSequencesStopped(ctx context.Context, transaction pgx
 	name, err := fence.FindChangedSequence(ctx, transaction, handover.sequences)
 	if name != "" {
 		handover.stopsFirst = true
-		return fmt.Errorf("a client used sequence %s after the fence closed; the next attempt stops the sequences first", name)
+		return fmt.Errorf(
+			"a client used sequence %s after the fence closed; the next attempt stops the sequences first", name,
+		)
 	}
 	return err
 }
@@ -77,7 +79,8 @@ func (p *Participant) checkSequencesStopped(ctx context.Context, transaction pgx
 // backup or a new table brought. It then waits for the next topology or statusInterval.
 func (p *Participant) keepSequencesStopped(ctx context.Context) error {
 	known, changed := p.environment.Topology.Get()
-	if attempt := known.Cutover.Attempt; p.isFormerPrimary(known) && known.IsDecided(attempt) && p.GetStatus().Fence.Mode == fence.ModeReplica {
+	attempt := known.Cutover.Attempt
+	if p.isFormerPrimary(known) && known.IsDecided(attempt) && p.GetStatus().Fence.Mode == fence.ModeReplica {
 		ctx, cancel := context.WithTimeout(ctx, operationTimeout)
 		defer cancel()
 		if err := fence.StopSequences(ctx, p.pool, fence.ModeReplica, attempt, idleStopLockTimeout); err != nil {

@@ -48,7 +48,9 @@ func (o *Operator) ForceRemoveSite(ctx context.Context, site string) (Membership
 	if err := o.checkSiteName(site); err != nil {
 		return Membership{}, err
 	}
-	members := slices.DeleteFunc(o.Config.SelectNodes(config.RoleCoordinator, "", ""), func(node config.Node) bool { return node.Site == site })
+	members := slices.DeleteFunc(o.Config.SelectNodes(config.RoleCoordinator, "", ""), func(node config.Node) bool {
+		return node.Site == site
+	})
 	err := retryUntilDone(ctx, func(ctx context.Context) error {
 		callContext, cancel := context.WithTimeout(ctx, optionalStepTimeout)
 		defer cancel()
@@ -85,22 +87,30 @@ func (o *Operator) RetireSite(ctx context.Context, site string) (Membership, err
 func (o *Operator) checkUnfencedChanges(ctx context.Context, site string) error {
 	failures := refreshStatuses(ctx, o.Client, o.Config.SelectNodes(config.RoleAgent, "", site))
 	conditions := o.ListConditions(ctx)
-	if blocking := slices.Concat(failures, selectConditions(conditions, site, readiness.KindLargeObject)); len(blocking) > 0 {
-		return fmt.Errorf("site %s may hold data that no other site has:%s", site, formatBlockers(readiness.FormatLines(blocking)))
+	blocking := slices.Concat(failures, selectConditions(conditions, site, readiness.KindLargeObject))
+	if len(blocking) > 0 {
+		return fmt.Errorf("site %s may hold data that no other site has:%s",
+			site, formatBlockers(readiness.FormatLines(blocking)))
 	}
 	if differences := selectConditions(conditions, site, readiness.KindRole); len(differences) > 0 {
-		o.ReportProgress(fmt.Sprintf("warning: roles at site %s differ from the primary's, and a change that was made there has not moved:%s",
+		o.ReportProgress(fmt.Sprintf("warning: roles at site %s differ from the primary's, "+
+			"and a change that was made there has not moved:%s",
 			site, formatBlockers(readiness.FormatLines(differences))))
 	}
 	return nil
 }
 
 func selectConditions(conditions []readiness.Condition, site string, kind readiness.Kind) []readiness.Condition {
-	return slices.DeleteFunc(slices.Clone(conditions), func(condition readiness.Condition) bool { return condition.Site != site || condition.Kind != kind })
+	return slices.DeleteFunc(slices.Clone(conditions), func(condition readiness.Condition) bool {
+		return condition.Site != site || condition.Kind != kind
+	})
 }
 
 // changeSites applies modify once checkPrecondition passes. It writes entry first, so that no change is unaudited.
-func (o *Operator) changeSites(ctx context.Context, entry audit.Entry, modify func(*topology.State) error, checkPrecondition func(context.Context, topology.State) error) (Membership, error) {
+func (o *Operator) changeSites(
+	ctx context.Context, entry audit.Entry, modify func(*topology.State) error,
+	checkPrecondition func(context.Context, topology.State) error,
+) (Membership, error) {
 	if err := o.checkSiteName(entry.Site); err != nil {
 		return Membership{}, err
 	}
@@ -119,7 +129,9 @@ func (o *Operator) changeSites(ctx context.Context, entry audit.Entry, modify fu
 		return Membership{}, err
 	}
 	if len(preview.Sites) != len(state.Sites) || len(preview.LostSites) != len(state.LostSites) {
-		if err := retryUntilDone(ctx, func(ctx context.Context) error { return checkPrecondition(ctx, state) }); err != nil {
+		if err := retryUntilDone(ctx, func(ctx context.Context) error {
+			return checkPrecondition(ctx, state)
+		}); err != nil {
 			return Membership{}, rpc.Errorf(rpc.CodeRefused, "nothing was changed: %v", err)
 		}
 		if err := audit.Append(ctx, o.Topology, entry); err != nil {
@@ -134,11 +146,14 @@ func (o *Operator) changeSites(ctx context.Context, entry audit.Entry, modify fu
 
 func (o *Operator) deleteSite(state *topology.State, site string) error {
 	if site == state.PrimarySite {
-		return rpc.Errorf(rpc.CodeRefused, "site %s is the primary; cut over to another site first or, if it is lost, run lagproof promote --to SITE", site)
+		return rpc.Errorf(rpc.CodeRefused,
+			"site %s is the primary; cut over to another site first or, if it is lost, run lagproof promote --to SITE",
+			site)
 	}
 	state.RemoveSite(site)
 	if len(coordinator.SelectMembers(o.Config, state.Sites)) == 0 {
-		return rpc.Errorf(rpc.CodeRefused, "site %s has the only coordinator nodes; give role coordinator to a node of another site first", site)
+		return rpc.Errorf(rpc.CodeRefused,
+			"site %s has the only coordinator nodes; give role coordinator to a node of another site first", site)
 	}
 	return nil
 }
@@ -147,12 +162,14 @@ func (o *Operator) deleteSite(state *topology.State, site string) error {
 // it has loaded a configuration that lists it.
 func (o *Operator) checkSiteIsConfigured(ctx context.Context, state topology.State, site string) error {
 	nodes := slices.DeleteFunc(slices.Clone(o.Config.Nodes), func(node config.Node) bool {
-		return (node.Site != site && !slices.Contains(state.Sites, node.Site)) || slices.Equal(node.Roles, []config.Role{config.RoleGateway})
+		return (node.Site != site && !slices.Contains(state.Sites, node.Site)) ||
+			slices.Equal(node.Roles, []config.Role{config.RoleGateway})
 	})
 	var failures []error
 	for _, result := range coordinator.ConfiguredSitesEndpoint.CallAll(ctx, o.Client, nodes, rpc.Empty{}) {
 		if result.Err == nil && !slices.Contains(result.Response, site) {
-			result.Err = fmt.Errorf("node %s runs with a configuration that lacks site %s; restart it", result.Node.Name, site)
+			result.Err = fmt.Errorf("node %s runs with a configuration that lacks site %s; restart it",
+				result.Node.Name, site)
 		}
 		failures = append(failures, result.Err)
 	}
@@ -173,6 +190,7 @@ func (o *Operator) waitForCoordinatorMembers(ctx context.Context, state topology
 				return nil
 			}
 		}
-		return fmt.Errorf("the sites are now %v, but the coordinator's voters are not yet %v; start those nodes", state.Sites, membership.CoordinatorMembers)
+		return fmt.Errorf("the sites are now %v, but the coordinator's voters are not yet %v; start those nodes",
+			state.Sites, membership.CoordinatorMembers)
 	})
 }

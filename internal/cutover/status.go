@@ -54,14 +54,25 @@ func (s Status) ListBlockers(limits config.Cutover, state topology.State, site s
 	switch {
 	case s.LastError != "":
 		return []string{"the fence cannot be read: " + s.LastError}
-	case isPrimary && (s.Fence.Mode != fence.ModeOpen || s.Fence.Epoch != state.Epoch), !isPrimary && s.Fence.Mode != fence.ModeReplica:
-		return []string{fmt.Sprintf("the fence (%s) does not reflect epoch %d with primary site %s", s.Fence, state.Epoch, state.PrimarySite)}
+	case isPrimary && (s.Fence.Mode != fence.ModeOpen || s.Fence.Epoch != state.Epoch),
+		!isPrimary && s.Fence.Mode != fence.ModeReplica:
+		return []string{
+			fmt.Sprintf("the fence (%s) does not reflect epoch %d with primary site %s",
+				s.Fence, state.Epoch, state.PrimarySite),
+		}
 	case !isPrimary:
 		return nil
 	}
 	var blockers []string
 	if s.DirectWriter != "" && !limits.AllowDirectWriters {
-		blockers = append(blockers, fmt.Sprintf("a client bypasses the gateway and writes without an epoch (%s); connect it to a gateway, or pass --allow-direct-writers", s.DirectWriter))
+		blockers = append(
+			blockers,
+			fmt.Sprintf(
+				"a client bypasses the gateway and writes without an epoch (%s); connect it to a gateway, "+
+					"or pass --allow-direct-writers",
+				s.DirectWriter,
+			),
+		)
 	}
 	return blockers
 }
@@ -99,18 +110,26 @@ func (p *Participant) readStatus(ctx context.Context) (status Status, err error)
 	if status.Fence, err = p.readFence(ctx); err != nil || status.Fence.Mode != fence.ModeOpen {
 		return status, err
 	}
-	if status.DirectWriter, err = fence.DescribeUnstampedWriter(ctx, p.pool, p.environment.Config.Cutover.DirectWriteWindow); err != nil {
+	status.DirectWriter, err = fence.DescribeUnstampedWriter(ctx, p.pool,
+		p.environment.Config.Cutover.DirectWriteWindow)
+	if err != nil {
 		return status, err
 	}
-	if index := slices.IndexFunc(status.Transactions, func(open Transaction) bool { return open.HasWritten && open.IsInCopy }); index >= 0 {
-		status.OldestWriter, status.OldestWriterAge = status.Transactions[index].Description, status.Transactions[index].Age
+	index := slices.IndexFunc(status.Transactions, func(open Transaction) bool {
+		return open.HasWritten && open.IsInCopy
+	})
+	if index >= 0 {
+		status.OldestWriter, status.OldestWriterAge =
+			status.Transactions[index].Description, status.Transactions[index].Age
 	}
 	return status, nil
 }
 
 func (p *Participant) registerMetrics() error {
 	register := func(name, help string, isSet func(Status) bool) error {
-		return p.environment.Metrics.Register(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 {
+		return p.environment.Metrics.Register(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: name, Help: help,
+		}, func() float64 {
 			if isSet(p.GetStatus()) {
 				return 1
 			}

@@ -40,10 +40,14 @@ func (r *timingRecorder) addDuration(part, subject string, duration time.Duratio
 func (r *timingRecorder) summarize() map[string]Timing {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	toMilliseconds := func(sample durationSample) float64 { return float64(sample.duration/(100*time.Microsecond)) / 10 }
+	toMilliseconds := func(sample durationSample) float64 {
+		return float64(sample.duration/(100*time.Microsecond)) / 10
+	}
 	timings := map[string]Timing{}
 	for part, samples := range r.samples {
-		slices.SortFunc(samples, func(left, right durationSample) int { return cmp.Compare(left.duration, right.duration) })
+		slices.SortFunc(samples, func(left, right durationSample) int {
+			return cmp.Compare(left.duration, right.duration)
+		})
 		slowest := samples[len(samples)-1]
 		timing := Timing{
 			MedianMilliseconds: toMilliseconds(samples[len(samples)/2]), MaxMilliseconds: toMilliseconds(slowest),

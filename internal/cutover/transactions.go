@@ -50,15 +50,24 @@ func listTransactions(ctx context.Context, querier postgres.Querier) ([]Transact
 
 // ListTransactionConditions returns the transactions that would make an attempt abort. gatewayProcessIDs are the
 // gateways' backends on this copy.
-func (s Status) ListTransactionConditions(maxPause time.Duration, isPrimary bool, gatewayProcessIDs []uint32) (conditions []readiness.Condition) {
+func (s Status) ListTransactionConditions(
+	maxPause time.Duration, isPrimary bool, gatewayProcessIDs []uint32,
+) (conditions []readiness.Condition) {
 	for _, open := range s.Transactions {
-		condition := readiness.Condition{Kind: readiness.KindTransaction, IsTargetOnly: !isPrimary, Remedy: "commit it or roll it back"}
-		delaysPause := isPrimary && open.IsInCopy && (open.HasWritten || slices.Contains(gatewayProcessIDs, open.ProcessID))
+		condition := readiness.Condition{
+			Kind: readiness.KindTransaction, IsTargetOnly: !isPrimary, Remedy: "commit it or roll it back",
+		}
+		delaysPause := isPrimary && open.IsInCopy &&
+			(open.HasWritten || slices.Contains(gatewayProcessIDs, open.ProcessID))
 		switch slotLimit := max(maxPause, minSlotDelay); {
 		case delaysPause && open.Age > maxPause:
-			condition.Message = fmt.Sprintf("%s has been open for longer than the maximum pause of %s", open.Description, maxPause)
+			condition.Message = fmt.Sprintf("%s has been open for longer than the maximum pause of %s",
+				open.Description, maxPause)
 		case open.HasWritten && open.Age > slotLimit:
-			condition.Message = fmt.Sprintf("%s has been open for longer than %s, and a new replication slot must wait for it", open.Description, slotLimit)
+			condition.Message = fmt.Sprintf(
+				"%s has been open for longer than %s, and a new replication slot must wait for it", open.Description,
+				slotLimit,
+			)
 		default:
 			continue
 		}

@@ -38,7 +38,8 @@ func (p purpose) readsRows() bool { return p == purposeTransaction || p == purpo
 // findPurpose classifies a batch by its first message and the input that is buffered after it.
 func findPurpose(firstType byte, summary *sqlscan.Summary, rest []byte) purpose {
 	switch {
-	case (firstType == wire.Parse || firstType == wire.Close) && wire.IsEndOfBatch(rest, wire.Parse, wire.Describe, wire.Close):
+	case (firstType == wire.Parse || firstType == wire.Close) &&
+		wire.IsEndOfBatch(rest, wire.Parse, wire.Describe, wire.Close):
 		return purposePreparation
 	case !summary.Has(sqlscan.OnlyAssignsSettings | sqlscan.FinishesPrepared),
 		(firstType != wire.Query || len(rest) > 0) && !wire.IsEndOfBatch(rest, wire.Bind, wire.Describe, wire.Execute):
@@ -61,7 +62,8 @@ func (s *session) beginTransactionLocked(reason purpose) error {
 		return err
 	}
 	s.permitRequest.IsTransferred = false
-	if s.isAcquiring = false; err == nil && s.isCanceled {
+	s.isAcquiring = false
+	if err == nil && s.isCanceled {
 		s.finishIfIdleLocked()
 		err = errCanceled
 	}
@@ -119,7 +121,8 @@ func (s *session) receivePermit() error {
 	s.queuedPool = nil
 	s.setInterrupt(nil)
 	s.service.metrics.waitSeconds.Observe(time.Since(s.permitRequest.EnqueuedAt).Seconds())
-	if s.permitRequest.IsTransferred = errors.Is(grant.Err, pool.ErrClosed); grant.Err != nil {
+	s.permitRequest.IsTransferred = errors.Is(grant.Err, pool.ErrClosed)
+	if grant.Err != nil {
 		return grant.Err
 	}
 	return s.usePermit(s.queuedRoute, source, grant.Connection)
@@ -189,7 +192,8 @@ func (s *session) finishIfIdleLocked() {
 		s.releasePooledServerLocked()
 	}
 	s.changed.Broadcast()
-	if s.releasePermitLocked(); s.service.isDraining.Load() {
+	s.releasePermitLocked()
+	if s.service.isDraining.Load() {
 		s.terminateLocked(errShuttingDown)
 	}
 }
@@ -222,7 +226,8 @@ func (s *session) retryWhileUnavailable(attempt func(*route) error) error {
 		if firstFailureTime.IsZero() {
 			firstFailureTime = time.Now()
 		} else if time.Since(firstFailureTime) > s.endpoint.getConnectTimeout() {
-			return newStatementError(pgerrcode.CannotConnectNow, "shard %s at site %s is unavailable; %s", s.endpoint.shard.name, current.site, cause)
+			return newStatementError(pgerrcode.CannotConnectNow, "shard %s at site %s is unavailable; %s",
+				s.endpoint.shard.name, current.site, cause)
 		}
 		delay := reconnectInterval
 		if errors.Is(err, pool.ErrClosed) || errors.Is(err, errStaleServer) {

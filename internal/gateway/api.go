@@ -89,15 +89,19 @@ func DescribeSessions(statuses []Status) (lines []string) {
 		for _, served := range status.Shards {
 			settingNames = append(settingNames, served.CustomSettings...)
 			for _, listed := range served.UnmovableSessions {
-				lines = append(lines, fmt.Sprintf("a cutover will end the session of role %q, application %q, from %s (%s, server process %d): it has %s",
-					listed.Role, listed.ApplicationName, listed.ClientAddress, served.Name, listed.ProcessID, strings.Join(listed.MoveBlockers, ", ")))
+				lines = append(lines, fmt.Sprintf("a cutover will end the session of role %q, application %q, "+
+					"from %s (%s, server process %d): it has %s",
+					listed.Role, listed.ApplicationName, listed.ClientAddress, served.Name, listed.ProcessID,
+					strings.Join(listed.MoveBlockers, ", ")))
 			}
 			if unlistedCount := served.PinnedCount - len(served.UnmovableSessions); unlistedCount > 0 {
-				lines = append(lines, fmt.Sprintf("a cutover will end %d further sessions of %s", unlistedCount, served.Name))
+				lines = append(lines, fmt.Sprintf("a cutover will end %d further sessions of %s",
+					unlistedCount, served.Name))
 			}
 		}
 	}
-	if slices.Sort(settingNames); len(settingNames) > 0 {
+	slices.Sort(settingNames)
+	if len(settingNames) > 0 {
 		lines = append(lines, "a cutover will move these custom settings; add any other to gateway.custom_settings: "+
 			strings.Join(slices.Compact(settingNames), ", "))
 	}

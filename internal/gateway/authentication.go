@@ -30,10 +30,14 @@ func (s *session) authenticateClient(roleName, parameters string) (*server, erro
 		return nil, err
 	}
 	if !role.CanLogIn {
-		role.Verifier = new(scram.NewMockVerifier(string(s.service.env.Identity.DeriveKey("gateway mock salt")), roleName))
+		role.Verifier = new(scram.NewMockVerifier(
+			string(s.service.env.Identity.DeriveKey("gateway mock salt")), roleName,
+		))
 	}
 	if role.Verifier != nil {
-		credentials.IsMigrationRole = s.endpoint.shard.isTrueAtEverySite(func(siteCopy *upstream.Copy) bool { return siteCopy.GetRole() == roleName })
+		credentials.IsMigrationRole = s.endpoint.shard.isTrueAtEverySite(func(siteCopy *upstream.Copy) bool {
+			return siteCopy.GetRole() == roleName
+		})
 		credentials.Keys, err = s.exchangeSCRAM(*role.Verifier)
 		if errors.Is(err, scram.ErrAuthentication) {
 			return nil, newPasswordError(roleName)
@@ -68,12 +72,14 @@ func (s *session) checkAccess(ctx context.Context, current *route, roleName stri
 		if s.service.settings.IsAllowed(client.Address) {
 			return nil
 		}
-		return newFatalError(pgerrcode.InvalidAuthorizationSpecification, "host %q is not in gateway.allowed_networks", client.Address)
+		return newFatalError(pgerrcode.InvalidAuthorizationSpecification, "host %q is not in gateway.allowed_networks",
+			client.Address)
 	}
 	err := current.copy.CheckAccess(ctx, client)
 	if errors.Is(err, upstream.ErrRulesUnreadable) {
 		return newFatalError(pgerrcode.InvalidAuthorizationSpecification,
-			"the gateway cannot tell whether pg_hba.conf admits host %q, because %v; set gateway.allowed_networks", client.Address, err)
+			"the gateway cannot tell whether pg_hba.conf admits host %q, because %v; set gateway.allowed_networks",
+			client.Address, err)
 	}
 	return err
 }
@@ -125,7 +131,9 @@ func (s *session) logInToServer(credentials upstream.Credentials, parameters str
 func (s *session) requestPassword(roleName string) (string, error) {
 	if !s.isEncrypted() && !s.isLoopback() {
 		return "", newFatalError(pgerrcode.InvalidAuthorizationSpecification,
-			"the gateway has no SCRAM verifier for role %q and accepts its password only over TLS; connect with sslmode=require", roleName)
+			"the gateway has no SCRAM verifier for role %q and accepts its password only over TLS; "+
+				"connect with sslmode=require",
+			roleName)
 	}
 	var response pgproto3.PasswordMessage
 	if err := s.exchangeMessages(&pgproto3.AuthenticationCleartextPassword{}, &response); err != nil {
@@ -140,7 +148,9 @@ func (s *session) requestPassword(roleName string) (string, error) {
 func (s *session) exchangeSCRAM(verifier scram.Verifier) (scram.Keys, error) {
 	exchange := scram.Server{Verifier: verifier, ChannelBinding: s.channelBinding}
 	var clientFirst pgproto3.SASLInitialResponse
-	if err := s.exchangeMessages(&pgproto3.AuthenticationSASL{AuthMechanisms: exchange.ListMechanisms()}, &clientFirst); err != nil {
+	if err := s.exchangeMessages(
+		&pgproto3.AuthenticationSASL{AuthMechanisms: exchange.ListMechanisms()}, &clientFirst,
+	); err != nil {
 		return scram.Keys{}, err
 	}
 	serverFirst, err := exchange.HandleFirst(clientFirst.AuthMechanism, string(clientFirst.Data))
@@ -148,7 +158,9 @@ func (s *session) exchangeSCRAM(verifier scram.Verifier) (scram.Keys, error) {
 		return scram.Keys{}, err
 	}
 	var clientFinal pgproto3.SASLResponse
-	if err := s.exchangeMessages(&pgproto3.AuthenticationSASLContinue{Data: []byte(serverFirst)}, &clientFinal); err != nil {
+	if err := s.exchangeMessages(
+		&pgproto3.AuthenticationSASLContinue{Data: []byte(serverFirst)}, &clientFinal,
+	); err != nil {
 		return scram.Keys{}, err
 	}
 	serverFinal, keys, err := exchange.HandleFinal(string(clientFinal.Data))

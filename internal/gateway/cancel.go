@@ -25,7 +25,8 @@ type cancelState struct {
 	count int
 	// isPending is set from a cancel request until every request that it may have reached is answered.
 	isPending bool
-	// mustRepeat is set from a cancel request within repeatWindow until an error, or until every message of the client is answered.
+	// mustRepeat is set from a cancel request within repeatWindow until an error, or until every message of the client
+	// is answered.
 	mustRepeat bool
 }
 
@@ -44,14 +45,16 @@ func (s *session) cancelStatement(ctx context.Context, processID uint32) {
 	switch {
 	case s.isAcquiring:
 		// The server has not received the client's message.
-		if s.isCanceled = true; s.interrupt != nil {
+		s.isCanceled = true
+		if s.interrupt != nil {
 			s.interrupt(errCanceled)
 		}
 	case s.permit != nil && !s.requests.isIdle():
 		batchStartTime := s.batchStartTime
 		mustRepeat := !s.requests.isEmpty() && time.Since(batchStartTime) < repeatWindow
 		s.cancels.mustRepeat = s.cancels.mustRepeat || mustRepeat
-		if s.forwardCancelLocked(ctx); mustRepeat {
+		s.forwardCancelLocked(ctx)
+		if mustRepeat {
 			go s.repeatCancel(batchStartTime)
 		}
 	}
@@ -68,7 +71,8 @@ func (s *session) repeatCancel(batchStartTime time.Time) {
 	mustRepeat := true
 	for interval := firstRepeatInterval; mustRepeat && host.Sleep(s.ctx, interval) == nil; interval *= 2 {
 		s.mutex.Lock()
-		mustRepeat = s.cancels.mustRepeat && s.batchStartTime.Equal(batchStartTime) && !s.requests.isIdle() && !s.isTerminated
+		mustRepeat = s.cancels.mustRepeat && s.batchStartTime.Equal(batchStartTime) && !s.requests.isIdle() &&
+			!s.isTerminated
 		// The error of an earlier batch may be in transit. One request would then fail two batches.
 		if mustRepeat && s.requests.hasSingleBatch() {
 			s.forwardCancelLocked(s.ctx)

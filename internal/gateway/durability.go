@@ -54,7 +54,8 @@ func (c *commitWatch) trackResponse(messageType byte, body []byte, isInTransacti
 	case wire.ErrorResponse:
 		c.mayHaveWritten = false
 	case wire.ReadyForQuery:
-		c.mayHaveWritten, c.mayAcknowledge = false, c.mayAcknowledge || c.mayHaveWritten && bytes.Equal(body, []byte{wire.StatusIdle})
+		c.mayHaveWritten, c.mayAcknowledge = false, c.mayAcknowledge ||
+			c.mayHaveWritten && bytes.Equal(body, []byte{wire.StatusIdle})
 	}
 }
 
@@ -62,7 +63,8 @@ func (c *commitWatch) trackResponse(messageType byte, body []byte, isInTransacti
 func (s *session) confirmCommitsLocked() bool {
 	watch, source := &s.commits, s.server
 	mayAcknowledge := watch.mayAcknowledge && s.endpoint.kind == primaryEndpoint
-	if watch.mayAcknowledge = false; !mayAcknowledge || watch.isCancelled {
+	watch.mayAcknowledge = false
+	if !mayAcknowledge || watch.isCancelled {
 		return !mayAcknowledge
 	}
 	// A function may select silentMessageLevel unseen, so every stalled write counts.
@@ -75,7 +77,8 @@ func (s *session) confirmCommitsLocked() bool {
 	source.Socket.Detach()
 	s.isConfirming = true
 	err := s.runUnlocked(func() error { return source.ConfirmCommits(s.ctx) })
-	if s.isConfirming = false; err != nil {
+	s.isConfirming = false
+	if err != nil {
 		source.ReportUnconfirmedCommit()
 		s.service.env.Logger.Warn("cannot confirm that the synchronous standby holds a commit", "error", err)
 	}

@@ -20,11 +20,13 @@ type clientError struct {
 
 var (
 	errCanceled     = newStatementError(pgerrcode.QueryCanceled, "canceling statement due to user request")
-	errShuttingDown = newFatalError(pgerrcode.AdminShutdown, "terminating connection because the lagproof gateway is shutting down")
-	errServerLost   = newFatalError(pgerrcode.ConnectionFailure,
+	errShuttingDown = newFatalError(pgerrcode.AdminShutdown,
+		"terminating connection because the lagproof gateway is shutting down")
+	errServerLost = newFatalError(pgerrcode.ConnectionFailure,
 		"the lagproof gateway lost this session's server connection; an open transaction may or may not have committed")
 	errCommitUnconfirmed = newFatalError(pgerrcode.TransactionResolutionUnknown,
-		"the synchronous standby has not confirmed a commit; what this transaction wrote or read may not survive a failover")
+		"the synchronous standby has not confirmed a commit; "+
+			"what this transaction wrote or read may not survive a failover")
 	errQueueTimeout = newStatementError(pgerrcode.CannotConnectNow,
 		"no server connection became available within gateway.queue_timeout; the statement was not executed")
 )

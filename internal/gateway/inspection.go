@@ -78,7 +78,8 @@ func (e *endpoint) describeSessions(status *ShardStatus) {
 			if len(client.observations.moveBlockers) == 0 {
 				return
 			}
-			if status.PinnedCount++; status.PinnedCount <= maxListedSessions {
+			status.PinnedCount++
+			if status.PinnedCount <= maxListedSessions {
 				status.UnmovableSessions = append(status.UnmovableSessions, UnmovableSession{
 					ProcessID: client.server.Key.ProcessID, Role: client.profile.Value().credentials.Role,
 					ApplicationName: client.applicationName, ClientAddress: client.socket.RemoteAddr().String(),
@@ -87,11 +88,15 @@ func (e *endpoint) describeSessions(status *ShardStatus) {
 			}
 		})
 	}
-	slices.SortFunc(status.UnmovableSessions, func(left, right UnmovableSession) int { return int(left.ProcessID) - int(right.ProcessID) })
+	slices.SortFunc(status.UnmovableSessions, func(left, right UnmovableSession) int {
+		return int(left.ProcessID) - int(right.ProcessID)
+	})
 	listed := slices.AppendSeq(slices.Clone(e.shard.service.settings.CustomSettings), maps.Keys(names))
 	if catalogNames := e.catalogSettingNames.Load(); catalogNames != nil {
 		listed = append(listed, *catalogNames...)
 	}
 	slices.Sort(listed)
-	status.CustomSettings = slices.DeleteFunc(slices.Compact(listed), func(name string) bool { return strings.HasPrefix(name, "lagproof.") })
+	status.CustomSettings = slices.DeleteFunc(slices.Compact(listed), func(name string) bool {
+		return strings.HasPrefix(name, "lagproof.")
+	})
 }

@@ -30,7 +30,8 @@ const (
 
 func newUnmovableError(moveBlockers ...string) error {
 	return newFatalError(pgerrcode.AdminShutdown,
-		"terminating connection because the primary changed and this session cannot move: it has %s", strings.Join(moveBlockers, ", "))
+		"terminating connection because the primary changed and this session cannot move: it has %s",
+		strings.Join(moveBlockers, ", "))
 }
 
 // forEachSession calls visit concurrently for each session of e. It returns the first error of a session that is
@@ -164,7 +165,8 @@ func (s *session) replaceServer(previous *server) error {
 	s.server, s.hasNewServer, s.successor = next.server, true, nil
 	previous.setOwner(nil)
 	time.AfterFunc(disconnectDelay, previous.Close)
-	if s.writeToClientLocked(next.server.setOwner(s)); s.isTerminated || next.server.isClosed.Load() {
+	s.writeToClientLocked(next.server.setOwner(s))
+	if s.isTerminated || next.server.isClosed.Load() {
 		next.server.Close()
 		return errServerLost
 	}
@@ -240,11 +242,13 @@ func (s *session) discardSuccessor() {
 	}
 }
 
-// endIfUnmovable ends a session that is known not to move, before another client can take its advisory lock on the target.
+// endIfUnmovable ends a session that is known not to move, before another client can take its advisory lock on the
+// target.
 func (s *session) endIfUnmovable() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if known := &s.observations; s.permit == nil && len(known.moveBlockers) > 0 && known.inspectedCount == s.transactionCount {
+	known := &s.observations
+	if s.permit == nil && len(known.moveBlockers) > 0 && known.inspectedCount == s.transactionCount {
 		s.terminateLocked(newUnmovableError(known.moveBlockers...))
 	}
 }

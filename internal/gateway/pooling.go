@@ -25,7 +25,8 @@ func (s *session) attachPooledServer(current *route, source *serverPool, connect
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	// Such a connection could fail the reset or the session's settings.
-	if connection != nil && !s.hasLastUseLocked(connection) && (connection.hasTimeout || s.settings.values["temp_buffers"] != "") {
+	if connection != nil && !s.hasLastUseLocked(connection) &&
+		(connection.hasTimeout || s.settings.values["temp_buffers"] != "") {
 		s.socket.Detach()
 		sql := s.settings.sql
 		if s.runUnlocked(func() error { return connection.runQueries(s.ctx, "DISCARD ALL", sql) }) != nil {
@@ -41,7 +42,8 @@ func (s *session) attachPooledServer(current *route, source *serverPool, connect
 			return err
 		}
 	}
-	if connection.setOwner(s); connection.isClosed.Load() || s.isTerminated {
+	connection.setOwner(s)
+	if connection.isClosed.Load() || s.isTerminated {
 		connection.Close()
 		return errStaleServer
 	}
@@ -85,14 +87,16 @@ func (s *session) resetServerLocked() {
 }
 
 func newRestoreError(cause *clientError) error {
-	return newFatalError(cause.code, "cannot restore this session's settings on another server connection: %s", cause.message)
+	return newFatalError(cause.code, "cannot restore this session's settings on another server connection: %s",
+		cause.message)
 }
 
 // releasePooledServerLocked returns the connection together with the permit, unless it must be closed.
 func (s *session) releasePooledServerLocked() {
 	attached := s.server
 	attached.setOwner(nil)
-	if s.server = nil; attached.mustClose {
+	s.server = nil
+	if attached.mustClose {
 		attached.Close()
 		return
 	}
@@ -132,8 +136,10 @@ func (r *route) findLoginRefusal(ctx context.Context, key profileKey) error {
 		opened.Close()
 	}
 	refusal, isRefusal := errors.AsType[*upstream.LoginError](err)
-	if isRefusal && (pgerrcode.IsInvalidAuthorizationSpecification(refusal.Code) || refusal.Code == pgerrcode.InsufficientPrivilege) {
-		return newFatalError(refusal.Code, "terminating connection because its login is no longer valid: %s", refusal.Message)
+	if isRefusal && (pgerrcode.IsInvalidAuthorizationSpecification(refusal.Code) ||
+		refusal.Code == pgerrcode.InsufficientPrivilege) {
+		return newFatalError(refusal.Code, "terminating connection because its login is no longer valid: %s",
+			refusal.Message)
 	}
 	return nil
 }

@@ -22,14 +22,17 @@ const (
 func (s *Service) handlePrepare(ctx context.Context, request PrepareRequest) (rpc.Empty, error) {
 	state, _ := s.env.Topology.Get()
 	if _, isConfigured := s.env.Config.FindSite(request.TargetSite); !isConfigured {
-		return rpc.Empty{}, rpc.Errorf(rpc.CodeInvalid, "site %q is not in the configuration of gateway %s", request.TargetSite, s.env.Node.Name)
+		return rpc.Empty{}, rpc.Errorf(rpc.CodeInvalid, "site %q is not in the configuration of gateway %s",
+			request.TargetSite, s.env.Node.Name)
 	}
 	if state.IsDecided(request.Attempt) {
 		return rpc.Empty{}, nil
 	}
 	for _, served := range s.shards {
-		if processIDs := served.primary.route.Load().listBusyProcessIDs(request.MaxPause); request.MaxPause > 0 && len(processIDs) > 0 {
-			return rpc.Empty{}, rpc.Errorf(rpc.CodeRefused, "transactions on shard %s have been open for more than %v (server process IDs %v)",
+		processIDs := served.primary.route.Load().listBusyProcessIDs(request.MaxPause)
+		if request.MaxPause > 0 && len(processIDs) > 0 {
+			return rpc.Empty{}, rpc.Errorf(rpc.CodeRefused,
+				"transactions on shard %s have been open for more than %v (server process IDs %v)",
 				served.name, request.MaxPause, processIDs)
 		}
 	}
@@ -37,7 +40,8 @@ func (s *Service) handlePrepare(ctx context.Context, request PrepareRequest) (rp
 	for _, served := range s.shards {
 		var target *route
 		served.routing.Update(func(routing *routingState) {
-			target, routing.preparedAt = served.prepareRouteLocked(routing, request.TargetSite, state.Epoch+1), time.Now()
+			target, routing.preparedAt =
+				served.prepareRouteLocked(routing, request.TargetSite, state.Epoch+1), time.Now()
 		})
 		tasks.Go(func() error { return target.describeRefusal(served.primary.prepareTarget(ctx, target)) })
 	}
@@ -82,7 +86,8 @@ func (r *route) describeRefusal(err error) error {
 		remedy = "; give the role the primary's pg_authid.rolpassword and pg_hba.conf rules, " +
 			"and reconnect clients that logged in with an older password"
 	}
-	return rpc.Errorf(rpc.CodeRefused, "gateway %s cannot prepare its connections to site %s: %v%s", r.service.env.Node.Name, r.site, err, remedy)
+	return rpc.Errorf(rpc.CodeRefused, "gateway %s cannot prepare its connections to site %s: %v%s",
+		r.service.env.Node.Name, r.site, err, remedy)
 }
 
 // prepareTarget opens the connections that the clients of e will need on target.
@@ -134,7 +139,8 @@ func checkClientAccess(ctx context.Context, target *route, clients []*session) e
 	return nil
 }
 
-// openServersLike gives the pool of r as many connections of each profile as model has, and at least one for each login.
+// openServersLike gives the pool of r as many connections of each profile as model has, and at least one for each
+// login.
 func (r *route) openServersLike(ctx context.Context, model *route, clients []*session) error {
 	clientCounts, missingCounts := map[profileKey]int{}, map[profileKey]int{}
 	hasConnection := map[upstream.Credentials]bool{}

@@ -30,13 +30,15 @@ func (s *session) getReadRequirement() (readRequirement, error) {
 	if text := s.settings.values[maxStalenessSetting]; text != "" {
 		var err error
 		if requirement.maxStaleness, err = time.ParseDuration(text); err != nil {
-			return requirement, newFatalError(pgerrcode.InvalidParameterValue, "%s is %q; expected a duration such as '2s'", maxStalenessSetting, text)
+			return requirement, newFatalError(pgerrcode.InvalidParameterValue,
+				"%s is %q; expected a duration such as '2s'", maxStalenessSetting, text)
 		}
 	}
 	if text := s.settings.values[minPositionSetting]; text != "" {
 		position, err := strconv.ParseUint(text, 10, 63)
 		if err != nil {
-			return requirement, newFatalError(pgerrcode.InvalidParameterValue, "%s is %q; expected a non-negative integer", minPositionSetting, text)
+			return requirement, newFatalError(pgerrcode.InvalidParameterValue,
+				"%s is %q; expected a non-negative integer", minPositionSetting, text)
 		}
 		requirement.minPosition = change.Position(position)
 	}
@@ -91,7 +93,8 @@ func (s *shard) checkConsistency(progress *upstream.Progress) error {
 		}
 		condition = "not started"
 	}
-	return newStatementError(pgerrcode.CannotConnectNow, "the copy at site %s is not consistent (%s) and serves no reads", site, condition)
+	return newStatementError(pgerrcode.CannotConnectNow,
+		"the copy at site %s is not consistent (%s) and serves no reads", site, condition)
 }
 
 // describeShortfall says why a consistent copy is not recent enough, or returns "".
@@ -101,18 +104,22 @@ func (s *shard) describeShortfall(progress *upstream.Progress, requirement readR
 	}
 	if progress.State != control.StateStreaming {
 		// A primary has every write, unless a cutover that it has not completed has already replaced it.
-		if primary := s.primary.route.Load(); primary.site != s.service.env.Node.Site || primary.transactions.GetStatistics().IsPaused {
+		primary := s.primary.route.Load()
+		if primary.site != s.service.env.Node.Site || primary.transactions.GetStatistics().IsPaused {
 			return "is in the middle of a cutover"
 		}
 		return ""
 	}
 	if progress.AppliedPosition < requirement.minPosition {
-		return fmt.Sprintf("is at position %d, below %s = %d", progress.AppliedPosition, minPositionSetting, requirement.minPosition)
+		return fmt.Sprintf("is at position %d, below %s = %d",
+			progress.AppliedPosition, minPositionSetting, requirement.minPosition)
 	}
 	// The first term compares two machines' clocks. The second is monotonic, and detects a stopped stream
 	// whatever the clocks say.
-	if staleness := max(time.Since(progress.CommitTime), time.Since(progress.AdvancedAt)); staleness > requirement.maxStaleness {
-		return fmt.Sprintf("is %v behind the primary, above %s = %v", staleness.Round(time.Millisecond), maxStalenessSetting, requirement.maxStaleness)
+	staleness := max(time.Since(progress.CommitTime), time.Since(progress.AdvancedAt))
+	if staleness > requirement.maxStaleness {
+		return fmt.Sprintf("is %v behind the primary, above %s = %v",
+			staleness.Round(time.Millisecond), maxStalenessSetting, requirement.maxStaleness)
 	}
 	return ""
 }

@@ -18,7 +18,8 @@ const (
 	maxRetainedOutputSize = 128 << 10
 	// maxPipelinedBatches is the number of batches after which a pipeline lets waiting sessions run.
 	maxPipelinedBatches = 1024
-	// refusedSQL is a syntax error. It takes the place of a refused statement, so that the client's transaction fails too.
+	// refusedSQL is a syntax error. It takes the place of a refused statement, so that the client's transaction fails
+	// too.
 	refusedSQL = "refused by the lagproof gateway"
 )
 
@@ -44,7 +45,8 @@ func (s *session) HandleInput() error {
 	}
 	s.mutex.Unlock()
 	// The handler of a failed socket reports the error.
-	if _ = backlog.WaitUntilFlushed(&s.socket); err != nil {
+	_ = backlog.WaitUntilFlushed(&s.socket)
+	if err != nil {
 		return err
 	}
 	return s.reader.Fill()
@@ -125,7 +127,9 @@ func (s *session) handleRequestLocked(frame *wire.Frame) error {
 	}
 	if frame.Type == wire.Execute && s.types.isTranslating {
 		portal, _, _ := wire.CutString(frame.Body())
-		s.injectLocked(request{messageType: wire.Describe}, &pgproto3.Describe{ObjectType: wire.TargetPortal, Name: string(portal)})
+		s.injectLocked(request{messageType: wire.Describe}, &pgproto3.Describe{
+			ObjectType: wire.TargetPortal, Name: string(portal),
+		})
 	}
 	return s.forwardRequestLocked(frame, &message)
 }
@@ -147,7 +151,8 @@ func (s *session) decodeMessageLocked(frame *wire.Frame, message *clientMessage)
 	default:
 		return nil
 	}
-	if message.name, message.afterName, message.namesStatement = wire.CutString(body); !message.namesStatement {
+	message.name, message.afterName, message.namesStatement = wire.CutString(body)
+	if !message.namesStatement {
 		return newMalformedError(frame.Type)
 	}
 	switch known := s.summaries[string(message.name)]; {
@@ -157,7 +162,8 @@ func (s *session) decodeMessageLocked(frame *wire.Frame, message *clientMessage)
 		delete(s.summaries, string(message.name))
 	case frame.Type == wire.Parse:
 		delete(s.summaries, string(message.name))
-		if message.summary = s.scanSQLLocked(message.afterName); !message.summary.IsEmpty() {
+		message.summary = s.scanSQLLocked(message.afterName)
+		if !message.summary.IsEmpty() {
 			s.summaries[string(message.name)] = new(message.summary)
 		}
 	}
@@ -204,7 +210,8 @@ func (s *session) mustInterruptPipelineLocked() bool {
 	}
 	statistics, isRead := s.permit.GetStatistics(), s.endpoint.kind == readEndpoint
 	return statistics.IsPaused || s.purpose != purposeTransaction || s.cancels.isPending || s.claimCount > 0 ||
-		s.batchCount%maxPipelinedBatches == 0 && (statistics.WaitingCount > 0 || isRead) || isRead && s.observations.hasChangedSettings
+		s.batchCount%maxPipelinedBatches == 0 && (statistics.WaitingCount > 0 || isRead) ||
+		isRead && s.observations.hasChangedSettings
 }
 
 // findRefusal returns the error for a statement that this session may not run, or nil.
@@ -212,10 +219,12 @@ func (s *session) findRefusal(summary *sqlscan.Summary) *clientError {
 	switch {
 	case s.isPooled && summary.Feature != "":
 		return newStatementError(pgerrcode.FeatureNotSupported,
-			"the lagproof gateway cannot keep %s between transactions; it requires gateway.pool_mode: session", summary.Feature)
+			"the lagproof gateway cannot keep %s between transactions; it requires gateway.pool_mode: session",
+			summary.Feature)
 	case s.endpoint.kind == readEndpoint && summary.Has(sqlscan.ExplainsTableCreation):
 		// PostgreSQL creates the relation without firing an event trigger, even in a read-only transaction.
-		return newStatementError(pgerrcode.ReadOnlySQLTransaction, "cannot create a table with EXPLAIN ANALYZE on a read endpoint")
+		return newStatementError(pgerrcode.ReadOnlySQLTransaction,
+			"cannot create a table with EXPLAIN ANALYZE on a read endpoint")
 	default:
 		return nil
 	}
@@ -229,7 +238,9 @@ func (s *session) refuseStatementLocked(messageType byte, refusal *clientError) 
 		replacement = &pgproto3.Query{String: refusedSQL}
 	}
 	s.serverOutput = wire.AppendMessages(s.serverOutput, replacement)
-	s.requests.addRequest(request{messageType: messageType, failure: refusal.buildResponse("ERROR"), finish: s.statements.dropUnnamed})
+	s.requests.addRequest(request{
+		messageType: messageType, failure: refusal.buildResponse("ERROR"), finish: s.statements.dropUnnamed,
+	})
 }
 
 // applySummaryLocked precedes the Query or Bind message in frame.
@@ -266,7 +277,9 @@ func (s *session) injectLocked(sent request, message pgproto3.Message) {
 // injectStatementLocked executes sql in the open batch, as the statement and the portal name.
 func (s *session) injectStatementLocked(name, sql string, isReset bool) {
 	s.injectLocked(request{messageType: wire.Parse, isReset: isReset}, &pgproto3.Parse{Name: name, Query: sql})
-	s.injectLocked(request{messageType: wire.Bind, isReset: isReset}, &pgproto3.Bind{DestinationPortal: name, PreparedStatement: name})
+	s.injectLocked(request{messageType: wire.Bind, isReset: isReset}, &pgproto3.Bind{
+		DestinationPortal: name, PreparedStatement: name,
+	})
 	s.injectLocked(request{messageType: wire.Execute, isReset: isReset}, &pgproto3.Execute{Portal: name})
 }
 
@@ -292,7 +305,8 @@ func (s *session) handleBeginFailureLocked(messageType byte, err error) error {
 }
 
 func (s *session) rejectMessageLocked(endsBatch bool, responses ...pgproto3.Message) error {
-	if s.isRejectingBatch = !endsBatch; endsBatch {
+	s.isRejectingBatch = !endsBatch
+	if endsBatch {
 		responses = append(responses, &pgproto3.ReadyForQuery{TxStatus: wire.StatusIdle})
 	}
 	return s.sendMessages(responses...)

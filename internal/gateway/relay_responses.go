@@ -26,7 +26,8 @@ func (s *session) handleServerInput(source *server) bool {
 	} else {
 		s.isResponseIncomplete, err = wasResponseIncomplete, refusal
 	}
-	if source.clientOutput = resetBuffer(output); err != nil {
+	source.clientOutput = resetBuffer(output)
+	if err != nil {
 		s.terminateLocked(err)
 	}
 	s.expireCancelLocked()
@@ -95,14 +96,16 @@ func (s *session) collectResponsesLocked(output []byte) ([]byte, error) {
 				output = s.appendReportLocked(output)
 			}
 		}
-		if output, s.isResponseIncomplete = append(output, frame.Bytes...), frame.RemainingSize > 0; err != nil {
+		output, s.isResponseIncomplete = append(output, frame.Bytes...), frame.RemainingSize > 0
+		if err != nil {
 			return output, err
 		}
 	}
 }
 
 func (s *session) recordParameterLocked(body []byte) {
-	if s.server.recordParameter(body); bytes.HasPrefix(body, []byte("standard_conforming_strings\x00")) {
+	s.server.recordParameter(body)
+	if bytes.HasPrefix(body, []byte("standard_conforming_strings\x00")) {
 		s.observations.hasBackslashEscapes = bytes.Equal(body, escapesOffStatus)
 	}
 }

@@ -39,7 +39,8 @@ func (n *successor) replayState(ctx context.Context, state sessionState, source 
 		n.server.Close()
 		return err
 	}
-	n.state.settingsSQL, n.state.channels, n.state.transactionCount = state.settingsSQL, state.channels, state.transactionCount
+	n.state.settingsSQL, n.state.channels, n.state.transactionCount =
+		state.settingsSQL, state.channels, state.transactionCount
 	n.state.unnamed, n.channelCheckCount = state.unnamed, state.transactionCount
 	return n.replayStatements(ctx, state.statements, source)
 }
@@ -53,7 +54,9 @@ func formatChannelCommands(command string, channels, excluded []string) (queries
 	return queries
 }
 
-func (n *successor) replayStatements(ctx context.Context, statements map[string]preparedStatement, source *route) error {
+func (n *successor) replayStatements(
+	ctx context.Context, statements map[string]preparedStatement, source *route,
+) error {
 	var closes []pgproto3.Message
 	for name, previous := range n.state.statements {
 		if !previous.isSame(statements[name]) {
@@ -103,7 +106,8 @@ func (p preparedStatement) formatCreation(ctx context.Context, name string, sour
 		if sql := sqlscan.FindPrepare([]byte(p.sql), name); sql != nil {
 			return formatQuery(string(sql)), nil
 		}
-		return p.formatPlaceholder(name, newStatementError(pgerrcode.InvalidSQLStatementName, "its text is unknown")), nil
+		return p.formatPlaceholder(name, newStatementError(pgerrcode.InvalidSQLStatementName,
+			"its text is unknown")), nil
 	}
 	typeIDs, err := translateTypeIDs(ctx, p.typeIDs, source, target)
 	return formatBatch(&pgproto3.Parse{Name: name, Query: p.sql, ParameterOIDs: typeIDs}), err
@@ -124,7 +128,8 @@ func (p preparedStatement) formatPlaceholder(name string, cause *clientError) []
 		}
 	}
 	message := fmt.Sprintf("prepared statement %q was invalid when the primary changed: %s", name, cause.message)
-	body := fmt.Sprintf("BEGIN RAISE SQLSTATE '%s' USING MESSAGE = %s; END", code, postgres.QuoteLiteral(strings.ToValidUTF8(message, "?")))
+	body := fmt.Sprintf("BEGIN RAISE SQLSTATE '%s' USING MESSAGE = %s; END",
+		code, postgres.QuoteLiteral(strings.ToValidUTF8(message, "?")))
 	return formatBatch(&pgproto3.Parse{Name: name, Query: "DO " + postgres.QuoteLiteral(body), ParameterOIDs: typeIDs})
 }
 

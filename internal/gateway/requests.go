@@ -80,7 +80,9 @@ func (q *requestQueue) isBetweenBatches() bool {
 
 // hasSingleBatch reports whether requests are outstanding, and all belong to one batch.
 func (q *requestQueue) hasSingleBatch() bool {
-	return !q.isEmpty() && !slices.ContainsFunc(q.entries[q.head:len(q.entries)-1], func(sent request) bool { return endsWithReady(sent.messageType) })
+	return !q.isEmpty() && !slices.ContainsFunc(q.entries[q.head:len(q.entries)-1], func(sent request) bool {
+		return endsWithReady(sent.messageType)
+	})
 }
 
 func (q *requestQueue) getOldest() request {
@@ -109,10 +111,12 @@ func (q *requestQueue) addRequest(sent request) {
 		}
 		q.isSkipping = false
 	}
-	if q.isBatchOpen = !endsWithReady(sent.messageType); sent.finish != nil {
+	q.isBatchOpen = !endsWithReady(sent.messageType)
+	if sent.finish != nil {
 		q.changeCount++
 	}
-	if q.entries = append(q.entries, sent); q.isSkipping {
+	q.entries = append(q.entries, sent)
+	if q.isSkipping {
 		q.removeOldest(outcomeSkipped)
 	}
 }
@@ -151,7 +155,8 @@ func (q *requestQueue) handleResponse(messageType byte, body []byte) (isForClien
 		}
 		return !oldest.isInjected
 	case wire.CommandComplete, wire.EmptyQueryResponse, wire.PortalSuspended:
-		if q.hasIgnoredSync = false; oldest.messageType == wire.Execute {
+		q.hasIgnoredSync = false
+		if oldest.messageType == wire.Execute {
 			q.removeOldest(outcomeSucceeded)
 		}
 		return !oldest.isInjected

@@ -210,7 +210,8 @@ func (r *route) buildLogin(client profile, peer *socket.Conn) upstream.Login {
 		login.Parameters[name] = parameters.Get(name)
 	}
 	// PostgreSQL applies options from left to right and then the other parameters, so the client's epoch wins.
-	options := fmt.Sprintf("-c %s=%d -c client_connection_check_interval=%d ", sqlscan.EpochSetting, r.epoch, connectionCheckInterval)
+	options := fmt.Sprintf("-c %s=%d -c client_connection_check_interval=%d ",
+		sqlscan.EpochSetting, r.epoch, connectionCheckInterval)
 	// PostgreSQL prepares SHOW only for a setting that exists.
 	options += "-c " + sqlscan.WritePositionSetting + "=unknown "
 	if r.isReadOnly {

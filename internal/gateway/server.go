@@ -29,7 +29,8 @@ type server struct {
 	// closed is closed after the handler has ended.
 	closed   chan struct{}
 	isClosed atomic.Bool
-	// owner receives the responses, unless collector does. Changes of owner hold notificationMutex and the owner's mutex.
+	// owner receives the responses, unless collector does. Changes of owner hold notificationMutex and the owner's
+	// mutex.
 	owner     atomic.Pointer[session]
 	collector atomic.Pointer[collector]
 	// lastOwner ran the latest transaction of a pooled connection.
@@ -158,7 +159,8 @@ func (s *server) queryRows(ctx context.Context, sql string) ([][]string, error) 
 	var messages []pgproto3.Message
 	for _, text := range []string{suspendTimeoutSQL, sql} {
 		messages = append(messages, newClose(internalName),
-			&pgproto3.Parse{Name: internalName, Query: text}, &pgproto3.Bind{PreparedStatement: internalName}, &pgproto3.Execute{})
+			&pgproto3.Parse{Name: internalName, Query: text}, &pgproto3.Bind{PreparedStatement: internalName},
+			&pgproto3.Execute{})
 	}
 	replies, err := s.exchange(ctx, formatBatch(messages...), formatBatch(newClose(internalName)))
 	if err != nil {
@@ -193,7 +195,8 @@ func newDescribe(name string) *pgproto3.Describe {
 func (c *collector) handleFrame(frame *wire.Frame) (isDone bool) {
 	switch current := &c.replies[c.index]; frame.Type {
 	case wire.DataRow:
-		if c.row = append(c.row, frame.Bytes...); frame.RemainingSize == 0 {
+		c.row = append(c.row, frame.Bytes...)
+		if frame.RemainingSize == 0 {
 			current.addRow(c.row[wire.HeaderSize:])
 			c.row = nil
 		}

@@ -74,7 +74,9 @@ func (s *Service) Run(ctx context.Context) error {
 	}
 	defer s.drainSessions(&clientTasks, stopServing)
 
-	for kind, address := range map[endpointKind]string{primaryEndpoint: s.env.Node.GatewayAddress, readEndpoint: s.env.Node.ReadAddress} {
+	for kind, address := range map[endpointKind]string{
+		primaryEndpoint: s.env.Node.GatewayAddress, readEndpoint: s.env.Node.ReadAddress,
+	} {
 		if address == "" {
 			continue
 		}
@@ -90,7 +92,9 @@ func (s *Service) Run(ctx context.Context) error {
 	return nil
 }
 
-func (s *Service) acceptClients(ctx context.Context, listener net.Listener, kind endpointKind, clientTasks *sync.WaitGroup) {
+func (s *Service) acceptClients(
+	ctx context.Context, listener net.Listener, kind endpointKind, clientTasks *sync.WaitGroup,
+) {
 	acceptContext, stopAccepting := context.WithCancel(ctx)
 	defer stopAccepting()
 	host.RunWithRetry(acceptContext, s.env.Logger, "accept gateway client", func(context.Context) error {
@@ -122,7 +126,8 @@ func (s *Service) addSession(client *session) error {
 		return errShuttingDown
 	}
 	if len(s.sessions) >= s.settings.MaxClients {
-		return newFatalError(pgerrcode.TooManyConnections, "too many clients: gateway.max_clients is %d", s.settings.MaxClients)
+		return newFatalError(pgerrcode.TooManyConnections, "too many clients: gateway.max_clients is %d",
+			s.settings.MaxClients)
 	}
 	secret := make([]byte, secretKeySize)
 	for rand.Read(secret); s.sessions[string(secret)] != nil; {

@@ -78,11 +78,13 @@ type session struct {
 	serverOutput []byte
 	// isTerminated is set soon after ctx ends.
 	isTerminated bool
-	// isAcquiring is set while the client's handler waits to begin a transaction, and isCanceled by a cancel request meanwhile.
+	// isAcquiring is set while the client's handler waits to begin a transaction, and isCanceled by a cancel request
+	// meanwhile.
 	isAcquiring, isCanceled bool
 	// interrupt ends the current wait for a permit. It is nil outside such a wait.
 	interrupt func(error)
-	// claimCount is the number of tasks that use server for the gateway's own queries, or wait to. No transaction begins meanwhile.
+	// claimCount is the number of tasks that use server for the gateway's own queries, or wait to. No transaction
+	// begins meanwhile.
 	claimCount int
 	isClaimed  bool
 	// isConfirming is set while collected responses wait for confirmResponsesLocked.
@@ -132,7 +134,8 @@ func (s *session) interruptWaits() {
 	s.socket.Interrupt(closeTimeout)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.isTerminated = true; s.interrupt != nil {
+	s.isTerminated = true
+	if s.interrupt != nil {
 		s.interrupt(context.Cause(s.ctx))
 	}
 	if s.server != nil {

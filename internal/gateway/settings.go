@@ -26,14 +26,16 @@ const (
 	// maxSettingNames bounds the names that one session collects.
 	maxSettingNames = 1000
 	computedEpoch   = "computed"
-	// settingsSQL returns the settings that the session assigned, and those among a list of names that pg_settings hides.
+	// settingsSQL returns the settings that the session assigned, and those among a list of names that pg_settings
+	// hides.
 	settingsSQL = `SELECT kind, name, pg_catalog.encode(pg_catalog.convert_to(pg_catalog.current_setting(name),
 			pg_catalog.getdatabaseencoding()), 'hex'), '', '' FROM (
 		SELECT 'setting', name FROM pg_catalog.pg_settings WHERE source = 'session'
 			AND name NOT IN ('transaction_isolation', 'transaction_read_only', 'transaction_deferrable', 'statement_timeout')
 		UNION ALL SELECT 'hidden', name FROM pg_catalog.unnest(ARRAY[%s]) AS name
 		WHERE 'NO_SHOW_ALL' = ANY (pg_catalog.pg_settings_get_flags(name))) AS setting (kind, name)`
-	// suspendTimeoutSQL keeps the session's statement_timeout from failing the gateway's query, and returns it as settingsSQL would.
+	// suspendTimeoutSQL keeps the session's statement_timeout from failing the gateway's query, and returns it as
+	// settingsSQL would.
 	suspendTimeoutSQL = `SELECT 'hidden', 'statement_timeout',
 		pg_catalog.encode(pg_catalog.textsend(pg_catalog.current_setting('statement_timeout')), 'hex'),
 		pg_catalog.set_config('statement_timeout', '0', true)`
@@ -154,19 +156,22 @@ func (s *session) parseSettings(rows [][]string, query settingNames, source *rou
 	if parsed.values[sqlscan.EpochSetting] == stamp && query.ownEpoch != stamp && query.ownEpoch != computedEpoch {
 		delete(parsed.values, sqlscan.EpochSetting)
 	}
-	parsed.hasTimeout = parsed.values["statement_timeout"] != "0" && len(rows) > 0 || parsed.values["transaction_timeout"] != ""
+	parsed.hasTimeout = parsed.values["statement_timeout"] != "0" && len(rows) > 0 ||
+		parsed.values["transaction_timeout"] != ""
 	// Changing the user drops privileges that earlier assignments may need, and resets the role.
 	rank := map[string]int{authorizationSetting: 1, roleSetting: 2}
 	var assignments []string
 	for _, name := range slices.SortedFunc(maps.Keys(parsed.values), func(left, right string) int {
 		return cmp.Or(rank[left]-rank[right], strings.Compare(left, right))
 	}) {
-		assignments = append(assignments, fmt.Sprintf("(%s, %s, %t)", formatText(name), formatText(parsed.values[name]), isHidden[name]))
+		assignments = append(assignments, fmt.Sprintf("(%s, %s, %t)",
+			formatText(name), formatText(parsed.values[name]), isHidden[name]))
 	}
 	if len(assignments) > 0 {
 		// The source of a hidden setting is unknown, so it is assigned only if the default differs.
 		parsed.sql = "SELECT pg_catalog.set_config(name, value, false) FROM (VALUES " + strings.Join(assignments, ",") +
-			") AS setting (name, value, is_hidden) WHERE NOT is_hidden OR pg_catalog.current_setting(name, true) IS DISTINCT FROM value"
+			") AS setting (name, value, is_hidden) WHERE NOT is_hidden OR pg_catalog.current_setting(name, " +
+			"true) IS DISTINCT FROM value"
 	}
 	return parsed
 }
@@ -193,5 +198,6 @@ func formatText(value string) string {
 	}) {
 		return "'" + value + "'"
 	}
-	return "pg_catalog.convert_from(pg_catalog.decode('" + hex.EncodeToString([]byte(value)) + "', 'hex'), pg_catalog.getdatabaseencoding())"
+	return "pg_catalog.convert_from(pg_catalog.decode('" + hex.EncodeToString([]byte(value)) +
+		"', 'hex'), pg_catalog.getdatabaseencoding())"
 }

@@ -67,7 +67,9 @@ type shard struct {
 }
 
 func newShard(service *Service, shardConfig config.Shard) (*shard, error) {
-	created := &shard{service: service, name: shardConfig.Name, database: shardConfig.Database, copies: map[string]*upstream.Copy{}}
+	created := &shard{
+		service: service, name: shardConfig.Name, database: shardConfig.Database, copies: map[string]*upstream.Copy{},
+	}
 	isMigrationRunning := func() bool {
 		state, _ := service.env.Topology.Get()
 		return state.Phase == topology.PhaseRunning
@@ -75,7 +77,9 @@ func newShard(service *Service, shardConfig config.Shard) (*shard, error) {
 	for site, dsn := range shardConfig.Copies {
 		var err error
 		identity := service.env.GetCopyIdentity(shardConfig.Name, site)
-		if created.copies[site], err = upstream.NewCopy(dsn, service.env.Dial, identity, isMigrationRunning, created.findLatestEpoch); err != nil {
+		created.copies[site], err = upstream.NewCopy(dsn, service.env.Dial, identity, isMigrationRunning,
+			created.findLatestEpoch)
+		if err != nil {
 			return nil, fmt.Errorf("shard %s at site %s: %w", shardConfig.Name, site, err)
 		}
 	}
@@ -87,7 +91,9 @@ func newShard(service *Service, shardConfig config.Shard) (*shard, error) {
 }
 
 func (s *shard) newEndpoint(kind endpointKind) *endpoint {
-	created := &endpoint{kind: kind, shard: s, sessions: map[*session]bool{}, loginSlots: semaphore.NewWeighted(maxPooledLogins)}
+	created := &endpoint{
+		kind: kind, shard: s, sessions: map[*session]bool{}, loginSlots: semaphore.NewWeighted(maxPooledLogins),
+	}
 	created.route.Store(newReadOnlyRoute(s, s.service.env.Node.Site))
 	created.transactionCount = s.service.metrics.registerEndpoint(created)
 	return created
@@ -151,7 +157,8 @@ func (e *endpoint) listSessions() []*session {
 func (e *endpoint) setLoggedIn(client *session, isLoggedIn bool) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if delete(e.sessions, client); isLoggedIn {
+	delete(e.sessions, client)
+	if isLoggedIn {
 		e.sessions[client] = true
 	}
 }

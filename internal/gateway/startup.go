@@ -44,13 +44,18 @@ func (s *session) logIn(kind endpointKind) error {
 	if err != nil {
 		return err
 	}
-	s.reader.Reset(s.client, s.inputBuffer[:], wire.Limits{BufferSize: clientBufferSize, MaxBufferedSize: maxAuthenticationSize})
-	if policy := s.service.settings.RequireTLS; !s.isEncrypted() && (policy == "always" || policy == "remote" && !s.isLoopback()) {
-		return newFatalError(pgerrcode.InvalidAuthorizationSpecification, "TLS is required (gateway.require_tls is %q); connect with sslmode=require", policy)
+	s.reader.Reset(s.client, s.inputBuffer[:], wire.Limits{
+		BufferSize: clientBufferSize, MaxBufferedSize: maxAuthenticationSize,
+	})
+	policy := s.service.settings.RequireTLS
+	if !s.isEncrypted() && (policy == "always" || policy == "remote" && !s.isLoopback()) {
+		return newFatalError(pgerrcode.InvalidAuthorizationSpecification,
+			"TLS is required (gateway.require_tls is %q); connect with sslmode=require", policy)
 	}
 	role := parameters["user"]
 	if role == "" {
-		return newFatalError(pgerrcode.InvalidAuthorizationSpecification, "no PostgreSQL user name specified in startup packet")
+		return newFatalError(pgerrcode.InvalidAuthorizationSpecification,
+			"no PostgreSQL user name specified in startup packet")
 	}
 	if s.endpoint, err = s.service.findEndpoint(cmp.Or(parameters["database"], role), kind); err != nil {
 		return err
@@ -62,7 +67,9 @@ func (s *session) logIn(kind endpointKind) error {
 	if err := s.service.addSession(s); err != nil {
 		return err
 	}
-	if err := s.retryWhileUnavailable(func(current *route) error { return s.checkAccess(s.ctx, current, role) }); err != nil {
+	if err := s.retryWhileUnavailable(func(current *route) error {
+		return s.checkAccess(s.ctx, current, role)
+	}); err != nil {
 		return err
 	}
 	opened, err := s.authenticateClient(role, serverParameters)
@@ -103,7 +110,8 @@ func (s *session) acceptDirectTLS() (io.Reader, error) {
 		return nil, err
 	}
 	if encrypted.ConnectionState().NegotiatedProtocol != alpnProtocol {
-		return nil, newFatalError(pgerrcode.ProtocolViolation, "received direct SSL connection request without ALPN protocol negotiation extension")
+		return nil, newFatalError(pgerrcode.ProtocolViolation,
+			"received direct SSL connection request without ALPN protocol negotiation extension")
 	}
 	return encrypted, nil
 }
@@ -129,7 +137,8 @@ func (s *session) readStartupParameters() (map[string]string, error) {
 		case code>>16 == 3:
 			return s.negotiateProtocol(code, body)
 		default:
-			err = newFatalError(pgerrcode.FeatureNotSupported, "unsupported frontend protocol %d.%d: the gateway supports 3.0", code>>16, code&0xffff)
+			err = newFatalError(pgerrcode.FeatureNotSupported,
+				"unsupported frontend protocol %d.%d: the gateway supports 3.0", code>>16, code&0xffff)
 		}
 		if err != nil {
 			return nil, err
@@ -164,12 +173,14 @@ func (s *session) applyStartupParameters(parameters map[string]string) (string, 
 		switch name {
 		case "user", "database":
 		case applicationNameSetting:
-			if s.applicationName = strings.ToValidUTF8(value, "?"); !s.isPooled {
+			s.applicationName = strings.ToValidUTF8(value, "?")
+			if !s.isPooled {
 				serverParameters.Set(name, value)
 			}
 		case "replication":
 			if !slices.Contains([]string{"off", "false", "f", "no", "n", "0"}, strings.ToLower(value)) {
-				return "", newFatalError(pgerrcode.FeatureNotSupported, "the gateway does not serve replication connections; connect to PostgreSQL directly")
+				return "", newFatalError(pgerrcode.FeatureNotSupported,
+					"the gateway does not serve replication connections; connect to PostgreSQL directly")
 			}
 		default:
 			serverParameters.Set(name, value)
@@ -185,17 +196,22 @@ func (s *session) applyStartupParameters(parameters map[string]string) (string, 
 func (s *session) sendGreeting(opened *server) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.profile, s.report, s.types.route, s.key.ProcessID = opened.profile, opened.getParameterReport(), opened.route, opened.Key.ProcessID
+	s.profile, s.report, s.types.route, s.key.ProcessID =
+		opened.profile, opened.getParameterReport(), opened.route, opened.Key.ProcessID
 	s.observations.mayHideWarnings = opened.DefaultMessageLevel == silentMessageLevel
 	s.observations.hasBackslashEscapes = opened.Parameters["standard_conforming_strings"] == "off"
-	greeting := slices.Concat(wire.AppendMessages(nil, &pgproto3.AuthenticationOk{}), opened.Notices, []byte(s.report.Value()))
+	greeting := slices.Concat(wire.AppendMessages(nil, &pgproto3.AuthenticationOk{}), opened.Notices,
+		[]byte(s.report.Value()))
 	if s.isPooled {
 		s.settings.sql = s.parseSettings(nil, settingNames{}, opened.route).sql
-		greeting = wire.AppendMessages(greeting, &pgproto3.ParameterStatus{Name: applicationNameSetting, Value: s.applicationName})
+		greeting = wire.AppendMessages(greeting, &pgproto3.ParameterStatus{
+			Name: applicationNameSetting, Value: s.applicationName,
+		})
 		opened.route.transactions.AddIdle(opened.profile, opened)
 	} else {
 		s.server = opened
-		if opened.setOwner(s); opened.isClosed.Load() {
+		opened.setOwner(s)
+		if opened.isClosed.Load() {
 			return errServerLost
 		}
 	}
@@ -218,7 +234,8 @@ func (s *Service) findEndpoint(database string, kind endpointKind) (*endpoint, e
 			return candidate.primary, nil
 		}
 	}
-	return nil, newFatalError(pgerrcode.InvalidCatalogName, "database %q does not exist: no entry of shards in the lagproof configuration has this database", database)
+	return nil, newFatalError(pgerrcode.InvalidCatalogName,
+		"database %q does not exist: no entry of shards in the lagproof configuration has this database", database)
 }
 
 func (s *Service) handleCancelRequest(ctx context.Context, body []byte) {

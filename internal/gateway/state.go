@@ -85,7 +85,8 @@ func (s *session) readState(attached *server, known map[string]preparedStatement
 			state.unnamed = s.types.translateDefinition(unnamed.definition)
 		}
 	})
-	rows, err := attached.queryRows(s.ctx, strings.Join([]string{query.buildQuery(), channelsSQL, statementsSQL, moveBlockersSQL}, " UNION ALL "))
+	rows, err := attached.queryRows(s.ctx,
+		strings.Join([]string{query.buildQuery(), channelsSQL, statementsSQL, moveBlockersSQL}, " UNION ALL "))
 	if failure := findClientError(err); failure != nil {
 		rows = [][]string{{"blocker", fmt.Sprintf("state that the gateway cannot read (%s)", failure.message)}}
 	} else if err != nil {
@@ -151,7 +152,9 @@ func parseStatements(rows [][]string) map[string]preparedStatement {
 // validateStatements sets the failure of each new statement that the server can no longer describe. Parsing it again
 // could otherwise give rows of other types than the client expects.
 func validateStatements(ctx context.Context, attached *server, statements, known map[string]preparedStatement) error {
-	names := slices.DeleteFunc(slices.Collect(maps.Keys(statements)), func(name string) bool { return statements[name].isSame(known[name]) })
+	names := slices.DeleteFunc(slices.Collect(maps.Keys(statements)), func(name string) bool {
+		return statements[name].isSame(known[name])
+	})
 	batches := make([][]byte, len(names))
 	for index, name := range names {
 		batches[index] = formatBatch(newDescribe(name))

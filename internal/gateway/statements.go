@@ -198,7 +198,9 @@ func (s *session) restoreStatementLocked(name string) error {
 	if actual == missing.resultType {
 		missing.generation = s.statements.generation
 	} else {
-		s.injectLocked(request{messageType: wire.Parse, failure: resultTypeChanged}, &pgproto3.Parse{Name: internalName, Query: refusedSQL})
+		s.injectLocked(request{messageType: wire.Parse, failure: resultTypeChanged}, &pgproto3.Parse{
+			Name: internalName, Query: refusedSQL,
+		})
 	}
 	return nil
 }

@@ -18,7 +18,8 @@ import (
 const firstUserObjectID = 16384
 
 var errTypeIDsChanged = newFatalError(pgerrcode.AdminShutdown,
-	"terminating connection because the primary changed and this session has read object IDs of user-defined types from the previous one; reconnect")
+	"terminating connection because the primary changed and this session has read object IDs of user-defined types "+
+		"from the previous one; reconnect")
 
 // typeView keeps the IDs of user-defined types that a client has learned. Drivers cache them for the life of a
 // connection, so after a cutover the gateway translates them in descriptions, statements and binary results.
@@ -28,7 +29,8 @@ type typeView struct {
 	route *route
 	// hasLearnedIDs is set once the client has read pg_type, or used such an ID for a parameter.
 	hasLearnedIDs bool
-	// client and server are the types as the client knows them and as route has them, after the first move that followed.
+	// client and server are the types as the client knows them and as route has them, after the first move that
+	// followed.
 	client, server *upstream.Types
 	isTranslating  bool
 	// hasNewIDs is set once the client has seen an ID that client does not describe.
@@ -89,7 +91,8 @@ func (s *session) updateTypeView(target *route) error {
 		}); err != nil {
 			return err
 		}
-		if view.server = targetTypes; view.client == nil {
+		view.server = targetTypes
+		if view.client == nil {
 			view.client = sourceTypes
 		}
 		view.isTranslating, view.columnTypes = !view.client.HasSameIDs(view.server), nil
@@ -113,7 +116,8 @@ func (v *typeView) translateDefinition(definition string) string {
 	var translated []byte
 	for offset := strings.IndexByte(definition, 0) + 1 + countSize; offset+idSize <= len(definition); offset += idSize {
 		id := binary.BigEndian.Uint32([]byte(definition[offset : offset+idSize]))
-		if v.hasLearnedIDs = v.hasLearnedIDs || isUserType(id); v.client == nil || !isUserType(id) {
+		v.hasLearnedIDs = v.hasLearnedIDs || isUserType(id)
+		if v.client == nil || !isUserType(id) {
 			continue
 		}
 		if translated == nil {
@@ -128,7 +132,8 @@ func (v *typeView) translateDefinition(definition string) string {
 	return string(translated)
 }
 
-// translateDescription rewrites a RowDescription or ParameterDescription for the client, and notes the result's columns.
+// translateDescription rewrites a RowDescription or ParameterDescription for the client, and notes the result's
+// columns.
 func (v *typeView) translateDescription(frame *wire.Frame, isInjected bool) (err error) {
 	var rows pgproto3.RowDescription
 	var parameters pgproto3.ParameterDescription
@@ -168,7 +173,8 @@ func (v *typeView) translateDescription(frame *wire.Frame, isInjected bool) (err
 
 func (v *typeView) recordColumn(fields []pgproto3.FieldDescription, index int) {
 	id := fields[index].DataTypeOID
-	if fields[index].Format == pgproto3.BinaryFormat && (isUserType(id) || id == pgtype.RecordOID || id == pgtype.RecordArrayOID) {
+	if fields[index].Format == pgproto3.BinaryFormat &&
+		(isUserType(id) || id == pgtype.RecordOID || id == pgtype.RecordArrayOID) {
 		if v.columnTypes == nil {
 			v.columnTypes = make([]uint32, len(fields))
 		}
@@ -176,12 +182,14 @@ func (v *typeView) recordColumn(fields []pgproto3.FieldDescription, index int) {
 	}
 }
 
-// translateRow rewrites the IDs inside the binary values of a DataRow. It returns false until it has the row's last frame.
+// translateRow rewrites the IDs inside the binary values of a DataRow. It returns false until it has the row's last
+// frame.
 func (v *typeView) translateRow(frame *wire.Frame) bool {
 	if v.columnTypes == nil || !v.isTranslating {
 		return true
 	}
-	if v.row = append(v.row, frame.Bytes...); frame.RemainingSize > 0 {
+	v.row = append(v.row, frame.Bytes...)
+	if frame.RemainingSize > 0 {
 		return false
 	}
 	frame.Bytes, v.row = v.row, nil

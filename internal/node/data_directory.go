@@ -23,7 +23,9 @@ func lockDataDirectory(directory string) (*os.File, error) {
 		return nil, err
 	}
 	if err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
-		return nil, errors.Join(fmt.Errorf("data directory %s is in use by another process: %w", directory, err), file.Close())
+		return nil, errors.Join(
+			fmt.Errorf("data directory %s is in use by another process: %w", directory, err), file.Close(),
+		)
 	}
 	return file, nil
 }
@@ -37,7 +39,8 @@ func claimDataDirectory(environment *host.Environment) error {
 	var owner string
 	isFound, loadError := statefile.Load(path, ownerFormatVersion, &owner)
 	if isFound && owner != expectedOwner {
-		return fmt.Errorf("data directory %s belongs to %s, not to %s; correct data_directory or secrets_directory, or empty the data directory",
+		return fmt.Errorf("data directory %s belongs to %s, not to %s; correct data_directory or secrets_directory, "+
+			"or empty the data directory",
 			directory, owner, expectedOwner)
 	}
 	if !isFound {

@@ -48,11 +48,13 @@ func Run(ctx context.Context, configuration *config.Config, node config.Node, lo
 			return err
 		}
 	}
-	environment.Logger.Info("node started", "site", node.Site, "shard", node.Shard, "roles", node.Roles, "address", node.Address)
+	environment.Logger.Info("node started",
+		"site", node.Site, "shard", node.Shard, "roles", node.Roles, "address", node.Address)
 	return services.run(host.WithHealth(ctx, health))
 }
 
-// run keeps the servers up until every service has stopped, so that a draining gateway still answers cutover and health checks.
+// run keeps the servers up until every service has stopped, so that a draining gateway still answers cutover and health
+// checks.
 func (s *serviceSet) run(ctx context.Context) error {
 	serverContext, stopServers := context.WithCancel(context.WithoutCancel(ctx))
 	group, ctx := errgroup.WithContext(ctx)
@@ -64,7 +66,9 @@ func (s *serviceSet) run(ctx context.Context) error {
 	return group.Wait()
 }
 
-func (s *serviceSet) addListener(ctx context.Context, address string, serve func(context.Context, net.Listener) error) error {
+func (s *serviceSet) addListener(
+	ctx context.Context, address string, serve func(context.Context, net.Listener) error,
+) error {
 	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", s.environment.Node.GetListenAddress(address))
 	if err != nil {
 		return err

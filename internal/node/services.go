@@ -60,7 +60,8 @@ func addService[S service](set *serviceSet, construct func(*host.Environment) (S
 	if set.err != nil {
 		return created
 	}
-	if created, set.err = construct(set.environment); set.err == nil {
+	created, set.err = construct(set.environment)
+	if set.err == nil {
 		set.runners = append(set.runners, created.Run)
 	}
 	return created
@@ -119,14 +120,17 @@ func (s *serviceSet) addAgent() {
 		report.Versions.Schema = schemaService.GetSchemaVersion()
 		report.Agent = &status.AgentReport{
 			Schema: schemaService.GetStatus(), Replica: replicaService.GetStatus(), Hasher: hasherService.GetStatus(),
-			Scrub: scrubService.GetStatus(), Verify: verifyService.GetStatus(), Repair: repairService.GetStatus(), Cutover: participant.GetStatus(),
-			Server: monitor.GetStatus(), PacingRate: governor.GetRate(),
+			Scrub: scrubService.GetStatus(), Verify: verifyService.GetStatus(), Repair: repairService.GetStatus(),
+			Cutover: participant.GetStatus(),
+			Server:  monitor.GetStatus(), PacingRate: governor.GetRate(),
 		}
 	})
 }
 
 // withArgument binds the second argument of a constructor.
-func withArgument[S, A any](construct func(*host.Environment, A) (S, error), argument A) func(*host.Environment) (S, error) {
+func withArgument[S, A any](
+	construct func(*host.Environment, A) (S, error), argument A,
+) func(*host.Environment) (S, error) {
 	return func(environment *host.Environment) (S, error) { return construct(environment, argument) }
 }
 

@@ -59,7 +59,8 @@ func superviseNode(ctx context.Context, configPath string, node config.Node) err
 	}
 	logPath := GetLogPath(node)
 	for firstStartTime := time.Now(); ; {
-		child, err := process.Start(exec.Command(executable, "node", "--config", configPath, "--name", node.Name), logPath, syscall.SIGTERM)
+		child, err := process.Start(exec.Command(executable, "node", "--config", configPath, "--name", node.Name),
+			logPath, syscall.SIGTERM)
 		if err != nil {
 			return err
 		}
@@ -72,7 +73,8 @@ func superviseNode(ctx context.Context, configPath string, node config.Node) err
 		case <-child.Done():
 		}
 		if child.GetExitState().Exited() && time.Since(firstStartTime) < startupPeriod {
-			return fmt.Errorf("node %s failed to start; %s ends with:\n%s", node.Name, logPath, process.ReadLogTail(logPath, logTailBytes))
+			return fmt.Errorf("node %s failed to start; %s ends with:\n%s",
+				node.Name, logPath, process.ReadLogTail(logPath, logTailBytes))
 		}
 		slog.Warn("restarting a node", "node", node.Name, "exit", child.GetExitState().String(), "log", logPath)
 		if err := host.Sleep(ctx, restartDelay); err != nil {

@@ -29,7 +29,8 @@ func FormatLines(conditions []Condition) []string {
 		case shards[0] == "":
 			lines = append(lines, key.text)
 		case len(shards) > maxListedShards:
-			lines = append(lines, fmt.Sprintf("%s and %d more shards at %s: %s", shards[0], len(shards)-1, key.site, key.text))
+			lines = append(lines, fmt.Sprintf("%s and %d more shards at %s: %s",
+				shards[0], len(shards)-1, key.site, key.text))
 		default:
 			lines = append(lines, fmt.Sprintf("%s at %s: %s", strings.Join(shards, ", "), key.site, key.text))
 		}
@@ -39,5 +40,7 @@ func FormatLines(conditions []Condition) []string {
 
 // SelectForTarget returns the conditions that concern a cutover to targetSite.
 func SelectForTarget(conditions []Condition, targetSite string) []Condition {
-	return slices.DeleteFunc(slices.Clone(conditions), func(condition Condition) bool { return !condition.AppliesTo(targetSite) })
+	return slices.DeleteFunc(slices.Clone(conditions), func(condition Condition) bool {
+		return !condition.AppliesTo(targetSite)
+	})
 }

@@ -45,7 +45,9 @@ type auditedRepair struct {
 }
 
 func openAuditOutbox(env *host.Environment) (*auditOutbox, error) {
-	outbox := &auditOutbox{env: env, path: filepath.Join(env.Node.DataDirectory, component, "audit.json"), changed: make(chan struct{}, 1)}
+	outbox := &auditOutbox{
+		env: env, path: filepath.Join(env.Node.DataDirectory, component, "audit.json"), changed: make(chan struct{}, 1),
+	}
 	_, err := statefile.Load(outbox.path, auditOutboxVersion, &outbox.repairs)
 	if errors.Is(err, statefile.ErrCorrupt) {
 		env.Logger.Error("unwritten audit entries are lost", "error", err)
@@ -103,7 +105,8 @@ func (o *auditOutbox) flushEntries(ctx context.Context) error {
 	for index := 0; index < len(sealed) && err == nil; index++ {
 		entry := sealed[index].Entry
 		entry.Details = map[string]string{
-			"donor": sealed[index].DonorSite, "rows": strconv.FormatInt(sealed[index].RowCount, 10), "tables": strings.Join(sealed[index].Tables, ","),
+			"donor": sealed[index].DonorSite, "rows": strconv.FormatInt(sealed[index].RowCount, 10),
+			"tables": strings.Join(sealed[index].Tables, ","),
 		}
 		err = audit.Append(ctx, o.env.Topology, entry)
 	}
@@ -111,7 +114,9 @@ func (o *auditOutbox) flushEntries(ctx context.Context) error {
 		return err
 	}
 	return o.updateRepairs(func() {
-		o.repairs = slices.DeleteFunc(o.repairs, func(written *auditedRepair) bool { return slices.Contains(sealed, written) })
+		o.repairs = slices.DeleteFunc(o.repairs, func(written *auditedRepair) bool {
+			return slices.Contains(sealed, written)
+		})
 	})
 }
 

@@ -36,7 +36,8 @@ func (s *Service) repairAutomatically(ctx context.Context) error {
 		for _, site := range verifier.GetReplicaSites() {
 			group.Go(func() { s.repairReplicaAutomatically(ctx, verifier, site) })
 			group.Go(func() {
-				host.RunWithRetry(ctx, s.env.Logger, "read the writes that "+site+" has missed", func(ctx context.Context) error {
+				host.RunWithRetry(ctx, s.env.Logger, "read the writes that "+site+
+					" has missed", func(ctx context.Context) error {
 					return s.collectEvidenceEarly(ctx, verifier, site)
 				})
 			})
@@ -58,7 +59,8 @@ func (s *Service) repairReplicaAutomatically(ctx context.Context, verifier *veri
 		sitePass := s.newPass(verifier, site, Request{Actor: s.env.Node.Name})
 		sitePass.policy.isResyncOnly = isResyncOnly
 		err := sitePass.run(ctx)
-		if delay = min(2*delay, maxPassDelay); sitePass.result.isWaiting() || isNetworkFailure(err) {
+		delay = min(2*delay, maxPassDelay)
+		if sitePass.result.isWaiting() || isNetworkFailure(err) {
 			delay = min(delay, maxRetryDelay)
 		}
 		if sitePass.result.RepairedCount == 0 {
@@ -78,7 +80,8 @@ func (p *pass) waitAfterIdlePass(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, idlePassFactor*p.scanDuration)
 	defer cancel()
 	for host.Sleep(ctx, minPassDelay) == nil {
-		if p.policy.replicas = p.verifier.GetReplicaStates(); p.unlocalizedRow != nil && p.isLocalized(*p.unlocalizedRow) {
+		p.policy.replicas = p.verifier.GetReplicaStates()
+		if p.unlocalizedRow != nil && p.isLocalized(*p.unlocalizedRow) {
 			return
 		}
 	}

@@ -22,7 +22,8 @@ type tableBatch struct {
 	// ColumnNames are the columns of the rows.
 	ColumnNames []string `json:"ColumnNames"`
 	Items       []item   `json:"Items"`
-	// NeedsReindex is true if the storage of the target was damaged, which can leave index entries that point to other rows.
+	// NeedsReindex is true if the storage of the target was damaged, which can leave index entries that point to other
+	// rows.
 	NeedsReindex bool `json:"NeedsReindex"`
 	// Failure is the error that prevents the repair of this table.
 	Failure string `json:"Failure"`
@@ -138,7 +139,8 @@ func (t *tableBatch) getProvenRows(table *catalog.Table) (keys, rows []change.Tu
 		sourceIndexes = append(sourceIndexes, slices.Index(t.ColumnNames, name))
 	}
 	if len(sourceIndexes) != len(t.ColumnNames) || slices.Contains(sourceIndexes, -1) {
-		return nil, nil, fmt.Errorf("the donor has the columns %q, and the target %q", t.ColumnNames, getColumnNames(table))
+		return nil, nil, fmt.Errorf("the donor has the columns %q, and the target %q",
+			t.ColumnNames, getColumnNames(table))
 	}
 	var sourceValues []change.Value
 	values := make([]change.Value, len(sourceIndexes))

@@ -70,7 +70,8 @@ func (s *Service) readBatch(ctx context.Context, conn *pgx.Conn, parts batch, is
 		return nil
 	})
 	if byteCount >= maxBatchBytes {
-		for !slices.ContainsFunc(parts[len(parts)-1].Items, func(read item) bool { return len(read.Rows) > 0 }) && len(parts) > 1 {
+		for !slices.ContainsFunc(parts[len(parts)-1].Items, func(read item) bool { return len(read.Rows) > 0 }) &&
+			len(parts) > 1 {
 			parts = parts[:len(parts)-1]
 		}
 	}
@@ -106,9 +107,11 @@ func readRows(ctx context.Context, conn *pgx.Conn, table *catalog.Table, items [
 		input.AppendRow(append(values, change.NewText(strconv.Itoa(index)))...)
 	}
 	columns := slices.Concat(keyColumns, table.GetWritableColumns())
-	query := fmt.Sprintf("SELECT input.c%d, %s FROM %s JOIN ONLY %s AS stored ON %s %s", len(keyColumns), tablesql.FormatColumnList("stored.", columns),
+	query := fmt.Sprintf("SELECT input.c%d, %s FROM %s JOIN ONLY %s AS stored ON %s %s", len(keyColumns),
+		tablesql.FormatColumnList("stored.", columns),
 		tablesql.FormatInputRows(len(keyColumns)+1), table.Name.SQL(), tablesql.FormatKeyMatch(keyColumns, 0), mode)
-	query = tablesql.FormatOwnerQuery(table, query, len(keyColumns)+1, append([]string{"text"}, tablesql.ListTypes(columns)...)...)
+	query = tablesql.FormatOwnerQuery(table, query, len(keyColumns)+1,
+		append([]string{"text"}, tablesql.ListTypes(columns)...)...)
 	var storedKey change.Tuple
 	return snapshot.QueryRows(ctx, conn, query, input.GetParameters(), func(values []change.Value) error {
 		index, err := strconv.Atoi(string(values[0].Data))
@@ -152,7 +155,9 @@ func (s *Service) useIndexAt(ctx context.Context, position change.Position, use 
 	return use(view)
 }
 
-func openComparableTable(view *digestindex.View, name change.TableName) (*digestindex.TableView, digest.TableSummary, error) {
+func openComparableTable(
+	view *digestindex.View, name change.TableName,
+) (*digestindex.TableView, digest.TableSummary, error) {
 	for _, summary := range view.GetTables() {
 		if summary.Name == name && summary.PendingReason == "" {
 			table, err := view.OpenTable(name)
@@ -195,7 +200,8 @@ func proveRows(view *digestindex.View, part *tableBatch) error {
 	for index := range isEqual {
 		// A scrub may have entered damage of the donor into its index since the row was localized.
 		origin := entries[index].Origin
-		part.Items[index].IsProven = isEqual[index] && (!origin.IsDamage() || origin == digestindex.OriginUnexplained && part.acceptsUnexplained)
+		part.Items[index].IsProven = isEqual[index] &&
+			(!origin.IsDamage() || origin == digestindex.OriginUnexplained && part.acceptsUnexplained)
 	}
 	return err
 }

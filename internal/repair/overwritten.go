@@ -13,7 +13,9 @@ import (
 
 // reviewOverwritten adds to result the selected mismatches with ledger.ResolutionOverwritten, which no donor
 // can repair, or closes them if request accepts them.
-func (s *Service) reviewOverwritten(ctx context.Context, history *ledger.Ledger, request Request, result *Result) error {
+func (s *Service) reviewOverwritten(
+	ctx context.Context, history *ledger.Ledger, request Request, result *Result,
+) error {
 	incidents, err := history.ListIncidents(ledger.Filter{Site: request.Site, Table: request.Table, IsOpenOnly: true})
 	if err != nil {
 		return err
@@ -23,7 +25,8 @@ func (s *Service) reviewOverwritten(ctx context.Context, history *ledger.Ledger,
 		case incident.OverwrittenCount == 0:
 		case !request.AcceptsOverwritten || request.IsDryRun:
 			result.Remaining = append(result.Remaining, RowGroup{
-				Site: incident.Site, Table: incident.Table, RowCount: incident.OverwrittenCount, Blocker: string(blockerOverwritten),
+				Site: incident.Site, Table: incident.Table, RowCount: incident.OverwrittenCount,
+				Blocker: string(blockerOverwritten),
 			})
 		default:
 			if err := s.acceptOverwritten(ctx, history, request.Actor, incident); err != nil {
@@ -35,9 +38,16 @@ func (s *Service) reviewOverwritten(ctx context.Context, history *ledger.Ledger,
 	return nil
 }
 
-func (s *Service) acceptOverwritten(ctx context.Context, history *ledger.Ledger, actor string, incident ledger.Incident) error {
-	details := map[string]string{"incident": incident.ID.String(), "table": incident.Table, "rows": strconv.FormatInt(incident.OverwrittenCount, 10)}
-	err := audit.Append(ctx, s.env.Topology, audit.Entry{Action: "accept_overwritten", Actor: actor, Shard: s.env.Node.Shard, Site: incident.Site, Details: details})
+func (s *Service) acceptOverwritten(
+	ctx context.Context, history *ledger.Ledger, actor string, incident ledger.Incident,
+) error {
+	details := map[string]string{
+		"incident": incident.ID.String(), "table": incident.Table,
+		"rows": strconv.FormatInt(incident.OverwrittenCount, 10),
+	}
+	err := audit.Append(ctx, s.env.Topology, audit.Entry{
+		Action: "accept_overwritten", Actor: actor, Shard: s.env.Node.Shard, Site: incident.Site, Details: details,
+	})
 	for page := (ledger.Filter{IncidentID: incident.ID, IsOpenOnly: true, Limit: maxBatchRows}); err == nil; {
 		var mismatches []ledger.Mismatch
 		if mismatches, err = history.ListMismatches(page); len(mismatches) == 0 {
@@ -45,7 +55,8 @@ func (s *Service) acceptOverwritten(ctx context.Context, history *ledger.Ledger,
 		}
 		var ids []ledger.ID
 		for _, mismatch := range mismatches {
-			if page.FirstID = mismatch.ID + 1; mismatch.Resolution == ledger.ResolutionOverwritten {
+			page.FirstID = mismatch.ID + 1
+			if mismatch.Resolution == ledger.ResolutionOverwritten {
 				ids = append(ids, mismatch.ID)
 			}
 		}
@@ -56,10 +67,12 @@ func (s *Service) acceptOverwritten(ctx context.Context, history *ledger.Ledger,
 
 // isOverwritten reports whether the application has written row since it was listed. The donor then has that write too.
 func isOverwritten(row ledger.DivergedRow, donorSite string, current digestindex.Entry) bool {
-	return len(row.KeyColumns) > 0 && current.Origin == digestindex.OriginWAL && current.Sum.Low != row.Differences[donorSite].Primary.Sum.Low
+	return len(row.KeyColumns) > 0 && current.Origin == digestindex.OriginWAL &&
+		current.Sum.Low != row.Differences[donorSite].Primary.Sum.Low
 }
 
-// findMismatchOfKey returns the primary's mismatch at an item's EqualKey, which the write of that item repairs too, or 0.
+// findMismatchOfKey returns the primary's mismatch at an item's EqualKey, which the write of that item repairs too, or
+// 0.
 func (p *pass) findMismatchOfKey(ctx context.Context, name change.TableName, key change.Tuple) (ledger.ID, error) {
 	index, err := p.hasher.WaitForIndex(ctx)
 	if err != nil {

@@ -82,7 +82,9 @@ func (p *pacer) recordWrite(cost batchCost) {
 	}
 	p.minLag, p.minCommitLatency = min(p.minLag, cost.lag), min(p.minCommitLatency, cost.commitLatency)
 	if cost.rowCount >= minBatchRows {
-		p.batchRows = min(max(cost.rowCount*int(targetWriteDuration)/int(cost.writeDuration+1), minBatchRows), maxBatchRows)
+		p.batchRows = min(
+			max(cost.rowCount*int(targetWriteDuration)/int(cost.writeDuration+1), minBatchRows), maxBatchRows,
+		)
 	}
 	pause := max(0, cost.writeDuration/2-cost.preparationDuration) +
 		lagBackoffFactor*max(0, cost.lag-p.minLag-lagTolerance) +
@@ -95,7 +97,8 @@ func (p *pacer) waitForNextBatch(ctx context.Context, isLarge bool) error {
 	if err == nil && isLarge {
 		err = p.governor.WaitForBytes(ctx, p.lastReadBytes+rowLookupCost*p.lastReadRows)
 	}
-	if p.lastReadRows, p.lastReadBytes = 0, 0; err != nil {
+	p.lastReadRows, p.lastReadBytes = 0, 0
+	if err != nil {
 		return err
 	}
 	// A resync takes the place of a copy, and copies do not queue either.
@@ -103,7 +106,9 @@ func (p *pacer) waitForNextBatch(ctx context.Context, isLarge bool) error {
 		p.releasePermit()
 		p.acquirePermit(ctx)
 	}
-	_, err = topology.WaitUntil(ctx, p.env.Topology, func(state topology.State) bool { return !state.Controls.IsPaused })
+	_, err = topology.WaitUntil(ctx, p.env.Topology, func(state topology.State) bool {
+		return !state.Controls.IsPaused
+	})
 	return err
 }
 
@@ -115,7 +120,10 @@ func (p *pacer) acquirePermit(ctx context.Context) {
 	waitCtx, endWait := context.WithCancel(ctx)
 	go func() {
 		defer endWait()
-		_ = permitEndpoint.Receive(ctx, p.env.Client, arbiter, rpc.Empty{}, func([]byte) error { endWait(); return nil })
+		_ = permitEndpoint.Receive(ctx, p.env.Client, arbiter, rpc.Empty{}, func([]byte) error {
+			endWait()
+			return nil
+		})
 	}()
 	<-waitCtx.Done()
 	p.permitTime = time.Now()

@@ -46,8 +46,10 @@ func (s *Service) newPass(verifier *verify.Verifier, site string, request Reques
 	}
 	return &pass{
 		Service: s, verifier: verifier, site: site, request: request, peer: peer,
-		policy:          policy{primarySite: s.env.Node.Site, donorSite: request.DonorSite},
-		pacer:           pacer{env: s.env, governor: s.governor, limiter: s.targets[site].limiter, batchRows: minBatchRows},
+		policy: policy{primarySite: s.env.Node.Site, donorSite: request.DonorSite},
+		pacer: pacer{
+			env: s.env, governor: s.governor, limiter: s.targets[site].limiter, batchRows: minBatchRows,
+		},
 		queue:           transferQueue{unprovenRows: map[lockMode][]ledger.DivergedRow{}},
 		reindexedTables: map[change.TableName]bool{}, areAbsentRowsLost: map[change.TableName]bool{},
 	}
@@ -75,7 +77,8 @@ func (p *pass) run(ctx context.Context) error {
 		p.status.Update(func(status *Status) { status.LastError = "" })
 	}
 	if p.result.RepairedCount > 0 {
-		p.env.Logger.Info("repaired rows", "site", p.site, "donor", p.getDonorSite(), "row_count", p.result.RepairedCount)
+		p.env.Logger.Info("repaired rows",
+			"site", p.site, "donor", p.getDonorSite(), "row_count", p.result.RepairedCount)
 		err = cmp.Or(err, p.waitForLedger(ctx))
 	}
 	return err
@@ -113,7 +116,8 @@ func (p *pass) scanRows(ctx context.Context) error {
 		p.pacer.isResync = p.policy.replicas[p.site].IsInResync
 		startTime := time.Now()
 		rows, err := p.verifier.GetLedger().ListDivergedRows(lastRow, p.pacer.getBatchRows())
-		if p.scanDuration += time.Since(startTime); err != nil {
+		p.scanDuration += time.Since(startTime)
+		if err != nil {
 			return err
 		}
 		if len(rows) == 0 {
@@ -173,11 +177,14 @@ func (p *pass) newBatch(rows []ledger.DivergedRow) batch {
 	var parts batch
 	for _, row := range rows {
 		if len(parts) == 0 || parts[len(parts)-1].Table != row.Table {
-			parts = append(parts, &tableBatch{Table: row.Table, acceptsUnexplained: p.policy.donorSite == p.policy.primarySite})
+			parts = append(parts, &tableBatch{
+				Table: row.Table, acceptsUnexplained: p.policy.donorSite == p.policy.primarySite,
+			})
 		}
 		part := parts[len(parts)-1]
 		part.Items = append(part.Items, item{Key: row.Key})
-		isDamaged := row.Differences[p.site].IsReplicaDamaged || p.site == p.policy.primarySite && row.IsPrimaryDamaged()
+		isDamaged := row.Differences[p.site].IsReplicaDamaged ||
+			p.site == p.policy.primarySite && row.IsPrimaryDamaged()
 		part.NeedsReindex = part.NeedsReindex || isDamaged && !p.reindexedTables[row.Table]
 	}
 	return parts

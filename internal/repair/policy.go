@@ -26,7 +26,8 @@ const (
 		"restore them with 'repair --from REPLICA', or accept them with 'repair --from PRIMARY'"
 	blockerMayBeDeleted blocker = "the application may have deleted some of these rows in the gap of the log; " +
 		"insert the lost ones with SQL and run 'repair --from PRIMARY', or restore all with --restore-deleted"
-	blockerOverwritten blocker = "no copy has the replicas' version any more; compare the primary's rows with 'quarantine export', " +
+	blockerOverwritten blocker = "no copy has the replicas' version any more; " +
+		"compare the primary's rows with 'quarantine export', " +
 		"correct them with SQL, and run 'repair --accept-overwritten'"
 	blockerDonorUnverified blocker = "the donor has never matched the primary; " +
 		"name a replica that has, or correct the primary with SQL"
@@ -50,7 +51,8 @@ type policy struct {
 func (p policy) isTarget(row ledger.DivergedRow, site string) bool {
 	_, differsAtDonor := row.Differences[p.donorSite]
 	isAccepted := p.donorSite == p.primarySite && (!row.IsPrimaryDamaged() || row.IsUnexplained())
-	if !isAccepted && !row.IsResyncOnly() && (differsAtDonor || row.IsPrimaryDamaged() || row.IsOutlier(p.primarySite)) {
+	if !isAccepted && !row.IsResyncOnly() &&
+		(differsAtDonor || row.IsPrimaryDamaged() || row.IsOutlier(p.primarySite)) {
 		return site == p.primarySite
 	}
 	_, differs := row.Differences[site]
@@ -124,11 +126,13 @@ func (p policy) isDonorOutvoted(row ledger.DivergedRow) bool {
 	return !row.IsPrimaryDamaged() && len(row.Differences) < len(p.replicas)
 }
 
-// countConfirmations returns the number of replicas that equal the primary at the row since the replica at site began to differ.
+// countConfirmations returns the number of replicas that equal the primary at the row since the replica at site began
+// to differ.
 func (p policy) countConfirmations(row ledger.DivergedRow, site string) int {
 	confirmationCount := 0
 	for otherSite, state := range p.replicas {
-		if _, differs := row.Differences[otherSite]; !differs && state.HasCompared(row.Table, row.Differences[site].FirstPosition) {
+		_, differs := row.Differences[otherSite]
+		if !differs && state.HasCompared(row.Table, row.Differences[site].FirstPosition) {
 			confirmationCount++
 		}
 	}

@@ -49,8 +49,11 @@ func (s *Service) listQuarantine(ctx context.Context, request QuarantineRequest,
 	var table change.TableName
 	var values []byte
 	row := QuarantinedRow{Shard: s.env.Node.Shard, Site: s.env.Node.Site}
-	_, err = pgx.ForEachRow(rows, []any{&row.ID, &row.CreatedAt, &row.Position, &table.Schema, &table.Table, &row.Reason, &values}, func() error {
-		if row.Table, row.Values = table.String(), values; request.Table != "" && request.Table != row.Table {
+	_, err = pgx.ForEachRow(rows, []any{
+		&row.ID, &row.CreatedAt, &row.Position, &table.Schema, &table.Table, &row.Reason, &values,
+	}, func() error {
+		row.Table, row.Values = table.String(), values
+		if request.Table != "" && request.Table != row.Table {
 			return nil
 		}
 		message, err := codec.Marshal(row)

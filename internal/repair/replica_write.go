@@ -61,7 +61,8 @@ func (w replicaWrite) writePart(ctx context.Context, part *tableBatch, localRows
 		}
 	}
 	if rejectedCount > 0 {
-		return fmt.Errorf("the copy rejects %d of the primary's rows, which 'lagproof quarantine export' shows with the "+
+		return fmt.Errorf("the copy rejects %d of the primary's rows, "+
+			"which 'lagproof quarantine export' shows with the "+
 			"reason %q; correct them on the primary, or drop the constraint that they violate",
 			rejectedCount, apply.ReasonRejected)
 	}

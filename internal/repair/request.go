@@ -21,7 +21,8 @@ const maxFailedRounds = 5
 // Request is an operator's order to repair one shard.
 type Request struct {
 	Actor string `json:"Actor"`
-	// DonorSite is the copy whose rows are right. If it is empty, that is the primary unless the primary is the outlier.
+	// DonorSite is the copy whose rows are right. If it is empty, that is the primary unless the primary is the
+	// outlier.
 	DonorSite string `json:"DonorSite"`
 	// Site and Table restrict what is written, unless they are empty.
 	Site     string `json:"Site"`
@@ -119,7 +120,10 @@ func (s *Service) admitRequest(ctx context.Context, verifier *verify.Verifier, r
 		return nil
 	default:
 		details := map[string]string{"donor": request.DonorSite, "table": cmp.Or(request.Table, "all")}
-		return audit.Append(ctx, s.env.Topology, audit.Entry{Action: "donor_override", Actor: request.Actor, Shard: s.env.Node.Shard, Site: request.Site, Details: details})
+		return audit.Append(ctx, s.env.Topology, audit.Entry{
+			Action: "donor_override", Actor: request.Actor, Shard: s.env.Node.Shard, Site: request.Site,
+			Details: details,
+		})
 	}
 }
 

@@ -16,7 +16,8 @@ import (
 )
 
 // An index that the primary built after a replica fell off the log holds whatever storage held, damage included.
-// The replica is then the only witness, and its resync overwrites a row only if the primary's WAL explains the difference.
+// The replica is then the only witness, and its resync overwrites a row only if the primary's WAL explains the
+// difference.
 
 // resyncCheck caches what one pass has learned about the resync of its replica.
 type resyncCheck struct {
@@ -37,7 +38,8 @@ func (p *pass) needsEvidence(row ledger.DivergedRow) bool {
 		p.env.Config.Log.OnDivergedPrimary == config.DivergedPrimaryFence
 }
 
-// selectExplainedRows returns rows without those of a resync that no write explains, which become mismatches of the primary.
+// selectExplainedRows returns rows without those of a resync that no write explains, which become mismatches of the
+// primary.
 func (p *pass) selectExplainedRows(ctx context.Context, rows []ledger.DivergedRow) ([]ledger.DivergedRow, error) {
 	var explained, unexplained []ledger.DivergedRow
 	for len(rows) > 0 {
@@ -125,7 +127,8 @@ func (p *pass) prepareResyncCheck(ctx context.Context, name change.TableName) (t
 			return table, err
 		}
 		isCountExact := isKnown && check.evidence.startRowCount == startRowCount
-		check.areAbsentRowsExplained = isCountExact && check.evidence.RemovedCount > 0 && len(check.unexplainedKeys) == 0
+		check.areAbsentRowsExplained = isCountExact && check.evidence.RemovedCount > 0 &&
+			len(check.unexplainedKeys) == 0
 	}
 	check.tableName = name
 	return table, nil
@@ -142,7 +145,9 @@ func (p *pass) readStartRowCount(ctx context.Context, name change.TableName) (ro
 }
 
 // readWrittenKeys returns the keys among rows whose xmin shows a write since the start of the resync.
-func (p *pass) readWrittenKeys(ctx context.Context, table digestindex.Table, rows []ledger.DivergedRow) (map[string]bool, error) {
+func (p *pass) readWrittenKeys(
+	ctx context.Context, table digestindex.Table, rows []ledger.DivergedRow,
+) (map[string]bool, error) {
 	if !p.resync.evidence.hasWrites || len(rows) == 0 {
 		return nil, nil
 	}

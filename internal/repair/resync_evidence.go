@@ -51,7 +51,9 @@ type tableEvidence struct {
 }
 
 // readResyncStart takes lastMatch for the start if the replica has recorded none.
-func (s *Service) readResyncStart(ctx context.Context, agent config.Node, lastMatch change.Position) (replica.ResyncStart, error) {
+func (s *Service) readResyncStart(
+	ctx context.Context, agent config.Node, lastMatch change.Position,
+) (replica.ResyncStart, error) {
 	start, err := replica.ResyncStartEndpoint.Call(ctx, s.env.Client, agent, rpc.Empty{})
 	if err != nil && rpc.GetCode(err) != rpc.CodeUnsupported {
 		return start, markNetworkFailure(err)
@@ -62,8 +64,8 @@ func (s *Service) readResyncStart(ctx context.Context, agent config.Node, lastMa
 	return start, nil
 }
 
-// hasTrackedWritesSince reports whether the primary's index of table has followed every write since start. It has then marked
-// each row that no write explains. A replica that never was consistent, or was superseded, cannot contradict it.
+// hasTrackedWritesSince reports whether the primary's index of table has followed every write since start. It has then
+// marked each row that no write explains. A replica that never was consistent, or was superseded, cannot contradict it.
 func hasTrackedWritesSince(table digestindex.Table, start replica.ResyncStart) bool {
 	return table.BuildPosition <= start.Position || start.Position == 0
 }
@@ -157,7 +159,8 @@ func (s *Service) extendEvidence(ctx context.Context, evidence *resyncEvidence, 
 	var oldestLSN change.LSN
 	if err == nil {
 		// The previous segment has the first writes of the transactions that were open at scannedLSN.
-		oldestLSN, err = server.FindOldestSegment(ctx, max(evidence.scannedLSN, server.GetSegmentSize())-server.GetSegmentSize())
+		oldestLSN, err = server.FindOldestSegment(ctx,
+			max(evidence.scannedLSN, server.GetSegmentSize())-server.GetSegmentSize())
 	}
 	if err == nil {
 		err = server.ScanCommits(ctx, oldestLSN, server.GetEnd(), evidence.addCommit)

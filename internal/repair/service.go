@@ -82,7 +82,8 @@ type Status struct {
 }
 
 // New registers the endpoints.
-func New(env *host.Environment, logClient *changelog.Client, verification *verify.Service, replicaService *replica.Service, hasherService *hasher.Service,
+func New(env *host.Environment, logClient *changelog.Client, verification *verify.Service,
+	replicaService *replica.Service, hasherService *hasher.Service,
 	scrubService *scrub.Service, governor *throttle.Governor) (*Service, error) {
 	outbox, err := openAuditOutbox(env)
 	if err != nil {
@@ -95,14 +96,16 @@ func New(env *host.Environment, logClient *changelog.Client, verification *verif
 	}
 	factory := promauto.With(env.Metrics)
 	service := &Service{
-		env: env, logClient: logClient, verification: verification, replica: replicaService, hasher: hasherService, scrub: scrubService, governor: governor,
+		env: env, logClient: logClient, verification: verification, replica: replicaService, hasher: hasherService,
+		scrub: scrubService, governor: governor,
 		targets: map[string]*target{}, storage: storageRepairs{env: env}, writerPool: writerPool,
 		audit: outbox, permits: make(chan struct{}, env.Config.Repair.MaxConcurrency),
 		rowCounter: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "lagproof_repair_rows_total", Help: "Keys that repair has rewritten, by the site written.",
 		}, []string{"target_site"}),
 		byteCounter: factory.NewCounterVec(prometheus.CounterOpts{
-			Name: "lagproof_repair_bytes_total", Help: "Compressed bytes of rows that repair has moved, by the site written.",
+			Name: "lagproof_repair_bytes_total",
+			Help: "Compressed bytes of rows that repair has moved, by the site written.",
 		}, []string{"target_site"}),
 	}
 	getRate := func() int64 {

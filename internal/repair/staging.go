@@ -113,7 +113,11 @@ func explainUnreadableRows(err error) error {
 	if postgres.GetSQLState(err) != pgerrcode.DataCorrupted {
 		return err
 	}
-	return fmt.Errorf("%w; if this persists, TRUNCATE the table on this replica under SET lagproof.bypass_fence = on, and repair again", err)
+	return fmt.Errorf(
+		"%w; if this persists, TRUNCATE the table on this replica under SET lagproof.bypass_fence = on, "+
+			"and repair again",
+		err,
+	)
 }
 
 func (s *Service) findLocalRows(ctx context.Context, part *tableBatch) (map[string]change.Tuple, error) {
@@ -127,7 +131,9 @@ func (s *Service) findLocalRows(ctx context.Context, part *tableBatch) (map[stri
 
 // listReplacedRows returns the rows that the repair of digests deletes from a table without a key. They include
 // donorRows, one of which may have been inserted since findLocalRows returned localRows.
-func listReplacedRows(digests []change.Tuple, localRows map[string]change.Tuple, donorRows []change.Tuple) []change.Tuple {
+func listReplacedRows(
+	digests []change.Tuple, localRows map[string]change.Tuple, donorRows []change.Tuple,
+) []change.Tuple {
 	var rows []change.Tuple
 	for _, digest := range digests {
 		if row := localRows[string(digest)]; row != nil {
@@ -160,7 +166,9 @@ func (s *Service) claimStaged(token string) *stagedBatch {
 }
 
 // runAtMarker calls run, with the batch of request, while the applier is stopped at the staged marker.
-func (s *Service) runAtMarker(ctx context.Context, request batchRequest, run func(*stagedBatch, batch, change.Position) error) error {
+func (s *Service) runAtMarker(
+	ctx context.Context, request batchRequest, run func(*stagedBatch, batch, change.Position) error,
+) error {
 	staged := s.claimStaged(request.Token)
 	if staged == nil {
 		return rpc.Errorf(codeClaimExpired, "the applier no longer waits at the marker of the batch")

@@ -51,13 +51,16 @@ func (s *storageRepairs) getState(table change.TableName) storageState {
 // isCausedByDamage reports whether err can result from the contents of a damaged row or page.
 func isCausedByDamage(err error) bool {
 	code := postgres.GetSQLState(err)
-	return pgerrcode.IsInternalError(code) || pgerrcode.IsDataException(code) || pgerrcode.IsIntegrityConstraintViolation(code) ||
+	return pgerrcode.IsInternalError(code) || pgerrcode.IsDataException(code) ||
+		pgerrcode.IsIntegrityConstraintViolation(code) ||
 		pgerrcode.IsProgramLimitExceeded(code)
 }
 
 // runMaintenance calls run on a connection that reads unreadable pages as empty, if its role may, and
 // stores the resulting state of table.
-func (s *storageRepairs) runMaintenance(ctx context.Context, table change.TableName, run func(*pgx.Conn, *storageState) error) error {
+func (s *storageRepairs) runMaintenance(
+	ctx context.Context, table change.TableName, run func(*pgx.Conn, *storageState) error,
+) error {
 	state := s.getState(table)
 	defer func() { s.states.Store(table, state) }()
 	config, err := postgres.ParseConfig(s.env.GetDatabase(), component)
@@ -72,11 +75,14 @@ func (s *storageRepairs) runMaintenance(ctx context.Context, table change.TableN
 		return err
 	}
 	defer postgres.Close(conn)
-	if _, err := conn.Exec(ctx, "SET zero_damaged_pages = on"); err != nil && postgres.GetSQLState(err) != pgerrcode.InsufficientPrivilege {
+	if _, err := conn.Exec(ctx, "SET zero_damaged_pages = on"); err != nil &&
+		postgres.GetSQLState(err) != pgerrcode.InsufficientPrivilege {
 		return err
 	}
 	// The server rebuilds an index as the table's owner, but with this session's search_path.
-	if _, err := conn.Exec(ctx, "SELECT set_config('search_path', lagproof.get_search_path($1::text::regclass), false)", table.SQL()); err != nil {
+	if _, err := conn.Exec(
+		ctx, "SELECT set_config('search_path', lagproof.get_search_path($1::text::regclass), false)", table.SQL(),
+	); err != nil {
 		return err
 	}
 	return run(conn, &state)
@@ -96,7 +102,8 @@ func (s *storageRepairs) rebuildIndexes(ctx context.Context, table change.TableN
 	s.env.Logger.Info("rebuilding the indexes of a damaged table", "table", table.String())
 	return s.runMaintenance(ctx, table, func(conn *pgx.Conn, state *storageState) error {
 		err := executeListed(ctx, conn, listReindexStatementsSQL, table)
-		if state.hasStaleIndexes = err != nil; isCausedByDamage(err) {
+		state.hasStaleIndexes = err != nil
+		if isCausedByDamage(err) {
 			err = nil
 		}
 		return cmp.Or(err, scrub.DropLeftoverIndexes(ctx, conn, table.SQL()))
@@ -132,7 +139,8 @@ func (s *storageRepairs) finishTable(ctx context.Context, table change.TableName
 			return nil
 		}
 		// The damaged rows of a later batch can still make the rewrite fail.
-		if state.hasUnreadablePages = err != nil; isCausedByDamage(err) {
+		state.hasUnreadablePages = err != nil
+		if isCausedByDamage(err) {
 			return nil
 		}
 		return err

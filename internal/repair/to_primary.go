@@ -46,7 +46,9 @@ func (p *pass) repairPrimary(ctx context.Context, started *transfer, parts batch
 			}
 		}
 		startTime := time.Now()
-		err = pgx.BeginTxFunc(ctx, started.conn, pgx.TxOptions{BeginQuery: beginWithLockTimeout}, func(transaction pgx.Tx) error {
+		err = pgx.BeginTxFunc(ctx, started.conn, pgx.TxOptions{
+			BeginQuery: beginWithLockTimeout,
+		}, func(transaction pgx.Tx) error {
 			return p.writeUnderTableLock(ctx, transaction, part, table, fetchPosition, localRows)
 		})
 		started.cost.writeDuration = time.Since(startTime)
@@ -59,7 +61,8 @@ func (p *pass) repairPrimary(ctx context.Context, started *transfer, parts batch
 }
 
 // writeUnderTableLock fetches the rows first if fetchPosition is 0. localRows serves a table without a key.
-func (p *pass) writeUnderTableLock(ctx context.Context, transaction pgx.Tx, part *tableBatch, table *catalog.Table, fetchPosition change.Position,
+func (p *pass) writeUnderTableLock(ctx context.Context, transaction pgx.Tx, part *tableBatch, table *catalog.Table,
+	fetchPosition change.Position,
 	localRows map[string]change.Tuple) error {
 	_, err := transaction.Exec(ctx, "LOCK TABLE ONLY "+table.Name.SQL()+" IN EXCLUSIVE MODE")
 	if err != nil {
@@ -108,7 +111,8 @@ func (p *pass) fetchRows(ctx context.Context, part *tableBatch) (change.Position
 		return 0, err
 	}
 	response, err := fetchEndpoint.Call(ctx, p.env.Client, p.peer, batchRequest{Token: marker.Token, Batch: keys})
-	if p.adjustClaimTimeout(err); err != nil {
+	p.adjustClaimTimeout(err)
+	if err != nil {
 		return 0, err
 	}
 	p.byteCounter.WithLabelValues(p.site).Add(float64(len(keys) + len(response)))
@@ -123,7 +127,8 @@ func (p *pass) fetchRows(ctx context.Context, part *tableBatch) (change.Position
 	return position, nil
 }
 
-// rejectChangedRows clears IsProven where the application may have written the row after fetchPosition. The table is locked.
+// rejectChangedRows clears IsProven where the application may have written the row after fetchPosition. The table is
+// locked.
 func (p *pass) rejectChangedRows(
 	ctx context.Context, transaction pgx.Tx, part *tableBatch, table *catalog.Table, fetchPosition change.Position,
 ) error {
@@ -137,7 +142,8 @@ func (p *pass) rejectChangedRows(
 	}
 	part.replacedEntries = currentEntries
 	fetchedEntries, fetchedRoot, err := p.readEntries(ctx, part, fetchPosition)
-	// The digest index compares keys as text. If equal keys can differ in text, a write of any entry may affect an item.
+	// The digest index compares keys as text. If equal keys can differ in text, a write of any entry may affect an
+	// item.
 	hasUnattributedWrite := false
 	if err == nil && currentRoot != fetchedRoot {
 		// The key's type may have changed before the lock.
@@ -145,7 +151,8 @@ func (p *pass) rejectChangedRows(
 		hasUnattributedWrite = table == nil || !table.HasCanonicalKey
 	}
 	for index, fetched := range fetchedEntries {
-		if current := currentEntries[index]; hasUnattributedWrite || current.Sum != fetched.Sum || current.Origin != fetched.Origin {
+		current := currentEntries[index]
+		if hasUnattributedWrite || current.Sum != fetched.Sum || current.Origin != fetched.Origin {
 			part.Items[index].IsProven = false
 		}
 	}
@@ -153,10 +160,13 @@ func (p *pass) rejectChangedRows(
 }
 
 // readEntries returns the entry of each item, and the root of their table.
-func (p *pass) readEntries(ctx context.Context, part *tableBatch, position change.Position) (entries []digestindex.Entry, root hashtree.Sum, err error) {
+func (p *pass) readEntries(
+	ctx context.Context, part *tableBatch, position change.Position,
+) (entries []digestindex.Entry, root hashtree.Sum, err error) {
 	err = p.useIndexAt(ctx, position, func(view *digestindex.View) error {
 		table, summary, err := openComparableTable(view, part.Table)
-		if root = summary.Root; err == nil {
+		root = summary.Root
+		if err == nil {
 			entries, err = table.GetEntries(getKeys(part.Items))
 		}
 		return err

@@ -21,7 +21,8 @@ import (
 
 const (
 	// beginWithLockTimeout gives up well before deadlock_timeout makes an application's transaction the victim.
-	beginWithLockTimeout = "BEGIN; SET LOCAL lock_timeout = '300ms'; SET LOCAL idle_in_transaction_session_timeout = '3s'"
+	beginWithLockTimeout = "BEGIN; SET LOCAL lock_timeout = '300ms'; " +
+		"SET LOCAL idle_in_transaction_session_timeout = '3s'"
 	// markerTimeout bounds the wait for a marker that a lost slot will never deliver.
 	markerTimeout = time.Minute
 )
@@ -57,8 +58,11 @@ func (p *pass) writeToReplica(ctx context.Context, started *transfer) error {
 	}
 	p.byteCounter.WithLabelValues(p.site).Add(float64(len(amendments)))
 	startTime := time.Now()
-	response, err := commitEndpoint.Call(ctx, p.env.Client, p.peer, batchRequest{Token: marker.Token, Batch: amendments})
-	if p.adjustClaimTimeout(err); rpc.GetCode(err) == codeClaimExpired {
+	response, err := commitEndpoint.Call(ctx, p.env.Client, p.peer, batchRequest{
+		Token: marker.Token, Batch: amendments,
+	})
+	p.adjustClaimTimeout(err)
+	if rpc.GetCode(err) == codeClaimExpired {
 		_ = host.Sleep(ctx, p.getClaimTimeout())
 	}
 	if err != nil {
@@ -116,7 +120,9 @@ func (p *pass) emitMarkerAndProve(ctx context.Context, marker change.Marker, sta
 // commitMarker emits marker under the row locks of started.mode.
 func (p *pass) commitMarker(ctx context.Context, marker change.Marker, started *transfer) error {
 	var commitTime time.Time
-	err := pgx.BeginTxFunc(ctx, started.conn, pgx.TxOptions{BeginQuery: beginWithLockTimeout}, func(transaction pgx.Tx) error {
+	err := pgx.BeginTxFunc(ctx, started.conn, pgx.TxOptions{
+		BeginQuery: beginWithLockTimeout,
+	}, func(transaction pgx.Tx) error {
 		if started.mode != lockNone {
 			if err := lockRows(ctx, transaction, started.parts, started.mode); err != nil {
 				return err
@@ -136,7 +142,9 @@ func lockRows(ctx context.Context, transaction pgx.Tx, parts batch, mode lockMod
 		if len(table.KeyColumns) == 0 {
 			return nil
 		}
-		err := pgx.BeginFunc(ctx, transaction, func(pgx.Tx) error { return readRows(ctx, transaction.Conn(), table, part.Items, mode) })
+		err := pgx.BeginFunc(ctx, transaction, func(pgx.Tx) error {
+			return readRows(ctx, transaction.Conn(), table, part.Items, mode)
+		})
 		if postgres.GetSQLState(err) == pgerrcode.LockNotAvailable || isInvalidValue(err) {
 			return nil
 		}
@@ -158,7 +166,8 @@ func (b batch) getAmendments(stagedItems [][]item) batch {
 	for partIndex, part := range b {
 		items := make([]item, len(part.Items))
 		for index, current := range part.Items {
-			if items[index].IsProven = current.IsProven; !slices.EqualFunc(current.Rows, stagedItems[partIndex][index].Rows, slices.Equal) {
+			items[index].IsProven = current.IsProven
+			if !slices.EqualFunc(current.Rows, stagedItems[partIndex][index].Rows, slices.Equal) {
 				items[index] = current
 			}
 		}
@@ -169,13 +178,16 @@ func (b batch) getAmendments(stagedItems [][]item) batch {
 
 // applyAmendments is the inverse of getAmendments.
 func (b batch) applyAmendments(amendments batch) error {
-	if !slices.EqualFunc(b, amendments, func(part, amended *tableBatch) bool { return len(part.Items) == len(amended.Items) }) {
+	if !slices.EqualFunc(b, amendments, func(part, amended *tableBatch) bool {
+		return len(part.Items) == len(amended.Items)
+	}) {
 		return errors.New("the amendments do not correspond to the staged batch")
 	}
 	for partIndex, part := range b {
 		part.Failure = cmp.Or(part.Failure, amendments[partIndex].Failure)
 		for index, amended := range amendments[partIndex].Items {
-			if part.Items[index].IsProven = amended.IsProven; len(amended.Key) > 0 {
+			part.Items[index].IsProven = amended.IsProven
+			if len(amended.Key) > 0 {
 				part.Items[index] = amended
 			}
 		}

@@ -16,15 +16,20 @@ import (
 )
 
 // replaceRows moves the rows with one of keys to the quarantine, and inserts rows. On the primary it fails if a new
-// row violates a constraint. On a replica it evicts conflicting rows, and returns the number of rows that it could not store.
-func (s *storageRepairs) replaceRows(ctx context.Context, transaction pgx.Tx, table *catalog.Table, keys, rows []change.Tuple, isReplica bool) (rejectedCount int64, err error) {
+// row violates a constraint. On a replica it evicts conflicting rows, and returns the number of rows that it could not
+// store.
+func (s *storageRepairs) replaceRows(
+	ctx context.Context, transaction pgx.Tx, table *catalog.Table, keys, rows []change.Tuple, isReplica bool,
+) (rejectedCount int64, err error) {
 	state := s.getState(table.Name)
 	if state.hasUnreadablePages {
 		if _, err := transaction.Exec(ctx, "SET LOCAL zero_damaged_pages = on"); err != nil {
 			return 0, err
 		}
 	}
-	if _, err := transaction.Exec(ctx, "SELECT lagproof.mark_dependent_views($1::text::regclass)", table.Name.SQL()); err != nil {
+	if _, err := transaction.Exec(
+		ctx, "SELECT lagproof.mark_dependent_views($1::text::regclass)", table.Name.SQL(),
+	); err != nil {
 		return 0, err
 	}
 	// The default, pglz, takes several times as long as the rest of the write.
@@ -47,7 +52,9 @@ func (s *storageRepairs) replaceRows(ctx context.Context, transaction pgx.Tx, ta
 	return int64(len(rows)) - counts.Written, err
 }
 
-func deleteRows(ctx context.Context, transaction pgx.Tx, table *catalog.Table, keys []change.Tuple, hasStaleIndexes bool) error {
+func deleteRows(
+	ctx context.Context, transaction pgx.Tx, table *catalog.Table, keys []change.Tuple, hasStaleIndexes bool,
+) error {
 	if !hasStaleIndexes || len(table.KeyColumns) == 0 {
 		err := pgx.BeginFunc(ctx, transaction, func(pgx.Tx) error {
 			_, err := apply.ReplaceRows(ctx, transaction.Conn(), table, keys, nil, quarantineReason)
@@ -73,8 +80,10 @@ func deleteWithoutIndex(ctx context.Context, transaction pgx.Tx, table *catalog.
 	if len(keyColumns) == 0 {
 		keyColumns = table.GetWritableColumns()
 	}
-	scanSQL := fmt.Sprintf("SELECT ctid, %s FROM ONLY %s WHERE ctid >= '(0,0)'", tablesql.FormatColumnList("", keyColumns), table.Name.SQL())
-	scanSQL = tablesql.FormatOwnerQuery(table, scanSQL, 0, append([]string{"tid"}, tablesql.ListTypes(keyColumns)...)...)
+	scanSQL := fmt.Sprintf("SELECT ctid, %s FROM ONLY %s WHERE ctid >= '(0,0)'",
+		tablesql.FormatColumnList("", keyColumns), table.Name.SQL())
+	scanSQL = tablesql.FormatOwnerQuery(table, scanSQL, 0,
+		append([]string{"tid"}, tablesql.ListTypes(keyColumns)...)...)
 	err := snapshot.QueryRows(ctx, transaction.Conn(), scanSQL, nil, func(values []change.Value) error {
 		if key = change.AppendTuple(key[:0], values[1:]...); isSelected[string(key)] {
 			tupleIDs = append(tupleIDs, string(values[0].Data))
@@ -82,7 +91,8 @@ func deleteWithoutIndex(ctx context.Context, transaction pgx.Tx, table *catalog.
 		return nil
 	})
 	for index := 0; index < len(tupleIDs) && err == nil; index++ {
-		deleteSQL := fmt.Sprintf("DELETE FROM ONLY %s AS stored WHERE ctid = %s", table.Name.SQL(), postgres.QuoteLiteral(tupleIDs[index]))
+		deleteSQL := fmt.Sprintf("DELETE FROM ONLY %s AS stored WHERE ctid = %s",
+			table.Name.SQL(), postgres.QuoteLiteral(tupleIDs[index]))
 		err = pgx.BeginFunc(ctx, transaction, func(savepoint pgx.Tx) error {
 			_, err := savepoint.Exec(ctx, apply.FormatQuarantiningDelete(table, deleteSQL, quarantineReason))
 			return err

@@ -22,7 +22,8 @@ type breakpointState struct {
 	isReleased bool
 }
 
-// SetBreakpoint registers a Breakpoint for the marker with token. Call it before the marker is emitted, and always call Release.
+// SetBreakpoint registers a Breakpoint for the marker with token. Call it before the marker is emitted, and always call
+// Release.
 func (s *Service) SetBreakpoint(token string) *Breakpoint {
 	breakpoint := &Breakpoint{breakpoints: &s.breakpoints, token: token}
 	s.breakpoints.Store(token, breakpoint)
@@ -58,6 +59,8 @@ func (s *Service) waitAtBreakpoint(ctx context.Context, pipeline *apply.Pipeline
 	breakpoint := registered.(*Breakpoint)
 	breakpoint.state.Update(func(state *breakpointState) { state.position = fragment.EndPosition() })
 	// Cancellation would let a new applier start while its owner is writing.
-	_, err := breakpoint.state.WaitUntil(context.WithoutCancel(ctx), func(state breakpointState) bool { return state.isReleased })
+	_, err := breakpoint.state.WaitUntil(context.WithoutCancel(ctx), func(state breakpointState) bool {
+		return state.isReleased
+	})
 	return err
 }

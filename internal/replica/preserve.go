@@ -59,13 +59,17 @@ func (s *Service) preserveRows(ctx context.Context, pipeline *apply.Pipeline, fr
 	return err
 }
 
-// readRowsAsJSON omits a key that is no valid value, which damage of the primary can produce, and a row that is unreadable.
-func readRowsAsJSON(ctx context.Context, conn *pgx.Conn, table *catalog.Table, keys []snapshot.Key) (rowTexts []string, err error) {
+// readRowsAsJSON omits a key that is no valid value, which damage of the primary can produce, and a row that is
+// unreadable.
+func readRowsAsJSON(
+	ctx context.Context, conn *pgx.Conn, table *catalog.Table, keys []snapshot.Key,
+) (rowTexts []string, err error) {
 	err = snapshot.Read(ctx, conn, table, func(reader *snapshot.Reader) error {
 		return reader.ReadKeys(ctx, keys, func(values []change.Value) error {
 			texts := map[string]any{}
 			for index, value := range values {
-				if texts[reader.Columns[index].Name] = nil; value.Kind != change.ValueNull {
+				texts[reader.Columns[index].Name] = nil
+				if value.Kind != change.ValueNull {
 					texts[reader.Columns[index].Name] = string(value.Data)
 				}
 			}
@@ -75,7 +79,8 @@ func readRowsAsJSON(ctx context.Context, conn *pgx.Conn, table *catalog.Table, k
 		})
 	})
 	code := postgres.GetSQLState(err)
-	if !pgerrcode.IsDataException(code) && !pgerrcode.IsInternalError(code) && !pgerrcode.IsIntegrityConstraintViolation(code) {
+	if !pgerrcode.IsDataException(code) && !pgerrcode.IsInternalError(code) &&
+		!pgerrcode.IsIntegrityConstraintViolation(code) {
 		return rowTexts, err
 	}
 	rowTexts = nil

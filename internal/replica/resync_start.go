@@ -57,7 +57,9 @@ func (s *Service) readResyncStart(ctx context.Context, _ rpc.Empty) (start Resyn
 		return start, rpc.Errorf(rpc.CodeUnavailable, "%v", err)
 	}
 	defer postgres.Close(conn)
-	err = conn.QueryRow(ctx, "SELECT position, coalesce(commit_time, 'epoch') FROM lagproof.resync_start").Scan(&start.Position, &start.CommitTime)
+	err = conn.QueryRow(ctx, "SELECT position, coalesce(commit_time, 'epoch') FROM lagproof.resync_start").Scan(
+		&start.Position, &start.CommitTime,
+	)
 	if errors.Is(err, pgx.ErrNoRows) {
 		state, err := fence.Read(ctx, conn)
 		if err != nil {

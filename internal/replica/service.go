@@ -41,7 +41,10 @@ type Service struct {
 
 // New returns the service of the node's own copy.
 func New(env *host.Environment, logClient *changelog.Client) (*Service, error) {
-	s := &Service{env: env, logClient: logClient, copier: backfill.NewCopier(env, logClient), finishRequests: make(chan *finishRequest)}
+	s := &Service{
+		env: env, logClient: logClient, copier: backfill.NewCopier(env, logClient),
+		finishRequests: make(chan *finishRequest),
+	}
 	s.registerMetrics()
 	ResyncStartEndpoint.Handle(env.Server, s.readResyncStart)
 	RowCountsEndpoint.Handle(env.Server, s.readRowCounts)
@@ -58,7 +61,9 @@ func (s *Service) SetIndexBuildHook(hook func(context.Context) error) {
 func (s *Service) Run(ctx context.Context) error {
 	site := s.env.Node.Site
 	host.RunWithRetry(ctx, s.env.Logger, "replicate", func(ctx context.Context) error {
-		initial, err := topology.WaitUntil(ctx, s.env.Topology, func(state topology.State) bool { return state.IsRunningAt(site) })
+		initial, err := topology.WaitUntil(ctx, s.env.Topology, func(state topology.State) bool {
+			return state.IsRunningAt(site)
+		})
 		if err != nil {
 			return err
 		}
@@ -71,7 +76,8 @@ func (s *Service) Run(ctx context.Context) error {
 			return nil
 		}
 		s.status.Update(func(status *Status) {
-			status.LastError, status.lastErrorTime, status.DamagedTable = err.Error(), time.Now(), apply.GetDamagedTable(err)
+			status.LastError, status.lastErrorTime, status.DamagedTable =
+				err.Error(), time.Now(), apply.GetDamagedTable(err)
 		})
 		return err
 	})

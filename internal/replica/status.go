@@ -70,17 +70,27 @@ func (s *Service) publishCommit(commit apply.Commit) {
 }
 
 func (s *Status) setPosition(row control.PositionRow) {
-	s.State, s.AppliedPosition, s.Generation, s.Epoch, s.CommitTime = row.State, row.AppliedPosition, row.Generation, row.Epoch, row.CommitTime
+	s.State, s.AppliedPosition, s.Generation, s.Epoch, s.CommitTime =
+		row.State, row.AppliedPosition, row.Generation, row.Epoch, row.CommitTime
 }
 
 func (s *Service) registerMetrics() {
 	addCounter := func(name, help string, getValue func(Status) int64) {
-		s.env.Metrics.MustRegister(prometheus.NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help}, func() float64 { return float64(getValue(s.GetStatus())) }))
+		s.env.Metrics.MustRegister(prometheus.NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help},
+			func() float64 { return float64(getValue(s.GetStatus())) }))
 	}
-	addCounter("lagproof_apply_changes_total", "Log positions applied.", func(status Status) int64 { return status.AppliedChangeCount })
-	addCounter("lagproof_apply_batches_total", "Target transactions committed by the applier.", func(status Status) int64 { return status.BatchCount })
-	addCounter("lagproof_apply_fallbacks_total", "Batches rolled back and written again after a conflict.", func(status Status) int64 { return status.FallbackCount })
-	addCounter("lagproof_apply_written_rows_total", "Rows written, after coalescing.", func(status Status) int64 { return status.RowCounts.Written })
-	addCounter("lagproof_apply_missing_rows_total", "Updates and deletes that found no row.", func(status Status) int64 { return status.RowCounts.Missing })
-	addCounter("lagproof_apply_quarantined_rows_total", "Rows that the applier saved to lagproof.quarantine.", func(status Status) int64 { return status.RowCounts.Quarantined })
+	addCounter("lagproof_apply_changes_total", "Log positions applied.", func(status Status) int64 {
+		return status.AppliedChangeCount
+	})
+	addCounter("lagproof_apply_batches_total", "Target transactions committed by the applier.",
+		func(status Status) int64 { return status.BatchCount })
+	addCounter("lagproof_apply_fallbacks_total", "Batches rolled back and written again after a conflict.",
+		func(status Status) int64 { return status.FallbackCount })
+	addCounter("lagproof_apply_written_rows_total", "Rows written, after coalescing.", func(status Status) int64 {
+		return status.RowCounts.Written
+	})
+	addCounter("lagproof_apply_missing_rows_total", "Updates and deletes that found no row.",
+		func(status Status) int64 { return status.RowCounts.Missing })
+	addCounter("lagproof_apply_quarantined_rows_total", "Rows that the applier saved to lagproof.quarantine.",
+		func(status Status) int64 { return status.RowCounts.Quarantined })
 }

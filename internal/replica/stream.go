@@ -93,11 +93,14 @@ func (s *Service) streamLog(ctx context.Context, conn *pgx.Conn, start control.P
 
 // receiveFinishRequest returns the first request that changes state with a match after stalePosition,
 // or nil when ctx ends.
-func (s *Service) receiveFinishRequest(ctx context.Context, state control.State, stalePosition change.Position) *finishRequest {
+func (s *Service) receiveFinishRequest(
+	ctx context.Context, state control.State, stalePosition change.Position,
+) *finishRequest {
 	for {
 		select {
 		case request := <-s.finishRequests:
-			if state != control.StateStreaming && request.matchedPosition > stalePosition && request.matchedPosition <= s.GetStatus().AppliedPosition {
+			if state != control.StateStreaming && request.matchedPosition > stalePosition &&
+				request.matchedPosition <= s.GetStatus().AppliedPosition {
 				return request
 			}
 			request.result <- nil
@@ -116,7 +119,8 @@ func (s *Service) applyLog(ctx context.Context, start control.PositionRow) error
 		if counts := commit.Counts; counts.Missing+counts.Quarantined > 0 && start.State == control.StateStreaming {
 			divergenceLog.Do(func() {
 				s.env.Logger.Warn("the applier found diverged rows",
-					"position", commit.Row.AppliedPosition, "missing_row_count", counts.Missing, "quarantined_row_count", counts.Quarantined)
+					"position", commit.Row.AppliedPosition, "missing_row_count", counts.Missing,
+					"quarantined_row_count", counts.Quarantined)
 			})
 		}
 	}}
@@ -127,7 +131,10 @@ func (s *Service) applyLog(ctx context.Context, start control.PositionRow) error
 		err := s.logClient.FollowAndRetain(ctx, start.AppliedPosition, start.Generation, func(fragments []*change.Transaction) error {
 			for _, fragment := range fragments {
 				// A pause inside a transaction would keep its locks.
-				if _, err := topology.WaitUntil(ctx, s.env.Topology, func(state topology.State) bool { return isInsideTransaction || !state.Controls.IsPaused }); err != nil {
+				_, err := topology.WaitUntil(ctx, s.env.Topology, func(state topology.State) bool {
+					return isInsideTransaction || !state.Controls.IsPaused
+				})
+				if err != nil {
 					return err
 				}
 				isInsideTransaction = fragment.HasMore

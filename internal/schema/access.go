@@ -46,7 +46,8 @@ type role struct {
 	LoginOptions string `json:"login_options"`
 	Options      string `json:"options"`
 	IsSuperuser  bool   `json:"is_superuser"`
-	// IsShared is true if the role has a use outside this database: in another one, or as a superuser or for replication.
+	// IsShared is true if the role has a use outside this database: in another one, or as a superuser or for
+	// replication.
 	IsShared bool `json:"is_shared"`
 	// IsJoined is true if lagproof's role is no superuser and is a direct or indirect member of this one.
 	IsJoined bool `json:"is_joined"`

@@ -52,7 +52,9 @@ func applyAccess(ctx context.Context, transaction pgx.Tx, primary access) (acces
 		return d.localValue == valueUnknown && wasAttempted && outcome == nil
 	})
 	result := pair.describeDifferences(remaining, outcomes)
-	return result, saveBaseline(ctx, transaction, baseline{primary.OpenEpoch, pair.advanceBase(remaining), pair.localProperties.computeDigests()})
+	return result, saveBaseline(ctx, transaction, baseline{
+		primary.OpenEpoch, pair.advanceBase(remaining), pair.localProperties.computeDigests(),
+	})
 }
 
 // listRoleNames returns the roles that a copy creates if it lacks them.
@@ -67,7 +69,8 @@ func (a access) listRoleNames() (names []string) {
 
 func createMissingRoles(ctx context.Context, transaction pgx.Tx, primary access) error {
 	names := primary.listRoleNames()
-	if _, err := transaction.Exec(ctx, "SELECT lagproof.create_missing_role(name) FROM unnest($1::name[]) AS name", names); err != nil {
+	_, err := transaction.Exec(ctx, "SELECT lagproof.create_missing_role(name) FROM unnest($1::name[]) AS name", names)
+	if err != nil {
 		return fmt.Errorf("create the primary's roles: %w", err)
 	}
 	return nil
@@ -92,5 +95,6 @@ func adoptDifferences(ctx context.Context, transaction pgx.Tx, pair *accessPair)
 // isConcurrencyError includes "tuple concurrently updated", which is an internal error.
 func isConcurrencyError(err error) bool {
 	sqlState := postgres.GetSQLState(err)
-	return pgerrcode.IsTransactionRollback(sqlState) || pgerrcode.IsInternalError(sqlState) || sqlState == pgerrcode.UniqueViolation
+	return pgerrcode.IsTransactionRollback(sqlState) || pgerrcode.IsInternalError(sqlState) ||
+		sqlState == pgerrcode.UniqueViolation
 }

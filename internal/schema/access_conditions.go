@@ -58,7 +58,8 @@ func (p *accessPair) isObservable(d difference) bool {
 }
 
 func (d difference) describe(failure error) string {
-	message := fmt.Sprintf("%s is %s on this copy and %s on the primary", d.description, d.formatValue(d.localValue), d.formatValue(d.primaryValue))
+	message := fmt.Sprintf("%s is %s on this copy and %s on the primary",
+		d.description, d.formatValue(d.localValue), d.formatValue(d.primaryValue))
 	if d.isSecret() && d.localValue != "" && d.primaryValue != "" {
 		message = d.description + " has another value on this copy than on the primary"
 	}
@@ -77,10 +78,13 @@ func (d difference) formatValue(value string) string {
 
 func (p *accessPair) newCondition(d difference, failure error) readiness.Condition {
 	kind, _, _ := strings.Cut(d.name, ":")
-	condition := readiness.Condition{Kind: readiness.Kind(kind), Name: d.name, IsTargetOnly: true, Message: d.describe(failure)}
+	condition := readiness.Condition{
+		Kind: readiness.Kind(kind), Name: d.name, IsTargetOnly: true, Message: d.describe(failure),
+	}
 	switch statement, _, _ := strings.Cut(d.getSQL(), "; REVOKE ADMIN OPTION FOR "); {
 	case p.exposesOwnRole(d):
-		condition.Message += fmt.Sprintf(", because lagproof's role would become a member of %s too, which can change how it logs in",
+		condition.Message += fmt.Sprintf(", because lagproof's role would become a member of %s too, "+
+			"which can change how it logs in",
 			postgres.QuoteIdentifier(d.subject))
 		condition.Remedy = "if it does not, grant that role to lagproof's role there"
 	case statement == "", d.isSecret() && d.primaryValue != "":
@@ -99,7 +103,8 @@ func (p *accessPair) newPasswordCondition(roleNames []string) readiness.Conditio
 	}
 	return readiness.Condition{
 		Kind: readiness.KindRole, Name: fmt.Sprintf("passwords:epoch_%d", p.primary.OpenEpoch), IsTargetOnly: true,
-		Message: fmt.Sprintf("the passwords of %s are not known to equal the primary's, because %s. Set them on this copy before you accept that",
+		Message: fmt.Sprintf("the passwords of %s are not known to equal the primary's, because %s. "+
+			"Set them on this copy before you accept that",
 			strings.Join(roleNames, ", "), cause),
 	}
 }

@@ -55,7 +55,8 @@ func (p *accessPair) listDifferences() (differences []difference) {
 	}
 	// Removals come first, because the reverse of a membership cannot be granted while it exists.
 	slices.SortFunc(differences, func(a, b difference) int {
-		return cmp.Or(cmp.Compare(a.kind, b.kind), min(len(a.primaryValue), 1)-min(len(b.primaryValue), 1), cmp.Compare(a.name, b.name))
+		return cmp.Or(cmp.Compare(a.kind, b.kind), min(len(a.primaryValue), 1)-min(len(b.primaryValue), 1),
+			cmp.Compare(a.name, b.name))
 	})
 	return differences
 }
@@ -101,7 +102,8 @@ func (p *accessPair) shouldAdoptInDatabase(d difference) bool {
 		return false
 	}
 	isPublicGrant := d.kind == kindDatabaseGrant && d.role == ""
-	return p.hasChangedOnPrimary(d) || p.local.IsRestored && (d.primaryValue != "" || isPublicGrant || p.isCopied(d.role))
+	return p.hasChangedOnPrimary(d) ||
+		p.local.IsRestored && (d.primaryValue != "" || isPublicGrant || p.isCopied(d.role))
 }
 
 // isCopied reports whether lagproof created the role here, after one that is not a target's own.
@@ -117,7 +119,9 @@ func (p *accessPair) followsChange(d difference) bool {
 	if localRole.Origin == originPreexisting || primaryRole.Origin == originPreexisting {
 		return false
 	}
-	isLoginProperty := slices.ContainsFunc([]string{"password", "login", "connection_limit", "valid_until"}, func(suffix string) bool {
+	isLoginProperty := slices.ContainsFunc([]string{
+		"password", "login", "connection_limit", "valid_until",
+	}, func(suffix string) bool {
 		return d.name == formatRoleName(d.role, suffix)
 	})
 	return !localRole.IsShared || isOnPrimary && isLoginProperty && !localRole.isAdministrative()

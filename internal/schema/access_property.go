@@ -57,7 +57,9 @@ type property struct {
 
 // isSecret reports whether the value and setSQL must stay out of messages.
 func (p property) isSecret() bool {
-	return slices.Contains([]propertyKind{kindPassword, kindRoleSetting, kindDatabaseSetting, kindGlobalSetting}, p.kind)
+	return slices.Contains(
+		[]propertyKind{kindPassword, kindRoleSetting, kindDatabaseSetting, kindGlobalSetting}, p.kind,
+	)
 }
 
 // propertySet is keyed by property.name.
@@ -111,14 +113,16 @@ func (a access) listProperties(local access) propertySet {
 		properties.add(grant.newProperty(database))
 	}
 	properties.add(property{
-		kind: kindDatabaseOwner, name: "database:owner", description: "the owner of the database", value: a.DatabaseOwner,
+		kind: kindDatabaseOwner, name: "database:owner", description: "the owner of the database",
+		value:  a.DatabaseOwner,
 		setSQL: "ALTER " + database + " OWNER TO " + postgres.QuoteIdentifier(a.DatabaseOwner),
 	})
 	if a.ConnectionLimit != nil {
 		value, statement := strconv.Itoa(*a.ConnectionLimit), "ALTER "+database+" CONNECTION LIMIT "
 		properties.add(property{
-			kind: kindConnectionLimit, name: "database:connection_limit", description: "the connection limit of the database",
-			value: value, setSQL: statement + value, resetSQL: statement + "-1",
+			kind: kindConnectionLimit, name: "database:connection_limit",
+			description: "the connection limit of the database",
+			value:       value, setSQL: statement + value, resetSQL: statement + "-1",
 		})
 	}
 	return properties
@@ -131,7 +135,8 @@ func formatRoleName(roleName string, parts ...string) string {
 func (r role) newAttribute(keyword, value, setClause, resetClause string) property {
 	statement := "ALTER ROLE " + postgres.QuoteIdentifier(r.Name) + " "
 	return property{
-		kind: kindAttribute, name: formatRoleName(r.Name, strings.ReplaceAll(strings.ToLower(keyword), " ", "_")), role: r.Name,
+		kind: kindAttribute, name: formatRoleName(r.Name, strings.ReplaceAll(strings.ToLower(keyword), " ", "_")),
+		role:        r.Name,
 		description: keyword + " of role " + postgres.QuoteIdentifier(r.Name),
 		value:       value, setSQL: statement + setClause, resetSQL: statement + resetClause,
 	}
@@ -156,10 +161,12 @@ func (r role) listAttributes() []property {
 	}
 	limits := loginLimitsPattern.FindStringSubmatch(r.LoginOptions)
 	if limits != nil && limits[1] != "" {
-		properties = append(properties, r.newAttribute("CONNECTION LIMIT", limits[1], "CONNECTION LIMIT "+limits[1], "CONNECTION LIMIT -1"))
+		properties = append(properties, r.newAttribute("CONNECTION LIMIT", limits[1], "CONNECTION LIMIT "+limits[1],
+			"CONNECTION LIMIT -1"))
 	}
 	if limits != nil && limits[2] != "" {
-		properties = append(properties, r.newAttribute("VALID UNTIL", limits[2], "VALID UNTIL "+limits[2], "VALID UNTIL 'infinity'"))
+		properties = append(properties, r.newAttribute("VALID UNTIL", limits[2], "VALID UNTIL "+limits[2],
+			"VALID UNTIL 'infinity'"))
 	}
 	return properties
 }
@@ -184,8 +191,10 @@ func (r role) listParameterPrivileges() (properties []property) {
 		privilege, parameter, _ := strings.Cut(clause, " ON PARAMETER ")
 		properties = append(properties, property{
 			kind: kindParameterPrivilege, role: r.Name, description: "privilege " + clause + " of role " + grantee,
-			name:  formatRoleName(r.Name, strings.ReplaceAll(strings.ToLower(privilege), " ", "_"), strings.Trim(parameter, `"`)),
-			value: valuePresent, setSQL: "GRANT " + clause + " TO " + grantee, resetSQL: "REVOKE " + clause + " FROM " + grantee,
+			name: formatRoleName(r.Name, strings.ReplaceAll(strings.ToLower(privilege), " ", "_"),
+				strings.Trim(parameter, `"`)),
+			value: valuePresent, setSQL: "GRANT " + clause + " TO " + grantee,
+			resetSQL: "REVOKE " + clause + " FROM " + grantee,
 		})
 	}
 	return properties
@@ -196,7 +205,8 @@ func (r role) newMembership(granted membership, localVersion int) property {
 	implicitOptions := fmt.Sprintf("INHERIT %t, SET true", !r.hasOption("NOINHERIT"))
 	options := cmp.Or(granted.Options, implicitOptions)
 	result := property{
-		kind: kindMembership, name: formatRoleName(r.Name, "member_of", granted.Group), role: r.Name, subject: granted.Group,
+		kind: kindMembership, name: formatRoleName(r.Name, "member_of", granted.Group), role: r.Name,
+		subject:     granted.Group,
 		description: "the membership of role " + member + " in " + group, isHarmless: !granted.AffectsDatabase,
 		value: fmt.Sprintf("ADMIN %t, %s", granted.IsAdmin, options), resetSQL: "REVOKE " + group + " FROM " + member,
 	}
@@ -221,7 +231,8 @@ func (g databaseGrant) newProperty(database string) property {
 		roleName = strings.ReplaceAll(g.Grantee[1:len(g.Grantee)-1], `""`, `"`)
 	}
 	result := property{
-		kind: kindDatabaseGrant, name: joinName("database", strings.ToLower(g.Privilege), cmp.Or(roleName, "public")), role: roleName,
+		kind: kindDatabaseGrant, name: joinName("database", strings.ToLower(g.Privilege), cmp.Or(roleName, "public")),
+		role:        roleName,
 		description: "privilege " + g.Privilege + " of " + g.Grantee + " on the database",
 		value:       valuePresent, setSQL: grant, resetSQL: "REVOKE " + clause + " FROM " + g.Grantee,
 	}
@@ -237,24 +248,30 @@ func (g databaseGrant) newProperty(database string) property {
 }
 
 func (s setting) newProperty(database string) property {
-	kind, target, name := kindRoleSetting, "ROLE "+postgres.QuoteIdentifier(s.Role), formatRoleName(s.Role, "setting", s.Name)
+	kind, target, name :=
+		kindRoleSetting, "ROLE "+postgres.QuoteIdentifier(s.Role), formatRoleName(s.Role, "setting", s.Name)
 	switch {
 	case s.Role == "" && s.IsInDatabase:
 		kind, target, name = kindDatabaseSetting, database, joinName("database", "setting", s.Name)
 	case s.Role == "":
 		kind, target, name = kindGlobalSetting, "ROLE ALL", joinName("database", "all_roles_setting", s.Name)
 	case s.IsInDatabase:
-		kind, target, name = kindDatabaseSetting, target+" IN "+database, formatRoleName(s.Role, "database_setting", s.Name)
+		kind, target, name = kindDatabaseSetting, target+" IN "+database, formatRoleName(s.Role,
+			"database_setting", s.Name)
 	}
 	statement, quotedName := "ALTER "+target, postgres.QuoteIdentifier(s.Name)
 	return property{
-		kind: kind, name: name, role: s.Role, subject: s.Name, description: statement + " SET " + s.Name, isHarmless: s.IsHarmless,
-		value: "=" + s.Value, setSQL: statement + " SET " + quotedName + " = " + s.quoteValue(), resetSQL: statement + " RESET " + quotedName,
+		kind: kind, name: name, role: s.Role, subject: s.Name, description: statement + " SET " + s.Name,
+		isHarmless: s.IsHarmless,
+		value:      "=" + s.Value, setSQL: statement + " SET " + quotedName + " = " + s.quoteValue(),
+		resetSQL: statement + " RESET " + quotedName,
 	}
 }
 
 // listSettingNames are the settings whose stored value is a list of quoted identifiers.
-var listSettingNames = []string{"search_path", "temp_tablespaces", "local_preload_libraries", "session_preload_libraries"}
+var listSettingNames = []string{
+	"search_path", "temp_tablespaces", "local_preload_libraries", "session_preload_libraries",
+}
 
 func (s setting) quoteValue() string {
 	reader := csv.NewReader(strings.NewReader(s.Value))

@@ -24,7 +24,8 @@ func (s *Service) synchronizeAccessLocked(ctx context.Context, connection *pgx.C
 		return err
 	}
 	last := s.accessResult
-	if state, _ := s.environment.Topology.Get(); primary.FormatVersion < accessFormatVersion || isForCutover && primary.IsClosed {
+	state, _ := s.environment.Topology.Get()
+	if primary.FormatVersion < accessFormatVersion || isForCutover && primary.IsClosed {
 		// A cutover repeats the comparison behind the closed fence if a role has changed meanwhile.
 		primary.OpenEpoch = state.Epoch
 	} else if primary.OpenEpoch == 0 {
@@ -35,7 +36,9 @@ func (s *Service) synchronizeAccessLocked(ctx context.Context, connection *pgx.C
 		return nil
 	}
 	local, err := loadAccess(ctx, connection)
-	if err != nil || !isForCutover && !last.shouldRetry && reflect.DeepEqual(primary, last.primary) && reflect.DeepEqual(local, last.local) {
+	if err != nil ||
+		!isForCutover && !last.shouldRetry && reflect.DeepEqual(primary, last.primary) &&
+			reflect.DeepEqual(local, last.local) {
 		return err
 	}
 	var result accessResult

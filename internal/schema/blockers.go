@@ -18,7 +18,9 @@ import (
 
 // refreshStatus synchronizes the roles of a replica, compares its schema with the primary's, and stores the status.
 // With isForCutover it relies on no earlier result, and waits for locked tables.
-func (s *Service) refreshStatus(ctx context.Context, connection *pgx.Conn, isForCutover bool) (status Status, err error) {
+func (s *Service) refreshStatus(
+	ctx context.Context, connection *pgx.Conn, isForCutover bool,
+) (status Status, err error) {
 	s.refreshMutex.Lock()
 	defer s.refreshMutex.Unlock()
 	position, err := control.ReadPosition(ctx, connection)
@@ -34,14 +36,17 @@ func (s *Service) refreshStatus(ctx context.Context, connection *pgx.Conn, isFor
 	if status.Blockers, err = s.findBlockers(ctx, connection); err != nil {
 		return status, err
 	}
-	if err := connection.QueryRow(ctx, "SELECT count(*) FROM lagproof.deferred_statement").Scan(&status.PendingStatementCount); err != nil {
+	if err := connection.QueryRow(
+		ctx, "SELECT count(*) FROM lagproof.deferred_statement",
+	).Scan(&status.PendingStatementCount); err != nil {
 		return status, err
 	}
 	isReplica := position.State != control.StatePrimary && !s.isPrimary()
 	if isReplica {
 		if err = s.synchronizeAccessLocked(ctx, connection, isForCutover); err == nil {
 			status.TargetBlockers = s.findTargetBlockersLocked(ctx, connection, isForCutover)
-			status.Conditions, status.Warnings = slices.Concat(s.accessResult.conditions, s.comparison.conditions), s.accessResult.warnings
+			status.Conditions, status.Warnings =
+				slices.Concat(s.accessResult.conditions, s.comparison.conditions), s.accessResult.warnings
 		} else {
 			status.TargetBlockers = []string{fmt.Sprintf("the roles could not be synchronized: %v", err)}
 		}
@@ -67,8 +72,10 @@ func (s *Service) findBlockers(ctx context.Context, connection *pgx.Conn) ([]str
 		return nil, err
 	}
 	for _, failure := range failures {
-		blockers = append(blockers, fmt.Sprintf("%s %s failed on this copy: %s; remove the cause and run SELECT lagproof.retry_failed_ddl() there, "+
-			"or delete row %d of lagproof.ddl_failure", failure.Tag, strings.Join(failure.Objects, ", "), failure.Error, failure.ID))
+		blockers = append(blockers, fmt.Sprintf("%s %s failed on this copy: %s; remove the cause and run SELECT "+
+			"lagproof.retry_failed_ddl() there, "+
+			"or delete row %d of lagproof.ddl_failure", failure.Tag, strings.Join(failure.Objects, ", "), failure.Error,
+			failure.ID))
 	}
 	if !s.isPrimary() {
 		return truncateBlockers(blockers), nil
@@ -80,7 +87,8 @@ func (s *Service) findBlockers(ctx context.Context, connection *pgx.Conn) ([]str
 	return truncateBlockers(blockers), err
 }
 
-// uncapturedTablesSQL lists the tables whose creation should have been captured, but which have no fence and no publication.
+// uncapturedTablesSQL lists the tables whose creation should have been captured, but which have no fence and no
+// publication.
 const uncapturedTablesSQL = `
 	SELECT nspname, relname FROM pg_class JOIN pg_namespace ON pg_namespace.oid = relnamespace
 	WHERE relkind = 'r' AND relpersistence = 'p' AND ` + catalog.UserSchemaCondition + `
@@ -98,7 +106,14 @@ func (s *Service) describeUncapturedTables(ctx context.Context, connection *pgx.
 	var name change.TableName
 	_, err = pgx.ForEachRow(rows, []any{&name.Schema, &name.Table}, func() error {
 		if !catalog.IsExcluded(s.environment.Config.Schema.Exclude, name) {
-			blockers = append(blockers, fmt.Sprintf("table %s is not replicated, because its creation fired no event trigger, as under EXPLAIN ANALYZE; %s", name, remedy))
+			blockers = append(
+				blockers,
+				fmt.Sprintf(
+					"table %s is not replicated, because its creation fired no event trigger, "+
+						"as under EXPLAIN ANALYZE; %s",
+					name, remedy,
+				),
+			)
 		}
 		return nil
 	})
@@ -131,7 +146,8 @@ func (s *Service) findTargetBlockersLocked(ctx context.Context, connection *pgx.
 	}
 	blockers := slices.Clone(differences)
 	for _, name := range staleViews {
-		blockers = append(blockers, "materialized view "+name+" has not been refreshed on this copy since its rows were copied or repaired; "+
+		blockers = append(blockers, "materialized view "+name+
+			" has not been refreshed on this copy since its rows were copied or repaired; "+
 			"if that fails repeatedly, refresh it WITH NO DATA on the primary")
 	}
 	return blockers

@@ -21,7 +21,8 @@ const clusteringStatementsSQL = `
 	WITH expected AS (SELECT pg_index.* FROM unnest($1::text[]) AS name JOIN pg_index ON indexrelid = to_regclass(name))
 	SELECT format('ALTER TABLE ONLY %s CLUSTER ON %I', indrelid::regclass, relname) FROM expected JOIN pg_class ON oid = indexrelid WHERE NOT indisclustered
 	UNION ALL
-	SELECT format('ALTER TABLE ONLY %s SET WITHOUT CLUSTER', indrelid::regclass) FROM (` + clusteredIndexesSQL + `) AS marked
+	SELECT format('ALTER TABLE ONLY %s SET WITHOUT CLUSTER', indrelid::regclass) FROM (` + clusteredIndexesSQL +
+	`) AS marked
 	WHERE indrelid NOT IN (SELECT indrelid FROM expected)`
 
 // clusteringLockTimeout is short because a busy table is tried again by the next call.
@@ -32,7 +33,8 @@ func listClusteredIndexes(ctx context.Context, connection *pgx.Conn) ([]string, 
 	return pgx.CollectRows(rows, pgx.RowTo[string])
 }
 
-// synchronizeClustering adopts the primary's clustered indexes. CLUSTER ... USING sets one without firing an event trigger.
+// synchronizeClustering adopts the primary's clustered indexes. CLUSTER ... USING sets one without firing an event
+// trigger.
 func (s *Service) synchronizeClustering(ctx context.Context, connection *pgx.Conn) error {
 	indexNames, err := callPrimary(ctx, s.environment, clusteredIndexesEndpoint, rpc.Empty{})
 	if err != nil {
@@ -44,7 +46,9 @@ func (s *Service) synchronizeClustering(ctx context.Context, connection *pgx.Con
 		return fmt.Errorf("compare the clustered indexes: %w", err)
 	}
 	for _, statement := range statements {
-		err := pgx.BeginTxFunc(ctx, connection, pgx.TxOptions{BeginQuery: formatBeginSQL(clusteringLockTimeout)}, func(transaction pgx.Tx) error {
+		err := pgx.BeginTxFunc(ctx, connection, pgx.TxOptions{
+			BeginQuery: formatBeginSQL(clusteringLockTimeout),
+		}, func(transaction pgx.Tx) error {
 			_, err := transaction.Exec(ctx, statement)
 			return err
 		})

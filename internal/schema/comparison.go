@@ -16,9 +16,12 @@ import (
 )
 
 // affectsWritesPattern matches an object and its properties if the object can refuse or change a write.
-var affectsWritesPattern = regexp.MustCompile(`^(constraint|trigger|event trigger|policy|rule|column|index .* unique=t) `)
+var affectsWritesPattern = regexp.MustCompile(
+	`^(constraint|trigger|event trigger|policy|rule|column|index .* unique=t) `,
+)
 
-// usableObjectPattern matches the name of an object that changes no write, but whose existence the application can observe.
+// usableObjectPattern matches the name of an object that changes no write, but whose existence the application can
+// observe.
 var usableObjectPattern = regexp.MustCompile(`^(relation|function|type|default privileges) `)
 
 // comparison is the latest comparison of this copy's schema objects with the primary's.
@@ -44,15 +47,19 @@ func (c *comparison) isRecentMatch() bool {
 	return c.isCurrent && len(c.blockers)+len(c.conditions) == 0 && time.Since(c.comparedAt) < interval
 }
 
-// compareWithPrimaryLocked reads and compares the objects if a catalog has changed since the last call, or if isForCutover.
-func (s *Service) compareWithPrimaryLocked(ctx context.Context, connection *pgx.Conn, isForCutover bool) ([]string, error) {
+// compareWithPrimaryLocked reads and compares the objects if a catalog has changed since the last call, or if
+// isForCutover.
+func (s *Service) compareWithPrimaryLocked(
+	ctx context.Context, connection *pgx.Conn, isForCutover bool,
+) ([]string, error) {
 	last := &s.comparison
 	if !isForCutover && last.isRecentMatch() {
 		return nil, nil
 	}
 	var primaryRequest, localRequest inventoryRequest
 	if lockTimeout := s.environment.Config.Schema.LockTimeout; !isForCutover {
-		primaryRequest, localRequest = inventoryRequest{last.primary.Version, lockTimeout}, inventoryRequest{last.local.Version, lockTimeout}
+		primaryRequest, localRequest =
+			inventoryRequest{last.primary.Version, lockTimeout}, inventoryRequest{last.local.Version, lockTimeout}
 	}
 	primary, err := callPrimary(ctx, s.environment, inventoryEndpoint, primaryRequest)
 	if err != nil {
@@ -70,7 +77,8 @@ func (s *Service) compareWithPrimaryLocked(ctx context.Context, connection *pgx.
 		var differences []objectDifference
 		differences, err = s.equalDefinitions.listDifferences(ctx, connection, last.local.Objects, last.primary.Objects)
 		last.blockers = formatBlockers(differences)
-		last.conditions = append(compareProperties(last.local, last.primary), listAdditionalObjects(last.local, last.primary)...)
+		last.conditions = append(compareProperties(last.local, last.primary),
+			listAdditionalObjects(last.local, last.primary)...)
 		last.isCurrent = err == nil
 	}
 	last.comparedAt = time.Now()
@@ -113,7 +121,8 @@ func (c definitionCache) listDifferences(
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(local)) {
-		if _, isFound := primary[name]; isFound || !affectsWritesPattern.MatchString(name+" "+string(local[name].Properties)) {
+		_, isFound := primary[name]
+		if isFound || !affectsWritesPattern.MatchString(name+" "+string(local[name].Properties)) {
 			continue
 		}
 		if strings.HasPrefix(name, "column ") {
@@ -141,7 +150,8 @@ func compareProperties(local, primary inventory) (conditions []readiness.Conditi
 			continue
 		}
 		conditions = append(conditions, newObjectCondition(name,
-			fmt.Sprintf("%s: %s on this copy and %s on the primary", name, formatProperties(own), formatProperties(expected))))
+			fmt.Sprintf("%s: %s on this copy and %s on the primary",
+				name, formatProperties(own), formatProperties(expected))))
 	}
 	return conditions
 }
@@ -164,7 +174,8 @@ func listAdditionalObjects(local, primary inventory) (conditions []readiness.Con
 
 func newObjectCondition(object, message string) readiness.Condition {
 	return readiness.Condition{
-		Kind: readiness.KindSchema, Name: readiness.FormatName(readiness.KindSchema, strings.ReplaceAll(object, " ", "_")), IsTargetOnly: true,
+		Kind: readiness.KindSchema,
+		Name: readiness.FormatName(readiness.KindSchema, strings.ReplaceAll(object, " ", "_")), IsTargetOnly: true,
 		Message: message, Remedy: "if this copy is not lagging, correct it under SET lagproof.bypass_fence = on",
 	}
 }

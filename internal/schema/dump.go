@@ -41,7 +41,9 @@ func (s *Service) createDump(ctx context.Context, connection *pgx.Conn) (result 
 	if err := connection.QueryRow(ctx, alterationCountQuery).Scan(&alterationCount); err != nil {
 		return result, err
 	}
-	err = pgx.BeginTxFunc(ctx, connection, pgx.TxOptions{IsoLevel: pgx.RepeatableRead, AccessMode: pgx.ReadOnly}, func(pgx.Tx) error {
+	err = pgx.BeginTxFunc(ctx, connection, pgx.TxOptions{
+		IsoLevel: pgx.RepeatableRead, AccessMode: pgx.ReadOnly,
+	}, func(pgx.Tx) error {
 		result, err = s.dumpCurrentSnapshot(ctx, connection)
 		return err
 	})
@@ -68,7 +70,9 @@ func (s *Service) installRemainingTables(ctx context.Context, connection *pgx.Co
 
 func (s *Service) dumpCurrentSnapshot(ctx context.Context, connection *pgx.Conn) (result dump, err error) {
 	var snapshotName string
-	if err := connection.QueryRow(ctx, "SELECT pg_export_snapshot(), pg_current_snapshot()::text").Scan(&snapshotName, &result.Snapshot); err != nil {
+	if err := connection.QueryRow(ctx, "SELECT pg_export_snapshot(), pg_current_snapshot()::text").Scan(
+		&snapshotName, &result.Snapshot,
+	); err != nil {
 		return result, fmt.Errorf("export a snapshot: %w", err)
 	}
 	if result.History, err = ddl.LoadHistory(ctx, connection); err != nil {
@@ -92,8 +96,8 @@ func (s *Service) dumpCurrentSnapshot(ctx context.Context, connection *pgx.Conn)
 	return result, err
 }
 
-// setFunctionSearchPaths gives each function of script a search_path for the duration of the restore. The script has none,
-// and the server parses the bodies of the functions that an index, a generated column or a partition key calls.
+// setFunctionSearchPaths gives each function of script a search_path for the duration of the restore. The script has
+// none, and the server parses the bodies of the functions that an index, a generated column or a partition key calls.
 func setFunctionSearchPaths(ctx context.Context, connection *pgx.Conn, script string) ([]byte, error) {
 	rows, _ := connection.Query(ctx, "SELECT * FROM lagproof.list_dump_edits()")
 	var replacements, finalStatements []string
@@ -121,11 +125,14 @@ func runPgDump(ctx context.Context, program string, connection *pgx.Conn, snapsh
 	if err != nil {
 		return "", err
 	}
-	command := exec.CommandContext(ctx, program, "--schema-only", "--encoding="+encoding, "--quote-all-identifiers", "--no-password",
-		"--no-publications", "--no-subscriptions", "--no-tablespaces", "--exclude-schema="+control.SchemaName, "--no-blobs",
+	command := exec.CommandContext(ctx, program, "--schema-only", "--encoding="+encoding,
+		"--quote-all-identifiers", "--no-password",
+		"--no-publications", "--no-subscriptions", "--no-tablespaces", "--exclude-schema="+control.SchemaName,
+		"--no-blobs",
 		"--snapshot="+snapshotName, "--dbname="+dsn)
 	command.Env = append(os.Environ(), "PGPASSWORD="+connectionConfig.Password, "PGTARGETSESSIONATTRS=primary",
-		"PGAPPNAME="+connectionConfig.RuntimeParams["application_name"], "PGOPTIONS=-c standard_conforming_strings=on -c lc_monetary=C")
+		"PGAPPNAME="+connectionConfig.RuntimeParams["application_name"],
+		"PGOPTIONS=-c standard_conforming_strings=on -c lc_monetary=C")
 	var standardError bytes.Buffer
 	command.Stderr = &standardError
 	script, err := command.Output()
@@ -154,7 +161,8 @@ func buildPgDumpDSN(dsn string) (string, error) {
 		return name == "password" || (isSetting && name != "options")
 	}
 	if match := uriPattern.FindStringSubmatch(dsn); match != nil {
-		return strings.Join(match[1:5], "") + "?" + strings.Join(slices.DeleteFunc(strings.Split(match[5], "&"), isRemoved), "&"), nil
+		return strings.Join(match[1:5], "") + "?" +
+			strings.Join(slices.DeleteFunc(strings.Split(match[5], "&"), isRemoved), "&"), nil
 	}
 	return strings.Join(slices.DeleteFunc(keywordPairPattern.FindAllString(dsn, -1), isRemoved), " "), nil
 }
@@ -165,7 +173,9 @@ var (
 	// Only its owner may comment on an extension, and a superuser can have created it on the target beforehand.
 	extensionCommentPattern = regexp.MustCompile(`(?m)^--\n\nCOMMENT ON EXTENSION ("[^"]*")+ IS ('[^']*')+;$`)
 	// Only a superuser may set the session's user. The current role determines the grantor just as well.
-	delegatedGrantPattern = regexp.MustCompile(`(?m)^SET SESSION AUTHORIZATION (".*";\n(?:GRANT .*\n)+)RESET SESSION AUTHORIZATION;$`)
+	delegatedGrantPattern = regexp.MustCompile(
+		`(?m)^SET SESSION AUTHORIZATION (".*";\n(?:GRANT .*\n)+)RESET SESSION AUTHORIZATION;$`,
+	)
 	// Some minor releases give each column the internal option pg_attver. A pg_dump that does not know it prints it.
 	columnVersionPattern = regexp.MustCompile(
 		`(?m)^ALTER .* ALTER COLUMN .* SET \(pg_attver=\d+\);$|^(ALTER .* ALTER COLUMN .* SET \(.*?)(?:pg_attver=\d+, |, pg_attver=\d+)`)

@@ -65,19 +65,27 @@ func Finish(ctx context.Context, environment *host.Environment) error {
 		if err := runTaskQuery(ctx, environment, connection, workerCount, analyzeTasksQuery); err != nil {
 			return err
 		}
-		_, err = connection.Exec(ctx, "SELECT lagproof.reconcile_pins(pins_all => false); UPDATE lagproof.schema_restore SET is_finished = true")
+		_, err = connection.Exec(
+			ctx,
+			"SELECT lagproof.reconcile_pins(pins_all => false); UPDATE lagproof.schema_restore SET is_finished = true",
+		)
 		return err
 	})
 }
 
 // IsRestoreFinished is also true on the original source, which had no restore.
 func IsRestoreFinished(ctx context.Context, connection *pgx.Conn) (isFinished bool, err error) {
-	err = connection.QueryRow(ctx, "SELECT NOT EXISTS (SELECT FROM lagproof.schema_restore WHERE NOT is_finished)").Scan(&isFinished)
+	err = connection.QueryRow(
+		ctx, "SELECT NOT EXISTS (SELECT FROM lagproof.schema_restore WHERE NOT is_finished)",
+	).Scan(&isFinished)
 	return isFinished, err
 }
 
 // runTaskQuery runs the tasks that query returns, in order, on up to workerCount new connections.
-func runTaskQuery(ctx context.Context, environment *host.Environment, connection *pgx.Conn, workerCount int, query string, arguments ...any) error {
+func runTaskQuery(
+	ctx context.Context, environment *host.Environment, connection *pgx.Conn, workerCount int, query string,
+	arguments ...any,
+) error {
 	rows, _ := connection.Query(ctx, query, arguments...)
 	tasks, err := pgx.CollectRows(rows, pgx.RowToStructByPos[task])
 	if err != nil {

@@ -50,7 +50,10 @@ func buildBaseSQL(environment *host.Environment, state control.State, epoch uint
 		buildOptionsSQL(environment.Config.Schema),
 	}
 	for _, name := range environment.Config.Schema.Exclude {
-		parts = append(parts, "INSERT INTO lagproof.excluded_table VALUES ("+postgres.QuoteLiteral(name)+") ON CONFLICT DO NOTHING;")
+		parts = append(
+			parts,
+			"INSERT INTO lagproof.excluded_table VALUES ("+postgres.QuoteLiteral(name)+") ON CONFLICT DO NOTHING;",
+		)
 	}
 	return strings.Join(parts, "\n") + "\n"
 }

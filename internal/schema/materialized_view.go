@@ -26,7 +26,10 @@ func refreshStaleViews(ctx context.Context, logger *slog.Logger, connection *pgx
 	}
 	for _, view := range views {
 		var sqlState *string
-		if err := connection.QueryRow(ctx, "SELECT lagproof.refresh_stale_view($1::text::regclass, $2)", view.SQL(), dueTime).Scan(&sqlState); err != nil {
+		err := connection.QueryRow(
+			ctx, "SELECT lagproof.refresh_stale_view($1::text::regclass, $2)", view.SQL(), dueTime,
+		).Scan(&sqlState)
+		if err != nil {
 			return fmt.Errorf("refresh materialized view %s: %w", view, err)
 		} else if sqlState != nil {
 			logger.Warn("materialized view was not refreshed", "view", view.String(), "sqlstate", *sqlState)
@@ -36,7 +39,10 @@ func refreshStaleViews(ctx context.Context, logger *slog.Logger, connection *pgx
 }
 
 func listStaleViews(ctx context.Context, connection *pgx.Conn) ([]string, error) {
-	rows, _ := connection.Query(ctx, "SELECT oid::regclass::text FROM pg_class WHERE oid IN (SELECT view_oid FROM lagproof.stale_view) ORDER BY 1")
+	rows, _ := connection.Query(
+		ctx,
+		"SELECT oid::regclass::text FROM pg_class WHERE oid IN (SELECT view_oid FROM lagproof.stale_view) ORDER BY 1",
+	)
 	names, err := pgx.CollectRows(rows, pgx.RowTo[string])
 	if err != nil {
 		return nil, fmt.Errorf("read lagproof.stale_view: %w", err)

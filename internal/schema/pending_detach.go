@@ -14,14 +14,16 @@ import (
 
 const pendingDetachesEndpoint rpc.Endpoint[rpc.Empty, pendingDetaches] = "/schema/pending-detaches"
 
-// pendingDetaches lists the partitions for which DETACH PARTITION CONCURRENTLY has committed only its first transaction.
+// pendingDetaches lists the partitions for which DETACH PARTITION CONCURRENTLY has committed only its first
+// transaction.
 type pendingDetaches struct {
 	PartitionNames []string `json:"partition_names"`
 	// StatementCount is the number of captured statements in the same snapshot.
 	StatementCount int64 `json:"statement_count"`
 }
 
-// missingDetachesSQL returns the parent and the name of each partition in $1 that is attached, if the copy includes $2 statements.
+// missingDetachesSQL returns the parent and the name of each partition in $1 that is attached, if the copy includes $2
+// statements.
 const missingDetachesSQL = `
 	SELECT inhparent::regclass::text, inhrelid::regclass::text FROM unnest($1::text[]) AS name JOIN pg_inherits ON inhrelid = to_regclass(name)
 	WHERE NOT inhdetachpending AND (SELECT count(*) FROM lagproof.ddl_history) = $2`
@@ -60,16 +62,21 @@ func (s *Service) synchronizePendingDetaches(ctx context.Context, connection *pg
 // also time out earlier; the comparison then names the partition, and the next call tries again.
 func (s *Service) startDetach(ctx context.Context, lockHolder *pgx.Conn, parent, partition string) error {
 	const lockTimeout = 200 * time.Millisecond
-	return pgx.BeginTxFunc(ctx, lockHolder, pgx.TxOptions{BeginQuery: formatBeginSQL(lockTimeout)}, func(transaction pgx.Tx) error {
+	return pgx.BeginTxFunc(ctx, lockHolder, pgx.TxOptions{
+		BeginQuery: formatBeginSQL(lockTimeout),
+	}, func(transaction pgx.Tx) error {
 		if _, err := transaction.Exec(ctx, "LOCK TABLE ONLY "+parent+" IN ACCESS SHARE MODE"); err != nil {
 			return err
 		}
 		return withConnection(ctx, s.environment, func(connection *pgx.Conn) error {
-			if _, err := connection.Exec(ctx, fmt.Sprintf("SET lock_timeout = %d", lockTimeout.Milliseconds())); err != nil {
+			if _, err := connection.Exec(ctx, fmt.Sprintf(
+				"SET lock_timeout = %d", lockTimeout.Milliseconds(),
+			)); err != nil {
 				return err
 			}
 			// Cancellation would end lockHolder's transaction, and could let the detach complete.
-			_, err := connection.Exec(context.WithoutCancel(ctx), "ALTER TABLE "+parent+" DETACH PARTITION "+partition+" CONCURRENTLY")
+			_, err := connection.Exec(context.WithoutCancel(ctx),
+				"ALTER TABLE "+parent+" DETACH PARTITION "+partition+" CONCURRENTLY")
 			if postgres.GetSQLState(err) == pgerrcode.LockNotAvailable {
 				return nil
 			}

@@ -51,7 +51,8 @@ func (s Step) FormatScript() string {
 		lock = s.Lock + " on " + s.Table + ", retried after a lock timeout"
 	}
 	comment := fmt.Sprintf("%s\nLock: %s\nUndo: %s", s.Description, lock, strings.TrimSpace(s.UndoSQL))
-	return "-- " + strings.NewReplacer("\n", "\n-- ", "\r", "\n-- ").Replace(comment) + "\nBEGIN;\n" + s.SQL + "COMMIT;\n"
+	return "-- " + strings.NewReplacer("\n", "\n-- ", "\r", "\n-- ").Replace(comment) + "\nBEGIN;\n" + s.SQL +
+		"COMMIT;\n"
 }
 
 func (s *Service) buildPlan(ctx context.Context, connection *pgx.Conn) ([]Step, error) {
@@ -67,11 +68,15 @@ func (s *Service) buildPlan(ctx context.Context, connection *pgx.Conn) ([]Step, 
 	}
 	slotName := postgres.QuoteLiteral(control.GetSlotName(control.SlotLog, s.environment.GetOwnCopyIdentity()))
 	return append(append(steps, tableSteps...),
-		Step{Description: "Create the event triggers that capture DDL", SQL: ddl.CreateTriggersSQL, UndoSQL: ddl.DropTriggersSQL},
 		Step{
-			Description: "Create the log store's replication slot, which waits for open write transactions and blocks none",
-			SQL:         postgres.FormatSlotCreation(slotName, "") + ";\n",
-			UndoSQL:     "SELECT pg_drop_replication_slot(" + slotName + ");\n",
+			Description: "Create the event triggers that capture DDL", SQL: ddl.CreateTriggersSQL,
+			UndoSQL: ddl.DropTriggersSQL,
+		},
+		Step{
+			Description: "Create the log store's replication slot, " +
+				"which waits for open write transactions and blocks none",
+			SQL:     postgres.FormatSlotCreation(slotName, "") + ";\n",
+			UndoSQL: "SELECT pg_drop_replication_slot(" + slotName + ");\n",
 		}), nil
 }
 

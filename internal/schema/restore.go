@@ -21,7 +21,9 @@ import (
 //
 // beforeCommit, which may be nil, runs last in that transaction. Restore returns the text of the
 // pg_current_snapshot() that the schema corresponds to. A later call only returns it again.
-func Restore(ctx context.Context, environment *host.Environment, beforeCommit func(context.Context, pgx.Tx) error) (snapshot string, err error) {
+func Restore(
+	ctx context.Context, environment *host.Environment, beforeCommit func(context.Context, pgx.Tx) error,
+) (snapshot string, err error) {
 	err = withConnection(ctx, environment, func(connection *pgx.Conn) error {
 		if _, err := control.ReadPosition(ctx, connection); err == nil {
 			return connection.QueryRow(ctx, "SELECT dump_snapshot FROM lagproof.schema_restore").Scan(&snapshot)
@@ -51,7 +53,8 @@ func restoreDump(ctx context.Context, environment *host.Environment, transaction
 	if _, err := transaction.Exec(ctx, buildBaseSQL(environment, control.StateCopying, state.Epoch)); err != nil {
 		return fmt.Errorf("create schema lagproof: %w", err)
 	}
-	if _, err := transaction.Exec(ctx, "INSERT INTO lagproof.role_origin SELECT rolname, false FROM pg_roles"); err != nil {
+	_, err := transaction.Exec(ctx, "INSERT INTO lagproof.role_origin SELECT rolname, false FROM pg_roles")
+	if err != nil {
 		return err
 	}
 	if _, err := transaction.Exec(ctx, "INSERT INTO lagproof.schema_restore VALUES ($1)", source.Snapshot); err != nil {
@@ -61,7 +64,9 @@ func restoreDump(ctx context.Context, environment *host.Environment, transaction
 	if _, err := applyAccess(ctx, transaction, source.Access); err != nil {
 		return err
 	}
-	if _, err := transaction.Exec(ctx, strings.Join([]string{prepareRestoreSQL, string(source.Script), "RESET ALL"}, "\n")); err != nil {
+	if _, err := transaction.Exec(ctx, strings.Join(
+		[]string{prepareRestoreSQL, string(source.Script), "RESET ALL"}, "\n",
+	)); err != nil {
 		return fmt.Errorf("run the output of pg_dump: %w", err)
 	}
 	if err := postgres.PrepareSession(ctx, transaction.Conn().PgConn()); err != nil {
@@ -74,7 +79,9 @@ func restoreDump(ctx context.Context, environment *host.Environment, transaction
 	for index, name := range source.PopulatedViews {
 		viewNames[index] = name.SQL()
 	}
-	if _, err := transaction.Exec(ctx, "INSERT INTO lagproof.stale_view SELECT unnest($1::text[]::regclass[])", viewNames); err != nil {
+	if _, err := transaction.Exec(
+		ctx, "INSERT INTO lagproof.stale_view SELECT unnest($1::text[]::regclass[])", viewNames,
+	); err != nil {
 		return err
 	}
 	if err := ddl.SaveHistory(ctx, transaction, source.History); err != nil {

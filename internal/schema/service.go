@@ -132,7 +132,9 @@ func (s *Service) Run(ctx context.Context) error {
 		}
 		ctx, cancel := topology.CancelUnless(ctx, s.environment.Topology, isRunning)
 		defer cancel()
-		err := withConnection(ctx, s.environment, func(connection *pgx.Conn) error { return s.refreshPeriodically(ctx, connection) })
+		err := withConnection(ctx, s.environment, func(connection *pgx.Conn) error {
+			return s.refreshPeriodically(ctx, connection)
+		})
 		if ctx.Err() != nil {
 			return nil
 		}
@@ -160,7 +162,8 @@ func (s *Service) refreshPeriodically(ctx context.Context, connection *pgx.Conn)
 		} else {
 			backoff.Reset()
 		}
-		for deadline := time.Now().Add(delay); time.Now().Before(deadline) && s.readCopyState(ctx, connection) == state; {
+		for deadline := time.Now().Add(delay); time.Now().Before(deadline) &&
+			s.readCopyState(ctx, connection) == state; {
 			if err := host.Sleep(ctx, minRefreshInterval); err != nil {
 				return err
 			}
@@ -168,7 +171,8 @@ func (s *Service) refreshPeriodically(ctx context.Context, connection *pgx.Conn)
 	}
 }
 
-// copyState changes at the end of the initial copy, at a cutover and when a DDL statement fails, each of which outdates the Status.
+// copyState changes at the end of the initial copy, at a cutover and when a DDL statement fails, each of which outdates
+// the Status.
 type copyState struct {
 	position     control.State
 	primarySite  string
@@ -212,14 +216,19 @@ func (s *Service) inspectDatabase(ctx context.Context, request CheckRequest) (pr
 }
 
 // handle is handleRequest for an endpoint without parameters.
-func handle[Response any](s *Service, endpoint rpc.Endpoint[rpc.Empty, Response], handler func(context.Context, *pgx.Conn) (Response, error)) {
+func handle[Response any](
+	s *Service, endpoint rpc.Endpoint[rpc.Empty, Response], handler func(context.Context, *pgx.Conn) (Response, error),
+) {
 	handleRequest(s, endpoint, func(ctx context.Context, connection *pgx.Conn, _ rpc.Empty) (Response, error) {
 		return handler(ctx, connection)
 	})
 }
 
 // handleRequest registers a handler that gets its own connection to the agent's database.
-func handleRequest[Request, Response any](s *Service, endpoint rpc.Endpoint[Request, Response], handler func(context.Context, *pgx.Conn, Request) (Response, error)) {
+func handleRequest[Request, Response any](
+	s *Service, endpoint rpc.Endpoint[Request, Response],
+	handler func(context.Context, *pgx.Conn, Request) (Response, error),
+) {
 	endpoint.Handle(s.environment.Server, func(ctx context.Context, request Request) (response Response, err error) {
 		err = withConnection(ctx, s.environment, func(connection *pgx.Conn) error {
 			response, err = handler(ctx, connection, request)
@@ -234,14 +243,17 @@ func withConnection(ctx context.Context, environment *host.Environment, use func
 	if errors.Is(err, postgres.ErrOtherCopy) {
 		return err
 	} else if err != nil {
-		return rpc.Errorf(rpc.CodeUnavailable, "connect to the database of %s at %s: %v", environment.Node.Shard, environment.Node.Site, err)
+		return rpc.Errorf(rpc.CodeUnavailable, "connect to the database of %s at %s: %v",
+			environment.Node.Shard, environment.Node.Site, err)
 	}
 	defer postgres.Close(connection)
 	return use(connection)
 }
 
 // callPrimary calls an endpoint of the agent of this shard's primary copy.
-func callPrimary[Request, Response any](ctx context.Context, environment *host.Environment, endpoint rpc.Endpoint[Request, Response], request Request) (Response, error) {
+func callPrimary[Request, Response any](
+	ctx context.Context, environment *host.Environment, endpoint rpc.Endpoint[Request, Response], request Request,
+) (Response, error) {
 	state, _ := environment.Topology.Get()
 	agent, _ := environment.Config.FindAgent(environment.Node.Shard, state.PrimarySite)
 	response, err := endpoint.Call(ctx, environment.Client, agent, request)

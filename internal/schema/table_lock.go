@@ -102,7 +102,8 @@ func retryTableSteps(ctx context.Context, connection *pgx.Conn, steps []Step, op
 		}
 		step, lockTimeout := steps[0], options.LockTimeout
 		var hasLongTransaction bool
-		row := connection.QueryRow(ctx, hasLongTransactionSQL, step.Table, maxTimeout.Seconds(), step.Lock == accessExclusive)
+		row := connection.QueryRow(ctx, hasLongTransactionSQL, step.Table, maxTimeout.Seconds(),
+			step.Lock == accessExclusive)
 		if err := row.Scan(&hasLongTransaction); err != nil {
 			return fmt.Errorf("list the locks on %s: %w", step.Table, err)
 		}
@@ -149,7 +150,8 @@ func describeBusyTables(ctx context.Context, connection *pgx.Conn, steps []Step,
 	if err := connection.QueryRow(ctx, lockHoldersSQL, names).Scan(&holders); err != nil {
 		return fmt.Errorf("list the locks on %s: %w", strings.Join(names, ", "), err)
 	}
-	return rpc.Errorf(rpc.CodeRefused, "could not lock %s within schema.max_lock_timeout (%s) in any attempt during %s "+
+	return rpc.Errorf(rpc.CodeRefused, "could not lock %s within schema.max_lock_timeout (%s) in any "+
+		"attempt during %s "+
 		"(writers: %s): end the long transactions that pg_locks shows on these tables, or raise "+
 		"schema.max_lock_timeout, and run the command again",
 		strings.Join(names, ", "), options.MaxLockTimeout, options.LockRetryTimeout, holders)

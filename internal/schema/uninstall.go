@@ -25,12 +25,14 @@ const stopTimeout = 15 * time.Second
 
 const (
 	dropPublicationsSQL = `DO $block$ BEGIN
-    EXECUTE coalesce((SELECT 'DROP PUBLICATION ' || string_agg(pubname, ', ') FROM pg_publication WHERE pubname ~ '` + control.PublicationPattern + `'), '');
+    EXECUTE coalesce((SELECT 'DROP PUBLICATION ' || string_agg(pubname, ', ') FROM pg_publication WHERE pubname ~ '` +
+		control.PublicationPattern + `'), '');
 END $block$;
 `
 	dropSchemaSQL = "DROP SCHEMA IF EXISTS " + control.SchemaName + " CASCADE;\n"
 	dropSlotsSQL  = "SELECT pg_terminate_backend(active_pid, 5000), pg_drop_replication_slot(slot_name)\n" +
-		"FROM pg_replication_slots WHERE database = current_database() AND NOT temporary AND starts_with(slot_name, '" + control.SlotPrefix + "');\n"
+		"FROM pg_replication_slots WHERE database = current_database() AND NOT temporary AND starts_with(slot_name, '" +
+		control.SlotPrefix + "');\n"
 )
 
 // EmergencySQL is a psql script that removes lagproof from one database without any node.
@@ -44,7 +46,8 @@ SET lock_timeout = '2s';
 ` + dropSlotsSQL + `
 -- 2. End the nodes' open transactions, stop publishing, and restore the replica identities that lagproof changed.
 SELECT pg_terminate_backend(pid, 5000) FROM pg_stat_activity
-WHERE datname = current_database() AND starts_with(application_name, '` + postgres.ApplicationNamePrefix + `') AND xact_start IS NOT NULL AND pid <> pg_backend_pid();
+WHERE datname = current_database() AND starts_with(application_name, '` + postgres.ApplicationNamePrefix +
+	`') AND xact_start IS NOT NULL AND pid <> pg_backend_pid();
 ` + dropPublicationsSQL + `SELECT format('ALTER TABLE ONLY %s REPLICA IDENTITY %s', oid::regclass, original_clause)
 FROM lagproof.replica_identity JOIN pg_class ON oid = table_oid \gexec
 
@@ -114,11 +117,13 @@ func (s *Service) dropSlots(ctx context.Context, connection *pgx.Conn) error {
 	defer cancel()
 	isStopped := func(state topology.State) bool { return !state.IsRunningAt(s.environment.Node.Site) }
 	if _, err := topology.WaitUntil(ctx, s.environment.Topology, isStopped); err != nil {
-		return rpc.Errorf(rpc.CodeRefused, "node %s has not learned within %s that the migration has stopped", s.environment.Node.Name, stopTimeout)
+		return rpc.Errorf(rpc.CodeRefused, "node %s has not learned within %s that the migration has stopped",
+			s.environment.Node.Name, stopTimeout)
 	}
 	for {
 		_, err := connection.Exec(ctx, dropSlotsSQL)
-		if sqlState := postgres.GetSQLState(err); sqlState == pgerrcode.ObjectInUse || sqlState == pgerrcode.UndefinedObject {
+		sqlState := postgres.GetSQLState(err)
+		if sqlState == pgerrcode.ObjectInUse || sqlState == pgerrcode.UndefinedObject {
 			if host.Sleep(ctx, 50*time.Millisecond) == nil {
 				continue
 			}

@@ -43,7 +43,9 @@ var getUpgradeSQL = sync.OnceValue(func() string {
 	}, "\n")
 })
 
-var getDefinitionsDigest = sync.OnceValue(func() string { return fmt.Sprintf("%x", sha256.Sum256([]byte(getUpgradeSQL()))) })
+var getDefinitionsDigest = sync.OnceValue(func() string {
+	return fmt.Sprintf("%x", sha256.Sum256([]byte(getUpgradeSQL())))
+})
 
 // upgrader inspects every new connection of an agent, so that no service uses an outdated schema lagproof, not
 // even after a failover to a standby that lacks the upgrade.
@@ -100,10 +102,14 @@ func (u *upgrader) upgradeSchema(ctx context.Context, connection *pgconn.PgConn)
 
 // runIfOutdated runs script in a transaction that excludes other upgrades and new DDL statements, but no read or
 // write. It leaves the transaction open after an error, upon which the connection is closed.
-func (u *upgrader) runIfOutdated(ctx context.Context, connection *pgconn.PgConn, script string) (hasRun bool, err error) {
+func (u *upgrader) runIfOutdated(
+	ctx context.Context, connection *pgconn.PgConn, script string,
+) (hasRun bool, err error) {
 	// An upgrade that a failover loses is repeated, so it does not wait for a standby.
 	err = connection.Exec(ctx, fmt.Sprintf(`BEGIN; SET LOCAL synchronous_commit = local; SET LOCAL lock_timeout = '%dms';
-		LOCK TABLE lagproof.format IN EXCLUSIVE MODE`, max(u.environment.Config.Schema.LockTimeout.Milliseconds(), 1))).Close()
+		LOCK TABLE lagproof.format IN EXCLUSIVE MODE`, max(
+		u.environment.Config.Schema.LockTimeout.Milliseconds(), 1,
+	))).Close()
 	if err != nil {
 		return false, err
 	}
@@ -114,5 +120,6 @@ func (u *upgrader) runIfOutdated(ctx context.Context, connection *pgconn.PgConn,
 	return err == nil, err
 }
 
-// GetSchemaVersion returns the version of schema lagproof as of the agent's latest connection, or 0 if it is not installed.
+// GetSchemaVersion returns the version of schema lagproof as of the agent's latest connection, or 0 if it is not
+// installed.
 func (s *Service) GetSchemaVersion() int { return int(s.upgrader.installedVersion.Load()) }

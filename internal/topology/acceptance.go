@@ -26,5 +26,7 @@ func (s *State) AddAcceptance(acceptance Acceptance) {
 
 // RevokeAcceptance has no effect if name is not accepted.
 func (s *State) RevokeAcceptance(name string) {
-	s.Acceptances = slices.DeleteFunc(s.Acceptances, func(acceptance Acceptance) bool { return acceptance.Name == name })
+	s.Acceptances = slices.DeleteFunc(s.Acceptances, func(acceptance Acceptance) bool {
+		return acceptance.Name == name
+	})
 }

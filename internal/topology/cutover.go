@@ -114,7 +114,10 @@ func (s *State) CommitCutover(attempt uint64, finalPositions map[string]change.P
 	}
 	s.Cutover.Phase, s.PrimarySite = CutoverCommitted, s.Cutover.TargetSite
 	s.Epoch++
-	start := EpochStart{Epoch: s.Epoch, Attempt: attempt, Site: s.PrimarySite, PreviousSite: s.Cutover.SourceSite, FinalPositions: finalPositions}
+	start := EpochStart{
+		Epoch: s.Epoch, Attempt: attempt, Site: s.PrimarySite, PreviousSite: s.Cutover.SourceSite,
+		FinalPositions: finalPositions,
+	}
 	if s.Cutover.IsPromotion {
 		start.Promotion, s.Promotion = s.Promotion, nil
 		s.RemoveSite(start.PreviousSite)

@@ -67,8 +67,9 @@ func (c *replicaComparer) followReplica(ctx context.Context) error {
 	group.Go(func() error { return c.scheduleLocalizations(ctx, cursor, queue) })
 	group.Go(func() error {
 		request := replicaRequest{
-			Epoch: c.verifier.state.Epoch, Position: max(cursor.Position, c.verifier.getFirstPosition()) - 1, DigestVersion: version.Digest,
-			HasLineages: true,
+			Epoch: c.verifier.state.Epoch, Position: max(cursor.Position, c.verifier.getFirstPosition()) - 1,
+			DigestVersion: version.Digest,
+			HasLineages:   true,
 		}
 		return checkpointsEndpoint.Receive(ctx, c.verifier.env.Client, c.agent, request, func(message []byte) error {
 			var batch checkpointBatch
@@ -105,12 +106,16 @@ func (c *replicaComparer) compareBatch(ctx context.Context, batch checkpointBatc
 			return err
 		}
 		if !checkpoint.HasDigestVersion(version.Digest) {
-			c.verifier.updateCopy(c.agent.Site, func(current *copyProgress) { current.releasablePosition = checkpoint.Position - 1 })
+			c.verifier.updateCopy(c.agent.Site, func(current *copyProgress) {
+				current.releasablePosition = checkpoint.Position - 1
+			})
 		}
 		if primaryCheckpoints[0].IsCatalogStale || checkpoint.IsCatalogStale {
 			continue
 		}
-		if err := host.SendValue(ctx, queue, &checkpointPair{primary: primaryCheckpoints[0], replica: checkpoint, comparedAt: time.Now()}); err != nil {
+		if err := host.SendValue(ctx, queue, &checkpointPair{
+			primary: primaryCheckpoints[0], replica: checkpoint, comparedAt: time.Now(),
+		}); err != nil {
 			return err
 		}
 	}
@@ -139,8 +144,10 @@ func (c *replicaComparer) finishResync(ctx context.Context) error {
 	}
 }
 
-// keepConnectionsOpen leaves idle connections to the replica, so that a localization spends no round trip on a handshake.
+// keepConnectionsOpen leaves idle connections to the replica, so that a localization spends no round trip on a
+// handshake.
 func (c *replicaComparer) keepConnectionsOpen(ctx context.Context) error {
-	StatusEndpoint.CallAll(ctx, c.verifier.env.Client, slices.Repeat([]config.Node{c.agent}, spareConnectionCount), rpc.Empty{})
+	StatusEndpoint.CallAll(ctx, c.verifier.env.Client,
+		slices.Repeat([]config.Node{c.agent}, spareConnectionCount), rpc.Empty{})
 	return host.Sleep(ctx, spareConnectionInterval)
 }

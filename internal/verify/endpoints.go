@@ -107,13 +107,15 @@ func (s *Service) registerEndpoints() {
 
 func (s *Service) checkEpoch(epoch uint64) error {
 	if state, _ := s.env.Topology.Get(); epoch < state.Epoch {
-		return rpc.Errorf(rpc.CodeRefused, "the request has epoch %d, which precedes the current epoch %d", epoch, state.Epoch)
+		return rpc.Errorf(rpc.CodeRefused, "the request has epoch %d, which precedes the current epoch %d",
+			epoch, state.Epoch)
 	}
 	return nil
 }
 
 // streamCheckpoints sends the checkpoints of one open digest index, and fails once that index closes. The verifier uses
-// each checkpoint as the base of the next, and after a failover another index can seal the same position with other rows.
+// each checkpoint as the base of the next, and after a failover another index can seal the same position with other
+// rows.
 func (s *Service) streamCheckpoints(ctx context.Context, request replicaRequest, send func([]byte) error) error {
 	var index *digestindex.Index
 	for after := request.Position; ; {
@@ -130,7 +132,8 @@ func (s *Service) streamCheckpoints(ctx context.Context, request replicaRequest,
 		switch {
 		case err != nil && index != nil && index.Context().Err() != nil:
 			if after != request.Position {
-				return rpc.Errorf(rpc.CodeUnavailable, "the digest index was closed: %v", context.Cause(index.Context()))
+				return rpc.Errorf(rpc.CodeUnavailable, "the digest index was closed: %v",
+					context.Cause(index.Context()))
 			}
 		case err != nil && !errors.Is(err, context.DeadlineExceeded):
 			return err

@@ -52,7 +52,9 @@ func (v *Verifier) collectEvidence(ctx context.Context, request EvidenceRequest)
 	if verdict.IsUndecidable(len(record.Sites)) {
 		return shard, nil
 	}
-	agents := slices.DeleteFunc(v.env.Config.SelectNodes(config.RoleAgent, v.env.Node.Shard, ""), func(agent config.Node) bool {
+	agents := slices.DeleteFunc(v.env.Config.SelectNodes(
+		config.RoleAgent, v.env.Node.Shard, "",
+	), func(agent config.Node) bool {
 		return record.GetPendingReason(agent.Site) != ""
 	})
 	digestsBySite := map[string]map[string]report.Copy{}
@@ -62,7 +64,8 @@ func (v *Verifier) collectEvidence(ctx context.Context, request EvidenceRequest)
 		}
 		digestsBySite[result.Node.Site] = result.Response
 	}
-	if shard.Tables = report.NewTables(record.Sites, digestsBySite); request.Table != "" && len(shard.Tables) == 0 {
+	shard.Tables = report.NewTables(record.Sites, digestsBySite)
+	if request.Table != "" && len(shard.Tables) == 0 {
 		return shard, newUnknownTableError(request)
 	}
 	return shard, nil
@@ -72,15 +75,20 @@ func (v *Verifier) collectEvidence(ctx context.Context, request EvidenceRequest)
 func (v *Verifier) collectStoredEvidence(request EvidenceRequest) (report.Shard, error) {
 	history := v.service.ledger
 	var record verdict.Record
-	if err := history.ScanRecords(request.Position, func(next verdict.Record) bool { record = next; return false }); err != nil {
+	if err := history.ScanRecords(request.Position, func(next verdict.Record) bool {
+		record = next
+		return false
+	}); err != nil {
 		return report.Shard{}, err
 	}
 	switch record.Position {
 	case request.Position:
 	case 0:
-		return report.Shard{}, rpc.Errorf(rpc.CodeRefused, "%s has no checkpoint at or after position %d", v.env.Node.Shard, request.Position)
+		return report.Shard{}, rpc.Errorf(rpc.CodeRefused, "%s has no checkpoint at or after position %d",
+			v.env.Node.Shard, request.Position)
 	default:
-		return report.Shard{}, rpc.Errorf(rpc.CodeRefused, "%s has no recorded checkpoint at position %d; the next is at position %d",
+		return report.Shard{}, rpc.Errorf(rpc.CodeRefused,
+			"%s has no recorded checkpoint at position %d; the next is at position %d",
 			v.env.Node.Shard, request.Position, record.Position)
 	}
 	shard := report.NewShard(v.env.Node.Shard, record, v.env.Config.Schema.Exclude)
@@ -94,7 +102,8 @@ func (v *Verifier) collectStoredEvidence(request EvidenceRequest) (report.Shard,
 	table := report.Table{Name: request.Table, Verdict: verdict.Match}
 	if shard.Verdict != verdict.Match {
 		table.Verdict = verdict.Pending
-		if table.MismatchCount, err = history.CountMismatchesAt(request.Position, request.Table, request.Range); table.MismatchCount > 0 {
+		table.MismatchCount, err = history.CountMismatchesAt(request.Position, request.Table, request.Range)
+		if table.MismatchCount > 0 {
 			table.Verdict = verdict.Mismatch
 		}
 	} else if !slices.Contains(tableNames, request.Table) {
@@ -115,14 +124,20 @@ func (v *Verifier) CheckTableName(ctx context.Context, name string) error {
 	}
 	defer postgres.Close(conn)
 	tables, err := catalog.LoadTables(ctx, conn, v.env.Config.Schema.Exclude)
-	if err == nil && !slices.ContainsFunc(tables, func(table *catalog.Table) bool { return table.Name.String() == name }) {
-		return rpc.Errorf(rpc.CodeInvalid, "%q is not a migrated table; name a table or leaf partition as SCHEMA.TABLE", name)
+	if err == nil && !slices.ContainsFunc(tables, func(table *catalog.Table) bool {
+		return table.Name.String() == name
+	}) {
+		return rpc.Errorf(rpc.CodeInvalid, "%q is not a migrated table; name a table or leaf partition as SCHEMA.TABLE",
+			name)
 	}
 	return err
 }
 
 func newUnknownTableError(request EvidenceRequest) error {
-	return rpc.Errorf(rpc.CodeInvalid, "%q is not a verified table at position %d; name a table or leaf partition as SCHEMA.TABLE", request.Table, request.Position)
+	return rpc.Errorf(
+		rpc.CodeInvalid, "%q is not a verified table at position %d; name a table or leaf partition as SCHEMA.TABLE",
+		request.Table, request.Position,
+	)
 }
 
 func (s *Service) readTableDigests(_ context.Context, request EvidenceRequest) (map[string]report.Copy, error) {
@@ -190,7 +205,9 @@ func (v *Verifier) startCutoverEvidence(start topology.EpochStart) {
 		record.Epoch, record.PrimarySite = start.Epoch-1, start.PreviousSite
 		shard := report.NewShard(v.env.Node.Shard, record, v.env.Config.Schema.Exclude)
 		if shard.Verdict == verdict.Match {
-			shard.Tables = report.NewTables([]string{start.Site}, map[string]map[string]report.Copy{start.Site: digests})
+			shard.Tables = report.NewTables([]string{start.Site}, map[string]map[string]report.Copy{
+				start.Site: digests,
+			})
 		}
 		return report.SaveCutoverShard(ctx, v.env.Topology, start.Epoch, shard)
 	})

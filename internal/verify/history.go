@@ -33,7 +33,8 @@ func (s *Service) closeEarlierDifferences() error {
 	state, _ := s.env.Topology.Get()
 	start, _ := state.FindEpochStart(state.Epoch)
 	comparison := ledger.Comparison{
-		Epoch: state.Epoch, PrimarySite: s.env.Node.Site, ReplicaCount: len(state.Sites) - 1, Position: start.GetStartPosition(s.env.Node.Shard),
+		Epoch: state.Epoch, PrimarySite: s.env.Node.Site, ReplicaCount: len(state.Sites) - 1,
+		Position: start.GetStartPosition(s.env.Node.Shard),
 	}
 	return s.ledger.CloseOtherDifferences(comparison, state.Sites)
 }
@@ -59,7 +60,8 @@ func (c *replicaComparer) importHistory(ctx context.Context) error {
 
 func (v *Verifier) newComparison(position change.Position) ledger.Comparison {
 	return ledger.Comparison{
-		Epoch: v.state.Epoch, PrimarySite: v.state.PrimarySite, ReplicaCount: len(v.state.Sites) - 1, Position: position,
+		Epoch: v.state.Epoch, PrimarySite: v.state.PrimarySite, ReplicaCount: len(v.state.Sites) - 1,
+		Position: position,
 		PreserveRows: func(keysByTable map[change.TableName][]change.Tuple) error {
 			ctx, cancel := context.WithTimeout(v.ctx, markerTimeout)
 			defer cancel()

@@ -41,7 +41,9 @@ type localization struct {
 	buffer      []localize.Difference
 }
 
-func (c *replicaComparer) scheduleLocalizations(ctx context.Context, cursor ledger.Cursor, queue <-chan *checkpointPair) error {
+func (c *replicaComparer) scheduleLocalizations(
+	ctx context.Context, cursor ledger.Cursor, queue <-chan *checkpointPair,
+) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentLocalizations)
 	var base *checkpointPair
@@ -57,7 +59,8 @@ func (c *replicaComparer) scheduleLocalizations(ctx context.Context, cursor ledg
 		for isBehind := time.Since(pair.comparedAt) > maxLocalizationBacklog; isBehind && len(queue) > 0; {
 			pair = <-queue
 		}
-		if base != nil && cursor.MatchPosition == 0 && !pair.isComplete() && pair.comparedAt.Sub(base.comparedAt) < buildLocalizationInterval {
+		if base != nil && cursor.MatchPosition == 0 && !pair.isComplete() &&
+			pair.comparedAt.Sub(base.comparedAt) < buildLocalizationInterval {
 			continue
 		}
 		// After a crash or a failover, a hasher may have sealed the position of the cursor again, with other contents.
@@ -70,7 +73,10 @@ func (c *replicaComparer) scheduleLocalizations(ctx context.Context, cursor ledg
 		default:
 			cursor.UncertainPosition = max(cursor.UncertainPosition, cursor.Position)
 		}
-		next := &localization{comparer: c, base: base, pair: pair, previousCursor: cursor, predecessorDone: predecessorDone, done: make(chan struct{})}
+		next := &localization{
+			comparer: c, base: base, pair: pair, previousCursor: cursor, predecessorDone: predecessorDone,
+			done: make(chan struct{}),
+		}
 		group.Go(func() error { return next.run(ctx) })
 		base, cursor, predecessorDone = pair, pair.getCursor(cursor), next.done
 	}
@@ -102,7 +108,8 @@ func (l *localization) run(ctx context.Context) error {
 
 func (l *localization) isDifferenceUnchanged() bool {
 	return l.base != nil && l.base != l.pair && l.base.isComplete() && l.pair.isComplete() &&
-		l.base.primary.SchemaDigest == l.pair.primary.SchemaDigest && l.base.replica.SchemaDigest == l.pair.replica.SchemaDigest &&
+		l.base.primary.SchemaDigest == l.pair.primary.SchemaDigest &&
+		l.base.replica.SchemaDigest == l.pair.replica.SchemaDigest &&
 		l.previousCursor.RootDifference == l.pair.getCursor(l.previousCursor).RootDifference
 }
 
@@ -111,8 +118,9 @@ func (l *localization) recordChanges(ctx context.Context) (err error) {
 	var outcomes map[change.TableName]localize.Outcome
 	if !l.pair.isEqual() {
 		comparison := localize.Comparison{
-			Index: service.hasher, Client: service.env.Client, Replica: l.comparer.agent, Interval: localize.Interval{Position: l.pair.primary.Position},
-			Reserve: l.waitForPredecessor,
+			Index: service.hasher, Client: service.env.Client, Replica: l.comparer.agent,
+			Interval: localize.Interval{Position: l.pair.primary.Position},
+			Reserve:  l.waitForPredecessor,
 			Report: func(ctx context.Context, differences []localize.Difference) error {
 				return l.bufferDifferences(ctx, differences, maxBufferedDifferences)
 			},
@@ -120,7 +128,8 @@ func (l *localization) recordChanges(ctx context.Context) (err error) {
 		if l.base != nil {
 			comparison.Interval.Base = l.base.primary.Position
 		}
-		// The checkpoint stream detects a dead link. Restarting it for a link that only became slow would cost two round trips.
+		// The checkpoint stream detects a dead link. Restarting it for a link that only became slow would cost two
+		// round trips.
 		for outcomes, err = comparison.Run(ctx); errors.Is(err, rpc.ErrIdleTimeout) && ctx.Err() == nil; {
 			outcomes, err = comparison.Run(ctx)
 		}
@@ -145,7 +154,8 @@ func (l *localization) recordChanges(ctx context.Context) (err error) {
 func (l *localization) bufferDifferences(ctx context.Context, differences []localize.Difference, flushCount int) error {
 	l.bufferMutex.Lock()
 	defer l.bufferMutex.Unlock()
-	if l.buffer = append(l.buffer, differences...); len(l.buffer) < flushCount {
+	l.buffer = append(l.buffer, differences...)
+	if len(l.buffer) < flushCount {
 		return nil
 	}
 	if err := l.waitForPredecessor(ctx); err != nil {

@@ -18,7 +18,8 @@ type metrics struct {
 func newMetrics(registry *prometheus.Registry, getStatus func() Status) *metrics {
 	factory := promauto.With(registry)
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "lagproof_verify_verified_position", Help: "Last position at which every copy matched; 0 on a replica's agent.",
+		Name: "lagproof_verify_verified_position",
+		Help: "Last position at which every copy matched; 0 on a replica's agent.",
 	}, func() float64 { return float64(getStatus().VerifiedPosition) })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "lagproof_verify_open_mismatches", Help: "Mismatches that are not repaired.",
@@ -31,11 +32,13 @@ func newMetrics(registry *prometheus.Registry, getStatus func() Status) *metrics
 	return &metrics{
 		verdicts: verdicts,
 		localizationDelay: factory.NewHistogram(prometheus.HistogramOpts{
-			Name: "lagproof_verify_localization_delay_seconds", Help: "Time from the comparison of differing roots until the keys are recorded.",
+			Name:    "lagproof_verify_localization_delay_seconds",
+			Help:    "Time from the comparison of differing roots until the keys are recorded.",
 			Buckets: prometheus.ExponentialBuckets(0.001, 4, 10),
 		}),
 		verdictDelay: factory.NewHistogram(prometheus.HistogramOpts{
-			Name: "lagproof_verify_verdict_delay_seconds", Help: "Time from the primary's seal of a checkpoint to its verdict.",
+			Name:    "lagproof_verify_verdict_delay_seconds",
+			Help:    "Time from the primary's seal of a checkpoint to its verdict.",
 			Buckets: prometheus.ExponentialBuckets(0.001, 4, 10),
 		}),
 	}

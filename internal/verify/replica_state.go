@@ -37,12 +37,17 @@ func (v *Verifier) GetReplicaStates() map[string]ReplicaState {
 }
 
 func (p copyProgress) getReplicaState() ReplicaState {
-	return ReplicaState{Position: p.cursor.Position, Outcomes: p.outcomes, IsInResync: p.isInResync(), MatchPosition: p.cursor.MatchPosition}
+	return ReplicaState{
+		Position: p.cursor.Position, Outcomes: p.outcomes, IsInResync: p.isInResync(),
+		MatchPosition: p.cursor.MatchPosition,
+	}
 }
 
 // WaitForResyncState waits until the IsInResync of the replica at site equals isInResync.
 func (v *Verifier) WaitForResyncState(ctx context.Context, site string, isInResync bool) (ReplicaState, error) {
-	current, err := v.progress.WaitUntil(ctx, func(current progress) bool { return current.copies[site].isInResync() == isInResync })
+	current, err := v.progress.WaitUntil(ctx, func(current progress) bool {
+		return current.copies[site].isInResync() == isInResync
+	})
 	return current.copies[site].getReplicaState(), err
 }
 
@@ -51,7 +56,8 @@ func (v *Verifier) WaitForResyncState(ctx context.Context, site string, isInResy
 func (v *Verifier) WaitForDifferences(ctx context.Context, site string, isResyncOnly bool) error {
 	_, err := v.progress.WaitUntil(ctx, func(current progress) bool {
 		replica := current.copies[site]
-		return v.service.ledger.GetCounts().Differences[site] > 0 && replica.err == nil && !replica.isCopying && (!isResyncOnly || replica.isInResync())
+		return v.service.ledger.GetCounts().Differences[site] > 0 && replica.err == nil && !replica.isCopying &&
+			(!isResyncOnly || replica.isInResync())
 	})
 	return cmp.Or(err, ctx.Err())
 }

@@ -47,7 +47,9 @@ type Service struct {
 }
 
 // New registers the endpoints.
-func New(env *host.Environment, logClient *changelog.Client, hasherService *hasher.Service, replicaService *replica.Service) (*Service, error) {
+func New(
+	env *host.Environment, logClient *changelog.Client, hasherService *hasher.Service, replicaService *replica.Service,
+) (*Service, error) {
 	poolConfig, err := postgres.ParsePoolConfig(env.GetDatabase(), "verify")
 	if err != nil {
 		return nil, err
@@ -72,7 +74,8 @@ func (s *Service) Run(ctx context.Context) error {
 	return nil
 }
 
-// runWithLedger returns at shutdown, or when the ledger turns out to be corrupt. The open mismatches are then localized again.
+// runWithLedger returns at shutdown, or when the ledger turns out to be corrupt. The open mismatches are then localized
+// again.
 func (s *Service) runWithLedger(ctx context.Context) error {
 	directory, err := s.env.CreateDirectory("ledger")
 	if err != nil {
@@ -143,7 +146,10 @@ func (s *Service) UseVerifier(ctx context.Context, use func(context.Context, *Ve
 }
 
 // HandleOnPrimary registers a handler that runs under UseVerifier.
-func HandleOnPrimary[Request, Response any](service *Service, endpoint rpc.Endpoint[Request, Response], handle func(*Verifier, context.Context, Request) (Response, error)) {
+func HandleOnPrimary[Request, Response any](
+	service *Service, endpoint rpc.Endpoint[Request, Response],
+	handle func(*Verifier, context.Context, Request) (Response, error),
+) {
 	endpoint.Handle(service.env.Server, func(ctx context.Context, request Request) (response Response, err error) {
 		err = service.UseVerifier(ctx, func(ctx context.Context, verifier *Verifier) (err error) {
 			response, err = handle(verifier, ctx, request)

@@ -70,7 +70,10 @@ func (s *Service) GetStatus() Status {
 
 func (v *Verifier) getStatus() Status {
 	current, _ := v.progress.Get()
-	status := Status{IsActive: true, Verdict: verdict.Match, VerifiedPosition: current.lastMatch.Position, ScrubbedAt: current.lastMatch.ScrubbedAt}
+	status := Status{
+		IsActive: true, Verdict: verdict.Match, VerifiedPosition: current.lastMatch.Position,
+		ScrubbedAt: current.lastMatch.ScrubbedAt,
+	}
 	var reasons []string
 	counts := v.service.ledger.GetCounts()
 	for _, site := range v.state.Sites {
@@ -80,7 +83,8 @@ func (v *Verifier) getStatus() Status {
 		}
 		copyStatus.OpenMismatchCount, copyStatus.DifferingRowCount = counts.Mismatches[site], counts.Differences[site]
 		if site == v.state.PrimarySite && copyStatus.OpenMismatchCount > 0 {
-			copyStatus.Verdict, copyStatus.Reason = verdict.Mismatch, site+": the primary is the outlier; 'lagproof repair' names the remedy"
+			copyStatus.Verdict, copyStatus.Reason = verdict.Mismatch, site+
+				": the primary is the outlier; 'lagproof repair' names the remedy"
 		}
 		status.OpenMismatchCount += copyStatus.OpenMismatchCount
 		status.Copies = append(status.Copies, copyStatus)
@@ -99,10 +103,14 @@ func (v *Verifier) getStatus() Status {
 }
 
 func (v *Verifier) describeCopy(site string, current copyProgress) CopyStatus {
-	status := CopyStatus{Site: site, Position: current.checkpoint.Position, Verdict: verdict.Pending, ScrubbedAt: current.checkpoint.ScrubbedAt}
+	status := CopyStatus{
+		Site: site, Position: current.checkpoint.Position, Verdict: verdict.Pending,
+		ScrubbedAt: current.checkpoint.ScrubbedAt,
+	}
 	status.IsUnreachable = site != v.state.PrimarySite && current.err != nil && rpc.GetCode(current.err) == ""
 	status.IsConnected = current.err == nil && time.Since(current.receivedAt) < emptyBatchInterval+checkpointGracePeriod
-	status.IsCopying, status.IsInResync, status.IsIndexComplete = current.isCopying, current.isInResync(), current.checkpoint.IsComplete
+	status.IsCopying, status.IsInResync, status.IsIndexComplete =
+		current.isCopying, current.isInResync(), current.checkpoint.IsComplete
 	switch {
 	case current.decision.Verdict == verdict.Mismatch && !current.isCopying:
 		status.Verdict, status.Reason = verdict.Mismatch, site+": differs from the primary"

@@ -163,7 +163,8 @@ func (v *Verifier) followPrimary(ctx context.Context) error {
 	}
 }
 
-// recordComparison stores what the primary and the copy at site sealed at one position, and publishes the resulting verdict.
+// recordComparison stores what the primary and the copy at site sealed at one position, and publishes the resulting
+// verdict.
 func (v *Verifier) recordComparison(site string, primary, checkpoint digest.Checkpoint) error {
 	part := verdict.Record{
 		Position: primary.Position, Epoch: v.state.Epoch, PrimarySite: v.state.PrimarySite, Sites: v.state.Sites,
@@ -180,7 +181,8 @@ func (v *Verifier) recordComparison(site string, primary, checkpoint digest.Chec
 		v.service.metrics.observeVerdict(decision.Verdict, time.Since(primary.SealedAt))
 	}
 	v.updateCopy(site, func(current *copyProgress) {
-		current.checkpoint, current.decision, current.comparedAt, current.err = checkpoint, part.DecideCopy(site), time.Now(), nil
+		current.checkpoint, current.decision, current.comparedAt, current.err =
+			checkpoint, part.DecideCopy(site), time.Now(), nil
 		current.primarySealedAt = primary.SealedAt
 	})
 	v.progress.Update(func(current *progress) {

@@ -40,7 +40,9 @@ func (v *Verifier) VerifyNow(ctx context.Context) (verdict.Decision, error) {
 	if current.decidedPosition < position {
 		site := v.state.PrimarySite
 		reason := "diverged: " + site + ", which stops the resync of the replicas"
-		return verdict.Decision{Position: position, Verdict: verdict.Mismatch, Reason: reason, OutlierSites: []string{site}}, nil
+		return verdict.Decision{
+			Position: position, Verdict: verdict.Mismatch, Reason: reason, OutlierSites: []string{site},
+		}, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, localizationTimeout)
 	defer cancel()
@@ -59,21 +61,26 @@ func (v *Verifier) VerifyNow(ctx context.Context) (verdict.Decision, error) {
 // ending, as of position or later. No checkpoint has a verdict then.
 func (v *Verifier) isResyncStopped(current progress, position change.Position) bool {
 	counts := v.service.ledger.GetCounts()
-	return counts.Mismatches[v.state.PrimarySite] > counts.OverwrittenCount && !slices.ContainsFunc(v.GetReplicaSites(), func(site string) bool {
-		replica := current.copies[site]
-		return !replica.isInResync() || replica.cursor.Position < position || !replica.cursor.IsComplete || counts.Differences[site] == 0
-	})
+	return counts.Mismatches[v.state.PrimarySite] > counts.OverwrittenCount &&
+		!slices.ContainsFunc(v.GetReplicaSites(), func(site string) bool {
+			replica := current.copies[site]
+			return !replica.isInResync() || replica.cursor.Position < position || !replica.cursor.IsComplete ||
+				counts.Differences[site] == 0
+		})
 }
 
-// waitForDecision waits for a match or mismatch at or after position, or for isResyncStopped. While a copy is being loaded or indexed,
-// it adds checkpoints, so that the verdict of a small database does not wait for the next periodic one.
+// waitForDecision waits for a match or mismatch at or after position, or for isResyncStopped. While a copy is being
+// loaded or indexed, it adds checkpoints, so that the verdict of a small database does not wait for the next periodic
+// one.
 func (v *Verifier) waitForDecision(ctx context.Context, position change.Position) (progress, error) {
 	for startTime := time.Now(); ; {
-		waitCtx, cancel := context.WithTimeout(ctx, max(minExtraCheckpointInterval, time.Since(startTime)/extraCheckpointDivisor))
+		waitCtx, cancel := context.WithTimeout(ctx, max(minExtraCheckpointInterval,
+			time.Since(startTime)/extraCheckpointDivisor))
 		current, err := v.progress.WaitUntil(waitCtx, func(current progress) bool {
 			return current.decidedPosition >= position || v.isResyncStopped(current, position)
 		})
-		if cancel(); err == nil || ctx.Err() != nil {
+		cancel()
+		if err == nil || ctx.Err() != nil {
 			return current, err
 		}
 		for _, state := range current.copies {
@@ -114,7 +121,9 @@ func (v *Verifier) CreateCheckpoint(ctx context.Context) (change.Position, error
 }
 
 // EmitCheckpoint emits marker, and waits up to timeout for its position.
-func (v *Verifier) EmitCheckpoint(ctx context.Context, marker change.Marker, timeout time.Duration) (change.Position, error) {
+func (v *Verifier) EmitCheckpoint(
+	ctx context.Context, marker change.Marker, timeout time.Duration,
+) (change.Position, error) {
 	return v.service.logClient.LogMarker(ctx, marker, timeout, func(ctx context.Context, marker change.Marker) error {
 		if _, err := v.service.logClient.GetHead(ctx); err != nil {
 			return err
@@ -129,7 +138,8 @@ func (v *Verifier) waitForRecord(ctx context.Context, position change.Position) 
 	var readError error
 	_, err := v.progress.WaitUntil(ctx, func(progress) bool {
 		record, _, readError = v.service.ledger.GetRecord(position)
-		return readError != nil || record.Decide().Verdict != verdict.Pending || len(record.Checkpoints) >= max(1, len(record.Sites))
+		return readError != nil || record.Decide().Verdict != verdict.Pending ||
+			len(record.Checkpoints) >= max(1, len(record.Sites))
 	})
 	return record, cmp.Or(err, readError)
 }

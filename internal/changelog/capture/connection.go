@@ -26,7 +26,8 @@ const (
 )
 
 // limitReorderBufferSQL keeps the walsender's reorder buffer within the processor's cache; see journal/slot-reading.md.
-const limitReorderBufferSQL = "SELECT set_config(name, least(setting::int, 256)::text || 'kB', false) FROM pg_settings WHERE name = 'logical_decoding_work_mem'"
+const limitReorderBufferSQL = "SELECT set_config(name, least(setting::int, 256)::text || 'kB', " +
+	"false) FROM pg_settings WHERE name = 'logical_decoding_work_mem'"
 
 // slotLocation is where a connection starts to read.
 type slotLocation struct {
@@ -51,7 +52,9 @@ type replicationConnection struct {
 
 // connect starts replication from the slot that selectSlot chooses in the new session. The connection lasts
 // until close or the end of ctx.
-func (s *Stream) connect(ctx context.Context, selectSlot func(context.Context, *pgx.Conn) (slotLocation, error)) (*replicationConnection, error) {
+func (s *Stream) connect(
+	ctx context.Context, selectSlot func(context.Context, *pgx.Conn) (slotLocation, error),
+) (*replicationConnection, error) {
 	config, err := postgres.ParseConfig(s.options.Database, component)
 	if err != nil {
 		return nil, err
@@ -66,7 +69,10 @@ func (s *Stream) connect(ctx context.Context, selectSlot func(context.Context, *
 	}
 	defer postgres.Close(session)
 
-	c := &replicationConnection{server: inspector{database: s.options.Database}, pacer: readPacer{maxInterval: s.maxReadInterval}, replyRequests: make(chan struct{}, 1)}
+	c := &replicationConnection{
+		server: inspector{database: s.options.Database}, pacer: readPacer{maxInterval: s.maxReadInterval},
+		replyRequests: make(chan struct{}, 1),
+	}
 	publications, err := c.prepareSession(ctx, session, s.options.IsReplica, selectSlot)
 	if err != nil {
 		return nil, err
@@ -106,7 +112,9 @@ func (c *replicationConnection) prepareSession(ctx context.Context, session *pgx
 	if c.start, err = selectSlot(ctx, session); err != nil {
 		return "", err
 	}
-	err = session.QueryRow(ctx, "SELECT pg_postmaster_start_time(), coalesce(string_agg(pubname, ','), $2) FROM pg_publication WHERE pubname ~ $1",
+	err = session.QueryRow(ctx,
+		"SELECT pg_postmaster_start_time(), coalesce(string_agg(pubname, ','), "+
+			"$2) FROM pg_publication WHERE pubname ~ $1",
 		control.PublicationPattern, control.PublicationName).Scan(&c.server.serverStartTime, &publications)
 	if err != nil {
 		return "", err
@@ -233,7 +241,9 @@ func (c *replicationConnection) sendStatusUpdates(ctx context.Context, stream *S
 // appendStatusUpdate encodes a standby status update; pglogrepl cannot send a zero flush location.
 func appendStatusUpdate(buffer []byte, writeLSN, flushLSN uint64, shouldRequestKeepalive bool) []byte {
 	data := []byte{pglogrepl.StandbyStatusUpdateByteID}
-	for _, field := range []uint64{writeLSN, flushLSN, flushLSN, uint64(time.Now().UnixMicro() - postgresEpochMicroseconds)} {
+	for _, field := range []uint64{
+		writeLSN, flushLSN, flushLSN, uint64(time.Now().UnixMicro() - postgresEpochMicroseconds),
+	} {
 		data = binary.BigEndian.AppendUint64(data, field)
 	}
 	data = append(data, 0)

@@ -66,7 +66,8 @@ func (d *decoder) recordContinuity() {
 // handleProgress is called when the server has sent every transaction that commits before lsn.
 func (d *decoder) handleProgress(lsn change.LSN) error {
 	if after := d.options.After; !d.isContinuous && lsn > after.CommitLSN {
-		return fmt.Errorf("%w: slot %s passed %s without repeating transaction %d", ErrContinuity, d.options.Slot, after.CommitLSN, after.XID)
+		return fmt.Errorf("%w: slot %s passed %s without repeating transaction %d",
+			ErrContinuity, d.options.Slot, after.CommitLSN, after.XID)
 	}
 	return nil
 }
@@ -79,7 +80,10 @@ func (d *decoder) decodeMessage(data []byte) error {
 	}
 	switch kind {
 	case pglogrepl.MessageTypeBegin:
-		return d.beginTransaction(change.Transaction{CommitLSN: fields.readLSN(), CommitTime: fields.readTime(), XID: fields.readUint32()}, &fields)
+		return d.beginTransaction(
+			change.Transaction{CommitLSN: fields.readLSN(), CommitTime: fields.readTime(), XID: fields.readUint32()},
+			&fields,
+		)
 	case pglogrepl.MessageTypeCommit:
 		return d.commitTransaction(readCommit(&fields).EndLSN, &fields)
 	case pglogrepl.MessageTypeStreamStart:
@@ -179,7 +183,9 @@ func (d *decoder) decodeContent(kind pglogrepl.MessageType, fields *fieldReader,
 	switch kind {
 	case pglogrepl.MessageTypeInsert, pglogrepl.MessageTypeUpdate, pglogrepl.MessageTypeDelete:
 		oid := fields.readUint32()
-		row := change.Change{Operation: change.Operation(kind), Old: fields.readTuple('K', 'O'), New: fields.readTuple('N', 'N')}
+		row := change.Change{
+			Operation: change.Operation(kind), Old: fields.readTuple('K', 'O'), New: fields.readTuple('N', 'N'),
+		}
 		if fields.err != nil {
 			return fields.err
 		}
@@ -190,7 +196,8 @@ func (d *decoder) decodeContent(kind pglogrepl.MessageType, fields *fieldReader,
 			return errTruncatedMessage
 		}
 		for range count {
-			if err := d.addChange(change.Change{Operation: change.OperationTruncate}, fields.readUint32(), relations); err != nil {
+			err := d.addChange(change.Change{Operation: change.OperationTruncate}, fields.readUint32(), relations)
+			if err != nil {
 				return err
 			}
 		}
@@ -234,8 +241,12 @@ func (d *decoder) addChange(row change.Change, oid uint32, relations relationCac
 	}
 	values := row.New.AppendValues(nil)
 	if len(values) != markerColumnCount {
-		return fmt.Errorf("a row of %s has %d columns; expected %d", control.MarkerTable, len(values), markerColumnCount)
+		return fmt.Errorf("a row of %s has %d columns; expected %d",
+			control.MarkerTable, len(values), markerColumnCount)
 	}
-	marker := &change.Marker{Token: string(values[0].Data), Kind: change.MarkerKind(values[1].Data), Payload: append([]byte(nil), values[2].Data...)}
+	marker := &change.Marker{
+		Token: string(values[0].Data), Kind: change.MarkerKind(values[1].Data),
+		Payload: append([]byte(nil), values[2].Data...),
+	}
 	return d.output.addChange(change.Change{Operation: change.OperationMarker, Marker: marker})
 }

@@ -23,12 +23,13 @@ const (
 	successorRetryDelay  = 30 * time.Second
 	prefetchReadInterval = 20 * time.Millisecond
 	slotAdvanceInterval  = 5 * time.Second
-	// maxReturnDistance is the WAL, in bytes, that the permanent slot may have to decode again when reading returns to it.
+	// maxReturnDistance is the WAL, in bytes, that the permanent slot may have to decode again when reading returns to
+	// it.
 	maxReturnDistance = 64 << 20
 )
 
-// allowsTemporarySlotSQL leaves slots and walsenders for a cutover, standbys and backups. Earlier minor releases can decode
-// part of a transaction in a new slot, and remove catalog rows too early when a slot is advanced.
+// allowsTemporarySlotSQL leaves slots and walsenders for a cutover, standbys and backups. Earlier minor releases can
+// decode part of a transaction in a new slot, and remove catalog rows too early when a slot is advanced.
 const allowsTemporarySlotSQL = `
 	SELECT version % 10000 >= CASE version / 10000 WHEN 15 THEN 14 WHEN 16 THEN 10 WHEN 17 THEN 6 ELSE 0 END
 		AND current_setting('max_replication_slots')::int - (SELECT count(*) FROM pg_replication_slots) > 3
@@ -130,10 +131,13 @@ func (s *Stream) advancePermanentSlot(ctx context.Context) {
 	for isNear := false; err == nil && !isNear; {
 		if err = host.Sleep(ctx, s.slotAdvanceInterval); err == nil {
 			_, err = session.Exec(ctx, `SELECT pg_replication_slot_advance(slot_name, $2::text::pg_lsn) FROM pg_replication_slots
-				WHERE slot_name = $1 AND confirmed_flush_lsn < $2::text::pg_lsn AND NOT active`, s.options.Slot, change.LSN(s.confirmedLSN.Load()).String())
+				WHERE slot_name = $1 AND confirmed_flush_lsn < $2::text::pg_lsn AND NOT active`, s.options.Slot,
+				change.LSN(s.confirmedLSN.Load()).String())
 		}
 		if err == nil {
-			err = session.QueryRow(ctx, "SELECT NOT active AND pg_current_wal_lsn() - restart_lsn < $2 FROM pg_replication_slots WHERE slot_name = $1",
+			err = session.QueryRow(ctx,
+				"SELECT NOT active AND pg_current_wal_lsn() - restart_lsn < $2 FROM pg_replication_slots WHERE "+
+					"slot_name = $1",
 				s.options.Slot, maxReturnDistance).Scan(&isNear)
 		}
 	}

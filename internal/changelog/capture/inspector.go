@@ -62,7 +62,9 @@ func (i *inspector) selectAborted(ctx context.Context, xids []uint32) (abortedXI
 // for example with a table rewrite, would make it repeat the same work for ever.
 func (i *inspector) checkWalSender(ctx context.Context, pid uint32) error {
 	var isRunning bool
-	err := i.queryValue(ctx, &isRunning, "SELECT EXISTS (SELECT FROM pg_replication_slots WHERE active_pid = $2) WHERE pg_postmaster_start_time() = $1", pid)
+	err := i.queryValue(ctx, &isRunning,
+		"SELECT EXISTS (SELECT FROM pg_replication_slots WHERE active_pid = $2) WHERE pg_postmaster_start_time() = $1",
+		pid)
 	if err == nil && !isRunning {
 		return errors.New("the walsender has ended")
 	}

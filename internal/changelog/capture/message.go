@@ -45,7 +45,8 @@ func (r *fieldReader) readTime() time.Time {
 
 func (r *fieldReader) readString() string {
 	text, remainder, isTerminated := bytes.Cut(r.data, []byte{0})
-	if r.data = remainder; !isTerminated {
+	r.data = remainder
+	if !isTerminated {
 		r.err = errTruncatedMessage
 	}
 	return string(text)
@@ -69,7 +70,8 @@ func (r *fieldReader) readRelation() *change.Relation {
 	}
 	for count := r.readUint16(); count > 0 && r.err == nil; count-- {
 		relation.Columns = append(relation.Columns, change.Column{
-			IsKey: r.readUint8()&1 != 0, Name: r.readString(), TypeOID: r.readUint32(), TypeModifier: int32(r.readUint32()),
+			IsKey: r.readUint8()&1 != 0, Name: r.readString(), TypeOID: r.readUint32(),
+			TypeModifier: int32(r.readUint32()),
 		})
 	}
 	return relation

@@ -34,7 +34,8 @@ func (s *Stream) explainOversizedRow(ctx context.Context, cause error) error {
 	slot := s.options.Slot
 	description, isCached := oversizedDescriptions.Load(slot)
 	if !isCached {
-		description = "a row probably exceeds the size of 1 GiB that PostgreSQL can send; lagproof check searches for it"
+		description = "a row probably exceeds the size of 1 GiB that PostgreSQL can send; " +
+			"lagproof check searches for it"
 		rows, err := findOversizedRows(ctx, s.options.Database)
 		if len(rows) > 0 {
 			description = fmt.Sprintf("table %s %s", rows[0].Table, rows[0].DescribeProblem())
@@ -60,7 +61,8 @@ func findOversizedRows(ctx context.Context, database postgres.Database) (rows []
 		names, _ := transaction.Query(ctx, "SELECT qualified_name FROM lagproof.excluded_table")
 		exclusions, err := pgx.CollectRows(names, pgx.RowTo[string])
 		if err == nil {
-			rows, _, err = catalog.FindOversizedRows(ctx, transaction, exclusions, catalog.MaxRowTextSize, oversizedSearchTimeout)
+			rows, _, err = catalog.FindOversizedRows(ctx, transaction, exclusions, catalog.MaxRowTextSize,
+				oversizedSearchTimeout)
 		}
 		return err
 	})

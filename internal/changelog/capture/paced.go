@@ -57,7 +57,10 @@ func newPacedDialer(dial pgconn.DialFunc) pgconn.DialFunc {
 		if socket, isTCP := connection.(*net.TCPConn); isTCP && time.Since(startTime) < maxNearbyRoundTrip {
 			_ = socket.SetReadBuffer(socketBufferSize) // The default size is only slower.
 		}
-		return &pacedConnection{Conn: connection, limiter: rate.NewLimiter(rate.Every(minReadInterval), smallReadBurst), buffer: make([]byte, readBufferSize)}, nil
+		return &pacedConnection{
+			Conn: connection, limiter: rate.NewLimiter(rate.Every(minReadInterval), smallReadBurst),
+			buffer: make([]byte, readBufferSize),
+		}, nil
 	}
 }
 

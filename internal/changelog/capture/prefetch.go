@@ -56,7 +56,8 @@ func (r *prefetchReader) Read(destination []byte) (int, error) {
 	if !r.isExhausted && r.getUnreadSize() == 0 {
 		r.shouldStop.Store(true)
 		<-r.stopped
-		if r.isExhausted = r.getUnreadSize() == 0; r.isExhausted {
+		r.isExhausted = r.getUnreadSize() == 0
+		if r.isExhausted {
 			r.close()
 		}
 	}

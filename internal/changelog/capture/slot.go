@@ -35,7 +35,9 @@ type Cursor struct {
 
 // GetCursor returns the Cursor of a reader that has processed every fragment of transaction.
 func GetCursor(transaction *change.Transaction) Cursor {
-	return Cursor{CommitLSN: transaction.CommitLSN, CommitMicroseconds: transaction.CommitTime.UnixMicro(), XID: transaction.XID}
+	return Cursor{
+		CommitLSN: transaction.CommitLSN, CommitMicroseconds: transaction.CommitTime.UnixMicro(), XID: transaction.XID,
+	}
 }
 
 // ReadSlot returns the location from which the slot can deliver transactions, or ErrContinuity if
@@ -75,7 +77,12 @@ func CreateSlot(ctx context.Context, querier postgres.Querier, name string) (Cur
 
 func replaceSlot(ctx context.Context, querier postgres.Querier, name string) error {
 	// Only an invalidated slot is dropped here: a concurrent caller may have just created a valid one.
-	_, err := querier.Exec(ctx, "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = $1 AND wal_status = 'lost'", name)
+	_, err := querier.Exec(
+		ctx,
+		"SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = $1 AND "+
+			"wal_status = 'lost'",
+		name,
+	)
 	if err != nil {
 		return err
 	}
@@ -100,7 +107,9 @@ func WaitForOpenTransactions(ctx context.Context, querier postgres.Querier) erro
 	var newestXID string
 	err := querier.QueryRow(ctx, "SELECT pg_current_xact_id()::text").Scan(&newestXID)
 	for hasEnded := false; err == nil; err = host.Sleep(ctx, slotPollInterval) {
-		err = querier.QueryRow(ctx, "SELECT pg_snapshot_xmin(pg_current_snapshot()) > $1::text::xid8", newestXID).Scan(&hasEnded)
+		err = querier.QueryRow(
+			ctx, "SELECT pg_snapshot_xmin(pg_current_snapshot()) > $1::text::xid8", newestXID,
+		).Scan(&hasEnded)
 		if err != nil || hasEnded {
 			break
 		}
@@ -114,7 +123,9 @@ func DropSlot(ctx context.Context, querier postgres.Querier, name string) error 
 		if err := DisconnectReader(ctx, querier, name); err != nil {
 			return err
 		}
-		_, err := querier.Exec(ctx, "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = $1", name)
+		_, err := querier.Exec(
+			ctx, "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = $1", name,
+		)
 		if state := postgres.GetSQLState(err); err == nil || state == pgerrcode.UndefinedObject {
 			return nil
 		} else if state != pgerrcode.ObjectInUse {
@@ -125,7 +136,10 @@ func DropSlot(ctx context.Context, querier postgres.Querier, name string) error 
 
 // DisconnectReader terminates the session that holds the slot, if there is one.
 func DisconnectReader(ctx context.Context, querier postgres.Querier, name string) error {
-	_, err := querier.Exec(ctx, "SELECT pg_terminate_backend(active_pid, 2000) FROM pg_replication_slots WHERE slot_name = $1 AND active", name)
+	_, err := querier.Exec(
+		ctx, "SELECT pg_terminate_backend(active_pid, 2000) FROM pg_replication_slots WHERE slot_name = $1 AND active",
+		name,
+	)
 	if err != nil {
 		return fmt.Errorf("disconnect the reader of slot %s: %w", name, err)
 	}

@@ -31,7 +31,9 @@ type spoolSet struct {
 }
 
 func newSpoolSet(directory string) spoolSet {
-	return spoolSet{directory: directory, files: map[uint32]*os.File{}, writer: bufio.NewWriterSize(nil, spoolBufferSize)}
+	return spoolSet{
+		directory: directory, files: map[uint32]*os.File{}, writer: bufio.NewWriterSize(nil, spoolBufferSize),
+	}
 }
 
 // createUnlinkedFile returns a file whose space is freed when it is closed or the process ends.
@@ -90,11 +92,15 @@ func (s *spoolSet) close() {
 }
 
 // replaySpool passes the messages of transaction xid to handle, except the changes of aborted subtransactions.
-func (s *spoolSet) replaySpool(xid uint32, selectAborted func([]uint32) ([]uint32, error), handle func(pglogrepl.MessageType, []byte) error) error {
+func (s *spoolSet) replaySpool(
+	xid uint32, selectAborted func([]uint32) ([]uint32, error), handle func(pglogrepl.MessageType, []byte) error,
+) error {
 	if s.files[xid] == nil {
 		return errMessageOrder
 	}
-	window := spoolWindow{reader: bufio.NewReaderSize(io.NewSectionReader(s.files[xid], 0, math.MaxInt64), spoolBufferSize)}
+	window := spoolWindow{
+		reader: bufio.NewReaderSize(io.NewSectionReader(s.files[xid], 0, math.MaxInt64), spoolBufferSize),
+	}
 	for {
 		if err := window.readMessages(); err != nil || len(window.messages) == 0 {
 			return err
@@ -105,7 +111,8 @@ func (s *spoolSet) replaySpool(xid uint32, selectAborted func([]uint32) ([]uint3
 		}
 		for _, message := range window.messages {
 			kind := pglogrepl.MessageType(message[0])
-			if _, isAborted := slices.BinarySearch(abortedXIDs, binary.BigEndian.Uint32(message[1:])); isAborted && kind != pglogrepl.MessageTypeRelation {
+			_, isAborted := slices.BinarySearch(abortedXIDs, binary.BigEndian.Uint32(message[1:]))
+			if isAborted && kind != pglogrepl.MessageTypeRelation {
 				continue
 			}
 			if err := handle(kind, message[streamedPrefixSize:]); err != nil {

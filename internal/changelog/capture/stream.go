@@ -167,7 +167,9 @@ func (r *slotReader) checkSlot(ctx context.Context, session *pgx.Conn) (slotLoca
 
 // receiveMessages reads connection and closes it. Without an error it ends after a transaction, and returns
 // the successor, or nil if shouldReturn is set.
-func (r *slotReader) receiveMessages(ctx context.Context, connection *replicationConnection, successors *handover, shouldReturn *atomic.Bool) (*replicationConnection, error) {
+func (r *slotReader) receiveMessages(
+	ctx context.Context, connection *replicationConnection, successors *handover, shouldReturn *atomic.Bool,
+) (*replicationConnection, error) {
 	defer connection.close()
 	messages := newDecoder(r.position,
 		func(batch []*change.Transaction) error { return host.SendValue(ctx, r.batches, batch) },

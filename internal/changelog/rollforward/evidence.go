@@ -41,7 +41,8 @@ func (r *recovery) collectEvidence(ctx context.Context) (found evidence, err err
 	var hasRestarted bool
 	var timeline int32
 	var flushedLSN uint64
-	err = r.connection.QueryRow(ctx, "SELECT pg_postmaster_start_time() <> $1, "+postgres.TimelineSQL+", pg_current_wal_flush_lsn() - '0/0'",
+	err = r.connection.QueryRow(ctx,
+		"SELECT pg_postmaster_start_time() <> $1, "+postgres.TimelineSQL+", pg_current_wal_flush_lsn() - '0/0'",
 		r.Anchor.ServerStartTime).Scan(&hasRestarted, &timeline, &flushedLSN)
 	if err != nil {
 		return found, err
@@ -59,13 +60,16 @@ func (r *recovery) collectEvidence(ctx context.Context) (found evidence, err err
 		found.mayBeBehind = found.isBehind
 		return found, err
 	}
-	found.isBehind = end.CommitLSN >= change.LSN(flushedLSN) || (hasRestarted && time.UnixMicro(end.CommitMicroseconds).Sub(r.Anchor.WriteTime) > maxAnchorAge)
+	found.isBehind = end.CommitLSN >= change.LSN(flushedLSN) ||
+		(hasRestarted && time.UnixMicro(end.CommitMicroseconds).Sub(r.Anchor.WriteTime) > maxAnchorAge)
 	found.mayBeBehind = found.isBehind || found.canDecode
 	return found, nil
 }
 
 // readSwitchLSN returns the end of the WAL that currentTimeline inherited from earlierTimeline.
-func readSwitchLSN(ctx context.Context, database postgres.Database, earlierTimeline, currentTimeline int32) (change.LSN, error) {
+func readSwitchLSN(
+	ctx context.Context, database postgres.Database, earlierTimeline, currentTimeline int32,
+) (change.LSN, error) {
 	config, err := postgres.ParseConfig(database, component)
 	if err != nil {
 		return 0, err

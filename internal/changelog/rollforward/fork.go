@@ -119,14 +119,19 @@ func (r *recovery) decodeSlot(ctx context.Context, decoded chan<- decodedTransac
 		return err
 	}
 	var current decodedTransaction
-	stream := capture.NewStream(capture.Options{Database: r.Database, Slot: r.Slot, SpoolDirectory: r.SpoolDirectory, After: r.Anchor.Cursor})
+	stream := capture.NewStream(capture.Options{
+		Database: r.Database, Slot: r.Slot, SpoolDirectory: r.SpoolDirectory, After: r.Anchor.Cursor,
+	})
 	err := stream.Run(ctx, func(batch []*change.Transaction) error {
 		for _, fragment := range batch {
 			if marker := fragment.GetLastMarker(); marker != nil && marker.Token == barrier.Token {
 				return errStopReading
 			}
 			if logged := slices.DeleteFunc(fragment.Changes, control.IsPositionChange); len(logged) > 0 {
-				current = decodedTransaction{capture.GetCursor(fragment), current.hasApplicationChange || slices.ContainsFunc(logged, isApplicationChange)}
+				current = decodedTransaction{
+					capture.GetCursor(fragment),
+					current.hasApplicationChange || slices.ContainsFunc(logged, isApplicationChange),
+				}
 			}
 			if fragment.HasMore || current.cursor.XID == 0 {
 				continue
@@ -153,11 +158,13 @@ func (r *recovery) decodeSlot(ctx context.Context, decoded chan<- decodedTransac
 const promotionEvidenceSQL = `
 	SELECT coalesce(current_setting('track_counts')::boolean AND pg_last_wal_replay_lsn() <= $1::text::pg_lsn AND NOT EXISTS (
 			SELECT FROM pg_stat_database WHERE datname = current_database() AND stats_reset > pg_postmaster_start_time()), false),
-		EXISTS (SELECT FROM pg_stat_user_tables WHERE schemaname <> '` + control.SchemaName + `' AND n_tup_ins + n_tup_upd + n_tup_del > 0)
+		EXISTS (SELECT FROM pg_stat_user_tables WHERE schemaname <> '` + control.SchemaName +
+	`' AND n_tup_ins + n_tup_upd + n_tup_del > 0)
 		OR EXISTS (SELECT FROM lagproof.ddl_history WHERE local_lsn >= $1::text::pg_lsn)
 		OR EXISTS (
 			SELECT FROM pg_class JOIN pg_namespace ON pg_namespace.oid = relnamespace, lagproof.log_anchor
-			WHERE ` + catalog.UserSchemaCondition + ` AND relkind = 'r' AND age(pg_class.xmin) BETWEEN 0 AND age(log_anchor.xmin))`
+			WHERE ` + catalog.UserSchemaCondition +
+	` AND relkind = 'r' AND age(pg_class.xmin) BETWEEN 0 AND age(log_anchor.xmin))`
 
 // requireNoWritesSincePromotion returns nil only if the fenced primary has provably accepted no write after switchLSN.
 func (r *recovery) requireNoWritesSincePromotion(ctx context.Context, switchLSN change.LSN) error {
@@ -166,13 +173,18 @@ func (r *recovery) requireNoWritesSincePromotion(ctx context.Context, switchLSN 
 			return err
 		}
 		var hasCompleteStatistics, hasWrites bool
-		switch err := r.connection.QueryRow(ctx, promotionEvidenceSQL, switchLSN.String()).Scan(&hasCompleteStatistics, &hasWrites); {
+		switch err := r.connection.QueryRow(ctx, promotionEvidenceSQL, switchLSN.String()).Scan(
+			&hasCompleteStatistics, &hasWrites,
+		); {
 		case err != nil:
 			return err
 		case hasWrites:
 			return errLaterWrites
 		case !hasCompleteStatistics:
-			return fmt.Errorf("%w: its statistics do not reach back to its promotion, so it may have accepted other writes", ErrDiverged)
+			return fmt.Errorf(
+				"%w: its statistics do not reach back to its promotion, so it may have accepted other writes",
+				ErrDiverged,
+			)
 		}
 	}
 	return nil

@@ -92,10 +92,15 @@ func Run(ctx context.Context, options Options) error {
 			return err
 		}
 		if options.Config.Log.OnDivergedPrimary == config.DivergedPrimaryFence {
-			return fmt.Errorf("%w; it stays fenced. To accept their loss and resync the replicas, run UPDATE lagproof.fence SET phase = '%s' on it", err, phaseLossAccepted)
+			return fmt.Errorf(
+				"%w; it stays fenced. To accept their loss and resync the replicas, "+
+					"run UPDATE lagproof.fence SET phase = '%s' on it",
+				err, phaseLossAccepted,
+			)
 		}
 	}
-	r.Logger.Error("logged transactions that the primary lacks are abandoned; the resync moves their rows to each replica's quarantine",
+	r.Logger.Error("logged transactions that the primary lacks are abandoned; "+
+		"the resync moves their rows to each replica's quarantine",
 		"last_position", r.End.Position)
 	return nil
 }
@@ -110,7 +115,8 @@ func (r *recovery) recoverPrimary(ctx context.Context, found evidence) error {
 		if err != nil || fork == r.End.Position {
 			return err
 		}
-		r.Logger.Warn("the primary lacks logged transactions; rolling it forward", "after_position", fork, "last_position", r.End.Position)
+		r.Logger.Warn("the primary lacks logged transactions; rolling it forward",
+			"after_position", fork, "last_position", r.End.Position)
 		_, err = r.enterPhase(ctx, phaseRollingForward, func(ctx context.Context, transaction pgx.Tx) error {
 			return apply.SkipToPosition(ctx, transaction, control.StatePrimary, r.End.Generation, fork)
 		})
@@ -122,7 +128,9 @@ func (r *recovery) recoverPrimary(ctx context.Context, found evidence) error {
 }
 
 // enterPhase fences the primary, and never returns to an earlier phase.
-func (r *recovery) enterPhase(ctx context.Context, phase fence.Phase, runBefore func(context.Context, pgx.Tx) error) (fence.State, error) {
+func (r *recovery) enterPhase(
+	ctx context.Context, phase fence.Phase, runBefore func(context.Context, pgx.Tx) error,
+) (fence.State, error) {
 	return fence.Apply(ctx, r.connection, fence.Transition{LockTimeout: fenceLockTimeout, RunBefore: runBefore, GetNext: func(state fence.State) (fence.State, bool) {
 		if state.Mode == fence.ModeOpen || state.Phase == phaseBehindLog {
 			state.Mode, state.Phase = fence.ModeRecovering, phase
@@ -136,7 +144,9 @@ func (r *recovery) applyLog(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	err = apply.Run(ctx, apply.Options{Database: r.Database, Config: r.Config.Apply, Start: row}, func(ctx context.Context, pipeline *apply.Pipeline) error {
+	err = apply.Run(ctx, apply.Options{
+		Database: r.Database, Config: r.Config.Apply, Start: row,
+	}, func(ctx context.Context, pipeline *apply.Pipeline) error {
 		if err := r.readLog(ctx, row.AppliedPosition, pipeline.Append); err != nil {
 			return err
 		}
@@ -167,7 +177,9 @@ func ReopenFence(ctx context.Context, database postgres.Database) error {
 		return err
 	}
 	_, err = fence.Apply(ctx, connection, fence.Transition{LockTimeout: fenceLockTimeout, GetNext: func(state fence.State) (fence.State, bool) {
-		return fence.State{Mode: fence.ModeOpen, Epoch: state.Epoch, Attempt: state.Attempt}, state.Mode == fence.ModeRecovering
+		return fence.State{
+			Mode: fence.ModeOpen, Epoch: state.Epoch, Attempt: state.Attempt,
+		}, state.Mode == fence.ModeRecovering
 	}})
 	return err
 }

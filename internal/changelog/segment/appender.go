@@ -67,7 +67,9 @@ func (a *Appender) AppendBlock(block Block) error {
 			return err
 		}
 	}
-	a.next = location{offset: a.next.offset + int64(storedHeaderSize+len(block.Payload)), position: block.End.Position, chain: chain}
+	a.next = location{
+		offset: a.next.offset + int64(storedHeaderSize+len(block.Payload)), position: block.End.Position, chain: chain,
+	}
 	if block.Partial {
 		return nil
 	}

@@ -89,7 +89,9 @@ func (b *Builder) appendChange(payload []byte, row *change.Change) []byte {
 }
 
 func encodeRelation(relation *change.Relation) []byte {
-	buffer := appendString(appendString(binary.AppendVarint(nil, int64(relation.OID)), relation.Name.Schema), relation.Name.Table)
+	buffer := appendString(
+		appendString(binary.AppendVarint(nil, int64(relation.OID)), relation.Name.Schema), relation.Name.Table,
+	)
 	buffer = append(buffer, encodeFlag(relation.HasFullIdentity, 1))
 	for _, column := range relation.Columns {
 		buffer = binary.AppendVarint(appendString(buffer, column.Name), int64(column.TypeOID))

@@ -15,7 +15,8 @@ import (
 
 const maxCachedRelations = 1 << 16
 
-var decompressor, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(codecConcurrency), zstd.WithDecoderMaxMemory(math.MaxInt32))
+var decompressor, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(codecConcurrency),
+	zstd.WithDecoderMaxMemory(math.MaxInt32))
 
 var errInvalidField = errors.New("a field is truncated or out of range")
 
@@ -52,7 +53,8 @@ func (d *Decoder) DecodeBlock(block Block) ([]*change.Transaction, error) {
 		fragment.HasMore = block.Partial && len(changes) == 0
 		fragments, position = append(fragments, fragment), fragment.EndPosition()
 	}
-	if payload.checkCount(int64(len(payload.data)), 0, 0); payload.err != nil {
+	payload.checkCount(int64(len(payload.data)), 0, 0)
+	if payload.err != nil {
 		return nil, fmt.Errorf("%w: the block after position %d: %w", ErrCorrupt, block.After, payload.err)
 	}
 	return fragments, nil
@@ -110,8 +112,12 @@ func (r *payloadReader) readTuple(isPresent bool) (tuple change.Tuple) {
 }
 
 func (r *payloadReader) readChange(row *change.Change) {
-	if row.Operation = change.Operation(r.readUint8()); row.Operation == change.OperationMarker {
-		row.Marker = &change.Marker{Kind: change.MarkerKind(r.readString()), Token: string(r.readString()), Payload: append([]byte(nil), r.readString()...)}
+	row.Operation = change.Operation(r.readUint8())
+	if row.Operation == change.OperationMarker {
+		row.Marker = &change.Marker{
+			Kind: change.MarkerKind(r.readString()), Token: string(r.readString()),
+			Payload: append([]byte(nil), r.readString()...),
+		}
 		return
 	}
 	index := r.checkCount(r.readInteger(), 0, len(r.relations))
@@ -119,7 +125,8 @@ func (r *payloadReader) readChange(row *change.Change) {
 		r.relations = append(r.relations, r.readRelation())
 	}
 	flags := r.readUint8()
-	row.Relation, row.Old, row.New = r.relations[index], r.readTuple(flags&flagHasOld != 0), r.readTuple(flags&flagHasNew != 0)
+	row.Relation, row.Old, row.New =
+		r.relations[index], r.readTuple(flags&flagHasOld != 0), r.readTuple(flags&flagHasNew != 0)
 	r.recordError(row.Validate())
 }
 
@@ -136,10 +143,12 @@ func (r *payloadReader) readRelation() *change.Relation {
 	}
 	for len(fields.data) > 0 {
 		relation.Columns = append(relation.Columns, change.Column{
-			Name: string(fields.readString()), TypeOID: uint32(fields.readInteger()), TypeModifier: int32(fields.readInteger()), IsKey: fields.readUint8() != 0,
+			Name: string(fields.readString()), TypeOID: uint32(fields.readInteger()),
+			TypeModifier: int32(fields.readInteger()), IsKey: fields.readUint8() != 0,
 		})
 	}
-	if r.recordError(fields.err); r.err == nil {
+	r.recordError(fields.err)
+	if r.err == nil {
 		r.cache[string(encoding)] = relation
 	}
 	return relation

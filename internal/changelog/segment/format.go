@@ -111,11 +111,13 @@ func encodeSegmentHeader(start Point) []byte {
 
 func parseSegmentHeader(header []byte) (Point, error) {
 	body, checksum := header[:segmentHeaderSize-crc32.Size], header[segmentHeaderSize-crc32.Size:]
-	if string(body[:len(segmentMagic)]) != segmentMagic || crc32.Checksum(body, castagnoliTable) != binary.LittleEndian.Uint32(checksum) {
+	if string(body[:len(segmentMagic)]) != segmentMagic ||
+		crc32.Checksum(body, castagnoliTable) != binary.LittleEndian.Uint32(checksum) {
 		return Point{}, fmt.Errorf("%w: invalid segment header", ErrCorrupt)
 	}
 	if version := body[len(segmentMagic)]; version != formatVersion {
-		return Point{}, fmt.Errorf("segment has format version %d; this program reads version %d", version, formatVersion)
+		return Point{}, fmt.Errorf("segment has format version %d; this program reads version %d",
+			version, formatVersion)
 	}
 	return parsePoint(body[len(segmentMagic)+1:]), nil
 }

@@ -73,7 +73,9 @@ func (l *Log) loadFile(entry fs.DirEntry) error {
 	case deletedExtension:
 		return l.loadTombstone(entry.Name())
 	}
-	if _, err := fmt.Sscanf(entry.Name(), sealedNameFormat, &loaded.end.Generation, &loaded.after, &loaded.end.Position); err != nil {
+	if _, err := fmt.Sscanf(
+		entry.Name(), sealedNameFormat, &loaded.end.Generation, &loaded.after, &loaded.end.Position,
+	); err != nil {
 		return fmt.Errorf("%s is not a segment; move it out of the log directory: %w", loaded.path, err)
 	}
 	info, err := entry.Info()
@@ -140,7 +142,8 @@ func (l *Log) GetRanges() []Range {
 func (l *Log) getRangesLocked() []Range {
 	var ranges []Range
 	for _, s := range l.segments {
-		if last := len(ranges) - 1; last >= 0 && ranges[last].Generation == s.end.Generation && ranges[last].Through >= s.after {
+		last := len(ranges) - 1
+		if last >= 0 && ranges[last].Generation == s.end.Generation && ranges[last].Through >= s.after {
 			ranges[last].Through = max(ranges[last].Through, s.end.Position)
 		} else {
 			ranges = append(ranges, s.getRange())

@@ -88,9 +88,11 @@ func (r *Reader) selectSegment() error {
 	r.segment, r.scanner = selected, opened
 	if opened.start.Generation != r.generation || opened.start.Position != selected.after {
 		r.Close()
-		return r.log.handleReadErrorLocked(selected, fmt.Errorf("%w: the segment header does not match the file name", ErrCorrupt))
+		return r.log.handleReadErrorLocked(selected, fmt.Errorf("%w: the segment header does not match the file name",
+			ErrCorrupt))
 	}
-	if count := sort.Search(len(selected.index), func(i int) bool { return selected.index[i].position > r.position }); count > 0 {
+	count := sort.Search(len(selected.index), func(i int) bool { return selected.index[i].position > r.position })
+	if count > 0 {
 		opened.next = selected.index[count-1]
 	}
 	return nil

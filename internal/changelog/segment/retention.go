@@ -22,7 +22,8 @@ func (l *Log) getTombstonePath(position change.Position) string {
 func (l *Log) loadTombstone(name string) error {
 	var position change.Position
 	if _, err := fmt.Sscanf(name, tombstoneNameFormat, &position); err != nil {
-		return fmt.Errorf("%s is not a tombstone; move it out of the log directory: %w", filepath.Join(l.directory, name), err)
+		return fmt.Errorf("%s is not a tombstone; move it out of the log directory: %w",
+			filepath.Join(l.directory, name), err)
 	}
 	l.deletedThrough = max(l.deletedThrough, position)
 	return nil
@@ -40,7 +41,8 @@ func (l *Log) DeleteSegments(released change.Position, maximumBytes int64) (dele
 		if oldest == last || oldest.active || (oldest.end.Position > released && size <= maximumBytes) {
 			break
 		}
-		paths, deletedThrough, size = append(paths, oldest.path), max(deletedThrough, oldest.end.Position), size-oldest.size
+		paths, deletedThrough, size =
+			append(paths, oldest.path), max(deletedThrough, oldest.end.Position), size-oldest.size
 	}
 	previous := l.deletedThrough
 	l.deletedThrough = max(previous, deletedThrough)
@@ -67,7 +69,8 @@ func (l *Log) FindGaps(offered []Range) []Range {
 	after := l.deletedThrough
 	for _, storedRange := range l.getRangesLocked() {
 		for _, gap := range offered {
-			if gap.After, gap.Through = max(gap.After, after), min(gap.Through, storedRange.After); gap.After < gap.Through {
+			gap.After, gap.Through = max(gap.After, after), min(gap.Through, storedRange.After)
+			if gap.After < gap.Through {
 				gaps = append(gaps, gap)
 			}
 		}

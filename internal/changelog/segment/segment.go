@@ -51,7 +51,8 @@ func (s *segment) extendTo(end Point, next location) {
 
 // renameToSealed names the file after its range. Its content must already be durable.
 func (s *segment) renameToSealed() error {
-	path := filepath.Join(filepath.Dir(s.path), fmt.Sprintf(sealedNameFormat, s.end.Generation, s.after, s.end.Position))
+	path := filepath.Join(filepath.Dir(s.path), fmt.Sprintf(sealedNameFormat, s.end.Generation,
+		s.after, s.end.Position))
 	if err := os.Rename(s.path, path); err != nil {
 		return err
 	}
@@ -84,7 +85,9 @@ func openScanner(path string, flag int) (*scanner, error) {
 }
 
 func getFirstLocation(segmentHeader []byte, start Point) location {
-	return location{offset: int64(segmentHeaderSize), position: start.Position, chain: extendChain(chainHash{}, segmentHeader)}
+	return location{
+		offset: int64(segmentHeaderSize), position: start.Position, chain: extendChain(chainHash{}, segmentHeader),
+	}
 }
 
 func (s *scanner) readAt(buffer []byte, offset int64) error {
@@ -106,7 +109,9 @@ func (s *scanner) readHeader() (blockHeader, error) {
 		return blockHeader{}, fmt.Errorf("%w: chain hash mismatch at offset %d", ErrCorrupt, s.next.offset)
 	}
 	header := parseBlockHeader(stored[:])
-	s.next = location{offset: s.next.offset + storedHeaderSize + header.payloadSize, position: header.End.Position, chain: chain}
+	s.next = location{
+		offset: s.next.offset + storedHeaderSize + header.payloadSize, position: header.End.Position, chain: chain,
+	}
 	return header, nil
 }
 

@@ -65,17 +65,22 @@ func NewConfig(options Options, allocatePort func() (int, error)) (*config.Confi
 
 func (o Options) getSiteNames() ([]string, error) {
 	if len(o.Sources) == 0 || len(o.Targets) == 0 || len(o.Targets)%len(o.Sources) != 0 {
-		return nil, fmt.Errorf("expected one --source per shard and one --target per shard and target site, found %d and %d", len(o.Sources), len(o.Targets))
+		return nil, fmt.Errorf(
+			"expected one --source per shard and one --target per shard and target site, found %d and %d",
+			len(o.Sources), len(o.Targets),
+		)
 	}
 	siteCount := 1 + len(o.Targets)/len(o.Sources)
 	if len(o.Hosts) > 0 && len(o.Hosts) != siteCount {
-		return nil, fmt.Errorf("--hosts lists %d hosts; expected one for each of the %d sites, the source first", len(o.Hosts), siteCount)
+		return nil, fmt.Errorf("--hosts lists %d hosts; expected one for each of the %d sites, the source first",
+			len(o.Hosts), siteCount)
 	}
 	if len(o.Sites) == siteCount {
 		return o.Sites, nil
 	}
 	if len(o.Sites) > 0 || siteCount > maxDefaultSiteCount {
-		return nil, fmt.Errorf("--sites lists %d names; expected one for each of the %d sites, the source first", len(o.Sites), siteCount)
+		return nil, fmt.Errorf("--sites lists %d names; expected one for each of the %d sites, the source first",
+			len(o.Sites), siteCount)
 	}
 	names := []string{"onprem"}
 	for index := range siteCount - 1 {
@@ -96,7 +101,8 @@ func (o Options) newShards(sites []string) ([]config.Shard, error) {
 		databaseName := cmp.Or(parsed.Database, parsed.User)
 		database := fmt.Sprintf("%s:%d/%s", parsed.Host, parsed.Port, databaseName)
 		if firstSite, isDuplicate := sitesByDatabase[database]; isDuplicate {
-			return nil, fmt.Errorf("database %s is given twice, for sites %s and %s; each copy needs its own", database, firstSite, site)
+			return nil, fmt.Errorf("database %s is given twice, for sites %s and %s; each copy needs its own",
+				database, firstSite, site)
 		}
 		sitesByDatabase[database] = site
 		if index < len(shards) {

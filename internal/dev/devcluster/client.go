@@ -37,7 +37,8 @@ func Up(ctx context.Context, options Options, supervisorArguments []string, repo
 	defer func() { _ = lockFile.Close() }()
 	for _, name := range clusterEntries {
 		if _, err := os.Lstat(filepath.Join(options.Directory, name)); err == nil {
-			return rpc.Errorf(rpc.CodeInvalid, "%s already contains %s; choose another --dir, or delete this one", options.Directory, name)
+			return rpc.Errorf(rpc.CodeInvalid, "%s already contains %s; choose another --dir, or delete this one",
+				options.Directory, name)
 		}
 	}
 	if err = startSupervisor(ctx, options, supervisorArguments, lockFile, reportProgress); err != nil {
@@ -48,10 +49,13 @@ func Up(ctx context.Context, options Options, supervisorArguments []string, repo
 	return err
 }
 
-func startSupervisor(ctx context.Context, options Options, arguments []string, lockFile *os.File, reportProgress func(string)) error {
+func startSupervisor(
+	ctx context.Context, options Options, arguments []string, lockFile *os.File, reportProgress func(string),
+) error {
 	executablePath, pathErr := os.Executable()
 	input, encodeErr := json.Marshal(options)
-	logFile, logErr := os.OpenFile(GetLogPath(options.Directory, supervisorName), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	logFile, logErr := os.OpenFile(GetLogPath(options.Directory, supervisorName),
+		os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	defer func() { _ = logFile.Close() }()
 	if err := errors.Join(pathErr, encodeErr, logErr); err != nil {
 		return err
@@ -122,7 +126,9 @@ func GetStatus(ctx context.Context, directory string) (Status, error) {
 	return callSupervisor(ctx, directory, statusEndpoint, rpc.Empty{})
 }
 
-func callSupervisor[Request, Response any](ctx context.Context, directory string, endpoint rpc.Endpoint[Request, Response], request Request) (response Response, err error) {
+func callSupervisor[Request, Response any](
+	ctx context.Context, directory string, endpoint rpc.Endpoint[Request, Response], request Request,
+) (response Response, err error) {
 	supervisor, err := readSupervisorFile(directory)
 	if err != nil {
 		return response, err

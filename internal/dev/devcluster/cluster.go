@@ -38,7 +38,10 @@ func newCluster(ctx context.Context, options Options) (*cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	created := &cluster{options: options, executablePath: executablePath, network: newNetwork(), disks: tmpfsDisks{}, password: rand.Text()}
+	created := &cluster{
+		options: options, executablePath: executablePath, network: newNetwork(), disks: tmpfsDisks{},
+		password: rand.Text(),
+	}
 	return created, created.planLayout(ctx)
 }
 
@@ -63,7 +66,8 @@ func (c *cluster) start(ctx context.Context, reportProgress func(string)) error 
 		return err
 	}
 	reportProgress(fmt.Sprintf("starting %d nodes", len(c.nodes)))
-	if err := runForEach(ctx, c.nodes, func(ctx context.Context, node *node) error { return node.startProcess(ctx) }); err != nil {
+	err := runForEach(ctx, c.nodes, func(ctx context.Context, node *node) error { return node.startProcess(ctx) })
+	if err != nil {
 		return err
 	}
 	return c.writeEndpoints()
@@ -82,7 +86,8 @@ func (c *cluster) writeConfig(ctx context.Context) error {
 		return err
 	}
 	if c.options.NodeBinary != "" {
-		return statefile.WriteEncoded(filepath.Join(c.options.Directory, ConfigFileName), configuration.EncodeWithoutDefaults)
+		return statefile.WriteEncoded(filepath.Join(c.options.Directory, ConfigFileName),
+			configuration.EncodeWithoutDefaults)
 	}
 	return statefile.WriteEncoded(filepath.Join(c.options.Directory, ConfigFileName), configuration.Encode)
 }

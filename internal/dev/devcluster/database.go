@@ -54,12 +54,14 @@ func (d *database) createEmpty(ctx context.Context) error {
 	if err := server.Start(ctx); err != nil {
 		return err
 	}
-	verifier, err := server.RunSQL(ctx, pgserver.MaintenanceDatabase, "SELECT rolpassword FROM pg_authid WHERE rolname = user")
+	verifier, err := server.RunSQL(ctx, pgserver.MaintenanceDatabase,
+		"SELECT rolpassword FROM pg_authid WHERE rolname = user")
 	if err != nil {
 		return err
 	}
 	d.passwordVerifier.CompareAndSwap(nil, &verifier)
-	_, err = server.RunSQL(ctx, pgserver.MaintenanceDatabase, "ALTER ROLE "+pgserver.Superuser+d.formatPassword(), "CREATE DATABASE "+Database,
+	_, err = server.RunSQL(ctx, pgserver.MaintenanceDatabase, "ALTER ROLE "+pgserver.Superuser+d.formatPassword(),
+		"CREATE DATABASE "+Database,
 		"CREATE ROLE "+nodeRole+" SUPERUSER REPLICATION"+d.formatPassword())
 	if slot := server.Config().InheritedSlot; err == nil && slot != "" {
 		_, err = server.RunSQL(ctx, Database, "SELECT pg_create_logical_replication_slot('"+slot+"', 'test_decoding')")
@@ -110,7 +112,8 @@ func (d *database) startStandby(ctx context.Context) error {
 		return standby.Start(ctx)
 	}
 	if !d.getPrimary().IsRunning() {
-		return rpc.Errorf(rpc.CodeRefused, "the standby is empty and its primary is not running; start node %s first", d.name)
+		return rpc.Errorf(rpc.CodeRefused, "the standby is empty and its primary is not running; start node %s first",
+			d.name)
 	}
 	return d.rebuildStandby(ctx)
 }

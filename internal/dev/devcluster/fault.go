@@ -40,7 +40,8 @@ type Fault struct {
 	Peer string `json:"Peer"`
 	// Only limits a node fault to the node's "process" or its "database".
 	Only string `json:"Only"`
-	// Binary is the absolute path of the executable that a node runs from its restart on. The default is its current one.
+	// Binary is the absolute path of the executable that a node runs from its restart on. The default is its current
+	// one.
 	Binary string `json:"binary"`
 }
 
@@ -48,7 +49,8 @@ func (f Fault) validate() error {
 	operands, isKnown := faultOperands[f.Kind]
 	switch {
 	case !isKnown:
-		return fmt.Errorf("unknown fault %q; expected one of %s", f.Kind, strings.Join(slices.Sorted(maps.Keys(faultOperands)), ", "))
+		return fmt.Errorf("unknown fault %q; expected one of %s",
+			f.Kind, strings.Join(slices.Sorted(maps.Keys(faultOperands)), ", "))
 	case len(f.Operands) != len(strings.Fields(operands)):
 		return fmt.Errorf("expected %q, found operands %q", strings.TrimSpace(f.Kind+" "+operands), f.Operands)
 	case !slices.Contains([]string{"", directionIn, directionOut, directionBoth}, f.Direction):
@@ -56,7 +58,8 @@ func (f Fault) validate() error {
 	case !slices.Contains([]string{"", onlyProcess, onlyDatabase}, f.Only):
 		return fmt.Errorf("--only is %q; expected process or database", f.Only)
 	case f.Only != "" && operands != "NODE", f.Direction+f.Peer != "" && !strings.HasPrefix(operands, "SITE"):
-		return fmt.Errorf("--only applies to a NODE, and --direction and --peer to a SITE; fault %s takes %q", f.Kind, operands)
+		return fmt.Errorf("--only applies to a NODE, and --direction and --peer to a SITE; fault %s takes %q",
+			f.Kind, operands)
 	case f.Binary != "" && f.Kind != "restart":
 		return fmt.Errorf("--binary applies to the fault restart, not to %s", f.Kind)
 	case f.Peer != "":

@@ -53,7 +53,9 @@ func (c *cluster) planLayout(ctx context.Context) error {
 }
 
 func (c *cluster) newServerConfig(ctx context.Context, site string) (serverConfig pgserver.Config, err error) {
-	serverConfig = pgserver.Config{Password: c.password, Settings: map[string]string{}, InitdbArguments: c.options.InitdbArguments}
+	serverConfig = pgserver.Config{
+		Password: c.password, Settings: map[string]string{}, InitdbArguments: c.options.InitdbArguments,
+	}
 	for _, assignment := range selectSiteValues(c.options.PostgresSettings, site) {
 		name, value, _ := strings.Cut(assignment, "=")
 		serverConfig.Settings[name] = value
@@ -83,11 +85,15 @@ func (c *cluster) addCopy(ctx context.Context, site string, shardIndex int, serv
 	}
 	c.databases = append(c.databases, database)
 	shard := getShardName(shardIndex)
-	agent := c.addNode(ctx, config.Node{Name: name, Site: site, Shard: shard, Roles: []config.Role{config.RoleAgent, config.RoleLogStore}})
+	agent := c.addNode(ctx, config.Node{
+		Name: name, Site: site, Shard: shard, Roles: []config.Role{config.RoleAgent, config.RoleLogStore},
+	})
 	agent.database = database
 	if slices.Contains(SitesWithStandby, site) {
 		database.servers = append(database.servers, newServer(".postgres-2"))
-		mirror := c.addNode(ctx, config.Node{Name: name + "-standby", Site: site, Shard: shard, Roles: []config.Role{config.RoleLogStore}})
+		mirror := c.addNode(ctx, config.Node{
+			Name: name + "-standby", Site: site, Shard: shard, Roles: []config.Role{config.RoleLogStore},
+		})
 		mirror.database, mirror.hostsStandby = database, true
 	}
 }
@@ -96,7 +102,9 @@ func (c *cluster) addNode(ctx context.Context, nodeConfig config.Node) *node {
 	nodeConfig.Address = c.ports.reservePort(ctx).Address()
 	nodeConfig.MonitoringAddress = c.ports.reservePort(ctx).Address()
 	nodeConfig.DataDirectory = GetNodeDirectory(c.options.Directory, nodeConfig.Name)
-	added := &node{config: nodeConfig, options: &c.options, executablePath: cmp.Or(c.options.NodeBinary, c.executablePath)}
+	added := &node{
+		config: nodeConfig, options: &c.options, executablePath: cmp.Or(c.options.NodeBinary, c.executablePath),
+	}
 	c.nodes = append(c.nodes, added)
 	return added
 }
@@ -111,7 +119,9 @@ func (c *cluster) buildConfig() *config.Config {
 		configuration.Sites = append(configuration.Sites, config.Site{Name: site})
 	}
 	for shardIndex := range c.options.ShardCount {
-		configuration.Shards = append(configuration.Shards, config.Shard{Name: getShardName(shardIndex), Copies: map[string]string{}})
+		configuration.Shards = append(configuration.Shards, config.Shard{
+			Name: getShardName(shardIndex), Copies: map[string]string{},
+		})
 	}
 	for _, database := range c.databases {
 		dsn := pgserver.FormatDSN(nodeRole, c.password, Database, database.getAddresses()...)
@@ -132,7 +142,8 @@ func (c *cluster) writeEndpoints() error {
 		gateway := c.findNode(database.site + "-gateway").config
 		copyEndpoints := CopyEndpoints{
 			// The timeout lets a client pass over a paused standby.
-			DSN:           pgserver.FormatDSN(pgserver.Superuser, c.password, Database, database.getAddresses()...) + "&connect_timeout=10",
+			DSN: pgserver.FormatDSN(pgserver.Superuser, c.password, Database, database.getAddresses()...) +
+				"&connect_timeout=10",
 			Node:          database.name,
 			DataDirectory: database.getPrimary().Config().DataDirectory,
 			Gateway:       pgserver.FormatDSN(pgserver.Superuser, c.password, name, gateway.GatewayAddress),

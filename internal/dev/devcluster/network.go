@@ -43,7 +43,8 @@ func (c *cluster) startProxies(ctx context.Context, configuration *config.Config
 	for index, node := range configuration.Nodes {
 		siteByAddress[node.Address] = node.Site
 		if node.HasRole(config.RoleCoordinator) {
-			if configuration.Nodes[index].EtcdAdvertisedPeerAddress, err = c.network.startPeerProxy(ctx, node); err != nil {
+			configuration.Nodes[index].EtcdAdvertisedPeerAddress, err = c.network.startPeerProxy(ctx, node)
+			if err != nil {
 				return err
 			}
 		}
@@ -56,11 +57,14 @@ func (c *cluster) startProxies(ctx context.Context, configuration *config.Config
 	return nil
 }
 
-func (n network) startRoutes(ctx context.Context, clientSite string, siteByAddress map[string]string) (routes map[string]string, err error) {
+func (n network) startRoutes(
+	ctx context.Context, clientSite string, siteByAddress map[string]string,
+) (routes map[string]string, err error) {
 	routes = map[string]string{}
 	for address, site := range siteByAddress {
 		if site != clientSite {
-			if routes[address], err = n.startProxy(ctx, address, site, func(net.Addr) string { return clientSite }); err != nil {
+			routes[address], err = n.startProxy(ctx, address, site, func(net.Addr) string { return clientSite })
+			if err != nil {
 				return nil, err
 			}
 		}
@@ -81,7 +85,9 @@ func (n network) startPeerProxy(ctx context.Context, member config.Node) (string
 }
 
 // startProxy returns the address of a new proxy, which runs until ctx ends.
-func (n network) startProxy(ctx context.Context, targetAddress, targetSite string, getClientSite func(net.Addr) string) (string, error) {
+func (n network) startProxy(
+	ctx context.Context, targetAddress, targetSite string, getClientSite func(net.Addr) string,
+) (string, error) {
 	listener, err := net.Listen("tcp", loopback.Host+":0")
 	if err != nil {
 		return "", fmt.Errorf("start a proxy for %s: %w", targetAddress, err)

@@ -69,7 +69,8 @@ func (n *node) startProcess(ctx context.Context) error {
 	for _, address := range []string{n.config.Address, n.config.GatewayAddress, n.config.ReadAddress} {
 		for address != "" && !isListening(address) {
 			if !child.IsRunning() {
-				return fmt.Errorf("node %s exited; %s ends with:\n%s", n.config.Name, logPath, process.ReadLogTail(logPath, logTailBytes))
+				return fmt.Errorf("node %s exited; %s ends with:\n%s",
+					n.config.Name, logPath, process.ReadLogTail(logPath, logTailBytes))
 			}
 			if err := host.Sleep(ctx, pollInterval); err != nil {
 				return fmt.Errorf("wait for node %s to listen on %s: %w", n.config.Name, address, err)

@@ -31,7 +31,8 @@ func (c *cluster) injectNodeFault(ctx context.Context, fault Fault) error {
 	case target.database == nil && (fault.Only == onlyDatabase || needsPrimary):
 		return rpc.Errorf(rpc.CodeInvalid, "node %s has no PostgreSQL server", name)
 	case target.hostsStandby && needsPrimary:
-		return rpc.Errorf(rpc.CodeInvalid, "node %s hosts a standby; the fault %s applies to node %s", name, fault.Kind, target.database.name)
+		return rpc.Errorf(rpc.CodeInvalid, "node %s hosts a standby; the fault %s applies to node %s",
+			name, fault.Kind, target.database.name)
 	}
 	target.mutex.Lock()
 	defer target.mutex.Unlock()

@@ -41,7 +41,9 @@ func (c *cluster) getStatus(context.Context, rpc.Empty) (Status, error) {
 	for _, from := range Sites {
 		for _, to := range Sites {
 			if link := c.network[linkKey{from, to}]; from != to {
-				status.Links = append(status.Links, LinkStatus{From: from, To: to, ByteCount: link.GetByteCount(), Conditions: link.GetConditions()})
+				status.Links = append(status.Links, LinkStatus{
+					From: from, To: to, ByteCount: link.GetByteCount(), Conditions: link.GetConditions(),
+				})
 			}
 		}
 	}

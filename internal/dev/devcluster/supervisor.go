@@ -83,7 +83,9 @@ func (c *cluster) startWithAPI(ctx context.Context, reportProgress func(string))
 		return err
 	}
 	content := supervisorFile{PID: os.Getpid(), Address: listener.Addr().String()}
-	if err := statefile.Save(filepath.Join(c.options.Directory, supervisorFileName), supervisorFormatVersion, content); err != nil {
+	if err := statefile.Save(
+		filepath.Join(c.options.Directory, supervisorFileName), supervisorFormatVersion, content,
+	); err != nil {
 		return err
 	}
 	if err := c.start(ctx, reportProgress); err != nil {
@@ -96,7 +98,9 @@ func (c *cluster) startWithAPI(ctx context.Context, reportProgress func(string))
 	server := rpc.NewServer(identity)
 	statusEndpoint.Handle(server, c.getStatus)
 	// A fault runs to its end even if its caller disconnects, so that no failover stops halfway.
-	faultEndpoint.Handle(server, func(_ context.Context, fault Fault) (rpc.Empty, error) { return c.injectFault(ctx, fault) })
+	faultEndpoint.Handle(server, func(_ context.Context, fault Fault) (rpc.Empty, error) {
+		return c.injectFault(ctx, fault)
+	})
 	go func() {
 		if err := server.Serve(ctx, listener); err != nil {
 			slog.Error("the supervisor's API failed", "error", err)

@@ -105,7 +105,8 @@ func (r *relay) run(ctx context.Context) {
 			}
 			deadline = time.Now().Add(min(remaining, recheckInterval))
 		}
-		if r.hasSourceEnded || r.transitBytes >= maxTransitBytes || (conditions.IsStalled && r.transitBytes >= maxStalledBytes) {
+		if r.hasSourceEnded || r.transitBytes >= maxTransitBytes ||
+			(conditions.IsStalled && r.transitBytes >= maxStalledBytes) {
 			time.Sleep(time.Until(deadline))
 			continue
 		}

@@ -60,7 +60,9 @@ func NewCluster(t testing.TB, sites ...Site) *Cluster {
 		})
 	}
 	for _, site := range sites {
-		configuration.Sites = append(configuration.Sites, config.Site{Name: site.Name, Durability: config.DurabilitySingleDisk})
+		configuration.Sites = append(configuration.Sites, config.Site{
+			Name: site.Name, Durability: config.DurabilitySingleDisk,
+		})
 		configuration.Shards[0].Copies[site.Name] = site.DSN
 		addNode(site.Name+"-0", site.Name, config.RoleAgent, config.RoleLogStore)
 		if site.HasMirror {
@@ -71,7 +73,9 @@ func NewCluster(t testing.TB, sites ...Site) *Cluster {
 
 	state := topology.NewInitialState(configuration)
 	state.Revision = 1
-	cluster := &Cluster{Config: configuration, Topology: topology.NewMemoryStore(state), Environments: map[string]*host.Environment{}}
+	cluster := &Cluster{
+		Config: configuration, Topology: topology.NewMemoryStore(state), Environments: map[string]*host.Environment{},
+	}
 	for _, node := range configuration.Nodes {
 		environment, err := host.NewEnvironment(configuration, node, slog.Default().With("test", t.Name()))
 		require.NoError(t, err)

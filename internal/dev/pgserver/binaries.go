@@ -50,7 +50,9 @@ func (s *Server) withCommand(ctx context.Context, program string, arguments []st
 		}
 		defer func() { _ = directory.Close() }()
 		command.ExtraFiles = []*os.File{directory}
-		command.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: unprivilegedID, Gid: unprivilegedID}}
+		command.SysProcAttr = &syscall.SysProcAttr{
+			Credential: &syscall.Credential{Uid: unprivilegedID, Gid: unprivilegedID},
+		}
 	}
 	command.Env = []string{"PATH=" + os.Getenv("PATH"), "PGDATA=" + s.getProgramDataPath(), "LC_ALL=C", "TZ=UTC"}
 	return use(command)

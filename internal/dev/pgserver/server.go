@@ -103,7 +103,8 @@ func (s *Server) Init(ctx context.Context) error {
 		return err
 	}
 	setPassword := fmt.Sprintf("ALTER ROLE %s PASSWORD %s\n", Superuser, quoteLiteral(s.config.Password))
-	if err := s.runProgram(ctx, setPassword, "postgres", "--single", "-F", "-c", "exit_on_error=on", MaintenanceDatabase); err != nil {
+	err := s.runProgram(ctx, setPassword, "postgres", "--single", "-F", "-c", "exit_on_error=on", MaintenanceDatabase)
+	if err != nil {
 		return err
 	}
 	return s.writeFile("pg_hba.conf", "host all,replication all all scram-sha-256\n")
@@ -121,10 +122,12 @@ func (s *Server) Wipe() error {
 // MoveData moves the files of a server that has ended into the new directory destination, on which another Server can
 // start. The data directory, which may be a mount point, is left empty.
 func (s *Server) MoveData(ctx context.Context, destination string) error {
-	if err := errors.Join(os.RemoveAll(s.getLockFilePath()), os.Mkdir(destination, 0o700), setServerOwner(destination)); err != nil {
+	err := errors.Join(os.RemoveAll(s.getLockFilePath()), os.Mkdir(destination, 0o700), setServerOwner(destination))
+	if err != nil {
 		return err
 	}
-	command := exec.CommandContext(ctx, "find", s.config.DataDirectory, "-mindepth", "1", "-maxdepth", "1", "-exec", "mv", "-t", destination, "{}", "+")
+	command := exec.CommandContext(ctx, "find", s.config.DataDirectory, "-mindepth", "1", "-maxdepth", "1",
+		"-exec", "mv", "-t", destination, "{}", "+")
 	if output, err := command.CombinedOutput(); err != nil {
 		return fmt.Errorf("move %s to %s: %w: %s", s.config.DataDirectory, destination, err, output)
 	}

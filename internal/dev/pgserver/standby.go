@@ -85,7 +85,8 @@ func (s *Server) writeStandbySettings(ctx context.Context, primary *Server, sour
 	// synchronous_standby_names takes effect at promotion, so that no commit is acknowledged from one disk.
 	settings := fmt.Sprintf("primary_conninfo = %s\nprimary_slot_name = '%[2]s'\nsynchronous_standby_names = '%[2]s'\n",
 		quoteLiteral(source), StandbyName)
-	// The rebuild of the old primary forces a checkpoint, which would remove the WAL that a resync reads after a failover.
+	// The rebuild of the old primary forces a checkpoint, which would remove the WAL that a resync reads after a
+	// failover.
 	settings += "wal_keep_size = '64MB'\n"
 	canSynchronizeSlots, err := primary.RunSQL(ctx, MaintenanceDatabase,
 		"SELECT current_setting('server_version_num')::int >= 170000")

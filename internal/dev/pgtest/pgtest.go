@@ -100,7 +100,8 @@ func newServer(t testing.TB, config pgserver.Config) *Server {
 	server := &Server{Server: pgserver.New(config)}
 	t.Cleanup(func() {
 		if t.Failed() {
-			t.Logf("log of PostgreSQL server %s:\n%s", server.Address(), process.ReadLogTail(config.LogPath, logTailBytes))
+			t.Logf("log of PostgreSQL server %s:\n%s",
+				server.Address(), process.ReadLogTail(config.LogPath, logTailBytes))
 		}
 		server.StopImmediately()
 		port.Release()

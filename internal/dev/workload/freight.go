@@ -21,7 +21,9 @@ const (
 	documentBytes = 19008
 )
 
-var shipmentStatuses = []string{"picked up", "at origin terminal", "in transit", "in customs", "out for delivery", "delivered"}
+var shipmentStatuses = []string{
+	"picked up", "at origin terminal", "in transit", "in customs", "out for delivery", "delivered",
+}
 
 const (
 	updateShipmentSQL = `UPDATE shipment SET status = $2, scan_count = scan_count + 1, updated_at = now() WHERE id = $1`
@@ -126,7 +128,8 @@ func (b *transactionBuilder) chooseBulkIDs(index int64) []uint64 {
 	const bulkPartitionCount = 1000
 	ids := make([]uint64, b.bulkRowCount)
 	for position := range ids {
-		ids[position] = 1 + uint64(index%bulkPartitionCount) + bulkPartitionCount*b.random.Uint64N(max(1, b.shipmentCount/bulkPartitionCount))
+		ids[position] = 1 + uint64(index%bulkPartitionCount) +
+			bulkPartitionCount*b.random.Uint64N(max(1, b.shipmentCount/bulkPartitionCount))
 	}
 	return ids
 }

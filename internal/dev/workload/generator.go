@@ -60,7 +60,8 @@ func (o Options) Validate() error {
 	case len(o.Targets) == 0:
 		return errors.New("the load has no target")
 	case o.ConnectionCount < len(o.Targets):
-		return fmt.Errorf("connections is %d; expected at least one for each of the %d shards", o.ConnectionCount, len(o.Targets))
+		return fmt.Errorf("connections is %d; expected at least one for each of the %d shards",
+			o.ConnectionCount, len(o.Targets))
 	case !(o.Rate >= 0) || o.Duration < 0:
 		return fmt.Errorf("rate is %v and duration is %s; neither may be negative", o.Rate, o.Duration)
 	case o.Skew != 0 && !(o.Skew > 1):
@@ -125,7 +126,9 @@ func connectClients(ctx context.Context, options Options) ([]*client, error) {
 	firstRequestID := rand.Int64N(1<<runIDBits) << requestIndexBits
 	schedules := make([]*shardSchedule, len(options.Targets))
 	for index, target := range options.Targets {
-		schedules[index] = &shardSchedule{target: target, rate: options.Rate / float64(len(schedules)), firstRequestID: firstRequestID}
+		schedules[index] = &shardSchedule{
+			target: target, rate: options.Rate / float64(len(schedules)), firstRequestID: firstRequestID,
+		}
 	}
 	clients := make([]*client, options.ConnectionCount)
 	group, ctx := errgroup.WithContext(ctx)
@@ -177,7 +180,9 @@ func (c *client) run(ctx, drainCtx context.Context, startedAt time.Time, recorde
 			continue
 		}
 		index := c.schedule.nextIndex.Add(1) - 1
-		record := Record{Shard: c.schedule.target.Shard, RequestID: c.schedule.firstRequestID + index, ScheduledAt: time.Now()}
+		record := Record{
+			Shard: c.schedule.target.Shard, RequestID: c.schedule.firstRequestID + index, ScheduledAt: time.Now(),
+		}
 		if c.schedule.rate > 0 {
 			record.ScheduledAt = startedAt.Add(time.Duration(float64(index) / c.schedule.rate * float64(time.Second)))
 		}

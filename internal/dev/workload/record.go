@@ -124,9 +124,12 @@ func (r *recorder) summarize(elapsed time.Duration, rate float64) Summary {
 	}
 	summary := r.summary
 	summary.Seconds = elapsed.Seconds()
-	summary.UnsentCount = max(0, int64(rate*summary.Seconds)-summary.AcknowledgedCount-summary.RefusedCount-summary.UnknownCount)
+	summary.UnsentCount = max(
+		0, int64(rate*summary.Seconds)-summary.AcknowledgedCount-summary.RefusedCount-summary.UnknownCount,
+	)
 	summary.Latency = Percentiles{
-		P50: getMilliseconds(50), P90: getMilliseconds(90), P99: getMilliseconds(99), P999: getMilliseconds(99.9), Max: getMilliseconds(100),
+		P50: getMilliseconds(50), P90: getMilliseconds(90), P99: getMilliseconds(99), P999: getMilliseconds(99.9),
+		Max: getMilliseconds(100),
 	}
 	return summary
 }

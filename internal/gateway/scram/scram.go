@@ -84,7 +84,8 @@ func ParseVerifier(text string) (Verifier, error) {
 
 // DeriveKeys computes the keys of password.
 func DeriveKeys(password string, salt []byte, iterationCount int) (Keys, error) {
-	// PostgreSQL uses a password that SASLprep rejects unchanged. SASLprep normalizes to NFKC, and OpaqueString only to NFC.
+	// PostgreSQL uses a password that SASLprep rejects unchanged. SASLprep normalizes to NFKC, and OpaqueString only to
+	// NFC.
 	if normalized, err := precis.OpaqueString.String(norm.NFKC.String(password)); err == nil {
 		password = normalized
 	}
@@ -146,5 +147,6 @@ func parseAttributes(message, names string) ([]string, error) {
 
 // String returns the form that ParseVerifier and ALTER ROLE ... PASSWORD accept.
 func (v Verifier) String() string {
-	return fmt.Sprintf("%s$%d:%s$%s:%s", Mechanism, v.IterationCount, encodeBase64(v.Salt), encodeBase64(v.StoredKey[:]), encodeBase64(v.ServerKey[:]))
+	return fmt.Sprintf("%s$%d:%s$%s:%s",
+		Mechanism, v.IterationCount, encodeBase64(v.Salt), encodeBase64(v.StoredKey[:]), encodeBase64(v.ServerKey[:]))
 }

@@ -47,7 +47,8 @@ type loop struct {
 func newLoop() (*loop, error) {
 	descriptor, epollErr := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	wakeDescriptor, eventErr := unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
-	if err := errors.Join(os.NewSyscallError("epoll_create1", epollErr), os.NewSyscallError("eventfd", eventErr)); err != nil {
+	err := errors.Join(os.NewSyscallError("epoll_create1", epollErr), os.NewSyscallError("eventfd", eventErr))
+	if err != nil {
 		return nil, err
 	}
 	// Each write causes an edge, so the counter is never read.
@@ -68,7 +69,9 @@ func (l *loop) addConn(c *Conn) error {
 }
 
 func (l *loop) register(operation int, c *Conn) error {
-	return unix.EpollCtl(l.descriptor, operation, c.descriptor, &unix.EpollEvent{Events: readEvents | unix.EPOLLOUT | unix.EPOLLET, Fd: int32(c.descriptor)})
+	return unix.EpollCtl(l.descriptor, operation, c.descriptor, &unix.EpollEvent{
+		Events: readEvents | unix.EPOLLOUT | unix.EPOLLET, Fd: int32(c.descriptor),
+	})
 }
 
 func (l *loop) removeConn(c *Conn) {
@@ -118,7 +121,8 @@ func (l *loop) takeReady() (next *Conn) {
 		next, l.resumed[last], l.resumed = l.resumed[last], nil, l.resumed[:last]
 	} else if l.readyHead < len(l.ready) {
 		next, l.ready[l.readyHead] = l.ready[l.readyHead], nil
-		if l.readyHead++; l.readyHead == len(l.ready) {
+		l.readyHead++
+		if l.readyHead == len(l.ready) {
 			l.ready, l.readyHead = l.ready[:0], 0
 		}
 	}
@@ -147,7 +151,8 @@ func (l *loop) runHandler(c *Conn) (isDetached bool) {
 
 func (l *loop) waitForEvents(buffer *[maxEventCount]unix.EpollEvent) []unix.EpollEvent {
 	// A raw system call keeps the scheduler from moving this worker's processor to another thread.
-	result, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(l.descriptor), uintptr(unsafe.Pointer(buffer)), maxEventCount, 0, 0, 0)
+	result, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(l.descriptor), uintptr(unsafe.Pointer(buffer)),
+		maxEventCount, 0, 0, 0)
 	if errno == 0 && result > 0 {
 		return buffer[:result]
 	}

@@ -84,7 +84,9 @@ func (c *Conn) OpenBeside(connection net.Conn, role Role, peer *Conn) error {
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	controlErr := raw.Control(func(descriptor uintptr) { c.descriptor, err = unix.FcntlInt(descriptor, unix.F_DUPFD_CLOEXEC, 0) })
+	controlErr := raw.Control(func(descriptor uintptr) {
+		c.descriptor, err = unix.FcntlInt(descriptor, unix.F_DUPFD_CLOEXEC, 0)
+	})
 	if err := errors.Join(controlErr, err); err != nil {
 		return fmt.Errorf("duplicate the socket's descriptor: %w", err)
 	}
@@ -282,7 +284,8 @@ func (c *Conn) Interrupt(writeTimeout time.Duration) {
 func (c *Conn) failReads(cause error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.readErr = cause; c.isOpen {
+	c.readErr = cause
+	if c.isOpen {
 		c.Resume()
 	}
 }

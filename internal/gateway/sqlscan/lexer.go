@@ -39,7 +39,8 @@ func (t token) isKeyword(keywords ...string) bool {
 func (t token) appendName(buffer []byte) []byte {
 	if t.kind == tokenQuotedIdentifier {
 		for index := 0; index < len(t.text); index++ {
-			if buffer = append(buffer, t.text[index]); t.text[index] == '"' {
+			buffer = append(buffer, t.text[index])
+			if t.text[index] == '"' {
 				index++
 			}
 		}

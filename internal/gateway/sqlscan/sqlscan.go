@@ -15,7 +15,8 @@ const (
 	MessageLevelSetting  = "client_min_messages"
 )
 
-// SettingNamePattern finds the name of a custom setting in SQL or in a function's body. It is valid in Go and in PostgreSQL.
+// SettingNamePattern finds the name of a custom setting in SQL or in a function's body. It is valid in Go and in
+// PostgreSQL.
 const SettingNamePattern = `(?i)(?:set\s+(?:session\s+)?|(?:set_config|current_setting)\s*\(\s*e?'+)("?[a-z_][\w$]*"?(?:\."?[a-z_][\w$]*"?)+)`
 
 var (
@@ -79,7 +80,8 @@ func Scan(sql []byte, hasBackslashEscapes bool) (summary Summary) {
 		if first.kind == tokenEnd || first.isSymbol(';') {
 			continue
 		}
-		if statementCount++; first.isKeyword("set", "reset") {
+		statementCount++
+		if first.isKeyword("set", "reset") {
 			assignmentCount++
 		}
 		if changesRoles(first, input) {
@@ -182,7 +184,8 @@ func isCall(rest lexer) bool { return rest.readToken().isSymbol('(') }
 // hasPhrase reports whether the rest of the statement has the keyword first directly before second.
 func hasPhrase(rest lexer, first, second string) bool {
 	var previous token
-	for current := rest.readToken(); current.kind != tokenEnd && !current.isSymbol(';'); previous, current = current, rest.readToken() {
+	for current := rest.readToken(); current.kind != tokenEnd &&
+		!current.isSymbol(';'); previous, current = current, rest.readToken() {
 		if previous.isKeyword(first) && current.isKeyword(second) {
 			return true
 		}
@@ -228,7 +231,8 @@ func (s *Summary) scanEpoch(rest lexer) {
 }
 
 func (s *Summary) recordAssignment(name string, epochFlag Flags) {
-	if s.Flags |= AssignsSetting; name == EpochSetting || name == "all" {
+	s.Flags |= AssignsSetting
+	if name == EpochSetting || name == "all" {
 		s.Flags, s.Epoch = s.Flags&^(AssignsEpoch|ResetsEpoch)|epochFlag, ""
 	}
 }
@@ -253,7 +257,8 @@ func (s *Summary) scanSetConfig(rest lexer) {
 	if previous.isKeyword("true") {
 		return
 	}
-	if s.recordAssignment(name.getName(), AssignsEpoch); name.kind == tokenParameter {
+	s.recordAssignment(name.getName(), AssignsEpoch)
+	if name.kind == tokenParameter {
 		s.Flags |= NamesSettingByParameter
 	}
 }
@@ -273,7 +278,8 @@ func (s *Summary) scanDeallocate(rest lexer) {
 	if next := rest.readToken(); name.isKeyword("prepare") && next.isIdentifier() {
 		name = next
 	}
-	if s.Flags |= Deallocates; !name.isKeyword("all") {
+	s.Flags |= Deallocates
+	if !name.isKeyword("all") {
 		s.DeallocatedNames = append(s.DeallocatedNames, name.getName())
 	}
 }
@@ -288,7 +294,9 @@ func (s *Summary) scanTemporary(rest lexer) {
 		return
 	}
 	next := rest.readToken()
-	if next.isIdentifier() && !next.isKeyword("values", "select", "default", "as", "from", "using", "with", "overriding") &&
+	if next.isIdentifier() && !next.isKeyword(
+		"values", "select", "default", "as", "from", "using", "with", "overriding",
+	) &&
 		!hasPhrase(rest, "commit", "drop") {
 		s.Feature = "a temporary object without ON COMMIT DROP"
 	}

@@ -13,7 +13,8 @@ import (
 	"github.com/jackc/pgx/v5"
 )
 
-const canReadRulesSQL = "SELECT has_table_privilege('pg_hba_file_rules', 'SELECT') AND has_function_privilege('pg_hba_file_rules()', 'EXECUTE')"
+const canReadRulesSQL = "SELECT has_table_privilege('pg_hba_file_rules', " +
+	"'SELECT') AND has_function_privilege('pg_hba_file_rules()', 'EXECUTE')"
 
 // accessRulesSQL returns the TCP rules for role $1 and this database in the server's order. A superuser is no
 // implicit member of a group, so it cannot use pg_has_role.
@@ -56,7 +57,8 @@ func (c *Copy) CheckAccess(ctx context.Context, client Client) error {
 	var rules []accessRule
 	var isReadable bool
 	err := c.RunQueries(ctx, func(ctx context.Context, connection *pgx.Conn) (err error) {
-		if err = connection.QueryRow(ctx, canReadRulesSQL).Scan(&isReadable); isReadable {
+		err = connection.QueryRow(ctx, canReadRulesSQL).Scan(&isReadable)
+		if isReadable {
 			rows, _ := connection.Query(ctx, accessRulesSQL, strings.ToValidUTF8(client.Role, "?"))
 			rules, err = pgx.CollectRows(rows, pgx.RowToStructByPos[accessRule])
 		}
@@ -76,7 +78,8 @@ func (c *Copy) CheckAccess(ctx context.Context, client Client) error {
 	case rules[index].Method == "reject":
 		return &LoginError{pgerrcode.InvalidAuthorizationSpecification, "pg_hba.conf rejects connection for " + subject}
 	case !rules[index].acceptsPassword():
-		return &LoginError{pgerrcode.InvalidAuthorizationSpecification, fmt.Sprintf("line %d of pg_hba.conf requires an authentication "+
+		return &LoginError{pgerrcode.InvalidAuthorizationSpecification, fmt.Sprintf("line %d of pg_hba.conf requires "+
+			"an authentication "+
 			"for %s that the gateway cannot perform; see gateway.allowed_networks", rules[index].LineNumber, subject)}
 	default:
 		return nil
@@ -88,7 +91,8 @@ func (r accessRule) acceptsPassword() bool {
 }
 
 func (r accessRule) appliesTo(ctx context.Context, client Client) bool {
-	if r.Type == "hostgssenc" || r.Type == "hostssl" && !client.IsEncrypted || r.Type == "hostnossl" && client.IsEncrypted {
+	if r.Type == "hostgssenc" || r.Type == "hostssl" && !client.IsEncrypted ||
+		r.Type == "hostnossl" && client.IsEncrypted {
 		return false
 	}
 	switch network, err := netip.ParseAddr(r.Address); {
@@ -106,7 +110,8 @@ func (r accessRule) appliesTo(ctx context.Context, client Client) bool {
 	}
 }
 
-// hasHostName requires a reverse and a forward lookup to agree, as PostgreSQL does. A pattern with a leading period is a suffix.
+// hasHostName requires a reverse and a forward lookup to agree, as PostgreSQL does. A pattern with a leading period is
+// a suffix.
 func hasHostName(ctx context.Context, address netip.Addr, pattern string) bool {
 	names, _ := net.DefaultResolver.LookupAddr(ctx, address.String())
 	return slices.ContainsFunc(names, func(name string) bool {

@@ -15,7 +15,8 @@ const (
 	// continuityTimeout is below monitorTimeout.
 	continuityTimeout = 3 * time.Second
 	// synchronousCommitSQL returns once the synchronous standby holds every earlier commit.
-	synchronousCommitSQL = "SELECT set_config('synchronous_commit', 'on', true), pg_logical_emit_message(true, 'lagproof.gateway', '')"
+	synchronousCommitSQL = "SELECT set_config('synchronous_commit', 'on', true), pg_logical_emit_message(true, " +
+		"'lagproof.gateway', '')"
 )
 
 // Requirement is what a server must satisfy before it receives a client connection.
@@ -45,11 +46,13 @@ func (c *Copy) admitServer(ctx context.Context, current *monitor, requirement Re
 	// A closed fence still admits logins and the end of prepared transactions.
 	var mode string
 	var epoch uint64
-	if err := current.connection.QueryRow(ctx, "SELECT mode, epoch FROM lagproof.fence").Scan(&mode, &epoch); err != nil {
+	err := current.connection.QueryRow(ctx, "SELECT mode, epoch FROM lagproof.fence").Scan(&mode, &epoch)
+	if err != nil {
 		return fmt.Errorf("read the fence of %s: %w", current.run.host.address, err)
 	}
 	if epoch != requirement.Epoch || mode != string(fence.ModeOpen) && mode != string(fence.ModeClosed) {
-		return fmt.Errorf("server %s is not the primary of epoch %d: its fence has mode %q and epoch %d", current.run.host.address, requirement.Epoch, mode, epoch)
+		return fmt.Errorf("server %s is not the primary of epoch %d: its fence has mode %q and epoch %d",
+			current.run.host.address, requirement.Epoch, mode, epoch)
 	}
 	current.acceptedEpoch = epoch
 	return nil
@@ -59,7 +62,8 @@ func (c *Copy) admitServer(ctx context.Context, current *monitor, requirement Re
 // old epoch, which a gateway that missed the cutover would otherwise accept.
 func (m *monitor) checkEpochIsLatest(epoch uint64) error {
 	if epoch < m.latestEpoch {
-		return fmt.Errorf("server %s is not the primary: epoch %d has replaced epoch %d", m.run.host.address, m.latestEpoch, epoch)
+		return fmt.Errorf("server %s is not the primary: epoch %d has replaced epoch %d",
+			m.run.host.address, m.latestEpoch, epoch)
 	}
 	return nil
 }
@@ -70,14 +74,16 @@ func (c *Copy) checkIdentity(ctx context.Context, current *monitor) (err error) 
 	if current.identity == c.identity || !c.isMigrationRunning() {
 		return nil
 	}
-	if current.identity, err = postgres.ReadIdentity(ctx, current.connection.PgConn()); err != nil || current.identity == c.identity {
+	current.identity, err = postgres.ReadIdentity(ctx, current.connection.PgConn())
+	if err != nil || current.identity == c.identity {
 		return err
 	}
 	if len(c.hosts) > 1 {
 		// Another host may have the copy.
 		postgres.Close(current.connection)
 	}
-	return fmt.Errorf("the database at %s is not %s: lagproof.identity is %q", current.run.host.address, c.identity, current.identity)
+	return fmt.Errorf("the database at %s is not %s: lagproof.identity is %q",
+		current.run.host.address, c.identity, current.identity)
 }
 
 // commitOnce waits for one synchronous commit. After a restart, transactions that the standby never
@@ -97,14 +103,17 @@ func (m *monitor) commitOnce(ctx context.Context) error {
 }
 
 // WaitForFence is fence.WaitUntilOpen on the monitor connection.
-func (c *Copy) WaitForFence(ctx context.Context, epoch, decidedAttempt uint64, timeout time.Duration) (isOpen bool, err error) {
+func (c *Copy) WaitForFence(
+	ctx context.Context, epoch, decidedAttempt uint64, timeout time.Duration,
+) (isOpen bool, err error) {
 	err = c.useMonitor(ctx, func(ctx context.Context, current *monitor) error {
 		isOpen = false
 		if err := cmp.Or(c.checkIdentity(ctx, current), current.checkEpochIsLatest(epoch)); err != nil {
 			return err
 		}
 		isInstalled, err := current.checkInstalled(ctx)
-		if isOpen = err == nil; isInstalled {
+		isOpen = err == nil
+		if isInstalled {
 			if isOpen, err = fence.WaitUntilOpen(ctx, current.connection, epoch, decidedAttempt, timeout); isOpen {
 				current.acceptedEpoch = epoch
 			}

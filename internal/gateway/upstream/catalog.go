@@ -48,7 +48,8 @@ func (r *sharedRead[T]) getSince(notBefore time.Time, read func(previous T) (T, 
 	if r.err == nil && !r.latest.startedAt.After(notBefore) || r.err != nil && time.Now().After(r.retryAt) {
 		var value T
 		r.latest.startedAt = time.Now()
-		if value, r.err = read(r.latest.value); r.err == nil {
+		value, r.err = read(r.latest.value)
+		if r.err == nil {
 			r.latest.value = value
 		}
 		r.retryAt = time.Now().Add(sharedFailureDuration)
@@ -96,7 +97,8 @@ func (c *Copy) ReadSettingNames(ctx context.Context, notBefore time.Time) ([]str
 func (c *Copy) ListAdvisoryLockHolders(ctx context.Context, notBefore time.Time) ([]uint32, error) {
 	return c.lockHolders.getSince(notBefore, func([]uint32) (processIDs []uint32, err error) {
 		err = c.RunQueries(context.WithoutCancel(ctx), func(ctx context.Context, connection *pgx.Conn) error {
-			return connection.QueryRow(ctx, "SELECT ARRAY(SELECT DISTINCT pid FROM pg_locks WHERE locktype = 'advisory' AND pid > 0 ORDER BY 1)").Scan(&processIDs)
+			return connection.QueryRow(ctx,
+				"SELECT ARRAY(SELECT DISTINCT pid FROM pg_locks WHERE locktype = 'advisory' AND pid > 0 ORDER BY 1)").Scan(&processIDs)
 		})
 		return processIDs, err
 	})

@@ -23,7 +23,8 @@ type commitConfirmer struct {
 // ReportUnconfirmedCommit records that a commit on the connection's server may have stopped waiting for the standby.
 func (c *Connection) ReportUnconfirmedCommit() { c.source.commits.doubt.Store(new(c.run)) }
 
-// HasUnconfirmedCommit is true from ReportUnconfirmedCommit on any connection to the server until ConfirmCommits succeeds.
+// HasUnconfirmedCommit is true from ReportUnconfirmedCommit on any connection to the server until ConfirmCommits
+// succeeds.
 func (c *Connection) HasUnconfirmedCommit() bool {
 	doubt := c.source.commits.doubt.Load()
 	return doubt != nil && *doubt == c.run
@@ -54,7 +55,9 @@ func (c *Connection) IsWaitingForStandby(ctx context.Context) (isWaiting bool) {
 	ctx, cancel := context.WithTimeout(ctx, waitEventTimeout)
 	defer cancel()
 	err := c.source.RunQueries(ctx, func(ctx context.Context, connection *pgx.Conn) error {
-		return connection.QueryRow(ctx, "SELECT EXISTS (SELECT FROM pg_stat_get_activity($1) WHERE wait_event = 'SyncRep')", c.Key.ProcessID).Scan(&isWaiting)
+		return connection.QueryRow(
+			ctx, "SELECT EXISTS (SELECT FROM pg_stat_get_activity($1) WHERE wait_event = 'SyncRep')", c.Key.ProcessID,
+		).Scan(&isWaiting)
 	})
 	return err == nil && isWaiting
 }

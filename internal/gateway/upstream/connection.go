@@ -98,7 +98,9 @@ func (c *Copy) openConnection(ctx context.Context, verified *monitor, login Logi
 		}
 		login.Password = config.Password
 	}
-	connection := &Connection{run: verified.run, tlsConfig: verified.tlsConfig, source: c, peer: login.Peer, Parameters: map[string]string{}}
+	connection := &Connection{
+		run: verified.run, tlsConfig: verified.tlsConfig, source: c, peer: login.Peer, Parameters: map[string]string{},
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	c.registerConnection(connection, cancel)
@@ -183,7 +185,9 @@ func (c *Connection) Serve(handleInput func() error) error {
 // CancelQuery asks the server to cancel the running statement, and waits until it has signalled the backend.
 func (c *Connection) CancelQuery(ctx context.Context) error {
 	canceller, err := c.runExchange(ctx, func(stream net.Conn) error {
-		_, err := stream.Write(wire.AppendMessages(nil, &pgproto3.CancelRequest{ProcessID: c.Key.ProcessID, SecretKey: c.Key.SecretKey}))
+		_, err := stream.Write(wire.AppendMessages(nil, &pgproto3.CancelRequest{
+			ProcessID: c.Key.ProcessID, SecretKey: c.Key.SecretKey,
+		}))
 		if err == nil {
 			// The only response is the end of the connection.
 			_, _ = io.Copy(io.Discard, stream)

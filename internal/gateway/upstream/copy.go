@@ -67,7 +67,8 @@ type Copy struct {
 	// monitorLock has capacity 1 and guards monitor, which is nil while disconnected.
 	monitorLock chan struct{}
 	monitor     *monitor
-	// monitoredRun is the server of the latest monitor, and interruptMonitor cancels the latest operation under monitorLock.
+	// monitoredRun is the server of the latest monitor, and interruptMonitor cancels the latest operation under
+	// monitorLock.
 	monitoredRun     atomic.Pointer[serverRun]
 	interruptMonitor atomic.Pointer[context.CancelFunc]
 	loginSlots       *semaphore.Weighted
@@ -88,13 +89,17 @@ type Copy struct {
 }
 
 // NewCopy returns the copy at dsn, which may list several hosts. It performs no I/O.
-func NewCopy(dsn string, dial rpc.DialFunc, identity postgres.Identity, isMigrationRunning func() bool, findLatestEpoch func(context.Context) uint64) (*Copy, error) {
+func NewCopy(
+	dsn string, dial rpc.DialFunc, identity postgres.Identity, isMigrationRunning func() bool,
+	findLatestEpoch func(context.Context) uint64,
+) (*Copy, error) {
 	config, err := postgres.ParseConfig(postgres.Database{DSN: dsn}, "gateway")
 	if err != nil {
 		return nil, err
 	}
 	result := &Copy{
-		dsn: dsn, config: config, hosts: splitHosts(config, dial), dial: dial, identity: identity, isMigrationRunning: isMigrationRunning, findLatestEpoch: findLatestEpoch,
+		dsn: dsn, config: config, hosts: splitHosts(config, dial), dial: dial, identity: identity,
+		isMigrationRunning: isMigrationRunning, findLatestEpoch: findLatestEpoch,
 		monitorLock: make(chan struct{}, 1), loginSlots: semaphore.NewWeighted(maxConcurrentLogins),
 		connections: map[*Connection]func(){}, latestRuns: map[*host]serverRun{},
 	}
@@ -123,7 +128,9 @@ func (c *Copy) IsInUse() bool {
 // connections to the previous one.
 func (c *Copy) Check(ctx context.Context) error {
 	requestedAt := time.Now()
-	return c.useMonitor(ctx, func(ctx context.Context, current *monitor) error { return current.checkSince(ctx, requestedAt) })
+	return c.useMonitor(ctx, func(ctx context.Context, current *monitor) error {
+		return current.checkSince(ctx, requestedAt)
+	})
 }
 
 // checkSince makes one round trip unless one started after requestedAt, so concurrent callers share it.

@@ -76,8 +76,10 @@ func splitHosts(config *pgx.ConnConfig, dial rpc.DialFunc) (hosts []*host) {
 
 func (h *host) readServerRun(ctx context.Context, connection *pgx.Conn) (serverRun, error) {
 	run := serverRun{host: h}
-	err := connection.QueryRow(ctx, "SELECT "+startTimeSQL+", system_identifier, CASE WHEN pg_is_in_recovery() THEN 0 ELSE "+
-		postgres.TimelineSQL+" END FROM pg_control_system()", pgx.QueryExecModeExec).Scan(&run.startTime, &run.systemID, &run.timeline)
+	err := connection.QueryRow(ctx, "SELECT "+startTimeSQL+
+		", system_identifier, CASE WHEN pg_is_in_recovery() THEN 0 ELSE "+
+		postgres.TimelineSQL+" END FROM pg_control_system()", pgx.QueryExecModeExec).Scan(&run.startTime,
+		&run.systemID, &run.timeline)
 	return run, err
 }
 
@@ -91,7 +93,8 @@ func (c *Copy) connectMonitor(ctx context.Context, candidate *host) (*monitor, e
 	}
 	created := &monitor{connection: connection, roles: map[string]observed[Role]{}}
 	if created.run, err = candidate.readServerRun(ctx, connection); err == nil {
-		if c.recordServerRun(created.run); !created.run.isPrimary() {
+		c.recordServerRun(created.run)
+		if !created.run.isPrimary() {
 			err = pgconn.ErrStandbyConnection
 		} else if len(c.hosts) > 1 {
 			created.identity, err = postgres.ReadIdentity(ctx, connection.PgConn())
@@ -117,7 +120,8 @@ func (c *Copy) findPrimary(ctx context.Context) (*monitor, error) {
 	var tasks sync.WaitGroup
 	for index, candidate := range c.hosts {
 		tasks.Go(func() {
-			if monitors[index], failures[index] = c.connectMonitor(ctx, candidate); failures[index] == nil && c.isUsable(monitors[index]) {
+			monitors[index], failures[index] = c.connectMonitor(ctx, candidate)
+			if failures[index] == nil && c.isUsable(monitors[index]) {
 				time.AfterFunc(c.getOtherHostsTimeout(monitors[index].run), cancel)
 			}
 		})
@@ -129,7 +133,8 @@ func (c *Copy) findPrimary(ctx context.Context) (*monitor, error) {
 			continue
 		}
 		failures[index] = c.checkNotSuperseded(candidate.run)
-		if failures[index] == nil && (chosen == nil || chosen.identity != c.identity && candidate.identity == c.identity) {
+		if failures[index] == nil && (chosen == nil ||
+			chosen.identity != c.identity && candidate.identity == c.identity) {
 			chosen, candidate = candidate, chosen
 		}
 		if candidate != nil {

@@ -95,7 +95,10 @@ func (c *Connection) logIn(login Login, database string) error {
 			c.Notices = wire.AppendMessages(c.Notices, message)
 		default:
 			if err := state.answerRequest(message, frontend); err != nil {
-				return &LoginError{pgerrcode.InvalidAuthorizationSpecification, fmt.Sprintf("cannot authenticate role %q: %v", login.Role, err)}
+				return &LoginError{
+					pgerrcode.InvalidAuthorizationSpecification,
+					fmt.Sprintf("cannot authenticate role %q: %v", login.Role, err),
+				}
 			}
 		}
 	}
@@ -115,7 +118,8 @@ func (c *Connection) checkServerRun(frontend *pgproto3.Frontend) error {
 		switch message := message.(type) {
 		case *pgproto3.DataRow:
 			if len(message.Values) == 3 && string(message.Values[0]) == c.run.startTime {
-				c.DefaultMessageLevel, c.DefaultsDigest, result = string(message.Values[1]), string(message.Values[2]), nil
+				c.DefaultMessageLevel, c.DefaultsDigest, result =
+					string(message.Values[1]), string(message.Values[2]), nil
 			}
 		case *pgproto3.ErrorResponse:
 			return &LoginError{message.Code, message.Message}
@@ -128,7 +132,9 @@ func (c *Connection) checkServerRun(frontend *pgproto3.Frontend) error {
 func (h *handshake) answerRequest(request pgproto3.BackendMessage, frontend *pgproto3.Frontend) error {
 	if _, isAccepted := request.(*pgproto3.AuthenticationOk); isAccepted {
 		if h.isSignaturePending || !h.wasChallenged && !h.credentials.IsVerified {
-			return errors.New("the server did not check a password; give the role a SCRAM password, or require one in pg_hba.conf")
+			return errors.New(
+				"the server did not check a password; give the role a SCRAM password, or require one in pg_hba.conf",
+			)
 		}
 		return nil
 	}

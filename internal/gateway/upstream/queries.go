@@ -69,7 +69,9 @@ func readRole(ctx context.Context, connection *pgx.Conn, name string) (Role, err
 		WHERE rolname = $1 AND rolcanlogin AND coalesce(rolvaliduntil > now(), true)
 			AND has_database_privilege(oid, current_database(), 'CONNECT')`, name).Scan(&isPasswordReadable)
 	if isPasswordReadable {
-		err = connection.QueryRow(ctx, "SELECT coalesce(rolpassword, '') FROM pg_authid WHERE rolname = $1", name).Scan(&password)
+		err = connection.QueryRow(
+			ctx, "SELECT coalesce(rolpassword, '') FROM pg_authid WHERE rolname = $1", name,
+		).Scan(&password)
 	}
 	if errors.Is(err, pgx.ErrNoRows) || pgerrcode.IsDataException(postgres.GetSQLState(err)) {
 		return Role{}, nil

@@ -103,7 +103,8 @@ func (r *Reader) handleIncompleteMessage(frame *Frame, size int) (bool, error) {
 	data := r.Buffered()
 	if strings.IndexByte(r.Limits.StreamedTypes, data[0]) < 0 {
 		if size > r.Limits.MaxBufferedSize {
-			return false, fmt.Errorf("%w: type %q has %d bytes, the limit is %d", ErrTooLarge, data[0], size, r.Limits.MaxBufferedSize)
+			return false, fmt.Errorf("%w: type %q has %d bytes, the limit is %d",
+				ErrTooLarge, data[0], size, r.Limits.MaxBufferedSize)
 		}
 		r.requiredSize = size
 		return false, nil
@@ -163,7 +164,8 @@ func ReadStartupPacket(source io.Reader) (code uint32, body []byte, err error) {
 	}
 	size := binary.BigEndian.Uint32(header[:])
 	if size < 8 || size > maxStartupSize {
-		return 0, nil, fmt.Errorf("%w: startup packet has length %d, expected 8 to %d", ErrMalformed, size, maxStartupSize)
+		return 0, nil, fmt.Errorf("%w: startup packet has length %d, expected 8 to %d",
+			ErrMalformed, size, maxStartupSize)
 	}
 	body = make([]byte, size-4)
 	if _, err := io.ReadFull(source, body); err != nil {

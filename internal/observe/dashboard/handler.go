@@ -84,11 +84,14 @@ func (b *backend) getOverview(request *http.Request) (Overview, error) {
 func (b *backend) getHistory(request *http.Request) (points []Point, err error) {
 	window, err := time.ParseDuration(request.FormValue("window"))
 	if err != nil || window <= 0 {
-		return nil, rpc.Errorf(rpc.CodeInvalid, "window is %q; expected a positive duration", request.FormValue("window"))
+		return nil, rpc.Errorf(rpc.CodeInvalid, "window is %q; expected a positive duration",
+			request.FormValue("window"))
 	}
 	ctx, cancel := context.WithTimeout(request.Context(), callTimeout)
 	defer cancel()
-	for _, result := range overviewEndpoint.CallAll(ctx, b.client, b.config.SelectNodes(config.RoleCoordinator, "", ""), window) {
+	for _, result := range overviewEndpoint.CallAll(
+		ctx, b.client, b.config.SelectNodes(config.RoleCoordinator, "", ""), window,
+	) {
 		err = errors.Join(err, result.Err)
 		if candidate := result.Response.History; points == nil || measureCoverage(candidate) > measureCoverage(points) {
 			points = candidate

@@ -27,10 +27,14 @@ type Point struct {
 
 func newPoint(cluster *status.Cluster, now time.Time) Point {
 	point := Point{
-		Time:             now,
-		Position:         sumPositions(cluster.Shards, func(shard status.Shard) change.Position { return shard.Position }),
-		VerifiedPosition: sumPositions(cluster.Shards, func(shard status.Shard) change.Position { return shard.VerifiedPosition }),
-		LagSeconds:       map[string]float64{},
+		Time: now,
+		Position: sumPositions(cluster.Shards, func(shard status.Shard) change.Position {
+			return shard.Position
+		}),
+		VerifiedPosition: sumPositions(cluster.Shards, func(shard status.Shard) change.Position {
+			return shard.VerifiedPosition
+		}),
+		LagSeconds: map[string]float64{},
 	}
 	for _, site := range cluster.SummarizeSites() {
 		if site.HasPosition && !site.IsPrimary && !site.IsLagUnknown && site.StateCounts[status.StateUnreachable] == 0 {
@@ -57,7 +61,9 @@ func (h history) addPoint(point Point) history { return append(h, point).getSuff
 
 // getSuffix returns the points within window of the last one.
 func (h history) getSuffix(window time.Duration) history {
-	index, _ := slices.BinarySearchFunc(h, h[len(h)-1].Time.Add(-window), func(point Point, start time.Time) int { return point.Time.Compare(start) })
+	index, _ := slices.BinarySearchFunc(h, h[len(h)-1].Time.Add(-window), func(point Point, start time.Time) int {
+		return point.Time.Compare(start)
+	})
 	return h[index:]
 }
 

@@ -44,12 +44,15 @@ func (b *backend) listIncidents(request *http.Request) (incidentList, error) {
 			list.SilentShards = append(list.SilentShards, result.Node.Shard)
 		}
 		for _, incident := range result.Response {
-			list.Incidents = append(list.Incidents, namedIncident{incident, result.Node.Shard + "/" + incident.ID.String()})
+			list.Incidents = append(list.Incidents, namedIncident{
+				incident, result.Node.Shard + "/" + incident.ID.String(),
+			})
 			list.OpenCount += int(min(incident.OpenCount, 1))
 		}
 	}
 	slices.SortFunc(list.Incidents, func(left, right namedIncident) int {
-		return cmp.Or(cmp.Compare(min(right.OpenCount, 1), min(left.OpenCount, 1)), right.DetectedAt.Compare(left.DetectedAt))
+		return cmp.Or(cmp.Compare(min(right.OpenCount, 1), min(left.OpenCount, 1)),
+			right.DetectedAt.Compare(left.DetectedAt))
 	})
 	list.TotalCount = len(list.Incidents)
 	list.Incidents = list.Incidents[:min(list.TotalCount, maxIncidentCount)]
@@ -63,7 +66,10 @@ func (b *backend) listKeys(request *http.Request) ([]ledger.Mismatch, error) {
 	}
 	agent, isFound := b.config.FindAgent(request.PathValue("shard"), request.FormValue("primary"))
 	if !isFound {
-		return nil, rpc.Errorf(rpc.CodeInvalid, "shard %q has no copy at site %q", request.PathValue("shard"), request.FormValue("primary"))
+		return nil, rpc.Errorf(rpc.CodeInvalid, "shard %q has no copy at site %q",
+			request.PathValue("shard"), request.FormValue("primary"))
 	}
-	return verify.MismatchesEndpoint.Call(request.Context(), b.client, agent, ledger.Filter{IncidentID: id, Limit: maxKeyCount})
+	return verify.MismatchesEndpoint.Call(request.Context(), b.client, agent, ledger.Filter{
+		IncidentID: id, Limit: maxKeyCount,
+	})
 }

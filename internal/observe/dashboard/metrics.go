@@ -20,7 +20,8 @@ type gaugeWriter struct {
 }
 
 func (w gaugeWriter) writeValue(name, help string, value float64) {
-	w.output <- prometheus.MustNewConstMetric(prometheus.NewDesc("lagproof_cluster_"+name, help, nil, w.labels), prometheus.GaugeValue, value)
+	w.output <- prometheus.MustNewConstMetric(prometheus.NewDesc("lagproof_cluster_"+name, help, nil, w.labels),
+		prometheus.GaugeValue, value)
 }
 
 func (w gaugeWriter) writeFlag(name, help string, isSet bool) {
@@ -50,41 +51,50 @@ func (c collector) Collect(output chan<- prometheus.Metric) {
 	writer.writeFlag("running", "1 from start to uninstall.", cluster.Phase == topology.PhaseRunning)
 	writer.writeFlag("paused", "1 while the operator has paused the migration.", cluster.Controls.IsPaused)
 	writer.writeValue("epoch", "The current primary epoch.", float64(cluster.Epoch))
-	writer.writeValue("cutover_blockers", "Reasons that prevent a cutover; 0 means ready.", float64(len(cluster.Blockers)))
+	writer.writeValue("cutover_blockers", "Reasons that prevent a cutover; 0 means ready.",
+		float64(len(cluster.Blockers)))
 	for _, node := range cluster.Nodes {
 		if !cluster.IsBehindSlowLink(node) {
-			gaugeWriter{output, prometheus.Labels{"node": node.Name, "site": node.Site}}.writeFlag("node_up", "1 if the node answers.", node.Error == "")
+			gaugeWriter{output, prometheus.Labels{"node": node.Name, "site": node.Site}}.writeFlag("node_up",
+				"1 if the node answers.", node.Error == "")
 		}
 	}
 	for _, site := range cluster.Sites {
 		writer.labels = prometheus.Labels{"site": site.Name}
 		writer.writeFlag("site_primary", "1 for the primary site.", site.Name == cluster.PrimarySite)
-		writer.writeFlag("site_survives_disk_loss", "1 if every copy at the site has a synchronous standby or replicated storage.", site.SurvivesDiskLoss)
+		writer.writeFlag("site_survives_disk_loss",
+			"1 if every copy at the site has a synchronous standby or replicated storage.", site.SurvivesDiskLoss)
 	}
 	for _, shard := range cluster.Shards {
 		gaugeWriter{output, prometheus.Labels{"shard": shard.Name}}.writeShard(shard)
 		for _, shardCopy := range shard.Copies {
-			c.collectCopy(gaugeWriter{output, prometheus.Labels{"shard": shard.Name, "site": shardCopy.Site}}, shardCopy, latest.sampledAt)
+			c.collectCopy(gaugeWriter{output, prometheus.Labels{"shard": shard.Name, "site": shardCopy.Site}},
+				shardCopy, latest.sampledAt)
 		}
 	}
 }
 
 func (w gaugeWriter) writeShard(shard status.Shard) {
 	w.writeValue("position", "End of the shard's log, or 0 if unknown.", float64(shard.Position))
-	w.writeValue("verified_position", "Last position at which every copy matched, or 0 if unknown.", float64(shard.VerifiedPosition))
+	w.writeValue("verified_position", "Last position at which every copy matched, or 0 if unknown.",
+		float64(shard.VerifiedPosition))
 	if shard.VerifiedPosition > 0 && !verdict.IsUndecidable(len(shard.Copies)) {
 		w.writeValue("verified_age_seconds", "Time since every copy last matched.", shard.VerifiedAgeSeconds)
 	}
 	if shard.RetentionSecondsLeft > 0 {
-		w.writeValue("retention_remaining_seconds", "Time until a stalled copy would fall off the log.", shard.RetentionSecondsLeft)
+		w.writeValue("retention_remaining_seconds", "Time until a stalled copy would fall off the log.",
+			shard.RetentionSecondsLeft)
 	}
-	w.writeFlag("direct_writer", "1 if a client recently wrote without a gateway or an epoch.", shard.DirectWriter != "")
+	w.writeFlag("direct_writer", "1 if a client recently wrote without a gateway or an epoch.",
+		shard.DirectWriter != "")
 }
 
 func (c collector) collectCopy(writer gaugeWriter, shardCopy status.Copy, sampledAt time.Time) {
 	configuration := c.service.env.Config
 	if shardCopy.Position != nil && !shardCopy.IsLagUnknown {
-		writer.writeValue("lag_seconds", "Difference between the commit times at the end of the log and at the copy's position.", shardCopy.LagSeconds)
+		writer.writeValue("lag_seconds",
+			"Difference between the commit times at the end of the log and at the copy's position.",
+			shardCopy.LagSeconds)
 		writer.writeValue("lag_changes", "Changes that the copy has not applied.", float64(shardCopy.LagChanges))
 	}
 	if !shardCopy.ScrubbedAt.IsZero() {

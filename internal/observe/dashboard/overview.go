@@ -67,7 +67,10 @@ func classifyCopy(shardCopy status.Copy) Condition {
 }
 
 func buildOverview(configuration *config.Config, cluster *status.Cluster, sampledAt time.Time) Overview {
-	overview := Overview{Cluster: *cluster, Conditions: map[string]Condition{}, Loads: map[string]*status.Progress{}, SampledAt: sampledAt}
+	overview := Overview{
+		Cluster: *cluster, Conditions: map[string]Condition{}, Loads: map[string]*status.Progress{},
+		SampledAt: sampledAt,
+	}
 	overview.Cluster.Nodes = nil
 	var copies []status.Copy
 	for _, shard := range cluster.Shards {
@@ -84,11 +87,16 @@ func buildOverview(configuration *config.Config, cluster *status.Cluster, sample
 	awaitsScrub := func(c status.Copy) bool {
 		return sampledAt.Sub(c.ScrubbedAt) > configuration.Scrub.MaxAge || c.State == status.StateUnreachable ||
 			!c.IsPrimary && slices.ContainsFunc(cluster.Conditions, func(condition readiness.Condition) bool {
-				return condition.Site == c.Site && (condition.Kind == readiness.KindScrub || condition.Kind == readiness.KindIndex)
+				return condition.Site == c.Site &&
+					(condition.Kind == readiness.KindScrub || condition.Kind == readiness.KindIndex)
 			})
 	}
-	hasUnknownWriters := slices.ContainsFunc(copies, func(c status.Copy) bool { return c.IsPrimary && c.State == status.StateUnreachable })
-	hasDirectWriter := slices.ContainsFunc(cluster.Shards, func(shard status.Shard) bool { return shard.DirectWriter != "" })
+	hasUnknownWriters := slices.ContainsFunc(copies, func(c status.Copy) bool {
+		return c.IsPrimary && c.State == status.StateUnreachable
+	})
+	hasDirectWriter := slices.ContainsFunc(cluster.Shards, func(shard status.Shard) bool {
+		return shard.DirectWriter != ""
+	})
 	checkNoCopy := func(title string, isFailing func(status.Copy) bool) Check {
 		return Check{title, !slices.ContainsFunc(copies, isFailing)}
 	}
@@ -97,7 +105,8 @@ func buildOverview(configuration *config.Config, cluster *status.Cluster, sample
 		{"The coordinator has a quorum", cluster.HasQuorum},
 		checkNoCopy("Every copy is reachable", func(c status.Copy) bool { return c.State == status.StateUnreachable }),
 		checkNoCopy("Every copy is streaming", func(c status.Copy) bool { return c.State != status.StateStreaming }),
-		checkNoCopy(fmt.Sprintf("Lag is at most %g s", configuration.Cutover.MaxLag.Seconds()), func(c status.Copy) bool { return c.Position == nil || c.IsLagUnknown || c.IsBehind }),
+		checkNoCopy(fmt.Sprintf("Lag is at most %g s", configuration.Cutover.MaxLag.Seconds()),
+			func(c status.Copy) bool { return c.Position == nil || c.IsLagUnknown || c.IsBehind }),
 		checkNoCopy("Every copy matches", func(c status.Copy) bool { return c.Verdict != verdict.Match }),
 		checkNoCopy("Every copy has a recent scrub", awaitsScrub),
 		{"No writer bypasses the gateways", !hasUnknownWriters && !hasDirectWriter},

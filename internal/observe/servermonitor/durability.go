@@ -38,7 +38,9 @@ const durabilitySQL = `
 	FROM current_setting('synchronous_standby_names') AS standby_names`
 
 func readDurability(ctx context.Context, querier postgres.Querier) (durability Durability, err error) {
-	if err := querier.QueryRow(ctx, durabilitySQL).Scan(&durability.HasStandbyWildcard, &durability.AsynchronousCommits); err != nil {
+	if err := querier.QueryRow(ctx, durabilitySQL).Scan(
+		&durability.HasStandbyWildcard, &durability.AsynchronousCommits,
+	); err != nil {
 		return Durability{}, fmt.Errorf("read the defaults of synchronous_commit: %w", err)
 	}
 	return durability, nil
@@ -53,5 +55,8 @@ func (d Durability) listWarnings() []string {
 	if len(d.AsynchronousCommits) == 0 {
 		return nil
 	}
-	return []string{strings.Join(d.AsynchronousCommits, ", ") + ", so a crash or failover can lose those acknowledged commits; set it to on"}
+	return []string{
+		strings.Join(d.AsynchronousCommits, ", ") +
+			", so a crash or failover can lose those acknowledged commits; set it to on",
+	}
 }

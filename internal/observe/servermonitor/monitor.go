@@ -74,7 +74,9 @@ func New(environment *host.Environment) (*Service, error) {
 	identity := environment.GetOwnCopyIdentity()
 	service := &Service{
 		environment: environment, pool: pool,
-		slotNames: []string{control.GetSlotName(control.SlotLog, identity), control.GetSlotName(control.SlotHasher, identity)},
+		slotNames: []string{
+			control.GetSlotName(control.SlotLog, identity), control.GetSlotName(control.SlotHasher, identity),
+		},
 	}
 	return service, service.registerMetrics()
 }
@@ -92,7 +94,9 @@ func (s *Service) Run(ctx context.Context) error {
 	var history slotHistory
 	var standbys standbyChecker
 	group.Go(func() {
-		s.poll(ctx, "check the primary server", pollInterval, func(ctx context.Context) error { return s.checkPrimary(ctx, &history) })
+		s.poll(ctx, "check the primary server", pollInterval, func(ctx context.Context) error {
+			return s.checkPrimary(ctx, &history)
+		})
 	})
 	group.Go(func() {
 		s.poll(ctx, "check the slots of the standbys", standbyPollInterval, func(ctx context.Context) error {
@@ -106,7 +110,9 @@ func (s *Service) Run(ctx context.Context) error {
 }
 
 // poll repeats check, except that it holds no connection in topology.PhaseStopped.
-func (s *Service) poll(ctx context.Context, operation string, interval time.Duration, check func(context.Context) error) {
+func (s *Service) poll(
+	ctx context.Context, operation string, interval time.Duration, check func(context.Context) error,
+) {
 	host.RunWithRetry(ctx, s.environment.Logger, operation, func(ctx context.Context) error {
 		if known, _ := s.environment.Topology.Get(); known.Phase == topology.PhaseStopped {
 			s.pool.Reset()
@@ -134,7 +140,9 @@ func (s *Service) checkPrimary(ctx context.Context, history *slotHistory) error 
 
 func (s *Service) registerMetrics() error {
 	register := func(name, help string, getValue func(Slot) float64) error {
-		return s.environment.Metrics.Register(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 {
+		return s.environment.Metrics.Register(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: name, Help: help,
+		}, func() float64 {
 			if slot := s.GetStatus().Slot; slot != nil {
 				return getValue(*slot)
 			}
@@ -150,11 +158,13 @@ func (s *Service) registerMetrics() error {
 	return errors.Join(
 		register("lagproof_slot_wal_retained_bytes", "WAL that the copy's replication slot retains.",
 			func(slot Slot) float64 { return slot.RetainedBytes }),
-		register("lagproof_slot_wal_remaining_bytes", "WAL that the server can write before it drops the slot, unless the slot advances.",
+		register("lagproof_slot_wal_remaining_bytes", "WAL that the server can write before it drops the slot, "+
+			"unless the slot advances.",
 			func(slot Slot) float64 { return getLimit(slot.RemainingBytes) }),
 		register("lagproof_slot_wal_remaining_seconds", "Time in which the server writes that WAL at its recent rate.",
 			func(slot Slot) float64 { return getLimit(slot.RemainingSeconds) }),
-		register("lagproof_slot_blocking_pid", "Backend whose open transaction holds back a slot that is at risk, or 0.",
+		register("lagproof_slot_blocking_pid", "Backend whose open transaction holds back a slot that is "+
+			"at risk, or 0.",
 			func(slot Slot) float64 { return float64(slot.BlockingPID) }),
 		register("lagproof_slot_at_risk", "1 if the slot is approaching max_slot_wal_keep_size.",
 			func(slot Slot) float64 { return map[bool]float64{true: 1}[slot.IsAtRisk] }),

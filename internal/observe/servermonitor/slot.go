@@ -39,7 +39,8 @@ func (s Slot) describeRisk() string {
 	if s.RemainingSeconds != nil {
 		remaining += fmt.Sprintf(" (about %s)", time.Duration(min(*s.RemainingSeconds, 1e9))*time.Second)
 	}
-	return fmt.Sprintf("slot %s will be lost after another %s, which costs a scan of every table; %s, or raise max_slot_wal_keep_size",
+	return fmt.Sprintf("slot %s will be lost after another %s, which costs a scan of every table; %s, "+
+		"or raise max_slot_wal_keep_size",
 		s.Name, remaining, s.Cause)
 }
 
@@ -75,7 +76,8 @@ func (h *slotHistory) readSlot(ctx context.Context, querier postgres.Querier, na
 		SELECT slot_name, lsn - '0/0', restart_lsn - '0/0', lsn - coalesce(confirmed_flush_lsn, lsn),
 			CASE WHEN safe_wal_size < 0 THEN 0 ELSE safe_wal_size END
 		FROM pg_replication_slots, pg_current_wal_lsn() AS lsn
-		WHERE slot_name = ANY ($1) AND wal_status <> 'lost' AND restart_lsn IS NOT NULL ORDER BY restart_lsn LIMIT 1`, names,
+		WHERE slot_name = ANY ($1) AND wal_status <> 'lost' AND restart_lsn IS NOT NULL ORDER BY restart_lsn LIMIT 1`,
+		names,
 	).Scan(&slot.Name, &current.lsn, &restartLSN, &unconfirmedBytes, &slot.RemainingBytes)
 	if errors.Is(err, pgx.ErrNoRows) {
 		return nil, nil
@@ -99,7 +101,8 @@ func (h *slotHistory) readSlot(ctx context.Context, querier postgres.Querier, na
 	return &slot, err
 }
 
-// oldestWriterSQL selects the oldest write transaction of any database, unless it is known to be younger than a slot's usual delay.
+// oldestWriterSQL selects the oldest write transaction of any database, unless it is known to be younger than a slot's
+// usual delay.
 const oldestWriterSQL = `
 	SELECT pid, description || coalesce(', open for ' || date_trunc('second', clock_timestamp() - start_time)::text, '') FROM (
 		SELECT pid, backend_xid, xact_start, concat_ws(', ', 'the transaction of backend ' || pid::text, 'database ' || datname,

@@ -51,7 +51,8 @@ func (c *standbyChecker) checkHosts(ctx context.Context, service *Service) (stal
 			}
 			firstSeenTimes[slot] = firstSeenTime
 			if time.Since(firstSeenTime) > maxStandbySlotAge {
-				staleSlots = append(staleSlots, fmt.Sprintf("slot %s on standby %s does not advance, and retains WAL there; "+
+				staleSlots = append(staleSlots, fmt.Sprintf("slot %s on standby %s does not advance, "+
+					"and retains WAL there; "+
 					"synchronize it, or drop it with pg_drop_replication_slot", slot.name, address))
 			}
 		}
@@ -67,7 +68,11 @@ func splitByHost(database postgres.Database) (map[string]*pgx.ConnConfig, error)
 		return nil, err
 	}
 	configs := map[string]*pgx.ConnConfig{}
-	for _, entry := range append([]*pgconn.FallbackConfig{{Host: config.Host, Port: config.Port, TLSConfig: config.TLSConfig}}, config.Fallbacks...) {
+	for _, entry := range append(
+		[]*pgconn.FallbackConfig{
+			{Host: config.Host, Port: config.Port, TLSConfig: config.TLSConfig},
+		}, config.Fallbacks...,
+	) {
 		address := net.JoinHostPort(entry.Host, strconv.Itoa(int(entry.Port)))
 		if single := configs[address]; single != nil {
 			// With sslmode=prefer a host has two entries.
@@ -75,14 +80,17 @@ func splitByHost(database postgres.Database) (map[string]*pgx.ConnConfig, error)
 			continue
 		}
 		single := config.Copy()
-		single.Host, single.Port, single.TLSConfig, single.Fallbacks, single.ValidateConnect = entry.Host, entry.Port, entry.TLSConfig, nil, nil
+		single.Host, single.Port, single.TLSConfig, single.Fallbacks, single.ValidateConnect =
+			entry.Host, entry.Port, entry.TLSConfig, nil, nil
 		configs[address] = single
 	}
 	return configs, nil
 }
 
 // cleanUpStandby returns the copy's slots that remain on the server, or none if it is not a standby.
-func cleanUpStandby(ctx context.Context, service *Service, address string, config *pgx.ConnConfig) ([]standbySlot, error) {
+func cleanUpStandby(
+	ctx context.Context, service *Service, address string, config *pgx.ConnConfig,
+) ([]standbySlot, error) {
 	connection, err := pgx.ConnectConfig(ctx, config)
 	if err != nil {
 		return nil, err
@@ -93,7 +101,9 @@ func cleanUpStandby(ctx context.Context, service *Service, address string, confi
 		return nil, fmt.Errorf("drop the unsynchronized slots of standby %s: %w", address, err)
 	}
 	if tag.RowsAffected() > 0 {
-		service.environment.Logger.Info("dropped the stale slot of a former primary, which stopped slot synchronization", "standby", address)
+		service.environment.Logger.Info(
+			"dropped the stale slot of a former primary, which stopped slot synchronization", "standby", address,
+		)
 	}
 	rows, _ := connection.Query(ctx, `
 		SELECT slot_name, confirmed_flush_lsn::text FROM pg_replication_slots

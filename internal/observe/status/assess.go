@@ -16,11 +16,17 @@ import (
 
 // AssessCopies is a cutover.AssessFunc. It omits the conditions of kind readiness.KindCluster and those of other
 // copies, because the steps of an attempt need a quorum, a log and a match of every copy themselves.
-func AssessCopies(ctx context.Context, configuration *config.Config, client *rpc.Client, state topology.State, agents []config.Node) cutover.Assessment {
+func AssessCopies(
+	ctx context.Context, configuration *config.Config, client *rpc.Client, state topology.State, agents []config.Node,
+) cutover.Assessment {
 	isAssessed := func(shard, site string) bool {
-		return slices.ContainsFunc(agents, func(agent config.Node) bool { return agent.Site == site && (agent.Shard == shard || shard == "") })
+		return slices.ContainsFunc(agents, func(agent config.Node) bool {
+			return agent.Site == site && (agent.Shard == shard || shard == "")
+		})
 	}
-	members := slices.DeleteFunc(slices.Clone(configuration.Nodes), func(node config.Node) bool { return node.Shard == "" || !isAssessed(node.Shard, node.Site) })
+	members := slices.DeleteFunc(slices.Clone(configuration.Nodes), func(node config.Node) bool {
+		return node.Shard == "" || !isAssessed(node.Shard, node.Site)
+	})
 	optionalContext, cancel := context.WithTimeout(ctx, responseTimeout)
 	defer cancel()
 	nodes := make([]Node, len(members))
@@ -48,7 +54,10 @@ func AssessCopies(ctx context.Context, configuration *config.Config, client *rpc
 func (c *Cluster) ListServers() (servers []report.Server) {
 	for _, node := range c.Nodes {
 		if node.Agent != nil && node.Agent.Cutover.Server.Version != "" {
-			servers = append(servers, report.Server{Shard: node.Shard, Site: node.Site, AgentVersion: node.Versions.Binary, Server: node.Agent.Cutover.Server})
+			servers = append(servers, report.Server{
+				Shard: node.Shard, Site: node.Site, AgentVersion: node.Versions.Binary,
+				Server: node.Agent.Cutover.Server,
+			})
 		}
 	}
 	return servers

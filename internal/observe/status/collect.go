@@ -87,7 +87,9 @@ func Collect(ctx context.Context, configuration *config.Config, client *rpc.Clie
 		}
 		group.Go(func() {
 			// The machines of a retired site may no longer exist.
-			callContext, cancelCall := topology.CancelUnless(ctx, store, func(state topology.State) bool { return slices.Contains(state.Sites, configured.Site) })
+			callContext, cancelCall := topology.CancelUnless(ctx, store, func(state topology.State) bool {
+				return slices.Contains(state.Sites, configured.Site)
+			})
 			defer cancelCall()
 			nodes[index] = fetchReport(callContext, client, configured, known.Revision)
 		})

@@ -9,7 +9,8 @@ import (
 
 func (n Node) listAgentConditions() []readiness.Condition {
 	agent := n.Agent
-	return n.collectConditions(agent.Schema, agent.Replica, agent.Hasher, agent.Scrub, agent.Verify, agent.Repair, agent.Cutover, agent.Server)
+	return n.collectConditions(agent.Schema, agent.Replica, agent.Hasher, agent.Scrub, agent.Verify, agent.Repair,
+		agent.Cutover, agent.Server)
 }
 
 func (n Node) listOtherConditions() (conditions []readiness.Condition) {

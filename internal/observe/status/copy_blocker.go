@@ -14,9 +14,11 @@ func (s *summarizer) getCopyBlocker(shard Shard, shardCopy Copy) string {
 	case shardCopy.State == StateUnreachable:
 		return s.describeUnreachableCopy(shard, shardCopy)
 	case shardCopy.Verdict == verdict.Mismatch && shardCopy.IsPrimary:
-		return "diverged, and only you can choose the right version; see lagproof mismatches, then run lagproof repair, which lists the choices"
+		return "diverged, and only you can choose the right version; see lagproof mismatches, " +
+			"then run lagproof repair, which lists the choices"
 	case shardCopy.Verdict == verdict.Mismatch:
-		return "diverged; see lagproof mismatches, then run lagproof repair for rows, or correct a table definition with SQL"
+		return "diverged; see lagproof mismatches, then run lagproof repair for rows, " +
+			"or correct a table definition with SQL"
 	case shardCopy.State == StateIdle:
 		return "the agent has not begun its work on this copy yet; wait, or see the warnings"
 	case shardCopy.State == StateCopying:
@@ -24,7 +26,8 @@ func (s *summarizer) getCopyBlocker(shard Shard, shardCopy Copy) string {
 	case shardCopy.State == StateResyncRequired:
 		return "the copy was adopted or missed part of the log; " +
 			describeWait(agent, "wait while its differing rows are repaired")
-	case shardCopy.State == StateRebuilding && agent != nil && !agent.Scrub.IsBuilding && agent.Hasher.PendingReason != "":
+	case shardCopy.State == StateRebuilding && agent != nil && !agent.Scrub.IsBuilding &&
+		agent.Hasher.PendingReason != "":
 		return "not comparable: " + agent.Hasher.PendingReason
 	case shardCopy.State == StateRebuilding:
 		return "the digest index is incomplete; " + describeWait(agent, "wait for the scrub")
@@ -37,7 +40,8 @@ func (s *summarizer) getCopyBlocker(shard Shard, shardCopy Copy) string {
 }
 
 func (s *summarizer) describeLag(shardCopy Copy) string {
-	remedy := describeWait(s.nodesByName[shardCopy.Node].Agent, "wait for it to catch up, and check its link if the lag does not fall")
+	remedy := describeWait(s.nodesByName[shardCopy.Node].Agent,
+		"wait for it to catch up, and check its link if the lag does not fall")
 	return fmt.Sprintf("more than %s behind the primary (cutover.max_lag); %s", s.config.Cutover.MaxLag, remedy)
 }
 
@@ -53,7 +57,8 @@ func describeWait(agent *AgentReport, remedy string) string {
 func (s *summarizer) describeUnreachableCopy(shard Shard, shardCopy Copy) string {
 	switch agent := s.nodesByName[shardCopy.Node].Agent; {
 	case agent != nil && agent.Cutover.IsDatabaseDown && shardCopy.IsPrimary:
-		return "unreachable, because the agent cannot connect to PostgreSQL; check the server and its connection string" + promotionRemedy
+		return "unreachable, because the agent cannot connect to PostgreSQL; " +
+			"check the server and its connection string" + promotionRemedy
 	case agent != nil && agent.Cutover.IsDatabaseDown:
 		return "unreachable, because the agent cannot connect to PostgreSQL; check the server and its connection string"
 	case agent != nil:

@@ -33,10 +33,12 @@ func (s *summarizer) checkCluster(cluster *Cluster) {
 		s.checkEquipment(site.Name)
 	}
 	if !cluster.HasQuorum {
-		s.addBlockers(readiness.KindCluster, "", "", "the coordinator has no quorum; start a majority of the nodes with role coordinator")
+		s.addBlockers(readiness.KindCluster, "",
+			"", "the coordinator has no quorum; start a majority of the nodes with role coordinator")
 	}
 	if s.state.Phase == topology.PhaseStopped {
-		s.addBlockers(readiness.KindCluster, "", "", "the migration was uninstalled; stop the nodes and delete their data directories")
+		s.addBlockers(readiness.KindCluster, "",
+			"", "the migration was uninstalled; stop the nodes and delete their data directories")
 		return
 	}
 	if s.state.Phase == topology.PhaseIdle {
@@ -46,7 +48,12 @@ func (s *summarizer) checkCluster(cluster *Cluster) {
 		return
 	}
 	for _, site := range s.state.LostSites {
-		s.warnings.add("", "", fmt.Sprintf("site %s was lost and rejoins when it returns; if it never will, run lagproof region remove %[1]s", site))
+		s.warnings.add("",
+			"",
+			fmt.Sprintf(
+				"site %s was lost and rejoins when it returns; if it never will, run lagproof region remove %[1]s",
+				site,
+			))
 	}
 	if s.state.Controls.IsPaused {
 		s.addBlockers(readiness.KindCluster, "", "", "the migration is paused; run lagproof resume")
@@ -59,7 +66,10 @@ func (s *summarizer) checkCluster(cluster *Cluster) {
 	}
 	for _, site := range cluster.Sites {
 		if site.HasSlowLink {
-			s.addBlockers(readiness.KindCluster, "", "", fmt.Sprintf("nodes at %s need more than %s to respond; check the link to that site", site.Name, responseTimeout))
+			s.addBlockers(readiness.KindCluster, "",
+				"",
+				fmt.Sprintf("nodes at %s need more than %s to respond; check the link to that site",
+					site.Name, responseTimeout))
 		}
 	}
 }
@@ -72,7 +82,8 @@ func (s *summarizer) addBlockers(kind readiness.Kind, shard, site string, messag
 // fillBlockers derives the texts from the conditions. Those of the first target are blockers if every target
 // has some. Those of another target are warnings, unless they only say that it is not equipped to be a primary.
 func (s *summarizer) fillBlockers(cluster *Cluster) {
-	cluster.Conditions, cluster.AcceptedConditions = append([]readiness.Condition{}, s.conditions...), s.acceptedConditions
+	cluster.Conditions, cluster.AcceptedConditions =
+		append([]readiness.Condition{}, s.conditions...), s.acceptedConditions
 	for index, site := range cluster.Sites {
 		cluster.Sites[index].TargetBlockers = readiness.FormatLines(slices.DeleteFunc(slices.Clone(s.conditions), func(condition readiness.Condition) bool {
 			return !condition.IsTargetOnly || condition.Site != site.Name
@@ -98,7 +109,9 @@ func (s *summarizer) fillBlockers(cluster *Cluster) {
 func (s *summarizer) checkEquipment(site string) {
 	for _, agent := range s.config.SelectNodes(config.RoleAgent, "", site) {
 		if report := s.nodesByName[agent.Name].Agent; report != nil {
-			template := readiness.Condition{Kind: readiness.KindDurability, Shard: agent.Shard, Site: site, IsTargetOnly: true}
+			template := readiness.Condition{
+				Kind: readiness.KindDurability, Shard: agent.Shard, Site: site, IsTargetOnly: true,
+			}
 			s.addConditions(readiness.NewConditions(template, report.Cutover.ListTargetBlockers(s.config, agent)...)...)
 		}
 	}
@@ -109,17 +122,23 @@ func (s *summarizer) checkEquipment(site string) {
 func (s *summarizer) checkServices(shard Shard, site string) {
 	node := s.getAgent(shard.Name, site)
 	s.addBlockers(readiness.KindSchema, shard.Name, site, node.Agent.Schema.Blockers...)
-	s.addBlockers(readiness.KindFence, shard.Name, site, node.Agent.Cutover.ListBlockers(s.config.Cutover, s.state, site)...)
+	s.addBlockers(readiness.KindFence, shard.Name, site,
+		node.Agent.Cutover.ListBlockers(s.config.Cutover, s.state, site)...)
 	if node.Agent.Scrub.UnreadablePageCount > 0 {
-		s.addBlockers(readiness.KindScrub, shard.Name, site, "the scrub found unreadable pages; see lagproof scrub, then run lagproof repair")
+		s.addBlockers(readiness.KindScrub, shard.Name, site,
+			"the scrub found unreadable pages; see lagproof scrub, then run lagproof repair")
 	}
-	transactions := node.Agent.Cutover.ListTransactionConditions(s.config.Cutover.MaxPause, site == s.state.PrimarySite, s.listGatewayProcessIDs(shard.Name))
+	transactions := node.Agent.Cutover.ListTransactionConditions(s.config.Cutover.MaxPause,
+		site == s.state.PrimarySite, s.listGatewayProcessIDs(shard.Name))
 	s.addConditions(node.fillCopy(transactions)...)
 	isExplained := slices.ContainsFunc(shard.Copies, func(shardCopy Copy) bool {
-		return (shardCopy.Site == site || shardCopy.IsPrimary) && (shardCopy.State != StateStreaming || shardCopy.IsBehind)
+		return (shardCopy.Site == site || shardCopy.IsPrimary) &&
+			(shardCopy.State != StateStreaming || shardCopy.IsBehind)
 	})
 	template := readiness.Condition{Kind: readiness.KindSchema, Shard: shard.Name, Site: site, IsTargetOnly: true}
-	for _, condition := range append(readiness.NewConditions(template, node.Agent.Schema.TargetBlockers...), node.listAgentConditions()...) {
+	for _, condition := range append(
+		readiness.NewConditions(template, node.Agent.Schema.TargetBlockers...), node.listAgentConditions()...,
+	) {
 		if !condition.IsTargetOnly || !isExplained {
 			s.addConditions(condition)
 		}
@@ -130,7 +149,8 @@ func (s *summarizer) checkServices(shard Shard, site string) {
 func (s *summarizer) checkShard(shard Shard) {
 	isExplained := s.findLogStatus(shard.Name).Role != changelog.RoleLeader
 	if isExplained {
-		s.addBlockers(readiness.KindCluster, shard.Name, s.state.PrimarySite, "no log store is capturing changes; check the log store nodes and the database")
+		s.addBlockers(readiness.KindCluster, shard.Name, s.state.PrimarySite,
+			"no log store is capturing changes; check the log store nodes and the database")
 	}
 	for _, shardCopy := range shard.Copies {
 		blocker := s.getCopyBlocker(shard, shardCopy)
@@ -139,7 +159,8 @@ func (s *summarizer) checkShard(shard Shard) {
 		if shardCopy.IsBehind && shardCopy.State != StateUnreachable {
 			s.addBlockers(readiness.KindCopy, shard.Name, shardCopy.Site, s.describeLag(shardCopy))
 		}
-		if agent := s.nodesByName[shardCopy.Node].Agent; agent != nil && (shardCopy.State == StateStreaming || shardCopy.State == StateRebuilding) {
+		agent := s.nodesByName[shardCopy.Node].Agent
+		if agent != nil && (shardCopy.State == StateStreaming || shardCopy.State == StateRebuilding) {
 			s.checkServices(shard, shardCopy.Site)
 		}
 	}
@@ -147,8 +168,11 @@ func (s *summarizer) checkShard(shard Shard) {
 		s.addBlockers(readiness.KindCluster, "", "", "no other site takes part; add one with lagproof region add")
 		return
 	}
-	if maxLag := s.config.Cutover.MaxLag; !isExplained && (shard.Verdict != verdict.Match || shard.VerifiedAgeSeconds > (maxLag+s.config.Verify.CheckpointInterval).Seconds()) {
-		s.addBlockers(readiness.KindCluster, shard.Name, s.state.PrimarySite, fmt.Sprintf("no checkpoint has matched in the last %s; run lagproof verify for the reason", maxLag))
+	maxLag := s.config.Cutover.MaxLag
+	if !isExplained && (shard.Verdict != verdict.Match ||
+		shard.VerifiedAgeSeconds > (maxLag+s.config.Verify.CheckpointInterval).Seconds()) {
+		s.addBlockers(readiness.KindCluster, shard.Name, s.state.PrimarySite,
+			fmt.Sprintf("no checkpoint has matched in the last %s; run lagproof verify for the reason", maxLag))
 	}
 }
 
@@ -198,7 +222,9 @@ func (s *summarizer) checkNode(node Node) {
 		warn("apply", agent.Replica.LastError)
 		warn("hasher", agent.Hasher.LastError)
 		warn("scrub", agent.Scrub.LastError)
-		if slices.ContainsFunc(agent.Verify.Copies, func(compared verify.CopyStatus) bool { return compared.DifferingRowCount > 0 }) {
+		if slices.ContainsFunc(agent.Verify.Copies, func(compared verify.CopyStatus) bool {
+			return compared.DifferingRowCount > 0
+		}) {
 			s.warnings.add(node.Shard, node.Site, agent.Repair.LastError)
 		}
 		s.warnings.add(node.Shard, node.Site, agent.Schema.Warnings...)
@@ -212,7 +238,8 @@ func listLogProblems(log *changelog.Status) []string {
 		problems = append(problems, "capture is waiting for the primary's synchronous standby")
 	}
 	if log.RetentionSecondsLeft > 0 && log.RetentionSecondsLeft < retentionWarningSeconds {
-		problems = append(problems, fmt.Sprintf("a stalled copy would fall off the log within %s; raise log.max_size", retentionWarningSeconds*time.Second))
+		problems = append(problems, fmt.Sprintf("a stalled copy would fall off the log within %s; raise log.max_size",
+			retentionWarningSeconds*time.Second))
 	}
 	if log.IsMirrorStale {
 		problems = append(problems, "the mirror is stale, so the log is on one disk")

@@ -8,7 +8,8 @@ import (
 	"lagproof.dev/lagproof/internal/verify/verdict"
 )
 
-// SiteSummary aggregates the copies of one site: the sum of sizes and of lag in changes, and the worst of everything else.
+// SiteSummary aggregates the copies of one site: the sum of sizes and of lag in changes, and the worst of everything
+// else.
 type SiteSummary struct {
 	Site
 	IsPrimary         bool
@@ -24,7 +25,8 @@ type SiteSummary struct {
 	ExposureSeconds float64
 	IsBehind        bool
 	ScrubbedAt      time.Time
-	// LoadProgress covers what delays a verdict: the initial copy of all shards, else the index builds. It is nil without any.
+	// LoadProgress covers what delays a verdict: the initial copy of all shards, else the index builds. It is nil
+	// without any.
 	LoadProgress *Progress
 	// ScrubProgress covers the running scrubs, or is nil.
 	ScrubProgress *Progress
@@ -34,7 +36,9 @@ type SiteSummary struct {
 func (c *Cluster) SummarizeSites() []SiteSummary {
 	summaries := make([]SiteSummary, len(c.Sites))
 	for siteIndex, site := range c.Sites {
-		summary := SiteSummary{Site: site, IsPrimary: site.Name == c.PrimarySite, StateCounts: map[CopyState]int{}, Verdict: verdict.Match}
+		summary := SiteSummary{
+			Site: site, IsPrimary: site.Name == c.PrimarySite, StateCounts: map[CopyState]int{}, Verdict: verdict.Match,
+		}
 		var buildProgress, scrubProgress *Progress
 		for shardIndex, shard := range c.Shards {
 			shardCopy := shard.Copies[siteIndex]
@@ -85,7 +89,8 @@ func (c *Cluster) sumCopyProgress(siteIndex int) (sum *Progress) {
 	total := *sum
 	total.CompletedBytes, total.TotalBytes = sum.CompletedBytes+finishedBytes, sum.TotalBytes+finishedBytes+waitingBytes
 	if bytesPerSecond > 0 {
-		total.RemainingSeconds = max(sum.RemainingSeconds, float64(total.TotalBytes-total.CompletedBytes)/bytesPerSecond)
+		total.RemainingSeconds = max(sum.RemainingSeconds,
+			float64(total.TotalBytes-total.CompletedBytes)/bytesPerSecond)
 	}
 	return &total
 }

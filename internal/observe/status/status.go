@@ -134,7 +134,9 @@ func (p *Progress) GetPercent() int64 {
 
 // IsBehindSlowLink reports whether the link to the site of node explains its missing report.
 func (c *Cluster) IsBehindSlowLink(node Node) bool {
-	return node.HasTimedOut && slices.ContainsFunc(c.Sites, func(site Site) bool { return site.Name == node.Site && site.HasSlowLink })
+	return node.HasTimedOut && slices.ContainsFunc(c.Sites, func(site Site) bool {
+		return site.Name == node.Site && site.HasSlowLink
+	})
 }
 
 // HasAnsweringNode reports whether any node returned its report.

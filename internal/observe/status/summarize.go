@@ -24,8 +24,12 @@ type summarizer struct {
 }
 
 // Summarize derives the status of the cluster from the reports of its nodes, without I/O.
-func Summarize(configuration *config.Config, state topology.State, hasQuorum bool, nodes []Node, now time.Time) *Cluster {
-	s := &summarizer{config: configuration, state: state, now: now, hasQuorum: hasQuorum, nodesByName: map[string]Node{}}
+func Summarize(
+	configuration *config.Config, state topology.State, hasQuorum bool, nodes []Node, now time.Time,
+) *Cluster {
+	s := &summarizer{
+		config: configuration, state: state, now: now, hasQuorum: hasQuorum, nodesByName: map[string]Node{},
+	}
 	cluster := &Cluster{
 		Phase: state.Phase, Epoch: state.Epoch, PrimarySite: state.PrimarySite,
 		HasQuorum: hasQuorum, Cutover: state.Cutover, Controls: state.Controls, Nodes: nodes,
@@ -74,9 +78,10 @@ func (s *summarizer) summarizeSite(name string) Site {
 		hasSlowLink = hasSlowLink || s.isReportLate(agent.Shard, name)
 	}
 	return Site{
-		Name:             name,
-		SurvivesDiskLoss: !hasWeakCommits && (hasStandbys || configuredSite.Durability == config.DurabilityReplicatedStorage),
-		HasSlowLink:      hasSlowLink,
+		Name: name,
+		SurvivesDiskLoss: !hasWeakCommits &&
+			(hasStandbys || configuredSite.Durability == config.DurabilityReplicatedStorage),
+		HasSlowLink: hasSlowLink,
 	}
 }
 

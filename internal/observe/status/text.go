@@ -42,7 +42,8 @@ func (c *Cluster) writeHeader(output io.Writer) {
 	if c.Phase == topology.PhaseIdle && !c.HasQuorum {
 		fmt.Fprintln(output, "Migration:\tunknown, because no node knows its state")
 	} else {
-		fmt.Fprintf(output, "Migration:\t%s; primary site %s at epoch %d; %s gateway clients\n", c.Phase, c.PrimarySite, c.Epoch, humanize.Comma(int64(c.ClientCount)))
+		fmt.Fprintf(output, "Migration:\t%s; primary site %s at epoch %d; %s gateway clients\n",
+			c.Phase, c.PrimarySite, c.Epoch, humanize.Comma(int64(c.ClientCount)))
 	}
 	fmt.Fprintf(output, "Cutover:\t%s\n", c.describeCutover())
 	if c.RollbackReady {
@@ -63,21 +64,28 @@ func (c *Cluster) writeHeader(output io.Writer) {
 		fmt.Fprintf(output, "Sessions:\t%s\n", line)
 	}
 	if node, isPaced := c.findSlowestPacedNode(); isPaced {
-		fmt.Fprintf(output, "Pacing:\tthe application's load limits reads of %s at %s to %s/s; pacing.min_rate is the floor\n",
+		fmt.Fprintf(output,
+			"Pacing:\tthe application's load limits reads of %s at %s to %s/s; pacing.min_rate is the floor\n",
 			node.Shard, node.Site, humanize.IBytes(uint64(node.Agent.PacingRate)))
 	}
 	if index := slices.IndexFunc(c.Shards, func(shard Shard) bool { return shard.DirectWriter != "" }); index >= 0 {
-		fmt.Fprintf(output, "Bypass:\t%s is written without a gateway by %s\n", c.Shards[index].Name, c.Shards[index].DirectWriter)
+		fmt.Fprintf(output, "Bypass:\t%s is written without a gateway by %s\n",
+			c.Shards[index].Name, c.Shards[index].DirectWriter)
 	}
 }
 
 // findSlowestPacedNode finds nothing unless a verdict waits for an initial copy or an index build.
 func (c *Cluster) findSlowestPacedNode() (Node, bool) {
-	nodes := slices.DeleteFunc(slices.Clone(c.Nodes), func(node Node) bool { return node.Agent == nil || node.Agent.PacingRate == 0 })
-	if len(nodes) == 0 || !slices.ContainsFunc(c.SummarizeSites(), func(site SiteSummary) bool { return site.LoadProgress != nil }) {
+	nodes := slices.DeleteFunc(slices.Clone(c.Nodes), func(node Node) bool {
+		return node.Agent == nil || node.Agent.PacingRate == 0
+	})
+	if len(nodes) == 0 ||
+		!slices.ContainsFunc(c.SummarizeSites(), func(site SiteSummary) bool { return site.LoadProgress != nil }) {
 		return Node{}, false
 	}
-	return slices.MinFunc(nodes, func(a, b Node) int { return cmp.Compare(a.Agent.PacingRate, b.Agent.PacingRate) }), true
+	return slices.MinFunc(nodes, func(a, b Node) int {
+		return cmp.Compare(a.Agent.PacingRate, b.Agent.PacingRate)
+	}), true
 }
 
 // ListCutoverTargets returns the sites that could become the primary if there were no Blockers.
@@ -113,7 +121,8 @@ func DescribeControls(controls topology.Controls) string {
 	if controls.IsPaused {
 		activity = "PAUSED"
 	}
-	return fmt.Sprintf("%s; copy %s, scrub %s, repair %s", activity, formatRate(controls.CopyRate), formatRate(controls.ScrubRate), formatRate(controls.RepairRate))
+	return fmt.Sprintf("%s; copy %s, scrub %s, repair %s",
+		activity, formatRate(controls.CopyRate), formatRate(controls.ScrubRate), formatRate(controls.RepairRate))
 }
 
 func writeList(output io.Writer, title string, lines []string, rowLimit int) {
@@ -138,7 +147,8 @@ func (c *Cluster) writeShards(output io.Writer, rowLimit int) {
 	shards := c.Shards
 	if len(shards) > rowLimit {
 		shards = slices.SortedStableFunc(slices.Values(shards), func(a, b Shard) int {
-			return cmp.Or(compareVerdicts(b.Verdict, a.Verdict), cmp.Compare(b.Position-b.VerifiedPosition, a.Position-a.VerifiedPosition))
+			return cmp.Or(compareVerdicts(b.Verdict, a.Verdict), cmp.Compare(b.Position-b.VerifiedPosition,
+				a.Position-a.VerifiedPosition))
 		})[:rowLimit]
 	}
 	fmt.Fprintln(output, "\nSHARD\tVERDICT\tPOSITION\tVERIFIED\tLOG RETENTION LEFT")
@@ -150,11 +160,13 @@ func (c *Cluster) writeShards(output io.Writer, rowLimit int) {
 		if shard.RetentionSecondsLeft > 0 {
 			retention = formatSeconds(shard.RetentionSecondsLeft)
 		}
-		fmt.Fprintf(output, "%s\t%s\t%d\t%s\t%s\n", shard.Name, formatVerdict(shard.Verdict), shard.Position, verified, retention)
+		fmt.Fprintf(output, "%s\t%s\t%d\t%s\t%s\n",
+			shard.Name, formatVerdict(shard.Verdict), shard.Position, verified, retention)
 	}
 	writeOmittedCount(output, len(c.Shards)-rowLimit)
 	if index := slices.IndexFunc(shards, func(shard Shard) bool { return shard.Generation > 1 }); index >= 0 {
-		fmt.Fprintf(output, "The positions of %s jumped when its slot was lost and log generation %d began.\n", shards[index].Name, shards[index].Generation)
+		fmt.Fprintf(output, "The positions of %s jumped when its slot was lost and log generation %d began.\n",
+			shards[index].Name, shards[index].Generation)
 	}
 }
 
@@ -171,7 +183,9 @@ func (s SiteSummary) writeRow(output io.Writer) {
 	} else if s.HasSlowLink || s.StateCounts[StateUnreachable] > 0 {
 		survivesDiskLoss = "unknown"
 	}
-	fmt.Fprintf(output, "%s\t%s\t%s\t%s\t%s\t%s\t%s\n", s.Name, s.DescribeStates(), s.DescribeVerdict(), lag, scrubAge, survivesDiskLoss, cmp.Or(s.LoadProgress, s.ScrubProgress))
+	fmt.Fprintf(output, "%s\t%s\t%s\t%s\t%s\t%s\t%s\n",
+		s.Name, s.DescribeStates(), s.DescribeVerdict(), lag, scrubAge, survivesDiskLoss,
+		cmp.Or(s.LoadProgress, s.ScrubProgress))
 }
 
 func (s SiteSummary) describeLag() string {
@@ -197,7 +211,8 @@ func (s SiteSummary) DescribeVerdict() string {
 	if s.DifferingRowCount == 0 {
 		return formatVerdict(s.Verdict)
 	}
-	return fmt.Sprintf("%s, %s to repair", formatVerdict(s.Verdict), english.Plural(int(s.DifferingRowCount), "row", ""))
+	return fmt.Sprintf("%s, %s to repair",
+		formatVerdict(s.Verdict), english.Plural(int(s.DifferingRowCount), "row", ""))
 }
 
 // DescribeStates returns the state of the site's copies, with counts if they differ.

@@ -45,7 +45,8 @@ func groupNodesByVersions(nodes []Node) map[Versions][]string {
 
 func formatNodeNames(names []string) string {
 	if len(names) > maxListedNodes {
-		return fmt.Sprintf("%s and %d more nodes", strings.Join(names[:maxListedNodes-1], ", "), len(names)-maxListedNodes+1)
+		return fmt.Sprintf("%s and %d more nodes",
+			strings.Join(names[:maxListedNodes-1], ", "), len(names)-maxListedNodes+1)
 	}
 	return strings.Join(names, ", ")
 }
@@ -59,7 +60,8 @@ func (s *summarizer) checkVersions(nodes []Node) {
 	var messages []string
 	for versions, names := range groupNodesByVersions(nodes) {
 		if versions.Protocol < latestProtocol {
-			messages = append(messages, fmt.Sprintf("protocol version %d is still used by %s, and version %d by other nodes; finish the upgrade",
+			messages = append(messages, fmt.Sprintf("protocol version %d is still used by %s, "+
+				"and version %d by other nodes; finish the upgrade",
 				versions.Protocol, formatNodeNames(names), latestProtocol))
 		}
 	}
@@ -68,8 +70,11 @@ func (s *summarizer) checkVersions(nodes []Node) {
 
 func (c *Cluster) writeVersions(output io.Writer) {
 	groups := groupNodesByVersions(c.Nodes)
-	for _, versions := range slices.SortedFunc(maps.Keys(groups), func(a, b Versions) int { return slices.Compare(groups[a], groups[b]) }) {
-		fmt.Fprintf(output, "Version:\t%s (protocol %d, digest %d)", versions.Binary, versions.Protocol, versions.Digest)
+	for _, versions := range slices.SortedFunc(maps.Keys(groups), func(a, b Versions) int {
+		return slices.Compare(groups[a], groups[b])
+	}) {
+		fmt.Fprintf(output, "Version:\t%s (protocol %d, digest %d)",
+			versions.Binary, versions.Protocol, versions.Digest)
 		if len(groups) > 1 {
 			fmt.Fprintf(output, " on %s", formatNodeNames(groups[versions]))
 		}

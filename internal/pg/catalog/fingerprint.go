@@ -19,8 +19,8 @@ type Fingerprint struct {
 	OID      uint32 `json:"oid"`
 	FileNode uint32 `json:"file_node"`
 	// AttributeHash is local too. It changes when a column is replaced by another of the same name and type,
-	// and with any change of a column's enum or composite type or of a function that generates it, even one that is undone.
-	// It covers the value that a column has in the rows that are older than it.
+	// and with any change of a column's enum or composite type or of a function that generates it, even one that is
+	// undone. It covers the value that a column has in the rows that are older than it.
 	// In a small table with a regclass or similar column, it changes with the name of any object.
 	AttributeHash int64 `json:"attribute_hash"`
 	// AttributeVersion is local, and changes with any alteration of a column.
@@ -46,7 +46,9 @@ func LoadFingerprints(ctx context.Context, querier postgres.Querier, exclusions 
 }
 
 // queryFingerprints reads every table if oids is nil.
-func queryFingerprints(ctx context.Context, querier postgres.Querier, exclusions []string, oids []uint32) ([]Fingerprint, error) {
+func queryFingerprints(
+	ctx context.Context, querier postgres.Querier, exclusions []string, oids []uint32,
+) ([]Fingerprint, error) {
 	if oids != nil && len(oids) == 0 {
 		return nil, nil
 	}
@@ -61,5 +63,7 @@ func queryFingerprints(ctx context.Context, querier postgres.Querier, exclusions
 	if err != nil {
 		return nil, fmt.Errorf("read table fingerprints: %w", err)
 	}
-	return slices.DeleteFunc(fingerprints, func(fingerprint Fingerprint) bool { return IsExcluded(exclusions, fingerprint.Name) }), nil
+	return slices.DeleteFunc(fingerprints, func(fingerprint Fingerprint) bool {
+		return IsExcluded(exclusions, fingerprint.Name)
+	}), nil
 }

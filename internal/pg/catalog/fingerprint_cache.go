@@ -20,8 +20,10 @@ var (
 	//go:embed sql/table_versions.sql
 	tableVersionsSQL string
 
-	catalogVersionQuery = formatCatalogVersionQuery("pg_class", "pg_attribute", "pg_index", "pg_type", "pg_attrdef", "pg_proc",
-		"pg_operator", "pg_cast", "pg_enum", "pg_namespace", "pg_inherits", "pg_trigger", "pg_publication", "pg_publication_rel")
+	catalogVersionQuery = formatCatalogVersionQuery("pg_class", "pg_attribute", "pg_index", "pg_type",
+		"pg_attrdef", "pg_proc",
+		"pg_operator", "pg_cast", "pg_enum", "pg_namespace", "pg_inherits", "pg_trigger",
+		"pg_publication", "pg_publication_rel")
 	tableVersionsQuery = WithUserTables(typeDefinitionsSQL + tableVersionsSQL)
 )
 
@@ -48,7 +50,8 @@ type FingerprintCache struct {
 	fingerprints   []Fingerprint
 }
 
-// Read calls use with a new REPEATABLE READ transaction and the fingerprints of its snapshot, which use must not modify.
+// Read calls use with a new REPEATABLE READ transaction and the fingerprints of its snapshot, which use must not
+// modify.
 func (c *FingerprintCache) Read(ctx context.Context, use func(pgx.Tx, []Fingerprint) error) error {
 	options := pgx.TxOptions{BeginQuery: `BEGIN ISOLATION LEVEL REPEATABLE READ;
 		SET LOCAL max_parallel_workers_per_gather = 0; SET LOCAL plan_cache_mode = force_custom_plan;

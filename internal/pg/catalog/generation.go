@@ -17,9 +17,12 @@ var arrayCastPattern = regexp.MustCompile(`(?:::[\w ."]+)+(,)|(?:::[\w ."]+)*(\]
 // LoadGenerationExpressions returns, by OID, a text of the generation expressions of each of tables that
 // has one. It is equal on copies with the same definition. The call waits for a session that holds an
 // ACCESS EXCLUSIVE lock on such a table, which is why a Fingerprint lacks the text.
-func LoadGenerationExpressions(ctx context.Context, querier postgres.Querier, tables []*Table) (map[uint32]string, error) {
+func LoadGenerationExpressions(
+	ctx context.Context, querier postgres.Querier, tables []*Table,
+) (map[uint32]string, error) {
 	rows, _ := querier.Query(ctx, `
-		SELECT adrelid, regexp_replace(format('%I AS %s;', attname, pg_get_expr(adbin, adrelid, true)), `+unquoteKeywordsArguments+`)
+		SELECT adrelid, regexp_replace(format('%I AS %s;', attname, pg_get_expr(adbin, adrelid, true)), `+
+		unquoteKeywordsArguments+`)
 		FROM pg_attrdef JOIN pg_attribute ON attrelid = adrelid AND attnum = adnum
 		WHERE adrelid = ANY ($1) AND attgenerated <> '' ORDER BY attname`, getOIDs(tables))
 	var oid uint32

@@ -18,7 +18,9 @@ func LoadPopulatedMaterializedViews(ctx context.Context, querier postgres.Querie
 	return loadMaterializedViews(ctx, querier, "relispopulated")
 }
 
-func loadMaterializedViews(ctx context.Context, querier postgres.Querier, condition string) ([]change.TableName, error) {
+func loadMaterializedViews(
+	ctx context.Context, querier postgres.Querier, condition string,
+) ([]change.TableName, error) {
 	// A view reads strictly more relations, transitively, than any view that it reads.
 	names, err := loadNames(ctx, querier, `
 		WITH RECURSIVE dependency (view_oid, relation_oid) AS (

@@ -96,7 +96,8 @@ func FindOversizedRows(
 		return nil, nil, err
 	}
 	slices.SortStableFunc(tables, func(a, b *Table) int { return cmp.Compare(a.PageCount, b.PageCount) })
-	rows, _ := querier.Query(ctx, "SELECT oid FROM pg_class WHERE oid = ANY ($1) AND pg_relation_size(reltoastrelid) > $2",
+	rows, _ := querier.Query(ctx,
+		"SELECT oid FROM pg_class WHERE oid = ANY ($1) AND pg_relation_size(reltoastrelid) > $2",
 		getOIDs(tables), sizeLimit/maxTextExpansion)
 	candidateOIDs, err := pgx.CollectRows(rows, pgx.RowTo[uint32])
 	if err != nil {
@@ -112,11 +113,13 @@ func FindOversizedRows(
 			skipped = append(skipped, table.Name)
 			continue
 		}
-		setup := fmt.Sprint("SAVEPOINT search; SET LOCAL statement_timeout = ", max(1, time.Until(deadline).Milliseconds()))
+		setup := fmt.Sprint("SAVEPOINT search; SET LOCAL statement_timeout = ",
+			max(1, time.Until(deadline).Milliseconds()))
 		row := OversizedRow{Table: table.Name, HasSurrogateKey: table.HasSurrogateKey()}
 		_, searchError := querier.Exec(ctx, setup)
 		if searchError == nil {
-			searchError = querier.QueryRow(ctx, buildOversizedQuery(table), sizeLimit).Scan(&row.RowID, &row.Key, &row.TextSize)
+			searchError = querier.QueryRow(ctx, buildOversizedQuery(table), sizeLimit).Scan(&row.RowID,
+				&row.Key, &row.TextSize)
 		}
 		if _, err := querier.Exec(ctx, "ROLLBACK TO search; RELEASE search"); err != nil {
 			return nil, nil, fmt.Errorf("search %s for oversized rows: %w", table.Name, err)

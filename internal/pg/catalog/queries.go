@@ -31,8 +31,9 @@ var (
 	//go:embed sql/can_act_as_owner.sql
 	canActAsOwnerSQL string
 
-	tablesQuery       = strings.Replace(WithUserTables(tablesSQL), "{{table_filter}}", "true", 1)
-	tableQuery        = strings.Replace(WithUserTables(tablesSQL), "{{table_filter}}", "nspname = $1 AND relname = $2", 1)
+	tablesQuery = strings.Replace(WithUserTables(tablesSQL), "{{table_filter}}", "true", 1)
+	tableQuery  = strings.Replace(WithUserTables(tablesSQL),
+		"{{table_filter}}", "nspname = $1 AND relname = $2", 1)
 	tablesByOIDQuery  = strings.Replace(WithUserTables(tablesSQL), "{{table_filter}}", "oid = ANY ($1)", 1)
 	fingerprintsQuery = WithUserTables(typeDefinitionsSQL + fingerprintsSQL)
 )

@@ -24,7 +24,8 @@ type Sequence struct {
 func LoadSequences(ctx context.Context, querier postgres.Querier) ([]Sequence, error) {
 	names, err := loadNames(ctx, querier, `
 		SELECT nspname, relname FROM pg_class JOIN pg_namespace ON pg_namespace.oid = relnamespace
-		WHERE pg_class.oid = ANY (ARRAY(SELECT seqrelid FROM pg_sequence)) AND `+UserSchemaCondition+` ORDER BY nspname, relname`)
+		WHERE pg_class.oid = ANY (ARRAY(SELECT seqrelid FROM pg_sequence)) AND `+UserSchemaCondition+
+		` ORDER BY nspname, relname`)
 	if err != nil {
 		return nil, fmt.Errorf("list sequences: %w", err)
 	}
@@ -61,13 +62,15 @@ func readSequenceStates(ctx context.Context, querier postgres.Querier, sequences
 
 // SetSequences gives each sequence its state, in one round trip. Like setval, it is not undone by a rollback.
 func SetSequences(ctx context.Context, querier postgres.Querier, sequences []Sequence) error {
-	names, lastValues, calledFlags := make([]string, len(sequences)), make([]int64, len(sequences)), make([]bool, len(sequences))
+	names, lastValues, calledFlags :=
+		make([]string, len(sequences)), make([]int64, len(sequences)), make([]bool, len(sequences))
 	for index, sequence := range sequences {
 		names[index], lastValues[index], calledFlags[index] = sequence.Name.SQL(), sequence.LastValue, sequence.IsCalled
 	}
 	_, err := querier.Exec(ctx, `
 		SELECT count(setval(name::regclass, last_value, is_called))
-		FROM unnest($1::text[], $2::bigint[], $3::boolean[]) AS state (name, last_value, is_called)`, names, lastValues, calledFlags)
+		FROM unnest($1::text[], $2::bigint[], $3::boolean[]) AS state (name, last_value, is_called)`, names, lastValues,
+		calledFlags)
 	if err != nil {
 		return fmt.Errorf("set %d sequences: %w", len(sequences), err)
 	}

@@ -16,7 +16,8 @@ var (
 	accessVersionSQL string
 
 	schemaVersionQuery = ExpandSQL(schemaVersionSQL)
-	stateVersionQuery  = "SELECT (" + schemaVersionQuery + "), (" + accessVersionSQL + `), has_table_privilege('pg_authid', 'SELECT'),
+	stateVersionQuery  = "SELECT (" + schemaVersionQuery + "), (" + accessVersionSQL +
+		`), has_table_privilege('pg_authid', 'SELECT'),
 		(SELECT concat_ws(' ', count(*), sum(oid::int8)) FROM pg_largeobject_metadata WHERE NOT $1)`
 )
 
@@ -37,7 +38,8 @@ const (
 type StateVersion struct {
 	// Schema covers the definitions of all permanent objects, unlogged tables included, and the names of roles.
 	Schema string `json:"schema" cbor:"schema"`
-	// Access covers roles, memberships and the database's owner, grants and settings, and passwords if they are readable.
+	// Access covers roles, memberships and the database's owner, grants and settings, and passwords if they are
+	// readable.
 	Access string `json:"access" cbor:"access"`
 	// LargeObjects covers which large objects exist, unless they are excluded.
 	LargeObjects string `json:"large_objects" cbor:"large_objects"`

@@ -53,7 +53,8 @@ type Table struct {
 	// column. It is empty for a table without a key.
 	KeyColumns      []string `json:"KeyColumns"`
 	HasFullIdentity bool     `json:"HasFullIdentity"`
-	// HasCanonicalKey is true if equal keys are known to have the same text, unlike 1.0 and 1.00, or if there is no key.
+	// HasCanonicalKey is true if equal keys are known to have the same text, unlike 1.0 and 1.00, or if there is no
+	// key.
 	HasCanonicalKey bool          `json:"HasCanonicalKey"`
 	UniqueIndexes   []UniqueIndex `json:"UniqueIndexes"`
 	// HasCompressibleIndex is true if an index can hold a compressed value. One that fits an index entry

@@ -72,10 +72,16 @@ func ParseConfig(database Database, component string) (*pgx.ConnConfig, error) {
 func ParsePoolConfig(database Database, component string) (*pgxpool.Config, error) {
 	if strings.HasPrefix(database.DSN, "jdbc:") {
 		// pgx would take the URL for the name of a setting, and connect to the default server.
-		return nil, errors.New("invalid connection string: expected postgres://USER@HOST/DATABASE or keyword=value pairs, found a JDBC URL")
+		return nil, errors.New(
+			"invalid connection string: expected postgres://USER@HOST/DATABASE or keyword=value pairs, " +
+				"found a JDBC URL",
+		)
 	}
 	if sslPasswordPattern.MatchString(database.DSN) {
-		return nil, errors.New("invalid connection string: sslpassword would appear in the arguments of pg_dump; put it in a connection service file and use service=NAME")
+		return nil, errors.New(
+			"invalid connection string: sslpassword would appear in the arguments of pg_dump; " +
+				"put it in a connection service file and use service=NAME",
+		)
 	}
 	poolConfig, err := pgxpool.ParseConfig(database.DSN)
 	if err != nil {
@@ -114,7 +120,9 @@ func ParsePoolConfig(database Database, component string) (*pgxpool.Config, erro
 	if config.ConnectTimeout == 0 {
 		config.ConnectTimeout = connectTimeout
 	}
-	dialer := net.Dialer{KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: 2 * time.Second, Interval: time.Second, Count: 5}}
+	dialer := net.Dialer{
+		KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: 2 * time.Second, Interval: time.Second, Count: 5},
+	}
 	config.DialFunc = dialer.DialContext
 	return poolConfig, nil
 }

@@ -48,7 +48,8 @@ func (h *hostHistory) sortHosts(config *pgconn.Config) {
 	defer h.mutex.Unlock()
 	getPrimaryTime := func(host *pgconn.FallbackConfig) (latest time.Time) {
 		for _, address := range h.addressesByHost[host.Host] {
-			if primaryTime := h.primaryTimes[net.JoinHostPort(address, strconv.Itoa(int(host.Port)))]; primaryTime.After(latest) {
+			primaryTime := h.primaryTimes[net.JoinHostPort(address, strconv.Itoa(int(host.Port)))]
+			if primaryTime.After(latest) {
 				latest = primaryTime
 			}
 		}
@@ -56,6 +57,8 @@ func (h *hostHistory) sortHosts(config *pgconn.Config) {
 	}
 	hosts := listHosts(config)
 	// With sslmode=prefer a host has two entries, whose order must not change.
-	slices.SortStableFunc(hosts, func(a, b *pgconn.FallbackConfig) int { return getPrimaryTime(b).Compare(getPrimaryTime(a)) })
+	slices.SortStableFunc(hosts, func(a, b *pgconn.FallbackConfig) int {
+		return getPrimaryTime(b).Compare(getPrimaryTime(a))
+	})
 	setHosts(config, hosts)
 }

@@ -28,7 +28,8 @@ type Database struct {
 	// ExpectedIdentity, unless it is empty, makes a connection fail with ErrOtherCopy if lagproof.identity exists
 	// and has another value.
 	ExpectedIdentity Identity
-	// Prepare, unless it is nil, runs on each new connection other than a replication connection. Its error fails the connection.
+	// Prepare, unless it is nil, runs on each new connection other than a replication connection. Its error fails the
+	// connection.
 	Prepare func(context.Context, *pgconn.PgConn) error
 }
 

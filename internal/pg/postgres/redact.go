@@ -21,12 +21,16 @@ func RedactError(err error) error {
 	}
 	replacement := "the server rejected a value"
 	// The application's RAISE can have any code.
-	if location, _, _ := strings.Cut(serverError.Where, "\n"); strings.HasPrefix(serverError.Routine, "exec_stmt_") && !strings.Contains(location, " lagproof.") {
+	location, _, _ := strings.Cut(serverError.Where, "\n")
+	if strings.HasPrefix(serverError.Routine, "exec_stmt_") && !strings.Contains(location, " lagproof.") {
 		replacement = "error in " + location
 	} else if safeSQLStatePattern.MatchString(serverError.Code) {
 		return err
 	}
-	redacted := pgconn.PgError{Severity: serverError.Severity, Code: serverError.Code, Message: replacement + "; the server's log has the details"}
+	redacted := pgconn.PgError{
+		Severity: serverError.Severity, Code: serverError.Code,
+		Message: replacement + "; the server's log has the details",
+	}
 	return &redactedError{message: strings.ReplaceAll(err.Error(), serverError.Error(), redacted.Error()), cause: err}
 }
 

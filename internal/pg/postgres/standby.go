@@ -18,11 +18,16 @@ var ErrNotStandby = errors.New("the server is not a standby")
 
 // listHosts returns one entry for each host and TLS mode of config.
 func listHosts(config *pgconn.Config) []*pgconn.FallbackConfig {
-	return append([]*pgconn.FallbackConfig{{Host: config.Host, Port: config.Port, TLSConfig: config.TLSConfig}}, config.Fallbacks...)
+	return append(
+		[]*pgconn.FallbackConfig{
+			{Host: config.Host, Port: config.Port, TLSConfig: config.TLSConfig},
+		}, config.Fallbacks...,
+	)
 }
 
 func setHosts(config *pgconn.Config, hosts []*pgconn.FallbackConfig) {
-	config.Host, config.Port, config.TLSConfig, config.Fallbacks = hosts[0].Host, hosts[0].Port, hosts[0].TLSConfig, hosts[1:]
+	config.Host, config.Port, config.TLSConfig, config.Fallbacks =
+		hosts[0].Host, hosts[0].Port, hosts[0].TLSConfig, hosts[1:]
 }
 
 func formatAddress(host *pgconn.FallbackConfig) string {

@@ -82,18 +82,23 @@ func FindLastKey(ctx context.Context, conn *pgx.Conn, table *catalog.Table, keyR
 	return findKey(ctx, conn, table, keyRange, "DESC", 0)
 }
 
-func findKey(ctx context.Context, conn *pgx.Conn, table *catalog.Table, keyRange Range, direction string, offset int) (key Key, err error) {
+func findKey(
+	ctx context.Context, conn *pgx.Conn, table *catalog.Table, keyRange Range, direction string, offset int,
+) (key Key, err error) {
 	columns := tablesql.GetKeyColumns(table)
 	if len(columns) == 0 {
 		return nil, nil
 	}
-	order := tablesql.Join(columns, ", ", func(index int, _ catalog.Column) string { return fmt.Sprint(index+1, " ", direction) })
+	order := tablesql.Join(columns, ", ", func(index int, _ catalog.Column) string {
+		return fmt.Sprint(index+1, " ", direction)
+	})
 	if table, err = catalog.RefreshUserCode(ctx, conn, table); err != nil {
 		return nil, err
 	}
 	query := fmt.Sprintf("SELECT %s FROM ONLY %s WHERE %s ORDER BY %s OFFSET %d LIMIT 1",
 		tablesql.FormatColumnList("", columns), table.Name.SQL(), keyRange.formatCondition(table), order, offset)
-	results, err := conn.PgConn().Exec(ctx, "SET LOCAL enable_sort = off; SET LOCAL max_parallel_workers_per_gather = 0;"+
+	results, err := conn.PgConn().Exec(ctx, "SET LOCAL enable_sort = off; SET LOCAL "+
+		"max_parallel_workers_per_gather = 0;"+
 		tablesql.FormatOwnerQuery(table, query, 0, tablesql.ListTypes(columns)...)).ReadAll()
 	if err != nil {
 		return nil, fmt.Errorf("plan a chunk of table %s: %w", table.Name, postgres.RedactError(err))
@@ -130,7 +135,9 @@ func (r Range) formatCondition(table *catalog.Table) string {
 // formatComparison compares columns with the leading values of bound, lexicographically.
 func formatComparison(columns []catalog.Column, operator string, bound Key) string {
 	// A row comparison has one operator name, so operators of several schemas need the expanded form.
-	if slices.ContainsFunc(columns, func(column catalog.Column) bool { return column.OperatorSchema != columns[0].OperatorSchema }) {
+	if slices.ContainsFunc(columns, func(column catalog.Column) bool {
+		return column.OperatorSchema != columns[0].OperatorSchema
+	}) {
 		strictOperator := operator[:1]
 		return fmt.Sprintf("(%s AND (%s OR %s))", formatComparison(columns[:1], strictOperator+"=", bound),
 			formatComparison(columns[:1], strictOperator, bound), formatComparison(columns[1:], operator, bound[1:]))
@@ -138,5 +145,6 @@ func formatComparison(columns []catalog.Column, operator string, bound Key) stri
 	literals := tablesql.Join(columns, ", ", func(index int, column catalog.Column) string {
 		return postgres.QuoteLiteral(bound[index]) + "::" + column.SQLType
 	})
-	return fmt.Sprintf("(%s) %s (%s)", tablesql.FormatColumnList("", columns), tablesql.FormatOperator(columns[0], operator), literals)
+	return fmt.Sprintf("(%s) %s (%s)",
+		tablesql.FormatColumnList("", columns), tablesql.FormatOperator(columns[0], operator), literals)
 }

@@ -19,7 +19,8 @@ type Reader struct {
 	Snapshot Snapshot
 	// Columns are the columns to read: the table's writable columns, unless the caller replaces them.
 	Columns []catalog.Column
-	// ExtraExpression, if not empty, is a last value, of type text, of ReadPages and ReadKeys. It refers to the row as stored.
+	// ExtraExpression, if not empty, is a last value, of type text, of ReadPages and ReadKeys. It refers to the row as
+	// stored.
 	ExtraExpression string
 	// Condition, if not empty, selects the rows of ReadPages and ReadKeys. It also refers to the row as stored.
 	Condition string
@@ -51,7 +52,8 @@ func ReadExported(
 		SET LOCAL enable_seqscan = off; SET LOCAL enable_indexonlyscan = off; SET LOCAL max_parallel_workers_per_gather = 0`}
 	lockSQL := "LOCK TABLE ONLY " + table.Name.SQL() + " IN ACCESS SHARE MODE"
 	if snapshotName != "" {
-		// Behind DDL that waits for the exporting transaction, the lock would be a deadlock that the server cannot detect.
+		// Behind DDL that waits for the exporting transaction, the lock would be a deadlock that the server cannot
+		// detect.
 		lockSQL = "SET TRANSACTION SNAPSHOT " + postgres.QuoteLiteral(snapshotName) +
 			"; SET LOCAL lock_timeout = '2s'; " + lockSQL
 	}
@@ -102,7 +104,8 @@ func (r *Reader) ReadKeys(ctx context.Context, keys []Key, handle RowHandler) er
 		input.AppendRow(key.GetValues()...)
 	}
 	clauses := fmt.Sprintf("FROM %s JOIN ONLY %s AS stored ON %s",
-		tablesql.FormatInputRows(len(r.table.KeyColumns)), r.table.Name.SQL(), tablesql.FormatKeyMatch(tablesql.GetKeyColumns(r.table), 0))
+		tablesql.FormatInputRows(len(r.table.KeyColumns)), r.table.Name.SQL(),
+		tablesql.FormatKeyMatch(tablesql.GetKeyColumns(r.table), 0))
 	return r.readSelection(ctx, selection{clauses: clauses, parameters: input.GetParameters()}, handle)
 }
 
@@ -114,12 +117,16 @@ func (r *Reader) readSelection(ctx context.Context, rows selection, handle RowHa
 
 // EvaluateRows streams the value of expression, of type text, for each row of input in order. The
 // expression sees the input values as the given columns of a row of the table.
-func (r *Reader) EvaluateRows(ctx context.Context, expression string, columns []catalog.Column, input *tablesql.InputRows, handle RowHandler) error {
+func (r *Reader) EvaluateRows(
+	ctx context.Context, expression string, columns []catalog.Column, input *tablesql.InputRows, handle RowHandler,
+) error {
 	// The empty branch gives each value the name and the collation of its column.
-	query := fmt.Sprintf("SELECT %s FROM (SELECT tableoid, %s FROM ONLY %s WHERE false UNION ALL SELECT %d::oid, %s FROM %s) AS evaluated_row",
+	query := fmt.Sprintf("SELECT %s FROM (SELECT tableoid, %s FROM ONLY %s WHERE false UNION ALL SELECT %d::oid, "+
+		"%s FROM %s) AS evaluated_row",
 		expression, tablesql.FormatColumnList("", columns), r.table.Name.SQL(), r.table.OID,
 		tablesql.Join(columns, ", ", tablesql.FormatInputValue), tablesql.FormatInputRows(len(columns)))
-	return QueryRows(ctx, r.conn, tablesql.FormatOwnerQuery(r.table, query, len(columns), "text"), input.GetParameters(), handle)
+	return QueryRows(ctx, r.conn, tablesql.FormatOwnerQuery(r.table, query, len(columns), "text"),
+		input.GetParameters(), handle)
 }
 
 func (r *Reader) formatSelectList() string {
@@ -153,7 +160,8 @@ const (
 
 // CopyRange writes the rows of keyRange to writer as COPY data, with one Write for each row.
 func (r *Reader) CopyRange(ctx context.Context, keyRange Range, format CopyFormat, writer io.Writer) error {
-	statement := fmt.Sprintf("COPY (%s) TO STDOUT (FORMAT %s)", r.selectRange(keyRange), pgx.Identifier{string(format)}.Sanitize())
+	statement := fmt.Sprintf("COPY (%s) TO STDOUT (FORMAT %s)",
+		r.selectRange(keyRange), pgx.Identifier{string(format)}.Sanitize())
 	_, err := r.conn.PgConn().CopyTo(ctx, writer, statement)
 	return err
 }

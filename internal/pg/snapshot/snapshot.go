@@ -57,7 +57,9 @@ func ReadCurrent(ctx context.Context, querier postgres.Querier) (Snapshot, error
 
 // String returns the form that Parse reads.
 func (s Snapshot) String() string {
-	inProgress := tablesql.Join(s.InProgress, ",", func(_ int, xid uint64) string { return strconv.FormatUint(xid, 10) })
+	inProgress := tablesql.Join(s.InProgress, ",", func(_ int, xid uint64) string {
+		return strconv.FormatUint(xid, 10)
+	})
 	return fmt.Sprintf("%d:%d:%s", s.XMin, s.XMax, inProgress)
 }
 

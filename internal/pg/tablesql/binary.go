@@ -80,12 +80,14 @@ func (r *InputRows) convertArray(textArray []byte, typeOID uint32) (array []byte
 	binary.BigEndian.PutUint32(array[arrayTypeOffset:], typeOID)
 	for remaining := textArray[arrayHeaderSize:]; len(remaining) > 0; {
 		length := binary.BigEndian.Uint32(remaining)
-		if remaining = remaining[4:]; length == nullLength {
+		remaining = remaining[4:]
+		if length == nullLength {
 			array = binary.BigEndian.AppendUint32(array, nullLength)
 			continue
 		}
 		var err error
-		if array, err = target.appendValue(binary.BigEndian.AppendUint32(array, uint32(target.size)), remaining[:length]); err != nil {
+		array, err = target.appendValue(binary.BigEndian.AppendUint32(array, uint32(target.size)), remaining[:length])
+		if err != nil {
 			return textArray, textType
 		}
 		remaining = remaining[length:]

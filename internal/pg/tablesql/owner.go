@@ -14,9 +14,14 @@ func FormatOwnerQuery(table *catalog.Table, query string, parameterCount int, re
 	if !table.HasUserCode {
 		return query
 	}
-	parameters := Join(make([]struct{}, parameterCount), ", ", func(index int, _ struct{}) string { return fmt.Sprintf("$%d::text[]", index+1) })
-	resultColumns := Join(resultTypes, ", ", func(index int, sqlType string) string { return fmt.Sprintf("c%d %s", index, sqlType) })
-	return fmt.Sprintf("SELECT * FROM lagproof.query_as_owner(%s, %s, ROW(%s), %d, %s) AS result (%s)", postgres.QuoteLiteral(table.Name.SQL()),
+	parameters := Join(make([]struct{}, parameterCount), ", ", func(index int, _ struct{}) string {
+		return fmt.Sprintf("$%d::text[]", index+1)
+	})
+	resultColumns := Join(resultTypes, ", ", func(index int, sqlType string) string {
+		return fmt.Sprintf("c%d %s", index, sqlType)
+	})
+	return fmt.Sprintf("SELECT * FROM lagproof.query_as_owner(%s, %s, ROW(%s), %d, %s) AS result (%s)",
+		postgres.QuoteLiteral(table.Name.SQL()),
 		postgres.QuoteLiteral(query), parameters, parameterCount, postgres.QuoteLiteral(resultColumns), resultColumns)
 }
 

@@ -15,7 +15,8 @@ import (
 // parameterTypeOIDs are common types whose cast from text equals their input function. No other type may be that of
 // a parameter, because a prepared statement keeps its OID after the type is dropped and created again.
 var parameterTypeOIDs = []uint32{
-	pgtype.BoolOID, pgtype.Int2OID, pgtype.Int4OID, pgtype.Int8OID, pgtype.Float4OID, pgtype.Float8OID, pgtype.NumericOID,
+	pgtype.BoolOID, pgtype.Int2OID, pgtype.Int4OID, pgtype.Int8OID, pgtype.Float4OID, pgtype.Float8OID,
+	pgtype.NumericOID,
 	pgtype.TextOID, pgtype.VarcharOID, pgtype.UUIDOID, pgtype.DateOID, pgtype.TimestampOID, pgtype.TimestamptzOID,
 }
 

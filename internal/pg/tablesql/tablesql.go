@@ -37,7 +37,9 @@ func Join[T any](items []T, separator string, format func(index int, item T) str
 
 // FormatColumnList returns the quoted names of columns, each after prefix, separated by commas.
 func FormatColumnList(prefix string, columns []catalog.Column) string {
-	return Join(columns, ", ", func(_ int, column catalog.Column) string { return prefix + postgres.QuoteIdentifier(column.Name) })
+	return Join(columns, ", ", func(_ int, column catalog.Column) string {
+		return prefix + postgres.QuoteIdentifier(column.Name)
+	})
 }
 
 // FormatTarget returns the target of an INSERT or COPY. A table without columns takes no column list.
@@ -86,7 +88,9 @@ func FormatCast(expression string, column catalog.Column) string {
 
 // AcceptsCopy reports whether COPY can write table. Otherwise an INSERT must convert each value with FormatCast.
 func AcceptsCopy(table *catalog.Table) bool {
-	return !table.HasUserCode && !slices.ContainsFunc(table.Columns, func(column catalog.Column) bool { return column.TypeOID == pgtype.XMLOID })
+	return !table.HasUserCode && !slices.ContainsFunc(table.Columns, func(column catalog.Column) bool {
+		return column.TypeOID == pgtype.XMLOID
+	})
 }
 
 // FormatKeyMatch returns the condition that the row with the alias "stored" has the key
@@ -132,7 +136,8 @@ func (r *InputRows) AppendRow(values ...change.Value) {
 	if r.arrays == nil {
 		r.arrays = make([][]byte, len(values))
 		for index := range r.arrays {
-			r.arrays[index] = make([]byte, 0, arrayHeaderSize+(4+min(len(values[index].Data), maxReservedValueSize))*max(1, r.ExpectedRowCount))
+			r.arrays[index] = make([]byte, 0,
+				arrayHeaderSize+(4+min(len(values[index].Data), maxReservedValueSize))*max(1, r.ExpectedRowCount))
 			for _, field := range [...]uint32{1, 1, pgtype.TextOID, 0, 1} {
 				r.arrays[index] = binary.BigEndian.AppendUint32(r.arrays[index], field)
 			}

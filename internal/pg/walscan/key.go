@@ -60,10 +60,11 @@ func decodeString(data *decoder) string {
 
 // CanDecodeKeys reports whether DecodeKeys knows the type of each key column of table.
 func CanDecodeKeys(table *catalog.Table) bool {
-	return len(table.KeyColumns) > 0 && !table.HasFullIdentity && !slices.ContainsFunc(table.KeyColumns, func(name string) bool {
-		column, _ := table.FindColumn(name)
-		return keyTypes[column.TypeOID].decodeText == nil
-	})
+	return len(table.KeyColumns) > 0 && !table.HasFullIdentity &&
+		!slices.ContainsFunc(table.KeyColumns, func(name string) bool {
+			column, _ := table.FindColumn(name)
+			return keyTypes[column.TypeOID].decodeText == nil
+		})
 }
 
 // DecodeKeys returns the text of OldKeys. It omits a key that it cannot decode. A value that PostgreSQL prints

@@ -148,7 +148,8 @@ func (a *assembler) finishRecord() error {
 func alignOffset(offset, alignment int) int { return (offset + alignment - 1) / alignment * alignment }
 
 func parseRecord(lsn change.LSN, data []byte) (record, error) {
-	checksum := crc32.Update(crc32.Checksum(data[recordHeaderSize:], castagnoliTable), castagnoliTable, data[:recordChecksumOffset])
+	checksum := crc32.Update(crc32.Checksum(data[recordHeaderSize:], castagnoliTable), castagnoliTable,
+		data[:recordChecksumOffset])
 	if checksum != binary.LittleEndian.Uint32(data[recordChecksumOffset:]) {
 		return record{}, fmt.Errorf("%w: the record at %s has a wrong checksum", ErrUnavailable, lsn)
 	}

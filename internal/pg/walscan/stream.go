@@ -152,7 +152,9 @@ func (s *Server) readTimeline(ctx context.Context, id int32, start, end change.L
 	if _, err := connection.Exec(ctx, "SET wal_sender_timeout = 0").ReadAll(); err != nil {
 		return err
 	}
-	connection.Frontend().SendQuery(&pgproto3.Query{String: fmt.Sprintf("START_REPLICATION PHYSICAL %s TIMELINE %d", start, id)})
+	connection.Frontend().SendQuery(&pgproto3.Query{
+		String: fmt.Sprintf("START_REPLICATION PHYSICAL %s TIMELINE %d", start, id),
+	})
 	err = connection.Frontend().Flush()
 	for err == nil && start < end {
 		var data []byte
@@ -190,7 +192,8 @@ func receiveWAL(ctx context.Context, connection *pgconn.PgConn, expectedLSN chan
 func classifyError(err error) error {
 	_, isConnectError := errors.AsType[*pgconn.ConnectError](err)
 	code := postgres.GetSQLState(err)
-	if isConnectError || code == "" || pgerrcode.IsOperatorIntervention(code) || pgerrcode.IsInsufficientResources(code) {
+	if isConnectError || code == "" || pgerrcode.IsOperatorIntervention(code) ||
+		pgerrcode.IsInsufficientResources(code) {
 		return err
 	}
 	return fmt.Errorf("%w: %w", ErrUnavailable, err)

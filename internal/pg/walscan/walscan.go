@@ -101,7 +101,9 @@ type Commit struct {
 
 // ScanCommits passes to visit, in order, each commit between the start of the page of start and end.
 func (s *Server) ScanCommits(ctx context.Context, start, end change.LSN, visit func(Commit)) error {
-	collector := &commitCollector{server: s, visit: visit, openWrites: map[uint32]TableWrites{}, openTruncations: map[uint32][]uint32{}}
+	collector := &commitCollector{
+		server: s, visit: visit, openWrites: map[uint32]TableWrites{}, openTruncations: map[uint32][]uint32{},
+	}
 	pages := &assembler{pageSize: change.LSN(s.pageSize), segmentSize: s.GetSegmentSize(), visit: collector.addRecord}
 	pages.pageLSN = start - start%pages.pageSize
 	if err := s.readBytes(ctx, pages.pageLSN, end, pages.addBytes); err != nil {
@@ -122,7 +124,8 @@ type commitCollector struct {
 func (c *commitCollector) addRecord(added record) error {
 	operation, data := added.info&operationMask, &decoder{data: added.mainData}
 	switch {
-	case added.manager == managerTransaction && (operation == transactionCommit || operation == transactionCommitPrepared):
+	case added.manager == managerTransaction &&
+		(operation == transactionCommit || operation == transactionCommitPrepared):
 		c.visit(c.decodeCommit(added, data))
 	case added.manager == managerTransaction && operation == transactionAbort:
 		delete(c.openWrites, added.xid)
@@ -181,7 +184,9 @@ func (c *commitCollector) readTruncatedOIDs(data *decoder) (oids []uint32) {
 }
 
 func (c *commitCollector) decodeCommit(committed record, data *decoder) Commit {
-	commit := Commit{LSN: committed.lsn, XID: committed.xid, Time: decodeTime(int64(data.readUint64())), Writes: TableWrites{}}
+	commit := Commit{
+		LSN: committed.lsn, XID: committed.xid, Time: decodeTime(int64(data.readUint64())), Writes: TableWrites{},
+	}
 	var flags uint32
 	if committed.info&transactionHasFlags != 0 {
 		flags = data.readUint32()

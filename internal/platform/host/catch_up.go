@@ -27,17 +27,22 @@ func (e *Environment) CatchUpWithShard(ctx context.Context, shard string) topolo
 
 // CatchUpTopology advances store to the latest state that any of nodes reports within timeout, and returns the
 // result. It does not wait for the nodes of removed sites.
-func CatchUpTopology(ctx context.Context, store topology.Store, client *rpc.Client, nodes []config.Node, timeout time.Duration) topology.State {
+func CatchUpTopology(
+	ctx context.Context, store topology.Store, client *rpc.Client, nodes []config.Node, timeout time.Duration,
+) topology.State {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	known, _ := store.Get()
-	nodes = slices.DeleteFunc(slices.Clone(nodes), func(node config.Node) bool { return !slices.Contains(known.Sites, node.Site) })
+	nodes = slices.DeleteFunc(slices.Clone(nodes), func(node config.Node) bool {
+		return !slices.Contains(known.Sites, node.Site)
+	})
 	for len(nodes) > 0 && ctx.Err() == nil {
 		results := KnownTopologyEndpoint.CallAll(ctx, client, nodes, rpc.Empty{})
 		nodes = nil
 		for _, result := range results {
 			// A call's idle timeout can be shorter than timeout.
-			if store.Advance(result.Response); errors.Is(result.Err, rpc.ErrIdleTimeout) {
+			store.Advance(result.Response)
+			if errors.Is(result.Err, rpc.ErrIdleTimeout) {
 				nodes = append(nodes, result.Node)
 			}
 		}

@@ -58,7 +58,9 @@ func NewEnvironment(configuration *config.Config, node config.Node, logger *slog
 // GetDatabase returns the node's own copy. A connection to it refuses any other copy.
 func (e *Environment) GetDatabase() postgres.Database {
 	shard, _ := e.Config.FindShard(e.Node.Shard)
-	return postgres.Database{DSN: shard.Copies[e.Node.Site], ExpectedIdentity: e.GetOwnCopyIdentity(), Prepare: e.PrepareConnection}
+	return postgres.Database{
+		DSN: shard.Copies[e.Node.Site], ExpectedIdentity: e.GetOwnCopyIdentity(), Prepare: e.PrepareConnection,
+	}
 }
 
 // GetOwnCopyIdentity returns GetCopyIdentity for the node's own copy.

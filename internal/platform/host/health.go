@@ -46,7 +46,8 @@ func WithHealth(ctx context.Context, health *Health) context.Context {
 	return context.WithValue(ctx, healthKey{}, health)
 }
 
-// isPermanent reports whether only an operator can remove err. The outage of a server, a link or another node is not permanent.
+// isPermanent reports whether only an operator can remove err. The outage of a server, a link or another node is not
+// permanent.
 func isPermanent(err error) bool {
 	if sqlState := postgres.GetSQLState(err); sqlState != "" {
 		return !transientSQLStatePattern.MatchString(sqlState)
@@ -85,7 +86,8 @@ func (h *Health) CheckOperations() (err error) {
 	defer h.mutex.Unlock()
 	for _, operation := range slices.Sorted(maps.Keys(h.failures)) {
 		current := h.failures[operation]
-		if time.Since(current.lastTime) > failureExpiry || current.lastTime.Sub(current.firstTime) < permanentFailurePeriod {
+		if time.Since(current.lastTime) > failureExpiry ||
+			current.lastTime.Sub(current.firstTime) < permanentFailurePeriod {
 			continue
 		}
 		cause := "a permanent error"

@@ -27,7 +27,9 @@ var ErrCorrupt = errors.New("stored data is corrupt")
 
 // NewOptions returns options under which a write waits for free disk space until ctx ends, and a corrupt
 // file is passed to reportCorruption as ErrCorrupt.
-func NewOptions(ctx context.Context, directory string, logger *slog.Logger, reportCorruption func(error)) *pebble.Options {
+func NewOptions(
+	ctx context.Context, directory string, logger *slog.Logger, reportCorruption func(error),
+) *pebble.Options {
 	logger = logger.With("directory", directory)
 	return &pebble.Options{
 		FormatMajorVersion: pebble.FormatWALSyncChunks,
@@ -45,7 +47,8 @@ func NewOptions(ctx context.Context, directory string, logger *slog.Logger, repo
 func Open(directory string, options *pebble.Options) (*pebble.DB, error) {
 	database, err := pebble.Open(directory, options)
 	// Only a failed system call, as for a lock or on a full disk, can succeed later with the same files.
-	if _, isSystemError := errors.AsType[syscall.Errno](err); err != nil && (!isSystemError || errors.Is(err, syscall.ENOENT)) {
+	_, isSystemError := errors.AsType[syscall.Errno](err)
+	if err != nil && (!isSystemError || errors.Is(err, syscall.ENOENT)) {
 		err = fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}
 	return database, err

@@ -62,9 +62,14 @@ func Generate(directory string, nodes []config.Node) error {
 func checkSharedSecrets(directory string) error {
 	authorityPath, _ := getPaths(directory, authorityName)
 	operatorPath, _ := getPaths(directory, OperatorName)
-	for _, pair := range [][2]string{{filepath.Join(directory, secretFileName), authorityPath}, {authorityPath, operatorPath}} {
+	for _, pair := range [][2]string{
+		{filepath.Join(directory, secretFileName), authorityPath}, {authorityPath, operatorPath},
+	} {
 		if isMissing(pair[0]) && !isMissing(pair[1]) {
-			return fmt.Errorf("%s is missing and must not change during a migration; restore it from another host or a backup", pair[0])
+			return fmt.Errorf(
+				"%s is missing and must not change during a migration; restore it from another host or a backup",
+				pair[0],
+			)
 		}
 	}
 	return nil
@@ -84,7 +89,9 @@ func newTemplate(name string) *x509.Certificate {
 // newNodeTemplate names every host at which the node can be dialled.
 func newNodeTemplate(node config.Node) *x509.Certificate {
 	hosts := []string{"localhost", "127.0.0.1"}
-	for _, address := range []string{node.Address, node.GatewayAddress, node.ReadAddress, node.EtcdPeerAddress, node.EtcdAdvertisedPeerAddress} {
+	for _, address := range []string{
+		node.Address, node.GatewayAddress, node.ReadAddress, node.EtcdPeerAddress, node.EtcdAdvertisedPeerAddress,
+	} {
 		if host, _, err := net.SplitHostPort(address); err == nil && !slices.Contains(hosts, host) {
 			hosts = append(hosts, host)
 		}
@@ -121,7 +128,8 @@ func issueIfMissing(directory, name string, template *x509.Certificate, isFirstI
 			return fmt.Errorf("revoke the earlier certificates of %s: %w", name, err)
 		}
 	}
-	certificate, err := x509.CreateCertificate(rand.Reader, template, authority.Leaf, key.Public(), authority.PrivateKey)
+	certificate, err := x509.CreateCertificate(rand.Reader, template, authority.Leaf,
+		key.Public(), authority.PrivateKey)
 	if err != nil {
 		return fmt.Errorf("issue certificate for %s: %w", name, err)
 	}
@@ -129,10 +137,13 @@ func issueIfMissing(directory, name string, template *x509.Certificate, isFirstI
 	if err != nil {
 		return err
 	}
-	if err := statefile.WriteAtomically(keyPath, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: encodedKey})); err != nil {
+	if err := statefile.WriteAtomically(
+		keyPath, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: encodedKey}),
+	); err != nil {
 		return err
 	}
-	return statefile.WriteAtomically(certificatePath, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate}))
+	return statefile.WriteAtomically(certificatePath,
+		pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate}))
 }
 
 func isMissing(path string) bool {

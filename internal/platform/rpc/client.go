@@ -69,7 +69,9 @@ func (c *Client) Close() {
 }
 
 // Call sends request to node and returns its response. Errors name the node.
-func (e Endpoint[Request, Response]) Call(ctx context.Context, client *Client, node config.Node, request Request) (Response, error) {
+func (e Endpoint[Request, Response]) Call(
+	ctx context.Context, client *Client, node config.Node, request Request,
+) (Response, error) {
 	var response Response
 	err := StreamEndpoint[Request](e).Receive(ctx, client, node, request, func(message []byte) error {
 		return codec.Unmarshal(message, &response)
@@ -79,7 +81,9 @@ func (e Endpoint[Request, Response]) Call(ctx context.Context, client *Client, n
 
 // Receive sends request to node and passes each message to receive, which may retain it. It returns
 // nil only if the handler did, and returns an error of receive unchanged.
-func (e StreamEndpoint[Request]) Receive(ctx context.Context, client *Client, node config.Node, request Request, receive func(message []byte) error) error {
+func (e StreamEndpoint[Request]) Receive(
+	ctx context.Context, client *Client, node config.Node, request Request, receive func(message []byte) error,
+) error {
 	body, err := codec.Marshal(request)
 	if err != nil {
 		return fmt.Errorf("encode request for %s: %w", string(e), err)
@@ -110,8 +114,11 @@ func (e StreamEndpoint[Request]) Receive(ctx context.Context, client *Client, no
 	}
 }
 
-func (c *Client) sendRequest(ctx context.Context, cancel context.CancelCauseFunc, node config.Node, path string, body []byte) (*watchedReader, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+node.Address+path, bytes.NewReader(body))
+func (c *Client) sendRequest(
+	ctx context.Context, cancel context.CancelCauseFunc, node config.Node, path string, body []byte,
+) (*watchedReader, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+node.Address+path,
+		bytes.NewReader(body))
 	if err != nil {
 		return nil, err
 	}

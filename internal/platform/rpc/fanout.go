@@ -15,7 +15,9 @@ type Result[Response any] struct {
 }
 
 // CallAll sends request to every node concurrently and returns the results in the order of nodes.
-func (e Endpoint[Request, Response]) CallAll(ctx context.Context, client *Client, nodes []config.Node, request Request) []Result[Response] {
+func (e Endpoint[Request, Response]) CallAll(
+	ctx context.Context, client *Client, nodes []config.Node, request Request,
+) []Result[Response] {
 	results := make([]Result[Response], len(nodes))
 	var group sync.WaitGroup
 	for index, node := range nodes {

@@ -76,13 +76,17 @@ func (e Endpoint[Request, Response]) Handle(server *Server, handler func(context
 
 // Handle registers handler. Each send transmits one message at once, blocks while the caller is
 // not reading, does not retain message and is safe for concurrent use.
-func (e StreamEndpoint[Request]) Handle(server *Server, handler func(ctx context.Context, request Request, send func(message []byte) error) error) {
+func (e StreamEndpoint[Request]) Handle(
+	server *Server, handler func(ctx context.Context, request Request, send func(message []byte) error) error,
+) {
 	registerHandler(server, string(e), func(ctx context.Context, request Request, writer *frameWriter) error {
 		return handler(ctx, request, func(message []byte) error { return writer.writeFrame(frameData, message, true) })
 	})
 }
 
-func registerHandler[Request any](server *Server, path string, handler func(context.Context, Request, *frameWriter) error) {
+func registerHandler[Request any](
+	server *Server, path string, handler func(context.Context, Request, *frameWriter) error,
+) {
 	path = getWirePath(path, scopeVersions)
 	serveCall := func(httpRequest *http.Request, writer *frameWriter) (err error) {
 		defer convertPanic(path, &err)

@@ -42,7 +42,9 @@ func checkProtocol(header http.Header, minProtocol int) error {
 	// The first release sends no header.
 	received, _ := strconv.Atoi(header.Get(protocolHeader))
 	if peerProtocol := version.Resolve(received); peerProtocol < minProtocol {
-		return Errorf(CodeUnsupported, "protocol version %d cannot be used with version %d, which needs at least %d; upgrade one release at a time",
+		return Errorf(CodeUnsupported,
+			"protocol version %d cannot be used with version %d, which needs at least %d; "+
+				"upgrade one release at a time",
 			peerProtocol, version.Protocol, minProtocol)
 	}
 	return nil
@@ -54,9 +56,13 @@ func checkResponse(path string, response *http.Response) error {
 	case http.StatusOK:
 		return checkProtocol(response.Header, version.MinProtocol)
 	case http.StatusNotFound:
-		return Errorf(CodeUnsupported, "it does not serve %s, because it has other roles or runs another release; see lagproof status", path)
+		return Errorf(
+			CodeUnsupported,
+			"it does not serve %s, because it has other roles or runs another release; see lagproof status", path,
+		)
 	default:
 		explanation, _ := io.ReadAll(io.LimitReader(response.Body, maxExplanationSize))
-		return fmt.Errorf("%s returned HTTP status %s: %s", path, response.Status, strings.TrimSpace(string(explanation)))
+		return fmt.Errorf("%s returned HTTP status %s: %s",
+			path, response.Status, strings.TrimSpace(string(explanation)))
 	}
 }

@@ -48,7 +48,8 @@ func Load(path string, formatVersion int, value any) (isFound bool, err error) {
 		return false, err
 	}
 	var stored envelope
-	if json.Unmarshal(content, &stored) != nil || computeChecksum(stored.FormatVersion, stored.Value) != stored.Checksum {
+	if json.Unmarshal(content, &stored) != nil ||
+		computeChecksum(stored.FormatVersion, stored.Value) != stored.Checksum {
 		return false, fmt.Errorf("%s: %w", path, ErrCorrupt)
 	}
 	if stored.FormatVersion != formatVersion {
@@ -60,7 +61,8 @@ func Load(path string, formatVersion int, value any) (isFound bool, err error) {
 	return true, nil
 }
 
-// WriteAtomically replaces path with content, creating its directory. After a crash the file is old or new, never partial.
+// WriteAtomically replaces path with content, creating its directory. After a crash the file is old or new, never
+// partial.
 func WriteAtomically(path string, content []byte) error {
 	directory := filepath.Dir(path)
 	if err := CreateDirectory(directory); err != nil {

@@ -10,7 +10,8 @@ const (
 	throughputTolerance = 0.07
 	// latencyTolerance is the natural logarithm of the factor by which reads may lengthen the application's statements.
 	latencyTolerance = 0.2
-	// A server is busy if it runs minBusyStatements of the application on average, over at least minSampleCount samples.
+	// A server is busy if it runs minBusyStatements of the application on average, over at least minSampleCount
+	// samples.
 	minBusyStatements = 0.5
 	minSampleCount    = 10
 	// The rate rises to at most growthFactor times the measured read rate. It starts at startFactor times the minimum,

@@ -61,7 +61,8 @@ func NewGovernor(env *host.Environment) (*Governor, error) {
 	g := &Governor{env: env, demand: make(chan struct{}, 1)}
 	g.limiter = newPriorityLimiter(g.GetRate)
 	promauto.With(env.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "lagproof_pacing_bytes_per_second", Help: "Rate to which the application's load limits copy, scrub and repair, or 0 for no limit.",
+		Name: "lagproof_pacing_bytes_per_second",
+		Help: "Rate to which the application's load limits copy, scrub and repair, or 0 for no limit.",
 	}, func() float64 { return float64(g.GetRate()) })
 	return g, nil
 }

@@ -33,6 +33,8 @@ func (c *controls) isPaused() bool {
 }
 
 func (c *controls) waitUntilResumed(ctx context.Context) error {
-	_, err := topology.WaitUntil(ctx, c.env.Topology, func(state topology.State) bool { return !state.Controls.IsPaused })
+	_, err := topology.WaitUntil(ctx, c.env.Topology, func(state topology.State) bool {
+		return !state.Controls.IsPaused
+	})
 	return err
 }

@@ -88,7 +88,9 @@ func (c *Copier) GetProgress() Progress {
 // or the rows have diverged so that a deferred constraint cannot be created.
 func (c *Copier) Copy(ctx context.Context, conn *pgx.Conn) error {
 	state, _ := c.env.Topology.Get()
-	ctx, cancel := topology.CancelUnless(ctx, c.env.Topology, func(current topology.State) bool { return current.Epoch == state.Epoch })
+	ctx, cancel := topology.CancelUnless(ctx, c.env.Topology, func(current topology.State) bool {
+		return current.Epoch == state.Epoch
+	})
 	defer cancel()
 	c.conn, c.epoch, c.source, c.queueSnapshot = conn, state.Epoch, newChunkSource(c.env), nil
 	if err := c.copyUntilConsistent(ctx); err != nil {
@@ -97,7 +99,8 @@ func (c *Copier) Copy(ctx context.Context, conn *pgx.Conn) error {
 	// A row that was ahead of the log can conflict with a logged row in a unique index that could not be deferred.
 	// The applier has then removed it, and its later updates have found no row.
 	var lacksRows bool
-	if err := conn.QueryRow(ctx, "SELECT has_gap OR EXISTS (SELECT FROM lagproof.quarantine WHERE reason = $1) FROM lagproof.copy_state",
+	if err := conn.QueryRow(ctx,
+		"SELECT has_gap OR EXISTS (SELECT FROM lagproof.quarantine WHERE reason = $1) FROM lagproof.copy_state",
 		apply.ReasonUniqueConflict).Scan(&lacksRows); err != nil {
 		return fmt.Errorf("read lagproof.copy_state: %w", err)
 	}
@@ -158,7 +161,10 @@ func (c *Copier) EnterStreaming(ctx context.Context, conn *pgx.Conn, currentStat
 		return err
 	}
 	return pgx.BeginFunc(ctx, conn, func(transaction pgx.Tx) error {
-		if _, err := transaction.Exec(ctx, "DROP TABLE IF EXISTS lagproof.copy_state, lagproof.copy_chunk, lagproof.copy_queue"); err != nil {
+		_, err := transaction.Exec(
+			ctx, "DROP TABLE IF EXISTS lagproof.copy_state, lagproof.copy_chunk, lagproof.copy_queue",
+		)
+		if err != nil {
 			return err
 		}
 		return apply.ChangeState(ctx, transaction, currentState, control.StateStreaming)
@@ -188,7 +194,10 @@ func (c *Copier) restoreSchema(ctx context.Context) error {
 			return fmt.Errorf("create the state of the initial copy: %w", err)
 		}
 		return control.SwapPosition(ctx, transaction, control.StateCopying,
-			control.PositionRow{State: control.StateCopying, AppliedPosition: start.Position, Generation: start.Generation, Epoch: c.epoch})
+			control.PositionRow{
+				State: control.StateCopying, AppliedPosition: start.Position, Generation: start.Generation,
+				Epoch: c.epoch,
+			})
 	})
 	return err
 }
@@ -264,7 +273,8 @@ func (c *Copier) applyLogToBarrier(ctx context.Context, barrierPosition change.P
 		if err := c.waitForSnapshot(ctx, isVisible); err != nil {
 			return err
 		}
-		if err := pipeline.Append(fragment); err != nil || fragment.EndPosition() < barrierPosition || fragment.HasMore {
+		err := pipeline.Append(fragment)
+		if err != nil || fragment.EndPosition() < barrierPosition || fragment.HasMore {
 			return err
 		}
 		return errEndReached

@@ -55,7 +55,8 @@ type Donor struct {
 	sentBytes, standbyChunks prometheus.Counter
 }
 
-// NewDonor registers the endpoints of the donor and the relay. Every agent has both; a donor refuses calls unless its copy is the primary.
+// NewDonor registers the endpoints of the donor and the relay. Every agent has both; a donor refuses calls unless its
+// copy is the primary.
 func NewDonor(env *host.Environment, logClient *changelog.Client, governor *throttle.Governor) (*Donor, error) {
 	targetCount := max(len(env.Config.Sites)-1, 1)
 	controlPool, err := postgres.NewPool(env.GetDatabase(), "copy planner", targetCount)
@@ -66,9 +67,12 @@ func NewDonor(env *host.Environment, logClient *changelog.Client, governor *thro
 	if err != nil {
 		return nil, err
 	}
-	d := &Donor{env: env, logClient: logClient, controlPool: controlPool, readPool: readPool, pacer: newReadPacer(governor)}
+	d := &Donor{
+		env: env, logClient: logClient, controlPool: controlPool, readPool: readPool, pacer: newReadPacer(governor),
+	}
 	d.sentBytes = promauto.With(env.Metrics).NewCounter(prometheus.CounterOpts{
-		Name: "lagproof_copy_sent_bytes_total", Help: "Compressed row data that the primary has sent for initial copies.",
+		Name: "lagproof_copy_sent_bytes_total",
+		Help: "Compressed row data that the primary has sent for initial copies.",
 	})
 	d.standbyChunks = promauto.With(env.Metrics).NewCounter(prometheus.CounterOpts{
 		Name: "lagproof_copy_standby_chunks_total", Help: "Chunks of initial copies that were read from a standby.",
@@ -140,13 +144,17 @@ func (d *Donor) describeTables(ctx context.Context) ([]sourceTable, error) {
 	for index, table := range tables {
 		if table.SizeBytes > d.getMinChunkSize() && table.PageCount > 2*analyzedPageCounts[index] {
 			fraction := min(samplePageCount/float64(table.PageCount), 1)
-			query := fmt.Sprintf("SELECT (count(*) / %g)::bigint FROM ONLY %s TABLESAMPLE SYSTEM (%g) REPEATABLE (0)", fraction, names[index], 100*fraction)
-			if err := d.controlPool.QueryRow(ctx, tablesql.FormatOwnerQuery(table, query, 0, "bigint")).Scan(&table.EstimatedRowCount); err != nil {
+			query := fmt.Sprintf("SELECT (count(*) / %g)::bigint FROM ONLY %s TABLESAMPLE SYSTEM (%g) REPEATABLE (0)",
+				fraction, names[index], 100*fraction)
+			err := d.controlPool.QueryRow(ctx,
+				tablesql.FormatOwnerQuery(table, query, 0, "bigint")).Scan(&table.EstimatedRowCount)
+			if err != nil {
 				return nil, fmt.Errorf("estimate the row count of table %s: %w", table.Name, err)
 			}
 		}
 		described[index] = sourceTable{
-			Name: table.Name, Version: versions[index], EstimatedRowCount: table.EstimatedRowCount, SizeBytes: table.SizeBytes,
+			Name: table.Name, Version: versions[index], EstimatedRowCount: table.EstimatedRowCount,
+			SizeBytes:            table.SizeBytes,
 			HasCompressibleIndex: table.HasCompressibleIndex,
 		}
 	}
@@ -180,7 +188,8 @@ func checkVersion(ctx context.Context, querier postgres.Querier, table *catalog.
 		return err
 	}
 	if versions[0] != expectedVersion {
-		return rpc.Errorf(rpc.CodeRefused, "table %s was altered or truncated after the position of the requesting copy", table.Name)
+		return rpc.Errorf(rpc.CodeRefused,
+			"table %s was altered or truncated after the position of the requesting copy", table.Name)
 	}
 	return checkIsPrimary(ctx, querier)
 }

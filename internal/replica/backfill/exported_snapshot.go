@@ -58,7 +58,9 @@ func (d *Donor) exportSnapshot(ctx context.Context, request readRequest, send fu
 }
 
 // runInExportedSnapshot calls action while the donor keeps a new snapshot of table open.
-func (c *Copier) runInExportedSnapshot(ctx context.Context, table *tableLoad, action func(exportedSnapshot) error) error {
+func (c *Copier) runInExportedSnapshot(
+	ctx context.Context, table *tableLoad, action func(exportedSnapshot) error,
+) error {
 	request := table.newReadRequest()
 	request.ExportsSnapshot, request.ChunkIndex = true, exportChunkIndex
 	var actionErr error

@@ -43,7 +43,8 @@ func (c *Copier) SkipGap(ctx context.Context, conn *pgx.Conn, state control.Stat
 			return err
 		}
 	}
-	c.env.Logger.Warn("the copy skips a gap in the log and needs a resync", "resume_position", resume.Position, "reason", gap.Reason)
+	c.env.Logger.Warn("the copy skips a gap in the log and needs a resync",
+		"resume_position", resume.Position, "reason", gap.Reason)
 	if state == control.StateCopying {
 		if _, err := conn.Exec(ctx, "UPDATE lagproof.copy_state SET has_gap = true"); err != nil {
 			return fmt.Errorf("write lagproof.copy_state: %w", err)

@@ -22,7 +22,8 @@ import (
 // binaryTypeOIDs are the types whose binary form is the same on every supported server and holds no OID.
 var binaryTypeOIDs = []uint32{
 	pgtype.BoolOID, pgtype.ByteaOID, pgtype.Int2OID, pgtype.Int4OID, pgtype.Int8OID, pgtype.Float4OID, pgtype.Float8OID,
-	pgtype.NumericOID, pgtype.TextOID, pgtype.VarcharOID, pgtype.BPCharOID, pgtype.UUIDOID, pgtype.JSONOID, pgtype.JSONBOID,
+	pgtype.NumericOID, pgtype.TextOID, pgtype.VarcharOID, pgtype.BPCharOID, pgtype.UUIDOID, pgtype.JSONOID,
+	pgtype.JSONBOID,
 	pgtype.DateOID, pgtype.TimeOID, pgtype.TimestampOID, pgtype.TimestamptzOID,
 }
 
@@ -59,7 +60,8 @@ func (c *Copier) loadChunk(ctx context.Context, conn *pgx.Conn, table *tableLoad
 		_, err = transaction.Exec(ctx, `
 			INSERT INTO lagproof.copy_chunk (table_oid, chunk_index, after_key, through_key, row_count, source_snapshot, table_signature)
 			VALUES ($1, $2, $3, $4, $5, $6, $7)`,
-			table.definition.OID, next.index, []string(next.keyRange.After), []string(next.keyRange.Through), rowCount, source.String(), table.signature)
+			table.definition.OID, next.index, []string(next.keyRange.After), []string(next.keyRange.Through), rowCount,
+			source.String(), table.signature)
 		return err
 	})
 	if postgres.GetSQLState(err) == pgerrcode.UniqueViolation && table.hasKey() && !usesStaging {
@@ -74,7 +76,9 @@ func (c *Copier) loadChunk(ctx context.Context, conn *pgx.Conn, table *tableLoad
 }
 
 // copyThroughStaging keeps the rows that the log inserted. They are exact at the applied position, or queued.
-func (c *Copier) copyThroughStaging(ctx context.Context, conn *pgx.Conn, table *tableLoad, next chunk) (snapshot.Snapshot, int64, error) {
+func (c *Copier) copyThroughStaging(
+	ctx context.Context, conn *pgx.Conn, table *tableLoad, next chunk,
+) (snapshot.Snapshot, int64, error) {
 	definition := table.definition
 	columns, needsCast := definition.GetWritableColumns(), !tablesql.AcceptsCopy(definition)
 	// As text, the values pass through no domain constraint before the owner inserts them.
@@ -84,11 +88,15 @@ func (c *Copier) copyThroughStaging(ctx context.Context, conn *pgx.Conn, table *
 		}
 		return postgres.QuoteIdentifier(column.Name) + " " + column.SQLType
 	})
-	_, err := conn.Exec(ctx, fmt.Sprintf("CREATE TEMPORARY TABLE %s (%s) ON COMMIT DROP; GRANT SELECT ON %[1]s TO PUBLIC", stagingTable, stagingColumns))
+	_, err := conn.Exec(
+		ctx, fmt.Sprintf("CREATE TEMPORARY TABLE %s (%s) ON COMMIT DROP; GRANT SELECT ON %[1]s TO PUBLIC",
+			stagingTable, stagingColumns),
+	)
 	if err != nil {
 		return snapshot.Snapshot{}, 0, err
 	}
-	insertSQL := fmt.Sprintf("INSERT INTO %s OVERRIDING SYSTEM VALUE SELECT %s FROM %s", tablesql.FormatTarget(definition.Name.SQL(), columns),
+	insertSQL := fmt.Sprintf("INSERT INTO %s OVERRIDING SYSTEM VALUE SELECT %s FROM %s",
+		tablesql.FormatTarget(definition.Name.SQL(), columns),
 		tablesql.Join(columns, ", ", func(_ int, column catalog.Column) string {
 			if needsCast {
 				return tablesql.FormatCast(postgres.QuoteIdentifier(column.Name), column)
@@ -96,7 +104,8 @@ func (c *Copier) copyThroughStaging(ctx context.Context, conn *pgx.Conn, table *
 			return postgres.QuoteIdentifier(column.Name)
 		}), stagingTable)
 	if table.hasKey() {
-		insertSQL += " ON CONFLICT (" + tablesql.FormatColumnList("", tablesql.GetKeyColumns(definition)) + ") DO NOTHING"
+		insertSQL += " ON CONFLICT (" + tablesql.FormatColumnList("", tablesql.GetKeyColumns(definition)) +
+			") DO NOTHING"
 	}
 	source, rowCount, err := c.copyRange(ctx, conn, table, next, stagingTable)
 	if err == nil {
@@ -106,7 +115,9 @@ func (c *Copier) copyThroughStaging(ctx context.Context, conn *pgx.Conn, table *
 }
 
 // copyRange pipes the donor's COPY data into the table destinationSQL without parsing it.
-func (c *Copier) copyRange(ctx context.Context, conn *pgx.Conn, table *tableLoad, next chunk, destinationSQL string) (snapshot.Snapshot, int64, error) {
+func (c *Copier) copyRange(
+	ctx context.Context, conn *pgx.Conn, table *tableLoad, next chunk, destinationSQL string,
+) (snapshot.Snapshot, int64, error) {
 	columns := table.definition.GetWritableColumns()
 	request := table.newReadRequest()
 	request.ChunkIndex, request.Range, request.Format = next.index, next.keyRange, chooseCopyFormat(table.definition)
@@ -122,7 +133,8 @@ func (c *Copier) copyRange(ctx context.Context, conn *pgx.Conn, table *tableLoad
 		pipeWriter.CloseWithError(err)
 		receiveResult <- err
 	}()
-	tag, err := conn.PgConn().CopyFrom(ctx, pipeReader, fmt.Sprintf("COPY %s FROM STDIN (FORMAT %s)", tablesql.FormatTarget(destinationSQL, columns), request.Format))
+	tag, err := conn.PgConn().CopyFrom(ctx, pipeReader,
+		fmt.Sprintf("COPY %s FROM STDIN (FORMAT %s)", tablesql.FormatTarget(destinationSQL, columns), request.Format))
 	_ = pipeReader.Close()
 	if receiveErr := <-receiveResult; err == nil || receiveErr != nil && !errors.Is(receiveErr, io.ErrClosedPipe) {
 		err = receiveErr
@@ -134,7 +146,9 @@ func (c *Copier) copyRange(ctx context.Context, conn *pgx.Conn, table *tableLoad
 }
 
 // reloadKeys replaces the rows of keys, whose entries in lagproof.copy_queue have queueIDs.
-func (c *Copier) reloadKeys(ctx context.Context, conn *pgx.Conn, table *tableLoad, queueIDs []int64, keys []change.Tuple) error {
+func (c *Copier) reloadKeys(
+	ctx context.Context, conn *pgx.Conn, table *tableLoad, queueIDs []int64, keys []change.Tuple,
+) error {
 	request := table.newReadRequest()
 	for _, key := range keys {
 		request.Keys = append(request.Keys, snapshot.NewKey(key.AppendValues(nil)))
@@ -160,8 +174,11 @@ func (c *Copier) reloadKeys(ctx context.Context, conn *pgx.Conn, table *tableLoa
 	})
 }
 
-// receiveRows passes the uncompressed blocks of a read to handleBlock, at the permitted rate, and returns the read's snapshot.
-func (c *Copier) receiveRows(ctx context.Context, request readRequest, handleBlock func(data []byte) error) (snapshot.Snapshot, error) {
+// receiveRows passes the uncompressed blocks of a read to handleBlock, at the permitted rate, and returns the read's
+// snapshot.
+func (c *Copier) receiveRows(
+	ctx context.Context, request readRequest, handleBlock func(data []byte) error,
+) (snapshot.Snapshot, error) {
 	decoder := responseDecoder{handleBlock: func(data []byte) error {
 		if err := c.controls.limiter.WaitForBytes(ctx, len(data)); err != nil {
 			return err

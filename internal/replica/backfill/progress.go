@@ -48,10 +48,14 @@ type progressTracker struct {
 
 func (t *progressTracker) registerMetrics(registry prometheus.Registerer) {
 	addGauge := func(name, help string, getValue func(Progress) int64) {
-		registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(getValue(t.getProgress())) }))
+		registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 {
+			return float64(getValue(t.getProgress()))
+		}))
 	}
-	addGauge("lagproof_copy_loaded_bytes", "Estimated stored size of the rows that the initial copy has loaded.", func(progress Progress) int64 { return progress.CopiedBytes })
-	addGauge("lagproof_copy_source_bytes", "Stored size of the tables that the initial copy loads.", func(progress Progress) int64 { return progress.TotalBytes })
+	addGauge("lagproof_copy_loaded_bytes", "Estimated stored size of the rows that the initial copy has loaded.",
+		func(progress Progress) int64 { return progress.CopiedBytes })
+	addGauge("lagproof_copy_source_bytes", "Stored size of the tables that the initial copy loads.",
+		func(progress Progress) int64 { return progress.TotalBytes })
 }
 
 func (t *progressTracker) getProgress() Progress {
@@ -61,7 +65,9 @@ func (t *progressTracker) getProgress() Progress {
 	progress.Phase = cmp.Or(progress.Phase, PhaseWaiting)
 	progress.CopiedBytes = min(progress.CopiedBytes, progress.TotalBytes)
 	if progress.CopiedBytes > t.startBytes {
-		progress.BytesPerSecond = max(int64(float64(progress.CopiedBytes-t.startBytes)/time.Since(t.startTime).Seconds()), 1)
+		progress.BytesPerSecond = max(
+			int64(float64(progress.CopiedBytes-t.startBytes)/time.Since(t.startTime).Seconds()), 1,
+		)
 		progress.RemainingSeconds = (progress.TotalBytes - progress.CopiedBytes) / progress.BytesPerSecond
 	}
 	return progress

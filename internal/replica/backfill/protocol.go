@@ -93,13 +93,16 @@ type planRequest struct {
 
 // collectRanges calls planRange on the unplanned rest of the request's Range until the response is complete
 // or planRange has no result.
-func (r planRequest) collectRanges(planRange func(rest snapshot.Range) (snapshot.Range, bool)) (ranges []snapshot.Range) {
+func (r planRequest) collectRanges(
+	planRange func(rest snapshot.Range) (snapshot.Range, bool),
+) (ranges []snapshot.Range) {
 	for rest := r.Range; len(ranges) < chunksPerPlan; {
 		next, isFound := planRange(rest)
 		if !isFound {
 			break
 		}
-		if ranges = append(ranges, next); slices.Equal(next.Through, rest.Through) {
+		ranges = append(ranges, next)
+		if slices.Equal(next.Through, rest.Through) {
 			break
 		}
 		rest.After = next.Through

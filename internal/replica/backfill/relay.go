@@ -44,9 +44,11 @@ type relay struct {
 type member struct {
 	memberReport
 	leaseExpiry time.Time
-	// requested lists the chunks of Pending whose requests have arrived, possibly with other bounds than those of other members.
+	// requested lists the chunks of Pending whose requests have arrived, possibly with other bounds than those of other
+	// members.
 	requested []chunkID
-	// ignoredUntil is the chunk for which the member exceeded maxMemberDelay. No read waits for it before it gets there.
+	// ignoredUntil is the chunk for which the member exceeded maxMemberDelay. No read waits for it before it gets
+	// there.
 	ignoredUntil chunkID
 }
 
@@ -85,7 +87,9 @@ func (r *relay) recordReport(report memberReport, requested ...chunkID) {
 		if report.Sequence > current.Sequence || !current.hasLease() {
 			current.memberReport, current.leaseExpiry = report, time.Now().Add(leaseDuration)
 		}
-		current.requested = slices.DeleteFunc(slices.Concat(current.requested, requested), func(id chunkID) bool { return !slices.Contains(current.Pending, id) })
+		current.requested = slices.DeleteFunc(slices.Concat(current.requested, requested), func(id chunkID) bool {
+			return !slices.Contains(current.Pending, id)
+		})
 	})
 }
 
@@ -169,9 +173,11 @@ func (r *relay) gatherSubscribers(identity string, id chunkID) []*subscriber {
 		r.readsMutex.Lock()
 		subscribers := r.waitingReads[identity]
 		absentSites := slices.DeleteFunc(slices.Collect(maps.Keys(members)), func(site string) bool {
-			return !members[site].willRequest(id) || slices.ContainsFunc(subscribers, func(present *subscriber) bool { return present.site == site })
+			return !members[site].willRequest(id) ||
+				slices.ContainsFunc(subscribers, func(present *subscriber) bool { return present.site == site })
 		})
-		isComplete := len(absentSites) == 0 || time.Now().After(deadline) || !slices.ContainsFunc(subscribers, (*subscriber).isConnected)
+		isComplete := len(absentSites) == 0 || time.Now().After(deadline) ||
+			!slices.ContainsFunc(subscribers, (*subscriber).isConnected)
 		if isComplete {
 			delete(r.waitingReads, identity)
 		}
@@ -213,7 +219,8 @@ func (r *relay) broadcastRead(request readRequest, subscribers []*subscriber) {
 		remaining = slices.DeleteFunc(remaining, func(next *subscriber) bool {
 			isDelivered := r.deliverMessage(next, message, isShared)
 			if !isDelivered {
-				next.finishRead(rpc.Errorf(codeRelayFailed, "site %s stopped receiving a chunk that it shares with other sites", next.site))
+				next.finishRead(rpc.Errorf(codeRelayFailed,
+					"site %s stopped receiving a chunk that it shares with other sites", next.site))
 			}
 			return !isDelivered
 		})
@@ -232,7 +239,8 @@ func (r *relay) deliverMessage(destination *subscriber, message []byte, isShared
 		case <-destination.ctx.Done():
 			return false
 		case <-time.After(leaseCheckInterval):
-			if members, _ := r.members.Get(); isShared && (!members[destination.site].hasLease() || time.Now().After(deadline)) {
+			if members, _ := r.members.Get(); isShared &&
+				(!members[destination.site].hasLease() || time.Now().After(deadline)) {
 				return false
 			}
 		}

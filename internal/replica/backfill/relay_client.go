@@ -35,9 +35,12 @@ type chunkSource struct {
 
 // newChunkSource chooses the agent of the first target site as the relay.
 func newChunkSource(env *host.Environment) *chunkSource {
-	s := &chunkSource{env: env, donor: findDonor(env), report: memberReport{Site: env.Node.Site, Sequence: time.Now().UnixNano()}}
+	s := &chunkSource{
+		env: env, donor: findDonor(env), report: memberReport{Site: env.Node.Site, Sequence: time.Now().UnixNano()},
+	}
 	state, _ := env.Topology.Get()
-	if targets := slices.DeleteFunc(slices.Clone(state.Sites), func(site string) bool { return site == state.PrimarySite }); len(targets) > 1 {
+	targets := slices.DeleteFunc(slices.Clone(state.Sites), func(site string) bool { return site == state.PrimarySite })
+	if len(targets) > 1 {
 		s.relay, s.hasRelay = env.Config.FindAgent(env.Node.Shard, targets[0])
 	}
 	return s
@@ -85,7 +88,8 @@ func (s *chunkSource) prepareCall() (report memberReport, usesRelay bool) {
 
 // recordResult starts a bypass if err came from the relay and not from the donor or the caller. It returns err.
 func (s *chunkSource) recordResult(ctx context.Context, err error) error {
-	if code := rpc.GetCode(err); err != nil && ctx.Err() == nil && !errors.Is(err, io.ErrClosedPipe) && (code == "" || code == codeRelayFailed) {
+	code := rpc.GetCode(err)
+	if err != nil && ctx.Err() == nil && !errors.Is(err, io.ErrClosedPipe) && (code == "" || code == codeRelayFailed) {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		s.bypassUntil = time.Now().Add(bypassDuration)
@@ -106,5 +110,6 @@ func (s *chunkSource) readRows(ctx context.Context, request readRequest, receive
 	if !usesRelay || !request.isShareable() {
 		return readEndpoint.Receive(ctx, s.env.Client, s.donor, request, receive)
 	}
-	return s.recordResult(ctx, relayReadEndpoint.Receive(ctx, s.env.Client, s.relay, relayReadRequest{Read: request, Report: report}, receive))
+	return s.recordResult(ctx, relayReadEndpoint.Receive(ctx, s.env.Client, s.relay,
+		relayReadRequest{Read: request, Report: report}, receive))
 }

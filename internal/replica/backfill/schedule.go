@@ -54,7 +54,9 @@ func pairTables(state copyState, sources []sourceTable) []*tableLoad {
 	for _, table := range state {
 		tables = append(tables, &tableLoad{tableState: table, source: sourceByName[table.definition.Name]})
 	}
-	slices.SortFunc(tables, func(left, right *tableLoad) int { return left.definition.Name.Compare(right.definition.Name) })
+	slices.SortFunc(tables, func(left, right *tableLoad) int {
+		return left.definition.Name.Compare(right.definition.Name)
+	})
 	return tables
 }
 
@@ -79,7 +81,8 @@ func (t *tableLoad) getFailure() error {
 	return nil
 }
 
-// loadTables loads missing chunks and queued keys until none is left, copy.round_duration has passed or the operator pauses.
+// loadTables loads missing chunks and queued keys until none is left, copy.round_duration has passed or the operator
+// pauses.
 func (c *Copier) loadTables(ctx context.Context, tables []*tableLoad) error {
 	group, ctx := errgroup.WithContext(ctx)
 	tasks := make(chan task)
@@ -88,7 +91,9 @@ func (c *Copier) loadTables(ctx context.Context, tables []*tableLoad) error {
 	}
 	group.Go(func() error {
 		defer close(tasks)
-		schedule := &scheduler{Copier: c, tasks: tasks, deadline: chooseDeadline(time.Now(), c.env.Config.Copy.RoundDuration)}
+		schedule := &scheduler{
+			Copier: c, tasks: tasks, deadline: chooseDeadline(time.Now(), c.env.Config.Copy.RoundDuration),
+		}
 		for _, table := range tables {
 			if err := table.isolateFailure(schedule.scheduleTable(ctx, table)); errors.Is(err, errRoundEnded) {
 				return nil
@@ -172,12 +177,15 @@ func (s *scheduler) submitAdmittedChunk(ctx context.Context, table *tableLoad, n
 }
 
 func (s *scheduler) submitTask(ctx context.Context, table *tableLoad, next task) error {
-	return host.SendValue(ctx, s.tasks, func(ctx context.Context, conn *pgx.Conn) error { return table.isolateFailure(next(ctx, conn)) })
+	return host.SendValue(ctx, s.tasks, func(ctx context.Context, conn *pgx.Conn) error {
+		return table.isolateFailure(next(ctx, conn))
+	})
 }
 
 func (s *scheduler) scheduleTable(ctx context.Context, table *tableLoad) error {
 	if table.source.Version == "" {
-		return rpc.Errorf(rpc.CodeRefused, "table %s of this copy did not exist on the primary at the last barrier", table.definition.Name)
+		return rpc.Errorf(rpc.CodeRefused, "table %s of this copy did not exist on the primary at the last barrier",
+			table.definition.Name)
 	}
 	if table.isConsolidated() {
 		return s.scheduleQueuedKeys(ctx, table)
@@ -189,7 +197,9 @@ func (s *scheduler) scheduleTable(ctx context.Context, table *tableLoad) error {
 	rest := missing[len(missing)-1]
 	rowCount := s.chooseChunkRowCount(table)
 	// A gap below a loaded chunk is small, and has no spare indexes.
-	isSplittable := rowCount > 0 && !slices.ContainsFunc(table.chunks, func(loaded loadedChunk) bool { return loaded.index > rest.index })
+	isSplittable := rowCount > 0 && !slices.ContainsFunc(table.chunks, func(loaded loadedChunk) bool {
+		return loaded.index > rest.index
+	})
 	for index, next := range missing {
 		if isSplittable && index == len(missing)-1 {
 			return s.scheduleInChunks(ctx, table, rest, rowCount)
@@ -205,7 +215,9 @@ func (s *scheduler) scheduleTable(ctx context.Context, table *tableLoad) error {
 // that are appended later then come through the log only, and the copy never chases them.
 func (s *scheduler) scheduleInChunks(ctx context.Context, table *tableLoad, rest chunk, rowCount int) error {
 	for {
-		ranges, err := s.source.planChunks(ctx, planRequest{Table: table.definition, Version: table.source.Version, Range: rest.keyRange, RowCount: rowCount})
+		ranges, err := s.source.planChunks(ctx, planRequest{
+			Table: table.definition, Version: table.source.Version, Range: rest.keyRange, RowCount: rowCount,
+		})
 		if err != nil {
 			return err
 		}
@@ -285,7 +297,9 @@ func (s *scheduler) scheduleQueuedKeys(ctx context.Context, table *tableLoad) er
 			return err
 		}
 		lastID = slices.Max(ids)
-		if err := s.submitTask(ctx, table, func(ctx context.Context, conn *pgx.Conn) error { return s.reloadKeys(ctx, conn, table, ids, keys) }); err != nil {
+		if err := s.submitTask(ctx, table, func(ctx context.Context, conn *pgx.Conn) error {
+			return s.reloadKeys(ctx, conn, table, ids, keys)
+		}); err != nil {
 			return err
 		}
 	}

@@ -45,8 +45,10 @@ const (
 
 var (
 	errStandbyLags     = errors.New("its replay, or a synchronous standby, is behind")
-	errUsesRemoteApply = errors.New("a read could delay replay, for which synchronous_commit = remote_apply makes commits wait")
-	errStandbyIsIdle   = fmt.Errorf("it sent nothing for %s", standbyIdleTimeout)
+	errUsesRemoteApply = errors.New(
+		"a read could delay replay, for which synchronous_commit = remote_apply makes commits wait",
+	)
+	errStandbyIsIdle = fmt.Errorf("it sent nothing for %s", standbyIdleTimeout)
 )
 
 // standby is a host of the primary's connection string, which serves chunks whenever it is a current standby.
@@ -96,7 +98,8 @@ func (s *standby) readBlocks(
 	defer watchdog.Stop()
 	var bufferedSize int64
 	appendBlock := func(block []byte, uncompressedSize int) error {
-		if bufferedSize += int64(len(block)); bufferedSize > s.maxBufferSize {
+		bufferedSize += int64(len(block))
+		if bufferedSize > s.maxBufferSize {
 			return fmt.Errorf("a chunk of table %s exceeds the buffer of %d bytes", request.Table.Name, s.maxBufferSize)
 		}
 		watchdog.Stop()

@@ -51,7 +51,9 @@ func (c *Copier) loadState(ctx context.Context) (copyState, error) {
 	state := copyState{}
 	err := pgx.BeginFunc(ctx, c.conn, func(transaction pgx.Tx) error {
 		// The lock waits for any commit that an earlier attempt sent before it lost its connection.
-		if _, err := transaction.Exec(ctx, "LOCK TABLE lagproof.position, lagproof.copy_chunk, lagproof.copy_queue IN SHARE MODE"); err != nil {
+		if _, err := transaction.Exec(
+			ctx, "LOCK TABLE lagproof.position, lagproof.copy_chunk, lagproof.copy_queue IN SHARE MODE",
+		); err != nil {
 			return err
 		}
 		definitions, err := catalog.LoadTables(ctx, transaction, c.env.Config.Schema.Exclude)
@@ -93,7 +95,10 @@ func (s copyState) readChunks(ctx context.Context, transaction pgx.Tx) error {
 	var tableOID uint32
 	var next loadedChunk
 	var snapshotText string
-	destinations := []any{&tableOID, &next.index, &next.keyRange.After, &next.keyRange.Through, &next.rowCount, &snapshotText, &next.signature, &next.isConsolidated}
+	destinations := []any{
+		&tableOID, &next.index, &next.keyRange.After, &next.keyRange.Through, &next.rowCount, &snapshotText,
+		&next.signature, &next.isConsolidated,
+	}
 	_, err := pgx.ForEachRow(rows, destinations, func() (err error) {
 		if table := s[tableOID]; table != nil {
 			next.snapshot, err = snapshot.Parse(snapshotText)
@@ -134,7 +139,8 @@ func (p partialCopy) RecordMoves(ctx context.Context, conn *pgx.Conn, moves []ap
 			INSERT INTO lagproof.copy_queue (table_oid, row_key) SELECT $1, $3
 			WHERE NOT $4 OR EXISTS (SELECT FROM previous WHERE NOT (is_read AND $5))
 			ON CONFLICT (table_oid, sha256(row_key)) DO UPDATE SET is_read = false`,
-			move.Table.OID, []byte(move.PreviousKey), []byte(move.Key), p.copyState[move.Table.OID].isConsolidated(), followsRead)
+			move.Table.OID, []byte(move.PreviousKey), []byte(move.Key), p.copyState[move.Table.OID].isConsolidated(),
+			followsRead)
 	}
 	if err := conn.SendBatch(ctx, &queries).Close(); err != nil {
 		return fmt.Errorf("write lagproof.copy_queue: %w", err)
@@ -189,10 +195,12 @@ func (s copyState) consolidateTables(ctx context.Context, conn *pgx.Conn) error 
 					WHERE table_oid = $1 AND chunk_index = 0`, tableOID)
 			}
 		case table.isConsistent():
-			queries.Queue("UPDATE lagproof.copy_chunk SET table_signature = $2 WHERE table_oid = $1", tableOID, table.signature)
+			queries.Queue("UPDATE lagproof.copy_chunk SET table_signature = $2 WHERE table_oid = $1",
+				tableOID, table.signature)
 		default:
 			// The table is copied again. A foreign key could refuse TRUNCATE.
-			queries.Queue(tablesql.FormatOwnerWrite(table.definition, "DELETE FROM ONLY "+table.definition.Name.SQL(), 0))
+			queries.Queue(tablesql.FormatOwnerWrite(table.definition,
+				"DELETE FROM ONLY "+table.definition.Name.SQL(), 0))
 			queries.Queue("DELETE FROM lagproof.copy_chunk WHERE table_oid = $1", tableOID)
 			queries.Queue("DELETE FROM lagproof.copy_queue WHERE table_oid = $1", tableOID)
 		}

@@ -35,6 +35,8 @@ func WaitForLogContinuity(ctx context.Context, querier postgres.Querier, timeout
 // ReadAnchorXID returns the latest transaction that has written the row of lagproof.log_anchor and nothing else,
 // or 0 if none is known.
 func ReadAnchorXID(ctx context.Context, querier postgres.Querier) (xid uint64, err error) {
-	err = querier.QueryRow(ctx, "SELECT coalesce((SELECT (anchor ->> 'xid')::int8 FROM lagproof.log_anchor), 0)").Scan(&xid)
+	err = querier.QueryRow(
+		ctx, "SELECT coalesce((SELECT (anchor ->> 'xid')::int8 FROM lagproof.log_anchor), 0)",
+	).Scan(&xid)
 	return xid, err
 }

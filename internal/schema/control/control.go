@@ -38,7 +38,8 @@ var installSQL string
 
 // GetInstallSQL returns the idempotent script that Install runs.
 func GetInstallSQL(initialState State) string {
-	return migrations.BuildSQL() + installSQL + "INSERT INTO lagproof.position (state) VALUES (" + postgres.QuoteLiteral(string(initialState)) + ") ON CONFLICT DO NOTHING;\n"
+	return migrations.BuildSQL() + installSQL + "INSERT INTO lagproof.position (state) VALUES (" +
+		postgres.QuoteLiteral(string(initialState)) + ") ON CONFLICT DO NOTHING;\n"
 }
 
 // Install applies the migrations of schema lagproof. initialState is StatePrimary or StateCopying.
@@ -56,7 +57,8 @@ func NewMarker(kind change.MarkerKind, payload []byte) change.Marker {
 
 // EmitMarker writes marker to the WAL of the querier's server, in its current transaction if it has one.
 func EmitMarker(ctx context.Context, querier postgres.Querier, marker change.Marker) error {
-	_, err := querier.Exec(ctx, "SELECT lagproof.emit_marker($1, $2, $3)", marker.Token, string(marker.Kind), string(marker.Payload))
+	_, err := querier.Exec(ctx, "SELECT lagproof.emit_marker($1, $2, $3)", marker.Token, string(marker.Kind),
+		string(marker.Payload))
 	if err != nil {
 		return fmt.Errorf("emit %s marker: %w", marker.Kind, err)
 	}

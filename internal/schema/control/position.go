@@ -66,13 +66,16 @@ func ReadPosition(ctx context.Context, querier postgres.Querier) (PositionRow, e
 	var storedVersion int
 	// Services poll for the installation, and a failing query would fill the server's log.
 	var isInstalled bool
-	if err := querier.QueryRow(ctx, "SELECT to_regclass('lagproof.format') IS NOT NULL").Scan(&isInstalled); err != nil || !isInstalled {
+	if err := querier.QueryRow(
+		ctx, "SELECT to_regclass('lagproof.format') IS NOT NULL",
+	).Scan(&isInstalled); err != nil || !isInstalled {
 		return row, cmp.Or(err, ErrNotInstalled)
 	}
 	err := querier.QueryRow(ctx, `
 		SELECT state, applied_position, previous_position, generation, epoch, is_checkpoint, commit_time, version
 		FROM lagproof.position, lagproof.format`,
-	).Scan(&row.State, &row.AppliedPosition, &row.PreviousPosition, &row.Generation, &row.Epoch, &row.IsCheckpoint, &commitTime, &storedVersion)
+	).Scan(&row.State, &row.AppliedPosition, &row.PreviousPosition, &row.Generation, &row.Epoch, &row.IsCheckpoint,
+		&commitTime, &storedVersion)
 	switch {
 	case postgres.GetSQLState(err) == pgerrcode.UndefinedTable:
 		return row, ErrNotInstalled
@@ -94,12 +97,14 @@ func SwapPosition(ctx context.Context, querier postgres.Querier, expectedState S
 		SET state = $2, position = CASE WHEN $2 = 'streaming' THEN $3::bigint END, applied_position = $3,
 			previous_position = $4, generation = $5, epoch = $6, is_checkpoint = $7, commit_time = $8
 		WHERE state = $1 AND applied_position = $4`,
-		expectedState, next.State, next.AppliedPosition, next.PreviousPosition, next.Generation, next.Epoch, next.IsCheckpoint, next.CommitTime)
+		expectedState, next.State, next.AppliedPosition, next.PreviousPosition, next.Generation, next.Epoch,
+		next.IsCheckpoint, next.CommitTime)
 	if err == nil && tag.RowsAffected() != 1 {
 		err = ErrPositionConflict
 	}
 	if err != nil {
-		return fmt.Errorf("advance from position %d (%s) to %d (%s): %w", next.PreviousPosition, expectedState, next.AppliedPosition, next.State, err)
+		return fmt.Errorf("advance from position %d (%s) to %d (%s): %w",
+			next.PreviousPosition, expectedState, next.AppliedPosition, next.State, err)
 	}
 	return nil
 }

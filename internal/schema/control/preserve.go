@@ -14,7 +14,9 @@ const maxPreservedKeys = 1000
 
 // PreserveRows makes every replica copy its rows with keysByTable to its quarantine before it applies any later
 // change. querier is a connection to the primary outside a transaction.
-func PreserveRows(ctx context.Context, querier postgres.Querier, keysByTable map[change.TableName][]change.Tuple) error {
+func PreserveRows(
+	ctx context.Context, querier postgres.Querier, keysByTable map[change.TableName][]change.Tuple,
+) error {
 	for table, tableKeys := range keysByTable {
 		for keys := range slices.Chunk(tableKeys, maxPreservedKeys) {
 			payload, err := json.Marshal(change.PreservePayload{Table: table, Keys: keys})

@@ -39,7 +39,8 @@ const standbysSQL = `
 
 // ReadStandbys reads the synchronous standbys of a server that is not in recovery.
 func ReadStandbys(ctx context.Context, querier postgres.Querier) (standbys Standbys, err error) {
-	err = querier.QueryRow(ctx, standbysSQL).Scan(&standbys.Names, &standbys.canReadProgress, &standbys.HasPhysical, &standbys.flushedLSNs)
+	err = querier.QueryRow(ctx, standbysSQL).Scan(&standbys.Names, &standbys.canReadProgress, &standbys.HasPhysical,
+		&standbys.flushedLSNs)
 	if err != nil {
 		return standbys, fmt.Errorf("read the synchronous standbys: %w", err)
 	}
@@ -62,7 +63,9 @@ func (s Standbys) GetRequiredCount() int {
 func (s Standbys) GetReplicatedLSN() (change.LSN, error) {
 	switch requiredCount := s.GetRequiredCount(); {
 	case requiredCount > 0 && !s.canReadProgress:
-		return 0, errors.New("the progress of the synchronous standby is not visible: grant pg_read_all_stats to lagproof's role")
+		return 0, errors.New(
+			"the progress of the synchronous standby is not visible: grant pg_read_all_stats to lagproof's role",
+		)
 	case requiredCount >= len(s.flushedLSNs):
 		return 0, nil
 	default:

@@ -79,7 +79,8 @@ func BuildInstallSQL() string {
 // does nothing if the copy already includes the statement. A statement that cannot succeed is
 // recorded for LoadFailures, and is not an error. The caller must reload table definitions afterwards.
 func Replay(ctx context.Context, connection *pgconn.PgConn, payload []byte) error {
-	if _, err := connection.ExecParams(ctx, "SELECT lagproof.replay_ddl($1)", [][]byte{payload}, nil, nil, nil).Close(); err != nil {
+	_, err := connection.ExecParams(ctx, "SELECT lagproof.replay_ddl($1)", [][]byte{payload}, nil, nil, nil).Close()
+	if err != nil {
 		return fmt.Errorf("replay DDL: %w", postgres.RedactError(err))
 	}
 	return nil
@@ -117,7 +118,9 @@ type Failure struct {
 
 // LoadFailures returns the copy's failed statements, oldest first.
 func LoadFailures(ctx context.Context, querier postgres.Querier) ([]Failure, error) {
-	rows, _ := querier.Query(ctx, "SELECT id, payload ->> 'tag', payload -> 'objects', error FROM lagproof.ddl_failure ORDER BY id")
+	rows, _ := querier.Query(
+		ctx, "SELECT id, payload ->> 'tag', payload -> 'objects', error FROM lagproof.ddl_failure ORDER BY id",
+	)
 	failures, err := pgx.CollectRows(rows, pgx.RowToStructByPos[Failure])
 	if err != nil {
 		return nil, fmt.Errorf("read lagproof.ddl_failure: %w", err)

@@ -51,7 +51,9 @@ func LoadTableStates(ctx context.Context, querier postgres.Querier, exclusions [
 	if err != nil {
 		return nil, fmt.Errorf("read table states: %w", err)
 	}
-	return slices.DeleteFunc(states, func(state TableState) bool { return catalog.IsExcluded(exclusions, state.Name) }), nil
+	return slices.DeleteFunc(states, func(state TableState) bool {
+		return catalog.IsExcluded(exclusions, state.Name)
+	}), nil
 }
 
 // buildTableStatesFunction returns the definition of the SQL function that corresponds to LoadTableStates.
@@ -68,7 +70,8 @@ RETURNS TABLE (
     required_identity_clause text, has_usable_primary_key boolean, needs_generated_columns boolean, problem text[],
     unfenced_ancestor_oids oid[])
 LANGUAGE sql STABLE AS $function$
-` + catalog.WithUserTables(tableStatesSQL) + `WHERE lagproof.format_identifier(nspname) || '.' || lagproof.format_identifier(relname)
+` + catalog.WithUserTables(tableStatesSQL) +
+		`WHERE lagproof.format_identifier(nspname) || '.' || lagproof.format_identifier(relname)
     NOT IN (SELECT qualified_name FROM lagproof.excluded_table)
 $function$;
 `

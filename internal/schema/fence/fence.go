@@ -84,8 +84,11 @@ func IsRefusal(err error) bool {
 // decidedAttempt can take effect. After timeout it reports whether the fence accepts epoch. It
 // waits on the server and prepares no statement, so it costs one round trip.
 // A database without a fence is open.
-func WaitUntilOpen(ctx context.Context, querier postgres.Querier, epoch, decidedAttempt uint64, timeout time.Duration) (isOpen bool, err error) {
-	err = querier.QueryRow(ctx, "SELECT lagproof.wait_for_epoch($1, $2, $3)", pgx.QueryExecModeExec, epoch, timeout.Milliseconds(), decidedAttempt).Scan(&isOpen)
+func WaitUntilOpen(
+	ctx context.Context, querier postgres.Querier, epoch, decidedAttempt uint64, timeout time.Duration,
+) (isOpen bool, err error) {
+	err = querier.QueryRow(ctx, "SELECT lagproof.wait_for_epoch($1, $2, $3)", pgx.QueryExecModeExec, epoch,
+		timeout.Milliseconds(), decidedAttempt).Scan(&isOpen)
 	if code := postgres.GetSQLState(err); code == pgerrcode.InvalidSchemaName || code == pgerrcode.UndefinedFunction {
 		return true, nil
 	}
@@ -96,7 +99,9 @@ func WaitUntilOpen(ctx context.Context, querier postgres.Querier, epoch, decided
 }
 
 // DescribeUnstampedWriter returns the client that last wrote without an epoch, or "" if none did within maxAge.
-func DescribeUnstampedWriter(ctx context.Context, querier postgres.Querier, maxAge time.Duration) (description string, err error) {
+func DescribeUnstampedWriter(
+	ctx context.Context, querier postgres.Querier, maxAge time.Duration,
+) (description string, err error) {
 	// The absolute age keeps a backward clock jump from reporting an old write for a long time.
 	err = querier.QueryRow(ctx, `
 		SELECT CASE WHEN abs(date_part('epoch', clock_timestamp()) - (sample >> 32)) <= $1

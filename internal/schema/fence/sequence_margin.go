@@ -26,7 +26,8 @@ type SequenceSample struct {
 	Sequences []catalog.Sequence `json:"sequences"`
 }
 
-// SequenceHistory is what a replica knows about the values that the primary has handed out. The log has only stored ones.
+// SequenceHistory is what a replica knows about the values that the primary has handed out. The log has only stored
+// ones.
 type SequenceHistory struct {
 	Oldest SequenceSample `json:"oldest"`
 	Middle SequenceSample `json:"middle"`
@@ -80,7 +81,9 @@ func (d sequenceDefinition) planAdvance(margin float64, knownValues ...int64) Se
 	if d.Increment < 0 {
 		remainingCount = uint64(furthest-d.MinValue) / uint64(-d.Increment)
 	}
-	advance := SequenceAdvance{Name: change.TableName{Schema: d.Schema, Table: d.Name}, Margin: int64(remainingCount / 2), IsReduced: true}
+	advance := SequenceAdvance{
+		Name: change.TableName{Schema: d.Schema, Table: d.Name}, Margin: int64(remainingCount / 2), IsReduced: true,
+	}
 	if margin < float64(advance.Margin) {
 		advance.Margin, advance.IsReduced = int64(margin), false
 	}
@@ -90,7 +93,9 @@ func (d sequenceDefinition) planAdvance(margin float64, knownValues ...int64) Se
 
 // PlanSequenceAdvances moves each sequence past this copy's value and the primary's last known one. It skips minMargin
 // values, and rateFactor times as many as the primary would have handed out between that sample and now.
-func PlanSequenceAdvances(ctx context.Context, querier postgres.Querier, history SequenceHistory, minMargin int64, now time.Time) ([]SequenceAdvance, error) {
+func PlanSequenceAdvances(
+	ctx context.Context, querier postgres.Querier, history SequenceHistory, minMargin int64, now time.Time,
+) ([]SequenceAdvance, error) {
 	sequences, err := LoadSequences(ctx, querier)
 	if err != nil {
 		return nil, err
@@ -103,7 +108,8 @@ func PlanSequenceAdvances(ctx context.Context, querier postgres.Querier, history
 	if err != nil {
 		return nil, fmt.Errorf("read lagproof.sequence_definition: %w", err)
 	}
-	own, oldest, latest := indexSequences(sequences), indexSequences(history.Oldest.Sequences), indexSequences(history.Latest.Sequences)
+	own, oldest, latest :=
+		indexSequences(sequences), indexSequences(history.Oldest.Sequences), indexSequences(history.Latest.Sequences)
 	windowSeconds := max(1, history.Latest.Time.Sub(history.Oldest.Time).Seconds())
 	advances := make([]SequenceAdvance, len(definitions))
 	for index, definition := range definitions {
@@ -112,7 +118,8 @@ func PlanSequenceAdvances(ctx context.Context, querier postgres.Querier, history
 		if latestValue, isSampled := latest[name]; isSampled {
 			knownValues = append(knownValues, latestValue)
 			if oldestValue, hasRate := oldest[name]; hasRate {
-				valuesPerSecond := max(0, (float64(latestValue)-float64(oldestValue))/float64(definition.Increment)) / windowSeconds
+				valuesPerSecond := max(0,
+					(float64(latestValue)-float64(oldestValue))/float64(definition.Increment)) / windowSeconds
 				margin += math.Ceil(rateFactor * valuesPerSecond * max(0, now.Sub(history.Latest.Time).Seconds()))
 			}
 		}
@@ -122,7 +129,9 @@ func PlanSequenceAdvances(ctx context.Context, querier postgres.Querier, history
 }
 
 // AdvanceSequences resumes the sequences of a replica, moves them past its rows, and applies PlanSequenceAdvances.
-func AdvanceSequences(ctx context.Context, querier postgres.Querier, history SequenceHistory, minMargin int64) ([]SequenceAdvance, error) {
+func AdvanceSequences(
+	ctx context.Context, querier postgres.Querier, history SequenceHistory, minMargin int64,
+) ([]SequenceAdvance, error) {
 	if err := ReleaseSequences(ctx, querier, nil); err != nil {
 		return nil, err
 	}

@@ -15,7 +15,9 @@ import (
 
 // StopSequences makes nextval and setval fail on this copy until its fence opens, or ResumeSequences runs. It does
 // nothing unless the fence has mode and no later attempt than maxAttempt. Its commit does not wait for the standby.
-func StopSequences(ctx context.Context, querier postgres.Querier, mode Mode, maxAttempt uint64, lockTimeout time.Duration) error {
+func StopSequences(
+	ctx context.Context, querier postgres.Querier, mode Mode, maxAttempt uint64, lockTimeout time.Duration,
+) error {
 	// The first condition keeps a call without effect from writing.
 	_, err := querier.Exec(ctx, fmt.Sprintf(`
 		SET LOCAL synchronous_commit = off; SET LOCAL lock_timeout = %d;
@@ -30,7 +32,8 @@ func StopSequences(ctx context.Context, querier postgres.Querier, mode Mode, max
 
 const runningSequencesSQL = `
 	SELECT FROM pg_sequence JOIN pg_class ON pg_class.oid = seqrelid JOIN pg_namespace ON pg_namespace.oid = relnamespace
-	WHERE ` + catalog.UserSchemaCondition + ` AND seqrelid NOT IN (SELECT relation FROM lagproof.stopped_sequence WHERE is_narrowed)`
+	WHERE ` + catalog.UserSchemaCondition +
+	` AND seqrelid NOT IN (SELECT relation FROM lagproof.stopped_sequence WHERE is_narrowed)`
 
 // WidenSequences makes a later ResumeSequences on a replica fast. Afterwards nextval still fails, but setval succeeds.
 func WidenSequences(ctx context.Context, querier postgres.Querier, lockTimeout time.Duration) error {
@@ -110,13 +113,17 @@ func FindChangedSequence(ctx context.Context, transaction pgx.Tx, expected []cat
 	return "", nil
 }
 
-func loadStoppedSequences(ctx context.Context, querier postgres.Querier) (map[change.TableName]catalog.Sequence, error) {
+func loadStoppedSequences(
+	ctx context.Context, querier postgres.Querier,
+) (map[change.TableName]catalog.Sequence, error) {
 	rows, _ := querier.Query(ctx, `
 		SELECT nspname, relname, last_value, is_called
 		FROM lagproof.stopped_sequence JOIN pg_class ON pg_class.oid = relation JOIN pg_namespace ON pg_namespace.oid = relnamespace`)
 	stopped := map[change.TableName]catalog.Sequence{}
 	var sequence catalog.Sequence
-	_, err := pgx.ForEachRow(rows, []any{&sequence.Name.Schema, &sequence.Name.Table, &sequence.LastValue, &sequence.IsCalled}, func() error {
+	_, err := pgx.ForEachRow(rows, []any{
+		&sequence.Name.Schema, &sequence.Name.Table, &sequence.LastValue, &sequence.IsCalled,
+	}, func() error {
 		stopped[sequence.Name] = sequence
 		return nil
 	})

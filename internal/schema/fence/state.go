@@ -104,7 +104,8 @@ func (s State) Resolve(known topology.State, site string) (State, bool) {
 	case s.Phase == PhaseForced:
 		return s, false
 	case s.Mode == ModeReplica:
-		if start, _ := known.FindEpochStart(known.Epoch); s.Phase == PhaseReady && start.Attempt == s.Attempt && start.Site == site {
+		start, _ := known.FindEpochStart(known.Epoch)
+		if s.Phase == PhaseReady && start.Attempt == s.Attempt && start.Site == site {
 			return s.commit(ModeOpen), true
 		}
 	case isEpochOver && s.Phase == PhaseVoted && isCommitted(known, s):

@@ -50,7 +50,8 @@ func Read(ctx context.Context, querier postgres.Querier) (State, error) {
 // commits a write, because the first one may be visible without having reached the standby.
 func Apply(ctx context.Context, database Database, transition Transition) (next State, err error) {
 	// The idle timeout releases the locks if this process is suspended inside the transaction.
-	begin := fmt.Sprintf("BEGIN; SET LOCAL synchronous_commit = on; SET LOCAL idle_in_transaction_session_timeout = '5s'; SET LOCAL lock_timeout = %d",
+	begin := fmt.Sprintf("BEGIN; SET LOCAL synchronous_commit = on; SET LOCAL idle_in_transaction_session_timeout = "+
+		"'5s'; SET LOCAL lock_timeout = %d",
 		max(transition.LockTimeout.Milliseconds(), 1))
 	err = pgx.BeginTxFunc(ctx, database, pgx.TxOptions{BeginQuery: begin}, func(transaction pgx.Tx) error {
 		current, err := queryState(ctx, transaction, selectStateSQL+" FOR UPDATE")
@@ -94,7 +95,8 @@ func OpenTarget(ctx context.Context, querier postgres.Querier, ready, opened Sta
 
 func formatRow(state State) string {
 	return fmt.Sprintf("ROW(true, %s, %d, %d, %s, %d, %d)::lagproof.fence", postgres.QuoteLiteral(string(state.Mode)),
-		state.Epoch, state.Attempt, postgres.QuoteLiteral(string(state.Phase)), state.LogEnd.Position, state.LogEnd.Generation)
+		state.Epoch, state.Attempt, postgres.QuoteLiteral(string(state.Phase)), state.LogEnd.Position,
+		state.LogEnd.Generation)
 }
 
 // PublishEpoch completes an opening that was interrupted. Otherwise it writes nothing.
@@ -129,7 +131,8 @@ func GetFinalMarkerToken(attempt uint64) string {
 }
 
 func queryState(ctx context.Context, querier postgres.Querier, sql string) (state State, err error) {
-	err = querier.QueryRow(ctx, sql).Scan(&state.Mode, &state.Epoch, &state.Attempt, &state.Phase, &state.LogEnd.Position, &state.LogEnd.Generation)
+	err = querier.QueryRow(ctx, sql).Scan(&state.Mode, &state.Epoch, &state.Attempt, &state.Phase,
+		&state.LogEnd.Position, &state.LogEnd.Generation)
 	if code := postgres.GetSQLState(err); code == pgerrcode.UndefinedTable || code == pgerrcode.InvalidSchemaName {
 		return state, ErrNotInstalled
 	}

@@ -59,7 +59,8 @@ func BuildSQL() string {
 
 // BuildRecordSQL returns the statements that store Installation.DefinitionsDigest.
 func BuildRecordSQL(definitionsDigest string) string {
-	return "DELETE FROM lagproof.definitions;\nINSERT INTO lagproof.definitions VALUES (" + postgres.QuoteLiteral(definitionsDigest) + ");\n"
+	return "DELETE FROM lagproof.definitions;\nINSERT INTO lagproof.definitions VALUES (" +
+		postgres.QuoteLiteral(definitionsDigest) + ");\n"
 }
 
 // Installation describes schema lagproof in one database. It is empty if the schema is not installed.
@@ -72,7 +73,9 @@ type Installation struct {
 
 // Load reads the installation of the connection's database.
 func Load(ctx context.Context, connection *pgconn.PgConn) (Installation, error) {
-	results, err := connection.Exec(ctx, "SELECT FROM unnest('{lagproof.format,lagproof.definitions}'::text[]) AS name WHERE to_regclass(name) IS NOT NULL").ReadAll()
+	results, err := connection.Exec(ctx,
+		"SELECT FROM unnest('{lagproof.format,lagproof.definitions}'::text[]) AS name WHERE "+
+			"to_regclass(name) IS NOT NULL").ReadAll()
 	if err != nil {
 		return Installation{}, fmt.Errorf("look for schema lagproof: %w", err)
 	}
@@ -80,7 +83,9 @@ func Load(ctx context.Context, connection *pgconn.PgConn) (Installation, error) 
 		// The first release has only lagproof.format.
 		return Installation{Names: ListNames()[:tableCount]}, nil
 	}
-	results, err = connection.Exec(ctx, `SELECT name, (SELECT digest FROM lagproof.definitions) FROM lagproof.migration ORDER BY name COLLATE "C"`).ReadAll()
+	results, err = connection.Exec(
+		ctx, `SELECT name, (SELECT digest FROM lagproof.definitions) FROM lagproof.migration ORDER BY name COLLATE "C"`,
+	).ReadAll()
 	if err != nil {
 		return Installation{}, fmt.Errorf("read lagproof.migration: %w", err)
 	}

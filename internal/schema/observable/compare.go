@@ -19,17 +19,21 @@ func newCondition(kind readiness.Kind, subject, message, remedy string) readines
 func ListPrimaryConditions(primary Profile) (conditions []readiness.Condition) {
 	for _, column := range primary.TransactionIDColumns {
 		conditions = append(conditions, newCondition(readiness.KindTransactionID, column,
-			"column "+column+" stores transaction IDs, and the next primary has its own counter, so later IDs can be lower and old ones mean other transactions",
+			"column "+column+" stores transaction IDs, and the next primary has its own counter, "+
+				"so later IDs can be lower and old ones mean other transactions",
 			"make its readers independent of the server's counter"))
 	}
 	for _, column := range primary.XMLColumns {
 		conditions = append(conditions, newCondition(readiness.KindXML, column,
-			"column "+column+" stores xml, which PostgreSQL sends without a default XML declaration and a leading newline, so a cast to text can differ on the next primary",
+			"column "+column+" stores xml, which PostgreSQL sends without a default XML declaration and a leading "+
+				"newline, so a cast to text can differ on the next primary",
 			"change it to text if a reader needs the exact bytes"))
 	}
 	for _, slot := range primary.ConsumerSlots {
 		conditions = append(conditions, newCondition(readiness.KindSlot, slot,
-			"logical replication slot "+slot+" does not move, and after a cutover it receives only lagproof's merged changes, not the application's transactions",
+			"logical replication slot "+slot+
+				" does not move, and after a cutover it receives only lagproof's merged changes, "+
+				"not the application's transactions",
 			"give its consumer a slot on the target and drop this one"))
 	}
 	return conditions
@@ -37,10 +41,12 @@ func ListPrimaryConditions(primary Profile) (conditions []readiness.Condition) {
 
 // Compare returns what would change for the application if replica became the primary.
 func Compare(primary, replica Profile) []readiness.Condition {
-	conditions := slices.Concat(compareSettings(primary.Settings, replica.Settings), compareCollations(primary, replica), compareViews(primary.Views, replica.Views))
+	conditions := slices.Concat(compareSettings(primary.Settings, replica.Settings),
+		compareCollations(primary, replica), compareViews(primary.Views, replica.Views))
 	if replica.HasLargeObjects && !primary.HasLargeObjects {
 		conditions = append(conditions, newCondition(readiness.KindLargeObject, "on_replica",
-			"this copy holds large objects that the primary lacks, because no fence can refuse them", "move their content to the primary and unlink them here"))
+			"this copy holds large objects that the primary lacks, because no fence can refuse them",
+			"move their content to the primary and unlink them here"))
 	}
 	for index := range conditions {
 		conditions[index].IsTargetOnly = true
@@ -127,19 +133,29 @@ func normalizeLocale(locale string) string {
 }
 
 func (l Locale) String() string {
-	return strings.TrimSpace(fmt.Sprintf("%s LC_COLLATE=%s LC_CTYPE=%s %s %s", l.Provider, normalizeLocale(l.Collate), normalizeLocale(l.CType), l.Name, l.Rules))
+	return strings.TrimSpace(fmt.Sprintf("%s LC_COLLATE=%s LC_CTYPE=%s %s %s",
+		l.Provider, normalizeLocale(l.Collate), normalizeLocale(l.CType), l.Name, l.Rules))
 }
 
 func compareCollations(primary, replica Profile) (conditions []readiness.Condition) {
 	if expected, actual := primary.Locale.String(), replica.Locale.String(); expected != actual {
 		conditions = append(conditions, newCondition(readiness.KindCollation, "locale",
-			fmt.Sprintf("the database locale is %q on this copy and %q on the primary, so text can sort and change case differently", actual, expected),
+			fmt.Sprintf(
+				"the database locale is %q on this copy and %q on the primary, "+
+					"so text can sort and change case differently",
+				actual, expected,
+			),
 			"create the database with the primary's locale"))
 	}
 	for _, name := range slices.Sorted(maps.Keys(primary.Providers)) {
-		if expected, actual := primary.Providers[name], replica.Providers[name]; expected.IsUsed && expected.Version != actual.Version {
+		expected, actual := primary.Providers[name], replica.Providers[name]
+		if expected.IsUsed && expected.Version != actual.Version {
 			conditions = append(conditions, newCondition(readiness.KindCollation, name,
-				fmt.Sprintf("collation provider %s has version %s on this copy and %s on the primary, so text can sort differently", name, actual.Version, expected.Version),
+				fmt.Sprintf(
+					"collation provider %s has version %s on this copy and %s on the primary, "+
+						"so text can sort differently",
+					name, actual.Version, expected.Version,
+				),
 				"give both servers the same version of the library"))
 		}
 	}
@@ -161,7 +177,8 @@ func compareViews(primary, replica map[string]View) (conditions []readiness.Cond
 		default:
 			continue
 		}
-		conditions = append(conditions, newCondition(readiness.KindMaterializedView, name, "materialized view "+name+" "+message, remedy))
+		conditions = append(conditions, newCondition(readiness.KindMaterializedView, name,
+			"materialized view "+name+" "+message, remedy))
 	}
 	return conditions
 }

@@ -136,7 +136,10 @@ func (r *Reader) ReadProfile(ctx context.Context, needsDigest func(viewName stri
 		return Profile{}, fmt.Errorf("list the columns that store xml: %w", err)
 	}
 	if !catalog.IsExcluded(r.exclusions, change.TableName{Schema: "pg_catalog", Table: "pg_largeobject"}) {
-		if err := r.querier.QueryRow(ctx, "SELECT EXISTS (SELECT FROM pg_largeobject_metadata)").Scan(&profile.HasLargeObjects); err != nil {
+		err := r.querier.QueryRow(
+			ctx, "SELECT EXISTS (SELECT FROM pg_largeobject_metadata)",
+		).Scan(&profile.HasLargeObjects)
+		if err != nil {
 			return Profile{}, fmt.Errorf("look for large objects: %w", err)
 		}
 	}
@@ -171,7 +174,9 @@ func (r *Reader) readServer(ctx context.Context) (server Server, err error) {
 		SELECT current_setting('server_version'), concat_ws(':', host(inet_server_addr()), inet_server_port()), current_database()`,
 	).Scan(&server.Version, &server.Address, &server.Database)
 	if err == nil {
-		err = r.querier.QueryRow(ctx, "SELECT system_identifier::text FROM pg_control_system()").Scan(&server.SystemIdentifier)
+		err = r.querier.QueryRow(
+			ctx, "SELECT system_identifier::text FROM pg_control_system()",
+		).Scan(&server.SystemIdentifier)
 	}
 	if postgres.GetSQLState(err) == pgerrcode.InsufficientPrivilege {
 		return server, nil
@@ -179,7 +184,9 @@ func (r *Reader) readServer(ctx context.Context) (server Server, err error) {
 	return server, err
 }
 
-func (r *Reader) listColumns(ctx context.Context, typeNames, defaultFunctionNames []string) (names []string, err error) {
+func (r *Reader) listColumns(
+	ctx context.Context, typeNames, defaultFunctionNames []string,
+) (names []string, err error) {
 	rows, _ := r.querier.Query(ctx, catalog.ExpandSQL(columnsByTypeSQL), typeNames, defaultFunctionNames)
 	var table change.TableName
 	var column string

@@ -43,7 +43,8 @@ var (
 		"Replication", "Reporting and Logging", "Resource Usage", "Statistics", "Vacuuming", "Write-Ahead Log",
 	}
 	operationalNames = []string{
-		"allow_alter_system", "data_sync_retry", "default_tablespace", "default_toast_compression", "dynamic_library_path",
+		"allow_alter_system", "data_sync_retry", "default_tablespace",
+		"default_toast_compression", "dynamic_library_path",
 		"extension_control_path", "gin_pending_list_limit", "recovery_init_sync_method", "restart_after_crash",
 		"synchronize_seqscans", "temp_tablespaces",
 		// These describe the session itself.
@@ -64,7 +65,9 @@ func isObservable(name, category, settingContext string) bool {
 		return settingContext == "user"
 	default:
 		return !strings.HasPrefix(name, "vacuum_") && !slices.Contains(operationalNames, name) &&
-			!slices.ContainsFunc(operationalCategories, func(prefix string) bool { return strings.HasPrefix(category, prefix) })
+			!slices.ContainsFunc(operationalCategories, func(prefix string) bool {
+				return strings.HasPrefix(category, prefix)
+			})
 	}
 }
 
@@ -76,7 +79,9 @@ func newSessionPool(database postgres.Database) (*pgxpool.Pool, error) {
 		return nil, err
 	}
 	config.MaxConns, config.MaxConnIdleTime = 1, time.Minute
-	config.ConnConfig.RuntimeParams = map[string]string{"application_name": config.ConnConfig.RuntimeParams["application_name"]}
+	config.ConnConfig.RuntimeParams = map[string]string{
+		"application_name": config.ConnConfig.RuntimeParams["application_name"],
+	}
 	config.ConnConfig.ValidateConnect = func(_ context.Context, connection *pgconn.PgConn) error {
 		if connection.ParameterStatus("in_hot_standby") == "on" {
 			return errors.New("the server is a standby")
@@ -86,7 +91,8 @@ func newSessionPool(database postgres.Database) (*pgxpool.Pool, error) {
 	return pgxpool.NewWithConfig(context.Background(), config)
 }
 
-const sessionSettingsSQL = "SELECT name, pg_catalog.current_setting(name), category, context, source FROM pg_catalog.pg_settings"
+const sessionSettingsSQL = "SELECT name, pg_catalog.current_setting(name), category, context, " +
+	"source FROM pg_catalog.pg_settings"
 
 func (r *Reader) readSettings(ctx context.Context) (map[string]Setting, error) {
 	r.settingsMutex.Lock()
@@ -117,14 +123,18 @@ func (r *Reader) readSettings(ctx context.Context) (map[string]Setting, error) {
 		if source == "user" || source == "database user" {
 			settings[name], maskedNames = Setting{IsMasked: true}, append(maskedNames, name)
 		} else {
-			settings[name] = Setting{Value: strings.ToValidUTF8(value, "?"), IsDefault: source == "default", IsOfDatabase: source == "database" || source == "global"}
+			settings[name] = Setting{
+				Value: strings.ToValidUTF8(value, "?"), IsDefault: source == "default",
+				IsOfDatabase: source == "database" || source == "global",
+			}
 		}
 		return nil
 	})
 	if err != nil || !canReadFiles {
 		return settings, err
 	}
-	return settings, errors.Join(r.unmaskSettings(ctx, settings, maskedNames), r.addCustomSettings(ctx, settings, definedNames))
+	return settings, errors.Join(r.unmaskSettings(ctx, settings, maskedNames),
+		r.addCustomSettings(ctx, settings, definedNames))
 }
 
 func (r *Reader) unmaskSettings(ctx context.Context, settings map[string]Setting, maskedNames []string) error {
@@ -140,10 +150,13 @@ func (r *Reader) unmaskSettings(ctx context.Context, settings map[string]Setting
 	return err
 }
 
-// addCustomSettings adds the parameters of the application and of libraries that are not loaded, which pg_settings omits.
+// addCustomSettings adds the parameters of the application and of libraries that are not loaded, which pg_settings
+// omits.
 func (r *Reader) addCustomSettings(ctx context.Context, settings map[string]Setting, definedNames []string) error {
 	var name, value string
-	rows, _ := r.querier.Query(ctx, "SELECT lower(name), setting FROM pg_file_settings WHERE strpos(name, '.') > 0 ORDER BY seqno")
+	rows, _ := r.querier.Query(
+		ctx, "SELECT lower(name), setting FROM pg_file_settings WHERE strpos(name, '.') > 0 ORDER BY seqno",
+	)
 	_, err := pgx.ForEachRow(rows, []any{&name, &value}, func() error {
 		if !slices.Contains(definedNames, name) {
 			settings[name] = Setting{Value: fmt.Sprintf("%x", sha256.Sum256([]byte(value))), IsCustom: true}

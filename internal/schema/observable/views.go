@@ -62,7 +62,9 @@ func (r *Reader) computeDigest(ctx context.Context, name change.TableName) (dige
 	var sizeBytes int64
 	err := pgx.BeginFunc(ctx, r.querier, func(transaction pgx.Tx) error {
 		// The second timeout releases the view's lock if this process is paused.
-		if _, err := transaction.Exec(ctx, "SET LOCAL lock_timeout = '100ms'; SET LOCAL idle_in_transaction_session_timeout = '2s'"); err != nil {
+		if _, err := transaction.Exec(
+			ctx, "SET LOCAL lock_timeout = '100ms'; SET LOCAL idle_in_transaction_session_timeout = '2s'",
+		); err != nil {
 			return err
 		}
 		err := transaction.QueryRow(ctx, "SELECT pg_table_size($1::text::regclass)", name.SQL()).Scan(&sizeBytes)
@@ -71,7 +73,8 @@ func (r *Reader) computeDigest(ctx context.Context, name change.TableName) (dige
 		}
 		return transaction.QueryRow(ctx, `
 			SELECT concat_ws(' ', count(*), sum(('x' || left(hash, 16))::bit(64)::bigint), sum(('x' || right(hash, 16))::bit(64)::bigint))
-			FROM (SELECT encode(sha256(convert_to(ROW(stored.*)::text, 'UTF8')), 'hex') AS hash FROM `+name.SQL()+` AS stored OFFSET 0) AS hashed`,
+			FROM (SELECT encode(sha256(convert_to(ROW(stored.*)::text, 'UTF8')), 'hex') AS hash FROM `+name.SQL()+
+			` AS stored OFFSET 0) AS hashed`,
 			pgx.QueryExecModeExec).Scan(&digest)
 	})
 	switch sqlState := postgres.GetSQLState(err); {

@@ -62,7 +62,8 @@ func CheckCapacity(copies []Copy, configuration *config.Config) [][]Finding {
 		serverID := inspected.Facts.Capacity.ServerID
 		total := totals[serverID]
 		demands[index], totals[serverID] = own, demand{
-			total.copyCount + 1, total.ownConnectionCount + own.ownConnectionCount, total.addedClientCount + own.addedClientCount,
+			total.copyCount + 1, total.ownConnectionCount + own.ownConnectionCount,
+			total.addedClientCount + own.addedClientCount,
 			total.slotCount + own.slotCount, total.senderCount + own.senderCount,
 		}
 	}
@@ -73,7 +74,8 @@ func CheckCapacity(copies []Copy, configuration *config.Config) [][]Finding {
 			continue
 		}
 		total := totals[capacity.ServerID]
-		findings[index] = append(capacity.checkConnections(demands[index], total, configuration.Gateway), capacity.checkSlots(total)...)
+		findings[index] = append(capacity.checkConnections(demands[index], total, configuration.Gateway),
+			capacity.checkSlots(total)...)
 		if inspected.Facts.IsInstalled {
 			// An error would keep lagproof run from resuming the migration.
 			for findingIndex := range findings[index] {
@@ -96,7 +98,9 @@ func computeDemand(inspected Copy, copies []Copy, configuration *config.Config) 
 	gatewayCount := len(configuration.SelectNodes(config.RoleGateway, "", ""))
 	// Each copy can become a replica, and the primary serves the initial copy of all others at once.
 	workerCount := max(configuration.Apply.Connections, configuration.Copy.Workers, configuration.Schema.IndexWorkers)
-	result := demand{slotCount: inspected.Facts.Capacity.OwnSlotCount, senderCount: inspected.Facts.Capacity.OwnSenderCount}
+	result := demand{
+		slotCount: inspected.Facts.Capacity.OwnSlotCount, senderCount: inspected.Facts.Capacity.OwnSenderCount,
+	}
 	switch {
 	case inspected.IsPrimary:
 		workerCount = max(workerCount, replicaCount*(configuration.Copy.Workers+1))
@@ -114,17 +118,21 @@ func (c Capacity) checkConnections(own, total demand, gateway config.Gateway) (f
 	if gateway.PoolMode == config.PoolModeTransaction {
 		remedy += "With gateway.pool_mode: transaction, each gateway opens up to gateway.pool_size connections."
 	} else {
-		remedy += "With gateway.pool_mode: session, each client has its own connection; transaction shares gateway.pool_size of them."
+		remedy += "With gateway.pool_mode: session, each client has its own connection; " +
+			"transaction shares gateway.pool_size of them."
 	}
 	checkLimit := func(object string, limit *int, ownCount, clientCount int) {
 		if limit != nil && ownCount+clientCount > *limit {
-			findings = append(findings, newError(object, fmt.Sprintf("allows %d connections, but %d are needed: up to %d for lagproof and %d for clients",
+			findings = append(findings, newError(object, fmt.Sprintf("allows %d connections, but %d are needed: "+
+				"up to %d for lagproof and %d for clients",
 				*limit, ownCount+clientCount, ownCount, clientCount), remedy))
 		}
 	}
-	checkLimit("max_connections", &c.ConnectionCount, total.ownConnectionCount, c.ServerClientCount+total.addedClientCount)
+	checkLimit("max_connections", &c.ConnectionCount, total.ownConnectionCount,
+		c.ServerClientCount+total.addedClientCount)
 	// Superusers are exempt from this limit, but their sessions count toward it.
-	checkLimit("the database's CONNECTION LIMIT", c.DatabaseConnectionLimit, own.ownConnectionCount, c.DatabaseClientCount+own.addedClientCount)
+	checkLimit("the database's CONNECTION LIMIT", c.DatabaseConnectionLimit, own.ownConnectionCount,
+		c.DatabaseClientCount+own.addedClientCount)
 	checkLimit("the CONNECTION LIMIT of lagproof's role", c.RoleConnectionLimit, total.ownConnectionCount, 0)
 	return findings
 }
@@ -132,12 +140,17 @@ func (c Capacity) checkConnections(own, total demand, gateway config.Gateway) (f
 func (c Capacity) checkSlots(total demand) (findings []Finding) {
 	const remedy = "Raise it and restart the server."
 	checkLimit := func(setting string, availableCount int) {
-		problem := fmt.Sprintf("leaves %d free for lagproof, which needs %d for each of its %d databases on this server", availableCount, slotsPerCopy, total.copyCount)
+		problem := fmt.Sprintf(
+			"leaves %d free for lagproof, which needs %d for each of its %d databases on this server", availableCount,
+			slotsPerCopy, total.copyCount,
+		)
 		if availableCount < slotsPerCopy*total.copyCount {
 			findings = append(findings, newError(setting, problem, remedy))
 		} else if availableCount < parallelSlotsPerCopy*total.copyCount {
 			findings = append(findings, newWarning(setting,
-				fmt.Sprintf("%s; with fewer than %d each, a replica may verify a backlog more slowly", problem, parallelSlotsPerCopy), remedy))
+				fmt.Sprintf("%s; with fewer than %d each, a replica may verify a backlog more slowly",
+					problem, parallelSlotsPerCopy),
+				remedy))
 		}
 	}
 	checkLimit("max_replication_slots", c.FreeSlotCount+total.slotCount)

@@ -10,7 +10,9 @@ import (
 )
 
 // readProfile reads no materialized view.
-func readProfile(ctx context.Context, database postgres.Database, connection *pgx.Conn, options Options) (*observable.Profile, error) {
+func readProfile(
+	ctx context.Context, database postgres.Database, connection *pgx.Conn, options Options,
+) (*observable.Profile, error) {
 	reader, err := observable.NewReader(database, connection, options.Schema.Exclude)
 	if err != nil {
 		return nil, err
@@ -31,7 +33,8 @@ func AnnounceConditions(primary, inspected Report, isPrimary bool) (findings []F
 		conditions = observable.ListPrimaryConditions(*primary.Profile)
 	}
 	for _, condition := range conditions {
-		findings = append(findings, newWarning(condition.Name, "can block a cutover: "+condition.Message, "Before the cutover, "+condition.DescribeRemedy()))
+		findings = append(findings, newWarning(condition.Name, "can block a cutover: "+condition.Message,
+			"Before the cutover, "+condition.DescribeRemedy()))
 	}
 	return findings
 }

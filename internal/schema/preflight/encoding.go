@@ -20,7 +20,8 @@ const encodingScanTimeout = 30 * time.Second
 // losslessEncodingPattern matches the server encodings whose every value lagproof's sessions can read.
 var losslessEncodingPattern = regexp.MustCompile(`^(UTF8|SQL_ASCII|LATIN[^3]0?|ISO_8859_5|KOI8.|WIN866|WIN1256)$`)
 
-// encodingScanBlock takes a table name. It raises an error whose detail is the ctid of the first row that cannot be converted.
+// encodingScanBlock takes a table name. It raises an error whose detail is the ctid of the first row that cannot be
+// converted.
 const encodingScanBlock = `
 DECLARE
     row_id tid;
@@ -51,16 +52,25 @@ func checkEncoding(ctx context.Context, querier postgres.Querier, options Option
 		newFinding = newWarning
 	}
 	findings := []Finding{newWarning("server_encoding",
-		fmt.Sprintf("is %s, in which some bytes have no Unicode character; a value with one stops the copy or the stream with an error", facts.Encoding),
+		fmt.Sprintf(
+			"is %s, in which some bytes have no Unicode character; "+
+				"a value with one stops the copy or the stream with an error",
+			facts.Encoding,
+		),
 		"Make sure that the application's client_encoding is UTF8, so that the server refuses such bytes.")}
 	for _, table := range slices.Sorted(maps.Keys(result.rowIDs)) {
 		findings = append(findings, newFinding(table,
 			fmt.Sprintf("has a byte without a Unicode character, first in the row with ctid %s", result.rowIDs[table]),
-			fmt.Sprintf("Correct the values in a session with client_encoding %s, or list the table in schema.exclude before start.", facts.Encoding)))
+			fmt.Sprintf(
+				"Correct the values in a session with client_encoding %s, "+
+					"or list the table in schema.exclude before start.",
+				facts.Encoding,
+			)))
 	}
 	if skipped := result.skippedTables; len(skipped) > 0 {
 		findings = append(findings, newWarning(skipped[0].Name.String(),
-			fmt.Sprintf("and %d larger tables were not searched for such bytes within %s", len(skipped)-1, encodingScanTimeout),
+			fmt.Sprintf("and %d larger tables were not searched for such bytes within %s",
+				len(skipped)-1, encodingScanTimeout),
 			"Run pg_dump --data-only --encoding=UTF8 to search them."))
 	}
 	return findings, nil

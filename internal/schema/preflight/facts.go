@@ -95,7 +95,9 @@ func loadFacts(ctx context.Context, querier postgres.Querier, options Options) (
 	if facts.MajorVersion < minMajorVersion {
 		return facts, nil
 	}
-	if err := querier.QueryRow(ctx, capacitySQL, postgres.ApplicationNamePrefix, control.SlotPrefix).Scan(&facts.Capacity); err != nil {
+	if err := querier.QueryRow(
+		ctx, capacitySQL, postgres.ApplicationNamePrefix, control.SlotPrefix,
+	).Scan(&facts.Capacity); err != nil {
 		return facts, err
 	}
 	if facts.Features, err = loadFeatures(ctx, querier, options, facts); err == nil && options.IsPrimary {
@@ -120,7 +122,9 @@ func measureVolume(ctx context.Context, querier postgres.Querier, exclusions []s
 		volume.addTable(table)
 		oids = append(oids, table.OID)
 	}
-	err = querier.QueryRow(ctx, "SELECT coalesce(sum(pg_indexes_size(oid)), 0)::bigint FROM unnest($1::oid[]) AS oid", oids).Scan(&volume.IndexBytes)
+	err = querier.QueryRow(
+		ctx, "SELECT coalesce(sum(pg_indexes_size(oid)), 0)::bigint FROM unnest($1::oid[]) AS oid", oids,
+	).Scan(&volume.IndexBytes)
 	return volume, err
 }
 

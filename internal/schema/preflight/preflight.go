@@ -87,7 +87,8 @@ func Inspect(ctx context.Context, database postgres.Database, options Options) (
 
 	checks := []func(context.Context, postgres.Querier, Options, Facts) ([]Finding, error){checkServer, checkTarget}
 	if options.IsPrimary {
-		checks = append(checks[:1], checkSource, checkTables, checkEncoding, checkRowSizes, checkExclusions, checkPgDump)
+		checks = append(checks[:1], checkSource, checkTables, checkEncoding, checkRowSizes,
+			checkExclusions, checkPgDump)
 	} else if options.ShouldAdopt {
 		checks = append(checks[:1], checkAdoption)
 	}
@@ -155,12 +156,16 @@ func newWarning(object, problem, remedy string) Finding {
 	return Finding{Severity: SeverityWarning, Object: object, Problem: problem, Remedy: remedy}
 }
 
-func queryFindings(ctx context.Context, querier postgres.Querier, exclusions []string, query string, arguments ...any) ([]Finding, error) {
+func queryFindings(
+	ctx context.Context, querier postgres.Querier, exclusions []string, query string, arguments ...any,
+) ([]Finding, error) {
 	rows, _ := querier.Query(ctx, catalog.ExpandSQL(query), arguments...)
 	var findings []Finding
 	var finding Finding
 	var name change.TableName
-	_, err := pgx.ForEachRow(rows, []any{&finding.Severity, &name.Schema, &name.Table, &finding.Problem, &finding.Remedy}, func() error {
+	_, err := pgx.ForEachRow(rows, []any{
+		&finding.Severity, &name.Schema, &name.Table, &finding.Problem, &finding.Remedy,
+	}, func() error {
 		finding.Object = name.Table
 		if name.Schema != "" {
 			finding.Object = name.String()
@@ -198,7 +203,8 @@ func checkTables(ctx context.Context, querier postgres.Querier, options Options,
 			findings = append(findings, newError(state.Name.String(), state.Problem[0], state.Problem[1]))
 		} else if state.RequiredIdentityClause == "FULL" {
 			findings = append(findings, newWarning(state.Name.String(),
-				"has no usable key, so it is copied and scrubbed in one snapshot, and start sets REPLICA IDENTITY FULL, which logs the whole old row of each UPDATE and DELETE",
+				"has no usable key, so it is copied and scrubbed in one snapshot, "+
+					"and start sets REPLICA IDENTITY FULL, which logs the whole old row of each UPDATE and DELETE",
 				"If the table is large, add a primary key that is not deferrable."))
 		}
 	}
@@ -221,7 +227,8 @@ func checkExclusions(ctx context.Context, querier postgres.Querier, options Opti
 	var findings []Finding
 	for _, entry := range options.Schema.Exclude {
 		if !slices.ContainsFunc(names, func(name change.TableName) bool { return name.String() == entry }) {
-			findings = append(findings, newError("schema.exclude", fmt.Sprintf("lists %s, which is not a table that stores rows", entry),
+			findings = append(findings, newError("schema.exclude",
+				fmt.Sprintf("lists %s, which is not a table that stores rows", entry),
 				"Write the name with its schema, as check prints it. List each partition of a partitioned table."))
 		}
 	}
@@ -229,7 +236,11 @@ func checkExclusions(ctx context.Context, querier postgres.Querier, options Opti
 }
 
 func checkPgDump(ctx context.Context, _ postgres.Querier, options Options, facts Facts) ([]Finding, error) {
-	remedy := fmt.Sprintf("Install the PostgreSQL %d client programs on this site's agent, and set schema.pg_dump to the path of pg_dump.", facts.MajorVersion)
+	remedy := fmt.Sprintf(
+		"Install the PostgreSQL %d client programs on this site's agent, "+
+			"and set schema.pg_dump to the path of pg_dump.",
+		facts.MajorVersion,
+	)
 	output, err := exec.CommandContext(ctx, options.Schema.PgDump, "--version").Output()
 	var majorVersion int
 	if err == nil {
@@ -239,7 +250,9 @@ func checkPgDump(ctx context.Context, _ postgres.Querier, options Options, facts
 		return []Finding{newError(options.Schema.PgDump, fmt.Sprintf("cannot be run: %v", err), remedy)}, nil
 	}
 	if majorVersion < facts.MajorVersion {
-		return []Finding{newError(options.Schema.PgDump, fmt.Sprintf("has version %d, older than the server", majorVersion), remedy)}, nil
+		return []Finding{
+			newError(options.Schema.PgDump, fmt.Sprintf("has version %d, older than the server", majorVersion), remedy),
+		}, nil
 	}
 	return nil, nil
 }

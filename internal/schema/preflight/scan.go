@@ -45,12 +45,14 @@ func scanTables(ctx context.Context, querier postgres.Querier, options Options, 
 	deadline := time.Now().Add(scan.timeout)
 	for index, table := range tables {
 		_, scanError := querier.Exec(ctx, fmt.Sprintf("SAVEPOINT scan; SET LOCAL statement_timeout = %d; DO %s",
-			max(time.Until(deadline).Milliseconds(), 100), postgres.QuoteLiteral(fmt.Sprintf(scan.block, table.Name.SQL()))))
+			max(time.Until(deadline).Milliseconds(), 100),
+			postgres.QuoteLiteral(fmt.Sprintf(scan.block, table.Name.SQL()))))
 		if _, err := querier.Exec(ctx, "ROLLBACK TO scan; RELEASE scan"); err != nil {
 			return scanResult{}, fmt.Errorf("search the values of %s: %w", table.Name, err)
 		}
 		// Other checks report a table that lagproof's role cannot read.
-		if serverError, isFound := errors.AsType[*pgconn.PgError](scanError); isFound && serverError.Code == scan.sqlState {
+		serverError, isFound := errors.AsType[*pgconn.PgError](scanError)
+		if isFound && serverError.Code == scan.sqlState {
 			result.rowIDs[table.Name.String()] = serverError.Detail
 		} else if time.Now().After(deadline) {
 			result.skippedTables = tables[index:]

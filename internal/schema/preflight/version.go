@@ -53,7 +53,9 @@ type Features struct {
 	ExtremeIntervals map[string]string `json:"extreme_intervals"`
 }
 
-func loadFeatures(ctx context.Context, querier postgres.Querier, options Options, facts Facts) (features Features, err error) {
+func loadFeatures(
+	ctx context.Context, querier postgres.Querier, options Options, facts Facts,
+) (features Features, err error) {
 	if err := querier.QueryRow(ctx, catalog.ExpandSQL(featuresSQL), options.IsPrimary).Scan(&features); err != nil {
 		return features, fmt.Errorf("list the features that depend on the version: %w", err)
 	}
@@ -82,26 +84,34 @@ func compareVersions(source, target Facts) (findings []Finding) {
 		return nil
 	}
 	for _, feature := range subtract(slices.Sorted(maps.Keys(expected.Used)), own.Available) {
-		findings = append(findings, newError(expected.Used[feature], fmt.Sprintf("uses %s, which PostgreSQL %d lacks", feature, target.MajorVersion),
+		findings = append(findings, newError(expected.Used[feature],
+			fmt.Sprintf("uses %s, which PostgreSQL %d lacks", feature, target.MajorVersion),
 			"Change or drop it on the source."))
 	}
 	if names := subtract(expected.KeywordNames, subtract(expected.KeywordNames, own.Keywords)); len(names) > 0 {
 		findings = append(findings, newWarning("the name "+strings.Join(names, ", "),
-			fmt.Sprintf("is a keyword of PostgreSQL %d, where a statement without quotes around it can fail or mean something else", target.MajorVersion),
+			fmt.Sprintf(
+				"is a keyword of PostgreSQL %d, where a statement without quotes around it can fail or mean "+
+					"something else",
+				target.MajorVersion,
+			),
 			"Quote it in the application's statements, function bodies and DDL."))
 	}
 	for _, table := range slices.Sorted(maps.Keys(expected.ExtremeIntervals)) {
 		if target.MajorVersion >= infiniteIntervalVersion {
-			findings = append(findings, newError(table, fmt.Sprintf("has the largest or smallest interval in the row with ctid %s, which PostgreSQL %d reads as infinite",
+			findings = append(findings, newError(table, fmt.Sprintf("has the largest or smallest interval in the row "+
+				"with ctid %s, which PostgreSQL %d reads as infinite",
 				expected.ExtremeIntervals[table], target.MajorVersion), "Change each such value by a microsecond."))
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(expected.ExtensionVersions)) {
 		version := expected.ExtensionVersions[name]
 		createdVersion, isCreated := own.ExtensionVersions[name]
-		isUnavailable := slices.Contains(target.AvailableExtensions, name) && !slices.Contains(own.AvailableExtensionVersions, name+" "+version)
+		isUnavailable := slices.Contains(target.AvailableExtensions, name) &&
+			!slices.Contains(own.AvailableExtensionVersions, name+" "+version)
 		if isCreated && createdVersion != version || !isCreated && isUnavailable {
-			findings = append(findings, newWarning("extension "+name, fmt.Sprintf("cannot keep the source's version %s here", version),
+			findings = append(findings, newWarning("extension "+name,
+				fmt.Sprintf("cannot keep the source's version %s here", version),
 				"Update it on the source, or accept the difference before cutover."))
 		}
 	}

@@ -21,7 +21,8 @@ type Checkpoint struct {
 	Root         hashtree.Sum   `json:"root"`
 	SchemaDigest rowhash.Digest `json:"schema_digest"`
 	IsComplete   bool           `json:"is_complete"`
-	// LineageDigest covers the lineages of the tables, and is empty if all are new. Roots are comparable if it is equal.
+	// LineageDigest covers the lineages of the tables, and is empty if all are new. Roots are comparable if it is
+	// equal.
 	LineageDigest string `json:"lineage_digest,omitempty"`
 	// PendingReason says why IsComplete is false.
 	PendingReason string `json:"pending_reason,omitempty"`
@@ -46,7 +47,8 @@ func (c Checkpoint) HasDigestVersion(digestVersion int) bool {
 func (c Checkpoint) ConvertForVerifier(digestVersion int) Checkpoint {
 	if !c.HasDigestVersion(digestVersion) {
 		c.Root, c.SchemaDigest, c.IsComplete, c.IsCatalogStale = hashtree.Sum{}, rowhash.Digest{}, false, true
-		c.PendingReason = fmt.Sprintf("its digest version %d cannot be compared with the primary's version %d; upgrade the remaining agents",
+		c.PendingReason = fmt.Sprintf("its digest version %d cannot be compared with the primary's version %d; "+
+			"upgrade the remaining agents",
 			version.Resolve(c.DigestVersion), version.Resolve(digestVersion))
 	}
 	return c

@@ -47,8 +47,10 @@ func (t *table) keepDigests(next *Definition) *Definition {
 // hasSameRows reports whether every change of the rows up to the time of fingerprint had a row event.
 func (t *table) hasSameRows(fingerprint catalog.Fingerprint) bool {
 	// A rewrite that changes values also writes pg_attribute, which tells it from the TRUNCATE before it.
-	hasSameFile := fingerprint.FileNode == t.FileNode || t.AdoptsFileNode && fingerprint.AttributeVersion == t.Fingerprint.AttributeVersion
-	fingerprint.FileNode, fingerprint.AttributeVersion, fingerprint.IsFenced = t.Fingerprint.FileNode, t.Fingerprint.AttributeVersion, t.Fingerprint.IsFenced
+	hasSameFile := fingerprint.FileNode == t.FileNode ||
+		t.AdoptsFileNode && fingerprint.AttributeVersion == t.Fingerprint.AttributeVersion
+	fingerprint.FileNode, fingerprint.AttributeVersion, fingerprint.IsFenced =
+		t.Fingerprint.FileNode, t.Fingerprint.AttributeVersion, t.Fingerprint.IsFenced
 	if t.Fingerprint.AttributeCount == 0 {
 		// The first release stored the definition.
 		fingerprint.ColumnVersions, fingerprint.AttributeCount = "", 0

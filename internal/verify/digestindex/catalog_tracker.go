@@ -70,7 +70,8 @@ func (c *catalogTracker) addTable(definition *Definition) (*table, error) {
 	if err != nil {
 		return nil, err
 	}
-	added.FileNode, added.BuildOrigin, added.BuildPosition = definition.Fingerprint.FileNode, OriginBuild, c.state.Cursor.Position
+	added.FileNode, added.BuildOrigin, added.BuildPosition =
+		definition.Fingerprint.FileNode, OriginBuild, c.state.Cursor.Position
 	if c.state.HasCatalog {
 		added.BuildOrigin = OriginRewrite
 	}
@@ -127,9 +128,13 @@ func (c *catalogTracker) compareFingerprints(fingerprints []catalog.Fingerprint)
 		}
 		switch {
 		case !fingerprint.IsPublished:
-			reasons = append(reasons, tableReason{fingerprint.Name, "publication lagproof does not send all its changes"})
+			reasons = append(reasons, tableReason{
+				fingerprint.Name, "publication lagproof does not send all its changes",
+			})
 		case hasChanged:
-			reasons = append(reasons, tableReason{fingerprint.Name, "it was created, altered or rewritten and must be scrubbed"})
+			reasons = append(reasons, tableReason{
+				fingerprint.Name, "it was created, altered or rewritten and must be scrubbed",
+			})
 		case !fingerprint.IsFenced:
 			reasons = append(reasons, tableReason{fingerprint.Name, "its fence trigger is missing or disabled"})
 		}

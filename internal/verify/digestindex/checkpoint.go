@@ -59,7 +59,8 @@ func (x *Index) Seal(fingerprints []catalog.Fingerprint) (digest.Checkpoint, err
 func (s *treeStore) summarize(catalogReasons []tableReason, isVisible bool) digest.Checkpoint {
 	cursor, now := s.state.Cursor, time.Now()
 	checkpoint := digest.Checkpoint{
-		Position: cursor.Position, IsConsistent: cursor.IsConsistent, IsFinal: cursor.IsFinal, SealedAt: now, ScrubbedAt: now,
+		Position: cursor.Position, IsConsistent: cursor.IsConsistent, IsFinal: cursor.IsFinal, SealedAt: now,
+		ScrubbedAt:    now,
 		DigestVersion: version.Digest, IsCatalogStale: !s.state.hasCurrentCatalog() || !isVisible,
 	}
 	var schemaSum, lineageSum hashtree.Sum
@@ -87,7 +88,8 @@ func (s *treeStore) summarize(catalogReasons []tableReason, isVisible bool) dige
 	case len(catalogReasons) > 0:
 		checkpoint.PendingReason = fmt.Sprintf("table %s: %s", catalogReasons[0].Name, catalogReasons[0].Reason)
 	case firstPending != nil:
-		checkpoint.PendingReason = fmt.Sprintf("table %s: %s", firstPending.Catalog.Name, firstPending.getPendingReason())
+		checkpoint.PendingReason = fmt.Sprintf("table %s: %s",
+			firstPending.Catalog.Name, firstPending.getPendingReason())
 	default:
 		checkpoint.IsComplete = true
 	}

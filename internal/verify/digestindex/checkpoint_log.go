@@ -37,7 +37,9 @@ func (l *checkpointList) markStored(position change.Position) {
 }
 
 // ListCheckpoints waits for a retained checkpoint after the given position and returns up to limit of them, in order.
-func (l *checkpointLog) ListCheckpoints(ctx context.Context, after change.Position, limit int) ([]digest.Checkpoint, error) {
+func (l *checkpointLog) ListCheckpoints(
+	ctx context.Context, after change.Position, limit int,
+) ([]digest.Checkpoint, error) {
 	for {
 		list, changed := l.checkpoints.Get()
 		checkpoints, err := l.collectCheckpoints(list, max(after, list.releasedPosition), limit)
@@ -54,7 +56,9 @@ func (l *checkpointLog) ListCheckpoints(ctx context.Context, after change.Positi
 	}
 }
 
-func (l *checkpointLog) collectCheckpoints(list checkpointList, after change.Position, limit int) ([]digest.Checkpoint, error) {
+func (l *checkpointLog) collectCheckpoints(
+	list checkpointList, after change.Position, limit int,
+) ([]digest.Checkpoint, error) {
 	var checkpoints []digest.Checkpoint
 	err := l.store.use(func() error {
 		if after >= list.storedPosition {

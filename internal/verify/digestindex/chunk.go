@@ -45,9 +45,13 @@ func (c *Chunk) AddStaleRow(values []change.Value, staleText []byte) error {
 	if err != nil {
 		return err
 	}
-	stored := storedRow{digest: hashed.Digest, image: c.arena.clone(hashed.Image), isWide: hashed.IsWide, hasStaleValue: staleText != nil}
+	stored := storedRow{
+		digest: hashed.Digest, image: c.arena.clone(hashed.Image), isWide: hashed.IsWide,
+		hasStaleValue: staleText != nil,
+	}
 	if stored.hasStaleValue {
-		if stored.digest = c.hasher.HashImage(c.table.Layout, append(hashed.Image, staleText...)); c.table.IsKeyless() {
+		stored.digest = c.hasher.HashImage(c.table.Layout, append(hashed.Image, staleText...))
+		if c.table.IsKeyless() {
 			copy(hashed.Key, stored.digest[:])
 		}
 	}
@@ -60,7 +64,9 @@ func (c *Chunk) AddUnreadableKey(key change.Tuple) error {
 	encoded, err := c.table.Layout.EncodeKey(key)
 	if err == nil {
 		image := c.table.Layout.NewUnreadableImage(c.table.instanceID)
-		c.appendRow(encoded, storedRow{digest: c.hasher.HashImage(c.table.Layout, image), image: image, isWide: true, isUnreadable: true})
+		c.appendRow(encoded, storedRow{
+			digest: c.hasher.HashImage(c.table.Layout, image), image: image, isWide: true, isUnreadable: true,
+		})
 	}
 	return err
 }

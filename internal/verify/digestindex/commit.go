@@ -41,7 +41,8 @@ func (s *store) commitWriteSet(frozen *writeSet) error {
 func sortRecords(records map[string][]byte, leaves []pair) []pair {
 	pairs, leavesIndex := make([]pair, 0, len(records)+len(leaves)), 0
 	for _, key := range slices.Sorted(maps.Keys(records)) {
-		if pairs = append(pairs, pair{[]byte(key), records[key]}); key[0] < prefixLeaves {
+		pairs = append(pairs, pair{[]byte(key), records[key]})
+		if key[0] < prefixLeaves {
 			leavesIndex++
 		}
 	}
@@ -66,7 +67,9 @@ func deleteReleased(db *pebble.DB, frozen *writeSet, firstSegment uint64) error 
 	defer func() { _ = batch.Close() }()
 	// Each range tombstone starts at a live key, so that it overlaps no earlier one.
 	deleteRange := func(start, end []byte) error {
-		return scanRange(db, start, end, func(key, _ []byte) error { return errors.Join(batch.DeleteRange(key, end, nil), errStopScan) })
+		return scanRange(db, start, end, func(key, _ []byte) error {
+			return errors.Join(batch.DeleteRange(key, end, nil), errStopScan)
+		})
 	}
 	garbageEnd := getSegmentKey(prefixGarbage, firstSegment)
 	err := scanRange(db, garbageEnd[:1], garbageEnd, func(key, _ []byte) (err error) {
@@ -76,7 +79,9 @@ func deleteReleased(db *pebble.DB, frozen *writeSet, firstSegment uint64) error 
 		}
 		return err
 	})
-	for _, end := range [][]byte{garbageEnd, getCheckpointKey(frozen.state.ReleasedPosition + 1), getSegmentKey(prefixHistory, firstSegment)} {
+	for _, end := range [][]byte{
+		garbageEnd, getCheckpointKey(frozen.state.ReleasedPosition + 1), getSegmentKey(prefixHistory, firstSegment),
+	} {
 		err = errors.Join(err, deleteRange(end[:1], end))
 	}
 	if err != nil {

@@ -107,7 +107,10 @@ func (w *rowWriter) openGap(t *table, evidence GapEvidence) error {
 		oldestXID = evidence.NextXID
 	}
 	if !t.Gap.IsOpen() {
-		t.Gap = Gap{OldestXID: oldestXID, ExpectedRowCount: t.Root.Count, HasRowCount: true, CorrectionCount: t.CorrectionCount, SizeBytes: t.Pass.SizeBytes}
+		t.Gap = Gap{
+			OldestXID: oldestXID, ExpectedRowCount: t.Root.Count, HasRowCount: true, CorrectionCount: t.CorrectionCount,
+			SizeBytes: t.Pass.SizeBytes,
+		}
 	} else if int32(oldestXID-t.Gap.OldestXID) < 0 {
 		t.Gap.OldestXID = oldestXID
 	}

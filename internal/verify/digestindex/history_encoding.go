@@ -38,7 +38,9 @@ type leafEncoder struct {
 
 // encodeLeafPages returns the leaf pages that histories change, in key order.
 func encodeLeafPages(reader pebble.Reader, histories []*tableHistory) ([]pair, error) {
-	stored, err := reader.NewIter(&pebble.IterOptions{LowerBound: []byte{prefixLeaves}, UpperBound: []byte{prefixLeaves + 1}})
+	stored, err := reader.NewIter(&pebble.IterOptions{
+		LowerBound: []byte{prefixLeaves}, UpperBound: []byte{prefixLeaves + 1},
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -72,7 +74,9 @@ func (e *leafEncoder) endTable(id TableID) error {
 		e.value = e.value[:0]
 		for offset, sum := range &e.pages[pageIndex] {
 			if sum != (hashtree.Sum{}) {
-				e.value = hashtree.AppendTerm(e.value, hashtree.Term{Leaf: hashtree.Leaf(pageIndex*leavesPerPage + offset), Sum: sum})
+				e.value = hashtree.AppendTerm(e.value, hashtree.Term{
+					Leaf: hashtree.Leaf(pageIndex*leavesPerPage + offset), Sum: sum,
+				})
 			}
 		}
 		e.addPair(key, e.value)
@@ -113,7 +117,9 @@ func encodeHistories(histories []*tableHistory, firstSegment uint64) ([]pair, er
 		tables := bySegment[segment]
 		slices.SortFunc(tables, func(a, b *tableHistory) int { return cmp.Compare(a.tableID, b.tableID) })
 		// This is the order of the kinds in a history key.
-		for _, add := range []func(*tableHistory) error{encoder.addTerms, encoder.addTableState, encoder.addUndoRecords} {
+		for _, add := range []func(*tableHistory) error{
+			encoder.addTerms, encoder.addTableState, encoder.addUndoRecords,
+		} {
 			for _, history := range tables {
 				if err := add(history); err != nil {
 					return nil, err

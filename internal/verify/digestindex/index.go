@@ -156,7 +156,8 @@ func (x *Index) loadState(logger *slog.Logger) error {
 		return fmt.Errorf("%w: format version is %d, expected %d", ErrCorrupt, x.state.Version, formatVersion)
 	}
 	if x.state.SecretDigest != secretDigest {
-		return fmt.Errorf("%w: it was built with another digest version, or with the secret of another migration", ErrCorrupt)
+		return fmt.Errorf("%w: it was built with another digest version, or with the secret of another migration",
+			ErrCorrupt)
 	}
 	x.durable.Update(func(durable *state) { *durable = x.state })
 	x.checkpoints.Update(func(list *checkpointList) {

@@ -122,8 +122,8 @@ func (v *View) ListLineages() (lineages []TableLineage) {
 	return lineages
 }
 
-// AdoptLineages builds again each table whose lineage at position differed from that of another copy, unless it has been
-// altered since. lineages is that copy's ListLineages at position. It returns the names of those tables.
+// AdoptLineages builds again each table whose lineage at position differed from that of another copy, unless it has
+// been altered since. lineages is that copy's ListLineages at position. It returns the names of those tables.
 func (x *Index) AdoptLineages(position change.Position, lineages []TableLineage) (names []change.TableName, err error) {
 	view, err := x.OpenView(position)
 	if err != nil {

@@ -31,7 +31,9 @@ func sortRowKeys(keyCount int, getKey func(index int) []byte) []uint64 {
 		for prefix := order[start] &^ indexMask; end < keyCount && order[end]&^indexMask == prefix; end++ {
 			order[end] &= indexMask
 		}
-		slices.SortFunc(order[start:end], func(a, b uint64) int { return bytes.Compare(getKey(int(a)), getKey(int(b))) })
+		slices.SortFunc(order[start:end], func(a, b uint64) int {
+			return bytes.Compare(getKey(int(a)), getKey(int(b)))
+		})
 		start = end
 	}
 	return order

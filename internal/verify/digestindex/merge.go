@@ -59,7 +59,10 @@ func (s *Scan) rollForwardLocked(t *table, chunk *Chunk) error {
 	for index, fetched := range lookups {
 		if previous := x.rows.getRow(fetched); !previous.hasDuplicate {
 			image := rowhash.AppendMerged(nil, s.changedKeys[string(fetched.key)].image, sources[index].image)
-			stored := storedRow{digest: x.hasher.HashImage(t.Layout, image), image: image, isWide: true, isUnreadable: sources[index].isUnreadable}
+			stored := storedRow{
+				digest: x.hasher.HashImage(t.Layout, image), image: image, isWide: true,
+				isUnreadable: sources[index].isUnreadable,
+			}
 			expected := previous
 			// The gap may have changed the values that the feed kept.
 			expected.isQueued = expected.isQueued || t.Gap.IsOpen()

@@ -53,18 +53,23 @@ func (p Pass) GetReadBytes() int64 {
 
 // removePendingPages reports whether merged was pending.
 func (p *Pass) removePendingPages(merged PageRange) bool {
-	index := slices.IndexFunc(p.PendingPages, func(pages PageRange) bool { return pages.Start <= merged.Start && merged.End <= pages.End })
+	index := slices.IndexFunc(p.PendingPages, func(pages PageRange) bool {
+		return pages.Start <= merged.Start && merged.End <= pages.End
+	})
 	if index < 0 {
 		return false
 	}
 	pages := p.PendingPages[index]
-	split := slices.Concat(p.PendingPages[:index], []PageRange{{pages.Start, merged.Start}, {merged.End, pages.End}}, p.PendingPages[index+1:])
+	split := slices.Concat(p.PendingPages[:index], []PageRange{{pages.Start, merged.Start}, {merged.End, pages.End}},
+		p.PendingPages[index+1:])
 	p.PendingPages = slices.DeleteFunc(split, func(pages PageRange) bool { return pages.Start == pages.End })
 	return true
 }
 
 func (t *table) beginPass() {
-	t.Pass = Pass{Number: t.Pass.Number + 1, StartedAt: time.Now(), SizeBytes: max(t.Pass.SizeBytes, t.Catalog.SizeBytes)}
+	t.Pass = Pass{
+		Number: t.Pass.Number + 1, StartedAt: time.Now(), SizeBytes: max(t.Pass.SizeBytes, t.Catalog.SizeBytes),
+	}
 	t.UnvisitedCount, t.Gap.IsCounted = t.KeyCount, false
 }
 
@@ -123,12 +128,14 @@ func (x *Index) SetPassPages(id TableID, pageCount uint32, sizeBytes int64) (pas
 // still return some.
 func (x *Index) EndPass(id TableID) (hasEnded bool, err error) {
 	err = x.updateTable(id, func(t *table) error {
-		hasEnded = t.Pass.Stage != StageStarted && len(t.Pass.PendingPages) == 0 && (t.IsKeyless() || t.UnvisitedCount == 0)
+		hasEnded = t.Pass.Stage != StageStarted && len(t.Pass.PendingPages) == 0 &&
+			(t.IsKeyless() || t.UnvisitedCount == 0)
 		if !hasEnded {
 			return nil
 		}
 		// An unreadable page can hide a row that the index does not have.
-		if t.Pass.Stage = StageEnded; t.Pass.UnreadablePageCount == 0 && !t.Gap.IsOpen() {
+		t.Pass.Stage = StageEnded
+		if t.Pass.UnreadablePageCount == 0 && !t.Gap.IsOpen() {
 			t.IsBuilt, t.ScrubbedAt, t.SuspensionReason = true, t.Pass.StartedAt, ""
 		}
 		return nil
@@ -149,7 +156,9 @@ func (x *Index) ListQueuedKeys(id TableID, visit func(keys []change.Tuple) error
 const keyBatchLength = 1000
 
 // listKeys lists the stored keys with one prefix. isSelected, if not nil, filters them by their rows.
-func (x *Index) listKeys(id TableID, prefix byte, isSelected func(*TableState, *row) bool, visit func([]change.Tuple) error) error {
+func (x *Index) listKeys(
+	id TableID, prefix byte, isSelected func(*TableState, *row) bool, visit func([]change.Tuple) error,
+) error {
 	t, err := x.GetTable(id)
 	if err == nil {
 		err = x.Flush()

@@ -194,7 +194,8 @@ func (b *pendingBatch) buildRow(resolved *operation, oldRow *row) row {
 	}
 	next.image = rowhash.AppendMerged(b.imageBuffer[:0], resolved.image, oldRow.image)
 	b.imageBuffer, next.keepsImage = next.image, true
-	if next.isQueued = next.image.HasUnknownColumn(); !next.isQueued {
+	next.isQueued = next.image.HasUnknownColumn()
+	if !next.isQueued {
 		next.digest = b.hasher.HashImage(t.Layout, next.image)
 	}
 	// The gap may have changed the values that the update kept.
@@ -210,7 +211,9 @@ func (b *pendingBatch) buildRow(resolved *operation, oldRow *row) row {
 
 // carryKeylessRow returns previous as a row of the current pass.
 func (t *table) carryKeylessRow(rowKey []byte, previous *row) row {
-	next := row{digest: rowhash.Digest(rowKey[keyOffset:]), count: previous.count, pass: t.Pass.Number, origin: previous.origin}
+	next := row{
+		digest: rowhash.Digest(rowKey[keyOffset:]), count: previous.count, pass: t.Pass.Number, origin: previous.origin,
+	}
 	if previous.pass == next.pass {
 		next.readCount = previous.readCount
 	}

@@ -101,7 +101,9 @@ func appendRow(buffer []byte, r *row) []byte {
 	}
 	hasCounts := r.count != 1 || r.readCount != 0
 	buffer = append(buffer, byte(r.origin)|getFlag(r.isQueued, flagIsQueued)|getFlag(r.isRead, flagIsRead)|
-		getFlag(r.hasDuplicate, flagHasDuplicate)|getFlag(hasCounts, flagHasCounts)|getFlag(r.keepsImage, flagKeepsImage))
+		getFlag(r.hasDuplicate, flagHasDuplicate)|getFlag(hasCounts, flagHasCounts)|getFlag(
+		r.keepsImage, flagKeepsImage,
+	))
 	buffer = binary.AppendUvarint(append(buffer, r.digest[:]...), uint64(r.pass))
 	if hasCounts {
 		buffer = binary.AppendVarint(binary.AppendVarint(buffer, r.count), r.readCount)
@@ -141,7 +143,8 @@ func decodeRow(value []byte) (row, error) {
 	if size <= 0 {
 		return row{}, errTruncatedRow
 	}
-	if r.pass, r.keepsImage = uint32(pass), flags&flagKeepsImage != 0; r.keepsImage {
+	r.pass, r.keepsImage = uint32(pass), flags&flagKeepsImage != 0
+	if r.keepsImage {
 		r.image = value[size:]
 	} else {
 		r.checksums = value[size:]

@@ -80,7 +80,9 @@ func (b *rowBuffer) addKey(key []byte, tag uint32, spareLength uint8) (entryInde
 	}
 	slot := b.findSlot(key, tag)
 	if isNew = *slot == 0; isNew {
-		b.entries = append(b.entries, bufferEntry{offset: uint32(len(b.data)), keyLength: uint32(len(key)), spareLength: spareLength})
+		b.entries = append(b.entries, bufferEntry{
+			offset: uint32(len(b.data)), keyLength: uint32(len(key)), spareLength: spareLength,
+		})
 		b.data = append(append(b.data, key...), make([]byte, spareLength)...)
 		*slot = uint64(tag)<<32 | uint64(len(b.entries))
 	}

@@ -27,7 +27,10 @@ type lookup struct {
 }
 
 func newLookup(rowKey []byte, expectedLength uint8) lookup {
-	return lookup{key: rowKey, tag: getHashTag(rowKey), partitionIndex: rowKey[keyHashOffset] >> (8 - partitionBits), expectedLength: expectedLength}
+	return lookup{
+		key: rowKey, tag: getHashTag(rowKey), partitionIndex: rowKey[keyHashOffset] >> (8 - partitionBits),
+		expectedLength: expectedLength,
+	}
 }
 
 func (l lookup) getEntry() *bufferEntry { return &l.partition.entries[l.entryIndex] }
@@ -57,7 +60,8 @@ func (c *rowCache) addKeys(lookups []*lookup) []*lookup {
 		prefetchSlots(window[:len(targets)])
 		for _, added := range targets {
 			entryIndex, isNew := added.partition.addKey(added.key, added.tag, added.expectedLength)
-			if added.entryIndex = int32(entryIndex); isNew && !c.restoreEvicted(added) {
+			added.entryIndex = int32(entryIndex)
+			if isNew && !c.restoreEvicted(added) {
 				misses = append(misses, added)
 			}
 		}
@@ -70,7 +74,8 @@ func (c *rowCache) addKeys(lookups []*lookup) []*lookup {
 func prefetchSlots(window []lookup) {
 	var loadedBits uint64
 	for _, added := range window {
-		if loadedBits |= uint64(added.key[0]); len(added.partition.slots) > 0 {
+		loadedBits |= uint64(added.key[0])
+		if len(added.partition.slots) > 0 {
 			loadedBits |= *added.partition.getSlot(added.tag)
 		}
 	}
@@ -139,7 +144,9 @@ func (c *rowCache) takeDirtyRows(maxSize int) *rowBuffer {
 		for index := range partition.entries {
 			if entry := &partition.entries[index]; entry.isDirty {
 				entry.isDirty = false
-				dirty.entries = append(dirty.entries, bufferEntry{offset: uint32(len(dirty.data)), keyLength: entry.keyLength, valueLength: entry.valueLength})
+				dirty.entries = append(dirty.entries, bufferEntry{
+					offset: uint32(len(dirty.data)), keyLength: entry.keyLength, valueLength: entry.valueLength,
+				})
 				dirty.data = append(dirty.data, partition.data[entry.offset:][:entry.keyLength+entry.valueLength]...)
 			}
 		}

@@ -68,7 +68,8 @@ func openStore(directory string, logger *slog.Logger) (*store, error) {
 func (s *store) openRows(runNumber uint64, logger *slog.Logger) (err error) {
 	s.rows, err = runstore.Open(runstore.Options{
 		FileSystem: s.options.FS, Directory: filepath.Join(s.directory, "rows"), LastNumber: runNumber,
-		PartitionOffset: keyHashOffset, GetKeyFilter: s.getRowFilter, ReportError: func(err error) { _ = s.fail(err) }, Logger: logger,
+		PartitionOffset: keyHashOffset, GetKeyFilter: s.getRowFilter, ReportError: func(err error) { _ = s.fail(err) },
+		Logger: logger,
 	})
 	return err
 }

@@ -113,6 +113,7 @@ func (s *store) writeFile(path string, pairs []pair) error {
 	if err != nil {
 		return err
 	}
-	writer := sstable.NewWriter(objstorageprovider.NewFileWritable(file), s.options.MakeWriterOptions(0, s.db.TableFormat()))
+	writer := sstable.NewWriter(objstorageprovider.NewFileWritable(file),
+		s.options.MakeWriterOptions(0, s.db.TableFormat()))
 	return errors.Join(keyWriter{setKey: writer.Set, deleteKey: writer.Delete}.writePairs(pairs), writer.Close())
 }

@@ -45,7 +45,8 @@ func (s *tableSet) bindRelation(relation *change.Relation) tableBinding {
 	if isFound {
 		return bound
 	}
-	if bound.table = s.byOID[relation.OID]; bound.table != nil {
+	bound.table = s.byOID[relation.OID]
+	if bound.table != nil {
 		bound.binding = bound.table.bindRelation(relation)
 	}
 	if len(s.bindings) >= maxBindingCount {

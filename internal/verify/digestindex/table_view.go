@@ -68,7 +68,9 @@ func (v *View) OpenTable(name change.TableName) (*TableView, error) {
 
 func (v *TableView) loadTree() error {
 	reader := v.view.snapshot
-	err := scanPrefix(reader, getTableKey(prefixLeaves, v.table.ID), func(_, terms []byte) error { return hashtree.DecodeTerms(terms, v.tree.Add) })
+	err := scanPrefix(reader, getTableKey(prefixLeaves, v.table.ID), func(_, terms []byte) error {
+		return hashtree.DecodeTerms(terms, v.tree.Add)
+	})
 	for segment := v.view.firstSegment; segment < v.view.endSegment && err == nil; segment++ {
 		undoTerm := func(term hashtree.Term) {
 			v.tree.Subtract(term)
@@ -77,7 +79,9 @@ func (v *TableView) loadTree() error {
 				*segments = append(*segments, segment)
 			}
 		}
-		_, err = getValue(reader, getHistoryKey(segment, prefixLeaves, v.table.ID), func(terms []byte) error { return hashtree.DecodeTerms(terms, undoTerm) })
+		_, err = getValue(reader, getHistoryKey(segment, prefixLeaves, v.table.ID), func(terms []byte) error {
+			return hashtree.DecodeTerms(terms, undoTerm)
+		})
 	}
 	return err
 }
@@ -121,16 +125,21 @@ func (v *TableView) newEntry(rowKey []byte, r *row) (Entry, error) {
 
 // ScanChangedKeys visits the keys of keyRange whose sum differs from that in base, an open view of an
 // earlier checkpoint with the same TableSummary.IndexID. It reads only the keys that were written in between.
-func (v *TableView) ScanChangedKeys(base *TableView, keyRange hashtree.Range, visit func(entry Entry, baseSum hashtree.Sum) error) error {
+func (v *TableView) ScanChangedKeys(
+	base *TableView, keyRange hashtree.Range, visit func(entry Entry, baseSum hashtree.Sum) error,
+) error {
 	if base.view.index != v.view.index || base.table.ID != v.table.ID {
-		return fmt.Errorf("%s was indexed again after the base checkpoint: %w", v.table.Catalog.Name, ErrTableUnavailable)
+		return fmt.Errorf("%s was indexed again after the base checkpoint: %w",
+			v.table.Catalog.Name, ErrTableUnavailable)
 	}
 	return base.splitByBucket(keyRange, func(lowerBound, upperBound []byte) error {
 		baseRows, err := base.getUndoneRows(&base.changedRows, v.view.firstSegment, lowerBound, upperBound)
 		if err != nil || len(baseRows) == 0 {
 			return err
 		}
-		return v.readRows(len(baseRows), func(index int) []byte { return baseRows[index].key }, func(index int, current row) error {
+		return v.readRows(len(baseRows), func(index int) []byte {
+			return baseRows[index].key
+		}, func(index int, current row) error {
 			baseRow, rowError := decodeRow(baseRows[index].value)
 			entry, keyError := v.newEntry(baseRows[index].key, &current)
 			if err := cmp.Or(rowError, keyError); err != nil || entry.Sum == baseRow.getSum() {

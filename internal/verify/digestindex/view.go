@@ -93,7 +93,9 @@ func (v *View) load(position change.Position) error {
 	for _, pending := range checkpoint.CatalogReasons {
 		summaries[pending.Name] = digest.TableSummary{Name: pending.Name, PendingReason: pending.Reason}
 	}
-	v.summaries = slices.SortedFunc(maps.Values(summaries), func(a, b digest.TableSummary) int { return a.Name.Compare(b.Name) })
+	v.summaries = slices.SortedFunc(maps.Values(summaries), func(a, b digest.TableSummary) int {
+		return a.Name.Compare(b.Name)
+	})
 	return nil
 }
 
@@ -105,7 +107,8 @@ func (v *View) loadTables() error {
 		if isLoaded[id] {
 			return nil
 		}
-		if isLoaded[id] = true; bytes.Equal(encodedState, presentValue) {
+		isLoaded[id] = true
+		if bytes.Equal(encodedState, presentValue) {
 			return nil
 		}
 		loaded, err := v.index.factory.loadTable(v.snapshot, id, encodedState)
@@ -115,7 +118,8 @@ func (v *View) loadTables() error {
 		return err
 	}
 	for segment := v.firstSegment; segment < v.endSegment; segment++ {
-		if err := scanPrefix(v.snapshot, getSegmentKey(prefixHistory, segment, prefixTableState), loadTable); err != nil {
+		err := scanPrefix(v.snapshot, getSegmentKey(prefixHistory, segment, prefixTableState), loadTable)
+		if err != nil {
 			return err
 		}
 	}

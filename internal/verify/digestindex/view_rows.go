@@ -27,7 +27,9 @@ func (v *TableView) splitByBucket(keyRange hashtree.Range, visit func(lowerBound
 	partBits := bucketBits - min(bucketBits, keyRange.Bits)
 	for index := 0; err == nil && index < 1<<partBits; index++ {
 		first := keyRange.GetChild(partBits, index)
-		for index+1 < 1<<partBits && len(v.bucketSegments[keyRange.GetChild(partBits, index+1).Prefix>>(hashtree.MaxBits-bucketBits)]) == 0 {
+		for index+1 < 1<<partBits && len(v.bucketSegments[keyRange.GetChild(
+			partBits, index+1,
+		).Prefix>>(hashtree.MaxBits-bucketBits)]) == 0 {
 			index++
 		}
 		err = visit(getBound(first.Prefix), getPrefixEnd(getBound(keyRange.GetChild(partBits, index).GetLastHash())))
@@ -36,14 +38,20 @@ func (v *TableView) splitByBucket(keyRange hashtree.Range, visit func(lowerBound
 }
 
 func (v *TableView) scanRows(keyRange hashtree.Range, visit func(rowKey []byte, scanned row) error) error {
-	return v.splitByBucket(keyRange, func(lowerBound, upperBound []byte) error { return v.scanBucket(lowerBound, upperBound, visit) })
+	return v.splitByBucket(keyRange, func(lowerBound, upperBound []byte) error {
+		return v.scanBucket(lowerBound, upperBound, visit)
+	})
 }
 
 // readRows visits the rows of keyCount ascending row keys. That of an absent key is the zero row.
-func (v *TableView) readRows(keyCount int, getKey func(index int) []byte, visit func(index int, found row) error) error {
+func (v *TableView) readRows(
+	keyCount int, getKey func(index int) []byte, visit func(index int, found row) error,
+) error {
 	return v.view.read(func() error {
 		values, copies := make([][]byte, keyCount), arena{}
-		err := v.view.snapshot.rows.FindValues(keyCount, getKey, func(index int, value []byte) { values[index] = copies.clone(value) })
+		err := v.view.snapshot.rows.FindValues(keyCount, getKey, func(index int, value []byte) {
+			values[index] = copies.clone(value)
+		})
 		for index := 0; index < keyCount && err == nil; index++ {
 			var found row
 			if found, err = v.decodeRow(getKey(index), values[index]); err == nil {
@@ -101,7 +109,9 @@ func (v *TableView) scanBucket(lowerBound, upperBound []byte, visit func(rowKey 
 }
 
 // getUndoneRows returns the part of an undoCache in [lowerBound, upperBound), loading it if necessary.
-func (v *TableView) getUndoneRows(cache *undoCache, endSegment uint64, lowerBound, upperBound []byte) ([]undoneRow, error) {
+func (v *TableView) getUndoneRows(
+	cache *undoCache, endSegment uint64, lowerBound, upperBound []byte,
+) ([]undoneRow, error) {
 	if bucket := lowerBound[keyHashOffset]; bucket != cache.bucket || endSegment != cache.endSegment {
 		loaded := undoCache{bucket: bucket, endSegment: endSegment}
 		if err := v.view.read(func() error { return v.loadUndoCache(&loaded) }); err != nil {
@@ -128,7 +138,10 @@ func (v *TableView) loadUndoCache(cache *undoCache) error {
 	segmentCount, _ := slices.BinarySearch(segments, cache.endSegment)
 	for _, segment := range segments[:segmentCount] {
 		key := getHistoryKey(segment, prefixRow, v.table.ID, cache.bucket)
-		if _, err := getValue(v.view.snapshot, key, func(records []byte) error { return decodeUndoRecords(records, addRecord) }); err != nil {
+		_, err := getValue(v.view.snapshot, key, func(records []byte) error {
+			return decodeUndoRecords(records, addRecord)
+		})
+		if err != nil {
 			return err
 		}
 	}

@@ -15,7 +15,8 @@ import (
 // barrierCheckInterval is how often a waiter checks that its marker cannot have been lost in a failover.
 const barrierCheckInterval = 2 * time.Second
 
-var errBarrierLost = rpc.Errorf(rpc.CodeUnavailable, "PostgreSQL restarted, or the digest index was reopened, before the hasher reached a barrier")
+var errBarrierLost = rpc.Errorf(rpc.CodeUnavailable,
+	"PostgreSQL restarted, or the digest index was reopened, before the hasher reached a barrier")
 
 // Barrier is a marker in the copy's WAL. Once the feed has passed it, the index contains every
 // transaction that an earlier snapshot of the same server includes.

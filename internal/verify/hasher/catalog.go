@@ -76,7 +76,9 @@ func (s *Service) newCatalogReader(timeline string) *catalogReader {
 }
 
 // read is catalog.FingerprintCache.Read.
-func (r *catalogReader) read(ctx context.Context, use func(context.Context, pgx.Tx, []catalog.Fingerprint) error) error {
+func (r *catalogReader) read(
+	ctx context.Context, use func(context.Context, pgx.Tx, []catalog.Fingerprint) error,
+) error {
 	// The read of many changed tables is slow, so it has no timeout. Further probes detect a frozen server.
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
@@ -141,7 +143,8 @@ func (s *Service) reconcileTables(ctx context.Context, index *digestindex.Index,
 
 // loadMissingDefinitions replaces each nil element of definitions, which corresponds to fingerprints by index.
 func loadMissingDefinitions(
-	ctx context.Context, querier postgres.Querier, fingerprints []catalog.Fingerprint, definitions []*digestindex.Definition,
+	ctx context.Context, querier postgres.Querier, fingerprints []catalog.Fingerprint,
+	definitions []*digestindex.Definition,
 ) error {
 	missingIndexes := map[uint32]int{}
 	for index, definition := range definitions {

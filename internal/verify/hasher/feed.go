@@ -108,7 +108,9 @@ func (f *feed) run(ctx context.Context) error {
 }
 
 // runConfirmed calls follow, and meanwhile passes each durable cursor to confirm.
-func (f *feed) runConfirmed(ctx context.Context, follow func(context.Context) error, confirm func(digestindex.Cursor)) error {
+func (f *feed) runConfirmed(
+	ctx context.Context, follow func(context.Context) error, confirm func(digestindex.Cursor),
+) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return follow(ctx) })
 	for {
@@ -129,7 +131,9 @@ func (f *feed) switchFeed(cursor digestindex.Cursor) error {
 }
 
 // handleBatch passes each fragment to handle and then does the work that is due between batches.
-func (f *feed) handleBatch(ctx context.Context, batch []*change.Transaction, handle func(context.Context, *change.Transaction) error) error {
+func (f *feed) handleBatch(
+	ctx context.Context, batch []*change.Transaction, handle func(context.Context, *change.Transaction) error,
+) error {
 	changeCount := 0
 	for _, fragment := range batch {
 		if err := handle(ctx, fragment); err != nil {
@@ -148,7 +152,8 @@ func (f *feed) handleBatch(ctx context.Context, batch []*change.Transaction, han
 // transaction, apart from its WAL location; it is used only for the last fragment.
 func (f *feed) applyFragment(ctx context.Context, fragment *change.Transaction, next digestindex.Cursor) error {
 	if f.cursor.PartialCount > 0 && f.cursor.PartialXID != fragment.XID {
-		return fmt.Errorf("%w: transaction %d follows an incomplete transaction %d", errRebuild, fragment.XID, f.cursor.PartialXID)
+		return fmt.Errorf("%w: transaction %d follows an incomplete transaction %d",
+			errRebuild, fragment.XID, f.cursor.PartialXID)
 	}
 	if err := f.describeAddedColumns(ctx, fragment); err != nil {
 		return err
@@ -157,7 +162,8 @@ func (f *feed) applyFragment(ctx context.Context, fragment *change.Transaction, 
 	if fragment.HasMore {
 		f.receivedCount += len(fragment.Changes)
 		next = f.cursor
-		next.PartialCount, next.PartialXID, next.IsCheckpoint = max(next.PartialCount, f.receivedCount), fragment.XID, false
+		next.PartialCount, next.PartialXID, next.IsCheckpoint =
+			max(next.PartialCount, f.receivedCount), fragment.XID, false
 	} else {
 		if f.receivedCount == 0 && len(fragment.Changes) > 0 {
 			f.idle.observeTransaction(fragment)
@@ -182,7 +188,8 @@ func (f *feed) sealIfNeeded(ctx context.Context) error {
 		return nil
 	}
 	startTime := time.Now()
-	for delay := time.Duration(0); f.fingerprints == nil || f.index.GetInvisibleCount() > 0 && time.Since(startTime) < visibilityTimeout; delay += visibilityPollInterval {
+	for delay := time.Duration(0); f.fingerprints == nil ||
+		f.index.GetInvisibleCount() > 0 && time.Since(startTime) < visibilityTimeout; delay += visibilityPollInterval {
 		if err := errors.Join(host.Sleep(ctx, delay), f.refreshCatalog(ctx)); err != nil {
 			return err
 		}

@@ -25,7 +25,9 @@ func (f *feed) initializeFromLog(ctx context.Context, epoch uint64) error {
 	if err := capture.WaitForOpenTransactions(ctx, f.service.pool); err != nil {
 		return err
 	}
-	f.index.SetCursor(digestindex.Cursor{Feed: digestindex.FeedLog, Epoch: epoch, Generation: head.Generation, Position: head.Position})
+	f.index.SetCursor(digestindex.Cursor{
+		Feed: digestindex.FeedLog, Epoch: epoch, Generation: head.Generation, Position: head.Position,
+	})
 	return nil
 }
 
@@ -36,7 +38,9 @@ func (f *feed) followLog(ctx context.Context) error {
 			return f.handleBatch(ctx, batch, f.handleLogFragment)
 		})
 	}
-	err := f.runConfirmed(ctx, follow, func(durable digestindex.Cursor) { client.Acknowledge(changelog.ConsumerHasher, durable.Position) })
+	err := f.runConfirmed(ctx, follow, func(durable digestindex.Cursor) {
+		client.Acknowledge(changelog.ConsumerHasher, durable.Position)
+	})
 	if gap, isGap := errors.AsType[*changelog.ResyncError](err); isGap {
 		return f.skipLogGap(ctx, gap)
 	}
@@ -51,14 +55,17 @@ func (f *feed) handleLogFragment(ctx context.Context, fragment *change.Transacti
 	case fragment.Epoch > f.cursor.Epoch && !f.cursor.IsFinal:
 		return fmt.Errorf("%w: epoch %d began, but the index is not at a final marker", errRebuild, fragment.Epoch)
 	case fragment.Epoch > f.cursor.Epoch:
-		return f.switchFeed(digestindex.Cursor{Feed: digestindex.FeedSlot, Transaction: f.cursor.Transaction, Position: f.cursor.Position})
+		return f.switchFeed(digestindex.Cursor{
+			Feed: digestindex.FeedSlot, Transaction: f.cursor.Transaction, Position: f.cursor.Position,
+		})
 	}
 	var kind change.MarkerKind
 	if marker := fragment.GetLastMarker(); marker != nil {
 		kind = marker.Kind
 	}
 	return f.applyFragment(ctx, fragment, digestindex.Cursor{
-		Feed: digestindex.FeedLog, Epoch: fragment.Epoch, Generation: fragment.Generation, Position: fragment.EndPosition(),
+		Feed: digestindex.FeedLog, Epoch: fragment.Epoch, Generation: fragment.Generation,
+		Position:     fragment.EndPosition(),
 		IsCheckpoint: kind.IsCheckpoint(), IsFinal: kind == change.MarkerFinal, IsConsistent: true,
 	})
 }

@@ -38,7 +38,8 @@ func (f *feed) initializeFromSlot(ctx context.Context) error {
 func (f *feed) followSlot(ctx context.Context) error {
 	service, connection := f.service, &slotFeed{feed: f}
 	stream := capture.NewStream(capture.Options{
-		Database: service.env.GetDatabase(), Slot: service.slotName, SpoolDirectory: service.spoolDirectory, After: f.cursor.Transaction,
+		Database: service.env.GetDatabase(), Slot: service.slotName, SpoolDirectory: service.spoolDirectory,
+		After:     f.cursor.Transaction,
 		IsReplica: true,
 	})
 	follow := func(ctx context.Context) error {
@@ -47,7 +48,9 @@ func (f *feed) followSlot(ctx context.Context) error {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		workers.Go(func() { f.limitSlotRetention(ctx, stream) })
-		return stream.Run(ctx, func(batch []*change.Transaction) error { return f.handleBatch(ctx, batch, connection.handleFragment) })
+		return stream.Run(ctx, func(batch []*change.Transaction) error {
+			return f.handleBatch(ctx, batch, connection.handleFragment)
+		})
 	}
 	err := f.runConfirmed(ctx, follow, func(durable digestindex.Cursor) { stream.Confirm(durable.Transaction) })
 	if errors.Is(err, capture.ErrContinuity) {
@@ -63,10 +66,14 @@ func (f *slotFeed) handleFragment(ctx context.Context, fragment *change.Transact
 		if err := json.Unmarshal(marker.Payload, &payload); err != nil {
 			return fmt.Errorf("%w: invalid %s marker: %w", errRebuild, marker.Kind, err)
 		}
-		return f.switchFeed(digestindex.Cursor{Feed: digestindex.FeedLog, Epoch: payload.Epoch, Generation: payload.Generation, Position: payload.FinalPosition})
+		return f.switchFeed(digestindex.Cursor{
+			Feed: digestindex.FeedLog, Epoch: payload.Epoch, Generation: payload.Generation,
+			Position: payload.FinalPosition,
+		})
 	}
 	for index := range fragment.Changes {
-		if update := &fragment.Changes[index]; update.Operation == change.OperationUpdate && update.Relation.Name == control.PositionTable {
+		update := &fragment.Changes[index]
+		if update.Operation == change.OperationUpdate && update.Relation.Name == control.PositionTable {
 			if err := f.recordPosition(update); err != nil {
 				return err
 			}
@@ -91,10 +98,12 @@ func (f *slotFeed) recordPosition(update *change.Change) error {
 	if f.positionRow != nil {
 		expectedPosition = f.positionRow.AppliedPosition
 	}
-	if row.State == control.StateStreaming && expectedPosition != 0 && row.PreviousPosition != expectedPosition && row.AppliedPosition != expectedPosition {
+	if row.State == control.StateStreaming && expectedPosition != 0 && row.PreviousPosition != expectedPosition &&
+		row.AppliedPosition != expectedPosition {
 		f.service.metrics.positionGapCount.Inc()
 		f.service.env.Logger.Error("lagproof.position has a gap; the next verdict covers its rows",
-			"expected_position", expectedPosition, "previous_position", row.PreviousPosition, "applied_position", row.AppliedPosition)
+			"expected_position", expectedPosition, "previous_position", row.PreviousPosition,
+			"applied_position", row.AppliedPosition)
 	}
 	f.positionRow = &row
 	return nil

@@ -48,7 +48,8 @@ func (f *feed) skipSlotGap(ctx context.Context, cause error) error {
 		return err
 	}
 	// The new slot of a copy that has become the primary may start after the epoch_start marker.
-	if row, err := control.ReadPosition(ctx, f.service.pool); err != nil || row.State == control.StatePrimary || row.State == control.StateCopying {
+	if row, err := control.ReadPosition(ctx, f.service.pool); err != nil || row.State == control.StatePrimary ||
+		row.State == control.StateCopying {
 		return errors.Join(errRebuild, cause, err)
 	}
 	return f.skipGap(ctx, cause, start.CommitLSN, digestindex.Cursor{Feed: digestindex.FeedSlot, Transaction: start})
@@ -62,7 +63,8 @@ func (f *feed) skipGap(ctx context.Context, cause error, end change.LSN, resumed
 		return err
 	}
 	last, horizon := f.cursor.Transaction, f.index.GetHorizon()
-	if last.CommitLSN == 0 || last.CommitLSN > end || horizon.OldestXID == 0 || horizon.DatabaseOID != probe.databaseOID ||
+	if last.CommitLSN == 0 || last.CommitLSN > end || horizon.OldestXID == 0 ||
+		horizon.DatabaseOID != probe.databaseOID ||
 		probe.nextXID-horizon.OldestXID > maxGapTransactions {
 		return fmt.Errorf("%w: %w", errRebuild, cause)
 	}
@@ -89,7 +91,9 @@ func (f *feed) skipGap(ctx context.Context, cause error, end change.LSN, resumed
 
 // readGapWAL adds to evidence the transactions that committed after the cursor and before end, as far as the server
 // has their WAL. It reports whether that WAL or the timeline history contains the cursor's transaction.
-func (f *feed) readGapWAL(ctx context.Context, horizon digestindex.Horizon, end change.LSN, evidence *digestindex.GapEvidence) (isInHistory bool, err error) {
+func (f *feed) readGapWAL(
+	ctx context.Context, horizon digestindex.Horizon, end change.LSN, evidence *digestindex.GapEvidence,
+) (isInHistory bool, err error) {
 	server, err := walscan.Open(ctx, f.service.env.GetDatabase())
 	if err != nil {
 		return false, err
@@ -106,7 +110,8 @@ func (f *feed) readGapWAL(ctx context.Context, horizon digestindex.Horizon, end 
 		if commit.LSN > last.CommitLSN || commit.LSN == last.CommitLSN && last.XID == 0 {
 			writes.Add(commit.Writes)
 		}
-		isInHistory = isInHistory || last == capture.Cursor{CommitLSN: commit.LSN, CommitMicroseconds: commit.Time.UnixMicro(), XID: commit.XID}
+		isInHistory = isInHistory ||
+			last == capture.Cursor{CommitLSN: commit.LSN, CommitMicroseconds: commit.Time.UnixMicro(), XID: commit.XID}
 	})
 	if err == nil {
 		evidence.Writes, evidence.IsComplete = writes, horizon.WALStart != 0 && oldestLSN <= neededLSN

@@ -14,10 +14,13 @@ type horizonTracker struct {
 }
 
 // advance returns the horizon that follows current, once the feed has passed commitLSN and probe has been taken.
-func (h *horizonTracker) advance(current digestindex.Horizon, commitLSN change.LSN, probe *serverProbe) digestindex.Horizon {
+func (h *horizonTracker) advance(
+	current digestindex.Horizon, commitLSN change.LSN, probe *serverProbe,
+) digestindex.Horizon {
 	// Each transaction that had ended in the snapshot of a probe committed before its insertLSN.
 	if passed := h.candidate; passed != nil && commitLSN >= passed.insertLSN {
-		current.OldestXID, current.Timeline, current.ServerStartTime = passed.snapshot.XMin, passed.timelineID, passed.serverStartTime
+		current.OldestXID, current.Timeline, current.ServerStartTime =
+			passed.snapshot.XMin, passed.timelineID, passed.serverStartTime
 		current.DatabaseOID, h.candidate = passed.databaseOID, nil
 		if current.OldestXID >= h.start.nextXID {
 			current.WALStart, h.start = h.start.insertLSN, nil

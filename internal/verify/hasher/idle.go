@@ -31,7 +31,8 @@ func (d *idleDetector) observeTransaction(transaction *change.Transaction) {
 
 // observeAnchor takes the result of control.ReadAnchorXID, whose transaction no feed shows.
 func (d *idleDetector) observeAnchor(xid uint64, current snapshot.Snapshot) {
-	if d.previous != nil && xid >= d.previous.XMin && !d.previous.IsVisible(uint32(xid)) && current.IsVisible(uint32(xid)) {
+	if d.previous != nil && xid >= d.previous.XMin && !d.previous.IsVisible(uint32(xid)) &&
+		current.IsVisible(uint32(xid)) {
 		d.markerXIDs = append(d.markerXIDs, uint32(xid))
 	}
 }

@@ -14,7 +14,9 @@ import (
 
 // WaitForIndex returns the open index. It is valid until its Context ends.
 func (s *Service) WaitForIndex(ctx context.Context) (*digestindex.Index, error) {
-	return s.index.WaitUntil(ctx, func(index *digestindex.Index) bool { return index != nil && index.Context().Err() == nil })
+	return s.index.WaitUntil(ctx, func(index *digestindex.Index) bool {
+		return index != nil && index.Context().Err() == nil
+	})
 }
 
 // ListCheckpoints waits for a retained checkpoint after the given position and returns up to limit of

@@ -10,11 +10,15 @@ import (
 	"lagproof.dev/lagproof/internal/verify/digestindex"
 )
 
-// SealEndpoint returns the checkpoint of a replica that has stopped at a position, where the log need not have a marker.
+// SealEndpoint returns the checkpoint of a replica that has stopped at a position, where the log need not have a
+// marker.
 const SealEndpoint rpc.Endpoint[change.Position, digest.Checkpoint] = "/hasher/seal" + rpc.DigestScoped
 
 func (s *Service) sealPosition(ctx context.Context, position change.Position) (digest.Checkpoint, error) {
-	_, err := s.pool.Exec(ctx, "UPDATE lagproof.position SET is_checkpoint = true, previous_position = position WHERE position = $1", position)
+	_, err := s.pool.Exec(
+		ctx, "UPDATE lagproof.position SET is_checkpoint = true, previous_position = position WHERE position = $1",
+		position,
+	)
 	if err != nil {
 		return digest.Checkpoint{}, fmt.Errorf("mark position %d as a checkpoint: %w", position, err)
 	}

@@ -89,11 +89,15 @@ func (s *Service) Run(ctx context.Context) error {
 	defer s.pool.Close()
 	isRunning := func(state topology.State) bool { return state.IsRunningAt(s.env.Node.Site) }
 	s.runWithRetry(ctx, "maintain the digest index", func(ctx context.Context) error {
-		state, err := topology.WaitUntil(ctx, s.env.Topology, func(state topology.State) bool { return state.Revision > 0 })
+		state, err := topology.WaitUntil(ctx, s.env.Topology, func(state topology.State) bool {
+			return state.Revision > 0
+		})
 		if err != nil {
 			return err
 		}
-		ctx, cancel := topology.CancelUnless(ctx, s.env.Topology, func(next topology.State) bool { return isRunning(next) == isRunning(state) })
+		ctx, cancel := topology.CancelUnless(ctx, s.env.Topology, func(next topology.State) bool {
+			return isRunning(next) == isRunning(state)
+		})
 		defer cancel()
 		if isRunning(state) {
 			return s.runIndex(ctx)
@@ -170,9 +174,13 @@ func (s *Service) maintainIndex(parent context.Context, index *digestindex.Index
 		}
 		return err
 	})
-	start("read the table definitions", func(ctx context.Context) error { return s.followCatalog(ctx, index, feed.catalog) })
+	start("read the table definitions", func(ctx context.Context) error {
+		return s.followCatalog(ctx, index, feed.catalog)
+	})
 	start("drop the unused slot", func(ctx context.Context) error { return s.dropUnusedSlot(ctx, index) })
-	start("preserve the replicas' versions of damaged rows", func(ctx context.Context) error { return s.preserveDamagedRows(ctx, index) })
+	start("preserve the replicas' versions of damaged rows", func(ctx context.Context) error {
+		return s.preserveDamagedRows(ctx, index)
+	})
 	start("flush the digest index", func(ctx context.Context) error { return s.flushPeriodically(ctx, index) })
 	group.Wait()
 	if parent.Err() != nil {
@@ -200,7 +208,8 @@ func (s *Service) flushPeriodically(ctx context.Context, index *digestindex.Inde
 			return err
 		}
 		durableCursor, _ := index.GetDurableCursor()
-		if !index.HasUnflushedChanges() && (time.Since(lastFlushTime) < idleFlushInterval || durableCursor == index.GetCursor()) {
+		if !index.HasUnflushedChanges() &&
+			(time.Since(lastFlushTime) < idleFlushInterval || durableCursor == index.GetCursor()) {
 			continue
 		}
 		if err := index.Flush(); err != nil {
@@ -216,7 +225,8 @@ func (s *Service) flushPeriodically(ctx context.Context, index *digestindex.Inde
 func (s *Service) removeIndex() error {
 	s.status.Update(func(status *Status) { *status = Status{} })
 	removedDirectory := s.indexDirectory + ".removed"
-	return errors.Join(os.RemoveAll(removedDirectory), os.Rename(s.indexDirectory, removedDirectory), os.RemoveAll(removedDirectory))
+	return errors.Join(os.RemoveAll(removedDirectory), os.Rename(s.indexDirectory, removedDirectory),
+		os.RemoveAll(removedDirectory))
 }
 
 // removeSlotAndIndex releases what the hasher holds once its site has left the migration.

@@ -19,14 +19,17 @@ type PrepareSlotRequest struct {
 const PrepareSlotEndpoint rpc.Endpoint[PrepareSlotRequest, rpc.Empty] = "/hasher/prepare-slot"
 
 func (s *Service) prepareSlot(ctx context.Context, request PrepareSlotRequest) (rpc.Empty, error) {
-	_, err := topology.WaitUntil(ctx, s.env.Topology, func(state topology.State) bool { return state.Cutover.Attempt >= request.Attempt })
+	_, err := topology.WaitUntil(ctx, s.env.Topology, func(state topology.State) bool {
+		return state.Cutover.Attempt >= request.Attempt
+	})
 	if err != nil {
 		return rpc.Empty{}, err
 	}
 	s.slotMutex.Lock()
 	defer s.slotMutex.Unlock()
 	if state, _ := s.env.Topology.Get(); !state.IsPreparing(request.Attempt) || !s.needsSlot(state) {
-		return rpc.Empty{}, rpc.Errorf(rpc.CodeRefused, "site %s is not the source of a preparing cutover attempt %d", s.env.Node.Site, request.Attempt)
+		return rpc.Empty{}, rpc.Errorf(rpc.CodeRefused, "site %s is not the source of a preparing cutover attempt %d",
+			s.env.Node.Site, request.Attempt)
 	}
 	_, err = capture.CreateSlot(ctx, s.pool, s.slotName)
 	return rpc.Empty{}, err
@@ -64,7 +67,10 @@ func (s *Service) dropSlotOfPrimary(ctx context.Context, epoch uint64) error {
 	s.slotMutex.Lock()
 	defer s.slotMutex.Unlock()
 	var hasSlot bool
-	if err := s.pool.QueryRow(ctx, "SELECT count(*) > 0 FROM pg_replication_slots WHERE slot_name = $1", s.slotName).Scan(&hasSlot); err != nil || !hasSlot {
+	err := s.pool.QueryRow(
+		ctx, "SELECT count(*) > 0 FROM pg_replication_slots WHERE slot_name = $1", s.slotName,
+	).Scan(&hasSlot)
+	if err != nil || !hasSlot {
 		return err
 	}
 	if state, err := s.env.Topology.Read(ctx); err != nil || s.needsSlot(state) || state.Epoch != epoch {

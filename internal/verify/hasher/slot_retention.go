@@ -27,7 +27,8 @@ func (f *feed) limitSlotRetention(ctx context.Context, stream *capture.Stream) {
 	for interval := time.Duration(0); host.Sleep(ctx, interval) == nil; {
 		var limitBytes, retainedBytes int64
 		err := f.service.pool.QueryRow(ctx, readRetentionSQL, f.service.slotName).Scan(&limitBytes, &retainedBytes)
-		if interval = maxRetentionInterval; err != nil || limitBytes < 0 {
+		interval = maxRetentionInterval
+		if err != nil || limitBytes < 0 {
 			continue // The stream reports a missing slot or server.
 		}
 		limitDuration := time.Duration(float64(limitBytes) / maxWALRate * float64(time.Second))

@@ -36,16 +36,28 @@ type metrics struct {
 func (s *Service) registerMetrics() {
 	factory := promauto.With(s.env.Metrics)
 	s.metrics = metrics{
-		changeCount:      factory.NewCounter(prometheus.CounterOpts{Name: "lagproof_hasher_changes_total", Help: "Changes read from the copy's own WAL."}),
-		rebuildCount:     factory.NewCounter(prometheus.CounterOpts{Name: "lagproof_hasher_rebuilds_total", Help: "Deletions of the digest index after corruption or a loss of transactions that it contains."}),
-		positionGapCount: factory.NewCounter(prometheus.CounterOpts{Name: "lagproof_hasher_position_gaps_total", Help: "Updates of lagproof.position that did not continue the previous one."}),
+		changeCount: factory.NewCounter(prometheus.CounterOpts{
+			Name: "lagproof_hasher_changes_total", Help: "Changes read from the copy's own WAL.",
+		}),
+		rebuildCount: factory.NewCounter(prometheus.CounterOpts{
+			Name: "lagproof_hasher_rebuilds_total",
+			Help: "Deletions of the digest index after corruption or a loss of transactions that it contains.",
+		}),
+		positionGapCount: factory.NewCounter(prometheus.CounterOpts{
+			Name: "lagproof_hasher_position_gaps_total",
+			Help: "Updates of lagproof.position that did not continue the previous one.",
+		}),
 		sealDuration: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: "lagproof_hasher_seal_duration_seconds", Help: "Time to check the catalog and seal one checkpoint.",
 			Buckets: prometheus.ExponentialBuckets(0.001, 2, 12),
 		}),
 	}
-	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "lagproof_hasher_sealed_position", Help: "Position of the copy's latest checkpoint."},
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "lagproof_hasher_sealed_position", Help: "Position of the copy's latest checkpoint.",
+	},
 		func() float64 { return float64(s.GetStatus().SealedPosition) })
-	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "lagproof_hasher_index_bytes", Help: "Disk space of the digest index."},
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "lagproof_hasher_index_bytes", Help: "Disk space of the digest index.",
+	},
 		func() float64 { return float64(s.GetStatus().IndexBytes) })
 }

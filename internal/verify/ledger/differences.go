@@ -19,7 +19,8 @@ type Comparison struct {
 	ReplicaCount               int
 	Position, LastGoodPosition change.Position
 	IsResync                   bool
-	// PreserveRows, unless it is nil, is called before the ledger records the primary as the outlier of rows that a replica has.
+	// PreserveRows, unless it is nil, is called before the ledger records the primary as the outlier of rows that a
+	// replica has.
 	PreserveRows func(keysByTable map[change.TableName][]change.Tuple) error
 	// isSiteRemoved is true if Site has left the migration.
 	isSiteRemoved bool
@@ -50,8 +51,12 @@ func (l *Ledger) GetCounts() Counts { return *l.counts.Load() }
 func (l *Ledger) RecordDifferences(comparison Comparison, differences []localize.Difference) error {
 	return l.updateRows(comparison, func(writer *rowWriter) error {
 		for _, difference := range differences {
-			row := DivergedRow{Table: difference.Table, KeyColumns: difference.KeyColumns, KeyHash: difference.KeyHash, Key: difference.Key}
-			if err := writer.updateRow(row, func(row DivergedRow) { applyDifference(row, comparison, difference) }); err != nil {
+			row := DivergedRow{
+				Table: difference.Table, KeyColumns: difference.KeyColumns, KeyHash: difference.KeyHash,
+				Key: difference.Key,
+			}
+			err := writer.updateRow(row, func(row DivergedRow) { applyDifference(row, comparison, difference) })
+			if err != nil {
 				return err
 			}
 		}
@@ -73,13 +78,15 @@ func applyDifference(row DivergedRow, comparison Comparison, difference localize
 	}
 	switch {
 	case !isFound || row.IsSchema():
-	case stored.Primary.Sum == difference.Primary.Sum && stored.Primary.Origin == digestindex.OriginUnexplained && !difference.Primary.Origin.IsDamage():
+	case stored.Primary.Sum == difference.Primary.Sum && stored.Primary.Origin == digestindex.OriginUnexplained &&
+		!difference.Primary.Origin.IsDamage():
 		difference.Primary.Origin = digestindex.OriginUnexplained
 	case stored.Primary.Sum != difference.Primary.Sum && comparison.IsResync:
 		// The application has written the row, and the replica may have missed that, so it is no donor.
 		stored.IsResync, stored.IsPrimaryDamaged = true, false
 	}
-	stored.Primary, stored.Replica, stored.Columns, stored.LatestPosition = difference.Primary, difference.Replica, difference.Columns, comparison.Position
+	stored.Primary, stored.Replica, stored.Columns, stored.LatestPosition =
+		difference.Primary, difference.Replica, difference.Columns, comparison.Position
 	stored.IsPrimaryDamaged = stored.IsPrimaryDamaged || difference.Primary.Origin.IsDamage()
 	stored.IsReplicaDamaged = stored.IsReplicaDamaged || difference.Replica.Origin.IsDamage()
 	row.Differences[comparison.Site] = stored
@@ -98,7 +105,9 @@ func (l *Ledger) FinishComparison(comparison Comparison, outcomes map[change.Tab
 		outcome := outcomes[diverged.table]
 		isReportedAgain := outcome == localize.OutcomeEqual || outcome == localize.OutcomeFull
 		if diverged.site == comparison.Site && isReportedAgain && count.minPosition < comparison.Position {
-			isObsolete := func(difference ReplicaDifference) bool { return difference.LatestPosition < comparison.Position }
+			isObsolete := func(difference ReplicaDifference) bool {
+				return difference.LatestPosition < comparison.Position
+			}
 			if err := l.sweepTable(comparison, diverged.table, isObsolete); err != nil {
 				return err
 			}
@@ -129,7 +138,9 @@ func (l *Ledger) getDifferenceCounts() map[copyTable]differenceCount {
 	return l.summary.differenceCounts
 }
 
-func (l *Ledger) sweepTable(comparison Comparison, table change.TableName, isObsolete func(ReplicaDifference) bool) error {
+func (l *Ledger) sweepTable(
+	comparison Comparison, table change.TableName, isObsolete func(ReplicaDifference) bool,
+) error {
 	start, end := encodeTableBounds(table)
 	for {
 		rows, err := l.readDivergedRows(start, end, sweepPageSize)

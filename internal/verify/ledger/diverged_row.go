@@ -90,7 +90,8 @@ func (r DivergedRow) CountVotes(site string) int {
 // IsCausedByReplica reports whether the difference itself shows that the primary's row is right. It does not if that
 // row entered a rebuilt index from storage, because the rebuild accepts any damage that preceded it.
 func (d ReplicaDifference) IsCausedByReplica() bool {
-	return d.IsIncremental || d.IsReplicaDamaged || d.IsPrimaryFromLog() || d.Replica.Origin == digestindex.OriginRewrite
+	return d.IsIncremental || d.IsReplicaDamaged || d.IsPrimaryFromLog() ||
+		d.Replica.Origin == digestindex.OriginRewrite
 }
 
 // IsPrimaryFromLog reports whether the primary has the row as a write left it.
@@ -127,7 +128,10 @@ func (r DivergedRow) findOutliers(primarySite string, replicaCount int) map[stri
 
 // describeMismatch returns the mismatch of an outlier, without its Finding and incident.
 func (r DivergedRow) describeMismatch(difference ReplicaDifference, isPrimary bool) Mismatch {
-	mismatch := Mismatch{Key: map[string]string{}, KeyHash: r.KeyHash, Kind: KindDifferent, Columns: difference.Columns, Detector: DetectorWAL}
+	mismatch := Mismatch{
+		Key: map[string]string{}, KeyHash: r.KeyHash, Kind: KindDifferent, Columns: difference.Columns,
+		Detector: DetectorWAL,
+	}
 	for index, value := range r.Key.AppendValues(nil) {
 		if len(r.KeyColumns) == 0 {
 			mismatch.Key["row_digest"] = string(value.Data)

@@ -112,7 +112,8 @@ func (l *Ledger) Close() (err error) {
 	}
 	l.cancel(nil)
 	if cause := context.Cause(l.ctx); errors.Is(cause, pebblestore.ErrCorrupt) {
-		return errors.Join(fmt.Errorf("the ledger in %s is discarded, with its history: %w", l.directory, cause), os.RemoveAll(l.directory))
+		return errors.Join(fmt.Errorf("the ledger in %s is discarded, with its history: %w", l.directory, cause),
+			os.RemoveAll(l.directory))
 	}
 	return err
 }
@@ -141,7 +142,8 @@ func setValue(writer pebble.Writer, key []byte, value any) error {
 	return writer.Set(key, data, pebble.NoSync)
 }
 
-// scanValues visits the keys in [start, end) until visit returns an error or errStopScan. The key is valid during the call.
+// scanValues visits the keys in [start, end) until visit returns an error or errStopScan. The key is valid during the
+// call.
 func scanValues[T any](reader pebble.Reader, start, end []byte, visit func(key []byte, value T) error) error {
 	iterator, err := reader.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: end})
 	if err != nil {

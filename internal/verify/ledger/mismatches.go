@@ -121,11 +121,14 @@ func (l *Ledger) ListMismatches(filter Filter) ([]Mismatch, error) {
 }
 
 // CountMismatchesAt returns the number of mismatches in keyRange of table that were open at position.
-func (l *Ledger) CountMismatchesAt(position change.Position, table string, keyRange hashtree.Range) (mismatchCount int64, err error) {
+func (l *Ledger) CountMismatchesAt(
+	position change.Position, table string, keyRange hashtree.Range,
+) (mismatchCount int64, err error) {
 	err = scanValues(l.database, []byte{prefixMismatch}, []byte{prefixMismatch + 1}, func(_ []byte, mismatch Mismatch) error {
 		endPosition := max(mismatch.EndPosition, mismatch.RepairedPosition)
 		wasOpen := mismatch.Position <= position && (endPosition == 0 || position < endPosition)
-		if wasOpen && mismatch.Table == table && (mismatch.Kind == KindSchema || hashtree.NewRange(mismatch.KeyHash, keyRange.Bits) == keyRange) {
+		if wasOpen && mismatch.Table == table &&
+			(mismatch.Kind == KindSchema || hashtree.NewRange(mismatch.KeyHash, keyRange.Bits) == keyRange) {
 			mismatchCount++
 		}
 		return nil
@@ -140,7 +143,9 @@ func (l *Ledger) ListIncidents(filter Filter) ([]Incident, error) {
 	})
 }
 
-func listFindings[T any](ledger *Ledger, prefix byte, filter Filter, describe func(T) (finding Finding, incidentID ID, isOpen bool)) ([]T, error) {
+func listFindings[T any](
+	ledger *Ledger, prefix byte, filter Filter, describe func(T) (finding Finding, incidentID ID, isOpen bool),
+) ([]T, error) {
 	end := uint64(math.MaxUint64)
 	if filter.LastID != 0 {
 		end = uint64(filter.LastID) + 1

@@ -62,7 +62,8 @@ func (m Mismatch) chooseResolution(comparison Comparison) Resolution {
 		return ResolutionSiteRemoved
 	case m.Decision != "":
 		return m.Decision
-	case m.Site == comparison.PrimarySite && (comparison.isSiteRemoved || m.Kind == KindDifferent || m.Kind == KindMissing):
+	case m.Site == comparison.PrimarySite &&
+		(comparison.isSiteRemoved || m.Kind == KindDifferent || m.Kind == KindMissing):
 		return ResolutionOverwritten
 	default:
 		return ResolutionRepaired
@@ -93,15 +94,16 @@ func (w *rowWriter) resolveMismatch(mismatch Mismatch, resolution Resolution) er
 
 // FindPrimaryMismatch returns the current or last mismatch of the primary at the key of row, or 0.
 func (l *Ledger) FindPrimaryMismatch(row DivergedRow, primarySite string) (ID, error) {
-	if stored, _, err := getValue[DivergedRow](l.database, row.encodeKey()); err != nil || stored.IsOutlier(primarySite) {
+	if stored, _, err := getValue[DivergedRow](l.database, row.encodeKey()); err != nil ||
+		stored.IsOutlier(primarySite) {
 		return stored.MismatchIDs[primarySite], err
 	}
 	ended, _, err := getValue[endedMismatch](l.database, row.encodeEndedKey())
 	return ended.ID, err
 }
 
-// RecordDecision durably records that an operator has repaired or accepted the rows of the primary's mismatches with ids.
-// Each of them closes with decision once its copies no longer differ.
+// RecordDecision durably records that an operator has repaired or accepted the rows of the primary's mismatches with
+// ids. Each of them closes with decision once its copies no longer differ.
 func (l *Ledger) RecordDecision(ids []ID, decision Resolution) error {
 	err := l.updateRows(Comparison{}, func(writer *rowWriter) error {
 		for _, id := range ids {

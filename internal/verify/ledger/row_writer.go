@@ -28,7 +28,10 @@ type differenceCount struct {
 type incidentKey struct{ site, table string }
 
 func (l *Ledger) loadSummary() error {
-	summary := rowSummary{differenceCounts: map[copyTable]differenceCount{}, openIncidents: map[incidentKey]Incident{}, revisions: map[string]uint64{}}
+	summary := rowSummary{
+		differenceCounts: map[copyTable]differenceCount{}, openIncidents: map[incidentKey]Incident{},
+		revisions: map[string]uint64{},
+	}
 	incidents, err := l.ListIncidents(Filter{IsOpenOnly: true})
 	if err != nil {
 		return err
@@ -55,7 +58,8 @@ func (s rowSummary) countDifferences(row DivergedRow, increment int64) {
 			count.minPosition = difference.LatestPosition
 		}
 		count.rowCount += increment
-		if s.differenceCounts[key] = count; count.rowCount == 0 {
+		s.differenceCounts[key] = count
+		if count.rowCount == 0 {
 			delete(s.differenceCounts, key)
 		}
 	}
@@ -89,9 +93,13 @@ func (l *Ledger) updateRows(comparison Comparison, update func(*rowWriter) error
 	l.rowMutex.Lock()
 	defer l.rowMutex.Unlock()
 	writer := &rowWriter{
-		rowSummary: rowSummary{l.summary.lastID, maps.Clone(l.summary.differenceCounts), maps.Clone(l.summary.openIncidents), maps.Clone(l.summary.revisions)},
-		batch:      l.database.NewIndexedBatch(), comparison: comparison, time: time.Now().UTC(), changedIncidents: map[ID]Incident{},
-		conflictingKeys: map[change.TableName][]change.Tuple{},
+		rowSummary: rowSummary{
+			l.summary.lastID, maps.Clone(l.summary.differenceCounts), maps.Clone(l.summary.openIncidents),
+			maps.Clone(l.summary.revisions),
+		},
+		batch: l.database.NewIndexedBatch(), comparison: comparison, time: time.Now().UTC(),
+		changedIncidents: map[ID]Incident{},
+		conflictingKeys:  map[change.TableName][]change.Tuple{},
 	}
 	defer func() { err = errors.Join(err, writer.batch.Close()) }()
 	if err := update(writer); err != nil || writer.batch.Empty() {
@@ -112,7 +120,8 @@ func (l *Ledger) updateRows(comparison Comparison, update func(*rowWriter) error
 func (w *rowWriter) commit() error {
 	err := setValue(w.batch, []byte{prefixLastID}, w.lastID)
 	for id, incident := range w.changedIncidents {
-		err = errors.Join(err, w.setOrDelete(encodeKey(prefixIncident, uint64(id)), incident, incident.MismatchCount > 0))
+		err = errors.Join(err, w.setOrDelete(encodeKey(prefixIncident, uint64(id)), incident,
+			incident.MismatchCount > 0))
 	}
 	if err != nil {
 		return err
@@ -139,7 +148,8 @@ func (w *rowWriter) updateRow(row DivergedRow, modify func(DivergedRow)) error {
 	}
 	w.countDifferences(row, -1)
 	previousCount := len(row.Differences)
-	if modify(row); len(row.Differences) != previousCount {
+	modify(row)
+	if len(row.Differences) != previousCount {
 		w.revisions[w.comparison.Site]++
 	}
 	w.countDifferences(row, 1)
@@ -172,7 +182,8 @@ func (w *rowWriter) allocateID() ID {
 func (w *rowWriter) openMismatch(row DivergedRow, site string, difference ReplicaDifference) error {
 	mismatch := row.describeMismatch(difference, site == w.comparison.PrimarySite)
 	mismatch.Finding = Finding{
-		Site: site, Table: row.Table.String(), Position: difference.FirstPosition, LastGoodPosition: difference.LastGoodPosition, DetectedAt: w.time,
+		Site: site, Table: row.Table.String(), Position: difference.FirstPosition,
+		LastGoodPosition: difference.LastGoodPosition, DetectedAt: w.time,
 	}
 	if site == w.comparison.PrimarySite && len(row.KeyColumns) > 0 && difference.Replica.Sum.Count > 0 {
 		w.conflictingKeys[row.Table] = append(w.conflictingKeys[row.Table], row.Key)
@@ -199,7 +210,8 @@ func (w *rowWriter) closeMismatch(row DivergedRow, id ID, isReassigned bool) err
 		return err
 	}
 	if mismatch.Site == w.comparison.PrimarySite && !w.comparison.isSiteRemoved {
-		if err := setValue(w.batch, row.encodeEndedKey(), endedMismatch{ID: id, Position: w.comparison.Position}); err != nil {
+		err := setValue(w.batch, row.encodeEndedKey(), endedMismatch{ID: id, Position: w.comparison.Position})
+		if err != nil {
 			return err
 		}
 	}
@@ -215,7 +227,8 @@ func (w *rowWriter) closeMismatch(row DivergedRow, id ID, isReassigned bool) err
 
 func (w *rowWriter) saveIncident(incident Incident) {
 	key := incidentKey{incident.Site, incident.Table}
-	if w.changedIncidents[incident.ID], w.openIncidents[key] = incident, incident; incident.OpenCount == 0 {
+	w.changedIncidents[incident.ID], w.openIncidents[key] = incident, incident
+	if incident.OpenCount == 0 {
 		delete(w.openIncidents, key)
 	}
 }

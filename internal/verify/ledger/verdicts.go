@@ -38,7 +38,9 @@ func (l *Ledger) GetRecord(position change.Position) (record verdict.Record, isF
 
 // ScanRecords visits the records from position start onwards, for as long as visit returns true.
 func (l *Ledger) ScanRecords(start change.Position, visit func(verdict.Record) bool) error {
-	return scanValues(l.database, encodeKey(prefixVerdict, uint64(start)), []byte{prefixVerdict + 1}, func(_ []byte, record verdict.Record) error {
+	return scanValues(l.database, encodeKey(
+		prefixVerdict, uint64(start),
+	), []byte{prefixVerdict + 1}, func(_ []byte, record verdict.Record) error {
 		if !visit(record) {
 			return errStopScan
 		}

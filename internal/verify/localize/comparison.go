@@ -65,7 +65,9 @@ func (c *Comparison) Run(ctx context.Context) (map[change.TableName]Outcome, err
 	for name, response := range responses {
 		outcomes[name] = response.Outcome
 		if interval, needsDescent := getTableInterval(name, c.Interval, response.Outcome); needsDescent {
-			tableDescent := &descent{Comparison: c, interval: interval, summary: states[name].Current, exchanges: exchanges}
+			tableDescent := &descent{
+				Comparison: c, interval: interval, summary: states[name].Current, exchanges: exchanges,
+			}
 			tableDescent.density.Store(new(initialDensity))
 			group.Go(func() error { return tableDescent.compareLeaves(ctx, response.Leaves) })
 		}

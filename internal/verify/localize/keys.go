@@ -57,12 +57,15 @@ func (d *descent) exchangeLists(ctx context.Context, view changeView, batch *ran
 }
 
 // buildKeysRequest returns the request for a prefix of ranges.
-func (d *descent) buildKeysRequest(ctx context.Context, view changeView, ranges []hashtree.Range) (keysRequest, map[uint64]change.Tuple, error) {
+func (d *descent) buildKeysRequest(
+	ctx context.Context, view changeView, ranges []hashtree.Range,
+) (keysRequest, map[uint64]change.Tuple, error) {
 	request, keysByFingerprint := keysRequest{Interval: d.interval}, map[uint64]change.Tuple{}
 	for index := 0; index < len(ranges) && len(keysByFingerprint) < maxKeysPerRequest; index++ {
 		part := rangeFingerprints{Range: ranges[index]}
 		err := view.scanChangedKeys(part.Range, func(current digestindex.Entry, fingerprint uint64) {
-			part.Fingerprints, keysByFingerprint[fingerprint] = append(part.Fingerprints, fingerprint), slices.Clone(current.Key)
+			part.Fingerprints, keysByFingerprint[fingerprint] =
+				append(part.Fingerprints, fingerprint), slices.Clone(current.Key)
 		})
 		if err == nil && len(keysByFingerprint) > maxUnreservedKeys {
 			err = d.Reserve(ctx)
@@ -119,7 +122,8 @@ func (d *descent) reportEntries(ctx context.Context, view changeView, replicaEnt
 	for index, replica := range replicaEntries {
 		primary := newEntry(primaryEntries[index])
 		differences[index] = Difference{
-			Table: d.summary.Name, KeyColumns: d.summary.KeyColumns, KeyHash: primaryEntries[index].KeyHash, Key: replica.Key,
+			Table: d.summary.Name, KeyColumns: d.summary.KeyColumns, KeyHash: primaryEntries[index].KeyHash,
+			Key:     replica.Key,
 			Primary: primary.getVersion(), Replica: replica.getVersion(), Base: d.interval.Base,
 			Columns: selectDifferingColumns(d.summary.ColumnNames, primary.ColumnDigests, replica.ColumnDigests),
 		}
@@ -130,7 +134,8 @@ func (d *descent) reportEntries(ctx context.Context, view changeView, replicaEnt
 func selectDifferingColumns(names []string, primaryDigests, replicaDigests []byte) []string {
 	var differing []string
 	for index := range min(len(names), min(len(primaryDigests), len(replicaDigests))/columnDigestSize) {
-		if start := index * columnDigestSize; !bytes.Equal(primaryDigests[start:][:columnDigestSize], replicaDigests[start:][:columnDigestSize]) {
+		start := index * columnDigestSize
+		if !bytes.Equal(primaryDigests[start:][:columnDigestSize], replicaDigests[start:][:columnDigestSize]) {
 			differing = append(differing, names[index])
 		}
 	}

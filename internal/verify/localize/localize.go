@@ -86,7 +86,8 @@ func (s tableStates) isPending() bool {
 }
 
 func (s tableStates) hasUsableBase() bool {
-	return s.Base != nil && s.Base.PendingReason == "" && s.Base.IndexID == s.Current.IndexID && s.Base.SchemaDigest == s.Current.SchemaDigest
+	return s.Base != nil && s.Base.PendingReason == "" && s.Base.IndexID == s.Current.IndexID &&
+		s.Base.SchemaDigest == s.Current.SchemaDigest
 }
 
 // planTable is evaluated by both agents, on the same arguments.
@@ -94,7 +95,8 @@ func planTable(primary, replica tableStates) Outcome {
 	switch {
 	case primary.isPending() || replica.isPending():
 		return OutcomePending
-	case primary.Current == nil || replica.Current == nil || primary.Current.SchemaDigest != replica.Current.SchemaDigest:
+	case primary.Current == nil || replica.Current == nil ||
+		primary.Current.SchemaDigest != replica.Current.SchemaDigest:
 		return OutcomeSchemaMismatch
 	case primary.Current.LineageDigest != replica.Current.LineageDigest:
 		return OutcomePending

@@ -14,8 +14,10 @@ import (
 
 // The endpoints of a replica's agent, in the order of the descent.
 const (
-	tablesEndpoint   rpc.Endpoint[tablesRequest, map[change.TableName]tableResponse] = "/localize/tables" + rpc.DigestScoped
-	childrenEndpoint rpc.Endpoint[childrenRequest, [][]rangeChange]                  = "/localize/children" + rpc.DigestScoped
+	tablesEndpoint rpc.Endpoint[tablesRequest, map[change.TableName]tableResponse] = "/localize/tables" +
+		rpc.DigestScoped
+	childrenEndpoint rpc.Endpoint[childrenRequest, [][]rangeChange] = "/localize/children" +
+		rpc.DigestScoped
 	// keysEndpoint streams compressed values of keysResponse, each for a whole number of ranges.
 	keysEndpoint    rpc.StreamEndpoint[keysRequest]       = "/localize/keys" + rpc.DigestScoped
 	entriesEndpoint rpc.Endpoint[entriesRequest, []entry] = "/localize/entries" + rpc.DigestScoped
@@ -177,7 +179,9 @@ func (r *keysResponse) addRange(view changeView, primary rangeFingerprints, prim
 		}
 	}
 	entries, err := view.getEntries(keysToLookUp)
-	r.Entries, r.UnmatchedFingerprints = append(r.Entries, entries...), slices.AppendSeq(r.UnmatchedFingerprints, maps.Keys(unmatched))
+	r.Entries, r.UnmatchedFingerprints = append(r.Entries, entries...), slices.AppendSeq(
+		r.UnmatchedFingerprints, maps.Keys(unmatched),
+	)
 	return err
 }
 

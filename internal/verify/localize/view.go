@@ -67,7 +67,9 @@ type entry struct {
 const columnDigestSize = 2
 
 func newEntry(source digestindex.Entry) entry {
-	compact := entry{Key: slices.Clone(source.Key), Fingerprint: source.Sum.Low, Count: source.Sum.Count, Origin: source.Origin}
+	compact := entry{
+		Key: slices.Clone(source.Key), Fingerprint: source.Sum.Low, Count: source.Sum.Count, Origin: source.Origin,
+	}
 	for _, digest := range source.ColumnDigests {
 		compact.ColumnDigests = binary.BigEndian.AppendUint16(compact.ColumnDigests, uint16(digest))
 	}
@@ -110,7 +112,9 @@ func (v changeView) getChangedChildren(parent hashtree.Range, childBits uint8) (
 	var changes []rangeChange
 	for index, sum := range sums {
 		if base := baseSums[index]; sum != base {
-			changes = append(changes, rangeChange{ChildIndex: index, Fingerprint: sum.Subtract(base).Low, RowCount: max(sum.Count, base.Count)})
+			changes = append(changes, rangeChange{
+				ChildIndex: index, Fingerprint: sum.Subtract(base).Low, RowCount: max(sum.Count, base.Count),
+			})
 		}
 	}
 	return changes, nil
@@ -118,7 +122,9 @@ func (v changeView) getChangedChildren(parent hashtree.Range, childBits uint8) (
 
 // scanChangedKeys visits the changed keys of keyRange, each with a fingerprint of its change. The
 // entries have column digests only if the view has a base.
-func (v changeView) scanChangedKeys(keyRange hashtree.Range, visit func(current digestindex.Entry, fingerprint uint64)) error {
+func (v changeView) scanChangedKeys(
+	keyRange hashtree.Range, visit func(current digestindex.Entry, fingerprint uint64),
+) error {
 	visitChange := func(current digestindex.Entry, baseSum hashtree.Sum) error {
 		if current.Sum != baseSum {
 			visit(current, current.Sum.Subtract(baseSum).Low)
@@ -126,7 +132,9 @@ func (v changeView) scanChangedKeys(keyRange hashtree.Range, visit func(current 
 		return nil
 	}
 	if v.base == nil {
-		return v.current.ScanKeys(keyRange, func(current digestindex.Entry) error { return visitChange(current, hashtree.Sum{}) })
+		return v.current.ScanKeys(keyRange, func(current digestindex.Entry) error {
+			return visitChange(current, hashtree.Sum{})
+		})
 	}
 	return v.current.ScanChangedKeys(v.base, keyRange, visitChange)
 }

@@ -28,6 +28,8 @@ type Server struct {
 
 // NewContext keeps those of conditions that the operator can accept.
 func NewContext(servers []Server, conditions []readiness.Condition, acceptances []topology.Acceptance) Context {
-	unproved := slices.DeleteFunc(slices.Clone(conditions), func(condition readiness.Condition) bool { return condition.Name == "" })
+	unproved := slices.DeleteFunc(slices.Clone(conditions), func(condition readiness.Condition) bool {
+		return condition.Name == ""
+	})
 	return Context{Servers: servers, Unproved: unproved, Acceptances: acceptances}
 }

@@ -27,7 +27,9 @@ func SaveCutoverShard(ctx context.Context, store topology.Store, epoch uint64, s
 }
 
 // LoadCutoverShard returns what SaveCutoverShard stored.
-func LoadCutoverShard(ctx context.Context, store topology.Store, epoch uint64, name string) (shard Shard, isFound bool, err error) {
+func LoadCutoverShard(
+	ctx context.Context, store topology.Store, epoch uint64, name string,
+) (shard Shard, isFound bool, err error) {
 	return loadRecord[Shard](ctx, store, formatCutoverKey(epoch, name))
 }
 
@@ -54,7 +56,9 @@ func saveRecord(ctx context.Context, store topology.Store, key string, content a
 	return nil
 }
 
-func loadRecord[Content any](ctx context.Context, store topology.Store, key string) (content Content, isFound bool, err error) {
+func loadRecord[Content any](
+	ctx context.Context, store topology.Store, key string,
+) (content Content, isFound bool, err error) {
 	records, err := store.ListRecords(ctx, key, "", 1)
 	if err != nil || len(records) == 0 {
 		return content, false, err

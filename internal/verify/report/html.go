@@ -15,7 +15,9 @@ import (
 var pageSource string
 
 // A page ends with two comments: its Document in base64, and the signature of every preceding byte.
-var trailerPattern = regexp.MustCompile(`<!-- lagproof-document ([A-Za-z0-9+/=]+) -->\n(<!-- lagproof-signature ([0-9a-f]+) -->\n)$`)
+var trailerPattern = regexp.MustCompile(
+	`<!-- lagproof-document ([A-Za-z0-9+/=]+) -->\n(<!-- lagproof-signature ([0-9a-f]+) -->\n)$`,
+)
 
 // EncodeHTML returns report as a self-contained page, whose visible text is signed too.
 func EncodeHTML(report Report, key ed25519.PrivateKey) ([]byte, error) {

@@ -77,7 +77,8 @@ type Copy struct {
 	SchemaDigest string `json:"schema_digest,omitempty"`
 	// ScrubbedAt is the oldest time at which the rows were last read from storage.
 	ScrubbedAt time.Time `json:"scrubbed_at,omitzero"`
-	// ScrubAgeSeconds is the time from ScrubbedAt to the checkpoint. It is nil if the rows have not been read since a failover.
+	// ScrubAgeSeconds is the time from ScrubbedAt to the checkpoint. It is nil if the rows have not been read since a
+	// failover.
 	ScrubAgeSeconds *int64 `json:"scrub_age_seconds"`
 	// PendingReason says why the copy has no digests.
 	PendingReason string `json:"pending_reason,omitempty"`
@@ -99,12 +100,14 @@ func NewShard(name string, record verdict.Record, excluded []string) Shard {
 	decision := record.Decide()
 	shard := Shard{
 		Name: name, Epoch: record.Epoch, PrimarySite: record.PrimarySite, Position: record.Position, Excluded: excluded,
-		SealedAt: record.Checkpoints[record.PrimarySite].SealedAt.UTC(), Verdict: decision.Verdict, Reason: decision.Reason,
+		SealedAt: record.Checkpoints[record.PrimarySite].SealedAt.UTC(), Verdict: decision.Verdict,
+		Reason: decision.Reason,
 	}
 	for _, site := range record.Sites {
 		checkpoint := record.Checkpoints[site]
 		shard.Copies = append(shard.Copies, NewCopy(site, digest.TableSummary{
-			Root: checkpoint.Root, SchemaDigest: checkpoint.SchemaDigest, ScrubbedAt: checkpoint.ScrubbedAt, PendingReason: record.GetPendingReason(site),
+			Root: checkpoint.Root, SchemaDigest: checkpoint.SchemaDigest, ScrubbedAt: checkpoint.ScrubbedAt,
+			PendingReason: record.GetPendingReason(site),
 		}))
 	}
 	return shard
@@ -122,7 +125,8 @@ func NewTables(sites []string, digestsBySite map[string]map[string]Copy) []Table
 		for _, site := range sites {
 			digests, isComparable := digestsBySite[site]
 			tableCopy := digests[name]
-			if tableCopy.Site = site; !isComparable {
+			tableCopy.Site = site
+			if !isComparable {
 				tableCopy.PendingReason = "the copy was not compared"
 			}
 			table.Copies = append(table.Copies, tableCopy)
@@ -144,7 +148,10 @@ func New(scope Scope, shards []Shard) Report {
 		}
 	}
 	slices.Sort(excluded)
-	report := Report{Version: formatVersion, CreatedAt: time.Now().UTC(), Scope: scope, Excluded: slices.Compact(excluded), Shards: shards}
+	report := Report{
+		Version: formatVersion, CreatedAt: time.Now().UTC(), Scope: scope, Excluded: slices.Compact(excluded),
+		Shards: shards,
+	}
 	report.Verdict = report.combineVerdicts()
 	return report
 }
@@ -210,7 +217,8 @@ func (r Report) checkVerdicts() error {
 				expected = verdict.Match
 			}
 			if table.Verdict != expected {
-				return fmt.Errorf("table %s of shard %s has verdict %s, but its evidence gives %s", table.Name, shard.Name, table.Verdict, expected)
+				return fmt.Errorf("table %s of shard %s has verdict %s, but its evidence gives %s",
+					table.Name, shard.Name, table.Verdict, expected)
 			}
 		}
 	}

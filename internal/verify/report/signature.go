@@ -46,7 +46,9 @@ func EncodeJSON(report Report, key ed25519.PrivateKey) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	document := Document{Report: content, PublicKey: FormatPublicKey(key), Signature: hex.EncodeToString(ed25519.Sign(key, content))}
+	document := Document{
+		Report: content, PublicKey: FormatPublicKey(key), Signature: hex.EncodeToString(ed25519.Sign(key, content)),
+	}
 	encoded, err := json.MarshalIndent(document, "", "  ")
 	return append(encoded, '\n'), err
 }

@@ -29,7 +29,9 @@ const generateEndpoint rpc.Endpoint[generateRequest, generateResponse] = "/scrub
 // maxGenerateRequestSize is the size of the inputs at which they are sent.
 const maxGenerateRequestSize = 1 << 20
 
-var errGeneratesOtherValue = errors.New("a stored generated column differs from what the primary computes for the same row")
+var errGeneratesOtherValue = errors.New(
+	"a stored generated column differs from what the primary computes for the same row",
+)
 
 //go:embed generated_check.sql
 var generatedCheckSQL string
@@ -55,7 +57,8 @@ type generation struct {
 
 func loadGeneration(ctx context.Context, conn *pgx.Conn, table *catalog.Table) (generation, error) {
 	var loaded generation
-	err := conn.QueryRow(ctx, generatedCheckSQL, table.OID).Scan(&loaded.storedSQL, &loaded.computedSQL, &loaded.inputNames)
+	err := conn.QueryRow(ctx, generatedCheckSQL, table.OID).Scan(&loaded.storedSQL,
+		&loaded.computedSQL, &loaded.inputNames)
 	if errors.Is(err, pgx.ErrNoRows) {
 		err = nil
 	}
@@ -75,7 +78,9 @@ type generatedChecker struct {
 
 // newGeneratedChecker makes reader return the last value that addRow needs. It returns nil for a table
 // without stored generated columns.
-func (s *tableScrubber) newGeneratedChecker(ctx context.Context, conn *pgx.Conn, reader *snapshot.Reader) (*generatedChecker, error) {
+func (s *tableScrubber) newGeneratedChecker(
+	ctx context.Context, conn *pgx.Conn, reader *snapshot.Reader,
+) (*generatedChecker, error) {
 	if !s.table.HasGeneratedColumns() {
 		return nil, nil
 	}
@@ -88,8 +93,10 @@ func (s *tableScrubber) newGeneratedChecker(ctx context.Context, conn *pgx.Conn,
 	checker := &generatedChecker{tableScrubber: s, request: generateRequest{SchemaDigest: s.table.SchemaDigest}}
 	// The key names a differing row, and the first column gives rows to an expression without inputs.
 	for index, column := range reader.Columns {
-		if index == 0 || slices.Contains(loaded.inputNames, column.Name) || slices.Contains(s.table.Catalog.KeyColumns, column.Name) {
-			checker.inputIndexes, checker.request.ColumnNames = append(checker.inputIndexes, index), append(checker.request.ColumnNames, column.Name)
+		if index == 0 || slices.Contains(loaded.inputNames, column.Name) ||
+			slices.Contains(s.table.Catalog.KeyColumns, column.Name) {
+			checker.inputIndexes, checker.request.ColumnNames =
+				append(checker.inputIndexes, index), append(checker.request.ColumnNames, column.Name)
 		}
 	}
 	return checker, nil
@@ -111,7 +118,8 @@ func (c *generatedChecker) addRow(ctx context.Context, chunk *digestindex.Chunk,
 	}
 	row := change.AppendTuple(nil, inputs...)
 	c.request.Rows, c.digests = append(c.request.Rows, row), append(c.digests, rowhash.HashBytes(checked[1:]))
-	if c.requestSize += len(row); c.requestSize < maxGenerateRequestSize {
+	c.requestSize += len(row)
+	if c.requestSize < maxGenerateRequestSize {
 		return nil
 	}
 	return c.compareWithPrimary(ctx)
@@ -153,7 +161,9 @@ func (s *Service) findTable(ctx context.Context, schemaDigest rowhash.Digest) (*
 	// A replica can replay DDL before the primary's hasher has seen it.
 	for isCurrent := false; err == nil; isCurrent, err = true, s.hasher.WaitUntilCurrent(ctx) {
 		tables, hasCurrentCatalog := index.GetTables()
-		switch position := slices.IndexFunc(tables, func(table digestindex.Table) bool { return table.SchemaDigest == schemaDigest }); {
+		switch position := slices.IndexFunc(tables, func(table digestindex.Table) bool {
+			return table.SchemaDigest == schemaDigest
+		}); {
 		case !hasCurrentCatalog:
 			return nil, errCatalogIsStale
 		case position >= 0:

@@ -181,7 +181,9 @@ func (c *indexChecker) checkRebuildAllowed(record *indexRecord) error {
 }
 
 // processIndex makes one attempt. It records a failure that concerns only this index, and returns any other.
-func (c *indexChecker) processIndex(ctx context.Context, record *indexRecord, heap heapSummary, server serverStorage) error {
+func (c *indexChecker) processIndex(
+	ctx context.Context, record *indexRecord, heap heapSummary, server serverStorage,
+) error {
 	if err := c.openSession(ctx); err != nil {
 		return err
 	}
@@ -261,7 +263,8 @@ func (c *indexChecker) rebuildIndex(ctx context.Context, record *indexRecord, he
 	if err := c.save(); err != nil {
 		return err
 	}
-	c.service.env.Logger.Info("rebuilding an index", "index", record.Name, "reason", cmp.Or(record.limitation, "it is damaged"))
+	c.service.env.Logger.Info("rebuilding an index",
+		"index", record.Name, "reason", cmp.Or(record.limitation, "it is damaged"))
 	startTime := time.Now()
 	if err := c.session.rebuildIndex(ctx, record.indexDefinition); err != nil {
 		return err
@@ -315,7 +318,8 @@ func (c *indexChecker) listFindings(polled *request) (findings []IndexFinding, i
 	for _, record := range c.state.Indexes {
 		isRebuilt := !c.rebuildTimes[record.Name].Before(polled.startTime)
 		finding := IndexFinding{
-			Name: record.Name, IsDamaged: record.IsDamaged || isRebuilt, IsRebuilt: isRebuilt, Reason: cmp.Or(record.failure, record.limitation),
+			Name: record.Name, IsDamaged: record.IsDamaged || isRebuilt, IsRebuilt: isRebuilt,
+			Reason: cmp.Or(record.failure, record.limitation),
 		}
 		switch {
 		case polled.excludesName(record.Table):

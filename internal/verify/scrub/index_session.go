@@ -20,7 +20,8 @@ const lockPollInterval = 100 * time.Millisecond
 var errYieldedLock = errors.New("interrupted for a session that waited for the table's lock")
 
 const (
-	// findCheckFunctionSQL finds bt_index_check(index, heapallindexed) of extension amcheck, or lagproof's binding of it.
+	// findCheckFunctionSQL finds bt_index_check(index, heapallindexed) of extension amcheck, or lagproof's binding of
+	// it.
 	findCheckFunctionSQL = `
 		SELECT format('%s.%I', pronamespace::regnamespace, proname) FROM pg_proc
 		WHERE proname IN ('bt_index_check', 'check_btree') AND prosrc = 'bt_index_check' AND probin = '$libdir/amcheck'
@@ -99,7 +100,9 @@ func (s *indexSession) prepare(ctx context.Context) error {
 
 // waitForRate applies the operator's limit to the whole table beforehand, and returns the table's size. The governor
 // cannot pause a single statement, and would take bytes that nothing reads yet for harmless reads.
-func (s *indexSession) waitForRate(ctx context.Context, owner *scheduler, index indexDefinition) (sizeBytes int64, err error) {
+func (s *indexSession) waitForRate(
+	ctx context.Context, owner *scheduler, index indexDefinition,
+) (sizeBytes int64, err error) {
 	const sizeSQL = "SELECT coalesce(pg_relation_size($1::oid), 0), coalesce(pg_relation_size($2::oid), 0)"
 	var indexBytes int64
 	if err := s.conn.QueryRow(ctx, sizeSQL, index.TableOID, index.OID).Scan(&sizeBytes, &indexBytes); err != nil {
@@ -117,7 +120,9 @@ func (s *indexSession) hasIndexFile(ctx context.Context, file indexFile) (isPres
 
 // checkIndex verifies the structure of a B-tree, and that it has an entry for every row of its table.
 func (s *indexSession) checkIndex(ctx context.Context, index indexDefinition) error {
-	return s.runYielding(ctx, index, fmt.Sprintf("SELECT %s(%d::pg_catalog.regclass, true)", s.checkFunction, index.OID))
+	return s.runYielding(
+		ctx, index, fmt.Sprintf("SELECT %s(%d::pg_catalog.regclass, true)", s.checkFunction, index.OID),
+	)
 }
 
 // rebuildIndex blocks no reader or writer, unless the index belongs to an exclusion constraint.

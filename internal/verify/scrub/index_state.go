@@ -17,7 +17,8 @@ import (
 
 const indexFileName = "indexes.json"
 
-// listIndexesSQL returns the columns of indexDefinition, and locks nothing. The heap scrub reads through each TOAST index.
+// listIndexesSQL returns the columns of indexDefinition, and locks nothing. The heap scrub reads through each TOAST
+// index.
 const listIndexesSQL = `
 	SELECT indexrelid, index.relfilenode, indexrelid::regclass::text, indrelid, nspname, heap.relname, amname, indisexclusion
 	FROM pg_index JOIN pg_class AS index ON index.oid = indexrelid JOIN pg_class AS heap ON heap.oid = indrelid
@@ -79,7 +80,8 @@ type IndexFinding struct {
 func queryIndexes(ctx context.Context, querier postgres.Querier, tableOID uint32) ([]indexDefinition, error) {
 	rows, _ := querier.Query(ctx, listIndexesSQL, pgx.QueryExecModeDescribeExec, tableOID)
 	indexes, err := pgx.CollectRows(rows, func(row pgx.CollectableRow) (index indexDefinition, err error) {
-		err = row.Scan(&index.OID, &index.FileNode, &index.Name, &index.TableOID, &index.Table.Schema, &index.Table.Table,
+		err = row.Scan(&index.OID, &index.FileNode, &index.Name, &index.TableOID, &index.Table.Schema,
+			&index.Table.Table,
 			&index.AccessMethod, &index.IsExclusion)
 		return index, err
 	})
@@ -91,7 +93,9 @@ func queryIndexes(ctx context.Context, querier postgres.Querier, tableOID uint32
 
 func (s *Service) listIndexes(ctx context.Context) ([]indexDefinition, error) {
 	indexes, err := queryIndexes(ctx, s.pool, 0)
-	isExcluded := func(index indexDefinition) bool { return catalog.IsExcluded(s.env.Config.Schema.Exclude, index.Table) }
+	isExcluded := func(index indexDefinition) bool {
+		return catalog.IsExcluded(s.env.Config.Schema.Exclude, index.Table)
+	}
 	return slices.DeleteFunc(indexes, isExcluded), err
 }
 
@@ -120,7 +124,8 @@ func (r *indexRecord) hasEvidence(server serverStorage, maxAge time.Duration) bo
 	return !r.IsDamaged && server.isCoveredBy(r.VerifiedAt) && time.Since(r.VerifiedAt) < maxAge
 }
 
-// awaitsAttempt exempts an index that was built after requestTime, or else frequent TRUNCATE could keep a request from ending.
+// awaitsAttempt exempts an index that was built after requestTime, or else frequent TRUNCATE could keep a request from
+// ending.
 func (r *indexRecord) awaitsAttempt(requestTime time.Time) bool {
 	isNew := !r.VerifiedAt.Before(requestTime) && !r.VerifiedAt.After(time.Now())
 	return r.attemptTime.Before(requestTime) && !isNew
@@ -132,11 +137,13 @@ func (r *indexRecord) getConditionName() string {
 
 func (r *indexRecord) describeDamage() readiness.Condition {
 	condition := readiness.Condition{
-		Kind: readiness.KindIndex, IsTargetOnly: true, Message: "index " + r.Name + " is damaged", Remedy: "wait while it is rebuilt",
+		Kind: readiness.KindIndex, IsTargetOnly: true, Message: "index " + r.Name + " is damaged",
+		Remedy: "wait while it is rebuilt",
 	}
 	if r.failure != "" {
 		condition.Message += " and is not rebuilt: " + r.failure
-		condition.Remedy = "run lagproof repair if its table has a mismatch, or else REINDEX INDEX CONCURRENTLY " + r.Name + " on that server"
+		condition.Remedy = "run lagproof repair if its table has a mismatch, or else REINDEX INDEX CONCURRENTLY " +
+			r.Name + " on that server"
 	}
 	return condition
 }
@@ -158,7 +165,8 @@ func (s *indexState) listConditions(server serverStorage, maxAge time.Duration) 
 	if len(uncheckedNames) > 0 {
 		conditions = append(conditions, readiness.Condition{
 			Kind: readiness.KindIndex, IsTargetOnly: true, Remedy: "wait for the scrub",
-			Message: fmt.Sprintf("the scrub has yet to check %s, such as %s", english.Plural(len(uncheckedNames), "index", "indexes"), uncheckedNames[0]),
+			Message: fmt.Sprintf("the scrub has yet to check %s, such as %s",
+				english.Plural(len(uncheckedNames), "index", "indexes"), uncheckedNames[0]),
 		})
 	}
 	return conditions
@@ -168,11 +176,14 @@ func (r *indexRecord) describeLimitation() readiness.Condition {
 	condition := readiness.Condition{Kind: readiness.KindIndex, IsTargetOnly: true, Name: r.getConditionName()}
 	switch {
 	case r.limitation == "":
-		condition.Message, condition.Remedy = fmt.Sprintf("the check of index %s failed: %s", r.Name, r.failure), "wait for the next attempt"
+		condition.Message, condition.Remedy =
+			fmt.Sprintf("the check of index %s failed: %s", r.Name, r.failure), "wait for the next attempt"
 	case r.failure == "":
-		condition.Message, condition.Remedy = fmt.Sprintf("index %s cannot be checked, because %s", r.Name, r.limitation), "wait while it is rebuilt"
+		condition.Message, condition.Remedy = fmt.Sprintf("index %s cannot be checked, because %s",
+			r.Name, r.limitation), "wait while it is rebuilt"
 	default:
-		condition.Message = fmt.Sprintf("index %s cannot be checked, because %s, and is not rebuilt: %s", r.Name, r.limitation, r.failure)
+		condition.Message = fmt.Sprintf("index %s cannot be checked, because %s, and is not rebuilt: %s",
+			r.Name, r.limitation, r.failure)
 		condition.Remedy = "run REINDEX INDEX " + r.Name + " on that server"
 	}
 	return condition

@@ -54,7 +54,8 @@ func (s *tableScrubber) runPass(ctx context.Context, requiredPass uint32) error 
 	}
 	if rowCount := table.CorrectionCount - s.table.CorrectionCount; rowCount > 0 || table.Pass.UnreadablePageCount > 0 {
 		s.service.env.Logger.Error("the scrub found storage damage",
-			"table", table.Catalog.Name.String(), "row_count", rowCount, "unreadable_page_count", table.Pass.UnreadablePageCount)
+			"table", table.Catalog.Name.String(), "row_count", rowCount,
+			"unreadable_page_count", table.Pass.UnreadablePageCount)
 	}
 	if table.ScrubbedAt.IsZero() {
 		return fmt.Errorf("table %s: %w", table.Catalog.Name, errUnreadablePages)
@@ -98,7 +99,8 @@ func (s *tableScrubber) readPendingPages(ctx context.Context, pass digestindex.P
 		group.SetLimit(chunksPerWorker)
 	}
 	for pages, byteCount := range s.splitPages(pass) {
-		if s.waitForRate(groupContext, byteCount, s.isBackground) != nil || s.chunkSlots.Acquire(groupContext, 1) != nil {
+		if s.waitForRate(groupContext, byteCount, s.isBackground) != nil ||
+			s.chunkSlots.Acquire(groupContext, 1) != nil {
 			break
 		}
 		group.Go(func() error {
@@ -120,7 +122,10 @@ func (s *tableScrubber) splitPages(pass digestindex.Pass) iter.Seq2[digestindex.
 			for pending.Start < pending.End {
 				maxPageCount := min(chunkSize/pageSize, chunkRowCount/cmp.Or(s.rowsPerPage.Load(), initialRowsPerPage))
 				pageCount := min(uint32(max(1, maxPageCount)), pending.End-pending.Start)
-				if !yield(digestindex.PageRange{Start: pending.Start, End: pending.Start + pageCount}, int64(pageCount)*pageSize) {
+				if !yield(
+					digestindex.PageRange{Start: pending.Start, End: pending.Start + pageCount},
+					int64(pageCount)*pageSize,
+				) {
 					return
 				}
 				pending.Start += pageCount
@@ -142,7 +147,9 @@ func (s *tableScrubber) readPages(ctx context.Context, pages digestindex.PageRan
 		}
 		return err
 	}
-	return s.runScan(ctx, read, func(scan *digestindex.Scan) error { return scan.MergePages(chunk, pages, unreadableCount) })
+	return s.runScan(ctx, read, func(scan *digestindex.Scan) error {
+		return scan.MergePages(chunk, pages, unreadableCount)
+	})
 }
 
 func (s *tableScrubber) readQueuedKeys(ctx context.Context) error {
@@ -180,7 +187,10 @@ func (s *tableScrubber) readKeylessTable(ctx context.Context) error {
 			if err != nil {
 				return err
 			}
-			if err := errors.Join(reader.scan.MergePages(chunk, pages, unreadableCount), s.foregroundLimiter.WaitForBytes(ctx, int(byteCount))); err != nil {
+			if err := errors.Join(
+				reader.scan.MergePages(chunk, pages, unreadableCount),
+				s.foregroundLimiter.WaitForBytes(ctx, int(byteCount)),
+			); err != nil {
 				return err
 			}
 		}

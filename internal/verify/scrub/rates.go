@@ -33,7 +33,9 @@ type rates struct {
 
 func newRates(service *Service) *rates {
 	created := &rates{service: service}
-	created.foregroundLimiter = throttle.NewLimiter(func() int64 { return created.getRate(int64(service.env.Config.Scrub.ForegroundRate)) })
+	created.foregroundLimiter = throttle.NewLimiter(func() int64 {
+		return created.getRate(int64(service.env.Config.Scrub.ForegroundRate))
+	})
 	created.backgroundLimiter = throttle.NewLimiter(func() int64 {
 		if status, _ := service.status.Get(); status.TotalBytes <= smallCopySize {
 			return cmp.Or(created.getBackgroundRate(), smallCopyRate)
@@ -51,12 +53,14 @@ func (r *rates) getRate(configuredRate int64) int64 {
 
 func (r *rates) getBackgroundRate() int64 { return r.getRate(int64(r.service.env.Config.Scrub.Rate)) }
 
-// getPassInterval returns the time between the starts of two continuous passes, if one over all tables takes roundDuration.
+// getPassInterval returns the time between the starts of two continuous passes, if one over all tables takes
+// roundDuration.
 func (r *rates) getPassInterval(roundDuration time.Duration) time.Duration {
 	settings := r.service.env.Config.Scrub
 	interval := min(settings.Interval, settings.MaxAge/passesPerMaxAge)
 	if r.getBackgroundRate() == 0 {
-		interval = max(interval, interval/tablesPerInterval*time.Duration(r.tableCount.Load()), roundIntervalFactor*roundDuration)
+		interval = max(interval, interval/tablesPerInterval*time.Duration(r.tableCount.Load()),
+			roundIntervalFactor*roundDuration)
 	}
 	return min(interval, settings.MaxAge/passesPerMaxAge)
 }

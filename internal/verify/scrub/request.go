@@ -51,7 +51,8 @@ type TableDamage struct {
 	Table change.TableName `json:"table"`
 	// NewRowCount is the number of stored rows that differed from the index.
 	NewRowCount int64 `json:"new_row_count"`
-	// KnownRowCount is the number of rows that this or an earlier pass found damaged, and that have not been written since.
+	// KnownRowCount is the number of rows that this or an earlier pass found damaged, and that have not been written
+	// since.
 	KnownRowCount       int64 `json:"known_row_count"`
 	UnreadablePageCount int64 `json:"unreadable_page_count"`
 }
@@ -124,10 +125,12 @@ func (s *scheduler) addRequest(received Request) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	tables, hasCurrentCatalog := s.index.GetTables()
-	if tables = slices.DeleteFunc(tables, received.excludesTable); !hasCurrentCatalog {
+	tables = slices.DeleteFunc(tables, received.excludesTable)
+	if !hasCurrentCatalog {
 		return errCatalogIsStale
 	} else if received.Table != "" && len(tables) == 0 {
-		return rpc.Errorf(rpc.CodeInvalid, "%s is not a migrated table; name a table or leaf partition as schema.table", received.Table)
+		return rpc.Errorf(rpc.CodeInvalid, "%s is not a migrated table; name a table or leaf partition as schema.table",
+			received.Table)
 	}
 	added := &request{
 		Request: received, startTime: time.Now(), lastCallTime: time.Now(),
@@ -211,7 +214,8 @@ func (r *request) update(tables []digestindex.Table, hasCurrentCatalog bool) {
 		if r.excludesTable(table) {
 			continue
 		}
-		hasStarted, hasEnded := table.Pass.Number >= r.requiredPasses[table.ID], table.Pass.Stage == digestindex.StageEnded
+		hasStarted, hasEnded :=
+			table.Pass.Number >= r.requiredPasses[table.ID], table.Pass.Stage == digestindex.StageEnded
 		if hasStarted && hasEnded && (table.QueuedCount == 0 || !table.IsBuilt) {
 			delete(r.requiredPasses, table.ID)
 		}

@@ -31,7 +31,9 @@ type scanReader struct {
 
 // runScan calls read in a snapshot, and merge once the feed has passed that snapshot. It repeats both
 // while the index rejects the snapshot.
-func (s *tableScrubber) runScan(ctx context.Context, read func(*scanReader) error, merge func(*digestindex.Scan) error) error {
+func (s *tableScrubber) runScan(
+	ctx context.Context, read func(*scanReader) error, merge func(*digestindex.Scan) error,
+) error {
 	for delay := time.Duration(0); ; delay = min(delay+time.Millisecond, maxRetryDelay) {
 		if err := s.tryScan(ctx, read, merge); !errors.Is(err, digestindex.ErrSnapshotTooOld) {
 			return err
@@ -42,7 +44,9 @@ func (s *tableScrubber) runScan(ctx context.Context, read func(*scanReader) erro
 	}
 }
 
-func (s *tableScrubber) tryScan(ctx context.Context, read func(*scanReader) error, merge func(*digestindex.Scan) error) error {
+func (s *tableScrubber) tryScan(
+	ctx context.Context, read func(*scanReader) error, merge func(*digestindex.Scan) error,
+) error {
 	var scan *digestindex.Scan
 	barrier := s.service.hasher.NewBarrier()
 	defer barrier.Close()
@@ -112,7 +116,9 @@ func (r *scanReader) getRowHandler(ctx context.Context, chunk *digestindex.Chunk
 	return chunk.AddRow
 }
 
-func (r *scanReader) readPages(ctx context.Context, pages digestindex.PageRange) (chunk *digestindex.Chunk, unreadableCount int, err error) {
+func (r *scanReader) readPages(
+	ctx context.Context, pages digestindex.PageRange,
+) (chunk *digestindex.Chunk, unreadableCount int, err error) {
 	if chunk, err = digestindex.NewChunk(r.table); err != nil {
 		return nil, 0, err
 	}
@@ -125,13 +131,19 @@ func (r *scanReader) readPages(ctx context.Context, pages digestindex.PageRange)
 }
 
 // readKeys reads through the key's index or, if bypassesIndex, through the whole heap.
-func (r *scanReader) readKeys(ctx context.Context, keys []change.Tuple, bypassesIndex bool) (*digestindex.Chunk, error) {
+func (r *scanReader) readKeys(
+	ctx context.Context, keys []change.Tuple, bypassesIndex bool,
+) (*digestindex.Chunk, error) {
 	chunk, err := digestindex.NewChunk(r.table)
 	if err == nil {
 		err = r.scan.LimitToKeys(keys)
 	}
 	if err == nil && bypassesIndex {
-		_, err = r.conn.Exec(ctx, "SET LOCAL enable_seqscan = on; SET LOCAL enable_indexscan = off; SET LOCAL enable_bitmapscan = off; SAVEPOINT scrub")
+		_, err = r.conn.Exec(
+			ctx,
+			"SET LOCAL enable_seqscan = on; SET LOCAL enable_indexscan = off; SET LOCAL enable_bitmapscan = off; "+
+				"SAVEPOINT scrub",
+		)
 	}
 	if err != nil {
 		return nil, err
@@ -153,7 +165,9 @@ func (r *scanReader) readKeys(ctx context.Context, keys []change.Tuple, bypasses
 
 // readBisecting calls read, which adds rows to chunk, for the elements in [start, end). It halves an
 // interval that fails because of damage, and returns the single elements that still fail.
-func (r *scanReader) readBisecting(ctx context.Context, chunk *digestindex.Chunk, start, end int, read func(start, end int) error) ([]int, error) {
+func (r *scanReader) readBisecting(
+	ctx context.Context, chunk *digestindex.Chunk, start, end int, read func(start, end int) error,
+) ([]int, error) {
 	rowCount := chunk.GetRowCount()
 	readError := read(start, end)
 	if !isDamage(readError) {

@@ -130,7 +130,9 @@ func (s *scheduler) schedule(ctx context.Context) time.Duration {
 			cancel()
 		}
 	}
-	maps.DeleteFunc(s.failures, func(failed job, _ failure) bool { return !slices.Contains(s.waiting[failed.kind], failed) })
+	maps.DeleteFunc(s.failures, func(failed job, _ failure) bool {
+		return !slices.Contains(s.waiting[failed.kind], failed)
+	})
 	for kind := range jobKindCount {
 		s.waiting[kind] = slices.DeleteFunc(s.waiting[kind], func(needed job) bool { return !s.canStartLocked(needed) })
 		s.startWaitingJobsLocked(ctx, kind)
@@ -171,7 +173,9 @@ func (s *scheduler) listJobsLocked(tables []digestindex.Table) (jobs [jobKindCou
 		}
 	}
 	for kind := range jobKindCount {
-		slices.SortFunc(selected[kind], func(a, b *digestindex.Table) int { return a.Pass.StartedAt.Compare(b.Pass.StartedAt) })
+		slices.SortFunc(selected[kind], func(a, b *digestindex.Table) int {
+			return a.Pass.StartedAt.Compare(b.Pass.StartedAt)
+		})
 		for _, table := range selected[kind] {
 			jobs[kind] = append(jobs[kind], job{table.ID, kind})
 		}
@@ -183,12 +187,14 @@ func (s *scheduler) listJobsLocked(tables []digestindex.Table) (jobs [jobKindCou
 // met an unreadable page on this server is repeated only by the continuous scrub.
 func (s *scheduler) awaitsPassLocked(table digestindex.Table) bool {
 	server, _ := s.service.server.Get()
-	hasFailed := table.Pass.Stage == digestindex.StageEnded && table.Pass.UnreadablePageCount > 0 && server.isCoveredBy(table.Pass.StartedAt)
+	hasFailed := table.Pass.Stage == digestindex.StageEnded && table.Pass.UnreadablePageCount > 0 &&
+		server.isCoveredBy(table.Pass.StartedAt)
 	isOutdated := server.Identity != "" && !server.isCoveredBy(table.ScrubbedAt) && !hasFailed
 	return table.Gap.IsOpen() || table.ScrubbedAt.IsZero() || isOutdated || s.getRequiredPassLocked(table.ID) > 0
 }
 
-// isDueLocked reports whether the continuous scrub has work on table. A start in the future means that the clock has jumped.
+// isDueLocked reports whether the continuous scrub has work on table. A start in the future means that the clock has
+// jumped.
 func (s *scheduler) isDueLocked(table digestindex.Table) bool {
 	age := time.Since(table.Pass.StartedAt.Round(0))
 	return table.Pass.Stage != digestindex.StageEnded || age.Abs() >= s.getPassInterval(s.roundDuration)
@@ -219,7 +225,8 @@ func (s *scheduler) describeHeaps() (heaps map[uint32]heapSummary, hasCurrentCat
 	for _, table := range tables {
 		hasUnreadablePages := table.Pass.UnreadablePageCount > 0
 		heaps[table.Catalog.OID] = heapSummary{
-			awaitsPass: s.awaitsPassLocked(table) && !hasUnreadablePages, hasDamagedRows: table.DamagedCount > 0, hasUnreadablePages: hasUnreadablePages,
+			awaitsPass: s.awaitsPassLocked(table) && !hasUnreadablePages, hasDamagedRows: table.DamagedCount > 0,
+			hasUnreadablePages: hasUnreadablePages,
 		}
 	}
 	return heaps, hasCurrentCatalog

@@ -50,7 +50,9 @@ func New(env *host.Environment, copyHasher *hasher.Service, governor *throttle.G
 	if err != nil {
 		return nil, err
 	}
-	service := &Service{env: env, hasher: copyHasher, pool: pool, governor: governor, directory: directory, addresses: addresses}
+	service := &Service{
+		env: env, hasher: copyHasher, pool: pool, governor: governor, directory: directory, addresses: addresses,
+	}
 	service.registerMetrics()
 	RunEndpoint.Handle(env.Server, service.handleRequest)
 	generateEndpoint.Handle(env.Server, service.generateValues)

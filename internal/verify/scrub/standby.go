@@ -141,7 +141,9 @@ func newStandbyScrubbers(owner *scheduler) (scrubbers []*standbyScrubber) {
 		return nil
 	}
 	for _, address := range owner.service.addresses {
-		scrubber := &standbyScrubber{scheduler: owner, service: owner.service, address: address, err: postgres.ErrNotStandby}
+		scrubber := &standbyScrubber{
+			scheduler: owner, service: owner.service, address: address, err: postgres.ErrNotStandby,
+		}
 		if !owner.service.loadState(scrubber.getFileName(), &scrubber.tables) || scrubber.tables == nil {
 			scrubber.tables = map[uint32]standbyTable{}
 		}
@@ -209,7 +211,9 @@ func (s *standbyScrubber) adoptTables(tables []digestindex.Table) {
 	for _, table := range tables {
 		record := s.tables[table.Catalog.OID]
 		if record.FileNode != table.FileNode {
-			record = standbyTable{FileNode: table.FileNode, ComparedAt: s.adoptionTime, IndexesCheckedAt: s.adoptionTime}
+			record = standbyTable{
+				FileNode: table.FileNode, ComparedAt: s.adoptionTime, IndexesCheckedAt: s.adoptionTime,
+			}
 		}
 		record.Name = table.Catalog.Name.SQL()
 		adopted[table.Catalog.OID] = record
@@ -265,7 +269,9 @@ func (s *standbyScrubber) compareTables(ctx context.Context, tables []digestinde
 }
 
 // compareTable continues the table's comparison, and begins it anew for a later request.
-func (s *standbyScrubber) compareTable(ctx context.Context, checker *standbyIndexChecker, table digestindex.Table) error {
+func (s *standbyScrubber) compareTable(
+	ctx context.Context, checker *standbyIndexChecker, table digestindex.Table,
+) error {
 	comparer := checker.comparer
 	table, err := s.scheduler.index.GetTable(table.ID)
 	if err != nil {
@@ -291,7 +297,9 @@ func (s *standbyScrubber) compareTable(ctx context.Context, checker *standbyInde
 			break
 		}
 		pages := digestindex.PageRange{Start: record.NextPage, End: min(pageCount, record.NextPage+chunkPageCount)}
-		if err := s.scheduler.waitForRate(ctx, int64(pages.End-pages.Start)*pageSize, !s.isRequested(table)); err != nil {
+		if err := s.scheduler.waitForRate(
+			ctx, int64(pages.End-pages.Start)*pageSize, !s.isRequested(table),
+		); err != nil {
 			return err
 		}
 		rowCount, err := comparer.comparePages(ctx, definition, pages)
@@ -310,7 +318,8 @@ func (s *standbyScrubber) compareTable(ctx context.Context, checker *standbyInde
 			return err
 		}
 	}
-	record.ComparedAt, record.DamagedRowCount, record.StartedAt = record.StartedAt, record.DifferingRowCount, time.Time{}
+	record.ComparedAt, record.DamagedRowCount, record.StartedAt =
+		record.StartedAt, record.DifferingRowCount, time.Time{}
 	defer storeRecord()
 	if record.DamagedRowCount > 0 && record.precedesRepair(table) {
 		err := s.rewriteTable(ctx, definition.Name)
@@ -355,7 +364,9 @@ func loadCurrentTable(ctx context.Context, comparer *pageComparer, table digesti
 
 // attributeDifferences returns rowCount if a new pass proves the leader intact. Otherwise the damage may be
 // the leader's, which is a mismatch, and the result is 0.
-func (s *standbyScrubber) attributeDifferences(ctx context.Context, before digestindex.Table, rowCount int64) (int64, error) {
+func (s *standbyScrubber) attributeDifferences(
+	ctx context.Context, before digestindex.Table, rowCount int64,
+) (int64, error) {
 	if err := s.service.ScrubTable(ctx, before.Catalog.Name); err != nil {
 		return 0, err
 	}
@@ -363,10 +374,12 @@ func (s *standbyScrubber) attributeDifferences(ctx context.Context, before diges
 	if err != nil {
 		return 0, errTableChanged
 	}
-	if before.DamagedCount+after.DamagedCount+after.Pass.UnreadablePageCount > 0 || after.CorrectionCount != before.CorrectionCount {
+	if before.DamagedCount+after.DamagedCount+after.Pass.UnreadablePageCount > 0 ||
+		after.CorrectionCount != before.CorrectionCount {
 		return 0, nil
 	}
-	s.service.env.Logger.Error("the scrub found damage on a standby", "address", s.address, "table", before.Catalog.Name.String(), "row_count", rowCount)
+	s.service.env.Logger.Error("the scrub found damage on a standby",
+		"address", s.address, "table", before.Catalog.Name.String(), "row_count", rowCount)
 	return rowCount, nil
 }
 

@@ -41,7 +41,9 @@ type pageComparer struct {
 
 // comparePages returns the number of rows that differ. A version is visible for one interval of the WAL, so if
 // two reads of one server see it, a read of the other that lies between them in the WAL must see it too.
-func (c *pageComparer) comparePages(ctx context.Context, table *catalog.Table, pages digestindex.PageRange) (rowCount int64, err error) {
+func (c *pageComparer) comparePages(
+	ctx context.Context, table *catalog.Table, pages digestindex.PageRange,
+) (rowCount int64, err error) {
 	firstOfLeader, err := c.readLeader(ctx, table, pages)
 	if err != nil {
 		return 0, err
@@ -64,7 +66,9 @@ func (c *pageComparer) comparePages(ctx context.Context, table *catalog.Table, p
 	if err != nil {
 		return 0, err
 	}
-	return countDifferingRows([2]versionSet{firstOfLeader, secondOfLeader}, [2]versionSet{firstOfStandby, secondOfStandby}), nil
+	return countDifferingRows([2]versionSet{firstOfLeader, secondOfLeader}, [2]versionSet{
+		firstOfStandby, secondOfStandby,
+	}), nil
 }
 
 // countDifferingRows counts each ctid with a version that both reads of one server have, and no read of the other.
@@ -82,7 +86,9 @@ func countDifferingRows(leader, standby [2]versionSet) int64 {
 	return int64(len(differingIDs))
 }
 
-func (c *pageComparer) readLeader(ctx context.Context, table *catalog.Table, pages digestindex.PageRange) (versionSet, error) {
+func (c *pageComparer) readLeader(
+	ctx context.Context, table *catalog.Table, pages digestindex.PageRange,
+) (versionSet, error) {
 	versions, err := readVersions(ctx, c.leader, table, pages, false)
 	if isDamage(err) {
 		return nil, errLeaderIsDamaged
@@ -91,7 +97,9 @@ func (c *pageComparer) readLeader(ctx context.Context, table *catalog.Table, pag
 }
 
 // readStandbyAfterReplay returns no rows for pages of which one is unreadable.
-func (c *pageComparer) readStandbyAfterReplay(ctx context.Context, table *catalog.Table, pages digestindex.PageRange) (versionSet, error) {
+func (c *pageComparer) readStandbyAfterReplay(
+	ctx context.Context, table *catalog.Table, pages digestindex.PageRange,
+) (versionSet, error) {
 	if err := c.waitForReplay(ctx); err != nil {
 		return nil, err
 	}
@@ -154,7 +162,9 @@ func (c *pageComparer) pollUntil(ctx context.Context, isMet func() (bool, error)
 
 // readVersions hashes on the server. A standby cannot create the function through which the leader runs a table's
 // user code, so it changes its role instead.
-func readVersions(ctx context.Context, conn *pgx.Conn, table *catalog.Table, pages digestindex.PageRange, isStandby bool) (versionSet, error) {
+func readVersions(
+	ctx context.Context, conn *pgx.Conn, table *catalog.Table, pages digestindex.PageRange, isStandby bool,
+) (versionSet, error) {
 	query := fmt.Sprintf(`
 		SELECT concat_ws(' ', stored.ctid, stored.xmin, hashtextextended(textin(record_out(stored.*)), 0))
 		FROM ONLY %s AS stored WHERE ctid >= '(%d,0)' AND ctid < '(%d,0)'`, table.Name.SQL(), pages.Start, pages.End)

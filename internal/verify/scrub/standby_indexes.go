@@ -13,7 +13,8 @@ import (
 	"lagproof.dev/lagproof/internal/verify/digestindex"
 )
 
-// isReplayBlockedSQL is true while a standby's replay waits for a query, which it cancels after max_standby_streaming_delay.
+// isReplayBlockedSQL is true while a standby's replay waits for a query, which it cancels after
+// max_standby_streaming_delay.
 const isReplayBlockedSQL = `
 	SELECT EXISTS (
 		SELECT FROM pg_stat_activity
@@ -33,7 +34,8 @@ func (c *standbyIndexChecker) isDue(table digestindex.Table, record standbyTable
 		record.IndexesCheckedAt.Before(c.scrubber.scheduler.getRequestTime(table.Catalog.Name))
 }
 
-// checkTable updates the index fields of record. A check that would delay the standby's replay keeps its earlier result.
+// checkTable updates the index fields of record. A check that would delay the standby's replay keeps its earlier
+// result.
 func (c *standbyIndexChecker) checkTable(ctx context.Context, table digestindex.Table, record *standbyTable) error {
 	if !c.isDue(table, *record) {
 		return nil

@@ -43,7 +43,8 @@ func (s Status) ListConditions() []readiness.Condition { return s.Conditions }
 
 var (
 	notStartedCondition = readiness.Condition{
-		Kind: readiness.KindScrub, IsTargetOnly: true, Message: "the scrub has not examined the server yet", Remedy: "wait for it",
+		Kind: readiness.KindScrub, IsTargetOnly: true, Message: "the scrub has not examined the server yet",
+		Remedy: "wait for it",
 	}
 	restartedCondition = readiness.Condition{
 		Kind: readiness.KindScrub, IsTargetOnly: true, Remedy: "wait for the scrub",
@@ -111,7 +112,8 @@ func (s *scheduler) publishStatusLocked(tables []digestindex.Table) {
 		if index == 0 || table.ScrubbedAt.Before(status.ScrubbedAt) {
 			status.ScrubbedAt = table.ScrubbedAt
 		}
-		if status.oldestPassTime.IsZero() || !table.ScrubbedAt.IsZero() && table.ScrubbedAt.Before(status.oldestPassTime) {
+		if status.oldestPassTime.IsZero() ||
+			!table.ScrubbedAt.IsZero() && table.ScrubbedAt.Before(status.oldestPassTime) {
 			status.oldestPassTime = table.ScrubbedAt
 		}
 		if getRepairedCount(table) > 0 {
@@ -129,16 +131,21 @@ func (s *scheduler) publishStatusLocked(tables []digestindex.Table) {
 
 func (s *Service) registerMetrics() {
 	addGauge := func(name, help string, getValue func(Status) int64) {
-		promauto.With(s.env.Metrics).NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(getValue(s.GetStatus())) })
+		promauto.With(s.env.Metrics).NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 {
+			return float64(getValue(s.GetStatus()))
+		})
 	}
 	addGauge("lagproof_scrub_remaining_bytes", "Bytes that the current round of scrub passes has yet to read.",
 		func(status Status) int64 { return status.TotalBytes - status.ReadBytes })
-	addGauge("lagproof_scrub_oldest_pass_timestamp_seconds", "Start of the oldest complete pass of a table, or 0 if a table has none.",
+	addGauge("lagproof_scrub_oldest_pass_timestamp_seconds", "Start of the oldest complete pass of a table, "+
+		"or 0 if a table has none.",
 		func(status Status) int64 { return max(0, status.ScrubbedAt.Unix()) })
-	addGauge("lagproof_scrub_corrected_rows", "Stored rows that have differed from the digest index of the current tables.",
+	addGauge("lagproof_scrub_corrected_rows", "Stored rows that have differed from the digest index of the "+
+		"current tables.",
 		func(status Status) int64 { return status.CorrectionCount })
 	addGauge("lagproof_scrub_unreadable_pages", "Heap pages that the latest passes could not read.",
 		func(status Status) int64 { return status.UnreadablePageCount })
-	addGauge("lagproof_scrub_damaged_objects", "Damaged indexes of the copy, and damaged tables and indexes of its standbys.",
+	addGauge("lagproof_scrub_damaged_objects", "Damaged indexes of the copy, and damaged tables and indexes "+
+		"of its standbys.",
 		func(status Status) int64 { return int64(len(status.Warnings)) })
 }

@@ -88,7 +88,8 @@ func (r Record) compareSites(sites []string) Decision {
 			pendingReasons = append(pendingReasons, site+": "+reason)
 			continue
 		}
-		if scrubbedAt := r.Checkpoints[site].ScrubbedAt; len(comparableSites) == 0 || scrubbedAt.Before(decision.ScrubbedAt) {
+		scrubbedAt := r.Checkpoints[site].ScrubbedAt
+		if len(comparableSites) == 0 || scrubbedAt.Before(decision.ScrubbedAt) {
 			decision.ScrubbedAt = scrubbedAt
 		}
 		comparableSites = append(comparableSites, site)
@@ -98,7 +99,8 @@ func (r Record) compareSites(sites []string) Decision {
 	case len(decision.OutlierSites) > 0:
 		decision.Verdict, decision.Reason = Mismatch, "diverged: "+strings.Join(decision.OutlierSites, ", ")
 	case IsUndecidable(len(r.Sites)):
-		decision.Reason = "there is nothing to compare, because " + r.Sites[0] + " is the only site; add another with lagproof region add"
+		decision.Reason = "there is nothing to compare, because " + r.Sites[0] +
+			" is the only site; add another with lagproof region add"
 	case len(pendingReasons) > 0:
 		decision.Reason = strings.Join(pendingReasons, "; ")
 	case len(comparableSites) > 0:
@@ -134,7 +136,8 @@ func (r Record) findOutliers(sites []string) []string {
 		reference := r.Checkpoints[referenceSite]
 		var outliers []string
 		for _, site := range sites {
-			if checkpoint := r.Checkpoints[site]; checkpoint.Root != reference.Root || checkpoint.SchemaDigest != reference.SchemaDigest {
+			checkpoint := r.Checkpoints[site]
+			if checkpoint.Root != reference.Root || checkpoint.SchemaDigest != reference.SchemaDigest {
 				outliers = append(outliers, site)
 			}
 		}

@@ -38,8 +38,9 @@ func (l Lineage) WithUnnamedValues(values [][]byte) Lineage {
 
 func (l Lineage) countNamedAdditions() int { return len(l.Columns) - len(l.OriginalColumns) }
 
-// Evolve returns the lineage after each of oldNames became the corresponding element of newNames, whose further elements
-// were added with addedValues. The result is false if rows were hashed with other values for the unnamed columns.
+// Evolve returns the lineage after each of oldNames became the corresponding element of newNames, whose further
+// elements were added with addedValues. The result is false if rows were hashed with other values for the unnamed
+// columns.
 func (l Lineage) Evolve(oldNames, newNames []string, addedValues [][]byte) (Lineage, bool) {
 	unnamedValues := l.GetUnnamedValues()
 	sharedCount := min(len(unnamedValues), len(addedValues))

@@ -69,7 +69,8 @@ func (c *cursor) skipEndedPage() error {
 	if c.data.isValid || !c.index.isValid {
 		return nil
 	}
-	if c.index.advance(); !c.index.isValid {
+	c.index.advance()
+	if !c.index.isValid {
 		c.pageNumber++
 		if err := c.loadIndexPage(); err != nil {
 			return err
@@ -90,7 +91,8 @@ func (c *cursor) loadIndexPage() (err error) {
 
 func (c *cursor) loadDataPage() error {
 	c.isDataLoaded = true
-	if c.data.start(nil); !c.index.isValid {
+	c.data.start(nil)
+	if !c.index.isValid {
 		return nil
 	}
 	block, _ := decodeLocation(c.index.value)
@@ -123,7 +125,8 @@ func scanRuns(runs []*Run, lowerBound []byte, visit func(key, value []byte) erro
 			return err
 		}
 		for index := 1; index < len(cursors); index++ {
-			if order := bytes.Compare(first.data.key, cursors[index].data.key); order < 0 || order == 0 && first.rank > cursors[index].rank {
+			order := bytes.Compare(first.data.key, cursors[index].data.key)
+			if order < 0 || order == 0 && first.rank > cursors[index].rank {
 				break
 			}
 			cursors[index-1], cursors[index] = cursors[index], first

@@ -9,8 +9,8 @@ import (
 
 const (
 	filterBitsPerKey = 16
-	// maxFilterSize bounds the memory of a large run. If that leaves it fewer than minFilterBitsPerKey, each of its data
-	// pages has a filter instead, which is stored in the index page and so stays on disk.
+	// maxFilterSize bounds the memory of a large run. If that leaves it fewer than minFilterBitsPerKey, each of its
+	// data pages has a filter instead, which is stored in the index page and so stays on disk.
 	maxFilterSize        = 16 << 20
 	minFilterBitsPerKey  = 4
 	pageFilterBitsPerKey = 10

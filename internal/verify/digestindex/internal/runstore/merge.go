@@ -59,7 +59,8 @@ func (s *Store) mergeRuns(plan mergePlan) error {
 	}
 	merged, err := s.createRun(numbers, maxKeyCount, func(writer *runWriter) error {
 		return scanRuns(inputs, nil, func(key, value []byte) error {
-			if visitedCount++; visitedCount%checkInterval == 0 {
+			visitedCount++
+			if visitedCount%checkInterval == 0 {
 				if s.getFreeSpace() < plan.reserve {
 					return errNoSpace
 				}

@@ -8,9 +8,11 @@ import (
 const (
 	// minMergeLength spares small runs most of their rewrites.
 	minMergeLength = 4
-	// growthFactor trades fewer rewrites for more runs. It does not apply to the oldest run, which bounds the obsolete pairs.
+	// growthFactor trades fewer rewrites for more runs. It does not apply to the oldest run, which bounds the obsolete
+	// pairs.
 	growthFactor = 2
-	// Below scarceSpaceFactor times the live size of free space, all runs are merged once minObsoleteShare of them is obsolete.
+	// Below scarceSpaceFactor times the live size of free space, all runs are merged once minObsoleteShare of them is
+	// obsolete.
 	scarceSpaceFactor = 3
 	minObsoleteShare  = 0.125
 	// reserveShare of its output is the free space that a merge leaves on the disk.
@@ -36,9 +38,11 @@ func (s *Store) planMergeLocked() (plan mergePlan) {
 		}
 		isOutgrown := keyCount >= growthFactor*run.keyCount || index == 0 && keyCount >= run.keyCount
 		keyCount, size = keyCount+run.keyCount, size+run.size
-		liveShare := float64(s.liveKeyCount+1) / float64(keyCount+1) * math.Pow(estimateGrowth, float64(run.abandonedMergeCount))
+		liveShare := float64(s.liveKeyCount+1) / float64(keyCount+1) * math.Pow(estimateGrowth,
+			float64(run.abandonedMergeCount))
 		outputSize, length := float64(size)*min(1, liveShare), len(s.runs)-index
-		isUrgent := index == 0 && length > 1 && liveShare <= 1-minObsoleteShare && freeSpace < scarceSpaceFactor*outputSize
+		isUrgent := index == 0 && length > 1 && liveShare <= 1-minObsoleteShare &&
+			freeSpace < scarceSpaceFactor*outputSize
 		if !isUrgent && (!isOutgrown || length < minMergeLength) {
 			continue
 		}
@@ -47,7 +51,8 @@ func (s *Store) planMergeLocked() (plan mergePlan) {
 		} else {
 			s.spaceLog.Do(func() {
 				s.options.Logger.Error("storage cannot merge its files, and grows until more disk space is free",
-					"directory", s.options.Directory, "free_bytes", int64(freeSpace), "required_bytes", int64(requiredSpace))
+					"directory", s.options.Directory, "free_bytes", int64(freeSpace),
+					"required_bytes", int64(requiredSpace))
 			})
 		}
 	}

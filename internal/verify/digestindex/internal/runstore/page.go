@@ -28,7 +28,8 @@ func getPageSize(keyCount int64) int {
 func getSharedLength(a, b []byte) int {
 	length, limit := 0, min(len(a), len(b))
 	for ; length+8 <= limit; length += 8 {
-		if difference := binary.LittleEndian.Uint64(a[length:]) ^ binary.LittleEndian.Uint64(b[length:]); difference != 0 {
+		difference := binary.LittleEndian.Uint64(a[length:]) ^ binary.LittleEndian.Uint64(b[length:])
+		if difference != 0 {
 			return length + bits.TrailingZeros64(difference)/8
 		}
 	}
@@ -94,10 +95,12 @@ func (i *pageIterator) start(page []byte) {
 }
 
 func (i *pageIterator) advance() {
-	if i.isValid = len(i.remainder) > 0; i.isValid {
+	i.isValid = len(i.remainder) > 0
+	if i.isValid {
 		data := i.remainder
 		sharedLength, keyOffset, valueOffset, endOffset := decodeHeader(data)
-		i.key, i.value, i.remainder = append(i.key[:sharedLength], data[keyOffset:valueOffset]...), data[valueOffset:endOffset], data[endOffset:]
+		i.key, i.value, i.remainder =
+			append(i.key[:sharedLength], data[keyOffset:valueOffset]...), data[valueOffset:endOffset], data[endOffset:]
 	}
 }
 
@@ -111,7 +114,8 @@ func (i *pageIterator) seekKey(target []byte) {
 	for data := i.remainder; len(data) > 0; {
 		// Most records are short, and are below target by their first unshared byte at the latest.
 		if len(data) > 3 && data[0]|data[1]|data[2] < 0x80 {
-			if sharedLength := int(data[0]); sharedLength > matchedLength || sharedLength == matchedLength && data[3] < target[sharedLength] {
+			sharedLength := int(data[0])
+			if sharedLength > matchedLength || sharedLength == matchedLength && data[3] < target[sharedLength] {
 				data = data[3+int(data[1])+int(data[2]):]
 				continue
 			}
@@ -121,7 +125,10 @@ func (i *pageIterator) seekKey(target []byte) {
 			suffix, targetSuffix := data[keyOffset:valueOffset], target[sharedLength:]
 			length := getSharedLength(suffix, targetSuffix)
 			if length == len(targetSuffix) || length < len(suffix) && suffix[length] > targetSuffix[length] {
-				i.key, i.value, i.remainder = append(append(i.key[:0], target[:sharedLength]...), suffix...), data[valueOffset:endOffset], data[endOffset:]
+				i.key, i.value, i.remainder =
+					append(
+						append(i.key[:0], target[:sharedLength]...), suffix...,
+					), data[valueOffset:endOffset], data[endOffset:]
 				return
 			}
 			matchedLength = sharedLength + length

@@ -78,7 +78,8 @@ type Run struct {
 	indexSize   int64
 	// referenceCount counts the store and its snapshots.
 	referenceCount atomic.Int32
-	// The other fields are guarded by the store's mutex. abandonedMergeCount counts the merges that started at this run.
+	// The other fields are guarded by the store's mutex. abandonedMergeCount counts the merges that started at this
+	// run.
 	isMerging           bool
 	abandonedMergeCount int
 }
@@ -119,7 +120,8 @@ func (r *Run) loadFooter() error {
 		return err
 	}
 	if _, err := binary.Decode(encoded, binary.LittleEndian, &stored); err != nil || stored.Version != formatVersion {
-		return fmt.Errorf("%w: file %s has format version %d, expected %d", pebblestore.ErrCorrupt, r.path, stored.Version, formatVersion)
+		return fmt.Errorf("%w: file %s has format version %d, expected %d",
+			pebblestore.ErrCorrupt, r.path, stored.Version, formatVersion)
 	}
 	r.keyCount = stored.KeyCount
 	if r.filter, err = r.readBlock(stored.Filter); err != nil {
@@ -131,7 +133,9 @@ func (r *Run) loadFooter() error {
 		boundStart := uint32(len(r.upperBounds))
 		block, _ := decodeLocation(root.value)
 		r.upperBounds, r.indexSize = append(r.upperBounds, root.key...), r.indexSize+block.Length
-		r.indexPages = append(r.indexPages, indexPage{location: block, boundStart: boundStart, boundEnd: uint32(len(r.upperBounds))})
+		r.indexPages = append(r.indexPages, indexPage{
+			location: block, boundStart: boundStart, boundEnd: uint32(len(r.upperBounds)),
+		})
 	}
 	return err
 }
@@ -157,7 +161,8 @@ func (r *Run) getUpperBound(pageNumber int) []byte {
 	return r.upperBounds[r.indexPages[pageNumber].boundStart:r.indexPages[pageNumber].boundEnd]
 }
 
-// findIndexPage returns the first page from startNumber on whose upper bound is at least key. It is fastest for a near one.
+// findIndexPage returns the first page from startNumber on whose upper bound is at least key. It is fastest for a near
+// one.
 func (r *Run) findIndexPage(startNumber int, key []byte) int {
 	isReached := func(offset int) bool {
 		return startNumber+offset >= len(r.indexPages) || bytes.Compare(r.getUpperBound(startNumber+offset), key) >= 0
@@ -173,7 +178,8 @@ func (r *Run) findIndexPage(startNumber int, key []byte) int {
 func (r *Run) readAt(buffer []byte, offset int64) error {
 	_, err := r.files[offset*int64(len(r.files))/(r.size+1)].ReadAt(buffer, offset)
 	if errors.Is(err, io.EOF) {
-		return fmt.Errorf("%w: file %s ends before offset %d", pebblestore.ErrCorrupt, r.path, offset+int64(len(buffer)))
+		return fmt.Errorf("%w: file %s ends before offset %d",
+			pebblestore.ErrCorrupt, r.path, offset+int64(len(buffer)))
 	}
 	return err
 }

@@ -14,7 +14,8 @@ import (
 const (
 	// writeBufferSize lets the kernel cache a file in large pages, which it finds faster.
 	writeBufferSize = 2 << 20
-	// bytesPerSync starts the write-back of a large file early, so that its fsync does not stall other users of the disk.
+	// bytesPerSync starts the write-back of a large file early, so that its fsync does not stall other users of the
+	// disk.
 	bytesPerSync    = 1 << 20
 	temporarySuffix = ".tmp"
 )
@@ -55,7 +56,9 @@ func (s *Store) createRun(numbers span, maxKeyCount int64, writePairs func(*runW
 	if err := errors.Join(err, file.Close()); err != nil {
 		return nil, errors.Join(err, s.options.FileSystem.Remove(path+temporarySuffix))
 	}
-	if err := errors.Join(s.options.FileSystem.Rename(path+temporarySuffix, path), statefile.SyncDirectory(s.options.Directory)); err != nil {
+	if err := errors.Join(
+		s.options.FileSystem.Rename(path+temporarySuffix, path), statefile.SyncDirectory(s.options.Directory),
+	); err != nil {
 		return nil, err
 	}
 	return openRun(s.options.FileSystem, path, numbers)
@@ -68,7 +71,8 @@ func (w *runWriter) addPair(key, value []byte) error {
 		if length := getSharedLength(upperBound, key) + 1; length < len(key) {
 			upperBound = key[:length]
 		}
-		if w.endDataPage(upperBound); w.isIndexPageFull() {
+		w.endDataPage(upperBound)
+		if w.isIndexPageFull() {
 			w.endPage(&w.index, &w.root, upperBound, nil)
 		}
 	}
@@ -88,7 +92,8 @@ func (w *runWriter) isIndexPageFull() bool {
 
 func (w *runWriter) endDataPage(upperBound []byte) {
 	w.filter.addHashes(w.keyHashes)
-	if w.pageFilter = w.pageFilter[:0]; w.hasPageFilters {
+	w.pageFilter = w.pageFilter[:0]
+	if w.hasPageFilters {
 		w.pageFilter = appendPageFilter(w.pageFilter, w.keyHashes)
 	}
 	w.endPage(&w.data, &w.index, upperBound, w.pageFilter)
@@ -117,7 +122,10 @@ func (w *runWriter) writeBlock(data []byte) location {
 func (w *runWriter) finish() error {
 	w.endDataPage(w.data.lastKey)
 	w.endPage(&w.index, &w.root, w.data.lastKey, nil)
-	stored := footer{Version: formatVersion, KeyCount: w.keyCount, Root: w.writeBlock(w.root.takePage()), Filter: w.writeBlock(w.filter)}
+	stored := footer{
+		Version: formatVersion, KeyCount: w.keyCount, Root: w.writeBlock(w.root.takePage()),
+		Filter: w.writeBlock(w.filter),
+	}
 	encoded, err := binary.Append(nil, binary.LittleEndian, stored)
 	w.writeBlock(encoded)
 	return errors.Join(err, w.output.Flush())

@@ -81,7 +81,8 @@ func (s *Store) openRuns(lastNumber uint64) error {
 	spans := map[string]span{}
 	for _, name := range names {
 		var numbers span
-		if _, err := fmt.Sscanf(name, fileNameFormat, &numbers.first, &numbers.last); err == nil && name == numbers.getFileName() {
+		_, err := fmt.Sscanf(name, fileNameFormat, &numbers.first, &numbers.last)
+		if err == nil && name == numbers.getFileName() {
 			spans[name] = numbers
 		}
 	}
@@ -103,7 +104,8 @@ func (s *Store) openRuns(lastNumber uint64) error {
 		s.runs, coveredNumber = append(s.runs, run), run.last
 	}
 	if coveredNumber != lastNumber {
-		return fmt.Errorf("%w: directory %s lacks write %d of %d", pebblestore.ErrCorrupt, s.options.Directory, coveredNumber+1, lastNumber)
+		return fmt.Errorf("%w: directory %s lacks write %d of %d",
+			pebblestore.ErrCorrupt, s.options.Directory, coveredNumber+1, lastNumber)
 	}
 	return s.removeFiles(obsoletePaths)
 }
