@@ -182,6 +182,18 @@ On separate hosts a copy loaded 268 MB in its first 15 s. Three causes follow fr
 - With the wider error, an application that had all but stopped let the rate run away for a few cycles, because its loss cannot exceed 100% and
   so fits no line. A slowdown of four times the tolerance now stops the growth.
 
+`LiveCopy` afterwards, one run each, with all sites on one overloaded machine, so the targets also slowed the source:
+
+| Case | Load average | Loading | First match | Changes/s alone, during the copy, and streaming |
+|---|---|---|---|---|
+| `wide`, 1.25 GB | 50-70 | 130 MB/s | 91 MB/s | 2,020, 2,070, 2,030 |
+| `narrow`, 0.66 GB | 50-70 | 105 MB/s | 52 MB/s | 2,000, 2,060, 1,960 |
+| `tpcc`, 0.71 GB | 55 | 29 MB/s | 16 MB/s | 32,000, 26,000, 29,200 |
+| `tpcc`, 0.71 GB | 275 | 38 MB/s | 9 MB/s | 14,700, 12,100, 12,400 |
+
+The rate leaves its floor under TPC-C, but the application lost 18-19% against running alone, of which streaming alone costs 9-16%.
+The targets' index builds and first scrub still follow the load, and take 20% of the time for wide rows and 35% for narrow ones.
+
 ## Details omitted from the manual
 
 ### Pacing
