@@ -90,7 +90,7 @@ failure. Its runs found:
 The walsender's SQLSTATE 22P07 came from `rowtypes_alter` and `attribute_version`. They deliberately store composite values
 of an outdated row type, which a `SELECT` on the primary rejects with the same error. No slot can pass such a value, so
 the error now names the remedy, a resync. The test leaves out those two scripts, `encoding`, which stores invalid
-bytes, and `subscription`.
+bytes, and `subscription`. In the last run, each of three replicas replayed 10,984 statements without a failure.
 
 ## Cost
 
