@@ -68,8 +68,8 @@ func (s *Service) handleFollow(ctx context.Context, request followRequest, send 
 	defer reader.Close()
 	s.recordFollower(request.After)
 	var message []byte
-	for after := request.After; request.Through == 0 ||
-		after.Position < request.Through; after.Position = reader.GetPosition() {
+	after := request.After
+	for ; request.Through == 0 || after.Position < request.Through; after.Position = reader.GetPosition() {
 		state, changed := s.state.Get()
 		block, err := segment.Block{}, segment.ErrNotStored
 		if request.IncludesUnserved || after.Position < state.head.Position {

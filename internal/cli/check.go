@@ -191,9 +191,8 @@ func (r *checkResult) computeEstimate(ctx context.Context, session *session, sta
 
 func collectPlans(ctx context.Context, session *session, primarySite string) ([]shardPlan, error) {
 	var plans []shardPlan
-	for _, response := range schema.PlanEndpoint.CallAll(
-		ctx, session.client, session.config.SelectNodes(config.RoleAgent, "", primarySite), rpc.Empty{},
-	) {
+	agents := session.config.SelectNodes(config.RoleAgent, "", primarySite)
+	for _, response := range schema.PlanEndpoint.CallAll(ctx, session.client, agents, rpc.Empty{}) {
 		if response.Err != nil {
 			return nil, withExitStatus(exitRefused, response.Err)
 		}

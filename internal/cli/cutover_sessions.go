@@ -19,9 +19,8 @@ func (s *session) describeGatewaySessions(ctx context.Context) []string {
 	defer cancel()
 	var failures []string
 	var statuses []gateway.Status
-	for _, result := range gateway.InspectEndpoint.CallAll(
-		ctx, s.client, s.config.SelectNodes(config.RoleGateway, "", ""), rpc.Empty{},
-	) {
+	gateways := s.config.SelectNodes(config.RoleGateway, "", "")
+	for _, result := range gateway.InspectEndpoint.CallAll(ctx, s.client, gateways, rpc.Empty{}) {
 		if result.Err != nil {
 			failures = append(failures, fmt.Sprintf("the sessions of gateway %s are unknown: %v",
 				result.Node.Name, result.Err))

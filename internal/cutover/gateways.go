@@ -50,9 +50,8 @@ func (g *gatewayGroup) prepareConnections(ctx context.Context, probeTimeout time
 	request := gateway.PrepareRequest{
 		Attempt: g.state.Cutover.Attempt, TargetSite: g.state.Cutover.TargetSite, MaxPause: g.state.Cutover.MaxPause,
 	}
-	for _, result := range gateway.PrepareEndpoint.CallAll(
-		ctx, g.environment.Client, g.takeReachableNodes(ctx, probeTimeout), request,
-	) {
+	nodes := g.takeReachableNodes(ctx, probeTimeout)
+	for _, result := range gateway.PrepareEndpoint.CallAll(ctx, g.environment.Client, nodes, request) {
 		switch code := rpc.GetCode(result.Err); {
 		case code != "" && code != rpc.CodeUnavailable:
 			return result.Err
@@ -106,9 +105,8 @@ func (g *gatewayGroup) holdNodes(ctx context.Context, nodes []config.Node) error
 
 // measureRelease records how long each gateway paused each shard. A gateway that does not answer is left out.
 func (g *gatewayGroup) measureRelease(ctx context.Context) {
-	for _, result := range gateway.MeasureReleaseEndpoint.CallAll(
-		ctx, g.environment.Client, slices.Concat(g.localNodes, g.remoteNodes), g.state.Cutover.Attempt,
-	) {
+	nodes := slices.Concat(g.localNodes, g.remoteNodes)
+	for _, result := range gateway.MeasureReleaseEndpoint.CallAll(ctx, g.environment.Client, nodes, g.state.Cutover.Attempt) {
 		for _, release := range result.Response {
 			subject := release.Shard + " at " + result.Node.Name
 			g.timings.addDuration("gateway_pause", subject, release.Pause)

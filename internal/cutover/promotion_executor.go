@@ -48,10 +48,8 @@ func (e *executor) prepareTargets(ctx context.Context) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, prepareTimeout, errNotPrepared)
 	defer cancel()
 	var failures []error
-	for _, result := range prepareEndpoint.CallAll(
-		ctx, e.environment.Client, e.environment.Config.SelectNodes(config.RoleAgent, "", e.request.TargetSite),
-		e.request,
-	) {
+	agents := e.environment.Config.SelectNodes(config.RoleAgent, "", e.request.TargetSite)
+	for _, result := range prepareEndpoint.CallAll(ctx, e.environment.Client, agents, e.request) {
 		failures = append(failures, result.Err)
 	}
 	return errors.Join(failures...)

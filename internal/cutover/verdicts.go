@@ -14,9 +14,8 @@ import (
 
 // verifyShards emits a checkpoint in every shard and requires that all copies match there.
 func verifyShards(ctx context.Context, configuration *config.Config, client *rpc.Client, primarySite string) error {
-	for _, result := range verify.VerifyEndpoint.CallAll(
-		ctx, client, configuration.SelectNodes(config.RoleAgent, "", primarySite), rpc.Empty{},
-	) {
+	agents := configuration.SelectNodes(config.RoleAgent, "", primarySite)
+	for _, result := range verify.VerifyEndpoint.CallAll(ctx, client, agents, rpc.Empty{}) {
 		if err := checkMatch(result); err != nil {
 			return err
 		}

@@ -70,8 +70,8 @@ func (s *Service) readBatch(ctx context.Context, conn *pgx.Conn, parts batch, is
 		return nil
 	})
 	if byteCount >= maxBatchBytes {
-		for !slices.ContainsFunc(parts[len(parts)-1].Items, func(read item) bool { return len(read.Rows) > 0 }) &&
-			len(parts) > 1 {
+		hasRows := func(read item) bool { return len(read.Rows) > 0 }
+		for !slices.ContainsFunc(parts[len(parts)-1].Items, hasRows) && len(parts) > 1 {
 			parts = parts[:len(parts)-1]
 		}
 	}

@@ -162,8 +162,8 @@ func (s *Service) refreshPeriodically(ctx context.Context, connection *pgx.Conn)
 		} else {
 			backoff.Reset()
 		}
-		for deadline := time.Now().Add(delay); time.Now().Before(deadline) &&
-			s.readCopyState(ctx, connection) == state; {
+		deadline := time.Now().Add(delay)
+		for time.Now().Before(deadline) && s.readCopyState(ctx, connection) == state {
 			if err := host.Sleep(ctx, minRefreshInterval); err != nil {
 				return err
 			}

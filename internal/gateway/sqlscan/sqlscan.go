@@ -184,11 +184,11 @@ func isCall(rest lexer) bool { return rest.readToken().isSymbol('(') }
 // hasPhrase reports whether the rest of the statement has the keyword first directly before second.
 func hasPhrase(rest lexer, first, second string) bool {
 	var previous token
-	for current := rest.readToken(); current.kind != tokenEnd &&
-		!current.isSymbol(';'); previous, current = current, rest.readToken() {
+	for current := rest.readToken(); current.kind != tokenEnd && !current.isSymbol(';'); current = rest.readToken() {
 		if previous.isKeyword(first) && current.isKeyword(second) {
 			return true
 		}
+		previous = current
 	}
 	return false
 }

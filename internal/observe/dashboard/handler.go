@@ -89,9 +89,8 @@ func (b *backend) getHistory(request *http.Request) (points []Point, err error) 
 	}
 	ctx, cancel := context.WithTimeout(request.Context(), callTimeout)
 	defer cancel()
-	for _, result := range overviewEndpoint.CallAll(
-		ctx, b.client, b.config.SelectNodes(config.RoleCoordinator, "", ""), window,
-	) {
+	coordinators := b.config.SelectNodes(config.RoleCoordinator, "", "")
+	for _, result := range overviewEndpoint.CallAll(ctx, b.client, coordinators, window) {
 		err = errors.Join(err, result.Err)
 		if candidate := result.Response.History; points == nil || measureCoverage(candidate) > measureCoverage(points) {
 			points = candidate

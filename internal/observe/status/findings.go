@@ -136,9 +136,8 @@ func (s *summarizer) checkServices(shard Shard, site string) {
 			(shardCopy.State != StateStreaming || shardCopy.IsBehind)
 	})
 	template := readiness.Condition{Kind: readiness.KindSchema, Shard: shard.Name, Site: site, IsTargetOnly: true}
-	for _, condition := range append(
-		readiness.NewConditions(template, node.Agent.Schema.TargetBlockers...), node.listAgentConditions()...,
-	) {
+	blockers := readiness.NewConditions(template, node.Agent.Schema.TargetBlockers...)
+	for _, condition := range append(blockers, node.listAgentConditions()...) {
 		if !condition.IsTargetOnly || !isExplained {
 			s.addConditions(condition)
 		}

@@ -27,9 +27,11 @@ func (v *TableView) splitByBucket(keyRange hashtree.Range, visit func(lowerBound
 	partBits := bucketBits - min(bucketBits, keyRange.Bits)
 	for index := 0; err == nil && index < 1<<partBits; index++ {
 		first := keyRange.GetChild(partBits, index)
-		for index+1 < 1<<partBits && len(v.bucketSegments[keyRange.GetChild(
-			partBits, index+1,
-		).Prefix>>(hashtree.MaxBits-bucketBits)]) == 0 {
+		isUnchanged := func(partIndex int) bool {
+			bucket := keyRange.GetChild(partBits, partIndex).Prefix >> (hashtree.MaxBits - bucketBits)
+			return len(v.bucketSegments[bucket]) == 0
+		}
+		for index+1 < 1<<partBits && isUnchanged(index+1) {
 			index++
 		}
 		err = visit(getBound(first.Prefix), getPrefixEnd(getBound(keyRange.GetChild(partBits, index).GetLastHash())))

@@ -188,8 +188,8 @@ func (f *feed) sealIfNeeded(ctx context.Context) error {
 		return nil
 	}
 	startTime := time.Now()
-	for delay := time.Duration(0); f.fingerprints == nil ||
-		f.index.GetInvisibleCount() > 0 && time.Since(startTime) < visibilityTimeout; delay += visibilityPollInterval {
+	awaitsVisibility := func() bool { return f.index.GetInvisibleCount() > 0 && time.Since(startTime) < visibilityTimeout }
+	for delay := time.Duration(0); f.fingerprints == nil || awaitsVisibility(); delay += visibilityPollInterval {
 		if err := errors.Join(host.Sleep(ctx, delay), f.refreshCatalog(ctx)); err != nil {
 			return err
 		}
