@@ -55,21 +55,17 @@ func (r serverRun) supersedes(other serverRun) bool {
 
 // splitHosts returns the hosts of config. Each retains the alternatives of its sslmode.
 func splitHosts(config *pgx.ConnConfig, dial rpc.DialFunc) (hosts []*host) {
-	first := &pgconn.FallbackConfig{Host: config.Host, Port: config.Port, TLSConfig: config.TLSConfig}
-	for _, entry := range append([]*pgconn.FallbackConfig{first}, config.Fallbacks...) {
-		network, address := pgconn.NetworkAddress(entry.Host, entry.Port)
-		if index := slices.IndexFunc(hosts, func(known *host) bool { return known.address == address }); index >= 0 {
-			hosts[index].config.Fallbacks = append(hosts[index].config.Fallbacks, entry)
-			hosts[index].tlsConfig = cmp.Or(hosts[index].tlsConfig, entry.TLSConfig)
-			continue
+	for _, single := range postgres.SplitByHost(config) {
+		network, address := pgconn.NetworkAddress(single.Host, single.Port)
+		tlsConfig := single.TLSConfig
+		for _, fallback := range single.Fallbacks {
+			tlsConfig = cmp.Or(tlsConfig, fallback.TLSConfig)
 		}
-		single := config.Copy()
-		single.Host, single.Port, single.TLSConfig, single.Fallbacks = entry.Host, entry.Port, entry.TLSConfig, nil
 		single.ValidateConnect = postgres.AllowAnyBytes
 		single.DialFunc = pgconn.DialFunc(dial)
 		// dial must see host names, because routes may refer to them.
 		single.LookupFunc = func(_ context.Context, name string) ([]string, error) { return []string{name}, nil }
-		hosts = append(hosts, &host{network: network, address: address, config: single, tlsConfig: entry.TLSConfig})
+		hosts = append(hosts, &host{network: network, address: address, config: single, tlsConfig: tlsConfig})
 	}
 	return hosts
 }

@@ -68,21 +68,8 @@ func splitByHost(database postgres.Database) (map[string]*pgx.ConnConfig, error)
 		return nil, err
 	}
 	configs := map[string]*pgx.ConnConfig{}
-	for _, entry := range append(
-		[]*pgconn.FallbackConfig{
-			{Host: config.Host, Port: config.Port, TLSConfig: config.TLSConfig},
-		}, config.Fallbacks...,
-	) {
-		address := net.JoinHostPort(entry.Host, strconv.Itoa(int(entry.Port)))
-		if single := configs[address]; single != nil {
-			// With sslmode=prefer a host has two entries.
-			single.Fallbacks = append(single.Fallbacks, entry)
-			continue
-		}
-		single := config.Copy()
-		single.Host, single.Port, single.TLSConfig, single.Fallbacks, single.ValidateConnect =
-			entry.Host, entry.Port, entry.TLSConfig, nil, nil
-		configs[address] = single
+	for _, single := range postgres.SplitByHost(config) {
+		configs[net.JoinHostPort(single.Host, strconv.Itoa(int(single.Port)))] = single
 	}
 	return configs, nil
 }

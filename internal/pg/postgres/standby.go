@@ -18,11 +18,25 @@ var ErrNotStandby = errors.New("the server is not a standby")
 
 // listHosts returns one entry for each host and TLS mode of config.
 func listHosts(config *pgconn.Config) []*pgconn.FallbackConfig {
-	return append(
-		[]*pgconn.FallbackConfig{
-			{Host: config.Host, Port: config.Port, TLSConfig: config.TLSConfig},
-		}, config.Fallbacks...,
-	)
+	first := &pgconn.FallbackConfig{Host: config.Host, Port: config.Port, TLSConfig: config.TLSConfig}
+	return append([]*pgconn.FallbackConfig{first}, config.Fallbacks...)
+}
+
+// SplitByHost returns a copy of config for each of its addresses, in order. Each has the TLS modes of its
+// address as Fallbacks, and no ValidateConnect, so that it also accepts a standby.
+func SplitByHost(config *pgx.ConnConfig) (configs []*pgx.ConnConfig) {
+	for _, entry := range listHosts(&config.Config) {
+		hasAddress := func(known *pgx.ConnConfig) bool { return known.Host == entry.Host && known.Port == entry.Port }
+		if index := slices.IndexFunc(configs, hasAddress); index >= 0 {
+			configs[index].Fallbacks = append(configs[index].Fallbacks, entry)
+			continue
+		}
+		single := config.Copy()
+		setHosts(&single.Config, []*pgconn.FallbackConfig{entry})
+		single.ValidateConnect = nil
+		configs = append(configs, single)
+	}
+	return configs
 }
 
 func setHosts(config *pgconn.Config, hosts []*pgconn.FallbackConfig) {
