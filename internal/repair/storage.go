@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"sync"
 
 	"github.com/jackc/pgerrcode"
@@ -101,24 +100,13 @@ func (s *storageRepairs) prepareTable(ctx context.Context, table *catalog.Table)
 func (s *storageRepairs) rebuildIndexes(ctx context.Context, table change.TableName) error {
 	s.env.Logger.Info("rebuilding the indexes of a damaged table", "table", table.String())
 	return s.runMaintenance(ctx, table, func(conn *pgx.Conn, state *storageState) error {
-		err := executeListed(ctx, conn, listReindexStatementsSQL, table)
+		err := postgres.ExecuteListed(ctx, conn, listReindexStatementsSQL, table.SQL())
 		state.hasStaleIndexes = err != nil
 		if isCausedByDamage(err) {
 			err = nil
 		}
 		return cmp.Or(err, scrub.DropLeftoverIndexes(ctx, conn, table.SQL()))
 	})
-}
-
-func executeListed(ctx context.Context, conn *pgx.Conn, listSQL string, table change.TableName) error {
-	rows, _ := conn.Query(ctx, listSQL, table.SQL())
-	statements, err := pgx.CollectRows(rows, pgx.RowTo[string])
-	for _, statement := range statements {
-		if _, err := conn.Exec(ctx, statement); err != nil {
-			return fmt.Errorf("%s: %w", statement, err)
-		}
-	}
-	return err
 }
 
 // finishTable does what the damaged rows prevented. Only a rewrite removes an unreadable page from the file.

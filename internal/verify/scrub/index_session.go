@@ -44,14 +44,7 @@ const (
 
 // DropLeftoverIndexes drops the invalid indexes that a failed REINDEX CONCURRENTLY left on tableSQL.
 func DropLeftoverIndexes(ctx context.Context, conn *pgx.Conn, tableSQL string) error {
-	rows, _ := conn.Query(ctx, listLeftoverIndexesSQL, tableSQL)
-	statements, err := pgx.CollectRows(rows, pgx.RowTo[string])
-	for _, statement := range statements {
-		if _, err := conn.Exec(ctx, statement); err != nil {
-			return fmt.Errorf("%s: %w", statement, err)
-		}
-	}
-	return err
+	return postgres.ExecuteListed(ctx, conn, listLeftoverIndexesSQL, tableSQL)
 }
 
 // indexSession is the connection on which indexes are checked and rebuilt.
