@@ -26,8 +26,8 @@ const (
 )
 
 // limitReorderBufferSQL keeps the walsender's reorder buffer within the processor's cache; see journal/slot-reading.md.
-const limitReorderBufferSQL = "SELECT set_config(name, least(setting::int, 256)::text || 'kB', " +
-	"false) FROM pg_settings WHERE name = 'logical_decoding_work_mem'"
+const limitReorderBufferSQL = "SELECT set_config(name, least(setting::int, 256)::text || 'kB', false) " +
+	"FROM pg_settings WHERE name = 'logical_decoding_work_mem'"
 
 // slotLocation is where a connection starts to read.
 type slotLocation struct {
@@ -113,8 +113,8 @@ func (c *replicationConnection) prepareSession(ctx context.Context, session *pgx
 		return "", err
 	}
 	err = session.QueryRow(ctx,
-		"SELECT pg_postmaster_start_time(), coalesce(string_agg(pubname, ','), "+
-			"$2) FROM pg_publication WHERE pubname ~ $1",
+		"SELECT pg_postmaster_start_time(), coalesce(string_agg(pubname, ','), $2) FROM pg_publication "+
+			"WHERE pubname ~ $1",
 		control.PublicationPattern, control.PublicationName).Scan(&c.server.serverStartTime, &publications)
 	if err != nil {
 		return "", err

@@ -136,8 +136,8 @@ func (s *Stream) advancePermanentSlot(ctx context.Context) {
 		}
 		if err == nil {
 			err = session.QueryRow(ctx,
-				"SELECT NOT active AND pg_current_wal_lsn() - restart_lsn < $2 FROM pg_replication_slots WHERE "+
-					"slot_name = $1",
+				"SELECT NOT active AND pg_current_wal_lsn() - restart_lsn < $2 FROM pg_replication_slots "+
+					"WHERE slot_name = $1",
 				s.options.Slot, maxReturnDistance).Scan(&isNear)
 		}
 	}

@@ -79,8 +79,8 @@ func replaceSlot(ctx context.Context, querier postgres.Querier, name string) err
 	// Only an invalidated slot is dropped here: a concurrent caller may have just created a valid one.
 	_, err := querier.Exec(
 		ctx,
-		"SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = $1 AND "+
-			"wal_status = 'lost'",
+		"SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = $1 "+
+			"AND wal_status = 'lost'",
 		name,
 	)
 	if err != nil {

@@ -13,8 +13,8 @@ import (
 	"github.com/jackc/pgx/v5"
 )
 
-const canReadRulesSQL = "SELECT has_table_privilege('pg_hba_file_rules', " +
-	"'SELECT') AND has_function_privilege('pg_hba_file_rules()', 'EXECUTE')"
+const canReadRulesSQL = "SELECT has_table_privilege('pg_hba_file_rules', 'SELECT') " +
+	"AND has_function_privilege('pg_hba_file_rules()', 'EXECUTE')"
 
 // accessRulesSQL returns the TCP rules for role $1 and this database in the server's order. A superuser is no
 // implicit member of a group, so it cannot use pg_has_role.

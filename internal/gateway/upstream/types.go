@@ -17,8 +17,8 @@ const (
 	typesSQL = `SELECT t.oid, format_type(t.oid, NULL), coalesce(c.relkind = 'c', true),
 		CASE WHEN t.typsend = 'array_send'::regproc AND t.typtype = 'b' THEN 'a' ELSE t.typtype::text END,
 		coalesce(r.rngsubtype, t.typbasetype)` + userTypesSQL
-	typesVersionSQL = "SELECT concat(count(*), ':', sum(xmin::text::bigint), ':', " +
-		"pg_postmaster_start_time()) FROM pg_type WHERE oid >= 16384"
+	typesVersionSQL = "SELECT concat(count(*), ':', sum(xmin::text::bigint), ':', pg_postmaster_start_time()) " +
+		"FROM pg_type WHERE oid >= 16384"
 )
 
 // Values of Type.Kind.

@@ -10,8 +10,8 @@ const (
 		JOIN pg_settings USING (name) WHERE has_parameter_privilege(name, 'SET') AND (enumvals IS NULL OR value = ANY (enumvals));`
 
 	// UseLZ4SQL makes the transaction compress large values with LZ4, if the server has it.
-	UseLZ4SQL = "SELECT set_config(name, 'lz4', true) FROM pg_settings WHERE name = 'default_toast_compression' AND " +
-		"'lz4' = ANY (enumvals)"
+	UseLZ4SQL = "SELECT set_config(name, 'lz4', true) FROM pg_settings WHERE name = 'default_toast_compression' " +
+		"AND 'lz4' = ANY (enumvals)"
 	// ResetCompressionSQL undoes UseLZ4SQL.
 	ResetCompressionSQL = "SET LOCAL default_toast_compression TO DEFAULT"
 )

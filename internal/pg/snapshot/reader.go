@@ -121,8 +121,8 @@ func (r *Reader) EvaluateRows(
 	ctx context.Context, expression string, columns []catalog.Column, input *tablesql.InputRows, handle RowHandler,
 ) error {
 	// The empty branch gives each value the name and the collation of its column.
-	query := fmt.Sprintf("SELECT %s FROM (SELECT tableoid, %s FROM ONLY %s WHERE false UNION ALL SELECT %d::oid, "+
-		"%s FROM %s) AS evaluated_row",
+	query := fmt.Sprintf("SELECT %s FROM (SELECT tableoid, %s FROM ONLY %s WHERE false UNION ALL SELECT %d::oid, %s "+
+		"FROM %s) AS evaluated_row",
 		expression, tablesql.FormatColumnList("", columns), r.table.Name.SQL(), r.table.OID,
 		tablesql.Join(columns, ", ", tablesql.FormatInputValue), tablesql.FormatInputRows(len(columns)))
 	return QueryRows(ctx, r.conn, tablesql.FormatOwnerQuery(r.table, query, len(columns), "text"),

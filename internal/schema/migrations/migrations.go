@@ -74,8 +74,8 @@ type Installation struct {
 // Load reads the installation of the connection's database.
 func Load(ctx context.Context, connection *pgconn.PgConn) (Installation, error) {
 	results, err := connection.Exec(ctx,
-		"SELECT FROM unnest('{lagproof.format,lagproof.definitions}'::text[]) AS name WHERE "+
-			"to_regclass(name) IS NOT NULL").ReadAll()
+		"SELECT FROM unnest('{lagproof.format,lagproof.definitions}'::text[]) AS name "+
+			"WHERE to_regclass(name) IS NOT NULL").ReadAll()
 	if err != nil {
 		return Installation{}, fmt.Errorf("look for schema lagproof: %w", err)
 	}

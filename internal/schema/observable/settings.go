@@ -91,8 +91,8 @@ func newSessionPool(database postgres.Database) (*pgxpool.Pool, error) {
 	return pgxpool.NewWithConfig(context.Background(), config)
 }
 
-const sessionSettingsSQL = "SELECT name, pg_catalog.current_setting(name), category, context, " +
-	"source FROM pg_catalog.pg_settings"
+const sessionSettingsSQL = "SELECT name, pg_catalog.current_setting(name), category, context, source " +
+	"FROM pg_catalog.pg_settings"
 
 func (r *Reader) readSettings(ctx context.Context) (map[string]Setting, error) {
 	r.settingsMutex.Lock()
