@@ -136,12 +136,11 @@ func (s *Service) readEvidence(
 	if err != nil || table == nil {
 		return tableEvidence{}, err
 	}
-	described := evidence.describeTable(table.Catalog, table.FileNode)
+	// VACUUM FULL gives the table a new file without logging a write of any row.
+	fileNodes := table.ListFileNodes()
+	described := evidence.describeTable(table.Catalog, fileNodes)
 	if isCounted {
-		described.startRowCount = rowCount - evidence.netRowCounts[table.FileNode]
-		for _, commit := range evidence.laterCommits {
-			described.startRowCount += commit.Writes[table.FileNode].NetRowCount
-		}
+		described.startRowCount = rowCount - evidence.countVisibleNetRows(fileNodes)
 	}
 	return described, nil
 }
@@ -196,9 +195,20 @@ func (e *resyncEvidence) addCommit(commit walscan.Commit) {
 	}
 }
 
-func (e *resyncEvidence) describeTable(table *catalog.Table, fileNode uint32) tableEvidence {
+// countVisibleNetRows returns the inserts minus the deletes from the start to lastSnapshot.
+func (e *resyncEvidence) countVisibleNetRows(fileNodes []uint32) (rowCount int64) {
+	for _, fileNode := range fileNodes {
+		rowCount += e.netRowCounts[fileNode]
+		for _, commit := range e.laterCommits {
+			rowCount -= commit.Writes[fileNode].NetRowCount
+		}
+	}
+	return rowCount
+}
+
+func (e *resyncEvidence) describeTable(table *catalog.Table, fileNodes []uint32) tableEvidence {
 	described := tableEvidence{isTruncated: e.truncatedOIDs[table.OID], isComplete: e.isComplete, startRowCount: -1}
-	described.Writes, described.hasWrites = e.writes[fileNode]
+	described.Writes, described.hasWrites = e.writes.Combine(fileNodes)
 	if walscan.CanDecodeKeys(table) {
 		described.removedKeys = map[string]bool{}
 		for _, key := range described.DecodeKeys(table) {

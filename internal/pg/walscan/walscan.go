@@ -78,6 +78,17 @@ func (t TableWrites) Add(other TableWrites) {
 	}
 }
 
+// Combine returns the writes to any of fileNodes, and whether there are some.
+func (t TableWrites) Combine(fileNodes []uint32) (Writes, bool) {
+	combined := TableWrites{}
+	for _, fileNode := range fileNodes {
+		if writes, isFound := t[fileNode]; isFound {
+			combined.addWrites(0, writes)
+		}
+	}
+	return combined[0], len(combined) > 0
+}
+
 func (t TableWrites) addWrites(fileNode uint32, added Writes) {
 	sum, isFound := t[fileNode]
 	if !isFound || int32(added.OldestXID-sum.OldestXID) < 0 {

@@ -7,12 +7,16 @@ import (
 	"lagproof.dev/lagproof/internal/pg/snapshot"
 )
 
+const maxFormerFileCount = 4
+
 // catalogTracker keeps the set of tables equal to the copy's catalog. It is not safe for concurrent use.
 type catalogTracker struct {
 	state   *state
 	trees   *treeStore
 	pending *pendingBatch
 	factory tableFactory
+	// droppedFileNodes has, by OID, the files of the tables that were dropped since the last reconcile.
+	droppedFileNodes map[uint32][]uint32
 	// signal asks for ReconcileTables. It has capacity 1.
 	signal      chan struct{}
 	scrubSignal chan<- struct{}
@@ -48,6 +52,7 @@ func (c *catalogTracker) reconcile(definitions []*Definition, catalogSnapshot sn
 			return err
 		}
 	}
+	clear(c.droppedFileNodes)
 	c.state.HasCatalog = true
 	if catalogSnapshot.IsVisible(c.state.StaleXID) {
 		c.state.StaleXID = 0
@@ -75,6 +80,7 @@ func (c *catalogTracker) addTable(definition *Definition) (*table, error) {
 	if c.state.HasCatalog {
 		added.BuildOrigin = OriginRewrite
 	}
+	added.FormerFileNodes = c.droppedFileNodes[definition.Catalog.OID]
 	t := &table{Table: added}
 	t.beginPass()
 	c.trees.tables.register(t)
@@ -104,6 +110,8 @@ func (c *catalogTracker) dropTable(t *table) error {
 	}
 	c.trees.markDirty(t)
 	c.trees.tables.remove(t)
+	fileNodes := t.ListFileNodes()
+	c.droppedFileNodes[t.Catalog.OID] = fileNodes[:min(len(fileNodes), maxFormerFileCount)]
 	c.trees.active.putRecord(appendTableID(getSegmentKey(prefixGarbage, c.state.Segment), t.ID), presentValue)
 	return nil
 }

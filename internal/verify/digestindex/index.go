@@ -128,7 +128,8 @@ func newIndex(store *store, secret []byte) *Index {
 	x.pending = pendingBatch{writer: &x.writer, hasher: x.hasher}
 	x.catalog = catalogTracker{
 		state: &x.state, trees: &x.trees, pending: &x.pending, factory: x.factory,
-		signal: make(chan struct{}, 1), scrubSignal: x.scrubSignal,
+		droppedFileNodes: map[uint32][]uint32{},
+		signal:           make(chan struct{}, 1), scrubSignal: x.scrubSignal,
 	}
 	return x
 }

@@ -58,6 +58,8 @@ type TableState struct {
 	DefinitionNumber uint32 `json:"DefinitionNumber,omitempty"`
 	// FileNode is that of the Definition until a TRUNCATE, after which the index adopts the catalog's.
 	FileNode uint32 `json:"FileNode"`
+	// FormerFileNodes are the last files that the table had before, newest first. The slice is never modified.
+	FormerFileNodes []uint32 `json:"FormerFileNodes,omitempty"`
 	// AdoptsFileNode is true from a TRUNCATE to the next checkpoint.
 	AdoptsFileNode bool `json:"AdoptsFileNode"`
 	// IsBuilt is true once the first scrub pass has ended.
@@ -112,6 +114,12 @@ func (t *Table) newLookup(rowKey []byte) lookup {
 	}
 	passLength := 1 + bits.Len32(t.Pass.Number)/7
 	return newLookup(rowKey, uint8(min(1+rowhash.DigestSize+passLength+2*checksumCount, math.MaxUint8)))
+}
+
+// ListFileNodes returns the distinct files, newest first, under which the WAL may have logged the table's writes.
+func (s *TableState) ListFileNodes() []uint32 {
+	isCurrent := func(fileNode uint32) bool { return fileNode == s.FileNode }
+	return append([]uint32{s.FileNode}, slices.DeleteFunc(slices.Clone(s.FormerFileNodes), isCurrent)...)
 }
 
 // getPendingReason returns why the table's root cannot be compared, or "".
