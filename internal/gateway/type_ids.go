@@ -140,8 +140,11 @@ func (v *typeView) translateDescription(frame *wire.Frame, isInjected bool) (err
 	var description pgproto3.Message = &rows
 	if frame.Type == wire.ParameterDescription {
 		description = &parameters
-	} else if v.columnTypes = nil; v.client == nil || frame.Type == wire.NoData {
-		return nil
+	} else {
+		v.columnTypes = nil
+		if v.client == nil || frame.Type == wire.NoData {
+			return nil
+		}
 	}
 	if err := description.Decode(frame.Body()); err != nil {
 		return err
