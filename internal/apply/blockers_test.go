@@ -16,7 +16,10 @@ func TestReadersThatBlockATruncationAreNamedAndEnded(t *testing.T) {
 	t.Parallel()
 	target := newTarget(t)
 	dsn := target.options.Database.DSN
-	pgtest.Exec(t, dsn, `CREATE FUNCTION lagproof.truncate_table(name text, cascades boolean) RETURNS void LANGUAGE sql AS 'TRUNCATE public.item'`)
+	pgtest.Exec(
+		t, dsn,
+		`CREATE FUNCTION lagproof.truncate_table(name text, cascades boolean) RETURNS void LANGUAGE sql AS 'TRUNCATE public.item'`,
+	)
 	target.options.Config.MaxLockWait = 2 * time.Second
 	var messages []string
 	target.options.OnBlocked = func(message string) { messages = append(messages, message) }
@@ -34,7 +37,9 @@ func TestReadersThatBlockATruncationAreNamedAndEnded(t *testing.T) {
 	}()
 
 	truncation := change.Change{Operation: change.OperationTruncate, Relation: itemRelation}
-	require.NoError(t, target.applyTransactions(0, []change.Change{insertItem("1", "a"), truncation, insertItem("2", "b")}))
+	require.NoError(t, target.applyTransactions(0, []change.Change{
+		insertItem("1", "a"), truncation, insertItem("2", "b"),
+	}))
 	require.Equal(t, "2b", target.readItems())
 	require.Regexp(t, readerPattern, messages[0])
 	require.ErrorContains(t, <-queryErrors, "canceling statement")

@@ -55,7 +55,13 @@ func newTarget(t testing.TB) *target {
 	require.NoError(t, control.Install(t.Context(), conn, control.StateCopying))
 	require.NoError(t, apply.ChangeState(t.Context(), conn, control.StateCopying, control.StateStreaming))
 	pgtest.Exec(t, dsn, "CREATE TABLE item (id int PRIMARY KEY, name text); CREATE UNIQUE INDEX ON item (lower(name))")
-	result := &target{t: t, options: apply.Options{Database: postgres.Database{DSN: dsn}, Config: config.NewDefault().Apply, Start: control.PositionRow{State: control.StateStreaming}}}
+	result := &target{
+		t: t,
+		options: apply.Options{
+			Database: postgres.Database{DSN: dsn}, Config: config.NewDefault().Apply,
+			Start: control.PositionRow{State: control.StateStreaming},
+		},
+	}
 	result.options.OnCommit = func(commit apply.Commit) { result.counts.Add(commit.Counts) }
 	return result
 }
@@ -75,19 +81,22 @@ func (g *target) applyTransactions(startPosition change.Position, transactions .
 }
 
 func (g *target) readItems() string {
-	return pgtest.QueryValue[string](g.t, g.options.Database.DSN, "SELECT coalesce(string_agg(id || name, ' ' ORDER BY id), '') FROM item")
+	return pgtest.QueryValue[string](g.t, g.options.Database.DSN,
+		"SELECT coalesce(string_agg(id || name, ' ' ORDER BY id), '') FROM item")
 }
 
 func TestInvalidValuesAreSkippedAndQuarantined(t *testing.T) {
 	t.Parallel()
 	target := newTarget(t)
 	require.NoError(t, target.applyTransactions(0, []change.Change{
-		insertItem("1", "a"), insertItem("2", "b\xff\x00"), deleteItem("\xfe"), updateItem("x", "c"), insertItem("3", "d"),
+		insertItem("1", "a"), insertItem("2", "b\xff\x00"), deleteItem("\xfe"), updateItem("x", "c"),
+		insertItem("3", "d"),
 	}))
 	require.Equal(t, "1a 3d", target.readItems())
 	require.Equal(t, apply.RowCounts{Written: 2, Missing: 1, Quarantined: 2}, target.counts)
 	require.Equal(t, []string{"b\uFFFD\uFFFD", "c"},
-		pgtest.QueryValue[[]string](t, target.options.Database.DSN, "SELECT array_agg(row_values ->> 'name' ORDER BY id) FROM lagproof.quarantine"))
+		pgtest.QueryValue[[]string](t, target.options.Database.DSN,
+			"SELECT array_agg(row_values ->> 'name' ORDER BY id) FROM lagproof.quarantine"))
 }
 
 func TestUnresolvedObjectNamesAreSkippedAndQuarantined(t *testing.T) {
@@ -97,10 +106,15 @@ func TestUnresolvedObjectNamesAreSkippedAndQuarantined(t *testing.T) {
 		"regclass": {"pg_class", "pg_temp_9.scratch", "public.absent"},
 		"regproc":  {"now", "pg_catalog.abs", "absent"},
 	} {
-		pgtest.Exec(t, target.options.Database.DSN, "DROP TABLE item; CREATE TABLE item (id int PRIMARY KEY, name "+columnType+")")
+		pgtest.Exec(t, target.options.Database.DSN,
+			"DROP TABLE item; CREATE TABLE item (id int PRIMARY KEY, name "+columnType+")")
 		require.NoError(t, target.applyTransactions(target.options.Start.AppliedPosition,
 			[]change.Change{insertItem("1", names[0]), insertItem("2", names[1]), updateItem("1", names[2])}))
-		require.Equal(t, "1"+names[0], pgtest.QueryValue[string](t, target.options.Database.DSN, "SELECT string_agg(concat(id, name), ' ') FROM item"))
+		require.Equal(
+			t, "1"+names[0],
+			pgtest.QueryValue[string](t, target.options.Database.DSN,
+				"SELECT string_agg(concat(id, name), ' ') FROM item"),
+		)
 		target.options.Start.AppliedPosition += 3
 	}
 	require.Equal(t, apply.RowCounts{Written: 2, Quarantined: 4}, target.counts)
@@ -117,7 +131,8 @@ func TestSecondApplierCommitsNothing(t *testing.T) {
 func TestGapInTheLogIsRefused(t *testing.T) {
 	t.Parallel()
 	target := newTarget(t)
-	require.ErrorContains(t, target.applyTransactions(5, []change.Change{insertItem("1", "a")}), "continues after position 5")
+	require.ErrorContains(t, target.applyTransactions(5, []change.Change{insertItem("1", "a")}),
+		"continues after position 5")
 	require.Empty(t, target.readItems())
 }
 
@@ -125,8 +140,11 @@ func TestSchemaDifferenceStopsBeforeItsTransaction(t *testing.T) {
 	t.Parallel()
 	target := newTarget(t)
 	renamed := insertItem("2", "b")
-	renamed.Relation = &change.Relation{Name: itemRelation.Name, Columns: []change.Column{{Name: "id"}, {Name: "title"}}}
-	require.ErrorContains(t, target.applyTransactions(0, []change.Change{insertItem("1", "a"), renamed}), `column "name" of table public.item`)
+	renamed.Relation = &change.Relation{
+		Name: itemRelation.Name, Columns: []change.Column{{Name: "id"}, {Name: "title"}},
+	}
+	require.ErrorContains(t, target.applyTransactions(0, []change.Change{insertItem("1", "a"), renamed}),
+		`column "name" of table public.item`)
 	require.Empty(t, target.readItems())
 }
 
@@ -139,7 +157,9 @@ func TestUniqueValuePassedBetweenConcurrentBatches(t *testing.T) {
 	var transactions [][]change.Change
 	for index := range 10 {
 		id := fmt.Sprint(index)
-		transactions = append(transactions, []change.Change{insertItem(id, "shared")}, []change.Change{updateItem(id, "n"+id)})
+		transactions = append(transactions, []change.Change{insertItem(id, "shared")}, []change.Change{
+			updateItem(id, "n"+id),
+		})
 	}
 	require.NoError(t, target.applyTransactions(0, transactions...))
 	require.Equal(t, "0n0 1n1 2n2 3n3 4n4 5n5 6n6 7n7 8n8 9n9", target.readItems())
@@ -154,7 +174,8 @@ func TestKeyOfAnUncommittedBatchIsWrittenAfterIt(t *testing.T) {
 	var transactions [][]change.Change
 	for index := range 100 {
 		id := fmt.Sprint(index)
-		transactions = append(transactions, []change.Change{insertItem(id, "a"+id)}, []change.Change{updateItem(id, "b"+id)}, []change.Change{deleteItem(id)})
+		transactions = append(transactions, []change.Change{insertItem(id, "a"+id)},
+			[]change.Change{updateItem(id, "b"+id)}, []change.Change{deleteItem(id)})
 	}
 	require.NoError(t, target.applyTransactions(0, transactions...))
 	require.Empty(t, target.readItems())
@@ -172,14 +193,20 @@ func TestEqualKeyWithAnotherTextSurvivesReplayDuringTheCopy(t *testing.T) {
 	t.Parallel()
 	target := newTarget(t)
 	target.options.Config.BatchSize, target.options.PartialCopy = 1, loadedCopy{}
-	pgtest.Exec(t, target.options.Database.DSN, "ALTER TABLE item ALTER id TYPE numeric; DROP INDEX item_lower_idx; INSERT INTO item SELECT generate_series(0, 19)")
+	pgtest.Exec(t, target.options.Database.DSN,
+		"ALTER TABLE item ALTER id TYPE numeric; DROP INDEX item_lower_idx; "+
+			"INSERT INTO item SELECT generate_series(0, 19)")
 	var transactions [][]change.Change
 	for index := range 20 {
 		id := fmt.Sprint(index)
-		transactions = append(transactions, []change.Change{updateItem(id, "old")}, []change.Change{deleteItem(id), insertItem(id+".0", "new")})
+		transactions = append(transactions, []change.Change{updateItem(id, "old")}, []change.Change{
+			deleteItem(id), insertItem(id+".0", "new"),
+		})
 	}
 	require.NoError(t, target.applyTransactions(0, transactions...))
-	require.Equal(t, 20, pgtest.QueryValue[int](t, target.options.Database.DSN, "SELECT count(*) FROM item WHERE name = 'new'"))
+	require.Equal(
+		t, 20, pgtest.QueryValue[int](t, target.options.Database.DSN, "SELECT count(*) FROM item WHERE name = 'new'"),
+	)
 }
 
 func TestUpdatesStoreExactValuesInBinaryAndTextForm(t *testing.T) {
@@ -200,8 +227,14 @@ func TestUpdatesStoreExactValuesInBinaryAndTextForm(t *testing.T) {
 	// Each round adds one row to the statement. From the first special value on, its column is sent as text.
 	rows := [][]string{
 		{"", "", "", "", "", ""},
-		{"-32768", "-2147483648", "00000000-0000-0000-0000-000000000001", "0001-01-01", "0001-01-01 00:00:00", "1582-10-10 23:59:59.999999+00"},
-		{"32767", "2147483647", "ffeeddcc-bbaa-9988-7766-554433221100", "9999-12-31", "1999-12-31 23:59:59.5", "9999-12-31 23:59:59.000001+00"},
+		{
+			"-32768", "-2147483648", "00000000-0000-0000-0000-000000000001", "0001-01-01", "0001-01-01 00:00:00",
+			"1582-10-10 23:59:59.999999+00",
+		},
+		{
+			"32767", "2147483647", "ffeeddcc-bbaa-9988-7766-554433221100", "9999-12-31", "1999-12-31 23:59:59.5",
+			"9999-12-31 23:59:59.000001+00",
+		},
 		{"0", "0", "", "1999-12-31", "infinity", "2024-02-29 12:00:00+00"},
 		{"-1", "-1", "", "0044-03-15 BC", "10000-01-01 00:00:00", "0044-03-15 12:00:00+00 BC"},
 	}
@@ -212,17 +245,25 @@ func TestUpdatesStoreExactValuesInBinaryAndTextForm(t *testing.T) {
 			texts := append([]string{fmt.Sprint(id)}, rows[(id+round)%(round+1)]...)
 			values := make([]change.Value, len(texts))
 			for index, text := range texts {
-				if values[index] = change.NewText(text); text == "" {
+				values[index] = change.NewText(text)
+				if text == "" {
 					values[index] = change.Value{Kind: change.ValueNull}
 				}
 			}
-			changes = append(changes, change.Change{Operation: change.OperationUpdate, Relation: relation, New: change.AppendTuple(nil, values...)})
+			changes = append(changes, change.Change{
+				Operation: change.OperationUpdate, Relation: relation, New: change.AppendTuple(nil, values...),
+			})
 			expected = append(expected, "("+strings.Join(texts, ",")+")")
 		}
 		target.options.Start.AppliedPosition = change.Position(round * rowCount)
 		require.NoError(t, target.applyTransactions(target.options.Start.AppliedPosition, changes))
 		var stored []string
-		require.NoError(t, conn.QueryRow(t.Context(), `SELECT array_agg(replace(typed::text, '"', '') ORDER BY id) FROM public.typed`).Scan(&stored))
+		require.NoError(
+			t,
+			conn.QueryRow(
+				t.Context(), `SELECT array_agg(replace(typed::text, '"', '') ORDER BY id) FROM public.typed`,
+			).Scan(&stored),
+		)
 		require.Equal(t, expected, stored)
 	}
 	require.Equal(t, apply.RowCounts{Written: int64(len(rows) * rowCount)}, target.counts)

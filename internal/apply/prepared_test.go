@@ -36,11 +36,14 @@ func TestSessionKeepsABoundedNumberOfPlans(t *testing.T) {
 	const statementCount = maxPreparedStatements + 2*maxWindowRowCount
 	var statements []*statement
 	for id := range statementCount {
-		statements = append(statements, &statement{table: target, sql: fmt.Sprintf("INSERT INTO public.item VALUES (%d)", id), expectedRowCount: 1})
+		statements = append(statements, &statement{
+			table: target, sql: fmt.Sprintf("INSERT INTO public.item VALUES (%d)", id), expectedRowCount: 1,
+		})
 	}
 	// A failure in any window must name its statement, and leave the session and its list of plans usable.
 	for _, failedIndex := range []int{0, maxWindowRowCount + 1, statementCount - 1} {
-		require.NoError(t, writer.executeSQL(t.Context(), fmt.Sprintf("BEGIN; INSERT INTO public.item VALUES (%d)", failedIndex)))
+		require.NoError(t, writer.executeSQL(t.Context(), fmt.Sprintf("BEGIN; INSERT INTO public.item VALUES (%d)",
+			failedIndex)))
 		_, violation, err := writer.tryStatements(t.Context(), statements)
 		require.NoError(t, err)
 		require.Same(t, statements[failedIndex], violation.statement)
@@ -67,9 +70,12 @@ func TestSingleRowAndSetStatementsStoreTheSameValues(t *testing.T) {
 	writeRows := func(operation change.Operation, rowCount int, texts ...string) RowCounts {
 		var changes changeSet
 		for id := range rowCount {
-			values := []change.Value{change.NewText(fmt.Sprint(id)), change.NewText("glad"), change.NewText(fmt.Sprint("c", id))}
+			values := []change.Value{
+				change.NewText(fmt.Sprint(id)), change.NewText("glad"), change.NewText(fmt.Sprint("c", id)),
+			}
 			for _, text := range texts {
-				if values = append(values, change.NewText(text)); text == "NULL" {
+				values = append(values, change.NewText(text))
+				if text == "NULL" {
 					values[len(values)-1] = change.Value{Kind: change.ValueNull}
 				}
 			}
@@ -87,9 +93,15 @@ func TestSingleRowAndSetStatementsStoreTheSameValues(t *testing.T) {
 	require.NoError(t, writer.executeSQL(t.Context(), beginAloneSQL))
 	for _, rowCount := range []int{minPreparedSetRowCount - 1, minUnpreparedSetRowCount} {
 		written := RowCounts{Written: int64(rowCount)}
-		require.Equal(t, written, writeRows(change.OperationInsert, rowCount, "1.50", "a  ", "101", `{a,NULL}`, "\n<a/>", "-0", ""))
+		require.Equal(
+			t, written,
+			writeRows(change.OperationInsert, rowCount, "1.50", "a  ", "101", `{a,NULL}`, "\n<a/>", "-0", ""),
+		)
 		require.Equal(t, "(1.50,\"a  \",101,\"{a,NULL}\",\"\n<a/>\",-0,\"\")", queryText(t, writer, valuesQuery))
-		require.Equal(t, written, writeRows(change.OperationUpdate, rowCount, "NaN", "abc", "000", "{}", "NULL", "1e-320", "NULL"))
+		require.Equal(
+			t, written,
+			writeRows(change.OperationUpdate, rowCount, "NaN", "abc", "000", "{}", "NULL", "1e-320", "NULL"),
+		)
 		require.Equal(t, "(NaN,abc,000,{},,1e-320,)", queryText(t, writer, valuesQuery))
 		written.Missing = 1
 		require.Equal(t, written, writeRows(change.OperationDelete, rowCount+1))
@@ -107,7 +119,10 @@ func TestSchemaChangeEvictsOnlyTheDefinitionsThatItCanAlter(t *testing.T) {
 		tag, statement string
 		expectedNames  []string
 	}{
-		{"CREATE TABLE", "CREATE TABLE added (id int); INSERT INTO item VALUES (1)", []string{"holder", "item", "part", "shape"}},
+		{
+			"CREATE TABLE", "CREATE TABLE added (id int); INSERT INTO item VALUES (1)",
+			[]string{"holder", "item", "part", "shape"},
+		},
 		{"ALTER TABLE", "ALTER TABLE parent ADD note text", []string{"holder", "item", "shape"}},
 		{"ALTER INDEX", "ALTER INDEX item_pkey RENAME TO renamed", []string{"holder", "part", "shape"}},
 		{"DROP TABLE", "DROP TABLE item", []string{"holder", "part", "shape"}},

@@ -11,7 +11,9 @@ func TestParseResentRows(t *testing.T) {
 	const payload = `(public,"a ""b""",id,"x,y")(1,)(,"")(2,"\\""),(")`
 	inserts, err := ParseResentRows([]byte(payload))
 	require.NoError(t, err)
-	relation := &Relation{Name: TableName{Schema: "public", Table: `a "b"`}, Columns: []Column{{Name: "id"}, {Name: "x,y"}}}
+	relation := &Relation{
+		Name: TableName{Schema: "public", Table: `a "b"`}, Columns: []Column{{Name: "id"}, {Name: "x,y"}},
+	}
 	null := Value{Kind: ValueNull}
 	require.Equal(t, []Change{
 		{Operation: OperationInsert, Relation: relation, New: AppendTuple(nil, NewText("1"), null)},

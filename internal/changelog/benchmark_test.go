@@ -24,7 +24,9 @@ func BenchmarkMarkerLatency(b *testing.B) {
 		time.Sleep(20 * time.Millisecond)
 		startTime := time.Now()
 		require.NoError(b, control.EmitMarker(cluster.ctx, connection, control.NewMarker(change.MarkerCheckpoint, nil)))
-		_, err := follower.record.WaitUntil(cluster.ctx, func(record followerRecord) bool { return int(record.position) > len(latencies) })
+		_, err := follower.record.WaitUntil(cluster.ctx, func(record followerRecord) bool {
+			return int(record.position) > len(latencies)
+		})
 		require.NoError(b, err)
 		latencies = append(latencies, time.Since(startTime))
 	}

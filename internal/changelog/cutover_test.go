@@ -30,7 +30,8 @@ func startTwoSites(t *testing.T) *testCluster {
 
 func (c *testCluster) updatePosition(site string, state control.State, epoch uint64) {
 	pgtest.Exec(c.t, c.Config.Shards[0].Copies[site], `
-		UPDATE lagproof.position SET state = $1, epoch = $2, position = CASE WHEN $1 = 'streaming' THEN applied_position END`, state, epoch)
+		UPDATE lagproof.position SET state = $1, epoch = $2, position = CASE WHEN $1 = 'streaming' THEN applied_position END`,
+		state, epoch)
 }
 
 func (c *testCluster) prepareCutover(target string) {
@@ -40,7 +41,10 @@ func (c *testCluster) prepareCutover(target string) {
 
 func (c *testCluster) beginCutover(target string) {
 	c.UpdateTopology(func(state *topology.State) {
-		state.Cutover = topology.Cutover{Attempt: state.Cutover.Attempt + 1, Phase: topology.CutoverPreparing, SourceSite: state.PrimarySite, TargetSite: target}
+		state.Cutover = topology.Cutover{
+			Attempt: state.Cutover.Attempt + 1, Phase: topology.CutoverPreparing, SourceSite: state.PrimarySite,
+			TargetSite: target,
+		}
 	})
 }
 
@@ -52,18 +56,23 @@ func (c *testCluster) prepareSlot(target string) {
 
 func (c *testCluster) commitCutover(finalPosition change.Position) {
 	c.UpdateTopology(func(state *topology.State) {
-		require.NoError(c.t, state.CommitCutover(state.Cutover.Attempt, map[string]change.Position{hosttest.ShardName: finalPosition}))
+		require.NoError(c.t, state.CommitCutover(state.Cutover.Attempt, map[string]change.Position{
+			hosttest.ShardName: finalPosition,
+		}))
 	})
 	state, _ := c.Topology.Get()
 	c.updatePosition(state.Cutover.SourceSite, control.StateStreaming, state.Epoch)
 	c.updatePosition(state.PrimarySite, control.StatePrimary, state.Epoch)
-	c.emitMarker(change.MarkerEpochStart, change.EpochStartPayload{Epoch: state.Epoch, Generation: 1, FinalPosition: finalPosition})
+	c.emitMarker(change.MarkerEpochStart, change.EpochStartPayload{
+		Epoch: state.Epoch, Generation: 1, FinalPosition: finalPosition,
+	})
 }
 
 func (c *testCluster) waitForNoSlot(site string) {
 	c.t.Helper()
 	c.waitUntil("the slot is dropped", func() bool {
-		return pgtest.QueryValue[int](c.t, c.Config.Shards[0].Copies[site], "SELECT count(*) FROM pg_replication_slots") == 0
+		return pgtest.QueryValue[int](c.t, c.Config.Shards[0].Copies[site],
+			"SELECT count(*) FROM pg_replication_slots") == 0
 	})
 }
 
@@ -107,7 +116,9 @@ func TestSlotThatOutlivedAnEpochOfItsSiteDoesNotRepeatIt(t *testing.T) {
 	cluster.prepareCutover("a")
 	finalPosition := cluster.logMarker(change.MarkerFinal)
 	// As in a real cutover, the follower reaches the final position before the commit.
-	_, err := follower.record.WaitUntil(cluster.ctx, func(record followerRecord) bool { return record.position >= finalPosition })
+	_, err := follower.record.WaitUntil(cluster.ctx, func(record followerRecord) bool {
+		return record.position >= finalPosition
+	})
 	require.NoError(t, err)
 	cluster.stores["b-0"].stop()
 	cluster.commitCutover(finalPosition)
@@ -172,7 +183,8 @@ func TestTransactionsAfterFinalMarkerAreWithheldUntilAbort(t *testing.T) {
 		cluster.stores[firstStore].stop()
 		cluster.stores[secondStore].stop()
 		cluster.startLeaderAndMirror()
-		require.Never(t, func() bool { return cluster.stores[firstStore].GetStatus().Position != finalPosition }, time.Second, 50*time.Millisecond)
+		require.Never(t, func() bool { return cluster.stores[firstStore].GetStatus().Position != finalPosition },
+			time.Second, 50*time.Millisecond)
 
 		cluster.emitMarker(change.MarkerAbort, nil)
 		follower.requireRowsAfter(0)
@@ -187,7 +199,8 @@ func TestSlotLostAfterFinalMarkerStartsNoGenerationBeforeTheDecision(t *testing.
 	follower := cluster.startFollower(1, 0)
 	cluster.prepareCutover("b")
 	finalPosition := cluster.logMarker(change.MarkerFinal)
-	require.NoError(t, capture.DropSlot(cluster.ctx, pgtest.Connect(t, cluster.getPrimaryDSN()), cluster.stores[firstStore].slotName))
+	require.NoError(t, capture.DropSlot(cluster.ctx, pgtest.Connect(t, cluster.getPrimaryDSN()),
+		cluster.stores[firstStore].slotName))
 	cluster.waitUntil("the store waits for the decision", func() bool {
 		return strings.Contains(cluster.stores[firstStore].GetStatus().LastError, "waits for the decision")
 	})

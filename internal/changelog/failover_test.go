@@ -16,7 +16,9 @@ import (
 
 func TestParseStandbyCount(t *testing.T) {
 	t.Parallel()
-	for setting, expected := range map[string]int{"": 0, "*": 1, "a, b": 1, "2": 1, "any2": 1, "2 (a, b)": 2, " FIRST 3(a,b,c)": 3, `any 2 ("a", b)`: 2} {
+	for setting, expected := range map[string]int{
+		"": 0, "*": 1, "a, b": 1, "2": 1, "any2": 1, "2 (a, b)": 2, " FIRST 3(a,b,c)": 3, `any 2 ("a", b)`: 2,
+	} {
 		require.Equal(t, expected, control.Standbys{Names: setting}.GetRequiredCount(), setting)
 	}
 }
@@ -29,7 +31,9 @@ func TestTransactionIsReleasedOnlyAfterTheStandbyFlushesIt(t *testing.T) {
 	follower := cluster.startFollower(1, 0)
 	standby.RunWhileStopped(t, func() {
 		cluster.insertRows(10)
-		cluster.waitUntil("the store waits for the standby", func() bool { return cluster.stores[firstStore].GetStatus().StandbyWaitSeconds > 0.5 })
+		cluster.waitUntil("the store waits for the standby", func() bool {
+			return cluster.stores[firstStore].GetStatus().StandbyWaitSeconds > 0.5
+		})
 		require.Zero(t, cluster.stores[firstStore].log.GetTail().Position)
 	})
 	follower.requireRowsAfter(0)
@@ -60,7 +64,8 @@ func TestFailoverThatLosesTheSlotStartsAGeneration(t *testing.T) {
 
 func TestFailoverWithSynchronizedSlotContinuesTheGeneration(t *testing.T) {
 	t.Parallel()
-	primary := startDatabase(t, control.StatePrimary, pgtest.WithVersion(18), pgtest.WithSetting("hot_standby_feedback", "on"))
+	primary := startDatabase(t, control.StatePrimary, pgtest.WithVersion(18),
+		pgtest.WithSetting("hot_standby_feedback", "on"))
 	standby := primary.StartStandby(t)
 	cluster := startMirroredSite(t, primary.GetFailoverDSN(standby))
 	follower := cluster.startFollower(1, 0)
@@ -68,7 +73,8 @@ func TestFailoverWithSynchronizedSlotContinuesTheGeneration(t *testing.T) {
 		cluster.insertRows(1)
 		pgtest.Exec(t, primary.DSN(), "SELECT pg_log_standby_snapshot()")
 		time.Sleep(200 * time.Millisecond)
-		return pgtest.QueryValue[bool](t, standby.DSN(), "SELECT EXISTS (SELECT FROM pg_replication_slots WHERE synced AND NOT temporary)")
+		return pgtest.QueryValue[bool](t, standby.DSN(),
+			"SELECT EXISTS (SELECT FROM pg_replication_slots WHERE synced AND NOT temporary)")
 	})
 	cluster.insertRows(20000)
 	primary.FailOver(t, standby)
@@ -100,7 +106,9 @@ func TestLogStoreIsNoSynchronousStandbyUnderAWildcard(t *testing.T) {
 	pgtest.Exec(t, primary.DSN(), "ALTER SYSTEM SET synchronous_standby_names = '*'")
 	pgtest.Exec(t, primary.DSN(), "SELECT pg_reload_conf()")
 	waitForQuery := func(description, sql string, arguments ...any) {
-		cluster.waitUntil(description, func() bool { return pgtest.QueryValue[bool](t, primary.DSN(), sql, arguments...) })
+		cluster.waitUntil(description, func() bool {
+			return pgtest.QueryValue[bool](t, primary.DSN(), sql, arguments...)
+		})
 	}
 	waitForQuery("the setting is loaded", "SELECT current_setting('synchronous_standby_names') = '*'")
 	pgtest.Exec(t, primary.DSN(), "CHECKPOINT") // The checkpointer makes commits wait once it has loaded the setting too.
@@ -116,7 +124,9 @@ func TestLogStoreIsNoSynchronousStandbyUnderAWildcard(t *testing.T) {
 	for range 2 {
 		startTime := pgtest.QueryValue[string](t, primary.DSN(), "SELECT now()::text")
 		waitForQuery("the store reports that it has received the commit",
-			"SELECT count(*) > 0 FROM pg_stat_replication WHERE write_lsn >= $1::text::pg_lsn AND reply_time > $2::text::timestamptz", lsn, startTime)
+			"SELECT count(*) > 0 FROM pg_stat_replication WHERE write_lsn >= $1::text::pg_lsn AND reply_time > "+
+				"$2::text::timestamptz",
+			lsn, startTime)
 	}
 	require.True(t, pgtest.QueryValue[bool](t, primary.DSN(), isWaitingSQL))
 	require.Equal(t, head, cluster.getHead())

@@ -50,7 +50,8 @@ func startDatabase(t testing.TB, state control.State, options ...pgtest.Option) 
 }
 
 func installSchema(t testing.TB, dsn string, state control.State) {
-	pgtest.Exec(t, dsn, control.GetInstallSQL(state)+fence.BuildInstallSQL(fence.Options{IsPrimary: true})+";"+ddl.BuildInstallSQL()+`;
+	pgtest.Exec(t, dsn, control.GetInstallSQL(state)+fence.BuildInstallSQL(fence.Options{IsPrimary: true})+";"+
+		ddl.BuildInstallSQL()+`;
 		CREATE TABLE item (id bigint PRIMARY KEY, name text);
 		SELECT lagproof.fence_table('item');
 		CREATE PUBLICATION lagproof FOR TABLE lagproof.marker, lagproof.position, TABLES IN SCHEMA public`)
@@ -118,7 +119,8 @@ func (c *testCluster) waitForConfirmation(leaderName string) {
 	c.t.Helper()
 	store := c.stores[leaderName]
 	c.waitUntil("the slot is confirmed", func() bool {
-		return pgtest.QueryValue[bool](c.t, c.getPrimaryDSN(), "SELECT confirmed_flush_lsn >= $1::text::pg_lsn FROM pg_replication_slots WHERE slot_name = $2",
+		return pgtest.QueryValue[bool](c.t, c.getPrimaryDSN(),
+			"SELECT confirmed_flush_lsn >= $1::text::pg_lsn FROM pg_replication_slots WHERE slot_name = $2",
 			store.getState().head.Cursor.CommitLSN.String(), store.slotName)
 	})
 }
@@ -137,7 +139,11 @@ func (c *testCluster) getPrimaryDSN() string {
 
 // insertRows commits one transaction with the next count ids.
 func (c *testCluster) insertRows(count int) {
-	pgtest.Exec(c.t, c.getPrimaryDSN(), "INSERT INTO item SELECT n, sha512(n::text::bytea) FROM generate_series($1::int + 1, $1 + $2) n", c.rowCount, count)
+	pgtest.Exec(
+		c.t, c.getPrimaryDSN(),
+		"INSERT INTO item SELECT n, sha512(n::text::bytea) FROM generate_series($1::int + 1, $1 + $2) n", c.rowCount,
+		count,
+	)
 	c.rowCount += count
 }
 
@@ -192,7 +198,8 @@ func (c *testCluster) startFollowerWith(follow followFunc, generation uint64, af
 func (r *followerRecord) addBatch(batch []*change.Transaction) error {
 	for _, fragment := range batch {
 		if fragment.StartPosition != r.position {
-			return fmt.Errorf("received the fragment after position %d; expected position %d", fragment.StartPosition, r.position)
+			return fmt.Errorf("received the fragment after position %d; expected position %d",
+				fragment.StartPosition, r.position)
 		}
 		r.position = fragment.EndPosition()
 		for _, row := range fragment.Changes {
@@ -210,7 +217,9 @@ func (f *testFollower) requireRowsAfter(skippedID int) followerRecord {
 	t := f.cluster.t
 	t.Helper()
 	end := f.cluster.logMarker(change.MarkerBarrier)
-	record, err := f.record.WaitUntil(f.cluster.ctx, func(record followerRecord) bool { return record.position >= end || record.err != nil })
+	record, err := f.record.WaitUntil(f.cluster.ctx, func(record followerRecord) bool {
+		return record.position >= end || record.err != nil
+	})
 	require.NoError(t, err)
 	require.NoError(t, record.err)
 	require.Equal(t, f.cluster.rowCount-skippedID, len(record.ids))

@@ -99,7 +99,9 @@ func TestLaggingFollowerWaitsForTheOnlyStoreThatHoldsItsChanges(t *testing.T) {
 
 func TestLaggingFollowerResyncsAfterMissingStoreTimeout(t *testing.T) {
 	t.Parallel()
-	cluster := newTestCluster(t, hosttest.Site{Name: "a", DSN: startDatabase(t, control.StatePrimary).DSN(), HasMirror: true})
+	cluster := newTestCluster(t, hosttest.Site{
+		Name: "a", DSN: startDatabase(t, control.StatePrimary).DSN(), HasMirror: true,
+	})
 	cluster.Config.Log.MissingStoreTimeout = 200 * time.Millisecond
 	cluster.startLeaderAndMirror()
 	takeOverWithStaleMirror(cluster)
@@ -131,7 +133,9 @@ func TestCorruptSegmentIsServedAndRefilledFromTheMirror(t *testing.T) {
 	for _, pattern := range []string{"*.segment", "*.active"} {
 		t.Run(pattern, func(t *testing.T) {
 			t.Parallel()
-			cluster := newTestCluster(t, hosttest.Site{Name: "a", DSN: startDatabase(t, control.StatePrimary).DSN(), HasMirror: true})
+			cluster := newTestCluster(t, hosttest.Site{
+				Name: "a", DSN: startDatabase(t, control.StatePrimary).DSN(), HasMirror: true,
+			})
 			cluster.Config.Log.MaxSize = 1 << 20
 			cluster.startLeaderAndMirror()
 			for _, rowCount := range []int{2000, 2000, 100} {
@@ -151,7 +155,9 @@ func TestCorruptSegmentIsServedAndRefilledFromTheMirror(t *testing.T) {
 			// A mirror that has not yet heard of the leader's head must delay the follower, not make it resync.
 			cluster.stores[secondStore].state.Update(func(state *storeState) { state.head.Position = 0 })
 			follower := cluster.startFollower(1, 0)
-			_, err = follower.record.WaitUntil(cluster.ctx, func(record followerRecord) bool { return len(record.ids) == cluster.rowCount || record.err != nil })
+			_, err = follower.record.WaitUntil(cluster.ctx, func(record followerRecord) bool {
+				return len(record.ids) == cluster.rowCount || record.err != nil
+			})
 			require.NoError(t, err)
 			follower.requireRowsAfter(0)
 			cluster.waitForCompleteLog(firstStore)
@@ -169,9 +175,13 @@ func TestLeaderThatCannotWriteYieldsToTheMirror(t *testing.T) {
 	cluster.insertRows(10)
 	cluster.startFollower(1, 0).requireRowsAfter(0)
 	require.Equal(t, RoleLeader, cluster.stores[secondStore].GetStatus().Role)
-	cluster.waitUntil("the status shows the error", func() bool { return cluster.stores[firstStore].GetStatus().LastError != "" })
+	cluster.waitUntil("the status shows the error", func() bool {
+		return cluster.stores[firstStore].GetStatus().LastError != ""
+	})
 
 	require.NoError(t, os.Mkdir(directory, 0o700))
 	cluster.waitForCompleteLog(firstStore)
-	cluster.waitUntil("the error is cleared", func() bool { return cluster.stores[firstStore].GetStatus().LastError == "" })
+	cluster.waitUntil("the error is cleared", func() bool {
+		return cluster.stores[firstStore].GetStatus().LastError == ""
+	})
 }

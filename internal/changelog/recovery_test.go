@@ -41,7 +41,8 @@ func (c *testCluster) requireRolledForward(expectedEventCount int) {
 	c.t.Helper()
 	c.waitForReopenedGeneration()
 	pgtest.Exec(c.t, c.getPrimaryDSN(), insertEventSQL)
-	counts := pgtest.QueryValue[[]int](c.t, c.getPrimaryDSN(), "SELECT ARRAY[count(*), count(DISTINCT number)] FROM event")
+	counts := pgtest.QueryValue[[]int](c.t, c.getPrimaryDSN(),
+		"SELECT ARRAY[count(*), count(DISTINCT number)] FROM event")
 	require.Equal(c.t, []int{expectedEventCount + 100, expectedEventCount + 100}, counts)
 }
 
@@ -99,7 +100,10 @@ func TestFailoverToAnAsynchronousStandby(t *testing.T) {
 		"insert":           {statements: []string{insertSQL}, expectedReason: writesReason},
 		"truncate":         {statements: []string{"TRUNCATE event"}, expectedReason: writesReason},
 		"insert and crash": {statements: []string{insertSQL}, crashes: true, expectedReason: statisticsReason},
-		"statistics reset": {statements: []string{insertSQL + "; SELECT pg_stat_force_next_flush()", "SELECT pg_stat_reset()"}, expectedReason: statisticsReason},
+		"statistics reset": {
+			statements:     []string{insertSQL + "; SELECT pg_stat_force_next_flush()", "SELECT pg_stat_reset()"},
+			expectedReason: statisticsReason,
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -195,8 +199,16 @@ func TestRestartedFollowerDetectsSiteThatReturnedToAnEarlierState(t *testing.T) 
 			cluster.insertRows(1000)
 			position := cluster.logMarker(change.MarkerCheckpoint)
 			stopClient, errReceived := hosttest.Start(t, cluster.client.Run), errors.New("received")
-			require.ErrorIs(t, cluster.client.Follow(cluster.ctx, position-1, 1, func([]*change.Transaction) error { return errReceived }), errReceived)
-			cluster.waitUntil("the witness is recorded", func() bool { return cluster.client.witness.getPoint(1, 1).Position == position })
+			require.ErrorIs(
+				t,
+				cluster.client.Follow(cluster.ctx, position-1, 1, func([]*change.Transaction) error {
+					return errReceived
+				}),
+				errReceived,
+			)
+			cluster.waitUntil("the witness is recorded", func() bool {
+				return cluster.client.witness.getPoint(1, 1).Position == position
+			})
 			stopClient()
 
 			cluster.stopStores()
@@ -246,7 +258,9 @@ func TestInterruptedRollForwardIsResumedByTheOtherStore(t *testing.T) {
 	_, err := blocker.Exec(cluster.ctx, "BEGIN; LOCK item IN ACCESS SHARE MODE")
 	require.NoError(t, err)
 	cluster.startStore(firstStore)
-	cluster.waitUntil("the first events are applied", func() bool { return pgtest.QueryValue[int](t, primary.DSN(), "SELECT count(*) FROM event") == 100 })
+	cluster.waitUntil("the first events are applied", func() bool {
+		return pgtest.QueryValue[int](t, primary.DSN(), "SELECT count(*) FROM event") == 100
+	})
 	cluster.stopStores()
 	require.NoError(t, blocker.Close(cluster.ctx))
 	cluster.startStore(secondStore)
@@ -271,7 +285,9 @@ func TestStaleStoreDoesNotRollForwardShortOfAFollower(t *testing.T) {
 	stale := cluster.stores[secondStore]
 	cluster.waitUntil("the follower connects", func() bool { return stale.getState().furthestFollower.Position > 0 })
 	restoreDisk()
-	cluster.waitUntil("the store reports the gap", func() bool { return strings.Contains(stale.GetStatus().LastError, "no reachable log store") })
+	cluster.waitUntil("the store reports the gap", func() bool {
+		return strings.Contains(stale.GetStatus().LastError, "no reachable log store")
+	})
 	cluster.startStore(firstStore)
 	cluster.requireRolledForward(200)
 }
@@ -291,7 +307,9 @@ func TestLeaderWaitsForASlowStoreAfterThePrimaryRestarts(t *testing.T) {
 	cluster.stores[secondStore].state.Update(func(*storeState) {
 		restoreDisk()
 		cluster.startStore(firstStore)
-		cluster.waitUntil("the empty store leads", func() bool { return cluster.stores[firstStore].GetStatus().Role == RoleLeader })
+		cluster.waitUntil("the empty store leads", func() bool {
+			return cluster.stores[firstStore].GetStatus().Role == RoleLeader
+		})
 		time.Sleep(2 * peerTimeout)
 	})
 	cluster.requireRolledForward(100)
@@ -313,7 +331,8 @@ func TestStoreThatReturnsToAnotherHistoryAbandonsNoTransaction(t *testing.T) {
 			restoreDisk()
 
 			cluster.startStore(firstStore)
-			if cluster.getHead(); reusesPosition {
+			cluster.getHead()
+			if reusesPosition {
 				cluster.logMarker(change.MarkerCheckpoint)
 				cluster.waitForConfirmation(firstStore)
 			}

@@ -103,7 +103,8 @@ func (c *testCluster) insertLargeRows(mebibyteCount int) {
 	for range 2 * mebibyteCount {
 		_, _ = rand.Read(value)
 		c.rowCount++
-		_, err := conn.Exec(c.ctx, "INSERT INTO item VALUES ($1, $2)", c.rowCount, base64.StdEncoding.EncodeToString(value))
+		_, err := conn.Exec(c.ctx, "INSERT INTO item VALUES ($1, $2)", c.rowCount,
+			base64.StdEncoding.EncodeToString(value))
 		require.NoError(c.t, err)
 	}
 }

@@ -12,7 +12,8 @@ import (
 
 func TestRetentionFollowsTheSlowestCopyUpToTheCap(t *testing.T) {
 	t.Parallel()
-	cluster := newTestCluster(t, hosttest.Site{Name: "a", DSN: startDatabase(t, control.StatePrimary).DSN()}, hosttest.Site{Name: "b"})
+	cluster := newTestCluster(t, hosttest.Site{Name: "a", DSN: startDatabase(t, control.StatePrimary).DSN()},
+		hosttest.Site{Name: "b"})
 	cluster.Config.Log.MaxSize = 1 << 20
 	cluster.startStore(firstStore)
 	cluster.getHead()
@@ -38,5 +39,12 @@ func TestRetentionFollowsTheSlowestCopyUpToTheCap(t *testing.T) {
 	writeSegments(10)
 	cluster.waitUntil("the log is within its cap", func() bool { return store.GetStatus().SizeBytes <= 1<<20 })
 	resync := cluster.startFollower(1, replicaPosition).requireResync()
-	require.Equal(t, ResyncError{Generation: 1, Position: store.GetStatus().OldestPosition, Reason: "no log store holds position 3004 of generation 1"}, *resync)
+	require.Equal(
+		t,
+		ResyncError{
+			Generation: 1, Position: store.GetStatus().OldestPosition,
+			Reason: "no log store holds position 3004 of generation 1",
+		},
+		*resync,
+	)
 }

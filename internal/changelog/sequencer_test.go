@@ -22,8 +22,11 @@ func TestSequencerEmitsNoEmptyFragment(t *testing.T) {
 		"p r p rr": {"(10, 11] true 0/0", "(11, 13] false 0/7"},
 	} {
 		var emitted []string
-		sequence := sequencer{point: segment.Point{Generation: 1, Position: 10}, emit: func(fragment *change.Transaction) error {
-			emitted = append(emitted, fmt.Sprintf("(%d, %d] %t %s", fragment.StartPosition, fragment.EndPosition(), fragment.HasMore, fragment.EndLSN))
+		sequence := sequencer{point: segment.Point{
+			Generation: 1, Position: 10,
+		}, emit: func(fragment *change.Transaction) error {
+			emitted = append(emitted, fmt.Sprintf("(%d, %d] %t %s",
+				fragment.StartPosition, fragment.EndPosition(), fragment.HasMore, fragment.EndLSN))
 			return nil
 		}}
 		fragments := strings.Fields(input)

@@ -64,7 +64,10 @@ func TestLoadNamesLineAndCause(t *testing.T) {
 		{"mode: manual", "mode:", "line 29: repair.mode: expected a string, found no value"},
 		{"mode: manual", "mode: manual\n  mode: auto", `line 30: mapping key "mode" already defined at line 29`},
 		{"repair:", "---\nrepair:", "more than one YAML document"},
-		{"500ms", "500", `line 27: verify.checkpoint_interval: expected a duration such as 500ms, 30s or 24h, found "500"`},
+		{
+			"500ms", "500",
+			`line 27: verify.checkpoint_interval: expected a duration such as 500ms, 30s or 24h, found "500"`,
+		},
 		{"500ms", "0s", "line 27: verify.checkpoint_interval: must be greater than zero"},
 		{"500ms", "-1s", "line 27: verify.checkpoint_interval: must not be negative"},
 		{"2GiB", "large", "line 25: log.max_size: expected a size"},

@@ -50,7 +50,9 @@ func startTestCluster(t *testing.T, coordinatorCount int) *testCluster {
 	configuration := config.NewDefault()
 	configuration.SourceSite, configuration.SecretsDirectory = "site0", filepath.Join(directory, "secrets")
 	for index := range coordinatorCount + 1 {
-		node := config.Node{Name: fmt.Sprint("node", index), Site: fmt.Sprint("site", index), Address: hosttest.ReserveAddress(t)}
+		node := config.Node{
+			Name: fmt.Sprint("node", index), Site: fmt.Sprint("site", index), Address: hosttest.ReserveAddress(t),
+		}
 		node.DataDirectory = filepath.Join(directory, node.Name)
 		if index < coordinatorCount {
 			node.Roles, node.EtcdPeerAddress = []config.Role{config.RoleCoordinator}, hosttest.ReserveAddress(t)
@@ -78,7 +80,8 @@ func (c *testCluster) startNode(index int) {
 
 // startSlowNode starts a node that accepts connections at once and answers only after responseDelay.
 func (c *testCluster) startSlowNode(index int, responseDelay time.Duration) {
-	environment, err := host.NewEnvironment(c.configuration, c.configuration.Nodes[index], slog.Default().With("test", c.t.Name()))
+	environment, err := host.NewEnvironment(c.configuration, c.configuration.Nodes[index],
+		slog.Default().With("test", c.t.Name()))
 	require.NoError(c.t, err)
 	node := &testNode{}
 	node.watcher, err = NewWatcher(environment)
@@ -160,7 +163,9 @@ func (c *testCluster) waitForCopyRate(index int, rate int64) {
 	c.t.Helper()
 	ctx, cancel := context.WithTimeout(c.t.Context(), testTimeout)
 	defer cancel()
-	_, err := topology.WaitUntil(ctx, c.nodes[index].watcher, func(state topology.State) bool { return state.Controls.CopyRate == rate })
+	_, err := topology.WaitUntil(ctx, c.nodes[index].watcher, func(state topology.State) bool {
+		return state.Controls.CopyRate == rate
+	})
 	require.NoError(c.t, err)
 }
 

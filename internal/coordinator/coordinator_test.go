@@ -60,7 +60,9 @@ func TestConcurrentUpdatesAreSerializedAndWatched(t *testing.T) {
 func TestStoreContract(t *testing.T) {
 	t.Parallel()
 	cluster := startTestCluster(t, 1)
-	for name, store := range map[string]topology.Store{"etcd": cluster.client, "memory": topology.NewMemoryStore(topology.State{})} {
+	for name, store := range map[string]topology.Store{
+		"etcd": cluster.client, "memory": topology.NewMemoryStore(topology.State{}),
+	} {
 		t.Run(name, func(t *testing.T) {
 			errRejected := errors.New("rejected")
 			_, err := store.Update(t.Context(), func(*topology.State) error { return errRejected })
@@ -89,7 +91,9 @@ func TestRepeatedSwapIsRecognizedAfterLaterUpdates(t *testing.T) {
 	isSwapped := func(token string) bool {
 		var response swapResponse
 		require.EventuallyWithT(t, func(collector *assert.CollectT) {
-			response, err = callAnyMember(t.Context(), cluster.client, swapEndpoint, swapRequest{State: state, Token: token})
+			response, err = callAnyMember(t.Context(), cluster.client, swapEndpoint, swapRequest{
+				State: state, Token: token,
+			})
 			assert.NoError(collector, err)
 		}, testTimeout, pollInterval)
 		return response.IsSwapped
@@ -141,7 +145,8 @@ func TestMembersStopDialingARevokedPeerAndKeepTheQuorum(t *testing.T) {
 		response.WriteHeader(http.StatusServiceUnavailable)
 	}))
 	require.NoError(t, peer.Listener.Close())
-	peer.Listener, peer.TLS = hosttest.Listen(t, cluster.configuration.Nodes[2].EtcdPeerAddress), identity.NewServerTLS()
+	peer.Listener, peer.TLS =
+		hosttest.Listen(t, cluster.configuration.Nodes[2].EtcdPeerAddress), identity.NewServerTLS()
 	peer.Config.ErrorLog = log.New(writerFunc(func(line []byte) {
 		if bytes.Contains(line, []byte("remote error: tls: bad certificate")) {
 			refusalCount.Add(1)
@@ -154,7 +159,8 @@ func TestMembersStopDialingARevokedPeerAndKeepTheQuorum(t *testing.T) {
 	require.NoError(t, os.Remove(identity.CertificateFile))
 	require.NoError(t, pki.Generate(cluster.configuration.SecretsDirectory, cluster.configuration.Nodes))
 	const consecutiveRefusalCount = 50
-	require.Eventually(t, func() bool { return refusalCount.Load() > consecutiveRefusalCount }, testTimeout, pollInterval)
+	require.Eventually(t, func() bool { return refusalCount.Load() > consecutiveRefusalCount },
+		testTimeout, pollInterval)
 	cluster.setCopyRate(5)
 
 	peer.Close()
@@ -197,7 +203,9 @@ func TestNodeIgnoresACacheWithADamagedVersion(t *testing.T) {
 	t.Parallel()
 	cluster := startTestCluster(t, 1)
 	cluster.nodes[1].stop()
-	require.NoError(t, statefile.Save(cluster.nodes[1].watcher.cachePath, topology.FormatVersion+2, topology.State{Revision: 99}))
+	require.NoError(t, statefile.Save(cluster.nodes[1].watcher.cachePath, topology.FormatVersion+2, topology.State{
+		Revision: 99,
+	}))
 	cluster.startNode(1)
 	cluster.setCopyRate(6)
 	cluster.waitForCopyRate(1, 6)
@@ -212,7 +220,8 @@ func TestCacheOfAnEarlierMigrationDoesNotReplaceTheTopology(t *testing.T) {
 	earlier.RunID, earlier.Revision, earlier.Controls.CopyRate = "earlier", 99, 2
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	defer cancel()
-	err := watchEndpoint.Receive(ctx, cluster.client.rpcClient, cluster.configuration.Nodes[0], earlier, func([]byte) error { return nil })
+	err := watchEndpoint.Receive(ctx, cluster.client.rpcClient, cluster.configuration.Nodes[0], earlier,
+		func([]byte) error { return nil })
 	require.Equal(t, rpc.CodeRefused, rpc.GetCode(err), err)
 
 	// A member that restarts asks every node for its state.
@@ -232,7 +241,9 @@ func TestWatchOfAnotherMigrationIsRefusedOnceTheMemberHasARunID(t *testing.T) {
 	cluster := startTestCluster(t, 1)
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	defer cancel()
-	err := watchEndpoint.Receive(ctx, cluster.client.rpcClient, cluster.configuration.Nodes[0], topology.State{RunID: "earlier"}, func(message []byte) error {
+	err := watchEndpoint.Receive(ctx, cluster.client.rpcClient, cluster.configuration.Nodes[0], topology.State{
+		RunID: "earlier",
+	}, func(message []byte) error {
 		var state topology.State
 		require.NoError(t, codec.Unmarshal(message, &state))
 		require.Empty(t, state.RunID)
@@ -294,7 +305,8 @@ func TestOldDiskFormsNoQuorumWhileAnotherMemberIsDown(t *testing.T) {
 			}
 
 			if outcome == "its site is declared lost" {
-				AssumeSiteLostEndpoint.CallAll(t.Context(), cluster.client.rpcClient, cluster.configuration.Nodes[1:3], "site0")
+				AssumeSiteLostEndpoint.CallAll(t.Context(), cluster.client.rpcClient,
+					cluster.configuration.Nodes[1:3], "site0")
 				require.EqualValues(t, 1, cluster.readCopyRate(), "the state that node3 knows")
 				return
 			}
@@ -307,7 +319,8 @@ func TestOldDiskFormsNoQuorumWhileAnotherMemberIsDown(t *testing.T) {
 	}
 }
 
-// A learner keeps reporting the leader that it last knew, so a member that took it for a voter would wait for it forever.
+// A learner keeps reporting the leader that it last knew, so a member that took it for a voter would wait for it
+// forever.
 func TestQuorumReturnsAfterARestartWhileAnotherMemberIsALearner(t *testing.T) {
 	t.Parallel()
 	cluster := startTestCluster(t, 3)
@@ -322,7 +335,8 @@ func TestQuorumReturnsAfterARestartWhileAnotherMemberIsALearner(t *testing.T) {
 
 	cluster.nodes[0].stop()
 	cluster.startNode(0)
-	require.Eventually(t, func() bool { return cluster.nodes[0].member.GetStatus().HasLeader }, testTimeout, time.Millisecond)
+	require.Eventually(t, func() bool { return cluster.nodes[0].member.GetStatus().HasLeader },
+		testTimeout, time.Millisecond)
 	cluster.nodes[1].stop()
 	cluster.startNode(1)
 	cluster.waitForMembers()
@@ -355,7 +369,8 @@ func TestOnlyMemberRecoversTheStateFromOtherNodes(t *testing.T) {
 	// The delay exceeds the idle timeout of a first call.
 	cluster.startSlowNode(1, 6*time.Second)
 	cluster.startNode(0)
-	require.Eventually(t, func() bool { return cluster.nodes[0].member.GetStatus().HasLeader }, testTimeout, time.Millisecond)
+	require.Eventually(t, func() bool { return cluster.nodes[0].member.GetStatus().HasLeader },
+		testTimeout, time.Millisecond)
 	known, _ := cluster.nodes[0].watcher.Get()
 	require.EqualValues(t, 9, known.Controls.CopyRate, "state before etcd answers")
 	require.EqualValues(t, 9, cluster.readCopyRate(), "first answer after an old disk")
@@ -368,7 +383,8 @@ func TestSpareReplacesTheMemberOfARemovedSite(t *testing.T) {
 	t.Parallel()
 	cluster := startTestCluster(t, 4)
 	require.False(t, cluster.nodes[3].member.GetStatus().IsRunning)
-	_, err := AcquireLeadershipEndpoint.Call(t.Context(), cluster.client.rpcClient, cluster.configuration.Nodes[0], rpc.Empty{})
+	_, err := AcquireLeadershipEndpoint.Call(t.Context(), cluster.client.rpcClient,
+		cluster.configuration.Nodes[0], rpc.Empty{})
 	require.NoError(t, err)
 	cluster.updateState(func(state *topology.State) {
 		state.Sites = slices.DeleteFunc(state.Sites, func(site string) bool { return site == "site0" })
@@ -453,7 +469,8 @@ func TestMemberThatMissedItsRemovalDiscardsItsData(t *testing.T) {
 	cluster.updateState(func(state *topology.State) { state.Sites = []string{"site1", "site2", "site3"} })
 	cluster.waitForMembers()
 	cluster.startNode(0)
-	require.Eventually(t, func() bool { return !cluster.nodes[0].member.GetStatus().HasData }, testTimeout, pollInterval)
+	require.Eventually(t, func() bool { return !cluster.nodes[0].member.GetStatus().HasData },
+		testTimeout, pollInterval)
 	cluster.setCopyRate(1)
 }
 
@@ -464,14 +481,16 @@ func TestMemberWithAFullDiskAndAnEqualLogBlocksNoOther(t *testing.T) {
 		require.Eventually(t, func() bool { return call() == nil }, testTimeout, pollInterval)
 	}
 	callUntilSuccess(func() error {
-		_, err := AcquireLeadershipEndpoint.Call(t.Context(), cluster.client.rpcClient, cluster.configuration.Nodes[2], rpc.Empty{})
+		_, err := AcquireLeadershipEndpoint.Call(t.Context(), cluster.client.rpcClient,
+			cluster.configuration.Nodes[2], rpc.Empty{})
 		return err
 	})
 	cluster.fullDiskNode = "node0"
 	for index := range 2 {
 		// A read makes the member's log current.
 		callUntilSuccess(func() error {
-			_, err := readEndpoint.Call(t.Context(), cluster.client.rpcClient, cluster.configuration.Nodes[index], rpc.Empty{})
+			_, err := readEndpoint.Call(t.Context(), cluster.client.rpcClient,
+				cluster.configuration.Nodes[index], rpc.Empty{})
 			return err
 		})
 		cluster.nodes[index].stop()
@@ -527,7 +546,8 @@ func TestRemovedMemberStaysWhileTheQuorumNeedsIt(t *testing.T) {
 	cluster := startTestCluster(t, 3)
 	cluster.nodes[2].stop()
 	cluster.updateState(func(state *topology.State) { state.Sites = []string{"site0", "site2", "site3"} })
-	require.Never(t, func() bool { return len(cluster.nodes[0].member.GetStatus().Voters) < 3 }, 10*maintenanceInterval, pollInterval)
+	require.Never(t, func() bool { return len(cluster.nodes[0].member.GetStatus().Voters) < 3 },
+		10*maintenanceInterval, pollInterval)
 	cluster.setCopyRate(4)
 	cluster.startNode(2)
 	cluster.waitForMembers()

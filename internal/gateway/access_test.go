@@ -38,7 +38,10 @@ func connectFrom(t *testing.T, address, dsn string) error {
 func TestClientAddressHasOnlyTheAccessThatTheServerGivesIt(t *testing.T) {
 	t.Parallel()
 	source, target := pgtest.Start(t), pgtest.Start(t)
-	pgtest.Exec(t, source.DSN(), "CREATE ROLE staff; CREATE ROLE alice LOGIN PASSWORD 'a' IN ROLE staff; CREATE ROLE bob LOGIN PASSWORD 'a'")
+	pgtest.Exec(
+		t, source.DSN(),
+		"CREATE ROLE staff; CREATE ROLE alice LOGIN PASSWORD 'a' IN ROLE staff; CREATE ROLE bob LOGIN PASSWORD 'a'",
+	)
 	const gatewayRule = "host all all 127.0.0.1/32 scram-sha-256\n"
 	writeAccessRules(t, source, gatewayRule+`host all +staff 127.0.0.2/32 reject
 		host other all 127.0.0.3/32 scram-sha-256
@@ -47,22 +50,28 @@ func TestClientAddressHasOnlyTheAccessThatTheServerGivesIt(t *testing.T) {
 	writeAccessRules(t, target, gatewayRule)
 	f := startGateway(t, source, source.DSN(), target.DSN())
 	for _, test := range []struct{ address, role, mode, expected string }{
-		{"127.0.0.2", "alice", "disable", "pg_hba.conf rejects"}, {"127.0.0.3", "bob", "disable", "no pg_hba.conf entry"},
-		{"127.0.0.3", "alice", "require", "no pg_hba.conf entry"}, {"127.0.0.4", "alice", "disable", "the gateway cannot perform"},
+		{"127.0.0.2", "alice", "disable", "pg_hba.conf rejects"},
+		{"127.0.0.3", "bob", "disable", "no pg_hba.conf entry"},
+		{"127.0.0.3", "alice", "require", "no pg_hba.conf entry"},
+		{"127.0.0.4", "alice", "disable", "the gateway cannot perform"},
 	} {
-		require.ErrorContains(t, connectFrom(t, test.address, f.getRoleDSN(test.role, "a", "sslmode="+test.mode)), test.expected)
+		require.ErrorContains(
+			t, connectFrom(t, test.address, f.getRoleDSN(test.role, "a", "sslmode="+test.mode)), test.expected,
+		)
 	}
 	require.NoError(t, connectFrom(t, "127.0.0.2", f.getDSN("sslmode=disable")))
 	require.ErrorContains(t, f.prepareAttempt(targetSite), `no pg_hba.conf entry for host "127.0.0.2"`)
 
 	unprivilegedDSN := source.GetRoleDSN("bob", "a")
 	unreadable := startGateway(t, source, unprivilegedDSN, unprivilegedDSN)
-	require.ErrorContains(t, connectFrom(t, "127.0.0.3", unreadable.getRoleDSN("alice", "a", "")), "set gateway.allowed_networks")
+	require.ErrorContains(t, connectFrom(t, "127.0.0.3", unreadable.getRoleDSN("alice", "a", "")),
+		"set gateway.allowed_networks")
 	listed := startGateway(t, source, unprivilegedDSN, unprivilegedDSN, func(settings *config.Gateway) {
 		settings.AllowedNetworks = []string{"127.0.0.3/32"}
 	})
 	require.NoError(t, connectFrom(t, "127.0.0.3", listed.getRoleDSN("alice", "a", "")))
-	require.ErrorContains(t, connectFrom(t, "127.0.0.2", listed.getRoleDSN("alice", "a", "")), "not in gateway.allowed_networks")
+	require.ErrorContains(t, connectFrom(t, "127.0.0.2", listed.getRoleDSN("alice", "a", "")),
+		"not in gateway.allowed_networks")
 }
 
 func TestNewLoginFollowsTheServersCurrentRules(t *testing.T) {
@@ -95,7 +104,8 @@ func TestCertificateIsReloadedAndDirectTLSIsAccepted(t *testing.T) {
 	server, directory := pgtest.Start(t), t.TempDir()
 	f := newFixture(t, server, server.DSN(), server.DSN())
 	settings := &f.Config.Gateway
-	settings.CertificateFile, settings.KeyFile = filepath.Join(directory, "certificate"), filepath.Join(directory, "key")
+	settings.CertificateFile, settings.KeyFile =
+		filepath.Join(directory, "certificate"), filepath.Join(directory, "key")
 	copyFile := func(source, destination string) {
 		content, err := os.ReadFile(source)
 		require.NoError(t, err)

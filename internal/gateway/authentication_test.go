@@ -46,7 +46,9 @@ func TestServerChecksThePasswordWhenVerifiersAreUnreadable(t *testing.T) {
 	server := pgtest.Start(t)
 	pgtest.Exec(t, server.DSN(), "CREATE ROLE migration LOGIN PASSWORD 'm'; CREATE ROLE alice LOGIN PASSWORD 'a²'")
 	f := startGateway(t, server, server.GetRoleDSN("migration", "m"), server.GetRoleDSN("migration", "m"))
-	require.Equal(t, "alice", pgtest.QueryValue[string](t, f.getRoleDSN("alice", "a²", ""), "SELECT session_user::text"))
+	require.Equal(
+		t, "alice", pgtest.QueryValue[string](t, f.getRoleDSN("alice", "a²", ""), "SELECT session_user::text"),
+	)
 	pgtest.Exec(t, server.DSN(), "ALTER ROLE alice PASSWORD 'new'")
 	requireLoginFailure(t, pgerrcode.InvalidPassword, f.getRoleDSN("alice", "a²", ""))
 }
@@ -54,10 +56,15 @@ func TestServerChecksThePasswordWhenVerifiersAreUnreadable(t *testing.T) {
 func TestTrustAppliesOnlyWhenEveryServerIsOnLoopback(t *testing.T) {
 	t.Parallel()
 	server := pgtest.Start(t)
-	pgtest.Exec(t, server.DSN(), "CREATE ROLE trusted LOGIN; SET password_encryption = md5; CREATE ROLE legacy LOGIN PASSWORD 'l'")
+	pgtest.Exec(
+		t, server.DSN(),
+		"CREATE ROLE trusted LOGIN; SET password_encryption = md5; CREATE ROLE legacy LOGIN PASSWORD 'l'",
+	)
 	server.RunWhileStopped(t, func() {
 		rules := "host all trusted 127.0.0.1/32 trust\nhost all all 127.0.0.1/32 md5\n"
-		require.NoError(t, os.WriteFile(filepath.Join(server.Config().DataDirectory, "pg_hba.conf"), []byte(rules), 0o600))
+		require.NoError(t, os.WriteFile(
+			filepath.Join(server.Config().DataDirectory, "pg_hba.conf"), []byte(rules), 0o600,
+		))
 	})
 	local := startGateway(t, server, server.DSN(), server.DSN())
 	pgtest.Exec(t, local.getRoleDSN("trusted", "", ""), "SELECT 1")
@@ -74,7 +81,9 @@ func TestStartupRefusals(t *testing.T) {
 	requireLoginFailure(t, pgerrcode.InvalidCatalogName, f.getDSN("sslmode=require&dbname=missing"))
 	requireLoginFailure(t, pgerrcode.FeatureNotSupported, f.getDSN("sslmode=require&replication=database"))
 	requireLoginFailure(t, pgerrcode.InvalidParameterValue, f.getDSN("sslmode=require&timezone=Nowhere"))
-	executeSQL(t, pgtest.Connect(t, f.getDSN("sslmode=verify-full&sslrootcert="+f.env.Identity.AuthorityFile)), "SELECT 1")
+	executeSQL(
+		t, pgtest.Connect(t, f.getDSN("sslmode=verify-full&sslrootcert="+f.env.Identity.AuthorityFile)), "SELECT 1",
+	)
 	requireLoginFailure(t, pgerrcode.TooManyConnections, f.getDSN("sslmode=require"))
 }
 
@@ -83,7 +92,10 @@ func TestTextThatIsNotUTF8BlocksNoCutover(t *testing.T) {
 	server := pgtest.Start(t)
 	pgtest.Exec(t, server.DSN(), "CREATE DATABASE legacy ENCODING 'SQL_ASCII' LOCALE 'C' TEMPLATE template0")
 	dsn := server.GetDSN("legacy")
-	pgtest.Exec(t, dsn, `DO $$ BEGIN EXECUTE E'CREATE FUNCTION greet() RETURNS int LANGUAGE sql AS \'SELECT 1 -- \xe9\''; END $$`)
+	pgtest.Exec(
+		t, dsn,
+		`DO $$ BEGIN EXECUTE E'CREATE FUNCTION greet() RETURNS int LANGUAGE sql AS \'SELECT 1 -- \xe9\''; END $$`,
+	)
 	f := startGateway(t, server, dsn, dsn)
 	client := f.connectClient()
 	executeSQL(t, client, "SET app.name = '\xe9'")

@@ -45,5 +45,8 @@ func TestPeersThatDoNotReadBlockNoOtherClient(t *testing.T) {
 	}
 	f.waitForActiveCount(2)
 	// The gateway's shutdown would wait for both transactions.
-	executeSQL(t, others[0], "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE wait_event IN ('ClientWrite', 'PgSleep')")
+	executeSQL(
+		t, others[0],
+		"SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE wait_event IN ('ClientWrite', 'PgSleep')",
+	)
 }

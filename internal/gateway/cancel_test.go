@@ -134,7 +134,9 @@ func startInterceptedFixture(t *testing.T) interceptedFixture {
 	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", hosttest.ReserveAddress(t))
 	require.NoError(t, err)
 	requests, link := make(chan net.Conn, 64), faultproxy.NewLink()
-	proxy := faultproxy.Proxy{TargetAddress: server.Address(), SelectLinks: func(net.Addr) (_, _ *faultproxy.Link) { return link, link }}
+	proxy := faultproxy.Proxy{
+		TargetAddress: server.Address(), SelectLinks: func(net.Addr) (_, _ *faultproxy.Link) { return link, link },
+	}
 	go proxy.Serve(t.Context(), cancelInterceptor{listener, requests})
 	f := newFixture(t, server, server.DSN(), server.CreateDatabase(t))
 	f.Config.Gateway.MaxStaleness = time.Hour

@@ -23,8 +23,10 @@ func (f *fixture) newClientCommand(program string, arguments ...string) *exec.Cm
 	host, port, _ := net.SplitHostPort(f.env.Node.GatewayAddress)
 	command := exec.CommandContext(f.t.Context(), program, arguments...)
 	command.Env = append(os.Environ(), "PGHOST="+host, "PGPORT="+port, "PGDATABASE="+hosttest.ShardName,
-		"PGUSER="+pgserver.Superuser, "PGPASSWORD="+f.server.Config().Password, "PGSSLMODE=verify-full", "PGCHANNELBINDING=require",
-		"POOL_MODE="+f.Config.Gateway.PoolMode, "PGSSLROOTCERT="+f.env.Identity.AuthorityFile, "NODE_EXTRA_CA_CERTS="+f.env.Identity.AuthorityFile)
+		"PGUSER="+pgserver.Superuser, "PGPASSWORD="+f.server.Config().Password,
+		"PGSSLMODE=verify-full", "PGCHANNELBINDING=require",
+		"POOL_MODE="+f.Config.Gateway.PoolMode, "PGSSLROOTCERT="+f.env.Identity.AuthorityFile,
+		"NODE_EXTRA_CA_CERTS="+f.env.Identity.AuthorityFile)
 	return command
 }
 
@@ -62,9 +64,12 @@ func TestPgbench(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runInBothModes(t, 2, func(t *testing.T, f *fixture) {
 				command := f.newClientCommand(filepath.Join(f.server.Config().BinDirectory, "pgbench"),
-					"--no-vacuum", "--client=8", "--transactions=500", "--file=-", "--protocol="+strings.Fields(name)[0])
+					"--no-vacuum", "--client=8", "--transactions=500",
+					"--file=-", "--protocol="+strings.Fields(name)[0])
 				// The delay keeps the run from ending before the first cutover.
-				command.Stdin = strings.NewReader(script + "SELECT pg_sleep(0.1) FROM item WHERE current_setting('lagproof.epoch') = '1' HAVING count(*) > 100;")
+				command.Stdin = strings.NewReader(script +
+					"SELECT pg_sleep(0.1) FROM item WHERE current_setting('lagproof.epoch') = '1' HAVING " +
+					"count(*) > 100;")
 				f.runAcrossCutovers(command)
 			})
 		})
@@ -73,7 +78,8 @@ func TestPgbench(t *testing.T) {
 
 func TestJDBC(t *testing.T) {
 	runInBothModes(t, 2, func(t *testing.T, f *fixture) {
-		f.runAcrossCutovers(f.newClientCommand("java", "--class-path", "/usr/share/java/postgresql.jar", "testdata/Client.java"))
+		f.runAcrossCutovers(f.newClientCommand("java",
+			"--class-path", "/usr/share/java/postgresql.jar", "testdata/Client.java"))
 	})
 }
 
@@ -81,7 +87,8 @@ func TestNodePostgres(t *testing.T) {
 	runInBothModes(t, 2, func(t *testing.T, f *fixture) {
 		directory := t.TempDir()
 		require.NoError(t, os.CopyFS(directory, os.DirFS("testdata/node")))
-		output, err := exec.CommandContext(t.Context(), "npm", "ci", "--prefix", directory, "--prefer-offline", "--no-audit", "--ignore-scripts").CombinedOutput()
+		output, err := exec.CommandContext(t.Context(), "npm", "ci", "--prefix", directory,
+			"--prefer-offline", "--no-audit", "--ignore-scripts").CombinedOutput()
 		require.NoError(t, err, string(output))
 		f.runAcrossCutovers(f.newClientCommand("node", filepath.Join(directory, "client.js")))
 	})
@@ -98,9 +105,13 @@ func TestPsql(t *testing.T) {
 	runInBothModes(t, 1, func(t *testing.T, f *fixture) {
 		for _, version := range []int{15, 18} {
 			t.Run(fmt.Sprint(version), func(t *testing.T) {
-				command := f.newClientCommand(filepath.Join(pgtest.GetBinDirectory(t, version), "psql"), "-XqAt", "--set=ON_ERROR_STOP=1")
+				command := f.newClientCommand(filepath.Join(pgtest.GetBinDirectory(t, version), "psql"),
+					"-XqAt", "--set=ON_ERROR_STOP=1")
 				command.Env = append(command.Env, "PGMAXPROTOCOLVERSION=3.2")
-				command.Stdin = strings.NewReader("CREATE TABLE item (id int);\nCOPY item FROM STDIN;\n7\n\\.\n\\copy item to stdout\n\\dt\nSHOW application_name;\nDROP TABLE item;")
+				command.Stdin = strings.NewReader(
+					"CREATE TABLE item (id int);\nCOPY item FROM STDIN;\n7\n\\.\n\\copy item to stdout\n\\dt\n" +
+						"SHOW application_name;\nDROP TABLE item;",
+				)
 				output, err := command.CombinedOutput()
 				require.NoError(t, err, string(output))
 				require.Equal(t, "7\npublic|item|table|postgres\npsql\n", string(output))

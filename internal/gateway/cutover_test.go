@@ -73,7 +73,9 @@ func TestHoldEndsOnAbortOrExpiryAndIgnoresDecidedAttempts(t *testing.T) {
 	require.Equal(t, rpc.CodeRefused, rpc.GetCode(err))
 	require.ErrorContains(t, err, queryValue[string](t, open, "SELECT pg_backend_pid()::text"))
 	require.Equal(t, "1", getSetting(t, client, "lagproof.epoch"), "an undecided hold expires")
-	_, err = gateway.PrepareEndpoint.Call(t.Context(), f.env.Client, f.env.Node, gateway.PrepareRequest{Attempt: 2, TargetSite: targetSite, MaxPause: time.Millisecond})
+	_, err = gateway.PrepareEndpoint.Call(t.Context(), f.env.Client, f.env.Node, gateway.PrepareRequest{
+		Attempt: 2, TargetSite: targetSite, MaxPause: time.Millisecond,
+	})
 	require.ErrorContains(t, err, "have been open for more than 1ms")
 	executeSQL(t, open, "COMMIT")
 
@@ -82,7 +84,9 @@ func TestHoldEndsOnAbortOrExpiryAndIgnoresDecidedAttempts(t *testing.T) {
 	require.Equal(t, "1", getSetting(t, client, "lagproof.epoch"))
 
 	f.UpdateTopology(func(state *topology.State) { state.Cutover.Attempt = 3 })
-	_, err = gateway.HoldEndpoint.Call(t.Context(), f.env.Client, f.env.Node, gateway.HoldRequest{Attempt: 3, Timeout: time.Hour})
+	_, err = gateway.HoldEndpoint.Call(t.Context(), f.env.Client, f.env.Node, gateway.HoldRequest{
+		Attempt: 3, Timeout: time.Hour,
+	})
 	require.NoError(t, err)
 	executeSQL(t, client, "SELECT 1")
 }
@@ -167,7 +171,10 @@ func TestTargetConnectionsPlanTheClientsStatementsWithoutExecutingThem(t *testin
 	})
 	require.NoError(t, err)
 	f.decideAttempt(topology.CutoverCommitted)
-	require.Equal(t, 1, queryValue[int](t, client, "SELECT generic_plans FROM pg_prepared_statements WHERE statement = $1", insertSQL))
+	require.Equal(
+		t, 1,
+		queryValue[int](t, client, "SELECT generic_plans FROM pg_prepared_statements WHERE statement = $1", insertSQL),
+	)
 	require.False(t, queryValue[bool](t, client, "SELECT is_called FROM counter"))
 }
 
@@ -204,7 +211,9 @@ func TestHeldTransactionsKeepTheirOrderOnTheNewPrimary(t *testing.T) {
 	}
 	f.decideAttempt(topology.CutoverCommitted)
 	f.waitForQueueLength(clientCount)
-	executeSQL(t, agent, "UPDATE lagproof.fence SET epoch = 2, attempt = 1; SELECT setval('lagproof.accepted_epoch', 2)")
+	executeSQL(
+		t, agent, "UPDATE lagproof.fence SET epoch = 2, attempt = 1; SELECT setval('lagproof.accepted_epoch', 2)",
+	)
 	for _, result := range results {
 		require.NoError(t, <-result)
 	}
@@ -219,7 +228,16 @@ func TestGatewayThatMissedTheCutoverDoesNotRouteToARestoredPrimary(t *testing.T)
 	executeSQL(t, client, "INSERT INTO item VALUES (1)")
 	latest, _ := f.Topology.Get()
 	latest.Revision, latest.Epoch, latest.PrimarySite = latest.Revision+2, 2, targetSite
-	host.KnownTopologyEndpoint.Handle(f.Environments[sourceSite+"-0"].Server, func(context.Context, rpc.Empty) (topology.State, error) { return latest, nil })
-	pgtest.Exec(t, f.server.DSN(), "SELECT pg_terminate_backend(pid, 10000) FROM pg_stat_activity WHERE backend_type = 'client backend' AND pid <> pg_backend_pid()")
-	require.Equal(t, "test1 2", queryValue[string](t, f.connectClient(), "SELECT current_database() || ' ' || current_setting('lagproof.epoch')"))
+	host.KnownTopologyEndpoint.Handle(f.Environments[sourceSite+"-0"].Server,
+		func(context.Context, rpc.Empty) (topology.State, error) { return latest, nil })
+	pgtest.Exec(
+		t, f.server.DSN(),
+		"SELECT pg_terminate_backend(pid, 10000) FROM pg_stat_activity WHERE backend_type = 'client backend' AND pid "+
+			"<> pg_backend_pid()",
+	)
+	require.Equal(
+		t, "test1 2",
+		queryValue[string](t, f.connectClient(),
+			"SELECT current_database() || ' ' || current_setting('lagproof.epoch')"),
+	)
 }

@@ -27,20 +27,31 @@ func TestCancelledSynchronousWaitIsNotReportedAsSuccess(t *testing.T) {
 		// minWait is how long the commit waits before it is cancelled.
 		minWait time.Duration
 	}{
-		"default level":      {dsn: f.getDSN(""), sql: insertSQL},
-		"cancel request":     {dsn: f.getDSN(""), sql: insertSQL, usesCancelRequest: true},
-		"startup parameter":  {dsn: f.getDSN(silentOption), sql: insertSQL},
-		"role default":       {dsn: f.getRoleDSN("silent", "secret", ""), sql: insertSQL},
-		"SET":                {dsn: f.getDSN(""), setup: []string{silenceSQL}, sql: insertSQL},
-		"lock holder":        {dsn: f.getDSN(""), setup: []string{"SELECT pg_advisory_lock(1)", silenceSQL}, sql: insertSQL},
-		"stored SET":         {dsn: f.getDSN(""), setup: []string{"SELECT run(sql) FROM script"}, sql: insertSQL, minWait: time.Second},
-		"SET in the query":   {dsn: f.getDSN(""), sql: silenceSQL + ";" + insertSQL},
-		"SET LOCAL":          {dsn: f.getDSN(""), setup: []string{"BEGIN", "SET LOCAL client_min_messages = error", insertSQL}, sql: "COMMIT"},
-		"function":           {dsn: f.getDSN(""), sql: "SELECT silence();" + insertSQL, minWait: time.Second},
-		"dynamic SQL":        {dsn: f.getDSN(""), sql: "SELECT run('" + silenceSQL + "');" + insertSQL},
-		"RESET ALL":          {dsn: f.getDSN(silentOption), sql: "RESET ALL;" + insertSQL},
-		"after SHOW":         {dsn: f.getDSN(silentOption), setup: []string{"BEGIN", "SHOW client_min_messages", insertSQL}, sql: "COMMIT"},
-		"stored SET, cancel": {dsn: f.getDSN(""), sql: "SELECT run(sql) FROM script;" + insertSQL, usesCancelRequest: true},
+		"default level":     {dsn: f.getDSN(""), sql: insertSQL},
+		"cancel request":    {dsn: f.getDSN(""), sql: insertSQL, usesCancelRequest: true},
+		"startup parameter": {dsn: f.getDSN(silentOption), sql: insertSQL},
+		"role default":      {dsn: f.getRoleDSN("silent", "secret", ""), sql: insertSQL},
+		"SET":               {dsn: f.getDSN(""), setup: []string{silenceSQL}, sql: insertSQL},
+		"lock holder": {
+			dsn: f.getDSN(""), setup: []string{"SELECT pg_advisory_lock(1)", silenceSQL}, sql: insertSQL,
+		},
+		"stored SET": {
+			dsn: f.getDSN(""), setup: []string{"SELECT run(sql) FROM script"}, sql: insertSQL, minWait: time.Second,
+		},
+		"SET in the query": {dsn: f.getDSN(""), sql: silenceSQL + ";" + insertSQL},
+		"SET LOCAL": {
+			dsn: f.getDSN(""), setup: []string{"BEGIN", "SET LOCAL client_min_messages = error", insertSQL},
+			sql: "COMMIT",
+		},
+		"function":    {dsn: f.getDSN(""), sql: "SELECT silence();" + insertSQL, minWait: time.Second},
+		"dynamic SQL": {dsn: f.getDSN(""), sql: "SELECT run('" + silenceSQL + "');" + insertSQL},
+		"RESET ALL":   {dsn: f.getDSN(silentOption), sql: "RESET ALL;" + insertSQL},
+		"after SHOW": {
+			dsn: f.getDSN(silentOption), setup: []string{"BEGIN", "SHOW client_min_messages", insertSQL}, sql: "COMMIT",
+		},
+		"stored SET, cancel": {
+			dsn: f.getDSN(""), sql: "SELECT run(sql) FROM script;" + insertSQL, usesCancelRequest: true,
+		},
 	}
 	clients := map[string]*pgx.Conn{}
 	for name, test := range cases {
@@ -73,7 +84,8 @@ func TestCancelledSynchronousWaitIsNotReportedAsSuccess(t *testing.T) {
 // The retry finds its row and writes nothing, so PostgreSQL does not make it wait for the standby.
 func TestRetryOfACancelledCommitIsNotAcknowledgedBeforeTheStandbyHasIt(t *testing.T) {
 	f, standby := startFixtureWithStandby(t)
-	const firstSQL, secondSQL = "INSERT INTO item VALUES (1) ON CONFLICT DO NOTHING", "INSERT INTO item VALUES (2) ON CONFLICT DO NOTHING"
+	const firstSQL, secondSQL = "INSERT INTO item VALUES (1) ON CONFLICT DO NOTHING", "INSERT INTO item VALUES (2) " +
+		"ON CONFLICT DO NOTHING"
 	first, second, observer := f.connectClient(), f.connectClient(), pgtest.Connect(t, f.server.DSN())
 	executeSQL(t, first, "CREATE UNIQUE INDEX ON item (id)")
 	var retryResult <-chan error
@@ -87,7 +99,10 @@ func TestRetryOfACancelledCommitIsNotAcknowledgedBeforeTheStandbyHasIt(t *testin
 
 		result = startSQL(second, secondSQL)
 		waitUntil(t, func() bool {
-			return queryValue[bool](t, observer, "SELECT count(pg_cancel_backend(pid)) > 0 FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND query = $1", secondSQL)
+			return queryValue[bool](t, observer,
+				"SELECT count(pg_cancel_backend(pid)) > 0 FROM pg_stat_activity WHERE wait_event = 'SyncRep' "+
+					"AND query = $1",
+				secondSQL)
 		})
 		requireSQLState(t, pgerrcode.TransactionResolutionUnknown, <-result)
 		requireSQLState(t, pgerrcode.TransactionResolutionUnknown, trySQL(f.connectClient(), secondSQL))

@@ -14,10 +14,13 @@ func TestExplainAnalyzeCreatesNoRelationOnAReadEndpoint(t *testing.T) {
 	f := startFixture(t, withReadTimeout(testTimeout))
 	executeSQL(t, f.installFence(targetSite, control.StateCopying), advanceSQL, 1, "0s")
 	client := pgtest.Connect(t, f.getReadDSN(""))
-	for _, statement := range []string{"CREATE TABLE stray AS SELECT 1", "SELECT 1 INTO stray", "CREATE MATERIALIZED VIEW stray AS SELECT 1"} {
+	for _, statement := range []string{
+		"CREATE TABLE stray AS SELECT 1", "SELECT 1 INTO stray", "CREATE MATERIALIZED VIEW stray AS SELECT 1",
+	} {
 		sql := "EXPLAIN ANALYZE " + statement
 		requireSQLState(t, pgerrcode.ReadOnlySQLTransaction, trySQL(client, sql))
-		requireSQLState(t, pgerrcode.ReadOnlySQLTransaction, client.PgConn().ExecParams(t.Context(), sql, nil, nil, nil, nil).Read().Err)
+		requireSQLState(t, pgerrcode.ReadOnlySQLTransaction,
+			client.PgConn().ExecParams(t.Context(), sql, nil, nil, nil, nil).Read().Err)
 		executeSQL(t, client, "EXPLAIN "+statement)
 	}
 	require.True(t, queryValue[bool](t, client, "SELECT to_regclass('stray') IS NULL"))

@@ -65,7 +65,9 @@ func startFixture(t *testing.T, options ...func(*config.Gateway)) *fixture {
 	return startGateway(t, server, server.DSN(), server.CreateDatabase(t), options...)
 }
 
-func startGateway(t testing.TB, server *pgtest.Server, sourceDSN, targetDSN string, options ...func(*config.Gateway)) *fixture {
+func startGateway(
+	t testing.TB, server *pgtest.Server, sourceDSN, targetDSN string, options ...func(*config.Gateway),
+) *fixture {
 	created := newFixture(t, server, sourceDSN, targetDSN)
 	for _, option := range options {
 		option(&created.Config.Gateway)
@@ -75,7 +77,9 @@ func startGateway(t testing.TB, server *pgtest.Server, sourceDSN, targetDSN stri
 }
 
 func newFixture(t testing.TB, server *pgtest.Server, sourceDSN, targetDSN string) *fixture {
-	cluster := hosttest.NewCluster(t, hosttest.Site{Name: sourceSite, DSN: sourceDSN}, hosttest.Site{Name: targetSite, DSN: targetDSN})
+	cluster := hosttest.NewCluster(t, hosttest.Site{Name: sourceSite, DSN: sourceDSN}, hosttest.Site{
+		Name: targetSite, DSN: targetDSN,
+	})
 	cluster.Config.Gateway.QueueTimeout = testTimeout
 	env := cluster.Environments[targetSite+"-0"]
 	env.Node.GatewayAddress, env.Node.ReadAddress = hosttest.ReserveAddress(t), hosttest.ReserveAddress(t)
@@ -114,12 +118,16 @@ func (f *fixture) waitForWaitEvent(event string) {
 	f.t.Helper()
 	connection := pgtest.Connect(f.t, f.server.DSN())
 	waitUntil(f.t, func() bool {
-		return queryValue[bool](f.t, connection, "SELECT count(*) > 0 FROM pg_stat_activity WHERE wait_event = $1", event)
+		return queryValue[bool](f.t, connection,
+			"SELECT count(*) > 0 FROM pg_stat_activity WHERE wait_event = $1", event)
 	})
 }
 
 func (f *fixture) getRoleDSN(role, password, query string) string {
-	dsn := url.URL{Scheme: "postgres", User: url.UserPassword(role, password), Host: f.env.Node.GatewayAddress, Path: hosttest.ShardName, RawQuery: query}
+	dsn := url.URL{
+		Scheme: "postgres", User: url.UserPassword(role, password), Host: f.env.Node.GatewayAddress,
+		Path: hosttest.ShardName, RawQuery: query,
+	}
 	return dsn.String()
 }
 
@@ -148,22 +156,29 @@ func (f *fixture) prepareAttempt(site string) error {
 	var attempt uint64
 	f.UpdateTopology(func(state *topology.State) {
 		attempt = state.Cutover.Attempt + 1
-		state.Cutover = topology.Cutover{Attempt: attempt, Phase: topology.CutoverPreparing, SourceSite: state.PrimarySite, TargetSite: site}
+		state.Cutover = topology.Cutover{
+			Attempt: attempt, Phase: topology.CutoverPreparing, SourceSite: state.PrimarySite, TargetSite: site,
+		}
 	})
-	_, err := gateway.PrepareEndpoint.Call(f.t.Context(), f.env.Client, f.env.Node, gateway.PrepareRequest{Attempt: attempt, TargetSite: site})
+	_, err := gateway.PrepareEndpoint.Call(f.t.Context(), f.env.Client, f.env.Node, gateway.PrepareRequest{
+		Attempt: attempt, TargetSite: site,
+	})
 	return err
 }
 
 func (f *fixture) holdAttempt(timeout time.Duration) error {
 	state, _ := f.Topology.Get()
-	_, err := gateway.HoldEndpoint.Call(f.t.Context(), f.env.Client, f.env.Node, gateway.HoldRequest{Attempt: state.Cutover.Attempt, Timeout: timeout})
+	_, err := gateway.HoldEndpoint.Call(f.t.Context(), f.env.Client, f.env.Node, gateway.HoldRequest{
+		Attempt: state.Cutover.Attempt, Timeout: timeout,
+	})
 	return err
 }
 
 func (f *fixture) decideAttempt(phase topology.CutoverPhase) {
 	var epoch uint64
 	f.UpdateTopology(func(state *topology.State) {
-		if state.Cutover.Phase = phase; phase == topology.CutoverCommitted {
+		state.Cutover.Phase = phase
+		if phase == topology.CutoverCommitted {
 			state.PrimarySite = state.Cutover.TargetSite
 			state.Epoch++
 		}

@@ -24,12 +24,18 @@ func FuzzSession(f *testing.F) {
 	other := pgtest.Connect(f, dsn)
 
 	parameters := map[string]string{"user": "application", "database": hosttest.ShardName}
-	f.Add(false, wire.AppendMessages(nil, &pgproto3.GSSEncRequest{}, &pgproto3.CancelRequest{SecretKey: []byte("1234")}))
-	f.Add(false, wire.AppendMessages(nil, &pgproto3.StartupMessage{ProtocolVersion: pgproto3.ProtocolVersion30, Parameters: parameters},
-		&pgproto3.SASLInitialResponse{AuthMechanism: "SCRAM-SHA-256", Data: []byte("n,,n=,r=a")}, &pgproto3.SASLResponse{}))
+	f.Add(false, wire.AppendMessages(nil, &pgproto3.GSSEncRequest{}, &pgproto3.CancelRequest{
+		SecretKey: []byte("1234"),
+	}))
+	f.Add(false, wire.AppendMessages(nil,
+		&pgproto3.StartupMessage{ProtocolVersion: pgproto3.ProtocolVersion30, Parameters: parameters},
+		&pgproto3.SASLInitialResponse{AuthMechanism: "SCRAM-SHA-256", Data: []byte("n,,n=,r=a")},
+		&pgproto3.SASLResponse{}))
 	f.Add(true, wire.AppendMessages(nil, &pgproto3.Parse{Name: "a", Query: "SELECT set_config($1, '5MB', false)"},
-		&pgproto3.Describe{ObjectType: 'S', Name: "a"}, &pgproto3.Bind{PreparedStatement: "a", Parameters: [][]byte{[]byte("work_mem")}},
-		&pgproto3.Execute{}, &pgproto3.Flush{}, &pgproto3.Close{ObjectType: 'S', Name: "a"}, &pgproto3.Sync{}, &pgproto3.Bind{PreparedStatement: "a"}))
+		&pgproto3.Describe{ObjectType: 'S', Name: "a"},
+		&pgproto3.Bind{PreparedStatement: "a", Parameters: [][]byte{[]byte("work_mem")}},
+		&pgproto3.Execute{}, &pgproto3.Flush{}, &pgproto3.Close{ObjectType: 'S', Name: "a"}, &pgproto3.Sync{},
+		&pgproto3.Bind{PreparedStatement: "a"}))
 	f.Add(true, wire.AppendMessages(nil, &pgproto3.Query{String: "CREATE TEMP TABLE t (a int); COPY t FROM STDIN"},
 		&pgproto3.Sync{}, &pgproto3.CopyData{Data: []byte("1")}, &pgproto3.CopyDone{}, &pgproto3.FunctionCall{}))
 	f.Fuzz(func(t *testing.T, isLoggedIn bool, input []byte) {

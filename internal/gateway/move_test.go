@@ -28,7 +28,12 @@ func TestStateThatChangesAfterPrepareMovesToo(t *testing.T) {
 	client := f.connectClient()
 	executeSQL(t, client, "SET work_mem = '5MB'; PREPARE add(int) AS SELECT $1 + 1; PREPARE removed AS SELECT 1")
 	require.NoError(t, f.prepareAttempt(targetSite))
-	require.Equal(t, 1, queryValue[int](t, client, "SELECT count(*) FROM pg_stat_activity WHERE datname = 'test1' AND application_name = ''"))
+	require.Equal(
+		t, 1,
+		queryValue[int](
+			t, client, "SELECT count(*) FROM pg_stat_activity WHERE datname = 'test1' AND application_name = ''",
+		),
+	)
 
 	executeSQL(t, client, `RESET work_mem; SELECT log_in(); DEALLOCATE removed; DEALLOCATE add;
 		INSERT INTO item VALUES (1); PREPARE add(int) AS SELECT $1 + 2 -- comment`)
@@ -43,7 +48,8 @@ func TestStateThatChangesAfterPrepareMovesToo(t *testing.T) {
 	require.NoError(t, result.Err)
 	require.Equal(t, "42", string(result.Rows[0][0]))
 	require.Equal(t, "test1 4MB a b", queryValue[string](t, client,
-		"SELECT concat_ws(' ', current_database(), current_setting('work_mem'), current_setting('app.tenant'), current_setting('app.configured'))"))
+		"SELECT concat_ws(' ', current_database(), current_setting('work_mem'), current_setting('app.tenant'), "+
+			"current_setting('app.configured'))"))
 	require.Equal(t, 12, queryValue[int](t, client, "EXECUTE add(10)"))
 	requireSQLState(t, pgerrcode.InvalidSQLStatementName, trySQL(client, "EXECUTE removed"))
 	require.Zero(t, queryValue[int](t, client, "SELECT count(*) FROM item"), "only PREPARE is replayed")
@@ -78,7 +84,10 @@ func TestGatewayThatMissedTheCutoverEndsOnlyItsListeners(t *testing.T) {
 	f.UpdateTopology(func(state *topology.State) { state.PrimarySite, state.Epoch = targetSite, 2 })
 	_, err := listener.WaitForNotification(t.Context())
 	require.ErrorContains(t, err, "may have missed notifications")
-	require.Equal(t, "2 5MB", queryValue[string](t, client, "SELECT current_setting('lagproof.epoch') || ' ' || current_setting('work_mem')"))
+	require.Equal(
+		t, "2 5MB",
+		queryValue[string](t, client, "SELECT current_setting('lagproof.epoch') || ' ' || current_setting('work_mem')"),
+	)
 }
 
 func TestStatementThatDDLInvalidatedFailsWithoutEndingItsSession(t *testing.T) {
@@ -101,8 +110,9 @@ func TestUnmovableSessionsAreNamedAndEndWithAnError(t *testing.T) {
 		CREATE TABLE account (tenant text); CREATE POLICY own ON account USING (tenant = current_setting('app.tenant'))`)
 	clients := map[string]*pgx.Conn{}
 	for moveBlocker, sql := range map[string]string{
-		"a session advisory lock": "SELECT pg_advisory_lock(1)", "a cursor WITH HOLD": "DECLARE rows CURSOR WITH HOLD FOR SELECT 1",
-		"state of setseed": "SELECT setseed(0)", "temporary objects": "SELECT stage()",
+		"a session advisory lock": "SELECT pg_advisory_lock(1)",
+		"a cursor WITH HOLD":      "DECLARE rows CURSOR WITH HOLD FOR SELECT 1",
+		"state of setseed":        "SELECT setseed(0)", "temporary objects": "SELECT stage()",
 	} {
 		clients[moveBlocker] = f.connectClient()
 		executeSQL(t, clients[moveBlocker], sql)

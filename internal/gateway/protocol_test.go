@@ -36,7 +36,9 @@ func connectRawClient(t testing.TB, dsn string) rawClient {
 }
 
 // exchangeMessages sends messages and describes the responses up to the first for which isLast holds.
-func (c rawClient) exchangeMessages(isLast func(response string) bool, messages ...pgproto3.FrontendMessage) (responses []string) {
+func (c rawClient) exchangeMessages(
+	isLast func(response string) bool, messages ...pgproto3.FrontendMessage,
+) (responses []string) {
 	for _, message := range messages {
 		c.Send(message)
 	}
@@ -54,7 +56,8 @@ func (c rawClient) exchangeMessages(isLast func(response string) bool, messages 
 		case *pgproto3.ReadyForQuery:
 			description += " " + string(message.TxStatus)
 		}
-		if responses = append(responses, description); isLast(description) {
+		responses = append(responses, description)
+		if isLast(description) {
 			return responses
 		}
 	}
@@ -73,7 +76,8 @@ func matchOccurrence(prefix string, count int) func(string) bool {
 // except by a lone Parse, because the gateway detects a duplicate only when no request is outstanding.
 func generateBatch(random *rand.Rand, names *[]string) []pgproto3.FrontendMessage {
 	statements := []string{
-		"SELECT 1", "SELECT 2", "SELECT 3", "SELECT generate_series(1, 3)", "SELECT 1/(random()*0)::int", "SELECT missing", "",
+		"SELECT 1", "SELECT 2", "SELECT 3", "SELECT generate_series(1, 3)", "SELECT 1/(random()*0)::int",
+		"SELECT missing", "",
 		"SELECT get_one()", "SELECT missing()",
 		"BEGIN", "COMMIT", "ROLLBACK", "SET work_mem = '5MB'", "RESET work_mem", "SHOW work_mem",
 	}
@@ -98,7 +102,8 @@ func generateBatch(random *rand.Rand, names *[]string) []pgproto3.FrontendMessag
 		case 3:
 			batch = append(batch, &pgproto3.Close{ObjectType: 'S', Name: chooseName()})
 		default:
-			batch = append(batch, &pgproto3.Bind{PreparedStatement: chooseName()}, &pgproto3.Describe{ObjectType: 'P'}, &pgproto3.Execute{MaxRows: 2})
+			batch = append(batch, &pgproto3.Bind{PreparedStatement: chooseName()}, &pgproto3.Describe{ObjectType: 'P'},
+				&pgproto3.Execute{MaxRows: 2})
 		}
 	}
 	return append(batch, &pgproto3.Sync{})
@@ -113,7 +118,9 @@ func TestRandomPipelinesGetTheSameResponsesAsFromPostgreSQL(t *testing.T) {
 		}
 		var pairs []*clientPair
 		for range 3 {
-			pairs = append(pairs, &clientPair{direct: connectRawClient(t, f.server.DSN()), pooled: connectRawClient(t, f.getDSN(""))})
+			pairs = append(pairs, &clientPair{
+				direct: connectRawClient(t, f.server.DSN()), pooled: connectRawClient(t, f.getDSN("")),
+			})
 		}
 		random := rand.New(rand.NewPCG(1, 2))
 		for step := range 1000 {
@@ -180,7 +187,8 @@ func TestPreparedStatementNamesBehaveAsOnPostgreSQL(t *testing.T) {
 		require.NoError(t, client.PgConn().ExecPrepared(t.Context(), "named", nil, nil, nil).Read().Err)
 		executeSQL(t, other, "SELECT 1")
 		executeSQL(t, client, sql)
-		requireSQLState(t, pgerrcode.InvalidSQLStatementName, client.PgConn().ExecPrepared(t.Context(), "named", nil, nil, nil).Read().Err)
+		requireSQLState(t, pgerrcode.InvalidSQLStatementName,
+			client.PgConn().ExecPrepared(t.Context(), "named", nil, nil, nil).Read().Err)
 	}
 }
 
@@ -202,7 +210,9 @@ func TestLargeMessagesAndCopy(t *testing.T) {
 		client := f.connectClient()
 		value := strings.Repeat("0123456789", 300_000)
 		require.True(t, value == queryValue[string](t, client, "SELECT $1::text", value))
-		require.True(t, value == queryValue[string](t, client, "SELECT $1::text", pgx.QueryExecModeSimpleProtocol, value))
+		require.True(
+			t, value == queryValue[string](t, client, "SELECT $1::text", pgx.QueryExecModeSimpleProtocol, value),
+		)
 
 		executeSQL(t, client, "CREATE TABLE item (id int, body text)")
 		rows := strings.Repeat("1\t"+value[:50_000]+"\n", 100)

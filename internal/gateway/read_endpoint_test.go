@@ -13,7 +13,8 @@ import (
 	"lagproof.dev/lagproof/internal/schema/control"
 )
 
-const advanceSQL = "UPDATE lagproof.position SET state = 'streaming', position = $1, applied_position = $1, commit_time = now() - $2::interval"
+const advanceSQL = "UPDATE lagproof.position SET state = 'streaming', position = $1, applied_position = $1, " +
+	"commit_time = now() - $2::interval"
 
 func (f *fixture) getReadDSN(query string) string {
 	return strings.Replace(f.getDSN(query), f.env.Node.GatewayAddress, f.env.Node.ReadAddress, 1)
@@ -32,7 +33,8 @@ func TestReadEndpointServesOnlyAConsistentCopyAndRefusesWrites(t *testing.T) {
 	executeSQL(t, agent, advanceSQL, 1, "0s")
 	reader := pgtest.Connect(t, f.getReadDSN(""))
 	require.Equal(t, 1, queryValue[int](t, reader, "SELECT position FROM lagproof.position"))
-	requireSQLState(t, pgerrcode.ReadOnlySQLTransaction, trySQL(reader, "SET TRANSACTION READ WRITE; INSERT INTO item VALUES (1)"))
+	requireSQLState(t, pgerrcode.ReadOnlySQLTransaction,
+		trySQL(reader, "SET TRANSACTION READ WRITE; INSERT INTO item VALUES (1)"))
 
 	result := startSQL(pgtest.Connect(t, f.getReadDSN("")), "SELECT pg_sleep(60)")
 	f.waitForWaitEvent("PgSleep")
@@ -90,7 +92,8 @@ func checkRefusalAfterTheReadTimeout(t *testing.T, mode func(*config.Gateway)) {
 
 	executeSQL(t, agent, advanceSQL, 1, "-1h")
 	executeSQL(t, reader, "SET lagproof.max_staleness = '10ms'")
-	require.ErrorContains(t, trySQL(reader, "TABLE item"), "behind the primary", "a primary clock in the future hides no stall")
+	require.ErrorContains(t, trySQL(reader, "TABLE item"), "behind the primary",
+		"a primary clock in the future hides no stall")
 }
 
 func TestReadTimeoutHoldsWhileTheApplierLocksThePosition(t *testing.T) {

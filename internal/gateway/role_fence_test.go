@@ -36,7 +36,9 @@ func TestRoleChangesNeedTheCurrentEpoch(t *testing.T) {
 		executeSQL(t, current, "ROLLBACK; CREATE ROLE added")
 		executeSQL(t, current, "BEGIN")
 		executeSQL(t, current, "SET TRANSACTION ISOLATION LEVEL SERIALIZABLE; ALTER USER clerk LOGIN; COMMIT")
-		require.NoError(t, current.PgConn().ExecParams(t.Context(), "GRANT auditor TO clerk", nil, nil, nil, nil).Read().Err)
+		require.NoError(
+			t, current.PgConn().ExecParams(t.Context(), "GRANT auditor TO clerk", nil, nil, nil, nil).Read().Err,
+		)
 		require.Equal(t, 3, queryValue[int](t, stale, countSQL))
 	})
 }

@@ -69,7 +69,8 @@ func TestLinkFailureDuringTheCheckOfAStandbyDoesNotRouteClientsToIt(t *testing.T
 	standby := server.StartStandby(t)
 	f := newFixture(t, server, standby.GetFailoverDSN(server), server.DSN())
 	primaryDialed, cancelDialed := make(chan struct{}), make(chan struct{})
-	reportPrimary, reportCancel := sync.OnceFunc(func() { close(primaryDialed) }), sync.OnceFunc(func() { close(cancelDialed) })
+	reportPrimary, reportCancel :=
+		sync.OnceFunc(func() { close(primaryDialed) }), sync.OnceFunc(func() { close(cancelDialed) })
 	var standbyDialCount atomic.Int64
 	dial := f.env.Dial
 	f.env.Dial = func(ctx context.Context, network, address string) (net.Conn, error) {
@@ -126,7 +127,8 @@ func checkGatewayLeavesADeposedPrimaryThatStillRunsAndNeverReturns(t *testing.T,
 	started := startGateway(t, f.server, f.getCopyDSN(sourceSite), f.server.DSN())
 	waitUntil(t, func() bool {
 		var port int
-		return started.connectClient().QueryRow(t.Context(), "SELECT inet_server_port()").Scan(&port) == nil && port == standby.Config().Port
+		return started.connectClient().QueryRow(t.Context(), "SELECT inet_server_port()").Scan(&port) == nil &&
+			port == standby.Config().Port
 	})
 
 	var result <-chan error
@@ -187,7 +189,8 @@ func checkRunningMigrationAdmitsOnlyTheCopyWithItsIdentityAndEpoch(t *testing.T,
 	client := f.connectRecoveringClient()
 
 	for cause, sql := range map[string][2]string{
-		"at site source of migration 0": {"UPDATE lagproof.identity SET copy = replace(copy, 'migration ', 'migration 0')",
+		"at site source of migration 0": {"UPDATE lagproof.identity SET copy = replace(copy, 'migration ', " +
+			"'migration 0')",
 			"UPDATE lagproof.identity SET copy = replace(copy, 'migration 0', 'migration ')"},
 		`mode "replica"`: {"UPDATE lagproof.fence SET mode = 'replica'", "UPDATE lagproof.fence SET mode = 'open'"},
 	} {

@@ -23,13 +23,22 @@ func TestSettingsFollowTheirSessionAndNeverLeak(t *testing.T) {
 			{sql: "SET TIME ZONE 'Asia/Tokyo'", name: "timezone", expected: "Asia/Tokyo"},
 			{sql: `/* c */ SET search_path = "a b", public`, name: "search_path", expected: `"a b", public`},
 			{sql: `SELECT 1; SET app.tenant = 'ü''\;'`, name: "app.tenant", expected: `ü'\;`},
-			{sql: "BEGIN; SET work_mem = '7MB'; SAVEPOINT s; SET work_mem = '9MB'; ROLLBACK TO s; COMMIT", name: "work_mem", expected: "7MB"},
-			{sql: "SELECT set_config($1, $2, false)", arguments: []any{"app.bound", "x"}, name: "app.bound", expected: "x"},
+			{
+				sql:  "BEGIN; SET work_mem = '7MB'; SAVEPOINT s; SET work_mem = '9MB'; ROLLBACK TO s; COMMIT",
+				name: "work_mem", expected: "7MB",
+			},
+			{
+				sql: "SELECT set_config($1, $2, false)", arguments: []any{"app.bound", "x"}, name: "app.bound",
+				expected: "x",
+			},
 			{sql: "DO $$ BEGIN EXECUTE 'SET app.dynamic = ''y'''; END $$", name: "app.dynamic", expected: "y"},
 			{sql: "SET statement_timeout = '1h'", name: "statement_timeout", expected: "1h"},
 			{sql: "SET log_min_messages = error; SET ROLE auditor", name: "role", expected: "auditor"},
 			{sql: "SET SESSION AUTHORIZATION auditor", name: "session_authorization", expected: "auditor"},
-			{sql: "SET SESSION CHARACTERISTICS AS TRANSACTION ISOLATION LEVEL SERIALIZABLE", name: "transaction_isolation", expected: "serializable"},
+			{
+				sql:  "SET SESSION CHARACTERISTICS AS TRANSACTION ISOLATION LEVEL SERIALIZABLE",
+				name: "transaction_isolation", expected: "serializable",
+			},
 		}
 		clients := make([]*pgx.Conn, len(cases))
 		for index, test := range cases {
@@ -73,7 +82,9 @@ func TestStateThatATriggerCreatesReachesNoOtherClient(t *testing.T) {
 
 func TestStartupParametersApplyOnlyToTheirSession(t *testing.T) {
 	runInBothModes(t, 1, func(t *testing.T, f *fixture) {
-		first := pgtest.Connect(t, f.getDSN("application_name=terminal1&timezone=Asia/Tokyo&options=-c%20work_mem%3D5MB"))
+		first := pgtest.Connect(
+			t, f.getDSN("application_name=terminal1&timezone=Asia/Tokyo&options=-c%20work_mem%3D5MB"),
+		)
 		second, third := pgtest.Connect(t, f.getDSN("application_name=terminal2")), f.connectClient()
 		executeSQL(t, first, "SET work_mem = '6MB'; RESET ALL")
 		f.cutOver(targetSite)
@@ -128,11 +139,13 @@ func TestTransactionModeRefusesWhatItCannotKeep(t *testing.T) {
 	f := startFixture(t, withPoolSize(1))
 	client := f.connectClient()
 	for _, sql := range []string{
-		"SELECT pg_try_advisory_lock(42)", "LISTEN events", "CREATE TEMP TABLE scratch (id int)", "PREPARE one AS SELECT 1",
+		"SELECT pg_try_advisory_lock(42)", "LISTEN events", "CREATE TEMP TABLE scratch (id int)",
+		"PREPARE one AS SELECT 1",
 		"DECLARE rows CURSOR WITH HOLD FOR SELECT 1", "LOAD 'plpgsql'",
 	} {
 		require.ErrorContains(t, trySQL(client, sql), "gateway.pool_mode: session")
-		requireSQLState(t, pgerrcode.FeatureNotSupported, client.PgConn().ExecParams(t.Context(), sql, nil, nil, nil, nil).Read().Err)
+		requireSQLState(t, pgerrcode.FeatureNotSupported,
+			client.PgConn().ExecParams(t.Context(), sql, nil, nil, nil, nil).Read().Err)
 	}
 	require.Zero(t, queryValue[int](t, client, "SELECT count(*) FROM pg_locks WHERE locktype = 'advisory'"))
 	executeSQL(t, client, "BEGIN; CREATE TEMP TABLE scratch (id int) ON COMMIT DROP; SELECT pg_advisory_xact_lock(42)")
@@ -169,7 +182,8 @@ func TestStatementOfADisconnectedClientEnds(t *testing.T) {
 		f.waitForWaitEvent("PgSleep")
 		require.NoError(t, client.PgConn().Conn().Close())
 		waitUntil(t, func() bool {
-			return queryValue[int](t, observer, "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep'") == 0
+			return queryValue[int](t, observer,
+				"SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep'") == 0
 		})
 	})
 }

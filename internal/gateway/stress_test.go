@@ -25,7 +25,10 @@ func runDisruptiveSession(dsn string, random *rand.Rand) error {
 	if err != nil {
 		return err
 	}
-	statements := []string{"SET app.tenant = 'other'", "BEGIN", "COMMIT", "LISTEN events", "SELECT pg_sleep(0.002)", "DISCARD ALL", "PREPARE p AS SELECT 1", "SELECT missing"}
+	statements := []string{
+		"SET app.tenant = 'other'", "BEGIN", "COMMIT", "LISTEN events", "SELECT pg_sleep(0.002)", "DISCARD ALL",
+		"PREPARE p AS SELECT 1", "SELECT missing",
+	}
 	for range random.IntN(6) {
 		result := connection.PgConn().Exec(ctx, statements[random.IntN(len(statements))])
 		if random.IntN(2) == 0 {
@@ -53,7 +56,8 @@ func TestOrdinaryClientsAreUnaffectedByCancelsDisconnectsAndCutovers(t *testing.
 			clients.Go(func() error {
 				for ; !isStopped.Load(); queryCount.Add(1) {
 					var actual uint64
-					if err := client.QueryRow(t.Context(), "SELECT current_setting('app.tenant')::int").Scan(&actual); err != nil || actual != tenant {
+					err := client.QueryRow(t.Context(), "SELECT current_setting('app.tenant')::int").Scan(&actual)
+					if err != nil || actual != tenant {
 						return fmt.Errorf("tenant %d read %d: %w", tenant, actual, err)
 					}
 				}

@@ -40,7 +40,9 @@ func checkRegisteredTypes(t *testing.T, mode func(*config.Gateway)) {
 	require.NoError(t, err)
 	client.TypeMap().RegisterTypes(types)
 	for _, site := range []string{targetSite, sourceSite, targetSite} {
-		for _, mode := range []pgx.QueryExecMode{pgx.QueryExecModeCacheStatement, pgx.QueryExecModeCacheDescribe, pgx.QueryExecModeDescribeExec} {
+		for _, mode := range []pgx.QueryExecMode{
+			pgx.QueryExecModeCacheStatement, pgx.QueryExecModeCacheDescribe, pgx.QueryExecModeDescribeExec,
+		} {
 			for _, comment := range []string{"", " -- " + site} {
 				moods, pairs := []string{"happy", "sad"}, []pair{{1, "a"}}
 				require.Equal(t, moods, queryValue[[]string](t, client, "SELECT $1::mood[]"+comment, mode, moods))

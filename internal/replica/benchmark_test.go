@@ -38,9 +38,11 @@ const (
 func newBenchmarkCluster(b *testing.B, targetCount int, schemaSQL string) *testCluster {
 	require.Equal(b, 1, b.N, "run this benchmark with -benchtime 1x")
 	b.StopTimer()
-	cluster := newTestCluster(b, targetCount, schemaSQL, pgtest.WithSetting("fsync", "on"), pgtest.WithSetting("full_page_writes", "on"),
+	cluster := newTestCluster(b, targetCount, schemaSQL, pgtest.WithSetting("fsync", "on"),
+		pgtest.WithSetting("full_page_writes", "on"),
 		pgtest.WithSetting("shared_buffers", "1GB"), pgtest.WithSetting("max_wal_size", "4GB"))
-	cluster.Config.Apply.Connections, cluster.Config.Apply.BatchSize, cluster.Config.Copy.Workers = *connectionsFlag, *batchSizeFlag, *workersFlag
+	cluster.Config.Apply.Connections, cluster.Config.Apply.BatchSize, cluster.Config.Copy.Workers =
+		*connectionsFlag, *batchSizeFlag, *workersFlag
 	return cluster
 }
 
@@ -79,7 +81,8 @@ func BenchmarkDrain(b *testing.B) {
 								UPDATE item SET revision = revision + 1, %s WHERE id = chosen;
 							END LOOP;
 							COMMIT;
-						END LOOP; END $$`, workload.updateCount/writerCount/updatesPerTransaction, workload.key, updatesPerTransaction, workload.assignment))
+						END LOOP; END $$`, workload.updateCount/writerCount/updatesPerTransaction, workload.key,
+						updatesPerTransaction, workload.assignment))
 					return err
 				})
 			}
@@ -91,7 +94,10 @@ func BenchmarkDrain(b *testing.B) {
 			cluster.waitForCheckpoint(control.StateStreaming)
 			b.StopTimer()
 			b.ReportMetric(float64(workload.updateCount)/b.Elapsed().Seconds(), "changes/s")
-			b.ReportMetric(float64(cluster.targets[0].service.GetStatus().RowCounts.Written)/float64(workload.updateCount), "rows/change")
+			b.ReportMetric(
+				float64(cluster.targets[0].service.GetStatus().RowCounts.Written)/float64(workload.updateCount),
+				"rows/change",
+			)
 			cluster.requireEqualChecksums()
 		})
 	}

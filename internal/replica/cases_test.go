@@ -30,7 +30,9 @@ func (c *testCluster) runCaseChanges() {
 
 func TestCasesAfterCopy(t *testing.T) {
 	t.Parallel()
-	for name, options := range map[string][]pgtest.Option{"default version": nil, "version 18": {pgtest.WithVersion(18)}} {
+	for name, options := range map[string][]pgtest.Option{
+		"default version": nil, "version 18": {pgtest.WithVersion(18)},
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			cluster := newTestCluster(t, 1, casesSchemaSQL, options...)

@@ -160,6 +160,7 @@ func (c *testCluster) requireExactReplication() {
 	for _, target := range c.targets {
 		require.Zero(c.t, target.service.GetStatus().RowCounts.Missing)
 		require.Zero(c.t, pgtest.QueryValue[int](c.t, target.DSN(), "SELECT count(*) FROM lagproof.quarantine"))
-		require.Empty(c.t, pgtest.QueryValue[[]string](c.t, target.DSN(), "SELECT array_agg(error) FROM lagproof.ddl_failure"))
+		require.Empty(c.t, pgtest.QueryValue[[]string](c.t, target.DSN(),
+			"SELECT array_agg(error) FROM lagproof.ddl_failure"))
 	}
 }

@@ -32,7 +32,9 @@ func TestCopyEndsAlthoughEveryToastedRowKeepsChangingItsKey(t *testing.T) {
 
 func TestKeylessTableIsLoadedInPageRangesUnderWritesAndARestart(t *testing.T) {
 	t.Parallel()
-	cluster := newTestCluster(t, 1, randomSchemaSQL+"; INSERT INTO event SELECT n % 20 FROM generate_series(1, 20000) AS n")
+	cluster := newTestCluster(
+		t, 1, randomSchemaSQL+"; INSERT INTO event SELECT n % 20 FROM generate_series(1, 20000) AS n",
+	)
 	target := cluster.targets[0]
 	cluster.useShortRounds()
 	cluster.setCopyRate(20_000)

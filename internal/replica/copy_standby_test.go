@@ -125,7 +125,9 @@ func TestStalledTargetKeepsNoSnapshotOnAStandby(t *testing.T) {
 
 func TestCopyReadsNoStandbyThatCommitsWaitFor(t *testing.T) {
 	t.Parallel()
-	cluster := newTestCluster(t, 1, itemSchemaSQL+"; CREATE ROLE strict; ALTER ROLE strict SET synchronous_commit = remote_apply")
+	cluster := newTestCluster(
+		t, 1, itemSchemaSQL+"; CREATE ROLE strict; ALTER ROLE strict SET synchronous_commit = remote_apply",
+	)
 	cluster.addSourceStandby()
 	cluster.startMigration()
 	cluster.requireExactReplication()

@@ -17,7 +17,9 @@ import (
 func TestCopyEndsAlthoughAppendsOutpaceIt(t *testing.T) {
 	t.Parallel()
 	const appendSQL = "INSERT INTO item (body) SELECT repeat('x', 1000) FROM generate_series(1, 100)"
-	cluster := newTestCluster(t, 1, "CREATE TABLE item (id serial PRIMARY KEY, body text);"+appendSQL+";"+appendSQL+";"+appendSQL)
+	cluster := newTestCluster(
+		t, 1, "CREATE TABLE item (id serial PRIMARY KEY, body text);"+appendSQL+";"+appendSQL+";"+appendSQL,
+	)
 	cluster.useShortRounds()
 	cluster.setCopyRate(200_000)
 	cluster.startMigration()
@@ -38,8 +40,9 @@ func TestCopyEndsAlthoughAppendsOutpaceIt(t *testing.T) {
 func TestTableAlteredInTheMiddleOfARound(t *testing.T) {
 	t.Parallel()
 	for name, statement := range map[string]string{
-		"rewrite":         "ALTER TABLE item ALTER revision TYPE int USING revision + 1",
-		"swapped columns": "ALTER TABLE item RENAME revision TO spare; ALTER TABLE item RENAME code TO revision; ALTER TABLE item RENAME spare TO code",
+		"rewrite": "ALTER TABLE item ALTER revision TYPE int USING revision + 1",
+		"swapped columns": "ALTER TABLE item RENAME revision TO spare; ALTER TABLE item RENAME code TO revision; " +
+			"ALTER TABLE item RENAME spare TO code",
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -103,7 +106,8 @@ func TestCopyWaitsUntilALoggedCommitIsVisible(t *testing.T) {
 		_, err := writer.Exec(t.Context(), "SET synchronous_commit = remote_apply; UPDATE item SET revision = 1")
 		commitResult <- err
 	}()
-	waitUntilTrue(t, cluster.source.DSN(), "SELECT EXISTS (SELECT FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND query ~ 'remote_apply')")
+	waitUntilTrue(t, cluster.source.DSN(),
+		"SELECT EXISTS (SELECT FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND query ~ 'remote_apply')")
 	cluster.setCopyRate(0)
 	cluster.setPaused(false)
 	target.waitForStatus(t, func(status replica.Status) bool {
@@ -126,7 +130,11 @@ func waitUntilTrue(t *testing.T, dsn, query string) {
 
 func TestCopyYieldsToABusySourceAndResumesWhenItIsIdle(t *testing.T) {
 	t.Parallel()
-	cluster := newTestCluster(t, 1, "CREATE TABLE item (id int PRIMARY KEY, body text); INSERT INTO item SELECT n, repeat('x', 1000) FROM generate_series(1, 20000) AS n")
+	cluster := newTestCluster(
+		t, 1,
+		"CREATE TABLE item (id int PRIMARY KEY, body text); INSERT INTO item SELECT n, repeat('x', "+
+			"1000) FROM generate_series(1, 20000) AS n",
+	)
 	// At this rate the copy would outlast waitTimeout.
 	cluster.Config.Pacing.MinRate = 20_000
 	var stopFunctions []func()
@@ -140,10 +148,13 @@ func TestCopyYieldsToABusySourceAndResumesWhenItIsIdle(t *testing.T) {
 		}))
 	}
 	cluster.startMigration()
-	cluster.targets[0].waitForStatus(t, func(status replica.Status) bool { return status.Copy != nil && status.Copy.Phase == backfill.PhaseRows })
+	cluster.targets[0].waitForStatus(t, func(status replica.Status) bool {
+		return status.Copy != nil && status.Copy.Phase == backfill.PhaseRows
+	})
 	time.Sleep(2 * time.Second)
 	require.Equal(t, backfill.PhaseRows, cluster.targets[0].service.GetStatus().Copy.Phase)
-	const snapshotCountSQL = "SELECT count(*) FROM pg_stat_activity WHERE application_name = 'lagproof copy reader' AND backend_xmin IS NOT NULL"
+	const snapshotCountSQL = "SELECT count(*) FROM pg_stat_activity WHERE application_name = 'lagproof copy reader' " +
+		"AND backend_xmin IS NOT NULL"
 	require.Less(t, pgtest.QueryValue[int](t, cluster.source.DSN(), snapshotCountSQL), cluster.Config.Copy.Workers)
 
 	for _, stop := range stopFunctions {

@@ -39,16 +39,23 @@ func TestDivergedRowsAreQuarantinedAndDoNotBlockTheStream(t *testing.T) {
 		INSERT INTO berth VALUES (3, 'fresh', NULL, NULL), (4, NULL, '[5,6)', NULL), (5, NULL, NULL, 2), (6, NULL, NULL, NULL), (7, NULL, NULL, NULL)`)
 	cluster.waitForCheckpoint(control.StateStreaming)
 
-	require.Equal(t, "2north 3fresh 4 5 7 100North", pgtest.QueryValue[string](t, target.DSN(), "SELECT string_agg(concat(id, name), ' ' ORDER BY id) FROM berth"))
-	require.Equal(t, []string{"3stale duplicate_key", "50NORTH unique_conflict", "51 unique_conflict", "52 unique_conflict", "6 rejected"},
-		pgtest.QueryValue[[]string](t, target.DSN(), `SELECT ARRAY(SELECT concat(row_values ->> 'id', row_values ->> 'name', ' ', reason) FROM lagproof.quarantine ORDER BY 1)`))
+	require.Equal(t, "2north 3fresh 4 5 7 100North",
+		pgtest.QueryValue[string](t, target.DSN(), "SELECT string_agg(concat(id, name), ' ' ORDER BY id) FROM berth"))
+	require.Equal(t,
+		[]string{
+			"3stale duplicate_key", "50NORTH unique_conflict", "51 unique_conflict", "52 unique_conflict", "6 rejected",
+		},
+		pgtest.QueryValue[[]string](t, target.DSN(),
+			`SELECT ARRAY(SELECT concat(row_values ->> 'id', row_values ->> 'name', ' ', reason) FROM lagproof.quarantine ORDER BY 1)`))
 	require.EqualValues(t, 1, target.service.GetStatus().RowCounts.Missing)
 }
 
 func TestLargeTransactionIsAtomicAcrossARestart(t *testing.T) {
 	t.Parallel()
 	cluster, target := startStreamingCluster(t, "CREATE TABLE item (id int PRIMARY KEY, body text)")
-	pgtest.Exec(t, cluster.source.DSN(), "INSERT INTO item SELECT n, repeat('x', 100) FROM generate_series(1, 100000) AS n; DELETE FROM item WHERE id % 2 = 0")
+	pgtest.Exec(t, cluster.source.DSN(),
+		"INSERT INTO item SELECT n, repeat('x', 100) FROM generate_series(1, 100000) AS n; "+
+			"DELETE FROM item WHERE id % 2 = 0")
 	reader := pgtest.Connect(t, target.DSN())
 	target.waitForStatus(t, func(replica.Status) (hasBegun bool) {
 		require.NoError(t, reader.QueryRow(t.Context(), "SELECT pg_relation_size('item') > 0").Scan(&hasBegun))
@@ -62,7 +69,8 @@ func TestLargeTransactionIsAtomicAcrossARestart(t *testing.T) {
 
 func TestSnapshotOlderThanTruncateOrDDLReadsNoPosition(t *testing.T) {
 	t.Parallel()
-	cluster, target := startStreamingCluster(t, "CREATE TYPE colour AS ENUM ('red'); CREATE TABLE item AS SELECT 1 AS id")
+	cluster, target := startStreamingCluster(t,
+		"CREATE TYPE colour AS ENUM ('red'); CREATE TABLE item AS SELECT 1 AS id")
 	for _, statement := range []string{
 		"TRUNCATE item",
 		"DROP TABLE item; CREATE TABLE item (colour colour); INSERT INTO item VALUES ('red')",
@@ -73,7 +81,8 @@ func TestSnapshotOlderThanTruncateOrDDLReadsNoPosition(t *testing.T) {
 		require.NoError(t, err)
 		pgtest.Exec(t, cluster.source.DSN(), statement)
 		cluster.requireExactReplication()
-		require.ErrorIs(t, reader.QueryRow(t.Context(), "SELECT position FROM lagproof.position").Scan(nil), pgx.ErrNoRows, statement)
+		require.ErrorIs(t, reader.QueryRow(t.Context(), "SELECT position FROM lagproof.position").Scan(nil),
+			pgx.ErrNoRows, statement)
 		// The transaction now holds a lock on lagproof.position, for which the next statement would wait.
 		require.NoError(t, reader.Close(t.Context()))
 	}
@@ -104,7 +113,8 @@ func (c *testCluster) writeWithoutCapture(sql string) {
 	slotName := control.GetSlotName(control.SlotLog, c.source.env.GetOwnCopyIdentity())
 	require.NoError(c.t, capture.DropSlot(c.t.Context(), pgtest.Connect(c.t, c.source.DSN()), slotName))
 	c.stopLogStore = hosttest.Start(c.t, c.logStore.Run)
-	require.Eventually(c.t, func() bool { return c.logStore.GetStatus().Generation > 1 }, waitTimeout, 10*time.Millisecond)
+	require.Eventually(c.t, func() bool { return c.logStore.GetStatus().Generation > 1 },
+		waitTimeout, 10*time.Millisecond)
 }
 
 func TestLostSlotLeadsToResyncWithTheCurrentSchema(t *testing.T) {
@@ -165,7 +175,8 @@ func TestHoldStopsTheApplierAtItsMarker(t *testing.T) {
 	position, err := breakpoint.Wait(t.Context())
 	require.NoError(t, err)
 	require.Equal(t, expectedPosition, position)
-	require.Never(t, func() bool { return target.service.GetStatus().AppliedPosition != position }, 300*time.Millisecond, 10*time.Millisecond)
+	require.Never(t, func() bool { return target.service.GetStatus().AppliedPosition != position },
+		300*time.Millisecond, 10*time.Millisecond)
 	breakpoint.Release()
 	cluster.requireExactReplication()
 }
@@ -180,9 +191,14 @@ func TestPausedCopyLoadsNothing(t *testing.T) {
 	target.waitForCopiedRows(t, 1)
 	cluster.setPaused(true)
 	cluster.setCopyRate(0)
-	paused := target.waitForStatus(t, func(status replica.Status) bool { return status.Copy.Phase == backfill.PhasePaused })
+	paused := target.waitForStatus(t, func(status replica.Status) bool {
+		return status.Copy.Phase == backfill.PhasePaused
+	})
 	require.Less(t, paused.Copy.CopiedBytes, paused.Copy.TotalBytes)
-	require.Never(t, func() bool { return target.service.GetStatus().Copy.CopiedRowCount != paused.Copy.CopiedRowCount }, 300*time.Millisecond, 10*time.Millisecond)
+	require.Never(
+		t, func() bool { return target.service.GetStatus().Copy.CopiedRowCount != paused.Copy.CopiedRowCount },
+		300*time.Millisecond, 10*time.Millisecond,
+	)
 	cluster.setPaused(false)
 	cluster.requireExactReplication()
 }

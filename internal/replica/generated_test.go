@@ -43,9 +43,9 @@ func TestGeneratedWorkloadsShowOnlyPrefixes(t *testing.T) {
 	}
 }
 
-// requirePrefixSnapshots starts the migration and drains a backlog of transactionCount transactions. With one writer, the
-// source's states form a sequence. Each snapshot of the replica must show one of them, the same one for the same position,
-// and never an earlier one for a later position.
+// requirePrefixSnapshots starts the migration and drains a backlog of transactionCount transactions. With one writer,
+// the source's states form a sequence. Each snapshot of the replica must show one of them, the same one for the same
+// position, and never an earlier one for a later position.
 func (c *testCluster) requirePrefixSnapshots(digestQuery string, transactionCount int, writeTransaction func() error) {
 	t := c.t
 	c.startMigration()
@@ -63,7 +63,8 @@ func (c *testCluster) requirePrefixSnapshots(digestQuery string, transactionCoun
 	}
 	sourceDigests = append(sourceDigests, pgtest.QueryValue[string](t, c.source.DSN(), digestQuery))
 	endPosition := c.emitMarker(control.NewMarker(change.MarkerCheckpoint, nil))
-	require.Equal(t, sourceDigests[0], pgtest.QueryValue[string](t, target.DSN(), digestQuery), "a paused applier must not write")
+	require.Equal(t, sourceDigests[0], pgtest.QueryValue[string](t, target.DSN(), digestQuery),
+		"a paused applier must not write")
 
 	reader := pgtest.Connect(t, target.DSN())
 	c.setPaused(false)
@@ -71,7 +72,11 @@ func (c *testCluster) requirePrefixSnapshots(digestQuery string, transactionCoun
 	for position := change.Position(0); position < endPosition; {
 		var digest string
 		var snapshotPosition *change.Position
-		require.NoError(t, reader.QueryRow(t.Context(), digestQuery+", (SELECT position FROM lagproof.position)").Scan(&digest, &snapshotPosition))
+		require.NoError(
+			t, reader.QueryRow(t.Context(), digestQuery+", (SELECT position FROM lagproof.position)").Scan(
+				&digest, &snapshotPosition,
+			),
+		)
 		if snapshotPosition == nil {
 			// The snapshot is older than a DDL statement that has been replayed since.
 			continue

@@ -37,7 +37,8 @@ var randomStatements = []string{
 	"UPDATE item SET id = $b WHERE id = $a",
 	"UPDATE item SET id = $b WHERE id = (SELECT min(id) FROM item WHERE id > $a)",
 	"UPDATE item SET code = $b WHERE id = $a",
-	"UPDATE item SET code = -1 WHERE code = $a; UPDATE item SET code = $a WHERE code = $b; UPDATE item SET code = $b WHERE code = -1",
+	"UPDATE item SET code = -1 WHERE code = $a; UPDATE item SET code = $a WHERE code = $b; " +
+		"UPDATE item SET code = $b WHERE code = -1",
 	"INSERT INTO event VALUES ($a % 20)",
 	"UPDATE event SET kind = $b % 20 WHERE ctid = (SELECT min(ctid) FROM event WHERE kind = $a % 20)",
 	"DELETE FROM event WHERE ctid = (SELECT min(ctid) FROM event WHERE kind = $a % 20)",
@@ -49,10 +50,12 @@ func (c *testCluster) newRandomWriter(seed uint64) func() error {
 	return func() error {
 		var statements []string
 		for range 1 + random.IntN(3) {
-			keys := strings.NewReplacer("$a", fmt.Sprint(random.IntN(randomKeyCount)), "$b", fmt.Sprint(random.IntN(randomKeyCount)))
+			keys := strings.NewReplacer("$a", fmt.Sprint(random.IntN(randomKeyCount)),
+				"$b", fmt.Sprint(random.IntN(randomKeyCount)))
 			statements = append(statements, keys.Replace(randomStatements[random.IntN(len(randomStatements))]))
 		}
-		if _, err := conn.Exec(context.Background(), strings.Join(statements, ";")); postgres.GetSQLState(err) != pgerrcode.UniqueViolation {
+		_, err := conn.Exec(context.Background(), strings.Join(statements, ";"))
+		if postgres.GetSQLState(err) != pgerrcode.UniqueViolation {
 			return err
 		}
 		return nil

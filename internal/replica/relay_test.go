@@ -53,5 +53,6 @@ func TestStoppedTargetDelaysNoOtherAndResumes(t *testing.T) {
 	cluster.targets[1].waitForCopiedRows(t, 4000)
 	stopped.startService(t)
 	cluster.requireExactReplication()
-	require.Less(t, cluster.source.readCounter(t, "lagproof_copy_sent_bytes_total"), 1.6*incompressibleByteCount, "loaded chunks must not be read again")
+	require.Less(t, cluster.source.readCounter(t, "lagproof_copy_sent_bytes_total"), 1.6*incompressibleByteCount,
+		"loaded chunks must not be read again")
 }

@@ -28,7 +28,9 @@ func TestAdaptedScriptOmitsOnlyTheInternalColumnOption(t *testing.T) {
 	t.Parallel()
 	const header, prefix = "\nSET client_encoding\n", `ALTER TABLE ONLY "public"."item" ALTER COLUMN "id" SET `
 	require.Equal(t, header, adaptScript(header+prefix+"(pg_attver=7);"))
-	for _, options := range []string{"(n_distinct=5);", "(pg_attver=7, n_distinct=5);", "(n_distinct=5, pg_attver=7);"} {
+	for _, options := range []string{
+		"(n_distinct=5);", "(pg_attver=7, n_distinct=5);", "(n_distinct=5, pg_attver=7);",
+	} {
 		require.Equal(t, header+prefix+"(n_distinct=5);", adaptScript(header+prefix+options))
 	}
 }

@@ -31,7 +31,9 @@ func newMigration(t *testing.T, schemaSQL string, options ...pgtest.Option) *mig
 func newMigrationBetween(t *testing.T, schemaSQL string, sourceServer, targetServer *pgtest.Server) *migration {
 	t.Helper()
 	m := &migration{sourceServer: sourceServer, targetServer: targetServer}
-	m.Cluster = hosttest.NewCluster(t, hosttest.Site{Name: "source", DSN: m.sourceServer.DSN()}, hosttest.Site{Name: "target", DSN: m.targetServer.DSN()})
+	m.Cluster = hosttest.NewCluster(t, hosttest.Site{Name: "source", DSN: m.sourceServer.DSN()}, hosttest.Site{
+		Name: "target", DSN: m.targetServer.DSN(),
+	})
 	m.Config.Schema.PgDump = filepath.Join(m.sourceServer.Config().BinDirectory, "pg_dump")
 	m.source, m.target = m.Environments["source-0"], m.Environments["target-0"]
 	_, err := schema.New(m.source)
@@ -85,7 +87,8 @@ var restrictKeyPattern = regexp.MustCompile(`(?m)^\\(un)?restrict .*`)
 func dumpSchema(t *testing.T, server *pgtest.Server, arguments ...string) string {
 	t.Helper()
 	arguments = append(arguments, "--schema-only", "--dbname", server.DSN())
-	output, err := exec.CommandContext(t.Context(), filepath.Join(server.Config().BinDirectory, "pg_dump"), arguments...).CombinedOutput()
+	output, err := exec.CommandContext(t.Context(),
+		filepath.Join(server.Config().BinDirectory, "pg_dump"), arguments...).CombinedOutput()
 	require.NoError(t, err, string(output))
 	return restrictKeyPattern.ReplaceAllString(string(output), "")
 }
@@ -94,7 +97,8 @@ func dumpSchema(t *testing.T, server *pgtest.Server, arguments ...string) string
 func (m *migration) requireEqualSchemas(t *testing.T) {
 	t.Helper()
 	require.Empty(t, listConditionNames(t, m.target))
-	require.Equal(t, dumpSchema(t, m.sourceServer, "--exclude-schema=lagproof"), dumpSchema(t, m.targetServer, "--exclude-schema=lagproof"))
+	require.Equal(t, dumpSchema(t, m.sourceServer, "--exclude-schema=lagproof"),
+		dumpSchema(t, m.targetServer, "--exclude-schema=lagproof"))
 }
 
 func runForEachVersion(t *testing.T, test func(*testing.T, pgtest.Option)) {

@@ -33,7 +33,8 @@ const unusualKeysSQL = `
 
 func runPsql(t *testing.T, server *pgtest.Server, script string) {
 	t.Helper()
-	command := exec.CommandContext(t.Context(), filepath.Join(server.Config().BinDirectory, "psql"), "-X", "-v", "ON_ERROR_STOP=1", server.DSN())
+	command := exec.CommandContext(t.Context(), filepath.Join(server.Config().BinDirectory, "psql"), "-X",
+		"-v", "ON_ERROR_STOP=1", server.DSN())
 	command.Stdin = strings.NewReader(script)
 	output, err := command.CombinedOutput()
 	require.NoError(t, err, string(output))
@@ -43,9 +44,15 @@ func TestInstallationKeepsUpdatesAndDeletesWorking(t *testing.T) {
 	runForEachVersion(t, func(t *testing.T, version pgtest.Option) {
 		m := newMigration(t, unusualKeysSQL, version)
 		callEndpoint(t, m.source, schema.InstallEndpoint)
-		m.execOnSource(t, "CREATE TABLE dropped_key (n int PRIMARY KEY); ALTER TABLE dropped_key DROP CONSTRAINT dropped_key_pkey")
-		for _, table := range []string{"no_key", "deferrable_key", "generated_key", "no_identity", "unique_key", "partitioned", "dropped_key"} {
-			m.execOnSource(t, strings.ReplaceAll("INSERT INTO T VALUES (1); UPDATE T SET n = 2; DELETE FROM T ", " T ", " "+table+" "))
+		m.execOnSource(
+			t, "CREATE TABLE dropped_key (n int PRIMARY KEY); ALTER TABLE dropped_key DROP CONSTRAINT dropped_key_pkey",
+		)
+		for _, table := range []string{
+			"no_key", "deferrable_key", "generated_key", "no_identity", "unique_key", "partitioned", "dropped_key",
+		} {
+			m.execOnSource(t, strings.ReplaceAll(
+				"INSERT INTO T VALUES (1); UPDATE T SET n = 2; DELETE FROM T ", " T ", " "+table+" ",
+			))
 		}
 	})
 }
@@ -118,7 +125,9 @@ func TestUninstallAndEmergencySQLRestoreTheOriginalSchema(t *testing.T) {
 		m.transferSchema(t)
 		servers := []*pgtest.Server{m.sourceServer, m.targetServer}
 		for _, server := range servers {
-			pgtest.Exec(t, server.DSN(), "SELECT pg_create_logical_replication_slot(name, 'pgoutput') FROM unnest('{lagproof_log_1,unrelated}'::name[]) AS name")
+			pgtest.Exec(t, server.DSN(),
+				"SELECT pg_create_logical_replication_slot(name, 'pgoutput') FROM "+
+					"unnest('{lagproof_log_1,unrelated}'::name[]) AS name")
 		}
 		m.UpdateTopology(func(state *topology.State) { state.Phase = topology.PhaseStopped })
 
@@ -131,7 +140,9 @@ func TestUninstallAndEmergencySQLRestoreTheOriginalSchema(t *testing.T) {
 		runPsql(t, m.sourceServer, schema.EmergencySQL)
 		for _, server := range servers {
 			require.Equal(t, originalDump, dumpSchema(t, server))
-			require.Equal(t, []string{"unrelated"}, pgtest.QueryValue[[]string](t, server.DSN(), "SELECT array_agg(slot_name::text) FROM pg_replication_slots"))
+			require.Equal(t, []string{"unrelated"},
+				pgtest.QueryValue[[]string](t, server.DSN(),
+					"SELECT array_agg(slot_name::text) FROM pg_replication_slots"))
 		}
 	})
 }

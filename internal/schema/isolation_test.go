@@ -32,12 +32,27 @@ func TestDDLAfterConcurrentDDLKeepsRowsAndSchemas(t *testing.T) {
 	}{
 		{"", createSQL, "ALTER TABLE item ADD note text", pgerrcode.SerializationFailure},
 		{"", createSQL, "CREATE UNIQUE INDEX ON item (id)", pgerrcode.SerializationFailure},
-		{createSQL, "ALTER TABLE item ADD code int NOT NULL DEFAULT 0", "ALTER TABLE item DROP CONSTRAINT item_pkey", pgerrcode.SerializationFailure},
-		{createSQL, "CREATE UNIQUE INDEX ON item (id)", "ALTER TABLE item DROP CONSTRAINT item_pkey", pgerrcode.SerializationFailure},
+		{
+			createSQL, "ALTER TABLE item ADD code int NOT NULL DEFAULT 0", "ALTER TABLE item DROP CONSTRAINT item_pkey",
+			pgerrcode.SerializationFailure,
+		},
+		{
+			createSQL, "CREATE UNIQUE INDEX ON item (id)", "ALTER TABLE item DROP CONSTRAINT item_pkey",
+			pgerrcode.SerializationFailure,
+		},
 		{"", createSQL, "CREATE INDEX ON item (id)", ""},
-		{createSQL, "TRUNCATE item; INSERT INTO item SELECT generate_series(1, 100)", "ALTER TABLE item ADD note text", pgerrcode.SerializationFailure},
-		{createSQL + "CREATE TYPE state AS ENUM ('a')", "ALTER TABLE item ADD state state", "ALTER TYPE state RENAME VALUE 'a' TO 'b'", pgerrcode.FeatureNotSupported},
-		{createSQL, "CREATE TABLE unrelated (id int PRIMARY KEY)", "ALTER TABLE item ADD token uuid DEFAULT gen_random_uuid()", ""},
+		{
+			createSQL, "TRUNCATE item; INSERT INTO item SELECT generate_series(1, 100)",
+			"ALTER TABLE item ADD note text", pgerrcode.SerializationFailure,
+		},
+		{
+			createSQL + "CREATE TYPE state AS ENUM ('a')", "ALTER TABLE item ADD state state",
+			"ALTER TYPE state RENAME VALUE 'a' TO 'b'", pgerrcode.FeatureNotSupported,
+		},
+		{
+			createSQL, "CREATE TABLE unrelated (id int PRIMARY KEY)",
+			"ALTER TABLE item ADD token uuid DEFAULT gen_random_uuid()", "",
+		},
 		{createSQL, "CREATE ROLE reader_{{index}}", "GRANT SELECT ON item TO reader_{{index}}", ""},
 	}
 	runForEachVersion(t, func(t *testing.T, version pgtest.Option) {
@@ -59,7 +74,10 @@ func TestDDLAfterConcurrentDDLKeepsRowsAndSchemas(t *testing.T) {
 					require.Equal(t, testCase.expectedState, postgres.GetSQLState(err), "%s: %v", schemaName, err)
 				}
 				require.NoError(t, connection.Close(t.Context()))
-				require.Equal(t, 100, pgtest.QueryValue[int](t, m.sourceServer.DSN(), "SELECT count(*) FROM "+schemaName+".item"), schemaName)
+				require.Equal(
+					t, 100, pgtest.QueryValue[int](t, m.sourceServer.DSN(), "SELECT count(*) FROM "+schemaName+".item"),
+					schemaName,
+				)
 			}
 		}
 		m.replicateDDL(t, "")
@@ -81,7 +99,9 @@ func TestCaptureAddsNoConflictBetweenSerializableTransactions(t *testing.T) {
 	m := newMigration(t, "")
 	callEndpoint(t, m.source, schema.InstallEndpoint)
 	connections := []*pgx.Conn{m.beginWithSnapshot(t, "SERIALIZABLE"), m.beginWithSnapshot(t, "SERIALIZABLE")}
-	for _, statement := range []string{"CREATE TABLE item_%d (id int PRIMARY KEY)", "ALTER TABLE item_%d ADD note text", "COMMIT -- %d"} {
+	for _, statement := range []string{
+		"CREATE TABLE item_%d (id int PRIMARY KEY)", "ALTER TABLE item_%d ADD note text", "COMMIT -- %d",
+	} {
 		for index, connection := range connections {
 			_, err := connection.Exec(t.Context(), fmt.Sprintf(statement, index))
 			require.NoError(t, err)
@@ -97,13 +117,22 @@ func TestResendingRowsWritesNoRowOfThePrimary(t *testing.T) {
 		ALTER TABLE payment ADD CHECK (amount > 0) NOT VALID`, pgtest.WithSetting("max_prepared_transactions", "1"))
 	callEndpoint(t, m.source, schema.InstallEndpoint)
 	connection := pgtest.Connect(t, m.sourceServer.DSN())
-	_, err := connection.Exec(t.Context(), "BEGIN; ALTER TABLE payment ADD token uuid DEFAULT gen_random_uuid(); CREATE TABLE archive AS TABLE payment")
+	_, err := connection.Exec(t.Context(),
+		"BEGIN; ALTER TABLE payment ADD token uuid DEFAULT gen_random_uuid(); CREATE TABLE archive AS TABLE payment")
 	require.NoError(t, err)
 	var insertedCount int
-	require.NoError(t, connection.QueryRow(t.Context(), "SELECT pg_stat_get_xact_tuples_inserted('archive'::regclass)").Scan(&insertedCount))
+	require.NoError(
+		t,
+		connection.QueryRow(t.Context(),
+			"SELECT pg_stat_get_xact_tuples_inserted('archive'::regclass)").Scan(&insertedCount),
+	)
 	require.Equal(t, 2, insertedCount)
 	_, err = connection.Exec(t.Context(), "PREPARE TRANSACTION 'archive'")
 	require.NoError(t, err)
 	m.execOnSource(t, "COMMIT PREPARED 'archive'")
-	require.Equal(t, 2, pgtest.QueryValue[int](t, m.sourceServer.DSN(), "SELECT count(*) FROM payment JOIN archive USING (amount, token)"))
+	require.Equal(
+		t, 2,
+		pgtest.QueryValue[int](t, m.sourceServer.DSN(),
+			"SELECT count(*) FROM payment JOIN archive USING (amount, token)"),
+	)
 }

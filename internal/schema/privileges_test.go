@@ -23,7 +23,11 @@ func TestParameterGrantsAndGrantOptionsFollowThePrimary(t *testing.T) {
 		has_parameter_privilege('loader', 'app.odd$name', 'SET'), has_database_privilege('loader', 'postgres', 'CONNECT WITH GRANT OPTION'))`
 	require.Equal(t, "t t t", pgtest.QueryValue[string](t, m.targetServer.DSN(), privilegesSQL))
 
-	m.execOnSource(t, "REVOKE SET ON PARAMETER session_replication_role FROM loader; REVOKE GRANT OPTION FOR CONNECT ON DATABASE postgres FROM loader")
+	m.execOnSource(
+		t,
+		"REVOKE SET ON PARAMETER session_replication_role FROM loader; "+
+			"REVOKE GRANT OPTION FOR CONNECT ON DATABASE postgres FROM loader",
+	)
 	require.Equal(t, schema.Status{}, callEndpoint(t, m.target, schema.CheckCutoverEndpoint))
 	require.Equal(t, "f t f", pgtest.QueryValue[string](t, m.targetServer.DSN(), privilegesSQL))
 }
@@ -35,7 +39,8 @@ func TestMissingMembershipOfAPreexistingRoleBlocksCutover(t *testing.T) {
 			GRANT reader TO team; GRANT team, unrelated, pg_write_all_data TO app`, version)
 		pgtest.Exec(t, m.targetServer.DSN(), rolesSQL+"GRANT reader TO team")
 		m.transferSchema(t)
-		require.Equal(t, []string{"role:app:member_of:pg_write_all_data", "role:app:member_of:team"}, listConditionNames(t, m.target))
+		require.Equal(t, []string{"role:app:member_of:pg_write_all_data", "role:app:member_of:team"},
+			listConditionNames(t, m.target))
 
 		pgtest.Exec(t, m.targetServer.DSN(), "GRANT team, pg_write_all_data TO app")
 		require.Empty(t, listConditionNames(t, m.target))
@@ -65,7 +70,8 @@ func TestStatusShowsAMembershipThatWasRevokedOnTheTarget(t *testing.T) {
 	t.Cleanup(group.Wait)
 	group.Go(func() { _ = m.targetService.Run(t.Context()) })
 	require.Eventually(t, func() bool {
-		return strings.Contains(fmt.Sprint(m.targetService.GetStatus().Conditions), `run GRANT "pg_write_all_data" TO "app"`)
+		return strings.Contains(fmt.Sprint(m.targetService.GetStatus().Conditions),
+			`run GRANT "pg_write_all_data" TO "app"`)
 	}, time.Minute, 10*time.Millisecond)
 }
 
@@ -86,8 +92,10 @@ func TestUncapturedOwnersPrivilegesAndEventTriggersBlockCutover(t *testing.T) {
 		SET lagproof.agent = on; GRANT SELECT ON invoice TO app WITH GRANT OPTION; REVOKE USAGE ON TYPE pair FROM PUBLIC;
 		ALTER DEFAULT PRIVILEGES IN SCHEMA billing GRANT USAGE ON SEQUENCES TO app`)
 	blockers := callEndpoint(t, m.target, schema.CheckCutoverEndpoint).ListBlockers()
-	expectedPrefixes := []string{"default privileges of postgres on sequences in billing is missing", "event trigger audit is missing",
-		"relation public.invoice has", "schema billing has", "type public.pair has", "type public.span has", "type public.state has"}
+	expectedPrefixes := []string{"default privileges of postgres on sequences in billing is missing",
+		"event trigger audit is missing",
+		"relation public.invoice has", "schema billing has", "type public.pair has", "type public.span has",
+		"type public.state has"}
 	require.Len(t, blockers, len(expectedPrefixes))
 	for index, prefix := range expectedPrefixes {
 		require.Contains(t, blockers[index], prefix)
@@ -99,13 +107,19 @@ func TestRestoreWithoutSuperuserAcceptsPreparedExtensionsAndDelegatedGrants(t *t
 		const extensionSQL = `CREATE ROLE migrator LOGIN CREATEROLE PASSWORD 'secret'; ALTER DATABASE postgres OWNER TO migrator;
 			GRANT SET ON PARAMETER session_replication_role TO migrator;
 			CREATE SCHEMA extensions AUTHORIZATION migrator; CREATE EXTENSION pg_buffercache SCHEMA extensions;`
-		m := newMigration(t, extensionSQL+`CREATE ROLE lead; CREATE ROLE app; CREATE TABLE invoice (); ALTER TABLE invoice OWNER TO migrator;
+		m := newMigration(t, extensionSQL+
+			`CREATE ROLE lead; CREATE ROLE app; CREATE TABLE invoice (); ALTER TABLE invoice OWNER TO migrator;
 			GRANT SELECT ON invoice TO lead WITH GRANT OPTION; SET ROLE lead; GRANT SELECT ON invoice TO app`, version)
 		pgtest.Exec(t, m.targetServer.DSN(), extensionSQL)
 		m.Config.Shards[0].Copies["target"] = m.targetServer.GetRoleDSN("migrator", "secret")
 		require.NotContains(t, fmt.Sprint(callEndpoint(t, m.target, schema.CheckEndpoint).Findings), "is not empty")
 		m.transferSchema(t)
 		require.Empty(t, callEndpoint(t, m.target, schema.CheckCutoverEndpoint).ListBlockers())
-		require.Contains(t, pgtest.QueryValue[string](t, m.targetServer.DSN(), "SELECT relacl::text FROM pg_class WHERE relname = 'invoice'"), "app=r/lead")
+		require.Contains(
+			t,
+			pgtest.QueryValue[string](t, m.targetServer.DSN(),
+				"SELECT relacl::text FROM pg_class WHERE relname = 'invoice'"),
+			"app=r/lead",
+		)
 	})
 }

@@ -18,9 +18,11 @@ func TestStatementsThatCannotBeReplayedVerbatim(t *testing.T) {
 			CREATE MATERIALIZED VIEW total AS SELECT 1 AS n; CREATE UNIQUE INDEX ON total (n);
 			CREATE MATERIALIZED VIEW emptied AS SELECT 1 AS n; CREATE PUBLICATION warehouse;
 			CREATE FUNCTION refresh_views() RETURNS void LANGUAGE sql AS
-				'REFRESH MATERIALIZED VIEW CONCURRENTLY total; REFRESH MATERIALIZED VIEW emptied WITH NO DATA'`, version)
+				'REFRESH MATERIALIZED VIEW CONCURRENTLY total; REFRESH MATERIALIZED VIEW emptied WITH NO DATA'`,
+			version)
 		m.transferSchema(t)
-		_, err := pgtest.Connect(t, m.sourceServer.DSN()).Exec(t.Context(), "CREATE UNIQUE INDEX CONCURRENTLY ON item (code)")
+		_, err := pgtest.Connect(t, m.sourceServer.DSN()).Exec(t.Context(),
+			"CREATE UNIQUE INDEX CONCURRENTLY ON item (code)")
 		require.Equal(t, pgerrcode.UniqueViolation, postgres.GetSQLState(err))
 		m.replicateDDL(t, `CREATE INDEX ON item (code); DROP INDEX item_code_idx; COMMENT ON INDEX item_code_idx1 IS 'generated name';
 			EXPLAIN ANALYZE CREATE TABLE explained AS SELECT 1; DROP TABLE explained;
@@ -87,7 +89,9 @@ func TestViewFromExplainAnalyzeBlocksCutoverOnlyUntilItIsDropped(t *testing.T) {
 	t.Parallel()
 	m := newMigration(t, "")
 	m.transferSchema(t)
-	m.replicateDDL(t, "EXPLAIN ANALYZE CREATE MATERIALIZED VIEW total AS SELECT 1 AS n; REFRESH MATERIALIZED VIEW total")
+	m.replicateDDL(
+		t, "EXPLAIN ANALYZE CREATE MATERIALIZED VIEW total AS SELECT 1 AS n; REFRESH MATERIALIZED VIEW total",
+	)
 	blockers := callEndpoint(t, m.target, schema.CheckCutoverEndpoint).ListBlockers()
 	require.NotEmpty(t, blockers)
 	require.Contains(t, blockers[0], "public.total")
@@ -97,12 +101,16 @@ func TestViewFromExplainAnalyzeBlocksCutoverOnlyUntilItIsDropped(t *testing.T) {
 
 func TestViolatedCheckIsNotMarkedValidated(t *testing.T) {
 	t.Parallel()
-	m := newMigration(t, `CREATE TABLE offer (ends_at timestamptz CONSTRAINT expired CHECK (ends_at > now()) CONSTRAINT held CHECK (ends_at < now()))`)
+	m := newMigration(
+		t,
+		`CREATE TABLE offer (ends_at timestamptz CONSTRAINT expired CHECK (ends_at > now()) CONSTRAINT held CHECK (ends_at < now()))`,
+	)
 	m.restoreSchema(t)
 	pgtest.Exec(t, m.targetServer.DSN(), "SET lagproof.agent = on; INSERT INTO offer VALUES ('2000-01-01')")
 	require.NoError(t, schema.Finish(t.Context(), m.target))
 	require.Equal(t, "expired false, held true", pgtest.QueryValue[string](t, m.targetServer.DSN(),
-		"SELECT string_agg(conname || ' ' || convalidated, ', ' ORDER BY conname) FROM pg_constraint WHERE conrelid = 'offer'::regclass"))
+		"SELECT string_agg(conname || ' ' || convalidated, ', ' ORDER BY conname) FROM pg_constraint WHERE conrelid "+
+			"= 'offer'::regclass"))
 }
 
 func TestSuspendedChecksCannotBeSeenOrCommitted(t *testing.T) {
@@ -110,7 +118,8 @@ func TestSuspendedChecksCannotBeSeenOrCommitted(t *testing.T) {
 	m := newMigration(t, "CREATE TABLE payment (amount int); ALTER TABLE payment ADD CHECK (amount > 0) NOT VALID")
 	m.transferSchema(t)
 	requireRejectedInsert := func() {
-		_, err := pgtest.Connect(t, m.targetServer.DSN()).Exec(t.Context(), "SET lagproof.agent = on; INSERT INTO payment VALUES (-1)")
+		_, err := pgtest.Connect(t, m.targetServer.DSN()).Exec(t.Context(),
+			"SET lagproof.agent = on; INSERT INTO payment VALUES (-1)")
 		require.Equal(t, pgerrcode.CheckViolation, postgres.GetSQLState(err))
 	}
 	applier := pgtest.Connect(t, m.targetServer.DSN())
@@ -127,24 +136,37 @@ func TestSuperusersStatementsAreReplayedWithoutASuperuser(t *testing.T) {
 	runForEachVersion(t, func(t *testing.T, version pgtest.Option) {
 		const migratorSQL = `CREATE ROLE migrator LOGIN CREATEROLE PASSWORD 'secret'; ALTER DATABASE postgres OWNER TO migrator;
 			GRANT SET ON PARAMETER session_replication_role TO migrator;`
-		m := newMigration(t, migratorSQL+`CREATE ROLE administrator SUPERUSER; CREATE ROLE app; CREATE SCHEMA billing AUTHORIZATION app;
+		m := newMigration(t, migratorSQL+
+			`CREATE ROLE administrator SUPERUSER; CREATE ROLE app; CREATE SCHEMA billing AUTHORIZATION app;
 			CREATE TABLE billing.invoice (id int); ALTER TABLE billing.invoice OWNER TO app`, version)
 		pgtest.Exec(t, m.targetServer.DSN(), migratorSQL)
 		m.Config.Shards[0].Copies["target"] = m.targetServer.GetRoleDSN("migrator", "secret")
 		m.transferSchema(t)
 		m.replicateDDL(t, `ALTER TABLE billing.invoice ADD note text;
 			SET ROLE administrator; CREATE INDEX ON billing.invoice (id); CREATE TABLE billing.refund (id serial); GRANT SELECT ON billing.refund TO app`)
-		require.Equal(t, dumpSchema(t, m.sourceServer, "--schema=billing"), dumpSchema(t, m.targetServer, "--schema=billing"))
-		require.False(t, pgtest.QueryValue[bool](t, m.targetServer.DSN(), "SELECT pg_has_role('administrator', 'app', 'MEMBER')"))
+		require.Equal(t, dumpSchema(t, m.sourceServer, "--schema=billing"),
+			dumpSchema(t, m.targetServer, "--schema=billing"))
+		require.False(t, pgtest.QueryValue[bool](t, m.targetServer.DSN(),
+			"SELECT pg_has_role('administrator', 'app', 'MEMBER')"))
 
 		m.replicateDDL(t, "CREATE FUNCTION get_pid() RETURNS int LANGUAGE internal AS 'pg_backend_pid'")
-		require.Contains(t, pgtest.QueryValue[string](t, m.targetServer.DSN(), "SELECT string_agg(error, '') FROM lagproof.ddl_failure"), "a superuser ran it")
+		require.Contains(
+			t,
+			pgtest.QueryValue[string](t, m.targetServer.DSN(),
+				"SELECT string_agg(error, '') FROM lagproof.ddl_failure"),
+			"a superuser ran it",
+		)
 	})
 }
 
 func TestInterruptedConcurrentDetachIsAdoptedAndFinalized(t *testing.T) {
 	runForEachVersion(t, func(t *testing.T, version pgtest.Option) {
-		m := newMigration(t, "CREATE TABLE reading (id int PRIMARY KEY) PARTITION BY LIST (id); CREATE TABLE expired PARTITION OF reading FOR VALUES IN (1)", version)
+		m := newMigration(
+			t,
+			"CREATE TABLE reading (id int PRIMARY KEY) PARTITION BY LIST (id); "+
+				"CREATE TABLE expired PARTITION OF reading FOR VALUES IN (1)",
+			version,
+		)
 		m.transferSchema(t)
 		reader, detacher := pgtest.Connect(t, m.sourceServer.DSN()), pgtest.Connect(t, m.sourceServer.DSN())
 		_, err := reader.Exec(t.Context(), "BEGIN; LOCK TABLE ONLY reading IN ACCESS SHARE MODE")
@@ -156,7 +178,8 @@ func TestInterruptedConcurrentDetachIsAdoptedAndFinalized(t *testing.T) {
 		require.NoError(t, reader.Close(t.Context()))
 
 		m.requireEqualSchemas(t)
-		require.True(t, pgtest.QueryValue[bool](t, m.targetServer.DSN(), "SELECT inhdetachpending FROM pg_inherits WHERE inhrelid = 'expired'::regclass"))
+		require.True(t, pgtest.QueryValue[bool](t, m.targetServer.DSN(),
+			"SELECT inhdetachpending FROM pg_inherits WHERE inhrelid = 'expired'::regclass"))
 		m.replicateDDL(t, "ALTER TABLE reading DETACH PARTITION expired FINALIZE")
 		m.requireEqualSchemas(t)
 	})

@@ -18,11 +18,13 @@ import (
 func TestInstallationWaitsUntilAutovacuumYields(t *testing.T) {
 	t.Parallel()
 	// The cost settings keep the worker on the table for minutes.
-	source := pgtest.Start(t, pgtest.WithSetting("deadlock_timeout", "4s"), pgtest.WithSetting("autovacuum_naptime", "1s"))
+	source := pgtest.Start(t, pgtest.WithSetting("deadlock_timeout", "4s"),
+		pgtest.WithSetting("autovacuum_naptime", "1s"))
 	m := newMigrationBetween(t, `CREATE TABLE item (id int PRIMARY KEY) WITH (autovacuum_vacuum_cost_delay = 100, autovacuum_vacuum_cost_limit = 1);
 		INSERT INTO item SELECT generate_series(1, 200000)`, source, source)
 	require.Eventually(t, func() bool {
-		return pgtest.QueryValue[bool](t, source.DSN(), "SELECT EXISTS (SELECT FROM pg_stat_activity WHERE query LIKE 'autovacuum: %public.item')")
+		return pgtest.QueryValue[bool](t, source.DSN(),
+			"SELECT EXISTS (SELECT FROM pg_stat_activity WHERE query LIKE 'autovacuum: %public.item')")
 	}, time.Minute, 50*time.Millisecond)
 
 	m.Config.Schema.LockRetryTimeout = time.Nanosecond
@@ -67,7 +69,8 @@ func TestInstallationLocksTablesWithRowLockQueues(t *testing.T) {
 				writers.Go(stopWriter)
 			}
 			writers.Wait()
-			require.Equal(t, commitCount.Load(), pgtest.QueryValue[int64](t, m.sourceServer.DSN(), "SELECT n::int8 FROM hot"))
+			require.Equal(t, commitCount.Load(),
+				pgtest.QueryValue[int64](t, m.sourceServer.DSN(), "SELECT n::int8 FROM hot"))
 		})
 	}
 }
@@ -75,7 +78,8 @@ func TestInstallationLocksTablesWithRowLockQueues(t *testing.T) {
 func TestLockTimeoutDoesNotGrowBehindALongTransaction(t *testing.T) {
 	t.Parallel()
 	m := newMigration(t, "CREATE TABLE busy (n int PRIMARY KEY)")
-	_, err := pgtest.Connect(t, m.sourceServer.DSN()).Exec(t.Context(), "BEGIN; INSERT INTO busy VALUES (1); SELECT pg_sleep(1)")
+	_, err := pgtest.Connect(t, m.sourceServer.DSN()).Exec(t.Context(),
+		"BEGIN; INSERT INTO busy VALUES (1); SELECT pg_sleep(1)")
 	require.NoError(t, err)
 	m.Config.Schema.MaxLockTimeout, m.Config.Schema.LockRetryTimeout = time.Second, 3*time.Second
 	results := make(chan error, 1)

@@ -22,8 +22,10 @@ func TestRestoreDefersIndexesAndFinishRecreatesThem(t *testing.T) {
 		m.restoreSchema(t)
 
 		require.Equal(t, []string{"totals_invoice_count_idx"}, pgtest.QueryValue[[]string](t, m.targetServer.DSN(),
-			"SELECT ARRAY(SELECT indexrelid::regclass::text FROM pg_index WHERE indrelid >= 16384 AND NOT indisprimary AND NOT indisreplident)"))
-		require.Zero(t, pgtest.QueryValue[int](t, m.targetServer.DSN(), "SELECT count(*) FROM pg_constraint WHERE NOT convalidated"))
+			"SELECT ARRAY(SELECT indexrelid::regclass::text FROM pg_index WHERE indrelid >= 16384 AND NOT "+
+				"indisprimary AND NOT indisreplident)"))
+		require.Zero(t, pgtest.QueryValue[int](t, m.targetServer.DSN(),
+			"SELECT count(*) FROM pg_constraint WHERE NOT convalidated"))
 		require.NotEmpty(t, callEndpoint(t, m.target, schema.CheckCutoverEndpoint).ListBlockers())
 
 		require.NoError(t, schema.Finish(t.Context(), m.target))
@@ -36,9 +38,11 @@ func TestRestoreDefersIndexesAndFinishRecreatesThem(t *testing.T) {
 func TestNotValidNotNullConstraintsAreDeferred(t *testing.T) {
 	t.Parallel()
 	m := newMigration(t, `CREATE TABLE parent (n int UNIQUE); CREATE TABLE child () INHERITS (parent); INSERT INTO child VALUES (NULL);
-		ALTER TABLE child ADD CONSTRAINT own NOT NULL n NOT VALID; ALTER TABLE parent ADD NOT NULL n NOT VALID`, pgtest.WithVersion(18))
+		ALTER TABLE child ADD CONSTRAINT own NOT NULL n NOT VALID; ALTER TABLE parent ADD NOT NULL n NOT VALID`,
+		pgtest.WithVersion(18))
 	m.restoreSchema(t)
-	require.True(t, pgtest.QueryValue[bool](t, m.sourceServer.DSN(), "SELECT relreplident = 'f' FROM pg_class WHERE relname = 'parent'"))
+	require.True(t, pgtest.QueryValue[bool](t, m.sourceServer.DSN(),
+		"SELECT relreplident = 'f' FROM pg_class WHERE relname = 'parent'"))
 	pgtest.Exec(t, m.targetServer.DSN(), "SET lagproof.agent = on; INSERT INTO child VALUES (NULL)")
 	require.NoError(t, schema.Finish(t.Context(), m.target))
 	m.requireEqualSchemas(t)
@@ -60,12 +64,16 @@ func TestRolesFollowThePrimary(t *testing.T) {
 		m := newMigration(t, "CREATE ROLE shared LOGIN PASSWORD 'source';"+sampleSchemaSQL, version)
 		pgtest.Exec(t, m.targetServer.DSN(), "CREATE ROLE shared LOGIN PASSWORD 'target'")
 		m.transferSchema(t)
-		require.Equal(t, `"$user", "Odd, schema", billing 7MB 0`, pgtest.QueryValue[string](t, m.targetServer.GetRoleDSN("analyst", "analyst secret"),
-			"SELECT concat_ws(' ', current_setting('search_path'), current_setting('work_mem'), count(*)) FROM invoice"))
+		require.Equal(t, `"$user", "Odd, schema", billing 7MB 0`, pgtest.QueryValue[string](t,
+			m.targetServer.GetRoleDSN("analyst", "analyst secret"),
+			"SELECT concat_ws(' ', current_setting('search_path'), current_setting('work_mem'), "+
+				"count(*)) FROM invoice"))
 
 		m.execOnSource(t, "ALTER ROLE owner_role PASSWORD 'rotated'; GRANT reader TO owner_role; DROP ROLE analyst")
-		require.Equal(t, []string{"passwords:epoch_1"}, listConditionNames(t, m.target), "the password of role shared differs")
-		require.True(t, pgtest.QueryValue[bool](t, m.targetServer.GetRoleDSN("owner_role", "rotated"), "SELECT pg_has_role('reader', 'USAGE')"))
+		require.Equal(t, []string{"passwords:epoch_1"}, listConditionNames(t, m.target),
+			"the password of role shared differs")
+		require.True(t, pgtest.QueryValue[bool](t, m.targetServer.GetRoleDSN("owner_role", "rotated"),
+			"SELECT pg_has_role('reader', 'USAGE')"))
 		_, err := pgx.Connect(t.Context(), m.targetServer.GetRoleDSN("analyst", "analyst secret"))
 		require.ErrorContains(t, err, "not permitted to log in")
 		pgtest.Connect(t, m.targetServer.GetRoleDSN("shared", "target"))
@@ -80,7 +88,8 @@ func TestRemovedSettingsAndGrantsFollowThePrimary(t *testing.T) {
 	m.transferSchema(t)
 	const accessSQL = `SELECT concat_ws(' ', pg_has_role('shared', 'auditor', 'MEMBER'), has_database_privilege('auditor', 'postgres', 'CREATE'),
 		(SELECT string_agg(setting, ' ' ORDER BY setting) FROM pg_db_role_setting, unnest(setconfig) AS setting))`
-	require.Equal(t, "t t jit=off random_page_cost=1 work_mem=9MB", pgtest.QueryValue[string](t, m.targetServer.DSN(), accessSQL))
+	require.Equal(t, "t t jit=off random_page_cost=1 work_mem=9MB",
+		pgtest.QueryValue[string](t, m.targetServer.DSN(), accessSQL))
 
 	m.execOnSource(t, `REVOKE auditor FROM shared; REVOKE CREATE ON DATABASE postgres FROM auditor;
 		ALTER DATABASE postgres RESET work_mem; ALTER ROLE shared IN DATABASE postgres RESET jit`)
@@ -95,7 +104,9 @@ func TestUncapturedDifferencesBlockCutover(t *testing.T) {
 	m.execOnSource(t, `SET lagproof.agent = on; CREATE INDEX hidden ON tag (length); GRANT INSERT ON tag TO reader;
 		CREATE UNLOGGED TABLE cache (); SELECT lo_create(0)`)
 
-	pgtest.Exec(t, m.targetServer.DSN(), "SET lagproof.bypass_fence = on; CREATE INDEX harmless ON tag (name); CREATE UNIQUE INDEX stricter ON tag (length)")
+	pgtest.Exec(t, m.targetServer.DSN(),
+		"SET lagproof.bypass_fence = on; CREATE INDEX harmless ON tag (name); "+
+			"CREATE UNIQUE INDEX stricter ON tag (length)")
 
 	targetBlockers := callEndpoint(t, m.target, schema.CheckCutoverEndpoint).ListBlockers()
 	require.Len(t, targetBlockers, 4)

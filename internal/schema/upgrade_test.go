@@ -76,7 +76,11 @@ func TestUpgrade(t *testing.T) {
 		})
 
 		t.Run("lets a primary that the release opened at a cutover accept a write without an epoch", func(t *testing.T) {
-			m.execOnSource(t, outdateSQL+"SELECT setval(name, 0, false) FROM unnest('{lagproof.open_time,lagproof.unstamped_write,lagproof.unstamped_window}'::regclass[]) AS name")
+			m.execOnSource(
+				t,
+				outdateSQL+"SELECT setval(name, 0, false) FROM "+
+					"unnest('{lagproof.open_time,lagproof.unstamped_write,lagproof.unstamped_window}'::regclass[]) AS name",
+			)
 			waitForUpgrade(t, m.source)
 			m.execOnSource(t, "INSERT INTO invoice VALUES (2)")
 		})
@@ -95,10 +99,13 @@ func TestUpgrade(t *testing.T) {
 			_, err := lockHolder.Exec(t.Context(), "SELECT pg_advisory_lock(1)")
 			require.NoError(t, err)
 			result := application.PgConn().Exec(t.Context(), "CREATE TABLE slow ()")
-			for !pgtest.QueryValue[bool](t, dsn, "SELECT EXISTS (SELECT FROM pg_locks WHERE locktype = 'advisory' AND NOT granted)") {
+			for !pgtest.QueryValue[bool](
+				t, dsn, "SELECT EXISTS (SELECT FROM pg_locks WHERE locktype = 'advisory' AND NOT granted)",
+			) {
 				require.NoError(t, host.Sleep(t.Context(), m.Config.Schema.LockTimeout))
 			}
-			require.ErrorContains(t, connectAsAgent(t, m.source), fmt.Sprintf("backend %d must end first", application.PgConn().PID()))
+			require.ErrorContains(t, connectAsAgent(t, m.source),
+				fmt.Sprintf("backend %d must end first", application.PgConn().PID()))
 			postgres.Close(lockHolder)
 			require.NoError(t, result.Close())
 			waitForUpgrade(t, m.source)
@@ -111,7 +118,8 @@ func TestUpgrade(t *testing.T) {
 				application := pgtest.Connect(t, dsn)
 				group.Go(func() (err error) {
 					for isOutdated := true; isOutdated && err == nil; {
-						if _, err = application.Exec(t.Context(), "CREATE TEMPORARY TABLE scratch () ON COMMIT DROP"); err == nil {
+						_, err = application.Exec(t.Context(), "CREATE TEMPORARY TABLE scratch () ON COMMIT DROP")
+						if err == nil {
 							err = application.QueryRow(t.Context(), isOutdatedSQL).Scan(&isOutdated)
 						}
 					}

@@ -42,7 +42,8 @@ func BenchmarkFirstMatch(b *testing.B) {
 			}
 			seconds := measureFromIdle(f.migrateWithTimeline)
 			readySeconds := seconds + measureSeconds(func() {
-				f.MustRun("cutover", "--to", "cloud-a", "--dry-run", "--allow-direct-writers", "--timeout", commandTimeout)
+				f.MustRun("cutover",
+					"--to", "cloud-a", "--dry-run", "--allow-direct-writers", "--timeout", commandTimeout)
 			})
 			f.requireEqualChecksums(f.getReplicaDSNs()...)
 			b.ReportMetric(seconds, "first-match-s")
@@ -114,7 +115,9 @@ func (f *fixture) readMachineUsage() machineUsage {
 	require.NoError(f.b, err)
 	counters, err := os.ReadFile("/proc/vmstat")
 	require.NoError(f.b, err)
-	return machineUsage{(user + nice + system) / ticksPerSecond, 1024 * extractNumber(f.b, writtenKiBPattern, string(counters))}
+	return machineUsage{
+		(user + nice + system) / ticksPerSecond, 1024 * extractNumber(f.b, writtenKiBPattern, string(counters)),
+	}
 }
 
 func (f *fixture) requireEqualChecksums(dsns ...string) {
@@ -137,7 +140,9 @@ func BenchmarkCappedLink(b *testing.B) {
 	seconds := measureFromIdle(func() {
 		f.MustRun("start")
 		pollUntil(func() bool {
-			return !slices.ContainsFunc(f.GetStatus().Shards[0].Copies, func(status harness.CopyStatus) bool { return status.Position == 0 })
+			return !slices.ContainsFunc(f.GetStatus().Shards[0].Copies, func(status harness.CopyStatus) bool {
+				return status.Position == 0
+			})
 		})
 	})
 	var sentBytes, busiestLinkBytes float64
@@ -150,5 +155,8 @@ func BenchmarkCappedLink(b *testing.B) {
 	f.verify()
 	f.requireEqualChecksums(f.GetDSN(0, "cloud-c"))
 	b.ReportMetric(100*busiestLinkBytes/seconds/linkBytesPerSecond, "link-%")
-	b.ReportMetric(sentBytes/pgtest.QueryValue[float64](b, f.sourceDSN, "SELECT sum(length(account::text))::float8 FROM account"), "sent-bytes/row-byte")
+	b.ReportMetric(
+		sentBytes/pgtest.QueryValue[float64](b, f.sourceDSN, "SELECT sum(length(account::text))::float8 FROM account"),
+		"sent-bytes/row-byte",
+	)
 }

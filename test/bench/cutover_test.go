@@ -31,7 +31,11 @@ func BenchmarkCutover(b *testing.B) {
 		{"local", harness.Options{}, 2000, 32, 1, ""},
 		{"tables", harness.Options{InitSQL: workload.FreightSchema + manyTablesSQL}, 2000, 32, 1, ""},
 		// The shards and load of one database host of the scale test.
-		{"remote", harness.Options{ShardCount: 3, Settings: []string{"gateway.pool_mode=transaction", "gateway.pool_size=64"}}, 630, 140, 4, "15ms"},
+		{
+			"remote",
+			harness.Options{ShardCount: 3, Settings: []string{"gateway.pool_mode=transaction", "gateway.pool_size=64"}},
+			630, 140, 4, "15ms",
+		},
 	} {
 		b.Run(variant.name, func(b *testing.B) {
 			cluster := harness.StartVerified(b, variant.options)
@@ -45,9 +49,13 @@ func BenchmarkCutover(b *testing.B) {
 			for _, site := range slices.Repeat([]string{"cloud-a", sourceSite}, 3) {
 				var timings string
 				baseline := slices.Max(load.MeasureLatencies(func() { waitOneSecond(); waitOneSecond() }))
-				stall := slices.Max(load.MeasureLatencies(func() { timings = cluster.MeasureCutover(site); waitOneSecond() }))
+				stall := slices.Max(load.MeasureLatencies(func() {
+					timings = cluster.MeasureCutover(site)
+					waitOneSecond()
+				}))
 				stalls, baselines = append(stalls, 1000*stall.Seconds()), append(baselines, 1000*baseline.Seconds())
-				fmt.Printf("to %s: longest latency %d ms, and %d ms before; %s\n", site, stall.Milliseconds(), baseline.Milliseconds(), timings)
+				fmt.Printf("to %s: longest latency %d ms, and %d ms before; %s\n",
+					site, stall.Milliseconds(), baseline.Milliseconds(), timings)
 			}
 			summary := load.StopAndVerify()
 			require.Zero(b, summary.RefusedCount+summary.UnknownCount, summary.FirstError)

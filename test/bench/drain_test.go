@@ -27,9 +27,19 @@ func BenchmarkDrain(b *testing.B) {
 		{"decoding", narrowRows, tenUniform, 3_000_000, true},
 		{"single", narrowRows, updatePattern{changeCount: 1}, 2_000_000, false},
 		{"skewed", narrowRows, updatePattern{changeCount: 10, isSkewed: true}, 2_000_000, false},
-		{"indexes", dataSet{rowCount: 2_000_000, payloadSize: narrowPayload, hasSecondaryIndexes: true}, tenUniform, 2_000_000, false},
-		{"wide", dataSet{rowCount: 40_000, payloadSize: widePayload}, updatePattern{changeCount: 10, rewritesPayload: true}, 40_000, false},
-		{"large", dataSet{rowCount: 8_000_000, payloadSize: narrowPayload, sharedBuffers: "256MB", memoryLimit: 8 * gibibyte}, tenUniform, 100_000, false},
+		{
+			"indexes", dataSet{rowCount: 2_000_000, payloadSize: narrowPayload, hasSecondaryIndexes: true}, tenUniform,
+			2_000_000, false,
+		},
+		{
+			"wide", dataSet{rowCount: 40_000, payloadSize: widePayload},
+			updatePattern{changeCount: 10, rewritesPayload: true}, 40_000, false,
+		},
+		{
+			"large",
+			dataSet{rowCount: 8_000_000, payloadSize: narrowPayload, sharedBuffers: "256MB", memoryLimit: 8 * gibibyte},
+			tenUniform, 100_000, false,
+		},
 	} {
 		b.Run(variant.name, func(b *testing.B) {
 			f := newFixture(b, variant.data)
@@ -44,7 +54,8 @@ func BenchmarkDrain(b *testing.B) {
 			}
 			f.limitMemory()
 
-			changeCount, seconds := f.measureDrain(variant.pattern, scaleCount(variant.changeCount), variant.includesDecoding)
+			changeCount, seconds := f.measureDrain(variant.pattern, scaleCount(variant.changeCount),
+				variant.includesDecoding)
 			baselineSeconds := measureFromIdle(baseline.drainBacklog)
 			f.requireIdentical(baseline.dsn)
 
@@ -70,7 +81,9 @@ func (f *fixture) vacuumTables(dsns []string) {
 	group.Wait()
 }
 
-func (f *fixture) measureDrain(pattern updatePattern, requestedCount int, includesDecoding bool) (changeCount, seconds float64) {
+func (f *fixture) measureDrain(
+	pattern updatePattern, requestedCount int, includesDecoding bool,
+) (changeCount, seconds float64) {
 	injectLogStoreFault := func(kind string) {
 		f.InjectFault(kind, "onprem-0", "--only", "process")
 		f.InjectFault(kind, "onprem-0-standby", "--only", "process")

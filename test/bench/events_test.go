@@ -51,7 +51,9 @@ func BenchmarkEvents(b *testing.B) {
 	} {
 		b.Run(fmt.Sprintf("%d_rows", variant.data.rowCount), func(b *testing.B) {
 			f := newEventFixture(b, variant.data)
-			b.ReportMetric(pgtest.QueryValue[float64](b, f.sourceDSN, "SELECT pg_table_size('account') / 1e6"), "table-MB")
+			b.ReportMetric(
+				pgtest.QueryValue[float64](b, f.sourceDSN, "SELECT pg_table_size('account') / 1e6"), "table-MB",
+			)
 			before := f.readAccessedMegabytes()
 			for _, event := range variant.events {
 				b.ReportMetric(event.cause(f), event.name+"-s")
@@ -110,7 +112,8 @@ func (f *fixture) waitUntilSlotIsCurrent(site string) {
 		pgtest.Exec(f.b, f.GetDSN(0, site), "CHECKPOINT")
 		time.Sleep(time.Second)
 		return pgtest.QueryValue[bool](f.b, f.GetDSN(0, site),
-			"SELECT max(pg_current_wal_lsn() - restart_lsn) < 4e6 FROM pg_replication_slots WHERE slot_type = 'logical'")
+			"SELECT max(pg_current_wal_lsn() - restart_lsn) < 4e6 FROM pg_replication_slots WHERE "+
+				"slot_type = 'logical'")
 	})
 }
 
@@ -185,7 +188,8 @@ func (f *fixture) alterBehindLongQuery() float64 {
 	}()
 	defer func() { <-ended }()
 	pollUntil(func() bool {
-		return pgtest.QueryValue[bool](f.b, dsn, "SELECT count(*) > 0 FROM pg_stat_activity WHERE wait_event = 'PgSleep'")
+		return pgtest.QueryValue[bool](f.b, dsn,
+			"SELECT count(*) > 0 FROM pg_stat_activity WHERE wait_event = 'PgSleep'")
 	})
 	pgtest.Exec(f.b, f.sourceDSN, "ALTER TABLE account ALTER balance SET DEFAULT 0")
 	return f.measureMatch()

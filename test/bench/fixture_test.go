@@ -109,7 +109,10 @@ func startFixture(b *testing.B, data dataSet, initSQL string) *fixture {
 
 func startLocalCluster(b *testing.B, initSQL, sharedBuffers string) *harness.Cluster {
 	options := harness.Options{Settings: []string{"repair.mode=manual"}, InitSQL: initSQL}
-	for _, setting := range []string{"shared_buffers=" + sharedBuffers, "max_wal_size=4GB", "checkpoint_timeout=30min", "max_locks_per_transaction=1024"} {
+	for _, setting := range []string{
+		"shared_buffers=" + sharedBuffers, "max_wal_size=4GB", "checkpoint_timeout=30min",
+		"max_locks_per_transaction=1024",
+	} {
 		options.Arguments = append(options.Arguments, "--postgres-setting", setting)
 	}
 	return harness.Start(b, options)
@@ -169,7 +172,8 @@ func (f *fixture) reportPeakMemory() {
 	f.b.ReportMetric(peakKiB/1024, "peak-node-MiB")
 }
 
-// computeChecksum is the full-scan checksum that a DBA would write. PostgreSQL runs it with its default parallel workers.
+// computeChecksum is the full-scan checksum that a DBA would write. PostgreSQL runs it with its default parallel
+// workers.
 func (f *fixture) computeChecksum(dsn string) string {
 	conn := pgtest.Connect(f.b, dsn)
 	defer postgres.Close(conn)

@@ -13,7 +13,8 @@ import (
 	"lagproof.dev/lagproof/test/harness"
 )
 
-var hostsConfigPath = flag.String("hosts", "", "the `lagproof.yaml` of an empty cluster on separate hosts, which serves one benchmark; see docs/scale-test.md")
+var hostsConfigPath = flag.String("hosts",
+	"", "the `lagproof.yaml` of an empty cluster on separate hosts, which serves one benchmark; see docs/scale-test.md")
 
 func usesSeparateHosts() bool { return *hostsConfigPath != "" }
 
@@ -22,10 +23,14 @@ func attachToHosts(b *testing.B, initSQL string) *harness.Cluster {
 	cluster := harness.Attach(b, *hostsConfigPath)
 	sourceDSN := cluster.GetDSN(0, sourceSite)
 	require.Zero(b, pgtest.QueryValue[int](b, sourceDSN, "SELECT count(*) FROM pg_stat_user_tables"),
-		"the source of -hosts %s has tables; each benchmark needs empty data directories and a plan without shipments", *hostsConfigPath)
+		"the source of -hosts %s has tables; each benchmark needs empty data directories and a plan without shipments",
+		*hostsConfigPath)
 	scriptPath := filepath.Join(b.TempDir(), "init.sql")
 	require.NoError(b, os.WriteFile(scriptPath, []byte(initSQL), 0o600))
-	harness.RunProgram(b.Context(), harness.FindPostgresProgram(b, "psql"), "--no-psqlrc", "--set=ON_ERROR_STOP=1", "--file="+scriptPath, sourceDSN).RequireExit(b, 0)
+	harness.RunProgram(b.Context(), harness.FindPostgresProgram(b, "psql"), "--no-psqlrc",
+		"--set=ON_ERROR_STOP=1", "--file="+scriptPath, sourceDSN).RequireExit(
+		b, 0,
+	)
 	return cluster
 }
 

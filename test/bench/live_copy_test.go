@@ -39,7 +39,8 @@ type liveCopy struct {
 // cutover. For a baseline it ends before the checksum, which could not match otherwise.
 func BenchmarkLiveCopy(b *testing.B) {
 	runUpdates := func(ctx context.Context, f *fixture) {
-		f.startPgbench(ctx, updatePattern{changeCount: 1}, "on", fmt.Sprint("--rate=", liveTransactionRate), "--time=3600")()
+		f.startPgbench(ctx, updatePattern{changeCount: 1},
+			"on", fmt.Sprint("--rate=", liveTransactionRate), "--time=3600")()
 	}
 	b.Run("wide", func(b *testing.B) {
 		runCopyTools(newFixture(b, dataSet{rowCount: 120_000, payloadSize: widePayload}), runUpdates)
@@ -120,7 +121,8 @@ func (c *liveCopy) measureSubscription() {
 		endLSN := pgtest.QueryValue[string](c.b, c.sourceDSN, "SELECT pg_current_wal_flush_lsn()::text")
 		pollUntil(func() bool {
 			return pgtest.QueryValue[bool](c.b, c.sourceDSN, `SELECT EXISTS (
-				SELECT FROM pg_stat_replication WHERE application_name = 'baseline' AND write_lsn >= $1::text::pg_lsn)`, endLSN)
+				SELECT FROM pg_stat_replication WHERE application_name = 'baseline' AND write_lsn >= $1::text::pg_lsn)`,
+				endLSN)
 		})
 		c.requireEqualChecksums(baseline.dsn)
 	}))

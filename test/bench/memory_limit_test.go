@@ -22,7 +22,8 @@ func (f *fixture) limitMemory() {
 	require.NoError(f.b, unix.Sysinfo(&machine))
 	require.Zero(f.b, machine.Totalswap, "a memory limit needs a machine without swap")
 	size := int(machine.Totalram)*int(machine.Unit) - f.data.memoryLimit
-	memory, err := unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS|unix.MAP_NORESERVE)
+	memory, err := unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE,
+		unix.MAP_PRIVATE|unix.MAP_ANONYMOUS|unix.MAP_NORESERVE)
 	require.NoError(f.b, err)
 	f.b.Cleanup(func() { require.NoError(f.b, unix.Munmap(memory)) })
 	_ = unix.Madvise(memory, unix.MADV_HUGEPAGE) // Small pages are only slower to allocate.

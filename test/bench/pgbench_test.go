@@ -49,13 +49,16 @@ func (p updatePattern) getScript(rowCount int) string {
 }
 
 // startPgbench runs pattern directly on the source until its arguments or ctx end it.
-func (f *fixture) startPgbench(ctx context.Context, pattern updatePattern, synchronousCommit string, arguments ...string) (wait func() harness.Result) {
+func (f *fixture) startPgbench(
+	ctx context.Context, pattern updatePattern, synchronousCommit string, arguments ...string,
+) (wait func() harness.Result) {
 	scriptPath := filepath.Join(f.b.TempDir(), "update.sql")
 	require.NoError(f.b, os.WriteFile(scriptPath, []byte(pattern.getScript(f.data.rowCount)), 0o600))
 	pgbenchPath := harness.FindPostgresProgram(f.b, "pgbench")
 	// A plain index scan locks rows in key order, so transactions cannot deadlock.
 	dsn := f.sourceDSN + "&options=-cenable_bitmapscan%3Doff%20-csynchronous_commit%3D" + synchronousCommit
-	arguments = append(arguments, "--no-vacuum", "--protocol=prepared", fmt.Sprint("--client=", f.clientCount), "--jobs=4", "--file="+scriptPath, dsn)
+	arguments = append(arguments, "--no-vacuum", "--protocol=prepared", fmt.Sprint("--client=", f.clientCount),
+		"--jobs=4", "--file="+scriptPath, dsn)
 	results := make(chan harness.Result, 1)
 	go func() { results <- harness.RunProgram(ctx, pgbenchPath, arguments...) }()
 	return func() harness.Result { return <-results }
@@ -70,12 +73,14 @@ func (f *fixture) writeChanges(pattern updatePattern, changeCount int) int64 {
 	return pgtest.QueryValue[int64](f.b, f.sourceDSN, "SELECT sum(balance)::bigint FROM account")
 }
 
-// runUnderLoad runs action under an open-loop load, and returns each transaction's latency in milliseconds from its scheduled start.
+// runUnderLoad runs action under an open-loop load, and returns each transaction's latency in milliseconds from its
+// scheduled start.
 func (f *fixture) runUnderLoad(pattern updatePattern, transactionRate float64, action func()) (latencies []float64) {
 	logPrefix := filepath.Join(f.b.TempDir(), "latency")
 	ctx, cancel := context.WithCancel(f.b.Context())
 	defer cancel()
-	wait := f.startPgbench(ctx, pattern, "on", fmt.Sprint("--rate=", transactionRate), "--time=3600", "--log", "--log-prefix="+logPrefix)
+	wait := f.startPgbench(ctx, pattern, "on", fmt.Sprint("--rate=", transactionRate), "--time=3600",
+		"--log", "--log-prefix="+logPrefix)
 	time.Sleep(warmUpDuration)
 	startTime := time.Now()
 	action()

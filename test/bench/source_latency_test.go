@@ -34,7 +34,9 @@ func measureSourceLatency(f *fixture, phaseDuration time.Duration) {
 	// The first write of a page logs all of it, which would slow only the first phases.
 	pgtest.Exec(b, f.sourceDSN, "UPDATE account SET updated_at = now() WHERE id % 16 = 0")
 	syscall.Sync()
-	result := f.startPgbench(b.Context(), pattern, "on", fmt.Sprint("--time=", phaseDuration.Seconds()))().RequireExit(b, 0)
+	result := f.startPgbench(b.Context(), pattern, "on", fmt.Sprint("--time=", phaseDuration.Seconds()))().RequireExit(
+		b, 0,
+	)
 	rate := 0.7 * extractNumber(b, transactionRatePattern, result.Stdout)
 	b.ReportMetric(rate, "commits/s")
 	reportPhase := func(name string, action func()) (seconds float64) {

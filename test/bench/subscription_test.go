@@ -41,12 +41,14 @@ func (s subscription) runAndWait(statement, condition string) {
 }
 
 func (s subscription) copyInitialData() {
-	s.runAndWait("CREATE SUBSCRIPTION baseline CONNECTION "+postgres.QuoteLiteral(s.f.sourceDSN)+" PUBLICATION baseline",
+	s.runAndWait("CREATE SUBSCRIPTION baseline CONNECTION "+postgres.QuoteLiteral(s.f.sourceDSN)+
+		" PUBLICATION baseline",
 		"EXISTS (SELECT FROM pg_subscription_rel WHERE srsubstate IN ('s', 'r'))")
 }
 
 func (s subscription) disable() {
-	s.runAndWait("ALTER SUBSCRIPTION baseline DISABLE", "NOT EXISTS (SELECT FROM pg_stat_subscription WHERE pid IS NOT NULL)")
+	s.runAndWait("ALTER SUBSCRIPTION baseline DISABLE",
+		"NOT EXISTS (SELECT FROM pg_stat_subscription WHERE pid IS NOT NULL)")
 }
 
 func (s subscription) drainBacklog() {

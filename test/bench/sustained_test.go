@@ -23,7 +23,9 @@ func BenchmarkSustained(b *testing.B) {
 		b.Run(fmt.Sprint("rows=", variant.changeCount), func(b *testing.B) {
 			f := newVerifiedFixture(b, narrowRows)
 			f.clientCount = variant.clientCount
-			latencies := f.runUnderLoad(updatePattern{changeCount: variant.changeCount}, offeredChangeRate/float64(variant.changeCount), func() {
+			latencies := f.runUnderLoad(updatePattern{
+				changeCount: variant.changeCount,
+			}, offeredChangeRate/float64(variant.changeCount), func() {
 				f.reportLag(30 * time.Second)
 				// A hasher that could not keep up would by now delay the match.
 				b.ReportMetric(measureSeconds(f.verify), "verify-s")
@@ -67,7 +69,11 @@ func (f *fixture) reportLag(duration time.Duration) {
 	for ; time.Since(startTime) < duration; time.Sleep(pollInterval) {
 		var lag float64
 		replica := replicas[len(lags)%len(replicas)]
-		require.NoError(f.b, replica.QueryRow(f.b.Context(), "SELECT extract(epoch FROM clock_timestamp() - commit_time)::float8 FROM lagproof.position").Scan(&lag))
+		require.NoError(
+			f.b,
+			replica.QueryRow(f.b.Context(),
+				"SELECT extract(epoch FROM clock_timestamp() - commit_time)::float8 FROM lagproof.position").Scan(&lag),
+		)
 		lags = append(lags, lag)
 	}
 	f.b.ReportMetric(float64(f.getPosition()-startPosition)/time.Since(startTime).Seconds(), "changes/s")

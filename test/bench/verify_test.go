@@ -30,7 +30,8 @@ func BenchmarkVerify(b *testing.B) {
 					time.Sleep(3 * pollInterval)
 				}
 				for _, percentile := range []float64{0, 50, 90, 100} {
-					b.ReportMetric(1000*harness.GetPercentile(verifySamples, percentile), fmt.Sprintf("%s-p%.0f-ms", name, percentile))
+					b.ReportMetric(1000*harness.GetPercentile(verifySamples, percentile),
+						fmt.Sprintf("%s-p%.0f-ms", name, percentile))
 				}
 				b.ReportMetric(1000*harness.GetPercentile(replicationSamples, 50), name+"-replication-p50-ms")
 				return harness.GetPercentile(verifySamples, 50)
@@ -68,7 +69,9 @@ func (f *fixture) newReplicationProbe() func() {
 			SELECT owner_id FROM updated, lagproof.emit_marker(owner_id::text, 'checkpoint', '')`).Scan(&expectedValue))
 		for _, replica := range conns[1:] {
 			for ; ; time.Sleep(time.Millisecond) {
-				require.NoError(f.b, replica.QueryRow(f.b.Context(), "SELECT owner_id FROM account WHERE id = 1").Scan(&value))
+				require.NoError(
+					f.b, replica.QueryRow(f.b.Context(), "SELECT owner_id FROM account WHERE id = 1").Scan(&value),
+				)
 				if value == expectedValue {
 					break
 				}

@@ -48,7 +48,8 @@ func BenchmarkWorkload(b *testing.B) {
 	for offset := range *seedCount {
 		workloads = append(workloads, newGeneratedWorkload(workloadgen.NewProfile(*firstSeed+offset)))
 	}
-	shared := startFixture(b, dataSet{}, "CREATE SCHEMA bench; CREATE TABLE bench.backlog_end (id integer PRIMARY KEY);")
+	shared := startFixture(b, dataSet{},
+		"CREATE SCHEMA bench; CREATE TABLE bench.backlog_end (id integer PRIMARY KEY);")
 	shared.migrate()
 	var ratios []float64
 	for _, next := range workloads {
@@ -58,8 +59,10 @@ func BenchmarkWorkload(b *testing.B) {
 			ratios = append(ratios, f.measureWorkload(next))
 		})
 	}
-	if slices.Sort(ratios); len(ratios) > 0 {
-		fmt.Printf("%d workloads: worst %.2fx, median %.2fx, best %.2fx\n", len(ratios), ratios[0], ratios[len(ratios)/2], ratios[len(ratios)-1])
+	slices.Sort(ratios)
+	if len(ratios) > 0 {
+		fmt.Printf("%d workloads: worst %.2fx, median %.2fx, best %.2fx\n",
+			len(ratios), ratios[0], ratios[len(ratios)/2], ratios[len(ratios)-1])
 	}
 }
 
@@ -84,9 +87,11 @@ func (f *fixture) measureWorkload(measured application) float64 {
 	startPosition := f.getPosition()
 	f.MustRun("pause")
 	measured.writeBacklog(f)
-	endLSN := pgtest.QueryValue[string](f.b, f.sourceDSN, "INSERT INTO bench.backlog_end VALUES (0) RETURNING pg_current_wal_insert_lsn()::text")
+	endLSN := pgtest.QueryValue[string](f.b, f.sourceDSN,
+		"INSERT INTO bench.backlog_end VALUES (0) RETURNING pg_current_wal_insert_lsn()::text")
 	pollUntil(func() bool {
-		return pgtest.QueryValue[bool](f.b, f.sourceDSN, "SELECT bool_or(confirmed_flush_lsn >= "+postgres.QuoteLiteral(endLSN)+
+		return pgtest.QueryValue[bool](f.b, f.sourceDSN, "SELECT bool_or(confirmed_flush_lsn >= "+
+			postgres.QuoteLiteral(endLSN)+
 			") FROM pg_replication_slots WHERE starts_with(slot_name, 'lagproof_log')")
 	})
 	changeCount := float64(f.getPosition() - startPosition)
@@ -139,11 +144,14 @@ func (f *fixture) runPostgresProgram(name string, arguments ...string) {
 func (f *fixture) cloneToSubscription() subscription {
 	baseline := subscription{f: f, dsn: f.createBaselineDatabase("baseline")}
 	dumpPath := filepath.Join(f.b.TempDir(), "dump")
-	f.runPostgresProgram("pg_dump", "--format=directory", "--compress=0", "--jobs=4", "--schema=public", "--schema=bench", "--file="+dumpPath, f.sourceDSN)
+	f.runPostgresProgram("pg_dump",
+		"--format=directory", "--compress=0", "--jobs=4", "--schema=public", "--schema=bench", "--file="+dumpPath,
+		f.sourceDSN)
 	// The fence triggers need their function, and do not fire for a subscription.
 	pgtest.Exec(f.b, baseline.dsn, `DROP SCHEMA public; CREATE SCHEMA lagproof;
 		CREATE FUNCTION lagproof.enforce_fence() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END'`)
-	f.runPostgresProgram("pg_restore", "--jobs=4", "--no-publications", "--exit-on-error", "--dbname="+baseline.dsn, dumpPath)
+	f.runPostgresProgram("pg_restore",
+		"--jobs=4", "--no-publications", "--exit-on-error", "--dbname="+baseline.dsn, dumpPath)
 	pgtest.Exec(f.b, baseline.dsn, "DROP SCHEMA lagproof CASCADE")
 	f.execute("CREATE PUBLICATION baseline FOR TABLES IN SCHEMA public, bench")
 	pgtest.Exec(f.b, baseline.dsn, "CREATE SUBSCRIPTION baseline CONNECTION "+postgres.QuoteLiteral(f.sourceDSN)+
@@ -163,7 +171,9 @@ func newGeneratedWorkload(profile workloadgen.Profile) application {
 		setUp: func(f *fixture) {
 			f.b.Log(profile)
 			conn := pgtest.Connect(f.b, f.sourceDSN)
-			for _, statement := range append([]string{"SET synchronous_commit = off"}, profile.ListSetUpStatements()...) {
+			for _, statement := range append(
+				[]string{"SET synchronous_commit = off"}, profile.ListSetUpStatements()...,
+			) {
 				_, err := conn.Exec(f.b.Context(), statement)
 				require.NoError(f.b, err, statement)
 			}
@@ -173,7 +183,8 @@ func newGeneratedWorkload(profile workloadgen.Profile) application {
 			for index := range backlogClientCount {
 				clients = append(clients, profile.NewClient(index, backlogClientCount))
 			}
-			require.NoError(f.b, workloadgen.WriteChanges(f.b.Context(), f.sourceDSN, clients, scaleCount(profile.ChangeCount)))
+			require.NoError(f.b, workloadgen.WriteChanges(f.b.Context(), f.sourceDSN, clients,
+				scaleCount(profile.ChangeCount)))
 		},
 	}
 }
@@ -188,13 +199,16 @@ func newPgbenchWorkload() application {
 		},
 		writeBacklog: func(f *fixture) {
 			// In a pipeline a transaction holds its branch's lock for no round trip.
-			script := harness.RunProgram(f.b.Context(), harness.FindPostgresProgram(f.b, "pgbench"), "--show-script=tpcb-like").Stderr
-			script = strings.NewReplacer("BEGIN;", "\\startpipeline\nBEGIN;", "END;", "END;\n\\endpipeline").Replace(script)
+			script := harness.RunProgram(f.b.Context(), harness.FindPostgresProgram(f.b, "pgbench"),
+				"--show-script=tpcb-like").Stderr
+			script = strings.NewReplacer("BEGIN;",
+				"\\startpipeline\nBEGIN;", "END;", "END;\n\\endpipeline").Replace(script)
 			scriptPath := filepath.Join(f.b.TempDir(), "tpcb.sql")
 			require.NoError(f.b, os.WriteFile(scriptPath, []byte(script), 0o600))
 			f.runPostgresProgram("pgbench", "--no-vacuum", "--scale=20", "--file="+scriptPath,
 				"--protocol=prepared", fmt.Sprint("--client=", backlogClientCount), "--jobs=4",
-				fmt.Sprint("--transactions=", scaleCount(200_000)/backlogClientCount), f.sourceDSN+"&options=-csynchronous_commit%3Doff")
+				fmt.Sprint("--transactions=", scaleCount(200_000)/backlogClientCount),
+				f.sourceDSN+"&options=-csynchronous_commit%3Doff")
 		},
 	}
 }
@@ -212,7 +226,8 @@ func (f *fixture) runTPCC(ctx context.Context, synchronousCommit string, argumen
 	host, port, _ := strings.Cut(firstAddress, ":")
 	password, _ := source.User.Password()
 	return harness.RunProgram(ctx, path, append([]string{
-		"tpcc", "--driver=postgres", "--host=" + host, "--port=" + port, "--user=" + source.User.Username(), "--password=" + password,
+		"tpcc", "--driver=postgres", "--host=" + host, "--port=" + port, "--user=" + source.User.Username(),
+		"--password=" + password,
 		"--db=" + devcluster.Database, "--conn-params=sslmode=disable&synchronous_commit=" + synchronousCommit,
 		fmt.Sprint("--warehouses=", max(1, scaleCount(20))), fmt.Sprint("--threads=", backlogClientCount),
 	}, arguments...)...)

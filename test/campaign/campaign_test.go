@@ -70,12 +70,16 @@ type campaign struct {
 }
 
 func TestCampaignNamesExactlyTheCorruptedKeys(t *testing.T) {
-	cluster := harness.StartVerified(t, harness.Options{InitSQL: workload.FreightSchema + fmt.Sprintf(schemaTemplate, hotRowCount, sampleRowCount)})
+	cluster := harness.StartVerified(t, harness.Options{
+		InitSQL: workload.FreightSchema + fmt.Sprintf(schemaTemplate, hotRowCount, sampleRowCount),
+	})
 	random := rand.New(rand.NewPCG(*seed, 0))
 	run := &campaign{t: t, cluster: cluster, random: random, coldIDs: random.Perm(sampleRowCount - hotRowCount)}
 	load, stopUpdates := cluster.StartLoad(200), startHotUpdates(t, cluster)
 
-	phaseFaults := [][]string{{"heal"}, {"delay", "cloud-b", lag.String()}, {"partition", "cloud-c"}, {"partition", "onprem"}}
+	phaseFaults := [][]string{
+		{"heal"}, {"delay", "cloud-b", lag.String()}, {"partition", "cloud-c"}, {"partition", "onprem"},
+	}
 	for phaseIndex, fault := range phaseFaults {
 		phaseCount := *corruptionCount / len(phaseFaults)
 		run.damageFile(phaseCount / fileDamageShare)
@@ -104,7 +108,9 @@ func startHotUpdates(t *testing.T, cluster *harness.Cluster) (stop func()) {
 	var group sync.WaitGroup
 	group.Go(func() {
 		for host.Sleep(ctx, time.Millisecond) == nil {
-			if _, err := conn.Exec(context.WithoutCancel(ctx), "UPDATE sample SET counter = counter + 1 WHERE id = $1", ids.Uint64()+1); err != nil {
+			_, err := conn.Exec(context.WithoutCancel(ctx),
+				"UPDATE sample SET counter = counter + 1 WHERE id = $1", ids.Uint64()+1)
+			if err != nil {
 				t.Errorf("update a hot row: %v", err)
 				return
 			}
@@ -141,11 +147,13 @@ func (c *campaign) corruptRow() {
 		c.expectMismatch(site, "sample", -id, "extra")
 	case 1:
 		otherID := c.drawID(false)
-		writeReplica("UPDATE sample SET first = 'first' || (%[1]d + %[2]d - id) WHERE id IN (%[1]d, %[2]d)", id, otherID)
+		writeReplica("UPDATE sample SET first = 'first' || (%[1]d + %[2]d - id) WHERE id IN (%[1]d, %[2]d)",
+			id, otherID)
 		c.expectMismatch(site, "sample", id, "different")
 		c.expectMismatch(site, "sample", otherID, "different")
 	case 2:
-		pgtest.Exec(c.t, c.cluster.GetGatewayDSN(0), "UPDATE sample SET note = $1 WHERE id = $2", wrongValuePrefix+site, id)
+		pgtest.Exec(c.t, c.cluster.GetGatewayDSN(0), "UPDATE sample SET note = $1 WHERE id = $2",
+			wrongValuePrefix+site, id)
 		c.expectMismatch(site, "sample", id, "different")
 	default:
 		corruption := rowCorruptions[choice]
@@ -161,7 +169,10 @@ func (c *campaign) damageFile(rowCount int) {
 	filedamage.FindHeap(c.t, c.cluster, site, "archive").ModifyContent(func(content []byte) {
 		for range rowCount {
 			id := c.drawID(false)
-			filedamage.FindText(c.t, content, fmt.Sprintf("label-%d.", id))[c.random.IntN(len("label"))] ^= 1 << c.random.IntN(8)
+			filedamage.FindText(c.t, content,
+				fmt.Sprintf("label-%d.", id))[c.random.IntN(len("label"))] ^= 1 << c.random.IntN(
+				8,
+			)
 			c.expectMismatch(site, "archive", id, "different")
 		}
 	})

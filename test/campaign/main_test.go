@@ -13,7 +13,8 @@ import (
 
 const wrongValuePrefix = "applied wrongly at "
 
-// wrongApplier is a planted bug: each replica alters the replicated values that consist of wrongValuePrefix and its site.
+// wrongApplier is a planted bug: each replica alters the replicated values that consist of wrongValuePrefix and its
+// site.
 var wrongApplier = harness.SourceEdit{
 	File: "internal/replica/stream.go",
 	Old:  "if err := pipeline.Append(fragment);",

@@ -23,7 +23,10 @@ var catalogChanges = []catalogChange{
 	{"CREATE ROLE added_#", "to_regrole('added_#') IS NOT NULL"},
 	{"DROP ROLE clerk_#", "NOT EXISTS (SELECT FROM pg_roles WHERE rolname = 'clerk_#' AND rolcanlogin)"},
 	{"REVOKE auditor FROM clerk_#", "NOT pg_has_role('clerk_#', 'auditor', 'MEMBER')"},
-	{"ALTER ROLE clerk_# SET work_mem = '7MB'", "(SELECT rolconfig = '{work_mem=7MB}' FROM pg_roles WHERE rolname = 'clerk_#')"},
+	{
+		"ALTER ROLE clerk_# SET work_mem = '7MB'",
+		"(SELECT rolconfig = '{work_mem=7MB}' FROM pg_roles WHERE rolname = 'clerk_#')",
+	},
 	{"GRANT SELECT ON archive TO clerk_#", "has_table_privilege('clerk_#', 'archive', 'SELECT')"},
 	{"CREATE TABLE added_# (id integer PRIMARY KEY)", "to_regclass('added_#') IS NOT NULL"},
 	{"CREATE VIEW added_# AS SELECT id FROM archive", "to_regclass('added_#') IS NOT NULL"},
@@ -42,7 +45,10 @@ func (r *run) changeCatalog(ctx context.Context) {
 		number, template := fmt.Sprint(r.catalogChangeCount), chooseItem(r.random, catalogChanges...)
 		r.catalogChangeCount++
 		next := acknowledgedChange{
-			catalogChange{strings.ReplaceAll(template.statement, "#", number), strings.ReplaceAll(template.condition, "#", number)},
+			catalogChange{
+				strings.ReplaceAll(template.statement, "#", number),
+				strings.ReplaceAll(template.condition, "#", number),
+			},
 			r.random.IntN(shardCount),
 		}
 		shard := r.endpoints.Shards[next.shardIndex]
@@ -68,8 +74,10 @@ func (r *run) checkCatalogChanges(ctx context.Context) {
 	for _, acknowledged := range r.acknowledgedChanges {
 		var isTrue bool
 		shard, site := r.endpoints.Shards[acknowledged.shardIndex], r.getPrimarySite()
-		if err := queryRow(ctx, shard.Copies[site].DSN, "SELECT "+acknowledged.condition, &isTrue); err != nil || !isTrue {
-			r.recordLoss("the primary of %s at %s lacks the acknowledged %q (error %v)", shard.Name, site, acknowledged.statement, err)
+		err := queryRow(ctx, shard.Copies[site].DSN, "SELECT "+acknowledged.condition, &isTrue)
+		if err != nil || !isTrue {
+			r.recordLoss("the primary of %s at %s lacks the acknowledged %q (error %v)",
+				shard.Name, site, acknowledged.statement, err)
 		}
 	}
 }

@@ -24,12 +24,15 @@ func TestSchedulesKeepEveryPromise(t *testing.T) {
 		t.Run(fmt.Sprint("seed ", plan.seed), func(t *testing.T) {
 			t.Parallel()
 			outcome, err := runSchedule(t.Context(), harness.GetBinaryPath(), plan.withPoolMode(""))
-			if err != nil && os.Geteuid() != 0 && strings.Contains(err.Error(), "needs root or unprivileged user namespaces") {
+			if err != nil && os.Geteuid() != 0 &&
+				strings.Contains(err.Error(), "needs root or unprivileged user namespaces") {
 				t.Skip(err)
 			}
 			require.NoError(t, err)
 			require.Empty(t, outcome.Violations, "the timeline, history and logs are in %s", outcome.Directory)
-			for _, name := range []string{checker.CoveredWrites, checker.CoveredReplicaStates, checker.CoveredMatches, checker.CoveredCutovers} {
+			for _, name := range []string{
+				checker.CoveredWrites, checker.CoveredReplicaStates, checker.CoveredMatches, checker.CoveredCutovers,
+			} {
 				require.Positive(t, outcome.Coverage[name], name)
 			}
 		})

@@ -49,7 +49,8 @@ func (c *client) sendUnstampedWrite(ctx context.Context) { c.sendSlowWrite(ctx, 
 
 func (c *client) sendSlowWrite(ctx context.Context, isStamped bool) {
 	shard := chooseItem(c.random, c.run.endpoints.Shards...)
-	site := chooseItem(c.random, slices.Concat(devcluster.Sites, devcluster.SitesWithStandby, devcluster.SitesWithStandby)...)
+	site := chooseItem(c.random, slices.Concat(devcluster.Sites, devcluster.SitesWithStandby,
+		devcluster.SitesWithStandby)...)
 	epoch := max(1, c.run.epoch.Load()+chooseItem[int64](c.random, -2, -1, 0, 0, 0, 1))
 	write, dsn := history.Write{Route: shard.Copies[site].Node, ScanCount: 1, Epoch: epoch}, shard.Copies[site].DSN
 	// A direct client must itself avoid an unrelated database at the copy's address.
@@ -73,7 +74,10 @@ func (c *client) sendSlowWrite(ctx context.Context, isStamped bool) {
 	// The first sleep lets the snapshot precede a closing of the fence, and the second lets the write do so.
 	statements := []string{
 		fmt.Sprintf("SELECT pg_sleep(%de-3)", c.random.IntN(60)),
-		fmt.Sprintf("INSERT INTO scan_event (request_id, shipment_id, terminal_id, status) VALUES (%d, 1, 0, 'stamped')", write.RequestID),
+		fmt.Sprintf(
+			"INSERT INTO scan_event (request_id, shipment_id, terminal_id, status) VALUES (%d, 1, 0, 'stamped')",
+			write.RequestID,
+		),
 		fmt.Sprintf("SELECT pg_sleep(%de-3)", c.random.IntN(60)),
 	}
 	if !isStamped {
@@ -105,7 +109,10 @@ func (c *client) sendSlowWrite(ctx context.Context, isStamped bool) {
 
 func (c *client) readSnapshot(ctx context.Context) {
 	shard := chooseItem(c.random, c.run.endpoints.Shards...)
-	read := history.Read{Shard: shard.Name, Site: chooseItem(c.random, devcluster.Sites...), IsThroughGateway: c.random.IntN(2) == 0, At: time.Now()}
+	read := history.Read{
+		Shard: shard.Name, Site: chooseItem(c.random, devcluster.Sites...), IsThroughGateway: c.random.IntN(2) == 0,
+		At: time.Now(),
+	}
 	dsn := shard.Copies[read.Site].DSN
 	if read.IsThroughGateway {
 		dsn = shard.Copies[read.Site].ReadGateway
@@ -135,7 +142,10 @@ var schemaChanges = []string{
 
 func (c *client) changeSchema(ctx context.Context) {
 	shard := chooseItem(c.random, c.run.endpoints.Shards...)
-	record := history.Fault{Description: chooseItem(c.random, schemaChanges...), Shard: shard.Name, LosesState: true, InjectedAt: time.Now()}
+	record := history.Fault{
+		Description: chooseItem(c.random, schemaChanges...), Shard: shard.Name, LosesState: true,
+		InjectedAt: time.Now(),
+	}
 	connection := c.getConnection(ctx, shard.Gateway)
 	if connection == nil {
 		return

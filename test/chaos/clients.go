@@ -71,7 +71,9 @@ func (r *run) startClients(ctx context.Context) (stop func() error) {
 }
 
 func (r *run) newClient(randomStream uint64) *client {
-	return &client{run: r, random: rand.New(rand.NewPCG(r.schedule.seed, randomStream)), connections: map[string]*pgx.Conn{}}
+	return &client{
+		run: r, random: rand.New(rand.NewPCG(r.schedule.seed, randomStream)), connections: map[string]*pgx.Conn{},
+	}
 }
 
 func getGatewayName(site string) string { return site + "-gateway" }

@@ -92,10 +92,15 @@ func addNodeLog(record *history.History, node, nodeShard string, content []byte)
 			record.Verdicts = append(record.Verdicts, history.Verdict{
 				Shard: entry.Shard, Position: entry.Position, Verdict: entry.Verdict, Origin: node, At: entry.Time,
 			})
-		case slices.ContainsFunc(alarmMessages, func(prefix string) bool { return strings.HasPrefix(entry.Msg, prefix) }):
-			record.Alarms = append(record.Alarms, history.Alarm{Shard: nodeShard, Node: node, Message: entry.Msg, At: entry.Time})
+		case slices.ContainsFunc(alarmMessages, func(prefix string) bool {
+			return strings.HasPrefix(entry.Msg, prefix)
+		}):
+			record.Alarms = append(record.Alarms, history.Alarm{
+				Shard: nodeShard, Node: node, Message: entry.Msg, At: entry.Time,
+			})
 		case entry.Operation == "maintain the digest index" && len(record.Alarms) > 0:
-			if last := &record.Alarms[len(record.Alarms)-1]; last.Node == node && last.Cause == "" && strings.HasPrefix(last.Message, indexDeletionMessage) {
+			last := &record.Alarms[len(record.Alarms)-1]
+			if last.Node == node && last.Cause == "" && strings.HasPrefix(last.Message, indexDeletionMessage) {
 				last.Cause = entry.Error
 			}
 		}
@@ -109,7 +114,8 @@ func (r *run) compareStoredRows(ctx context.Context) error {
 		sourceDSN := shard.Copies[devcluster.SourceSite].DSN
 		for _, site := range devcluster.Sites[1:] {
 			if err := oracle.CompareTables(ctx, sourceDSN, shard.Copies[site].DSN); err != nil {
-				differences = append(differences, fmt.Errorf("%s at %s, after the last match: %w", shard.Name, site, err))
+				differences = append(differences, fmt.Errorf("%s at %s, after the last match: %w",
+					shard.Name, site, err))
 			}
 		}
 		if r.schedule.isPeakLoad {
@@ -128,7 +134,8 @@ func (r *run) compareStoredRows(ctx context.Context) error {
 			}
 		}
 		if rebuilt != stored {
-			differences = append(differences, fmt.Errorf("the stored rows of %s differ from those that its WAL describes", shard.Name))
+			differences = append(differences,
+				fmt.Errorf("the stored rows of %s differ from those that its WAL describes", shard.Name))
 		}
 	}
 	return errors.Join(differences...)

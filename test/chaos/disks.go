@@ -27,8 +27,10 @@ func (r *run) recordDisks(ctx context.Context, shard devcluster.ShardEndpoints, 
 		disk := history.Disk{Shard: shard.Name, Site: site, Commits: commits}
 		switch {
 		case slices.Contains(r.unrelatedDiskPaths, path):
-			// Only the states that lagproof gave that database enter the history: a client's write to it counts as lost.
-			if index := slices.IndexFunc(commits, func(commit history.Commit) bool { return commit.Row.State != "" }); index >= 0 {
+			// Only the states that lagproof gave that database enter the history: a client's write to it counts as
+			// lost.
+			index := slices.IndexFunc(commits, func(commit history.Commit) bool { return commit.Row.State != "" })
+			if index >= 0 {
 				disk.Commits = commits[index:]
 				disks = append(disks, disk)
 			}
@@ -57,7 +59,8 @@ func (r *run) readLostDisk(ctx context.Context, path, copyDSN string) (_ []histo
 		return nil, err
 	}
 	config := pgserver.Config{
-		BinDirectory: r.getNewPostgresDirectory(), DataDirectory: path, LogPath: devcluster.GetLogPath(r.directory, filepath.Base(path)),
+		BinDirectory: r.getNewPostgresDirectory(), DataDirectory: path,
+		LogPath:  devcluster.GetLogPath(r.directory, filepath.Base(path)),
 		Password: copyConfig.Password,
 		// Autovacuum would add commits of its own.
 		Settings: map[string]string{"autovacuum": "off", "fsync": "off", "shared_buffers": "32MB"},

@@ -30,7 +30,10 @@ const (
 // runFault injects a fault, waits for its duration, removes it and records it.
 func (r *run) runFault(ctx context.Context, planned fault) error {
 	_ = host.Sleep(ctx, planned.delay) // The injection reports a canceled ctx.
-	record := history.Fault{Description: planned.String(), LosesState: planned.losesState(), CanFailWrites: planned.canFailWrites(), InjectedAt: time.Now()}
+	record := history.Fault{
+		Description: planned.String(), LosesState: planned.losesState(), CanFailWrites: planned.canFailWrites(),
+		InjectedAt: time.Now(),
+	}
 	record.KeepsDigests = planned.kind == kindDropSlot
 	if planned.hasDatabase() {
 		record.Shard = r.endpoints.Shards[planned.shardIndex].Name
@@ -68,7 +71,8 @@ func (r *run) injectFault(ctx context.Context, planned fault, record *history.Fa
 		if err := r.runDev(ctx, "fault", "kill", target+standbySuffix, onlyDatabaseOption); err != nil {
 			return err
 		}
-		r.logf("verify without the standby of %s exited with status %d", target, r.runVerify(ctx, planned.standbyTimeout).ExitStatus)
+		r.logf("verify without the standby of %s exited with status %d",
+			target, r.runVerify(ctx, planned.standbyTimeout).ExitStatus)
 	}
 	var err error
 	switch planned.kind {
@@ -86,7 +90,8 @@ func (r *run) injectFault(ctx context.Context, planned fault, record *history.Fa
 		err = errors.Join(r.runDev(ctx, "fault", "snapshot", target), host.Sleep(ctx, snapshotAge))
 	case "fill":
 		if planned.restartsWhenFull {
-			return errors.Join(r.runDev(ctx, append([]string{"fault", "fill", target}, planned.options...)...), r.crashProcess(ctx, target))
+			return errors.Join(r.runDev(ctx, append([]string{"fault", "fill", target}, planned.options...)...),
+				r.crashProcess(ctx, target))
 		}
 	}
 	return errors.Join(err, r.runDev(ctx, append([]string{"fault", planned.kind, target}, planned.options...)...))
@@ -116,7 +121,9 @@ func (r *run) removeUnrelatedDatabase(ctx context.Context, planned fault) error 
 // damageFile inverts one byte of one file of a stopped node, or truncates the file.
 func (r *run) damageFile(planned fault, record *history.Fault) error {
 	var paths []string
-	err := filepath.Walk(devcluster.GetNodeDirectory(r.directory, planned.getTarget()), func(path string, info fs.FileInfo, err error) error {
+	err := filepath.Walk(devcluster.GetNodeDirectory(
+		r.directory, planned.getTarget(),
+	), func(path string, info fs.FileInfo, err error) error {
 		if err == nil && info.Mode().IsRegular() && info.Size() > 0 {
 			paths = append(paths, path)
 		}
@@ -127,7 +134,9 @@ func (r *run) damageFile(planned fault, record *history.Fault) error {
 	}
 	random := rand.New(rand.NewPCG(planned.seed, 0))
 	path := chooseItem(random, paths...)
-	record.DamagedNode, record.DamagedFile = planned.getTarget(), strings.TrimSuffix(filepath.Base(path), filepath.Ext(path))
+	record.DamagedNode, record.DamagedFile = planned.getTarget(), strings.TrimSuffix(
+		filepath.Base(path), filepath.Ext(path),
+	)
 	content, err := os.ReadFile(path)
 	if err != nil {
 		return err

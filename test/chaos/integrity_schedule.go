@@ -9,12 +9,15 @@ func generateIntegritySchedule(seed uint64) schedule {
 	plan.hasArchive, plan.steps = true, []step{{waitsForMatch: true}}
 	servers := []string{serverTarget, serverTarget, serverRegion, serverPrimary, serverPromotedStandby}
 	for _, index := range g.Perm(len(servers)) {
-		damage := &storageDamage{server: servers[index], shardIndex: g.IntN(shardCount), kind: chooseItem(g.Rand, damageByte, damagePage)}
+		damage := &storageDamage{
+			server: servers[index], shardIndex: g.IntN(shardCount), kind: chooseItem(g.Rand, damageByte, damagePage),
+		}
 		if damage.server == serverTarget {
 			damage.kind = chooseItem(g.Rand, damageByte, damagePage, damageIndex)
 		}
 		cutover := step{
-			action: actionCutover, cutoverStage: chooseItem(g.Rand, stageStarted, stageStarted, stageFenced), changesCatalog: true, waitsForMatch: true,
+			action: actionCutover, cutoverStage: chooseItem(g.Rand, stageStarted, stageStarted, stageFenced),
+			changesCatalog: true, waitsForMatch: true,
 		}
 		if candidate := g.generateFault(); !candidate.losesState() {
 			cutover.faults = []fault{candidate}

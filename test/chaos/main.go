@@ -28,9 +28,11 @@ const coresPerSchedule = 4
 
 var generatorByFamily = map[string]func(seed uint64) schedule{
 	"promotion": generatePromotionSchedule,
-	"mixed":     generateMixedSchedule, "compound": generateCompoundSchedule, "storage": generateStorageSchedule, "standby": generateStandbySchedule,
+	"mixed":     generateMixedSchedule, "compound": generateCompoundSchedule, "storage": generateStorageSchedule,
+	"standby":   generateStandbySchedule,
 	"integrity": generateIntegritySchedule, "adoption": generateAdoptionSchedule, "slot": generateSlotSchedule,
-	"measurement": newMeasurementGenerator(measuredFaults), "full-disk": newMeasurementGenerator(measuredFullDisks), "peak": generatePeakSchedule,
+	"measurement": newMeasurementGenerator(measuredFaults), "full-disk": newMeasurementGenerator(measuredFullDisks),
+	"peak": generatePeakSchedule,
 }
 
 var familyNames = strings.Join(slices.Sorted(maps.Keys(generatorByFamily)), ", ")
@@ -69,12 +71,14 @@ func newRunCommand() *cobra.Command {
 	}
 	flags := command.Flags()
 	flags.StringVar(&options.binaryPath, "binary", "bin/lagproof", "the lagproof binary under test")
-	flags.StringVar(&options.resultsPath, "results", os.DevNull, "append each schedule's result to this `file`, as JSON lines")
+	flags.StringVar(&options.resultsPath, "results", os.DevNull,
+		"append each schedule's result to this `file`, as JSON lines")
 	flags.Uint64Var(&options.firstSeed, "seed", 1, "the first seed")
 	flags.Uint64Var(&options.scheduleCount, "count", 1, "number of schedules")
 	flags.IntVar(&options.parallelism, "parallel", getDefaultParallelism(), "number of schedules that run at once")
 	flags.StringVar(&options.family, "family", "mixed", "kind of schedule: "+familyNames)
-	flags.StringVar(&options.poolMode, "pool-mode", "", "gateway.pool_mode (default: session for odd seeds, transaction for even ones)")
+	flags.StringVar(&options.poolMode, "pool-mode",
+		"", "gateway.pool_mode (default: session for odd seeds, transaction for even ones)")
 	flags.Float64Var(&options.loadRate, "rate", 0, "transactions per second (default: that of the family)")
 	return command
 }

@@ -24,7 +24,8 @@ func (r *run) runCommand(ctx context.Context, arguments ...string) harness.Resul
 }
 
 func (r *run) runDev(ctx context.Context, arguments ...string) error {
-	if result := r.runCommand(ctx, slices.Concat([]string{"dev", "--dir", r.directory}, arguments)...); result.ExitStatus != harness.ExitSuccess {
+	result := r.runCommand(ctx, slices.Concat([]string{"dev", "--dir", r.directory}, arguments)...)
+	if result.ExitStatus != harness.ExitSuccess {
 		return errors.New(result.String())
 	}
 	return nil
@@ -41,7 +42,8 @@ func (r *run) pollStatus(ctx context.Context) {
 			r.epoch.Store(max(r.epoch.Load(), shard.Epoch))
 			if shard.VerifiedPosition > 0 {
 				h.Verdicts = append(h.Verdicts, history.Verdict{
-					Shard: shard.Name, Position: shard.VerifiedPosition, Verdict: history.VerdictMatch, Origin: originStatus, At: time.Now(),
+					Shard: shard.Name, Position: shard.VerifiedPosition, Verdict: history.VerdictMatch,
+					Origin: originStatus, At: time.Now(),
 				})
 			}
 		}
@@ -64,7 +66,8 @@ func (r *run) runVerify(ctx context.Context, timeout time.Duration) harness.Resu
 				shard.Verdict = history.VerdictMatch
 			}
 			h.Verdicts = append(h.Verdicts, history.Verdict{
-				Shard: shard.Name, Position: shard.Position, Verdict: shard.Verdict, Origin: "verify", RequestedAt: requestedAt, At: time.Now(),
+				Shard: shard.Name, Position: shard.Position, Verdict: shard.Verdict, Origin: "verify",
+				RequestedAt: requestedAt, At: time.Now(),
 			})
 		}
 	})

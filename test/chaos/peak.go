@@ -55,7 +55,8 @@ func (r *run) checkPeakRun(ctx context.Context) []checker.Violation {
 	connection, err := pgx.Connect(ctx, shard.Copies[devcluster.SourceSite].DSN)
 	if err == nil {
 		defer func() { _ = connection.Close(ctx) }()
-		err = connection.QueryRow(ctx, "SELECT count(*) FROM (SELECT unnest($1::bigint[]) EXCEPT SELECT request_id FROM scan_event) AS lost",
+		err = connection.QueryRow(ctx,
+			"SELECT count(*) FROM (SELECT unnest($1::bigint[]) EXCEPT SELECT request_id FROM scan_event) AS lost",
 			requestIDs).Scan(&lostCount)
 	}
 	if err != nil || lostCount > 0 {

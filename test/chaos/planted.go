@@ -74,8 +74,9 @@ var plantedBugs = []plantedBug{
 
 func newPlantedCommand() *cobra.Command {
 	return &cobra.Command{
-		Use:   "planted [PROMISE]...",
-		Short: "Build lagproof with a bug against each promise, and require that the checker detects it; run it in the repository's root",
+		Use: "planted [PROMISE]...",
+		Short: "Build lagproof with a bug against each promise, and require that the checker detects it; " +
+			"run it in the repository's root",
 		RunE: func(command *cobra.Command, promises []string) error {
 			var group errgroup.Group
 			group.SetLimit(getDefaultParallelism())
@@ -108,7 +109,8 @@ func (b plantedBug) requireDetection(ctx context.Context) error {
 		}
 		for _, violation := range outcome.Violations {
 			if violation.Promise == b.promise {
-				fmt.Printf("%s: %s\n  detected with seed %d: %s\n", b.promise, b.description, seed, violation.Description)
+				fmt.Printf("%s: %s\n  detected with seed %d: %s\n",
+					b.promise, b.description, seed, violation.Description)
 				return nil
 			}
 		}

@@ -29,7 +29,8 @@ func (c *client) choosePreparedTransaction(requestID int64) *preparedTransaction
 	if c.random.IntN(5) > 0 {
 		return nil
 	}
-	return new(preparedTransaction(fmt.Sprintf("%s %d", chooseItem(c.random, "COMMIT", "COMMIT", "COMMIT", "ROLLBACK"), requestID)))
+	return new(preparedTransaction(fmt.Sprintf("%s %d",
+		chooseItem(c.random, "COMMIT", "COMMIT", "COMMIT", "ROLLBACK"), requestID)))
 }
 
 func (p preparedTransaction) getDecision() string { return strings.Fields(string(p))[0] }
@@ -69,7 +70,8 @@ func (c *client) resolveTransactions(ctx context.Context, minAge time.Duration) 
 			if connection == nil {
 				continue
 			}
-			rows, _ := connection.Query(ctx, "SELECT gid FROM pg_prepared_xacts WHERE prepared <= now() - $1::interval", minAge)
+			rows, _ := connection.Query(ctx,
+				"SELECT gid FROM pg_prepared_xacts WHERE prepared <= now() - $1::interval", minAge)
 			abandoned, _ := pgx.CollectRows(rows, pgx.RowTo[preparedTransaction]) // The next call retries.
 			for _, prepared := range abandoned {
 				prepared.finish(ctx, connection)

@@ -171,7 +171,8 @@ func (r *run) waitForWrites(ctx context.Context) error {
 	isWritable, seenCount := map[string]bool{}, 0
 	for len(isWritable) < len(r.endpoints.Shards)*len(devcluster.SitesWithStandby) {
 		if host.Sleep(ctx, 50*time.Millisecond) != nil || time.Since(startedAt) > r.schedule.recoveryTimeout {
-			return fmt.Errorf("writes did not resume within %s without faults, except %v", r.schedule.recoveryTimeout, isWritable)
+			return fmt.Errorf("writes did not resume within %s without faults, except %v",
+				r.schedule.recoveryTimeout, isWritable)
 		}
 		r.updateHistory(func(h *history.History) {
 			newWrites := h.Writes[seenCount:]

@@ -68,7 +68,9 @@ func (r *run) logf(format string, arguments ...any) { r.timeline.Printf(format, 
 
 func (r *run) recordLoss(format string, arguments ...any) {
 	r.logf("loss: "+format, arguments...)
-	r.losses = append(r.losses, checker.Violation{Promise: checker.PromiseDurability, Description: fmt.Sprintf(format, arguments...)})
+	r.losses = append(r.losses, checker.Violation{
+		Promise: checker.PromiseDurability, Description: fmt.Sprintf(format, arguments...),
+	})
 }
 
 func (r *run) updateHistory(modify func(*history.History)) {
@@ -90,7 +92,8 @@ func runSchedule(ctx context.Context, binaryPath string, plan schedule) (result,
 	}
 	r := &run{
 		schedule: plan, binaryPath: binaryPath, directory: directory,
-		timeline: log.New(timelineFile, "", log.Ltime|log.Lmicroseconds|log.LUTC), random: rand.New(rand.NewPCG(0, plan.seed)),
+		timeline: log.New(timelineFile, "", log.Ltime|log.Lmicroseconds|log.LUTC),
+		random:   rand.New(rand.NewPCG(0, plan.seed)),
 	}
 	r.epoch.Store(1)
 	var outcome result
@@ -122,7 +125,8 @@ func (r *run) startCluster(ctx context.Context) (err error) {
 	arguments := []string{
 		"--record-history", "--init-sql", scriptPath, "--shards", strconv.Itoa(shardCount),
 		"--var", fmt.Sprint("shipments=", shipmentCount), "--var", fmt.Sprint("documents=", documentCount),
-		"--initdb-argument=--wal-segsize=4", "--postgres-setting", "shared_buffers=32MB", "--postgres-setting", "logical_decoding_work_mem=64kB",
+		"--initdb-argument=--wal-segsize=4", "--postgres-setting", "shared_buffers=32MB",
+		"--postgres-setting", "logical_decoding_work_mem=64kB",
 		"--set", "cutover.allow_direct_writers=true",
 	}
 	if r.schedule.isPeakLoad {
@@ -169,7 +173,9 @@ func (r *run) runAndCheck(ctx context.Context) result {
 	r.measureVerdictGaps()
 	addViolation := func(promise checker.Promise, err error) {
 		if err != nil {
-			outcome.Violations = append(outcome.Violations, checker.Violation{Promise: promise, Description: err.Error()})
+			outcome.Violations = append(outcome.Violations, checker.Violation{
+				Promise: promise, Description: err.Error(),
+			})
 		}
 	}
 	if runErr == nil && collectErr == nil {
@@ -179,7 +185,8 @@ func (r *run) runAndCheck(ctx context.Context) result {
 	for _, crash := range harness.FindCrashes(r.directory) {
 		addViolation(checker.PromiseRecovery, errors.New(crash))
 	}
-	outcome.Seconds, outcome.FaultCount, outcome.Recoveries = time.Since(startedAt).Seconds(), len(r.history.Faults), r.recoveries
+	outcome.Seconds, outcome.FaultCount, outcome.Recoveries =
+		time.Since(startedAt).Seconds(), len(r.history.Faults), r.recoveries
 	return outcome
 }
 

@@ -66,7 +66,9 @@ type schedule struct {
 }
 
 func (s schedule) hasFault(isSought func(fault) bool) bool {
-	return slices.ContainsFunc(s.steps, func(planned step) bool { return slices.ContainsFunc(planned.faults, isSought) })
+	return slices.ContainsFunc(s.steps, func(planned step) bool {
+		return slices.ContainsFunc(planned.faults, isSought)
+	})
 }
 
 // step injects its faults concurrently, and removes each after its duration.
@@ -103,7 +105,8 @@ type fault struct {
 	restartsWhenFull bool
 	// requiresMatch keeps the fault active until the cluster has matched in spite of it.
 	requiresMatch bool
-	// standbyTimeout, if set, first kills the target's standby, and waits at most that long for the match of a new checkpoint.
+	// standbyTimeout, if set, first kills the target's standby, and waits at most that long for the match of a new
+	// checkpoint.
 	standbyTimeout time.Duration
 	// seed chooses the file and offset of the kind "damage".
 	seed uint64
@@ -123,11 +126,14 @@ func (f fault) getTarget() string {
 }
 
 func (f fault) String() string {
-	return strings.Join(slices.Concat([]string{f.kind, f.getTarget()}, f.options, []string{"for", f.duration.String()}), " ")
+	return strings.Join(
+		slices.Concat([]string{f.kind, f.getTarget()}, f.options, []string{"for", f.duration.String()}), " ",
+	)
 }
 
 func (f fault) losesState() bool {
-	return slices.Contains([]string{"wipe", "rewind", "damage", "failover", kindDropSlot}, f.kind) || f.replacesDatabase()
+	return slices.Contains([]string{"wipe", "rewind", "damage", "failover", kindDropSlot}, f.kind) ||
+		f.replacesDatabase()
 }
 
 func (f fault) replacesDatabase() bool { return f.kind == "recreate" || f.kind == "reload" }
@@ -160,7 +166,9 @@ func generateMixedSchedule(seed uint64) schedule {
 		settings: stressSettings, loadRate: defaultLoadRate, recoveryTimeout: defaultRecoveryTimeout,
 	}
 	for index := range copyStepCount {
-		plan.steps = append(plan.steps, step{faults: generator.generateFaults(), waitsForMatch: index == copyStepCount-1})
+		plan.steps = append(plan.steps, step{
+			faults: generator.generateFaults(), waitsForMatch: index == copyStepCount-1,
+		})
 	}
 	actions := []string{"", "", actionVerify, actionCorrupt, actionCorrupt, actionCutover, actionCutover, actionCutover}
 	for _, index := range generator.Perm(len(actions)) {
@@ -169,7 +177,8 @@ func generateMixedSchedule(seed uint64) schedule {
 		if next.action == actionCutover {
 			next.cutoverStage = chooseItem(generator.Rand, "", stageStarted, stageFenced, stageFenced, stageSwitched)
 		}
-		next.faults[0].requiresMatch = len(next.faults) == 1 && next.faults[0].hitsRedundantNode() && plan.steps[len(plan.steps)-1].waitsForMatch
+		next.faults[0].requiresMatch = len(next.faults) == 1 && next.faults[0].hitsRedundantNode() &&
+			plan.steps[len(plan.steps)-1].waitsForMatch
 		plan.steps = append(plan.steps, next)
 	}
 	return plan
@@ -182,20 +191,32 @@ func generateCompoundSchedule(seed uint64) schedule {
 	generator := scheduleGenerator{Rand: rand.New(rand.NewPCG(seed, 1)), hasLostCoordinatorDisk: true}
 	generateShortFault := func(isSuitable func(fault) bool) []fault {
 		for {
-			if candidate := generator.generateFault(); candidate.shardIndex == 0 && candidate.duration <= 3*time.Second && isSuitable(candidate) {
+			candidate := generator.generateFault()
+			if candidate.shardIndex == 0 && candidate.duration <= 3*time.Second && isSuitable(candidate) {
 				return []fault{candidate}
 			}
 		}
 	}
-	hitsCutoverAtOnce := func(f fault) bool { return slices.Contains(devcluster.SitesWithStandby, f.site) && f.kind != "rewind" }
+	hitsCutoverAtOnce := func(f fault) bool {
+		return slices.Contains(devcluster.SitesWithStandby, f.site) && f.kind != "rewind"
+	}
 	plan.steps = nil
 	for range compoundRoundCount {
 		lossKind := chooseItem(generator.Rand, "failover", "failover", "wipe", "rewind")
 		plan.steps = append(plan.steps,
-			step{faults: generateShortFault(func(f fault) bool { return f.kind == lossKind && f.role == roleAgent }), action: actionCorrupt},
+			step{
+				faults: generateShortFault(func(f fault) bool { return f.kind == lossKind && f.role == roleAgent }),
+				action: actionCorrupt,
+			},
 			step{faults: generateShortFault(fault.hasDatabase), waitsForMatch: true},
-			step{faults: generateShortFault(hitsCutoverAtOnce), action: actionCutover, cutoverStage: stageFenced, waitsForMatch: generator.IntN(2) == 0},
-			step{faults: generateShortFault(hitsCutoverAtOnce), action: actionCutover, cutoverStage: chooseItem(generator.Rand, stageFenced, stageSwitched)},
+			step{
+				faults: generateShortFault(hitsCutoverAtOnce), action: actionCutover, cutoverStage: stageFenced,
+				waitsForMatch: generator.IntN(2) == 0,
+			},
+			step{
+				faults: generateShortFault(hitsCutoverAtOnce), action: actionCutover,
+				cutoverStage: chooseItem(generator.Rand, stageFenced, stageSwitched),
+			},
 		)
 	}
 	return plan
@@ -216,8 +237,9 @@ func (g *scheduleGenerator) generateFaults() []fault {
 
 func (g *scheduleGenerator) generateFault() fault {
 	generated := fault{
-		site:       chooseItem(g.Rand, slices.Concat(devcluster.Sites, devcluster.SitesWithStandby)...),
-		role:       chooseItem(g.Rand, "", "", "", roleAgent, roleAgent, roleAgent, roleAgent, roleAgent, roleStandby, roleGateway, roleCoordinator),
+		site: chooseItem(g.Rand, slices.Concat(devcluster.Sites, devcluster.SitesWithStandby)...),
+		role: chooseItem(g.Rand, "", "", "", roleAgent, roleAgent, roleAgent, roleAgent, roleAgent, roleStandby,
+			roleGateway, roleCoordinator),
 		shardIndex: g.IntN(shardCount),
 		duration:   chooseItem(g.Rand, 200*time.Millisecond, time.Second, time.Second, 3*time.Second, 7*time.Second),
 		seed:       g.Uint64(),

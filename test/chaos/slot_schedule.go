@@ -34,7 +34,8 @@ func generateSlotSchedule(seed uint64) schedule {
 	// The scrub makes the new digest indexes durable.
 	plan.usesNewPostgres, plan.steps = false, []step{{waitsForMatch: true}, {action: actionScrub, waitsForMatch: true}}
 	losses := []fault{
-		{kind: kindDropSlot, site: "onprem"}, {kind: kindDropSlot, site: "cloud-a"}, {kind: kindDropSlot, site: "cloud-b"},
+		{kind: kindDropSlot, site: "onprem"}, {kind: kindDropSlot, site: "cloud-a"},
+		{kind: kindDropSlot, site: "cloud-b"},
 		{kind: "failover", site: "onprem"}, {kind: "failover", site: "cloud-a"},
 	}
 	for _, index := range g.Perm(len(losses)) {

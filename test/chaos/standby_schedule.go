@@ -19,12 +19,16 @@ func generateStandbySchedule(seed uint64) schedule {
 		loss := fault{
 			kind: chooseItem(random, "failover", "failover", "wipe", "reload"), role: roleAgent,
 			site: chooseItem(random, devcluster.SitesWithStandby...), shardIndex: random.IntN(shardCount),
-			standbyTimeout: chooseItem(random, time.Second, 3*time.Second), duration: chooseItem(random, 200*time.Millisecond, time.Second),
+			standbyTimeout: chooseItem(random, time.Second, 3*time.Second),
+			duration:       chooseItem(random, 200*time.Millisecond, time.Second),
 		}
 		if loss.kind == "wipe" {
 			loss.options = chooseItem(random, nil, []string{onlyDatabaseOption})
 		}
-		next := step{faults: []fault{loss}, action: chooseItem(random, "", "", actionCorrupt, actionCutover), waitsForMatch: random.IntN(4) > 0}
+		next := step{
+			faults: []fault{loss}, action: chooseItem(random, "", "", actionCorrupt, actionCutover),
+			waitsForMatch: random.IntN(4) > 0,
+		}
 		if next.action == actionCutover {
 			next.cutoverStage = chooseItem(random, stageStarted, stageFenced, stageSwitched)
 		}

@@ -42,7 +42,8 @@ const (
 // createArchiveSQL creates a table that no client writes, so that its right content is known without lagproof.
 var createArchiveSQL = fmt.Sprintf(`
 	CREATE TABLE archive (id integer PRIMARY KEY, code text NOT NULL UNIQUE, note text NOT NULL);
-	INSERT INTO archive SELECT n, 'code-' || md5(n::text), 'note-' || md5(n::text) FROM generate_series(1, %d) AS n;`, archiveRowCount)
+	INSERT INTO archive SELECT n, 'code-' || md5(n::text), 'note-' || md5(n::text) FROM generate_series(1, %d) AS n;`,
+	archiveRowCount)
 
 // countIntactRowsSQL counts the right rows that the unique index finds, less any rows beyond the expected number.
 var countIntactRowsSQL = fmt.Sprintf(`
@@ -66,8 +67,9 @@ func (r *run) runDamageStep(ctx context.Context, planned storageDamage) error {
 	}
 	shard := r.endpoints.Shards[planned.shardIndex]
 	record := history.Fault{
-		Description: fmt.Sprintf("%s on %s (%s at %s)", planned.kind, planned.server, shard.Name, site), Shard: shard.Name,
-		LosesState: true, DamagesStorage: true, CanFailWrites: site == r.getPrimarySite(), InjectedAt: time.Now(),
+		Description: fmt.Sprintf("%s on %s (%s at %s)", planned.kind, planned.server, shard.Name, site),
+		Shard:       shard.Name,
+		LosesState:  true, DamagesStorage: true, CanFailWrites: site == r.getPrimarySite(), InjectedAt: time.Now(),
 	}
 	defer func() {
 		record.RecoveredAt = time.Now()
@@ -95,9 +97,11 @@ func (r *run) runDamageStep(ctx context.Context, planned storageDamage) error {
 // repairDamage repeats the runbook's commands until a scrub finds nothing and the copies match.
 func (r *run) repairDamage(ctx context.Context, planned storageDamage, site string) error {
 	selection := []string{"--timeout", "20s", "--table", "public.archive"}
-	for deadline := time.Now().Add(r.schedule.recoveryTimeout); time.Now().Before(deadline) && host.Sleep(ctx, time.Second) == nil; {
+	for deadline := time.Now().Add(r.schedule.recoveryTimeout); time.Now().Before(deadline) &&
+		host.Sleep(ctx, time.Second) == nil; {
 		result := r.runCommand(ctx, append([]string{"scrub"}, selection...)...)
-		if result.ExitStatus == harness.ExitSuccess && r.runVerify(ctx, actionTimeout).ExitStatus == harness.ExitSuccess {
+		if result.ExitStatus == harness.ExitSuccess &&
+			r.runVerify(ctx, actionTimeout).ExitStatus == harness.ExitSuccess {
 			return nil
 		}
 		if site == r.getPrimarySite() {
@@ -111,8 +115,10 @@ func (r *run) repairDamage(ctx context.Context, planned storageDamage, site stri
 func (r *run) checkArchive(ctx context.Context, shardIndex int, site, occasion string) {
 	var intactRowCount int
 	shard := r.endpoints.Shards[shardIndex]
-	if err := queryRow(ctx, shard.Copies[site].DSN, countIntactRowsSQL, &intactRowCount); err != nil || intactRowCount != archiveRowCount {
-		r.recordLoss("%s at %s has %d of %d intact rows in table archive %s (error %v)", shard.Name, site, intactRowCount, archiveRowCount, occasion, err)
+	err := queryRow(ctx, shard.Copies[site].DSN, countIntactRowsSQL, &intactRowCount)
+	if err != nil || intactRowCount != archiveRowCount {
+		r.recordLoss("%s at %s has %d of %d intact rows in table archive %s (error %v)",
+			shard.Name, site, intactRowCount, archiveRowCount, occasion, err)
 	}
 }
 
@@ -141,14 +147,19 @@ func (r *run) damageServer(ctx context.Context, planned storageDamage, site stri
 	if err := r.runDev(ctx, "fault", "kill", node, onlyDatabaseOption); err != nil {
 		return err
 	}
-	if err := errors.Join(r.damageRelationFile(path, planned.kind), r.runDev(ctx, "fault", "start", node)); err != nil || node == agent {
+	if err := errors.Join(
+		r.damageRelationFile(path, planned.kind), r.runDev(ctx, "fault", "start", node),
+	); err != nil || node == agent {
 		return err
 	}
-	return errors.Join(r.waitForWrites(ctx), r.runDev(ctx, "fault", "failover", agent), r.runDev(ctx, "fault", "start", agent))
+	return errors.Join(r.waitForWrites(ctx), r.runDev(ctx, "fault", "failover", agent),
+		r.runDev(ctx, "fault", "start", agent))
 }
 
 // flushRelation returns the path of a file that the server's next recovery does not write.
-func (r *run) flushRelation(ctx context.Context, planned storageDamage, site, relation string) (path string, err error) {
+func (r *run) flushRelation(
+	ctx context.Context, planned storageDamage, site, relation string,
+) (path string, err error) {
 	configuration, err := config.Load(filepath.Join(r.directory, devcluster.ConfigFileName))
 	if err != nil {
 		return "", err
@@ -170,7 +181,10 @@ func (r *run) flushRelation(ctx context.Context, planned storageDamage, site, re
 		}
 		// A backend works in the data directory, which the server's own setting names through a descriptor.
 		dataDirectory, linkErr := os.Readlink(fmt.Sprintf("/proc/%d/cwd", connection.PgConn().PID()))
-		err = errors.Join(err, linkErr, connection.QueryRow(ctx, "SELECT pg_relation_filepath($1::text::regclass)", relation).Scan(&path))
+		err = errors.Join(
+			err, linkErr,
+			connection.QueryRow(ctx, "SELECT pg_relation_filepath($1::text::regclass)", relation).Scan(&path),
+		)
 		path = filepath.Join(dataDirectory, path)
 		return errors.Join(err, connection.Close(ctx))
 	}
@@ -178,7 +192,8 @@ func (r *run) flushRelation(ctx context.Context, planned storageDamage, site, re
 		return path, err
 	}
 	// The standby replays the checkpoint meanwhile.
-	serverConfig.ValidateConnect, statements = pgconn.ValidateConnectTargetSessionAttrsStandby, []string{"SELECT pg_sleep(1)", "CHECKPOINT"}
+	serverConfig.ValidateConnect, statements =
+		pgconn.ValidateConnectTargetSessionAttrsStandby, []string{"SELECT pg_sleep(1)", "CHECKPOINT"}
 	err = flushServer()
 	return path, err
 }

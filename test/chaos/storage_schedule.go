@@ -21,7 +21,10 @@ func generateStorageSchedule(seed uint64) schedule {
 		g.generateUnrelatedDatabase("recreate"), g.generateUnrelatedDatabase("reload"), g.generateOutdatedQuorum(),
 	}
 	for _, index := range g.Perm(len(faultSets)) {
-		next := step{faults: faultSets[index], action: chooseItem(g.Rand, "", actionCorrupt, actionCutover, actionCutover), waitsForMatch: true}
+		next := step{
+			faults: faultSets[index], action: chooseItem(g.Rand, "", actionCorrupt, actionCutover, actionCutover),
+			waitsForMatch: true,
+		}
 		first := &next.faults[0]
 		// Gateways and coordinator members write to their disks only when the topology changes.
 		if !first.hasDatabase() {
@@ -39,8 +42,9 @@ func generateStorageSchedule(seed uint64) schedule {
 
 func (g *scheduleGenerator) generateFullDisk(role string, options ...string) []fault {
 	generated := fault{
-		kind: "fill", role: role, options: options, site: chooseItem(g.Rand, devcluster.SitesWithStandby...), shardIndex: g.IntN(shardCount),
-		duration: chooseItem(g.Rand, time.Second, 3*time.Second, 7*time.Second),
+		kind: "fill", role: role, options: options, site: chooseItem(g.Rand, devcluster.SitesWithStandby...),
+		shardIndex: g.IntN(shardCount),
+		duration:   chooseItem(g.Rand, time.Second, 3*time.Second, 7*time.Second),
 	}
 	if role == roleAgent && g.IntN(3) == 0 {
 		generated.site = "cloud-b"
@@ -51,8 +55,9 @@ func (g *scheduleGenerator) generateFullDisk(role string, options ...string) []f
 
 func (g *scheduleGenerator) generateUnrelatedDatabase(kind string) []fault {
 	return []fault{{
-		kind: kind, role: roleAgent, site: chooseItem(g.Rand, devcluster.SitesWithStandby...), shardIndex: g.IntN(shardCount),
-		duration: chooseItem(g.Rand, time.Second, 3*time.Second),
+		kind: kind, role: roleAgent, site: chooseItem(g.Rand, devcluster.SitesWithStandby...),
+		shardIndex: g.IntN(shardCount),
+		duration:   chooseItem(g.Rand, time.Second, 3*time.Second),
 	}}
 }
 

@@ -13,7 +13,8 @@ import (
 
 func printResult(output io.Writer, outcome result) {
 	fmt.Fprintf(output, "seed %d: %d violations in %.0f s; %d faults, %d cutovers, %d divergences, %d resyncs %s\n",
-		outcome.Seed, len(outcome.Violations), outcome.Seconds, outcome.FaultCount, outcome.Coverage[checker.CoveredCutovers],
+		outcome.Seed, len(outcome.Violations), outcome.Seconds, outcome.FaultCount,
+		outcome.Coverage[checker.CoveredCutovers],
 		outcome.Coverage[checker.CoveredDivergences], outcome.Coverage[checker.CoveredResyncs], outcome.Directory)
 	for _, violation := range outcome.Violations {
 		fmt.Fprintf(output, "  %s: %s\n", violation.Promise, violation.Description)
@@ -51,7 +52,8 @@ func printSummary(output io.Writer, results []result) error {
 	}
 	if len(recoveriesByFault) > 0 {
 		fmt.Fprintln(output, "\nSeconds, as median (maximum):")
-		fmt.Fprintln(output, "| Fault | Runs | Client stall | Stall after removal | Longest time without a verdict | First verdict after removal | "+
+		fmt.Fprintln(output, "| Fault | Runs | Client stall | Stall after removal | Longest time without a verdict | "+
+			"First verdict after removal | "+
 			"Next match after removal | Failed writes | Lowest changes/s |\n|---|---|---|---|---|---|---|---|---|")
 	}
 	for _, name := range slices.Sorted(maps.Keys(recoveriesByFault)) {
@@ -71,7 +73,10 @@ func printRecoveryRow(output io.Writer, name string, recoveries []recovery) {
 	failedWriteCount, lowestRate := 0, recoveries[0].ChangeRate
 	var columns [5][]time.Duration
 	for _, measured := range recoveries {
-		for index, duration := range []time.Duration{measured.Stall, measured.StallAfterRemoval, measured.VerdictGap, measured.TimeToVerdict, measured.TimeToMatch} {
+		for index, duration := range []time.Duration{
+			measured.Stall, measured.StallAfterRemoval, measured.VerdictGap, measured.TimeToVerdict,
+			measured.TimeToMatch,
+		} {
 			columns[index] = append(columns[index], duration)
 		}
 		failedWriteCount, lowestRate = failedWriteCount+measured.FailedWriteCount, min(lowestRate, measured.ChangeRate)

@@ -182,7 +182,8 @@ func TestAdoptionCorrectsExactlyTheSparseOrDenseDifferences(t *testing.T) {
 func TestSeedWithManyStaleRowsConvergesUnderLoad(t *testing.T) {
 	t.Parallel()
 	cluster := harness.Start(t, harness.Options{
-		Variables: []string{"shipments=40000", "documents=3000", "partitions=3"}, Settings: []string{"repair.mode=manual"},
+		Variables: []string{"shipments=40000", "documents=3000", "partitions=3"},
+		Settings:  []string{"repair.mode=manual"},
 	})
 	cluster.RestoreStaleSeed("cloud-b", 50)
 	cluster.InjectFault("delay", "cloud-b", "30ms")

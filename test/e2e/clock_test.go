@@ -21,7 +21,8 @@ export FAKETIME_TIMESTAMP_FILE='%s' FAKETIME_CACHE_DURATION=1 FAKETIME_DONT_FAKE
 LD_PRELOAD='/usr/$LIB/faketime/libfaketime.so.1' exec '%s' "$@"
 `
 
-// createFakeTimePostgres returns a directory of PostgreSQL programs, and a function that sets their servers' clock offset.
+// createFakeTimePostgres returns a directory of PostgreSQL programs, and a function that sets their servers' clock
+// offset.
 func createFakeTimePostgres(t *testing.T) (binDirectory string, setOffset func(time.Duration)) {
 	t.Helper()
 	realDirectory, err := pgserver.FindBinDirectory(t.Context())
@@ -50,7 +51,9 @@ func TestVerdictsRepairAndCutoverSurviveJumpsOfDatabaseClocks(t *testing.T) {
 	sourceDirectory, setSourceOffset := createFakeTimePostgres(t)
 	targetDirectory, setTargetOffset := createFakeTimePostgres(t)
 	cluster := harness.StartVerified(t, harness.Options{
-		Arguments: []string{"--postgres-bin", "onprem:" + sourceDirectory, "--postgres-bin", "cloud-a:" + targetDirectory},
+		Arguments: []string{
+			"--postgres-bin", "onprem:" + sourceDirectory, "--postgres-bin", "cloud-a:" + targetDirectory,
+		},
 	})
 	load := cluster.StartLoad(200)
 	for _, jump := range []struct {
@@ -60,15 +63,19 @@ func TestVerdictsRepairAndCutoverSurviveJumpsOfDatabaseClocks(t *testing.T) {
 		setSourceOffset(jump.sourceOffset)
 		setTargetOffset(-jump.sourceOffset)
 		harness.WaitUntil(t, "libfaketime has moved the clock of the primary's sessions", func() bool {
-			commitTime := pgtest.QueryValue[time.Time](t, cluster.GetDSN(0, "cloud-c"), "SELECT commit_time FROM lagproof.position")
-			primaryTime := pgtest.QueryValue[time.Time](t, cluster.GetDSN(0, cluster.GetStatus().PrimarySite), "SELECT now()")
+			commitTime := pgtest.QueryValue[time.Time](t, cluster.GetDSN(0, "cloud-c"),
+				"SELECT commit_time FROM lagproof.position")
+			primaryTime := pgtest.QueryValue[time.Time](t,
+				cluster.GetDSN(0, cluster.GetStatus().PrimarySite), "SELECT now()")
 			return time.Until(primaryTime).Abs() > time.Hour/2 && primaryTime.Sub(commitTime).Abs() < time.Hour/2
 		})
 
 		mismatchCount := len(cluster.ListMismatches())
 		cluster.WriteBypassingFence(0, "cloud-b", "UPDATE scan_event SET terminal_id = -1 WHERE id = 1")
 		cluster.WaitForMatch()
-		harness.WaitUntil(t, "the mismatch is listed", func() bool { return len(cluster.ListMismatches()) > mismatchCount })
+		harness.WaitUntil(t, "the mismatch is listed", func() bool {
+			return len(cluster.ListMismatches()) > mismatchCount
+		})
 		cluster.CutOver(jump.nextPrimary)
 		load.WaitForCommits(100)
 	}

@@ -18,7 +18,9 @@ func TestCommandsReportWhatTheyCannotReach(t *testing.T) {
 	cluster.MustRun("start")
 	cluster.RequireMatch()
 	waitForState := func(site, expected string) {
-		harness.WaitUntil(t, site+" is "+expected, func() bool { return cluster.GetStatus().Shards[0].GetCopy(site).State == expected })
+		harness.WaitUntil(t, site+" is "+expected, func() bool {
+			return cluster.GetStatus().Shards[0].GetCopy(site).State == expected
+		})
 	}
 
 	cluster.InjectFault("kill", "cloud-b-0", "--only", "database")

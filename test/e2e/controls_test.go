@@ -16,7 +16,9 @@ func TestThrottleAndPauseTakeEffectAtOnce(t *testing.T) {
 	cluster.MustRun("start")
 	load := cluster.StartLoad(200)
 	cluster.Run("verify", "--timeout", "8s").RequireExit(t, harness.ExitRefused)
-	harness.WaitUntil(t, "the throttled copy", func() bool { return cluster.GetStatus().Shards[0].GetCopy("cloud-a").State == "copying" })
+	harness.WaitUntil(t, "the throttled copy", func() bool {
+		return cluster.GetStatus().Shards[0].GetCopy("cloud-a").State == "copying"
+	})
 	require.Contains(t, cluster.MustRun("status").Stdout, "copy 1000 B/s")
 	cluster.MustRun("throttle", "--copy", "0")
 	cluster.RequireMatch()

@@ -25,7 +25,9 @@ func TestInitialCopySurvivesTheLossOfRelayDonorAndTarget(t *testing.T) {
 	load := cluster.StartLoad(100)
 	cluster.MustRun("start")
 	waitForLoadedChunks(t, cluster, "cloud-b")
-	for _, fault := range [][]string{{"kill", "cloud-a-0"}, {"wipe", "cloud-c-0"}, {"kill", "onprem-0", "--only", "process"}} {
+	for _, fault := range [][]string{
+		{"kill", "cloud-a-0"}, {"wipe", "cloud-c-0"}, {"kill", "onprem-0", "--only", "process"},
+	} {
 		cluster.InjectFault(fault...)
 		cluster.InjectFault(append([]string{"start"}, fault[1:]...)...)
 	}
@@ -46,5 +48,6 @@ func TestDuplicateWrittenDuringTheCopyIsRepairedBeforeItsIndexIsBuilt(t *testing
 	cluster.MustRun("throttle", "--copy", "1GB")
 	cluster.WaitForMatch()
 	cluster.RequireIdenticalCopies()
-	require.True(t, pgtest.QueryValue[bool](t, cluster.GetDSN(0, "cloud-b"), "SELECT to_regclass('item_code_key') IS NOT NULL"))
+	require.True(t, pgtest.QueryValue[bool](t, cluster.GetDSN(0, "cloud-b"),
+		"SELECT to_regclass('item_code_key') IS NOT NULL"))
 }

@@ -18,8 +18,9 @@ import (
 )
 
 var (
-	stallShardCount    = flag.Int("stall-shards", 2, "number of shards in BenchmarkCutoverStall")
-	stallLoadRate      = flag.Float64("stall-rate", 1000, "transactions per second of background load in BenchmarkCutoverStall")
+	stallShardCount = flag.Int("stall-shards", 2, "number of shards in BenchmarkCutoverStall")
+	stallLoadRate   = flag.Float64("stall-rate", 1000,
+		"transactions per second of background load in BenchmarkCutoverStall")
 	stallSequenceCount = flag.Int("stall-sequences", 0, "additional sequences per shard in BenchmarkCutoverStall")
 	stallLinkDelay     = flag.Duration("stall-delay", 0, "one-way delay between any two sites in BenchmarkCutoverStall")
 )
@@ -62,7 +63,8 @@ func measureLongestWrite(b *testing.B, cluster *harness.Cluster, site string, ac
 			defer postgres.Close(connection)
 			for err == nil && host.Sleep(ctx, time.Millisecond) == nil {
 				startTime := time.Now()
-				_, err = connection.Exec(b.Context(), "UPDATE shipment SET weight_kg = weight_kg WHERE id = (SELECT max(id) FROM shipment)")
+				_, err = connection.Exec(b.Context(),
+					"UPDATE shipment SET weight_kg = weight_kg WHERE id = (SELECT max(id) FROM shipment)")
 				longestDurations[index] = max(longestDurations[index], time.Since(startTime))
 			}
 			return err

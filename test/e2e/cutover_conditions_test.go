@@ -19,13 +19,17 @@ import (
 
 func TestWhatIsNotProvedEqualBlocksUntilItIsAccepted(t *testing.T) {
 	t.Parallel()
-	cluster := harness.Start(t, harness.Options{Arguments: []string{"--postgres-setting", "onprem:timezone=Europe/Paris"}, InitSQL: `
+	cluster := harness.Start(t, harness.Options{Arguments: []string{
+		"--postgres-setting", "onprem:timezone=Europe/Paris",
+	}, InitSQL: `
 		CREATE TABLE outbox (id int PRIMARY KEY, writer xid8);
 		CREATE MATERIALIZED VIEW outdated AS SELECT count(*) FROM outbox;
 		INSERT INTO outbox VALUES (1, pg_current_xact_id());
 		CREATE MATERIALIZED VIEW refreshed AS SELECT count(*) FROM outbox;
 		SELECT pg_create_logical_replication_slot('consumer', 'pgoutput');`})
-	names := []string{"setting:TimeZone", "xid8:public.outbox.writer", "slot:consumer", "materialized_view:public.outdated"}
+	names := []string{
+		"setting:TimeZone", "xid8:public.outbox.writer", "slot:consumer", "materialized_view:public.outdated",
+	}
 	requireEveryName := func(output string) {
 		for _, name := range names {
 			require.Contains(t, output, name)
@@ -36,10 +40,15 @@ func TestWhatIsNotProvedEqualBlocksUntilItIsAccepted(t *testing.T) {
 	cluster.RequireMatch()
 	harness.WaitUntil(t, "only the conditions that need an acceptance remain", func() bool {
 		var dryRun struct{ Blockers []string }
-		cluster.Run("cutover", "--to", "cloud-a", "--dry-run", "--json").RequireExit(t, harness.ExitRefused).DecodeJSON(t, &dryRun)
-		return len(dryRun.Blockers) == len(names) && strings.Count(strings.Join(dryRun.Blockers, ""), "lagproof accept") == len(names)
+		cluster.Run("cutover", "--to", "cloud-a", "--dry-run", "--json").RequireExit(t, harness.ExitRefused).DecodeJSON(
+			t, &dryRun,
+		)
+		return len(dryRun.Blockers) == len(names) &&
+			strings.Count(strings.Join(dryRun.Blockers, ""), "lagproof accept") == len(names)
 	})
-	requireEveryName(cluster.Run("cutover", "--to", "cloud-a", "--timeout", "0s").RequireExit(t, harness.ExitRefused).Stderr)
+	requireEveryName(cluster.Run("cutover", "--to", "cloud-a", "--timeout", "0s").RequireExit(
+		t, harness.ExitRefused,
+	).Stderr)
 	requireEveryName(strings.Join(cluster.GetStatus().Blockers, "\n"))
 	cluster.Run("accept", "setting:Misspelled").RequireExit(t, harness.ExitUsage)
 	cluster.MustRun(append([]string{"accept"}, names...)...)
@@ -59,7 +68,12 @@ func TestWhatIsNotProvedEqualBlocksUntilItIsAccepted(t *testing.T) {
 	require.NotEmpty(t, signed.LagproofVersion)
 	require.Len(t, signed.Servers, 2)
 	for _, server := range signed.Servers {
-		require.Equal(t, pgtest.QueryValue[string](t, cluster.GetDSN(0, server.Site), "SELECT system_identifier::text FROM pg_control_system()"), server.SystemIdentifier)
+		require.Equal(
+			t,
+			pgtest.QueryValue[string](t, cluster.GetDSN(0, server.Site),
+				"SELECT system_identifier::text FROM pg_control_system()"),
+			server.SystemIdentifier,
+		)
 	}
 
 	cluster.MustRun("accept", "--revoke", names[0])
@@ -71,9 +85,13 @@ func TestWhatIsNotProvedEqualBlocksUntilItIsAccepted(t *testing.T) {
 	pgtest.Exec(t, cluster.GetDSN(0, "cloud-a"), "SELECT lo_create(7); CREATE ROLE late LOGIN")
 	harness.WaitUntil(t, "status names both changes", func() bool {
 		output := cluster.MustRun("status", "--all").Stdout
-		return strings.Contains(output, "at cloud-a: this copy holds large objects") && strings.Contains(output, "role:late")
+		return strings.Contains(output, "at cloud-a: this copy holds large objects") &&
+			strings.Contains(output, "role:late")
 	})
-	require.Contains(t, cluster.Run("finish", "cloud-a", "--timeout", "10s").RequireExit(t, harness.ExitRefused).Stderr, "holds large objects")
+	require.Contains(
+		t, cluster.Run("finish", "cloud-a", "--timeout", "10s").RequireExit(t, harness.ExitRefused).Stderr,
+		"holds large objects",
+	)
 	pgtest.Exec(t, cluster.GetDSN(0, "cloud-a"), "SELECT lo_unlink(7)")
 	require.Contains(t, cluster.MustRun("finish", "cloud-a").Stderr, "role:late")
 }
@@ -82,10 +100,14 @@ func TestWhatIsNotProvedEqualBlocksUntilItIsAccepted(t *testing.T) {
 func acceptConditions(t *testing.T, cluster *harness.Cluster, prefixes ...string) {
 	t.Helper()
 	var dryRun struct{ Conditions []readiness.Condition }
-	cluster.Run("cutover", "--to", "cloud-a", "--dry-run", "--json").RequireExit(t, harness.ExitRefused).DecodeJSON(t, &dryRun)
+	cluster.Run("cutover", "--to", "cloud-a", "--dry-run", "--json").RequireExit(t, harness.ExitRefused).DecodeJSON(
+		t, &dryRun,
+	)
 	var names []string
 	for _, condition := range dryRun.Conditions {
-		if slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(condition.Name, prefix) }) {
+		if slices.ContainsFunc(prefixes, func(prefix string) bool {
+			return strings.HasPrefix(condition.Name, prefix)
+		}) {
 			names = append(names, condition.Name)
 		}
 	}
@@ -104,7 +126,9 @@ func waitForDryRunRefusal(t *testing.T, cluster *harness.Cluster, site, expected
 // An open transaction of a gateway keeps the attempt in its hold, which follows every check before the pause.
 func TestChangeDuringTheHoldIsMovedOrAbortsTheAttempt(t *testing.T) {
 	t.Parallel()
-	cluster := harness.StartVerified(t, harness.Options{InitSQL: "CREATE TABLE item (id serial PRIMARY KEY); CREATE ROLE clerk; CREATE ROLE billing ROLE clerk"})
+	cluster := harness.StartVerified(t, harness.Options{
+		InitSQL: "CREATE TABLE item (id serial PRIMARY KEY); CREATE ROLE clerk; CREATE ROLE billing ROLE clerk",
+	})
 	fixture := &cutoverFixture{Cluster: cluster, t: t}
 	sourceDSN := harness.AddEpochOption(cluster.GetDSN(0, "onprem"), 1)
 	cutOverAround := func(dsn, sql string) harness.Result {
@@ -125,9 +149,13 @@ func TestChangeDuringTheHoldIsMovedOrAbortsTheAttempt(t *testing.T) {
 	for _, change := range []struct{ dsn, sql, expectedText, undoSQL string }{
 		{sourceDSN, "SELECT lo_create(7)", "holds large objects", "SELECT lo_unlink(7)"},
 		{sourceDSN, "CREATE UNLOGGED TABLE staging ()", "the schema of shard0 at onprem", "DROP TABLE staging"},
-		{sourceDSN, "SELECT pg_create_logical_replication_slot('late', 'pgoutput')", "slot:late", "SELECT pg_drop_replication_slot('late')"},
 		{
-			targetDSN, "SET lagproof.bypass_fence = on; ALTER TABLE item ADD CONSTRAINT stricter CHECK (id > 5)", "the schema of shard0 at cloud-a",
+			sourceDSN, "SELECT pg_create_logical_replication_slot('late', 'pgoutput')", "slot:late",
+			"SELECT pg_drop_replication_slot('late')",
+		},
+		{
+			targetDSN, "SET lagproof.bypass_fence = on; ALTER TABLE item ADD CONSTRAINT stricter CHECK (id > 5)",
+			"the schema of shard0 at cloud-a",
 			"SET lagproof.bypass_fence = on; ALTER TABLE item DROP CONSTRAINT stricter",
 		},
 	} {
@@ -161,13 +189,17 @@ func TestDryRunNamesEachBackendThatWouldAbortTheAttempt(t *testing.T) {
 	}
 	for _, expectedText := range expectedTexts {
 		waitForDryRunRefusal(t, cluster, "cloud-a", expectedText)
-		harness.WaitUntil(t, "status names "+expectedText, func() bool { return strings.Contains(strings.Join(cluster.GetStatus().Blockers, "\n"), expectedText) })
+		harness.WaitUntil(t, "status names "+expectedText, func() bool {
+			return strings.Contains(strings.Join(cluster.GetStatus().Blockers, "\n"), expectedText)
+		})
 	}
 }
 
 func TestLoginThatTheTargetRefusesAbortsTheAttemptBeforeThePause(t *testing.T) {
 	t.Parallel()
-	cluster := harness.StartVerified(t, harness.Options{InitSQL: "CREATE TABLE item (id int PRIMARY KEY); CREATE ROLE clerk LOGIN PASSWORD 'clerk'"})
+	cluster := harness.StartVerified(t, harness.Options{
+		InitSQL: "CREATE TABLE item (id int PRIMARY KEY); CREATE ROLE clerk LOGIN PASSWORD 'clerk'",
+	})
 	clientURL, err := url.Parse(cluster.GetGatewayDSN(0))
 	require.NoError(t, err)
 	clientURL.User = url.UserPassword("clerk", "clerk")
@@ -181,7 +213,10 @@ func TestLoginThatTheTargetRefusesAbortsTheAttemptBeforeThePause(t *testing.T) {
 	require.NoError(t, os.WriteFile(rulesPath, append([]byte("host all clerk all reject\n"), rules...), 0o600))
 	pgtest.Exec(t, targetDSN, "SELECT pg_reload_conf()")
 	cluster.MustRun("cutover", "--to", "cloud-a", "--dry-run", "--timeout", harness.Timeout.String())
-	require.Contains(t, cluster.Run("cutover", "--to", "cloud-a", "--timeout", "0s").RequireExit(t, harness.ExitRefused).Stderr, "pg_hba.conf")
+	require.Contains(
+		t, cluster.Run("cutover", "--to", "cloud-a", "--timeout", "0s").RequireExit(t, harness.ExitRefused).Stderr,
+		"pg_hba.conf",
+	)
 	require.NotContains(t, cluster.ReadLog("onprem-coordinator"), "cutover pause begins")
 	require.NoError(t, client.Ping(t.Context()))
 }

@@ -7,7 +7,8 @@ import (
 	"time"
 )
 
-var shouldTestEveryStep = flag.Bool("every-cutover-step", false, "inject each fault at every step of a cutover instead of at its most critical ones")
+var shouldTestEveryStep = flag.Bool("every-cutover-step", false,
+	"inject each fault at every step of a cutover instead of at its most critical ones")
 
 // cutoverFault holds arguments of `dev fault`, in which SOURCE and TARGET stand for the sites.
 type cutoverFault struct {
@@ -56,7 +57,8 @@ func TestCutoverSurvivesFaultAtEachStep(t *testing.T) {
 				fixture.InjectFault(strings.Fields(sites.Replace(fault.recovery))...)
 				recoveryTime := time.Now()
 				fixture.waitUntilWritable()
-				t.Logf("step %s: exit status %d; primary %s; writable %s after the recovery", step, result.ExitStatus, fixture.source, time.Since(recoveryTime))
+				t.Logf("step %s: exit status %d; primary %s; writable %s after the recovery",
+					step, result.ExitStatus, fixture.source, time.Since(recoveryTime))
 				fixture.load.WaitForCommits(20)
 			}
 			fixture.CutOver(fixture.target)

@@ -39,13 +39,18 @@ type suspendedCutover struct {
 }
 
 func startCutoverFixture(t *testing.T, arguments ...string) *cutoverFixture {
-	cluster := harness.Start(t, harness.Options{ShardCount: 2, Settings: []string{"repair.mode=manual"}, Arguments: arguments})
+	cluster := harness.Start(t, harness.Options{
+		ShardCount: 2, Settings: []string{"repair.mode=manual"}, Arguments: arguments,
+	})
 	for shardIndex := range 2 {
 		pgtest.Exec(t, cluster.GetDSN(shardIndex, "onprem"), probeSchemaSQL)
 	}
 	cluster.MustRun("start")
 	cluster.RequireMatch()
-	return &cutoverFixture{Cluster: cluster, t: t, load: cluster.StartLoad(100), probe: startWriteProbe(t, cluster), source: "onprem", target: "cloud-a"}
+	return &cutoverFixture{
+		Cluster: cluster, t: t, load: cluster.StartLoad(100), probe: startWriteProbe(t, cluster), source: "onprem",
+		target: "cloud-a",
+	}
 }
 
 // runUntilStep starts one attempt and returns when it has reached step.
@@ -56,7 +61,8 @@ func (f *cutoverFixture) runUntilStep(step, maxPause string) suspendedCutover {
 	suspended := suspendedCutover{resume: resume, stopCommand: cancel, result: make(chan harness.Result, 1)}
 	go func() {
 		suspended.result <- harness.RunProgram(ctx, harness.GetBinaryPath(),
-			"cutover", "--config", f.ConfigPath, "--to", f.target, "--max-pause", maxPause, "--timeout", harness.Timeout.String())
+			"cutover", "--config", f.ConfigPath, "--to", f.target, "--max-pause", maxPause,
+			"--timeout", harness.Timeout.String())
 	}()
 	harness.WaitUntil(f.t, "the attempt reaches step "+step, func() bool {
 		if len(suspended.result) > 0 {
@@ -82,13 +88,15 @@ func (f *cutoverFixture) blockStep(step string) (resume func(), isReached func()
 		site  string
 		phase fence.Phase
 	}{
-		"close": {f.source, fence.PhaseClosed}, "ready": {f.target, fence.PhaseReady}, "vote": {f.source, fence.PhaseVoted},
+		"close": {f.source, fence.PhaseClosed}, "ready": {f.target, fence.PhaseReady},
+		"vote": {f.source, fence.PhaseVoted},
 		"open": {f.target, fence.PhaseCommitted}, "demote": {f.source, fence.PhaseCommitted},
 	}[step]
 	dsn := f.GetDSN(1, point.site)
 	f.WriteBypassingFence(1, point.site, fmt.Sprintf(`
 		ALTER TABLE lagproof.fence DROP CONSTRAINT IF EXISTS block_step,
-		ADD CONSTRAINT block_step CHECK (phase <> '%s' OR pg_advisory_xact_lock_shared(1) IS NOT NULL) NOT VALID`, point.phase))
+		ADD CONSTRAINT block_step CHECK (phase <> '%s' OR pg_advisory_xact_lock_shared(1) IS NOT NULL) NOT VALID`,
+		point.phase))
 	return f.beginTransaction(dsn, "SELECT pg_advisory_xact_lock(1)"),
 		func() bool { return pgtest.QueryValue[bool](f.t, dsn, isLockAwaitedSQL, "advisory") }
 }

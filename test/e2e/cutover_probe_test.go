@@ -82,7 +82,8 @@ func (p *writeProbe) requireConsistentHistory(t *testing.T, cluster *harness.Clu
 	}
 	require.Len(t, idsByShard, len(cluster.GetEndpoints().Shards))
 	for shardIndex, ids := range idsByShard {
-		storedCount := pgtest.QueryValue[int](t, cluster.GetDSN(shardIndex, site), "SELECT count(*) FROM probe WHERE id = ANY($1)", ids)
+		storedCount := pgtest.QueryValue[int](t, cluster.GetDSN(shardIndex, site),
+			"SELECT count(*) FROM probe WHERE id = ANY($1)", ids)
 		require.Equal(t, len(ids), storedCount, "acknowledged probe writes of shard %d", shardIndex)
 	}
 }
@@ -97,7 +98,8 @@ func checkEpochOrder(writes []probeWrite) error {
 			firstWrites[write.epoch] = write
 		}
 		for epoch, first := range firstWrites {
-			if (epoch == write.epoch && first.site != write.site) || (epoch > write.epoch && first.endTime.Before(write.startTime)) {
+			if (epoch == write.epoch && first.site != write.site) ||
+				(epoch > write.epoch && first.endTime.Before(write.startTime)) {
 				return fmt.Errorf("write %+v was accepted after write %+v", write, first)
 			}
 		}
@@ -108,7 +110,10 @@ func checkEpochOrder(writes []probeWrite) error {
 func TestEpochOrderCheckRejectsSplitAndPartialCutovers(t *testing.T) {
 	t.Parallel()
 	newWrite := func(shardIndex int, site string, epoch, startSecond, endSecond int64) probeWrite {
-		return probeWrite{shardIndex: shardIndex, site: site, epoch: epoch, startTime: time.Unix(startSecond, 0), endTime: time.Unix(endSecond, 0)}
+		return probeWrite{
+			shardIndex: shardIndex, site: site, epoch: epoch, startTime: time.Unix(startSecond, 0),
+			endTime: time.Unix(endSecond, 0),
+		}
 	}
 	require.NoError(t, checkEpochOrder([]probeWrite{newWrite(0, "a", 1, 0, 5), newWrite(0, "b", 2, 2, 3)}))
 	require.Error(t, checkEpochOrder([]probeWrite{newWrite(1, "a", 1, 4, 5), newWrite(0, "b", 2, 2, 3)}))

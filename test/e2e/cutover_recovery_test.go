@@ -17,13 +17,17 @@ func TestVotedShardWaitsForTheCoordinatorOrEmergencySQL(t *testing.T) {
 	t.Parallel()
 	fixture := startCutoverFixture(t)
 	suspended := fixture.runUntilStep("vote", "5s")
-	harness.WaitUntil(t, "shard 0 has voted", func() bool { return fixture.readFence(0, "onprem").Phase == fence.PhaseVoted })
+	harness.WaitUntil(t, "shard 0 has voted", func() bool {
+		return fixture.readFence(0, "onprem").Phase == fence.PhaseVoted
+	})
 	for _, site := range harness.Sites {
 		fixture.InjectFault("kill", site+"-coordinator")
 	}
 	suspended.stopCommand()
 	(<-suspended.result).RequireExit(t, harness.ExitFailure)
-	harness.WaitUntil(t, "shard 1, which has not voted, reopens by itself", func() bool { return fixture.isGatewayAdmitting(1) })
+	harness.WaitUntil(t, "shard 1, which has not voted, reopens by itself", func() bool {
+		return fixture.isGatewayAdmitting(1)
+	})
 	suspended.resume()
 	require.False(t, fixture.isGatewayAdmitting(0))
 	voted := fixture.readFence(0, "onprem")
@@ -31,13 +35,17 @@ func TestVotedShardWaitsForTheCoordinatorOrEmergencySQL(t *testing.T) {
 
 	configuration, err := config.Load(fixture.ConfigPath)
 	require.NoError(t, err)
-	for _, dsn := range []string{configuration.Shards[0].Copies["cloud-a"], configuration.Shards[1].Copies["cloud-a"], configuration.Shards[0].Copies["onprem"]} {
+	for _, dsn := range []string{
+		configuration.Shards[0].Copies["cloud-a"], configuration.Shards[1].Copies["cloud-a"],
+		configuration.Shards[0].Copies["onprem"],
+	} {
 		pgtest.Exec(t, dsn, "SELECT lagproof.force_decision($1, 'aborted')", voted.Attempt)
 	}
 	fixture.waitUntilWritable()
 	id := pgtest.QueryValue[int64](t, fixture.GetGatewayDSN(0), "SELECT id FROM write_probe()")
 	harness.WaitUntil(t, "replication continues without a coordinator", func() bool {
-		return pgtest.QueryValue[bool](t, fixture.GetDSN(0, "cloud-c"), "SELECT EXISTS (SELECT FROM probe WHERE id = $1)", id)
+		return pgtest.QueryValue[bool](t, fixture.GetDSN(0, "cloud-c"),
+			"SELECT EXISTS (SELECT FROM probe WHERE id = $1)", id)
 	})
 
 	for _, site := range harness.Sites {
@@ -73,7 +81,9 @@ func TestSourceIsolatedAfterItsVoteStaysClosedUntilItLearnsTheAbort(t *testing.T
 func TestOldPrimaryRestoredFromAnOldDiskIsFencedAndResynchronized(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartVerified(t, harness.Options{})
-	editSitesConfig(t, cluster, func(configuration *config.Config) { configuration.Sites[2].Durability = config.DurabilitySingleDisk })
+	editSitesConfig(t, cluster, func(configuration *config.Config) {
+		configuration.Sites[2].Durability = config.DurabilitySingleDisk
+	})
 	cluster.CutOver("cloud-b")
 	cluster.InjectFault("snapshot", "cloud-b-0")
 	load := cluster.StartLoad(100)
@@ -83,7 +93,8 @@ func TestOldPrimaryRestoredFromAnOldDiskIsFencedAndResynchronized(t *testing.T) 
 	requireFenceRefusal(t, cluster.GetDSN(0, "cloud-b"))
 	restoredDSN := harness.AddEpochOption(cluster.GetDSN(0, "cloud-b"), 2)
 	harness.WaitUntil(t, "the agent fences the restored database", func() bool {
-		return pgtest.QueryValue[fence.Phase](t, restoredDSN, "SELECT phase FROM lagproof.fence") == fence.PhaseSuperseded
+		return pgtest.QueryValue[fence.Phase](t, restoredDSN,
+			"SELECT phase FROM lagproof.fence") == fence.PhaseSuperseded
 	})
 	requireFenceRefusal(t, restoredDSN)
 	cluster.WaitForMatch()

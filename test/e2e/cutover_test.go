@@ -39,13 +39,18 @@ func TestCutoverNamesEachUnmetPrecondition(t *testing.T) {
 	waitForRefusal("cloud-a", "prepared transaction 'billing'", func() {})
 	pgtest.Exec(t, stampedDSN, "COMMIT PREPARED 'billing'")
 
-	waitForRefusal("cloud-a", "bypasses the gateway", func() { pgtest.Exec(t, fixture.GetDSN(0, "onprem"), "INSERT INTO probe (epoch) VALUES (0)") })
+	waitForRefusal("cloud-a", "bypasses the gateway", func() {
+		pgtest.Exec(t, fixture.GetDSN(0, "onprem"), "INSERT INTO probe (epoch) VALUES (0)")
+	})
 	fixture.MustRun("cutover", "--to", "cloud-a", "--allow-direct-writers")
 	requireFenceRefusal(t, fixture.GetDSN(0, "onprem"))
-	require.Equal(t, 1, pgtest.QueryValue[int](t, fixture.GetDSN(1, "cloud-a"), "SELECT count(*) FROM probe WHERE epoch = -1"))
+	require.Equal(
+		t, 1, pgtest.QueryValue[int](t, fixture.GetDSN(1, "cloud-a"), "SELECT count(*) FROM probe WHERE epoch = -1"),
+	)
 	fixture.Run("cutover", "--abort").RequireExit(t, harness.ExitRefused)
 	fixture.CutOver("cloud-a")
-	require.EqualValues(t, 2, fixture.readFence(0, "cloud-a").Epoch, "repeating the command must not start another epoch")
+	require.EqualValues(t, 2, fixture.readFence(0, "cloud-a").Epoch,
+		"repeating the command must not start another epoch")
 	require.Empty(t, fixture.stopAndVerify())
 }
 
@@ -68,7 +73,8 @@ func TestInterruptedCutoverAbortsWithoutClientErrors(t *testing.T) {
 
 	t.Log("the command receives SIGKILL")
 	resume, isReached := fixture.blockStep("ready")
-	command := exec.CommandContext(t.Context(), harness.GetBinaryPath(), "cutover", "--config", fixture.ConfigPath, "--to", "cloud-a", "--max-pause", "1h")
+	command := exec.CommandContext(t.Context(), harness.GetBinaryPath(), "cutover", "--config", fixture.ConfigPath,
+		"--to", "cloud-a", "--max-pause", "1h")
 	require.NoError(t, command.Start())
 	harness.WaitUntil(t, "the attempt reaches step ready", isReached)
 	require.NoError(t, command.Process.Kill())
@@ -92,7 +98,9 @@ func TestAttemptThatCannotFinishInTimeAbortsBeforeThePause(t *testing.T) {
 	cluster := harness.StartVerified(t, harness.Options{Settings: []string{"cutover.max_lag=1m"}})
 	cluster.InjectFault("delay", "cloud-c", "2s")
 	harness.WaitUntil(t, "the trial checkpoint aborts an attempt", func() bool {
-		result := cluster.Run("cutover", "--to", "cloud-a", "--max-pause", "1s", "--timeout", "0s").RequireExit(t, harness.ExitRefused)
+		result := cluster.Run("cutover", "--to", "cloud-a", "--max-pause", "1s", "--timeout", "0s").RequireExit(
+			t, harness.ExitRefused,
+		)
 		return strings.Contains(result.Stderr, "step prepare: a trial checkpoint did not match")
 	})
 	require.NotContains(t, cluster.ReadLog("onprem-0"), `"mode":"closed"`)
@@ -128,7 +136,9 @@ func TestGatewayThatStartsDuringThePreparationIsDrained(t *testing.T) {
 	results := make(chan harness.Result, 1)
 	go func() { results <- cluster.Run("cutover", "--to", "cloud-a", "--max-pause", "30s") }()
 	harness.WaitUntil(t, "the preparation waits for the transaction", func() bool {
-		return pgtest.QueryValue[bool](t, targetDSN, "SELECT EXISTS (SELECT FROM pg_replication_slots WHERE slot_type = 'logical' AND NOT temporary AND confirmed_flush_lsn IS NULL)")
+		return pgtest.QueryValue[bool](t, targetDSN,
+			"SELECT EXISTS (SELECT FROM pg_replication_slots WHERE slot_type = 'logical' AND NOT temporary AND "+
+				"confirmed_flush_lsn IS NULL)")
 	})
 	cluster.InjectFault("start", "cloud-b-gateway")
 	harness.WaitUntil(t, "the gateway has started again", func() bool {
@@ -169,7 +179,8 @@ func TestCutoverCarriesSequencesAndMaterializedViews(t *testing.T) {
 		pgtest.Exec(t, gatewayDSN, "REFRESH MATERIALIZED VIEW item_total")
 		pgtest.Exec(t, gatewayDSN, `SELECT nextval('"Descending"'), setval('uncalled', $1, false)`, 100-index)
 		cluster.CutOver(site)
-		require.Equal(t, []int{index + 1, index + 1, -2 * (index + 1), 100 - index}, pgtest.QueryValue[[]int](t, gatewayDSN,
+		require.Equal(t, []int{index + 1, index + 1, -2 * (index + 1), 100 - index}, pgtest.QueryValue[[]int](t,
+			gatewayDSN,
 			`SELECT ARRAY[item_count, last_value, nextval('"Descending"'), nextval('uncalled')] FROM item_total, item_id_seq`))
 	}
 	cluster.RequireMatch()

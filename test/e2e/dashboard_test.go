@@ -46,7 +46,8 @@ func openDashboard(t *testing.T, cluster *harness.Cluster) dashboardPage {
 
 	ctx, closeBrowser := chromedp.NewContext(t.Context())
 	t.Cleanup(closeBrowser)
-	require.NoError(t, chromedp.Do(ctx, chromedp.EmulateViewport(1400, 800), chromedp.Navigate(strings.TrimSpace(address))))
+	require.NoError(t, chromedp.Do(ctx, chromedp.EmulateViewport(1400, 800),
+		chromedp.Navigate(strings.TrimSpace(address))))
 	return dashboardPage{t, ctx, server}
 }
 
@@ -54,7 +55,10 @@ func (p dashboardPage) waitForText(selector, expected string) {
 	p.t.Helper()
 	harness.WaitUntil(p.t, fmt.Sprintf("%s shows %q", selector, expected), func() bool {
 		text, err := chromedp.Run(p.ctx, chromedp.Evaluate[string](
-			fmt.Sprintf("[...document.querySelectorAll(%q)].filter(e => e.checkVisibility()).map(e => e.textContent).join()", selector)))
+			fmt.Sprintf(
+				"[...document.querySelectorAll(%q)].filter(e => e.checkVisibility()).map(e => e.textContent).join()",
+				selector,
+			)))
 		require.NoError(p.t, err)
 		return strings.Contains(text, expected)
 	})
@@ -77,7 +81,8 @@ func TestDashboardDistinguishesFaultsAndNamesTheKey(t *testing.T) {
 	t.Parallel()
 	const key = "<b>42</b>"
 	cluster := harness.Start(t, harness.Options{
-		InitSQL:  "CREATE TABLE invoice (number text PRIMARY KEY, amount int); INSERT INTO invoice VALUES ('" + key + "', 1)",
+		InitSQL: "CREATE TABLE invoice (number text PRIMARY KEY, amount int); INSERT INTO invoice VALUES ('" + key +
+			"', 1)",
 		Settings: []string{"repair.mode=manual", "cutover.max_lag=1s"},
 	})
 	page := openDashboard(t, cluster)
@@ -96,7 +101,8 @@ func TestDashboardDistinguishesFaultsAndNamesTheKey(t *testing.T) {
 
 	cluster.WriteBypassingFence(0, "cloud-a", "UPDATE invoice SET amount = 2")
 	page.waitForText("#incidents", "public.invoice")
-	_, err := pgtest.Connect(t, cluster.GetDSN(0, "cloud-b")).Exec(t.Context(), "BEGIN; SELECT FROM lagproof.position FOR UPDATE")
+	_, err := pgtest.Connect(t, cluster.GetDSN(0, "cloud-b")).Exec(t.Context(),
+		"BEGIN; SELECT FROM lagproof.position FOR UPDATE")
 	require.NoError(t, err)
 	cluster.InjectFault("partition", "cloud-c")
 	cluster.InjectFault("kill", "onprem-coordinator")
@@ -110,7 +116,12 @@ func TestDashboardDistinguishesFaultsAndNamesTheKey(t *testing.T) {
 
 	require.NoError(t, chromedp.Do(page.ctx, chromedp.EmulateViewport(390, 800)))
 	page.saveScreenshot("narrow")
-	require.True(t, page.evaluateCondition(`[document.documentElement, ...document.querySelectorAll(".scrolling")].every(e => e.scrollWidth <= e.clientWidth)`))
+	require.True(
+		t,
+		page.evaluateCondition(
+			`[document.documentElement, ...document.querySelectorAll(".scrolling")].every(e => e.scrollWidth <= e.clientWidth)`,
+		),
+	)
 	page.waitForText("[data-node=cloud-a-0] .site", "cloud-a")
 	require.NoError(t, chromedp.Do(page.ctx, chromedp.EmulateViewport(1400, 800)))
 
@@ -141,7 +152,8 @@ func TestDashboardShowsNoFalseState(t *testing.T) {
 		cluster.InjectFault("pause", site+"-coordinator")
 	}
 	page.waitForText(".blockers", "no quorum")
-	require.True(t, page.evaluateCondition("window.wasUnknown === true"), "the page kept its positive answer while the next was late")
+	require.True(t, page.evaluateCondition("window.wasUnknown === true"),
+		"the page kept its positive answer while the next was late")
 	for _, site := range harness.Sites[:3] {
 		cluster.InjectFault("resume", site+"-coordinator")
 	}
@@ -187,7 +199,9 @@ func TestDashboardShowsNoFalseState(t *testing.T) {
 func TestDashboardShowsTheProgressOfAllShards(t *testing.T) {
 	t.Parallel()
 	cluster := harness.Start(t, harness.Options{
-		ShardCount: 2, InitSQL: "CREATE TABLE item (id int PRIMARY KEY, note text); INSERT INTO item SELECT n, repeat('-', 500) FROM generate_series(1, 10000) AS n",
+		ShardCount: 2,
+		InitSQL: "CREATE TABLE item (id int PRIMARY KEY, note text); INSERT INTO item SELECT n, repeat('-', " +
+			"500) FROM generate_series(1, 10000) AS n",
 		Settings: []string{"copy.rate=100KB"},
 	})
 	page := openDashboard(t, cluster)
@@ -207,10 +221,13 @@ func TestEveryMetricIsDocumentedAndEveryAlertUsesAnExportedOne(t *testing.T) {
 	var exportedNames []string
 	harness.WaitUntil(t, "the cluster metrics include a verified, growing log", func() bool {
 		exportedNames = scrapeMetricNames(t, configuration)
-		return slices.Contains(exportedNames, "lagproof_cluster_verified_age_seconds") && slices.Contains(exportedNames, "lagproof_cluster_retention_remaining_seconds")
+		return slices.Contains(exportedNames, "lagproof_cluster_verified_age_seconds") &&
+			slices.Contains(exportedNames, "lagproof_cluster_retention_remaining_seconds")
 	})
-	assert.Empty(t, findMissingNames(readMetricNames(t, "deploy/alerts.yml"), exportedNames), "deploy/alerts.yml uses metrics that no node exports")
-	assert.Empty(t, findMissingNames(exportedNames, readMetricNames(t, "docs/metrics.md")), "docs/metrics.md omits metrics")
+	assert.Empty(t, findMissingNames(readMetricNames(t, "deploy/alerts.yml"), exportedNames),
+		"deploy/alerts.yml uses metrics that no node exports")
+	assert.Empty(t, findMissingNames(exportedNames, readMetricNames(t, "docs/metrics.md")),
+		"docs/metrics.md omits metrics")
 }
 
 func findMissingNames(expected, actual []string) []string {

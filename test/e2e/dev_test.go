@@ -21,15 +21,22 @@ func TestDevNodeFaultsKeepAddressesAndAcknowledgedData(t *testing.T) {
 	recordPath := filepath.Join(t.TempDir(), "record.jsonl")
 	for _, kind := range []string{"kill", "pause", "failover", "wipe", "failover"} {
 		var summary workload.Summary
-		cluster.RunDev("load", "--target", "onprem", "--duration", "200ms", "--record", recordPath, "--json").DecodeJSON(t, &summary)
+		cluster.RunDev("load",
+			"--target", "onprem", "--duration", "200ms", "--record", recordPath, "--json").DecodeJSON(
+			t, &summary,
+		)
 		require.Empty(t, summary.FirstError)
 		cluster.InjectFault(kind, "onprem-0")
 		cluster.InjectFault("start", "onprem-0")
 
 		record, err := os.ReadFile(recordPath)
 		require.NoError(t, err)
-		require.Equal(t, strings.Count(string(record), `"acknowledged"`), pgtest.QueryValue[int](t, sourceDSN, "SELECT count(*) FROM scan_event"), kind)
-		require.Equal(t, 500, pgtest.QueryValue[int](t, sourceDSN, "SELECT count(*) FROM shipment WHERE tracking_number LIKE 'FR0-%'"))
+		require.Equal(t, strings.Count(string(record), `"acknowledged"`),
+			pgtest.QueryValue[int](t, sourceDSN, "SELECT count(*) FROM scan_event"), kind)
+		require.Equal(
+			t, 500,
+			pgtest.QueryValue[int](t, sourceDSN, "SELECT count(*) FROM shipment WHERE tracking_number LIKE 'FR0-%'"),
+		)
 	}
 
 	listTables := func() []string {
@@ -61,7 +68,8 @@ func TestDevUpReportsAFailedScriptAndLeavesNoData(t *testing.T) {
 	directory := t.TempDir()
 	scriptPath := filepath.Join(directory, "init.sql")
 	require.NoError(t, os.WriteFile(scriptPath, []byte("SELECT 1 / :shard;"), 0o600))
-	result := harness.RunProgram(t.Context(), harness.GetBinaryPath(), "dev", "up", "--dir", directory, "--init-sql", scriptPath)
+	result := harness.RunProgram(t.Context(), harness.GetBinaryPath(), "dev", "up", "--dir", directory,
+		"--init-sql", scriptPath)
 	require.Contains(t, result.RequireExit(t, harness.ExitFailure).Stderr, "division by zero")
 	require.NoDirExists(t, filepath.Join(directory, "data"))
 	require.FileExists(t, scriptPath)

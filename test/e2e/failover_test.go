@@ -15,7 +15,9 @@ import (
 
 func TestFailoversThatLoseTheSlotKeepEveryAcknowledgedWrite(t *testing.T) {
 	t.Parallel()
-	cluster := harness.StartVerified(t, harness.Options{Arguments: []string{"--postgres-bin", pgtest.GetBinDirectory(t, 15)}})
+	cluster := harness.StartVerified(t, harness.Options{
+		Arguments: []string{"--postgres-bin", pgtest.GetBinDirectory(t, 15)},
+	})
 	load := cluster.StartLoad(200)
 	failOver := func(node string, expectedGeneration int) {
 		cluster.InjectFault("failover", node)
@@ -41,7 +43,8 @@ func TestFailoversWithSynchronizedSlotNeedNoResync(t *testing.T) {
 		harness.WaitUntil(t, "the standby has the log's slot", func() bool {
 			pgtest.Exec(t, cluster.GetDSN(0, site), "SELECT pg_log_standby_snapshot()")
 			return pgtest.QueryValue[bool](t, selectStandby(t, standbyDSN),
-				"SELECT EXISTS (SELECT FROM pg_replication_slots WHERE slot_name ^@ 'lagproof_log' AND synced AND NOT temporary)")
+				"SELECT EXISTS (SELECT FROM pg_replication_slots WHERE slot_name ^@ 'lagproof_log' AND synced AND "+
+					"NOT temporary)")
 		})
 		cluster.InjectFault("failover", site+"-0")
 		load.WaitForCommits(100)
@@ -65,9 +68,13 @@ func selectStandby(t *testing.T, dsn string) string {
 
 func TestPrimaryRestoredFromAnOldDiskIsRolledForward(t *testing.T) {
 	t.Parallel()
-	source, target := pgtest.Start(t, pgtest.WithSetting("fsync", "on")), pgtest.Start(t, pgtest.WithSetting("fsync", "on")).DSN()
+	source, target := pgtest.Start(t, pgtest.WithSetting("fsync", "on")), pgtest.Start(t,
+		pgtest.WithSetting("fsync", "on")).DSN()
 	const insertInvoicesSQL = "INSERT INTO invoice (amount) SELECT generate_series(1, 1000);"
-	pgtest.Exec(t, source.DSN(), "CREATE TABLE invoice (id integer GENERATED ALWAYS AS IDENTITY PRIMARY KEY, amount integer);"+insertInvoicesSQL)
+	pgtest.Exec(
+		t, source.DSN(),
+		"CREATE TABLE invoice (id integer GENERATED ALWAYS AS IDENTITY PRIMARY KEY, amount integer);"+insertInvoicesSQL,
+	)
 	directory := newOperatorDirectory(t)
 	directory.startCommand("run", "--durability", "single_disk", "--source", source.DSN(), "--target", target)
 	directory.waitForMatch()
@@ -84,5 +91,8 @@ func TestPrimaryRestoredFromAnOldDiskIsRolledForward(t *testing.T) {
 	pgtest.Exec(t, source.DSN(), insertInvoicesSQL+"INSERT INTO depot DEFAULT VALUES")
 	directory.requireExit(harness.ExitSuccess, "cutover", "--to", "cloud-a", "--timeout", "1m")
 	require.NoError(t, oracle.CompareTables(t.Context(), source.DSN(), target))
-	require.Equal(t, []int{2900, 2}, pgtest.QueryValue[[]int](t, target, "SELECT ARRAY[count(*), (SELECT count(*) FROM depot)] FROM invoice"))
+	require.Equal(
+		t, []int{2900, 2},
+		pgtest.QueryValue[[]int](t, target, "SELECT ARRAY[count(*), (SELECT count(*) FROM depot)] FROM invoice"),
+	)
 }

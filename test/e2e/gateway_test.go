@@ -36,13 +36,16 @@ func TestReadEndpointsGiveReadYourWritesAcrossCutoverAndRefuseWhenStale(t *testi
 			require.Equal(t, expectedID, actualID, site)
 		}
 	}
-	_, err := pgtest.Connect(t, cluster.GetGatewayDSN(0)+"&application_name=loader").Exec(ctx, "SET app.tenant = 1; CREATE TEMP TABLE staging (id int)")
+	_, err := pgtest.Connect(t, cluster.GetGatewayDSN(0)+"&application_name=loader").Exec(ctx,
+		"SET app.tenant = 1; CREATE TEMP TABLE staging (id int)")
 	require.NoError(t, err)
 	dryRun := cluster.Run("cutover", "--to", "cloud-a", "--dry-run")
 	require.Regexp(t, `(?s)application "loader".*it has temporary objects.*custom_settings: app.tenant`, dryRun.Stdout)
 
 	for _, site := range []string{"cloud-a", "onprem"} {
-		for _, mode := range []pgx.QueryExecMode{pgx.QueryExecModeCacheStatement, pgx.QueryExecModeExec, pgx.QueryExecModeSimpleProtocol} {
+		for _, mode := range []pgx.QueryExecMode{
+			pgx.QueryExecModeCacheStatement, pgx.QueryExecModeExec, pgx.QueryExecModeSimpleProtocol,
+		} {
 			requireReadYourWrites(mode)
 		}
 		cluster.CutOver(site)

@@ -22,9 +22,12 @@ func TestAddedColumnsAndRenamesAreVerifiedWithoutReadingTheTable(t *testing.T) {
 	for _, statement := range []string{
 		"ALTER TABLE item ADD note text",
 		"ALTER TABLE item ADD amount integer NOT NULL DEFAULT 7; UPDATE item SET amount = id WHERE id BETWEEN 6 AND 8",
-		"ALTER TABLE item ADD created_at timestamptz DEFAULT now(), ADD tags text[] DEFAULT '{a,b}', ADD label text DEFAULT ''",
-		"UPDATE item SET label = NULL WHERE id = 1; UPDATE item SET note = '' WHERE id = 2; INSERT INTO item (id) VALUES (21)",
-		"ALTER TABLE item RENAME id TO number; ALTER TABLE item RENAME TO article; UPDATE article SET amount = 7 WHERE number = 6",
+		"ALTER TABLE item ADD created_at timestamptz DEFAULT now(), ADD tags text[] DEFAULT '{a,b}', " +
+			"ADD label text DEFAULT ''",
+		"UPDATE item SET label = NULL WHERE id = 1; UPDATE item SET note = '' WHERE id = 2; " +
+			"INSERT INTO item (id) VALUES (21)",
+		"ALTER TABLE item RENAME id TO number; ALTER TABLE item RENAME TO article; " +
+			"UPDATE article SET amount = 7 WHERE number = 6",
 		"ALTER TABLE event ADD is_open boolean DEFAULT true; DELETE FROM event WHERE code = 1",
 		"ALTER TABLE event RENAME code TO status; UPDATE event SET is_open = false WHERE status = 2",
 	} {

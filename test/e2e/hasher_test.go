@@ -44,29 +44,36 @@ func TestDigestIndexSurvivesRestartsAndCutovers(t *testing.T) {
 		require.Zero(t, countIndexRebuilds(cluster, site+"-0"), site)
 	}
 	harness.WaitUntil(t, "the primary has dropped its hasher's slot", func() bool {
-		return pgtest.QueryValue[int](t, cluster.GetDSN(0, "onprem"), "SELECT count(*) FROM pg_replication_slots WHERE slot_name ~ 'hash'") == 0
+		return pgtest.QueryValue[int](t, cluster.GetDSN(0, "onprem"),
+			"SELECT count(*) FROM pg_replication_slots WHERE slot_name ~ 'hash'") == 0
 	})
 }
 
 func TestDigestIndexContinuesAfterGapInItsFeed(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartVerified(t, harness.Options{
-		InitSQL:  "CREATE TABLE item (id integer PRIMARY KEY, amount integer); INSERT INTO item SELECT generate_series(1, 1000), 0;",
+		InitSQL: "CREATE TABLE item (id integer PRIMARY KEY, amount integer); " +
+			"INSERT INTO item SELECT generate_series(1, 1000), 0;",
 		Settings: []string{"repair.mode=manual", "scrub.interval=1h"},
 	})
 	dsn := cluster.GetDSN(0, "cloud-b")
 	flushIndexes(cluster)
-	for _, skipWAL := range []string{"pg_replication_slot_advance(slot_name, pg_current_wal_lsn())", "pg_drop_replication_slot(slot_name)"} {
+	for _, skipWAL := range []string{
+		"pg_replication_slot_advance(slot_name, pg_current_wal_lsn())", "pg_drop_replication_slot(slot_name)",
+	} {
 		cluster.InjectFault("kill", "cloud-b-0", "--only", "process")
-		cluster.WriteBypassingFence(0, "cloud-b", "UPDATE item SET amount = 1 WHERE id = 5; DELETE FROM item WHERE id = 6")
+		cluster.WriteBypassingFence(0,
+			"cloud-b", "UPDATE item SET amount = 1 WHERE id = 5; DELETE FROM item WHERE id = 6")
 		harness.WaitUntil(t, "the slot is skipped", func() bool {
-			return pgtest.QueryValue[int](t, dsn, "SELECT count("+skipWAL+") FROM pg_replication_slots WHERE NOT active") == 1
+			return pgtest.QueryValue[int](t, dsn,
+				"SELECT count("+skipWAL+") FROM pg_replication_slots WHERE NOT active") == 1
 		})
 		cluster.InjectFault("start", "cloud-b-0")
 		cluster.Verify().RequireExit(t, harness.ExitMismatch)
 		require.Zero(t, countIndexRebuilds(cluster, "cloud-b-0"))
 		requireOpenMismatches(t, cluster, "cloud-b public.item 5 different", "cloud-b public.item 6 missing")
-		cluster.WriteBypassingFence(0, "cloud-b", "UPDATE item SET amount = 0 WHERE id = 5; INSERT INTO item VALUES (6, 0)")
+		cluster.WriteBypassingFence(0,
+			"cloud-b", "UPDATE item SET amount = 0 WHERE id = 5; INSERT INTO item VALUES (6, 0)")
 		cluster.RequireMatch()
 	}
 }
@@ -79,21 +86,37 @@ func TestChangeWithoutRowEventsNeverMatches(t *testing.T) {
 			INSERT INTO item SELECT generate_series(1, 10), 1, 2, 'red';`,
 		Settings: []string{"repair.mode=manual", "scrub.interval=1h"},
 	})
-	const swapColumns = "ALTER TABLE item RENAME width TO other; ALTER TABLE item RENAME height TO width; ALTER TABLE item RENAME other TO height"
-	const swapLabels = "ALTER TYPE color RENAME VALUE 'red' TO 'other'; ALTER TYPE color RENAME VALUE 'blue' TO 'red'; ALTER TYPE color RENAME VALUE 'other' TO 'blue'"
+	const swapColumns = "ALTER TABLE item RENAME width TO other; ALTER TABLE item RENAME height TO width; " +
+		"ALTER TABLE item RENAME other TO height"
+	const swapLabels = "ALTER TYPE color RENAME VALUE 'red' TO 'other'; " +
+		"ALTER TYPE color RENAME VALUE 'blue' TO 'red'; ALTER TYPE color RENAME VALUE 'other' TO 'blue'"
 	const restoreRows = "UPDATE item SET width = 1, height = 2, color = 'red'"
 	for _, statements := range [][2]string{
-		{"ALTER TABLE item ALTER width TYPE integer USING width + 1", "ALTER TABLE item ALTER width TYPE integer USING width - 1"},
-		{"ALTER TABLE item DROP height, ADD height integer DEFAULT 3", "ALTER TABLE item DROP height, ADD height integer DEFAULT 2"},
+		{
+			"ALTER TABLE item ALTER width TYPE integer USING width + 1",
+			"ALTER TABLE item ALTER width TYPE integer USING width - 1",
+		},
+		{
+			"ALTER TABLE item DROP height, ADD height integer DEFAULT 3",
+			"ALTER TABLE item DROP height, ADD height integer DEFAULT 2",
+		},
 		{"ALTER TYPE color RENAME VALUE 'red' TO 'green'", "ALTER TYPE color RENAME VALUE 'green' TO 'red'"},
 		{swapColumns, swapColumns},
 		{swapColumns + "; UPDATE item SET width = 1, height = 2; " + swapColumns, restoreRows},
 		{swapLabels + "; UPDATE item SET color = 'red'; " + swapLabels, restoreRows},
 		{"ALTER TABLE item RENAME TO other; UPDATE other SET width = 9; ALTER TABLE other RENAME TO item", restoreRows},
-		{"ALTER PUBLICATION lagproof DROP TABLE item; UPDATE item SET width = 9; ALTER PUBLICATION lagproof ADD TABLE item", restoreRows},
+		{
+			"ALTER PUBLICATION lagproof DROP TABLE item; UPDATE item SET width = 9; " +
+				"ALTER PUBLICATION lagproof ADD TABLE item",
+			restoreRows,
+		},
 		{"ALTER PUBLICATION lagproof SET (publish = 'insert'); UPDATE item SET width = 9; " +
 			"ALTER PUBLICATION lagproof SET (publish = 'insert, update, delete, truncate')", restoreRows},
-		{"TRUNCATE item; INSERT INTO item SELECT generate_series(1, 10); " + restoreRows + "; ALTER TABLE item ALTER width TYPE integer USING 9", restoreRows},
+		{
+			"TRUNCATE item; INSERT INTO item SELECT generate_series(1, 10); " + restoreRows +
+				"; ALTER TABLE item ALTER width TYPE integer USING 9",
+			restoreRows,
+		},
 	} {
 		cluster.WriteBypassingFence(0, "cloud-b", statements[0])
 		require.Equal(t, harness.ExitMismatch, cluster.Verify().ExitStatus, statements[0])
@@ -108,20 +131,24 @@ func TestChangeWithoutRowEventsNeverMatches(t *testing.T) {
 func TestFailoverMakesScrubReadPromotedServer(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartVerified(t, harness.Options{
-		InitSQL:   "CREATE TABLE item (id integer PRIMARY KEY, label text); INSERT INTO item VALUES (1, 'first label');",
+		InitSQL: "CREATE TABLE item (id integer PRIMARY KEY, label text); INSERT INTO item VALUES (1, " +
+			"'first label');",
 		Settings:  []string{"repair.mode=manual", "scrub.interval=1h"},
 		Arguments: []string{"--postgres-bin", pgtest.GetBinDirectory(t, 18)},
 	})
 	harness.WaitUntil(t, "the standby has the hasher's slot", func() bool {
-		standbyDSN := regexp.MustCompile("target_session_attrs=[a-z-]+").ReplaceAllString(cluster.GetDSN(0, "cloud-a"), "target_session_attrs=standby")
+		standbyDSN := regexp.MustCompile("target_session_attrs=[a-z-]+").ReplaceAllString(cluster.GetDSN(0, "cloud-a"),
+			"target_session_attrs=standby")
 		pgtest.Exec(t, cluster.GetDSN(0, "cloud-a"), "SELECT pg_log_standby_snapshot()")
 		// A reload wakes the slot synchronization worker.
 		pgtest.Exec(t, standbyDSN, "SELECT pg_reload_conf()")
-		return pgtest.QueryValue[bool](t, standbyDSN, "SELECT EXISTS (SELECT FROM pg_replication_slots WHERE synced AND NOT temporary)")
+		return pgtest.QueryValue[bool](t, standbyDSN,
+			"SELECT EXISTS (SELECT FROM pg_replication_slots WHERE synced AND NOT temporary)")
 	})
 	cluster.InjectFault("failover", "cloud-a-0")
 	harness.WaitUntil(t, "the scrub has read the promoted server, whose statistics started empty", func() bool {
-		return pgtest.QueryValue[bool](t, cluster.GetDSN(0, "cloud-a"), "SELECT pg_stat_get_blocks_fetched('item'::regclass) > 0")
+		return pgtest.QueryValue[bool](t, cluster.GetDSN(0, "cloud-a"),
+			"SELECT pg_stat_get_blocks_fetched('item'::regclass) > 0")
 	})
 	cluster.CutOver("cloud-a")
 	require.Zero(t, countIndexRebuilds(cluster, "cloud-a-0"))
@@ -129,7 +156,9 @@ func TestFailoverMakesScrubReadPromotedServer(t *testing.T) {
 
 func TestFrequentlyTruncatedTableStaysVerified(t *testing.T) {
 	t.Parallel()
-	cluster := harness.StartVerified(t, harness.Options{InitSQL: "CREATE TABLE item (id integer PRIMARY KEY);", Settings: []string{"repair.mode=manual"}})
+	cluster := harness.StartVerified(t, harness.Options{
+		InitSQL: "CREATE TABLE item (id integer PRIMARY KEY);", Settings: []string{"repair.mode=manual"},
+	})
 	conn := pgtest.Connect(t, cluster.GetGatewayDSN(0))
 	var copies []*pgx.Conn
 	for _, site := range harness.Sites {
@@ -142,12 +171,18 @@ func TestFrequentlyTruncatedTableStaysVerified(t *testing.T) {
 	writer.Go(func() (err error) {
 		for round := 1; err == nil && !isStopped.Load(); round++ {
 			_, err = conn.Exec(t.Context(), fmt.Sprintf(
-				"SELECT pg_sleep(0.02); TRUNCATE item; INSERT INTO item SELECT generate_series(1, (random() * 50)::integer) UNION SELECT -%d", round))
-			// A replica needs longer for a TRUNCATE than the primary, so on a slow disk its lag would grow without limit.
+				"SELECT pg_sleep(0.02); TRUNCATE item; INSERT INTO item SELECT generate_series(1, "+
+					"(random() * 50)::integer) UNION SELECT -%d",
+				round))
+			// A replica needs longer for a TRUNCATE than the primary, so on a slow disk its lag would grow without
+			// limit.
 			const roundsPerCheck = 10
-			for index := 0; err == nil && round%roundsPerCheck == 0 && index < len(copies) && !isStopped.Load(); time.Sleep(time.Millisecond) {
+			for index := 0; err == nil && round%roundsPerCheck == 0 && index < len(copies) &&
+				!isStopped.Load(); time.Sleep(time.Millisecond) {
 				var hasApplied bool
-				if err = copies[index].QueryRow(t.Context(), "SELECT EXISTS (SELECT FROM item WHERE id < $1)", roundsPerCheck-round).Scan(&hasApplied); hasApplied {
+				err = copies[index].QueryRow(t.Context(),
+					"SELECT EXISTS (SELECT FROM item WHERE id < $1)", roundsPerCheck-round).Scan(&hasApplied)
+				if hasApplied {
 					index++
 				}
 			}

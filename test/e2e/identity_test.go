@@ -30,7 +30,9 @@ func TestEditedConnectionStringReachesNoOtherCopy(t *testing.T) {
 		copies["cloud-b"], copies["onprem"] = copies["cloud-a"], copies["cloud-c"]
 	})
 	restartNodes()
-	for node, operation := range map[string]string{"cloud-b-0": "maintain the digest index", "onprem-0-standby": "capture the change log"} {
+	for node, operation := range map[string]string{
+		"cloud-b-0": "maintain the digest index", "onprem-0-standby": "capture the change log",
+	} {
 		harness.WaitUntil(t, node+" refuses the database", func() bool {
 			for line := range strings.Lines(cluster.ReadLog(node)) {
 				if strings.Contains(line, operation) && strings.Contains(line, "the database is another copy") {
@@ -43,7 +45,8 @@ func TestEditedConnectionStringReachesNoOtherCopy(t *testing.T) {
 	pgtest.Exec(t, cluster.GetGatewayDSN(0), "INSERT INTO shipment VALUES (-1, 'late', 'Busan', 'Durban', 'booked', 5)")
 	cluster.Run("verify", "--timeout", "2s").RequireExit(t, harness.ExitRefused)
 	require.Equal(t, 1, pgtest.QueryValue[int](t, cluster.GetDSN(0, "cloud-a"),
-		"SELECT count(*) FROM pg_replication_slots WHERE slot_type = 'logical' AND NOT temporary"), "only cloud-a's own hasher has a slot there")
+		"SELECT count(*) FROM pg_replication_slots WHERE slot_type = 'logical' AND NOT temporary"),
+		"only cloud-a's own hasher has a slot there")
 
 	require.NoError(t, statefile.WriteEncoded(cluster.ConfigPath, original.Encode))
 	restartNodes()
@@ -54,12 +57,15 @@ func TestEditedConnectionStringReachesNoOtherCopy(t *testing.T) {
 func TestNodeRefusesTheDataDirectoryOfAnotherMigration(t *testing.T) {
 	t.Parallel()
 	directory := newOperatorDirectory(t)
-	directory.requireExit(harness.ExitSuccess, "init", "--source", pgtest.Start(t).DSN(), "--target", pgtest.Start(t).DSN())
+	directory.requireExit(harness.ExitSuccess, "init", "--source", pgtest.Start(t).DSN(),
+		"--target", pgtest.Start(t).DSN())
 	configuration, err := config.Load(directory.configPath)
 	require.NoError(t, err)
 	nodeName := configuration.SelectNodes(config.RoleCoordinator, "", "")[0].Name
 	stopNode := directory.startCommand("node", "--name", nodeName)
-	harness.WaitUntil(t, "the node answers", func() bool { return directory.runCommand(t.Context(), "status").ExitStatus == harness.ExitSuccess })
+	harness.WaitUntil(t, "the node answers", func() bool {
+		return directory.runCommand(t.Context(), "status").ExitStatus == harness.ExitSuccess
+	})
 	stopNode()
 
 	configuration.SecretsDirectory = t.TempDir()

@@ -46,7 +46,9 @@ func TestReplicaSlotAdvancesDuringALargeIndexBuild(t *testing.T) {
 	})
 	primary, replica := cluster.GetDSN(0, "onprem"), cluster.GetDSN(0, "cloud-b")
 	waitForReplica := func(description, condition string) {
-		harness.WaitUntil(t, description, func() bool { return pgtest.QueryValue[bool](t, replica, "SELECT "+condition) })
+		harness.WaitUntil(t, description, func() bool {
+			return pgtest.QueryValue[bool](t, replica, "SELECT "+condition)
+		})
 	}
 	requireEqualIndexes := func() {
 		cluster.RequireMatch()
@@ -58,7 +60,8 @@ func TestReplicaSlotAdvancesDuringALargeIndexBuild(t *testing.T) {
 		_, err := locker.Exec(t.Context(), "SELECT pg_advisory_lock(1)")
 		require.NoError(t, err)
 		pgtest.Exec(t, cluster.GetGatewayDSN(0), statement)
-		waitForReplica("the build to start", "EXISTS (SELECT FROM pg_locks WHERE locktype = 'advisory' AND NOT granted)")
+		waitForReplica("the build to start",
+			"EXISTS (SELECT FROM pg_locks WHERE locktype = 'advisory' AND NOT granted)")
 		action()
 		require.NoError(t, locker.Close(t.Context()))
 		requireEqualIndexes()

@@ -65,7 +65,8 @@ func limitFileSize(t *testing.T, cluster *harness.Cluster, nodeName string, maxS
 	status := cluster.GetDevStatus()
 	for _, node := range status.Nodes {
 		if node.Name == nodeName && node.PID > 0 {
-			require.NoError(t, unix.Prlimit(node.PID, unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: maxSize, Max: unix.RLIM_INFINITY}, nil))
+			require.NoError(t, unix.Prlimit(node.PID, unix.RLIMIT_FSIZE,
+				&unix.Rlimit{Cur: maxSize, Max: unix.RLIM_INFINITY}, nil))
 			return
 		}
 	}
@@ -114,7 +115,8 @@ func TestCopyBeyondTheRetentionCapResyncs(t *testing.T) {
 	cluster.InjectFault("partition", "cloud-c")
 	load := cluster.StartLoad(300)
 	harness.WaitUntil(t, "both stores delete segments that cloud-c needs", func() bool {
-		return strings.Contains(cluster.ReadLog("onprem-0"), "log.max_size") && strings.Contains(cluster.ReadLog("onprem-0-standby"), "log.max_size")
+		return strings.Contains(cluster.ReadLog("onprem-0"), "log.max_size") &&
+			strings.Contains(cluster.ReadLog("onprem-0-standby"), "log.max_size")
 	})
 	cluster.InjectFault("heal")
 	cluster.RequireMatch()

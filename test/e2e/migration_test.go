@@ -13,7 +13,9 @@ import (
 )
 
 // migrationOptions turn repair off, so that it hides no fault, and log every verdict.
-var migrationOptions = harness.Options{ShardCount: 2, Settings: []string{"repair.mode=manual"}, Arguments: []string{"--log-level=debug"}}
+var migrationOptions = harness.Options{
+	ShardCount: 2, Settings: []string{"repair.mode=manual"}, Arguments: []string{"--log-level=debug"},
+}
 
 func TestMigrationUnderLoadKeepsEveryWriteThroughCutoverAndRollback(t *testing.T) {
 	t.Parallel()
@@ -58,7 +60,8 @@ func requireEpochRefusedEverywhere(t *testing.T, cluster *harness.Cluster, epoch
 		for site, endpoints := range shard.Copies {
 			for _, dsn := range []string{endpoints.DSN, endpoints.Gateway} {
 				_, err := pgtest.Connect(t, harness.AddEpochOption(dsn, epoch)).Exec(t.Context(), "DELETE FROM invoice")
-				require.Equal(t, pgerrcode.ReadOnlySQLTransaction, postgres.GetSQLState(err), "%s at %s: %v", shard.Name, site, err)
+				require.Equal(t, pgerrcode.ReadOnlySQLTransaction, postgres.GetSQLState(err), "%s at %s: %v",
+					shard.Name, site, err)
 			}
 		}
 	}
@@ -100,7 +103,8 @@ func TestLagAndPartitionDelayVerdictsWithoutAlarmOrRecopy(t *testing.T) {
 func TestRowChangedOnReplicaIsMismatchUntilRestored(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartVerified(t, migrationOptions)
-	pgtest.Exec(t, cluster.GetGatewayDSN(1), "INSERT INTO shipment VALUES (-1, 'unscanned', 'Busan', 'Durban', 'booked', 5)")
+	pgtest.Exec(t, cluster.GetGatewayDSN(1),
+		"INSERT INTO shipment VALUES (-1, 'unscanned', 'Busan', 'Durban', 'booked', 5)")
 	load := cluster.StartLoad(300)
 	cluster.RequireMatch()
 

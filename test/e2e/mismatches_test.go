@@ -23,7 +23,8 @@ func TestMismatchIsNamedAlthoughItEndedWhileTheVerifierWasCutOff(t *testing.T) {
 		}
 		expectedPosition := getPosition() + 2
 		harness.WaitUntil(t, "the replica applies checkpoints", func() bool {
-			pgtest.Exec(t, cluster.GetDSN(0, "onprem"), "SELECT lagproof.emit_marker(gen_random_uuid()::text, 'checkpoint', '')")
+			pgtest.Exec(t, cluster.GetDSN(0, "onprem"),
+				"SELECT lagproof.emit_marker(gen_random_uuid()::text, 'checkpoint', '')")
 			return getPosition() >= expectedPosition
 		})
 	}
@@ -67,7 +68,8 @@ func TestOpenMismatchesAreFoundAgainAfterTheLedgerIsCorrupted(t *testing.T) {
 	}
 	require.Contains(t, cluster.ReadLog("onprem-0"), "is discarded")
 
-	requireStdout(t, cluster.Run("repair").RequireExit(t, harness.ExitRefused), "repaired rows: 1", "the table definitions differ")
+	requireStdout(t, cluster.Run("repair").RequireExit(t, harness.ExitRefused), "repaired rows: 1",
+		"the table definitions differ")
 	cluster.WriteBypassingFence(0, "cloud-c", "ALTER TABLE document DROP COLUMN unexpected")
 	cluster.WaitForMatch()
 	requireOpenMismatches(t, cluster)
@@ -84,7 +86,9 @@ func TestKeysAreExactAtEachCheckpointOfAReplicaThatIsFarBehind(t *testing.T) {
 			INSERT INTO item SELECT n, 0, 'label' FROM generate_series(1, 1000) AS n;`,
 	})
 	cluster.MustRun("start")
-	harness.WaitUntil(t, "the copies match", func() bool { return cluster.Run("verify", "--timeout", "2s").ExitStatus == harness.ExitSuccess })
+	harness.WaitUntil(t, "the copies match", func() bool {
+		return cluster.Run("verify", "--timeout", "2s").ExitStatus == harness.ExitSuccess
+	})
 	cluster.InjectFault("partition", "cloud-b")
 	cluster.WriteBypassingFence(0, "cloud-b", `
 		UPDATE item SET amount = -1 WHERE id IN (101, 102);
@@ -114,12 +118,14 @@ func TestKeysAreExactAtEachCheckpointOfAReplicaThatIsFarBehind(t *testing.T) {
 		require.Equal(t, mismatches[0].Position, mismatch.Position)
 		description := fmt.Sprint(mismatch.Site, " ", mismatch.Key["id"], " ", mismatch.Kind, " ", mismatch.Columns)
 		if mismatch.IsRepaired {
-			description += fmt.Sprint(" until step ", float64(mismatch.RepairedPosition-mismatch.Position)/positionsPerCheckpoint)
+			description += fmt.Sprint(" until step ",
+				float64(mismatch.RepairedPosition-mismatch.Position)/positionsPerCheckpoint)
 		}
 		descriptions = append(descriptions, description)
 	}
 	require.ElementsMatch(t, []string{
-		"cloud-b 101 different [amount] until step 100", "cloud-b 102 different [amount]", "cloud-b 103 different [label] until step 600",
+		"cloud-b 101 different [amount] until step 100", "cloud-b 102 different [amount]",
+		"cloud-b 103 different [label] until step 600",
 		"cloud-b 104 missing [] until step 300", "cloud-b 2000 extra []",
 	}, descriptions)
 }
@@ -154,7 +160,9 @@ func TestRepairedReplicaBlamesNoOtherCopyOnceItIsThePrimary(t *testing.T) {
 func waitForOpenMismatches(t *testing.T, cluster *harness.Cluster, expected ...string) {
 	t.Helper()
 	harness.WaitUntil(t, "the mismatches are listed", func() bool {
-		return len(slices.DeleteFunc(cluster.ListMismatches(), func(mismatch harness.Mismatch) bool { return mismatch.IsRepaired })) >= len(expected)
+		return len(slices.DeleteFunc(cluster.ListMismatches(), func(mismatch harness.Mismatch) bool {
+			return mismatch.IsRepaired
+		})) >= len(expected)
 	})
 	requireOpenMismatches(t, cluster, expected...)
 }

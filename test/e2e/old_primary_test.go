@@ -30,13 +30,17 @@ func TestSequencesAndDirectWritersFollowThePrimary(t *testing.T) {
 	var lastValue int
 	group.Go(func() (err error) {
 		for err == nil {
-			err = oldPrimary.QueryRow(t.Context(), "SELECT nextval('invoice_number'), pg_sleep(0.001)").Scan(&lastValue, nil)
+			err = oldPrimary.QueryRow(t.Context(), "SELECT nextval('invoice_number'), pg_sleep(0.001)").Scan(
+				&lastValue, nil,
+			)
 		}
 		return err
 	})
 	cluster.CutOver("cloud-a")
 	require.Equal(t, pgerrcode.SequenceGeneratorLimitExceeded, postgres.GetSQLState(group.Wait()))
-	require.Equal(t, lastValue+1, pgtest.QueryValue[int](t, cluster.GetGatewayDSN(0), "SELECT nextval('invoice_number')"))
+	require.Equal(
+		t, lastValue+1, pgtest.QueryValue[int](t, cluster.GetGatewayDSN(0), "SELECT nextval('invoice_number')"),
+	)
 	require.Equal(t, pgerrcode.SequenceGeneratorLimitExceeded, getSQLState("SELECT nextval('cached')"))
 	require.Equal(t, pgerrcode.NumericValueOutOfRange, getSQLState("SELECT setval('invoice_number', 1)"))
 
@@ -55,7 +59,8 @@ func TestSequencesAndDirectWritersFollowThePrimary(t *testing.T) {
 	requireMatchWithoutRepair(t, cluster)
 	require.Equal(t, pgerrcode.SequenceGeneratorLimitExceeded, getSQLState("SELECT nextval('cached')"))
 
-	const definitionsSQL = "SELECT array_agg(sequence::text ORDER BY sequencename) FROM pg_sequences AS sequence WHERE schemaname = 'public'"
+	const definitionsSQL = "SELECT array_agg(sequence::text ORDER BY sequencename) FROM pg_sequences AS sequence " +
+		"WHERE schemaname = 'public'"
 	expected := pgtest.QueryValue[[]string](t, cluster.GetDSN(0, "cloud-a"), definitionsSQL)
 	cluster.MustRun("cutover", "--to", "onprem", "--allow-direct-writers")
 	require.Equal(t, expected, pgtest.QueryValue[[]string](t, cluster.GetDSN(0, "onprem"), definitionsSQL))

@@ -13,7 +13,8 @@ import (
 func TestOversizedRowIsNamedByCaptureAndScrubAndIsNoDamage(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartVerified(t, harness.Options{
-		InitSQL: "CREATE TABLE attachment (id integer PRIMARY KEY, content bytea); INSERT INTO attachment VALUES (1, 'x')",
+		InitSQL: "CREATE TABLE attachment (id integer PRIMARY KEY, content bytea); " +
+			"INSERT INTO attachment VALUES (1, 'x')",
 	})
 	flushIndexes(cluster)
 	waitUntilNamedBy := func(component string) {

@@ -30,7 +30,8 @@ func waitForServerCondition(t *testing.T, dsn, condition string) {
 func TestPatroniFailoverWithPermanentSlotNeedsNoResync(t *testing.T) {
 	t.Parallel()
 	source, target := patroni.Start(t), pgtest.Start(t).DSN()
-	const hasSynchronousStandby = "EXISTS (SELECT FROM pg_stat_replication WHERE sync_state = 'sync') AND current_setting('synchronous_standby_names') ^@ 'member'"
+	const hasSynchronousStandby = "EXISTS (SELECT FROM pg_stat_replication WHERE sync_state = 'sync') AND " +
+		"current_setting('synchronous_standby_names') ^@ 'member'"
 	waitForServerCondition(t, source.DSN, hasSynchronousStandby)
 	pgtest.Exec(t, source.DSN, "CREATE TABLE invoice (id bigserial PRIMARY KEY)")
 	directory := newOperatorDirectory(t)
@@ -38,7 +39,8 @@ func TestPatroniFailoverWithPermanentSlotNeedsNoResync(t *testing.T) {
 	directory.waitForMatch()
 	source.AddPermanentSlot(t, pgtest.QueryValue[string](t, source.DSN,
 		"SELECT slot_name FROM pg_replication_slots WHERE slot_name ^@ 'lagproof_log_' AND NOT temporary"))
-	waitForServerCondition(t, selectStandby(t, source.DSN), "EXISTS (SELECT FROM pg_replication_slots WHERE plugin = 'pgoutput')")
+	waitForServerCondition(t, selectStandby(t, source.DSN),
+		"EXISTS (SELECT FROM pg_replication_slots WHERE plugin = 'pgoutput')")
 
 	pool, err := pgxpool.New(t.Context(), source.DSN)
 	require.NoError(t, err)
@@ -54,7 +56,9 @@ func TestPatroniFailoverWithPermanentSlotNeedsNoResync(t *testing.T) {
 		return nil
 	})
 	waitForServerCondition(t, source.DSN, hasSynchronousStandby+" AND (SELECT count(*) > 1000 FROM invoice)")
-	harness.WaitUntil(t, "Patroni has recorded the standby that it restarted to copy the slot", func() bool { return source.CanFailOver(t) })
+	harness.WaitUntil(t, "Patroni has recorded the standby that it restarted to copy the slot", func() bool {
+		return source.CanFailOver(t)
+	})
 
 	crashedPort := pgtest.QueryValue[string](t, source.DSN, "SHOW port")
 	source.CrashPrimary(t)
@@ -63,6 +67,7 @@ func TestPatroniFailoverWithPermanentSlotNeedsNoResync(t *testing.T) {
 	stopWrites()
 	directory.waitForMatch()
 	require.NoError(t, oracle.CompareTables(t.Context(), source.DSN, target))
-	require.Equal(t, len(acknowledgedIDs), pgtest.QueryValue[int](t, target, "SELECT count(*) FROM invoice WHERE id = ANY ($1)", acknowledgedIDs))
+	require.Equal(t, len(acknowledgedIDs),
+		pgtest.QueryValue[int](t, target, "SELECT count(*) FROM invoice WHERE id = ANY ($1)", acknowledgedIDs))
 	requireGeneration(t, target, 1)
 }

@@ -21,10 +21,14 @@ import (
 func TestPgbenchRunsAcrossCutoverAndRollbackWithBalancedReplicas(t *testing.T) {
 	t.Parallel()
 	pgbenchPath := harness.FindPostgresProgram(t, "pgbench")
-	cluster := harness.Start(t, harness.Options{ShardCount: 2, InitSQL: "SELECT", Settings: []string{"repair.mode=manual"}})
+	cluster := harness.Start(t, harness.Options{
+		ShardCount: 2, InitSQL: "SELECT", Settings: []string{"repair.mode=manual"},
+	})
 	shards := cluster.GetEndpoints().Shards
 	for _, shard := range shards {
-		harness.RunProgram(t.Context(), pgbenchPath, "--initialize", "--quiet", shard.Copies["onprem"].DSN).RequireExit(t, 0)
+		harness.RunProgram(t.Context(), pgbenchPath, "--initialize", "--quiet", shard.Copies["onprem"].DSN).RequireExit(
+			t, 0,
+		)
 		pgtest.Exec(t, shard.Copies["onprem"].DSN, "ALTER TABLE pgbench_history ADD id bigserial PRIMARY KEY")
 	}
 	var stopFunctions []func()
@@ -53,7 +57,9 @@ func TestPgbenchRunsAcrossCutoverAndRollbackWithBalancedReplicas(t *testing.T) {
 				return pgtest.QueryValue[int](t, shard.Copies["cloud-c"].DSN, "SELECT count(*) FROM pgbench_history")
 			}
 			expectedCount := countHistory() + 200
-			harness.WaitUntil(t, "the new primary's transactions reach cloud-c", func() bool { return countHistory() >= expectedCount })
+			harness.WaitUntil(t, "the new primary's transactions reach cloud-c", func() bool {
+				return countHistory() >= expectedCount
+			})
 		}
 	}
 	for _, stop := range stopFunctions {
@@ -66,7 +72,8 @@ func TestPgbenchRunsAcrossCutoverAndRollbackWithBalancedReplicas(t *testing.T) {
 // startTPCB starts pgbench's own script. The returned function stops it and requires that no transaction failed.
 func startTPCB(t *testing.T, pgbenchPath, protocol, dsn string) (stop func()) {
 	t.Helper()
-	command := exec.CommandContext(t.Context(), pgbenchPath, "--no-vacuum", "--protocol", protocol, "--client", "4", "--time", "3600", dsn)
+	command := exec.CommandContext(t.Context(), pgbenchPath, "--no-vacuum", "--protocol", protocol, "--client",
+		"4", "--time", "3600", dsn)
 	var output strings.Builder
 	command.Stdout, command.Stderr = &output, &output
 	require.NoError(t, command.Start())
@@ -90,7 +97,8 @@ func checkTPCBBalances(ctx context.Context, connection *pgx.Conn, node string) e
 			return fmt.Errorf("%s: %w", node, err)
 		}
 		if accounts != history || tellers != history || branches != history {
-			return fmt.Errorf("%s: balances differ: accounts %d, tellers %d, branches %d, history %d", node, accounts, tellers, branches, history)
+			return fmt.Errorf("%s: balances differ: accounts %d, tellers %d, branches %d, history %d",
+				node, accounts, tellers, branches, history)
 		}
 	}
 	return nil

@@ -172,7 +172,9 @@ func requirePromotionWithoutResync(t *testing.T, cluster *harness.Cluster, expec
 	require.NotContains(t, cluster.MustRun(promoteArguments...).Stderr, "resync")
 	for shardIndex, notes := range expectedNotes {
 		for _, site := range harness.Sites[1:] {
-			require.Equal(t, notes, pgtest.QueryValue[[]string](t, cluster.GetDSN(shardIndex, site), listNotesSQL), site)
+			require.Equal(
+				t, notes, pgtest.QueryValue[[]string](t, cluster.GetDSN(shardIndex, site), listNotesSQL), site,
+			)
 		}
 		gatewayDSN := cluster.GetEndpoints().Shards[shardIndex].Copies["cloud-b"].Gateway
 		pgtest.Exec(t, gatewayDSN, "INSERT INTO invoice (note) VALUES ('promoted')")

@@ -19,7 +19,9 @@ func TestStatusAndCutoverAgreeAboutTheSchema(t *testing.T) {
 	waitForStatus := func(expectedTexts ...string) {
 		harness.WaitUntil(t, "status shows "+strings.Join(expectedTexts, " and "), func() bool {
 			output := cluster.MustRun("status").Stdout
-			return !slices.ContainsFunc(expectedTexts, func(text string) bool { return !strings.Contains(output, text) })
+			return !slices.ContainsFunc(expectedTexts, func(text string) bool {
+				return !strings.Contains(output, text)
+			})
 		})
 	}
 	const readyText = "READY: lagproof cutover --to cloud-a"
@@ -27,8 +29,12 @@ func TestStatusAndCutoverAgreeAboutTheSchema(t *testing.T) {
 
 	cluster.WriteBypassingFence(0, "cloud-a", "DROP INDEX item_name")
 	cluster.WriteBypassingFence(0, "cloud-b", "ALTER TABLE item ALTER name SET DEFAULT ''")
-	waitForStatus("NOT READY", "at cloud-a: index public.item_name is missing", "at cloud-b: column public.item.name has a default")
-	require.Contains(t, cluster.Run("cutover", "--to", "cloud-a", "--dry-run").RequireExit(t, harness.ExitRefused).Stderr, "item_name is missing")
+	waitForStatus("NOT READY", "at cloud-a: index public.item_name is missing",
+		"at cloud-b: column public.item.name has a default")
+	require.Contains(
+		t, cluster.Run("cutover", "--to", "cloud-a", "--dry-run").RequireExit(t, harness.ExitRefused).Stderr,
+		"item_name is missing",
+	)
 
 	cluster.WriteBypassingFence(0, "cloud-a", "CREATE INDEX item_name ON item (name)")
 	pgtest.Exec(t, primaryDSN, "EXPLAIN ANALYZE CREATE TABLE stray AS SELECT 1")

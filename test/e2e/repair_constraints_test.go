@@ -20,7 +20,8 @@ func TestRepairOfThePrimaryKeepsRowsWhoseEqualKeysDifferInText(t *testing.T) {
 	}
 	cluster.MustRun("repair", "--from", "cloud-a")
 	cluster.RequireMatch()
-	if rowCount := pgtest.QueryValue[int](t, cluster.GetDSN(0, "onprem"), "SELECT count(*) FROM item WHERE scale(id) = 1"); rowCount != 1500 {
+	rowCount := pgtest.QueryValue[int](t, cluster.GetDSN(0, "onprem"), "SELECT count(*) FROM item WHERE scale(id) = 1")
+	if rowCount != 1500 {
 		t.Errorf("the primary has %d rows of the donor, expected 1500", rowCount)
 	}
 }
@@ -48,7 +49,10 @@ func TestRepairOfThePrimaryKeepsConcurrentWritesOfEqualKeys(t *testing.T) {
 	cluster.MustRun("repair", "--from", "cloud-a")
 	require.NoError(t, <-commitErr)
 	cluster.WaitForMatch()
-	require.Equal(t, "(1.00,7)", pgtest.QueryValue[string](t, cluster.GetDSN(0, "onprem"), "SELECT string_agg(item::text, ' ') FROM item"))
+	require.Equal(
+		t, "(1.00,7)",
+		pgtest.QueryValue[string](t, cluster.GetDSN(0, "onprem"), "SELECT string_agg(item::text, ' ') FROM item"),
+	)
 }
 
 func TestRepairOfRowsThatViolateACheckConstraint(t *testing.T) {
@@ -65,7 +69,8 @@ func TestRepairOfRowsThatViolateACheckConstraint(t *testing.T) {
 	cluster.RequireMatch()
 
 	cluster.WriteBypassingFence(0, "cloud-b", "UPDATE parcel SET weight = 7; ALTER TABLE parcel ADD CHECK (weight > 1)")
-	if result := cluster.Run("repair", "--timeout", "1m").RequireExit(t, harness.ExitFailure); !strings.Contains(result.Stderr, "rejects 1 of the primary's rows") {
+	result := cluster.Run("repair", "--timeout", "1m").RequireExit(t, harness.ExitFailure)
+	if !strings.Contains(result.Stderr, "rejects 1 of the primary's rows") {
 		t.Errorf("the error does not name the rejected row: %s", result)
 	}
 	requireOpenMismatches(t, cluster, "cloud-b public.parcel 1 different")

@@ -46,7 +46,9 @@ var archiveDamages = []struct {
 		olderContent := file.ReadContent()
 		pgtest.Exec(t, cluster.GetDSN(0, "onprem"), "UPDATE archive SET label = label WHERE id > 400")
 		cluster.RequireMatch()
-		file.ModifyContent(func(content []byte) { copy(filedamage.GetPage(content, 4), filedamage.GetPage(olderContent, 4)) })
+		file.ModifyContent(func(content []byte) {
+			copy(filedamage.GetPage(content, 4), filedamage.GetPage(olderContent, 4))
+		})
 	}},
 	{"unreadable page", func(t *testing.T, cluster *harness.Cluster, site string) {
 		filedamage.FindHeap(t, cluster, site, "archive").ModifyContent(func(content []byte) {
@@ -71,7 +73,8 @@ func TestRepairOfStorageDamage(t *testing.T) {
 				damage.inject(t, cluster, site)
 				cluster.Run("scrub").RequireExit(t, harness.ExitMismatch)
 				if site == "onprem" {
-					requireStdout(t, cluster.Run("repair").RequireExit(t, harness.ExitRefused), "the primary is damaged")
+					requireStdout(t, cluster.Run("repair").RequireExit(t, harness.ExitRefused),
+						"the primary is damaged")
 					cluster.Run("repair", "--from", "onprem").RequireExit(t, harness.ExitRefused)
 				}
 				cluster.MustRun("repair", "--from", "cloud-c", "--timeout", "1m")
@@ -104,9 +107,13 @@ func requireArchiveDigest(t *testing.T, cluster *harness.Cluster, expectedDigest
 
 func TestDamageThatStopsTheApplierIsRepairedAutomatically(t *testing.T) {
 	t.Parallel()
-	cluster := harness.StartVerified(t, harness.Options{InitSQL: archiveSchema, Arguments: []string{"--initdb-argument=--data-checksums"}})
+	cluster := harness.StartVerified(t, harness.Options{
+		InitSQL: archiveSchema, Arguments: []string{"--initdb-argument=--data-checksums"},
+	})
 	expectedDigest := pgtest.QueryValue[string](t, cluster.GetDSN(0, "onprem"), archiveDigestSQL)
-	filedamage.FindHeap(t, cluster, "cloud-b", "archive").ModifyContent(func(content []byte) { filedamage.FindText(t, content, "label-700.")[0] ^= 1 })
+	filedamage.FindHeap(t, cluster, "cloud-b", "archive").ModifyContent(func(content []byte) {
+		filedamage.FindText(t, content, "label-700.")[0] ^= 1
+	})
 	pgtest.Exec(t, cluster.GetDSN(0, "onprem"), "UPDATE archive SET label = label WHERE id = 700")
 	cluster.WaitForMatch()
 	requireArchiveDigest(t, cluster, expectedDigest)
@@ -119,7 +126,9 @@ func TestDamageThatStoppedTheApplierNeverMatches(t *testing.T) {
 	cluster := harness.StartVerified(t, harness.Options{InitSQL: archiveSchema, Arguments: []string{
 		"--initdb-argument=--data-checksums", "--set=repair.mode=manual", "--set=repair.max_rewrite_size=1B",
 	}})
-	filedamage.FindHeap(t, cluster, "cloud-b", "archive").ModifyContent(func(content []byte) { filedamage.FindText(t, content, "label-700.")[0] ^= 1 })
+	filedamage.FindHeap(t, cluster, "cloud-b", "archive").ModifyContent(func(content []byte) {
+		filedamage.FindText(t, content, "label-700.")[0] ^= 1
+	})
 	pgtest.Exec(t, cluster.GetDSN(0, "onprem"), "UPDATE archive SET label = label WHERE id = 700")
 	cluster.Verify().RequireExit(t, harness.ExitMismatch)
 }
@@ -138,7 +147,11 @@ func TestRepairOfKeysThatDamageMadeInvalidOrDuplicate(t *testing.T) {
 		cluster.MustRun("repair", "--from", "cloud-c", "--timeout", "1m")
 		cluster.RequireMatch()
 		cluster.RequireIdenticalCopies()
-		require.Equal(t, 9, pgtest.QueryValue[int](t, cluster.GetDSN(0, site), "SELECT count(*) FROM port WHERE name = format('port-%s.', berth_count)"))
+		require.Equal(
+			t, 9,
+			pgtest.QueryValue[int](t, cluster.GetDSN(0, site),
+				"SELECT count(*) FROM port WHERE name = format('port-%s.', berth_count)"),
+		)
 	}
 }
 

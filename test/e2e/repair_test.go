@@ -21,11 +21,13 @@ func requireOpenMismatches(t *testing.T, cluster *harness.Cluster, expected ...s
 	var actual []string
 	for _, mismatch := range cluster.ListMismatches() {
 		if !mismatch.IsRepaired {
-			actual = append(actual, fmt.Sprintf("%s %s %s %s", mismatch.Site, mismatch.Table, mismatch.Key["id"], mismatch.Kind))
+			actual = append(actual, fmt.Sprintf("%s %s %s %s",
+				mismatch.Site, mismatch.Table, mismatch.Key["id"], mismatch.Kind))
 		}
 	}
 	slices.Sort(actual)
-	if slices.Sort(expected); !slices.Equal(actual, expected) {
+	slices.Sort(expected)
+	if !slices.Equal(actual, expected) {
 		t.Fatalf("open mismatches are %q, expected %q", actual, expected)
 	}
 }
@@ -53,14 +55,16 @@ func TestManualRepairNamesQuarantinesAndAuditsRows(t *testing.T) {
 		DELETE FROM reading WHERE ctid = (SELECT min(ctid) FROM reading WHERE value = 1);
 		INSERT INTO reading VALUES (3, '[]')`)
 	cluster.Verify().RequireExit(t, harness.ExitMismatch)
-	requireOpenMismatches(t, cluster, "cloud-b public.account 1 different", "cloud-b public.account 2 missing", "cloud-b public.account 500 extra",
+	requireOpenMismatches(t, cluster, "cloud-b public.account 1 different", "cloud-b public.account 2 missing",
+		"cloud-b public.account 500 extra",
 		"cloud-b public.reading  missing", "cloud-b public.reading  extra")
 
 	var list struct{ Mismatches []struct{ ID, Kind string } }
 	cluster.MustRun("mismatches", "--json").DecodeJSON(t, &list)
 	for _, mismatch := range list.Mismatches {
 		if mismatch.Kind == "different" {
-			requireStdout(t, cluster.MustRun("mismatches", "show", mismatch.ID), "Key id=1", "Differing columns note Position", "Found by wal", "State open")
+			requireStdout(t, cluster.MustRun("mismatches", "show", mismatch.ID), "Key id=1",
+				"Differing columns note Position", "Found by wal", "State open")
 		}
 	}
 	requireStdout(t, cluster.Run("repair", "--from", "cloud-b").RequireExit(t, harness.ExitRefused), "outvoted")
@@ -77,13 +81,18 @@ func TestManualRepairNamesQuarantinesAndAuditsRows(t *testing.T) {
 		}
 		quarantinedCodes = append(quarantinedCodes, row.Values.ID+":"+row.Values.Code)
 	}
-	if slices.Sort(quarantinedCodes); !slices.Equal(quarantinedCodes, []string{"1:code1", "500:code2"}) {
+	slices.Sort(quarantinedCodes)
+	if !slices.Equal(quarantinedCodes, []string{"1:code1", "500:code2"}) {
 		t.Errorf("the quarantine holds %q, expected rows 1 and 500", quarantinedCodes)
 	}
-	harness.WaitUntil(t, "the audit log has the repair", func() bool { return strings.Contains(cluster.MustRun("audit").Stdout, "rows=5") })
+	harness.WaitUntil(t, "the audit log has the repair", func() bool {
+		return strings.Contains(cluster.MustRun("audit").Stdout, "rows=5")
+	})
 
 	cluster.CutOver("cloud-a")
-	harness.WaitUntil(t, "the new primary lists the earlier mismatches", func() bool { return len(cluster.ListMismatches()) == 5 })
+	harness.WaitUntil(t, "the new primary lists the earlier mismatches", func() bool {
+		return len(cluster.ListMismatches()) == 5
+	})
 	cluster.WriteBypassingFence(0, "onprem", "DELETE FROM account WHERE id = 7")
 	requireOpenMismatches(t, cluster, "onprem public.account 7 missing")
 	cluster.MustRun("resync", "--site", "onprem", "--table", "public.account")
@@ -95,7 +104,9 @@ func TestAutomaticRepairOfHotRowsSurvivesRestarts(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartVerified(t, harness.Options{Settings: []string{"repair.rate=512KiB"}})
 	load := cluster.StartLoad(300)
-	cluster.WriteBypassingFence(0, "cloud-b", "SET session_replication_role = replica; DELETE FROM shipment; UPDATE document SET content = reverse(content)")
+	cluster.WriteBypassingFence(0,
+		"cloud-b",
+		"SET session_replication_role = replica; DELETE FROM shipment; UPDATE document SET content = reverse(content)")
 	for _, node := range []string{"cloud-b-0", "onprem-0"} {
 		harness.WaitUntil(t, "the repair has begun", func() bool {
 			return pgtest.QueryValue[bool](t, cluster.GetDSN(0, "cloud-b"), "SELECT count(*) > 1000 FROM shipment")
@@ -122,7 +133,8 @@ func TestAutomaticRepairOfHotRowsSurvivesRestarts(t *testing.T) {
 func TestOutvotedPrimaryWaitsForTheOperator(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartVerified(t, harness.Options{
-		Settings: manualRepairSettings, InitSQL: "CREATE TABLE item (id int PRIMARY KEY, price int); INSERT INTO item VALUES (1, 10), (2, 20)",
+		Settings: manualRepairSettings,
+		InitSQL:  "CREATE TABLE item (id int PRIMARY KEY, price int); INSERT INTO item VALUES (1, 10), (2, 20)",
 	})
 	for _, site := range harness.Sites[1:] {
 		cluster.WriteBypassingFence(0, site, "UPDATE item SET price = 11 WHERE id = 1")
@@ -132,7 +144,8 @@ func TestOutvotedPrimaryWaitsForTheOperator(t *testing.T) {
 	requireStdout(t, cluster.Run("repair").RequireExit(t, harness.ExitRefused), "the primary is the outlier")
 	cluster.MustRun("repair", "--from", "onprem")
 	cluster.RequireMatch()
-	if price := pgtest.QueryValue[int](t, cluster.GetDSN(0, "cloud-c"), "SELECT price FROM item WHERE id = 1"); price != 10 {
+	price := pgtest.QueryValue[int](t, cluster.GetDSN(0, "cloud-c"), "SELECT price FROM item WHERE id = 1")
+	if price != 10 {
 		t.Errorf("price = %d, expected the primary's 10", price)
 	}
 	requireStdout(t, cluster.MustRun("audit"), "donor_override")
@@ -150,7 +163,8 @@ func TestResyncAfterLostSlotMovesOnlyDifferingRows(t *testing.T) {
 	load.WaitForCommits(200)
 	harness.WaitUntil(t, "the log's slot is dropped", func() bool {
 		return pgtest.QueryValue[bool](t, cluster.GetDSN(0, "onprem"),
-			"SELECT count(pg_drop_replication_slot(slot_name)) > 0 FROM pg_replication_slots WHERE slot_name LIKE 'lagproof_log%' AND NOT active")
+			"SELECT count(pg_drop_replication_slot(slot_name)) > 0 FROM pg_replication_slots WHERE slot_name LIKE "+
+				"'lagproof_log%' AND NOT active")
 	})
 	for _, node := range []string{"onprem-0", "onprem-0-standby"} {
 		cluster.InjectFault("start", node)
@@ -160,7 +174,8 @@ func TestResyncAfterLostSlotMovesOnlyDifferingRows(t *testing.T) {
 	if mismatches := cluster.ListMismatches(); len(mismatches) > 0 {
 		t.Errorf("the resync raised %d false alarms, such as %+v", len(mismatches), mismatches[0])
 	}
-	if version := pgtest.QueryValue[int64](t, cluster.GetDSN(0, "cloud-b"), oldestVersionSQL); version != copiedVersion {
+	version := pgtest.QueryValue[int64](t, cluster.GetDSN(0, "cloud-b"), oldestVersionSQL)
+	if version != copiedVersion {
 		t.Errorf("the oldest row version changed from %d to %d, so the table was recopied", copiedVersion, version)
 	}
 }

@@ -30,12 +30,15 @@ func failOverAndRebuildIndex(t *testing.T, cluster *harness.Cluster) {
 // match as the base of its next localization.
 func TestDifferenceThatAFailoverRestoresIsLocalized(t *testing.T) {
 	t.Parallel()
-	cluster := harness.StartVerified(t, harness.Options{Settings: []string{"repair.mode=manual"}, Variables: []string{"shipments=500"}})
+	cluster := harness.StartVerified(t, harness.Options{
+		Settings: []string{"repair.mode=manual"}, Variables: []string{"shipments=500"},
+	})
 	cluster.WriteBypassingFence(0, "cloud-a", "UPDATE shipment SET weight_kg = weight_kg + 1 WHERE id = 1")
 	cluster.Verify().RequireExit(t, harness.ExitMismatch)
 
 	cluster.InjectFault("kill", "cloud-a-0-standby", "--only=database")
-	cluster.WriteBypassingFence(0, "cloud-a", "SET synchronous_commit = local; UPDATE shipment SET weight_kg = weight_kg - 1 WHERE id = 1")
+	cluster.WriteBypassingFence(0,
+		"cloud-a", "SET synchronous_commit = local; UPDATE shipment SET weight_kg = weight_kg - 1 WHERE id = 1")
 	cluster.RequireMatch()
 	cluster.RequireMatch()
 
@@ -50,17 +53,21 @@ func TestDifferenceThatAFailoverRestoresIsLocalized(t *testing.T) {
 func TestDifferencesThatAFailoverRemovesAreClosed(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartVerified(t, harness.Options{
-		InitSQL:  "CREATE TABLE item (id integer PRIMARY KEY, amount integer); INSERT INTO item SELECT generate_series(1, 30000), 0;",
+		InitSQL: "CREATE TABLE item (id integer PRIMARY KEY, amount integer); " +
+			"INSERT INTO item SELECT generate_series(1, 30000), 0;",
 		Settings: []string{"repair.mode=manual", "verify.checkpoint_interval=1h"},
 	})
 	hasOpenMismatch := func() bool {
-		return slices.ContainsFunc(cluster.ListMismatches(), func(mismatch harness.Mismatch) bool { return !mismatch.IsRepaired })
+		return slices.ContainsFunc(cluster.ListMismatches(), func(mismatch harness.Mismatch) bool {
+			return !mismatch.IsRepaired
+		})
 	}
 	for _, condition := range []string{"id = 1", "true"} {
 		cluster.InjectFault("kill", "cloud-a-0-standby", "--only=database")
 		cluster.RequireMatch()
 		cluster.InjectFault("bandwidth", "cloud-a", "5KB", "--direction=out")
-		cluster.WriteBypassingFence(0, "cloud-a", "SET synchronous_commit = local; UPDATE item SET amount = 1 WHERE "+condition)
+		cluster.WriteBypassingFence(0,
+			"cloud-a", "SET synchronous_commit = local; UPDATE item SET amount = 1 WHERE "+condition)
 		cluster.Verify().RequireExit(t, harness.ExitMismatch)
 		harness.WaitUntil(t, "a difference is localized", hasOpenMismatch)
 

@@ -13,7 +13,9 @@ import (
 
 func TestReportsAreSignedAndAnswerForTablesAndPositions(t *testing.T) {
 	t.Parallel()
-	cluster := harness.StartVerified(t, harness.Options{Settings: []string{"repair.mode=manual", "schema.exclude=[public.cache]"}, InitSQL: `
+	cluster := harness.StartVerified(t, harness.Options{Settings: []string{
+		"repair.mode=manual", "schema.exclude=[public.cache]",
+	}, InitSQL: `
 		CREATE TABLE bill (id int PRIMARY KEY); INSERT INTO bill SELECT generate_series(1, 30);
 		CREATE TABLE rate (id int PRIMARY KEY); INSERT INTO rate SELECT generate_series(1, 12);
 		CREATE UNLOGGED TABLE cache (id int);`})
@@ -24,7 +26,9 @@ func TestReportsAreSignedAndAnswerForTablesAndPositions(t *testing.T) {
 		return document.Report
 	}
 	matching := runReport(harness.ExitSuccess)
-	if shard := matching.Shards[0]; len(shard.Copies) != 4 || shard.Copies[3].RowCount != 42 || len(shard.Tables) != 2 || matching.Excluded[0] != "public.cache" {
+	shard := matching.Shards[0]
+	if len(shard.Copies) != 4 || shard.Copies[3].RowCount != 42 || len(shard.Tables) != 2 ||
+		matching.Excluded[0] != "public.cache" {
 		t.Fatalf("report = %+v, expected 4 copies of 42 rows in 2 tables, and the exclusion", matching)
 	}
 
@@ -43,13 +47,17 @@ func TestReportsAreSignedAndAnswerForTablesAndPositions(t *testing.T) {
 	cluster.Run("report", "--cutover").RequireExit(t, harness.ExitRefused)
 
 	cluster.CutOver("cloud-a")
-	if evidence := runReport(harness.ExitSuccess, "--cutover"); evidence.Cutover.TargetSite != "cloud-a" || len(evidence.Shards[0].Tables) != 2 {
+	evidence := runReport(harness.ExitSuccess, "--cutover")
+	if evidence.Cutover.TargetSite != "cloud-a" || len(evidence.Shards[0].Tables) != 2 {
 		t.Errorf("cutover report = %+v, expected the target cloud-a and 2 tables", evidence)
 	}
-	pagePath, publicKey := filepath.Join(t.TempDir(), "cutover.html"), strings.TrimSpace(cluster.MustRun("report", "key").Stdout)
+	pagePath, publicKey := filepath.Join(t.TempDir(), "cutover.html"), strings.TrimSpace(cluster.MustRun(
+		"report", "key",
+	).Stdout)
 	cluster.MustRun("report", "--cutover", "--output", pagePath)
 	checkOffline := func() harness.Result {
-		return harness.RunProgram(t.Context(), harness.GetBinaryPath(), "report", "check", pagePath, "--public-key", publicKey)
+		return harness.RunProgram(t.Context(), harness.GetBinaryPath(), "report", "check", pagePath,
+			"--public-key", publicKey)
 	}
 	checkOffline().RequireExit(t, harness.ExitSuccess)
 	page, err := os.ReadFile(pagePath)

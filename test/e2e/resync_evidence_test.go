@@ -29,11 +29,14 @@ const (
 		SELECT md5(string_agg(content, '' ORDER BY content)) FROM (
 			SELECT invoice::text FROM invoice UNION ALL SELECT rate::text FROM rate UNION ALL SELECT event::text FROM event
 			UNION ALL SELECT draft::text FROM draft) AS stored (content)`
-	dropLogSlotSQL = "SELECT count(pg_drop_replication_slot(slot_name)) > 0 FROM pg_replication_slots WHERE slot_name ^@ 'lagproof_log' AND NOT active"
+	dropLogSlotSQL = "SELECT count(pg_drop_replication_slot(slot_name)) > 0 FROM pg_replication_slots WHERE " +
+		"slot_name ^@ 'lagproof_log' AND NOT active"
 )
 
 func startWithGapSchema(t *testing.T) *harness.Cluster {
-	cluster := harness.StartVerified(t, harness.Options{InitSQL: gapSchema, Arguments: []string{"--postgres-bin", pgtest.GetBinDirectory(t, 15)}})
+	cluster := harness.StartVerified(t, harness.Options{
+		InitSQL: gapSchema, Arguments: []string{"--postgres-bin", pgtest.GetBinDirectory(t, 15)},
+	})
 	flushIndexes(cluster)
 	return cluster
 }
@@ -56,7 +59,9 @@ func runWithoutLogStores(cluster *harness.Cluster, action func()) {
 }
 
 func dropLogSlot(t *testing.T, cluster *harness.Cluster) {
-	harness.WaitUntil(t, "the log's slot is dropped", func() bool { return pgtest.QueryValue[bool](t, cluster.GetDSN(0, "onprem"), dropLogSlotSQL) })
+	harness.WaitUntil(t, "the log's slot is dropped", func() bool {
+		return pgtest.QueryValue[bool](t, cluster.GetDSN(0, "onprem"), dropLogSlotSQL)
+	})
 }
 
 func requireGapDigest(t *testing.T, cluster *harness.Cluster, expectedDigest string) {
@@ -67,7 +72,8 @@ func requireGapDigest(t *testing.T, cluster *harness.Cluster, expectedDigest str
 	}
 }
 
-// waitForMismatches waits until the mismatches with the given resolution are expected, each as "SITE TABLE KIND" with its count.
+// waitForMismatches waits until the mismatches with the given resolution are expected, each as "SITE TABLE KIND" with
+// its count.
 func waitForMismatches(t *testing.T, cluster *harness.Cluster, resolution string, expected map[string]int) {
 	t.Helper()
 	var actual map[string]int
@@ -119,9 +125,11 @@ func TestResyncAcceptsOnlyWhatAWriteInTheGapExplains(t *testing.T) {
 				execute("DELETE FROM invoice WHERE id = 800; UPDATE invoice SET is_paid = true WHERE id = 801")
 				expectedDigest = pgtest.QueryValue[string](t, cluster.GetDSN(0, "onprem"), gapDigestSQL)
 				for _, table := range []string{"invoice", "rate", "event"} {
-					expectedMismatches["onprem public."+table+" missing"] = pgtest.QueryValue[int](t, cluster.GetDSN(0, "onprem"), fmt.Sprintf(firstPageCountSQL, table))
+					expectedMismatches["onprem public."+table+" missing"] = pgtest.QueryValue[int](t,
+						cluster.GetDSN(0, "onprem"), fmt.Sprintf(firstPageCountSQL, table))
 					filedamage.FindHeap(t, cluster, "onprem", table).ModifyContent(func(content []byte) {
-						if clear(filedamage.GetPage(content, 0)); table == "invoice" {
+						clear(filedamage.GetPage(content, 0))
+						if table == "invoice" {
 							filedamage.FindText(t, content, "note-500.")[0] ^= 1
 						}
 					})
@@ -176,7 +184,9 @@ func TestRowsThatMayBeDeletedAreRestoredOnlyOnRequest(t *testing.T) {
 			t.Parallel()
 			cluster := startWithGapSchema(t)
 			dsn := cluster.GetDSN(0, "onprem")
-			countRows := func(source string) int { return pgtest.QueryValue[int](t, dsn, "SELECT count(*) FROM "+source) }
+			countRows := func(source string) int {
+				return pgtest.QueryValue[int](t, dsn, "SELECT count(*) FROM "+source)
+			}
 			expectedMismatches := map[string]int{}
 			runWithoutLogStores(cluster, func() {
 				for _, table := range []string{"rate", "event"} {
@@ -187,7 +197,10 @@ func TestRowsThatMayBeDeletedAreRestoredOnlyOnRequest(t *testing.T) {
 				}
 				cluster.InjectFault("kill", "onprem-0", "--only", "process")
 				dropLogSlot(t, cluster)
-				pgtest.Exec(t, dsn, "DELETE FROM rate WHERE id BETWEEN 901 AND 903; DELETE FROM event WHERE id BETWEEN 901 AND 903")
+				pgtest.Exec(
+					t, dsn,
+					"DELETE FROM rate WHERE id BETWEEN 901 AND 903; DELETE FROM event WHERE id BETWEEN 901 AND 903",
+				)
 				if losesIndex {
 					cluster.InjectFault("wipe", "onprem-0", "--only", "process")
 				}
@@ -195,9 +208,12 @@ func TestRowsThatMayBeDeletedAreRestoredOnlyOnRequest(t *testing.T) {
 			waitForMismatches(t, cluster, "", expectedMismatches)
 			refusal := cluster.Run("repair", "--from", "cloud-b", "--timeout", "1m").RequireExit(t, harness.ExitRefused)
 			requireStdout(t, refusal, "may have deleted")
-			require.Zero(t, countRows("rate WHERE id BETWEEN 901 AND 903")+countRows("event WHERE id BETWEEN 901 AND 903"))
+			require.Zero(
+				t, countRows("rate WHERE id BETWEEN 901 AND 903")+countRows("event WHERE id BETWEEN 901 AND 903"),
+			)
 
-			cluster.MustRun("repair", "--from", "cloud-b", "--table", "public.event", "--restore-deleted", "--site", "onprem")
+			cluster.MustRun("repair",
+				"--from", "cloud-b", "--table", "public.event", "--restore-deleted", "--site", "onprem")
 			cluster.MustRun("repair", "--from", "onprem", "--timeout", "1m")
 			require.Equal(t, 1000, countRows("event"))
 			require.Equal(t, 1000-expectedMismatches["onprem public.rate missing"], countRows("rate"))
@@ -212,18 +228,28 @@ func TestDeleteWithoutItsWALNeedsAcceptance(t *testing.T) {
 	dsn := cluster.GetDSN(0, "onprem")
 	runWithoutLogStores(cluster, func() {
 		dropLogSlot(t, cluster)
-		pgtest.Exec(t, dsn, "DELETE FROM invoice WHERE id <= 3; UPDATE invoice SET is_paid = true WHERE id = 4; INSERT INTO invoice VALUES (2000)")
+		pgtest.Exec(
+			t, dsn,
+			"DELETE FROM invoice WHERE id <= 3; UPDATE invoice SET is_paid = true WHERE id = 4; "+
+				"INSERT INTO invoice VALUES (2000)",
+		)
 		segment := pgtest.QueryValue[string](t, dsn, "SELECT pg_walfile_name(pg_switch_wal())")
 		harness.WaitUntil(t, "the server has removed the WAL of the writes", func() bool {
 			pgtest.Exec(t, dsn, "CHECKPOINT")
-			_, err := os.Stat(filepath.Join(cluster.GetEndpoints().Shards[0].Copies["onprem"].DataDirectory, "pg_wal", segment))
+			_, err := os.Stat(filepath.Join(
+				cluster.GetEndpoints().Shards[0].Copies["onprem"].DataDirectory, "pg_wal", segment,
+			))
 			return os.IsNotExist(err)
 		})
 	})
-	expectedDigest, expectedMismatches := pgtest.QueryValue[string](t, dsn, gapDigestSQL), map[string]int{"onprem public.invoice missing": 3}
+	expectedDigest, expectedMismatches := pgtest.QueryValue[string](t, dsn, gapDigestSQL), map[string]int{
+		"onprem public.invoice missing": 3,
+	}
 	waitForMismatches(t, cluster, "", expectedMismatches)
 	requireStdout(t, cluster.Run("repair").RequireExit(t, harness.ExitRefused), "no write in the gap")
-	require.Equal(t, 3, pgtest.QueryValue[int](t, cluster.GetDSN(0, "cloud-a"), "SELECT count(*) FROM invoice WHERE id <= 3"))
+	require.Equal(
+		t, 3, pgtest.QueryValue[int](t, cluster.GetDSN(0, "cloud-a"), "SELECT count(*) FROM invoice WHERE id <= 3"),
+	)
 	cluster.MustRun("repair", "--from", "onprem", "--timeout", "1m")
 	requireGapDigest(t, cluster, expectedDigest)
 	waitForMismatches(t, cluster, "accepted", expectedMismatches)
@@ -241,7 +267,9 @@ func TestMismatchEndsAsRepairedOnlyThroughARepair(t *testing.T) {
 
 	// The replica that is cut off receives the application's update together with the request to preserve its row.
 	cluster.InjectFault("partition", "cloud-b")
-	filedamage.FindHeap(t, cluster, "onprem", "invoice").ModifyContent(func(content []byte) { filedamage.FindText(t, content, "note-7.")[0] ^= 1 })
+	filedamage.FindHeap(t, cluster, "onprem", "invoice").ModifyContent(func(content []byte) {
+		filedamage.FindText(t, content, "note-7.")[0] ^= 1
+	})
 	cluster.Run("scrub", "--site", "onprem").RequireExit(t, harness.ExitMismatch)
 	expectedMismatches := map[string]int{"onprem public.invoice different": 1}
 	waitForMismatches(t, cluster, "", expectedMismatches)
@@ -253,7 +281,8 @@ func TestMismatchEndsAsRepairedOnlyThroughARepair(t *testing.T) {
 		require.Contains(t, cluster.MustRun("quarantine", "export", "--site", site).Stdout, `"note":"note-7."`, site)
 	}
 	cluster.Run("cutover", "--to", "cloud-a", "--dry-run", "--timeout", "2s").RequireExit(t, harness.ExitRefused)
-	requireStdout(t, cluster.Run("repair", "--from", "cloud-a").RequireExit(t, harness.ExitRefused), "--accept-overwritten")
+	requireStdout(t, cluster.Run("repair", "--from", "cloud-a").RequireExit(t, harness.ExitRefused),
+		"--accept-overwritten")
 	requireStdout(t, cluster.MustRun("repair", "--accept-overwritten"), "accepted rows: 1")
 	waitForMismatches(t, cluster, "accepted", expectedMismatches)
 	requireStdout(t, cluster.MustRun("audit"), "accept_overwritten")

@@ -68,7 +68,10 @@ func TestRunMigratesExistingServersAndResumes(t *testing.T) {
 		CREATE ROLE billing LOGIN PASSWORD 'billing-password';
 		GRANT ALL ON invoice, invoice_id_seq TO billing`)
 	directory := newOperatorDirectory(t)
-	arguments := []string{"run", "--durability", "single_disk", "--source", source + "&search_path=app", "--target", targets[0], targets[1]}
+	arguments := []string{
+		"run", "--durability", "single_disk", "--source", source + "&search_path=app", "--target", targets[0],
+		targets[1],
+	}
 
 	stop := directory.startCommand(arguments...)
 	directory.waitForMatch()
@@ -87,7 +90,9 @@ func TestRunMigratesExistingServersAndResumes(t *testing.T) {
 	require.NoError(t, err)
 	gatewayURL.User = url.UserPassword("billing", "billing-password")
 	gatewayURL.Host = configuration.SelectNodes(config.RoleGateway, "", "onprem")[0].GatewayAddress
-	require.Equal(t, 5001, pgtest.QueryValue[int](t, gatewayURL.String(), `INSERT INTO invoice (amount) VALUES (1) RETURNING id`))
+	require.Equal(
+		t, 5001, pgtest.QueryValue[int](t, gatewayURL.String(), `INSERT INTO invoice (amount) VALUES (1) RETURNING id`),
+	)
 	directory.waitForMatch()
 	for _, target := range targets {
 		require.NoError(t, oracle.CompareTables(t.Context(), source, target))
@@ -104,7 +109,8 @@ func TestRunContinuesWithoutAReaderOfItsOutput(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, reader.Close())
 	directory := newOperatorDirectory(t)
-	command := exec.Command(harness.GetBinaryPath(), "run", "--config", directory.configPath, "--durability", "single_disk", "--source", source, "--target", target)
+	command := exec.Command(harness.GetBinaryPath(), "run", "--config", directory.configPath,
+		"--durability", "single_disk", "--source", source, "--target", target)
 	command.Stdout, command.Stderr = writer, writer
 	require.NoError(t, command.Start())
 	t.Cleanup(func() {
@@ -130,11 +136,15 @@ func TestRefusedRunChangesNothingAndAcceptsOtherFlags(t *testing.T) {
 	t.Parallel()
 	source, target := pgtest.Start(t, pgtest.WithSetting("wal_level", "replica")).DSN(), pgtest.Start(t).DSN()
 	directory := newOperatorDirectory(t)
-	require.Contains(t, directory.requireExit(harness.ExitRefused, "run", "--source", source, "--target", target).Stderr, "wal_level")
+	require.Contains(
+		t, directory.requireExit(harness.ExitRefused, "run", "--source", source, "--target", target).Stderr,
+		"wal_level",
+	)
 	require.False(t, pgtest.QueryValue[bool](t, source, `SELECT to_regnamespace('lagproof') IS NOT NULL`))
 	require.NoFileExists(t, directory.configPath)
 
-	directory.requireExit(harness.ExitSuccess, "init", "--source", source, "--target", target, "--durability", "single_disk")
+	directory.requireExit(harness.ExitSuccess, "init", "--source", source, "--target", target,
+		"--durability", "single_disk")
 	directory.requireExit(harness.ExitRefused, "run")
 	require.Contains(t, directory.requireExit(harness.ExitFailure, "status").Stderr, "no node answers")
 }
@@ -153,7 +163,8 @@ func TestTwoMigrationsShareServersButNoDatabase(t *testing.T) {
 	for _, pair := range [][2]string{{stagingDSN, target.DSN()}, {stagingDSN, source.DSN()}, {source.DSN(), emptyDSN}} {
 		second := newOperatorDirectory(t)
 		ctx, cancel := context.WithTimeout(t.Context(), harness.Timeout)
-		refusal := second.runCommand(ctx, "run", "--durability", "single_disk", "--source", pair[0], "--target", pair[1])
+		refusal := second.runCommand(ctx, "run", "--durability", "single_disk",
+			"--source", pair[0], "--target", pair[1])
 		cancel()
 		require.Contains(t, refusal.RequireExit(t, harness.ExitRefused).Stderr, "the database is another copy")
 	}
@@ -162,7 +173,9 @@ func TestTwoMigrationsShareServersButNoDatabase(t *testing.T) {
 	second.startCommand("run", "--durability", "single_disk", "--source", stagingDSN, "--target", emptyDSN)
 	second.waitForMatch()
 	first.requireExit(harness.ExitSuccess, "verify")
-	require.Equal(t, 2, pgtest.QueryValue[int](t, source.DSN(), "SELECT count(DISTINCT database) FROM pg_replication_slots"))
+	require.Equal(
+		t, 2, pgtest.QueryValue[int](t, source.DSN(), "SELECT count(DISTINCT database) FROM pg_replication_slots"),
+	)
 	requireGeneration(t, target.DSN(), 1)
 }
 
@@ -171,11 +184,13 @@ func TestInitRefusesInvalidArgumentsAndWritesNothing(t *testing.T) {
 	const source, target = "postgres://dba:hunter2@127.0.0.1:1/billing", "postgres://dba@127.0.0.1:2/billing"
 	directory := newOperatorDirectory(t)
 	for expectedMessage, arguments := range map[string][]string{
-		"found 1 and 0":              {"--source", source},
-		"is given twice":             {"--source", source, "--target", source},
-		"invalid connection string":  {"--source", "postgres://dba:hunter2@127.0.0.1:port/billing", "--target", target},
-		"invalid port":               {"--source", "host=127.0.0.1 password = hunter2 port=none", "--target", target},
-		"found a JDBC URL":           {"--source", "jdbc:postgresql://127.0.0.1:1/billing?password=hunter2", "--target", target},
+		"found 1 and 0":             {"--source", source},
+		"is given twice":            {"--source", source, "--target", source},
+		"invalid connection string": {"--source", "postgres://dba:hunter2@127.0.0.1:port/billing", "--target", target},
+		"invalid port":              {"--source", "host=127.0.0.1 password = hunter2 port=none", "--target", target},
+		"found a JDBC URL": {
+			"--source", "jdbc:postgresql://127.0.0.1:1/billing?password=hunter2", "--target", target,
+		},
 		"--sites lists 1 names":      {"--source", source, "--target", target, "--sites", "paris"},
 		"hyphens or underscores":     {"--source", source, "--target", target, "--sites", "paris,../east"},
 		"one of synchronous_standby": {"--source", source, "--target", target, "--durability", "none"},
@@ -188,20 +203,26 @@ func TestInitRefusesInvalidArgumentsAndWritesNothing(t *testing.T) {
 		require.NoFileExists(t, directory.configPath)
 	}
 	directory.requireExit(harness.ExitSuccess, "init", "--source", source, "--target", target)
-	require.Contains(t, directory.requireExit(harness.ExitUsage, "init", "--source", target, "--target", source).Stderr, "already exists")
+	require.Contains(
+		t, directory.requireExit(harness.ExitUsage, "init", "--source", target, "--target", source).Stderr,
+		"already exists",
+	)
 }
 
 func TestNewConfigurationRefusesTheSecretsOfAnEarlierOne(t *testing.T) {
 	t.Parallel()
 	first := newOperatorDirectory(t)
-	first.requireExit(harness.ExitSuccess, "init", "--source", "postgres://127.0.0.1:1/staging", "--target", "postgres://127.0.0.1:2/staging")
+	first.requireExit(harness.ExitSuccess, "init", "--source", "postgres://127.0.0.1:1/staging",
+		"--target", "postgres://127.0.0.1:2/staging")
 	second := operatorDirectory{t: t, configPath: filepath.Join(filepath.Dir(first.configPath), "billing.yaml")}
 	for _, command := range []string{"init", "run"} {
-		refusal := second.requireExit(harness.ExitUsage, command, "--source", "postgres://127.0.0.1:1/billing", "--target", "postgres://127.0.0.1:2/billing")
+		refusal := second.requireExit(harness.ExitUsage, command, "--source",
+			"postgres://127.0.0.1:1/billing", "--target", "postgres://127.0.0.1:2/billing")
 		require.Contains(t, refusal.Stderr, "holds the secrets of an earlier configuration")
 		require.NoFileExists(t, second.configPath)
 	}
 	for flag, value := range map[string]string{"--first-port": "1", "--sites": "paris,east"} {
-		require.Contains(t, first.requireExit(harness.ExitUsage, "run", flag, value).Stderr, flag+" differs from the existing")
+		require.Contains(t, first.requireExit(harness.ExitUsage, "run", flag, value).Stderr,
+			flag+" differs from the existing")
 	}
 }

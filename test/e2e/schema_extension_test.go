@@ -33,7 +33,10 @@ func TestExtensionScriptTakesEffectOnce(t *testing.T) {
 
 	cluster := harness.StartVerified(t, harness.Options{
 		InitSQL: "CREATE TABLE purchase (id int PRIMARY KEY);", Settings: scenarioSettings,
-		Arguments: []string{"--postgres-bin", pgtest.GetBinDirectory(t, 18), "--postgres-setting", "extension_control_path=$system:" + controlPath},
+		Arguments: []string{
+			"--postgres-bin", pgtest.GetBinDirectory(t, 18), "--postgres-setting",
+			"extension_control_path=$system:" + controlPath,
+		},
 	})
 	runPsqlScript(t, cluster.GetGatewayDSN(0), `CREATE EXTENSION rate_card; INSERT INTO rate (price) VALUES (1), (2), (3);
 		BEGIN; INSERT INTO purchase VALUES (1);
@@ -41,6 +44,8 @@ func TestExtensionScriptTakesEffectOnce(t *testing.T) {
 		ALTER EXTENSION rate_card UPDATE TO '2'; UPDATE rate SET price = price + 1; CREATE EXTENSION IF NOT EXISTS rate_card;
 		INSERT INTO purchase VALUES (3); COMMIT;`)
 	requireMatchWithoutRepair(t, cluster)
-	require.Equal(t, []int{1, 101, 301}, pgtest.QueryValue[[]int](t, cluster.GetDSN(0, "cloud-a"), "SELECT array_agg(price ORDER BY price) FROM rate"))
-	require.Zero(t, pgtest.QueryValue[int](t, cluster.GetDSN(0, "cloud-a"), "SELECT count(*) FROM lagproof.ddl_failure"))
+	require.Equal(t, []int{1, 101, 301},
+		pgtest.QueryValue[[]int](t, cluster.GetDSN(0, "cloud-a"), "SELECT array_agg(price ORDER BY price) FROM rate"))
+	require.Zero(t, pgtest.QueryValue[int](t, cluster.GetDSN(0, "cloud-a"),
+		"SELECT count(*) FROM lagproof.ddl_failure"))
 }

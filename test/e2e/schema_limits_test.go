@@ -35,14 +35,16 @@ func TestStartRefusesUnreplicatedDataBeforeAnyChange(t *testing.T) {
 func TestExcludedObjectsAreListedAndLaterOnesBlockCutover(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartVerified(t, harness.Options{
-		InitSQL: unreplicatedDataSQL, Settings: []string{"schema.exclude=[public.thumbnail, pg_catalog.pg_largeobject]"},
+		InitSQL:  unreplicatedDataSQL,
+		Settings: []string{"schema.exclude=[public.thumbnail, pg_catalog.pg_largeobject]"},
 	})
 	gatewayDSN := cluster.GetGatewayDSN(0)
 	pgtest.Exec(t, gatewayDSN, `DELETE FROM thumbnail; TRUNCATE photo CASCADE; ALTER TABLE thumbnail ADD width int;
 		INSERT INTO photo VALUES (2); INSERT INTO thumbnail VALUES (2); CREATE UNLOGGED TABLE upload AS SELECT 1 AS id`)
 	cluster.RequireMatch()
 	require.Contains(t, cluster.MustRun("report", "--json").Stdout, "public.thumbnail")
-	require.Zero(t, pgtest.QueryValue[int](t, cluster.GetDSN(0, "cloud-a"), "SELECT count(width) + count(*) FROM thumbnail"))
+	require.Zero(t, pgtest.QueryValue[int](t, cluster.GetDSN(0, "cloud-a"),
+		"SELECT count(width) + count(*) FROM thumbnail"))
 	refusal := cluster.Run("cutover", "--to", "cloud-a", "--timeout", "5s").RequireExit(t, harness.ExitRefused)
 	require.Contains(t, refusal.Stdout+refusal.Stderr, "public.upload is unlogged")
 
@@ -55,7 +57,9 @@ func TestExcludedObjectsAreListedAndLaterOnesBlockCutover(t *testing.T) {
 func TestRewriteWithoutResentRowsIsAMismatchUntilRepaired(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartVerified(t, harness.Options{
-		InitSQL: "CREATE TABLE token (id int PRIMARY KEY, secret text); INSERT INTO token SELECT generate_series(1, 200)", Settings: []string{"repair.mode=manual"},
+		InitSQL: "CREATE TABLE token (id int PRIMARY KEY, secret text); " +
+			"INSERT INTO token SELECT generate_series(1, 200)",
+		Settings: []string{"repair.mode=manual"},
 	})
 	for _, statement := range []string{
 		"ALTER TABLE token ALTER secret TYPE text USING random()",
@@ -86,11 +90,14 @@ func TestAmbiguousEncodingsAreMismatches(t *testing.T) {
 	var setup, corruption strings.Builder
 	expectedTables := map[string]bool{}
 	for name, testCase := range cases {
-		fmt.Fprintf(&setup, "CREATE TABLE %s (id int %s, a %s, b %[3]s); INSERT INTO %[1]s VALUES %[4]s;", name, testCase.key, testCase.columnType, testCase.rows)
+		fmt.Fprintf(&setup, "CREATE TABLE %s (id int %s, a %s, b %[3]s); INSERT INTO %[1]s VALUES %[4]s;",
+			name, testCase.key, testCase.columnType, testCase.rows)
 		fmt.Fprintf(&corruption, "UPDATE %s SET %s;", name, testCase.corruption)
 		expectedTables["public."+name] = true
 	}
-	cluster := harness.StartVerified(t, harness.Options{InitSQL: setup.String(), Settings: []string{"repair.mode=manual"}})
+	cluster := harness.StartVerified(t, harness.Options{
+		InitSQL: setup.String(), Settings: []string{"repair.mode=manual"},
+	})
 	cluster.WriteBypassingFence(0, "cloud-b", corruption.String())
 	cluster.Verify().RequireExit(t, harness.ExitMismatch)
 

@@ -32,13 +32,16 @@ func TestMigrationUnderLoadToManagedTargets(t *testing.T) {
 	t.Parallel()
 	options := migrationOptions
 	options.ShardCount = 1
-	options.Arguments = append([]string{"--postgres-bin", pgtest.GetBinDirectory(t, 18), "--postgres-bin", "onprem:" + pgtest.GetBinDirectory(t, 15)},
+	options.Arguments = append([]string{
+		"--postgres-bin", pgtest.GetBinDirectory(t, 18), "--postgres-bin", "onprem:" + pgtest.GetBinDirectory(t, 15),
+	},
 		options.Arguments...)
 	cluster := harness.Start(t, options)
 	pgtest.Exec(t, cluster.GetDSN(0, "onprem"), applicationOwnerSQL)
 	for _, site := range harness.Sites[1:] {
 		pgtest.Exec(t, cluster.GetDSN(0, site), restrictNodeRoleSQL)
-		pgtest.Exec(t, cluster.GetDSN(0, site), "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE usename = 'lagproof'")
+		pgtest.Exec(t, cluster.GetDSN(0, site),
+			"SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE usename = 'lagproof'")
 	}
 
 	migrateUnderLoad(t, cluster, func(site string) {
@@ -50,11 +53,14 @@ func TestMigrationUnderLoadToManagedTargets(t *testing.T) {
 		cluster.RequireMatch()
 		acceptWhenNamed(t, cluster, "role:analyst:member_of:provider_iam")
 	})
-	require.False(t, pgtest.QueryValue[bool](t, cluster.GetDSN(0, "cloud-a"), "SELECT pg_has_role('lagproof', 'provider_iam', 'MEMBER')"))
+	require.False(t, pgtest.QueryValue[bool](t, cluster.GetDSN(0, "cloud-a"),
+		"SELECT pg_has_role('lagproof', 'provider_iam', 'MEMBER')"))
 }
 
 func acceptWhenNamed(t *testing.T, cluster *harness.Cluster, name string) {
 	t.Helper()
-	harness.WaitUntil(t, "a condition is called "+name, func() bool { return strings.Contains(cluster.MustRun("accept").Stdout, name) })
+	harness.WaitUntil(t, "a condition is called "+name, func() bool {
+		return strings.Contains(cluster.MustRun("accept").Stdout, name)
+	})
 	cluster.MustRun("accept", name)
 }

@@ -55,16 +55,20 @@ func TestMigrationWithoutSuperuser(t *testing.T) {
 			INSERT INTO note VALUES ('a'), ('a'); REFRESH MATERIALIZED VIEW invoice_count`)
 
 		directory := newOperatorDirectory(t)
-		directory.requireExit(harness.ExitSuccess, "init", "--durability", "single_disk", "--source", sourceDSN, "--target", targetDSN,
+		directory.requireExit(harness.ExitSuccess, "init", "--durability", "single_disk", "--source", sourceDSN,
+			"--target", targetDSN,
 			"--set", "schema.pg_dump="+filepath.Join(target.Config().BinDirectory, "pg_dump"))
 		directory.startCommand("node", "--all")
-		harness.WaitUntil(t, "check succeeds", func() bool { return directory.runCommand(t.Context(), "check").ExitStatus == harness.ExitSuccess })
+		harness.WaitUntil(t, "check succeeds", func() bool {
+			return directory.runCommand(t.Context(), "check").ExitStatus == harness.ExitSuccess
+		})
 		require.Contains(t, directory.requireExit(harness.ExitSuccess, "start").Stderr, "DDL is not replicated")
 		directory.waitForMatch()
 
 		// Passwords are neither copied nor compared.
 		harness.WaitUntil(t, "the passwords are named", func() bool {
-			return strings.Contains(directory.requireExit(harness.ExitSuccess, "accept").Stdout, `the passwords of "app" are not known to equal`)
+			return strings.Contains(directory.requireExit(harness.ExitSuccess, "accept").Stdout,
+				`the passwords of "app" are not known to equal`)
 		})
 		directory.requireExit(harness.ExitRefused, "cutover", "--to", "cloud-a", "--dry-run")
 		pgtest.Exec(t, targetDSN, "ALTER ROLE app PASSWORD 'app secret'")
@@ -77,7 +81,11 @@ func TestMigrationWithoutSuperuser(t *testing.T) {
 		require.Contains(t, refusal.Stdout+refusal.Stderr, "index public.note_body is missing")
 		pgtest.Exec(t, targetDSN, schemaChange)
 		for _, dsn := range []string{targetDSN, sourceDSN} {
-			pgtest.Exec(t, dsn, "CREATE TABLE added (id int); GRANT ALL ON added TO app; SELECT lagproof.reconcile_table('added'::regclass)")
+			pgtest.Exec(
+				t, dsn,
+				"CREATE TABLE added (id int); GRANT ALL ON added TO app; "+
+					"SELECT lagproof.reconcile_table('added'::regclass)",
+			)
 		}
 
 		configuration, err := config.Load(directory.configPath)
@@ -87,7 +95,10 @@ func TestMigrationWithoutSuperuser(t *testing.T) {
 		gatewayURL.Host = configuration.SelectNodes(config.RoleGateway, "", "onprem")[0].GatewayAddress
 		pgtest.Exec(t, gatewayURL.String(), "UPDATE note SET body = 'b'; INSERT INTO added VALUES (1)")
 		directory.requireExit(harness.ExitSuccess, "cutover", "--to", "cloud-a", "--timeout", "1m")
-		require.Equal(t, 2001, pgtest.QueryValue[int](t, gatewayURL.String(), "INSERT INTO billing.invoice DEFAULT VALUES RETURNING id"))
+		require.Equal(
+			t, 2001,
+			pgtest.QueryValue[int](t, gatewayURL.String(), "INSERT INTO billing.invoice DEFAULT VALUES RETURNING id"),
+		)
 		directory.waitForMatch()
 		require.NoError(t, oracle.CompareTables(t.Context(), target.DSN(), source.DSN()))
 

@@ -45,17 +45,23 @@ func TestRollbackKeepsRoleChangesAndNamesThoseOfTheOldPrimary(t *testing.T) {
 func TestValuesThatChangeWithoutARowEventAreMismatches(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartVerified(t, harness.Options{
-		InitSQL:   "CREATE TABLE account (id int PRIMARY KEY); INSERT INTO account VALUES (1); CREATE TABLE lease (id int PRIMARY KEY, term interval)",
-		Settings:  []string{"repair.mode=manual"},
-		Arguments: []string{"--postgres-bin", pgtest.GetBinDirectory(t, 18), "--postgres-bin", "onprem:" + pgtest.GetBinDirectory(t, 15)},
+		InitSQL: "CREATE TABLE account (id int PRIMARY KEY); INSERT INTO account VALUES (1); " +
+			"CREATE TABLE lease (id int PRIMARY KEY, term interval)",
+		Settings: []string{"repair.mode=manual"},
+		Arguments: []string{
+			"--postgres-bin", pgtest.GetBinDirectory(t, 18), "--postgres-bin",
+			"onprem:" + pgtest.GetBinDirectory(t, 15),
+		},
 	})
 	pgtest.Exec(t, cluster.GetGatewayDSN(0), "ALTER TABLE account ADD credit int DEFAULT 5")
 	cluster.RequireMatch()
-	pgtest.Exec(t, cluster.GetDSN(0, "cloud-b"), "UPDATE pg_attribute SET attmissingval = array_in('{9}', atttypid, -1) WHERE attname = 'credit'")
+	pgtest.Exec(t, cluster.GetDSN(0, "cloud-b"),
+		"UPDATE pg_attribute SET attmissingval = array_in('{9}', atttypid, -1) WHERE attname = 'credit'")
 	cluster.Verify().RequireExit(t, harness.ExitMismatch)
 
 	// From version 17 on, this text means infinity.
-	pgtest.Exec(t, cluster.GetGatewayDSN(0), "INSERT INTO lease VALUES (1, '178956970 years 7 mons 2147483647 days 2562047788:00:54.775807')")
+	pgtest.Exec(t, cluster.GetGatewayDSN(0),
+		"INSERT INTO lease VALUES (1, '178956970 years 7 mons 2147483647 days 2562047788:00:54.775807')")
 	harness.WaitUntil(t, "both tables have a mismatch", func() bool {
 		tables := map[string]bool{}
 		for _, mismatch := range cluster.ListMismatches() {

@@ -43,7 +43,10 @@ func runPsqlScript(t *testing.T, dsn, script string) {
 	t.Helper()
 	path := filepath.Join(t.TempDir(), "script.sql")
 	require.NoError(t, os.WriteFile(path, []byte(script), 0o600))
-	harness.RunProgram(t.Context(), harness.FindPostgresProgram(t, "psql"), "-Xq", "-v", "ON_ERROR_STOP=1", "-f", path, dsn).RequireExit(t, 0)
+	harness.RunProgram(t.Context(), harness.FindPostgresProgram(t, "psql"), "-Xq",
+		"-v", "ON_ERROR_STOP=1", "-f", path, dsn).RequireExit(
+		t, 0,
+	)
 }
 
 var scenarioSettings = []string{"repair.mode=manual", "copy.chunk_size=32KiB", "schema.allow_privileged_functions=true"}
@@ -61,7 +64,8 @@ func TestSchemaScenariosThroughTheGateway(t *testing.T) {
 	runForEachVersionPair(t, func(t *testing.T, sourceVersion, targetVersion int) {
 		setupScript, changesScript := readSchemaScenarios(t, "testdata/schemas/*.sql")
 		cluster := harness.StartVerified(t, harness.Options{InitSQL: setupScript, Settings: scenarioSettings, Arguments: []string{
-			"--postgres-bin", pgtest.GetBinDirectory(t, targetVersion), "--postgres-bin", "onprem:" + pgtest.GetBinDirectory(t, sourceVersion),
+			"--postgres-bin", pgtest.GetBinDirectory(t, targetVersion), "--postgres-bin",
+			"onprem:" + pgtest.GetBinDirectory(t, sourceVersion),
 		}})
 		runPsqlScript(t, cluster.GetGatewayDSN(0), changesScript)
 		requireMatchWithoutRepair(t, cluster)
@@ -104,7 +108,8 @@ func TestSchemaScenariosDuringTheCopy(t *testing.T) {
 	cluster.InjectFault("delay", "cloud-b", "10ms")
 	cluster.MustRun("start")
 	harness.WaitUntil(t, "the copy reaches the blocking table", func() bool {
-		return pgtest.QueryValue[bool](t, cluster.GetDSN(0, "cloud-a"), "SELECT EXISTS (SELECT FROM pg_locks WHERE locktype = 'advisory' AND NOT granted)")
+		return pgtest.QueryValue[bool](t, cluster.GetDSN(0, "cloud-a"),
+			"SELECT EXISTS (SELECT FROM pg_locks WHERE locktype = 'advisory' AND NOT granted)")
 	})
 
 	runPsqlScript(t, cluster.GetDSN(0, "onprem"), changesScript)
@@ -123,8 +128,10 @@ func TestFunctionsRunAsTheTablesOwnerWithItsSearchPath(t *testing.T) {
 	}})
 	runPsqlScript(t, cluster.GetGatewayDSN(0), changesScript)
 	requireMatchWithoutRepair(t, cluster)
-	const pinnedFunctionsSQL = "SELECT ARRAY(SELECT proname::text FROM pg_proc WHERE pronamespace = 'user_code'::regnamespace AND proconfig IS NOT NULL ORDER BY 1)"
-	require.Equal(t, []string{"ll_to_earth", "normalize_code", "shorten"}, pgtest.QueryValue[[]string](t, cluster.GetDSN(0, "cloud-a"), pinnedFunctionsSQL))
+	const pinnedFunctionsSQL = "SELECT ARRAY(SELECT proname::text FROM pg_proc WHERE pronamespace = " +
+		"'user_code'::regnamespace AND proconfig IS NOT NULL ORDER BY 1)"
+	require.Equal(t, []string{"ll_to_earth", "normalize_code", "shorten"},
+		pgtest.QueryValue[[]string](t, cluster.GetDSN(0, "cloud-a"), pinnedFunctionsSQL))
 	require.Empty(t, pgtest.QueryValue[[]string](t, cluster.GetDSN(0, "cloud-b"), pinnedFunctionsSQL))
 
 	const asMerchant = "SET ROLE merchant; SET search_path = user_code, helpers;"
@@ -138,7 +145,8 @@ func TestFunctionsRunAsTheTablesOwnerWithItsSearchPath(t *testing.T) {
 	cluster.MustRun("accept", "schema:validation_of_by_check_country_check_on_user_code.by_check")
 	cluster.MustRun("accept", "schema:validation_of_by_clock_expires_at_check_on_user_code.by_clock")
 	cluster.CutOver("cloud-a")
-	pgtest.Exec(t, cluster.GetGatewayDSN(0), asMerchant+"UPDATE by_index SET code = code || ' z'; ANALYZE by_index, by_later_index")
+	pgtest.Exec(t, cluster.GetGatewayDSN(0),
+		asMerchant+"UPDATE by_index SET code = code || ' z'; ANALYZE by_index, by_later_index")
 	cluster.RequireMatch()
 	cluster.RequireIdenticalCopies()
 }
@@ -158,7 +166,9 @@ func TestFunctionsThatBecomePrivilegedRunOnlyWithTheOption(t *testing.T) {
 	require.Zero(t, pgtest.QueryValue[int](t, cluster.GetDSN(0, "cloud-a"), "SELECT count(*) FROM booking"))
 	cluster.Run("check").RequireExit(t, harness.ExitRefused)
 
-	editSitesConfig(t, cluster, func(configuration *config.Config) { configuration.Schema.AllowPrivilegedFunctions = true })
+	editSitesConfig(t, cluster, func(configuration *config.Config) {
+		configuration.Schema.AllowPrivilegedFunctions = true
+	})
 	for _, site := range []string{"onprem", "cloud-a", "cloud-b", "cloud-c"} {
 		cluster.InjectFault("restart", site+"-0")
 	}

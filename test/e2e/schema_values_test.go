@@ -19,7 +19,8 @@ func TestBytesThatAreNotUTF8AreMigratedAndRepaired(t *testing.T) {
 	runPsqlScript(t, cluster.GetGatewayDSN(0), changesScript)
 	requireMatchWithoutRepair(t, cluster)
 
-	cluster.WriteBypassingFence(0, "cloud-a", "UPDATE raw_bytes.customer SET note = NULL WHERE name LIKE '% 1'; DELETE FROM raw_bytes.visit")
+	cluster.WriteBypassingFence(0,
+		"cloud-a", "UPDATE raw_bytes.customer SET note = NULL WHERE name LIKE '% 1'; DELETE FROM raw_bytes.visit")
 	cluster.Verify().RequireExit(t, harness.ExitMismatch)
 	cluster.MustRun("repair", "--from", "onprem", "--timeout", harness.Timeout.String())
 	cluster.WaitForMatch()
@@ -45,7 +46,8 @@ func TestMaterializedViewIsRefreshedAfterARepair(t *testing.T) {
 func TestErrorsOfFunctionsPutNoRowValueInLogsOrStatus(t *testing.T) {
 	t.Parallel()
 	const cardNumber = "4111111111111111"
-	cluster := harness.StartVerified(t, harness.Options{Settings: scenarioSettings, Arguments: []string{"--log-level=debug"}, InitSQL: `
+	cluster := harness.StartVerified(t, harness.Options{Settings: scenarioSettings,
+		Arguments: []string{"--log-level=debug"}, InitSQL: `
 		CREATE FUNCTION check_card(number text) RETURNS boolean LANGUAGE plpgsql AS $$ BEGIN
 			IF current_setting('session_replication_role') = 'replica' THEN
 				RAISE insufficient_privilege USING MESSAGE = 'card ' || number;
@@ -61,7 +63,8 @@ func TestErrorsOfFunctionsPutNoRowValueInLogsOrStatus(t *testing.T) {
 	var status string
 	harness.WaitUntil(t, "status reports both failures", func() bool {
 		status = cluster.Run("status", "--json").Stdout
-		return strings.Contains(status, "check_card(text) line") && strings.Contains(status, "ALTER TABLE public.card failed")
+		return strings.Contains(status, "check_card(text) line") &&
+			strings.Contains(status, "ALTER TABLE public.card failed")
 	})
 	require.NotContains(t, status, cardNumber)
 	require.Contains(t, cluster.ReadLog("cloud-a-0"), "check_card(text) line")

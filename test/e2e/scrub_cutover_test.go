@@ -42,8 +42,13 @@ func TestCutoverWaitsForTheScrubOfARestartedTarget(t *testing.T) {
 	const remedy = "lagproof accept index:public.booking_overlap"
 	harness.WaitUntil(t, "only the index that can be neither checked nor rebuilt blocks", func() bool {
 		var readiness struct{ Blockers []string }
-		cluster.Run("cutover", "--to", "cloud-a", "--dry-run", "--timeout", "1s", "--json").RequireExit(t, harness.ExitRefused).DecodeJSON(t, &readiness)
-		return len(readiness.Blockers) == 1 && strings.Contains(readiness.Blockers[0], "max_rewrite_size") && strings.Contains(readiness.Blockers[0], remedy)
+		cluster.Run("cutover", "--to", "cloud-a", "--dry-run", "--timeout", "1s", "--json").RequireExit(
+			t, harness.ExitRefused,
+		).DecodeJSON(
+			t, &readiness,
+		)
+		return len(readiness.Blockers) == 1 && strings.Contains(readiness.Blockers[0], "max_rewrite_size") &&
+			strings.Contains(readiness.Blockers[0], remedy)
 	})
 	cluster.MustRun("accept", "index:public.booking_overlap")
 	cluster.CutOver("cloud-a")
@@ -115,7 +120,8 @@ func damageSourceStandby(t *testing.T, cluster *harness.Cluster, relation string
 	pgtest.Exec(t, standbyDSN, "CHECKPOINT")
 	signalPaths, _ := filepath.Glob(filepath.Join(cluster.Directory, "data", "onprem-0*", "standby.signal"))
 	require.Len(t, signalPaths, 1)
-	path := filepath.Join(filepath.Dir(signalPaths[0]), pgtest.QueryValue[string](t, standbyDSN, "SELECT pg_relation_filepath($1::text)", relation))
+	path := filepath.Join(filepath.Dir(signalPaths[0]), pgtest.QueryValue[string](t, standbyDSN,
+		"SELECT pg_relation_filepath($1::text)", relation))
 	cluster.InjectFault("kill", "onprem-0-standby", "--only", "database")
 	content, err := os.ReadFile(path)
 	require.NoError(t, err)
@@ -156,5 +162,7 @@ func TestScrubReportsADamagedStandbyWithARemedyThatWorks(t *testing.T) {
 	pgtest.Exec(t, cluster.GetGatewayDSN(0), remedy)
 	cluster.MustRun("scrub", "--timeout", "1m")
 	require.NotContains(t, cluster.MustRun("status").Stdout, "damaged")
-	require.Equal(t, "reference 42.", pgtest.QueryValue[string](t, standbyDSN, "SELECT reference FROM invoice WHERE id = 42"))
+	require.Equal(
+		t, "reference 42.", pgtest.QueryValue[string](t, standbyDSN, "SELECT reference FROM invoice WHERE id = 42"),
+	)
 }

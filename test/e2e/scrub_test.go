@@ -47,7 +47,8 @@ func (c *storedCopy) flipByte(file *filedamage.File, text string) {
 }
 
 func (c *storedCopy) listFirstPageKeys(table, kind string) []string {
-	return pgtest.QueryValue[[]string](c.t, c.getDSN(), fmt.Sprintf("SELECT array_agg('public.%s ' || id || ' %s') FROM %[1]s WHERE ctid < '(1,0)'", table, kind))
+	return pgtest.QueryValue[[]string](c.t, c.getDSN(),
+		fmt.Sprintf("SELECT array_agg('public.%s ' || id || ' %s') FROM %[1]s WHERE ctid < '(1,0)'", table, kind))
 }
 
 // listDamagedKeys describes each mismatch, and requires that it names this copy.
@@ -69,16 +70,22 @@ func TestScrubNamesEveryKindOfFileDamage(t *testing.T) {
 	for _, site := range []string{"onprem", "cloud-b"} {
 		t.Run(site, func(t *testing.T) {
 			t.Parallel()
-			cluster := harness.StartVerified(t, harness.Options{InitSQL: damageSchema, Settings: []string{"repair.mode=manual"}})
+			cluster := harness.StartVerified(t, harness.Options{
+				InitSQL: damageSchema, Settings: []string{"repair.mode=manual"},
+			})
 			stored := &storedCopy{t: t, cluster: cluster, site: site}
 			oldContent := stored.findHeap("old_page").ReadContent()
-			pgtest.Exec(t, cluster.GetGatewayDSN(0), "DELETE FROM old_page WHERE id = 2; UPDATE old_page SET body = repeat('+', 1500) WHERE id = 3")
+			pgtest.Exec(t, cluster.GetGatewayDSN(0),
+				"DELETE FROM old_page WHERE id = 2; UPDATE old_page SET body = repeat('+', 1500) WHERE id = 3")
 			cluster.RequireMatch()
 			cluster.MustRun("scrub", "--timeout", "1m")
 
-			expectedKeys := slices.Concat(stored.listFirstPageKeys("zeroed_page", "missing"), stored.listFirstPageKeys("invalid_page", "different"), []string{
+			expectedKeys := slices.Concat(stored.listFirstPageKeys("zeroed_page", "missing"), stored.listFirstPageKeys(
+				"invalid_page", "different",
+			), []string{
 				"public.heap_byte 42 different", "public.toast_byte 7 different", "public.zeroed_toast 7 different",
-				"public.old_page 2 extra", "public.old_page 3 extra", "public.keyless  missing", "public.keyless  extra",
+				"public.old_page 2 extra", "public.old_page 3 extra", "public.keyless  missing",
+				"public.keyless  extra",
 				"public.generated_byte 42 different",
 			})
 			zeroFirstPage := func(content []byte) { clear(filedamage.GetPage(content, 0)) }
@@ -88,12 +95,21 @@ func TestScrubNamesEveryKindOfFileDamage(t *testing.T) {
 			stored.flipByte(stored.findTOAST("toast_byte"), "toasted")
 			stored.findHeap("zeroed_page").ModifyContent(zeroFirstPage)
 			stored.findTOAST("zeroed_toast").ModifyContent(zeroFirstPage)
-			stored.findHeap("invalid_page").ModifyContent(func(content []byte) { copy(content, strings.Repeat("\xff", 24)) })
-			stored.findHeap("old_page").ModifyContent(func(content []byte) { copy(content, filedamage.GetPage(oldContent, 0)) })
-			require.Equal(t, 2, pgtest.QueryValue[int](t, stored.getDSN(), "SELECT count(label) FROM old_page WHERE id + 0 = 3"))
+			stored.findHeap("invalid_page").ModifyContent(func(content []byte) {
+				copy(content, strings.Repeat("\xff", 24))
+			})
+			stored.findHeap("old_page").ModifyContent(func(content []byte) {
+				copy(content, filedamage.GetPage(oldContent, 0))
+			})
+			require.Equal(
+				t, 2, pgtest.QueryValue[int](t, stored.getDSN(), "SELECT count(label) FROM old_page WHERE id + 0 = 3"),
+			)
 
 			for range 2 {
-				require.Contains(t, cluster.Run("scrub", "--timeout", "1m").RequireExit(t, harness.ExitMismatch).Stdout, "1 unreadable pages")
+				require.Contains(
+					t, cluster.Run("scrub", "--timeout", "1m").RequireExit(t, harness.ExitMismatch).Stdout,
+					"1 unreadable pages",
+				)
 				cluster.Verify().RequireExit(t, harness.ExitMismatch)
 				require.ElementsMatch(t, expectedKeys, stored.listDamagedKeys())
 			}
@@ -136,7 +152,9 @@ func TestContinuousScrubFindsDamageButNoneInHotRows(t *testing.T) {
 
 func TestStoredGeneratedValueThatDiffersFromItsExpressionNeverMatches(t *testing.T) {
 	t.Parallel()
-	cluster := harness.Start(t, harness.Options{Settings: []string{"repair.mode=manual", "scrub.interval=1h"}, InitSQL: `
+	cluster := harness.Start(t, harness.Options{Settings: []string{
+		"repair.mode=manual", "scrub.interval=1h",
+	}, InitSQL: `
 		CREATE FUNCTION get_price() RETURNS integer IMMUTABLE RETURN 2;
 		CREATE FUNCTION compute_total(quantity integer) RETURNS integer IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN quantity * public.get_price(); END';
 		CREATE TABLE item (id integer PRIMARY KEY, label text, quantity integer, total numeric(8, 2) GENERATED ALWAYS AS (compute_total(quantity)) STORED);
@@ -147,7 +165,8 @@ func TestStoredGeneratedValueThatDiffersFromItsExpressionNeverMatches(t *testing
 	cluster.Verify().RequireExit(t, harness.ExitMismatch)
 	pgtest.Exec(t, cluster.GetGatewayDSN(0), "UPDATE item SET label = 'keeps the total'")
 	cluster.Verify().RequireExit(t, harness.ExitMismatch)
-	require.Equal(t, []string{"public.item 1 different"}, (&storedCopy{t: t, cluster: cluster, site: "onprem"}).listDamagedKeys())
+	require.Equal(t, []string{"public.item 1 different"},
+		(&storedCopy{t: t, cluster: cluster, site: "onprem"}).listDamagedKeys())
 
 	pgtest.Exec(t, cluster.GetGatewayDSN(0), "UPDATE item SET quantity = quantity")
 	cluster.RequireMatch()
@@ -158,8 +177,13 @@ func TestStoredGeneratedValueThatDiffersFromItsExpressionNeverMatches(t *testing
 		UPDATE item SET quantity = quantity WHERE id = 2;
 		CREATE OR REPLACE FUNCTION get_price() RETURNS integer IMMUTABLE RETURN 3`)
 	cluster.Verify().RequireExit(t, harness.ExitMismatch)
-	cluster.WriteBypassingFence(0, "cloud-b", "CREATE OR REPLACE FUNCTION get_price() RETURNS integer IMMUTABLE RETURN 4; UPDATE item SET quantity = quantity")
-	cluster.WriteBypassingFence(0, "cloud-c", "ALTER TABLE item DROP total, ADD total numeric(8, 2) GENERATED ALWAYS AS (compute_total(quantity) + 1) STORED")
+	cluster.WriteBypassingFence(0,
+		"cloud-b",
+		"CREATE OR REPLACE FUNCTION get_price() RETURNS integer IMMUTABLE RETURN 4; "+
+			"UPDATE item SET quantity = quantity")
+	cluster.WriteBypassingFence(0,
+		"cloud-c",
+		"ALTER TABLE item DROP total, ADD total numeric(8, 2) GENERATED ALWAYS AS (compute_total(quantity) + 1) STORED")
 	// The mismatch of the primary's row that the application overwrote stays open until an operator accepts it.
 	waitForOpenMismatches(t, cluster, "cloud-a public.item 2 different", "cloud-b public.item  schema",
 		"cloud-c public.item  schema", "onprem public.item 1 different")
@@ -178,12 +202,14 @@ func TestGeneratedValueThatAReplicaComputesDifferentlyNeverMatches(t *testing.T)
 		INSERT INTO keyed SELECT 'note', n, rpad(n::text, 500, 'a') FROM generate_series(1, 3000) AS n;
 		INSERT INTO keyless VALUES (NULL, 'a'), (NULL, NULL);`})
 	for _, table := range []string{"keyless", "keyed"} {
-		pgtest.Exec(t, cluster.GetGatewayDSN(0), "UPDATE "+table+" SET name = 'rare' WHERE name = 'a' OR name LIKE '42a%'")
+		pgtest.Exec(t, cluster.GetGatewayDSN(0),
+			"UPDATE "+table+" SET name = 'rare' WHERE name = 'a' OR name LIKE '42a%'")
 		cluster.RequireMatch()
 		harness.WaitUntil(t, "the scrub suspends the table", func() bool {
 			cluster.Run("scrub", "--site", "cloud-b", "--table", "public."+table, "--timeout", "1s")
 			result := cluster.Run("verify", "--timeout", "1s")
-			return result.ExitStatus == harness.ExitRefused && strings.Contains(result.Stdout, "cloud-b: table public."+table+": a stored generated column differs")
+			return result.ExitStatus == harness.ExitRefused &&
+				strings.Contains(result.Stdout, "cloud-b: table public."+table+": a stored generated column differs")
 		})
 		pgtest.Exec(t, cluster.GetGatewayDSN(0), "UPDATE "+table+" SET name = 'common' WHERE name = 'rare'")
 		cluster.RequireMatch()

@@ -16,7 +16,8 @@ import (
 func waitUntilSlotsAreDropped(t *testing.T, dsn string) {
 	t.Helper()
 	harness.WaitUntil(t, "the removed site retains no WAL", func() bool {
-		return pgtest.QueryValue[int](t, dsn, "SELECT count(*) FROM pg_replication_slots WHERE slot_type = 'logical'") == 0
+		return pgtest.QueryValue[int](t, dsn,
+			"SELECT count(*) FROM pg_replication_slots WHERE slot_type = 'logical'") == 0
 	})
 }
 
@@ -41,7 +42,9 @@ func TestRegionIsAddedOnlyWhenEveryNodeKnowsIt(t *testing.T) {
 	editSitesConfig(t, cluster, func(configuration *config.Config) { completeConfig = *configuration })
 	editSitesConfig(t, cluster, func(configuration *config.Config) {
 		configuration.Sites = configuration.Sites[:3]
-		configuration.Nodes = slices.DeleteFunc(configuration.Nodes, func(node config.Node) bool { return node.Site == "cloud-c" })
+		configuration.Nodes = slices.DeleteFunc(configuration.Nodes, func(node config.Node) bool {
+			return node.Site == "cloud-c"
+		})
 		delete(configuration.Shards[0].Copies, "cloud-c")
 	})
 	restartPrimaryAgent()
@@ -67,17 +70,23 @@ func TestFinishRetiresTheOldSite(t *testing.T) {
 		CoordinatorMembers []string `json:"coordinator_members"`
 	}
 	cluster.MustRun("finish", "--json").DecodeJSON(t, &membership)
-	require.Equal(t, []string{"cloud-a-coordinator", "cloud-b-coordinator", "cloud-c-coordinator"}, membership.CoordinatorMembers)
+	require.Equal(t, []string{"cloud-a-coordinator", "cloud-b-coordinator", "cloud-c-coordinator"},
+		membership.CoordinatorMembers)
 	requireFenceRefusal(t, cluster.GetDSN(0, "onprem"))
 	waitUntilSlotsAreDropped(t, cluster.GetDSN(0, "onprem"))
 
 	// The coordinator must tolerate the loss of a member besides that of the old site.
-	for _, node := range []string{"onprem-0", "onprem-0-standby", "onprem-gateway", "onprem-coordinator", "cloud-b-coordinator"} {
+	for _, node := range []string{
+		"onprem-0", "onprem-0-standby", "onprem-gateway", "onprem-coordinator", "cloud-b-coordinator",
+	} {
 		cluster.InjectFault("kill", node)
 	}
-	pgtest.Exec(t, cluster.GetEndpoints().Shards[0].Copies["cloud-a"].Gateway, "INSERT INTO shipment VALUES (-1, 'late', 'Busan', 'Durban', 'booked', 5)")
+	pgtest.Exec(t, cluster.GetEndpoints().Shards[0].Copies["cloud-a"].Gateway,
+		"INSERT INTO shipment VALUES (-1, 'late', 'Busan', 'Durban', 'booked', 5)")
 	cluster.RequireMatch()
-	require.Equal(t, 1, pgtest.QueryValue[int](t, cluster.GetDSN(0, "cloud-c"), "SELECT count(*) FROM shipment WHERE id = -1"))
+	require.Equal(
+		t, 1, pgtest.QueryValue[int](t, cluster.GetDSN(0, "cloud-c"), "SELECT count(*) FROM shipment WHERE id = -1"),
+	)
 	cluster.MustRun("finish")
 	auditLog := cluster.MustRun("audit").Stdout
 	require.Contains(t, auditLog, "cutover_committed")
@@ -103,7 +112,9 @@ func TestLostRegionIsRemovedAndAddedAgain(t *testing.T) {
 	cluster.InjectFault("start", "cloud-b-0")
 	cluster.InjectFault("start", "cloud-b-coordinator")
 	pgtest.Exec(t, cluster.GetDSN(0, "cloud-b"), "CREATE TABLE unrelated ()")
-	require.Contains(t, cluster.Run("region", "add", "cloud-b").RequireExit(t, harness.ExitRefused).Stderr, "is not empty")
+	require.Contains(
+		t, cluster.Run("region", "add", "cloud-b").RequireExit(t, harness.ExitRefused).Stderr, "is not empty",
+	)
 	pgtest.Exec(t, cluster.GetDSN(0, "cloud-b"), "DROP TABLE unrelated")
 	cluster.MustRun("region", "add", "cloud-b")
 	cluster.MustRun("region", "add", "cloud-c")
@@ -118,7 +129,9 @@ func TestSingleSiteHasNoVerdictUntilAnotherIsAdded(t *testing.T) {
 	cluster.MustRun("region", "remove", "cloud-b")
 	cluster.MustRun("region", "remove", "cloud-c")
 	cluster.MustRun("finish")
-	harness.WaitUntil(t, "status shows no match", func() bool { return !strings.Contains(cluster.MustRun("status").Stdout, "match") })
+	harness.WaitUntil(t, "status shows no match", func() bool {
+		return !strings.Contains(cluster.MustRun("status").Stdout, "match")
+	})
 	require.Contains(t, cluster.MustRun("status").Stdout, "no other site takes part")
 	for _, command := range []string{"verify", "report"} {
 		result := cluster.Run(command, "--timeout", harness.Timeout.String()).RequireExit(t, harness.ExitRefused)

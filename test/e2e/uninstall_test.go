@@ -24,7 +24,8 @@ func listLagproofObjects(t *testing.T, dsn string) []string {
 func TestUninstallWaitsForEveryCopyAndUnfencesOnlyOnRequest(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartVerified(t, harness.Options{
-		InitSQL: "CREATE TABLE note (id serial UNIQUE, body text); INSERT INTO note (body) VALUES ('a'); CREATE SEQUENCE invoice_number",
+		InitSQL: "CREATE TABLE note (id serial UNIQUE, body text); INSERT INTO note (body) VALUES ('a'); " +
+			"CREATE SEQUENCE invoice_number",
 	})
 	cluster.CutOver("cloud-a")
 	const write = "INSERT INTO note (body) VALUES ('b')"
@@ -32,7 +33,9 @@ func TestUninstallWaitsForEveryCopyAndUnfencesOnlyOnRequest(t *testing.T) {
 
 	cluster.InjectFault("pause", "cloud-b-0", "--only", "process")
 	pgtest.Exec(t, cluster.GetGatewayDSN(0), write)
-	require.Contains(t, cluster.Run("uninstall", "--timeout", "1s").RequireExit(t, harness.ExitRefused).Stderr, "is pending")
+	require.Contains(
+		t, cluster.Run("uninstall", "--timeout", "1s").RequireExit(t, harness.ExitRefused).Stderr, "is pending",
+	)
 	cluster.InjectFault("resume", "cloud-b-0")
 
 	require.Contains(t, cluster.MustRun("uninstall").Stdout, "stays fenced")
@@ -40,7 +43,9 @@ func TestUninstallWaitsForEveryCopyAndUnfencesOnlyOnRequest(t *testing.T) {
 	require.Empty(t, listLagproofObjects(t, cluster.GetDSN(0, "cloud-a")))
 	pgtest.Exec(t, cluster.GetGatewayDSN(0), write)
 
-	for _, step := range []struct{ site, flag string }{{"onprem", "--unfence-old-primary"}, {"cloud-b", "--unfence-replicas"}} {
+	for _, step := range []struct{ site, flag string }{
+		{"onprem", "--unfence-old-primary"}, {"cloud-b", "--unfence-replicas"},
+	} {
 		dsn := cluster.GetDSN(0, step.site)
 		require.ElementsMatch(t, []string{"trigger", "event trigger", "schema"}, listLagproofObjects(t, dsn))
 		_, err := pgtest.Connect(t, dsn).Exec(t.Context(), write)
@@ -56,7 +61,8 @@ func TestUninstallWaitsForEveryCopyAndUnfencesOnlyOnRequest(t *testing.T) {
 func TestEmergencySQLWorksWhileTheNodesAreUnresponsive(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartVerified(t, harness.Options{
-		InitSQL: "CREATE TABLE note (body text); INSERT INTO note VALUES ('a'); CREATE TABLE item (id serial UNIQUE); INSERT INTO item DEFAULT VALUES",
+		InitSQL: "CREATE TABLE note (body text); INSERT INTO note VALUES ('a'); " +
+			"CREATE TABLE item (id serial UNIQUE); INSERT INTO item DEFAULT VALUES",
 	})
 	pgtest.Exec(t, cluster.GetGatewayDSN(0), "INSERT INTO item DEFAULT VALUES")
 	cluster.RequireMatch()

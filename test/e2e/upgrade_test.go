@@ -44,10 +44,16 @@ func TestUpgradeFromTheReleaseWithThePrimaryFirst(t *testing.T) {
 	for _, site := range harness.Sites {
 		require.Equal(t, expectedSchema, dumpInstalledObjects(t, f.Cluster, site), site)
 	}
-	require.Contains(t, f.Run("cutover", "--to", "cloud-a", "--dry-run").RequireExit(t, harness.ExitRefused).String(), "protocol version 1")
+	require.Contains(
+		t, f.Run("cutover", "--to", "cloud-a", "--dry-run").RequireExit(t, harness.ExitRefused).String(),
+		"protocol version 1",
+	)
 	// The released command and driver know nothing of that blocker.
 	f.OperatorBinary = harness.BuildReleasedBinary(t)
-	require.Contains(t, f.Run("cutover", "--to", "cloud-a", "--timeout", "5s").RequireExit(t, harness.ExitRefused).String(), "/cutover/prepare")
+	require.Contains(
+		t, f.Run("cutover", "--to", "cloud-a", "--timeout", "5s").RequireExit(t, harness.ExitRefused).String(),
+		"/cutover/prepare",
+	)
 	f.OperatorBinary = f.newBinary
 	f.upgradeNodes(f.listOldNodes()...)
 	f.cutOverAndVerify()
@@ -56,18 +62,23 @@ func TestUpgradeFromTheReleaseWithThePrimaryFirst(t *testing.T) {
 func TestUpgradeFromTheReleaseToAnotherDigestWithTheAgentsLast(t *testing.T) {
 	t.Parallel()
 	newBinary, err := harness.BuildBinary(t.Context(), t.TempDir(), harness.SourceEdit{
-		File: "internal/platform/version/version.go", Old: fmt.Sprint("Digest = ", version.Digest), New: fmt.Sprint("Digest = ", version.Digest+1),
+		File: "internal/platform/version/version.go", Old: fmt.Sprint("Digest = ", version.Digest),
+		New: fmt.Sprint("Digest = ", version.Digest+1),
 	})
 	require.NoError(t, err)
 	f := startUpgradeFixture(t, newBinary, version.Digest+1)
-	f.upgradeNodes(slices.DeleteFunc(f.listOldNodes(), func(name string) bool { return slices.Contains(listAgents(), name) })...)
+	f.upgradeNodes(slices.DeleteFunc(f.listOldNodes(), func(name string) bool {
+		return slices.Contains(listAgents(), name)
+	})...)
 	f.RequireMatch()
 
 	// First the verifier is the released binary, and then the replica.
 	f.upgradeAgent("cloud-a-0")
-	f.waitForPendingReason(fmt.Sprintf("cloud-a: its digest version %d cannot be compared with the primary's version 1", f.newDigestVersion))
+	f.waitForPendingReason(fmt.Sprintf("cloud-a: its digest version %d cannot be compared with the primary's version 1",
+		f.newDigestVersion))
 	f.upgradeNodes("onprem-0")
-	f.waitForPendingReason(fmt.Sprintf("cloud-b: its digest version 1 cannot be compared with the primary's version %d", f.newDigestVersion))
+	f.waitForPendingReason(fmt.Sprintf("cloud-b: its digest version 1 cannot be compared with the primary's version %d",
+		f.newDigestVersion))
 	f.upgradeNodes(f.listOldNodes()...)
 	f.RequireMatch()
 	f.InjectFault("restart", "cloud-b-0")
@@ -88,7 +99,8 @@ func TestCopyAndRepairContinueBetweenAgentsOfTwoReleases(t *testing.T) {
 			cluster.MustRun("throttle", "--copy", "100KB")
 			cluster.MustRun("start")
 			harness.WaitUntil(t, "cloud-a is copying rows", func() bool {
-				return pgtest.QueryValue[bool](t, cluster.GetDSN(0, "cloud-a"), "SELECT to_regclass('lagproof.copy_chunk') IS NOT NULL")
+				return pgtest.QueryValue[bool](t, cluster.GetDSN(0, "cloud-a"),
+					"SELECT to_regclass('lagproof.copy_chunk') IS NOT NULL")
 			})
 			cluster.InjectFault("restart", upgradedAgent, "--binary", harness.GetBinaryPath())
 			cluster.OperatorBinary = ""
@@ -98,7 +110,9 @@ func TestCopyAndRepairContinueBetweenAgentsOfTwoReleases(t *testing.T) {
 			pgtest.Exec(t, cluster.GetDSN(0, "onprem"), "INSERT INTO bill VALUES (0, 'direct')")
 
 			for index, site := range []string{"cloud-a", "cloud-b"} {
-				cluster.WriteBypassingFence(0, site, fmt.Sprintf("UPDATE bill SET note = '' WHERE id = 1 + %[1]d; INSERT INTO tag VALUES (%[1]d)", index))
+				cluster.WriteBypassingFence(0, site,
+					fmt.Sprintf("UPDATE bill SET note = '' WHERE id = 1 + %[1]d; INSERT INTO tag VALUES (%[1]d)",
+						index))
 			}
 			cluster.WaitForMatch()
 			cluster.RequireIdenticalCopies()
@@ -110,9 +124,12 @@ func TestCopyAndRepairContinueBetweenAgentsOfTwoReleases(t *testing.T) {
 // dumpInstalledObjects returns the definitions and privileges of schema lagproof, and its event triggers.
 func dumpInstalledObjects(t *testing.T, cluster *harness.Cluster, site string) string {
 	dsn := cluster.GetDSN(0, site)
-	dump := harness.RunProgram(t.Context(), harness.FindPostgresProgram(t, "pg_dump"), "--schema-only", "--schema=lagproof", "--dbname", dsn)
-	return regexp.MustCompile(`(?m)^\\(un)?restrict .*`).ReplaceAllString(dump.RequireExit(t, 0).Stdout, "") + pgtest.QueryValue[string](t, dsn,
-		"SELECT string_agg(concat_ws(' ', evtname, evtevent, evttags, evtenabled, evtfoid::regproc), ', ' ORDER BY evtname) FROM pg_event_trigger")
+	dump := harness.RunProgram(t.Context(), harness.FindPostgresProgram(t, "pg_dump"),
+		"--schema-only", "--schema=lagproof", "--dbname", dsn)
+	return regexp.MustCompile(`(?m)^\\(un)?restrict .*`).ReplaceAllString(dump.RequireExit(t, 0).Stdout, "") +
+		pgtest.QueryValue[string](t, dsn,
+			"SELECT string_agg(concat_ws(' ', evtname, evtevent, evttags, evtenabled, evtfoid::regproc), ', "+
+				"' ORDER BY evtname) FROM pg_event_trigger")
 }
 
 func listAgents() (names []string) {
@@ -154,7 +171,8 @@ func (f *upgradeFixture) requireUnchangedRoles() {
 	}
 }
 
-// readRowVersions returns, by site, a text that changes if a row that the application does not write is copied or repaired.
+// readRowVersions returns, by site, a text that changes if a row that the application does not write is copied or
+// repaired.
 func (f *upgradeFixture) readRowVersions() map[string]string {
 	versions := map[string]string{}
 	for _, site := range harness.Sites {
@@ -188,7 +206,9 @@ func (f *upgradeFixture) upgradeAgent(name string) {
 	f.InjectFault("restart", name, "--binary", f.newBinary)
 	f.upgradedNodes = append(f.upgradedNodes, name)
 	f.changeSchema()
-	harness.WaitUntil(f.t, name+" has upgraded its schema", func() bool { return f.GetStatus().GetNode(name).Versions.Schema > 1 })
+	harness.WaitUntil(f.t, name+" has upgraded its schema", func() bool {
+		return f.GetStatus().GetNode(name).Versions.Schema > 1
+	})
 	f.changeSchema()
 	f.requireUnchangedRoles()
 }
@@ -219,7 +239,8 @@ func (f *upgradeFixture) cutOverAndVerify() {
 	f.MustRun("start")
 	f.RequireMatch()
 	for _, node := range f.GetStatus().Nodes {
-		require.Equal(t, []int{version.Protocol, f.newDigestVersion}, []int{node.Versions.Protocol, node.Versions.Digest}, node.Name)
+		require.Equal(t, []int{version.Protocol, f.newDigestVersion},
+			[]int{node.Versions.Protocol, node.Versions.Digest}, node.Name)
 	}
 	f.CutOver("cloud-a")
 	f.load.WaitForCommits(20)

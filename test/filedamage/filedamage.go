@@ -33,7 +33,8 @@ func FindTOAST(t testing.TB, cluster *harness.Cluster, site, table string) *File
 
 // FindIndex returns the file of an index at site.
 func FindIndex(t testing.TB, cluster *harness.Cluster, site, index string) *File {
-	table := pgtest.QueryValue[string](t, cluster.GetDSN(0, site), "SELECT indrelid::regclass::text FROM pg_index WHERE indexrelid = $1::text::regclass", index)
+	table := pgtest.QueryValue[string](t, cluster.GetDSN(0, site),
+		"SELECT indrelid::regclass::text FROM pg_index WHERE indexrelid = $1::text::regclass", index)
 	return findFile(t, cluster, site, table, postgres.QuoteLiteral(index))
 }
 
@@ -42,8 +43,12 @@ func findFile(t testing.TB, cluster *harness.Cluster, site, table, relationSQL s
 	endpoint := cluster.GetEndpoints().Shards[0].Copies[site]
 	// A page that needs no more hint bits is not logged again, so recovery does not undo its damage.
 	pgtest.Exec(t, endpoint.DSN, "VACUUM FREEZE "+table)
-	path := pgtest.QueryValue[string](t, endpoint.DSN, "SELECT pg_relation_filepath("+relationSQL+") FROM pg_class WHERE oid = $1::text::regclass", table)
-	return &File{t: t, cluster: cluster, dsn: endpoint.DSN, node: endpoint.Node, path: filepath.Join(endpoint.DataDirectory, path)}
+	path := pgtest.QueryValue[string](t, endpoint.DSN,
+		"SELECT pg_relation_filepath("+relationSQL+") FROM pg_class WHERE oid = $1::text::regclass", table)
+	return &File{
+		t: t, cluster: cluster, dsn: endpoint.DSN, node: endpoint.Node,
+		path: filepath.Join(endpoint.DataDirectory, path),
+	}
 }
 
 // ReadContent returns the content of the file after a checkpoint.

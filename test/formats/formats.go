@@ -126,7 +126,9 @@ func (f finder) inspectCall(info *types.Info, caller *types.Func, call *ast.Call
 		}
 		identifier, _ := argument.(*ast.Ident)
 		parameters := slices.Collect(caller.Signature().Params().Variables())
-		parameterIndex := slices.IndexFunc(parameters, func(parameter *types.Var) bool { return parameter == info.Uses[identifier] })
+		parameterIndex := slices.IndexFunc(parameters, func(parameter *types.Var) bool {
+			return parameter == info.Uses[identifier]
+		})
 		if parameterIndex >= 0 && types.IsInterface(info.TypeOf(argument)) {
 			f.inputs[codecInput{function: caller.FullName(), index: parameterIndex}] = true
 		} else {

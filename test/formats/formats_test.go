@@ -17,7 +17,8 @@ func TestEncodedTypes(t *testing.T) {
 
 	t.Run("every field has an explicit key", func(t *testing.T) {
 		for _, field := range description.UntaggedFields {
-			t.Errorf("%s: field %s is stored or transmitted, and needs a json tag", loaded[0].Fset.Position(field.Pos()), field.Name())
+			t.Errorf("%s: field %s is stored or transmitted, and needs a json tag",
+				loaded[0].Fset.Position(field.Pos()), field.Name())
 		}
 	})
 	// encodings.txt holds the Description.Lines of the release. Edit it only for a renamed root type, or for a

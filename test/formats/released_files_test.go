@@ -81,7 +81,8 @@ func TestReleasedLogAnchorDecodes(t *testing.T) {
 	var anchor rollforward.Anchor
 	require.NoError(t, json.Unmarshal(readReleasedFile(t, "anchor.json"), &anchor))
 	require.Equal(t, "position 30, generation 1, XID 775, timeline 1",
-		fmt.Sprintf("position %d, generation %d, XID %d, timeline %d", anchor.Position, anchor.Generation, anchor.Cursor.XID, anchor.Timeline))
+		fmt.Sprintf("position %d, generation %d, XID %d, timeline %d",
+			anchor.Position, anchor.Generation, anchor.Cursor.XID, anchor.Timeline))
 }
 
 func TestReleasedAuditRecordIsListed(t *testing.T) {
@@ -124,7 +125,9 @@ func TestReleasedLogSegmentDecodes(t *testing.T) {
 			}
 		}
 	}
-	require.Equal(t, []change.Operation{change.OperationInsert, change.OperationUpdate, change.OperationDelete}, operations)
+	require.Equal(
+		t, []change.Operation{change.OperationInsert, change.OperationUpdate, change.OperationDelete}, operations,
+	)
 	require.Equal(t, []change.Tuple{newTuple("4", "open"), newTuple("2", "due"), nil}, rows)
 }
 
@@ -132,7 +135,9 @@ func TestReleasedLedgerKeepsVerdictsAndMismatches(t *testing.T) {
 	history, _, err := ledger.Open(t.Context(), extractStore(t, "ledger"), logger)
 	require.NoError(t, err)
 	defer func() { require.NoError(t, history.Close()) }()
-	for position, expectedVerdict := range map[change.Position]verdict.Verdict{25: verdict.Match, 28: verdict.Mismatch} {
+	for position, expectedVerdict := range map[change.Position]verdict.Verdict{
+		25: verdict.Match, 28: verdict.Mismatch,
+	} {
 		record, _, err := history.GetRecord(position)
 		require.NoError(t, err)
 		require.Equal(t, expectedVerdict, record.Decide().Verdict, position)
@@ -177,7 +182,9 @@ func TestReleasedDigestIndexHasTodaysDigestsOrIsRebuilt(t *testing.T) {
 		require.NoError(t, err)
 		expectedRoot = expectedRoot.Add(hashtree.NewSum(row.Digest, 1))
 		// This reads the run files.
-		isEqual, err := table.CheckRows(columnNames, []change.Tuple{newTuple(id)}, [][]change.Tuple{{newTuple(id, note)}})
+		isEqual, err := table.CheckRows(columnNames, []change.Tuple{newTuple(id)}, [][]change.Tuple{
+			{newTuple(id, note)},
+		})
 		require.NoError(t, err)
 		require.Equal(t, []bool{true}, isEqual, id)
 	}

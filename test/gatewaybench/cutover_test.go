@@ -91,7 +91,8 @@ func runSession(ctx context.Context, connection *pgx.Conn, terminal int) (stall 
 	for host.Sleep(ctx, rand.N(2*interval)) == nil {
 		var actual int
 		startTime := time.Now()
-		if err := connection.QueryRow(context.WithoutCancel(ctx), sql, terminal).Scan(&actual); err != nil || actual != terminal {
+		if err := connection.QueryRow(context.WithoutCancel(ctx), sql, terminal).Scan(&actual); err != nil ||
+			actual != terminal {
 			return stall, fmt.Errorf("terminal %d read %d: %w", terminal, actual, err)
 		}
 		stall = max(stall, time.Since(startTime))

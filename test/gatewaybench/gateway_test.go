@@ -69,9 +69,10 @@ client_tls_key_file = %s
 var poolModes = []string{config.PoolModeSession, config.PoolModeTransaction}
 
 var (
-	clientCount     = flag.Int("clients", 9000, "number of pgbench connections")
-	rate            = flag.Int("rate", 0, "transactions per second, or 0 for as many as possible")
-	binaryPaths     = flag.String("binaries", "", "comma-separated lagproof binaries to alternate as the gateway, instead of this tree's")
+	clientCount = flag.Int("clients", 9000, "number of pgbench connections")
+	rate        = flag.Int("rate", 0, "transactions per second, or 0 for as many as possible")
+	binaryPaths = flag.String("binaries",
+		"", "comma-separated lagproof binaries to alternate as the gateway, instead of this tree's")
 	measuredSeconds = flag.Int("seconds", 6, "duration of each measurement")
 )
 
@@ -96,7 +97,9 @@ func startCluster(b *testing.B, mode string, shardCount int) *harness.Cluster {
 		Settings: []string{"gateway.pool_mode=" + mode},
 	}
 	if mode == config.PoolModeSession {
-		options.Arguments = []string{"--postgres-setting", fmt.Sprint("max_connections=", *clientCount/shardCount+spareConnectionCount)}
+		options.Arguments = []string{
+			"--postgres-setting", fmt.Sprint("max_connections=", *clientCount/shardCount+spareConnectionCount),
+		}
 	}
 	return harness.Start(b, options)
 }
@@ -124,7 +127,8 @@ func compareProxies(b *testing.B, cluster *harness.Cluster) {
 				})
 			}
 			for binaryPath := range strings.SplitSeq(cmp.Or(*binaryPaths, harness.GetBinaryPath()), ",") {
-				b.Run(fmt.Sprint(load.name, "/gateway-GOMAXPROCS=", coreCount, "/", filepath.Base(binaryPath)), func(b *testing.B) {
+				b.Run(fmt.Sprint(load.name, "/gateway-GOMAXPROCS=", coreCount,
+					"/", filepath.Base(binaryPath)), func(b *testing.B) {
 					measureProxy(b, startGateway(b, cluster, binaryPath, coreCount), load)
 				})
 			}
@@ -137,19 +141,23 @@ func buildVerifier(b *testing.B) string {
 	salt := []byte("benchmark salt")
 	keys, err := scram.DeriveKeys(password, salt, 1)
 	require.NoError(b, err)
-	return scram.Verifier{IterationCount: 1, Salt: salt, StoredKey: sha256.Sum256(keys.ClientKey[:]), ServerKey: keys.ServerKey}.String()
+	return scram.Verifier{
+		IterationCount: 1, Salt: salt, StoredKey: sha256.Sum256(keys.ClientKey[:]), ServerKey: keys.ServerKey,
+	}.String()
 }
 
 // startGateway runs the cluster's gateway node on coreCount cores.
 func startGateway(b *testing.B, cluster *harness.Cluster, binaryPath string, coreCount int) proxy {
-	command := exec.CommandContext(b.Context(), binaryPath, "node", "--name", gatewayNode, "--config", cluster.ConfigPath)
+	command := exec.CommandContext(b.Context(), binaryPath, "node", "--name", gatewayNode,
+		"--config", cluster.ConfigPath)
 	command.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", coreCount))
 	dsn, err := url.Parse(cluster.GetGatewayDSN(0))
 	require.NoError(b, err)
 	return waitForProxy(b, []int{startProcess(b, command, "gateway routes to primary")}, *dsn)
 }
 
-// startPgBouncer runs processCount processes, which share one port. In transaction mode they divide the gateway's pool size.
+// startPgBouncer runs processCount processes, which share one port. In transaction mode they divide the gateway's pool
+// size.
 func startPgBouncer(b *testing.B, cluster *harness.Cluster, processCount int) proxy {
 	configuration, err := config.Load(cluster.ConfigPath)
 	require.NoError(b, err)
@@ -207,7 +215,8 @@ func startProcess(b *testing.B, command *exec.Cmd, readyText string) int {
 
 func waitForProxy(b *testing.B, processIDs []int, dsn url.URL) proxy {
 	harness.WaitUntil(b, "the proxy accepts connections", func() bool {
-		return harness.RunProgram(b.Context(), harness.FindPostgresProgram(b, "pg_isready"), "--dbname", dsn.String()).ExitStatus == 0
+		return harness.RunProgram(b.Context(), harness.FindPostgresProgram(b, "pg_isready"),
+			"--dbname", dsn.String()).ExitStatus == 0
 	})
 	dsn.User = url.UserPassword(role, password)
 	return proxy{processIDs, dsn}
@@ -216,7 +225,8 @@ func waitForProxy(b *testing.B, processIDs []int, dsn url.URL) proxy {
 // measureProxy reports throughput and CPU use between two of pgbench's progress lines, which excludes logins.
 func measureProxy(b *testing.B, target proxy, load workload) {
 	target.dsn.RawQuery = "sslmode=" + load.sslMode
-	command := exec.CommandContext(b.Context(), harness.FindPostgresProgram(b, "pgbench"), "--no-vacuum", "--file=-", "--jobs=12", "--progress=1", "--protocol="+load.protocol,
+	command := exec.CommandContext(b.Context(), harness.FindPostgresProgram(b, "pgbench"), "--no-vacuum",
+		"--file=-", "--jobs=12", "--progress=1", "--protocol="+load.protocol,
 		"--client="+strconv.Itoa(*clientCount), "--time=3600", target.dsn.String())
 	if *rate > 0 {
 		command.Args = slices.Insert(command.Args, 1, "--rate="+strconv.Itoa(*rate))

@@ -26,7 +26,9 @@ func BuildBinary(ctx context.Context, directory string, edits ...SourceEdit) (st
 		return "", err
 	}
 	outputPath := filepath.Join(directory, "lagproof")
-	if result := RunProgram(ctx, "go", "build", "-overlay", overlayPath, "-o", outputPath, "lagproof.dev/lagproof/cmd/lagproof"); result.ExitStatus != 0 {
+	result := RunProgram(ctx, "go", "build", "-overlay", overlayPath, "-o", outputPath,
+		"lagproof.dev/lagproof/cmd/lagproof")
+	if result.ExitStatus != 0 {
 		return "", errors.New(result.String())
 	}
 	return outputPath, nil
@@ -46,10 +48,13 @@ func WriteOverlay(ctx context.Context, directory string, edits ...SourceEdit) (s
 			return "", err
 		}
 		if count := bytes.Count(source, []byte(edit.Old)); count != 1 {
-			return "", fmt.Errorf("%s contains %q %d times instead of once; update the SourceEdit", edit.File, edit.Old, count)
+			return "", fmt.Errorf("%s contains %q %d times instead of once; update the SourceEdit",
+				edit.File, edit.Old, count)
 		}
 		editedPaths[sourcePath] = filepath.Join(directory, fmt.Sprint("edit", index))
-		if err := os.WriteFile(editedPaths[sourcePath], bytes.Replace(source, []byte(edit.Old), []byte(edit.New), 1), 0o600); err != nil {
+		if err := os.WriteFile(
+			editedPaths[sourcePath], bytes.Replace(source, []byte(edit.Old), []byte(edit.New), 1), 0o600,
+		); err != nil {
 			return "", err
 		}
 	}

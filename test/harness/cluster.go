@@ -60,7 +60,9 @@ func Start(t testing.TB, options Options) *Cluster {
 	cluster := &Cluster{Directory: directory, ConfigPath: filepath.Join(directory, devcluster.ConfigFileName), t: t}
 	t.Cleanup(cluster.stop)
 
-	arguments := []string{"up", "--shards", strconv.Itoa(max(1, options.ShardCount)), "--owner-pid", strconv.Itoa(os.Getpid())}
+	arguments := []string{
+		"up", "--shards", strconv.Itoa(max(1, options.ShardCount)), "--owner-pid", strconv.Itoa(os.Getpid()),
+	}
 	if options.InitSQL != "" {
 		path := filepath.Join(directory, "init.sql")
 		require.NoError(t, os.WriteFile(path, []byte(options.InitSQL), 0o600))
@@ -254,7 +256,8 @@ func (c *Cluster) RequireIdenticalCopies(excludedTables ...string) {
 	c.t.Helper()
 	for _, shard := range c.GetEndpoints().Shards {
 		for _, site := range Sites[1:] {
-			err := oracle.CompareTables(c.t.Context(), shard.Copies[Sites[0]].DSN, shard.Copies[site].DSN, excludedTables...)
+			err := oracle.CompareTables(c.t.Context(), shard.Copies[Sites[0]].DSN,
+				shard.Copies[site].DSN, excludedTables...)
 			require.NoError(c.t, err, "%s: %s (expected) against %s (actual)", shard.Name, Sites[0], site)
 		}
 	}

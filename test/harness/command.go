@@ -43,12 +43,16 @@ func RunProgram(ctx context.Context, programPath string, arguments ...string) Re
 	if err := command.Run(); err != nil && command.ProcessState.ExitCode() < 0 {
 		stderr.WriteString(err.Error())
 	}
-	return Result{Arguments: arguments, ExitStatus: command.ProcessState.ExitCode(), Stdout: stdout.String(), Stderr: stderr.String()}
+	return Result{
+		Arguments: arguments, ExitStatus: command.ProcessState.ExitCode(), Stdout: stdout.String(),
+		Stderr: stderr.String(),
+	}
 }
 
 // String describes the command and its output.
 func (r Result) String() string {
-	return fmt.Sprintf("%q exited with status %d\nstdout: %s\nstderr: %s", r.Arguments, r.ExitStatus, r.Stdout, r.Stderr)
+	return fmt.Sprintf("%q exited with status %d\nstdout: %s\nstderr: %s",
+		r.Arguments, r.ExitStatus, r.Stdout, r.Stderr)
 }
 
 // RequireExit fails the test unless the command exited with expectedStatus.

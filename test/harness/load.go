@@ -136,7 +136,8 @@ func (l *Load) RequireAcknowledgedWrites(sites ...string) {
 	for _, shard := range l.cluster.GetEndpoints().Shards {
 		for _, site := range sites {
 			missing := pgtest.QueryValue[[]int64](t, shard.Copies[site].DSN,
-				"SELECT array(SELECT unnest($1::bigint[]) EXCEPT SELECT request_id FROM scan_event)", l.acknowledgedByShard[shard.Name])
+				"SELECT array(SELECT unnest($1::bigint[]) EXCEPT SELECT request_id FROM scan_event)",
+				l.acknowledgedByShard[shard.Name])
 			require.Empty(t, missing, "acknowledged requests that %s lacks at %s", shard.Name, site)
 		}
 	}

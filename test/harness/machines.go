@@ -23,7 +23,8 @@ func (c *Cluster) SeparateMachines(sharesSourceMachine bool) {
 	var allowed unix.CPUSet
 	require.NoError(c.t, unix.SchedGetaffinity(0, &allowed))
 	require.GreaterOrEqual(c.t, allowed.Count(), 8, "separate machines need 8 processors")
-	sourceCPUs, clientCPUs, agentCPUs, otherCPUs := selectCPUs(allowed, 0, 2), selectCPUs(allowed, 2, 3), selectCPUs(allowed, 3, 4), selectCPUs(allowed, 4, 8)
+	sourceCPUs, clientCPUs, agentCPUs, otherCPUs :=
+		selectCPUs(allowed, 0, 2), selectCPUs(allowed, 2, 3), selectCPUs(allowed, 3, 4), selectCPUs(allowed, 4, 8)
 	if sharesSourceMachine {
 		agentCPUs = sourceCPUs
 	}
@@ -37,7 +38,10 @@ func (c *Cluster) SeparateMachines(sharesSourceMachine bool) {
 		if isSourceAgent && !sharesSourceMachine {
 			c.moveToMemory(node.Name, "", "--only", "process")
 		} else if !isSourceAgent && !strings.HasSuffix(node.Name, "-gateway") {
-			c.moveToMemory(node.Name, map[bool]string{false: ".postgres-1", true: ".postgres-2"}[strings.HasSuffix(node.Name, "-standby")])
+			c.moveToMemory(
+				node.Name,
+				map[bool]string{false: ".postgres-1", true: ".postgres-2"}[strings.HasSuffix(node.Name, "-standby")],
+			)
 		}
 	}
 	cpusByPID := map[int]unix.CPUSet{os.Getpid(): clientCPUs}
@@ -98,7 +102,8 @@ func (c *Cluster) getParentPID(pid int) (parentPID int) {
 	return parentPID
 }
 
-// moveToMemory restarts a node with its data directory on tmpfs, and that of the server with serverSuffix if it has one.
+// moveToMemory restarts a node with its data directory on tmpfs, and that of the server with serverSuffix if it has
+// one.
 func (c *Cluster) moveToMemory(node, serverSuffix string, faultFlags ...string) {
 	c.InjectFault(append([]string{"kill", node}, faultFlags...)...)
 	for _, name := range []string{node, strings.TrimSuffix(node, "-standby") + serverSuffix} {

@@ -30,8 +30,10 @@ func BuildReleasedBinary(t testing.TB) string {
 	moduleDirectory, err := findModuleDirectory(ctx)
 	require.NoError(t, err)
 	archivePath := filepath.Join(t.TempDir(), "source.tar")
-	if result := RunProgram(ctx, "git", "-C", moduleDirectory, "archive", "--output", archivePath, ReleasedCommit); result.ExitStatus != 0 {
-		t.Skipf("this test needs commit %s; run it in a git clone, after git fetch --unshallow: %s", ReleasedCommit, result.Stderr)
+	result := RunProgram(ctx, "git", "-C", moduleDirectory, "archive", "--output", archivePath, ReleasedCommit)
+	if result.ExitStatus != 0 {
+		t.Skipf("this test needs commit %s; run it in a git clone, after git fetch --unshallow: %s",
+			ReleasedCommit, result.Stderr)
 	}
 	RunProgram(ctx, "tar", "--extract", "--file", archivePath, "--directory", sourceDirectory).RequireExit(t, 0)
 
@@ -41,7 +43,10 @@ func BuildReleasedBinary(t testing.TB) string {
 	require.NoError(t, err)
 	defer func() { _ = os.RemoveAll(buildDirectory) }()
 	builtPath := filepath.Join(buildDirectory, "lagproof")
-	RunProgram(ctx, "go", "build", "-C", sourceDirectory, "-buildvcs=false", "-o", builtPath, "./cmd/lagproof").RequireExit(t, 0)
+	RunProgram(ctx, "go", "build", "-C", sourceDirectory, "-buildvcs=false",
+		"-o", builtPath, "./cmd/lagproof").RequireExit(
+		t, 0,
+	)
 	require.NoError(t, os.Rename(builtPath, cachedPath))
 	return cachedPath
 }

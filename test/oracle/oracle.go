@@ -65,7 +65,9 @@ func ReadSequences(ctx context.Context, dsn string) (map[string]string, error) {
 	states := map[string]string{}
 	for _, sequence := range sequences {
 		var state string
-		err = errors.Join(err, connection.QueryRow(ctx, "SELECT ROW(last_value, is_called)::text FROM "+sequence.Name).Scan(&state))
+		err = errors.Join(
+			err, connection.QueryRow(ctx, "SELECT ROW(last_value, is_called)::text FROM "+sequence.Name).Scan(&state),
+		)
 		states[sequence.Name] = state
 	}
 	return states, err

@@ -56,7 +56,8 @@ func Start(t *testing.T) *Cluster {
 		cluster.dataDirectories = append(cluster.dataDirectories, filepath.Join(directory, name))
 		cluster.apiAddress = hosttest.ReserveAddress(t)
 		startMember(t, directory, map[string]string{
-			"Name": name, "Address": address, "APIAddress": cluster.apiAddress, "EtcdAddress": etcdAddress, "Password": password,
+			"Name": name, "Address": address, "APIAddress": cluster.apiAddress, "EtcdAddress": etcdAddress,
+			"Password":      password,
 			"DataDirectory": cluster.dataDirectories[index], "BinDirectory": pgtest.GetBinDirectory(t, 15),
 		})
 	}
@@ -65,10 +66,13 @@ func Start(t *testing.T) *Cluster {
 }
 
 func startEtcd(t *testing.T) (clientAddress string) {
-	clientURLs, peerURLs := []url.URL{{Scheme: "http", Host: hosttest.ReserveAddress(t)}}, []url.URL{{Scheme: "http", Host: hosttest.ReserveAddress(t)}}
+	clientURLs, peerURLs := []url.URL{{Scheme: "http", Host: hosttest.ReserveAddress(t)}}, []url.URL{
+		{Scheme: "http", Host: hosttest.ReserveAddress(t)},
+	}
 	config := embed.NewConfig()
 	config.Dir, config.LogLevel, config.UnsafeNoFsync = t.TempDir(), "fatal", true
-	config.ListenClientUrls, config.AdvertiseClientUrls, config.ListenPeerUrls, config.AdvertisePeerUrls = clientURLs, clientURLs, peerURLs, peerURLs
+	config.ListenClientUrls, config.AdvertiseClientUrls, config.ListenPeerUrls, config.AdvertisePeerUrls =
+		clientURLs, clientURLs, peerURLs, peerURLs
 	config.InitialCluster = config.InitialClusterFromName(config.Name)
 	server, err := embed.StartEtcd(config)
 	require.NoError(t, err)
@@ -82,10 +86,14 @@ func startMember(t *testing.T, directory string, values map[string]string) {
 	require.NoError(t, template.Must(template.New("").Parse(configTemplate)).Execute(&configuration, values))
 	command := exec.Command("patroni")
 	command.Dir = directory
-	command.Env = []string{"PATH=" + os.Getenv("PATH"), "HOME=" + directory, "PATRONI_CONFIGURATION=" + configuration.String()}
+	command.Env = []string{
+		"PATH=" + os.Getenv("PATH"), "HOME=" + directory, "PATRONI_CONFIGURATION=" + configuration.String(),
+	}
 	if os.Geteuid() == 0 {
 		require.NoError(t, os.Chown(directory, unprivilegedID, unprivilegedID))
-		command.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: unprivilegedID, Gid: unprivilegedID}}
+		command.SysProcAttr = &syscall.SysProcAttr{
+			Credential: &syscall.Credential{Uid: unprivilegedID, Gid: unprivilegedID},
+		}
 	}
 	logPath := values["DataDirectory"] + ".log"
 	member, err := process.Start(command, logPath, syscall.SIGTERM)
@@ -102,7 +110,9 @@ func startMember(t *testing.T, directory string, values map[string]string) {
 
 // AddPermanentSlot makes Patroni copy a logical slot to the standby.
 func (c *Cluster) AddPermanentSlot(t *testing.T, name string) {
-	c.callAPI(t, http.MethodPatch, "/config", fmt.Sprintf(`{"slots": {%q: {"type": "logical", "database": "postgres", "plugin": "pgoutput"}}}`, name))
+	c.callAPI(t, http.MethodPatch,
+		"/config",
+		fmt.Sprintf(`{"slots": {%q: {"type": "logical", "database": "postgres", "plugin": "pgoutput"}}}`, name))
 }
 
 // CanFailOver reports whether etcd names a synchronous standby, which is the only member that Patroni promotes.
@@ -111,7 +121,8 @@ func (c *Cluster) CanFailOver(t *testing.T) bool {
 }
 
 func (c *Cluster) callAPI(t *testing.T, method, path, body string) string {
-	request, err := http.NewRequestWithContext(t.Context(), method, "http://"+c.apiAddress+path, strings.NewReader(body))
+	request, err := http.NewRequestWithContext(t.Context(), method, "http://"+c.apiAddress+path,
+		strings.NewReader(body))
 	require.NoError(t, err)
 	response, err := http.DefaultClient.Do(request)
 	require.NoError(t, err)

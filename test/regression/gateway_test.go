@@ -47,7 +47,8 @@ func TestSuiteGivesTheSameOutputThroughTheGateway(t *testing.T) {
 	for _, path := range paths {
 		expected, err := os.ReadFile(path)
 		require.NoError(t, err)
-		if actual, _ := os.ReadFile(filepath.Join(directory, "gateway", "results", filepath.Base(path))); maskIDs(actual) != maskIDs(expected) {
+		actual, _ := os.ReadFile(filepath.Join(directory, "gateway", "results", filepath.Base(path)))
+		if maskIDs(actual) != maskIDs(expected) {
 			differingNames = append(differingNames, filepath.Base(path))
 		}
 	}
@@ -56,10 +57,12 @@ func TestSuiteGivesTheSameOutputThroughTheGateway(t *testing.T) {
 	require.NoError(t, os.RemoveAll(directory))
 }
 
-// maskIDs hides the object ID and transaction ID that the script rules prints if a fence trigger keeps a table from becoming a view.
+// maskIDs hides the object ID and transaction ID that the script rules prints if a fence trigger keeps a table from
+// becoming a view.
 func maskIDs(output []byte) string { return relationIDsPattern.ReplaceAllString(string(output), "$1") }
 
-// startRegressionCluster gives the shard the name of its database at the gateway, because the suite reconnects to current_database().
+// startRegressionCluster gives the shard the name of its database at the gateway, because the suite reconnects to
+// current_database().
 func startRegressionCluster(t *testing.T) *harness.Cluster {
 	cluster := harness.Start(t, harness.Options{InitSQL: "SELECT 1", Arguments: []string{
 		"--postgres-setting", "autovacuum=off", "--postgres-setting", "hot_standby_feedback=off",

@@ -45,7 +45,8 @@ func TestEveryStatementOfTheSuiteIsReplayedOrRefused(t *testing.T) {
 			time.Sleep(time.Second)
 		}
 		require.Empty(t, pgtest.QueryValue[[]string](t, dsn,
-			"SELECT ARRAY(SELECT concat(payload -> 'statement', ': ', error) FROM lagproof.ddl_failure ORDER BY id)"), site)
+			"SELECT ARRAY(SELECT concat(payload -> 'statement', ': ', error) FROM lagproof.ddl_failure ORDER BY id)"),
+			site)
 	}
 	t.Logf("each replica replayed %d statements", statementCount)
 	require.NoError(t, os.RemoveAll(directory))

@@ -58,6 +58,7 @@ func newRegressCommand(
 		"--dlpath="+*regressDirectory, "--outputdir="+outputDirectory, "--host="+server.Host,
 		"--port="+strconv.Itoa(int(server.Port)), "--user="+server.User, "--dbname="+getDatabaseName(t, cluster))
 	command := exec.CommandContext(t.Context(), program, arguments...)
-	command.Env = append(os.Environ(), "PGPASSWORD="+server.Password, "PGSSLMODE=disable", "PGOPTIONS=-c lagproof.epoch=1")
+	command.Env = append(os.Environ(), "PGPASSWORD="+server.Password,
+		"PGSSLMODE=disable", "PGOPTIONS=-c lagproof.epoch=1")
 	return command
 }

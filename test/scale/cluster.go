@@ -34,7 +34,8 @@ func (p *plan) runLagproof(ctx context.Context, result any, expectedStatuses []i
 		return err
 	}
 	if exitStatus := command.ProcessState.ExitCode(); !slices.Contains(expectedStatuses, exitStatus) {
-		return fmt.Errorf("lagproof %v: expected exit status %v, found %d: %s", arguments, expectedStatuses, exitStatus, stderr.Bytes()[max(0, stderr.Len()-2000):])
+		return fmt.Errorf("lagproof %v: expected exit status %v, found %d: %s",
+			arguments, expectedStatuses, exitStatus, stderr.Bytes()[max(0, stderr.Len()-2000):])
 	}
 	if result == nil {
 		return nil
@@ -67,7 +68,8 @@ func (p *plan) waitForStatus(ctx context.Context, condition func(*status.Cluster
 func (p *plan) waitForMatch(ctx context.Context) error {
 	for {
 		var verification harness.Verification
-		err := p.runLagproof(ctx, &verification, []int{harness.ExitSuccess, harness.ExitMismatch}, "verify", "--timeout", commandTimeout)
+		err := p.runLagproof(ctx, &verification, []int{harness.ExitSuccess, harness.ExitMismatch},
+			"verify", "--timeout", commandTimeout)
 		if err != nil || verification.Verdict == "match" {
 			return err
 		}

@@ -36,12 +36,14 @@ func corruptLaggingSite(ctx context.Context, p *plan, result *stepResult) error 
 	}
 	var group errgroup.Group
 	group.Go(func() error {
-		return executeOnCopies(ctx, copies, fmt.Sprintf("SELECT FROM lagproof.position FOR UPDATE; SELECT pg_sleep(%f)", lagDuration.Seconds()+3))
+		return executeOnCopies(ctx, copies,
+			fmt.Sprintf("SELECT FROM lagproof.position FOR UPDATE; SELECT pg_sleep(%f)", lagDuration.Seconds()+3))
 	})
 	var lag status.SiteSummary
 	group.Go(func() error {
 		err := errors.Join(host.Sleep(ctx, lagDuration/2),
-			executeOnCopies(ctx, copies, bypassFenceSQL, "UPDATE shipment SET origin = 'corrupted' WHERE id = "+corruptedID))
+			executeOnCopies(ctx, copies, bypassFenceSQL,
+				"UPDATE shipment SET origin = 'corrupted' WHERE id = "+corruptedID))
 		if err != nil {
 			return err
 		}
@@ -75,7 +77,8 @@ func corruptLaggingSite(ctx context.Context, p *plan, result *stepResult) error 
 	return err
 }
 
-// corruptSubtree changes every invoice of the hot shard whose key is under one node of the hash tree, an eighth of the table.
+// corruptSubtree changes every invoice of the hot shard whose key is under one node of the hash tree, an eighth of the
+// table.
 func corruptSubtree(ctx context.Context, p *plan, result *stepResult) error {
 	const subtreeBits, rowsPerTransaction = 3, 1000
 	layout, err := rowhash.NewLayout(nil, change.TableName{}, []string{"id"}, []string{"id"})
@@ -96,7 +99,9 @@ func corruptSubtree(ctx context.Context, p *plan, result *stepResult) error {
 	// Short transactions and a long deadlock_timeout let the applier, which retries, lose any lock conflict.
 	statements := []string{bypassFenceSQL, "SET deadlock_timeout = '1min'"}
 	for chunk := range slices.Chunk(ids, rowsPerTransaction) {
-		statements = append(statements, "UPDATE invoice SET currency = 'XXX' WHERE id IN ("+strings.Join(chunk, ",")+")")
+		statements = append(
+			statements, "UPDATE invoice SET currency = 'XXX' WHERE id IN ("+strings.Join(chunk, ",")+")",
+		)
 	}
 	var repairSeconds []float64
 	// A single repair can be too short for a percentile of the clients' latency.

@@ -100,8 +100,9 @@ func (p *plan) createDatabase(ctx context.Context, database databaseCopy, server
 	}
 	script := fmt.Sprintf("CREATE DATABASE %[1]s;\n\\connect %[1]s\n", devcluster.Database)
 	if (database.site == sourceSite || database.site == p.SeededSite) && p.ShipmentCount > 0 {
-		script += workload.FreightSchema + insertDocumentsSQL + fmt.Sprintf("CREATE ROLE %[1]s LOGIN PASSWORD %s; GRANT ALL ON ALL TABLES IN SCHEMA public TO %[1]s; VACUUM;\n",
-			applicationRole, postgres.QuoteLiteral(p.Password))
+		script += workload.FreightSchema + insertDocumentsSQL +
+			fmt.Sprintf("CREATE ROLE %[1]s LOGIN PASSWORD %s; GRANT ALL ON ALL TABLES IN SCHEMA public TO %[1]s; VACUUM;\n",
+				applicationRole, postgres.QuoteLiteral(p.Password))
 	}
 	script += fmt.Sprintf("\\connect %s\nCREATE TABLE is_filled ();\n", pgserver.MaintenanceDatabase)
 	scriptPath := filepath.Join(filepath.Dir(server.Config().DataDirectory), "create.sql")

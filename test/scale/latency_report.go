@@ -11,7 +11,8 @@ import (
 
 // printWaitEvents shows where the application's statements spent their time in each step, and around its longest one.
 func printWaitEvents(reported []reportedStep, samples []hostSample) {
-	printTableHeader("Step", "Running statements of all shards", "Of the hot shard", "Longest latency", "Its shard then")
+	printTableHeader("Step", "Running statements of all shards", "Of the hot shard",
+		"Longest latency", "Its shard then")
 	for _, current := range reported {
 		load := current.load
 		if load.slowestShard == "" {

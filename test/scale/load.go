@@ -40,7 +40,9 @@ type loadRecorder struct {
 // for every acknowledged transaction at every site.
 func runLoad(ctx context.Context, p *plan, operands []string) error {
 	gateways := p.config.SelectNodes(config.RoleGateway, "", "")
-	hostIndex := slices.IndexFunc(gateways, func(node config.Node) bool { return slices.Equal(operands, []string{getHostName(node.Address)}) })
+	hostIndex := slices.IndexFunc(gateways, func(node config.Node) bool {
+		return slices.Equal(operands, []string{getHostName(node.Address)})
+	})
 	if hostIndex < 0 {
 		return fmt.Errorf("expected one of the client hosts %v, found %v", p.ClientHosts, operands)
 	}
@@ -87,7 +89,12 @@ func (p *plan) newWorkloadOptions(shardIndex int, gateway config.Node) workload.
 	_, port, _ := net.SplitHostPort(gateway.GatewayAddress)
 	shard := getShardName(shardIndex)
 	return workload.Options{
-		Targets:         []workload.Target{{Shard: shard, DSN: pgserver.FormatDSN(applicationRole, p.Password, shard, net.JoinHostPort(loopback.Host, port))}},
+		Targets: []workload.Target{
+			{
+				Shard: shard,
+				DSN:   pgserver.FormatDSN(applicationRole, p.Password, shard, net.JoinHostPort(loopback.Host, port)),
+			},
+		},
 		Rate:            share * p.ChangesPerSecond / (float64(p.ScansPerTransaction) * minChangesPerScan),
 		ConnectionCount: int(share*float64(p.ConnectionCount)) + 1,
 		Seed:            uint64(shardIndex), Skew: workload.DefaultSkew, ScansPerTransaction: p.ScansPerTransaction,

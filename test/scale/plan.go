@@ -82,7 +82,8 @@ func (c databaseCopy) getDSN() string {
 	for _, server := range c.servers {
 		addresses = append(addresses, server.Address())
 	}
-	return pgserver.FormatDSN(pgserver.Superuser, c.servers[0].Config().Password, devcluster.Database, addresses...) + "&connect_timeout=5"
+	return pgserver.FormatDSN(pgserver.Superuser, c.servers[0].Config().Password, devcluster.Database, addresses...) +
+		"&connect_timeout=5"
 }
 
 func (c databaseCopy) String() string { return getShardName(c.shardIndex) + " at " + c.site }
@@ -94,14 +95,22 @@ func loadPlan(path, outputDirectory string) (*plan, error) {
 	if err != nil {
 		return nil, err
 	}
-	p := &plan{configPath: filepath.Join(filepath.Dir(path), devcluster.ConfigFileName), outputDirectory: outputDirectory, nextPort: firstPort}
+	p := &plan{
+		configPath: filepath.Join(filepath.Dir(path), devcluster.ConfigFileName), outputDirectory: outputDirectory,
+		nextPort: firstPort,
+	}
 	decoder := yaml.NewDecoder(bytes.NewReader(content))
 	decoder.KnownFields(true)
 	if err := decoder.Decode(p); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	if p.ShardCount < 1 || p.HotFactor <= 0 || p.ScansPerTransaction < 1 || len(p.ClientHosts) == 0 || len(p.CoordinatorHosts) != 3 || p.Password == "" || !filepath.IsAbs(p.DataDirectory) {
-		return nil, fmt.Errorf("%s: expected shards, hot_factor, scans_per_transaction, client_hosts, three coordinator_hosts, a password and an absolute data_directory", path)
+	if p.ShardCount < 1 || p.HotFactor <= 0 || p.ScansPerTransaction < 1 || len(p.ClientHosts) == 0 ||
+		len(p.CoordinatorHosts) != 3 || p.Password == "" || !filepath.IsAbs(p.DataDirectory) {
+		return nil, fmt.Errorf(
+			"%s: expected shards, hot_factor, scans_per_transaction, client_hosts, three coordinator_hosts, "+
+				"a password and an absolute data_directory",
+			path,
+		)
 	}
 	for _, lostHost := range p.LostHosts {
 		if !slices.Contains(p.DatabaseHosts[sourceSite], lostHost) {
@@ -135,7 +144,8 @@ func (p *plan) buildLayout() error {
 		p.addNode(site+"-coordinator", site, host, config.RoleCoordinator).EtcdPeerAddress = p.newAddress(host)
 	}
 	for index, host := range p.ClientHosts {
-		p.addNode(fmt.Sprintf("gateway-%d", index), sourceSite, host, config.RoleGateway).GatewayAddress = p.newAddress(host)
+		p.addNode(fmt.Sprintf("gateway-%d", index), sourceSite,
+			host, config.RoleGateway).GatewayAddress = p.newAddress(host)
 	}
 	for _, assignment := range p.ConfigOverrides {
 		if err := p.config.Set(assignment); err != nil {
@@ -162,7 +172,8 @@ func (p *plan) addCopy(shardIndex int, site string) error {
 		if shardIndex > 0 && len(hosts) > 1 {
 			host = hosts[1+(shardIndex-1)*(len(hosts)-1)/(p.ShardCount-1)]
 		}
-		node := p.addNode(fmt.Sprintf("%s-%d%s", site, shardIndex, suffix), site, cmp.Or(p.NodeHosts[host], host), roles[serverIndex:]...)
+		node := p.addNode(fmt.Sprintf("%s-%d%s", site, shardIndex, suffix), site, cmp.Or(p.NodeHosts[host], host),
+			roles[serverIndex:]...)
 		node.Shard = getShardName(shardIndex)
 		directory := filepath.Dir(node.DataDirectory)
 		added.servers = append(added.servers, pgserver.New(pgserver.Config{
@@ -178,7 +189,8 @@ func (p *plan) addCopy(shardIndex int, site string) error {
 // addNode returns a pointer that is valid until the next call.
 func (p *plan) addNode(name, site, host string, roles ...config.Role) *config.Node {
 	p.config.Nodes = append(p.config.Nodes, config.Node{
-		Name: name, Site: site, Roles: roles, Address: p.newAddress(host), DataDirectory: filepath.Join(p.DataDirectory, name, "node"),
+		Name: name, Site: site, Roles: roles, Address: p.newAddress(host),
+		DataDirectory: filepath.Join(p.DataDirectory, name, "node"),
 	})
 	node := &p.config.Nodes[len(p.config.Nodes)-1]
 	if !net.ParseIP(host).IsLoopback() {

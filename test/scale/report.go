@@ -126,7 +126,8 @@ func printTableHeader(columns ...string) {
 }
 
 func printSteps(reported []reportedStep) {
-	printTableHeader("Step", "Seconds", "Acknowledged changes/s", "p50 ms", "p99 ms", "p99 of the hot shard", "p99.9 ms",
+	printTableHeader("Step", "Seconds", "Acknowledged changes/s", "p50 ms", "p99 ms", "p99 of the hot shard",
+		"p99.9 ms",
 		"Longest ms", "Failed", "Verdict", "Result")
 	steady := loadTotal{latencies: newLatencyHistogram()}
 	for _, current := range reported {

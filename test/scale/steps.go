@@ -93,7 +93,10 @@ func joinLines(text string) string { return strings.Join(strings.Fields(text), "
 func waitForDatabases(ctx context.Context, p *plan, result *stepResult) error {
 	var group errgroup.Group
 	for _, database := range p.copies {
-		condition := fmt.Sprintf("%s AND (SELECT count(*) FROM pg_stat_replication WHERE sync_state = 'sync' AND state = 'streaming') = %d", isFilledSQL, len(database.servers)-1)
+		condition := fmt.Sprintf(
+			"%s AND (SELECT count(*) FROM pg_stat_replication WHERE sync_state = 'sync' AND state = 'streaming') = %d",
+			isFilledSQL, len(database.servers)-1,
+		)
 		group.Go(func() error { return database.servers[0].WaitUntil(ctx, condition) })
 	}
 	if err := group.Wait(); err != nil {
@@ -116,7 +119,8 @@ func observeSteadyLoad(ctx context.Context, _ *plan, result *stepResult) error {
 	return host.Sleep(ctx, steadyDuration)
 }
 
-// compareCopies has each server compute a full-scan MD5 checksum, which shares nothing with the verifier. The load must have stopped.
+// compareCopies has each server compute a full-scan MD5 checksum, which shares nothing with the verifier. The load must
+// have stopped.
 func compareCopies(ctx context.Context, p *plan, result *stepResult) error {
 	cluster, err := p.getStatus(ctx)
 	if err := errors.Join(err, p.requireMatch(ctx)); err != nil {

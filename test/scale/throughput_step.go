@@ -29,8 +29,10 @@ func measureThroughput(ctx context.Context, p *plan, result *stepResult) error {
 		for _, duration := range durations {
 			rateSum += float64(p.BacklogChangeCount) / duration.Seconds()
 		}
-		results = append(results, fmt.Sprintf("%d shards took %.1f to %.1f s: %.0f verified changes/s as the sum of their rates, %.0f until the last finished",
-			shardCount, slices.Min(durations).Seconds(), slices.Max(durations).Seconds(), rateSum, float64(shardCount*p.BacklogChangeCount)/slices.Max(durations).Seconds()))
+		results = append(results, fmt.Sprintf("%d shards took %.1f to %.1f s: %.0f verified changes/s as the sum of "+
+			"their rates, %.0f until the last finished",
+			shardCount, slices.Min(durations).Seconds(), slices.Max(durations).Seconds(), rateSum,
+			float64(shardCount*p.BacklogChangeCount)/slices.Max(durations).Seconds()))
 		log.Print(results[len(results)-1])
 	}
 	result.Description = strings.Join(results, "; ")
@@ -49,10 +51,12 @@ func (p *plan) writeBacklog(ctx context.Context, shardCount int) error {
 		fmt.Sprintf(`DO $$ BEGIN FOR n IN 1..%d LOOP
 			UPDATE shipment SET updated_at = now()
 			WHERE id = ANY (ARRAY(SELECT (part + 1) * %[2]d - floor(random() * %[2]d)::bigint FROM generate_series(0, %d) AS part));
-			COMMIT; END LOOP; END $$`, p.BacklogChangeCount/changesPerTransaction, p.ShipmentCount/changesPerTransaction, changesPerTransaction-1))
+			COMMIT; END LOOP; END $$`, p.BacklogChangeCount/changesPerTransaction,
+			p.ShipmentCount/changesPerTransaction, changesPerTransaction-1))
 }
 
-// measureDrain resumes the migration, and returns the time that each of the last shardCount shards took to verify its backlog.
+// measureDrain resumes the migration, and returns the time that each of the last shardCount shards took to verify its
+// backlog.
 func (p *plan) measureDrain(ctx context.Context, shardCount int) ([]time.Duration, error) {
 	firstIndex := p.ShardCount - shardCount
 	paused, err := p.waitForStatus(ctx, func(cluster *status.Cluster) bool {

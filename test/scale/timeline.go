@@ -40,9 +40,18 @@ func (p panel) getY(top, value float64) float64 {
 }
 
 func (p *plan) writeTimeline(records []stepRecord, statusSamples []statusSample, loadSamples []loadSample) error {
-	writes := panel{title: "Acknowledged changes per second", ticks: []float64{0, p.ChangesPerSecond / 2, p.ChangesPerSecond, p.ChangesPerSecond * 1.5}}
-	latency := panel{title: "Client latency, p99, in milliseconds", ticks: []float64{1, 10, 100, 1000, 10000, 100000}, isLogarithmic: true}
-	proofAge := panel{title: "Time since the last match of the worst shard, in seconds", ticks: []float64{0.1, 1, 10, 100, 1000}, isLogarithmic: true}
+	writes := panel{
+		title: "Acknowledged changes per second",
+		ticks: []float64{0, p.ChangesPerSecond / 2, p.ChangesPerSecond, p.ChangesPerSecond * 1.5},
+	}
+	latency := panel{
+		title: "Client latency, p99, in milliseconds", ticks: []float64{1, 10, 100, 1000, 10000, 100000},
+		isLogarithmic: true,
+	}
+	proofAge := panel{
+		title: "Time since the last match of the worst shard, in seconds", ticks: []float64{0.1, 1, 10, 100, 1000},
+		isLogarithmic: true,
+	}
 	startTime, endTime := loadSamples[0].Time, loadSamples[len(loadSamples)-1].Time
 	for bucket := startTime; bucket.Before(endTime); bucket = bucket.Add(bucketDuration) {
 		load, err := p.sumLoad(loadSamples, bucket, bucket.Add(bucketDuration))
@@ -68,16 +77,21 @@ func formatTimeline(startTime, endTime time.Time, records []stepRecord, panels [
 	bottom := plotTop + float64(len(panels))*(panelHeight+panelGap) - panelGap
 	var image strings.Builder
 	addf := func(format string, arguments ...any) { fmt.Fprintf(&image, format+"\n", arguments...) }
-	addf(`<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 1000 %.0f" font-family="sans-serif" font-size="12">`, bottom+35)
+	addf(`<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 1000 %.0f" font-family="sans-serif" font-size="12">`,
+		bottom+35)
 	addf(`<rect width="100%%" height="100%%" fill="white"/>`)
 	for _, record := range records {
-		if left, right := getX(record.StartTime), getX(record.EndTime); record.Name != "steady" && left >= plotLeft && right <= plotLeft+plotWidth {
-			addf(`<rect x="%.1f" y="%.0f" width="%.1f" height="%.0f" fill="#f3ead6"/>`, left, plotTop-25, max(2, right-left-1), bottom-plotTop+25)
-			addf(`<text transform="translate(%.1f %.0f) rotate(-60)">%s</text>`, (left+right)/2, plotTop-30, record.Name)
+		left, right := getX(record.StartTime), getX(record.EndTime)
+		if record.Name != "steady" && left >= plotLeft && right <= plotLeft+plotWidth {
+			addf(`<rect x="%.1f" y="%.0f" width="%.1f" height="%.0f" fill="#f3ead6"/>`,
+				left, plotTop-25, max(2, right-left-1), bottom-plotTop+25)
+			addf(`<text transform="translate(%.1f %.0f) rotate(-60)">%s</text>`,
+				(left+right)/2, plotTop-30, record.Name)
 		}
 	}
 	for tick := startTime; tick.Before(endTime); tick = tick.Add(2 * time.Minute) {
-		addf(`<text x="%.1f" y="%.0f" text-anchor="middle">%.0f min</text>`, getX(tick), bottom+20, tick.Sub(startTime).Minutes())
+		addf(`<text x="%.1f" y="%.0f" text-anchor="middle">%.0f min</text>`,
+			getX(tick), bottom+20, tick.Sub(startTime).Minutes())
 	}
 	for index, panel := range panels {
 		top := plotTop + float64(index)*(panelHeight+panelGap)

@@ -15,7 +15,9 @@ func observeUpgrade(ctx context.Context, p *plan, result *stepResult) error {
 		return errors.New("the step upgrade needs upgraded_version in the plan")
 	}
 	before, err := p.waitForStatus(ctx, func(cluster *status.Cluster) bool {
-		return !slices.ContainsFunc(cluster.Shards, func(shard status.Shard) bool { return shard.VerifiedPosition == 0 })
+		return !slices.ContainsFunc(cluster.Shards, func(shard status.Shard) bool {
+			return shard.VerifiedPosition == 0
+		})
 	})
 	if err != nil {
 		return err

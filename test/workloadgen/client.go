@@ -42,10 +42,14 @@ func (p Profile) NewClient(index, count int) *Client {
 	for _, table := range p.Tables {
 		owned := &ownedTable{Table: table, nextNumber: index}
 		for ; owned.nextNumber < table.RowCount; owned.nextNumber += count {
-			owned.rows = append(owned.rows, row{owned.nextNumber, owned.nextNumber, owned.nextNumber % table.getFamilySize()})
+			owned.rows = append(owned.rows, row{
+				owned.nextNumber, owned.nextNumber, owned.nextNumber % table.getFamilySize(),
+			})
 		}
 		// The frequent rows are scattered over the table.
-		c.random.Shuffle(len(owned.rows), func(i, j int) { owned.rows[i], owned.rows[j] = owned.rows[j], owned.rows[i] })
+		c.random.Shuffle(len(owned.rows), func(i, j int) {
+			owned.rows[i], owned.rows[j] = owned.rows[j], owned.rows[i]
+		})
 		if p.Skew > 1 {
 			owned.zipf = rand.NewZipf(c.random, p.Skew, 1, uint64(max(1, len(owned.rows))))
 		}
@@ -100,7 +104,8 @@ func (c *Client) addOperation(table *ownedTable) {
 	case isChosen(table.Mix.Rewrite):
 		c.addUpdate(table, chosen, "updated_at = now(), payload = "+table.formatPayload(c.random.Int32()))
 	case isChosen(table.Mix.Delete):
-		c.addStatement("DELETE FROM %s WHERE (%s) = (%s)", table.getMemberName(chosen.memberIndex), table.getKeyColumns(), table.formatKey(chosen.number))
+		c.addStatement("DELETE FROM %s WHERE (%s) = (%s)",
+			table.getMemberName(chosen.memberIndex), table.getKeyColumns(), table.formatKey(chosen.number))
 		table.releasedCodes = append(table.releasedCodes, chosen.code)
 		*chosen, table.rows = table.rows[len(table.rows)-1], table.rows[:len(table.rows)-1]
 	case isChosen(table.Mix.KeyChange):
@@ -116,7 +121,10 @@ func (c *Client) addOperation(table *ownedTable) {
 	case table.Unique == UniquePartial && c.random.IntN(4) == 0:
 		c.addUpdate(table, chosen, "is_active = NOT is_active, updated_at = now()")
 	default:
-		c.addUpdate(table, chosen, fmt.Sprintf("amount = amount + %d.%d, updated_at = now()", c.random.IntN(1000), c.random.IntN(100)))
+		c.addUpdate(
+			table, chosen,
+			fmt.Sprintf("amount = amount + %d.%d, updated_at = now()", c.random.IntN(1000), c.random.IntN(100)),
+		)
 	}
 }
 
@@ -148,7 +156,8 @@ func (c *Client) addInsert(table *ownedTable) {
 	added := row{number, c.takeCode(table, number), c.random.IntN(table.getFamilySize())}
 	table.rows = append(table.rows, added)
 	c.addStatement("INSERT INTO %s VALUES (%s, %s, %d, 0, true, now(), %s)", table.getMemberName(added.memberIndex),
-		table.formatKey(number), table.formatCode(added.code), c.random.IntN(parentRowCount), table.formatPayload(c.random.Int32()))
+		table.formatKey(number), table.formatCode(added.code), c.random.IntN(parentRowCount),
+		table.formatPayload(c.random.Int32()))
 }
 
 // addExchange swaps two codes. Only a deferred constraint lets both rows hold the same code in between.
@@ -188,7 +197,8 @@ func WriteChanges(ctx context.Context, dsn string, clients []*Client, changeCoun
 			}
 			defer func() { _ = conn.Close(ctx) }()
 			script := "SET synchronous_commit = off;"
-			for finalCount := client.ChangeCount + changeCount/len(clients); err == nil && client.ChangeCount < finalCount; script = "" {
+			for finalCount := client.ChangeCount + changeCount/len(clients); err == nil &&
+				client.ChangeCount < finalCount; script = "" {
 				for len(script) < scriptBytes {
 					script += client.GenerateTransaction()
 				}

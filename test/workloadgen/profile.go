@@ -109,19 +109,23 @@ func drawTable(random *rand.Rand, name string, isFirst bool) Table {
 	rarely := func() float64 { return choose(random, 0, 0, 0.1, 1, 5, 20) }
 	table := Table{
 		Name: name, Weight: float64(drawLogUniform(random, 10)), RelationCount: 1,
-		Key:           choose(random, KeySerial, KeySerial, KeySerial, KeyUUID, KeyUUID, KeyText, KeyComposite, KeyComposite, KeyNone),
-		Unique:        choose(random, UniqueNone, UniqueNone, UniquePlain, UniquePlain, UniquePartial, UniqueExpression, UniqueDeferrable, UniqueExclusion),
+		Key: choose(random, KeySerial, KeySerial, KeySerial, KeyUUID, KeyUUID, KeyText, KeyComposite,
+			KeyComposite, KeyNone),
+		Unique: choose(random, UniqueNone, UniqueNone, UniquePlain, UniquePlain, UniquePartial,
+			UniqueExpression, UniqueDeferrable, UniqueExclusion),
 		PayloadBytes:  choose(random, 0, 40, 200, 200, 1000, 19_000),
 		HasForeignKey: random.IntN(3) == 0, HasSecondaryIndex: random.IntN(2) == 0,
 		Mix: Mix{
-			Update: choose(random, 10., 60, 100), Rewrite: rarely(), Insert: choose(random, 1., 20, 100), Delete: choose(random, 0., 1, 20),
+			Update: choose(random, 10., 60, 100), Rewrite: rarely(), Insert: choose(random, 1., 20, 100),
+			Delete:    choose(random, 0., 1, 20),
 			KeyChange: rarely(), Reassign: rarely(), Exchange: rarely(),
 		},
 	}
 	const maxTableBytes = 128 << 20
 	table.RowCount = min(choose(random, 2000, 50_000, 300_000), maxTableBytes/(table.PayloadBytes+100))
 	if isFirst {
-		table.RelationCount, table.IsPartitioned = choose(random, 1, 1, 1, 16, 200, drawLogUniform(random, 5000)), random.IntN(2) == 0
+		table.RelationCount, table.IsPartitioned =
+			choose(random, 1, 1, 1, 16, 200, drawLogUniform(random, 5000)), random.IntN(2) == 0
 	}
 	if table.IsPartitioned {
 		// A unique index of a partitioned table must contain the partition key.
@@ -160,7 +164,10 @@ func (p Profile) Shrink(rowCount, relationCount, transactionSize int) Profile {
 
 // String describes the profile in one line for each table.
 func (p Profile) String() string {
-	lines := []string{fmt.Sprintf("%s: transactions up to %d, skew %g, DDL interval %d", p.Name, p.MaxTransactionSize, p.Skew, p.DDLInterval)}
+	lines := []string{
+		fmt.Sprintf("%s: transactions up to %d, skew %g, DDL interval %d",
+			p.Name, p.MaxTransactionSize, p.Skew, p.DDLInterval),
+	}
 	for _, table := range p.Tables {
 		lines = append(lines, fmt.Sprintf("%+v", table))
 	}

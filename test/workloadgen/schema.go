@@ -89,9 +89,13 @@ func (t Table) formatPayload(seed any) string {
 	case t.PayloadBytes == 0:
 		return "NULL"
 	case t.PayloadBytes <= 2*digestLength:
-		return fmt.Sprintf("left(encode(sha512(int8send(%[1]v)) || sha512(int8send(-(%[1]v))), 'hex'), %[2]d)", seed, t.PayloadBytes)
+		return fmt.Sprintf("left(encode(sha512(int8send(%[1]v)) || sha512(int8send(-(%[1]v))), 'hex'), %[2]d)",
+			seed, t.PayloadBytes)
 	default:
-		return fmt.Sprintf("(SELECT encode(substr(bytes, (1 + %v::bigint * 7919 %% 1000000)::int, %d), 'hex') FROM noise)", seed, t.PayloadBytes/2)
+		return fmt.Sprintf(
+			"(SELECT encode(substr(bytes, (1 + %v::bigint * 7919 %% 1000000)::int, %d), 'hex') FROM noise)", seed,
+			t.PayloadBytes/2,
+		)
 	}
 }
 
@@ -130,7 +134,8 @@ func (p Profile) ListSetUpStatements() []string {
 func (t Table) listSetUpStatements(memberIndex int) []string {
 	name := t.getMemberName(memberIndex)
 	columns := []string{t.getKeyDefinition(), "code " + t.getCodeType() + " NOT NULL", "parent_id integer NOT NULL",
-		"amount numeric(14, 2) NOT NULL", "is_active boolean NOT NULL", "updated_at timestamptz NOT NULL", "payload text"}
+		"amount numeric(14, 2) NOT NULL", "is_active boolean NOT NULL", "updated_at timestamptz NOT NULL",
+		"payload text"}
 	if t.Key != KeyNone {
 		columns = append(columns, "PRIMARY KEY ("+t.getKeyColumns()+")")
 	}
@@ -166,12 +171,14 @@ func (t Table) listSetUpStatements(memberIndex int) []string {
 	statements := []string{strings.Join(append([]string{create}, indexes...), "; ") + setIdentity(name)}
 	for remainder := 0; t.IsPartitioned && remainder < t.RelationCount; remainder++ {
 		partition := fmt.Sprintf("%s_%d", name, remainder)
-		statements = append(statements, fmt.Sprintf("CREATE TABLE %s PARTITION OF %s FOR VALUES WITH (MODULUS %d, REMAINDER %d)%s",
+		statements = append(statements, fmt.Sprintf("CREATE TABLE %s PARTITION OF %s FOR VALUES WITH (MODULUS %d, "+
+			"REMAINDER %d)%s",
 			partition, name, t.RelationCount, remainder, setIdentity(partition)))
 	}
 	return append(statements, fmt.Sprintf(
 		"INSERT INTO %s SELECT %s, %s, n %% %d, 0, true, now(), %s FROM generate_series(%d, %d::bigint, %d) AS n",
-		name, t.getKeyExpression(), t.formatCode("n"), parentRowCount, t.formatPayload("n"), memberIndex, t.RowCount-1, t.getFamilySize()))
+		name, t.getKeyExpression(), t.formatCode("n"), parentRowCount, t.formatPayload("n"), memberIndex, t.RowCount-1,
+		t.getFamilySize()))
 }
 
 // GetDigestQuery returns a select list item that summarizes the rows of every table in one snapshot.
@@ -180,7 +187,8 @@ func (p Profile) GetDigestQuery() string {
 	for _, table := range p.Tables {
 		for memberIndex := range table.getFamilySize() {
 			parts = append(parts, fmt.Sprintf(
-				"(SELECT count(*) || '/' || sum(hashtextextended(stored::text, 0)) FROM %s AS stored)", table.getMemberName(memberIndex)))
+				"(SELECT count(*) || '/' || sum(hashtextextended(stored::text, 0)) FROM %s AS stored)",
+				table.getMemberName(memberIndex)))
 		}
 	}
 	return "SELECT md5(concat_ws(' ', " + strings.Join(parts, ", ") + "))"

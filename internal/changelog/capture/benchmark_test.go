@@ -26,7 +26,9 @@ type slotReadFunction func(b *testing.B, dsn string, handler Handler) error
 
 func newStreamingRead(interval time.Duration) slotReadFunction {
 	return func(b *testing.B, dsn string, handler Handler) error {
-		stream := NewStream(Options{Database: postgres.Database{DSN: dsn}, Slot: benchmarkSlot, SpoolDirectory: b.TempDir()})
+		stream := NewStream(Options{
+			Database: postgres.Database{DSN: dsn}, Slot: benchmarkSlot, SpoolDirectory: b.TempDir(),
+		})
 		stream.maxReadInterval = interval
 		return stream.Run(b.Context(), handler)
 	}
@@ -52,7 +54,9 @@ func newSQLRead(messageCount int) slotReadFunction {
 }
 
 func BenchmarkSlotReading(b *testing.B) {
-	for _, workload := range []struct{ rowsPerTransaction, rowSize, changeCount int }{{1, 200, 200_000}, {10, 200, 400_000}, {1, 19_000, 15_000}} {
+	for _, workload := range []struct{ rowsPerTransaction, rowSize, changeCount int }{
+		{1, 200, 200_000}, {10, 200, 400_000}, {1, 19_000, 15_000},
+	} {
 		b.Run(fmt.Sprintf("rows=%d/bytes=%d", workload.rowsPerTransaction, workload.rowSize), func(b *testing.B) {
 			source := startSource(b, pgtest.WithSetting("max_slot_wal_keep_size", "-1"))
 			pgtest.Exec(b, source.DSN(), "ALTER TABLE item ALTER name SET STORAGE EXTERNAL")

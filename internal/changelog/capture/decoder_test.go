@@ -50,16 +50,23 @@ var decoderCases = []struct {
 	expectedError       string
 }{
 	{messages: []string{
-		testBegin, "R" + testRelation, "I" + testOID + "N" + testTuple, "U" + testOID + "K" + testTuple + "N" + testTuple,
+		testBegin, "R" + testRelation, "I" + testOID + "N" + testTuple,
+		"U" + testOID + "K" + testTuple + "N" + testTuple,
 		"D" + testOID + "O" + testTuple, "T\x00\x00\x00\x01\x00" + testOID, "C" + testCommit,
 	}, expectedChangeCount: 4},
 	{messages: []string{
 		"S" + testXID + "\x01", "R" + testXID + testRelation, "I" + testXID + testOID + "N" + testTuple,
 		"I\x00\x00\x00\x08" + testOID + "N" + testTuple, "E", "c" + testXID + testCommit,
 	}, expectedChangeCount: 1},
-	{messages: []string{"S" + testXID + "\x01", "E", "A" + testXID + testXID, "c" + testXID + testCommit}, expectedError: "out of order"},
+	{
+		messages:      []string{"S" + testXID + "\x01", "E", "A" + testXID + testXID, "c" + testXID + testCommit},
+		expectedError: "out of order",
+	},
 	{messages: []string{testBegin, "I" + testOID + "N" + testTuple}, expectedError: "before its description"},
-	{messages: []string{testBegin, "R" + testRelation, "I" + testOID + "N\x00\x00"}, expectedError: "do not match table public.item"},
+	{
+		messages:      []string{testBegin, "R" + testRelation, "I" + testOID + "N\x00\x00"},
+		expectedError: "do not match table public.item",
+	},
 	{messages: []string{testBegin[:9]}, expectedError: "truncated"},
 	{messages: []string{"?"}, expectedError: "unknown pgoutput message"},
 }

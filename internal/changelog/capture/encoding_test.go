@@ -21,13 +21,17 @@ func TestValueThatCannotBeSentStopsTheStreamWithARemedy(t *testing.T) {
 		server := pgtest.Start(t)
 		pgtest.Exec(t, server.DSN(), "CREATE DATABASE legacy ENCODING 'WIN1252' LOCALE 'C' TEMPLATE template0")
 		dsn := server.GetDSN("legacy")
-		pgtest.Exec(t, dsn, "CREATE TABLE note (body text, created_at timestamp); CREATE PUBLICATION lagproof FOR TABLE note")
+		pgtest.Exec(
+			t, dsn, "CREATE TABLE note (body text, created_at timestamp); CREATE PUBLICATION lagproof FOR TABLE note",
+		)
 		start, err := CreateSlot(t.Context(), pgtest.Connect(t, dsn), testSlot)
 		require.NoError(t, err)
 		pgtest.Exec(t, dsn, insertSQL)
 
 		ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
-		options := Options{Database: postgres.Database{DSN: dsn}, Slot: testSlot, SpoolDirectory: t.TempDir(), After: start}
+		options := Options{
+			Database: postgres.Database{DSN: dsn}, Slot: testSlot, SpoolDirectory: t.TempDir(), After: start,
+		}
 		err = NewStream(options).Run(ctx, func([]*change.Transaction) error { return nil })
 		cancel()
 		require.ErrorContains(t, err, expectedRemedy)

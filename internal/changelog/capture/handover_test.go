@@ -45,7 +45,8 @@ func startWriters(t *testing.T, dsn string) (stop func()) {
 					INSERT INTO item SELECT n, %[1]d FROM generate_series(%[1]d, %[1]d + %[2]d) n;
 					SAVEPOINT undone; INSERT INTO item SELECT -n FROM generate_series(%[1]d, %[1]d + 600) n; SELECT pg_sleep(0.15);
 					ROLLBACK TO undone; %[3]s`,
-					(1+3*round+writerIndex)*1000, round%3*400-1, []string{"COMMIT", "COMMIT", "COMMIT", "ROLLBACK"}[round%4]))
+					(1+3*round+writerIndex)*1000, round%3*400-1,
+					[]string{"COMMIT", "COMMIT", "COMMIT", "ROLLBACK"}[round%4]))
 			}
 			return err
 		})
@@ -60,7 +61,8 @@ func waitForSlots(t *testing.T, dsn, condition string) {
 	t.Helper()
 	connection := pgtest.Connect(t, dsn)
 	require.Eventually(t, func() (isMet bool) {
-		return connection.QueryRow(context.Background(), "SELECT coalesce("+condition+", false) FROM pg_replication_slots").Scan(&isMet) == nil && isMet
+		return connection.QueryRow(context.Background(),
+			"SELECT coalesce("+condition+", false) FROM pg_replication_slots").Scan(&isMet) == nil && isMet
 	}, testTimeout, 5*time.Millisecond, condition)
 }
 
@@ -74,7 +76,8 @@ func TestSuccessorsDeliverTheSameTransactionsAsOneSlot(t *testing.T) {
 	for _, version := range []int{15, 18} {
 		t.Run(fmt.Sprint(version), func(t *testing.T) {
 			t.Parallel()
-			source := startSource(t, pgtest.WithVersion(version), pgtest.WithSetting("logical_decoding_work_mem", "64kB"))
+			source := startSource(t, pgtest.WithVersion(version),
+				pgtest.WithSetting("logical_decoding_work_mem", "64kB"))
 			pgtest.Exec(t, source.DSN(), "SELECT pg_copy_logical_replication_slot($1, 'reference')", testSlot)
 			reader := source.startReader(t, source.start, handOverAlways(500*time.Millisecond))
 			stopWriters := startWriters(t, source.DSN())
@@ -85,7 +88,9 @@ func TestSuccessorsDeliverTheSameTransactionsAsOneSlot(t *testing.T) {
 				fragments, barrier := reader.readToBarrier(t)
 				delivered = append(append(delivered, fragments...), barrier)
 				reader.Confirm(GetCursor(barrier))
-				waitForSlots(t, source.DSN(), fmt.Sprintf("bool_or(slot_name = '%s' AND confirmed_flush_lsn = '%s')", testSlot, barrier.CommitLSN))
+				waitForSlots(t, source.DSN(),
+					fmt.Sprintf("bool_or(slot_name = '%s' AND confirmed_flush_lsn = '%s')",
+						testSlot, barrier.CommitLSN))
 				waitForSlots(t, source.DSN(), hasReturned)
 			}
 			stopWriters()
@@ -94,7 +99,9 @@ func TestSuccessorsDeliverTheSameTransactionsAsOneSlot(t *testing.T) {
 			reader.cancel()
 			waitForSlots(t, source.DSN(), "NOT bool_or(temporary)")
 
-			expected, _ := source.startReader(t, source.start, func(stream *Stream) { stream.options.Slot = "reference" }).readToBarrier(t)
+			expected, _ := source.startReader(t, source.start, func(stream *Stream) {
+				stream.options.Slot = "reference"
+			}).readToBarrier(t)
 			require.Equal(t, listTransactions(expected), listTransactions(delivered))
 			require.IsNonDecreasing(t, listCommitLSNs(delivered))
 		})
@@ -126,7 +133,9 @@ func TestPermanentSlotContinuesAfterATemporaryOneFails(t *testing.T) {
 func TestNoSuccessorTakesTheLastFreeSlots(t *testing.T) {
 	t.Parallel()
 	source := startSource(t, pgtest.WithSetting("max_replication_slots", "4"))
-	stream := NewStream(Options{Database: postgres.Database{DSN: source.DSN()}, Slot: testSlot, SpoolDirectory: t.TempDir()})
+	stream := NewStream(Options{
+		Database: postgres.Database{DSN: source.DSN()}, Slot: testSlot, SpoolDirectory: t.TempDir(),
+	})
 	_, err := (&handover{stream: stream}).openSuccessor(t.Context())
 	require.ErrorContains(t, err, "allows no temporary slot")
 }

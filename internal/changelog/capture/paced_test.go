@@ -13,7 +13,9 @@ func TestReadIntervalFollowsLagAndShrinksWhenTheSenderBlocks(t *testing.T) {
 	for range 1000 {
 		pacer.recordMessage(pacer.sendTime.Add(time.Millisecond))
 	}
-	for lag, expected := range map[time.Duration]time.Duration{-time.Hour: minReadInterval, 20 * time.Millisecond: 10 * time.Millisecond, time.Hour: maxReadInterval} {
+	for lag, expected := range map[time.Duration]time.Duration{
+		-time.Hour: minReadInterval, 20 * time.Millisecond: 10 * time.Millisecond, time.Hour: maxReadInterval,
+	} {
 		require.Equal(t, expected, pacer.chooseInterval(pacer.sendTime.Add(-lag)))
 	}
 	pacer.recordMessage(pacer.sendTime.Add(maxReadInterval / 2))

@@ -27,7 +27,8 @@ func TestRestartLocationFollowsTheConfirmedOne(t *testing.T) {
 			t.Parallel()
 			source := startSource(t, pgtest.WithVersion(version), pgtest.WithSetting("bgwriter_delay", "10s"))
 			// The background writer logs the server's own records.
-			writerPID := pgtest.QueryValue[int](t, source.DSN(), "SELECT pid FROM pg_stat_activity WHERE backend_type = 'background writer'")
+			writerPID := pgtest.QueryValue[int](t, source.DSN(),
+				"SELECT pid FROM pg_stat_activity WHERE backend_type = 'background writer'")
 			require.NoError(t, syscall.Kill(writerPID, syscall.SIGSTOP))
 			defer func() { _ = syscall.Kill(writerPID, syscall.SIGCONT) }()
 			reader := source.startReader(t, source.start, func(stream *Stream) {
@@ -35,7 +36,10 @@ func TestRestartLocationFollowsTheConfirmedOne(t *testing.T) {
 				stream.restartPointInterval, stream.restartPointDistance = 20*time.Millisecond, 1
 			})
 			_, barrier := reader.readToBarrier(t)
-			isPastFirstBarrier := fmt.Sprintf("SELECT restart_lsn > '%s' FROM pg_replication_slots WHERE slot_name = '%s'", barrier.CommitLSN, testSlot)
+			isPastFirstBarrier := fmt.Sprintf(
+				"SELECT restart_lsn > '%s' FROM pg_replication_slots WHERE slot_name = '%s'", barrier.CommitLSN,
+				testSlot,
+			)
 			for !pgtest.QueryValue[bool](t, source.DSN(), isPastFirstBarrier) {
 				_, barrier = reader.readToBarrier(t)
 				reader.Confirm(GetCursor(barrier))
@@ -56,7 +60,10 @@ func BenchmarkReconnection(b *testing.B) {
 	for _, distance := range []uint64{math.MaxInt64, restartPointDistance} {
 		b.Run(fmt.Sprintf("restart_points=%t", distance == restartPointDistance), func(b *testing.B) {
 			source := startSource(b, pgtest.WithSetting("shared_buffers", "512MB"))
-			options := Options{Database: postgres.Database{DSN: source.DSN()}, Slot: testSlot, SpoolDirectory: b.TempDir(), After: source.start, IsReplica: true}
+			options := Options{
+				Database: postgres.Database{DSN: source.DSN()}, Slot: testSlot, SpoolDirectory: b.TempDir(),
+				After: source.start, IsReplica: true,
+			}
 			stream := NewStream(options)
 			stream.restartPointDistance, stream.minHandoverLag = distance, time.Hour
 			var confirmed atomic.Pointer[Cursor]
@@ -72,12 +79,15 @@ func BenchmarkReconnection(b *testing.B) {
 					return nil
 				})
 			})
-			stopWriters := hosttest.Start(b, func(ctx context.Context) error { return writePeakLoad(ctx, b, source.DSN()) })
+			stopWriters := hosttest.Start(b, func(ctx context.Context) error {
+				return writePeakLoad(ctx, b, source.DSN())
+			})
 			time.Sleep(warmUpDuration)
 			var cursors []Cursor
 			for index := range copyCount {
 				time.Sleep(copyInterval)
-				pgtest.Exec(b, source.DSN(), "SELECT pg_copy_logical_replication_slot($1, $2)", testSlot, fmt.Sprint("copy", index))
+				pgtest.Exec(b, source.DSN(), "SELECT pg_copy_logical_replication_slot($1, $2)", testSlot,
+					fmt.Sprint("copy", index))
 				cursors = append(cursors, *confirmed.Load())
 			}
 			stopWriters()
@@ -88,9 +98,13 @@ func BenchmarkReconnection(b *testing.B) {
 				ctx, cancel := context.WithCancel(b.Context())
 				options.Slot, options.After, options.OnContinuity = fmt.Sprint("copy", index), cursor, cancel
 				megabytes := pgtest.QueryValue[int](b, source.DSN(),
-					"SELECT (($1::text::pg_lsn - restart_lsn) / 1e6)::int FROM pg_replication_slots WHERE slot_name = $2", cursor.CommitLSN.String(), options.Slot)
+					"SELECT (($1::text::pg_lsn - restart_lsn) / 1e6)::int FROM pg_replication_slots WHERE "+
+						"slot_name = $2",
+					cursor.CommitLSN.String(), options.Slot)
 				startTime := time.Now()
-				require.ErrorIs(b, NewStream(options).Run(ctx, func([]*change.Transaction) error { return nil }), context.Canceled)
+				require.ErrorIs(
+					b, NewStream(options).Run(ctx, func([]*change.Transaction) error { return nil }), context.Canceled,
+				)
 				seconds = append(seconds, time.Since(startTime).Seconds())
 				b.Logf("%d MB decoded again in %.2f s", megabytes, seconds[index])
 			}
@@ -109,7 +123,8 @@ func writePeakLoad(ctx context.Context, b *testing.B, dsn string) error {
 		connection := pgtest.Connect(b, dsn)
 		writers.Go(func() (err error) {
 			for err == nil && limiter.Wait(ctx) == nil {
-				_, err = connection.Exec(ctx, fmt.Sprintf("INSERT INTO item SELECT %d - n, repeat('x', 150) FROM generate_series(1, %d) n; SELECT pg_sleep(0.1)",
+				_, err = connection.Exec(ctx, fmt.Sprintf("INSERT INTO item SELECT %d - n, repeat('x', "+
+					"150) FROM generate_series(1, %d) n; SELECT pg_sleep(0.1)",
 					lastID.Add(batchSize), batchSize))
 			}
 			return err

@@ -22,7 +22,8 @@ func TestSlotCreationSurvivesALargeAbortedTransaction(t *testing.T) {
 	observer := pgtest.Connect(t, dsn)
 	waitUntilAwaited := func(xid string) {
 		require.Eventually(t, func() (isAwaited bool) {
-			err := observer.QueryRow(t.Context(), "SELECT count(*) > 0 FROM pg_locks WHERE NOT granted AND transactionid::text = $1", xid).Scan(&isAwaited)
+			err := observer.QueryRow(t.Context(),
+				"SELECT count(*) > 0 FROM pg_locks WHERE NOT granted AND transactionid::text = $1", xid).Scan(&isAwaited)
 			return err == nil && isAwaited
 		}, testTimeout, 5*time.Millisecond)
 	}

@@ -54,8 +54,11 @@ func (s testSource) startReader(t testing.TB, after Cursor, adjustments ...func(
 	require.NoError(t, DisconnectReader(t.Context(), pgtest.Connect(t, s.DSN()), testSlot))
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	reader := &testReader{
-		Stream: NewStream(Options{Database: postgres.Database{DSN: strings.Replace(s.DSN(), "sslmode=disable", "sslmode=prefer", 1)}, Slot: testSlot, SpoolDirectory: t.TempDir(), After: after}),
-		dsn:    s.DSN(), fragments: make(chan *change.Transaction, 10_000), result: make(chan error, 1), cancel: cancel,
+		Stream: NewStream(Options{
+			Database: postgres.Database{DSN: strings.Replace(s.DSN(), "sslmode=disable", "sslmode=prefer", 1)},
+			Slot:     testSlot, SpoolDirectory: t.TempDir(), After: after,
+		}),
+		dsn: s.DSN(), fragments: make(chan *change.Transaction, 10_000), result: make(chan error, 1), cancel: cancel,
 	}
 	for _, adjust := range adjustments {
 		adjust(reader.Stream)
@@ -130,7 +133,8 @@ func TestStreamDeliversEveryOperation(t *testing.T) {
 				ALTER PUBLICATION lagproof ADD TABLE lagproof.item;
 				INSERT INTO lagproof.item VALUES (6)`)
 			require.Equal(t, []string{
-				"I item t1 txxxxxxxxxx", "I item t2 n", "U item t1 n t3 u", "D item t2 n", `M token ddl {"a":1}`, "I item t4 t t5", "T item", "I item t6 n n",
+				"I item t1 txxxxxxxxxx", "I item t2 n", "U item t1 n t3 u", "D item t2 n", `M token ddl {"a":1}`,
+				"I item t4 t t5", "T item", "I item t6 n n",
 			}, source.startReader(t, source.start).describeToBarrier(t))
 		})
 	}
@@ -187,20 +191,25 @@ func TestSubtransactionSpilledBeforeStreamingIsOmittedAfterAbort(t *testing.T) {
 	for _, version := range []int{15, 18} {
 		t.Run(fmt.Sprint(version), func(t *testing.T) {
 			t.Parallel()
-			source := startSource(t, pgtest.WithVersion(version), pgtest.WithSetting("logical_decoding_work_mem", "1MB"))
+			source := startSource(t, pgtest.WithVersion(version),
+				pgtest.WithSetting("logical_decoding_work_mem", "1MB"))
 			writer := pgtest.Connect(t, source.DSN())
-			_, err := writer.Exec(t.Context(), "BEGIN; INSERT INTO item VALUES (1); SAVEPOINT a; INSERT INTO item SELECT n FROM generate_series(10, 20000) n")
+			_, err := writer.Exec(t.Context(),
+				"BEGIN; INSERT INTO item VALUES (1); SAVEPOINT a; "+
+					"INSERT INTO item SELECT n FROM generate_series(10, 20000) n")
 			require.NoError(t, err)
 			_, barrier := source.startReader(t, source.start).readToBarrier(t)
 
 			reader := source.startReader(t, GetCursor(barrier))
-			_, err = writer.Exec(t.Context(), "SAVEPOINT b; INSERT INTO item SELECT n FROM generate_series(30000, 50000) n")
+			_, err = writer.Exec(t.Context(),
+				"SAVEPOINT b; INSERT INTO item SELECT n FROM generate_series(30000, 50000) n")
 			require.NoError(t, err)
 			require.Empty(t, reader.describeToBarrier(t))
 			_, err = writer.Exec(t.Context(), "ROLLBACK TO a; COMMIT")
 			require.NoError(t, err)
 			delivered := reader.describeToBarrier(t)
-			require.Equal(t, []string{"I item t1 n"}, delivered[:min(len(delivered), 3)], "%d changes were delivered", len(delivered))
+			require.Equal(t, []string{"I item t1 n"}, delivered[:min(len(delivered), 3)], "%d changes were delivered",
+				len(delivered))
 		})
 	}
 }
@@ -250,7 +259,9 @@ func TestStreamDetectsLostContinuity(t *testing.T) {
 
 	restoreDisk()
 	requireLost(GetCursor(barrier), "holds the WAL from")
-	pgtest.Exec(t, source.DSN(), "BEGIN; INSERT INTO item SELECT n FROM generate_series(1, 9000) n; ROLLBACK; CHECKPOINT")
+	pgtest.Exec(
+		t, source.DSN(), "BEGIN; INSERT INTO item SELECT n FROM generate_series(1, 9000) n; ROLLBACK; CHECKPOINT",
+	)
 	requireLost(GetCursor(barrier), "without repeating")
 
 	connection := pgtest.Connect(t, source.DSN())
@@ -263,14 +274,17 @@ func TestStreamDetectsLostContinuity(t *testing.T) {
 
 func TestCreateSlotKeepsValidSlotAndReplacesInvalidatedSlot(t *testing.T) {
 	t.Parallel()
-	source := startSource(t, pgtest.WithSetting("max_slot_wal_keep_size", "1MB"), pgtest.WithSetting("wal_keep_size", "0"))
+	source := startSource(t, pgtest.WithSetting("max_slot_wal_keep_size", "1MB"),
+		pgtest.WithSetting("wal_keep_size", "0"))
 	connection := pgtest.Connect(t, source.DSN())
 	repeated, err := CreateSlot(t.Context(), connection, testSlot)
 	require.NoError(t, err)
 	require.Equal(t, source.start, repeated)
 
 	for index := range 3 {
-		pgtest.Exec(t, source.DSN(), fmt.Sprintf("INSERT INTO item VALUES (%d); SELECT pg_switch_wal(); CHECKPOINT", index))
+		pgtest.Exec(
+			t, source.DSN(), fmt.Sprintf("INSERT INTO item VALUES (%d); SELECT pg_switch_wal(); CHECKPOINT", index),
+		)
 	}
 	require.ErrorIs(t, <-source.startReader(t, source.start).result, ErrContinuity)
 	replaced, err := CreateSlot(t.Context(), connection, testSlot)
@@ -313,5 +327,6 @@ func TestStreamReadsOverTLS(t *testing.T) {
 	source.Restart(t)
 	pgtest.Exec(t, source.DSN(), "INSERT INTO item SELECT generate_series(1, 20000)")
 	require.Len(t, source.startReader(t, source.start).describeToBarrier(t), 20000)
-	require.True(t, pgtest.QueryValue[bool](t, source.DSN(), "SELECT ssl FROM pg_stat_ssl JOIN pg_replication_slots ON pid = active_pid"))
+	require.True(t, pgtest.QueryValue[bool](t, source.DSN(),
+		"SELECT ssl FROM pg_stat_ssl JOIN pg_replication_slots ON pid = active_pid"))
 }

@@ -17,7 +17,9 @@ func FuzzDecodeBlock(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, payload []byte, changeCount uint64) {
 		var decoder Decoder
-		fragments, err := decoder.DecodeBlock(Block{End: Point{Position: change.Position(changeCount)}, Payload: compressor.EncodeAll(payload, nil)})
+		fragments, err := decoder.DecodeBlock(Block{
+			End: Point{Position: change.Position(changeCount)}, Payload: compressor.EncodeAll(payload, nil),
+		})
 		if err != nil {
 			require.ErrorIs(t, err, ErrCorrupt)
 			return

@@ -17,8 +17,14 @@ import (
 )
 
 var testRelations = []*change.Relation{
-	{OID: math.MaxUint32, Name: change.TableName{Schema: "public", Table: "item"}, Columns: []change.Column{{Name: "id", TypeOID: 20, TypeModifier: -1, IsKey: true}}},
-	{Name: change.TableName{Schema: "a.b", Table: "é"}, HasFullIdentity: true, Columns: []change.Column{{Name: "", TypeOID: math.MaxUint32}}},
+	{
+		OID: math.MaxUint32, Name: change.TableName{Schema: "public", Table: "item"},
+		Columns: []change.Column{{Name: "id", TypeOID: 20, TypeModifier: -1, IsKey: true}},
+	},
+	{
+		Name: change.TableName{Schema: "a.b", Table: "é"}, HasFullIdentity: true,
+		Columns: []change.Column{{Name: "", TypeOID: math.MaxUint32}},
+	},
 }
 
 func generateChange(random *rand.Rand) change.Change {
@@ -27,10 +33,16 @@ func generateChange(random *rand.Rand) change.Change {
 	return []change.Change{
 		{Operation: change.OperationInsert, Relation: relation, New: tuple},
 		{Operation: change.OperationUpdate, Relation: relation, New: tuple},
-		{Operation: change.OperationUpdate, Relation: relation, Old: tuple, New: change.AppendTuple(nil, change.Value{Kind: change.ValueUnchanged})},
+		{
+			Operation: change.OperationUpdate, Relation: relation, Old: tuple,
+			New: change.AppendTuple(nil, change.Value{Kind: change.ValueUnchanged}),
+		},
 		{Operation: change.OperationDelete, Relation: relation, Old: tuple},
 		{Operation: change.OperationTruncate, Relation: relation},
-		{Operation: change.OperationMarker, Marker: &change.Marker{Kind: change.MarkerFinal, Token: "token", Payload: []byte("{}")}},
+		{
+			Operation: change.OperationMarker,
+			Marker:    &change.Marker{Kind: change.MarkerFinal, Token: "token", Payload: []byte("{}")},
+		},
 	}[random.IntN(6)]
 }
 
@@ -43,8 +55,10 @@ func generateBlocks(seed uint64, blockCount int) (blocks []Block, expected []cha
 		isPartial := index < blockCount-1 && random.IntN(3) == 0
 		for fragmentCount := 0; fragmentCount == 0 || (!isPartial && random.IntN(2) == 0); fragmentCount++ {
 			fragment := &change.Transaction{
-				Generation: 1, Epoch: 2, StartPosition: change.Position(len(expected)), XID: random.Uint32(), HasMore: isPartial,
-				CommitLSN: change.LSN(random.Uint64()), EndLSN: change.LSN(random.Uint64()), CommitTime: time.UnixMicro(random.Int64N(1 << 52)),
+				Generation: 1, Epoch: 2, StartPosition: change.Position(len(expected)), XID: random.Uint32(),
+				HasMore:   isPartial,
+				CommitLSN: change.LSN(random.Uint64()), EndLSN: change.LSN(random.Uint64()),
+				CommitTime: time.UnixMicro(random.Int64N(1 << 52)),
 			}
 			for range 1 + random.IntN(4) {
 				fragment.Changes = append(fragment.Changes, generateChange(random))

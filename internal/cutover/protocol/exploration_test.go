@@ -153,7 +153,8 @@ var plantedBugs = map[string]func(*rules){
 	"abort overwrites a commit": func(r *rules) {
 		r.abort = func(state *topology.State, attempt uint64, reason string) error {
 			if state.Cutover.Phase == topology.CutoverCommitted {
-				state.Cutover.Phase, state.PrimarySite, state.Epoch = topology.CutoverPreparing, state.Cutover.SourceSite, state.Epoch-1
+				state.Cutover.Phase, state.PrimarySite, state.Epoch =
+					topology.CutoverPreparing, state.Cutover.SourceSite, state.Epoch-1
 			}
 			return state.AbortCutover(attempt, reason)
 		}
@@ -214,7 +215,9 @@ func TestAnyFailureBeforeTheCommitAborts(t *testing.T) {
 			executedActions, queue = append(executedActions, queue[0].Action), append(queue, commands...)
 		}
 		isDecision := failingCommand.Action == ActionCommit || failingCommand.Action == ActionAbort
-		require.Equal(t, isDecision, slices.Contains(executedActions, ActionCommit), "failing command %v", failingCommand)
-		require.Equal(t, failingCommand.Action != ActionAbort, slices.Contains(executedActions, ActionAbort), "failing command %v", failingCommand)
+		require.Equal(t, isDecision, slices.Contains(executedActions, ActionCommit), "failing command %v",
+			failingCommand)
+		require.Equal(t, failingCommand.Action != ActionAbort, slices.Contains(executedActions, ActionAbort),
+			"failing command %v", failingCommand)
 	}
 }

@@ -50,7 +50,8 @@ type rules struct {
 }
 
 var realRules = rules{
-	Machine.HandleResult, fence.State.Close, fence.State.MarkReady, fence.State.Vote, fence.State.Expire, fence.State.Resolve,
+	Machine.HandleResult, fence.State.Close, fence.State.MarkReady, fence.State.Vote, fence.State.Expire,
+	fence.State.Resolve,
 	(*topology.State).CommitCutover, (*topology.State).AbortCutover,
 }
 
@@ -139,7 +140,9 @@ type model struct {
 }
 
 func (m model) newWorld() world {
-	state := topology.State{Phase: topology.PhaseRunning, Epoch: 1, PrimarySite: siteNames[0], Sites: siteNames[:m.siteCount]}
+	state := topology.State{
+		Phase: topology.PhaseRunning, Epoch: 1, PrimarySite: siteNames[0], Sites: siteNames[:m.siteCount],
+	}
 	initial := world{topology: &topologyVersion{state: state, children: map[topology.Cutover]*topologyVersion{}}}
 	for shardIndex := range m.shardCount {
 		for siteIndex := range m.siteCount {
@@ -176,7 +179,9 @@ func (m model) visitCoordinatorSteps(current world, visit func(step, world)) {
 			if m.isFenced(current, siteIndex) {
 				state.AddSite(site)
 			}
-			return state.BeginCutover(topology.Cutover{Attempt: attempt + 1, TargetSite: site, IsPromotion: isPromotion})
+			return state.BeginCutover(topology.Cutover{
+				Attempt: attempt + 1, TargetSite: site, IsPromotion: isPromotion,
+			})
 		})
 		if !isBegun {
 			continue
@@ -221,8 +226,10 @@ func (m model) visitCommandSteps(current world, visit func(step, world)) {
 			executed, isSuccess := m.executeCommand(current, attempt, command)
 			visit(step{kind: "execute without reply", attempt: attempt, command: command}, executed)
 			if attempt == latestAttempt && current.pending&(1<<index) != 0 {
-				visit(step{kind: "execute and reply", attempt: attempt, command: command}, m.reportResult(executed, command, isSuccess))
-				visit(step{kind: "time out", attempt: attempt, command: command}, m.reportResult(current, command, false))
+				visit(step{kind: "execute and reply", attempt: attempt, command: command},
+					m.reportResult(executed, command, isSuccess))
+				visit(step{kind: "time out", attempt: attempt, command: command},
+					m.reportResult(current, command, false))
 			}
 		}
 	}
@@ -243,14 +250,19 @@ func (m model) executeCommand(current world, attempt uint64, command Command) (n
 	case ActionPrepare, ActionHold:
 		return next, true
 	case ActionCommit:
-		next.topology, isSuccess = current.topology.update(func(state *topology.State) error { return m.commit(state, attempt, nil) })
+		next.topology, isSuccess = current.topology.update(func(state *topology.State) error {
+			return m.commit(state, attempt, nil)
+		})
 		return next, isSuccess
 	case ActionAbort:
-		next.topology, isSuccess = current.topology.update(func(state *topology.State) error { return m.abort(state, attempt, "") })
+		next.topology, isSuccess = current.topology.update(func(state *topology.State) error {
+			return m.abort(state, attempt, "")
+		})
 		return next, isSuccess
 	}
 	request, copies := current.topology.findPreparing(attempt), &next.copies[command.ShardIndex]
-	source, target := &copies[slices.Index(siteNames, request.PrimarySite)], &copies[slices.Index(siteNames, request.Cutover.TargetSite)]
+	source, target := &copies[slices.Index(siteNames, request.PrimarySite)], &copies[slices.Index(siteNames,
+		request.Cutover.TargetSite)]
 	switch command.Action {
 	case ActionClose:
 		var closed fence.State
@@ -281,12 +293,18 @@ func (m model) visitCopySteps(current world, shardIndex, siteIndex int, visit fu
 	}
 	for version := current.topology; version != nil; version = version.previous {
 		if next, isDue := m.resolveFence(state, version.state, site); isDue {
-			visitChange("resolve", version.state.Cutover.Attempt, func(copies *[maxSiteCount]modelCopy) { copies[siteIndex].setFence(next) })
+			visitChange("resolve", version.state.Cutover.Attempt, func(copies *[maxSiteCount]modelCopy) {
+				copies[siteIndex].setFence(next)
+			})
 		}
 	}
 	if current.copies[shardIndex][siteIndex].isOpeningVolatile {
-		ready := fence.State{Mode: fence.ModeReplica, Epoch: state.Epoch - 1, Attempt: state.Attempt, Phase: fence.PhaseReady}
-		visitChange("lose the opening", state.Attempt, func(copies *[maxSiteCount]modelCopy) { copies[siteIndex].setFence(ready) })
+		ready := fence.State{
+			Mode: fence.ModeReplica, Epoch: state.Epoch - 1, Attempt: state.Attempt, Phase: fence.PhaseReady,
+		}
+		visitChange("lose the opening", state.Attempt, func(copies *[maxSiteCount]modelCopy) {
+			copies[siteIndex].setFence(ready)
+		})
 	}
 	decided := current.topology.state
 	isStopped := decided.IsPromoting() && site == decided.PrimarySite
@@ -312,9 +330,11 @@ func (m model) checkSafety(current world) error {
 				return fmt.Errorf("unsafe: the epoch of shard %d at site %s ended without its vote", shardIndex, site)
 			case state.fence.Mode != fence.ModeOpen, isLostPrimary(decided, site, state.fence.Epoch):
 			case site != decided.PrimarySite || state.fence.Epoch != decided.Epoch:
-				return fmt.Errorf("unsafe: shard %d is writable at site %s (%s) in epoch %d of site %s", shardIndex, site, state.fence, decided.Epoch, decided.PrimarySite)
+				return fmt.Errorf("unsafe: shard %d is writable at site %s (%s) in epoch %d of site %s",
+					shardIndex, site, state.fence, decided.Epoch, decided.PrimarySite)
 			case state.isBehind:
-				return fmt.Errorf("unsafe: shard %d is writable at site %s without an acknowledged write", shardIndex, site)
+				return fmt.Errorf("unsafe: shard %d is writable at site %s without an acknowledged write",
+					shardIndex, site)
 			}
 		}
 	}
@@ -330,7 +350,8 @@ func (m model) checkRecovery(current world) error {
 		for siteIndex, site := range siteNames[:m.siteCount] {
 			state, _ := m.resolveFence(recovered.copies[shardIndex][siteIndex].fence, decided, site)
 			if state.Mode == fence.ModeClosed || (state.Mode == fence.ModeOpen) != (site == decided.PrimarySite) {
-				return fmt.Errorf("stuck: shard %d at site %s ends in %s with primary site %s", shardIndex, site, state, decided.PrimarySite)
+				return fmt.Errorf("stuck: shard %d at site %s ends in %s with primary site %s",
+					shardIndex, site, state, decided.PrimarySite)
 			}
 		}
 	}

@@ -76,7 +76,8 @@ func TestHeldDataArrivesIntactAfterHeal(t *testing.T) {
 			links.Backward.Update(func(conditions *faultproxy.Conditions) { *conditions = fault })
 			connection := connect()
 			data := sendRandomBytes(connection, 8<<20)
-			require.Eventually(t, func() bool { return links.Forward.GetByteCount() > 0 }, time.Minute, time.Millisecond)
+			require.Eventually(t, func() bool { return links.Forward.GetByteCount() > 0 },
+				time.Minute, time.Millisecond)
 			require.NoError(t, connection.SetReadDeadline(time.Now().Add(200*time.Millisecond)))
 			_, err := connection.Read(make([]byte, 1))
 			require.ErrorIs(t, err, os.ErrDeadlineExceeded)

@@ -13,12 +13,15 @@ import (
 func startFreightServer(t *testing.T) *pgtest.Server {
 	t.Helper()
 	server := pgtest.Start(t)
-	require.NoError(t, server.RunScript(t.Context(), "postgres", "freight.sql", "shard=0", "shipments=2000", "documents=20"))
+	require.NoError(t, server.RunScript(t.Context(), "postgres", "freight.sql",
+		"shard=0", "shipments=2000", "documents=20"))
 	return server
 }
 
 // runTransactions runs a load until it has finished at least transactionCount transactions.
-func runTransactions(t *testing.T, dsn string, options workload.Options, transactionCount int) (workload.Summary, []workload.Record) {
+func runTransactions(
+	t *testing.T, dsn string, options workload.Options, transactionCount int,
+) (workload.Summary, []workload.Record) {
 	t.Helper()
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
@@ -37,7 +40,9 @@ func runTransactions(t *testing.T, dsn string, options workload.Options, transac
 func TestLoadIsSkewedRepeatableAndRecorded(t *testing.T) {
 	t.Parallel()
 	var histories []string
-	for _, run := range []workload.Options{{Seed: 1, ConnectionCount: 1}, {Seed: 1, ConnectionCount: 8}, {Seed: 2, ConnectionCount: 8}} {
+	for _, run := range []workload.Options{
+		{Seed: 1, ConnectionCount: 1}, {Seed: 1, ConnectionCount: 8}, {Seed: 2, ConnectionCount: 8},
+	} {
 		dsn := startFreightServer(t).DSN()
 		run.Skew, run.ScansPerTransaction = workload.DefaultSkew, 3
 		summary, records := runTransactions(t, dsn, run, 500)
@@ -45,7 +50,9 @@ func TestLoadIsSkewedRepeatableAndRecorded(t *testing.T) {
 		require.Len(t, records, int(summary.AcknowledgedCount))
 		require.Equal(t, 3*len(records), pgtest.QueryValue[int](t, dsn, "SELECT count(*) FROM scan_event"))
 		require.Equal(t, 3*len(records), pgtest.QueryValue[int](t, dsn, "SELECT sum(scan_count)::int FROM shipment"))
-		require.Greater(t, pgtest.QueryValue[float64](t, dsn, "SELECT avg((shipment_id <= 100)::int) FROM scan_event"), 0.4)
+		require.Greater(
+			t, pgtest.QueryValue[float64](t, dsn, "SELECT avg((shipment_id <= 100)::int) FROM scan_event"), 0.4,
+		)
 		histories = append(histories, pgtest.QueryValue[string](t, dsn, `
 			SELECT string_agg(shipment_id || status, ',' ORDER BY request_id, id) FROM scan_event
 			WHERE request_id < (SELECT min(request_id) + 100 FROM scan_event)`))

@@ -12,20 +12,46 @@ func TestScan(t *testing.T) {
 		"UPDATE a SET b = 'LISTEN; SET c.d = 1' -- pg_type":                                                      {},
 		"INSERT INTO temp VALUES (1); INSERT INTO temp (a) SELECT 1; CREATE TEMP TABLE a (b int) ON COMMIT DROP": {},
 		"SELECT set_config('a.b', lower($1), true); SET LOCAL a.b = 1; PREPARE TRANSACTION 'a'":                  {},
-		`/* /* */ */ SET SESSION "A".b TO 1`:                                                                     {Flags: assignment, SettingNames: []string{"a.b"}},
-		"SET local.b = 1":                                                                                        {Flags: assignment, SettingNames: []string{"local.b"}},
-		"SELECT set_config($1, 'true', false)":                                                                   {Flags: AssignsSetting | NamesSettingByParameter},
-		"SET lagproof.epoch = 1; RESET ALL":                                                                      {Flags: assignment | ResetsEpoch, SettingNames: []string{EpochSetting}},
-		"SET client_min_messages TO 'warning'":                                                                   {Flags: assignment},
-		"SET LOCAL client_min_messages = error":                                                                  {Flags: OnlyAssignsSettings | HidesWarnings},
-		"SHOW lagproof.write_position":                                                                           {Flags: ReadsWritePosition},
-		"SELECT 'a'::regtype":                                                                                    {Flags: ReadsTypeIDs},
-		"COMMIT PREPARED 'a';":                                                                                   {Flags: FinishesPrepared},
-		"COMMIT PREPARED 'a'; SELECT 1":                                                                          {},
-		`DEALLOCATE PREPARE "A"; DEALLOCATE b`:                                                                   {Flags: Deallocates, DeallocatedNames: []string{"A", "b"}},
-		"SELECT 1 INTO TEMP a":                                                                                   {Feature: temporary},
-		"CREATE OR REPLACE TEMP VIEW a AS TABLE b":                                                               {Feature: temporary},
-		"DO $$ BEGIN PERFORM pg_catalog.pg_try_advisory_lock(1); END $$":                                         {Feature: "a session advisory lock"},
+		`/* /* */ */ SET SESSION "A".b TO 1`: {
+			Flags: assignment, SettingNames: []string{"a.b"},
+		},
+		"SET local.b = 1": {
+			Flags: assignment, SettingNames: []string{"local.b"},
+		},
+		"SELECT set_config($1, 'true', false)": {
+			Flags: AssignsSetting | NamesSettingByParameter,
+		},
+		"SET lagproof.epoch = 1; RESET ALL": {
+			Flags: assignment | ResetsEpoch, SettingNames: []string{EpochSetting},
+		},
+		"SET client_min_messages TO 'warning'": {
+			Flags: assignment,
+		},
+		"SET LOCAL client_min_messages = error": {
+			Flags: OnlyAssignsSettings | HidesWarnings,
+		},
+		"SHOW lagproof.write_position": {
+			Flags: ReadsWritePosition,
+		},
+		"SELECT 'a'::regtype": {
+			Flags: ReadsTypeIDs,
+		},
+		"COMMIT PREPARED 'a';": {
+			Flags: FinishesPrepared,
+		},
+		"COMMIT PREPARED 'a'; SELECT 1": {},
+		`DEALLOCATE PREPARE "A"; DEALLOCATE b`: {
+			Flags: Deallocates, DeallocatedNames: []string{"A", "b"},
+		},
+		"SELECT 1 INTO TEMP a": {
+			Feature: temporary,
+		},
+		"CREATE OR REPLACE TEMP VIEW a AS TABLE b": {
+			Feature: temporary,
+		},
+		"DO $$ BEGIN PERFORM pg_catalog.pg_try_advisory_lock(1); END $$": {
+			Feature: "a session advisory lock",
+		},
 		"LOAD 'a'": {Flags: CreatesHiddenState, Feature: "LOAD"},
 	} {
 		require.Equal(t, expected, Scan([]byte(sql), false), sql)
@@ -34,7 +60,8 @@ func TestScan(t *testing.T) {
 }
 
 func TestFindPrepareReturnsOneStatement(t *testing.T) {
-	require.Equal(t, " PREPARE b AS SELECT ';';", string(FindPrepare([]byte("PREPARE a AS SELECT 1; PREPARE b AS SELECT ';'; DROP TABLE c"), "b")))
+	require.Equal(t, " PREPARE b AS SELECT ';';",
+		string(FindPrepare([]byte("PREPARE a AS SELECT 1; PREPARE b AS SELECT ';'; DROP TABLE c"), "b")))
 }
 
 func FuzzScan(f *testing.F) {

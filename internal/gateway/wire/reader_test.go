@@ -54,7 +54,8 @@ func TestFramesReassembleForAnyReadSize(t *testing.T) {
 
 func TestInvalidLengthsAreRefusedFromTheHeader(t *testing.T) {
 	for header, expected := range map[string]error{
-		"Q\x00\x00\x00\x03": wire.ErrMalformed, "d\xff\xff\xff\xff": wire.ErrMalformed, "Q\x00\x00\x01\x00": wire.ErrTooLarge,
+		"Q\x00\x00\x00\x03": wire.ErrMalformed, "d\xff\xff\xff\xff": wire.ErrMalformed,
+		"Q\x00\x00\x01\x00": wire.ErrTooLarge,
 	} {
 		_, err := readMessages([]byte(header), len(header))
 		require.ErrorIs(t, err, expected)
@@ -64,7 +65,11 @@ func TestInvalidLengthsAreRefusedFromTheHeader(t *testing.T) {
 }
 
 func FuzzReader(f *testing.F) {
-	f.Add(wire.AppendMessages(nil, &pgproto3.Parse{Query: "SELECT 1"}, &pgproto3.CopyData{Data: make([]byte, 40)}, &pgproto3.Sync{}), uint8(7))
+	f.Add(
+		wire.AppendMessages(nil, &pgproto3.Parse{Query: "SELECT 1"},
+			&pgproto3.CopyData{Data: make([]byte, 40)}, &pgproto3.Sync{}),
+		uint8(7),
+	)
 	f.Fuzz(func(t *testing.T, input []byte, chunkSize uint8) {
 		messages, _ := readMessages(input, 1+int(chunkSize))
 		require.True(t, bytes.HasPrefix(input, bytes.Join(messages, nil)))

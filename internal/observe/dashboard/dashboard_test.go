@@ -41,7 +41,9 @@ func TestHandlerNeedsTheTokenAndOnlyReads(t *testing.T) {
 func TestHistoryIsBoundedAndKeepsPeaks(t *testing.T) {
 	var points history
 	for minute := range 2000 {
-		points = points.addPoint(Point{Time: time.Unix(int64(minute)*60, 0), LagSeconds: map[string]float64{"a": float64(minute % 1002)}})
+		points = points.addPoint(Point{
+			Time: time.Unix(int64(minute)*60, 0), LagSeconds: map[string]float64{"a": float64(minute % 1002)},
+		})
 	}
 	require.Len(t, points, 24*60+1)
 	require.Len(t, points.selectPoints(5*time.Minute), 6)
@@ -55,7 +57,8 @@ func TestUnknownLagAndAnIsolatedObserverExportNoSeries(t *testing.T) {
 	service, err := New(env)
 	require.NoError(t, err)
 	shards := []status.Shard{{Name: "s", Copies: []status.Copy{
-		{Site: "a", State: status.StateStreaming, Position: new(change.Position(1))}, {Site: "b", State: status.StateUnreachable},
+		{Site: "a", State: status.StateStreaming, Position: new(change.Position(1))},
+		{Site: "b", State: status.StateUnreachable},
 	}}}
 	for hasQuorum, expectedCount := range map[bool]int{true: 1, false: 0} {
 		service.recordSample(&status.Cluster{HasQuorum: hasQuorum, Shards: shards}, time.Now())
@@ -70,7 +73,10 @@ func TestSingleCopyExportsNoVerifiedAge(t *testing.T) {
 	service, err := New(env)
 	require.NoError(t, err)
 	for expectedCount, copies := range [][]status.Copy{{{Site: "a"}}, {{Site: "a"}, {Site: "b"}}} {
-		service.recordSample(&status.Cluster{HasQuorum: true, Shards: []status.Shard{{Name: "s", VerifiedPosition: 1, Copies: copies}}}, time.Now())
+		service.recordSample(
+			&status.Cluster{HasQuorum: true, Shards: []status.Shard{{Name: "s", VerifiedPosition: 1, Copies: copies}}},
+			time.Now(),
+		)
 		seriesCount, err := testutil.GatherAndCount(env.Metrics, "lagproof_cluster_verified_age_seconds")
 		require.NoError(t, err)
 		require.Equal(t, expectedCount, seriesCount)
@@ -78,7 +84,9 @@ func TestSingleCopyExportsNoVerifiedAge(t *testing.T) {
 }
 
 func TestAlertRules(t *testing.T) {
-	for _, arguments := range []string{"check rules ../../../deploy/alerts.yml", "test rules ../../../deploy/alerts_test.yml"} {
+	for _, arguments := range []string{
+		"check rules ../../../deploy/alerts.yml", "test rules ../../../deploy/alerts_test.yml",
+	} {
 		output, err := exec.CommandContext(t.Context(), "promtool", strings.Fields(arguments)...).CombinedOutput()
 		require.NoError(t, err, string(output))
 	}

@@ -30,7 +30,8 @@ func startMonitor(t *testing.T, dsn string) (*servermonitor.Service, string) {
 
 func waitForStatus(t *testing.T, monitor *servermonitor.Service, check func(*assert.CollectT, servermonitor.Status)) {
 	t.Helper()
-	require.EventuallyWithT(t, func(collect *assert.CollectT) { check(collect, monitor.GetStatus()) }, testTimeout, 20*time.Millisecond)
+	require.EventuallyWithT(t, func(collect *assert.CollectT) { check(collect, monitor.GetStatus()) },
+		testTimeout, 20*time.Millisecond)
 }
 
 func TestEachDefaultThatSkipsTheStandbyIsNamed(t *testing.T) {
@@ -71,7 +72,8 @@ func TestSlotAtRiskNamesTheBlockingBackend(t *testing.T) {
 	require.NoError(t, err)
 	pgtest.Exec(t, server.DSN(), "SELECT pg_logical_emit_message(true, 'filler', repeat('x', 40 << 20))")
 	waitForStatus(t, monitor, func(t *assert.CollectT, status servermonitor.Status) {
-		require.Regexp(t, fmt.Sprintf(`after another \d+ MiB of WAL \(about \w+\).*backend %d, database`, blocker.PgConn().PID()),
+		require.Regexp(t,
+			fmt.Sprintf(`after another \d+ MiB of WAL \(about \w+\).*backend %d, database`, blocker.PgConn().PID()),
 			strings.Join(status.ListWarnings(), "\n"))
 		require.Greater(t, *status.Slot.RemainingBytes, float64(32<<20))
 	})
@@ -83,9 +85,14 @@ func TestUnsynchronizedSlotOfAStandbyIsDropped(t *testing.T) {
 	standby := primary.StartStandby(t)
 	_, slotName := startMonitor(t, primary.GetFailoverDSN(standby))
 	for _, dsn := range []string{primary.DSN(), standby.DSN()} {
-		pgtest.Exec(t, dsn, "SELECT pg_create_physical_replication_slot(name) FROM unnest(ARRAY[$1, 'unrelated']::name[]) AS name", slotName)
+		pgtest.Exec(
+			t, dsn,
+			"SELECT pg_create_physical_replication_slot(name) FROM unnest(ARRAY[$1, 'unrelated']::name[]) AS name",
+			slotName,
+		)
 	}
 	const countSQL = "SELECT count(*) FROM pg_replication_slots WHERE slot_name IN ($1, 'unrelated')"
-	require.Eventually(t, func() bool { return pgtest.QueryValue[int](t, standby.DSN(), countSQL, slotName) == 1 }, testTimeout, 100*time.Millisecond)
+	require.Eventually(t, func() bool { return pgtest.QueryValue[int](t, standby.DSN(), countSQL, slotName) == 1 },
+		testTimeout, 100*time.Millisecond)
 	require.Equal(t, 2, pgtest.QueryValue[int](t, primary.DSN(), countSQL, slotName))
 }

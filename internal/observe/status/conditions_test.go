@@ -16,11 +16,20 @@ func TestAcceptanceRemovesOnlyTheConditionOfItsName(t *testing.T) {
 	f := newFixture(t, 1)
 	f.getReplica().Cutover.Conditions = []readiness.Condition{
 		{Kind: readiness.KindSetting, Name: "setting:TimeZone", Message: "differs", IsTargetOnly: true},
-		{Kind: readiness.KindMaterializedView, Name: "materialized_view:public.it's $x", Message: "differs", Remedy: "refresh it", IsTargetOnly: true},
+		{
+			Kind: readiness.KindMaterializedView, Name: "materialized_view:public.it's $x", Message: "differs",
+			Remedy: "refresh it", IsTargetOnly: true,
+		},
 	}
 	f.state.AddAcceptance(topology.Acceptance{Name: "setting:TimeZone"})
 	cluster := f.summarize()
-	require.Equal(t, []string{`shard0 at cloud-a: differs; refresh it, or run lagproof accept 'materialized_view:public.it'\''s $x'`}, cluster.Blockers)
+	require.Equal(
+		t,
+		[]string{
+			`shard0 at cloud-a: differs; refresh it, or run lagproof accept 'materialized_view:public.it'\''s $x'`,
+		},
+		cluster.Blockers,
+	)
 	require.Len(t, cluster.AcceptedConditions, 1)
 	require.Empty(t, readiness.SelectForTarget(cluster.Conditions, "onprem"))
 }
@@ -33,7 +42,9 @@ func TestEveryProblemOfANodeIsShown(t *testing.T) {
 	f.getReplica().Replica.AppliedPosition, f.getReplica().Replica.CommitTime = 1, log.CommitTime.Add(-time.Hour)
 	cluster := f.summarize()
 	findings := strings.Join(append(cluster.Blockers, cluster.Warnings...), "\n")
-	for _, expectedText := range []string{"no space left", "fall off the log", "mirror is stale", "diverged", "behind the primary"} {
+	for _, expectedText := range []string{
+		"no space left", "fall off the log", "mirror is stale", "diverged", "behind the primary",
+	} {
 		require.Contains(t, findings, expectedText)
 	}
 }

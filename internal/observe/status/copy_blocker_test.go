@@ -15,9 +15,12 @@ func TestRemedyFitsTheCase(t *testing.T) {
 	for expectedRemedy, modify := range map[string]func(*fixture){
 		"lagproof region remove":         loseReplica,
 		"restore the node or its link\n": func(f *fixture) { loseReplica(f); f.hasQuorum = false },
-		"restore your link to the node":  func(f *fixture) { loseReplica(f); f.getVerifier().Copies[1].IsConnected = true },
-		"between the two sites":          func(f *fixture) { f.getVerifier().Copies[1].IsUnreachable = true },
-		"only you can choose":            func(f *fixture) { f.getVerifier().Copies[0].Verdict = verdict.Mismatch },
+		"restore your link to the node": func(f *fixture) {
+			loseReplica(f)
+			f.getVerifier().Copies[1].IsConnected = true
+		},
+		"between the two sites": func(f *fixture) { f.getVerifier().Copies[1].IsUnreachable = true },
+		"only you can choose":   func(f *fixture) { f.getVerifier().Copies[0].Verdict = verdict.Mismatch },
 		"correct the error": func(f *fixture) {
 			f.getReplica().Replica.State, f.getReplica().Replica.LastError = control.StateCopying, "permission denied"
 		},
@@ -26,6 +29,7 @@ func TestRemedyFitsTheCase(t *testing.T) {
 		modify(f)
 		blockers := strings.Join(f.summarize().Blockers, "\n") + "\n"
 		require.Contains(t, blockers, expectedRemedy)
-		require.Equal(t, strings.Contains(expectedRemedy, "region remove"), strings.Contains(blockers, "region remove"), blockers)
+		require.Equal(t, strings.Contains(expectedRemedy, "region remove"),
+			strings.Contains(blockers, "region remove"), blockers)
 	}
 }

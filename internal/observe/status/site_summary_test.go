@@ -28,10 +28,14 @@ func TestCopyProgressIncludesFinishedAndWaitingShards(t *testing.T) {
 	for _, name := range []string{"onprem-0", "onprem-1", "onprem-2"} {
 		f.nodes[name].Agent.Scrub.TotalBytes = 1000
 	}
-	f.nodes["cloud-a-1"].Agent.Replica = replica.Status{State: control.StateCopying, Copy: &backfill.Progress{Phase: backfill.PhaseWaiting}}
+	f.nodes["cloud-a-1"].Agent.Replica = replica.Status{
+		State: control.StateCopying, Copy: &backfill.Progress{Phase: backfill.PhaseWaiting},
+	}
 	f.nodes["cloud-a-2"].Agent.Replica = replica.Status{State: control.StateCopying, Copy: &backfill.Progress{
 		Phase: backfill.PhaseRows, CopiedBytes: 500, TotalBytes: 1000, RemainingSeconds: 10,
 	}}
-	expected := &Progress{Step: "copying_rows", Description: "copying rows", CompletedBytes: 1500, TotalBytes: 3000, RemainingSeconds: 30}
+	expected := &Progress{
+		Step: "copying_rows", Description: "copying rows", CompletedBytes: 1500, TotalBytes: 3000, RemainingSeconds: 30,
+	}
 	require.Equal(t, expected, f.summarize().SummarizeSites()[1].LoadProgress)
 }

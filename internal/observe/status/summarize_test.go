@@ -38,7 +38,10 @@ func newFixture(t *testing.T, shardCount int) *fixture {
 	}
 	configuration, err := layout.NewConfig(options, func() (int, error) { return 1, nil })
 	require.NoError(t, err)
-	f := &fixture{config: configuration, state: topology.NewInitialState(configuration), hasQuorum: true, nodes: map[string]*Node{}}
+	f := &fixture{
+		config: configuration, state: topology.NewInitialState(configuration), hasQuorum: true,
+		nodes: map[string]*Node{},
+	}
 	f.state.Phase, f.state.Revision = topology.PhaseRunning, 2
 
 	now := time.Now()
@@ -51,11 +54,16 @@ func newFixture(t *testing.T, shardCount int) *fixture {
 			agent.Replica = replica.Status{State: control.StatePrimary}
 			agent.Cutover.Fence = fence.State{Mode: fence.ModeOpen, Epoch: 1}
 			agent.Verify = verify.Status{Verdict: verdict.Match, VerifiedPosition: 850, Copies: []verify.CopyStatus{
-				{Site: "onprem", Verdict: verdict.Match, ScrubbedAt: now}, {Site: "cloud-a", Verdict: verdict.Match, ScrubbedAt: now},
+				{Site: "onprem", Verdict: verdict.Match, ScrubbedAt: now},
+				{Site: "cloud-a", Verdict: verdict.Match, ScrubbedAt: now},
 			}}
-			log = &changelog.Status{Role: changelog.RoleLeader, Head: changelog.Head{Generation: 1, Position: 900, CommitTime: now}}
+			log = &changelog.Status{
+				Role: changelog.RoleLeader, Head: changelog.Head{Generation: 1, Position: 900, CommitTime: now},
+			}
 		}
-		f.nodes[node.Name] = &Node{Name: node.Name, Site: node.Site, Shard: node.Shard, Report: Report{Agent: agent, LogStore: log}}
+		f.nodes[node.Name] = &Node{
+			Name: node.Name, Site: node.Site, Shard: node.Shard, Report: Report{Agent: agent, LogStore: log},
+		}
 	}
 	return f
 }
@@ -75,7 +83,8 @@ func (f *fixture) getVerifier() *verify.Status { return &f.nodes["onprem-0"].Age
 func (f *fixture) delayReplica(lag time.Duration) {
 	node, verification := f.nodes["cloud-a-0"], &f.getVerifier().Copies[1]
 	node.Report, node.Error, node.HasTimedOut = Report{}, "timeout", true
-	verification.IsConnected, verification.IsIndexComplete, verification.Position, verification.Lag = true, true, 850, lag
+	verification.IsConnected, verification.IsIndexComplete, verification.Position, verification.Lag =
+		true, true, 850, lag
 }
 
 func TestHealthyClusterIsReady(t *testing.T) {
@@ -87,24 +96,30 @@ func TestHealthyClusterIsReady(t *testing.T) {
 
 func TestEachConditionYieldsOneBlocker(t *testing.T) {
 	for expectedBlocker, modify := range map[string]func(*fixture){
-		"no quorum":                      func(f *fixture) { f.hasQuorum = false },
-		"run lagproof start":             func(f *fixture) { f.state.Phase = topology.PhaseIdle },
-		"run lagproof resume":            func(f *fixture) { f.state.Controls.IsPaused = true },
-		"no log store is capturing":      func(f *fixture) { f.nodes["onprem-0"].LogStore.Role = changelog.RoleMirror },
-		"at cloud-a: unreachable":        func(f *fixture) { f.nodes["cloud-a-0"].Agent = nil },
-		"restore the link between":       func(f *fixture) { f.getVerifier().Copies[1].IsUnreachable = true },
-		"cannot connect to PostgreSQL":   func(f *fixture) { f.getReplica().Cutover.IsDatabaseDown = true },
-		"check the link to that site":    func(f *fixture) { f.delayReplica(0) },
-		"at cloud-a: diverged":           func(f *fixture) { f.getVerifier().Copies[1].Verdict = verdict.Mismatch },
-		"scrub.max_age":                  func(f *fixture) { f.getVerifier().Copies[1].ScrubbedAt = time.Unix(1, 0) },
-		"no checkpoint has matched":      func(f *fixture) { f.getVerifier().VerifiedAge = time.Minute },
-		"the initial copy is running":    func(f *fixture) { f.getReplica().Replica.State = control.StateCopying },
-		"missed part of the log":         func(f *fixture) { f.getReplica().Replica.State = control.StateResyncRequired },
-		"digest index is incomplete":     func(f *fixture) { f.getReplica().Hasher.IsComplete = false },
-		"not comparable: table t":        func(f *fixture) { f.getReplica().Hasher = hasher.Status{PendingReason: "table t: unpublished"} },
-		"unreadable pages":               func(f *fixture) { f.getReplica().Scrub.UnreadablePageCount = 1 },
-		"at cloud-a: index i is missing": func(f *fixture) { f.getReplica().Schema.TargetBlockers = []string{"index i is missing"} },
-		"no synchronous standby":         func(f *fixture) { f.getReplica().Cutover.HasSynchronousStandby = false },
+		"no quorum":                    func(f *fixture) { f.hasQuorum = false },
+		"run lagproof start":           func(f *fixture) { f.state.Phase = topology.PhaseIdle },
+		"run lagproof resume":          func(f *fixture) { f.state.Controls.IsPaused = true },
+		"no log store is capturing":    func(f *fixture) { f.nodes["onprem-0"].LogStore.Role = changelog.RoleMirror },
+		"at cloud-a: unreachable":      func(f *fixture) { f.nodes["cloud-a-0"].Agent = nil },
+		"restore the link between":     func(f *fixture) { f.getVerifier().Copies[1].IsUnreachable = true },
+		"cannot connect to PostgreSQL": func(f *fixture) { f.getReplica().Cutover.IsDatabaseDown = true },
+		"check the link to that site":  func(f *fixture) { f.delayReplica(0) },
+		"at cloud-a: diverged":         func(f *fixture) { f.getVerifier().Copies[1].Verdict = verdict.Mismatch },
+		"scrub.max_age":                func(f *fixture) { f.getVerifier().Copies[1].ScrubbedAt = time.Unix(1, 0) },
+		"no checkpoint has matched":    func(f *fixture) { f.getVerifier().VerifiedAge = time.Minute },
+		"the initial copy is running":  func(f *fixture) { f.getReplica().Replica.State = control.StateCopying },
+		"missed part of the log": func(f *fixture) {
+			f.getReplica().Replica.State = control.StateResyncRequired
+		},
+		"digest index is incomplete": func(f *fixture) { f.getReplica().Hasher.IsComplete = false },
+		"not comparable: table t": func(f *fixture) {
+			f.getReplica().Hasher = hasher.Status{PendingReason: "table t: unpublished"}
+		},
+		"unreadable pages": func(f *fixture) { f.getReplica().Scrub.UnreadablePageCount = 1 },
+		"at cloud-a: index i is missing": func(f *fixture) {
+			f.getReplica().Schema.TargetBlockers = []string{"index i is missing"}
+		},
+		"no synchronous standby": func(f *fixture) { f.getReplica().Cutover.HasSynchronousStandby = false },
 	} {
 		t.Run(expectedBlocker, func(t *testing.T) {
 			f := newFixture(t, 2)
@@ -123,7 +138,9 @@ func TestLagIsNotDivergence(t *testing.T) {
 	applier.AppliedPosition, applier.CommitTime = 850, applier.CommitTime.Add(-30*time.Second)
 	cluster := f.summarize()
 	shardCopy := cluster.Shards[0].Copies[1]
-	require.Equal(t, []any{StateStreaming, verdict.Match, uint64(50), 30.0}, []any{shardCopy.State, shardCopy.Verdict, shardCopy.LagChanges, shardCopy.LagSeconds})
+	require.Equal(t, []any{StateStreaming, verdict.Match, uint64(50), 30.0}, []any{
+		shardCopy.State, shardCopy.Verdict, shardCopy.LagChanges, shardCopy.LagSeconds,
+	})
 	require.Contains(t, cluster.Blockers[0], "behind the primary")
 }
 
@@ -133,7 +150,9 @@ func TestReplicaBehindASlowLinkIsUnreachableOnlyOnceItsStreamIsSilent(t *testing
 	f.delayReplica(30 * time.Second)
 	cluster := f.summarize()
 	shardCopy := cluster.Shards[0].Copies[1]
-	require.Equal(t, []any{StateStreaming, true, uint64(50), 30.0}, []any{shardCopy.State, shardCopy.IsBehind, shardCopy.LagChanges, shardCopy.LagSeconds})
+	require.Equal(t, []any{StateStreaming, true, uint64(50), 30.0}, []any{
+		shardCopy.State, shardCopy.IsBehind, shardCopy.LagChanges, shardCopy.LagSeconds,
+	})
 	require.Empty(t, cluster.Warnings)
 
 	f.getVerifier().Copies[1].IsConnected = false
@@ -145,8 +164,12 @@ func TestReplicaBehindASlowLinkIsUnreachableOnlyOnceItsStreamIsSilent(t *testing
 func TestTextShowsGatewayAndRepairProblems(t *testing.T) {
 	f := newFixture(t, 1)
 	served := gateway.ShardStatus{Name: "shard0", Site: "onprem", PinnedCount: 2, LastError: "the timeline is old"}
-	served.UnmovableSessions = []gateway.UnmovableSession{{Role: "billing", MoveBlockers: []string{"temporary objects"}}}
-	f.nodes["onprem-gateway"] = &Node{Name: "onprem-gateway", Report: Report{Gateway: &gateway.Status{Shards: []gateway.ShardStatus{served}}}}
+	served.UnmovableSessions = []gateway.UnmovableSession{
+		{Role: "billing", MoveBlockers: []string{"temporary objects"}},
+	}
+	f.nodes["onprem-gateway"] = &Node{
+		Name: "onprem-gateway", Report: Report{Gateway: &gateway.Status{Shards: []gateway.ShardStatus{served}}},
+	}
 	f.nodes["onprem-0"].Agent.Repair.LastError = "repair cloud-a: lock timeout"
 	require.Equal(t, []string{"shard0 at onprem: gateway onprem-gateway: the timeline is old"}, f.summarize().Warnings)
 
@@ -169,8 +192,10 @@ func TestInconsistentCopyHasNeitherPositionNorMatch(t *testing.T) {
 func TestTextOf64ShardsFitsOneScreenAndShowsTheDivergedShard(t *testing.T) {
 	f := newFixture(t, 64)
 	for index := range 60 {
-		f.nodes[fmt.Sprintf("cloud-a-%d", index)].Agent.Replica = replica.Status{State: control.StateCopying, Copy: &backfill.Progress{
-			Phase: backfill.PhaseRows, CopiedBytes: 1 << 28, TotalBytes: 1 << 30, RemainingSeconds: int64(10 * (index + 1)),
+		f.nodes[fmt.Sprintf("cloud-a-%d",
+			index)].Agent.Replica = replica.Status{State: control.StateCopying, Copy: &backfill.Progress{
+			Phase: backfill.PhaseRows, CopiedBytes: 1 << 28, TotalBytes: 1 << 30,
+			RemainingSeconds: int64(10 * (index + 1)),
 		}}
 	}
 	f.nodes["onprem-1"].Agent.PacingRate, f.nodes["onprem-2"].Agent.PacingRate = 32<<20, 16<<20

@@ -27,11 +27,21 @@ func TestHasCanonicalKey(t *testing.T) {
 		return tables[0].HasCanonicalKey
 	}
 	for expected, keyTypes := range map[bool][]string{
-		true:  {"bigint", "uuid", "text", "varchar(9)", "char(2)", "numeric(10)", "timestamptz", "cents", "nested_cents", "state"},
-		false: {"numeric", "amount", "nested_amount", "bpchar", "float8", "interval", "jsonb", "numeric[]", "citext", "text COLLATE caseless", "label"},
+		true: {
+			"bigint", "uuid", "text", "varchar(9)", "char(2)", "numeric(10)", "timestamptz", "cents",
+			"nested_cents", "state",
+		},
+		false: {
+			"numeric", "amount", "nested_amount", "bpchar", "float8", "interval", "jsonb", "numeric[]",
+			"citext", "text COLLATE caseless", "label",
+		},
 	} {
 		for _, keyType := range keyTypes {
-			require.Equal(t, expected, hasCanonicalKey(fmt.Sprintf("(a int, b %s, c numeric, PRIMARY KEY (a, b) INCLUDE (c))", keyType)), keyType)
+			require.Equal(
+				t, expected,
+				hasCanonicalKey(fmt.Sprintf("(a int, b %s, c numeric, PRIMARY KEY (a, b) INCLUDE (c))", keyType)),
+				keyType,
+			)
 		}
 	}
 	require.True(t, hasCanonicalKey("(a numeric)"))

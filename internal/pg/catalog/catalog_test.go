@@ -53,11 +53,22 @@ func TestLoadTablesChoosesKeys(t *testing.T) {
 	}, keys)
 
 	composite := tables[0]
-	require.Equal(t, catalog.Column{Name: "a", SQLType: "integer", TypeOID: 23, IsNotNull: true, IsIdentityAlways: true, OperatorSchema: "pg_catalog"}, composite.Columns[0])
+	require.Equal(
+		t,
+		catalog.Column{
+			Name: "a", SQLType: "integer", TypeOID: 23, IsNotNull: true, IsIdentityAlways: true,
+			OperatorSchema: "pg_catalog",
+		},
+		composite.Columns[0],
+	)
 	require.Equal(t, "public", composite.Columns[1].OperatorSchema)
-	require.Equal(t, catalog.Column{Name: "c", SQLType: "character varying(9)", TypeOID: 1043, IsVariableLength: true}, composite.Columns[2])
+	require.Equal(
+		t, catalog.Column{Name: "c", SQLType: "character varying(9)", TypeOID: 1043, IsVariableLength: true},
+		composite.Columns[2],
+	)
 	require.Equal(t, []catalog.UniqueIndex{
-		{Name: "composite_c_key", Columns: []string{"c"}, IsSimple: true}, {Name: "composite_lower", Columns: []string{}},
+		{Name: "composite_c_key", Columns: []string{"c"}, IsSimple: true},
+		{Name: "composite_lower", Columns: []string{}},
 	}, composite.UniqueIndexes)
 	require.NoError(t, catalog.MeasureSizes(t.Context(), connection, tables))
 	require.EqualValues(t, 1, composite.PageCount)
@@ -121,7 +132,8 @@ func TestSequenceStatesAreTransferred(t *testing.T) {
 	require.Len(t, sequences, 252)
 	require.NoError(t, catalog.SetSequences(t.Context(), target, sequences))
 	require.Equal(t, []int64{2, 40, 1},
-		pgtest.QueryValue[[]int64](t, targetDSN, `SELECT ARRAY[nextval('"Used"'), nextval('repositioned'), nextval('filler7')]`))
+		pgtest.QueryValue[[]int64](t, targetDSN,
+			`SELECT ARRAY[nextval('"Used"'), nextval('repositioned'), nextval('filler7')]`))
 }
 
 func TestMaterializedViewsAreInDependencyOrder(t *testing.T) {

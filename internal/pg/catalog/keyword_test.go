@@ -38,7 +38,8 @@ func TestDefinitionsAreEqualAcrossVersionsForEveryNewKeyword(t *testing.T) {
 		fingerprints, err := catalog.LoadFingerprints(t.Context(), connection, nil)
 		require.NoError(t, err)
 		for _, fingerprint := range fingerprints {
-			descriptions = append(descriptions, fingerprint.Name.String()+fingerprint.SchemaDigest+expressions[fingerprint.OID])
+			descriptions = append(descriptions,
+				fingerprint.Name.String()+fingerprint.SchemaDigest+expressions[fingerprint.OID])
 		}
 		return descriptions
 	}

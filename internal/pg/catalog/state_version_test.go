@@ -24,19 +24,30 @@ func TestSchemaVersionChangesOnlyWithDefinitions(t *testing.T) {
 		return version != previousVersion
 	}
 	for _, statement := range []string{
-		"CREATE TABLE item (id serial PRIMARY KEY, name text); CREATE TABLE empty (); CREATE ROLE app", "ALTER ROLE app RENAME TO reader",
-		"GRANT SELECT ON item TO reader", "GRANT UPDATE (name) ON item TO reader", "ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO reader",
-		"ALTER TABLE item ALTER id SET DEFAULT 0", "ALTER TABLE item ADD CHECK (id > 0)", "ALTER SEQUENCE item_id_seq CYCLE",
+		"CREATE TABLE item (id serial PRIMARY KEY, name text); CREATE TABLE empty (); CREATE ROLE app",
+		"ALTER ROLE app RENAME TO reader",
+		"GRANT SELECT ON item TO reader", "GRANT UPDATE (name) ON item TO reader",
+		"ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO reader",
+		"ALTER TABLE item ALTER id SET DEFAULT 0", "ALTER TABLE item ADD CHECK (id > 0)",
+		"ALTER SEQUENCE item_id_seq CYCLE",
 		"CREATE INDEX item_name ON item (name)", "ALTER INDEX item_name RENAME TO by_name", "DROP INDEX by_name",
-		"CREATE POLICY own ON item", "ALTER POLICY own ON item USING (false)", "ALTER TABLE item ENABLE ROW LEVEL SECURITY",
-		"CREATE VIEW one AS SELECT 1 AS n", "CREATE OR REPLACE VIEW one AS SELECT 2 AS n", "CREATE TYPE state AS ENUM ()", "ALTER TYPE state ADD VALUE 'a'",
-		"CREATE FUNCTION get_one() RETURNS int RETURN 1", "ALTER FUNCTION get_one STRICT", "CREATE SCHEMA billing", "CREATE EXTENSION hstore",
-		"CREATE TRIGGER skip BEFORE UPDATE ON item FOR EACH ROW EXECUTE FUNCTION suppress_redundant_updates_trigger()", "ALTER TABLE item DISABLE TRIGGER skip",
-		"CREATE UNLOGGED TABLE cache ()", "ALTER TABLE cache SET LOGGED", "ALTER TABLE cache INHERIT empty", "CREATE CAST (state AS int) WITH INOUT",
+		"CREATE POLICY own ON item", "ALTER POLICY own ON item USING (false)",
+		"ALTER TABLE item ENABLE ROW LEVEL SECURITY",
+		"CREATE VIEW one AS SELECT 1 AS n", "CREATE OR REPLACE VIEW one AS SELECT 2 AS n",
+		"CREATE TYPE state AS ENUM ()", "ALTER TYPE state ADD VALUE 'a'",
+		"CREATE FUNCTION get_one() RETURNS int RETURN 1", "ALTER FUNCTION get_one STRICT", "CREATE SCHEMA billing",
+		"CREATE EXTENSION hstore",
+		"CREATE TRIGGER skip BEFORE UPDATE ON item FOR EACH ROW EXECUTE FUNCTION suppress_redundant_updates_trigger()",
+		"ALTER TABLE item DISABLE TRIGGER skip",
+		"CREATE UNLOGGED TABLE cache ()", "ALTER TABLE cache SET LOGGED", "ALTER TABLE cache INHERIT empty",
+		"CREATE CAST (state AS int) WITH INOUT",
 	} {
 		require.True(t, changesVersion(statement), statement)
 	}
-	for _, statement := range []string{"TRUNCATE item RESTART IDENTITY", "VACUUM ANALYZE", "CREATE TEMP TABLE scratch (id serial PRIMARY KEY CHECK (id > 0))"} {
+	for _, statement := range []string{
+		"TRUNCATE item RESTART IDENTITY", "VACUUM ANALYZE",
+		"CREATE TEMP TABLE scratch (id serial PRIMARY KEY CHECK (id > 0))",
+	} {
 		require.False(t, changesVersion(statement), statement)
 	}
 }

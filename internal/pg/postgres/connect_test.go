@@ -8,7 +8,9 @@ import (
 
 func TestKeepaliveParametersAreNotSentToTheServer(t *testing.T) {
 	t.Parallel()
-	config, err := ParseConfig(Database{DSN: "postgres://app@host/db?keepalives=1&keepalives_idle=30&work_mem=8MB"}, "test")
+	config, err := ParseConfig(
+		Database{DSN: "postgres://app@host/db?keepalives=1&keepalives_idle=30&work_mem=8MB"}, "test",
+	)
 	require.NoError(t, err)
 	require.NotContains(t, config.RuntimeParams, "keepalives")
 	require.NotContains(t, config.RuntimeParams, "keepalives_idle")
@@ -17,7 +19,9 @@ func TestKeepaliveParametersAreNotSentToTheServer(t *testing.T) {
 
 func TestSSLPasswordIsRefusedWithoutItsValue(t *testing.T) {
 	t.Parallel()
-	for _, dsn := range []string{"postgres://host/db?sslmode=require&sslpassword=secret", "sslpassword = secret host=host"} {
+	for _, dsn := range []string{
+		"postgres://host/db?sslmode=require&sslpassword=secret", "sslpassword = secret host=host",
+	} {
 		_, err := ParseConfig(Database{DSN: dsn}, "test")
 		require.ErrorContains(t, err, "connection service file")
 		require.NotContains(t, err.Error(), "secret")

@@ -24,7 +24,8 @@ func TestOnlyTheFirstConnectionWaitsForAnUnresponsiveHost(t *testing.T) {
 			attemptCount.Add(1)
 		}
 	}()
-	dsn := pgserver.FormatDSN(pgserver.Superuser, server.Config().Password, pgserver.MaintenanceDatabase, listener.Addr().String(), server.Address())
+	dsn := pgserver.FormatDSN(pgserver.Superuser, server.Config().Password, pgserver.MaintenanceDatabase,
+		listener.Addr().String(), server.Address())
 	pool, err := postgres.NewPool(postgres.Database{DSN: dsn}, "test", 1)
 	if err != nil {
 		t.Fatal(err)

@@ -23,7 +23,9 @@ func TestEachConnectionReadsThePasswordFile(t *testing.T) {
 		require.NoError(t, os.WriteFile(passwordFile, []byte("*:*:*:migrator:"+password+"\n"), 0o600))
 	}
 	rotatePassword("first")
-	database := postgres.Database{DSN: strings.Replace(server.GetRoleDSN("migrator", "none"), ":none@", "@", 1) + "&passfile=" + passwordFile}
+	database := postgres.Database{
+		DSN: strings.Replace(server.GetRoleDSN("migrator", "none"), ":none@", "@", 1) + "&passfile=" + passwordFile,
+	}
 	config, err := postgres.ParseConfig(database, "test")
 	require.NoError(t, err)
 	pool, err := postgres.NewPool(database, "test", 1)

@@ -22,14 +22,18 @@ func parseSnapshot(t *testing.T, text string) snapshot.Snapshot {
 
 func TestVisibilityAcrossWraparound(t *testing.T) {
 	parsed := parseSnapshot(t, "4294967290:4294967306:4294967290,4294967301")
-	for xid, expected := range map[uint32]bool{4294967289: true, 4294967290: false, 4294967295: true, 4: true, 5: false, 9: true, 10: false, 99: false} {
+	for xid, expected := range map[uint32]bool{
+		4294967289: true, 4294967290: false, 4294967295: true, 4: true, 5: false, 9: true, 10: false, 99: false,
+	} {
 		require.Equal(t, expected, parsed.IsVisible(xid), "xid %d", xid)
 	}
 }
 
 func TestIncludes(t *testing.T) {
 	earlier := parseSnapshot(t, "10:20:10,14")
-	for text, expected := range map[string]bool{"10:20:10,14": true, "14:25:14,22": true, "10:19:10,14": false, "10:20:10,12,14": false} {
+	for text, expected := range map[string]bool{
+		"10:20:10,14": true, "14:25:14,22": true, "10:19:10,14": false, "10:20:10,12,14": false,
+	} {
 		require.Equal(t, expected, parseSnapshot(t, text).Includes(earlier), text)
 	}
 }
@@ -92,7 +96,8 @@ func TestChunksReturnEveryRowOnce(t *testing.T) {
 
 func TestReadContainsExactlyTheVisibleTransactions(t *testing.T) {
 	t.Parallel()
-	conn, table := createTable(t, pgtest.Start(t), "CREATE TABLE item (id int PRIMARY KEY, empty text DEFAULT '', absent text)")
+	conn, table := createTable(t, pgtest.Start(t),
+		"CREATE TABLE item (id int PRIMARY KEY, empty text DEFAULT '', absent text)")
 	writer := pgtest.Connect(t, conn.Config().ConnString())
 	insertRow := func(id int) (xid uint32) {
 		require.NoError(t, writer.QueryRow(t.Context(), "INSERT INTO item VALUES ($1) RETURNING xmin", id).Scan(&xid))
@@ -107,7 +112,9 @@ func TestReadContainsExactlyTheVisibleTransactions(t *testing.T) {
 			rows = append(rows, change.AppendTuple(nil, values...))
 			return nil
 		}))
-		expectedRow := change.AppendTuple(nil, change.NewText("1"), change.NewText(""), change.Value{Kind: change.ValueNull})
+		expectedRow := change.AppendTuple(nil, change.NewText("1"), change.NewText(""), change.Value{
+			Kind: change.ValueNull,
+		})
 		require.Equal(t, []change.Tuple{expectedRow}, rows)
 		return nil
 	}))

@@ -33,8 +33,10 @@ var writeStatements = []string{
 	"SELECT pg_switch_wal()",
 	"CHECKPOINT",
 	"BEGIN; DELETE FROM item WHERE h > 1500; ROLLBACK",
-	"BEGIN; SAVEPOINT a; DELETE FROM item WHERE h <= 250; RELEASE a; SAVEPOINT b; DELETE FROM item; ROLLBACK TO b; COMMIT",
-	"BEGIN; CREATE TABLE other (); DROP TABLE other; SAVEPOINT a; DELETE FROM item WHERE h <= 300; PREPARE TRANSACTION 'a'",
+	"BEGIN; SAVEPOINT a; DELETE FROM item WHERE h <= 250; RELEASE a; SAVEPOINT b; DELETE FROM item; " +
+		"ROLLBACK TO b; COMMIT",
+	"BEGIN; CREATE TABLE other (); DROP TABLE other; SAVEPOINT a; DELETE FROM item WHERE h <= 300; " +
+		"PREPARE TRANSACTION 'a'",
 	"COMMIT PREPARED 'a'",
 	"BEGIN; DELETE FROM item WHERE h = 400; PREPARE TRANSACTION 'b'",
 	"ROLLBACK PREPARED 'b'",
@@ -47,8 +49,10 @@ func TestScanReturnsTheCommittedWritesAndTheirKeys(t *testing.T) {
 	for _, version := range []int{15, 18} {
 		t.Run(fmt.Sprint(version), func(t *testing.T) {
 			t.Parallel()
-			database := pgtest.Start(t, pgtest.WithVersion(version), pgtest.WithSetting("max_prepared_transactions", "2"),
-				pgtest.WithSetting("wal_compression", "on"), pgtest.WithSetting("full_page_writes", "on"), pgtest.WithSetting("wal_keep_size", "64MB"))
+			database := pgtest.Start(t, pgtest.WithVersion(version),
+				pgtest.WithSetting("max_prepared_transactions", "2"),
+				pgtest.WithSetting("wal_compression", "on"), pgtest.WithSetting("full_page_writes", "on"),
+				pgtest.WithSetting("wal_keep_size", "64MB"))
 			dsn := database.DSN()
 			pgtest.Exec(t, dsn, schemaSQL)
 			conn, err := postgres.Connect(t.Context(), postgres.Database{DSN: dsn}, "test")

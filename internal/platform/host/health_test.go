@@ -29,7 +29,9 @@ func TestOnlyALastingPermanentErrorMakesTheNodeUnhealthy(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			var health Health
 			var isFixed atomic.Bool
-			go RunWithRetry(WithHealth(t.Context(), &health), slog.New(slog.DiscardHandler), "replicate", func(ctx context.Context) error {
+			go RunWithRetry(WithHealth(
+				t.Context(), &health,
+			), slog.New(slog.DiscardHandler), "replicate", func(ctx context.Context) error {
 				if isFixed.Load() {
 					<-ctx.Done()
 				}

@@ -66,7 +66,8 @@ func TestCallRefusesAddressOfAnotherNode(t *testing.T) {
 func TestServerRequiresCertificateOfItsOwnMigration(t *testing.T) {
 	caller, callee := startPair(t)
 	otherMigration := hosttest.NewCluster(t, hosttest.Site{Name: "a"}).Environments["a-0"]
-	request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, "https://"+callee.Node.Address+string(echoEndpoint), nil)
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodPost,
+		"https://"+callee.Node.Address+string(echoEndpoint), nil)
 	require.NoError(t, err)
 
 	tlsConfig := caller.Identity.NewClientTLS()
@@ -112,7 +113,9 @@ func TestTruncatedStreamIsAnError(t *testing.T) {
 		connections <- connection
 		return connection, err
 	})
-	err := countEndpoint.Receive(t.Context(), client, callee.Node, 0, func([]byte) error { return (<-connections).Close() })
+	err := countEndpoint.Receive(t.Context(), client, callee.Node, 0, func([]byte) error {
+		return (<-connections).Close()
+	})
 	require.ErrorContains(t, err, "node b-0")
 }
 

@@ -36,7 +36,8 @@ func TestLowPriorityReadsLeaveMostOfTheRateToOthers(t *testing.T) {
 				startReads(4, 8<<20, limiter.waitForLowPriorityBytes, &lowBytes)
 				startReads(testCase.normalCount, 256<<10, limiter.waitForBytes, &normalBytes)
 				group.Wait()
-				require.InDelta(t, testCase.expectedLowShare, float64(lowBytes.Load())/(bytesPerSecond*secondCount), 0.03)
+				require.InDelta(t, testCase.expectedLowShare,
+					float64(lowBytes.Load())/(bytesPerSecond*secondCount), 0.03)
 				require.InEpsilon(t, bytesPerSecond*secondCount, lowBytes.Load()+normalBytes.Load(), 0.03)
 			})
 		})

@@ -19,7 +19,9 @@ func installSplitter(t testing.TB) *pgx.Conn {
 	return pgtest.Connect(t, dsn)
 }
 
-func listCapturedStatements(t *testing.T, connection *pgx.Conn, script string, hasStandardStrings bool) (statements []string) {
+func listCapturedStatements(
+	t *testing.T, connection *pgx.Conn, script string, hasStandardStrings bool,
+) (statements []string) {
 	t.Helper()
 	require.NoError(t, connection.QueryRow(t.Context(), `
 		WITH RECURSIVE captured (statement, end_offset) AS (
@@ -34,17 +36,23 @@ func listCapturedStatements(t *testing.T, connection *pgx.Conn, script string, h
 func TestOnlyStatementsThatFireEventTriggersAreCaptured(t *testing.T) {
 	t.Parallel()
 	connection := installSplitter(t)
-	require.Equal(t, []string{"CREATE USER MAPPING FOR a SERVER b", "grant all on database to a", "COMMENT ON TABLE role IS ''"},
+	require.Equal(t, []string{
+		"CREATE USER MAPPING FOR a SERVER b", "grant all on database to a", "COMMENT ON TABLE role IS ''",
+	},
 		listCapturedStatements(t, connection, `
 			CREATE USER mapping; CREATE USER MAPPING FOR a SERVER b; ALTER SYSTEM RESET ALL;; GRANT a TO b;
-			GRANT ALL ON DATABASE d TO a; grant all on database to a; COMMENT ON ROLE a IS ''; COMMENT ON TABLE role IS '' -- end`, true))
-	require.Equal(t, []string{"DROP TABLE b"}, listCapturedStatements(t, connection, `SELECT 'a\'; DROP TABLE a'; DROP TABLE b`, false))
+			GRANT ALL ON DATABASE d TO a; grant all on database to a; COMMENT ON ROLE a IS ''; COMMENT ON TABLE role IS '' -- end`,
+			true))
+	require.Equal(t, []string{"DROP TABLE b"},
+		listCapturedStatements(t, connection, `SELECT 'a\'; DROP TABLE a'; DROP TABLE b`, false))
 }
 
 // FuzzStatementBoundaries embeds arbitrary text in each kind of quoting between two statements.
 func FuzzStatementBoundaries(f *testing.F) {
 	connection := installSplitter(f)
-	for _, seed := range []string{"", "; DROP TABLE x;", `\'; \\`, `"$$ $a$ (`, "é$ü$ -- /* \n", strings.Repeat("ab;", 400), "BEGIN ATOMIC"} {
+	for _, seed := range []string{
+		"", "; DROP TABLE x;", `\'; \\`, `"$$ $a$ (`, "é$ü$ -- /* \n", strings.Repeat("ab;", 400), "BEGIN ATOMIC",
+	} {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, text string) {
@@ -56,6 +64,7 @@ func FuzzStatementBoundaries(f *testing.F) {
 		first := "COMMENT ON TABLE " + postgres.QuoteIdentifier(text) + " IS " + postgres.QuoteLiteral(text)
 		second := "CREATE FUNCTION a$b$() AS $tág$" + text + "$tág$"
 		comment := strings.NewReplacer("\n", "", "\r", "").Replace(text)
-		require.Equal(t, []string{first, second}, listCapturedStatements(t, connection, first+"; --"+comment+"\n"+second, true))
+		require.Equal(t, []string{first, second},
+			listCapturedStatements(t, connection, first+"; --"+comment+"\n"+second, true))
 	})
 }

@@ -21,7 +21,8 @@ func TestUnstampedWritesWaitForAConfirmationAfterARestart(t *testing.T) {
 			go func() { result <- execute(writer, insertSQL) }()
 			require.Eventually(t, func() bool {
 				return len(result) > 0 ||
-					pgtest.QueryValue[bool](t, database.DSN(), "SELECT count(*) > 0 FROM pg_stat_activity WHERE wait_event = 'PgSleep'")
+					pgtest.QueryValue[bool](t, database.DSN(),
+						"SELECT count(*) > 0 FROM pg_stat_activity WHERE wait_event = 'PgSleep'")
 			}, testTimeout, 10*time.Millisecond)
 			require.NoError(t, fence.ConfirmStart(t.Context(), agent, latestEpoch))
 			isConfirmed, err := fence.IsStartConfirmed(t.Context(), agent)

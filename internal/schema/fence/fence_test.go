@@ -34,7 +34,9 @@ func runOnEachVersion(t *testing.T, options fence.Options, test func(t *testing.
 	for _, version := range []int{15, 18} {
 		t.Run(fmt.Sprint("postgres", version), func(t *testing.T) {
 			t.Parallel()
-			database := fixture{pgtest.Start(t, pgtest.WithVersion(version), pgtest.WithSetting("max_prepared_transactions", "2")), t}
+			database := fixture{
+				pgtest.Start(t, pgtest.WithVersion(version), pgtest.WithSetting("max_prepared_transactions", "2")), t,
+			}
 			pgtest.Exec(t, database.DSN(), `
 				CREATE ROLE lagproof LOGIN PASSWORD 'secret'; CREATE ROLE application LOGIN PASSWORD 'secret';
 				ALTER DATABASE postgres OWNER TO lagproof`)
@@ -52,7 +54,8 @@ func runOnEachVersion(t *testing.T, options fence.Options, test func(t *testing.
 }
 
 func (f fixture) connectAgent() *pgx.Conn {
-	connection, err := postgres.Connect(f.t.Context(), postgres.Database{DSN: f.GetRoleDSN("lagproof", "secret")}, "test")
+	connection, err := postgres.Connect(f.t.Context(),
+		postgres.Database{DSN: f.GetRoleDSN("lagproof", "secret")}, "test")
 	require.NoError(f.t, err)
 	f.t.Cleanup(func() { postgres.Close(connection) })
 	return connection
@@ -71,15 +74,25 @@ func (f fixture) applyTransition(transition fence.Transition) error {
 }
 
 func (f fixture) setState(state fence.State) {
-	require.NoError(f.t, f.applyTransition(fence.Transition{LockTimeout: testTimeout, GetNext: func(fence.State) (fence.State, bool) { return state, true }}))
+	require.NoError(
+		f.t,
+		f.applyTransition(fence.Transition{
+			LockTimeout: testTimeout, GetNext: func(fence.State) (fence.State, bool) { return state, true },
+		}),
+	)
 }
 
 func (f fixture) setPosition(position int) {
-	pgtest.Exec(f.t, f.DSN(), "UPDATE lagproof.position SET state = 'streaming', position = $1, applied_position = $1", position)
+	pgtest.Exec(
+		f.t, f.DSN(), "UPDATE lagproof.position SET state = 'streaming', position = $1, applied_position = $1",
+		position,
+	)
 }
 
 func newCloseTransition(lockTimeout time.Duration) fence.Transition {
-	return fence.Transition{LockTimeout: lockTimeout, GetNext: func(state fence.State) (fence.State, bool) { return state.Close(1, 1) }}
+	return fence.Transition{
+		LockTimeout: lockTimeout, GetNext: func(state fence.State) (fence.State, bool) { return state.Close(1, 1) },
+	}
 }
 
 func execute(connection *pgx.Conn, sql string) error {
@@ -130,11 +143,13 @@ func TestPromotedTargetRefusesEveryStatementOfAStaleEpoch(t *testing.T) {
 	runOnEachVersion(t, fence.Options{}, func(t *testing.T, database fixture) {
 		database.setPosition(0)
 		database.setState(fence.State{Mode: fence.ModeOpen, Epoch: 2})
-		require.NoError(t, fence.Install(t.Context(), database.connectAgent(), fence.Options{IsPrimary: true}), "a second installation changes nothing")
+		require.NoError(t, fence.Install(t.Context(), database.connectAgent(), fence.Options{IsPrimary: true}),
+			"a second installation changes nothing")
 		client := database.connect("application")
 		require.NoError(t, execute(client, "SET lagproof.epoch = 1"))
 		for _, statement := range []string{
-			insertSQL, "INSERT INTO item_default VALUES (1)", "UPDATE item SET id = 2", "DELETE FROM item", "TRUNCATE item",
+			insertSQL, "INSERT INTO item_default VALUES (1)", "UPDATE item SET id = 2", "DELETE FROM item",
+			"TRUNCATE item",
 			"MERGE INTO item USING (VALUES (1)) AS input (id) ON false WHEN NOT MATCHED THEN INSERT VALUES (1)",
 		} {
 			requireRefusal(t, execute(client, statement))
@@ -169,7 +184,9 @@ func TestUnstampedTransactionMustBeginAfterTheFenceOpened(t *testing.T) {
 		database.setState(replica)
 		database.setPosition(0)
 		requireRefusal(t, execute(late, insertSQL))
-		requireOnlyLateWrites(func() { require.NoError(t, fence.OpenTarget(t.Context(), agent, replica, opened, testTimeout)) })
+		requireOnlyLateWrites(func() {
+			require.NoError(t, fence.OpenTarget(t.Context(), agent, replica, opened, testTimeout))
+		})
 
 		t.Log("a transaction that began in an earlier term of this primary")
 		requireOnlyLateWrites(func() {
@@ -188,13 +205,17 @@ func TestUnstampedTransactionMustBeginAfterTheFenceOpened(t *testing.T) {
 
 func TestCloseWaitsForOpenWritersAndRefusesLaterOnes(t *testing.T) {
 	runOnEachVersion(t, fence.Options{IsPrimary: true}, func(t *testing.T, database fixture) {
-		openWriter, oldSnapshot, queuedWriter := database.connect("application"), database.connect("application"), database.connect("application")
-		require.NoError(t, execute(openWriter, "BEGIN; SAVEPOINT first_write;"+insertSQL+"; ROLLBACK TO first_write;"+insertSQL))
-		require.NoError(t, execute(oldSnapshot, "BEGIN ISOLATION LEVEL REPEATABLE READ; SET lagproof.epoch = 1; SELECT count(*) FROM item"))
+		openWriter, oldSnapshot, queuedWriter :=
+			database.connect("application"), database.connect("application"), database.connect("application")
+		require.NoError(t, execute(openWriter,
+			"BEGIN; SAVEPOINT first_write;"+insertSQL+"; ROLLBACK TO first_write;"+insertSQL))
+		require.NoError(t, execute(oldSnapshot,
+			"BEGIN ISOLATION LEVEL REPEATABLE READ; SET lagproof.epoch = 1; SELECT count(*) FROM item"))
 		require.NoError(t, fence.WarmUp(t.Context(), database.connectAgent()), "a warm-up does not wait for writers")
 		waitForLockWaiters := func(expectedCount int) {
 			require.Eventually(t, func() bool {
-				return pgtest.QueryValue[int](t, database.DSN(), "SELECT count(*) FROM pg_locks WHERE NOT granted") == expectedCount
+				return pgtest.QueryValue[int](t, database.DSN(),
+					"SELECT count(*) FROM pg_locks WHERE NOT granted") == expectedCount
 			}, testTimeout, 10*time.Millisecond)
 		}
 		closeResult, writeResult := make(chan error, 1), make(chan error, 1)
@@ -210,20 +231,24 @@ func TestCloseWaitsForOpenWritersAndRefusesLaterOnes(t *testing.T) {
 
 		database.Crash(t)
 		requireRefusal(t, execute(database.connect("application"), insertSQL))
-		requireRefusal(t, control.EmitMarker(t.Context(), database.connectAgent(), control.NewMarker(change.MarkerCheckpoint, nil)))
+		requireRefusal(t, control.EmitMarker(t.Context(), database.connectAgent(),
+			control.NewMarker(change.MarkerCheckpoint, nil)))
 		require.Equal(t, 2, pgtest.QueryValue[int](t, database.DSN(), "SELECT count(*) FROM item"))
 	})
 }
 
 func TestFailedCloseLeavesTheFenceOpen(t *testing.T) {
 	runOnEachVersion(t, fence.Options{IsPrimary: true}, func(t *testing.T, database fixture) {
-		require.NoError(t, execute(database.connect("application"), "BEGIN;"+insertSQL+"; PREPARE TRANSACTION 'pending'"))
+		require.NoError(t, execute(database.connect("application"),
+			"BEGIN;"+insertSQL+"; PREPARE TRANSACTION 'pending'"))
 		database.Crash(t)
 		err := database.applyTransition(newCloseTransition(50 * time.Millisecond))
-		require.Equal(t, pgerrcode.LockNotAvailable, postgres.GetSQLState(err), "a prepared writer must block the close")
+		require.Equal(t, pgerrcode.LockNotAvailable, postgres.GetSQLState(err),
+			"a prepared writer must block the close")
 		require.NoError(t, execute(database.connect("application"), "COMMIT PREPARED 'pending'"))
 
-		require.NoError(t, execute(database.connectAgent(), "BEGIN; SELECT lagproof.set_fence((true, 'closed', 1, 1, 'closed', 0, 0)); ROLLBACK"))
+		require.NoError(t, execute(database.connectAgent(),
+			"BEGIN; SELECT lagproof.set_fence((true, 'closed', 1, 1, 'closed', 0, 0)); ROLLBACK"))
 		require.NoError(t, execute(database.connect("application"), insertSQL))
 	})
 }
@@ -241,7 +266,8 @@ func TestWaitUntilOpenFollowsTheFence(t *testing.T) {
 		require.NoError(t, database.applyTransition(fence.Transition{
 			LockTimeout: testTimeout, GetNext: func(state fence.State) (fence.State, bool) { return state.Expire(1) },
 		}))
-		require.ErrorIs(t, database.applyTransition(newCloseTransition(testTimeout)), fence.ErrTransitionRefused, "a delayed close has no effect")
+		require.ErrorIs(t, database.applyTransition(newCloseTransition(testTimeout)), fence.ErrTransitionRefused,
+			"a delayed close has no effect")
 		require.True(t, isOpen(1))
 		require.False(t, isOpen(2))
 	})
@@ -278,7 +304,8 @@ func TestUnstampedWritesCallCheckFenceOnceASecond(t *testing.T) {
 
 func TestRecordedUnstampedWriteAdmitsNoOtherEpochOrMode(t *testing.T) {
 	runOnEachVersion(t, fence.Options{IsPrimary: true}, func(t *testing.T, database fixture) {
-		const recordSQL = "SELECT setval('lagproof.unstamped_window', date_part('epoch', clock_timestamp())::bigint << 32);"
+		const recordSQL = "SELECT setval('lagproof.unstamped_window', date_part('epoch', " +
+			"clock_timestamp())::bigint << 32);"
 		client := database.connect("superuser")
 		require.NoError(t, execute(client, recordSQL+insertSQL))
 		requireRefusal(t, execute(client, recordSQL+"SET LOCAL lagproof.epoch = 2;"+insertSQL))
@@ -294,13 +321,16 @@ func TestTargetOpensOnlyAtTheFinalPosition(t *testing.T) {
 		const commitSQL = "SELECT lagproof.force_decision(4, 'committed')"
 		agent := database.connectAgent()
 		require.ErrorContains(t, execute(agent, commitSQL), "attempt 4 cannot be committed here")
-		database.setState(fence.State{Mode: fence.ModeReplica, Epoch: 1, Attempt: 4, Phase: fence.PhaseReady, LogEnd: fence.LogEnd{Position: 7}})
+		database.setState(fence.State{
+			Mode: fence.ModeReplica, Epoch: 1, Attempt: 4, Phase: fence.PhaseReady, LogEnd: fence.LogEnd{Position: 7},
+		})
 		database.setPosition(6)
 		require.ErrorContains(t, execute(agent, commitSQL), "not streaming at final position 7")
 		database.setPosition(7)
 		require.NoError(t, execute(agent, commitSQL))
 		require.NoError(t, execute(database.connect("application"), "SET lagproof.epoch = 2;"+insertSQL))
-		require.ErrorContains(t, execute(agent, "SELECT lagproof.force_decision(4, 'aborted')"), "attempt 4 cannot be aborted here")
+		require.ErrorContains(t, execute(agent, "SELECT lagproof.force_decision(4, 'aborted')"),
+			"attempt 4 cannot be aborted here")
 	})
 }
 
@@ -314,7 +344,8 @@ func TestTargetAcceptsWritesBeforeItsOpeningIsReplicated(t *testing.T) {
 		}, testTimeout, 10*time.Millisecond)
 		applied, agent, client := make(chan error, 1), database.connectAgent(), database.connect("application")
 		ready, opened := fence.State{Mode: fence.ModeReplica}, fence.State{Mode: fence.ModeOpen, Epoch: 2}
-		require.NoError(t, fence.OpenTarget(t.Context(), agent, fence.State{Mode: fence.ModeReplica, Attempt: 1}, opened, testTimeout))
+		require.NoError(t, fence.OpenTarget(t.Context(), agent,
+			fence.State{Mode: fence.ModeReplica, Attempt: 1}, opened, testTimeout))
 		requireRefusal(t, execute(client, "SET LOCAL lagproof.epoch = 2;"+insertSQL))
 		go func() { applied <- fence.OpenTarget(t.Context(), agent, ready, opened, testTimeout) }()
 		isOpen, err := fence.WaitUntilOpen(t.Context(), client, 2, 0, testTimeout)
@@ -345,11 +376,18 @@ func TestInterruptedOpeningRefusesWritesUntilTheEpochIsPublished(t *testing.T) {
 
 func TestResyncAfterReadyDoesNotKeepACommittedTargetClosed(t *testing.T) {
 	runOnEachVersion(t, fence.Options{}, func(t *testing.T, database fixture) {
-		database.setState(fence.State{Mode: fence.ModeReplica, Epoch: 1, Attempt: 4, Phase: fence.PhaseReady, LogEnd: fence.LogEnd{Position: 7}})
+		database.setState(fence.State{
+			Mode: fence.ModeReplica, Epoch: 1, Attempt: 4, Phase: fence.PhaseReady, LogEnd: fence.LogEnd{Position: 7},
+		})
 		agent := database.connectAgent()
-		require.NoError(t, execute(agent, "UPDATE lagproof.position SET state = 'resync_required', applied_position = 1000"))
+		require.NoError(t, execute(agent,
+			"UPDATE lagproof.position SET state = 'resync_required', applied_position = 1000"))
 		require.NoError(t, execute(agent, "SELECT lagproof.force_decision(4, 'committed')"))
-		require.Equal(t, "primary 7", pgtest.QueryValue[string](t, database.DSN(), "SELECT state || ' ' || applied_position FROM lagproof.position"))
+		require.Equal(
+			t, "primary 7",
+			pgtest.QueryValue[string](t, database.DSN(),
+				"SELECT state || ' ' || applied_position FROM lagproof.position"),
+		)
 	})
 }
 
@@ -370,7 +408,8 @@ func BenchmarkInsertStatement(b *testing.B) {
 	} {
 		require.NoError(b, execute(client, variant.setup))
 		b.Run(variant.name, func(b *testing.B) {
-			require.NoError(b, execute(client, fmt.Sprintf("DO $$ BEGIN FOR i IN 1..%d LOOP %s; END LOOP; END $$", b.N, insertSQL)))
+			require.NoError(b, execute(client, fmt.Sprintf("DO $$ BEGIN FOR i IN 1..%d LOOP %s; END LOOP; END $$",
+				b.N, insertSQL)))
 		})
 	}
 }

@@ -41,7 +41,8 @@ func TestStoppedSequencesRefuseEverySessionUntilTheFenceReopens(t *testing.T) {
 	runOnEachVersion(t, fence.Options{IsPrimary: true}, func(t *testing.T, database fixture) {
 		agent, client := database.connectAgent(), database.connect("superuser")
 		require.NoError(t, execute(agent, createSequencesSQL))
-		require.NoError(t, execute(client, "SELECT nextval(name) FROM unnest('{plain,cached,descending,cycling}'::text[]) AS name"))
+		require.NoError(t, execute(client,
+			"SELECT nextval(name) FROM unnest('{plain,cached,descending,cycling}'::text[]) AS name"))
 		listDefinitions := func(relation string) string {
 			return pgtest.QueryValue[string](t, database.DSN(), fmt.Sprintf(listDefinitionsSQL, relation))
 		}
@@ -55,7 +56,8 @@ func TestStoppedSequencesRefuseEverySessionUntilTheFenceReopens(t *testing.T) {
 		require.NoError(t, fence.StopSequences(t.Context(), agent, fence.ModeClosed, 1, testTimeout))
 		for _, sequence := range original {
 			name := postgres.QuoteLiteral(sequence.Name.SQL())
-			require.Equal(t, pgerrcode.SequenceGeneratorLimitExceeded, postgres.GetSQLState(execute(client, "SELECT nextval("+name+")")), name)
+			require.Equal(t, pgerrcode.SequenceGeneratorLimitExceeded,
+				postgres.GetSQLState(execute(client, "SELECT nextval("+name+")")), name)
 			err := execute(client, fmt.Sprintf("SELECT setval(%s, %d)", name, sequence.LastValue))
 			require.Equal(t, pgerrcode.NumericValueOutOfRange, postgres.GetSQLState(err), name)
 		}
@@ -111,7 +113,9 @@ func TestSequenceUsedAfterItWasReadIsNamed(t *testing.T) {
 // BenchmarkStopSequences times the two directions for 100 sequences.
 func BenchmarkStopSequences(b *testing.B) {
 	client := startFencedDatabase(b)
-	require.NoError(b, execute(client, "DO $$ BEGIN FOR i IN 1..100 LOOP EXECUTE 'CREATE SEQUENCE s' || i; END LOOP; END $$"))
+	require.NoError(b, execute(
+		client, "DO $$ BEGIN FOR i IN 1..100 LOOP EXECUTE 'CREATE SEQUENCE s' || i; END LOOP; END $$",
+	))
 	durations := map[string]time.Duration{}
 	for b.Loop() {
 		for _, function := range []string{"stop", "resume"} {

@@ -56,8 +56,10 @@ func listDifferences(primary, replica testCopy) []string {
 
 func TestDefaultServersOfDifferentVersionsAreEquivalent(t *testing.T) {
 	t.Parallel()
-	source, target := openCopy(t, pgtest.Start(t, pgtest.WithVersion(15)).DSN()), openCopy(t, pgtest.Start(t, pgtest.WithVersion(18)).DSN())
-	const viewSQL = "CREATE MATERIALIZED VIEW total AS SELECT id, id / 3.0::float8 AS share, interval '1 day' AS span FROM generate_series(1, 99) AS id ORDER BY id "
+	source, target := openCopy(t, pgtest.Start(t, pgtest.WithVersion(15)).DSN()), openCopy(t,
+		pgtest.Start(t, pgtest.WithVersion(18)).DSN())
+	const viewSQL = "CREATE MATERIALIZED VIEW total AS SELECT id, id / 3.0::float8 AS share, " +
+		"interval '1 day' AS span FROM generate_series(1, 99) AS id ORDER BY id "
 	source.execute(viewSQL + "ASC")
 	target.execute(viewSQL + "DESC")
 	require.Empty(t, listDifferences(source, target))
@@ -70,13 +72,21 @@ func TestDefaultServersOfDifferentVersionsAreEquivalent(t *testing.T) {
 
 func TestSettingsAreComparedAsAnApplicationSeesThem(t *testing.T) {
 	t.Parallel()
-	sourceServer := pgtest.Start(t, pgtest.WithSetting("timezone", "Europe/Paris"), pgtest.WithSetting("max_prepared_transactions", "50"),
-		pgtest.WithSetting("transform_null_equals", "on"), pgtest.WithSetting("billing.key", "source-secret"), pgtest.WithSetting("work_mem", "9MB"))
-	source, target := openCopy(t, sourceServer.DSN()), openCopy(t, pgtest.Start(t, pgtest.WithSetting("billing.key", "target-secret")).DSN())
-	expectedNames := []string{"setting:TimeZone", "setting:billing.key", "setting:max_prepared_transactions", "setting:transform_null_equals"}
+	sourceServer := pgtest.Start(t, pgtest.WithSetting("timezone", "Europe/Paris"),
+		pgtest.WithSetting("max_prepared_transactions", "50"),
+		pgtest.WithSetting("transform_null_equals", "on"), pgtest.WithSetting("billing.key", "source-secret"),
+		pgtest.WithSetting("work_mem", "9MB"))
+	source, target := openCopy(t, sourceServer.DSN()), openCopy(t,
+		pgtest.Start(t, pgtest.WithSetting("billing.key", "target-secret")).DSN())
+	expectedNames := []string{
+		"setting:TimeZone", "setting:billing.key", "setting:max_prepared_transactions", "setting:transform_null_equals",
+	}
 	require.Equal(t, expectedNames, listDifferences(source, target))
-	require.NotContains(t, fmt.Sprint(source.readProfile(), observable.Compare(source.readProfile(), target.readProfile())), "secret")
-	require.NotContains(t, listDifferences(target, source), "setting:max_prepared_transactions", "a higher limit is harmless")
+	require.NotContains(
+		t, fmt.Sprint(source.readProfile(), observable.Compare(source.readProfile(), target.readProfile())), "secret",
+	)
+	require.NotContains(t, listDifferences(target, source),
+		"setting:max_prepared_transactions", "a higher limit is harmless")
 
 	t.Log("a setting of lagproof's own role does not hide the server's")
 	target.execute("ALTER ROLE CURRENT_USER SET timezone = 'Europe/Paris'")
@@ -89,12 +99,15 @@ func TestSettingsAreComparedAsAnApplicationSeesThem(t *testing.T) {
 
 	t.Log("a role that cannot read the configuration files says so")
 	source.execute("CREATE ROLE limited LOGIN PASSWORD 'limited'; ALTER ROLE limited SET datestyle = 'iso, dmy'")
-	require.Contains(t, listDifferences(openCopy(t, sourceServer.GetRoleDSN("limited", "limited")), source), "setting:DateStyle")
+	require.Contains(
+		t, listDifferences(openCopy(t, sourceServer.GetRoleDSN("limited", "limited")), source), "setting:DateStyle",
+	)
 
 	t.Log("the settings of the database will move with the schema")
 	source.execute("ALTER DATABASE postgres SET extra_float_digits = 0")
 	require.Contains(t, listDifferences(source, target), "setting:extra_float_digits")
-	require.NotContains(t, listNames(observable.PredictConditions(source.readProfile(), target.readProfile())), "setting:extra_float_digits")
+	require.NotContains(t, listNames(observable.PredictConditions(source.readProfile(), target.readProfile())),
+		"setting:extra_float_digits")
 }
 
 func TestObjectsThatDoNotMoveAreNamed(t *testing.T) {
@@ -105,9 +118,13 @@ func TestObjectsThatDoNotMoveAreNamed(t *testing.T) {
 		CREATE DOMAIN writer_id AS xid8; CREATE TYPE origin AS (writers writer_id[]);
 		CREATE TABLE outbox (id bigint, direct xid8, nested origin, legacy bigint DEFAULT txid_current(), horizon pg_snapshot, bodies xml[]);
 		CREATE TABLE excluded (direct xid8)`)
-	source.execute("SELECT pg_create_logical_replication_slot(name, 'pgoutput') FROM unnest('{consumer,lagproof_own}'::text[]) AS name")
+	source.execute(
+		"SELECT pg_create_logical_replication_slot(name, 'pgoutput') FROM " +
+			"unnest('{consumer,lagproof_own}'::text[]) AS name",
+	)
 	require.Equal(t, []string{
-		"xid8:public.outbox.direct", "xid8:public.outbox.horizon", "xid8:public.outbox.legacy", "xid8:public.outbox.nested",
+		"xid8:public.outbox.direct", "xid8:public.outbox.horizon",
+		"xid8:public.outbox.legacy", "xid8:public.outbox.nested",
 		"xml:public.outbox.bodies", "slot:consumer",
 	}, listNames(observable.ListPrimaryConditions(source.readProfile())))
 	require.Empty(t, observable.ListPrimaryConditions(target.readProfile()), "the slot belongs to another database")

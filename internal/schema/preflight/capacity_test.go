@@ -13,10 +13,13 @@ import (
 
 func TestSlotsAreCountedForAllShardsOfAServer(t *testing.T) {
 	t.Parallel()
-	server := pgtest.Start(t, pgtest.WithSetting("max_replication_slots", "3"), pgtest.WithSetting("max_wal_senders", "3"))
+	server := pgtest.Start(t, pgtest.WithSetting("max_replication_slots", "3"),
+		pgtest.WithSetting("max_wal_senders", "3"))
 	var copies []preflight.Copy
 	for _, shard := range []string{"first", "second"} {
-		copies = append(copies, preflight.Copy{Shard: shard, Facts: inspectDatabase(t, server.CreateDatabase(t), preflight.Options{}).Facts})
+		copies = append(copies, preflight.Copy{
+			Shard: shard, Facts: inspectDatabase(t, server.CreateDatabase(t), preflight.Options{}).Facts,
+		})
 	}
 	expectedObjects := []string{"max_replication_slots", "max_wal_senders"}
 	findings := preflight.CheckCapacity(copies[:1], config.NewDefault())[0]
@@ -38,7 +41,8 @@ func TestTargetNeedsAConnectionForEachClientUnlessTransactionsShareThem(t *testi
 	configuration.Nodes = []config.Node{{Name: "gateway", Roles: []config.Role{config.RoleGateway}}}
 	checkCapacity := func() [][]preflight.Finding {
 		return preflight.CheckCapacity([]preflight.Copy{
-			{IsPrimary: true, Facts: inspectDatabase(t, source.DSN(), options).Facts}, {Facts: inspectDatabase(t, target.DSN(), preflight.Options{}).Facts},
+			{IsPrimary: true, Facts: inspectDatabase(t, source.DSN(), options).Facts},
+			{Facts: inspectDatabase(t, target.DSN(), preflight.Options{}).Facts},
 		}, configuration)
 	}
 	findings := checkCapacity()

@@ -59,7 +59,11 @@ func TestHashPartitionOnAnEnumIsRefused(t *testing.T) {
 					'by_' || lower(substring(partition_key FROM '\w+')), 'root' || partition_key);
 			END LOOP;
 		END $$`)
-	require.Equal(t, []string{"public.by_array", "public.by_carriers", "public.by_hash", "public.by_relation", "public.by_route", "public.by_span"},
+	require.Equal(t,
+		[]string{
+			"public.by_array", "public.by_carriers", "public.by_hash", "public.by_relation",
+			"public.by_route", "public.by_span",
+		},
 		listObjects(inspectDatabase(t, server.DSN(), options).Findings, preflight.SeverityError))
 }
 
@@ -100,7 +104,8 @@ func TestUnsupportedObjectsAreRefusedUnlessExcluded(t *testing.T) {
 	require.EqualValues(t, 8192, report.Facts.Volume.TableBytes)
 
 	options.Schema.Exclude = append(options.Schema.Exclude, "public.misspelled")
-	require.Equal(t, []string{"schema.exclude"}, listObjects(inspectDatabase(t, server.DSN(), options).Findings, preflight.SeverityError))
+	require.Equal(t, []string{"schema.exclude"},
+		listObjects(inspectDatabase(t, server.DSN(), options).Findings, preflight.SeverityError))
 }
 
 func TestCachedSequenceWithASmallRangeIsAWarning(t *testing.T) {
@@ -119,8 +124,10 @@ func TestNamesThatAreNotUTF8AreRefused(t *testing.T) {
 	t.Parallel()
 	server, options := startSafeServer(t)
 	pgtest.Exec(t, server.DSN(), "CREATE DATABASE legacy ENCODING 'SQL_ASCII' TEMPLATE template0")
-	pgtest.Exec(t, server.GetDSN("legacy"), `CREATE TABLE "größe" (); DO $$ BEGIN EXECUTE format('CREATE TABLE %I ()', E'caf\xe9'); END $$`)
-	require.Equal(t, []string{`relation public."caf\351"`}, listObjects(inspectDatabase(t, server.GetDSN("legacy"), options).Findings, preflight.SeverityError))
+	pgtest.Exec(t, server.GetDSN("legacy"),
+		`CREATE TABLE "größe" (); DO $$ BEGIN EXECUTE format('CREATE TABLE %I ()', E'caf\xe9'); END $$`)
+	require.Equal(t, []string{`relation public."caf\351"`},
+		listObjects(inspectDatabase(t, server.GetDSN("legacy"), options).Findings, preflight.SeverityError))
 }
 
 func TestBytesWithoutAUnicodeCharacterAreRefused(t *testing.T) {
@@ -141,7 +148,8 @@ func TestPublicationForAllTablesIsRefusedIfItCanHaveASubscriber(t *testing.T) {
 	pgtest.Exec(t, server.DSN(), "CREATE PUBLICATION warehouse FOR ALL TABLES")
 	require.Empty(t, listObjects(inspectDatabase(t, server.DSN(), options).Findings, preflight.SeverityError))
 	pgtest.Exec(t, server.DSN(), "SELECT pg_create_logical_replication_slot('warehouse', 'pgoutput')")
-	require.Equal(t, []string{"publication warehouse"}, listObjects(inspectDatabase(t, server.DSN(), options).Findings, preflight.SeverityError))
+	require.Equal(t, []string{"publication warehouse"},
+		listObjects(inspectDatabase(t, server.DSN(), options).Findings, preflight.SeverityError))
 	options.Schema.AllowAllTablesPublications = true
 	require.Empty(t, listObjects(inspectDatabase(t, server.DSN(), options).Findings, preflight.SeverityError))
 }
@@ -165,7 +173,9 @@ func TestConnectionErrorsHaveSpecificRemedies(t *testing.T) {
 	t.Parallel()
 	server, options := startSafeServer(t)
 	require.Contains(t, inspectDatabase(t, server.GetDSN("absent"), options).Findings[0].Remedy, "CREATE DATABASE")
-	require.Contains(t, inspectDatabase(t, server.GetRoleDSN("postgres", "mistyped"), options).Findings[0].Remedy, "password")
+	require.Contains(
+		t, inspectDatabase(t, server.GetRoleDSN("postgres", "mistyped"), options).Findings[0].Remedy, "password",
+	)
 }
 
 func TestUnsafeSettingsAreRefused(t *testing.T) {
@@ -176,9 +186,13 @@ func TestUnsafeSettingsAreRefused(t *testing.T) {
 	var serverOptions []pgtest.Option
 	expectedObjects := []string{filepath.Join(t.TempDir(), "pg_dump")}
 	for name, value := range settings {
-		serverOptions, expectedObjects = append(serverOptions, pgtest.WithSetting(name, value)), append(expectedObjects, name)
+		serverOptions, expectedObjects =
+			append(serverOptions, pgtest.WithSetting(name, value)), append(expectedObjects, name)
 	}
-	options := preflight.Options{IsPrimary: true, Durability: config.DurabilitySynchronousStandby, Schema: config.Schema{PgDump: expectedObjects[0]}}
+	options := preflight.Options{
+		IsPrimary: true, Durability: config.DurabilitySynchronousStandby,
+		Schema: config.Schema{PgDump: expectedObjects[0]},
+	}
 	findings := inspectDatabase(t, pgtest.Start(t, serverOptions...).DSN(), options).Findings
 	require.ElementsMatch(t, expectedObjects, listObjects(findings, preflight.SeverityError))
 }
@@ -213,9 +227,13 @@ func TestTargetMustBeEmptyAndCompatible(t *testing.T) {
 	source.MajorVersion++
 	source.ExtensionSchemas = map[string]string{"plpgsql": "pg_catalog", "citext": "extensions", "absent": "public"}
 	source.UsedCollations, source.RelationCount = []string{"xx_XX"}, 1e9
-	require.ElementsMatch(t, []string{"server_version", "extension absent", "extension citext", "collation xx_XX", "max_locks_per_transaction"},
+	require.ElementsMatch(t,
+		[]string{
+			"server_version", "extension absent", "extension citext", "collation xx_XX", "max_locks_per_transaction",
+		},
 		listObjects(preflight.Compare(source, target.Facts), preflight.SeverityError))
 
 	pgtest.Exec(t, server.DSN(), "CREATE TABLE leftover ()")
-	require.Equal(t, []string{"database postgres"}, listObjects(inspectDatabase(t, server.DSN(), preflight.Options{}).Findings, preflight.SeverityError))
+	require.Equal(t, []string{"database postgres"},
+		listObjects(inspectDatabase(t, server.DSN(), preflight.Options{}).Findings, preflight.SeverityError))
 }

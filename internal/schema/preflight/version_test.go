@@ -28,10 +28,16 @@ func TestWhatANewerVersionLacksIsNamed(t *testing.T) {
 	source := inspectDatabase(t, oldServer.DSN(), preflight.Options{IsPrimary: true}).Facts
 
 	findings := preflight.Compare(source, inspectDatabase(t, newServer.DSN(), preflight.Options{}).Facts)
-	require.ElementsMatch(t, []string{"public.checkpoint_count", "public.locale", "function public.run_in_parallel()", "public.cache", "public.lease"},
+	require.ElementsMatch(t,
+		[]string{
+			"public.checkpoint_count", "public.locale", "function public.run_in_parallel()",
+			"public.cache", "public.lease",
+		},
 		listObjects(findings, preflight.SeverityError))
-	require.Equal(t, []string{"the name system_user", "extension citext"}, listObjects(findings, preflight.SeverityWarning))
-	require.Empty(t, preflight.Compare(source, inspectDatabase(t, oldServer.CreateDatabase(t), preflight.Options{}).Facts))
+	require.Equal(t, []string{"the name system_user", "extension citext"},
+		listObjects(findings, preflight.SeverityWarning))
+	require.Empty(t, preflight.Compare(source,
+		inspectDatabase(t, oldServer.CreateDatabase(t), preflight.Options{}).Facts))
 }
 
 func TestStandbyThatDoesNotSynchronizeSlotsIsAWarning(t *testing.T) {
@@ -54,7 +60,9 @@ func TestUnlimitedSlotSizeCanBeAllowed(t *testing.T) {
 	t.Parallel()
 	server := pgtest.Start(t, pgtest.WithSetting("max_slot_wal_keep_size", "-1"))
 	options := preflight.Options{IsPrimary: true}
-	require.Contains(t, listObjects(inspectDatabase(t, server.DSN(), options).Findings, preflight.SeverityError), "max_slot_wal_keep_size")
+	require.Contains(t, listObjects(inspectDatabase(t, server.DSN(), options).Findings, preflight.SeverityError),
+		"max_slot_wal_keep_size")
 	options.Schema.AllowUnlimitedSlotSize = true
-	require.Contains(t, listObjects(inspectDatabase(t, server.DSN(), options).Findings, preflight.SeverityWarning), "max_slot_wal_keep_size")
+	require.Contains(t, listObjects(inspectDatabase(t, server.DSN(), options).Findings, preflight.SeverityWarning),
+		"max_slot_wal_keep_size")
 }

@@ -104,7 +104,9 @@ func BenchmarkUpdate(b *testing.B) {
 			checkpointCount := max(25, test.rowCount*5/4/benchmarkCheckpointChanges)
 			f := newFixture(b, newTestTable("item", false))
 			f.buildTable(test.rowCount, format.appendKey)
-			reportCost(b, checkpointCount*benchmarkCheckpointChanges, func() { f.updateRows(checkpointCount, test.updatedRowCount, format.appendKey) })
+			reportCost(b, checkpointCount*benchmarkCheckpointChanges, func() {
+				f.updateRows(checkpointCount, test.updatedRowCount, format.appendKey)
+			})
 			require.EqualValues(b, test.rowCount, f.sealCheckpoint().Root.Count)
 		})
 	}
@@ -122,13 +124,16 @@ func (f *fixture) updateRows(checkpointCount, updatedRowCount int, appendKey fun
 			for index := range changes {
 				values[0].Data = appendKey(values[0].Data[:0], random.IntN(updatedRowCount))
 				values[1].Data = strconv.AppendUint(values[1].Data[:0], random.Uint64N(1e9), 10)
-				changes[index] = f.tables[0].newChange(change.OperationUpdate, nil, change.AppendTuple(changes[index].New[:0], values...))
+				changes[index] = f.tables[0].newChange(change.OperationUpdate, nil,
+					change.AppendTuple(changes[index].New[:0], values...))
 			}
-			if f.applyChanges(changes...); transactionIndex%100 == 0 {
+			f.applyChanges(changes...)
+			if transactionIndex%100 == 0 {
 				require.NoError(f, f.index.ResolveIfDue())
 			}
 		}
-		if f.sealCheckpoint(); time.Since(lastFlushTime) > 2*time.Second {
+		f.sealCheckpoint()
+		if time.Since(lastFlushTime) > 2*time.Second {
 			lastFlushTime = time.Now()
 			flushes.Go(f.index.Flush)
 		}

@@ -27,7 +27,8 @@ var (
 func newValues(texts ...string) []change.Value {
 	values := make([]change.Value, len(texts))
 	for index, text := range texts {
-		if values[index] = change.NewText(text); text == unchanged {
+		values[index] = change.NewText(text)
+		if text == unchanged {
 			values[index] = change.Value{Kind: change.ValueUnchanged}
 		}
 	}
@@ -43,7 +44,9 @@ type testTable struct {
 }
 
 func newTestTable(name string, isKeyless bool) testTable {
-	table := &catalog.Table{Name: change.TableName{Schema: "public", Table: name}, OID: crc32.ChecksumIEEE([]byte(name))}
+	table := &catalog.Table{
+		Name: change.TableName{Schema: "public", Table: name}, OID: crc32.ChecksumIEEE([]byte(name)),
+	}
 	relation := &change.Relation{Name: table.Name, OID: table.OID, HasFullIdentity: isKeyless}
 	for _, column := range testColumns {
 		table.Columns = append(table.Columns, catalog.Column{Name: column})
@@ -52,7 +55,12 @@ func newTestTable(name string, isKeyless bool) testTable {
 	if !isKeyless {
 		table.KeyColumns = []string{"id"}
 	}
-	return testTable{&Definition{Catalog: table, Fingerprint: catalog.Fingerprint{Name: table.Name, IsPublished: true, IsFenced: true}}, relation}
+	return testTable{
+		&Definition{
+			Catalog: table, Fingerprint: catalog.Fingerprint{Name: table.Name, IsPublished: true, IsFenced: true},
+		},
+		relation,
+	}
 }
 
 // newChange returns an insert, update or delete, depending on operation.

@@ -75,7 +75,9 @@ func TestScrubCorrectsIndexToStorage(t *testing.T) {
 func TestDuplicateKeySurvivesReplacementOfOneRow(t *testing.T) {
 	f, table, healthy := newBuiltFixture(t, false)
 	f.scrubTable(table, firstRow, secondRow, secondRow)
-	deletion, insertion := table.newChange(change.OperationDelete, newTuple(secondRow...), nil), table.newChange(change.OperationInsert, nil, newTuple(secondRow...))
+	deletion, insertion := table.newChange(change.OperationDelete, newTuple(secondRow...), nil), table.newChange(
+		change.OperationInsert, nil, newTuple(secondRow...),
+	)
 	f.applyChanges(deletion, insertion)
 	require.EqualValues(t, 3, f.sealCheckpoint().Root.Count)
 
@@ -195,7 +197,10 @@ func TestTruncatedRowsStayUntilTheirCheckpointIsReleased(t *testing.T) {
 
 	f.index.Release(f.getPosition())
 	require.NoError(t, f.index.Flush())
-	for _, prefix := range [][]byte{getTableKey(prefixDefinition, oldID), getTableKey(prefixLeaves, oldID), {prefixHistory}, {prefixCheckpoint}, {prefixGarbage}} {
+	for _, prefix := range [][]byte{
+		getTableKey(prefixDefinition, oldID), getTableKey(prefixLeaves, oldID), {prefixHistory}, {prefixCheckpoint},
+		{prefixGarbage},
+	} {
 		require.Zero(t, f.countStoredKeys(prefix), "prefix %q", prefix)
 	}
 	isNeeded, err := f.index.store.getRowFilter()
@@ -252,7 +257,8 @@ func TestUndoRecordHoldsRowWithManyColumns(t *testing.T) {
 	t.Parallel()
 	wide := row{count: 1, checksums: make([]byte, 2*1600)}
 	var values [][]byte
-	require.NoError(t, decodeUndoRecords(appendUndoRecord(nil, appendRowKey(nil, 1, nil), wide), func(_, _, value []byte) { values = append(values, value) }))
+	require.NoError(t, decodeUndoRecords(appendUndoRecord(nil, appendRowKey(nil, 1, nil), wide),
+		func(_, _, value []byte) { values = append(values, value) }))
 	require.Equal(t, [][]byte{appendRow(nil, &wide)}, values)
 }
 

@@ -57,7 +57,8 @@ func TestIncrementalIndexEqualsRebuiltOneAtEveryCheckpoint(t *testing.T) {
 			}
 			s := &simulation{
 				fixture: newFixture(t, keyed, newTestTable("keyless", true)),
-				random:  rand.New(rand.NewPCG(seed, 0)), states: [][][]simulatedRow{{nil, nil}}, transactions: [][]change.Change{nil},
+				random:  rand.New(rand.NewPCG(seed, 0)), states: [][][]simulatedRow{{nil, nil}},
+				transactions: [][]change.Change{nil},
 			}
 			s.tables[1].Fingerprint.FileNode = 1
 			s.reconcileTables()
@@ -90,7 +91,8 @@ func (s *simulation) runStep() {
 		s.commitTransaction()
 	case choice < 110:
 		if position := s.getPosition(); position < s.getHead() {
-			if s.applyChanges(s.transactions[position+1]...); position%4 == 0 {
+			s.applyChanges(s.transactions[position+1]...)
+			if position%4 == 0 {
 				s.sealAtCursor()
 			}
 		}
@@ -124,7 +126,9 @@ func (s *simulation) skipGap() {
 	position, head := s.getPosition(), s.getHead()
 	evidence := GapEvidence{OldestXID: uint32(position + 1), NextXID: uint32(head + 1), Writes: walscan.TableWrites{}}
 	for index, table := range s.tables {
-		evidence.Writes[table.Fingerprint.FileNode] = walscan.Writes{NetRowCount: int64(len(s.states[head][index]) - len(s.states[position][index]))}
+		evidence.Writes[table.Fingerprint.FileNode] = walscan.Writes{
+			NetRowCount: int64(len(s.states[head][index]) - len(s.states[position][index])),
+		}
 	}
 	require.NoError(s, errors.Join(s.index.SkipGap(Cursor{Position: head}, Horizon{}, evidence), s.index.Flush()))
 	s.gapCount++
@@ -158,7 +162,10 @@ func (s *simulation) generateRow(table testTable, rows []simulatedRow) simulated
 		id = strconv.Itoa(37 * s.random.IntN(2*len(rows)+2))
 	}
 	body := longBody[:[]int{30, 2000}[s.random.IntN(2)]] + strconv.Itoa(s.random.IntN(3))
-	return simulatedRow{values: []string{id, strconv.Itoa(s.random.IntN(3)), body}, page: s.random.Uint32N(simulatedPageCount), xmin: uint32(s.getHead() + 1)}
+	return simulatedRow{
+		values: []string{id, strconv.Itoa(s.random.IntN(3)), body}, page: s.random.Uint32N(simulatedPageCount),
+		xmin: uint32(s.getHead() + 1),
+	}
 }
 
 func (s *simulation) changeRow(table testTable, rows *[]simulatedRow) change.Change {
@@ -171,7 +178,8 @@ func (s *simulation) changeRow(table testTable, rows *[]simulatedRow) change.Cha
 	previous := (*rows)[index].values
 	oldTuple := newTuple(previous...)
 	if !table.IsKeyless() {
-		oldTuple = change.AppendTuple(nil, change.NewText(previous[0]), change.Value{Kind: change.ValueNull}, change.Value{Kind: change.ValueNull})
+		oldTuple = change.AppendTuple(nil, change.NewText(previous[0]), change.Value{Kind: change.ValueNull},
+			change.Value{Kind: change.ValueNull})
 	}
 	if s.random.IntN(4) == 0 {
 		*rows = slices.Delete(*rows, index, index+1)
@@ -190,7 +198,9 @@ func (s *simulation) changeRow(table testTable, rows *[]simulatedRow) change.Cha
 
 // startScan reads the selected rows in a snapshot that may lack the last committed transaction. It
 // returns nil if the index rejects the snapshot.
-func (s *simulation) startScan(tableIndex int, pages PageRange, isSelected func(simulatedRow) bool, merge func(*Scan, *Chunk) error) *Scan {
+func (s *simulation) startScan(
+	tableIndex int, pages PageRange, isSelected func(simulatedRow) bool, merge func(*Scan, *Chunk) error,
+) *Scan {
 	position := s.getHead() - change.Position(s.random.IntN(2))
 	var rows, oldRows [][]string
 	for _, row := range s.states[position][tableIndex] {
@@ -224,13 +234,17 @@ func (s *simulation) startScan(tableIndex int, pages PageRange, isSelected func(
 func (s *simulation) advancePass(tableIndex int) {
 	table := s.getTable(s.tables[tableIndex])
 	isScanning := func(pages PageRange) bool {
-		return slices.ContainsFunc(s.scans, func(scan simulatedScan) bool { return scan.tableIndex == tableIndex && scan.pages == pages })
+		return slices.ContainsFunc(s.scans, func(scan simulatedScan) bool {
+			return scan.tableIndex == tableIndex && scan.pages == pages
+		})
 	}
 	readKeys := func(keys []change.Tuple) error {
 		hasKey := func(row simulatedRow) bool {
 			return slices.ContainsFunc(keys, func(key change.Tuple) bool { return getKeyText(key) == row.values[0] })
 		}
-		scan := s.startScan(tableIndex, PageRange{}, hasKey, func(scan *Scan, chunk *Chunk) error { return scan.MergeKeys(chunk, keys) })
+		scan := s.startScan(tableIndex, PageRange{}, hasKey, func(scan *Scan, chunk *Chunk) error {
+			return scan.MergeKeys(chunk, keys)
+		})
 		if scan != nil {
 			return scan.LimitToKeys(keys)
 		}
@@ -239,7 +253,9 @@ func (s *simulation) advancePass(tableIndex int) {
 	var err error
 	switch {
 	case table.IsKeyless() && !isScanning(PageRange{}):
-		s.startScan(tableIndex, PageRange{}, func(simulatedRow) bool { return true }, func(scan *Scan, chunk *Chunk) error {
+		s.startScan(tableIndex, PageRange{}, func(simulatedRow) bool {
+			return true
+		}, func(scan *Scan, chunk *Chunk) error {
 			_, err := s.index.SetPassPages(table.ID, 1, 0)
 			err = errors.Join(err, scan.MergePages(chunk, PageRange{End: 1}, 0), scan.MergeCounts())
 			return errors.Join(err, s.endPass(table))
@@ -256,7 +272,9 @@ func (s *simulation) advancePass(tableIndex int) {
 		page := pending.Start + s.random.Uint32N(pending.End-pending.Start)
 		if pages := (PageRange{page, page + 1}); !isScanning(pages) {
 			isOnPage := func(row simulatedRow) bool { return row.page == page }
-			s.startScan(tableIndex, pages, isOnPage, func(scan *Scan, chunk *Chunk) error { return scan.MergePages(chunk, pages, 0) })
+			s.startScan(tableIndex, pages, isOnPage, func(scan *Scan, chunk *Chunk) error {
+				return scan.MergePages(chunk, pages, 0)
+			})
 		}
 	case !isScanning(PageRange{}):
 		err = errors.Join(s.endPass(table), s.index.ListUnvisitedKeys(table.ID, readKeys))
@@ -285,7 +303,10 @@ func (s *simulation) checkRandomCheckpoint() {
 	list, _ := s.index.checkpoints.Get()
 	checkpoints, err := s.index.collectCheckpoints(list, list.releasedPosition, 1000)
 	require.NoError(s, err)
-	if checkpoints = slices.DeleteFunc(checkpoints, func(checkpoint digest.Checkpoint) bool { return !checkpoint.IsComplete }); len(checkpoints) == 0 {
+	checkpoints = slices.DeleteFunc(checkpoints, func(checkpoint digest.Checkpoint) bool {
+		return !checkpoint.IsComplete
+	})
+	if len(checkpoints) == 0 {
 		return
 	}
 	checkpoint := checkpoints[s.random.IntN(len(checkpoints))]
@@ -294,7 +315,8 @@ func (s *simulation) checkRandomCheckpoint() {
 		root = root.Add(s.checkTable(checkpoints[0].Position, checkpoint.Position, tableIndex))
 	}
 	require.Equal(s, root, checkpoint.Root)
-	if s.checkedCount++; s.random.IntN(4) == 0 {
+	s.checkedCount++
+	if s.random.IntN(4) == 0 {
 		s.index.Release(checkpoint.Position)
 		_, err := s.index.OpenView(checkpoint.Position)
 		require.ErrorIs(s, err, ErrCheckpointUnavailable)
@@ -314,7 +336,9 @@ func (s *simulation) checkTable(basePosition, position change.Position, tableInd
 	require.Equal(s, expectedSums, sums)
 
 	sums, _ = s.hashModel(basePosition, tableIndex)
-	require.NoError(s, view.ScanChangedKeys(s.openTableView(basePosition, s.tables[tableIndex]), hashtree.Range{}, func(entry Entry, baseSum hashtree.Sum) error {
+	require.NoError(s, view.ScanChangedKeys(s.openTableView(
+		basePosition, s.tables[tableIndex],
+	), hashtree.Range{}, func(entry Entry, baseSum hashtree.Sum) error {
 		require.Equal(s, sums[getKeyText(entry.Key)], baseSum)
 		sums[getKeyText(entry.Key)] = entry.Sum
 		return nil

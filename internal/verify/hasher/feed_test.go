@@ -19,14 +19,18 @@ var keylessRelation = &change.Relation{Name: change.TableName{Schema: "public", 
 func openFeed(t *testing.T, directory string) *feed {
 	index, err := digestindex.Open(directory, []byte("secret"), slog.Default())
 	require.NoError(t, err)
-	definition := &digestindex.Definition{Catalog: &catalog.Table{Name: keylessRelation.Name}, Fingerprint: catalog.Fingerprint{IsPublished: true}}
+	definition := &digestindex.Definition{
+		Catalog: &catalog.Table{Name: keylessRelation.Name}, Fingerprint: catalog.Fingerprint{IsPublished: true},
+	}
 	require.NoError(t, index.ReconcileTables([]*digestindex.Definition{definition}, snapshot.Snapshot{}))
 	return &feed{index: index, cursor: index.GetCursor()}
 }
 
 func applyInserts(t *testing.T, f *feed, xid uint32, rowCount int, hasMore bool) error {
 	insert := change.Change{Operation: change.OperationInsert, Relation: keylessRelation, New: change.AppendTuple(nil)}
-	fragment := &change.Transaction{XID: xid, Changes: slices.Repeat([]change.Change{insert}, rowCount), HasMore: hasMore}
+	fragment := &change.Transaction{
+		XID: xid, Changes: slices.Repeat([]change.Change{insert}, rowCount), HasMore: hasMore,
+	}
 	return f.applyFragment(t.Context(), fragment, digestindex.Cursor{})
 }
 

@@ -39,7 +39,9 @@ func newDifference(id string, primaryDigest, replicaDigest uint64) localize.Diff
 	}
 }
 
-func recordDifferences(t *testing.T, target *ledger.Ledger, comparison ledger.Comparison, differences ...localize.Difference) {
+func recordDifferences(
+	t *testing.T, target *ledger.Ledger, comparison ledger.Comparison, differences ...localize.Difference,
+) {
 	require.NoError(t, target.RecordDifferences(comparison, differences))
 }
 
@@ -49,7 +51,8 @@ func describeMismatches(t *testing.T, source *ledger.Ledger) []string {
 	require.NoError(t, err)
 	var descriptions []string
 	for _, m := range mismatches {
-		descriptions = append(descriptions, fmt.Sprintf("%s %s %s %d-%d", m.Site, m.Key["id"], m.Kind, m.Position, m.RepairedPosition))
+		descriptions = append(descriptions, fmt.Sprintf("%s %s %s %d-%d",
+			m.Site, m.Key["id"], m.Kind, m.Position, m.RepairedPosition))
 	}
 	return descriptions
 }
@@ -65,10 +68,15 @@ func TestMismatchesSurviveReopeningAndRepeatedComparisons(t *testing.T) {
 	second := openLedger(t, directory)
 	recordDifferences(t, second, newComparison("a", 10), differences...)
 	recordDifferences(t, second, newComparison("a", 20), newDifference("1", 7, 7))
-	require.NoError(t, second.FinishComparison(newComparison("a", 25), map[change.TableName]localize.Outcome{table: localize.OutcomePending}))
+	require.NoError(t, second.FinishComparison(newComparison("a", 25), map[change.TableName]localize.Outcome{
+		table: localize.OutcomePending,
+	}))
 	recordDifferences(t, second, newComparison("a", 30), differences[2])
-	require.NoError(t, second.FinishComparison(newComparison("a", 30), map[change.TableName]localize.Outcome{table: localize.OutcomeFull}))
-	require.Equal(t, []string{"a 1 different 10-20", "a 2 missing 10-30", "a 3 extra 10-0"}, describeMismatches(t, second))
+	require.NoError(t, second.FinishComparison(newComparison("a", 30), map[change.TableName]localize.Outcome{
+		table: localize.OutcomeFull,
+	}))
+	require.Equal(t, []string{"a 1 different 10-20", "a 2 missing 10-30", "a 3 extra 10-0"},
+		describeMismatches(t, second))
 
 	incidents, err := second.ListIncidents(ledger.Filter{})
 	require.NoError(t, err)
@@ -82,7 +90,8 @@ func TestOutvotedPrimaryReplacesTheMismatchesOfTheReplicas(t *testing.T) {
 	recordDifferences(t, opened, newComparison("a", 10), newDifference("1", 5, 6), newDifference("2", 5, 6))
 	recordDifferences(t, opened, newComparison("b", 10), newDifference("1", 5, 6), newDifference("2", 5, 7))
 	recordDifferences(t, opened, newComparison("a", 20), newDifference("1", 6, 6))
-	require.Equal(t, []string{"a 2 different 10-0", "primary 1 different 10-0", "b 2 different 10-0"}, describeMismatches(t, opened))
+	require.Equal(t, []string{"a 2 different 10-0", "primary 1 different 10-0", "b 2 different 10-0"},
+		describeMismatches(t, opened))
 }
 
 func TestDamagedPrimaryIsTheOutlierWithoutAVote(t *testing.T) {
@@ -110,7 +119,8 @@ func TestRecordIsDecidedOnceAndPruned(t *testing.T) {
 	checkpoint := digest.Checkpoint{Position: 10, IsComplete: true, IsConsistent: true, SealedAt: time.Unix(100, 0)}
 	for index, site := range []string{"primary", "a", "a"} {
 		_, isNewlyDecided, err := opened.MergeRecord(verdict.Record{
-			Position: 10, PrimarySite: "primary", Sites: []string{"primary", "a"}, Checkpoints: map[string]digest.Checkpoint{site: checkpoint},
+			Position: 10, PrimarySite: "primary", Sites: []string{"primary", "a"},
+			Checkpoints: map[string]digest.Checkpoint{site: checkpoint},
 		})
 		require.NoError(t, err)
 		require.Equal(t, index == 1, isNewlyDecided)

@@ -20,9 +20,12 @@ var (
 )
 
 func newReport() report.Report {
-	checkpoint := digest.Checkpoint{Position: 9, Root: hashtree.Sum{Low: 1, Count: 424242}, IsComplete: true, IsConsistent: true}
+	checkpoint := digest.Checkpoint{
+		Position: 9, Root: hashtree.Sum{Low: 1, Count: 424242}, IsComplete: true, IsConsistent: true,
+	}
 	shard := report.NewShard("shard0", verdict.Record{
-		Position: 9, PrimarySite: "a", Sites: []string{"a", "b"}, Checkpoints: map[string]digest.Checkpoint{"a": checkpoint, "b": checkpoint},
+		Position: 9, PrimarySite: "a", Sites: []string{"a", "b"},
+		Checkpoints: map[string]digest.Checkpoint{"a": checkpoint, "b": checkpoint},
 	}, []string{`public."<script>"`})
 	return report.New(report.Scope{}, []report.Shard{shard})
 }

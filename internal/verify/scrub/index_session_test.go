@@ -43,7 +43,9 @@ func TestIndexSessionChecksWithoutAnExtensionAndYieldsToDDL(t *testing.T) {
 				require.NoError(t, session.prepare(t.Context()))
 				return session
 			}
-			index := indexDefinition{Name: "public.item_key", TableOID: pgtest.QueryValue[uint32](t, dsn, "SELECT 'item'::regclass::oid")}
+			index := indexDefinition{
+				Name: "public.item_key", TableOID: pgtest.QueryValue[uint32](t, dsn, "SELECT 'item'::regclass::oid"),
+			}
 			index.OID = pgtest.QueryValue[uint32](t, dsn, "SELECT 'item_key'::regclass::oid")
 			roleDSN := server.GetRoleDSN("migrator", "secret")
 
@@ -52,13 +54,18 @@ func TestIndexSessionChecksWithoutAnExtensionAndYieldsToDDL(t *testing.T) {
 			require.Empty(t, openSession(roleDSN).checkFunction)
 			pgtest.Exec(t, dsn, "UPDATE behavior SET increment = 1")
 			require.True(t, isDamage(session.checkIndex(t.Context(), index)))
-			pgtest.Exec(t, dsn, "CREATE EXTENSION amcheck; GRANT EXECUTE ON FUNCTION bt_index_check(regclass, boolean) TO migrator")
+			pgtest.Exec(
+				t, dsn,
+				"CREATE EXTENSION amcheck; GRANT EXECUTE ON FUNCTION bt_index_check(regclass, boolean) TO migrator",
+			)
 			require.True(t, isDamage(openSession(roleDSN).checkIndex(t.Context(), index)))
 
 			pgtest.Exec(t, dsn, "UPDATE behavior SET delay_seconds = 600")
 			rebuildErr := make(chan error, 1)
 			go func() { rebuildErr <- session.rebuildIndex(t.Context(), index) }()
-			for !pgtest.QueryValue[bool](t, dsn, "SELECT EXISTS (SELECT FROM pg_stat_activity WHERE wait_event = 'PgSleep')") {
+			for !pgtest.QueryValue[bool](
+				t, dsn, "SELECT EXISTS (SELECT FROM pg_stat_activity WHERE wait_event = 'PgSleep')",
+			) {
 				time.Sleep(10 * time.Millisecond)
 			}
 			pgtest.Exec(t, dsn, "ALTER TABLE item ADD note text")

@@ -22,7 +22,10 @@ func TestOnlyAnIndexBuiltOnTheCurrentStorageIsEvidence(t *testing.T) {
 	require.Equal(t, "the scrub has yet to check 1 index, such as existing", conditions[0].Message)
 	require.Empty(t, conditions[0].Name)
 	require.Contains(t, state.listConditions(server, time.Second)[0].Message, "2 indexes")
-	require.Contains(t, state.listConditions(serverStorage{Identity: "restarted", ValidFrom: now}, time.Hour)[0].Message, "2 indexes")
+	require.Contains(
+		t, state.listConditions(serverStorage{Identity: "restarted", ValidFrom: now}, time.Hour)[0].Message,
+		"2 indexes",
+	)
 
 	state.Indexes[0].limitation, state.Indexes[1].IsDamaged = "of its type", true
 	conditions = state.listConditions(server, time.Hour)

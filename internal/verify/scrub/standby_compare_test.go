@@ -28,7 +28,8 @@ func TestStandbyComparisonFindsDamageButNoneInLag(t *testing.T) {
 	connectToStandby := func() {
 		addresses, err := postgres.ListAddresses(postgres.Database{DSN: standby.DSN()})
 		require.NoError(t, err)
-		comparer.standby, err = postgres.ConnectToStandby(t.Context(), postgres.Database{DSN: leader.GetFailoverDSN(standby)}, addresses[0], "test")
+		comparer.standby, err = postgres.ConnectToStandby(t.Context(),
+			postgres.Database{DSN: leader.GetFailoverDSN(standby)}, addresses[0], "test")
 		require.NoError(t, err)
 	}
 	connectToStandby()
@@ -89,12 +90,14 @@ func TestStandbyComparisonFindsDamageButNoneInLag(t *testing.T) {
 	pgtest.Exec(t, leader.DSN(), "VACUUM FREEZE item")
 	pgtest.Exec(t, leader.DSN(), "CHECKPOINT")
 	require.NoError(t, comparer.waitForReplay(t.Context()))
-	path := filepath.Join(standby.Config().DataDirectory, pgtest.QueryValue[string](t, leader.DSN(), "SELECT pg_relation_filepath('item')"))
+	path := filepath.Join(standby.Config().DataDirectory, pgtest.QueryValue[string](t, leader.DSN(),
+		"SELECT pg_relation_filepath('item')"))
 	postgres.Close(comparer.standby)
 	standby.RunWhileStopped(t, func() {
 		content, err := os.ReadFile(path)
 		require.NoError(t, err)
-		require.NoError(t, os.WriteFile(path, bytes.Replace(content, []byte("label 42."), []byte("label 43."), 1), 0o600))
+		require.NoError(t, os.WriteFile(path,
+			bytes.Replace(content, []byte("label 42."), []byte("label 43."), 1), 0o600))
 	})
 	connectToStandby()
 	defer postgres.Close(comparer.standby)

@@ -24,7 +24,8 @@ func TestIndexCheckOnAStandbyYieldsToReplay(t *testing.T) {
 			pgtest.Exec(t, server.DSN(), indexSessionSchema+"UPDATE behavior SET delay_seconds = 600")
 			standby := server.StartStandby(t)
 			require.NoError(t, standby.AlterSystem(t.Context(), "hot_standby_feedback", "off"))
-			conn, err := postgres.ConnectToStandby(t.Context(), postgres.Database{DSN: standby.DSN()}, standby.Address(), "test")
+			conn, err := postgres.ConnectToStandby(t.Context(), postgres.Database{DSN: standby.DSN()},
+				standby.Address(), "test")
 			require.NoError(t, err)
 			defer postgres.Close(conn)
 			indexes, err := queryIndexes(t.Context(), conn, 0)

@@ -39,7 +39,8 @@ type violationList struct {
 }
 
 func (l *violationList) addf(promise Promise, format string, arguments ...any) {
-	if l.countByFormat[format]++; l.countByFormat[format] <= maxViolationsPerKind {
+	l.countByFormat[format]++
+	if l.countByFormat[format] <= maxViolationsPerKind {
 		l.violations = append(l.violations, Violation{Promise: promise, Description: fmt.Sprintf(format, arguments...)})
 	}
 }
@@ -88,7 +89,9 @@ func Check(record *history.History) ([]Violation, Coverage) {
 	for _, disk := range record.Disks {
 		index := slices.IndexFunc(shards, func(shard *shardChecker) bool { return shard.shard == disk.Shard })
 		if index < 0 {
-			index, shards = len(shards), append(shards, &shardChecker{violationList: list, coverage: coverage, record: record, shard: disk.Shard})
+			index, shards = len(shards), append(shards, &shardChecker{
+				violationList: list, coverage: coverage, record: record, shard: disk.Shard,
+			})
 		}
 		shard := shards[index]
 		shard.disks = append(shard.disks, disk)
@@ -108,7 +111,9 @@ func (c *shardChecker) checkPromises() {
 	c.log = buildReferenceLog(c.disks)
 	c.log.inferOffsets(c.listAllDisks())
 	c.checkpoints, c.survivingCheckpoints = c.indexCheckpoints(c.listAllDisks()), c.indexCheckpoints(c.disks)
-	c.verdicts = slices.DeleteFunc(slices.Clone(c.record.Verdicts), func(verdict history.Verdict) bool { return verdict.Shard != c.shard })
+	c.verdicts = slices.DeleteFunc(slices.Clone(c.record.Verdicts), func(verdict history.Verdict) bool {
+		return verdict.Shard != c.shard
+	})
 	slices.SortFunc(c.verdicts, func(a, b history.Verdict) int { return a.At.Compare(b.At) })
 	c.checkDurability()
 	c.checkPrefixes()

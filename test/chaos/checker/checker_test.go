@@ -65,7 +65,10 @@ func (b *historyBuilder) addTransaction(markerKind string, laggingSites ...int) 
 		if site != b.primary && !slices.Contains(laggingSites, site) {
 			b.addCommit(site, func(commit *history.Commit) {
 				applyChange(commit)
-				commit.Row = history.PositionRow{State: history.StateStreaming, IsReported: true, Position: b.position, IsCheckpoint: markerKind != ""}
+				commit.Row = history.PositionRow{
+					State: history.StateStreaming, IsReported: true, Position: b.position,
+					IsCheckpoint: markerKind != "",
+				}
 			})
 		}
 	}
@@ -84,7 +87,9 @@ func (b *historyBuilder) addVerdict(verdict string, laggingSites ...int) {
 }
 
 func (b *historyBuilder) toggleCorruption() {
-	b.addCommit(cloudB, func(commit *history.Commit) { commit.IsCorruption, commit.Digest.All = true, commit.Digest.All^1 })
+	b.addCommit(cloudB, func(commit *history.Commit) {
+		commit.IsCorruption, commit.Digest.All = true, commit.Digest.All^1
+	})
 }
 
 // addWithdrawnRead adds a read through cloud-b's endpoint that finds its last position withdrawn, and returns it.
@@ -104,7 +109,9 @@ func (b *historyBuilder) switchPrimary() {
 }
 
 func (b *historyBuilder) addPromotion(site int) {
-	b.addCommit(site, func(commit *history.Commit) { commit.Row.State, commit.Row.IsReported = history.StatePrimary, false })
+	b.addCommit(site, func(commit *history.Commit) {
+		commit.Row.State, commit.Row.IsReported = history.StatePrimary, false
+	})
 }
 
 // addReadOfLostCorruption adds a read of onprem that sees a corruption which a failover then loses, and returns it.
@@ -155,7 +162,9 @@ func TestValidHistoryHasNoViolation(t *testing.T) {
 	t.Parallel()
 	violations, coverage := checker.Check(&buildValidHistory().History)
 	require.Empty(t, violations)
-	require.Subset(t, coverage, checker.Coverage{checker.CoveredCutovers: 1, checker.CoveredDivergences: 1, checker.CoveredMatches: 2})
+	require.Subset(t, coverage, checker.Coverage{
+		checker.CoveredCutovers: 1, checker.CoveredDivergences: 1, checker.CoveredMatches: 2,
+	})
 }
 
 func TestWriteWithoutAnEpochTakesTheEpochInWhichItBegan(t *testing.T) {
@@ -208,7 +217,9 @@ func TestDamagedFileExplainsOnlyItsOwnCorruption(t *testing.T) {
 		"another cause":     {history.Alarm{Node: node, Cause: "slot 1-13 is missing", At: now}, 1},
 	} {
 		builder := buildValidHistory()
-		builder.Faults = []history.Fault{{DamagedNode: node, DamagedFile: "1-13", InjectedAt: now.Add(-time.Nanosecond)}}
+		builder.Faults = []history.Fault{
+			{DamagedNode: node, DamagedFile: "1-13", InjectedAt: now.Add(-time.Nanosecond)},
+		}
 		builder.Alarms = []history.Alarm{test.alarm}
 		violations, _ := checker.Check(&builder.History)
 		require.Len(t, violations, test.expectedViolationCount, name)
@@ -221,10 +232,19 @@ var invalidHistories = []struct {
 	modify       func(*historyBuilder)
 }{
 	{checker.PromiseDurability, "committed 0 of its 1 scans", func(b *historyBuilder) { b.Writes[0].RequestID = 99 }},
-	{checker.PromiseDurability, "was refused", func(b *historyBuilder) { b.Writes[0].Outcome = workload.OutcomeRefused }},
+	{
+		checker.PromiseDurability, "was refused",
+		func(b *historyBuilder) { b.Writes[0].Outcome = workload.OutcomeRefused },
+	},
 	{checker.PromiseDurability, "cloud-b does not end with", func(b *historyBuilder) { b.addTransaction("", cloudB) }},
-	{checker.PromiseDurability, "other rows than its predecessor", func(b *historyBuilder) { b.addTransaction("", onprem); b.switchPrimary() }},
-	{checker.PromisePrefix, "cloud-b committed position 8", func(b *historyBuilder) { b.addTransaction("", cloudB); b.addTransaction("") }},
+	{
+		checker.PromiseDurability, "other rows than its predecessor",
+		func(b *historyBuilder) { b.addTransaction("", onprem); b.switchPrimary() },
+	},
+	{
+		checker.PromisePrefix, "cloud-b committed position 8",
+		func(b *historyBuilder) { b.addTransaction("", cloudB); b.addTransaction("") },
+	},
 	{checker.PromisePrefix, "went back", func(b *historyBuilder) {
 		b.addCommit(cloudB, func(commit *history.Commit) { commit.Row.Position-- })
 	}},
@@ -235,23 +255,41 @@ var invalidHistories = []struct {
 		b.Reads = []history.Read{{IsThroughGateway: true, Row: history.PositionRow{State: "copying"}}}
 	}},
 	{checker.PromisePrefix, "served a copy in state resync_required", func(b *historyBuilder) { b.addWithdrawnRead() }},
-	{checker.PromisePrefix, "served a copy in state resync_required", func(b *historyBuilder) { b.Reads[0].Row.Position++ }},
+	{
+		checker.PromisePrefix, "served a copy in state resync_required",
+		func(b *historyBuilder) { b.Reads[0].Row.Position++ },
+	},
 	{checker.PromisePrefix, "a client of cloud-b read", func(b *historyBuilder) { b.Reads[0].Digest.Intact++ }},
 	{checker.PromiseFence, "in epoch 2", func(b *historyBuilder) { b.epoch = 1; b.addTransaction("") }},
 	{checker.PromiseFence, "a write of epoch 0", func(b *historyBuilder) { b.addUnstampedTransaction(time.Time{}) }},
-	{checker.PromiseFence, "a write of epoch 1", func(b *historyBuilder) { b.addUnstampedTransaction(b.Disks[onprem].Commits[1].At) }},
+	{
+		checker.PromiseFence, "a write of epoch 1",
+		func(b *historyBuilder) { b.addUnstampedTransaction(b.Disks[onprem].Commits[1].At) },
+	},
 	{checker.PromiseFence, "in state streaming", func(b *historyBuilder) {
 		b.addCommit(onprem, func(commit *history.Commit) { commit.IsFromClient = true })
 	}},
 	{checker.PromiseFence, "the primaries were", func(b *historyBuilder) {
 		b.Disks = append(b.Disks, history.Disk{Shard: "shard1", Site: "onprem", Commits: b.Disks[onprem].Commits[:2]})
 	}},
-	{checker.PromiseVerdicts, "cloud-b had other rows", func(b *historyBuilder) { b.toggleCorruption(); b.addVerdict(history.VerdictMatch) }},
+	{
+		checker.PromiseVerdicts, "cloud-b had other rows",
+		func(b *historyBuilder) { b.toggleCorruption(); b.addVerdict(history.VerdictMatch) },
+	},
 	{checker.PromiseVerdicts, "no copy differed", func(b *historyBuilder) { b.addVerdict(history.VerdictMismatch) }},
-	{checker.PromiseVerdicts, "no mismatch was reported", func(b *historyBuilder) { b.Verdicts[1].Verdict = "pending" }},
+	{
+		checker.PromiseVerdicts, "no mismatch was reported",
+		func(b *historyBuilder) { b.Verdicts[1].Verdict = "pending" },
+	},
 	{checker.PromiseVerdicts, "within 2m0s", func(b *historyBuilder) { b.Verdicts[1].At = b.now.Add(2 * time.Minute) }},
-	{checker.PromiseNoGuess, "cloud-b had not reached", func(b *historyBuilder) { b.addVerdict(history.VerdictMatch, cloudB) }},
-	{checker.PromiseNoGuess, "onprem became primary", func(b *historyBuilder) { b.addTransaction("final", cloudB); b.switchPrimary() }},
+	{
+		checker.PromiseNoGuess, "cloud-b had not reached",
+		func(b *historyBuilder) { b.addVerdict(history.VerdictMatch, cloudB) },
+	},
+	{
+		checker.PromiseNoGuess, "onprem became primary",
+		func(b *historyBuilder) { b.addTransaction("final", cloudB); b.switchPrimary() },
+	},
 	{checker.PromiseNoGuess, "older than the request", func(b *historyBuilder) { b.Verdicts[0].RequestedAt = b.now }},
 	{checker.PromiseNoGuess, "but the primary changed", func(b *historyBuilder) {
 		b.Cutovers = []history.Cutover{{ExitStatus: harness.ExitRefused, StartedAt: b.Verdicts[0].At}}
@@ -259,9 +297,14 @@ var invalidHistories = []struct {
 	{checker.PromiseRecovery, "no fault explains", func(b *historyBuilder) { b.Writes[0].Error = "connection reset" }},
 	{checker.PromiseRecovery, "a client of onprem-gateway", func(b *historyBuilder) {
 		b.Writes[0].Route, b.Writes[0].Error, b.Writes[0].FinishedAt = "onprem-gateway", "connection reset", b.now
-		b.Faults = []history.Fault{{CanFailWrites: true, Gateway: "cloud-a-gateway"}, {CanFailWrites: true, Shard: "shard1"}}
+		b.Faults = []history.Fault{
+			{CanFailWrites: true, Gateway: "cloud-a-gateway"}, {CanFailWrites: true, Shard: "shard1"},
+		}
 	}},
-	{checker.PromiseRecovery, "although no state was lost", func(b *historyBuilder) { b.Alarms = []history.Alarm{{At: b.now}} }},
+	{
+		checker.PromiseRecovery, "although no state was lost",
+		func(b *historyBuilder) { b.Alarms = []history.Alarm{{At: b.now}} },
+	},
 	{checker.PromiseRecovery, "although no disk or slot was lost", func(b *historyBuilder) {
 		b.addCommit(cloudB, func(commit *history.Commit) { commit.Row = history.PositionRow{State: "resync_required"} })
 	}},
@@ -269,8 +312,14 @@ var invalidHistories = []struct {
 	{checker.PromiseDurability, "committed 0 of its 1 scans", func(b *historyBuilder) {
 		b.failOver(cloudA, func() { b.addTransaction("", onprem, cloudB) })
 	}},
-	{checker.PromiseDurability, "onprem does not end with", func(b *historyBuilder) { b.failOver(onprem, func() { b.addTransaction("") }) }},
-	{checker.PromisePrefix, "cloud-b committed position 7", func(b *historyBuilder) { b.failOver(cloudA, func() { b.addTransaction("") }) }},
+	{
+		checker.PromiseDurability, "onprem does not end with",
+		func(b *historyBuilder) { b.failOver(onprem, func() { b.addTransaction("") }) },
+	},
+	{
+		checker.PromisePrefix, "cloud-b committed position 7",
+		func(b *historyBuilder) { b.failOver(cloudA, func() { b.addTransaction("") }) },
+	},
 	{checker.PromisePrefix, "onprem committed position 6", func(b *historyBuilder) {
 		b.failOver(onprem, func() { b.addCommit(onprem, func(commit *history.Commit) { commit.Digest.All++ }) })
 	}},
@@ -316,11 +365,19 @@ var invalidHistories = []struct {
 		b.Disks[onprem].Commits[len(b.Disks[onprem].Commits)-1].Digest.All++
 		b.switchPrimary()
 	}},
-	{checker.PromisePrefix, "a client of onprem read", func(b *historyBuilder) { b.addReadOfLostCorruption().Digest.All++ }},
-	{checker.PromisePrefix, "a client of cloud-a read", func(b *historyBuilder) { b.addReadOfLostCorruption().Site = "cloud-a" }},
+	{
+		checker.PromisePrefix, "a client of onprem read",
+		func(b *historyBuilder) { b.addReadOfLostCorruption().Digest.All++ },
+	},
+	{
+		checker.PromisePrefix, "a client of cloud-a read",
+		func(b *historyBuilder) { b.addReadOfLostCorruption().Site = "cloud-a" },
+	},
 	{checker.PromiseRecovery, "although no disk or slot was lost", func(b *historyBuilder) {
 		b.failOver(onprem, func() {
-			b.addCommit(onprem, func(commit *history.Commit) { commit.Row = history.PositionRow{State: "resync_required"} })
+			b.addCommit(onprem, func(commit *history.Commit) {
+				commit.Row = history.PositionRow{State: "resync_required"}
+			})
 		})
 	}},
 }

@@ -21,7 +21,8 @@ func (c *shardChecker) findDivergences(disk history.Disk) [][]*checkpoint {
 		if isDivergent && !wasDivergent {
 			divergences = append(divergences, nil)
 		}
-		if wasDivergent = isDivergent; isDivergent {
+		wasDivergent = isDivergent
+		if isDivergent {
 			divergences[len(divergences)-1] = append(divergences[len(divergences)-1], point)
 		}
 	}
@@ -41,10 +42,12 @@ func (c *shardChecker) checkDivergenceIsReported(site string, divergence []*chec
 	// A verifier can be killed after it has stored a verdict and before it has logged it.
 	isReported = isReported || (c.getNextMatchTime(last.position).Before(deadline) &&
 		slices.ContainsFunc(c.record.Mismatches, func(mismatch harness.Mismatch) bool {
-			return mismatch.Shard == c.shard && mismatch.Site == site && first.position <= mismatch.Position && mismatch.Position <= last.position
+			return mismatch.Shard == c.shard && mismatch.Site == site && first.position <= mismatch.Position &&
+				mismatch.Position <= last.position
 		}))
 	if !isReported && !c.isRecoveringLostState(last.primary.At, c.getNextMatchTime(last.position)) {
-		c.reportf(PromiseVerdicts, "%s differed from position %d (%s) to %d, but no mismatch was reported there within %s",
+		c.reportf(PromiseVerdicts,
+			"%s differed from position %d (%s) to %d, but no mismatch was reported there within %s",
 			site, first.position, formatTime(first.primary.At), last.position, reportDeadline)
 	}
 }
@@ -54,7 +57,9 @@ func (c *shardChecker) getPassingTime(position int64) time.Time {
 	var latest time.Time
 	hasPassed := map[string]bool{}
 	for _, disk := range c.disks {
-		index := slices.IndexFunc(disk.Commits, func(commit history.Commit) bool { return commit.Row.Position >= position })
+		index := slices.IndexFunc(disk.Commits, func(commit history.Commit) bool {
+			return commit.Row.Position >= position
+		})
 		if index >= 0 && !hasPassed[disk.Site] {
 			hasPassed[disk.Site] = true
 			latest = slices.MaxFunc([]time.Time{latest, disk.Commits[index].At}, time.Time.Compare)
@@ -83,12 +88,14 @@ func (c *shardChecker) isRecoveringLostState(start, end time.Time) bool {
 func (c *shardChecker) isRecovering(start, end time.Time, isLoss func(history.Fault) bool) bool {
 	var lastLossAt time.Time
 	for _, fault := range c.record.Faults {
-		if fault.Shard == c.shard && isLoss(fault) && fault.InjectedAt.Before(end) && fault.RecoveredAt.After(lastLossAt) {
+		if fault.Shard == c.shard && isLoss(fault) && fault.InjectedAt.Before(end) &&
+			fault.RecoveredAt.After(lastLossAt) {
 			lastLossAt = fault.RecoveredAt
 		}
 	}
 	return !slices.ContainsFunc(c.verdicts, func(verdict history.Verdict) bool {
 		point := c.checkpoints[verdict.Position]
-		return verdict.Verdict == history.VerdictMatch && verdict.At.Before(start) && point != nil && point.primary.At.After(lastLossAt)
+		return verdict.Verdict == history.VerdictMatch && verdict.At.Before(start) && point != nil &&
+			point.primary.At.After(lastLossAt)
 	})
 }

@@ -13,7 +13,8 @@ func (c *shardChecker) checkDurability() {
 			}
 		}
 		if index > 0 && term.commits[0].Digest != c.log.entryByIndex[c.log.terms[index-1].endIndex].Digest {
-			c.reportf(PromiseDurability, "%s became primary at %s with other rows than its predecessor had", term.site, formatTime(term.getStartTime()))
+			c.reportf(PromiseDurability, "%s became primary at %s with other rows than its predecessor had",
+				term.site, formatTime(term.getStartTime()))
 		}
 	}
 	for _, write := range c.record.Writes {
@@ -30,13 +31,16 @@ func (c *shardChecker) checkDurability() {
 		isValidCommit := count == write.ScanCount && write.Outcome != workload.OutcomeRefused
 		isValidRollback := count == 0 && write.Outcome != workload.OutcomeAcknowledged
 		if !isValidCommit && !isValidRollback {
-			c.reportf(PromiseDurability, "request %d through %s was %s at %s (%s), but the primaries committed %d of its %d scans",
-				write.RequestID, write.Route, write.Outcome, formatTime(write.FinishedAt), write.Error, count, write.ScanCount)
+			c.reportf(PromiseDurability,
+				"request %d through %s was %s at %s (%s), but the primaries committed %d of its %d scans",
+				write.RequestID, write.Route, write.Outcome, formatTime(write.FinishedAt), write.Error, count,
+				write.ScanCount)
 		}
 	}
 	isCompleteBySite := map[string]bool{}
 	for _, disk := range c.disks {
-		isCompleteBySite[disk.Site] = len(disk.Commits) > 0 && disk.Commits[len(disk.Commits)-1].Digest == c.log.finalDigest
+		isCompleteBySite[disk.Site] = len(disk.Commits) > 0 &&
+			disk.Commits[len(disk.Commits)-1].Digest == c.log.finalDigest
 	}
 	for _, site := range c.sites {
 		if c.record.HasConverged && !isCompleteBySite[site] {

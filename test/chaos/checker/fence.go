@@ -9,7 +9,8 @@ import (
 	"lagproof.dev/lagproof/test/harness"
 )
 
-// getWriteEpoch returns the epoch of a client's commit. A deliberate write without one takes the epoch in which its transaction began.
+// getWriteEpoch returns the epoch of a client's commit. A deliberate write without one takes the epoch in which its
+// transaction began.
 func (c *shardChecker) getWriteEpoch(commit history.Commit) int64 {
 	if commit.ClientEpoch != 0 || commit.UnstampedBeginTime.IsZero() {
 		return commit.ClientEpoch
@@ -33,7 +34,8 @@ func (c *shardChecker) checkFence() {
 		for _, commit := range term.commits {
 			isFenceInstalled = isFenceInstalled || commit.MarkerKind != ""
 			if epoch := c.getWriteEpoch(commit); commit.IsFromClient && epoch != int64(index+1) && isFenceInstalled {
-				c.reportf(PromiseFence, "%s committed a write of epoch %d at %s in epoch %d", term.site, epoch, formatTime(commit.At), index+1)
+				c.reportf(PromiseFence, "%s committed a write of epoch %d at %s in epoch %d",
+					term.site, epoch, formatTime(commit.At), index+1)
 			}
 			if index > 0 && !commit.UnstampedBeginTime.IsZero() {
 				c.coverage[CoveredUnstampedWrites]++
@@ -45,7 +47,8 @@ func (c *shardChecker) checkFence() {
 		if write.Shard == c.shard && write.Epoch > 0 && write.Epoch < c.getEpochAt(write.SentAt) {
 			c.coverage[CoveredStaleWrites]++
 			if write.Outcome == workload.OutcomeAcknowledged {
-				c.reportf(PromiseFence, "%s acknowledged a write of epoch %d sent at %s, after that epoch ended", write.Route, write.Epoch, formatTime(write.SentAt))
+				c.reportf(PromiseFence, "%s acknowledged a write of epoch %d sent at %s, after that epoch ended",
+					write.Route, write.Epoch, formatTime(write.SentAt))
 			}
 		}
 	}
@@ -60,12 +63,14 @@ func (c *shardChecker) checkLostWrites() {
 			writeEpoch := c.getWriteEpoch(commit)
 			if c.log.terms[epoch-1].site != disk.Site {
 				epoch++
-				if commit.ClientEpoch == 0 && commit.UnstampedBeginTime.After(findPromotionTime(disk.getLostCommits())) {
+				if commit.ClientEpoch == 0 &&
+					commit.UnstampedBeginTime.After(findPromotionTime(disk.getLostCommits())) {
 					writeEpoch = epoch
 				}
 			}
 			if commit.IsFromClient && writeEpoch != epoch {
-				c.reportf(PromiseFence, "%s committed a write of epoch %d at %s in epoch %d, and then lost it", disk.Site, writeEpoch, formatTime(commit.At), epoch)
+				c.reportf(PromiseFence, "%s committed a write of epoch %d at %s in epoch %d, and then lost it",
+					disk.Site, writeEpoch, formatTime(commit.At), epoch)
 			}
 		}
 	}
@@ -82,7 +87,9 @@ func findPromotionTime(commits []history.Commit) time.Time {
 }
 
 func (c *shardChecker) getEpochAt(at time.Time) int64 {
-	startedCount, _ := slices.BinarySearchFunc(c.log.terms, at, func(term term, at time.Time) int { return term.getStartTime().Compare(at) })
+	startedCount, _ := slices.BinarySearchFunc(c.log.terms, at, func(term term, at time.Time) int {
+		return term.getStartTime().Compare(at)
+	})
 	return int64(startedCount)
 }
 
@@ -100,7 +107,8 @@ func checkCutovers(shards []*shardChecker) {
 	first := shards[0]
 	for _, shard := range shards {
 		if !slices.Equal(shard.listPrimarySites(), first.listPrimarySites()) {
-			shard.reportf(PromiseFence, "the primaries were %v, but those of %s were %v", shard.listPrimarySites(), first.shard, first.listPrimarySites())
+			shard.reportf(PromiseFence, "the primaries were %v, but those of %s were %v",
+				shard.listPrimarySites(), first.shard, first.listPrimarySites())
 		}
 		for _, other := range shards {
 			shard.checkSingleWriter(other)
@@ -120,7 +128,8 @@ func (c *shardChecker) checkSingleWriter(other *shardChecker) {
 	for index, term := range c.log.terms {
 		for _, commit := range term.commits {
 			if commit.IsFromClient && other.getEpochAt(commit.At) > int64(index+1) {
-				c.reportf(PromiseFence, "%s committed a write in epoch %d at %s, when %s had left that epoch", term.site, index+1, formatTime(commit.At), other.shard)
+				c.reportf(PromiseFence, "%s committed a write in epoch %d at %s, when %s had left that epoch",
+					term.site, index+1, formatTime(commit.At), other.shard)
 			}
 		}
 	}
@@ -138,12 +147,14 @@ func (c *shardChecker) checkCutoverCommands() {
 		switch cutover.ExitStatus {
 		case harness.ExitSuccess:
 			if site := c.log.terms[c.getEpochAt(cutover.FinishedAt)-1].site; site != cutover.TargetSite {
-				c.reportf(PromiseFence, "cutover to %s succeeded at %s, but the primary was %s", cutover.TargetSite, formatTime(cutover.FinishedAt), site)
+				c.reportf(PromiseFence, "cutover to %s succeeded at %s, but the primary was %s",
+					cutover.TargetSite, formatTime(cutover.FinishedAt), site)
 			}
 			isEarlierAttemptOpen = false
 		case harness.ExitRefused:
 			if !isEarlierAttemptOpen && epochBeforeNextCommand != c.getEpochAt(cutover.StartedAt) {
-				c.reportf(PromiseNoGuess, "cutover to %s was refused at %s, but the primary changed", cutover.TargetSite, formatTime(cutover.FinishedAt))
+				c.reportf(PromiseNoGuess, "cutover to %s was refused at %s, but the primary changed",
+					cutover.TargetSite, formatTime(cutover.FinishedAt))
 			}
 		default:
 			isEarlierAttemptOpen = true

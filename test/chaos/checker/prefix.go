@@ -13,10 +13,13 @@ func (c *shardChecker) checkPrefixes() {
 	indexByPosition := map[int64]int64{}
 	corruptedSites := map[string]bool{}
 	for _, disk := range c.disks {
-		corruptedSites[disk.Site] = c.checkCommittedStates(disk.Site, disk.Commits, corruptedSites[disk.Site], indexByPosition)
+		corruptedSites[disk.Site] = c.checkCommittedStates(disk.Site, disk.Commits,
+			corruptedSites[disk.Site], indexByPosition)
 	}
 	for _, disk := range c.replacedDisks {
-		isCorrupted := slices.ContainsFunc(disk.Commits[:disk.firstLostIndex], func(commit history.Commit) bool { return commit.IsCorruption })
+		isCorrupted := slices.ContainsFunc(disk.Commits[:disk.firstLostIndex], func(commit history.Commit) bool {
+			return commit.IsCorruption
+		})
 		c.checkCommittedStates(disk.Site, disk.getLostTransitions(), isCorrupted, indexByPosition)
 	}
 	positions := slices.Sorted(maps.Keys(indexByPosition))
@@ -28,7 +31,9 @@ func (c *shardChecker) checkPrefixes() {
 
 // checkCommittedStates checks consecutive commits of site, and adds their positions to indexByPosition. It returns
 // whether the copy has been corrupted on purpose, before those commits (isCorrupted) or by one of them.
-func (c *shardChecker) checkCommittedStates(site string, commits []history.Commit, isCorrupted bool, indexByPosition map[int64]int64) bool {
+func (c *shardChecker) checkCommittedStates(
+	site string, commits []history.Commit, isCorrupted bool, indexByPosition map[int64]int64,
+) bool {
 	var previousIndex int64
 	for _, commit := range commits {
 		isCorrupted = isCorrupted || commit.IsCorruption
@@ -38,7 +43,8 @@ func (c *shardChecker) checkCommittedStates(site string, commits []history.Commi
 		c.checkState(site+" committed", commit.At, commit.Row, commit.Digest, isCorrupted)
 		index := c.log.getIndex(commit.Row)
 		if index < previousIndex {
-			c.reportf(PromisePrefix, "%s went back to position %d at %s", site, commit.Row.Position, formatTime(commit.At))
+			c.reportf(PromisePrefix, "%s went back to position %d at %s",
+				site, commit.Row.Position, formatTime(commit.At))
 		}
 		if otherIndex, isUsed := indexByPosition[commit.Row.Position]; isUsed && otherIndex != index {
 			c.reportf(PromisePrefix, "position %d was assigned twice", commit.Row.Position)
@@ -63,9 +69,11 @@ func (c *shardChecker) checkReads(corruptedSites map[string]bool) {
 		}
 		switch {
 		case read.Row.IsReported, isJustWithdrawn:
-			c.checkState("a client of "+read.Site+" read", read.At, read.Row, read.Digest, corruptedSites[read.Site] || c.isReadOfLostCommit(read))
+			c.checkState("a client of "+read.Site+" read", read.At, read.Row, read.Digest,
+				corruptedSites[read.Site] || c.isReadOfLostCommit(read))
 		case read.IsThroughGateway && read.Row.State != history.StatePrimary:
-			c.reportf(PromisePrefix, "the read endpoint of %s served a copy in state %s at %s", read.Site, read.Row.State, formatTime(read.At))
+			c.reportf(PromisePrefix, "the read endpoint of %s served a copy in state %s at %s",
+				read.Site, read.Row.State, formatTime(read.At))
 		}
 	}
 }
@@ -74,14 +82,17 @@ func (c *shardChecker) checkReads(corruptedSites map[string]bool) {
 func (c *shardChecker) wasReported(site string, row history.PositionRow) bool {
 	return slices.ContainsFunc(c.listAllDisks(), func(disk history.Disk) bool {
 		return disk.Site == site && slices.ContainsFunc(disk.Commits, func(commit history.Commit) bool {
-			return commit.Row.IsReported && commit.Row.Position == row.Position && commit.Row.Generation == row.Generation
+			return commit.Row.IsReported && commit.Row.Position == row.Position &&
+				commit.Row.Generation == row.Generation
 		})
 	})
 }
 
 // checkState requires that digest is that of the log's prefix up to row's position. After a deliberate
 // corruption, only the rows that are never corrupted are compared.
-func (c *shardChecker) checkState(observation string, at time.Time, row history.PositionRow, digest history.Digest, isCorrupted bool) {
+func (c *shardChecker) checkState(
+	observation string, at time.Time, row history.PositionRow, digest history.Digest, isCorrupted bool,
+) {
 	c.coverage[CoveredReplicaStates]++
 	switch entry, isFound := c.log.entryByIndex[c.log.getIndex(row)]; {
 	case !isFound:

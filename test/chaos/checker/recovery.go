@@ -31,7 +31,8 @@ func (c *shardChecker) checkResyncsOfCopy(site string, commits []history.Commit)
 		if wasConsistent && !isConsistent {
 			c.coverage[CoveredResyncs]++
 			if !c.isRecoveringLostState(commit.At, commit.At) {
-				c.reportf(PromiseRecovery, "%s entered state %s at %s although no disk or slot was lost", site, commit.Row.State, formatTime(commit.At))
+				c.reportf(PromiseRecovery, "%s entered state %s at %s although no disk or slot was lost",
+					site, commit.Row.State, formatTime(commit.At))
 			}
 		}
 		wasConsistent = isConsistent
@@ -47,7 +48,8 @@ func (c *shardChecker) checkAlarms() {
 		}
 		c.coverage[CoveredAlarms]++
 		if !c.isRecovering(alarm.At, alarm.At, losesDigests) && !c.isCausedByDamagedFile(alarm) {
-			c.reportf(PromiseRecovery, "%s logged %q at %s although no state was lost", alarm.Node, alarm.Message, formatTime(alarm.At))
+			c.reportf(PromiseRecovery, "%s logged %q at %s although no state was lost",
+				alarm.Node, alarm.Message, formatTime(alarm.At))
 		}
 	}
 }
@@ -55,14 +57,18 @@ func (c *shardChecker) checkAlarms() {
 // isCausedByDamagedFile reports whether alarm's node found the corruption of a file that a fault had damaged. It does
 // so when it reads the damaged block, which can be after further matches.
 func (c *shardChecker) isCausedByDamagedFile(alarm history.Alarm) bool {
-	return strings.Contains(alarm.Cause, "corrupt") && slices.ContainsFunc(c.record.Faults, func(fault history.Fault) bool {
-		return fault.DamagedNode == alarm.Node && fault.InjectedAt.Before(alarm.At) && strings.Contains(alarm.Cause, fault.DamagedFile)
-	})
+	return strings.Contains(alarm.Cause, "corrupt") &&
+		slices.ContainsFunc(c.record.Faults, func(fault history.Fault) bool {
+			return fault.DamagedNode == alarm.Node && fault.InjectedAt.Before(alarm.At) &&
+				strings.Contains(alarm.Cause, fault.DamagedFile)
+		})
 }
 
 // CheckClientErrors returns the violations of checkClientErrors in a record of one shard that has no disks.
 func CheckClientErrors(record *history.History, shard string) []Violation {
-	checker := shardChecker{violationList: &violationList{countByFormat: map[string]int{}}, record: record, shard: shard}
+	checker := shardChecker{
+		violationList: &violationList{countByFormat: map[string]int{}}, record: record, shard: shard,
+	}
 	checker.checkClientErrors()
 	return checker.violations
 }
@@ -75,11 +81,14 @@ func (c *shardChecker) checkClientErrors() {
 			continue
 		}
 		isExplained := slices.ContainsFunc(c.record.Faults, func(fault history.Fault) bool {
-			isOnPath := cmp.Or(fault.Shard, write.Shard) == write.Shard && cmp.Or(fault.Gateway, write.Route) == write.Route
-			return fault.CanFailWrites && isOnPath && fault.InjectedAt.Before(write.FinishedAt) && write.SentAt.Before(fault.RecoveredAt.Add(brokenConnectionWindow))
+			isOnPath := cmp.Or(fault.Shard, write.Shard) == write.Shard &&
+				cmp.Or(fault.Gateway, write.Route) == write.Route
+			return fault.CanFailWrites && isOnPath && fault.InjectedAt.Before(write.FinishedAt) &&
+				write.SentAt.Before(fault.RecoveredAt.Add(brokenConnectionWindow))
 		})
 		if !isExplained || strings.Contains(write.Error, "SQLSTATE "+pgerrcode.UniqueViolation) {
-			c.reportf(PromiseRecovery, "a client of %s saw an error at %s that no fault explains: %s", write.Route, formatTime(write.FinishedAt), write.Error)
+			c.reportf(PromiseRecovery, "a client of %s saw an error at %s that no fault explains: %s",
+				write.Route, formatTime(write.FinishedAt), write.Error)
 		}
 	}
 }

@@ -67,7 +67,8 @@ func findTerms(disk history.Disk) []term {
 		if isPrimary && !wasPrimary {
 			terms = append(terms, term{site: disk.Site})
 		}
-		if wasPrimary = isPrimary; isPrimary {
+		wasPrimary = isPrimary
+		if isPrimary {
 			terms[len(terms)-1].commits = append(terms[len(terms)-1].commits, commit)
 		}
 	}
@@ -99,7 +100,9 @@ func (l *referenceLog) inferOffsets(disks []history.Disk) {
 	}
 	l.offsetByGeneration = map[int64]int64{}
 	for generation, counts := range votes {
-		l.offsetByGeneration[generation] = slices.MaxFunc(slices.Sorted(maps.Keys(counts)), func(a, b int64) int { return counts[a] - counts[b] })
+		l.offsetByGeneration[generation] = slices.MaxFunc(slices.Sorted(maps.Keys(counts)), func(a, b int64) int {
+			return counts[a] - counts[b]
+		})
 	}
 }
 

@@ -26,7 +26,8 @@ func listArrivals(disk history.Disk) []history.Commit {
 	var arrivals []history.Commit
 	var previous history.PositionRow
 	for _, commit := range disk.Commits {
-		if commit.Row.IsCheckpoint && commit.Row.Position != previous.Position && previous.State != history.StatePrimary {
+		if commit.Row.IsCheckpoint && commit.Row.Position != previous.Position &&
+			previous.State != history.StatePrimary {
 			arrivals = append(arrivals, commit)
 		}
 		previous = commit.Row
@@ -41,7 +42,8 @@ func (c *shardChecker) indexCheckpoints(disks []history.Disk) map[int64]*checkpo
 			position, index := arrival.Row.Position, c.log.getIndex(arrival.Row)
 			if checkpoints[position] == nil {
 				checkpoints[position] = &checkpoint{
-					position: position, index: index, primary: c.log.entryByIndex[index], arrivals: map[string][]history.Commit{},
+					position: position, index: index, primary: c.log.entryByIndex[index],
+					arrivals: map[string][]history.Commit{},
 				}
 			}
 			checkpoints[position].arrivals[disk.Site] = append(checkpoints[position].arrivals[disk.Site], arrival)
@@ -53,7 +55,8 @@ func (c *shardChecker) indexCheckpoints(disks []history.Disk) map[int64]*checkpo
 // checkVerdicts checks P4 and P5 on every verdict, mismatch and cutover.
 func (c *shardChecker) checkVerdicts() {
 	for _, verdict := range c.verdicts {
-		claim := fmt.Sprintf("%s reported a %s at position %d at %s", verdict.Origin, verdict.Verdict, verdict.Position, formatTime(verdict.At))
+		claim := fmt.Sprintf("%s reported a %s at position %d at %s",
+			verdict.Origin, verdict.Verdict, verdict.Position, formatTime(verdict.At))
 		point := c.checkpoints[verdict.Position]
 		switch verdict.Verdict {
 		case history.VerdictMatch:
@@ -86,7 +89,8 @@ func (c *shardChecker) checkVerdicts() {
 	}
 }
 
-// hasDamagedStorage reports whether a copy passed point between damage that no WAL shows and the match after its repair.
+// hasDamagedStorage reports whether a copy passed point between damage that no WAL shows and the match after its
+// repair.
 func (c *shardChecker) hasDamagedStorage(point *checkpoint) bool {
 	return point != nil && slices.ContainsFunc(c.record.Faults, func(fault history.Fault) bool {
 		return fault.DamagesStorage && fault.Shard == c.shard &&
@@ -107,7 +111,9 @@ func (p *checkpoint) hasProof(site string, claimedAt time.Time) bool {
 }
 
 func (c *shardChecker) isProved(point *checkpoint, claimedAt time.Time) bool {
-	return point != nil && !slices.ContainsFunc(c.sites, func(site string) bool { return !point.hasProof(site, claimedAt) })
+	return point != nil && !slices.ContainsFunc(c.sites, func(site string) bool {
+		return !point.hasProof(site, claimedAt)
+	})
 }
 
 // checkMatch requires that every copy had reached point, with the primary's rows, before claimedAt.
@@ -138,7 +144,8 @@ func (c *shardChecker) checkFinalCheckpoints() {
 	}
 	for _, next := range slices.Concat(c.log.terms[1:], c.listLostTerms()) {
 		epoch := c.getEpochAt(next.getStartTime())
-		claim := fmt.Sprintf("%s became primary after the last change of epoch %d at %s", next.site, epoch, formatTime(next.getStartTime()))
+		claim := fmt.Sprintf("%s became primary after the last change of epoch %d at %s",
+			next.site, epoch, formatTime(next.getStartTime()))
 		c.checkMatch(claim, checkpointByIndex[c.log.terms[epoch-1].endIndex], next.getStartTime())
 	}
 }

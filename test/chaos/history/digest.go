@@ -19,7 +19,9 @@ const (
 
 // freightColumns lists each table's columns in their stored order. The first is the primary key.
 var freightColumns = map[string][]string{
-	"public.shipment":   {"id", "tracking_number", "origin", "destination", "status", "weight_kg", "scan_count", "updated_at"},
+	"public.shipment": {
+		"id", "tracking_number", "origin", "destination", "status", "weight_kg", "scan_count", "updated_at",
+	},
 	"public.scan_event": {"id", "request_id", "shipment_id", "terminal_id", "status", "scanned_at"},
 	"public.invoice":    {"id", "shipment_id", "amount", "currency", "paid_at"},
 	"public.document":   {"id", "shipment_id", "revision", "content"},
@@ -47,7 +49,8 @@ func computeDigest(table string, values row) Digest {
 	}
 	sum := md5.Sum([]byte(strings.Join(text, ",")))
 	digest := Digest{All: binary.BigEndian.Uint64(sum[:])}
-	if shipmentID, _ := strconv.Atoi(values[getShipmentColumn(table)]); shipmentID%CorruptibleModulus != CorruptibleRemainder {
+	shipmentID, _ := strconv.Atoi(values[getShipmentColumn(table)])
+	if shipmentID%CorruptibleModulus != CorruptibleRemainder {
 		digest.Intact = digest.All
 	}
 	return digest
@@ -74,7 +77,8 @@ func buildSnapshotSQL() string {
 // ReadSnapshot returns a copy's position and the digest of its stored rows, from one snapshot.
 func ReadSnapshot(ctx context.Context, connection *pgx.Conn) (position PositionRow, digest Digest, err error) {
 	var all, intact string
-	err = connection.QueryRow(ctx, snapshotSQL).Scan(&position.State, &position.IsReported, &position.Position, &position.Generation, &all, &intact)
+	err = connection.QueryRow(ctx, snapshotSQL).Scan(&position.State, &position.IsReported, &position.Position,
+		&position.Generation, &all, &intact)
 	if err == nil {
 		_, err = fmt.Sscan(all+" "+intact, &digest.All, &digest.Intact)
 	}

@@ -47,7 +47,8 @@ func ReadCommits(ctx context.Context, dsn string) ([]Commit, error) {
 		}
 	}
 	rows, _ := connection.Query(ctx, // ForEachRow returns the error.
-		"SELECT data FROM pg_logical_slot_peek_changes($1, NULL, NULL, 'include-timestamp', 'on')", devcluster.HistorySlot)
+		"SELECT data FROM pg_logical_slot_peek_changes($1, NULL, NULL, 'include-timestamp', 'on')",
+		devcluster.HistorySlot)
 	replay := replayer{tables: map[string]map[string]row{}}
 	for table := range freightColumns {
 		replay.tables[table] = map[string]row{}

@@ -21,7 +21,9 @@ func TestSumEqualsIntegerArithmeticModulo128Bits(t *testing.T) {
 			sum, expectedCount = sum.Add(NewSum(digest, count)), expectedCount+count
 			expected.Add(&expected, new(big.Int).Mul(new(big.Int).SetBytes(digest[:]), big.NewInt(count)))
 		}
-		require.Equal(t, fmt.Sprintf("%032x", expected.Mod(&expected, new(big.Int).Lsh(big.NewInt(1), 128))), sum.String())
+		require.Equal(
+			t, fmt.Sprintf("%032x", expected.Mod(&expected, new(big.Int).Lsh(big.NewInt(1), 128))), sum.String(),
+		)
 		require.Equal(t, expectedCount, sum.Count)
 	})
 }

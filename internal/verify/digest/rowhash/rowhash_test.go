@@ -23,7 +23,9 @@ var (
 func newTuple(texts ...string) change.Tuple {
 	var values []change.Value
 	for _, text := range texts {
-		value, isSpecial := map[string]change.Value{null: {Kind: change.ValueNull}, unchanged: {Kind: change.ValueUnchanged}}[text]
+		value, isSpecial := map[string]change.Value{
+			null: {Kind: change.ValueNull}, unchanged: {Kind: change.ValueUnchanged},
+		}[text]
 		if !isSpecial {
 			value = change.NewText(text)
 		}
@@ -32,7 +34,9 @@ func newTuple(texts ...string) change.Tuple {
 	return change.AppendTuple(nil, values...)
 }
 
-func newBinding(t testing.TB, secret string, table change.TableName, tupleColumns []string, keyColumns ...string) *Binding {
+func newBinding(
+	t testing.TB, secret string, table change.TableName, tupleColumns []string, keyColumns ...string,
+) *Binding {
 	layout, err := NewLayout([]byte(secret), table, columns, keyColumns)
 	require.NoError(t, err)
 	binding, err := layout.Bind(tupleColumns)
@@ -112,7 +116,9 @@ func FuzzDecodeKeyAndImage(f *testing.F) {
 func BenchmarkHashRow(b *testing.B) {
 	for name, length := range map[string]int{"narrow": 200, "19KB": 19000} {
 		b.Run(name, func(b *testing.B) {
-			binding, hasher, tuple := newBinding(b, "secret", tableName, columns, "id"), NewHasher(), newTuple("1234567", "42", strings.Repeat("x", length))
+			binding, hasher, tuple := newBinding(b, "secret", tableName, columns, "id"), NewHasher(), newTuple(
+				"1234567", "42", strings.Repeat("x", length),
+			)
 			b.SetBytes(int64(len(tuple)))
 			b.ReportAllocs()
 			for b.Loop() {

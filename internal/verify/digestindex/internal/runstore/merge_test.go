@@ -47,7 +47,8 @@ func newBoundedFixture(t *testing.T, capacityFactor float64) (f *fixture, capaci
 	f, log = newFixture(t), &strings.Builder{}
 	f.commitPairs(generatePairs(liveKeyCount, func(index int) int { return index }))
 	capacity = int64(capacityFactor * float64(getDirectorySize(f.options.Directory)))
-	f.options.FileSystem, f.options.Logger = boundedFileSystem{vfs.Default, capacity}, slog.New(slog.NewTextHandler(log, nil))
+	f.options.FileSystem, f.options.Logger =
+		boundedFileSystem{vfs.Default, capacity}, slog.New(slog.NewTextHandler(log, nil))
 	require.NoError(t, f.reopenStore())
 	return f, capacity, log
 }

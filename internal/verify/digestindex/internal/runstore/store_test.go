@@ -32,7 +32,8 @@ type fixture struct {
 func newFixture(t *testing.T) *fixture {
 	t.Parallel()
 	f := &fixture{T: t, expected: map[string]string{}, options: Options{
-		FileSystem: vfs.Default, Directory: t.TempDir(), ReportError: func(err error) { t.Error(err) }, Logger: slog.Default(),
+		FileSystem: vfs.Default, Directory: t.TempDir(), ReportError: func(err error) { t.Error(err) },
+		Logger: slog.Default(),
 		GetKeyFilter: func() (func([]byte) bool, error) {
 			return func(key []byte) bool { return !bytes.HasPrefix(key, []byte(droppedPrefix)) }, nil
 		},
@@ -56,7 +57,9 @@ func (f *fixture) reopenStore() (err error) {
 
 func (f *fixture) writeRun(pairs map[string]string) *Run {
 	keys := slices.Sorted(maps.Keys(pairs))
-	run, err := f.store.WriteRun(f.options.LastNumber+1, len(keys), func(index int) (key, value []byte) { return []byte(keys[index]), []byte(pairs[keys[index]]) })
+	run, err := f.store.WriteRun(f.options.LastNumber+1, len(keys), func(index int) (key, value []byte) {
+		return []byte(keys[index]), []byte(pairs[keys[index]])
+	})
 	require.NoError(f, err)
 	return run
 }
@@ -86,7 +89,8 @@ func readRange(snapshot *Snapshot, lowerBound, upperBound string) (pairs []strin
 // requireContent looks up the sorted keys, and scans the range from the first to the last.
 func (f *fixture) requireContent(snapshot *Snapshot, expected map[string]string, keys ...string) {
 	values := make([]string, len(keys))
-	require.NoError(f, snapshot.FindValues(len(keys), func(index int) []byte { return []byte(keys[index]) }, func(index int, value []byte) { values[index] += string(value) }))
+	require.NoError(f, snapshot.FindValues(len(keys), func(index int) []byte { return []byte(keys[index]) },
+		func(index int, value []byte) { values[index] += string(value) }))
 	for index, key := range keys {
 		require.Equal(f, expected[key], values[index], "key %q", key)
 	}
@@ -125,12 +129,14 @@ func TestStoreEqualsMapThroughMergesAndRestarts(t *testing.T) {
 		for _, key := range generateKeys(1 << random.IntN(15)) {
 			pairs[key] = strings.Repeat(fmt.Sprint(round), []int{0, 1, 20, 200}[random.IntN(4)])
 		}
-		if f.commitPairs(pairs); round%3 == 0 {
+		f.commitPairs(pairs)
+		if round%3 == 0 {
 			f.store.WaitForMerges()
 		}
 		f.requireContent(snapshot, expected, generateKeys(2)...)
 		f.requireContent(snapshot, expected, generateKeys(2000)...)
-		if snapshot.Close(); round%7 == 0 {
+		snapshot.Close()
+		if round%7 == 0 {
 			require.NoError(t, f.reopenStore())
 		}
 	}
