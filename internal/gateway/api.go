@@ -62,8 +62,8 @@ type ShardStatus struct {
 	IsHeld       bool `json:"is_held"`
 	ActiveCount  int  `json:"active_count"`
 	WaitingCount int  `json:"waiting_count"`
-	// PinnedCount is the number of sessions that a cutover would end. UnmovableSessions lists the first of them.
-	PinnedCount       int                `json:"pinned_count"`
+	// UnmovableCount is the number of sessions that a cutover would end. UnmovableSessions lists the first of them.
+	UnmovableCount    int                `json:"pinned_count"`
 	UnmovableSessions []UnmovableSession `json:"unmovable_sessions,omitempty"`
 	// CustomSettings lists the custom settings whose values follow a session to the new primary.
 	CustomSettings []string `json:"custom_settings,omitempty"`
@@ -94,7 +94,7 @@ func DescribeSessions(statuses []Status) (lines []string) {
 					listed.Role, listed.ApplicationName, listed.ClientAddress, served.Name, listed.ProcessID,
 					strings.Join(listed.MoveBlockers, ", ")))
 			}
-			if unlistedCount := served.PinnedCount - len(served.UnmovableSessions); unlistedCount > 0 {
+			if unlistedCount := served.UnmovableCount - len(served.UnmovableSessions); unlistedCount > 0 {
 				lines = append(lines, fmt.Sprintf("a cutover will end %d further sessions of %s",
 					unlistedCount, served.Name))
 			}

@@ -78,8 +78,8 @@ func (e *endpoint) describeSessions(status *ShardStatus) {
 			if len(client.observations.moveBlockers) == 0 {
 				return
 			}
-			status.PinnedCount++
-			if status.PinnedCount <= maxListedSessions {
+			status.UnmovableCount++
+			if status.UnmovableCount <= maxListedSessions {
 				status.UnmovableSessions = append(status.UnmovableSessions, UnmovableSession{
 					ProcessID: client.server.Key.ProcessID, Role: client.profile.Value().credentials.Role,
 					ApplicationName: client.applicationName, ClientAddress: client.socket.RemoteAddr().String(),

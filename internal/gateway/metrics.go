@@ -41,7 +41,7 @@ func (m *metrics) registerEndpoint(target *endpoint) prometheus.Counter {
 	addGauge("lagproof_gateway_waiting_transactions", "Transactions that wait for a server connection.",
 		func(status ShardStatus) int { return status.WaitingCount })
 	addGauge("lagproof_gateway_pinned_sessions", "Sessions with state that a cutover cannot move.",
-		func(status ShardStatus) int { return status.PinnedCount })
+		func(status ShardStatus) int { return status.UnmovableCount })
 	return m.factory.NewCounter(prometheus.CounterOpts{
 		Name: "lagproof_gateway_transactions_total", Help: "Transactions started; a pipeline counts once.",
 		ConstLabels: labels,

@@ -119,7 +119,7 @@ func TestUnmovableSessionsAreNamedAndEndWithAnError(t *testing.T) {
 	}
 	movable := f.connectClient()
 	executeSQL(t, movable, "SELECT stage(), pg_advisory_lock(2); SET app.region = 'a'")
-	f.waitForStatus(func(status gateway.ShardStatus) bool { return status.PinnedCount == 4 })
+	f.waitForStatus(func(status gateway.ShardStatus) bool { return status.UnmovableCount == 4 })
 	executeSQL(t, movable, "DISCARD TEMP; SELECT pg_advisory_unlock(2)")
 
 	status, err := gateway.InspectEndpoint.Call(t.Context(), f.env.Client, f.env.Node, rpc.Empty{})

@@ -78,7 +78,7 @@ func TestOrdinaryClientsAreUnaffectedByCancelsDisconnectsAndCutovers(t *testing.
 		isStopped.Store(true)
 		require.NoError(t, clients.Wait())
 		f.waitForStatus(func(status gateway.ShardStatus) bool {
-			return status.ActiveCount+status.WaitingCount+status.PinnedCount == 0
+			return status.ActiveCount+status.WaitingCount+status.UnmovableCount == 0
 		})
 		waitUntil(t, func() bool { return f.service.GetStatus().ClientCount == 4 })
 	})

@@ -49,11 +49,11 @@ type Cluster struct {
 	Controls      topology.Controls `json:"controls"`
 	// ClientCount is the number of connections to the gateways.
 	ClientCount int `json:"client_count"`
-	// PinnedCount is the number of those that keep their server connection; a cutover can end them.
-	PinnedCount int     `json:"pinned_count"`
-	Sites       []Site  `json:"sites"`
-	Shards      []Shard `json:"shards"`
-	Nodes       []Node  `json:"nodes"`
+	// UnmovableCount is the number of those that keep their server connection; a cutover can end them.
+	UnmovableCount int     `json:"pinned_count"`
+	Sites          []Site  `json:"sites"`
+	Shards         []Shard `json:"shards"`
+	Nodes          []Node  `json:"nodes"`
 }
 
 // Site says whether a site can be the primary.

@@ -39,7 +39,7 @@ func Summarize(
 		if node.Gateway != nil {
 			cluster.ClientCount += node.Gateway.ClientCount
 			for _, served := range node.Gateway.Shards {
-				cluster.PinnedCount += served.PinnedCount
+				cluster.UnmovableCount += served.UnmovableCount
 			}
 		}
 	}

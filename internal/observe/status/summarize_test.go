@@ -163,7 +163,7 @@ func TestReplicaBehindASlowLinkIsUnreachableOnlyOnceItsStreamIsSilent(t *testing
 
 func TestTextShowsGatewayAndRepairProblems(t *testing.T) {
 	f := newFixture(t, 1)
-	served := gateway.ShardStatus{Name: "shard0", Site: "onprem", PinnedCount: 2, LastError: "the timeline is old"}
+	served := gateway.ShardStatus{Name: "shard0", Site: "onprem", UnmovableCount: 2, LastError: "the timeline is old"}
 	served.UnmovableSessions = []gateway.UnmovableSession{
 		{Role: "billing", MoveBlockers: []string{"temporary objects"}},
 	}
