@@ -126,11 +126,34 @@ Timing a plain replicated write beside each `verify` showed where the time goes:
 `verify` 60 ms more at both. Without load it took 50 and 54 ms. The source itself fell 21 s behind its schedule at the larger size. We suspect full-page
 writes, since nearly every update is then the first of its page since a checkpoint, on one disk for six servers; we did not measure the disk.
 
-## Reads per change at the design point (arithmetic, not built)
+## Disk reads per change
 
-A change beyond the cache costs one read only while each run has its filter and its index pages in memory. A run of more
-than 33 million keys has no filter (16 MiB at 4 bits a key), and index pages above 32 MiB are left to the page cache. At
-2.1 billion rows several runs are that large, so a lookup reads a data page in each of them down to the one with the key.
+A run of more than 33 million keys had no filter (16 MiB at 4 bits a key), so a lookup read a data page in each such run down to
+the one with the key.
+
+| Option | Assessment |
+|---|---|
+| Larger filters in memory | 2.6 GB at 2.1 billion rows and 10 bits a key. |
+| Fewer large runs | Multiplies the rewrites. |
+| A filter for each data page, in its index record (chosen) | No further read, since the index page is read anyway. The page cache must hold 5% of those runs. Older releases ignore the added bytes. |
+
+The oldest run has none: an update finds its row there at the latest, and its index would no longer fit in memory at 20 million
+rows. An insert of a random key therefore still costs one read.
+
+`BenchmarkColdLookup` has 120 million rows in six runs, just before a full merge, on a virtual disk with a page cache that starts
+empty and ends below a quarter of the files. It counts the calls during which the thread read from the disk. Three alternating runs:
+
+| | Disk reads a lookup | Calls of `pread` | Files | Memory |
+|---|---|---|---|---|
+| Before | 1.48 to 1.49 | 2.23 to 2.24 | 7,818 MiB | 74 MiB |
+| Page filters | 1.07 | 2.84 to 2.85 | 7,946 MiB | 40 MiB |
+
+The limit is one read, less the share of data pages that are cached. The rest is index pages that were not yet cached, and the
+filters' false positives. The calls rose because the larger indexes no longer stay in the process.
+
+This does not explain the 2.7 reads of `Drain/large`, whose 8 million rows have no such run. There PostgreSQL needs 1.4, as the
+subscription shows, so the limit of this design is about 2.4 when little of the index is cached. The goal of 1.5 needs one of the
+designs below.
 
 A narrow entry is about 40 bytes, so the index is 84 GB, or 20 million blocks of 4 KiB. With uniform keys:
 
@@ -148,9 +171,20 @@ can omit different values, so 19 KB rows would still need the read.
 
 ## The parts of `Index`
 
-`rowStore` has the cache and the lookups, `tree.go` the sums and their undo history, and `scrubState` decides what a read of
-storage does to an entry. Those decisions used to increment the table's counters themselves, so only the simulation could test
-them. The parts still share one mutex: a row, its leaf and its undo record must change together, and a flush freezes all three.
+`Index` had 75 methods, and each could reach every field. It has 46 now, nearly all entry points that lock and delegate.
+
+| Part | Holds | Uses |
+|---|---|---|
+| `rowStore` | The cache and the lookups | The runs |
+| `treeStore` | Tables, roots and undo history | |
+| `scrubState` | Pure decisions about a read of storage | |
+| `rowWriter` | The change of a row together with its tree | `rowStore`, `treeStore` |
+| `pendingBatch` | The feed's deferred changes | `rowWriter` |
+| `catalogTracker` | Adding, dropping and redefining tables | `treeStore`, `pendingBatch` |
+| `visibilityTracker` | Applied transactions that no snapshot has shown | |
+| `checkpointLog`, `damageLog` | Retained checkpoints and damaged keys | Locks of their own |
+
+The others still share one mutex: a row, its leaf and its undo record must change together, and a flush freezes all three.
 
 ## Details omitted from the manual
 

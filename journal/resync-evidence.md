@@ -81,8 +81,24 @@ last ended mismatch of each row of the primary.
 
 - TOAST blocks read on the primary after a lost slot, 10,000 unchanged rows of 19 KB: 0 of 25,351.
 - The index simulation, with gaps added, passed 150 seeds of 3,000 steps; 4 seeds run in CI.
-- A replica's index survives a lost slot through the same pass. The slot itself is still lost when one replayed statement writes
-  more than `max_slot_wal_keep_size`, because that transaction pins `restart_lsn`.
+- A replica's index survives a lost slot through the same pass. [index-build-and-slot.md](index-build-and-slot.md)
+  says which statements can still cost that slot.
+
+## A rewrite during the resync
+
+The third `slot` schedule of the chaos test ran `VACUUM FULL` just after a lost slot. The table was indexed again, so the WAL became
+the evidence, but it was searched under the new file node. Three rows that the gap had written were reported as mismatches of the
+primary, and the resync waited for an operator. The index now keeps the last four file nodes of a table. A rewrite together with a
+lost index, or several rewrites within one gap, still end with the operator.
+
+## A row that is too large
+
+PostgreSQL raises the same errors for a row above 1 GiB as text and for a damaged length, so the scrub called a 540 MB `bytea`
+damage. After such an error the reader now measures the rows of that read with `pg_column_size(ROW(column))`, which fetches and
+decompresses any type. A readable row of 128 MiB or more explains the error. `octet_length` would trust the possibly damaged pointer.
+Messages show a key of integers or UUIDs; another key may be personal data, so they show the `ctid` and `check` prints the key.
+
+Migrating the value was rejected: `pgoutput` sends text unless the whole stream is binary, and every digest is defined on text.
 
 ## Two sizes
 
