@@ -41,7 +41,13 @@ func newBatch(previousPosition change.Position) *batch {
 	}
 }
 
-func (b *batch) hasCommitted() bool {
+// predecessor is what one batch knows of an earlier one. It keeps no rows in memory once the later batch is planned.
+type predecessor struct {
+	tables            map[*table]*tableChanges
+	probed, committed <-chan struct{}
+}
+
+func (b *predecessor) hasCommitted() bool {
 	select {
 	case <-b.committed:
 		return true
@@ -61,7 +67,7 @@ func (b *batch) requestRollback() {
 var errRollbackRequested = errors.New("an earlier batch requested a rollback")
 
 // writeBatch writes and commits current after earlierBatches, which were uncommitted when it started.
-func (p *Pipeline) writeBatch(current *batch, earlierBatches []*batch) (err error) {
+func (p *Pipeline) writeBatch(current *batch, earlierBatches []*predecessor) (err error) {
 	if current.session == nil {
 		if err := p.obtainSession(current, earlierBatches); err != nil {
 			return err
@@ -85,7 +91,7 @@ func (p *Pipeline) writeBatch(current *batch, earlierBatches []*batch) (err erro
 
 // obtainSession opens a session for current. At the server's connection limit it takes that of the previous batch
 // instead.
-func (p *Pipeline) obtainSession(current *batch, earlierBatches []*batch) (err error) {
+func (p *Pipeline) obtainSession(current *batch, earlierBatches []*predecessor) (err error) {
 	current.session, err = p.openSession()
 	if postgres.GetSQLState(err) == pgerrcode.TooManyConnections && len(earlierBatches) > 0 {
 		err = p.waitForCommits(earlierBatches, nil)
@@ -112,7 +118,7 @@ func isLockConflict(err error) bool {
 
 // writeConcurrently writes each row as soon as the earlier batches on which it depends have committed. After a nil
 // result current is the oldest batch.
-func (p *Pipeline) writeConcurrently(current *batch, earlierBatches []*batch) (total RowCounts, err error) {
+func (p *Pipeline) writeConcurrently(current *batch, earlierBatches []*predecessor) (total RowCounts, err error) {
 	planned, err := p.planBatch(current, earlierBatches)
 	for firstStage := 0; err == nil && firstStage < planned.stageCount; {
 		// The stages that are ready together share their statements.
@@ -120,23 +126,28 @@ func (p *Pipeline) writeConcurrently(current *batch, earlierBatches []*batch) (t
 		for lastStage < len(earlierBatches) && earlierBatches[lastStage].hasCommitted() {
 			lastStage++
 		}
-		statements := planned.buildStatements(firstStage, lastStage)
-		if err = p.waitForCommits(earlierBatches[:lastStage], current.rollbackRequested); err != nil {
-			break
+		chunks, stopBuilding := planned.startBuilding(firstStage, lastStage)
+		err = p.waitForCommits(earlierBatches[:lastStage], current.rollbackRequested)
+		for err == nil {
+			statements, isOpen := <-chunks
+			if !isOpen {
+				break
+			}
+			var counts RowCounts
+			counts, err = current.session.executeStatements(p.ctx, statements)
+			total.Add(counts)
 		}
-		var counts RowCounts
-		counts, err = current.session.executeStatements(p.ctx, statements)
-		total.Add(counts)
+		stopBuilding()
 		firstStage = lastStage + 1
 	}
 	return total, err
 }
 
 // planBatch begins the transaction of current.
-func (p *Pipeline) planBatch(current *batch, earlierBatches []*batch) (*plan, error) {
+func (p *Pipeline) planBatch(current *batch, earlierBatches []*predecessor) (*plan, error) {
 	earlierSets := make([]*changeSet, len(earlierBatches))
 	for index, earlier := range earlierBatches {
-		earlierSets[index] = &earlier.changes
+		earlierSets[index], earlier.tables = &changeSet{tables: earlier.tables}, nil
 	}
 	planned := newPlan(&current.changes, p.getInsertMode(), earlierSets)
 	err := current.session.executeSQL(p.ctx, beginConcurrentSQL)
@@ -164,7 +175,7 @@ func (p *Pipeline) planBatch(current *batch, earlierBatches []*batch) (*plan, er
 
 // rewriteBatch rolls back the transaction that met conflict, and writes current again once it is the oldest
 // batch. Later batches keep their speculative writes unless they may hold a lock that it needs.
-func (p *Pipeline) rewriteBatch(current *batch, earlierBatches []*batch, conflict error) (RowCounts, error) {
+func (p *Pipeline) rewriteBatch(current *batch, earlierBatches []*predecessor, conflict error) (RowCounts, error) {
 	if err := current.session.executeSQL(p.ctx, "ROLLBACK"); err != nil {
 		return RowCounts{}, err
 	}
@@ -186,7 +197,7 @@ func (p *Pipeline) rewriteBatch(current *batch, earlierBatches []*batch, conflic
 	return counts, err
 }
 
-func (p *Pipeline) waitForCommits(batches []*batch, rollbackRequested <-chan struct{}) error {
+func (p *Pipeline) waitForCommits(batches []*predecessor, rollbackRequested <-chan struct{}) error {
 	if len(batches) == 0 {
 		return nil
 	}

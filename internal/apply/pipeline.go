@@ -318,7 +318,10 @@ func (p *Pipeline) startBatchLocked() {
 		!p.isReady(p.open)) {
 		return
 	}
-	started, earlierBatches := p.open, slices.Clone(p.running)
+	started, earlierBatches := p.open, make([]*predecessor, len(p.running))
+	for index, earlier := range p.running {
+		earlierBatches[index] = &predecessor{tables: earlier.changes.tables, probed: earlier.probed, committed: earlier.committed}
+	}
 	p.open, p.running = nil, append(p.running, started)
 	if lastIndex := len(p.idleSessions) - 1; lastIndex >= 0 {
 		started.session, p.idleSessions = p.idleSessions[lastIndex], p.idleSessions[:lastIndex]

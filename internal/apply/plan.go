@@ -3,6 +3,7 @@ package apply
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 )
 
 // A plan divides the writes of a change set into stages. Stage n can run once the first n of the uncommitted earlier
@@ -25,7 +26,8 @@ type tablePlan struct {
 	*tableChanges
 	target *table
 	mode   insertMode
-	// earlier has an element for each earlier set, which is nil if that does not touch the table.
+	// earlier has an element for each earlier set, which is nil if that does not touch the table. plan.assignStages
+	// clears it.
 	earlier []*tableChanges
 	// keyStages holds the first stage that may write each key.
 	keyStages []int
@@ -92,20 +94,57 @@ func (s *session) planAlone(ctx context.Context, changes *changeSet, mode insert
 func (p *plan) assignStages() {
 	for _, part := range p.tables {
 		part.assignStages()
+		clear(part.earlier)
 	}
 }
 
 // buildStatements returns the statements of the stages from firstStage to lastStage, inclusive.
 func (p *plan) buildStatements(firstStage, lastStage int) (statements []*statement) {
 	for _, part := range p.tables {
-		group := &part.stages[firstStage]
-		for stage := firstStage + 1; stage <= lastStage; stage++ {
-			group.addGroup(&part.stages[stage])
+		statements = part.appendStatements(statements, firstStage, lastStage)
+	}
+	return statements
+}
+
+// Statements copy their rows, so startBuilding stays only maxBuiltChunks chunks of about chunkByteCount ahead.
+const (
+	chunkByteCount = 1 << 20
+	maxBuiltChunks = 3
+)
+
+// startBuilding delivers the result of buildStatements in chunks of whole tables, and then closes the channel.
+func (p *plan) startBuilding(firstStage, lastStage int) (_ <-chan []*statement, stop func()) {
+	chunks := make(chan []*statement, maxBuiltChunks)
+	var isStopped atomic.Bool
+	go func() {
+		defer close(chunks)
+		for parts := p.tables; len(parts) > 0 && !isStopped.Load(); {
+			var chunk []*statement
+			for byteCount := 0; len(parts) > 0 && byteCount < chunkByteCount; parts = parts[1:] {
+				previousCount := len(chunk)
+				chunk = parts[0].appendStatements(chunk, firstStage, lastStage)
+				for _, added := range chunk[previousCount:] {
+					byteCount += added.getInputSize()
+				}
+			}
+			chunks <- chunk
 		}
-		statements = part.target.appendGroupStatements(statements, group, part.mode)
-		for index := 0; lastStage == p.stageCount-1 && index < len(part.orderedGroups); index++ {
-			statements = part.target.appendGroupStatements(statements, &part.orderedGroups[index], part.mode)
+	}()
+	return chunks, func() {
+		isStopped.Store(true)
+		for range chunks { //nolint:revive // The builder ends once it can send.
 		}
+	}
+}
+
+func (p *tablePlan) appendStatements(statements []*statement, firstStage, lastStage int) []*statement {
+	group := &p.stages[firstStage]
+	for stage := firstStage + 1; stage <= lastStage; stage++ {
+		group.addGroup(&p.stages[stage])
+	}
+	statements = p.target.appendGroupStatements(statements, group, p.mode)
+	for index := 0; lastStage == len(p.stages)-1 && index < len(p.orderedGroups); index++ {
+		statements = p.target.appendGroupStatements(statements, &p.orderedGroups[index], p.mode)
 	}
 	return statements
 }

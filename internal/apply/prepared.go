@@ -106,9 +106,7 @@ func (p *requestPipeline) sendWindow(statements []*statement) (window []request,
 		}
 		sent := p.sendStatement(next)
 		window, rowCount = append(window, sent), rowCount+max(1, sent.singleRowCount)
-		for _, parameter := range next.parameters {
-			byteCount += len(parameter)
-		}
+		byteCount += next.getInputSize()
 	}
 	return window, p.pipeline.Sync()
 }

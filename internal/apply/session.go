@@ -77,6 +77,14 @@ type statement struct {
 	readResult func(firstRowIndex int, result []byte)
 }
 
+func (s *statement) getInputSize() int {
+	byteCount := len(s.copyData)
+	for _, parameter := range s.parameters {
+		byteCount += len(parameter)
+	}
+	return byteCount
+}
+
 func (s *statement) countRows(affectedCount int64) RowCounts {
 	switch {
 	case s.isQuarantine:

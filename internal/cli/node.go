@@ -12,10 +12,11 @@ import (
 
 	"lagproof.dev/lagproof/internal/config"
 	"lagproof.dev/lagproof/internal/node"
+	"lagproof.dev/lagproof/internal/platform/process"
 )
 
 // The live heap is small and short-lived allocations dominate, so collecting less often saves CPU;
-// the soft limit keeps the process under 1 GiB. GOGC and GOMEMLIMIT override both.
+// the soft limit keeps the process near 1 GiB at most. GOGC and GOMEMLIMIT override both.
 const (
 	garbageCollectionPercent = 300
 	softMemoryLimit          = 640 << 20
@@ -63,7 +64,7 @@ func runNode(command *cobra.Command, configuration *config.Config, name string, 
 	syscall.Umask(0o077)
 	if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetGCPercent(garbageCollectionPercent)
-		debug.SetMemoryLimit(softMemoryLimit)
+		process.SetSoftMemoryLimit(softMemoryLimit)
 	}
 	slog.SetDefault(slog.New(slog.NewJSONHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: logLevel})))
 	return node.Run(command.Context(), configuration, configuredNode, slog.Default())
