@@ -97,6 +97,9 @@ type Pool[K comparable, C Connection] struct {
 	isClosed bool
 	// drained is closed when activeCount reaches 0. It is nil while nobody waits for that.
 	drained chan struct{}
+	// pacer is nil except shortly after a pause.
+	pacer            *pacer
+	inheritedBacklog backlog
 }
 
 // New returns a paused pool of size permits.
@@ -108,7 +111,7 @@ func New[K comparable, C Connection](size int) *Pool[K, C] {
 func (p *Pool[K, C]) TryAcquire(key K) (connection C, ok bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.isPaused || p.activeCount >= p.size {
+	if p.isPaused || p.activeCount >= p.size || len(p.queues) > 0 || !p.isGrantDueLocked() {
 		return connection, false
 	}
 	return p.takePermitLocked(key), true
@@ -218,6 +221,9 @@ func (p *Pool[K, C]) CloseUnused() {
 func (p *Pool[K, C]) SetPaused(isPaused bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	if p.isPaused && !isPaused {
+		p.startPacingLocked()
+	}
 	p.isPaused = isPaused || p.isClosed
 	p.dispatchLocked()
 }
@@ -262,7 +268,7 @@ func (p *Pool[K, C]) GetStatistics() Statistics {
 }
 
 func (p *Pool[K, C]) dispatchLocked() {
-	for !p.isPaused && p.activeCount < p.size && len(p.queues) > 0 {
+	for !p.isPaused && p.activeCount < p.size && len(p.queues) > 0 && p.isGrantDueLocked() {
 		key := p.chooseKeyLocked()
 		queue := p.queues[key]
 		p.setQueueLocked(key, queue[1:])
