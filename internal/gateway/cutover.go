@@ -88,7 +88,9 @@ func (s *shard) switchRoute(state topology.State) error {
 		return fmt.Errorf("primary site %q is not in this node's configuration", state.PrimarySite)
 	}
 	s.routing.Update(func(routing *routingState) {
-		s.primary.route.Store(s.prepareRouteLocked(routing, state.PrimarySite, state.Epoch))
+		next := s.prepareRouteLocked(routing, state.PrimarySite, state.Epoch)
+		next.transactions.InheritBacklog(previous.transactions)
+		s.primary.route.Store(next)
 		routing.preparedRoute = nil
 		// The held transactions may not have entered the new route's queue by the time of the release.
 		routing.queuedCount = previous.transactions.GetStatistics().WaitingCount

@@ -97,9 +97,9 @@ type Pool[K comparable, C Connection] struct {
 	isClosed bool
 	// drained is closed when activeCount reaches 0. It is nil while nobody waits for that.
 	drained chan struct{}
-	// pacer is nil except shortly after a pause.
-	pacer            *pacer
-	inheritedBacklog backlog
+	// backlog is set during a pause, and slowStart shortly after it.
+	backlog   backlog
+	slowStart *slowStart
 }
 
 // New returns a paused pool of size permits.
@@ -111,7 +111,7 @@ func New[K comparable, C Connection](size int) *Pool[K, C] {
 func (p *Pool[K, C]) TryAcquire(key K) (connection C, ok bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.isPaused || p.activeCount >= p.size || len(p.queues) > 0 || !p.isGrantDueLocked() {
+	if p.isPaused || p.activeCount >= p.size || len(p.queues) > 0 || !p.isBelowSlowStartLimitLocked() {
 		return connection, false
 	}
 	return p.takePermitLocked(key), true
@@ -165,7 +165,7 @@ func (p *Pool[K, C]) ExpireRequests(deadline time.Time, err error) {
 func (p *Pool[K, C]) Release(key K, connection C) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.activeCount--
+	p.returnPermitLocked()
 	p.addIdleLocked(key, connection)
 	p.dispatchLocked()
 }
@@ -174,7 +174,7 @@ func (p *Pool[K, C]) Release(key K, connection C) {
 func (p *Pool[K, C]) ReleasePermit() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.activeCount--
+	p.returnPermitLocked()
 	p.dispatchLocked()
 }
 
@@ -222,7 +222,9 @@ func (p *Pool[K, C]) SetPaused(isPaused bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.isPaused && !isPaused {
-		p.startPacingLocked()
+		p.beginSlowStartLocked()
+	} else if !p.isPaused && isPaused {
+		p.backlog.activeCount = p.activeCount
 	}
 	p.isPaused = isPaused || p.isClosed
 	p.dispatchLocked()
@@ -268,7 +270,7 @@ func (p *Pool[K, C]) GetStatistics() Statistics {
 }
 
 func (p *Pool[K, C]) dispatchLocked() {
-	for !p.isPaused && p.activeCount < p.size && len(p.queues) > 0 && p.isGrantDueLocked() {
+	for !p.isPaused && p.activeCount < p.size && len(p.queues) > 0 && p.isBelowSlowStartLimitLocked() {
 		key := p.chooseKeyLocked()
 		queue := p.queues[key]
 		p.setQueueLocked(key, queue[1:])
