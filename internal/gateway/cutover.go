@@ -101,7 +101,12 @@ func (s *shard) switchRoute(state topology.State) error {
 			connection.Close()
 		}
 	})
-	previous.close()
+	if slices.Contains(state.LostSites, previous.site) {
+		// A lost server sends no reset, so its open statements would wait for the timeout of TCP.
+		previous.discard()
+	} else {
+		previous.close()
+	}
 	for _, client := range s.primary.listSessions() {
 		client.endIfUnmovable()
 	}

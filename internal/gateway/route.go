@@ -153,7 +153,7 @@ func (r *route) close() {
 	}
 }
 
-// discard closes a route that never became current.
+// discard closes a route and its connections, also those with an open transaction.
 func (r *route) discard() {
 	r.close()
 	for _, connection := range r.listServers() {
