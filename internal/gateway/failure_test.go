@@ -103,21 +103,15 @@ func checkGatewayLeavesAnUnresponsivePrimaryForThePromotedStandby(t *testing.T, 
 	require.NoError(t, <-idle.startSQL("INSERT INTO item VALUES (1)"))
 }
 
-func TestPromotionEndsTheStatementsOfASilentLostSite(t *testing.T) {
-	forEachMode(t, 4, func(t *testing.T, mode func(*config.Gateway)) {
-		t.Parallel()
-		source, target := pgtest.Start(t), pgtest.Start(t)
-		f := startGateway(t, source, source.DSN(), target.DSN(), mode)
-		blocked := f.connectClient()
-		source.Pause()
-		defer source.Resume()
-		result := startSQL(blocked, "SELECT 1")
-		f.waitForActiveCount(1)
+func TestPromotionEndsTheUnansweredStatementsOfTheLostSite(t *testing.T) {
+	runInBothModes(t, 4, func(t *testing.T, f *fixture) {
+		result := startSQL(f.connectClient(), "SELECT pg_sleep(3600)")
+		f.waitForWaitEvent("PgSleep")
 		f.UpdateTopology(func(state *topology.State) {
 			state.PrimarySite, state.Epoch, state.LostSites = targetSite, state.Epoch+1, []string{sourceSite}
 		})
 		requireSQLState(t, pgerrcode.ConnectionFailure, <-result)
-		requireServer(t, target, f.connectClient())
+		executeSQL(t, f.connectClient(), "SELECT 1")
 	})
 }
 
