@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/internal/platform/host"
 )
@@ -13,15 +14,30 @@ const (
 	restartPointInterval = 2 * time.Second
 	// restartPointDistance is the WAL, in bytes, that the reader must confirm between two restart points.
 	restartPointDistance = 32 << 20
+	// restartPointDDLCount is the number of DDL statements that justify one too. The slot keeps the dead catalog rows
+	// since the last point, and they slow down each further statement.
+	restartPointDDLCount = 50
 )
 
 // logRestartPoints shortens the WAL that a new connection must decode again, until ctx ends. A slot's restart_lsn
 // advances only to a record of the running transactions, which the server by itself logs every 15 s.
 func (s *Stream) logRestartPoints(ctx context.Context) {
 	for lastLSN := uint64(s.options.After.CommitLSN); host.Sleep(ctx, s.restartPointInterval) == nil; {
-		if confirmedLSN := s.confirmedLSN.Load(); confirmedLSN >= lastLSN+s.restartPointDistance {
+		confirmedLSN := s.confirmedLSN.Load()
+		if confirmedLSN >= lastLSN+s.restartPointDistance || s.ddlCount.Load() >= restartPointDDLCount {
 			lastLSN = confirmedLSN
+			s.ddlCount.Store(0)
 			_ = s.LogRunningTransactions(ctx) // A failure only makes the next connection slower.
+		}
+	}
+}
+
+func (s *Stream) countDDL(batch []*change.Transaction) {
+	for _, fragment := range batch {
+		for index := range fragment.Changes {
+			if marker := fragment.Changes[index].Marker; marker != nil && marker.Kind == change.MarkerDDL {
+				s.ddlCount.Add(1)
+			}
 		}
 	}
 }

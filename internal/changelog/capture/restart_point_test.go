@@ -22,10 +22,13 @@ import (
 
 func TestRestartLocationFollowsTheConfirmedOne(t *testing.T) {
 	t.Parallel()
-	for _, version := range []int{15, 18} {
-		t.Run(fmt.Sprint(version), func(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		version, ddlCount int
+		distance          uint64
+	}{"15": {15, 0, 1}, "18": {18, 0, 1}, "DDL": {15, restartPointDDLCount, math.MaxInt64}} {
+		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			source := startSource(t, pgtest.WithVersion(version), pgtest.WithSetting("bgwriter_delay", "10s"))
+			source := startSource(t, pgtest.WithVersion(testCase.version), pgtest.WithSetting("bgwriter_delay", "10s"))
 			// The background writer logs the server's own records.
 			writerPID := pgtest.QueryValue[int](t, source.DSN(),
 				"SELECT pid FROM pg_stat_activity WHERE backend_type = 'background writer'")
@@ -33,7 +36,7 @@ func TestRestartLocationFollowsTheConfirmedOne(t *testing.T) {
 			defer func() { _ = syscall.Kill(writerPID, syscall.SIGCONT) }()
 			reader := source.startReader(t, source.start, func(stream *Stream) {
 				stream.options.IsReplica, stream.minHandoverLag = true, time.Hour
-				stream.restartPointInterval, stream.restartPointDistance = 20*time.Millisecond, 1
+				stream.restartPointInterval, stream.restartPointDistance = 20*time.Millisecond, testCase.distance
 			})
 			_, barrier := reader.readToBarrier(t)
 			isPastFirstBarrier := fmt.Sprintf(
@@ -41,6 +44,8 @@ func TestRestartLocationFollowsTheConfirmedOne(t *testing.T) {
 				testSlot,
 			)
 			for !pgtest.QueryValue[bool](t, source.DSN(), isPastFirstBarrier) {
+				pgtest.Exec(t, source.DSN(),
+					"SELECT lagproof.emit_marker(gen_random_uuid()::text, 'ddl', '') FROM generate_series(1, $1::int)", testCase.ddlCount)
 				_, barrier = reader.readToBarrier(t)
 				reader.Confirm(GetCursor(barrier))
 				time.Sleep(testTimeout / 200) // Each barrier leaves a connection open.

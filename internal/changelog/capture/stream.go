@@ -53,6 +53,8 @@ type Options struct {
 type Stream struct {
 	options      Options
 	confirmedLSN atomic.Uint64
+	// ddlCount is the number of DDL markers since the last restart point.
+	ddlCount atomic.Int64
 	// confirmations signals a change of confirmedLSN that should not wait for the next periodic status update.
 	confirmations chan struct{}
 	// batches lets the walsender continue while the handler works through a large transaction.
@@ -106,6 +108,7 @@ func (s *Stream) Run(ctx context.Context, handler Handler) error {
 		if ctx.Err() != nil {
 			continue
 		}
+		s.countDDL(batch)
 		if handlerError = handler(batch); handlerError != nil {
 			cancel()
 		}
