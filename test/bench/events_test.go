@@ -199,6 +199,7 @@ func (f *fixture) alterBehindLongQuery() float64 {
 func (f *fixture) buildLargeIndex() float64 {
 	f.waitUntilSlotIsCurrent(eventReplicaSite)
 	f.limitWAL(eventReplicaSite, "64MB")
+	time.Sleep(6 * time.Second) // The agent notices a changed limit within 5 s.
 	pgtest.Exec(f.b, f.sourceDSN, "CREATE INDEX ON account (payload, reverse(payload))")
 	seconds := f.measureMatch()
 	log := f.ReadLog(eventReplicaSite + "-0")
