@@ -103,6 +103,9 @@ func (p *pass) waitForLedger(ctx context.Context) error {
 func (p *pass) scanRows(ctx context.Context) error {
 	var lastRow ledger.DivergedRow
 	var schemaMismatchTable change.TableName
+	if p.site != p.policy.primarySite && p.verifier.GetLedger().GetCounts().Differences[p.site] == 0 {
+		return nil
+	}
 	if p.peer.Site != p.site && p.verifier.GetReplicaStates()[p.peer.Site].IsInResync {
 		start, err := p.readResyncStart(ctx, p.peer, 0)
 		if err != nil {

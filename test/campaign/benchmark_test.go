@@ -22,6 +22,7 @@ import (
 var (
 	shipmentCount = flag.Int("rows", 10_000_000, "rows in the table that the benchmark corrupts")
 	loadRate      = flag.Float64("rate", 500, "transactions per second during the benchmark")
+	sharesSource  = flag.Bool("shared-source", false, "run the source's agent on the processors of its database")
 	sampleCount   = flag.Int("samples", 100, "single corruptions whose detection the benchmark times")
 )
 
@@ -40,7 +41,7 @@ func startMatchingCluster(b *testing.B) *harness.Cluster {
 	cluster := harness.Start(b, harness.Options{
 		InitSQL: schema, Variables: []string{fmt.Sprint("shipments=", *shipmentCount)}, Settings: []string{"repair.mode=manual"},
 	})
-	cluster.SeparateMachines(false)
+	cluster.SeparateMachines(*sharesSource)
 	cluster.MustRun("start")
 	cluster.MustRun("verify", "--timeout", "30m")
 	return cluster
