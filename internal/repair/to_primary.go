@@ -101,7 +101,7 @@ func (p *pass) fetchRows(ctx context.Context, part *tableBatch) (change.Position
 	marker := control.NewMarker(change.MarkerCheckpoint, nil)
 	keys, err := compressed.Marshal(batch{part})
 	if err == nil {
-		err = p.stageOnPeer(ctx, marker.Token, nil)
+		err = p.stageOnPeer(ctx, marker.Token, nil, p.getClaimTimeout())
 	}
 	if err != nil {
 		return 0, err

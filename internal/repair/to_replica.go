@@ -37,10 +37,10 @@ func (p *pass) readFromPrimary(ctx context.Context, started *transfer, parts bat
 
 // writeToReplica runs beside other transfers of the pass. Rows that are not read under locks travel before the
 // marker, so that the applier does not wait for them.
-func (p *pass) writeToReplica(ctx context.Context, started *transfer) error {
+func (p *pass) writeToReplica(ctx context.Context, started *transfer, claimTimeout time.Duration) error {
 	parts, stageTime := started.parts, time.Now()
 	marker := control.NewMarker(change.MarkerCheckpoint, nil)
-	if err := p.stageOnPeer(ctx, marker.Token, parts); err != nil {
+	if err := p.stageOnPeer(ctx, marker.Token, parts, claimTimeout); err != nil {
 		return err
 	}
 	started.cost.preparationDuration += time.Since(stageTime)
@@ -75,13 +75,13 @@ func (p *pass) writeToReplica(ctx context.Context, started *transfer) error {
 	return nil
 }
 
-func (p *pass) stageOnPeer(ctx context.Context, token string, parts batch) error {
+func (p *pass) stageOnPeer(ctx context.Context, token string, parts batch, claimTimeout time.Duration) error {
 	encoded, err := compressed.Marshal(parts)
 	if err != nil {
 		return err
 	}
 	p.byteCounter.WithLabelValues(p.site).Add(float64(len(encoded)))
-	request := batchRequest{Token: token, Batch: encoded, ClaimTimeout: p.getClaimTimeout()}
+	request := batchRequest{Token: token, Batch: encoded, ClaimTimeout: claimTimeout}
 	response, err := stageEndpoint.Call(ctx, p.env.Client, p.peer, request)
 	if err == nil {
 		p.targets[p.site].stagesOneBatch.Store(response.MaxStagedCount < maxTransfers)

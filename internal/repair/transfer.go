@@ -118,7 +118,6 @@ func (p *pass) startTransfers(ctx context.Context, rows []ledger.DivergedRow, mo
 		}
 		itemCount := started.parts.countItems()
 		started.rows, rows = rows[:itemCount], rows[itemCount:]
-		p.pacer.recordRead(started.parts)
 		remainingCount := 0
 		// The next batch must know that the indexes have been rebuilt.
 		if p.isPipelined() && !slices.ContainsFunc(parts, func(part *tableBatch) bool { return part.NeedsReindex }) {
@@ -142,15 +141,23 @@ func (p *pass) startTransfer(ctx context.Context, parts batch, mode lockMode) (_
 	p.queue.inFlight = append(p.queue.inFlight, started)
 	if p.site == p.policy.primarySite {
 		defer close(started.done)
-		return started, p.repairPrimary(ctx, started, parts)
+		err := p.repairPrimary(ctx, started, parts)
+		p.pacer.recordRead(started.parts)
+		return started, err
 	}
 	if err := p.readFromPrimary(ctx, started, parts); err != nil {
 		close(started.done)
 		return nil, err
 	}
+	p.pacer.recordRead(started.parts)
+	// No reader waits for the applier of a resync, and an expired claim would end the pass.
+	claimTimeout := p.getClaimTimeout()
+	if p.pacer.isResync {
+		claimTimeout = maxClaimTimeout
+	}
 	go func() {
 		defer close(started.done)
-		started.err = p.writeToReplica(ctx, started)
+		started.err = p.writeToReplica(ctx, started, claimTimeout)
 	}()
 	return started, nil
 }
