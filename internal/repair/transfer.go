@@ -153,7 +153,7 @@ func (p *pass) startTransfer(ctx context.Context, parts batch, mode lockMode) (_
 	// No reader waits for the applier of a resync, and an expired claim would end the pass.
 	claimTimeout := p.getClaimTimeout()
 	if p.pacer.isResync {
-		claimTimeout = maxClaimTimeout
+		claimTimeout = max(claimTimeout, minResyncClaimTimeout)
 	}
 	go func() {
 		defer close(started.done)
