@@ -1,6 +1,7 @@
 package gatewaybench
 
 import (
+	"cmp"
 	"context"
 	"flag"
 	"fmt"
@@ -39,7 +40,7 @@ func BenchmarkCutover(b *testing.B) {
 			ctx, stop := context.WithCancel(b.Context())
 			defer stop()
 			var sessions errgroup.Group
-			stalls := make([]time.Duration, len(connections))
+			stalls := make([]stall, len(connections))
 			for index, connection := range connections {
 				sessions.Go(func() (err error) {
 					stalls[index], err = runSession(ctx, connection, index)
@@ -54,7 +55,11 @@ func BenchmarkCutover(b *testing.B) {
 			stop()
 			require.NoError(b, sessions.Wait())
 			b.ReportMetric(0, "ns/op")
-			b.ReportMetric(float64(slices.Max(stalls).Milliseconds()), "stall-max-ms")
+			slices.SortFunc(stalls, func(left, right stall) int { return cmp.Compare(left.duration, right.duration) })
+			longest := stalls[len(stalls)-1]
+			b.ReportMetric(float64(stalls[len(stalls)/2].duration.Milliseconds()), "stall-median-ms")
+			b.ReportMetric(float64(longest.duration.Milliseconds()), "stall-max-ms")
+			b.ReportMetric(longest.startTime.Sub(startTime).Seconds(), "stall-max-start-s")
 		})
 	}
 }
@@ -81,8 +86,13 @@ func connectSessions(b *testing.B, cluster *harness.Cluster) []*pgx.Conn {
 	return connections
 }
 
-// runSession returns its longest latency.
-func runSession(ctx context.Context, connection *pgx.Conn, terminal int) (stall time.Duration, err error) {
+// stall is the slowest transaction of a session.
+type stall struct {
+	startTime time.Time
+	duration  time.Duration
+}
+
+func runSession(ctx context.Context, connection *pgx.Conn, terminal int) (longest stall, err error) {
 	const sql = "UPDATE account SET balance = 3 * id WHERE id = $1 + 1 RETURNING current_setting('app.terminal')::int"
 	interval := transactionInterval
 	if *rate > 0 {
@@ -91,11 +101,13 @@ func runSession(ctx context.Context, connection *pgx.Conn, terminal int) (stall 
 	for host.Sleep(ctx, rand.N(2*interval)) == nil {
 		var actual int
 		startTime := time.Now()
-		if err := connection.QueryRow(context.WithoutCancel(ctx), sql, terminal).Scan(&actual); err != nil ||
-			actual != terminal {
-			return stall, fmt.Errorf("terminal %d read %d: %w", terminal, actual, err)
+		err := connection.QueryRow(context.WithoutCancel(ctx), sql, terminal).Scan(&actual)
+		if err != nil || actual != terminal {
+			return longest, fmt.Errorf("terminal %d read %d: %w", terminal, actual, err)
 		}
-		stall = max(stall, time.Since(startTime))
+		if duration := time.Since(startTime); duration > longest.duration {
+			longest = stall{startTime, duration}
+		}
 	}
-	return stall, nil
+	return longest, nil
 }
