@@ -2,6 +2,8 @@ package cutover
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -45,7 +47,8 @@ func (g *gatewayGroup) listSkippedNames() (names []string) {
 }
 
 // prepareConnections adds the skipped gateways that answer within probeTimeout. It fails if one answers
-// with an error, as when it cannot log in to the target. One that does not answer is left to the hold.
+// with an error, as when it cannot log in to the target, or is still working when ctx ends. One that does not answer
+// is left to the hold.
 func (g *gatewayGroup) prepareConnections(ctx context.Context, probeTimeout time.Duration) error {
 	request := gateway.PrepareRequest{
 		Attempt: g.state.Cutover.Attempt, TargetSite: g.state.Cutover.TargetSite, MaxPause: g.state.Cutover.MaxPause,
@@ -55,6 +58,10 @@ func (g *gatewayGroup) prepareConnections(ctx context.Context, probeTimeout time
 		switch code := rpc.GetCode(result.Err); {
 		case code != "" && code != rpc.CodeUnavailable:
 			return result.Err
+		case result.Err != nil && ctx.Err() != nil && !errors.Is(result.Err, rpc.ErrIdleTimeout):
+			// Each remaining client would wait for a login after the pause.
+			return fmt.Errorf("gateway %s is still opening its clients' connections to site %s, "+
+				"and keeps them for the next attempt", result.Node.Name, request.TargetSite)
 		case result.Node.Site == g.state.PrimarySite:
 			g.localNodes = append(g.localNodes, result.Node)
 		default:

@@ -183,6 +183,12 @@ func (s *session) hasSuccessor(target *route) bool {
 	return s.successor != nil && s.successor.server.route == target && !s.successor.server.isClosed.Load()
 }
 
+func (s *session) hasCompleteSuccessor(target *route) bool {
+	s.moveMutex.Lock()
+	defer s.moveMutex.Unlock()
+	return s.hasSuccessor(target) && s.successor.isComplete
+}
+
 // isSuccessorCurrent reports whether the session has begun no transaction since the last replay.
 func (s *session) isSuccessorCurrent(target *route) bool {
 	return s.hasSuccessor(target) && s.successor.state.transactionCount == s.getTransactionCount()

@@ -43,7 +43,10 @@ func (s *Service) handlePrepare(ctx context.Context, request PrepareRequest) (rp
 			target, routing.preparedAt =
 				served.prepareRouteLocked(routing, request.TargetSite, state.Epoch+1), time.Now()
 		})
-		tasks.Go(func() error { return target.describeRefusal(served.primary.prepareTarget(ctx, target)) })
+		tasks.Go(func() error {
+			defer served.routing.Update(func(routing *routingState) { routing.preparedAt = time.Now() })
+			return target.describeRefusal(served.primary.prepareTarget(ctx, target))
+		})
 	}
 	if err := tasks.Wait(); err != nil || s.isPooled() {
 		return rpc.Empty{}, err
@@ -119,6 +122,10 @@ func (e *endpoint) prepareTarget(ctx context.Context, target *route) error {
 		return err
 	}
 	return e.forEachSession(ctx, func(waitContext context.Context, client *session) error {
+		// An attempt that follows a timeout must spend its time on the remaining sessions.
+		if client.hasCompleteSuccessor(target) {
+			return nil
+		}
 		return client.prepareSuccessor(waitContext, target, true)
 	})
 }
