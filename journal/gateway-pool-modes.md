@@ -70,6 +70,9 @@ Thousands of transactions per CPU-second:
 The event loop still wins, so it stays. Session mode reaches about 0.9 of PgBouncer, and transaction mode 0.85 on one core and 0.64 on all. **The goal of 1x is missed.**
 PgBouncer runs no reset in transaction mode. The previous gateway had 0.89 and 0.73 on an idle machine, and was not measured again. A session's two sockets share a loop; that was not measured by itself.
 
+A later profile of session mode on one core (18,500 against PgBouncer's 20,900, medians of three) had 75% of the time in `sendto`, 43% in waking
+the receiver alone, and 13% in user space, where no function exceeded 1%. Only removing all of the user-space time would reach 1x, so nothing was changed.
+
 The first rewrite dropped the suspension of a queued handler, as a simplification, and started a worker for each wait. Transaction mode then had 6.4 to 6.6 on 32 cores and
 lost to the goroutines (9.5 to 10.8). The suspension is back.
 
@@ -82,8 +85,18 @@ One cutover each, on the same loaded machine, without a client error:
 | 2,000, all channel checks in the hold | 1,000 | 10.5 s | 359 ms | 580 ms | 624 ms |
 | 4,000, channels also checked every 100 ms before the hold (kept) | 1,000 | 14.4 s | 61 ms | 273 ms | 934 ms |
 
-The preparation takes so long that nearly every session has run since its read, which the first version of the hold had not expected. 9,000 sessions were not run.
-At this speed their preparation would exceed the driver's 30 s; the next attempt keeps the connections that are open.
+The preparation takes so long that nearly every session has run since its read, which the first version of the hold had not expected.
+
+We assumed that a preparation above the driver's 30 s would abort the attempt. The first run with 9,000 sessions showed otherwise: the driver took
+the timeout for an unreachable gateway and committed. Goroutine dumps had 2,000 sessions of one gateway waiting for a login after the pause.
+The attempt now aborts, and the next one skips the sessions that have their connection. One shard, 2,000 transactions/s, load average 80 to 100:
+
+| Driver | Command | Gateway's pause | Longest latency |
+|---|---|---|---|
+| Commits after the timeout (two runs) | 38 s, 40 s | 1.1 s, 1.6 s | 41 s, 67 s |
+| Retries (kept; one run) | 60 s | 865 ms | 2.8 s |
+
+The longest latency now begins around the release. Its cause was not profiled; every session that ran since its read replays its state then.
 
 ## Details omitted from the manual
 
