@@ -31,6 +31,10 @@ with the replay:
 
 The first version also dropped a failed build only after the replay, which would have attached the invalid index of a partition.
 
+It also named a build after its statement. A transaction that created a partition's index and then the parent's therefore built
+the first twice, and the replay failed with 42P07. The name now derives from the transaction and the index, and the replay drops a
+build whose index an earlier statement has created by itself.
+
 ## The slot
 
 The reader confirms only commits, and `restart_lsn` moves only to a record of the running transactions. The hasher therefore

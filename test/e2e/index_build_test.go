@@ -84,6 +84,22 @@ func TestReplicaSlotAdvancesDuringALargeIndexBuild(t *testing.T) {
 	require.NotContains(t, cluster.ReadLog("cloud-b-0"), "deleting the digest index")
 	require.NotContains(t, cluster.ReadLog("cloud-b-0"), "indexing altered tables again")
 
+	// The last statement attaches the indexes of the earlier ones, of which the first is too small to be described.
+	pgtest.Exec(t, cluster.GetGatewayDSN(0), `
+		CREATE TABLE note (id integer PRIMARY KEY) PARTITION BY RANGE (id);
+		CREATE TABLE note_small PARTITION OF note FOR VALUES FROM (1) TO (10);
+		CREATE TABLE note_large PARTITION OF note FOR VALUES FROM (10) TO (45000);
+		CREATE TABLE note_rest PARTITION OF note DEFAULT;
+		INSERT INTO note TABLE item`)
+	pgtest.Exec(t, cluster.GetGatewayDSN(0), `
+		CREATE INDEX ON note_small (widen(id));
+		CREATE INDEX ON note_large (widen(id));
+		CREATE INDEX ON note (widen(id))`)
+	pgtest.Exec(t, cluster.GetGatewayDSN(0), `
+		CREATE INDEX ON note_small (widen(id) DESC);
+		CREATE INDEX ON note (widen(id) DESC)`)
+	requireEqualIndexes()
+
 	// The replay builds an index whose concurrent build fails, and one that depends on its author's search_path.
 	pgtest.Exec(t, cluster.GetGatewayDSN(0), "CREATE INDEX ON event (widen_exclusively(id))")
 	pgtest.Exec(t, cluster.GetGatewayDSN(0), "CREATE INDEX ON item (widen_in_path(id))")

@@ -13,12 +13,14 @@ import (
 // listIndexBuildsSQL returns no statement unless the builds would write a quarter of the WAL that a slot may retain.
 const listIndexBuildsSQL = `
 	SELECT statement FROM (
-		SELECT statement, sum(size_bytes) OVER () AS total_bytes
+		SELECT *, sum(size_bytes) OVER () AS total_bytes
 		FROM jsonb_to_recordset(nullif($1::text::jsonb -> 'index_builds', 'null'))
-			AS builds (schema_name text, index_name name, statement text, size_bytes bigint)
+			AS builds (schema_name text, index_name name, temporary_name name, statement text, size_bytes bigint)
 		WHERE to_regclass(format('%s.%I', schema_name, index_name)) IS NULL
 	) AS missing, pg_size_bytes(current_setting('max_slot_wal_keep_size')) AS limit_bytes
 	WHERE limit_bytes >= 0 AND total_bytes > limit_bytes / 4
+	  AND NOT EXISTS (
+		SELECT FROM pg_index WHERE indexrelid = to_regclass(format('%s.%I', schema_name, temporary_name)) AND indisvalid)
 	  AND NOT EXISTS (SELECT FROM lagproof.ddl_history WHERE token = ($1::text::jsonb ->> 'token')::uuid)`
 
 const listTemporaryIndexesSQL = `

@@ -150,7 +150,7 @@ DECLARE
         'final_statement', (SELECT lagproof.build_role_clause_statement() WHERE without_role_clauses IS NOT NULL),
         'named_objects', (SELECT lagproof.describe_named_objects() WHERE command_tag IN ('CREATE TABLE', 'ALTER TABLE', 'CREATE INDEX')
             AND statement ~* '\m(INDEX|UNIQUE|PRIMARY|EXCLUDE|CHECK|REFERENCES|PARTITION|LIKE)\M'),
-        'index_builds', (SELECT lagproof.describe_index_builds(token) WHERE command_tag = 'CREATE INDEX'),
+        'index_builds', (SELECT lagproof.describe_index_builds() WHERE command_tag = 'CREATE INDEX'),
         'attached_indexes', (SELECT lagproof.describe_attached_indexes() WHERE command_tag = 'ALTER INDEX' AND statement ~* '\mATTACH\M'),
         'role_names', ARRAY(
             SELECT role_name FROM (SELECT author UNION SELECT lagproof.list_mentioned_roles(statement)) AS named (role_name) WHERE role_name !~ '^pg_'),

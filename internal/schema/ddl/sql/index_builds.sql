@@ -24,7 +24,8 @@ RETURNS boolean LANGUAGE sql STABLE AS $function$
 $function$;
 
 -- Describes the indexes that the current CREATE INDEX command has built, unless they are small.
-CREATE OR REPLACE FUNCTION lagproof.describe_index_builds(token uuid)
+-- An index has the same temporary_name in each command of a transaction, so that a replica builds it once.
+CREATE OR REPLACE FUNCTION lagproof.describe_index_builds()
 RETURNS jsonb LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET quote_all_identifiers = off
 SET datestyle = 'ISO, YMD' SET intervalstyle = postgres SET extra_float_digits = 3 AS $function$
 BEGIN
@@ -37,8 +38,8 @@ BEGIN
             unnest(ARRAY(SELECT objid UNION SELECT relid FROM pg_partition_tree(objid))) AS index_oid
             JOIN pg_class ON oid = index_oid JOIN pg_index ON indexrelid = index_oid,
             concat('CREATE ', CASE WHEN indisunique THEN 'UNIQUE ' END, 'INDEX ') AS prefix,
-            concat('lagproof_build_', left(encode(sha256(uuid_send(token) || oidsend(index_oid)), 'hex'), 32))
-                AS temporary_name
+            sha256(xid8send(pg_current_xact_id()) || oidsend(index_oid)) AS name_hash,
+            concat('lagproof_build_', left(encode(name_hash, 'hex'), 32)) AS temporary_name
         WHERE relkind = 'i' AND relpersistence = 'p' AND NOT lagproof.needs_author_session(index_oid)
     ) AS build HAVING sum(size_bytes) > 1024 * 1024;
 END $function$;
@@ -55,6 +56,11 @@ BEGIN
             AS builds (schema_name text, index_name name, temporary_name name, is_partition boolean)
         JOIN pg_index ON indexrelid = to_regclass(schema_name || '.' || temporary_name) AND indisvalid
     LOOP
+        -- An earlier statement of the transaction has created the index that this one attaches.
+        IF to_regclass(format('%s.%I', build.schema_name, build.index_name)) IS NOT NULL THEN
+            EXECUTE format('DROP INDEX %s', build.indexrelid::regclass);
+            CONTINUE;
+        END IF;
         -- reconcile_altered_tables finds the table by the lock that CREATE INDEX takes.
         IF (SELECT relkind = 'r' FROM pg_class WHERE oid = build.indrelid) THEN
             EXECUTE format('LOCK TABLE ONLY %s IN SHARE MODE', build.indrelid::regclass);
