@@ -23,6 +23,8 @@ type batch struct {
 	// row is lagproof.position after the batch.
 	row     control.PositionRow
 	session *session
+	// isLast is true if Pipeline.Drain waits for the batch, so that it cannot grow. Pipeline.mutex guards it.
+	isLast bool
 	// isConnecting is true while a batch that started without a session has none. If its predecessor commits
 	// meanwhile, that one's session becomes spareSession. Pipeline.mutex guards both.
 	isConnecting bool

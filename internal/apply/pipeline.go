@@ -193,6 +193,10 @@ func (p *Pipeline) Append(fragment *change.Transaction) error {
 func (p *Pipeline) Drain() error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	if p.open != nil {
+		p.open.isLast = true
+		p.startBatchLocked()
+	}
 	return p.waitUntilLocked(func() bool { return p.open == nil && len(p.running) == 0 })
 }
 
@@ -293,7 +297,7 @@ func (p *Pipeline) isClosed(candidate *batch) bool {
 // isReady reports whether candidate is worth a connection of its own.
 func (p *Pipeline) isReady(candidate *batch) bool {
 	divisor := max(1, minFillDivisor/(1+len(candidate.changes.tables)/tablesPerMinFill))
-	return candidate.row.IsCheckpoint || p.isFilled(&candidate.changes, divisor)
+	return candidate.isLast || candidate.row.IsCheckpoint || p.isFilled(&candidate.changes, divisor)
 }
 
 func (p *Pipeline) isFilled(changes *changeSet, divisor int) bool {

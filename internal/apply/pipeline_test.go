@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
@@ -267,4 +268,27 @@ func TestUpdatesStoreExactValuesInBinaryAndTextForm(t *testing.T) {
 		require.Equal(t, expected, stored)
 	}
 	require.Equal(t, apply.RowCounts{Written: int64(len(rows) * rowCount)}, target.counts)
+}
+
+func TestDrainStartsASmallBatchBesideARunningOne(t *testing.T) {
+	t.Parallel()
+	target := newTarget(t)
+	// The first batch cannot commit until the second has written its row.
+	dsn := target.options.Database.DSN
+	blocker, observer := pgtest.Connect(t, dsn), pgtest.Connect(t, dsn)
+	_, err := blocker.Exec(t.Context(), "BEGIN; SELECT FROM lagproof.position FOR UPDATE")
+	require.NoError(t, err)
+	result := make(chan error, 1)
+	go func() {
+		result <- target.applyTransactions(0, []change.Change{insertItem("1", "a")}, []change.Change{insertItem("2", "b")})
+	}()
+	require.Eventually(t, func() bool {
+		var sessionCount int
+		err := observer.QueryRow(t.Context(),
+			"SELECT count(*) FROM pg_stat_activity WHERE application_name = 'lagproof apply' AND backend_xid IS NOT NULL").Scan(&sessionCount)
+		return err == nil && sessionCount == 2
+	}, time.Minute, time.Millisecond)
+	require.NoError(t, blocker.Close(t.Context()))
+	require.NoError(t, <-result)
+	require.Equal(t, "1a 2b", target.readItems())
 }

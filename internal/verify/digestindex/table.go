@@ -190,10 +190,15 @@ func (f tableFactory) newTable(id TableID, definition *Definition) (Table, error
 	}, err
 }
 
-func (f tableFactory) loadTable(reader pebble.Reader, id TableID, encodedState []byte) (Table, error) {
+// loadTable reuses the definition and the layout of the table's element of known, if that has the same ones.
+func (f tableFactory) loadTable(reader pebble.Reader, id TableID, encodedState []byte, known map[TableID]Table) (Table, error) {
 	var state TableState
 	if err := decodeRecord(encodedState, &state); err != nil {
 		return Table{}, err
+	}
+	if loaded, isKnown := known[id]; isKnown && loaded.DefinitionNumber == state.DefinitionNumber {
+		loaded.TableState = state
+		return loaded, nil
 	}
 	definition := &Definition{}
 	if _, err := getRecord(reader, getDefinitionKey(id, state.DefinitionNumber), definition); err != nil {
@@ -209,7 +214,7 @@ func (f tableFactory) loadTable(reader pebble.Reader, id TableID, encodedState [
 
 func (x *Index) loadTables() error {
 	return scanPrefix(x.store.db, []byte{prefixTableState}, func(key, value []byte) error {
-		loaded, err := x.factory.loadTable(x.store.db, getFinalTableID(key), value)
+		loaded, err := x.factory.loadTable(x.store.db, getFinalTableID(key), value, nil)
 		if err == nil {
 			x.trees.tables.register(&table{Table: loaded, encodedState: slices.Clone(value)})
 		}

@@ -39,10 +39,15 @@ func (x *Index) OpenView(position change.Position) (*View, error) {
 			return nil, err
 		}
 	}
+	currentTables, _ := x.GetTables()
+	known := make(map[TableID]Table, len(currentTables))
+	for _, t := range currentTables {
+		known[t.ID] = t
+	}
 	view := &View{index: x, tables: map[change.TableName]Table{}}
 	err := view.read(func() error {
 		view.snapshot = x.store.openSnapshot()
-		return view.load(position)
+		return view.load(position, known)
 	})
 	if err != nil {
 		view.Close()
@@ -66,7 +71,7 @@ func (v *View) read(access func() error) error {
 	return err
 }
 
-func (v *View) load(position change.Position) error {
+func (v *View) load(position change.Position, known map[TableID]Table) error {
 	var checkpoint storedCheckpoint
 	if isFound, err := getRecord(v.snapshot, getCheckpointKey(position), &checkpoint); err != nil {
 		return err
@@ -78,7 +83,7 @@ func (v *View) load(position change.Position) error {
 		return err
 	}
 	v.firstSegment, v.endSegment = checkpoint.NextSegment, stored.Segment
-	if err := v.loadTables(); err != nil {
+	if err := v.loadTables(known); err != nil {
 		return err
 	}
 
@@ -100,7 +105,7 @@ func (v *View) load(position change.Position) error {
 }
 
 // loadTables takes the state of each table from the first later segment that changed it, or else from the stored state.
-func (v *View) loadTables() error {
+func (v *View) loadTables(known map[TableID]Table) error {
 	isLoaded := map[TableID]bool{}
 	loadTable := func(key, encodedState []byte) error {
 		id := getFinalTableID(key)
@@ -111,7 +116,7 @@ func (v *View) loadTables() error {
 		if bytes.Equal(encodedState, presentValue) {
 			return nil
 		}
-		loaded, err := v.index.factory.loadTable(v.snapshot, id, encodedState)
+		loaded, err := v.index.factory.loadTable(v.snapshot, id, encodedState, known)
 		if err == nil {
 			v.tables[loaded.Catalog.Name] = loaded
 		}
