@@ -6,17 +6,20 @@ import (
 
 	"lagproof.dev/lagproof/internal/gateway/sqlscan"
 	"lagproof.dev/lagproof/internal/gateway/wire"
+	"lagproof.dev/lagproof/internal/topology"
 )
 
-// checkFenceSQL fails like a write if the fence refuses the session. A database without a fence is open.
-const checkFenceSQL = `DO $$ BEGIN
-    IF pg_catalog.to_regprocedure('lagproof.check_fence()') IS NOT NULL THEN PERFORM lagproof.check_fence(); END IF;
-END $$`
+// checkFenceSQL fails like a write if the fence refuses the session.
+const checkFenceSQL = "SELECT lagproof.check_fence()"
 
 func (s *session) needsFenceCheckLocked(messageType byte, summary *sqlscan.Summary) bool {
 	// The check is a query, after which the open transaction would refuse SET TRANSACTION.
-	return summary.Has(sqlscan.ChangesRoles) && messageType != wire.Parse &&
-		(!summary.Has(sqlscan.SetsTransactionMode) || !s.requests.isInTransaction)
+	if !summary.Has(sqlscan.ChangesRoles) || messageType == wire.Parse ||
+		summary.Has(sqlscan.SetsTransactionMode) && s.requests.isInTransaction {
+		return false
+	}
+	state, _ := s.service.env.Topology.Get()
+	return state.Phase == topology.PhaseRunning
 }
 
 // checkFenceLocked precedes a Query or Bind message that changes roles, for which PostgreSQL fires no trigger. The

@@ -8,6 +8,7 @@ import (
 
 	"lagproof.dev/lagproof/internal/dev/pgtest"
 	"lagproof.dev/lagproof/internal/schema/control"
+	"lagproof.dev/lagproof/internal/topology"
 )
 
 func TestRoleChangesNeedTheCurrentEpoch(t *testing.T) {
@@ -15,6 +16,7 @@ func TestRoleChangesNeedTheCurrentEpoch(t *testing.T) {
 		current := f.connectClient()
 		executeSQL(t, current, "CREATE ROLE clerk; CREATE ROLE auditor")
 		f.installFence(sourceSite, control.StatePrimary)
+		f.UpdateTopology(func(state *topology.State) { state.Phase = topology.PhaseRunning })
 		stale := pgtest.Connect(t, f.getDSN("lagproof.epoch=7"))
 		const countSQL = `SELECT (SELECT count(*) FROM pg_roles WHERE rolname = 'added' OR rolname = 'clerk' AND rolcanlogin)
 			+ (SELECT count(*) FROM pg_auth_members WHERE member = 'clerk'::regrole)`
@@ -39,6 +41,9 @@ func TestRoleChangesNeedTheCurrentEpoch(t *testing.T) {
 		require.NoError(
 			t, current.PgConn().ExecParams(t.Context(), "GRANT auditor TO clerk", nil, nil, nil, nil).Read().Err,
 		)
+		executeSQL(t, current, "CREATE ROLE manager CREATEROLE; REVOKE USAGE ON LANGUAGE plpgsql FROM PUBLIC")
+		executeSQL(t, current, "SET ROLE manager")
+		executeSQL(t, current, "CREATE ROLE managed")
 		require.Equal(t, 3, queryValue[int](t, stale, countSQL))
 	})
 }
