@@ -107,8 +107,7 @@ func (s *Stream) createTemporarySlot(ctx context.Context, session *pgx.Conn) (sl
 		return slotLocation{}, cmp.Or(err, errors.New("the server allows no temporary slot"))
 	}
 	name := fmt.Sprintf("%s_%d", s.options.Slot, session.PgConn().PID())
-	var lsn uint64
-	err := session.QueryRow(ctx, postgres.FormatSlotCreation("$1", ", temporary => true"), name).Scan(&lsn)
+	lsn, err := postgres.CreateTemporarySlot(ctx, session, name)
 	return slotLocation{name: name, lsn: change.LSN(lsn)}, err
 }
 

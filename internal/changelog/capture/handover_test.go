@@ -130,6 +130,18 @@ func TestPermanentSlotContinuesAfterATemporaryOneFails(t *testing.T) {
 	require.Equal(t, []string{"I item t0 n"}, source.startReader(t, GetCursor(barrier)).describeToBarrier(t))
 }
 
+func TestSuccessorHoldsNoSnapshotWhileItWaitsForATransaction(t *testing.T) {
+	t.Parallel()
+	source := startSource(t)
+	_, err := pgtest.Connect(t, source.DSN()).Exec(t.Context(), "BEGIN; SELECT pg_current_xact_id()")
+	require.NoError(t, err)
+	source.startReader(t, source.start, handOverAlways(time.Hour)).readToBarrier(t)
+
+	const waitingSQL = " FROM pg_stat_activity WHERE backend_type = 'walsender' AND wait_event = 'transactionid'"
+	waitForSlots(t, source.DSN(), "bool_or(temporary) AND EXISTS (SELECT"+waitingSQL+")")
+	require.True(t, pgtest.QueryValue[bool](t, source.DSN(), "SELECT backend_xmin IS NULL"+waitingSQL))
+}
+
 func TestNoSuccessorTakesTheLastFreeSlots(t *testing.T) {
 	t.Parallel()
 	source := startSource(t, pgtest.WithSetting("max_replication_slots", "4"))
