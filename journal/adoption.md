@@ -42,8 +42,44 @@ The sketch accounts for the bytes; the time was not measured for each change alo
 | Link bytes, both ways | 43 MB | 8.7 MB |
 
 The benchmark then adopted 3.2 million narrow rows in 9.9 s with 0.92% of their bytes on the link, and copied them in 10.5 s.
-The goal of a first match ten times sooner than a copy is missed. Repair, which writes about 10,000 rows a second on one
-connection, is now the longest step for narrow rows.
+The goal of a first match ten times sooner than a copy is missed. Repair, which wrote about 10,000 rows a second on one
+connection, was then the longest step for narrow rows.
+
+## A seed with many stale rows
+
+On separate hosts, the adoption of a seed that lacked 16 minutes of writes had not ended after 10 minutes.
+`BenchmarkStaleSeedUnderLoad` has the same kinds of writes. We expected the round trips to dominate. Timing each batch
+and profiling both agents showed more causes. The machine's load average was 80 to 230, so the times only rank them.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| Each unique conflict sent its batch to the applier's path of one row at a time. | 20,000 rows took 5.7 to 7.5 s to write with exchanged values, and 0.3 s in a table without. | One indexed statement for each violated index evicts all conflicting rows. 10,000 rows then took 0.45 s. |
+| Read, stage, marker and write ran in sequence. | The write was 10 to 25% of a batch without conflicts. | A resync keeps four batches in flight, each with its own marker and proof. |
+| Reads of 128 keys, 1 ms apart | 0.3 s for 10,000 rows, the longest serial step once batches overlapped | A resync reads up to 2,048 keys a statement. Pacing still applies. |
+| The ledger decoded every row again after a full localization, to find obsolete ones. | 5.8 of the agent's 8.6 CPU-seconds in one profile | It keeps the lowest position of each table's differences, and skips the sweep. |
+| One connection wrote each batch, with pglz. | 8 MiB of wide rows took about 1 s. | LZ4, and up to four connections in a resync: 0.15 s on a quieter machine without load. |
+| One conflict sent the changes of every table to the applier's slow path. | A third of the replica agent's CPU time | The applier retries table by table. Not measured alone. |
+| A pass that overtook a long localization slept for ten times its scan. | Found by reading | The sleep ends with that localization. |
+| `repair.max_concurrency` admitted 8 of 65 shards. | Found by reading | A resync takes no permit. |
+
+Concurrent writers need two phases: with deletion and insertion in one transaction, two chunks that exchange a unique
+value deadlock. Between the phases the rows are absent, so a copy that serves reads still writes one transaction.
+An agent of the first release keeps one staged batch, and its empty response turns the pipeline off.
+
+| Differing rows | Before | After |
+|---|---|---|
+| 371,000 | 85.5 s (load average falling from 160 to 33) | 41.6 s (load average 150 to 160) |
+| 1.8 million | Stopped unfinished after 5.5 minutes | 178 s, with only the first two changes and the last two |
+
+These are single runs. At a load average of 300 to 470, a later build still had 200,000 of the 1.8 million rows left when
+its 7 minutes ended. The ledger is the next limit: it opens and closes about 50,000 rows a second on one goroutine. A
+table without a key still costs three scans for each batch.
+
+With 1% stale rows, 3.8 GB of wide rows took 8.1 and 8.3 s against 48.5 s for a copy. In the first run 3.2 s preceded the
+hashing, which took 2.9 s where plain reading and hashing took 2.2 s, and `repair.rate` accounted for most of the 1.4 s of
+repair. Without the fixed part that is about 11 times sooner, which no larger run has confirmed. 3.2 million narrow rows
+took 13.1 and 11.2 s on this busier machine: in the first run 5 s to build the digest indexes, 1.2 s to localize and 2.8 s
+to repair. Reading and hashing alone take 1.1 s, so the digest index is their bottleneck now.
 
 ## The estimate
 

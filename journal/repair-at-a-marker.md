@@ -112,6 +112,12 @@ file, so the guess about shared buffers was wrong. Our explanation, not confirme
 milliseconds delays the wake-up of a walsender or WAL receiver on its processor. The goal of 10% is now met in one run of three.
 So the agent's CPU time is not the cause, or not the only one. Not examined: whether 500 transactions/s count as busy for the pacing, and the cache and disk of the primary.
 
+With the source's agent on the four processors of its database (`-shared-source`), two runs on a busy machine gave 9.3/7.2 and
+8.5/8.3 ms. The rise from 5 to 19 ms that the scale test saw on one machine did not reproduce. During the second run the
+agent went from 0.1 to between 0.5 and 0.9 processors, about half of it in the ledger, and the database's own work for the repair
+took about 0.1. The application's backends waited 0.09 to 0.25 ms for a processor at each wake-up in both states. Unrelated
+processes shared those processors and the data was in memory, so this neither confirms nor excludes a cause.
+
 ## Faults that an audit with odd tables found
 
 - **Equal keys with different text.** The index compares keys as text, and the database by their operator. With `1` on the primary and `1.0` on the
@@ -131,7 +137,7 @@ So the agent's CPU time is not the cause, or not the only one. Not examined: whe
 - **A table without a key.** An invalid value could not be cast back for the deletion, and an unreadable page failed the scan for its rows. Without an
   index, no REINDEX noticed the page either. Such rows are now deleted by their text, and the table is scanned and rewritten before the first batch.
 - **Thousands of unique conflicts in a batch.** Each built and sent two groups of 256 statements. Restarting at a group size of 1 cut a batch of about 2,000
-  conflicts from 16 to 9 s (one run each, at a load average near 200). It still takes about ten round trips a conflict; a set-based eviction was not tried.
+  conflicts from 16 to 9 s (one run each, at a load average near 200). A [set-based eviction](adoption.md#a-seed-with-many-stale-rows) later replaced that path.
 
 ## Details omitted from the manual
 
@@ -188,4 +194,4 @@ After each batch, repair lets the applier run for at least half as long as it st
 It reads 128 keys a statement, and [yields to the application](../docs/pacing.md). `pause` suspends it, and `throttle` changes its rate.
 
 The `repair` keys are in [configuration.md](../docs/configuration.md#tuning). `repair.max_concurrency` applies to repairs of more
-than 256 rows. The primary's agent of the first shard enforces it, and while that is down there is no cap.
+than 256 rows outside a resync. The primary's agent of the first shard enforces it, and while that is down there is no cap.

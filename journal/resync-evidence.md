@@ -58,6 +58,20 @@ defeats it, since 500 rows inserted and deleted in the gap excused a zeroed page
 A changed byte keeps the count, so each row that only the primary has must also have a recent `xmin`. If one has not, every absent
 row of the table is a mismatch as well, or the replica would delete the intact version.
 
+## Restoring rows after a wrong count
+
+A wrong count lists deleted and lost rows together, and `repair --from REPLICA` restored both.
+
+| Option | Result |
+|---|---|
+| Refuse whenever the WAL has a delete in the table | A table that is used as a queue could never be restored. |
+| Store a new origin for such rows | Changes the formats of the digest index and the ledger. Not built. |
+| Count again at the repair (chosen) | The donor's rows at its start, less the primary's without the WAL's net inserts, are the lost rows. If they equal the absent rows, none was deleted. |
+
+The count needs the WAL back to the donor's last commit. Without it the repair is refused too, because an empty WAL would
+make every deleted row look lost. `--restore-deleted` overrides the refusal. A table whose keys the WAL names is not
+checked, so if its WAL is gone, `--from REPLICA` still restores every listed row.
+
 ## The WAL can be gone
 
 The local cluster's failover rebuilds the old primary with `pg_basebackup`, whose checkpoint removes the gap's segment at once
