@@ -17,7 +17,8 @@ const indexBuildSQL = `
 		PERFORM pg_advisory_xact_lock_shared(1) WHERE value = 1;
 		RETURN repeat(md5(value::text), 12);
 	END $$;
-	CREATE FUNCTION widen_exclusively(value integer) RETURNS text LANGUAGE plpgsql IMMUTABLE SET search_path = public AS $$
+	CREATE FUNCTION widen_exclusively(value integer) RETURNS text LANGUAGE plpgsql IMMUTABLE
+	SET search_path = public AS $$
 	BEGIN
 		ASSERT current_query() !~ 'CONCURRENTLY';
 		RETURN widen(value);
