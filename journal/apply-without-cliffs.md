@@ -35,4 +35,4 @@ block, the log's stream was silent for 3 to 7 s until its idle timeout. Reading 
 |---|---|---|
 | Queues, and skewed seeds | About two of eight backends are active; the others wait for an earlier commit. | A key of the previous batch is written after that commits, on one connection. By arithmetic that is about 40% of the writes of queues, which bounds it at 2.5 backends. |
 | Events | The replica's walsender uses 92 to 100% of a core. | One walsender decodes about 250,000 changes/s on these hosts. |
-| Seeds 55 (0.77x) and 36 (1.04x): 1,600 and 1,400 tables with a unique index | In seed 55 the backends use seven cores for 3 s, and then the agent uses three to four. Not profiled further. | Each of eight sessions prepares several statements for each table, and a statement carries a few rows. |
+| Seeds 55 (0.77x) and 36 (1.04x): 1,600 and 1,400 tables with a unique index | In seed 55 the backends use seven cores for 3 s, and then the agent uses three to four. See [many-tables.md](many-tables.md) for the profile and the changes since. | Each of eight sessions prepares several statements for each table, and a statement carries a few rows. |

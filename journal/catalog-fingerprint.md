@@ -74,6 +74,16 @@ Counting `pg_attribute` alone takes 18 ms, so no query makes the second step fre
 arrive late and could give a false match. Two statements took 7.0 to 8.4 s to a match before (three runs). They now take 1.1 to 1.7 s
 (four runs), and took 3.3 and 4.8 s directly after a restart of the agents.
 
-The first step works on an idle replica. It does not on the primary, where another transaction updates one row each second.
-An idle copy still misses the goal of 5% of a core: PostgreSQL used 27% on the primary and 10% on a replica, and each agent 15%, in one sample
-of 10 s. Over half of the agent's share is the scrub's loops over all tables and indexes. A round of the continuous scrub took over a core.
+An idle copy first used 27% of a core in the primary's server, 10% in a replica's and 15% in each agent. The goal is 5% in all.
+
+| Cost | Change |
+|---|---|
+| The log's anchor is another transaction each second, so the primary never passed the first step | The anchor names its transaction. |
+| The scrub sorted all tables after each pass, and its followers visited them again | It sorts only the due ones, and runs each 10 s unless somebody waits. |
+| A pass of an empty table costs milliseconds, and each had one a minute | `scrub.interval` grows in proportion above 200 tables. |
+| Two searches of all columns and a list of all indexes each 5 s | The interval grows with the size of `pg_attribute`. |
+| The list of sequences scanned `pg_class` | It starts from `pg_sequence`. |
+
+Over 60 s, shortly after a restart of the agents, the primary's server then used 5% and its agent 8%; a replica's used 2% and 5%. That still misses
+the goal. The machine had a load average of 100, on which an idle coordinator used 2.5%. A third of the agent's samples are in the Go scheduler,
+and 14% in the seal, which visits every table. The floor for a primary with any writes is the second step, 8% of a core at one checkpoint a second.

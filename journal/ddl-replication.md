@@ -155,8 +155,12 @@ The CPU time of a replayed statement grew from 18 to 67 ms over 2,500 statements
 and visits every cached plan at each catalog change. We created and dropped one function for each statement; keeping one and changing its owner
 gave 17 to 25 ms. We had expected that to be all, but PL/pgSQL also compiles the fence's function once for each trigger, about 60 KB for each
 dropped table. The applier therefore replaces its sessions after 200 statements.
-Their memory then stayed at 60 MiB instead of reaching 277 MiB, but the CPU time still rose from 14 to 25 ms. We suspect the dead rows of
-the catalogs, and have not profiled it.
+Their memory then stayed at 60 MiB instead of reaching 277 MiB, but the CPU time still rose from 14 to 25 ms. The replica's slot keeps dead catalog rows
+until the server logs its running transactions, so `catalog_xmin` lagged by up to 4,100 transactions, and 2,500 statements grew `pg_attribute`
+to 1,050 pages. The agent now logs such a record after 50 statements. The last 500 statements then cost 1.09, 1.14 and 1.77 times as much as the
+first, against 1.07, 1.66 and 1.79 before. The high ratios that we measured ourselves came from the runs with the least other load, so this is not
+solved. The profile of a run without growth differed only in index scans that meet dead entries. A statement writes four versions of one row of
+`pg_proc`, and a `DROP TABLE` rewrites `lagproof.position` with 5,200 buffer hits; fewer dead rows are the next thing to try.
 
 ## Details omitted from the manual
 

@@ -1,0 +1,58 @@
+# Draining thousands of tables
+
+## Problem
+
+On separate hosts, seed 55 (1,592 tables) drained at 0.77 times the speed of a subscription, and seed 36 (1,391 tables) at 1.04.
+The figures below are single runs on one machine with 32 cores and a load average of 50 to 400, so only CPU times are comparable.
+One replica spent 141 s in its backends, 35 s in its agent and 6 s in its walsender on the 382,000 changes of seed 55.
+
+| Cause | Evidence |
+|---|---|
+| Autovacuum invalidates each table, and for each invalidation every backend visits all its plans | One loop beside `ResetPlanCache` had over a third of all samples; the server has no symbol for it. Without autovacuum the backends needed 36 s. |
+| Each of eight sessions parses and plans five statements for each table, and uses them about four times | 40% of those 36 s |
+| The garbage collector ran continuously at the soft limit of 640 MiB | A third of the agent's samples, after the other changes |
+| A flush of the digest index made one Pebble lookup for nearly each change | A tenth of the agent's samples |
+
+## The form of a statement
+
+These are microseconds of a backend for one row of eight columns, through `PREPARE` and `EXECUTE`.
+
+| Form of the update | Planned for one use | Cached |
+|---|---|---|
+| `unnest` of text arrays, as before | 235 to 246 | 24 to 29 |
+| Subscripts of text arrays | 176 | 30 |
+| Subscripts of typed arrays | 138 | 29 |
+| `unnest` of an array of the row type | 114 to 117 | 19 |
+| One execution for each row | 61 to 63 | 19 |
+
+We chose the last for few rows. A statement switches to arrays once the rows that would have been faster there have cost as much
+as that plan. Parameters have built-in types only, because a prepared statement would keep the OID of a dropped type.
+
+## Changes
+
+| Change | Gain on seed 55 |
+|---|---|
+| Single-row statements, at most 2,000 plans for each session, and one shared plan for the probes of equal indexes | Backends 33-36 s to 26 s, without autovacuum. We did not repeat the run in which autovacuum struck. |
+| A batch of many tables starts beside others only when it is full | 24 batches to 15, and 26 s to 21-23 s |
+| Statements are built 1 MiB at a time, a batch releases its committed predecessors, and the soft limit follows the live data | Agent 29 s to 16 s |
+| The flush writes its pairs in key order, and reads through one iterator | Not measured by itself |
+| DDL evicts only the definitions of the tables that it locked | Not measured by itself; reading 1,592 definitions takes 0.4 to 0.9 s |
+| The last batch before DDL starts at once, and a view reuses the layouts of the index | Seed 74: 22.7 s to 18.2 s, but its subscription gained as much; the primary's agent 15 s to 8 s |
+
+Giving each table to one session would divide the per-table costs by eight. It is impossible, because a batch has to become
+visible in one commit. Four sessions with batches of three times the size needed 19 s instead of 33 s of CPU, but no less time.
+Smaller batches where a few tables have most changes gained nothing on seed 74 (19.1 s against 18.2 and 18.7 s), and were dropped.
+
+Our first guess for the agent was the flush. It was the smaller part, and a benchmark of the applier alone hid the larger one,
+because it had no memory limit.
+
+## What remains
+
+| Miss | Profile | Limit |
+|---|---|---|
+| Seed 55: 0.95x on the contended machine, from 0.54x | Backends 24 s, agent 16 s, walsender 3 s; the subscription took 13 s. No function has over 5%. The stage that follows the previous commit has 2,550 statements for 4,200 rows, and takes 0.25 s in each of 12 batches. | 43 s on eight cores is 5.4 s, or 2.5x. The serial stages and the first batch take 4.7 s. One session applies everything in 12 s of CPU; each further one adds about 2 s. |
+| Seed 36 | Backends 15 s and the applier 4.5 s, without verification. The serial stage has 3,500 statements, and takes 0.32 s in each of 7 batches. | 3.6 s with the first batch, against 19 s for the subscription in another run. |
+| Seed 74: 1,770 tables, two exclusion constraints and DDL; 1.9x | Backends 39 s, with GiST functions at the top. One or two are active most of the time, and no batch fell back. We suspect the skewed rows and the drain before each DDL statement. | 53 s on eight cores is 6.6 s, or 5x. |
+| 2,000 hash partitions against one: 1.7 and 2.7 times as slow in two runs, where the goal is 2 | Not profiled. | At least 2 s of CPU for each session that opens 2,000 tables, against a drain of about 1 s. |
+
+Seed 34 was not profiled.
