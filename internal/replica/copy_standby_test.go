@@ -94,6 +94,22 @@ func TestCopyContinuesOnThePrimaryAfterARecoveryConflict(t *testing.T) {
 	require.Zero(t, cluster.source.readCounter(t, standbyChunkCounter))
 }
 
+// The read fails in the middle of its chunk, as it can in a recovery conflict, so its first blocks must be discarded.
+func TestCopyContinuesOnThePrimaryAfterAChunkExceedsTheBuffer(t *testing.T) {
+	t.Parallel()
+	cluster := newTestCluster(t, 1, `
+		CREATE TABLE item (id int PRIMARY KEY, noise bytea);
+		INSERT INTO item SELECT n, repeat('x', 1000)::bytea FROM generate_series(1, 6000) AS n;
+		UPDATE item SET noise = (SELECT string_agg(sha512(int4send(n)), '') FROM generate_series(1, 160000) AS n)
+		WHERE id = 5500;
+		ANALYZE item`)
+	cluster.addSourceStandby()
+	cluster.Config.Copy.Workers, cluster.Config.Copy.ChunkSize = 1, 4<<20
+	cluster.startMigration()
+	cluster.requireExactReplication()
+	require.NotZero(t, cluster.source.readCounter(t, standbyChunkCounter))
+}
+
 // A backend that waits to write to its client ignores recovery conflicts, and so stops the standby's replay.
 func TestStalledTargetKeepsNoSnapshotOnAStandby(t *testing.T) {
 	t.Parallel()
