@@ -50,11 +50,8 @@ type replicationConnection struct {
 	replyRequests chan struct{}
 }
 
-// connect starts replication from the slot that selectSlot chooses in the new session. The connection lasts
-// until close or the end of ctx.
-func (s *Stream) connect(
-	ctx context.Context, selectSlot func(context.Context, *pgx.Conn) (slotLocation, error),
-) (*replicationConnection, error) {
+// openReplicationSession opens a session that accepts both SQL and replication commands.
+func (s *Stream) openReplicationSession(ctx context.Context) (*pgx.Conn, error) {
 	config, err := postgres.ParseConfig(s.options.Database, component)
 	if err != nil {
 		return nil, err
@@ -63,7 +60,15 @@ func (s *Stream) connect(
 	config.RuntimeParams["wal_sender_timeout"] = walSenderTimeout
 	config.DefaultQueryExecMode = pgx.QueryExecModeSimpleProtocol
 	config.DialFunc = newPacedDialer(config.DialFunc)
-	session, err := pgx.ConnectConfig(ctx, config)
+	return pgx.ConnectConfig(ctx, config)
+}
+
+// connect starts replication from the slot that selectSlot chooses in the new session. The connection lasts
+// until close or the end of ctx.
+func (s *Stream) connect(
+	ctx context.Context, selectSlot func(context.Context, *pgx.Conn) (slotLocation, error),
+) (*replicationConnection, error) {
+	session, err := s.openReplicationSession(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -47,7 +47,7 @@ func (s *Stream) countDDL(batch []*change.Transaction) {
 func (s *Stream) LogRunningTransactions(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()
-	session, err := postgres.Connect(ctx, s.options.Database, component)
+	session, err := s.openReplicationSession(ctx)
 	if err != nil {
 		return err
 	}
