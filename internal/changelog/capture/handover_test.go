@@ -135,7 +135,12 @@ func TestSuccessorHoldsNoSnapshotWhileItWaitsForATransaction(t *testing.T) {
 	source := startSource(t)
 	_, err := pgtest.Connect(t, source.DSN()).Exec(t.Context(), "BEGIN; SELECT pg_current_xact_id()")
 	require.NoError(t, err)
-	source.startReader(t, source.start, handOverAlways(time.Hour)).readToBarrier(t)
+	reader := source.startReader(t, source.start, handOverAlways(time.Hour))
+	// A transaction starts a successor only if the reader ran out of input since the previous one.
+	for !pgtest.QueryValue[bool](t, source.DSN(), "SELECT bool_or(temporary) FROM pg_replication_slots") {
+		reader.readToBarrier(t)
+		time.Sleep(testTimeout / 200) // Each barrier leaves a connection open.
+	}
 
 	const waitingSQL = " FROM pg_stat_activity WHERE backend_type = 'walsender' AND wait_event = 'transactionid'"
 	waitForSlots(t, source.DSN(), "bool_or(temporary) AND EXISTS (SELECT"+waitingSQL+")")
