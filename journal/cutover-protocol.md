@@ -159,6 +159,11 @@ within the pause: a new role then reaches the target, and a new large object abo
 No fence can stop a later change of a role or a large object on the old primary. `status` names it as a difference from the new primary,
 and so does `finish`. A role that lagproof created there is reset to the primary's instead.
 
+`finish` first took the large objects from the cluster's status, which omits them for a copy that lags or does not answer within 3 s.
+A test exposed it: the command's timeout ended during that request, the check passed, and only the expired context stopped the removal.
+Refusing every blocker of the site would also have refused an old scrub. `finish` now reads the agent's own answer to the refresh,
+and refuses a failed comparison too.
+
 The stall is three round trips plus local work, whatever the number of shards; [benchmarks.md](../docs/benchmarks.md) has
 measurements. [gateway.md](../docs/gateway.md#sessions-at-a-cutover) describes how sessions move.
 

@@ -197,6 +197,11 @@ func (i *inspector) getInspection() inspection {
 	return latest
 }
 
+// isUnknownCondition reports whether condition is from newUnknownCondition. All others of its kind have a name.
+func isUnknownCondition(condition readiness.Condition) bool {
+	return condition.Kind == readiness.KindSetting && condition.Name == ""
+}
+
 func (i *inspector) newUnknownCondition(state topology.State, message string) readiness.Condition {
 	return readiness.Condition{
 		Kind: readiness.KindSetting, Message: message, IsTargetOnly: state.PrimarySite != i.environment.Node.Site,

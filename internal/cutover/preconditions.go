@@ -122,7 +122,7 @@ func (o *Operator) checkPreconditions(
 	startTime := time.Now()
 	agents := append(o.Config.SelectNodes(config.RoleAgent, "", state.PrimarySite),
 		o.Config.SelectNodes(config.RoleAgent, "", targetSite)...)
-	conditions = refreshStatuses(ctx, o.Client, agents)
+	_, conditions = refreshStatuses(ctx, o.Client, agents)
 	delay := checkIdleRatio * time.Since(startTime)
 	if len(conditions) == 0 {
 		conditions = readiness.SelectForTarget(o.ListConditions(ctx), targetSite)
@@ -130,16 +130,17 @@ func (o *Operator) checkPreconditions(
 	return state, conditions, delay
 }
 
-// refreshStatuses makes agents derive their statuses from their databases now. It returns a condition for each failure.
-func refreshStatuses(ctx context.Context, client *rpc.Client, agents []config.Node) []readiness.Condition {
-	failures := make([][]readiness.Condition, len(agents))
+// refreshStatuses makes agents derive their statuses from their databases now. It returns the statuses in the order of
+// agents, and a condition for each failure.
+func refreshStatuses(ctx context.Context, client *rpc.Client, agents []config.Node) ([]Status, []readiness.Condition) {
+	statuses, failures := make([]Status, len(agents)), make([][]readiness.Condition, len(agents))
 	var group sync.WaitGroup
 	for index, agent := range agents {
 		group.Go(func() {
 			// This order compares the settings after the database has received the primary's.
 			_, err := schema.CheckCutoverEndpoint.Call(ctx, client, agent, rpc.Empty{})
 			if err == nil {
-				_, err = checkEndpoint.Call(ctx, client, agent, rpc.Empty{})
+				statuses[index], err = checkEndpoint.Call(ctx, client, agent, rpc.Empty{})
 			}
 			if err != nil {
 				failures[index] = []readiness.Condition{
@@ -149,7 +150,7 @@ func refreshStatuses(ctx context.Context, client *rpc.Client, agents []config.No
 		})
 	}
 	group.Wait()
-	return slices.Concat(failures...)
+	return statuses, slices.Concat(failures...)
 }
 
 // ListTargetBlockers returns why the copy of agent cannot be a primary.

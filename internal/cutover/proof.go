@@ -121,7 +121,7 @@ func (e *executor) checkUntilStable(
 	later, err := e.readVersions(ctx, agents)
 	for checkCount := 0; err == nil && checkCount < maxCheckCount; checkCount++ {
 		result.versions = later
-		conditions := refreshStatuses(ctx, e.environment.Client, agents)
+		_, conditions := refreshStatuses(ctx, e.environment.Client, agents)
 		if len(conditions) == 0 {
 			result.Assessment = e.assess(ctx, &configuration, e.environment.Client, e.state, agents)
 			conditions = slices.DeleteFunc(readiness.SelectForTarget(

@@ -85,14 +85,24 @@ func (o *Operator) RetireSite(ctx context.Context, site string) (Membership, err
 // checkUnfencedChanges looks for what was changed at site although it is fenced. It refuses large objects, which would
 // be lost, and reports each role that differs from the primary's.
 func (o *Operator) checkUnfencedChanges(ctx context.Context, site string) error {
-	failures := refreshStatuses(ctx, o.Client, o.Config.SelectNodes(config.RoleAgent, "", site))
-	conditions := o.ListConditions(ctx)
-	blocking := slices.Concat(failures, selectConditions(conditions, site, readiness.KindLargeObject))
+	// ListConditions cannot prove an absence: it omits the large objects of a copy that lags or does not answer.
+	agents := o.Config.SelectNodes(config.RoleAgent, "", site)
+	statuses, blocking := refreshStatuses(ctx, o.Client, agents)
+	state, _ := o.Topology.Get()
+	for index, status := range statuses {
+		for _, condition := range status.Conditions {
+			if isUnknownCondition(condition) ||
+				condition.Kind == readiness.KindLargeObject && !state.IsAccepted(condition.Name) {
+				condition.Shard, condition.Site = agents[index].Shard, site
+				blocking = append(blocking, condition)
+			}
+		}
+	}
 	if len(blocking) > 0 {
 		return fmt.Errorf("site %s may hold data that no other site has:%s",
 			site, formatBlockers(readiness.FormatLines(blocking)))
 	}
-	if differences := selectConditions(conditions, site, readiness.KindRole); len(differences) > 0 {
+	if differences := selectConditions(o.ListConditions(ctx), site, readiness.KindRole); len(differences) > 0 {
 		o.ReportProgress(fmt.Sprintf("warning: roles at site %s differ from the primary's, "+
 			"and a change that was made there has not moved:%s",
 			site, formatBlockers(readiness.FormatLines(differences))))
