@@ -28,6 +28,34 @@ block, the log's stream was silent for 3 to 7 s until its idle timeout. Reading 
 |---|---|---|---|
 | 1 to 30, before reading ahead | 0.80x | 2.7x | 20 of 30 |
 | 31 to 62 | 0.77x | 3.1x | 28 of 32 |
+| 63 to 92 (37956ee) | 1.21x | 3.4x | 26 of 30 |
+
+The third search had four seeds below 2x. Three of them ran again on other hosts, at 40cfe96.
+
+| Seed | Search | Again | Cause |
+|---|---|---|---|
+| 85: rewritten 19 KB rows | 1.21x | 2.39x | The agent used up to 4.5 cores. Between the two builds lies the fix of the soft memory limit (many-tables.md); we did not isolate it. |
+| 74: 1,770 tables | 1.79x | | See many-tables.md. |
+| 87: hot 19 KB rows that exchange a unique value | 1.84x | 0.99x | A snapshot of our own; see below. |
+| 82: 19 KB rows and DDL | 1.95x | 3.66x | One replica took 9.7 s and the others 4 s. Not traced. |
+
+## Hot rows behind a snapshot
+
+In the second run of seed 87 the three replicas applied the same log in 2.6, 9.5 and 24.7 s, each with one busy backend. `perf` had
+`heap_hot_search_buffer` first, at 21%: every write of a hot key walked its dead versions.
+
+The first guess was that a batch cannot prune its own versions, so that the cost grows with the square of its size. Limiting the batch size by
+the count of such visits changed nothing (13.0 to 14.6 s, against 12.6 to 13.0), and was not committed.
+
+`pg_stat_activity` showed the cause. The temporary slot of parallel decoding was created by the SQL function, whose statement holds a snapshot
+while it waits for the running batches. Those became slower because of that snapshot, which prolonged the wait. The replication command holds none.
+On one busy machine the drain fell from 12.6-16.7 s (two runs) to 4.5-6.7 s (two runs). With the batch limit on top it took 5.5-7.6 s.
+That commit (11ab896) missed a second caller, which used an ordinary connection and so logged no restart point until e1add49.
+
+## Three alternating runs
+
+On an idle machine, 63e7369 against 084bbd8: billing 23 times as fast, queues 4.3 and 19 KB rows 2.1. `pgbench` is unchanged, and events
+are 11% slower, outside the range. On separate hosts both had seemed to gain 1.6 times, from single runs; that may have been the hosts.
 
 ## What remains
 
@@ -35,4 +63,5 @@ block, the log's stream was silent for 3 to 7 s until its idle timeout. Reading 
 |---|---|---|
 | Queues, and skewed seeds | About two of eight backends are active; the others wait for an earlier commit. | A key of the previous batch is written after that commits, on one connection. By arithmetic that is about 40% of the writes of queues, which bounds it at 2.5 backends. |
 | Events | The replica's walsender uses 92 to 100% of a core. | One walsender decodes about 250,000 changes/s on these hosts. |
-| Seeds 55 (0.77x) and 36 (1.04x): 1,600 and 1,400 tables with a unique index | In seed 55 the backends use seven cores for 3 s, and then the agent uses three to four. See [many-tables.md](many-tables.md) for the profile and the changes since. | Each of eight sessions prepares several statements for each table, and a statement carries a few rows. |
+| Thousands of tables | See many-tables.md. | |
+| `CatchUp`: 185,000 changes/s under load, goal 360,000 | Not profiled. | At 8 to 10 µs a row, the goal takes 3 to 3.6 cores of backends; with one walsender at 250,000 changes/s it needs parallel decoding all the time. |
