@@ -16,7 +16,8 @@ func TestUnstampedWritesWaitForAConfirmationAfterARestart(t *testing.T) {
 	runOnEachVersion(t, fence.Options{IsPrimary: true, Epoch: 3}, func(t *testing.T, database fixture) {
 		pgtest.Exec(t, database.DSN(), "SELECT setval('lagproof.confirmation_deadline', 9e18::bigint)")
 		writeAfterRestart := func(latestEpoch uint64) error {
-			database.Restart(t)
+			// enforce_fence checks writes without an epoch once in each second, so the restart must end in a later one.
+			database.RunWhileStopped(t, func() { time.Sleep(time.Second) })
 			agent, writer, result := database.connectAgent(), database.connect("application"), make(chan error, 1)
 			go func() { result <- execute(writer, insertSQL) }()
 			require.Eventually(t, func() bool {
