@@ -33,10 +33,17 @@ eight transactions have ended, which measures the concurrency that this rate nee
 concurrency before the pause, doubles every 3 s and ends after 12 s. The queue's timestamps give the arrival rate, so an
 unpaused pool measures nothing.
 
+We also tried the limit together with a cap of 1.25 times the arrival rate, alternately on 8 cores, six switches each. The longest
+latency was 399 to 586 ms with the cap, except 5,712 ms once while the hypervisor took half of the host's CPU time, and 432 to
+1,065 ms without it. That was too little evidence for a second mechanism, and we left it out.
+
+With 65 shards (63e7369), four switches gave 5,056, 2,124, 1,598 and 3,257 ms on the hot shard, and it recovered each time. The pause
+was 0.6 to 0.8 s there, against 0.4 s with four shards, so the backlog was nearly twice as long. The cap deserves a test at that size.
+
 ## What remains
 
 - While the backlog drains, the hottest row is saturated, and one of its 30 to 80 waiters can lose for a second.
-- Clients that reconnect after a gateway's restart bring their own backlog, which no queue shows. The hot shard then took 3 to 6 s.
+- Clients that reconnect after a gateway's restart bring their own backlog, which no queue shows. The hot shard then took 3 to 6 s, and 26 s in the full run.
 
 ## A promotion left clients waiting
 

@@ -123,6 +123,36 @@ One run with 4 shards at the full run's rate and connections for each (11,000 ch
 - During repair the p99 rose from 5.2 to 19.3 ms, and that of the repaired shard from 6.9 to 20.6 ms. The wait events did not change,
   and none was a lock. The machine went from 38% to 61% busy, but it also ran the replica and unrelated work. The cause is not established.
 
+## Rehearsals of the whole scenario on separate machines
+
+The first had 30 machines and six shards of the full size (f1d65a3, then builds with the fixes). The second had four small shards (21f027c).
+
+| Finding | Change |
+|---|---|
+| After a cutover the hot shard never left its queues for row locks. The guess that one machine had not supported was right. | A limit after the pause; see cutover-backlog.md. |
+| After `promote`, three of six shards acknowledged nothing, because their statements waited on destroyed hosts. | The gateway closes its connections to a lost site. |
+| Standbys with a third of a primary's cores were saturated once promoted, and `failover` ended only after we reduced the load. | The standbys of `lost_hosts` have a primary's cores. |
+| Repair raised the p99 from 21 to 57 ms in one run, with about 30% steal on the client host, and lowered it to 17 ms in the next. The primary's agent went from 0.75 to 1.44 cores, of which 38% wrote the ledger and 11% ran the repair. | None. The ledger is the part to make cheaper. |
+| After a simulated power loss, the killed postmaster's lock file stopped the restart. | The operator removes it; a reboot would have freed its process ID. |
+
+## The whole scenario at 204 GB
+
+One run at 63e7369, 44 minutes and 478 core-hours; docs/benchmarks.md has the figures. Every step ran in order and passed its checks, and no
+load was changed or restarted. Later commits changed the preconditions of a cutover and the connection of capture; they were not in it.
+
+- The "new binary" of `upgrade` differed only in its version string. The first rehearsal upgraded from f1d65a3 to a later build.
+- Heal: 1.56 million changes/s in all. The hot shard, with eight cores per replica, took 20 s. The three slowest shards (46 to 48 s) share their hosts,
+  and the fourth slowest took 39 s.
+- Failover with a surviving agent: the new log generation began 7 s after the promotion, the first repair ended at 29 s, and further rounds followed.
+  With a lost agent, the replacement started at 49 s, and its first repair ended 102 s later, which is 3.2 GB at `pacing.min_rate`. Rounds of repair took another 70 s.
+- Cutover, as the slowest shard or gateway of four switches: hold 127 to 286 ms, close 174 to 235, match 122 to 198, commit 33 to 39, open 501 to 634.
+  The median shard opened in 76 to 155 ms. From 8 to 31 of the 65 shards had a transaction of over 1 s.
+- Repair: we could not separate its effect on all clients from the noise. In the worst run, the slowest shard had 47% steal and was not the repaired one.
+  The second and third runs had a remote primary, which adds 30 ms to both sides of the ratio and so flatters it.
+- After the first rollback we added repetitions. A machine with three standbys then disappeared, cause unknown. The second rollback was rightly refused twice, until
+  the runner's timeout, and passed after the replacement. The cutover between those two changed nothing, because the primary was still there. We left all three out of the latency figures.
+- Not run: `throughput`, and the loss of the hot shard's primary. The power loss hit one shard, because only a single shard fits on the disk that drops unsynced writes.
+
 ## Details omitted from the manual
 
 ### Scale test
