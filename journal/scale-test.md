@@ -138,7 +138,8 @@ The first had 30 machines and six shards of the full size (f1d65a3, then builds 
 ## The whole scenario at 204 GB
 
 One run at 63e7369, 44 minutes and 478 core-hours; docs/benchmarks.md has the figures. Every step ran in order and passed its checks, and no
-load was changed or restarted. Later commits changed the preconditions of a cutover and the connection of capture; they were not in it.
+load was changed or restarted. Two later fixes were not in it: d7d9c13, for `finish`, and e1add49. Without the second, logging a restart point
+failed every 2 s, which slows a reconnection of capture. We do not know what that added to the times of the faults.
 
 - The "new binary" of `upgrade` differed only in its version string. The first rehearsal upgraded from f1d65a3 to a later build.
 - Heal: 1.56 million changes/s in all. The hot shard, with eight cores per replica, took 20 s. The three slowest shards (46 to 48 s) share their hosts,
