@@ -162,6 +162,15 @@ first, against 1.07, 1.66 and 1.79 before. The high ratios that we measured ours
 solved. The profile of a run without growth differed only in index scans that meet dead entries. A statement writes four versions of one row of
 `pg_proc`, and a `DROP TABLE` rewrites `lagproof.position` with 5,200 buffer hits; fewer dead rows are the next thing to try.
 
+## Generated names in another order
+
+A replica first adopted only the names that it lacked, and paired objects by their columns. The independent check then blocked a cutover
+with `CREATE TABLE (LIKE ... INCLUDING ALL)`: both copies had the same two names, on opposite indexes. We took it for an effect of the
+initial copy. It is more general: PostgreSQL clones indexes in OID order, also for each new partition, and a dump restores them in name order.
+
+Pairing by the definition's text alone would fail between versions that print an expression differently. So the replica pairs by the text first,
+exchanging names where needed, and by columns for the rest. If the texts differ and the order does too, the schema comparison still names the indexes.
+
 ## Details omitted from the manual
 
 ### DDL during a migration
