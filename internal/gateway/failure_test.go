@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"lagproof.dev/lagproof/internal/config"
+	"lagproof.dev/lagproof/internal/dev/pgserver"
 	"lagproof.dev/lagproof/internal/dev/pgtest"
 	"lagproof.dev/lagproof/internal/gateway"
 	"lagproof.dev/lagproof/internal/topology"
@@ -101,6 +102,24 @@ func checkGatewayLeavesAnUnresponsivePrimaryForThePromotedStandby(t *testing.T, 
 	promoteStandby(t, standby)
 	requireSQLState(t, pgerrcode.ConnectionFailure, <-result)
 	require.NoError(t, <-idle.startSQL("INSERT INTO item VALUES (1)"))
+}
+
+func TestPromotionEndsTheStatementsOfASilentLostSite(t *testing.T) {
+	forEachMode(t, 4, func(t *testing.T, mode func(*config.Gateway)) {
+		t.Parallel()
+		source, target := pgtest.Start(t), pgtest.Start(t)
+		f := startGateway(t, source, source.DSN(), target.DSN(), mode)
+		blocked := f.connectClient()
+		source.Pause()
+		defer source.Resume()
+		result := startSQL(blocked, "SELECT 1")
+		f.waitForActiveCount(1)
+		f.UpdateTopology(func(state *topology.State) {
+			state.PrimarySite, state.Epoch, state.LostSites = targetSite, state.Epoch+1, []string{sourceSite}
+		})
+		requireSQLState(t, pgerrcode.ConnectionFailure, <-result)
+		requireServer(t, target, pgtest.Connect(t, f.getRoleDSN(pgserver.Superuser, target.Config().Password, "")))
+	})
 }
 
 func TestPromotionEndsTheUnansweredStatementsOfTheLostSite(t *testing.T) {

@@ -34,7 +34,7 @@ func (r *run) runFault(ctx context.Context, planned fault) error {
 		Description: planned.String(), LosesState: planned.losesState(), CanFailWrites: planned.canFailWrites(),
 		InjectedAt: time.Now(),
 	}
-	record.KeepsDigests = planned.kind == kindDropSlot
+	record.KeepsDigests = planned.keepsDigests
 	if planned.hasDatabase() {
 		record.Shard = r.endpoints.Shards[planned.shardIndex].Name
 	} else if planned.role == roleGateway {

@@ -103,6 +103,8 @@ type fault struct {
 	duration time.Duration
 	// restartsWhenFull makes the kind "fill" also restart the node's process on the full disk.
 	restartsWhenFull bool
+	// keepsDigests requires that the digest index survives a fault that loses state.
+	keepsDigests bool
 	// requiresMatch keeps the fault active until the cluster has matched in spite of it.
 	requiresMatch bool
 	// standbyTimeout, if set, first kills the target's standby, and waits at most that long for the match of a new

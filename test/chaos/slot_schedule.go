@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// kindDropSlot drops lagproof's slots on a copy whose agent is down. The digest index must survive that.
+	// kindDropSlot drops lagproof's slots on a copy whose agent is down.
 	kindDropSlot = "drop-slot"
 	// gapDuration is the time for which the load writes what no slot will deliver.
 	gapDuration     = time.Second
@@ -31,8 +31,12 @@ const dropSlotsSQL = `
 func generateSlotSchedule(seed uint64) schedule {
 	plan := generateMixedSchedule(seed)
 	g := scheduleGenerator{Rand: rand.New(rand.NewPCG(seed, 6))}
-	// The scrub makes the new digest indexes durable.
-	plan.usesNewPostgres, plan.steps = false, []step{{waitsForMatch: true}, {action: actionScrub, waitsForMatch: true}}
+	plan.usesNewPostgres, plan.steps = false, []step{{waitsForMatch: true}}
+	// A scrub makes the new digest indexes durable. Without it, a lost slot may cost a new index.
+	hasDurableIndexes := seed%2 == 0
+	if hasDurableIndexes {
+		plan.steps = append(plan.steps, step{action: actionScrub, waitsForMatch: true})
+	}
 	losses := []fault{
 		{kind: kindDropSlot, site: "onprem"}, {kind: kindDropSlot, site: "cloud-a"},
 		{kind: kindDropSlot, site: "cloud-b"},
@@ -41,6 +45,7 @@ func generateSlotSchedule(seed uint64) schedule {
 	for _, index := range g.Perm(len(losses)) {
 		loss := losses[index]
 		loss.role, loss.shardIndex, loss.duration = roleAgent, g.IntN(shardCount), 200*time.Millisecond
+		loss.keepsDigests = hasDurableIndexes && loss.kind == kindDropSlot
 		faults := []fault{loss}
 		if loss.kind == kindDropSlot && loss.site != "cloud-b" {
 			// The mirror of the log would otherwise capture the gap.

@@ -66,6 +66,19 @@ func TestSlowStartOfAnInheritedBacklogThatArrivesAfterTheResumption(t *testing.T
 	})
 }
 
+func TestSlowStartGrantsASlowlyArrivedBacklogWithinOneSecond(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool := newLargePool()
+		for range backlogRequestCount {
+			enqueueRequest(pool, "a")
+			time.Sleep(100 * time.Millisecond)
+		}
+		pool.SetPaused(false)
+		time.Sleep(time.Second)
+		require.Equal(t, backlogRequestCount, pool.GetStatistics().ActiveCount)
+	})
+}
+
 func TestSlowStartKeepsThePermitsOfBeforeThePause(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const activeCount = 150
