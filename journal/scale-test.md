@@ -67,7 +67,7 @@ not from the steps' own records.
 
 ## Second rehearsal: 9 shards on 1-core hosts
 
-The budget for machines allowed about a third of the full run, so this rehearsal also had to show how few cores suffice.
+This rehearsal used about a third of the machines of the full run, so it also had to show how few cores suffice.
 
 | Finding | Change |
 |---|---|
