@@ -62,8 +62,9 @@ and the coordinator nodes for their topology whenever it connects to a new run o
 because an isolated primary site must keep writing; a site that is both restored and isolated therefore cannot know.
 
 The trigger calls `check_fence` for writes without an epoch only once in each second. A test server that restarted within the second of its
-last write therefore accepted one more before the confirmation. No restore is that fast, and the same server would have accepted the write
-without the restart. Comparing the start time in the trigger would cost every statement, so the test now restarts in a later second.
+last write therefore accepted one more before the confirmation. We first changed the test, reasoning that no restore is that fast. A
+review refuted that: the clock of a restored virtual machine can pass through the recorded second. The trigger's shortcut now also requires
+that this run of the server is confirmed, which costs only writes without an epoch, and the test has its original timing.
 
 ## Parents that are not migrated
 

@@ -16,8 +16,7 @@ func TestUnstampedWritesWaitForAConfirmationAfterARestart(t *testing.T) {
 	runOnEachVersion(t, fence.Options{IsPrimary: true, Epoch: 3}, func(t *testing.T, database fixture) {
 		pgtest.Exec(t, database.DSN(), "SELECT setval('lagproof.confirmation_deadline', 9e18::bigint)")
 		writeAfterRestart := func(latestEpoch uint64) error {
-			// enforce_fence checks writes without an epoch once in each second, so the restart must end in a later one.
-			database.RunWhileStopped(t, func() { time.Sleep(time.Second) })
+			database.Restart(t)
 			agent, writer, result := database.connectAgent(), database.connect("application"), make(chan error, 1)
 			go func() { result <- execute(writer, insertSQL) }()
 			require.Eventually(t, func() bool {
@@ -35,6 +34,19 @@ func TestUnstampedWritesWaitForAConfirmationAfterARestart(t *testing.T) {
 		requireRefusal(t, writeAfterRestart(4))
 		requireRefusal(t, execute(database.connect("application"), insertSQL))
 		require.Equal(t, 1, pgtest.QueryValue[int](t, database.DSN(), "SELECT count(*) FROM item"))
+	})
+}
+
+// A restored server's clock can pass through the second of the last write that it has recorded.
+func TestUnstampedWriteIsRefusedInARecordedSecondIfTheStartIsRejected(t *testing.T) {
+	runOnEachVersion(t, fence.Options{IsPrimary: true, Epoch: 3}, func(t *testing.T, database fixture) {
+		require.NoError(t, fence.ConfirmStart(t.Context(), database.connectAgent(), 4))
+		writer := database.connect("application")
+		for range 3 {
+			pgtest.Exec(t, database.DSN(),
+				"SELECT setval('lagproof.unstamped_window', date_part('epoch', clock_timestamp())::bigint << 32)")
+			requireRefusal(t, execute(writer, insertSQL))
+		}
 	})
 }
 

@@ -66,9 +66,11 @@ BEGIN
             END IF;
         -- check_fence, which costs more than a one-row UPDATE, has already recorded an unstamped write in this second.
         -- The exclusive or then leaves the second in which the fence opened; in any other second it is at least 2^32.
+        -- That write may precede a restore, so this run of the server must be confirmed too.
         ELSIF (pg_catalog.pg_sequence_last_value('lagproof.unstamped_window') OPERATOR(pg_catalog.#)
             (pg_catalog.date_part('epoch', pg_catalog.clock_timestamp())::pg_catalog.int8 OPERATOR(pg_catalog.<<) 32))
-            OPERATOR(pg_catalog.<) pg_catalog.date_part('epoch', pg_catalog.now())::pg_catalog.int8 THEN
+            OPERATOR(pg_catalog.<) pg_catalog.date_part('epoch', pg_catalog.now())::pg_catalog.int8
+            AND pg_catalog.pg_sequence_last_value('lagproof.confirmed_start') OPERATOR(pg_catalog.=) lagproof.get_start_time() THEN
             RETURN NULL;
         END IF;
     ELSIF (accepted_epoch OPERATOR(pg_catalog.=) 0) AND (session_user OPERATOR(pg_catalog.=) current_user)
