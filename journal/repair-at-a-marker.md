@@ -63,6 +63,12 @@ therefore locked for the write, and a row is dropped from the batch if its index
 - One audit entry per pass would be 192 a second with a faulty applier on 64 shards, which fills 2 GB of etcd within a day.
   Entries are merged for a minute in a durable outbox.
 
+## A marker that a gap skips
+
+The independent check failed a primary over 1 to 2 s into a resync. Each replica skipped the second gap, and with it the marker of a staged
+batch, for which repair then waited its whole timeout of 60 s. A shorter timeout would fail the batches of a lagging replica. The applier
+now cancels its breakpoints after every skip. One that is set later has its marker after the skip, because it is set before the marker is emitted.
+
 ## A table without a key on the primary
 
 `--from REPLICA` refused such a table: the primary's insert of a lost row would reach the replicas, which still have it. Repairing the

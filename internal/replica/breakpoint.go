@@ -2,12 +2,16 @@ package replica
 
 import (
 	"context"
+	"errors"
 	"sync"
 
 	"lagproof.dev/lagproof/internal/apply"
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/platform/host"
 )
+
+// ErrBreakpointCanceled reports that the applier will not stop at a marker.
+var ErrBreakpointCanceled = errors.New("the breakpoint was canceled, as when the copy skips a gap in the log")
 
 // Breakpoint stops the applier at one marker, so that repair can write rows as of that marker's position.
 type Breakpoint struct {
@@ -33,7 +37,12 @@ func (s *Service) SetBreakpoint(token string) *Breakpoint {
 // Wait returns the marker's position once it has committed. The applier writes nothing more until Release.
 // The server may still fail over, so a writer must check lagproof.position in its own transaction.
 func (h *Breakpoint) Wait(ctx context.Context) (change.Position, error) {
-	state, err := h.state.WaitUntil(ctx, func(state breakpointState) bool { return state.position != 0 })
+	state, err := h.state.WaitUntil(ctx, func(state breakpointState) bool {
+		return state.position != 0 || state.isReleased
+	})
+	if err == nil && state.position == 0 {
+		err = ErrBreakpointCanceled
+	}
 	return state.position, err
 }
 
@@ -41,6 +50,13 @@ func (h *Breakpoint) Wait(ctx context.Context) (change.Position, error) {
 func (h *Breakpoint) Release() {
 	h.breakpoints.Delete(h.token)
 	h.state.Update(func(state *breakpointState) { state.isReleased = true })
+}
+
+// cancelBreakpoints must follow each skip of the log, which can pass their markers. No applier may be running.
+func (s *Service) cancelBreakpoints() {
+	for _, registered := range s.breakpoints.Range {
+		registered.(*Breakpoint).Release()
+	}
 }
 
 // waitAtBreakpoint blocks while a Breakpoint is registered for the marker that ends fragment.

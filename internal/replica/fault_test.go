@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -179,6 +180,18 @@ func TestHoldStopsTheApplierAtItsMarker(t *testing.T) {
 		300*time.Millisecond, 10*time.Millisecond)
 	breakpoint.Release()
 	cluster.requireExactReplication()
+}
+
+func TestGapInTheLogCancelsABreakpoint(t *testing.T) {
+	t.Parallel()
+	cluster, target := startStreamingCluster(t, "CREATE TABLE item (id int PRIMARY KEY)")
+	breakpoint := target.service.SetBreakpoint(control.NewMarker(change.MarkerCheckpoint, nil).Token)
+	defer breakpoint.Release()
+	cluster.writeWithoutCapture("INSERT INTO item VALUES (1)")
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	_, err := breakpoint.Wait(ctx)
+	require.ErrorIs(t, err, replica.ErrBreakpointCanceled)
 }
 
 func TestPausedCopyLoadsNothing(t *testing.T) {

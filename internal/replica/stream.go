@@ -79,6 +79,7 @@ func (s *Service) streamLog(ctx context.Context, conn *pgx.Conn, start control.P
 		}
 		if err == nil {
 			err = s.copier.SkipGap(ctx, conn, start.State, gap)
+			s.cancelBreakpoints()
 		}
 	case request != nil:
 		err = s.endResync(ctx, conn, start.State)
