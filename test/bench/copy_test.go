@@ -130,33 +130,3 @@ func (f *fixture) requireEqualChecksums(dsns ...string) {
 	group.Wait()
 	require.Equal(f.b, slices.Repeat([]string{expectedChecksum}, len(dsns)), checksums)
 }
-
-// BenchmarkCappedLink measures how much of a 20 MB/s link the initial copy uses, from start until every
-// replica is consistent, and how many bytes leave the source site for each byte of row text.
-func BenchmarkCappedLink(b *testing.B) {
-	const linkBytesPerSecond = 20e6
-	f := newFixture(b, dataSet{rowCount: 6_000_000, payloadSize: narrowPayload})
-	f.InjectFault("bandwidth", sourceSite, "20MB")
-	seconds := measureFromIdle(func() {
-		f.MustRun("start")
-		pollUntil(func() bool {
-			return !slices.ContainsFunc(f.GetStatus().Shards[0].Copies, func(status harness.CopyStatus) bool {
-				return status.Position == 0
-			})
-		})
-	})
-	var sentBytes, busiestLinkBytes float64
-	for _, link := range f.GetDevStatus().Links {
-		if link.From == sourceSite {
-			sentBytes += float64(link.ByteCount)
-			busiestLinkBytes = max(busiestLinkBytes, float64(link.ByteCount))
-		}
-	}
-	f.verify()
-	f.requireEqualChecksums(f.GetDSN(0, "cloud-c"))
-	b.ReportMetric(100*busiestLinkBytes/seconds/linkBytesPerSecond, "link-%")
-	b.ReportMetric(
-		sentBytes/pgtest.QueryValue[float64](b, f.sourceDSN, "SELECT sum(length(account::text))::float8 FROM account"),
-		"sent-bytes/row-byte",
-	)
-}

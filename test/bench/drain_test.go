@@ -81,17 +81,22 @@ func (f *fixture) vacuumTables(dsns []string) {
 	group.Wait()
 }
 
-func (f *fixture) measureDrain(
-	pattern updatePattern, requestedCount int, includesDecoding bool,
-) (changeCount, seconds float64) {
-	injectLogStoreFault := func(kind string) {
+// stopDecoding kills the nodes of the source's log stores.
+func (f *fixture) stopDecoding() (resumeDecoding func()) {
+	injectFault := func(kind string) {
 		f.InjectFault(kind, "onprem-0", "--only", "process")
 		f.InjectFault(kind, "onprem-0-standby", "--only", "process")
 	}
+	injectFault("kill")
+	return func() { injectFault("start") }
+}
+
+func (f *fixture) measureDrain(
+	pattern updatePattern, requestedCount int, includesDecoding bool,
+) (changeCount, seconds float64) {
 	var endOutage func()
 	if includesDecoding {
-		injectLogStoreFault("kill")
-		endOutage = func() { injectLogStoreFault("start") }
+		endOutage = f.stopDecoding()
 		changeCount = float64(f.writeChanges(pattern, requestedCount))
 	} else {
 		startPosition := f.getPosition()
