@@ -30,12 +30,17 @@ So the source reads the values as before and stops the sequences while the copie
 those that it sent, and refuses if a client got between the two. A client that calls `nextval` in a loop would defeat every
 attempt, so after one such refusal the agent stops first and reads afterwards.
 
-The target of a rollback resumes in step ready, not when it opens. Opening would leave no window at all, but it follows the decision,
-and one idle transaction that had read `pg_sequences` would then keep the new primary closed. After an aborted rollback the agent stops them again.
+The target of a rollback first resumed in step ready, not when it opened. Opening follows the decision, and one idle transaction that had
+read `pg_sequences` would block `ALTER SEQUENCE` there and keep the new primary closed. We took the window for harmless; see below.
 
 Resuming all of them there took 93 to 120 ms for 100 sequences (`BenchmarkCutoverStall -stall-sequences 100`, load average near 85), against 12 to 39 ms
 for that step without them: the event triggers more than double the cost of each statement. So the preparation now restores the definitions and leaves
 the sequences exhausted, and step ready only sets values. In the same runs the vote took 34 to 92 ms instead of 8 to 14: stopping 100 sequences does not fit into a match of 40 ms.
+
+The independent check then polled `nextval` on the old primary during a rollback that aborted after step ready, and got three values that the
+primary returned too. Once the definitions are restored early, the objection to opening is gone, because `setval` waits for no reader. Step ready now
+only saves the source's states, and the opening sets them. That is not transactional, so a repeated opening leaves alone a sequence that is past its saved state.
+An exhausted `CYCLE` sequence would wrap around, so it still resumes in step ready; its values repeat by definition.
 
 A repeated close request first read the exhausted values, in the design on paper. It now returns the first answer, and any read
 substitutes the saved states.

@@ -182,8 +182,8 @@ func (p *Participant) closeSource(ctx context.Context, request attemptRequest) (
 	return response, err
 }
 
-// markTargetReady sets the sequences before the decision: they have no effect on a replica, and a
-// target that restarts after the commit then needs nothing from the source.
+// markTargetReady stores the sequences before the decision, so that a target that restarts after the commit needs
+// nothing from the source.
 func (p *Participant) markTargetReady(ctx context.Context, request readyRequest) (response readyResponse, err error) {
 	sequences, err := compressed.Unmarshal[[]catalog.Sequence](request.Source.Sequences)
 	if err != nil {
@@ -206,10 +206,7 @@ func (p *Participant) markTargetReady(ctx context.Context, request readyRequest)
 			if _, err := waitForPosition(ctx, transaction, response.LogEnd.Position); err != nil {
 				return err
 			}
-			if err := fence.ResumeSequences(ctx, transaction); err != nil {
-				return err
-			}
-			return catalog.SetSequences(ctx, transaction, sequences)
+			return fence.StageSequences(ctx, transaction, sequences)
 		},
 	}
 	err = measureDuration(&response.FenceDuration, func() error { return p.applyTransition(ctx, transition) })

@@ -75,7 +75,7 @@ func (p *Participant) checkSequencesStopped(ctx context.Context, transaction pgx
 	return err
 }
 
-// keepSequencesStopped stops the sequences of a former primary that an aborted rollback resumed, or that a restored
+// keepSequencesStopped stops the sequences of a former primary that an aborted rollback widened, or that a restored
 // backup or a new table brought. It then waits for the next topology or statusInterval.
 func (p *Participant) keepSequencesStopped(ctx context.Context) error {
 	known, changed := p.environment.Topology.Get()

@@ -35,7 +35,7 @@ const runningSequencesSQL = `
 	WHERE ` + catalog.UserSchemaCondition +
 	` AND seqrelid NOT IN (SELECT relation FROM lagproof.stopped_sequence WHERE is_narrowed)`
 
-// WidenSequences makes a later ResumeSequences on a replica fast. Afterwards nextval still fails, but setval succeeds.
+// WidenSequences makes a later StageSequences on a replica fast. Afterwards nextval still fails, but setval succeeds.
 func WidenSequences(ctx context.Context, querier postgres.Querier, lockTimeout time.Duration) error {
 	_, err := querier.Exec(ctx, fmt.Sprintf(`
 		SET LOCAL synchronous_commit = off; SET LOCAL lock_timeout = %d;
@@ -45,6 +45,41 @@ func WidenSequences(ctx context.Context, querier postgres.Querier, lockTimeout t
 		return fmt.Errorf("restore the definitions of the sequences: %w", err)
 	}
 	return nil
+}
+
+// StageSequences gives the target of a cutover the source's states. A stopped sequence stays exhausted until the fence
+// opens, because the attempt can still abort. Only one with CYCLE resumes now, which takes a lock that could delay the opening.
+func StageSequences(ctx context.Context, transaction pgx.Tx, sequences []catalog.Sequence) error {
+	stopped, err := loadStoppedSequences(ctx, transaction)
+	if err != nil {
+		return err
+	}
+	var running []catalog.Sequence
+	var names []string
+	var lastValues []int64
+	var calledFlags []bool
+	for _, sequence := range sequences {
+		if _, isStopped := stopped[sequence.Name]; !isStopped {
+			running = append(running, sequence)
+			continue
+		}
+		names, lastValues = append(names, sequence.Name.SQL()), append(lastValues, sequence.LastValue)
+		calledFlags = append(calledFlags, sequence.IsCalled)
+	}
+	if len(names) > 0 {
+		var batch pgx.Batch
+		// A statement that was replayed since WidenSequences has narrowed them again.
+		batch.Queue("SELECT lagproof.widen_sequences()")
+		batch.Queue(`
+			UPDATE lagproof.stopped_sequence SET last_value = state.last_value, is_called = state.is_called
+			FROM unnest($1::text[], $2::bigint[], $3::boolean[]) AS state (name, last_value, is_called)
+			WHERE relation = name::regclass`, names, lastValues, calledFlags)
+		batch.Queue("SELECT lagproof.resume_sequences(includes_widened => false)")
+		if err := transaction.SendBatch(ctx, &batch).Close(); err != nil {
+			return fmt.Errorf("set %d stopped sequences: %w", len(names), err)
+		}
+	}
+	return catalog.SetSequences(ctx, transaction, running)
 }
 
 // ResumeSequences restores the definition and the value of each stopped sequence.

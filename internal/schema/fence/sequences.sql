@@ -36,7 +36,7 @@ BEGIN
         stopped.max_value, stopped.start_value, CASE WHEN stopped.cycles THEN 'CYCLE' ELSE 'NO CYCLE' END);
 END $$;
 
--- widen_sequences does the slow part of resume_sequences ahead of a rollback's pause. nextval still fails afterwards.
+-- widen_sequences restores the definitions ahead of a rollback's pause. nextval still fails afterwards.
 CREATE OR REPLACE FUNCTION lagproof.widen_sequences()
 RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
@@ -50,18 +50,37 @@ BEGIN
     END LOOP;
 END $$;
 
+-- start_widened_sequences resumes them when the fence opens. It needs no lock that a client's transaction can hold, and is
+-- therefore not transactional. A repetition keeps the values that clients have taken since the interrupted call.
+CREATE OR REPLACE FUNCTION lagproof.start_widened_sequences()
+RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    stopped record;
+BEGIN
+    FOR stopped IN
+        WITH deleted AS (DELETE FROM lagproof.stopped_sequence WHERE NOT is_narrowed RETURNING *)
+        SELECT deleted.*, seqincrement > 0 AS is_ascending FROM deleted JOIN pg_sequence ON seqrelid = relation
+    LOOP
+        IF (CASE WHEN stopped.is_ascending
+            THEN nullif(pg_sequence_last_value(stopped.relation), stopped.max_value) >= stopped.last_value
+            ELSE nullif(pg_sequence_last_value(stopped.relation), stopped.min_value) <= stopped.last_value END) IS NOT TRUE THEN
+            PERFORM setval(stopped.relation, stopped.last_value, stopped.is_called);
+        END IF;
+    END LOOP;
+END $$;
+
 -- resume_sequences undoes stop_sequences, and returns whether any sequence was stopped.
-CREATE OR REPLACE FUNCTION lagproof.resume_sequences()
+CREATE OR REPLACE FUNCTION lagproof.resume_sequences(includes_widened boolean DEFAULT true)
 RETURNS boolean LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     stopped lagproof.stopped_sequence;
 BEGIN
     FOR stopped IN
-        WITH deleted AS (DELETE FROM lagproof.stopped_sequence RETURNING *)
+        WITH deleted AS (DELETE FROM lagproof.stopped_sequence WHERE is_narrowed OR includes_widened RETURNING *)
         SELECT deleted.* FROM deleted JOIN pg_sequence ON seqrelid = relation ORDER BY seqrelid
     LOOP
         -- The new storage that this assigns makes setval transactional.
-        PERFORM lagproof.restore_definition(stopped) WHERE stopped.is_narrowed;
+        PERFORM lagproof.restore_definition(stopped);
         PERFORM setval(stopped.relation, stopped.last_value, stopped.is_called);
     END LOOP;
     RETURN FOUND;
@@ -101,4 +120,4 @@ BEGIN
     PERFORM lagproof.advance_sequences() FROM lagproof.fence WHERE mode IN ('replica', 'held');
 END $$;
 REVOKE ALL ON FUNCTION lagproof.stop_sequences, lagproof.restore_definition, lagproof.widen_sequences, lagproof.resume_sequences,
-    lagproof.advance_sequences, lagproof.release_sequences FROM PUBLIC;
+    lagproof.start_widened_sequences, lagproof.advance_sequences, lagproof.release_sequences FROM PUBLIC;

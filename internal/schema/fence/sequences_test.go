@@ -96,6 +96,45 @@ func TestPreparedRollbackKeepsTheSequencesExhaustedAndTheirStates(t *testing.T) 
 	})
 }
 
+func TestStagedSequencesStayExhaustedUntilTheyStartOnce(t *testing.T) {
+	runOnEachVersion(t, fence.Options{}, func(t *testing.T, database fixture) {
+		agent, client := database.connectAgent(), database.connect("superuser")
+		require.NoError(t, execute(agent, createSequencesSQL))
+		require.NoError(t, fence.StopSequences(t.Context(), agent, fence.ModeReplica, 0, testTimeout))
+		require.NoError(t, execute(agent, "CREATE SEQUENCE public.running"))
+		expected := database.loadSequences()
+		for index := range expected {
+			expected[index].LastValue *= 10
+			expected[index].IsCalled = index%2 == 0
+		}
+		require.NoError(t, pgx.BeginFunc(t.Context(), agent, func(transaction pgx.Tx) error {
+			return fence.StageSequences(t.Context(), transaction, expected)
+		}))
+		require.Equal(t, expected, database.loadSequences())
+
+		t.Log("neither the stage nor a replayed statement lets a client take a value")
+		require.NoError(t, execute(agent, "BEGIN; SELECT lagproof.resume_sequences(); ROLLBACK"))
+		for _, name := range []string{"plain", "cached", "unused", "descending", "ticket_id_seq"} {
+			err := execute(client, "SELECT nextval('"+name+"')")
+			require.Equal(t, pgerrcode.SequenceGeneratorLimitExceeded, postgres.GetSQLState(err), name)
+		}
+
+		t.Log("an open transaction does not delay the start, and its repetition reuses no value")
+		require.NoError(t, execute(client, "BEGIN; TABLE pg_sequences"))
+		require.NoError(t, execute(agent, "BEGIN; SELECT lagproof.start_widened_sequences(); ROLLBACK"))
+		loadValues := func() []catalog.Sequence {
+			sequences, err := catalog.LoadSequences(t.Context(), agent)
+			require.NoError(t, err)
+			return sequences
+		}
+		require.Equal(t, expected, loadValues())
+		require.NoError(t, execute(client, "SELECT nextval(name) FROM unnest('{plain,unused,descending}'::text[]) AS name"))
+		expected = loadValues()
+		require.NoError(t, execute(agent, "SELECT lagproof.start_widened_sequences()"))
+		require.Equal(t, expected, database.loadSequences())
+	})
+}
+
 func TestSequenceUsedAfterItWasReadIsNamed(t *testing.T) {
 	runOnEachVersion(t, fence.Options{IsPrimary: true}, func(t *testing.T, database fixture) {
 		agent, client := database.connectAgent(), database.connect("superuser")

@@ -115,7 +115,8 @@ func WarmUp(ctx context.Context, session postgres.Querier) error {
 		SELECT lagproof.set_fence(ROW(true, mode, epoch, attempt, '', 0, 0)), lagproof.emit_marker('warm-up', 'barrier', '')
 		FROM (SELECT * FROM lagproof.fence FOR UPDATE) AS locked;
 		SELECT lagproof.publish_epoch(), lagproof.convert_to_microseconds(now()), fence = fence FROM lagproof.fence;
-		SELECT lagproof.resume_sequences() WHERE NOT EXISTS (TABLE lagproof.stopped_sequence);
+		SELECT lagproof.start_widened_sequences(), lagproof.resume_sequences()
+		WHERE NOT EXISTS (TABLE lagproof.stopped_sequence);
 		UPDATE lagproof.position SET epoch = epoch WHERE false;
 		ALTER SEQUENCE IF EXISTS lagproof.nonexistent RESTART;
 		ROLLBACK`)

@@ -22,6 +22,7 @@ BEGIN
     END IF;
 
     IF updated.mode = 'open' THEN
+        PERFORM lagproof.start_widened_sequences();
         PERFORM lagproof.resume_sequences();
     END IF;
     -- Writes without an epoch wait for publish_epoch, except after an abort, which leaves the rows as they were.
