@@ -9,9 +9,11 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	"lagproof.dev/lagproof/internal/change"
+	"lagproof.dev/lagproof/internal/changelog"
 	"lagproof.dev/lagproof/internal/gateway/upstream"
 	"lagproof.dev/lagproof/internal/platform/host"
 	"lagproof.dev/lagproof/internal/schema/control"
+	"lagproof.dev/lagproof/internal/topology"
 )
 
 // progressPollInterval is the delay between observations while a read waits for the copy.
@@ -67,6 +69,10 @@ func (s *session) waitUntilReadable(current *route) error {
 			}
 			return err
 		}
+		if progress.State == control.StatePrimary && !s.endpoint.shard.hasLogged(requirement.minPosition) {
+			s.socket.Detach()
+			s.endpoint.shard.refreshLoggedPosition(s.ctx, startTime.Add(s.service.settings.ReadTimeout))
+		}
 		shortfall := s.endpoint.shard.describeShortfall(progress, requirement)
 		if shortfall == "" {
 			s.runLocked(func() { s.admittedResyncCount = progress.ResyncCount })
@@ -97,16 +103,40 @@ func (s *shard) checkConsistency(progress *upstream.Progress) error {
 		"the copy at site %s is not consistent (%s) and serves no reads", site, condition)
 }
 
+// hasLogged reports whether this site's log is known to have reached position, or no migration runs.
+func (s *shard) hasLogged(position change.Position) bool {
+	if uint64(position) <= s.loggedPosition.Load() {
+		return true
+	}
+	state, _ := s.service.env.Topology.Get()
+	return state.Phase != topology.PhaseRunning
+}
+
+// refreshLoggedPosition changes nothing unless this site is the primary, and its log answers before deadline.
+func (s *shard) refreshLoggedPosition(ctx context.Context, deadline time.Time) {
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	env := s.service.env
+	head, err := changelog.NewShardClient(env, s.name).GetHead(ctx)
+	if state, _ := env.Topology.Get(); err == nil && state.PrimarySite == env.Node.Site {
+		s.loggedPosition.Store(uint64(head.Position))
+	}
+}
+
 // describeShortfall says why a consistent copy is not recent enough, or returns "".
 func (s *shard) describeShortfall(progress *upstream.Progress, requirement readRequirement) string {
 	if progress.IsLocked {
 		return "is applying a schema change or TRUNCATE, which can wait for its other readers"
 	}
 	if progress.State != control.StateStreaming {
-		// A primary has every write, unless a cutover that it has not completed has already replaced it.
+		// A primary has every write, unless a cutover or a promotion that it has not seen has already replaced it.
 		primary := s.primary.route.Load()
 		if primary.site != s.service.env.Node.Site || primary.transactions.GetStatistics().IsPaused {
 			return "is in the middle of a cutover"
+		}
+		if !s.hasLogged(requirement.minPosition) {
+			return fmt.Sprintf("has not logged %s = %d; another site may have become the primary",
+				minPositionSetting, requirement.minPosition)
 		}
 		return ""
 	}

@@ -61,6 +61,8 @@ type shard struct {
 	primary      *endpoint
 	read         *endpoint
 	writeBarrier writeBarrier
+	// loggedPosition is a position that this site's log reached while the site was the primary.
+	loggedPosition atomic.Uint64
 
 	// routing's lock also serializes every change to the primary endpoint's route and to its pause state.
 	routing host.Watched[routingState]

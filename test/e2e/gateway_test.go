@@ -51,6 +51,12 @@ func TestReadEndpointsGiveReadYourWritesAcrossCutoverAndRefuseWhenStale(t *testi
 		cluster.CutOver(site)
 	}
 
+	t.Log("the primary's site refuses a position that only a promoted site can have assigned")
+	_, err = readers["onprem"].Exec(ctx, "SET lagproof.min_position = 2000000000000")
+	require.NoError(t, err)
+	_, err = readers["onprem"].Exec(ctx, "TABLE item")
+	require.Equal(t, pgerrcode.CannotConnectNow, postgres.GetSQLState(err))
+
 	cluster.InjectFault("partition", "cloud-c")
 	_, err = readers["cloud-c"].Exec(ctx, "SET lagproof.max_staleness = '2s'")
 	require.NoError(t, err)
