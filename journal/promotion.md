@@ -15,7 +15,7 @@ The alternatives below were rejected by argument; none was built or measured.
 - **Survivors catch up from each other.** The log stores are at the lost site, so each replica keeps its newest blocks
   (`log.replica_size`). Promoting only the furthest survivor fails when that site has no log store, or differs by shard.
   Resynchronizing the others costs a key scan. The price is one more sequential write of the log on each replica.
-- **The proof needs no marker.** No primary can emit one, so each survivor marks its own position row as a checkpoint.
+- **The proof needs no marker.** No primary can emit one, so each survivor computes its digests at a barrier in its own WAL.
 - **Positions jump by at least 10^12**, because an isolated primary goes on assigning them.
 - **Sequences are sampled from the primary.** The log shows only stored values, not those that `nextval` handed out.
 - **Lost changes are decoded from the old site's log and slot**, up to the transaction that fenced it. The rows that
@@ -32,6 +32,10 @@ The alternatives below were rejected by argument; none was built or measured.
 
 ## Failures and wrong guesses
 
+- Each survivor first marked its position row as a checkpoint, and returned that checkpoint. The independent check emptied the target's table after
+  the primary had died, and `promote` called it equal: an idle primary's last position already had a checkpoint, and a position is sealed once.
+- The read endpoint of a primary never compared positions, since a primary has every write. An isolated one does not, and served a client that had
+  the promoted site's position. It now asks its own log for any position above the highest that it has seen there.
 - The first end-to-end test and chaos seed 2 expected a coordinator member that restarts after the loss to restore the quorum.
   By design it does not trust its disk until it has reached both others. `region remove --force-quorum` overrides that,
   but then reported only that the site was the primary. It now says that the quorum is restored, and both tests take that step.

@@ -152,6 +152,23 @@ func TestPromotionIsRefusedUntilACutoverIsDecided(t *testing.T) {
 	requirePromotionWithoutResync(t, cluster, [][]string{{"first"}, {"first"}})
 }
 
+// The final position of an idle primary is a checkpoint, whose digests precede the local write.
+func TestPromotionIsRefusedIfTheTargetChangedAfterItsLastCheckpoint(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartVerified(t, harness.Options{
+		InitSQL: promotionSchemaSQL + "; INSERT INTO invoice (note) VALUES ('first')",
+	})
+	killSourceSite(cluster, 1)
+	harness.WaitUntil(t, "only --accept-data-loss is missing", func() bool {
+		return strings.Contains(cluster.Run("promote", "--to", "cloud-a").Stderr, "nothing was changed")
+	})
+	cluster.WriteBypassingFence(0, "cloud-a", "DELETE FROM invoice")
+	requirePromotionRefusal(t, cluster, "cloud-b differs")
+
+	cluster.WriteBypassingFence(0, "cloud-a", "INSERT INTO invoice OVERRIDING SYSTEM VALUE VALUES (1, 'first')")
+	requirePromotionWithoutResync(t, cluster, [][]string{{"first"}})
+}
+
 func killSourceSite(cluster *harness.Cluster, shardCount int) {
 	cluster.InjectFault("partition", "onprem")
 	for shardIndex := range shardCount {

@@ -54,6 +54,15 @@ func (x *Index) Seal(fingerprints []catalog.Fingerprint) (digest.Checkpoint, err
 	return sealed.Checkpoint, err
 }
 
+// Summarize returns what Seal would, at any cursor, and records no checkpoint.
+func (x *Index) Summarize(fingerprints []catalog.Fingerprint) (summary digest.Checkpoint, err error) {
+	err = x.updateResolved(func() error {
+		summary = x.trees.summarize(x.catalog.compareFingerprints(fingerprints), x.visibility.isAppliedVisible())
+		return context.Cause(x.store.ctx)
+	})
+	return summary, err
+}
+
 // summarize describes the trees at the cursor. isVisible says that the catalog was read after every applied
 // transaction became visible.
 func (s *treeStore) summarize(catalogReasons []tableReason, isVisible bool) digest.Checkpoint {

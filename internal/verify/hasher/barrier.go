@@ -9,6 +9,7 @@ import (
 	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/internal/platform/rpc"
 	"lagproof.dev/lagproof/internal/schema/control"
+	"lagproof.dev/lagproof/internal/verify/digest"
 	"lagproof.dev/lagproof/internal/verify/digestindex"
 )
 
@@ -27,13 +28,18 @@ type Barrier struct {
 	serverStartTime time.Time
 	// index was open when the barrier was created. A later one may continue beyond the marker.
 	index *digestindex.Index
+	// With needsSummary, the feed sets summary to the digests at the marker before it closes passed.
+	needsSummary bool
+	summary      digest.Checkpoint
 }
 
 // NewBarrier returns a barrier, which the caller must close.
-func (s *Service) NewBarrier() *Barrier {
-	barrier := &Barrier{service: s, marker: control.NewMarker(change.MarkerBarrier, nil), passed: make(chan struct{})}
+func (s *Service) NewBarrier() *Barrier { return s.registerBarrier(&Barrier{}) }
+
+func (s *Service) registerBarrier(barrier *Barrier) *Barrier {
+	barrier.service, barrier.marker, barrier.passed = s, control.NewMarker(change.MarkerBarrier, nil), make(chan struct{})
 	barrier.index, _ = s.index.Get()
-	s.barriers.Store(barrier.marker.Token, barrier.passed)
+	s.barriers.Store(barrier.marker.Token, barrier)
 	return barrier
 }
 
@@ -72,17 +78,31 @@ func (b *Barrier) Wait(ctx context.Context) error {
 }
 
 // WaitUntilCurrent blocks until the index contains every transaction that had committed before the call.
-func (s *Service) WaitUntilCurrent(ctx context.Context) error {
-	barrier := s.NewBarrier()
-	defer barrier.Close()
-	if err := barrier.Emit(ctx, s.pool); err != nil {
+func (s *Service) WaitUntilCurrent(ctx context.Context) error { return s.NewBarrier().emitAndWait(ctx) }
+
+// emitAndWait also closes the barrier.
+func (b *Barrier) emitAndWait(ctx context.Context) error {
+	defer b.Close()
+	if err := b.Emit(ctx, b.service.pool); err != nil {
 		return err
 	}
-	return barrier.Wait(ctx)
+	return b.Wait(ctx)
 }
 
-func (s *Service) passBarrier(token string) {
-	if passed, isFound := s.barriers.LoadAndDelete(token); isFound {
-		close(passed.(chan struct{}))
+func (f *feed) passBarrier(ctx context.Context, token string) (err error) {
+	registered, isFound := f.service.barriers.LoadAndDelete(token)
+	if !isFound {
+		return nil
 	}
+	barrier := registered.(*Barrier)
+	if barrier.needsSummary {
+		if err = f.refreshFingerprints(ctx); err == nil {
+			barrier.summary, err = f.index.Summarize(*f.fingerprints)
+		}
+		if err != nil {
+			barrier.summary.PendingReason = err.Error()
+		}
+	}
+	close(barrier.passed)
+	return err
 }

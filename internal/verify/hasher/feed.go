@@ -176,23 +176,34 @@ func (f *feed) applyFragment(ctx context.Context, fragment *change.Transaction, 
 	}
 	f.cursor = next
 	if marker := fragment.GetLastMarker(); marker != nil && marker.Kind == change.MarkerBarrier {
-		f.service.passBarrier(marker.Token)
+		if err := f.passBarrier(ctx, marker.Token); err != nil {
+			return err
+		}
 	}
 	return f.sealIfNeeded(ctx)
 }
 
-// sealIfNeeded seals the checkpoint at the cursor, with fingerprints that include every applied
-// transaction. While the feed is behind, one read of the catalog serves many checkpoints.
-func (f *feed) sealIfNeeded(ctx context.Context) error {
-	if !f.cursor.IsCheckpoint || !f.index.NeedsSeal() {
-		return nil
-	}
+// refreshFingerprints makes the fingerprints include every applied transaction. While the feed is behind, one read of
+// the catalog serves many calls.
+func (f *feed) refreshFingerprints(ctx context.Context) error {
 	startTime := time.Now()
 	awaitsVisibility := func() bool { return f.index.GetInvisibleCount() > 0 && time.Since(startTime) < visibilityTimeout }
 	for delay := time.Duration(0); f.fingerprints == nil || awaitsVisibility(); delay += visibilityPollInterval {
 		if err := errors.Join(host.Sleep(ctx, delay), f.refreshCatalog(ctx)); err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+// sealIfNeeded seals the checkpoint at the cursor.
+func (f *feed) sealIfNeeded(ctx context.Context) error {
+	if !f.cursor.IsCheckpoint || !f.index.NeedsSeal() {
+		return nil
+	}
+	startTime := time.Now()
+	if err := f.refreshFingerprints(ctx); err != nil {
+		return err
 	}
 	checkpoint, err := f.index.Seal(*f.fingerprints)
 	if err != nil {

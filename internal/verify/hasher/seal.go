@@ -7,27 +7,27 @@ import (
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/platform/rpc"
 	"lagproof.dev/lagproof/internal/verify/digest"
-	"lagproof.dev/lagproof/internal/verify/digestindex"
 )
 
-// SealEndpoint returns the checkpoint of a replica that has stopped at a position, where the log need not have a
-// marker.
+// SealEndpoint returns the current digests of a replica that has stopped at a position, where the log need not have a
+// marker. Unlike an earlier checkpoint at that position, they include every later local write and scrub finding.
 const SealEndpoint rpc.Endpoint[change.Position, digest.Checkpoint] = "/hasher/seal" + rpc.DigestScoped
 
 func (s *Service) sealPosition(ctx context.Context, position change.Position) (digest.Checkpoint, error) {
-	_, err := s.pool.Exec(
-		ctx, "UPDATE lagproof.position SET is_checkpoint = true, previous_position = position WHERE position = $1",
-		position,
-	)
+	// A new index learns its position only from an update of this row.
+	_, err := s.pool.Exec(ctx, "UPDATE lagproof.position SET previous_position = position WHERE position = $1", position)
 	if err != nil {
-		return digest.Checkpoint{}, fmt.Errorf("mark position %d as a checkpoint: %w", position, err)
+		return digest.Checkpoint{}, fmt.Errorf("rewrite lagproof.position at position %d: %w", position, err)
 	}
-	checkpoints, err := s.ListCheckpoints(ctx, position-1, 1)
-	if err != nil {
-		return digest.Checkpoint{}, fmt.Errorf("wait for the checkpoint at position %d: %w", position, err)
+	if _, err := s.WaitForIndex(ctx); err != nil {
+		return digest.Checkpoint{}, fmt.Errorf("wait for the digest index: %w", err)
 	}
-	if checkpoints[0].Position != position {
-		return digest.Checkpoint{}, fmt.Errorf("position %d: %w", position, digestindex.ErrCheckpointUnavailable)
+	barrier := s.registerBarrier(&Barrier{needsSummary: true})
+	if err := barrier.emitAndWait(ctx); err != nil {
+		return digest.Checkpoint{}, fmt.Errorf("wait for the digests at position %d: %w", position, err)
 	}
-	return checkpoints[0], nil
+	if summary := barrier.summary; summary.IsComplete && summary.Position != position {
+		return digest.Checkpoint{}, fmt.Errorf("the digests are of position %d; expected %d", summary.Position, position)
+	}
+	return barrier.summary, nil
 }
