@@ -105,6 +105,20 @@ the evidence, but it was searched under the new file node. Three rows that the g
 primary, and the resync waited for an operator. The index now keeps the last four file nodes of a table. A rewrite together with a
 lost index, or several rewrites within one gap, still end with the operator.
 
+## A rewrite that hides damage
+
+The independent check changed a byte on the standby, failed over, and ran `ALTER COLUMN TYPE` before capture resumed. Unlike `VACUUM FULL`, that
+gives every row a new `xmin`, so the resync copied the damaged row to all replicas.
+
+| Option | Assessment |
+|---|---|
+| Decode the keys of the gap's writes from the WAL | Exact, but it needs the table's layout before the rewrite, which nothing keeps. Not built. |
+| Never accept the rewrite's `xmin` | Every row that the gap wrote in a busy table becomes a mismatch, and all regions refuse reads. The operator cannot tell one damaged row among them, and would accept them all. |
+| Accept it only if the replaced file was written in the gap (chosen) | Exact for a table that the gap did not write. A written one behaves as if the application had updated each row. |
+
+The commit record lists the dropped files, so the chain of files needs no digest index. A rewrite with a volatile expression, whose resent rows
+fell into the gap, now needs the operator if its table was idle.
+
 ## A row that is too large
 
 PostgreSQL raises the same errors for a row above 1 GiB as text and for a damaged length, so the scrub called a 540 MB `bytea`

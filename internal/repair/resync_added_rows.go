@@ -74,7 +74,7 @@ func (p *pass) readWrittenDigests(
 		oldCounts[string(storedRow)] = 0
 	}
 	var encoded change.Tuple
-	err = p.readOldRows(ctx, table, func(reader *snapshot.Reader) error {
+	err = p.readOldRows(ctx, table, p.resync.evidence.OldestXID, func(reader *snapshot.Reader) error {
 		return reader.ReadPages(ctx, 0, math.MaxUint32, func(values []change.Value) error {
 			encoded = change.AppendTuple(encoded[:0], values...)
 			if _, isSelected := oldCounts[string(encoded)]; isSelected {
@@ -90,15 +90,17 @@ func (p *pass) readWrittenDigests(
 	return writtenKeys, err
 }
 
-// readOldRows calls read with a reader of the rows whose xmin precedes the start of the resync.
-func (p *pass) readOldRows(ctx context.Context, table digestindex.Table, read func(*snapshot.Reader) error) error {
+// readOldRows calls read with a reader of the rows whose xmin precedes oldestXID.
+func (p *pass) readOldRows(
+	ctx context.Context, table digestindex.Table, oldestXID uint32, read func(*snapshot.Reader) error,
+) error {
 	conn, err := postgres.Connect(ctx, p.env.GetDatabase(), component)
 	if err != nil {
 		return err
 	}
 	defer postgres.Close(conn)
 	return snapshot.Read(ctx, conn, table.Catalog, func(reader *snapshot.Reader) error {
-		reader.Condition = "NOT (" + tablesql.FormatWrittenSince(p.resync.evidence.OldestXID) + ")"
+		reader.Condition = "NOT (" + tablesql.FormatWrittenSince(oldestXID) + ")"
 		return read(reader)
 	})
 }

@@ -154,23 +154,33 @@ func (p *pass) readWrittenKeys(
 	if table.IsKeyless() {
 		return p.readWrittenDigests(ctx, table, rows)
 	}
-	var keys []snapshot.Key
+	// A rewrite gives every row a new xmin, which explains only a row that the replica lacks.
+	keysByOldestXID := map[uint32][]snapshot.Key{}
 	writtenKeys := map[string]bool{}
 	for _, row := range rows {
-		if row.Differences[p.site].Primary.Sum.Count > 0 {
+		difference, oldestXID := row.Differences[p.site], p.resync.evidence.OldestXID
+		if difference.Replica.Sum.Count > 0 {
+			oldestXID = p.resync.evidence.OldestChangeXID
+		}
+		if difference.Primary.Sum.Count > 0 && oldestXID != 0 {
+			keysByOldestXID[oldestXID] = append(keysByOldestXID[oldestXID], snapshot.NewKey(row.Key.AppendValues(nil)))
 			// A row that has been deleted since is written too.
-			keys, writtenKeys[string(row.Key)] = append(keys, snapshot.NewKey(row.Key.AppendValues(nil))), true
+			writtenKeys[string(row.Key)] = true
 		}
 	}
-	err := p.readOldRows(ctx, table, func(reader *snapshot.Reader) error {
-		reader.Columns = tablesql.GetKeyColumns(table.Catalog)
-		return reader.ReadKeys(ctx, keys, func(values []change.Value) error {
-			delete(writtenKeys, string(change.AppendTuple(nil, values...)))
-			return nil
+	for oldestXID, keys := range keysByOldestXID {
+		err := p.readOldRows(ctx, table, oldestXID, func(reader *snapshot.Reader) error {
+			reader.Columns = tablesql.GetKeyColumns(table.Catalog)
+			return reader.ReadKeys(ctx, keys, func(values []change.Value) error {
+				delete(writtenKeys, string(change.AppendTuple(nil, values...)))
+				return nil
+			})
 		})
-	})
-	if isCausedByDamage(err) {
-		return nil, nil
+		if isCausedByDamage(err) {
+			return nil, nil
+		} else if err != nil {
+			return nil, err
+		}
 	}
-	return writtenKeys, err
+	return writtenKeys, nil
 }

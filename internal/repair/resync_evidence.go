@@ -189,7 +189,7 @@ func (e *resyncEvidence) addCommit(commit walscan.Commit) {
 	if len(commit.Writes) > 0 && !e.lastSnapshot.IsVisible(commit.XID) {
 		e.laterCommits = append(e.laterCommits, commit)
 	}
-	e.writes.Add(commit.Writes)
+	e.writes.AddCommit(commit)
 	for _, oid := range commit.TruncatedOIDs {
 		e.truncatedOIDs[oid] = true
 	}

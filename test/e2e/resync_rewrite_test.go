@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"lagproof.dev/lagproof/internal/dev/pgtest"
+	"lagproof.dev/lagproof/test/filedamage"
 )
 
 func TestResyncFindsTheWritesThatPrecedeARewriteOfTheirTable(t *testing.T) {
@@ -26,4 +27,30 @@ func TestResyncFindsTheWritesThatPrecedeARewriteOfTheirTable(t *testing.T) {
 	})
 	requireGapDigest(t, cluster, pgtest.QueryValue[string](t, primary, gapDigestSQL))
 	require.Empty(t, cluster.ListMismatches())
+}
+
+func TestRewriteInTheGapExplainsADifferenceOnlyInATableThatWasWritten(t *testing.T) {
+	t.Parallel()
+	cluster := startWithGapSchema(t)
+	primary := cluster.GetDSN(0, "onprem")
+	var expectedDigest string
+	runWithoutLogStores(cluster, func() {
+		pgtest.Exec(t, primary, "UPDATE rate SET note = 'updated' WHERE id = 940")
+		pgtest.Exec(t, primary, "VACUUM FULL rate")
+		pgtest.Exec(t, primary, "ALTER TABLE rate ALTER note TYPE varchar(20)")
+		pgtest.Exec(t, primary, "CREATE TABLE added (id int PRIMARY KEY); INSERT INTO added VALUES (1)")
+		expectedDigest = pgtest.QueryValue[string](t, primary,
+			strings.Replace(gapDigestSQL, "invoice::text", "ROW(id, note, id = 801, content)::text", 1))
+		filedamage.FindHeap(t, cluster, "onprem", "invoice").ModifyContent(func(content []byte) {
+			filedamage.FindText(t, content, "note-500.")[0] ^= 1
+		})
+		cluster.InjectFault("kill", "onprem-0", "--only", "process")
+		pgtest.Exec(t, primary, "ALTER TABLE invoice ALTER id TYPE bigint")
+		pgtest.Exec(t, primary, "UPDATE invoice SET is_paid = true WHERE id = 801")
+		dropLogSlot(t, cluster)
+	})
+	waitForMismatches(t, cluster, "", map[string]int{"onprem public.invoice different": 1})
+	cluster.MustRun("repair", "--from", "cloud-b", "--timeout", "1m")
+	requireGapDigest(t, cluster, expectedDigest)
+	waitForMismatches(t, cluster, "repaired", map[string]int{"onprem public.invoice different": 1})
 }

@@ -21,9 +21,10 @@ var ErrUnavailable = errors.New("the WAL is not available")
 // maxOldKeyBytes bounds the memory of the old keys of one scan. Later removals are only counted.
 const maxOldKeyBytes = 256 << 20
 
-// The record types, flags and sizes of PostgreSQL's heap and transaction resource managers.
+// The record types, flags and sizes of PostgreSQL's heap, storage and transaction resource managers.
 const (
 	managerTransaction = 1
+	managerStorage     = 2
 	managerHeap2       = 9
 	managerHeap        = 10
 	operationMask      = 0x70
@@ -40,6 +41,9 @@ const (
 	deleteHasOldKey  = 0x04
 	updateHasOldKey  = 0x08
 
+	storageCreate   = 0x10
+	fileLocatorSize = 12
+
 	transactionCommit         = 0x00
 	transactionAbort          = 0x20
 	transactionCommitPrepared = 0x30
@@ -55,65 +59,11 @@ const (
 // postgresEpoch is the time from which PostgreSQL counts.
 var postgresEpoch = time.Date(2000, 1, 1, 0, 0, 0, 0, time.UTC)
 
-// Writes summarizes the writes to one table.
-type Writes struct {
-	// OldestXID is the oldest transaction or subtransaction that wrote.
-	OldestXID uint32
-	// NetRowCount is the number of inserts minus that of deletes.
-	NetRowCount int64
-	// RemovedCount is the number of deletes and of updates that logged an old key or row.
-	RemovedCount int64
-	// OldKeys holds, for DecodeKey, the key of each deleted row and the old key of each update that changed it.
-	// It is empty under REPLICA IDENTITY FULL.
-	OldKeys [][]byte
-}
-
-// TableWrites is keyed by the file node of each table of the database.
-type TableWrites map[uint32]Writes
-
-// Add adds other to t.
-func (t TableWrites) Add(other TableWrites) {
-	for fileNode, writes := range other {
-		t.addWrites(fileNode, writes)
-	}
-}
-
-// Combine returns the writes to any of fileNodes, and whether there are some.
-func (t TableWrites) Combine(fileNodes []uint32) (Writes, bool) {
-	combined := TableWrites{}
-	for _, fileNode := range fileNodes {
-		if writes, isFound := t[fileNode]; isFound {
-			combined.addWrites(0, writes)
-		}
-	}
-	return combined[0], len(combined) > 0
-}
-
-func (t TableWrites) addWrites(fileNode uint32, added Writes) {
-	sum, isFound := t[fileNode]
-	if !isFound || int32(added.OldestXID-sum.OldestXID) < 0 {
-		sum.OldestXID = added.OldestXID
-	}
-	sum.NetRowCount += added.NetRowCount
-	sum.RemovedCount += added.RemovedCount
-	sum.OldKeys = append(sum.OldKeys, added.OldKeys...)
-	t[fileNode] = sum
-}
-
-// Commit is a committed transaction of any database of the server.
-type Commit struct {
-	LSN  change.LSN
-	XID  uint32
-	Time time.Time
-	// Writes lacks the writes that precede the start of the scan.
-	Writes        TableWrites
-	TruncatedOIDs []uint32
-}
-
 // ScanCommits passes to visit, in order, each commit between the start of the page of start and end.
 func (s *Server) ScanCommits(ctx context.Context, start, end change.LSN, visit func(Commit)) error {
 	collector := &commitCollector{
 		server: s, visit: visit, openWrites: map[uint32]TableWrites{}, openTruncations: map[uint32][]uint32{},
+		openCreations: map[uint32][]uint32{},
 	}
 	pages := &assembler{pageSize: change.LSN(s.pageSize), segmentSize: s.GetSegmentSize(), visit: collector.addRecord}
 	pages.pageLSN = start - start%pages.pageSize
@@ -126,9 +76,10 @@ func (s *Server) ScanCommits(ctx context.Context, start, end change.LSN, visit f
 type commitCollector struct {
 	server *Server
 	visit  func(Commit)
-	// openWrites and openTruncations are keyed by transaction or subtransaction.
+	// The maps are keyed by transaction or subtransaction.
 	openWrites      map[uint32]TableWrites
 	openTruncations map[uint32][]uint32
+	openCreations   map[uint32][]uint32
 	oldKeyBytes     int
 }
 
@@ -142,6 +93,8 @@ func (c *commitCollector) addRecord(added record) error {
 		delete(c.openWrites, added.xid)
 	case added.manager == managerHeap && operation == heapTruncate:
 		c.openTruncations[added.xid] = append(c.openTruncations[added.xid], c.readTruncatedOIDs(data)...)
+	case added.manager == managerStorage && operation == storageCreate:
+		c.openCreations[added.xid] = append(c.openCreations[added.xid], c.decodeFiles(data.readBytes(fileLocatorSize))...)
 	case uint64(added.databaseOID) != c.server.databaseOID:
 	case added.manager == managerHeap && operation == heapInsert:
 		c.addWrites(added, Writes{NetRowCount: 1})
@@ -150,11 +103,11 @@ func (c *commitCollector) addRecord(added record) error {
 		c.addWrites(added, Writes{NetRowCount: int64(data.readUint16())})
 	case added.manager == managerHeap && operation == heapDelete:
 		// The deletion of a speculative insert cancels that insert in the same way.
-		writes := c.readRemoval(data, deleteHeaderSize, deleteHasOldKey)
+		writes := c.readRemoval(added.xid, data, deleteHeaderSize, deleteHasOldKey)
 		writes.NetRowCount = -1
 		c.addWrites(added, writes)
 	case added.manager == managerHeap && (operation == heapUpdate || operation == heapHOTUpdate):
-		c.addWrites(added, c.readRemoval(data, updateHeaderSize, updateHasOldKey))
+		c.addWrites(added, c.readRemoval(added.xid, data, updateHeaderSize, updateHasOldKey))
 	}
 	if data.isTruncated {
 		return fmt.Errorf("%w: the record at %s is shorter than its type requires", ErrUnavailable, added.lsn)
@@ -171,8 +124,9 @@ func (c *commitCollector) addWrites(added record, writes Writes) {
 }
 
 // readRemoval reads a delete or an update. The old key or row, if it was logged, follows the header.
-func (c *commitCollector) readRemoval(data *decoder, headerSize int, oldKeyFlag uint8) (writes Writes) {
+func (c *commitCollector) readRemoval(xid uint32, data *decoder, headerSize int, oldKeyFlag uint8) Writes {
 	const sliceSize = 24
+	writes := Writes{OldestChangeXID: xid}
 	flags := data.readBytes(headerSize)[heapFlagsOffset]
 	if len(data.data) > 0 {
 		writes.RemovedCount = 1
@@ -194,6 +148,17 @@ func (c *commitCollector) readTruncatedOIDs(data *decoder) (oids []uint32) {
 	return oids
 }
 
+// decodeFiles returns the file nodes of those locators that belong to the database.
+func (c *commitCollector) decodeFiles(locators []byte) (fileNodes []uint32) {
+	for data := (decoder{data: locators}); len(data.data) > 0; {
+		data.readUint32() // tablespace
+		if databaseOID, fileNode := data.readUint32(), data.readUint32(); uint64(databaseOID) == c.server.databaseOID {
+			fileNodes = append(fileNodes, fileNode)
+		}
+	}
+	return fileNodes
+}
+
 func (c *commitCollector) decodeCommit(committed record, data *decoder) Commit {
 	commit := Commit{
 		LSN: committed.lsn, XID: committed.xid, Time: decodeTime(int64(data.readUint64())), Writes: TableWrites{},
@@ -212,12 +177,12 @@ func (c *commitCollector) decodeCommit(committed record, data *decoder) Commit {
 		data.readUint64()
 	}
 	subtransactions := decoder{data: readArray(commitHasSubtransactions, 4)}
+	commit.droppedFiles = c.decodeFiles(readArray(commitHasFiles, fileLocatorSize))
 	if flags&commitIsPrepared != 0 {
 		statisticsItemSize := 12
 		if c.server.version >= 180000 {
 			statisticsItemSize = 16
 		}
-		readArray(commitHasFiles, 12)
 		readArray(commitHasStatistics, statisticsItemSize)
 		readArray(commitHasInvalidations, 16)
 		commit.XID = data.readUint32()
@@ -229,8 +194,16 @@ func (c *commitCollector) decodeCommit(committed record, data *decoder) Commit {
 	for _, xid := range xids {
 		commit.Writes.Add(c.openWrites[xid])
 		commit.TruncatedOIDs = append(commit.TruncatedOIDs, c.openTruncations[xid]...)
+		commit.createdFiles = append(commit.createdFiles, c.openCreations[xid]...)
 		delete(c.openWrites, xid)
 		delete(c.openTruncations, xid)
+		delete(c.openCreations, xid)
+	}
+	for fileNode, writes := range commit.Writes {
+		if !slices.Contains(commit.createdFiles, fileNode) {
+			writes.OldestChangeXID = writes.OldestXID
+			commit.Writes[fileNode] = writes
+		}
 	}
 	return commit
 }
