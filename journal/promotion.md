@@ -34,6 +34,8 @@ The alternatives below were rejected by argument; none was built or measured.
 
 - Each survivor first marked its position row as a checkpoint, and returned that checkpoint. The independent check emptied the target's table after
   the primary had died, and `promote` called it equal: an idle primary's last position already had a checkpoint, and a position is sealed once.
+- The plan took its final position from a log store of the lost site that only the operator's host could reach, and the survivors waited for it until
+  the timeout. Each survivor now reports what it can fetch itself, and the preview names the choice.
 - The read endpoint of a primary never compared positions, since a primary has every write. An isolated one does not, and served a client that had
   the promoted site's position. It now asks its own log for any position above the highest that it has seen there.
 - The first end-to-end test and chaos seed 2 expected a coordinator member that restarts after the loss to restore the quorum.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -53,6 +54,8 @@ type survivorState struct {
 	CommitTime time.Time       `json:"commit_time"`
 	// ReachablePrimaryNode is a node through which the copy's agent reaches the primary's database, or empty.
 	ReachablePrimaryNode string `json:"reachable_primary_node,omitempty"`
+	// ReachableEnd is the highest position that the copy's agent can fetch over its own links.
+	ReachableEnd change.Position `json:"reachable_end"`
 	// The remaining fields are set on the target.
 	Sequences          []fence.SequenceAdvance `json:"sequences,omitempty"`
 	SequenceSampleTime time.Time               `json:"sequence_sample_time,omitzero"`
@@ -103,8 +106,15 @@ func (p *Participant) describeSurvivor(
 	ctx context.Context, request survivorRequest,
 ) (survivor survivorState, err error) {
 	environment := p.environment
+	known, _ := environment.Topology.Get()
+	var log changelog.SurvivingLog
+	var probe sync.WaitGroup
+	probe.Go(func() {
+		log = changelog.ReadSurvivingLog(ctx, environment.Config, environment.Client, known, environment.Node.Shard)
+	})
 	survivor.ReachablePrimaryNode = findReachablePrimaryNode(ctx, environment.Config, environment.Client,
 		environment.Node.Shard, request.PrimarySite)
+	probe.Wait()
 	row, err := control.ReadPosition(ctx, p.pool)
 	if errors.Is(err, control.ErrNotInstalled) {
 		survivor.State = control.StateCopying
@@ -112,6 +122,7 @@ func (p *Participant) describeSurvivor(
 	}
 	survivor.State, survivor.Generation, survivor.Position, survivor.CommitTime =
 		row.State, row.Generation, row.AppliedPosition, row.CommitTime
+	survivor.ReachableEnd = log.FindEnd(row.Generation, row.AppliedPosition)
 	if err == nil && environment.Node.Site == request.TargetSite && row.State == control.StateStreaming {
 		history := p.loadSequenceHistory()
 		survivor.SequenceSampleTime = history.Latest.Time

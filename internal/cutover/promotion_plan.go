@@ -185,6 +185,12 @@ func (p *shardPlanner) planShard(log changelog.SurvivingLog, survivorStates []rp
 	plan := &p.preview.ShardPromotion
 	plan.Generation, plan.FinalPosition = target.Generation, log.FindEnd(target.Generation, target.Position)
 	plan.NextGeneration, plan.StartPosition = log.PlanGeneration(points)
+	if !slices.ContainsFunc(survivorStates, func(result rpc.Result[survivorState]) bool {
+		return result.Response.ReachableEnd >= plan.FinalPosition
+	}) {
+		p.addBlocker(p.targetSite, "a log store of the lost site holds position %d, but no survivor reaches it; "+
+			"restore that link to keep its transactions, or stop the store to lose them", plan.FinalPosition)
+	}
 	for _, result := range survivorStates {
 		if result.Err == nil {
 			p.planSurvivor(log, result.Node.Site, result.Response)

@@ -29,7 +29,7 @@ func TestPromotionEndsAtTheHighestPositionThatTheTargetCanReach(t *testing.T) {
 	newSurvivor := func(site string, state control.State, generation uint64, position change.Position) survivor {
 		return survivor{
 			Node:     config.Node{Site: site},
-			Response: survivorState{State: state, Generation: generation, Position: position},
+			Response: survivorState{State: state, Generation: generation, Position: position, ReachableEnd: 150},
 		}
 	}
 	target := newSurvivor("target", control.StateStreaming, 1, 100)
@@ -86,9 +86,12 @@ func TestPromotionEndsAtTheHighestPositionThatTheTargetCanReach(t *testing.T) {
 		})
 	}
 
+	isolated := target
+	isolated.Response.ReachableEnd = 120
 	for expectedMessage, target := range map[string]survivor{
-		"no node has role log_store":      newSurvivor("other", control.StateStreaming, 1, 100),
-		"it holds no position of the log": newSurvivor("target", control.StateCopying, 1, 100),
+		"holds position 150, but no survivor reaches it": isolated,
+		"no node has role log_store":                     newSurvivor("other", control.StateStreaming, 1, 100),
+		"it holds no position of the log":                newSurvivor("target", control.StateCopying, 1, 100),
 	} {
 		planner := shardPlanner{
 			configuration: configuration, targetSite: target.Node.Site, preview: ShardPreview{Name: "main"},

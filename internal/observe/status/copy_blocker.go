@@ -23,6 +23,9 @@ func (s *summarizer) getCopyBlocker(shard Shard, shardCopy Copy) string {
 		return "the agent has not begun its work on this copy yet; wait, or see the warnings"
 	case shardCopy.State == StateCopying:
 		return "the initial copy is running; " + describeWait(agent, "follow it with lagproof status --watch")
+	case shardCopy.State == StateResyncRequired && s.getVerification(shard.Name, shardCopy.Site).OpenMismatchCount > 0:
+		return "the resync has an open mismatch; see lagproof mismatches, and correct a table definition with SQL " +
+			"under SET lagproof.bypass_fence = on"
 	case shardCopy.State == StateResyncRequired:
 		return "the copy was adopted or missed part of the log; " +
 			describeWait(agent, "wait while its differing rows are repaired")

@@ -21,6 +21,10 @@ func TestRemedyFitsTheCase(t *testing.T) {
 		},
 		"between the two sites": func(f *fixture) { f.getVerifier().Copies[1].IsUnreachable = true },
 		"only you can choose":   func(f *fixture) { f.getVerifier().Copies[0].Verdict = verdict.Mismatch },
+		"the resync has an open mismatch": func(f *fixture) {
+			f.getReplica().Replica.State = control.StateResyncRequired
+			f.getVerifier().Copies[1].Verdict, f.getVerifier().Copies[1].OpenMismatchCount = verdict.Pending, 1
+		},
 		"correct the error": func(f *fixture) {
 			f.getReplica().Replica.State, f.getReplica().Replica.LastError = control.StateCopying, "permission denied"
 		},
