@@ -19,6 +19,9 @@ Reading the state again is not enough, because a whole resync can fit into one s
 sequence `lagproof.resync_count` after it has left `streaming` and before it changes a row. The gateway reads the sequence
 before the state at admission. An equal value after the response proves that no row had changed when the server produced it.
 
+A superseded primary leaves the log without changing a row. The independent check got one read from it just after its fence had closed, because the
+count advanced only with the resync. The fence now advances it in its own transaction, through new storage, so that no admission can see the new count with the old state.
+
 ## Cost
 
 Each response of a read endpoint waits for one more round trip to the site's own server, which concurrent sessions share.

@@ -9,6 +9,7 @@ import (
 
 	"lagproof.dev/lagproof/internal/dev/pgtest"
 	"lagproof.dev/lagproof/internal/pg/postgres"
+	"lagproof.dev/lagproof/internal/schema/control"
 	"lagproof.dev/lagproof/internal/schema/fence"
 )
 
@@ -59,5 +60,16 @@ func TestUnstampedWritesResumeAfterARestartWithoutAnAgent(t *testing.T) {
 			return postgres.GetSQLState(execute(writer, insertSQL)) != pgerrcode.QueryCanceled
 		}, testTimeout, time.Millisecond)
 		require.Equal(t, 1, pgtest.QueryValue[int](t, database.DSN(), "SELECT count(*) FROM item"))
+	})
+}
+
+func TestSupersedingAPrimaryInvalidatesItsAdmittedReads(t *testing.T) {
+	runOnEachVersion(t, fence.Options{IsPrimary: true}, func(t *testing.T, database fixture) {
+		admittedCount, err := control.ReadResyncCount(t.Context(), database.connectAgent())
+		require.NoError(t, err)
+		database.setState(fence.State{Mode: fence.ModeReplica, Epoch: 2, Phase: fence.PhaseSuperseded})
+		count, err := control.ReadResyncCount(t.Context(), database.connectAgent())
+		require.NoError(t, err)
+		require.Greater(t, count, admittedCount)
 	})
 }

@@ -7,6 +7,7 @@ RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     previous_mode text := (SELECT mode FROM lagproof.fence);
     marker_kind text;
+    resync_count bigint;
 BEGIN
     UPDATE lagproof.fence SET mode = updated.mode, epoch = updated.epoch, attempt = updated.attempt,
         phase = updated.phase, final_position = updated.final_position, generation = updated.generation;
@@ -34,6 +35,12 @@ BEGIN
     IF updated.mode = 'closed' THEN
         marker_kind := 'final';
     ELSIF updated.mode = 'replica' THEN
+        -- The rows of a superseded primary stop being a prefix of the log at this commit, and RESTART ties the count to it.
+        IF updated.phase <> 'committed' THEN
+            resync_count := nextval('lagproof.resync_count');
+            ALTER SEQUENCE lagproof.resync_count RESTART;
+            PERFORM setval('lagproof.resync_count', resync_count + 1);
+        END IF;
         -- A superseded primary has no known position: generation 0 makes the log demand a resync.
         UPDATE lagproof.position SET
             state = CASE updated.phase WHEN 'committed' THEN 'streaming' ELSE 'resync_required' END,
