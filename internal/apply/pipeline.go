@@ -32,10 +32,12 @@ import (
 // A smaller one keeps growing, which saves commits.
 const minFillDivisor = 8
 
-// Each table costs a batch as much as dozens of rows. So the limits of a batch grow with each tablesPerBatch tables
-// that it writes, up to maxBatchFactor times. The size at which it starts beside others grows with each
-// tablesPerMinFill.
+// Each table costs a batch as much as dozens of rows. So the change count of a batch grows with each tablesPerCount
+// tables that it writes, up to maxCountFactor times. Both its limits grow further with each tablesPerBatch, up to
+// maxBatchFactor times. The size at which it starts beside others grows with each tablesPerMinFill.
 const (
+	tablesPerCount   = 25
+	maxCountFactor   = 4
 	tablesPerBatch   = 1000
 	maxBatchFactor   = 3
 	tablesPerMinFill = 100
@@ -302,7 +304,8 @@ func (p *Pipeline) isReady(candidate *batch) bool {
 
 func (p *Pipeline) isFilled(changes *changeSet, divisor int) bool {
 	factor := min(1+len(changes.tables)/tablesPerBatch, maxBatchFactor)
-	return len(changes.changes)*divisor >= factor*p.options.Config.BatchSize ||
+	countFactor := min(1+len(changes.tables)/tablesPerCount, maxCountFactor)
+	return len(changes.changes)*divisor >= factor*countFactor*p.options.Config.BatchSize ||
 		changes.byteCount*divisor >= factor*int(p.options.Config.BatchBytes)
 }
 

@@ -15,5 +15,5 @@ type Apply struct {
 }
 
 func newDefaultApply() Apply {
-	return Apply{BatchSize: 40000, BatchBytes: 16 << 20, Connections: 8, MaxLockWait: 30 * time.Second}
+	return Apply{BatchSize: 10000, BatchBytes: 16 << 20, Connections: 8, MaxLockWait: 30 * time.Second}
 }
