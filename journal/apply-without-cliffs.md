@@ -15,7 +15,7 @@ on different hosts differed by up to a factor of two in one run, so only large d
 | Ask the server for a fingerprint of each index entry before and after the batch, and order only the rows that depend on each other | Chosen. Billing 0.17x to 4.3x, queues 0.63x to 2.3x, seed 1 0.14x to 6.7x. The same commit coalesces key changes and pipelines prepares, so their gains are not known apart. |
 | Delete and insert contested rows with unchanged TOAST values, through `RETURNING` (ca59e00) | Seed 3 stayed at 0.80x: it rewrote 19 KB for each exchanged row, on the serial path. |
 | Write those rows in log order, through the log's own intermediate values (bede964) | Chosen. Seed 3 0.80x to 2.8x, seed 4 0.79x to 1.9x. |
-| Batches of 40,000 changes and 16 MiB instead of 10,000 and 4 MiB | Within the noise: seed 5 1.07x to 1.34x, 12 1.9x to 2.2x, 16 1.9x to 2.1x, 23 1.3x to 1.2x, queues 3.1x to 2.8x. Kept, because it divides the statements per change. |
+| Batches of 40,000 changes and 16 MiB instead of 10,000 and 4 MiB | Within the noise: seed 5 1.07x to 1.34x, 12 1.9x to 2.2x, 16 1.9x to 2.1x, 23 1.3x to 1.2x, queues 3.1x to 2.8x. Kept at first, because it divides the statements per change; see "Batch size". |
 | Order the rows of an exclusion constraint by whole entries, and by equality columns only after a first conflict | Chosen, because a constraint without an equality column made all its rows serial (seeds 12 and 23). Not measured by itself. |
 
 Two wrong guesses: 16 bits for the other columns of an exclusion constraint seemed enough, but seed 3 met a violation that a
@@ -57,6 +57,20 @@ That commit (11ab896) missed a second caller, which used an ordinary connection 
 On an idle machine, 63e7369 against 084bbd8: billing 23 times as fast, queues 4.3 and 19 KB rows 2.1. `pgbench` is unchanged, and events
 are 11% slower, outside the range. On separate hosts both had seemed to gain 1.6 times, from single runs; that may have been the hosts.
 
+## Batch size
+
+Keeping 40,000 changes on a result within the noise was wrong. On an idle machine it made `CatchUp` slower than 084bbd8: 132,000 changes/s
+(126-152) against 160,000 (139-169). `Drain/uniform` fell to 170,000-188,000 from 217,000-220,000, and had 207,000-210,000 with 10,000 changes.
+
+| Thousand changes/s, single runs | pgbench | Billing | Queues | Events | Seed 64 | Seed 65 |
+|---|---|---|---|---|---|---|
+| 40,000 changes | 182 | 182 | 168 | 165 | 182 | 78 |
+| 10,000 changes | 338 | 204 | 209 | 180 | 146 | 103 |
+
+Since b89d86f a batch has 10,000 changes, and up to four times that if it writes many tables. Seeds 64 to 71 stayed within 10%, except
+seed 65, which gained 22%. Three alternating runs of that commit and 084bbd8 gave `CatchUp` 173 (169-174) against 161 (148-170),
+`pgbench` 268 (265-301) against 278 (185-286), and events 169 (164-174) against 163 (156-171). The separate hosts were not measured again.
+
 ## What remains
 
 | Miss | Observation | Limit |
@@ -64,4 +78,4 @@ are 11% slower, outside the range. On separate hosts both had seemed to gain 1.6
 | Queues, and skewed seeds | About two of eight backends are active; the others wait for an earlier commit. | A key of the previous batch is written after that commits, on one connection. By arithmetic that is about 40% of the writes of queues, which bounds it at 2.5 backends. |
 | Events | The replica's walsender uses 92 to 100% of a core. | One walsender decodes about 250,000 changes/s on these hosts. |
 | Thousands of tables | See many-tables.md. | |
-| `CatchUp`: 185,000 changes/s under load, goal 360,000 | Not profiled. | At 8 to 10 µs a row, the goal takes 3 to 3.6 cores of backends; with one walsender at 250,000 changes/s it needs parallel decoding all the time. |
+| `CatchUp`: 185,000 changes/s under load, goal 360,000 | Profiled on one machine, which ran out of CPU. Each replica used 2 cores in its agent, 2 to 2.5 in backends and 0.7 in its walsender. The agent's profile is flat: digest index 17%, capture 15%, following the log 13%, building statements 10%, planning 8%, conversion 7%. System calls are 29% of it. | At 8 to 10 µs a row, the goal takes 3 to 3.6 cores of backends; with one walsender at 250,000 changes/s it needs parallel decoding all the time. |

@@ -26,6 +26,7 @@ A promotion also reads the buffers, which can hold transactions that no applier 
 
 With three blocked appliers, of which two can reach only the relay, all three buffer the whole log, and the store sends it
 once within 20% (`TestLogLeavesThePrimarySiteOnceWhileAppliersAreBlocked`). Throughput on separate hosts is not measured here.
+In one run of `LogLink` on a busy machine, at 20 MB/s and 30 ms, the log used 96.5% of the link and left the site 1.14 times.
 
 We expected the policy to leave a relay with 80% of the write rate within 12 s, and blamed repeated returns when the simulation
 gave 20 s. A longer bypass changed nothing: the lag needs those 20 s to reach the 4 s window.

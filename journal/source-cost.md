@@ -17,6 +17,18 @@ Sixteen backends took turns on a busy machine, so caches were cold; three rounds
 The applier gains more than half, a client without an epoch about 15%, and one with an epoch nothing. We expected `STABLE` to
 gain by itself, because it avoids a snapshot per expression; with so few connections that is within the noise.
 
+## Throughput at saturation
+
+`SourceThroughput`, three alternating runs on an idle machine: eight source cores, one-row updates, asynchronous commits, no epoch.
+The source alone made 75,000 to 90,000 commits/s.
+
+| Loss in percent | Fence | Fence and decoding |
+|---|---|---|
+| 084bbd8 | 24.0, 21.8, 25.4 | 36.9, 33.8, 36.9 |
+| The chosen trigger | 22.9, 23.7, 15.6 | 37.7, 40.4, 34.0 |
+
+We expected the trigger's 15% to show here. It does not; the gain is the applier's alone.
+
 ## Decoding
 
 `pg_logical_slot_peek_binary_changes` decodes such a transaction in 3.5, 3.6 and 3.7 µs from warm WAL. That suggests that
