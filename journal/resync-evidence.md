@@ -69,8 +69,8 @@ A wrong count lists deleted and lost rows together, and `repair --from REPLICA` 
 | Count again at the repair (chosen) | The donor's rows at its start, less the primary's without the WAL's net inserts, are the lost rows. If they equal the absent rows, none was deleted. |
 
 The count needs the WAL back to the donor's last commit. Without it the repair is refused too, because an empty WAL would
-make every deleted row look lost. `--restore-deleted` overrides the refusal. A table whose keys the WAL names is not
-checked, so if its WAL is gone, `--from REPLICA` still restores every listed row.
+make every deleted row look lost. `--restore-deleted` overrides the refusal. A table whose keys the WAL names was at first
+not checked, because its deletes are explained one by one. That holds only while the WAL exists, so it now has the same refusal.
 
 ## The WAL can be gone
 

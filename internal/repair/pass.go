@@ -27,8 +27,8 @@ type pass struct {
 	queue  transferQueue
 	pacer  pacer
 	resync resyncCheck
-	// areAbsentRowsLost caches the results of checkAbsentRows.
-	areAbsentRowsLost map[change.TableName]bool
+	// lossEvidence caches the results of readLossEvidence.
+	lossEvidence map[change.TableName]lossEvidence
 
 	result       Result
 	scanDuration time.Duration
@@ -51,7 +51,7 @@ func (s *Service) newPass(verifier *verify.Verifier, site string, request Reques
 			env: s.env, governor: s.governor, limiter: s.targets[site].limiter, batchRows: minBatchRows,
 		},
 		queue:           transferQueue{unprovenRows: map[lockMode][]ledger.DivergedRow{}},
-		reindexedTables: map[change.TableName]bool{}, areAbsentRowsLost: map[change.TableName]bool{},
+		reindexedTables: map[change.TableName]bool{}, lossEvidence: map[change.TableName]lossEvidence{},
 	}
 }
 

@@ -4,12 +4,18 @@ import (
 	"context"
 
 	"lagproof.dev/lagproof/internal/change"
-	"lagproof.dev/lagproof/internal/pg/walscan"
 	"lagproof.dev/lagproof/internal/verify/ledger"
 )
 
-// If the WAL does not name the deleted keys of a table, a wrong row count makes every row that the primary lacks after
-// a gap a mismatch, whether storage lost it or the application deleted it.
+// Every row that the primary lacks after a gap can become a mismatch, whether storage lost it or the application
+// deleted it: if the gap's WAL is gone, or if it does not name the deleted keys of a table whose row count is wrong.
+
+// lossEvidence says which of the rows that one table lacks were lost by storage.
+type lossEvidence struct {
+	// areLost is true if all of them were, except those at deletedKeys.
+	areLost     bool
+	deletedKeys map[string]bool
+}
 
 // findRestoreBlocker prevents the write of row to the primary if the application may have deleted it in the gap that
 // the donor has missed.
@@ -19,53 +25,55 @@ func (p *pass) findRestoreBlocker(ctx context.Context, row ledger.DivergedRow) (
 	if !isAbsent || !difference.IsResync || !row.IsUnexplained() || p.request.RestoresDeleted {
 		return "", nil
 	}
-	if _, isChecked := p.areAbsentRowsLost[row.Table]; !isChecked {
-		p.areAbsentRowsLost[row.Table], err = p.checkAbsentRows(ctx, row.Table)
+	if _, isChecked := p.lossEvidence[row.Table]; !isChecked {
+		p.lossEvidence[row.Table], err = p.readLossEvidence(ctx, row.Table)
 	}
-	if !p.areAbsentRowsLost[row.Table] {
+	if evidence := p.lossEvidence[row.Table]; !evidence.areLost || evidence.deletedKeys[string(row.Key)] {
 		return blockerMayBeDeleted, err
 	}
 	return "", err
 }
 
-// checkAbsentRows reports whether the WAL since the start of the donor's resync excludes that the application has
-// deleted any of the absent rows of the table with name.
-func (p *pass) checkAbsentRows(ctx context.Context, name change.TableName) (bool, error) {
+// readLossEvidence searches the WAL since the start of the donor's resync for deletes in the table with name.
+func (p *pass) readLossEvidence(ctx context.Context, name change.TableName) (lossEvidence, error) {
 	index, err := p.hasher.WaitForIndex(ctx)
 	if err != nil {
-		return false, err
+		return lossEvidence{}, err
 	}
 	table, err := index.FindTable(name)
-	if err != nil || walscan.CanDecodeKeys(table.Catalog) {
-		return true, err
+	if err != nil {
+		return lossEvidence{}, err
 	}
 	start, err := p.readResyncStart(ctx, p.peer, p.policy.replicas[p.peer.Site].MatchPosition)
 	if err != nil {
-		return false, err
+		return lossEvidence{}, err
 	}
 	// Each restored row changes the counts, so the first answer must last until all are restored.
 	lostTables, key := &p.targets[p.peer.Site].tablesWithLostRows, absentRows{name, start.Position}
 	if _, isFound := lostTables.Load(key); isFound {
-		return true, nil
+		return lossEvidence{areLost: true}, nil
 	}
 	evidence, err := p.readEvidence(ctx, &p.targets[p.peer.Site].evidence, start, &table)
 	if err != nil {
-		return false, err
+		return lossEvidence{}, err
+	}
+	if evidence.removedKeys != nil {
+		return lossEvidence{areLost: evidence.isComplete && !evidence.isTruncated, deletedKeys: evidence.removedKeys}, nil
 	}
 	startRowCount, isKnown, err := p.readStartRowCount(ctx, name)
 	if err != nil {
-		return false, err
+		return lossEvidence{}, err
 	}
 	absentCount, err := p.countNetAbsentRows(name)
 	if err != nil {
-		return false, err
+		return lossEvidence{}, err
 	}
 	isCounted := isKnown && evidence.startRowCount >= 0 && absentCount == startRowCount-evidence.startRowCount
 	areLost := evidence.isComplete && (evidence.RemovedCount == 0 || isCounted)
 	if areLost {
 		lostTables.Store(key, nil)
 	}
-	return areLost, nil
+	return lossEvidence{areLost: areLost}, nil
 }
 
 // absentRows identifies the rows that one table lacks after the gap that follows startPosition.

@@ -247,6 +247,9 @@ func TestDeleteWithoutItsWALNeedsAcceptance(t *testing.T) {
 	}
 	waitForMismatches(t, cluster, "", expectedMismatches)
 	requireStdout(t, cluster.Run("repair").RequireExit(t, harness.ExitRefused), "no write in the gap")
+	refusal := cluster.Run("repair", "--from", "cloud-a", "--timeout", "1m").RequireExit(t, harness.ExitRefused)
+	requireStdout(t, refusal, "may have deleted")
+	require.Zero(t, pgtest.QueryValue[int](t, dsn, "SELECT count(*) FROM invoice WHERE id <= 3"))
 	require.Equal(
 		t, 3, pgtest.QueryValue[int](t, cluster.GetDSN(0, "cloud-a"), "SELECT count(*) FROM invoice WHERE id <= 3"),
 	)
