@@ -27,3 +27,28 @@ count advanced only with the resync. The fence now advances it in its own transa
 Each response of a read endpoint waits for one more round trip to the site's own server, which concurrent sessions share.
 It uses a connection of its own, because the monitor connection waits up to 100 ms for the applier's lock on
 `lagproof.position`. The primary endpoint pays nothing. The 500 ms delay stays for gateways of the first release.
+
+## The primary endpoint
+
+The last independent check paused a gateway through a promotion. Its open sessions then read the old primary, and saw partial
+transactions once that site's resync had begun. The gateway only polled the fence once a second.
+
+| Option | Assessment |
+|---|---|
+| Read the counter after each response here too | Doubles the round trips of every write. Not built. |
+| Terminate the old primary's sessions when it is superseded | Misses a superuser's on a managed server, and ends direct sessions that should get the fence's error. Not built. |
+| **A lease of 2 s on the poll** | Chosen. After it expires, an admission or a response first checks the fence. A superseded copy waits for the lease before its resync. It also covers a stall through a cutover. |
+
+The lease costs two clock reads for each transaction. It does not cover a virtual machine whose monotonic clock stops while it is
+suspended, or a monitor connection that fails while the clients' connections work. The next successful poll ends those reads.
+
+## Other findings of that check
+
+A demoted primary took the time of its demotion as its last commit, so one that learned the decision 12 s late passed
+`max_staleness = '2s'`. It now has no commit time until it applies the new epoch's first marker.
+
+`BEGIN READ WRITE` let `nextval` run on a replica. A standby refuses that mode, but some drivers send it for every transaction,
+so the gateway rewrites it to `READ ONLY`.
+
+A read that is admitted just before a replica leaves `streaming` can return a NULL position with rows that are still a prefix. Advancing the count in that
+transaction would refuse it, but needs a lock on the sequence for which any reader of `pg_sequences` could make a resync wait. We corrected the manual instead.

@@ -136,7 +136,7 @@ func (o *reportOptions) collectCheckpoints(
 	cluster, result := session.collectStatus(ctx), report.New(o.scope, evidence)
 	state, _ := session.topology.Get()
 	result.Context = report.NewContext(cluster.ListServers(),
-		slices.Concat(cluster.AcceptedConditions, cluster.Conditions), state.Acceptances)
+		slices.Concat(cluster.AcceptedConditions, cluster.Conditions), state)
 	return result, nil
 }
 
@@ -164,5 +164,8 @@ func (o *reportOptions) collectCutover(
 	result := report.New(o.scope, evidence)
 	result.Cutover = &report.Cutover{Epoch: start.Epoch, SourceSite: start.PreviousSite, TargetSite: start.Site}
 	result.Context, err = report.LoadAttemptContext(ctx, session.topology, start.Attempt)
+	if start.Promotion != nil {
+		result.LostSites = append(result.LostSites, start.PreviousSite)
+	}
 	return result, err
 }

@@ -20,6 +20,8 @@ func init() { registerCommand(newVerifyCommand) }
 type verifyResult struct {
 	Verdict verdict.Verdict `json:"verdict"`
 	Shards  []shardDecision `json:"shards"`
+	// LostSites were not compared.
+	LostSites []string `json:"lost_sites,omitempty"`
 }
 
 type shardDecision struct {
@@ -53,7 +55,10 @@ func verifyShards(ctx context.Context, command *cobra.Command, session *session)
 	if err != nil {
 		return verifyResult{Verdict: verdict.Pending, Shards: []shardDecision{}}, err
 	}
-	result := verifyResult{Verdict: verdict.Match, Shards: make([]shardDecision, len(responses))}
+	state, _ := session.topology.Get()
+	result := verifyResult{
+		Verdict: verdict.Match, Shards: make([]shardDecision, len(responses)), LostSites: state.LostSites,
+	}
 	var group sync.WaitGroup
 	for index, response := range responses {
 		shard := &result.Shards[index]
@@ -93,6 +98,9 @@ func (r verifyResult) printText(output io.Writer) {
 		default:
 			fmt.Fprintf(output, "%s\tpending\t%s\n", shard.Name, shard.Reason)
 		}
+	}
+	for _, site := range r.LostSites {
+		fmt.Fprintf(output, "The lost site %s was not compared.\n", site)
 	}
 }
 

@@ -48,7 +48,7 @@ func (e *executor) establishReadiness(ctx context.Context) error {
 	e.checkedVersions = result.versions
 	accepted := readiness.SelectForTarget(result.AcceptedConditions, e.request.TargetSite)
 	return report.SaveAttemptContext(ctx, e.environment.Topology, e.request.Attempt,
-		report.NewContext(result.Servers, accepted, e.state.Acceptances))
+		report.NewContext(result.Servers, accepted, e.state))
 }
 
 // proveShard requires, behind the closed fence, that all copies match and that the conditions still hold. They

@@ -90,6 +90,10 @@ func (s *session) tryAdmission(current *route, reason purpose) error {
 		}
 	}
 	source := current.transactions
+	if s.endpoint.kind == primaryEndpoint && current.fence.isExpired() && !source.GetStatistics().IsPaused {
+		s.socket.Detach()
+		s.renewFenceObservation(current)
+	}
 	if connection, hasPermit := source.TryAcquire(s.profile); hasPermit {
 		return s.usePermit(current, source, connection)
 	}

@@ -131,8 +131,10 @@ func (s *shard) resumeWhenFenceIsOpen(ctx context.Context, current *route, state
 	if state.IsDecided(state.Cutover.Attempt) {
 		decidedAttempt = state.Cutover.Attempt
 	}
+	startTime := time.Now()
 	isAccepted, err := current.copy.WaitForFence(ctx, current.epoch, decidedAttempt, fenceWaitTimeout)
 	if isAccepted {
+		current.fence.checkTime.Store(&startTime)
 		s.routing.Update(func(routing *routingState) {
 			if routing.heldAttempt == endedAttempt && routing.releaseTime.IsZero() {
 				routing.releaseTime, routing.queuedCount = time.Now(), max(routing.queuedCount, current.transactions.GetStatistics().WaitingCount)
@@ -141,17 +143,6 @@ func (s *shard) resumeWhenFenceIsOpen(ctx context.Context, current *route, state
 		})
 	}
 	return err
-}
-
-// pauseIfFenceIsClosed stops a gateway that missed a cutover from serving stale reads and failing writes.
-func (s *shard) pauseIfFenceIsClosed(ctx context.Context) {
-	current := s.primary.route.Load()
-	if !current.copy.IsInUse() {
-		return
-	}
-	if isOpen, err := current.copy.WaitForFence(ctx, current.epoch, 0, 0); err == nil && !isOpen {
-		s.routing.Update(func(*routingState) { current.setPaused(true) })
-	}
 }
 
 func (s *Service) handleHold(ctx context.Context, request HoldRequest) (rpc.Empty, error) {

@@ -144,6 +144,9 @@ func (s *shard) describeShortfall(progress *upstream.Progress, requirement readR
 		return fmt.Sprintf("is at position %d, below %s = %d",
 			progress.AppliedPosition, minPositionSetting, requirement.minPosition)
 	}
+	if progress.CommitTime.IsZero() {
+		return "has not yet applied a transaction of the primary"
+	}
 	// The first term compares two machines' clocks. The second is monotonic, and detects a stopped stream
 	// whatever the clocks say.
 	staleness := max(time.Since(progress.CommitTime), time.Since(progress.AdvancedAt))
@@ -158,7 +161,7 @@ func (s *shard) describeShortfall(progress *upstream.Progress, requirement readR
 // until now, when the server has produced the collected responses. It relies on no clock, so it holds however long
 // the gateway or the request was delayed. The server's handler calls it.
 func (s *session) confirmReadLocked() error {
-	if s.endpoint.kind != readEndpoint || s.permit == nil || !s.purpose.readsRows() {
+	if s.permit == nil || !s.purpose.readsRows() {
 		return nil
 	}
 	source := s.server

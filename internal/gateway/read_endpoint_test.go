@@ -43,6 +43,37 @@ func TestReadEndpointServesOnlyAConsistentCopyAndRefusesWrites(t *testing.T) {
 	require.ErrorContains(t, trySQL(reader, "TABLE item"), "resync_required")
 }
 
+func TestReadEndpointKeepsTransactionsReadOnly(t *testing.T) {
+	forEachMode(t, 1, func(t *testing.T, mode func(*config.Gateway)) {
+		f := startFixture(t, mode, withReadTimeout(testTimeout))
+		agent := f.installFence(targetSite, control.StateCopying)
+		executeSQL(t, agent, `
+			CREATE SEQUENCE public.number; GRANT ALL ON public.number TO PUBLIC;
+			CREATE FUNCTION public.permit_writes() RETURNS text LANGUAGE sql
+				RETURN set_config('default_transaction_read_only', 'off', false)`)
+		executeSQL(t, agent, advanceSQL, 1, "0s")
+		reader := pgtest.Connect(t, f.getReadDSN("default_transaction_read_only=off"))
+		for _, prefix := range []string{
+			"", "BEGIN READ WRITE", "start transaction isolation level serializable, read /**/ write",
+			"SET TRANSACTION READ WRITE", "SET SESSION CHARACTERISTICS AS TRANSACTION READ WRITE; COMMIT",
+			"SET LOCAL transaction_read_only = off", "RESET transaction_read_only",
+			"SET default_transaction_read_only TO 'f'; COMMIT",
+			"SELECT set_config('default_transaction_read_only', 'off', false); COMMIT",
+		} {
+			requireSQLState(t, pgerrcode.ReadOnlySQLTransaction, trySQL(reader, prefix+"; SELECT nextval('number')"))
+			executeSQL(t, reader, "ROLLBACK")
+		}
+		executeSQL(t, reader, "SET default_transaction_read_only = on; RESET default_transaction_read_only")
+		require.NoError(t, reader.PgConn().ExecParams(t.Context(), "BEGIN READ WRITE", nil, nil, nil, nil).Read().Err)
+		require.Equal(t, "on", queryValue[string](t, reader, "SHOW transaction_read_only"))
+		require.Equal(t, "read write",
+			queryValue[string](t, reader, "SELECT write FROM (SELECT read write FROM lower('READ WRITE') read) AS t"))
+		executeSQL(t, reader, "COMMIT")
+		require.ErrorContains(t, trySQL(reader, "SELECT permit_writes(); COMMIT; INSERT INTO item VALUES (1)"),
+			"lagproof fence refused")
+	})
+}
+
 // The gateway observes no state other than streaming here, as if it had been suspended throughout the resync.
 func TestReadEndpointDiscardsRowsReadDuringAnUnobservedResync(t *testing.T) {
 	forEachMode(t, 1, func(t *testing.T, mode func(*config.Gateway)) {
@@ -94,6 +125,10 @@ func checkRefusalAfterTheReadTimeout(t *testing.T, mode func(*config.Gateway)) {
 	executeSQL(t, reader, "SET lagproof.max_staleness = '10ms'")
 	require.ErrorContains(t, trySQL(reader, "TABLE item"), "behind the primary",
 		"a primary clock in the future hides no stall")
+
+	executeSQL(t, agent, "UPDATE lagproof.position SET commit_time = NULL")
+	time.Sleep(control.StateMaxAge)
+	require.ErrorContains(t, trySQL(reader, "TABLE item"), "has not yet applied a transaction")
 }
 
 func TestReadTimeoutHoldsWhileTheApplierLocksThePosition(t *testing.T) {

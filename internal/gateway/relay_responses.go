@@ -50,6 +50,9 @@ func (s *session) confirmResponsesLocked(output []byte) error {
 	if len(output) == 0 {
 		return nil
 	}
+	if s.endpoint.kind == primaryEndpoint {
+		return s.confirmPrimaryLocked()
+	}
 	return s.confirmReadLocked()
 }
 

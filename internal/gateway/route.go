@@ -61,6 +61,7 @@ type route struct {
 	isClosed atomic.Bool
 	// catalogTime is how recent the types must be with which a session moves to this route.
 	catalogTime atomic.Pointer[time.Time]
+	fence       fenceObservation
 
 	mutex   sync.Mutex
 	servers map[*server]bool
@@ -215,7 +216,7 @@ func (r *route) buildLogin(client profile, peer *socket.Conn) upstream.Login {
 	// PostgreSQL prepares SHOW only for a setting that exists.
 	options += "-c " + sqlscan.WritePositionSetting + "=unknown "
 	if r.isReadOnly {
-		options += "-c default_transaction_read_only=on "
+		login.Parameters["default_transaction_read_only"] = "on"
 	}
 	login.Parameters["options"] = options + login.Parameters["options"]
 	return login

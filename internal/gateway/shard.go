@@ -131,7 +131,11 @@ func (s *shard) run(ctx context.Context) {
 	runEvery(maintenanceInterval, s.discardStaleRoute)
 	// The status shows an unreachable server.
 	runEvery(inspectionInterval, func() { _ = s.primary.inspectSessions(ctx, false) })
-	runEvery(maintenanceInterval, func() { s.pauseIfFenceIsClosed(ctx) })
+	runEvery(maintenanceInterval, func() {
+		if current := s.primary.route.Load(); current.copy.IsInUse() {
+			s.checkFence(ctx, current, 0)
+		}
+	})
 	runEvery(serverIdleTimeout, func() { s.forEachRoute((*route).closeUnusedServers) })
 	tasks.Go(func() { s.watchReadConsistency(ctx) })
 	host.RunWithRetry(ctx, s.service.env.Logger.With("shard", s.name), "route gateway clients", s.followTopology)

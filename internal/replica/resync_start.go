@@ -10,6 +10,7 @@ import (
 	"lagproof.dev/lagproof/internal/apply"
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/pg/postgres"
+	"lagproof.dev/lagproof/internal/platform/host"
 	"lagproof.dev/lagproof/internal/platform/rpc"
 	"lagproof.dev/lagproof/internal/schema"
 	"lagproof.dev/lagproof/internal/schema/control"
@@ -40,6 +41,19 @@ func beginResync(ctx context.Context, conn *pgx.Conn) error {
 			INSERT INTO lagproof.resync_start (position, commit_time) SELECT applied_position, commit_time FROM lagproof.position`)
 		return err
 	})
+}
+
+// waitForGateways returns once no gateway trusts an observation from before the copy left the log at start.
+func waitForGateways(ctx context.Context, conn *pgx.Conn, start control.PositionRow) error {
+	state, err := fence.Read(ctx, conn)
+	if err != nil {
+		return err
+	}
+	delay := control.WithdrawalDelay
+	if state.Phase == fence.PhaseSuperseded && start.Generation == 0 {
+		delay += control.FenceMaxAge
+	}
+	return host.Sleep(ctx, delay)
 }
 
 // endResync moves a copy in currentState to control.StateStreaming.

@@ -13,7 +13,6 @@ import (
 	"lagproof.dev/lagproof/internal/apply"
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/changelog"
-	"lagproof.dev/lagproof/internal/platform/host"
 	"lagproof.dev/lagproof/internal/platform/rpc"
 	"lagproof.dev/lagproof/internal/schema/control"
 	"lagproof.dev/lagproof/internal/topology"
@@ -73,7 +72,7 @@ func (s *Service) streamLog(ctx context.Context, conn *pgx.Conn, start control.P
 		// Skipping a gap needs the primary, so the next call does that.
 		err = s.leaveGeneration(ctx, conn)
 	case isGap:
-		err = errors.Join(s.saveRowCounts(ctx, conn), host.Sleep(ctx, control.WithdrawalDelay))
+		err = errors.Join(s.saveRowCounts(ctx, conn), waitForGateways(ctx, conn, start))
 		if err == nil {
 			err = control.AdvanceResyncCount(ctx, conn)
 		}

@@ -92,6 +92,9 @@ func TestPromotionKeepsWhatSurvivedAndTheLostSiteRejoins(t *testing.T) {
 	const retrySQL = "INSERT INTO invoice (note) VALUES ('retried') RETURNING id"
 	require.Greater(t, pgtest.QueryValue[int](t, gatewayDSN, retrySQL), 1_000_000)
 
+	requireStdout(t, cluster.MustRun("verify"), "The lost site onprem was not compared")
+	requireStdout(t, cluster.MustRun("report", "--format", "html"), "<dd>the lost site onprem</dd>")
+
 	t.Log("the lost site returns")
 	for _, node := range sourceSiteNodes {
 		cluster.InjectFault("start", node)
@@ -133,6 +136,48 @@ func TestPromotionBringsEverySurvivorToTheHighestPositionOfEachShard(t *testing.
 		}
 	}
 	requirePromotionWithoutResync(t, cluster, stopOrders)
+}
+
+func TestGatewayThatStalledThroughAPromotionReturnsNoRowOfTheOldPrimary(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartVerified(t, harness.Options{InitSQL: promotionSchemaSQL})
+	gatewayDSN := cluster.GetEndpoints().Shards[0].Copies["onprem"].Gateway
+	inTransaction, idle := pgtest.Connect(t, gatewayDSN).PgConn(), pgtest.Connect(t, gatewayDSN).PgConn()
+	require.NoError(t, inTransaction.Exec(t.Context(), "BEGIN").Close())
+	cluster.InjectFault("pause", "onprem-gateway")
+	cluster.InjectFault("partition", "onprem")
+	runWithoutLogStores(cluster, func() {
+		cluster.InjectFault("pause", "onprem-0", "--only=database")
+		cluster.MustRun(promoteArguments...)
+		cluster.InjectFault("resume", "onprem-0", "--only=database")
+		cluster.InjectFault("heal")
+	})
+	harness.WaitUntil(t, "the old primary has begun its resync", func() bool {
+		return pgtest.QueryValue[bool](t, cluster.GetDSN(0, "onprem"),
+			"SELECT state <> 'primary' AND generation > 0 FROM lagproof.position")
+	})
+	// The gateway can learn of the promotion only from the fence.
+	cluster.InjectFault("partition", "onprem")
+	for _, node := range []string{"onprem-0", "onprem-0-standby", "onprem-coordinator"} {
+		cluster.InjectFault("kill", node, "--only=process")
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), harness.Timeout)
+	defer cancel()
+	const readModeSQL = "SELECT mode FROM lagproof.fence"
+	transactionResult, idleResult := inTransaction.Exec(ctx, readModeSQL), idle.Exec(ctx, readModeSQL)
+	cluster.InjectFault("resume", "onprem-gateway")
+	responses, err := transactionResult.ReadAll()
+	require.Empty(t, responses)
+	require.Equal(t, pgerrcode.ConnectionFailure, postgres.GetSQLState(err), err)
+
+	// The idle session waits for the topology, and then ends or moves to the new primary.
+	cluster.InjectFault("heal")
+	responses, err = idleResult.ReadAll()
+	require.NoError(t, ctx.Err())
+	require.True(t, err != nil || len(responses) == 1)
+	for _, response := range responses {
+		require.Equal(t, [][][]byte{{[]byte("open")}}, response.Rows)
+	}
 }
 
 func TestPromotionIsRefusedUntilACutoverIsDecided(t *testing.T) {

@@ -53,6 +53,8 @@ const (
 	ChangesRoles
 	// SetsTransactionMode marks SET TRANSACTION, which must precede every query of its transaction.
 	SetsTransactionMode
+	// DisablesReadOnly marks an assignment that may make transactions writable. Only ScanReadOnly sets it.
+	DisablesReadOnly
 )
 
 // Summary is the result of Scan.

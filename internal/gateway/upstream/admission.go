@@ -3,6 +3,7 @@ package upstream
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -18,6 +19,9 @@ const (
 	synchronousCommitSQL = "SELECT set_config('synchronous_commit', 'on', true), pg_logical_emit_message(true, " +
 		"'lagproof.gateway', '')"
 )
+
+// ErrFormerPrimary reports a server whose epoch is known to have ended.
+var ErrFormerPrimary = errors.New("not the primary")
 
 // Requirement is what a server must satisfy before it receives a client connection.
 type Requirement struct {
@@ -62,8 +66,8 @@ func (c *Copy) admitServer(ctx context.Context, current *monitor, requirement Re
 // old epoch, which a gateway that missed the cutover would otherwise accept.
 func (m *monitor) checkEpochIsLatest(epoch uint64) error {
 	if epoch < m.latestEpoch {
-		return fmt.Errorf("server %s is not the primary: epoch %d has replaced epoch %d",
-			m.run.host.address, m.latestEpoch, epoch)
+		return fmt.Errorf("server %s is %w: epoch %d has replaced epoch %d",
+			m.run.host.address, ErrFormerPrimary, m.latestEpoch, epoch)
 	}
 	return nil
 }
@@ -100,6 +104,16 @@ func (m *monitor) commitOnce(ctx context.Context) error {
 	}
 	m.hasCommitted = true
 	return nil
+}
+
+// IsSuperseded reports whether the copy is known to have lost its role as the primary of epoch without a cutover.
+func (c *Copy) IsSuperseded(ctx context.Context, epoch uint64) bool {
+	var state fence.State
+	err := c.useMonitor(ctx, func(ctx context.Context, current *monitor) (err error) {
+		state, err = fence.Read(ctx, current.connection)
+		return err
+	})
+	return err == nil && state.Phase == fence.PhaseSuperseded && state.Epoch > epoch
 }
 
 // WaitForFence is fence.WaitUntilOpen on the monitor connection.

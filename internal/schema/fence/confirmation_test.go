@@ -73,3 +73,11 @@ func TestSupersedingAPrimaryInvalidatesItsAdmittedReads(t *testing.T) {
 		require.Greater(t, count, admittedCount)
 	})
 }
+
+func TestDemotedPrimaryHasNoCommitTimeUntilItAppliesATransaction(t *testing.T) {
+	runOnEachVersion(t, fence.Options{IsPrimary: true}, func(t *testing.T, database fixture) {
+		database.setState(fence.State{Mode: fence.ModeReplica, Epoch: 2, Phase: fence.PhaseCommitted})
+		require.True(t, pgtest.QueryValue[bool](t, database.DSN(),
+			"SELECT state = 'streaming' AND commit_time IS NULL FROM lagproof.position"))
+	})
+}

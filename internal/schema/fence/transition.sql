@@ -42,11 +42,12 @@ BEGIN
             PERFORM setval('lagproof.resync_count', resync_count + 1);
         END IF;
         -- A superseded primary has no known position: generation 0 makes the log demand a resync.
+        -- The decision can arrive at any time, so the copy's staleness is unknown until it applies a transaction.
         UPDATE lagproof.position SET
             state = CASE updated.phase WHEN 'committed' THEN 'streaming' ELSE 'resync_required' END,
             position = CASE updated.phase WHEN 'committed' THEN updated.final_position END,
             previous_position = applied_position, applied_position = updated.final_position,
-            generation = updated.generation, epoch = updated.epoch, is_checkpoint = false, commit_time = now();
+            generation = updated.generation, epoch = updated.epoch, is_checkpoint = false, commit_time = NULL;
     ELSIF previous_mode = 'closed' THEN
         marker_kind := 'abort';
     ELSIF previous_mode = 'replica' THEN

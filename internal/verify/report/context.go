@@ -15,6 +15,8 @@ type Context struct {
 	// Unproved are the conditions that lagproof could not prove harmless, whether accepted or not.
 	Unproved    []readiness.Condition `json:"unproved,omitempty"`
 	Acceptances []topology.Acceptance `json:"acceptances,omitempty"`
+	// LostSites were not compared, because a promotion removed them and they have not rejoined.
+	LostSites []string `json:"lost_sites,omitempty"`
 }
 
 // Server identifies the server of one copy.
@@ -27,9 +29,9 @@ type Server struct {
 }
 
 // NewContext keeps those of conditions that the operator can accept.
-func NewContext(servers []Server, conditions []readiness.Condition, acceptances []topology.Acceptance) Context {
+func NewContext(servers []Server, conditions []readiness.Condition, state topology.State) Context {
 	unproved := slices.DeleteFunc(slices.Clone(conditions), func(condition readiness.Condition) bool {
 		return condition.Name == ""
 	})
-	return Context{Servers: servers, Unproved: unproved, Acceptances: acceptances}
+	return Context{Servers: servers, Unproved: unproved, Acceptances: state.Acceptances, LostSites: state.LostSites}
 }
