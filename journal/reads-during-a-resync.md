@@ -41,6 +41,7 @@ transactions once that site's resync had begun. The gateway only polled the fenc
 
 The lease costs two clock reads for each transaction. It does not cover a virtual machine whose monotonic clock stops while it is
 suspended, or a monitor connection that fails while the clients' connections work. The next successful poll ends those reads.
+Within the lease, the checker's script still read the old primary's unchanged rows in 2 of 14 runs; with stalls above 2.7 s, in 0 of 12.
 
 ## Other findings of that check
 
@@ -50,5 +51,6 @@ A demoted primary took the time of its demotion as its last commit, so one that 
 `BEGIN READ WRITE` let `nextval` run on a replica. A standby refuses that mode, but some drivers send it for every transaction,
 so the gateway rewrites it to `READ ONLY`.
 
-A read that is admitted just before a replica leaves `streaming` can return a NULL position with rows that are still a prefix. Advancing the count in that
-transaction would refuse it, but needs a lock on the sequence for which any reader of `pg_sequences` could make a resync wait. We corrected the manual instead.
+A read that was admitted just before a replica left `streaming` returned a NULL position in 7 of 14 schedules, with rows that were still a prefix.
+We first meant to correct only the manual, because advancing the count in that transaction needs a lock that a reader of `pg_sequences` can hold.
+The agent now tries for 1 s, and then goes on without it.

@@ -1,4 +1,15 @@
 
+-- invalidate_reads makes gateways refuse the reads that they admitted before this transaction commits. RESTART assigns
+-- new storage, which makes setval transactional.
+CREATE OR REPLACE FUNCTION lagproof.invalidate_reads()
+RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    resync_count bigint := nextval('lagproof.resync_count');
+BEGIN
+    ALTER SEQUENCE lagproof.resync_count RESTART;
+    PERFORM setval('lagproof.resync_count', resync_count + 1);
+END $$;
+
 -- set_fence replaces the row of lagproof.fence. A change of mode also updates the sequence, the log
 -- and lagproof.position in the same transaction. Its callers decide whether the change is allowed.
 -- With defers_sequence, a replica that opens refuses clients until publish_epoch runs after the commit.
@@ -7,7 +18,6 @@ RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     previous_mode text := (SELECT mode FROM lagproof.fence);
     marker_kind text;
-    resync_count bigint;
 BEGIN
     UPDATE lagproof.fence SET mode = updated.mode, epoch = updated.epoch, attempt = updated.attempt,
         phase = updated.phase, final_position = updated.final_position, generation = updated.generation;
@@ -35,11 +45,9 @@ BEGIN
     IF updated.mode = 'closed' THEN
         marker_kind := 'final';
     ELSIF updated.mode = 'replica' THEN
-        -- The rows of a superseded primary stop being a prefix of the log at this commit, and RESTART ties the count to it.
+        -- The rows of a superseded primary stop being a prefix of the log at this commit.
         IF updated.phase <> 'committed' THEN
-            resync_count := nextval('lagproof.resync_count');
-            ALTER SEQUENCE lagproof.resync_count RESTART;
-            PERFORM setval('lagproof.resync_count', resync_count + 1);
+            PERFORM lagproof.invalidate_reads();
         END IF;
         -- A superseded primary has no known position: generation 0 makes the log demand a resync.
         -- The decision can arrive at any time, so the copy's staleness is unknown until it applies a transaction.
@@ -110,4 +118,4 @@ BEGIN
     PERFORM lagproof.publish_epoch();
     RETURN updated;
 END $$;
-REVOKE ALL ON FUNCTION lagproof.set_fence, lagproof.publish_epoch, lagproof.force_decision FROM PUBLIC;
+REVOKE ALL ON FUNCTION lagproof.invalidate_reads, lagproof.set_fence, lagproof.publish_epoch, lagproof.force_decision FROM PUBLIC;
