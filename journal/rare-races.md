@@ -21,3 +21,8 @@ likely to be delayed as a hot one. The product faults are in [log-store-takeover
 `make lint` once reported two findings in a checkout that no longer existed. golangci-lint keys its cache by file content, stores absolute paths, and
 reads `nolint` directives from those paths afterwards. Running CI in a temporary clone and deleting it therefore broke the next checkout with the same files.
 A cache inside the checkout would fail in the same way once the checkout is moved, so the cache directory is named after the checkout's path. A new path costs 14-24 s.
+
+## Two sessions drop one slot
+
+`uninstall` once failed with SQLSTATE 57P01. A session holds a slot while it drops it, and the nodes drop their own slots at the same stop, after
+terminating the holder. Terminating only walsenders would leave a blocked creation of a slot in place, so `uninstall` now reconnects and retries.

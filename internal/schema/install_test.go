@@ -6,6 +6,8 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -145,6 +147,38 @@ func TestUninstallAndEmergencySQLRestoreTheOriginalSchema(t *testing.T) {
 					"SELECT array_agg(slot_name::text) FROM pg_replication_slots"))
 		}
 	})
+}
+
+func TestUninstallSurvivesTheTerminationOfItsSessionWhileItDropsASlot(t *testing.T) {
+	t.Parallel()
+	m := newMigration(t, "CREATE TABLE item (id int PRIMARY KEY)")
+	m.transferSchema(t)
+	m.UpdateTopology(func(state *topology.State) { state.Phase = topology.PhaseStopped })
+	dsn := m.sourceServer.DSN()
+	waitUntil := func(condition string) {
+		require.Eventually(t, func() bool { return pgtest.QueryValue[bool](t, dsn, condition) },
+			time.Minute, 10*time.Millisecond)
+	}
+	// A suspended backend holds the slot, so that uninstall waits for its termination.
+	_, err := pgtest.Connect(t, dsn).Exec(t.Context(), "BEGIN; SELECT pg_current_xact_id()")
+	require.NoError(t, err)
+	holder := pgtest.Connect(t, dsn).PgConn()
+	creation := holder.Exec(t.Context(), "SELECT pg_create_logical_replication_slot('lagproof_log_1', 'pgoutput')")
+	waitUntil("SELECT EXISTS (SELECT FROM pg_stat_activity WHERE wait_event = 'transactionid')")
+	require.NoError(t, syscall.Kill(int(holder.PID()), syscall.SIGSTOP))
+	resumeHolder := sync.OnceFunc(func() { require.NoError(t, syscall.Kill(int(holder.PID()), syscall.SIGCONT)) })
+	defer resumeHolder()
+
+	result := make(chan error, 1)
+	go func() {
+		_, err := schema.UninstallEndpoint.Call(t.Context(), m.source.Client, m.source.Node, schema.UninstallRequest{})
+		result <- err
+	}()
+	waitUntil("SELECT count(pg_terminate_backend(pid)) > 0 FROM pg_stat_activity WHERE wait_event = 'BackendTermination'")
+	resumeHolder()
+	require.Error(t, creation.Close())
+	require.NoError(t, <-result)
+	require.Zero(t, pgtest.QueryValue[int](t, dsn, "SELECT count(*) FROM pg_replication_slots"))
 }
 
 func TestDocumentationHasTheCurrentEmergencySQL(t *testing.T) {

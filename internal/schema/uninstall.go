@@ -85,7 +85,7 @@ func (s *Service) uninstall(ctx context.Context, request UninstallRequest) (resp
 }
 
 func (s *Service) removeObjects(ctx context.Context, connection *pgx.Conn, request UninstallRequest) error {
-	if err := s.dropSlots(ctx, connection); err != nil {
+	if err := s.dropSlots(ctx); err != nil {
 		return err
 	}
 	if _, err := control.ReadPosition(ctx, connection); errors.Is(err, control.ErrNotInstalled) {
@@ -109,10 +109,12 @@ func (s *Service) removeObjects(ctx context.Context, connection *pgx.Conn, reque
 		return fmt.Errorf("drop schema lagproof: %w", err)
 	}
 	// A node that learned of the stop late can have created its slot again.
-	return s.dropSlots(ctx, connection)
+	return s.dropSlots(ctx)
 }
 
-func (s *Service) dropSlots(ctx context.Context, connection *pgx.Conn) error {
+// dropSlots connects for each attempt. A session holds a slot while it drops it, so a node that is dropping the same
+// slot can terminate that session as the slot's reader.
+func (s *Service) dropSlots(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, stopTimeout)
 	defer cancel()
 	isStopped := func(state topology.State) bool { return !state.IsRunningAt(s.environment.Node.Site) }
@@ -121,9 +123,12 @@ func (s *Service) dropSlots(ctx context.Context, connection *pgx.Conn) error {
 			s.environment.Node.Name, stopTimeout)
 	}
 	for {
-		_, err := connection.Exec(ctx, dropSlotsSQL)
-		sqlState := postgres.GetSQLState(err)
-		if sqlState == pgerrcode.ObjectInUse || sqlState == pgerrcode.UndefinedObject {
+		err := withConnection(ctx, s.environment, func(connection *pgx.Conn) error {
+			_, err := connection.Exec(ctx, dropSlotsSQL)
+			return err
+		})
+		switch postgres.GetSQLState(err) {
+		case pgerrcode.ObjectInUse, pgerrcode.UndefinedObject, pgerrcode.AdminShutdown:
 			if host.Sleep(ctx, 50*time.Millisecond) == nil {
 				continue
 			}
