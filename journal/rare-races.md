@@ -26,3 +26,9 @@ A cache inside the checkout would fail in the same way once the checkout is move
 
 `uninstall` once failed with SQLSTATE 57P01. A session holds a slot while it drops it, and the nodes drop their own slots at the same stop, after
 terminating the holder. Terminating only walsenders would leave a blocked creation of a slot in place, so `uninstall` now reconnects and retries.
+
+## A pooled session takes a connection that is about to close
+
+At a failover the gateway closed the old server's connections one at a time, and an idle session that reacted to the first close could
+receive another and end with 08006. The test failed once in CI and in none of 240 repetitions. With 100 ms between the closes it failed in
+7 of 48, and in 0 of 48 once all were marked obsolete before the first close.

@@ -43,7 +43,7 @@ func (s *session) attachPooledServer(current *route, source *serverPool, connect
 		}
 	}
 	connection.setOwner(s)
-	if connection.isClosed.Load() || s.isTerminated {
+	if connection.isClosed.Load() || connection.IsObsolete() || s.isTerminated {
 		connection.Close()
 		return errStaleServer
 	}

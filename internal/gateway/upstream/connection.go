@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgproto3"
@@ -50,7 +51,12 @@ type Connection struct {
 	tlsConfig *tls.Config
 	source    *Copy
 	peer      *socket.Conn
+
+	isObsolete atomic.Bool
 }
+
+// IsObsolete reports whether the gateway has left the connection's server, and is closing the connection.
+func (c *Connection) IsObsolete() bool { return c.isObsolete.Load() }
 
 // Connect logs in to the current primary server of the copy, once that satisfies requirement. A refused
 // login is a *LoginError.

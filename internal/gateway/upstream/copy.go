@@ -219,9 +219,12 @@ func (c *Copy) closeConnections(isObsolete func(serverRun) bool) {
 	c.mutex.Lock()
 	connections := maps.Clone(c.connections)
 	c.mutex.Unlock()
-	for connection, closeConnection := range connections {
-		if isObsolete(connection.run) {
-			closeConnection()
-		}
+	maps.DeleteFunc(connections, func(connection *Connection, _ func()) bool { return !isObsolete(connection.run) })
+	// A client that reacts to the first close must not receive another of these connections.
+	for connection := range connections {
+		connection.isObsolete.Store(true)
+	}
+	for _, closeConnection := range connections {
+		closeConnection()
 	}
 }
