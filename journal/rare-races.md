@@ -32,3 +32,10 @@ terminating the holder. Terminating only walsenders would leave a blocked creati
 At a failover the gateway closed the old server's connections one at a time, and an idle session that reacted to the first close could
 receive another and end with 08006. The test failed once in CI and in none of 240 repetitions. With 100 ms between the closes it failed in
 7 of 48, and in 0 of 48 once all were marked obsolete before the first close.
+
+## Two recovery tests assumed a current mirror
+
+In one CI run two tests needed 41 s and 17 s to capture 20,000 and 5,000 rows, and the leaders continued without their mirrors. Two tests then removed
+the leader's log or started the stale store first, which is another case than the one they assert. They now require equal stores, and wait for that only if a leader logged a stale mirror.
+The cause of the delay is open. Other packages took twice as long, and both delays ended within 2 s of each other, which suggests the host. The reviewer's
+alternative, a TCP stall from capture's fixed receive buffer, is untested.

@@ -1,10 +1,13 @@
 package changelog
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
+	"log/slog"
 	"strconv"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -35,7 +38,8 @@ type testCluster struct {
 	client *Client
 	stores map[string]*testStore
 	// rowCount rows with the ids 1 to rowCount have been inserted, in that order.
-	rowCount int
+	rowCount    int
+	staleMirror staleMirrorDetector
 }
 
 type testStore struct {
@@ -88,7 +92,8 @@ func (c *testCluster) startLeaderAndMirror() {
 
 func (c *testCluster) startStore(name string) {
 	node, _ := c.Config.FindNode(name)
-	env, err := host.NewEnvironment(c.Config, node, c.Environments[name].Logger)
+	handler := slog.NewMultiHandler(c.Environments[name].Logger.Handler(), slog.NewTextHandler(&c.staleMirror, nil))
+	env, err := host.NewEnvironment(c.Config, node, slog.New(handler))
 	require.NoError(c.t, err)
 	env.Topology = c.Topology
 	service, err := New(env)
@@ -237,4 +242,14 @@ func (f *testFollower) requireResync() *ResyncError {
 	var resync *ResyncError
 	require.ErrorAs(t, record.err, &resync)
 	return resync
+}
+
+// staleMirrorDetector receives the log output of the stores.
+type staleMirrorDetector struct{ isLogged atomic.Bool }
+
+func (d *staleMirrorDetector) Write(line []byte) (int, error) {
+	if bytes.Contains(line, []byte("the log mirror is stale")) {
+		d.isLogged.Store(true)
+	}
+	return len(line), nil
 }

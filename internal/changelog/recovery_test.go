@@ -62,6 +62,16 @@ func (c *testCluster) requireFencedUntilForced(expectedReason string) {
 	c.waitForReopenedGeneration()
 }
 
+// requireEqualStores waits only if a leader has continued without its mirror.
+func (c *testCluster) requireEqualStores() {
+	c.t.Helper()
+	areEqual := func() bool {
+		return c.stores[firstStore].log.GetTail().Position == c.stores[secondStore].log.GetTail().Position
+	}
+	require.True(c.t, areEqual() || c.staleMirror.isLogged.Load(), "the mirror lacks a served transaction")
+	c.waitUntil("both stores hold the whole log", areEqual)
+}
+
 func (c *testCluster) stopStores() {
 	for _, store := range c.stores {
 		store.stop()
@@ -79,6 +89,7 @@ func TestPrimaryWithAnOldDiskIsRolledForwardFromTheMirror(t *testing.T) {
 	cluster.startLeaderAndMirror()
 	cluster.insertRows(20000)
 	cluster.logEvents()
+	cluster.requireEqualStores()
 
 	cluster.stores[firstStore].stop()
 	require.NoError(t, os.RemoveAll(cluster.getLogDirectory(firstStore)))
@@ -149,6 +160,7 @@ func TestPrimaryThatCannotBeRolledForwardStaysFenced(t *testing.T) {
 			restoreDisk := primary.SaveDisk(t)
 			cluster.insertRows(5000)
 			cluster.logMarker(change.MarkerCheckpoint)
+			cluster.requireEqualStores()
 			cluster.stopStores()
 			restoreDisk()
 			pgtest.Exec(t, primary.DSN(), statement)
