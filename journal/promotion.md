@@ -49,3 +49,8 @@ The alternatives below were rejected by argument; none was built or measured.
   returned member needed up to 5 s to become a voter. A site lost in that interval took one of only two voters with it.
   A running member now stays until every selected one votes; a dead one is still removed at once. Seeds 12 to 30 then
   passed. Making the schedule wait for three voters would have hidden the fault.
+
+## An open transaction on the old primary
+
+In the independent check a paused gateway held a write transaction open. The fence waited for it, timed out and retried, and the old primary accepted
+writes between the attempts for all 30 s observed. The resolver now first revokes the epoch with a plain `setval`, which waits for no transaction.

@@ -174,6 +174,11 @@ func (r *Resolver) resolveFence(ctx context.Context, known topology.State) (fenc
 		return state, err
 	}
 	if next, isDue := getNext(state); isDue {
+		if next.Phase == fence.PhaseSuperseded {
+			if err := fence.RevokeEpoch(ctx, r.pool, next.Epoch); err != nil {
+				return state, err
+			}
+		}
 		return next, r.applyTransition(ctx, fence.Transition{GetNext: getNext, LockTimeout: operationTimeout})
 	}
 	if state.Mode == fence.ModeOpen {

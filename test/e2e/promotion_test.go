@@ -180,6 +180,30 @@ func TestGatewayThatStalledThroughAPromotionReturnsNoRowOfTheOldPrimary(t *testi
 	}
 }
 
+func TestOpenTransactionDoesNotKeepASupersededPrimaryWritable(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartVerified(t, harness.Options{InitSQL: promotionSchemaSQL})
+	dsn := cluster.GetDSN(0, "onprem")
+	writer := pgtest.Connect(t, dsn).PgConn()
+	require.NoError(t, writer.Exec(t.Context(), "BEGIN; INSERT INTO invoice (note) VALUES ('open')").Close())
+	runWithoutLogStores(cluster, func() {
+		cluster.InjectFault("pause", "onprem-0", "--only=database")
+		cluster.MustRun(promoteArguments...)
+		cluster.InjectFault("resume", "onprem-0", "--only=database")
+	})
+	harness.WaitUntil(t, "the fence waits for the open transaction", func() bool {
+		return pgtest.QueryValue[bool](t, dsn,
+			"SELECT EXISTS (SELECT FROM pg_locks WHERE relation = 'lagproof.accepted_epoch'::regclass AND NOT granted)")
+	})
+	err := writer.Exec(t.Context(), "INSERT INTO invoice (note) VALUES ('refused')").Close()
+	require.Equal(t, pgerrcode.ReadOnlySQLTransaction, postgres.GetSQLState(err))
+	harness.WaitUntil(t, "the lost site rejoins", func() bool {
+		return strings.Contains(cluster.Run("audit").Stdout, "region_rejoin")
+	})
+	cluster.WaitForMatch()
+	cluster.RequireIdenticalCopies()
+}
+
 func TestPromotionIsRefusedUntilACutoverIsDecided(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartVerified(t, harness.Options{ShardCount: 2, InitSQL: promotionSchemaSQL})
