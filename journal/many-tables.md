@@ -53,7 +53,7 @@ because it had no memory limit.
 | Seed 55: 0.95x on the contended machine, from 0.54x | Backends 24 s, agent 16 s, walsender 3 s; the subscription took 13 s. No function has over 5%. The stage that follows the previous commit has 2,550 statements for 4,200 rows, and takes 0.25 s in each of 12 batches. | 43 s on eight cores is 5.4 s, or 2.5x. The serial stages and the first batch take 4.7 s. One session applies everything in 12 s of CPU; each further one adds about 2 s. |
 | Seed 36 | Backends 15 s and the applier 4.5 s, without verification. The serial stage has 3,500 statements, and takes 0.32 s in each of 7 batches. | 3.6 s with the first batch, against 19 s for the subscription in another run. |
 | Seed 74: 1,770 tables, two exclusion constraints and DDL; 1.9x | Backends 39 s, with GiST functions at the top. One or two are active most of the time, and no batch fell back. We suspect the skewed rows and the drain before each DDL statement. | 53 s on eight cores is 6.6 s, or 5x. |
-| 2,000 hash partitions against one: 1.7, 2.7 and 1.8 times as slow in three runs, where the goal is 2 | Not profiled. | At least 2 s of CPU for each session that opens 2,000 tables, against a drain of about 1 s. |
+| 2,000 hash partitions against one: 1.7, 2.7 and 1.8 times as slow in three runs; at 572ebc1, 4.96 beside three other scripts (a rerun alone did not finish within 150 s), where the goal is 2 | Not profiled. | At least 2 s of CPU for each session that opens 2,000 tables, against a drain of about 1 s. |
 
 Seed 34 was not profiled. With 2,000 partitions, `start` takes 31 s and the first match another 34 s; `reconcile_table` uses 14 s while the
 schema is restored.

@@ -42,6 +42,7 @@ transactions once that site's resync had begun. The gateway only polled the fenc
 The lease costs two clock reads for each transaction. It does not cover a virtual machine whose monotonic clock stops while it is
 suspended, or a monitor connection that fails while the clients' connections work. The next successful poll ends those reads.
 Within the lease, the checker's script still read the old primary's unchanged rows in 2 of 14 runs; with stalls above 2.7 s, in 0 of 12.
+One later schedule read them for 0.5 s without any stall.
 
 ## Other findings of that check
 
