@@ -160,6 +160,7 @@ func inspectCopies(
 		}
 	}
 	for index, response := range responses {
+		result.addFindings(response.Node, preflight.CheckLibraries(copies[index].Facts, session.config.Gateway)...)
 		if otherIndex := preflight.FindSharedDatabase(copies, index); otherIndex >= 0 {
 			other := responses[otherIndex].Node
 			result.addFindings(response.Node, preflight.DescribeSharedDatabase(other.Site, other.Shard))

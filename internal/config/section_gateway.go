@@ -28,6 +28,9 @@ type Gateway struct {
 	MaxPreparedStatements int `yaml:"max_prepared_statements,omitempty"`
 	// CustomSettings names further custom settings that follow a session to another server connection.
 	CustomSettings []string `yaml:"custom_settings,omitempty"`
+	// StatelessLibraries names further server libraries that keep no client's data, so that transaction mode may share
+	// the connections of a database that has them.
+	StatelessLibraries []string `yaml:"stateless_libraries,omitempty"`
 	// AllowedNetworks, unless empty, replaces pg_hba.conf as the list of client addresses, in CIDR notation.
 	AllowedNetworks []string `yaml:"allowed_networks,omitempty"`
 	// QueueTimeout is how long a transaction waits for a server connection, during a failover too.

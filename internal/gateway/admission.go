@@ -94,15 +94,15 @@ func (s *session) tryAdmission(current *route, reason purpose) error {
 		s.socket.Detach()
 		s.renewFenceObservation(current)
 	}
-	if connection, hasPermit := source.TryAcquire(s.profile); hasPermit {
+	if connection, hasPermit := source.TryAcquire(s.poolKey); hasPermit {
 		return s.usePermit(current, source, connection)
 	}
 	if reason != purposeTransaction {
 		source = current.auxiliary
 	}
 	s.queuedRoute, s.queuedPool = current, source
-	source.Enqueue(s.profile, &s.permitRequest)
-	s.setInterrupt(func(cause error) { source.Withdraw(s.profile, &s.permitRequest, cause) })
+	source.Enqueue(s.poolKey, &s.permitRequest)
+	s.setInterrupt(func(cause error) { source.Withdraw(s.poolKey, &s.permitRequest, cause) })
 	return s.receivePermit()
 }
 
@@ -137,9 +137,9 @@ func (s *session) withdrawPermitRequest() {
 	if s.queuedPool == nil {
 		return
 	}
-	s.queuedPool.Withdraw(s.profile, &s.permitRequest, errCanceled)
+	s.queuedPool.Withdraw(s.poolKey, &s.permitRequest, errCanceled)
 	if grant := s.permitRequest.WaitForGrant(); grant.Connection != nil {
-		s.queuedPool.Release(s.profile, grant.Connection)
+		s.queuedPool.Release(s.poolKey, grant.Connection)
 	} else if grant.Err == nil {
 		s.queuedPool.ReleasePermit()
 	}

@@ -51,7 +51,7 @@ func (s *session) cancelStatement(ctx context.Context, processID uint32) {
 		}
 	case s.permit != nil && !s.requests.isIdle():
 		batchStartTime := s.batchStartTime
-		mustRepeat := !s.requests.isEmpty() && time.Since(batchStartTime) < repeatWindow
+		mustRepeat := !s.requests.isEmpty() && (time.Since(batchStartTime) < repeatWindow || s.server.isResetting())
 		s.cancels.mustRepeat = s.cancels.mustRepeat || mustRepeat
 		s.forwardCancelLocked(ctx)
 		if mustRepeat {

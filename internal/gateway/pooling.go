@@ -3,12 +3,15 @@ package gateway
 import (
 	"context"
 	"errors"
+	"maps"
+	"slices"
+	"strings"
 	"time"
+	"unique"
 
 	"github.com/jackc/pgerrcode"
 
 	"lagproof.dev/lagproof/internal/gateway/upstream"
-	"lagproof.dev/lagproof/internal/gateway/wire"
 )
 
 // loginCheckInterval is how often transaction mode asks the server whether its clients could still log in.
@@ -18,20 +21,15 @@ const loginCheckInterval = 3 * time.Second
 func (s *session) attachPooledServer(current *route, source *serverPool, connection *server) (err error) {
 	if err := s.updateTypeView(current); err != nil {
 		if connection != nil {
-			source.AddIdle(s.profile, connection)
+			source.AddIdle(s.poolKey, connection)
 		}
 		return err
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	// Such a connection could fail the reset or the session's settings.
-	if connection != nil && !s.hasLastUseLocked(connection) &&
-		(connection.hasTimeout || s.settings.values["temp_buffers"] != "") {
-		s.socket.Detach()
-		sql := s.settings.sql
-		if s.runUnlocked(func() error { return connection.runQueries(s.ctx, "DISCARD ALL", sql) }) != nil {
-			connection.Close()
-		}
+	if connection != nil && connection.fingerprint == nil && connection.hasServedOtherClient(s) {
+		connection.Close()
+		connection = nil
 	}
 	if connection == nil {
 		s.socket.Detach()
@@ -61,29 +59,24 @@ func (s *server) runQueries(ctx context.Context, queries ...string) error {
 	return errors.Join(err, findFailure(replies))
 }
 
-func (s *session) hasLastUseLocked(connection *server) bool {
-	return s.lastServer == connection && connection.lastOwner.Load() == s
+func (s *server) getPoolKey() profileKey {
+	key, _ := s.poolKey.Load().(profileKey)
+	return key
 }
 
-// resetServerLocked replaces the state of the attached connection with the session's settings, unless both had
-// their last transaction together. No Sync follows, so if the reset fails the server skips the client's batch, and
-// the next batch waits for the reset. It costs no round trip.
-func (s *session) resetServerLocked() {
-	if s.hasLastUseLocked(s.server) {
-		return
-	}
-	s.lastServer, s.hasNewServer = s.server, true
-	s.server.lastOwner.Store(s)
-	s.statements.generation++
-	s.injectStatementLocked("", "DISCARD ALL", true)
-	if s.settings.sql != "" {
-		// Without a commit of their own, the settings would be rolled back with the client's transaction.
-		for _, sql := range []string{"BEGIN", s.settings.sql, "COMMIT"} {
-			s.injectStatementLocked("", sql, true)
-		}
-	}
-	s.injectLocked(request{messageType: wire.Close, isReset: true}, newClose(""))
-	s.requests.markLatestAsChange()
+// updatePoolKeyLocked follows a read of the settings. After DISCARD ALL, a custom setting reads as an empty string
+// instead of being undefined, so only sessions that have defined the same ones share connections.
+func (s *session) updatePoolKeyLocked() {
+	names := slices.DeleteFunc(slices.Sorted(maps.Keys(s.settings.values)), func(name string) bool {
+		return !strings.Contains(name, ".") || strings.HasPrefix(name, "lagproof.")
+	})
+	key := s.profile.Value()
+	key.customSettingNames = strings.Join(names, ",")
+	s.poolKey = unique.Make(key)
+}
+
+func (s *session) hasLastUseLocked(connection *server) bool {
+	return s.lastServer == connection && connection.lastOwner.Load() == s
 }
 
 func newRestoreError(cause *clientError) error {
@@ -96,14 +89,14 @@ func (s *session) releasePooledServerLocked() {
 	attached := s.server
 	attached.setOwner(nil)
 	s.server = nil
+	// The server reports no change if the previous client had the same value.
+	s.observations.hasBackslashEscapes = attached.Parameters["standard_conforming_strings"] == "off"
 	if attached.mustClose {
 		attached.Close()
 		return
 	}
-	if s.lastServer == attached {
-		attached.hasTimeout = s.settings.hasTimeout
-	}
-	s.permit.Release(attached.profile, attached)
+	attached.poolKey.Store(s.poolKey)
+	s.permit.Release(s.poolKey, attached)
 	s.permit = nil
 }
 

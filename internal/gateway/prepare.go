@@ -152,12 +152,13 @@ func (r *route) openServersLike(ctx context.Context, model *route, clients []*se
 	clientCounts, missingCounts := map[profileKey]int{}, map[profileKey]int{}
 	hasConnection := map[upstream.Credentials]bool{}
 	for _, client := range clients {
-		clientCounts[client.profile]++
+		client.runLocked(func() { clientCounts[client.poolKey]++ })
 	}
 	for _, original := range model.listServers() {
-		if missingCounts[original.profile] < min(clientCounts[original.profile], r.service.settings.PoolSize) {
-			missingCounts[original.profile]++
-			hasConnection[original.profile.Value().credentials] = true
+		key := original.getPoolKey()
+		if missingCounts[key] < min(clientCounts[key], r.service.settings.PoolSize) {
+			missingCounts[key]++
+			hasConnection[key.Value().credentials] = true
 		}
 	}
 	for key := range clientCounts {
@@ -166,7 +167,7 @@ func (r *route) openServersLike(ctx context.Context, model *route, clients []*se
 		}
 	}
 	for _, existing := range r.listServers() {
-		missingCounts[existing.profile]--
+		missingCounts[existing.getPoolKey()]--
 	}
 	var tasks errgroup.Group
 	for key, missingCount := range missingCounts {

@@ -53,6 +53,12 @@ func (s *session) HandleInput() error {
 }
 
 func (s *session) handleClientFramesLocked() error {
+	// Without a socket that could fill, outputSinceReset would grow without limit.
+	if s.isReplacingServer {
+		if err := s.waitUntilLocked(func() bool { return !s.isReplacingServer }); err != nil {
+			return err
+		}
+	}
 	for {
 		if !s.isAcquiring {
 			if ok, err := s.reader.Next(&s.frame); !ok {
@@ -320,6 +326,9 @@ func (s *session) rejectMessageLocked(endsBatch bool, responses ...pgproto3.Mess
 // flushToServerLocked writes the pending output. The server's goroutine reports a failed connection.
 func (s *session) flushToServerLocked() {
 	if len(s.serverOutput) > 0 {
+		if s.server.isResetting() {
+			s.server.outputSinceReset = append(s.server.outputSinceReset, s.serverOutput...)
+		}
 		_, _ = s.server.Write(s.serverOutput)
 		s.serverOutput = resetBuffer(s.serverOutput)
 	}

@@ -34,6 +34,8 @@ type profile struct {
 	parameters string
 	// defaultsDigest keeps a new login from connections that predate ALTER ROLE ... SET.
 	defaultsDigest string
+	// customSettingNames lists the custom settings that the session has defined. A backend cannot undefine them.
+	customSettingNames string
 }
 
 type (
@@ -62,6 +64,8 @@ type route struct {
 	// catalogTime is how recent the types must be with which a session moves to this route.
 	catalogTime atomic.Pointer[time.Time]
 	fence       fenceObservation
+	// hasLoggedUnshared limits the warning of readFingerprint to one.
+	hasLoggedUnshared atomic.Bool
 
 	mutex   sync.Mutex
 	servers map[*server]bool
@@ -194,13 +198,19 @@ func (r *route) openServer(ctx context.Context, key profileKey, peer *socket.Con
 		key = unique.Make(login)
 	}
 	opened := &server{Connection: connection, route: r, profile: key, closed: make(chan struct{})}
+	opened.poolKey.Store(key)
 	r.mutex.Lock()
-	defer r.mutex.Unlock()
 	r.servers[opened] = true
+	r.mutex.Unlock()
 	go func() {
 		opened.relayResponses()
 		r.removeServer(opened)
 	}()
+	if r.service.isPooled() {
+		if err := opened.readFingerprint(ctx); err != nil {
+			return nil, err
+		}
+	}
 	return opened, nil
 }
 

@@ -35,6 +35,12 @@ type server struct {
 	collector atomic.Pointer[collector]
 	// lastOwner ran the latest transaction of a pooled connection.
 	lastOwner atomic.Pointer[session]
+	// poolKey holds the session.poolKey of lastOwner, or profile.
+	poolKey atomic.Value
+	// fingerprint is the first result of fingerprintSQL, or nil if the connection must not serve a second client.
+	fingerprint []byte
+	// resetCommandCount is the number of statements of appendResetLocked that have not succeeded.
+	resetCommandCount atomic.Int32
 	// clientOutput is the write buffer of the handler.
 	clientOutput []byte
 
@@ -46,8 +52,11 @@ type server struct {
 
 	// report caches getParameterReport. It is the zero value after Parameters changed.
 	report unique.Handle[string]
-	// hasTimeout is set if the last owner assigned a timeout, which may interrupt the reset.
-	hasTimeout bool
+	// isReused is set if a transaction preceded the latest reset.
+	isReused bool
+	// outputSinceReset is what was sent during that reset. It starts with the resetSize bytes of appendResetLocked.
+	outputSinceReset []byte
+	resetSize        int
 	// mustClose is set if the connection may have responses or a signal outstanding.
 	mustClose bool
 }
@@ -75,15 +84,18 @@ func (s *server) Close() {
 
 // relayResponses handles input until the connection fails.
 func (s *server) relayResponses() {
-	_ = s.Serve(s.handleInput)
+	err := s.Serve(s.handleInput)
 	s.Close()
 	close(s.closed)
 	if owner := s.owner.Load(); owner != nil {
-		owner.handleServerLoss(s)
+		owner.handleServerLoss(s, err)
 	}
 }
 
 func (s *server) handleInput() error {
+	if err := s.consumeResetResponses(); err != nil || s.isResetting() {
+		return err
+	}
 	for frame := (wire.Frame{}); ; {
 		owner, receiver := s.owner.Load(), s.collector.Load()
 		if receiver == nil && owner != nil && owner.handleServerInput(s) {

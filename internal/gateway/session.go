@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"net"
 	"sync"
 	"time"
@@ -110,6 +111,10 @@ type session struct {
 	types      typeView
 	// lastServer ran the latest transaction of a pooled session.
 	lastServer *server
+	// poolKey is profile with the session's customSettingNames. It changes only while the session has a permit.
+	poolKey profileKey
+	// isReplacingServer is set during resendBatchLocked.
+	isReplacingServer bool
 
 	inputBuffer [clientBufferSize]byte
 }
@@ -224,10 +229,15 @@ func (s *session) terminateIfIdle(cause error) {
 }
 
 // handleServerLoss is called by the goroutine of a server connection that failed while attached.
-func (s *session) handleServerLoss(lost *server) {
+func (s *session) handleServerLoss(lost *server, cause error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.server == lost {
+	if s.server != lost {
+		return
+	}
+	if !lost.isReused || !errors.Is(cause, errResetFailed) {
 		s.terminateLocked(errServerLost)
+	} else if err := s.resendBatchLocked(); err != nil {
+		s.terminateLocked(err)
 	}
 }

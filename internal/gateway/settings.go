@@ -68,8 +68,7 @@ type observations struct {
 type settings struct {
 	values map[string]string
 	// sql is one statement that assigns the values, or is empty. It is ASCII, so it suits every client_encoding.
-	sql        string
-	hasTimeout bool
+	sql string
 }
 
 // settingNames is the input of one read of the settings.
@@ -156,8 +155,6 @@ func (s *session) parseSettings(rows [][]string, query settingNames, source *rou
 	if parsed.values[sqlscan.EpochSetting] == stamp && query.ownEpoch != stamp && query.ownEpoch != computedEpoch {
 		delete(parsed.values, sqlscan.EpochSetting)
 	}
-	parsed.hasTimeout = parsed.values["statement_timeout"] != "0" && len(rows) > 0 ||
-		parsed.values["transaction_timeout"] != ""
 	// Changing the user drops privileges that earlier assignments may need, and resets the role.
 	rank := map[string]int{authorizationSetting: 1, roleSetting: 2}
 	var assignments []string
@@ -187,6 +184,9 @@ func (s *session) refreshSettings(attached *server, query settingNames) {
 		s.terminateLocked(errServerLost)
 	}
 	s.settings, s.isClaimed = s.parseSettings(rows, query, attached.route), false
+	if s.isPooled {
+		s.updatePoolKeyLocked()
+	}
 	s.finishIfIdleLocked()
 	s.changed.Broadcast()
 }

@@ -34,6 +34,9 @@ const (
 	// tlsHandshakeRecord is the first byte of a ClientHello. No startup packet is long enough to begin with it.
 	tlsHandshakeRecord = 0x16
 	secretKeySize      = 4
+	// virtualProcessIDBit exceeds every process ID of Linux. With it, pg_cancel_backend and pg_terminate_backend on the
+	// ID of a pooled session cannot reach a backend that serves another client.
+	virtualProcessIDBit = 1 << 30
 )
 
 // logIn performs everything up to the first ReadyForQuery.
@@ -198,11 +201,13 @@ func (s *session) sendGreeting(opened *server) error {
 	defer s.mutex.Unlock()
 	s.profile, s.report, s.types.route, s.key.ProcessID =
 		opened.profile, opened.getParameterReport(), opened.route, opened.Key.ProcessID
+	s.poolKey = s.profile
 	s.observations.mayHideWarnings = opened.DefaultMessageLevel == silentMessageLevel
 	s.observations.hasBackslashEscapes = opened.Parameters["standard_conforming_strings"] == "off"
 	greeting := slices.Concat(wire.AppendMessages(nil, &pgproto3.AuthenticationOk{}), opened.Notices,
 		[]byte(s.report.Value()))
 	if s.isPooled {
+		s.key.ProcessID |= virtualProcessIDBit
 		s.settings.sql = s.parseSettings(nil, settingNames{}, opened.route).sql
 		greeting = wire.AppendMessages(greeting, &pgproto3.ParameterStatus{
 			Name: applicationNameSetting, Value: s.applicationName,

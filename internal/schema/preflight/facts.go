@@ -50,6 +50,8 @@ type Facts struct {
 	AvailableExtensions []string          `json:"available_extensions"`
 	UsedCollations      []string          `json:"used_collations"`
 	AvailableCollations []string          `json:"available_collations"`
+	// Libraries is the result of catalog.LibrariesSQL.
+	Libraries []string `json:"libraries,omitempty"`
 
 	// RelationCount counts the application's tables, indexes, sequences and views. LockCapacity is the
 	// number of locks that the server guarantees to hold at once.
@@ -98,6 +100,9 @@ func loadFacts(ctx context.Context, querier postgres.Querier, options Options) (
 	if err := querier.QueryRow(
 		ctx, capacitySQL, postgres.ApplicationNamePrefix, control.SlotPrefix,
 	).Scan(&facts.Capacity); err != nil {
+		return facts, err
+	}
+	if err := querier.QueryRow(ctx, "SELECT ARRAY("+catalog.LibrariesSQL+")").Scan(&facts.Libraries); err != nil {
 		return facts, err
 	}
 	if facts.Features, err = loadFeatures(ctx, querier, options, facts); err == nil && options.IsPrimary {

@@ -1,0 +1,177 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+
+	"github.com/jackc/pgerrcode"
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"lagproof.dev/lagproof/internal/gateway/wire"
+	"lagproof.dev/lagproof/internal/pg/catalog"
+	"lagproof.dev/lagproof/internal/platform/host"
+)
+
+// DISCARD ALL does not reset a library's memory, the temporary schema or the seed of random. A backend therefore
+// serves a second client only if the database had only stateless libraries when it started, and if its fingerprint
+// is unchanged since. The reset checks the fingerprint ahead of the client's first batch. After a failure the server
+// skips that batch, and the gateway sends it again on a new connection. See journal/gateway-reset.md.
+
+const (
+	// fingerprintSQL changes when the backend creates a temporary schema, or the database may have gained a library.
+	// The write counters of pg_proc (1255) include functions that were dropped or rolled back. They include another
+	// backend's writes only once it has reported them, so pg_extension is read too.
+	fingerprintSQL = `pg_catalog.concat(
+		pg_catalog.pg_stat_get_tuples_inserted(1255) + pg_catalog.pg_stat_get_xact_tuples_inserted(1255) +
+		pg_catalog.pg_stat_get_tuples_updated(1255) + pg_catalog.pg_stat_get_xact_tuples_updated(1255),
+		ARRAY(SELECT xmin FROM pg_catalog.pg_extension), pg_catalog.pg_my_temp_schema())`
+	// reuseCheckSQL fails unless the fingerprint is $1, and sets the seed to $2. PostgreSQL refuses to change
+	// temp_buffers once the backend has used a temporary table, even one that was rolled back.
+	reuseCheckSQL = `SELECT CASE WHEN ` + fingerprintSQL + ` <> $1
+		THEN pg_catalog.current_setting('the lagproof gateway replaces this backend instead of sharing it') END,
+		pg_catalog.set_config('temp_buffers', '101', true), pg_catalog.setseed($2)`
+	// uncountedWritesSQL returns a row if the write counters of fingerprintSQL are disabled.
+	uncountedWritesSQL = "SELECT 'track_counts = off' WHERE pg_catalog.current_setting('track_counts') = 'off'"
+	// resetPrefixCommandCount is the number of statements in resetPrefix.
+	resetPrefixCommandCount = 2
+)
+
+// resetPrefix opens a transaction of its own, so that the client's transaction neither inherits a snapshot nor rolls
+// back the settings.
+var resetPrefix = appendExecution(appendExecution(nil, "DISCARD ALL"), "BEGIN ISOLATION LEVEL READ COMMITTED")
+
+// errResetFailed ends a connection whose server has skipped everything after the reset.
+var errResetFailed = errors.New("the reset of the server connection failed")
+
+func appendExecution(output []byte, sql string, parameters ...[]byte) []byte {
+	return wire.AppendMessages(output,
+		&pgproto3.Parse{Query: sql}, &pgproto3.Bind{Parameters: parameters}, &pgproto3.Execute{})
+}
+
+// readFingerprint sets the fingerprint of a new connection, unless it must not serve a second client. The fingerprint
+// is read first, so that it cannot cover a library that the list lacks.
+func (s *server) readFingerprint(ctx context.Context) error {
+	replies, err := s.exchange(ctx, formatQuery("SELECT "+fingerprintSQL),
+		formatQuery(catalog.LibrariesSQL+";"+uncountedWritesSQL))
+	if err != nil {
+		return err
+	}
+	var causes []string
+	if failure := findFailure(replies); failure != nil {
+		causes = append(causes, failure.Error())
+	}
+	for _, row := range replies[1].rows {
+		if !catalog.IsStatelessLibrary(row[0], s.route.service.settings.StatelessLibraries) {
+			causes = append(causes, row[0])
+		}
+	}
+	if len(causes) == 0 {
+		s.fingerprint = []byte(replies[0].rows[0][0])
+	} else if !s.route.hasLoggedUnshared.Swap(true) {
+		s.route.service.env.Logger.Warn(
+			"gateway opens a new server connection at each change of client; see gateway.stateless_libraries",
+			"site", s.route.site, "causes", causes)
+	}
+	return nil
+}
+
+func (s *server) hasServedOtherClient(client *session) bool {
+	lastOwner := s.lastOwner.Load()
+	return lastOwner != nil && lastOwner != client
+}
+
+// isResetting stays true after a failed reset.
+func (s *server) isResetting() bool { return s.resetCommandCount.Load() > 0 }
+
+// consumeResetResponses reads the buffered responses to the statements of appendResetLocked.
+func (s *server) consumeResetResponses() error {
+	for frame := (wire.Frame{}); s.isResetting(); {
+		if ok, err := s.Reader.Next(&frame); !ok {
+			return err
+		}
+		switch frame.Type {
+		case wire.CommandComplete:
+			s.resetCommandCount.Add(-1)
+		case wire.ErrorResponse:
+			return errResetFailed
+		}
+	}
+	return nil
+}
+
+// resetServerLocked replaces the state of the attached connection with the session's settings, unless both had
+// their last transaction together. No Sync follows, so if the reset fails the server skips the client's batch, and
+// the next batch waits for the reset. It costs no round trip.
+func (s *session) resetServerLocked() {
+	if s.hasLastUseLocked(s.server) {
+		return
+	}
+	s.statements.generation++
+	s.serverOutput = s.appendResetLocked(s.serverOutput)
+	if s.settings.sql != "" {
+		s.injectStatementLocked("", s.settings.sql, true)
+	}
+	s.injectStatementLocked("", "COMMIT", true)
+	s.injectLocked(request{messageType: wire.Close, isReset: true}, newClose(""))
+	s.requests.markLatestAsChange()
+}
+
+// appendResetLocked appends the part of the reset that another client can make fail. It is not in s.requests.
+func (s *session) appendResetLocked(output []byte) []byte {
+	attached, commandCount := s.server, int32(resetPrefixCommandCount)
+	attached.isReused = attached.lastOwner.Load() != nil
+	output = append(output, resetPrefix...)
+	if attached.hasServedOtherClient(s) {
+		seed := strconv.AppendFloat(nil, 2*rand.Float64()-1, 'g', -1, 64)
+		output = appendExecution(output, reuseCheckSQL, attached.fingerprint, seed)
+		commandCount++
+	}
+	attached.resetCommandCount.Store(commandCount)
+	attached.resetSize, attached.outputSinceReset = len(output), resetBuffer(attached.outputSinceReset)
+	attached.lastOwner.Store(s)
+	s.lastServer, s.hasNewServer = attached, true
+	return output
+}
+
+// resendBatchLocked replaces the attached connection after errResetFailed, and repeats what its server has skipped.
+func (s *session) resendBatchLocked() error {
+	failed := s.server
+	s.isReplacingServer = true
+	defer func() {
+		s.isReplacingServer = false
+		s.changed.Broadcast()
+	}()
+	var opened *server
+	if err := s.runUnlocked(func() (err error) {
+		opened, err = s.openReplacement(failed.route)
+		return err
+	}); err != nil {
+		return newFatalError(pgerrcode.CannotConnectNow,
+			"cannot replace this session's server connection; the statement was not executed: %v", err)
+	}
+	s.server = opened
+	opened.setOwner(s)
+	if s.isTerminated || opened.isClosed.Load() || opened.route.isClosed.Load() {
+		opened.Close()
+		return errServerLost
+	}
+	skipped := slices.Concat(failed.outputSinceReset, s.serverOutput)[failed.resetSize:]
+	s.serverOutput = append(s.appendResetLocked(nil), skipped...)
+	s.flushToServerLocked()
+	return nil
+}
+
+// openReplacement retries, because the replaced backend counts toward connection limits until it has exited.
+func (s *session) openReplacement(current *route) (*server, error) {
+	ctx, cancel := context.WithTimeout(s.ctx, s.endpoint.getConnectTimeout())
+	defer cancel()
+	for {
+		opened, err := current.openServer(ctx, s.profile, nil)
+		if err == nil || current.isClosed.Load() || host.Sleep(ctx, reconnectInterval) != nil {
+			return opened, err
+		}
+	}
+}
