@@ -79,7 +79,7 @@ func (n *successor) replayStatements(
 		n.isComplete = true
 		return nil
 	}
-	replies, err := n.server.exchange(ctx, batches...)
+	replies, err := n.server.exchange(ctx, append(batches, invalidationBatch)...)
 	if err != nil {
 		return err
 	}
@@ -142,7 +142,7 @@ func (n *successor) replayUnnamed(ctx context.Context, source *route) error {
 	}
 	var err error
 	if parse.ParameterOIDs, err = translateTypeIDs(ctx, parse.ParameterOIDs, source, n.server.route); err == nil {
-		_, err = n.server.exchange(ctx, formatBatch(&parse))
+		_, err = n.server.exchange(ctx, formatBatch(&parse), invalidationBatch)
 	}
 	return err
 }

@@ -145,6 +145,9 @@ func TestStringSyntaxIsKnownAlthoughThePreviousClientHadTheSame(t *testing.T) {
 	f := startFixture(t, withPoolSize(1))
 	client, other := f.connectClient(), f.connectClient()
 	executeSQL(t, other, "SET standard_conforming_strings = off")
+	// An assignment would use another connection while the gateway reads the settings of this one.
+	executeSQL(t, other, "SELECT 1")
+	f.waitForActiveCount(0)
 	executeSQL(t, client, "SET standard_conforming_strings = off")
 	requireSQLState(t, pgerrcode.FeatureNotSupported, trySQL(client, `SELECT '\'', pg_advisory_lock(1)`))
 }

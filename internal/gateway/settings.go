@@ -55,6 +55,9 @@ type observations struct {
 	ownEpoch            string
 	mayHideWarnings     bool
 	hasBackslashEscapes bool
+	// hasPreparedEscapes and hasPreparedBackslashes are set once a statement with a backslash has been prepared with
+	// and without hasBackslashEscapes.
+	hasPreparedEscapes, hasPreparedBackslashes bool
 	// hiddenState names state that no query can list, or is empty.
 	hiddenState string
 	// mayBeUnmovable is set by a statement that creates session state, until the session is inspected.
@@ -82,6 +85,10 @@ func (o *observations) addSummary(summary *sqlscan.Summary, body []byte) {
 	o.hasChangedSettings = o.hasChangedSettings || summary.Has(sqlscan.AssignsSetting)
 	o.mayHideWarnings = o.mayHideWarnings || summary.Has(sqlscan.HidesWarnings)
 	o.mayBeUnmovable = o.mayBeUnmovable || summary.Feature != ""
+	if summary.Feature != "" {
+		// Feature names only the last use of session state, so any value may follow a PREPARE.
+		o.addPreparedText(body)
+	}
 	if summary.Has(sqlscan.AssignsEpoch) {
 		o.ownEpoch = cmp.Or(summary.Epoch, computedEpoch)
 	} else if summary.Has(sqlscan.ResetsEpoch) {

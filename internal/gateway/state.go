@@ -79,9 +79,11 @@ func (s *session) readState(attached *server, known map[string]preparedStatement
 		return state, err
 	}
 	var query settingNames
+	var hasChangedEscapes bool
 	s.runLocked(func() {
 		query, state.transactionCount = s.listSettingNamesLocked(catalogNames), s.transactionCount
-		if unnamed := s.statements.confirmed[""]; unnamed != nil {
+		hasChangedEscapes = s.observations.hasChangedEscapes()
+		if unnamed := s.statements.confirmed[""]; unnamed != nil && unnamed.hasSameMeaning(s.getSyntaxLocked()) {
 			state.unnamed = s.types.translateDefinition(unnamed.definition)
 		}
 	})
@@ -97,7 +99,14 @@ func (s *session) readState(attached *server, known map[string]preparedStatement
 		return state, err
 	}
 	state.statements = parseStatements(rows)
-	return state, validateStatements(s.ctx, attached, state.statements, known)
+	err = validateStatements(s.ctx, attached, state.statements, known)
+	for name, prepared := range state.statements {
+		if hasChangedEscapes && strings.Contains(prepared.sql, `\`) {
+			prepared.failure = errSyntaxChanged
+			state.statements[name] = prepared
+		}
+	}
+	return state, err
 }
 
 // selectNames returns the sorted second column of the rows of kind.
@@ -155,17 +164,23 @@ func validateStatements(ctx context.Context, attached *server, statements, known
 	names := slices.DeleteFunc(slices.Collect(maps.Keys(statements)), func(name string) bool {
 		return statements[name].isSame(known[name])
 	})
+	if len(names) == 0 {
+		return nil
+	}
 	batches := make([][]byte, len(names))
 	for index, name := range names {
 		batches[index] = formatBatch(newDescribe(name))
 	}
-	replies, err := attached.exchange(ctx, batches...)
-	for index, received := range replies {
-		validated := statements[names[index]]
-		validated.failure = received.err
-		statements[names[index]] = validated
+	replies, err := attached.exchange(ctx, append(batches, invalidationBatch)...)
+	if err != nil {
+		return err
 	}
-	return err
+	for index, name := range names {
+		validated := statements[name]
+		validated.failure = replies[index].err
+		statements[name] = validated
+	}
+	return nil
 }
 
 func (p preparedStatement) isSame(other preparedStatement) bool {

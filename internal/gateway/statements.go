@@ -22,6 +22,7 @@ var resultTypeSeed = maphash.MakeSeed()
 type statement struct {
 	// definition is the body of the message after the name, with the client's type IDs.
 	definition string
+	syntax     textSyntax
 	resultType resultType
 	// generation equals statementTable.generation while the server connection has the statement.
 	generation uint64
@@ -125,7 +126,11 @@ func (s *session) forwardRequestLocked(frame *wire.Frame, message *clientMessage
 
 func (s *session) forwardParseLocked(name string, definition []byte, isTracked bool) {
 	sent, table := request{messageType: wire.Parse}, &s.statements
-	created := &statement{definition: string(definition), generation: table.generation}
+	created := &statement{definition: string(definition), syntax: s.getSyntaxLocked(), generation: table.generation}
+	if name != "" {
+		sql, _, _ := wire.CutString(definition)
+		s.observations.addPreparedText(sql)
+	}
 	if isTracked {
 		if name != "" {
 			// The server must refuse a duplicate name.
@@ -175,6 +180,10 @@ func (s *session) restoreStatementLocked(name string) error {
 		return nil
 	}
 	s.statements.inBatch[name] = missing
+	if !missing.hasSameMeaning(s.getSyntaxLocked()) {
+		s.injectFailureLocked(errSyntaxChanged.buildResponse("ERROR"))
+		return nil
+	}
 	parse := request{messageType: wire.Parse, isInjected: true}
 	if missing.resultType == 0 {
 		parse.finish = func(result outcome) {
@@ -198,9 +207,14 @@ func (s *session) restoreStatementLocked(name string) error {
 	if actual == missing.resultType {
 		missing.generation = s.statements.generation
 	} else {
-		s.injectLocked(request{messageType: wire.Parse, failure: resultTypeChanged}, &pgproto3.Parse{
-			Name: internalName, Query: refusedSQL,
-		})
+		s.injectFailureLocked(resultTypeChanged)
 	}
 	return nil
+}
+
+// injectFailureLocked fails the open batch with failure.
+func (s *session) injectFailureLocked(failure *pgproto3.ErrorResponse) {
+	s.injectLocked(request{messageType: wire.Parse, failure: failure}, &pgproto3.Parse{
+		Name: internalName, Query: refusedSQL,
+	})
 }
