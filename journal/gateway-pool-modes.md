@@ -43,6 +43,8 @@ endpoint, which made the gateway differ from a direct connection.
 The previous client's `statement_timeout` could fail the reset and so end the next client's session. That case, and `temp_buffers`, wait for the reset and use another connection
 if it fails. A prepared statement with result columns is described again before its `Bind`, which costs a round trip at each change of client.
 
+`gateway-reset.md` replaces that wait, and covers the state that survives `DISCARD ALL`.
+
 A session advisory lock that a function takes is not refused. Finding it needs either the function's body or a query after every transaction.
 
 ## Cancelled commits
@@ -130,7 +132,7 @@ transactions. A connection runs `DISCARD ALL` at every change of client.
 | `LISTEN`, session advisory locks, SQL `PREPARE`, `WITH HOLD` cursors, temporary objects without `ON COMMIT DROP`, `LOAD`, `setseed`, `dblink_connect` | The statement fails with 0A000 before it runs. |
 | `currval`, `lastval`, and any setting, lock or other state that a function or trigger creates | They are certain to last only until the end of the transaction. |
 
-Use session mode if a function takes a session advisory lock, or keeps data in a library's memory, which `DISCARD ALL` does not clear.
+Use session mode if a function takes a session advisory lock.
 An unassigned custom setting may read as `''` instead of `NULL`. The reset also drops the values that a sequence with `CACHE`
 has reserved, so give an `integer` or `smallint` sequence `CACHE 1`; `check` names them.
 
