@@ -17,6 +17,8 @@ Trials on PostgreSQL 15 found more:
 
 The gateway also missed `SET standard_conforming_strings = off` if the previous client had the same value, because the server
 reports only changes. It then overlooked a `pg_advisory_lock` after `'\''`.
+The first fix copied the value when the connection was released. That was too late, because the next statement can arrive
+during the read of the settings; it is now copied after each response.
 
 ## Finding libraries
 

@@ -178,6 +178,10 @@ func (s *session) resumeOwnServer(current *route, source *serverPool) error {
 
 // finishIfIdleLocked ends the transaction if the server is idle and nothing is in flight in either direction.
 func (s *session) finishIfIdleLocked() {
+	if s.isPooled && s.server != nil && !s.hasNewServer && !s.isClaimed {
+		// The server reports no change if the previous client had the same value.
+		s.observations.hasBackslashEscapes = s.server.Parameters["standard_conforming_strings"] == "off"
+	}
 	if s.permit == nil || !s.requests.isIdle() || s.isAcquiring || s.isForwardingMessage || s.isClaimed ||
 		s.cancels.count > 0 || s.isConfirming || s.isTerminated {
 		return

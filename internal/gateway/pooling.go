@@ -89,8 +89,6 @@ func (s *session) releasePooledServerLocked() {
 	attached := s.server
 	attached.setOwner(nil)
 	s.server = nil
-	// The server reports no change if the previous client had the same value.
-	s.observations.hasBackslashEscapes = attached.Parameters["standard_conforming_strings"] == "off"
 	if attached.mustClose {
 		attached.Close()
 		return
