@@ -26,6 +26,8 @@ const (
 	closeEndpoint   rpc.Endpoint[attemptRequest, closeResponse] = "/cutover/close"
 	readyEndpoint   rpc.Endpoint[readyRequest, readyResponse]   = "/cutover/ready"
 	voteEndpoint    rpc.Endpoint[voteRequest, rpc.Empty]        = "/cutover/vote"
+	// announceEndpoint calls fence.AnnounceAttempt on a source.
+	announceEndpoint rpc.Endpoint[uint64, rpc.Empty] = "/cutover/announce"
 	// waitResolvedEndpoint takes an attempt and returns once the fence reflects its decision.
 	waitResolvedEndpoint rpc.Endpoint[uint64, resolution] = "/cutover/wait-resolved"
 )

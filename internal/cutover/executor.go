@@ -16,11 +16,16 @@ import (
 	"lagproof.dev/lagproof/internal/cutover/protocol"
 	"lagproof.dev/lagproof/internal/platform/host"
 	"lagproof.dev/lagproof/internal/platform/rpc"
+	"lagproof.dev/lagproof/internal/schema/fence"
 	"lagproof.dev/lagproof/internal/topology"
 )
 
-// optionalStepTimeout bounds each step whose failure does not fail the cutover.
-const optionalStepTimeout = 5 * time.Second
+const (
+	// optionalStepTimeout bounds each step whose failure does not fail the cutover.
+	optionalStepTimeout = 5 * time.Second
+	// leaseExpiryDelay allows for a gateway whose clock runs 10% slower than the driver's.
+	leaseExpiryDelay = fence.LeaseDuration * 10 / 9
+)
 
 var (
 	errPauseLimit  = errors.New("the maximum pause has elapsed")
@@ -201,6 +206,9 @@ func (e *executor) prepareAttempt(ctx context.Context) error {
 	if err := e.prepareCluster(ctx); err != nil {
 		return err
 	}
+	if err := e.expireLeases(ctx); err != nil {
+		return err
+	}
 	if err := e.establishReadiness(ctx); err != nil {
 		return err
 	}
@@ -236,6 +244,23 @@ func (e *executor) prepareCluster(ctx context.Context) error {
 			"error", err)
 	}
 	return group.Wait()
+}
+
+// expireLeases returns once only the gateways that the hold will drain can have a lease on a source. Any other then
+// observes the vote before it forwards a response, so it returns no stale row after the target has opened.
+func (e *executor) expireLeases(ctx context.Context) error {
+	announceContext, cancel := context.WithTimeout(ctx, operationTimeout)
+	defer cancel()
+	sources := e.environment.Config.SelectNodes(config.RoleAgent, "", e.state.PrimarySite)
+	for _, result := range announceEndpoint.CallAll(announceContext, e.environment.Client, sources, e.request.Attempt) {
+		if result.Err != nil {
+			return result.Err
+		}
+	}
+	if len(e.gateways.skippedNodes) == 0 {
+		return nil
+	}
+	return host.Sleep(ctx, leaseExpiryDelay)
 }
 
 // checkVerdictLatency aborts, before any client waits, an attempt whose match would exceed the maximum pause.

@@ -62,6 +62,9 @@ func NewParticipant(environment *host.Environment, logClient *changelog.Client) 
 		return participant.GetStatus(), nil
 	})
 	prepareEndpoint.Handle(environment.Server, participant.prepareCopy)
+	announceEndpoint.Handle(environment.Server, func(ctx context.Context, attempt uint64) (rpc.Empty, error) {
+		return rpc.Empty{}, fence.AnnounceAttempt(ctx, resolver.pool, attempt)
+	})
 	closeEndpoint.Handle(environment.Server, participant.closeSource)
 	readyEndpoint.Handle(environment.Server, participant.markTargetReady)
 	voteEndpoint.Handle(environment.Server, participant.recordVote)

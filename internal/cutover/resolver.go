@@ -175,7 +175,11 @@ func (r *Resolver) resolveFence(ctx context.Context, known topology.State) (fenc
 	}
 	if next, isDue := getNext(state); isDue {
 		if next.Phase == fence.PhaseSuperseded {
-			if err := fence.RevokeEpoch(ctx, r.pool, next.Epoch); err != nil {
+			// With a promotion, the operator has attested that this copy serves no client.
+			wasLost := slices.ContainsFunc(known.EpochStarts, func(start topology.EpochStart) bool {
+				return start.Epoch > state.Epoch && start.Promotion != nil && start.PreviousSite == r.environment.Node.Site
+			})
+			if err := fence.RevokeEpoch(ctx, r.pool, next.Epoch, wasLost); err != nil {
 				return state, err
 			}
 		}

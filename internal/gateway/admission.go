@@ -90,9 +90,11 @@ func (s *session) tryAdmission(current *route, reason purpose) error {
 		}
 	}
 	source := current.transactions
-	if s.endpoint.kind == primaryEndpoint && current.fence.isExpired() && !source.GetStatistics().IsPaused {
+	if s.endpoint.kind == primaryEndpoint && !current.fence.hasLease() && !source.GetStatistics().IsPaused {
 		s.socket.Detach()
-		s.renewFenceObservation(current)
+		if _, err := s.observeFence(current); err != nil {
+			return err
+		}
 	}
 	if connection, hasPermit := source.TryAcquire(s.profile); hasPermit {
 		return s.usePermit(current, source, connection)

@@ -36,6 +36,8 @@ type routingState struct {
 	// preparedRoute is the route that the announced cutover would switch to, or nil.
 	preparedRoute *route
 	preparedAt    time.Time
+	// preparedAttempt is the latest attempt whose driver has reached this gateway.
+	preparedAttempt uint64
 }
 
 func (r routingState) isHolding(state topology.State) bool {
@@ -131,10 +133,8 @@ func (s *shard) resumeWhenFenceIsOpen(ctx context.Context, current *route, state
 	if state.IsDecided(state.Cutover.Attempt) {
 		decidedAttempt = state.Cutover.Attempt
 	}
-	startTime := time.Now()
-	isAccepted, err := current.copy.WaitForFence(ctx, current.epoch, decidedAttempt, fenceWaitTimeout)
-	if isAccepted {
-		current.fence.checkTime.Store(&startTime)
+	observation, err := s.waitForFence(ctx, current, decidedAttempt, fenceWaitTimeout)
+	if observation.IsOpen {
 		s.routing.Update(func(routing *routingState) {
 			if routing.heldAttempt == endedAttempt && routing.releaseTime.IsZero() {
 				routing.releaseTime, routing.queuedCount = time.Now(), max(routing.queuedCount, current.transactions.GetStatistics().WaitingCount)

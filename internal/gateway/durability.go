@@ -74,10 +74,7 @@ func (s *session) confirmCommitsLocked() bool {
 	if !mayMissWarning && !source.HasUnconfirmedCommit() {
 		return true
 	}
-	source.Socket.Detach()
-	s.isConfirming = true
-	err := s.runUnlocked(func() error { return source.ConfirmCommits(s.ctx) })
-	s.isConfirming = false
+	err := s.runConfirmationLocked(func() error { return source.ConfirmCommits(s.ctx) })
 	if err != nil {
 		source.ReportUnconfirmedCommit()
 		s.service.env.Logger.Warn("cannot confirm that the synchronous standby holds a commit", "error", err)

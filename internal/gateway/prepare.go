@@ -40,6 +40,7 @@ func (s *Service) handlePrepare(ctx context.Context, request PrepareRequest) (rp
 	for _, served := range s.shards {
 		var target *route
 		served.routing.Update(func(routing *routingState) {
+			routing.preparedAttempt = max(routing.preparedAttempt, request.Attempt)
 			target, routing.preparedAt =
 				served.prepareRouteLocked(routing, request.TargetSite, state.Epoch+1), time.Now()
 		})

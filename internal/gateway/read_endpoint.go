@@ -161,18 +161,13 @@ func (s *shard) describeShortfall(progress *upstream.Progress, requirement readR
 // until now, when the server has produced the collected responses. It relies on no clock, so it holds however long
 // the gateway or the request was delayed. The server's handler calls it.
 func (s *session) confirmReadLocked() error {
-	if s.permit == nil || !s.purpose.readsRows() {
-		return nil
-	}
 	source := s.server
-	source.Socket.Detach()
 	var count int64
-	s.isConfirming = true
-	err := s.runUnlocked(func() (err error) {
+	err := s.runConfirmationLocked(func() (err error) {
 		count, err = source.ReadResyncCount(s.ctx)
 		return err
 	})
-	switch s.isConfirming = false; {
+	switch {
 	case err != nil:
 		s.service.env.Logger.Warn("cannot confirm that a read was consistent", "error", err)
 		return newFatalError(pgerrcode.CannotConnectNow,

@@ -47,13 +47,21 @@ func (s *session) confirmResponsesLocked(output []byte) error {
 	if !s.confirmCommitsLocked() {
 		return errCommitUnconfirmed
 	}
-	if len(output) == 0 {
+	if len(output) == 0 || s.permit == nil || !s.purpose.readsRows() {
 		return nil
 	}
 	if s.endpoint.kind == primaryEndpoint {
 		return s.confirmPrimaryLocked()
 	}
 	return s.confirmReadLocked()
+}
+
+// runConfirmationLocked runs confirm outside the event loop and without the mutex. The transaction stays open meanwhile.
+func (s *session) runConfirmationLocked(confirm func() error) error {
+	s.server.Socket.Detach()
+	s.isConfirming = true
+	defer func() { s.isConfirming = false }()
+	return s.runUnlocked(confirm)
 }
 
 func (s *session) writeToClientLocked(data []byte) {

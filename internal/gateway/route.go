@@ -61,7 +61,7 @@ type route struct {
 	isClosed atomic.Bool
 	// catalogTime is how recent the types must be with which a session moves to this route.
 	catalogTime atomic.Pointer[time.Time]
-	fence       fenceObservation
+	fence       fenceWatch
 
 	mutex   sync.Mutex
 	servers map[*server]bool

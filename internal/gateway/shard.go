@@ -133,7 +133,8 @@ func (s *shard) run(ctx context.Context) {
 	runEvery(inspectionInterval, func() { _ = s.primary.inspectSessions(ctx, false) })
 	runEvery(maintenanceInterval, func() {
 		if current := s.primary.route.Load(); current.copy.IsInUse() {
-			s.checkFence(ctx, current, 0)
+			// GetStatus reports the error.
+			_, _ = s.checkFence(ctx, current)
 		}
 	})
 	runEvery(serverIdleTimeout, func() { s.forEachRoute((*route).closeUnusedServers) })

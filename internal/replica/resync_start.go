@@ -54,7 +54,8 @@ func waitForGateways(ctx context.Context, conn *pgx.Conn, start control.Position
 	}
 	delay := control.WithdrawalDelay
 	if state.Phase == fence.PhaseSuperseded && start.Generation == 0 {
-		delay += control.FenceMaxAge
+		// fence.RevokeEpoch may not have been permitted to terminate every session.
+		delay += fence.LeaseDuration
 	}
 	return host.Sleep(ctx, delay)
 }

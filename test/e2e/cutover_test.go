@@ -153,6 +153,8 @@ func TestNodesThatMissedTheCutoverCatchUp(t *testing.T) {
 	fixture := startCutoverFixture(t)
 	fixture.InjectFault("pause", "onprem-gateway")
 	require.Contains(t, fixture.MustRun("cutover", "--to", "cloud-a").Stderr, "onprem-gateway")
+	require.True(t, pgtest.QueryValue[bool](t, fixture.GetDSN(0, "onprem"),
+		"SELECT is_called AND last_value = attempt FROM lagproof.announced_attempt, lagproof.fence"))
 	fixture.InjectFault("kill", "onprem-0")
 	fixture.InjectFault("partition", "onprem")
 	fixture.InjectFault("start", "onprem-0")

@@ -102,9 +102,7 @@ func TestPromotionKeepsWhatSurvivedAndTheLostSiteRejoins(t *testing.T) {
 	require.Equal(t, []string{"insert 5 retried", "update 1 updated", "delete 2 "}, waitForLostChanges(t, cluster))
 	_, err := pgtest.Connect(t, oldPrimaryDSN).Exec(t.Context(), "DELETE FROM invoice")
 	require.Equal(t, pgerrcode.ReadOnlySQLTransaction, postgres.GetSQLState(err))
-	harness.WaitUntil(t, "the lost site rejoins", func() bool {
-		return strings.Contains(cluster.Run("audit").Stdout, "region_rejoin")
-	})
+	waitForRejoin(t, cluster)
 	cluster.CutOver("onprem")
 	cluster.RequireMatch()
 	cluster.RequireIdenticalCopies()
@@ -152,6 +150,7 @@ func TestGatewayThatStalledThroughAPromotionReturnsNoRowOfTheOldPrimary(t *testi
 		cluster.InjectFault("resume", "onprem-0", "--only=database")
 		cluster.InjectFault("heal")
 	})
+	waitForRejoin(t, cluster)
 	harness.WaitUntil(t, "the old primary has begun its resync", func() bool {
 		return pgtest.QueryValue[bool](t, cluster.GetDSN(0, "onprem"),
 			"SELECT state <> 'primary' AND generation > 0 FROM lagproof.position")
@@ -191,15 +190,10 @@ func TestOpenTransactionDoesNotKeepASupersededPrimaryWritable(t *testing.T) {
 		cluster.MustRun(promoteArguments...)
 		cluster.InjectFault("resume", "onprem-0", "--only=database")
 	})
-	harness.WaitUntil(t, "the fence waits for the open transaction", func() bool {
-		return pgtest.QueryValue[bool](t, dsn,
-			"SELECT EXISTS (SELECT FROM pg_locks WHERE relation = 'lagproof.accepted_epoch'::regclass AND NOT granted)")
-	})
-	err := writer.Exec(t.Context(), "INSERT INTO invoice (note) VALUES ('refused')").Close()
-	require.Equal(t, pgerrcode.ReadOnlySQLTransaction, postgres.GetSQLState(err))
-	harness.WaitUntil(t, "the lost site rejoins", func() bool {
-		return strings.Contains(cluster.Run("audit").Stdout, "region_rejoin")
-	})
+	waitForRejoin(t, cluster)
+	require.Error(t, writer.Exec(t.Context(), "COMMIT").Close())
+	requireFenceRefusal(t, dsn)
+	require.Empty(t, waitForLostChanges(t, cluster))
 	cluster.WaitForMatch()
 	cluster.RequireIdenticalCopies()
 }
@@ -236,6 +230,13 @@ func TestPromotionIsRefusedIfTheTargetChangedAfterItsLastCheckpoint(t *testing.T
 
 	cluster.WriteBypassingFence(0, "cloud-a", "INSERT INTO invoice OVERRIDING SYSTEM VALUE VALUES (1, 'first')")
 	requirePromotionWithoutResync(t, cluster, [][]string{{"first"}})
+}
+
+func waitForRejoin(t *testing.T, cluster *harness.Cluster) {
+	t.Helper()
+	harness.WaitUntil(t, "the lost site rejoins", func() bool {
+		return strings.Contains(cluster.Run("audit").Stdout, "region_rejoin")
+	})
 }
 
 func killSourceSite(cluster *harness.Cluster, shardCount int) {

@@ -1,9 +1,7 @@
 package upstream
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"time"
 
@@ -19,9 +17,6 @@ const (
 	synchronousCommitSQL = "SELECT set_config('synchronous_commit', 'on', true), pg_logical_emit_message(true, " +
 		"'lagproof.gateway', '')"
 )
-
-// ErrFormerPrimary reports a server whose epoch is known to have ended.
-var ErrFormerPrimary = errors.New("not the primary")
 
 // Requirement is what a server must satisfy before it receives a client connection.
 type Requirement struct {
@@ -41,35 +36,19 @@ func (c *Copy) admitServer(ctx context.Context, current *monitor, requirement Re
 	if requirement.Epoch == 0 || requirement.Epoch == current.acceptedEpoch {
 		return nil
 	}
-	if err := current.checkEpochIsLatest(requirement.Epoch); err != nil {
-		return err
-	}
-	if isInstalled, err := current.checkInstalled(ctx); !isInstalled {
-		return err
-	}
+	observation, err := current.waitForFence(ctx, requirement.Epoch, 0, 0)
+	switch state, address := observation.State, current.run.host.address; {
+	case err != nil:
+		return fmt.Errorf("read the fence of %s: %w", address, err)
+	case observation.IsSuperseded:
+		return fmt.Errorf("server %s is not the primary: a later epoch has replaced epoch %d", address, requirement.Epoch)
 	// A closed fence still admits logins and the end of prepared transactions.
-	var mode string
-	var epoch uint64
-	err := current.connection.QueryRow(ctx, "SELECT mode, epoch FROM lagproof.fence").Scan(&mode, &epoch)
-	if err != nil {
-		return fmt.Errorf("read the fence of %s: %w", current.run.host.address, err)
-	}
-	if epoch != requirement.Epoch || mode != string(fence.ModeOpen) && mode != string(fence.ModeClosed) {
+	case observation.IsOpen, state.Mode == fence.ModeClosed && state.Epoch == requirement.Epoch:
+		return nil
+	default:
 		return fmt.Errorf("server %s is not the primary of epoch %d: its fence has mode %q and epoch %d",
-			current.run.host.address, requirement.Epoch, mode, epoch)
+			address, requirement.Epoch, state.Mode, state.Epoch)
 	}
-	current.acceptedEpoch = epoch
-	return nil
-}
-
-// checkEpochIsLatest refuses a former primary that was restored from a backup. Its fence is open at the
-// old epoch, which a gateway that missed the cutover would otherwise accept.
-func (m *monitor) checkEpochIsLatest(epoch uint64) error {
-	if epoch < m.latestEpoch {
-		return fmt.Errorf("server %s is %w: epoch %d has replaced epoch %d",
-			m.run.host.address, ErrFormerPrimary, m.latestEpoch, epoch)
-	}
-	return nil
 }
 
 // checkIdentity refuses an empty, pre-migration or unrelated database at the copy's address, whose writes
@@ -106,33 +85,32 @@ func (m *monitor) commitOnce(ctx context.Context) error {
 	return nil
 }
 
-// IsSuperseded reports whether the copy is known to have lost its role as the primary of epoch without a cutover.
-func (c *Copy) IsSuperseded(ctx context.Context, epoch uint64) bool {
-	var state fence.State
-	err := c.useMonitor(ctx, func(ctx context.Context, current *monitor) (err error) {
-		state, err = fence.Read(ctx, current.connection)
-		return err
-	})
-	return err == nil && state.Phase == fence.PhaseSuperseded && state.Epoch > epoch
-}
-
 // WaitForFence is fence.WaitUntilOpen on the monitor connection.
 func (c *Copy) WaitForFence(
 	ctx context.Context, epoch, decidedAttempt uint64, timeout time.Duration,
-) (isOpen bool, err error) {
-	err = c.useMonitor(ctx, func(ctx context.Context, current *monitor) error {
-		isOpen = false
-		if err := cmp.Or(c.checkIdentity(ctx, current), current.checkEpochIsLatest(epoch)); err != nil {
-			return err
-		}
-		isInstalled, err := current.checkInstalled(ctx)
-		isOpen = err == nil
-		if isInstalled {
-			if isOpen, err = fence.WaitUntilOpen(ctx, current.connection, epoch, decidedAttempt, timeout); isOpen {
-				current.acceptedEpoch = epoch
-			}
+) (observation fence.Observation, err error) {
+	err = c.useMonitor(ctx, func(ctx context.Context, current *monitor) (err error) {
+		if err = c.checkIdentity(ctx, current); err == nil {
+			observation, err = current.waitForFence(ctx, epoch, decidedAttempt, timeout)
 		}
 		return err
 	})
-	return isOpen, err
+	return observation, err
+}
+
+func (m *monitor) waitForFence(
+	ctx context.Context, epoch, decidedAttempt uint64, timeout time.Duration,
+) (fence.Observation, error) {
+	if epoch < m.latestEpoch {
+		// A former primary that was restored from a backup has a fence that is open at the old epoch.
+		return fence.Observation{IsSuperseded: true, MayHaveSuccessor: true}, nil
+	}
+	if isInstalled, err := m.checkInstalled(ctx); !isInstalled {
+		return fence.Observation{IsOpen: err == nil}, err
+	}
+	observation, err := fence.WaitUntilOpen(ctx, m.connection, epoch, decidedAttempt, timeout)
+	if observation.IsOpen {
+		m.acceptedEpoch = epoch
+	}
+	return observation, err
 }

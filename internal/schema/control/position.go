@@ -31,8 +31,6 @@ const (
 const (
 	StateMaxAge     = 100 * time.Millisecond
 	WithdrawalDelay = 5 * StateMaxAge
-	// FenceMaxAge is the age up to which a gateway trusts its observation that a server is the primary.
-	FenceMaxAge = 2 * time.Second
 )
 
 // ErrNotInstalled reports a database without the control tables.

@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/jackc/pgerrcode"
-	"github.com/jackc/pgx/v5"
 
 	"lagproof.dev/lagproof/internal/pg/catalog"
 	"lagproof.dev/lagproof/internal/pg/postgres"
@@ -45,7 +44,7 @@ func BuildInstallSQL(options Options) string {
 	if options.IsPrimary {
 		initialState = State{Mode: ModeOpen, Epoch: max(options.Epoch, 1)}
 	}
-	return installSQL + confirmationSQL + transitionSQL + catalog.ExpandSQL(sequencesSQL) + fmt.Sprintf(`
+	return installSQL + confirmationSQL + leaseSQL + transitionSQL + catalog.ExpandSQL(sequencesSQL) + fmt.Sprintf(`
 DO $$ BEGIN
     INSERT INTO lagproof.fence (mode, epoch) VALUES ('%s', %d) ON CONFLICT DO NOTHING;
     IF FOUND THEN
@@ -78,24 +77,6 @@ func Install(ctx context.Context, querier postgres.Querier, options Options) err
 // IsRefusal reports whether err is a write that the fence, or a read-only server, refused.
 func IsRefusal(err error) bool {
 	return postgres.GetSQLState(err) == pgerrcode.ReadOnlySQLTransaction
-}
-
-// WaitUntilOpen returns true as soon as the fence accepts epoch and no delayed close of
-// decidedAttempt can take effect. After timeout it reports whether the fence accepts epoch. It
-// waits on the server and prepares no statement, so it costs one round trip.
-// A database without a fence is open.
-func WaitUntilOpen(
-	ctx context.Context, querier postgres.Querier, epoch, decidedAttempt uint64, timeout time.Duration,
-) (isOpen bool, err error) {
-	err = querier.QueryRow(ctx, "SELECT lagproof.wait_for_epoch($1, $2, $3)", pgx.QueryExecModeExec, epoch,
-		timeout.Milliseconds(), decidedAttempt).Scan(&isOpen)
-	if code := postgres.GetSQLState(err); code == pgerrcode.InvalidSchemaName || code == pgerrcode.UndefinedFunction {
-		return true, nil
-	}
-	if err != nil {
-		return false, fmt.Errorf("wait for the fence to accept epoch %d: %w", epoch, err)
-	}
-	return isOpen, nil
 }
 
 // DescribeUnstampedWriter returns the client that last wrote without an epoch, or "" if none did within maxAge.

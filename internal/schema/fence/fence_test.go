@@ -255,11 +255,11 @@ func TestFailedCloseLeavesTheFenceOpen(t *testing.T) {
 
 func TestWaitUntilOpenFollowsTheFence(t *testing.T) {
 	runOnEachVersion(t, fence.Options{IsPrimary: true}, func(t *testing.T, database fixture) {
-		client := database.connect("application")
+		monitor := database.connectAgent()
 		isOpen := func(epoch uint64) bool {
-			isOpen, err := fence.WaitUntilOpen(t.Context(), client, epoch, 1, 10*time.Millisecond)
+			observation, err := fence.WaitUntilOpen(t.Context(), monitor, epoch, 1, 10*time.Millisecond)
 			require.NoError(t, err)
-			return isOpen
+			return observation.IsOpen
 		}
 		require.NoError(t, database.applyTransition(newCloseTransition(testTimeout)))
 		require.False(t, isOpen(1))
@@ -348,9 +348,9 @@ func TestTargetAcceptsWritesBeforeItsOpeningIsReplicated(t *testing.T) {
 			fence.State{Mode: fence.ModeReplica, Attempt: 1}, opened, testTimeout))
 		requireRefusal(t, execute(client, "SET LOCAL lagproof.epoch = 2;"+insertSQL))
 		go func() { applied <- fence.OpenTarget(t.Context(), agent, ready, opened, testTimeout) }()
-		isOpen, err := fence.WaitUntilOpen(t.Context(), client, 2, 0, testTimeout)
+		observation, err := fence.WaitUntilOpen(t.Context(), database.connectAgent(), 2, 0, testTimeout)
 		require.NoError(t, err)
-		require.True(t, isOpen)
+		require.True(t, observation.IsOpen)
 		require.NoError(t, execute(client, "BEGIN; SET LOCAL lagproof.epoch = 2;"+insertSQL+"; ROLLBACK"))
 		pgtest.Exec(t, database.DSN(), "ALTER SYSTEM RESET synchronous_standby_names")
 		pgtest.Exec(t, database.DSN(), "SELECT pg_reload_conf()")
@@ -366,9 +366,9 @@ func TestInterruptedOpeningRefusesWritesUntilTheEpochIsPublished(t *testing.T) {
 		require.NoError(t, fence.PublishEpoch(t.Context(), agent))
 		require.NoError(t, execute(agent, "SELECT lagproof.set_fence((true, 'open', 2, 1, 'committed', 0, 0), true)"))
 		requireRefusal(t, execute(client, stampedInsertSQL))
-		isOpen, err := fence.WaitUntilOpen(t.Context(), client, 2, 1, 10*time.Millisecond)
+		observation, err := fence.WaitUntilOpen(t.Context(), database.connectAgent(), 2, 1, 10*time.Millisecond)
 		require.NoError(t, err)
-		require.False(t, isOpen)
+		require.False(t, observation.IsOpen)
 		require.NoError(t, fence.PublishEpoch(t.Context(), agent))
 		require.NoError(t, execute(client, stampedInsertSQL))
 	})

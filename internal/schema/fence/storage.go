@@ -99,18 +99,6 @@ func formatRow(state State) string {
 		state.LogEnd.Generation)
 }
 
-// RevokeEpoch makes a fence that is open at an epoch below latestEpoch refuse every further write statement. Unlike
-// Apply, it does not wait for the transactions that have written, because setval is not transactional.
-func RevokeEpoch(ctx context.Context, querier postgres.Querier, latestEpoch uint64) error {
-	_, err := querier.Exec(ctx, `
-		SELECT setval('lagproof.accepted_epoch', -1)
-		FROM (SELECT FROM lagproof.fence WHERE mode = 'open' AND epoch < $1 FOR UPDATE) AS locked`, latestEpoch)
-	if err != nil {
-		return fmt.Errorf("revoke the epoch of the fence: %w", err)
-	}
-	return nil
-}
-
 // PublishEpoch completes an opening that was interrupted. Otherwise it writes nothing.
 func PublishEpoch(ctx context.Context, querier postgres.Querier) error {
 	if _, err := querier.Exec(ctx, "SELECT lagproof.publish_epoch()"); err != nil {

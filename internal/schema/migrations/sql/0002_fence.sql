@@ -5,6 +5,11 @@ CREATE SEQUENCE lagproof.open_time MINVALUE 0;
 -- the Unix time of the latest such write, and its low 32 bits are lagproof.open_time in seconds.
 CREATE SEQUENCE lagproof.unstamped_window MINVALUE -9223372036854775808;
 
+-- lagproof.announced_attempt holds the latest cutover attempt that was about to close this copy's fence, and
+-- lagproof.revoked_epoch the latest epoch that ended without this copy's vote. Gateways read both to renew a lease.
+CREATE SEQUENCE lagproof.announced_attempt;
+CREATE SEQUENCE lagproof.revoked_epoch;
+
 -- The definition and state of each sequence before lagproof.stop_sequences changed them.
 CREATE TABLE lagproof.stopped_sequence (
     relation regclass PRIMARY KEY,

@@ -1,0 +1,105 @@
+package gateway
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/jackc/pgerrcode"
+
+	"lagproof.dev/lagproof/internal/schema/fence"
+)
+
+// The fence refuses only writes, so a gateway that missed a cutover or a promotion would go on reading the former
+// primary. It therefore admits a transaction or forwards a response only under a lease, which its poll of the fence
+// renews, or after a successful check of its own.
+
+// lease is the start of an observation of an open fence, on two clocks. The monotonic one can stop while the machine
+// is suspended, and the wall clock can be set back.
+type lease struct {
+	monotonicStart, wallStart time.Time
+}
+
+func newLease() *lease {
+	now := time.Now()
+	return &lease{monotonicStart: now, wallStart: now.Round(0)}
+}
+
+// isValid is false for a nil lease.
+func (l *lease) isValid(now time.Time) bool {
+	return l != nil && max(now.Sub(l.monotonicStart), now.Sub(l.wallStart)) < fence.LeaseDuration
+}
+
+// fenceWatch is what a route knows about its server's fence.
+type fenceWatch struct {
+	lease atomic.Pointer[lease]
+
+	// mutex lets concurrent callers share the check that began at checkTime and returned observation and err.
+	mutex       sync.Mutex
+	checkTime   time.Time
+	observation fence.Observation
+	err         error
+}
+
+func (w *fenceWatch) hasLease() bool { return w.lease.Load().isValid(time.Now()) }
+
+// waitForFence is upstream.Copy.WaitForFence for current, whose lease it renews or ends.
+func (s *shard) waitForFence(
+	ctx context.Context, current *route, decidedAttempt uint64, timeout time.Duration,
+) (fence.Observation, error) {
+	routing, _ := s.routing.Get()
+	renewed := newLease()
+	observation, err := current.copy.WaitForFence(ctx, current.epoch, decidedAttempt, timeout)
+	switch {
+	case err != nil:
+	case !observation.IsOpen:
+		current.fence.lease.Store(nil)
+	// An attempt for which this gateway has prepared closes the fence only after this gateway's hold.
+	case observation.PendingAttempt <= max(routing.preparedAttempt, decidedAttempt):
+		current.fence.lease.Store(renewed)
+	}
+	return observation, err
+}
+
+// checkFence returns an observation that began after the call, and pauses current unless that IsOpen.
+func (s *shard) checkFence(ctx context.Context, current *route) (fence.Observation, error) {
+	watch, requestTime := &current.fence, time.Now()
+	watch.mutex.Lock()
+	defer watch.mutex.Unlock()
+	if !watch.checkTime.After(requestTime) {
+		watch.checkTime = time.Now()
+		watch.observation, watch.err = s.waitForFence(ctx, current, 0, 0)
+		if watch.err == nil && !watch.observation.IsOpen {
+			s.routing.Update(func(*routingState) { current.setPaused(true) })
+		}
+	}
+	return watch.observation, watch.err
+}
+
+func (s *session) observeFence(current *route) (fence.Observation, error) {
+	// Other sessions share the result, so the end of this one must not fail it.
+	return s.endpoint.shard.checkFence(context.WithoutCancel(s.ctx), current)
+}
+
+// confirmPrimaryLocked returns an error unless the server was the primary when it produced the collected responses.
+// The server's handler calls it.
+func (s *session) confirmPrimaryLocked() error {
+	current, isSecondPhase := s.server.route, s.purpose == purposeSecondPhase
+	if current.fence.hasLease() {
+		return nil
+	}
+	return s.runConfirmationLocked(func() error {
+		switch observation, err := s.observeFence(current); {
+		case err != nil:
+			return newFatalError(pgerrcode.ConnectionFailure, "cannot confirm that site %s is still the primary; "+
+				"an open transaction may or may not have committed", current.site)
+		// A hold admits the end of a prepared transaction, and a cutover includes its result.
+		case observation.IsSuperseded, observation.MayHaveSuccessor && !isSecondPhase:
+			return newFatalError(pgerrcode.ConnectionFailure, "another site may have replaced site %s as the primary; "+
+				"an open transaction may or may not have committed", current.site)
+		default:
+			return nil
+		}
+	})
+}
