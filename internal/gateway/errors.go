@@ -27,6 +27,8 @@ var (
 	errCommitUnconfirmed = newFatalError(pgerrcode.TransactionResolutionUnknown,
 		"the synchronous standby has not confirmed a commit; "+
 			"what this transaction wrote or read may not survive a failover")
+	errReadOnlyDisabled = newFatalError(pgerrcode.ReadOnlySQLTransaction,
+		"terminating connection because a function turned default_transaction_read_only off on a read endpoint")
 	errQueueTimeout = newStatementError(pgerrcode.CannotConnectNow,
 		"no server connection became available within gateway.queue_timeout; the statement was not executed")
 )

@@ -69,8 +69,13 @@ func TestReadEndpointKeepsTransactionsReadOnly(t *testing.T) {
 		require.Equal(t, "read write",
 			queryValue[string](t, reader, "SELECT write FROM (SELECT read write FROM lower('READ WRITE') read) AS t"))
 		executeSQL(t, reader, "COMMIT")
-		require.ErrorContains(t, trySQL(reader, "SELECT permit_writes(); COMMIT; INSERT INTO item VALUES (1)"),
-			"lagproof fence refused")
+
+		for _, sql := range []string{"", "; COMMIT; SELECT nextval('number')", "; COMMIT; INSERT INTO item VALUES (1)"} {
+			reader := pgtest.Connect(t, f.getReadDSN(""))
+			requireSQLState(t, pgerrcode.ReadOnlySQLTransaction, trySQL(reader, "SELECT permit_writes()"+sql))
+			require.Error(t, trySQL(reader, "SELECT nextval('number')"))
+		}
+		require.Zero(t, queryValue[int](t, reader, "SELECT count(*) FROM item"))
 	})
 }
 

@@ -224,7 +224,7 @@ func (s *session) findRefusal(summary *sqlscan.Summary) *clientError {
 		return newStatementError(pgerrcode.FeatureNotSupported,
 			"the lagproof gateway cannot keep %s between transactions; it requires gateway.pool_mode: session",
 			summary.Feature)
-	case summary.Has(sqlscan.DisablesReadOnly):
+	case s.endpoint.kind == readEndpoint && summary.Has(sqlscan.DisablesReadOnly):
 		return newStatementError(pgerrcode.ReadOnlySQLTransaction, "cannot set read-write mode on a read endpoint")
 	case s.endpoint.kind == readEndpoint && summary.Has(sqlscan.ExplainsTableCreation):
 		// PostgreSQL creates the relation without firing an event trigger, even in a read-only transaction.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"io"
 
+	"lagproof.dev/lagproof/internal/gateway/sqlscan"
 	"lagproof.dev/lagproof/internal/gateway/wire"
 )
 
@@ -46,6 +47,9 @@ func (s *session) handleServerInput(source *server) bool {
 func (s *session) confirmResponsesLocked(output []byte) error {
 	if !s.confirmCommitsLocked() {
 		return errCommitUnconfirmed
+	}
+	if s.endpoint.kind == readEndpoint && s.server.Parameters[sqlscan.DefaultReadOnlySetting] == "off" {
+		return errReadOnlyDisabled
 	}
 	if len(output) == 0 || s.permit == nil || !s.purpose.readsRows() {
 		return nil

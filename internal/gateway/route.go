@@ -216,7 +216,7 @@ func (r *route) buildLogin(client profile, peer *socket.Conn) upstream.Login {
 	// PostgreSQL prepares SHOW only for a setting that exists.
 	options += "-c " + sqlscan.WritePositionSetting + "=unknown "
 	if r.isReadOnly {
-		login.Parameters["default_transaction_read_only"] = "on"
+		login.Parameters[sqlscan.DefaultReadOnlySetting] = "on"
 	}
 	login.Parameters["options"] = options + login.Parameters["options"]
 	return login

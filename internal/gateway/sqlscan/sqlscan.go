@@ -10,9 +10,10 @@ import (
 
 // Settings that the scanner knows by name.
 const (
-	EpochSetting         = "lagproof.epoch"
-	WritePositionSetting = "lagproof.write_position"
-	MessageLevelSetting  = "client_min_messages"
+	EpochSetting           = "lagproof.epoch"
+	WritePositionSetting   = "lagproof.write_position"
+	MessageLevelSetting    = "client_min_messages"
+	DefaultReadOnlySetting = "default_transaction_read_only"
 )
 
 // SettingNamePattern finds the name of a custom setting in SQL or in a function's body. It is valid in Go and in
@@ -53,7 +54,7 @@ const (
 	ChangesRoles
 	// SetsTransactionMode marks SET TRANSACTION, which must precede every query of its transaction.
 	SetsTransactionMode
-	// DisablesReadOnly marks an assignment that may make transactions writable. Only ScanReadOnly sets it.
+	// DisablesReadOnly marks an assignment that may make transactions writable.
 	DisablesReadOnly
 )
 
@@ -75,7 +76,11 @@ func (s *Summary) Has(flags Flags) bool { return s.Flags&flags != 0 }
 func (s *Summary) IsEmpty() bool { return s.Flags == 0 && s.Feature == "" }
 
 // Scan summarizes sql. hasBackslashEscapes selects standard_conforming_strings = off.
-func Scan(sql []byte, hasBackslashEscapes bool) (summary Summary) {
+func Scan(sql []byte, hasBackslashEscapes bool) Summary {
+	return scanStatements(sql, hasBackslashEscapes, false)
+}
+
+func scanStatements(sql []byte, hasBackslashEscapes, isReadOnly bool) (summary Summary) {
 	statementCount, assignmentCount := 0, 0
 	for input := (lexer{sql, hasBackslashEscapes}); len(input.input) > 0; {
 		first := input.readToken()
@@ -88,6 +93,9 @@ func Scan(sql []byte, hasBackslashEscapes bool) (summary Summary) {
 		}
 		if changesRoles(first, input) {
 			summary.Flags |= ChangesRoles
+		}
+		if isReadOnly && first.isKeyword("begin", "start", "set") {
+			replaceReadWrite(input)
 		}
 		summary.scanCommand(first, input)
 		summary.scanWords(&input)
@@ -121,6 +129,7 @@ func (s *Summary) scanCommand(first token, rest lexer) {
 	case first.isKeyword("set"):
 		s.scanSet(rest)
 	case first.isKeyword("reset"):
+		s.scanReadOnlyAssignment(rest)
 		s.recordAssignment(readSettingName(rest), ResetsEpoch)
 	case first.isKeyword("show") && readSettingName(rest) == WritePositionSetting:
 		s.Flags |= ReadsWritePosition
@@ -210,10 +219,12 @@ func (s *Summary) scanSet(rest lexer) {
 		s.Flags |= SetsTransactionMode
 		return
 	case scope.isKeyword("local", "constraints") && !afterScope.hasPrefix("."):
+		s.scanReadOnlyAssignment(afterScope)
 		return
 	case scope.isKeyword("session") && !afterScope.hasPrefix("."):
 		rest = afterScope
 	}
+	s.scanReadOnlyAssignment(rest)
 	if hasPhrase(rest, "to", "default") {
 		s.recordAssignment(readSettingName(rest), ResetsEpoch)
 	} else {
@@ -244,6 +255,7 @@ func (s *Summary) scanSetConfig(rest lexer) {
 	if !rest.readToken().isSymbol('(') {
 		return
 	}
+	s.scanReadOnlyAssignment(rest)
 	name := rest.readToken()
 	previous, current := name, name
 	for depth := 1; current.kind != tokenEnd; previous, current = current, rest.readToken() {
