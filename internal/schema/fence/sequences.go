@@ -48,7 +48,7 @@ func WidenSequences(ctx context.Context, querier postgres.Querier, lockTimeout t
 }
 
 // StageSequences gives the target of a cutover the source's states. A stopped sequence stays exhausted until the fence
-// opens, because the attempt can still abort. Only one with CYCLE resumes now, which takes a lock that could delay the opening.
+// opens, because the attempt can still abort.
 func StageSequences(ctx context.Context, transaction pgx.Tx, sequences []catalog.Sequence) error {
 	stopped, err := loadStoppedSequences(ctx, transaction)
 	if err != nil {
@@ -74,7 +74,6 @@ func StageSequences(ctx context.Context, transaction pgx.Tx, sequences []catalog
 			UPDATE lagproof.stopped_sequence SET last_value = state.last_value, is_called = state.is_called
 			FROM unnest($1::text[], $2::bigint[], $3::boolean[]) AS state (name, last_value, is_called)
 			WHERE relation = name::regclass`, names, lastValues, calledFlags)
-		batch.Queue("SELECT lagproof.resume_sequences(includes_widened => false)")
 		if err := transaction.SendBatch(ctx, &batch).Close(); err != nil {
 			return fmt.Errorf("set %d stopped sequences: %w", len(names), err)
 		}

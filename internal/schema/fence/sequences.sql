@@ -48,6 +48,11 @@ BEGIN
     LOOP
         PERFORM lagproof.restore_definition(stopped);
     END LOOP;
+    -- An exhausted CYCLE sequence would wrap around, so the opening restores it. This statement only takes its lock, so
+    -- that a transaction which would delay the opening aborts the attempt instead.
+    FOR stopped IN SELECT * FROM lagproof.stopped_sequence WHERE cycles AND relation IN (SELECT seqrelid FROM pg_sequence) LOOP
+        EXECUTE format('ALTER SEQUENCE %s NO CYCLE', stopped.relation);
+    END LOOP;
 END $$;
 
 -- start_widened_sequences resumes them when the fence opens. It needs no lock that a client's transaction can hold, and is
@@ -70,13 +75,13 @@ BEGIN
 END $$;
 
 -- resume_sequences undoes stop_sequences, and returns whether any sequence was stopped.
-CREATE OR REPLACE FUNCTION lagproof.resume_sequences(includes_widened boolean DEFAULT true)
+CREATE OR REPLACE FUNCTION lagproof.resume_sequences()
 RETURNS boolean LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     stopped lagproof.stopped_sequence;
 BEGIN
     FOR stopped IN
-        WITH deleted AS (DELETE FROM lagproof.stopped_sequence WHERE is_narrowed OR includes_widened RETURNING *)
+        WITH deleted AS (DELETE FROM lagproof.stopped_sequence RETURNING *)
         SELECT deleted.* FROM deleted JOIN pg_sequence ON seqrelid = relation ORDER BY seqrelid
     LOOP
         -- The new storage that this assigns makes setval transactional.

@@ -2,6 +2,7 @@ package fence_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -114,12 +115,14 @@ func TestStagedSequencesStayExhaustedUntilTheyStartOnce(t *testing.T) {
 
 		t.Log("neither the stage nor a replayed statement lets a client take a value")
 		require.NoError(t, execute(agent, "BEGIN; SELECT lagproof.resume_sequences(); ROLLBACK"))
-		for _, name := range []string{"plain", "cached", "unused", "descending", "ticket_id_seq"} {
+		for _, name := range []string{"plain", "cached", "unused", "descending", "cycling", "ticket_id_seq"} {
 			err := execute(client, "SELECT nextval('"+name+"')")
 			require.Equal(t, pgerrcode.SequenceGeneratorLimitExceeded, postgres.GetSQLState(err), name)
 		}
 
 		t.Log("an open transaction does not delay the start, and its repetition reuses no value")
+		require.NoError(t, execute(agent, "DROP SEQUENCE public.cycling"))
+		expected = slices.DeleteFunc(expected, func(sequence catalog.Sequence) bool { return sequence.Name.Table == "cycling" })
 		require.NoError(t, execute(client, "BEGIN; TABLE pg_sequences"))
 		require.NoError(t, execute(agent, "BEGIN; SELECT lagproof.start_widened_sequences(); ROLLBACK"))
 		loadValues := func() []catalog.Sequence {
@@ -132,6 +135,31 @@ func TestStagedSequencesStayExhaustedUntilTheyStartOnce(t *testing.T) {
 		expected = loadValues()
 		require.NoError(t, execute(agent, "SELECT lagproof.start_widened_sequences()"))
 		require.Equal(t, expected, database.loadSequences())
+	})
+}
+
+func TestStagedCycleSequenceResumesWhenTheFenceOpens(t *testing.T) {
+	runOnEachVersion(t, fence.Options{}, func(t *testing.T, database fixture) {
+		agent, client := database.connectAgent(), database.connect("superuser")
+		require.NoError(t, execute(agent, "CREATE SEQUENCE public.cycling MAXVALUE 99 CYCLE"))
+		require.NoError(t, fence.StopSequences(t.Context(), agent, fence.ModeReplica, 0, testTimeout))
+		staged := database.loadSequences()
+		staged[0].LastValue, staged[0].IsCalled = 98, true
+
+		require.NoError(t, execute(client, "BEGIN; TABLE pg_sequences"))
+		err := fence.WidenSequences(t.Context(), agent, time.Millisecond)
+		require.Equal(t, pgerrcode.LockNotAvailable, postgres.GetSQLState(err))
+		require.NoError(t, execute(client, "COMMIT"))
+
+		require.NoError(t, pgx.BeginFunc(t.Context(), agent, func(transaction pgx.Tx) error {
+			return fence.StageSequences(t.Context(), transaction, staged)
+		}))
+		err = execute(client, "SELECT nextval('cycling')")
+		require.Equal(t, pgerrcode.SequenceGeneratorLimitExceeded, postgres.GetSQLState(err))
+		database.setPosition(0)
+		database.setState(fence.State{Mode: fence.ModeOpen, Epoch: 2, Attempt: 1, Phase: fence.PhaseCommitted})
+		require.Equal(t, []int{99, 1},
+			pgtest.QueryValue[[]int](t, database.DSN(), "SELECT ARRAY[nextval('cycling'), nextval('cycling')]"))
 	})
 }
 
