@@ -88,7 +88,7 @@ func TestReadEndpointDiscardsRowsReadDuringAnUnobservedResync(t *testing.T) {
 		reader := pgtest.Connect(t, f.getReadDSN(""))
 		executeSQL(t, reader, "BEGIN; TABLE item")
 
-		require.NoError(t, control.AdvanceResyncCount(t.Context(), agent))
+		executeSQL(t, agent, "SELECT lagproof.invalidate_reads()")
 		executeSQL(t, agent, "INSERT INTO public.item VALUES (1)")
 		results, err := reader.PgConn().Exec(t.Context(), "TABLE item").ReadAll()
 		requireSQLState(t, pgerrcode.CannotConnectNow, err)

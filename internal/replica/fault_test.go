@@ -141,9 +141,7 @@ func TestLostSlotLeadsToResyncWithTheCurrentSchema(t *testing.T) {
 			})
 
 			if !isDuringCopy {
-				resyncCount, err := control.ReadResyncCount(t.Context(), pgtest.Connect(t, target.DSN()))
-				require.NoError(t, err)
-				require.Positive(t, resyncCount)
+				require.Equal(t, 1, pgtest.QueryValue[int](t, target.DSN(), "SELECT value FROM lagproof.resync_count"))
 			}
 
 			pgtest.Exec(t, cluster.source.DSN(), "UPDATE item SET note = 'logged' WHERE id < 9")

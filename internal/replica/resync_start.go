@@ -36,12 +36,10 @@ func beginResync(ctx context.Context, conn *pgx.Conn) error {
 		if err := apply.ChangeState(ctx, transaction, control.StateStreaming, control.StateResyncRequired); err != nil {
 			return err
 		}
-		// A client that has read pg_sequences can hold the count's lock. The rows are safe without this step.
 		_, err := transaction.Exec(ctx, `
 			DELETE FROM lagproof.resync_start;
 			INSERT INTO lagproof.resync_start (position, commit_time) SELECT applied_position, commit_time FROM lagproof.position;
-			SET LOCAL lock_timeout = '1s';
-			DO $$ BEGIN PERFORM lagproof.invalidate_reads(); EXCEPTION WHEN lock_not_available THEN END $$`)
+			SELECT lagproof.invalidate_reads()`)
 		return err
 	})
 }

@@ -74,9 +74,6 @@ func (s *Service) streamLog(ctx context.Context, conn *pgx.Conn, start control.P
 	case isGap:
 		err = errors.Join(s.saveRowCounts(ctx, conn), waitForGateways(ctx, conn, start))
 		if err == nil {
-			err = control.AdvanceResyncCount(ctx, conn)
-		}
-		if err == nil {
 			err = s.copier.SkipGap(ctx, conn, start.State, gap)
 			s.cancelBreakpoints()
 		}

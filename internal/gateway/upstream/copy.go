@@ -21,6 +21,7 @@ import (
 
 	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/internal/platform/rpc"
+	"lagproof.dev/lagproof/internal/schema/control"
 )
 
 // monitorTimeout bounds each query of the monitor connection, and so the detection of an unresponsive server.
@@ -42,6 +43,7 @@ type monitor struct {
 	hasCommitted bool
 	// isInstalled caches a positive result of checkInstalled.
 	isInstalled bool
+	resyncCount control.ResyncCountReader
 	// checkedAt is when the last successful check started.
 	checkedAt time.Time
 	roles     map[string]observed[Role]

@@ -112,7 +112,7 @@ func (c *Copy) ReadProgress(ctx context.Context, oldest time.Time) (*Progress, e
 		next := &Progress{ObservedAt: now, AdvancedAt: now}
 		isInstalled, err := current.checkInstalled(ctx)
 		if isInstalled {
-			next.ResyncCount, err = control.ReadResyncCount(ctx, current.connection)
+			next.ResyncCount, err = current.resyncCount.ReadCount(ctx, current.connection)
 		}
 		if isInstalled && err == nil {
 			next.PositionRow, err = current.readPosition(ctx)

@@ -14,14 +14,15 @@ import (
 type resyncCounter struct {
 	connection sideConnection
 
-	mutex sync.Mutex
+	mutex  sync.Mutex
+	reader control.ResyncCountReader
 	// latest and err are the result of the last query, which went to run.
 	latest observed[int64]
 	err    error
 	run    serverRun
 }
 
-// ReadResyncCount returns control.ReadResyncCount of the connection's server, as of a time after the call.
+// ReadResyncCount returns lagproof.resync_count of the connection's server, as of a time after the call.
 func (c *Connection) ReadResyncCount(ctx context.Context) (int64, error) {
 	counter, requestedAt := &c.source.resyncs, time.Now()
 	counter.mutex.Lock()
@@ -32,7 +33,7 @@ func (c *Connection) ReadResyncCount(ctx context.Context) (int64, error) {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), monitorTimeout)
 		defer cancel()
 		counter.err = counter.connection.runQueries(ctx, c, func(ctx context.Context, connection *pgx.Conn) (err error) {
-			counter.latest.value, err = control.ReadResyncCount(ctx, connection)
+			counter.latest.value, err = counter.reader.ReadCount(ctx, connection)
 			return err
 		})
 	}

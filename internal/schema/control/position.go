@@ -27,7 +27,7 @@ const (
 
 // StateMaxAge is how long an observation of StateStreaming admits reads at a gateway.
 // WithdrawalDelay is how long a copy that has left that state keeps its rows, so that those reads end first.
-// Safety rests on AdvanceResyncCount, except with a gateway of the first release.
+// Safety rests on lagproof.resync_count, except with a gateway of the first release.
 const (
 	StateMaxAge     = 100 * time.Millisecond
 	WithdrawalDelay = 5 * StateMaxAge

@@ -4,22 +4,29 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/jackc/pgerrcode"
+
 	"lagproof.dev/lagproof/internal/pg/postgres"
 )
 
-// AdvanceResyncCount must be called after a copy has left StateStreaming, and before its rows stop being a prefix of
-// the log. A gateway discards the response to any read that it admitted at an earlier count.
-func AdvanceResyncCount(ctx context.Context, querier postgres.Querier) error {
-	if _, err := querier.Exec(ctx, "SELECT nextval('lagproof.resync_count')"); err != nil {
-		return fmt.Errorf("advance lagproof.resync_count: %w", err)
-	}
-	return nil
+// ResyncCountReader reads lagproof.resync_count, which lagproof.invalidate_reads advances. A gateway discards the
+// response to any read that it admitted at another count.
+type ResyncCountReader struct {
+	// isInstalled saves a round trip after a successful read.
+	isInstalled bool
 }
 
-// ReadResyncCount returns 0 before the first AdvanceResyncCount, also if schema lagproof is absent or outdated.
-func ReadResyncCount(ctx context.Context, querier postgres.Querier) (count int64, err error) {
-	const sql = "SELECT coalesce(pg_sequence_last_value(to_regclass('lagproof.resync_count')), 0)"
-	if err := querier.QueryRow(ctx, sql).Scan(&count); err != nil {
+// ReadCount returns 0 if schema lagproof is absent or outdated.
+func (r *ResyncCountReader) ReadCount(ctx context.Context, querier postgres.Querier) (count int64, err error) {
+	if !r.isInstalled {
+		// A failing query for each response would fill the server's log.
+		err = querier.QueryRow(ctx, "SELECT to_regclass('lagproof.resync_count') IS NOT NULL").Scan(&r.isInstalled)
+	}
+	if r.isInstalled {
+		err = querier.QueryRow(ctx, "SELECT value FROM lagproof.resync_count").Scan(&count)
+		r.isInstalled = err == nil
+	}
+	if err != nil && postgres.GetSQLState(err) != pgerrcode.UndefinedTable {
 		return 0, fmt.Errorf("read lagproof.resync_count: %w", err)
 	}
 	return count, nil

@@ -65,10 +65,10 @@ func TestUnstampedWritesResumeAfterARestartWithoutAnAgent(t *testing.T) {
 
 func TestSupersedingAPrimaryInvalidatesItsAdmittedReads(t *testing.T) {
 	runOnEachVersion(t, fence.Options{IsPrimary: true}, func(t *testing.T, database fixture) {
-		admittedCount, err := control.ReadResyncCount(t.Context(), database.connectAgent())
+		admittedCount, err := new(control.ResyncCountReader).ReadCount(t.Context(), database.connectAgent())
 		require.NoError(t, err)
 		database.setState(fence.State{Mode: fence.ModeReplica, Epoch: 2, Phase: fence.PhaseSuperseded})
-		count, err := control.ReadResyncCount(t.Context(), database.connectAgent())
+		count, err := new(control.ResyncCountReader).ReadCount(t.Context(), database.connectAgent())
 		require.NoError(t, err)
 		require.Greater(t, count, admittedCount)
 	})

@@ -1,14 +1,10 @@
 
--- invalidate_reads makes gateways refuse the reads that they admitted before this transaction commits. RESTART assigns
--- new storage, which makes setval transactional.
+-- invalidate_reads makes gateways refuse the reads that they admitted before this transaction commits. Each transaction
+-- that takes a readable copy to state 'resync_required' must call it.
 CREATE OR REPLACE FUNCTION lagproof.invalidate_reads()
-RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
-DECLARE
-    resync_count bigint := nextval('lagproof.resync_count');
-BEGIN
-    ALTER SEQUENCE lagproof.resync_count RESTART;
-    PERFORM setval('lagproof.resync_count', resync_count + 1);
-END $$;
+RETURNS void LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
+    UPDATE lagproof.resync_count SET value = value + 1
+$$;
 
 -- set_fence replaces the row of lagproof.fence. A change of mode also updates the sequence, the log
 -- and lagproof.position in the same transaction. Its callers decide whether the change is allowed.
