@@ -35,7 +35,7 @@ func (l *lease) isValid(now time.Time) bool {
 type fenceWatch struct {
 	lease atomic.Pointer[lease]
 
-	// mutex lets concurrent callers share the check that began at checkTime and returned observation and err.
+	// mutex guards the result of the latest check, which answers every request from before checkTime.
 	mutex       sync.Mutex
 	checkTime   time.Time
 	observation fence.Observation
@@ -70,7 +70,10 @@ func (s *shard) checkFence(ctx context.Context, current *route) (fence.Observati
 	if !watch.checkTime.After(requestTime) {
 		watch.checkTime = time.Now()
 		watch.observation, watch.err = s.waitForFence(ctx, current, 0, 0)
-		if watch.err == nil && !watch.observation.IsOpen {
+		if watch.err != nil {
+			// The waiting callers share the failure, so that a silent server costs each of them only one timeout.
+			watch.checkTime = time.Now()
+		} else if !watch.observation.IsOpen {
 			s.routing.Update(func(*routingState) { current.setPaused(true) })
 		}
 	}
