@@ -54,3 +54,5 @@ The alternatives below were rejected by argument; none was built or measured.
 
 In the independent check a paused gateway held a write transaction open. The fence waited for it, timed out and retried, and the old primary accepted
 writes between the attempts for all 30 s observed. The resolver now first revokes the epoch with a plain `setval`, which waits for no transaction.
+That transaction could still commit, and was exported as lost. The revocation now also terminates the client sessions; see
+[reads-during-a-resync.md](reads-during-a-resync.md#closing-the-gaps-of-the-lease).

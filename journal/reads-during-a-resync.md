@@ -44,6 +44,36 @@ suspended, or a monitor connection that fails while the clients' connections wor
 Within the lease, the checker's script still read the old primary's unchanged rows in 2 of 14 runs; with stalls above 2.7 s, in 0 of 12.
 One later schedule read them for 0.5 s without any stall.
 
+## Closing the gaps of the lease
+
+A failed check first renewed the lease, so that a password rotation would not stop the sessions. That was a wrong guess: an open monitor
+connection survives a rotation, and a new one reads the password file. The check now fails closed. It also read only the fence's row, which stays
+open while a transaction that has written blocks the change; it now reads `lagproof.revoked_epoch` too. The lease expires by the wall clock as well,
+which `time.Now` already returns, whereas `CLOCK_BOOTTIME` would be a system call for each response.
+
+A cutover did not wait for the lease of a gateway that it skipped.
+
+| Option | Assessment |
+|---|---|
+| Wait 2 s between the close and the commit | The wait alone equals the default `max_pause`, so one dead gateway would abort every attempt. Not built. |
+| Refuse a cutover with an unreachable gateway | Misses a gateway that restarts after its hold. Not built. |
+| **Stop the renewals before the pause** | Chosen. The source records the attempt in `lagproof.announced_attempt`. A gateway that has not prepared for it gets no lease and checks each response. The driver waits 2.2 s, outside the pause, only if it skipped one. |
+
+The announcement follows the gateways' preparation, so those that take part never lose their lease. `BenchmarkCutoverStall`, three alternating
+runs of four cutovers on a shared machine, had median stalls of 83, 95 and 111 ms before, and 88, 74 and 185 ms after. The load average was
+178 at the end of the last run, so these figures exclude only a wait of the lease's length.
+
+A promotion cannot announce anything to a site that it cannot reach. An isolated primary and gateway cannot tell a promotion from a lost
+link, through which they must keep working. What is avoidable starts when the site learns the epoch.
+
+| Option | Assessment |
+|---|---|
+| Wait for the lease before the fence's row changes | The same reads happen; only the row changes later. Not built. |
+| Terminate only the gateways' backends | Nothing in `pg_stat_activity` identifies them. Not built. |
+| **Terminate every client session, once, at the revocation** | Chosen, although rejected above: the operator has attested that there are none. It needs no clock, and also rolls back the transactions that have written. The lease remains for sessions that lagproof may not signal. |
+
+The checker's script then read no row in 3 of 3 runs. A restored backup keeps its sessions, which began after the restore and should get the fence's error.
+
 ## Other findings of that check
 
 A demoted primary took the time of its demotion as its last commit, so one that learned the decision 12 s late passed
@@ -52,6 +82,18 @@ A demoted primary took the time of its demotion as its last commit, so one that 
 `BEGIN READ WRITE` let `nextval` run on a replica. A standby refuses that mode, but some drivers send it for every transaction,
 so the gateway rewrites it to `READ ONLY`.
 
+A function could still turn `default_transaction_read_only` off.
+
+| Option | Assessment |
+|---|---|
+| Stop the sequences of every replica | Complete for replicas, but each replayed statement on a table resumes and stops all of them, at more than 0.5 ms each. It cannot cover the primary site's read endpoint. Not built. |
+| **End the session when the server reports the value `off`** | Chosen. |
+
+We expected the report to replace the scan of SQL text. It cannot: the server never reports `transaction_read_only`, and reports the default only at the
+end of a batch. Two deliberate forms still got a value in a test on version 15: `SELECT permit_writes(); COMMIT; SELECT nextval(...); RESET ALL`, and
+a function that calls `set_config('transaction_read_only', NULL, true)`.
+
 A read that was admitted just before a replica left `streaming` returned a NULL position in 7 of 14 schedules, with rows that were still a prefix.
 We first meant to correct only the manual, because advancing the count in that transaction needs a lock that a reader of `pg_sequences` can hold.
-The agent now tries for 1 s, and then goes on without it.
+The agent then tried for 1 s, and otherwise used a plain `nextval` later. The count is now a row of its own table, which is transactional and waits for
+no reader, so both the timeout and the second path are gone.

@@ -40,7 +40,9 @@ the sequences exhausted, and step ready only sets values. In the same runs the v
 The independent check then polled `nextval` on the old primary during a rollback that aborted after step ready, and got three values that the
 primary returned too. Once the definitions are restored early, the objection to opening is gone, because `setval` waits for no reader. Step ready now
 only saves the source's states, and the opening sets them. That is not transactional, so a repeated opening leaves alone a sequence that is past its saved state.
-An exhausted `CYCLE` sequence would wrap around, so it still resumes in step ready; its values repeat by definition.
+An exhausted `CYCLE` sequence would wrap around, so it first still resumed in step ready. But its values may repeat only after a whole cycle.
+It now stays narrowed until the opening. The preparation and step ready take its lock once, so a reader that would block the opening aborts the attempt
+instead; only one that arrives after step ready can delay it. Restoring `CYCLE` after the opening would avoid that delay, but needs a third state in which `nextval` fails at the bound.
 
 A repeated close request first read the exhausted values, in the design on paper. It now returns the first answer, and any read
 substitutes the saved states.
