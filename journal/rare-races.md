@@ -37,5 +37,22 @@ receive another and end with 08006. The test failed once in CI and in none of 24
 
 In one CI run two tests needed 41 s and 17 s to capture 20,000 and 5,000 rows, and the leaders continued without their mirrors. Two tests then removed
 the leader's log or started the stale store first, which is another case than the one they assert. They now require equal stores, and wait for that only if a leader logged a stale mirror.
-The cause of the delay is open. Other packages took twice as long, and both delays ended within 2 s of each other, which suggests the host. The reviewer's
-alternative, a TCP stall from capture's fixed receive buffer, is untested.
+We suspected a TCP stall from capture's fixed receive buffer, and later the disk. The next section has the cause.
+
+## The race detector stalls a virtual machine
+
+CI then ran package `changelog` in 103 s instead of 22 s, and one test reached its timeout. We saw 53 s locally, with 532 s in the
+kernel. For each allocation over 64 KiB, the race detector maps new shadow memory. A read faults the zero page in, the following write copies it,
+and the kernel then interrupts every core of the process to flush its TLB. That waits for each virtual CPU that the host has descheduled.
+
+`GORACE=clear_shadow_mmap_threshold=1073741824` makes the detector overwrite the shadow memory instead. These runs alternate.
+
+| Package | Setting | Seconds | In the kernel | Interrupts between cores | Peak memory |
+|---|---|---|---|---|---|
+| `changelog`, quiet host | Default | 22, 23 | 139, 151 | 11.3, 10.7 million | 1.5 GB |
+| | Threshold | 21, 21 | 72, 78 | 0.3, 0.3 million | 1.4 GB |
+| `replica`, busy host | Default | 119 | 1,197 | 15.5 million | 2.4 GB |
+| | Threshold | 50 | 365 | 2.6 million | 2.2 GB |
+
+The same CI run failed a test that expects a chunk from a standby. The donor waits only 100 ms for a standby's replay and then
+reads the primary, which is correct, so five such tests depended on the machine's speed. They now pass the donor timeouts of 10 s.

@@ -97,7 +97,7 @@ func (s *serviceSet) addAgent() {
 	governor := addService(s, throttle.NewGovernor)
 	monitor := addService(s, servermonitor.New)
 	addService(s, func(environment *host.Environment) (*backfill.Donor, error) {
-		return backfill.NewDonor(environment, logClient, governor)
+		return backfill.NewDonor(environment, logClient, governor, backfill.DefaultStandbyTimeouts)
 	})
 	replicaService := addService(s, withArgument(replica.New, logClient))
 	hasherService := addService(s, withArgument(hasher.New, logClient))

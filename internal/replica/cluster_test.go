@@ -26,6 +26,9 @@ import (
 
 const waitTimeout = 90 * time.Second
 
+// standbyTimeouts keep the machine's speed from deciding which server supplies a chunk.
+var standbyTimeouts = backfill.StandbyTimeouts{Replay: 10 * time.Second, Replication: 10 * time.Second}
+
 // testCluster is a source and its targets, with everything that replicates and nothing that verifies or repairs.
 type testCluster struct {
 	*hosttest.Cluster
@@ -75,7 +78,7 @@ func (c *testCluster) startMigration() {
 		require.NoError(c.t, err)
 		governor, err := throttle.NewGovernor(site.env)
 		require.NoError(c.t, err)
-		donor, err := backfill.NewDonor(site.env, site.logClient, governor)
+		donor, err := backfill.NewDonor(site.env, site.logClient, governor, standbyTimeouts)
 		require.NoError(c.t, err)
 		site.service, err = replica.New(site.env, site.logClient)
 		require.NoError(c.t, err)

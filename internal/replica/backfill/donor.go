@@ -57,7 +57,9 @@ type Donor struct {
 
 // NewDonor registers the endpoints of the donor and the relay. Every agent has both; a donor refuses calls unless its
 // copy is the primary.
-func NewDonor(env *host.Environment, logClient *changelog.Client, governor *throttle.Governor) (*Donor, error) {
+func NewDonor(
+	env *host.Environment, logClient *changelog.Client, governor *throttle.Governor, timeouts StandbyTimeouts,
+) (*Donor, error) {
 	targetCount := max(len(env.Config.Sites)-1, 1)
 	controlPool, err := postgres.NewPool(env.GetDatabase(), "copy planner", targetCount)
 	if err != nil {
@@ -77,7 +79,7 @@ func NewDonor(env *host.Environment, logClient *changelog.Client, governor *thro
 	d.standbyChunks = promauto.With(env.Metrics).NewCounter(prometheus.CounterOpts{
 		Name: "lagproof_copy_standby_chunks_total", Help: "Chunks of initial copies that were read from a standby.",
 	})
-	if d.standbys, err = newStandbys(env, controlPool, targetCount*env.Config.Copy.Workers); err != nil {
+	if d.standbys, err = newStandbys(env, controlPool, targetCount*env.Config.Copy.Workers, timeouts); err != nil {
 		return nil, err
 	}
 	barrierEndpoint.Handle(env.Server, d.emitBarrier)

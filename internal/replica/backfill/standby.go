@@ -20,11 +20,18 @@ import (
 	"lagproof.dev/lagproof/internal/schema/control"
 )
 
+// StandbyTimeouts limit the waits after which a chunk is read from the primary instead of a standby.
+type StandbyTimeouts struct {
+	// Replay is how long a read waits for the standby to reach the primary's position.
+	Replay time.Duration
+	// Replication is how long its result waits for the synchronous standbys.
+	Replication time.Duration
+}
+
+// DefaultStandbyTimeouts are short, so that reads stop as soon as they delay a standby's replay.
+var DefaultStandbyTimeouts = StandbyTimeouts{Replay: 100 * time.Millisecond, Replication: time.Second}
+
 const (
-	// replayTimeout is how long a read waits for a standby to reach the primary's position, and
-	// replicationTimeout how long its result waits for the synchronous standbys.
-	replayTimeout      = 100 * time.Millisecond
-	replicationTimeout = time.Second
 	// standbyIdleTimeout is how long a read waits for a standby's next block.
 	standbyIdleTimeout = 15 * time.Second
 	// A standby is not read for standbyLagDelay after it was behind, and for standbyFailureDelay after any other error.
@@ -53,17 +60,20 @@ var (
 
 // standby is a host of the primary's connection string, which serves chunks whenever it is a current standby.
 type standby struct {
-	address string
-	pool    *pgxpool.Pool
-	primary postgres.Querier
-	logger  *slog.Logger
+	address  string
+	pool     *pgxpool.Pool
+	primary  postgres.Querier
+	logger   *slog.Logger
+	timeouts StandbyTimeouts
 	// maxBufferSize limits the compressed bytes of one chunk.
 	maxBufferSize int64
 	// retryTime is nil until a read has failed.
 	retryTime atomic.Pointer[time.Time]
 }
 
-func newStandbys(env *host.Environment, primary postgres.Querier, maxConnections int) (standbys []*standby, err error) {
+func newStandbys(
+	env *host.Environment, primary postgres.Querier, maxConnections int, timeouts StandbyTimeouts,
+) (standbys []*standby, err error) {
 	addresses, err := postgres.ListAddresses(env.GetDatabase())
 	if err != nil || len(addresses) < 2 || !env.Config.Copy.ReadsStandbys {
 		return nil, err
@@ -74,7 +84,7 @@ func newStandbys(env *host.Environment, primary postgres.Querier, maxConnections
 			return nil, err
 		}
 		standbys = append(standbys, &standby{
-			address: address, pool: pool, primary: primary, logger: env.Logger,
+			address: address, pool: pool, primary: primary, logger: env.Logger, timeouts: timeouts,
 			maxBufferSize: 2 * max(int64(env.Config.Copy.ChunkSize), minChunkSize),
 		})
 	}
@@ -145,7 +155,7 @@ func (s *standby) waitForReplay(ctx context.Context, conn postgres.Querier) erro
 	if usesRemoteApply {
 		return errUsesRemoteApply
 	}
-	return pollUntilCurrent(ctx, replayTimeout, func() (hasReplayed bool, err error) {
+	return pollUntilCurrent(ctx, s.timeouts.Replay, func() (hasReplayed bool, err error) {
 		err = conn.QueryRow(ctx, replayQuery, systemID, timeline, lsn).Scan(&hasReplayed)
 		if errors.Is(err, pgx.ErrNoRows) {
 			err = fmt.Errorf("pg_stat_wal_receiver shows no stream of the primary's timeline %d", timeline)
@@ -161,7 +171,7 @@ func (s *standby) waitForReplication(ctx context.Context, conn postgres.Querier)
 	if err := conn.QueryRow(ctx, receivedPositionQuery).Scan(&receivedLSN); err != nil {
 		return fmt.Errorf("read the standby's WAL position: %w", err)
 	}
-	return pollUntilCurrent(ctx, replicationTimeout, func() (bool, error) {
+	return pollUntilCurrent(ctx, s.timeouts.Replication, func() (bool, error) {
 		standbys, err := control.ReadStandbys(ctx, s.primary)
 		if err != nil {
 			return false, err
