@@ -49,9 +49,10 @@ LATERAL (SELECT
             FROM pg_partitioned_table, unnest(partattrs, partclass) AS key (key_attnum, class_oid) JOIN pg_opclass ON pg_opclass.oid = class_oid
             WHERE partstrat = 'h' AND partrelid = ANY (ARRAY(SELECT pg_partition_ancestors(user_table.oid)))
             UNION
-            SELECT unnest(ARRAY[typelem, typbasetype] || ARRAY(SELECT atttypid FROM pg_attribute WHERE attrelid = typrelid)
+            SELECT unnest((SELECT ARRAY[typelem, typbasetype] || ARRAY(SELECT atttypid FROM pg_attribute WHERE attrelid = typrelid)
+                           FROM pg_type WHERE oid = type_oid)
                 || ARRAY(SELECT rngsubtype FROM pg_range WHERE type_oid IN (rngtypid, rngmultitypid)))
-            FROM key_type JOIN pg_type ON pg_type.oid = type_oid)
+            FROM key_type)
         SELECT FROM key_type
         WHERE (SELECT typtype = 'e' OR oid < 16384 AND typname ~ '^(anyenum$|reg)' FROM pg_type WHERE oid = type_oid)) AS is_hashed_by_oid,
     (SELECT format('trigger %I', tgname) FROM pg_trigger WHERE tgrelid = user_table.oid AND tgenabled IN ('A', 'R') AND tgname <> 'lagproof_fence'
