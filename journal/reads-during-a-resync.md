@@ -47,7 +47,8 @@ One later schedule read them for 0.5 s without any stall.
 ## Closing the gaps of the lease
 
 A failed check first renewed the lease, so that a password rotation would not stop the sessions. That was a wrong guess: an open monitor
-connection survives a rotation, and a new one reads the password file. The check now fails closed. It also read only the fence's row, which stays
+connection survives a rotation, and a new one reads the password file. The check now fails closed. A response waits for a successful one, because ending its session at the first failure would let one slow
+query of the monitor end every busy session. It also read only the fence's row, which stays
 open while a transaction that has written blocks the change; it now reads `lagproof.revoked_epoch` too. The lease expires by the wall clock as well,
 which `time.Now` already returns, whereas `CLOCK_BOOTTIME` would be a system call for each response.
 

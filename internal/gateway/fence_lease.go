@@ -8,6 +8,7 @@ import (
 
 	"github.com/jackc/pgerrcode"
 
+	"lagproof.dev/lagproof/internal/platform/host"
 	"lagproof.dev/lagproof/internal/schema/fence"
 )
 
@@ -85,15 +86,27 @@ func (s *session) observeFence(current *route) (fence.Observation, error) {
 	return s.endpoint.shard.checkFence(context.WithoutCancel(s.ctx), current)
 }
 
+// waitForObservation repeats a failed observeFence for up to gateway.queue_timeout, while source stays open.
+func (s *session) waitForObservation(source *server) (fence.Observation, error) {
+	ctx, cancel := context.WithTimeout(s.ctx, s.service.settings.QueueTimeout)
+	defer cancel()
+	for {
+		observation, err := s.observeFence(source.route)
+		if err == nil || source.isClosed.Load() || host.Sleep(ctx, reconnectInterval) != nil {
+			return observation, err
+		}
+	}
+}
+
 // confirmPrimaryLocked returns an error unless the server was the primary when it produced the collected responses.
 // The server's handler calls it.
 func (s *session) confirmPrimaryLocked() error {
-	current, isSecondPhase := s.server.route, s.purpose == purposeSecondPhase
+	source, current, isSecondPhase := s.server, s.server.route, s.purpose == purposeSecondPhase
 	if current.fence.hasLease() {
 		return nil
 	}
 	return s.runConfirmationLocked(func() error {
-		switch observation, err := s.observeFence(current); {
+		switch observation, err := s.waitForObservation(source); {
 		case err != nil:
 			return newFatalError(pgerrcode.ConnectionFailure, "cannot confirm that site %s is still the primary; "+
 				"an open transaction may or may not have committed", current.site)

@@ -50,6 +50,26 @@ func TestSessionsStopOnlyWhileTheFenceCannotBeChecked(t *testing.T) {
 	})
 }
 
+func TestResponseWaitsUntilTheFenceCanBeCheckedAgain(t *testing.T) {
+	t.Parallel()
+	server := pgtest.Start(t)
+	pgtest.Exec(t, server.DSN(), "CREATE ROLE lagproof LOGIN SUPERUSER PASSWORD 'first'")
+	f := startGateway(t, server, server.GetRoleDSN("lagproof", "first"), server.DSN())
+	f.installFence(sourceSite, control.StatePrimary)
+	client := f.connectClient()
+	executeSQL(t, client, "BEGIN")
+
+	pgtest.Exec(t, server.DSN(), "ALTER ROLE lagproof NOLOGIN")
+	pgtest.Exec(t, server.DSN(),
+		"SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_activity WHERE usename = 'lagproof'")
+	time.Sleep(fence.LeaseDuration)
+	result := startSQL(client, "TABLE item")
+	time.Sleep(fence.LeaseDuration / 2)
+	require.Empty(t, result)
+	pgtest.Exec(t, server.DSN(), "ALTER ROLE lagproof LOGIN")
+	require.NoError(t, <-result)
+}
+
 func TestSkippedGatewayReturnsNoRowAfterTheSourceHasVoted(t *testing.T) {
 	runInBothModes(t, 4, func(t *testing.T, f *fixture) {
 		agent := f.installFence(sourceSite, control.StatePrimary)

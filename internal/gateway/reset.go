@@ -23,11 +23,12 @@ import (
 const (
 	// fingerprintSQL changes when the backend creates a temporary schema, or the database may have gained a library.
 	// The write counters of pg_proc (1255) include functions that were dropped or rolled back. They include another
-	// backend's writes only once it has reported them, so pg_extension is read too.
+	// backend's writes only once it has reported them, so the current C functions (language 13) are read too.
 	fingerprintSQL = `pg_catalog.concat(
 		pg_catalog.pg_stat_get_tuples_inserted(1255) + pg_catalog.pg_stat_get_xact_tuples_inserted(1255) +
 		pg_catalog.pg_stat_get_tuples_updated(1255) + pg_catalog.pg_stat_get_xact_tuples_updated(1255),
-		ARRAY(SELECT xmin FROM pg_catalog.pg_extension), pg_catalog.pg_my_temp_schema())`
+		(SELECT pg_catalog.sum(pg_catalog.hashtext(probin)) FROM pg_catalog.pg_proc WHERE oid >= 16384 AND prolang = 13),
+		pg_catalog.pg_my_temp_schema())`
 	// reuseCheckSQL fails unless the fingerprint is $1, and sets the seed to $2. PostgreSQL refuses to change
 	// temp_buffers once the backend has used a temporary table, even one that was rolled back.
 	reuseCheckSQL = `SELECT CASE WHEN ` + fingerprintSQL + ` <> $1

@@ -43,13 +43,22 @@ func TestLibraryStateReachesNoOtherClient(t *testing.T) {
 }
 
 func TestStateOfANewLibraryReachesNoOtherClient(t *testing.T) {
-	f := startFixture(t, withPoolSize(1))
-	createOpenLink(t, f.server)
-	client, other := f.connectClient(), f.connectClient()
-	// This has the effect of a backend that has yet to report its write counters.
-	pgtest.Exec(t, f.server.DSN(), "SET track_counts = off; CREATE EXTENSION dblink")
-	executeSQL(t, client, "SELECT open_link()")
-	require.Zero(t, queryValue[int](t, other, countLinksSQL))
+	t.Parallel()
+	for name, sql := range map[string]string{
+		"extension": "CREATE EXTENSION dblink",
+		"functions": `CREATE FUNCTION dblink_connect(text, text) RETURNS text LANGUAGE c AS 'dblink';
+			CREATE FUNCTION dblink_get_connections() RETURNS text[] LANGUAGE c AS 'dblink'`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startFixture(t, withPoolSize(1))
+			createOpenLink(t, f.server)
+			client, other := f.connectClient(), f.connectClient()
+			// This has the effect of a backend that has yet to report its write counters.
+			pgtest.Exec(t, f.server.DSN(), "SET track_counts = off;"+sql)
+			executeSQL(t, client, "SELECT open_link()")
+			require.Zero(t, queryValue[int](t, other, countLinksSQL))
+		})
+	}
 }
 
 func TestStateOfARemovedLibraryReachesNoOtherClient(t *testing.T) {
@@ -130,6 +139,17 @@ func TestCustomSettingStaysUndefinedForOtherClients(t *testing.T) {
 	}
 	executeSQL(t, other, "SET app.tenant = 'b'")
 	require.Equal(t, getBackendID(t, client), getBackendID(t, other))
+}
+
+func TestLocalCustomSettingStaysUndefinedForOtherClients(t *testing.T) {
+	const readSQL = "SELECT current_setting('app.tenant', true)"
+	f := startFixture(t, withPoolSize(1))
+	for _, sql := range []string{"SET LOCAL app.tenant = 'a'", "SELECT set_config('App.Tenant', 'a', true)"} {
+		client, other := f.connectClient(), f.connectClient()
+		executeSQL(t, client, "BEGIN;"+sql+"; COMMIT")
+		require.Nil(t, queryValue[*string](t, other, readSQL), sql)
+		require.Equal(t, new(""), queryValue[*string](t, client, readSQL), sql)
+	}
 }
 
 func TestProcessIDOfAPooledSessionTerminatesNoOtherClient(t *testing.T) {

@@ -108,6 +108,7 @@ func (o *observations) addSummary(summary *sqlscan.Summary, body []byte) {
 	}
 	for _, name := range names {
 		if len(o.settingNames) < maxSettingNames {
+			o.hasChangedSettings = o.hasChangedSettings || !o.settingNames[name]
 			o.settingNames[name] = true
 		} else if !o.settingNames[name] {
 			o.hiddenState = fmt.Sprintf("more than %d custom settings", maxSettingNames)

@@ -56,6 +56,8 @@ const (
 	SetsTransactionMode
 	// DisablesReadOnly marks an assignment that may make transactions writable.
 	DisablesReadOnly
+	// DefinesSetting marks a local assignment of a custom setting, which stays defined after the transaction.
+	DefinesSetting
 )
 
 // Summary is the result of Scan.
@@ -107,7 +109,7 @@ func scanStatements(sql []byte, hasBackslashEscapes, isReadOnly bool) (summary S
 		summary.Flags &^= FinishesPrepared
 	}
 	if summary.Has(AssignsSetting) {
-		summary.SettingNames = findNames(settingNamePattern, sql)
+		summary.SettingNames = append(summary.SettingNames, findNames(settingNamePattern, sql)...)
 	}
 	return summary
 }
@@ -220,6 +222,7 @@ func (s *Summary) scanSet(rest lexer) {
 		return
 	case scope.isKeyword("local", "constraints") && !afterScope.hasPrefix("."):
 		s.scanReadOnlyAssignment(afterScope)
+		s.recordLocalAssignment(readSettingName(afterScope))
 		return
 	case scope.isKeyword("session") && !afterScope.hasPrefix("."):
 		rest = afterScope
@@ -250,7 +253,13 @@ func (s *Summary) recordAssignment(name string, epochFlag Flags) {
 	}
 }
 
-// scanSetConfig ignores a call whose last argument is the constant true.
+func (s *Summary) recordLocalAssignment(name string) {
+	if strings.Contains(name, ".") && !strings.HasPrefix(name, "lagproof.") {
+		s.Flags, s.SettingNames = s.Flags|DefinesSetting, append(s.SettingNames, name)
+	}
+}
+
+// scanSetConfig treats a call as local only if its last argument is the constant true.
 func (s *Summary) scanSetConfig(rest lexer) {
 	if !rest.readToken().isSymbol('(') {
 		return
@@ -269,6 +278,7 @@ func (s *Summary) scanSetConfig(rest lexer) {
 		}
 	}
 	if previous.isKeyword("true") {
+		s.recordLocalAssignment(strings.ToLower(name.getName()))
 		return
 	}
 	s.recordAssignment(name.getName(), AssignsEpoch)

@@ -11,7 +11,9 @@ func TestScan(t *testing.T) {
 	for sql, expected := range map[string]Summary{
 		"UPDATE a SET b = 'LISTEN; SET c.d = 1' -- pg_type":                                                      {},
 		"INSERT INTO temp VALUES (1); INSERT INTO temp (a) SELECT 1; CREATE TEMP TABLE a (b int) ON COMMIT DROP": {},
-		"SELECT set_config('a.b', lower($1), true); SET LOCAL a.b = 1; PREPARE TRANSACTION 'a'":                  {},
+		"SELECT set_config('a.b', lower($1), true); SET LOCAL a.b = 1; PREPARE TRANSACTION 'a'": {
+			Flags: DefinesSetting, SettingNames: []string{"a.b", "a.b"},
+		},
 		`/* /* */ */ SET SESSION "A".b TO 1`: {
 			Flags: assignment, SettingNames: []string{"a.b"},
 		},
