@@ -413,3 +413,21 @@ func BenchmarkInsertStatement(b *testing.B) {
 		})
 	}
 }
+
+func TestSessionKeepsOnePlanForEachFencedTable(t *testing.T) {
+	const tableCount = 20
+	runOnEachVersion(t, fence.Options{IsPrimary: true}, func(t *testing.T, database fixture) {
+		client := database.connect("superuser")
+		require.NoError(t, execute(client, "SET lagproof.epoch = 1"))
+		planCounts := make([]int, 1+tableCount)
+		for index := range planCounts {
+			pgtest.Exec(t, database.DSN(),
+				fmt.Sprintf("CREATE TABLE item_%[1]d (); SELECT lagproof.fence_table('item_%[1]d')", index))
+			require.NoError(t, execute(client, fmt.Sprint("DELETE FROM item_", index)))
+			require.NoError(t, client.QueryRow(t.Context(),
+				"SELECT count(*) FROM pg_backend_memory_contexts WHERE name = 'CachedPlanSource'",
+			).Scan(&planCounts[index]))
+		}
+		require.Equal(t, tableCount, planCounts[tableCount]-planCounts[0])
+	})
+}

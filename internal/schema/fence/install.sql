@@ -51,11 +51,11 @@ BEGIN
         HINT = 'Connect through a lagproof gateway, or to the current primary; lagproof status shows both.';
 END $$;
 
--- enforce_fence runs before every write statement. Every name in it is qualified, because a SET
+-- admit_write is check_fence with shortcuts, and returns NULL. Every name in it is qualified, because a SET
 -- clause would invalidate the session's search path cache on each call. It is STABLE so that PL/pgSQL
 -- takes no snapshot for each expression; a sequence is read without one.
-CREATE OR REPLACE FUNCTION lagproof.enforce_fence()
-RETURNS trigger LANGUAGE plpgsql STABLE SECURITY DEFINER AS $$
+CREATE OR REPLACE FUNCTION lagproof.admit_write()
+RETURNS boolean LANGUAGE plpgsql STABLE AS $$
 DECLARE
     accepted_epoch pg_catalog.int8 := pg_catalog.pg_sequence_last_value('lagproof.accepted_epoch');
 BEGIN
@@ -80,6 +80,14 @@ BEGIN
     END IF;
     PERFORM lagproof.check_fence();
     RETURN NULL;
+END $$;
+
+-- enforce_fence runs before every write statement. A session plans each of its expressions once for each table, and
+-- visits all its plans at every catalog invalidation, so it must have only one (journal/source-cost.md).
+CREATE OR REPLACE FUNCTION lagproof.enforce_fence()
+RETURNS trigger LANGUAGE plpgsql STABLE SECURITY DEFINER AS $$
+BEGIN
+    RETURN lagproof.admit_write();
 END $$;
 
 -- fence_table takes no lock on a table that is already fenced.
