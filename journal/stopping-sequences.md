@@ -18,7 +18,7 @@ value from the old primary that the new one also handed out. No check in the gat
 | Narrow the range to the last two values and exhaust it (chosen) | One mechanism for superusers, caches, `CYCLE` and `setval`, and transactional. It changes `pg_sequence`. |
 
 The price of the choice: the schema comparison and the catalog version read the view `lagproof.sequence_definition`, and a former
-primary resumes its sequences around each replayed statement that could alter, copy or call one. `ADD COLUMN ... DEFAULT nextval(...)`
+primary must resume the sequences that a replayed statement alters, copies or calls. `ADD COLUMN ... DEFAULT nextval(...)`
 is the case that is easy to forget.
 
 ## Keeping it out of the stall
@@ -48,6 +48,33 @@ A repeated close request first read the exhausted values, in the design on paper
 substitutes the saved states.
 
 Replicas that were never primary are not stopped: every cutover would then pay for resuming.
+
+## Resuming only what a replayed statement uses
+
+Replay first resumed and stopped every sequence around each statement whose tag matched `TABLE|SEQUENCE|EXTENSION|MATERIALIZED`. The table shows the
+replay and commit of `CREATE TABLE t (id serial)`, three times in one new session on version 15. Both builds ran at the same time on a busy machine.
+
+| Stopped sequences | Before, ms | Locked relations | After, ms | Locked relations |
+|---|---|---|---|---|
+| 1 | 126, 73, 62 | 88 | 113, 61, 52 | 89 |
+| 1,000 | 975, 1,088, 833 | 1,087 | 83, 41, 42 | 89 |
+| 10,000 | 8,630, 9,286, 9,091 | 10,087 | 67, 34, 52 | 89 |
+
+The default lock table held those 10,087. Our first measurement added 3 s to every figure, because its connection had `jit` on, unlike an agent's.
+The list of tags was also incomplete: a sequence of `CREATE SCHEMA ... CREATE SEQUENCE` kept running, and `refresh_stale_view` resumed nothing.
+
+| Option | Assessment |
+|---|---|
+| Send the sequences that the primary's transaction has locked | `LIKE ... INCLUDING IDENTITY` locks none, a rename changes the name, and released markers have no list. Not built. |
+| Resume the sequences of the tables that the statement names | Misses a call in a function or in an extension's script. Not built. |
+| **Run the statement, read the replica's own locks, and repeat it with those sequences resumed** | Chosen. `nextval`, `setval` and `ALTER SEQUENCE` lock for the top-level transaction, so the evidence outlasts the rollback. |
+
+A call fails at its first row, and the marker already names an altered identity, so the repeated work is small. The exceptions are `SET LOGGED` and
+a materialized view that selects from a sequence, which run twice, and an extension's script, which restarts for each old sequence that it calls.
+A materialized view of the catalog `pg_sequence` takes no such lock, and stores the narrowed definitions.
+
+Locks do not show which statement took them. With a stop after each statement, a transaction that creates n serial columns would resume n²/2
+sequences. A deferred trigger therefore stops them once, at the commit.
 
 ## Details omitted from the manual
 

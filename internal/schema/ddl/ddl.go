@@ -48,6 +48,8 @@ var (
 	indexBuildsSQL string
 	//go:embed sql/primary_only.sql
 	primaryOnlySQL string
+	//go:embed sql/stopped_sequences.sql
+	stoppedSequencesSQL string
 	//go:embed sql/capture.sql
 	captureSQL string
 	//go:embed sql/replay.sql
@@ -71,7 +73,7 @@ func BuildInstallSQL() string {
 	return catalog.ExpandSQL(strings.Join([]string{
 		buildTableStatesFunction(), statementSQL, ownerSQL, pinnedFunctionsSQL, definitionsSQL, staleViewsSQL,
 		reconcileSQL, deferredSQL, isolationSQL, editSQL, sideEffectsSQL, resendSQL, generatedNamesSQL,
-		indexBuildsSQL, primaryOnlySQL, captureSQL, replaySQL,
+		indexBuildsSQL, primaryOnlySQL, stoppedSequencesSQL, captureSQL, replaySQL,
 	}, "\n"))
 }
 

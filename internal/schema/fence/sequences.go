@@ -68,7 +68,7 @@ func StageSequences(ctx context.Context, transaction pgx.Tx, sequences []catalog
 	}
 	if len(names) > 0 {
 		var batch pgx.Batch
-		// A statement that was replayed since WidenSequences has narrowed them again.
+		// A statement that was replayed since WidenSequences has narrowed those that it used.
 		batch.Queue("SELECT lagproof.widen_sequences()")
 		batch.Queue(`
 			UPDATE lagproof.stopped_sequence SET last_value = state.last_value, is_called = state.is_called

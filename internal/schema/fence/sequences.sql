@@ -3,7 +3,8 @@
 -- values that other sessions have cached.
 
 -- stop_sequences stops each sequence of the application that is still running. It waits for the transactions that have used one.
-CREATE OR REPLACE FUNCTION lagproof.stop_sequences()
+-- Unless relation_oids is NULL, it ignores every other sequence.
+CREATE OR REPLACE FUNCTION lagproof.stop_sequences(relation_oids oid[] DEFAULT NULL)
 RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     running record;
@@ -14,6 +15,7 @@ BEGIN
             CASE WHEN seqincrement > 0 THEN format('MINVALUE %s', seqmax - 1) ELSE format('MAXVALUE %s', seqmin + 1) END AS bound_clause
         FROM pg_sequence JOIN pg_class ON pg_class.oid = seqrelid JOIN pg_namespace ON pg_namespace.oid = relnamespace
         WHERE {{user_schema}} AND NOT EXISTS (SELECT FROM lagproof.stopped_sequence WHERE relation = seqrelid AND is_narrowed)
+            AND (relation_oids IS NULL OR seqrelid = ANY (relation_oids))
         ORDER BY seqrelid
     LOOP
         -- This statement only takes the lock, which LOCK TABLE refuses for a sequence.
@@ -74,21 +76,20 @@ BEGIN
     END LOOP;
 END $$;
 
--- resume_sequences undoes stop_sequences, and returns whether any sequence was stopped.
-CREATE OR REPLACE FUNCTION lagproof.resume_sequences()
-RETURNS boolean LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+-- resume_sequences undoes stop_sequences.
+CREATE OR REPLACE FUNCTION lagproof.resume_sequences(relation_oids oid[] DEFAULT NULL)
+RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     stopped lagproof.stopped_sequence;
 BEGIN
     FOR stopped IN
-        WITH deleted AS (DELETE FROM lagproof.stopped_sequence RETURNING *)
+        WITH deleted AS (DELETE FROM lagproof.stopped_sequence WHERE relation_oids IS NULL OR relation = ANY (relation_oids) RETURNING *)
         SELECT deleted.* FROM deleted JOIN pg_sequence ON seqrelid = relation ORDER BY seqrelid
     LOOP
         -- The new storage that this assigns makes setval transactional.
         PERFORM lagproof.restore_definition(stopped);
         PERFORM setval(stopped.relation, stopped.last_value, stopped.is_called);
     END LOOP;
-    RETURN FOUND;
 END $$;
 
 -- advance_sequences moves each sequence past the values of the integer columns that it feeds. The log holds no change of a sequence.

@@ -153,14 +153,8 @@ DECLARE
         WHERE to_regclass(missing ->> 'table_name') IS NOT NULL AND NOT EXISTS (
             SELECT FROM pg_attribute WHERE attrelid = to_regclass(missing ->> 'table_name') AND attname = missing ->> 'column_name'));
     missing_check record;
-    -- On a former primary, a statement that can alter, copy or call a sequence must see its true definition.
-    has_stopped_sequences boolean := CASE WHEN payload ->> 'tag' ~ 'TABLE|SEQUENCE|EXTENSION|MATERIALIZED' THEN lagproof.resume_sequences() END;
 BEGIN
     PERFORM lagproof.create_missing_role(role_name) FROM jsonb_array_elements_text(payload -> 'role_names') AS role_name;
-    -- This copy's sequences are not advanced before a cutover, so their values can be outside the statement's new bounds.
-    PERFORM setval(seqrelid, least(greatest(last_value, seqmin), seqmax))
-    FROM jsonb_to_recordset(payload -> 'sequences') AS altered (sequence_name text, last_value bigint)
-    JOIN pg_sequence ON seqrelid = to_regclass(sequence_name);
     -- The primary resends these rows, and a rewrite of them can fail here, as when it reads a temporary table.
     -- A referenced table keeps its rows for now, because the statement can validate the foreign key.
     -- An extension's script can read its tables to decide what to create.
@@ -171,7 +165,7 @@ BEGIN
             (SELECT jsonb_object_agg(missing ->> 'column_name', missing -> 'value_text') FROM unnest(new_missing_values) AS missing)));
     END IF;
     payload := lagproof.adapt_to_missing_objects(payload);
-    PERFORM lagproof.execute_with_fallbacks(lagproof.adopt_index_builds(payload));
+    PERFORM lagproof.execute_with_sequences('SELECT lagproof.execute_with_fallbacks($1)', lagproof.adopt_index_builds(payload));
     EXECUTE coalesce(payload ->> 'final_statement', '');
     PERFORM lagproof.adopt_names(nullif(payload -> 'named_objects', 'null'));
     FOR missing_check IN
@@ -193,7 +187,6 @@ BEGIN
     FROM (
         SELECT unnest(new_missing_values) EXCEPT SELECT to_jsonb(own) FROM lagproof.list_missing_values() AS own WHERE new_missing_values <> '{}'
     ) AS differing (missing);
-    PERFORM lagproof.stop_sequences() WHERE has_stopped_sequences;
 END $function$;
 
 -- Forgets the failed creation of a constraint or index that statement drops with IF EXISTS, so that

@@ -22,18 +22,24 @@ RETURNS void LANGUAGE sql AS $function$
     INSERT INTO lagproof.stale_view SELECT oid FROM pg_class WHERE relkind = 'm' AND relispopulated
 $function$;
 
+CREATE OR REPLACE FUNCTION lagproof.refresh_view(view_oid regclass)
+RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $function$
+DECLARE
+    statement text := 'REFRESH MATERIALIZED VIEW ' || view_oid;
+BEGIN
+    PERFORM set_config('search_path', lagproof.get_search_path(view_oid), true);
+    EXECUTE statement;
+END $function$;
+
 -- Refreshes a view that is marked for due_time or earlier. After a failure it returns the SQLSTATE, and the view stays marked.
 CREATE OR REPLACE FUNCTION lagproof.refresh_stale_view(stale_oid regclass, due_time timestamptz)
 RETURNS text LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET row_security = on AS $function$
-DECLARE
-    statement text := 'REFRESH MATERIALIZED VIEW ' || stale_oid;
 BEGIN
     IF (SELECT max(refresh_after) <= due_time FROM lagproof.stale_view WHERE view_oid = stale_oid) THEN
         -- The views that read this one were refreshed without it.
         PERFORM lagproof.mark_dependent_views(stale_oid) FROM lagproof.stale_view WHERE view_oid = stale_oid AND has_failed LIMIT 1;
         DELETE FROM lagproof.stale_view WHERE view_oid = stale_oid;
-        PERFORM set_config('search_path', lagproof.get_search_path(stale_oid), true);
-        EXECUTE statement;
+        PERFORM lagproof.execute_with_sequences(format('SELECT lagproof.refresh_view(%L)', stale_oid), '{}');
     END IF;
     RETURN NULL;
 EXCEPTION WHEN OTHERS THEN

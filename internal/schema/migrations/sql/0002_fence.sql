@@ -23,6 +23,9 @@ CREATE TABLE lagproof.stopped_sequence (
     is_narrowed boolean NOT NULL DEFAULT true
 ) WITH (vacuum_truncate = false);
 
+-- Each row makes its transaction stop, when it commits, the sequences that it has resumed or created.
+CREATE TABLE lagproof.pending_sequence_stop (transaction_id xid8 PRIMARY KEY) WITH (vacuum_truncate = false);
+
 -- pg_sequence as it would be if no sequence were stopped.
 CREATE VIEW lagproof.sequence_definition AS
 SELECT seqrelid, seqtypid, coalesce(start_value, seqstart) AS seqstart, seqincrement, coalesce(max_value, seqmax) AS seqmax,
