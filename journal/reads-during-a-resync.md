@@ -86,7 +86,7 @@ A function could still turn `default_transaction_read_only` off.
 
 | Option | Assessment |
 |---|---|
-| Stop the sequences of every replica | Complete for replicas, but each replayed statement on a table resumes and stops all of them, at more than 0.5 ms each. It cannot cover the primary site's read endpoint. Not built. |
+| Stop the sequences of every replica | Complete for replicas, but each replayed statement on a table resumes and stops all of them, at more than 0.5 ms each. It cannot cover the primary site's read endpoint. Added later, without that cost; see `stopping-sequences.md`. |
 | **End the session when the server reports the value `off`** | Chosen. |
 
 We expected the report to replace the scan of SQL text. It cannot: the server never reports `transaction_read_only`, and reports the default only at the

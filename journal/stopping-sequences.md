@@ -47,7 +47,7 @@ instead; only one that arrives after step ready can delay it. Restoring `CYCLE` 
 A repeated close request first read the exhausted values, in the design on paper. It now returns the first answer, and any read
 substitutes the saved states.
 
-Replicas that were never primary are not stopped: every cutover would then pay for resuming.
+At first, replicas that were never primary were not stopped, because we expected every cutover to pay for resuming; see below.
 
 ## Resuming only what a replayed statement uses
 
@@ -76,6 +76,37 @@ A materialized view of the catalog `pg_sequence` takes no such lock, and stores 
 Locks do not show which statement took them. With a stop after each statement, a transaction that creates n serial columns would resume n²/2
 sequences. A deferred trigger therefore stops them once, at the commit.
 
+## Stopping the sequences of every replica
+
+On a replica that had never been the primary, a direct client got values that the primary had also handed out.
+
+| Option | Assessment |
+|---|---|
+| Narrow every sequence | Refuses `setval` too, but every schema dump of a replica is wrong, and each cutover must first widen them. Not built. |
+| `setval` to the final value | Waits for no reader, but is not transactional, misses cached values, and a crash restarts an unlogged sequence. Not built. |
+| **`RESTART` at the final value, then `setval`; narrow only `CYCLE`** | Chosen. It is the state that a rollback's preparation already produced. |
+
+`schema.Finish` stops them before a new or adopted copy streams, replay stops later ones, and the agent's loop those of an upgraded copy, 200 per
+transaction. We feared that a released verifier would report a narrowed `CYCLE` sequence; the upgrade tests now have some, and it does not.
+
+The design needed these additions:
+
+- The loop could stop a sequence between a replay's resume and its `ALTER SEQUENCE`, and save an outdated definition. An advisory lock separates the two.
+- The loop could stop the sequences again during an uninstallation. It now requires the publications, which are dropped first.
+- A promotion resumed every sequence in step ready, where one idle reader of `pg_sequences` would now block it. It stages them, as a cutover does.
+- An adopted dump of a replica has final values, which a promotion would keep. Such a value is saved as the start value.
+- The opening keeps a value past the staged one, which a client's `setval` can have left. The preparation exhausts the sequences again.
+
+| First cutover, on a busy machine | Before | After |
+|---|---|---|
+| Longest write with 100 additional sequences, alternating runs of `BenchmarkCutoverStall`, ms | 111, 59, 124 | 104, 123, 89 |
+| Pause with 10,000 sequences, both builds at the same time, s | 4.4, 5.9, 4.7, 4.9 | 5.9, 5.6, 4.7, 5.3 |
+| Step open in the last three of those, ms | 43, 61, 34 | 264, 185, 193 |
+| Step ready in the same runs, ms | 189, 157, 135 | 113, 135, 137 |
+| Emergency SQL on a replica with 10,000 sequences, one run, s | 0.2 | 2.0 |
+
+So the pause grows by about 15 µs per sequence, while stopping the source's takes 450 µs each. The default lock table sufficed in every run.
+
 ## Details omitted from the manual
 
 ### Sequences
@@ -88,5 +119,3 @@ replica. An abort, a rollback, the emergency SQL and `uninstall --unfence-old-pr
 Stopping takes up to 1 ms per sequence and overlaps the steps match and ready, so only the remainder lengthens the
 stall, as part of `vote`. An attempt aborts if a direct client uses a sequence in that time, and the next attempt stops the sequences
 before it reads them. A rollback restores the definitions in its preparation, from when on `setval` is no longer refused.
-
-A replica that has never been the primary has sequences that run but are not current; the read endpoints refuse `nextval`.

@@ -9,11 +9,12 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"lagproof.dev/lagproof/internal/pg/catalog"
+	"lagproof.dev/lagproof/internal/schema/control"
 	"lagproof.dev/lagproof/internal/schema/fence"
 	"lagproof.dev/lagproof/internal/topology"
 )
 
-// idleStopLockTimeout bounds the time for which a former primary's fence row is locked outside a cutover.
+// idleStopLockTimeout bounds each wait for a lock while a replica's fence row is locked outside a cutover.
 const idleStopLockTimeout = 100 * time.Millisecond
 
 // sequenceHandover is a source's record of the sequence states that it has sent to the target.
@@ -41,7 +42,7 @@ func (p *Participant) handOverSequences(ctx context.Context, request attemptRequ
 	stopSequences := func() error {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), request.MaxPause)
 		defer cancel()
-		return fence.StopSequences(ctx, p.pool, fence.ModeClosed, request.Attempt, min(request.MaxPause/2, time.Second))
+		return fence.StopSequences(ctx, p.pool, request.Attempt, min(request.MaxPause/2, time.Second))
 	}
 	if handover.stopsFirst {
 		if err := stopSequences(); err != nil {
@@ -75,17 +76,12 @@ func (p *Participant) checkSequencesStopped(ctx context.Context, transaction pgx
 	return err
 }
 
-// keepSequencesStopped stops the sequences of a former primary that an aborted rollback widened, or that a restored
-// backup or a new table brought. It then waits for the next topology or statusInterval.
+// keepSequencesStopped stops the sequences of a replica that an upgrade, an aborted attempt or a restored backup has
+// left running. It then waits for the next topology or statusInterval.
 func (p *Participant) keepSequencesStopped(ctx context.Context) error {
 	known, changed := p.environment.Topology.Get()
-	attempt := known.Cutover.Attempt
-	if p.isFormerPrimary(known) && known.IsDecided(attempt) && p.GetStatus().Fence.Mode == fence.ModeReplica {
-		ctx, cancel := context.WithTimeout(ctx, operationTimeout)
-		defer cancel()
-		if err := fence.StopSequences(ctx, p.pool, fence.ModeReplica, attempt, idleStopLockTimeout); err != nil {
-			return err
-		}
+	if err := p.stopReplicaSequences(ctx, known); err != nil {
+		return err
 	}
 	select {
 	case <-changed:
@@ -93,4 +89,21 @@ func (p *Participant) keepSequencesStopped(ctx context.Context) error {
 	case <-ctx.Done():
 	}
 	return nil
+}
+
+func (p *Participant) stopReplicaSequences(ctx context.Context, known topology.State) error {
+	site, attempt := p.environment.Node.Site, known.Cutover.Attempt
+	if !known.IsRunningAt(site) || site == known.PrimarySite || !known.IsDecided(attempt) ||
+		p.GetStatus().Fence.Mode != fence.ModeReplica {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
+	defer cancel()
+	// The restore of a schema can use its sequences, so schema.Finish stops those of a new copy.
+	if row, err := control.ReadPosition(ctx, p.pool); err != nil || row.State == control.StateCopying {
+		return err
+	}
+	return fence.StopReplicaSequences(ctx, p.pool, fence.ReplicaStopOptions{
+		MaxAttempt: attempt, RefusesSetval: p.isFormerPrimary(known), LockTimeout: idleStopLockTimeout,
+	})
 }

@@ -29,7 +29,8 @@ DO $block$ BEGIN
         CREATE TEMPORARY TABLE inherited_quarantine ON COMMIT DROP AS TABLE lagproof.quarantine;
     END IF;
     IF to_regproc('lagproof.resume_sequences') IS NOT NULL THEN
-        PERFORM lagproof.resume_sequences();
+        -- Only the definitions matter, because Finish stops the sequences again.
+        PERFORM lagproof.resume_sequences(ARRAY(SELECT relation FROM lagproof.stopped_sequence WHERE is_narrowed));
     END IF;
 END $block$;
 ` + dropPublicationsSQL + dropSchemaSQL

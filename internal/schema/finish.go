@@ -3,13 +3,19 @@ package schema
 import (
 	"context"
 	"fmt"
+	"math"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
 
 	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/internal/platform/host"
+	"lagproof.dev/lagproof/internal/schema/fence"
 )
+
+// sequenceLockTimeout bounds the wait of Finish for a client's transaction that has used a sequence.
+const sequenceLockTimeout = 10 * time.Second
 
 // task is one statement of Finish.
 type task struct {
@@ -34,12 +40,16 @@ const (
 		ORDER BY pg_relation_size(oid) DESC`
 )
 
-// Finish creates the objects that Restore deferred, refreshes the materialized views and analyzes
-// the tables. The copy's rows must be consistent at one position, and nothing else may write
+// Finish stops the sequences, creates the objects that Restore deferred, refreshes the materialized views and
+// analyzes the tables. The copy's rows must be consistent at one position, and nothing else may write
 // meanwhile. After an interruption it continues with the statements that are left.
 func Finish(ctx context.Context, environment *host.Environment) error {
 	return withConnection(ctx, environment, func(connection *pgx.Conn) error {
 		if isFinished, err := IsRestoreFinished(ctx, connection); err != nil || isFinished {
+			return err
+		}
+		stopOptions := fence.ReplicaStopOptions{MaxAttempt: math.MaxInt64, LockTimeout: sequenceLockTimeout}
+		if err := fence.StopReplicaSequences(ctx, connection, stopOptions); err != nil {
 			return err
 		}
 		if _, err := connection.Exec(ctx, "SELECT lagproof.reconcile_pins(pins_all => true)"); err != nil {

@@ -2,6 +2,9 @@ package schema_test
 
 import (
 	"fmt"
+	"os/exec"
+	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/jackc/pgerrcode"
@@ -9,7 +12,9 @@ import (
 
 	"lagproof.dev/lagproof/internal/dev/pgtest"
 	"lagproof.dev/lagproof/internal/pg/postgres"
+	"lagproof.dev/lagproof/internal/schema"
 	"lagproof.dev/lagproof/internal/schema/ddl"
+	"lagproof.dev/lagproof/internal/schema/fence"
 )
 
 func (m *migration) execAsTargetAgent(t *testing.T, sql string) {
@@ -98,4 +103,56 @@ func TestReplayedStatementsSeeTheDefinitionsOfStoppedSequences(t *testing.T) {
 		m.execAsTargetAgent(t, "SELECT lagproof.resume_sequences()")
 		m.requireEqualSchemas(t)
 	})
+}
+
+func TestNewCopyRefusesNextvalAndKeepsItsDefinitions(t *testing.T) {
+	runForEachVersion(t, func(t *testing.T, version pgtest.Option) {
+		const sequencesSQL = "CREATE TABLE item (id serial); CREATE UNLOGGED SEQUENCE countdown INCREMENT -2"
+		copied := newMigration(t, sequencesSQL, version)
+		copied.transferSchema(t)
+		copied.requireTargetRefusesNextval(t)
+		copied.requireEqualSchemas(t)
+
+		replayed := newMigration(t, "", version)
+		replayed.transferSchema(t)
+		for _, statement := range []string{sequencesSQL, "ALTER SEQUENCE item_id_seq AS bigint RESTART"} {
+			replayed.replicateDDL(t, statement)
+			replayed.requireTargetRefusesNextval(t)
+			replayed.requireEqualSchemas(t)
+		}
+	})
+}
+
+func TestSequencesAreNotStoppedDuringAReplayedTransaction(t *testing.T) {
+	t.Parallel()
+	m := newMigration(t, "CREATE SEQUENCE plain")
+	m.restoreSchema(t)
+	m.execOnSource(t, "CREATE TABLE item ()")
+	payloads, err := ddl.LoadHistory(t.Context(), pgtest.Connect(t, m.sourceServer.DSN()))
+	require.NoError(t, err)
+	applier := pgtest.Connect(t, m.targetServer.DSN())
+	_, err = applier.Exec(t.Context(), "SET lagproof.agent = on; SET jit = off; BEGIN")
+	require.NoError(t, err)
+	require.NoError(t, ddl.Replay(t.Context(), applier.PgConn(), payloads[0]))
+	err = fence.StopReplicaSequences(t.Context(), pgtest.Connect(t, m.targetServer.DSN()), fence.ReplicaStopOptions{})
+	require.Equal(t, pgerrcode.LockNotAvailable, postgres.GetSQLState(err))
+}
+
+func TestEmergencySQLResumesTheSequencesOfARestoredDumpOfAReplica(t *testing.T) {
+	t.Parallel()
+	m := newMigration(t, "CREATE TABLE item (id serial PRIMARY KEY); CREATE SEQUENCE cycling MAXVALUE 9 CYCLE")
+	m.transferSchema(t)
+	m.execAsTargetAgent(t, "INSERT INTO item VALUES (40)")
+	restored := pgtest.Start(t)
+	runProgram := func(name string, server *pgtest.Server, input string) string {
+		command := exec.CommandContext(t.Context(), filepath.Join(server.Config().BinDirectory, name), server.DSN())
+		command.Stdin = strings.NewReader(input)
+		output, err := command.CombinedOutput()
+		require.NoError(t, err, string(output))
+		return string(output)
+	}
+	runProgram("psql", restored, runProgram("pg_dump", m.targetServer, ""))
+	runProgram("psql", restored, schema.EmergencySQL)
+	require.Equal(t, []int{41, 1},
+		pgtest.QueryValue[[]int](t, restored.DSN(), "SELECT ARRAY[nextval('item_id_seq'), nextval('cycling')]"))
 }

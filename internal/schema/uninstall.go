@@ -92,15 +92,17 @@ func (s *Service) removeObjects(ctx context.Context, connection *pgx.Conn, reque
 		return nil
 	}
 	// A published table must keep its replica identity, so the publications go first.
-	script := dropPublicationsSQL
+	// Without them, fence.StopReplicaSequences also leaves the released sequences running.
+	if _, err := connection.Exec(ctx, dropPublicationsSQL); err != nil {
+		return fmt.Errorf("drop the publications: %w", err)
+	}
 	if !request.KeepsFence {
 		if err := fence.ReleaseSequences(ctx, connection, request.PrimarySequences); err != nil {
 			return err
 		}
-		script += ddl.DropTriggersSQL
-	}
-	if _, err := connection.Exec(ctx, script); err != nil {
-		return fmt.Errorf("drop the publications: %w", err)
+		if _, err := connection.Exec(ctx, ddl.DropTriggersSQL); err != nil {
+			return fmt.Errorf("drop the event triggers: %w", err)
+		}
 	}
 	if err := s.uninstallTables(ctx, connection, request); err != nil || request.KeepsFence {
 		return err

@@ -97,6 +97,9 @@ func TestCopiesOfARunningMigrationAreAdopted(t *testing.T) {
 		require.Empty(t, cluster.MustRun("quarantine", "export", "--site", site).Stdout)
 		require.NotRegexp(t, `repaired rows.*`+strconv.Quote(site), cluster.ReadLog("onprem-0"), "the fork is exact")
 	}
+	for _, site := range []string{"cloud-a", "cloud-b", "cloud-c"} {
+		require.True(t, refusesNextval(t, cluster, site), site)
+	}
 	require.Regexp(t, `repaired rows.*"cloud-c"`, cluster.ReadLog("onprem-0"))
 	require.ElementsMatch(t, []string{"stale", "extra"}, listQuarantinedStatuses(t, cluster, "cloud-c"))
 	cluster.CutOver("cloud-a")

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -13,11 +14,25 @@ import (
 	"lagproof.dev/lagproof/test/harness"
 )
 
+// refusesNextval reports whether the copy at site has sequences in schema public, and all of them are stopped.
+func refusesNextval(t *testing.T, cluster *harness.Cluster, site string) bool {
+	t.Helper()
+	client := pgtest.Connect(t, cluster.GetDSN(0, site))
+	defer postgres.Close(client)
+	names := pgtest.QueryValue[[]string](t, cluster.GetDSN(0, site),
+		"SELECT ARRAY(SELECT quote_ident(sequencename) FROM pg_sequences WHERE schemaname = 'public')")
+	return len(names) > 0 && !slices.ContainsFunc(names, func(name string) bool {
+		_, err := client.Exec(t.Context(), "SELECT nextval($1::text)", name)
+		return postgres.GetSQLState(err) != pgerrcode.SequenceGeneratorLimitExceeded
+	})
+}
+
 func TestSequencesAndDirectWritersFollowThePrimary(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartVerified(t, harness.Options{InitSQL: `
-		CREATE SEQUENCE invoice_number; CREATE SEQUENCE cached CACHE 20;
+		CREATE SEQUENCE invoice_number; CREATE SEQUENCE cached CACHE 20; CREATE SEQUENCE cycling MAXVALUE 9 CYCLE;
 		CREATE TABLE job_run (id int GENERATED ALWAYS AS IDENTITY PRIMARY KEY)`})
+	require.True(t, refusesNextval(t, cluster, "cloud-a"))
 	oldPrimary := pgtest.Connect(t, cluster.GetDSN(0, "onprem"))
 	getSQLState := func(sql string) string {
 		_, err := oldPrimary.Exec(t.Context(), sql)
@@ -58,6 +73,7 @@ func TestSequencesAndDirectWritersFollowThePrimary(t *testing.T) {
 		ALTER TABLE job_run ALTER id TYPE bigint, ADD batch bigint DEFAULT nextval('cached')`)
 	requireMatchWithoutRepair(t, cluster)
 	require.Equal(t, pgerrcode.SequenceGeneratorLimitExceeded, getSQLState("SELECT nextval('cached')"))
+	require.True(t, refusesNextval(t, cluster, "cloud-b"))
 
 	const definitionsSQL = "SELECT array_agg(sequence::text ORDER BY sequencename) FROM pg_sequences AS sequence " +
 		"WHERE schemaname = 'public'"

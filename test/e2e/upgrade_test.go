@@ -147,6 +147,7 @@ func startUpgradeFixture(t *testing.T, newBinary string, newDigestVersion int) *
 		CREATE TABLE unchanged (id int PRIMARY KEY, doubled int GENERATED ALWAYS AS (2 * id) STORED);
 		INSERT INTO unchanged SELECT generate_series(1, 1000);
 		CREATE TABLE keyless AS SELECT id % 10 AS id FROM generate_series(1, 100) AS id;
+		CREATE SEQUENCE plain; CREATE SEQUENCE cycling MAXVALUE 9 CYCLE;
 		CREATE ROLE clerk LOGIN PASSWORD 'secret' CONNECTION LIMIT 5 IN ROLE pg_read_all_data;
 		ALTER ROLE clerk SET work_mem = '7MB'`)
 	f.OperatorBinary = releasedBinary
@@ -221,6 +222,7 @@ func (f *upgradeFixture) changeSchema() {
 		"ALTER TABLE %s ADD PRIMARY KEY (id)",
 		"ALTER TABLE %s ADD COLUMN noise float8 DEFAULT random()",
 		"INSERT INTO %s VALUES (6)",
+		"CREATE SEQUENCE %s_cycling MAXVALUE 9 CYCLE",
 	} {
 		pgtest.Exec(f.t, f.GetGatewayDSN(0), fmt.Sprintf(statement, table))
 	}
@@ -242,6 +244,7 @@ func (f *upgradeFixture) cutOverAndVerify() {
 		require.Equal(t, []int{version.Protocol, f.newDigestVersion},
 			[]int{node.Versions.Protocol, node.Versions.Digest}, node.Name)
 	}
+	harness.WaitUntil(t, "cloud-a refuses nextval", func() bool { return refusesNextval(t, f.Cluster, "cloud-a") })
 	f.CutOver("cloud-a")
 	f.load.WaitForCommits(20)
 	f.CutOver("onprem")

@@ -128,14 +128,14 @@ func PlanSequenceAdvances(
 	return advances, nil
 }
 
-// AdvanceSequences resumes the sequences of a replica, moves them past its rows, and applies PlanSequenceAdvances.
+// AdvanceSequences moves the sequences of a replica past its rows, and stages the result of PlanSequenceAdvances.
 func AdvanceSequences(
-	ctx context.Context, querier postgres.Querier, history SequenceHistory, minMargin int64,
+	ctx context.Context, transaction pgx.Tx, history SequenceHistory, minMargin int64,
 ) ([]SequenceAdvance, error) {
-	if err := ReleaseSequences(ctx, querier, nil); err != nil {
-		return nil, err
+	if _, err := transaction.Exec(ctx, "SELECT lagproof.advance_sequences()"); err != nil {
+		return nil, fmt.Errorf("advance the sequences: %w", err)
 	}
-	advances, err := PlanSequenceAdvances(ctx, querier, history, minMargin, time.Now())
+	advances, err := PlanSequenceAdvances(ctx, transaction, history, minMargin, time.Now())
 	if err != nil {
 		return nil, err
 	}
@@ -143,5 +143,5 @@ func AdvanceSequences(
 	for index, advance := range advances {
 		sequences[index] = catalog.Sequence{Name: advance.Name, LastValue: advance.LastValue, IsCalled: true}
 	}
-	return advances, catalog.SetSequences(ctx, querier, sequences)
+	return advances, StageSequences(ctx, transaction, sequences)
 }

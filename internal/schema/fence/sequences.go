@@ -13,33 +13,53 @@ import (
 	"lagproof.dev/lagproof/internal/pg/postgres"
 )
 
-// StopSequences makes nextval and setval fail on this copy until its fence opens, or ResumeSequences runs. It does
-// nothing unless the fence has mode and no later attempt than maxAttempt. Its commit does not wait for the standby.
-func StopSequences(
-	ctx context.Context, querier postgres.Querier, mode Mode, maxAttempt uint64, lockTimeout time.Duration,
-) error {
+// StopSequences makes nextval and setval fail on a cutover's source until its fence opens. It does nothing unless the
+// fence is closed and has no later attempt than maxAttempt. Its commit does not wait for the standby.
+func StopSequences(ctx context.Context, querier postgres.Querier, maxAttempt uint64, lockTimeout time.Duration) error {
 	// The first condition keeps a call without effect from writing.
 	_, err := querier.Exec(ctx, fmt.Sprintf(`
 		SET LOCAL synchronous_commit = off; SET LOCAL lock_timeout = %d;
 		SELECT lagproof.stop_sequences() FROM (
-			SELECT FROM lagproof.fence WHERE EXISTS (%s) AND mode = %s AND attempt <= %d FOR UPDATE) AS locked`,
-		max(lockTimeout.Milliseconds(), 1), runningSequencesSQL, postgres.QuoteLiteral(string(mode)), maxAttempt))
+			SELECT FROM lagproof.fence
+			WHERE EXISTS (SELECT FROM lagproof.list_sequences_to_stop(true)) AND mode = 'closed' AND attempt <= %d
+			FOR UPDATE) AS locked`, max(lockTimeout.Milliseconds(), 1), maxAttempt))
 	if err != nil {
 		return fmt.Errorf("stop the sequences: %w", err)
 	}
 	return nil
 }
 
-const runningSequencesSQL = `
-	SELECT FROM pg_sequence JOIN pg_class ON pg_class.oid = seqrelid JOIN pg_namespace ON pg_namespace.oid = relnamespace
-	WHERE ` + catalog.UserSchemaCondition +
-	` AND seqrelid NOT IN (SELECT relation FROM lagproof.stopped_sequence WHERE is_narrowed)`
+// ReplicaStopOptions are the parameters of StopReplicaSequences.
+type ReplicaStopOptions struct {
+	// MaxAttempt is the latest decided attempt. A fence that has a later one keeps its sequences as they are.
+	MaxAttempt uint64
+	// RefusesSetval narrows the range of every sequence. Otherwise only a CYCLE sequence changes its definition.
+	RefusesSetval bool
+	LockTimeout   time.Duration
+}
+
+// StopReplicaSequences makes nextval fail on a replica until its fence opens, or ResumeSequences runs.
+func StopReplicaSequences(ctx context.Context, database Database, options ReplicaStopOptions) error {
+	begin := fmt.Sprintf("BEGIN; SET LOCAL synchronous_commit = off; SET LOCAL idle_in_transaction_session_timeout = "+
+		"'5s'; SET LOCAL lock_timeout = %d", max(options.LockTimeout.Milliseconds(), 1))
+	for hasStopped := true; hasStopped; {
+		err := pgx.BeginTxFunc(ctx, database, pgx.TxOptions{BeginQuery: begin}, func(transaction pgx.Tx) error {
+			return transaction.QueryRow(ctx, "SELECT lagproof.stop_replica_sequences($1, $2)",
+				options.MaxAttempt, options.RefusesSetval).Scan(&hasStopped)
+		})
+		if err != nil {
+			return fmt.Errorf("stop the sequences: %w", err)
+		}
+	}
+	return nil
+}
 
 // WidenSequences makes a later StageSequences on a replica fast. Afterwards nextval still fails, but setval succeeds.
 func WidenSequences(ctx context.Context, querier postgres.Querier, lockTimeout time.Duration) error {
 	_, err := querier.Exec(ctx, fmt.Sprintf(`
 		SET LOCAL synchronous_commit = off; SET LOCAL lock_timeout = %d;
-		SELECT lagproof.widen_sequences() FROM (SELECT FROM lagproof.fence WHERE mode = 'replica' FOR UPDATE) AS locked`,
+		SELECT lagproof.widen_sequences(), lagproof.exhaust_widened_sequences()
+		FROM (SELECT FROM lagproof.fence WHERE mode = 'replica' AND phase <> 'ready' FOR UPDATE) AS locked`,
 		max(lockTimeout.Milliseconds(), 1)))
 	if err != nil {
 		return fmt.Errorf("restore the definitions of the sequences: %w", err)
@@ -83,7 +103,8 @@ func StageSequences(ctx context.Context, transaction pgx.Tx, sequences []catalog
 
 // ResumeSequences restores the definition and the value of each stopped sequence.
 func ResumeSequences(ctx context.Context, querier postgres.Querier) error {
-	if _, err := querier.Exec(ctx, "SELECT lagproof.resume_sequences()"); err != nil {
+	_, err := querier.Exec(ctx, "SELECT FROM lagproof.fence FOR UPDATE; SELECT lagproof.resume_sequences()")
+	if err != nil {
 		return fmt.Errorf("resume the sequences: %w", err)
 	}
 	return nil

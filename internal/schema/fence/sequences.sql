@@ -1,34 +1,73 @@
--- No trigger fires for nextval or setval, and privileges do not bind a superuser. A stopped sequence instead has
--- a range of only its last two values, and is exhausted. RESTART makes the change transactional, and discards the
--- values that other sessions have cached.
+-- No trigger fires for nextval or setval, and privileges do not bind a superuser. A stopped sequence is instead
+-- exhausted. RESTART makes the change transactional, and discards the values that other sessions have cached.
+-- A narrowed sequence also has a range of only its last two values, so it refuses setval too, and does not cycle.
+
+-- list_sequences_to_stop returns the sequences that stop_sequences would change.
+CREATE OR REPLACE FUNCTION lagproof.list_sequences_to_stop(narrows_all boolean)
+RETURNS SETOF pg_sequence LANGUAGE sql STABLE AS $$
+    SELECT pg_sequence.* FROM pg_sequence JOIN pg_class ON pg_class.oid = seqrelid JOIN pg_namespace ON pg_namespace.oid = relnamespace
+    WHERE {{user_schema}} AND NOT EXISTS (SELECT FROM lagproof.stopped_sequence WHERE relation = seqrelid AND (is_narrowed OR NOT narrows_all))
+$$;
 
 -- stop_sequences stops each sequence of the application that is still running. It waits for the transactions that have used one.
--- Unless relation_oids is NULL, it ignores every other sequence.
-CREATE OR REPLACE FUNCTION lagproof.stop_sequences(relation_oids oid[] DEFAULT NULL)
+-- Unless relation_oids is NULL, it ignores every other sequence. Without narrows_all, it narrows only a CYCLE sequence.
+CREATE OR REPLACE FUNCTION lagproof.stop_sequences(relation_oids oid[] DEFAULT NULL, narrows_all boolean DEFAULT true)
 RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     running record;
 BEGIN
     FOR running IN
-        SELECT seqrelid::regclass AS relation, seqstart, seqmin, seqmax, seqcycle,
+        SELECT seqrelid::regclass AS relation, seqstart, seqmin, seqmax, seqcycle, narrows_all OR seqcycle AS is_narrowed,
             CASE WHEN seqincrement > 0 THEN seqmax ELSE seqmin END AS final_value,
             CASE WHEN seqincrement > 0 THEN format('MINVALUE %s', seqmax - 1) ELSE format('MAXVALUE %s', seqmin + 1) END AS bound_clause
-        FROM pg_sequence JOIN pg_class ON pg_class.oid = seqrelid JOIN pg_namespace ON pg_namespace.oid = relnamespace
-        WHERE {{user_schema}} AND NOT EXISTS (SELECT FROM lagproof.stopped_sequence WHERE relation = seqrelid AND is_narrowed)
-            AND (relation_oids IS NULL OR seqrelid = ANY (relation_oids))
+        FROM lagproof.list_sequences_to_stop(narrows_all) WHERE relation_oids IS NULL OR seqrelid = ANY (relation_oids)
         ORDER BY seqrelid
     LOOP
         -- This statement only takes the lock, which LOCK TABLE refuses for a sequence.
         EXECUTE format('ALTER SEQUENCE %s START %s', running.relation, running.seqstart);
-        EXECUTE format('INSERT INTO lagproof.stopped_sequence SELECT $1, $2, $3, $4, $5, last_value, is_called FROM %s '
-            'ON CONFLICT (relation) DO UPDATE SET is_narrowed = true', running.relation)
-        USING running.relation, running.seqstart, running.seqmin, running.seqmax, running.seqcycle;
-        EXECUTE format('ALTER SEQUENCE %s %s START %s RESTART NO CYCLE', running.relation, running.bound_clause, running.final_value);
+        EXECUTE format('INSERT INTO lagproof.stopped_sequence SELECT $1, $2, $3, $4, $5, last_value, is_called, $6 FROM %s '
+            'ON CONFLICT (relation) DO UPDATE SET is_narrowed = $6', running.relation)
+        USING running.relation, running.seqstart, running.seqmin, running.seqmax, running.seqcycle, running.is_narrowed;
+        IF running.is_narrowed THEN
+            EXECUTE format('ALTER SEQUENCE %s %s START %s RESTART NO CYCLE', running.relation, running.bound_clause, running.final_value);
+        ELSE
+            EXECUTE format('ALTER SEQUENCE %s RESTART %s', running.relation, running.final_value);
+            -- A dump of another replica brings the final value, which a promotion must not take for the primary's.
+            UPDATE lagproof.stopped_sequence SET last_value = start_value, is_called = false
+            WHERE relation = running.relation AND last_value = running.final_value;
+        END IF;
         PERFORM setval(running.relation, running.final_value);
     END LOOP;
 EXCEPTION WHEN lock_not_available THEN
     RAISE lock_not_available USING MESSAGE = format('an open transaction has used sequence %s', running.relation);
 END $$;
+
+-- stop_replica_sequences stops few enough sequences for any lock table, and returns whether it has stopped one.
+CREATE OR REPLACE FUNCTION lagproof.stop_replica_sequences(max_attempt bigint, narrows_all boolean)
+RETURNS boolean LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    relation_oids oid[] := ARRAY(SELECT seqrelid FROM lagproof.list_sequences_to_stop(narrows_all) LIMIT 200);
+BEGIN
+    PERFORM FROM lagproof.fence WHERE relation_oids <> '{}' AND mode = 'replica' AND attempt <= max_attempt FOR UPDATE;
+    -- An uninstallation drops the publications, and then locks the fence to resume the sequences.
+    IF NOT FOUND OR NOT EXISTS (SELECT FROM pg_publication WHERE pubname = 'lagproof') THEN
+        RETURN false;
+    END IF;
+    -- A replayed statement shares this lock, so that no sequence is stopped while it runs.
+    PERFORM pg_advisory_xact_lock('pg_class'::regclass::integer, 'lagproof.stopped_sequence'::regclass::integer);
+    PERFORM lagproof.stop_sequences(relation_oids, narrows_all);
+    RETURN true;
+END $$;
+
+-- exhaust_widened_sequences undoes a client's setval, whose value start_widened_sequences would keep. It takes the
+-- same locks as that function, so a lock table that is too small aborts a cutover instead of failing its opening.
+CREATE OR REPLACE FUNCTION lagproof.exhaust_widened_sequences()
+RETURNS void LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
+    -- This statement only takes the locks, so that the next one reads the definitions that a concurrent replay commits.
+    SELECT count(pg_sequence_last_value(relation)) FROM lagproof.stopped_sequence JOIN pg_sequence ON seqrelid = relation;
+    SELECT count(setval(relation, CASE WHEN seqincrement > 0 THEN seqmax ELSE seqmin END))
+    FROM lagproof.stopped_sequence JOIN pg_sequence ON seqrelid = relation WHERE NOT is_narrowed
+$$;
 
 -- restore_definition leaves the sequence at its final value.
 CREATE OR REPLACE FUNCTION lagproof.restore_definition(stopped lagproof.stopped_sequence)
@@ -38,7 +77,7 @@ BEGIN
         stopped.max_value, stopped.start_value, CASE WHEN stopped.cycles THEN 'CYCLE' ELSE 'NO CYCLE' END);
 END $$;
 
--- widen_sequences restores the definitions ahead of a rollback's pause. nextval still fails afterwards.
+-- widen_sequences restores the definitions ahead of a cutover's pause. nextval still fails afterwards.
 CREATE OR REPLACE FUNCTION lagproof.widen_sequences()
 RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
@@ -93,14 +132,16 @@ BEGIN
 END $$;
 
 -- advance_sequences moves each sequence past the values of the integer columns that it feeds. The log holds no change of a sequence.
+-- A stopped sequence stays stopped.
 CREATE OR REPLACE FUNCTION lagproof.advance_sequences()
 RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     usage record;
+    used_value bigint;
 BEGIN
     FOR usage IN
         SELECT seqrelid::regclass AS sequence_name, attrelid::regclass AS table_name, attname, seqincrement > 0 AS is_ascending, seqmin, seqmax
-        FROM pg_sequence
+        FROM lagproof.sequence_definition
         JOIN (
             SELECT objid, refobjid, refobjsubid FROM pg_depend
             WHERE classid = 'pg_class'::regclass AND refclassid = 'pg_class'::regclass
@@ -111,10 +152,13 @@ BEGIN
         JOIN pg_attribute ON attrelid = table_oid AND attnum = column_number AND atttypid = ANY ('{int2,int4,int8}'::regtype[])
         JOIN pg_class ON pg_class.oid = table_oid AND relkind IN ('r', 'p') AND relpersistence <> 't'
     LOOP
-        EXECUTE format('SELECT setval(%L, used) FROM (SELECT %s(%I) AS used FROM %s WHERE %3$I BETWEEN $1 AND $2) AS stored, %1$s WHERE used %5$s last_value',
-            usage.sequence_name, CASE WHEN usage.is_ascending THEN 'max' ELSE 'min' END, usage.attname, usage.table_name,
-            CASE WHEN usage.is_ascending THEN '>=' ELSE '<=' END)
-        USING usage.seqmin, usage.seqmax;
+        EXECUTE format('SELECT %s(%I) FROM %s WHERE %2$I BETWEEN $1 AND $2', CASE WHEN usage.is_ascending THEN 'max' ELSE 'min' END,
+            usage.attname, usage.table_name) INTO used_value USING usage.seqmin, usage.seqmax;
+        EXECUTE format(CASE WHEN EXISTS (SELECT FROM lagproof.stopped_sequence WHERE relation = usage.sequence_name)
+            THEN 'UPDATE lagproof.stopped_sequence SET last_value = $2, is_called = true WHERE relation = $1 AND $2 %2$s last_value'
+            ELSE 'SELECT setval($1, $2) FROM %s WHERE $2 %s last_value' END,
+            usage.sequence_name, CASE WHEN usage.is_ascending THEN '>=' ELSE '<=' END)
+        USING usage.sequence_name, used_value;
     END LOOP;
 END $$;
 
@@ -122,8 +166,10 @@ END $$;
 CREATE OR REPLACE FUNCTION lagproof.release_sequences()
 RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
+    PERFORM FROM lagproof.fence FOR UPDATE;
     PERFORM lagproof.resume_sequences();
     PERFORM lagproof.advance_sequences() FROM lagproof.fence WHERE mode IN ('replica', 'held');
 END $$;
 REVOKE ALL ON FUNCTION lagproof.stop_sequences, lagproof.restore_definition, lagproof.widen_sequences, lagproof.resume_sequences,
+    lagproof.list_sequences_to_stop, lagproof.stop_replica_sequences, lagproof.exhaust_widened_sequences,
     lagproof.start_widened_sequences, lagproof.advance_sequences, lagproof.release_sequences FROM PUBLIC;

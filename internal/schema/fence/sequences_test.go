@@ -48,13 +48,13 @@ func TestStoppedSequencesRefuseEverySessionUntilTheFenceReopens(t *testing.T) {
 			return pgtest.QueryValue[string](t, database.DSN(), fmt.Sprintf(listDefinitionsSQL, relation))
 		}
 		original, definitions := database.loadSequences(), listDefinitions("pg_sequence")
-		require.NoError(t, fence.StopSequences(t.Context(), agent, fence.ModeClosed, 1, testTimeout))
+		require.NoError(t, fence.StopSequences(t.Context(), agent, 1, testTimeout))
 		require.Equal(t, definitions, listDefinitions("pg_sequence"), "a delayed call has no effect on an open fence")
 
 		require.NoError(t, database.applyTransition(newCloseTransition(testTimeout)))
 		version, err := catalog.ReadSchemaVersion(t.Context(), agent)
 		require.NoError(t, err)
-		require.NoError(t, fence.StopSequences(t.Context(), agent, fence.ModeClosed, 1, testTimeout))
+		require.NoError(t, fence.StopSequences(t.Context(), agent, 1, testTimeout))
 		for _, sequence := range original {
 			name := postgres.QuoteLiteral(sequence.Name.SQL())
 			require.Equal(t, pgerrcode.SequenceGeneratorLimitExceeded,
@@ -84,7 +84,7 @@ func TestPreparedRollbackKeepsTheSequencesExhaustedAndTheirStates(t *testing.T) 
 		require.NoError(t, execute(agent, createSequencesSQL+"; SELECT nextval('public.plain')"))
 		original := database.loadSequences()
 		for range 2 {
-			require.NoError(t, fence.StopSequences(t.Context(), agent, fence.ModeReplica, 0, testTimeout))
+			require.NoError(t, execute(agent, "SELECT lagproof.stop_sequences()"))
 			require.Error(t, execute(agent, "SELECT setval('public.plain', 1)"))
 			require.NoError(t, fence.WidenSequences(t.Context(), agent, testTimeout))
 			for _, sequence := range original {
@@ -101,7 +101,7 @@ func TestStagedSequencesStayExhaustedUntilTheyStartOnce(t *testing.T) {
 	runOnEachVersion(t, fence.Options{}, func(t *testing.T, database fixture) {
 		agent, client := database.connectAgent(), database.connect("superuser")
 		require.NoError(t, execute(agent, createSequencesSQL))
-		require.NoError(t, fence.StopSequences(t.Context(), agent, fence.ModeReplica, 0, testTimeout))
+		require.NoError(t, execute(agent, "SELECT lagproof.stop_sequences()"))
 		require.NoError(t, execute(agent, "CREATE SEQUENCE public.running"))
 		expected := database.loadSequences()
 		for index := range expected {
@@ -142,7 +142,7 @@ func TestStagedCycleSequenceResumesWhenTheFenceOpens(t *testing.T) {
 	runOnEachVersion(t, fence.Options{}, func(t *testing.T, database fixture) {
 		agent, client := database.connectAgent(), database.connect("superuser")
 		require.NoError(t, execute(agent, "CREATE SEQUENCE public.cycling MAXVALUE 99 CYCLE"))
-		require.NoError(t, fence.StopSequences(t.Context(), agent, fence.ModeReplica, 0, testTimeout))
+		require.NoError(t, execute(agent, "SELECT lagproof.stop_sequences()"))
 		staged := database.loadSequences()
 		staged[0].LastValue, staged[0].IsCalled = 98, true
 
@@ -163,6 +163,46 @@ func TestStagedCycleSequenceResumesWhenTheFenceOpens(t *testing.T) {
 	})
 }
 
+func TestReplicaStopsItsSequencesInBatchesUntilItIsUninstalled(t *testing.T) {
+	runOnEachVersion(t, fence.Options{}, func(t *testing.T, database fixture) {
+		agent, options := database.connectAgent(), fence.ReplicaStopOptions{LockTimeout: testTimeout}
+		require.NoError(t, execute(agent, `CREATE PUBLICATION lagproof;
+			DO $$ BEGIN FOR i IN 1..250 LOOP EXECUTE 'CREATE SEQUENCE public.s' || i; END LOOP; END $$`))
+		definitionsSQL := fmt.Sprintf(listDefinitionsSQL, "pg_sequence")
+		definitions := pgtest.QueryValue[string](t, database.DSN(), definitionsSQL)
+		require.NoError(t, fence.StopReplicaSequences(t.Context(), agent, options))
+		require.Equal(t, definitions, pgtest.QueryValue[string](t, database.DSN(), definitionsSQL))
+		require.Equal(t, []int{50, 200}, pgtest.QueryValue[[]int](t, database.DSN(),
+			"SELECT ARRAY(SELECT count(*) FROM lagproof.stopped_sequence GROUP BY xmin::text ORDER BY 1)"))
+
+		require.NoError(t, execute(agent, "DROP PUBLICATION lagproof; SELECT lagproof.release_sequences()"))
+		require.NoError(t, fence.StopReplicaSequences(t.Context(), agent, options))
+		require.Equal(t, 1, pgtest.QueryValue[int](t, database.DSN(), "SELECT nextval('s1')"))
+	})
+}
+
+func TestPromotionKeepsTheSequencesStoppedAndWaitsForNoReader(t *testing.T) {
+	runOnEachVersion(t, fence.Options{}, func(t *testing.T, database fixture) {
+		agent, client := database.connectAgent(), database.connect("superuser")
+		require.NoError(t, execute(agent, `SET lock_timeout = '10s';
+			CREATE TABLE public.ticket (id serial); INSERT INTO public.ticket VALUES (40); CREATE SEQUENCE public.altered;
+			CREATE SEQUENCE public.dumped MAXVALUE 999; SELECT setval('public.dumped', 999);
+			SELECT lagproof.stop_sequences(narrows_all => false)`))
+		require.NoError(t, execute(client, "SELECT setval('altered', 500)"))
+		require.NoError(t, execute(database.connect("superuser"), "BEGIN; TABLE pg_sequences"))
+		require.NoError(t, fence.WidenSequences(t.Context(), agent, testTimeout))
+		require.NoError(t, pgx.BeginFunc(t.Context(), agent, func(transaction pgx.Tx) error {
+			_, err := fence.AdvanceSequences(t.Context(), transaction, fence.SequenceHistory{}, 10)
+			return err
+		}))
+		err := execute(client, "SELECT nextval('ticket_id_seq')")
+		require.Equal(t, pgerrcode.SequenceGeneratorLimitExceeded, postgres.GetSQLState(err))
+		require.NoError(t, execute(agent, "SELECT lagproof.start_widened_sequences()"))
+		require.Equal(t, []int{51, 12, 12}, pgtest.QueryValue[[]int](t, database.DSN(),
+			"SELECT ARRAY[nextval('ticket_id_seq'), nextval('altered'), nextval('dumped')]"))
+	})
+}
+
 func TestSequenceUsedAfterItWasReadIsNamed(t *testing.T) {
 	runOnEachVersion(t, fence.Options{IsPrimary: true}, func(t *testing.T, database fixture) {
 		agent, client := database.connectAgent(), database.connect("superuser")
@@ -170,7 +210,7 @@ func TestSequenceUsedAfterItWasReadIsNamed(t *testing.T) {
 		require.NoError(t, database.applyTransition(newCloseTransition(testTimeout)))
 		read := database.loadSequences()
 		require.NoError(t, execute(client, "BEGIN; SELECT nextval('cycling')"))
-		err := fence.StopSequences(t.Context(), agent, fence.ModeClosed, 1, 10*time.Millisecond)
+		err := fence.StopSequences(t.Context(), agent, 1, 10*time.Millisecond)
 		require.ErrorContains(t, err, "an open transaction has used sequence public.cycling")
 		require.NoError(t, execute(client, "COMMIT"))
 		require.Equal(t, "public.cycling", database.findChangedSequence(read))

@@ -19,22 +19,21 @@ END $function$;
 CREATE OR REPLACE FUNCTION lagproof.execute_with_sequences(statement text, payload jsonb)
 RETURNS void LANGUAGE plpgsql AS $function$
 DECLARE
-    has_stopped_sequences boolean := EXISTS (TABLE lagproof.stopped_sequence);
+    narrows_all boolean;
     can_copy_identity boolean := payload ->> 'tag' IN ('CREATE TABLE', 'CREATE SCHEMA', 'CREATE EXTENSION', 'ALTER EXTENSION');
     -- Starting with the altered sequences spares a second rewrite of a table whose identity column changes its type.
     resumed_oids oid[] := ARRAY(
         SELECT to_regclass(sequence_name) FROM jsonb_to_recordset(payload -> 'sequences') AS altered (sequence_name text));
     used_oids oid[];
 BEGIN
+    -- This lock excludes stop_replica_sequences.
+    PERFORM pg_advisory_xact_lock_shared('pg_class'::regclass::integer, 'lagproof.stopped_sequence'::regclass::integer);
+    narrows_all := EXISTS (SELECT FROM lagproof.stopped_sequence WHERE is_narrowed AND NOT cycles);
     PERFORM lagproof.resume_sequences(resumed_oids) WHERE resumed_oids <> '{}';
     -- This copy's sequences are not advanced before a cutover, so their values can be outside the statement's new bounds.
     PERFORM setval(seqrelid, least(greatest(last_value, seqmin), seqmax))
     FROM jsonb_to_recordset(payload -> 'sequences') AS altered (sequence_name text, last_value bigint)
     JOIN pg_sequence ON seqrelid = to_regclass(sequence_name);
-    IF NOT has_stopped_sequences THEN
-        EXECUTE statement USING payload;
-        RETURN;
-    END IF;
     LOOP
         used_oids := NULL;
         BEGIN
@@ -55,7 +54,8 @@ BEGIN
         PERFORM lagproof.resume_sequences(used_oids);
         resumed_oids := resumed_oids || used_oids;
     END LOOP;
-    INSERT INTO lagproof.pending_sequence_stop VALUES (pg_current_xact_id()) ON CONFLICT DO NOTHING;
+    INSERT INTO lagproof.pending_sequence_stop SELECT pg_current_xact_id(), narrows_all FROM lagproof.fence WHERE mode IN ('replica', 'closed')
+    ON CONFLICT DO NOTHING;
 END $function$;
 
 -- Stops the sequences that the transaction has resumed or created. Its locks do not show which statement took them,
@@ -67,7 +67,7 @@ DECLARE
 BEGIN
     DELETE FROM lagproof.pending_sequence_stop WHERE transaction_id = NEW.transaction_id;
     DELETE FROM lagproof.stopped_sequence WHERE relation = ANY (locked_oids) AND NOT EXISTS (SELECT FROM pg_sequence WHERE seqrelid = relation);
-    PERFORM lagproof.add_suppression_depth(1), lagproof.stop_sequences(locked_oids), lagproof.add_suppression_depth(-1);
+    PERFORM lagproof.add_suppression_depth(1), lagproof.stop_sequences(locked_oids, NEW.narrows_all), lagproof.add_suppression_depth(-1);
     RETURN NULL;
 END $function$;
 REVOKE ALL ON FUNCTION lagproof.stop_locked_sequences FROM PUBLIC;

@@ -19,12 +19,12 @@ CREATE TABLE lagproof.stopped_sequence (
     cycles boolean NOT NULL,
     last_value bigint NOT NULL,
     is_called boolean NOT NULL,
-    -- False if the sequence has its definition again, and is only exhausted.
+    -- False if the sequence has its own definition, and is only exhausted.
     is_narrowed boolean NOT NULL DEFAULT true
 ) WITH (vacuum_truncate = false);
 
 -- Each row makes its transaction stop, when it commits, the sequences that it has resumed or created.
-CREATE TABLE lagproof.pending_sequence_stop (transaction_id xid8 PRIMARY KEY) WITH (vacuum_truncate = false);
+CREATE TABLE lagproof.pending_sequence_stop (transaction_id xid8 PRIMARY KEY, narrows_all boolean NOT NULL) WITH (vacuum_truncate = false);
 
 -- pg_sequence as it would be if no sequence were stopped.
 CREATE VIEW lagproof.sequence_definition AS
