@@ -119,3 +119,5 @@ replica. An abort, a rollback, the emergency SQL and `uninstall --unfence-old-pr
 Stopping takes up to 1 ms per sequence and overlaps the steps match and ready, so only the remainder lengthens the
 stall, as part of `vote`. An attempt aborts if a direct client uses a sequence in that time, and the next attempt stops the sequences
 before it reads them. A rollback restores the definitions in its preparation, from when on `setval` is no longer refused.
+
+A replica first stopped the sequences of excluded tables too, which made their inserts fail although the fence permits them. Those now keep running.

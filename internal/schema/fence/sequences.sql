@@ -2,11 +2,17 @@
 -- exhausted. RESTART makes the change transactional, and discards the values that other sessions have cached.
 -- A narrowed sequence also has a range of only its last two values, so it refuses setval too, and does not cycle.
 
--- list_sequences_to_stop returns the sequences that stop_sequences would change.
+-- list_sequences_to_stop returns the sequences that stop_sequences would change. An excluded table is writable on a
+-- replica, so only narrows_all includes the sequences that it owns.
 CREATE OR REPLACE FUNCTION lagproof.list_sequences_to_stop(narrows_all boolean)
 RETURNS SETOF pg_sequence LANGUAGE sql STABLE AS $$
     SELECT pg_sequence.* FROM pg_sequence JOIN pg_class ON pg_class.oid = seqrelid JOIN pg_namespace ON pg_namespace.oid = relnamespace
     WHERE {{user_schema}} AND NOT EXISTS (SELECT FROM lagproof.stopped_sequence WHERE relation = seqrelid AND (is_narrowed OR NOT narrows_all))
+        AND (narrows_all OR seqrelid <> ALL (ARRAY(
+            SELECT objid FROM lagproof.excluded_table, parse_ident(qualified_name) AS parts, pg_depend
+            WHERE classid = 'pg_class'::regclass AND refclassid = classid AND refobjid = (
+                SELECT owner.oid FROM pg_class AS owner JOIN pg_namespace AS schema ON schema.oid = owner.relnamespace
+                WHERE schema.nspname = parts[1]::name AND owner.relname = parts[2]::name))))
 $$;
 
 -- stop_sequences stops each sequence of the application that is still running. It waits for the transactions that have used one.

@@ -181,6 +181,20 @@ func TestReplicaStopsItsSequencesInBatchesUntilItIsUninstalled(t *testing.T) {
 	})
 }
 
+func TestExcludedTableKeepsItsSequenceOnAReplica(t *testing.T) {
+	runOnEachVersion(t, fence.Options{}, func(t *testing.T, database fixture) {
+		agent, client := database.connectAgent(), database.connect("superuser")
+		require.NoError(t, execute(agent, `CREATE PUBLICATION lagproof;
+			CREATE TABLE public."Local cache" (id serial); CREATE TABLE public.invoice (id serial);
+			INSERT INTO lagproof.excluded_table VALUES ('public."Local cache"'), ('public.absent')`))
+		options := fence.ReplicaStopOptions{LockTimeout: testTimeout}
+		require.NoError(t, fence.StopReplicaSequences(t.Context(), agent, options))
+		require.NoError(t, execute(client, `INSERT INTO "Local cache" DEFAULT VALUES`))
+		err := execute(client, "SELECT nextval('invoice_id_seq')")
+		require.Equal(t, pgerrcode.SequenceGeneratorLimitExceeded, postgres.GetSQLState(err))
+	})
+}
+
 func TestPromotionKeepsTheSequencesStoppedAndWaitsForNoReader(t *testing.T) {
 	runOnEachVersion(t, fence.Options{}, func(t *testing.T, database fixture) {
 		agent, client := database.connectAgent(), database.connect("superuser")
