@@ -70,6 +70,27 @@ func TestResponseWaitsUntilTheFenceCanBeCheckedAgain(t *testing.T) {
 	require.NoError(t, <-result)
 }
 
+func TestWritePositionDoesNotWaitForTheStandbyOnTheMonitorConnection(t *testing.T) {
+	const backendsSQL = "SELECT ARRAY(SELECT pid FROM pg_stat_activity WHERE application_name = 'lagproof gateway'"
+	f, standby := startFixtureWithStandby(t)
+	pgtest.Exec(t, f.server.DSN(), "DROP TABLE item")
+	f.installFence(sourceSite, control.StatePrimary)
+	f.UpdateTopology(func(state *topology.State) { state.Phase = topology.PhaseRunning })
+	client := f.connectClient()
+	monitorIDs := pgtest.QueryValue[[]int](t, f.server.DSN(), backendsSQL+")")
+	require.NotEmpty(t, monitorIDs)
+	standby.RunWhileStopped(t, func() {
+		result := startSQL(client, "SHOW lagproof.write_position")
+		var waitingIDs []int
+		waitUntil(t, func() bool {
+			waitingIDs = pgtest.QueryValue[[]int](t, f.server.DSN(), backendsSQL+" AND wait_event = 'SyncRep')")
+			return len(waitingIDs) > 0
+		})
+		require.NotContains(t, monitorIDs, waitingIDs[0])
+		require.Error(t, <-result)
+	})
+}
+
 func TestSkippedGatewayReturnsNoRowAfterTheSourceHasVoted(t *testing.T) {
 	runInBothModes(t, 4, func(t *testing.T, f *fixture) {
 		agent := f.installFence(sourceSite, control.StatePrimary)

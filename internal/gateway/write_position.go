@@ -65,7 +65,7 @@ func (s *shard) findWritePosition(ctx context.Context) (change.Position, error) 
 
 func (s *shard) emitBarrier(ctx context.Context) (change.Position, error) {
 	emit := func(ctx context.Context, marker change.Marker) error {
-		return s.primary.route.Load().copy.RunQueries(ctx, func(ctx context.Context, connection *pgx.Conn) error {
+		return s.primary.route.Load().copy.RunWrites(ctx, func(ctx context.Context, connection *pgx.Conn) error {
 			return control.EmitMarker(ctx, connection, marker)
 		})
 	}

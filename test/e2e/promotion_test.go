@@ -198,6 +198,26 @@ func TestOpenTransactionDoesNotKeepASupersededPrimaryWritable(t *testing.T) {
 	cluster.RequireIdenticalCopies()
 }
 
+func TestPreparedTransactionOnASupersededPrimaryIsSavedAsLost(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartVerified(t, harness.Options{InitSQL: promotionSchemaSQL})
+	dsn := cluster.GetDSN(0, "onprem")
+	pgtest.Exec(t, dsn, "BEGIN; INSERT INTO invoice (note) VALUES ('prepared'); PREPARE TRANSACTION 'late'")
+	runWithoutLogStores(cluster, func() {
+		cluster.InjectFault("pause", "onprem-0", "--only=database")
+		cluster.MustRun(promoteArguments...)
+		cluster.InjectFault("resume", "onprem-0", "--only=database")
+	})
+	harness.WaitUntil(t, "the epoch is revoked", func() bool {
+		return pgtest.QueryValue[bool](t, dsn, "SELECT is_called FROM lagproof.revoked_epoch")
+	})
+	pgtest.Exec(t, dsn, "COMMIT PREPARED 'late'")
+	waitForRejoin(t, cluster)
+	require.Equal(t, []string{"insert 1 prepared"}, waitForLostChanges(t, cluster))
+	cluster.WaitForMatch()
+	cluster.RequireIdenticalCopies()
+}
+
 func TestPromotionIsRefusedUntilACutoverIsDecided(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartVerified(t, harness.Options{ShardCount: 2, InitSQL: promotionSchemaSQL})

@@ -35,7 +35,7 @@ func (c *Connection) ConfirmCommits(ctx context.Context) error {
 	confirmer, requestedAt := &c.source.commits, time.Now()
 	run, err := confirmer.confirmation.getSince(requestedAt, func(serverRun) (serverRun, error) {
 		doubt := confirmer.doubt.Load()
-		err := confirmer.connection.runQueries(ctx, c, func(ctx context.Context, connection *pgx.Conn) error {
+		err := confirmer.connection.runQueries(ctx, c.source, c.run, func(ctx context.Context, connection *pgx.Conn) error {
 			_, err := connection.Exec(ctx, synchronousCommitSQL)
 			return err
 		})
@@ -48,6 +48,15 @@ func (c *Connection) ConfirmCommits(ctx context.Context) error {
 		return errOtherServer
 	}
 	return err
+}
+
+// RunWrites is RunQueries for statements whose commit can wait for the synchronous standby. On the monitor connection,
+// that wait would stop the checks of the fence, and so every session.
+func (c *Copy) RunWrites(ctx context.Context, write func(context.Context, *pgx.Conn) error) error {
+	if err := c.Check(ctx); err != nil {
+		return err
+	}
+	return c.commits.connection.runQueries(ctx, c, *c.monitoredRun.Load(), write)
 }
 
 // IsWaitingForStandby reports whether the connection's backend is known to wait for the synchronous standby.

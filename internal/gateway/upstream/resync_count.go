@@ -32,10 +32,11 @@ func (c *Connection) ReadResyncCount(ctx context.Context) (int64, error) {
 		// Other sessions share the result, so the end of this one must not fail it.
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), monitorTimeout)
 		defer cancel()
-		counter.err = counter.connection.runQueries(ctx, c, func(ctx context.Context, connection *pgx.Conn) (err error) {
+		readCount := func(ctx context.Context, connection *pgx.Conn) (err error) {
 			counter.latest.value, err = counter.reader.ReadCount(ctx, connection)
 			return err
-		})
+		}
+		counter.err = counter.connection.runQueries(ctx, c.source, c.run, readCount)
 	}
 	return counter.latest.value, counter.err
 }

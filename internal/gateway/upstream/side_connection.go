@@ -20,22 +20,22 @@ type sideConnection struct {
 	run        serverRun
 }
 
-// runQueries calls use with a connection to the server of client. use must be safe to repeat.
+// runQueries calls use with a connection to that run of source's server. use must be safe to repeat.
 func (s *sideConnection) runQueries(
-	ctx context.Context, client *Connection, use func(context.Context, *pgx.Conn) error,
+	ctx context.Context, source *Copy, run serverRun, use func(context.Context, *pgx.Conn) error,
 ) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	wasConnected := s.isConnectedLocked()
-	err := s.tryQueriesLocked(context.WithoutCancel(ctx), client.run, use)
+	err := s.tryQueriesLocked(context.WithoutCancel(ctx), run, use)
 	if wasConnected && !s.isConnectedLocked() && !errors.Is(err, context.DeadlineExceeded) {
-		err = s.tryQueriesLocked(context.WithoutCancel(ctx), client.run, use)
+		err = s.tryQueriesLocked(context.WithoutCancel(ctx), run, use)
 	}
 	if postgres.GetSQLState(err) != pgerrcode.TooManyConnections {
 		return err
 	}
-	return client.source.useMonitor(ctx, func(ctx context.Context, current *monitor) error {
-		if current.run != client.run {
+	return source.useMonitor(ctx, func(ctx context.Context, current *monitor) error {
+		if current.run != run {
 			return errOtherServer
 		}
 		return use(ctx, current.connection)

@@ -38,6 +38,7 @@ func TestRevocationTerminatesTheClientsThatItMaySignalOnce(t *testing.T) {
 		agent, superuser := database.connectAgent(), database.connect("superuser")
 		writer, reader := database.connect("application"), database.connect("lagproof")
 		require.NoError(t, execute(writer, "BEGIN;"+insertSQL))
+		require.NoError(t, execute(superuser, "BEGIN;"+insertSQL))
 
 		require.NoError(t, fence.RevokeEpoch(t.Context(), database.connectAgent(), 2, true))
 		require.Error(t, execute(writer, "COMMIT"))
