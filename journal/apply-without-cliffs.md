@@ -29,6 +29,9 @@ block, the log's stream was silent for 3 to 7 s until its idle timeout. Reading 
 | 1 to 30, before reading ahead | 0.80x | 2.7x | 20 of 30 |
 | 31 to 62 | 0.77x | 3.1x | 28 of 32 |
 | 63 to 92 (37956ee) | 1.21x | 3.4x | 26 of 30 |
+| 93 to 122 (194678d; one machine, partly shared, at 0.6 of the scale) | 1.27x | 3.75x | 28 of 30 |
+
+The fourth search stalled in the set-up of seed 100 (source-cost.md), and continued from that seed with the fix.
 
 The third search had four seeds below 2x. Three of them ran again on other hosts, at 40cfe96.
 
@@ -77,5 +80,8 @@ seed 65, which gained 22%. Three alternating runs of that commit and 084bbd8 gav
 |---|---|---|
 | Queues, and skewed seeds | About two of eight backends are active; the others wait for an earlier commit. | A key of the previous batch is written after that commits, on one connection. By arithmetic that is about 40% of the writes of queues, which bounds it at 2.5 backends. |
 | Events | The replica's walsender uses 92 to 100% of a core. | One walsender decodes about 250,000 changes/s on these hosts. |
+| TPC-C: 2.3x on one machine, for 307,000 changes | In 2.7 s: backends 7.4 s, agent 4.1 s, walsender 1.8 s. Hash table searches and B-tree comparisons lead, at 5% each. The last 0.5 s follow the last commit. | The walsender's 1.8 s allow 3.4x, and 13 s on eight cores 3.7x. |
+| Seed 122, inserts into 200 tables without a key: 1.27x and 1.18x | The subscription inserts 131,000 rows/s. In 2.6 s: agent 6.2 s, backends 4.4 s, walsender 1.4 s. The agent's profile is flat, and the last 0.7 s follow the last commit. | 12 s on eight cores allow 2.0x, and the walsender 2.2x. |
+| Seed 97, mostly inserts, in transactions of up to 10,000 rows: 1.45x, and 1.84x on a quiet machine | The subscription makes 89,000 changes/s. In 2.5 s: backends 5.2 s, agent 3.7 s, walsender 2.0 s. | The walsender allows 2.3x. |
 | Thousands of tables | See many-tables.md. | |
 | `CatchUp`: 185,000 changes/s under load, goal 360,000 | Profiled on one machine, which ran out of CPU. Each replica used 2 cores in its agent, 2 to 2.5 in backends and 0.7 in its walsender. The agent's profile is flat: digest index 17%, capture 15%, following the log 13%, building statements 10%, planning 8%, conversion 7%. System calls are 29% of it. | At 8 to 10 µs a row, the goal takes 3 to 3.6 cores of backends; with one walsender at 250,000 changes/s it needs parallel decoding all the time. |

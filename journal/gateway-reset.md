@@ -30,9 +30,9 @@ alternating runs of 16,000 transactions, with 1,000 functions and a load average
 |---|---|---|
 | Read `pg_proc` with the login check, every 3 s | 142 (131-156) | Every use in the first 3 s, and an extension that was dropped or rolled back |
 | The same, with a new seed | 156 (149-178) | The same |
-| Read `pg_proc` in each reset, besides the counters below | 719 (676-808) | As the chosen option, except C functions that still exist. It grows with the number of functions. |
+| Read `pg_proc` in each reset, besides the counters below | 719 (676-808) | As the last option, except C functions that still exist. It grows with the number of functions. |
 | Read it when the connection opens; compare its write counters in each reset | 204 (196-224) | Another backend's extension, until that backend reports its counters |
-| **The same, and compare `pg_extension`** | 245 (222-265) | Until that report: another backend's C function outside an extension, or its extension that is already dropped |
+| The same, and compare `pg_extension` | 245 (222-265) | Until that report: another backend's C function outside an extension, or its extension that is already dropped |
 
 The goal was a cost near zero, and **it is missed**: `DISCARD ALL` drops prepared statements, so the check is parsed and planned each time.
 Removing the additions or the `temp_buffers` test gained nothing measurable (306 and 278 against 293 µs, on a busier machine).
@@ -41,6 +41,19 @@ only between `start` and `uninstall`.
 
 Through the gateway (200 clients, four cores, load average 20 to 35) the noise exceeded the difference: 66.9, 23.6 and 47.4 thousand
 transactions/s before, and 16.4, 29.4 and 46.4 after. Per CPU-second of the gateway: 17.8, 14.6 and 16.4 before, and 12.1, 15.0 and 15.1 after.
+
+We first chose the last option, but a C function outside an extension then leaked in a test. The reset now compares a sum of hashes of
+`probin` instead of `pg_extension`, so a backend changes client only while the database has the libraries that it had at the login. Its cost grows with the number
+of functions. It misses only a library that another backend creates and drops within one client's use, before reporting its counters; no function can then reach that memory.
+
+Three alternating runs on an idle machine, with 1,000 clients, show the cost of the whole check.
+
+| | Without | With |
+|---|---|---|
+| Thousand transactions/s, gateway on 32 cores | 114, 108, 114 | 71, 60, 57 |
+| Per CPU-second of the gateway, on one core | 16.0, 14.1, 15.7 | 12.3, 13.3, 13.2 |
+
+We accept that, because the mode promises to leak nothing, and a key lookup is the worst case. Session mode is unchanged.
 
 ## When the check fails
 

@@ -53,7 +53,25 @@ because it had no memory limit.
 | Seed 55: 0.95x on the contended machine, from 0.54x | Backends 24 s, agent 16 s, walsender 3 s; the subscription took 13 s. No function has over 5%. The stage that follows the previous commit has 2,550 statements for 4,200 rows, and takes 0.25 s in each of 12 batches. | 43 s on eight cores is 5.4 s, or 2.5x. The serial stages and the first batch take 4.7 s. One session applies everything in 12 s of CPU; each further one adds about 2 s. |
 | Seed 36 | Backends 15 s and the applier 4.5 s, without verification. The serial stage has 3,500 statements, and takes 0.32 s in each of 7 batches. | 3.6 s with the first batch, against 19 s for the subscription in another run. |
 | Seed 74: 1,770 tables, two exclusion constraints and DDL; 1.9x | Backends 39 s, with GiST functions at the top. One or two are active most of the time, and no batch fell back. We suspect the skewed rows and the drain before each DDL statement. | 53 s on eight cores is 6.6 s, or 5x. |
-| 2,000 hash partitions against one: 1.7, 2.7 and 1.8 times as slow in three runs; at 572ebc1, 4.96 beside three other scripts (a rerun alone did not finish within 150 s), where the goal is 2 | Not profiled. | At least 2 s of CPU for each session that opens 2,000 tables, against a drain of about 1 s. |
+| Seed 34: 200 tables and key changes; 2.1x | In 3.6 s: backends 9.1 s, agent 6.2 s, walsender 1.9 s. No function of the server has over 4%; a fifth of the nodes' samples are in one lock function of the kernel. | 17 s on eight cores is 2.2 s, or 3.5x. |
 
-Seed 34 was not profiled. With 2,000 partitions, `start` takes 31 s and the first match another 34 s; `reconcile_table` uses 14 s while the
-schema is restored.
+Since the fence keeps one plan for each table (source-cost.md), seed 55 has 1.4x on a quiet machine at 0.6 of the scale, with 18 s in the backends and
+11 s in the agent. We did not separate that change from the quieter machine.
+
+## 2,000 hash partitions
+
+The goal is at most twice the time of one partition. Single runs gave 1.7, 2.7, 1.8 and 2.6, and 4.96 beside three other benchmarks. This profile
+is of one replica in three consecutive drains of 200,000 updates.
+
+| Drain | Seconds, against one partition | CPU of the backends | Walsender |
+|---|---|---|---|
+| First | 2.2 against 0.84 | 11.2 s against 2.2 | 1.4 s |
+| Second, probably beside autovacuum | 2.3 against 1.3 | 19.3 s against 2.7 | 2.0 s |
+| Third | 1.2 against 0.95 | 4.7 s against 1.5 | 0.8 s |
+
+The excess is the first use of each table in each of eight sessions. Through `psql`, opening, planning and first executing an update of all 2,000 took
+0.5 to 0.75 s, and a later execution 0.05 to 0.09 s. The sessions pay that in parallel, so the limit for a first drain is about 1.6 times the plain one.
+A quarter of it was compiling the fence's trigger. With one plan for each table, three runs on a quiet machine gave 1.70, 1.86 and 1.88.
+
+With those partitions, `start` takes 35 s and the first match another 40 s. For each table, `reconcile_table` takes 12 ms on the source and 8 ms on a replica,
+its `COPY` 14 ms, and reading its definition for the standby's scrub 6 ms. Of each 3 ms call of `list_table_states`, 1.8 ms were a scan of `pg_type`, which is now an index lookup.

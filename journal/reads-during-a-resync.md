@@ -62,7 +62,8 @@ A cutover did not wait for the lease of a gateway that it skipped.
 
 The announcement follows the gateways' preparation, so those that take part never lose their lease. `BenchmarkCutoverStall`, three alternating
 runs of four cutovers on a shared machine, had median stalls of 83, 95 and 111 ms before, and 88, 74 and 185 ms after. The load average was
-178 at the end of the last run, so these figures exclude only a wait of the lease's length.
+178 at the end of the last run, so these figures exclude only a wait of the lease's length. On an idle machine, with the target's sequences stopped too, the longest
+stalls of three alternating runs were 87, 82 and 60 ms before, and 80, 68 and 94 ms after; the medians were 57, 62 and 35, and 65, 55 and 63.
 
 A promotion cannot announce anything to a site that it cannot reach. An isolated primary and gateway cannot tell a promotion from a lost
 link, through which they must keep working. What is avoidable starts when the site learns the epoch.
