@@ -23,17 +23,20 @@ Seed 100 creates and fills 3,239 tables in one session while the migration runs.
 backend's samples were in the loops that invalidate cached plans. PL/pgSQL compiles a trigger function once for each trigger, so every session
 kept five plans for each table that it had written, and an applier four. We had blamed the applier's own plans for that loop in many-tables.md.
 
-The trigger function now has one expression, which calls an ordinary function. These are three alternating runs in a session that writes 2,000 tables.
+We first gave the trigger function one expression that calls an ordinary function. These are three alternating runs in a session that writes 2,000 tables.
 
 | Trigger function | First writes, ms | Then 2,000 `ALTER TABLE`, s | Plans | Memory, MB | µs per one-row transaction with and without an epoch | The same with five tables |
 |---|---|---|---|---|---|---|
 | Five expressions | 687, 536, 597 | 16.5, 10.9, 12.3 | 10,000 | 183 | 22, 29 | 118, 116 |
-| One call (chosen) | 379, 249, 244 | 0.69, 0.60, 0.47 | 2,005 | 60 | 24, 34 | 115, 115 |
+| One call | 379, 249, 244 | 0.69, 0.60, 0.47 | 2,005 | 60 | 24, 34 | 115, 115 |
 | One call, after an inline test of the epoch | | | | | 23, 36 | 95, 125 |
 | Empty, as the limit | 204, 168, 167 | 0.14, 0.19, 0.24 | 0 | 46 | 18, 19 | 82, 85 |
 
 The last two columns are medians of 25 runs of a loop inside the server, on a busy machine. The call costs a one-statement transaction 2 to 5 µs.
 Seed 100 then needed 78 ms for its 3,000th table. A `WHEN` clause would keep no plan at all, but an upgrade would have to lock every table to replace its trigger.
+
+That call was not negligible at saturation: `SourceThroughput` lost 31% and 28% to the fence, against 22% and 18% before, in alternating runs.
+The chosen function therefore has both shortcuts of a primary inside its one expression, and makes the call only for an applier or a slow path.
 
 ## Throughput at saturation
 

@@ -51,43 +51,41 @@ BEGIN
         HINT = 'Connect through a lagproof gateway, or to the current primary; lagproof status shows both.';
 END $$;
 
--- admit_write is check_fence with shortcuts, and returns NULL. Every name in it is qualified, because a SET
--- clause would invalidate the session's search path cache on each call. It is STABLE so that PL/pgSQL
--- takes no snapshot for each expression; a sequence is read without one.
+-- admit_write is check_fence with a shortcut for the applier of a replica. It returns NULL.
 CREATE OR REPLACE FUNCTION lagproof.admit_write()
 RETURNS boolean LANGUAGE plpgsql STABLE AS $$
-DECLARE
-    accepted_epoch pg_catalog.int8 := pg_catalog.pg_sequence_last_value('lagproof.accepted_epoch');
 BEGIN
-    IF accepted_epoch OPERATOR(pg_catalog.>) 0 THEN
-        IF pg_catalog.current_setting('lagproof.epoch', true) OPERATOR(pg_catalog.<>) '' THEN
-            IF pg_catalog.current_setting('lagproof.epoch') OPERATOR(pg_catalog.=) accepted_epoch::pg_catalog.text THEN
-                RETURN NULL;
-            END IF;
-        -- check_fence, which costs more than a one-row UPDATE, has already recorded an unstamped write in this second.
-        -- The exclusive or then leaves the second in which the fence opened; in any other second it is at least 2^32.
-        -- That write may precede a restore, so this run of the server must be confirmed too.
-        ELSIF (pg_catalog.pg_sequence_last_value('lagproof.unstamped_window') OPERATOR(pg_catalog.#)
-            (pg_catalog.date_part('epoch', pg_catalog.clock_timestamp())::pg_catalog.int8 OPERATOR(pg_catalog.<<) 32))
-            OPERATOR(pg_catalog.<) pg_catalog.date_part('epoch', pg_catalog.now())::pg_catalog.int8
-            AND pg_catalog.pg_sequence_last_value('lagproof.confirmed_start') OPERATOR(pg_catalog.=) lagproof.get_start_time() THEN
-            RETURN NULL;
-        END IF;
-    ELSIF (accepted_epoch OPERATOR(pg_catalog.=) 0) AND (session_user OPERATOR(pg_catalog.=) current_user)
+    IF (pg_catalog.pg_sequence_last_value('lagproof.accepted_epoch') OPERATOR(pg_catalog.=) 0)
+        AND (session_user OPERATOR(pg_catalog.=) current_user)
         AND (pg_catalog.current_setting('lagproof.agent', true) OPERATOR(pg_catalog.=) 'on') THEN
-        -- The applier of a replica.
         RETURN NULL;
     END IF;
     PERFORM lagproof.check_fence();
     RETURN NULL;
 END $$;
 
--- enforce_fence runs before every write statement. A session plans each of its expressions once for each table, and
--- visits all its plans at every catalog invalidation, so it must have only one (journal/source-cost.md).
+-- enforce_fence runs before every write statement, and has the shortcuts for an open primary. Every name here and in
+-- admit_write is qualified, because a SET clause would invalidate the session's search path cache on each call.
+-- A session plans each expression of a trigger function once for each table, and visits all its plans at every
+-- catalog invalidation, so there must be only one (journal/source-cost.md).
 CREATE OR REPLACE FUNCTION lagproof.enforce_fence()
 RETURNS trigger LANGUAGE plpgsql STABLE SECURITY DEFINER AS $$
 BEGIN
-    RETURN lagproof.admit_write();
+    RETURN CASE WHEN CASE
+        -- In byte order this excludes the empty string, 0 and negative numbers.
+        WHEN pg_catalog.current_setting('lagproof.epoch', true) OPERATOR(pg_catalog.~>=~) '1' THEN
+            pg_catalog.current_setting('lagproof.epoch') OPERATOR(pg_catalog.=)
+                pg_catalog.pg_sequence_last_value('lagproof.accepted_epoch')::pg_catalog.text
+        WHEN pg_catalog.current_setting('lagproof.epoch', true) OPERATOR(pg_catalog.<>) '' THEN false
+        -- check_fence, which costs more than a one-row UPDATE, has already recorded an unstamped write in this second.
+        -- The exclusive or then leaves the second in which the fence opened; in any other second it is at least 2^32.
+        -- That write may precede a restore, so this run of the server must be confirmed too.
+        ELSE (pg_catalog.pg_sequence_last_value('lagproof.accepted_epoch') OPERATOR(pg_catalog.>) 0)
+            AND (pg_catalog.pg_sequence_last_value('lagproof.unstamped_window') OPERATOR(pg_catalog.#)
+                (pg_catalog.date_part('epoch', pg_catalog.clock_timestamp())::pg_catalog.int8 OPERATOR(pg_catalog.<<) 32))
+                OPERATOR(pg_catalog.<) pg_catalog.date_part('epoch', pg_catalog.now())::pg_catalog.int8
+            AND pg_catalog.pg_sequence_last_value('lagproof.confirmed_start') OPERATOR(pg_catalog.=) lagproof.get_start_time()
+    END THEN NULL ELSE lagproof.admit_write() END;
 END $$;
 
 -- fence_table takes no lock on a table that is already fenced.
