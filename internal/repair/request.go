@@ -85,6 +85,9 @@ func (s *Service) runRequest(ctx context.Context, verifier *verify.Verifier, req
 		isResyncUnfinished := len(round.Remaining) == 0 && findSiteInResync(verifier, request.Site) != ""
 		switch {
 		case err == nil && (request.IsDryRun || round.RepairedCount == 0 && !round.isWaiting() && !isResyncUnfinished):
+			if total.RepairedCount == 0 {
+				s.dropDeadPages(ctx, verifier, request)
+			}
 			err := s.reviewOverwritten(ctx, verifier.GetLedger(), request, &total)
 			return total, err
 		case err == nil || round.RepairedCount > 0 || isNetworkFailure(err):

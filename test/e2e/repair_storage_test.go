@@ -219,3 +219,34 @@ func TestRepairOfUnreadablePagesAndInvalidValuesInATableWithoutAKey(t *testing.T
 		require.Equal(t, expectedDigest, pgtest.QueryValue[string](t, cluster.GetDSN(0, site), digestSQL), site)
 	}
 }
+
+func TestRepairDropsAnUnreadablePageWithoutLiveRows(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartVerified(t, harness.Options{InitSQL: `
+		CREATE TABLE event (id int PRIMARY KEY, label text);
+		INSERT INTO event SELECT n, format('event-%s.', n) FROM generate_series(1, 900) AS n`})
+	pgtest.Exec(t, cluster.GetGatewayDSN(0), "UPDATE event SET label = upper(label)")
+	cluster.RequireMatch()
+	const countSQL = "SELECT count(label) FROM event"
+	for _, site := range []string{"cloud-b", "onprem"} {
+		dsn := cluster.GetDSN(0, site)
+		harness.WaitUntil(t, "no index entry points to a dead row", func() bool {
+			pgtest.Exec(t, dsn, "REINDEX TABLE event")
+			return pgtest.QueryValue[bool](t, dsn, "SELECT reltuples = 900 FROM pg_class WHERE relname = 'event_pkey'")
+		})
+		require.Zero(t, pgtest.QueryValue[int](t, dsn, countSQL+" WHERE ctid < '(1,0)'"))
+		filedamage.FindHeap(t, cluster, site, "event").ModifyContent(func(content []byte) {
+			copy(filedamage.GetPage(content, 0), strings.Repeat("\xff", 24))
+		})
+		cluster.Run("scrub").RequireExit(t, harness.ExitMismatch)
+		cluster.MustRun("repair")
+		if site == "onprem" {
+			_, err := pgtest.Connect(t, dsn).Exec(t.Context(), countSQL)
+			require.ErrorContains(t, err, "invalid page")
+			cluster.MustRun("repair", "--from", "cloud-c")
+		}
+		require.Equal(t, 900, pgtest.QueryValue[int](t, dsn, countSQL), site)
+		cluster.MustRun("scrub")
+	}
+	cluster.RequireIdenticalCopies()
+}
