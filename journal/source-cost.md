@@ -37,6 +37,7 @@ Seed 100 then needed 78 ms for its 3,000th table. A `WHEN` clause would keep no 
 
 That call was not negligible at saturation: `SourceThroughput` lost 31% and 28% to the fence, against 22% and 18% before, in alternating runs.
 The chosen function therefore has both shortcuts of a primary inside its one expression, and makes the call only for an applier or a slow path.
+One run of it lost 15%, and 29% with decoding. It also keeps one plan for each table, but a larger one; the table above was not repeated for it.
 
 ## Throughput at saturation
 

@@ -34,8 +34,8 @@ var plantedBugs = []plantedBug{
 		checker.PromiseDurability, "the fence makes commits skip the wait for the disk and the standby",
 		harness.SourceEdit{
 			File: "internal/schema/fence/install.sql",
-			Old:  "BEGIN\n    IF accepted_epoch OPERATOR",
-			New:  "BEGIN\n    PERFORM set_config('synchronous_commit', 'off', false);\n    IF accepted_epoch OPERATOR",
+			Old:  "BEGIN\n    RETURN CASE WHEN CASE",
+			New:  "BEGIN\n    PERFORM set_config('synchronous_commit', 'off', false);\n    RETURN CASE WHEN CASE",
 		},
 	},
 	{
