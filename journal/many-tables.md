@@ -72,6 +72,8 @@ is of one replica in three consecutive drains of 200,000 updates.
 The excess is the first use of each table in each of eight sessions. Through `psql`, opening, planning and first executing an update of all 2,000 took
 0.5 to 0.75 s, and a later execution 0.05 to 0.09 s. The sessions pay that in parallel, so the limit for a first drain is about 1.6 times the plain one.
 A quarter of it was compiling the fence's trigger. With the one-call trigger of source-cost.md, three runs on a quiet machine gave 1.70, 1.86 and 1.88.
+The chosen trigger gave **3.0** in its one run, which misses the goal; it plans a larger expression for each table. We kept it because the one-call
+trigger cost the source another 10% of its throughput. A trigger function whose body follows the copy's role might have both gains; it is not built.
 
 With those partitions, `start` takes 35 s and the first match another 40 s. For each table, `reconcile_table` takes 12 ms on the source and 8 ms on a replica,
 its `COPY` 14 ms, and reading its definition for the standby's scrub 6 ms. Of each 3 ms call of `list_table_states`, 1.8 ms were a scan of `pg_type`, which is now an index lookup.
