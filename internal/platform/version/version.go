@@ -8,7 +8,7 @@ import (
 
 const (
 	// Protocol is the version of the messages between nodes. A release that adds an endpoint or a field raises it.
-	Protocol = 2
+	Protocol = 3
 	// MinProtocol is the oldest protocol version with which this release exchanges messages.
 	MinProtocol = 1
 	// Digest is the version of row digests, key hashes and schema digests. Any change of their values raises it. Each
