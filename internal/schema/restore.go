@@ -13,10 +13,11 @@ import (
 	"lagproof.dev/lagproof/internal/platform/rpc"
 	"lagproof.dev/lagproof/internal/schema/control"
 	"lagproof.dev/lagproof/internal/schema/ddl"
+	"lagproof.dev/lagproof/internal/schema/preflight"
 )
 
-// Restore creates the primary's roles and schema, and lagproof's objects, in the node's empty
-// database, in one transaction. The copy is then in control.StateCopying with a closed fence.
+// Restore creates the primary's roles and schema, and lagproof's objects, in one transaction.
+// It refuses a database that is not empty. The copy is then in control.StateCopying with a closed fence.
 // Secondary indexes, unique and exclusion constraints and NOT VALID checks are left for Finish.
 //
 // beforeCommit, which may be nil, runs last in that transaction. Restore returns the text of the
@@ -28,6 +29,10 @@ func Restore(
 		if _, err := control.ReadPosition(ctx, connection); err == nil {
 			return connection.QueryRow(ctx, "SELECT dump_snapshot FROM lagproof.schema_restore").Scan(&snapshot)
 		} else if !errors.Is(err, control.ErrNotInstalled) {
+			return err
+		}
+		// The first test spares the primary a dump at each retry.
+		if err := preflight.RequireEmpty(ctx, connection); err != nil {
 			return err
 		}
 		source, err := callPrimary(ctx, environment, dumpEndpoint, rpc.Empty{})
@@ -49,6 +54,9 @@ func Restore(
 }
 
 func restoreDump(ctx context.Context, environment *host.Environment, transaction pgx.Tx, source dump) error {
+	if err := preflight.RequireEmpty(ctx, transaction); err != nil {
+		return err
+	}
 	state, _ := environment.Topology.Get()
 	if _, err := transaction.Exec(ctx, buildBaseSQL(environment, control.StateCopying, state.Epoch)); err != nil {
 		return fmt.Errorf("create schema lagproof: %w", err)
@@ -119,7 +127,8 @@ DO $block$ BEGIN
     END IF;
 END $block$;
 -- An extension script can have inserted rows, but the rows of a migrated table come from the primary.
-SELECT lagproof.clear_table(table_oid) FROM unnest(ARRAY(SELECT table_oid FROM lagproof.list_table_states())) AS table_oid WHERE pg_relation_size(table_oid) > 0;
+SELECT lagproof.clear_table(table_oid) FROM unnest(ARRAY(SELECT table_oid FROM lagproof.list_table_states())) AS table_oid
+WHERE pg_relation_size(table_oid) > 0 AND table_oid IN (SELECT objid FROM pg_depend WHERE classid = 'pg_class'::regclass AND deptype = 'e');
 SELECT count(lagproof.reconcile_table(table_oid)) FROM unnest(ARRAY(SELECT table_oid FROM lagproof.list_table_states())) AS table_oid;
 SELECT lagproof.defer_objects(includes_non_unique => true);
 SELECT lagproof.reconcile_pins(pins_all => false);`

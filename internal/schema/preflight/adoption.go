@@ -19,12 +19,6 @@ func (f Finding) IsError() bool { return f.Severity == SeverityError }
 // HasError reports whether one of findings prevents the migration.
 func HasError(findings []Finding) bool { return slices.ContainsFunc(findings, Finding.IsError) }
 
-// IsEmpty reports whether the database has none of the application's objects.
-func IsEmpty(ctx context.Context, querier postgres.Querier) (bool, error) {
-	findings, err := queryFindings(ctx, querier, nil, targetSQL)
-	return len(findings) == 0, err
-}
-
 // DescribeOtherCopy returns the finding for an error that is postgres.ErrOtherCopy.
 func DescribeOtherCopy(err error) Finding {
 	return newError(

@@ -67,8 +67,6 @@ var (
 	serverSQL string
 	//go:embed sql/source.sql
 	sourceSQL string
-	//go:embed sql/target.sql
-	targetSQL string
 	//go:embed sql/unreplicated.sql
 	unreplicatedSQL string
 )
@@ -187,7 +185,7 @@ func checkTarget(ctx context.Context, querier postgres.Querier, _ Options, facts
 	if facts.IsInstalled {
 		return nil, nil
 	}
-	return queryFindings(ctx, querier, nil, targetSQL)
+	return findApplicationData(ctx, querier)
 }
 
 func checkSource(ctx context.Context, querier postgres.Querier, options Options, facts Facts) ([]Finding, error) {
