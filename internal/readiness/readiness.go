@@ -26,6 +26,7 @@ const (
 	KindMismatch         Kind = "mismatch"
 	KindSetting          Kind = "setting"
 	KindCollation        Kind = "collation"
+	KindEncoding         Kind = "encoding"
 	KindLargeObject      Kind = "large_object"
 	KindTransactionID    Kind = "xid8"
 	KindXML              Kind = "xml"

@@ -40,6 +40,8 @@ var (
 type Profile struct {
 	Server   Server             `json:"server"`
 	Settings map[string]Setting `json:"settings"`
+	// Encoding is that of the database. It is empty in the profile of a node of protocol 2 or earlier.
+	Encoding string `json:"encoding,omitempty"`
 	// Locale describes the default collation of the database.
 	Locale Locale `json:"locale"`
 	// Providers are keyed by icu, libc and builtin.
@@ -128,6 +130,9 @@ func (r *Reader) ReadProfile(ctx context.Context, needsDigest func(viewName stri
 	}
 	if err := r.querier.QueryRow(ctx, collationsSQL).Scan(&profile.Locale, &profile.Providers); err != nil {
 		return Profile{}, fmt.Errorf("read the collations: %w", err)
+	}
+	if err := r.querier.QueryRow(ctx, "SELECT getdatabaseencoding()").Scan(&profile.Encoding); err != nil {
+		return Profile{}, fmt.Errorf("read the encoding: %w", err)
 	}
 	if profile.TransactionIDColumns, err = r.listColumns(ctx, transactionIDTypes, transactionIDFunctions); err != nil {
 		return Profile{}, fmt.Errorf("list the columns that store transaction IDs: %w", err)

@@ -12,8 +12,8 @@ func Compare(source, target Facts) []Finding {
 	if target.IsInstalled || source.MajorVersion == 0 || target.MajorVersion == 0 {
 		return nil
 	}
-	return slices.Concat(compareServers(source, target), compareFeatures(source, target),
-		compareVersions(source, target), compareRoles(source, target))
+	return slices.Concat(compareServers(source, target), compareHashPartitions(source, target),
+		compareFeatures(source, target), compareVersions(source, target), compareRoles(source, target))
 }
 
 func compareServers(source, target Facts) []Finding {

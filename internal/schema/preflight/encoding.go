@@ -9,32 +9,37 @@ import (
 	"time"
 
 	"github.com/jackc/pgerrcode"
+	"github.com/jackc/pgx/v5"
 
+	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/pg/catalog"
 	"lagproof.dev/lagproof/internal/pg/postgres"
 )
 
-// encodingScanTimeout bounds the search of all tables for bytes that have no Unicode character.
+// encodingScanTimeout bounds the search of all tables for characters that UTF-8 cannot carry.
 const encodingScanTimeout = 30 * time.Second
 
 // losslessEncodingPattern matches the server encodings whose every value lagproof's sessions can read.
 var losslessEncodingPattern = regexp.MustCompile(`^(UTF8|SQL_ASCII|LATIN[^3]0?|ISO_8859_5|KOI8.|WIN866|WIN1256)$`)
 
 // encodingScanBlock takes a table name. It raises an error whose detail is the ctid of the first row that cannot be
-// converted.
+// converted to UTF-8, or has other bytes after the conversion back.
 const encodingScanBlock = `
 DECLARE
     row_id tid;
     row_text text;
 BEGIN
     FOR row_id, row_text IN SELECT scanned.ctid, ROW(scanned.*)::text FROM ONLY %s AS scanned LOOP
-        CONTINUE WHEN convert_to(row_text, 'UTF8') IS NULL;
+        IF convert_from(convert_to(row_text, 'UTF8'), 'UTF8') <> row_text COLLATE "C" THEN
+            RAISE untranslatable_character;
+        END IF;
     END LOOP;
 EXCEPTION WHEN untranslatable_character THEN
     RAISE untranslatable_character USING DETAIL = row_id;
 END`
 
-// checkEncoding names the tables with a value that the server cannot send as UTF-8. querier must be in a transaction.
+// checkEncoding names the tables with a value that does not survive the conversion to UTF-8. querier must be in a
+// transaction.
 func checkEncoding(ctx context.Context, querier postgres.Querier, options Options, facts Facts) ([]Finding, error) {
 	if losslessEncodingPattern.MatchString(facts.Encoding) {
 		return nil, nil
@@ -60,7 +65,8 @@ func checkEncoding(ctx context.Context, querier postgres.Querier, options Option
 		"Make sure that the application's client_encoding is UTF8, so that the server refuses such bytes.")}
 	for _, table := range slices.Sorted(maps.Keys(result.rowIDs)) {
 		findings = append(findings, newFinding(table,
-			fmt.Sprintf("has a byte without a Unicode character, first in the row with ctid %s", result.rowIDs[table]),
+			fmt.Sprintf("has a character of %s without a Unicode code point of its own, first in the row with ctid %s",
+				facts.Encoding, result.rowIDs[table]),
 			fmt.Sprintf(
 				"Correct the values in a session with client_encoding %s, "+
 					"or list the table in schema.exclude before start.",
@@ -71,7 +77,42 @@ func checkEncoding(ctx context.Context, querier postgres.Querier, options Option
 		findings = append(findings, newWarning(skipped[0].Name.String(),
 			fmt.Sprintf("and %d larger tables were not searched for such bytes within %s",
 				len(skipped)-1, encodingScanTimeout),
-			"Run pg_dump --data-only --encoding=UTF8 to search them."))
+			"Search each for rows in which convert_from(convert_to(t::text, 'UTF8'), 'UTF8') fails or differs from t::text."))
 	}
 	return findings, nil
+}
+
+// textHashPartitionsSQL lists the partitions whose rows are assigned by a hash of text, which covers its encoded bytes.
+const textHashPartitionsSQL = `
+	SELECT DISTINCT nspname, relname
+	FROM pg_partitioned_table, unnest(partclass, partcollation) AS key (class_oid, collation_oid), pg_opclass,
+		pg_partition_tree(partrelid) AS tree JOIN pg_class ON pg_class.oid = tree.relid
+		JOIN pg_namespace ON pg_namespace.oid = relnamespace
+	WHERE partstrat = 'h' AND pg_opclass.oid = class_oid AND relkind = 'r' AND relpersistence = 'p'
+		AND (collation_oid <> 0 OR opcintype = ANY ('{jsonb,record}'::regtype[]))
+	ORDER BY 1, 2`
+
+func listTextHashPartitions(
+	ctx context.Context, querier postgres.Querier, exclusions []string,
+) (names []string, err error) {
+	rows, _ := querier.Query(ctx, textHashPartitionsSQL)
+	var name change.TableName
+	_, err = pgx.ForEachRow(rows, []any{&name.Schema, &name.Table}, func() error {
+		if !catalog.IsExcluded(exclusions, name) {
+			names = append(names, name.String())
+		}
+		return nil
+	})
+	return names, err
+}
+
+// compareHashPartitions refuses a conversion that would assign rows to other partitions. SQL_ASCII is not converted.
+func compareHashPartitions(source, target Facts) []Finding {
+	if len(source.TextHashPartitions) == 0 || source.Encoding == target.Encoding || source.Encoding == "SQL_ASCII" {
+		return nil
+	}
+	return []Finding{newError(source.TextHashPartitions[0],
+		fmt.Sprintf("is a hash partition on text, whose hash differs between the source's encoding %s and %s here, "+
+			"so its rows would belong to another partition", source.Encoding, target.Encoding),
+		fmt.Sprintf("Create the database with ENCODING '%s' TEMPLATE template0.", source.Encoding))}
 }

@@ -50,6 +50,8 @@ type Facts struct {
 	AvailableExtensions []string          `json:"available_extensions"`
 	UsedCollations      []string          `json:"used_collations"`
 	AvailableCollations []string          `json:"available_collations"`
+	// TextHashPartitions are the partitions by a hash of text. They are listed on the primary only.
+	TextHashPartitions []string `json:"text_hash_partitions,omitempty"`
 	// Libraries is the result of catalog.LibrariesSQL.
 	Libraries []string `json:"libraries,omitempty"`
 
@@ -105,9 +107,13 @@ func loadFacts(ctx context.Context, querier postgres.Querier, options Options) (
 	if err := querier.QueryRow(ctx, "SELECT ARRAY("+catalog.LibrariesSQL+")").Scan(&facts.Libraries); err != nil {
 		return facts, err
 	}
-	if facts.Features, err = loadFeatures(ctx, querier, options, facts); err == nil && options.IsPrimary {
-		facts.Volume, err = measureVolume(ctx, querier, options.Schema.Exclude)
+	if facts.Features, err = loadFeatures(ctx, querier, options, facts); err != nil || !options.IsPrimary {
+		return facts, err
 	}
+	if facts.TextHashPartitions, err = listTextHashPartitions(ctx, querier, options.Schema.Exclude); err != nil {
+		return facts, err
+	}
+	facts.Volume, err = measureVolume(ctx, querier, options.Schema.Exclude)
 	return facts, err
 }
 
