@@ -118,8 +118,17 @@ func (p *tablePlan) findDependentKeys() disjointSets {
 	return sets
 }
 
+// canClearMovedRow reports whether clearing a key can delete a row that has yet to move, because its key is equal and
+// has another text.
+func (p *tablePlan) canClearMovedRow() bool {
+	return p.mode != insertStrict && p.movers != nil && !p.target.HasCanonicalKey
+}
+
 // findOrderedKeys returns which net changes are written in log order, or nil if none is.
 func (p *tablePlan) findOrderedKeys(conflicts *valueConflicts) (isOrdered []bool) {
+	if p.canClearMovedRow() {
+		return slices.Repeat([]bool{true}, len(p.netChanges))
+	}
 	var sets disjointSets
 	for index := range p.netChanges {
 		if !p.netChanges[index].isPartial || !p.hasConflict(index, conflicts) {
@@ -162,7 +171,9 @@ func (p *tablePlan) groupOrderedWrites(writes []*netChange) (groups []writeGroup
 	writtenKeys := map[string]bool{}
 	for _, write := range writes {
 		shape := write.formatShape()
-		if groups == nil || shape != lastShape || writtenKeys[write.key] || writtenKeys[write.sourceKey] {
+		mayRepeatKey := writtenKeys[write.key] || writtenKeys[write.sourceKey] ||
+			write.sourceKey != "" && p.canClearMovedRow()
+		if groups == nil || shape != lastShape || mayRepeatKey {
 			groups, lastShape = append(groups, writeGroup{}), shape
 			clear(writtenKeys)
 		}

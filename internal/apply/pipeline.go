@@ -275,6 +275,9 @@ func (p *Pipeline) convertChange(xid uint32, source *change.Change, destination 
 			return err
 		}
 	}
+	if mapping.keyError != nil && source.Operation != change.OperationInsert {
+		return mapping.keyError
+	}
 	p.converter.convertChange(xid, mapping, source, destination)
 	return nil
 }

@@ -219,7 +219,7 @@ func TestUpdatesStoreExactValuesInBinaryAndTextForm(t *testing.T) {
 		INSERT INTO typed (id) SELECT generate_series(0, 99)`)
 	relation := &change.Relation{Name: change.TableName{Schema: "public", Table: "typed"}}
 	for _, name := range []string{"id", "small", "medium", "token", "day", "local", "instant"} {
-		relation.Columns = append(relation.Columns, change.Column{Name: name})
+		relation.Columns = append(relation.Columns, change.Column{Name: name, IsKey: name == "id"})
 	}
 	conn, err := apply.Connect(t.Context(), target.options.Database, "test")
 	require.NoError(t, err)

@@ -50,6 +50,22 @@ func (t *table) hasKey() bool {
 	return len(t.keyColumns) > 0
 }
 
+// checkLoggedKey returns an error unless the log has the previous values of every column by which t finds a row.
+func (t *table) checkLoggedKey(relation *change.Relation) error {
+	var loggedKey []string
+	for _, column := range relation.Columns {
+		if column.IsKey {
+			loggedKey = append(loggedKey, column.Name)
+		}
+	}
+	isMissing := func(name string) bool { return !slices.Contains(loggedKey, name) }
+	if relation.HasFullIdentity || t.hasKey() && !slices.ContainsFunc(t.KeyColumns, isMissing) {
+		return nil
+	}
+	return fmt.Errorf("table %s has the key %q in the log and the key %q on this copy; "+
+		"give it the primary's key and REPLICA IDENTITY", relation.Name, loggedKey, t.KeyColumns)
+}
+
 // rowChange is an insert, update or delete in the terms of a target table. A table without a key
 // has no updates, and its whole row serves as the key.
 type rowChange struct {
@@ -83,6 +99,8 @@ type columnMapping struct {
 	table         *table
 	streamIndexes []int
 	isSameLayout  bool
+	// keyError is set if the updates and deletes of the relation cannot identify a row of table.
+	keyError error
 }
 
 // maxColumnMappings bounds a cache whose keys are pointers that the log reader keeps replacing.
@@ -96,7 +114,7 @@ func (c *converter) getMapping(relation *change.Relation, target *table) (*colum
 	if target == nil {
 		return nil, fmt.Errorf("table %s is in the log but does not exist on this copy", relation.Name)
 	}
-	mapping := &columnMapping{table: target}
+	mapping := &columnMapping{table: target, keyError: target.checkLoggedKey(relation)}
 	for _, column := range target.columns {
 		index := slices.IndexFunc(relation.Columns, func(candidate change.Column) bool {
 			return candidate.Name == column.Name

@@ -64,23 +64,19 @@ func TestTableAlteredInTheMiddleOfARound(t *testing.T) {
 func TestCopyThatLostARowToAUniqueConflictNeedsAResync(t *testing.T) {
 	t.Parallel()
 	cluster := newTestCluster(t, 1, `
-		CREATE TABLE a_blocking (id int PRIMARY KEY CHECK (pg_advisory_xact_lock_shared(1) IS NOT NULL));
-		INSERT INTO a_blocking VALUES (1);
 		CREATE TABLE badge (id int PRIMARY KEY, serial_number text NOT NULL UNIQUE);
 		ALTER TABLE badge REPLICA IDENTITY USING INDEX badge_serial_number_key;
 		INSERT INTO badge VALUES (1, 'a'), (2, 'b')`)
 	target := cluster.targets[0]
 	cluster.Config.Copy.Workers, cluster.Config.Copy.RoundDuration = 1, time.Hour
 	cluster.Config.Apply.BatchSize, cluster.Config.Apply.Connections = 1, 1
-	lockHolder := pgtest.Connect(t, target.DSN())
-	_, err := lockHolder.Exec(t.Context(), "SELECT pg_advisory_lock(1)")
-	require.NoError(t, err)
+	waitUntilBlocked, release := cluster.createBlockingTable("a_blocking", 1)
 	cluster.startMigration()
-	waitUntilTrue(t, target.DSN(), "SELECT EXISTS (SELECT FROM pg_locks WHERE locktype = 'advisory' AND NOT granted)")
+	waitUntilBlocked()
 	for _, clause := range []string{"id = 5 WHERE id = 1", "id = 6 WHERE id = 5", "id = 5 WHERE id = 2"} {
 		pgtest.Exec(t, cluster.source.DSN(), "UPDATE badge SET "+clause)
 	}
-	require.NoError(t, lockHolder.Close(t.Context()))
+	release()
 
 	status := target.waitForStatus(t, func(status replica.Status) bool { return status.State != control.StateCopying })
 	require.Equal(t, control.StateResyncRequired, status.State)

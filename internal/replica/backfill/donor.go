@@ -29,11 +29,13 @@ const samplePageCount = 64
 
 const markerTimeout = time.Minute
 
-// versionsQuery returns the sourceTable.Version of each named table. Enum labels and the attributes of
-// composite types count for every table, because they determine the text form of stored values.
+// versionsQuery returns the sourceTable.Version of each named table. lagproof.last_alteration changes with any DDL on the
+// table, also with statements that undo each other, so no such statement is replayed on rows that are newer than it.
+// Enum labels and the attributes of composite types count for every table, because they determine the text form of
+// stored values.
 const versionsQuery = `
 	SELECT encode(sha256(convert_to((
-		oid, relfilenode,
+		oid, relfilenode, (SELECT transaction_id FROM lagproof.last_alteration WHERE table_oid = pg_class.oid),
 		ARRAY(SELECT (attnum, attname, atttypid, attcollation) FROM pg_attribute WHERE attrelid = pg_class.oid AND attnum > 0 ORDER BY attnum),
 		(SELECT sum(hashtextextended((oid, enumlabel)::text, 0)) FROM pg_enum),
 		(SELECT sum(hashtextextended((attrelid, attnum, atttypid)::text, 0))

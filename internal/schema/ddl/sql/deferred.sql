@@ -175,13 +175,10 @@ BEGIN
     END IF;
 END $function$;
 
--- Creates the deferred objects that a captured statement may use, or whose recorded text it may
--- invalidate. An object that the incomplete data violates stays deferred, with those that need it.
+-- Creates the deferred objects that a captured statement may use, or whose recorded text it may invalidate.
 CREATE OR REPLACE FUNCTION lagproof.create_affected_objects(command_tag text, captured_statement text)
 RETURNS void LANGUAGE plpgsql AS $function$
 DECLARE
-    statement_ids bigint[];
-    statement_id bigint;
     affects_any_table boolean := command_tag ~ '^(ALTER|DROP) ' AND command_tag !~ ' (TABLE|INDEX|VIEW|SEQUENCE|TRIGGER|POLICY)$'
         AND captured_statement ~* '\m(RENAME|CASCADE|SCHEMA|OWNED)\M';
 BEGIN
@@ -190,13 +187,24 @@ BEGIN
         OR captured_statement !~* '\m(RENAME|DROP|TYPE|SCHEMA|PARTITION|INHERITS?|LIKE|REFERENCES|INDEX|CONSTRAINT|UNIQUE|EXCLUDE|CHECK|CLUSTER)\M' THEN
         RETURN;
     END IF;
+    PERFORM lagproof.create_deferred_objects(ARRAY(
+        SELECT root_oid FROM lagproof.deferred_statement
+        WHERE affects_any_table OR lagproof.mentions_name(captured_statement, object_name)
+        UNION
+        SELECT oid FROM pg_class WHERE relkind IN ('r', 'p') AND lagproof.mentions_name(captured_statement, relname)));
+END $function$;
+
+-- Creates the deferred objects of the tables, and of those that a deferred foreign key connects to them. An object that the
+-- incomplete data violates stays deferred, with those that need it.
+CREATE OR REPLACE FUNCTION lagproof.create_deferred_objects(table_oids oid[])
+RETURNS void LANGUAGE plpgsql AS $function$
+DECLARE
+    statement_ids bigint[];
+    statement_id bigint;
+BEGIN
     statement_ids := ARRAY(
         WITH RECURSIVE affected (table_oid) AS (
-            SELECT root_oid FROM lagproof.deferred_statement
-            WHERE affects_any_table OR lagproof.mentions_name(captured_statement, object_name)
-            UNION
-            SELECT coalesce(pg_partition_root(oid), oid)::oid FROM pg_class
-            WHERE relkind IN ('r', 'p') AND lagproof.mentions_name(captured_statement, relname)
+            SELECT coalesce(pg_partition_root(table_oid), table_oid)::oid FROM unnest(table_oids) AS table_oid
             UNION
             SELECT unnest(ARRAY[root_oid, referenced_root_oid]) FROM affected, lagproof.deferred_statement
             WHERE referenced_root_oid <> 0 AND table_oid IN (root_oid, referenced_root_oid))

@@ -10,6 +10,11 @@ BEGIN
     WHERE table_oid = relation_oid AND installed_identity <> (SELECT relreplident FROM pg_class WHERE oid = relation_oid);
 
     SELECT * INTO state FROM lagproof.list_table_states() WHERE table_oid = relation_oid;
+    -- A copy that is being loaded must choose among the same indexes as the primary.
+    IF state.required_identity_clause <> 'DEFAULT' AND EXISTS (SELECT FROM lagproof.deferred_statement) THEN
+        PERFORM lagproof.create_deferred_objects(ARRAY[relation_oid]);
+        SELECT * INTO state FROM lagproof.list_table_states() WHERE table_oid = relation_oid;
+    END IF;
     IF state.has_usable_primary_key AND state.identity_clause <> 'DEFAULT'
         AND EXISTS (SELECT FROM lagproof.replica_identity WHERE table_oid = relation_oid) THEN
         state.required_identity_clause := 'DEFAULT';

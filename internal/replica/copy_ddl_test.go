@@ -1,0 +1,76 @@
+package replica_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"lagproof.dev/lagproof/internal/dev/pgtest"
+	"lagproof.dev/lagproof/internal/schema/control"
+)
+
+// createBlockingTable creates a table on the source whose load waits on the first target until release is called.
+func (c *testCluster) createBlockingTable(name string, lockID int) (waitUntilBlocked, release func()) {
+	t, targetDSN := c.t.(*testing.T), c.targets[0].DSN()
+	lockHolder := pgtest.Connect(t, targetDSN)
+	_, err := lockHolder.Exec(t.Context(), "SELECT pg_advisory_lock($1)", lockID)
+	require.NoError(t, err)
+	pgtest.Exec(t, c.source.DSN(), fmt.Sprintf(`
+		CREATE TABLE %s (id int PRIMARY KEY CHECK (pg_advisory_xact_lock_shared(%d) IS NOT NULL));
+		INSERT INTO %[1]s VALUES (1)`, name, lockID))
+	return func() {
+		waitUntilTrue(t, targetDSN, fmt.Sprintf(
+			"SELECT EXISTS (SELECT FROM pg_locks WHERE locktype = 'advisory' AND objid = %d AND NOT granted)", lockID))
+	}, func() { require.NoError(t, lockHolder.Close(t.Context())) }
+}
+
+func TestDDLBetweenTheBarrierAndTheReadOfATable(t *testing.T) {
+	t.Parallel()
+	const keylessSQL = "CREATE TABLE tariff (id int NOT NULL, price numeric(6, 1)); INSERT INTO tariff VALUES (1, 1), (2, 2);"
+	const keyedSQL = keylessSQL + "ALTER TABLE tariff ADD PRIMARY KEY (id);"
+	for name, testCase := range map[string]struct {
+		schemaSQL  string
+		statements []string
+	}{
+		"rebuilt key": {keyedSQL, []string{
+			"ALTER TABLE tariff DROP CONSTRAINT tariff_pkey", "INSERT INTO tariff VALUES (3, 3)",
+			"ALTER TABLE tariff ADD PRIMARY KEY (id)",
+		}},
+		"temporary key": {keylessSQL, []string{
+			"ALTER TABLE tariff ADD PRIMARY KEY (id)", "ALTER TABLE tariff DROP CONSTRAINT tariff_pkey",
+			"INSERT INTO tariff VALUES (2, 2)",
+		}},
+		"widened column": {keylessSQL, []string{
+			"ALTER TABLE tariff ALTER price TYPE numeric", "INSERT INTO tariff VALUES (3, 3.14159)",
+		}},
+		"identity from a deferred index": {keylessSQL, []string{
+			"CREATE UNIQUE INDEX tariff_id ON tariff (id)", "ALTER TABLE tariff REPLICA IDENTITY DEFAULT",
+		}},
+		"dropped identity index": {
+			keylessSQL + "CREATE UNIQUE INDEX first_key ON tariff (id); CREATE UNIQUE INDEX second_key ON tariff (id)",
+			[]string{"DROP INDEX first_key"},
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := newTestCluster(t, 1, testCase.schemaSQL)
+			cluster.Config.Copy.Workers, cluster.Config.Copy.RoundDuration = 1, time.Hour
+			waitForFirstRound, releaseFirstRound := cluster.createBlockingTable("a_blocking", 1)
+			cluster.startMigration()
+			waitForFirstRound()
+			for _, statement := range testCase.statements {
+				pgtest.Exec(t, cluster.source.DSN(), statement)
+			}
+			waitForSecondRound, releaseSecondRound := cluster.createBlockingTable("z_blocking", 2)
+			releaseFirstRound()
+			waitForSecondRound()
+			pgtest.Exec(t, cluster.source.DSN(), "UPDATE tariff SET price = 7 WHERE id = 1")
+			releaseSecondRound()
+			cluster.targets[0].waitForState(t, control.StateStreaming)
+			pgtest.Exec(t, cluster.source.DSN(), "DELETE FROM tariff WHERE id = 2")
+			cluster.requireExactReplication()
+		})
+	}
+}
