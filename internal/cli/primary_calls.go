@@ -45,7 +45,7 @@ func callPrimaries[Request, Response any](
 	request Request,
 ) ([]rpc.Result[Response], error) {
 	state, _ := session.findState(ctx)
-	if err := checkRunning(state); err != nil {
+	if err := errors.Join(checkRunning(state), session.checkConfiguration(state)); err != nil {
 		return nil, err
 	}
 	results := make([]rpc.Result[Response], len(shards))

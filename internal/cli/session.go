@@ -98,7 +98,15 @@ func (s *session) readState(ctx context.Context) (topology.State, error) {
 			)
 		}
 	}
-	return state, nil
+	return state, s.checkConfiguration(state)
+}
+
+// checkConfiguration refuses a command whose configuration lacks a shard of the migration.
+func (s *session) checkConfiguration(state topology.State) error {
+	if err := state.CheckConfiguration(s.config); err != nil {
+		return exitErrorf(exitRefused, "%v", err)
+	}
+	return nil
 }
 
 // findState is readState for a command that can work without a quorum. It returns the zero State if it has none.

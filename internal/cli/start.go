@@ -12,6 +12,7 @@ import (
 
 	"lagproof.dev/lagproof/internal/config"
 	"lagproof.dev/lagproof/internal/coordinator/audit"
+	"lagproof.dev/lagproof/internal/observe/status"
 	"lagproof.dev/lagproof/internal/platform/rpc"
 	"lagproof.dev/lagproof/internal/schema"
 	"lagproof.dev/lagproof/internal/topology"
@@ -53,6 +54,7 @@ func startMigration(command *cobra.Command, session *session) (topology.State, e
 			return checkRunning(*state)
 		}
 		state.Phase, state.RunID = topology.PhaseRunning, cmp.Or(state.RunID, rand.Text())
+		state.Shards = status.NewMembership(session.config).Shards
 		return nil
 	}
 	if err := beginRunning(&state); err != nil {

@@ -127,7 +127,7 @@ func TestPeerPortRequiresClientCertificate(t *testing.T) {
 	revokedTLS := identity.NewClientTLS()
 	require.NoError(t, os.Remove(identity.CertificateFile))
 	require.NoError(t, pki.Generate(cluster.configuration.SecretsDirectory, cluster.configuration.Nodes))
-	require.ErrorContains(t, getMembers(revokedTLS), "403")
+	require.ErrorContains(t, getMembers(revokedTLS), "401")
 }
 
 func TestMembersStopDialingARevokedPeerAndKeepTheQuorum(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"strings"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -20,6 +21,8 @@ const (
 	// revisionKey holds State.Revision with a fixed width, so that etcd's byte comparison orders it.
 	revisionKey  = "revision"
 	recordPrefix = "records/"
+	// checksumPrefix precedes the key of a record, whose checksum it holds. Records of earlier releases have none.
+	checksumPrefix = "checksums/"
 	// tokenCount is how many of the latest swaps are recognized when their request is repeated.
 	tokenCount = 1024
 )
@@ -30,6 +33,17 @@ var errNoState = errors.New("etcd holds no topology yet")
 type storedState struct {
 	FormatVersion int            `json:"format_version"`
 	State         topology.State `json:"state"`
+	// Checksum covers the other fields as they are encoded, because etcd's database has no checksums.
+	// Earlier releases store none.
+	Checksum string `json:"checksum,omitempty"`
+}
+
+func computeStateChecksum(formatVersion int, encodedState []byte) string {
+	return computeChecksum(fmt.Appendf(nil, "%d %s", formatVersion, encodedState))
+}
+
+func computeChecksum(value []byte) string {
+	return fmt.Sprintf("%08x", crc32.ChecksumIEEE(value))
 }
 
 // keyspace maps the store's operations to etcd transactions. Each is linearizable and idempotent.
@@ -72,17 +86,26 @@ func (k keyspace) swapState(ctx context.Context, request swapRequest) (swapRespo
 // knows was once committed, so this initializes a new cluster and repairs one that lost its disks.
 func (k keyspace) advanceState(ctx context.Context, state topology.State) error {
 	state.Revision = max(state.Revision, 1)
-	if current, err := k.readState(ctx); !state.Supersedes(current) || (err != nil && !errors.Is(err, errNoState)) {
-		return err
+	for {
+		current, err := k.readState(ctx)
+		isUnchanged := clientv3.Compare(clientv3.Value(revisionKey), "=", formatRevision(current.Revision))
+		if errors.Is(err, errNoState) {
+			isUnchanged = clientv3.Compare(clientv3.CreateRevision(stateKey), "=", 0)
+		} else if err != nil || !state.Supersedes(current) {
+			return err
+		}
+		// A later epoch can have a lower revision, if an old disk has accepted updates.
+		next := state
+		next.Revision = max(state.Revision, current.Revision+1)
+		writes, err := buildStateWrites(next)
+		if err != nil {
+			return err
+		}
+		response, err := k.client.Txn(ctx).If(isUnchanged).Then(writes...).Commit()
+		if err != nil || response.Succeeded {
+			return err
+		}
 	}
-	writes, err := buildStateWrites(state)
-	if err != nil {
-		return err
-	}
-	// The comparison is also false if the key is missing.
-	_, err = k.client.Txn(ctx).If(clientv3.Compare(clientv3.Value(revisionKey),
-		">", formatRevision(state.Revision-1))).Else(writes...).Commit()
-	return err
 }
 
 // watchState passes the current state and each later one to publish until ctx ends.
@@ -112,7 +135,8 @@ func (k keyspace) createRecord(ctx context.Context, record topology.Record) (isS
 	key := recordPrefix + record.Key
 	response, err := k.client.Txn(ctx).
 		If(clientv3.Compare(clientv3.CreateRevision(key), "=", 0)).
-		Then(clientv3.OpPut(key, string(record.Value))).
+		Then(clientv3.OpPut(key, string(record.Value)),
+			clientv3.OpPut(checksumPrefix+key, computeChecksum(record.Value))).
 		Else(clientv3.OpGet(key)).
 		Commit()
 	if err != nil {
@@ -139,7 +163,14 @@ func (k keyspace) listRecords(ctx context.Context, request listRequest) ([]topol
 }
 
 func buildStateWrites(state topology.State) ([]clientv3.Op, error) {
-	value, err := json.Marshal(storedState{FormatVersion: topology.FormatVersion, State: state})
+	encodedState, err := json.Marshal(state)
+	if err != nil {
+		return nil, err
+	}
+	value, err := json.Marshal(storedState{
+		FormatVersion: topology.FormatVersion, State: state,
+		Checksum: computeStateChecksum(topology.FormatVersion, encodedState),
+	})
 	return []clientv3.Op{
 		clientv3.OpPut(stateKey, string(value)), clientv3.OpPut(revisionKey, formatRevision(state.Revision)),
 	}, err
@@ -150,8 +181,14 @@ func decodeState(entries []*mvccpb.KeyValue) (topology.State, error) {
 		return topology.State{}, errNoState
 	}
 	var stored storedState
-	if err := json.Unmarshal(entries[0].Value, &stored); err != nil {
+	var encoded struct {
+		State json.RawMessage `json:"state"`
+	}
+	if err := errors.Join(json.Unmarshal(entries[0].Value, &stored), json.Unmarshal(entries[0].Value, &encoded)); err != nil {
 		return topology.State{}, fmt.Errorf("decode the stored topology: %w", err)
+	}
+	if stored.Checksum != "" && stored.Checksum != computeStateChecksum(stored.FormatVersion, encoded.State) {
+		return topology.State{}, errors.New("the stored topology fails its checksum")
 	}
 	if stored.FormatVersion != topology.FormatVersion {
 		return topology.State{}, version.NewFormatError("the stored topology", stored.FormatVersion,

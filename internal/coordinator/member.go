@@ -21,7 +21,7 @@ const (
 	// peerStatusTimeout bounds the wait for the status of an unreachable peer.
 	peerStatusTimeout = 2 * time.Second
 	// catchUpTimeout is how long a member that starts without a running quorum waits for a silent node.
-	// The only member waits longer, because nothing else protects it against an old disk.
+	// The only member waits longer, because no other member has its log.
 	catchUpTimeout, onlyMemberCatchUpTimeout = 2 * requestTimeout, 30 * time.Second
 	// joinTimeout is how long a member without data may run without a quorum.
 	joinTimeout = 10 * time.Second
@@ -207,8 +207,9 @@ func (m *Member) waitUntilRestartIsDue(ctx context.Context, running *instance) e
 		case <-ctx.Done():
 			return nil
 		case <-running.server.StopNotify():
-			m.environment.Logger.Info("this node was removed from the etcd membership")
-			return m.discardData()
+			// One peer's answer stops etcd, so startWhenSafe discards the data only once a quorum confirms the removal.
+			m.environment.Logger.Info("etcd stopped; asking the other members whether this node is still one of them")
+			return nil
 		case <-time.After(time.Second):
 		}
 		if running.isPeerListOutdated(m.environment) {

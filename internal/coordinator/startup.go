@@ -117,6 +117,9 @@ func (m *Member) startWhenSafe(ctx context.Context) (*instance, error) {
 				return nil, m.discardData()
 			}
 		}
+		if err == nil && reliesOnOneDisk(mode, summary, known) {
+			err = m.checkCopiesAnswer(ctx)
+		}
 		if err == nil && (mode == startAsLearner || mode == startNewCluster) {
 			err = m.discardData()
 		}

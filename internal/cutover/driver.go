@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 	"sync"
 
@@ -48,6 +50,9 @@ func (d *Driver) runAttempt(ctx context.Context, request attemptRequest) (Outcom
 	d.runningCount.Update(func(count *int) { *count++ })
 	defer d.runningCount.Update(func(count *int) { *count-- })
 	state, err := d.environment.Topology.Update(ctx, func(state *topology.State) error {
+		if err := d.checkShards(*state, request); err != nil {
+			return fmt.Errorf("restart node %s: %w", d.environment.Node.Name, err)
+		}
 		state.Promotion = request.Promotion
 		return state.BeginCutover(request.Cutover)
 	})
@@ -55,6 +60,19 @@ func (d *Driver) runAttempt(ctx context.Context, request attemptRequest) (Outcom
 		return Outcome{}, rpc.Errorf(rpc.CodeRefused, "begin the attempt: %v", err)
 	}
 	return newExecutor(d.environment, d.assess, state, request).run(ctx)
+}
+
+// checkShards requires that the driver's configuration has the shards of the migration, and those of a promotion's plan.
+func (d *Driver) checkShards(state topology.State, request attemptRequest) error {
+	if plan := request.Promotion; plan != nil {
+		for _, shard := range d.environment.Config.Shards {
+			if _, isPlanned := plan.Shards[shard.Name]; !isPlanned {
+				return fmt.Errorf("its configuration has shard %s, which the command's lacks", shard.Name)
+			}
+		}
+		state.Shards = slices.AppendSeq(slices.Clone(state.Shards), maps.Keys(plan.Shards))
+	}
+	return state.CheckConfiguration(d.environment.Config)
 }
 
 // superviseAttempt waits for an attempt and aborts it if its driver becomes idle or unreachable

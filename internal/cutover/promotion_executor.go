@@ -1,6 +1,7 @@
 package cutover
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -78,11 +79,14 @@ func (e *executor) proveSurvivors(ctx context.Context, shard *shardProgress) err
 	sealContext, cancel := context.WithTimeout(ctx, prepareTimeout)
 	defer cancel()
 	shard.promoted = compareSurvivors(hasher.SealEndpoint.CallAll(sealContext, client, agents, plan.FinalPosition))
-	if len(shard.promoted.ConfirmingSites) == 0 && len(shard.promoted.Unconfirmed) > 0 &&
-		!e.request.Promotion.AllowsUnverified && ctx.Err() == nil {
+	for _, site := range plan.ResyncSites {
+		shard.promoted.Unconfirmed = append(shard.promoted.Unconfirmed, site+" cannot reach that position")
+	}
+	if len(shard.promoted.ConfirmingSites) == 0 && !e.request.Promotion.AllowsUnverified && ctx.Err() == nil {
+		reasons := cmp.Or(strings.Join(shard.promoted.Unconfirmed, "; "), "no other site survives")
 		return finalError{fmt.Errorf("no survivor confirms shard %s of site %s at position %d (%s); "+
 			"promote another site, or pass --allow-unverified",
-			shard.target.Shard, shard.target.Site, plan.FinalPosition, strings.Join(shard.promoted.Unconfirmed, "; "))}
+			shard.target.Shard, shard.target.Site, plan.FinalPosition, reasons)}
 	}
 	return ctx.Err()
 }

@@ -128,6 +128,9 @@ func (o *Operator) changeSites(
 		if state.IsPreparing(state.Cutover.Attempt) {
 			return rpc.Errorf(rpc.CodeRefused, "%v", state.CheckChangeAllowed())
 		}
+		if err := state.CheckConfiguration(o.Config); err != nil {
+			return rpc.Errorf(rpc.CodeRefused, "%v", err)
+		}
 		return modify(state)
 	}
 	state, err := o.Topology.Read(ctx)

@@ -138,7 +138,7 @@ func (s *serviceSet) getReport(_ context.Context, request status.Request) (repor
 	if state, _ := s.environment.Topology.Get(); state.Revision > request.Revision {
 		report.State = &state
 	}
-	report.Versions = status.GetOwnVersions()
+	report.Versions, report.Membership = status.GetOwnVersions(), status.NewMembership(s.environment.Config)
 	for _, fillReport := range s.reporters {
 		fillReport(&report)
 	}

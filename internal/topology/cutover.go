@@ -9,8 +9,8 @@ import (
 	"lagproof.dev/lagproof/internal/change"
 )
 
-// maxEpochStartCount bounds State.EpochStarts. A commit needs every copy at the final position, so
-// no copy is more than one epoch behind.
+// maxEpochStartCount bounds the cutovers in State.EpochStarts. A commit needs every copy at the final position, so
+// no copy is more than one epoch behind. Promotions all stay, because a lost site can return at any time.
 const maxEpochStartCount = 8
 
 // CutoverPhase is the stage of one cutover attempt.
@@ -112,6 +112,11 @@ func (s *State) CommitCutover(attempt uint64, finalPositions map[string]change.P
 	if !s.IsPreparing(attempt) {
 		return ErrAlreadyDecided
 	}
+	for _, shard := range s.Shards {
+		if _, isClosed := finalPositions[shard]; !isClosed {
+			return fmt.Errorf("cutover attempt %d has no final position of shard %s", attempt, shard)
+		}
+	}
 	s.Cutover.Phase, s.PrimarySite = CutoverCommitted, s.Cutover.TargetSite
 	s.Epoch++
 	start := EpochStart{
@@ -123,7 +128,9 @@ func (s *State) CommitCutover(attempt uint64, finalPositions map[string]change.P
 		s.RemoveSite(start.PreviousSite)
 		s.LostSites = append(s.LostSites, start.PreviousSite)
 	}
-	s.EpochStarts = append(s.EpochStarts[max(0, len(s.EpochStarts)+1-maxEpochStartCount):], start)
+	s.EpochStarts = append(slices.DeleteFunc(slices.Clone(s.EpochStarts), func(earlier EpochStart) bool {
+		return earlier.Promotion == nil && earlier.Epoch+maxEpochStartCount <= s.Epoch
+	}), start)
 	return nil
 }
 

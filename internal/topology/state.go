@@ -2,6 +2,8 @@
 package topology
 
 import (
+	"cmp"
+	"fmt"
 	"slices"
 
 	"lagproof.dev/lagproof/internal/config"
@@ -44,6 +46,8 @@ type State struct {
 	// RunID is chosen at random when the migration starts. A migration that reuses the secrets of an
 	// uninstalled one has another, and their revisions are unrelated.
 	RunID string `json:"run_id,omitempty"`
+	// Shards are those of the configuration at start. A migration that an earlier release started has none.
+	Shards []string `json:"shards,omitempty"`
 	// Sites take part in replication, verdicts and log retention. They include PrimarySite.
 	Sites   []string `json:"sites"`
 	Cutover Cutover  `json:"cutover"`
@@ -51,7 +55,7 @@ type State struct {
 	Promotion *Promotion `json:"promotion,omitempty"`
 	// LostSites were removed by a promotion. Each rejoins Sites once it has returned and is fenced.
 	LostSites []string `json:"lost_sites,omitempty"`
-	// EpochStarts lists the latest committed cutovers, oldest first. Epoch 1 has no entry.
+	// EpochStarts lists every promotion and the latest committed cutovers, oldest first. Epoch 1 has no entry.
 	EpochStarts []EpochStart `json:"epoch_starts,omitempty"`
 	Controls    Controls     `json:"controls"`
 	// Acceptances outlast cutovers, so that a difference which was accepted does not block the rollback.
@@ -63,7 +67,7 @@ func NewInitialState(configuration *config.Config) State {
 	return State{Phase: PhaseIdle, Epoch: 1, PrimarySite: configuration.SourceSite, Sites: configuration.GetSiteNames()}
 }
 
-// Clone returns a copy that shares only the immutable EpochStart.FinalPositions maps and Promotion values.
+// Clone returns a copy that shares only the immutable Shards, EpochStart.FinalPositions maps and Promotion values.
 func (s State) Clone() State {
 	s.Sites, s.LostSites = slices.Clone(s.Sites), slices.Clone(s.LostSites)
 	s.EpochStarts = slices.Clone(s.EpochStarts)
@@ -71,12 +75,25 @@ func (s State) Clone() State {
 	return s
 }
 
-// Supersedes reports whether s is a later state of the same migration as known.
+// Supersedes reports whether s is a later state of the same migration as known. The epoch decides first, because a
+// coordinator that resumed from an old disk assigns revisions again.
 func (s State) Supersedes(known State) bool {
-	return s.Revision > known.Revision && (known.RunID == "" || s.RunID == known.RunID)
+	order := cmp.Or(cmp.Compare(s.Epoch, known.Epoch), cmp.Compare(s.Revision, known.Revision))
+	return s.Revision > 0 && order > 0 && (known.RunID == "" || s.RunID == known.RunID)
 }
 
 // IsRunningAt reports whether the migration is running and site takes part in it.
 func (s State) IsRunningAt(site string) bool {
 	return s.Phase == PhaseRunning && slices.Contains(s.Sites, site)
+}
+
+// CheckConfiguration returns an error if configuration lacks a shard of the migration, which an operation on every
+// shard would then leave out.
+func (s State) CheckConfiguration(configuration *config.Config) error {
+	for _, shard := range s.Shards {
+		if _, isFound := configuration.FindShard(shard); !isFound {
+			return fmt.Errorf("the configuration lacks shard %s of the migration; use the current file", shard)
+		}
+	}
+	return nil
 }

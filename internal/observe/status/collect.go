@@ -39,6 +39,8 @@ type Request struct {
 type Report struct {
 	// State is set if the node knows a later topology than the caller.
 	State *topology.State `json:"-" cbor:"state"`
+	// Membership is that of the configuration which the node loaded.
+	Membership Membership `json:"-" cbor:"membership"`
 
 	Versions    Versions            `json:"versions,omitzero"`
 	Coordinator *coordinator.Status `json:"coordinator,omitempty"`

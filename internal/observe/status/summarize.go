@@ -56,6 +56,7 @@ func Summarize(
 	}
 	s.checkCluster(cluster)
 	s.checkVersions(nodes)
+	s.checkMembership(nodes)
 	s.fillBlockers(cluster)
 	cluster.Warnings = s.warnings.formatLines()
 	cluster.CutoverReady = len(cluster.Blockers) == 0

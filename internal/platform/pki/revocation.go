@@ -85,11 +85,11 @@ func (i *Identity) checkRevocation(connection *tls.ConnectionState) error {
 }
 
 // RefuseRevoked returns handler for the clients whose certificate is not revoked. It checks each request, because a
-// connection can outlast its certificate.
+// connection can outlast its certificate. It never answers 403, which etcd takes for the client's removal.
 func (i *Identity) RefuseRevoked(handler http.Handler) http.Handler {
 	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		if err := i.checkRevocation(request.TLS); err != nil {
-			http.Error(response, err.Error(), http.StatusForbidden)
+			http.Error(response, err.Error(), http.StatusUnauthorized)
 			return
 		}
 		handler.ServeHTTP(response, request)

@@ -35,7 +35,8 @@ const (
 	PhaseAborted   Phase = "aborted"
 	// PhaseSuperseded marks a former primary that returned without the vote that ended its epoch.
 	PhaseSuperseded Phase = "superseded"
-	// PhaseForced marks an attempt that the operator aborted in SQL. It overrides the coordinator's decision.
+	// PhaseForced marks an attempt that the operator aborted in SQL. It overrides the coordinator's decision on that
+	// attempt only.
 	PhaseForced Phase = "forced"
 )
 
@@ -101,7 +102,7 @@ func (s State) Expire(attempt uint64) (State, bool) {
 func (s State) Resolve(known topology.State, site string) (State, bool) {
 	isEpochOver := known.Epoch > s.Epoch
 	switch {
-	case s.Phase == PhaseForced:
+	case s.Phase == PhaseForced && known.Epoch == s.Epoch+1 && isCommitted(known, s):
 		return s, false
 	case s.Mode == ModeReplica:
 		start, _ := known.FindEpochStart(known.Epoch)
