@@ -110,7 +110,8 @@ func (p *Pipeline) obtainSession(current *batch, earlierBatches []*predecessor) 
 }
 
 func isConflict(err error) bool {
-	return errors.Is(err, errRollbackRequested) || isRowViolation(err) || isCheckFailure(err) || isLockConflict(err)
+	return errors.Is(err, errRollbackRequested) || isRowViolation(err) || isCheckFailure(err) || isLockConflict(err) ||
+		isProbeFailure(err)
 }
 
 func isLockConflict(err error) bool {
@@ -233,6 +234,7 @@ func (p *Pipeline) recordMoves(writer *session, changes *changeSet) error {
 }
 
 func (p *Pipeline) commitTransaction(writer *session, commit Commit) error {
+	clear(writer.arbiter.enforced)
 	if err := control.SwapPosition(p.ctx, writer.conn, commit.Row.State, commit.Row); err != nil {
 		return err
 	}

@@ -19,7 +19,7 @@ SELECT
                   ON (amopfamily, amoplefttype, amoprighttype, amopstrategy) = (opcfamily, opcintype, opcintype, 3)
               WHERE pg_opclass.oid = indclass[key_index]))),
         '(' || predicate || ') AND (SELECT ' || predicate || ' FROM candidate)'),
-    (SELECT coalesce(string_agg(format(', %s AS %I', pg_get_expr(adbin, adrelid), attname), ''), '')
+    (SELECT coalesce(string_agg(format(', %s AS %I', {{generated_value}}, attname), ''), '')
      FROM pg_attribute JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum)
      WHERE attrelid = indrelid AND attgenerated <> '')
 FROM pg_index JOIN pg_class ON pg_class.oid = indexrelid, pg_get_expr(indpred, indrelid) AS predicate

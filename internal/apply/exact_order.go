@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
@@ -25,7 +26,9 @@ const exactOrderGroupSize = 256
 const fallbackPartCount = 16
 
 //go:embed conflict_condition.sql
-var conflictConditionQuery string
+var conflictConditionTemplate string
+
+var conflictConditionQuery = expandGeneratedValue(conflictConditionTemplate)
 
 // writeChangeSet writes changes in the session's open transaction, after every earlier change. It tries the
 // coalesced statements, then each table alone, then the same with quarantine of duplicate keys, then smaller sets, and
@@ -90,7 +93,8 @@ func (s *session) writeInParts(ctx context.Context, changes []rowChange, mode in
 }
 
 // writeInExactOrder repeats the primary's sequence of row changes, in which no constraint was violated.
-// A violation here therefore means that this copy has diverged, or that the primary's row is damaged.
+// A violation here therefore means that this copy has diverged, that the primary's row is damaged, or that the primary
+// was dropping the index.
 func (s *session) writeInExactOrder(ctx context.Context, changes []rowChange, mode insertMode) (RowCounts, error) {
 	var total RowCounts
 	for groupSize := exactOrderGroupSize; len(changes) > 0; {
@@ -115,9 +119,8 @@ func (s *session) writeInExactOrder(ctx context.Context, changes []rowChange, mo
 			// Each violation discards the statements of its group, so the groups stay small while violations are
 			// frequent.
 			groupSize = 1
-			counts, err = s.quarantineConflictingRows(ctx, &group[0], violation)
-			if err == nil && counts.Quarantined == 0 {
-				counts, err = s.quarantineRejectedRow(ctx, &group[0])
+			var isSkipped bool
+			if counts, isSkipped, err = s.resolveViolation(ctx, &group[0], violation); isSkipped {
 				changes = changes[1:]
 			}
 		}
@@ -127,6 +130,23 @@ func (s *session) writeInExactOrder(ctx context.Context, changes []rowChange, mo
 		total.Add(counts)
 	}
 	return total, nil
+}
+
+// resolveViolation removes the cause of violation, so that failed can be written again, or else skips failed.
+func (s *session) resolveViolation(
+	ctx context.Context, failed *rowChange, violation *statementError,
+) (counts RowCounts, isSkipped bool, err error) {
+	if serverError, _ := errors.AsType[*pgconn.PgError](violation); serverError.Code == pgerrcode.UniqueViolation {
+		index := change.TableName{Schema: failed.table.Name.Schema, Table: serverError.ConstraintName}
+		if isDropped, err := s.arbiter.dropIfReleased(ctx, s.conn, index); isDropped || err != nil {
+			return RowCounts{}, false, err
+		}
+	}
+	if counts, err = s.quarantineConflictingRows(ctx, failed, violation); err != nil || counts.Quarantined > 0 {
+		return counts, false, err
+	}
+	counts, err = s.quarantineRejectedRow(ctx, failed)
+	return counts, true, err
 }
 
 // quarantineConflictingRows removes the stored rows that conflict with the new row of failed in the index

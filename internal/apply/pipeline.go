@@ -58,6 +58,8 @@ type Options struct {
 	OnCommit func(Commit)
 	// OnBlocked, if set, is called each second while another session's lock delays a schema change.
 	OnBlocked func(message string)
+	// DropReleasedIndex, if set, is called before a duplicate in a unique index evicts a stored row.
+	DropReleasedIndex IndexDropper
 }
 
 // PartialCopy adapts a Pipeline to tables in which rows are missing or ahead of the log.
@@ -155,7 +157,9 @@ func (p *Pipeline) openSession() (*session, error) {
 	if err != nil {
 		return nil, err
 	}
-	return newSession(conn), nil
+	opened := newSession(conn)
+	opened.arbiter = p.newIndexArbiter(opened)
+	return opened, nil
 }
 
 func (p *Pipeline) closeSessions() {

@@ -66,7 +66,9 @@ func (s *session) executePrepared(ctx context.Context, statements []*statement, 
 		return nil
 	}
 	if s.missCount > maxMissCount {
-		*s = *newSession(s.conn)
+		clear(s.preparedNames)
+		clear(s.singleRowCounts)
+		s.missCount = 0
 		if err := s.conn.DeallocateAll(ctx); err != nil {
 			return err
 		}

@@ -127,6 +127,7 @@ type session struct {
 	singleRowCounts map[string]int
 	// missCount is the number of statements that have found preparedNames full.
 	missCount int
+	arbiter   indexArbiter
 }
 
 func newSession(conn *pgx.Conn) *session {
@@ -211,7 +212,7 @@ func (s *session) tryStatements(
 	}
 }
 
-// tryInSavepoint undoes execute if the server refuses one of its rows, and then returns that violation.
+// tryInSavepoint undoes execute if the server refuses one of its rows or probes, and then returns that violation.
 func (s *session) tryInSavepoint(ctx context.Context, execute func() error) (violation *statementError, err error) {
 	if err := s.executeSQL(ctx, "SAVEPOINT attempt"); err != nil {
 		return nil, err
@@ -219,7 +220,7 @@ func (s *session) tryInSavepoint(ctx context.Context, execute func() error) (vio
 	if err = execute(); err == nil {
 		return nil, s.executeSQL(ctx, "RELEASE attempt")
 	}
-	if !isRowViolation(err) && !isCheckFailure(err) || !errors.As(err, &violation) {
+	if !isRowViolation(err) && !isCheckFailure(err) && !isProbeFailure(err) || !errors.As(err, &violation) {
 		return nil, err
 	}
 	if err := s.executeSQL(ctx, "ROLLBACK TO attempt; RELEASE attempt"); err != nil {

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 
 	"lagproof.dev/lagproof/internal/change"
@@ -20,7 +21,9 @@ import (
 const fingerprintSize = 8
 
 //go:embed unique_probe.sql
-var uniqueProbeQuery string
+var uniqueProbeTemplate string
+
+var uniqueProbeQuery = expandGeneratedValue(uniqueProbeTemplate)
 
 // uniqueProbe holds the two queries that return the fingerprints of many rows of one table, as one bytea.
 type uniqueProbe struct {
@@ -42,6 +45,16 @@ func recordConflict(conflict error) {
 	if failed, isFound := errors.AsType[*statementError](conflict); isFound && failed.statement.table.probe != nil {
 		failed.statement.table.probe.hasOverlaps.Store(true)
 	}
+}
+
+// isProbeFailure reports whether the server cannot evaluate a probe. The writes do not need one: without fingerprints
+// they can only cause a violation, after which they run in log order.
+func isProbeFailure(err error) bool {
+	failed, isFound := errors.AsType[*statementError](err)
+	code := postgres.GetSQLState(err)
+	return isFound && failed.statement.readResult != nil && (pgerrcode.IsSyntaxErrororAccessRuleViolation(code) ||
+		pgerrcode.IsFeatureNotSupported(code) || pgerrcode.IsProgramLimitExceeded(code) ||
+		pgerrcode.IsCardinalityViolation(code))
 }
 
 // loadUniqueProbes sets table.probe for each of tables that has a key and another index that can refuse a row.

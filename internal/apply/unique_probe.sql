@@ -37,7 +37,9 @@ WITH checked_index AS MATERIALIZED (
     FROM checked_index JOIN pg_attribute ON attrelid = indrelid
     WHERE attnum > 0 AND (attnum = ANY (indkey[:indnkeyatts - 1]) OR expression_trees LIKE '%:varattno ' || attnum || ' %')
 ), generated_column AS (
-    SELECT indrelid, attname, adbin FROM index_column JOIN pg_attrdef ON (adrelid, adnum) = (indrelid, attnum) WHERE is_generated
+    SELECT indrelid, attname, adbin, {{generated_value}} AS expression
+    FROM (SELECT indrelid, attnum FROM index_column WHERE is_generated) AS generated (indrelid, column_number)
+    JOIN pg_attribute ON (attrelid, attnum) = (indrelid, column_number) JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum)
 ), input_column AS (
     SELECT indrelid, attname FROM index_column WHERE NOT is_generated
     UNION
@@ -48,5 +50,5 @@ SELECT indrelid, expressions, names, coalesce(select_list, '')
 FROM (SELECT indrelid, array_agg(expression ORDER BY ordinal) AS expressions FROM fingerprint GROUP BY 1) AS fingerprints
 JOIN (SELECT indrelid, array_agg(attname::text) AS names FROM input_column GROUP BY 1) AS inputs USING (indrelid)
 LEFT JOIN (
-    SELECT indrelid, string_agg(format(', %s AS %I', pg_get_expr(adbin, indrelid), attname), '') AS select_list FROM generated_column GROUP BY 1
+    SELECT indrelid, string_agg(format(', %s AS %I', expression, attname), '') AS select_list FROM generated_column GROUP BY 1
 ) AS generated USING (indrelid)

@@ -14,6 +14,7 @@ import (
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/changelog"
 	"lagproof.dev/lagproof/internal/platform/rpc"
+	"lagproof.dev/lagproof/internal/schema"
 	"lagproof.dev/lagproof/internal/schema/control"
 	"lagproof.dev/lagproof/internal/topology"
 )
@@ -122,6 +123,9 @@ func (s *Service) applyLog(ctx context.Context, start control.PositionRow) error
 		}
 	}}
 	options.OnBlocked = func(message string) { s.status.Update(func(status *Status) { status.LastError = message }) }
+	options.DropReleasedIndex = func(ctx context.Context, conn *pgx.Conn, index change.TableName) (bool, error) {
+		return schema.DropReleasedIndex(ctx, s.env, conn, index)
+	}
 	return apply.Run(ctx, options, func(ctx context.Context, pipeline *apply.Pipeline) error {
 		isInsideTransaction := false
 		var filter primaryRepairFilter

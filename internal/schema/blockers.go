@@ -71,6 +71,11 @@ func (s *Service) findBlockers(ctx context.Context, connection *pgx.Conn) ([]str
 	if err != nil {
 		return nil, err
 	}
+	misplaced, err := describeMisplacedTables(ctx, connection)
+	if err != nil {
+		return nil, err
+	}
+	blockers = append(blockers, misplaced...)
 	for _, failure := range failures {
 		blockers = append(blockers, fmt.Sprintf("%s %s failed on this copy: %s; remove the cause and run SELECT "+
 			"lagproof.retry_failed_ddl() there, "+

@@ -10,6 +10,7 @@ import (
 
 	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/internal/platform/rpc"
+	"lagproof.dev/lagproof/internal/schema/ddl"
 )
 
 const pendingDetachesEndpoint rpc.Endpoint[rpc.Empty, pendingDetaches] = "/schema/pending-detaches"
@@ -26,11 +27,11 @@ type pendingDetaches struct {
 // statements.
 const missingDetachesSQL = `
 	SELECT inhparent::regclass::text, inhrelid::regclass::text FROM unnest($1::text[]) AS name JOIN pg_inherits ON inhrelid = to_regclass(name)
-	WHERE NOT inhdetachpending AND (SELECT count(*) FROM lagproof.ddl_history) = $2`
+	WHERE NOT inhdetachpending AND (SELECT count(*) FROM ` + ddl.ValidHistorySQL + `) = $2`
 
 func listPendingDetaches(ctx context.Context, connection *pgx.Conn) (pending pendingDetaches, err error) {
 	err = connection.QueryRow(ctx, `
-		SELECT coalesce(array_agg(inhrelid::regclass::text), '{}'), CASE count(*) WHEN 0 THEN 0 ELSE (SELECT count(*) FROM lagproof.ddl_history) END
+		SELECT coalesce(array_agg(inhrelid::regclass::text), '{}'), CASE count(*) WHEN 0 THEN 0 ELSE (SELECT count(*) FROM `+ddl.ValidHistorySQL+`) END
 		FROM pg_inherits WHERE inhdetachpending`).Scan(&pending.PartitionNames, &pending.StatementCount)
 	return pending, err
 }

@@ -136,12 +136,16 @@ SELECT lagproof.reconcile_pins(pins_all => false);`
 
 // ReplayMissedDDL runs the primary's captured statements that the node's copy lacks. A copy calls it
 // when it has skipped part of the log. The statements that the log still delivers are then no-ops.
+// It also marks the copy's statements that the primary lacks, such as those of a former primary that a promotion lost.
 func ReplayMissedDDL(ctx context.Context, environment *host.Environment) error {
 	history, err := callPrimary(ctx, environment, historyEndpoint, rpc.Empty{})
 	if err != nil {
 		return err
 	}
 	return withConnection(ctx, environment, func(connection *pgx.Conn) error {
+		if err := ddl.MarkDiscarded(ctx, connection, history); err != nil {
+			return err
+		}
 		for _, payload := range history {
 			if err := ddl.Replay(ctx, connection.PgConn(), payload); err != nil {
 				return err

@@ -116,6 +116,7 @@ func New(environment *host.Environment) (*Service, error) {
 	handleRequest(s, inventoryEndpoint, loadInventory)
 	handle(s, clusteredIndexesEndpoint, listClusteredIndexes)
 	handle(s, pendingDetachesEndpoint, listPendingDetaches)
+	handleRequest(s, indexStateEndpoint, loadIndexState)
 	handle(s, historyEndpoint, func(ctx context.Context, connection *pgx.Conn) ([][]byte, error) {
 		return ddl.LoadHistory(ctx, connection)
 	})

@@ -107,6 +107,9 @@ func (s *Service) removeObjects(ctx context.Context, connection *pgx.Conn, reque
 	if err := s.uninstallTables(ctx, connection, request); err != nil || request.KeepsFence {
 		return err
 	}
+	if err := refuseMisplacedTables(ctx, connection); err != nil {
+		return err
+	}
 	if _, err := connection.Exec(ctx, dropSchemaSQL); err != nil {
 		return fmt.Errorf("drop schema lagproof: %w", err)
 	}

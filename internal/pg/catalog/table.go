@@ -28,6 +28,8 @@ type Column struct {
 	IsIdentityAlways bool `json:"is_identity_always"`
 	// HasTextCast is true if the application has defined its own cast from text to the type or to its base type.
 	HasTextCast bool `json:"has_text_cast"`
+	// HasCharacterCast is the same for a cast from type character to a type that is not built in.
+	HasCharacterCast bool `json:"has_character_cast,omitempty"`
 	// OperatorSchema is the schema of the comparison operators of a key column, and otherwise empty.
 	OperatorSchema string `json:"operator_schema"`
 }

@@ -79,6 +79,11 @@ func FormatCast(expression string, column catalog.Column) string {
 		// The output function drops one leading newline, so the stored value needs one more than its text form.
 		expression = `pg_catalog.regexp_replace(` + expression + `, E'^\n', E'\n\n')`
 	}
+	if column.HasTextCast && column.HasCharacterCast {
+		// The application can define a cast from every string type, but jsonb_to_record uses none.
+		return "(SELECT converted_value FROM pg_catalog.jsonb_to_record(pg_catalog.jsonb_build_object('converted_value', " +
+			expression + ")) AS converted (converted_value " + column.SQLType + "))"
+	}
 	if column.HasTextCast {
 		// This cast keeps every character, and avoids the application's function.
 		expression += "::bpchar"

@@ -50,6 +50,8 @@ var (
 	primaryOnlySQL string
 	//go:embed sql/stopped_sequences.sql
 	stoppedSequencesSQL string
+	//go:embed sql/dropped_objects.sql
+	droppedObjectsSQL string
 	//go:embed sql/capture.sql
 	captureSQL string
 	//go:embed sql/replay.sql
@@ -73,7 +75,7 @@ func BuildInstallSQL() string {
 	return catalog.ExpandSQL(strings.Join([]string{
 		buildTableStatesFunction(), statementSQL, ownerSQL, pinnedFunctionsSQL, definitionsSQL, staleViewsSQL,
 		reconcileSQL, deferredSQL, isolationSQL, editSQL, sideEffectsSQL, resendSQL, generatedNamesSQL,
-		indexBuildsSQL, primaryOnlySQL, stoppedSequencesSQL, captureSQL, replaySQL,
+		indexBuildsSQL, primaryOnlySQL, stoppedSequencesSQL, captureSQL, droppedObjectsSQL, replaySQL,
 	}, "\n"))
 }
 
@@ -88,9 +90,30 @@ func Replay(ctx context.Context, connection *pgconn.PgConn, payload []byte) erro
 	return nil
 }
 
-// LoadHistory returns the payload of every captured statement that the copy includes, oldest first.
+// ValidHistorySQL is a FROM item with the rows of lagproof.ddl_history that MarkDiscarded has not marked.
+const ValidHistorySQL = `(SELECT * FROM lagproof.ddl_history AS history
+	WHERE NOT EXISTS (SELECT FROM lagproof.discarded_ddl WHERE token = history.token)) AS valid_history`
+
+// MarkDiscarded marks exactly those statements of the copy that primaryHistory lacks, so that no other copy receives them
+// when this one becomes the primary. The copy's applier must have stopped before primaryHistory was read.
+// The rows stay, because a restored primary can regain a statement, which must then not be replayed again.
+func MarkDiscarded(ctx context.Context, connection *pgx.Conn, primaryHistory [][]byte) error {
+	_, err := connection.Exec(ctx, `
+		WITH discarded AS (
+			SELECT token FROM lagproof.ddl_history
+			EXCEPT SELECT (payload::jsonb ->> 'token')::uuid FROM unnest($1::text[]) AS payload
+		), regained AS (DELETE FROM lagproof.discarded_ddl WHERE token NOT IN (TABLE discarded))
+		INSERT INTO lagproof.discarded_ddl TABLE discarded ON CONFLICT DO NOTHING`, primaryHistory)
+	if err != nil {
+		return fmt.Errorf("write lagproof.discarded_ddl: %w", err)
+	}
+	return nil
+}
+
+// LoadHistory returns the payload of every captured statement that the copy includes, oldest first. It omits
+// those that MarkDiscarded has marked.
 func LoadHistory(ctx context.Context, querier postgres.Querier) ([][]byte, error) {
-	rows, _ := querier.Query(ctx, "SELECT payload::text FROM lagproof.ddl_history ORDER BY local_lsn")
+	rows, _ := querier.Query(ctx, "SELECT payload::text FROM "+ValidHistorySQL+" ORDER BY local_lsn")
 	payloads, err := pgx.CollectRows(rows, pgx.RowTo[[]byte])
 	if err != nil {
 		return nil, fmt.Errorf("read lagproof.ddl_history: %w", err)

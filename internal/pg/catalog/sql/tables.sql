@@ -1,7 +1,8 @@
-, text_cast_target (type_oid) AS (
-    SELECT casttarget FROM pg_cast WHERE castsource = 'text'::regtype AND castmethod = 'f' AND oid >= 16384
+, text_cast_target (type_oid, source_oid) AS (
+    SELECT casttarget, castsource FROM pg_cast
+    WHERE (castsource = 'text'::regtype OR castsource = 'bpchar'::regtype AND casttarget >= 16384) AND castmethod = 'f' AND oid >= 16384
     UNION
-    SELECT oid FROM text_cast_target JOIN pg_type ON typbasetype = type_oid
+    SELECT oid, source_oid FROM text_cast_target JOIN pg_type ON typbasetype = type_oid
 ), selected_table AS MATERIALIZED (
     SELECT oid, nspname, relname, key_index_oid, relreplident, reltuples, relpages, reltoastrelid FROM user_table WHERE relkind = 'r' AND {{table_filter}}
 )
@@ -14,7 +15,8 @@ SELECT nspname, relname, user_table.oid,
             'is_not_null', attnotnull,
             'is_generated', attgenerated <> '',
             'is_identity_always', attidentity = 'a',
-            'has_text_cast', atttypid IN (TABLE text_cast_target),
+            'has_text_cast', (atttypid, 'text'::regtype::oid) IN (TABLE text_cast_target),
+            'has_character_cast', (atttypid, 'bpchar'::regtype::oid) IN (TABLE text_cast_target),
             'operator_schema', CASE WHEN attnum = ANY (key_attnums) THEN (
                 SELECT operator_schema.nspname
                 FROM pg_opclass

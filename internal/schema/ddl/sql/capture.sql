@@ -9,9 +9,13 @@ RETURNS integer LANGUAGE sql AS $function$
 $function$;
 
 -- Reports whether lagproof's agent runs the statement. The caller must be a SECURITY DEFINER function of lagproof's role.
+-- The value "replay" passes the event triggers but not the fence, so the statement can write no migrated table.
 CREATE OR REPLACE FUNCTION lagproof.is_agent_statement()
 RETURNS boolean LANGUAGE sql STABLE AS $function$
-    SELECT coalesce(current_setting('lagproof.agent', true) = 'on' AND session_user = current_user, false)
+    SELECT CASE current_setting('lagproof.agent', true)
+        WHEN 'on' THEN session_user = current_user
+        WHEN 'replay' THEN session_user = current_user OR (SELECT rolsuper FROM pg_roles WHERE rolname = session_user)
+        ELSE false END
 $function$;
 
 CREATE OR REPLACE FUNCTION lagproof.enter_extension_script()
@@ -42,16 +46,16 @@ BEGIN
               WHERE tg_tag OPERATOR(pg_catalog.=) 'ALTER TABLE' AND pg_catalog.current_setting(names[1], true) IS NOT NULL))) AS setting_name;
 END $function$;
 
--- Refuses to drop concurrently an index that lagproof made a replica identity. The table would have
--- none between the statement's transactions, and the application's updates would fail meanwhile.
+-- Refuses to drop concurrently the replica identity of a published table. It would have none between the statement's
+-- transactions, so the application's updates would fail meanwhile, and a duplicate key would replace a replica's row.
 CREATE OR REPLACE FUNCTION lagproof.protect_identity_index()
 RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on AS $function$
 BEGIN
     PERFORM lagproof.refuse_ddl(tg_tag, format('index %s is the replica identity of its table', indexrelid::regclass),
         format('First run ALTER TABLE %s REPLICA IDENTITY FULL, or name another unique index there.', indrelid::regclass))
-    FROM lagproof.replica_identity JOIN pg_index ON indrelid = table_oid AND indisreplident JOIN pg_class ON oid = indexrelid,
+    FROM pg_index JOIN pg_class ON oid = indexrelid,
         substring(current_query() FROM '(?i)\mCONCURRENTLY\s+(?:IF\s+EXISTS\s+)?(?:\S+\.)?("[^"]+"|\w+)') AS index_name
-    WHERE lower(trim('"' FROM index_name)) = lower(relname);
+    WHERE indisreplident AND lower(trim('"' FROM index_name)) = lower(relname) AND lagproof.find_publication(indrelid) IS NOT NULL;
 END $function$;
 
 -- Reports whether an object exists on this copy only: a temporary object, one of lagproof's own, or one that pg_repack uses for a run.
@@ -63,6 +67,22 @@ BEGIN
     END IF;
     RETURN coalesce(schema_name IN ('pg_temp', 'lagproof'), object_identity ~ ' (on|for) (pg_temp(_\d+)?|lagproof)\.', false);
 END $function$;
+
+-- Refuses to put an object into schema lagproof, where it would reach no replica and be dropped with the schema. The element
+-- "$user" of search_path names that schema for a role called lagproof. An index on one of lagproof's tables is harmless.
+CREATE OR REPLACE FUNCTION lagproof.refuse_application_objects(command_tag text)
+RETURNS void LANGUAGE sql AS $function$
+    SELECT lagproof.refuse_ddl(command.command_tag, format('it puts %s %s into schema lagproof, which is not migrated', object_type, object_identity),
+        'Qualify the name with another schema, or set search_path.')
+    FROM pg_event_trigger_ddl_commands() AS command
+    WHERE (command.command_tag ~ '^(CREATE|SELECT|IMPORT) ' AND object_type NOT IN ('index', 'statistics object')
+            OR command.command_tag ~ '^ALTER ' AND EXISTS (
+                -- SET SCHEMA has just changed this row.
+                SELECT FROM pg_depend
+                WHERE (pg_depend.classid, pg_depend.objid, refclassid) = (command.classid, command.objid, 'pg_namespace'::regclass) AND age(xmin) <= 0))
+      AND (schema_name = 'lagproof'
+            OR object_type = 'extension' AND objid IN (SELECT oid FROM pg_extension WHERE extnamespace = 'lagproof'::regnamespace))
+$function$;
 
 -- Reports whether a function or a domain uses a temporary type of this session, with which PostgreSQL will drop it.
 CREATE OR REPLACE FUNCTION lagproof.uses_temporary_type(catalog_oid oid, object_oid oid)
@@ -90,6 +110,10 @@ $function$;
 CREATE OR REPLACE FUNCTION lagproof.save_dropped_objects()
 RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on AS $function$
 BEGIN
+    PERFORM lagproof.check_expected_drops(tg_tag);
+    PERFORM set_config('lagproof.dropped_objects', jsonb_build_object(
+        'names', ARRAY(SELECT lagproof.list_guarded_drops(tg_tag)),
+        'column_relation_oids', ARRAY(SELECT objid FROM pg_event_trigger_dropped_objects() WHERE objsubid > 0)::text)::text, true);
     PERFORM set_config('lagproof.dropped_by_' || replace(tg_tag, ' ', '_'), ARRAY(
         SELECT DISTINCT is_temporary OR lagproof.is_local_object(schema_name, object_identity)
         FROM pg_event_trigger_dropped_objects() WHERE original)::text, true);
@@ -177,6 +201,7 @@ DECLARE
     has_standard_strings boolean := session #>> '{settings,standard_conforming_strings}';
     dropped_objects_setting text := 'lagproof.dropped_by_' || replace(tg_tag, ' ', '_');
     local_flags boolean[] := nullif(current_setting(dropped_objects_setting, true), '');
+    dropped jsonb := nullif(current_setting('lagproof.dropped_objects', true), '');
     is_extension_command boolean := tg_tag IN ('CREATE EXTENSION', 'ALTER EXTENSION');
     is_suppressed boolean := lagproof.add_suppression_depth(-is_extension_command::integer) > 0;
     call_stack text;
@@ -189,7 +214,7 @@ DECLARE
     resent_oids oid[];
     replication_role text := current_setting('session_replication_role');
 BEGIN
-    PERFORM set_config(dropped_objects_setting, '', true);
+    PERFORM set_config(dropped_objects_setting, '', true), set_config('lagproof.dropped_objects', '', true);
     -- The tables that an extension's script rewrites belong to the enclosing command.
     PERFORM set_config('lagproof.rewritten_tables', '', true) WHERE NOT is_suppressed;
     IF tg_tag = 'REINDEX' OR lagproof.is_agent_statement() THEN
@@ -200,6 +225,7 @@ BEGIN
     ELSIF is_extension_command THEN
         resent_oids := lagproof.emit_script_end(tg_tag);
     END IF;
+    PERFORM lagproof.refuse_application_objects(tg_tag);
     GET DIAGNOSTICS call_stack = PG_CONTEXT;
     nested_call_stack := CASE WHEN strpos(call_stack, E'\n') > 0 THEN call_stack END;
     IF is_multi_statement AND nested_call_stack IS NULL AND tg_tag <> 'SELECT INTO' THEN
@@ -247,6 +273,7 @@ BEGIN
     PERFORM lagproof.check_exclusions(tg_tag) WHERE tg_tag = 'ALTER TABLE' AND statement ~* '\m(RENAME\s+TO|SET\s+SCHEMA)\M';
     PERFORM lagproof.lock_dependent_tables(tg_tag)
     WHERE (tg_tag = 'ALTER SCHEMA' AND statement ~* '\mRENAME\M') OR (tg_tag = 'ALTER TYPE' AND statement ~* '\mRENAME\M.*\mVALUE\M|\mATTRIBUTE\M');
+    PERFORM lagproof.lock_row_type_users(tg_tag, statement, (dropped ->> 'column_relation_oids')::oid[]);
 
     PERFORM lagproof.add_suppression_depth(1);
     -- The application's event triggers must not see the DDL below. A change of this setting discards every cached plan.
@@ -269,7 +296,8 @@ BEGIN
     -- The fence of a replica holds 0. Unlike a table, a sequence is current in any snapshot.
     IF pg_sequence_last_value('lagproof.accepted_epoch') <> 0 THEN
         -- No marker is emitted if adapt_for_replicas returns NULL.
-        PERFORM lagproof.emit_ddl_marker(tg_tag, lagproof.adapt_for_replicas(tg_tag, statement, has_standard_strings), session, resent_oids);
+        PERFORM lagproof.emit_ddl_marker(tg_tag, lagproof.adapt_for_replicas(tg_tag, statement, has_standard_strings),
+            session || jsonb_build_object('dropped_objects', coalesce(dropped -> 'names', '[]')), resent_oids);
         PERFORM lagproof.emit_rows(relation_oid) FROM unnest(resent_oids) AS relation_oid WHERE pg_relation_size(relation_oid) > 0;
     END IF;
     PERFORM lagproof.add_suppression_depth(-1), set_config('session_replication_role', replication_role, true);

@@ -92,20 +92,52 @@ BEGIN
     RETURN own_oid;
 END $function$;
 
+-- User code can give one of lagproof's prepared statements another text. lagproof itself prepares through the protocol only.
+-- A rollback does not undo PREPARE, so this must follow an error too.
+CREATE OR REPLACE FUNCTION lagproof.deallocate_foreign_statements()
+RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $function$
+BEGIN
+    EXECUTE coalesce((SELECT string_agg(format('DEALLOCATE %I', name), ';') FROM pg_prepared_statements WHERE from_sql), '');
+END $function$;
+
+-- Removes what user code has left to run later as the session's role: prepared statements, and the held cursors and deferred
+-- triggers that a commit would run. PostgreSQL skips the pending events of a dropped trigger.
+CREATE OR REPLACE FUNCTION lagproof.discard_deferred_code()
+RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $function$
+DECLARE
+    deferred record;
+BEGIN
+    PERFORM lagproof.deallocate_foreign_statements();
+    EXECUTE coalesce((SELECT string_agg(format('CLOSE %I', name), ';') FROM pg_cursors WHERE is_holdable), '');
+    FOR deferred IN
+        SELECT tgname, tgrelid::regclass AS relation, relnamespace = pg_my_temp_schema() AS is_temporary
+        FROM pg_trigger JOIN pg_class ON pg_class.oid = tgrelid
+        WHERE tgconstraint > 0 AND tgdeferrable AND tgenabled IN ('A', 'R') AND NOT tgisinternal AND relnamespace <> 'lagproof'::regnamespace
+    LOOP
+        IF deferred.is_temporary THEN
+            EXECUTE format('DROP TRIGGER IF EXISTS %I ON %s', deferred.tgname, deferred.relation);
+        ELSIF EXISTS (SELECT FROM pg_locks WHERE pid = pg_backend_pid() AND relation = deferred.relation AND mode = 'RowExclusiveLock') THEN
+            RAISE object_not_in_prerequisite_state USING MESSAGE = format(
+                'deferrable trigger %I on table %s would run as lagproof''s role; disable it on this copy', deferred.tgname, deferred.relation);
+        END IF;
+    END LOOP;
+END $function$;
+
 -- Returns the rows of a statement on relation. parameters is a row of parameter_count text arrays, and
 -- result_columns is the column definition list of the result.
 CREATE OR REPLACE FUNCTION lagproof.query_as_owner(relation regclass, statement text, parameters record, parameter_count integer, result_columns text)
 RETURNS SETOF record LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET client_min_messages = warning AS $function$
 DECLARE
     role_oid oid := lagproof.choose_role(relation);
-    is_agent_session boolean := current_setting('lagproof.agent', true) = 'on';
 BEGIN
     RETURN QUERY EXECUTE format('SELECT * FROM %s($1, $2, $3) AS result (%s)', lagproof.prepare_role_function(role_oid, parameter_count), result_columns)
     USING statement, parameters, lagproof.get_search_path(relation);
     -- A SET in the called code outlasts the SET clauses of its callers.
-    IF is_agent_session THEN
-        SET search_path = pg_catalog, pg_temp;
-    END IF;
+    SET search_path = pg_catalog, pg_temp;
+    PERFORM lagproof.discard_deferred_code();
+EXCEPTION WHEN OTHERS OR query_canceled OR assert_failure THEN
+    PERFORM lagproof.deallocate_foreign_statements();
+    RAISE;
 END $function$;
 
 -- Runs an INSERT, UPDATE or DELETE that writes or reads relation.

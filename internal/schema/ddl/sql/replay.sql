@@ -55,12 +55,15 @@ BEGIN
 END $function$;
 
 -- Runs a statement as the role that sent it. Unlike SET ROLE, a SECURITY DEFINER function keeps
--- code that the statement calls from returning to the privileges of lagproof's session.
+-- code that the statement calls from returning to the privileges of lagproof's session. The rows that such code wrote on the
+-- primary arrive through the log, so the fence refuses its writes here. An extension's script is the exception; see resend.sql.
 CREATE OR REPLACE FUNCTION lagproof.execute_as_role(payload jsonb)
 RETURNS void LANGUAGE plpgsql AS $function$
 DECLARE
     own_settings jsonb := (SELECT jsonb_object_agg(name, current_setting(name, true)) FROM jsonb_object_keys(payload -> 'settings') AS name);
     invoker_definition text := pg_get_functiondef(to_regproc('lagproof.execute_as_author'));
+    agent_setting text := current_setting('lagproof.agent', true);
+    bypass_setting text := current_setting('lagproof.bypass_fence', true);
     grant_script text;
     revoke_script text;
 BEGIN
@@ -68,10 +71,19 @@ BEGIN
     FROM lagproof.list_temporary_grants(payload);
     ALTER FUNCTION lagproof.execute_as_author SECURITY DEFINER;
     EXECUTE format('%s; ALTER FUNCTION lagproof.execute_as_author OWNER TO %I', grant_script, payload ->> 'role');
+    PERFORM set_config('lagproof.expected_drops', lagproof.get_expected_drops(payload), true);
+    PERFORM set_config('lagproof.agent', 'replay', true), set_config('lagproof.bypass_fence', 'off', true)
+    WHERE payload ->> 'tag' NOT IN ('CREATE EXTENSION', 'ALTER EXTENSION');
     EXECUTE 'SELECT lagproof.execute_as_author($1, $2, $3)' USING payload ->> 'statement', payload -> 'settings', own_settings;
+    PERFORM set_config('lagproof.agent', agent_setting, true), set_config('lagproof.bypass_fence', bypass_setting, true),
+        set_config('lagproof.expected_drops', '', true);
+    PERFORM lagproof.discard_deferred_code();
     -- The definition also replaces a function that DROP OWNED has removed.
     EXECUTE format('%s; ALTER FUNCTION lagproof.execute_as_author OWNER TO %s; %s', invoker_definition,
         (SELECT proowner::regrole FROM pg_proc WHERE oid = 'lagproof.execute_as_role'::regproc), revoke_script);
+EXCEPTION WHEN OTHERS OR query_canceled OR assert_failure THEN
+    PERFORM lagproof.deallocate_foreign_statements();
+    RAISE;
 END $function$;
 
 -- Waits up to 30 seconds for the end of every snapshot that is older than the caller's, also on a standby.
@@ -129,6 +141,13 @@ EXCEPTION
         -- Unlike the primary's concurrent build, this one evaluates the deleted rows that a snapshot can still see.
         PERFORM lagproof.wait_for_older_snapshots();
         PERFORM lagproof.execute_as_role(payload);
+    WHEN read_only_sql_transaction THEN
+        IF payload -> 'resent_tables' = '[]' THEN
+            RAISE read_only_sql_transaction USING MESSAGE = 'it calls a function that writes a table, whose rows must come from the primary';
+        END IF;
+        -- A default or a USING expression has written a table. Without rows, it is not evaluated.
+        PERFORM lagproof.clear_resent_tables(payload, includes_referenced => true);
+        PERFORM lagproof.execute_with_fallbacks(payload || '{"resent_tables": []}');
     WHEN integrity_constraint_violation THEN
         IF payload ->> 'tag' !~ ' EXTENSION$' THEN
             RAISE;
@@ -148,10 +167,17 @@ END $function$;
 CREATE OR REPLACE FUNCTION lagproof.execute_captured_statement(payload jsonb)
 RETURNS void LANGUAGE plpgsql SET session_replication_role = replica SET lock_timeout = 0 SET check_function_bodies = off AS $function$
 DECLARE
-    new_missing_values jsonb[] := ARRAY(
-        SELECT missing FROM jsonb_array_elements(payload -> 'missing_values') AS missing
-        WHERE to_regclass(missing ->> 'table_name') IS NOT NULL AND NOT EXISTS (
-            SELECT FROM pg_attribute WHERE attrelid = to_regclass(missing ->> 'table_name') AND attname = missing ->> 'column_name'));
+    -- The values of the names that ADD COLUMN would add. The payload also has those of older columns, under their latest names.
+    value_texts jsonb := (
+        SELECT jsonb_object_agg(column_name, value_text)
+        FROM jsonb_to_recordset(payload -> 'missing_values') AS missing (table_name text, column_name name, value_text text)
+        WHERE to_regclass(table_name) IS NOT NULL
+          AND NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = to_regclass(table_name) AND attname = column_name));
+    -- By table OID. Only a column with a higher number is one that this statement has added.
+    previous_column_counts jsonb := (
+        SELECT jsonb_object_agg(oid, relnatts)
+        FROM jsonb_to_recordset(payload -> 'missing_values') AS missing (table_name text) JOIN pg_class ON oid = to_regclass(table_name));
+    unguarded_object_count bigint := CASE payload ->> 'tag' WHEN 'DROP OWNED' THEN lagproof.count_unguarded_objects() END;
     missing_check record;
 BEGIN
     PERFORM lagproof.create_missing_role(role_name) FROM jsonb_array_elements_text(payload -> 'role_names') AS role_name;
@@ -159,13 +185,15 @@ BEGIN
     -- A referenced table keeps its rows for now, because the statement can validate the foreign key.
     -- An extension's script can read its tables to decide what to create.
     PERFORM lagproof.clear_resent_tables(payload, includes_referenced => false) WHERE payload ->> 'tag' !~ ' EXTENSION$';
-    IF new_missing_values <> '{}' AND payload ->> 'tag' = 'ALTER TABLE' THEN
+    IF value_texts IS NOT NULL AND payload ->> 'tag' = 'ALTER TABLE' THEN
         payload := payload || jsonb_build_object('statement', lagproof.substitute_defaults(
-            payload ->> 'statement', (payload #>> '{settings,standard_conforming_strings}')::boolean,
-            (SELECT jsonb_object_agg(missing ->> 'column_name', missing -> 'value_text') FROM unnest(new_missing_values) AS missing)));
+            payload ->> 'statement', (payload #>> '{settings,standard_conforming_strings}')::boolean, value_texts));
     END IF;
     payload := lagproof.adapt_to_missing_objects(payload);
     PERFORM lagproof.execute_with_sequences('SELECT lagproof.execute_with_fallbacks($1)', lagproof.adopt_index_builds(payload));
+    IF unguarded_object_count IS NOT NULL AND lagproof.count_unguarded_objects() < unguarded_object_count THEN
+        RAISE dependent_objects_still_exist USING MESSAGE = 'it drops objects, which this copy cannot compare with the primary''s without an event trigger';
+    END IF;
     EXECUTE coalesce(payload ->> 'final_statement', '');
     PERFORM lagproof.adopt_names(nullif(payload -> 'named_objects', 'null'));
     FOR missing_check IN
@@ -185,7 +213,10 @@ BEGIN
     PERFORM lagproof.write_rows((missing ->> 'table_name')::regclass,
         format('UPDATE ONLY %s SET %I = %L', (missing ->> 'table_name')::regclass, missing ->> 'column_name', missing ->> 'value_text'))
     FROM (
-        SELECT unnest(new_missing_values) EXCEPT SELECT to_jsonb(own) FROM lagproof.list_missing_values() AS own WHERE new_missing_values <> '{}'
+        SELECT missing FROM jsonb_array_elements(payload -> 'missing_values') AS missing
+        JOIN pg_attribute ON attrelid = to_regclass(missing ->> 'table_name') AND attname = (missing ->> 'column_name')::name
+        WHERE attnum > (previous_column_counts -> attrelid::text)::integer
+        EXCEPT SELECT to_jsonb(own) FROM lagproof.list_missing_values() AS own WHERE previous_column_counts IS NOT NULL
     ) AS differing (missing);
 END $function$;
 
@@ -246,7 +277,10 @@ DECLARE
 BEGIN
     -- These settings let lagproof's role or any superuser pass the fence.
     PERFORM set_config('lagproof.agent', 'on', true), set_config('lagproof.bypass_fence', 'on', true), lagproof.add_suppression_depth(1);
-    FOR failure IN SELECT * FROM lagproof.ddl_failure ORDER BY id FOR UPDATE LOOP
+    FOR failure IN
+        SELECT * FROM lagproof.ddl_failure
+        WHERE NOT EXISTS (SELECT FROM lagproof.discarded_ddl WHERE token = (payload ->> 'token')::uuid) ORDER BY id FOR UPDATE
+    LOOP
         BEGIN
             PERFORM lagproof.execute_captured_statement(failure.payload);
             DELETE FROM lagproof.ddl_failure WHERE id = failure.id;

@@ -75,25 +75,58 @@ EXCEPTION WHEN feature_not_supported OR object_in_use THEN
     PERFORM lagproof.write_rows(relation, format('DELETE FROM ONLY %s', relation));
 END $function$;
 
--- Waits for the open writers of each table that depends on the altered schema or type, and blocks new ones until
--- commit. PostgreSQL locks no such table, so a row with the old name or text form could follow the statement in the log.
-CREATE OR REPLACE FUNCTION lagproof.lock_dependent_tables(command_tag text)
+-- Returns the published tables that depend on an object, and whether each does so through the type of a column.
+CREATE OR REPLACE FUNCTION lagproof.list_dependent_tables(root_catalog_oid oid, root_oid oid)
+RETURNS TABLE (relation regclass, stores_type boolean) LANGUAGE sql AS $function$
+    WITH RECURSIVE dependent (catalog_oid, object_oid, follows_type) AS (
+        SELECT root_catalog_oid, root_oid, false
+        UNION
+        SELECT next.*, follows_type OR catalog_oid = 'pg_type'::regclass FROM dependent, LATERAL (
+            SELECT classid, objid FROM pg_depend
+            WHERE refclassid = catalog_oid AND refobjid = object_oid AND classid IN ('pg_class'::regclass, 'pg_type'::regclass)
+            UNION ALL
+            SELECT 'pg_type'::regclass, reltype FROM pg_class WHERE catalog_oid = 'pg_class'::regclass AND oid = object_oid AND relkind = 'c') AS next)
+    SELECT object_oid::regclass, follows_type FROM dependent
+    WHERE catalog_oid = 'pg_class'::regclass AND lagproof.find_publication(object_oid) IS NOT NULL
+$function$;
+
+-- Waits for the open writers of the tables, and blocks new ones until commit.
+CREATE OR REPLACE FUNCTION lagproof.block_writers(relations regclass[])
 RETURNS void LANGUAGE plpgsql AS $function$
 DECLARE
     relation regclass;
 BEGIN
-    PERFORM lagproof.require_read_committed(command_tag, 'it must lock every dependent table');
-    FOR relation IN
-        WITH RECURSIVE dependent (catalog_oid, object_oid) AS (
-            SELECT classid, objid FROM pg_event_trigger_ddl_commands()
-            UNION
-            SELECT next.* FROM dependent, LATERAL (
-                SELECT classid, objid FROM pg_depend
-                WHERE refclassid = catalog_oid AND refobjid = object_oid AND classid IN ('pg_class'::regclass, 'pg_type'::regclass)
-                UNION ALL
-                SELECT 'pg_type'::regclass, reltype FROM pg_class WHERE catalog_oid = 'pg_class'::regclass AND oid = object_oid AND relkind = 'c') AS next)
-        SELECT object_oid FROM dependent WHERE catalog_oid = 'pg_class'::regclass AND lagproof.find_publication(object_oid) IS NOT NULL ORDER BY 1
-    LOOP
+    FOR relation IN SELECT DISTINCT unnest(relations) ORDER BY 1 LOOP
         EXECUTE format('LOCK TABLE ONLY %s IN SHARE MODE', relation);
     END LOOP;
+END $function$;
+
+-- Blocks the writers of each table that depends on the altered schema or type. PostgreSQL locks no such table, so a row
+-- with the old name or text form could follow the statement in the log.
+CREATE OR REPLACE FUNCTION lagproof.lock_dependent_tables(command_tag text)
+RETURNS void LANGUAGE plpgsql AS $function$
+BEGIN
+    PERFORM lagproof.require_read_committed(command_tag, 'it must lock every dependent table');
+    PERFORM lagproof.block_writers(ARRAY(SELECT relation FROM pg_event_trigger_ddl_commands(), lagproof.list_dependent_tables(classid, objid)));
+END $function$;
+
+-- Does the same for the tables that store the row type of a relation which has got or lost a column. narrowed_oids are the
+-- relations that have lost one, which can also happen through CASCADE.
+CREATE OR REPLACE FUNCTION lagproof.lock_row_type_users(command_tag text, statement text, narrowed_oids oid[])
+RETURNS void LANGUAGE plpgsql AS $function$
+DECLARE
+    reshaped_oids oid[] := narrowed_oids;
+    relations regclass[];
+BEGIN
+    IF command_tag IN ('ALTER TABLE', 'ALTER FOREIGN TABLE', 'CREATE VIEW') AND statement ~* '\m(ADD|REPLACE)\M' THEN
+        reshaped_oids := reshaped_oids || ARRAY(
+            SELECT objid FROM pg_event_trigger_ddl_commands()
+            WHERE classid = 'pg_class'::regclass AND EXISTS (SELECT FROM pg_attribute WHERE attrelid = objid AND age(xmin) <= 0));
+    END IF;
+    relations := ARRAY(
+        SELECT relation FROM (SELECT DISTINCT unnest(reshaped_oids)) AS reshaped (reshaped_oid),
+            lagproof.list_dependent_tables('pg_class'::regclass, reshaped_oid)
+        WHERE stores_type);
+    PERFORM lagproof.require_read_committed(command_tag, 'it must lock every table that stores the row type') WHERE relations <> '{}';
+    PERFORM lagproof.block_writers(relations);
 END $function$;

@@ -26,9 +26,12 @@ CREATE OR REPLACE FUNCTION lagproof.refresh_view(view_oid regclass)
 RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $function$
 DECLARE
     statement text := 'REFRESH MATERIALIZED VIEW ' || view_oid;
+    agent_setting text := current_setting('lagproof.agent', true);
 BEGIN
-    PERFORM set_config('search_path', lagproof.get_search_path(view_oid), true);
+    -- As in a replay, the view's functions may write no migrated table.
+    PERFORM set_config('lagproof.agent', 'replay', true), set_config('search_path', lagproof.get_search_path(view_oid), true);
     EXECUTE statement;
+    PERFORM pg_catalog.set_config('lagproof.agent', agent_setting, true);
 END $function$;
 
 -- Refreshes a view that is marked for due_time or earlier. After a failure it returns the SQLSTATE, and the view stays marked.

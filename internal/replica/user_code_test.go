@@ -1,0 +1,92 @@
+package replica_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"lagproof.dev/lagproof/internal/dev/pgtest"
+	"lagproof.dev/lagproof/internal/schema/control"
+)
+
+// Each function of role depot calls record_role, which counts its privileged calls in a sequence that no rollback resets.
+const ownerCodeSchemaSQL = `
+	CREATE ROLE depot; CREATE SCHEMA depot AUTHORIZATION depot; SET ROLE depot;
+	CREATE FUNCTION depot.record_role() RETURNS int LANGUAGE plpgsql AS $$ BEGIN
+		IF current_user <> 'depot' AND to_regclass('public.privileged_call') IS NOT NULL THEN
+			PERFORM nextval('public.privileged_call');
+		END IF;
+		RETURN 1;
+	END $$;
+	CREATE FUNCTION depot.record_role_in_trigger() RETURNS trigger LANGUAGE plpgsql
+		AS $$ BEGIN PERFORM depot.record_role(); RETURN NULL; END $$;
+	CREATE FUNCTION depot.leave_code(route text) RETURNS boolean LANGUAGE plpgsql AS $$
+	BEGIN
+		IF to_regclass('public.privileged_call') IS NULL THEN
+			RETURN true;
+		ELSIF route = 'trigger' THEN
+			CREATE TEMPORARY TABLE IF NOT EXISTS event ();
+			CREATE CONSTRAINT TRIGGER deferred AFTER INSERT ON pg_temp.event INITIALLY DEFERRED
+				FOR EACH ROW EXECUTE FUNCTION depot.record_role_in_trigger();
+			ALTER TABLE pg_temp.event ENABLE ALWAYS TRIGGER deferred;
+			INSERT INTO pg_temp.event DEFAULT VALUES;
+		ELSIF route = 'cursor' THEN
+			EXECUTE format('DECLARE %I CURSOR WITH HOLD FOR SELECT depot.record_role()', gen_random_uuid());
+		END IF;
+		RETURN true;
+	END $$;
+	CREATE TABLE depot.parcel (id int PRIMARY KEY, route text CHECK (depot.leave_code(route)));
+	CREATE TABLE depot.shelf (id int PRIMARY KEY); INSERT INTO depot.shelf VALUES (1);
+
+	CREATE TYPE depot.state AS ENUM ('new', 'sent', 'lost');
+	CREATE FUNCTION depot.parse_state(text) RETURNS depot.state LANGUAGE plpgsql
+		AS $$ BEGIN PERFORM depot.record_role(); RETURN 'lost'; END $$;
+	CREATE FUNCTION depot.parse_state(bpchar) RETURNS depot.state RETURN depot.parse_state(''::text);
+	CREATE CAST (text AS depot.state) WITH FUNCTION depot.parse_state(text) AS ASSIGNMENT;
+	CREATE CAST (bpchar AS depot.state) WITH FUNCTION depot.parse_state(bpchar) AS ASSIGNMENT;
+	CREATE DOMAIN depot.known_state AS depot.state;
+	CREATE TABLE depot.shipment (state depot.state PRIMARY KEY, previous depot.known_state, note xml);
+	INSERT INTO depot.shipment VALUES ('new')`
+
+func TestOwnerCodeNeverRunsAsTheAppliersRole(t *testing.T) {
+	t.Parallel()
+	cluster := newTestCluster(t, 1, ownerCodeSchemaSQL)
+	cluster.startMigration()
+	target := cluster.targets[0]
+	target.waitForState(t, control.StateStreaming)
+	pgtest.Exec(t, target.DSN(), "SET lagproof.agent = on; CREATE SEQUENCE public.privileged_call")
+	for route, script := range map[string]string{
+		"deferred trigger":   "INSERT INTO depot.parcel VALUES (1, 'trigger')",
+		"held cursor":        "INSERT INTO depot.parcel VALUES (2, 'cursor')",
+		"replayed statement": "ALTER TABLE depot.shelf ADD CHECK (depot.leave_code('cursor'))",
+		"casts": `INSERT INTO depot.shipment VALUES ('sent', 'new');
+			UPDATE depot.shipment SET previous = 'sent' WHERE state = 'new'`,
+	} {
+		t.Run(route, func(t *testing.T) {
+			pgtest.Exec(t, target.DSN(), "SELECT setval('privileged_call', 1)")
+			pgtest.Exec(t, cluster.source.DSN(), "SET ROLE depot; "+script)
+			cluster.waitForCheckpoint(control.StateStreaming)
+			require.Equal(t, 1, pgtest.QueryValue[int](t, target.DSN(), "SELECT last_value FROM privileged_call"))
+		})
+	}
+	cluster.requireExactReplication()
+
+	t.Run("prepared statement", func(t *testing.T) {
+		conn := pgtest.Connect(t, target.DSN())
+		_, err := conn.Exec(t.Context(), `SET lagproof.agent = on;
+			CREATE FUNCTION depot.prepare_code(divisor int) RETURNS int LANGUAGE plpgsql AS $$ BEGIN
+				EXECUTE format('PREPARE %I AS SELECT depot.record_role()', gen_random_uuid());
+				RETURN 1 / divisor;
+			END $$`)
+		require.NoError(t, err)
+		for _, divisor := range []string{"1", "0"} {
+			_, err = conn.Exec(t.Context(), `SELECT FROM lagproof.query_as_owner('depot.parcel',
+				'SELECT depot.prepare_code(`+divisor+`)', ROW(), 0, 'c0 int') AS result (c0 int)`)
+			require.Equal(t, divisor == "0", err != nil, err)
+			var statementCount int
+			require.NoError(t, conn.QueryRow(t.Context(),
+				"SELECT count(*) FROM pg_prepared_statements WHERE from_sql").Scan(&statementCount))
+			require.Zero(t, statementCount)
+		}
+	})
+}

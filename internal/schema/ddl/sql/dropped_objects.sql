@@ -1,0 +1,42 @@
+-- The same text can drop other objects on a replica, whose owners or dependencies may differ. The primary therefore sends
+-- what a statement dropped, and a replay that drops more is rolled back.
+
+-- Lists the objects of the sql_drop event that hold rows or values, and for DROP OWNED every object that it selected.
+-- The quotes are removed because they depend on the server's version and on quote_all_identifiers.
+CREATE OR REPLACE FUNCTION lagproof.list_guarded_drops(command_tag text)
+RETURNS SETOF text LANGUAGE sql STABLE AS $function$
+    SELECT object_type || ' ' || replace(object_identity, '"', '') FROM pg_event_trigger_dropped_objects()
+    WHERE (object_type IN ('table', 'table column') OR (original AND command_tag = 'DROP OWNED'))
+      AND NOT is_temporary AND NOT lagproof.is_local_object(schema_name, object_identity)
+$function$;
+
+-- Returns the JSON array of the objects that the replay of payload may drop, or '' if it is not restricted. An older release
+-- sent none, and an extension's script can differ between the servers.
+CREATE OR REPLACE FUNCTION lagproof.get_expected_drops(payload jsonb)
+RETURNS text LANGUAGE sql IMMUTABLE AS $function$
+    SELECT CASE WHEN payload ->> 'tag' IN ('CREATE EXTENSION', 'ALTER EXTENSION') THEN ''
+        ELSE coalesce(payload ->> 'dropped_objects', CASE payload ->> 'tag' WHEN 'DROP OWNED' THEN '[]' ELSE '' END) END
+$function$;
+
+-- Fails the sql_drop event of a replay if it has an object that is not in the setting lagproof.expected_drops.
+CREATE OR REPLACE FUNCTION lagproof.check_expected_drops(command_tag text)
+RETURNS void LANGUAGE plpgsql AS $function$
+DECLARE
+    expected_drops jsonb := nullif(current_setting('lagproof.expected_drops', true), '');
+    unexpected_drop text;
+BEGIN
+    SELECT min(name) INTO unexpected_drop
+    FROM (SELECT lagproof.list_guarded_drops(command_tag) EXCEPT SELECT jsonb_array_elements_text(expected_drops)) AS unexpected (name)
+    WHERE expected_drops IS NOT NULL;
+    IF unexpected_drop IS NOT NULL THEN
+        RAISE dependent_objects_still_exist USING MESSAGE = format('it would drop %s, which the primary did not drop%s', unexpected_drop,
+            CASE command_tag WHEN 'DROP OWNED' THEN ', as after a REASSIGN OWNED that has not run on this copy' END);
+    END IF;
+END $function$;
+
+-- Returns the number of owned objects if check_expected_drops cannot run for want of an event trigger, and otherwise NULL.
+CREATE OR REPLACE FUNCTION lagproof.count_unguarded_objects()
+RETURNS bigint LANGUAGE sql AS $function$
+    SELECT count(*) FROM pg_shdepend JOIN pg_database ON oid = dbid WHERE datname = current_database() AND deptype = 'o'
+    HAVING NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtname = '~lagproof_drop' AND evtenabled = 'A')
+$function$;
