@@ -1,0 +1,36 @@
+# An owner's deferred trigger ran as lagproof's role
+
+## Found by
+
+Recorded as a limit in `user-code.md`, and reproduced by the tester of the known limits, a model.
+
+## How it showed
+
+A check function queued a deferred trigger on a temporary table. It fired at the applier's commit, as a superuser.
+
+## Cause
+
+The function runs as the owner, but in lagproof's session, where a deferred trigger, a held cursor or a replaced
+prepared statement runs later as the session's role.
+
+## Fix
+
+After each call as an owner or as a statement's author, lagproof closes held cursors, deallocates statements from
+`PREPARE`, and drops the deferrable triggers of its temporary tables. Such a trigger on a written permanent table fails
+the call. Prepared statements survive a rollback, so they are removed after an error too.
+
+## Not chosen
+
+A second, unprivileged login role would be safe by construction, but a source transaction must stay one transaction
+across the tables of all owners. `SET CONSTRAINTS ALL IMMEDIATE` would also fire lagproof's own deferred triggers, and a
+trigger can defer another.
+
+## Cost and limits
+
+Each such call has a subtransaction and three catalog queries more; we did not measure that. This is a list of routes,
+not a sandbox. An owner who adds an index or a cast on the primary between a reader's look at the definition and its
+read can still have a function called as lagproof's role.
+
+## Test
+
+`TestOwnerCodeNeverRunsAsTheAppliersRole` in `internal/replica`.
