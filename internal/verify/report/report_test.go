@@ -50,6 +50,24 @@ func TestCheckAcceptsOnlyTheSignedReport(t *testing.T) {
 	}
 }
 
+func TestCheckRejectsUnsignedContentBesideTheReport(t *testing.T) {
+	encoded, err := report.EncodeJSON(newReport(), signingKey)
+	require.NoError(t, err)
+	for name, addition := range map[string]string{
+		"the same name":         `"report": {"verdict": "edited"},`,
+		"another letter case":   `"REPORT": {"verdict": "edited"},`,
+		"another member":        `"note": "approved",`,
+		"a repeated public key": `"public_key": "00",`,
+	} {
+		_, err := report.Check(append([]byte("{"+addition), encoded[1:]...), publicKey)
+		require.ErrorContains(t, err, "the signature does not cover", name)
+	}
+	_, err = report.Check(bytes.Replace(encoded, []byte(report.FormatPublicKey(signingKey)), []byte("00"), 1), publicKey)
+	require.ErrorContains(t, err, "the signature does not cover")
+	_, err = report.Check(bytes.ReplaceAll(encoded, []byte("\n"), []byte("\r\n\t")), publicKey)
+	require.NoError(t, err)
+}
+
 func TestCheckRejectsASignedMatchOfDifferentRoots(t *testing.T) {
 	wrong := newReport()
 	wrong.Shards[0].Copies[1].Root = "other"

@@ -2,6 +2,7 @@ package report
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/ed25519"
 	"encoding/hex"
 	"encoding/json"
@@ -16,7 +17,7 @@ import (
 type Document struct {
 	// Report is a Report. The signature covers its bytes without insignificant white space.
 	Report json.RawMessage `json:"report"`
-	// PublicKey and Signature are Ed25519 values in hexadecimal. Check does not trust PublicKey.
+	// PublicKey and Signature are Ed25519 values in hexadecimal. Check requires that PublicKey is the trusted key.
 	PublicKey string `json:"public_key"`
 	Signature string `json:"signature"`
 }
@@ -72,6 +73,9 @@ func Check(encoded []byte, publicKey ed25519.PublicKey) (report Report, err erro
 	if err := checkSignature(publicKey, content.Bytes(), document.Signature); err != nil {
 		return report, err
 	}
+	if err := checkEnvelope(encoded, document, publicKey); err != nil {
+		return report, err
+	}
 	if err := json.Unmarshal(content.Bytes(), &report); err != nil {
 		return report, fmt.Errorf("decode the report: %w", err)
 	}
@@ -79,6 +83,18 @@ func Check(encoded []byte, publicKey ed25519.PublicKey) (report Report, err erro
 		return report, version.NewFormatError("the report", report.Version, formatVersion)
 	}
 	return report, report.checkVerdicts()
+}
+
+// checkEnvelope requires that encoded has nothing but the members of document. json.Unmarshal ignores other members,
+// and takes the last of those whose names are equal without case, where another reader may show the first.
+func checkEnvelope(encoded []byte, document Document, publicKey ed25519.PublicKey) error {
+	document.PublicKey = hex.EncodeToString(publicKey)
+	expected, err := json.Marshal(document)
+	var actual bytes.Buffer
+	if err = cmp.Or(err, json.Compact(&actual, encoded)); err == nil && !bytes.Equal(actual.Bytes(), expected) {
+		return errors.New("the document was modified: it has content that the signature does not cover")
+	}
+	return err
 }
 
 func checkSignature(publicKey ed25519.PublicKey, content []byte, hexSignature string) error {
