@@ -37,10 +37,13 @@ func (p *accessPair) describeDifferences(differences []difference, failures map[
 }
 
 // isObservable reports whether the application could notice the difference after a cutover. Each server keeps its
-// own role for lagproof and its own administrators.
+// own role for lagproof and its own administrators, but the application may log in as one, so their settings count.
 func (p *accessPair) isObservable(d difference) bool {
 	primaryRole, localRole := p.primaryRoles[d.role], p.localRoles[d.role]
 	switch {
+	case (d.kind == kindRoleSetting || d.kind == kindDatabaseSetting) && primaryRole.hasOption("LOGIN") &&
+		localRole.hasOption("LOGIN"):
+		return !d.isHarmless
 	case d.role == p.primary.SessionRole, d.role == p.local.SessionRole:
 		return false
 	case d.kind < kindDatabaseOwner && primaryRole.isAdministrative() && localRole.isAdministrative():

@@ -48,7 +48,8 @@ func (p *accessPair) listDifferences() (differences []difference) {
 	maps.Copy(properties, p.primaryProperties)
 	for name, entry := range properties {
 		primaryValue, localValue := p.primaryProperties[name].value, p.localProperties[name].value
-		if (primaryValue != localValue || primaryValue == valueUnknown) && !p.isOfOneServer(entry.role) {
+		isCompared := !p.isOfOneServer(entry.role) || p.admitsOwnLogin(entry)
+		if (primaryValue != localValue || primaryValue == valueUnknown) && isCompared {
 			entry.isHarmless = entry.isHarmless && (localValue == "" || p.localProperties[name].isHarmless)
 			differences = append(differences, difference{entry, primaryValue, localValue})
 		}
@@ -68,6 +69,14 @@ func (p *accessPair) isOfOneServer(roleName string) bool {
 	localRole, isLocal := p.localRoles[roleName]
 	return !isLocal && primaryRole.Origin == originPreexisting ||
 		!isOnPrimary && localRole.Origin == originPreexisting && p.base[formatRoleName(roleName)] == ""
+}
+
+// admitsOwnLogin reports whether entry gives one of this server's own logins the privileges of one of the application's
+// roles. That login can be a role that the primary dropped after a seed or an earlier migration had copied it.
+func (p *accessPair) admitsOwnLogin(entry property) bool {
+	login, group := p.localRoles[entry.role], p.primaryRoles[entry.subject]
+	return entry.kind == kindMembership && !entry.isHarmless && login.hasOption("LOGIN") && !login.IsSuperuser &&
+		group.Name != "" && group.Origin != originPreexisting
 }
 
 func (p *accessPair) hasChangedOnPrimary(d difference) bool {

@@ -116,10 +116,11 @@ func replaceInstallation(
 	if _, err := transaction.Exec(ctx, script); err != nil {
 		return fmt.Errorf("install schema lagproof and the fence: %w", err)
 	}
+	// A role that only a physical copy has gets no origin, and so is a difference: the primary may have dropped it.
 	_, err := transaction.Exec(ctx, `
 		INSERT INTO lagproof.role_origin
-		SELECT rolname, $1 AND NOT rolsuper AND rolname <> current_user AND rolname = ANY ($2::name[])
-		FROM pg_roles`, adoption.IsPhysical, primary.Access.listRoleNames())
+		SELECT rolname, $1 AND NOT rolsuper AND rolname <> current_user
+		FROM pg_roles WHERE NOT $1 OR rolname = current_user OR rolname = ANY ($2::name[])`, adoption.IsPhysical, primary.Access.listRoleNames())
 	if err != nil {
 		return err
 	}

@@ -24,6 +24,10 @@ var affectsWritesPattern = regexp.MustCompile(
 // observe.
 var usableObjectPattern = regexp.MustCompile(`^(relation|function|type|default privileges) `)
 
+// optionalPropertyPattern matches a property that one copy lacks only if it lacks the object. The comparison of the
+// objects reports that where it matters.
+var optionalPropertyPattern = regexp.MustCompile(`^(extension|column order of) `)
+
 // comparison is the latest comparison of this copy's schema objects with the primary's.
 type comparison struct {
 	primary, local inventory
@@ -145,8 +149,7 @@ func compareProperties(local, primary inventory) (conditions []readiness.Conditi
 	slices.Sort(names)
 	for _, name := range slices.Compact(names) {
 		own, expected := local.Properties[name], primary.Properties[name]
-		// An extension may exist on one copy alone. If it is the primary, the comparison of the objects reports it.
-		if bytes.Equal(own, expected) || strings.HasPrefix(name, "extension ") && (own == nil || expected == nil) {
+		if bytes.Equal(own, expected) || optionalPropertyPattern.MatchString(name) && (own == nil || expected == nil) {
 			continue
 		}
 		conditions = append(conditions, newObjectCondition(name,

@@ -29,6 +29,50 @@ WITH user_schema AS (
     WHERE (relkind <> 'r' OR NOT relispartition AND oid IN (SELECT inhrelid FROM pg_inherits))
       AND ('pg_type'::regclass, reltype) NOT IN (SELECT classid, objid FROM extension_member)
     UNION ALL
+    -- Verification compares the columns of a table that stores rows by name, but SELECT *, COPY and INSERT use their order.
+    SELECT tableoid, oid, 'column order of ' || oid::regclass,
+        ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = oid AND attnum > 0 AND NOT attisdropped ORDER BY attnum)::text, NULL
+    FROM user_relation WHERE relkind = 'r' AND (relispartition OR oid NOT IN (SELECT inhrelid FROM pg_inherits))
+    UNION ALL
+    -- pg_dump enables every trigger of a foreign key or a deferrable constraint.
+    SELECT user_relation.tableoid, tgrelid, 'constraint triggers of ' || tgrelid::regclass,
+        string_agg(state, ', ' ORDER BY state COLLATE "C"), NULL
+    FROM user_relation JOIN pg_trigger ON tgrelid = user_relation.oid,
+        concat_ws(' ', tgfoid::regproc, nullif(tgconstrrelid, 0)::regclass,
+            CASE tgenabled WHEN 'D' THEN 'disabled' WHEN 'R' THEN 'replica' ELSE 'always' END) AS state
+    WHERE tgisinternal AND tgenabled <> 'O' GROUP BY user_relation.tableoid, tgrelid
+    UNION ALL
+    -- pg_dump omits what the application has added to the table of an extension.
+    SELECT 0, 0, 'extension table ' || oid::regclass,
+        format('row_security=%s/%s objects=%s', relrowsecurity, relforcerowsecurity, parts.names), parts.definitions
+    FROM user_relation, LATERAL (
+        SELECT array_agg(name ORDER BY name COLLATE "C"), array_agg(concat_ws(' ', name, definition)) FROM (
+            SELECT conname, pg_get_constraintdef(oid) FROM pg_constraint WHERE conrelid = user_relation.oid AND contype <> 'n'
+            UNION ALL
+            SELECT relname, pg_get_indexdef(indexrelid) FROM pg_index JOIN pg_class ON oid = indexrelid
+            WHERE indrelid = user_relation.oid AND indisunique AND indisvalid AND NOT indisprimary
+            UNION ALL
+            SELECT tgname, concat(tgenabled, pg_get_triggerdef(oid)) FROM pg_trigger
+            WHERE tgrelid = user_relation.oid AND NOT tgisinternal AND tgname <> 'lagproof_fence'
+            UNION ALL
+            SELECT polname, concat_ws(' ', polcmd, polpermissive, ARRAY(SELECT unnest(polroles)::regrole::text COLLATE "C" ORDER BY 1),
+                'using ' || pg_get_expr(polqual, polrelid), 'check ' || pg_get_expr(polwithcheck, polrelid))
+            FROM pg_policy WHERE polrelid = user_relation.oid
+            UNION ALL
+            SELECT rulename, concat(ev_enabled, pg_get_ruledef(oid)) FROM pg_rewrite WHERE ev_class = user_relation.oid
+            UNION ALL
+            SELECT attname, concat_ws(' ', attnotnull, pg_get_expr(adbin, adrelid))
+            FROM pg_attribute LEFT JOIN pg_attrdef ON adrelid = attrelid AND adnum = attnum
+            WHERE attrelid = user_relation.oid AND attnum > 0 AND (attnotnull OR atthasdef) AND NOT attisdropped
+        ) AS part (name, definition)
+    ) AS parts (names, definitions)
+    WHERE relkind IN ('r', 'p') AND (tableoid, oid) IN (SELECT classid, objid FROM extension_member)
+    UNION ALL
+    -- pg_dump omits schema pg_catalog.
+    SELECT tableoid, oid, 'system function ' || oid::regprocedure, 'returns=' || pg_get_function_result(oid), ARRAY[prosrc]
+    FROM pg_proc WHERE oid >= 16384 AND pronamespace = 'pg_catalog'::regnamespace
+      AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = pg_proc.tableoid AND objid = oid AND deptype = 'i')
+    UNION ALL
     -- A target leaves a check NOT VALID if its rows violate it, and then refuses each update of those rows.
     SELECT user_relation.tableoid, conrelid, format('validation of %s on %s', conname, conrelid::regclass), 'NOT VALID', NULL
     FROM user_relation JOIN pg_constraint ON conrelid = user_relation.oid

@@ -1,0 +1,102 @@
+package schema_test
+
+import (
+	"testing"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/stretchr/testify/require"
+
+	"lagproof.dev/lagproof/internal/dev/pgtest"
+	"lagproof.dev/lagproof/internal/pg/postgres"
+	"lagproof.dev/lagproof/internal/schema"
+)
+
+// These tests cover state that the application can observe and that pg_dump or the role synchronization omits.
+
+func TestDisabledForeignKeyTriggersAreNamed(t *testing.T) {
+	t.Parallel()
+	const disableSQL = "ALTER TABLE customer DISABLE TRIGGER ALL"
+	m := newMigrationBetween(t, `CREATE TABLE customer (id int PRIMARY KEY);
+		CREATE TABLE invoice (customer_id int REFERENCES customer ON DELETE CASCADE);`+disableSQL,
+		pgtest.Start(t, pgtest.WithVersion(15)), pgtest.Start(t, pgtest.WithVersion(18)))
+	m.transferSchema(t)
+	require.Equal(t, []string{"schema:constraint_triggers_of_public.customer"}, listConditionNames(t, m.target))
+	pgtest.Exec(t, m.targetServer.DSN(), "SET lagproof.agent = on;"+disableSQL+", ENABLE ALWAYS TRIGGER lagproof_fence")
+	require.Empty(t, listConditionNames(t, m.target))
+}
+
+func TestColumnOrderIsNamed(t *testing.T) {
+	t.Parallel()
+	m := newMigration(t, "CREATE TABLE transfer (id int PRIMARY KEY, payer text, payee text)")
+	m.transferSchema(t)
+	require.Empty(t, listConditionNames(t, m.target))
+	pgtest.Exec(t, m.targetServer.DSN(), "SET lagproof.agent = on; ALTER TABLE transfer DROP payer, ADD payer text")
+	require.Equal(t, []string{"schema:column_order_of_public.transfer"}, listConditionNames(t, m.target))
+}
+
+func TestAdditionsToTheTableOfAnExtensionAreNamed(t *testing.T) {
+	t.Parallel()
+	const tableSQL = `CREATE EXTENSION citext VERSION '1.6';
+		CREATE TABLE setting (id int PRIMARY KEY CHECK (id > 0), value int DEFAULT 1);
+		ALTER EXTENSION citext ADD TABLE setting`
+	m := newMigrationBetween(t, tableSQL, pgtest.Start(t, pgtest.WithVersion(15)), pgtest.Start(t, pgtest.WithVersion(18)))
+	pgtest.Exec(t, m.targetServer.DSN(), tableSQL)
+	m.transferSchema(t)
+	require.Empty(t, listConditionNames(t, m.target))
+	for _, statement := range []string{
+		"ALTER TABLE setting ENABLE ROW LEVEL SECURITY", "CREATE POLICY own ON setting USING (id = 1)",
+		"ALTER POLICY own ON setting USING (id = 2)", "ALTER TABLE setting ADD CHECK (value < 10)",
+		"CREATE UNIQUE INDEX ON setting (value)", "ALTER TABLE setting ALTER value SET NOT NULL",
+		"ALTER TABLE setting ALTER value SET DEFAULT 2", "CREATE RULE keep AS ON DELETE TO setting DO INSTEAD NOTHING",
+		"CREATE TRIGGER skip BEFORE UPDATE ON setting FOR EACH ROW EXECUTE FUNCTION suppress_redundant_updates_trigger()",
+		"ALTER TABLE setting DISABLE TRIGGER skip",
+	} {
+		m.execOnSource(t, "SET lagproof.agent = on;"+statement)
+		require.Equal(t, []string{"schema:extension_table_public.setting"}, listConditionNames(t, m.target), statement)
+		pgtest.Exec(t, m.targetServer.DSN(), "SET lagproof.agent = on;"+statement)
+		require.Empty(t, listConditionNames(t, m.target), statement)
+	}
+}
+
+func TestFunctionInTheSystemCatalogIsNamed(t *testing.T) {
+	t.Parallel()
+	m := newMigration(t, "CREATE FUNCTION pg_catalog.get_rate() RETURNS int LANGUAGE sql AS 'SELECT 1'")
+	m.transferSchema(t)
+	require.Equal(t, []string{"schema:system_function_get_rate()"}, listConditionNames(t, m.target))
+}
+
+func TestSettingsOfAdministrativeRolesAreNamed(t *testing.T) {
+	t.Parallel()
+	const roleSQL = "CREATE ROLE administrator LOGIN SUPERUSER;"
+	m := newMigration(t, roleSQL+`ALTER ROLE administrator SET search_path = billing; ALTER ROLE administrator SET work_mem = '9MB';
+		ALTER ROLE CURRENT_USER SET TimeZone = 'Asia/Tokyo'`)
+	pgtest.Exec(t, m.targetServer.DSN(), roleSQL)
+	m.transferSchema(t)
+	require.ElementsMatch(t, []string{"role:administrator:setting:search_path", "role:postgres:setting:TimeZone"},
+		listConditionNames(t, m.target))
+}
+
+func TestLoginOfTheTargetInAGroupOfTheApplicationIsNamed(t *testing.T) {
+	t.Parallel()
+	m := newMigration(t, "CREATE ROLE billing; CREATE TABLE invoice (); ALTER TABLE invoice OWNER TO billing")
+	pgtest.Exec(t, m.targetServer.DSN(), `CREATE ROLE billing; CREATE ROLE former_employee LOGIN IN ROLE billing;
+		CREATE ROLE provider LOGIN IN ROLE pg_monitor, pg_read_all_data`)
+	m.transferSchema(t)
+	require.Equal(t, []string{"role:former_employee:member_of:billing"}, listConditionNames(t, m.target))
+}
+
+func TestRoleThatOnlyAPhysicalSeedHasIsNamed(t *testing.T) {
+	t.Parallel()
+	m := newMigration(t, "CREATE TABLE invoice ()")
+	pgtest.Exec(t, m.targetServer.DSN(), "CREATE TABLE invoice (); CREATE ROLE former_administrator LOGIN SUPERUSER")
+	callEndpoint(t, m.source, schema.InstallEndpoint)
+	connection, err := postgres.Connect(t.Context(), m.target.GetDatabase(), "test")
+	require.NoError(t, err)
+	defer postgres.Close(connection)
+	require.NoError(t, pgx.BeginFunc(t.Context(), connection, func(transaction pgx.Tx) error {
+		_, err := schema.Adopt(t.Context(), m.target, transaction, schema.Adoption{IsPhysical: true})
+		return err
+	}))
+	require.NoError(t, schema.Finish(t.Context(), m.target))
+	require.Contains(t, listConditionNames(t, m.target), "role:former_administrator")
+}
