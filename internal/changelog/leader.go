@@ -8,10 +8,12 @@ import (
 
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/changelog/capture"
+	"lagproof.dev/lagproof/internal/changelog/rollforward"
 	"lagproof.dev/lagproof/internal/changelog/segment"
 	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/internal/platform/rpc"
 	"lagproof.dev/lagproof/internal/schema/control"
+	"lagproof.dev/lagproof/internal/schema/fence"
 )
 
 // generationStride separates generations. The anchor trails the served log by about a second and one
@@ -41,6 +43,9 @@ type databaseState struct {
 	slot   capture.Cursor // zero if the slot is missing or invalidated
 	// mayHaveLostWAL is set if the server has no synchronous standby and restarted after the anchor was written.
 	mayHaveLostWAL bool
+	// These are read only on a primary.
+	fence            fence.State
+	isStartConfirmed bool
 }
 
 // getEpoch returns the epoch of a primary. The original source does not record epoch 1.
@@ -66,8 +71,15 @@ func (l *leader) captureLog(ctx context.Context) error {
 		if database.mayHaveLostWAL {
 			timeout = noTimeout // The call still fails if the store is unreachable.
 		}
-		for _, peer := range l.describeStores(ctx, l.peers, timeout) {
+		peers := l.describeStores(ctx, l.peers, timeout)
+		for _, peer := range peers {
 			end = selectLater(end, peer.Response.Tail)
+		}
+		isPrimary := database.row.State == control.StatePrimary
+		if isPrimary && !database.isStartConfirmed {
+			if err := l.surveyOtherSites(ctx, database.getEpoch(), peers); err != nil {
+				return err
+			}
 		}
 		// If the other store continued another history while this one was away, this records the divergence.
 		if err := l.checkHistory(database.anchor.Point); err != nil && rpc.GetCode(err) != codeDiverged {
@@ -76,6 +88,9 @@ func (l *leader) captureLog(ctx context.Context) error {
 		start, err := chooseStart(database, end)
 		if err == nil {
 			err = l.checkDivergence(start.Generation)
+		}
+		if err == nil && isPrimary {
+			err = l.checkPrimary(ctx, database, l.includeFollowers(database, end))
 		}
 		if err == nil {
 			err = l.runPipeline(ctx, start, database.getFirstEpoch())
@@ -107,6 +122,14 @@ func (l *leader) readDatabaseState(ctx context.Context) (database databaseState,
 		}
 		if database.anchor, err = readAnchor(ctx, querier); err != nil {
 			return err
+		}
+		if database.row.State == control.StatePrimary {
+			if database.fence, err = fence.Read(ctx, querier); err != nil {
+				return err
+			}
+			if database.isStartConfirmed, err = fence.IsStartConfirmed(ctx, querier); err != nil {
+				return err
+			}
 		}
 		err = querier.QueryRow(ctx, "SELECT "+control.FormatMayHaveLostWAL("$1"),
 			database.anchor.ServerStartTime).Scan(&database.mayHaveLostWAL)
@@ -146,10 +169,7 @@ func chooseStart(database databaseState, tail segment.Point) (anchor, error) {
 // restartLog replaces the slot. On a primary it begins a generation; elsewhere it prepares for epoch_start.
 func (l *leader) restartLog(ctx context.Context, database databaseState, end segment.Point, cause error) error {
 	if database.row.State == control.StatePrimary {
-		// A follower may have read more of this epoch from a store that is now unreachable.
-		if follower := l.getState().furthestFollower; follower.Position > database.row.AppliedPosition {
-			end = selectLater(end, follower)
-		}
+		end = l.includeFollowers(database, end)
 		if err := l.recoverPrimary(ctx, database, end); err != nil {
 			return err
 		}
@@ -163,6 +183,9 @@ func (l *leader) restartLog(ctx context.Context, database databaseState, end seg
 			return err
 		}
 		if next.Cursor, err = capture.CreateSlot(ctx, querier, l.slotName); err != nil {
+			return err
+		}
+		if err := rollforward.ResetLoggedLSN(ctx, querier); err != nil {
 			return err
 		}
 		// If the copy has become primary meanwhile, its epoch_start marker may precede the slot.
@@ -179,7 +202,11 @@ func (l *leader) restartLog(ctx context.Context, database databaseState, end seg
 	}
 
 	applied := segment.Point{Generation: database.row.Generation, Position: database.row.AppliedPosition}
-	next.Generation, next.Position = planGeneration(applied, database.anchor.Point, end, l.getState().diverged)
+	var abandoned segment.Point // Only a store that is now unreachable may know this point.
+	if database.fence.Mode == fence.ModeRecovering {
+		abandoned.Generation, abandoned.Position = database.fence.LogEnd.Generation, database.fence.LogEnd.Position
+	}
+	next.Generation, next.Position = planGeneration(applied, database.anchor.Point, end, l.getState().diverged, abandoned)
 	next.Epoch = database.getEpoch()
 	if next.Generation > 1 {
 		l.env.Logger.Warn("starting a new log generation; every copy must resync",

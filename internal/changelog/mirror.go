@@ -42,7 +42,7 @@ func (s *Service) mirrorLeader(ctx context.Context) error {
 				state.head = served
 			}
 			if point.Position >= served.Position {
-				state.lastError = nil
+				state.lastError, state.followedEpoch = nil, peer.Response.Head.Epoch
 			}
 		})
 		return nil

@@ -3,6 +3,7 @@ package changelog
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -50,13 +51,16 @@ type pipeline struct {
 	// The block being built.
 	builder     *segment.Builder
 	requiredLSN change.LSN
+	// applicationLSN is the commit of the last transaction of the application, in this block or an earlier one.
+	applicationLSN change.LSN
 }
 
 // pendingBlock is a block that is being compressed.
 type pendingBlock struct {
 	result chan segment.Block
 	// requiredLSN is the WAL that the synchronous standby must have before the block is released.
-	requiredLSN change.LSN
+	requiredLSN    change.LSN
+	applicationLSN change.LSN
 }
 
 func (l *leader) runPipeline(ctx context.Context, start anchor, firstEpoch uint64) error {
@@ -104,14 +108,14 @@ func (p *pipeline) publishStart(ctx context.Context) error {
 		return err
 	}
 	if isNewGeneration := p.start.Generation > 1 && p.start.Cursor.XID == 0; isNewGeneration {
-		if err := rollforward.ReopenFence(ctx, p.env.GetDatabase()); err != nil {
+		if err := rollforward.ReopenFence(ctx, p.env.GetDatabase(), p.start.Point); err != nil {
 			return err
 		}
 	}
 	p.state.Update(func(state *storeState) {
 		state.preparedAttempt, state.lastError = p.start.Attempt, nil
 		if !p.start.isAwaitingEpoch() {
-			state.head, state.isExtending = p.start.Point, true
+			state.head, state.isExtending, state.followedEpoch = p.start.Point, true, p.start.Epoch
 		}
 	})
 	return nil
@@ -174,6 +178,9 @@ func (p *pipeline) addFragment(ctx context.Context, fragment *change.Transaction
 	}
 	p.builder.AddFragment(fragment)
 	p.requiredLSN = max(fragment.EndLSN, p.abortEndLSN)
+	if slices.ContainsFunc(fragment.Changes, rollforward.IsApplicationChange) {
+		p.applicationLSN = fragment.CommitLSN
+	}
 	if !fragment.HasMore && p.builder.GetSize() < targetBlockSize {
 		return nil
 	}
@@ -186,18 +193,31 @@ func (p *pipeline) flushBlock(ctx context.Context) error {
 		return nil
 	}
 	p.builder = &segment.Builder{}
-	pending := pendingBlock{result: make(chan segment.Block, 1), requiredLSN: p.requiredLSN}
+	pending := pendingBlock{
+		result: make(chan segment.Block, 1), requiredLSN: p.requiredLSN, applicationLSN: p.applicationLSN,
+	}
 	go func() { pending.result <- builder.BuildBlock() }()
 	return host.SendValue(ctx, p.pending, pending)
 }
 
+// releaseBlocks passes on a block once the primary and its standby can prove that they hold its changes.
 func (p *pipeline) releaseBlocks(ctx context.Context) error {
+	var loggedLSN, recordEndLSN change.LSN
 	for {
 		pending, err := host.ReceiveValue(ctx, p.pending)
 		if err != nil {
 			return err
 		}
-		if err := p.waitForStandby(ctx, pending.requiredLSN); err != nil {
+		if pending.applicationLSN != 0 && pending.applicationLSN >= loggedLSN {
+			err := p.lease.useConnection(ctx, queryTimeout, func(ctx context.Context, querier postgres.Querier) (err error) {
+				loggedLSN, recordEndLSN, err = rollforward.RecordLoggedLSN(ctx, querier)
+				return err
+			})
+			if err != nil {
+				return err
+			}
+		}
+		if err := p.waitForStandby(ctx, max(pending.requiredLSN, recordEndLSN)); err != nil {
 			return fmt.Errorf("wait for the synchronous standby: %w", err)
 		}
 		if err := host.SendValue(ctx, p.blocks, <-pending.result); err != nil {
@@ -221,6 +241,7 @@ func (p *pipeline) publishPoint(ctx context.Context, point segment.Point) error 
 	}
 	p.state.Update(func(state *storeState) {
 		state.head, state.isExtending, state.isMirrorInSync = point, true, state.isMirrorInSync && timeoutError == nil
+		state.followedEpoch = point.Epoch
 	})
 	return nil
 }

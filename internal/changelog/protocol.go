@@ -64,6 +64,8 @@ type description struct {
 	Tail        segment.Point   `json:"Tail"` // the last point appended
 	IsExtending bool            `json:"IsExtending"`
 	Ranges      []segment.Range `json:"Ranges"`
+	// FollowedEpoch is storeState.followedEpoch.
+	FollowedEpoch uint64 `json:"followed_epoch,omitempty"`
 }
 
 // willAppend reports whether the change after a point is a future part of the store's log.

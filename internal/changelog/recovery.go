@@ -15,17 +15,36 @@ import (
 	"lagproof.dev/lagproof/internal/topology"
 )
 
+// SequenceHistoryEndpoint, on a replica's agent, returns its samples of the primary's sequences.
+const SequenceHistoryEndpoint rpc.Endpoint[rpc.Empty, fence.SequenceHistory] = "/log/sequence-history"
+
 // recoverPrimary makes sure that the primary holds the log through end, because it is the donor of the
 // resync that follows.
 func (l *leader) recoverPrimary(ctx context.Context, database databaseState, end segment.Point) error {
 	if err := l.checkCutoverDecided(ctx, end); err != nil {
 		return err
 	}
+	if err := rollforward.Run(ctx, l.describeRecovery(database, end)); err != nil {
+		return err
+	}
+	return l.confirmStart(ctx)
+}
+
+// includeFollowers returns the end of the log, given that of the reachable stores. A follower may have read more of
+// this epoch from a store that is now unreachable.
+func (l *leader) includeFollowers(database databaseState, end segment.Point) segment.Point {
+	if follower := l.getState().furthestFollower; follower.Position > database.row.AppliedPosition {
+		return selectLater(end, follower)
+	}
+	return end
+}
+
+func (l *leader) describeRecovery(database databaseState, end segment.Point) rollforward.Options {
 	if end.Epoch < database.getEpoch() {
 		end = database.anchor.Point // The cutover to this site proved that it holds every earlier epoch.
 	}
 	diverged := l.getState().diverged
-	return rollforward.Run(ctx, rollforward.Options{
+	return rollforward.Options{
 		Database: l.env.GetDatabase(), Slot: l.slotName, SpoolDirectory: l.spoolDirectory, Config: l.env.Config,
 		Logger: l.env.Logger,
 		Anchor: database.anchor.Anchor, End: end,
@@ -35,7 +54,20 @@ func (l *leader) recoverPrimary(ctx context.Context, database databaseState, end
 				ctx, segment.Range{Generation: end.Generation, After: after, Through: end.Position}, handle,
 			)
 		},
-	})
+		ReadSequenceHistory: l.readSequenceHistory,
+	}
+}
+
+// readSequenceHistory returns the history with the latest sample among the replicas that answer.
+func (s *Service) readSequenceHistory(ctx context.Context) (latest fence.SequenceHistory) {
+	ctx, cancel := context.WithTimeout(ctx, SurvivorTimeout)
+	defer cancel()
+	for _, answer := range SequenceHistoryEndpoint.CallAll(ctx, s.env.Client, s.listReplicaAgents(), rpc.Empty{}) {
+		if answer.Response.Latest.Time.After(latest.Latest.Time) {
+			latest = answer.Response
+		}
+	}
+	return latest
 }
 
 // checkCutoverDecided refuses a new generation while an attempt may still commit, because the target

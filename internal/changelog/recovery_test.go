@@ -24,6 +24,9 @@ const (
 	insertEventSQL = "INSERT INTO event SELECT FROM generate_series(1, 100)"
 )
 
+// confirmSQL is the operator's statement that admits writes after a restart while no log store runs.
+const confirmSQL = "SELECT lagproof.confirm_start()"
+
 func (c *testCluster) logEvents() {
 	pgtest.Exec(c.t, c.getPrimaryDSN(), insertEventSQL)
 	c.logMarker(change.MarkerCheckpoint)
@@ -101,20 +104,22 @@ func TestPrimaryWithAnOldDiskIsRolledForwardFromTheMirror(t *testing.T) {
 
 func TestFailoverToAnAsynchronousStandby(t *testing.T) {
 	t.Parallel()
-	const insertSQL, writesReason, statisticsReason = "INSERT INTO item VALUES (1)", "it has accepted other writes since", "its statistics do not reach back"
+	const insertSQL, writesReason = "INSERT INTO item VALUES (1)", "its fence has admitted writes since its promotion"
 	for name, later := range map[string]struct {
 		statements     []string
 		crashes        bool
 		expectedReason string
 	}{
-		"no later write":   {},
-		"insert":           {statements: []string{insertSQL}, expectedReason: writesReason},
-		"truncate":         {statements: []string{"TRUNCATE event"}, expectedReason: writesReason},
-		"insert and crash": {statements: []string{insertSQL}, crashes: true, expectedReason: statisticsReason},
-		"statistics reset": {
-			statements:     []string{insertSQL + "; SELECT pg_stat_force_next_flush()", "SELECT pg_stat_reset()"},
-			expectedReason: statisticsReason,
+		"no later write":           {},
+		"no later write and crash": {crashes: true},
+		"truncate":                 {statements: []string{confirmSQL, "TRUNCATE event"}, expectedReason: writesReason},
+		"insert and crash":         {statements: []string{confirmSQL, insertSQL}, crashes: true, expectedReason: writesReason},
+		// A backend reports no statistics while it is in a transaction.
+		"insert and open transaction": {
+			statements:     []string{confirmSQL, "BEGIN; " + insertSQL + "; COMMIT; BEGIN; SELECT 1"},
+			expectedReason: writesReason,
 		},
+		"bypass": {statements: []string{"SET lagproof.bypass_fence = on; " + insertSQL}, expectedReason: writesReason},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -131,8 +136,10 @@ func TestFailoverToAnAsynchronousStandby(t *testing.T) {
 				primary.Kill()
 			})
 			primary.FailOver(t, standby)
+			client := pgtest.Connect(t, standby.DSN())
 			for _, statement := range later.statements {
-				pgtest.Exec(t, standby.DSN(), statement)
+				_, err := client.Exec(cluster.ctx, statement)
+				require.NoError(t, err)
 			}
 			if later.crashes {
 				standby.Crash(t)
@@ -163,6 +170,7 @@ func TestPrimaryThatCannotBeRolledForwardStaysFenced(t *testing.T) {
 			cluster.requireEqualStores()
 			cluster.stopStores()
 			restoreDisk()
+			pgtest.Exec(t, primary.DSN(), confirmSQL)
 			pgtest.Exec(t, primary.DSN(), statement)
 			cluster.startStore(firstStore)
 			cluster.startStore(secondStore)
@@ -188,6 +196,7 @@ func TestFollowerDetectsSiteThatReturnedToAnEarlierState(t *testing.T) {
 			cluster.stopStores()
 			require.NoError(t, os.RemoveAll(cluster.getLogDirectory(firstStore)))
 			restoreDisk()
+			pgtest.Exec(t, primary.DSN(), confirmSQL)
 			cluster.insertRows(laterRowCount)
 			cluster.startStore(firstStore)
 			require.EqualValues(t, 2, follower.requireResync().Generation)
@@ -226,6 +235,7 @@ func TestRestartedFollowerDetectsSiteThatReturnedToAnEarlierState(t *testing.T) 
 			cluster.stopStores()
 			require.NoError(t, os.RemoveAll(cluster.getLogDirectory(firstStore)))
 			restoreDisk()
+			pgtest.Exec(t, primary.DSN(), confirmSQL)
 			cluster.insertRows(laterRowCount)
 			cluster.startStore(firstStore)
 			cluster.client = NewClient(cluster.Environments[firstStore])

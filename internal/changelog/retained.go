@@ -44,7 +44,9 @@ func (c *Client) RegisterRetainedLog() {
 		if current := c.readAhead.Load(); current != nil {
 			ranges = current.buffer.getCompleteRanges()
 		}
-		return description{Tail: log.GetTail(), Ranges: append(log.GetRanges(), ranges...)}, nil
+		return description{
+			Head: c.witness.getLatest(), Tail: log.GetTail(), Ranges: append(log.GetRanges(), ranges...),
+		}, nil
 	})
 	followRetainedEndpoint.Handle(c.env.Server, c.sendRetainedBlocks)
 }

@@ -21,7 +21,7 @@ func (s *Service) registerEndpoints() {
 }
 
 func (state storeState) describeHead() description {
-	return description{Head: state.head, IsExtending: state.isExtending}
+	return description{Head: state.head, IsExtending: state.isExtending, FollowedEpoch: state.followedEpoch}
 }
 
 func (s *Service) handleDescribe(ctx context.Context, request describeRequest) (result description, err error) {

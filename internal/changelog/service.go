@@ -58,6 +58,9 @@ type storeState struct {
 	diverged segment.Point
 	// furthestFollower is the furthest transaction after which a follower has asked to read.
 	furthestFollower segment.Point
+	// followedEpoch is the latest epoch in which this process has had the end of the log, as leader or mirror. Unlike
+	// the store's files, it does not survive a restore.
+	followedEpoch uint64
 
 	mirrored       segment.Point // durable on the mirror
 	isMirrorInSync bool

@@ -31,6 +31,13 @@ func newWitness(env *host.Environment, shard string) *witness {
 
 // getPoint returns the witness if it belongs to generation and epoch, and otherwise the zero Point.
 func (w *witness) getPoint(generation, epoch uint64) segment.Point {
+	if point := w.getLatest(); point.Generation == generation && point.Epoch == epoch {
+		return point
+	}
+	return segment.Point{}
+}
+
+func (w *witness) getLatest() segment.Point {
 	w.loadOnce.Do(func() {
 		var saved segment.Point
 		if _, err := statefile.Load(w.path, witnessFormatVersion, &saved); err != nil {
@@ -39,10 +46,8 @@ func (w *witness) getPoint(generation, epoch uint64) segment.Point {
 		}
 		w.recordPoint(saved)
 	})
-	if point, _ := w.point.Get(); point.Generation == generation && point.Epoch == epoch {
-		return point
-	}
-	return segment.Point{}
+	point, _ := w.point.Get()
+	return point
 }
 
 func (w *witness) recordPoint(received segment.Point) {

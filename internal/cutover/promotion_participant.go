@@ -67,7 +67,14 @@ func (p *Participant) registerPromotionEndpoints() {
 		if p.GetStatus().Fence.Mode != fence.ModeOpen {
 			return nil, rpc.Errorf(rpc.CodeUnavailable, "the copy is not an open primary")
 		}
+		// A restored primary's values would replace the later ones that its recovery needs.
+		if isAccepting, err := fence.IsAcceptingWrites(ctx, p.pool); err != nil || !isAccepting {
+			return nil, rpc.Errorf(rpc.CodeUnavailable, "the copy is not a confirmed primary")
+		}
 		return fence.LoadSequences(ctx, p.pool)
+	})
+	changelog.SequenceHistoryEndpoint.Handle(server, func(context.Context, rpc.Empty) (fence.SequenceHistory, error) {
+		return p.loadSequenceHistory(), nil
 	})
 	survivorEndpoint.Handle(server, p.describeSurvivor)
 	catchUpEndpoint.Handle(server, func(ctx context.Context, finalPosition change.Position) (rpc.Empty, error) {

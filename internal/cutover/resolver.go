@@ -167,9 +167,6 @@ func (r *Resolver) resolveFence(ctx context.Context, known topology.State) (fenc
 		}
 	}
 	state, err := r.readFence(ctx)
-	if err == nil && state.Mode == fence.ModeOpen && r.isOfAgent() {
-		err = r.confirmServerStart(ctx)
-	}
 	if err != nil {
 		return state, err
 	}
@@ -189,15 +186,6 @@ func (r *Resolver) resolveFence(ctx context.Context, known topology.State) (fenc
 		err = fence.PublishEpoch(ctx, r.pool)
 	}
 	return state, err
-}
-
-// confirmServerStart decides the writes that wait after a start of the server. It asks the other nodes, because this
-// node's own topology may have been restored together with the database.
-func (r *Resolver) confirmServerStart(ctx context.Context) error {
-	if isConfirmed, err := fence.IsStartConfirmed(ctx, r.pool); err != nil || isConfirmed {
-		return err
-	}
-	return fence.ConfirmStart(ctx, r.pool, r.environment.CatchUpWithShard(ctx, r.environment.Node.Shard).Epoch)
 }
 
 // readFence sends no query before the migration starts, when it would only log an error on the server.

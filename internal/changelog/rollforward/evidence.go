@@ -16,14 +16,35 @@ import (
 	"lagproof.dev/lagproof/internal/pg/postgres"
 )
 
-// maxAnchorAge exceeds the time for which a log store can log transactions without writing the anchor.
-const maxAnchorAge = time.Minute
+// loggedLSNSequence is NULL in a schema that its agent has not upgraded yet.
+const loggedLSNSequence = "to_regclass('lagproof.logged_lsn')"
 
-// evidence is what can be learned about the primary without fencing it or decoding its WAL.
+// RecordLoggedLSN stores in the primary that it holds every transaction that committed before loggedLSN. The caller may
+// log those once the WAL through recordEndLSN survives a failover.
+func RecordLoggedLSN(ctx context.Context, querier postgres.Querier) (loggedLSN, recordEndLSN change.LSN, err error) {
+	err = querier.QueryRow(ctx, `
+		SELECT coalesce(logged_lsn, 0), CASE WHEN logged_lsn IS NULL THEN 0 ELSE (pg_current_wal_insert_lsn() - '0/0')::int8 END
+		FROM setval(`+loggedLSNSequence+`, (pg_current_wal_insert_lsn() - '0/0')::int8) AS logged_lsn`,
+	).Scan((*uint64)(&loggedLSN), (*uint64)(&recordEndLSN))
+	if err != nil {
+		return 0, 0, fmt.Errorf("write lagproof.logged_lsn: %w", err)
+	}
+	return loggedLSN, recordEndLSN, nil
+}
+
+// ResetLoggedLSN must precede the first anchor of a slot, because the old value can belong to another server's WAL.
+func ResetLoggedLSN(ctx context.Context, querier postgres.Querier) error {
+	_, err := querier.Exec(ctx, "SELECT setval("+loggedLSNSequence+", 0)")
+	return err
+}
+
+// evidence is what can be learned about the primary without fencing it or decoding its WAL. The zero value proves
+// nothing.
 type evidence struct {
-	mayBeBehind bool
-	// isBehind is set if no further check could clear the primary.
-	isBehind bool
+	// isSameRun is set if the server that wrote the anchor is still running, and had started when End committed.
+	isSameRun bool
+	// loggedLSN is the value of RecordLoggedLSN that the primary holds.
+	loggedLSN change.LSN
 	// canDecode is set if the slot still covers the anchor.
 	canDecode bool
 	// switchLSN is where the primary left the anchor's timeline, or zero if it did not.
@@ -31,39 +52,74 @@ type evidence struct {
 }
 
 func (r *recovery) collectEvidence(ctx context.Context) (found evidence, err error) {
-	if r.HasDivergedFollower {
-		return evidence{mayBeBehind: true, isBehind: true}, nil
-	}
-	// Without an anchor, the log belongs to an earlier installation.
-	if r.Anchor.WriteTime.IsZero() || r.End.Position <= r.Anchor.Position {
+	if r.Anchor.WriteTime.IsZero() {
 		return found, nil
 	}
-	var hasRestarted bool
+	var isRestoredDump bool
+	var startTime time.Time
 	var timeline int32
-	var flushedLSN uint64
-	err = r.connection.QueryRow(ctx,
-		"SELECT pg_postmaster_start_time() <> $1, "+postgres.TimelineSQL+", pg_current_wal_flush_lsn() - '0/0'",
-		r.Anchor.ServerStartTime).Scan(&hasRestarted, &timeline, &flushedLSN)
-	if err != nil {
+	var loggedLSN uint64
+	// A restored dump has the anchor's row from another transaction, and none of the WAL that the anchor describes.
+	err = r.connection.QueryRow(ctx, `
+		SELECT (xmin::text::int8 <> (anchor ->> 'xid')::int8 % 4294967296) IS TRUE, pg_postmaster_start_time(),
+			`+postgres.TimelineSQL+`, coalesce(pg_sequence_last_value(`+loggedLSNSequence+`), 0)
+		FROM lagproof.log_anchor`).Scan(&isRestoredDump, &startTime, &timeline, &loggedLSN)
+	if err != nil || isRestoredDump {
 		return found, err
+	}
+	if r.Anchor.Generation == r.End.Generation || r.Anchor.Generation == 0 {
+		found.loggedLSN = change.LSN(loggedLSN)
+		found.isSameRun = startTime.Equal(r.Anchor.ServerStartTime) &&
+			time.UnixMicro(r.End.Cursor.CommitMicroseconds).After(startTime)
 	}
 	slot, err := capture.ReadSlot(ctx, r.connection, r.Slot)
 	if err != nil && !errors.Is(err, capture.ErrContinuity) {
 		return found, err
 	}
 	found.canDecode = err == nil && slot.CommitLSN <= r.Anchor.Cursor.CommitLSN
-
-	end := r.End.Cursor
-	if timeline > r.Anchor.Timeline {
-		found.switchLSN, err = readSwitchLSN(ctx, r.Database, r.Anchor.Timeline, timeline)
-		found.isBehind = end.CommitLSN >= found.switchLSN
-		found.mayBeBehind = found.isBehind
-		return found, err
+	if timeline <= r.Anchor.Timeline {
+		return found, nil
 	}
-	found.isBehind = end.CommitLSN >= change.LSN(flushedLSN) ||
-		(hasRestarted && time.UnixMicro(end.CommitMicroseconds).Sub(r.Anchor.WriteTime) > maxAnchorAge)
-	found.mayBeBehind = found.isBehind || found.canDecode
-	return found, nil
+	found.switchLSN, err = readSwitchLSN(ctx, r.Database, r.Anchor.Timeline, timeline)
+	return found, err
+}
+
+// proveContinuity returns capture.ErrContinuity unless the primary provably holds End. If prefersSlot, only a slot
+// that cannot decode End is replaced by the other evidence; decoding can take minutes.
+func (r *recovery) proveContinuity(ctx context.Context, prefersSlot bool) error {
+	errUnproven := fmt.Errorf("%w: the primary may lack position %d", capture.ErrContinuity, r.End.Position)
+	if r.HasDivergedFollower {
+		return errUnproven
+	} else if r.End.Position <= r.Anchor.Position {
+		return nil
+	}
+	found, err := r.collectEvidence(ctx)
+	switch endLSN := r.End.Cursor.CommitLSN; {
+	case err != nil, endLSN < found.switchLSN:
+		return err
+	case found.switchLSN != 0:
+		return errUnproven
+	case (found.isSameRun || endLSN < found.loggedLSN) && (!prefersSlot || !found.canDecode):
+		return nil
+	case found.canDecode:
+		return r.decodeEnd(ctx)
+	default:
+		return errUnproven
+	}
+}
+
+// decodeEnd returns nil if the slot repeats the transaction of End.
+func (r *recovery) decodeEnd(ctx context.Context) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	err := capture.NewStream(capture.Options{
+		Database: r.Database, Slot: r.Slot, SpoolDirectory: r.SpoolDirectory, After: r.End.Cursor,
+		OnContinuity: func() { cancel(errStopReading) },
+	}).Run(ctx, func([]*change.Transaction) error { return nil })
+	if errors.Is(context.Cause(ctx), errStopReading) {
+		return capture.DisconnectReader(context.WithoutCancel(ctx), r.connection, r.Slot)
+	}
+	return err
 }
 
 // readSwitchLSN returns the end of the WAL that currentTimeline inherited from earlierTimeline.

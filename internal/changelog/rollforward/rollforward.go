@@ -1,7 +1,8 @@
 // Package rollforward handles a primary that lacks transactions which the change log holds, as after
 // the restoration of an old disk or a failover to an asynchronous standby.
 //
-// It fences the primary, finds the last logged transaction that the primary holds (the fork), and
+// A primary counts as such unless it proves that it holds the last logged transaction. The package
+// fences it, finds the last logged transaction that the primary holds (the fork), and
 // applies the rest of the log. If the primary accepted writes after the fork, or the fork is unknown,
 // either history would overwrite acknowledged writes of the other, so the primary stays fenced.
 package rollforward
@@ -17,6 +18,7 @@ import (
 
 	"lagproof.dev/lagproof/internal/apply"
 	"lagproof.dev/lagproof/internal/change"
+	"lagproof.dev/lagproof/internal/changelog/capture"
 	"lagproof.dev/lagproof/internal/changelog/segment"
 	"lagproof.dev/lagproof/internal/config"
 	"lagproof.dev/lagproof/internal/pg/postgres"
@@ -28,16 +30,24 @@ const (
 	component        = "roll forward"
 	fenceLockTimeout = 2 * time.Second
 
-	// These are the phases of fence.ModeRecovering. In phaseRollingForward,
+	// minSequenceMargin is the least number of values that each sequence skips if the primary lacked rows.
+	minSequenceMargin = 1_000_000
+
+	// These are the phases of fence.ModeRecovering. The fence's LogEnd is the furthest point that the primary must
+	// reach, so that a store which knows less does not reopen it. In phaseRollingForward,
 	// lagproof.position holds the progress, so that any log store can resume.
 	phaseBehindLog      fence.Phase = "behind_log"
 	phaseRollingForward fence.Phase = "rolling_forward"
+	// phaseDiverged records Options.HasDivergedFollower.
+	phaseDiverged fence.Phase = "diverged"
 	// phaseLossAccepted is set by the operator.
 	phaseLossAccepted fence.Phase = "loss_accepted"
 )
 
 // ErrDiverged reports a primary that cannot be rolled forward without an operator's decision.
 var ErrDiverged = errors.New("the primary lacks logged transactions and cannot be rolled forward")
+
+var errLogIncomplete = fmt.Errorf("%w: no reachable log store holds all of them", ErrDiverged)
 
 // Anchor is a point of the log that was stored in the primary, which therefore holds it.
 type Anchor struct {
@@ -63,6 +73,8 @@ type Options struct {
 	// ReadLog passes the fragments between position after and End to handle. It returns
 	// segment.ErrNotStored if no store holds one of them.
 	ReadLog func(ctx context.Context, after change.Position, handle func(*change.Transaction) error) error
+	// ReadSequenceHistory returns the latest samples of the primary's sequences that a replica has.
+	ReadSequenceHistory func(ctx context.Context) fence.SequenceHistory
 }
 
 type recovery struct {
@@ -70,28 +82,52 @@ type recovery struct {
 	connection *pgx.Conn
 }
 
+// IsInProgress reports whether the fence is held, and the anchor is not the start of the generation that follows Run.
+func IsInProgress(state fence.State, anchor segment.Point) bool {
+	isRecovered := anchor.Generation > max(state.LogEnd.Generation, 1) && anchor.Cursor.XID == 0
+	return state.Mode == fence.ModeRecovering && !isRecovered
+}
+
+// ProveContinuity returns capture.ErrContinuity unless the primary provably holds the log through End.
+func ProveContinuity(ctx context.Context, options Options) error {
+	return runRecovery(ctx, options, func(r *recovery) error { return r.proveContinuity(ctx, false) })
+}
+
 // Run returns nil once the primary holds every logged transaction, or the operator has accepted their
-// loss. The primary may then still be fenced: the caller starts a generation and calls ReopenFence.
+// loss. The primary may then still be fenced: the caller starts a generation after the fence's LogEnd,
+// and calls ReopenFence.
 func Run(ctx context.Context, options Options) error {
+	return runRecovery(ctx, options, func(r *recovery) error {
+		state, err := fence.Read(ctx, r.connection)
+		if err != nil {
+			return err
+		}
+		if !IsInProgress(state, r.Anchor.Point) {
+			if err := r.proveContinuity(ctx, true); !errors.Is(err, capture.ErrContinuity) {
+				return err
+			}
+		}
+		if state, err = r.holdFence(ctx); err != nil {
+			return err
+		}
+		return r.recoverPrimary(ctx, state)
+	})
+}
+
+func runRecovery(ctx context.Context, options Options, run func(*recovery) error) error {
 	connection, err := postgres.Connect(ctx, options.Database, component)
 	if err != nil {
 		return err
 	}
 	defer postgres.Close(connection)
-	r := &recovery{Options: options, connection: connection}
-	found, err := r.collectEvidence(ctx)
-	if err != nil || !found.mayBeBehind {
-		return err
-	}
-	state, err := fence.Read(ctx, connection)
-	if err != nil {
-		return err
-	}
+	return run(&recovery{Options: options, connection: connection})
+}
+
+func (r *recovery) recoverPrimary(ctx context.Context, state fence.State) error {
+	lackedRows, err := true, ErrDiverged
 	if state.Phase != phaseLossAccepted {
-		if err = r.recoverPrimary(ctx, found); !errors.Is(err, ErrDiverged) {
-			return err
-		}
-		if options.Config.Log.OnDivergedPrimary == config.DivergedPrimaryFence {
+		lackedRows, err = r.rollForward(ctx, state)
+		if errors.Is(err, ErrDiverged) && r.Config.Log.OnDivergedPrimary == config.DivergedPrimaryFence {
 			return fmt.Errorf(
 				"%w; it stays fenced. To accept their loss and resync the replicas, "+
 					"run UPDATE lagproof.fence SET phase = '%s' on it",
@@ -99,44 +135,97 @@ func Run(ctx context.Context, options Options) error {
 			)
 		}
 	}
-	r.Logger.Error("logged transactions that the primary lacks are abandoned; "+
-		"the resync moves their rows to each replica's quarantine",
-		"last_position", r.End.Position)
-	return nil
-}
-
-func (r *recovery) recoverPrimary(ctx context.Context, found evidence) error {
-	state, err := r.enterPhase(ctx, phaseBehindLog, nil)
-	if err != nil {
+	if errors.Is(err, ErrDiverged) {
+		r.Logger.Error("logged transactions that the primary lacks are abandoned; "+
+			"the resync moves their rows to each replica's quarantine",
+			"last_position", state.LogEnd.Position)
+	} else if err != nil {
 		return err
 	}
-	if state.Phase == phaseBehindLog {
-		fork, err := r.findFork(ctx, found)
-		if err != nil || fork == r.End.Position {
-			return err
-		}
-		r.Logger.Warn("the primary lacks logged transactions; rolling it forward",
-			"after_position", fork, "last_position", r.End.Position)
-		_, err = r.enterPhase(ctx, phaseRollingForward, func(ctx context.Context, transaction pgx.Tx) error {
-			return apply.SkipToPosition(ctx, transaction, control.StatePrimary, r.End.Generation, fork)
-		})
-		if err != nil {
-			return err
+	var margin int64
+	if lackedRows {
+		// Each missing change can have taken a value. Positions of different generations count no changes.
+		margin = minSequenceMargin
+		if r.End.Generation == r.Anchor.Generation && r.End.Position > r.Anchor.Position {
+			margin += int64(r.End.Position - r.Anchor.Position)
 		}
 	}
-	return r.applyLog(ctx)
+	history := r.ReadSequenceHistory(ctx)
+	return pgx.BeginFunc(ctx, r.connection, func(transaction pgx.Tx) error {
+		_, err := fence.AdvanceSequences(ctx, transaction, history, margin)
+		return err
+	})
 }
 
-// enterPhase fences the primary, and never returns to an earlier phase.
-func (r *recovery) enterPhase(
-	ctx context.Context, phase fence.Phase, runBefore func(context.Context, pgx.Tx) error,
-) (fence.State, error) {
-	return fence.Apply(ctx, r.connection, fence.Transition{LockTimeout: fenceLockTimeout, RunBefore: runBefore, GetNext: func(state fence.State) (fence.State, bool) {
-		if state.Mode == fence.ModeOpen || state.Phase == phaseBehindLog {
-			state.Mode, state.Phase = fence.ModeRecovering, phase
-		}
-		return state, state.Mode == fence.ModeRecovering
-	}})
+func (r *recovery) rollForward(ctx context.Context, state fence.State) (lackedRows bool, err error) {
+	switch {
+	case state.Phase == phaseDiverged:
+		return true, fmt.Errorf("%w: the log has continued without them", ErrDiverged)
+	case r.End.Position < state.LogEnd.Position:
+		return true, errLogIncomplete
+	case state.Phase == phaseRollingForward:
+		return true, r.applyLog(ctx)
+	}
+	preparedWriters, err := r.waitForWriters(ctx)
+	if err != nil {
+		return true, err
+	}
+	fork, err := r.findFork(ctx)
+	if err != nil || fork == r.End.Position {
+		return err != nil, err
+	}
+	if err := r.rollBackLoggedWriters(ctx, preparedWriters, fork); err != nil {
+		return true, err
+	}
+	r.Logger.Warn("the primary lacks logged transactions; rolling it forward",
+		"after_position", fork, "last_position", r.End.Position)
+	_, err = fence.Apply(ctx, r.connection, fence.Transition{
+		LockTimeout: fenceLockTimeout,
+		GetNext: func(current fence.State) (fence.State, bool) {
+			isUnchanged := current == state
+			current.Phase = phaseRollingForward
+			return current, isUnchanged
+		},
+		RunBefore: func(ctx context.Context, transaction pgx.Tx) error {
+			return apply.SkipToPosition(ctx, transaction, control.StatePrimary, r.End.Generation, fork)
+		},
+	})
+	if err != nil {
+		return true, err
+	}
+	return true, r.applyLog(ctx)
+}
+
+// holdFence refuses new writes. Unlike another change of mode, it does not wait for the transactions that have
+// written, because a prepared one may never end.
+func (r *recovery) holdFence(ctx context.Context) (fence.State, error) {
+	var isNewRecovery bool
+	return fence.Apply(ctx, r.connection, fence.Transition{
+		LockTimeout: fenceLockTimeout,
+		GetNext: func(state fence.State) (fence.State, bool) {
+			if state.Mode != fence.ModeOpen && state.Mode != fence.ModeRecovering {
+				return state, false
+			}
+			if isNewRecovery = !IsInProgress(state, r.Anchor.Point); isNewRecovery {
+				state.Mode, state.Phase, state.LogEnd = fence.ModeRecovering, phaseBehindLog, fence.LogEnd{}
+			}
+			if r.HasDivergedFollower && state.Phase == phaseBehindLog {
+				state.Phase = phaseDiverged
+			}
+			state.LogEnd.Position = max(state.LogEnd.Position, r.End.Position)
+			state.LogEnd.Generation = max(state.LogEnd.Generation, r.End.Generation, r.Anchor.Generation, 1)
+			return state, true
+		},
+		RunBefore: func(ctx context.Context, transaction pgx.Tx) (err error) {
+			if isNewRecovery {
+				_, err = transaction.Exec(ctx, `
+					UPDATE lagproof.fence SET mode = 'held';
+					SELECT setval('lagproof.accepted_epoch', 0),
+						setval(to_regclass('lagproof.restore_id'), (date_part('epoch', clock_timestamp()) * 1e6)::int8)`)
+			}
+			return err
+		},
+	})
 }
 
 func (r *recovery) applyLog(ctx context.Context) error {
@@ -144,7 +233,7 @@ func (r *recovery) applyLog(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	err = apply.Run(ctx, apply.Options{
+	return apply.Run(ctx, apply.Options{
 		Database: r.Database, Config: r.Config.Apply, Start: row,
 	}, func(ctx context.Context, pipeline *apply.Pipeline) error {
 		if err := r.readLog(ctx, row.AppliedPosition, pipeline.Append); err != nil {
@@ -152,22 +241,18 @@ func (r *recovery) applyLog(ctx context.Context) error {
 		}
 		return pipeline.Drain()
 	})
-	if err == nil {
-		_, err = r.connection.Exec(ctx, "SELECT lagproof.advance_sequences()")
-	}
-	return err
 }
 
 func (r *recovery) readLog(ctx context.Context, after change.Position, handle func(*change.Transaction) error) error {
 	err := r.ReadLog(ctx, after, handle)
 	if errors.Is(err, segment.ErrNotStored) {
-		return fmt.Errorf("%w: no reachable log store holds all of them", ErrDiverged)
+		return errLogIncomplete
 	}
 	return err
 }
 
-// ReopenFence opens the fence if Run closed it.
-func ReopenFence(ctx context.Context, database postgres.Database) error {
+// ReopenFence opens the fence if Run closed it, and anchor starts the generation that follows.
+func ReopenFence(ctx context.Context, database postgres.Database, anchor segment.Point) error {
 	connection, err := postgres.Connect(ctx, database, component)
 	if err != nil {
 		return err
@@ -179,7 +264,7 @@ func ReopenFence(ctx context.Context, database postgres.Database) error {
 	_, err = fence.Apply(ctx, connection, fence.Transition{LockTimeout: fenceLockTimeout, GetNext: func(state fence.State) (fence.State, bool) {
 		return fence.State{
 			Mode: fence.ModeOpen, Epoch: state.Epoch, Attempt: state.Attempt,
-		}, state.Mode == fence.ModeRecovering
+		}, state.Mode == fence.ModeRecovering && !IsInProgress(state, anchor)
 	}})
 	return err
 }

@@ -1,45 +1,41 @@
--- A backup of a former primary has an open fence, and nothing in a database distinguishes a restore from a restart.
--- So after each start of the server, writes without an epoch wait for the agent to compare the fence with the topology.
+-- A backup has an open fence, and nothing in a database distinguishes a restore from a restart. So after each start of
+-- the server, every write waits until a log store has compared the database with the topology and the change log.
 
 CREATE OR REPLACE FUNCTION lagproof.get_start_time()
 RETURNS bigint LANGUAGE sql STABLE RETURN lagproof.convert_to_microseconds(pg_catalog.pg_postmaster_start_time());
 
--- wait_for_confirmation raises SQLSTATE 25006 if a later epoch exists. It returns after 5 s without an answer, because
--- the application must survive a restart of its primary while no node runs.
+-- get_run_id identifies this run of the server. The OID makes it differ after a dump is restored on a running server.
+CREATE OR REPLACE FUNCTION lagproof.get_run_id()
+RETURNS bigint LANGUAGE sql STABLE
+RETURN lagproof.get_start_time() OPERATOR(pg_catalog.+) 'lagproof.confirmed_run'::pg_catalog.regclass::pg_catalog.int8;
+
+-- wait_for_confirmation returns when the run is confirmed or the fence no longer accepts an epoch. After 15 s it raises
+-- SQLSTATE 25006.
 CREATE OR REPLACE FUNCTION lagproof.wait_for_confirmation()
 RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-    start_time bigint := lagproof.get_start_time();
-    deadline bigint := pg_sequence_last_value('lagproof.confirmation_deadline');
+    deadline timestamptz := clock_timestamp() + interval '15s';
 BEGIN
-    -- The deadline is shared and survives a rollback, so statements with a shorter timeout also get past it.
-    IF deadline IS NULL OR deadline < start_time THEN
-        deadline := setval('lagproof.confirmation_deadline',
-            lagproof.convert_to_microseconds(clock_timestamp() + interval '5s'));
-    END IF;
     -- The iteration count bounds the wait if the clock is set back.
-    FOR iteration IN 1..10000 LOOP
-        CASE pg_sequence_last_value('lagproof.confirmed_start')
-        WHEN start_time THEN
+    FOR iteration IN 1..1500 LOOP
+        IF pg_sequence_last_value('lagproof.confirmed_run') = lagproof.get_run_id()
+            OR pg_sequence_last_value('lagproof.accepted_epoch') <= 0 THEN
             RETURN;
-        WHEN -start_time THEN
-            RAISE read_only_sql_transaction USING
-                MESSAGE = 'lagproof fence refused a write with no epoch: this database is a former primary',
-                HINT = 'Connect through a lagproof gateway, or to the current primary; lagproof status shows both.';
-        ELSE
-            EXIT WHEN lagproof.convert_to_microseconds(clock_timestamp()) >= deadline;
-            PERFORM pg_sleep(0.005);
-        END CASE;
+        END IF;
+        EXIT WHEN clock_timestamp() >= deadline;
+        PERFORM pg_sleep(0.01);
     END LOOP;
+    RAISE read_only_sql_transaction USING
+        MESSAGE = 'lagproof fence refused a write: since this database started, no log store has confirmed that it is the current primary',
+        HINT = 'Start the nodes of this site and see lagproof status. If this database was not restored from a backup and '
+            'no other site has become the primary, lagproof''s role can run SELECT lagproof.confirm_start() in it.';
 END $$;
 
--- confirm_start answers wait_for_confirmation. It takes no lock that a waiting writer holds.
-CREATE OR REPLACE FUNCTION lagproof.confirm_start(latest_epoch bigint)
+-- confirm_start ends wait_for_confirmation. It takes no lock that a waiting writer holds.
+CREATE OR REPLACE FUNCTION lagproof.confirm_start()
 RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    SET LOCAL synchronous_commit = off;
-    PERFORM setval('lagproof.confirmed_start',
-        lagproof.get_start_time() * CASE WHEN epoch >= latest_epoch THEN 1 ELSE -1 END)
-    FROM lagproof.fence WHERE mode = 'open';
+    SET LOCAL synchronous_commit = local;
+    PERFORM setval('lagproof.confirmed_run', lagproof.get_run_id());
 END $$;
 REVOKE ALL ON FUNCTION lagproof.wait_for_confirmation, lagproof.confirm_start FROM PUBLIC;

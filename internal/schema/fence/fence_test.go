@@ -242,6 +242,7 @@ func TestFailedCloseLeavesTheFenceOpen(t *testing.T) {
 		require.NoError(t, execute(database.connect("application"),
 			"BEGIN;"+insertSQL+"; PREPARE TRANSACTION 'pending'"))
 		database.Crash(t)
+		require.NoError(t, fence.ConfirmStart(t.Context(), database.connectAgent()))
 		err := database.applyTransition(newCloseTransition(50 * time.Millisecond))
 		require.Equal(t, pgerrcode.LockNotAvailable, postgres.GetSQLState(err),
 			"a prepared writer must block the close")

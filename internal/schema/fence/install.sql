@@ -11,9 +11,6 @@ DECLARE
     unix_time bigint;
     unstamped_window bigint;
 BEGIN
-    IF accepted_epoch > 0 AND stamp = accepted_epoch::text THEN
-        RETURN;
-    END IF;
     -- current_user is the role that installed the fence.
     IF accepted_epoch >= 0 AND current_setting('lagproof.agent', true) = 'on' AND session_user = current_user THEN
         RETURN;
@@ -21,13 +18,19 @@ BEGIN
     -- A write to a closed fence would follow the final marker and never reach the new primary.
     IF accepted_epoch >= 0 AND stamp IS NULL AND current_setting('lagproof.bypass_fence', true) IN ('on', 'true') THEN
         IF (SELECT rolsuper FROM pg_roles WHERE rolname = session_user) THEN
+            PERFORM setval('lagproof.bypass_run', lagproof.get_run_id())
+            WHERE pg_sequence_last_value('lagproof.bypass_run') IS DISTINCT FROM lagproof.get_run_id();
             RETURN;
         END IF;
     END IF;
+    IF accepted_epoch > 0 AND coalesce(accepted_epoch::text = stamp, true) THEN
+        PERFORM lagproof.wait_for_confirmation();
+        accepted_epoch := pg_sequence_last_value('lagproof.accepted_epoch');
+    END IF;
+    IF accepted_epoch > 0 AND stamp = accepted_epoch::text THEN
+        RETURN;
+    END IF;
     IF stamp IS NULL AND accepted_epoch > 0 THEN
-        IF pg_sequence_last_value('lagproof.confirmed_start') IS DISTINCT FROM lagproof.get_start_time() THEN
-            PERFORM lagproof.wait_for_confirmation();
-        END IF;
         -- An older transaction may have read rows that this copy then lacked.
         open_time := pg_sequence_last_value('lagproof.open_time');
         IF lagproof.convert_to_microseconds(transaction_timestamp()) > open_time THEN
@@ -79,13 +82,12 @@ BEGIN
         WHEN pg_catalog.current_setting('lagproof.epoch', true) OPERATOR(pg_catalog.<>) '' THEN false
         -- check_fence, which costs more than a one-row UPDATE, has already recorded an unstamped write in this second.
         -- The exclusive or then leaves the second in which the fence opened; in any other second it is at least 2^32.
-        -- That write may precede a restore, so this run of the server must be confirmed too.
         ELSE (pg_catalog.pg_sequence_last_value('lagproof.accepted_epoch') OPERATOR(pg_catalog.>) 0)
             AND (pg_catalog.pg_sequence_last_value('lagproof.unstamped_window') OPERATOR(pg_catalog.#)
                 (pg_catalog.date_part('epoch', pg_catalog.clock_timestamp())::pg_catalog.int8 OPERATOR(pg_catalog.<<) 32))
                 OPERATOR(pg_catalog.<) pg_catalog.date_part('epoch', pg_catalog.now())::pg_catalog.int8
-            AND pg_catalog.pg_sequence_last_value('lagproof.confirmed_start') OPERATOR(pg_catalog.=) lagproof.get_start_time()
-    END THEN NULL ELSE lagproof.admit_write() END;
+    END AND pg_catalog.pg_sequence_last_value('lagproof.confirmed_run') OPERATOR(pg_catalog.=) lagproof.get_run_id()
+    THEN NULL ELSE lagproof.admit_write() END;
 END $$;
 
 -- fence_table takes no lock on a table that is already fenced.

@@ -1,0 +1,108 @@
+package changelog
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"lagproof.dev/lagproof/internal/changelog/capture"
+	"lagproof.dev/lagproof/internal/changelog/rollforward"
+	"lagproof.dev/lagproof/internal/changelog/segment"
+	"lagproof.dev/lagproof/internal/config"
+	"lagproof.dev/lagproof/internal/pg/postgres"
+	"lagproof.dev/lagproof/internal/platform/host"
+	"lagproof.dev/lagproof/internal/platform/rpc"
+	"lagproof.dev/lagproof/internal/schema/fence"
+)
+
+const (
+	// optionalAnswerTimeout bounds the wait for other sites if a store of this site knows the end of the log.
+	optionalAnswerTimeout = time.Second
+	requiredAnswerTimeout = 5 * time.Second
+)
+
+// surveyOtherSites learns the epoch and the replicas' last transactions, for a primary whose server has started. The
+// files of this site may have been restored together with the database. So every replica must answer, unless the
+// process of a store has followed the log in this epoch.
+func (l *leader) surveyOtherSites(ctx context.Context, epoch uint64, peers []rpc.Result[description]) error {
+	hasFollowedLog := l.getState().followedEpoch == epoch ||
+		slices.ContainsFunc(peers, func(peer rpc.Result[description]) bool {
+			return peer.Response.FollowedEpoch == epoch
+		})
+	timeout := requiredAnswerTimeout
+	if hasFollowedLog {
+		timeout = optionalAnswerTimeout
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	var calls sync.WaitGroup
+	var answers []rpc.Result[description]
+	calls.Go(func() {
+		answers = describeRetainedEndpoint.CallAll(ctx, l.env.Client, l.listReplicaAgents(), describeRequest{})
+	})
+	var silentNodes []string
+	for _, answer := range host.KnownTopologyEndpoint.CallAll(ctx, l.env.Client, l.listReplicaAgents(), rpc.Empty{}) {
+		if l.env.Topology.Advance(answer.Response); answer.Err != nil {
+			silentNodes = append(silentNodes, answer.Node.Name)
+		}
+	}
+	calls.Wait()
+	if known, _ := l.env.Topology.Get(); known.Epoch > epoch {
+		return fmt.Errorf("the database is the primary of epoch %d, but epoch %d has begun", epoch, known.Epoch)
+	}
+	// The topology that the answers brought can have other sites.
+	var requiredNodes []string
+	for _, agent := range l.listReplicaAgents() {
+		index := slices.IndexFunc(answers, func(answer rpc.Result[description]) bool {
+			return answer.Node.Name == agent.Name && answer.Err == nil
+		})
+		if index < 0 || slices.Contains(silentNodes, agent.Name) {
+			requiredNodes = append(requiredNodes, agent.Name)
+		} else if last := selectLater(answers[index].Response.Tail, answers[index].Response.Head); last.Epoch == epoch {
+			l.recordFollower(last)
+			if err := l.checkHistory(last); err != nil && rpc.GetCode(err) != codeDiverged {
+				return err
+			}
+		}
+	}
+	if len(requiredNodes) > 0 && !hasFollowedLog {
+		return fmt.Errorf("the primary refuses writes until nodes %v answer, because it has restarted together with "+
+			"its log stores; if it was not restored from a backup and no other site has become the primary, "+
+			"run SELECT lagproof.confirm_start() on it", requiredNodes)
+	}
+	return nil
+}
+
+func (s *Service) listReplicaAgents() []config.Node {
+	known, _ := s.env.Topology.Get()
+	agents := s.env.Config.SelectNodes(config.RoleAgent, s.env.Node.Shard, "")
+	return slices.DeleteFunc(agents, func(agent config.Node) bool {
+		return agent.Site == s.env.Node.Site || !slices.Contains(known.Sites, agent.Site)
+	})
+}
+
+// checkPrimary returns capture.ErrContinuity for a primary that is fenced for a recovery, or that has started and
+// cannot prove that it holds the log through end. Otherwise the primary accepts writes afterwards.
+func (l *leader) checkPrimary(ctx context.Context, database databaseState, end segment.Point) error {
+	if rollforward.IsInProgress(database.fence, database.anchor.Point) {
+		return fmt.Errorf("%w: the primary is fenced because it lacked logged transactions", capture.ErrContinuity)
+	}
+	if database.isStartConfirmed {
+		return nil
+	}
+	if err := rollforward.ProveContinuity(ctx, l.describeRecovery(database, end)); err != nil {
+		return err
+	}
+	return l.confirmStart(ctx)
+}
+
+func (l *leader) confirmStart(ctx context.Context) error {
+	return l.lease.useConnection(ctx, queryTimeout, func(ctx context.Context, querier postgres.Querier) error {
+		if isConfirmed, err := fence.IsStartConfirmed(ctx, querier); err != nil || isConfirmed {
+			return err
+		}
+		return fence.ConfirmStart(ctx, querier)
+	})
+}
