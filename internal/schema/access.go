@@ -99,6 +99,10 @@ type access struct {
 	IsRestored    bool   `json:"is_restored"`
 	// OpenEpoch is the epoch that the copy's fence accepts, or 0 if it accepts none.
 	OpenEpoch uint64 `json:"open_epoch"`
+	// IsUnconfirmed is true after a start of the server, until a log store has checked it. An export then has no OpenEpoch.
+	IsUnconfirmed bool `json:"is_unconfirmed"`
+	// RestoreID changes each time that the copy is found to be a primary that lacks logged transactions.
+	RestoreID int64 `json:"restore_id"`
 	// IsClosed is true while the fence is closed for a cutover.
 	IsClosed      bool   `json:"is_closed"`
 	ServerVersion int    `json:"server_version"`
@@ -151,6 +155,9 @@ func exportAccess(ctx context.Context, connection *pgx.Conn) (access, error) {
 	result, err := loadAccess(ctx, connection)
 	if err != nil {
 		return access{}, err
+	}
+	if result.IsUnconfirmed {
+		result.OpenEpoch = 0
 	}
 	for index, exported := range result.Roles {
 		if exported.Origin == originPreexisting {

@@ -26,6 +26,8 @@ SELECT json_build_object(
     -- A sequence ignores the query's snapshot, so the fence was open after every visible change.
     'open_epoch', greatest(pg_sequence_last_value('lagproof.accepted_epoch'), 0),
     'is_closed', pg_sequence_last_value('lagproof.accepted_epoch') < 0,
+    'is_unconfirmed', pg_sequence_last_value('lagproof.confirmed_run') IS DISTINCT FROM lagproof.get_run_id(),
+    'restore_id', pg_sequence_last_value('lagproof.restore_id'),
     'server_version', current_setting('server_version_num')::integer,
     'database_owner', pg_get_userbyid(datdba), 'connection_limit', nullif(datconnlimit, -1),
     'database_grants', ARRAY(

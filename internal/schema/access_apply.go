@@ -32,28 +32,31 @@ func applyAccess(ctx context.Context, transaction pgx.Tx, primary access) (acces
 		return accessResult{}, err
 	}
 	if stored.primary == nil || stored.epoch != primary.OpenEpoch {
-		stored.primary = primary.Baseline
+		stored.primary, stored.restoreID, stored.reverted = primary.Baseline, primary.RestoreID, nil
 	}
 	local, err := loadAccess(ctx, transaction)
 	if err != nil {
 		return accessResult{}, err
 	}
-	outcomes, err := adoptDifferences(ctx, transaction, newAccessPair(primary, local, stored.primary))
+	pair := newAccessPair(primary, local, stored.primary)
+	reverted := pair.findReverted(stored)
+	outcomes, err := adoptDifferences(ctx, transaction, pair, reverted)
 	if err == nil && len(outcomes) > 0 {
 		local, err = loadAccess(ctx, transaction)
 	}
 	if err != nil {
 		return accessResult{}, err
 	}
-	pair := newAccessPair(primary, local, stored.primary)
+	pair = newAccessPair(primary, local, stored.primary)
 	// A password that cannot be read back is known to be the one that was just written.
 	remaining := slices.DeleteFunc(pair.listDifferences(), func(d difference) bool {
 		outcome, wasAttempted := outcomes[d.name]
 		return d.localValue == valueUnknown && wasAttempted && outcome == nil
 	})
-	result := pair.describeDifferences(remaining, outcomes)
+	result := pair.describeDifferences(slices.DeleteFunc(slices.Clone(remaining), reverted.hasProperty), outcomes)
+	result.conditions = append(result.conditions, describeReverted(remaining, reverted)...)
 	return result, saveBaseline(ctx, transaction, baseline{
-		primary.OpenEpoch, pair.advanceBase(remaining), pair.localProperties.computeDigests(),
+		primary.OpenEpoch, pair.advanceBase(remaining), pair.localProperties.computeDigests(), primary.RestoreID, reverted,
 	})
 }
 
@@ -77,10 +80,12 @@ func createMissingRoles(ctx context.Context, transaction pgx.Tx, primary access)
 }
 
 // adoptDifferences returns, by property name, nil or the server's error for each statement that it ran.
-func adoptDifferences(ctx context.Context, transaction pgx.Tx, pair *accessPair) (map[string]error, error) {
+func adoptDifferences(
+	ctx context.Context, transaction pgx.Tx, pair *accessPair, reverted propertyDigests,
+) (map[string]error, error) {
 	outcomes := map[string]error{}
 	for _, d := range pair.listDifferences() {
-		if !pair.shouldAdopt(d) {
+		if !pair.shouldAdopt(d) || reverted.hasProperty(d) {
 			continue
 		}
 		err := execAtomically(ctx, transaction, d.getSQL())

@@ -17,11 +17,16 @@ type baseline struct {
 	primary propertyDigests
 	// own is this copy's state. If the copy becomes the primary, the others start from it.
 	own propertyDigests
+	// restoreID is the primary's access.RestoreID.
+	restoreID int64
+	// reverted has the primary's values that a restore of it may have brought back.
+	reverted propertyDigests
 }
 
 func loadBaseline(ctx context.Context, querier postgres.Querier) (stored baseline, err error) {
-	err = querier.QueryRow(ctx, "SELECT epoch, primary_digests, own_digests FROM lagproof.access_baseline").
-		Scan(&stored.epoch, &stored.primary, &stored.own)
+	err = querier.QueryRow(ctx,
+		"SELECT epoch, primary_digests, own_digests, restore_id, reverted_digests FROM lagproof.access_baseline",
+	).Scan(&stored.epoch, &stored.primary, &stored.own, &stored.restoreID, &stored.reverted)
 	if err != nil && !errors.Is(err, pgx.ErrNoRows) {
 		return baseline{}, fmt.Errorf("read lagproof.access_baseline: %w", err)
 	}
@@ -30,9 +35,10 @@ func loadBaseline(ctx context.Context, querier postgres.Querier) (stored baselin
 
 func saveBaseline(ctx context.Context, transaction pgx.Tx, saved baseline) error {
 	_, err := transaction.Exec(ctx, `
-		INSERT INTO lagproof.access_baseline AS stored (epoch, primary_digests, own_digests) VALUES ($1, $2, $3)
-		ON CONFLICT (is_singleton) DO UPDATE SET epoch = $1, primary_digests = $2, own_digests = $3
-		WHERE stored IS DISTINCT FROM excluded`, saved.epoch, saved.primary, saved.own)
+		INSERT INTO lagproof.access_baseline AS stored (epoch, primary_digests, own_digests, restore_id, reverted_digests)
+		VALUES ($1, $2, $3, $4, $5)
+		ON CONFLICT (is_singleton) DO UPDATE SET epoch = $1, primary_digests = $2, own_digests = $3, restore_id = $4, reverted_digests = $5
+		WHERE stored IS DISTINCT FROM excluded`, saved.epoch, saved.primary, saved.own, saved.restoreID, saved.reverted)
 	if err != nil {
 		return fmt.Errorf("write lagproof.access_baseline: %w", err)
 	}
