@@ -17,11 +17,7 @@ import (
 
 const writerPollInterval = 20 * time.Millisecond
 
-// fenceLocksSQL selects the locks of the transactions that have passed the fence. A prepared one has no pid.
-const fenceLocksSQL = `pg_locks WHERE relation = 'lagproof.accepted_epoch'::regclass
-	AND database = (SELECT oid FROM pg_database WHERE datname = current_database())`
-
-// preparedWriter is a prepared transaction that has passed the fence.
+// preparedWriter is a prepared transaction of the primary's database.
 type preparedWriter struct {
 	identifier  string
 	prepareTime time.Time
@@ -34,7 +30,9 @@ func (r *recovery) waitForWriters(ctx context.Context) (map[uint32]preparedWrite
 	for deadline := time.Now().Add(fenceLockTimeout); ; {
 		var processIDs []int32
 		if err := r.connection.QueryRow(ctx, `
-			SELECT array_agg(virtualtransaction), array_agg(pid) FROM `+fenceLocksSQL+`
+			SELECT array_agg(virtualtransaction), array_agg(pid) FROM pg_locks
+			WHERE relation = 'lagproof.accepted_epoch'::regclass
+				AND database = (SELECT oid FROM pg_database WHERE datname = current_database())
 				AND pid IS NOT NULL AND ($1::text[] IS NULL OR virtualtransaction = ANY ($1))`, openTransactions,
 		).Scan(&openTransactions, &processIDs); err != nil {
 			return nil, err
@@ -48,9 +46,8 @@ func (r *recovery) waitForWriters(ctx context.Context) (map[uint32]preparedWrite
 			return nil, err
 		}
 	}
-	rows, _ := r.connection.Query(ctx, `
-		SELECT transaction, gid, prepared FROM pg_prepared_xacts JOIN pg_locks ON transactionid = transaction
-		WHERE pid IS NULL AND virtualtransaction IN (SELECT virtualtransaction FROM `+fenceLocksSQL+`)`)
+	rows, _ := r.connection.Query(ctx,
+		"SELECT transaction, gid, prepared FROM pg_prepared_xacts WHERE database = current_database()")
 	writers := map[uint32]preparedWriter{}
 	var xid uint32
 	var writer preparedWriter

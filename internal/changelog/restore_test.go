@@ -1,0 +1,241 @@
+package changelog
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"lagproof.dev/lagproof/internal/change"
+	"lagproof.dev/lagproof/internal/changelog/segment"
+	"lagproof.dev/lagproof/internal/dev/hosttest"
+	"lagproof.dev/lagproof/internal/dev/pgtest"
+	"lagproof.dev/lagproof/internal/pg/catalog"
+	"lagproof.dev/lagproof/internal/platform/host"
+	"lagproof.dev/lagproof/internal/platform/rpc"
+	"lagproof.dev/lagproof/internal/schema/control"
+	"lagproof.dev/lagproof/internal/schema/fence"
+	"lagproof.dev/lagproof/internal/topology"
+)
+
+const (
+	dropSlotsSQL = "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots"
+	// extendWALSQL makes the WAL longer than it was before a restore.
+	extendWALSQL = "SELECT pg_logical_emit_message(true, 'other', repeat('x', 20000000))"
+)
+
+func (c *testCluster) waitForStoreError(name, expectedText string) {
+	c.t.Helper()
+	c.waitUntil("the store reports: "+expectedText, func() bool {
+		return strings.Contains(c.stores[name].GetStatus().LastError, expectedText)
+	})
+}
+
+// requireNoWrite accepts a refusal, and a write that is still waiting for the confirmation.
+func (c *testCluster) requireNoWrite() {
+	c.t.Helper()
+	_, err := pgtest.Connect(c.t, c.getPrimaryDSN()).Exec(c.ctx,
+		"SET lagproof.epoch = 1; SET statement_timeout = '1s'; INSERT INTO item VALUES (0)")
+	require.Error(c.t, err)
+}
+
+// startAgent serves what the agent of a replica knows: a topology, its last transaction and the primary's sequences.
+func (c *testCluster) startAgent(
+	name string, known topology.State, last segment.Point, history fence.SequenceHistory,
+) (stop func()) {
+	node, _ := c.Config.FindNode(name)
+	env, err := host.NewEnvironment(c.Config, node, c.Environments[name].Logger)
+	require.NoError(c.t, err)
+	client := NewClient(env)
+	client.RegisterRetainedLog()
+	client.witness.recordPoint(last)
+	host.KnownTopologyEndpoint.Handle(env.Server, func(context.Context, rpc.Empty) (topology.State, error) {
+		return known, nil
+	})
+	SequenceHistoryEndpoint.Handle(env.Server, func(context.Context, rpc.Empty) (fence.SequenceHistory, error) {
+		return history, nil
+	})
+	listener := hosttest.Listen(c.t, node.Address)
+	return hosttest.Start(c.t, func(ctx context.Context) error { return env.Server.Serve(ctx, listener) })
+}
+
+func startSingleStore(t *testing.T, dsn string, otherSites ...hosttest.Site) *testCluster {
+	cluster := newTestCluster(t, append([]hosttest.Site{{Name: "a", DSN: dsn}}, otherSites...)...)
+	cluster.startStore(firstStore)
+	cluster.getHead()
+	return cluster
+}
+
+func TestRestoredPrimaryWithoutASlotStaysFenced(t *testing.T) {
+	t.Parallel()
+	for name, expectedReason := range map[string]string{
+		"recent backup": "its last transaction is unknown", "backup without an anchor": "it predates generation 1",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			primary := startDatabase(t, control.StatePrimary)
+			cluster := newTestCluster(t, hosttest.Site{Name: "a", DSN: primary.DSN(), HasMirror: true})
+			if name == "recent backup" {
+				cluster.startStore(firstStore)
+				cluster.getHead()
+				cluster.stopStores()
+			}
+			restoreDisk := primary.SaveDisk(t)
+			cluster.startStore(firstStore)
+			cluster.getHead()
+			cluster.insertRows(1)
+			cluster.logMarker(change.MarkerCheckpoint)
+			cluster.stopStores()
+			restoreDisk()
+			pgtest.Exec(t, primary.DSN(), dropSlotsSQL+";"+extendWALSQL)
+			cluster.startStore(firstStore)
+			cluster.waitForStoreError(firstStore, expectedReason)
+
+			// A store that knows nothing of the missing transaction must not reopen the fence.
+			cluster.stopStores()
+			delete(cluster.stores, firstStore)
+			cluster.startStore(secondStore)
+			cluster.requireFencedUntilForced("no reachable log store holds all of them")
+		})
+	}
+}
+
+func TestDumpThatIsRestoredOnTheRunningServerIsFenced(t *testing.T) {
+	t.Parallel()
+	primary := pgtest.Start(t, pgtest.WithVersion(15))
+	pgtest.Exec(t, primary.DSN(), "CREATE DATABASE billing")
+	dsn, dumpPath := primary.GetDSN("billing"), filepath.Join(t.TempDir(), "dump")
+	runTool := func(name string, arguments ...string) {
+		path := filepath.Join(pgtest.GetBinDirectory(t, 15), name)
+		output, err := exec.CommandContext(t.Context(), path, arguments...).CombinedOutput()
+		require.NoError(t, err, string(output))
+	}
+	installSchema(t, dsn, control.StatePrimary)
+	cluster := startSingleStore(t, dsn)
+	runTool("pg_dump", "-Fc", "-f", dumpPath, "-d", dsn)
+	cluster.insertRows(1)
+	cluster.logMarker(change.MarkerCheckpoint)
+	cluster.stopStores()
+	cluster.waitUntil("the slot is inactive", func() bool {
+		return pgtest.QueryValue[bool](t, primary.DSN(), "SELECT NOT bool_or(active) FROM pg_replication_slots")
+	})
+	pgtest.Exec(t, primary.DSN(), "DROP DATABASE billing WITH (FORCE)")
+	runTool("pg_restore", "--create", "-d", primary.DSN(), dumpPath)
+	cluster.requireNoWrite()
+	cluster.startStore(firstStore)
+	cluster.requireFencedUntilForced("its last transaction is unknown")
+}
+
+func TestPrimaryThatOnlyLostItsSlotProvesThatItHoldsTheLog(t *testing.T) {
+	t.Parallel()
+	primary := startDatabase(t, control.StatePrimary)
+	pgtest.Exec(t, primary.DSN(), createEventSQL)
+	cluster := startSingleStore(t, primary.DSN())
+	earlierAnchor := pgtest.QueryValue[string](t, primary.DSN(), "SELECT anchor::text FROM lagproof.log_anchor")
+	position := cluster.getHead().Position
+	pgtest.Exec(t, primary.DSN(), insertEventSQL)
+	cluster.waitUntil("the events are logged", func() bool { return cluster.getHead().Position > position })
+	cluster.stopStores()
+	// The anchor trails the log by up to a second.
+	pgtest.Exec(t, primary.DSN(),
+		"UPDATE lagproof.log_anchor SET anchor = $1::text::jsonb || jsonb_build_object('xid', pg_current_xact_id())",
+		earlierAnchor)
+	primary.Restart(t)
+	pgtest.Exec(t, primary.DSN(), dropSlotsSQL)
+	cluster.startStore(firstStore)
+	cluster.requireRolledForward(100)
+	require.Equal(t, 200, pgtest.QueryValue[int](t, primary.DSN(), "SELECT max(number) FROM event"))
+}
+
+func TestPreparedTransactionsOfARestoredPrimaryDoNotKeepItOpen(t *testing.T) {
+	t.Parallel()
+	primary := startDatabase(t, control.StatePrimary, pgtest.WithSetting("max_prepared_transactions", "2"))
+	pgtest.Exec(t, primary.DSN(), createEventSQL+"; SELECT lagproof.fence_table('event')")
+	cluster := startSingleStore(t, primary.DSN())
+	for _, identifier := range []string{"committed", "aborted"} {
+		pgtest.Exec(t, primary.DSN(), fmt.Sprintf("BEGIN; %s; PREPARE TRANSACTION '%s'", insertEventSQL, identifier))
+	}
+	restoreDisk := primary.SaveDisk(t)
+	pgtest.Exec(t, primary.DSN(), "COMMIT PREPARED 'committed'")
+	pgtest.Exec(t, primary.DSN(), "ROLLBACK PREPARED 'aborted'")
+	cluster.logEvents()
+	restoreDisk()
+	cluster.waitForStoreError(firstStore, `no commit of its prepared transactions ["aborted"]`)
+	_, err := pgtest.Connect(t, primary.DSN()).Exec(cluster.ctx, insertEventSQL)
+	require.True(t, fence.IsRefusal(err), "the write returned %v", err)
+	pgtest.Exec(t, primary.DSN(), "ROLLBACK PREPARED 'aborted'")
+	cluster.requireRolledForward(200)
+}
+
+func TestRollForwardSkipsEverySequencePastItsIssuedValues(t *testing.T) {
+	t.Parallel()
+	const drawSQL = "INSERT INTO item SELECT nextval('explicit'), 'INV-' || nextval('label') FROM generate_series(1, 10)"
+	primary := startDatabase(t, control.StatePrimary)
+	pgtest.Exec(t, primary.DSN(), "CREATE SEQUENCE explicit; CREATE SEQUENCE label INCREMENT -1; CREATE SEQUENCE unstored")
+	cluster := startSingleStore(t, primary.DSN(), hosttest.Site{Name: "b"})
+	restoreDisk := primary.SaveDisk(t)
+	pgtest.Exec(t, primary.DSN(), drawSQL+"; SELECT setval('unstored', 50000000)")
+	cluster.logMarker(change.MarkerCheckpoint)
+	sequences, err := catalog.LoadSequences(cluster.ctx, pgtest.Connect(t, primary.DSN()))
+	require.NoError(t, err)
+	sample := fence.SequenceSample{Time: time.Now()}
+	for _, sequence := range sequences {
+		if sequence.Name.Table == "unstored" {
+			sample.Sequences = append(sample.Sequences, sequence)
+		}
+	}
+	cluster.startAgent("b-0", topology.State{}, segment.Point{}, fence.SequenceHistory{}.AddSample(sample))
+	restoreDisk()
+	cluster.waitForReopenedGeneration()
+	pgtest.Exec(t, primary.DSN(), drawSQL)
+	require.Equal(t, 20, pgtest.QueryValue[int](t, primary.DSN(), "SELECT count(DISTINCT name) FROM item"))
+	require.Greater(t, pgtest.QueryValue[int](t, primary.DSN(), "SELECT nextval('unstored')"), 50000000)
+}
+
+func TestRestartedSiteAcceptsWritesOnlyAfterEveryReplicaHasAnswered(t *testing.T) {
+	t.Parallel()
+	for _, answer := range []string{"same log", "later transaction", "later epoch"} {
+		t.Run(answer, func(t *testing.T) {
+			t.Parallel()
+			primary := startDatabase(t, control.StatePrimary)
+			cluster := startSingleStore(t, primary.DSN(), hosttest.Site{Name: "b"})
+			// The store's process has followed the log, so it needs no answer.
+			restoreDisk := primary.SaveDisk(t)
+			cluster.insertRows(1)
+			cluster.logMarker(change.MarkerCheckpoint)
+			last := cluster.stores[firstStore].log.GetTail()
+			known, _ := cluster.Topology.Get()
+			cluster.stopStores()
+			if answer == "later transaction" {
+				require.NoError(t, os.RemoveAll(cluster.getLogDirectory(firstStore)))
+				restoreDisk()
+			} else {
+				primary.Restart(t)
+			}
+			cluster.startStore(firstStore)
+			cluster.waitForStoreError(firstStore, "until nodes [b-0] answer")
+			cluster.requireNoWrite()
+
+			if answer == "later epoch" {
+				known.Revision, known.Epoch = known.Revision+1, 2
+			}
+			cluster.startAgent("b-0", known, last, fence.SequenceHistory{})
+			switch answer {
+			case "same log":
+				cluster.insertRows(1)
+				cluster.startFollower(1, 0).requireRowsAfter(0)
+			case "later transaction":
+				cluster.requireFencedUntilForced("no reachable log store holds all of them")
+			default:
+				cluster.waitForStoreError(firstStore, "epoch 2 has begun")
+				cluster.requireNoWrite()
+			}
+		})
+	}
+}
