@@ -191,6 +191,7 @@ func TestDDLIsCapturedOnAPromotedStandby(t *testing.T) {
 	standby := m.sourceServer.StartStandby(t)
 	callEndpoint(t, m.source, schema.InstallEndpoint)
 	m.sourceServer.FailOver(t, standby)
+	pgtest.Exec(t, standby.DSN(), "SELECT lagproof.confirm_start()")
 	pgtest.Exec(t, standby.DSN(), "CREATE TABLE a (); CREATE TABLE b ()")
 	require.Equal(t, 2, pgtest.QueryValue[int](t, standby.DSN(), "SELECT count(*) FROM lagproof.ddl_history"))
 }
