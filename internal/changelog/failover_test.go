@@ -135,3 +135,22 @@ func TestLogStoreIsNoSynchronousStandbyUnderAWildcard(t *testing.T) {
 	pgtest.Exec(t, primary.DSN(), "SELECT pg_reload_conf()")
 	require.NoError(t, <-committed)
 }
+
+func TestStoresLeaveADeposedPrimaryThatStillRuns(t *testing.T) {
+	t.Parallel()
+	primary := startDatabase(t, control.StatePrimary, pgtest.WithVersion(15))
+	standby := primary.StartStandby(t)
+	cluster := startMirroredSite(t, primary.GetFailoverDSN(standby))
+	hosttest.Start(t, cluster.Environments[firstStore].WatchFailover)
+	cluster.insertRows(10)
+	require.NoError(t, standby.AlterSystem(cluster.ctx, "synchronous_standby_names", ""))
+	require.NoError(t, standby.Promote(cluster.ctx))
+	cluster.waitUntil("generation 2 begins", func() bool { return cluster.getHead().Generation == 2 })
+	start := cluster.getHead()
+	pgtest.Exec(t, standby.DSN(), "INSERT INTO item VALUES (11)")
+	record, err := cluster.startFollower(2, start.Position).record.WaitUntil(cluster.ctx, func(record followerRecord) bool {
+		return len(record.ids) > 0
+	})
+	require.NoError(t, err)
+	require.Equal(t, []int{11}, record.ids)
+}

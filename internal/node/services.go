@@ -50,6 +50,9 @@ func newServiceSet(environment *host.Environment) (*serviceSet, error) {
 	if node.HasRole(config.RoleAgent) {
 		s.addAgent()
 	}
+	if node.HasRole(config.RoleLogStore) || node.HasRole(config.RoleAgent) {
+		s.runners = append(s.runners, environment.WatchFailover)
+	}
 	if node.HasRole(config.RoleGateway) {
 		s.addGateway()
 	}

@@ -123,7 +123,7 @@ func ParsePoolConfig(database Database, component string) (*pgxpool.Config, erro
 	dialer := net.Dialer{
 		KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: 2 * time.Second, Interval: time.Second, Count: 5},
 	}
-	config.DialFunc = dialer.DialContext
+	config.DialFunc = deposedServers.trackSockets(dialer.DialContext)
 	return poolConfig, nil
 }
 

@@ -36,10 +36,17 @@ func (h *hostHistory) validatePrimary(ctx context.Context, connection *pgconn.Pg
 	if err := pgconn.ValidateConnectTargetSessionAttrsPrimary(ctx, connection); err != nil {
 		return err
 	}
+	if err := deposedServers.checkNotDeposed(ctx, connection); err != nil {
+		return err
+	}
+	h.recordPrimary(connection.Conn().RemoteAddr().String())
+	return nil
+}
+
+func (h *hostHistory) recordPrimary(address string) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	h.primaryTimes[connection.Conn().RemoteAddr().String()] = time.Now()
-	return nil
+	h.primaryTimes[address] = time.Now()
 }
 
 // sortHosts moves the most recent primary among the hosts of config to the front.
