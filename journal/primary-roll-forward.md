@@ -1,5 +1,7 @@
 # A primary that lacks logged transactions
 
+The tests and the statistics below were later replaced; see [primary-continuity.md](primary-continuity.md).
+
 ## Problem
 
 A failed continuity proof has two opposite causes. Usually the slot is gone and the primary is ahead, so it is the donor.
@@ -57,30 +59,3 @@ since; `lagproof.ddl_history` and the `xmin` of `pg_class` cover the rest. A cle
 A replica stores its position but not the transaction there, so after a restart it could not tell that a restored site had reused
 the position. `lagproof.position.commit_time` would have served, but a demotion and a resync also write it, and one wrong value would fence
 a healthy primary. Each agent instead saves the last point that it received, which is always a true point of the log.
-
-## Details omitted from the manual
-
-### A primary that lost transactions
-
-The primary stays fenced, and `lagproof status` gives the reason, if:
-
-- it accepted other writes before it was fenced, or it has no slot and that cannot be excluded, because it has restarted
-  or its statistics were reset since its promotion;
-- the log no longer holds all the missing transactions, or has continued without them;
-- its last transaction is unknown, because it has neither its slot nor a new timeline.
-
-Then save what you need from a replica, and accept the loss on the primary:
-
-```sql
-UPDATE lagproof.fence SET phase = 'loss_accepted';
-```
-
-The replicas resync. The rows that they would lose are listed as mismatches, until `lagproof repair --from PRIMARY` moves
-them to the quarantine. With `log.on_diverged_primary: resync`, all this happens without an operator.
-
-Each agent saves the last transaction that it received, once a second and when it stops. So a replica also notices
-the loss if the primary's log stores were restored together with it, even after its own restart.
-
-Two losses leave no evidence. A transaction that is lost before any store has read it never left its server; only a
-synchronous standby prevents that. A loss that only an unreachable replica knows of is noticed when that replica returns,
-because an isolated primary must keep accepting writes.

@@ -15,15 +15,14 @@ func FormatMayHaveLostWAL(startTimeSQL string) string {
 	return "pg_postmaster_start_time() <> " + startTimeSQL + " AND current_setting('synchronous_standby_names') = ''"
 }
 
-// WaitForLogContinuity gives the log store up to timeout to confirm that a restarted primary without a
-// synchronous standby holds every logged transaction, or else to fence it. A primary that lacks some can
-// be rolled forward only if it has accepted no write since.
+// WaitForLogContinuity gives the log store up to timeout to confirm that a restarted primary holds every logged
+// transaction, or else to fence it. Until then its rows and sequences may be those of a backup.
 func WaitForLogContinuity(ctx context.Context, querier postgres.Querier, timeout time.Duration) error {
 	for deadline := time.Now().Add(timeout); time.Now().Before(deadline); {
 		tag, err := querier.Exec(ctx, `
-			SELECT pg_sleep(0.02) FROM lagproof.log_anchor, lagproof.position
-			WHERE state = 'primary' AND `+FormatMayHaveLostWAL("(anchor ->> 'server_start_time')::timestamptz"))
-		if postgres.GetSQLState(err) == pgerrcode.UndefinedTable {
+			SELECT pg_sleep(0.02) FROM lagproof.log_anchor, lagproof.fence
+			WHERE mode = 'open' AND pg_sequence_last_value('lagproof.confirmed_run') <> lagproof.get_run_id()`)
+		if state := postgres.GetSQLState(err); state == pgerrcode.UndefinedTable || state == pgerrcode.UndefinedFunction {
 			break
 		} else if err != nil || tag.RowsAffected() == 0 {
 			return err

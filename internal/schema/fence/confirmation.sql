@@ -36,6 +36,9 @@ CREATE OR REPLACE FUNCTION lagproof.confirm_start()
 RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     SET LOCAL synchronous_commit = local;
+    -- The fence opened before the server started, even if the clock has been set back since.
+    PERFORM setval('lagproof.open_time', lagproof.get_start_time())
+    WHERE pg_sequence_last_value('lagproof.open_time') > lagproof.convert_to_microseconds(clock_timestamp());
     PERFORM setval('lagproof.confirmed_run', lagproof.get_run_id());
 END $$;
 REVOKE ALL ON FUNCTION lagproof.wait_for_confirmation, lagproof.confirm_start FROM PUBLIC;

@@ -76,6 +76,16 @@ func TestWritesAfterARestartWithoutALogStoreFailWithTheRemedy(t *testing.T) {
 	})
 }
 
+func TestUnstampedWriteIsAcceptedAfterARestartWithAnEarlierClock(t *testing.T) {
+	runOnEachVersion(t, fence.Options{IsPrimary: true, Epoch: 2}, func(t *testing.T, database fixture) {
+		pgtest.Exec(t, database.DSN(),
+			"SELECT setval('lagproof.open_time', lagproof.convert_to_microseconds(now() + interval '1 hour'))")
+		database.Restart(t)
+		require.NoError(t, fence.ConfirmStart(t.Context(), database.connectAgent()))
+		require.NoError(t, execute(database.connect("application"), insertSQL))
+	})
+}
+
 func TestSupersedingAPrimaryInvalidatesItsAdmittedReads(t *testing.T) {
 	runOnEachVersion(t, fence.Options{IsPrimary: true}, func(t *testing.T, database fixture) {
 		admittedCount, err := new(control.ResyncCountReader).ReadCount(t.Context(), database.connectAgent())

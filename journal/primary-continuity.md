@@ -1,0 +1,55 @@
+# A primary must prove that it continues the log
+
+## Problem
+
+Twelve bugs had one cause. The primary was presumed current unless an LSN comparison, the anchor's age or a statistics
+counter objected, and after 5 s without an answer. Each of these is missing evidence, not evidence.
+
+## Design
+
+1. **Every write waits after a server start.** The trigger compares `lagproof.confirmed_run` with the postmaster's start
+   time plus an OID, which a restored dump changes. Only the log leader, a cutover's opening or the operator sets it.
+2. **The leader confirms only on proof** that the database holds the furthest transaction that a store or a replica
+   knows: the anchor, the timeline history, the same server run, `lagproof.logged_lsn`, or the slot repeating it.
+3. **`held` is durable.** The fence's row records the position that must be reached, and any divergence, so a store that
+   knows less cannot reopen it. Holding takes no lock on `accepted_epoch`.
+4. **The gate is the proof that nothing else was written.** If `confirmed_run` still names the run that wrote the anchor,
+   no later run has admitted a write. This replaces the statistics, and survives crashes.
+
+## Options for a restarted primary without its slot
+
+The anchor trails the log by a second, so it cannot tell this ordinary case from a base backup of that second.
+
+| Option | Result |
+|---|---|
+| Fence whenever the anchor is behind | Every such restart under load would need an operator. |
+| `pg_last_wal_replay_lsn()` and `pg_xact_status` | No proof after a second restart, and XIDs are reused. |
+| Look for the last transaction's rows by `xmin` | Fails for deletes, subtransactions and rows that were written again. |
+| Write the anchor before each block | Exact, but up to 25 row versions a second that a long snapshot retains. |
+| Set a sequence to the WAL position before a block is appended (chosen) | Exact, with no bloat. One call covers a whole backlog. |
+
+Blocks that hold only lagproof's markers do not set the sequence: its transaction would defeat the hasher's proof that
+the server is idle. So a restart that loses the slot within a second of a checkpoint holds the fence briefly, until the
+log shows that no change of the application is missing. These options were compared by reasoning, not measured.
+
+## Who may confirm
+
+A store's files can be restored with the database; its memory cannot. A process that has followed the log in this epoch
+therefore confirms alone, so a crash or failover during a link break needs no operator. Otherwise every replica's agent
+must answer. A quorum is not enough, because one replica alone can hold the last transaction.
+
+## Cost
+
+- A primary that restarts with no log store running, or together with all its stores while a replica is unreachable,
+  accepts no write until a node answers or the operator runs `SELECT lagproof.confirm_start()`. So does a restored dump.
+- After a failover, writes also wait for the log store's takeover and one round trip to the other sites, at most 1 s.
+- A write statement with an epoch reads one more sequence.
+- A block with changes of the application waits for one small commit on the primary and its standby, also in a cutover's
+  pause. None of these was measured.
+
+## Not solved
+
+- `nextval` and reads on a restored primary do not wait, except for 3 s in a gateway.
+- Without the slot, a `COMMIT PREPARED` on the restored primary before it is fenced leaves no trace. If the log also has
+  that commit, its rows in a table without a key are inserted twice.
+- A dump, or a base backup without a new timeline, is fenced but not rolled forward.
