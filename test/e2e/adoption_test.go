@@ -113,6 +113,7 @@ func TestWritesThroughTheInheritedFenceOfABackupAreQuarantined(t *testing.T) {
 	insertIdleShipments(t, cluster.GetGatewayDSN(0))
 	load := cluster.StartLoad(100)
 	cluster.InjectFault("restore-backup", "cloud-b-0", "onprem")
+	pgtest.Exec(t, cluster.GetDSN(0, "cloud-b"), "SELECT lagproof.confirm_start()")
 	pgtest.Exec(t, harness.AddEpochOption(cluster.GetDSN(0, "cloud-b"), 1), seedFaultsSQL)
 	load.WaitForCommits(50)
 	cluster.Run("verify", "--timeout", "1s").RequireExit(t, harness.ExitRefused)
