@@ -35,6 +35,10 @@ type EvidenceRequest struct {
 }
 
 func (v *Verifier) collectEvidence(ctx context.Context, request EvidenceRequest) (report.Shard, error) {
+	// A connection proves that the configured exclusions are those of every recorded position.
+	if err := v.service.markerPool.Ping(ctx); err != nil {
+		return report.Shard{}, err
+	}
 	if request.Position != 0 {
 		return v.collectStoredEvidence(request)
 	}
