@@ -35,7 +35,7 @@ var uninstallDescriptions = map[uninstallOutcome]string{
 	outcomeRemoved:    "lagproof was removed",
 	outcomeUnfenced:   "lagproof was removed; this copy no longer follows the primary, and ACCEPTS WRITES",
 	outcomeLeftFenced: "the slots were removed; this copy stays fenced until uninstall %s",
-	outcomeSkipped:    "this retired site is unreachable and stays fenced; uninstall --sql prints the script for it",
+	outcomeSkipped:    "this site is unreachable and was not changed; run uninstall again when it returns",
 	outcomeFailed:     "failed; run uninstall again",
 }
 
@@ -96,6 +96,9 @@ func newUninstallCommand(global *globalOptions) *cobra.Command {
 }
 
 func (o *uninstallOptions) runUninstall(command *cobra.Command, session *session) error {
+	if err := o.checkCopies(command.Context(), session); err != nil {
+		return err
+	}
 	if err := o.requireMatch(command, session); err != nil {
 		return err
 	}
@@ -123,6 +126,43 @@ func (o *uninstallOptions) runUninstall(command *cobra.Command, session *session
 		return withExitStatus(exitFailure, err)
 	}
 	return nil
+}
+
+// checkCopies refuses, before anything has changed, what an agent would refuse afterwards.
+func (o *uninstallOptions) checkCopies(ctx context.Context, session *session) error {
+	state, err := session.readState(ctx)
+	if err != nil || state.IsPreparing(state.Cutover.Attempt) {
+		// stopMigration refuses during an attempt.
+		return err
+	}
+	if len(state.LostSites) > 0 && state.Phase == topology.PhaseRunning && !o.allowsUnverified {
+		return exitErrorf(exitRefused, "site %s is lost and has not been fenced, so it may accept writes when it returns; "+
+			"wait until it has rejoined, run region remove %[1]s, or pass --allow-unverified", state.LostSites[0])
+	}
+	agents := session.config.SelectNodes(config.RoleAgent, "", "")
+	var refusals []error
+	for _, result := range schema.RemovalFactsEndpoint.CallAll(ctx, session.client, agents, rpc.Empty{}) {
+		site, err := result.Node.Site, result.Err
+		if outcome, _ := o.chooseOutcome(session, state, site); err == nil {
+			request := schema.UninstallRequest{KeepsFence: outcome == outcomeLeftFenced}
+			err = result.Response.CheckUninstall(request, state, site)
+		} else if isAgentUnreachable(err) {
+			// The agent makes the same test before it changes its database.
+			continue
+		}
+		if err != nil {
+			refusals = append(refusals, fmt.Errorf("%s/%s: %w", site, result.Node.Shard, err))
+		}
+	}
+	if len(refusals) > 0 {
+		return withExitStatus(exitRefused, errors.Join(refusals...))
+	}
+	return nil
+}
+
+func isAgentUnreachable(err error) bool {
+	code := rpc.GetCode(err)
+	return err != nil && (code == "" || code == rpc.CodeUnavailable)
 }
 
 // requireMatch refuses to leave a copy behind for good, unless the migration is abandoned before any cutover
@@ -199,7 +239,12 @@ func (o *uninstallOptions) uninstallSite(
 	for index, agent := range agents {
 		request := schema.UninstallRequest{KeepsFence: expectedOutcome == outcomeLeftFenced}
 		if expectedOutcome == outcomeUnfenced {
-			request.PrimarySequences = sequencesByShard[agent.Shard]
+			var hasSequences bool
+			if request.PrimarySequences, hasSequences = sequencesByShard[agent.Shard]; !hasSequences && !o.allowsUnverified {
+				errs[index] = rpc.Errorf(rpc.CodeRefused, "%s/%s keeps its fence, because the primary has not sent its sequences",
+					site, agent.Shard)
+				continue
+			}
 		}
 		group.Go(func() {
 			responses[index], errs[index] = schema.UninstallEndpoint.Call(ctx, session.client, agent, request)
@@ -211,14 +256,12 @@ func (o *uninstallOptions) uninstallSite(
 	var failures []error
 	for index, agent := range agents {
 		outcome, err := expectedOutcome, errs[index]
-		code := rpc.GetCode(err)
-		isUnreachable := err != nil && (code == "" || code == rpc.CodeUnavailable)
-		if isUnreachable && !slices.Contains(state.Sites, site) {
+		if isAgentUnreachable(err) && !slices.Contains(state.Sites, site) {
 			outcome = outcomeSkipped
 		} else if err != nil {
 			outcome, failures = outcomeFailed, append(failures, err)
 		}
-		if site == state.PrimarySite {
+		if site == state.PrimarySite && err == nil {
 			sequencesByShard[agent.Shard] = responses[index].Sequences
 		}
 		copies = append(copies, uninstalledCopy{

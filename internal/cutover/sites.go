@@ -1,6 +1,7 @@
 package cutover
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 	"lagproof.dev/lagproof/internal/coordinator/audit"
 	"lagproof.dev/lagproof/internal/platform/rpc"
 	"lagproof.dev/lagproof/internal/readiness"
+	"lagproof.dev/lagproof/internal/schema"
 	"lagproof.dev/lagproof/internal/topology"
 )
 
@@ -78,8 +80,21 @@ func (o *Operator) RetireSite(ctx context.Context, site string) (Membership, err
 			if err := verifyShards(ctx, o.Config, o.Client, state.PrimarySite); err != nil {
 				return err
 			}
+			if err := o.checkQuarantines(ctx, site); err != nil {
+				return err
+			}
 			return o.checkUnfencedChanges(ctx, site)
 		})
+}
+
+func (o *Operator) checkQuarantines(ctx context.Context, site string) error {
+	agents := o.Config.SelectNodes(config.RoleAgent, "", site)
+	for _, result := range schema.RemovalFactsEndpoint.CallAll(ctx, o.Client, agents, rpc.Empty{}) {
+		if err := cmp.Or(result.Err, result.Response.CheckQuarantine()); err != nil {
+			return fmt.Errorf("%s/%s: %w", site, result.Node.Shard, err)
+		}
+	}
+	return nil
 }
 
 // checkUnfencedChanges looks for what was changed at site although it is fenced. It refuses large objects, which would

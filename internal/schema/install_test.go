@@ -149,6 +149,21 @@ func TestUninstallAndEmergencySQLRestoreTheOriginalSchema(t *testing.T) {
 	})
 }
 
+func TestUninstallRefusesAFenceThatContradictsTheTopology(t *testing.T) {
+	t.Parallel()
+	m := newMigration(t, "CREATE TABLE item (id int PRIMARY KEY)")
+	m.transferSchema(t)
+	m.UpdateTopology(func(state *topology.State) { state.Phase = topology.PhaseStopped })
+	m.execOnSource(t, "SELECT pg_create_logical_replication_slot('lagproof_log_1', 'pgoutput')")
+	for _, state := range []string{"mode = 'replica', epoch = 2", "mode = 'open', epoch = 2", "mode = 'held', epoch = 1"} {
+		m.execOnSource(t, "SET lagproof.agent = on; UPDATE lagproof.fence SET "+state)
+		_, err := schema.UninstallEndpoint.Call(t.Context(), m.source.Client, m.source.Node, schema.UninstallRequest{})
+		require.ErrorContains(t, err, "contradicts the coordinator", state)
+		require.True(t, pgtest.QueryValue[bool](t, m.sourceServer.DSN(),
+			"SELECT EXISTS (SELECT FROM pg_replication_slots) AND to_regclass('lagproof.fence') IS NOT NULL"))
+	}
+}
+
 func TestUninstallSurvivesTheTerminationOfItsSessionWhileItDropsASlot(t *testing.T) {
 	t.Parallel()
 	m := newMigration(t, "CREATE TABLE item (id int PRIMARY KEY)")

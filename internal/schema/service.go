@@ -120,6 +120,7 @@ func New(environment *host.Environment) (*Service, error) {
 	handle(s, historyEndpoint, func(ctx context.Context, connection *pgx.Conn) ([][]byte, error) {
 		return ddl.LoadHistory(ctx, connection)
 	})
+	handle(s, RemovalFactsEndpoint, readRemovalFacts)
 	UninstallEndpoint.Handle(environment.Server, s.uninstall)
 	return s, nil
 }

@@ -13,11 +13,9 @@ import (
 	"lagproof.dev/lagproof/internal/pg/catalog"
 	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/internal/platform/host"
-	"lagproof.dev/lagproof/internal/platform/rpc"
 	"lagproof.dev/lagproof/internal/schema/control"
 	"lagproof.dev/lagproof/internal/schema/ddl"
 	"lagproof.dev/lagproof/internal/schema/fence"
-	"lagproof.dev/lagproof/internal/topology"
 )
 
 // stopTimeout bounds the wait for this node to learn that the migration has stopped, and for its slots to be released.
@@ -54,6 +52,9 @@ FROM lagproof.replica_identity JOIN pg_class ON oid = table_oid \gexec
 -- 3. Remove DDL capture and the fence, and advance a replica's sequences past its rows. The database then
 --    accepts every write, so skip this step on an old primary that clients can still reach.
 ` + ddl.DropTriggersSQL + `SELECT format('SELECT %s()', name) FROM to_regproc('lagproof.release_sequences') AS name WHERE name IS NOT NULL \gexec
+-- Quarantined rows move to a schema of their own.
+SELECT format('CREATE SCHEMA %I; ALTER TABLE lagproof.quarantine SET SCHEMA %1$I', to_char(now(), '"quarantine_"YYYYMMDD_HH24MISS'))
+FROM lagproof.quarantine LIMIT 1 \gexec
 ` + dropSchemaSQL
 
 // UninstallRequest is the request of UninstallEndpoint.
@@ -85,6 +86,9 @@ func (s *Service) uninstall(ctx context.Context, request UninstallRequest) (resp
 }
 
 func (s *Service) removeObjects(ctx context.Context, connection *pgx.Conn, request UninstallRequest) error {
+	if err := s.prepareUninstall(ctx, connection, request); err != nil {
+		return err
+	}
 	if err := s.dropSlots(ctx); err != nil {
 		return err
 	}
@@ -122,11 +126,6 @@ func (s *Service) removeObjects(ctx context.Context, connection *pgx.Conn, reque
 func (s *Service) dropSlots(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, stopTimeout)
 	defer cancel()
-	isStopped := func(state topology.State) bool { return !state.IsRunningAt(s.environment.Node.Site) }
-	if _, err := topology.WaitUntil(ctx, s.environment.Topology, isStopped); err != nil {
-		return rpc.Errorf(rpc.CodeRefused, "node %s has not learned within %s that the migration has stopped",
-			s.environment.Node.Name, stopTimeout)
-	}
 	for {
 		err := withConnection(ctx, s.environment, func(connection *pgx.Conn) error {
 			_, err := connection.Exec(ctx, dropSlotsSQL)

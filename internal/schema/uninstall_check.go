@@ -1,0 +1,104 @@
+package schema
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/jackc/pgx/v5"
+
+	"lagproof.dev/lagproof/internal/platform/rpc"
+	"lagproof.dev/lagproof/internal/schema/fence"
+	"lagproof.dev/lagproof/internal/topology"
+)
+
+// RemovalFactsEndpoint reads the RemovalFacts of the agent's database.
+const RemovalFactsEndpoint rpc.Endpoint[rpc.Empty, RemovalFacts] = "/schema/removal-facts"
+
+// RemovalFacts is what a database itself says about whether lagproof may be removed from it.
+type RemovalFacts struct {
+	// Fence is nil if lagproof is not installed.
+	Fence               *fence.State `json:"fence,omitempty"`
+	QuarantinedRowCount int64        `json:"quarantined_row_count"`
+}
+
+func readRemovalFacts(ctx context.Context, connection *pgx.Conn) (facts RemovalFacts, err error) {
+	state, err := fence.Read(ctx, connection)
+	if errors.Is(err, fence.ErrNotInstalled) {
+		return facts, nil
+	} else if err != nil {
+		return facts, err
+	}
+	facts.Fence = &state
+	err = connection.QueryRow(ctx, "SELECT count(*) FROM lagproof.quarantine").Scan(&facts.QuarantinedRowCount)
+	if err != nil {
+		return facts, fmt.Errorf("count the rows of lagproof.quarantine: %w", err)
+	}
+	return facts, nil
+}
+
+// CheckQuarantine refuses to give up a database whose quarantine has rows, of which no other copy may exist.
+func (f RemovalFacts) CheckQuarantine() error {
+	if f.QuarantinedRowCount == 0 {
+		return nil
+	}
+	return rpc.Errorf(rpc.CodeRefused, "the quarantine holds %d rows that may exist nowhere else; save them with "+
+		"lagproof quarantine export, and run DELETE FROM lagproof.quarantine in that database", f.QuarantinedRowCount)
+}
+
+// CheckUninstall refuses request for the copy at site if it would drop quarantined rows, or if the copy's fence does
+// not have the role that known gives it.
+func (f RemovalFacts) CheckUninstall(request UninstallRequest, known topology.State, site string) error {
+	if f.Fence == nil {
+		return nil
+	}
+	expectedMode := fence.ModeReplica
+	if site == known.PrimarySite {
+		expectedMode = fence.ModeOpen
+	}
+	if resolved, _ := f.Fence.Resolve(known, site); resolved.Mode != expectedMode || resolved.Epoch > known.Epoch {
+		return rpc.Errorf(rpc.CodeRefused, "the fence (%s) contradicts the coordinator, which has site %s as the primary "+
+			"of epoch %d; resolve what lagproof status names, or use the script of uninstall --sql in the database that "+
+			"has every write", f.Fence, known.PrimarySite, known.Epoch)
+	}
+	if request.KeepsFence {
+		return nil
+	}
+	return f.CheckQuarantine()
+}
+
+// prepareUninstall tests request against the database, and fences a former primary that has yet to learn of its
+// replacement. No other service does that once the migration has stopped.
+func (s *Service) prepareUninstall(ctx context.Context, connection *pgx.Conn, request UninstallRequest) error {
+	known, err := s.waitUntilStopped(ctx)
+	if err != nil {
+		return err
+	}
+	facts, err := readRemovalFacts(ctx, connection)
+	if err != nil {
+		return err
+	}
+	site := s.environment.Node.Site
+	err = facts.CheckUninstall(request, known, site)
+	if err != nil || !request.KeepsFence || facts.Fence == nil || facts.Fence.Mode == fence.ModeReplica {
+		return err
+	}
+	_, err = fence.Apply(ctx, connection, fence.Transition{
+		GetNext:     func(state fence.State) (fence.State, bool) { return state.Resolve(known, site) },
+		LockTimeout: stopTimeout,
+	})
+	return err
+}
+
+func (s *Service) waitUntilStopped(ctx context.Context) (topology.State, error) {
+	ctx, cancel := context.WithTimeout(ctx, stopTimeout)
+	defer cancel()
+	state, err := topology.WaitUntil(ctx, s.environment.Topology, func(state topology.State) bool {
+		return !state.IsRunningAt(s.environment.Node.Site)
+	})
+	if err != nil {
+		return state, rpc.Errorf(rpc.CodeRefused, "node %s has not learned within %s that the migration has stopped",
+			s.environment.Node.Name, stopTimeout)
+	}
+	return state, nil
+}
