@@ -1,8 +1,12 @@
 package changelog
 
 import (
+	"encoding/hex"
 	"encoding/json"
+	"maps"
+	"slices"
 	"time"
+	"unicode/utf8"
 
 	"lagproof.dev/lagproof/internal/change"
 )
@@ -26,6 +30,8 @@ type LostChange struct {
 	// value that an update left unchanged. Values are PostgreSQL text.
 	Old map[string]*string `json:"old,omitempty"`
 	New map[string]*string `json:"new,omitempty"`
+	// IsHex is true if every value is instead the hexadecimal form of its text, because one is not valid UTF-8.
+	IsHex bool `json:"is_hex,omitempty"`
 	// DDL is the payload of a change.MarkerDDL.
 	DDL json.RawMessage `json:"ddl,omitempty"`
 }
@@ -50,6 +56,13 @@ func newLostChange(fragment *change.Transaction, index int) (LostChange, bool) {
 	lost.Table = source.Relation.Name.String()
 	lost.Old, lost.New =
 		decodeColumns(source.Relation, source.Old, true), decodeColumns(source.Relation, source.New, false)
+	texts := slices.DeleteFunc(slices.AppendSeq(slices.Collect(maps.Values(lost.Old)), maps.Values(lost.New)),
+		func(text *string) bool { return text == nil })
+	if lost.IsHex = slices.ContainsFunc(texts, func(text *string) bool { return !utf8.ValidString(*text) }); lost.IsHex {
+		for _, text := range texts {
+			*text = hex.EncodeToString([]byte(*text))
+		}
+	}
 	return lost, true
 }
 

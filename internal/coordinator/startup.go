@@ -117,16 +117,10 @@ func (m *Member) startWhenSafe(ctx context.Context) (*instance, error) {
 				return nil, m.discardData()
 			}
 		}
-		if err == nil && reliesOnOneDisk(mode, summary, known) {
-			err = m.checkCopiesAnswer(ctx)
-		}
-		if err == nil && (mode == startAsLearner || mode == startNewCluster) {
-			err = m.discardData()
+		if err == nil {
+			err = m.prepareStart(ctx, mode, summary, known)
 		}
 		if err == nil {
-			if mode != startAsLearner {
-				m.catchUpWithNodes(ctx, summary)
-			}
 			m.environment.Logger.Info("starting etcd", "mode", mode)
 			return startInstance(m.environment, m.directory, mode, initialCluster)
 		}
@@ -135,6 +129,25 @@ func (m *Member) startWhenSafe(ctx context.Context) (*instance, error) {
 			return nil, err
 		}
 	}
+}
+
+// prepareStart brings the disk and the known topology into the state that mode needs.
+func (m *Member) prepareStart(ctx context.Context, mode startMode, summary peerSummary, known topology.State) error {
+	if mode == startAsLearner {
+		return m.discardData()
+	}
+	if reliesOnOneDisk(mode, summary, known) {
+		if err := m.checkCopiesAnswer(ctx); err != nil {
+			return err
+		}
+	}
+	if mode == startNewCluster {
+		if err := m.discardData(); err != nil {
+			return err
+		}
+	}
+	m.catchUpWithNodes(ctx, summary)
+	return nil
 }
 
 // catchUpWithNodes precedes a start without a running quorum, when other nodes may know a later state than any member's

@@ -52,6 +52,8 @@ type attemptRequest struct {
 	Epoch uint64 `json:"Epoch"`
 	// TargetDurability is declared in the command's configuration, which may be newer than the driver's.
 	TargetDurability config.Durability `json:"target_durability,omitempty"`
+	// StartTimeout, unless it is 0, bounds the time until the pause begins.
+	StartTimeout time.Duration `json:"start_timeout_ns,omitempty"`
 	// Promotion is set if the attempt IsPromotion.
 	Promotion *topology.Promotion `json:"promotion,omitempty"`
 }

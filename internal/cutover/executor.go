@@ -28,8 +28,9 @@ const (
 )
 
 var (
-	errPauseLimit  = errors.New("the maximum pause has elapsed")
-	errNotPrepared = fmt.Errorf("not prepared within %s; a long transaction may block the creation of a slot",
+	errPauseLimit   = errors.New("the maximum pause has elapsed")
+	errStartTimeout = errors.New("not prepared within --timeout; a long transaction may block the creation of a slot")
+	errNotPrepared  = fmt.Errorf("not prepared within %s; a long transaction may block the creation of a slot",
 		prepareTimeout)
 )
 
@@ -169,7 +170,7 @@ func (e *executor) executeCommand(ctx context.Context, command protocol.Command,
 	}
 	switch command.Action {
 	case protocol.ActionPrepare:
-		subject, err = "", e.prepareAttempt(ctx)
+		subject, err = "", e.prepareWithinTimeout(ctx)
 	case protocol.ActionHold:
 		subject, err = "", e.gateways.holdTransactions(ctx)
 	case protocol.ActionClose:
@@ -199,6 +200,20 @@ func (e *executor) executeCommand(ctx context.Context, command protocol.Command,
 		return fmt.Errorf("step %s: %w", command.Action, err)
 	}
 	return nil
+}
+
+// prepareWithinTimeout keeps a slow preparation from pausing writes after the command's timeout.
+func (e *executor) prepareWithinTimeout(ctx context.Context) error {
+	if e.request.StartTimeout == 0 {
+		return e.prepareAttempt(ctx)
+	}
+	ctx, cancel := context.WithTimeoutCause(ctx, e.request.StartTimeout, errStartTimeout)
+	defer cancel()
+	err := e.prepareAttempt(ctx)
+	if errors.Is(context.Cause(ctx), errStartTimeout) && !errors.Is(err, errStartTimeout) {
+		return errors.Join(errStartTimeout, err)
+	}
+	return err
 }
 
 // prepareAttempt does everything that needs no pause. The conditions follow the slots, whose creation can take long.

@@ -25,6 +25,8 @@ const (
 	// The delay after an aborted attempt doubles, so that a lasting cause does not keep writes paused.
 	minAttemptDelay = time.Second
 	maxAttemptDelay = time.Minute
+	// minStartTimeout lets an attempt that begins just before the deadline prepare.
+	minStartTimeout = 10 * time.Second
 	// minCompletionTimeout is the least time allowed for learning and applying a decision.
 	minCompletionTimeout = 30 * time.Second
 	interruptGracePeriod = 2 * time.Second
@@ -104,6 +106,7 @@ func (o *Operator) requestAttempt(
 		MaxPause: o.Config.Cutover.MaxPause,
 		Actor:    audit.GetOperator(), StartTime: time.Now(), AllowsDirectWriters: o.Config.Cutover.AllowDirectWriters,
 	}}
+	request.StartTimeout = max(time.Until(deadline), minStartTimeout)
 	o.ReportProgress(fmt.Sprintf("attempt %d: switching from %s to %s, pausing writes for at most %s",
 		request.Attempt, state.PrimarySite, targetSite, request.MaxPause))
 	return o.submitAttempt(ctx, completionContext, driver, request, deadline)

@@ -217,6 +217,9 @@ func (p *Participant) markTargetReady(ctx context.Context, request readyRequest)
 }
 
 func (p *Participant) recordVote(ctx context.Context, request voteRequest) (rpc.Empty, error) {
+	if err := waitUntilNothingBypasses(ctx, p.pool); err != nil {
+		return rpc.Empty{}, err
+	}
 	return rpc.Empty{}, p.applyTransition(ctx, fence.Transition{
 		GetNext:     func(state fence.State) (fence.State, bool) { return state.Vote(request.Attempt, request.LogEnd) },
 		LockTimeout: request.MaxPause,

@@ -9,10 +9,12 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgxpool"
 
 	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/internal/platform/host"
+	"lagproof.dev/lagproof/internal/platform/rpc"
 	"lagproof.dev/lagproof/internal/schema/fence"
 	"lagproof.dev/lagproof/internal/topology"
 )
@@ -160,7 +162,9 @@ func (r *Resolver) resolveFence(ctx context.Context, known topology.State) (fenc
 	if ready != nil && known.IsDecided(ready.Attempt) && r.readyState.CompareAndSwap(ready, nil) {
 		if opened, isDue := getNext(*ready); isDue {
 			startTime := time.Now()
-			if err := fence.OpenTarget(ctx, r.pool, *ready, opened, operationTimeout); err != nil {
+			if err := r.runDespiteBlockers(ctx, func(session *pgx.Conn) error {
+				return fence.OpenTarget(ctx, session, *ready, opened, operationTimeout)
+			}); err != nil {
 				return *ready, err
 			}
 			r.logTransition(opened, startTime)
@@ -179,8 +183,9 @@ func (r *Resolver) resolveFence(ctx context.Context, known topology.State) (fenc
 			if err := fence.RevokeEpoch(ctx, r.pool, next.Epoch, wasLost); err != nil {
 				return state, err
 			}
+			r.endBypasses(ctx)
 		}
-		return next, r.applyTransition(ctx, fence.Transition{GetNext: getNext, LockTimeout: operationTimeout})
+		return next, r.applyDecision(ctx, getNext)
 	}
 	if state.Mode == fence.ModeOpen {
 		err = fence.PublishEpoch(ctx, r.pool)
@@ -217,10 +222,7 @@ func (r *Resolver) enforcePauseLimit(ctx context.Context) error {
 
 	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
 	defer cancel()
-	err = r.applyTransition(ctx, fence.Transition{
-		GetNext:     func(state fence.State) (fence.State, bool) { return state.Expire(attempt) },
-		LockTimeout: operationTimeout,
-	})
+	err = r.applyDecision(ctx, func(state fence.State) (fence.State, bool) { return state.Expire(attempt) })
 	if err != nil && !errors.Is(err, fence.ErrTransitionRefused) {
 		return err
 	}
@@ -229,9 +231,20 @@ func (r *Resolver) enforcePauseLimit(ctx context.Context) error {
 	return err
 }
 
+// applyDecision is applyTransition for a change that cannot be aborted, and that no client may therefore delay.
+func (r *Resolver) applyDecision(ctx context.Context, getNext func(fence.State) (fence.State, bool)) error {
+	return r.runDespiteBlockers(ctx, func(session *pgx.Conn) error {
+		return r.applyTransitionOn(ctx, session, fence.Transition{GetNext: getNext, LockTimeout: operationTimeout})
+	})
+}
+
 func (r *Resolver) applyTransition(ctx context.Context, transition fence.Transition) error {
+	return r.applyTransitionOn(ctx, r.pool, transition)
+}
+
+func (r *Resolver) applyTransitionOn(ctx context.Context, database fence.Database, transition fence.Transition) error {
 	startTime := time.Now()
-	state, err := fence.Apply(ctx, r.pool, transition)
+	state, err := fence.Apply(ctx, database, transition)
 	if err != nil {
 		return err
 	}
@@ -255,5 +268,10 @@ func (r *Resolver) waitUntilResolved(ctx context.Context, attempt uint64) (resol
 	if err != nil {
 		return resolution{}, err
 	}
-	return r.observation.WaitUntil(ctx, func(latest resolution) bool { return latest.Revision >= known.Revision })
+	resolved, err := r.observation.WaitUntil(ctx, func(latest resolution) bool { return latest.Revision >= known.Revision })
+	if err == nil {
+		// The database may have stopped since the observation.
+		resolved.Fence, err = r.reportFence(ctx, rpc.Empty{})
+	}
+	return resolved, err
 }

@@ -41,6 +41,8 @@ type Status struct {
 	// Transactions are the oldest of the whole server.
 	Transactions []Transaction     `json:"transactions,omitempty"`
 	Server       observable.Server `json:"server,omitzero"`
+	// Subscriptions are the enabled ones of the copy's database.
+	Subscriptions []string `json:"subscriptions,omitempty"`
 	// Conditions concern what an application can observe besides the tables and the schema.
 	Conditions []readiness.Condition `json:"conditions,omitempty"`
 }
@@ -60,11 +62,12 @@ func (s Status) ListBlockers(limits config.Cutover, state topology.State, site s
 			fmt.Sprintf("the fence (%s) does not reflect epoch %d with primary site %s",
 				s.Fence, state.Epoch, state.PrimarySite),
 		}
-	case !isPrimary:
-		return nil
 	}
 	var blockers []string
-	if s.DirectWriter != "" && !limits.AllowDirectWriters {
+	for _, name := range s.Subscriptions {
+		blockers = append(blockers, describeSubscription(name))
+	}
+	if isPrimary && s.DirectWriter != "" && !limits.AllowDirectWriters {
 		blockers = append(
 			blockers,
 			fmt.Sprintf(
@@ -105,6 +108,9 @@ func (p *Participant) readStatus(ctx context.Context) (status Status, err error)
 	}
 	status.HasSynchronousStandby = standbys.HasPhysical
 	if status.Transactions, err = listTransactions(ctx, p.pool); err != nil {
+		return status, err
+	}
+	if status.Subscriptions, err = fence.ListSubscriptions(ctx, p.pool); err != nil {
 		return status, err
 	}
 	if status.Fence, err = p.readFence(ctx); err != nil || status.Fence.Mode != fence.ModeOpen {

@@ -35,6 +35,7 @@ func buildDefinitionsSQL(state control.State, epoch uint64) string {
 		fence.BuildInstallSQL(fence.Options{IsPrimary: state == control.StatePrimary, Epoch: epoch}),
 		ddl.BuildInstallSQL(),
 		upgradeGateSQL,
+		fence.TableGuardsSQL,
 	}, "\n")
 }
 

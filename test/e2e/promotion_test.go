@@ -198,7 +198,7 @@ func TestOpenTransactionDoesNotKeepASupersededPrimaryWritable(t *testing.T) {
 	cluster.RequireIdenticalCopies()
 }
 
-func TestPreparedTransactionOnASupersededPrimaryIsSavedAsLost(t *testing.T) {
+func TestPreparedTransactionCannotCommitOnASupersededPrimary(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartVerified(t, harness.Options{InitSQL: promotionSchemaSQL})
 	dsn := cluster.GetDSN(0, "onprem")
@@ -208,12 +208,11 @@ func TestPreparedTransactionOnASupersededPrimaryIsSavedAsLost(t *testing.T) {
 		cluster.MustRun(promoteArguments...)
 		cluster.InjectFault("resume", "onprem-0", "--only=database")
 	})
-	harness.WaitUntil(t, "the epoch is revoked", func() bool {
-		return pgtest.QueryValue[bool](t, dsn, "SELECT is_called FROM lagproof.revoked_epoch")
-	})
-	pgtest.Exec(t, dsn, "COMMIT PREPARED 'late'")
 	waitForRejoin(t, cluster)
-	require.Equal(t, []string{"insert 1 prepared"}, waitForLostChanges(t, cluster))
+	_, err := pgtest.Connect(t, dsn).Exec(t.Context(), "COMMIT PREPARED 'late'")
+	require.Equal(t, pgerrcode.UndefinedObject, postgres.GetSQLState(err))
+	require.Contains(t, cluster.ReadLog("onprem-0")+cluster.ReadLog("onprem-0-standby"), "ROLLBACK PREPARED")
+	require.Empty(t, waitForLostChanges(t, cluster))
 	cluster.WaitForMatch()
 	cluster.RequireIdenticalCopies()
 }

@@ -26,3 +26,11 @@ func TestConfigurationWithoutAShardOrAGatewayBlocksACutover(t *testing.T) {
 	f.state.Shards = []string{"shard0", "shard1", "shard2"}
 	require.Contains(t, listBlockers(current), "lacks shard shard2")
 }
+
+func TestPrimaryIsUnknownWithoutAQuorumOrACopy(t *testing.T) {
+	f := newFixture(t, 1)
+	nodes := []Node{{Name: "member", Report: Report{Coordinator: &coordinator.Status{}}}}
+	require.Empty(t, Summarize(f.config, f.state, false, nodes, time.Now()).PrimarySite)
+	require.Equal(t, "onprem", Summarize(f.config, f.state, true, nodes, time.Now()).PrimarySite)
+	require.Equal(t, "onprem", Summarize(f.config, f.state, false, append(nodes, *f.nodes["cloud-a-0"]), time.Now()).PrimarySite)
+}

@@ -61,6 +61,11 @@ func Summarize(
 	cluster.Warnings = s.warnings.formatLines()
 	cluster.CutoverReady = len(cluster.Blockers) == 0
 
+	// Without either witness, the state can come from a coordinator's old disk.
+	if !hasQuorum && state.Phase == topology.PhaseRunning &&
+		!slices.ContainsFunc(nodes, func(node Node) bool { return node.Agent != nil || node.LogStore != nil }) {
+		cluster.PrimarySite = ""
+	}
 	epochStart, _ := state.FindEpochStart(state.Epoch)
 	if index := slices.Index(state.Sites, epochStart.PreviousSite); index >= 0 && state.Phase == topology.PhaseRunning {
 		cluster.RollbackSite = epochStart.PreviousSite

@@ -41,6 +41,8 @@ func (c *Cluster) WriteText(output io.Writer, isComplete bool) {
 func (c *Cluster) writeHeader(output io.Writer) {
 	if c.Phase == topology.PhaseIdle && !c.HasQuorum {
 		fmt.Fprintln(output, "Migration:\tunknown, because no node knows its state")
+	} else if c.PrimarySite == "" {
+		fmt.Fprintln(output, "Migration:\tthe primary site is unknown, because neither a quorum nor a copy's node answers")
 	} else {
 		fmt.Fprintf(output, "Migration:\t%s; primary site %s at epoch %d; %s gateway clients\n",
 			c.Phase, c.PrimarySite, c.Epoch, humanize.Comma(int64(c.ClientCount)))

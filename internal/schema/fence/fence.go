@@ -24,6 +24,14 @@ const TriggerName = "lagproof_fence"
 //go:embed install.sql
 var installSQL string
 
+//go:embed guards.sql
+var guardsSQL string
+
+// TableGuardsSQL makes the tables of schema lagproof refuse other roles' writes. It follows every other definition.
+//
+//go:embed table_guards.sql
+var TableGuardsSQL string
+
 //go:embed transition.sql
 var transitionSQL string
 
@@ -38,13 +46,14 @@ type Options struct {
 	Epoch uint64
 }
 
-// BuildInstallSQL returns the idempotent script that Install runs.
+// BuildInstallSQL returns the idempotent script that creates the fence.
 func BuildInstallSQL(options Options) string {
 	initialState := State{Mode: ModeReplica}
 	if options.IsPrimary {
 		initialState = State{Mode: ModeOpen, Epoch: max(options.Epoch, 1)}
 	}
-	return installSQL + confirmationSQL + leaseSQL + transitionSQL + catalog.ExpandSQL(sequencesSQL) + fmt.Sprintf(`
+	return installSQL + guardsSQL + confirmationSQL + leaseSQL + transitionSQL +
+		catalog.ExpandSQL(sequencesSQL) + fmt.Sprintf(`
 DO $$ BEGIN
     INSERT INTO lagproof.fence (mode, epoch) VALUES ('%s', %d) ON CONFLICT DO NOTHING;
     IF FOUND THEN
@@ -60,6 +69,7 @@ DO $$ BEGIN
     WHERE pg_catalog.pg_sequence_last_value('lagproof.open_time') IS NULL AND (SELECT mode <> 'replica' FROM lagproof.fence);
     PERFORM pg_catalog.setval('lagproof.confirmed_run', lagproof.get_run_id())
     WHERE pg_catalog.pg_sequence_last_value('lagproof.confirmed_run') IS NULL;
+    PERFORM lagproof.define_fence_mode(mode) FROM (SELECT mode FROM lagproof.fence FOR UPDATE) AS locked;
     PERFORM lagproof.fence_table('lagproof.marker');
 END $$;
 `, initialState.Mode, initialState.Epoch, options.IsPrimary)
@@ -68,7 +78,7 @@ END $$;
 // Install creates the objects of the fence after control.Install, and leaves an existing fence in
 // its state. The caller then runs lagproof.fence_table on each user table.
 func Install(ctx context.Context, querier postgres.Querier, options Options) error {
-	if _, err := querier.Exec(ctx, BuildInstallSQL(options)); err != nil {
+	if _, err := querier.Exec(ctx, BuildInstallSQL(options)+TableGuardsSQL); err != nil {
 		return fmt.Errorf("create the epoch fence: %w", err)
 	}
 	return nil

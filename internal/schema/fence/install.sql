@@ -5,7 +5,7 @@ RETURNS bigint LANGUAGE sql STABLE RETURN (extract(epoch FROM moment) OPERATOR(p
 CREATE OR REPLACE FUNCTION lagproof.check_fence()
 RETURNS void LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-    accepted_epoch bigint := pg_sequence_last_value('lagproof.accepted_epoch');
+    accepted_epoch bigint := lagproof.get_accepted_epoch();
     stamp text := nullif(current_setting('lagproof.epoch', true), '');
     open_time bigint;
     unix_time bigint;
@@ -25,7 +25,7 @@ BEGIN
     END IF;
     IF accepted_epoch > 0 AND coalesce(accepted_epoch::text = stamp, true) THEN
         PERFORM lagproof.wait_for_confirmation();
-        accepted_epoch := pg_sequence_last_value('lagproof.accepted_epoch');
+        accepted_epoch := lagproof.get_accepted_epoch();
     END IF;
     IF accepted_epoch > 0 AND stamp = accepted_epoch::text THEN
         RETURN;
@@ -59,12 +59,13 @@ CREATE OR REPLACE FUNCTION lagproof.admit_write()
 RETURNS boolean LANGUAGE plpgsql STABLE AS $$
 BEGIN
     IF (pg_catalog.pg_sequence_last_value('lagproof.accepted_epoch') OPERATOR(pg_catalog.=) 0)
+        AND (lagproof.get_fence_mode() OPERATOR(pg_catalog.<>) 'closed')
         AND (session_user OPERATOR(pg_catalog.=) current_user)
         AND (pg_catalog.current_setting('lagproof.agent', true) OPERATOR(pg_catalog.=) 'on') THEN
         RETURN NULL;
     END IF;
     PERFORM lagproof.check_fence();
-    RETURN NULL;
+    RETURN CASE WHEN NOT lagproof.can_terminate_session() THEN lagproof.queue_commit_check() END;
 END $$;
 
 -- enforce_fence runs before every write statement, and has the shortcuts for an open primary. Every name here and in
@@ -87,7 +88,9 @@ BEGIN
                 (pg_catalog.date_part('epoch', pg_catalog.clock_timestamp())::pg_catalog.int8 OPERATOR(pg_catalog.<<) 32))
                 OPERATOR(pg_catalog.<) pg_catalog.date_part('epoch', pg_catalog.now())::pg_catalog.int8
     END AND pg_catalog.pg_sequence_last_value('lagproof.confirmed_run') OPERATOR(pg_catalog.=) lagproof.get_run_id()
-    THEN NULL ELSE lagproof.admit_write() END;
+        AND lagproof.get_fence_mode() OPERATOR(pg_catalog.=) 'open'
+    THEN CASE WHEN NOT lagproof.can_terminate_session() THEN lagproof.queue_commit_check() END
+    ELSE lagproof.admit_write() END;
 END $$;
 
 -- fence_table takes no lock on a table that is already fenced.

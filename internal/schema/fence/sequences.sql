@@ -81,6 +81,11 @@ RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
     EXECUTE format('ALTER SEQUENCE %s MINVALUE %s MAXVALUE %s START %s %s', stopped.relation, stopped.min_value,
         stopped.max_value, stopped.start_value, CASE WHEN stopped.cycles THEN 'CYCLE' ELSE 'NO CYCLE' END);
+    -- After a crash, an unlogged sequence has the value that it had at its latest ALTER SEQUENCE.
+    IF (SELECT relpersistence = 'u' FROM pg_class WHERE oid = stopped.relation) THEN
+        EXECUTE format('ALTER SEQUENCE %s RESTART', stopped.relation);
+        PERFORM setval(seqrelid, CASE WHEN seqincrement > 0 THEN seqmax ELSE seqmin END) FROM pg_sequence WHERE seqrelid = stopped.relation;
+    END IF;
 END $$;
 
 -- widen_sequences restores the definitions ahead of a cutover's pause. nextval still fails afterwards.
@@ -95,6 +100,8 @@ BEGIN
     LOOP
         PERFORM lagproof.restore_definition(stopped);
     END LOOP;
+    PERFORM lagproof.restore_definition(unlogged)
+    FROM lagproof.stopped_sequence AS unlogged JOIN pg_class ON pg_class.oid = relation WHERE relpersistence = 'u' AND NOT cycles;
     -- An exhausted CYCLE sequence would wrap around, so the opening restores it. This statement only takes its lock, so
     -- that a transaction which would delay the opening aborts the attempt instead.
     FOR stopped IN SELECT * FROM lagproof.stopped_sequence WHERE cycles AND relation IN (SELECT seqrelid FROM pg_sequence) LOOP
@@ -138,15 +145,20 @@ BEGIN
 END $$;
 
 -- advance_sequences moves each sequence past the values of the integer columns that it feeds. The log holds no change of a sequence.
--- A stopped sequence stays stopped.
+-- A stopped sequence stays stopped. Values in the last 1% of the range, such as 2147483647, are taken for the application's
+-- constants if neither the sequence nor any other row is in the second half.
 CREATE OR REPLACE FUNCTION lagproof.advance_sequences()
 RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     usage record;
     used_value bigint;
+    own_value bigint;
+    ordinary_value bigint;
+    select_furthest text;
 BEGIN
     FOR usage IN
-        SELECT seqrelid::regclass AS sequence_name, attrelid::regclass AS table_name, attname, seqincrement > 0 AS is_ascending, seqmin, seqmax
+        SELECT seqrelid::regclass AS sequence_name, attrelid::regclass AS table_name, attname, seqincrement > 0 AS is_ascending, seqmin, seqmax, seqstart,
+            (seqmin / 2.0 + seqmax / 2.0)::bigint AS middle_value, floor((seqmax::numeric - seqmin) / 100)::bigint AS reserved_count
         FROM lagproof.sequence_definition
         JOIN (
             SELECT objid, refobjid, refobjsubid FROM pg_depend
@@ -158,8 +170,18 @@ BEGIN
         JOIN pg_attribute ON attrelid = table_oid AND attnum = column_number AND atttypid = ANY ('{int2,int4,int8}'::regtype[])
         JOIN pg_class ON pg_class.oid = table_oid AND relkind IN ('r', 'p') AND relpersistence <> 't'
     LOOP
-        EXECUTE format('SELECT %s(%I) FROM %s WHERE %2$I BETWEEN $1 AND $2', CASE WHEN usage.is_ascending THEN 'max' ELSE 'min' END,
-            usage.attname, usage.table_name) INTO used_value USING usage.seqmin, usage.seqmax;
+        select_furthest := format('SELECT %s(%I) FROM %s WHERE %2$I BETWEEN $1 AND $2', CASE WHEN usage.is_ascending THEN 'max' ELSE 'min' END,
+            usage.attname, usage.table_name);
+        EXECUTE select_furthest INTO used_value USING usage.seqmin, usage.seqmax;
+        own_value := coalesce((SELECT last_value FROM lagproof.stopped_sequence WHERE relation = usage.sequence_name),
+            pg_sequence_last_value(usage.sequence_name), usage.seqstart);
+        IF usage.is_ascending AND used_value > usage.middle_value AND own_value < usage.middle_value THEN
+            EXECUTE select_furthest INTO ordinary_value USING usage.seqmin, usage.seqmax - usage.reserved_count;
+            used_value := CASE WHEN ordinary_value >= usage.middle_value THEN used_value ELSE ordinary_value END;
+        ELSIF NOT usage.is_ascending AND used_value < usage.middle_value AND own_value > usage.middle_value THEN
+            EXECUTE select_furthest INTO ordinary_value USING usage.seqmin + usage.reserved_count, usage.seqmax;
+            used_value := CASE WHEN ordinary_value <= usage.middle_value THEN used_value ELSE ordinary_value END;
+        END IF;
         EXECUTE format(CASE WHEN EXISTS (SELECT FROM lagproof.stopped_sequence WHERE relation = usage.sequence_name)
             THEN 'UPDATE lagproof.stopped_sequence SET last_value = $2, is_called = true WHERE relation = $1 AND $2 %2$s last_value'
             ELSE 'SELECT setval($1, $2) FROM %s WHERE $2 %s last_value' END,

@@ -84,7 +84,7 @@ func Apply(ctx context.Context, database Database, transition Transition) (next 
 func OpenTarget(ctx context.Context, querier postgres.Querier, ready, opened State, lockTimeout time.Duration) error {
 	_, err := querier.Exec(ctx, fmt.Sprintf(`
 		BEGIN; SET LOCAL synchronous_commit = off; SET LOCAL lock_timeout = %d;
-		SELECT lagproof.set_fence(%s, true) FROM (SELECT FROM lagproof.fence WHERE fence = %s FOR UPDATE) AS locked;
+		SELECT lagproof.set_fence(%s) FROM (SELECT FROM lagproof.fence WHERE fence = %s FOR UPDATE) AS locked;
 		COMMIT;
 		SELECT lagproof.publish_epoch()`, lockTimeout.Milliseconds(), formatRow(opened), formatRow(ready)))
 	if err != nil {
@@ -112,7 +112,8 @@ func PublishEpoch(ctx context.Context, querier postgres.Querier) error {
 func WarmUp(ctx context.Context, session postgres.Querier) error {
 	_, err := session.Exec(ctx, `
 		BEGIN;
-		SELECT lagproof.set_fence(ROW(true, mode, epoch, attempt, '', 0, 0)), lagproof.emit_marker('warm-up', 'barrier', '')
+		SELECT lagproof.set_fence(ROW(true, mode, epoch, attempt, '', 0, 0)), lagproof.emit_marker('warm-up', 'barrier', ''),
+			lagproof.define_fence_mode(mode)
 		FROM (SELECT * FROM lagproof.fence FOR UPDATE) AS locked;
 		SELECT lagproof.publish_epoch(), lagproof.convert_to_microseconds(now()), fence = fence FROM lagproof.fence;
 		SELECT lagproof.start_widened_sequences(), lagproof.resume_sequences()

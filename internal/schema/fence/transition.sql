@@ -8,11 +8,13 @@ $$;
 
 -- set_fence replaces the row of lagproof.fence. A change of mode also updates the sequence, the log
 -- and lagproof.position in the same transaction. Its callers decide whether the change is allowed.
--- With defers_sequence, a replica that opens refuses clients until publish_epoch runs after the commit.
+-- A replica or closed fence that opens refuses clients until publish_epoch runs. Only earlier releases' calls need the
+-- ignored parameter defers_sequence.
 CREATE OR REPLACE FUNCTION lagproof.set_fence(updated lagproof.fence, defers_sequence boolean DEFAULT false)
 RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     previous_mode text := (SELECT mode FROM lagproof.fence);
+    admitted_writers boolean := previous_mode IN ('open', 'held');
     marker_kind text;
 BEGIN
     UPDATE lagproof.fence SET mode = updated.mode, epoch = updated.epoch, attempt = updated.attempt,
@@ -23,10 +25,12 @@ BEGIN
 
     -- RESTART waits for every transaction that has written, queues new writers until commit, and
     -- assigns new storage, which makes setval transactional. The value 0 admits this session's marker.
-    IF NOT defers_sequence THEN
+    -- Any other transition waits for no client, and get_fence_mode keeps the previous mode if it is rolled back.
+    IF admitted_writers THEN
         ALTER SEQUENCE lagproof.accepted_epoch RESTART;
-        PERFORM setval('lagproof.accepted_epoch', 0);
     END IF;
+    PERFORM setval('lagproof.accepted_epoch', 0);
+    PERFORM lagproof.define_fence_mode(updated.mode) WHERE updated.mode <> 'closed';
 
     IF updated.mode = 'open' THEN
         PERFORM lagproof.start_widened_sequences();
@@ -72,8 +76,10 @@ BEGIN
         PERFORM lagproof.emit_marker(format('cutover-%s-%s', updated.attempt, marker_kind), marker_kind, json_build_object(
             'attempt', updated.attempt, 'epoch', updated.epoch, 'generation', updated.generation, 'final_position', updated.final_position)::text);
     END IF;
-    IF NOT defers_sequence THEN
-        PERFORM setval('lagproof.accepted_epoch', CASE updated.mode WHEN 'open' THEN updated.epoch WHEN 'closed' THEN -1 ELSE 0 END);
+    IF updated.mode = 'closed' THEN
+        PERFORM setval('lagproof.accepted_epoch', -1), lagproof.define_fence_mode('closed');
+    ELSIF updated.mode = 'open' AND admitted_writers THEN
+        PERFORM setval('lagproof.accepted_epoch', updated.epoch);
     END IF;
 END $$;
 
@@ -93,6 +99,7 @@ BEGIN
 END $$;
 
 -- force_decision lets the operator end an attempt on this copy while no node runs; see docs/cutover.md.
+-- As in the nodes' sessions, the application's event triggers do not fire, because the fence would refuse their writes.
 CREATE OR REPLACE FUNCTION lagproof.force_decision(attempt bigint, decision text)
 RETURNS lagproof.fence LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
@@ -110,6 +117,7 @@ BEGIN
         RAISE 'attempt % cannot be % here: this copy is in phase "%" of attempt %', attempt, decision, updated.phase, updated.attempt;
     END IF;
     PERFORM set_config('lagproof.agent', 'on', true);
+    PERFORM set_config('session_replication_role', 'replica', true) WHERE has_parameter_privilege('session_replication_role', 'SET');
     PERFORM lagproof.set_fence(updated);
     PERFORM lagproof.publish_epoch();
     RETURN updated;

@@ -1,0 +1,67 @@
+
+-- define_fence_mode makes lagproof.get_fence_mode() return mode. The fence requires that value besides its sequence,
+-- which setval changes outside any transaction, and for any member of pg_write_all_data. A function's definition is
+-- transactional, current in every snapshot, inlined into the trigger, and replaced without a lock that a client can hold.
+CREATE OR REPLACE FUNCTION lagproof.define_fence_mode(mode text)
+RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    EXECUTE format('CREATE OR REPLACE FUNCTION lagproof.get_fence_mode() RETURNS text LANGUAGE sql STABLE RETURN %L::text', mode);
+END $$;
+
+-- get_accepted_epoch returns the epoch of an open fence, -1 if it is closed or revoked, and otherwise 0.
+CREATE OR REPLACE FUNCTION lagproof.get_accepted_epoch()
+RETURNS bigint LANGUAGE plpgsql AS $$
+DECLARE
+    -- This read waits for a close in progress, so the next statement sees the mode that it has set.
+    sequence_value bigint := pg_catalog.pg_sequence_last_value('lagproof.accepted_epoch');
+    mode text := lagproof.get_fence_mode();
+BEGIN
+    RETURN CASE WHEN mode OPERATOR(pg_catalog.=) 'open' THEN sequence_value WHEN mode OPERATOR(pg_catalog.=) 'closed' THEN -1 ELSE 0 END;
+END $$;
+
+-- can_terminate_session reports whether the current role may signal this session. Only a superuser may update pg_authid.
+CREATE OR REPLACE FUNCTION lagproof.can_terminate_session()
+RETURNS boolean LANGUAGE sql STABLE
+RETURN pg_catalog.has_table_privilege('pg_catalog.pg_authid'::pg_catalog.regclass, 'UPDATE')
+    OR ((pg_catalog.pg_has_role('pg_signal_backend', 'USAGE') OR pg_catalog.pg_has_role(session_user, 'USAGE'))
+        AND NOT pg_catalog.has_table_privilege(session_user, 'pg_catalog.pg_authid'::pg_catalog.regclass, 'UPDATE'));
+
+-- queue_commit_check makes the transaction fail at its commit if the epoch is revoked by then. It returns NULL.
+-- A scan of the table would make concurrent serializable transactions conflict.
+CREATE OR REPLACE FUNCTION lagproof.queue_commit_check()
+RETURNS boolean LANGUAGE plpgsql SET enable_seqscan = off SET enable_tidscan = on AS $$
+DECLARE
+    row_id pg_catalog.tid;
+BEGIN
+    IF pg_catalog.current_setting('lagproof.has_commit_check', true) OPERATOR(pg_catalog.=) 'on' THEN
+        RETURN NULL;
+    END IF;
+    PERFORM pg_catalog.set_config('lagproof.has_commit_check', 'on', true);
+    SET CONSTRAINTS lagproof.check_commit DEFERRED;
+    INSERT INTO lagproof.commit_check DEFAULT VALUES RETURNING ctid INTO row_id;
+    DELETE FROM lagproof.commit_check WHERE ctid OPERATOR(pg_catalog.=) row_id;
+    RETURN NULL;
+END $$;
+
+-- A close waits for every transaction that has written, so such a transaction reads -1 only after a revocation.
+CREATE OR REPLACE FUNCTION lagproof.check_commit()
+RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER AS $$
+BEGIN
+    IF pg_catalog.pg_sequence_last_value('lagproof.accepted_epoch') OPERATOR(pg_catalog.<) 0 THEN
+        RAISE read_only_sql_transaction USING
+            MESSAGE = 'lagproof fence refused a commit: this database has stopped being the primary',
+            HINT = 'Retry the transaction through a lagproof gateway, or on the current primary; lagproof status shows both.';
+    END IF;
+    -- After SET CONSTRAINTS ALL IMMEDIATE, the next write queues another check.
+    PERFORM pg_catalog.set_config('lagproof.has_commit_check', '', true);
+    RETURN NULL;
+END $$;
+REVOKE ALL ON FUNCTION lagproof.define_fence_mode, lagproof.get_accepted_epoch, lagproof.queue_commit_check FROM PUBLIC;
+
+DO $$ BEGIN
+    IF NOT EXISTS (SELECT FROM pg_catalog.pg_trigger WHERE tgrelid = 'lagproof.commit_check'::pg_catalog.regclass) THEN
+        CREATE CONSTRAINT TRIGGER check_commit AFTER INSERT ON lagproof.commit_check
+        INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION lagproof.check_commit();
+        ALTER TABLE lagproof.commit_check ENABLE ALWAYS TRIGGER check_commit;
+    END IF;
+END $$;

@@ -1,0 +1,2 @@
+-- An inserted row makes its transaction check the fence again when it commits. The same transaction deletes it.
+CREATE UNLOGGED TABLE lagproof.commit_check () WITH (vacuum_truncate = false);

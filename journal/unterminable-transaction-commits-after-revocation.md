@@ -1,0 +1,16 @@
+# A superuser's transaction committed on a revoked primary
+
+A known limit, which the tester of the known issues, a model, reproduced.
+
+**Symptom.** lagproof's role was no superuser. A superuser's transaction wrote before a promotion, and its commit was acknowledged after the revocation.
+
+**Cause.** The fence checked statements, and relied on terminating the sessions that had already written.
+
+**Fix.** In a session that lagproof's role may not signal, the first write of a transaction queues a deferred trigger that checks the
+fence again. It also fires at `PREPARE TRANSACTION`.
+
+**Cost.** Each write statement makes one more privilege lookup, or up to four without a superuser. Only such a session also inserts and deletes one unlogged row
+in each write transaction. A client escapes the check if `SET CONSTRAINTS ALL IMMEDIATE` follows its last write, or if a superuser has used
+`SET SESSION AUTHORIZATION`, which hides the role that logged in. Its commit is then in `lost-changes`, as before.
+
+**Test.** `TestTransactionThatCannotBeTerminatedFailsToCommitAfterARevocation`.
