@@ -37,6 +37,9 @@ func (s *session) writeChangeSet(ctx context.Context, changes *changeSet, mode i
 	if len(changes.changes) == 0 {
 		return RowCounts{}, nil
 	}
+	if err := s.createNamedRoles(ctx, changes.changes); err != nil {
+		return RowCounts{}, err
+	}
 	statements, err := s.planAlone(ctx, changes, mode)
 	if err != nil {
 		return RowCounts{}, err

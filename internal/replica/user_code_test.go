@@ -40,7 +40,7 @@ const ownerCodeSchemaSQL = `
 
 	CREATE TYPE depot.state AS ENUM ('new', 'sent', 'lost');
 	CREATE FUNCTION depot.parse_state(text) RETURNS depot.state LANGUAGE plpgsql
-		AS $$ BEGIN PERFORM depot.record_role(); RETURN 'lost'; END $$;
+		AS $$ BEGIN PERFORM depot.record_role(); RETURN 'lost'::depot.state; END $$;
 	CREATE FUNCTION depot.parse_state(bpchar) RETURNS depot.state RETURN depot.parse_state(''::text);
 	CREATE CAST (text AS depot.state) WITH FUNCTION depot.parse_state(text) AS ASSIGNMENT;
 	CREATE CAST (bpchar AS depot.state) WITH FUNCTION depot.parse_state(bpchar) AS ASSIGNMENT;

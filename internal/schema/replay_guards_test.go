@@ -154,3 +154,55 @@ func TestApplicationTablesStayOutOfSchemaLagproof(t *testing.T) {
 	callEndpoint(t, m.source, schema.UninstallEndpoint)
 	require.Equal(t, 1, pgtest.QueryValue[int](t, m.sourceServer.DSN(), "TABLE kept.archive"))
 }
+
+func TestReplayDoesNotWaitForRoleSynchronization(t *testing.T) {
+	runForEachVersion(t, func(t *testing.T, version pgtest.Option) {
+		m := newMigration(t, `CREATE ROLE provisioner NOINHERIT; CREATE ROLE steward;
+			GRANT CREATE ON DATABASE postgres TO provisioner`, version)
+		m.transferSchema(t)
+		m.replicateDDL(t, `CREATE ROLE tenant; GRANT tenant TO provisioner; ALTER DATABASE postgres OWNER TO steward;
+			SET ROLE provisioner; CREATE SCHEMA AUTHORIZATION tenant; SET ROLE steward; CREATE TABLE public.ledger ()`)
+		m.requireEqualSchemas(t)
+	})
+}
+
+func TestAddedColumnKeepsTheDefaultOfAMergedChild(t *testing.T) {
+	t.Parallel()
+	m := newMigration(t, `CREATE TABLE parcel (id int); CREATE TABLE domestic () INHERITS (parcel);
+		CREATE TABLE express (port int DEFAULT 9) INHERITS (domestic); INSERT INTO parcel VALUES (1)`)
+	m.transferSchema(t)
+	m.execOnTarget(t, "INSERT INTO parcel VALUES (1); INSERT INTO express VALUES (2, 7)")
+	m.execOnSource(t, "INSERT INTO express VALUES (2, 7)")
+	m.replicateDDL(t, "ALTER TABLE parcel ADD port int DEFAULT inet_server_port()")
+	const rowsSQL = "SELECT string_agg(parcel::text, ' ' ORDER BY id) FROM parcel"
+	require.Equal(t, pgtest.QueryValue[string](t, m.sourceServer.DSN(), rowsSQL), m.queryTarget(t, rowsSQL))
+	m.requireEqualSchemas(t)
+}
+
+func TestRepeatedConcurrentIndexBuildKeepsItsGeneratedName(t *testing.T) {
+	t.Parallel()
+	m := newMigration(t, "CREATE TABLE member (email text); INSERT INTO member VALUES ('a'), ('a')")
+	m.transferSchema(t)
+	const buildSQL = "CREATE UNIQUE INDEX CONCURRENTLY ON member (email)"
+	_, err := pgtest.Connect(t, m.sourceServer.DSN()).Exec(t.Context(), buildSQL)
+	require.ErrorContains(t, err, "23505")
+	m.replicateDDL(t, "DELETE FROM member\n\n"+buildSQL+"\n\nDROP INDEX CONCURRENTLY member_email_idx")
+	m.requireEqualSchemas(t)
+}
+
+func TestRowSecurityThatWouldStopTheAppliersIsRefused(t *testing.T) {
+	t.Parallel()
+	m := newMigration(t, `CREATE ROLE depot; CREATE SCHEMA depot AUTHORIZATION depot; SET ROLE depot;
+		CREATE FUNCTION is_valid(int) RETURNS boolean LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN true; END';
+		CREATE TABLE parcel (id int CHECK (is_valid(id))); CREATE TABLE plain (id int)`)
+	m.transferSchema(t)
+	const forceSQL = " ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY"
+	m.replicateDDL(t, "ALTER TABLE depot.plain"+forceSQL)
+	for _, statement := range []string{
+		"ALTER TABLE parcel" + forceSQL, "ALTER TABLE plain ADD CHECK (is_valid(id))", "CREATE INDEX ON plain (is_valid(id))",
+	} {
+		_, err := pgtest.Connect(t, m.sourceServer.DSN()).Exec(t.Context(), "SET ROLE depot; "+statement)
+		require.ErrorContains(t, err, "would run as lagproof's role", statement)
+	}
+	m.requireEqualSchemas(t)
+}

@@ -182,7 +182,10 @@ DECLARE
         'can_create_schemas', has_database_privilege(author, current_database(), 'CREATE'),
         'group_names', ARRAY(
             SELECT granted.rolname FROM pg_roles AS granted, pg_roles AS member
-            WHERE member.rolname = author AND NOT member.rolsuper AND pg_has_role(author, granted.oid, 'USAGE')),
+            WHERE member.rolname = author AND NOT member.rolsuper AND (pg_has_role(author, granted.oid, 'USAGE')
+                -- Giving an object to a role needs no inherited privilege.
+                OR NOT granted.rolsuper AND lagproof.mentions_name(statement, granted.rolname) AND pg_has_role(author, granted.oid,
+                    CASE WHEN current_setting('server_version_num')::integer >= 160000 THEN 'SET' ELSE 'MEMBER' END))),
         'objects', ARRAY(SELECT DISTINCT object_identity FROM pg_event_trigger_ddl_commands() WHERE object_identity IS NOT NULL LIMIT 10),
         'resent_tables', resent_oids::regclass[]::text[],
         'checks', ARRAY(SELECT to_jsonb(detached) FROM lagproof.list_detached_checks() AS detached WHERE statement ~* '\mDETACH\M'),
@@ -269,6 +272,12 @@ BEGIN
         'Correct the values, then add the constraint without NOT VALID.')
     FROM pg_event_trigger_ddl_commands() JOIN pg_constraint ON contypid = objid
     WHERE tg_tag = 'ALTER DOMAIN' AND NOT convalidated AND statement ~* '\mNOT\s+VALID\M';
+    -- choose_role fails for a table at which every applier would stop.
+    PERFORM lagproof.choose_role(oid) FROM pg_class
+    WHERE oid = ANY (ARRAY(
+        SELECT coalesce((SELECT min(indrelid) FROM pg_index WHERE indexrelid = objid), objid) FROM pg_event_trigger_ddl_commands()
+        WHERE tg_tag IN ('ALTER TABLE', 'CREATE INDEX') AND classid = 'pg_class'::regclass))
+      AND relrowsecurity AND relforcerowsecurity AND lagproof.find_publication(oid) IS NOT NULL;
     PERFORM lagproof.refuse_invalid_attachment(tg_tag) WHERE tg_tag IN ('CREATE INDEX', 'ALTER INDEX');
     PERFORM lagproof.check_exclusions(tg_tag) WHERE tg_tag = 'ALTER TABLE' AND statement ~* '\m(RENAME\s+TO|SET\s+SCHEMA)\M';
     PERFORM lagproof.lock_dependent_tables(tg_tag)

@@ -71,9 +71,9 @@ RETURNS boolean LANGUAGE sql STABLE AS $function$
             WHERE (SELECT provolatile FROM pg_proc WHERE oid = called[1]::oid) = 's')))
 $function$;
 
--- Disables the check constraints of a table that has an unstable or NOT VALID one, and returns their number, or 0 if it changed
--- nothing. This is lagproof's only direct write to a system catalog. No other session sees it, because the transaction cannot
--- commit before it has called restore_checks.
+-- Disables the check constraints of a table that has an unstable or NOT VALID one, and returns their number. If there are none,
+-- it disables the unstable checks of all domains and returns -1. It returns 0 if it changed nothing. This is lagproof's only
+-- direct write to a system catalog. No other session sees it, because the transaction cannot commit before it has called restore_checks.
 CREATE OR REPLACE FUNCTION lagproof.suspend_checks(relation regclass)
 RETURNS integer LANGUAGE plpgsql AS $function$
 DECLARE
@@ -85,13 +85,21 @@ BEGIN
         INSERT INTO lagproof.suspended_checks SELECT relation WHERE check_count > 0;
         UPDATE pg_class SET relchecks = 0 WHERE oid = relation AND relchecks > 0;
     END IF;
+    IF check_count IS NULL AND has_table_privilege('pg_constraint', 'UPDATE') THEN
+        -- PostgreSQL ignores a domain's constraint of any other type.
+        WITH suspended AS (
+            UPDATE pg_constraint SET contype = 't' WHERE CASE WHEN contypid >= 16384 AND contype = 'c' THEN lagproof.is_unstable_check(oid) END RETURNING oid)
+        INSERT INTO lagproof.suspended_checks SELECT 0 FROM suspended LIMIT 1;
+        check_count := -FOUND::integer;
+    END IF;
     RETURN coalesce(check_count, 0);
 END $function$;
 
 CREATE OR REPLACE FUNCTION lagproof.restore_checks(relation regclass, check_count integer)
 RETURNS void LANGUAGE sql AS $function$
-    UPDATE pg_class SET relchecks = check_count WHERE oid = relation;
-    DELETE FROM lagproof.suspended_checks WHERE table_oid = relation;
+    UPDATE pg_class SET relchecks = check_count WHERE oid = relation AND check_count > 0;
+    UPDATE pg_constraint SET contype = 'c' WHERE contypid >= 16384 AND contype = 't' AND check_count < 0;
+    DELETE FROM lagproof.suspended_checks WHERE table_oid = CASE WHEN check_count > 0 THEN relation::oid ELSE 0 END;
 $function$;
 
 CREATE OR REPLACE FUNCTION lagproof.require_restored_checks()

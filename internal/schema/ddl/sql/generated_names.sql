@@ -34,7 +34,10 @@ BEGIN
         FROM pg_event_trigger_ddl_commands(), coalesce((SELECT min(indrelid) FROM pg_index WHERE indexrelid = objid), objid) AS table_oid
         WHERE classid = 'pg_class'::regclass
         INTERSECT
-        SELECT relation FROM pg_locks WHERE pid = pg_backend_pid() AND mode <> 'AccessShareLock')) AS named;
+        (SELECT relation FROM pg_locks WHERE pid = pg_backend_pid() AND mode <> 'AccessShareLock'
+        UNION ALL
+        -- CREATE INDEX CONCURRENTLY has already released its lock.
+        SELECT indrelid FROM pg_event_trigger_ddl_commands() JOIN pg_index ON indexrelid = objid))) AS named;
 END $function$;
 
 -- Pairs the objects that only this copy has with those that only the primary has, newest first. With compares_definitions,

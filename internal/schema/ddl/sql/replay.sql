@@ -37,6 +37,11 @@ RETURNS TABLE (grant_statement text, revoke_statement text) LANGUAGE sql AS $fun
             THEN NOT granted.rolsuper AND NOT pg_has_role(granted.oid, author.oid, 'MEMBER') AND granted.oid IN (
                 SELECT refobjid FROM pg_shdepend, pg_database WHERE datname = current_database() AND deptype = 'o' AND oid IN (dbid, objid)) END
         UNION ALL
+        -- Membership of pg_database_owner cannot be granted.
+        SELECT 'GRANT CREATE ON SCHEMA public TO %I', 'REVOKE CREATE ON SCHEMA public FROM %I', NULL FROM pg_namespace
+        WHERE nspname = 'public' AND nspowner = 'pg_database_owner'::regrole AND payload -> 'group_names' ? 'pg_database_owner'
+          AND NOT has_schema_privilege(author.oid, pg_namespace.oid, 'CREATE')
+        UNION ALL
         -- The role must be able to own execute_as_author.
         SELECT 'GRANT CREATE ON SCHEMA lagproof TO %I', 'REVOKE CREATE ON SCHEMA lagproof FROM %I', NULL
         WHERE NOT current_setting('is_superuser')::boolean AND NOT has_schema_privilege(author.oid, 'lagproof', 'CREATE')
@@ -57,7 +62,7 @@ END $function$;
 -- Runs a statement as the role that sent it. Unlike SET ROLE, a SECURITY DEFINER function keeps
 -- code that the statement calls from returning to the privileges of lagproof's session. The rows that such code wrote on the
 -- primary arrive through the log, so the fence refuses its writes here. An extension's script is the exception; see resend.sql.
-CREATE OR REPLACE FUNCTION lagproof.execute_as_role(payload jsonb)
+CREATE OR REPLACE FUNCTION lagproof.execute_without_subtransaction(payload jsonb)
 RETURNS void LANGUAGE plpgsql AS $function$
 DECLARE
     own_settings jsonb := (SELECT jsonb_object_agg(name, current_setting(name, true)) FROM jsonb_object_keys(payload -> 'settings') AS name);
@@ -81,6 +86,13 @@ BEGIN
     -- The definition also replaces a function that DROP OWNED has removed.
     EXECUTE format('%s; ALTER FUNCTION lagproof.execute_as_author OWNER TO %s; %s', invoker_definition,
         (SELECT proowner::regrole FROM pg_proc WHERE oid = 'lagproof.execute_as_role'::regproc), revoke_script);
+END $function$;
+
+-- Is execute_without_subtransaction for a statement that can call user code.
+CREATE OR REPLACE FUNCTION lagproof.execute_as_role(payload jsonb)
+RETURNS void LANGUAGE plpgsql AS $function$
+BEGIN
+    PERFORM lagproof.execute_without_subtransaction(payload);
 EXCEPTION WHEN OTHERS OR query_canceled OR assert_failure THEN
     PERFORM lagproof.deallocate_foreign_statements();
     RAISE;
@@ -172,7 +184,12 @@ DECLARE
         SELECT jsonb_object_agg(column_name, value_text)
         FROM jsonb_to_recordset(payload -> 'missing_values') AS missing (table_name text, column_name name, value_text text)
         WHERE to_regclass(table_name) IS NOT NULL
-          AND NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = to_regclass(table_name) AND attname = column_name));
+          AND NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = to_regclass(table_name) AND attname = column_name)
+          -- The SET DEFAULT of substitute_defaults would replace the default of a child's column that is only merged.
+          AND column_name NOT IN (
+            SELECT attname FROM jsonb_to_recordset(payload -> 'missing_values') AS parent (table_name text, column_name name)
+            JOIN pg_inherits ON inhparent = to_regclass(parent.table_name) JOIN pg_attribute ON attrelid = inhrelid AND attname = parent.column_name
+            WHERE attinhcount = 0));
     -- By table OID. Only a column with a higher number is one that this statement has added.
     previous_column_counts jsonb := (
         SELECT jsonb_object_agg(oid, relnatts)
@@ -235,6 +252,13 @@ CREATE OR REPLACE FUNCTION lagproof.replay_ddl(captured jsonb)
 RETURNS void LANGUAGE plpgsql SET session_replication_role = replica SET lock_timeout = 0 AS $function$
 DECLARE
     is_copy_incomplete boolean := EXISTS (SELECT FROM lagproof.schema_restore WHERE is_loading);
+    -- From version 17 on, a transaction can use the labels that it adds to its own enum, unless either statement ran in a
+    -- subtransaction. The one below is then only a trial.
+    needs_top_level boolean := current_setting('server_version_num')::integer >= 170000
+        AND CASE WHEN captured ->> 'tag' IN ('CREATE TYPE', 'ALTER TYPE')
+            THEN (lagproof.read_statement(convert_to(captured ->> 'statement', getdatabaseencoding()), 0,
+                (captured #>> '{settings,standard_conforming_strings}')::boolean)).keywords ~ ' (AS ENUM \(|ADD VALUE) ' ELSE false END;
+    has_passed_trial boolean := false;
     error_location text;
 BEGIN
     IF coalesce(captured ->> 'version', '') NOT IN ('1', '2') THEN
@@ -253,6 +277,10 @@ BEGIN
         PERFORM lagproof.execute_captured_statement(captured);
         PERFORM lagproof.defer_objects(includes_non_unique => false), lagproof.forget_dropped_failures(captured ->> 'statement')
         WHERE is_copy_incomplete;
+        has_passed_trial := needs_top_level;
+        IF has_passed_trial THEN
+            RAISE 'roll back the block';
+        END IF;
     EXCEPTION
         WHEN transaction_rollback OR insufficient_resources OR lock_not_available OR operator_intervention OR system_error THEN
             RAISE;
@@ -263,10 +291,16 @@ BEGIN
             END IF;
             GET STACKED DIAGNOSTICS error_location = PG_EXCEPTION_CONTEXT;
             -- Any other message can quote a row value.
-            INSERT INTO lagproof.ddl_failure (error, payload) VALUES (format('%s (SQLSTATE %s)', CASE
+            INSERT INTO lagproof.ddl_failure (error, payload) SELECT format('%s (SQLSTATE %s)', CASE
                 WHEN SQLSTATE ~ '{{safe_sqlstate_pattern}}' AND split_part(error_location, E'\n', 1) !~ '^(?!.* lagproof\.).*\mRAISE\M' THEN SQLERRM
-                ELSE 'a value was rejected; lagproof.retry_failed_ddl() shows the message' END, SQLSTATE), captured);
+                ELSE 'a value was rejected; lagproof.retry_failed_ddl() shows the message' END, SQLSTATE), captured
+            WHERE NOT has_passed_trial;
     END;
+    IF has_passed_trial THEN
+        PERFORM lagproof.create_missing_role(role_name) FROM jsonb_array_elements_text(captured -> 'role_names') AS role_name;
+        PERFORM lagproof.execute_without_subtransaction(captured);
+        PERFORM lagproof.emit_marker(captured ->> 'token', 'ddl', '');
+    END IF;
 END $function$;
 
 -- Runs the failed statements again, in order, and returns how many still fail.

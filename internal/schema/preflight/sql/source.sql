@@ -59,6 +59,10 @@ SELECT 'error', '', format('event trigger %I', evtname), 'would fire again on ev
 FROM pg_event_trigger JOIN user_function ON user_function.oid = evtfoid
 WHERE evtenabled IN ('A', 'R') AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_proc'::regclass AND objid = evtfoid AND deptype = 'e')
 UNION ALL
+SELECT 'error', '', format('event trigger %I', evtname), 'can write at each login, which would fail or change rows on a replica',
+    format('Run ALTER EVENT TRIGGER %I DISABLE until the migration has finished, or declare its function STABLE if it writes nothing.', evtname)
+FROM pg_event_trigger JOIN pg_proc ON pg_proc.oid = evtfoid WHERE evtevent = 'login' AND evtenabled <> 'D' AND provolatile = 'v'
+UNION ALL
 SELECT 'warning', '', format('prepared transaction %L', gid), 'is open, and the replication slot cannot be created until it ends',
     'Run COMMIT PREPARED or ROLLBACK PREPARED if it was abandoned.'
 FROM pg_prepared_xacts WHERE prepared < now() - interval '10 seconds'
