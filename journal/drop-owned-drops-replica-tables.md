@@ -21,6 +21,9 @@ replica's `sql_drop` trigger fails a replay that drops another one, which rolls 
 That covers any statement, such as `DROP TABLE` of a parent whose partition is still attached on one replica. A `DROP
 OWNED` from an older release, or on a replica without event triggers, may drop nothing.
 
+The marker of `DROP OWNED` also has the primary's owners. If all of a named role's objects have one other owner there,
+the replica first repeats the `REASSIGN OWNED`, so the documented way to remove a role needs no operator.
+
 ## Not chosen
 
 Giving the surviving objects to lagproof's role, which would raise the privileges of their `SECURITY DEFINER` functions
@@ -28,9 +31,10 @@ and views.
 
 ## Cost and limits
 
-`REASSIGN OWNED` still reaches no replica. The operator runs it there and then `retry_failed_ddl()`; until then cutover
-is blocked and the role keeps its grants on that replica. The scripts of `CREATE EXTENSION` and `ALTER EXTENSION` are
-exempt, because their versions can differ.
+The marker of `DROP OWNED` grows with the schema. A `REASSIGN OWNED` by itself still reaches no replica. It is not
+repeated either if the role has got a new object since, or owns another database or a tablespace on that server. The
+operator then changes the owners and runs `retry_failed_ddl()`; meanwhile the role keeps its grants on that replica. The
+scripts of `CREATE EXTENSION` and `ALTER EXTENSION` are exempt from the guard, because their versions can differ.
 
 ## Test
 

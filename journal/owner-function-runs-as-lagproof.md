@@ -19,6 +19,9 @@ After each call as an owner or as a statement's author, lagproof closes held cur
 `PREPARE`, and drops the deferrable triggers of its temporary tables. Such a trigger on a written permanent table fails
 the call. Prepared statements survive a rollback, so they are removed after an error too.
 
+Reading the code showed one more route. The `SECURITY DEFINER` functions that run a statement as an owner or as an author
+were executable by `PUBLIC`, so one owner's code could call another's, or a superuser's. Only their owner may now.
+
 ## Not chosen
 
 A second, unprivileged login role would be safe by construction, but a source transaction must stay one transaction

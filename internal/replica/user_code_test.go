@@ -32,6 +32,10 @@ const ownerCodeSchemaSQL = `
 			INSERT INTO pg_temp.event DEFAULT VALUES;
 		ELSIF route = 'cursor' THEN
 			EXECUTE format('DECLARE %I CURSOR WITH HOLD FOR SELECT depot.record_role()', gen_random_uuid());
+		ELSIF route = 'definer' THEN
+			PERFORM nextval('public.privileged_call') FROM pg_proc
+			WHERE prosecdef AND proname ~ '^(lagproof_role_|execute_as_author)' AND proowner <> 'depot'::regrole
+			  AND has_function_privilege('depot', oid, 'EXECUTE');
 		END IF;
 		RETURN true;
 	END $$;
@@ -54,11 +58,15 @@ func TestOwnerCodeNeverRunsAsTheAppliersRole(t *testing.T) {
 	cluster.startMigration()
 	target := cluster.targets[0]
 	target.waitForState(t, control.StateStreaming)
-	pgtest.Exec(t, target.DSN(), "SET lagproof.agent = on; CREATE SEQUENCE public.privileged_call")
+	pgtest.Exec(t, target.DSN(),
+		"SET lagproof.agent = on; CREATE SEQUENCE privileged_call; GRANT ALL ON privileged_call TO depot")
 	for route, script := range map[string]string{
 		"deferred trigger":   "INSERT INTO depot.parcel VALUES (1, 'trigger')",
 		"held cursor":        "INSERT INTO depot.parcel VALUES (2, 'cursor')",
 		"replayed statement": "ALTER TABLE depot.shelf ADD CHECK (depot.leave_code('cursor'))",
+		"function of another role": `RESET ROLE; CREATE TABLE public.crate (route text CHECK (depot.leave_code(route)));
+			INSERT INTO public.crate VALUES ('definer')`,
+		"function of the author": "RESET ROLE; ALTER TABLE depot.shelf ADD CHECK (depot.leave_code('definer'))",
 		"casts": `INSERT INTO depot.shipment VALUES ('sent', 'new');
 			UPDATE depot.shipment SET previous = 'sent' WHERE state = 'new'`,
 	} {

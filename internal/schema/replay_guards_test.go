@@ -52,9 +52,14 @@ func TestReplayDropsOnlyWhatThePrimaryDropped(t *testing.T) {
 		m.replicateDDL(t, "SET quote_all_identifiers = on; DROP OWNED BY obsolete")
 		m.requireEqualSchemas(t)
 
-		m.replicateDDL(t, "REASSIGN OWNED BY former TO successor; DROP OWNED BY former")
+		m.replicateDDL(t, `CREATE ROLE interim; REASSIGN OWNED BY former TO interim; DROP OWNED BY former;
+			SET ROLE interim; ALTER TABLE ledger ADD note text`)
+		m.requireEqualSchemas(t)
+
+		m.replicateDDL(t, `REASSIGN OWNED BY interim TO successor; CREATE TABLE draft (); ALTER TABLE draft OWNER TO interim;
+			DROP OWNED BY interim`)
 		require.Contains(t, m.queryTarget(t, failureErrorsSQL), "which the primary did not drop")
-		m.execOnTarget(t, "REASSIGN OWNED BY former TO successor; SELECT lagproof.retry_failed_ddl()")
+		m.execOnTarget(t, "ALTER TABLE ledger OWNER TO successor; SELECT lagproof.retry_failed_ddl()")
 		m.requireEqualSchemas(t)
 
 		m.execOnTarget(t, "ALTER TABLE event ATTACH PARTITION archive DEFAULT")
@@ -64,7 +69,7 @@ func TestReplayDropsOnlyWhatThePrimaryDropped(t *testing.T) {
 		m.requireEqualSchemas(t)
 
 		m.execOnTarget(t, ddl.DropTriggersSQL)
-		m.replicateDDL(t, "REASSIGN OWNED BY successor TO former; DROP OWNED BY successor")
+		m.replicateDDL(t, "DROP OWNED BY successor")
 		require.Contains(t, m.queryTarget(t, failureErrorsSQL), "without an event trigger")
 		require.Equal(t, "ledger", m.queryTarget(t, "SELECT 'ledger'::regclass::text"))
 	})
@@ -204,5 +209,17 @@ func TestRowSecurityThatWouldStopTheAppliersIsRefused(t *testing.T) {
 		_, err := pgtest.Connect(t, m.sourceServer.DSN()).Exec(t.Context(), "SET ROLE depot; "+statement)
 		require.ErrorContains(t, err, "would run as lagproof's role", statement)
 	}
+	m.requireEqualSchemas(t)
+}
+
+func TestReplayUsesTheAuthorsSessionUserAndSettings(t *testing.T) {
+	t.Parallel()
+	m := newMigration(t, "CREATE ROLE admin SUPERUSER LOGIN PASSWORD 'secret'; CREATE TABLE item (author name)")
+	m.transferSchema(t)
+	pgtest.Exec(t, m.sourceServer.GetRoleDSN("admin", "secret"), `SET work_mem = '77MB'; SET app.tenant = 'a';
+		CREATE POLICY own ON item TO SESSION_USER USING (author = SESSION_USER); CREATE SCHEMA AUTHORIZATION session_user;
+		ALTER TABLE item ALTER author SET DEFAULT SESSION_USER, OWNER TO SESSION_USER;
+		CREATE FUNCTION get_one() RETURNS int SET work_mem FROM CURRENT SET app.tenant FROM CURRENT RETURN 1`)
+	m.replicateDDL(t, "")
 	m.requireEqualSchemas(t)
 }

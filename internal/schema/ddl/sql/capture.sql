@@ -43,7 +43,13 @@ BEGIN
         'default_text_search_config', 'default_table_access_method', 'row_security'],
         -- The application's own settings, which a default or a USING expression can read.
         ARRAY(SELECT names[1] FROM pg_catalog.regexp_matches(pg_catalog.current_query(), $$current_setting\s*\(\s*'(\w+\.[\w.]+)'$$, 'gi') AS names
-              WHERE tg_tag OPERATOR(pg_catalog.=) 'ALTER TABLE' AND pg_catalog.current_setting(names[1], true) IS NOT NULL))) AS setting_name;
+              WHERE tg_tag OPERATOR(pg_catalog.=) 'ALTER TABLE' AND pg_catalog.current_setting(names[1], true) IS NOT NULL
+              UNION ALL
+              -- The settings whose value a function's definition takes from the session.
+              SELECT name FROM pg_catalog.regexp_matches(pg_catalog.current_query(), $$SET\s+"?([A-Za-z0-9_.]+)"?\s+FROM\s+CURRENT$$, 'gi') AS names,
+                  pg_catalog.lower(names[1]) AS name
+              WHERE tg_tag OPERATOR(pg_catalog.~) '^(CREATE|ALTER) (FUNCTION|PROCEDURE|ROUTINE)$' AND pg_catalog.current_setting(name, true) IS NOT NULL
+                AND name OPERATOR(pg_catalog.!~) '^(role|session_authorization|transaction_.*)$'))) AS setting_name;
 END $function$;
 
 -- Refuses to drop concurrently the replica identity of a published table. It would have none between the statement's
@@ -152,6 +158,9 @@ BEGIN
     JOIN pg_class ON relname = coalesce(names[1], lower(names[2]))::name AND relnamespace = pg_my_temp_schema()
     WHERE command_tag = 'CREATE TABLE';
 
+    IF statement ~* '\mSESSION_USER\M' THEN
+        statement := lagproof.substitute_session_user(command_tag, statement, has_standard_strings);
+    END IF;
     IF command_tag ~ '^(CREATE|ALTER) (TABLE|INDEX|MATERIALIZED VIEW|SCHEMA)$' AND statement ~* '\mTABLESPACE\M' THEN
         RETURN lagproof.remove_tablespaces(statement, has_standard_strings);
     END IF;
@@ -187,6 +196,7 @@ DECLARE
                 OR NOT granted.rolsuper AND lagproof.mentions_name(statement, granted.rolname) AND pg_has_role(author, granted.oid,
                     CASE WHEN current_setting('server_version_num')::integer >= 160000 THEN 'SET' ELSE 'MEMBER' END))),
         'objects', ARRAY(SELECT DISTINCT object_identity FROM pg_event_trigger_ddl_commands() WHERE object_identity IS NOT NULL LIMIT 10),
+        'owners', (SELECT (SELECT jsonb_object_agg(object_name, owner_name) FROM lagproof.list_owners()) WHERE command_tag = 'DROP OWNED'),
         'resent_tables', resent_oids::regclass[]::text[],
         'checks', ARRAY(SELECT to_jsonb(detached) FROM lagproof.list_detached_checks() AS detached WHERE statement ~* '\mDETACH\M'),
         'sequences', ARRAY(SELECT to_jsonb(altered) FROM lagproof.list_altered_sequences() AS altered WHERE command_tag IN ('ALTER SEQUENCE', 'ALTER TABLE')),

@@ -40,3 +40,39 @@ RETURNS bigint LANGUAGE sql AS $function$
     SELECT count(*) FROM pg_shdepend JOIN pg_database ON oid = dbid WHERE datname = current_database() AND deptype = 'o'
     HAVING NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtname = '~lagproof_drop' AND evtenabled = 'A')
 $function$;
+
+-- Lists the owner of each relation, routine, type and schema that the application has created.
+CREATE OR REPLACE FUNCTION lagproof.list_owners()
+RETURNS TABLE (object_name text, owner_name name) LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $function$
+    SELECT type || ' ' || replace(identity, '"', ''), pg_get_userbyid(owner_oid)
+    FROM (
+        SELECT tableoid, oid, relowner, relnamespace FROM pg_class WHERE relkind NOT IN ('i', 'I', 't')
+        UNION ALL SELECT tableoid, oid, proowner, pronamespace FROM pg_proc
+        UNION ALL SELECT tableoid, oid, typowner, typnamespace FROM pg_type WHERE typtype IN ('d', 'e', 'r')
+        UNION ALL SELECT tableoid, oid, nspowner, oid FROM pg_namespace
+    ) AS owned (catalog_oid, object_oid, owner_oid, schema_oid)
+    JOIN pg_namespace ON pg_namespace.oid = schema_oid, pg_identify_object(catalog_oid, object_oid, 0)
+    WHERE {{user_schema}} AND identity IS NOT NULL
+$function$;
+
+-- REASSIGN OWNED fires no event trigger, but usually precedes a DROP OWNED, whose payload has the primary's owners. This repeats it
+-- for each named role whose objects here all have one other owner there, unless that would reach another database or a tablespace.
+CREATE OR REPLACE FUNCTION lagproof.repeat_reassignments(payload jsonb)
+RETURNS void LANGUAGE plpgsql AS $function$
+DECLARE
+    owners jsonb := payload -> 'owners';
+    reassignment record;
+BEGIN
+    FOR reassignment IN
+        SELECT owner_name, min(owners ->> object_name) AS successor_name FROM lagproof.list_owners()
+        WHERE payload -> 'role_names' ? owner_name AND owner_name <> current_user
+        GROUP BY owner_name
+        HAVING bool_and(coalesce(owners ->> object_name <> owner_name, false)) AND count(DISTINCT owners ->> object_name) = 1 AND NOT EXISTS (
+            SELECT FROM pg_shdepend JOIN pg_roles ON pg_roles.oid = refobjid
+            WHERE rolname = owner_name AND deptype = 'o' AND dbid = 0
+              AND (classid, objid) <> (SELECT tableoid, oid FROM pg_database WHERE datname = current_database()))
+    LOOP
+        PERFORM lagproof.create_missing_role(reassignment.successor_name::name);
+        EXECUTE format('REASSIGN OWNED BY %I TO %I', reassignment.owner_name, reassignment.successor_name);
+    END LOOP;
+END $function$;

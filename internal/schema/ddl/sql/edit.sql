@@ -77,6 +77,18 @@ RETURNS text LANGUAGE sql STABLE AS $function$
     FROM token LEFT JOIN clause ON token_index BETWEEN first_index AND last_index WHERE EXISTS (TABLE clause)
 $function$;
 
+-- Replaces SESSION_USER by the role's name where it specifies a role, but not in an expression.
+CREATE OR REPLACE FUNCTION lagproof.substitute_session_user(command_tag text, statement text, has_standard_strings boolean)
+RETURNS text LANGUAGE sql STABLE AS $function$
+    SELECT string_agg(CASE WHEN keyword = 'SESSION_USER' AND depth = 0 AND (
+            command_tag ~ '^(GRANT|REVOKE|DROP OWNED|ALTER DEFAULT PRIVILEGES)$| (POLICY|USER MAPPING)$'
+            OR previous = 'AUTHORIZATION' OR (second_previous, previous) = ('OWNER', 'TO'))
+        THEN ' ' || quote_ident(session_user) || ' ' ELSE source END, '' ORDER BY token_index)
+    FROM (
+        SELECT *, lag(keyword, 2) OVER ordered AS second_previous, lag(keyword) OVER ordered AS previous
+        FROM lagproof.list_tokens(statement, has_standard_strings) WINDOW ordered AS (ORDER BY token_index)) AS token
+$function$;
+
 -- Makes each ADD COLUMN of an ALTER TABLE give the existing rows the primary's value, in constant time: it adds the column with
 -- that value as its default, and a further action sets the original default. value_texts maps column names to values.
 CREATE OR REPLACE FUNCTION lagproof.substitute_defaults(statement text, has_standard_strings boolean, value_texts jsonb)

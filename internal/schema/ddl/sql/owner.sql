@@ -38,6 +38,16 @@ BEGIN
     FROM pg_class WHERE oid = relation;
 END $function$;
 
+-- Leaves a function to its owner. Any other owner's code in this session could otherwise run a statement through it.
+CREATE OR REPLACE FUNCTION lagproof.revoke_execution(function_oid regprocedure)
+RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $function$
+BEGIN
+    EXECUTE coalesce((
+        SELECT string_agg(format('REVOKE ALL ON FUNCTION %s FROM %s CASCADE', function_oid,
+            CASE grantee WHEN 0 THEN 'PUBLIC' ELSE grantee::regrole::text END), ';')
+        FROM pg_proc, aclexplode(coalesce(proacl, acldefault('f', proowner))) WHERE oid = function_oid AND grantee <> proowner), '');
+END $function$;
+
 -- Creates a SECURITY DEFINER function that runs a statement with parameter_count parameters as role_oid. Unlike after
 -- SET ROLE, the called code cannot reset the role.
 CREATE OR REPLACE FUNCTION lagproof.create_role_function(function_name text, role_oid oid, parameter_count integer)
@@ -51,6 +61,7 @@ BEGIN
             PERFORM set_config('search_path', path, true);
             RETURN QUERY EXECUTE statement %2$s;
         END $inner$;
+        SELECT lagproof.revoke_execution('%1$s(text, record, text)');
         ALTER FUNCTION %1$s(text, record, text) OWNER TO %3$s$script$,
         function_name,
         (SELECT 'USING ' || string_agg('parameters.f' || field_number::text, ', ')

@@ -74,6 +74,7 @@ DECLARE
 BEGIN
     SELECT string_agg(grant_statement, ';'), string_agg(revoke_statement, ';') INTO grant_script, revoke_script
     FROM lagproof.list_temporary_grants(payload);
+    PERFORM lagproof.revoke_execution(to_regproc('lagproof.execute_as_author')::oid);
     ALTER FUNCTION lagproof.execute_as_author SECURITY DEFINER;
     EXECUTE format('%s; ALTER FUNCTION lagproof.execute_as_author OWNER TO %I', grant_script, payload ->> 'role');
     PERFORM set_config('lagproof.expected_drops', lagproof.get_expected_drops(payload), true);
@@ -194,7 +195,7 @@ DECLARE
     previous_column_counts jsonb := (
         SELECT jsonb_object_agg(oid, relnatts)
         FROM jsonb_to_recordset(payload -> 'missing_values') AS missing (table_name text) JOIN pg_class ON oid = to_regclass(table_name));
-    unguarded_object_count bigint := CASE payload ->> 'tag' WHEN 'DROP OWNED' THEN lagproof.count_unguarded_objects() END;
+    unguarded_object_count bigint;
     missing_check record;
 BEGIN
     PERFORM lagproof.create_missing_role(role_name) FROM jsonb_array_elements_text(payload -> 'role_names') AS role_name;
@@ -206,6 +207,8 @@ BEGIN
         payload := payload || jsonb_build_object('statement', lagproof.substitute_defaults(
             payload ->> 'statement', (payload #>> '{settings,standard_conforming_strings}')::boolean, value_texts));
     END IF;
+    PERFORM lagproof.repeat_reassignments(payload) WHERE jsonb_typeof(payload -> 'owners') = 'object';
+    unguarded_object_count := lagproof.count_unguarded_objects() WHERE payload ->> 'tag' = 'DROP OWNED';
     payload := lagproof.adapt_to_missing_objects(payload);
     PERFORM lagproof.execute_with_sequences('SELECT lagproof.execute_with_fallbacks($1)', lagproof.adopt_index_builds(payload));
     IF unguarded_object_count IS NOT NULL AND lagproof.count_unguarded_objects() < unguarded_object_count THEN
