@@ -5,7 +5,9 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
@@ -124,4 +126,46 @@ func TestCertificateIsReloadedAndDirectTLSIsAccepted(t *testing.T) {
 	require.Equal(t, original, getSubject(), "the key does not match yet")
 	copyFile(second.KeyFile, settings.KeyFile)
 	require.NotEqual(t, original, getSubject())
+}
+
+func TestAccessRulesFailClosed(t *testing.T) {
+	f := startFixture(t)
+	role := strings.Repeat("r", 63)
+	pgtest.Exec(t, f.server.DSN(), "CREATE ROLE "+role+" LOGIN PASSWORD 'a'")
+	const otherRules = "host all all 127.0.0.0/8 scram-sha-256\n"
+	loadRules := func(rules string) {
+		const loadTimeSQL = "SELECT pg_conf_load_time()::text"
+		previous := pgtest.QueryValue[string](t, f.server.DSN(), loadTimeSQL)
+		writeAccessRules(t, f.server, rules+"\n"+otherRules)
+		waitUntil(t, func() bool { return pgtest.QueryValue[string](t, f.server.DSN(), loadTimeSQL) != previous })
+	}
+	requireRefusal := func(t *testing.T, name string) {
+		requireSQLState(t, pgerrcode.InvalidAuthorizationSpecification,
+			connectFrom(t, "127.0.0.2", f.getRoleDSN(name, "a", "")))
+	}
+	editRules := func(t *testing.T) {
+		path, later := filepath.Join(f.server.Config().DataDirectory, "pg_hba.conf"), time.Now().Add(time.Hour)
+		require.NoError(t, os.WriteFile(path, []byte(otherRules), 0o600))
+		require.NoError(t, os.Chtimes(path, later, later))
+	}
+	rejection := "host all " + role + " 127.0.0.2/32 reject"
+	loadRules(rejection)
+	t.Run("long name", func(t *testing.T) { requireRefusal(t, role+"x") })
+	t.Run("edit after a login", func(t *testing.T) {
+		waitUntil(t, func() bool { return connectFrom(t, "127.0.0.2", f.getDSN("")) == nil })
+		editRules(t)
+		requireRefusal(t, role)
+	})
+	t.Run("edit before a login", func(t *testing.T) {
+		loadRules(rejection)
+		editRules(t)
+		requireRefusal(t, role)
+	})
+	t.Run("invalid line", func(t *testing.T) {
+		loadRules(rejection)
+		loadRules("host all " + role + " 127.0.0.2/32,127.0.0.3/32 reject")
+		requireRefusal(t, role)
+	})
+	loadRules("hostssl all all 10.0.0.0/8 reject")
+	waitUntil(t, func() bool { return connectFrom(t, "127.0.0.2", f.getRoleDSN(role+"x", "a", "")) == nil })
 }

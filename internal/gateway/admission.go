@@ -71,10 +71,11 @@ func (s *session) beginTransactionLocked(reason purpose) error {
 		return err
 	}
 	s.purpose, s.batchCount, s.transactionStartTime = reason, 0, time.Now()
-	s.batchStartTime = s.transactionStartTime
+	s.batchStartTime, s.reads = s.transactionStartTime, readWatch{needsCheck: true}
 	s.transactionCount++
 	s.endpoint.transactionCount.Inc()
 	if s.isPooled {
+		s.needsTemporaryCheck = s.endpoint.kind == primaryEndpoint && reason == purposeTransaction
 		s.resetServerLocked()
 	}
 	return s.getCauseLocked()
@@ -85,9 +86,11 @@ func (s *session) tryAdmission(current *route, reason purpose) error {
 		return s.receivePermit()
 	}
 	if s.endpoint.kind == readEndpoint && reason.readsRows() {
-		if err := s.waitUntilReadable(current); err != nil {
+		progress, err := s.waitUntilReadable(current)
+		if err != nil {
 			return err
 		}
+		s.runLocked(func() { s.admittedResyncCount = progress.ResyncCount })
 	}
 	source := current.transactions
 	if s.endpoint.kind == primaryEndpoint && !current.fence.hasLease() && !source.GetStatistics().IsPaused {
@@ -178,14 +181,23 @@ func (s *session) resumeOwnServer(current *route, source *serverPool) error {
 	}
 }
 
-// finishIfIdleLocked ends the transaction if the server is idle and nothing is in flight in either direction.
+// canFinishLocked reports whether the server is idle and nothing is in flight in either direction.
+func (s *session) canFinishLocked() bool {
+	return s.permit != nil && s.requests.isIdle() && !s.isAcquiring && !s.isForwardingMessage && !s.isClaimed &&
+		!s.isHandlingRequest && s.cancels.count == 0 && !s.isConfirming && !s.isTerminated
+}
+
+// finishIfIdleLocked ends the transaction if canFinishLocked.
 func (s *session) finishIfIdleLocked() {
 	if s.isPooled && s.server != nil && !s.hasNewServer && !s.isClaimed {
 		// The server reports no change if the previous client had the same value.
 		s.observations.hasBackslashEscapes = s.server.Parameters["standard_conforming_strings"] == "off"
 	}
-	if s.permit == nil || !s.requests.isIdle() || s.isAcquiring || s.isForwardingMessage || s.isClaimed ||
-		s.cancels.count > 0 || s.isConfirming || s.isTerminated {
+	if !s.canFinishLocked() {
+		return
+	}
+	if s.needsTemporaryCheck {
+		s.startTemporaryCheckLocked(nil)
 		return
 	}
 	if s.observations.hasChangedSettings && (s.isPooled || s.endpoint.kind == readEndpoint) {
@@ -194,7 +206,7 @@ func (s *session) finishIfIdleLocked() {
 		go s.refreshSettings(s.server, s.listSettingNamesLocked(nil))
 		return
 	}
-	s.commits.hasWritten, s.transactionEndTime = false, time.Now()
+	s.transactionEndTime = time.Now()
 	if !s.hasNewServer {
 		s.report = s.server.getParameterReport()
 	}

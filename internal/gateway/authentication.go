@@ -118,10 +118,10 @@ func (s *session) logInToServer(credentials upstream.Credentials, parameters str
 	}
 	err = s.retryWhileUnavailable(func(current *route) (err error) {
 		if err = current.waitUntilOpened(s.ctx); err == nil && s.endpoint.kind == readEndpoint {
-			err = s.waitUntilReadable(current)
+			_, err = s.waitUntilReadable(current)
 		}
 		if err == nil {
-			opened, err = current.openServer(s.ctx, unique.Make(login), peer)
+			opened, err = current.openServer(s.ctx, unique.Make(login), nil, peer)
 		}
 		return err
 	})

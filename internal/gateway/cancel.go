@@ -49,6 +49,8 @@ func (s *session) cancelStatement(ctx context.Context, processID uint32) {
 		if s.interrupt != nil {
 			s.interrupt(errCanceled)
 		}
+	case s.isConfirming && s.requests.isEmpty() && s.endpoint.kind == primaryEndpoint:
+		s.abandonCommitLocked()
 	case s.permit != nil && !s.requests.isIdle():
 		batchStartTime := s.batchStartTime
 		mustRepeat := !s.requests.isEmpty() && (time.Since(batchStartTime) < repeatWindow || s.server.isResetting())
@@ -113,7 +115,7 @@ func (s *session) abandonCommitLocked() {
 	time.AfterFunc(commitGracePeriod, func() {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		if !s.requests.isEmpty() && s.batchStartTime.Equal(batchStartTime) {
+		if (!s.requests.isEmpty() || s.isConfirming) && s.batchStartTime.Equal(batchStartTime) {
 			s.terminateLocked(errCommitUnconfirmed)
 		}
 	})

@@ -2,22 +2,19 @@ package gateway
 
 import (
 	"bytes"
+	"context"
 	"time"
 
 	"lagproof.dev/lagproof/internal/gateway/wire"
 )
 
 // If a commit's wait for the synchronous standby is cancelled, PostgreSQL shows the transaction to every session and
-// reports success with a warning. So the gateway forwards no cancel request to such a wait. If one ends all the same,
-// no client of that server is acknowledged until a later synchronous commit proves that the standby has caught up: a
-// retry would otherwise find its row, write nothing and succeed.
+// reports success. Its only sign is a warning to that session, which any function can suppress. A retry through any
+// gateway would find its row, write nothing and succeed too. So a response that ends a transaction waits until the
+// standby has flushed all WAL that the primary had flushed by then.
 
-const (
-	// silentMessageLevel is the client_min_messages that suppresses the warning.
-	silentMessageLevel = "error"
-	// stalledBatchDuration is the time after which a batch may have been cancelled for waiting on the standby.
-	stalledBatchDuration = time.Second
-)
+// maxStandbyWait bounds that wait, unless gateway.queue_timeout is shorter.
+const maxStandbyWait = 30 * time.Second
 
 // cancelledCommitField is the source routine field of both warnings with which PostgreSQL abandons the
 // wait for a synchronous standby. Unlike their text, it is not translated.
@@ -25,59 +22,69 @@ var cancelledCommitField = []byte("\x00RSyncRepWaitForLSN\x00")
 
 // commitWatch finds the responses that may acknowledge a commit.
 type commitWatch struct {
+	isInBlock bool
 	// mayHaveWritten is set from a command that may have written until its error or the end of its batch.
 	mayHaveWritten bool
-	// hasWritten is set from a command other than a query until the end of its transaction.
-	hasWritten bool
+	// hasUncommittedWrite is set until the end of the transaction, by any such command outside a transaction block
+	// and by one other than a query inside it.
+	hasUncommittedWrite bool
 	// mayAcknowledge is set if the collected responses may acknowledge a commit.
 	mayAcknowledge bool
 	// isCancelled is set by the warning.
 	isCancelled bool
 }
 
-// trackResponse handles one response. isInTransaction is the status at the start of its batch.
-func (c *commitWatch) trackResponse(messageType byte, body []byte, isInTransaction bool) {
+// trackResponse handles one response to a request of the client.
+func (c *commitWatch) trackResponse(messageType byte, body []byte) {
 	switch messageType {
 	case wire.CommandComplete:
-		switch string(body) {
-		case "SET\x00", "RESET\x00", "SHOW\x00", "DISCARD ALL\x00", "BEGIN\x00", "ROLLBACK\x00":
-		case "COMMIT\x00":
-			c.mayAcknowledge = true
-		case "COMMIT PREPARED\x00", "PREPARE TRANSACTION\x00":
-			c.mayAcknowledge, c.hasWritten = true, true
-		default:
-			c.mayHaveWritten, c.mayAcknowledge = true, c.mayAcknowledge || !isInTransaction
-			c.hasWritten = c.hasWritten || !bytes.HasPrefix(body, []byte("SELECT "))
-		}
+		c.trackCommand(body)
 	case wire.PortalSuspended, wire.FunctionCallResponse:
 		c.mayHaveWritten = true
 	case wire.ErrorResponse:
-		c.mayHaveWritten = false
+		c.mayHaveWritten, c.hasUncommittedWrite = false, c.hasUncommittedWrite && c.isInBlock
 	case wire.ReadyForQuery:
-		c.mayHaveWritten, c.mayAcknowledge = false, c.mayAcknowledge ||
-			c.mayHaveWritten && bytes.Equal(body, []byte{wire.StatusIdle})
+		c.isInBlock = !bytes.Equal(body, []byte{wire.StatusIdle})
+		c.mayHaveWritten, c.mayAcknowledge = false, c.mayAcknowledge || c.mayHaveWritten && !c.isInBlock
+		c.hasUncommittedWrite = c.hasUncommittedWrite && c.isInBlock
 	}
 }
 
-// confirmCommitsLocked reports whether the collected responses may be sent. The server's handler calls it.
-func (s *session) confirmCommitsLocked() bool {
+func (c *commitWatch) trackCommand(tag []byte) {
+	switch string(tag) {
+	case "SET\x00", "RESET\x00", "SHOW\x00", "DISCARD ALL\x00", "SAVEPOINT\x00", "RELEASE\x00", "DEALLOCATE\x00":
+	case "BEGIN\x00", "START TRANSACTION\x00":
+		c.isInBlock = true
+	case "ROLLBACK\x00":
+		// The tag does not show AND CHAIN or a savepoint. ReadyForQuery corrects the assumption.
+		c.isInBlock, c.mayHaveWritten = false, false
+	case "COMMIT\x00", "COMMIT PREPARED\x00", "PREPARE TRANSACTION\x00":
+		*c = commitWatch{mayAcknowledge: true, isCancelled: c.isCancelled}
+	default:
+		c.mayHaveWritten, c.mayAcknowledge = true, c.mayAcknowledge || !c.isInBlock
+		c.hasUncommittedWrite = c.hasUncommittedWrite || !c.isInBlock || !bytes.HasPrefix(tag, []byte("SELECT "))
+	}
+}
+
+// confirmCommitsLocked returns an error unless the collected responses may be sent. The server's handler calls it.
+func (s *session) confirmCommitsLocked() error {
 	watch, source := &s.commits, s.server
-	mayAcknowledge := watch.mayAcknowledge && s.endpoint.kind == primaryEndpoint
-	watch.mayAcknowledge = false
-	if !mayAcknowledge || watch.isCancelled {
-		return !mayAcknowledge
+	if watch.isCancelled {
+		return errCommitUnconfirmed
 	}
-	// A function may select silentMessageLevel unseen, so every stalled write counts.
-	isSilent := s.observations.mayHideWarnings
-	mayMissWarning := s.cancels.isPending || isSilent && watch.hasWritten ||
-		(isSilent || watch.hasWritten) && time.Since(s.batchStartTime) > stalledBatchDuration
-	if !mayMissWarning && !source.HasUnconfirmedCommit() {
-		return true
+	mayAcknowledge := watch.mayAcknowledge
+	if watch.mayAcknowledge = false; !mayAcknowledge || source.HasNoSynchronousStandby() {
+		return nil
 	}
-	err := s.runConfirmationLocked(func() error { return source.ConfirmCommits(s.ctx) })
-	if err != nil {
-		source.ReportUnconfirmedCommit()
+	err := s.runConfirmationLocked(func() error {
+		ctx, cancel := context.WithTimeout(s.ctx, min(s.service.settings.QueueTimeout, maxStandbyWait))
+		defer cancel()
+		return source.ConfirmCommits(ctx)
+	})
+	if err == nil {
+		return nil
+	} else if s.ctx.Err() == nil {
 		s.service.env.Logger.Warn("cannot confirm that the synchronous standby holds a commit", "error", err)
 	}
-	return err == nil
+	return errCommitUnconfirmed
 }

@@ -112,3 +112,28 @@ func TestRetryOfACancelledCommitIsNotAcknowledgedBeforeTheStandbyHasIt(t *testin
 	<-retryResult
 	waitUntil(t, func() bool { return trySQL(f.connectClient(), secondSQL) == nil })
 }
+
+func TestCancelledCommitIsAcknowledgedByNoGateway(t *testing.T) {
+	f, standby := startFixtureWithStandby(t, setShortQueueTimeout)
+	other := startGateway(t, f.server, f.getCopyDSN(sourceSite), f.server.DSN(), setShortQueueTimeout)
+	const callSQL = "SELECT record_item()"
+	client, observer := f.connectClient(), pgtest.Connect(t, f.server.DSN())
+	executeSQL(t, observer, `CREATE UNIQUE INDEX ON item (id); CREATE FUNCTION record_item() RETURNS void LANGUAGE sql
+		AS 'SET client_min_messages = error; INSERT INTO item VALUES (1) ON CONFLICT DO NOTHING'`)
+	retries := map[string]*pgx.Conn{
+		callSQL: other.connectClient(), "INSERT INTO item VALUES (1) ON CONFLICT DO NOTHING": other.connectClient(),
+	}
+	standby.RunWhileStopped(t, func() {
+		results := map[string]<-chan error{"suppressed warning": startSQL(client, callSQL)}
+		waitUntil(t, func() bool {
+			return queryValue[bool](t, observer, "SELECT count(pg_cancel_backend(pid)) > 0 FROM pg_stat_activity "+
+				"WHERE wait_event = 'SyncRep' AND query = $1", callSQL)
+		})
+		for sql, retry := range retries {
+			results["retry with "+sql] = startSQL(retry, sql)
+		}
+		for name, result := range results {
+			t.Run(name, func(t *testing.T) { requireSQLState(t, pgerrcode.TransactionResolutionUnknown, <-result) })
+		}
+	})
+}

@@ -29,6 +29,8 @@ var (
 			"what this transaction wrote or read may not survive a failover")
 	errReadOnlyDisabled = newFatalError(pgerrcode.ReadOnlySQLTransaction,
 		"terminating connection because a function turned default_transaction_read_only off on a read endpoint")
+	errInternal = newFatalError(pgerrcode.InternalError,
+		"terminating connection because of an internal error of the lagproof gateway; see its log")
 	errQueueTimeout = newStatementError(pgerrcode.CannotConnectNow,
 		"no server connection became available within gateway.queue_timeout; the statement was not executed")
 )
@@ -51,6 +53,8 @@ func decodeError(body []byte) *clientError {
 }
 
 func (e *clientError) Error() string { return e.message }
+
+func (e *clientError) toFatal() error { return newFatalError(e.code, "%s", e.message) }
 
 func (e *clientError) buildResponse(severity string) *pgproto3.ErrorResponse {
 	return &pgproto3.ErrorResponse{Severity: severity, SeverityUnlocalized: severity, Code: e.code, Message: e.message}

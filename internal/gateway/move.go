@@ -46,7 +46,8 @@ func (e *endpoint) forEachSession(ctx context.Context, visit func(context.Contex
 			}
 			waitContext, cancel := context.WithTimeout(groupContext, claimTimeout)
 			defer cancel()
-			if err := visit(waitContext, client); client.ctx.Err() == nil && !errors.Is(err, errSessionBusy) {
+			err := client.runRecovering(func() error { return visit(waitContext, client) })
+			if client.ctx.Err() == nil && !errors.Is(err, errSessionBusy) {
 				return err
 			}
 			return nil
@@ -63,7 +64,10 @@ func (s *session) prepareSuccessor(waitContext context.Context, target *route, m
 		return nil
 	}
 	isNew, err := s.openSuccessor(target)
-	if err != nil {
+	if failure, isUnmovable := errors.AsType[defaultsError](err); isUnmovable {
+		s.runLocked(func() { s.observations.moveBlockers = []string{failure.moveBlocker} })
+		return nil
+	} else if err != nil {
 		return err
 	}
 	if isNew {
@@ -201,7 +205,7 @@ func (s *session) openSuccessor(target *route) (isNew bool, err error) {
 	if s.successor != nil {
 		s.successor.server.Close()
 	}
-	opened, err := target.openServer(s.ctx, s.profile, &s.socket)
+	opened, err := target.openServer(s.ctx, s.profile, &s.origin, &s.socket)
 	if err != nil {
 		return false, err
 	}

@@ -27,14 +27,15 @@ func (s *session) attachPooledServer(current *route, source *serverPool, connect
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if connection != nil && connection.fingerprint == nil && connection.hasServedOtherClient(s) {
+	if connection != nil && (connection.fingerprint == nil && connection.hasServedOtherClient(s) ||
+		!connection.Origin.Identity.Matches(s.identity)) {
 		connection.Close()
 		connection = nil
 	}
 	if connection == nil {
 		s.socket.Detach()
 		if err := s.runUnlocked(func() error {
-			connection, err = current.openServer(s.ctx, s.profile, nil)
+			connection, err = current.openServer(s.ctx, s.profile, &s.origin, nil)
 			return err
 		}); err != nil {
 			return err
@@ -45,7 +46,7 @@ func (s *session) attachPooledServer(current *route, source *serverPool, connect
 		connection.Close()
 		return errStaleServer
 	}
-	s.server, s.permit = connection, source
+	s.server, s.permit, s.identity = connection, source, connection.Origin.Identity
 	return nil
 }
 
@@ -122,7 +123,7 @@ func (e *endpoint) endRevokedSessions(ctx context.Context) {
 }
 
 func (r *route) findLoginRefusal(ctx context.Context, key profileKey) error {
-	opened, err := r.openServer(ctx, key, nil)
+	opened, err := r.openServer(ctx, key, nil, nil)
 	if err == nil {
 		opened.Close()
 	}

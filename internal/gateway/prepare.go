@@ -152,8 +152,12 @@ func checkClientAccess(ctx context.Context, target *route, clients []*session) e
 func (r *route) openServersLike(ctx context.Context, model *route, clients []*session) error {
 	clientCounts, missingCounts := map[profileKey]int{}, map[profileKey]int{}
 	hasConnection := map[upstream.Credentials]bool{}
+	origins := map[profileKey]*upstream.Origin{}
 	for _, client := range clients {
-		client.runLocked(func() { clientCounts[client.poolKey]++ })
+		client.runLocked(func() {
+			clientCounts[client.poolKey]++
+			origins[client.poolKey] = &client.origin
+		})
 	}
 	for _, original := range model.listServers() {
 		key := original.getPoolKey()
@@ -174,8 +178,11 @@ func (r *route) openServersLike(ctx context.Context, model *route, clients []*se
 	for key, missingCount := range missingCounts {
 		for range missingCount {
 			tasks.Go(func() error {
-				opened, err := r.openServer(ctx, key, nil)
-				if err == nil {
+				opened, err := r.openServer(ctx, key, origins[key], nil)
+				if _, isUnmovable := errors.AsType[defaultsError](err); isUnmovable {
+					// Those sessions end at their next transaction.
+					return nil
+				} else if err == nil {
 					// This only fills caches.
 					_ = opened.runQueries(ctx, fence.WarmSessionSQL)
 					r.transactions.AddIdle(key, opened)

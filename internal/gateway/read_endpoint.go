@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strconv"
 	"time"
 
@@ -10,7 +11,9 @@ import (
 
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/changelog"
+	"lagproof.dev/lagproof/internal/gateway/sqlscan"
 	"lagproof.dev/lagproof/internal/gateway/upstream"
+	"lagproof.dev/lagproof/internal/gateway/wire"
 	"lagproof.dev/lagproof/internal/platform/host"
 	"lagproof.dev/lagproof/internal/schema/control"
 	"lagproof.dev/lagproof/internal/topology"
@@ -25,9 +28,69 @@ type readRequirement struct {
 	minPosition  change.Position
 }
 
-func (s *session) getReadRequirement() (readRequirement, error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+// readWatch finds the first statement of each transaction, although pipelined and chained ones share an admission.
+type readWatch struct {
+	// needsCheck is set if the next statement may be the first of its transaction.
+	needsCheck bool
+	// hasUnansweredEnd is set while the server may have left the transaction that it last reported.
+	hasUnansweredEnd bool
+}
+
+// beginBatch precedes each batch after the first of an admission.
+func (w *readWatch) beginBatch(requests *requestQueue) {
+	w.hasUnansweredEnd = w.hasUnansweredEnd && !requests.isEmpty()
+	w.needsCheck = w.needsCheck || w.hasUnansweredEnd || !requests.isInTransaction
+}
+
+// checkReadLocked returns a refusal if the message may take a transaction's first snapshot, and the attached server does
+// not meet the session's requirement. err ends the session.
+func (s *session) checkReadLocked(messageType byte, summary *sqlscan.Summary) (refusal *clientError, err error) {
+	watch := &s.reads
+	takesSnapshot := s.purpose.readsRows() && !summary.Has(sqlscan.OnlyControlsSession) &&
+		slices.Contains([]byte{wire.Query, wire.Parse, wire.Bind, wire.FunctionCall}, messageType)
+	if takesSnapshot && (watch.needsCheck || summary.Has(sqlscan.ContinuesAfterTransaction)) {
+		if err := s.waitUntilServerIsReadableLocked(); err != nil {
+			if refusal = findClientError(err); refusal == nil || refusal.isFatal || s.isTerminated {
+				return nil, err
+			}
+			return refusal, nil
+		}
+		// A batch that only prepares a statement may be followed by its execution much later.
+		watch.needsCheck = messageType == wire.Parse
+	}
+	if messageType != wire.Parse && summary.Has(sqlscan.EndsTransaction) {
+		watch.needsCheck, watch.hasUnansweredEnd = true, true
+	}
+	return nil, nil
+}
+
+// waitUntilServerIsReadableLocked is waitUntilReadable for the attached connection, whose server may have replaced the
+// one that was observed at the admission. It costs no round trip while the latest observation suffices.
+func (s *session) waitUntilServerIsReadableLocked() error {
+	attached, served := s.server, s.endpoint.shard
+	requirement, err := s.getReadRequirementLocked()
+	if err != nil {
+		return err
+	}
+	progress := attached.route.copy.GetProgress()
+	if attached.IsDescribedBy(progress) && time.Since(progress.ObservedAt) <= control.StateMaxAge &&
+		served.checkConsistency(progress) == nil && served.describeShortfall(progress, requirement) == "" {
+		return nil
+	}
+	s.flushToServerLocked()
+	return s.runUnlocked(func() error {
+		progress, err := s.waitUntilReadable(attached.route)
+		if err == nil && !attached.IsDescribedBy(progress) {
+			return errServerLost
+		} else if err != nil && findClientError(err) == nil {
+			return newStatementError(pgerrcode.CannotConnectNow, "cannot read the position of the copy at site %s",
+				attached.route.site)
+		}
+		return err
+	})
+}
+
+func (s *session) getReadRequirementLocked() (readRequirement, error) {
 	requirement := readRequirement{maxStaleness: s.service.settings.MaxStaleness}
 	if text := s.settings.values[maxStalenessSetting]; text != "" {
 		var err error
@@ -48,26 +111,27 @@ func (s *session) getReadRequirement() (readRequirement, error) {
 }
 
 // waitUntilReadable waits up to gateway.read_timeout for the copy to satisfy the session's requirement.
-func (s *session) waitUntilReadable(current *route) error {
-	requirement, err := s.getReadRequirement()
+func (s *session) waitUntilReadable(current *route) (_ *upstream.Progress, err error) {
+	var requirement readRequirement
+	s.runLocked(func() { requirement, err = s.getReadRequirementLocked() })
 	if err != nil {
-		return err
+		return nil, err
 	}
 	startTime := time.Now()
 	for maxAge := control.StateMaxAge; ; maxAge = 0 {
 		oldest := time.Now().Add(-maxAge)
-		if current.copy.GetProgress().ObservedAt.Before(oldest) {
+		if !current.copy.IsCurrent(current.copy.GetProgress(), oldest) {
 			s.socket.Detach()
 		}
 		progress, err := current.copy.ReadProgress(s.ctx, oldest)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		if err := s.endpoint.shard.checkConsistency(progress); err != nil && !progress.IsLocked {
 			if progress.ObservedAt.Before(startTime) {
 				continue
 			}
-			return err
+			return nil, err
 		}
 		if progress.State == control.StatePrimary && !s.endpoint.shard.hasLogged(requirement.minPosition) {
 			s.socket.Detach()
@@ -75,14 +139,13 @@ func (s *session) waitUntilReadable(current *route) error {
 		}
 		shortfall := s.endpoint.shard.describeShortfall(progress, requirement)
 		if shortfall == "" {
-			s.runLocked(func() { s.admittedResyncCount = progress.ResyncCount })
-			return nil
+			return progress, nil
 		}
 		if time.Since(startTime) > s.service.settings.ReadTimeout {
-			return newStatementError(pgerrcode.CannotConnectNow, "the copy at site %s %s", current.site, shortfall)
+			return nil, newStatementError(pgerrcode.CannotConnectNow, "the copy at site %s %s", current.site, shortfall)
 		}
 		if err := s.sleepInterruptibly(progressPollInterval); err != nil {
-			return err
+			return nil, err
 		}
 	}
 }

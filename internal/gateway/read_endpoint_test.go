@@ -148,3 +148,38 @@ func TestReadTimeoutHoldsWhileTheApplierLocksThePosition(t *testing.T) {
 	executeSQL(t, agent, "COMMIT")
 	executeSQL(t, reader, "TABLE item")
 }
+
+func TestEveryTransactionOfAReadEndpointIsChecked(t *testing.T) {
+	forEachMode(t, 4, func(t *testing.T, mode func(*config.Gateway)) {
+		f := startFixture(t, mode, withReadTimeout(0))
+		agent := f.installFence(targetSite, control.StateCopying)
+		executeSQL(t, agent, advanceSQL, 1, "0s")
+		dsn := f.getReadDSN("lagproof.max_staleness=1h")
+		chained, pipelined, idle := pgtest.Connect(t, dsn), pgtest.Connect(t, dsn), pgtest.Connect(t, dsn)
+		executeSQL(t, chained, "BEGIN; TABLE item")
+		executeSQL(t, agent, "SELECT pg_advisory_lock(1)")
+		pipeline := pipelined.PgConn().StartPipeline(t.Context())
+		sendBatches(t, pipeline, "SELECT pg_advisory_xact_lock(1)")
+		f.waitForWaitEvent("advisory")
+		executeSQL(t, agent, advanceSQL, 2, "2h")
+		waitUntil(t, func() bool { return trySQL(idle, "TABLE item") != nil })
+
+		t.Run("chain", func(t *testing.T) {
+			executeSQL(t, chained, "TABLE item")
+			executeSQL(t, chained, "COMMIT AND CHAIN")
+			for _, sql := range []string{"TABLE item", "ROLLBACK; BEGIN; TABLE item"} {
+				requireSQLState(t, pgerrcode.CannotConnectNow, trySQL(chained, sql))
+			}
+			executeSQL(t, chained, "ROLLBACK; BEGIN")
+			requireSQLState(t, pgerrcode.CannotConnectNow, trySQL(chained, "SELECT $1::int", 1))
+			executeSQL(t, chained, "ROLLBACK")
+		})
+		t.Run("pipeline", func(t *testing.T) {
+			sendBatches(t, pipeline, "TABLE item")
+			// The round trip gives the gateway time to forward that batch behind the blocked one.
+			require.Error(t, trySQL(idle, "TABLE item"))
+			executeSQL(t, agent, "SELECT pg_advisory_unlock(1)")
+			requireSQLState(t, pgerrcode.CannotConnectNow, pipeline.Close())
+		})
+	})
+}

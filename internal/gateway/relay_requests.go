@@ -1,14 +1,11 @@
 package gateway
 
 import (
-	"errors"
 	"io"
 	"time"
 
-	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5/pgproto3"
 
-	"lagproof.dev/lagproof/internal/gateway/socket"
 	"lagproof.dev/lagproof/internal/gateway/sqlscan"
 	"lagproof.dev/lagproof/internal/gateway/wire"
 )
@@ -18,9 +15,6 @@ const (
 	maxRetainedOutputSize = 128 << 10
 	// maxPipelinedBatches is the number of batches after which a pipeline lets waiting sessions run.
 	maxPipelinedBatches = 1024
-	// refusedSQL is a syntax error. It takes the place of a refused statement, so that the client's transaction fails
-	// too.
-	refusedSQL = "refused by the lagproof gateway"
 )
 
 // clientMessage is what the gateway needs to know about a request.
@@ -34,16 +28,19 @@ type clientMessage struct {
 
 // HandleInput implements socket.Handler. It forwards every buffered frame with one write.
 func (s *session) HandleInput() error {
-	s.mutex.Lock()
-	err := s.handleClientFramesLocked()
-	s.flushToServerLocked()
-	// The transaction ends here if COPY failed while the last CopyData message was incomplete.
-	s.finishIfIdleLocked()
 	backlog := &s.socket
-	if s.permit != nil {
-		backlog = s.server.Socket
-	}
-	s.mutex.Unlock()
+	err := s.runRecovering(func() error {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		err := s.handleClientFramesLocked()
+		s.flushToServerLocked()
+		// The transaction ends here if COPY failed while the last message was being handled.
+		s.finishIfIdleLocked()
+		if s.permit != nil {
+			backlog = s.server.Socket
+		}
+		return err
+	})
 	// The handler of a failed socket reports the error.
 	_ = backlog.WaitUntilFlushed(&s.socket)
 	if err != nil {
@@ -90,9 +87,6 @@ func (s *session) handleClientFrameLocked(frame *wire.Frame) error {
 		}
 		return nil
 	case wire.Query, wire.Parse, wire.Bind, wire.Describe, wire.Execute, wire.Close, wire.Sync, wire.FunctionCall:
-		if s.isRejectingBatch {
-			return s.rejectMessageLocked(frame.Type == wire.Sync)
-		}
 		return s.handleRequestLocked(frame)
 	default:
 		return newMalformedError(frame.Type)
@@ -104,28 +98,28 @@ func (s *session) handleRequestLocked(frame *wire.Frame) error {
 	if err := s.decodeMessageLocked(frame, &message); err != nil {
 		return err
 	}
+	if s.rejection != nil {
+		return s.skipMessageLocked(frame.Type, &message)
+	}
 	// A cancel request in flight must not reach a later statement.
 	if err := s.waitUntilLocked(func() bool { return s.cancels.count == 0 }); err != nil {
 		return err
 	}
 	if s.requests.isBetweenBatches() {
 		if err := s.beginBatchLocked(frame.Type, &message.summary); err != nil {
-			return s.handleBeginFailureLocked(frame.Type, err)
+			return s.handleBeginFailureLocked(frame.Type, &message, err)
 		}
 	}
-	// The open batch keeps the transaction from ending while the mutex is released.
+	s.isHandlingRequest = true
+	defer func() { s.isHandlingRequest = false }()
 	s.requests.isBatchOpen = s.requests.isBatchOpen || !s.requests.isCopying
-	refusal := s.findRefusal(&message.summary)
-	if refusal == nil && s.needsFenceCheckLocked(frame.Type, &message.summary) {
-		var err error
-		if refusal, err = s.checkFenceLocked(frame.Type); err != nil {
-			return err
-		}
+	refusal, err := s.checkRequestLocked(frame.Type, &message.summary)
+	if err != nil {
+		return err
+	} else if refusal != nil {
+		return s.refuseRequestLocked(frame.Type, &message.summary, refusal)
 	}
-	if refusal != nil && frame.Type != wire.Bind {
-		s.refuseStatementLocked(frame.Type, refusal)
-		return nil
-	}
+	s.recordSummaryLocked(frame.Type, &message)
 	if !message.summary.IsEmpty() && frame.Type != wire.Parse {
 		if err := s.applySummaryLocked(frame, &message.summary); err != nil {
 			return err
@@ -161,19 +155,21 @@ func (s *session) decodeMessageLocked(frame *wire.Frame, message *clientMessage)
 	if !message.namesStatement {
 		return newMalformedError(frame.Type)
 	}
-	switch known := s.summaries[string(message.name)]; {
-	case frame.Type == wire.Bind && known != nil:
-		message.summary = *known
-	case frame.Type == wire.Close:
-		delete(s.summaries, string(message.name))
-	case frame.Type == wire.Parse:
-		delete(s.summaries, string(message.name))
+	if frame.Type == wire.Parse {
 		message.summary = s.scanSQLLocked(message.afterName)
-		if !message.summary.IsEmpty() {
-			s.summaries[string(message.name)] = new(message.summary)
-		}
+	} else if known := s.summaries[string(message.name)]; frame.Type == wire.Bind && known != nil {
+		message.summary = *known
 	}
 	return nil
+}
+
+// recordSummaryLocked updates summaries for a message that the server will receive.
+func (s *session) recordSummaryLocked(messageType byte, message *clientMessage) {
+	if messageType == wire.Parse && !message.summary.IsEmpty() {
+		s.summaries[string(message.name)] = new(message.summary)
+	} else if messageType == wire.Parse || messageType == wire.Close && message.namesStatement {
+		delete(s.summaries, string(message.name))
+	}
 }
 
 // scanSQLLocked scans the string at the start of body. A large one can take seconds, so it leaves the event loop.
@@ -206,9 +202,15 @@ func (s *session) beginBatchLocked(firstType byte, summary *sqlscan.Summary) err
 	clear(s.statements.inBatch)
 	if s.permit != nil {
 		s.batchStartTime = time.Now()
+		s.reads.beginBatch(&s.requests)
 		return nil
 	}
-	return s.beginTransactionLocked(findPurpose(firstType, summary, s.reader.Buffered()))
+	err := s.beginTransactionLocked(findPurpose(firstType, summary, s.reader.Buffered()))
+	if err == nil && s.mustCloseUnnamed {
+		s.mustCloseUnnamed = false
+		s.injectLocked(request{messageType: wire.Close}, newClose(""))
+	}
+	return err
 }
 
 // mustInterruptPipelineLocked reports whether the next batch must wait for the outstanding ones. A client
@@ -219,39 +221,8 @@ func (s *session) mustInterruptPipelineLocked() bool {
 	}
 	statistics, isRead := s.permit.GetStatistics(), s.endpoint.kind == readEndpoint
 	return statistics.IsPaused || s.purpose != purposeTransaction || s.cancels.isPending || s.claimCount > 0 ||
-		s.batchCount%maxPipelinedBatches == 0 && (statistics.WaitingCount > 0 || isRead) ||
+		s.batchCount%maxPipelinedBatches == 0 && statistics.WaitingCount > 0 ||
 		isRead && s.observations.hasChangedSettings
-}
-
-// findRefusal returns the error for a statement that this session may not run, or nil.
-func (s *session) findRefusal(summary *sqlscan.Summary) *clientError {
-	switch {
-	case s.isPooled && summary.Feature != "":
-		return newStatementError(pgerrcode.FeatureNotSupported,
-			"the lagproof gateway cannot keep %s between transactions; it requires gateway.pool_mode: session",
-			summary.Feature)
-	case s.endpoint.kind == readEndpoint && summary.Has(sqlscan.DisablesReadOnly):
-		return newStatementError(pgerrcode.ReadOnlySQLTransaction, "cannot set read-write mode on a read endpoint")
-	case s.endpoint.kind == readEndpoint && summary.Has(sqlscan.ExplainsTableCreation):
-		// PostgreSQL creates the relation without firing an event trigger, even in a read-only transaction.
-		return newStatementError(pgerrcode.ReadOnlySQLTransaction,
-			"cannot create a table with EXPLAIN ANALYZE on a read endpoint")
-	default:
-		return nil
-	}
-}
-
-// refuseStatementLocked replaces a Query or Parse message.
-func (s *session) refuseStatementLocked(messageType byte, refusal *clientError) {
-	s.service.metrics.errors.WithLabelValues(refusal.code).Inc()
-	var replacement pgproto3.Message = &pgproto3.Parse{Query: refusedSQL}
-	if messageType == wire.Query {
-		replacement = &pgproto3.Query{String: refusedSQL}
-	}
-	s.serverOutput = wire.AppendMessages(s.serverOutput, replacement)
-	s.requests.addRequest(request{
-		messageType: messageType, failure: refusal.buildResponse("ERROR"), finish: s.statements.dropUnnamed,
-	})
 }
 
 // applySummaryLocked precedes the Query or Bind message in frame.
@@ -264,9 +235,6 @@ func (s *session) applySummaryLocked(frame *wire.Frame, summary *sqlscan.Summary
 	}
 	if summary.Has(sqlscan.Deallocates) && s.isPooled {
 		s.prepareDeallocationLocked(summary.DeallocatedNames)
-	}
-	if summary.Has(sqlscan.ReadsWritePosition) {
-		return s.assignWritePositionLocked(frame.Type)
 	}
 	return nil
 }
@@ -300,27 +268,6 @@ func (s *session) injectNamedStatementLocked(sql string) {
 	s.injectStatementLocked(internalName, sql, false)
 	s.injectLocked(request{messageType: wire.Close}, &pgproto3.Close{ObjectType: wire.TargetPortal, Name: internalName})
 	s.injectLocked(request{messageType: wire.Close}, newClose(internalName))
-}
-
-// handleBeginFailureLocked reports a non-fatal error as the server would, and returns any other.
-func (s *session) handleBeginFailureLocked(messageType byte, err error) error {
-	if errors.Is(err, socket.ErrSuspended) {
-		return err
-	}
-	reported := findClientError(err)
-	if reported == nil || reported.isFatal || s.isTerminated {
-		return err
-	}
-	s.service.metrics.errors.WithLabelValues(reported.code).Inc()
-	return s.rejectMessageLocked(endsWithReady(messageType), reported.buildResponse("ERROR"))
-}
-
-func (s *session) rejectMessageLocked(endsBatch bool, responses ...pgproto3.Message) error {
-	s.isRejectingBatch = !endsBatch
-	if endsBatch {
-		responses = append(responses, &pgproto3.ReadyForQuery{TxStatus: wire.StatusIdle})
-	}
-	return s.sendMessages(responses...)
 }
 
 // flushToServerLocked writes the pending output. The server's goroutine reports a failed connection.

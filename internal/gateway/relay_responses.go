@@ -3,6 +3,7 @@ package gateway
 import (
 	"bytes"
 	"io"
+	"time"
 
 	"lagproof.dev/lagproof/internal/gateway/sqlscan"
 	"lagproof.dev/lagproof/internal/gateway/wire"
@@ -14,18 +15,33 @@ var (
 )
 
 // handleServerInput forwards the buffered responses of source. It returns false if source is no longer attached.
-func (s *session) handleServerInput(source *server) bool {
-	s.mutex.Lock()
-	if s.server != source || s.isTerminated {
-		s.mutex.Unlock()
-		return false
+func (s *session) handleServerInput(source *server) (wasAttached bool) {
+	var isAttached bool
+	_ = s.runRecovering(func() error {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		if wasAttached = s.server == source && !s.isTerminated; wasAttached {
+			s.forwardResponsesLocked(source)
+			isAttached = s.server == source
+		}
+		return nil
+	})
+	if isAttached {
+		// A client that does not read delays only its own server connection. Its handler reports a failure.
+		_ = s.socket.WaitUntilFlushed(source.Socket)
 	}
+	return wasAttached
+}
+
+func (s *session) forwardResponsesLocked(source *server) {
 	wasResponseIncomplete := s.isResponseIncomplete
 	output, err := s.collectResponsesLocked(source.clientOutput)
-	if refusal := s.confirmResponsesLocked(output); refusal == nil {
-		s.writeToClientLocked(output)
-	} else {
+	if refusal := s.confirmResponsesLocked(output); refusal != nil {
 		s.isResponseIncomplete, err = wasResponseIncomplete, refusal
+	} else if err == nil && s.needsTemporaryCheck && s.canFinishLocked() && !s.server.mustClose {
+		s.startTemporaryCheckLocked(output)
+	} else {
+		s.writeToClientLocked(output)
 	}
 	source.clientOutput = resetBuffer(output)
 	if err != nil {
@@ -33,31 +49,24 @@ func (s *session) handleServerInput(source *server) bool {
 	}
 	s.expireCancelLocked()
 	s.finishIfIdleLocked()
-	isAttached := s.server == source
 	s.changed.Broadcast()
-	s.mutex.Unlock()
-	if isAttached {
-		// A client that does not read delays only its own server connection. Its handler reports a failure.
-		_ = s.socket.WaitUntilFlushed(source.Socket)
-	}
-	return true
 }
 
 // confirmResponsesLocked returns the error that must replace output, or nil. It may release the mutex.
 func (s *session) confirmResponsesLocked(output []byte) error {
-	if !s.confirmCommitsLocked() {
-		return errCommitUnconfirmed
-	}
 	if s.endpoint.kind == readEndpoint && s.server.Parameters[sqlscan.DefaultReadOnlySetting] == "off" {
 		return errReadOnlyDisabled
 	}
 	if len(output) == 0 || s.permit == nil || !s.purpose.readsRows() {
 		return nil
 	}
-	if s.endpoint.kind == primaryEndpoint {
-		return s.confirmPrimaryLocked()
+	if s.endpoint.kind == readEndpoint {
+		return s.confirmReadLocked()
 	}
-	return s.confirmReadLocked()
+	if err := s.confirmPrimaryLocked(); err != nil {
+		return err
+	}
+	return s.confirmCommitsLocked()
 }
 
 // runConfirmationLocked runs confirm outside the event loop and without the mutex. The transaction stays open meanwhile.
@@ -138,12 +147,11 @@ func (s *session) appendReportLocked(output []byte) []byte {
 func (s *session) trackResponseLocked(frame *wire.Frame) (isForClient bool, err error) {
 	oldest, body := s.requests.getOldest(), frame.Body()
 	if !oldest.isInjected {
-		s.commits.trackResponse(frame.Type, body, s.requests.isInTransaction)
+		s.commits.trackResponse(frame.Type, body)
 	}
 	switch frame.Type {
 	case wire.NoticeResponse:
 		if bytes.Contains(body, cancelledCommitField) {
-			s.server.ReportUnconfirmedCommit()
 			s.commits.isCancelled = true
 			return false, errCommitUnconfirmed
 		}
@@ -165,7 +173,15 @@ func (s *session) trackResponseLocked(frame *wire.Frame) (isForClient bool, err 
 		if s.isPooled && !oldest.isInjected {
 			s.statements.trackCommand(body)
 		}
+	case wire.ReadyForQuery:
+		if len(body) == 1 && body[0] == wire.StatusIdle {
+			// A pipeline keeps its permit from one transaction to the next.
+			s.transactionStartTime = time.Now()
+		}
 	case wire.RowDescription, wire.NoData, wire.ParameterDescription:
+		if frame.Type == wire.ParameterDescription && oldest.parameterTypes != nil {
+			*oldest.parameterTypes = decodeParameterTypes(body)
+		}
 		if err := s.types.translateDescription(frame, oldest.isInjected); err != nil {
 			return false, err
 		}

@@ -104,7 +104,7 @@ func (p preparedStatement) formatCreation(ctx context.Context, name string, sour
 	case p.isFromSQL:
 		// sql is the whole query string, which may hold further statements.
 		if sql := sqlscan.FindPrepare([]byte(p.sql), name); sql != nil {
-			return formatQuery(string(sql)), nil
+			return formatQuery(sqlscan.DeclareParameterTypes(sql, p.typeNames)), nil
 		}
 		return p.formatPlaceholder(name, newStatementError(pgerrcode.InvalidSQLStatementName,
 			"its text is unknown")), nil

@@ -19,6 +19,8 @@ type request struct {
 	finish func(outcome)
 	// resultType receives the response to a Describe.
 	resultType *resultType
+	// parameterTypes receives the ParameterDescription of that response.
+	parameterTypes *[]uint32
 	// receivedError, if set, receives the server's error.
 	receivedError *clientError
 	// failure replaces the server's error for a request that the gateway sent in order to fail.

@@ -170,8 +170,9 @@ func (s *session) openReplacement(current *route) (*server, error) {
 	ctx, cancel := context.WithTimeout(s.ctx, s.endpoint.getConnectTimeout())
 	defer cancel()
 	for {
-		opened, err := current.openServer(ctx, s.profile, nil)
-		if err == nil || current.isClosed.Load() || host.Sleep(ctx, reconnectInterval) != nil {
+		opened, err := current.openServer(ctx, s.profile, &s.origin, nil)
+		if err == nil || findClientError(err) != nil || current.isClosed.Load() ||
+			host.Sleep(ctx, reconnectInterval) != nil {
 			return opened, err
 		}
 	}

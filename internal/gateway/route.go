@@ -32,8 +32,9 @@ type profile struct {
 	credentials upstream.Credentials
 	// parameters holds the client's startup parameters, URL-encoded so that the struct is comparable.
 	parameters string
-	// defaultsDigest keeps a new login from connections that predate ALTER ROLE ... SET.
-	defaultsDigest string
+	// defaults is upstream.Origin.Defaults of the client's login. It keeps a new login from connections that predate
+	// ALTER ROLE ... SET.
+	defaults unique.Handle[string]
 	// customSettingNames lists the custom settings that the session has defined. A backend cannot undefine them.
 	customSettingNames string
 }
@@ -181,20 +182,18 @@ func (r *route) listBusyProcessIDs(minDuration time.Duration) (processIDs []uint
 	return processIDs
 }
 
-// openServer opens a connection that belongs to no pool and no session. peer is its only client, or nil.
-func (r *route) openServer(ctx context.Context, key profileKey, peer *socket.Conn) (*server, error) {
-	requirement := upstream.Requirement{IsDurable: !r.isReadOnly}
-	// Before its first release a route serves no client, and that release checks the epoch.
-	if r.hasOpened() {
-		requirement.Epoch = r.epoch
-	}
-	connection, err := r.copy.Connect(ctx, r.buildLogin(key.Value(), peer), requirement)
+// openServer opens a connection that belongs to no pool and no session. It has the defaults of origin, or the current
+// ones if that is nil. peer is its only client, or nil.
+func (r *route) openServer(
+	ctx context.Context, key profileKey, origin *upstream.Origin, peer *socket.Conn,
+) (*server, error) {
+	connection, err := r.logInWithDefaults(ctx, r.buildLogin(key.Value(), peer), origin)
 	if err != nil {
 		return nil, err
 	}
-	if r.service.isPooled() && key.Value().defaultsDigest == "" {
+	if origin == nil {
 		login := key.Value()
-		login.defaultsDigest = connection.DefaultsDigest
+		login.defaults = connection.Origin.Defaults
 		key = unique.Make(login)
 	}
 	opened := &server{Connection: connection, route: r, profile: key, closed: make(chan struct{})}

@@ -63,8 +63,9 @@ type server struct {
 
 // reply is the response to one batch of the gateway.
 type reply struct {
-	rows [][]string
-	err  *clientError
+	rows           [][]string
+	functionResult string
+	err            *clientError
 }
 
 // collector receives the responses to the gateway's own batches.
@@ -212,6 +213,9 @@ func (c *collector) handleFrame(frame *wire.Frame) (isDone bool) {
 			current.addRow(c.row[wire.HeaderSize:])
 			c.row = nil
 		}
+	case wire.FunctionCallResponse:
+		result := binaryValue(frame.Body())
+		current.functionResult = string(result.takeValue())
 	case wire.ErrorResponse:
 		current.err = decodeError(frame.Body())
 	case wire.ReadyForQuery:

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"runtime/debug"
 	"sync"
 	"time"
 	"unique"
@@ -13,6 +14,7 @@ import (
 	"lagproof.dev/lagproof/internal/gateway/pool"
 	"lagproof.dev/lagproof/internal/gateway/socket"
 	"lagproof.dev/lagproof/internal/gateway/sqlscan"
+	"lagproof.dev/lagproof/internal/gateway/upstream"
 	"lagproof.dev/lagproof/internal/gateway/wire"
 )
 
@@ -43,10 +45,11 @@ type session struct {
 	channelBinding []byte
 	// isPooled selects transaction mode.
 	isPooled bool
-	// key, endpoint and profile are constant once the session is in endpoint.sessions.
+	// key, endpoint, profile and origin are constant once the session is in endpoint.sessions.
 	key             pgproto3.BackendKeyData
 	endpoint        *endpoint
 	profile         profileKey
+	origin          upstream.Origin
 	applicationName string
 
 	// Only the client's handler uses the next fields.
@@ -58,8 +61,10 @@ type session struct {
 	permitRequest pool.Request[*server]
 	queuedRoute   *route
 	queuedPool    *serverPool
-	// isRejectingBatch is set from an error of the gateway until the client's next Sync.
-	isRejectingBatch bool
+	// rejection is the gateway's error for the current batch, until the client's next Sync.
+	rejection *clientError
+	// mustCloseUnnamed is set if a rejected message would have destroyed the server's unnamed statement.
+	mustCloseUnnamed bool
 	// summaries holds what is of interest in each prepared statement, by name.
 	summaries map[string]*sqlscan.Summary
 
@@ -94,9 +99,12 @@ type session struct {
 	admittedResyncCount int64
 	// isForwardingMessage and isResponseIncomplete are set between the frames of one message.
 	isForwardingMessage, isResponseIncomplete bool
-	cancels                                   cancelState
-	commits                                   commitWatch
-	transactionCount                          uint64
+	// isHandlingRequest keeps the transaction from ending while the client's handler has released the mutex.
+	isHandlingRequest bool
+	reads             readWatch
+	cancels           cancelState
+	commits           commitWatch
+	transactionCount  uint64
 	// batchCount is the number of batches of the open transaction or pipeline.
 	batchCount                                               int
 	transactionStartTime, batchStartTime, transactionEndTime time.Time
@@ -109,6 +117,10 @@ type session struct {
 	settings   settings
 	statements statementTable
 	types      typeView
+	// identity is that of the latest connection of a pooled session.
+	identity upstream.Identity
+	// needsTemporaryCheck is set from the start of a pooled transaction that can write until checkTemporaryObjects.
+	needsTemporaryCheck bool
 	// lastServer ran the latest transaction of a pooled session.
 	lastServer *server
 	// poolKey is profile with the session's customSettingNames. It changes only while the session has a permit.
@@ -127,11 +139,24 @@ func (s *Service) serveClient(ctx context.Context, accepted net.Conn, kind endpo
 	err := client.socket.Open(accepted, socket.Client)
 	if err != nil {
 		s.env.Logger.Warn("cannot serve gateway client", "error", err)
-	} else if err = client.logIn(kind); err == nil {
+	} else if err = client.runRecovering(func() error { return client.logIn(kind) }); err == nil {
 		client.reader.Limits = clientLimits
 		err = client.socket.Serve(client)
 	}
 	client.close(err)
+}
+
+// runRecovering calls action. A panic ends this session instead of the process, so action must release its locks
+// with defer.
+func (s *session) runRecovering(action func() error) (err error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			s.service.env.Logger.Error("gateway session panicked", "panic", cause, "stack", string(debug.Stack()))
+			err = errInternal
+			s.runLocked(func() { s.terminateLocked(err) })
+		}
+	}()
+	return action()
 }
 
 // interruptWaits unblocks the goroutines that work for the session, once its context has ended.

@@ -53,7 +53,6 @@ type observations struct {
 	hasChangedSettings bool
 	// ownEpoch tells the client's own lagproof.epoch from an equal stamp. It is empty, a constant or computedEpoch.
 	ownEpoch            string
-	mayHideWarnings     bool
 	hasBackslashEscapes bool
 	// hasPreparedEscapes and hasPreparedBackslashes are set once a statement with a backslash has been prepared with
 	// and without hasBackslashEscapes.
@@ -83,7 +82,6 @@ type settingNames struct {
 // addSummary records a statement. body is its Query or Bind message.
 func (o *observations) addSummary(summary *sqlscan.Summary, body []byte) {
 	o.hasChangedSettings = o.hasChangedSettings || summary.Has(sqlscan.AssignsSetting)
-	o.mayHideWarnings = o.mayHideWarnings || summary.Has(sqlscan.HidesWarnings)
 	o.mayBeUnmovable = o.mayBeUnmovable || summary.Feature != ""
 	if summary.Feature != "" {
 		// Feature names only the last use of session state, so any value may follow a PREPARE.
@@ -103,7 +101,6 @@ func (o *observations) addSummary(summary *sqlscan.Summary, body []byte) {
 		if slices.Contains(names, sqlscan.EpochSetting) {
 			o.ownEpoch = computedEpoch
 		}
-		o.mayHideWarnings = o.mayHideWarnings || strings.Contains(string(body), sqlscan.MessageLevelSetting)
 		names = append(names, summary.SettingNames...)
 	}
 	for _, name := range names {

@@ -34,6 +34,8 @@ const (
 	// tlsHandshakeRecord is the first byte of a ClientHello. No startup packet is long enough to begin with it.
 	tlsHandshakeRecord = 0x16
 	secretKeySize      = 4
+	// maxNameSize is PostgreSQL's NAMEDATALEN without the terminator.
+	maxNameSize = 63
 	// virtualProcessIDBit exceeds every process ID of Linux. With it, pg_cancel_backend and pg_terminate_backend on the
 	// ID of a pooled session cannot reach a backend that serves another client.
 	virtualProcessIDBit = 1 << 30
@@ -55,12 +57,12 @@ func (s *session) logIn(kind endpointKind) error {
 		return newFatalError(pgerrcode.InvalidAuthorizationSpecification,
 			"TLS is required (gateway.require_tls is %q); connect with sslmode=require", policy)
 	}
-	role := parameters["user"]
+	role := truncateName(parameters["user"])
 	if role == "" {
 		return newFatalError(pgerrcode.InvalidAuthorizationSpecification,
 			"no PostgreSQL user name specified in startup packet")
 	}
-	if s.endpoint, err = s.service.findEndpoint(cmp.Or(parameters["database"], role), kind); err != nil {
+	if s.endpoint, err = s.service.findEndpoint(cmp.Or(truncateName(parameters["database"]), role), kind); err != nil {
 		return err
 	}
 	serverParameters, err := s.applyStartupParameters(parameters)
@@ -81,6 +83,9 @@ func (s *session) logIn(kind endpointKind) error {
 	}
 	return s.sendGreeting(opened)
 }
+
+// truncateName returns the name that PostgreSQL uses for a user or database of a startup packet.
+func truncateName(name string) string { return name[:min(len(name), maxNameSize)] }
 
 // startTLS makes the session continue with TLS over stream.
 func (s *session) startTLS(stream net.Conn) *tls.Conn {
@@ -201,8 +206,11 @@ func (s *session) sendGreeting(opened *server) error {
 	defer s.mutex.Unlock()
 	s.profile, s.report, s.types.route, s.key.ProcessID =
 		opened.profile, opened.getParameterReport(), opened.route, opened.Key.ProcessID
-	s.poolKey = s.profile
-	s.observations.mayHideWarnings = opened.DefaultMessageLevel == silentMessageLevel
+	s.poolKey, s.origin, s.identity = s.profile, opened.Origin, opened.Origin.Identity
+	defaults := s.origin.GetDefaults()
+	for _, name := range []string{maxStalenessSetting, minPositionSetting} {
+		s.settings.values[name] = cmp.Or(s.settings.values[name], defaults[name])
+	}
 	s.observations.hasBackslashEscapes = opened.Parameters["standard_conforming_strings"] == "off"
 	greeting := slices.Concat(wire.AppendMessages(nil, &pgproto3.AuthenticationOk{}), opened.Notices,
 		[]byte(s.report.Value()))

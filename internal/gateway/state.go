@@ -14,12 +14,13 @@ import (
 const (
 	// moveBlockersSQL names the state that cannot be recreated, other than advisory locks.
 	moveBlockersSQL = `SELECT 'blocker', 'a cursor WITH HOLD', '', '', '' WHERE EXISTS (SELECT FROM pg_catalog.pg_cursor() WHERE is_holdable)
-		UNION ALL SELECT 'blocker', 'temporary objects', '', '', '' WHERE EXISTS (SELECT FROM pg_catalog.pg_depend
-			WHERE refclassid = 'pg_catalog.pg_namespace'::pg_catalog.regclass AND refobjid = pg_catalog.pg_my_temp_schema())`
+		UNION ALL SELECT 'blocker', 'temporary objects', '', '', '' WHERE ` + temporaryObjectsSQL
 	channelsSQL   = "SELECT 'channel', name, '', '', '' FROM pg_catalog.pg_listening_channels() AS name"
 	statementsSQL = `SELECT CASE WHEN from_sql THEN 'PREPARE' ELSE 'Parse' END, name, statement,
 			pg_catalog.array_to_string(parameter_types::pg_catalog.oid[], ' '), EXTRACT(epoch FROM prepare_time)::pg_catalog.text
-		FROM pg_catalog.pg_prepared_statement() WHERE name <> '` + internalName + "'"
+		FROM pg_catalog.pg_prepared_statement() WHERE name <> '` + internalName + `'
+		UNION ALL SELECT 'types', name, pg_catalog.array_to_string(parameter_types, ','), '', ''
+		FROM pg_catalog.pg_prepared_statement() WHERE from_sql`
 	advisoryLockMoveBlocker = "a session advisory lock"
 )
 
@@ -42,6 +43,8 @@ type preparedStatement struct {
 	sql       string
 	isFromSQL bool
 	typeIDs   []uint32
+	// typeNames lists the same types for PREPARE, if isFromSQL.
+	typeNames string
 	// preparedAt distinguishes statements with the same name.
 	preparedAt string
 	// failure is set if DDL has invalidated the statement.
@@ -83,8 +86,9 @@ func (s *session) readState(attached *server, known map[string]preparedStatement
 	s.runLocked(func() {
 		query, state.transactionCount = s.listSettingNamesLocked(catalogNames), s.transactionCount
 		hasChangedEscapes = s.observations.hasChangedEscapes()
-		if unnamed := s.statements.confirmed[""]; unnamed != nil && unnamed.hasSameMeaning(s.getSyntaxLocked()) {
-			state.unnamed = s.types.translateDefinition(unnamed.definition)
+		if unnamed := s.statements.confirmed[""]; unnamed != nil && !unnamed.hasDroppedType &&
+			unnamed.hasSameMeaning(s.getSyntaxLocked()) {
+			state.unnamed = unnamed.formatDefinition(&s.types)
 		}
 	})
 	rows, err := attached.queryRows(s.ctx,
@@ -143,7 +147,12 @@ func (s *session) recordMoveBlockers(attached *server, rows [][]string) ([]strin
 }
 
 func parseStatements(rows [][]string) map[string]preparedStatement {
-	statements := map[string]preparedStatement{}
+	statements, typeNames := map[string]preparedStatement{}, map[string]string{}
+	for _, row := range rows {
+		if row[0] == "types" {
+			typeNames[row[1]] = row[2]
+		}
+	}
 	for _, row := range rows {
 		if row[0] != "PREPARE" && row[0] != "Parse" {
 			continue
@@ -153,6 +162,7 @@ func parseStatements(rows [][]string) map[string]preparedStatement {
 			id, _ := strconv.ParseUint(text, 10, 32)
 			parsed.typeIDs = append(parsed.typeIDs, uint32(id))
 		}
+		parsed.typeIDs, parsed.typeNames = limitParameterTypes(parsed.typeIDs), typeNames[row[1]]
 		statements[row[1]] = parsed
 	}
 	return statements

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"hash/maphash"
 	"maps"
 
@@ -24,6 +25,10 @@ type statement struct {
 	definition string
 	syntax     textSyntax
 	resultType resultType
+	// parameterTypes are those that the server chose at the first Parse, with the IDs of typeView.route, or nil.
+	parameterTypes []uint32
+	// hasDroppedType is set if one of them does not exist on that route.
+	hasDroppedType bool
 	// generation equals statementTable.generation while the server connection has the statement.
 	generation uint64
 }
@@ -127,8 +132,8 @@ func (s *session) forwardRequestLocked(frame *wire.Frame, message *clientMessage
 func (s *session) forwardParseLocked(name string, definition []byte, isTracked bool) {
 	sent, table := request{messageType: wire.Parse}, &s.statements
 	created := &statement{definition: string(definition), syntax: s.getSyntaxLocked(), generation: table.generation}
+	sql, _, _ := wire.CutString(definition)
 	if name != "" {
-		sql, _, _ := wire.CutString(definition)
 		s.observations.addPreparedText(sql)
 	}
 	if isTracked {
@@ -146,13 +151,11 @@ func (s *session) forwardParseLocked(name string, definition []byte, isTracked b
 	}
 	s.requests.addRequest(sent)
 	s.serverOutput = wire.AppendParse(s.serverOutput, name, s.types.translateDefinition(created.definition))
-	if isTracked && name != "" {
-		s.injectDescribeLocked(name, &created.resultType)
+	if isTracked && (name != "" || bytes.IndexByte(sql, '$') >= 0) {
+		s.injectLocked(request{
+			messageType: wire.Describe, resultType: &created.resultType, parameterTypes: &created.parameterTypes,
+		}, newDescribe(name))
 	}
-}
-
-func (s *session) injectDescribeLocked(name string, result *resultType) {
-	s.injectLocked(request{messageType: wire.Describe, resultType: result}, newDescribe(name))
 }
 
 // occupyNameLocked creates an empty statement in place of a missing one. That succeeds even in a failed transaction.
@@ -184,6 +187,10 @@ func (s *session) restoreStatementLocked(name string) error {
 		s.injectFailureLocked(errSyntaxChanged.buildResponse("ERROR"))
 		return nil
 	}
+	if missing.hasDroppedType {
+		s.injectFailureLocked(resultTypeChanged)
+		return nil
+	}
 	parse := request{messageType: wire.Parse, isInjected: true}
 	if missing.resultType == 0 {
 		parse.finish = func(result outcome) {
@@ -194,12 +201,12 @@ func (s *session) restoreStatementLocked(name string) error {
 	}
 	s.injectLocked(request{messageType: wire.Close}, newClose(name))
 	s.requests.addRequest(parse)
-	s.serverOutput = wire.AppendParse(s.serverOutput, name, s.types.translateDefinition(missing.definition))
+	s.serverOutput = wire.AppendParse(s.serverOutput, name, missing.formatDefinition(&s.types))
 	if missing.resultType == 0 {
 		return nil
 	}
 	var actual resultType
-	s.injectDescribeLocked(name, &actual)
+	s.injectLocked(request{messageType: wire.Describe, resultType: &actual}, newDescribe(name))
 	s.serverOutput = wire.AppendHeader(s.serverOutput, wire.Flush, 0)
 	if err := s.waitUntilLocked(s.requests.isEmpty); err != nil {
 		return err

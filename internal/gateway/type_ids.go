@@ -96,6 +96,9 @@ func (s *session) updateTypeView(target *route) error {
 			view.client = sourceTypes
 		}
 		view.isTranslating, view.columnTypes = !view.client.HasSameIDs(view.server), nil
+		s.statements.translateParameterTypes(sourceTypes, targetTypes)
+	} else if source.copy != target.copy {
+		s.statements.translateParameterTypes(nil, nil)
 	}
 	view.route = target
 	return nil
@@ -112,10 +115,10 @@ func (v *typeView) recordCatalogRead() error {
 
 // translateDefinition returns the body of a Parse message after the name, with the server's type IDs.
 func (v *typeView) translateDefinition(definition string) string {
-	const countSize, idSize = 2, 4
 	var translated []byte
-	for offset := strings.IndexByte(definition, 0) + 1 + countSize; offset+idSize <= len(definition); offset += idSize {
-		id := binary.BigEndian.Uint32([]byte(definition[offset : offset+idSize]))
+	start := strings.IndexByte(definition, 0) + 1 + typeCountSize
+	for offset := start; offset+typeIDSize <= len(definition); offset += typeIDSize {
+		id := binary.BigEndian.Uint32([]byte(definition[offset : offset+typeIDSize]))
 		v.hasLearnedIDs = v.hasLearnedIDs || isUserType(id)
 		if v.client == nil || !isUserType(id) {
 			continue
@@ -170,7 +173,13 @@ func (v *typeView) translateDescription(frame *wire.Frame, isInjected bool) (err
 		}
 		*id = translated
 	}
-	frame.Bytes = wire.AppendMessages(nil, description)
+	if frame.Type == wire.RowDescription {
+		frame.Bytes = wire.AppendMessages(nil, description)
+	}
+	// pgproto3 cannot encode more than maxParameterCount IDs.
+	for index, id := range parameters.ParameterOIDs {
+		binary.BigEndian.PutUint32(frame.Body()[typeCountSize+index*typeIDSize:], id)
+	}
 	return nil
 }
 

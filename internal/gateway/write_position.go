@@ -26,8 +26,27 @@ type writeBarrier struct {
 	err       error
 }
 
-// assignWritePositionLocked sets lagproof.write_position ahead of the Query or Bind message that reads it.
-func (s *session) assignWritePositionLocked(messageType byte) error {
+// errEarlyWritePosition refuses a position that would precede the session's own commit.
+var errEarlyWritePosition = newStatementError(pgerrcode.ActiveSQLTransaction,
+	"%s must be read after the commit, by a query string of its own", sqlscan.WritePositionSetting)
+
+// assignWritePositionLocked sets lagproof.write_position ahead of the Query or Bind message that reads it, once the
+// server has answered every earlier request. err ends the session.
+func (s *session) assignWritePositionLocked(
+	messageType byte, summary *sqlscan.Summary,
+) (refusal *clientError, err error) {
+	if summary.Has(sqlscan.ReadsWritePositionEarly) {
+		return errEarlyWritePosition, nil
+	}
+	if !s.requests.isEmpty() {
+		s.serverOutput = wire.AppendHeader(s.serverOutput, wire.Flush, 0)
+	}
+	if err := s.waitUntilLocked(func() bool { return s.requests.isEmpty() || s.requests.isCopying }); err != nil {
+		return nil, err
+	}
+	if s.requests.isCopying || s.commits.hasUncommittedWrite {
+		return errEarlyWritePosition, nil
+	}
 	s.flushToServerLocked()
 	var position change.Position
 	s.socket.Detach()
@@ -35,23 +54,29 @@ func (s *session) assignWritePositionLocked(messageType byte) error {
 		position, err = s.endpoint.shard.findWritePosition(context.WithoutCancel(s.ctx))
 		return err
 	}); err != nil {
-		return newFatalError(pgerrcode.CannotConnectNow, "cannot determine %s: %v", sqlscan.WritePositionSetting, err)
+		return nil, newFatalError(pgerrcode.CannotConnectNow, "cannot determine %s: %v",
+			sqlscan.WritePositionSetting, err)
 	}
 	sql := fmt.Sprintf("SET %s = '%d'", sqlscan.WritePositionSetting, position)
 	if messageType == wire.Query {
 		s.injectLocked(request{messageType: wire.Query}, &pgproto3.Query{String: sql})
-		return nil
+	} else {
+		s.injectNamedStatementLocked(sql)
 	}
-	s.injectNamedStatementLocked(sql)
-	return nil
+	return nil, nil
 }
 
 // findWritePosition returns a position that follows every transaction committed before the call.
 // Concurrent calls share one marker.
 func (s *shard) findWritePosition(ctx context.Context) (change.Position, error) {
-	if state, _ := s.service.env.Topology.Get(); state.Phase != topology.PhaseRunning {
-		// No log exists, and the initial copy of any replica will include the transactions.
+	if state, _ := s.service.env.Topology.Get(); state.Phase == topology.PhaseStopped {
 		return 0, nil
+	} else if state.Phase != topology.PhaseRunning {
+		// This gateway may have missed the start, so only the server can tell that no log exists. The initial copy of
+		// any replica will then include the transactions.
+		if isInstalled, err := s.primary.route.Load().copy.IsInstalled(ctx); !isInstalled {
+			return 0, err
+		}
 	}
 	requestedAt, barrier := time.Now(), &s.writeBarrier
 	barrier.mutex.Lock()

@@ -12,7 +12,6 @@ import (
 const (
 	EpochSetting           = "lagproof.epoch"
 	WritePositionSetting   = "lagproof.write_position"
-	MessageLevelSetting    = "client_min_messages"
 	DefaultReadOnlySetting = "default_transaction_read_only"
 )
 
@@ -26,7 +25,7 @@ var (
 )
 
 // Flags describes a SQL string.
-type Flags uint16
+type Flags uint32
 
 // The flags.
 const (
@@ -39,8 +38,6 @@ const (
 	// AssignsEpoch and ResetsEpoch describe the last statement that changes EpochSetting.
 	AssignsEpoch
 	ResetsEpoch
-	// HidesWarnings marks a possible assignment of "error" to MessageLevelSetting.
-	HidesWarnings
 	ReadsWritePosition
 	ReadsTypeIDs
 	// FinishesPrepared marks a single COMMIT PREPARED or ROLLBACK PREPARED.
@@ -58,6 +55,16 @@ const (
 	DisablesReadOnly
 	// DefinesSetting marks a local assignment of a custom setting, which stays defined after the transaction.
 	DefinesSetting
+	// BeginsTransaction marks BEGIN and START TRANSACTION.
+	BeginsTransaction
+	// EndsTransaction marks COMMIT, ROLLBACK, their synonyms and PREPARE TRANSACTION, also with AND CHAIN.
+	EndsTransaction
+	// OnlyControlsSession is set if every statement begins or ends a transaction, or is SET, RESET or SHOW.
+	OnlyControlsSession
+	// ContinuesAfterTransaction is set if another kind of statement follows the end of a transaction.
+	ContinuesAfterTransaction
+	// ReadsWritePositionEarly is set if WritePositionSetting is read by or after a statement that may write or commit.
+	ReadsWritePositionEarly
 )
 
 // Summary is the result of Scan.
@@ -83,13 +90,22 @@ func Scan(sql []byte, hasBackslashEscapes bool) Summary {
 }
 
 func scanStatements(sql []byte, hasBackslashEscapes, isReadOnly bool) (summary Summary) {
-	statementCount, assignmentCount := 0, 0
+	statementCount, assignmentCount, controlCount := 0, 0, 0
 	for input := (lexer{sql, hasBackslashEscapes}); len(input.input) > 0; {
 		first := input.readToken()
 		if first.kind == tokenEnd || first.isSymbol(';') {
 			continue
 		}
+		mayFollowWrite := controlCount < statementCount || summary.Has(EndsTransaction) ||
+			first.isKeyword("insert", "update", "delete", "merge")
+		earlierFlags := summary.Flags
+		summary.Flags &^= ReadsWritePosition
 		statementCount++
+		if summary.scanTransactionControl(first, input) || first.isKeyword("set", "reset", "show") {
+			controlCount++
+		} else if summary.Has(EndsTransaction) {
+			summary.Flags |= ContinuesAfterTransaction
+		}
 		if first.isKeyword("set", "reset") {
 			assignmentCount++
 		}
@@ -101,9 +117,16 @@ func scanStatements(sql []byte, hasBackslashEscapes, isReadOnly bool) (summary S
 		}
 		summary.scanCommand(first, input)
 		summary.scanWords(&input)
+		if mayFollowWrite && summary.Has(ReadsWritePosition) {
+			summary.Flags |= ReadsWritePositionEarly
+		}
+		summary.Flags |= earlierFlags & ReadsWritePosition
 	}
 	if assignmentCount > 0 && assignmentCount == statementCount {
 		summary.Flags |= OnlyAssignsSettings
+	}
+	if controlCount > 0 && controlCount == statementCount {
+		summary.Flags |= OnlyControlsSession
 	}
 	if statementCount > 1 {
 		summary.Flags &^= FinishesPrepared
@@ -162,20 +185,20 @@ func (s *Summary) scanCommand(first token, rest lexer) {
 // scanWords consumes the rest of a statement.
 func (s *Summary) scanWords(input *lexer) {
 	var buffer [64]byte
+	readsSetting := false
 	for current := input.readToken(); current.kind != tokenEnd && !current.isSymbol(';'); current = input.readToken() {
-		if current.kind == tokenString && bytes.Contains(current.text, []byte(" "+MessageLevelSetting)) {
-			s.Flags |= HidesWarnings
-		}
 		if current.kind == tokenSymbol || len(current.text) > len(buffer) {
 			continue
 		}
 		switch name := current.appendName(buffer[:0]); string(name) {
 		case "pg_type", "regtype", "to_regtype":
 			s.Flags |= ReadsTypeIDs
+		case "current_setting":
+			readsSetting = true
 		case WritePositionSetting:
-			s.Flags |= ReadsWritePosition
-		case MessageLevelSetting:
-			s.scanMessageLevel(*input)
+			if readsSetting {
+				s.Flags |= ReadsWritePosition
+			}
 		case "into":
 			s.scanTemporary(*input)
 		case "set_config":
@@ -287,16 +310,6 @@ func (s *Summary) scanSetConfig(rest lexer) {
 	}
 }
 
-func (s *Summary) scanMessageLevel(rest lexer) {
-	if separator := rest.readToken(); separator.isKeyword("to") || separator.isSymbol('=') || separator.isSymbol(',') {
-		switch rest.readToken().getName() {
-		case "warning", "notice", "log", "debug":
-		default:
-			s.Flags |= HidesWarnings
-		}
-	}
-}
-
 func (s *Summary) scanDeallocate(rest lexer) {
 	name := rest.readToken()
 	if next := rest.readToken(); name.isKeyword("prepare") && next.isIdentifier() {
@@ -357,4 +370,18 @@ func FindPrepare(sql []byte, name string) (found []byte) {
 		}
 	}
 	return found
+}
+
+// DeclareParameterTypes returns the PREPARE statement sql with the comma-separated typeNames as its parameter types.
+func DeclareParameterTypes(sql []byte, typeNames string) string {
+	input := lexer{input: sql}
+	input.readToken()
+	input.readToken()
+	head := sql[:len(sql)-len(input.input)]
+	for current := input.readToken(); typeNames != "" && current.kind != tokenEnd; current = input.readToken() {
+		if current.isKeyword("as") {
+			return string(head) + " (" + typeNames + ") AS" + string(input.input)
+		}
+	}
+	return string(sql)
 }

@@ -7,12 +7,13 @@ import (
 )
 
 func TestScan(t *testing.T) {
-	const assignment, temporary = AssignsSetting | OnlyAssignsSettings, "a temporary object without ON COMMIT DROP"
+	const assignment = AssignsSetting | OnlyAssignsSettings | OnlyControlsSession
+	const temporary = "a temporary object without ON COMMIT DROP"
 	for sql, expected := range map[string]Summary{
 		"UPDATE a SET b = 'LISTEN; SET c.d = 1' -- pg_type":                                                      {},
 		"INSERT INTO temp VALUES (1); INSERT INTO temp (a) SELECT 1; CREATE TEMP TABLE a (b int) ON COMMIT DROP": {},
 		"SELECT set_config('a.b', lower($1), true); SET LOCAL a.b = 1; PREPARE TRANSACTION 'a'": {
-			Flags: DefinesSetting, SettingNames: []string{"a.b", "a.b"},
+			Flags: DefinesSetting | EndsTransaction, SettingNames: []string{"a.b", "a.b"},
 		},
 		`/* /* */ */ SET SESSION "A".b TO 1`: {
 			Flags: assignment, SettingNames: []string{"a.b"},
@@ -30,18 +31,23 @@ func TestScan(t *testing.T) {
 			Flags: assignment,
 		},
 		"SET LOCAL client_min_messages = error": {
-			Flags: OnlyAssignsSettings | HidesWarnings,
+			Flags: OnlyAssignsSettings | OnlyControlsSession,
 		},
 		"SHOW lagproof.write_position": {
-			Flags: ReadsWritePosition,
+			Flags: ReadsWritePosition | OnlyControlsSession,
 		},
+		"BEGIN; SELECT current_setting('lagproof.write_position'); TABLE a": {Flags: BeginsTransaction | ReadsWritePosition},
+		"SELECT f(); SHOW lagproof.write_position":                          {Flags: ReadsWritePosition | ReadsWritePositionEarly},
+		"INSERT INTO a VALUES ('lagproof.write_position')":                  {},
+		"ROLLBACK WORK TO a": {Flags: OnlyControlsSession},
+		"END AND CHAIN":      {Flags: OnlyControlsSession | EndsTransaction},
 		"SELECT 'a'::regtype": {
 			Flags: ReadsTypeIDs,
 		},
 		"COMMIT PREPARED 'a';": {
-			Flags: FinishesPrepared,
+			Flags: FinishesPrepared | EndsTransaction | OnlyControlsSession,
 		},
-		"COMMIT PREPARED 'a'; SELECT 1": {},
+		"COMMIT PREPARED 'a'; SELECT 1": {Flags: EndsTransaction | ContinuesAfterTransaction},
 		`DEALLOCATE PREPARE "A"; DEALLOCATE b`: {
 			Flags: Deallocates, DeallocatedNames: []string{"A", "b"},
 		},

@@ -2,7 +2,6 @@ package upstream
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net"
 	"net/netip"
@@ -13,18 +12,15 @@ import (
 	"github.com/jackc/pgx/v5"
 )
 
-const canReadRulesSQL = "SELECT has_table_privilege('pg_hba_file_rules', 'SELECT') " +
-	"AND has_function_privilege('pg_hba_file_rules()', 'EXECUTE')"
-
-// accessRulesSQL returns the TCP rules for role $1 and this database in the server's order. A superuser is no
-// implicit member of a group, so it cannot use pg_has_role.
+// accessRulesSQL returns the TCP rules for role $1 and this database in the server's order. $2 is ruleFile.rules. A
+// superuser is no implicit member of a group, so it cannot use pg_has_role.
 const accessRulesSQL = `
 	WITH RECURSIVE membership (oid) AS (
 		SELECT oid FROM pg_roles WHERE rolname = $1::text
 		UNION SELECT roleid FROM pg_auth_members JOIN membership ON member = membership.oid
 	), groups AS (SELECT rolname::text FROM membership JOIN pg_roles USING (oid))
 	SELECT line_number, type, coalesce(address, ''), coalesce(netmask, ''), auth_method, coalesce(options::text ~ 'clientcert=', false)
-	FROM pg_hba_file_rules
+	FROM json_populate_recordset(NULL::pg_hba_file_rules, $2::text::json)
 	WHERE type <> 'local' AND auth_method IS NOT NULL
 		AND EXISTS (SELECT FROM unnest(database) AS name WHERE CASE
 			WHEN name = 'sameuser' THEN current_database() = $1
@@ -35,9 +31,6 @@ const accessRulesSQL = `
 			WHEN name LIKE '+%' THEN substr(name, 2) IN (TABLE groups)
 			WHEN name LIKE '/%' THEN $1 ~ substr(name, 2)
 			ELSE name IN ('all', $1) END)`
-
-// ErrRulesUnreadable reports that lagproof's role cannot read pg_hba_file_rules.
-var ErrRulesUnreadable = errors.New("lagproof's role cannot read pg_hba_file_rules")
 
 // Client is what pg_hba.conf knows about a client.
 type Client struct {
@@ -54,21 +47,21 @@ type accessRule struct {
 
 // CheckAccess returns a *LoginError unless pg_hba.conf would let client log in directly with a password.
 func (c *Copy) CheckAccess(ctx context.Context, client Client) error {
+	ruleSets, err := c.readRuleSets(ctx)
+	for index := 0; err == nil && index < len(ruleSets); index++ {
+		err = c.checkRules(ctx, ruleSets[index], client)
+	}
+	return err
+}
+
+func (c *Copy) checkRules(ctx context.Context, ruleSet string, client Client) error {
 	var rules []accessRule
-	var isReadable bool
-	err := c.RunQueries(ctx, func(ctx context.Context, connection *pgx.Conn) (err error) {
-		err = connection.QueryRow(ctx, canReadRulesSQL).Scan(&isReadable)
-		if isReadable {
-			rows, _ := connection.Query(ctx, accessRulesSQL, strings.ToValidUTF8(client.Role, "?"))
-			rules, err = pgx.CollectRows(rows, pgx.RowToStructByPos[accessRule])
-		}
+	if err := c.RunQueries(ctx, func(ctx context.Context, connection *pgx.Conn) (err error) {
+		rows, _ := connection.Query(ctx, accessRulesSQL, strings.ToValidUTF8(client.Role, "?"), ruleSet)
+		rules, err = pgx.CollectRows(rows, pgx.RowToStructByPos[accessRule])
 		return err
-	})
-	switch {
-	case err != nil:
-		return fmt.Errorf("read pg_hba_file_rules: %w", err)
-	case !isReadable:
-		return ErrRulesUnreadable
+	}); err != nil {
+		return fmt.Errorf("apply the rules of pg_hba.conf: %w", err)
 	}
 	subject := fmt.Sprintf("host %q, user %q", client.Address, client.Role)
 	index := slices.IndexFunc(rules, func(rule accessRule) bool { return rule.appliesTo(ctx, client) })

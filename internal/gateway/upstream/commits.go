@@ -1,51 +1,122 @@
 package upstream
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5"
+
+	"lagproof.dev/lagproof/internal/change"
+	platformhost "lagproof.dev/lagproof/internal/platform/host"
+	"lagproof.dev/lagproof/internal/schema/control"
 )
 
-// waitEventTimeout bounds the delay that IsWaitingForStandby adds to a cancel request.
-const waitEventTimeout = time.Second
+const (
+	// waitEventTimeout bounds the delay that IsWaitingForStandby adds to a cancel request.
+	waitEventTimeout = time.Second
+	// standbyNamesMaxAge is how long an empty synchronous_standby_names is trusted.
+	standbyNamesMaxAge = time.Second
+	// maxFlushPollInterval bounds the delay between two polls for one caller, which grows with its wait.
+	maxFlushPollInterval = 50 * time.Millisecond
+)
 
-// commitConfirmer proves that the synchronous standby holds the earlier commits of a server.
-type commitConfirmer struct {
-	// confirmation yields the run whose commits were confirmed.
-	confirmation sharedRead[serverRun]
-	connection   sideConnection
-	// doubt is set while the server may show a commit that its standby lacks.
-	doubt atomic.Pointer[serverRun]
+// flushPoll is one read of the WAL locations of a server and its synchronous standbys. It is immutable once done is
+// closed.
+type flushPoll struct {
+	run  serverRun
+	done chan struct{}
+
+	startedAt                 time.Time
+	flushedLSN, replicatedLSN change.LSN
+	hasStandby                bool
+	err                       error
 }
 
-// ReportUnconfirmedCommit records that a commit on the connection's server may have stopped waiting for the standby.
-func (c *Connection) ReportUnconfirmedCommit() { c.source.commits.doubt.Store(new(c.run)) }
+// flushPoller shares each flushPoll among the sessions that requested it before it started.
+type flushPoller struct {
+	// runningMutex is held during a poll.
+	runningMutex sync.Mutex
+	latest       atomic.Pointer[flushPoll]
 
-// HasUnconfirmedCommit is true from ReportUnconfirmedCommit on any connection to the server until ConfirmCommits
-// succeeds.
-func (c *Connection) HasUnconfirmedCommit() bool {
-	doubt := c.source.commits.doubt.Load()
-	return doubt != nil && *doubt == c.run
+	mutex sync.Mutex
+	// pending has not started, or is nil.
+	pending *flushPoll
 }
 
-// ConfirmCommits waits until the synchronous standby holds every commit of the connection's server.
+// HasNoSynchronousStandby reports whether the connection's server is known to commit without a standby.
+func (c *Connection) HasNoSynchronousStandby() bool {
+	poll := c.source.flushes.latest.Load()
+	return poll != nil && poll.run == c.run && poll.err == nil && !poll.hasStandby &&
+		time.Since(poll.startedAt) < standbyNamesMaxAge
+}
+
+// ConfirmCommits waits until the synchronous standbys hold every commit that the connection's server had flushed at
+// the call.
 func (c *Connection) ConfirmCommits(ctx context.Context) error {
-	confirmer, requestedAt := &c.source.commits, time.Now()
-	run, err := confirmer.confirmation.getSince(requestedAt, func(serverRun) (serverRun, error) {
-		doubt := confirmer.doubt.Load()
-		err := confirmer.connection.runQueries(ctx, c.source, c.run, func(ctx context.Context, connection *pgx.Conn) error {
-			_, err := connection.Exec(ctx, synchronousCommitSQL)
-			return err
-		})
-		if err == nil && doubt != nil && *doubt == c.run {
-			confirmer.doubt.CompareAndSwap(doubt, nil)
+	var requiredLSN change.LSN
+	for startTime := time.Now(); ; {
+		poll := c.requestFlushPoll(context.WithoutCancel(ctx))
+		select {
+		case <-poll.done:
+		case <-ctx.Done():
+			return ctx.Err()
 		}
-		return c.run, err
-	})
-	if err == nil && run != c.run {
-		return errOtherServer
+		delay := maxFlushPollInterval
+		if poll.err == nil {
+			if requiredLSN = cmp.Or(requiredLSN, poll.flushedLSN); poll.replicatedLSN >= requiredLSN {
+				return nil
+			}
+			delay = min(delay, time.Since(startTime)/8)
+		}
+		if errors.Is(poll.err, errOtherServer) || c.IsObsolete() {
+			return errOtherServer
+		}
+		if err := platformhost.Sleep(ctx, delay); err != nil {
+			return errors.Join(err, poll.err)
+		}
+	}
+}
+
+// requestFlushPoll returns a poll of the connection's server that starts after the call.
+func (c *Connection) requestFlushPoll(ctx context.Context) *flushPoll {
+	poller := &c.source.flushes
+	poller.mutex.Lock()
+	defer poller.mutex.Unlock()
+	if poller.pending != nil && poller.pending.run == c.run {
+		return poller.pending
+	}
+	poll := &flushPoll{run: c.run, done: make(chan struct{})}
+	poller.pending = poll
+	go func() {
+		poller.runningMutex.Lock()
+		defer poller.runningMutex.Unlock()
+		poller.mutex.Lock()
+		if poller.pending == poll {
+			poller.pending = nil
+		}
+		poller.mutex.Unlock()
+		poll.startedAt = time.Now()
+		poll.err = c.source.readConnection.runQueries(ctx, c.source, poll.run, poll.readLocations)
+		poller.latest.Store(poll)
+		close(poll.done)
+	}()
+	return poll
+}
+
+func (p *flushPoll) readLocations(ctx context.Context, connection *pgx.Conn) error {
+	standbys, err := control.ReadStandbys(ctx, connection)
+	if err != nil {
+		return err
+	}
+	p.flushedLSN, p.hasStandby = standbys.GetFlushedLSN(), standbys.GetRequiredCount() > 0
+	if p.replicatedLSN, err = standbys.GetReplicatedLSN(); err != nil {
+		// lagproof's role needs pg_read_all_stats only from the start of the migration on.
+		_, err = connection.Exec(ctx, synchronousCommitSQL)
+		p.replicatedLSN = p.flushedLSN
 	}
 	return err
 }
@@ -56,7 +127,7 @@ func (c *Copy) RunWrites(ctx context.Context, write func(context.Context, *pgx.C
 	if err := c.Check(ctx); err != nil {
 		return err
 	}
-	return c.commits.connection.runQueries(ctx, c, *c.monitoredRun.Load(), write)
+	return c.writeConnection.runQueries(ctx, c, *c.monitoredRun.Load(), write)
 }
 
 // IsWaitingForStandby reports whether the connection's backend is known to wait for the synchronous standby.

@@ -37,10 +37,7 @@ type Connection struct {
 	// Parameters holds the ParameterStatus values that the server reported at startup.
 	Parameters map[string]string
 	Key        pgproto3.BackendKeyData
-	// DefaultMessageLevel is the value of client_min_messages at startup.
-	DefaultMessageLevel string
-	// DefaultsDigest changes with ALTER ROLE ... SET and ALTER DATABASE ... SET.
-	DefaultsDigest string
+	Origin     Origin
 	// Notices holds the NoticeResponse messages of the login.
 	Notices []byte
 

@@ -80,8 +80,11 @@ type Copy struct {
 	types        sharedRead[*Types]
 	settingNames sharedRead[[]string]
 	lockHolders  sharedRead[[]uint32]
-	commits      commitConfirmer
+	loadedRules  atomic.Pointer[loadedRules]
+	flushes      flushPoller
 	resyncs      resyncCounter
+	// Only the queries of writeConnection can wait for the synchronous standby.
+	readConnection, writeConnection sideConnection
 
 	mutex sync.Mutex
 	// connections includes those that are still logging in. Each value closes its connection.
@@ -158,8 +161,8 @@ func (c *Copy) RunQueries(ctx context.Context, run func(context.Context, *pgx.Co
 // Close closes the monitor connection and every client connection.
 func (c *Copy) Close() {
 	// A side connection can wait for monitorLock.
-	c.commits.connection.close()
-	c.resyncs.connection.close()
+	c.readConnection.close()
+	c.writeConnection.close()
 	c.monitorLock <- struct{}{}
 	defer func() { <-c.monitorLock }()
 	if c.monitor != nil {
@@ -229,4 +232,5 @@ func (c *Copy) closeConnections(isObsolete func(serverRun) bool) {
 	for _, closeConnection := range connections {
 		closeConnection()
 	}
+	c.readConnection.interruptUse(isObsolete)
 }

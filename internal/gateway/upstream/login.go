@@ -14,10 +14,6 @@ import (
 	"lagproof.dev/lagproof/internal/gateway/wire"
 )
 
-const defaultsSQL = `pg_catalog.current_setting('client_min_messages'), ARRAY(SELECT pg_catalog.md5(setconfig::pg_catalog.text)
-	FROM pg_catalog.pg_db_role_setting WHERE setrole IN (0, pg_catalog.to_regrole(pg_catalog.quote_ident(session_user)))
-	ORDER BY setdatabase, setrole)`
-
 var errOtherServer = errors.New("the address now leads to another server than the one that was checked")
 
 // Credentials are what the gateway learned from a client's authentication.
@@ -104,9 +100,9 @@ func (c *Connection) logIn(login Login, database string) error {
 	}
 }
 
-// checkServerRun returns errOtherServer unless the connection has reached c.run. It also reads the defaults.
+// checkServerRun returns errOtherServer unless the connection has reached c.run. It also reads c.Origin.
 func (c *Connection) checkServerRun(frontend *pgproto3.Frontend) error {
-	frontend.Send(&pgproto3.Query{String: "SELECT " + startTimeSQL + ", " + defaultsSQL})
+	frontend.Send(&pgproto3.Query{String: originSQL})
 	if err := frontend.Flush(); err != nil {
 		return err
 	}
@@ -117,9 +113,8 @@ func (c *Connection) checkServerRun(frontend *pgproto3.Frontend) error {
 		}
 		switch message := message.(type) {
 		case *pgproto3.DataRow:
-			if len(message.Values) == 3 && string(message.Values[0]) == c.run.startTime {
-				c.DefaultMessageLevel, c.DefaultsDigest, result =
-					string(message.Values[1]), string(message.Values[2]), nil
+			if len(message.Values) == originColumnCount && string(message.Values[0]) == c.run.startTime {
+				c.Origin, result = parseOrigin(c.source, message.Values[1:])
 			}
 		case *pgproto3.ErrorResponse:
 			return &LoginError{message.Code, message.Message}

@@ -34,7 +34,11 @@ type Progress struct {
 	AdvancedAt time.Time
 	// IsLocked is true if the applier holds or awaits the table's lock. PositionRow is then the previous one.
 	IsLocked bool
+	run      serverRun
 }
+
+// IsDescribedBy reports whether progress was observed on the connection's server.
+func (c *Connection) IsDescribedBy(progress *Progress) bool { return progress.run == c.run }
 
 // checkInstalled keeps queries of the missing schema lagproof, and their errors, out of the server's log.
 func (m *monitor) checkInstalled(ctx context.Context) (isInstalled bool, err error) {
@@ -42,6 +46,17 @@ func (m *monitor) checkInstalled(ctx context.Context) (isInstalled bool, err err
 		err = m.connection.QueryRow(ctx, "SELECT to_regclass('lagproof.fence') IS NOT NULL").Scan(&m.isInstalled)
 	}
 	return m.isInstalled, err
+}
+
+// IsInstalled reports whether the copy has lagproof's fence, as of a time after the call.
+func (c *Copy) IsInstalled(ctx context.Context) (isInstalled bool, err error) {
+	requestedAt := time.Now()
+	err = c.useMonitor(ctx, func(ctx context.Context, current *monitor) error {
+		err := current.checkSince(ctx, requestedAt)
+		isInstalled = err == nil && current.isInstalled
+		return err
+	})
+	return isInstalled, err
 }
 
 // LookUpRole returns the role as of a time after the call. Concurrent calls for one role share a query.
@@ -99,17 +114,23 @@ func (m *monitor) readPosition(ctx context.Context) (row control.PositionRow, er
 // GetProgress returns the latest observation.
 func (c *Copy) GetProgress() *Progress { return c.progress.Load() }
 
-// ReadProgress returns an observation that started at or after oldest.
+// IsCurrent reports whether progress is an observation of the monitored server that started at or after oldest.
+func (c *Copy) IsCurrent(progress *Progress, oldest time.Time) bool {
+	monitored := c.monitoredRun.Load()
+	return monitored != nil && progress.run == *monitored && !progress.ObservedAt.Before(oldest)
+}
+
+// ReadProgress returns an observation of the monitored server that started at or after oldest.
 func (c *Copy) ReadProgress(ctx context.Context, oldest time.Time) (*Progress, error) {
-	if latest := c.progress.Load(); !latest.ObservedAt.Before(oldest) {
+	if latest := c.progress.Load(); c.IsCurrent(latest, oldest) {
 		return latest, nil
 	}
 	err := c.useMonitor(ctx, func(ctx context.Context, current *monitor) error {
 		previous, now := c.progress.Load(), time.Now()
-		if !previous.ObservedAt.Before(oldest) {
+		if c.IsCurrent(previous, oldest) {
 			return nil
 		}
-		next := &Progress{ObservedAt: now, AdvancedAt: now}
+		next := &Progress{ObservedAt: now, AdvancedAt: now, run: current.run}
 		isInstalled, err := current.checkInstalled(ctx)
 		if isInstalled {
 			next.ResyncCount, err = current.resyncCount.ReadCount(ctx, current.connection)

@@ -12,8 +12,6 @@ import (
 
 // resyncCounter shares each read of lagproof.resync_count among the sessions that requested it before it started.
 type resyncCounter struct {
-	connection sideConnection
-
 	mutex  sync.Mutex
 	reader control.ResyncCountReader
 	// latest and err are the result of the last query, which went to run.
@@ -36,7 +34,7 @@ func (c *Connection) ReadResyncCount(ctx context.Context) (int64, error) {
 			counter.latest.value, err = counter.reader.ReadCount(ctx, connection)
 			return err
 		}
-		counter.err = counter.connection.runQueries(ctx, c.source, c.run, readCount)
+		counter.err = c.source.readConnection.runQueries(ctx, c.source, c.run, readCount)
 	}
 	return counter.latest.value, counter.err
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
@@ -13,11 +14,25 @@ import (
 )
 
 // sideConnection runs the queries that a client's response waits for. They avoid the monitor connection, for which
-// logins and cutovers wait, unless the server has no free connection.
+// logins and cutovers wait, unless the server has no free connection or lagproof's password has changed.
 type sideConnection struct {
 	mutex      sync.Mutex
 	connection *pgx.Conn
 	run        serverRun
+	latestUse  atomic.Pointer[connectionUse]
+}
+
+// connectionUse is an operation on a server, and the function that cancels it.
+type connectionUse struct {
+	run    serverRun
+	cancel context.CancelFunc
+}
+
+// interruptUse keeps a query to a silent former primary from delaying the queries to its successor.
+func (s *sideConnection) interruptUse(isObsolete func(serverRun) bool) {
+	if use := s.latestUse.Load(); use != nil && isObsolete(use.run) {
+		use.cancel()
+	}
 }
 
 // runQueries calls use with a connection to that run of source's server. use must be safe to repeat.
@@ -27,11 +42,12 @@ func (s *sideConnection) runQueries(
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	wasConnected := s.isConnectedLocked()
-	err := s.tryQueriesLocked(context.WithoutCancel(ctx), run, use)
+	err := s.tryQueriesLocked(context.WithoutCancel(ctx), source, run, use)
 	if wasConnected && !s.isConnectedLocked() && !errors.Is(err, context.DeadlineExceeded) {
-		err = s.tryQueriesLocked(context.WithoutCancel(ctx), run, use)
+		err = s.tryQueriesLocked(context.WithoutCancel(ctx), source, run, use)
 	}
-	if postgres.GetSQLState(err) != pgerrcode.TooManyConnections {
+	if code := postgres.GetSQLState(err); code != pgerrcode.TooManyConnections &&
+		!pgerrcode.IsInvalidAuthorizationSpecification(code) {
 		return err
 	}
 	return source.useMonitor(ctx, func(ctx context.Context, current *monitor) error {
@@ -47,10 +63,14 @@ func (s *sideConnection) isConnectedLocked() bool {
 }
 
 func (s *sideConnection) tryQueriesLocked(
-	ctx context.Context, expected serverRun, use func(context.Context, *pgx.Conn) error,
+	ctx context.Context, source *Copy, expected serverRun, use func(context.Context, *pgx.Conn) error,
 ) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, monitorTimeout)
 	defer cancel()
+	s.latestUse.Store(&connectionUse{expected, cancel})
+	if source.checkNotSuperseded(expected) != nil {
+		return errOtherServer
+	}
 	if s.connection != nil && s.run != expected {
 		postgres.Close(s.connection)
 	}

@@ -72,3 +72,6 @@ func (s Standbys) GetReplicatedLSN() (change.LSN, error) {
 		return change.LSN(s.flushedLSNs[requiredCount]), nil
 	}
 }
+
+// GetFlushedLSN returns the end of the WAL that the primary itself has flushed.
+func (s Standbys) GetFlushedLSN() change.LSN { return change.LSN(s.flushedLSNs[0]) }

@@ -1,0 +1,61 @@
+package gateway
+
+import (
+	"encoding/binary"
+	"math"
+	"strings"
+
+	"lagproof.dev/lagproof/internal/gateway/upstream"
+)
+
+// PostgreSQL infers the parameter types of a prepared statement once, and casts the values after later DDL. Clients
+// encode binary values for those types, so every repeated Parse must name them.
+
+const (
+	// maxParameterCount is the limit of Parse and Bind messages. The server prepares a statement with more, but no
+	// client can execute it.
+	maxParameterCount = math.MaxUint16
+	// typeCountSize and typeIDSize are the field sizes of a list of types in a message.
+	typeCountSize, typeIDSize = 2, 4
+)
+
+// decodeParameterTypes decodes the body of a ParameterDescription, whose count wraps above maxParameterCount.
+func decodeParameterTypes(body []byte) (ids []uint32) {
+	for offset := typeCountSize; offset+typeIDSize <= len(body); offset += typeIDSize {
+		ids = append(ids, binary.BigEndian.Uint32(body[offset:]))
+	}
+	return ids
+}
+
+func limitParameterTypes(ids []uint32) []uint32 { return ids[:min(len(ids), maxParameterCount)] }
+
+// formatDefinition returns the body of a Parse message after the name, for the server of view.
+func (s *statement) formatDefinition(view *typeView) string {
+	if s.parameterTypes == nil {
+		return view.translateDefinition(s.definition)
+	}
+	sql, _, _ := strings.Cut(s.definition, "\x00")
+	ids := limitParameterTypes(s.parameterTypes)
+	definition := binary.BigEndian.AppendUint16(append([]byte(sql), 0), uint16(len(ids)))
+	for _, id := range ids {
+		definition = binary.BigEndian.AppendUint32(definition, id)
+	}
+	return string(definition)
+}
+
+// translateParameterTypes follows a move to another copy. source and target are nil if the client has never seen the
+// ID of a user-defined type; the target then infers those types.
+func (t *statementTable) translateParameterTypes(source, target *upstream.Types) {
+	for _, prepared := range t.confirmed {
+		for index, id := range prepared.parameterTypes {
+			if !isUserType(id) {
+				continue
+			}
+			translated, isKnown := uint32(0), true
+			if source != nil {
+				translated, isKnown = source.TranslateID(id, target)
+			}
+			prepared.parameterTypes[index], prepared.hasDroppedType = translated, prepared.hasDroppedType || !isKnown
+		}
+	}
+}

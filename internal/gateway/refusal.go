@@ -1,0 +1,123 @@
+package gateway
+
+import (
+	"errors"
+
+	"github.com/jackc/pgerrcode"
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"lagproof.dev/lagproof/internal/gateway/socket"
+	"lagproof.dev/lagproof/internal/gateway/sqlscan"
+	"lagproof.dev/lagproof/internal/gateway/wire"
+)
+
+// An error of the gateway must have the effect of the server's own: no later statement may run as if the failed one
+// had not been sent. With a server connection, the gateway makes the server fail (a refusal). Without one, it answers
+// the batch itself (a rejection), or ends the session if later statements depend on that batch.
+
+// refusedSQL is a syntax error. It takes the place of a refused statement, so that the client's transaction fails too.
+const refusedSQL = "refused by the lagproof gateway"
+
+// checkRequestLocked precedes a request of an admitted batch. err ends the session.
+func (s *session) checkRequestLocked(messageType byte, summary *sqlscan.Summary) (refusal *clientError, err error) {
+	refusal = s.findRefusal(summary)
+	if refusal == nil && s.endpoint.kind == readEndpoint {
+		refusal, err = s.checkReadLocked(messageType, summary)
+	}
+	if refusal == nil && err == nil && s.needsFenceCheckLocked(messageType, summary) {
+		refusal, err = s.checkFenceLocked(messageType)
+	}
+	if refusal == nil && err == nil && summary.Has(sqlscan.ReadsWritePosition) && messageType != wire.Parse {
+		refusal, err = s.assignWritePositionLocked(messageType, summary)
+	}
+	return refusal, err
+}
+
+// findRefusal returns the error for a statement that this session may not run, or nil.
+func (s *session) findRefusal(summary *sqlscan.Summary) *clientError {
+	switch {
+	case s.isPooled && summary.Feature != "":
+		return newStatementError(pgerrcode.FeatureNotSupported,
+			"the lagproof gateway cannot keep %s between transactions; it requires gateway.pool_mode: session",
+			summary.Feature)
+	case s.endpoint.kind == readEndpoint && summary.Has(sqlscan.DisablesReadOnly):
+		return newStatementError(pgerrcode.ReadOnlySQLTransaction, "cannot set read-write mode on a read endpoint")
+	case s.endpoint.kind == readEndpoint && summary.Has(sqlscan.ExplainsTableCreation):
+		// PostgreSQL creates the relation without firing an event trigger, even in a read-only transaction.
+		return newStatementError(pgerrcode.ReadOnlySQLTransaction,
+			"cannot create a table with EXPLAIN ANALYZE on a read endpoint")
+	default:
+		return nil
+	}
+}
+
+// refuseRequestLocked replaces a Query, Parse, Bind or FunctionCall message with one that fails.
+func (s *session) refuseRequestLocked(messageType byte, summary *sqlscan.Summary, refusal *clientError) error {
+	if messageType == wire.FunctionCall {
+		return refusal.toFatal()
+	}
+	s.service.metrics.errors.WithLabelValues(refusal.code).Inc()
+	if messageType == wire.Bind {
+		s.injectFailureLocked(refusal.buildResponse("ERROR"))
+		return nil
+	}
+	var replacement pgproto3.Message = &pgproto3.Parse{Query: refusedSQL}
+	if messageType == wire.Query {
+		replacement = &pgproto3.Query{String: refusedSQL}
+		if summary.Has(sqlscan.BeginsTransaction) && !summary.Has(sqlscan.EndsTransaction) {
+			// The client's next statements must find a failed transaction instead of committing by themselves.
+			s.injectLocked(request{messageType: wire.Query}, &pgproto3.Query{String: "BEGIN"})
+		}
+	}
+	s.serverOutput = wire.AppendMessages(s.serverOutput, replacement)
+	s.requests.addRequest(request{
+		messageType: messageType, failure: refusal.buildResponse("ERROR"), finish: s.statements.dropUnnamed,
+	})
+	return nil
+}
+
+// handleBeginFailureLocked rejects the batch that starts with message. It returns an error that ends the session.
+func (s *session) handleBeginFailureLocked(messageType byte, message *clientMessage, err error) error {
+	if errors.Is(err, socket.ErrSuspended) {
+		return err
+	}
+	reported := findClientError(err)
+	if reported == nil || reported.isFatal || s.isTerminated {
+		return err
+	}
+	if affectsLaterStatements(&message.summary) {
+		return reported.toFatal()
+	}
+	s.service.metrics.errors.WithLabelValues(reported.code).Inc()
+	if err := s.sendMessages(reported.buildResponse("ERROR")); err != nil {
+		return err
+	}
+	s.rejection = reported
+	if endsWithReady(messageType) {
+		messageType = wire.Sync
+	}
+	return s.skipMessageLocked(messageType, message)
+}
+
+// skipMessageLocked handles a message of a rejected batch.
+func (s *session) skipMessageLocked(messageType byte, message *clientMessage) error {
+	if affectsLaterStatements(&message.summary) {
+		return s.rejection.toFatal()
+	}
+	if messageType == wire.Parse && len(message.name) == 0 {
+		// A later Bind must not execute the statement that this one would have replaced.
+		delete(s.statements.confirmed, "")
+		s.mustCloseUnnamed = true
+	}
+	if messageType != wire.Sync {
+		return nil
+	}
+	s.rejection = nil
+	return s.sendMessages(&pgproto3.ReadyForQuery{TxStatus: wire.StatusIdle})
+}
+
+// affectsLaterStatements is true for statements that do not fail by themselves on a direct connection, so that clients
+// send the next ones without checking the result.
+func affectsLaterStatements(summary *sqlscan.Summary) bool {
+	return summary.Has(sqlscan.BeginsTransaction | sqlscan.AssignsSetting)
+}

@@ -1,0 +1,54 @@
+package gateway_test
+
+import (
+	"testing"
+
+	"github.com/jackc/pgerrcode"
+	"github.com/stretchr/testify/require"
+
+	"lagproof.dev/lagproof/internal/dev/pgtest"
+	"lagproof.dev/lagproof/internal/schema/control"
+	"lagproof.dev/lagproof/internal/topology"
+)
+
+const showPositionSQL = "SHOW lagproof.write_position"
+
+func TestWritePositionIsRefusedBeforeTheCommit(t *testing.T) {
+	runInBothModes(t, 1, func(t *testing.T, f *fixture) {
+		const insertSQL = "INSERT INTO item VALUES (1)"
+		client := f.connectClient()
+		executeSQL(t, client, "CREATE TABLE item (id int)")
+		requireSQLState(t, pgerrcode.ActiveSQLTransaction, trySQL(client, "BEGIN;"+insertSQL+"; COMMIT;"+showPositionSQL))
+		executeSQL(t, client, "BEGIN;"+insertSQL)
+		requireSQLState(t, pgerrcode.ActiveSQLTransaction, trySQL(client, showPositionSQL))
+		executeSQL(t, client, "ROLLBACK")
+		runBatch := func(statements ...string) error {
+			pipeline := client.PgConn().StartPipeline(t.Context())
+			for _, sql := range statements {
+				pipeline.SendQueryParams(sql, nil, nil, nil, nil)
+			}
+			require.NoError(t, pipeline.Sync())
+			return pipeline.Close()
+		}
+		requireSQLState(t, pgerrcode.ActiveSQLTransaction, runBatch(insertSQL, showPositionSQL))
+		require.Zero(t, queryValue[int](t, client, "SELECT count(*) FROM item"))
+		require.NoError(t, runBatch("BEGIN", insertSQL, "COMMIT", "BEGIN", showPositionSQL, "COMMIT"))
+	})
+}
+
+// No log store runs, so every attempt to find a position ends the session.
+func TestWritePositionFollowsEarlierBatchesAndTheServersState(t *testing.T) {
+	f := startFixture(t, withReadTimeout(0))
+	agent := f.installFence(sourceSite, control.StatePrimary)
+	t.Run("gateway that missed the start", func(t *testing.T) {
+		require.ErrorContains(t, trySQL(f.connectClient(), showPositionSQL), "cannot determine")
+	})
+	t.Run("pipeline", func(t *testing.T) {
+		f.UpdateTopology(func(state *topology.State) { state.Phase = topology.PhaseRunning })
+		executeSQL(t, agent, "TRUNCATE public.item")
+		pipeline := f.connectClient().PgConn().StartPipeline(t.Context())
+		sendBatches(t, pipeline, "INSERT INTO item SELECT 1 FROM pg_sleep(2)", showPositionSQL)
+		require.ErrorContains(t, readFirstError(pipeline), "cannot determine")
+		require.Equal(t, 1, pgtest.QueryValue[int](t, f.server.DSN(), "SELECT count(*) FROM item"))
+	})
+}
