@@ -10,14 +10,18 @@ Without a server connection, the gateway failed one batch and reported an idle s
 
 ## Fix
 
-A rejected batch that begins a transaction or assigns a setting ends the session, with the same SQLSTATE. A rejected
-Parse of the unnamed statement destroys the previous one, and a refused query string with `BEGIN` leaves a failed
-transaction. Ending the session only if further input is buffered was considered and dropped: a psql script sends its
-next statement after the error. Imitating a failed transaction would leave clients that do check `BEGIN` inside one.
+A rejected batch that has `BEGIN` and a statement leaves a failed transaction, as on a direct connection; the gateway
+begins and fails one on the next server connection. A rejected `BEGIN` or `SET` without such a statement ends the session.
+A rejected Parse of the unnamed statement destroys the previous one, and a refused query string with `BEGIN` also leaves a
+failed transaction.
+
+The first version ended the session for every batch with `BEGIN`. `TestJDBC` then failed, because JDBC's default mode sends
+`BEGIN` with each first statement and continues after a query timeout. Ending the session only if further input is buffered
+would miss a psql script, which sends its next statement after the error.
 
 ## Cost
 
-No round trip. Such a client loses its connection instead of one statement.
+No round trip. A client whose separate `BEGIN` or `SET` fails in the queue loses its connection instead of one statement.
 
 ## Test
 

@@ -28,20 +28,23 @@ const (
 	purposePreparation
 	// purposeSecondPhase is a complete batch that finishes a prepared transaction, for which a closing fence waits.
 	purposeSecondPhase
-	// purposeAssignment is a complete batch that only changes settings. A read endpoint must accept it, so that
-	// a session can relax a requirement that the copy does not meet.
+	// purposeAssignment is a complete batch that only changes settings, or ends a transaction that the gateway failed.
+	// A read endpoint must accept it, so that a session can relax a requirement that the copy does not meet.
 	purposeAssignment
 )
 
 func (p purpose) readsRows() bool { return p == purposeTransaction || p == purposeSecondPhase }
 
 // findPurpose classifies a batch by its first message and the input that is buffered after it.
-func findPurpose(firstType byte, summary *sqlscan.Summary, rest []byte) purpose {
+func findPurpose(firstType byte, summary *sqlscan.Summary, rest []byte, isInFailedTransaction bool) purpose {
+	const rollback = sqlscan.EndsTransaction | sqlscan.OnlyControlsSession
 	switch {
-	case (firstType == wire.Parse || firstType == wire.Close) &&
+	case isInFailedTransaction && summary.Flags != rollback:
+		return purposeTransaction
+	case !isInFailedTransaction && (firstType == wire.Parse || firstType == wire.Close) &&
 		wire.IsEndOfBatch(rest, wire.Parse, wire.Describe, wire.Close):
 		return purposePreparation
-	case !summary.Has(sqlscan.OnlyAssignsSettings | sqlscan.FinishesPrepared),
+	case !isInFailedTransaction && !summary.Has(sqlscan.OnlyAssignsSettings|sqlscan.FinishesPrepared),
 		(firstType != wire.Query || len(rest) > 0) && !wire.IsEndOfBatch(rest, wire.Bind, wire.Describe, wire.Execute):
 		return purposeTransaction
 	case summary.Has(sqlscan.FinishesPrepared):

@@ -173,6 +173,8 @@ func TestEveryTransactionOfAReadEndpointIsChecked(t *testing.T) {
 			executeSQL(t, chained, "ROLLBACK; BEGIN")
 			requireSQLState(t, pgerrcode.CannotConnectNow, trySQL(chained, "SELECT $1::int", 1))
 			executeSQL(t, chained, "ROLLBACK")
+			requireSQLState(t, pgerrcode.CannotConnectNow, trySQL(chained, "BEGIN; TABLE item"))
+			executeSQL(t, chained, "ROLLBACK")
 		})
 		t.Run("pipeline", func(t *testing.T) {
 			sendBatches(t, pipeline, "TABLE item")

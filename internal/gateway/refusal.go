@@ -13,10 +13,20 @@ import (
 
 // An error of the gateway must have the effect of the server's own: no later statement may run as if the failed one
 // had not been sent. With a server connection, the gateway makes the server fail (a refusal). Without one, it answers
-// the batch itself (a rejection), or ends the session if later statements depend on that batch.
+// the batch itself (a rejection), and makes the next server connection agree with that answer.
 
 // refusedSQL is a syntax error. It takes the place of a refused statement, so that the client's transaction fails too.
 const refusedSQL = "refused by the lagproof gateway"
+
+// rejectedBatch is a batch that the gateway answers with an error, without a server.
+type rejectedBatch struct {
+	// err is nil unless the client has yet to end such a batch.
+	err *clientError
+	// flags are those of its statements.
+	flags sqlscan.Flags
+	// hasCommand is set if one of them neither controls the transaction nor is SET.
+	hasCommand bool
+}
 
 // checkRequestLocked precedes a request of an admitted batch. err ends the session.
 func (s *session) checkRequestLocked(messageType byte, summary *sqlscan.Summary) (refusal *clientError, err error) {
@@ -85,39 +95,49 @@ func (s *session) handleBeginFailureLocked(messageType byte, message *clientMess
 	if reported == nil || reported.isFatal || s.isTerminated {
 		return err
 	}
-	if affectsLaterStatements(&message.summary) {
-		return reported.toFatal()
-	}
 	s.service.metrics.errors.WithLabelValues(reported.code).Inc()
 	if err := s.sendMessages(reported.buildResponse("ERROR")); err != nil {
 		return err
 	}
-	s.rejection = reported
-	if endsWithReady(messageType) {
-		messageType = wire.Sync
-	}
-	return s.skipMessageLocked(messageType, message)
+	s.rejection = rejectedBatch{err: reported}
+	return s.skipMessageLocked(messageType, message, endsWithReady(messageType))
 }
 
 // skipMessageLocked handles a message of a rejected batch.
-func (s *session) skipMessageLocked(messageType byte, message *clientMessage) error {
-	if affectsLaterStatements(&message.summary) {
-		return s.rejection.toFatal()
-	}
+func (s *session) skipMessageLocked(messageType byte, message *clientMessage, endsBatch bool) error {
+	batch := &s.rejection
+	batch.flags |= message.summary.Flags
+	batch.hasCommand = batch.hasCommand || !message.summary.Has(sqlscan.OnlyControlsSession) &&
+		(messageType == wire.Query || messageType == wire.Parse || messageType == wire.Bind && len(message.name) > 0)
 	if messageType == wire.Parse && len(message.name) == 0 {
 		// A later Bind must not execute the statement that this one would have replaced.
 		delete(s.statements.confirmed, "")
 		s.mustCloseUnnamed = true
 	}
-	if messageType != wire.Sync {
+	if !endsBatch {
 		return nil
 	}
-	s.rejection = nil
-	return s.sendMessages(&pgproto3.ReadyForQuery{TxStatus: wire.StatusIdle})
+	s.mustFailTransaction = s.mustFailTransaction || batch.flags&sqlscan.BeginsTransaction != 0 && batch.hasCommand
+	status := byte(wire.StatusIdle)
+	if s.mustFailTransaction {
+		status = wire.StatusFailed
+	} else if batch.flags&(sqlscan.BeginsTransaction|sqlscan.AssignsSetting) != 0 {
+		// These do not fail by themselves on a direct connection, so clients continue without checking the result.
+		return batch.err.toFatal()
+	}
+	*batch = rejectedBatch{}
+	return s.sendMessages(&pgproto3.ReadyForQuery{TxStatus: status})
 }
 
-// affectsLaterStatements is true for statements that do not fail by themselves on a direct connection, so that clients
-// send the next ones without checking the result.
-func affectsLaterStatements(summary *sqlscan.Summary) bool {
-	return summary.Has(sqlscan.BeginsTransaction | sqlscan.AssignsSetting)
+// applyRejectionsLocked gives a newly admitted server connection the state in which rejected batches left the session.
+func (s *session) applyRejectionsLocked() {
+	if s.mustCloseUnnamed {
+		s.injectLocked(request{messageType: wire.Close}, newClose(""))
+	}
+	if s.mustFailTransaction {
+		for _, sql := range []string{"BEGIN", refusedSQL} {
+			s.injectLocked(request{messageType: wire.Query, finish: s.statements.dropUnnamed}, &pgproto3.Query{String: sql})
+		}
+	}
+	s.mustCloseUnnamed, s.mustFailTransaction = false, false
 }

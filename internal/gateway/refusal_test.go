@@ -16,7 +16,7 @@ func TestStatementBehindACancelledBatchDoesNotRunWithoutIt(t *testing.T) {
 	runInBothModes(t, 1, func(t *testing.T, f *fixture) {
 		const insertSQL = "INSERT INTO item VALUES (1)"
 		f.executeAtBothSites("CREATE TABLE item (id int)")
-		for _, statements := range [][]string{{"BEGIN"}, {"SET search_path = other"}, {"SELECT 1", "BEGIN"}} {
+		for _, statements := range [][]string{{"BEGIN"}, {"SET search_path = other"}, {"BEGIN", "SELECT 1"}} {
 			client := f.connectClient()
 			require.NoError(t, f.beginAttempt(targetSite, testTimeout))
 			pipeline := client.PgConn().StartPipeline(t.Context())
@@ -31,6 +31,12 @@ func TestStatementBehindACancelledBatchDoesNotRunWithoutIt(t *testing.T) {
 			requireSQLState(t, pgerrcode.QueryCanceled, readFirstError(pipeline))
 			_ = pipeline.Close()
 			require.Zero(t, pgtest.QueryValue[int](t, f.server.DSN(), "SELECT count(*) FROM item"), statements)
+			if len(statements) > 1 {
+				// This batch could also have failed on a direct connection.
+				requireSQLState(t, pgerrcode.InFailedSQLTransaction, trySQL(client, insertSQL))
+				executeSQL(t, client, "ROLLBACK")
+				require.Zero(t, queryValue[int](t, client, "SELECT count(*) FROM item"))
+			}
 		}
 
 		client := f.connectClient()

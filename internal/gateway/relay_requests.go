@@ -98,8 +98,8 @@ func (s *session) handleRequestLocked(frame *wire.Frame) error {
 	if err := s.decodeMessageLocked(frame, &message); err != nil {
 		return err
 	}
-	if s.rejection != nil {
-		return s.skipMessageLocked(frame.Type, &message)
+	if s.rejection.err != nil {
+		return s.skipMessageLocked(frame.Type, &message, frame.Type == wire.Sync)
 	}
 	// A cancel request in flight must not reach a later statement.
 	if err := s.waitUntilLocked(func() bool { return s.cancels.count == 0 }); err != nil {
@@ -205,10 +205,9 @@ func (s *session) beginBatchLocked(firstType byte, summary *sqlscan.Summary) err
 		s.reads.beginBatch(&s.requests)
 		return nil
 	}
-	err := s.beginTransactionLocked(findPurpose(firstType, summary, s.reader.Buffered()))
-	if err == nil && s.mustCloseUnnamed {
-		s.mustCloseUnnamed = false
-		s.injectLocked(request{messageType: wire.Close}, newClose(""))
+	err := s.beginTransactionLocked(findPurpose(firstType, summary, s.reader.Buffered(), s.mustFailTransaction))
+	if err == nil {
+		s.applyRejectionsLocked()
 	}
 	return err
 }

@@ -61,8 +61,9 @@ type session struct {
 	permitRequest pool.Request[*server]
 	queuedRoute   *route
 	queuedPool    *serverPool
-	// rejection is the gateway's error for the current batch, until the client's next Sync.
-	rejection *clientError
+	rejection     rejectedBatch
+	// mustFailTransaction is set while the client is in a failed transaction that no server has begun.
+	mustFailTransaction bool
 	// mustCloseUnnamed is set if a rejected message would have destroyed the server's unnamed statement.
 	mustCloseUnnamed bool
 	// summaries holds what is of interest in each prepared statement, by name.

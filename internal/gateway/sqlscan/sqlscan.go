@@ -55,9 +55,9 @@ const (
 	DisablesReadOnly
 	// DefinesSetting marks a local assignment of a custom setting, which stays defined after the transaction.
 	DefinesSetting
-	// BeginsTransaction marks BEGIN and START TRANSACTION.
+	// BeginsTransaction marks BEGIN, START TRANSACTION and AND CHAIN.
 	BeginsTransaction
-	// EndsTransaction marks COMMIT, ROLLBACK, their synonyms and PREPARE TRANSACTION, also with AND CHAIN.
+	// EndsTransaction marks COMMIT, ROLLBACK, their synonyms and PREPARE TRANSACTION.
 	EndsTransaction
 	// OnlyControlsSession is set if every statement begins or ends a transaction, or is SET, RESET or SHOW.
 	OnlyControlsSession

@@ -40,7 +40,7 @@ func TestScan(t *testing.T) {
 		"SELECT f(); SHOW lagproof.write_position":                          {Flags: ReadsWritePosition | ReadsWritePositionEarly},
 		"INSERT INTO a VALUES ('lagproof.write_position')":                  {},
 		"ROLLBACK WORK TO a": {Flags: OnlyControlsSession},
-		"END AND CHAIN":      {Flags: OnlyControlsSession | EndsTransaction},
+		"END AND CHAIN":      {Flags: OnlyControlsSession | EndsTransaction | BeginsTransaction},
 		"SELECT 'a'::regtype": {
 			Flags: ReadsTypeIDs,
 		},

@@ -6,6 +6,9 @@ func (s *Summary) scanTransactionControl(first token, rest lexer) bool {
 	case first.isKeyword("begin", "start"):
 		s.Flags |= BeginsTransaction
 	case first.isKeyword("commit", "end", "rollback", "abort"):
+		if hasPhrase(rest, "and", "chain") {
+			s.Flags |= BeginsTransaction
+		}
 		if second, third := rest.readToken(), rest.readToken(); !second.isKeyword("to") && !third.isKeyword("to") {
 			s.Flags |= EndsTransaction
 		}

@@ -61,6 +61,8 @@ const (
 	TargetPortal = 'P'
 	// StatusIdle is the body of a ReadyForQuery message outside a transaction block.
 	StatusIdle = 'I'
+	// StatusFailed is its body in a failed transaction block.
+	StatusFailed = 'E'
 )
 
 // ErrMalformed reports a message that violates the protocol.
