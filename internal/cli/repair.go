@@ -54,6 +54,8 @@ func newRepairCommand(options *globalOptions) *cobra.Command {
 		"close the mismatches of the primary whose rows the application has since overwritten")
 	flags.BoolVar(&request.RestoresDeleted, "restore-deleted", false,
 		"with --from REPLICA, also restore rows that the application may have deleted in a gap of the log")
+	flags.BoolVar(&request.RevertsWritten, "revert-written", false,
+		"with --from REPLICA, also revert rows that the application may have inserted or updated in a gap of the log")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		return options.runWithTimeout(command, *timeout, func(ctx context.Context, session *session) error {
 			shards, err := session.selectShards(*shardName, request.DonorSite, request.Site)

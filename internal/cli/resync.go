@@ -17,7 +17,8 @@ func newResyncCommand(options *globalOptions) *cobra.Command {
 		Use:   "resync",
 		Short: "Read a replica or a table back from storage, and make it equal to the primary",
 		Long: "Scrub the selected copies, move the rows that differ from the primary, and wait until they match.\n" +
-			"Nothing is recopied. A copy that fell off the log does this by itself; the command then waits for it.",
+			"Nothing is recopied. A copy that fell off the log does this by itself; the command then waits for it.\n" +
+			"Exit status 3: some rows need a decision with 'repair --from'.",
 		Example: "  lagproof resync --site cloud-b\n  lagproof resync --table public.invoice",
 		Args:    cobra.NoArgs,
 	}
@@ -38,7 +39,6 @@ func newResyncCommand(options *globalOptions) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			request.DonorSite = state.PrimarySite
 			if request.Site == state.PrimarySite {
 				return exitErrorf(exitUsage, "site %s is the primary; use 'lagproof repair --from SITE' to write it",
 					request.Site)

@@ -31,6 +31,8 @@ type tableBatch struct {
 	acceptsUnexplained bool
 	// isWritten is true once the primary has committed the proven rows, even if a later step has failed.
 	isWritten bool
+	// violatedConstraints has, by index, the items that a constraint of the primary rejects.
+	violatedConstraints map[int]string
 	// replacedEntries has the primary's entry of each item under the table lock.
 	replacedEntries []digestindex.Entry
 }
@@ -166,6 +168,16 @@ func (t *tableBatch) getProvenRows(table *catalog.Table) (keys, rows []change.Tu
 		}
 	}
 	return keys, rows, nil
+}
+
+// getReplacement is getProvenRows with, for a table without a key, whole rows as keys. localRows serves such a table.
+func (t *tableBatch) getReplacement(
+	table *catalog.Table, localRows map[string]change.Tuple,
+) (keys, rows []change.Tuple, err error) {
+	if keys, rows, err = t.getProvenRows(table); len(table.KeyColumns) == 0 {
+		keys = listReplacedRows(keys, localRows, rows)
+	}
+	return keys, rows, err
 }
 
 // networkFailure marks an error that passes once the other agent is reachable again.

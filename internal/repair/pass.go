@@ -23,12 +23,11 @@ type pass struct {
 	request  Request
 	policy   policy
 	// peer is the replica's agent: the target, or the donor if the target is the primary.
-	peer   config.Node
-	queue  transferQueue
-	pacer  pacer
-	resync resyncCheck
-	// lossEvidence caches the results of readLossEvidence.
-	lossEvidence map[change.TableName]lossEvidence
+	peer  config.Node
+	queue transferQueue
+	pacer pacer
+	// classifiers has, by replica, the last result of getClassifier.
+	classifiers map[string]*rowClassifier
 
 	result       Result
 	scanDuration time.Duration
@@ -51,7 +50,7 @@ func (s *Service) newPass(verifier *verify.Verifier, site string, request Reques
 			env: s.env, governor: s.governor, limiter: s.targets[site].limiter, batchRows: minBatchRows,
 		},
 		queue:           transferQueue{unprovenRows: map[lockMode][]ledger.DivergedRow{}},
-		reindexedTables: map[change.TableName]bool{}, lossEvidence: map[change.TableName]lossEvidence{},
+		reindexedTables: map[change.TableName]bool{}, classifiers: map[string]*rowClassifier{},
 	}
 }
 
@@ -144,20 +143,22 @@ func (p *pass) scanRows(ctx context.Context) error {
 // definition differs.
 func (p *pass) selectRows(
 	ctx context.Context, rows []ledger.DivergedRow, schemaMismatchTable *change.TableName,
-) (_ []ledger.DivergedRow, err error) {
+) ([]ledger.DivergedRow, error) {
+	restoreBlockers, err := p.findRestoreBlockers(ctx, rows)
+	if err != nil {
+		return nil, err
+	}
 	var selected []ledger.DivergedRow
-	for _, row := range rows {
-		if !p.policy.isTarget(row, p.site) || p.request.Table != "" && p.request.Table != row.Table.String() {
+	for index, row := range rows {
+		if !p.isSelected(row) {
 			continue
 		}
 		reason := p.policy.findBlocker(row, p.site)
 		if reason == blockerSchema || row.Table == *schemaMismatchTable {
 			reason, *schemaMismatchTable = blockerSchema, row.Table
 		}
-		if reason == "" && p.site == p.policy.primarySite {
-			if reason, err = p.findRestoreBlocker(ctx, row); err != nil {
-				return nil, err
-			}
+		if reason == "" || reason == blockerUnexplained {
+			reason = cmp.Or(restoreBlockers[index], reason)
 		}
 		if difference := row.Differences[p.site]; difference.IsResync && !p.isLocalized(row) {
 			p.unlocalizedRow = &row
@@ -169,6 +170,10 @@ func (p *pass) selectRows(
 		}
 	}
 	return selected, nil
+}
+
+func (p *pass) isSelected(row ledger.DivergedRow) bool {
+	return p.policy.isTarget(row, p.site) && (p.request.Table == "" || p.request.Table == row.Table.String())
 }
 
 // isLocalized reports whether the localization that found row had ended when the pass last read the replicas' states.
@@ -200,11 +205,14 @@ func (p *pass) countRows(part *tableBatch, rows []ledger.DivergedRow) (unprovenR
 		return nil
 	}
 	for index, transferred := range part.Items {
-		if !transferred.IsProven {
+		if name := part.violatedConstraints[index]; name != "" {
+			p.recordFailure(part.Table, fmt.Errorf("the donor's version of a row violates constraint %q of the primary; "+
+				"correct the primary with SQL", name))
+		} else if !transferred.IsProven {
 			unprovenRows = append(unprovenRows, rows[index])
 		}
 	}
-	repairedCount := int64(len(part.Items) - len(unprovenRows))
+	repairedCount := int64(len(part.Items) - len(unprovenRows) - len(part.violatedConstraints))
 	p.result.RepairedCount += repairedCount
 	p.reindexedTables[part.Table] = p.reindexedTables[part.Table] || part.NeedsReindex
 	p.rowCounter.WithLabelValues(p.site).Add(float64(repairedCount))

@@ -1,6 +1,9 @@
 package repair
 
 import (
+	"maps"
+	"slices"
+
 	"lagproof.dev/lagproof/internal/verify"
 	"lagproof.dev/lagproof/internal/verify/ledger"
 )
@@ -12,6 +15,7 @@ type blocker string
 const (
 	blockerPendingTable blocker = "the table is being scrubbed"
 	blockerUnconfirmed  blocker = "no other replica has confirmed the primary's row yet"
+	blockerUndecided    blocker = "the rows have just become mismatches of the primary"
 )
 
 // Blockers that need an operator.
@@ -24,8 +28,12 @@ const (
 	blockerAmbiguous      blocker = "nothing shows which copy is right; name the donor with 'repair --from SITE'"
 	blockerUnexplained    blocker = "no write in the gap of the log explains the primary's rows; " +
 		"restore them with 'repair --from REPLICA', or accept them with 'repair --from PRIMARY'"
-	blockerMayBeDeleted blocker = "the application may have deleted some of these rows in the gap of the log; " +
-		"insert the lost ones with SQL and run 'repair --from PRIMARY', or restore all with --restore-deleted"
+	blockerMayBeDeleted blocker = "the evidence is missing: the application may have deleted these rows, " +
+		"but no write in the gap of the log is known to explain them; decide with SQL which were lost, insert those " +
+		"and run 'repair --from PRIMARY', or undo any deletes with 'repair --from REPLICA --restore-deleted'"
+	blockerMayBeWritten blocker = "the evidence is missing: the application may have written these rows, " +
+		"but no write in the gap of the log is known to explain them; decide with SQL which are wrong, correct those " +
+		"and run 'repair --from PRIMARY', or undo any writes with 'repair --from REPLICA --revert-written'"
 	blockerOverwritten blocker = "no copy has the replicas' version any more; " +
 		"compare the primary's rows with 'quarantine export', " +
 		"correct them with SQL, and run 'repair --accept-overwritten'"
@@ -34,7 +42,9 @@ const (
 	blockerDonorOutlier blocker = "the donor's row is damaged or outvoted; name another donor"
 )
 
-func (b blocker) isTemporary() bool { return b == blockerPendingTable || b == blockerUnconfirmed }
+func (b blocker) isTemporary() bool {
+	return b == blockerPendingTable || b == blockerUnconfirmed || b == blockerUndecided
+}
 
 // policy decides which copy of a diverged row is overwritten. It performs no I/O.
 type policy struct {
@@ -105,6 +115,14 @@ func (p policy) findPrimaryBlocker(row ledger.DivergedRow) blocker {
 	default:
 		return ""
 	}
+}
+
+// getWitness returns the replica whose version of row would replace the primary's: the donor, or else any that differs.
+func (p policy) getWitness(row ledger.DivergedRow) string {
+	if _, isDonorReplica := p.replicas[p.donorSite]; isDonorReplica {
+		return p.donorSite
+	}
+	return slices.Min(slices.Collect(maps.Keys(row.Differences)))
 }
 
 // hasConsistentDonor reports whether a replica that has missed no write has an undamaged version of row.

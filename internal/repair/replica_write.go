@@ -34,12 +34,9 @@ type rowChunk struct{ keys, rows []change.Tuple }
 
 // writePart writes the proven rows of part. localRows serves a table without a key.
 func (w replicaWrite) writePart(ctx context.Context, part *tableBatch, localRows map[string]change.Tuple) error {
-	keys, rows, err := part.getProvenRows(w.table)
+	keys, rows, err := part.getReplacement(w.table, localRows)
 	if err != nil || len(keys) == 0 {
 		return err
-	}
-	if len(w.table.KeyColumns) == 0 {
-		keys = listReplacedRows(keys, localRows, rows)
 	}
 	writerCount, err := w.chooseWriterCount(ctx, part)
 	if err != nil {

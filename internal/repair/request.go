@@ -32,6 +32,8 @@ type Request struct {
 	AcceptsOverwritten bool `json:"AcceptsOverwritten"`
 	// RestoresDeleted lets a replica restore the rows that the application may have deleted in a gap of the log.
 	RestoresDeleted bool `json:"restores_deleted,omitempty"`
+	// RevertsWritten lets a replica replace the rows that the application may have inserted or updated in such a gap.
+	RevertsWritten bool `json:"reverts_written,omitempty"`
 }
 
 // Result describes the repair of one shard.

@@ -3,14 +3,19 @@ package repair
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
+	"time"
+
+	"github.com/jackc/pgx/v5"
 
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/config"
 	"lagproof.dev/lagproof/internal/pg/catalog"
 	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/internal/pg/snapshot"
+	"lagproof.dev/lagproof/internal/pg/tablesql"
 	"lagproof.dev/lagproof/internal/pg/walscan"
 	"lagproof.dev/lagproof/internal/platform/host"
 	"lagproof.dev/lagproof/internal/platform/rpc"
@@ -20,19 +25,17 @@ import (
 	"lagproof.dev/lagproof/internal/verify/digestindex"
 )
 
+// evidenceInterval is how often the evidence of a running resync is extended, before the server removes its WAL.
+const evidenceInterval = 5 * time.Second
+
 // resyncEvidence holds what the primary's WAL shows of the writes that one replica has missed.
 type resyncEvidence struct {
 	mutex sync.Mutex
 	start replica.ResyncStart
-	// writes has the commits from start to scannedLSN whose WAL was available. It is nil before the first scan.
-	writes     walscan.TableWrites
-	scannedLSN change.LSN
-	// isComplete is true if that WAL included the commit of start.
-	isComplete bool
-	// truncatedOIDs lists the tables that those commits truncated.
-	truncatedOIDs map[uint32]bool
-	// netRowCounts has, by file node, the inserts minus the deletes of exactly the commits after start.
-	netRowCounts map[uint32]int64
+	// gap has the commits from start on. It is nil before the first scan.
+	gap *walscan.Gap
+	// hasStarted is true once the scan has reached the time of start, and hasStartCommit once it has read that commit.
+	hasStarted, hasStartCommit bool
 	// laterCommits are the commits that lastSnapshot, which precedes the last scan, does not contain.
 	lastSnapshot snapshot.Snapshot
 	laterCommits []walscan.Commit
@@ -40,13 +43,20 @@ type resyncEvidence struct {
 
 // tableEvidence is the part of a resyncEvidence that concerns one table.
 type tableEvidence struct {
-	walscan.Writes
-	// hasWrites is false if Writes is the zero value.
-	hasWrites, isTruncated, isComplete bool
-	// removedKeys is nil if the keys of the table cannot be decoded.
-	removedKeys map[string]bool
-	// startRowCount is set instead: the stored rows, less what the WAL has added since the start. It is -1 if damage
-	// prevents the count.
+	isTruncated, isComplete bool
+	// writers covers the transactions below nextXID, except for fillers, which wrote a new file of the table.
+	writers, fillers walscan.Writers
+	nextXID          uint64
+	// lastAlterXID is 0, or the last transaction that can have rewritten the table in the WAL that is missing.
+	lastAlterXID uint32
+	// removedKeys has every removed key if areRemovalsNamed. updatedKeys has some of the updated ones.
+	removedKeys, updatedKeys map[string]bool
+	areRemovalsNamed         bool
+	// These describe the former files of the table.
+	isUnchangedBeforeRewrite  bool
+	updatedBeforeRewriteCount int64
+	// startRowCount is the stored rows, less what the WAL has added since the start. It is -1 if the WAL names the
+	// keys of the table, or if damage prevents the count.
 	startRowCount int64
 }
 
@@ -91,31 +101,52 @@ func (s *Service) collectEvidenceEarly(ctx context.Context, verifier *verify.Ver
 	if !hasCurrentCatalog {
 		return host.Sleep(ctx, minPassDelay)
 	}
-	if slices.ContainsFunc(tables, func(table digestindex.Table) bool { return !hasTrackedWritesSince(table, start) }) {
-		if _, err := s.readEvidence(ctx, evidence, start, nil); err != nil {
+	needsEvidence := slices.ContainsFunc(tables, func(table digestindex.Table) bool {
+		return !hasTrackedWritesSince(table, start)
+	})
+	if needsEvidence || evidence.hasScanned() {
+		if _, err := s.readEvidence(ctx, site, start, nil); err != nil {
 			return err
 		}
 	}
-	defer evidence.discard()
-	_, err = verifier.WaitForResyncState(ctx, site, false)
-	return err
+	waitCtx, cancel := context.WithTimeout(ctx, evidenceInterval)
+	defer cancel()
+	if _, err := verifier.WaitForResyncState(waitCtx, site, false); err == nil || ctx.Err() != nil {
+		evidence.discard()
+	}
+	return ctx.Err()
+}
+
+func (e *resyncEvidence) hasScanned() bool {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return e.gap != nil
 }
 
 func (e *resyncEvidence) discard() {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	e.writes, e.truncatedOIDs, e.netRowCounts, e.laterCommits = nil, nil, nil, nil
+	e.gap, e.laterCommits = nil, nil
 }
 
-// readEvidence extends evidence to the present and describes table, unless that is nil.
+// readEvidence extends the evidence of the replica at site to the present and describes table, unless that is nil.
 func (s *Service) readEvidence(
-	ctx context.Context, evidence *resyncEvidence, start replica.ResyncStart, table *digestindex.Table,
-) (tableEvidence, error) {
+	ctx context.Context, site string, start replica.ResyncStart, table *digestindex.Table,
+) (*tableEvidence, error) {
+	evidence := &s.targets[site].evidence
 	evidence.mutex.Lock()
 	defer evidence.mutex.Unlock()
+	if evidence.gap == nil || evidence.start.Position != start.Position {
+		horizon, err := s.readHorizon(ctx, site, start)
+		if err != nil {
+			return nil, err
+		}
+		evidence.start, evidence.gap = start, &walscan.Gap{Horizon: horizon, KeepsUpdatedKeys: true}
+		evidence.laterCommits, evidence.hasStarted, evidence.hasStartCommit = nil, false, false
+	}
 	conn, err := postgres.Connect(ctx, s.env.GetDatabase(), component)
 	if err != nil {
-		return tableEvidence{}, err
+		return nil, err
 	}
 	defer postgres.Close(conn)
 	var rowCount int64
@@ -126,15 +157,16 @@ func (s *Service) readEvidence(
 	}
 	if !isCounted {
 		evidence.lastSnapshot, err = snapshot.ReadCurrent(ctx, conn)
-	} else if err == nil {
-		// The marker flushes the asynchronous commits that the count includes.
+	}
+	if err == nil && table != nil {
+		// The marker flushes the asynchronous commits that the snapshot includes.
 		err = control.EmitMarker(ctx, conn, control.NewMarker(change.MarkerCheckpoint, nil))
 	}
 	if err == nil {
-		err = s.extendEvidence(ctx, evidence, start)
+		err = s.extendEvidence(ctx, evidence)
 	}
 	if err != nil || table == nil {
-		return tableEvidence{}, err
+		return nil, err
 	}
 	// VACUUM FULL gives the table a new file without logging a write of any row.
 	fileNodes := table.ListFileNodes()
@@ -142,30 +174,57 @@ func (s *Service) readEvidence(
 	if isCounted {
 		described.startRowCount = rowCount - evidence.countVisibleNetRows(fileNodes)
 	}
-	return described, nil
+	if !described.isComplete {
+		described.lastAlterXID, err = findLastAlteration(ctx, conn, table.Catalog, described.writers)
+	}
+	return described, err
+}
+
+// readHorizon returns the horizon that the replica at site passed before start, or the zero value.
+func (s *Service) readHorizon(ctx context.Context, site string, start replica.ResyncStart) (walscan.Horizon, error) {
+	agent, _ := s.env.Config.FindAgent(s.env.Node.Shard, site)
+	saved, err := verify.HorizonEndpoint.Call(ctx, s.env.Client, agent, rpc.Empty{})
+	if err != nil && rpc.GetCode(err) != rpc.CodeUnsupported {
+		return walscan.Horizon{}, markNetworkFailure(err)
+	}
+	if state, _ := s.env.Topology.Get(); saved.Epoch != state.Epoch || saved.Position > start.Position {
+		return walscan.Horizon{}, nil
+	}
+	return saved.Horizon, nil
+}
+
+// findLastAlteration returns the last transaction that altered table, if it and the xmin of every row are among writers,
+// as after a rewrite. Otherwise it returns 0.
+func findLastAlteration(
+	ctx context.Context, conn *pgx.Conn, table *catalog.Table, writers walscan.Writers,
+) (xid uint32, err error) {
+	err = conn.QueryRow(ctx, "SELECT xmin FROM pg_catalog.pg_class WHERE oid = $1", table.OID).Scan(&xid)
+	if err != nil || writers.GetStatus(xid) == walscan.NotWritten {
+		return 0, err
+	}
+	written, _ := writers.FormatConditions()
+	query := fmt.Sprintf("SELECT EXISTS (SELECT FROM ONLY %s AS stored WHERE NOT (%s) AND xmin::text <> '%d')",
+		table.Name.SQL(), written, xid)
+	var hasOlderRow bool
+	err = conn.QueryRow(ctx, tablesql.FormatOwnerQuery(table, query, 0, "boolean")).Scan(&hasOlderRow)
+	if hasOlderRow {
+		return 0, nil
+	} else if isCausedByDamage(err) {
+		return xid, nil
+	}
+	return xid, err
 }
 
 // extendEvidence adds the WAL up to the present.
-func (s *Service) extendEvidence(ctx context.Context, evidence *resyncEvidence, start replica.ResyncStart) error {
-	if evidence.writes == nil || evidence.start.Position != start.Position {
-		evidence.start, evidence.scannedLSN, evidence.isComplete = start, 0, false
-		evidence.writes, evidence.truncatedOIDs = walscan.TableWrites{}, map[uint32]bool{}
-		evidence.netRowCounts, evidence.laterCommits = map[uint32]int64{}, nil
-	}
+func (s *Service) extendEvidence(ctx context.Context, evidence *resyncEvidence) error {
 	isVisible := func(commit walscan.Commit) bool { return evidence.lastSnapshot.IsVisible(commit.XID) }
 	evidence.laterCommits = slices.DeleteFunc(evidence.laterCommits, isVisible)
 	server, err := walscan.Open(ctx, s.env.GetDatabase())
-	var oldestLSN change.LSN
 	if err == nil {
-		// The previous segment has the first writes of the transactions that were open at scannedLSN.
-		oldestLSN, err = server.FindOldestSegment(ctx,
-			max(evidence.scannedLSN, server.GetSegmentSize())-server.GetSegmentSize())
-	}
-	if err == nil {
-		err = server.ScanCommits(ctx, oldestLSN, server.GetEnd(), evidence.addCommit)
+		err = evidence.gap.Scan(ctx, server, 0, server.GetEnd(), evidence.addCommit)
 	}
 	if errors.Is(err, walscan.ErrUnavailable) {
-		evidence.isComplete = false
+		evidence.gap.HasEveryCommit = false
 		s.env.Logger.Warn("the writes that a replica has missed cannot be confirmed", "error", err)
 		return nil
 	}
@@ -174,46 +233,58 @@ func (s *Service) extendEvidence(ctx context.Context, evidence *resyncEvidence, 
 
 // addCommit finds the start by its commit time, because a replica does not know the primary's WAL locations.
 func (e *resyncEvidence) addCommit(commit walscan.Commit) {
-	if commit.LSN <= e.scannedLSN || e.scannedLSN == 0 && commit.Time.Before(e.start.CommitTime) {
+	if e.hasStarted = e.hasStarted || !commit.Time.Before(e.start.CommitTime); !e.hasStarted {
 		return
 	}
-	e.scannedLSN = commit.LSN
-	if commit.Time.Equal(e.start.CommitTime) {
+	if commit.Time.Equal(e.start.CommitTime) && !e.hasStartCommit {
 		// Commit times are not in WAL order, and the replica has every commit that precedes this one there.
-		e.netRowCounts, e.laterCommits, e.isComplete = map[uint32]int64{}, nil, true
+		e.gap.DiscardCommits()
+		e.laterCommits, e.hasStartCommit, e.gap.HasEveryCommit = nil, true, true
 		return
-	}
-	for fileNode, writes := range commit.Writes {
-		e.netRowCounts[fileNode] += writes.NetRowCount
 	}
 	if len(commit.Writes) > 0 && !e.lastSnapshot.IsVisible(commit.XID) {
 		e.laterCommits = append(e.laterCommits, commit)
 	}
-	e.writes.AddCommit(commit)
-	for _, oid := range commit.TruncatedOIDs {
-		e.truncatedOIDs[oid] = true
-	}
+	e.gap.AddCommit(commit)
 }
 
 // countVisibleNetRows returns the inserts minus the deletes from the start to lastSnapshot.
-func (e *resyncEvidence) countVisibleNetRows(fileNodes []uint32) (rowCount int64) {
-	for _, fileNode := range fileNodes {
-		rowCount += e.netRowCounts[fileNode]
-		for _, commit := range e.laterCommits {
-			rowCount -= commit.Writes[fileNode].NetRowCount
-		}
+func (e *resyncEvidence) countVisibleNetRows(fileNodes []uint32) int64 {
+	rowCount := e.gap.Writes.Combine(fileNodes).NetRowCount
+	for _, commit := range e.laterCommits {
+		rowCount -= commit.Writes.Combine(fileNodes).NetRowCount
 	}
 	return rowCount
 }
 
-func (e *resyncEvidence) describeTable(table *catalog.Table, fileNodes []uint32) tableEvidence {
-	described := tableEvidence{isTruncated: e.truncatedOIDs[table.OID], isComplete: e.isComplete, startRowCount: -1}
-	described.Writes, described.hasWrites = e.writes.Combine(fileNodes)
-	if walscan.CanDecodeKeys(table) {
-		described.removedKeys = map[string]bool{}
-		for _, key := range described.DecodeKeys(table) {
-			described.removedKeys[string(key)] = true
-		}
+// describeTable takes the known files of table, newest first. A file that may be another table's supplies only
+// transaction IDs, and prevents the conclusion that a row was not written.
+func (e *resyncEvidence) describeTable(table *catalog.Table, fileNodes []uint32) *tableEvidence {
+	otherFiles := e.gap.ListReplacedFiles(fileNodes)
+	allFiles := slices.Concat(fileNodes, otherFiles)
+	known, all, former := e.gap.Writes.Combine(fileNodes), e.gap.Writes.Combine(allFiles), e.gap.Writes.Combine(allFiles[1:])
+	removedKeys := known.DecodeKeys(table)
+	described := &tableEvidence{
+		isTruncated: e.gap.IsTruncated(table.OID), isComplete: e.gap.IsComplete(), nextXID: e.lastSnapshot.XMax,
+		writers:     e.gap.GetWriters(allFiles, e.lastSnapshot.XMax).Union(e.gap.GetLaterWriters(e.lastSnapshot)),
+		fillers:     all.GetFillers(),
+		removedKeys: newKeySet(removedKeys), startRowCount: -1,
+	}
+	// A rewrite can change the type or the value of a key, so the keys of a former file are no complete list.
+	isRewritten := len(described.fillers.XIDs) > 0
+	described.areRemovalsNamed = int64(len(removedKeys)) == all.RemovedCount && (!isRewritten || former.RemovedCount == 0)
+	if isRewritten {
+		described.updatedKeys = newKeySet(known.DecodeUpdatedKeys(table))
+		described.updatedBeforeRewriteCount = former.UpdatedRowCount
+		described.isUnchangedBeforeRewrite = !former.HasUpdates && former.RemovedCount == 0 && !all.HasChangedFill
 	}
 	return described
+}
+
+func newKeySet(keys []change.Tuple) map[string]bool {
+	set := make(map[string]bool, len(keys))
+	for _, key := range keys {
+		set[string(key)] = true
+	}
+	return set
 }

@@ -71,8 +71,8 @@ type target struct {
 	// stagesOneBatch is true if the copy's agent is of a release that discards a staged batch when the next arrives.
 	stagesOneBatch atomic.Bool
 	evidence       resyncEvidence
-	// tablesWithLostRows is the set of absentRows for which checkAbsentRows has returned true.
-	tablesWithLostRows sync.Map
+	// conclusions is a set of conclusion.
+	conclusions sync.Map
 }
 
 // Status describes the repairs that this agent has directed since it started.

@@ -79,21 +79,50 @@ func (p *pass) writeUnderTableLock(ctx context.Context, transaction pgx.Tx, part
 	if err != nil {
 		return err
 	}
-	keys, rows, err := part.getProvenRows(table)
-	if err != nil || len(keys) == 0 {
-		return err
-	}
-	if err := p.auditWrite(batch{part}); err != nil {
-		return err
-	}
-	if len(table.KeyColumns) == 0 {
-		keys = listReplacedRows(keys, localRows, rows)
-		if err := control.EmitMarker(ctx, transaction, control.NewMarker(change.MarkerPrimaryRepair, nil)); err != nil {
+	for isWritten := false; !isWritten; {
+		if isWritten, err = p.writeProvenRows(ctx, transaction, part, table, localRows); err != nil {
 			return err
 		}
 	}
-	_, err = p.storage.replaceRows(ctx, transaction, table, keys, rows, false)
-	return err
+	return p.auditWrite(batch{part})
+}
+
+// writeProvenRows writes all the proven rows of part, or else rejects those that violate a constraint.
+func (p *pass) writeProvenRows(ctx context.Context, transaction pgx.Tx, part *tableBatch, table *catalog.Table,
+	localRows map[string]change.Tuple) (isWritten bool, err error) {
+	keys, rows, err := part.getReplacement(table, localRows)
+	if err != nil || len(keys) == 0 {
+		return true, err
+	}
+	violations, err := writeCheckingConstraints(ctx, transaction, table, keys, rows, func() (err error) {
+		if len(table.KeyColumns) == 0 {
+			err = control.EmitMarker(ctx, transaction, control.NewMarker(change.MarkerPrimaryRepair, nil))
+		}
+		if err == nil {
+			_, err = p.storage.replaceRows(ctx, transaction, table, keys, rows, false)
+		}
+		return err
+	})
+	if err != nil || len(violations) == 0 {
+		return true, err
+	}
+	if part.violatedConstraints == nil {
+		part.violatedConstraints = map[int]string{}
+	}
+	previousCount := len(part.violatedConstraints)
+	for index := range part.Items {
+		single := tableBatch{ColumnNames: part.ColumnNames, Items: part.Items[index : index+1]}
+		keys, _, _ := single.getReplacement(table, localRows)
+		for _, key := range keys {
+			if name := violations[string(key)]; name != "" {
+				part.Items[index].IsProven, part.violatedConstraints[index] = false, name
+			}
+		}
+	}
+	if len(part.violatedConstraints) == previousCount {
+		return false, errViolation
+	}
+	return false, nil
 }
 
 // fetchRows shortens part to what the donor returns, with its rows, and returns the position at which they were read.

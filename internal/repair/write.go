@@ -70,16 +70,10 @@ func deleteRows(
 // deleteWithoutIndex finds the rows by a scan of the heap and compares their keys as text, because damage
 // can duplicate a key or make it an invalid value. A row that cannot be read is deleted without quarantine.
 func deleteWithoutIndex(ctx context.Context, transaction pgx.Tx, table *catalog.Table, keys []change.Tuple) error {
-	isSelected := map[string]bool{}
-	for _, key := range keys {
-		isSelected[string(key)] = true
-	}
+	isSelected := newKeySet(keys)
 	var tupleIDs []string
 	var key change.Tuple
-	keyColumns := tablesql.GetKeyColumns(table)
-	if len(keyColumns) == 0 {
-		keyColumns = table.GetWritableColumns()
-	}
+	keyColumns := getIdentityColumns(table)
 	scanSQL := fmt.Sprintf("SELECT ctid, %s FROM ONLY %s WHERE ctid >= '(0,0)'",
 		tablesql.FormatColumnList("", keyColumns), table.Name.SQL())
 	scanSQL = tablesql.FormatOwnerQuery(table, scanSQL, 0,

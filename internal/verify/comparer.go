@@ -58,6 +58,9 @@ func (p *checkpointPair) getCursor(previous ledger.Cursor) ledger.Cursor {
 
 // followReplica resumes at the stored cursor. Verdicts do not wait for localization, which follows through a queue.
 func (c *replicaComparer) followReplica(ctx context.Context) error {
+	if _, err := c.verifier.isBackupRestored.WaitUntil(ctx, func(isRestored bool) bool { return isRestored }); err != nil {
+		return err
+	}
 	cursor, err := c.verifier.service.ledger.GetCursor(c.agent.Site)
 	if err != nil {
 		return err

@@ -87,6 +87,9 @@ func (s *Service) registerEndpoints() {
 	localize.RegisterEndpoints(s.env.Server, s.hasher)
 	tableDigestsEndpoint.Handle(s.env.Server, s.readTableDigests)
 	adoptLineagesEndpoint.Handle(s.env.Server, s.adoptLineages)
+	HorizonEndpoint.Handle(s.env.Server, s.loadHorizon)
+	saveHorizonEndpoint.Handle(s.env.Server, s.saveHorizon)
+	clearDamageEndpoint.Handle(s.env.Server, s.clearDamage)
 	historyEndpoint.Handle(s.env.Server, s.exportHistory)
 	finishResyncEndpoint.Handle(s.env.Server, func(ctx context.Context, request replicaRequest) (rpc.Empty, error) {
 		if err := s.checkEpoch(request.Epoch); err != nil {

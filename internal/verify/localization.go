@@ -39,6 +39,8 @@ type localization struct {
 
 	bufferMutex sync.Mutex
 	buffer      []localize.Difference
+	// primaryRows is used under the ledger's lock.
+	primaryRows primaryRowReader
 }
 
 func (c *replicaComparer) scheduleLocalizations(
@@ -115,6 +117,8 @@ func (l *localization) isDifferenceUnchanged() bool {
 
 func (l *localization) recordChanges(ctx context.Context) (err error) {
 	service := l.comparer.verifier.service
+	l.primaryRows = primaryRowReader{index: service.hasher, position: l.pair.primary.Position}
+	defer l.primaryRows.close()
 	var outcomes map[change.TableName]localize.Outcome
 	if !l.pair.isEqual() {
 		comparison := localize.Comparison{
@@ -176,6 +180,7 @@ func (l *localization) describeComparison() ledger.Comparison {
 	comparison := l.comparer.verifier.newComparison(l.pair.primary.Position)
 	comparison.Site, comparison.LastGoodPosition = l.comparer.agent.Site, l.previousCursor.MatchPosition
 	comparison.IsResync = !l.pair.replica.IsConsistent || !l.pair.primary.IsConsistent
+	comparison.FindPrimaryRow = l.primaryRows.findRow
 	return comparison
 }
 

@@ -32,6 +32,8 @@ type Verifier struct {
 	progress host.Watched[progress]
 	// retainedPositions is a set of *change.Position, after each of which no checkpoint is released.
 	retainedPositions sync.Map
+	// No replica is compared before isBackupRestored.
+	isBackupRestored host.Watched[bool]
 }
 
 // progress is replaced by copy on write.
@@ -75,12 +77,16 @@ func (v *Verifier) startTasks() {
 	v.startTask("emit checkpoint markers", v.emitPeriodicMarker)
 	v.startTask("read the primary's checkpoints", v.trackError(v.state.PrimarySite, v.followPrimary))
 	v.startTask("release the primary's checkpoints", v.releasePrimary)
+	v.startTask("back up the primary's mismatches", v.maintainBackup)
+	v.startTask("clear the primary's damage marks", v.clearPrimaryDamage)
 	v.startTask("prune verdicts", v.pruneHistory)
 	for _, site := range v.GetReplicaSites() {
 		if agent, isFound := v.env.Config.FindAgent(v.env.Node.Shard, site); isFound {
 			comparer := &replicaComparer{verifier: v, agent: agent}
 			v.startTask("compare "+site, v.trackError(site, comparer.followReplica))
 			v.startTask("release the checkpoints of "+site, comparer.releaseReplica)
+			v.startTask("send the horizon to "+site, comparer.sendHorizon)
+			v.startTask("clear the damage marks of "+site, comparer.clearReplicaDamage)
 			v.startTask("connect to "+site, comparer.keepConnectionsOpen)
 			v.startTask("finish the resync of "+site, comparer.finishResync)
 			v.startFiniteTask("import the history of "+site, comparer.importHistory)

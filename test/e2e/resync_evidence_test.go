@@ -2,8 +2,6 @@ package e2e
 
 import (
 	"fmt"
-	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 
@@ -56,6 +54,13 @@ func runWithoutLogStores(cluster *harness.Cluster, action func()) {
 	for _, node := range sourceLogStores {
 		cluster.InjectFault("start", node)
 	}
+}
+
+// killAgentAfterRestart stops the log store that a restart of the primary's server has started, and confirms that start
+// in its place.
+func killAgentAfterRestart(t *testing.T, cluster *harness.Cluster) {
+	cluster.InjectFault("kill", "onprem-0", "--only", "process")
+	pgtest.Exec(t, cluster.GetDSN(0, "onprem"), "SELECT lagproof.confirm_start()")
 }
 
 func dropLogSlot(t *testing.T, cluster *harness.Cluster) {
@@ -195,7 +200,7 @@ func TestRowsThatMayBeDeletedAreRestoredOnlyOnRequest(t *testing.T) {
 						clear(filedamage.GetPage(content, 0))
 					})
 				}
-				cluster.InjectFault("kill", "onprem-0", "--only", "process")
+				killAgentAfterRestart(t, cluster)
 				dropLogSlot(t, cluster)
 				pgtest.Exec(
 					t, dsn,
@@ -233,14 +238,7 @@ func TestDeleteWithoutItsWALNeedsAcceptance(t *testing.T) {
 			"DELETE FROM invoice WHERE id <= 3; UPDATE invoice SET is_paid = true WHERE id = 4; "+
 				"INSERT INTO invoice VALUES (2000)",
 		)
-		segment := pgtest.QueryValue[string](t, dsn, "SELECT pg_walfile_name(pg_switch_wal())")
-		harness.WaitUntil(t, "the server has removed the WAL of the writes", func() bool {
-			pgtest.Exec(t, dsn, "CHECKPOINT")
-			_, err := os.Stat(filepath.Join(
-				cluster.GetEndpoints().Shards[0].Copies["onprem"].DataDirectory, "pg_wal", segment,
-			))
-			return os.IsNotExist(err)
-		})
+		waitForSegmentRemoval(t, cluster, pgtest.QueryValue[string](t, dsn, switchSegmentSQL))
 	})
 	expectedDigest, expectedMismatches := pgtest.QueryValue[string](t, dsn, gapDigestSQL), map[string]int{
 		"onprem public.invoice missing": 3,

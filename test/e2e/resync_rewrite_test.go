@@ -44,7 +44,7 @@ func TestRewriteInTheGapExplainsADifferenceOnlyInATableThatWasWritten(t *testing
 		filedamage.FindHeap(t, cluster, "onprem", "invoice").ModifyContent(func(content []byte) {
 			filedamage.FindText(t, content, "note-500.")[0] ^= 1
 		})
-		cluster.InjectFault("kill", "onprem-0", "--only", "process")
+		killAgentAfterRestart(t, cluster)
 		pgtest.Exec(t, primary, "ALTER TABLE invoice ALTER id TYPE bigint")
 		pgtest.Exec(t, primary, "UPDATE invoice SET is_paid = true WHERE id = 801")
 		dropLogSlot(t, cluster)
@@ -53,4 +53,17 @@ func TestRewriteInTheGapExplainsADifferenceOnlyInATableThatWasWritten(t *testing
 	cluster.MustRun("repair", "--from", "cloud-b", "--timeout", "1m")
 	requireGapDigest(t, cluster, expectedDigest)
 	waitForMismatches(t, cluster, "repaired", map[string]int{"onprem public.invoice different": 1})
+}
+
+func TestResyncCountsRowsAcrossARewrite(t *testing.T) {
+	t.Parallel()
+	cluster := startWithGapSchema(t)
+	primary := cluster.GetDSN(0, "onprem")
+	runWithoutLogStores(cluster, func() {
+		pgtest.Exec(t, primary, "DELETE FROM rate WHERE id <= 10")
+		pgtest.Exec(t, primary, "ALTER TABLE rate ALTER note TYPE varchar(20)")
+		dropLogSlot(t, cluster)
+	})
+	requireGapDigest(t, cluster, pgtest.QueryValue[string](t, primary, gapDigestSQL))
+	require.Empty(t, cluster.ListMismatches())
 }

@@ -29,6 +29,9 @@ type Fingerprint struct {
 	// includes the dropped columns. The first release stored neither.
 	ColumnVersions string `json:"column_versions,omitempty"`
 	AttributeCount int    `json:"attribute_count,omitempty"`
+	// KeyVersion is local. It changes when the key of a table with REPLICA IDENTITY FULL is dropped and added again,
+	// which its row events do not show. Earlier releases did not store it.
+	KeyVersion string `json:"key_version,omitempty"`
 	// PublicationVersion is local, and changes when the table joins the publication or that is altered.
 	PublicationVersion string `json:"publication_version"`
 	// SchemaDigest covers the columns (in any order), their types' definitions, the functions that generated
@@ -57,7 +60,7 @@ func queryFingerprints(
 		err = row.Scan(&fingerprint.Name.Schema, &fingerprint.Name.Table, &fingerprint.OID, &fingerprint.FileNode,
 			&fingerprint.AttributeHash, &fingerprint.AttributeVersion, &fingerprint.PublicationVersion,
 			&fingerprint.SchemaDigest, &fingerprint.IsPublished, &fingerprint.IsFenced,
-			&fingerprint.ColumnVersions, &fingerprint.AttributeCount)
+			&fingerprint.ColumnVersions, &fingerprint.AttributeCount, &fingerprint.KeyVersion)
 		return fingerprint, err
 	})
 	if err != nil {

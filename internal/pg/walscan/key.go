@@ -1,8 +1,13 @@
 package walscan
 
 import (
+	"bytes"
+	"fmt"
+	"math"
 	"slices"
 	"strconv"
+	"time"
+	"unicode"
 
 	"github.com/jackc/pgx/v5/pgtype"
 
@@ -32,17 +37,34 @@ var keyTypes = map[uint32]keyType{
 		return pgtype.UUID{Bytes: [16]byte(data.readBytes(16)), Valid: true}.String()
 	}},
 	pgtype.DateOID: {4, func(data *decoder) string {
-		return postgresEpoch.AddDate(0, 0, int(int32(data.readUint32()))).Format("2006-01-02")
+		days := int32(data.readUint32())
+		return formatTime(int64(days), math.MaxInt32, postgresEpoch.AddDate(0, 0, int(days)), "")
 	}},
-	pgtype.TimestampOID:   {8, decodeTimestamp},
-	pgtype.TimestamptzOID: {8, func(data *decoder) string { return decodeTimestamp(data) + "+00" }},
+	pgtype.TimestampOID:   {8, func(data *decoder) string { return decodeTimestamp(data, "") }},
+	pgtype.TimestamptzOID: {8, func(data *decoder) string { return decodeTimestamp(data, "+00") }},
 	pgtype.TextOID:        {4, decodeString},
 	pgtype.VarcharOID:     {4, decodeString},
 	pgtype.BPCharOID:      {4, decodeString},
 }
 
-func decodeTimestamp(data *decoder) string {
-	return decodeTime(int64(data.readUint64())).Format("2006-01-02 15:04:05.999999")
+func decodeTimestamp(data *decoder, zone string) string {
+	microseconds := int64(data.readUint64())
+	value := time.Unix(postgresEpoch.Unix()+microseconds/1e6, microseconds%1e6*1e3).UTC()
+	return formatTime(microseconds, math.MaxInt64, value, value.Format(" 15:04:05.999999")+zone)
+}
+
+// formatTime prints the date of value, whose stored form is stored, as PostgreSQL does.
+func formatTime(stored, infinity int64, value time.Time, timeOfDay string) string {
+	year, suffix := value.Year(), timeOfDay
+	switch {
+	case stored == infinity:
+		return "infinity"
+	case stored == -infinity-1:
+		return "-infinity"
+	case year <= 0:
+		year, suffix = 1-year, timeOfDay+" BC"
+	}
+	return fmt.Sprintf("%04d-%02d-%02d%s", year, value.Month(), value.Day(), suffix)
 }
 
 func hasShortHeader(data *decoder) bool { return len(data.data) > 0 && data.data[0]&1 != 0 }
@@ -67,23 +89,40 @@ func CanDecodeKeys(table *catalog.Table) bool {
 		})
 }
 
-// DecodeKeys returns the text of OldKeys. It omits a key that it cannot decode. A value that PostgreSQL prints
-// differently, such as a date before the year 1, yields a key that no row has.
+// DecodeKeys returns the text of OldKeys. It omits a key that it cannot decode, so the result names every removed row
+// only if its length is RemovedCount.
 func (w Writes) DecodeKeys(table *catalog.Table) []change.Tuple {
+	return w.decodeTuples(table, w.OldKeys, false)
+}
+
+// DecodeUpdatedKeys returns keys of updated rows. It knows no earlier layout of table, so it returns none unless
+// the key columns come first.
+func (w Writes) DecodeUpdatedKeys(table *catalog.Table) []change.Tuple {
+	isOutsideKey := func(column catalog.Column) bool { return !slices.Contains(table.KeyColumns, column.Name) }
+	if slices.ContainsFunc(table.Columns[:len(table.KeyColumns)], isOutsideKey) {
+		return nil
+	}
+	return w.decodeTuples(table, w.updatedRows, true)
+}
+
+func (w Writes) decodeTuples(table *catalog.Table, tuples [][]byte, hasOtherColumns bool) (keys []change.Tuple) {
 	if !CanDecodeKeys(table) {
 		return nil
 	}
-	var keys []change.Tuple
-	for _, oldKey := range w.OldKeys {
-		if key, isDecoded := decodeKey(table, oldKey); isDecoded {
-			keys = append(keys, key)
+	needsConversion := func(value change.Value) bool {
+		return w.hasOtherEncoding && bytes.ContainsFunc(value.Data, func(r rune) bool { return r > unicode.MaxASCII })
+	}
+	for _, tuple := range tuples {
+		values, rest := decodeKey(table, tuple)
+		if !rest.isTruncated && (hasOtherColumns || len(rest.data) == 0) && !slices.ContainsFunc(values, needsConversion) {
+			keys = append(keys, change.AppendTuple(nil, values...))
 		}
 	}
 	return keys
 }
 
-// decodeKey relies on every other column of the logged tuple being null, which takes no space.
-func decodeKey(table *catalog.Table, oldKey []byte) (key change.Tuple, isDecoded bool) {
+// decodeKey relies on every other column before the last key column being null, which takes no space.
+func decodeKey(table *catalog.Table, oldKey []byte) (_ []change.Value, rest *decoder) {
 	data := &decoder{data: oldKey}
 	data.readBytes(int(data.readBytes(loggedHeaderSize)[loggedHeaderSize-1]) - storedHeaderSize)
 	totalLength, values := len(data.data), make([]change.Value, len(table.KeyColumns))
@@ -97,5 +136,5 @@ func decodeKey(table *catalog.Table, oldKey []byte) (key change.Tuple, isDecoded
 		}
 		values[index] = change.NewText(keyTypes[column.TypeOID].decodeText(data))
 	}
-	return change.AppendTuple(nil, values...), !data.isTruncated && len(data.data) == 0
+	return values, data
 }

@@ -34,7 +34,7 @@ const (
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 
-// record is a WAL record without the data of its blocks.
+// record is a WAL record without the images of its blocks.
 type record struct {
 	lsn           change.LSN
 	xid           uint32
@@ -42,6 +42,9 @@ type record struct {
 	// databaseOID and fileNode are those of the last block.
 	databaseOID, fileNode uint32
 	mainData              []byte
+	// firstBlock and lastBlock are block numbers. firstBlockData is the data, not the image, of the first block.
+	firstBlock, lastBlock uint32
+	firstBlockData        []byte
 }
 
 // decoder reads little-endian values. Beyond the end of data it returns zeros and sets isTruncated.
@@ -155,8 +158,9 @@ func parseRecord(lsn change.LSN, data []byte) (record, error) {
 	}
 	parsed := record{lsn: lsn, xid: binary.LittleEndian.Uint32(data[4:]), info: data[16], manager: data[17]}
 	headers, blockDataLength, mainDataLength := decoder{data: data[recordHeaderSize:]}, 0, 0
+	firstDataStart, firstDataEnd := 0, 0
 	for len(headers.data) > blockDataLength+mainDataLength {
-		switch headers.readUint8() {
+		switch blockID := headers.readUint8(); blockID {
 		case blockIDShortData:
 			mainDataLength = int(headers.readUint8())
 		case blockIDLongData:
@@ -166,21 +170,24 @@ func parseRecord(lsn change.LSN, data []byte) (record, error) {
 		case blockIDTopLevelXID:
 			headers.readUint32()
 		default:
-			blockDataLength += parsed.readBlockHeader(&headers)
+			imageLength, dataLength := parsed.readBlockHeader(&headers)
+			blockDataLength += imageLength + dataLength
+			if blockID == 0 {
+				parsed.firstBlock, firstDataStart, firstDataEnd = parsed.lastBlock, imageLength, blockDataLength
+			}
 		}
 	}
 	if headers.isTruncated || len(headers.data) != blockDataLength+mainDataLength {
 		return record{}, fmt.Errorf("%w: the record at %s has an unknown layout", ErrUnavailable, lsn)
 	}
-	parsed.mainData = headers.data[blockDataLength:]
+	parsed.firstBlockData, parsed.mainData = headers.data[firstDataStart:firstDataEnd], headers.data[blockDataLength:]
 	return parsed, nil
 }
 
-// readBlockHeader returns the length of the block's data and image.
-func (r *record) readBlockHeader(headers *decoder) int {
-	flags, length := headers.readUint8(), int(headers.readUint16())
+func (r *record) readBlockHeader(headers *decoder) (imageLength, dataLength int) {
+	flags, dataLength := headers.readUint8(), int(headers.readUint16())
 	if flags&blockHasImage != 0 {
-		length += int(headers.readUint16())
+		imageLength = int(headers.readUint16())
 		headers.readUint16() // hole offset
 		if imageFlags := headers.readUint8(); imageFlags&imageHasHole != 0 && imageFlags&imageIsCompressed != 0 {
 			headers.readUint16() // hole length
@@ -190,6 +197,6 @@ func (r *record) readBlockHeader(headers *decoder) int {
 		headers.readUint32() // tablespace
 		r.databaseOID, r.fileNode = headers.readUint32(), headers.readUint32()
 	}
-	headers.readUint32() // block number
-	return length
+	r.lastBlock = headers.readUint32()
+	return imageLength, dataLength
 }

@@ -21,7 +21,8 @@ const (
 	serverSQL = `
 		SELECT current_setting('server_version_num'), current_setting('wal_block_size'),
 			(SELECT setting FROM pg_settings WHERE name = 'wal_segment_size'),
-			(SELECT oid FROM pg_database WHERE datname = current_database())`
+			(SELECT oid FROM pg_database WHERE datname = current_database()), pg_snapshot_xmax(pg_current_snapshot()),
+			(current_setting('server_encoding') IN ('UTF8', 'SQL_ASCII'))::int`
 )
 
 // Server reads the WAL of the PostgreSQL server that was the copy's primary at the call of Open.
@@ -30,6 +31,8 @@ type Server struct {
 	// timelines lists the history of the server, oldest first. The last one is current.
 	timelines                                   []timeline
 	version, pageSize, segmentSize, databaseOID uint64
+	// recentXID supplies the high bits of a transaction ID. isUTF8 is 0 or 1.
+	recentXID, isUTF8 uint64
 }
 
 type timeline struct {
@@ -55,7 +58,9 @@ func Open(ctx context.Context, database postgres.Database) (*Server, error) {
 		return nil, fmt.Errorf("read the WAL settings: %w", err)
 	}
 	server := &Server{config: &config.Config}
-	for index, setting := range []*uint64{&server.version, &server.pageSize, &server.segmentSize, &server.databaseOID} {
+	for index, setting := range []*uint64{
+		&server.version, &server.pageSize, &server.segmentSize, &server.databaseOID, &server.recentXID, &server.isUTF8,
+	} {
 		if *setting, err = strconv.ParseUint(string(results[0].Rows[0][index]), 10, 64); err != nil {
 			return nil, fmt.Errorf("read the WAL settings: %w", err)
 		}
@@ -88,6 +93,12 @@ func readTimelines(ctx context.Context, connection *pgconn.PgConn) ([]timeline, 
 
 // GetEnd returns the end of the flushed WAL at the call of Open.
 func (s *Server) GetEnd() change.LSN { return s.timelines[len(s.timelines)-1].end }
+
+func (s *Server) getTimeline() int32 { return s.timelines[len(s.timelines)-1].id }
+
+func (s *Server) widenXID(xid uint32) uint64 {
+	return uint64(int64(s.recentXID) + int64(int32(xid-uint32(s.recentXID))))
+}
 
 // GetSegmentSize returns wal_segment_size in bytes.
 func (s *Server) GetSegmentSize() change.LSN { return change.LSN(s.segmentSize) }

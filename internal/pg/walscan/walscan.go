@@ -7,8 +7,10 @@ package walscan
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -18,13 +20,18 @@ import (
 // ErrUnavailable reports WAL that the server has removed or does not send, or that cannot be parsed.
 var ErrUnavailable = errors.New("the WAL is not available")
 
-// maxOldKeyBytes bounds the memory of the old keys of one scan. Later removals are only counted.
-const maxOldKeyBytes = 256 << 20
+// The limits of the memory of one scan. Beyond them, removals and updates are only counted.
+const (
+	maxOldKeyBytes   = 256 << 20
+	maxLocationCount = 1 << 20
+	rowPrefixLength  = 96
+)
 
 // The record types, flags and sizes of PostgreSQL's heap, storage and transaction resource managers.
 const (
 	managerTransaction = 1
 	managerStorage     = 2
+	managerStandby     = 8
 	managerHeap2       = 9
 	managerHeap        = 10
 	operationMask      = 0x70
@@ -40,6 +47,11 @@ const (
 	updateHeaderSize = 14
 	deleteHasOldKey  = 0x04
 	updateHasOldKey  = 0x08
+	updateHasNewRow  = 0x10
+
+	standbyRunningTransactions = 0x10
+	xlogParameterChange        = 0x60
+	walLevelLogical            = 2
 
 	storageCreate   = 0x10
 	fileLocatorSize = 12
@@ -61,29 +73,57 @@ var postgresEpoch = time.Date(2000, 1, 1, 0, 0, 0, 0, time.UTC)
 
 // ScanCommits passes to visit, in order, each commit between the start of the page of start and end.
 func (s *Server) ScanCommits(ctx context.Context, start, end change.LSN, visit func(Commit)) error {
-	collector := &commitCollector{
-		server: s, visit: visit, openWrites: map[uint32]TableWrites{}, openTruncations: map[uint32][]uint32{},
-		openCreations: map[uint32][]uint32{},
-	}
-	pages := &assembler{pageSize: change.LSN(s.pageSize), segmentSize: s.GetSegmentSize(), visit: collector.addRecord}
-	pages.pageLSN = start - start%pages.pageSize
-	if err := s.readBytes(ctx, pages.pageLSN, end, pages.addBytes); err != nil {
-		return err
-	}
-	return pages.parsePage()
+	return newCommitCollector(start).scan(ctx, s, end, visit)
 }
+
+// rowLocation is a ctid in a file.
+type rowLocation struct{ fileNode, block, offset uint32 }
 
 type commitCollector struct {
 	server *Server
 	visit  func(Commit)
+	// lastLSN is the last record that was read if hasRecord, and otherwise the start of the scan.
+	lastLSN   change.LSN
+	hasRecord bool
+	// The scan has every write of the transactions from firstWholeXID on, unless lacksOldKeys.
+	firstWholeXID uint64
+	// lacksOldKeys is true once wal_level has been below logical.
+	lacksOldKeys bool
 	// The maps are keyed by transaction or subtransaction.
 	openWrites      map[uint32]TableWrites
 	openTruncations map[uint32][]uint32
 	openCreations   map[uint32][]uint32
 	oldKeyBytes     int
+	// writtenLocations has the row versions that were written since Gap.DiscardCommits, except by the filling of a
+	// new file. It is nil before that call.
+	writtenLocations map[rowLocation]bool
+	// prefixBudget is the number of updated rows that may still be kept.
+	prefixBudget int
+}
+
+func newCommitCollector(start change.LSN) *commitCollector {
+	return &commitCollector{
+		lastLSN: start, firstWholeXID: math.MaxUint64, openWrites: map[uint32]TableWrites{},
+		openTruncations: map[uint32][]uint32{}, openCreations: map[uint32][]uint32{},
+	}
+}
+
+// scan continues with the records that follow lastLSN.
+func (c *commitCollector) scan(ctx context.Context, server *Server, end change.LSN, visit func(Commit)) error {
+	c.server, c.visit = server, visit
+	pages := &assembler{pageSize: change.LSN(server.pageSize), segmentSize: server.GetSegmentSize(), visit: c.addRecord}
+	pages.pageLSN = c.lastLSN - c.lastLSN%pages.pageSize
+	if err := server.readBytes(ctx, pages.pageLSN, end, pages.addBytes); err != nil {
+		return err
+	}
+	return pages.parsePage()
 }
 
 func (c *commitCollector) addRecord(added record) error {
+	if c.hasRecord && added.lsn <= c.lastLSN {
+		return nil
+	}
+	c.lastLSN, c.hasRecord = added.lsn, true
 	operation, data := added.info&operationMask, &decoder{data: added.mainData}
 	switch {
 	case added.manager == managerTransaction &&
@@ -91,23 +131,32 @@ func (c *commitCollector) addRecord(added record) error {
 		c.visit(c.decodeCommit(added, data))
 	case added.manager == managerTransaction && operation == transactionAbort:
 		delete(c.openWrites, added.xid)
+	case added.manager == managerStandby && operation == standbyRunningTransactions:
+		data.readBytes(12) // the counts of transactions; the next ID follows
+		c.firstWholeXID = min(c.firstWholeXID, c.server.widenXID(data.readUint32()))
+	case added.manager == managerXLog && added.info&0xF0 == xlogParameterChange:
+		data.readBytes(20) // five limits; wal_level follows
+		c.lacksOldKeys = c.lacksOldKeys || data.readUint32() < walLevelLogical
 	case added.manager == managerHeap && operation == heapTruncate:
 		c.openTruncations[added.xid] = append(c.openTruncations[added.xid], c.readTruncatedOIDs(data)...)
 	case added.manager == managerStorage && operation == storageCreate:
 		c.openCreations[added.xid] = append(c.openCreations[added.xid], c.decodeFiles(data.readBytes(fileLocatorSize))...)
 	case uint64(added.databaseOID) != c.server.databaseOID:
 	case added.manager == managerHeap && operation == heapInsert:
+		if offset := data.readUint16(); !slices.Contains(c.openCreations[added.xid], added.fileNode) {
+			c.addLocation(rowLocation{added.fileNode, added.firstBlock, uint32(offset)})
+		}
 		c.addWrites(added, Writes{NetRowCount: 1})
 	case added.manager == managerHeap2 && operation == heapMultiInsert:
 		data.readUint16() // flags and padding
 		c.addWrites(added, Writes{NetRowCount: int64(data.readUint16())})
 	case added.manager == managerHeap && operation == heapDelete:
 		// The deletion of a speculative insert cancels that insert in the same way.
-		writes := c.readRemoval(added.xid, data, deleteHeaderSize, deleteHasOldKey)
+		writes := c.readRemoval(data, deleteHeaderSize, deleteHasOldKey)
 		writes.NetRowCount = -1
 		c.addWrites(added, writes)
 	case added.manager == managerHeap && (operation == heapUpdate || operation == heapHOTUpdate):
-		c.addWrites(added, c.readRemoval(added.xid, data, updateHeaderSize, updateHasOldKey))
+		c.addWrites(added, c.readUpdate(added, data))
 	}
 	if data.isTruncated {
 		return fmt.Errorf("%w: the record at %s is shorter than its type requires", ErrUnavailable, added.lsn)
@@ -119,14 +168,44 @@ func (c *commitCollector) addWrites(added record, writes Writes) {
 	if c.openWrites[added.xid] == nil {
 		c.openWrites[added.xid] = TableWrites{}
 	}
-	writes.OldestXID = added.xid
+	writes.hasOtherEncoding = c.server.isUTF8 == 0
+	if writes.NetRowCount >= 0 {
+		writes.xids, writes.blocks = newRangeSet(c.server.widenXID(added.xid)), newRangeSet(uint64(added.firstBlock))
+	}
 	c.openWrites[added.xid].addWrites(added.fileNode, writes)
 }
 
+func (c *commitCollector) addLocation(location rowLocation) {
+	if c.writtenLocations != nil && len(c.writtenLocations) < maxLocationCount {
+		c.writtenLocations[location] = true
+	}
+}
+
+// readUpdate relies on the first block having the new row, and the last the old one.
+func (c *commitCollector) readUpdate(update record, data *decoder) Writes {
+	writes := c.readRemoval(data, updateHeaderSize, updateHasOldKey)
+	if data.isTruncated {
+		return writes
+	}
+	header := update.mainData
+	oldOffset, newOffset := binary.LittleEndian.Uint16(header[4:]), binary.LittleEndian.Uint16(header[12:])
+	isRepeated := c.writtenLocations[rowLocation{update.fileNode, update.lastBlock, uint32(oldOffset)}]
+	c.addLocation(rowLocation{update.fileNode, update.firstBlock, uint32(newOffset)})
+	if writes.HasUpdates = true; !isRepeated {
+		writes.UpdatedRowCount = 1
+	}
+	if row := update.firstBlockData; !isRepeated && c.prefixBudget > 0 &&
+		header[heapFlagsOffset]&updateHasNewRow != 0 {
+		c.prefixBudget--
+		writes.updatedRows = [][]byte{slices.Clone(row[:min(len(row), rowPrefixLength)])}
+	}
+	return writes
+}
+
 // readRemoval reads a delete or an update. The old key or row, if it was logged, follows the header.
-func (c *commitCollector) readRemoval(xid uint32, data *decoder, headerSize int, oldKeyFlag uint8) Writes {
+func (c *commitCollector) readRemoval(data *decoder, headerSize int, oldKeyFlag uint8) Writes {
 	const sliceSize = 24
-	writes := Writes{OldestChangeXID: xid}
+	var writes Writes
 	flags := data.readBytes(headerSize)[heapFlagsOffset]
 	if len(data.data) > 0 {
 		writes.RemovedCount = 1
@@ -173,8 +252,10 @@ func (c *commitCollector) decodeCommit(committed record, data *decoder) Commit {
 		}
 		return data.readBytes(int(data.readUint32()) * elementSize)
 	}
+	isOfOtherDatabase := false
 	if flags&commitHasDatabase != 0 {
-		data.readUint64()
+		isOfOtherDatabase = uint64(data.readUint32()) != c.server.databaseOID
+		data.readUint32() // tablespace
 	}
 	subtransactions := decoder{data: readArray(commitHasSubtransactions, 4)}
 	commit.droppedFiles = c.decodeFiles(readArray(commitHasFiles, fileLocatorSize))
@@ -191,7 +272,11 @@ func (c *commitCollector) decodeCommit(committed record, data *decoder) Commit {
 	for len(subtransactions.data) > 0 {
 		xids = append(xids, subtransactions.readUint32())
 	}
+	isPartial := !isOfOtherDatabase && (c.lacksOldKeys || c.server.widenXID(commit.XID) < c.firstWholeXID)
 	for _, xid := range xids {
+		if isPartial {
+			commit.partialXIDs = append(commit.partialXIDs, newRangeSet(c.server.widenXID(xid))...)
+		}
 		commit.Writes.Add(c.openWrites[xid])
 		commit.TruncatedOIDs = append(commit.TruncatedOIDs, c.openTruncations[xid]...)
 		commit.createdFiles = append(commit.createdFiles, c.openCreations[xid]...)
@@ -200,8 +285,9 @@ func (c *commitCollector) decodeCommit(committed record, data *decoder) Commit {
 		delete(c.openCreations, xid)
 	}
 	for fileNode, writes := range commit.Writes {
-		if !slices.Contains(commit.createdFiles, fileNode) {
-			writes.OldestChangeXID = writes.OldestXID
+		if slices.Contains(commit.createdFiles, fileNode) {
+			writes.xids, writes.fillXIDs, writes.NetRowCount = nil, writes.xids, 0
+			writes.HasChangedFill = writes.HasUpdates || writes.RemovedCount > 0
 			commit.Writes[fileNode] = writes
 		}
 	}

@@ -8,19 +8,29 @@ import (
 
 // Writes summarizes the writes to one table.
 type Writes struct {
-	// OldestXID is the oldest transaction or subtransaction that wrote.
-	OldestXID uint32
-	// OldestChangeXID is the oldest that can have changed an existing row, or 0. It omits the inserts that fill a
-	// new file, as those of a rewriting ALTER TABLE do, which give a damaged row a new xmin too.
-	OldestChangeXID uint32
-	// NetRowCount is the number of inserts minus that of deletes.
+	// NetRowCount is the number of inserts minus that of deletes. It omits a transaction that filled a new file.
 	NetRowCount int64
 	// RemovedCount is the number of deletes and of updates that logged an old key or row.
 	RemovedCount int64
-	// OldKeys holds, for DecodeKey, the key of each deleted row and the old key of each update that changed it.
+	// UpdatedRowCount is the number of rows that were updated, other than those written since Gap.DiscardCommits.
+	UpdatedRowCount int64
+	HasUpdates      bool
+	// HasChangedFill is true if a transaction that filled a new file also updated or deleted rows in it.
+	HasChangedFill bool
+	// OldKeys holds, for DecodeKeys, the key of each deleted row and the old key of each update that changed it.
 	// It is empty under REPLICA IDENTITY FULL.
 	OldKeys [][]byte
+	// updatedRows has the first bytes of the rows of UpdatedRowCount.
+	updatedRows [][]byte
+	// hasOtherEncoding is true if stored text may not be UTF-8.
+	hasOtherEncoding bool
+	// xids wrote row versions to blocks. fillXIDs wrote a file that they had created, as a rewriting ALTER TABLE does,
+	// which gives a damaged row a new xmin too.
+	xids, fillXIDs, blocks RangeSet
 }
+
+// GetFillers returns the transactions that wrote a file that they had created.
+func (w Writes) GetFillers() Writers { return Writers{XIDs: compactXIDs(w.fillXIDs)} }
 
 // TableWrites is keyed by the file node of each table of the database.
 type TableWrites map[uint32]Writes
@@ -32,45 +42,29 @@ func (t TableWrites) Add(other TableWrites) {
 	}
 }
 
-// AddCommit adds the writes of commit to t, which holds those of the earlier commits. A file that replaces a changed
-// one counts as changed.
-func (t TableWrites) AddCommit(commit Commit) {
-	t.Add(commit.Writes)
-	if replaced, _ := t.Combine(commit.droppedFiles); replaced.OldestChangeXID != 0 {
-		xid := getOlderXID(replaced.OldestChangeXID, commit.XID)
-		for _, fileNode := range commit.createdFiles {
-			t.addWrites(fileNode, Writes{OldestXID: xid, OldestChangeXID: xid})
-		}
-	}
-}
-
-// Combine returns the writes to any of fileNodes, and whether there are some.
-func (t TableWrites) Combine(fileNodes []uint32) (Writes, bool) {
+// Combine returns the writes to any of fileNodes.
+func (t TableWrites) Combine(fileNodes []uint32) Writes {
 	combined := TableWrites{}
 	for _, fileNode := range fileNodes {
-		if writes, isFound := t[fileNode]; isFound {
-			combined.addWrites(0, writes)
-		}
+		combined.addWrites(0, t[fileNode])
 	}
-	return combined[0], len(combined) > 0
+	return combined[0]
 }
 
 func (t TableWrites) addWrites(fileNode uint32, added Writes) {
 	sum := t[fileNode]
-	sum.OldestXID = getOlderXID(sum.OldestXID, added.OldestXID)
-	sum.OldestChangeXID = getOlderXID(sum.OldestChangeXID, added.OldestChangeXID)
 	sum.NetRowCount += added.NetRowCount
 	sum.RemovedCount += added.RemovedCount
+	sum.UpdatedRowCount += added.UpdatedRowCount
+	sum.HasChangedFill = sum.HasChangedFill || added.HasChangedFill
+	sum.HasUpdates = sum.HasUpdates || added.HasUpdates
 	sum.OldKeys = append(sum.OldKeys, added.OldKeys...)
+	sum.updatedRows = append(sum.updatedRows, added.updatedRows...)
+	sum.hasOtherEncoding = sum.hasOtherEncoding || added.hasOtherEncoding
+	sum.xids = sum.xids.add(added.xids, compactXIDs)
+	sum.fillXIDs = sum.fillXIDs.add(added.fillXIDs, compactXIDs)
+	sum.blocks = sum.blocks.add(added.blocks, compactBlocks)
 	t[fileNode] = sum
-}
-
-// getOlderXID takes 0 for no transaction.
-func getOlderXID(first, second uint32) uint32 {
-	if first == 0 || second != 0 && int32(second-first) < 0 {
-		return second
-	}
-	return first
 }
 
 // Commit is a committed transaction of any database of the server.
@@ -82,5 +76,7 @@ type Commit struct {
 	Writes        TableWrites
 	TruncatedOIDs []uint32
 
+	// partialXIDs has the transaction and its subtransactions if Writes may be incomplete.
+	partialXIDs                RangeSet
 	createdFiles, droppedFiles []uint32
 }

@@ -37,7 +37,8 @@ func (t *table) keepDigests(next *Definition) *Definition {
 		return nil
 	case !t.hasSameRows(next.Fingerprint) || t.GenerationExpressions != next.GenerationExpressions:
 		return t.evolveDefinition(next)
-	case t.Fingerprint.ColumnVersions != next.Fingerprint.ColumnVersions:
+	case t.Fingerprint.ColumnVersions != next.Fingerprint.ColumnVersions ||
+		t.Fingerprint.KeyVersion != next.Fingerprint.KeyVersion:
 		return t.inheritLineage(next)
 	default:
 		return t.Definition
@@ -54,6 +55,9 @@ func (t *table) hasSameRows(fingerprint catalog.Fingerprint) bool {
 	if t.Fingerprint.AttributeCount == 0 {
 		// The first release stored the definition.
 		fingerprint.ColumnVersions, fingerprint.AttributeCount = "", 0
+	}
+	if t.Fingerprint.KeyVersion == "" {
+		fingerprint.KeyVersion = ""
 	}
 	return hasSameFile && fingerprint == t.Fingerprint
 }

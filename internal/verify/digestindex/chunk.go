@@ -27,6 +27,8 @@ type storedRow struct {
 	hasStaleValue bool
 	// precedesGap is true if the row was written before the table's gap. If isKeyOnly, its values were not read.
 	precedesGap, isKeyOnly bool
+	// mayPrecedeGap is true if it is unknown whether the gap wrote the row.
+	mayPrecedeGap bool
 }
 
 // NewChunk returns an empty chunk for tuples with the columns of table.GetColumnNames.
@@ -85,6 +87,13 @@ func (c *Chunk) AddKey(values []change.Value) error {
 func (c *Chunk) MarkAsPrecedingGap(rowCount int) {
 	for index := rowCount; index < len(c.rows); index++ {
 		c.rows[index].precedesGap = true
+	}
+}
+
+// MarkAsUnknown records that the table's gap may or may not have written all but the first rowCount rows.
+func (c *Chunk) MarkAsUnknown(rowCount int) {
+	for index := rowCount; index < len(c.rows); index++ {
+		c.rows[index].mayPrecedeGap = true
 	}
 }
 

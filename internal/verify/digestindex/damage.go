@@ -2,6 +2,7 @@ package digestindex
 
 import (
 	"context"
+	"slices"
 	"sync"
 
 	"lagproof.dev/lagproof/internal/change"
@@ -44,4 +45,58 @@ func (l *damageLog) TakeDamagedKeys(ctx context.Context) (map[change.TableName][
 	keysByTable := l.keys
 	l.keys = map[change.TableName][]change.Tuple{}
 	return keysByTable, nil
+}
+
+// ClearDamage takes a checkpoint at which the copy matched the others. Each row that is still as it was then loses its
+// mark of damage, which would otherwise blame this copy for a later fault of another.
+func (x *Index) ClearDamage(position change.Position) error {
+	tables, _ := x.GetTables()
+	tables = slices.DeleteFunc(tables, func(t Table) bool { return t.DamagedCount == 0 && !t.HasUnexplainedRows })
+	if len(tables) == 0 {
+		return nil
+	}
+	view, err := x.OpenView(position)
+	if err != nil {
+		return err
+	}
+	defer view.Close()
+	for _, t := range tables {
+		if sealed := view.tables[t.Catalog.Name]; sealed.ID == t.ID && (sealed.DamagedCount > 0 || sealed.HasUnexplainedRows) {
+			if err := x.clearTableDamage(view, sealed); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (x *Index) clearTableDamage(view *View, sealed Table) error {
+	matched, err := view.OpenTable(sealed.Catalog.Name)
+	if err != nil {
+		return err
+	}
+	// A row that keeps OriginUnexplained sets the flag again.
+	err = x.updateTable(sealed.ID, func(t *table) error {
+		t.HasUnexplainedRows = false
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	isMarked := func(_ *TableState, r *row) bool { return r.origin.IsDamage() }
+	return x.listKeys(sealed.ID, prefixRow, isMarked, func(keys []change.Tuple) error {
+		entries, err := matched.GetEntries(keys)
+		if err != nil {
+			return err
+		}
+		return x.updateTable(sealed.ID, func(t *table) error {
+			return x.writer.modifyRows(t, keys, func(_ []byte, previous *row) row {
+				next, entry := *previous, entries[0]
+				if entries = entries[1:]; entry.Origin == next.origin && entry.Sum == next.getSum() {
+					next.origin = OriginBuild
+				}
+				return next
+			})
+		})
+	})
 }

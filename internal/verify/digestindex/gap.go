@@ -3,7 +3,6 @@ package digestindex
 import (
 	"maps"
 	"slices"
-	"time"
 
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/pg/walscan"
@@ -12,8 +11,8 @@ import (
 // A gap is a stretch of the copy's WAL that the feed has lost. The index continues after it, as a witness of
 // what the rows were before. One pass of each table, the gap pass, accepts only the differences that the gap explains:
 //
-//   - A stored row may differ from the index if its xmin is at least Gap.OldestXID. Of any other row the pass
-//     reads only the key.
+//   - A stored row may differ from the index if Gap.Writers wrote it. If they did not, the pass reads only its key. If
+//     that is unknown, a difference has OriginUnexplained.
 //   - An indexed row may be absent if the WAL shows the deletion of its key, or if the table has exactly as many
 //     rows as the inserts and deletes in the WAL leave.
 
@@ -21,21 +20,16 @@ import (
 const pageSize = 8192
 
 // Horizon bounds the transactions that the index lacks.
-type Horizon struct {
-	// OldestXID is the lowest ID that such a transaction can have, or 0 if the horizon is unknown.
-	OldestXID uint64 `json:"OldestXID"`
-	// WALStart precedes all their writes, unless it is 0.
-	WALStart change.LSN `json:"WALStart"`
-	// The other fields describe the database whose WAL the feed followed.
-	DatabaseOID     uint32    `json:"DatabaseOID"`
-	Timeline        int32     `json:"Timeline"`
-	ServerStartTime time.Time `json:"ServerStartTime"`
-}
+type Horizon = walscan.Horizon
 
 // Gap describes the changes of one table that the feed has lost. It is the zero value once the gap pass has ended.
 type Gap struct {
-	// OldestXID is the lowest xmin of a row that was written in the gap.
+	// OldestXID is the lowest ID that a transaction of the gap can have.
 	OldestXID uint32 `json:"OldestXID"`
+	// Writers is nil if an earlier release opened the gap. Each row from OldestXID on then counts as written.
+	Writers *walscan.Writers `json:"writers,omitempty"`
+	// NextXID follows the transactions of the gap.
+	NextXID uint32 `json:"next_xid,omitempty"`
 	// ExpectedRowCount is the number of rows that the WAL leaves at the cursor, if HasRowCount.
 	ExpectedRowCount int64 `json:"ExpectedRowCount"`
 	HasRowCount      bool  `json:"HasRowCount"`
@@ -53,13 +47,9 @@ func (g Gap) IsOpen() bool { return g.OldestXID != 0 }
 
 // GapEvidence is what is known about the transactions of a gap.
 type GapEvidence struct {
-	// OldestXID is the lowest ID that they can have.
-	OldestXID uint32
-	// Writes is nil if the server sends no WAL, and lacks their earliest writes unless IsComplete.
-	Writes     walscan.TableWrites
-	IsComplete bool
+	*walscan.Gap
 	// NextXID follows all of them.
-	NextXID uint32
+	NextXID uint64
 }
 
 // GetHorizon returns the horizon of the last SetHorizon.
@@ -99,23 +89,18 @@ func (x *Index) SkipGap(cursor Cursor, horizon Horizon, evidence GapEvidence) er
 
 func (w *rowWriter) openGap(t *table, evidence GapEvidence) error {
 	w.trees.markDirty(t)
-	writes, hasWrites := evidence.Writes[t.FileNode]
-	oldestXID := evidence.OldestXID
-	if evidence.IsComplete && hasWrites {
-		oldestXID = writes.OldestXID
-	} else if evidence.IsComplete {
-		oldestXID = evidence.NextXID
-	}
+	writes, writers := evidence.Writes[t.FileNode], evidence.GetWriters([]uint32{t.FileNode}, evidence.NextXID)
 	if !t.Gap.IsOpen() {
 		t.Gap = Gap{
-			OldestXID: oldestXID, ExpectedRowCount: t.Root.Count, HasRowCount: true, CorrectionCount: t.CorrectionCount,
-			SizeBytes: t.Pass.SizeBytes,
+			OldestXID: max(1, uint32(evidence.Horizon.OldestXID)), Writers: &writers, ExpectedRowCount: t.Root.Count,
+			HasRowCount: true, CorrectionCount: t.CorrectionCount, SizeBytes: t.Pass.SizeBytes,
 		}
-	} else if int32(oldestXID-t.Gap.OldestXID) < 0 {
-		t.Gap.OldestXID = oldestXID
+	} else if t.Gap.Writers != nil {
+		t.Gap.Writers = new(t.Gap.Writers.Union(writers))
 	}
+	t.Gap.NextXID = uint32(evidence.NextXID)
 	t.Gap.ExpectedRowCount += writes.NetRowCount
-	t.Gap.HasRowCount = t.Gap.HasRowCount && evidence.Writes != nil
+	t.Gap.HasRowCount = t.Gap.HasRowCount && evidence.IsComplete()
 	t.beginPass()
 	// A key that was inserted again has a new xmin, so the gap pass adds it.
 	for keys := range slices.Chunk(writes.DecodeKeys(t.Catalog), keyBatchLength) {

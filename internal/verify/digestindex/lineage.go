@@ -1,6 +1,7 @@
 package digestindex
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -45,7 +46,7 @@ func (t *table) evolveDefinition(next *Definition) *Definition {
 		return slices.Index(oldNames, oldName) == slices.Index(newNames, newName)
 	})
 	lineage, isValid := t.getLineage().Evolve(oldNames, newNames, next.MissingValues[old.AttributeCount:])
-	if !hasSameKey || !isValid {
+	if !hasSameKey || !isValid || cmp.Or(old.KeyVersion, current.KeyVersion) != current.KeyVersion {
 		return nil
 	}
 	return next.withLineage(lineage)
@@ -73,6 +74,10 @@ func (t *table) listStreamedColumns(relation *change.Relation) (indexes []int) {
 // bindRelation matches the columns by their order, which no rename changes. The next fingerprint shows a dropped
 // column. It returns nil if relation has another key or a column whose missing value is unknown.
 func (t *table) bindRelation(relation *change.Relation) *rowhash.Binding {
+	if relation.HasFullIdentity && !t.IsKeyless() && !t.Catalog.HasFullIdentity {
+		// The table had no key at this change, even if the same transaction restored it.
+		return nil
+	}
 	hashedNames, tupleNames := t.GetColumnNames(), make([]string, len(relation.Columns))
 	var unnamedIndexes []int
 	for columnIndex, tupleIndex := range t.listStreamedColumns(relation) {
@@ -122,6 +127,18 @@ func (v *View) ListLineages() (lineages []TableLineage) {
 	return lineages
 }
 
+// FindCurrentName returns name, unless only a table that has been renamed had it.
+func (v *View) FindCurrentName(name change.TableName) change.TableName {
+	if _, isFound := v.tables[name]; !isFound {
+		for currentName, t := range v.tables {
+			if slices.Contains(t.FormerNames, name) {
+				return currentName
+			}
+		}
+	}
+	return name
+}
+
 // AdoptLineages builds again each table whose lineage at position differed from that of another copy, unless it has
 // been altered since. lineages is that copy's ListLineages at position. It returns the names of those tables.
 func (x *Index) AdoptLineages(position change.Position, lineages []TableLineage) (names []change.TableName, err error) {
@@ -153,6 +170,9 @@ func (c *catalogTracker) redefineTable(t *table, definition *Definition) error {
 	}
 	redefined.TableState = t.TableState
 	redefined.DefinitionNumber++
+	if definition.Catalog.Name != t.Catalog.Name {
+		redefined.FormerNames = append([]change.TableName{t.Catalog.Name}, t.FormerNames[:min(len(t.FormerNames), 3)]...)
+	}
 	t.Table = redefined
 	c.trees.tables.register(t)
 	c.trees.active.putRecord(getDefinitionKey(t.ID, t.DefinitionNumber), encodeRecord(definition))

@@ -22,7 +22,7 @@ const (
 	OriginScrub
 	// OriginUnreadable means that PostgreSQL could not read the stored row.
 	OriginUnreadable
-	// OriginUnexplained means that the row was absent after a gap, and that the WAL did not show its deletion.
+	// OriginUnexplained means that the row was absent or different after a gap, and that no write is known to explain it.
 	OriginUnexplained
 	// originAbsentAfterGap becomes OriginUnexplained or OriginWAL when the gap pass ends.
 	originAbsentAfterGap

@@ -93,6 +93,8 @@ func (s scrubState) decideStoredRow(previous *row, stored *storedRow, count int6
 	case !differs:
 	case mayHaveChangedInGap && count == 0:
 		next.origin, result.isAbsentAfterGap = originAbsentAfterGap, true
+	case mayHaveChangedInGap && count == 1 && stored.mayPrecedeGap:
+		next.origin, result.isCorrection = OriginUnexplained, true
 	case mayHaveChangedInGap && count == 1 && !stored.precedesGap && !stored.isUnreadable:
 		next.origin = OriginWAL
 	default:
@@ -117,6 +119,8 @@ func decideKeylessPageRead(carried row, stored *storedRow) transition {
 	result.next.readCount++
 	if stored.precedesGap && carried.count <= 0 {
 		result.next.origin, result.isCorrection = OriginScrub, true
+	} else if stored.mayPrecedeGap && carried.count <= 0 {
+		result.next.origin, result.isCorrection = OriginUnexplained, true
 	}
 	return result
 }

@@ -124,7 +124,9 @@ func (s *simulation) skipGap() {
 		s.commitTransaction()
 	}
 	position, head := s.getPosition(), s.getHead()
-	evidence := GapEvidence{OldestXID: uint32(position + 1), NextXID: uint32(head + 1), Writes: walscan.TableWrites{}}
+	evidence := GapEvidence{NextXID: uint64(head + 1), Gap: &walscan.Gap{
+		Horizon: Horizon{OldestXID: uint64(position + 1)}, HasEveryCommit: true, Writes: walscan.TableWrites{},
+	}}
 	for index, table := range s.tables {
 		evidence.Writes[table.Fingerprint.FileNode] = walscan.Writes{
 			NetRowCount: int64(len(s.states[head][index]) - len(s.states[position][index])),

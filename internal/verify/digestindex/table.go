@@ -83,6 +83,10 @@ type TableState struct {
 	DuplicateCount int64 `json:"DuplicateCount"`
 	// DamagedCount is the number of keys with OriginScrub or OriginUnreadable.
 	DamagedCount int64 `json:"DamagedCount"`
+	// HasUnexplainedRows is true if a key may have OriginUnexplained.
+	HasUnexplainedRows bool `json:"has_unexplained_rows,omitempty"`
+	// FormerNames are the last names that the table had under this ID, newest first. The slice is never modified.
+	FormerNames []change.TableName `json:"former_names,omitempty"`
 	// CorrectionCount is the number of times that a stored row differed from the index.
 	CorrectionCount int64 `json:"CorrectionCount"`
 
@@ -158,6 +162,7 @@ func (s *TableState) countRow(r *row, increment int64) {
 	if r.origin == OriginScrub || r.origin == OriginUnreadable {
 		s.DamagedCount += increment
 	}
+	s.HasUnexplainedRows = s.HasUnexplainedRows || r.origin == OriginUnexplained && increment > 0
 }
 
 func (s *TableState) isUnvisited(r *row) bool { return r.count != 0 && r.pass != s.Pass.Number }

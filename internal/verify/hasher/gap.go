@@ -13,9 +13,6 @@ import (
 	"lagproof.dev/lagproof/internal/verify/digestindex"
 )
 
-// maxGapTransactions keeps the xmin of a row that was written in a gap comparable in 32 bits.
-const maxGapTransactions = 1 << 30
-
 var (
 	// errGapSkipped makes the hasher reopen the index, which ends the waits for the barriers that the gap contains.
 	errGapSkipped     = errors.New("the digest index continues after a gap in its feed")
@@ -65,15 +62,15 @@ func (f *feed) skipGap(ctx context.Context, cause error, end change.LSN, resumed
 	last, horizon := f.cursor.Transaction, f.index.GetHorizon()
 	if last.CommitLSN == 0 || last.CommitLSN > end || horizon.OldestXID == 0 ||
 		horizon.DatabaseOID != probe.databaseOID ||
-		probe.nextXID-horizon.OldestXID > maxGapTransactions {
+		probe.nextXID-horizon.OldestXID > walscan.MaxGapTransactions {
 		return fmt.Errorf("%w: %w", errRebuild, cause)
 	}
 	// The gap pass must see every transaction below probe.nextXID.
 	if err := capture.WaitForOpenTransactions(ctx, f.service.pool); err != nil {
 		return err
 	}
-	evidence := digestindex.GapEvidence{OldestXID: uint32(horizon.OldestXID), NextXID: uint32(probe.nextXID)}
-	isInHistory, err := f.readGapWAL(ctx, horizon, end, &evidence)
+	evidence := digestindex.GapEvidence{Gap: &walscan.Gap{Horizon: horizon}, NextXID: probe.nextXID}
+	isInHistory, err := f.readGapWAL(ctx, end, evidence.Gap)
 	if err != nil && !errors.Is(err, walscan.ErrUnavailable) {
 		return err
 	}
@@ -81,7 +78,7 @@ func (f *feed) skipGap(ctx context.Context, cause error, end change.LSN, resumed
 		return fmt.Errorf("%w: the server may lack its last transaction, at %s: %w", errRebuild, last.CommitLSN, cause)
 	}
 	f.service.env.Logger.Warn("the feed of the digest index has a gap; the rows that were written in it are read again",
-		"cause", cause.Error(), "is_wal_complete", evidence.IsComplete, "wal_error", err)
+		"cause", cause.Error(), "is_wal_complete", evidence.IsComplete(), "wal_error", err)
 	horizon.Timeline, horizon.ServerStartTime = probe.timelineID, probe.serverStartTime
 	if err := f.index.SkipGap(resumed, horizon, evidence); err != nil {
 		return err
@@ -91,30 +88,20 @@ func (f *feed) skipGap(ctx context.Context, cause error, end change.LSN, resumed
 
 // readGapWAL adds to evidence the transactions that committed after the cursor and before end, as far as the server
 // has their WAL. It reports whether that WAL or the timeline history contains the cursor's transaction.
-func (f *feed) readGapWAL(
-	ctx context.Context, horizon digestindex.Horizon, end change.LSN, evidence *digestindex.GapEvidence,
-) (isInHistory bool, err error) {
+func (f *feed) readGapWAL(ctx context.Context, end change.LSN, evidence *walscan.Gap) (isInHistory bool, err error) {
 	server, err := walscan.Open(ctx, f.service.env.GetDatabase())
 	if err != nil {
 		return false, err
 	}
 	last := f.cursor.Transaction
-	isInHistory = server.HasInherited(horizon.Timeline, last.CommitLSN)
-	neededLSN := min(horizon.WALStart, last.CommitLSN)
-	oldestLSN, err := server.FindOldestSegment(ctx, neededLSN)
-	if err != nil {
-		return isInHistory, err
-	}
-	writes := walscan.TableWrites{}
-	err = server.ScanCommits(ctx, max(neededLSN, oldestLSN), end, func(commit walscan.Commit) {
+	isInHistory = server.HasInherited(evidence.Horizon.Timeline, last.CommitLSN)
+	err = evidence.Scan(ctx, server, min(evidence.Horizon.WALStart, last.CommitLSN), end, func(commit walscan.Commit) {
 		if commit.LSN > last.CommitLSN || commit.LSN == last.CommitLSN && last.XID == 0 {
-			writes.Add(commit.Writes)
+			evidence.AddCommit(commit)
 		}
 		isInHistory = isInHistory ||
 			last == capture.Cursor{CommitLSN: commit.LSN, CommitMicroseconds: commit.Time.UnixMicro(), XID: commit.XID}
 	})
-	if err == nil {
-		evidence.Writes, evidence.IsComplete = writes, horizon.WALStart != 0 && oldestLSN <= neededLSN
-	}
+	evidence.HasEveryCommit = err == nil && evidence.GetScanStart() <= last.CommitLSN
 	return isInHistory, err
 }

@@ -21,6 +21,7 @@ func (h *horizonTracker) advance(
 	if passed := h.candidate; passed != nil && commitLSN >= passed.insertLSN {
 		current.OldestXID, current.Timeline, current.ServerStartTime =
 			passed.snapshot.XMin, passed.timelineID, passed.serverStartTime
+		current.Snapshot, current.InsertLSN, current.NextXID = passed.snapshot, passed.insertLSN, passed.nextXID
 		current.DatabaseOID, h.candidate = passed.databaseOID, nil
 		if current.OldestXID >= h.start.nextXID {
 			current.WALStart, h.start = h.start.insertLSN, nil

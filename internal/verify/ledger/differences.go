@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"lagproof.dev/lagproof/internal/change"
+	"lagproof.dev/lagproof/internal/verify/digest/hashtree"
 	"lagproof.dev/lagproof/internal/verify/digestindex"
 	"lagproof.dev/lagproof/internal/verify/localize"
 )
@@ -22,8 +23,18 @@ type Comparison struct {
 	// PreserveRows, unless it is nil, is called before the ledger records the primary as the outlier of rows that a
 	// replica has.
 	PreserveRows func(keysByTable map[change.TableName][]change.Tuple) error
+	// FindPrimaryRow, unless it is nil, returns what the primary has at Position under the key of a row.
+	FindPrimaryRow func(DivergedRow) (PrimaryRow, error)
 	// isSiteRemoved is true if Site has left the migration.
 	isSiteRemoved bool
+}
+
+// PrimaryRow is the zero value if the table of the row cannot be read.
+type PrimaryRow struct {
+	IsKnown bool
+	// Sum is as in localize.Version.
+	Sum       hashtree.Sum
+	IsRenamed bool
 }
 
 // copyTable is one table of one copy.
@@ -42,6 +53,8 @@ type Counts struct {
 	OverwrittenCount int64
 	// Revisions increase whenever a key of a replica begins or ceases to differ.
 	Revisions map[string]uint64
+	// MismatchRevisions increase whenever a mismatch of a copy changes.
+	MismatchRevisions map[string]uint64
 }
 
 // GetCounts returns the current counts without blocking. The caller must not modify them.

@@ -90,8 +90,7 @@ func (r DivergedRow) CountVotes(site string) int {
 // IsCausedByReplica reports whether the difference itself shows that the primary's row is right. It does not if that
 // row entered a rebuilt index from storage, because the rebuild accepts any damage that preceded it.
 func (d ReplicaDifference) IsCausedByReplica() bool {
-	return d.IsIncremental || d.IsReplicaDamaged || d.IsPrimaryFromLog() ||
-		d.Replica.Origin == digestindex.OriginRewrite
+	return d.IsIncremental || d.IsReplicaDamaged || d.IsPrimaryFromLog()
 }
 
 // IsPrimaryFromLog reports whether the primary has the row as a write left it.
@@ -99,12 +98,8 @@ func (d ReplicaDifference) IsPrimaryFromLog() bool {
 	return d.Primary.Sum.Count > 0 && d.Primary.Origin == digestindex.OriginWAL
 }
 
-// canVote is false where replicas can agree with each other and still be wrong: they lack the same
-// writes in a resync, and each evaluated the same statement in a replayed table rewrite.
-func (d ReplicaDifference) canVote() bool {
-	isReplayedRewrite := d.Primary.Origin == digestindex.OriginRewrite && d.Replica.Origin == digestindex.OriginRewrite
-	return !d.IsResync && !isReplayedRewrite && !d.IsReplicaDamaged
-}
+// canVote is false in a resync, where replicas agree with each other because they lack the same writes.
+func (d ReplicaDifference) canVote() bool { return !d.IsResync && !d.IsReplicaDamaged }
 
 func (d ReplicaDifference) getOffset() hashtree.Sum { return d.Primary.Sum.Subtract(d.Replica.Sum) }
 

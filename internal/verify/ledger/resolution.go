@@ -114,6 +114,7 @@ func (l *Ledger) RecordDecision(ids []ID, decision Resolution) error {
 			case mismatch.Resolution == ResolutionOverwritten:
 				err = writer.resolveMismatch(mismatch, decision)
 			default:
+				writer.mismatchRevisions[mismatch.Site]++
 				err = setValue(writer.batch, key, mismatch)
 			}
 			if err != nil {

@@ -12,10 +12,11 @@ import (
 
 // rowSummary is derived from the stored rows and mismatches when the ledger opens.
 type rowSummary struct {
-	lastID           ID
-	differenceCounts map[copyTable]differenceCount
-	openIncidents    map[incidentKey]Incident
-	revisions        map[string]uint64
+	lastID            ID
+	differenceCounts  map[copyTable]differenceCount
+	openIncidents     map[incidentKey]Incident
+	revisions         map[string]uint64
+	mismatchRevisions map[string]uint64
 }
 
 // differenceCount summarizes the differences in one table of one copy.
@@ -30,7 +31,7 @@ type incidentKey struct{ site, table string }
 func (l *Ledger) loadSummary() error {
 	summary := rowSummary{
 		differenceCounts: map[copyTable]differenceCount{}, openIncidents: map[incidentKey]Incident{},
-		revisions: map[string]uint64{},
+		revisions: map[string]uint64{}, mismatchRevisions: map[string]uint64{},
 	}
 	incidents, err := l.ListIncidents(Filter{IsOpenOnly: true})
 	if err != nil {
@@ -66,7 +67,10 @@ func (s rowSummary) countDifferences(row DivergedRow, increment int64) {
 }
 
 func (l *Ledger) publishSummary(summary rowSummary) {
-	counts := Counts{Differences: map[string]int64{}, Mismatches: map[string]int64{}, Revisions: summary.revisions}
+	counts := Counts{
+		Differences: map[string]int64{}, Mismatches: map[string]int64{}, Revisions: summary.revisions,
+		MismatchRevisions: summary.mismatchRevisions,
+	}
 	for key, count := range summary.differenceCounts {
 		counts.Differences[key.site] += count.rowCount
 	}
@@ -95,7 +99,7 @@ func (l *Ledger) updateRows(comparison Comparison, update func(*rowWriter) error
 	writer := &rowWriter{
 		rowSummary: rowSummary{
 			l.summary.lastID, maps.Clone(l.summary.differenceCounts), maps.Clone(l.summary.openIncidents),
-			maps.Clone(l.summary.revisions),
+			maps.Clone(l.summary.revisions), maps.Clone(l.summary.mismatchRevisions),
 		},
 		batch: l.database.NewIndexedBatch(), comparison: comparison, time: time.Now().UTC(),
 		changedIncidents: map[ID]Incident{},
@@ -147,7 +151,7 @@ func (w *rowWriter) updateRow(row DivergedRow, modify func(DivergedRow)) error {
 		row.Differences, row.MismatchIDs = map[string]ReplicaDifference{}, map[string]ID{}
 	}
 	w.countDifferences(row, -1)
-	previousCount := len(row.Differences)
+	previousCount, previous := len(row.Differences), row.Differences[w.comparison.Site]
 	modify(row)
 	if len(row.Differences) != previousCount {
 		w.revisions[w.comparison.Site]++
@@ -159,7 +163,7 @@ func (w *rowWriter) updateRow(row DivergedRow, modify func(DivergedRow)) error {
 	for site, id := range row.MismatchIDs {
 		if _, isOutlier := outliers[site]; !isOutlier {
 			_, stillDiffers := row.Differences[site]
-			err = errors.Join(err, w.closeMismatch(row, id, stillDiffers))
+			err = errors.Join(err, w.closeMismatch(row, id, previous, stillDiffers))
 			delete(row.MismatchIDs, site)
 		}
 	}
@@ -202,8 +206,8 @@ func (w *rowWriter) openMismatch(row DivergedRow, site string, difference Replic
 }
 
 // closeMismatch resolves a mismatch, or deletes it if isReassigned: its row still differs, but the
-// primary has turned out to be the outlier.
-func (w *rowWriter) closeMismatch(row DivergedRow, id ID, isReassigned bool) error {
+// primary has turned out to be the outlier. last is the difference that has just ended.
+func (w *rowWriter) closeMismatch(row DivergedRow, id ID, last ReplicaDifference, isReassigned bool) error {
 	key := encodeKey(prefixMismatch, uint64(id))
 	mismatch, isFound, err := getValue[Mismatch](w.batch, key)
 	if err != nil || !isFound || mismatch.Resolution != "" {
@@ -215,8 +219,20 @@ func (w *rowWriter) closeMismatch(row DivergedRow, id ID, isReassigned bool) err
 			return err
 		}
 	}
+	resolution := mismatch.chooseResolution(w.comparison)
+	if resolution == ResolutionOverwritten && w.comparison.FindPrimaryRow != nil {
+		current, err := w.comparison.FindPrimaryRow(row)
+		if err != nil {
+			return err
+		}
+		// The row of a renamed table is reported again under the new name.
+		isReassigned = isReassigned || current.IsRenamed && current.Sum == last.Primary.Sum
+		if current.IsKnown && current.Sum == last.Replica.Sum && !last.IsReplicaDamaged {
+			resolution = ResolutionRepaired
+		}
+	}
 	if !isReassigned {
-		return w.resolveMismatch(mismatch, mismatch.chooseResolution(w.comparison))
+		return w.resolveMismatch(mismatch, resolution)
 	}
 	incident := w.openIncidents[incidentKey{mismatch.Site, mismatch.Table}]
 	incident.OpenCount--
@@ -227,6 +243,7 @@ func (w *rowWriter) closeMismatch(row DivergedRow, id ID, isReassigned bool) err
 
 func (w *rowWriter) saveIncident(incident Incident) {
 	key := incidentKey{incident.Site, incident.Table}
+	w.mismatchRevisions[incident.Site]++
 	w.changedIncidents[incident.ID], w.openIncidents[key] = incident, incident
 	if incident.OpenCount == 0 {
 		delete(w.openIncidents, key)

@@ -31,20 +31,36 @@ func (s *tableScrubber) runGapPass(ctx context.Context) (err error) {
 	return err
 }
 
-// readAroundGap calls read, which adds the rows of a reader to chunk. In a gap pass it does so separately for the
-// rows that may have been written in the gap and for the older ones, of which it reads only the keys if skipsValues.
+// readAroundGap calls read, which adds the rows of a reader to chunk. In a gap pass it does so separately for each
+// walscan.WriteStatus. Of the rows that the gap did not write, it reads only the keys if skipsValues.
 func (r *scanReader) readAroundGap(ctx context.Context, chunk *digestindex.Chunk, skipsValues bool,
 	read func(*snapshot.Reader, snapshot.RowHandler) error) error {
-	handle := r.getRowHandler(ctx, chunk)
-	if !r.table.Gap.IsOpen() {
+	handle, gap := r.getRowHandler(ctx, chunk), r.table.Gap
+	if !gap.IsOpen() {
 		return read(r.reader, handle)
 	}
+	written, unknown := tablesql.FormatWrittenSince(gap.OldestXID), "false"
+	if gap.Writers != nil {
+		written, unknown = gap.Writers.FormatConditions()
+	}
+	if gap.Writers != nil && r.table.IsKeyless() {
+		// The pages of such a table are merged before the feed has passed their snapshot.
+		written += " OR " + tablesql.FormatWrittenSince(gap.NextXID)
+	}
 	reader := *r.reader
-	reader.Condition = tablesql.FormatWrittenSince(r.table.Gap.OldestXID)
+	reader.Condition = fmt.Sprintf("(%s)", written)
 	if err := read(&reader, handle); err != nil {
 		return err
 	}
-	reader.Condition = fmt.Sprintf("NOT (%s)", reader.Condition)
+	if gap.Writers != nil && len(gap.Writers.UnknownXIDs) > 0 {
+		reader.Condition = fmt.Sprintf("NOT (%s) AND %s", written, unknown)
+		rowCount := chunk.GetRowCount()
+		if err := read(&reader, handle); err != nil {
+			return err
+		}
+		chunk.MarkAsUnknown(rowCount)
+	}
+	reader.Condition = fmt.Sprintf("NOT (%s OR %s)", written, unknown)
 	if skipsValues && !r.table.IsKeyless() {
 		reader.Columns, reader.ExtraExpression, handle = tablesql.GetKeyColumns(r.table.Catalog), "", chunk.AddKey
 	}

@@ -79,6 +79,7 @@ SELECT nspname, relname, oid, relfilenode,
         pg_get_expr(relpartbound, 0)
     )::text)), 'hex'), 32),
     is_published, is_fenced,
-    concat(CASE WHEN stores_names AND relpages < 1000 THEN (SELECT names_hash FROM object_names) END, column_versions), relnatts
+    concat(CASE WHEN stores_names AND relpages < 1000 THEN (SELECT names_hash FROM object_names) END, column_versions), relnatts,
+    coalesce((SELECT key_index_oid FROM pg_class WHERE pg_class.oid = user_table.oid AND relreplident = 'f'), 0)::text
 FROM selected_table AS user_table LEFT JOIN table_columns ON attrelid = oid
 ORDER BY nspname, relname

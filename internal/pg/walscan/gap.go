@@ -1,0 +1,168 @@
+package walscan
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"lagproof.dev/lagproof/internal/change"
+	"lagproof.dev/lagproof/internal/pg/snapshot"
+)
+
+// MaxGapTransactions keeps the xmin of a row that was written in a gap comparable in 32 bits.
+const MaxGapTransactions = 1 << 30
+
+// Horizon bounds the transactions that follow a point of a change stream.
+type Horizon struct {
+	// OldestXID is the lowest ID that such a transaction can have, or 0 if the horizon is unknown.
+	OldestXID uint64 `json:"OldestXID"`
+	// Snapshot contains none of them. Earlier releases stored only its XMin, as OldestXID.
+	Snapshot snapshot.Snapshot `json:"snapshot"`
+	// WALStart precedes all their writes, unless it is 0.
+	WALStart change.LSN `json:"WALStart"`
+	// InsertLSN precedes the writes of the transactions from NextXID on, unless it is 0.
+	InsertLSN change.LSN `json:"insert_lsn,omitempty"`
+	NextXID   uint64     `json:"next_xid,omitempty"`
+	// The other fields describe the database whose WAL the stream followed.
+	DatabaseOID     uint32    `json:"DatabaseOID"`
+	Timeline        int32     `json:"Timeline"`
+	ServerStartTime time.Time `json:"ServerStartTime"`
+}
+
+// Gap collects what is known about the transactions that a change stream has lost. It is not safe for concurrent use.
+type Gap struct {
+	Horizon Horizon
+	// HasEveryCommit is set by the owner once the scan has passed the start of the gap. Scan clears it if it misses WAL.
+	HasEveryCommit bool
+	// KeepsUpdatedKeys enables Writes.DecodeUpdatedKeys.
+	KeepsUpdatedKeys bool
+	// Writes has those of the commits of AddCommit.
+	Writes TableWrites
+
+	// partialXIDs belong to the commits whose first writes the scan may lack.
+	partialXIDs   RangeSet
+	truncatedOIDs map[uint32]bool
+	// replacedFiles has, for each new file, those that its transaction dropped.
+	replacedFiles map[uint32][]uint32
+	collector     *commitCollector
+	scanStart     change.LSN
+}
+
+// Scan passes to visit each commit up to end. The first call begins at start or, if the server has removed that, at its
+// oldest segment. A later call continues the previous one.
+func (g *Gap) Scan(ctx context.Context, server *Server, start, end change.LSN, visit func(Commit)) error {
+	if previous := g.collector; previous != nil {
+		start = previous.lastLSN
+		if timelineID := previous.server.getTimeline(); timelineID != server.getTimeline() &&
+			!server.HasInherited(timelineID, start) {
+			start, g.collector, g.HasEveryCommit = server.GetSwitchLSN(timelineID), nil, false
+		}
+	}
+	oldestLSN, err := server.FindOldestSegment(ctx, start)
+	if err != nil {
+		return err
+	}
+	if g.collector == nil || oldestLSN > start {
+		g.HasEveryCommit = g.HasEveryCommit && g.collector == nil
+		start = max(start, oldestLSN)
+		g.collector, g.scanStart = newCommitCollector(start), start
+		g.resetPrefixBudget()
+		if start <= g.Horizon.WALStart {
+			g.collector.firstWholeXID = g.Horizon.OldestXID
+		} else if start <= g.Horizon.InsertLSN {
+			g.collector.firstWholeXID = g.Horizon.NextXID
+		}
+	}
+	return g.collector.scan(ctx, server, end, visit)
+}
+
+// GetScanStart returns the location from which Scan has missed no WAL.
+func (g *Gap) GetScanStart() change.LSN { return g.scanStart }
+
+// AddCommit records a commit of the gap.
+func (g *Gap) AddCommit(commit Commit) {
+	if g.truncatedOIDs == nil {
+		g.Writes, g.truncatedOIDs, g.replacedFiles = TableWrites{}, map[uint32]bool{}, map[uint32][]uint32{}
+	}
+	g.Writes.Add(commit.Writes)
+	g.partialXIDs = g.partialXIDs.add(commit.partialXIDs, compactXIDs)
+	for _, oid := range commit.TruncatedOIDs {
+		g.truncatedOIDs[oid] = true
+	}
+	for _, fileNode := range commit.createdFiles {
+		g.replacedFiles[fileNode] = commit.droppedFiles
+	}
+}
+
+// DiscardCommits undoes every AddCommit. The visitor of Scan calls it at the start of the gap.
+func (g *Gap) DiscardCommits() {
+	g.Writes, g.partialXIDs, g.truncatedOIDs, g.replacedFiles = nil, nil, nil, nil
+	g.collector.writtenLocations = map[rowLocation]bool{}
+	g.resetPrefixBudget()
+}
+
+func (g *Gap) resetPrefixBudget() {
+	if g.KeepsUpdatedKeys {
+		g.collector.prefixBudget = maxLocationCount
+	}
+}
+
+// IsComplete reports whether the scan has read every write of every transaction of the gap.
+func (g *Gap) IsComplete() bool { return g.HasEveryCommit && len(g.partialXIDs) == 0 }
+
+// IsTruncated reports whether the scan has read a TRUNCATE of the table with oid.
+func (g *Gap) IsTruncated(oid uint32) bool { return g.truncatedOIDs[oid] }
+
+// ListReplacedFiles returns the files that the table with fileNodes may also have had in the gap. They can belong to
+// another table that the same transaction rewrote or dropped.
+func (g *Gap) ListReplacedFiles(fileNodes []uint32) []uint32 {
+	isKnown := func(fileNode uint32) bool { return slices.Contains(fileNodes, fileNode) }
+	isListed := map[uint32]bool{}
+	for queue := slices.Clone(fileNodes); len(queue) > 0; queue = queue[1:] {
+		if replaced := g.replacedFiles[queue[0]]; !slices.ContainsFunc(replaced, isKnown) {
+			for _, fileNode := range replaced {
+				if !isListed[fileNode] {
+					isListed[fileNode], queue = true, append(queue, fileNode)
+				}
+			}
+		}
+	}
+	return slices.Collect(maps.Keys(isListed))
+}
+
+// GetWriters returns the writers of the table with fileNodes, in a gap whose transactions precede nextXID. It omits
+// those that only filled a new file.
+func (g *Gap) GetWriters(fileNodes []uint32, nextXID uint64) Writers {
+	writes := g.Writes.Combine(fileNodes)
+	writers := Writers{XIDs: slices.Concat(writes.xids, g.partialXIDs)}
+	oldestXID, horizon := g.Horizon.OldestXID, g.Horizon.Snapshot
+	switch {
+	case g.IsComplete() && len(fileNodes) == 1:
+		writers.Blocks = compactBlocks(writes.blocks)
+	case g.HasEveryCommit:
+	case oldestXID == 0 || nextXID-oldestXID > MaxGapTransactions:
+		writers.UnknownXIDs = RangeSet{{0, 1 << 32}}
+	default:
+		// A snapshot lists no subtransactions.
+		firstXID := max(oldestXID, horizon.XMax)
+		writers.UnknownXIDs = unionRanges(RangeSet{{oldestXID, firstXID}})
+		writers.XIDs = slices.Concat(writers.XIDs, newRangeSet(horizon.InProgress...), RangeSet{{firstXID, nextXID}})
+	}
+	writers.XIDs = compactXIDs(writers.XIDs)
+	return writers
+}
+
+// GetLaterWriters returns the transactions below previous.XMax that may commit after the last Scan, which followed
+// the snapshot previous.
+func (g *Gap) GetLaterWriters(previous snapshot.Snapshot) Writers {
+	xids := newRangeSet(previous.InProgress...)
+	if g.collector != nil {
+		for _, open := range g.collector.openWrites {
+			for _, writes := range open {
+				xids = append(xids, writes.xids...)
+			}
+		}
+	}
+	return Writers{XIDs: compactXIDs(xids)}
+}

@@ -1,0 +1,109 @@
+package walscan
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"sort"
+	"strings"
+)
+
+// maxRangeCount bounds a RangeSet that is stored or sent to the server.
+const maxRangeCount = 1024
+
+// Range is the integers in [Start, End).
+type Range struct {
+	Start uint64 `json:"start"`
+	End   uint64 `json:"end"`
+}
+
+// RangeSet is a set of 64-bit transaction IDs or of block numbers.
+type RangeSet []Range
+
+func newRangeSet(values ...uint64) (set RangeSet) {
+	for _, value := range values {
+		set = append(set, Range{value, value + 1})
+	}
+	return set
+}
+
+// add appends other to s, which it may modify. It calls compact to bound the length.
+func (s RangeSet) add(other RangeSet, compact func(RangeSet) RangeSet) RangeSet {
+	for _, added := range other {
+		if last := len(s) - 1; last >= 0 && s[last].Start <= added.Start && added.Start <= s[last].End {
+			s[last].End = max(s[last].End, added.End)
+		} else {
+			s = append(s, added)
+		}
+	}
+	if len(s) > 4*maxRangeCount {
+		return compact(s)
+	}
+	return s
+}
+
+// unionRanges returns the ascending and disjoint ranges of sets.
+func unionRanges(sets ...RangeSet) (union RangeSet) {
+	sorted := slices.Concat(sets...)
+	slices.SortFunc(sorted, func(a, b Range) int { return cmp.Compare(a.Start, b.Start) })
+	for _, next := range sorted {
+		if last := len(union) - 1; last >= 0 && next.Start <= union[last].End {
+			union[last].End = max(union[last].End, next.End)
+		} else if next.Start < next.End {
+			union = append(union, next)
+		}
+	}
+	return union
+}
+
+// compactXIDs joins the last ranges, because only the first transactions of a gap alternate with earlier ones.
+func compactXIDs(set RangeSet) RangeSet {
+	if set = unionRanges(set); len(set) > maxRangeCount {
+		set[maxRangeCount-1].End = set[len(set)-1].End
+		return set[:maxRangeCount]
+	}
+	return set
+}
+
+// compactBlocks joins the closest ranges.
+func compactBlocks(set RangeSet) RangeSet {
+	set = unionRanges(set)
+	for distance := uint64(1); len(set) > maxRangeCount; distance *= 2 {
+		joined := set[:1]
+		for _, next := range set[1:] {
+			if last := &joined[len(joined)-1]; next.Start-last.End <= distance {
+				last.End = next.End
+			} else {
+				joined = append(joined, next)
+			}
+		}
+		set = joined
+	}
+	return set
+}
+
+// containsXID reports whether s, a result of unionRanges, has an ID whose low 32 bits are xid.
+func (s RangeSet) containsXID(xid uint32) bool {
+	if len(s) == 0 {
+		return false
+	}
+	value := s[0].Start + uint64(xid-uint32(s[0].Start))
+	index := sort.Search(len(s), func(index int) bool { return value < s[index].End })
+	return index < len(s) && s[index].Start <= value
+}
+
+// formatContains returns the SQL condition that s has an element whose low 32 bits equal expression.
+func (s RangeSet) formatContains(expression string) string {
+	const modulus = 1 << 32
+	var literals []string
+	for _, part := range s {
+		start := part.Start % modulus
+		end := start + part.End - part.Start
+		literals = append(literals, fmt.Sprintf("[%d,%d)", start, end))
+		if end > modulus {
+			literals = append(literals, fmt.Sprintf("[0,%d)", end-modulus))
+		}
+	}
+	return fmt.Sprintf("%s::pg_catalog.int8 OPERATOR(pg_catalog.<@) '{%s}'::pg_catalog.int8multirange",
+		expression, strings.Join(literals, ","))
+}

@@ -1,0 +1,190 @@
+package e2e
+
+import (
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"lagproof.dev/lagproof/internal/dev/pgtest"
+	"lagproof.dev/lagproof/test/filedamage"
+	"lagproof.dev/lagproof/test/harness"
+)
+
+// gapCase describes one gap in the log of a new table, which its SQL calls TARGET.
+type gapCase struct {
+	name string
+	// longSQL starts a transaction before the table is filled, and lateSQL is its last statement before the gap.
+	longSQL, lateSQL string
+	gapSQL           []string
+	// losesEarlyWAL removes the WAL before the gap, and losesWAL that of the gap.
+	isDamaged, losesEarlyWAL, losesWAL, losesIndex bool
+	// isAutomatic is true if the resync must end without an operator.
+	isAutomatic bool
+}
+
+const (
+	gapInsertSQL     = "INSERT INTO TARGET VALUES (1001, 'new')"
+	gapUpdateSQL     = "UPDATE TARGET SET note = 'updated' WHERE id = 20"
+	gapDeleteSQL     = "DELETE FROM TARGET WHERE id <= 3"
+	gapRewriteSQL    = "ALTER TABLE TARGET ALTER amount TYPE bigint"
+	switchSegmentSQL = "SELECT pg_walfile_name(pg_switch_wal())"
+	gapVacuumSQL     = "VACUUM FULL TARGET"
+)
+
+func TestGapNeverLosesOrResurrectsAnAcknowledgedRow(t *testing.T) {
+	t.Parallel()
+	for groupIndex, cases := range [][]gapCase{{
+		{name: "long transaction without WAL", longSQL: "SELECT pg_current_xact_id()", isDamaged: true, losesWAL: true},
+		{name: "long writer of the table", longSQL: gapInsertSQL, isDamaged: true, losesEarlyWAL: true},
+		{name: "long delete", longSQL: "SELECT", lateSQL: gapDeleteSQL, losesEarlyWAL: true},
+		{name: "rewrite", gapSQL: []string{gapInsertSQL, gapUpdateSQL, gapRewriteSQL}, isDamaged: true},
+		{name: "rewrite of an intact table", gapSQL: []string{gapUpdateSQL, gapDeleteSQL, gapRewriteSQL}, isAutomatic: true},
+	}, {
+		{name: "reindexed table", gapSQL: []string{gapInsertSQL, gapVacuumSQL}, losesWAL: true, isAutomatic: true},
+		{name: "lost machine", gapSQL: []string{gapInsertSQL, gapUpdateSQL}, losesWAL: true, losesIndex: true, isAutomatic: true},
+		{name: "unknown former file", gapSQL: []string{gapDeleteSQL, gapVacuumSQL}, losesIndex: true},
+		{name: "rewrite without WAL", gapSQL: []string{gapUpdateSQL, gapRewriteSQL}, isDamaged: true, losesWAL: true},
+	}, generateGapCases(1, 4)} {
+		t.Run(fmt.Sprint(groupIndex), func(t *testing.T) {
+			t.Parallel()
+			cluster := harness.StartVerified(t, harness.Options{
+				InitSQL:   "CREATE TABLE unused (id int PRIMARY KEY)",
+				Arguments: []string{"--postgres-bin", pgtest.GetBinDirectory(t, 15), "--postgres-setting", "shared_buffers=16MB"},
+			})
+			for index, tested := range cases {
+				t.Logf("%+v", tested)
+				runGapCase(t, cluster, fmt.Sprint("invoice_", index), tested)
+			}
+		})
+	}
+}
+
+func generateGapCases(seed uint64, caseCount int) (cases []gapCase) {
+	random := rand.New(rand.NewPCG(seed, 0))
+	isChosen := func() bool { return random.IntN(2) == 0 }
+	for range caseCount {
+		generated := gapCase{isDamaged: isChosen(), losesEarlyWAL: isChosen(), losesWAL: isChosen(), losesIndex: isChosen()}
+		if isChosen() {
+			generated.longSQL, generated.lateSQL = "SAVEPOINT a; "+strings.Replace(gapInsertSQL, "1001", "1002", 1), gapDeleteSQL
+		}
+		for _, sql := range []string{gapInsertSQL, gapUpdateSQL, gapDeleteSQL, gapVacuumSQL, gapRewriteSQL} {
+			if isChosen() {
+				generated.gapSQL = append(generated.gapSQL, sql)
+			}
+		}
+		cases = append(cases, generated)
+	}
+	return cases
+}
+
+func runGapCase(t *testing.T, cluster *harness.Cluster, table string, tested gapCase) {
+	dsn := cluster.GetDSN(0, "onprem")
+	format := func(sql string) string { return strings.ReplaceAll(sql, "TARGET", table) }
+	readRows := func(site, condition string) string {
+		return pgtest.QueryValue[string](t, cluster.GetDSN(0, site),
+			format("SELECT string_agg(TARGET::text, ' ' ORDER BY id) FROM TARGET WHERE "+condition))
+	}
+	pgtest.Exec(t, dsn, format("CREATE TABLE TARGET (id int PRIMARY KEY, note text, amount int DEFAULT 1)"))
+	longConn := pgtest.Connect(t, dsn)
+	executeLong := func(sql string) {
+		_, err := longConn.Exec(t.Context(), format(sql))
+		require.NoError(t, err)
+	}
+	executeLong("BEGIN; " + tested.longSQL)
+	pgtest.Exec(t, dsn, format("INSERT INTO TARGET SELECT n, format('note-%s.', n) FROM generate_series(1, 100) AS n"))
+	executeLong(tested.lateSQL)
+	lastXID := pgtest.QueryValue[uint64](t, dsn, "SELECT pg_current_xact_id()::text::bigint")
+	var lostSegment string
+	if tested.losesEarlyWAL {
+		lostSegment = pgtest.QueryValue[string](t, dsn, switchSegmentSQL)
+	}
+	waitForHorizons(t, cluster, lastXID)
+	flushIndexes(cluster)
+
+	var expectedRows, expectedOtherRows string
+	runWithoutLogStores(cluster, func() {
+		executeLong("COMMIT")
+		dropLogSlot(t, cluster)
+		if tested.isDamaged {
+			damageWithoutRestart(t, cluster, table, "note-50.")
+		}
+		for _, sql := range tested.gapSQL {
+			pgtest.Exec(t, dsn, format(sql))
+		}
+		if tested.losesWAL {
+			lostSegment = pgtest.QueryValue[string](t, dsn, switchSegmentSQL)
+		}
+		if lostSegment != "" {
+			waitForSegmentRemoval(t, cluster, lostSegment)
+		}
+		if tested.losesIndex {
+			cluster.InjectFault("wipe", "onprem-0", "--only", "process")
+		}
+		expectedOtherRows = readRows("onprem", "id <> 50")
+		expectedRows = strings.Replace(readRows("onprem", "true"), "oote-50.", "note-50.", 1)
+	})
+	if !tested.isAutomatic {
+		harness.WaitUntil(t, "the resync has ended or waits for the operator", func() bool {
+			cluster.Run("scrub", "--site", "onprem", "--table", "public."+table)
+			return cluster.Run("repair", "--timeout", "1m").ExitStatus == harness.ExitRefused || cluster.Verify().ExitStatus == 0
+		})
+		// An operator who names a replica loses no write, and one who corrects the damage may accept the rest.
+		cluster.Run("repair", "--from", "cloud-a", "--timeout", "1m")
+		require.Equal(t, expectedOtherRows, readRows("onprem", "id <> 50"))
+		require.Equal(t, "(50,note-50.,1)", readRows("cloud-b", "id = 50"))
+		pgtest.Exec(t, dsn, format("UPDATE TARGET SET note = 'note-50.' WHERE id = 50 AND note <> 'note-50.'"))
+		cluster.MustRun("repair", "--from", "onprem", "--accept-overwritten", "--timeout", "1m")
+	}
+	cluster.WaitForMatch()
+	for _, site := range harness.Sites {
+		require.Equal(t, expectedRows, readRows(site, "true"), site)
+	}
+}
+
+func waitForSegmentRemoval(t *testing.T, cluster *harness.Cluster, segment string) {
+	harness.WaitUntil(t, "the server has removed WAL segment "+segment, func() bool {
+		pgtest.Exec(t, cluster.GetDSN(0, "onprem"), "CHECKPOINT")
+		_, err := os.Stat(filepath.Join(cluster.GetEndpoints().Shards[0].Copies["onprem"].DataDirectory, "pg_wal", segment))
+		return os.IsNotExist(err)
+	})
+}
+
+// waitForHorizons waits until the horizon of each replica, and thus that of the primary's index, follows xid.
+func waitForHorizons(t *testing.T, cluster *harness.Cluster, xid uint64) {
+	for _, site := range harness.Sites[1:] {
+		harness.WaitUntil(t, site+" has a recent horizon", func() bool {
+			var stored struct {
+				Value struct {
+					Horizon struct{ Snapshot struct{ XMax uint64 } }
+				}
+			}
+			content, _ := os.ReadFile(filepath.Join(getDataDirectory(t, cluster, site+"-0"), "verify", "horizon"))
+			return json.Unmarshal(content, &stored) == nil && stored.Value.Horizon.Snapshot.XMax > xid
+		})
+	}
+}
+
+// damageWithoutRestart changes the first byte of text in the primary's file, and makes the server read that again.
+func damageWithoutRestart(t *testing.T, cluster *harness.Cluster, table, text string) {
+	dsn := cluster.GetDSN(0, "onprem")
+	directory := cluster.GetEndpoints().Shards[0].Copies["onprem"].DataDirectory
+	// A query of every row sets the hint bits, so that the server does not write the page again.
+	pgtest.Exec(t, dsn, "SELECT count(*) FROM "+table+" WHERE note <> ''; CHECKPOINT")
+	path := filepath.Join(directory, pgtest.QueryValue[string](t, dsn, "SELECT pg_relation_filepath('"+table+"')"))
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	filedamage.FindText(t, content, text)[0] ^= 1
+	require.NoError(t, os.WriteFile(path, content, 0o600))
+	harness.WaitUntil(t, "the page is evicted", func() bool {
+		pgtest.Exec(t, strings.Replace(dsn, "/app", "/postgres", 1), `CREATE EXTENSION IF NOT EXISTS pg_prewarm;
+			CREATE UNLOGGED TABLE IF NOT EXISTS filler WITH (fillfactor = 10) AS SELECT repeat('x', 900) FROM generate_series(1, 2600);
+			SELECT pg_prewarm('filler') FROM generate_series(1, 8)`)
+		return pgtest.QueryValue[bool](t, dsn, "SELECT count(*) = 0 FROM "+table+" WHERE note = $1", text)
+	})
+}
