@@ -32,6 +32,13 @@ Blocks that hold only lagproof's markers do not set the sequence: its transactio
 the server is idle. So a restart that loses the slot within a second of a checkpoint holds the fence briefly, until the
 log shows that no change of the application is missing. These options were compared by reasoning, not measured.
 
+## A timeline switch that is not the fork
+
+The first version took the timeline history as exact. It is not if a backup first runs as a primary, extends the old
+timeline with its own WAL, and is promoted later. The history is now ignored if the fence was held before the switch, and
+each transaction that `logged_lsn` does not cover must be committed according to `pg_xact_status`. If no log store saw
+the first run and it reused every one of those XIDs, the loss is still missed.
+
 ## Who may confirm
 
 A store's files can be restored with the database; its memory cannot. A process that has followed the log in this epoch

@@ -106,6 +106,43 @@ func TestRestoredPrimaryWithoutASlotStaysFenced(t *testing.T) {
 	}
 }
 
+// The restored server writes its own WAL past the end of the log, and only then changes its timeline.
+func TestPromotionAfterARestoreDoesNotProveTheLostTransactions(t *testing.T) {
+	t.Parallel()
+	for _, isFencedFirst := range []bool{false, true} {
+		t.Run(fmt.Sprint("fenced first ", isFencedFirst), func(t *testing.T) {
+			t.Parallel()
+			primary := startDatabase(t, control.StatePrimary)
+			cluster := startSingleStore(t, primary.DSN())
+			restoreDisk := primary.SaveDisk(t)
+			consumeXIDs := func() {
+				pgtest.Exec(t, primary.DSN(),
+					"DO $$ BEGIN FOR count IN 1..1000 LOOP PERFORM pg_current_xact_id(); COMMIT; END LOOP; END $$")
+			}
+			if !isFencedFirst {
+				consumeXIDs()
+			}
+			cluster.insertRows(1)
+			cluster.logMarker(change.MarkerCheckpoint)
+			cluster.stopStores()
+			restoreDisk()
+			pgtest.Exec(t, primary.DSN(), dropSlotsSQL+";"+extendWALSQL)
+			if isFencedFirst {
+				cluster.startStore(firstStore)
+				cluster.waitForStoreError(firstStore, "its last transaction is unknown")
+				cluster.stopStores()
+				consumeXIDs()
+			}
+			primary.RunWhileStopped(t, func() {
+				require.NoError(t, os.WriteFile(filepath.Join(primary.Config().DataDirectory, "standby.signal"), nil, 0o644))
+			})
+			require.NoError(t, primary.Promote(cluster.ctx))
+			cluster.startStore(firstStore)
+			cluster.requireFencedUntilForced("its last transaction is unknown")
+		})
+	}
+}
+
 func TestDumpThatIsRestoredOnTheRunningServerIsFenced(t *testing.T) {
 	t.Parallel()
 	primary := pgtest.Start(t, pgtest.WithVersion(15))

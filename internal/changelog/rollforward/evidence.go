@@ -52,32 +52,35 @@ type evidence struct {
 }
 
 func (r *recovery) collectEvidence(ctx context.Context) (found evidence, err error) {
-	if r.Anchor.WriteTime.IsZero() {
+	// The anchor of a cutover's target has no generation for its first second.
+	if r.Anchor.WriteTime.IsZero() || r.Anchor.Generation != r.End.Generation && r.Anchor.Generation != 0 {
 		return found, nil
 	}
-	var isRestoredDump bool
+	var isRestoredDump, wasHeldOnAnchorTimeline bool
 	var startTime time.Time
 	var timeline int32
 	var loggedLSN uint64
 	// A restored dump has the anchor's row from another transaction, and none of the WAL that the anchor describes.
+	// A primary that was fenced on the anchor's timeline has extended it, so a later switch is not the fork.
 	err = r.connection.QueryRow(ctx, `
 		SELECT (xmin::text::int8 <> (anchor ->> 'xid')::int8 % 4294967296) IS TRUE, pg_postmaster_start_time(),
-			`+postgres.TimelineSQL+`, coalesce(pg_sequence_last_value(`+loggedLSNSequence+`), 0)
-		FROM lagproof.log_anchor`).Scan(&isRestoredDump, &startTime, &timeline, &loggedLSN)
+			`+postgres.TimelineSQL+`, coalesce(pg_sequence_last_value(`+loggedLSNSequence+`), 0), (
+				SELECT (mode = 'held' AND pg_sequence_last_value(to_regclass('lagproof.held_timeline')) <= $1) IS TRUE
+				FROM lagproof.fence)
+		FROM lagproof.log_anchor`, r.Anchor.Timeline,
+	).Scan(&isRestoredDump, &startTime, &timeline, &loggedLSN, &wasHeldOnAnchorTimeline)
 	if err != nil || isRestoredDump {
 		return found, err
 	}
-	if r.Anchor.Generation == r.End.Generation || r.Anchor.Generation == 0 {
-		found.loggedLSN = change.LSN(loggedLSN)
-		found.isSameRun = startTime.Equal(r.Anchor.ServerStartTime) &&
-			time.UnixMicro(r.End.Cursor.CommitMicroseconds).After(startTime)
-	}
+	found.loggedLSN = change.LSN(loggedLSN)
+	found.isSameRun = startTime.Equal(r.Anchor.ServerStartTime) &&
+		time.UnixMicro(r.End.Cursor.CommitMicroseconds).After(startTime)
 	slot, err := capture.ReadSlot(ctx, r.connection, r.Slot)
 	if err != nil && !errors.Is(err, capture.ErrContinuity) {
 		return found, err
 	}
 	found.canDecode = err == nil && slot.CommitLSN <= r.Anchor.Cursor.CommitLSN
-	if timeline <= r.Anchor.Timeline {
+	if timeline <= r.Anchor.Timeline || wasHeldOnAnchorTimeline {
 		return found, nil
 	}
 	found.switchLSN, err = readSwitchLSN(ctx, r.Database, r.Anchor.Timeline, timeline)
@@ -95,7 +98,18 @@ func (r *recovery) proveContinuity(ctx context.Context, prefersSlot bool) error 
 	}
 	found, err := r.collectEvidence(ctx)
 	switch endLSN := r.End.Cursor.CommitLSN; {
-	case err != nil, endLSN < found.switchLSN:
+	case err != nil:
+		return err
+	case endLSN < found.switchLSN:
+		if endLSN < found.loggedLSN {
+			return nil
+		}
+		// Only a follower can know a transaction that no store has, and the switch is then the only evidence.
+		if _, err = r.findSwitchFork(ctx, found); errors.Is(err, errLogIncomplete) {
+			return nil
+		} else if errors.Is(err, errForkUnknown) {
+			return errUnproven
+		}
 		return err
 	case found.switchLSN != 0:
 		return errUnproven

@@ -1,7 +1,6 @@
 package rollforward
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,6 +18,8 @@ import (
 var (
 	errStopReading = errors.New("the reader has found what it needs")
 	errLaterWrites = fmt.Errorf("%w: it has accepted other writes since", ErrDiverged)
+	errForkUnknown = fmt.Errorf("%w: without its slot, its last transaction is unknown (a base backup that is "+
+		"first started with standby.signal, and then promoted, can be rolled forward)", ErrDiverged)
 )
 
 // IsApplicationChange reports whether row changes the rows or the schema of the application.
@@ -43,17 +44,49 @@ func (r *recovery) findFork(ctx context.Context) (change.Position, error) {
 			return fork, err
 		}
 	}
-	sharedLSN := cmp.Or(found.switchLSN, found.loggedLSN)
-	fork, err := r.scanLog(ctx, func(cursor capture.Cursor) bool { return cursor.CommitLSN < sharedLSN })
+	if found.switchLSN == 0 {
+		fork, err := r.scanLog(ctx, func(cursor capture.Cursor) bool { return cursor.CommitLSN < found.loggedLSN })
+		if err == nil && fork != r.End.Position {
+			err = errForkUnknown
+		}
+		return fork, err
+	}
+	fork, err := r.findSwitchFork(ctx, found)
 	if err != nil || fork == r.End.Position {
 		return fork, err
-	} else if found.switchLSN == 0 {
-		return 0, fmt.Errorf("%w: without its slot, its last transaction is unknown", ErrDiverged)
 	}
 	// The anchor's run was on the earlier timeline.
 	hasNoWrites, err := fence.HasAdmittedNoWriteAfterRun(ctx, r.connection, r.Anchor.ServerStartTime)
 	if err == nil && !hasNoWrites {
 		err = fmt.Errorf("%w: its fence has admitted writes since its promotion", ErrDiverged)
+	}
+	return fork, err
+}
+
+// findSwitchFork is scanLog for the transactions that precede the timeline switch. A backup that ran as a primary before
+// the switch has other WAL at their LSNs, so each one that loggedLSN does not cover must also be committed here.
+func (r *recovery) findSwitchFork(ctx context.Context, found evidence) (change.Position, error) {
+	var uncoveredXIDs []int64
+	fork, err := r.scanLog(ctx, func(cursor capture.Cursor) bool {
+		if found.loggedLSN <= cursor.CommitLSN && cursor.CommitLSN < found.switchLSN {
+			uncoveredXIDs = append(uncoveredXIDs, int64(cursor.XID))
+		}
+		return cursor.CommitLSN < found.switchLSN
+	})
+	if err != nil {
+		return 0, err
+	}
+	var areCommitted bool
+	err = r.connection.QueryRow(ctx, `
+		SELECT NOT EXISTS (
+			SELECT FROM unnest($1::int8[]) AS xid, LATERAL (
+				SELECT next_xid, (next_xid - xid) & 4294967295 AS age
+				FROM CAST(pg_snapshot_xmax(pg_current_snapshot())::text AS int8) AS next_xid) AS distance
+			WHERE CASE WHEN age BETWEEN 1 AND least(next_xid, 2147483647)
+				THEN pg_xact_status((next_xid - age)::text::xid8) <> 'committed' ELSE true END)`,
+		uncoveredXIDs).Scan(&areCommitted)
+	if err == nil && !areCommitted {
+		err = errForkUnknown
 	}
 	return fork, err
 }

@@ -220,7 +220,7 @@ func (r *recovery) holdFence(ctx context.Context) (fence.State, error) {
 			if isNewRecovery {
 				_, err = transaction.Exec(ctx, `
 					UPDATE lagproof.fence SET mode = 'held';
-					SELECT setval('lagproof.accepted_epoch', 0),
+					SELECT setval('lagproof.accepted_epoch', 0), setval(to_regclass('lagproof.held_timeline'), `+postgres.TimelineSQL+`),
 						setval(to_regclass('lagproof.restore_id'), (date_part('epoch', clock_timestamp()) * 1e6)::int8)`)
 			}
 			return err

@@ -12,4 +12,7 @@ CREATE SEQUENCE lagproof.logged_lsn MINVALUE 0;
 -- lagproof.restore_id changes each time that this copy is fenced as a primary that lacks logged transactions.
 CREATE SEQUENCE lagproof.restore_id MINVALUE -9223372036854775808;
 
+-- lagproof.held_timeline holds the server's timeline at that moment.
+CREATE SEQUENCE lagproof.held_timeline;
+
 DROP FUNCTION IF EXISTS lagproof.confirm_start(bigint);
