@@ -145,7 +145,7 @@ func (c *Client) Acknowledge(consumer Consumer, position change.Position) {
 	}
 }
 
-// Run sends the acknowledgements until ctx ends. It repeats them, because stores do not persist them.
+// Run sends the acknowledgements until ctx ends. It repeats them, because a store can miss or lose them.
 func (c *Client) Run(ctx context.Context) error {
 	var saver sync.WaitGroup
 	defer saver.Wait()

@@ -1,19 +1,25 @@
 package changelog
 
 import (
+	"cmp"
 	"context"
+	"fmt"
+	"maps"
 	"math"
+	"path/filepath"
 	"sync"
 	"time"
 
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/platform/host"
 	"lagproof.dev/lagproof/internal/platform/rpc"
+	"lagproof.dev/lagproof/internal/platform/statefile"
 	"lagproof.dev/lagproof/internal/topology"
 )
 
 const (
-	retentionInterval = time.Second
+	retentionInterval             = time.Second
+	acknowledgementsFormatVersion = 1
 	// spareSegmentCount newest segments are kept after every copy has passed them, for short-lived
 	// readers and for a server that returns with a slightly older disk.
 	spareSegmentCount = 4
@@ -36,8 +42,11 @@ type acknowledgement struct {
 	Positions map[Consumer]change.Position `json:"Positions"`
 }
 
-// retention is volatile: after a restart a store keeps everything until the consumers report again.
+// retention saves the acknowledged positions, because a consumer on a full disk cannot start and report them again.
 type retention struct {
+	// savedPositions is the content of the file. Only enforceRetention uses it.
+	savedPositions map[string]map[Consumer]change.Position
+
 	mutex      sync.Mutex
 	positions  map[string]map[Consumer]change.Position // by site
 	size       int64                                   // bytes, after the last deletion
@@ -80,6 +89,33 @@ func (r *retention) estimateSecondsLeft(maxSize int64) float64 {
 	return max(1, math.Round(float64(maxSize-r.size)/r.growthRate))
 }
 
+func (s *Service) getAcknowledgementsPath() string {
+	return filepath.Join(s.env.Node.DataDirectory, "log-acknowledgements.json")
+}
+
+func (s *Service) loadAcknowledgements() {
+	var saved map[string]map[Consumer]change.Position
+	if _, err := statefile.Load(s.getAcknowledgementsPath(), acknowledgementsFormatVersion, &saved); err != nil {
+		s.env.Logger.Warn("ignoring the saved log acknowledgements", "error", err.Error())
+		return
+	}
+	s.retention.positions, s.retention.savedPositions = maps.Clone(saved), saved
+}
+
+func (s *Service) saveAcknowledgements() error {
+	s.retention.mutex.Lock()
+	positions := maps.Clone(s.retention.positions)
+	s.retention.mutex.Unlock()
+	if maps.EqualFunc(positions, s.retention.savedPositions, maps.Equal) {
+		return nil
+	}
+	if err := statefile.Save(s.getAcknowledgementsPath(), acknowledgementsFormatVersion, positions); err != nil {
+		return fmt.Errorf("save the log acknowledgements: %w", err)
+	}
+	s.retention.savedPositions = positions
+	return nil
+}
+
 func (s *Service) enforceRetention(ctx context.Context) error {
 	previousSize := s.log.GetSize()
 	if err := host.Sleep(ctx, retentionInterval); err != nil {
@@ -96,6 +132,8 @@ func (s *Service) enforceRetention(ctx context.Context) error {
 		s.env.Logger.Warn("the log reached log.max_size; a copy that has not passed the deleted position must resync",
 			"position", deletedThrough)
 	}
+
+	err = cmp.Or(err, s.saveAcknowledgements())
 
 	size := s.log.GetSize()
 	s.retention.mutex.Lock()

@@ -1,6 +1,7 @@
 package changelog
 
 import (
+	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -47,4 +48,36 @@ func TestRetentionFollowsTheSlowestCopyUpToTheCap(t *testing.T) {
 		},
 		*resync,
 	)
+}
+
+// The hasher of the primary cannot acknowledge anything while the log fills its disk.
+func TestRestartedStoreDeletesWhatTheHasherHadAcknowledged(t *testing.T) {
+	t.Parallel()
+	cluster := newTestCluster(t, hosttest.Site{Name: "a", DSN: startDatabase(t, control.StatePrimary).DSN()},
+		hosttest.Site{Name: "b"})
+	cluster.Config.Log.MaxSize = 1 << 20
+	cluster.startStore(firstStore)
+	cluster.getHead()
+	var end change.Position
+	for range 10 {
+		cluster.insertRows(1000)
+		end = cluster.logMarker(change.MarkerBarrier)
+	}
+	acknowledge := func(site string, consumer Consumer) {
+		_, err := cluster.stores[firstStore].retention.handleAcknowledgement(cluster.ctx,
+			acknowledgement{Site: site, Positions: map[Consumer]change.Position{consumer: end}})
+		require.NoError(t, err)
+	}
+	acknowledge("a", ConsumerHasher)
+	cluster.waitUntil("the acknowledgement is saved", func() bool {
+		_, err := os.Stat(cluster.stores[firstStore].getAcknowledgementsPath())
+		return err == nil
+	})
+	cluster.stopStores()
+	cluster.startStore(firstStore)
+	require.Zero(t, cluster.stores[firstStore].GetStatus().OldestPosition)
+	acknowledge("b", ConsumerApplier)
+	cluster.waitUntil("a segment is deleted", func() bool {
+		return cluster.stores[firstStore].GetStatus().OldestPosition > 0
+	})
 }

@@ -103,6 +103,7 @@ func New(env *host.Environment) (*Service, error) {
 		peers:    slices.DeleteFunc(stores, func(node config.Node) bool { return node.Name == env.Node.Name }),
 	}
 	service.markers.loadRecentMarkers(log)
+	service.loadAcknowledgements()
 	service.state.Update(func(state *storeState) { state.role, state.head = RoleIdle, log.GetTail() })
 	service.registerEndpoints()
 	return service, service.registerMetrics()
