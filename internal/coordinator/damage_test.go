@@ -15,6 +15,7 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 
 	"lagproof.dev/lagproof/internal/config"
+	"lagproof.dev/lagproof/internal/coordinator/audit"
 	"lagproof.dev/lagproof/internal/dev/hosttest"
 	"lagproof.dev/lagproof/internal/platform/host"
 	"lagproof.dev/lagproof/internal/platform/rpc"
@@ -131,6 +132,26 @@ func TestMemberKeepsItsDataIfOnlyAPeerClaimsItsRemoval(t *testing.T) {
 	}, testTimeout, pollInterval)
 	require.True(t, member.GetStatus().HasData)
 	require.FileExists(t, datadir.ToBackendFileName(member.directory))
+}
+
+func TestAuditLogNamesTheLossOfItsEntries(t *testing.T) {
+	t.Parallel()
+	cluster := startTestCluster(t, 1)
+	cluster.updateState(func(state *topology.State) { state.RunID, state.Controls.CopyRate = "current", 1 })
+	cluster.waitForCopyRate(1, 1)
+	listEntriesAfterStart := func() []audit.Entry {
+		cluster.startNode(0)
+		require.EqualValues(t, 1, cluster.readCopyRate())
+		entries, err := audit.ListEntries(t.Context(), cluster.client)
+		require.NoError(t, err)
+		return entries
+	}
+	cluster.nodes[0].stop()
+	require.Empty(t, listEntriesAfterStart())
+	cluster.wipeNode(0)
+	entries := listEntriesAfterStart()
+	require.Len(t, entries, 1)
+	require.Equal(t, "audit_entries_lost", entries[0].Action)
 }
 
 // servePeerStatus answers each request to the etcd peer address of a stopped member with statusCode.

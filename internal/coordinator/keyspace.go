@@ -12,6 +12,7 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"lagproof.dev/lagproof/internal/coordinator/audit"
 	"lagproof.dev/lagproof/internal/platform/version"
 	"lagproof.dev/lagproof/internal/topology"
 )
@@ -84,6 +85,7 @@ func (k keyspace) swapState(ctx context.Context, request swapRequest) (swapRespo
 
 // advanceState stores state if it supersedes the stored one. Every state that a node
 // knows was once committed, so this initializes a new cluster and repairs one that lost its disks.
+// No node has a copy of the records, so a repair adds an audit entry about their loss.
 func (k keyspace) advanceState(ctx context.Context, state topology.State) error {
 	state.Revision = max(state.Revision, 1)
 	for {
@@ -100,6 +102,15 @@ func (k keyspace) advanceState(ctx context.Context, state topology.State) error 
 		writes, err := buildStateWrites(next)
 		if err != nil {
 			return err
+		}
+		if state.RunID != "" {
+			gap, err := audit.NewRecord(audit.Entry{Action: "audit_entries_lost", Actor: "coordinator", Details: map[string]string{
+				"reason": "the coordinator had an old or empty disk; earlier entries and reports may be missing",
+			}})
+			if err != nil {
+				return err
+			}
+			writes = append(writes, buildRecordWrites(gap)...)
 		}
 		response, err := k.client.Txn(ctx).If(isUnchanged).Then(writes...).Commit()
 		if err != nil || response.Succeeded {
@@ -135,8 +146,7 @@ func (k keyspace) createRecord(ctx context.Context, record topology.Record) (isS
 	key := recordPrefix + record.Key
 	response, err := k.client.Txn(ctx).
 		If(clientv3.Compare(clientv3.CreateRevision(key), "=", 0)).
-		Then(clientv3.OpPut(key, string(record.Value)),
-			clientv3.OpPut(checksumPrefix+key, computeChecksum(record.Value))).
+		Then(buildRecordWrites(record)...).
 		Else(clientv3.OpGet(key)).
 		Commit()
 	if err != nil {
@@ -160,6 +170,13 @@ func (k keyspace) listRecords(ctx context.Context, request listRequest) ([]topol
 		})
 	}
 	return records, nil
+}
+
+func buildRecordWrites(record topology.Record) []clientv3.Op {
+	key := recordPrefix + record.Key
+	return []clientv3.Op{
+		clientv3.OpPut(key, string(record.Value)), clientv3.OpPut(checksumPrefix+key, computeChecksum(record.Value)),
+	}
 }
 
 func buildStateWrites(state topology.State) ([]clientv3.Op, error) {

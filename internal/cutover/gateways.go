@@ -53,7 +53,10 @@ func (g *gatewayGroup) prepareConnections(ctx context.Context, probeTimeout time
 	request := gateway.PrepareRequest{
 		Attempt: g.state.Cutover.Attempt, TargetSite: g.state.Cutover.TargetSite, MaxPause: g.state.Cutover.MaxPause,
 	}
-	nodes := g.takeReachableNodes(ctx, probeTimeout)
+	nodes, err := g.takeReachableNodes(ctx, probeTimeout)
+	if err != nil {
+		return err
+	}
 	for _, result := range gateway.PrepareEndpoint.CallAll(ctx, g.environment.Client, nodes, request) {
 		switch code := rpc.GetCode(result.Err); {
 		case code != "" && code != rpc.CodeUnavailable:
@@ -72,19 +75,23 @@ func (g *gatewayGroup) prepareConnections(ctx context.Context, probeTimeout time
 }
 
 // takeReachableNodes uses a call that does no work, so that a gateway that is slow to prepare is not skipped.
-func (g *gatewayGroup) takeReachableNodes(ctx context.Context, timeout time.Duration) (nodes []config.Node) {
+// A gateway that rejects the call has clients too, so that is an error.
+func (g *gatewayGroup) takeReachableNodes(ctx context.Context, timeout time.Duration) (nodes []config.Node, err error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	results := coordinator.ConfiguredSitesEndpoint.CallAll(ctx, g.environment.Client, g.skippedNodes, rpc.Empty{})
 	g.skippedNodes = nil
 	for _, result := range results {
-		if result.Err == nil {
+		switch {
+		case result.Err == nil:
 			nodes = append(nodes, result.Node)
-		} else {
+		case errors.Is(result.Err, rpc.ErrHTTPStatus) && g.state.IsRunningAt(result.Node.Site):
+			err = errors.Join(err, result.Err)
+		default:
 			g.skippedNodes = append(g.skippedNodes, result.Node)
 		}
 	}
-	return nodes
+	return nodes, err
 }
 
 // holdTransactions drains the remote gateways first. That takes wide-area round trips, during which

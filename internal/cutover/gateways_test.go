@@ -2,6 +2,8 @@ package cutover
 
 import (
 	"context"
+	"crypto/tls"
+	"net/http"
 	"testing"
 	"time"
 
@@ -13,6 +15,7 @@ import (
 	"lagproof.dev/lagproof/internal/gateway"
 	"lagproof.dev/lagproof/internal/platform/rpc"
 	"lagproof.dev/lagproof/internal/schema/fence"
+	"lagproof.dev/lagproof/internal/topology"
 )
 
 func TestGatewayThatIsStillPreparingFailsTheAttempt(t *testing.T) {
@@ -45,4 +48,21 @@ func TestAttemptWaitsForTheLeaseOfASkippedGateway(t *testing.T) {
 	require.NoError(t, attempt.expireLeases(t.Context()))
 	require.Len(t, announcementTimes, 1)
 	require.GreaterOrEqual(t, time.Since(<-announcementTimes), fence.LeaseDuration)
+}
+
+func TestGatewayThatAnswersWithAnErrorIsNotSkipped(t *testing.T) {
+	t.Parallel()
+	cluster := hosttest.NewCluster(t, hosttest.Site{Name: "source"})
+	environment := cluster.Environments["source-0"]
+	node := environment.Node
+	node.Address = hosttest.ReserveAddress(t)
+	listener := tls.NewListener(hosttest.Listen(t, node.Address), environment.Identity.NewServerTLS())
+	hosttest.Start(t, func(ctx context.Context) error {
+		return rpc.ServeHTTP(ctx, listener, http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) {
+			http.Error(response, "too many open files", http.StatusUnauthorized)
+		}))
+	})
+	group := &gatewayGroup{environment: environment, skippedNodes: []config.Node{node}}
+	group.state.Phase, group.state.Sites = topology.PhaseRunning, []string{"source"}
+	require.ErrorContains(t, group.prepareConnections(t.Context(), time.Minute), "too many open files")
 }

@@ -23,6 +23,9 @@ func TestCutoverLeavesNothingThatCommitsThroughTheFence(t *testing.T) {
 	pgtest.Exec(t, dsn, "ALTER SUBSCRIPTION feed DISABLE")
 	cluster.CutOver("cloud-a")
 
+	_, err := pgtest.Connect(t, dsn).Exec(t.Context(), "ALTER SUBSCRIPTION feed ENABLE")
+	require.ErrorContains(t, err, "lagproof fence refused")
+
 	t.Log("the command does not rely on an earlier observation of a database that has stopped")
 	cluster.InjectFault("kill", "cloud-a-0", "--only=database")
 	require.NotEqual(t, harness.ExitSuccess, cluster.Run("cutover", "--to", "cloud-a", "--timeout", "0s").ExitStatus)

@@ -42,7 +42,12 @@ func TestUpgradeFromTheReleaseWithThePrimaryFirst(t *testing.T) {
 	}
 	f.RequireMatch()
 	for _, site := range harness.Sites {
-		require.Equal(t, expectedSchema, dumpInstalledObjects(t, f.Cluster, site), site)
+		expectedSiteSchema := expectedSchema
+		if site != "onprem" {
+			// This is the body of lagproof.get_fence_mode.
+			expectedSiteSchema = strings.Replace(expectedSchema, "RETURN 'open'::text;", "RETURN 'replica'::text;", 1)
+		}
+		require.Equal(t, expectedSiteSchema, dumpInstalledObjects(t, f.Cluster, site), site)
 	}
 	require.Contains(
 		t, f.Run("cutover", "--to", "cloud-a", "--dry-run").RequireExit(t, harness.ExitRefused).String(),

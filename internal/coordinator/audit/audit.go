@@ -60,12 +60,18 @@ func FillDefaults(entry Entry) Entry {
 	return entry
 }
 
-// Append stores entry. It is idempotent for an entry that has an ID.
-func Append(ctx context.Context, store topology.Store, entry Entry) error {
+// NewRecord returns the stored form of FillDefaults(entry).
+func NewRecord(entry Entry) (topology.Record, error) {
 	entry = FillDefaults(entry)
 	value, err := json.Marshal(entry)
+	return topology.Record{Key: keyPrefix + entry.ID, Value: value}, err
+}
+
+// Append stores entry. It is idempotent for an entry that has an ID.
+func Append(ctx context.Context, store topology.Store, entry Entry) error {
+	record, err := NewRecord(entry)
 	if err == nil {
-		err = store.CreateRecord(ctx, keyPrefix+entry.ID, value)
+		err = store.CreateRecord(ctx, record.Key, record.Value)
 	}
 	if err != nil && !errors.Is(err, topology.ErrRecordExists) {
 		return fmt.Errorf("append %s to the audit log: %w", entry.Action, err)

@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"log/slog"
 	"net"
 	"os"
 	"sync"
+	"syscall"
 	"time"
 )
 
@@ -40,8 +42,20 @@ func (p Proxy) Serve(ctx context.Context, listener net.Listener) {
 		case errors.Is(err, net.ErrClosed):
 			return
 		default:
-			time.Sleep(recheckInterval) // The process is out of descriptors.
+			logDescriptorLimit(err)
+			time.Sleep(recheckInterval)
 		}
+	}
+}
+
+var descriptorLimitReport sync.Once
+
+// logDescriptorLimit explains, once for each process, why connections through its proxies fail.
+func logDescriptorLimit(err error) {
+	if errors.Is(err, syscall.EMFILE) {
+		descriptorLimitReport.Do(func() {
+			slog.Error("the proxy needs two file descriptors for each connection between sites; raise ulimit -n", "error", err)
+		})
 	}
 }
 
@@ -54,6 +68,7 @@ func (p Proxy) relayConnection(ctx context.Context, client net.Conn) {
 	var dialer net.Dialer
 	target, err := dialer.DialContext(ctx, "tcp", p.TargetAddress)
 	if err != nil {
+		logDescriptorLimit(err)
 		return
 	}
 	defer func() { _ = target.Close() }()

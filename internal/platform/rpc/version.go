@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -51,6 +52,9 @@ func checkProtocol(header http.Header, minProtocol int) error {
 }
 
 // checkResponse returns the error of a response that has no frames to read.
+// ErrHTTPStatus reports a node that is running, but has rejected a call before its handler.
+var ErrHTTPStatus = errors.New("HTTP status")
+
 func checkResponse(path string, response *http.Response) error {
 	switch response.StatusCode {
 	case http.StatusOK:
@@ -62,7 +66,7 @@ func checkResponse(path string, response *http.Response) error {
 		)
 	default:
 		explanation, _ := io.ReadAll(io.LimitReader(response.Body, maxExplanationSize))
-		return fmt.Errorf("%s returned HTTP status %s: %s",
-			path, response.Status, strings.TrimSpace(string(explanation)))
+		return fmt.Errorf("%s returned %w %s: %s",
+			path, ErrHTTPStatus, response.Status, strings.TrimSpace(string(explanation)))
 	}
 }

@@ -254,6 +254,10 @@ BEGIN
         local_flags := coalesce(
             lagproof.list_temporary_flags(coalesce(statement, lagproof.find_statement(nested_call_stack, tg_tag, has_standard_strings))), local_flags);
     END IF;
+    -- A subscription fires no statement trigger, so only the open primary may have an enabled one.
+    IF tg_tag ~ ' SUBSCRIPTION$' THEN
+        PERFORM lagproof.check_fence() FROM pg_event_trigger_ddl_commands() JOIN pg_subscription ON pg_subscription.oid = objid WHERE subenabled;
+    END IF;
     -- DROP OWNED also revokes privileges, which neither list shows.
     IF (true = ALL (local_flags) AND tg_tag <> 'DROP OWNED' AND coalesce(resent_oids, '{}') = '{}') OR tg_tag ~ ' (PUBLICATION|SUBSCRIPTION)$' THEN
         RETURN;
