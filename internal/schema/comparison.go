@@ -149,7 +149,8 @@ func compareProperties(local, primary inventory) (conditions []readiness.Conditi
 	slices.Sort(names)
 	for _, name := range slices.Compact(names) {
 		own, expected := local.Properties[name], primary.Properties[name]
-		if bytes.Equal(own, expected) || optionalPropertyPattern.MatchString(name) && (own == nil || expected == nil) {
+		isEqual := bytes.Equal(own, expected) && string(own) != propertiesUnreadable
+		if isEqual || optionalPropertyPattern.MatchString(name) && (own == nil || expected == nil) {
 			continue
 		}
 		conditions = append(conditions, newObjectCondition(name,

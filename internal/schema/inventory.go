@@ -19,6 +19,9 @@ var (
 	inventoryPropertiesSQL string
 )
 
+// propertiesUnreadable is a value of inventory.Properties that equals no value.
+const propertiesUnreadable = "hidden from lagproof's role"
+
 // inventory describes the schema objects of one copy. It covers what verification does not, and so detects DDL
 // that was not captured.
 type inventory struct {
@@ -78,7 +81,7 @@ func (i *inventory) readObjects(ctx context.Context, transaction pgx.Tx) error {
 		})
 	}
 	if err == nil {
-		rows, _ := transaction.Query(ctx, catalog.ExpandSQL(inventoryPropertiesSQL))
+		rows, _ := transaction.Query(ctx, catalog.ExpandSQL(inventoryPropertiesSQL), propertiesUnreadable)
 		_, err = pgx.ForEachRow(rows, []any{&name, &properties}, func() error {
 			i.Properties[strings.ToValidUTF8(name, "?")] = []byte(properties)
 			return nil

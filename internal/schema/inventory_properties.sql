@@ -1,4 +1,5 @@
--- Returns the name and properties of each object whose difference an operator can accept. Options can hold
+-- Returns the name and properties of each object whose difference an operator can accept, or $1 if they are hidden.
+-- Options can hold
 -- passwords, so only their digest is returned.
 WITH user_schema AS (
     SELECT oid FROM pg_namespace WHERE {{user_schema}}
@@ -68,6 +69,19 @@ WITH user_schema AS (
     ) AS parts (names, definitions)
     WHERE relkind IN ('r', 'p') AND (tableoid, oid) IN (SELECT classid, objid FROM extension_member)
     UNION ALL
+    -- An owner can revoke its own privileges, as for an append-only table. MAINTAIN exists from PostgreSQL 17 on.
+    SELECT catalog_oid, oid, 'owner privileges on ' || name, 'without ' || string_agg(privilege_type, ', ' ORDER BY privilege_type), NULL
+    FROM (
+        SELECT tableoid, oid, oid::regclass::text, CASE relkind WHEN 'S' THEN 's' ELSE 'r' END, relowner, relacl
+        FROM pg_class WHERE relnamespace IN (TABLE user_schema)
+        UNION ALL SELECT tableoid, oid, oid::regprocedure::text, 'f', proowner, proacl FROM pg_proc WHERE pronamespace IN (TABLE user_schema)
+        UNION ALL SELECT tableoid, oid, 'type ' || oid::regtype, 'T', typowner, typacl FROM pg_type WHERE typnamespace IN (TABLE user_schema)
+        UNION ALL SELECT tableoid, oid, 'schema ' || oid::regnamespace, 'n', nspowner, nspacl FROM pg_namespace WHERE oid IN (TABLE user_schema)
+    ) AS owned (catalog_oid, oid, name, kind, owner_oid, acl), aclexplode(acldefault(kind::"char", owner_oid))
+    WHERE acl IS NOT NULL AND grantee = owner_oid AND privilege_type <> 'MAINTAIN'
+      AND (acl = '{}' OR NOT acl @> makeaclitem(owner_oid, owner_oid, privilege_type, false))
+    GROUP BY catalog_oid, oid, name
+    UNION ALL
     -- pg_dump omits schema pg_catalog.
     SELECT tableoid, oid, 'system function ' || oid::regprocedure, 'returns=' || pg_get_function_result(oid), ARRAY[prosrc]
     FROM pg_proc WHERE oid >= 16384 AND pronamespace = 'pg_catalog'::regnamespace
@@ -132,7 +146,13 @@ WITH user_schema AS (
         format('owner=%s wrapper=%s', srvowner::regrole, (SELECT fdwname FROM pg_foreign_data_wrapper WHERE oid = srvfdw)), srvoptions
     FROM pg_foreign_server
     UNION ALL
-    SELECT 0, 0, format('user mapping of %s on %s', usename, srvname), 'present', umoptions FROM pg_user_mappings
+    -- These are the conditions under which the view shows the options, also to pg_dump.
+    SELECT 0, 0, format('user mapping of %s on %s', usename, srvname), CASE
+            WHEN current_setting('is_superuser')::boolean OR CASE umuser
+                WHEN 0 THEN pg_has_role((SELECT srvowner FROM pg_foreign_server WHERE oid = srvid), 'USAGE')
+                ELSE usename = current_user AND has_server_privilege(srvid, 'USAGE') END
+            THEN 'present' ELSE $1 END, umoptions
+    FROM pg_user_mappings
     UNION ALL
     SELECT user_relation.tableoid, oid, 'foreign table ' || oid::regclass, 'server=' || (SELECT srvname FROM pg_foreign_server WHERE oid = ftserver),
         ftoptions || ARRAY(SELECT attname || ' ' || unnest(attfdwoptions) FROM pg_attribute WHERE attrelid = oid AND NOT attisdropped)

@@ -100,3 +100,28 @@ func TestRoleThatOnlyAPhysicalSeedHasIsNamed(t *testing.T) {
 	require.NoError(t, schema.Finish(t.Context(), m.target))
 	require.Contains(t, listConditionNames(t, m.target), "role:former_administrator")
 }
+
+func TestPrivilegesThatAnOwnerHasRevokedFromItselfAreNamed(t *testing.T) {
+	t.Parallel()
+	m := newMigrationBetween(t, `CREATE TABLE invoice (id int); CREATE TABLE ledger (id int); REVOKE ALL ON ledger FROM CURRENT_USER;
+		CREATE SEQUENCE receipt; GRANT USAGE ON receipt TO PUBLIC; CREATE FUNCTION refund() RETURNS int RETURN 1`,
+		pgtest.Start(t, pgtest.WithVersion(15)), pgtest.Start(t, pgtest.WithVersion(18)))
+	m.transferSchema(t)
+	require.Empty(t, listConditionNames(t, m.target))
+	m.execOnSource(t, `SET lagproof.agent = on; REVOKE UPDATE, DELETE ON invoice FROM CURRENT_USER;
+		REVOKE EXECUTE ON FUNCTION refund FROM CURRENT_USER`)
+	require.ElementsMatch(t,
+		[]string{"schema:owner_privileges_on_public.invoice", "schema:owner_privileges_on_public.refund()"},
+		listConditionNames(t, m.target))
+}
+
+func TestWhatLagproofsRoleCannotReadIsNamed(t *testing.T) {
+	t.Parallel()
+	m := newMigration(t, `CREATE ROLE billing; CREATE FOREIGN DATA WRAPPER bank; CREATE SERVER bank FOREIGN DATA WRAPPER bank;
+		CREATE USER MAPPING FOR billing SERVER bank OPTIONS (password 'secret');
+		CREATE ROLE migrator LOGIN PASSWORD 'secret'; ALTER DATABASE postgres OWNER TO migrator;
+		GRANT SET ON PARAMETER session_replication_role TO migrator`)
+	m.Config.Shards[0].Copies["source"] = m.sourceServer.GetRoleDSN("migrator", "secret")
+	m.transferSchema(t)
+	require.Contains(t, listConditionNames(t, m.target), "schema:user_mapping_of_billing_on_bank")
+}

@@ -47,6 +47,7 @@ func TestMigrationUnderLoadToManagedTargets(t *testing.T) {
 	migrateUnderLoad(t, cluster, func(site string) {
 		if site == "onprem" {
 			acceptWhenNamed(t, cluster, "passwords:epoch_2")
+			acceptWhenNamed(t, cluster, "setting:custom")
 			return
 		}
 		pgtest.Exec(t, cluster.GetGatewayDSN(0), "ALTER TABLE invoice ADD note text DEFAULT 'by a superuser'")

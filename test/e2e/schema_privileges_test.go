@@ -73,6 +73,7 @@ func TestMigrationWithoutSuperuser(t *testing.T) {
 		directory.requireExit(harness.ExitRefused, "cutover", "--to", "cloud-a", "--dry-run")
 		pgtest.Exec(t, targetDSN, "ALTER ROLE app PASSWORD 'app secret'")
 		directory.requireExit(harness.ExitSuccess, "accept", "passwords:epoch_1")
+		directory.requireExit(harness.ExitSuccess, "accept", "setting:custom")
 
 		// Without event triggers, a schema change blocks cutover until it has been made on the target too.
 		const schemaChange = "CREATE INDEX note_body ON note (body)"

@@ -66,3 +66,19 @@ func TestUninstallDoesNotCallALostPrimaryFenced(t *testing.T) {
 	_, err := pgtest.Connect(t, oldPrimaryDSN).Exec(t.Context(), noteInsertSQL)
 	require.ErrorContains(t, err, "SQLSTATE 25006")
 }
+
+func TestUninstallUnfencesNoCopyWithoutThePrimarysSequences(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartVerified(t, harness.Options{InitSQL: uninstallSchemaSQL + "; CREATE SEQUENCE receipt"})
+	pgtest.Exec(t, cluster.GetDSN(0, "onprem"), "SELECT setval('receipt', 20)")
+	cluster.MustRun("uninstall")
+	cluster.InjectFault("kill", "onprem-0", "--only", "process")
+	cluster.Run("uninstall", "--unfence-replicas").RequireExit(t, harness.ExitFailure)
+	require.Contains(t, listLagproofObjects(t, cluster.GetDSN(0, "cloud-b")), "schema")
+
+	cluster.InjectFault("start", "onprem-0")
+	harness.WaitUntil(t, "uninstall succeeds", func() bool {
+		return cluster.Run("uninstall", "--unfence-replicas").ExitStatus == harness.ExitSuccess
+	})
+	require.Equal(t, 21, pgtest.QueryValue[int](t, cluster.GetDSN(0, "cloud-b"), "SELECT nextval('receipt')"))
+}

@@ -83,6 +83,12 @@ func compareSettings(primary, replica map[string]Setting) (conditions []readines
 		var message string
 		remedy := "give both servers the same value"
 		switch {
+		case name == unlistedSettingsName && !isOnPrimary:
+			// Each custom setting of the primary is then a difference by itself.
+			continue
+		case name == unlistedSettingsName:
+			message = "stands for the primary's settings with a dot in their name, which lagproof's role cannot list"
+			remedy = "compare the configuration files, or let that role read pg_file_settings there"
 		case expected.IsMasked || actual.IsMasked:
 			message, remedy = "cannot be compared, because lagproof's role overrides it", "reset it for that role"
 		case !isOnReplica && !expected.IsDefault:

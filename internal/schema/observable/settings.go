@@ -34,6 +34,10 @@ type Setting struct {
 	IsMasked bool `json:"is_masked,omitempty"`
 }
 
+// unlistedSettingsName stands for the custom settings of a server whose configuration files lagproof's role cannot
+// read. It is not a valid name of a custom setting, which has a dot.
+const unlistedSettingsName = "custom"
+
 // Every setting is compared unless it is known to affect only speed, capacity or administration. So is
 // one that a later version or an extension adds.
 var (
@@ -130,8 +134,12 @@ func (r *Reader) readSettings(ctx context.Context) (map[string]Setting, error) {
 		}
 		return nil
 	})
-	if err != nil || !canReadFiles {
-		return settings, err
+	if err != nil {
+		return nil, err
+	}
+	if !canReadFiles {
+		settings[unlistedSettingsName] = Setting{IsCustom: true, IsMasked: true}
+		return settings, nil
 	}
 	return settings, errors.Join(r.unmaskSettings(ctx, settings, maskedNames),
 		r.addCustomSettings(ctx, settings, definedNames))
