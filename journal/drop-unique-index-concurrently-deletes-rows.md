@@ -37,4 +37,5 @@ undone by `REINDEX` before it reaches the duplicate.
 
 ## Test
 
-`TestDuplicatesDuringAConcurrentIndexDropAreKept` in `internal/replica`. The branch for a promotion has no test.
+`TestDuplicatesDuringAConcurrentIndexDropAreKept` in `internal/replica`, and
+`TestIndexWithADuplicateIsRecordedDuringAPromotion` in `internal/schema`.
