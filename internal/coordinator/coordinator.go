@@ -63,8 +63,22 @@ func SelectMembers(configuration *config.Config, sites []string) []config.Node {
 	return members
 }
 
+// ListMemberSites returns the sites whose coordinator nodes serve state. A promotion leaves the coordinator at the lost
+// site if no other has a node for it, as when only that site's database was lost.
+func ListMemberSites(configuration *config.Config, state topology.State) []string {
+	if len(SelectMembers(configuration, state.Sites)) == 0 {
+		return state.LostSites
+	}
+	return state.Sites
+}
+
+// SelectStateMembers is SelectMembers for ListMemberSites.
+func SelectStateMembers(configuration *config.Config, state topology.State) []config.Node {
+	return SelectMembers(configuration, ListMemberSites(configuration, state))
+}
+
 func isMember(configuration *config.Config, state topology.State, nodeName string) bool {
-	return slices.ContainsFunc(SelectMembers(configuration, state.Sites), func(node config.Node) bool {
+	return slices.ContainsFunc(SelectStateMembers(configuration, state), func(node config.Node) bool {
 		return node.Name == nodeName
 	})
 }

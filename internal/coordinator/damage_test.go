@@ -164,3 +164,17 @@ func servePeerStatus(t *testing.T, environment *host.Environment, statusCode int
 		}))
 	})
 }
+
+func TestOnlyMemberStaysAfterAPromotionRemovesItsSite(t *testing.T) {
+	t.Parallel()
+	cluster := startTestCluster(t, 1)
+	cluster.updateState(func(state *topology.State) {
+		state.Sites, state.LostSites, state.Controls.CopyRate = []string{"site1"}, []string{"site0"}, 1
+	})
+	cluster.waitForCachedCopyRate(0, 1)
+	cluster.waitForCopyRate(1, 1)
+	cluster.nodes[0].stop()
+	cluster.startNode(0)
+	cluster.setCopyRate(2)
+	cluster.waitForCopyRate(1, 2)
+}

@@ -141,7 +141,7 @@ func (m *Member) runInstance(ctx context.Context) error {
 			state.instance, state.latest, state.isResuming = nil, topology.State{}, true
 		})
 		known, _ := m.environment.Topology.Get()
-		initialCluster := formatInitialCluster(SelectMembers(m.environment.Config, known.Sites))
+		initialCluster := formatInitialCluster(SelectStateMembers(m.environment.Config, known))
 		running, err = startInstance(m.environment, m.directory, startFromDisk, initialCluster)
 	}
 	return err

@@ -103,8 +103,8 @@ func (m *Member) reconcileMembership(ctx context.Context, running *instance) err
 func (m *Member) canRemoveMember(
 	ctx context.Context, state topology.State, voterNames []string, removedName string,
 ) bool {
-	isReplacementPending := slices.ContainsFunc(SelectMembers(
-		m.environment.Config, state.Sites,
+	isReplacementPending := slices.ContainsFunc(SelectStateMembers(
+		m.environment.Config, state,
 	), func(node config.Node) bool {
 		return !slices.Contains(voterNames, node.Name)
 	})

@@ -98,7 +98,7 @@ func (m *Member) startWhenSafe(ctx context.Context) (*instance, error) {
 		m.state.Update(func(state *memberState) {
 			state.isResuming, state.lacksSpace = mode == startFromDisk, err != nil
 		})
-		initialCluster := formatInitialCluster(SelectMembers(m.environment.Config, known.Sites))
+		initialCluster := formatInitialCluster(SelectStateMembers(m.environment.Config, known))
 		switch {
 		case err != nil:
 		case mode == startFromDisk && !status.IsRunning:

@@ -81,7 +81,9 @@ func (w *Watcher) Run(ctx context.Context) error {
 
 // followMember streams states from member for as long as its site takes part in the migration.
 func (w *Watcher) followMember(ctx context.Context, member config.Node) error {
-	hasSite := func(state topology.State) bool { return slices.Contains(state.Sites, member.Site) }
+	hasSite := func(state topology.State) bool {
+		return slices.Contains(ListMemberSites(w.environment.Config, state), member.Site)
+	}
 	knownState, err := topology.WaitUntil(ctx, w, hasSite)
 	if err != nil {
 		return err

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync"
 
+	"lagproof.dev/lagproof/internal/coordinator"
 	"lagproof.dev/lagproof/internal/coordinator/audit"
 	"lagproof.dev/lagproof/internal/platform/host"
 	"lagproof.dev/lagproof/internal/platform/rpc"
@@ -62,6 +63,12 @@ func (d *Driver) runAttempt(ctx context.Context, request attemptRequest) (Outcom
 	return newExecutor(d.environment, d.assess, state, request).run(ctx)
 }
 
+// isServing reports whether the migration is running, and this node's site is one of the coordinator's.
+func (d *Driver) isServing(state topology.State) bool {
+	return state.Phase == topology.PhaseRunning &&
+		slices.Contains(coordinator.ListMemberSites(d.environment.Config, state), d.environment.Node.Site)
+}
+
 // checkShards requires that the driver's configuration has the shards of the migration, and those of a promotion's plan.
 func (d *Driver) checkShards(state topology.State, request attemptRequest) error {
 	if plan := request.Promotion; plan != nil {
@@ -80,7 +87,7 @@ func (d *Driver) checkShards(state topology.State, request attemptRequest) error
 func (d *Driver) superviseAttempt(ctx context.Context) error {
 	store := d.environment.Topology
 	state, err := topology.WaitUntil(ctx, store, func(state topology.State) bool {
-		return state.Cutover.Phase == topology.CutoverPreparing && state.IsRunningAt(d.environment.Node.Site)
+		return state.Cutover.Phase == topology.CutoverPreparing && d.isServing(state)
 	})
 	if err != nil {
 		return err

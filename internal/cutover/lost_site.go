@@ -31,7 +31,7 @@ var errSiteIsNotLost = errors.New("the site has already rejoined or been removed
 func (d *Driver) readmitLostSites(ctx context.Context) error {
 	environment := d.environment
 	state, err := topology.WaitUntil(ctx, environment.Topology, func(state topology.State) bool {
-		return len(state.LostSites) > 0 && state.IsRunningAt(environment.Node.Site) && state.CheckChangeAllowed() == nil
+		return len(state.LostSites) > 0 && d.isServing(state) && state.CheckChangeAllowed() == nil
 	})
 	if err != nil {
 		return err

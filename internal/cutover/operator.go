@@ -147,7 +147,7 @@ func (o *Operator) submitAttempt(
 
 // chooseDriver prefers the source site, where close and vote cost no wide-area round trip.
 func (o *Operator) chooseDriver(ctx context.Context, state topology.State, targetSite string) config.Node {
-	members := coordinator.SelectMembers(o.Config, state.Sites)
+	members := coordinator.SelectStateMembers(o.Config, state)
 	getRank := func(node config.Node) int { return slices.Index([]string{targetSite, state.PrimarySite}, node.Site) }
 	slices.SortStableFunc(members, func(left, right config.Node) int { return getRank(right) - getRank(left) })
 	for _, member := range members {

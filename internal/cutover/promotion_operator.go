@@ -118,6 +118,7 @@ func (o *Operator) attemptPromotion(
 	}
 	survivors := state.Clone()
 	survivors.RemoveSite(state.PrimarySite)
+	survivors.LostSites = append(survivors.LostSites, state.PrimarySite)
 	driver := o.chooseDriver(ctx, survivors, options.TargetSite)
 	request := attemptRequest{Epoch: state.Epoch, Promotion: plan, Cutover: topology.Cutover{
 		Attempt: state.Cutover.Attempt + 1, TargetSite: options.TargetSite, DriverNode: driver.Name,

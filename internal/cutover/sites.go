@@ -179,7 +179,7 @@ func (o *Operator) deleteSite(state *topology.State, site string) error {
 			site)
 	}
 	state.RemoveSite(site)
-	if len(coordinator.SelectMembers(o.Config, state.Sites)) == 0 {
+	if len(coordinator.SelectStateMembers(o.Config, *state)) == 0 {
 		return rpc.Errorf(rpc.CodeRefused,
 			"site %s has the only coordinator nodes; give role coordinator to a node of another site first", site)
 	}
@@ -207,7 +207,7 @@ func (o *Operator) checkSiteIsConfigured(ctx context.Context, state topology.Sta
 // waitForCoordinatorMembers returns once etcd's voters are the members that state selects.
 func (o *Operator) waitForCoordinatorMembers(ctx context.Context, state topology.State) (Membership, error) {
 	membership := Membership{PrimarySite: state.PrimarySite, Sites: state.Sites}
-	members := coordinator.SelectMembers(o.Config, state.Sites)
+	members := coordinator.SelectStateMembers(o.Config, state)
 	for _, member := range members {
 		membership.CoordinatorMembers = append(membership.CoordinatorMembers, member.Name)
 	}

@@ -69,6 +69,7 @@ type sequenceDefinition struct {
 }
 
 // planAdvance skips margin values after the furthest of knownValues, of which the first is within the sequence's range.
+// The result is a whole number of increments from the last of them, because shards can interleave their values.
 func (d sequenceDefinition) planAdvance(margin float64, knownValues ...int64) SequenceAdvance {
 	furthest := knownValues[0]
 	for _, value := range knownValues {
@@ -77,6 +78,11 @@ func (d sequenceDefinition) planAdvance(margin float64, knownValues ...int64) Se
 		}
 	}
 	// The differences wrap around in int64, and are exact in uint64.
+	if base := knownValues[len(knownValues)-1]; d.Increment > 0 && base >= d.MinValue && base < furthest {
+		furthest -= int64(uint64(furthest-base) % uint64(d.Increment))
+	} else if d.Increment < 0 && base <= d.MaxValue && base > furthest {
+		furthest += int64(uint64(base-furthest) % uint64(-d.Increment))
+	}
 	remainingCount := uint64(d.MaxValue-furthest) / uint64(d.Increment)
 	if d.Increment < 0 {
 		remainingCount = uint64(furthest-d.MinValue) / uint64(-d.Increment)

@@ -98,7 +98,36 @@ func StageSequences(ctx context.Context, transaction pgx.Tx, sequences []catalog
 			return fmt.Errorf("set %d stopped sequences: %w", len(names), err)
 		}
 	}
+	if running, err = omitLocalSequences(ctx, transaction, running); err != nil {
+		return err
+	}
 	return catalog.SetSequences(ctx, transaction, running)
+}
+
+// omitLocalSequences leaves out each running sequence of an excluded table that its new state would rewind. Such a
+// table has rows of its own on each copy.
+func omitLocalSequences(
+	ctx context.Context, querier postgres.Querier, running []catalog.Sequence,
+) ([]catalog.Sequence, error) {
+	if len(running) == 0 {
+		return nil, nil
+	}
+	names, lastValues := make([]string, len(running)), make([]int64, len(running))
+	for index, sequence := range running {
+		names[index], lastValues[index] = sequence.Name.SQL(), sequence.LastValue
+	}
+	rows, _ := querier.Query(ctx, `
+		SELECT name FROM unnest($1::text[], $2::bigint[]) AS state (name, last_value)
+		JOIN pg_sequence ON seqrelid = to_regclass(name)
+		WHERE CASE WHEN seqrelid NOT IN (SELECT seqrelid FROM lagproof.list_sequences_to_stop(false))
+			THEN (pg_sequence_last_value(seqrelid)::numeric - last_value) * seqincrement >= 0 END`, names, lastValues)
+	localNames, err := pgx.CollectRows(rows, pgx.RowTo[string])
+	if err != nil {
+		return nil, fmt.Errorf("read the sequences of the excluded tables: %w", err)
+	}
+	return slices.DeleteFunc(running, func(sequence catalog.Sequence) bool {
+		return slices.Contains(localNames, sequence.Name.SQL())
+	}), nil
 }
 
 // ResumeSequences restores the definition and the value of each stopped sequence.
