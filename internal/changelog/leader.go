@@ -62,18 +62,9 @@ func (d databaseState) getFirstEpoch() uint64 {
 // captureLog extends the log until an error occurs that another store, or a later attempt, may not have.
 func (l *leader) captureLog(ctx context.Context) error {
 	for {
-		database, err := l.readDatabaseState(ctx)
+		database, end, peers, err := l.readSiteState(ctx)
 		if err != nil {
 			return err
-		}
-		// The other store may be ahead of a primary that returned with an old disk together with this store.
-		end, timeout := l.log.GetTail(), peerTimeout
-		if database.mayHaveLostWAL {
-			timeout = noTimeout // The call still fails if the store is unreachable.
-		}
-		peers := l.describeStores(ctx, l.peers, timeout)
-		for _, peer := range peers {
-			end = selectLater(end, peer.Response.Tail)
 		}
 		isPrimary := database.row.State == control.StatePrimary
 		if isPrimary && !database.isStartConfirmed {
@@ -94,6 +85,12 @@ func (l *leader) captureLog(ctx context.Context) error {
 		}
 		if err == nil {
 			err = l.runPipeline(ctx, start, database.getFirstEpoch())
+			if errors.Is(err, capture.ErrContinuity) {
+				var readError error // The anchor and the log have advanced meanwhile.
+				if database, end, _, readError = l.readSiteState(ctx); readError != nil {
+					return readError
+				}
+			}
 		}
 		switch {
 		case errors.Is(err, errReplayWithheld):
@@ -105,6 +102,25 @@ func (l *leader) captureLog(ctx context.Context) error {
 			return err
 		}
 	}
+}
+
+// readSiteState also returns the furthest tail of the reachable stores.
+func (l *leader) readSiteState(
+	ctx context.Context,
+) (database databaseState, end segment.Point, peers []rpc.Result[description], err error) {
+	if database, err = l.readDatabaseState(ctx); err != nil {
+		return database, end, nil, err
+	}
+	// The other store may be ahead of a primary that returned with an old disk together with this store.
+	end, timeout := l.log.GetTail(), peerTimeout
+	if database.mayHaveLostWAL {
+		timeout = noTimeout // The call still fails if the store is unreachable.
+	}
+	peers = l.describeStores(ctx, l.peers, timeout)
+	for _, peer := range peers {
+		end = selectLater(end, peer.Response.Tail)
+	}
+	return database, end, peers, nil
 }
 
 func (l *leader) readDatabaseState(ctx context.Context) (database databaseState, err error) {

@@ -21,6 +21,10 @@ const SurvivorTimeout = 2 * time.Second
 // promotionStride exceeds the positions that an isolated primary can assign, even through dozens of generations.
 const promotionStride = 100 * generationStride
 
+// promotionGenerationCount is the number of generations that fit into promotionStride. A promotion skips them, because
+// a replica that followed the isolated primary would otherwise seem to be ahead of the new one.
+const promotionGenerationCount = uint64(promotionStride / (2 * generationStride))
+
 var errNoSurvivingSource = errors.New("no surviving node holds the next change")
 
 // survivingSource is a node that can provide part of the log of a lost primary.
@@ -100,7 +104,7 @@ func (l SurvivingLog) PlanGeneration(known []segment.Point) (generation uint64, 
 		known = append(known, segment.Point{Generation: storedRange.Generation, Position: storedRange.Through})
 	}
 	generation, start = planGeneration(known...)
-	return generation, (start/promotionStride + 2) * promotionStride
+	return generation + promotionGenerationCount, (start/promotionStride + 2) * promotionStride
 }
 
 // fetchNext is fetchBlocks, except that the end of an epoch whose primary is lost comes from the survivors.
