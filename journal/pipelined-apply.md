@@ -165,7 +165,7 @@ a batch at once; batches grow only under load.
   rejects a row that the primary accepted, the row is written without the table's check constraints. For that, a superuser's
   applier sets `pg_class.relchecks` to 0 and back in one transaction, which cannot commit in between, so no other session is affected.
   This is lagproof's only direct write to a system catalog, and `check --plan` shows it.
-- Triggers and foreign key actions do not fire. Commits are flushed locally and do not wait for a standby.
+- Triggers and foreign key actions do not fire. Commits [wait for the synchronous standby](replica-failover-rewinds-position.md).
 
 `TRUNCATE`, and altering or dropping a table, schema, type or extension, change what older snapshots read. Afterwards
 an older snapshot finds **no row** in `lagproof.position`; retry in a new transaction. The applier locks that table for

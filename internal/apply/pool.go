@@ -24,5 +24,5 @@ func NewPool(database postgres.Database, component string, maxConnections int) (
 }
 
 func configureWriter(ctx context.Context, conn *pgconn.PgConn) error {
-	return conn.Exec(ctx, "SET session_replication_role = replica; SET synchronous_commit = local").Close()
+	return conn.Exec(ctx, "SET session_replication_role = replica; SET synchronous_commit = on").Close()
 }

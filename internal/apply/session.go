@@ -34,7 +34,7 @@ func formatPlannerSettings(enableScans, enableNestedLoops, planCacheMode string)
 }
 
 // Connect opens a connection for writing replicated rows. It fires no trigger or foreign key
-// action, and its commits do not wait for a standby.
+// action, and its commits become visible only once the synchronous standby has them, so a failover undoes none.
 func Connect(ctx context.Context, database postgres.Database, component string) (*pgx.Conn, error) {
 	config, err := postgres.ParseConfig(database, component)
 	if err != nil {

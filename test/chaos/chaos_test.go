@@ -43,7 +43,10 @@ func TestMatchIsProvedByCommitsThatTheStandbyLacked(t *testing.T) {
 	t.Parallel()
 	plan := schedule{seed: 4, loadRate: defaultLoadRate, recoveryTimeout: defaultRecoveryTimeout, steps: []step{
 		{waitsForMatch: true},
-		{faults: []fault{{kind: "failover", site: "cloud-a", role: roleAgent, standbyTimeout: defaultRecoveryTimeout}}},
+		{faults: []fault{{
+			kind: "failover", site: "cloud-a", role: roleAgent, standbyTimeout: defaultRecoveryTimeout,
+			isAsynchronous: true,
+		}}},
 	}}
 	outcome, err := runSchedule(t.Context(), harness.GetBinaryPath(), plan)
 	require.NoError(t, err)

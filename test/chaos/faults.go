@@ -13,6 +13,8 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/jackc/pgx/v5"
+
 	"lagproof.dev/lagproof/internal/dev/devcluster"
 	"lagproof.dev/lagproof/internal/platform/host"
 	"lagproof.dev/lagproof/test/chaos/history"
@@ -66,6 +68,11 @@ func (r *run) runFault(ctx context.Context, planned fault) error {
 
 func (r *run) injectFault(ctx context.Context, planned fault, record *history.Fault) error {
 	target := planned.getTarget()
+	if planned.isAsynchronous {
+		if err := r.disableSynchronousStandby(ctx, planned); err != nil {
+			return err
+		}
+	}
 	if planned.standbyTimeout > 0 {
 		// A paused standby would still receive the WAL in its socket's buffer.
 		if err := r.runDev(ctx, "fault", "kill", target+standbySuffix, onlyDatabaseOption); err != nil {
@@ -95,6 +102,18 @@ func (r *run) injectFault(ctx context.Context, planned fault, record *history.Fa
 		}
 	}
 	return errors.Join(err, r.runDev(ctx, append([]string{"fault", planned.kind, target}, planned.options...)...))
+}
+
+func (r *run) disableSynchronousStandby(ctx context.Context, planned fault) error {
+	connection, err := pgx.Connect(ctx, r.endpoints.Shards[planned.shardIndex].Copies[planned.site].DSN)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = connection.Close(ctx) }()
+	if _, err = connection.Exec(ctx, "ALTER SYSTEM SET synchronous_standby_names = ''"); err == nil {
+		_, err = connection.Exec(ctx, "SELECT pg_reload_conf()")
+	}
+	return err
 }
 
 // crashProcess kills a node's process without the supervisor's help, so that the supervisor restarts it by itself.

@@ -110,6 +110,8 @@ type fault struct {
 	// standbyTimeout, if set, first kills the target's standby, and waits at most that long for the match of a new
 	// checkpoint.
 	standbyTimeout time.Duration
+	// isAsynchronous makes a replica continue without the standby that standbyTimeout kills.
+	isAsynchronous bool
 	// seed chooses the file and offset of the kind "damage".
 	seed uint64
 }

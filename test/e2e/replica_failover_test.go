@@ -5,9 +5,18 @@ import (
 	"testing"
 	"time"
 
+	"lagproof.dev/lagproof/internal/dev/pgtest"
 	"lagproof.dev/lagproof/internal/observe/status"
 	"lagproof.dev/lagproof/test/harness"
 )
+
+// continueWithoutStandby makes cloud-a commit what its standby will lack, as an HA manager without a strict mode does.
+func continueWithoutStandby(t *testing.T, cluster *harness.Cluster) {
+	t.Helper()
+	pgtest.Exec(t, cluster.GetDSN(0, "cloud-a"), "ALTER SYSTEM SET synchronous_standby_names = ''")
+	pgtest.Exec(t, cluster.GetDSN(0, "cloud-a"), "SELECT pg_reload_conf()")
+	cluster.InjectFault("kill", "cloud-a-0-standby", "--only=database")
+}
 
 // failOverAndRebuildIndex promotes the standby of cloud-a, which then applies the lost positions with a complete index.
 func failOverAndRebuildIndex(t *testing.T, cluster *harness.Cluster) {
@@ -36,7 +45,7 @@ func TestDifferenceThatAFailoverRestoresIsLocalized(t *testing.T) {
 	cluster.WriteBypassingFence(0, "cloud-a", "UPDATE shipment SET weight_kg = weight_kg + 1 WHERE id = 1")
 	cluster.Verify().RequireExit(t, harness.ExitMismatch)
 
-	cluster.InjectFault("kill", "cloud-a-0-standby", "--only=database")
+	continueWithoutStandby(t, cluster)
 	cluster.WriteBypassingFence(0,
 		"cloud-a", "SET synchronous_commit = local; UPDATE shipment SET weight_kg = weight_kg - 1 WHERE id = 1")
 	cluster.RequireMatch()
@@ -63,7 +72,7 @@ func TestDifferencesThatAFailoverRemovesAreClosed(t *testing.T) {
 		})
 	}
 	for _, condition := range []string{"id = 1", "true"} {
-		cluster.InjectFault("kill", "cloud-a-0-standby", "--only=database")
+		continueWithoutStandby(t, cluster)
 		cluster.RequireMatch()
 		cluster.InjectFault("bandwidth", "cloud-a", "5KB", "--direction=out")
 		cluster.WriteBypassingFence(0,
