@@ -14,6 +14,7 @@ import (
 	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/internal/platform/host"
 	"lagproof.dev/lagproof/internal/platform/rpc"
+	"lagproof.dev/lagproof/internal/schema/control"
 	"lagproof.dev/lagproof/internal/schema/fence"
 )
 
@@ -26,7 +27,11 @@ const (
 // surveyOtherSites learns the epoch and the replicas' last transactions, for a primary whose server has started. The
 // files of this site may have been restored together with the database. So every replica must answer, unless the
 // process of a store has followed the log in this epoch.
-func (l *leader) surveyOtherSites(ctx context.Context, epoch uint64, peers []rpc.Result[description]) error {
+func (l *leader) surveyOtherSites(ctx context.Context, database databaseState, peers []rpc.Result[description]) error {
+	if database.row.State != control.StatePrimary || database.isStartConfirmed {
+		return nil
+	}
+	epoch := database.getEpoch()
 	hasFollowedLog := l.getState().followedEpoch == epoch ||
 		slices.ContainsFunc(peers, func(peer rpc.Result[description]) bool {
 			return peer.Response.FollowedEpoch == epoch

@@ -66,11 +66,8 @@ func (l *leader) captureLog(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		isPrimary := database.row.State == control.StatePrimary
-		if isPrimary && !database.isStartConfirmed {
-			if err := l.surveyOtherSites(ctx, database.getEpoch(), peers); err != nil {
-				return err
-			}
+		if err := l.surveyOtherSites(ctx, database, peers); err != nil {
+			return err
 		}
 		// If the other store continued another history while this one was away, this records the divergence.
 		if err := l.checkHistory(database.anchor.Point); err != nil && rpc.GetCode(err) != codeDiverged {
@@ -80,7 +77,7 @@ func (l *leader) captureLog(ctx context.Context) error {
 		if err == nil {
 			err = l.checkDivergence(start.Generation)
 		}
-		if err == nil && isPrimary {
+		if err == nil && database.row.State == control.StatePrimary {
 			err = l.checkPrimary(ctx, database, l.includeFollowers(database, end))
 		}
 		if err == nil {
