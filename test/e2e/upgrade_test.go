@@ -19,8 +19,9 @@ import (
 // upgradeFixture is a migration under load that the released binary started.
 type upgradeFixture struct {
 	*harness.Cluster
-	t    *testing.T
-	load *harness.Load
+	t       *testing.T
+	load    *harness.Load
+	release harness.Release
 	// newBinary computes digests of newDigestVersion.
 	newBinary        string
 	newDigestVersion int
@@ -30,13 +31,26 @@ type upgradeFixture struct {
 	rowVersions map[string]string
 }
 
-func TestUpgradeFromTheReleaseWithThePrimaryFirst(t *testing.T) {
+func runForEachRelease(t *testing.T, test func(*testing.T, harness.Release)) {
 	t.Parallel()
+	for _, release := range harness.Releases {
+		t.Run(release.Commit, func(t *testing.T) {
+			t.Parallel()
+			test(t, release)
+		})
+	}
+}
+
+func TestUpgradeFromEachReleaseWithThePrimaryFirst(t *testing.T) {
+	runForEachRelease(t, testUpgradeWithThePrimaryFirst)
+}
+
+func testUpgradeWithThePrimaryFirst(t *testing.T, release harness.Release) {
 	var expectedSchema string
 	t.Run("fresh installation", func(t *testing.T) {
 		expectedSchema = dumpInstalledObjects(t, harness.StartVerified(t, harness.Options{}), "onprem")
 	})
-	f := startUpgradeFixture(t, harness.GetBinaryPath(), version.Digest)
+	f := startUpgradeFixture(t, release, harness.GetBinaryPath(), version.Digest)
 	for _, agent := range listAgents() {
 		f.upgradeAgent(agent)
 	}
@@ -51,16 +65,31 @@ func TestUpgradeFromTheReleaseWithThePrimaryFirst(t *testing.T) {
 	}
 	require.Contains(
 		t, f.Run("cutover", "--to", "cloud-a", "--dry-run").RequireExit(t, harness.ExitRefused).String(),
-		"protocol version 1",
+		fmt.Sprint("protocol version ", release.ProtocolVersion),
 	)
-	// The released command and driver know nothing of that blocker.
-	f.OperatorBinary = harness.BuildReleasedBinary(t)
+	expectedRefusal := "protocol version"
+	if release.ProtocolVersion == 1 {
+		// That release's command and driver know nothing of the blocker.
+		expectedRefusal = "/cutover/prepare"
+	}
+	f.OperatorBinary = harness.BuildReleasedBinary(t, release)
 	require.Contains(
 		t, f.Run("cutover", "--to", "cloud-a", "--timeout", "5s").RequireExit(t, harness.ExitRefused).String(),
-		"/cutover/prepare",
+		expectedRefusal,
 	)
 	f.OperatorBinary = f.newBinary
 	f.upgradeNodes(f.listOldNodes()...)
+	f.cutOverAndVerify()
+}
+
+func TestUpgradeFromTheLatestReleaseInTheDocumentedOrder(t *testing.T) {
+	t.Parallel()
+	f := startUpgradeFixture(t, harness.Releases[len(harness.Releases)-1], harness.GetBinaryPath(), version.Digest)
+	f.upgradeNodes(f.listOldNodesWithoutAgents()...)
+	for _, agent := range slices.Backward(listAgents()) {
+		f.upgradeAgent(agent)
+		f.RequireMatch()
+	}
 	f.cutOverAndVerify()
 }
 
@@ -71,10 +100,8 @@ func TestUpgradeFromTheReleaseToAnotherDigestWithTheAgentsLast(t *testing.T) {
 		New: fmt.Sprint("Digest = ", version.Digest+1),
 	})
 	require.NoError(t, err)
-	f := startUpgradeFixture(t, newBinary, version.Digest+1)
-	f.upgradeNodes(slices.DeleteFunc(f.listOldNodes(), func(name string) bool {
-		return slices.Contains(listAgents(), name)
-	})...)
+	f := startUpgradeFixture(t, harness.Releases[0], newBinary, version.Digest+1)
+	f.upgradeNodes(f.listOldNodesWithoutAgents()...)
 	f.RequireMatch()
 
 	// First the verifier is the released binary, and then the replica.
@@ -91,11 +118,14 @@ func TestUpgradeFromTheReleaseToAnotherDigestWithTheAgentsLast(t *testing.T) {
 }
 
 func TestCopyAndRepairContinueBetweenAgentsOfTwoReleases(t *testing.T) {
-	t.Parallel()
+	runForEachRelease(t, testCopyAndRepairBetweenTwoReleases)
+}
+
+func testCopyAndRepairBetweenTwoReleases(t *testing.T, release harness.Release) {
 	for _, upgradedAgent := range []string{"onprem-0", "cloud-a-0"} {
 		t.Run(upgradedAgent, func(t *testing.T) {
 			t.Parallel()
-			releasedBinary := harness.BuildReleasedBinary(t)
+			releasedBinary := harness.BuildReleasedBinary(t, release)
 			cluster := harness.Start(t, harness.Options{Arguments: []string{"--node-binary", releasedBinary}, InitSQL: `
 				CREATE TABLE bill (id int PRIMARY KEY, note text);
 				INSERT INTO bill SELECT id, repeat(md5(id::text), 4) FROM generate_series(1, 100000) AS id;
@@ -144,10 +174,10 @@ func listAgents() (names []string) {
 	return names
 }
 
-func startUpgradeFixture(t *testing.T, newBinary string, newDigestVersion int) *upgradeFixture {
-	releasedBinary := harness.BuildReleasedBinary(t)
+func startUpgradeFixture(t *testing.T, release harness.Release, newBinary string, newDigestVersion int) *upgradeFixture {
+	releasedBinary := harness.BuildReleasedBinary(t, release)
 	cluster := harness.Start(t, harness.Options{Arguments: []string{"--node-binary", releasedBinary}})
-	f := &upgradeFixture{Cluster: cluster, t: t, newBinary: newBinary, newDigestVersion: newDigestVersion}
+	f := &upgradeFixture{Cluster: cluster, t: t, release: release, newBinary: newBinary, newDigestVersion: newDigestVersion}
 	pgtest.Exec(t, f.GetDSN(0, "onprem"), `
 		CREATE TABLE unchanged (id int PRIMARY KEY, doubled int GENERATED ALWAYS AS (2 * id) STORED);
 		INSERT INTO unchanged SELECT generate_series(1, 1000);
@@ -199,6 +229,10 @@ func (f *upgradeFixture) listOldNodes() (names []string) {
 	return names
 }
 
+func (f *upgradeFixture) listOldNodesWithoutAgents() []string {
+	return slices.DeleteFunc(f.listOldNodes(), func(name string) bool { return slices.Contains(listAgents(), name) })
+}
+
 func (f *upgradeFixture) upgradeNodes(names ...string) {
 	for _, name := range names {
 		f.InjectFault("restart", name, "--binary", f.newBinary)
@@ -213,7 +247,7 @@ func (f *upgradeFixture) upgradeAgent(name string) {
 	f.upgradedNodes = append(f.upgradedNodes, name)
 	f.changeSchema()
 	harness.WaitUntil(f.t, name+" has upgraded its schema", func() bool {
-		return f.GetStatus().GetNode(name).Versions.Schema > 1
+		return f.GetStatus().GetNode(name).Versions.Schema > f.release.SchemaVersion
 	})
 	f.changeSchema()
 	f.requireUnchangedRoles()

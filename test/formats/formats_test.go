@@ -24,10 +24,12 @@ func TestEncodedTypes(t *testing.T) {
 	// encodings.txt holds the Description.Lines of the release. Edit it only for a renamed root type, or for a
 	// message that no node sends and no store holds any more.
 	t.Run("every released key keeps its type", func(t *testing.T) {
-		for line := range strings.Lines(string(readReleasedFile(t, "encodings.txt"))) {
-			if !slices.Contains(description.Lines, strings.TrimSpace(line)) {
-				t.Errorf("the release encodes %s, and the source no longer does", strings.TrimSpace(line))
+		runForEachRelease(t, func(t *testing.T, r release) {
+			for line := range strings.Lines(string(r.readFile(t, "encodings.txt"))) {
+				if !slices.Contains(description.Lines, strings.TrimSpace(line)) {
+					t.Errorf("the release encodes %s, and the source no longer does", strings.TrimSpace(line))
+				}
 			}
-		}
+		})
 	})
 }

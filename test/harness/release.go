@@ -10,19 +10,25 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// ReleasedCommit is the latest release, from which a running migration must be upgradable.
-const ReleasedCommit = "084bbd8"
+// Release is a released version, from which a running migration must be upgradable.
+type Release struct {
+	Commit                         string
+	ProtocolVersion, SchemaVersion int
+}
+
+// Releases lists them, oldest first.
+var Releases = []Release{{"084bbd8", 1, 1}, {"fe3df62", 2, 2}}
 
 var releaseMutex sync.Mutex
 
-// BuildReleasedBinary returns the path of the binary of ReleasedCommit, which it builds from the git history once and
+// BuildReleasedBinary returns the path of the binary of release, which it builds from the git history once and
 // keeps in the tools directory. It skips the test if the history lacks that commit.
-func BuildReleasedBinary(t testing.TB) string {
+func BuildReleasedBinary(t testing.TB, release Release) string {
 	t.Helper()
 	releaseMutex.Lock()
 	defer releaseMutex.Unlock()
 	toolsDirectory := cmp.Or(os.Getenv("LAGPROOF_TOOLS_DIRECTORY"), filepath.Join(os.TempDir(), "lagproof-tools"))
-	cachedPath := filepath.Join(toolsDirectory, "releases", ReleasedCommit, "lagproof")
+	cachedPath := filepath.Join(toolsDirectory, "releases", release.Commit, "lagproof")
 	if _, err := os.Stat(cachedPath); err == nil {
 		return cachedPath
 	}
@@ -30,10 +36,10 @@ func BuildReleasedBinary(t testing.TB) string {
 	moduleDirectory, err := findModuleDirectory(ctx)
 	require.NoError(t, err)
 	archivePath := filepath.Join(t.TempDir(), "source.tar")
-	result := RunProgram(ctx, "git", "-C", moduleDirectory, "archive", "--output", archivePath, ReleasedCommit)
+	result := RunProgram(ctx, "git", "-C", moduleDirectory, "archive", "--output", archivePath, release.Commit)
 	if result.ExitStatus != 0 {
 		t.Skipf("this test needs commit %s; run it in a git clone, after git fetch --unshallow: %s",
-			ReleasedCommit, result.Stderr)
+			release.Commit, result.Stderr)
 	}
 	RunProgram(ctx, "tar", "--extract", "--file", archivePath, "--directory", sourceDirectory).RequireExit(t, 0)
 
