@@ -58,6 +58,7 @@ BEGIN
     EXECUTE statement;
     PERFORM pg_catalog.set_config(key, value, false) FROM pg_catalog.jsonb_each_text(own_settings);
 END $function$;
+REVOKE ALL ON FUNCTION lagproof.execute_as_author FROM PUBLIC;
 
 -- Runs a statement as the role that sent it. Unlike SET ROLE, a SECURITY DEFINER function keeps
 -- code that the statement calls from returning to the privileges of lagproof's session. The rows that such code wrote on the
