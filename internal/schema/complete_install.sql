@@ -40,3 +40,6 @@ BEGIN
         EXECUTE statement;
     END LOOP;
 END $block$;
+
+-- A replay does this too, because DROP OWNED can have removed the function.
+SELECT lagproof.revoke_execution(to_regproc('lagproof.execute_as_author')::oid);
