@@ -9,7 +9,8 @@ only the faulty replica was accepted as donor.
 overwrite.
 
 **Fix.** At a checkpoint where all copies match, each copy clears the marks of the rows that are unchanged since. A
-mismatch ends as `repaired` if the primary then has the version that the replica had.
+mismatch ends as `repaired` if storage, not a write, has
+given the primary the version that the replica had.
 
 **Cost.** One scan of a table's digests after damage, and one request for each replica every 2 s.
 

@@ -3,9 +3,11 @@ package repair
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
+	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/internal/platform/rpc"
 	"lagproof.dev/lagproof/internal/verify"
 	"lagproof.dev/lagproof/internal/verify/digestindex"
@@ -15,30 +17,37 @@ import (
 // fails sequential scans and blocks a cutover.
 
 // dropDeadPagesEndpoint takes a table's name, or "" for every table.
-const dropDeadPagesEndpoint rpc.Endpoint[string, rpc.Empty] = "/repair/drop-dead-pages"
+const dropDeadPagesEndpoint rpc.Endpoint[string, deadPagesResponse] = "/repair/drop-dead-pages"
 
-// dropDeadPages rewrites the primary only if request names a donor, like every other repair of it. A copy on which
-// this fails keeps its blocker in the status.
-func (s *Service) dropDeadPages(ctx context.Context, verifier *verify.Verifier, request Request) {
+type deadPagesResponse struct {
+	Remaining []RowGroup `json:"remaining,omitempty"`
+}
+
+// dropDeadPages rewrites the primary only if request names a donor, like every other repair of it. It returns the
+// tables that keep such a page. A copy that cannot be checked keeps its blocker in the status.
+func (s *Service) dropDeadPages(ctx context.Context, verifier *verify.Verifier, request Request) (remaining []RowGroup) {
 	for _, site := range append(verifier.GetReplicaSites(), s.env.Node.Site) {
 		if request.IsDryRun || site != cmp.Or(request.Site, site) || site == cmp.Or(request.DonorSite, s.env.Node.Site) {
 			continue
 		}
 		agent, _ := s.env.Config.FindAgent(s.env.Node.Shard, site)
-		if _, err := dropDeadPagesEndpoint.Call(ctx, s.env.Client, agent, request.Table); err != nil {
+		response, err := dropDeadPagesEndpoint.Call(ctx, s.env.Client, agent, request.Table)
+		remaining = append(remaining, response.Remaining...)
+		if err != nil {
 			s.env.Logger.Warn("cannot check a copy for unreadable pages to drop", "site", site, "error", err.Error())
 		}
 	}
+	return remaining
 }
 
 // handleDropDeadPages rewrites each selected table whose last pass met an unreadable page, but read every known row.
-func (s *Service) handleDropDeadPages(ctx context.Context, selectedName string) (rpc.Empty, error) {
+func (s *Service) handleDropDeadPages(ctx context.Context, selectedName string) (response deadPagesResponse, _ error) {
 	// A copy has no index during its initial copy.
 	indexCtx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
 	index, err := s.hasher.WaitForIndex(indexCtx)
 	if err != nil {
-		return rpc.Empty{}, fmt.Errorf("wait for the digest index: %w", err)
+		return response, fmt.Errorf("wait for the digest index: %w", err)
 	}
 	tables, _ := index.GetTables()
 	for _, table := range tables {
@@ -52,9 +61,15 @@ func (s *Service) handleDropDeadPages(ctx context.Context, selectedName string) 
 		if err == nil {
 			err = s.storage.finishTable(ctx, name)
 		}
+		if err == nil && s.storage.getState(name).hasUnreadablePages {
+			err = errors.New("run 'SET zero_damaged_pages = on' and 'VACUUM FULL' as a superuser")
+		}
 		if err != nil {
-			return rpc.Empty{}, err
+			response.Remaining = append(response.Remaining, RowGroup{
+				Site: s.env.Node.Site, Table: name.String(),
+				Blocker: "an unreadable page without live rows remains: " + postgres.RedactError(err).Error(),
+			})
 		}
 	}
-	return rpc.Empty{}, nil
+	return response, nil
 }

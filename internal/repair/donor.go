@@ -23,8 +23,10 @@ import (
 const (
 	// maxBatchBytes is the size from which a batch takes no further rows.
 	maxBatchBytes = 8 << 20
+	// maxKeylessBatchBytes is larger, because each batch of a table without a key scans it.
+	maxKeylessBatchBytes = 64 << 20
 	// firstReadKeys is the number of rows that are read before their size is known.
-	firstReadKeys = 8
+	firstReadKeys = 1
 	// A statement reads at most maxReadKeys, and readInterval passes before the next. A longer burst on one
 	// processor of the donor delays commits (journal/repair-at-a-marker.md).
 	maxReadKeys  = 128
@@ -51,13 +53,22 @@ func (s *Service) readBatch(ctx context.Context, conn *pgx.Conn, parts batch, is
 	err := parts.visitTables(ctx, conn, func(part *tableBatch, table *catalog.Table) error {
 		part.ColumnNames = getColumnNames(table)
 		if len(table.KeyColumns) == 0 && byteCount < maxBatchBytes {
-			return s.readKeylessRows(ctx, part)
+			itemCount := len(part.Items)
+			err := s.readKeylessRows(ctx, part)
+			if byteCount += countItemBytes(part.Items); len(part.Items) < itemCount {
+				byteCount = maxBatchBytes
+			}
+			return err
 		}
 		readCount := 0
 		for keyCount := firstReadKeys; readCount < len(part.Items) && byteCount < maxBatchBytes; {
 			items := part.Items[readCount:min(readCount+keyCount, len(part.Items))]
-			if err := readValidKeys(ctx, conn, table, items); err != nil {
+			itemCount, err := readValidKeys(ctx, conn, table, items)
+			if err != nil {
 				return err
+			} else if itemCount < len(items) {
+				readCount, byteCount = readCount+itemCount, maxBatchBytes
+				break
 			}
 			readCount, byteCount = readCount+len(items), byteCount+countItemBytes(items)
 			keyCount = min(maxUrgentReadKeys, 4*keyCount, 1+keyCount*(maxBatchBytes-byteCount)/countItemBytes(items))
@@ -80,14 +91,19 @@ func (s *Service) readBatch(ctx context.Context, conn *pgx.Conn, parts batch, is
 
 // readValidKeys is readRows without locks. It takes a key that is no valid value, which damage of another
 // copy can produce, for an absent row.
-func readValidKeys(ctx context.Context, conn *pgx.Conn, table *catalog.Table, items []item) error {
-	if err := readRows(ctx, conn, table, items, lockNone); !isInvalidValue(err) {
-		return err
+func readValidKeys(ctx context.Context, conn *pgx.Conn, table *catalog.Table, items []item) (int, error) {
+	if itemCount, err := readRows(ctx, conn, table, items, lockNone); !isInvalidValue(err) {
+		return itemCount, err
 	}
-	if half := len(items) / 2; half > 0 {
-		return errors.Join(readValidKeys(ctx, conn, table, items[:half]), readValidKeys(ctx, conn, table, items[half:]))
+	half := len(items) / 2
+	if half == 0 {
+		return len(items), nil
 	}
-	return nil
+	if itemCount, err := readValidKeys(ctx, conn, table, items[:half]); err != nil || itemCount < half {
+		return itemCount, err
+	}
+	itemCount, err := readValidKeys(ctx, conn, table, items[half:])
+	return half + itemCount, err
 }
 
 func isInvalidValue(err error) bool {
@@ -96,13 +112,14 @@ func isInvalidValue(err error) bool {
 }
 
 // readRows sets the Rows and the EqualKey of each of items whose key it finds, and leaves the others as they are.
-func readRows(ctx context.Context, conn *pgx.Conn, table *catalog.Table, items []item, mode lockMode) error {
+// Without locks, it skips the rows beyond maxBatchBytes. It returns the number of items before the first such row.
+func readRows(ctx context.Context, conn *pgx.Conn, table *catalog.Table, items []item, mode lockMode) (int, error) {
 	var input tablesql.InputRows
 	keyColumns := tablesql.GetKeyColumns(table)
 	for index, requested := range items {
 		values := requested.Key.AppendValues(nil)
 		if len(values) != len(keyColumns) {
-			return errors.New("the key columns of the table have changed")
+			return 0, errors.New("the key columns of the table have changed")
 		}
 		input.AppendRow(append(values, change.NewText(strconv.Itoa(index)))...)
 	}
@@ -113,23 +130,36 @@ func readRows(ctx context.Context, conn *pgx.Conn, table *catalog.Table, items [
 	query = tablesql.FormatOwnerQuery(table, query, len(keyColumns)+1,
 		append([]string{"text"}, tablesql.ListTypes(columns)...)...)
 	var storedKey change.Tuple
-	return snapshot.QueryRows(ctx, conn, query, input.GetParameters(), func(values []change.Value) error {
+	byteCount, itemCount := 0, len(items)
+	err := snapshot.QueryRows(ctx, conn, query, input.GetParameters(), func(values []change.Value) error {
 		index, err := strconv.Atoi(string(values[0].Data))
 		if err != nil {
 			return err
 		}
 		found, keyValues, rowValues := &items[index], values[1:1+len(keyColumns)], values[1+len(keyColumns):]
+		if mode == lockNone && index > 0 && byteCount >= maxBatchBytes {
+			itemCount = min(itemCount, index)
+			return nil
+		}
+		for _, value := range rowValues {
+			byteCount += len(value.Data)
+		}
 		found.Rows, found.EqualKey = []change.Tuple{change.AppendTuple(nil, rowValues...)}, nil
 		if storedKey = change.AppendTuple(storedKey[:0], keyValues...); !slices.Equal(storedKey, found.Key) {
 			found.EqualKey = slices.Clone(storedKey)
 		}
 		return nil
 	})
+	return itemCount, err
 }
 
-// readKeylessRows reads one row for each digest. proveRows then takes the number of duplicates from the index.
+// readKeylessRows reads one row for each digest, and shortens part to maxKeylessBatchBytes. proveRows then takes the
+// number of duplicates from the index.
 func (s *Service) readKeylessRows(ctx context.Context, part *tableBatch) error {
-	rows, err := s.hasher.FindRows(ctx, part.Table, getKeys(part.Items))
+	rows, err := s.hasher.FindFirstRows(ctx, part.Table, getKeys(part.Items), maxKeylessBatchBytes)
+	if err == nil {
+		part.Items = part.Items[:len(rows)]
+	}
 	for index, row := range rows {
 		if row != nil {
 			part.Items[index].Rows = []change.Tuple{row}

@@ -87,8 +87,8 @@ func (s *Service) runRequest(ctx context.Context, verifier *verify.Verifier, req
 		isResyncUnfinished := len(round.Remaining) == 0 && findSiteInResync(verifier, request.Site) != ""
 		switch {
 		case err == nil && (request.IsDryRun || round.RepairedCount == 0 && !round.isWaiting() && !isResyncUnfinished):
-			if total.RepairedCount == 0 {
-				s.dropDeadPages(ctx, verifier, request)
+			if len(total.Remaining) == 0 || total.RepairedCount == 0 {
+				total.Remaining = append(total.Remaining, s.dropDeadPages(ctx, verifier, request)...)
 			}
 			err := s.reviewOverwritten(ctx, verifier.GetLedger(), request, &total)
 			return total, err

@@ -141,7 +141,8 @@ func listReplacedRows(
 			rows = append(rows, row)
 		}
 	}
-	return append(rows, donorRows...)
+	// One deletion selects every duplicate, and each further one would be joined with all of them.
+	return slices.CompactFunc(append(rows, slices.CompactFunc(slices.Clone(donorRows), slices.Equal)...), slices.Equal)
 }
 
 // expireStaged keeps the newest keptCount unclaimed batches. The marker of an older one will never arrive.

@@ -143,7 +143,8 @@ func lockRows(ctx context.Context, transaction pgx.Tx, parts batch, mode lockMod
 			return nil
 		}
 		err := pgx.BeginFunc(ctx, transaction, func(pgx.Tx) error {
-			return readRows(ctx, transaction.Conn(), table, part.Items, mode)
+			_, err := readRows(ctx, transaction.Conn(), table, part.Items, mode)
+			return err
 		})
 		if postgres.GetSQLState(err) == pgerrcode.LockNotAvailable || isInvalidValue(err) {
 			return nil

@@ -37,7 +37,9 @@ func (r *primaryRowReader) findRow(row ledger.DivergedRow) (found ledger.Primary
 	// A table whose key has changed cannot encode the key.
 	if entries, err := r.tables[name].GetEntries([]change.Tuple{row.Key}); err == nil {
 		sum := hashtree.Sum{Low: entries[0].Sum.Low, Count: entries[0].Sum.Count}
-		found = ledger.PrimaryRow{IsKnown: true, Sum: sum, IsRenamed: name != row.Table}
+		found = ledger.PrimaryRow{
+			IsFromStorage: entries[0].Origin != digestindex.OriginWAL, Sum: sum, IsRenamed: name != row.Table,
+		}
 	}
 	return found, nil
 }

@@ -39,7 +39,7 @@ func (x *Index) NeedsSeal() bool {
 func (x *Index) Seal(fingerprints []catalog.Fingerprint) (digest.Checkpoint, error) {
 	var sealed storedCheckpoint
 	err := x.updateResolved(func() error {
-		if err := context.Cause(x.store.ctx); err != nil {
+		if err := x.flushCorrectionsLocked(); err != nil {
 			return err
 		}
 		x.trees.endSegment()
@@ -52,6 +52,22 @@ func (x *Index) Seal(fingerprints []catalog.Fingerprint) (digest.Checkpoint, err
 		return nil
 	})
 	return sealed.Checkpoint, err
+}
+
+// flushCorrectionsLocked makes the scrub's findings durable, because after a crash the feed could not repeat them.
+func (x *Index) flushCorrectionsLocked() error {
+	var correctionCount int64
+	for _, t := range x.trees.tables.byID {
+		correctionCount += t.CorrectionCount
+	}
+	if correctionCount != x.durableCorrectionCount {
+		if err := x.freezeLocked(); err != nil {
+			return err
+		}
+		<-x.flushed
+		x.durableCorrectionCount = correctionCount
+	}
+	return context.Cause(x.store.ctx)
 }
 
 // Summarize returns what Seal would, at any cursor, and records no checkpoint.

@@ -112,6 +112,8 @@ type Index struct {
 	catalog    catalogTracker
 	// flushed is the channel of the previous write set.
 	flushed chan struct{}
+	// durableCorrectionCount is the sum of TableState.CorrectionCount at the last Seal.
+	durableCorrectionCount int64
 }
 
 func newIndex(store *store, secret []byte) *Index {

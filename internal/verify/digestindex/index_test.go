@@ -279,3 +279,20 @@ func TestLargeFlushKeepsRowsAndHistoryAcrossRestart(t *testing.T) {
 	require.Len(t, f.readCurrentEntries(table), rowCount/2)
 	require.Len(t, f.readEntries(f.openTableView(before, table), hashtree.Range{}), rowCount)
 }
+
+func TestSealedCorrectionSurvivesACrash(t *testing.T) {
+	t.Parallel()
+	table := newTestTable("item", false)
+	f := newFixture(t, table)
+	f.scrubTable(table, []string{"1", "damaged", ""})
+	require.NoError(t, f.index.Flush())
+	require.NoError(t, f.index.BeginPass(f.getTable(table).ID))
+	scan, chunk, err := f.beginScan(table, f.getPosition(), []string{"1", "intact", ""})
+	require.NoError(t, err)
+	require.NoError(t, scan.MergeKeys(chunk, []change.Tuple{newTuple("1")}))
+	scan.Close()
+	expectedRoot := f.sealCheckpoint().Root
+	f.closeIndex()
+	f.openIndex()
+	require.Equal(t, expectedRoot, f.getTable(table).Root)
+}

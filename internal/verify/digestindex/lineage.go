@@ -42,6 +42,13 @@ func (t *table) evolveDefinition(next *Definition) *Definition {
 		!current.IsPublished || current.PublicationVersion != old.PublicationVersion {
 		return nil
 	}
+	for index, column := range next.Catalog.GetWritableColumns() {
+		// The values of an added column were hashed in the text form that they had in the stream.
+		if index >= len(oldNames) && index < len(t.StreamedTypeOIDs) &&
+			(t.StreamedTypeOIDs[index] != column.TypeOID || slices.Contains(next.UnstableColumns, column.Name)) {
+			return nil
+		}
+	}
 	hasSameKey := slices.EqualFunc(t.Catalog.KeyColumns, next.Catalog.KeyColumns, func(oldName, newName string) bool {
 		return slices.Index(oldNames, oldName) == slices.Index(newNames, newName)
 	})
@@ -80,10 +87,15 @@ func (t *table) bindRelation(relation *change.Relation) *rowhash.Binding {
 	}
 	hashedNames, tupleNames := t.GetColumnNames(), make([]string, len(relation.Columns))
 	var unnamedIndexes []int
+	var typeOIDs []uint32
 	for columnIndex, tupleIndex := range t.listStreamedColumns(relation) {
 		column := relation.Columns[tupleIndex]
+		typeOIDs = append(typeOIDs, column.TypeOID)
 		switch {
 		case columnIndex >= len(hashedNames):
+			if columnIndex < len(t.StreamedTypeOIDs) && t.StreamedTypeOIDs[columnIndex] != column.TypeOID {
+				return nil
+			}
 			unnamedIndexes = append(unnamedIndexes, tupleIndex)
 		case t.HasGeneratedColumns() && column.Name != hashedNames[columnIndex]:
 			// Only its name identifies a generated column in the stream.
@@ -94,6 +106,9 @@ func (t *table) bindRelation(relation *change.Relation) *rowhash.Binding {
 		if !relation.HasFullIdentity && column.IsKey != slices.Contains(t.Catalog.KeyColumns, tupleNames[tupleIndex]) {
 			return nil
 		}
+	}
+	if len(unnamedIndexes) > 0 {
+		t.StreamedTypeOIDs = typeOIDs
 	}
 	binding, _ := t.Layout.Bind(tupleNames, unnamedIndexes...)
 	return binding

@@ -30,6 +30,8 @@ type Definition struct {
 	GenerationExpressions string `json:"GenerationExpressions"`
 	// MissingValues is the table's element of catalog.LoadMissingValues. Only ReconcileTables reads it.
 	MissingValues [][]byte `json:"-"`
+	// UnstableColumns is the table's element of catalog.LoadUnstableColumns. Only ReconcileTables reads it.
+	UnstableColumns []string `json:"-"`
 	// Lineage is set by the index. It is nil for a new lineage.
 	Lineage *rowhash.Lineage `json:"Lineage,omitempty"`
 }
@@ -87,6 +89,9 @@ type TableState struct {
 	HasUnexplainedRows bool `json:"has_unexplained_rows,omitempty"`
 	// FormerNames are the last names that the table had under this ID, newest first. The slice is never modified.
 	FormerNames []change.TableName `json:"former_names,omitempty"`
+	// StreamedTypeOIDs are the column types of the last relation that had more columns than the Definition. The slice
+	// is never modified.
+	StreamedTypeOIDs []uint32 `json:"streamed_type_oids,omitempty"`
 	// CorrectionCount is the number of times that a stored row differed from the index.
 	CorrectionCount int64 `json:"CorrectionCount"`
 

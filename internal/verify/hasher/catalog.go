@@ -167,12 +167,16 @@ func loadMissingDefinitions(
 	if err != nil {
 		return err
 	}
+	unstableColumns, err := catalog.LoadUnstableColumns(ctx, querier, oids)
+	if err != nil {
+		return err
+	}
 	expressions, err := catalog.LoadGenerationExpressions(ctx, querier, tables)
 	for _, table := range tables {
 		index := missingIndexes[table.OID]
 		definitions[index] = &digestindex.Definition{
 			Catalog: table, Fingerprint: fingerprints[index], GenerationExpressions: expressions[table.OID],
-			MissingValues: missingValues[table.OID],
+			MissingValues: missingValues[table.OID], UnstableColumns: unstableColumns[table.OID],
 		}
 	}
 	return err

@@ -3,6 +3,8 @@ package hasher
 import (
 	"context"
 	"fmt"
+	"math"
+	"slices"
 
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/pg/postgres"
@@ -54,6 +56,13 @@ func (s *Service) Release(position change.Position) {
 // FindRows reads a whole table and returns for each key a current row with that key, or nil. Its
 // columns are the writable ones, in table order. It serves keyless tables, whose keys are row digests.
 func (s *Service) FindRows(ctx context.Context, name change.TableName, keys []change.Tuple) ([]change.Tuple, error) {
+	return s.FindFirstRows(ctx, name, keys, math.MaxInt)
+}
+
+// FindFirstRows is FindRows for a prefix of keys that has one element, or whose rows fit into maxByteCount.
+func (s *Service) FindFirstRows(
+	ctx context.Context, name change.TableName, keys []change.Tuple, maxByteCount int,
+) ([]change.Tuple, error) {
 	index, err := s.WaitForIndex(ctx)
 	if err != nil {
 		return nil, err
@@ -75,10 +84,18 @@ func (s *Service) FindRows(ctx context.Context, name change.TableName, keys []ch
 		keyIndexes[string(encoded)] = append(keyIndexes[string(encoded)], keyIndex)
 	}
 	rows, rowHasher := make([]change.Tuple, len(keys)), rowhash.NewHasher()
+	byteCount := 0
 	matchRow := func(values []change.Value) error {
 		hashed, err := rowHasher.HashValues(binding, values)
 		for _, keyIndex := range keyIndexes[string(hashed.Key)] {
-			rows[keyIndex] = change.AppendTuple(nil, values...)
+			if keyIndex < len(rows) && rows[keyIndex] == nil {
+				rows[keyIndex] = change.AppendTuple(nil, values...)
+				byteCount += len(rows[keyIndex])
+			}
+		}
+		for last := len(rows) - 1; byteCount > maxByteCount && last > 0; last-- {
+			byteCount -= len(rows[last])
+			rows = slices.Delete(rows, last, last+1)
 		}
 		return err
 	}

@@ -31,7 +31,8 @@ type Comparison struct {
 
 // PrimaryRow is the zero value if the table of the row cannot be read.
 type PrimaryRow struct {
-	IsKnown bool
+	// IsFromStorage is true if a scrub, not a write, supplied the row.
+	IsFromStorage bool
 	// Sum is as in localize.Version.
 	Sum       hashtree.Sum
 	IsRenamed bool

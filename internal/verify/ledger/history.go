@@ -67,6 +67,15 @@ func (l *Ledger) importEntry(entry HistoryEntry) error {
 	if _, isFound, err := getValue[cbor.RawMessage](l.database, entry.Key); err != nil || isFound {
 		return err
 	}
+	if entry.Key[0] == prefixIncident {
+		var incident Incident
+		if err := codec.Unmarshal(entry.Value, &incident); err != nil {
+			return err
+		}
+		if incident.OpenCount > 0 {
+			return l.importOpenIncident(incident)
+		}
+	}
 	return setValue(l.database, entry.Key, entry.Value)
 }
 
@@ -79,4 +88,14 @@ func (l *Ledger) GetImportEpoch(site string) (uint64, error) {
 // SaveImportEpoch durably records that the history of site was imported in epoch.
 func (l *Ledger) SaveImportEpoch(site string, epoch uint64) error {
 	return errors.Join(setValue(l.database, append([]byte{prefixImport}, site...), epoch), l.Sync())
+}
+
+// importOpenIncident also counts incident, so that an acceptance can close it.
+func (l *Ledger) importOpenIncident(incident Incident) error {
+	return l.updateRows(Comparison{}, func(writer *rowWriter) error {
+		if _, isOpen := writer.openIncidents[incidentKey{incident.Site, incident.Table}]; !isOpen {
+			writer.saveIncident(incident)
+		}
+		return setValue(writer.batch, encodeKey(prefixIncident, uint64(incident.ID)), incident)
+	})
 }

@@ -168,3 +168,18 @@ func TestOnlyAnOperatorClosesAMismatchOfThePrimary(t *testing.T) {
 	require.NoError(t, opened.CloseOtherDifferences(newComparison("", 0), nil))
 	require.Equal(t, append(expected, ledger.ResolutionOverwritten), listResolutions(t, opened))
 }
+
+func TestAcceptanceClosesAnImportedIncident(t *testing.T) {
+	source, target := openLedger(t, t.TempDir()), openLedger(t, t.TempDir())
+	damaged := newDifference("1", 5, 6)
+	damaged.Primary.Origin = digestindex.OriginScrub
+	recordDifferences(t, source, newComparison("a", 10), damaged)
+	recordDifferences(t, source, newComparison("a", 20), newDifference("1", 7, 7))
+	require.NoError(t, source.ExportHistory(target.ImportHistory))
+	mismatches, err := target.ListMismatches(ledger.Filter{IsOpenOnly: true})
+	require.NoError(t, err)
+	require.NoError(t, target.RecordDecision([]ledger.ID{mismatches[0].ID}, ledger.ResolutionAccepted))
+	incidents, err := target.ListIncidents(ledger.Filter{IsOpenOnly: true})
+	require.NoError(t, err)
+	require.Empty(t, incidents)
+}

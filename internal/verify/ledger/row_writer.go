@@ -227,7 +227,7 @@ func (w *rowWriter) closeMismatch(row DivergedRow, id ID, last ReplicaDifference
 		}
 		// The row of a renamed table is reported again under the new name.
 		isReassigned = isReassigned || current.IsRenamed && current.Sum == last.Primary.Sum
-		if current.IsKnown && current.Sum == last.Replica.Sum && !last.IsReplicaDamaged {
+		if current.IsFromStorage && current.Sum == last.Replica.Sum && !last.IsReplicaDamaged {
 			resolution = ResolutionRepaired
 		}
 	}

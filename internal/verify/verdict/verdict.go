@@ -4,6 +4,7 @@ package verdict
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -130,8 +131,11 @@ func (r Record) GetPendingReason(site string) string {
 	}
 }
 
+// findOutliers returns the sites outside the largest group of equal copies. The primary's group wins a tie. Without it,
+// a tie names every site.
 func (r Record) findOutliers(sites []string) []string {
 	var fewestOutliers []string
+	isTied := false
 	for index, referenceSite := range sites {
 		reference := r.Checkpoints[referenceSite]
 		var outliers []string
@@ -143,8 +147,13 @@ func (r Record) findOutliers(sites []string) []string {
 		}
 		winsTie := referenceSite == r.PrimarySite && len(outliers) == len(fewestOutliers)
 		if index == 0 || len(outliers) < len(fewestOutliers) || winsTie {
-			fewestOutliers = outliers
+			fewestOutliers, isTied = outliers, false
+		} else if len(outliers) == len(fewestOutliers) && !slices.Equal(outliers, fewestOutliers) {
+			isTied = true
 		}
+	}
+	if isTied && (!slices.Contains(sites, r.PrimarySite) || slices.Contains(fewestOutliers, r.PrimarySite)) {
+		return sites
 	}
 	return fewestOutliers
 }

@@ -70,6 +70,9 @@ func TestDecide(t *testing.T) {
 		"outvoted primary": {
 			checkpoints{"a": equal, "b": equal, "primary": otherRoot}, verdict.Mismatch, []string{"primary"}, "primary",
 		},
+		"tie without the primary": {
+			checkpoints{"a": otherRoot, "b": equal, "primary": incomplete}, verdict.Mismatch, []string{"a", "b"}, "a, b",
+		},
 		"mismatch despite a silence": {
 			checkpoints{"a": otherRoot, "primary": equal}, verdict.Mismatch, []string{"a"}, "a",
 		},
