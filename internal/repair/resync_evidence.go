@@ -34,6 +34,9 @@ type resyncEvidence struct {
 	start replica.ResyncStart
 	// gap has the commits from start on. It is nil before the first scan.
 	gap *walscan.Gap
+	// openingXID is 0, or the transaction that made this copy the primary, if the replica has nothing that followed it.
+	// The commit of start is then in the WAL, and by the clock, of another server.
+	openingXID uint32
 	// hasStarted is true once the scan has reached the time of start, and hasStartCommit once it has read that commit.
 	hasStarted, hasStartCommit bool
 	// laterCommits are the commits that lastSnapshot, which precedes the last scan, does not contain.
@@ -136,19 +139,19 @@ func (s *Service) readEvidence(
 	evidence := &s.targets[site].evidence
 	evidence.mutex.Lock()
 	defer evidence.mutex.Unlock()
-	if evidence.gap == nil || evidence.start.Position != start.Position {
-		horizon, err := s.readHorizon(ctx, site, start)
-		if err != nil {
-			return nil, err
-		}
-		evidence.start, evidence.gap = start, &walscan.Gap{Horizon: horizon, KeepsUpdatedKeys: true}
-		evidence.laterCommits, evidence.hasStarted, evidence.hasStartCommit = nil, false, false
-	}
 	conn, err := postgres.Connect(ctx, s.env.GetDatabase(), component)
 	if err != nil {
 		return nil, err
 	}
 	defer postgres.Close(conn)
+	if evidence.gap == nil || evidence.start.Position != start.Position {
+		horizon, openingXID, err := s.readHorizon(ctx, conn, site, start)
+		if err != nil {
+			return nil, err
+		}
+		evidence.start, evidence.gap = start, &walscan.Gap{Horizon: horizon, KeepsUpdatedKeys: true}
+		evidence.openingXID, evidence.laterCommits, evidence.hasStarted, evidence.hasStartCommit = openingXID, nil, false, false
+	}
 	var rowCount int64
 	isCounted := table != nil && !walscan.CanDecodeKeys(table.Catalog)
 	if isCounted {
@@ -178,19 +181,6 @@ func (s *Service) readEvidence(
 		described.lastAlterXID, err = findLastAlteration(ctx, conn, table.Catalog, described.writers)
 	}
 	return described, err
-}
-
-// readHorizon returns the horizon that the replica at site passed before start, or the zero value.
-func (s *Service) readHorizon(ctx context.Context, site string, start replica.ResyncStart) (walscan.Horizon, error) {
-	agent, _ := s.env.Config.FindAgent(s.env.Node.Shard, site)
-	saved, err := verify.HorizonEndpoint.Call(ctx, s.env.Client, agent, rpc.Empty{})
-	if err != nil && rpc.GetCode(err) != rpc.CodeUnsupported {
-		return walscan.Horizon{}, markNetworkFailure(err)
-	}
-	if state, _ := s.env.Topology.Get(); saved.Epoch != state.Epoch || saved.Position > start.Position {
-		return walscan.Horizon{}, nil
-	}
-	return saved.Horizon, nil
 }
 
 // findLastAlteration returns the last transaction that altered table, if it and the xmin of every row are among writers,
@@ -233,10 +223,18 @@ func (s *Service) extendEvidence(ctx context.Context, evidence *resyncEvidence) 
 
 // addCommit finds the start by its commit time, because a replica does not know the primary's WAL locations.
 func (e *resyncEvidence) addCommit(commit walscan.Commit) {
-	if e.hasStarted = e.hasStarted || !commit.Time.Before(e.start.CommitTime); !e.hasStarted {
+	isStart, mayFollowStart := commit.Time.Equal(e.start.CommitTime), !commit.Time.Before(e.start.CommitTime)
+	if e.openingXID != 0 {
+		isStart = commit.HasXID(e.openingXID)
+		mayFollowStart = isStart || int32(commit.XID-e.openingXID) > 0
+	}
+	if e.hasStarted = e.hasStarted || mayFollowStart; !e.hasStarted {
 		return
 	}
-	if commit.Time.Equal(e.start.CommitTime) && !e.hasStartCommit {
+	if isStart && !e.hasStartCommit {
+		if e.openingXID != 0 {
+			e.gap.MarkFirstWrite()
+		}
 		// Commit times are not in WAL order, and the replica has every commit that precedes this one there.
 		e.gap.DiscardCommits()
 		e.laterCommits, e.hasStartCommit, e.gap.HasEveryCommit = nil, true, true

@@ -102,6 +102,9 @@ func (g *Gap) DiscardCommits() {
 	g.resetPrefixBudget()
 }
 
+// MarkFirstWrite records that no transaction of the gap wrote before the current commit of Scan.
+func (g *Gap) MarkFirstWrite() { g.collector.firstWholeXID = 0 }
+
 func (g *Gap) resetPrefixBudget() {
 	if g.KeepsUpdatedKeys {
 		g.collector.prefixBudget = maxLocationCount

@@ -272,6 +272,7 @@ func (c *commitCollector) decodeCommit(committed record, data *decoder) Commit {
 	for len(subtransactions.data) > 0 {
 		xids = append(xids, subtransactions.readUint32())
 	}
+	commit.xids = xids
 	isPartial := !isOfOtherDatabase && (c.lacksOldKeys || c.server.widenXID(commit.XID) < c.firstWholeXID)
 	for _, xid := range xids {
 		if isPartial {

@@ -1,6 +1,7 @@
 package walscan
 
 import (
+	"slices"
 	"time"
 
 	"lagproof.dev/lagproof/internal/change"
@@ -76,7 +77,12 @@ type Commit struct {
 	Writes        TableWrites
 	TruncatedOIDs []uint32
 
+	// xids are XID and its subtransactions.
+	xids []uint32
 	// partialXIDs has the transaction and its subtransactions if Writes may be incomplete.
 	partialXIDs                RangeSet
 	createdFiles, droppedFiles []uint32
 }
+
+// HasXID reports whether xid is the transaction or one of its committed subtransactions.
+func (c Commit) HasXID(xid uint32) bool { return slices.Contains(c.xids, xid) }

@@ -72,8 +72,9 @@ func (x *Index) SkipGap(cursor Cursor, horizon Horizon, evidence GapEvidence) er
 	return x.updateResolved(func() error {
 		for _, t := range slices.Collect(maps.Values(x.trees.tables.byID)) {
 			// The file of a truncated table is unknown until the next checkpoint, so another TRUNCATE would not show.
+			// It may also have adopted the file of a TRUNCATE in the gap.
 			var err error
-			if t.IsBuilt && !t.AdoptsFileNode {
+			if t.IsBuilt && !t.AdoptsFileNode && len(evidence.Writes[t.FileNode].GetFillers().XIDs) == 0 {
 				err = x.writer.openGap(t, evidence)
 			} else {
 				err = x.catalog.dropTable(t)
