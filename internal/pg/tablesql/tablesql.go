@@ -100,12 +100,19 @@ func AcceptsCopy(table *catalog.Table) bool {
 
 // FormatKeyMatch returns the condition that the row with the alias "stored" has the key
 // that starts at column firstInputIndex of FormatInputRows.
+func FormatKeyMatch(keyColumns []catalog.Column, firstInputIndex int) string {
+	return FormatKeyLookup(keyColumns, func(index int, column catalog.Column) string {
+		return FormatInputValue(firstInputIndex+index, column)
+	})
+}
+
+// FormatKeyLookup returns the condition that the row with the alias "stored" has the key values of formatValue.
 //
 // It uses = ANY (ARRAY[value]), which only an index lookup can serve. Given a plain equality and
 // statistics of a nearly empty table, the planner compares every stored row with every input row.
-func FormatKeyMatch(keyColumns []catalog.Column, firstInputIndex int) string {
+func FormatKeyLookup(keyColumns []catalog.Column, formatValue func(index int, column catalog.Column) string) string {
 	return Join(keyColumns, " AND ", func(index int, column catalog.Column) string {
-		value := FormatInputValue(firstInputIndex+index, column)
+		value := formatValue(index, column)
 		if !strings.HasSuffix(column.SQLType, "[]") {
 			value = "ANY (ARRAY[" + value + "])"
 		}

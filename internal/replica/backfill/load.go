@@ -88,24 +88,25 @@ func (c *Copier) copyThroughStaging(
 		}
 		return postgres.QuoteIdentifier(column.Name) + " " + column.SQLType
 	})
-	_, err := conn.Exec(
-		ctx, fmt.Sprintf("CREATE TEMPORARY TABLE %s (%s) ON COMMIT DROP; GRANT SELECT ON %[1]s TO PUBLIC",
-			stagingTable, stagingColumns),
-	)
+	// The statistics of a table that is being loaded can make a scan for each row look cheaper than the key's index.
+	_, err := conn.Exec(ctx, fmt.Sprintf(`SET LOCAL enable_seqscan = off; SET LOCAL jit = off;
+		CREATE TEMPORARY TABLE %s (%s) ON COMMIT DROP; GRANT SELECT ON %[1]s TO PUBLIC`, stagingTable, stagingColumns))
 	if err != nil {
 		return snapshot.Snapshot{}, 0, err
 	}
-	insertSQL := fmt.Sprintf("INSERT INTO %s OVERRIDING SYSTEM VALUE SELECT %s FROM %s",
-		tablesql.FormatTarget(definition.Name.SQL(), columns),
-		tablesql.Join(columns, ", ", func(_ int, column catalog.Column) string {
-			if needsCast {
-				return tablesql.FormatCast(postgres.QuoteIdentifier(column.Name), column)
-			}
-			return postgres.QuoteIdentifier(column.Name)
-		}), stagingTable)
+	formatValue := func(_ int, column catalog.Column) string {
+		value := "staged." + postgres.QuoteIdentifier(column.Name)
+		if needsCast {
+			return tablesql.FormatCast(value, column)
+		}
+		return value
+	}
+	insertSQL := fmt.Sprintf("INSERT INTO %s OVERRIDING SYSTEM VALUE SELECT %s FROM %s AS staged",
+		tablesql.FormatTarget(definition.Name.SQL(), columns), tablesql.Join(columns, ", ", formatValue), stagingTable)
 	if table.hasKey() {
-		insertSQL += " ON CONFLICT (" + tablesql.FormatColumnList("", tablesql.GetKeyColumns(definition)) +
-			") DO NOTHING"
+		// PostgreSQL rejects ON CONFLICT for a table with a rule, even one that does not fire.
+		insertSQL += fmt.Sprintf(" WHERE NOT EXISTS (SELECT FROM ONLY %s AS stored WHERE %s OFFSET 0)",
+			definition.Name.SQL(), tablesql.FormatKeyLookup(tablesql.GetKeyColumns(definition), formatValue))
 	}
 	source, rowCount, err := c.copyRange(ctx, conn, table, next, stagingTable)
 	if err == nil {
