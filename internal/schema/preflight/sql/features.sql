@@ -20,12 +20,26 @@ WITH user_schema AS (
     UNION ALL
     SELECT 'relid', attrelid, attname, format('column %s.%s', attrelid::regclass, attname)
     FROM pg_attribute JOIN pg_class ON oid = attrelid WHERE oid < 16384 AND relkind IN ('r', 'v') AND attnum > 0
+), inherited_column AS MATERIALIZED (
+    SELECT inhrelid, relispartition, child.attidentity <> '' AS is_identity, parent.attnotnull AND NOT child.attnotnull AS lacks_not_null,
+        child.attgenerated <> parent.attgenerated AS differs_in_generation
+    FROM pg_inherits JOIN user_relation ON oid = inhrelid
+    JOIN pg_attribute AS child ON child.attrelid = inhrelid AND child.attnum > 0 AND NOT child.attisdropped
+    JOIN pg_attribute AS parent ON parent.attrelid = inhparent AND parent.attname = child.attname
+    WHERE $1 AND relkind IN ('r', 'p', 'f')
+), removed_feature (name, is_available, relation_oids) AS (
+    SELECT name, current_setting('server_version_num')::integer < removal_version, relation_oids FROM (VALUES
+        ('unlogged partitioning', 180000, ARRAY(SELECT oid FROM user_relation WHERE relkind = 'p' AND relpersistence = 'u')),
+        ('a nullable column under a parent''s NOT NULL', 180000, ARRAY(SELECT inhrelid FROM inherited_column WHERE lacks_not_null)),
+        ('a partition''s own identity column', 170000, ARRAY(SELECT inhrelid FROM inherited_column WHERE relispartition AND is_identity)),
+        ('a column that is generated in only one of parent and child', 160000, ARRAY(SELECT inhrelid FROM inherited_column WHERE differs_in_generation))
+    ) AS feature (name, removal_version, relation_oids)
 )
 SELECT json_build_object(
     'available', ARRAY(
         SELECT name FROM built_in WHERE NOT $1
         UNION SELECT 'setting ' || lower(name) FROM pg_settings WHERE NOT $1
-        UNION SELECT 'unlogged partitioning' WHERE current_setting('server_version_num')::integer < 180000),
+        UNION SELECT name FROM removed_feature WHERE is_available),
     'used', (SELECT json_object_agg(name, object) FROM (
         SELECT name, min(object) FROM (
             SELECT name, object FROM reference JOIN built_in USING (kind, oid)
@@ -35,7 +49,7 @@ SELECT json_build_object(
             -- pg_settings omits the parameters that the role may not read, and a few that can be set, such as role.
             WHERE option_name IN (SELECT name FROM pg_settings WHERE context = 'user' AND name !~ '\.')
             UNION ALL
-            SELECT 'unlogged partitioning', oid::regclass::text FROM user_relation WHERE relkind = 'p' AND relpersistence = 'u'
+            SELECT name, relation_oid::regclass::text FROM removed_feature, unnest(relation_oids) AS relation_oid WHERE is_available
         ) AS use (name, object) WHERE $1 GROUP BY name) AS first_use (name, object)),
     'keyword_names', ARRAY(
         SELECT name FROM (
