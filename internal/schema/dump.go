@@ -3,6 +3,7 @@ package schema
 import (
 	"bytes"
 	"context"
+	_ "embed"
 	"fmt"
 	"os"
 	"os/exec"
@@ -37,30 +38,35 @@ func (s *Service) createDump(ctx context.Context, connection *pgx.Conn) (result 
 	if err := s.installRemainingTables(ctx, connection); err != nil {
 		return result, err
 	}
-	var alterationCount, laterAlterationCount int
-	if err := connection.QueryRow(ctx, alterationCountQuery).Scan(&alterationCount); err != nil {
-		return result, err
-	}
+	var alterationCount int
+	var touchedRows []string
 	err = pgx.BeginTxFunc(ctx, connection, pgx.TxOptions{
 		IsoLevel: pgx.RepeatableRead, AccessMode: pgx.ReadOnly,
 	}, func(pgx.Tx) error {
-		result, err = s.dumpCurrentSnapshot(ctx, connection)
-		return err
+		if result, err = s.dumpCurrentSnapshot(ctx, connection); err != nil {
+			return err
+		}
+		return connection.QueryRow(ctx, dumpVersionQuery, true).Scan(&alterationCount, &touchedRows)
 	})
 	if err != nil {
 		return result, err
 	}
-	err = connection.QueryRow(ctx, alterationCountQuery).Scan(&laterAlterationCount)
-	if err == nil && laterAlterationCount != alterationCount {
+	var isChanged bool
+	err = connection.QueryRow(ctx, `
+		SELECT alteration_count <> $2 AND EXISTS (SELECT unnest($3::text[]) EXCEPT SELECT unnest(row_versions))
+		FROM (`+dumpVersionQuery+`) AS latest (alteration_count, row_versions)`,
+		false, alterationCount, touchedRows).Scan(&isChanged)
+	if err == nil && isChanged {
 		err = rpc.Errorf(rpc.CodeUnavailable, "the schema changed while pg_dump ran")
 	}
 	return result, err
 }
 
-// alterationCountQuery counts the captured statements that can change an existing definition. pg_dump
-// lists objects as of its snapshot, but the server prints their latest definitions.
-const alterationCountQuery = `
-	SELECT count(*) FROM lagproof.ddl_history WHERE payload ->> 'tag' ~ '^(ALTER|DROP) ' OR payload ->> 'statement' ~* '\mREPLACE\M'`
+// dumpVersionQuery tells whether a dump is usable. pg_dump lists objects as of its snapshot, but the server prints
+// their definitions from the latest catalog.
+//
+//go:embed dump_version.sql
+var dumpVersionQuery string
 
 func (s *Service) installRemainingTables(ctx context.Context, connection *pgx.Conn) error {
 	s.installMutex.Lock()
@@ -84,15 +90,18 @@ func (s *Service) dumpCurrentSnapshot(ctx context.Context, connection *pgx.Conn)
 	if result.Access, err = loadAccess(ctx, connection); err != nil {
 		return result, err
 	}
-	var identitiesScript string
+	var identitiesScript, nullableColumnsScript string
 	if err := connection.QueryRow(ctx, identitiesScriptQuery).Scan(&identitiesScript); err != nil {
 		return result, fmt.Errorf("read lagproof.replica_identity: %w", err)
+	}
+	if err := connection.QueryRow(ctx, nullableColumnsScriptQuery).Scan(&nullableColumnsScript); err != nil {
+		return result, fmt.Errorf("list the inherited columns without NOT NULL: %w", err)
 	}
 	script, err := runPgDump(ctx, s.environment.Config.Schema.PgDump, connection, snapshotName)
 	if err != nil {
 		return result, err
 	}
-	result.Script, err = setFunctionSearchPaths(ctx, connection, script+identitiesScript)
+	result.Script, err = setFunctionSearchPaths(ctx, connection, script+nullableColumnsScript+identitiesScript)
 	return result, err
 }
 
@@ -118,6 +127,19 @@ const identitiesScriptQuery = `
 	SELECT coalesce(string_agg(format('INSERT INTO lagproof.replica_identity VALUES (%L::regclass, %L, %L);',
 		oid::regclass, original_clause, installed_identity), ''), '')
 	FROM lagproof.replica_identity JOIN pg_class ON oid = table_oid`
+
+// nullableColumnsScriptQuery returns the statements that pg_dump omits for a child that has dropped an inherited
+// NOT NULL, which PostgreSQL allows before version 18.
+const nullableColumnsScriptQuery = `
+	WITH RECURSIVE required_column (table_oid, column_name, is_nullable) AS (
+		SELECT attrelid, attname, false FROM pg_attribute
+		WHERE attnotnull AND attnum > 0 AND attrelid IN (SELECT inhparent FROM pg_inherits)
+		UNION
+		SELECT attrelid, attname, NOT attnotnull FROM required_column JOIN pg_inherits ON inhparent = table_oid
+		JOIN pg_attribute ON attrelid = inhrelid AND attname = column_name)
+	SELECT coalesce(string_agg(format('ALTER TABLE ONLY %s ALTER %I DROP NOT NULL;', oid::regclass, column_name), ''), '')
+	FROM required_column JOIN pg_class ON oid = table_oid
+	WHERE is_nullable AND relpersistence <> 't' AND NOT relispartition AND current_setting('server_version_num')::integer < 180000`
 
 func runPgDump(ctx context.Context, program string, connection *pgx.Conn, snapshotName string) (string, error) {
 	connectionConfig, encoding := connection.Config(), connection.PgConn().ParameterStatus("client_encoding")

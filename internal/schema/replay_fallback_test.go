@@ -75,7 +75,7 @@ func TestIndexBuildWaitsForTheReadersOfADeletedRowThatItsExpressionRejects(t *te
 	m.execOnSource(t, "CREATE INDEX CONCURRENTLY ON item ((1 / quantity))")
 
 	replayErrors := make(chan error, 1)
-	go func() { replayErrors <- schema.ReplayMissedDDL(t.Context(), m.target) }()
+	go func() { replayErrors <- m.replayHistory(t) }()
 	const isWaitingSQL = "SELECT EXISTS (SELECT FROM pg_stat_activity WHERE wait_event = 'PgSleep')"
 	for len(replayErrors) == 0 && !pgtest.QueryValue[bool](t, targetDSN, isWaitingSQL) {
 		time.Sleep(10 * time.Millisecond)

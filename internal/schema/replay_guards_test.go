@@ -120,7 +120,7 @@ func TestHistoryOmitsTheStatementsThatThePrimaryLacks(t *testing.T) {
 	m.transferSchema(t)
 	m.replicateDDL(t, "ALTER TABLE item ADD name text; ALTER TABLE item ADD note text")
 	countStatements := func() int {
-		require.NoError(t, schema.ReplayMissedDDL(t.Context(), m.target))
+		require.NoError(t, m.replayHistory(t))
 		history, err := ddl.LoadHistory(t.Context(), pgtest.Connect(t, m.targetServer.DSN()))
 		require.NoError(t, err)
 		return len(history)

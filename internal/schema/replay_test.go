@@ -17,12 +17,20 @@ import (
 //go:embed testdata/changes.sql
 var sampleChangesSQL string
 
+func (m *migration) replayHistory(t *testing.T) error {
+	history, err := schema.FetchHistory(t.Context(), m.target)
+	if err != nil {
+		return err
+	}
+	return schema.ReplayHistory(t.Context(), m.target, history)
+}
+
 func (m *migration) replicateDDL(t *testing.T, script string) {
 	t.Helper()
 	for query := range strings.SplitSeq(script, "\n\n") {
 		m.execOnSource(t, query)
 	}
-	require.NoError(t, schema.ReplayMissedDDL(t.Context(), m.target))
+	require.NoError(t, m.replayHistory(t))
 }
 
 func TestDDLIsReplayedAfterTheCopy(t *testing.T) {

@@ -17,8 +17,8 @@ import (
 )
 
 // Restore creates the primary's roles and schema, and lagproof's objects, in one transaction.
-// It refuses a database that is not empty. The copy is then in control.StateCopying with a closed fence.
-// Secondary indexes, unique and exclusion constraints and NOT VALID checks are left for Finish.
+// It refuses a database that is not empty. The copy is then in control.StateCopying with a closed fence
+// and stopped sequences. Secondary indexes, unique and exclusion constraints and NOT VALID checks are left for Finish.
 //
 // beforeCommit, which may be nil, runs last in that transaction. Restore returns the text of the
 // pg_current_snapshot() that the schema corresponds to. A later call only returns it again.
@@ -131,17 +131,19 @@ SELECT lagproof.clear_table(table_oid) FROM unnest(ARRAY(SELECT table_oid FROM l
 WHERE pg_relation_size(table_oid) > 0 AND table_oid IN (SELECT objid FROM pg_depend WHERE classid = 'pg_class'::regclass AND deptype = 'e');
 SELECT count(lagproof.reconcile_table(table_oid)) FROM unnest(ARRAY(SELECT table_oid FROM lagproof.list_table_states())) AS table_oid;
 SELECT lagproof.defer_objects(includes_non_unique => true);
-SELECT lagproof.reconcile_pins(pins_all => false);`
+SELECT lagproof.reconcile_pins(pins_all => false);
+SELECT lagproof.stop_sequences(narrows_all => false);`
 )
 
-// ReplayMissedDDL runs the primary's captured statements that the node's copy lacks. A copy calls it
-// when it has skipped part of the log. The statements that the log still delivers are then no-ops.
-// It also marks the copy's statements that the primary lacks, such as those of a former primary that a promotion lost.
-func ReplayMissedDDL(ctx context.Context, environment *host.Environment) error {
-	history, err := callPrimary(ctx, environment, historyEndpoint, rpc.Empty{})
-	if err != nil {
-		return err
-	}
+// FetchHistory returns the primary's captured statements, oldest first.
+func FetchHistory(ctx context.Context, environment *host.Environment) ([][]byte, error) {
+	return callPrimary(ctx, environment, historyEndpoint, rpc.Empty{})
+}
+
+// ReplayHistory runs those statements of the primary's history that the node's copy lacks. A copy calls it
+// when it skips part of the log. The statements that the log still delivers are then no-ops.
+// It also marks the copy's statements that history lacks, such as those of a former primary that a promotion lost.
+func ReplayHistory(ctx context.Context, environment *host.Environment, history [][]byte) error {
 	return withConnection(ctx, environment, func(connection *pgx.Conn) error {
 		if err := ddl.MarkDiscarded(ctx, connection, history); err != nil {
 			return err

@@ -2,11 +2,13 @@ package backfill
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/jackc/pgx/v5"
 
 	"lagproof.dev/lagproof/internal/apply"
+	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/changelog"
 	"lagproof.dev/lagproof/internal/platform/rpc"
 	"lagproof.dev/lagproof/internal/schema"
@@ -17,31 +19,12 @@ import (
 // SkipGap moves a copy that reports no position past the changes that the log cannot supply. Its rows stay
 // for a resync to correct, and its schema becomes exactly that of the position at which it resumes.
 func (c *Copier) SkipGap(ctx context.Context, conn *pgx.Conn, state control.State, gap *changelog.ResyncError) error {
-	resume := barrier{Generation: gap.Generation, Position: gap.Position}
-	// The replayed statements may lie beyond the resume position, as may those that an interrupted call
-	// replayed. The position then advances to a later barrier, until the history has stopped growing.
-	previousCount := 0
-	if row, err := control.ReadPosition(ctx, conn); err != nil {
+	resume, history, err := c.chooseResumePoint(ctx, conn, gap)
+	if err != nil {
 		return err
-	} else if row.Generation == 0 {
-		// The rows of an adopted copy can be newer than the start of the log, so it always takes a barrier.
-		previousCount = -1
 	}
-	for {
-		if err := schema.ReplayMissedDDL(ctx, c.env); err != nil {
-			return err
-		}
-		history, err := ddl.LoadHistory(ctx, conn)
-		if err != nil {
-			return err
-		}
-		if len(history) == previousCount {
-			break
-		}
-		previousCount = len(history)
-		if resume, err = barrierEndpoint.Call(ctx, c.env.Client, findDonor(c.env), rpc.Empty{}); err != nil {
-			return err
-		}
+	if err := schema.ReplayHistory(ctx, c.env, history); err != nil {
+		return err
 	}
 	c.env.Logger.Warn("the copy skips a gap in the log and needs a resync",
 		"resume_position", resume.Position, "reason", gap.Reason)
@@ -51,4 +34,57 @@ func (c *Copier) SkipGap(ctx context.Context, conn *pgx.Conn, state control.Stat
 		}
 	}
 	return apply.SkipToPosition(ctx, conn, state, resume.Generation, resume.Position)
+}
+
+// chooseResumePoint returns the position at which the copy resumes, and the primary's statements that precede it.
+func (c *Copier) chooseResumePoint(
+	ctx context.Context, conn *pgx.Conn, gap *changelog.ResyncError,
+) (resume barrier, history [][]byte, err error) {
+	row, err := control.ReadPosition(ctx, conn)
+	if err != nil {
+		return resume, nil, err
+	}
+	// The rows of an adopted copy, whose generation is 0, can be newer than the start of the log.
+	if history, err = schema.FetchHistory(ctx, c.env); err != nil || len(history) == 0 && row.Generation != 0 {
+		return barrier{Generation: gap.Generation, Position: gap.Position}, nil, err
+	}
+	// A new barrier also follows every statement that an interrupted call has replayed.
+	if resume, err = barrierEndpoint.Call(ctx, c.env.Client, findDonor(c.env), rpc.Empty{}); err != nil {
+		return resume, nil, err
+	}
+	if history, err = schema.FetchHistory(ctx, c.env); err != nil {
+		return resume, nil, err
+	}
+	laterTokens, err := c.collectDDLTokens(ctx, resume)
+	if err != nil {
+		return resume, nil, err
+	}
+	history, err = ddl.RemoveStatements(history, laterTokens)
+	return resume, history, err
+}
+
+// collectDDLTokens returns the tokens of the statements that the primary has committed since start.
+func (c *Copier) collectDDLTokens(ctx context.Context, start barrier) (map[string]bool, error) {
+	end, err := barrierEndpoint.Call(ctx, c.env.Client, findDonor(c.env), rpc.Empty{})
+	if err != nil {
+		return nil, err
+	}
+	tokens := map[string]bool{}
+	err = c.logClient.Follow(ctx, start.Position, start.Generation, func(fragments []*change.Transaction) error {
+		for _, fragment := range fragments {
+			for _, next := range fragment.Changes {
+				if next.Marker != nil && next.Marker.Kind == change.MarkerDDL {
+					tokens[next.Marker.Token] = true
+				}
+			}
+			if fragment.EndPosition() >= end.Position {
+				return errEndReached
+			}
+		}
+		return nil
+	})
+	if !errors.Is(err, errEndReached) {
+		return nil, fmt.Errorf("read the log from position %d to %d: %w", start.Position, end.Position, err)
+	}
+	return tokens, nil
 }

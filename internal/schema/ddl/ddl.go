@@ -9,6 +9,7 @@ package ddl
 import (
 	"context"
 	_ "embed"
+	"encoding/json"
 	"fmt"
 	"strings"
 
@@ -34,6 +35,8 @@ var (
 	reconcileSQL string
 	//go:embed sql/deferred.sql
 	deferredSQL string
+	//go:embed sql/partial_copy.sql
+	partialCopySQL string
 	//go:embed sql/side_effects.sql
 	sideEffectsSQL string
 	//go:embed sql/isolation.sql
@@ -75,7 +78,7 @@ func BuildInstallSQL() string {
 	return catalog.ExpandSQL(strings.Join([]string{
 		buildTableStatesFunction(), statementSQL, ownerSQL, pinnedFunctionsSQL, definitionsSQL, staleViewsSQL,
 		reconcileSQL, deferredSQL, isolationSQL, editSQL, sideEffectsSQL, resendSQL, generatedNamesSQL,
-		indexBuildsSQL, primaryOnlySQL, stoppedSequencesSQL, captureSQL, droppedObjectsSQL, replaySQL,
+		indexBuildsSQL, primaryOnlySQL, stoppedSequencesSQL, captureSQL, droppedObjectsSQL, replaySQL, partialCopySQL,
 	}, "\n"))
 }
 
@@ -119,6 +122,22 @@ func LoadHistory(ctx context.Context, querier postgres.Querier) ([][]byte, error
 		return nil, fmt.Errorf("read lagproof.ddl_history: %w", err)
 	}
 	return payloads, nil
+}
+
+// RemoveStatements returns the payloads of history whose token is not in tokens.
+func RemoveStatements(history [][]byte, tokens map[string]bool) (remaining [][]byte, err error) {
+	for _, payload := range history {
+		var statement struct {
+			Token string `json:"token"`
+		}
+		if err := json.Unmarshal(payload, &statement); err != nil {
+			return nil, fmt.Errorf("parse a payload of lagproof.ddl_history: %w", err)
+		}
+		if !tokens[statement.Token] {
+			remaining = append(remaining, payload)
+		}
+	}
+	return remaining, nil
 }
 
 // SaveHistory records that the copy includes the given statements, so that Replay skips them.

@@ -183,40 +183,70 @@ BEGIN
     END IF;
 END $function$;
 
--- Creates the deferred objects that a captured statement may use, or whose recorded text it may invalidate.
-CREATE OR REPLACE FUNCTION lagproof.create_affected_objects(command_tag text, captured_statement text)
+-- Creates the deferred objects that a captured statement may use, or whose recorded text it may invalidate. It raises the
+-- violation of such an object if requires_all is true, or if the statement drops or renames something that its text names.
+CREATE OR REPLACE FUNCTION lagproof.create_affected_objects(command_tag text, captured_statement text, requires_all boolean)
 RETURNS void LANGUAGE plpgsql AS $function$
 DECLARE
     affects_any_table boolean := command_tag ~ '^(ALTER|DROP) ' AND command_tag !~ ' (TABLE|INDEX|VIEW|SEQUENCE|TRIGGER|POLICY)$'
         AND captured_statement ~* '\m(RENAME|CASCADE|SCHEMA|OWNED)\M';
+    -- The words that follow the first DROP, RENAME or SET SCHEMA. Where no word does, the statement's own object is meant.
+    removal_text text := CASE
+        WHEN captured_statement ~* '\m(RENAME\s+TO|SET\s+SCHEMA)\M' THEN captured_statement
+        ELSE substring(regexp_replace(captured_statement, '\mDROP\s+(DEFAULT|NOT\s+NULL)\M', '', 'gi') FROM '(?i)\m(?:DROP|RENAME)\M(.*)$') END;
+    table_oids oid[];
+    statement_id bigint;
 BEGIN
     -- The name that PostgreSQL generates for an unnamed index depends on the existing indexes.
     IF command_tag IN ('CREATE FUNCTION', 'CREATE PROCEDURE') OR (command_tag = 'CREATE INDEX' AND captured_statement !~* '\mINDEX\s+ON\M')
         OR captured_statement !~* '\m(RENAME|DROP|TYPE|SCHEMA|PARTITION|INHERITS?|LIKE|REFERENCES|INDEX|CONSTRAINT|UNIQUE|EXCLUDE|CHECK|CLUSTER)\M' THEN
         RETURN;
     END IF;
-    PERFORM lagproof.create_deferred_objects(ARRAY(
+    table_oids := ARRAY(
         SELECT root_oid FROM lagproof.deferred_statement
         WHERE affects_any_table OR lagproof.mentions_name(captured_statement, object_name)
         UNION
-        SELECT oid FROM pg_class WHERE relkind IN ('r', 'p') AND lagproof.mentions_name(captured_statement, relname)));
+        SELECT oid FROM pg_class WHERE relkind IN ('r', 'p') AND lagproof.mentions_name(captured_statement, relname));
+    PERFORM lagproof.create_deferred_objects(table_oids);
+    IF requires_all OR EXISTS (
+        SELECT FROM lagproof.deferred_statement
+        WHERE id IN (SELECT lagproof.list_deferred_statements(table_oids)) AND (
+            removal_text ~* '\mCASCADE[\s;]*(,|$)' OR lagproof.list_names(removal_text) && lagproof.list_names(object_name || ' ' || statement))
+    ) THEN
+        PERFORM lagproof.reconcile_pins(pins_all => true);
+        FOREACH statement_id IN ARRAY ARRAY(SELECT lagproof.list_deferred_statements(table_oids)) LOOP
+            PERFORM lagproof.run_deferred_statement(statement_id);
+        END LOOP;
+        PERFORM lagproof.reconcile_pins(pins_all => false);
+    END IF;
 END $function$;
 
--- Creates the deferred objects of the tables, and of those that a deferred foreign key connects to them. An object that the
--- incomplete data violates stays deferred, with those that need it.
+-- Returns the words of an SQL text that can be names, in lower case.
+CREATE OR REPLACE FUNCTION lagproof.list_names(sql_text text)
+RETURNS text[] LANGUAGE sql IMMUTABLE AS $function$
+    SELECT ARRAY(
+        SELECT regexp_split_to_table(lower(sql_text COLLATE "C"), '[\s.,;()"''\\]+')
+        EXCEPT SELECT unnest('{"",alter,table,only,column,constraint,index,if,exists,to,set,add,on,default,not,"null"}'::text[]))
+$function$;
+
+-- Returns, in the order of their execution, the deferred statements of the tables and of those that a deferred foreign key connects to them.
+CREATE OR REPLACE FUNCTION lagproof.list_deferred_statements(table_oids oid[])
+RETURNS SETOF bigint LANGUAGE sql AS $function$
+    WITH RECURSIVE affected (table_oid) AS (
+        SELECT coalesce(pg_partition_root(table_oid), table_oid)::oid FROM unnest(table_oids) AS table_oid
+        UNION
+        SELECT unnest(ARRAY[root_oid, referenced_root_oid]) FROM affected, lagproof.deferred_statement
+        WHERE referenced_root_oid <> 0 AND table_oid IN (root_oid, referenced_root_oid))
+    SELECT id FROM lagproof.deferred_statement WHERE root_oid IN (TABLE affected) ORDER BY stage, id
+$function$;
+
+-- Runs the statements of list_deferred_statements. An object that the incomplete data violates stays deferred, with those that need it.
 CREATE OR REPLACE FUNCTION lagproof.create_deferred_objects(table_oids oid[])
 RETURNS void LANGUAGE plpgsql AS $function$
 DECLARE
-    statement_ids bigint[];
+    statement_ids bigint[] := ARRAY(SELECT lagproof.list_deferred_statements(table_oids));
     statement_id bigint;
 BEGIN
-    statement_ids := ARRAY(
-        WITH RECURSIVE affected (table_oid) AS (
-            SELECT coalesce(pg_partition_root(table_oid), table_oid)::oid FROM unnest(table_oids) AS table_oid
-            UNION
-            SELECT unnest(ARRAY[root_oid, referenced_root_oid]) FROM affected, lagproof.deferred_statement
-            WHERE referenced_root_oid <> 0 AND table_oid IN (root_oid, referenced_root_oid))
-        SELECT id FROM lagproof.deferred_statement WHERE root_oid IN (TABLE affected) ORDER BY stage, id);
     IF statement_ids = '{}' THEN
         RETURN;
     END IF;

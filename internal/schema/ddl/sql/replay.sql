@@ -277,10 +277,11 @@ BEGIN
         captured := captured || jsonb_build_object('statement', regexp_replace(captured ->> 'statement', '(VIEW)\s+CONCURRENTLY\M', '\1', 'i'));
     END IF;
     BEGIN
-        PERFORM lagproof.create_affected_objects(captured ->> 'tag', captured ->> 'statement') WHERE is_copy_incomplete;
-        PERFORM lagproof.execute_captured_statement(captured);
-        PERFORM lagproof.defer_objects(includes_non_unique => false), lagproof.forget_dropped_failures(captured ->> 'statement')
-        WHERE is_copy_incomplete;
+        IF is_copy_incomplete THEN
+            PERFORM lagproof.execute_on_partial_copy(captured);
+        ELSE
+            PERFORM lagproof.execute_captured_statement(captured);
+        END IF;
         has_passed_trial := needs_top_level;
         IF has_passed_trial THEN
             RAISE 'roll back the block';

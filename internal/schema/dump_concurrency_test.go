@@ -1,0 +1,62 @@
+package schema_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"lagproof.dev/lagproof/internal/dev/pgtest"
+	"lagproof.dev/lagproof/internal/schema"
+)
+
+// runBeforeEachDump makes the source commit sql after the snapshot of each dump and before pg_dump reads it.
+func (m *migration) runBeforeEachDump(t *testing.T, sql string) {
+	t.Helper()
+	binDirectory := m.sourceServer.Config().BinDirectory
+	m.Config.Schema.PgDump = filepath.Join(t.TempDir(), "pg_dump")
+	script := fmt.Sprintf("#!/bin/sh\n%[1]s/psql -Xq -v ON_ERROR_STOP=1 '%[2]s' >&2 <<'SQL' || exit 1\n%[3]s\nSQL\n"+
+		"exec %[1]s/pg_dump \"$@\"\n", binDirectory, m.sourceServer.DSN(), sql)
+	require.NoError(t, os.WriteFile(m.Config.Schema.PgDump, []byte(script), 0o700)) //nolint:gosec // It is a program.
+}
+
+func TestDumpIsDiscardedOnlyIfItsDefinitionsChanged(t *testing.T) {
+	t.Parallel()
+	m := newMigration(t, `CREATE TABLE invoice (id int PRIMARY KEY, amount int CHECK (amount > 0));
+		CREATE VIEW batch AS SELECT 1 AS number; CREATE FUNCTION get_rate() RETURNS int RETURN 1`)
+	callEndpoint(t, m.source, schema.InstallEndpoint)
+	for _, sql := range []string{
+		"ALTER TABLE invoice RENAME amount TO total;",
+		"ALTER TABLE invoice RENAME total TO amount; ALTER TABLE invoice RENAME amount TO total;",
+		"ALTER VIEW batch RENAME TO current_batch;",
+	} {
+		m.runBeforeEachDump(t, sql)
+		_, err := schema.Restore(t.Context(), m.target, nil)
+		require.ErrorContains(t, err, "the schema changed while pg_dump ran", sql)
+	}
+
+	m.runBeforeEachDump(t, `CREATE OR REPLACE VIEW current_batch AS SELECT 2 AS number;
+		CREATE OR REPLACE VIEW current_batch AS SELECT 3 AS number, max(id) FROM invoice;
+		CREATE OR REPLACE FUNCTION get_rate() RETURNS int RETURN 2;
+		CREATE TABLE staging (id int); ALTER TABLE staging ADD PRIMARY KEY (id); DROP TABLE staging;`)
+	m.transferSchema(t)
+	require.NoError(t, m.replayHistory(t))
+	m.requireEqualSchemas(t)
+}
+
+func TestRestoreKeepsNullableColumnsOfChildrenAndStopsSequences(t *testing.T) {
+	t.Parallel()
+	m := newMigration(t, `CREATE TABLE invoice (id serial PRIMARY KEY, amount int NOT NULL);
+		CREATE TABLE draft () INHERITS (invoice); CREATE TABLE old_draft () INHERITS (draft);
+		CREATE TABLE signed_draft () INHERITS (draft);
+		ALTER TABLE draft ALTER amount DROP NOT NULL; ALTER TABLE signed_draft ALTER amount SET NOT NULL`,
+		pgtest.WithVersion(15))
+	m.restoreSchema(t)
+	require.Equal(t, []string{"draft", "old_draft"}, pgtest.QueryValue[[]string](t, m.targetServer.DSN(),
+		"SELECT array_agg(attrelid::regclass::text ORDER BY attrelid::regclass::text) FROM pg_attribute "+
+			"WHERE attname = 'amount' AND NOT attnotnull"))
+	_, err := pgtest.Connect(t, m.targetServer.DSN()).Exec(t.Context(), "SELECT nextval('invoice_id_seq')")
+	require.ErrorContains(t, err, "2200H")
+}

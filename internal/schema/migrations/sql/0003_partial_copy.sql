@@ -1,0 +1,1 @@
+DROP FUNCTION IF EXISTS lagproof.create_affected_objects(text, text);
