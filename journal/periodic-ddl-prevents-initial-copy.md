@@ -1,0 +1,14 @@
+# Periodic DDL kept the initial copy from beginning
+
+Found by the stress tester, a model. With 600 tables and a view that was replaced twice a second, a target had no schema after 90 s.
+
+**Cause.** The server prints definitions from its latest catalog, so a dump was discarded after any `ALTER`, `DROP` or `REPLACE`
+anywhere in the database.
+
+**Fix.** The dump is discarded only if a catalog row of its snapshot has changed as well. Objects that are newer than the snapshot do
+not count, nor does the replacement of a view or a function, which the log repeats. A lock that makes DDL wait was rejected: the
+waiting statement holds locks that `pg_dump` needs, a deadlock that the server cannot see.
+
+**Cost.** Each dump reads the catalogs twice more. A statement that alters or drops an older object still causes another dump.
+
+**Test.** `TestDumpIsDiscardedOnlyIfItsDefinitionsChanged` in `internal/schema`.
