@@ -9,7 +9,6 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"lagproof.dev/lagproof/internal/pg/catalog"
-	"lagproof.dev/lagproof/internal/schema/control"
 	"lagproof.dev/lagproof/internal/schema/fence"
 	"lagproof.dev/lagproof/internal/topology"
 )
@@ -99,10 +98,6 @@ func (p *Participant) stopReplicaSequences(ctx context.Context, known topology.S
 	}
 	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
 	defer cancel()
-	// The restore of a schema can use its sequences, so schema.Finish stops those of a new copy.
-	if row, err := control.ReadPosition(ctx, p.pool); err != nil || row.State == control.StateCopying {
-		return err
-	}
 	return fence.StopReplicaSequences(ctx, p.pool, fence.ReplicaStopOptions{
 		MaxAttempt: attempt, RefusesSetval: p.isFormerPrimary(known), LockTimeout: idleStopLockTimeout,
 	})
