@@ -127,6 +127,7 @@ func TestSequencesAreNotStoppedDuringAReplayedTransaction(t *testing.T) {
 	t.Parallel()
 	m := newMigration(t, "CREATE SEQUENCE plain")
 	m.restoreSchema(t)
+	m.execAsTargetAgent(t, "SELECT lagproof.resume_sequences(ARRAY['plain'::regclass::oid])")
 	m.execOnSource(t, "CREATE TABLE item ()")
 	payloads, err := ddl.LoadHistory(t.Context(), pgtest.Connect(t, m.sourceServer.DSN()))
 	require.NoError(t, err)
