@@ -28,9 +28,12 @@ The anchor trails the log by a second, so it cannot tell this ordinary case from
 | Write the anchor before each block | Exact, but up to 25 row versions a second that a long snapshot retains. |
 | Set a sequence to the WAL position before a block is appended (chosen) | Exact, with no bloat. One call covers a whole backlog. |
 
-Blocks that hold only lagproof's markers do not set the sequence: its transaction would defeat the hasher's proof that
-the server is idle. So a restart that loses the slot within a second of a checkpoint holds the fence briefly, until the
-log shows that no change of the application is missing. These options were compared by reasoning, not measured.
+These options were compared by reasoning, not measured.
+
+At first a block of only markers did not set the sequence, because that transaction would defeat the hasher's proof that
+the server is idle. That fenced an intact primary in `TestResyncAcceptsOnlyWhatAWriteInTheGapExplains`: the replicas had a
+last checkpoint that no store had any more, so nothing showed that it was only a marker. Every block now sets it, and
+`lagproof.logged_xid` tells the hasher about the transaction.
 
 ## A timeline switch that is not the fork
 
@@ -51,7 +54,7 @@ must answer. A quorum is not enough, because one replica alone can hold the last
   accepts no write until a node answers or the operator runs `SELECT lagproof.confirm_start()`. So does a restored dump.
 - After a failover, writes also wait for the log store's takeover and one round trip to the other sites, at most 1 s.
 - A write statement with an epoch reads one more sequence.
-- A block with changes of the application waits for one small commit on the primary and its standby, also in a cutover's
+- A block of the log waits for one small commit on the primary and its standby, also in a cutover's
   pause. None of these was measured.
 
 ## Not solved

@@ -50,7 +50,7 @@ func readAnchor(ctx context.Context, querier postgres.Querier) (anchor, error) {
 	return stored, nil
 }
 
-// writeAnchor must be alone in its transaction; see control.ReadAnchorXID.
+// writeAnchor must be alone in its transaction; see control.ReadLogStoreXIDs.
 func (l *lease) writeAnchor(ctx context.Context, value anchor) error {
 	value.FormatVersion = anchorFormatVersion
 	return l.useConnection(ctx, queryTimeout, func(ctx context.Context, querier postgres.Querier) error {

@@ -3,7 +3,6 @@ package changelog
 import (
 	"context"
 	"fmt"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -51,16 +50,16 @@ type pipeline struct {
 	// The block being built.
 	builder     *segment.Builder
 	requiredLSN change.LSN
-	// applicationLSN is the commit of the last transaction of the application, in this block or an earlier one.
-	applicationLSN change.LSN
+	commitLSN   change.LSN
 }
 
 // pendingBlock is a block that is being compressed.
 type pendingBlock struct {
 	result chan segment.Block
 	// requiredLSN is the WAL that the synchronous standby must have before the block is released.
-	requiredLSN    change.LSN
-	applicationLSN change.LSN
+	requiredLSN change.LSN
+	// commitLSN belongs to the last transaction of the block.
+	commitLSN change.LSN
 }
 
 func (l *leader) runPipeline(ctx context.Context, start anchor, firstEpoch uint64) error {
@@ -177,10 +176,7 @@ func (p *pipeline) addFragment(ctx context.Context, fragment *change.Transaction
 		}
 	}
 	p.builder.AddFragment(fragment)
-	p.requiredLSN = max(fragment.EndLSN, p.abortEndLSN)
-	if slices.ContainsFunc(fragment.Changes, rollforward.IsApplicationChange) {
-		p.applicationLSN = fragment.CommitLSN
-	}
+	p.requiredLSN, p.commitLSN = max(fragment.EndLSN, p.abortEndLSN), fragment.CommitLSN
 	if !fragment.HasMore && p.builder.GetSize() < targetBlockSize {
 		return nil
 	}
@@ -193,9 +189,7 @@ func (p *pipeline) flushBlock(ctx context.Context) error {
 		return nil
 	}
 	p.builder = &segment.Builder{}
-	pending := pendingBlock{
-		result: make(chan segment.Block, 1), requiredLSN: p.requiredLSN, applicationLSN: p.applicationLSN,
-	}
+	pending := pendingBlock{result: make(chan segment.Block, 1), requiredLSN: p.requiredLSN, commitLSN: p.commitLSN}
 	go func() { pending.result <- builder.BuildBlock() }()
 	return host.SendValue(ctx, p.pending, pending)
 }
@@ -208,7 +202,7 @@ func (p *pipeline) releaseBlocks(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if pending.applicationLSN != 0 && pending.applicationLSN >= loggedLSN {
+		if pending.commitLSN >= loggedLSN {
 			err := p.lease.useConnection(ctx, queryTimeout, func(ctx context.Context, querier postgres.Querier) (err error) {
 				loggedLSN, recordEndLSN, err = rollforward.RecordLoggedLSN(ctx, querier)
 				return err

@@ -173,12 +173,13 @@ func TestPrimaryThatOnlyLostItsSlotProvesThatItHoldsTheLog(t *testing.T) {
 	t.Parallel()
 	primary := startDatabase(t, control.StatePrimary)
 	pgtest.Exec(t, primary.DSN(), createEventSQL)
-	cluster := startSingleStore(t, primary.DSN())
+	cluster := startSingleStore(t, primary.DSN(), hosttest.Site{Name: "b"})
 	earlierAnchor := pgtest.QueryValue[string](t, primary.DSN(), "SELECT anchor::text FROM lagproof.log_anchor")
-	position := cluster.getHead().Position
-	pgtest.Exec(t, primary.DSN(), insertEventSQL)
-	cluster.waitUntil("the events are logged", func() bool { return cluster.getHead().Position > position })
+	cluster.logEvents()
 	cluster.stopStores()
+	// Only a replica still knows the last transaction, which is a marker.
+	cluster.startAgent("b-0", topology.State{}, cluster.stores[firstStore].log.GetTail(), fence.SequenceHistory{})
+	require.NoError(t, os.RemoveAll(cluster.getLogDirectory(firstStore)))
 	// The anchor trails the log by up to a second.
 	pgtest.Exec(t, primary.DSN(),
 		"UPDATE lagproof.log_anchor SET anchor = $1::text::jsonb || jsonb_build_object('xid', pg_current_xact_id())",
@@ -188,6 +189,9 @@ func TestPrimaryThatOnlyLostItsSlotProvesThatItHoldsTheLog(t *testing.T) {
 	cluster.startStore(firstStore)
 	cluster.requireRolledForward(100)
 	require.Equal(t, 200, pgtest.QueryValue[int](t, primary.DSN(), "SELECT max(number) FROM event"))
+	xids, err := control.ReadLogStoreXIDs(cluster.ctx, pgtest.Connect(t, primary.DSN()))
+	require.NoError(t, err)
+	require.NotContains(t, xids, uint64(0))
 }
 
 func TestPreparedTransactionsOfARestoredPrimaryDoNotKeepItOpen(t *testing.T) {

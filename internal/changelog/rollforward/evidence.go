@@ -24,7 +24,8 @@ const loggedLSNSequence = "to_regclass('lagproof.logged_lsn')"
 func RecordLoggedLSN(ctx context.Context, querier postgres.Querier) (loggedLSN, recordEndLSN change.LSN, err error) {
 	err = querier.QueryRow(ctx, `
 		SELECT coalesce(logged_lsn, 0), CASE WHEN logged_lsn IS NULL THEN 0 ELSE (pg_current_wal_insert_lsn() - '0/0')::int8 END
-		FROM setval(`+loggedLSNSequence+`, (pg_current_wal_insert_lsn() - '0/0')::int8) AS logged_lsn`,
+		FROM setval(`+loggedLSNSequence+`, (pg_current_wal_insert_lsn() - '0/0')::int8) AS logged_lsn,
+			setval(to_regclass('lagproof.logged_xid'), pg_current_xact_id()::text::int8) AS logged_xid`,
 	).Scan((*uint64)(&loggedLSN), (*uint64)(&recordEndLSN))
 	if err != nil {
 		return 0, 0, fmt.Errorf("write lagproof.logged_lsn: %w", err)

@@ -22,8 +22,7 @@ var (
 		"first started with standby.signal, and then promoted, can be rolled forward)", ErrDiverged)
 )
 
-// IsApplicationChange reports whether row changes the rows or the schema of the application.
-func IsApplicationChange(row change.Change) bool {
+func isApplicationChange(row change.Change) bool {
 	if row.Marker != nil {
 		return row.Marker.Kind == change.MarkerDDL
 	}
@@ -100,7 +99,7 @@ func (r *recovery) scanLog(ctx context.Context, isOnPrimary func(capture.Cursor)
 		isShared, previous = isShared && (cursor == previous || isOnPrimary(cursor)), cursor
 		if isShared {
 			fork = fragment.EndPosition()
-		} else if slices.ContainsFunc(fragment.Changes, IsApplicationChange) {
+		} else if slices.ContainsFunc(fragment.Changes, isApplicationChange) {
 			return errStopReading
 		}
 		return nil
@@ -164,7 +163,7 @@ func (r *recovery) decodeSlot(ctx context.Context, decoded chan<- decodedTransac
 			if logged := slices.DeleteFunc(fragment.Changes, control.IsPositionChange); len(logged) > 0 {
 				current = decodedTransaction{
 					capture.GetCursor(fragment),
-					current.hasApplicationChange || slices.ContainsFunc(logged, IsApplicationChange),
+					current.hasApplicationChange || slices.ContainsFunc(logged, isApplicationChange),
 				}
 			}
 			if fragment.HasMore || current.cursor.XID == 0 {

@@ -31,11 +31,11 @@ func WaitForLogContinuity(ctx context.Context, querier postgres.Querier, timeout
 	return nil
 }
 
-// ReadAnchorXID returns the latest transaction that has written the row of lagproof.log_anchor and nothing else,
-// or 0 if none is known.
-func ReadAnchorXID(ctx context.Context, querier postgres.Querier) (xid uint64, err error) {
-	err = querier.QueryRow(
-		ctx, "SELECT coalesce((SELECT (anchor ->> 'xid')::int8 FROM lagproof.log_anchor), 0)",
-	).Scan(&xid)
-	return xid, err
+// ReadLogStoreXIDs returns the latest transactions that have written lagproof.log_anchor or lagproof.logged_lsn, and
+// nothing else. An unknown one is 0.
+func ReadLogStoreXIDs(ctx context.Context, querier postgres.Querier) (xids []uint64, err error) {
+	err = querier.QueryRow(ctx, `
+		SELECT ARRAY[coalesce((SELECT (anchor ->> 'xid')::int8 FROM lagproof.log_anchor), 0),
+			coalesce(pg_sequence_last_value(to_regclass('lagproof.logged_xid')), 0)]`).Scan(&xids)
+	return xids, err
 }

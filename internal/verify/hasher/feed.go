@@ -223,7 +223,8 @@ func (f *feed) isServerIdle(ctx context.Context, current snapshot.Snapshot) bool
 		ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 		defer cancel()
 		// After an error the catalog is read.
-		if xid, err := control.ReadAnchorXID(ctx, f.service.pool); err == nil {
+		xids, _ := control.ReadLogStoreXIDs(ctx, f.service.pool)
+		for _, xid := range xids {
 			f.idle.observeAnchor(xid, current)
 		}
 	}

@@ -29,7 +29,7 @@ func (d *idleDetector) observeTransaction(transaction *change.Transaction) {
 	}
 }
 
-// observeAnchor takes the result of control.ReadAnchorXID, whose transaction no feed shows.
+// observeAnchor takes a result of control.ReadLogStoreXIDs, whose transaction no feed shows.
 func (d *idleDetector) observeAnchor(xid uint64, current snapshot.Snapshot) {
 	if d.previous != nil && xid >= d.previous.XMin && !d.previous.IsVisible(uint32(xid)) &&
 		current.IsVisible(uint32(xid)) {

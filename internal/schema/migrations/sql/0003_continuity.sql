@@ -5,9 +5,12 @@ CREATE SEQUENCE lagproof.confirmed_run MINVALUE -9223372036854775808;
 -- lagproof.bypass_run holds the latest run in which a session wrote with lagproof.bypass_fence.
 CREATE SEQUENCE lagproof.bypass_run MINVALUE -9223372036854775808;
 
--- lagproof.logged_lsn exceeds the commit LSN of every application transaction in the change log. The log store sets it
+-- lagproof.logged_lsn exceeds the commit LSN of every transaction in the change log. The log store sets it
 -- before it logs one, so a backup that lacks such a transaction has a lower value.
 CREATE SEQUENCE lagproof.logged_lsn MINVALUE 0;
+
+-- lagproof.logged_xid holds the transaction that last set it, which writes nothing else.
+CREATE SEQUENCE lagproof.logged_xid;
 
 -- lagproof.restore_id changes each time that this copy is fenced as a primary that lacks logged transactions.
 CREATE SEQUENCE lagproof.restore_id MINVALUE -9223372036854775808;
