@@ -78,7 +78,8 @@ func (s *session) beginTransactionLocked(reason purpose) error {
 	s.transactionCount++
 	s.endpoint.transactionCount.Inc()
 	if s.isPooled {
-		s.needsTemporaryCheck = s.endpoint.kind == primaryEndpoint && reason == purposeTransaction
+		s.needsLeftoverCheck = reason == purposeTransaction &&
+			(s.endpoint.kind == primaryEndpoint || needsLeftoverQuery(s.endpoint.functionEffects.Load()))
 		s.resetServerLocked()
 	}
 	return s.getCauseLocked()
@@ -199,8 +200,8 @@ func (s *session) finishIfIdleLocked() {
 	if !s.canFinishLocked() {
 		return
 	}
-	if s.needsTemporaryCheck {
-		s.startTemporaryCheckLocked(nil)
+	if s.needsLeftoverCheck {
+		s.startLeftoverCheckLocked(nil)
 		return
 	}
 	if s.observations.hasChangedSettings && (s.isPooled || s.endpoint.kind == readEndpoint) {

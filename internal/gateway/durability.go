@@ -30,6 +30,8 @@ type commitWatch struct {
 	hasUncommittedWrite bool
 	// mayAcknowledge is set if the collected responses may acknowledge a commit.
 	mayAcknowledge bool
+	// hasRows is set if they include the result of a query.
+	hasRows bool
 	// isCancelled is set by the warning.
 	isCancelled bool
 }
@@ -59,9 +61,9 @@ func (c *commitWatch) trackCommand(tag []byte) {
 		// The tag does not show AND CHAIN or a savepoint. ReadyForQuery corrects the assumption.
 		c.isInBlock, c.mayHaveWritten = false, false
 	case "COMMIT\x00", "COMMIT PREPARED\x00", "PREPARE TRANSACTION\x00":
-		*c = commitWatch{mayAcknowledge: true, isCancelled: c.isCancelled}
+		*c = commitWatch{mayAcknowledge: true, hasRows: c.hasRows, isCancelled: c.isCancelled}
 	default:
-		c.mayHaveWritten, c.mayAcknowledge = true, c.mayAcknowledge || !c.isInBlock
+		c.mayHaveWritten, c.mayAcknowledge, c.hasRows = true, c.mayAcknowledge || !c.isInBlock, true
 		c.hasUncommittedWrite = c.hasUncommittedWrite || !c.isInBlock || !bytes.HasPrefix(tag, []byte("SELECT "))
 	}
 }
@@ -72,8 +74,10 @@ func (s *session) confirmCommitsLocked() error {
 	if watch.isCancelled {
 		return errCommitUnconfirmed
 	}
-	mayAcknowledge := watch.mayAcknowledge
-	if watch.mayAcknowledge = false; !mayAcknowledge || source.HasNoSynchronousStandby() {
+	mayAcknowledge, hasRows := watch.mayAcknowledge && s.endpoint.kind == primaryEndpoint, watch.hasRows
+	watch.mayAcknowledge, watch.hasRows = false, false
+	// A primary whose standby was promoted confirms nothing, and its rows are stale.
+	if !mayAcknowledge && (!hasRows || source.HasRecentConfirmation()) || source.HasNoSynchronousStandby() {
 		return nil
 	}
 	err := s.runConfirmationLocked(func() error {

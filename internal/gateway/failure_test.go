@@ -14,6 +14,7 @@ import (
 	"lagproof.dev/lagproof/internal/dev/pgserver"
 	"lagproof.dev/lagproof/internal/dev/pgtest"
 	"lagproof.dev/lagproof/internal/gateway"
+	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/internal/topology"
 )
 
@@ -184,5 +185,55 @@ func TestShutdownEndsTransactionsAfterTheDrainTimeout(t *testing.T) {
 	open := f.connectClient()
 	executeSQL(t, open, "BEGIN")
 	f.stop()
-	require.Error(t, trySQL(open, "COMMIT"))
+	_, err := open.WaitForNotification(t.Context())
+	requireSQLState(t, pgerrcode.AdminShutdown, err)
+}
+
+func TestRowsOfAPrimaryWithoutItsStandbyAreNotReturned(t *testing.T) {
+	f, standby := startFixtureWithStandby(t, setShortQueueTimeout)
+	local := startGateway(t, f.server, f.server.DSN(), f.server.DSN(), setShortQueueTimeout)
+	local.UpdateTopology(func(state *topology.State) { state.PrimarySite, state.Epoch = targetSite, 2 })
+	local.waitForStatus(func(status gateway.ShardStatus) bool { return status.Epoch == 2 && !status.IsHeld })
+	clients := map[string]*pgx.Conn{"primary": f.connectClient(), "read": pgtest.Connect(t, local.getReadDSN(""))}
+	// The standby may have been promoted, or may lack the commits of a primary that has restarted.
+	standby.RunWhileStopped(t, func() {
+		waitUntil(t, func() bool {
+			return pgtest.QueryValue[int](t, f.server.DSN(), "SELECT count(*) FROM pg_stat_replication") == 0
+		})
+		results := map[string]<-chan error{}
+		for name, client := range clients {
+			results[name] = startSQL(client, "BEGIN; TABLE item")
+		}
+		for name, result := range results {
+			t.Run(name, func(t *testing.T) { requireSQLState(t, pgerrcode.TransactionResolutionUnknown, <-result) })
+		}
+	})
+}
+
+func TestIdleGatewayLeavesADeposedPrimary(t *testing.T) {
+	f, standby := startFixtureWithStandby(t)
+	postgres.Close(f.connectClient())
+	f.waitForNoServerConnections()
+	promoteStandby(t, standby)
+	// Only a probe that begins after the promotion can observe it.
+	const probeSQL = `SELECT count(*) > 0 FROM pg_stat_activity
+		WHERE application_name = 'lagproof gateway' AND query_start > $1::text::timestamptz`
+	observer := pgtest.Connect(t, standby.DSN())
+	for range 2 {
+		startTime := queryValue[string](t, observer, "SELECT now()::text")
+		waitUntil(t, func() bool { return queryValue[bool](t, observer, probeSQL, startTime) })
+	}
+	requireServer(t, standby, f.connectClient())
+}
+
+func TestSessionThatAwaitsASilentServerEnds(t *testing.T) {
+	t.Parallel()
+	server := pgtest.Start(t)
+	pgtest.Exec(t, server.DSN(), "CREATE ROLE lagproof LOGIN SUPERUSER PASSWORD 'first'")
+	f := startGateway(t, server, server.GetRoleDSN("lagproof", "first"), server.DSN(), setShortQueueTimeout)
+	result := startSQL(f.connectClient(), "SELECT pg_sleep(3600)")
+	f.waitForWaitEvent("PgSleep")
+	pgtest.Exec(t, server.DSN(), "ALTER ROLE lagproof NOLOGIN")
+	pgtest.Exec(t, server.DSN(), "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE usename = 'lagproof'")
+	requireSQLState(t, pgerrcode.ConnectionFailure, <-result)
 }

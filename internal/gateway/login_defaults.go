@@ -31,7 +31,7 @@ func (e defaultsError) Unwrap() error {
 func (r *route) logInWithDefaults(
 	ctx context.Context, login upstream.Login, origin *upstream.Origin,
 ) (*upstream.Connection, error) {
-	requirement := upstream.Requirement{IsDurable: !r.isReadOnly}
+	requirement := upstream.Requirement{IsDurable: r.isPrimary()}
 	// Before its first release a route serves no client, and that release checks the epoch.
 	if r.hasOpened() {
 		requirement.Epoch = r.epoch

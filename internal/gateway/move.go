@@ -167,6 +167,7 @@ func (s *session) replaceServer(previous *server) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.server, s.hasNewServer, s.successor = next.server, true, nil
+	s.statements.deferStatements(next.placeholderNames)
 	previous.setOwner(nil)
 	time.AfterFunc(disconnectDelay, previous.Close)
 	s.writeToClientLocked(next.server.setOwner(s))
@@ -209,7 +210,7 @@ func (s *session) openSuccessor(target *route) (isNew bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	s.successor = &successor{server: opened}
+	s.successor = &successor{server: opened, placeholderNames: map[string]bool{}}
 	return true, nil
 }
 

@@ -1,10 +1,13 @@
 package gateway_test
 
 import (
+	"fmt"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/stretchr/testify/require"
 
 	"lagproof.dev/lagproof/internal/config"
@@ -100,7 +103,7 @@ func TestStatementThatDDLInvalidatedFailsWithoutEndingItsSession(t *testing.T) {
 	f.cutOver(targetSite)
 	requireSQLState(t, pgerrcode.UndefinedTable, trySQL(client, "EXECUTE read_staging"))
 	executeSQL(t, client, "DEALLOCATE read_staging")
-	requireSQLState(t, pgerrcode.InvalidSQLStatementName, client.QueryRow(t.Context(), "TABLE item").Scan(new(float64)))
+	requireSQLState(t, pgerrcode.FeatureNotSupported, client.QueryRow(t.Context(), "TABLE item").Scan(new(float64)))
 	require.Equal(t, 1.0, queryValue[float64](t, client, "TABLE item"))
 }
 
@@ -173,4 +176,65 @@ func TestPrepareFailsIfLagproofsRoleCannotLogInToTheTargetNow(t *testing.T) {
 	err := f.prepareAttempt(targetSite)
 	require.Equal(t, rpc.CodeRefused, rpc.GetCode(err))
 	require.ErrorContains(t, err, "password authentication failed")
+}
+
+func TestSessionThatCalledAFunctionWithHiddenStateEndsAtACutover(t *testing.T) {
+	f := startFixture(t)
+	f.executeAtBothSites(`CREATE EXTENSION dblink;
+		CREATE FUNCTION seed() RETURNS void LANGUAGE plpgsql AS $$ BEGIN PERFORM setseed(0.25); END $$;
+		CREATE FUNCTION sample() RETURNS void RETURN seed();
+		CREATE FUNCTION enter(key text) RETURNS text RETURN set_config('app.' || key, 'north', false);
+		CREATE FUNCTION enter_locally(key text) RETURNS text RETURN set_config('app.' || key, 'north', true);
+		CREATE FUNCTION open_link(dsn text) RETURNS text RETURN dblink_connect('audit', dsn)`)
+	clients := map[string]*pgx.Conn{}
+	for name, sql := range map[string]string{
+		"seed": "DO $$ BEGIN PERFORM sample(); END $$", "setting": "SELECT enter('tenant')",
+		"dblink": "SELECT open_link('" + f.server.DSN() + "')",
+	} {
+		clients[name] = f.connectClient()
+		executeSQL(t, clients[name], sql)
+	}
+	other := f.connectClient()
+	executeSQL(t, other, "SELECT enter_locally('tenant')")
+	f.cutOver(targetSite)
+	for name, client := range clients {
+		t.Run(name, func(t *testing.T) { requireSQLState(t, pgerrcode.AdminShutdown, trySQL(client, "SELECT 1")) })
+	}
+	executeSQL(t, other, "SELECT 1")
+}
+
+func TestStatementThatIsValidOnlyInsideItsTransactionSurvivesCutovers(t *testing.T) {
+	f := startFixture(t)
+	f.executeAtBothSites("CREATE SCHEMA north; CREATE TABLE north.shipment AS SELECT 1 AS id")
+	client := f.connectClient()
+	runRequest := func() {
+		executeSQL(t, client, "BEGIN; SET LOCAL search_path = north; CREATE TEMP TABLE staging (id int) ON COMMIT DROP")
+		executeSQL(t, client, "INSERT INTO staging VALUES ($1)", 1)
+		require.Equal(t, 1, queryValue[int](t, client, "SELECT id FROM shipment WHERE id > $1", 0))
+		executeSQL(t, client, "COMMIT")
+	}
+	runRequest()
+	f.cutOver(targetSite)
+	runRequest()
+	for _, site := range []string{sourceSite, targetSite} {
+		f.cutOver(site)
+		executeSQL(t, client, "SELECT 1")
+	}
+	runRequest()
+}
+
+func TestInspectionDoesNotEndAListenerThatIsBehind(t *testing.T) {
+	const notificationCount = 4000
+	f := startFixture(t, setShortQueueTimeout)
+	listener := connectRawClient(t, f.getDSN(""))
+	listener.exchangeMessages(matchOccurrence("ReadyForQuery", 1), &pgproto3.Query{String: "LISTEN jobs"})
+	pgtest.Exec(t, f.server.DSN(), fmt.Sprintf(
+		"SELECT count(pg_notify('jobs', n || repeat('x', 7000))) FROM generate_series(1, %d) AS n", notificationCount))
+	// A backend can also wait briefly while the gateway is still reading.
+	for range 10 {
+		f.waitForWaitEvent("ClientWrite")
+		time.Sleep(100 * time.Millisecond)
+	}
+	require.NoError(t, f.prepareAttempt(targetSite))
+	listener.exchangeMessages(matchOccurrence("NotificationResponse", notificationCount))
 }

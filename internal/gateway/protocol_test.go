@@ -11,11 +11,13 @@ import (
 
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
 	"lagproof.dev/lagproof/internal/dev/pgtest"
+	"lagproof.dev/lagproof/internal/gateway"
 )
 
 // rawClient sends arbitrary protocol messages.
@@ -72,8 +74,7 @@ func matchOccurrence(prefix string, count int) func(string) bool {
 	}
 }
 
-// generateBatch returns messages that produce one ReadyForQuery. Names are never reused within a session
-// except by a lone Parse, because the gateway detects a duplicate only when no request is outstanding.
+// generateBatch returns messages that produce one ReadyForQuery. Names are never reused within a session.
 func generateBatch(random *rand.Rand, names *[]string) []pgproto3.FrontendMessage {
 	statements := []string{
 		"SELECT 1", "SELECT 2", "SELECT 3", "SELECT generate_series(1, 3)", "SELECT 1/(random()*0)::int",
@@ -109,7 +110,38 @@ func generateBatch(random *rand.Rand, names *[]string) []pgproto3.FrontendMessag
 	return append(batch, &pgproto3.Sync{})
 }
 
+// generateReusingBatch is generateBatch with few names, which it prepares again, closes and deallocates.
+func generateReusingBatch(random *rand.Rand, names *[]string) []pgproto3.FrontendMessage {
+	chooseName := func() string { return fmt.Sprint("s", random.IntN(3)) }
+	*names = []string{"s0", "s1", "s2"}
+	if random.IntN(8) == 0 {
+		return []pgproto3.FrontendMessage{&pgproto3.Query{String: "DEALLOCATE " + append(*names, "ALL")[random.IntN(4)]}}
+	}
+	batch := generateBatch(random, names)
+	for _, message := range batch {
+		switch message := message.(type) {
+		case *pgproto3.Parse:
+			if message.Name != "" {
+				message.Name = chooseName()
+			}
+		case *pgproto3.Bind:
+			if message.PreparedStatement != "" {
+				message.PreparedStatement = chooseName()
+			}
+		}
+	}
+	return batch
+}
+
 func TestRandomPipelinesGetTheSameResponsesAsFromPostgreSQL(t *testing.T) {
+	checkRandomPipelines(t, generateBatch)
+}
+
+func TestRandomPipelinesThatReuseNamesGetTheSameResponsesAsFromPostgreSQL(t *testing.T) {
+	checkRandomPipelines(t, generateReusingBatch)
+}
+
+func checkRandomPipelines(t *testing.T, generateBatch func(*rand.Rand, *[]string) []pgproto3.FrontendMessage) {
 	runInBothModes(t, 1, func(t *testing.T, f *fixture) {
 		f.executeAtBothSites("CREATE FUNCTION get_one() RETURNS int RETURN 1")
 		type clientPair struct {
@@ -280,4 +312,21 @@ func TestStatementParsedUnderOtherSettingsServesNoOtherClient(t *testing.T) {
 	executeSQL(t, local, "DEALLOCATE ALL")
 	queryValue[int](t, changed, sql)
 	require.Zero(t, queryValue[int](t, inUTC, sql))
+}
+
+func TestPipelineOfShortTransactionsIsNotTakenForALongOne(t *testing.T) {
+	const maxPause = 5 * time.Second
+	f := startFixture(t)
+	blocker, pipeline := pgtest.Connect(t, f.server.DSN()), f.connectClient().PgConn().StartPipeline(t.Context())
+	executeSQL(t, blocker, "SELECT pg_advisory_lock(1)")
+	sendBatches(t, pipeline, fmt.Sprintf("SELECT pg_sleep(%v)", maxPause.Seconds()), "SELECT pg_advisory_xact_lock(1)")
+	results, err := pipeline.GetResults()
+	require.NoError(t, err)
+	require.NoError(t, results.(*pgconn.ResultReader).Read().Err)
+	_, err = pipeline.GetResults()
+	require.NoError(t, err)
+	_, err = gateway.PrepareEndpoint.Call(t.Context(), f.env.Client, f.env.Node, gateway.PrepareRequest{
+		Attempt: 1, TargetSite: targetSite, MaxPause: maxPause,
+	})
+	require.NoError(t, err)
 }

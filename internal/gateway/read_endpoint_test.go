@@ -10,7 +10,9 @@ import (
 
 	"lagproof.dev/lagproof/internal/config"
 	"lagproof.dev/lagproof/internal/dev/pgtest"
+	"lagproof.dev/lagproof/internal/gateway"
 	"lagproof.dev/lagproof/internal/schema/control"
+	"lagproof.dev/lagproof/internal/topology"
 )
 
 const advanceSQL = "UPDATE lagproof.position SET state = 'streaming', position = $1, applied_position = $1, " +
@@ -50,7 +52,8 @@ func TestReadEndpointKeepsTransactionsReadOnly(t *testing.T) {
 		executeSQL(t, agent, `
 			CREATE SEQUENCE public.number; GRANT ALL ON public.number TO PUBLIC;
 			CREATE FUNCTION public.permit_writes() RETURNS text LANGUAGE sql
-				RETURN set_config('default_transaction_read_only', 'off', false)`)
+				RETURN set_config('default_transaction_read_only', 'off', false);
+			CREATE VIEW public.permission AS SELECT public.permit_writes(); GRANT ALL ON public.permission TO PUBLIC`)
 		executeSQL(t, agent, advanceSQL, 1, "0s")
 		reader := pgtest.Connect(t, f.getReadDSN("default_transaction_read_only=off"))
 		for _, prefix := range []string{
@@ -72,7 +75,7 @@ func TestReadEndpointKeepsTransactionsReadOnly(t *testing.T) {
 
 		for _, sql := range []string{"", "; COMMIT; SELECT nextval('number')", "; COMMIT; INSERT INTO item VALUES (1)"} {
 			reader := pgtest.Connect(t, f.getReadDSN(""))
-			requireSQLState(t, pgerrcode.ReadOnlySQLTransaction, trySQL(reader, "SELECT permit_writes()"+sql))
+			requireSQLState(t, pgerrcode.ReadOnlySQLTransaction, trySQL(reader, "TABLE permission"+sql))
 			require.Error(t, trySQL(reader, "SELECT nextval('number')"))
 		}
 		require.Zero(t, queryValue[int](t, reader, "SELECT count(*) FROM item"))
@@ -184,4 +187,36 @@ func TestEveryTransactionOfAReadEndpointIsChecked(t *testing.T) {
 			requireSQLState(t, pgerrcode.CannotConnectNow, pipeline.Close())
 		})
 	})
+}
+
+func TestQueuedReadIsCheckedAgainWhenItGetsItsConnection(t *testing.T) {
+	f := startFixture(t, withPoolSize(1), withReadTimeout(0))
+	agent := f.installFence(targetSite, control.StateCopying)
+	executeSQL(t, agent, advanceSQL, 5, "0s")
+	dsn := f.getReadDSN("lagproof.min_position=5&lagproof.max_staleness=1h")
+	blocker, queued, idle := pgtest.Connect(t, dsn), pgtest.Connect(t, dsn), pgtest.Connect(t, dsn)
+	executeSQL(t, blocker, "BEGIN")
+	result := startSQL(queued, "TABLE item")
+	time.Sleep(5 * control.StateMaxAge)
+	// A failover of the replica can have this effect.
+	executeSQL(t, agent, advanceSQL, 3, "0s")
+	time.Sleep(control.StateMaxAge)
+	requireSQLState(t, pgerrcode.CannotConnectNow, trySQL(idle, "TABLE item"))
+	executeSQL(t, blocker, "COMMIT")
+	requireSQLState(t, pgerrcode.CannotConnectNow, <-result)
+}
+
+func TestFunctionCannotMakeAReadEndpointWritable(t *testing.T) {
+	f := startFixture(t)
+	f.UpdateTopology(func(state *topology.State) { state.PrimarySite, state.Epoch = targetSite, 2 })
+	f.waitForStatus(func(status gateway.ShardStatus) bool { return status.Epoch == 2 && !status.IsHeld })
+	pgtest.Exec(t, f.getCopyDSN(targetSite), `CREATE SEQUENCE number;
+		CREATE FUNCTION reset_mode() RETURNS void LANGUAGE plpgsql AS $$ BEGIN RESET transaction_read_only; END $$;
+		CREATE FUNCTION set_mode(value text) RETURNS text RETURN set_config('default_transaction_read_only', value, false)`)
+	for _, sql := range []string{
+		"SELECT reset_mode(); SELECT nextval('number')", "SELECT set_mode('off'); COMMIT; SELECT nextval('number'), set_mode('on')",
+	} {
+		requireSQLState(t, pgerrcode.ReadOnlySQLTransaction, trySQL(pgtest.Connect(t, f.getReadDSN("")), sql))
+	}
+	require.False(t, pgtest.QueryValue[bool](t, f.getCopyDSN(targetSite), "SELECT is_called FROM number"))
 }

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"errors"
 
 	"github.com/jackc/pgerrcode"
@@ -45,11 +46,11 @@ func (s *session) checkRequestLocked(messageType byte, summary *sqlscan.Summary)
 
 // findRefusal returns the error for a statement that this session may not run, or nil.
 func (s *session) findRefusal(summary *sqlscan.Summary) *clientError {
-	switch {
-	case s.isPooled && summary.Feature != "":
+	switch feature := cmp.Or(summary.Feature, s.findUnlistableSettingsLocked(summary)); {
+	case s.isPooled && feature != "":
 		return newStatementError(pgerrcode.FeatureNotSupported,
 			"the lagproof gateway cannot keep %s between transactions; it requires gateway.pool_mode: session",
-			summary.Feature)
+			feature)
 	case s.endpoint.kind == readEndpoint && summary.Has(sqlscan.DisablesReadOnly):
 		return newStatementError(pgerrcode.ReadOnlySQLTransaction, "cannot set read-write mode on a read endpoint")
 	case s.endpoint.kind == readEndpoint && summary.Has(sqlscan.ExplainsTableCreation):
@@ -111,7 +112,7 @@ func (s *session) skipMessageLocked(messageType byte, message *clientMessage, en
 		(messageType == wire.Query || messageType == wire.Parse || messageType == wire.Bind && len(message.name) > 0)
 	if messageType == wire.Parse && len(message.name) == 0 {
 		// A later Bind must not execute the statement that this one would have replaced.
-		delete(s.statements.confirmed, "")
+		s.statements.setConfirmed("", nil)
 		s.mustCloseUnnamed = true
 	}
 	if !endsBatch {

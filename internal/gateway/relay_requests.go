@@ -119,7 +119,6 @@ func (s *session) handleRequestLocked(frame *wire.Frame) error {
 	} else if refusal != nil {
 		return s.refuseRequestLocked(frame.Type, &message.summary, refusal)
 	}
-	s.recordSummaryLocked(frame.Type, &message)
 	if !message.summary.IsEmpty() && frame.Type != wire.Parse {
 		if err := s.applySummaryLocked(frame, &message.summary); err != nil {
 			return err
@@ -157,19 +156,13 @@ func (s *session) decodeMessageLocked(frame *wire.Frame, message *clientMessage)
 	}
 	if frame.Type == wire.Parse {
 		message.summary = s.scanSQLLocked(message.afterName)
-	} else if known := s.summaries[string(message.name)]; frame.Type == wire.Bind && known != nil {
+	} else if known := s.statements.summaries[string(message.name)]; frame.Type == wire.Bind && known != nil {
 		message.summary = *known
+		if len(known.NameParameters) > 0 {
+			resolveSettingNames(&message.summary, message.afterName)
+		}
 	}
 	return nil
-}
-
-// recordSummaryLocked updates summaries for a message that the server will receive.
-func (s *session) recordSummaryLocked(messageType byte, message *clientMessage) {
-	if messageType == wire.Parse && !message.summary.IsEmpty() {
-		s.summaries[string(message.name)] = new(message.summary)
-	} else if messageType == wire.Parse || messageType == wire.Close && message.namesStatement {
-		delete(s.summaries, string(message.name))
-	}
 }
 
 // scanSQLLocked scans the string at the start of body. A large one can take seconds, so it leaves the event loop.
@@ -182,10 +175,13 @@ func (s *session) scanSQLLocked(body []byte) sqlscan.Summary {
 		s.mutex.Unlock()
 		defer s.mutex.Lock()
 	}
+	scan := sqlscan.Scan
 	if s.endpoint.kind == readEndpoint {
-		return sqlscan.ScanReadOnly(sql, hasBackslashEscapes)
+		scan = sqlscan.ScanReadOnly
 	}
-	return sqlscan.Scan(sql, hasBackslashEscapes)
+	summary := scan(sql, hasBackslashEscapes)
+	s.addFunctionFlags(&summary, sql, hasBackslashEscapes)
+	return summary
 }
 
 // beginBatchLocked ensures that the session has a permit and a server connection for a new batch.
@@ -193,9 +189,9 @@ func (s *session) beginBatchLocked(firstType byte, summary *sqlscan.Summary) err
 	s.batchCount++
 	mustDrain := firstType != wire.Sync && s.mustInterruptPipelineLocked()
 	if err := s.waitUntilLocked(func() bool {
-		// The outcome of earlier batches determines which statements a pooled connection has.
+		// The outcome of earlier batches determines which statements the connection lacks.
 		return (!mustDrain || s.requests.isEmpty() && !s.isConfirming) && s.cancels.count == 0 &&
-			(!s.isClaimed || s.permit == nil) && (!s.isPooled || s.requests.changeCount == 0)
+			(!s.isClaimed || s.permit == nil) && (s.requests.changeCount == 0 || !s.isPooled && s.statements.deferredCount == 0)
 	}); err != nil {
 		return err
 	}
@@ -226,13 +222,16 @@ func (s *session) mustInterruptPipelineLocked() bool {
 
 // applySummaryLocked precedes the Query or Bind message in frame.
 func (s *session) applySummaryLocked(frame *wire.Frame, summary *sqlscan.Summary) error {
+	if state := s.findUnlistableSettingsLocked(summary); state != "" {
+		s.observations.hiddenState, s.observations.mayBeUnmovable = state, true
+	}
 	s.observations.addSummary(summary, frame.Body())
 	if summary.Has(sqlscan.ReadsTypeIDs) {
 		if err := s.types.recordCatalogRead(); err != nil {
 			return err
 		}
 	}
-	if summary.Has(sqlscan.Deallocates) && s.isPooled {
+	if summary.Has(sqlscan.Deallocates) {
 		s.prepareDeallocationLocked(summary.DeallocatedNames)
 	}
 	return nil

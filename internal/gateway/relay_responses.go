@@ -38,8 +38,8 @@ func (s *session) forwardResponsesLocked(source *server) {
 	output, err := s.collectResponsesLocked(source.clientOutput)
 	if refusal := s.confirmResponsesLocked(output); refusal != nil {
 		s.isResponseIncomplete, err = wasResponseIncomplete, refusal
-	} else if err == nil && s.needsTemporaryCheck && s.canFinishLocked() && !s.server.mustClose {
-		s.startTemporaryCheckLocked(output)
+	} else if err == nil && s.needsLeftoverCheck && s.canFinishLocked() && !s.server.mustClose {
+		s.startLeftoverCheckLocked(output)
 	} else {
 		s.writeToClientLocked(output)
 	}
@@ -61,7 +61,10 @@ func (s *session) confirmResponsesLocked(output []byte) error {
 		return nil
 	}
 	if s.endpoint.kind == readEndpoint {
-		return s.confirmReadLocked()
+		if err := s.confirmReadLocked(); err != nil || !s.server.route.isPrimary() {
+			return err
+		}
+		return s.confirmCommitsLocked()
 	}
 	if err := s.confirmPrimaryLocked(); err != nil {
 		return err
@@ -98,7 +101,9 @@ func (s *session) collectResponsesLocked(output []byte) ([]byte, error) {
 			if s.requests.getOldest().isInjected || !s.types.translateRow(&frame) {
 				continue
 			}
+			s.commits.hasRows = true
 		case wire.CopyData:
+			s.commits.hasRows = true
 		case wire.NotificationResponse:
 			// A function of the previous client may have run LISTEN.
 			if s.isPooled {
@@ -170,8 +175,8 @@ func (s *session) trackResponseLocked(frame *wire.Frame) (isForClient bool, err 
 		s.cancels.mustRepeat = false
 		s.server.mustClose = s.server.mustClose || s.requests.hasIgnoredSync
 	case wire.CommandComplete:
-		if s.isPooled && !oldest.isInjected {
-			s.statements.trackCommand(body)
+		if !oldest.isInjected {
+			s.statements.trackCommand(body, oldest.deallocatedNames)
 		}
 	case wire.ReadyForQuery:
 		if len(body) == 1 && body[0] == wire.StatusIdle {

@@ -21,6 +21,8 @@ type successor struct {
 	state sessionState
 	// isComplete is set if state is a whole read of the session, and the target has accepted all of it.
 	isComplete bool
+	// placeholderNames holds the statements of Parse messages that server has only as placeholders.
+	placeholderNames map[string]bool
 	// channelCheckCount is the session's transactionCount when it last had exactly state.channels.
 	channelCheckCount uint64
 }
@@ -61,6 +63,7 @@ func (n *successor) replayStatements(
 	for name, previous := range n.state.statements {
 		if !previous.isSame(statements[name]) {
 			closes = append(closes, newClose(name))
+			delete(n.placeholderNames, name)
 		}
 	}
 	var names []string
@@ -85,7 +88,11 @@ func (n *successor) replayStatements(
 	}
 	n.state.statements, batches = statements, nil
 	for index, name := range names {
-		if failure := replies[1+index].err; failure != nil {
+		failure := replies[1+index].err
+		if prepared := statements[name]; !prepared.isFromSQL && (failure != nil || prepared.failure != nil) {
+			n.placeholderNames[name] = true
+		}
+		if failure != nil {
 			// The target may not have applied the statement's DDL yet, so the next replay tries again.
 			batches = append(batches, statements[name].formatPlaceholder(name, failure))
 			statements[name] = preparedStatement{}
@@ -114,7 +121,8 @@ func (p preparedStatement) formatCreation(ctx context.Context, name string, sour
 }
 
 // formatPlaceholder returns the batch that creates a statement whose execution fails. As on a direct connection, the
-// session continues and the name stays in use. Drivers prepare a statement again after SQLSTATE 26000.
+// session continues and the name stays in use. If a Parse message created the statement, its next use replaces the
+// placeholder.
 func (p preparedStatement) formatPlaceholder(name string, cause *clientError) []byte {
 	const textID = 25
 	code := pgerrcode.InvalidSQLStatementName

@@ -21,6 +21,11 @@ type request struct {
 	resultType *resultType
 	// parameterTypes receives the ParameterDescription of that response.
 	parameterTypes *[]uint32
+	// deallocatedNames points to the operands of the DEALLOCATE statements that the server has not completed, or is nil.
+	deallocatedNames *[]string
+	// copyEndCount is the number of CopyDone and CopyFail messages that follow the request. Each delimits a COPY whose
+	// CopyInResponse is still to come, or is ignored.
+	copyEndCount int
 	// receivedError, if set, receives the server's error.
 	receivedError *clientError
 	// failure replaces the server's error for a request that the gateway sent in order to fail.
@@ -62,14 +67,6 @@ type requestQueue struct {
 	changeCount int
 }
 
-// markLatestAsChange counts the latest request in changeCount.
-func (q *requestQueue) markLatestAsChange() {
-	if !q.isEmpty() && q.entries[len(q.entries)-1].finish == nil {
-		q.entries[len(q.entries)-1].finish = func(outcome) {}
-		q.changeCount++
-	}
-}
-
 func (q *requestQueue) isEmpty() bool { return q.head == len(q.entries) }
 
 func (q *requestQueue) isIdle() bool {
@@ -100,9 +97,8 @@ func (q *requestQueue) addRequest(sent request) {
 	case wire.Flush, wire.CopyData:
 		return
 	case wire.CopyDone, wire.CopyFail:
-		// The entry only delimits a COPY whose CopyInResponse is still to come.
 		if !q.isCopying && !q.isEmpty() {
-			q.entries = append(q.entries, request{messageType: wire.CopyDone})
+			q.entries[len(q.entries)-1].copyEndCount++
 		}
 		q.isCopying = false
 		return
@@ -131,9 +127,7 @@ func (q *requestQueue) removeOldest(result outcome) {
 		q.changeCount--
 		oldest.finish(result)
 	}
-	for q.head++; q.getOldest().messageType == wire.CopyDone; {
-		q.head++
-	}
+	q.head++
 	if 2*q.head >= len(q.entries) {
 		q.entries, q.head = slices.Delete(q.entries, 0, q.head), 0
 	}
@@ -192,14 +186,17 @@ func (q *requestQueue) handleError() {
 
 // startCopy removes the Sync messages that the server will read while it copies.
 func (q *requestQueue) startCopy() {
+	if q.isEmpty() {
+		q.isCopying = true
+		return
+	}
 	next := q.head + 1
-	for next < len(q.entries) && q.entries[next].messageType == wire.Sync {
+	for q.entries[q.head].copyEndCount == 0 && next < len(q.entries) && q.entries[next].messageType == wire.Sync {
+		q.entries[q.head].copyEndCount = q.entries[next].copyEndCount
 		q.entries, q.hasIgnoredSync = slices.Delete(q.entries, next, next+1), true
 	}
-	if next < len(q.entries) && q.entries[next].messageType == wire.CopyDone {
-		q.entries = slices.Delete(q.entries, next, next+1)
-	} else {
-		q.isCopying = true
+	if q.isCopying = q.entries[q.head].copyEndCount == 0; !q.isCopying {
+		q.entries[q.head].copyEndCount--
 	}
 	if next == len(q.entries) {
 		q.isBatchOpen = q.getOldest().messageType == wire.Execute

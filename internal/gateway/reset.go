@@ -116,8 +116,7 @@ func (s *session) resetServerLocked() {
 		s.injectStatementLocked("", s.settings.sql, true)
 	}
 	s.injectStatementLocked("", "COMMIT", true)
-	s.injectLocked(request{messageType: wire.Close, isReset: true}, newClose(""))
-	s.requests.markLatestAsChange()
+	s.injectLocked(request{messageType: wire.Close, isReset: true, finish: func(outcome) {}}, newClose(""))
 }
 
 // appendResetLocked appends the part of the reset that another client can make fail. It is not in s.requests.

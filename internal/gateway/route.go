@@ -15,6 +15,7 @@ import (
 	"lagproof.dev/lagproof/internal/gateway/socket"
 	"lagproof.dev/lagproof/internal/gateway/sqlscan"
 	"lagproof.dev/lagproof/internal/gateway/upstream"
+	"lagproof.dev/lagproof/internal/schema/control"
 )
 
 const (
@@ -48,7 +49,7 @@ type (
 type route struct {
 	site  string
 	epoch uint64
-	// isReadOnly is true for a read endpoint, which needs neither a fence nor a synchronous commit.
+	// isReadOnly is true for a read endpoint, which needs no fence.
 	isReadOnly bool
 	copy       *upstream.Copy
 	service    *Service
@@ -125,6 +126,12 @@ func (r *route) waitUntilOpened(ctx context.Context) error {
 
 func (r *route) hasDestination(site string, epoch uint64) bool {
 	return r.site == site && r.epoch == epoch
+}
+
+// isPrimary is false for a read endpoint whose copy was last observed to be a replica.
+func (r *route) isPrimary() bool {
+	state := r.copy.GetProgress().State
+	return !r.isReadOnly || state == control.StatePrimary || state == ""
 }
 
 func (r *route) listPools() []*serverPool { return []*serverPool{r.transactions, r.auxiliary} }

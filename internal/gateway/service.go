@@ -65,7 +65,8 @@ func (s *Service) isPooled() bool { return s.settings.PoolMode == config.PoolMod
 
 // Run serves clients until ctx ends, and then lets open transactions finish for gateway.drain_timeout.
 func (s *Service) Run(ctx context.Context) error {
-	servingContext, stopServing := context.WithCancel(context.WithoutCancel(ctx))
+	servingContext, cancelServing := context.WithCancelCause(context.WithoutCancel(ctx))
+	stopServing := func() { cancelServing(errShuttingDown) }
 	var shardTasks, clientTasks sync.WaitGroup
 	defer shardTasks.Wait()
 	defer stopServing()

@@ -13,7 +13,6 @@ import (
 
 	"lagproof.dev/lagproof/internal/gateway/pool"
 	"lagproof.dev/lagproof/internal/gateway/socket"
-	"lagproof.dev/lagproof/internal/gateway/sqlscan"
 	"lagproof.dev/lagproof/internal/gateway/upstream"
 	"lagproof.dev/lagproof/internal/gateway/wire"
 )
@@ -66,8 +65,6 @@ type session struct {
 	mustFailTransaction bool
 	// mustCloseUnnamed is set if a rejected message would have destroyed the server's unnamed statement.
 	mustCloseUnnamed bool
-	// summaries holds what is of interest in each prepared statement, by name.
-	summaries map[string]*sqlscan.Summary
 
 	// moveMutex guards successor, and is locked before mutex.
 	moveMutex sync.Mutex
@@ -120,8 +117,8 @@ type session struct {
 	types      typeView
 	// identity is that of the latest connection of a pooled session.
 	identity upstream.Identity
-	// needsTemporaryCheck is set from the start of a pooled transaction that can write until checkTemporaryObjects.
-	needsTemporaryCheck bool
+	// needsLeftoverCheck is set from the start of a pooled transaction until checkLeftoverState.
+	needsLeftoverCheck bool
 	// lastServer ran the latest transaction of a pooled session.
 	lastServer *server
 	// poolKey is profile with the session's customSettingNames. It changes only while the session has a permit.

@@ -1,7 +1,9 @@
 package gateway_test
 
 import (
+	"errors"
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/jackc/pgerrcode"
@@ -196,4 +198,33 @@ func TestSessionModeGivesEachClientItsOwnBackend(t *testing.T) {
 		require.Equal(t, index == 0, queryValue[bool](t, client, "SELECT pg_try_advisory_lock(42)"))
 		executeSQL(t, client, fmt.Sprint("BEGIN; CREATE TEMP TABLE scratch AS SELECT ", index))
 	}
+}
+
+func TestEverySpellingOfAnAssignmentIsKeptOrReported(t *testing.T) {
+	runInBothModes(t, 1, func(t *testing.T, f *fixture) {
+		clients := map[string]*pgx.Conn{}
+		for _, sql := range []string{
+			"SELECT set_config(('app.tenant'), ('north'), false)", "SET /* request 17 */ app.tenant = 'north'",
+			"SELECT set_config(CAST('app.tenant' AS text), 'north', false)",
+		} {
+			clients[sql] = f.connectClient()
+			executeSQL(t, clients[sql], sql)
+		}
+		clients["dotted values"] = f.connectClient()
+		for index := range 11 {
+			addresses := make([]string, 100)
+			for offset := range addresses {
+				addresses[offset] = fmt.Sprintf("first.last%d_%d", index, offset)
+			}
+			executeSQL(t, clients["dotted values"], "SELECT set_config($1, $2, false)", "app.user", strings.Join(addresses, ","))
+		}
+		executeSQL(t, clients["dotted values"], "SET app.tenant = 'north'")
+		computed := f.connectClient()
+		err := trySQL(computed, `SELECT set_config(key, value, false) FROM jsonb_each_text('{"app.tenant": "north"}')`)
+		f.cutOver(targetSite)
+		for name, client := range clients {
+			t.Run(name, func(t *testing.T) { require.Equal(t, "north", getSetting(t, client, "app.tenant")) })
+		}
+		require.ErrorContains(t, errors.Join(err, trySQL(computed, "SELECT 1")), "gateway.custom_settings")
+	})
 }

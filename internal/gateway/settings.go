@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"cmp"
+	"encoding/binary"
 	"encoding/hex"
 	"fmt"
 	"maps"
@@ -26,6 +27,9 @@ const (
 	// maxSettingNames bounds the names that one session collects.
 	maxSettingNames = 1000
 	computedEpoch   = "computed"
+	// tooManySettings and computedSettingName name state that the gateway cannot read.
+	tooManySettings     = "more than 1000 custom settings"
+	computedSettingName = "a setting whose name is computed and not in gateway.custom_settings"
 	// settingsSQL returns the settings that the session assigned, and those among a list of names that pg_settings
 	// hides.
 	settingsSQL = `SELECT kind, name, pg_catalog.encode(pg_catalog.convert_to(pg_catalog.current_setting(name),
@@ -95,22 +99,51 @@ func (o *observations) addSummary(summary *sqlscan.Summary, body []byte) {
 	if summary.Has(sqlscan.CreatesHiddenState) {
 		o.hiddenState = "state of " + summary.Feature
 	}
-	names := summary.SettingNames
-	if summary.Has(sqlscan.NamesSettingByParameter) {
-		names = sqlscan.FindDottedNames(body)
-		if slices.Contains(names, sqlscan.EpochSetting) {
-			o.ownEpoch = computedEpoch
-		}
-		names = append(names, summary.SettingNames...)
-	}
-	for _, name := range names {
-		if len(o.settingNames) < maxSettingNames {
-			o.hasChangedSettings = o.hasChangedSettings || !o.settingNames[name]
-			o.settingNames[name] = true
-		} else if !o.settingNames[name] {
-			o.hiddenState = fmt.Sprintf("more than %d custom settings", maxSettingNames)
+	for _, name := range summary.SettingNames {
+		if !o.settingNames[name] && len(o.settingNames) < maxSettingNames {
+			o.hasChangedSettings, o.settingNames[name] = true, true
 		}
 	}
+}
+
+// resolveSettingNames adds to summary the names of settings that the parameters of a Bind message hold. afterName
+// is the start of that message's body after the statement's name.
+func resolveSettingNames(summary *sqlscan.Summary, afterName []byte) {
+	const countSize = 2
+	rest := binaryValue(afterName)
+	takeCount := func() int { return int(binary.BigEndian.Uint16(append(slices.Clone(rest.take(countSize)), 0, 0))) }
+	rest.take(countSize * takeCount())
+	// A large message is streamed. A value is complete if the next field follows it.
+	var values []binaryValue
+	for range takeCount() {
+		if value := rest.takeValue(); len(rest) > 0 {
+			values = append(values, value)
+		}
+	}
+	summary.SettingNames = slices.Clip(summary.SettingNames)
+	for _, number := range summary.NameParameters {
+		if number < 1 || number > len(values) {
+			summary.Flags |= sqlscan.ComputesSettingName
+		} else if name := sqlscan.NormalizeSettingName(values[number-1]); strings.Contains(name, ".") {
+			summary.SettingNames = append(summary.SettingNames, name)
+			if name == sqlscan.EpochSetting {
+				summary.Flags, summary.Epoch = summary.Flags|sqlscan.AssignsEpoch, ""
+			}
+		}
+	}
+}
+
+// findUnlistableSettingsLocked names the assignments of summary that the gateway could not read back, or returns "".
+func (s *session) findUnlistableSettingsLocked(summary *sqlscan.Summary) string {
+	known := s.observations.settingNames
+	if summary.Has(sqlscan.ComputesSettingName) && len(s.service.settings.CustomSettings) == 0 {
+		return computedSettingName
+	}
+	if len(known)+len(summary.SettingNames) > maxSettingNames && summary.Has(sqlscan.AssignsSetting) &&
+		slices.ContainsFunc(summary.SettingNames, func(name string) bool { return !known[name] }) {
+		return tooManySettings
+	}
+	return ""
 }
 
 // newStartupSettings returns the lagproof settings of a startup packet.
@@ -134,12 +167,14 @@ func (s *session) listSettingNamesLocked(catalogNames []string) settingNames {
 	return settingNames{slices.Compact(names), s.observations.ownEpoch}
 }
 
-func (n settingNames) buildQuery() string {
-	literals := make([]string, len(n.names))
-	for index, name := range n.names {
-		literals[index] = formatText(name)
+func (n settingNames) buildQuery() string { return fmt.Sprintf(settingsSQL, formatTextList(n.names)) }
+
+func formatTextList(values []string) string {
+	literals := make([]string, len(values))
+	for index, value := range values {
+		literals[index] = formatText(value)
 	}
-	return fmt.Sprintf(settingsSQL, strings.Join(literals, ","))
+	return strings.Join(literals, ",")
 }
 
 // parseSettings decodes the rows of settingsSQL from a connection of source.

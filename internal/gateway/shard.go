@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -45,6 +46,10 @@ type endpoint struct {
 	loginSlots *semaphore.Weighted
 	// catalogSettingNames is the latest result of ReadSettingNames, for the status.
 	catalogSettingNames atomic.Pointer[[]string]
+	// functionEffects is never nil.
+	functionEffects atomic.Pointer[upstream.FunctionEffects]
+	// unreachableSince belongs to endUnansweredSessions.
+	unreachableSince time.Time
 
 	mutex sync.Mutex
 	// sessions holds those that have logged in.
@@ -97,6 +102,7 @@ func (s *shard) newEndpoint(kind endpointKind) *endpoint {
 		kind: kind, shard: s, sessions: map[*session]bool{}, loginSlots: semaphore.NewWeighted(maxPooledLogins),
 	}
 	created.route.Store(newReadOnlyRoute(s, s.service.env.Node.Site))
+	created.functionEffects.Store(&upstream.FunctionEffects{})
 	created.transactionCount = s.service.metrics.registerEndpoint(created)
 	return created
 }
@@ -117,9 +123,11 @@ func (s *shard) run(ctx context.Context) {
 				_ = current.Check(ctx)
 			}
 		})
-		runEvery(promotionCheckInterval, func() {
-			if current := target.route.Load().copy; current.IsInUse() {
-				current.CheckOtherHosts(ctx)
+		// A copy without clients keeps its monitor, whose server the next login would use.
+		runEvery(promotionCheckInterval, func() { target.route.Load().copy.CheckOtherHosts(ctx) })
+		runEvery(inspectionInterval, func() {
+			if len(target.listSessions()) > 0 {
+				target.refreshFunctionEffects(ctx, 0)
 			}
 		})
 		if s.service.isPooled() {
@@ -129,6 +137,7 @@ func (s *shard) run(ctx context.Context) {
 	runEvery(maintenanceInterval, func() { s.forEachRoute((*route).expireRequests) })
 	runEvery(maintenanceInterval, func() { s.primary.moveSessions(ctx) })
 	runEvery(maintenanceInterval, s.discardStaleRoute)
+	runEvery(maintenanceInterval, s.primary.endUnansweredSessions)
 	// The status shows an unreachable server.
 	runEvery(inspectionInterval, func() { _ = s.primary.inspectSessions(ctx, false) })
 	runEvery(maintenanceInterval, func() {
@@ -152,6 +161,26 @@ func (s *shard) forEachRoute(visit func(*route)) {
 	visit(s.read.route.Load())
 	if routing, _ := s.routing.Get(); routing.preparedRoute != nil {
 		visit(routing.preparedRoute)
+	}
+}
+
+// endUnansweredSessions ends the sessions that have awaited a response for gateway.queue_timeout, if the fence has been
+// unreadable for that long too.
+func (e *endpoint) endUnansweredSessions() {
+	current, timeout := e.route.Load(), e.shard.service.settings.QueueTimeout
+	if current.fence.hasLease() || current.copy.GetLastError() == nil {
+		e.unreachableSince = time.Time{}
+		return
+	}
+	if e.unreachableSince = cmp.Or(e.unreachableSince, time.Now()); time.Since(e.unreachableSince) < timeout {
+		return
+	}
+	for _, client := range e.listSessions() {
+		client.runLocked(func() {
+			if client.permit != nil && !client.requests.isEmpty() && time.Since(client.batchStartTime) >= timeout {
+				client.terminateLocked(errServerLost)
+			}
+		})
 	}
 }
 

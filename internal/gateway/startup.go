@@ -81,6 +81,7 @@ func (s *session) logIn(kind endpointKind) error {
 	if err != nil {
 		return err
 	}
+	s.endpoint.refreshFunctionEffects(s.ctx, 2*inspectionInterval)
 	return s.sendGreeting(opened)
 }
 
@@ -195,7 +196,7 @@ func (s *session) applyStartupParameters(parameters map[string]string) (string, 
 		}
 	}
 	s.settings = newStartupSettings(parameters)
-	s.summaries, s.observations.settingNames = map[string]*sqlscan.Summary{}, map[string]bool{}
+	s.statements.summaries, s.observations.settingNames = map[string]*sqlscan.Summary{}, map[string]bool{}
 	s.statements.confirmed, s.statements.inBatch = map[string]*statement{}, map[string]*statement{}
 	return serverParameters.Encode(), nil
 }

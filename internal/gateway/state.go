@@ -69,6 +69,10 @@ func (s *session) claimServer(waitContext context.Context, use func(*server) err
 	if err := s.getCauseLocked(); err != nil {
 		return err
 	}
+	if s.socket.HasBacklog() {
+		// The server's handler reads no response until the client has read its notifications.
+		return errSessionBusy
+	}
 	s.isClaimed = true
 	defer func() { s.isClaimed = false }()
 	attached := s.server
@@ -197,4 +201,4 @@ func (p preparedStatement) isSame(other preparedStatement) bool {
 	return p.preparedAt == other.preparedAt && p.sql == other.sql
 }
 
-var errSessionBusy = errors.New("the session has an open transaction")
+var errSessionBusy = errors.New("the session has an open transaction or unread output")

@@ -2,12 +2,13 @@ package gateway
 
 import (
 	"bytes"
+	"cmp"
 	"hash/maphash"
-	"maps"
 
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"lagproof.dev/lagproof/internal/gateway/sqlscan"
 	"lagproof.dev/lagproof/internal/gateway/wire"
 )
 
@@ -31,10 +32,13 @@ type statement struct {
 	hasDroppedType bool
 	// generation equals statementTable.generation while the server connection has the statement.
 	generation uint64
+	// summary is nil if the SQL is of no interest.
+	summary *sqlscan.Summary
+	// isDeferred is set while a placeholder has the statement's name in session mode.
+	isDeferred bool
 }
 
-// statementTable holds every statement of a pooled session, under the client's own names. In session mode the
-// server lists the named ones, so it holds only the unnamed one.
+// statementTable holds every statement that a session has created with Parse, under the client's own names.
 type statementTable struct {
 	// confirmed changes when the server has answered.
 	confirmed map[string]*statement
@@ -43,10 +47,12 @@ type statementTable struct {
 	inBatch map[string]*statement
 	// generation counts the resets of the session's server connections.
 	generation uint64
-	// deallocatedNames are the operands of the DEALLOCATE statements that the server has not completed.
-	deallocatedNames []string
-	// isDeallocating is set until the message that executes such SQL is forwarded.
-	isDeallocating bool
+	// deferredCount is the number of confirmed statements with isDeferred.
+	deferredCount int
+	// summaries holds the summary of the latest Parse of each name, from when it is sent until it fails or is closed.
+	summaries map[string]*sqlscan.Summary
+	// deallocatedNames is request.deallocatedNames for the next message that executes SQL.
+	deallocatedNames *[]string
 }
 
 // resultType is a hash of a statement's result columns. It is 0 if there are none, or none are known.
@@ -66,22 +72,63 @@ func computeResultType(rowDescription []byte) resultType {
 	return resultType(digest.Sum64() | 1)
 }
 
-// dropUnnamed is the request.finish of a message that destroys the unnamed statement.
-func (t *statementTable) dropUnnamed(result outcome) {
-	if result != outcomeSkipped {
-		delete(t.confirmed, "")
+// setConfirmed replaces the statement name, or removes it if created is nil.
+func (t *statementTable) setConfirmed(name string, created *statement) {
+	if previous := t.confirmed[name]; previous != nil {
+		t.markPrepared(previous)
+		if t.summaries[name] == previous.summary {
+			delete(t.summaries, name)
+		}
+	}
+	if delete(t.confirmed, name); created != nil {
+		t.confirmed[name] = created
 	}
 }
 
-// trackCommand handles the tag of a CommandComplete message.
-func (t *statementTable) trackCommand(tag []byte) {
+func (t *statementTable) setSummary(name string, summary *sqlscan.Summary) {
+	if delete(t.summaries, name); summary != nil {
+		t.summaries[name] = summary
+	}
+}
+
+// markPrepared records that the server connection has known.
+func (t *statementTable) markPrepared(known *statement) {
+	if known.isDeferred {
+		t.deferredCount--
+	}
+	known.generation, known.isDeferred = t.generation, false
+}
+
+// deferStatements makes the next use of each of names parse it again, under the settings and objects of that time.
+func (t *statementTable) deferStatements(names map[string]bool) {
+	for name := range names {
+		if known := t.confirmed[name]; known != nil && !known.isDeferred {
+			known.isDeferred = true
+			t.deferredCount++
+		}
+	}
+}
+
+// dropUnnamed is the request.finish of a message that destroys the unnamed statement.
+func (t *statementTable) dropUnnamed(result outcome) {
+	if result != outcomeSkipped {
+		t.setConfirmed("", nil)
+	}
+}
+
+// trackCommand handles the tag of a CommandComplete message. names is request.deallocatedNames.
+func (t *statementTable) trackCommand(tag []byte, names *[]string) {
 	switch string(tag) {
 	case "DISCARD ALL\x00", "DEALLOCATE ALL\x00":
-		maps.DeleteFunc(t.confirmed, func(name string, _ *statement) bool { return name != "" })
+		for name := range t.confirmed {
+			if name != "" {
+				t.setConfirmed(name, nil)
+			}
+		}
 	case "DEALLOCATE\x00":
-		if len(t.deallocatedNames) > 0 {
-			delete(t.confirmed, t.deallocatedNames[0])
-			t.deallocatedNames = t.deallocatedNames[1:]
+		if names != nil && len(*names) > 0 {
+			t.setConfirmed((*names)[0], nil)
+			*names = (*names)[1:]
 		}
 	}
 }
@@ -89,7 +136,7 @@ func (t *statementTable) trackCommand(tag []byte) {
 // findMissing returns the statement name if the session has it and the server connection does not.
 func (t *statementTable) findMissing(name string) *statement {
 	_, isInBatch := t.inBatch[name]
-	if known := t.confirmed[name]; !isInBatch && known != nil && known.generation != t.generation {
+	if known := t.confirmed[name]; !isInBatch && known != nil && (known.generation != t.generation || known.isDeferred) {
 		return known
 	}
 	return nil
@@ -99,21 +146,21 @@ func (t *statementTable) findMissing(name string) *statement {
 func (s *session) forwardRequestLocked(frame *wire.Frame, message *clientMessage) error {
 	var sent request
 	table := &s.statements
-	switch isTracked := message.namesStatement && (s.isPooled || len(message.name) == 0); {
+	switch {
 	case frame.Type == wire.Parse:
-		s.forwardParseLocked(string(message.name), message.afterName, isTracked)
+		s.forwardParseLocked(message)
 		return nil
 	case frame.Type == wire.Query && (table.confirmed[""] != nil || s.requests.changeCount > 0):
 		sent.finish = table.dropUnnamed
-	case !isTracked:
+	case !message.namesStatement:
 	case frame.Type == wire.Close:
 		name := string(message.name)
 		table.inBatch[name], sent.finish = nil, func(result outcome) {
 			if result == outcomeSucceeded {
-				delete(table.confirmed, name)
+				table.setConfirmed(name, nil)
 			}
 		}
-	case s.isPooled:
+	case s.isPooled || table.deferredCount > 0:
 		if err := s.restoreStatementLocked(string(message.name)); err != nil {
 			return err
 		}
@@ -121,40 +168,51 @@ func (s *session) forwardRequestLocked(frame *wire.Frame, message *clientMessage
 			sent.resultType = &described.resultType
 		}
 	}
-	s.forwardFrameLocked(frame, sent)
-	if table.isDeallocating && frame.Type != wire.Bind && frame.Type != wire.Describe {
-		table.isDeallocating = false
-		s.requests.markLatestAsChange()
+	if table.deallocatedNames != nil && (frame.Type == wire.Query || frame.Type == wire.Execute) {
+		sent.deallocatedNames, table.deallocatedNames = table.deallocatedNames, nil
+		if sent.finish == nil {
+			sent.finish = func(outcome) {}
+		}
 	}
+	s.forwardFrameLocked(frame, sent)
 	return nil
 }
 
-func (s *session) forwardParseLocked(name string, definition []byte, isTracked bool) {
-	sent, table := request{messageType: wire.Parse}, &s.statements
-	created := &statement{definition: string(definition), syntax: s.getSyntaxLocked(), generation: table.generation}
-	sql, _, _ := wire.CutString(definition)
+func (s *session) forwardParseLocked(message *clientMessage) {
+	name, table := string(message.name), &s.statements
+	created := &statement{definition: string(message.afterName), syntax: s.getSyntaxLocked(), generation: table.generation}
+	if !message.summary.IsEmpty() {
+		created.summary = new(message.summary)
+	}
+	sql, _, _ := wire.CutString(message.afterName)
 	if name != "" {
 		s.observations.addPreparedText(sql)
+		// The server must refuse a duplicate name.
+		s.occupyNameLocked(name)
 	}
-	if isTracked {
-		if name != "" {
-			// The server must refuse a duplicate name.
-			s.occupyNameLocked(name)
-		}
-		table.inBatch[name], sent.finish = created, func(result outcome) {
-			if result == outcomeSucceeded {
-				table.confirmed[name] = created
-			} else if name == "" {
-				table.dropUnnamed(result)
-			}
-		}
-	}
-	s.requests.addRequest(sent)
+	table.inBatch[name] = created
+	table.setSummary(name, created.summary)
+	s.requests.addRequest(request{messageType: wire.Parse, finish: func(result outcome) {
+		table.finishParse(name, created, result)
+	}})
 	s.serverOutput = wire.AppendParse(s.serverOutput, name, s.types.translateDefinition(created.definition))
-	if isTracked && (name != "" || bytes.IndexByte(sql, '$') >= 0) {
+	if name != "" || bytes.IndexByte(sql, '$') >= 0 {
 		s.injectLocked(request{
 			messageType: wire.Describe, resultType: &created.resultType, parameterTypes: &created.parameterTypes,
 		}, newDescribe(name))
+	}
+}
+
+func (t *statementTable) finishParse(name string, created *statement, result outcome) {
+	if result == outcomeSucceeded {
+		t.setConfirmed(name, created)
+		return
+	}
+	if name == "" {
+		t.dropUnnamed(result)
+	}
+	if t.summaries[name] == created.summary {
+		t.setSummary(name, cmp.Or(t.confirmed[name], &statement{}).summary)
 	}
 }
 
@@ -172,7 +230,7 @@ func (s *session) prepareDeallocationLocked(names []string) {
 		s.occupyNameLocked(name)
 		s.statements.inBatch[name] = nil
 	}
-	s.statements.deallocatedNames, s.statements.isDeallocating = names, true
+	s.statements.deallocatedNames = &names
 }
 
 // restoreStatementLocked parses the statement name again if the server connection lacks it. If DDL has changed its
@@ -195,7 +253,7 @@ func (s *session) restoreStatementLocked(name string) error {
 	if missing.resultType == 0 {
 		parse.finish = func(result outcome) {
 			if result == outcomeSucceeded {
-				missing.generation = s.statements.generation
+				s.statements.markPrepared(missing)
 			}
 		}
 	}
@@ -212,7 +270,7 @@ func (s *session) restoreStatementLocked(name string) error {
 		return err
 	}
 	if actual == missing.resultType {
-		missing.generation = s.statements.generation
+		s.statements.markPrepared(missing)
 	} else {
 		s.injectFailureLocked(resultTypeChanged)
 	}

@@ -87,3 +87,15 @@ func TestDescriptionAfterACutoverDoesNotChangeTheMeaningOfACachedTypeID(t *testi
 	require.Equal(t, "1", castValue("cents"))
 	require.Equal(t, "1.2345", castValue("ratio"))
 }
+
+func TestCatalogReadAfterACutoverEndsASessionThatKnowsRowTypes(t *testing.T) {
+	runInBothModes(t, 1, func(t *testing.T, f *fixture) {
+		const lookupSQL = "SELECT count(*) FROM pg_type"
+		f.executeAtBothSites("CREATE TABLE depot (id int)")
+		client := f.connectClient()
+		executeSQL(t, client, lookupSQL)
+		f.cutOver(targetSite)
+		executeSQL(t, client, "SELECT depot FROM depot")
+		requireSQLState(t, pgerrcode.AdminShutdown, trySQL(client, lookupSQL))
+	})
+}

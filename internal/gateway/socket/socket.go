@@ -248,6 +248,9 @@ func (c *Conn) sendBacklog() {
 	c.flushed = nil
 }
 
+// HasBacklog reports whether the peer has yet to accept some output.
+func (c *Conn) HasBacklog() bool { return c.hasBacklog.Load() }
+
 // WaitUntilFlushed blocks until the socket has accepted all output. If it must wait, it detaches caller.
 func (c *Conn) WaitUntilFlushed(caller *Conn) error {
 	if !c.hasBacklog.Load() {

@@ -15,7 +15,7 @@ func readExplainOptions(rest *lexer) (first token, isAnalyzed bool) {
 		}
 		return first, isAnalyzed
 	}
-	for previous := first; previous.kind != tokenEnd && !previous.isSymbol(')'); {
+	for previous := first; previous.kind != tokenEnd && !previous.isSymbol(')') && !previous.isSymbol(';'); {
 		current := rest.readToken()
 		if name := previous.getName(); name == "analyze" || name == "analyse" {
 			value := current.getName()

@@ -16,14 +16,19 @@ func changesRoles(first token, rest lexer) bool {
 // containsRoleChange is changesRoles for the body of DO, whose statements can begin at any token or be
 // the string of an EXECUTE.
 func containsRoleChange(body lexer) bool {
+	hasScannedPrivilege := false
 	for current := body.readToken(); current.kind != tokenEnd; current = body.readToken() {
 		if current.kind == tokenString {
 			dynamic := lexer{input: current.text}
 			if first := dynamic.readToken(); changesRoles(first, dynamic) {
 				return true
 			}
-		} else if changesRoles(current, body) {
-			return true
+		} else if isPrivilege := current.isKeyword("grant", "revoke"); !isPrivilege || !hasScannedPrivilege {
+			if changesRoles(current, body) {
+				return true
+			}
+			// Each further call would read to the end of the statement again.
+			hasScannedPrivilege = isPrivilege || hasScannedPrivilege && !current.isSymbol(';')
 		}
 	}
 	return false

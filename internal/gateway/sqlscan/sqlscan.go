@@ -4,7 +4,6 @@ package sqlscan
 
 import (
 	"bytes"
-	"regexp"
 	"strings"
 )
 
@@ -15,13 +14,10 @@ const (
 	DefaultReadOnlySetting = "default_transaction_read_only"
 )
 
-// SettingNamePattern finds the name of a custom setting in SQL or in a function's body. It is valid in Go and in
-// PostgreSQL.
-const SettingNamePattern = `(?i)(?:set\s+(?:session\s+)?|(?:set_config|current_setting)\s*\(\s*e?'+)("?[a-z_][\w$]*"?(?:\."?[a-z_][\w$]*"?)+)`
-
-var (
-	settingNamePattern = regexp.MustCompile(SettingNamePattern)
-	dottedNamePattern  = regexp.MustCompile(`(?i)([a-z_][\w$]*(?:\.[a-z_][\w$]*)+)`)
+const (
+	// SettingNamePattern finds the name of a custom setting in a definition. It is valid in PostgreSQL.
+	SettingNamePattern = `(?i)(?:set\s+(?:session\s+)?|(?:set_config|current_setting)\s*\(\s*e?'+)` + dottedNameGroup
+	dottedNameGroup    = `("?[a-z_][\w$]*"?(?:\."?[a-z_][\w$]*"?)+)`
 )
 
 // Flags describes a SQL string.
@@ -33,8 +29,8 @@ const (
 	AssignsSetting Flags = 1 << iota
 	// OnlyAssignsSettings is set if every statement is SET or RESET.
 	OnlyAssignsSettings
-	// NamesSettingByParameter marks set_config($N, ...).
-	NamesSettingByParameter
+	// ComputesSettingName marks such an assignment by set_config to a name that is neither a constant nor a parameter.
+	ComputesSettingName
 	// AssignsEpoch and ResetsEpoch describe the last statement that changes EpochSetting.
 	AssignsEpoch
 	ResetsEpoch
@@ -76,6 +72,8 @@ type Summary struct {
 	Epoch string
 	// SettingNames lists custom settings, and DeallocatedNames the operands of DEALLOCATE in order.
 	SettingNames, DeallocatedNames []string
+	// NameParameters lists the numbers of the parameters that name a setting for AssignsSetting.
+	NameParameters []int
 }
 
 // Has reports whether any of flags is set.
@@ -131,26 +129,17 @@ func scanStatements(sql []byte, hasBackslashEscapes, isReadOnly bool) (summary S
 	if statementCount > 1 {
 		summary.Flags &^= FinishesPrepared
 	}
-	if summary.Has(AssignsSetting) {
-		summary.SettingNames = append(summary.SettingNames, findNames(settingNamePattern, sql)...)
-	}
 	return summary
-}
-
-// FindDottedNames returns the words of data that have the form of a custom setting's name.
-func FindDottedNames(data []byte) []string { return findNames(dottedNamePattern, data) }
-
-func findNames(pattern *regexp.Regexp, data []byte) (names []string) {
-	for _, match := range pattern.FindAllSubmatch(data, -1) {
-		names = append(names, strings.ToLower(strings.ReplaceAll(string(match[1]), `"`, "")))
-	}
-	return names
 }
 
 // scanCommand handles a statement by its first words.
 func (s *Summary) scanCommand(first token, rest lexer) {
 	switch {
-	case first.isKeyword("select", "insert", "update", "delete", "begin"):
+	case first.isKeyword("select", "insert", "delete", "begin"):
+	case first.isKeyword("update"):
+		if name := readSettingName(rest); name == "pg_settings" || name == "pg_catalog.pg_settings" {
+			s.Flags |= AssignsSetting
+		}
 	case first.isKeyword("set"):
 		s.scanSet(rest)
 	case first.isKeyword("reset"):
@@ -185,8 +174,10 @@ func (s *Summary) scanCommand(first token, rest lexer) {
 // scanWords consumes the rest of a statement.
 func (s *Summary) scanWords(input *lexer) {
 	var buffer [64]byte
-	readsSetting := false
+	var calls setConfigScanner
+	var readsSetting, listsSettings, hasTemporaryTarget bool
 	for current := input.readToken(); current.kind != tokenEnd && !current.isSymbol(';'); current = input.readToken() {
+		calls.handleToken(s, current)
 		if current.kind == tokenSymbol || len(current.text) > len(buffer) {
 			continue
 		}
@@ -200,9 +191,15 @@ func (s *Summary) scanWords(input *lexer) {
 				s.Flags |= ReadsWritePosition
 			}
 		case "into":
-			s.scanTemporary(*input)
+			// Each further call would read to the end of the statement again.
+			hasTemporaryTarget = hasTemporaryTarget || s.scanTemporary(*input)
+		case "pg_settings":
+			listsSettings = true
 		case "set_config":
-			s.scanSetConfig(*input)
+			if rest := *input; rest.readToken().isSymbol('(') {
+				s.scanReadOnlyAssignment(rest)
+				calls.beginCall()
+			}
 		case "pg_advisory_lock", "pg_advisory_lock_shared", "pg_try_advisory_lock", "pg_try_advisory_lock_shared":
 			if isCall(*input) {
 				s.Feature = "a session advisory lock"
@@ -212,6 +209,10 @@ func (s *Summary) scanWords(input *lexer) {
 				s.Feature, s.Flags = string(name), s.Flags|CreatesHiddenState
 			}
 		}
+	}
+	// The names in pg_settings are those that the gateway can list too.
+	if calls.hasComputedName && !listsSettings {
+		s.Flags |= ComputesSettingName
 	}
 }
 
@@ -230,12 +231,15 @@ func hasPhrase(rest lexer, first, second string) bool {
 }
 
 func readSettingName(rest lexer) string {
-	name := rest.readToken().getName()
+	name := rest.readToken().appendName(nil)
 	for rest.readToken().isSymbol('.') {
-		name += "." + rest.readToken().getName()
+		name = rest.readToken().appendName(append(name, '.'))
 	}
-	return strings.ToLower(name)
+	return NormalizeSettingName(name)
 }
+
+// NormalizeSettingName converts only ASCII letters to lower case, as PostgreSQL does.
+func NormalizeSettingName(name []byte) string { return token{text: name, kind: tokenWord}.getName() }
 
 func (s *Summary) scanSet(rest lexer) {
 	afterScope := rest
@@ -256,6 +260,9 @@ func (s *Summary) scanSet(rest lexer) {
 	} else {
 		s.recordAssignment(readSettingName(rest), AssignsEpoch)
 		s.scanEpoch(rest)
+		if readSettingName(rest) == "seed" {
+			s.Feature, s.Flags = "setseed", s.Flags|CreatesHiddenState
+		}
 	}
 }
 
@@ -271,6 +278,9 @@ func (s *Summary) scanEpoch(rest lexer) {
 
 func (s *Summary) recordAssignment(name string, epochFlag Flags) {
 	s.Flags |= AssignsSetting
+	if strings.Contains(name, ".") {
+		s.SettingNames = append(s.SettingNames, name)
+	}
 	if name == EpochSetting || name == "all" {
 		s.Flags, s.Epoch = s.Flags&^(AssignsEpoch|ResetsEpoch)|epochFlag, ""
 	}
@@ -279,34 +289,6 @@ func (s *Summary) recordAssignment(name string, epochFlag Flags) {
 func (s *Summary) recordLocalAssignment(name string) {
 	if strings.Contains(name, ".") && !strings.HasPrefix(name, "lagproof.") {
 		s.Flags, s.SettingNames = s.Flags|DefinesSetting, append(s.SettingNames, name)
-	}
-}
-
-// scanSetConfig treats a call as local only if its last argument is the constant true.
-func (s *Summary) scanSetConfig(rest lexer) {
-	if !rest.readToken().isSymbol('(') {
-		return
-	}
-	s.scanReadOnlyAssignment(rest)
-	name := rest.readToken()
-	previous, current := name, name
-	for depth := 1; current.kind != tokenEnd; previous, current = current, rest.readToken() {
-		if current.isSymbol('(') {
-			depth++
-		} else if current.isSymbol(')') {
-			depth--
-		}
-		if depth == 0 {
-			break
-		}
-	}
-	if previous.isKeyword("true") {
-		s.recordLocalAssignment(strings.ToLower(name.getName()))
-		return
-	}
-	s.recordAssignment(name.getName(), AssignsEpoch)
-	if name.kind == tokenParameter {
-		s.Flags |= NamesSettingByParameter
 	}
 }
 
@@ -321,14 +303,15 @@ func (s *Summary) scanDeallocate(rest lexer) {
 	}
 }
 
-// scanTemporary handles the input after CREATE or INTO. A table may itself be named temp.
-func (s *Summary) scanTemporary(rest lexer) {
+// scanTemporary handles the input after CREATE or INTO. It reports whether that begins with TEMP, which can also be the
+// name of a table.
+func (s *Summary) scanTemporary(rest lexer) bool {
 	current := rest.readToken()
 	for current.isKeyword("or", "replace", "local", "global") {
 		current = rest.readToken()
 	}
 	if !current.isKeyword("temp", "temporary") {
-		return
+		return false
 	}
 	next := rest.readToken()
 	if next.isIdentifier() && !next.isKeyword(
@@ -337,6 +320,7 @@ func (s *Summary) scanTemporary(rest lexer) {
 		!hasPhrase(rest, "commit", "drop") {
 		s.Feature = "a temporary object without ON COMMIT DROP"
 	}
+	return true
 }
 
 // scanBlock handles the body of DO, whose statements do not begin where those of SQL do.
@@ -347,6 +331,7 @@ func (s *Summary) scanBlock(rest lexer) {
 		}
 		if bytes.Contains(bytes.ToLower(current.text), []byte("set")) {
 			s.Flags |= AssignsSetting
+			s.SettingNames = append(s.SettingNames, findAssignedNames(current.text)...)
 		}
 		if containsRoleChange(lexer{input: current.text}) {
 			s.Flags |= ChangesRoles

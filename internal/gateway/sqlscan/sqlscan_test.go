@@ -1,6 +1,7 @@
 package sqlscan
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -22,7 +23,7 @@ func TestScan(t *testing.T) {
 			Flags: assignment, SettingNames: []string{"local.b"},
 		},
 		"SELECT set_config($1, 'true', false)": {
-			Flags: AssignsSetting | NamesSettingByParameter,
+			Flags: AssignsSetting, NameParameters: []int{1},
 		},
 		"SET lagproof.epoch = 1; RESET ALL": {
 			Flags: assignment | ResetsEpoch, SettingNames: []string{EpochSetting},
@@ -60,7 +61,18 @@ func TestScan(t *testing.T) {
 		"DO $$ BEGIN PERFORM pg_catalog.pg_try_advisory_lock(1); END $$": {
 			Feature: "a session advisory lock",
 		},
-		"LOAD 'a'": {Flags: CreatesHiddenState, Feature: "LOAD"},
+		"SELECT set_config(('A.b'), ('c'), ('FALSE'::boolean)), set_config(CAST(/**/ 'a.c' AS text), f(1, true), false)": {
+			Flags: AssignsSetting, SettingNames: []string{"a.b", "a.c"},
+		},
+		"SELECT set_config('a.' || k, v, ('TRUE'::boolean))": {},
+		"SELECT set_config('a.' || k, set_config('a.b', v, true), false)": {
+			Flags: AssignsSetting | ComputesSettingName | DefinesSetting, SettingNames: []string{"a.b"},
+		},
+		"SELECT set_config(name, 'a', false) FROM pg_settings": {Flags: AssignsSetting},
+		"UPDATE pg_settings SET setting = 'a'":                 {Flags: AssignsSetting},
+		"SET /**/ app.SociÉtÉ = 1":                             {Flags: assignment, SettingNames: []string{"app.sociÉtÉ"}},
+		"SET seed = 0":                                         {Flags: assignment | CreatesHiddenState, Feature: "setseed"},
+		"LOAD 'a'":                                             {Flags: CreatesHiddenState, Feature: "LOAD"},
 	} {
 		require.Equal(t, expected, Scan([]byte(sql), false), sql)
 	}
@@ -78,4 +90,16 @@ func FuzzScan(f *testing.F) {
 		summary := Scan(sql, false)
 		require.False(t, summary.Has(AssignsEpoch) && summary.Has(ResetsEpoch))
 	})
+}
+
+// A quadratic scan of these inputs would exceed the timeout of go test.
+func TestScanIsLinear(t *testing.T) {
+	const count = 1_000_000
+	for _, test := range []struct{ prefix, repeated, suffix string }{
+		{"SELECT ", "set_config(", ""}, {"SELECT ", "INTO TEMP a ", ""}, {"SET ", "a.", ""}, {"", "EXPLAIN (;", ""},
+		{"DO $$", "GRANT ", "ON a $$"},
+	} {
+		summary := Scan([]byte(test.prefix+strings.Repeat(test.repeated, count)+test.suffix+"; LISTEN a"), false)
+		require.Equal(t, "LISTEN", summary.Feature, test.repeated)
+	}
 }

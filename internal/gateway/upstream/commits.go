@@ -18,8 +18,8 @@ import (
 const (
 	// waitEventTimeout bounds the delay that IsWaitingForStandby adds to a cancel request.
 	waitEventTimeout = time.Second
-	// standbyNamesMaxAge is how long an empty synchronous_standby_names is trusted.
-	standbyNamesMaxAge = time.Second
+	// flushPollMaxAge is how long an empty synchronous_standby_names, or a standby that has caught up, is trusted.
+	flushPollMaxAge = time.Second
 	// maxFlushPollInterval bounds the delay between two polls for one caller, which grows with its wait.
 	maxFlushPollInterval = 50 * time.Millisecond
 )
@@ -41,6 +41,8 @@ type flushPoller struct {
 	// runningMutex is held during a poll.
 	runningMutex sync.Mutex
 	latest       atomic.Pointer[flushPoll]
+	// confirmed is a poll whose flushedLSN the standbys have reached.
+	confirmed atomic.Pointer[flushPoll]
 
 	mutex sync.Mutex
 	// pending has not started, or is nil.
@@ -50,14 +52,22 @@ type flushPoller struct {
 // HasNoSynchronousStandby reports whether the connection's server is known to commit without a standby.
 func (c *Connection) HasNoSynchronousStandby() bool {
 	poll := c.source.flushes.latest.Load()
-	return poll != nil && poll.run == c.run && poll.err == nil && !poll.hasStandby &&
-		time.Since(poll.startedAt) < standbyNamesMaxAge
+	return poll.isRecent(c.run) && poll.err == nil && !poll.hasStandby
+}
+
+// HasRecentConfirmation reports whether a recent call of ConfirmCommits has succeeded for the connection's server.
+func (c *Connection) HasRecentConfirmation() bool {
+	return c.source.flushes.confirmed.Load().isRecent(c.run)
+}
+
+func (p *flushPoll) isRecent(run serverRun) bool {
+	return p != nil && p.run == run && time.Since(p.startedAt) < flushPollMaxAge
 }
 
 // ConfirmCommits waits until the synchronous standbys hold every commit that the connection's server had flushed at
 // the call.
 func (c *Connection) ConfirmCommits(ctx context.Context) error {
-	var requiredLSN change.LSN
+	var first *flushPoll
 	for startTime := time.Now(); ; {
 		poll := c.requestFlushPoll(context.WithoutCancel(ctx))
 		select {
@@ -67,7 +77,8 @@ func (c *Connection) ConfirmCommits(ctx context.Context) error {
 		}
 		delay := maxFlushPollInterval
 		if poll.err == nil {
-			if requiredLSN = cmp.Or(requiredLSN, poll.flushedLSN); poll.replicatedLSN >= requiredLSN {
+			if first = cmp.Or(first, poll); poll.replicatedLSN >= first.flushedLSN {
+				c.source.flushes.confirmed.Store(first)
 				return nil
 			}
 			delay = min(delay, time.Since(startTime)/8)

@@ -76,13 +76,14 @@ type Copy struct {
 	loginSlots       *semaphore.Weighted
 	probeMutex       sync.Mutex
 
-	progress     atomic.Pointer[Progress]
-	types        sharedRead[*Types]
-	settingNames sharedRead[[]string]
-	lockHolders  sharedRead[[]uint32]
-	loadedRules  atomic.Pointer[loadedRules]
-	flushes      flushPoller
-	resyncs      resyncCounter
+	progress        atomic.Pointer[Progress]
+	types           sharedRead[*Types]
+	settingNames    sharedRead[[]string]
+	functionEffects sharedRead[*FunctionEffects]
+	lockHolders     sharedRead[[]uint32]
+	loadedRules     atomic.Pointer[loadedRules]
+	flushes         flushPoller
+	resyncs         resyncCounter
 	// Only the queries of writeConnection can wait for the synchronous standby.
 	readConnection, writeConnection sideConnection
 

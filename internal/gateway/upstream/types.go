@@ -14,7 +14,7 @@ const (
 		FROM pg_type t LEFT JOIN pg_type element ON element.oid = t.typelem
 			LEFT JOIN pg_class c ON c.oid = greatest(t.typrelid, element.typrelid) LEFT JOIN pg_range r ON r.rngtypid = t.oid
 		WHERE t.oid >= 16384 AND NOT pg_is_other_temp_schema(t.typnamespace) AND c.relispartition IS NOT TRUE`
-	typesSQL = `SELECT t.oid, format_type(t.oid, NULL), coalesce(c.relkind = 'c', true),
+	typesSQL = `SELECT t.oid, format_type(t.oid, NULL),
 		CASE WHEN t.typsend = 'array_send'::regproc AND t.typtype = 'b' THEN 'a' ELSE t.typtype::text END,
 		coalesce(r.rngsubtype, t.typbasetype)` + userTypesSQL
 	typesVersionSQL = "SELECT concat(count(*), ':', sum(xmin::text::bigint), ':', pg_postmaster_start_time()) " +
@@ -36,8 +36,6 @@ type Type struct {
 	Kind string
 	// BaseID is the base type of a domain, or the subtype of a range.
 	BaseID uint32
-	// isStandalone is false for the row type of a table and its array.
-	isStandalone bool
 }
 
 // Types holds one copy's user-defined types. It is immutable.
@@ -70,7 +68,7 @@ func refreshTypes(ctx context.Context, connection *pgx.Conn, previous *Types) (*
 	var id uint32
 	var row Type
 	rows, _ := connection.Query(ctx, typesSQL, pgx.QueryExecModeExec)
-	if _, err := pgx.ForEachRow(rows, []any{&id, &row.Name, &row.isStandalone, &row.Kind, &row.BaseID}, func() error {
+	if _, err := pgx.ForEachRow(rows, []any{&id, &row.Name, &row.Kind, &row.BaseID}, func() error {
 		types.byID[id], types.ids[row.Name] = row, id
 		return nil
 	}); err != nil {
@@ -90,10 +88,10 @@ func (t *Types) TranslateID(id uint32, target *Types) (uint32, bool) {
 	return id, false
 }
 
-// HasSameIDs reports whether every standalone type of t has the same ID in other.
+// HasSameIDs reports whether every type of t has the same ID in other.
 func (t *Types) HasSameIDs(other *Types) bool {
 	for id, own := range t.byID {
-		if own.isStandalone && other.byID[id].Name != own.Name {
+		if other.byID[id].Name != own.Name {
 			return false
 		}
 	}

@@ -5,6 +5,8 @@ import (
 
 	"github.com/jackc/pgerrcode"
 	"github.com/stretchr/testify/require"
+
+	"lagproof.dev/lagproof/internal/dev/pgtest"
 )
 
 func TestTemporaryTableNeverVanishesUnderItsSession(t *testing.T) {
@@ -28,4 +30,23 @@ func TestTemporaryTableNeverVanishesUnderItsSession(t *testing.T) {
 	_, err := client.WaitForNotification(t.Context())
 	requireSQLState(t, pgerrcode.FeatureNotSupported, err)
 	executeSQL(t, other, "SELECT 1")
+}
+
+func TestStateThatAFunctionLeavesInTransactionModeIsKeptOrEndsItsSession(t *testing.T) {
+	f := startFixture(t, withPoolSize(1))
+	pgtest.Exec(t, f.server.DSN(), `
+		CREATE FUNCTION claim() RETURNS boolean LANGUAGE plpgsql AS $$ BEGIN RETURN pg_try_advisory_lock(42); END $$;
+		CREATE FUNCTION enter(tenant text, is_local boolean) RETURNS text RETURN set_config('app.tenant', tenant, is_local)`)
+	client, other := f.connectClient(), f.connectClient()
+	t.Run("setting", func(t *testing.T) {
+		for _, isLocal := range []bool{true, false} {
+			executeSQL(t, client, "SELECT enter('north', $1)", isLocal)
+			require.True(t, queryValue[bool](t, other, "SELECT current_setting('app.tenant', true) IS NULL"))
+		}
+		require.Equal(t, "north", getSetting(t, client, "app.tenant"))
+	})
+	t.Run("lock", func(t *testing.T) {
+		executeSQL(t, client, "SELECT pg_advisory_xact_lock(42)")
+		requireSQLState(t, pgerrcode.TransactionResolutionUnknown, trySQL(client, "SELECT claim()"))
+	})
 }

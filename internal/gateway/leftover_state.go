@@ -1,0 +1,105 @@
+package gateway
+
+import (
+	"context"
+	"encoding/hex"
+	"fmt"
+	"slices"
+
+	"github.com/jackc/pgerrcode"
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"lagproof.dev/lagproof/internal/gateway/upstream"
+	"lagproof.dev/lagproof/internal/gateway/wire"
+)
+
+// Any function or trigger can create a temporary table, take a session advisory lock or assign a setting. In transaction
+// mode that state would vanish unseen; the table's name could then mean a permanent table, and another client could take
+// the lock. So the gateway asks the backend after each transaction, before it releases the connection. It asks for locks
+// and settings only if a function of the database names them.
+
+const (
+	// myTemporarySchemaID is the object ID of pg_my_temp_schema.
+	myTemporarySchemaID = 2854
+	// temporaryObjectsSQL is true if the session has a temporary object.
+	temporaryObjectsSQL = `EXISTS (SELECT FROM pg_catalog.pg_depend
+		WHERE refclassid = 'pg_catalog.pg_namespace'::pg_catalog.regclass AND refobjid = pg_catalog.pg_my_temp_schema())`
+	leftoverObjectsSQL = "SELECT 'temporary', '', '' WHERE pg_catalog.pg_my_temp_schema() <> 0 AND " + temporaryObjectsSQL
+	leftoverLocksSQL   = ` UNION ALL SELECT 'lock', '', '' FROM pg_catalog.pg_lock_status()
+		WHERE locktype = 'advisory' AND pid = pg_catalog.pg_backend_pid()`
+	// leftoverSettingsSQL returns the defined ones among a list of custom settings. Names and values are hexadecimal.
+	leftoverSettingsSQL = ` UNION ALL SELECT 'custom',
+			pg_catalog.encode(pg_catalog.convert_to(name, pg_catalog.getdatabaseencoding()), 'hex'),
+			pg_catalog.encode(pg_catalog.convert_to(pg_catalog.current_setting(name), pg_catalog.getdatabaseencoding()), 'hex')
+		FROM pg_catalog.unnest(ARRAY[%s]) AS name WHERE 'NO_SHOW_ALL' = ANY (pg_catalog.pg_settings_get_flags(name))`
+)
+
+// temporarySchemaCall needs no plan, and keeps the unnamed statement.
+var temporarySchemaCall = wire.AppendMessages(nil, &pgproto3.FunctionCall{Function: myTemporarySchemaID})
+
+var (
+	errTemporaryObjects = newFatalError(pgerrcode.FeatureNotSupported,
+		"terminating connection because its last transaction has left a temporary object, which the lagproof gateway "+
+			"cannot keep; use ON COMMIT DROP or gateway.pool_mode: session")
+	// errSessionLock replaces the last responses, so its SQLSTATE must not suggest a rollback.
+	errSessionLock = newFatalError(pgerrcode.TransactionResolutionUnknown,
+		"terminating connection because a function took a session advisory lock, which requires gateway.pool_mode: "+
+			"session; the transaction may have committed")
+)
+
+// startLeftoverCheckLocked claims the server of a transaction that could end. lastResponses follow the check, so that
+// a session is idle once its client has them.
+func (s *session) startLeftoverCheckLocked(lastResponses []byte) {
+	s.needsLeftoverCheck, s.isClaimed = false, true
+	// The caller may be the handler that must read the response.
+	go s.checkLeftoverState(s.server, slices.Clone(lastResponses))
+}
+
+func (s *session) checkLeftoverState(attached *server, lastResponses []byte) {
+	rows, err := attached.readLeftoverState(s.ctx, s.endpoint.functionEffects.Load())
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(selectNames(rows, "lock")) > 0 {
+		s.terminateLocked(errSessionLock)
+	}
+	s.writeToClientLocked(lastResponses)
+	if failure := findClientError(err); failure != nil {
+		s.terminateLocked(newFatalError(failure.code, "cannot read this session's state: %s", failure.message))
+	} else if err != nil {
+		s.terminateLocked(errServerLost)
+	} else if len(selectNames(rows, "temporary")) > 0 {
+		s.terminateLocked(errTemporaryObjects)
+	}
+	for _, row := range rows {
+		if row[0] == "custom" {
+			name, _ := hex.DecodeString(row[1])
+			if value, isKnown := s.settings.values[string(name)]; !isKnown || hex.EncodeToString([]byte(value)) != row[2] {
+				s.observations.settingNames[string(name)], s.observations.hasChangedSettings = true, true
+			}
+		}
+	}
+	s.isClaimed = false
+	s.finishIfIdleLocked()
+	s.changed.Broadcast()
+}
+
+func (s *server) readLeftoverState(ctx context.Context, effects *upstream.FunctionEffects) ([][]string, error) {
+	sql := leftoverObjectsSQL
+	if effects.TakesSessionLocks {
+		sql += leftoverLocksSQL
+	}
+	if len(effects.SettingNames) > 0 {
+		sql += fmt.Sprintf(leftoverSettingsSQL, formatTextList(effects.SettingNames))
+	}
+	if !needsLeftoverQuery(effects) {
+		replies, err := s.exchange(ctx, temporarySchemaCall)
+		if err != nil || replies[0].err == nil && replies[0].functionResult == "0" {
+			return nil, err
+		}
+	}
+	return s.queryRows(ctx, sql)
+}
+
+func needsLeftoverQuery(effects *upstream.FunctionEffects) bool {
+	return effects.TakesSessionLocks || len(effects.SettingNames) > 0
+}
