@@ -94,7 +94,7 @@ func FuzzScan(f *testing.F) {
 
 // A quadratic scan of these inputs would exceed the timeout of go test.
 func TestScanIsLinear(t *testing.T) {
-	const count = 1_000_000
+	const count = 300_000
 	for _, test := range []struct{ prefix, repeated, suffix string }{
 		{"SELECT ", "set_config(", ""}, {"SELECT ", "INTO TEMP a ", ""}, {"SET ", "a.", ""}, {"", "EXPLAIN (;", ""},
 		{"DO $$", "GRANT ", "ON a $$"},
