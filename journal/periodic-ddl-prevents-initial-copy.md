@@ -6,9 +6,11 @@ Found by the stress tester, a model. With 600 tables and a view that was replace
 anywhere in the database.
 
 **Fix.** The dump is discarded only if a catalog row of its snapshot has changed as well. Objects that are newer than the snapshot do
-not count, nor does the replacement of a view or a function, which the log repeats. A lock that makes DDL wait was rejected: the
+not count, nor does the replacement of a view or a function, which the log repeats. The comparison runs at the
+first output of `pg_dump`, before a statement that has waited for its table locks can commit. A lock that makes DDL wait was rejected: the
 waiting statement holds locks that `pg_dump` needs, a deadlock that the server cannot see.
 
-**Cost.** Each dump reads the catalogs twice more. A statement that alters or drops an older object still causes another dump.
+**Cost.** Each dump reads the catalogs twice more. A statement that alters or drops an older object without waiting for
+`pg_dump`, such as `ALTER TYPE ... RENAME` or `DROP FUNCTION`, still causes another dump.
 
 **Test.** `TestDumpIsDiscardedOnlyIfItsDefinitionsChanged` in `internal/schema`.

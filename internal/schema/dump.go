@@ -10,6 +10,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
@@ -38,28 +39,33 @@ func (s *Service) createDump(ctx context.Context, connection *pgx.Conn) (result 
 	if err := s.installRemainingTables(ctx, connection); err != nil {
 		return result, err
 	}
-	var alterationCount int
-	var touchedRows []string
-	err = pgx.BeginTxFunc(ctx, connection, pgx.TxOptions{
-		IsoLevel: pgx.RepeatableRead, AccessMode: pgx.ReadOnly,
-	}, func(pgx.Tx) error {
-		if result, err = s.dumpCurrentSnapshot(ctx, connection); err != nil {
-			return err
-		}
-		return connection.QueryRow(ctx, dumpVersionQuery, true).Scan(&alterationCount, &touchedRows)
-	})
+	transaction, err := connection.BeginTx(ctx, pgx.TxOptions{IsoLevel: pgx.RepeatableRead, AccessMode: pgx.ReadOnly})
 	if err != nil {
 		return result, err
 	}
+	defer func() { _ = transaction.Rollback(ctx) }()
+	return s.dumpCurrentSnapshot(ctx, connection, func() error { return endDumpSnapshot(ctx, transaction) })
+}
+
+// endDumpSnapshot commits transaction, and returns an error if a definition of its snapshot has changed.
+func endDumpSnapshot(ctx context.Context, transaction pgx.Tx) error {
+	var alterationCount int
+	var touchedRows []string
+	if err := transaction.QueryRow(ctx, dumpVersionQuery, true).Scan(&alterationCount, &touchedRows); err != nil {
+		return err
+	}
+	if err := transaction.Commit(ctx); err != nil {
+		return err
+	}
 	var isChanged bool
-	err = connection.QueryRow(ctx, `
+	err := transaction.Conn().QueryRow(ctx, `
 		SELECT alteration_count <> $2 AND EXISTS (SELECT unnest($3::text[]) EXCEPT SELECT unnest(row_versions))
 		FROM (`+dumpVersionQuery+`) AS latest (alteration_count, row_versions)`,
 		false, alterationCount, touchedRows).Scan(&isChanged)
 	if err == nil && isChanged {
 		err = rpc.Errorf(rpc.CodeUnavailable, "the schema changed while pg_dump ran")
 	}
-	return result, err
+	return err
 }
 
 // dumpVersionQuery tells whether a dump is usable. pg_dump lists objects as of its snapshot, but the server prints
@@ -74,7 +80,10 @@ func (s *Service) installRemainingTables(ctx context.Context, connection *pgx.Co
 	return s.installTables(ctx, connection)
 }
 
-func (s *Service) dumpCurrentSnapshot(ctx context.Context, connection *pgx.Conn) (result dump, err error) {
+// dumpCurrentSnapshot calls endSnapshot once every definition has been read.
+func (s *Service) dumpCurrentSnapshot(
+	ctx context.Context, connection *pgx.Conn, endSnapshot func() error,
+) (result dump, err error) {
 	var snapshotName string
 	if err := connection.QueryRow(ctx, "SELECT pg_export_snapshot(), pg_current_snapshot()::text").Scan(
 		&snapshotName, &result.Snapshot,
@@ -97,17 +106,22 @@ func (s *Service) dumpCurrentSnapshot(ctx context.Context, connection *pgx.Conn)
 	if err := connection.QueryRow(ctx, nullableColumnsScriptQuery).Scan(&nullableColumnsScript); err != nil {
 		return result, fmt.Errorf("list the inherited columns without NOT NULL: %w", err)
 	}
-	script, err := runPgDump(ctx, s.environment.Config.Schema.PgDump, connection, snapshotName)
+	setSearchPaths, err := loadSearchPathEditor(ctx, connection)
 	if err != nil {
 		return result, err
 	}
-	result.Script, err = setFunctionSearchPaths(ctx, connection, script+nullableColumnsScript+identitiesScript)
-	return result, err
+	script, err := runPgDump(ctx, s.environment.Config.Schema.PgDump, connection, snapshotName, endSnapshot)
+	if err != nil {
+		return result, err
+	}
+	result.Script = setSearchPaths(script + nullableColumnsScript + identitiesScript)
+	return result, nil
 }
 
-// setFunctionSearchPaths gives each function of script a search_path for the duration of the restore. The script has
-// none, and the server parses the bodies of the functions that an index, a generated column or a partition key calls.
-func setFunctionSearchPaths(ctx context.Context, connection *pgx.Conn, script string) ([]byte, error) {
+// loadSearchPathEditor returns an edit that gives each function of script a search_path for the duration of the
+// restore. The script has none, and the server parses the bodies of the functions that an index, a generated column
+// or a partition key calls.
+func loadSearchPathEditor(ctx context.Context, connection *pgx.Conn) (func(script string) []byte, error) {
 	rows, _ := connection.Query(ctx, "SELECT * FROM lagproof.list_dump_edits()")
 	var replacements, finalStatements []string
 	var line, newLine, finalStatement string
@@ -119,7 +133,9 @@ func setFunctionSearchPaths(ctx context.Context, connection *pgx.Conn, script st
 	if err != nil {
 		return nil, fmt.Errorf("list the functions without a search_path: %w", err)
 	}
-	return []byte(strings.NewReplacer(replacements...).Replace(script) + strings.Join(finalStatements, "\n")), nil
+	return func(script string) []byte {
+		return []byte(strings.NewReplacer(replacements...).Replace(script) + strings.Join(finalStatements, "\n"))
+	}, nil
 }
 
 // identitiesScriptQuery returns the statements that tell a target which replica identities uninstall must restore.
@@ -141,7 +157,11 @@ const nullableColumnsScriptQuery = `
 	FROM required_column JOIN pg_class ON oid = table_oid
 	WHERE is_nullable AND relpersistence <> 't' AND NOT relispartition AND current_setting('server_version_num')::integer < 180000`
 
-func runPgDump(ctx context.Context, program string, connection *pgx.Conn, snapshotName string) (string, error) {
+// runPgDump calls onOutput at the first output, which pg_dump writes after its last query. Unless the script fits into
+// the pipe, pg_dump then still holds its locks, so a statement that has waited for them cannot precede that call.
+func runPgDump(
+	ctx context.Context, program string, connection *pgx.Conn, snapshotName string, onOutput func() error,
+) (string, error) {
 	connectionConfig, encoding := connection.Config(), connection.PgConn().ParameterStatus("client_encoding")
 	dsn, err := buildPgDumpDSN(connectionConfig.ConnString())
 	if err != nil {
@@ -156,12 +176,23 @@ func runPgDump(ctx context.Context, program string, connection *pgx.Conn, snapsh
 		"PGAPPNAME="+connectionConfig.RuntimeParams["application_name"],
 		"PGOPTIONS=-c standard_conforming_strings=on -c lc_monetary=C")
 	var standardError bytes.Buffer
-	command.Stderr = &standardError
-	script, err := command.Output()
-	if err != nil {
+	output := &notifyingWriter{onFirstWrite: sync.OnceValue(onOutput)}
+	command.Stdout, command.Stderr = output, &standardError
+	if err := command.Run(); err != nil {
 		return "", fmt.Errorf("run %s (schema.pg_dump): %w: %s", program, err, bytes.TrimSpace(standardError.Bytes()))
 	}
-	return adaptScript(string(script)), nil
+	return adaptScript(output.text.String()), output.onFirstWrite()
+}
+
+// notifyingWriter collects text. onFirstWrite must return its first result again at each later call.
+type notifyingWriter struct {
+	text         strings.Builder
+	onFirstWrite func() error
+}
+
+func (w *notifyingWriter) Write(data []byte) (int, error) {
+	_ = w.onFirstWrite()
+	return w.text.Write(data)
 }
 
 var (

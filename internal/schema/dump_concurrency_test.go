@@ -12,35 +12,42 @@ import (
 	"lagproof.dev/lagproof/internal/schema"
 )
 
-// runBeforeEachDump makes the source commit sql after the snapshot of each dump and before pg_dump reads it.
-func (m *migration) runBeforeEachDump(t *testing.T, sql string) {
+// runAroundEachDump makes the source commit beforeSQL between the snapshot of each dump and the start of pg_dump,
+// and afterSQL as soon as pg_dump has released its locks.
+func (m *migration) runAroundEachDump(t *testing.T, beforeSQL, afterSQL string) {
 	t.Helper()
 	binDirectory := m.sourceServer.Config().BinDirectory
+	formatCommand := func(sql string) string {
+		return fmt.Sprintf("%s/psql -Xq -v ON_ERROR_STOP=1 '%s' >&2 <<'SQL'\n%s\nSQL\n",
+			binDirectory, m.sourceServer.DSN(), sql)
+	}
 	m.Config.Schema.PgDump = filepath.Join(t.TempDir(), "pg_dump")
-	script := fmt.Sprintf("#!/bin/sh\n%[1]s/psql -Xq -v ON_ERROR_STOP=1 '%[2]s' >&2 <<'SQL' || exit 1\n%[3]s\nSQL\n"+
-		"exec %[1]s/pg_dump \"$@\"\n", binDirectory, m.sourceServer.DSN(), sql)
+	script := "#!/bin/sh -e\n" + formatCommand(beforeSQL) + binDirectory + "/pg_dump \"$@\"\n" + formatCommand(afterSQL)
 	require.NoError(t, os.WriteFile(m.Config.Schema.PgDump, []byte(script), 0o700)) //nolint:gosec // It is a program.
 }
 
 func TestDumpIsDiscardedOnlyIfItsDefinitionsChanged(t *testing.T) {
 	t.Parallel()
 	m := newMigration(t, `CREATE TABLE invoice (id int PRIMARY KEY, amount int CHECK (amount > 0));
-		CREATE VIEW batch AS SELECT 1 AS number; CREATE FUNCTION get_rate() RETURNS int RETURN 1`)
+		CREATE VIEW batch AS SELECT 1 AS number; CREATE FUNCTION get_rate() RETURNS int RETURN 1;
+		-- The script must be larger than a pipe's buffer.
+		DO $$ BEGIN EXECUTE format('COMMENT ON TABLE invoice IS %L', repeat('x', 2000000)); END $$`)
 	callEndpoint(t, m.source, schema.InstallEndpoint)
 	for _, sql := range []string{
 		"ALTER TABLE invoice RENAME amount TO total;",
 		"ALTER TABLE invoice RENAME total TO amount; ALTER TABLE invoice RENAME amount TO total;",
 		"ALTER VIEW batch RENAME TO current_batch;",
 	} {
-		m.runBeforeEachDump(t, sql)
+		m.runAroundEachDump(t, sql, "")
 		_, err := schema.Restore(t.Context(), m.target, nil)
 		require.ErrorContains(t, err, "the schema changed while pg_dump ran", sql)
 	}
 
-	m.runBeforeEachDump(t, `CREATE OR REPLACE VIEW current_batch AS SELECT 2 AS number;
+	m.runAroundEachDump(t, `CREATE OR REPLACE VIEW current_batch AS SELECT 2 AS number;
 		CREATE OR REPLACE VIEW current_batch AS SELECT 3 AS number, max(id) FROM invoice;
 		CREATE OR REPLACE FUNCTION get_rate() RETURNS int RETURN 2;
-		CREATE TABLE staging (id int); ALTER TABLE staging ADD PRIMARY KEY (id); DROP TABLE staging;`)
+		CREATE TABLE staging (id int); ALTER TABLE staging ADD PRIMARY KEY (id); DROP TABLE staging;`,
+		"ALTER TABLE invoice RENAME total TO amount;")
 	m.transferSchema(t)
 	require.NoError(t, m.replayHistory(t))
 	m.requireEqualSchemas(t)
