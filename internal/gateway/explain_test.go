@@ -25,3 +25,11 @@ func TestExplainAnalyzeCreatesNoRelationOnAReadEndpoint(t *testing.T) {
 	}
 	require.True(t, queryValue[bool](t, client, "SELECT to_regclass('stray') IS NULL"))
 }
+
+func TestExplainAnalyzeCreatesOnlyTemporaryTablesOnThePrimary(t *testing.T) {
+	f := startFixture(t)
+	client := pgtest.Connect(t, f.getDSN(""))
+	requireSQLState(t, pgerrcode.FeatureNotSupported, trySQL(client, "EXPLAIN ANALYZE CREATE TABLE stray AS SELECT 1"))
+	require.True(t, queryValue[bool](t, client, "SELECT to_regclass('stray') IS NULL"))
+	executeSQL(t, client, "EXPLAIN ANALYZE CREATE TEMPORARY TABLE scratch ON COMMIT DROP AS SELECT 1")
+}

@@ -57,6 +57,9 @@ func (s *session) findRefusal(summary *sqlscan.Summary) *clientError {
 		// PostgreSQL creates the relation without firing an event trigger, even in a read-only transaction.
 		return newStatementError(pgerrcode.ReadOnlySQLTransaction,
 			"cannot create a table with EXPLAIN ANALYZE on a read endpoint")
+	case summary.Has(sqlscan.ExplainsTableCreation):
+		return newStatementError(pgerrcode.FeatureNotSupported,
+			"lagproof cannot replicate a table that EXPLAIN ANALYZE creates; create a temporary table instead")
 	default:
 		return nil
 	}
