@@ -26,7 +26,7 @@ var usableObjectPattern = regexp.MustCompile(`^(relation|function|type|default p
 
 // optionalPropertyPattern matches a property that one copy lacks only if it lacks the object. The comparison of the
 // objects reports that where it matters.
-var optionalPropertyPattern = regexp.MustCompile(`^(extension|column order of) `)
+var optionalPropertyPattern = regexp.MustCompile(`^(extension|column order of|details of) `)
 
 // comparison is the latest comparison of this copy's schema objects with the primary's.
 type comparison struct {

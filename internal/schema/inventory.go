@@ -17,6 +17,8 @@ var (
 	inventorySQL string
 	//go:embed inventory_properties.sql
 	inventoryPropertiesSQL string
+	//go:embed inventory_details.sql
+	inventoryDetailsSQL string
 )
 
 // propertiesUnreadable is a value of inventory.Properties that equals no value.
@@ -81,7 +83,8 @@ func (i *inventory) readObjects(ctx context.Context, transaction pgx.Tx) error {
 		})
 	}
 	if err == nil {
-		rows, _ := transaction.Query(ctx, catalog.ExpandSQL(inventoryPropertiesSQL), propertiesUnreadable)
+		query := "(" + inventoryPropertiesSQL + ") UNION ALL (" + inventoryDetailsSQL + ")"
+		rows, _ := transaction.Query(ctx, catalog.ExpandSQL(query), propertiesUnreadable)
 		_, err = pgx.ForEachRow(rows, []any{&name, &properties}, func() error {
 			i.Properties[strings.ToValidUTF8(name, "?")] = []byte(properties)
 			return nil

@@ -44,14 +44,15 @@ WITH user_schema AS (
     SELECT format('column %s.%I', attrelid::regclass, attname),
         concat_ws(' ', CASE WHEN attnotnull THEN 'not_null' END, 'generated=' || nullif(attgenerated::text, ''),
             CASE WHEN attidentity <> '' AND NOT relispartition THEN 'identity=' || attidentity::text END,
-            CASE WHEN attcollation NOT IN (0, 100, 950) THEN 'collation=' || attcollation::regcollation END),
+            CASE WHEN has_collation THEN 'collation=' || attcollation::regcollation END),
         relowner, attacl,
         -- Given a table, pg_get_expr takes time quadratic in its column count. Only a generation expression needs it.
         'SELECT ' || (SELECT pg_get_expr(adbin, CASE attgenerated WHEN '' THEN 0 ELSE adrelid END) FROM pg_attrdef WHERE adrelid = attrelid AND adnum = attnum)
             || ' FROM ' || attrelid::regclass
-    FROM pg_attribute JOIN user_relation ON oid = attrelid
+    FROM pg_attribute JOIN user_relation ON user_relation.oid = attrelid JOIN pg_type ON pg_type.oid = atttypid,
+        LATERAL (SELECT attcollation NOT IN (0, 100, 950) OR attcollation <> typcollation) AS column_state (has_collation)
     WHERE attnum > 0 AND NOT attisdropped AND relkind <> 'S'
-      AND (attnotnull OR atthasdef OR attacl <> '{}' OR relkind IN ('r', 'p') AND attcollation NOT IN (0, 100, 950))
+      AND (attnotnull OR atthasdef OR attacl <> '{}' OR relkind IN ('r', 'p', 'f', 'c') AND has_collation)
     UNION ALL
     SELECT 'index ' || indexrelid::regclass,
         format('unique=%s nulls_equal=%s method=%s order=%s operator_classes=%s collations=%s', indisunique, indnullsnotdistinct, amname, indoption,

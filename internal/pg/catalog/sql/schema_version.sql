@@ -38,12 +38,20 @@ WITH user_schema AS (
     UNION ALL SELECT xmin FROM pg_ts_config
     UNION ALL SELECT xmin FROM pg_ts_config_map
     UNION ALL SELECT xmin FROM pg_ts_dict
+    UNION ALL SELECT xmin FROM pg_ts_parser
+    UNION ALL SELECT xmin FROM pg_ts_template
+    UNION ALL SELECT xmin FROM pg_opfamily
+    UNION ALL SELECT xmin FROM pg_am
+    UNION ALL SELECT xmin FROM pg_seclabel WHERE classoid <> 'pg_class'::regclass OR objoid NOT IN (TABLE other_relation)
+    UNION ALL SELECT xmin FROM pg_shseclabel
+    UNION ALL SELECT pg_depend.xmin FROM pg_depend JOIN pg_sequence ON seqrelid = objid
+    WHERE classid = 'pg_class'::regclass AND refclassid = classid AND objid NOT IN (TABLE other_relation)
 )
 SELECT concat_ws(' ',
     (SELECT sum(hashtext(transaction_id::text)) FROM row_version),
     -- TRUNCATE writes a new version of a row of pg_class, so its values count instead.
     (SELECT sum(hashtext(ROW(oid, relname, relnamespace, relowner, relacl, relpersistence, relispopulated,
-        relrowsecurity, relforcerowsecurity, reloptions)::text))
+        relrowsecurity, relforcerowsecurity, reloptions, reloftype)::text))
      FROM pg_class WHERE relnamespace IN (SELECT oid FROM user_schema)),
     -- The fence writes new versions of the rows of pg_sequence.
     (SELECT sum(hashtext(definition::text)) FROM lagproof.sequence_definition AS definition WHERE seqrelid NOT IN (TABLE other_relation)),
