@@ -1,6 +1,7 @@
 package pki
 
 import (
+	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"time"
 
 	"lagproof.dev/lagproof/internal/platform/statefile"
 )
@@ -22,7 +24,11 @@ const (
 	generationSeparator = "#"
 	// listedGenerationCount is the number of generations of each name that ListValidCommonNames returns.
 	listedGenerationCount = 100
+	// revocationCheckInterval bounds how long a request continues after the revocation of its client's certificate.
+	revocationCheckInterval = time.Second
 )
+
+var errRevoked = errors.New("revoked")
 
 func formatCommonName(name string, generation int) string {
 	if generation == 0 {
@@ -78,20 +84,41 @@ func (i *Identity) checkRevocation(connection *tls.ConnectionState) error {
 	}
 	name, suffix, _ := strings.Cut(connection.PeerCertificates[0].Subject.CommonName, generationSeparator)
 	if generation, _ := strconv.Atoi(suffix); generation < generations[name] {
-		return fmt.Errorf("the certificate of %s was revoked when it was reissued; "+
-			"install the new one and restart its node", name)
+		return fmt.Errorf("the certificate of %s was %w when it was reissued; "+
+			"install the new one and restart its node", name, errRevoked)
 	}
 	return nil
 }
 
-// RefuseRevoked returns handler for the clients whose certificate is not revoked. It checks each request, because a
-// connection can outlast its certificate. It never answers 403, which etcd takes for the client's removal.
+// RefuseRevoked returns handler for the clients whose certificate is not revoked. It checks each request, also while
+// it runs, because a stream can outlast its certificate. It never answers 403, which etcd takes for the client's removal.
 func (i *Identity) RefuseRevoked(handler http.Handler) http.Handler {
 	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		if err := i.checkRevocation(request.TLS); err != nil {
 			http.Error(response, err.Error(), http.StatusUnauthorized)
 			return
 		}
-		handler.ServeHTTP(response, request)
+		ctx, cancel := context.WithCancelCause(request.Context())
+		defer cancel(nil)
+		defer time.AfterFunc(revocationCheckInterval, func() { cancel(i.waitForRevocation(ctx, request.TLS)) }).Stop()
+		handler.ServeHTTP(response, request.WithContext(ctx))
+		if errors.Is(context.Cause(ctx), errRevoked) {
+			// The client must not take the response for a complete one.
+			panic(http.ErrAbortHandler)
+		}
 	})
+}
+
+// waitForRevocation returns when ctx ends or the certificate is revoked. It ignores a file that cannot be read.
+func (i *Identity) waitForRevocation(ctx context.Context, connection *tls.ConnectionState) error {
+	for {
+		if err := i.checkRevocation(connection); errors.Is(err, errRevoked) {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(revocationCheckInterval):
+		}
+	}
 }

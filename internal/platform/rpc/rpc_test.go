@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -136,6 +137,25 @@ func TestCallOfUnknownEndpointIsUnsupported(t *testing.T) {
 	_, err := rpc.Endpoint[string, string]("/test/later").Call(t.Context(), caller.Client, callee.Node, "text")
 	require.Equal(t, rpc.CodeUnsupported, rpc.GetCode(err))
 	require.ErrorContains(t, err, "node b-0: it does not serve /test/later")
+}
+
+func TestRevocationEndsAnOpenStream(t *testing.T) {
+	caller, callee := startPair(t)
+	const endpoint = rpc.StreamEndpoint[int]("/test/endless")
+	endpoint.Handle(callee.Server, func(ctx context.Context, _ int, send func([]byte) error) error {
+		err := send([]byte("row"))
+		<-ctx.Done()
+		return err
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	err := endpoint.Receive(ctx, caller.Client, callee.Node, 0, func([]byte) error {
+		require.NoError(t, os.Remove(caller.Identity.CertificateFile))
+		require.NoError(t, pki.Generate(caller.Config.SecretsDirectory, caller.Config.Nodes))
+		return nil
+	})
+	require.Error(t, err)
+	require.NoError(t, ctx.Err())
 }
 
 func TestReissuedCertificateRevokesTheOldOne(t *testing.T) {
