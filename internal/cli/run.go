@@ -63,8 +63,15 @@ func (o *globalOptions) runMigration(command *cobra.Command, session *session) e
 		if err := waitForNodes(ctx, session); err != nil {
 			return err
 		}
-		if _, err := startMigration(command, session); err != nil {
+		state, err := session.readState(ctx)
+		if err != nil {
 			return err
+		}
+		if _, err := startMigration(command, session); err != nil && state.Phase != topology.PhaseRunning {
+			return err
+		} else if err != nil {
+			// The application depends on the gateways of a running migration.
+			printProgressf(command, "warning: %v. The migration continues; lagproof start --adopt tries again.", err)
 		}
 		lastPhase = followMigration(command, o, session)
 		return nil

@@ -1,13 +1,16 @@
 package e2e
 
 import (
+	"bufio"
 	"context"
 	"errors"
+	"io"
 	"io/fs"
 	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -99,6 +102,33 @@ func TestRunMigratesExistingServersAndResumes(t *testing.T) {
 	}
 	require.Equal(t, 5001, pgtest.QueryValue[int](t, source, `SELECT count(*) FROM invoice`))
 	requireOwnerOnlyFiles(t, filepath.Dir(directory.configPath))
+}
+
+func TestRunWithAdoptResumesAlthoughATargetIsRefused(t *testing.T) {
+	t.Parallel()
+	source, target := pgtest.Start(t).DSN(), pgtest.Start(t)
+	targetDSN := target.CreateDatabase(t)
+	pgtest.Exec(t, source, "CREATE TABLE invoice (id int PRIMARY KEY)")
+	directory := newOperatorDirectory(t)
+	arguments := []string{"run", "--adopt", "--durability", "single_disk", "--source", source, "--target", targetDSN}
+	stop := directory.startCommand(arguments...)
+	directory.waitForMatch()
+	stop().RequireExit(t, harness.ExitSuccess)
+
+	databaseName := pgtest.QueryValue[string](t, targetDSN, "SELECT quote_ident(current_database())")
+	pgtest.Exec(t, target.DSN(), "ALTER DATABASE "+databaseName+" ALLOW_CONNECTIONS false")
+	command := exec.Command(harness.GetBinaryPath(), append(arguments, "--config", directory.configPath)...)
+	stderr, err := command.StderrPipe()
+	require.NoError(t, err)
+	require.NoError(t, command.Start())
+	t.Cleanup(func() { require.NoError(t, errors.Join(command.Process.Signal(syscall.SIGTERM), command.Wait())) })
+	scanner := bufio.NewScanner(stderr)
+	for !strings.Contains(scanner.Text(), "The migration continues") {
+		require.True(t, scanner.Scan(), "run has exited")
+	}
+	go func() { _, _ = io.Copy(io.Discard, stderr) }()
+	pgtest.Exec(t, target.DSN(), "ALTER DATABASE "+databaseName+" ALLOW_CONNECTIONS true")
+	directory.waitForMatch()
 }
 
 func TestRunContinuesWithoutAReaderOfItsOutput(t *testing.T) {
