@@ -34,7 +34,7 @@ func newAcceptCommand(global *globalOptions) *cobra.Command {
 		Use:   "accept [NAME]...",
 		Short: "Accept a difference that blocks a cutover, or list them",
 		Long: "What lagproof cannot prove equal blocks a cutover and a rollback until you accept it by name.\n" +
-			"An acceptance covers every shard and site until it is revoked. The audit log and the report list it.\n" +
+			"An acceptance covers the present values, in every shard and site. The audit log and the report list it.\n" +
 			"Without a name, list the accepted names and the conditions that can be accepted.",
 		Example: "  lagproof accept\n  lagproof accept setting:TimeZone\n  lagproof accept --revoke setting:TimeZone",
 		RunE: func(command *cobra.Command, names []string) error {
@@ -64,16 +64,17 @@ func (o *acceptOptions) run(command *cobra.Command, session *session, names []st
 			return exitErrorf(exitUsage, "no condition is called %q; lagproof accept lists the names", name)
 		}
 	}
+	conditions := slices.Concat(cluster.Conditions, cluster.AcceptedConditions)
 	if len(names) > 0 {
-		if state, err = o.updateAcceptances(command, session, names); err != nil {
+		if state, err = o.updateAcceptances(command, session, names, conditions); err != nil {
 			return err
 		}
 	}
 	list := acceptanceList{
 		Accepted: append([]topology.Acceptance{}, state.Acceptances...), Unaccepted: []readiness.Condition{},
 	}
-	for _, condition := range slices.Concat(cluster.Conditions, cluster.AcceptedConditions) {
-		if condition.Name != "" && !state.IsAccepted(condition.Name) {
+	for _, condition := range conditions {
+		if condition.Name != "" && !state.IsConditionAccepted(condition) {
 			list.Unaccepted = append(list.Unaccepted, condition)
 		}
 	}
@@ -81,7 +82,7 @@ func (o *acceptOptions) run(command *cobra.Command, session *session, names []st
 }
 
 func (o *acceptOptions) updateAcceptances(
-	command *cobra.Command, session *session, names []string,
+	command *cobra.Command, session *session, names []string, conditions []readiness.Condition,
 ) (topology.State, error) {
 	entry := audit.FillDefaults(audit.Entry{
 		Action: "accept", Details: map[string]string{"names": strings.Join(names, ", ")},
@@ -97,7 +98,7 @@ func (o *acceptOptions) updateAcceptances(
 			if o.shouldRevoke {
 				state.RevokeAcceptance(name)
 			} else {
-				state.AddAcceptance(topology.Acceptance{Name: name, Actor: entry.Actor, Time: entry.Time})
+				state.AddAcceptance(topology.Acceptance{Name: name, Actor: entry.Actor, Time: entry.Time}, conditions...)
 			}
 		}
 		return nil

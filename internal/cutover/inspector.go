@@ -99,7 +99,7 @@ func (i *inspector) run(ctx context.Context) {
 				interval = max(interval, i.readScanInterval(ctx))
 			}
 			for _, condition := range result.conditions {
-				if !state.IsAccepted(condition.Name) {
+				if !state.IsConditionAccepted(condition) {
 					interval = blockedInspectionInterval
 				}
 			}

@@ -3,6 +3,8 @@
 package readiness
 
 import (
+	"crypto/sha256"
+	"fmt"
 	"regexp"
 	"strings"
 )
@@ -47,6 +49,14 @@ type Condition struct {
 	// Name is set, by FormatName, only if the operator may accept the condition. An acceptance covers every
 	// condition of that name, in any shard and site, until it is revoked.
 	Name string `json:"name,omitempty"`
+	// ValueDigests is set by WithValues, and restricts an acceptance to the values that the condition had then.
+	ValueDigests string `json:"value_digests,omitempty"`
+}
+
+// WithValues returns c with the digests of the two copies' values, which must not be secret.
+func (c Condition) WithValues(primaryValue, localValue string) Condition {
+	c.ValueDigests = fmt.Sprintf("%.8x %.8x", sha256.Sum256([]byte(primaryValue)), sha256.Sum256([]byte(localValue)))
+	return c
 }
 
 // Source is a service's status that has conditions.

@@ -83,7 +83,7 @@ func (p *accessPair) newCondition(d difference, failure error) readiness.Conditi
 	kind, _, _ := strings.Cut(d.name, ":")
 	condition := readiness.Condition{
 		Kind: readiness.Kind(kind), Name: d.name, IsTargetOnly: true, Message: d.describe(failure),
-	}
+	}.WithValues(d.formatValue(d.primaryValue), d.formatValue(d.localValue))
 	switch statement, _, _ := strings.Cut(d.getSQL(), "; REVOKE ADMIN OPTION FOR "); {
 	case p.exposesOwnRole(d):
 		condition.Message += fmt.Sprintf(", because lagproof's role would become a member of %s too, "+

@@ -155,7 +155,7 @@ func compareProperties(local, primary inventory) (conditions []readiness.Conditi
 		}
 		conditions = append(conditions, newObjectCondition(name,
 			fmt.Sprintf("%s: %s on this copy and %s on the primary",
-				name, formatProperties(own), formatProperties(expected))))
+				name, formatProperties(own), formatProperties(expected))).WithValues(string(expected), string(own)))
 	}
 	return conditions
 }

@@ -142,6 +142,18 @@ func TestDashboardShowsNoFalseState(t *testing.T) {
 	})
 	page := openDashboard(t, cluster)
 	page.waitForText("#readiness.passed", "Safe to cut over")
+	// The list of incidents can be newer than the overview.
+	page.evaluateCondition(`{
+		window.originalFetch = window.fetch;
+		window.fetch = async (url, options) => {
+			const response = await window.originalFetch.call(window, url, options);
+			return String(url).includes("incidents") ? Response.json({ ...await response.json(), open_count: 1 }) : response;
+		};
+		true
+	}`)
+	page.waitForText("#readiness.failed", "Not safe to cut over")
+	page.evaluateCondition("window.fetch = window.originalFetch; true")
+	page.waitForText("#readiness.passed", "Safe to cut over")
 	// The state between the stall and the late answer is too short to poll for.
 	page.evaluateCondition(`{
 		const element = document.getElementById("readiness");

@@ -41,6 +41,7 @@ export interface Cluster {
   cutover?: { phase: string; target_site: string };
   controls: { is_paused: boolean };
   client_count: number;
+  silent_gateway_count?: number;
   blockers: string[];
   warnings: string[];
   sites: { name: string; target_blockers: string[] }[];

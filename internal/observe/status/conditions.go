@@ -46,7 +46,7 @@ func (n Node) fillCopy(conditions []readiness.Condition) []readiness.Condition {
 func (s *summarizer) addConditions(conditions ...readiness.Condition) {
 	for _, condition := range conditions {
 		list := &s.conditions
-		if s.state.IsAccepted(condition.Name) {
+		if s.state.IsConditionAccepted(condition) {
 			list = &s.acceptedConditions
 		}
 		if !slices.Contains(*list, condition) {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"lagproof.dev/lagproof/internal/config"
 	"lagproof.dev/lagproof/internal/readiness"
 	"lagproof.dev/lagproof/internal/topology"
 	"lagproof.dev/lagproof/internal/verify/verdict"
@@ -32,6 +33,36 @@ func TestAcceptanceRemovesOnlyTheConditionOfItsName(t *testing.T) {
 	)
 	require.Len(t, cluster.AcceptedConditions, 1)
 	require.Empty(t, readiness.SelectForTarget(cluster.Conditions, "onprem"))
+}
+
+func TestAcceptanceCoversOnlyTheAcceptedValues(t *testing.T) {
+	f := newFixture(t, 1)
+	difference := readiness.Condition{Kind: readiness.KindSetting, Name: "setting:TimeZone", Message: "differs"}
+	isBlocked := func(primaryValue, localValue string) bool {
+		f.getReplica().Cutover.Conditions = []readiness.Condition{difference.WithValues(primaryValue, localValue)}
+		return len(f.summarize().Blockers) > 0
+	}
+	f.state.AddAcceptance(topology.Acceptance{Name: difference.Name}, difference.WithValues("UTC", "Europe/London"))
+	require.False(t, isBlocked("UTC", "Europe/London"))
+	require.False(t, isBlocked("Europe/London", "UTC"), "the rollback")
+	require.True(t, isBlocked("UTC", "Asia/Tokyo"))
+
+	f.state.AddAcceptance(topology.Acceptance{Name: difference.Name}, difference.WithValues("UTC", "Asia/Tokyo"))
+	require.False(t, isBlocked("UTC", "Asia/Tokyo"))
+	require.True(t, isBlocked("UTC", "Europe/London"))
+
+	f.state.Acceptances = []topology.Acceptance{{Name: difference.Name}}
+	require.False(t, isBlocked("UTC", "Asia/Tokyo"), "an acceptance that an earlier release stored")
+}
+
+func TestClientsOfASilentGatewayAreUnknown(t *testing.T) {
+	f := newFixture(t, 1)
+	require.Zero(t, f.summarize().SilentGatewayCount)
+	silent := f.config.SelectNodes(config.RoleGateway, "", "")[0]
+	f.nodes[silent.Name] = &Node{Name: silent.Name, Site: silent.Site, Error: "timeout"}
+	var output strings.Builder
+	f.summarize().WriteText(&output, false)
+	require.Contains(t, output.String(), "an unknown number of gateway clients")
 }
 
 func TestEveryProblemOfANodeIsShown(t *testing.T) {

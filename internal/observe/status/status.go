@@ -49,6 +49,8 @@ type Cluster struct {
 	Controls      topology.Controls `json:"controls"`
 	// ClientCount is the number of connections to the gateways.
 	ClientCount int `json:"client_count"`
+	// SilentGatewayCount is the number of gateways that did not answer, whose connections ClientCount omits.
+	SilentGatewayCount int `json:"silent_gateway_count,omitempty"`
 	// UnmovableCount is the number of those that keep their server connection; a cutover can end them.
 	UnmovableCount int     `json:"pinned_count"`
 	Sites          []Site  `json:"sites"`

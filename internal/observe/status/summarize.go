@@ -43,6 +43,11 @@ func Summarize(
 			}
 		}
 	}
+	for _, gateway := range configuration.SelectNodes(config.RoleGateway, "", "") {
+		if node, isAsked := s.nodesByName[gateway.Name]; isAsked && node.Gateway == nil {
+			cluster.SilentGatewayCount++
+		}
+	}
 	for _, shard := range configuration.Shards {
 		cluster.Shards = append(cluster.Shards, s.summarizeShard(shard.Name))
 	}

@@ -38,6 +38,17 @@ func (c *Cluster) WriteText(output io.Writer, isComplete bool) {
 	c.writeShards(output, rowLimit)
 }
 
+func (c *Cluster) formatClientCount() string {
+	switch {
+	case c.SilentGatewayCount == 0:
+		return humanize.Comma(int64(c.ClientCount))
+	case c.ClientCount == 0:
+		return "an unknown number of"
+	default:
+		return "at least " + humanize.Comma(int64(c.ClientCount))
+	}
+}
+
 func (c *Cluster) writeHeader(output io.Writer) {
 	if c.Phase == topology.PhaseIdle && !c.HasQuorum {
 		fmt.Fprintln(output, "Migration:\tunknown, because no node knows its state")
@@ -45,7 +56,7 @@ func (c *Cluster) writeHeader(output io.Writer) {
 		fmt.Fprintln(output, "Migration:\tthe primary site is unknown, because neither a quorum nor a copy's node answers")
 	} else {
 		fmt.Fprintf(output, "Migration:\t%s; primary site %s at epoch %d; %s gateway clients\n",
-			c.Phase, c.PrimarySite, c.Epoch, humanize.Comma(int64(c.ClientCount)))
+			c.Phase, c.PrimarySite, c.Epoch, c.formatClientCount())
 	}
 	fmt.Fprintf(output, "Cutover:\t%s\n", c.describeCutover())
 	if c.RollbackReady {

@@ -102,7 +102,12 @@ func compareSettings(primary, replica map[string]Setting) (conditions []readines
 		default:
 			message = fmt.Sprintf("is %q on this copy and %q on the primary", actual.Value, expected.Value)
 		}
-		conditions = append(conditions, newCondition(readiness.KindSetting, name, "setting "+name+" "+message, remedy))
+		if expected.IsCustom || actual.IsCustom {
+			// The value of a custom setting can be a secret.
+			expected.Value, actual.Value = strconv.FormatBool(isOnPrimary), strconv.FormatBool(isOnReplica)
+		}
+		conditions = append(conditions, newCondition(readiness.KindSetting, name, "setting "+name+" "+message, remedy).
+			WithValues(expected.Value, actual.Value))
 	}
 	return conditions
 }
@@ -160,7 +165,7 @@ func compareCollations(primary, replica Profile) (conditions []readiness.Conditi
 					"so text can sort and change case differently",
 				actual, expected,
 			),
-			"create the database with the primary's locale"))
+			"create the database with the primary's locale").WithValues(expected, actual))
 	}
 	for _, name := range slices.Sorted(maps.Keys(primary.Providers)) {
 		expected, actual := primary.Providers[name], replica.Providers[name]
@@ -171,7 +176,7 @@ func compareCollations(primary, replica Profile) (conditions []readiness.Conditi
 						"so text can sort differently",
 					name, actual.Version, expected.Version,
 				),
-				"give both servers the same version of the library"))
+				"give both servers the same version of the library").WithValues(expected.Version, actual.Version))
 		}
 	}
 	return conditions

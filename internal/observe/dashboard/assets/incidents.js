@@ -4,6 +4,8 @@ import { createBadge, createElement, createFacts, createTable, fetchJSON, format
 
 /** The incident in the dialog, and the site whose verifier named it. @type {{incident: Incident, site: string} | undefined} */
 let selection;
+/** The number of open incidents in the list that is shown. */
+export let openIncidentCount = 0;
 
 /** @type {(headings: string[], rows: import("./page.js").Child[][]) => Element} */
 const createList = (headings, rows) =>
@@ -19,13 +21,18 @@ const getDialog = () => /** @type {HTMLDialogElement} */ (getElement("incident-d
 
 /** @type {(counts: string, note: string) => void} */
 const showNoIncidents = (counts, note) => {
+  openIncidentCount = 0;
   setContent("incident-counts", counts);
   setContent("incidents", createNote(note));
   setContent("incident-keys", createNote(note));
 };
 
-/** Refreshes the list and an open dialog. @param {Cluster | undefined} cluster */
-export async function refreshIncidents(cluster) {
+/**
+ * Refreshes the list and an open dialog.
+ * @param {Cluster | undefined} cluster
+ * @param {() => void} onListRendered
+ */
+export async function refreshIncidents(cluster, onListRendered) {
   if (!cluster) return showNoIncidents("unknown", "The incidents are unknown.");
   if (cluster.phase !== "running") return showNoIncidents("", "Verification is not running.");
   const site = cluster.primary_site;
@@ -33,6 +40,8 @@ export async function refreshIncidents(cluster) {
     /** @type {IncidentList} */
     const list = await fetchJSON("incidents", { primary: site });
     renderList(list, site);
+    openIncidentCount = list.open_count;
+    onListRendered();
     if (!selection || !getDialog().open) return;
     if (selection.site !== site) return setContent("incident-keys", createNote(`The primary is now ${site}. Select the incident again.`));
     const { name } = selection.incident;

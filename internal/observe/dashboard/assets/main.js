@@ -1,7 +1,7 @@
 // @ts-check
 /** @import { Overview } from "../api" */
 import { renderGrid, renderLoads } from "./grid.js";
-import { refreshIncidents } from "./incidents.js";
+import { openIncidentCount, refreshIncidents } from "./incidents.js";
 import { createElement, createFacts, fetchJSON, formatCount, getElement, setContent } from "./page.js";
 import { refreshPlots } from "./plots.js";
 
@@ -28,6 +28,12 @@ const createFindings = (title, className, findings) => findings.length === 0 ? [
   createElement("ul", { class: `findings ${className}` }, ...findings.map((finding) => createElement("li", {}, finding))),
 ];
 
+/** @param {Overview["cluster"]} cluster */
+function describeClientCount({ client_count: clientCount, silent_gateway_count: silentGatewayCount }) {
+  if (!silentGatewayCount) return formatCount(clientCount);
+  return clientCount ? `at least ${formatCount(clientCount)}` : "unknown";
+}
+
 /** @param {Overview} overview */
 function renderHeader({ cluster, sampled_at: sampledAt }) {
   if (cluster.cutover?.phase === "preparing") setReadiness("", `Cutting over to ${cluster.cutover.target_site}`);
@@ -37,7 +43,7 @@ function renderHeader({ cluster, sampled_at: sampledAt }) {
     Migration: cluster.controls.is_paused ? "paused" : cluster.phase,
     Primary: cluster.primary_site,
     Epoch: String(cluster.epoch),
-    "Gateway clients": formatCount(cluster.client_count),
+    "Gateway clients": describeClientCount(cluster),
   }));
   setContent("sample-time", `As lagproof status saw it at ${new Date(sampledAt).toLocaleTimeString("en-GB")}`);
 }
@@ -69,12 +75,13 @@ function showUnknownStatus(cause) {
   getElement("failure").hidden = false;
 }
 
-/** Withdraws a positive answer as soon as the next overview is late, because a node that stalls delays the bad news. */
+/** Withdraws a positive answer as soon as an incident is open or the next overview is late, because a node that stalls delays the bad news. */
 function checkAge() {
   const delay = Date.now() - dueTime;
   if (latestOverview && delay > MAX_DELAY_MILLISECONDS) showUnknownStatus("It has stopped answering.");
-  else if (latestOverview?.cluster.cutover_ready && delay > 0) {
-    setReadiness("", "Status unknown; waiting for the nodes");
+  else if (latestOverview?.cluster.cutover_ready && (delay > 0 || openIncidentCount > 0)) {
+    if (openIncidentCount > 0) setReadiness("failed", "Not safe to cut over");
+    else setReadiness("", "Status unknown; waiting for the nodes");
     getElement("cutover").classList.add("outdated");
   }
 }
@@ -106,4 +113,4 @@ setInterval(checkAge, TOLERANCE_MILLISECONDS / 5);
 document.addEventListener("visibilitychange", checkAge);
 void repeatRefresh(refreshOverview);
 void repeatRefresh(() => refreshPlots(latestOverview?.cluster));
-void repeatRefresh(() => refreshIncidents(latestOverview?.cluster));
+void repeatRefresh(() => refreshIncidents(latestOverview?.cluster, checkAge));
