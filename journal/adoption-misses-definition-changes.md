@@ -10,7 +10,8 @@ the default of every type.
 **Fix.** Every column of the catalogs of PostgreSQL 15 to 18 is classified in
 `internal/schema/testdata/catalog_columns.txt` as compared, copied, or omitted for a reason. `inventory_details.sql`
 compares those that the review found missing, among them security labels, base types and language grants. A column's
-collation is compared with its type's.
+collation is compared with its type's. Adoption refuses
+a seed whose functions, sequences, domains or foreign servers differ in these details.
 
 **Cost.** One more property for each function and sequence. The classification is a review: the test proves that it is
 complete, and changes only a sample of the compared columns.

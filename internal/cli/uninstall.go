@@ -144,8 +144,7 @@ func (o *uninstallOptions) checkCopies(ctx context.Context, session *session) er
 	for _, result := range schema.RemovalFactsEndpoint.CallAll(ctx, session.client, agents, rpc.Empty{}) {
 		site, err := result.Node.Site, result.Err
 		if outcome, _ := o.chooseOutcome(session, state, site); err == nil {
-			request := schema.UninstallRequest{KeepsFence: outcome == outcomeLeftFenced}
-			err = result.Response.CheckUninstall(request, state, site)
+			err = result.Response.CheckUninstall(o.newRequest(outcome), state, site)
 		} else if isAgentUnreachable(err) {
 			// The agent makes the same test before it changes its database.
 			continue
@@ -158,6 +157,10 @@ func (o *uninstallOptions) checkCopies(ctx context.Context, session *session) er
 		return withExitStatus(exitRefused, errors.Join(refusals...))
 	}
 	return nil
+}
+
+func (o *uninstallOptions) newRequest(outcome uninstallOutcome) schema.UninstallRequest {
+	return schema.UninstallRequest{KeepsFence: outcome == outcomeLeftFenced, AllowsIncompleteCopy: o.allowsUnverified}
 }
 
 func isAgentUnreachable(err error) bool {
@@ -237,7 +240,7 @@ func (o *uninstallOptions) uninstallSite(
 	responses, errs := make([]schema.UninstallResponse, len(agents)), make([]error, len(agents))
 	var group sync.WaitGroup
 	for index, agent := range agents {
-		request := schema.UninstallRequest{KeepsFence: expectedOutcome == outcomeLeftFenced}
+		request := o.newRequest(expectedOutcome)
 		if expectedOutcome == outcomeUnfenced {
 			var hasSequences bool
 			if request.PrimarySequences, hasSequences = sequencesByShard[agent.Shard]; !hasSequences && !o.allowsUnverified {

@@ -88,6 +88,15 @@ type databaseGrant struct {
 	IsGrantable bool   `json:"is_grantable"`
 }
 
+// serverGrant is a parameter privilege of PUBLIC, or a predefined role's membership that matters in this database.
+type serverGrant struct {
+	Grantee string `json:"grantee"`
+	// Privilege is empty for a membership.
+	Privilege string `json:"privilege"`
+	// Subject is the parameter or the group.
+	Subject string `json:"subject"`
+}
+
 // access holds what pg_dump omits because it belongs to the server: roles, and the owner,
 // privileges and settings of the database.
 type access struct {
@@ -114,6 +123,7 @@ type access struct {
 	GlobalSettings  []setting       `json:"global_settings"`
 	DatabaseOwner   string          `json:"database_owner"`
 	DatabaseGrants  []databaseGrant `json:"database_grants"`
+	ServerGrants    []serverGrant   `json:"server_grants"`
 	ConnectionLimit *int            `json:"connection_limit"`
 	// Baseline is, in an export, the state that the copy had when it was last a replica.
 	Baseline propertyDigests `json:"baseline"`

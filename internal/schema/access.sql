@@ -37,6 +37,14 @@ SELECT json_build_object(
         FROM aclexplode(coalesce(datacl, acldefault('d', datdba))) GROUP BY grantee, privilege_type ORDER BY grantee, privilege_type),
     'settings', ARRAY(SELECT entry FROM setting WHERE NOT is_global),
     'global_settings', ARRAY(SELECT entry FROM setting WHERE is_global),
+    'server_grants', ARRAY(
+        SELECT json_build_object('grantee', 'public', 'privilege', privilege_type, 'subject', parname)
+        FROM (SELECT DISTINCT privilege_type, parname FROM pg_parameter_acl, aclexplode(paracl) WHERE grantee = 0 ORDER BY 1, 2) AS granted
+        UNION ALL
+        SELECT json_build_object('grantee', member_name, 'subject', group_name)
+        FROM (
+            SELECT DISTINCT member_name, group_name FROM pg_auth_members, pg_get_userbyid(member) AS member_name, pg_get_userbyid(roleid) AS group_name
+            WHERE member_name ~ '^pg_' AND roleid IN (TABLE privileged_role) ORDER BY 1, 2) AS granted),
     'roles', ARRAY(
         SELECT json_build_object(
             'name', rolname,

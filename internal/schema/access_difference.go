@@ -86,9 +86,10 @@ func (p *accessPair) hasChangedOnPrimary(d difference) bool {
 // shouldAdopt reports whether lagproof removes the difference by changing this copy.
 func (p *accessPair) shouldAdopt(d difference) bool {
 	switch {
-	case d.getSQL() == "", d.kind == kindRole, d.kind == kindGlobalSetting, d.kind == kindConnectionLimit:
+	case d.getSQL() == "", d.kind == kindRole, d.kind == kindGlobalSetting, d.kind == kindServerGrant,
+		d.kind == kindConnectionLimit:
 		// A dropped role can own objects in other databases, so it only loses its attributes and memberships.
-		// The other two kinds would affect other databases, or limit lagproof's own connections.
+		// The other kinds would affect other databases, or limit lagproof's own connections.
 		return false
 	case d.kind == kindPassword && p.primaryRoles[d.role].Name == "":
 		return false

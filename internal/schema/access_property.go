@@ -27,6 +27,7 @@ const (
 	kindDatabaseSetting
 	kindConnectionLimit
 	kindGlobalSetting
+	kindServerGrant
 )
 
 const (
@@ -111,6 +112,9 @@ func (a access) listProperties(local access) propertySet {
 	}
 	for _, grant := range a.DatabaseGrants {
 		properties.add(grant.newProperty(database))
+	}
+	for _, grant := range a.ServerGrants {
+		properties.add(grant.newProperty())
 	}
 	properties.add(property{
 		kind: kindDatabaseOwner, name: "database:owner", description: "the owner of the database",
@@ -245,6 +249,19 @@ func (g databaseGrant) newProperty(database string) property {
 		result.setSQL += "; REVOKE GRANT OPTION FOR " + clause + " FROM " + g.Grantee
 	}
 	return result
+}
+
+func (g serverGrant) newProperty() property {
+	clause, relation := postgres.QuoteIdentifier(g.Subject), "member_of"
+	if g.Privilege != "" {
+		clause, relation = g.Privilege+" ON PARAMETER "+clause, strings.ReplaceAll(strings.ToLower(g.Privilege), " ", "_")
+	}
+	grantee := postgres.QuoteIdentifier(g.Grantee)
+	return property{
+		kind: kindServerGrant, name: formatRoleName(g.Grantee, relation, g.Subject),
+		description: "the grant of " + clause + " to " + grantee, value: valuePresent,
+		setSQL: "GRANT " + clause + " TO " + grantee, resetSQL: "REVOKE " + clause + " FROM " + grantee,
+	}
 }
 
 func (s setting) newProperty(database string) property {

@@ -17,7 +17,7 @@ import (
 )
 
 // removeInheritedSQL drops the installation that a dump or a physical copy has inherited, whose OIDs, fence and
-// identity are another copy's. It keeps the captured statements and the quarantine in temporary tables.
+// identity are another copy's. It keeps the captured statements, quarantine and lost changes in temporary tables.
 const removeInheritedSQL = `
 CREATE TEMPORARY TABLE inherited_history (token uuid) ON COMMIT DROP;
 ` + ddl.DropTriggersSQL + `
@@ -27,6 +27,10 @@ DO $block$ BEGIN
     END IF;
     IF to_regclass('lagproof.quarantine') IS NOT NULL THEN
         CREATE TEMPORARY TABLE inherited_quarantine ON COMMIT DROP AS TABLE lagproof.quarantine;
+    END IF;
+    IF to_regclass('lagproof.lost_change') IS NOT NULL THEN
+        CREATE TEMPORARY TABLE inherited_lost_epoch ON COMMIT DROP AS TABLE lagproof.lost_epoch;
+        CREATE TEMPORARY TABLE inherited_lost_change ON COMMIT DROP AS TABLE lagproof.lost_change;
     END IF;
     IF to_regproc('lagproof.resume_sequences') IS NOT NULL THEN
         -- Only the definitions matter, because Finish stops the sequences again.
@@ -43,6 +47,10 @@ DO $block$ BEGIN
         INSERT INTO lagproof.quarantine (created_at, position, table_schema, table_name, reason, row_values)
         SELECT created_at, position, table_schema, table_name, reason, row_values
         FROM pg_temp.inherited_quarantine ORDER BY id;
+    END IF;
+    IF to_regclass('pg_temp.inherited_lost_change') IS NOT NULL THEN
+        INSERT INTO lagproof.lost_epoch TABLE pg_temp.inherited_lost_epoch;
+        INSERT INTO lagproof.lost_change TABLE pg_temp.inherited_lost_change;
     END IF;
 END $block$;
 INSERT INTO lagproof.schema_restore (dump_snapshot, is_loading) VALUES ('', false);
@@ -93,7 +101,11 @@ func Adopt(
 	if err := ddl.SaveHistory(ctx, transaction, history.payloads); err != nil {
 		return nil, err
 	}
-	return findings, createEventTriggers(ctx, transaction)
+	unmanaged, err := findUnmanagedTables(ctx, transaction, primary, environment.Config.Schema.Exclude)
+	if err != nil {
+		return nil, err
+	}
+	return append(findings, unmanaged...), createEventTriggers(ctx, transaction)
 }
 
 func replaceInstallation(

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -14,6 +15,7 @@ import (
 	"lagproof.dev/lagproof/internal/pg/catalog"
 	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/internal/platform/rpc"
+	"lagproof.dev/lagproof/internal/readiness"
 	"lagproof.dev/lagproof/internal/schema/control"
 	"lagproof.dev/lagproof/internal/schema/ddl"
 	"lagproof.dev/lagproof/internal/schema/fence"
@@ -27,6 +29,10 @@ const (
 	maxReferenceAttempts = 5
 	differenceRemedy     = "Make the definition equal to the primary's, or restore a newer backup."
 )
+
+// definitionDetailsPattern matches the properties that a seed must share with the primary, as it must the rest of those
+// objects' definitions.
+var definitionDetailsPattern = regexp.MustCompile(`^details of (function|sequence|domain|foreign server) `)
 
 // reference is the primary's schema after exactly the statements of History.
 type reference struct {
@@ -204,6 +210,14 @@ func compareWithReference(
 	for _, name := range listAdditionalNames(local, primary.Inventory) {
 		differences = append(differences, objectDifference{name, onlyLocalProblem})
 	}
+	conditions := slices.DeleteFunc(compareProperties(local, primary.Inventory), func(condition readiness.Condition) bool {
+		name, problem, _ := strings.Cut(condition.Message, ": ")
+		isDefinition := definitionDetailsPattern.MatchString(name)
+		if isDefinition {
+			differences = append(differences, objectDifference{strings.TrimPrefix(name, "details of "), "has " + problem})
+		}
+		return isDefinition
+	})
 	var findings []preflight.Finding
 	for _, difference := range append(compareTables(tables, primary.Tables), differences...) {
 		findings = append(findings, preflight.Finding{
@@ -213,7 +227,7 @@ func compareWithReference(
 			Remedy:   differenceRemedy,
 		})
 	}
-	for _, condition := range compareProperties(local, primary.Inventory) {
+	for _, condition := range conditions {
 		findings = append(findings, preflight.Finding{
 			Severity: preflight.SeverityWarning,
 			Object:   condition.Name,

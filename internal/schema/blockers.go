@@ -33,6 +33,9 @@ func (s *Service) refreshStatus(
 	if _, err := connection.Exec(ctx, buildOptionsSQL(s.environment.Config.Schema)); err != nil {
 		return status, fmt.Errorf("write lagproof.enabled_option: %w", err)
 	}
+	if _, err := connection.Exec(ctx, relinkIdentitiesSQL); err != nil {
+		return status, fmt.Errorf("write lagproof.replica_identity: %w", err)
+	}
 	if status.Blockers, err = s.findBlockers(ctx, connection); err != nil {
 		return status, err
 	}

@@ -125,6 +125,9 @@ func TestUninstallAndEmergencySQLRestoreTheOriginalSchema(t *testing.T) {
 		m := newMigration(t, unusualKeysSQL, version)
 		originalDump := dumpSchema(t, m.sourceServer)
 		m.transferSchema(t)
+		// The fixture has no replica service, which ends the state copying.
+		pgtest.Exec(t, m.targetServer.DSN(),
+			"SET lagproof.agent = on; UPDATE lagproof.position SET state = 'streaming', position = applied_position")
 		servers := []*pgtest.Server{m.sourceServer, m.targetServer}
 		for _, server := range servers {
 			pgtest.Exec(t, server.DSN(),

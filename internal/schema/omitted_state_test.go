@@ -115,6 +115,18 @@ func TestPrivilegesThatAnOwnerHasRevokedFromItselfAreNamed(t *testing.T) {
 		listConditionNames(t, m.target))
 }
 
+func TestGrantsToPublicAndToPredefinedRolesAreNamed(t *testing.T) {
+	t.Parallel()
+	const grantSQL = "GRANT SET ON PARAMETER temp_file_limit TO PUBLIC; GRANT reader TO pg_monitor"
+	m := newMigrationBetween(t, "CREATE ROLE reader; CREATE TABLE job (); GRANT SELECT ON job TO reader;"+grantSQL,
+		pgtest.Start(t, pgtest.WithVersion(15)), pgtest.Start(t, pgtest.WithVersion(18)))
+	m.transferSchema(t)
+	require.ElementsMatch(t, []string{"role:public:set:temp_file_limit", "role:pg_monitor:member_of:reader"},
+		listConditionNames(t, m.target))
+	pgtest.Exec(t, m.targetServer.DSN(), "SET lagproof.agent = on;"+grantSQL)
+	require.Empty(t, listConditionNames(t, m.target))
+}
+
 func TestWhatLagproofsRoleCannotReadIsNamed(t *testing.T) {
 	t.Parallel()
 	m := newMigration(t, `CREATE ROLE billing; CREATE FOREIGN DATA WRAPPER bank; CREATE SERVER bank FOREIGN DATA WRAPPER bank;

@@ -27,11 +27,21 @@ const (
 		control.PublicationPattern + `'), '');
 END $block$;
 `
-	dropSchemaSQL = "DROP SCHEMA IF EXISTS " + control.SchemaName + " CASCADE;\n"
-	dropSlotsSQL  = "SELECT pg_terminate_backend(active_pid, 5000), pg_drop_replication_slot(slot_name)\n" +
+	relinkIdentitiesSQL = "SELECT lagproof.relink_replica_identities();"
+	dropSchemaSQL       = "DROP SCHEMA IF EXISTS " + control.SchemaName + " CASCADE;\n"
+	dropSlotsSQL        = "SELECT pg_terminate_backend(active_pid, 5000), pg_drop_replication_slot(slot_name)\n" +
 		"FROM pg_replication_slots WHERE database = current_database() AND NOT temporary AND starts_with(slot_name, '" +
 		control.SlotPrefix + "');\n"
 )
+
+// restorableIdentitiesSQL omits a table whose updates or deletes another publication publishes, because they would fail
+// without the identity.
+const restorableIdentitiesSQL = `
+    SELECT table_oid, original_clause FROM lagproof.replica_identity JOIN pg_class ON oid = table_oid
+    WHERE relkind = 'r' AND relreplident = installed_identity AND NOT ARRAY(SELECT oid UNION SELECT pg_partition_ancestors(oid)) && ARRAY(
+        SELECT published.oid FROM pg_publication_tables JOIN pg_publication USING (pubname)
+        JOIN pg_namespace ON nspname = schemaname JOIN pg_class AS published ON relname = tablename AND relnamespace = pg_namespace.oid
+        WHERE pubupdate OR pubdelete)`
 
 // EmergencySQL is a psql script that removes lagproof from one database without any node.
 const EmergencySQL = `-- Stop the nodes first. Run this with psql, as lagproof's role or a superuser.
@@ -46,21 +56,26 @@ SET lock_timeout = '2s';
 SELECT pg_terminate_backend(pid, 5000) FROM pg_stat_activity
 WHERE datname = current_database() AND starts_with(application_name, '` + postgres.ApplicationNamePrefix +
 	`') AND xact_start IS NOT NULL AND pid <> pg_backend_pid();
-` + dropPublicationsSQL + `SELECT format('ALTER TABLE ONLY %s REPLICA IDENTITY %s', oid::regclass, original_clause)
-FROM lagproof.replica_identity JOIN pg_class ON oid = table_oid \gexec
+` + dropPublicationsSQL +
+	`SELECT format('SELECT %s()', name) FROM to_regproc('lagproof.relink_replica_identities') AS name WHERE name IS NOT NULL \gexec
+SELECT format('ALTER TABLE ONLY %s REPLICA IDENTITY %s', table_oid::regclass, original_clause) FROM (` +
+	restorableIdentitiesSQL + `) AS restorable \gexec
 
 -- 3. Remove DDL capture and the fence, and advance a replica's sequences past its rows. The database then
 --    accepts every write, so skip this step on an old primary that clients can still reach.
 ` + ddl.DropTriggersSQL + `SELECT format('SELECT %s()', name) FROM to_regproc('lagproof.release_sequences') AS name WHERE name IS NOT NULL \gexec
--- Quarantined rows move to a schema of their own.
-SELECT format('CREATE SCHEMA %I; ALTER TABLE lagproof.quarantine SET SCHEMA %1$I', to_char(now(), '"quarantine_"YYYYMMDD_HH24MISS'))
-FROM lagproof.quarantine LIMIT 1 \gexec
+-- Quarantined rows and the changes that a promotion left out move to a schema of their own.
+SELECT format('CREATE SCHEMA IF NOT EXISTS %I; ALTER TABLE %s SET SCHEMA %1$I', to_char(now(), '"quarantine_"YYYYMMDD_HH24MISS'), name)
+FROM unnest(ARRAY[to_regclass('lagproof.quarantine'), to_regclass('lagproof.lost_change')]) AS name
+WHERE query_to_xml('SELECT FROM ' || name || ' LIMIT 1', true, true, '')::text <> '' \gexec
 ` + dropSchemaSQL
 
 // UninstallRequest is the request of UninstallEndpoint.
 type UninstallRequest struct {
 	// KeepsFence leaves the triggers and schema lagproof, so that the database still refuses writes.
 	KeepsFence bool `json:"keeps_fence"`
+	// AllowsIncompleteCopy lets a replica lose its fence before its initial copy or resync has finished.
+	AllowsIncompleteCopy bool `json:"allows_incomplete_copy,omitempty"`
 	// PrimarySequences are the values for a replica that loses its fence. Without them, each of its sequences
 	// is advanced past the rows that the replica holds.
 	PrimarySequences []catalog.Sequence `json:"primary_sequences,omitempty"`
@@ -97,7 +112,7 @@ func (s *Service) removeObjects(ctx context.Context, connection *pgx.Conn, reque
 	}
 	// A published table must keep its replica identity, so the publications go first.
 	// Without them, fence.StopReplicaSequences also leaves the released sequences running.
-	if _, err := connection.Exec(ctx, dropPublicationsSQL); err != nil {
+	if _, err := connection.Exec(ctx, dropPublicationsSQL+relinkIdentitiesSQL); err != nil {
 		return fmt.Errorf("drop the publications: %w", err)
 	}
 	if !request.KeepsFence {
@@ -148,9 +163,10 @@ func (s *Service) dropSlots(ctx context.Context) error {
 func (s *Service) uninstallTables(ctx context.Context, connection *pgx.Conn, request UninstallRequest) error {
 	rows, _ := connection.Query(ctx, `
 		SELECT nspname, relname, statements
-		FROM pg_class JOIN pg_namespace ON pg_namespace.oid = relnamespace, concat(
+		FROM pg_class JOIN pg_namespace ON pg_namespace.oid = relnamespace
+		LEFT JOIN (`+restorableIdentitiesSQL+`) AS restorable ON table_oid = pg_class.oid, concat(
 			(SELECT format('ALTER TABLE ONLY %s REPLICA IDENTITY %s; DELETE FROM lagproof.replica_identity WHERE table_oid = %s;',
-				table_oid::regclass, original_clause, table_oid) FROM lagproof.replica_identity WHERE table_oid = pg_class.oid),
+				table_oid::regclass, original_clause, table_oid) WHERE table_oid IS NOT NULL),
 			(SELECT format('DROP TRIGGER %I ON %s;', tgname, tgrelid::regclass) FROM pg_trigger WHERE tgrelid = pg_class.oid AND tgname = $1 AND NOT $2)
 		) AS statements
 		WHERE statements <> ''`, fence.TriggerName, request.KeepsFence)

@@ -8,6 +8,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"lagproof.dev/lagproof/internal/platform/rpc"
+	"lagproof.dev/lagproof/internal/schema/control"
 	"lagproof.dev/lagproof/internal/schema/fence"
 	"lagproof.dev/lagproof/internal/topology"
 )
@@ -20,6 +21,9 @@ type RemovalFacts struct {
 	// Fence is nil if lagproof is not installed.
 	Fence               *fence.State `json:"fence,omitempty"`
 	QuarantinedRowCount int64        `json:"quarantined_row_count"`
+	LostChangeCount     int64        `json:"lost_change_count,omitempty"`
+	// IsIncomplete is true until the initial copy, its index builds and any resync have finished.
+	IsIncomplete bool `json:"is_incomplete,omitempty"`
 }
 
 func readRemovalFacts(ctx context.Context, connection *pgx.Conn) (facts RemovalFacts, err error) {
@@ -30,15 +34,28 @@ func readRemovalFacts(ctx context.Context, connection *pgx.Conn) (facts RemovalF
 		return facts, err
 	}
 	facts.Fence = &state
-	err = connection.QueryRow(ctx, "SELECT count(*) FROM lagproof.quarantine").Scan(&facts.QuarantinedRowCount)
+	err = connection.QueryRow(ctx,
+		"SELECT (SELECT count(*) FROM lagproof.quarantine), (SELECT count(*) FROM lagproof.lost_change)",
+	).Scan(&facts.QuarantinedRowCount, &facts.LostChangeCount)
 	if err != nil {
-		return facts, fmt.Errorf("count the rows of lagproof.quarantine: %w", err)
+		return facts, fmt.Errorf("count the rows of lagproof.quarantine and lagproof.lost_change: %w", err)
 	}
-	return facts, nil
+	position, err := control.ReadPosition(ctx, connection)
+	if err != nil {
+		return facts, err
+	}
+	isFinished, err := IsRestoreFinished(ctx, connection)
+	facts.IsIncomplete = !isFinished || position.State == control.StateCopying ||
+		position.State == control.StateResyncRequired
+	return facts, err
 }
 
-// CheckQuarantine refuses to give up a database whose quarantine has rows, of which no other copy may exist.
+// CheckQuarantine refuses to give up a database that has quarantined rows or lost changes, which may exist nowhere else.
 func (f RemovalFacts) CheckQuarantine() error {
+	if f.LostChangeCount > 0 {
+		return rpc.Errorf(rpc.CodeRefused, "it holds %d changes that a promotion left out; save them with "+
+			"lagproof lost-changes, and run DELETE FROM lagproof.lost_change in that database", f.LostChangeCount)
+	}
 	if f.QuarantinedRowCount == 0 {
 		return nil
 	}
@@ -63,6 +80,10 @@ func (f RemovalFacts) CheckUninstall(request UninstallRequest, known topology.St
 	}
 	if request.KeepsFence {
 		return nil
+	}
+	if f.IsIncomplete && site != known.PrimarySite && known.Phase != topology.PhaseIdle && !request.AllowsIncompleteCopy {
+		return rpc.Errorf(rpc.CodeRefused, "its initial copy or resync has not finished, so it can lack rows and "+
+			"constraints; pass --allow-unverified to remove its fence anyway")
 	}
 	return f.CheckQuarantine()
 }

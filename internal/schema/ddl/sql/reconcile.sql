@@ -27,6 +27,32 @@ BEGIN
     ON CONFLICT (table_oid) DO UPDATE SET installed_identity = excluded.installed_identity;
 END $function$;
 
+-- Keeps the table names of lagproof.replica_identity current, and gives its rows the OIDs of a restored dump.
+CREATE OR REPLACE FUNCTION lagproof.relink_replica_identities()
+RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET quote_all_identifiers = on AS $function$
+DECLARE
+    unlinked lagproof.replica_identity[];
+BEGIN
+    -- No statement waits for a row that the application's DDL has locked.
+    WITH deleted AS (
+        DELETE FROM lagproof.replica_identity WHERE table_oid IN (
+            SELECT table_oid FROM lagproof.replica_identity
+            WHERE table_name IS NOT NULL AND NOT EXISTS (SELECT FROM pg_trigger WHERE oid = trigger_oid AND tgrelid = table_oid)
+            FOR UPDATE SKIP LOCKED)
+        RETURNING replica_identity AS entry)
+    SELECT array_agg(entry) INTO unlinked FROM deleted;
+    IF unlinked IS NOT NULL THEN
+        INSERT INTO lagproof.replica_identity
+        SELECT oid, original_clause, installed_identity FROM unnest(unlinked) JOIN pg_class ON oid::regclass::text = table_name
+        WHERE relreplident = installed_identity AND oid NOT IN (SELECT table_oid FROM lagproof.replica_identity) ON CONFLICT DO NOTHING;
+    END IF;
+    UPDATE lagproof.replica_identity SET table_name = table_oid::regclass::text, trigger_oid = outdated.oid
+    FROM (
+        SELECT oid, tgrelid FROM lagproof.replica_identity JOIN pg_trigger ON tgrelid = table_oid AND tgname = 'lagproof_fence'
+        WHERE table_name IS DISTINCT FROM table_oid::regclass::text FOR UPDATE OF replica_identity SKIP LOCKED
+    ) AS outdated WHERE tgrelid = table_oid;
+END $function$;
+
 -- Returns the publication of lagproof that holds a table, or NULL.
 CREATE OR REPLACE FUNCTION lagproof.find_publication(relation_oid oid)
 RETURNS name LANGUAGE sql STABLE AS $function$

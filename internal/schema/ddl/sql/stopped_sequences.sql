@@ -79,3 +79,12 @@ DO $block$ BEGIN
         ALTER TABLE lagproof.pending_sequence_stop ENABLE ALWAYS TRIGGER stop_locked_sequences;
     END IF;
 END $block$;
+
+-- The emergency SQL of release 084bbd8 drops schema lagproof, and with it the definitions of the stopped sequences.
+CREATE OR REPLACE FUNCTION lagproof.release_before_removal()
+RETURNS event_trigger LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $function$
+BEGIN
+    IF current_query() ~* '^\s*DROP SCHEMA (IF EXISTS )?lagproof CASCADE' THEN
+        PERFORM lagproof.release_sequences() WHERE EXISTS (SELECT FROM lagproof.stopped_sequence);
+    END IF;
+END $function$;
