@@ -229,11 +229,14 @@ RETURNS text[] LANGUAGE sql IMMUTABLE AS $function$
         EXCEPT SELECT unnest('{"",alter,table,only,column,constraint,index,if,exists,to,set,add,on,default,not,"null"}'::text[]))
 $function$;
 
--- Returns, in the order of their execution, the deferred statements of the tables and of those that a deferred foreign key connects to them.
+-- Returns, in the order of their execution, the deferred statements of the tables, of their descendants, to which DDL recurses,
+-- and of the tables that a deferred foreign key connects to them.
 CREATE OR REPLACE FUNCTION lagproof.list_deferred_statements(table_oids oid[])
 RETURNS SETOF bigint LANGUAGE sql AS $function$
-    WITH RECURSIVE affected (table_oid) AS (
-        SELECT coalesce(pg_partition_root(table_oid), table_oid)::oid FROM unnest(table_oids) AS table_oid
+    WITH RECURSIVE descendant (table_oid) AS (
+        SELECT unnest(table_oids) UNION SELECT inhrelid FROM descendant JOIN pg_inherits ON inhparent = table_oid
+    ), affected (table_oid) AS (
+        SELECT coalesce(pg_partition_root(table_oid), table_oid)::oid FROM descendant
         UNION
         SELECT unnest(ARRAY[root_oid, referenced_root_oid]) FROM affected, lagproof.deferred_statement
         WHERE referenced_root_oid <> 0 AND table_oid IN (root_oid, referenced_root_oid))
