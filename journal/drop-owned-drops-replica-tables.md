@@ -24,6 +24,10 @@ OWNED` from an older release, or on a replica without event triggers, may drop n
 The marker of `DROP OWNED` also has the primary's owners. If all of a named role's objects have one other owner there,
 the replica first repeats the `REASSIGN OWNED`, so the documented way to remove a role needs no operator.
 
+The first guard failed `DROP TABLE a, b` where a column of `b` has the row type of `a`. PostgreSQL lists that column or
+not, by the order of the names, which replay changes. The replay of PostgreSQL's regression suite showed it. The columns
+of a dropped table are now ignored.
+
 ## Not chosen
 
 Giving the surviving objects to lagproof's role, which would raise the privileges of their `SECURITY DEFINER` functions

@@ -50,6 +50,8 @@ func TestReplayDropsOnlyWhatThePrimaryDropped(t *testing.T) {
 			CREATE TABLE event (day int) PARTITION BY LIST (day); CREATE TABLE archive (day int)`, version)
 		m.transferSchema(t)
 		m.replicateDDL(t, "SET quote_all_identifiers = on; DROP OWNED BY obsolete")
+		m.replicateDDL(t, `CREATE TABLE a (); CREATE TABLE b (a a); DROP TABLE a, b;
+			CREATE TABLE a (); CREATE TABLE b (a a); DROP TABLE b, a`)
 		m.requireEqualSchemas(t)
 
 		m.replicateDDL(t, `CREATE ROLE interim; REASSIGN OWNED BY former TO interim; DROP OWNED BY former;

@@ -8,6 +8,8 @@ RETURNS SETOF text LANGUAGE sql STABLE AS $function$
     SELECT object_type || ' ' || replace(object_identity, '"', '') FROM pg_event_trigger_dropped_objects()
     WHERE (object_type IN ('table', 'table column') OR (original AND command_tag = 'DROP OWNED'))
       AND NOT is_temporary AND NOT lagproof.is_local_object(schema_name, object_identity)
+      -- Whether the column of a dropped table is listed too depends on the order in which the statement names the tables.
+      AND (objsubid = 0 OR objid NOT IN (SELECT objid FROM pg_event_trigger_dropped_objects() WHERE object_type = 'table'))
 $function$;
 
 -- Returns the JSON array of the objects that the replay of payload may drop, or '' if it is not restricted. An older release
