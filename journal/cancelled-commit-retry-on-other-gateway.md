@@ -18,6 +18,9 @@ would keep reads alive while the standby is down, but only until the next asynch
 would be arbitrary. A synchronous commit for each check would write WAL for every read; it remains only for a role
 without `pg_read_all_stats`, before the migration starts.
 
+The first version ended working sessions with 08007 when the gateway had no file descriptor for the poll's connection.
+The poll now uses the monitor connection whenever its own is refused (`TestCommitsAreConfirmedWhileNoNewConnectionCanBeOpened`).
+
 ## Cost
 
 While `synchronous_standby_names` is set, the end of each transaction on the primary endpoint, including each autocommit

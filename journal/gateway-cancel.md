@@ -66,8 +66,5 @@ If a commit's wait for the synchronous standby is cancelled, PostgreSQL reports 
 still lose them. The gateway therefore forwards no cancel request to such a wait. It ends the session with 08007, the
 transaction keeps its locks, and a retry waits for it. To see the wait, lagproof's role must be a superuser or have `pg_read_all_stats`.
 
-If the wait ends all the same, for example by `pg_cancel_backend`, the session ends with 08007. That gateway then acknowledges no transaction
-until a later synchronous commit succeeds, and ends a session with 08007 after 4 s. Other gateways do not learn of it, so do not cancel such a backend.
-
-PostgreSQL reports the cancellation only by a warning, which `client_min_messages = error` suppresses. Each write of a session that
-selects this level, and any write that took over a second, waits for one more synchronous commit before it is acknowledged.
+A wait that ends all the same, for example by `pg_cancel_backend`, was first detected by its warning.
+[The standby's flush position](cancelled-commit-retry-on-other-gateway.md) has replaced that.

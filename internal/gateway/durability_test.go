@@ -1,7 +1,11 @@
 package gateway_test
 
 import (
+	"context"
 	"fmt"
+	"net"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -136,4 +140,22 @@ func TestCancelledCommitIsAcknowledgedByNoGateway(t *testing.T) {
 			t.Run(name, func(t *testing.T) { requireSQLState(t, pgerrcode.TransactionResolutionUnknown, <-result) })
 		}
 	})
+}
+
+func TestCommitsAreConfirmedWhileNoNewConnectionCanBeOpened(t *testing.T) {
+	t.Parallel()
+	server := pgtest.Start(t)
+	f := newFixture(t, server, server.DSN(), server.DSN())
+	var isExhausted atomic.Bool
+	dial := f.env.Dial
+	f.env.Dial = func(ctx context.Context, network, address string) (net.Conn, error) {
+		if isExhausted.Load() {
+			return nil, syscall.EMFILE
+		}
+		return dial(ctx, network, address)
+	}
+	f.startService()
+	client := f.connectClient()
+	isExhausted.Store(true)
+	executeSQL(t, client, "CREATE TABLE item (id int)")
 }

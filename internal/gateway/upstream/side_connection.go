@@ -7,14 +7,14 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 
 	"lagproof.dev/lagproof/internal/pg/postgres"
 )
 
 // sideConnection runs the queries that a client's response waits for. They avoid the monitor connection, for which
-// logins and cutovers wait, unless the server has no free connection or lagproof's password has changed.
+// logins and cutovers wait, unless a new connection is refused, for example at a limit or after a change of password.
 type sideConnection struct {
 	mutex      sync.Mutex
 	connection *pgx.Conn
@@ -46,8 +46,8 @@ func (s *sideConnection) runQueries(
 	if wasConnected && !s.isConnectedLocked() && !errors.Is(err, context.DeadlineExceeded) {
 		err = s.tryQueriesLocked(context.WithoutCancel(ctx), source, run, use)
 	}
-	if code := postgres.GetSQLState(err); code != pgerrcode.TooManyConnections &&
-		!pgerrcode.IsInvalidAuthorizationSpecification(code) {
+	if _, isUnopened := errors.AsType[*pgconn.ConnectError](err); !isUnopened || pgconn.Timeout(err) ||
+		errors.Is(err, context.Canceled) {
 		return err
 	}
 	return source.useMonitor(ctx, func(ctx context.Context, current *monitor) error {
