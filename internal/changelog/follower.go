@@ -126,6 +126,11 @@ func (f *follower) acceptBlock(ctx context.Context, sender config.Node, block se
 
 // fetchBlocks reads from one store until that has nothing more to offer.
 func (f *follower) fetchBlocks(ctx context.Context, state topology.State) error {
+	if isDiscarded(state, f.shard, f.after.Position+1) {
+		// The stores of the lost site still hold these changes, and would serve them.
+		return f.requestResync(ctx, state, segment.Point{},
+			fmt.Sprintf("a promotion discarded the changes after position %d", f.after.Position))
+	}
 	request := followRequest{After: f.after}
 	request.After.Epoch = max(f.after.Epoch, state.Epoch)
 	if f.after.Cursor.XID == 0 {
@@ -219,7 +224,14 @@ func (f *follower) locateStore(
 
 // reportDivergence makes the leader abandon a generation whose positions are no longer unique.
 func (f *follower) reportDivergence(ctx context.Context, state topology.State, reason string) error {
-	request := describeRequest{ShouldWaitForLeader: true, MinEpoch: state.Epoch, Diverged: f.after}
+	return f.requestResync(ctx, state, f.after, reason)
+}
+
+// requestResync returns a *ResyncError with the leader's resume point. diverged is describeRequest.Diverged.
+func (f *follower) requestResync(
+	ctx context.Context, state topology.State, diverged segment.Point, reason string,
+) error {
+	request := describeRequest{ShouldWaitForLeader: true, MinEpoch: state.Epoch, Diverged: diverged}
 	leader, err := callFirst(ctx, f.env.Client, describeEndpoint, f.listStores(state.PrimarySite), request)
 	if err != nil {
 		return err

@@ -107,6 +107,14 @@ func (l SurvivingLog) PlanGeneration(known []segment.Point) (generation uint64, 
 	return generation + promotionGenerationCount, (start/promotionStride + 2) * promotionStride
 }
 
+// isDiscarded reports whether position lies in the range that a promotion skipped.
+func isDiscarded(state topology.State, shard string, position change.Position) bool {
+	return slices.ContainsFunc(state.EpochStarts, func(start topology.EpochStart) bool {
+		return start.Promotion != nil && start.Promotion.Shards[shard].FinalPosition < position &&
+			position <= start.GetStartPosition(shard)
+	})
+}
+
 // fetchNext is fetchBlocks, except that the end of an epoch whose primary is lost comes from the survivors.
 func (f *follower) fetchNext(ctx context.Context, state topology.State) error {
 	ctx, cancel := topology.CancelUnless(ctx, f.env.Topology, func(next topology.State) bool {
