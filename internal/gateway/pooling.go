@@ -67,12 +67,18 @@ func (s *server) getPoolKey() profileKey {
 
 // updatePoolKeyLocked follows a read of the settings. After DISCARD ALL, a custom setting reads as an empty string
 // instead of being undefined, so only sessions that have defined the same ones share connections.
-func (s *session) updatePoolKeyLocked() {
+// PL/pgSQL resolves the types of a function's variables once for each backend, so they must also have the same
+// schemas, and attached is closed if those have changed.
+func (s *session) updatePoolKeyLocked(attached *server, schemas string) {
 	names := slices.DeleteFunc(slices.Sorted(maps.Keys(s.settings.values)), func(name string) bool {
 		return !strings.Contains(name, ".") || strings.HasPrefix(name, "lagproof.")
 	})
 	key := s.profile.Value()
 	key.customSettingNames = strings.Join(names, ",")
+	if schemas != s.origin.Schemas {
+		key.schemas = schemas
+	}
+	attached.mustClose = attached.mustClose || key.schemas != s.poolKey.Value().schemas
 	s.poolKey = unique.Make(key)
 }
 
@@ -111,12 +117,20 @@ func (s *session) closeLastServerLocked() {
 // could go on serving them.
 func (e *endpoint) endRevokedSessions(ctx context.Context) {
 	current, refusals := e.route.Load(), map[upstream.Credentials]error{}
+	profileRefusals := map[profileKey]error{}
 	for _, client := range e.listSessions() {
 		credentials := client.profile.Value().credentials
 		if _, isChecked := refusals[credentials]; !isChecked {
 			refusals[credentials] = current.findLoginRefusal(ctx, client.profile)
 		}
-		if refusal := refusals[credentials]; refusal != nil {
+		if refusals[credentials] == nil {
+			continue
+		}
+		// The cause may be a startup parameter of the other session, such as its role.
+		if _, isChecked := profileRefusals[client.profile]; !isChecked {
+			profileRefusals[client.profile] = current.findLoginRefusal(ctx, client.profile)
+		}
+		if refusal := profileRefusals[client.profile]; refusal != nil {
 			client.terminate(refusal)
 		}
 	}

@@ -62,11 +62,22 @@ func (s *session) handleClientFramesLocked() error {
 				s.frame = wire.Frame{}
 				return err
 			}
+			if s.mayTruncateSettingNamesLocked(&s.frame) {
+				s.reader.BufferMessage(&s.frame)
+				continue
+			}
 		}
 		if err := s.handleClientFrameLocked(&s.frame); err != nil {
 			return err
 		}
 	}
+}
+
+// mayTruncateSettingNamesLocked reports whether frame begins a streamed Bind message whose parameters name settings.
+func (s *session) mayTruncateSettingNamesLocked(frame *wire.Frame) bool {
+	var message clientMessage
+	return frame.Type == wire.Bind && !frame.IsContinuation && frame.RemainingSize > 0 &&
+		s.decodeMessageLocked(frame, &message) == nil && len(message.summary.NameParameters) > 0
 }
 
 func (s *session) handleClientFrameLocked(frame *wire.Frame) error {
@@ -121,6 +132,11 @@ func (s *session) handleRequestLocked(frame *wire.Frame) error {
 	}
 	if !message.summary.IsEmpty() && frame.Type != wire.Parse {
 		if err := s.applySummaryLocked(frame, &message.summary); err != nil {
+			return err
+		}
+	}
+	if message.summary.Has(sqlscan.ReadsTableCatalog) && frame.Type != wire.Bind {
+		if err := s.tables.recordLookup(frame.Body(), s.server.route.copy); err != nil {
 			return err
 		}
 	}

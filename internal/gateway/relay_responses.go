@@ -187,6 +187,11 @@ func (s *session) trackResponseLocked(frame *wire.Frame) (isForClient bool, err 
 		if frame.Type == wire.ParameterDescription && oldest.parameterTypes != nil {
 			*oldest.parameterTypes = decodeParameterTypes(body)
 		}
+		if frame.Type == wire.RowDescription && !oldest.isInjected {
+			if err := s.tables.recordDescription(body, s.server.route.copy); err != nil {
+				return false, err
+			}
+		}
 		if err := s.types.translateDescription(frame, oldest.isInjected); err != nil {
 			return false, err
 		}

@@ -57,7 +57,7 @@ type server struct {
 	// outputSinceReset is what was sent during that reset. It starts with the resetSize bytes of appendResetLocked.
 	outputSinceReset []byte
 	resetSize        int
-	// mustClose is set if the connection may have responses or a signal outstanding.
+	// mustClose is set if the connection may have responses or a signal outstanding, or fits no pool key.
 	mustClose bool
 }
 

@@ -115,13 +115,14 @@ type session struct {
 	settings   settings
 	statements statementTable
 	types      typeView
+	tables     tableIDs
 	// identity is that of the latest connection of a pooled session.
 	identity upstream.Identity
 	// needsLeftoverCheck is set from the start of a pooled transaction until checkLeftoverState.
 	needsLeftoverCheck bool
 	// lastServer ran the latest transaction of a pooled session.
 	lastServer *server
-	// poolKey is profile with the session's customSettingNames. It changes only while the session has a permit.
+	// poolKey is profile with the session's customSettingNames and schemas. It changes only while the session has a permit.
 	poolKey profileKey
 	// isReplacingServer is set during resendBatchLocked.
 	isReplacingServer bool

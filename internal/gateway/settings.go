@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"lagproof.dev/lagproof/internal/gateway/sqlscan"
+	"lagproof.dev/lagproof/internal/gateway/upstream"
 )
 
 // Settings that the gateway interprets.
@@ -107,13 +108,13 @@ func (o *observations) addSummary(summary *sqlscan.Summary, body []byte) {
 }
 
 // resolveSettingNames adds to summary the names of settings that the parameters of a Bind message hold. afterName
-// is the start of that message's body after the statement's name.
+// is that message's body after the statement's name.
 func resolveSettingNames(summary *sqlscan.Summary, afterName []byte) {
 	const countSize = 2
 	rest := binaryValue(afterName)
 	takeCount := func() int { return int(binary.BigEndian.Uint16(append(slices.Clone(rest.take(countSize)), 0, 0))) }
 	rest.take(countSize * takeCount())
-	// A large message is streamed. A value is complete if the next field follows it.
+	// A value is complete if the next field follows it.
 	var values []binaryValue
 	for range takeCount() {
 		if value := rest.takeValue(); len(rest) > 0 {
@@ -205,17 +206,20 @@ func (s *session) parseSettings(rows [][]string, query settingNames, source *rou
 			formatText(name), formatText(parsed.values[name]), isHidden[name]))
 	}
 	if len(assignments) > 0 {
-		// The source of a hidden setting is unknown, so it is assigned only if the default differs.
+		// The source of a hidden setting is unknown, so it is assigned only if the default differs. A placeholder
+		// reads as an empty string after its reset, which is no value for a backend that has loaded its library.
 		parsed.sql = "SELECT pg_catalog.set_config(name, value, false) FROM (VALUES " + strings.Join(assignments, ",") +
 			") AS setting (name, value, is_hidden) WHERE NOT is_hidden OR pg_catalog.current_setting(name, " +
-			"true) IS DISTINCT FROM value"
+			"true) IS DISTINCT FROM value AND (value <> '' OR " +
+			"('NO_SHOW_ALL' = ANY (pg_catalog.pg_settings_get_flags(name))) IS NOT FALSE)"
 	}
 	return parsed
 }
 
 // refreshSettings reads the settings after a transaction that assigned some, and then ends that transaction.
 func (s *session) refreshSettings(attached *server, query settingNames) {
-	rows, err := attached.queryRows(s.ctx, query.buildQuery())
+	rows, err := attached.queryRows(s.ctx,
+		query.buildQuery()+" UNION ALL SELECT 'schemas', "+upstream.SchemasSQL+", '', '', ''")
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if failure := findClientError(err); failure != nil {
@@ -225,7 +229,7 @@ func (s *session) refreshSettings(attached *server, query settingNames) {
 	}
 	s.settings, s.isClaimed = s.parseSettings(rows, query, attached.route), false
 	if s.isPooled {
-		s.updatePoolKeyLocked()
+		s.updatePoolKeyLocked(attached, strings.Join(selectNames(rows, "schemas"), ""))
 	}
 	s.finishIfIdleLocked()
 	s.changed.Broadcast()

@@ -36,6 +36,8 @@ const (
 	ResetsEpoch
 	ReadsWritePosition
 	ReadsTypeIDs
+	// ReadsTableCatalog marks a use of pg_class or pg_attribute.
+	ReadsTableCatalog
 	// FinishesPrepared marks a single COMMIT PREPARED or ROLLBACK PREPARED.
 	FinishesPrepared
 	// Deallocates marks DEALLOCATE and DISCARD ALL.
@@ -184,6 +186,8 @@ func (s *Summary) scanWords(input *lexer) {
 		switch name := current.appendName(buffer[:0]); string(name) {
 		case "pg_type", "regtype", "to_regtype":
 			s.Flags |= ReadsTypeIDs
+		case "pg_class", "pg_attribute":
+			s.Flags |= ReadsTableCatalog
 		case "current_setting":
 			readsSetting = true
 		case WritePositionSetting:

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"lagproof.dev/lagproof/internal/gateway/socket"
@@ -23,6 +24,8 @@ const (
 	// maxConcurrentLogins lets the first connections to a busy server finish early, after a failover.
 	maxConcurrentLogins = 64
 )
+
+var errTLSRefused = errors.New("the server refused TLS")
 
 var serverLimits = wire.Limits{
 	BufferSize:      16 << 10,
@@ -48,6 +51,8 @@ type Connection struct {
 	tlsConfig *tls.Config
 	source    *Copy
 	peer      *socket.Conn
+	// hasPassedAccessRules is set once the server has begun the authentication.
+	hasPassedAccessRules bool
 
 	isObsolete atomic.Bool
 }
@@ -110,10 +115,7 @@ func (c *Copy) openConnection(ctx context.Context, verified *monitor, login Logi
 	err := c.loginSlots.Acquire(ctx, 1)
 	if err == nil {
 		defer c.loginSlots.Release(1)
-		connection.Socket, err = connection.runExchange(ctx, func(stream net.Conn) error {
-			connection.Writer, connection.Reader = stream, wire.NewReader(stream, serverLimits)
-			return connection.logIn(login, c.config.Database)
-		})
+		err = connection.logInWithFallback(ctx, login)
 	}
 	if err != nil {
 		c.removeConnection(connection)
@@ -121,6 +123,33 @@ func (c *Copy) openConnection(ctx context.Context, verified *monitor, login Logi
 	}
 	c.registerConnection(connection, connection.Close)
 	return connection, nil
+}
+
+// logInWithFallback tries the other mode of sslmode=prefer or allow if the server refuses that of c.tlsConfig, as it
+// can after a reload or for another role than the monitor's.
+func (c *Connection) logInWithFallback(ctx context.Context, login Login) error {
+	tryLogin := func() (err error) {
+		c.Socket, err = c.runExchange(ctx, func(stream net.Conn) error {
+			c.Writer, c.Reader = stream, wire.NewReader(stream, serverLimits)
+			return c.logIn(login, c.source.config.Database)
+		})
+		return err
+	}
+	err, listed := tryLogin(), c.run.host
+	refusal, isRefusal := errors.AsType[*LoginError](err)
+	isRuleMissing := isRefusal && refusal.Code == pgerrcode.InvalidAuthorizationSpecification && !c.hasPassedAccessRules
+	if !isRuleMissing && !errors.Is(err, errTLSRefused) || listed.tlsConfig == nil || !listed.allowsPlaintext {
+		return err
+	}
+	if c.tlsConfig == nil {
+		c.tlsConfig = listed.tlsConfig
+	} else {
+		c.tlsConfig = nil
+	}
+	if fallbackErr := tryLogin(); !errors.Is(fallbackErr, errTLSRefused) {
+		return fallbackErr
+	}
+	return err
 }
 
 func (c *Copy) registerConnection(connection *Connection, closeConnection func()) {
@@ -170,7 +199,7 @@ func requestTLS(plaintext net.Conn, config *tls.Config) (net.Conn, error) {
 		return nil, err
 	}
 	if response[0] != 'S' {
-		return nil, errors.New("the server refused TLS")
+		return nil, errTLSRefused
 	}
 	return tls.Client(plaintext, config), nil
 }

@@ -30,8 +30,10 @@ type host struct {
 	network, address string
 	// config reaches this host alone, even if it is a standby.
 	config *pgx.ConnConfig
-	// tlsConfig is nil if the connection string permits only plaintext.
-	tlsConfig *tls.Config
+	// tlsConfig is nil if the connection string permits only plaintext. It lacks the client certificate, which pgx adds
+	// to its own connections, so that no client logs in with lagproof's.
+	tlsConfig       *tls.Config
+	allowsPlaintext bool
 	// probe is the connection of CheckOtherHosts, or nil. Copy.probeMutex guards it.
 	probe *pgx.Conn
 }
@@ -57,15 +59,17 @@ func (r serverRun) supersedes(other serverRun) bool {
 func splitHosts(config *pgx.ConnConfig, dial rpc.DialFunc) (hosts []*host) {
 	for _, single := range postgres.SplitByHost(config) {
 		network, address := pgconn.NetworkAddress(single.Host, single.Port)
-		tlsConfig := single.TLSConfig
+		tlsConfig, allowsPlaintext := single.TLSConfig, single.TLSConfig == nil
 		for _, fallback := range single.Fallbacks {
-			tlsConfig = cmp.Or(tlsConfig, fallback.TLSConfig)
+			tlsConfig, allowsPlaintext = cmp.Or(tlsConfig, fallback.TLSConfig), allowsPlaintext || fallback.TLSConfig == nil
 		}
 		single.ValidateConnect = postgres.AllowAnyBytes
 		single.DialFunc = pgconn.DialFunc(dial)
 		// dial must see host names, because routes may refer to them.
 		single.LookupFunc = func(_ context.Context, name string) ([]string, error) { return []string{name}, nil }
-		hosts = append(hosts, &host{network: network, address: address, config: single, tlsConfig: tlsConfig})
+		hosts = append(hosts, &host{
+			network: network, address: address, config: single, tlsConfig: tlsConfig, allowsPlaintext: allowsPlaintext,
+		})
 	}
 	return hosts
 }
@@ -222,11 +226,10 @@ func (c *Copy) closeProbes() {
 	}
 }
 
-// IsOnLoopback reports whether every host is reached over loopback TCP without a client certificate, so
-// that a server trusts the gateway no more than any other local process.
+// IsOnLoopback reports whether every host is reached over loopback TCP, so that a server trusts a client's
+// connection no more than any other local process.
 func (c *Copy) IsOnLoopback() bool {
 	return !slices.ContainsFunc(c.hosts, func(listed *host) bool {
-		isLoopback := listed.config.Host == "localhost" || net.ParseIP(listed.config.Host).IsLoopback()
-		return !isLoopback || listed.tlsConfig != nil && len(listed.tlsConfig.Certificates) > 0
+		return listed.config.Host != "localhost" && !net.ParseIP(listed.config.Host).IsLoopback()
 	})
 }

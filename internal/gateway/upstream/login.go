@@ -90,6 +90,7 @@ func (c *Connection) logIn(login Login, database string) error {
 		case *pgproto3.NoticeResponse:
 			c.Notices = wire.AppendMessages(c.Notices, message)
 		default:
+			c.hasPassedAccessRules = true
 			if err := state.answerRequest(message, frontend); err != nil {
 				return &LoginError{
 					pgerrcode.InvalidAuthorizationSpecification,

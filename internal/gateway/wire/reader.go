@@ -99,9 +99,16 @@ func (r *Reader) Next(frame *Frame) (bool, error) {
 	return true, nil
 }
 
+// BufferMessage undoes the Next that has just returned first, the first frame of a streamed message. Next then returns
+// that message whole.
+func (r *Reader) BufferMessage(first *Frame) {
+	r.start -= len(first.Bytes)
+	r.requiredSize, r.remainingSize = len(first.Bytes)+first.RemainingSize, 0
+}
+
 func (r *Reader) handleIncompleteMessage(frame *Frame, size int) (bool, error) {
 	data := r.Buffered()
-	if strings.IndexByte(r.Limits.StreamedTypes, data[0]) < 0 {
+	if r.requiredSize == size || strings.IndexByte(r.Limits.StreamedTypes, data[0]) < 0 {
 		if size > r.Limits.MaxBufferedSize {
 			return false, fmt.Errorf("%w: type %q has %d bytes, the limit is %d",
 				ErrTooLarge, data[0], size, r.Limits.MaxBufferedSize)

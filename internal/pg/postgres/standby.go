@@ -27,12 +27,14 @@ func listHosts(config *pgconn.Config) []*pgconn.FallbackConfig {
 func SplitByHost(config *pgx.ConnConfig) (configs []*pgx.ConnConfig) {
 	for _, entry := range listHosts(&config.Config) {
 		hasAddress := func(known *pgx.ConnConfig) bool { return known.Host == entry.Host && known.Port == entry.Port }
-		if index := slices.IndexFunc(configs, hasAddress); index >= 0 {
-			configs[index].Fallbacks = append(configs[index].Fallbacks, entry)
+		if slices.ContainsFunc(configs, hasAddress) {
 			continue
 		}
+		// pgx finds the client certificate by the TLSConfig pointer, so single must keep its own.
 		single := config.Copy()
-		setHosts(&single.Config, []*pgconn.FallbackConfig{entry})
+		setHosts(&single.Config, slices.DeleteFunc(listHosts(&single.Config), func(other *pgconn.FallbackConfig) bool {
+			return formatAddress(other) != formatAddress(entry)
+		}))
 		single.ValidateConnect = nil
 		configs = append(configs, single)
 	}
