@@ -264,13 +264,17 @@ func (s *session) endIfUnmovable() {
 	}
 }
 
+func (e *endpoint) hasUnmovedSessions(current *route) bool {
+	return slices.ContainsFunc(e.listSessions(), func(client *session) bool { return client.getRoute() != current })
+}
+
 // moveSessions moves the idle sessions that still use an earlier route. The others move at their next transaction.
 func (e *endpoint) moveSessions(ctx context.Context) {
 	current := e.route.Load()
 	if e.shard.service.isPooled() || !current.hasOpened() {
 		return
 	}
-	if slices.ContainsFunc(e.listSessions(), func(client *session) bool { return client.getRoute() != current }) {
+	if e.hasUnmovedSessions(current) {
 		_ = e.forEachSession(ctx, func(waitContext context.Context, client *session) error {
 			// The next call or the session's next transaction repeats a move that failed.
 			_ = client.moveTo(waitContext, current)

@@ -40,3 +40,14 @@ func TestRevokedRoleEndsOnlyItsOwnSessions(t *testing.T) {
 	waitUntil(t, func() bool { return f.service.GetStatus().ClientCount <= 1 })
 	executeSQL(t, valid, "COMMIT")
 }
+
+func TestSettingThatOnlyTheCurrentRoleMayAssignIsRestored(t *testing.T) {
+	runInBothModes(t, 1, func(t *testing.T, f *fixture) {
+		pgtest.Exec(t, f.server.DSN(), `CREATE ROLE reporting; GRANT SET ON PARAMETER temp_file_limit TO reporting;
+			CREATE ROLE terminal LOGIN NOINHERIT PASSWORD 't' IN ROLE reporting`)
+		client := pgtest.Connect(t, f.getRoleDSN("terminal", "t", ""))
+		executeSQL(t, client, "SET ROLE reporting; SET temp_file_limit = '1GB'")
+		f.cutOver(targetSite)
+		require.Equal(t, "1GB", getSetting(t, client, "temp_file_limit"))
+	})
+}

@@ -119,6 +119,13 @@ func (e *endpoint) prepareTarget(ctx context.Context, target *route) error {
 	if e.shard.service.isPooled() {
 		return target.openServersLike(ctx, source, clients)
 	}
+	// The successor of a session that the previous cutover has not moved yet holds its notifications.
+	if e.hasUnmovedSessions(source) {
+		if err := source.waitUntilOpened(ctx); err != nil {
+			return err
+		}
+		e.moveSessions(ctx)
+	}
 	if _, err := source.copy.ReadSettingNames(ctx, time.Now()); err != nil {
 		return err
 	}

@@ -32,13 +32,15 @@ const (
 	tooManySettings     = "more than 1000 custom settings"
 	computedSettingName = "a setting whose name is computed and not in gateway.custom_settings"
 	// settingsSQL returns the settings that the session assigned, and those among a list of names that pg_settings
-	// hides.
+	// hides. The fourth column is true if only the current role may assign the setting.
 	settingsSQL = `SELECT kind, name, pg_catalog.encode(pg_catalog.convert_to(pg_catalog.current_setting(name),
-			pg_catalog.getdatabaseencoding()), 'hex'), '', '' FROM (
-		SELECT 'setting', name FROM pg_catalog.pg_settings WHERE source = 'session'
+			pg_catalog.getdatabaseencoding()), 'hex'), needs_role::pg_catalog.text, '' FROM (
+		SELECT 'setting', name, context = 'superuser' AND pg_catalog.has_parameter_privilege(name, 'SET')
+			AND NOT pg_catalog.has_parameter_privilege(session_user, name, 'SET')
+		FROM pg_catalog.pg_settings WHERE source = 'session'
 			AND name NOT IN ('transaction_isolation', 'transaction_read_only', 'transaction_deferrable', 'statement_timeout')
-		UNION ALL SELECT 'hidden', name FROM pg_catalog.unnest(ARRAY[%s]) AS name
-		WHERE 'NO_SHOW_ALL' = ANY (pg_catalog.pg_settings_get_flags(name))) AS setting (kind, name)`
+		UNION ALL SELECT 'hidden', name, false FROM pg_catalog.unnest(ARRAY[%s]) AS name
+		WHERE 'NO_SHOW_ALL' = ANY (pg_catalog.pg_settings_get_flags(name))) AS setting (kind, name, needs_role)`
 	// suspendTimeoutSQL keeps the session's statement_timeout from failing the gateway's query, and returns it as
 	// settingsSQL would.
 	suspendTimeoutSQL = `SELECT 'hidden', 'statement_timeout',
@@ -185,10 +187,15 @@ func (s *session) parseSettings(rows [][]string, query settingNames, source *rou
 		// Every terminal may have its own name, so it is no part of a pooled connection's profile.
 		parsed.values[applicationNameSetting] = s.applicationName
 	}
+	// Changing the user drops privileges that earlier assignments may need, and resets the role.
+	rank := map[string]int{authorizationSetting: 1, roleSetting: 2}
 	for _, row := range rows {
 		if row[0] == "setting" || row[0] == "hidden" {
 			value, _ := hex.DecodeString(row[2])
 			parsed.values[row[1]], isHidden[row[1]] = string(value), row[0] == "hidden"
+			if row[3] == "true" {
+				rank[row[1]] = rank[roleSetting] + 1
+			}
 		}
 	}
 	delete(parsed.values, sqlscan.WritePositionSetting)
@@ -196,8 +203,6 @@ func (s *session) parseSettings(rows [][]string, query settingNames, source *rou
 	if parsed.values[sqlscan.EpochSetting] == stamp && query.ownEpoch != stamp && query.ownEpoch != computedEpoch {
 		delete(parsed.values, sqlscan.EpochSetting)
 	}
-	// Changing the user drops privileges that earlier assignments may need, and resets the role.
-	rank := map[string]int{authorizationSetting: 1, roleSetting: 2}
 	var assignments []string
 	for _, name := range slices.SortedFunc(maps.Keys(parsed.values), func(left, right string) int {
 		return cmp.Or(rank[left]-rank[right], strings.Compare(left, right))
