@@ -14,7 +14,7 @@ counter objected, and after 5 s without an answer. Each of these is missing evid
 3. **`held` is durable.** The fence's row records the position that must be reached, and any divergence, so a store that
    knows less cannot reopen it. Holding takes no lock on `accepted_epoch`.
 4. **The gate is the proof that nothing else was written.** If `confirmed_run` still names the run that wrote the anchor,
-   no later run has admitted a write. This replaces the statistics, and survives crashes.
+   no later run has admitted a write. This replaces the statistics, except for a backup of an earlier release, and survives crashes.
 
 ## Options for a restarted primary without its slot
 

@@ -9,7 +9,7 @@ The older logged update replaced it on all four copies, and `verify` matched.
 transaction.
 
 **Fix.** The promoted server admits no write until it is confirmed, and the unchanged confirmation is the proof. The
-statistics are no longer read.
+statistics are read only for [a backup of an earlier release](backup-from-before-upgrade-is-not-rolled-forward.md).
 
 **Cost.** See [primary-continuity.md](primary-continuity.md).
 

@@ -12,7 +12,7 @@ new value keeps each property that the primary has changed since the last synchr
 are equal or the primary changes it again.
 
 **Cost.** The primary itself accepts the old password until the operator repeats the change. Copying roles back was
-rejected: a replica's own roles and settings differ on purpose. A change in the seconds around the restore is also named
-instead of copied.
+rejected: a replica's own roles and settings differ on purpose. A change from before the backup that a replica had not
+received is also named instead of copied.
 
 **Test.** `TestRestoredPrimaryDoesNotRevertRoleChanges`.

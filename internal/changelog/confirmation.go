@@ -27,12 +27,12 @@ const (
 // surveyOtherSites learns the epoch and the replicas' last transactions, for a primary whose server has started. The
 // files of this site may have been restored together with the database. So every replica must answer, unless the
 // process of a store has followed the log in this epoch.
-func (l *leader) surveyOtherSites(ctx context.Context, database databaseState, peers []rpc.Result[description]) error {
+func (s *Service) surveyOtherSites(ctx context.Context, database databaseState, peers []rpc.Result[description]) error {
 	if database.row.State != control.StatePrimary || database.isStartConfirmed {
 		return nil
 	}
 	epoch := database.getEpoch()
-	hasFollowedLog := l.getState().followedEpoch == epoch ||
+	hasFollowedLog := s.getState().followedEpoch == epoch ||
 		slices.ContainsFunc(peers, func(peer rpc.Result[description]) bool {
 			return peer.Response.FollowedEpoch == epoch
 		})
@@ -45,29 +45,29 @@ func (l *leader) surveyOtherSites(ctx context.Context, database databaseState, p
 	var calls sync.WaitGroup
 	var answers []rpc.Result[description]
 	calls.Go(func() {
-		answers = describeRetainedEndpoint.CallAll(ctx, l.env.Client, l.listReplicaAgents(), describeRequest{})
+		answers = describeRetainedEndpoint.CallAll(ctx, s.env.Client, s.listReplicaAgents(), describeRequest{})
 	})
 	var silentNodes []string
-	for _, answer := range host.KnownTopologyEndpoint.CallAll(ctx, l.env.Client, l.listReplicaAgents(), rpc.Empty{}) {
-		if l.env.Topology.Advance(answer.Response); answer.Err != nil {
+	for _, answer := range host.KnownTopologyEndpoint.CallAll(ctx, s.env.Client, s.listReplicaAgents(), rpc.Empty{}) {
+		if s.env.Topology.Advance(answer.Response); answer.Err != nil {
 			silentNodes = append(silentNodes, answer.Node.Name)
 		}
 	}
 	calls.Wait()
-	if known, _ := l.env.Topology.Get(); known.Epoch > epoch {
+	if known, _ := s.env.Topology.Get(); known.Epoch > epoch {
 		return fmt.Errorf("the database is the primary of epoch %d, but epoch %d has begun", epoch, known.Epoch)
 	}
 	// The topology that the answers brought can have other sites.
 	var requiredNodes []string
-	for _, agent := range l.listReplicaAgents() {
+	for _, agent := range s.listReplicaAgents() {
 		index := slices.IndexFunc(answers, func(answer rpc.Result[description]) bool {
 			return answer.Node.Name == agent.Name && answer.Err == nil
 		})
 		if index < 0 || slices.Contains(silentNodes, agent.Name) {
 			requiredNodes = append(requiredNodes, agent.Name)
 		} else if last := selectLater(answers[index].Response.Tail, answers[index].Response.Head); last.Epoch == epoch {
-			l.recordFollower(last)
-			if err := l.checkHistory(last); err != nil && rpc.GetCode(err) != codeDiverged {
+			s.recordFollower(last)
+			if err := s.checkHistory(last); err != nil && rpc.GetCode(err) != codeDiverged {
 				return err
 			}
 		}

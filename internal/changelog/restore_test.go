@@ -20,6 +20,7 @@ import (
 	"lagproof.dev/lagproof/internal/platform/host"
 	"lagproof.dev/lagproof/internal/platform/rpc"
 	"lagproof.dev/lagproof/internal/schema/control"
+	"lagproof.dev/lagproof/internal/schema/ddl"
 	"lagproof.dev/lagproof/internal/schema/fence"
 	"lagproof.dev/lagproof/internal/topology"
 )
@@ -154,6 +155,8 @@ func TestDumpThatIsRestoredOnTheRunningServerIsFenced(t *testing.T) {
 		require.NoError(t, err, string(output))
 	}
 	installSchema(t, dsn, control.StatePrimary)
+	pgtest.Exec(t, dsn, "CREATE MATERIALIZED VIEW item_count AS SELECT count(*) FROM item")
+	pgtest.Exec(t, dsn, ddl.CreateTriggersSQL)
 	cluster := startSingleStore(t, dsn)
 	runTool("pg_dump", "-Fc", "-f", dumpPath, "-d", dsn)
 	cluster.insertRows(1)
@@ -167,6 +170,11 @@ func TestDumpThatIsRestoredOnTheRunningServerIsFenced(t *testing.T) {
 	cluster.requireNoWrite()
 	cluster.startStore(firstStore)
 	cluster.requireFencedUntilForced("its last transaction is unknown")
+
+	// Unlike the REFRESH of pg_restore, one after the confirmation is captured.
+	pgtest.Exec(t, dsn, "REFRESH MATERIALIZED VIEW item_count")
+	require.Equal(t, 1, pgtest.QueryValue[int](t, dsn,
+		"SELECT count(*) FROM lagproof.ddl_history WHERE payload ->> 'tag' = 'REFRESH MATERIALIZED VIEW'"))
 }
 
 func TestPrimaryThatOnlyLostItsSlotProvesThatItHoldsTheLog(t *testing.T) {
@@ -277,6 +285,84 @@ func TestRestartedSiteAcceptsWritesOnlyAfterEveryReplicaHasAnswered(t *testing.T
 				cluster.waitForStoreError(firstStore, "epoch 2 has begun")
 				cluster.requireNoWrite()
 			}
+		})
+	}
+}
+
+func TestRestartOutsideAMigrationIsConfirmed(t *testing.T) {
+	t.Parallel()
+	for _, phase := range []topology.Phase{topology.PhaseIdle, topology.PhaseStopped} {
+		t.Run(string(phase), func(t *testing.T) {
+			t.Parallel()
+			primary := startDatabase(t, control.StatePrimary)
+			cluster := newTestCluster(t, hosttest.Site{Name: "a", DSN: primary.DSN()}, hosttest.Site{Name: "b"})
+			cluster.UpdateTopology(func(state *topology.State) { state.Phase = phase })
+			cluster.startStore(firstStore)
+			primary.Restart(t)
+			if phase == topology.PhaseIdle {
+				// The site may have been restored to a time before the start.
+				cluster.waitForStoreError(firstStore, "until nodes [b-0] answer")
+				cluster.requireNoWrite()
+				known, _ := cluster.Topology.Get()
+				cluster.startAgent("b-0", known, segment.Point{}, fence.SequenceHistory{})
+			}
+			cluster.insertRows(1)
+		})
+	}
+}
+
+func TestBypassOnAStandbyThatStartedBeforeItsPrimaryIsNotOverwritten(t *testing.T) {
+	t.Parallel()
+	primary := startDatabase(t, control.StatePrimary, pgtest.WithVersion(15))
+	pgtest.Exec(t, primary.DSN(), createEventSQL)
+	standby := primary.StartStandby(t)
+	primary.Restart(t)
+	cluster := startSingleStore(t, primary.GetFailoverDSN(standby))
+	cluster.logEvents()
+	require.NoError(t, primary.AlterSystem(cluster.ctx, "synchronous_standby_names", ""))
+	require.NoError(t, standby.AlterSystem(cluster.ctx, "primary_conninfo", ""))
+	cluster.waitUntil("the standby disconnects", func() bool {
+		return pgtest.QueryValue[bool](t, standby.DSN(), "SELECT count(*) = 0 FROM pg_stat_wal_receiver")
+	})
+	cluster.logEvents()
+	cluster.stopStores()
+	primary.FailOver(t, standby)
+	pgtest.Exec(t, standby.DSN(), "SET lagproof.bypass_fence = on; INSERT INTO item VALUES (1)")
+	cluster.startStore(firstStore)
+	cluster.requireFencedUntilForced("its fence has admitted writes since its promotion")
+}
+
+func TestBackupOfAnEarlierReleaseIsRolledForwardUnlessItHasCountedAWrite(t *testing.T) {
+	t.Parallel()
+	for _, hasWrite := range []bool{false, true} {
+		t.Run(fmt.Sprint("write ", hasWrite), func(t *testing.T) {
+			t.Parallel()
+			primary := startDatabase(t, control.StatePrimary, pgtest.WithVersion(15))
+			pgtest.Exec(t, primary.DSN(), createEventSQL)
+			standby := primary.StartStandby(t)
+			cluster := startSingleStore(t, primary.GetFailoverDSN(standby))
+			cluster.logEvents()
+			standby.RunWhileStopped(t, func() {
+				require.NoError(t, primary.AlterSystem(cluster.ctx, "synchronous_standby_names", ""))
+				cluster.logEvents()
+				cluster.stopStores()
+				primary.Kill()
+			})
+			primary.FailOver(t, standby)
+			// This is the state in which the upgrade of schema lagproof leaves such a backup.
+			pgtest.Exec(t, standby.DSN(), "SELECT setval('lagproof.logged_lsn', 0, false);"+confirmSQL)
+			if !hasWrite {
+				cluster.startStore(firstStore)
+				cluster.requireRolledForward(200)
+				return
+			}
+			client := pgtest.Connect(t, standby.DSN())
+			_, err := client.Exec(cluster.ctx, "BEGIN; INSERT INTO item VALUES (1); COMMIT; BEGIN; SELECT 1")
+			require.NoError(t, err)
+			cluster.startStore(firstStore)
+			cluster.waitForStoreError(firstStore, "are idle and outside a transaction")
+			require.NoError(t, client.Close(cluster.ctx))
+			cluster.requireFencedUntilForced("it has accepted other writes since")
 		})
 	}
 }

@@ -151,6 +151,7 @@ func (s *Service) runRole(ctx context.Context) (err error) {
 		err = s.runMirrorThenLeader(ctx)
 	} else if err = s.dropUnusedSlot(ctx, initial); err == nil {
 		s.state.Update(func(state *storeState) { state.head, state.lastError = s.log.GetTail(), nil })
+		s.confirmStartsOutsideMigration(ctx, initial)
 		<-ctx.Done()
 	}
 	if ctx.Err() != nil {

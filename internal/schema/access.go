@@ -112,6 +112,8 @@ type access struct {
 	IsUnconfirmed bool `json:"is_unconfirmed"`
 	// RestoreID changes each time that the copy is found to be a primary that lacks logged transactions.
 	RestoreID int64 `json:"restore_id"`
+	// RestoredDigests is the state that the copy had at that time, or nil if it is unknown.
+	RestoredDigests propertyDigests `json:"restored_digests"`
 	// IsClosed is true while the fence is closed for a cutover.
 	IsClosed      bool   `json:"is_closed"`
 	ServerVersion int    `json:"server_version"`

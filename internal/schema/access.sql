@@ -28,6 +28,7 @@ SELECT json_build_object(
     'is_closed', pg_sequence_last_value('lagproof.accepted_epoch') < 0,
     'is_unconfirmed', pg_sequence_last_value('lagproof.confirmed_run') IS DISTINCT FROM lagproof.get_run_id(),
     'restore_id', pg_sequence_last_value('lagproof.restore_id'),
+    'restored_digests', (SELECT digests FROM lagproof.restored_access WHERE restore_id = pg_sequence_last_value('lagproof.restore_id')),
     'server_version', current_setting('server_version_num')::integer,
     'database_owner', pg_get_userbyid(datdba), 'connection_limit', nullif(datconnlimit, -1),
     'database_grants', ARRAY(

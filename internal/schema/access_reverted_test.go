@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"lagproof.dev/lagproof/internal/dev/pgtest"
+	"lagproof.dev/lagproof/internal/schema"
 )
 
 func TestRestoredPrimaryDoesNotRevertRoleChanges(t *testing.T) {
@@ -39,4 +40,21 @@ func TestRestoredPrimaryDoesNotRevertRoleChanges(t *testing.T) {
 	m.execOnSource(t, "ALTER ROLE former LOGIN")
 	require.Empty(t, listConditionNames(t, m.target))
 	require.Contains(t, readTarget(), "former t")
+}
+
+func TestRoleChangeAfterARestoreReachesAReplicaThatWasDown(t *testing.T) {
+	t.Parallel()
+	m := newMigration(t, "CREATE ROLE early LOGIN; CREATE ROLE late LOGIN")
+	m.transferSchema(t)
+	m.execOnSource(t, "ALTER ROLE early NOLOGIN")
+	require.Empty(t, listConditionNames(t, m.target))
+
+	m.execOnSource(t, "SELECT setval('lagproof.restore_id', 7); ALTER ROLE early LOGIN")
+	source := pgtest.Connect(t, m.sourceServer.DSN())
+	require.NoError(t, schema.RecordRestoredAccess(t.Context(), source))
+	m.execOnSource(t, "ALTER ROLE late NOLOGIN")
+	require.NoError(t, schema.RecordRestoredAccess(t.Context(), source)) // A log store resumes the recovery.
+	require.Equal(t, []string{"role:early:login"}, listConditionNames(t, m.target))
+	require.Zero(t, pgtest.QueryValue[int](t, m.targetServer.DSN(),
+		"SELECT count(*) FROM pg_roles WHERE rolname IN ('early', 'late') AND rolcanlogin"))
 }

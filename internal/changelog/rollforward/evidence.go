@@ -10,6 +10,7 @@ import (
 
 	"github.com/jackc/pglogrepl"
 	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgtype"
 
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/changelog/capture"
@@ -46,6 +47,8 @@ type evidence struct {
 	isSameRun bool
 	// loggedLSN is the value of RecordLoggedLSN that the primary holds.
 	loggedLSN change.LSN
+	// predatesUpgrade is set if the primary has no such value, because its state is that of an earlier release.
+	predatesUpgrade bool
 	// canDecode is set if the slot still covers the anchor.
 	canDecode bool
 	// switchLSN is where the primary left the anchor's timeline, or zero if it did not.
@@ -60,12 +63,12 @@ func (r *recovery) collectEvidence(ctx context.Context) (found evidence, err err
 	var isRestoredDump, wasHeldOnAnchorTimeline bool
 	var startTime time.Time
 	var timeline int32
-	var loggedLSN uint64
+	var loggedLSN pgtype.Int8
 	// A restored dump has the anchor's row from another transaction, and none of the WAL that the anchor describes.
 	// A primary that was fenced on the anchor's timeline has extended it, so a later switch is not the fork.
 	err = r.connection.QueryRow(ctx, `
 		SELECT (xmin::text::int8 <> (anchor ->> 'xid')::int8 % 4294967296) IS TRUE, pg_postmaster_start_time(),
-			`+postgres.TimelineSQL+`, coalesce(pg_sequence_last_value(`+loggedLSNSequence+`), 0), (
+			`+postgres.TimelineSQL+`, pg_sequence_last_value(`+loggedLSNSequence+`), (
 				SELECT (mode = 'held' AND pg_sequence_last_value(to_regclass('lagproof.held_timeline')) <= $1) IS TRUE
 				FROM lagproof.fence)
 		FROM lagproof.log_anchor`, r.Anchor.Timeline,
@@ -73,7 +76,7 @@ func (r *recovery) collectEvidence(ctx context.Context) (found evidence, err err
 	if err != nil || isRestoredDump {
 		return found, err
 	}
-	found.loggedLSN = change.LSN(loggedLSN)
+	found.loggedLSN, found.predatesUpgrade = change.LSN(loggedLSN.Int64), !loggedLSN.Valid
 	found.isSameRun = startTime.Equal(r.Anchor.ServerStartTime) &&
 		time.UnixMicro(r.End.Cursor.CommitMicroseconds).After(startTime)
 	slot, err := capture.ReadSlot(ctx, r.connection, r.Slot)

@@ -56,10 +56,14 @@ func (r *recovery) findFork(ctx context.Context) (change.Position, error) {
 	}
 	// The anchor's run was on the earlier timeline.
 	hasNoWrites, err := fence.HasAdmittedNoWriteAfterRun(ctx, r.connection, r.Anchor.ServerStartTime)
-	if err == nil && !hasNoWrites {
-		err = fmt.Errorf("%w: its fence has admitted writes since its promotion", ErrDiverged)
+	switch {
+	case err != nil || hasNoWrites:
+		return fork, err
+	case found.predatesUpgrade:
+		return fork, r.requireNoCountedWrites(ctx, found.switchLSN)
+	default:
+		return fork, fmt.Errorf("%w: its fence has admitted writes since its promotion", ErrDiverged)
 	}
-	return fork, err
 }
 
 // findSwitchFork is scanLog for the transactions that precede the timeline switch. A backup that ran as a primary before

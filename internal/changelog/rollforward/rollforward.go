@@ -22,6 +22,7 @@ import (
 	"lagproof.dev/lagproof/internal/changelog/segment"
 	"lagproof.dev/lagproof/internal/config"
 	"lagproof.dev/lagproof/internal/pg/postgres"
+	"lagproof.dev/lagproof/internal/schema"
 	"lagproof.dev/lagproof/internal/schema/control"
 	"lagproof.dev/lagproof/internal/schema/fence"
 )
@@ -108,6 +109,9 @@ func Run(ctx context.Context, options Options) error {
 			}
 		}
 		if state, err = r.holdFence(ctx); err != nil {
+			return err
+		}
+		if err := schema.RecordRestoredAccess(ctx, r.connection); err != nil {
 			return err
 		}
 		return r.recoverPrimary(ctx, state)

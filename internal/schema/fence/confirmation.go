@@ -45,7 +45,7 @@ func IsAcceptingWrites(ctx context.Context, querier postgres.Querier) (bool, err
 func HasAdmittedNoWriteAfterRun(ctx context.Context, querier postgres.Querier, startTime time.Time) (bool, error) {
 	return queryConfirmation(ctx, querier, false, `
 		SELECT pg_sequence_last_value('lagproof.confirmed_run') = run_id
-			AND coalesce(pg_sequence_last_value('lagproof.bypass_run') <= run_id, true)
+			AND coalesce(pg_sequence_last_value('lagproof.bypass_run') = run_id, true)
 		FROM (SELECT lagproof.get_run_id() - lagproof.get_start_time() + lagproof.convert_to_microseconds($1)) AS run (run_id)`,
 		startTime)
 }

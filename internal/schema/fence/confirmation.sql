@@ -31,6 +31,14 @@ BEGIN
             'no other site has become the primary, lagproof''s role can run SELECT lagproof.confirm_start() in it.';
 END $$;
 
+-- record_confirmed_run confirms this run, and discards the evidence of earlier ones.
+CREATE OR REPLACE FUNCTION lagproof.record_confirmed_run()
+RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    PERFORM setval('lagproof.bypass_run', 0, false), setval('lagproof.confirmed_oid', 'lagproof.confirmed_oid'::regclass::int8);
+    PERFORM setval('lagproof.confirmed_run', lagproof.get_run_id());
+END $$;
+
 -- confirm_start ends wait_for_confirmation. It takes no lock that a waiting writer holds.
 CREATE OR REPLACE FUNCTION lagproof.confirm_start()
 RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
@@ -39,6 +47,6 @@ BEGIN
     -- The fence opened before the server started, even if the clock has been set back since.
     PERFORM setval('lagproof.open_time', lagproof.get_start_time())
     WHERE pg_sequence_last_value('lagproof.open_time') > lagproof.convert_to_microseconds(clock_timestamp());
-    PERFORM setval('lagproof.confirmed_run', lagproof.get_run_id());
+    PERFORM lagproof.record_confirmed_run();
 END $$;
-REVOKE ALL ON FUNCTION lagproof.wait_for_confirmation, lagproof.confirm_start FROM PUBLIC;
+REVOKE ALL ON FUNCTION lagproof.wait_for_confirmation, lagproof.record_confirmed_run, lagproof.confirm_start FROM PUBLIC;

@@ -67,8 +67,7 @@ DO $$ BEGIN
     -- A primary that an earlier release opened at a cutover has no such time.
     PERFORM pg_catalog.setval('lagproof.open_time', lagproof.convert_to_microseconds(pg_catalog.clock_timestamp()))
     WHERE pg_catalog.pg_sequence_last_value('lagproof.open_time') IS NULL AND (SELECT mode <> 'replica' FROM lagproof.fence);
-    PERFORM pg_catalog.setval('lagproof.confirmed_run', lagproof.get_run_id())
-    WHERE pg_catalog.pg_sequence_last_value('lagproof.confirmed_run') IS NULL;
+    PERFORM lagproof.record_confirmed_run() WHERE pg_catalog.pg_sequence_last_value('lagproof.confirmed_run') IS NULL;
     PERFORM lagproof.define_fence_mode(mode) FROM (SELECT mode FROM lagproof.fence FOR UPDATE) AS locked;
     PERFORM lagproof.fence_table('lagproof.marker');
 END $$;

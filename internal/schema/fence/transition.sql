@@ -39,7 +39,7 @@ BEGIN
     -- Writes without an epoch wait for publish_epoch, except after an abort, which leaves the rows as they were.
     IF updated.mode = 'open' AND previous_mode <> 'closed' THEN
         PERFORM setval('lagproof.open_time', 0, false), setval('lagproof.unstamped_window', 0, false);
-        PERFORM setval('lagproof.confirmed_run', lagproof.get_run_id()) WHERE previous_mode = 'replica';
+        PERFORM lagproof.record_confirmed_run() WHERE previous_mode = 'replica';
     END IF;
 
     IF updated.mode = 'closed' THEN

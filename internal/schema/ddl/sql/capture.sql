@@ -230,7 +230,9 @@ BEGIN
     PERFORM set_config(dropped_objects_setting, '', true), set_config('lagproof.dropped_objects', '', true);
     -- The tables that an extension's script rewrites belong to the enclosing command.
     PERFORM set_config('lagproof.rewritten_tables', '', true) WHERE NOT is_suppressed;
-    IF tg_tag = 'REINDEX' OR lagproof.is_agent_statement() THEN
+    -- pg_restore populates materialized views after it has created the event triggers.
+    IF tg_tag = 'REINDEX' OR lagproof.is_agent_statement() OR tg_tag = 'REFRESH MATERIALIZED VIEW'
+        AND pg_sequence_last_value('lagproof.confirmed_oid') <> 'lagproof.confirmed_oid'::regclass::int8 THEN
         RETURN;
     ELSIF is_suppressed THEN
         PERFORM lagproof.check_fence();

@@ -2,7 +2,11 @@
 -- that run of its server. It replaces confirmed_start and confirmation_deadline, which open write transactions can lock.
 CREATE SEQUENCE lagproof.confirmed_run MINVALUE -9223372036854775808;
 
--- lagproof.bypass_run holds the latest run in which a session wrote with lagproof.bypass_fence.
+-- lagproof.confirmed_oid holds its own OID as of that confirmation, so the two differ in a restored dump.
+CREATE SEQUENCE lagproof.confirmed_oid;
+
+-- lagproof.bypass_run holds the latest run in which a session wrote with lagproof.bypass_fence since that confirmation.
+-- Runs have no order: a promoted standby can have started before its primary.
 CREATE SEQUENCE lagproof.bypass_run MINVALUE -9223372036854775808;
 
 -- lagproof.logged_lsn exceeds the commit LSN of every transaction in the change log. The log store sets it
