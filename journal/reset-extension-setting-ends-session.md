@@ -1,7 +1,7 @@
 # A library's reset setting ended a pooled session
 
 Found by the client tester, a model. After `SET LOCAL pg_trgm.similarity_threshold`, a change of client ended the session
-with 22023.
+with 22023. The gateway tester, a model, found the same after a function's `SET LOCAL`.
 
 ## Cause
 

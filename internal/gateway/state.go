@@ -4,11 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/jackc/pgerrcode"
+
+	"lagproof.dev/lagproof/internal/gateway/sqlscan"
 )
 
 const (
@@ -23,6 +26,9 @@ const (
 		FROM pg_catalog.pg_prepared_statement() WHERE from_sql`
 	advisoryLockMoveBlocker = "a session advisory lock"
 )
+
+// errCursorRequired defers the Parse of a statement to its next use.
+var errCursorRequired = newStatementError(pgerrcode.InvalidCursorName, "it may need an open cursor")
 
 // sessionState is what one read of an idle session found. Text is in the session's client_encoding.
 type sessionState struct {
@@ -175,9 +181,16 @@ func parseStatements(rows [][]string) map[string]preparedStatement {
 // validateStatements sets the failure of each new statement that the server can no longer describe. Parsing it again
 // could otherwise give rows of other types than the client expects.
 func validateStatements(ctx context.Context, attached *server, statements, known map[string]preparedStatement) error {
-	names := slices.DeleteFunc(slices.Collect(maps.Keys(statements)), func(name string) bool {
-		return statements[name].isSame(known[name])
-	})
+	var names []string
+	for name, prepared := range statements {
+		if !prepared.isFromSQL && sqlscan.MayFetch([]byte(prepared.sql)) {
+			// PostgreSQL crashes on Describe of a FETCH whose cursor has been closed since its Parse.
+			prepared.failure = errCursorRequired
+			statements[name] = prepared
+		} else if !prepared.isSame(known[name]) {
+			names = append(names, name)
+		}
+	}
 	if len(names) == 0 {
 		return nil
 	}

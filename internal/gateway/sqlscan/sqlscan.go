@@ -361,6 +361,16 @@ func FindPrepare(sql []byte, name string) (found []byte) {
 	return found
 }
 
+// MayFetch reports whether the single statement sql is FETCH, or EXECUTE, whose operand can be a FETCH.
+func MayFetch(sql []byte) bool {
+	input := lexer{input: sql}
+	first := input.readToken()
+	for first.isSymbol(';') {
+		first = input.readToken()
+	}
+	return first.isKeyword("fetch", "execute")
+}
+
 // DeclareParameterTypes returns the PREPARE statement sql with the comma-separated typeNames as its parameter types.
 func DeclareParameterTypes(sql []byte, typeNames string) string {
 	input := lexer{input: sql}

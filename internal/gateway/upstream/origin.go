@@ -42,10 +42,12 @@ const originSQL = `SET LOCAL statement_timeout = 0;
 		pg_catalog.string_agg(pair, '') FILTER (WHERE NOT is_default),
 		pg_catalog.to_regrole(pg_catalog.quote_ident(session_user))::pg_catalog.oid,
 		pg_catalog.concat(pg_catalog.current_setting('is_superuser'), pg_catalog.pg_has_role(session_user, 10, 'MEMBER')),
-		` + SchemasSQL + `
+		` + SchemasSQL + `,
+		(SELECT pg_catalog.string_agg(pg_catalog.lower(name), ' ') FROM pg_catalog.pg_show_all_settings()
+			WHERE name LIKE '%.%' AND context <> 'user')
 	FROM encoded`
 
-const originColumnCount = 6
+const originColumnCount = 7
 
 // Origin is what a backend took from its login. No reset changes it, and a later login of the same role can differ.
 type Origin struct {
@@ -56,6 +58,9 @@ type Origin struct {
 	Schemas string
 	// serverSettings holds the settings that the server's configuration determines.
 	serverSettings unique.Handle[string]
+	// restrictedNames lists the settings of loaded libraries that an ordinary session cannot assign. A server without
+	// the library has them as custom settings.
+	restrictedNames unique.Handle[string]
 }
 
 // Identity is the authenticated role as of a login.
@@ -78,7 +83,7 @@ func parseOrigin(source *Copy, values [][]byte) (Origin, error) {
 	return Origin{
 		Defaults: unique.Make(string(defaults)), serverSettings: unique.Make(string(serverSettings)),
 		Identity: Identity{source: source, roleID: string(values[2]), privileges: string(values[3])},
-		Schemas:  string(values[4]),
+		Schemas:  string(values[4]), restrictedNames: unique.Make(string(values[5])),
 	}, errors.Join(defaultsErr, serverErr)
 }
 
@@ -100,6 +105,10 @@ func (o Origin) FindOverrides(actual Origin) (map[string]string, error) {
 		return nil, nil
 	}
 	overrides, serverSettings, actualValues := o.GetDefaults(), decodeSettings(o.serverSettings), actual.GetDefaults()
+	for name := range strings.FieldsSeq(o.restrictedNames.Value() + " " + actual.restrictedNames.Value()) {
+		delete(overrides, name)
+		delete(actualValues, name)
+	}
 	for name := range actualValues {
 		_, isDefault := overrides[name]
 		switch value, isKnown := serverSettings[name]; {
