@@ -18,3 +18,5 @@ row in between.
 
 **Test.** `TestDDLBetweenTheBarrierAndTheReadOfATable` (rebuilt key, temporary key) in `internal/replica`, and
 `TestUpdateAndDeleteByAnotherKeyAreRefused` in `internal/apply`. All fail without the fix.
+
+That cost was too high; [frequent-ddl-stops-table-load.md](frequent-ddl-stops-table-load.md) has the version that replaced it.

@@ -74,3 +74,19 @@ func TestDDLBetweenTheBarrierAndTheReadOfATable(t *testing.T) {
 		})
 	}
 }
+
+func TestStatementThatChangesNoDefinitionDoesNotPostponeTheLoad(t *testing.T) {
+	t.Parallel()
+	cluster := newTestCluster(t, 1, "CREATE TABLE job (id int PRIMARY KEY, state text); INSERT INTO job VALUES (1)")
+	cluster.Config.Copy.Workers, cluster.Config.Copy.RoundDuration = 1, time.Hour
+	waitForFirstTable, releaseFirstTable := cluster.createBlockingTable("a_blocking", 1)
+	waitForLastTable, releaseLastTable := cluster.createBlockingTable("z_blocking", 2)
+	cluster.startMigration()
+	waitForFirstTable()
+	pgtest.Exec(t, cluster.source.DSN(), "ALTER TABLE job ADD COLUMN IF NOT EXISTS state text; GRANT SELECT ON job TO PUBLIC")
+	releaseFirstTable()
+	waitForLastTable()
+	require.Equal(t, 1, pgtest.QueryValue[int](t, cluster.targets[0].DSN(), "SELECT count(*) FROM job"))
+	releaseLastTable()
+	cluster.requireExactReplication()
+}

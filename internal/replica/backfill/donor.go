@@ -29,14 +29,16 @@ const samplePageCount = 64
 
 const markerTimeout = time.Minute
 
-// versionsQuery returns the sourceTable.Version of each named table. lagproof.last_alteration changes with any DDL on the
-// table, also with statements that undo each other, so no such statement is replayed on rows that are newer than it.
+// versionsQuery returns the sourceTable.Version of each named table. It covers the versions of the catalog rows that
+// define the table's columns, indexes and constraints, and so also changes with statements that undo each other.
 // Enum labels and the attributes of composite types count for every table, because they determine the text form of
 // stored values.
 const versionsQuery = `
 	SELECT encode(sha256(convert_to((
-		oid, relfilenode, (SELECT transaction_id FROM lagproof.last_alteration WHERE table_oid = pg_class.oid),
-		ARRAY(SELECT (attnum, attname, atttypid, attcollation) FROM pg_attribute WHERE attrelid = pg_class.oid AND attnum > 0 ORDER BY attnum),
+		oid, relfilenode, relreplident, (SELECT xmin FROM lagproof.replica_identity WHERE table_oid = pg_class.oid),
+		ARRAY(SELECT xmin FROM pg_attribute WHERE attrelid = pg_class.oid AND attnum > 0 ORDER BY attnum),
+		ARRAY(SELECT xmin FROM pg_index WHERE indrelid = pg_class.oid AND (indisunique OR indisexclusion) ORDER BY indexrelid),
+		ARRAY(SELECT xmin FROM pg_constraint WHERE conrelid = pg_class.oid ORDER BY oid),
 		(SELECT sum(hashtextextended((oid, enumlabel)::text, 0)) FROM pg_enum),
 		(SELECT sum(hashtextextended((attrelid, attnum, atttypid)::text, 0))
 		 FROM pg_class AS composite JOIN pg_attribute ON attrelid = composite.oid WHERE composite.relkind = 'c')

@@ -74,7 +74,7 @@ type barrier struct {
 // sourceTable describes a table of the primary.
 type sourceTable struct {
 	Name change.TableName `json:"Name"`
-	// Version changes with any DDL on the table, and any other that changes the meaning of its rows.
+	// Version changes with any DDL that changes the table's columns, keys or constraints, or the meaning of its rows.
 	Version           string `json:"Version"`
 	EstimatedRowCount int64  `json:"EstimatedRowCount"`
 	SizeBytes         int64  `json:"SizeBytes"`
