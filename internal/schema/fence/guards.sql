@@ -19,12 +19,29 @@ BEGIN
     RETURN CASE WHEN mode OPERATOR(pg_catalog.=) 'open' THEN sequence_value WHEN mode OPERATOR(pg_catalog.=) 'closed' THEN -1 ELSE 0 END;
 END $$;
 
+-- read_login_role returns the OID that pg_terminate_backend checks. session_user differs after SET SESSION AUTHORIZATION,
+-- and fails for a dropped role. The read copies every backend's status, so lagproof.login_role caches it for the session.
+CREATE OR REPLACE FUNCTION lagproof.read_login_role()
+RETURNS pg_catalog.text LANGUAGE plpgsql STABLE AS $$
+DECLARE
+    role_oid pg_catalog.oid := (SELECT usesysid FROM pg_catalog.pg_stat_get_activity(pg_catalog.pg_backend_pid()));
+BEGIN
+    -- Otherwise the transaction's later queries of pg_stat_activity would return this snapshot.
+    PERFORM pg_catalog.pg_stat_clear_snapshot();
+    RETURN pg_catalog.set_config('lagproof.login_role', coalesce(role_oid::pg_catalog.text, '0'), false);
+END $$;
+
+CREATE OR REPLACE FUNCTION lagproof.get_login_role()
+RETURNS pg_catalog.oid LANGUAGE sql STABLE
+RETURN CASE WHEN pg_catalog.current_setting('lagproof.login_role', true) OPERATOR(pg_catalog.<>) ''
+    THEN pg_catalog.current_setting('lagproof.login_role') ELSE lagproof.read_login_role() END::pg_catalog.oid;
+
 -- can_terminate_session reports whether the current role may signal this session. Only a superuser may update pg_authid.
 CREATE OR REPLACE FUNCTION lagproof.can_terminate_session()
 RETURNS boolean LANGUAGE sql STABLE
 RETURN pg_catalog.has_table_privilege('pg_catalog.pg_authid'::pg_catalog.regclass, 'UPDATE')
-    OR ((pg_catalog.pg_has_role('pg_signal_backend', 'USAGE') OR pg_catalog.pg_has_role(session_user, 'USAGE'))
-        AND NOT pg_catalog.has_table_privilege(session_user, 'pg_catalog.pg_authid'::pg_catalog.regclass, 'UPDATE'));
+    OR ((pg_catalog.pg_has_role('pg_signal_backend', 'USAGE') OR pg_catalog.pg_has_role(lagproof.get_login_role(), 'USAGE'))
+        AND NOT pg_catalog.has_table_privilege(lagproof.get_login_role(), 'pg_catalog.pg_authid'::pg_catalog.regclass, 'UPDATE'));
 
 -- queue_commit_check makes the transaction fail at its commit if the epoch is revoked by then. It returns NULL.
 -- A scan of the table would make concurrent serializable transactions conflict.

@@ -87,7 +87,7 @@ func TestTransactionThatCannotBeTerminatedFailsToCommitAfterARevocation(t *testi
 		for _, setup := range []string{
 			"", "SET lagproof.epoch = 1;", "SET ROLE application;", "SET CONSTRAINTS ALL IMMEDIATE;",
 			"SET session_replication_role = replica;", insertSQL + "; SET CONSTRAINTS ALL IMMEDIATE;",
-			"SAVEPOINT retry;" + insertSQL + "; ROLLBACK TO retry;",
+			"SAVEPOINT retry;" + insertSQL + "; ROLLBACK TO retry;", "SET SESSION AUTHORIZATION application;",
 		} {
 			writers = append(writers, database.connect("superuser"))
 			require.NoError(t, execute(writers[len(writers)-1], "BEGIN;"+setup+insertSQL))
@@ -126,5 +126,54 @@ func TestForcedDecisionFiresNoEventTriggerOfTheApplication(t *testing.T) {
 		require.NoError(t, execute(database.connect("lagproof"), "SELECT lagproof.force_decision(1, 'aborted')"))
 		require.NoError(t, execute(database.connect("application"), insertSQL))
 		require.Equal(t, 1, pgtest.QueryValue[int](t, database.DSN(), "SELECT count(*) FROM item"))
+	})
+}
+
+func TestInterruptedTransitionNeedsNoNodeToAcceptWrites(t *testing.T) {
+	runOnEachVersion(t, fence.Options{IsPrimary: true}, func(t *testing.T, database fixture) {
+		agent, client := database.connectAgent(), database.connect("application")
+		require.NoError(t, database.applyTransition(newCloseTransition(testTimeout)))
+		require.NoError(t, execute(agent, "BEGIN; SELECT lagproof.set_fence((true, 'open', 1, 1, 'aborted', 0, 0))"))
+		requireRefusal(t, execute(client, insertSQL))
+		require.NoError(t, execute(agent, "COMMIT"))
+		require.NoError(t, execute(client, insertSQL))
+
+		t.Log("force_decision publishes the epoch of a target")
+		database.setState(fence.State{Mode: fence.ModeReplica, Epoch: 1})
+		database.setPosition(0)
+		require.NoError(t, execute(agent, "SELECT lagproof.set_fence((true, 'open', 2, 2, 'committed', 0, 0))"))
+		require.Error(t, execute(agent, "SELECT lagproof.force_decision(2, 'aborted')"))
+		require.Error(t, execute(agent, "SELECT lagproof.force_decision(1, 'committed')"))
+		requireRefusal(t, execute(client, insertSQL))
+		require.NoError(t, execute(agent, "SELECT lagproof.force_decision(2, 'committed')"))
+		require.NoError(t, execute(client, "SET lagproof.epoch = 2;"+insertSQL))
+	})
+}
+
+func TestSessionOfADroppedLoginRoleCanWrite(t *testing.T) {
+	runOnEachVersion(t, fence.Options{IsPrimary: true}, func(t *testing.T, database fixture) {
+		for _, setup := range []string{"", "SET lagproof.epoch = 1;"} {
+			pgtest.Exec(t, database.DSN(), "CREATE ROLE login_role LOGIN PASSWORD 'secret' IN ROLE application")
+			client := database.connect("login_role")
+			require.NoError(t, execute(client, setup+"SET ROLE application"))
+			pgtest.Exec(t, database.DSN(), "DROP ROLE login_role")
+			require.NoError(t, execute(client, insertSQL), setup)
+			require.NoError(t, execute(client, insertSQL), setup)
+		}
+	})
+}
+
+func TestViewRefreshThatWritesNeedsAnEarlierWriteOrTheSignalPrivilege(t *testing.T) {
+	runOnEachVersion(t, fence.Options{IsPrimary: true}, func(t *testing.T, database fixture) {
+		pgtest.Exec(t, database.DSN(), `
+			CREATE FUNCTION public.insert_item() RETURNS int LANGUAGE sql AS '`+insertSQL+` RETURNING id';
+			CREATE MATERIALIZED VIEW total AS SELECT public.insert_item() WITH NO DATA;
+			ALTER MATERIALIZED VIEW total OWNER TO application`)
+		const refreshSQL = "REFRESH MATERIALIZED VIEW total"
+		client := database.connect("application")
+		require.ErrorContains(t, execute(client, refreshSQL), "cannot fire deferred trigger")
+		require.NoError(t, execute(client, "BEGIN; DELETE FROM item WHERE false;"+refreshSQL+"; COMMIT"))
+		pgtest.Exec(t, database.DSN(), "GRANT pg_signal_backend TO lagproof")
+		require.NoError(t, execute(client, refreshSQL))
 	})
 }

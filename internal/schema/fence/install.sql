@@ -11,8 +11,8 @@ DECLARE
     unix_time bigint;
     unstamped_window bigint;
 BEGIN
-    -- current_user is the role that installed the fence.
-    IF accepted_epoch >= 0 AND current_setting('lagproof.agent', true) = 'on' AND session_user = current_user THEN
+    -- current_user is the role that installed the fence. session_user comes last, because it fails for a dropped role.
+    IF accepted_epoch >= 0 AND (current_setting('lagproof.agent', true) = 'on') IS TRUE AND session_user = current_user THEN
         RETURN;
     END IF;
     -- A write to a closed fence would follow the final marker and never reach the new primary.

@@ -8,7 +8,7 @@ $$;
 
 -- set_fence replaces the row of lagproof.fence. A change of mode also updates the sequence, the log
 -- and lagproof.position in the same transaction. Its callers decide whether the change is allowed.
--- A replica or closed fence that opens refuses clients until publish_epoch runs. Only earlier releases' calls need the
+-- A replica that opens refuses clients until publish_epoch runs. Only earlier releases' calls need the
 -- ignored parameter defers_sequence.
 CREATE OR REPLACE FUNCTION lagproof.set_fence(updated lagproof.fence, defers_sequence boolean DEFAULT false)
 RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
@@ -78,7 +78,7 @@ BEGIN
     END IF;
     IF updated.mode = 'closed' THEN
         PERFORM setval('lagproof.accepted_epoch', -1), lagproof.define_fence_mode('closed');
-    ELSIF updated.mode = 'open' AND admitted_writers THEN
+    ELSIF updated.mode = 'open' AND previous_mode <> 'replica' THEN
         PERFORM setval('lagproof.accepted_epoch', updated.epoch);
     END IF;
 END $$;
@@ -113,6 +113,9 @@ BEGIN
     ELSIF updated.attempt = attempt AND decision = 'aborted' AND updated.phase IN ('ready', 'closed', 'voted') THEN
         updated.mode := CASE updated.phase WHEN 'ready' THEN 'replica' ELSE 'open' END;
         updated.phase := 'forced';
+    ELSIF updated.attempt = attempt AND decision = 'committed' AND updated.phase = 'committed' AND updated.mode = 'open'
+        AND pg_sequence_last_value('lagproof.accepted_epoch') = 0 THEN
+        NULL; -- The node stopped between set_fence and publish_epoch.
     ELSE
         RAISE 'attempt % cannot be % here: this copy is in phase "%" of attempt %', attempt, decision, updated.phase, updated.attempt;
     END IF;
