@@ -54,14 +54,24 @@ END $function$;
 
 -- Refuses to drop concurrently the replica identity of a published table. It would have none between the statement's
 -- transactions, so the application's updates would fail meanwhile, and a duplicate key would replace a replica's row.
+-- It resolves the index's name under the caller's role and search_path; every other name is therefore qualified.
 CREATE OR REPLACE FUNCTION lagproof.protect_identity_index()
-RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on AS $function$
+RETURNS event_trigger LANGUAGE plpgsql SET standard_conforming_strings = on AS $function$
+DECLARE
+    name_pattern pg_catalog.text := pg_catalog.format('\mCONCURRENTLY\M\s*(?:IF\s+EXISTS\M\s*)?(?:%1$s\s*\.\s*(?=%1$s\s*\.))?(%1$s(?:\s*\.\s*%1$s)?)',
+        '(?:(?:"[^"]+")+|(?:[\w$]|[^[:ascii:]])+)');
+    identity_index record;
 BEGIN
-    PERFORM lagproof.refuse_ddl(tg_tag, format('index %s is the replica identity of its table', indexrelid::regclass),
-        format('First run ALTER TABLE %s REPLICA IDENTITY FULL, or name another unique index there.', indrelid::regclass))
-    FROM pg_index JOIN pg_class ON oid = indexrelid,
-        substring(current_query() FROM '(?i)\mCONCURRENTLY\s+(?:IF\s+EXISTS\s+)?(?:\S+\.)?("[^"]+"|\w+)') AS index_name
-    WHERE indisreplident AND lower(trim('"' FROM index_name)) = lower(relname) AND lagproof.find_publication(indrelid) IS NOT NULL;
+    SELECT indexrelid::pg_catalog.regclass AS index_name, indrelid::pg_catalog.regclass AS table_name INTO identity_index
+    FROM pg_catalog.regexp_matches(pg_catalog.current_query(), name_pattern, 'gi') AS names
+    JOIN pg_catalog.pg_index ON indexrelid OPERATOR(pg_catalog.=) pg_catalog.to_regclass(names[1])::pg_catalog.oid
+    JOIN pg_catalog.pg_publication_rel ON prrelid OPERATOR(pg_catalog.=) indrelid
+    JOIN pg_catalog.pg_publication ON pg_publication.oid OPERATOR(pg_catalog.=) prpubid
+    WHERE indisreplident AND pubname OPERATOR(pg_catalog.~) '{{publication_pattern}}';
+    IF FOUND THEN
+        PERFORM lagproof.refuse_ddl(tg_tag, pg_catalog.format('index %s is the replica identity of its table', identity_index.index_name),
+            pg_catalog.format('First run ALTER TABLE %s REPLICA IDENTITY FULL, or name another unique index there.', identity_index.table_name));
+    END IF;
 END $function$;
 
 -- Reports whether an object exists on this copy only: a temporary object, one of lagproof's own, or one that pg_repack uses for a run.

@@ -72,7 +72,7 @@ RETURNS boolean LANGUAGE sql STABLE AS $function$
 $function$;
 
 -- Disables the check constraints of a table that has an unstable or NOT VALID one, and returns their number. If there are none,
--- it disables the unstable checks of all domains and returns -1. It returns 0 if it changed nothing. This is lagproof's only
+-- it disables the unstable checks of all domains and returns -1. It returns 0 if it changed nothing. This is a
 -- direct write to a system catalog. No other session sees it, because the transaction cannot commit before it has called restore_checks.
 CREATE OR REPLACE FUNCTION lagproof.suspend_checks(relation regclass)
 RETURNS integer LANGUAGE plpgsql AS $function$
@@ -183,6 +183,20 @@ BEGIN
     END IF;
 END $function$;
 
+-- Returns the tables with a statement of defer_foreign_key that must run before a captured statement, because the latter
+-- can remove its author's privileges, or detach a partition that would keep the foreign key.
+CREATE OR REPLACE FUNCTION lagproof.list_tables_with_required_keys(command_tag text, captured_statement text)
+RETURNS SETOF oid LANGUAGE sql AS $function$
+    SELECT root_oid FROM lagproof.deferred_statement
+    WHERE stage = 200 AND (command_tag = 'DROP OWNED' OR EXISTS (
+        SELECT FROM pg_class JOIN pg_namespace ON pg_namespace.oid = relnamespace
+        WHERE (command_tag = 'REVOKE' AND captured_statement ~* '\m(ALL|REFERENCES|USAGE)\M'
+                OR command_tag IN ('ALTER TABLE', 'ALTER SCHEMA') AND captured_statement ~* '\m(OWNER\s+TO|DETACH\s+PARTITION)\M')
+          AND relkind IN ('r', 'p') AND coalesce(pg_partition_root(pg_class.oid), pg_class.oid) IN (root_oid, referenced_root_oid)
+          AND (lagproof.mentions_name(captured_statement, relname)
+            OR captured_statement ~* '\mSCHEMA\M' AND lagproof.mentions_name(captured_statement, nspname))))
+$function$;
+
 -- Creates the deferred objects that a captured statement may use, or whose recorded text it may invalidate. It raises the
 -- violation of such an object if requires_all is true, or if the statement drops or renames something that its text names.
 CREATE OR REPLACE FUNCTION lagproof.create_affected_objects(command_tag text, captured_statement text, requires_all boolean)
@@ -194,9 +208,10 @@ DECLARE
     removal_text text := CASE
         WHEN captured_statement ~* '\m(RENAME\s+TO|SET\s+SCHEMA)\M' THEN captured_statement
         ELSE substring(regexp_replace(captured_statement, '\mDROP\s+(DEFAULT|NOT\s+NULL)\M', '', 'gi') FROM '(?i)\m(?:DROP|RENAME)\M(.*)$') END;
+    required_oids oid[] := ARRAY(SELECT lagproof.list_tables_with_required_keys(command_tag, captured_statement));
     table_oids oid[];
-    statement_id bigint;
 BEGIN
+    PERFORM lagproof.require_deferred_objects(required_oids) WHERE required_oids <> '{}';
     -- The name that PostgreSQL generates for an unnamed index depends on the existing indexes.
     IF command_tag IN ('CREATE FUNCTION', 'CREATE PROCEDURE') OR (command_tag = 'CREATE INDEX' AND captured_statement !~* '\mINDEX\s+ON\M')
         OR captured_statement !~* '\m(RENAME|DROP|TYPE|SCHEMA|PARTITION|INHERITS?|LIKE|REFERENCES|INDEX|CONSTRAINT|UNIQUE|EXCLUDE|CHECK|CLUSTER)\M' THEN
@@ -213,12 +228,21 @@ BEGIN
         WHERE id IN (SELECT lagproof.list_deferred_statements(table_oids)) AND (
             removal_text ~* '\mCASCADE[\s;]*(,|$)' OR lagproof.list_names(removal_text) && lagproof.list_names(object_name || ' ' || statement))
     ) THEN
-        PERFORM lagproof.reconcile_pins(pins_all => true);
-        FOREACH statement_id IN ARRAY ARRAY(SELECT lagproof.list_deferred_statements(table_oids)) LOOP
-            PERFORM lagproof.run_deferred_statement(statement_id);
-        END LOOP;
-        PERFORM lagproof.reconcile_pins(pins_all => false);
+        PERFORM lagproof.require_deferred_objects(table_oids);
     END IF;
+END $function$;
+
+-- Runs the statements of list_deferred_statements, and raises the first error.
+CREATE OR REPLACE FUNCTION lagproof.require_deferred_objects(table_oids oid[])
+RETURNS void LANGUAGE plpgsql AS $function$
+DECLARE
+    statement_id bigint;
+BEGIN
+    PERFORM lagproof.reconcile_pins(pins_all => true);
+    FOREACH statement_id IN ARRAY ARRAY(SELECT lagproof.list_deferred_statements(table_oids)) LOOP
+        PERFORM lagproof.run_deferred_statement(statement_id);
+    END LOOP;
+    PERFORM lagproof.reconcile_pins(pins_all => false);
 END $function$;
 
 -- Returns the words of an SQL text that can be names, in lower case.

@@ -13,11 +13,11 @@ RETURNS SETOF text LANGUAGE sql STABLE AS $function$
 $function$;
 
 -- Returns the JSON array of the objects that the replay of payload may drop, or '' if it is not restricted. An older release
--- sent none, and an extension's script can differ between the servers.
+-- sent none, so its DROP OWNED gives JSON null and may drop nothing. An extension's script can differ between the servers.
 CREATE OR REPLACE FUNCTION lagproof.get_expected_drops(payload jsonb)
 RETURNS text LANGUAGE sql IMMUTABLE AS $function$
     SELECT CASE WHEN payload ->> 'tag' IN ('CREATE EXTENSION', 'ALTER EXTENSION') THEN ''
-        ELSE coalesce(payload ->> 'dropped_objects', CASE payload ->> 'tag' WHEN 'DROP OWNED' THEN '[]' ELSE '' END) END
+        ELSE coalesce(payload ->> 'dropped_objects', CASE payload ->> 'tag' WHEN 'DROP OWNED' THEN 'null' ELSE '' END) END
 $function$;
 
 -- Fails the sql_drop event of a replay if it has an object that is not in the setting lagproof.expected_drops.
@@ -28,9 +28,13 @@ DECLARE
     unexpected_drop text;
 BEGIN
     SELECT min(name) INTO unexpected_drop
-    FROM (SELECT lagproof.list_guarded_drops(command_tag) EXCEPT SELECT jsonb_array_elements_text(expected_drops)) AS unexpected (name)
+    FROM (SELECT lagproof.list_guarded_drops(command_tag) EXCEPT SELECT jsonb_array_elements_text(nullif(expected_drops, 'null'))) AS unexpected (name)
     WHERE expected_drops IS NOT NULL;
-    IF unexpected_drop IS NOT NULL THEN
+    IF unexpected_drop IS NOT NULL AND expected_drops = 'null' THEN
+        RAISE dependent_objects_still_exist USING MESSAGE = format('it would drop %s, and the primary''s older release sent no list to compare with; '
+            'under SET lagproof.bypass_fence = on, repeat any REASSIGN OWNED and this statement here, then delete its row of lagproof.ddl_failure',
+            unexpected_drop);
+    ELSIF unexpected_drop IS NOT NULL THEN
         RAISE dependent_objects_still_exist USING MESSAGE = format('it would drop %s, which the primary did not drop%s', unexpected_drop,
             CASE command_tag WHEN 'DROP OWNED' THEN ', as after a REASSIGN OWNED that has not run on this copy' END);
     END IF;

@@ -142,6 +142,7 @@ EXCEPTION
         END IF;
         -- The comparison before a cutover names any object that gets another owner in this way.
         PERFORM lagproof.execute_with_fallbacks(payload || jsonb_build_object('role', current_user));
+        PERFORM set_config('lagproof.own_role_token', payload ->> 'token', true);
     WHEN object_not_in_prerequisite_state THEN
         IF payload ->> 'tag' <> 'ALTER TABLE' OR payload ->> 'statement' !~* '\mDETACH\s+PARTITION\M' THEN
             RAISE;
@@ -160,8 +161,7 @@ EXCEPTION
             RAISE read_only_sql_transaction USING MESSAGE = 'it calls a function that writes a table, whose rows must come from the primary';
         END IF;
         -- A default or a USING expression has written a table. Without rows, it is not evaluated.
-        PERFORM lagproof.clear_resent_tables(payload, includes_referenced => true);
-        PERFORM lagproof.execute_with_fallbacks(payload || '{"resent_tables": []}');
+        PERFORM lagproof.execute_without_resent_rows(payload);
     WHEN integrity_constraint_violation THEN
         IF payload ->> 'tag' !~ ' EXTENSION$' THEN
             RAISE;
@@ -169,6 +169,31 @@ EXCEPTION
         -- The script's rows can conflict with stored ones, because this copy's sequences are not advanced.
         PERFORM lagproof.clear_resent_tables(payload, includes_referenced => true);
         PERFORM lagproof.execute_as_role(payload);
+END $function$;
+
+-- Empties the resent tables and runs the statement. A change of a key's type would validate the foreign keys of other tables before
+-- the rows arrive, so those are NOT VALID meanwhile. The primary has validated them, and no other session sees that state.
+CREATE OR REPLACE FUNCTION lagproof.execute_without_resent_rows(payload jsonb)
+RETURNS void LANGUAGE plpgsql AS $function$
+DECLARE
+    resent_oids oid[] := ARRAY(SELECT to_regclass(jsonb_array_elements_text(payload -> 'resent_tables')));
+    suspended_keys jsonb;
+BEGIN
+    PERFORM lagproof.clear_resent_tables(payload, includes_referenced => true);
+    IF has_table_privilege('pg_constraint', 'UPDATE') THEN
+        WITH suspended AS (
+            UPDATE pg_constraint SET convalidated = false
+            WHERE confrelid = ANY (resent_oids) AND conrelid <> ALL (resent_oids) AND convalidated AND conparentid = 0
+              AND conrelid IN (SELECT oid FROM pg_class WHERE relkind = 'r')
+            RETURNING conrelid, conname)
+        SELECT jsonb_agg(suspended) INTO suspended_keys FROM suspended;
+    END IF;
+    PERFORM lagproof.execute_with_fallbacks(payload || '{"resent_tables": []}');
+    IF suspended_keys IS NOT NULL THEN
+        -- A rebuilt constraint has another OID.
+        UPDATE pg_constraint SET convalidated = true
+        WHERE (conrelid, conname) IN (SELECT * FROM jsonb_to_recordset(suspended_keys) AS suspended (conrelid oid, conname name));
+    END IF;
 END $function$;
 
 CREATE OR REPLACE FUNCTION lagproof.clear_resent_tables(payload jsonb, includes_referenced boolean)
@@ -284,6 +309,10 @@ BEGIN
         END IF;
         has_passed_trial := needs_top_level;
         IF has_passed_trial THEN
+            -- The top-level run needs the role with which execute_with_fallbacks has succeeded.
+            IF (captured -> 'is_superuser')::boolean AND current_setting('lagproof.own_role_token', true) = captured ->> 'token' THEN
+                captured := captured || jsonb_build_object('role', current_user);
+            END IF;
             RAISE 'roll back the block';
         END IF;
     EXCEPTION

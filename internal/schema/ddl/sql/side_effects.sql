@@ -118,7 +118,8 @@ DECLARE
     reshaped_oids oid[] := narrowed_oids;
     relations regclass[];
 BEGIN
-    IF command_tag IN ('ALTER TABLE', 'ALTER FOREIGN TABLE', 'CREATE VIEW') AND statement ~* '\m(ADD|REPLACE)\M' THEN
+    IF command_tag IN ('ALTER TABLE', 'ALTER FOREIGN TABLE', 'CREATE VIEW')
+        AND statement ~* '\m(REPLACE\M|ADD\M(?!\s+((CONSTRAINT|CHECK|UNIQUE|PRIMARY|FOREIGN|NOT)[\s("]|EXCLUDE\s*(\(|USING\s))))' THEN
         reshaped_oids := reshaped_oids || ARRAY(
             SELECT objid FROM pg_event_trigger_ddl_commands()
             WHERE classid = 'pg_class'::regclass AND EXISTS (SELECT FROM pg_attribute WHERE attrelid = objid AND age(xmin) <= 0));
