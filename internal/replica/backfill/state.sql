@@ -26,3 +26,18 @@ CREATE TABLE lagproof.copy_queue (
     is_read boolean NOT NULL DEFAULT false
 );
 CREATE UNIQUE INDEX ON lagproof.copy_queue (table_oid, sha256(row_key));
+
+-- Undoes the default privileges that the schema transfer has restored. These tables hold keys of the application's rows.
+DO $block$
+DECLARE
+    statement text;
+BEGIN
+    FOR statement IN
+        SELECT DISTINCT format('REVOKE ALL ON %s FROM %s', oid::regclass, CASE grantee WHEN 0 THEN 'PUBLIC' ELSE grantee::regrole::text END)
+        FROM pg_class, aclexplode(relacl)
+        WHERE relnamespace = 'lagproof'::regnamespace AND grantee <> relowner
+          AND relname IN ('copy_state', 'copy_chunk', 'copy_queue', 'copy_queue_id_seq')
+    LOOP
+        EXECUTE statement;
+    END LOOP;
+END $block$;
