@@ -78,15 +78,24 @@ func (s *Service) compareWithPrimaryLocked(
 		last.local, last.isCurrent = local, false
 	}
 	if !last.isCurrent {
-		var differences []objectDifference
-		differences, err = s.equalDefinitions.listDifferences(ctx, connection, last.local.Objects, last.primary.Objects)
-		last.blockers = formatBlockers(differences)
-		last.conditions = append(compareProperties(last.local, last.primary),
-			listAdditionalObjects(last.local, last.primary)...)
+		err = last.compareInventories(ctx, connection, s.equalDefinitions)
 		last.isCurrent = err == nil
 	}
 	last.comparedAt = time.Now()
 	return last.blockers, err
+}
+
+// compareInventories sets blockers and conditions.
+func (c *comparison) compareInventories(ctx context.Context, connection *pgx.Conn, cache definitionCache) error {
+	if c.primary.Protocol != c.local.Protocol {
+		// Two releases describe equal schemas differently. A cutover needs one release on all agents.
+		c.blockers, c.conditions = nil, nil
+		return nil
+	}
+	differences, err := cache.listDifferences(ctx, connection, c.local.Objects, c.primary.Objects)
+	c.blockers = formatBlockers(differences)
+	c.conditions = append(compareProperties(c.local, c.primary), listAdditionalObjects(c.local, c.primary)...)
+	return err
 }
 
 const onlyLocalProblem = "exists only on this copy"

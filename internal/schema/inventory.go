@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"lagproof.dev/lagproof/internal/pg/catalog"
+	"lagproof.dev/lagproof/internal/platform/version"
 )
 
 var (
@@ -27,7 +28,9 @@ const propertiesUnreadable = "hidden from lagproof's role"
 // inventory describes the schema objects of one copy. It covers what verification does not, and so detects DDL
 // that was not captured.
 type inventory struct {
-	// Version is local to the copy, and changes with its catalog.
+	// Protocol is the version.Protocol of the agent that has read the inventory. It is 0 before version 3.
+	Protocol int `json:"protocol,omitempty"`
+	// Version is local to the copy, and changes with its catalog and with Protocol.
 	Version string `json:"Version"`
 	// Objects is keyed by names such as "index public.shipment_status".
 	Objects map[string]objectDescription `json:"Objects"`
@@ -52,9 +55,12 @@ type inventoryRequest struct {
 
 func loadInventory(ctx context.Context, connection *pgx.Conn, request inventoryRequest) (result inventory, err error) {
 	// The version is read first, so that a concurrent change is loaded again by the next call.
-	if result.Version, err = catalog.ReadSchemaVersion(ctx, connection); err != nil {
+	catalogVersion, err := catalog.ReadSchemaVersion(ctx, connection)
+	if err != nil {
 		return inventory{}, err
-	} else if result.Version == request.KnownVersion {
+	}
+	result.Protocol, result.Version = version.Protocol, fmt.Sprintf("%d/%s", version.Protocol, catalogVersion)
+	if result.Version == request.KnownVersion {
 		return result, nil
 	}
 	options := pgx.TxOptions{BeginQuery: formatBeginSQL(request.LockTimeout)}

@@ -1,0 +1,22 @@
+package schema
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"lagproof.dev/lagproof/internal/platform/version"
+)
+
+func TestInventoriesOfTwoReleasesAreNotCompared(t *testing.T) {
+	t.Parallel()
+	c := comparison{local: inventory{Protocol: version.Protocol, Objects: map[string]objectDescription{
+		"column public.invoice.code": {Properties: []byte("collation=C")},
+	}}}
+	require.NoError(t, c.compareInventories(t.Context(), nil, definitionCache{}))
+	require.Empty(t, c.blockers)
+
+	c.primary.Protocol = version.Protocol
+	require.NoError(t, c.compareInventories(t.Context(), nil, definitionCache{}))
+	require.Len(t, c.blockers, 1)
+}
