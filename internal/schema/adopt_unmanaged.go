@@ -55,7 +55,8 @@ func findUnmanagedTables(
 				return nil, fmt.Errorf("read excluded table %s: %w", table.TableName, err)
 			} else if hasRows {
 				finding.Problem = "is in schema.exclude and has rows on this copy, which would be stale after a cutover"
-				finding.Remedy = "Empty it on this copy."
+				finding.Remedy = "This seed may hold the only copy of those rows, because lagproof does not migrate them. " +
+					"Save them first, and then empty the table on this copy."
 			}
 		}
 		if finding.Problem != "" {

@@ -107,6 +107,9 @@ func TestAdoptionKeepsLostChangesAndRefusesUnmanagedTables(t *testing.T) {
 				if finding.Severity == preflight.SeverityError {
 					messages = append(messages, finding.Object+" "+finding.Problem)
 				}
+				if finding.Object == "table public.token" && finding.Severity == preflight.SeverityError {
+					require.Contains(t, finding.Remedy, "the only copy")
+				}
 			}
 			return err
 		}))
