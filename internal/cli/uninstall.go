@@ -145,8 +145,9 @@ func (o *uninstallOptions) checkCopies(ctx context.Context, session *session) er
 		site, err := result.Node.Site, result.Err
 		if outcome, _ := o.chooseOutcome(session, state, site); err == nil {
 			err = result.Response.CheckUninstall(o.newRequest(outcome), state, site)
-		} else if isAgentUnreachable(err) {
-			// The agent makes the same test before it changes its database.
+		} else if isAgentUnreachable(err) || site != state.PrimarySite && outcome != outcomeUnfenced {
+			// The agent makes the same test before it changes its database. A target that loses no fence, such as a
+			// seed that has not been adopted, must not keep lagproof on the primary.
 			continue
 		}
 		if err != nil {

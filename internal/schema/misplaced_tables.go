@@ -2,8 +2,10 @@ package schema
 
 import (
 	"context"
+	_ "embed"
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
 
@@ -13,15 +15,28 @@ import (
 	"lagproof.dev/lagproof/internal/schema/migrations"
 )
 
-// listOwnTableNames returns the names in schema lagproof that the migrations use, and those of the tables that package
-// control and the initial copy create.
+//go:embed dependent_objects.sql
+var dependentObjectsSQL string
+
+// listOwnTableNames returns the names of the tables that the migrations, package control and the initial copy create.
 var listOwnTableNames = sync.OnceValue(func() []string {
 	names := []string{"identity", "copy_state", "copy_chunk", "copy_queue"}
-	for _, match := range regexp.MustCompile(`\blagproof\.(\w+)`).FindAllStringSubmatch(migrations.BuildSQL(), -1) {
+	pattern := regexp.MustCompile(`\bTABLE (?:IF NOT EXISTS )?lagproof\.(\w+)`)
+	for _, match := range pattern.FindAllStringSubmatch(migrations.BuildSQL(), -1) {
 		names = append(names, match[1])
 	}
-	return names
+	slices.Sort(names)
+	return slices.Compact(names)
 })
+
+// formatOwnTableNames returns the result of listOwnTableNames as an array literal of several lines.
+func formatOwnTableNames() string {
+	var lines []string
+	for names := range slices.Chunk(listOwnTableNames(), 7) {
+		lines = append(lines, strings.Join(names, ", "))
+	}
+	return "'{\n    " + strings.Join(lines, ",\n    ") + "}'"
+}
 
 // listMisplacedTables returns the application's tables in schema lagproof. The event triggers refuse to create one, but
 // a copy can lack them.
@@ -46,11 +61,26 @@ func describeMisplacedTables(ctx context.Context, connection *pgx.Conn) (blocker
 	return blockers, err
 }
 
-func refuseMisplacedTables(ctx context.Context, connection *pgx.Conn) error {
+// listApplicationObjects describes the application's objects that would be dropped with schema lagproof.
+func listApplicationObjects(ctx context.Context, connection *pgx.Conn) ([]string, error) {
+	rows, _ := connection.Query(ctx, dependentObjectsSQL)
+	objects, err := pgx.CollectRows(rows, pgx.RowTo[string])
+	if err != nil {
+		return nil, fmt.Errorf("list the objects that depend on schema lagproof: %w", err)
+	}
 	names, err := listMisplacedTables(ctx, connection)
-	if err != nil || len(names) == 0 {
-		return err
+	for _, name := range names {
+		objects = append(objects, "table "+name)
+	}
+	slices.Sort(objects)
+	return objects, err
+}
+
+func refuseApplicationObjects(objects []string) error {
+	if len(objects) == 0 {
+		return nil
 	}
 	return rpc.Errorf(rpc.CodeRefused, "dropping schema lagproof would drop %s, which lagproof did not create; "+
-		"use ALTER TABLE ... SET SCHEMA or DROP TABLE, and run uninstall again", strings.Join(names, ", "))
+		"copy each table in that schema to another and drop it, redefine or drop each other object (on a fenced copy, "+
+		"under SET lagproof.bypass_fence = on), and run uninstall again", strings.Join(objects, ", "))
 }

@@ -1,6 +1,7 @@
 package schema
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -44,7 +45,7 @@ const restorableIdentitiesSQL = `
         WHERE pubupdate OR pubdelete)`
 
 // EmergencySQL is a psql script that removes lagproof from one database without any node.
-const EmergencySQL = `-- Stop the nodes first. Run this with psql, as lagproof's role or a superuser.
+var EmergencySQL = `-- Stop the nodes first. Run this with psql, as lagproof's role or a superuser.
 \set ON_ERROR_STOP on
 SET lagproof.agent = on;
 SET lagproof.bypass_fence = on;
@@ -68,6 +69,13 @@ SELECT format('ALTER TABLE ONLY %s REPLICA IDENTITY %s', table_oid::regclass, or
 SELECT format('CREATE SCHEMA IF NOT EXISTS %I; ALTER TABLE %s SET SCHEMA %1$I', to_char(now(), '"quarantine_"YYYYMMDD_HH24MISS'), name)
 FROM unnest(ARRAY[to_regclass('lagproof.quarantine'), to_regclass('lagproof.lost_change')]) AS name
 WHERE query_to_xml('SELECT FROM ' || name || ' LIMIT 1', true, true, '')::text <> '' \gexec
+-- So do the tables, enums and domains that the application has created in schema lagproof. psql prints each statement.
+\set ECHO queries
+SELECT format('CREATE SCHEMA IF NOT EXISTS %I; ALTER %s SET SCHEMA %1$I', to_char(now(), '"quarantine_"YYYYMMDD_HH24MISS'), object) FROM (
+    SELECT 'TYPE ' || oid::regtype FROM pg_type WHERE typnamespace = to_regnamespace('lagproof') AND typtype IN ('e', 'd') UNION ALL
+    SELECT 'TABLE ' || oid::regclass FROM pg_class WHERE relnamespace = to_regnamespace('lagproof') AND relkind IN ('r', 'p') AND relname <> ALL (` +
+	formatOwnTableNames() + `)) AS misplaced (object) \gexec
+\set ECHO none
 ` + dropSchemaSQL
 
 // UninstallRequest is the request of UninstallEndpoint.
@@ -126,7 +134,9 @@ func (s *Service) removeObjects(ctx context.Context, connection *pgx.Conn, reque
 	if err := s.uninstallTables(ctx, connection, request); err != nil || request.KeepsFence {
 		return err
 	}
-	if err := refuseMisplacedTables(ctx, connection); err != nil {
+	// The application can have created an object since prepareUninstall.
+	objects, err := listApplicationObjects(ctx, connection)
+	if err := cmp.Or(err, refuseApplicationObjects(objects)); err != nil {
 		return err
 	}
 	if _, err := connection.Exec(ctx, dropSchemaSQL); err != nil {

@@ -1,6 +1,7 @@
 package schema
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,6 +25,8 @@ type RemovalFacts struct {
 	LostChangeCount     int64        `json:"lost_change_count,omitempty"`
 	// IsIncomplete is true until the initial copy, its index builds and any resync have finished.
 	IsIncomplete bool `json:"is_incomplete,omitempty"`
+	// ApplicationObjects describes the application's objects that would be dropped with schema lagproof.
+	ApplicationObjects []string `json:"application_objects,omitempty"`
 }
 
 func readRemovalFacts(ctx context.Context, connection *pgx.Conn) (facts RemovalFacts, err error) {
@@ -39,6 +42,9 @@ func readRemovalFacts(ctx context.Context, connection *pgx.Conn) (facts RemovalF
 	).Scan(&facts.QuarantinedRowCount, &facts.LostChangeCount)
 	if err != nil {
 		return facts, fmt.Errorf("count the rows of lagproof.quarantine and lagproof.lost_change: %w", err)
+	}
+	if facts.ApplicationObjects, err = listApplicationObjects(ctx, connection); err != nil {
+		return facts, err
 	}
 	position, err := control.ReadPosition(ctx, connection)
 	if err != nil {
@@ -63,8 +69,8 @@ func (f RemovalFacts) CheckQuarantine() error {
 		"lagproof quarantine export, and run DELETE FROM lagproof.quarantine in that database", f.QuarantinedRowCount)
 }
 
-// CheckUninstall refuses request for the copy at site if it would drop quarantined rows, or if the copy's fence does
-// not have the role that known gives it.
+// CheckUninstall refuses request for the copy at site if it would drop quarantined rows or an object of the
+// application, or if the copy's fence does not have the role that known gives it.
 func (f RemovalFacts) CheckUninstall(request UninstallRequest, known topology.State, site string) error {
 	if f.Fence == nil {
 		return nil
@@ -85,7 +91,7 @@ func (f RemovalFacts) CheckUninstall(request UninstallRequest, known topology.St
 		return rpc.Errorf(rpc.CodeRefused, "its initial copy or resync has not finished, so it can lack rows and "+
 			"constraints; pass --allow-unverified to remove its fence anyway")
 	}
-	return f.CheckQuarantine()
+	return cmp.Or(f.CheckQuarantine(), refuseApplicationObjects(f.ApplicationObjects))
 }
 
 // prepareUninstall tests request against the database, and fences a former primary that has yet to learn of its

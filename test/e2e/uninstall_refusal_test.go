@@ -82,3 +82,13 @@ func TestUninstallUnfencesNoCopyWithoutThePrimarysSequences(t *testing.T) {
 	})
 	require.Equal(t, 21, pgtest.QueryValue[int](t, cluster.GetDSN(0, "cloud-b"), "SELECT nextval('receipt')"))
 }
+
+func TestUnadoptedSeedDoesNotPreventUninstall(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartVerified(t, harness.Options{InitSQL: uninstallSchemaSQL})
+	cluster.InjectFault("restore-backup", "cloud-b-0", "onprem")
+	result := cluster.Run("uninstall")
+	require.Regexp(t, `onprem/shard0 .*lagproof was removed`, result.Stdout, result.Stderr)
+	require.Regexp(t, `cloud-b/shard0 .*failed`, result.Stdout)
+	require.Empty(t, listLagproofObjects(t, cluster.GetDSN(0, "onprem")))
+}
