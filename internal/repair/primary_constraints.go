@@ -22,13 +22,24 @@ import (
 //go:embed primary_constraints.sql
 var primaryConstraintsSQL string
 
+// leafTablesSQL returns the table with OID $1 or, if it is partitioned, its leaf partitions.
+const leafTablesSQL = `
+	SELECT pg_class.oid, nspname::text, relname::text FROM pg_class JOIN pg_namespace ON pg_namespace.oid = relnamespace
+	WHERE relkind = 'r' AND pg_class.oid IN (SELECT $1::oid UNION SELECT relid::oid FROM pg_partition_tree($1::oid))`
+
 var errViolation = errors.New("the write violates a constraint")
 
 // constraint is a row of primaryConstraintsSQL.
 type constraint struct {
+	// Condition holds for a new row that violates a deferrable constraint, or to which an outgoing foreign key applies.
+	// If IsIncoming, it matches the row "other" of the repaired table with the old values "stored".
 	Name, Condition string
-	// ReferencedColumns is empty unless another row refers to the repaired table.
-	ReferencedColumns []string
+	IsIncoming      bool
+	// Columns has the names and base types of the repaired table's side of a foreign key.
+	Columns []catalog.Column
+	// OtherOID is 0 or the table on the other side, whose row "other" OtherCondition matches with "stored".
+	OtherOID       uint32
+	OtherCondition string
 }
 
 // constraintChecker finds the rows of one write that violate a constraint. It identifies a row by its key or, in a table
@@ -53,7 +64,7 @@ func writeCheckingConstraints(
 	checker := constraintChecker{conn: transaction.Conn(), table: table, violations: map[string]string{}}
 	oldValues := make([][]change.Tuple, len(constraints))
 	for index, checked := range constraints {
-		if len(checked.ReferencedColumns) == 0 {
+		if !checked.IsIncoming {
 			continue
 		}
 		// The rows that refer to an unreadable row also refer to its intact version, which the write restores.
@@ -102,44 +113,103 @@ func (c constraintChecker) getIdentities(rows []change.Tuple) []change.Tuple {
 	return identities
 }
 
-// getColumns returns the identity, followed by the referenced columns of checked.
+// getColumns returns the identity, followed by the columns of checked. Those have their base types, because a cast to
+// a domain would run its functions as the owner of the other table.
 func (c constraintChecker) getColumns(checked constraint) []catalog.Column {
 	columns := slices.Clone(getIdentityColumns(c.table))
-	for _, name := range checked.ReferencedColumns {
-		column, _ := c.table.FindColumn(name)
+	for _, base := range checked.Columns {
+		column, _ := c.table.FindColumn(base.Name)
+		column.SQLType = base.SQLType
 		columns = append(columns, column)
 	}
 	return columns
 }
 
 func (c constraintChecker) checkConstraint(ctx context.Context, checked constraint, rows, oldValues []change.Tuple) (err error) {
-	var identities []change.Tuple
-	if columns := c.getColumns(checked); len(checked.ReferencedColumns) == 0 && len(rows) > 0 {
-		identities, err = c.readRows(ctx, c.getIdentities(rows), columns, checked.Condition)
-	} else if len(oldValues) > 0 {
-		identityCount := len(columns) - len(checked.ReferencedColumns)
-		query := fmt.Sprintf("SELECT %s FROM %s, LATERAL (SELECT %s) AS stored WHERE %s",
-			tablesql.Join(columns[:identityCount], ", ", func(index int, _ catalog.Column) string {
-				return fmt.Sprintf("input.c%d", index)
-			}), tablesql.FormatInputRows(len(columns)),
-			tablesql.Join(columns[identityCount:], ", ", func(index int, column catalog.Column) string {
-				return tablesql.FormatInputValue(identityCount+index, column) + " AS " + postgres.QuoteIdentifier(column.Name)
-			}), checked.Condition)
-		identities, err = c.queryTuples(ctx, query, oldValues, slices.Repeat([]string{"text"}, identityCount))
+	var candidates []change.Tuple
+	if checked.IsIncoming {
+		_, candidates, err = c.splitByMatch(ctx, checked, oldValues, []*catalog.Table{c.table}, checked.Condition)
+	} else if len(rows) > 0 {
+		candidates, err = c.readRows(ctx, c.getIdentities(rows), c.getColumns(checked), checked.Condition)
 	}
-	for _, identity := range identities {
-		c.violations[string(identity)] = checked.Name
+	if err == nil && len(candidates) > 0 && checked.OtherOID != 0 {
+		candidates, err = c.findForeignKeyViolations(ctx, checked, candidates)
+	}
+	for _, candidate := range candidates {
+		identity := candidate.AppendValues(nil)[:len(getIdentityColumns(c.table))]
+		c.violations[string(change.AppendTuple(nil, identity...))] = checked.Name
 	}
 	return err
+}
+
+// findForeignKeyViolations returns the candidates that have a child, if checked.IsIncoming, or else no parent.
+func (c constraintChecker) findForeignKeyViolations(
+	ctx context.Context, checked constraint, candidates []change.Tuple,
+) ([]change.Tuple, error) {
+	result, _ := c.conn.Query(ctx, leafTablesSQL, checked.OtherOID)
+	leaves, err := pgx.CollectRows(result, func(row pgx.CollectableRow) (*catalog.Table, error) {
+		// A table that package catalog does not describe, such as an unlogged one, is read as its owner.
+		leaf := &catalog.Table{HasUserCode: true}
+		return leaf, row.Scan(&leaf.OID, &leaf.Name.Schema, &leaf.Name.Table)
+	})
+	if err != nil {
+		return nil, err
+	}
+	oids := make([]uint32, len(leaves))
+	for index, leaf := range leaves {
+		oids[index] = leaf.OID
+	}
+	tables, err := catalog.LoadTablesByOID(ctx, c.conn, oids)
+	if err != nil {
+		return nil, err
+	}
+	for _, table := range tables {
+		leaves[slices.Index(oids, table.OID)] = table
+	}
+	matched, unmatched, err := c.splitByMatch(ctx, checked, candidates, leaves, checked.OtherCondition)
+	if checked.IsIncoming {
+		return matched, err
+	}
+	return unmatched, err
+}
+
+// splitByMatch splits candidates, which have getColumns(checked), by whether a row of tables meets condition. Each
+// table needs its own statement, because planning a scan can run functions of its owner.
+func (c constraintChecker) splitByMatch(
+	ctx context.Context, checked constraint, candidates []change.Tuple, tables []*catalog.Table, condition string,
+) (matched, unmatched []change.Tuple, err error) {
+	columns := c.getColumns(checked)
+	identityCount := len(columns) - len(checked.Columns)
+	values := tablesql.Join(columns[identityCount:], ", ", func(index int, column catalog.Column) string {
+		return tablesql.FormatInputValue(identityCount+index, column) + " AS " + postgres.QuoteIdentifier(column.Name)
+	})
+	unmatched = slices.Clone(candidates)
+	for index := 0; index < len(tables) && len(unmatched) > 0; index++ {
+		query := fmt.Sprintf(
+			"SELECT input.* FROM %s, LATERAL (SELECT %s) AS stored WHERE EXISTS (SELECT FROM ONLY %s AS other WHERE %s)",
+			tablesql.FormatInputRows(len(columns)), values, tables[index].Name.SQL(), condition)
+		found, err := c.queryTuples(ctx, tables[index], query, unmatched, slices.Repeat([]string{"text"}, len(columns)))
+		if err != nil {
+			return nil, nil, err
+		}
+		isFound := newKeySet(found)
+		matched = append(matched, found...)
+		unmatched = slices.DeleteFunc(unmatched, func(candidate change.Tuple) bool { return isFound[string(candidate)] })
+	}
+	return matched, unmatched, nil
 }
 
 // readRows returns columns, which begin with the identity, of the stored rows with one of keys that meet condition.
 func (c constraintChecker) readRows(
 	ctx context.Context, keys []change.Tuple, columns []catalog.Column, condition string,
 ) ([]change.Tuple, error) {
-	selectList, types := tablesql.FormatColumnList("stored.", columns), tablesql.ListTypes(columns)
+	selectList, types := tablesql.FormatColumnList("stored.", columns), make([]string, len(columns))
+	for index, column := range columns {
+		declared, _ := c.table.FindColumn(column.Name)
+		types[index] = declared.SQLType
+	}
 	if keyColumns := tablesql.GetKeyColumns(c.table); len(keyColumns) > 0 {
-		return c.queryTuples(ctx, fmt.Sprintf(
+		return c.queryTuples(ctx, c.table, fmt.Sprintf(
 			"SELECT %s FROM (SELECT stored.ctid, stored.* FROM %s JOIN ONLY %s AS stored ON %s) AS stored WHERE %s",
 			selectList, tablesql.FormatInputRows(len(keyColumns)), c.table.Name.SQL(),
 			tablesql.FormatKeyMatch(keyColumns, 0), condition), keys, types)
@@ -157,16 +227,16 @@ func (c constraintChecker) readRows(
 	return rows, err
 }
 
-// queryTuples runs query with inputs, which is not empty, as its tablesql.FormatInputRows.
+// queryTuples runs query on table with inputs, which is not empty, as its tablesql.FormatInputRows.
 func (c constraintChecker) queryTuples(
-	ctx context.Context, query string, inputs []change.Tuple, resultTypes []string,
+	ctx context.Context, table *catalog.Table, query string, inputs []change.Tuple, resultTypes []string,
 ) (rows []change.Tuple, err error) {
 	var input tablesql.InputRows
 	for _, tuple := range inputs {
 		input.AppendRow(tuple.AppendValues(nil)...)
 	}
 	parameters := input.GetParameters()
-	query = tablesql.FormatOwnerQuery(c.table, query, len(parameters), resultTypes...)
+	query = tablesql.FormatOwnerQuery(table, query, len(parameters), resultTypes...)
 	err = snapshot.QueryRows(ctx, c.conn, query, parameters, func(values []change.Value) error {
 		rows = append(rows, change.AppendTuple(nil, values...))
 		return nil

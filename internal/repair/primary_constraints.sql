@@ -1,14 +1,21 @@
 -- Returns the constraints of the table with OID $1 that triggers enforce, as conditions on a row with the alias "stored".
--- An outgoing or deferrable constraint is violated if its condition holds for a new row. An incoming one is violated if
--- its condition holds for the old values of its columns.
-WITH operator_name AS NOT MATERIALIZED (
+-- The columns are the fields of the Go type constraint. No condition reads another table.
+WITH RECURSIVE base_type (oid, base_oid) AS (
+    SELECT atttypid, atttypid FROM pg_attribute WHERE attrelid = $1
+    UNION
+    SELECT base_type.oid, typbasetype FROM base_type JOIN pg_type ON pg_type.oid = base_oid WHERE typtype = 'd'
+), own_column AS (
+    SELECT attnum, jsonb_build_object('name', attname, 'sql_type', format_type(base_oid, -1)) AS definition
+    FROM pg_attribute JOIN base_type ON base_type.oid = atttypid JOIN pg_type ON pg_type.oid = base_oid
+    WHERE attrelid = $1 AND typtype <> 'd'
+), operator_name AS NOT MATERIALIZED (
     SELECT pg_operator.oid, format('OPERATOR(%I.%s)', nspname, oprname) AS name
     FROM pg_operator JOIN pg_namespace ON pg_namespace.oid = oprnamespace
 ), relation_name AS NOT MATERIALIZED (
     SELECT pg_class.oid, format('%s%I.%I', CASE WHEN relkind <> 'p' THEN 'ONLY ' END, nspname, relname) AS name
     FROM pg_class JOIN pg_namespace ON pg_namespace.oid = relnamespace
 ), foreign_key AS (
-    SELECT conname, conrelid, confrelid, parts.*,
+    SELECT conname, conrelid, confrelid, conkey, confkey, parts.*,
         -- A constraint is repeated for each partition on either side.
         (SELECT conrelid FROM pg_constraint AS parent WHERE parent.oid = own.conparentid) AS parent_relid,
         (SELECT confrelid FROM pg_constraint AS parent WHERE parent.oid = own.conparentid) AS parent_frelid
@@ -17,8 +24,7 @@ WITH operator_name AS NOT MATERIALIZED (
             string_agg(format('other.%I%s %s stored.%I', parent.attname, collate_clause, name, child.attname), ' AND ') AS parent_match,
             string_agg(format('stored.%I%s %s other.%I', parent.attname, collate_clause, name, child.attname), ' AND ') AS child_match,
             string_agg(format('other.%I %s stored.%1$I', parent.attname, (SELECT name FROM operator_name WHERE oid = parent_operator)),
-                ' AND ') AS self_match,
-            array_agg(parent.attname::text) AS parent_columns
+                ' AND ') AS self_match
         FROM unnest(conkey, confkey, conpfeqop, conppeqop) AS part (child_number, parent_number, operator_oid, parent_operator)
         JOIN pg_attribute AS child ON (child.attrelid, child.attnum) = (conrelid, child_number)
         JOIN pg_attribute AS parent ON (parent.attrelid, parent.attnum) = (confrelid, parent_number)
@@ -27,16 +33,18 @@ WITH operator_name AS NOT MATERIALIZED (
     ) AS parts
     WHERE contype = 'f' AND convalidated AND $1 IN (conrelid, confrelid)
 )
-SELECT conname::text, format('%s AND NOT EXISTS (SELECT FROM %s AS other WHERE %s)', is_not_null, name, parent_match), '{}'::text[]
-FROM foreign_key JOIN relation_name ON oid = confrelid WHERE conrelid = $1 AND parent_relid IS DISTINCT FROM $1
+SELECT conname::text, is_not_null, false, (SELECT jsonb_agg(definition) FROM own_column WHERE attnum = ANY (conkey)),
+    confrelid, parent_match
+FROM foreign_key WHERE conrelid = $1 AND parent_relid IS DISTINCT FROM $1
 UNION ALL
-SELECT conname::text, format('NOT EXISTS (SELECT FROM %s AS other WHERE %s) AND EXISTS (SELECT FROM %s AS other WHERE %s)',
-    (SELECT name FROM relation_name WHERE oid = $1), self_match, name, child_match), parent_columns
-FROM foreign_key JOIN relation_name ON oid = conrelid WHERE confrelid = $1 AND parent_frelid IS DISTINCT FROM $1
+SELECT conname::text, self_match, true, (SELECT jsonb_agg(definition) FROM own_column WHERE attnum = ANY (confkey)),
+    conrelid, child_match
+FROM foreign_key WHERE confrelid = $1 AND parent_frelid IS DISTINCT FROM $1
 UNION ALL
 -- The unqualified columns of an index expression belong to the innermost row.
 SELECT conname::text, format('EXISTS (SELECT FROM (SELECT %s WHERE %s) AS own WHERE EXISTS (SELECT FROM %s AS other WHERE '
-    'other.ctid <> stored.ctid AND %2$s AND %4$s))', own_values, coalesce(pg_get_expr(indpred, indrelid), 'true'), relation_name.name, conflict), '{}'
+    'other.ctid <> stored.ctid AND %2$s AND %4$s))', own_values, coalesce(pg_get_expr(indpred, indrelid), 'true'), relation_name.name, conflict),
+    false, '[]', 0, ''
 FROM pg_constraint JOIN pg_index ON indexrelid = conindid JOIN relation_name ON relation_name.oid = conrelid, LATERAL (
     SELECT string_agg(format('(%s) AS lagproof_%s', expression, number), ', ') AS own_values,
         string_agg(format('((%s) %s own.lagproof_%s', expression, name, number) ||

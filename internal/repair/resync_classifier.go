@@ -116,6 +116,8 @@ func (c *rowClassifier) classifyRewrittenRow(ctx context.Context, row ledger.Div
 		return walscan.Unknown, nil
 	case evidence.isUnchangedBeforeRewrite:
 		return walscan.NotWritten, nil
+	case evidence.updatedBeforeRewriteCount < 0:
+		return walscan.Unknown, nil
 	default:
 		return c.conclude(ctx, areRewrittenRowsUpdated, walscan.Written, c.checkRewrittenRows)
 	}
@@ -147,7 +149,7 @@ func (c *rowClassifier) conclude(
 // checkLostRows reports whether storage has lost exactly as many rows as the primary lacks.
 func (c *rowClassifier) checkLostRows(ctx context.Context) (bool, error) {
 	lostCount, isKnown, err := c.countLostRows(ctx)
-	if !isKnown {
+	if !isKnown || c.evidence.hasUncountedRemovals {
 		return false, err
 	}
 	err = c.scanDivergedRows(func(rows []ledger.DivergedRow) error {

@@ -55,12 +55,14 @@ type tableEvidence struct {
 	// removedKeys has every removed key if areRemovalsNamed. updatedKeys has some of the updated ones.
 	removedKeys, updatedKeys map[string]bool
 	areRemovalsNamed         bool
-	// These describe the former files of the table.
+	// These describe the former files of the table. The count is -1 if it proves nothing about the differing rows.
 	isUnchangedBeforeRewrite  bool
 	updatedBeforeRewriteCount int64
 	// startRowCount is the stored rows, less what the WAL has added since the start. It is -1 if the WAL names the
 	// keys of the table, or if damage prevents the count.
 	startRowCount int64
+	// hasUncountedRemovals is true if startRowCount may lack deleted rows.
+	hasUncountedRemovals bool
 }
 
 // readResyncStart takes lastMatch for the start if the replica has recorded none.
@@ -173,7 +175,11 @@ func (s *Service) readEvidence(
 	}
 	// VACUUM FULL gives the table a new file without logging a write of any row.
 	fileNodes := table.ListFileNodes()
-	described := evidence.describeTable(table.Catalog, fileNodes)
+	isKeyChanged, err := evidence.checkKeyChanged(ctx, conn, table.Catalog)
+	if err != nil {
+		return nil, err
+	}
+	described := evidence.describeTable(table.Catalog, fileNodes, isKeyChanged)
 	if isCounted {
 		described.startRowCount = rowCount - evidence.countVisibleNetRows(fileNodes)
 	}
@@ -181,6 +187,18 @@ func (s *Service) readEvidence(
 		described.lastAlterXID, err = findLastAlteration(ctx, conn, table.Catalog, described.writers)
 	}
 	return described, err
+}
+
+// checkKeyChanged reports whether the gap may have given table another key or key type, either of which writes the
+// pg_index row of a unique index.
+func (e *resyncEvidence) checkKeyChanged(ctx context.Context, conn *pgx.Conn, table *catalog.Table) (bool, error) {
+	var fileNode uint32
+	var xids []uint32
+	err := conn.QueryRow(ctx, `SELECT pg_relation_filenode('pg_catalog.pg_index'),
+		ARRAY(SELECT xmin::text::oid FROM pg_catalog.pg_index WHERE indrelid = $1 AND indisunique)`,
+		table.OID).Scan(&fileNode, &xids)
+	writers := e.gap.GetWriters([]uint32{fileNode}, e.lastSnapshot.XMax)
+	return slices.ContainsFunc(xids, func(xid uint32) bool { return writers.GetStatus(xid) != walscan.NotWritten }), err
 }
 
 // findLastAlteration returns the last transaction that altered table, if it and the xmin of every row are among writers,
@@ -257,7 +275,7 @@ func (e *resyncEvidence) countVisibleNetRows(fileNodes []uint32) int64 {
 
 // describeTable takes the known files of table, newest first. A file that may be another table's supplies only
 // transaction IDs, and prevents the conclusion that a row was not written.
-func (e *resyncEvidence) describeTable(table *catalog.Table, fileNodes []uint32) *tableEvidence {
+func (e *resyncEvidence) describeTable(table *catalog.Table, fileNodes []uint32, isKeyChanged bool) *tableEvidence {
 	otherFiles := e.gap.ListReplacedFiles(fileNodes)
 	allFiles := slices.Concat(fileNodes, otherFiles)
 	known, all, former := e.gap.Writes.Combine(fileNodes), e.gap.Writes.Combine(allFiles), e.gap.Writes.Combine(allFiles[1:])
@@ -267,13 +285,26 @@ func (e *resyncEvidence) describeTable(table *catalog.Table, fileNodes []uint32)
 		writers:     e.gap.GetWriters(allFiles, e.lastSnapshot.XMax).Union(e.gap.GetLaterWriters(e.lastSnapshot)),
 		fillers:     all.GetFillers(),
 		removedKeys: newKeySet(removedKeys), startRowCount: -1,
+		hasUncountedRemovals: all.RemovedCount > known.RemovedCount || all.HasChangedFill && all.RemovedCount > 0,
 	}
 	// A rewrite can change the type or the value of a key, so the keys of a former file are no complete list.
 	isRewritten := len(described.fillers.XIDs) > 0
 	described.areRemovalsNamed = int64(len(removedKeys)) == all.RemovedCount && (!isRewritten || former.RemovedCount == 0)
+	if isKeyChanged && (all.HasUpdates || all.RemovedCount > 0) {
+		// The WAL has the former key of a deleted row, and no old value of a column that became the key later.
+		described.areRemovalsNamed = false
+	}
 	if isRewritten {
 		described.updatedKeys = newKeySet(known.DecodeUpdatedKeys(table))
-		described.updatedBeforeRewriteCount = former.UpdatedRowCount
+		described.updatedBeforeRewriteCount = -1
+		// An updated row that is removed or updated in another file would leave its share of the count to a damaged row.
+		updatedFiles := slices.DeleteFunc(slices.Clone(allFiles), func(fileNode uint32) bool {
+			return !e.gap.Writes[fileNode].HasUpdates
+		})
+		areUpdatesNamed := !isKeyChanged && int64(len(described.updatedKeys)) >= former.UpdatedRowCount
+		if !areUpdatesNamed && len(updatedFiles) == 1 && all.RemovedCount == 0 {
+			described.updatedBeforeRewriteCount = former.UpdatedRowCount
+		}
 		described.isUnchangedBeforeRewrite = !former.HasUpdates && former.RemovedCount == 0 && !all.HasChangedFill
 	}
 	return described

@@ -21,7 +21,9 @@ type gapCase struct {
 	name string
 	// longSQL starts a transaction before the table is filled, and lateSQL is its last statement before the gap.
 	longSQL, lateSQL string
-	gapSQL           []string
+	// setupSQL follows the filling of the table.
+	setupSQL string
+	gapSQL   []string
 	// losesEarlyWAL removes the WAL before the gap, and losesWAL that of the gap.
 	isDamaged, losesEarlyWAL, losesWAL, losesIndex bool
 	// isAutomatic is true if the resync must end without an operator.
@@ -50,6 +52,14 @@ func TestGapNeverLosesOrResurrectsAnAcknowledgedRow(t *testing.T) {
 		{name: "lost machine", gapSQL: []string{gapInsertSQL, gapUpdateSQL}, losesWAL: true, losesIndex: true, isAutomatic: true},
 		{name: "unknown former file", gapSQL: []string{gapDeleteSQL, gapVacuumSQL}, losesIndex: true},
 		{name: "rewrite without WAL", gapSQL: []string{gapUpdateSQL, gapRewriteSQL}, isDamaged: true, losesWAL: true},
+	}, {
+		{name: "two rewrites", gapSQL: []string{strings.Join([]string{
+			gapRewriteSQL, gapUpdateSQL, gapDeleteSQL, "ALTER TABLE TARGET ALTER amount TYPE int",
+		}, "; ")}},
+		{name: "update before and after a rewrite", gapSQL: []string{gapUpdateSQL, gapRewriteSQL, gapUpdateSQL}, isDamaged: true},
+		{name: "key change", setupSQL: "UPDATE TARGET SET amount = id + 5000 WHERE id <> 50", gapSQL: []string{
+			gapDeleteSQL, "ALTER TABLE TARGET DROP CONSTRAINT TARGET_pkey, ADD PRIMARY KEY (amount)",
+		}},
 	}, generateGapCases(1, 4)} {
 		t.Run(fmt.Sprint(groupIndex), func(t *testing.T) {
 			t.Parallel()
@@ -97,7 +107,8 @@ func runGapCase(t *testing.T, cluster *harness.Cluster, table string, tested gap
 		require.NoError(t, err)
 	}
 	executeLong("BEGIN; " + tested.longSQL)
-	pgtest.Exec(t, dsn, format("INSERT INTO TARGET SELECT n, format('note-%s.', n) FROM generate_series(1, 100) AS n"))
+	pgtest.Exec(t, dsn, format("INSERT INTO TARGET SELECT n, format('note-%s.', n) FROM generate_series(1, 100) AS n; "+
+		tested.setupSQL))
 	executeLong(tested.lateSQL)
 	lastXID := pgtest.QueryValue[uint64](t, dsn, "SELECT pg_current_xact_id()::text::bigint")
 	var lostSegment string

@@ -45,8 +45,10 @@ type Gap struct {
 	truncatedOIDs map[uint32]bool
 	// replacedFiles has, for each new file, those that its transaction dropped.
 	replacedFiles map[uint32][]uint32
-	collector     *commitCollector
-	scanStart     change.LSN
+	// transientFiles has, for each new file, those that its transaction both created and dropped.
+	transientFiles map[uint32][]uint32
+	collector      *commitCollector
+	scanStart      change.LSN
 }
 
 // Scan passes to visit each commit up to end. The first call begins at start or, if the server has removed that, at its
@@ -84,20 +86,24 @@ func (g *Gap) GetScanStart() change.LSN { return g.scanStart }
 func (g *Gap) AddCommit(commit Commit) {
 	if g.truncatedOIDs == nil {
 		g.Writes, g.truncatedOIDs, g.replacedFiles = TableWrites{}, map[uint32]bool{}, map[uint32][]uint32{}
+		g.transientFiles = map[uint32][]uint32{}
 	}
 	g.Writes.Add(commit.Writes)
 	g.partialXIDs = g.partialXIDs.add(commit.partialXIDs, compactXIDs)
 	for _, oid := range commit.TruncatedOIDs {
 		g.truncatedOIDs[oid] = true
 	}
+	transientFiles := slices.DeleteFunc(slices.Clone(commit.droppedFiles), func(fileNode uint32) bool {
+		return !slices.Contains(commit.createdFiles, fileNode)
+	})
 	for _, fileNode := range commit.createdFiles {
-		g.replacedFiles[fileNode] = commit.droppedFiles
+		g.replacedFiles[fileNode], g.transientFiles[fileNode] = commit.droppedFiles, transientFiles
 	}
 }
 
 // DiscardCommits undoes every AddCommit. The visitor of Scan calls it at the start of the gap.
 func (g *Gap) DiscardCommits() {
-	g.Writes, g.partialXIDs, g.truncatedOIDs, g.replacedFiles = nil, nil, nil, nil
+	g.Writes, g.partialXIDs, g.truncatedOIDs, g.replacedFiles, g.transientFiles = nil, nil, nil, nil, nil
 	g.collector.writtenLocations = map[rowLocation]bool{}
 	g.resetPrefixBudget()
 }
@@ -123,11 +129,14 @@ func (g *Gap) ListReplacedFiles(fileNodes []uint32) []uint32 {
 	isKnown := func(fileNode uint32) bool { return slices.Contains(fileNodes, fileNode) }
 	isListed := map[uint32]bool{}
 	for queue := slices.Clone(fileNodes); len(queue) > 0; queue = queue[1:] {
-		if replaced := g.replacedFiles[queue[0]]; !slices.ContainsFunc(replaced, isKnown) {
-			for _, fileNode := range replaced {
-				if !isListed[fileNode] {
-					isListed[fileNode], queue = true, append(queue, fileNode)
-				}
+		replaced := g.replacedFiles[queue[0]]
+		if slices.ContainsFunc(replaced, isKnown) {
+			// The transaction can have rewritten the table more than once.
+			replaced = g.transientFiles[queue[0]]
+		}
+		for _, fileNode := range replaced {
+			if !isListed[fileNode] && !isKnown(fileNode) {
+				isListed[fileNode], queue = true, append(queue, fileNode)
 			}
 		}
 	}
