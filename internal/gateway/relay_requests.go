@@ -77,7 +77,7 @@ func (s *session) handleClientFramesLocked() error {
 func (s *session) mayTruncateSettingNamesLocked(frame *wire.Frame) bool {
 	var message clientMessage
 	return frame.Type == wire.Bind && !frame.IsContinuation && frame.RemainingSize > 0 &&
-		s.decodeMessageLocked(frame, &message) == nil && len(message.summary.NameParameters) > 0
+		s.decodeMessageLocked(frame, &message) == nil && message.summary.DependsOnParameters()
 }
 
 func (s *session) handleClientFrameLocked(frame *wire.Frame) error {
@@ -174,7 +174,7 @@ func (s *session) decodeMessageLocked(frame *wire.Frame, message *clientMessage)
 		message.summary = s.scanSQLLocked(message.afterName)
 	} else if known := s.statements.summaries[string(message.name)]; frame.Type == wire.Bind && known != nil {
 		message.summary = *known
-		if len(known.NameParameters) > 0 {
+		if known.DependsOnParameters() {
 			resolveSettingNames(&message.summary, message.afterName)
 		}
 	}

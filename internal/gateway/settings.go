@@ -123,6 +123,12 @@ func resolveSettingNames(summary *sqlscan.Summary, afterName []byte) {
 			values = append(values, value)
 		}
 	}
+	for _, number := range summary.LocalParameters {
+		if number < 1 || number > len(values) ||
+			!slices.Contains([]string{"\x01", "t", "true", "1"}, strings.ToLower(string(values[number-1]))) {
+			summary.Flags |= sqlscan.ComputesSettingName
+		}
+	}
 	summary.SettingNames = slices.Clip(summary.SettingNames)
 	for _, number := range summary.NameParameters {
 		if number < 1 || number > len(values) {

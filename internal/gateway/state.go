@@ -91,6 +91,8 @@ func (s *session) readState(attached *server, known map[string]preparedStatement
 	if err != nil && catalogNames == nil {
 		return state, err
 	}
+	// The scanner knows forms of set_config that the pattern of ReadSettingNames does not.
+	catalogNames = slices.Concat(catalogNames, s.endpoint.functionEffects.Load().SettingNames)
 	var query settingNames
 	var hasChangedEscapes bool
 	s.runLocked(func() {

@@ -35,11 +35,11 @@ func ScanBody(text []byte) Body {
 		}
 	}
 	isCalled := map[string]bool{}
-	for _, match := range hiddenStatePattern.FindAllSubmatch(text, -1) {
+	for _, match := range hiddenStatePattern.FindAllSubmatch(removeComments(text), -1) {
 		isCalled[strings.ToLower(string(match[1]))] = true
 	}
 	flags := summary.Flags & (ComputesSettingName | DisablesReadOnly)
-	if len(summary.NameParameters) > 0 {
+	if len(summary.NameParameters)+len(summary.LocalParameters) > 0 {
 		// $1 is an argument of the function here.
 		flags |= ComputesSettingName
 	}
@@ -50,6 +50,14 @@ func ScanBody(text []byte) Body {
 		SettingNames:     append(summary.SettingNames, findAssignedNames(text)...),
 		TakesSessionLock: sessionLockPattern.Match(text), Flags: flags,
 	}
+}
+
+// removeComments returns the tokens of text, without quotes and separated by spaces.
+func removeComments(text []byte) (words []byte) {
+	for input := (lexer{input: text}); len(input.input) > 0; {
+		words = append(append(words, input.readToken().text...), ' ')
+	}
+	return words
 }
 
 func findAssignedNames(text []byte) (names []string) {

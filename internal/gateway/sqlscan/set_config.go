@@ -5,14 +5,20 @@ import (
 	"strconv"
 )
 
+// minNameTypeLength is the shortest varchar that is taken not to truncate the name of a setting.
+const minNameTypeLength = 63
+
 // setConfigScanner follows the calls of set_config in one pass over a statement, however they are nested.
 type setConfigScanner struct {
 	// calls holds the open calls, outermost first.
 	calls []setConfigCall
 	depth int
 	// previous is the latest token other than a parenthesis.
-	previous        token
-	hasComputedName bool
+	previous token
+	// skipCount is the number of further tokens of a type name.
+	skipCount int
+	// computedCalls holds the finished calls with a computed name that may not be local.
+	computedCalls []setConfigCall
 }
 
 type setConfigCall struct {
@@ -21,13 +27,26 @@ type setConfigCall struct {
 	// name is the string or parameter of the first argument.
 	name                      token
 	isNameComputed, isInValue bool
+	// argumentSize counts the tokens of the current argument, without casts and parentheses.
+	argumentSize int
+	// column is the first argument if that is one identifier, and localParameter the last if that is one parameter.
+	column, localParameter token
+	// rest is the input after the call.
+	rest lexer
 }
 
 // beginCall precedes the opening parenthesis of a call.
 func (c *setConfigScanner) beginCall() { c.calls = append(c.calls, setConfigCall{depth: c.depth}) }
 
-func (c *setConfigScanner) handleToken(summary *Summary, current token) {
+func (c *setConfigScanner) handleToken(summary *Summary, current token, rest lexer) {
 	if len(c.calls) == 0 {
+		return
+	}
+	if c.skipCount == 0 {
+		c.skipCount = measureTypePrefix(current, rest)
+	}
+	if c.skipCount > 0 {
+		c.skipCount--
 		return
 	}
 	call := &c.calls[len(c.calls)-1]
@@ -36,6 +55,7 @@ func (c *setConfigScanner) handleToken(summary *Summary, current token) {
 		c.depth++
 	case current.isSymbol(')'):
 		if c.depth--; c.depth == call.depth {
+			call.rest = rest
 			c.finishCall(summary, *call)
 			c.calls = c.calls[:len(c.calls)-1]
 		}
@@ -47,15 +67,46 @@ func (c *setConfigScanner) handleToken(summary *Summary, current token) {
 	}
 }
 
+// measureTypePrefix counts the tokens of "pg_catalog.", "character varying" or "varchar(N)" that begin with current.
+func measureTypePrefix(current token, rest lexer) int {
+	size := 1
+	switch {
+	case current.isKeyword("pg_catalog") && rest.readToken().isSymbol('.'):
+		return size + 1
+	case current.isKeyword("character") && rest.readToken().isKeyword("varying"):
+		size++
+	case !current.isKeyword("varchar"):
+		return 0
+	}
+	const modifierSize = 3
+	if rest.readToken().isSymbol('(') {
+		if length, _ := strconv.Atoi(string(rest.readToken().text)); length >= minNameTypeLength && rest.readToken().isSymbol(')') {
+			size += modifierSize
+		}
+	}
+	return size
+}
+
 func (c *setConfigCall) addToken(current token, depth int) {
+	isSeparator := current.isSymbol(',') && depth == c.depth+1
+	c.localParameter = token{}
+	if c.argumentSize == 0 && current.kind == tokenParameter {
+		c.localParameter = current
+	}
+	if c.argumentSize++; isSeparator {
+		c.argumentSize = 0
+	}
 	switch {
 	case c.isInValue:
-	case current.isSymbol(',') && depth == c.depth+1:
+	case isSeparator:
 		c.isInValue = true
 	case c.name.kind == tokenEnd && (current.kind == tokenString || current.kind == tokenParameter):
 		c.name = current
 	default:
-		c.isNameComputed = true
+		c.isNameComputed, c.column = true, token{}
+		if c.argumentSize == 1 && current.isIdentifier() {
+			c.column = current
+		}
 	}
 }
 
@@ -79,6 +130,68 @@ func (c *setConfigScanner) finishCall(summary *Summary, call setConfigCall) {
 		number, _ := strconv.Atoi(string(call.name.text))
 		summary.NameParameters = append(summary.NameParameters, number)
 	} else if name == "" {
-		c.hasComputedName = true
+		c.computedCalls = append(c.computedCalls, call)
+	}
+}
+
+// recordComputedNames follows the last token of a statement.
+func (c *setConfigScanner) recordComputedNames(summary *Summary) {
+	if len(c.computedCalls) == 1 && c.computedCalls[0].column.isIdentifier() {
+		if names := readListedNames(c.computedCalls[0].rest, c.computedCalls[0].column.getName()); names != nil {
+			for _, name := range names {
+				summary.recordAssignment(name, AssignsEpoch)
+			}
+			return
+		}
+	}
+	for _, call := range c.computedCalls {
+		if number, err := strconv.Atoi(string(call.localParameter.text)); err == nil {
+			summary.LocalParameters = append(summary.LocalParameters, number)
+		} else {
+			summary.Flags |= ComputesSettingName
+		}
+	}
+}
+
+// readListedNames returns the names in "FROM (VALUES ('name', ...), ...) AS alias (column, ...)", or nil for other input.
+func readListedNames(rest lexer, column string) (names []string) {
+	if !rest.readToken().isKeyword("from") || !rest.readToken().isSymbol('(') || !rest.readToken().isKeyword("values") {
+		return nil
+	}
+	for separator := (token{}); !separator.isSymbol(')'); {
+		opening, name := rest.readToken(), rest.readToken()
+		if !opening.isSymbol('(') || name.kind != tokenString || !rest.readToken().isSymbol(',') {
+			return nil
+		}
+		names = append(names, NormalizeSettingName(name.text))
+		skipToClosingParenthesis(&rest)
+		if separator = rest.readToken(); !separator.isSymbol(',') && !separator.isSymbol(')') {
+			return nil
+		}
+	}
+	alias := rest.readToken()
+	if alias.isKeyword("as") {
+		alias = rest.readToken()
+	}
+	if !alias.isIdentifier() || !rest.readToken().isSymbol('(') || rest.readToken().getName() != column {
+		return nil
+	}
+	skipToClosingParenthesis(&rest)
+	if last := rest.readToken(); last.kind != tokenEnd && !last.isSymbol(';') {
+		return nil
+	}
+	return names
+}
+
+func skipToClosingParenthesis(input *lexer) {
+	for depth := 1; depth > 0; {
+		switch current := input.readToken(); {
+		case current.kind == tokenEnd, current.isSymbol(';'):
+			return
+		case current.isSymbol('('):
+			depth++
+		case current.isSymbol(')'):
+			depth--
+		}
 	}
 }

@@ -76,10 +76,15 @@ type Summary struct {
 	SettingNames, DeallocatedNames []string
 	// NameParameters lists the numbers of the parameters that name a setting for AssignsSetting.
 	NameParameters []int
+	// LocalParameters lists the numbers of the is_local parameters that imply ComputesSettingName unless they are true.
+	LocalParameters []int
 }
 
 // Has reports whether any of flags is set.
 func (s *Summary) Has(flags Flags) bool { return s.Flags&flags != 0 }
+
+// DependsOnParameters reports whether the values of a Bind message complete the summary.
+func (s *Summary) DependsOnParameters() bool { return len(s.NameParameters)+len(s.LocalParameters) > 0 }
 
 // IsEmpty reports whether the SQL is of no interest to the gateway.
 func (s *Summary) IsEmpty() bool { return s.Flags == 0 && s.Feature == "" }
@@ -117,6 +122,10 @@ func scanStatements(sql []byte, hasBackslashEscapes, isReadOnly bool) (summary S
 		}
 		summary.scanCommand(first, input)
 		summary.scanWords(&input)
+		if len(summary.LocalParameters) > 0 && !first.isKeyword("select", "with") {
+			// The parameters of PREPARE, for example, are not those of a Bind message.
+			summary.Flags |= ComputesSettingName
+		}
 		if mayFollowWrite && summary.Has(ReadsWritePosition) {
 			summary.Flags |= ReadsWritePositionEarly
 		}
@@ -179,7 +188,7 @@ func (s *Summary) scanWords(input *lexer) {
 	var calls setConfigScanner
 	var readsSetting, listsSettings, hasTemporaryTarget bool
 	for current := input.readToken(); current.kind != tokenEnd && !current.isSymbol(';'); current = input.readToken() {
-		calls.handleToken(s, current)
+		calls.handleToken(s, current, *input)
 		if current.kind == tokenSymbol || len(current.text) > len(buffer) {
 			continue
 		}
@@ -215,8 +224,8 @@ func (s *Summary) scanWords(input *lexer) {
 		}
 	}
 	// The names in pg_settings are those that the gateway can list too.
-	if calls.hasComputedName && !listsSettings {
-		s.Flags |= ComputesSettingName
+	if !listsSettings {
+		calls.recordComputedNames(s)
 	}
 }
 

@@ -1,0 +1,28 @@
+package sqlscan
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestUnknownSettingNameIsComputed(t *testing.T) {
+	for _, sql := range []string{
+		"SELECT set_config($1::varchar(5), 'a', false)",
+		"SELECT set_config($1::character, 'a', false)",
+		"SELECT set_config($1::pg_catalog.regclass::text, 'a', false)",
+		"SELECT set_config(k, v, NOT $1) FROM a",
+		"SELECT set_config(k, v, f(1, $1)) FROM a",
+		"PREPARE a AS SELECT set_config(k, v, $1) FROM a",
+		"SELECT set_config(k, v, false) FROM (VALUES ('a', 'b.c')) AS s (v, k)",
+		"SELECT set_config(k, v, false) FROM (VALUES ('a', 'b'), ('a' || $1, 'b')) AS s (k, v)",
+		"SELECT set_config(k, v, false) FROM (VALUES ('a', 'b') UNION TABLE a) AS s (k, v)",
+		"SELECT set_config('a.' || k, v, false) FROM (VALUES ('a', 'b')) AS s (k, v)",
+		"SELECT set_config(v, k, false), set_config(k, v, false) FROM (VALUES ('a', 'b.c')) AS s (k, v)",
+	} {
+		summary := Scan([]byte(sql), false)
+		require.True(t, summary.Has(ComputesSettingName), sql)
+	}
+	require.Equal(t, ComputesSettingName, ScanBody([]byte("SELECT set_config(k, v, $1) FROM a")).Flags)
+	require.Equal(t, CreatesHiddenState, ScanBody([]byte("BEGIN EXECUTE 'SELECT setseed(0)'; END")).Flags)
+}
