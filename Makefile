@@ -1,5 +1,7 @@
 TOOLS_DIRECTORY ?= $(or $(TMPDIR),/var/tmp)/lagproof-tools
 export LAGPROOF_TOOLS_DIRECTORY := $(TOOLS_DIRECTORY)
+export LAGPROOF_POSTGRES16_BIN ?= $(TOOLS_DIRECTORY)/postgresql-16/bin
+export LAGPROOF_POSTGRES17_BIN ?= $(TOOLS_DIRECTORY)/postgresql-17/bin
 export LAGPROOF_POSTGRES18_BIN ?= $(TOOLS_DIRECTORY)/postgresql-18/bin
 export PATH := $(PATH):$(TOOLS_DIRECTORY)/bin
 
@@ -36,6 +38,7 @@ test: export GORACE += clear_shadow_mmap_threshold=1073741824
 test: setup-test build
 	go build -race ./...
 	go test -race -p 4 -timeout 10m ./cmd/... ./internal/...
-	go test -race -timeout 14m ./test/...
+	go test -race -timeout 25m $$(go list ./test/... | grep -v /test/knownbugs)
+	go test -race -timeout 25m -parallel 14 ./test/knownbugs
 
 include $(wildcard make/*.mk)

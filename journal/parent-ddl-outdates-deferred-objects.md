@@ -1,6 +1,6 @@
 # DDL on a parent outdated the deferred objects of its children
 
-Found by a fixer, a model, with a larger set of random DDL during the initial copy. After `DROP TABLE ... CASCADE` of an inheritance
+Found by the developer of the copy fixes, a model, with a larger set of random DDL during the initial copy. After `DROP TABLE ... CASCADE` of an inheritance
 parent, an unrelated statement failed on the target. After `RENAME COLUMN` on a parent, a child's index could not be built and the copy stopped.
 
 **Cause.** Deferred objects are stored as text, and are created before a statement that names their table. A statement on a parent

@@ -24,7 +24,7 @@ if [[ ${1:-} != test ]]; then
   exit
 fi
 
-for requirement in gcc:build-essential patroni:patroni promtool:prometheus chromium:chromium pgbouncer:pgbouncer faketime:faketime npm:npm javac:default-jdk-headless; do
+for requirement in gcc:build-essential patroni:patroni promtool:prometheus chromium:chromium pgbouncer:pgbouncer faketime:faketime jq:jq nsenter:util-linux python3:python3 npm:npm javac:default-jdk-headless; do
   PATH=$PATH:/usr/sbin has_command "${requirement%:*}" || packages+=("${requirement#*:}")
 done
 [[ -e /usr/share/java/postgresql.jar ]] || packages+=(libpostgresql-jdbc-java)
@@ -32,12 +32,15 @@ done
 [[ -e /usr/lib/python3/dist-packages/etcd ]] || packages+=(python3-etcd)
 install_debian_packages "${packages[@]}"
 
-if [[ ! -x $LAGPROOF_POSTGRES18_BIN/initdb ]]; then
-  if has_command micromamba; then
-    micromamba create --yes --quiet --prefix "$tools_directory/postgresql-18" --channel conda-forge postgresql=18
+for major_version in 16 17 18; do
+  variable=LAGPROOF_POSTGRES${major_version}_BIN
+  if [[ -x ${!variable}/initdb ]]; then
+    continue
+  elif has_command micromamba; then
+    micromamba create --yes --quiet --prefix "$tools_directory/postgresql-$major_version" --channel conda-forge "postgresql=$major_version"
   else
-    echo "setup: tests on PostgreSQL 18 will be skipped; install micromamba or set LAGPROOF_POSTGRES18_BIN" >&2
+    echo "setup: tests on PostgreSQL $major_version will be skipped; install micromamba or set $variable" >&2
   fi
-fi
+done
 
 has_command golangci-lint || GOBIN=$tools_directory/bin go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.12.2

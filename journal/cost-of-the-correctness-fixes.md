@@ -1,0 +1,13 @@
+# What the fixes after fe3df62 cost
+
+fe3df62 and d163cb2 ran alternately, three times each, on an idle 32-core machine. `docs/benchmarks.md` has the table.
+
+- Through the gateway, with a synchronous standby, reads fell to 32 to 60% of their former rate and writes to 55 to 75%.
+  The likely cause is the confirmation of each transaction's end against the standby's flush position, which adds a round trip
+  even to a read. The fixes were not measured one by one, so the pooled connection's new check has an unknown share.
+- Direct writes did not change: 16,500/s for both, although the fence now tests the confirmation of the server's start.
+- Writing 500,000 changes and waiting for their match took 4.6 s (4.5-5.2) against 4.7 s (4.4-5.7). The single writer limits
+  that run, so it shows only that apply keeps up with 100,000 changes/s, although replicas now wait for their standbys.
+
+Nothing was tuned. Exempting reads from the confirmation was considered and rejected: `SELECT record_payment(1)` can be the
+retry of a commit that no standby has.
