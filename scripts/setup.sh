@@ -24,7 +24,7 @@ if [[ ${1:-} != test ]]; then
   exit
 fi
 
-for requirement in gcc:build-essential patroni:patroni promtool:prometheus chromium:chromium pgbouncer:pgbouncer faketime:faketime jq:jq nsenter:util-linux python3:python3 npm:npm javac:default-jdk-headless; do
+for requirement in gcc:build-essential patroni:patroni promtool:prometheus chromium:chromium pgbouncer:pgbouncer faketime:faketime jq:jq curl:curl nsenter:util-linux python3:python3 npm:npm javac:default-jdk-headless; do
   PATH=$PATH:/usr/sbin has_command "${requirement%:*}" || packages+=("${requirement#*:}")
 done
 [[ -e /usr/share/java/postgresql.jar ]] || packages+=(libpostgresql-jdbc-java)
