@@ -13,8 +13,7 @@ until it has seen every session idle.
 
 **Cost.** Such a roll-forward begins 12 s later, and waits for open transactions.
 
-**Not solved.** Such a backup has the fence of its release, and the upgrade confirms the running server, so it accepts
-writes until a store fences it. It then stays fenced. Leaving it unconfirmed was rejected: a store that had already
-checked the old schema would never confirm it.
+**Not solved.** Such a backup has the fence of its release, so it accepts writes [until its
+upgrade](upgrade-confirms-restored-primary.md). It then stays fenced.
 
 **Test.** `TestBackupOfAnEarlierReleaseIsRolledForwardUnlessItHasCountedAWrite`.

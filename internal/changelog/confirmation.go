@@ -2,6 +2,7 @@ package changelog
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -23,6 +24,8 @@ const (
 	optionalAnswerTimeout = time.Second
 	requiredAnswerTimeout = 5 * time.Second
 )
+
+var errStartUnconfirmed = errors.New("the upgrade of schema lagproof left the start of the primary unconfirmed")
 
 // surveyOtherSites learns the epoch and the replicas' last transactions, for a primary whose server has started. The
 // files of this site may have been restored together with the database. So every replica must answer, unless the
@@ -109,5 +112,19 @@ func (l *leader) confirmStart(ctx context.Context) error {
 			return err
 		}
 		return fence.ConfirmStart(ctx, querier)
+	})
+}
+
+// requireConfirmedStart returns errStartUnconfirmed if checkPrimary must run again, because it saw the schema of an
+// earlier release.
+func (l *leader) requireConfirmedStart(ctx context.Context) error {
+	if !l.isPrimary {
+		return nil
+	}
+	return l.lease.useConnection(ctx, queryTimeout, func(ctx context.Context, querier postgres.Querier) error {
+		if isConfirmed, err := fence.IsStartConfirmed(ctx, querier); err != nil || isConfirmed {
+			return err
+		}
+		return errStartUnconfirmed
 	})
 }

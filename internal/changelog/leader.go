@@ -34,6 +34,8 @@ type leader struct {
 	replicatedLSN change.LSN
 	// abortEndLSN is the end of the last abort marker that was found behind withheld transactions.
 	abortEndLSN change.LSN
+	// isPrimary is the state of the copy when the current pipeline began.
+	isPrimary bool
 }
 
 // databaseState is what the leader reads from its copy before it opens the slot.
@@ -77,7 +79,8 @@ func (l *leader) captureLog(ctx context.Context) error {
 		if err == nil {
 			err = l.checkDivergence(start.Generation)
 		}
-		if err == nil && database.row.State == control.StatePrimary {
+		l.isPrimary = database.row.State == control.StatePrimary
+		if err == nil && l.isPrimary {
 			err = l.checkPrimary(ctx, database, l.includeFollowers(database, end))
 		}
 		if err == nil {
@@ -90,7 +93,7 @@ func (l *leader) captureLog(ctx context.Context) error {
 			}
 		}
 		switch {
-		case errors.Is(err, errReplayWithheld):
+		case errors.Is(err, errReplayWithheld), errors.Is(err, errStartUnconfirmed):
 		case errors.Is(err, errNoStartPoint), errors.Is(err, capture.ErrContinuity):
 			if err := l.restartLog(ctx, database, end, err); err != nil {
 				return err

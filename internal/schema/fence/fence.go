@@ -67,7 +67,15 @@ DO $$ BEGIN
     -- A primary that an earlier release opened at a cutover has no such time.
     PERFORM pg_catalog.setval('lagproof.open_time', lagproof.convert_to_microseconds(pg_catalog.clock_timestamp()))
     WHERE pg_catalog.pg_sequence_last_value('lagproof.open_time') IS NULL AND (SELECT mode <> 'replica' FROM lagproof.fence);
-    PERFORM lagproof.record_confirmed_run() WHERE pg_catalog.pg_sequence_last_value('lagproof.confirmed_run') IS NULL;
+    IF pg_catalog.pg_sequence_last_value('lagproof.confirmed_run') IS NULL THEN
+        PERFORM lagproof.record_confirmed_run();
+        -- A primary of an earlier release may be a restored backup, unless a node of that release has checked this run.
+        PERFORM pg_catalog.setval('lagproof.confirmed_run', 0) FROM lagproof.fence, lagproof.log_anchor
+        WHERE mode <> 'replica'
+            AND pg_catalog.pg_sequence_last_value('lagproof.confirmed_start') IS DISTINCT FROM lagproof.get_start_time()
+            AND (anchor ? 'is_start_unchecked'
+                OR (anchor ->> 'server_start_time')::timestamptz <> pg_catalog.pg_postmaster_start_time());
+    END IF;
     PERFORM lagproof.define_fence_mode(mode) FROM (SELECT mode FROM lagproof.fence FOR UPDATE) AS locked;
     PERFORM lagproof.fence_table('lagproof.marker');
 END $$;
