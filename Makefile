@@ -30,14 +30,14 @@ lint: setup-test
 	go vet ./...
 	GOLANGCI_LINT_CACHE='$(TOOLS_DIRECTORY)/lint-cache$(CURDIR)' golangci-lint run ./...
 
-# Each package runs its servers in parallel, so only a few packages run at once, and the whole-cluster tests last.
+# Each test runs its own servers, so only a few packages and tests run at once, and the whole-cluster tests last.
 # More would starve them of CPU and disk. -p also limits the compiler, hence the separate build.
 # By default the race detector remaps the shadow memory of each large allocation. The page faults that follow interrupt
 # every core, which stalls the tests on a virtual machine whose host is busy (journal/rare-races.md).
 test: export GORACE += clear_shadow_mmap_threshold=1073741824
 test: setup-test build
 	go build -race ./...
-	go test -race -p 4 -timeout 10m ./cmd/... ./internal/...
+	go test -race -p 4 -parallel 10 -timeout 15m ./cmd/... ./internal/...
 	go test -race -timeout 25m $$(go list ./test/... | grep -v /test/knownbugs)
 	go test -race -timeout 25m -parallel 14 ./test/knownbugs
 

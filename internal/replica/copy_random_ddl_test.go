@@ -13,6 +13,8 @@ import (
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/dev/pgtest"
 	"lagproof.dev/lagproof/internal/pg/postgres"
+	"lagproof.dev/lagproof/internal/replica"
+	"lagproof.dev/lagproof/internal/replica/backfill"
 	"lagproof.dev/lagproof/internal/schema/control"
 )
 
@@ -161,9 +163,13 @@ func TestDDLOnAPartlyLoadedTable(t *testing.T) {
 			const versionSQL = "SELECT xmin::text FROM document WHERE id = 2"
 			waitUntilTrue(t, target.DSN(), "SELECT EXISTS ("+versionSQL+")")
 			loadedVersion := pgtest.QueryValue[string](t, target.DSN(), versionSQL)
+			// A round that is refused table document would load table zone before the statements are replayed.
+			cluster.setPaused(true)
+			target.waitForStatus(t, func(status replica.Status) bool { return status.Copy.Phase == backfill.PhasePaused })
 			for _, statement := range testCase.statements {
 				pgtest.Exec(t, cluster.source.DSN(), statement)
 			}
+			cluster.setPaused(false)
 			position := cluster.emitMarker(control.NewMarker(change.MarkerCheckpoint, nil))
 			waitUntilTrue(t, target.DSN(), fmt.Sprint("SELECT applied_position >= ", position, " FROM lagproof.position"))
 			cluster.setCopyRate(0)

@@ -156,8 +156,8 @@ func TestApplicationTablesStayOutOfSchemaLagproof(t *testing.T) {
 	require.Contains(t, callEndpoint(t, m.source, schema.CheckCutoverEndpoint).ListBlockers()[0], "table lagproof.archive")
 	m.UpdateTopology(func(state *topology.State) { state.Phase = topology.PhaseStopped })
 	_, err := schema.UninstallEndpoint.Call(t.Context(), m.source.Client, m.source.Node, schema.UninstallRequest{})
-	require.ErrorContains(t, err, "would drop lagproof.archive")
-	m.execOnSource(t, "CREATE SCHEMA kept; ALTER TABLE lagproof.archive SET SCHEMA kept")
+	require.ErrorContains(t, err, "would drop table lagproof.archive")
+	m.execOnSource(t, "CREATE SCHEMA kept; CREATE TABLE kept.archive AS TABLE lagproof.archive; DROP TABLE lagproof.archive")
 	callEndpoint(t, m.source, schema.UninstallEndpoint)
 	require.Equal(t, 1, pgtest.QueryValue[int](t, m.sourceServer.DSN(), "TABLE kept.archive"))
 }

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Each client calls set_config in a form whose state fe3df62 keeps: a cast on the name, built-in settings from a list, or a local assignment
+# Each client calls set_config in a valid form: a cast on the name, built-in settings from a list, or a local assignment
 # with is_local as a parameter. One calls a function with setseed in a comment. A cutover follows. POOL_MODE selects the mode (default session).
 # CONTROL=1 uses set_config($1, $2, false). Needs python3-asyncpg.
 # EXPECTED: no call is refused, every session survives the cutover, and work_mem has the assigned value.

@@ -5,7 +5,7 @@ source "$(dirname "$0")/../lib/local_cluster.sh" || exit 2
 command -v chromium >/dev/null || fail_setup "chromium is not installed"
 
 get_page() {
-  run_until_deadline chromium --headless --no-sandbox --disable-gpu --disable-background-networking \
+  run_until_deadline chromium --headless $( ((EUID != 0)) || echo --no-sandbox) --disable-gpu --disable-background-networking \
     --user-data-dir="$work_directory/browser" --virtual-time-budget=3000 --dump-dom "$dashboard_url" 2>browser.log
 }
 

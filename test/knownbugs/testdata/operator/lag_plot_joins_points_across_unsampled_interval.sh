@@ -7,7 +7,7 @@ command -v chromium >/dev/null || fail_setup "chromium is not installed"
 get_history() { run_until_deadline curl -fsS --noproxy "*" "${dashboard_url}api/history?window=1h"; }
 has_history() { get_history | jq -e "$1" >/dev/null; }
 get_page() {
-  run_until_deadline chromium --headless --no-sandbox --disable-gpu --disable-background-networking \
+  run_until_deadline chromium --headless $( ((EUID != 0)) || echo --no-sandbox) --disable-gpu --disable-background-networking \
     --user-data-dir="$work_directory/browser" --virtual-time-budget=3000 --dump-dom "$dashboard_url" 2>browser.log
 }
 inject_coordinator_fault() { for site in onprem cloud-a cloud-b cloud-c; do inject_fault "$1" $site-coordinator; done; }
