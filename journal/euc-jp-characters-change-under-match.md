@@ -7,15 +7,18 @@ and the application no longer found its rows by name.
 one-, two- and three-byte character of every server encoding found such characters in EUC_JP and EUC_TW. EUC_JIS_2004 has pairs of
 characters that convert to the same text as one other character.
 
-**Fix.** `check` and `start` refuse a table with a value that changes in the round trip. That search has a time limit, and a value
-can be written later, so a primary in one of the three encodings also blocks a cutover as `encoding:NAME` until the operator
-accepts it.
+**First attempt.** `check` searched for such values, and a primary in one of the three encodings blocked a cutover until the
+operator accepted it. The search has a time limit and a value can be written later, so `verify` still reported a false match.
+Moving the stored bytes was considered and not built: stored logs are UTF-8, and names travel in JSON.
 
-This ends the silent cutover, not the wrong verdict: for a value written after `start`, `verify` still reports a match, and that
-stays a known issue. Moving the stored bytes would fix it. It was not built, because the encoding of the log would then differ
-between migrations, stored logs are UTF-8, and names travel in JSON.
+**Fix.** No such value reaches a digest. The initial copy and the scrub, which builds every digest that the log does not, fail at the
+row and name it. The row trigger `lagproof_encoding` refuses a later write. The same trigger on `lagproof.marker` refuses DDL text and
+resent rows. The agent adds the trigger to the tables of an earlier release. Only such a migration still needs the acceptance,
+because its rows were copied unchecked.
 
-**Cost.** A cutover from these encodings needs one acceptance.
+**Cost.** In these encodings, each written or scrubbed row is converted to text and back, and the few duplicate characters cannot be
+stored during the migration.
 
-**Test.** `TestCharactersThatChangeInUTF8AreRefusedAndBlockACutover` in `internal/schema/preflight`. Without the fix `check` finds
-no error.
+**Test.** `TestCharacterThatUTF8CannotCarryIsRefusedAtTheWrite` and `TestCopyNamesACharacterThatWouldChangeAndResumesAfterItsCorrection` in
+`internal/replica`, `TestUpgradeAddsTheEncodingTriggerAndKeepsTheUncheckedRowsAsACondition` in `internal/schema`, and
+`TestCharactersThatChangeInUTF8AreRefused` in `internal/schema/preflight`.

@@ -50,6 +50,9 @@ func (s *Service) refreshStatus(
 			status.TargetBlockers = s.findTargetBlockersLocked(ctx, connection, isForCutover)
 			status.Conditions, status.Warnings =
 				slices.Concat(s.accessResult.conditions, s.comparison.conditions), s.accessResult.warnings
+			if !isForCutover {
+				err = s.synchronizeEncodings(ctx, connection)
+			}
 		} else {
 			status.TargetBlockers = []string{fmt.Sprintf("the roles could not be synchronized: %v", err)}
 		}

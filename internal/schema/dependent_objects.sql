@@ -9,7 +9,7 @@ WITH member (catalog_oid, object_oid) AS (
     FROM pg_depend JOIN member ON (refclassid, refobjid) = (catalog_oid, object_oid)
     LEFT JOIN pg_rewrite ON classid = pg_rewrite.tableoid AND objid = pg_rewrite.oid AND rulename = '_RETURN'
     WHERE deptype = 'n' AND (classid, objid) NOT IN (
-        SELECT tableoid, oid FROM pg_trigger WHERE tgname IN ('lagproof_fence', 'lagproof_owner')
+        SELECT tableoid, oid FROM pg_trigger WHERE tgname IN ('lagproof_fence', 'lagproof_encoding', 'lagproof_owner')
         UNION ALL SELECT tableoid, oid FROM pg_event_trigger WHERE evtname ~ '^[!~]?lagproof_')
 )
 SELECT object.type || ' ' || object.identity

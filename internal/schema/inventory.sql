@@ -88,7 +88,7 @@ WITH user_schema AS (
         NULL, NULL,
         CASE WHEN tgqual IS NOT NULL AND tgparentid = 0 THEN format('SELECT %s FROM %s AS old, %2$s AS new',
             substring(pg_get_triggerdef(oid) FROM ' FOR EACH \w+ WHEN (\(.*\)) EXECUTE FUNCTION '), tgrelid::regclass) END
-    FROM pg_trigger WHERE NOT tgisinternal AND tgrelid IN (SELECT oid FROM user_relation)
+    FROM pg_trigger WHERE NOT tgisinternal AND tgname <> 'lagproof_encoding' AND tgrelid IN (SELECT oid FROM user_relation)
     UNION ALL
     SELECT format('policy %I on %s', polname, polrelid::regclass),
         format('command=%s permissive=%s roles=%s', polcmd, polpermissive, ARRAY(SELECT unnest(polroles)::regrole::text COLLATE "C" ORDER BY 1)), NULL, NULL,

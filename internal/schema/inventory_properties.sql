@@ -54,7 +54,7 @@ WITH user_schema AS (
             WHERE indrelid = user_relation.oid AND indisunique AND indisvalid AND NOT indisprimary
             UNION ALL
             SELECT tgname, concat(tgenabled, pg_get_triggerdef(oid)) FROM pg_trigger
-            WHERE tgrelid = user_relation.oid AND NOT tgisinternal AND tgname <> 'lagproof_fence'
+            WHERE tgrelid = user_relation.oid AND NOT tgisinternal AND tgname NOT IN ('lagproof_fence', 'lagproof_encoding')
             UNION ALL
             SELECT polname, concat_ws(' ', polcmd, polpermissive, ARRAY(SELECT unnest(polroles)::regrole::text COLLATE "C" ORDER BY 1),
                 'using ' || pg_get_expr(polqual, polrelid), 'check ' || pg_get_expr(polwithcheck, polrelid))

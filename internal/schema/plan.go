@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"lagproof.dev/lagproof/internal/config"
+	"lagproof.dev/lagproof/internal/pg/catalog"
 	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/internal/schema/control"
 	"lagproof.dev/lagproof/internal/schema/ddl"
@@ -86,13 +87,13 @@ func (s *Service) planTables(ctx context.Context, connection *pgx.Conn) ([]Step,
 	var steps []Step
 	for _, state := range states {
 		if !state.IsInstalled() {
-			steps = append(steps, planTable(state, s.environment.Config.Schema))
+			steps = append(steps, planTable(state, getServerEncoding(connection), s.environment.Config.Schema))
 		}
 	}
 	return steps, err
 }
 
-func planTable(state ddl.TableState, options config.Schema) Step {
+func planTable(state ddl.TableState, encoding string, options config.Schema) Step {
 	table := state.Name.SQL()
 	lockMode := shareRowExclusive
 	if state.RequiredIdentityClause != "" {
@@ -102,6 +103,10 @@ func planTable(state ddl.TableState, options config.Schema) Step {
 	step := newTableStep(state.Name, lockMode, statement, options)
 	step.Description = fmt.Sprintf("Prepare %s: CREATE TRIGGER %s", state.Name, fence.TriggerName)
 	step.UndoSQL = fmt.Sprintf("DROP TRIGGER %s ON %s;\n", fence.TriggerName, table)
+	if !catalog.IsLosslessEncoding(encoding) {
+		step.Description += ", " + fence.EncodingTriggerName
+		step.UndoSQL += fmt.Sprintf("DROP TRIGGER IF EXISTS %s ON %s;\n", fence.EncodingTriggerName, table)
+	}
 	if state.NeedsPublication {
 		step.Description += fmt.Sprintf("; ALTER PUBLICATION %s ADD TABLE", control.PublicationName)
 		step.UndoSQL += fmt.Sprintf("ALTER PUBLICATION %s DROP TABLE ONLY %s;\n", control.PublicationName, table)

@@ -35,6 +35,9 @@ func Restore(
 		if err := preflight.RequireEmpty(ctx, connection); err != nil {
 			return err
 		}
+		if _, err := exchangeEncodings(ctx, environment, connection); err != nil {
+			return err
+		}
 		source, err := callPrimary(ctx, environment, dumpEndpoint, rpc.Empty{})
 		if err != nil {
 			return err
@@ -129,7 +132,8 @@ END $block$;
 -- An extension script can have inserted rows, but the rows of a migrated table come from the primary.
 SELECT lagproof.clear_table(table_oid) FROM unnest(ARRAY(SELECT table_oid FROM lagproof.list_table_states())) AS table_oid
 WHERE pg_relation_size(table_oid) > 0 AND table_oid IN (SELECT objid FROM pg_depend WHERE classid = 'pg_class'::regclass AND deptype = 'e');
-SELECT count(lagproof.reconcile_table(table_oid)) FROM unnest(ARRAY(SELECT table_oid FROM lagproof.list_table_states())) AS table_oid;
+SELECT count(lagproof.reconcile_table(table_oid)), count(lagproof.reconcile_encoding_trigger(table_oid))
+FROM unnest(ARRAY(SELECT table_oid FROM lagproof.list_table_states())) AS table_oid;
 SELECT lagproof.defer_objects(includes_non_unique => true);
 SELECT lagproof.reconcile_pins(pins_all => false);
 SELECT lagproof.stop_sequences(narrows_all => false);`

@@ -114,6 +114,7 @@ func New(environment *host.Environment) (*Service, error) {
 	handle(s, referenceEndpoint, s.loadReference)
 	handle(s, accessEndpoint, exportAccess)
 	handleRequest(s, inventoryEndpoint, loadInventory)
+	handleRequest(s, encodingEndpoint, s.handleEncoding)
 	handle(s, clusteredIndexesEndpoint, listClusteredIndexes)
 	handle(s, pendingDetachesEndpoint, listPendingDetaches)
 	handleRequest(s, indexStateEndpoint, loadIndexState)
@@ -128,6 +129,22 @@ func New(environment *host.Environment) (*Service, error) {
 // Run keeps the roles synchronized and the status current until ctx ends.
 func (s *Service) Run(ctx context.Context) error {
 	isRunning := func(state topology.State) bool { return state.IsRunningAt(s.environment.Node.Site) }
+	var background sync.WaitGroup
+	defer background.Wait()
+	background.Go(func() {
+		host.RunWithRetry(ctx, s.environment.Logger, "install encoding triggers", func(ctx context.Context) error {
+			if _, err := topology.WaitUntil(ctx, s.environment.Topology, isRunning); err != nil {
+				return err
+			}
+			if err := withConnection(ctx, s.environment, func(connection *pgx.Conn) error {
+				return s.installEncodingTriggers(ctx, connection)
+			}); err != nil {
+				return err
+			}
+			<-ctx.Done()
+			return nil
+		})
+	})
 	host.RunWithRetry(ctx, s.environment.Logger, "refresh schema status", func(ctx context.Context) error {
 		if _, err := topology.WaitUntil(ctx, s.environment.Topology, isRunning); err != nil {
 			return err

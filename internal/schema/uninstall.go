@@ -177,9 +177,10 @@ func (s *Service) uninstallTables(ctx context.Context, connection *pgx.Conn, req
 		LEFT JOIN (`+restorableIdentitiesSQL+`) AS restorable ON table_oid = pg_class.oid, concat(
 			(SELECT format('ALTER TABLE ONLY %s REPLICA IDENTITY %s; DELETE FROM lagproof.replica_identity WHERE table_oid = %s;',
 				table_oid::regclass, original_clause, table_oid) WHERE table_oid IS NOT NULL),
-			(SELECT format('DROP TRIGGER %I ON %s;', tgname, tgrelid::regclass) FROM pg_trigger WHERE tgrelid = pg_class.oid AND tgname = $1 AND NOT $2)
+			(SELECT string_agg(format('DROP TRIGGER %I ON %s;', tgname, tgrelid::regclass), '') FROM pg_trigger
+			 WHERE tgrelid = pg_class.oid AND tgname = ANY ($1) AND NOT $2)
 		) AS statements
-		WHERE statements <> ''`, fence.TriggerName, request.KeepsFence)
+		WHERE statements <> ''`, []string{fence.TriggerName, fence.EncodingTriggerName}, request.KeepsFence)
 	steps, err := pgx.CollectRows(rows, func(row pgx.CollectableRow) (Step, error) {
 		var table change.TableName
 		var statements string

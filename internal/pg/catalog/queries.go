@@ -49,6 +49,8 @@ func ExpandSQL(text string) string {
 	return strings.NewReplacer(
 		"{{user_schema}}", UserSchemaCondition,
 		"{{name_types}}", "'{regclass,regclass[],regtype,regtype[],regproc,regprocedure,regnamespace}'::regtype[]",
+		"{{lossless_encodings}}", losslessEncodingPattern,
+		"{{text_hash_tables}}", textHashTablesSQL,
 		"{{later_keywords}}", laterKeywords,
 		"{{unquote_keywords}}", unquoteKeywordsArguments,
 		"{{publication_pattern}}", PublicationPattern,

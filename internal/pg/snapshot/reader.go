@@ -24,6 +24,8 @@ type Reader struct {
 	ExtraExpression string
 	// Condition, if not empty, selects the rows of ReadPages and ReadKeys. It also refers to the row as stored.
 	Condition string
+	// ChecksEncoding makes a read fail at a row whose UTF-8 text stands for other bytes. It needs schema lagproof.
+	ChecksEncoding bool
 
 	conn  *pgx.Conn
 	table *catalog.Table
@@ -142,11 +144,21 @@ func (r *Reader) formatOwnerQuery(query string, parameterCount int) string {
 	if r.Condition != "" {
 		query += " AND " + r.Condition
 	}
+	query += r.formatEncodingCondition()
 	resultTypes := tablesql.ListTypes(r.Columns)
 	if r.ExtraExpression != "" {
 		resultTypes = append(resultTypes, "text")
 	}
 	return tablesql.FormatOwnerQuery(r.table, query, parameterCount, resultTypes...)
+}
+
+// formatEncodingCondition returns the end of a conjunction for ChecksEncoding.
+func (r *Reader) formatEncodingCondition() string {
+	if !r.ChecksEncoding || !catalog.IsAmbiguousEncoding(r.conn.PgConn().ParameterStatus("server_encoding")) {
+		return ""
+	}
+	return " AND lagproof.check_encoding(pg_catalog.format('%s', ROW(" + tablesql.FormatColumnList("stored.", r.Columns) +
+		")), stored.tableoid, stored.ctid)"
 }
 
 // CopyFormat is the FORMAT option of COPY.
@@ -170,7 +182,7 @@ func (r *Reader) CopyRange(ctx context.Context, keyRange Range, format CopyForma
 func (r *Reader) selectRange(keyRange Range) string {
 	clauses := fmt.Sprintf("FROM ONLY %s AS stored WHERE %s", r.table.Name.SQL(), keyRange.formatCondition(r.table))
 	*r.last = selection{clauses: clauses}
-	query := "SELECT " + tablesql.FormatColumnList("", r.Columns) + " " + clauses
+	query := "SELECT " + tablesql.FormatColumnList("", r.Columns) + " " + clauses + r.formatEncodingCondition()
 	return tablesql.FormatOwnerQuery(r.table, query, 0, tablesql.ListTypes(r.Columns)...)
 }
 

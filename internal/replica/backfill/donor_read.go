@@ -67,6 +67,7 @@ func (r readRequest) allowsStandby() bool {
 func sendRows(ctx context.Context, conn *pgx.Conn, request readRequest, send blockSender) error {
 	writer := &blockWriter{send: send}
 	err := snapshot.ReadExported(ctx, conn, request.Table, request.SnapshotName, func(reader *snapshot.Reader) error {
+		reader.ChecksEncoding = true
 		if err := checkVersion(ctx, conn, request.Table, request.Version); err != nil {
 			return err
 		}

@@ -21,6 +21,12 @@ import (
 // TriggerName is the trigger that the SQL function lagproof.fence_table(regclass) creates.
 const TriggerName = "lagproof_fence"
 
+// EncodingTriggerName is the trigger that checks each written row, unless the database has a lossless encoding.
+const EncodingTriggerName = "lagproof_encoding"
+
+//go:embed encoding.sql
+var encodingSQL string
+
 //go:embed install.sql
 var installSQL string
 
@@ -53,7 +59,7 @@ func BuildInstallSQL(options Options) string {
 		initialState = State{Mode: ModeOpen, Epoch: max(options.Epoch, 1)}
 	}
 	return installSQL + guardsSQL + confirmationSQL + leaseSQL + transitionSQL +
-		catalog.ExpandSQL(sequencesSQL) + fmt.Sprintf(`
+		catalog.ExpandSQL(sequencesSQL+encodingSQL) + fmt.Sprintf(`
 DO $$ BEGIN
     INSERT INTO lagproof.fence (mode, epoch) VALUES ('%s', %d) ON CONFLICT DO NOTHING;
     IF FOUND THEN
@@ -77,7 +83,7 @@ DO $$ BEGIN
                 OR (anchor ->> 'server_start_time')::timestamptz <> pg_catalog.pg_postmaster_start_time());
     END IF;
     PERFORM lagproof.define_fence_mode(mode) FROM (SELECT mode FROM lagproof.fence FOR UPDATE) AS locked;
-    PERFORM lagproof.fence_table('lagproof.marker');
+    PERFORM lagproof.fence_table('lagproof.marker'), lagproof.reconcile_encoding_trigger('lagproof.marker');
 END $$;
 `, initialState.Mode, initialState.Epoch, options.IsPrimary)
 }

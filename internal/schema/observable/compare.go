@@ -15,16 +15,13 @@ func newCondition(kind readiness.Kind, subject, message, remedy string) readines
 	return readiness.Condition{Kind: kind, Name: readiness.FormatName(kind, subject), Message: message, Remedy: remedy}
 }
 
-// ambiguousEncodings are the server encodings in which different byte sequences convert to the same UTF-8 text.
-var ambiguousEncodings = []string{"EUC_JP", "EUC_JIS_2004", "EUC_TW"}
-
 // ListPrimaryConditions returns what changes for the application in a cutover from primary to any site.
 func ListPrimaryConditions(primary Profile) (conditions []readiness.Condition) {
-	if slices.Contains(ambiguousEncodings, primary.Encoding) {
-		conditions = append(conditions, newCondition(readiness.KindEncoding, primary.Encoding,
-			"some characters of encoding "+primary.Encoding+" share a Unicode code point; rows are copied and compared "+
-				"as UTF-8, so such a character can have other bytes on the next primary although the copies match",
-			"have every client use client_encoding UTF8 and correct the rows that lagproof check names"))
+	if encoding := primary.UncheckedEncoding; encoding != "" {
+		conditions = append(conditions, newCondition(readiness.KindEncoding, encoding,
+			"an earlier release copied rows in encoding "+encoding+", some of whose characters share a Unicode code "+
+				"point, so such a character can have other bytes on the next primary although the copies match",
+			"run lagproof scrub --site on the primary, and correct the rows that it names"))
 	}
 	for _, column := range primary.TransactionIDColumns {
 		conditions = append(conditions, newCondition(readiness.KindTransactionID, column,

@@ -40,8 +40,8 @@ var (
 type Profile struct {
 	Server   Server             `json:"server"`
 	Settings map[string]Setting `json:"settings"`
-	// Encoding is that of the database. It is empty in the profile of a node of protocol 2 or earlier.
-	Encoding string `json:"encoding,omitempty"`
+	// UncheckedEncoding is the database's encoding if it is ambiguous and an earlier release has copied the rows.
+	UncheckedEncoding string `json:"unchecked_encoding,omitempty"`
 	// Locale describes the default collation of the database.
 	Locale Locale `json:"locale"`
 	// Providers are keyed by icu, libc and builtin.
@@ -131,7 +131,7 @@ func (r *Reader) ReadProfile(ctx context.Context, needsDigest func(viewName stri
 	if err := r.querier.QueryRow(ctx, collationsSQL).Scan(&profile.Locale, &profile.Providers); err != nil {
 		return Profile{}, fmt.Errorf("read the collations: %w", err)
 	}
-	if err := r.querier.QueryRow(ctx, "SELECT getdatabaseencoding()").Scan(&profile.Encoding); err != nil {
+	if profile.UncheckedEncoding, err = r.readUncheckedEncoding(ctx); err != nil {
 		return Profile{}, fmt.Errorf("read the encoding: %w", err)
 	}
 	if profile.TransactionIDColumns, err = r.listColumns(ctx, transactionIDTypes, transactionIDFunctions); err != nil {
@@ -203,4 +203,14 @@ func (r *Reader) listColumns(
 	})
 	slices.Sort(names)
 	return names, err
+}
+
+func (r *Reader) readUncheckedEncoding(ctx context.Context) (encoding string, err error) {
+	var isInstalled bool
+	err = r.querier.QueryRow(ctx, "SELECT to_regclass('lagproof.enabled_option') IS NOT NULL").Scan(&isInstalled)
+	if err == nil && isInstalled {
+		err = r.querier.QueryRow(ctx, `SELECT coalesce(min(getdatabaseencoding()::text), '')
+			FROM lagproof.enabled_option WHERE name = 'unchecked_encoding'`).Scan(&encoding)
+	}
+	return encoding, err
 }

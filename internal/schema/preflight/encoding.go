@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"maps"
-	"regexp"
 	"slices"
 	"time"
 
@@ -18,9 +17,6 @@ import (
 
 // encodingScanTimeout bounds the search of all tables for characters that UTF-8 cannot carry.
 const encodingScanTimeout = 30 * time.Second
-
-// losslessEncodingPattern matches the server encodings whose every value lagproof's sessions can read.
-var losslessEncodingPattern = regexp.MustCompile(`^(UTF8|SQL_ASCII|LATIN[^3]0?|ISO_8859_5|KOI8.|WIN866|WIN1256)$`)
 
 // encodingScanBlock takes a table name. It raises an error whose detail is the ctid of the first row that cannot be
 // converted to UTF-8, or has other bytes after the conversion back.
@@ -41,7 +37,7 @@ END`
 // checkEncoding names the tables with a value that does not survive the conversion to UTF-8. querier must be in a
 // transaction.
 func checkEncoding(ctx context.Context, querier postgres.Querier, options Options, facts Facts) ([]Finding, error) {
-	if losslessEncodingPattern.MatchString(facts.Encoding) {
+	if catalog.IsLosslessEncoding(facts.Encoding) {
 		return nil, nil
 	}
 	result, err := scanTables(ctx, querier, options, tableScan{
@@ -58,11 +54,11 @@ func checkEncoding(ctx context.Context, querier postgres.Querier, options Option
 	}
 	findings := []Finding{newWarning("server_encoding",
 		fmt.Sprintf(
-			"is %s, in which some bytes have no Unicode character; "+
-				"a value with one stops the copy or the stream with an error",
+			"is %s, in which some characters have no Unicode code point of their own; "+
+				"a trigger checks each written row, and refuses such a character",
 			facts.Encoding,
 		),
-		"Make sure that the application's client_encoding is UTF8, so that the server refuses such bytes.")}
+		"Allow for slower writes. A client whose client_encoding is UTF8 cannot send such a character.")}
 	for _, table := range slices.Sorted(maps.Keys(result.rowIDs)) {
 		findings = append(findings, newFinding(table,
 			fmt.Sprintf("has a character of %s without a Unicode code point of its own, first in the row with ctid %s",
@@ -82,15 +78,13 @@ func checkEncoding(ctx context.Context, querier postgres.Querier, options Option
 	return findings, nil
 }
 
-// textHashPartitionsSQL lists the partitions whose rows are assigned by a hash of text, which covers its encoded bytes.
-const textHashPartitionsSQL = `
+// textHashPartitionsSQL lists the partitions whose rows are assigned by a hash of text.
+var textHashPartitionsSQL = catalog.ExpandSQL(`
 	SELECT DISTINCT nspname, relname
-	FROM pg_partitioned_table, unnest(partclass, partcollation) AS key (class_oid, collation_oid), pg_opclass,
-		pg_partition_tree(partrelid) AS tree JOIN pg_class ON pg_class.oid = tree.relid
+	FROM ({{text_hash_tables}}) AS hashed, pg_partition_tree(partrelid) AS tree JOIN pg_class ON pg_class.oid = tree.relid
 		JOIN pg_namespace ON pg_namespace.oid = relnamespace
-	WHERE partstrat = 'h' AND pg_opclass.oid = class_oid AND relkind = 'r' AND relpersistence = 'p'
-		AND (collation_oid <> 0 OR opcintype = ANY ('{jsonb,record}'::regtype[]))
-	ORDER BY 1, 2`
+	WHERE relkind = 'r' AND relpersistence = 'p'
+	ORDER BY 1, 2`)
 
 func listTextHashPartitions(
 	ctx context.Context, querier postgres.Querier, exclusions []string,

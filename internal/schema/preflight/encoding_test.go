@@ -10,7 +10,7 @@ import (
 	"lagproof.dev/lagproof/internal/schema/preflight"
 )
 
-func TestCharactersThatChangeInUTF8AreRefusedAndBlockACutover(t *testing.T) {
+func TestCharactersThatChangeInUTF8AreRefused(t *testing.T) {
 	t.Parallel()
 	server, options := startSafeServer(t)
 	for index, testCase := range []struct{ encoding, changedBytes, keptBytes string }{
@@ -25,8 +25,6 @@ func TestCharactersThatChangeInUTF8AreRefusedAndBlockACutover(t *testing.T) {
 			testCase.changedBytes, testCase.encoding, testCase.keptBytes))
 		report := inspectDatabase(t, server.GetDSN(name), options)
 		require.Equal(t, []string{"public.changed"}, listObjects(report.Findings, preflight.SeverityError))
-		require.Equal(t, []string{"encoding:" + testCase.encoding},
-			listObjects(preflight.AnnounceConditions(report, report, true), preflight.SeverityWarning))
 	}
 }
 

@@ -55,6 +55,7 @@ func (s *tableScrubber) tryScan(
 			if scan, err = s.index.BeginScan(s.table.ID, reader.Snapshot); err != nil {
 				return err
 			}
+			reader.ChecksEncoding = true
 			opened := &scanReader{table: s.table, conn: conn.Conn(), reader: reader, scan: scan}
 			if err := opened.prepare(ctx); err != nil {
 				return err

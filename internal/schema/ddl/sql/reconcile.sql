@@ -92,6 +92,7 @@ BEGIN
             HINT = state.problem[2];
     END IF;
     IF NOT state.is_fenced THEN
+        PERFORM lagproof.check_partition_encoding(relation_oid), lagproof.reconcile_encoding_trigger(relation_oid);
         -- A migrated ancestor is reconciled by itself.
         PERFORM lagproof.fence_table(ancestor_oid::regclass) FROM unnest(state.unfenced_ancestor_oids) AS ancestor_oid
         WHERE (SELECT count(*) FROM lagproof.list_table_states() WHERE table_oid = ancestor_oid) = 0;

@@ -55,7 +55,7 @@ LATERAL (SELECT
             FROM key_type)
         SELECT FROM key_type
         WHERE (SELECT typtype = 'e' OR oid < 16384 AND typname ~ '^(anyenum$|reg)' FROM pg_type WHERE oid = type_oid)) AS is_hashed_by_oid,
-    (SELECT format('trigger %I', tgname) FROM pg_trigger WHERE tgrelid = user_table.oid AND tgenabled IN ('A', 'R') AND tgname <> 'lagproof_fence'
+    (SELECT format('trigger %I', tgname) FROM pg_trigger WHERE tgrelid = user_table.oid AND tgenabled IN ('A', 'R') AND tgname NOT IN ('lagproof_fence', 'lagproof_encoding')
        AND tgfoid::regproc::text !~ '^(repack\.)?repack_trigger$'
      UNION ALL
      SELECT format('rule %I', rulename) FROM pg_rewrite WHERE ev_class = user_table.oid AND ev_enabled IN ('A', 'R')
