@@ -12,7 +12,6 @@ fence again. It also fires at `PREPARE TRANSACTION`.
 **Cost.** Each write statement makes one more privilege lookup, or up to four without a superuser.
 In three alternating runs of `BenchmarkInsertStatement` on an overloaded machine, a stamped insert took 4.1, 5.3 and 6.2 µs before, and 5.0, 6.1 and 5.2 µs after.
 Only such a session also inserts and deletes one unlogged row
-in each write transaction. A client escapes the check if `SET CONSTRAINTS ALL IMMEDIATE` follows its last write.
-Its commit is then in `lost-changes`, as before.
+in each write transaction. [`SET CONSTRAINTS`](immediate-constraints-commit-after-revocation.md) at first escaped the check.
 
 **Test.** `TestTransactionThatCannotBeTerminatedFailsToCommitAfterARevocation`.

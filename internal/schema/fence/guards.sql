@@ -44,40 +44,52 @@ RETURN pg_catalog.has_table_privilege('pg_catalog.pg_authid'::pg_catalog.regclas
         AND NOT pg_catalog.has_table_privilege(lagproof.get_login_role(), 'pg_catalog.pg_authid'::pg_catalog.regclass, 'UPDATE'));
 
 -- queue_commit_check makes the transaction fail at its commit if the epoch is revoked by then. It returns NULL.
--- A scan of the table would make concurrent serializable transactions conflict.
 CREATE OR REPLACE FUNCTION lagproof.queue_commit_check()
-RETURNS boolean LANGUAGE plpgsql SET enable_seqscan = off SET enable_tidscan = on AS $$
-DECLARE
-    row_id pg_catalog.tid;
+RETURNS boolean LANGUAGE plpgsql AS $$
 BEGIN
     IF pg_catalog.current_setting('lagproof.has_commit_check', true) OPERATOR(pg_catalog.=) 'on' THEN
         RETURN NULL;
     END IF;
     PERFORM pg_catalog.set_config('lagproof.has_commit_check', 'on', true);
     SET CONSTRAINTS lagproof.check_commit DEFERRED;
-    INSERT INTO lagproof.commit_check DEFAULT VALUES RETURNING ctid INTO row_id;
-    DELETE FROM lagproof.commit_check WHERE ctid OPERATOR(pg_catalog.=) row_id;
+    INSERT INTO lagproof.commit_check DEFAULT VALUES;
     RETURN NULL;
 END $$;
 
 -- A close waits for every transaction that has written, so such a transaction reads -1 only after a revocation.
+-- A scan of the table would make concurrent serializable transactions conflict.
 CREATE OR REPLACE FUNCTION lagproof.check_commit()
-RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER AS $$
+RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER SET enable_seqscan = off SET enable_tidscan = on AS $$
 BEGIN
     IF pg_catalog.pg_sequence_last_value('lagproof.accepted_epoch') OPERATOR(pg_catalog.<) 0 THEN
         RAISE read_only_sql_transaction USING
             MESSAGE = 'lagproof fence refused a commit: this database has stopped being the primary',
             HINT = 'Retry the transaction through a lagproof gateway, or on the current primary; lagproof status shows both.';
     END IF;
-    -- After SET CONSTRAINTS ALL IMMEDIATE, the next write queues another check.
-    PERFORM pg_catalog.set_config('lagproof.has_commit_check', '', true);
+    IF tg_op OPERATOR(pg_catalog.=) 'DELETE' THEN
+        PERFORM pg_catalog.set_config('lagproof.has_commit_check', '', true);
+        RETURN NULL;
+    END IF;
+    -- If SET CONSTRAINTS has fired this trigger, it fires at once for the DELETE too, and the next call queues another check.
+    -- At the commit it is still deferred, so that call does nothing.
+    DELETE FROM lagproof.commit_check WHERE ctid OPERATOR(pg_catalog.=) NEW.ctid;
+    PERFORM lagproof.queue_commit_check();
     RETURN NULL;
+END $$;
+
+-- A materialized view's query can write a table, but PostgreSQL lets it queue no deferred trigger.
+CREATE OR REPLACE FUNCTION lagproof.prepare_view_query()
+RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    IF NOT lagproof.can_terminate_session() THEN
+        PERFORM lagproof.queue_commit_check();
+    END IF;
 END $$;
 REVOKE ALL ON FUNCTION lagproof.define_fence_mode, lagproof.get_accepted_epoch, lagproof.queue_commit_check FROM PUBLIC;
 
 DO $$ BEGIN
     IF NOT EXISTS (SELECT FROM pg_catalog.pg_trigger WHERE tgrelid = 'lagproof.commit_check'::pg_catalog.regclass) THEN
-        CREATE CONSTRAINT TRIGGER check_commit AFTER INSERT ON lagproof.commit_check
+        CREATE CONSTRAINT TRIGGER check_commit AFTER INSERT OR DELETE ON lagproof.commit_check
         INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION lagproof.check_commit();
         ALTER TABLE lagproof.commit_check ENABLE ALWAYS TRIGGER check_commit;
     END IF;

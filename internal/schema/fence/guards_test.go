@@ -92,11 +92,25 @@ func TestTransactionThatCannotBeTerminatedFailsToCommitAfterARevocation(t *testi
 			writers = append(writers, database.connect("superuser"))
 			require.NoError(t, execute(writers[len(writers)-1], "BEGIN;"+setup+insertSQL))
 		}
+		const immediateSQL = "; SET CONSTRAINTS ALL IMMEDIATE"
+		for _, sql := range []string{
+			insertSQL + immediateSQL, insertSQL + immediateSQL + immediateSQL + immediateSQL,
+			insertSQL + "; SET CONSTRAINTS lagproof.check_commit IMMEDIATE",
+			insertSQL + "; SAVEPOINT retry" + immediateSQL + "; ROLLBACK TO retry",
+			insertSQL + "; SAVEPOINT retry" + immediateSQL + "; RELEASE retry",
+			"DO 'BEGIN " + insertSQL + immediateSQL + "; END'",
+			"SELECT lagproof.check_fence()",
+		} {
+			require.NoError(t, execute(first, "BEGIN;"+sql+"; DELETE FROM item WHERE false"+immediateSQL+"; COMMIT"))
+			writers = append(writers, database.connect("superuser"))
+			require.NoError(t, execute(writers[len(writers)-1], "BEGIN;"+sql))
+		}
 		require.NoError(t, fence.RevokeEpoch(t.Context(), database.connectAgent(), 2, true))
 		for _, writer := range writers {
 			requireRefusal(t, execute(writer, "COMMIT"))
 		}
-		require.Equal(t, 2, pgtest.QueryValue[int](t, database.DSN(), "SELECT count(*) FROM item"))
+		require.Equal(t, 2+6, pgtest.QueryValue[int](t, database.DSN(), "SELECT count(*) FROM item"))
+		require.Zero(t, pgtest.QueryValue[int](t, database.DSN(), "SELECT count(*) FROM lagproof.commit_check"))
 	})
 }
 

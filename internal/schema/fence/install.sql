@@ -1,9 +1,9 @@
 CREATE OR REPLACE FUNCTION lagproof.convert_to_microseconds(moment timestamptz)
 RETURNS bigint LANGUAGE sql STABLE RETURN (extract(epoch FROM moment) OPERATOR(pg_catalog.*) 1000000)::bigint;
 
--- check_fence raises SQLSTATE 25006 unless the session may write.
-CREATE OR REPLACE FUNCTION lagproof.check_fence()
-RETURNS void LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+-- check_epoch raises SQLSTATE 25006 unless the session may write.
+CREATE OR REPLACE FUNCTION lagproof.check_epoch()
+RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     accepted_epoch bigint := lagproof.get_accepted_epoch();
     stamp text := nullif(current_setting('lagproof.epoch', true), '');
@@ -53,6 +53,17 @@ BEGIN
             ELSE 'this database is closed for a cutover' END),
         HINT = 'Connect through a lagproof gateway, or to the current primary; lagproof status shows both.';
 END $$;
+REVOKE ALL ON FUNCTION lagproof.check_epoch FROM PUBLIC;
+
+-- check_fence raises SQLSTATE 25006 unless the session may write. After a revocation, the transaction cannot commit.
+CREATE OR REPLACE FUNCTION lagproof.check_fence()
+RETURNS void LANGUAGE plpgsql SECURITY DEFINER AS $$
+BEGIN
+    PERFORM lagproof.check_epoch();
+    IF NOT lagproof.can_terminate_session() THEN
+        PERFORM lagproof.queue_commit_check();
+    END IF;
+END $$;
 
 -- admit_write is check_fence with a shortcut for the applier of a replica. It returns NULL.
 CREATE OR REPLACE FUNCTION lagproof.admit_write()
@@ -65,7 +76,7 @@ BEGIN
         RETURN NULL;
     END IF;
     PERFORM lagproof.check_fence();
-    RETURN CASE WHEN NOT lagproof.can_terminate_session() THEN lagproof.queue_commit_check() END;
+    RETURN NULL;
 END $$;
 
 -- enforce_fence runs before every write statement, and has the shortcuts for an open primary. Every name here and in
