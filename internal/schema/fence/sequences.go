@@ -38,17 +38,26 @@ type ReplicaStopOptions struct {
 	LockTimeout   time.Duration
 }
 
-// StopReplicaSequences makes nextval fail on a replica until its fence opens, or ResumeSequences runs.
+// StopReplicaSequences makes nextval fail on a replica until its fence opens, or ResumeSequences runs. A repeated call
+// undoes the effect of a direct setval or ALTER SEQUENCE on that.
 func StopReplicaSequences(ctx context.Context, database Database, options ReplicaStopOptions) error {
 	begin := fmt.Sprintf("BEGIN; SET LOCAL synchronous_commit = off; SET LOCAL idle_in_transaction_session_timeout = "+
 		"'5s'; SET LOCAL lock_timeout = %d", max(options.LockTimeout.Milliseconds(), 1))
-	for hasStopped := true; hasStopped; {
-		err := pgx.BeginTxFunc(ctx, database, pgx.TxOptions{BeginQuery: begin}, func(transaction pgx.Tx) error {
-			return transaction.QueryRow(ctx, "SELECT lagproof.stop_replica_sequences($1, $2)",
-				options.MaxAttempt, options.RefusesSetval).Scan(&hasStopped)
+	runBatch := func(result any, sql string, arguments ...any) error {
+		return pgx.BeginTxFunc(ctx, database, pgx.TxOptions{BeginQuery: begin}, func(transaction pgx.Tx) error {
+			return transaction.QueryRow(ctx, sql, arguments...).Scan(result)
 		})
-		if err != nil {
+	}
+	for hasStopped := true; hasStopped; {
+		if err := runBatch(&hasStopped, "SELECT lagproof.stop_replica_sequences($1, $2)",
+			options.MaxAttempt, options.RefusesSetval); err != nil {
 			return fmt.Errorf("stop the sequences: %w", err)
+		}
+	}
+	for previousOID := new(uint32); previousOID != nil; {
+		if err := runBatch(&previousOID, "SELECT lagproof.restop_changed_sequences($1, $2, $3)",
+			options.MaxAttempt, options.RefusesSetval, *previousOID); err != nil {
+			return fmt.Errorf("stop the changed sequences again: %w", err)
 		}
 	}
 	return nil

@@ -32,7 +32,7 @@ BEGIN
         -- This statement only takes the lock, which LOCK TABLE refuses for a sequence.
         EXECUTE format('ALTER SEQUENCE %s START %s', running.relation, running.seqstart);
         EXECUTE format('INSERT INTO lagproof.stopped_sequence SELECT $1, $2, $3, $4, $5, last_value, is_called, $6 FROM %s '
-            'ON CONFLICT (relation) DO UPDATE SET is_narrowed = $6', running.relation)
+            'ON CONFLICT (relation) DO UPDATE SET start_value = $2, min_value = $3, max_value = $4, cycles = $5, is_narrowed = $6', running.relation)
         USING running.relation, running.seqstart, running.seqmin, running.seqmax, running.seqcycle, running.is_narrowed;
         IF running.is_narrowed THEN
             EXECUTE format('ALTER SEQUENCE %s %s START %s RESTART NO CYCLE', running.relation, running.bound_clause, running.final_value);
@@ -48,21 +48,50 @@ EXCEPTION WHEN lock_not_available THEN
     RAISE lock_not_available USING MESSAGE = format('an open transaction has used sequence %s', running.relation);
 END $$;
 
+-- lock_replica_fence returns whether this copy is a replica whose sequences must be stopped.
+CREATE OR REPLACE FUNCTION lagproof.lock_replica_fence(max_attempt bigint)
+RETURNS boolean LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    PERFORM FROM lagproof.fence WHERE mode = 'replica' AND attempt <= max_attempt FOR UPDATE;
+    -- An uninstallation drops the publications, and then locks the fence to resume the sequences.
+    RETURN FOUND AND EXISTS (SELECT FROM pg_publication WHERE pubname = 'lagproof');
+END $$;
+
 -- stop_replica_sequences stops few enough sequences for any lock table, and returns whether it has stopped one.
 CREATE OR REPLACE FUNCTION lagproof.stop_replica_sequences(max_attempt bigint, narrows_all boolean)
 RETURNS boolean LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     relation_oids oid[] := ARRAY(SELECT seqrelid FROM lagproof.list_sequences_to_stop(narrows_all) LIMIT 200);
 BEGIN
-    PERFORM FROM lagproof.fence WHERE relation_oids <> '{}' AND mode = 'replica' AND attempt <= max_attempt FOR UPDATE;
-    -- An uninstallation drops the publications, and then locks the fence to resume the sequences.
-    IF NOT FOUND OR NOT EXISTS (SELECT FROM pg_publication WHERE pubname = 'lagproof') THEN
+    IF relation_oids = '{}' OR NOT lagproof.lock_replica_fence(max_attempt) THEN
         RETURN false;
     END IF;
     -- A replayed statement shares this lock, so that no sequence is stopped while it runs.
     PERFORM pg_advisory_xact_lock('pg_class'::regclass::integer, 'lagproof.stopped_sequence'::regclass::integer);
     PERFORM lagproof.stop_sequences(relation_oids, narrows_all);
     RETURN true;
+END $$;
+
+-- restop_changed_sequences stops a stopped sequence again if a direct setval or ALTER SEQUENCE has changed it. It reads
+-- one batch with OIDs above previous_oid, and returns the last of them, or NULL at the end.
+CREATE OR REPLACE FUNCTION lagproof.restop_changed_sequences(max_attempt bigint, narrows_all boolean, previous_oid oid)
+RETURNS oid LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    batch_oids oid[] := ARRAY(SELECT relation FROM lagproof.stopped_sequence WHERE relation > previous_oid ORDER BY 1 LIMIT 200);
+    changed_oids oid[];
+BEGIN
+    IF batch_oids = '{}' OR NOT pg_try_advisory_xact_lock('pg_class'::regclass::integer, 'lagproof.stopped_sequence'::regclass::integer) THEN
+        RETURN NULL;
+    END IF;
+    changed_oids := ARRAY(
+        SELECT seqrelid FROM lagproof.stopped_sequence JOIN lagproof.sequence_definition ON seqrelid = relation
+        WHERE relation = ANY (batch_oids) AND ((start_value, min_value, max_value, cycles) <> (seqstart, seqmin, seqmax, seqcycle)
+            OR pg_sequence_last_value(seqrelid) IS DISTINCT FROM CASE WHEN seqincrement > 0 THEN max_value ELSE min_value END));
+    IF changed_oids <> '{}' AND lagproof.lock_replica_fence(max_attempt) THEN
+        PERFORM lagproof.resume_sequences(changed_oids);
+        PERFORM lagproof.stop_sequences(changed_oids, narrows_all);
+    END IF;
+    RETURN batch_oids[cardinality(batch_oids)];
 END $$;
 
 -- exhaust_widened_sequences undoes a client's setval, whose value start_widened_sequences would keep. It takes the
@@ -95,8 +124,10 @@ DECLARE
     stopped lagproof.stopped_sequence;
 BEGIN
     FOR stopped IN
-        UPDATE lagproof.stopped_sequence SET is_narrowed = false
-        WHERE is_narrowed AND NOT cycles AND relation IN (SELECT seqrelid FROM pg_sequence) RETURNING *
+        UPDATE lagproof.stopped_sequence SET is_narrowed = false, start_value = seqstart, min_value = seqmin, max_value = seqmax
+        FROM lagproof.sequence_definition
+        WHERE seqrelid = relation AND NOT cycles AND (is_narrowed OR (start_value, min_value, max_value) <> (seqstart, seqmin, seqmax))
+        RETURNING stopped_sequence.*
     LOOP
         PERFORM lagproof.restore_definition(stopped);
     END LOOP;
@@ -136,7 +167,8 @@ DECLARE
 BEGIN
     FOR stopped IN
         WITH deleted AS (DELETE FROM lagproof.stopped_sequence WHERE relation_oids IS NULL OR relation = ANY (relation_oids) RETURNING *)
-        SELECT deleted.* FROM deleted JOIN pg_sequence ON seqrelid = relation ORDER BY seqrelid
+        SELECT relation, seqstart, seqmin, seqmax, seqcycle, least(greatest(last_value, seqmin), seqmax), is_called, is_narrowed
+        FROM deleted JOIN lagproof.sequence_definition ON seqrelid = relation ORDER BY seqrelid
     LOOP
         -- The new storage that this assigns makes setval transactional.
         PERFORM lagproof.restore_definition(stopped);
@@ -200,4 +232,5 @@ BEGIN
 END $$;
 REVOKE ALL ON FUNCTION lagproof.stop_sequences, lagproof.restore_definition, lagproof.widen_sequences, lagproof.resume_sequences,
     lagproof.list_sequences_to_stop, lagproof.stop_replica_sequences, lagproof.exhaust_widened_sequences,
+    lagproof.lock_replica_fence, lagproof.restop_changed_sequences,
     lagproof.start_widened_sequences, lagproof.advance_sequences, lagproof.release_sequences FROM PUBLIC;
