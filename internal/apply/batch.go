@@ -179,6 +179,7 @@ func (p *Pipeline) planBatch(current *batch, earlierBatches []*predecessor) (*pl
 // rewriteBatch rolls back the transaction that met conflict, and writes current again once it is the oldest
 // batch. Later batches keep their speculative writes unless they may hold a lock that it needs.
 func (p *Pipeline) rewriteBatch(current *batch, earlierBatches []*predecessor, conflict error) (RowCounts, error) {
+	current.session.deviatedTables = nil
 	if err := current.session.executeSQL(p.ctx, "ROLLBACK"); err != nil {
 		return RowCounts{}, err
 	}
@@ -235,6 +236,14 @@ func (p *Pipeline) recordMoves(writer *session, changes *changeSet) error {
 
 func (p *Pipeline) commitTransaction(writer *session, commit Commit) error {
 	clear(writer.arbiter.enforced)
+	if commit.Row.State == control.StateStreaming {
+		for _, name := range writer.deviatedTables {
+			if err := control.RecordDeviation(p.ctx, writer.conn, name, commit.Row.AppliedPosition); err != nil {
+				return err
+			}
+		}
+	}
+	writer.deviatedTables = nil
 	if err := control.SwapPosition(p.ctx, writer.conn, commit.Row.State, commit.Row); err != nil {
 		return err
 	}

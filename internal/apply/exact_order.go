@@ -200,6 +200,7 @@ func (s *session) quarantineConflictingRows(
 // quarantineRejectedRow saves the new row of a change that is skipped. Bytes that text cannot hold become U+FFFD.
 func (s *session) quarantineRejectedRow(ctx context.Context, failed *rowChange) (RowCounts, error) {
 	if failed.row == nil {
+		s.addDeviatedTable(failed.table)
 		return RowCounts{Missing: 1}, nil
 	}
 	values, replacement := failed.row.AppendValues(nil), []byte("\uFFFD")

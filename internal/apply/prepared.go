@@ -188,6 +188,6 @@ func (p *requestPipeline) receiveResults(sent request) error {
 		}
 		affectedCount += tag.RowsAffected()
 	}
-	p.counts.Add(sent.countRows(affectedCount))
+	p.counts.Add(p.session.countRows(sent.statement, affectedCount))
 	return nil
 }

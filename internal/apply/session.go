@@ -85,14 +85,22 @@ func (s *statement) getInputSize() int {
 	return byteCount
 }
 
-func (s *statement) countRows(affectedCount int64) RowCounts {
-	switch {
-	case s.isQuarantine:
-		return RowCounts{Quarantined: affectedCount}
-	case s.expectedRowCount == 0:
-		return RowCounts{}
-	default:
-		return RowCounts{Written: affectedCount, Missing: max(int64(s.expectedRowCount)-affectedCount, 0)}
+// countRows interprets the result of executed, and extends deviatedTables.
+func (s *session) countRows(executed *statement, affectedCount int64) (counts RowCounts) {
+	if executed.isQuarantine {
+		counts.Quarantined = affectedCount
+	} else if executed.expectedRowCount > 0 {
+		counts = RowCounts{Written: affectedCount, Missing: max(int64(executed.expectedRowCount)-affectedCount, 0)}
+	}
+	if counts.Missing+counts.Quarantined > 0 {
+		s.addDeviatedTable(executed.table)
+	}
+	return counts
+}
+
+func (s *session) addDeviatedTable(target *table) {
+	if !slices.Contains(s.deviatedTables, target.Name) {
+		s.deviatedTables = append(s.deviatedTables, target.Name)
 	}
 }
 
@@ -128,6 +136,8 @@ type session struct {
 	// missCount is the number of statements that have found preparedNames full.
 	missCount int
 	arbiter   indexArbiter
+	// deviatedTables are those in which the open transaction has skipped, rejected or evicted a row.
+	deviatedTables []change.TableName
 }
 
 func newSession(conn *pgx.Conn) *session {
@@ -155,7 +165,7 @@ func (s *session) executeStatements(ctx context.Context, statements []*statement
 		if err != nil {
 			return counts, &statementError{copyStatement, err}
 		}
-		counts.Add(copyStatement.countRows(tag.RowsAffected()))
+		counts.Add(s.countRows(copyStatement, tag.RowsAffected()))
 		statements = statements[copyIndex+1:]
 	}
 	return counts, nil
@@ -217,12 +227,14 @@ func (s *session) tryInSavepoint(ctx context.Context, execute func() error) (vio
 	if err := s.executeSQL(ctx, "SAVEPOINT attempt"); err != nil {
 		return nil, err
 	}
+	deviatedCount := len(s.deviatedTables)
 	if err = execute(); err == nil {
 		return nil, s.executeSQL(ctx, "RELEASE attempt")
 	}
 	if !isRowViolation(err) && !isCheckFailure(err) && !isProbeFailure(err) || !errors.As(err, &violation) {
 		return nil, err
 	}
+	s.deviatedTables = s.deviatedTables[:deviatedCount]
 	if err := s.executeSQL(ctx, "ROLLBACK TO attempt; RELEASE attempt"); err != nil {
 		return nil, err
 	}

@@ -203,6 +203,9 @@ func (s *shard) describeShortfall(progress *upstream.Progress, requirement readR
 		}
 		return ""
 	}
+	if progress.HasDeviated {
+		return "has deviated from the log by a failed DDL statement or a diverged row; see lagproof status"
+	}
 	if progress.AppliedPosition < requirement.minPosition {
 		return fmt.Sprintf("is at position %d, below %s = %d",
 			progress.AppliedPosition, minPositionSetting, requirement.minPosition)
@@ -237,7 +240,7 @@ func (s *session) confirmReadLocked() error {
 			"cannot confirm that the copy at site %s is still consistent", source.route.site)
 	case count != s.admittedResyncCount:
 		return newFatalError(pgerrcode.CannotConnectNow,
-			"the copy at site %s began a resync during this transaction", source.route.site)
+			"the copy at site %s began a resync or deviated from the log during this transaction", source.route.site)
 	default:
 		return nil
 	}

@@ -19,7 +19,10 @@ import (
 	"lagproof.dev/lagproof/internal/topology"
 )
 
-const divergenceLogInterval = 30 * time.Second
+const (
+	divergenceLogInterval  = 30 * time.Second
+	clearDeviationsTimeout = 10 * time.Second
+)
 
 var errFinishRequested = errors.New("the end of the resync was requested")
 
@@ -32,7 +35,7 @@ type finishRequest struct {
 
 // FinishResync returns the copy to control.StateStreaming because it equalled the primary at the checkpoint
 // matchedPosition. It does nothing if the applier has started since that checkpoint was logged;
-// the caller repeats it for later checkpoints while the state remains control.StateResyncRequired.
+// the caller repeats it for later checkpoints. On a streaming copy it clears the deviations through matchedPosition.
 func (s *Service) FinishResync(ctx context.Context, matchedPosition change.Position) error {
 	if current := s.GetStatus().State; current != control.StateStreaming && current != control.StateResyncRequired {
 		return rpc.Errorf(rpc.CodeRefused, "a copy in state %q has no resync to finish", current)
@@ -56,15 +59,16 @@ func (s *Service) streamLog(ctx context.Context, conn *pgx.Conn, start control.P
 	defer cancel()
 	group, groupCtx := errgroup.WithContext(streamCtx)
 	group.Go(func() error { return s.applyLog(groupCtx, start) })
-	group.Go(func() (err error) {
-		// The match of a position that is already in the log may be that of a disk which has been replaced since.
-		var head changelog.Head
-		if start.State != control.StateStreaming {
-			if head, err = s.logClient.GetHead(groupCtx); err != nil {
-				return err
-			}
+	group.Go(func() error {
+		if start.State == control.StateStreaming {
+			return s.clearDeviations(groupCtx, conn)
 		}
-		request = s.receiveFinishRequest(groupCtx, start.State, max(start.AppliedPosition, head.Position))
+		// The match of a position that is already in the log may be that of a disk which has been replaced since.
+		head, err := s.logClient.GetHead(groupCtx)
+		if err != nil {
+			return err
+		}
+		request = s.receiveFinishRequest(groupCtx, max(start.AppliedPosition, head.Position))
 		return errFinishRequested
 	})
 	err := group.Wait()
@@ -89,16 +93,35 @@ func (s *Service) streamLog(ctx context.Context, conn *pgx.Conn, start control.P
 	return err
 }
 
-// receiveFinishRequest returns the first request that changes state with a match after stalePosition,
-// or nil when ctx ends.
-func (s *Service) receiveFinishRequest(
-	ctx context.Context, state control.State, stalePosition change.Position,
-) *finishRequest {
+// clearDeviations answers the requests to a streaming copy until ctx ends or an error occurs.
+func (s *Service) clearDeviations(ctx context.Context, conn *pgx.Conn) error {
+	for stalePosition := change.Position(0); ; {
+		request := s.receiveFinishRequest(ctx, stalePosition)
+		if request == nil {
+			return ctx.Err()
+		}
+		request.result <- nil
+		if stalePosition == 0 {
+			// The first match may be that of a disk which has been replaced since.
+			stalePosition = request.matchedPosition
+			continue
+		}
+		// A cancelled query would close conn, which streamLog uses next.
+		queryCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), clearDeviationsTimeout)
+		err := control.ClearDeviations(queryCtx, conn, request.matchedPosition)
+		cancel()
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// receiveFinishRequest returns the first request with a match after stalePosition, or nil when ctx ends.
+func (s *Service) receiveFinishRequest(ctx context.Context, stalePosition change.Position) *finishRequest {
 	for {
 		select {
 		case request := <-s.finishRequests:
-			if state != control.StateStreaming && request.matchedPosition > stalePosition &&
-				request.matchedPosition <= s.GetStatus().AppliedPosition {
+			if request.matchedPosition > stalePosition && request.matchedPosition <= s.GetStatus().AppliedPosition {
 				return request
 			}
 			request.result <- nil

@@ -129,13 +129,12 @@ func (p copyProgress) isInResync() bool {
 	return p.checkpoint.Position > 0 && !p.checkpoint.IsConsistent
 }
 
-// finishResync reports to a replica in a resync each checkpoint at which it equals the primary.
+// finishResync reports to a replica each checkpoint at which it equals the primary, which ends a resync or a deviation.
 func (c *replicaComparer) finishResync(ctx context.Context) error {
 	request := replicaRequest{Epoch: c.verifier.state.Epoch}
 	for {
 		current, err := c.verifier.progress.WaitUntil(ctx, func(current progress) bool {
-			replica := current.copies[c.agent.Site]
-			return replica.isInResync() && replica.cursor.MatchPosition > request.Position
+			return current.copies[c.agent.Site].cursor.MatchPosition > request.Position
 		})
 		if err != nil {
 			return err

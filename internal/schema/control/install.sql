@@ -19,3 +19,27 @@ DO $block$ BEGIN
     END IF;
 EXCEPTION WHEN undefined_file THEN
 END $block$;
+
+-- Withholds the public position of a streaming copy that has deviated from the log, by a row or by a failed statement.
+CREATE OR REPLACE FUNCTION lagproof.withhold_position()
+RETURNS trigger LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    IF OLD.state <> 'streaming' THEN
+        -- The copy has just matched the primary, or was the primary.
+        DELETE FROM lagproof.deviation;
+    END IF;
+    IF EXISTS (SELECT FROM lagproof.deviation) OR EXISTS (
+        SELECT FROM lagproof.ddl_failure WHERE NOT EXISTS (SELECT FROM lagproof.discarded_ddl WHERE token = (payload ->> 'token')::uuid)
+    ) THEN
+        NEW.position := NULL;
+        PERFORM lagproof.invalidate_reads() WHERE OLD.position IS NOT NULL;
+    END IF;
+    RETURN NEW;
+END $$;
+DO $block$ BEGIN
+    IF NOT EXISTS (SELECT FROM pg_catalog.pg_trigger WHERE tgrelid = 'lagproof.position'::regclass AND tgname = 'withhold_position') THEN
+        CREATE TRIGGER withhold_position BEFORE UPDATE ON lagproof.position FOR EACH ROW WHEN (NEW.position IS NOT NULL)
+        EXECUTE FUNCTION lagproof.withhold_position();
+        ALTER TABLE lagproof.position ENABLE ALWAYS TRIGGER withhold_position;
+    END IF;
+END $block$;

@@ -17,7 +17,7 @@ import (
 // State is the value of lagproof.position.state.
 type State string
 
-// States. The public column position is NULL in every state except StateStreaming.
+// States. The public column position is NULL in every state except StateStreaming, and while PositionRow.HasDeviated.
 const (
 	StatePrimary        State = "primary"
 	StateCopying        State = "copying"
@@ -52,6 +52,8 @@ type PositionRow struct {
 	IsCheckpoint bool
 	// CommitTime is the primary's commit time of the transaction at AppliedPosition.
 	CommitTime time.Time
+	// HasDeviated is true for a streaming copy with a Deviation or a failed statement. SwapPosition ignores it.
+	HasDeviated bool
 }
 
 // IsPositionChange reports whether row is a change of lagproof.position, which takes no position in the log.
@@ -72,10 +74,11 @@ func ReadPosition(ctx context.Context, querier postgres.Querier) (PositionRow, e
 		return row, cmp.Or(err, ErrNotInstalled)
 	}
 	err := querier.QueryRow(ctx, `
-		SELECT state, applied_position, previous_position, generation, epoch, is_checkpoint, commit_time, version
+		SELECT state, applied_position, previous_position, generation, epoch, is_checkpoint, commit_time, version,
+			state = 'streaming' AND position IS NULL
 		FROM lagproof.position, lagproof.format`,
 	).Scan(&row.State, &row.AppliedPosition, &row.PreviousPosition, &row.Generation, &row.Epoch, &row.IsCheckpoint,
-		&commitTime, &storedVersion)
+		&commitTime, &storedVersion, &row.HasDeviated)
 	switch {
 	case postgres.GetSQLState(err) == pgerrcode.UndefinedTable:
 		return row, ErrNotInstalled

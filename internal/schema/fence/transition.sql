@@ -65,8 +65,8 @@ BEGIN
         UPDATE lagproof.position SET
             state = 'primary', position = NULL, previous_position = applied_position, applied_position = updated.final_position,
             generation = updated.generation, epoch = updated.epoch, is_checkpoint = false
-        WHERE (position = updated.final_position AND generation = updated.generation) OR state = 'resync_required'
-            OR (state = 'streaming' AND generation < updated.generation);
+        WHERE (state = 'streaming' AND applied_position = updated.final_position AND generation = updated.generation)
+            OR state = 'resync_required' OR (state = 'streaming' AND generation < updated.generation);
         IF NOT FOUND THEN
             RAISE 'this copy is not streaming at final position % of generation %', updated.final_position, updated.generation;
         END IF;

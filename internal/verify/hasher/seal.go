@@ -15,7 +15,9 @@ const SealEndpoint rpc.Endpoint[change.Position, digest.Checkpoint] = "/hasher/s
 
 func (s *Service) sealPosition(ctx context.Context, position change.Position) (digest.Checkpoint, error) {
 	// A new index learns its position only from an update of this row.
-	_, err := s.pool.Exec(ctx, "UPDATE lagproof.position SET previous_position = position WHERE position = $1", position)
+	_, err := s.pool.Exec(ctx, `
+		UPDATE lagproof.position SET previous_position = applied_position
+		WHERE state = 'streaming' AND applied_position = $1`, position)
 	if err != nil {
 		return digest.Checkpoint{}, fmt.Errorf("rewrite lagproof.position at position %d: %w", position, err)
 	}

@@ -40,6 +40,10 @@ func (c *shardChecker) checkCommittedStates(
 		if !commit.Row.IsReported {
 			continue
 		}
+		if commit.Row.HasDeviated && !isCorrupted {
+			c.reportf(PromisePrefix, "%s withheld position %d at %s although no row was corrupted",
+				site, commit.Row.Position, formatTime(commit.At))
+		}
 		c.checkState(site+" committed", commit.At, commit.Row, commit.Digest, isCorrupted)
 		index := c.log.getIndex(commit.Row)
 		if index < previousIndex {

@@ -69,8 +69,10 @@ type Digest struct {
 // PositionRow is the content of lagproof.position. State is empty before the table is filled.
 type PositionRow struct {
 	State string
-	// IsReported is false while the public column "position" is NULL.
-	IsReported   bool
+	// IsReported is false while the public column "position" is NULL, unless HasDeviated.
+	IsReported bool
+	// HasDeviated marks the commit of a streaming copy that withholds its position. It is checked like any other.
+	HasDeviated  bool
 	Position     int64
 	Generation   int64
 	IsCheckpoint bool

@@ -105,7 +105,8 @@ func (r *replayer) addChange(table, operation, tuples string) {
 		values := parseTuple(tuples, nil)
 		r.current.Row = PositionRow{
 			State:        values["state"],
-			IsReported:   values[`"position"`] != "",
+			IsReported:   values[`"position"`] != "" || values["state"] == StateStreaming,
+			HasDeviated:  values[`"position"`] == "" && values["state"] == StateStreaming,
 			Position:     parseInteger(cmp.Or(values[`"position"`], values["applied_position"])),
 			Generation:   parseInteger(values["generation"]),
 			IsCheckpoint: values["is_checkpoint"] == "true",
