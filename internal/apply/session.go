@@ -72,6 +72,8 @@ type statement struct {
 	// expectedRowCount is the number of rows that the statement writes on a copy that has not diverged.
 	expectedRowCount int
 	isQuarantine     bool
+	// clearsKeys marks a delete by key, after which the key is as in the log whether or not it had a row.
+	clearsKeys bool
 	// readResult, if set, receives the binary form of the single value that an execution returns, and the index of
 	// the first input row of that execution.
 	readResult func(firstRowIndex int, result []byte)
@@ -92,7 +94,7 @@ func (s *session) countRows(executed *statement, affectedCount int64) (counts Ro
 	} else if executed.expectedRowCount > 0 {
 		counts = RowCounts{Written: affectedCount, Missing: max(int64(executed.expectedRowCount)-affectedCount, 0)}
 	}
-	if counts.Missing+counts.Quarantined > 0 {
+	if counts.Missing+counts.Quarantined > 0 && !executed.clearsKeys {
 		s.addDeviatedTable(executed.table)
 	}
 	return counts

@@ -227,7 +227,7 @@ func (t *table) appendStatement(statements []*statement, key sqlKey, input *tabl
 	}
 	built := &statement{
 		table: t, sql: sql, parameters: parameters, expectedRowCount: input.GetRowCount(),
-		isQuarantine: key.reason != "",
+		isQuarantine: key.reason != "", clearsKeys: key.kind == sqlDelete || key.kind == sqlDeleteDestination,
 	}
 	if input.GetRowCount() < minUnpreparedSetRowCount && key.reason == "" && !t.HasUserCode {
 		key.isSingleRow = true

@@ -51,6 +51,30 @@ func TestDivergedRowsAreQuarantinedAndDoNotBlockTheStream(t *testing.T) {
 	require.EqualValues(t, 1, target.service.GetStatus().RowCounts.Missing)
 }
 
+func TestOnlyAChangeThatLeavesAnotherRowIsADeviation(t *testing.T) {
+	t.Parallel()
+	cluster, target := startStreamingCluster(t, `CREATE TABLE berth (id int PRIMARY KEY, name text);
+		CREATE TABLE dock (id int PRIMARY KEY CHECK (id > 0)); INSERT INTO berth VALUES (1)`)
+	const hasPositionSQL = "SELECT position IS NOT NULL FROM lagproof.position"
+	pgtest.Exec(t, target.DSN(), "SET lagproof.agent = on; UPDATE berth SET id = 2; ALTER TABLE dock ADD CHECK (id < 9)")
+	pgtest.Exec(t, cluster.source.DSN(), "DELETE FROM berth; INSERT INTO berth VALUES (2, 'north')")
+	earlierPosition := cluster.waitForCheckpoint(control.StateStreaming)
+	require.True(t, pgtest.QueryValue[bool](t, target.DSN(), hasPositionSQL))
+
+	pgtest.Exec(t, cluster.source.DSN(), "INSERT INTO berth VALUES (3); INSERT INTO dock VALUES (9)")
+	cluster.waitForCheckpoint(control.StateStreaming)
+	// These matches precede the deviation. The last call returns once the one before it has been processed.
+	for _, position := range []change.Position{earlierPosition - 1, earlierPosition, earlierPosition} {
+		require.NoError(t, target.service.FinishResync(t.Context(), position))
+	}
+	cluster.waitForCheckpoint(control.StateStreaming)
+	require.False(t, pgtest.QueryValue[bool](t, target.DSN(), hasPositionSQL))
+	deviations, err := control.LoadDeviations(t.Context(), pgtest.Connect(t, target.DSN()))
+	require.NoError(t, err)
+	require.Len(t, deviations, 1)
+	require.Equal(t, "dock", deviations[0].Table.Table)
+}
+
 func TestLargeTransactionIsAtomicAcrossARestart(t *testing.T) {
 	t.Parallel()
 	cluster, target := startStreamingCluster(t, "CREATE TABLE item (id int PRIMARY KEY, body text)")

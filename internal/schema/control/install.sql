@@ -20,6 +20,13 @@ DO $block$ BEGIN
 EXCEPTION WHEN undefined_file THEN
 END $block$;
 
+-- invalidate_reads makes gateways refuse the reads that they admitted before this transaction commits. Each transaction
+-- that takes a readable copy to state 'resync_required' must call it.
+CREATE OR REPLACE FUNCTION lagproof.invalidate_reads()
+RETURNS void LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
+    UPDATE lagproof.resync_count SET value = value + 1
+$$;
+
 -- Withholds the public position of a streaming copy that has deviated from the log, by a row or by a failed statement.
 CREATE OR REPLACE FUNCTION lagproof.withhold_position()
 RETURNS trigger LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$

@@ -40,8 +40,8 @@ func (c *shardChecker) checkCommittedStates(
 		if !commit.Row.IsReported {
 			continue
 		}
-		if commit.Row.HasDeviated && !isCorrupted {
-			c.reportf(PromisePrefix, "%s withheld position %d at %s although no row was corrupted",
+		if commit.Row.HasDeviated && !isCorrupted && !c.isRecoveringLostState(commit.At, commit.At) {
+			c.reportf(PromiseRecovery, "%s withheld position %d at %s although no state was lost",
 				site, commit.Row.Position, formatTime(commit.At))
 		}
 		c.checkState(site+" committed", commit.At, commit.Row, commit.Digest, isCorrupted)
