@@ -11,7 +11,7 @@ restore.
 **Fix.** When it fences the primary, the log store saves the digests of its roles and settings in
 `lagproof.restored_access`. Only a value that equals the saved one counts as reverted.
 
-**Not solved.** A change from before the backup that the replica had not received looks the same as a reverted one. It
-is named in `status` and not copied.
+A change from before the backup that the replica had not received still looked like a reverted one, until the primary
+[recorded its exports](role-change-before-fence-is-not-copied.md).
 
 **Test.** `TestRoleChangeAfterARestoreReachesAReplicaThatWasDown`.

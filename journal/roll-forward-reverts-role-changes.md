@@ -11,8 +11,7 @@ showed nothing.
 new value keeps each property that the primary has changed since the last synchronization, and names it until the two
 are equal or the primary changes it again.
 
-**Cost.** The primary itself accepts the old password until the operator repeats the change. Copying roles back was
-rejected: a replica's own roles and settings differ on purpose. A change from before the backup that a replica had not
-received is also named instead of copied.
+**Cost.** The primary itself still accepted the old password. Copying roles back was first rejected, because a replica's
+own roles and settings differ on purpose; [a later fix](rolled-forward-primary-accepts-disabled-login.md) does it.
 
 **Test.** `TestRestoredPrimaryDoesNotRevertRoleChanges`.

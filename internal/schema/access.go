@@ -114,6 +114,10 @@ type access struct {
 	RestoreID int64 `json:"restore_id"`
 	// RestoredDigests is the state that the copy had at that time, or nil if it is unknown.
 	RestoredDigests propertyDigests `json:"restored_digests"`
+	// RestoredRecord is the latest record whose changes the copy is known to hold after that restore.
+	RestoredRecord accessRecord `json:"restored_record"`
+	// RecordVersion is, in an export, the accessRecord.Version of this state, or 0 if it has none.
+	RecordVersion int64 `json:"record_version"`
 	// IsClosed is true while the fence is closed for a cutover.
 	IsClosed      bool   `json:"is_closed"`
 	ServerVersion int    `json:"server_version"`
@@ -164,7 +168,7 @@ func loadAccess(ctx context.Context, querier postgres.Querier) (result access, e
 
 // exportAccess keeps other copies from creating a role that this server had before it became a target.
 func exportAccess(ctx context.Context, connection *pgx.Conn) (access, error) {
-	result, err := loadAccess(ctx, connection)
+	result, err := loadRecordedAccess(ctx, connection)
 	if err != nil {
 		return access{}, err
 	}

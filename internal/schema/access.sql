@@ -13,6 +13,8 @@ WITH RECURSIVE this_database AS (
     SELECT role_oid FROM role_dependency, this_database WHERE database_oid NOT IN (0, oid)
     UNION SELECT oid FROM pg_roles WHERE rolsuper OR rolreplication
     UNION SELECT member FROM shared_role JOIN pg_auth_members ON roleid = role_oid
+), restored AS (
+    SELECT digests, record FROM lagproof.restored_access WHERE restore_id = pg_sequence_last_value('lagproof.restore_id')
 ), setting AS (
     SELECT setrole = 0 AND setdatabase = 0 AS is_global, json_build_object(
         'role', pg_get_userbyid(nullif(setrole, 0)), 'is_in_database', setdatabase <> 0, 'name', option_name, 'value', option_value,
@@ -28,7 +30,7 @@ SELECT json_build_object(
     'is_closed', pg_sequence_last_value('lagproof.accepted_epoch') < 0,
     'is_unconfirmed', pg_sequence_last_value('lagproof.confirmed_run') IS DISTINCT FROM lagproof.get_run_id(),
     'restore_id', pg_sequence_last_value('lagproof.restore_id'),
-    'restored_digests', (SELECT digests FROM lagproof.restored_access WHERE restore_id = pg_sequence_last_value('lagproof.restore_id')),
+    'restored_digests', (SELECT digests FROM restored), 'restored_record', (SELECT record FROM restored),
     'server_version', current_setting('server_version_num')::integer,
     'database_owner', pg_get_userbyid(datdba), 'connection_limit', nullif(datconnlimit, -1),
     'database_grants', ARRAY(

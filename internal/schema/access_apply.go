@@ -32,7 +32,7 @@ func applyAccess(ctx context.Context, transaction pgx.Tx, primary access) (acces
 		return accessResult{}, err
 	}
 	if stored.primary == nil || stored.epoch != primary.OpenEpoch {
-		stored.primary, stored.restoreID, stored.reverted = primary.Baseline, primary.RestoreID, nil
+		stored = baseline{primary: primary.Baseline, restoreID: primary.RestoreID}
 	}
 	local, err := loadAccess(ctx, transaction)
 	if err != nil {
@@ -55,8 +55,12 @@ func applyAccess(ctx context.Context, transaction pgx.Tx, primary access) (acces
 	})
 	result := pair.describeDifferences(slices.DeleteFunc(slices.Clone(remaining), reverted.hasProperty), outcomes)
 	result.conditions = append(result.conditions, describeReverted(remaining, reverted)...)
+	if primary.RecordVersion != 0 {
+		stored.received = primary.getRecord()
+	}
 	return result, saveBaseline(ctx, transaction, baseline{
 		primary.OpenEpoch, pair.advanceBase(remaining), pair.localProperties.computeDigests(), primary.RestoreID, reverted,
+		stored.received,
 	})
 }
 

@@ -54,12 +54,16 @@ func (p *accessPair) listDifferences() (differences []difference) {
 			differences = append(differences, difference{entry, primaryValue, localValue})
 		}
 	}
-	// Removals come first, because the reverse of a membership cannot be granted while it exists.
+	sortDifferences(differences)
+	return differences
+}
+
+// sortDifferences puts removals first, because the reverse of a membership cannot be granted while it exists.
+func sortDifferences(differences []difference) {
 	slices.SortFunc(differences, func(a, b difference) int {
 		return cmp.Or(cmp.Compare(a.kind, b.kind), min(len(a.primaryValue), 1)-min(len(b.primaryValue), 1),
 			cmp.Compare(a.name, b.name))
 	})
-	return differences
 }
 
 // isOfOneServer reports whether a target had the role before the migration and the other copy never did,

@@ -12,34 +12,49 @@ import (
 // RecordRestoredAccess saves the roles and database properties of a primary that has just been fenced as restored, so
 // that replicas can distinguish them from later changes. It keeps the first record of each lagproof.restore_id.
 func RecordRestoredAccess(ctx context.Context, querier postgres.Querier) error {
-	var isUpgraded bool
-	err := querier.QueryRow(ctx, "SELECT to_regclass('lagproof.restored_access') IS NOT NULL").Scan(&isUpgraded)
-	if err != nil || !isUpgraded {
+	if isUpgraded, err := hasRestoredAccessTable(ctx, querier); err != nil || !isUpgraded {
 		return err
 	}
 	restored, err := loadAccess(ctx, querier)
 	if err != nil || restored.RestoredDigests != nil {
 		return err
 	}
+	record, err := loadExportedRecord(ctx, querier)
+	if err != nil {
+		return err
+	}
 	if _, err := querier.Exec(ctx, `
-		INSERT INTO lagproof.restored_access (restore_id, digests) VALUES ($1, $2)
-		ON CONFLICT (is_singleton) DO UPDATE SET restore_id = $1, digests = $2`,
-		restored.RestoreID, restored.listProperties(restored).computeDigests(),
+		INSERT INTO lagproof.restored_access (restore_id, digests, record) VALUES ($1, $2, $3)
+		ON CONFLICT (is_singleton) DO UPDATE SET restore_id = $1, digests = $2, record = $3`,
+		restored.RestoreID, restored.computeDigests(), record,
 	); err != nil {
 		return fmt.Errorf("write lagproof.restored_access: %w", err)
 	}
 	return nil
 }
 
+// hasRestoredAccessTable is false for a schema that its agent has not upgraded yet.
+func hasRestoredAccessTable(ctx context.Context, querier postgres.Querier) (isPresent bool, err error) {
+	err = querier.QueryRow(ctx, "SELECT to_regclass('lagproof.restored_access') IS NOT NULL").Scan(&isPresent)
+	return isPresent, err
+}
+
+// mayHaveLostChange is false if the restored primary holds every change of the property that this copy has received.
+func (b baseline) mayHaveLostChange(restored accessRecord, name string) bool {
+	return b.received.Version == 0 || b.received.Epoch != restored.Epoch ||
+		b.received.Version > restored.Version && b.received.Digests[name] != restored.Digests[name]
+}
+
 // findReverted returns the primary's values that this copy must not adopt. The change log has no roles or database
-// settings, so a primary that was restored keeps those of its backup. Each such value stays in the result until it
-// changes on the primary, or this copy has it too.
+// settings, so a primary that was restored keeps those values of its backup that RestoreAccess did not replace. Each
+// stays in the result until it changes on the primary, or this copy has it too.
 func (p *accessPair) findReverted(stored baseline) propertyDigests {
 	reverted := propertyDigests{}
 	for _, d := range p.listDifferences() {
 		digest := computeDigest(d.primaryValue)
 		isFromBackup := p.primary.RestoredDigests == nil || p.primary.RestoredDigests[d.name] == digest
-		isNewlyReverted := stored.restoreID != p.primary.RestoreID && isFromBackup && p.hasChangedOnPrimary(d)
+		isNewlyReverted := stored.restoreID != p.primary.RestoreID && isFromBackup && p.hasChangedOnPrimary(d) &&
+			stored.mayHaveLostChange(p.primary.RestoredRecord, d.name)
 		if isNewlyReverted || stored.reverted.hasProperty(d) && stored.reverted[d.name] == digest {
 			reverted[d.name] = digest
 		}
@@ -61,7 +76,7 @@ func describeReverted(differences []difference, reverted propertyDigests) (condi
 			conditions = append(conditions, readiness.Condition{
 				Kind: readiness.Kind(kind), Name: d.name,
 				Message: d.describe(nil) + ", which was restored and may have lost that change",
-				Remedy:  "repeat the change on the primary, or undo it on this copy",
+				Remedy:  "give both copies the value that is right",
 			})
 		}
 	}

@@ -16,10 +16,26 @@ var (
 	errCopyPromoted  = errors.New("this copy has become the primary")
 )
 
+// fetchPrimaryAccess first offers a restored primary the later changes that this copy has received.
+func (s *Service) fetchPrimaryAccess(ctx context.Context, connection *pgx.Conn) (access, error) {
+	primary, err := callPrimary(ctx, s.environment, accessEndpoint, rpc.Empty{})
+	if err != nil || primary.OpenEpoch == 0 || primary.RestoreID == s.accessResult.primary.RestoreID {
+		return primary, err
+	}
+	received, err := loadReceivedAccess(ctx, connection)
+	if err != nil || received.Record.Version <= primary.RestoredRecord.Version {
+		return primary, err
+	}
+	if _, err := callPrimary(ctx, s.environment, restoreAccessEndpoint, received); err != nil {
+		return primary, err
+	}
+	return callPrimary(ctx, s.environment, accessEndpoint, rpc.Empty{})
+}
+
 // synchronizeAccessLocked adopts the primary's roles and updates s.accessResult. Unless isForCutover, it runs no
 // statement while neither copy has changed.
 func (s *Service) synchronizeAccessLocked(ctx context.Context, connection *pgx.Conn, isForCutover bool) error {
-	primary, err := callPrimary(ctx, s.environment, accessEndpoint, rpc.Empty{})
+	primary, err := s.fetchPrimaryAccess(ctx, connection)
 	if err != nil {
 		return err
 	}

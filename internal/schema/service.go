@@ -113,6 +113,8 @@ func New(environment *host.Environment) (*Service, error) {
 	handle(s, dumpEndpoint, s.createDump)
 	handle(s, referenceEndpoint, s.loadReference)
 	handle(s, accessEndpoint, exportAccess)
+	handle(s, ReceivedAccessEndpoint, loadReceivedAccess)
+	handleRequest(s, restoreAccessEndpoint, restoreAccessAfterReopening)
 	handleRequest(s, inventoryEndpoint, loadInventory)
 	handleRequest(s, encodingEndpoint, s.handleEncoding)
 	handle(s, clusteredIndexesEndpoint, listClusteredIndexes)

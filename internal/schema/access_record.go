@@ -1,0 +1,84 @@
+package schema
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"lagproof.dev/lagproof/internal/pg/postgres"
+)
+
+// accessRecord is a state of the primary's roles and database properties. The primary stores it before a replica can
+// receive it, so a backup has the record of its own time, and a replica that knows of later changes has a higher Version.
+type accessRecord struct {
+	Epoch uint64 `json:"epoch,omitempty"`
+	// Version is 0 if there is no record.
+	Version int64           `json:"version,omitempty"`
+	Digests propertyDigests `json:"digests,omitempty"`
+}
+
+func (a access) computeDigests() propertyDigests {
+	digests := a.listProperties(a).computeDigests()
+	maps.DeleteFunc(digests, func(_, digest string) bool { return digest == "" })
+	return digests
+}
+
+// getRecord returns the record of an export.
+func (a access) getRecord() accessRecord {
+	if a.RecordVersion == 0 {
+		return accessRecord{}
+	}
+	return accessRecord{Epoch: a.OpenEpoch, Version: a.RecordVersion, Digests: a.computeDigests()}
+}
+
+func loadExportedRecord(ctx context.Context, querier postgres.Querier) (record accessRecord, err error) {
+	err = querier.QueryRow(ctx,
+		"SELECT coalesce((SELECT record FROM lagproof.exported_access WHERE xid = xmin), '{}')").Scan(&record)
+	if err != nil {
+		return record, fmt.Errorf("read lagproof.exported_access: %w", err)
+	}
+	return record, nil
+}
+
+func saveExportedRecord(ctx context.Context, transaction pgx.Tx, record accessRecord) error {
+	if _, err := transaction.Exec(ctx, `
+		INSERT INTO lagproof.exported_access (record) VALUES ($1)
+		ON CONFLICT (is_singleton) DO UPDATE SET record = $1, xid = DEFAULT`, record,
+	); err != nil {
+		return fmt.Errorf("write lagproof.exported_access: %w", err)
+	}
+	return nil
+}
+
+// lockExportedRecord runs update in a transaction that excludes other writers of the record. The commit does not wait
+// for the standby: a record that a failover loses is only an older one.
+func lockExportedRecord(ctx context.Context, connection *pgx.Conn, update func(pgx.Tx) error) error {
+	return pgx.BeginTxFunc(ctx, connection, pgx.TxOptions{
+		BeginQuery: "BEGIN; SET LOCAL synchronous_commit = local; LOCK lagproof.exported_access IN EXCLUSIVE MODE",
+	}, update)
+}
+
+// loadRecordedAccess is loadAccess with RecordVersion, which stays 0 unless the copy is a primary that accepts writes.
+// It writes nothing unless a property has changed since the last call.
+func loadRecordedAccess(ctx context.Context, connection *pgx.Conn) (result access, err error) {
+	err = lockExportedRecord(ctx, connection, func(transaction pgx.Tx) error {
+		if result, err = loadAccess(ctx, transaction); err != nil || result.OpenEpoch == 0 || result.IsUnconfirmed {
+			return err
+		}
+		stored, err := loadExportedRecord(ctx, transaction)
+		if err != nil {
+			return err
+		}
+		if stored.Epoch == result.OpenEpoch && maps.Equal(stored.Digests, result.computeDigests()) {
+			result.RecordVersion = stored.Version
+			return nil
+		}
+		// A counter alone would repeat the versions that a restore has removed.
+		result.RecordVersion = max(stored.Version+1, time.Now().UnixMicro())
+		return saveExportedRecord(ctx, transaction, result.getRecord())
+	})
+	return result, err
+}

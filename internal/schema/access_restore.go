@@ -1,0 +1,147 @@
+package schema
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+
+	"lagproof.dev/lagproof/internal/pg/postgres"
+	"lagproof.dev/lagproof/internal/platform/rpc"
+)
+
+const (
+	// ReceivedAccessEndpoint, on a replica's agent, returns the argument of RestoreAccess.
+	ReceivedAccessEndpoint rpc.Endpoint[rpc.Empty, ReceivedAccess] = "/schema/received-access"
+	// restoreAccessEndpoint is RestoreAccess for a replica that the log store did not reach before the primary reopened.
+	restoreAccessEndpoint rpc.Endpoint[ReceivedAccess, rpc.Empty] = "/schema/restore-access"
+)
+
+// ErrAccessNotRestored reports that a restored primary keeps a login, password, privilege or setting of its backup.
+var ErrAccessNotRestored = errors.New("the primary lacks changes of roles or database settings")
+
+// ReceivedAccess is what a replica knows of the primary's roles and database properties.
+type ReceivedAccess struct {
+	Record accessRecord `json:"record"`
+	// Local supplies the values of Record.Digests, as far as the replica has adopted them.
+	Local access `json:"local"`
+}
+
+func loadReceivedAccess(ctx context.Context, connection *pgx.Conn) (ReceivedAccess, error) {
+	stored, err := loadBaseline(ctx, connection)
+	if err != nil {
+		return ReceivedAccess{}, err
+	}
+	local, err := exportAccess(ctx, connection)
+	return ReceivedAccess{Record: stored.received, Local: local}, err
+}
+
+func restoreAccessAfterReopening(ctx context.Context, connection *pgx.Conn, received ReceivedAccess) (rpc.Empty, error) {
+	err := RestoreAccess(ctx, connection, received)
+	if errors.Is(err, ErrAccessNotRestored) {
+		err = nil // The replica reports each remaining difference as a condition.
+	}
+	return rpc.Empty{}, err
+}
+
+// RestoreAccess repeats on a restored primary the changes that it had made after its backup. It overwrites no later
+// change, and does nothing once the reopened primary has exported one. If it returns ErrAccessNotRestored, it has still
+// made the other changes.
+func RestoreAccess(ctx context.Context, connection *pgx.Conn, received ReceivedAccess) error {
+	if isUpgraded, err := hasRestoredAccessTable(ctx, connection); err != nil || !isUpgraded {
+		return err
+	}
+	var problems []string
+	err := lockExportedRecord(ctx, connection, func(transaction pgx.Tx) error {
+		primary, err := loadAccess(ctx, transaction)
+		if err != nil || primary.RestoredDigests == nil || received.Record.Version <= primary.RestoredRecord.Version {
+			return err
+		}
+		exported, err := loadExportedRecord(ctx, transaction)
+		if err != nil || primary.OpenEpoch != 0 &&
+			(primary.OpenEpoch != received.Record.Epoch || exported.Version != primary.RestoredRecord.Version) {
+			return err
+		}
+		var isComplete bool
+		if problems, isComplete, err = repeatLostChanges(ctx, transaction, primary, received); err != nil || !isComplete {
+			return err
+		}
+		if _, err := transaction.Exec(ctx, "UPDATE lagproof.restored_access SET record = $1", received.Record); err != nil {
+			return fmt.Errorf("write lagproof.restored_access: %w", err)
+		}
+		return saveExportedRecord(ctx, transaction, received.Record)
+	})
+	if err == nil && len(problems) > 0 {
+		return fmt.Errorf("%w: %s", ErrAccessNotRestored, strings.Join(problems, "; "))
+	}
+	return err
+}
+
+// repeatLostChanges merges received into primary, with the record of the backup as their common ancestor. problems
+// describes the values that the primary should no longer have.
+func repeatLostChanges(
+	ctx context.Context, transaction pgx.Tx, primary access, received ReceivedAccess,
+) (problems []string, isComplete bool, err error) {
+	backup, current := primary.RestoredRecord, primary.listProperties(primary)
+	hasAncestor := backup.Epoch == received.Record.Epoch
+	isComplete = hasAncestor
+	for _, d := range listRecordDifferences(current, received.Record, received.Local.listProperties(primary)) {
+		currentDigest, receivedDigest := computeDigest(d.localValue), received.Record.Digests[d.name]
+		problem := "no replica has its value"
+		switch {
+		case hasAncestor && backup.Digests[d.name] == receivedDigest, d.role == primary.SessionRole,
+			d.kind == kindRole && receivedDigest == "", receivedDigest == computeDigest(valueUnknown):
+			// As on a replica, a dropped role only loses its attributes and memberships.
+			continue
+		case currentDigest != primary.RestoredDigests[d.name] && !hasAncestor,
+			currentDigest != backup.Digests[d.name] && hasAncestor:
+			isComplete = false
+			continue
+		case !hasAncestor:
+			problem = "the backup does not show which value is later"
+		case computeDigest(d.primaryValue) == receivedDigest && d.getRestoreSQL() != "":
+			err := execAtomically(ctx, transaction, d.getRestoreSQL())
+			if err == nil {
+				continue
+			} else if postgres.GetSQLState(err) == "" || isConcurrencyError(err) {
+				return nil, false, fmt.Errorf("restore %s: %w", d.description, postgres.RedactError(err))
+			}
+			problem = postgres.RedactError(err).Error()
+		}
+		if isComplete = false; d.localValue != "" && !current[d.name].isHarmless {
+			problems = append(problems, fmt.Sprintf("%s (%s)", d.description, problem))
+		}
+	}
+	return problems, isComplete, nil
+}
+
+// listRecordDifferences returns the properties of current that differ from record. The primaryValue of each is that of
+// replica, or "" if record lacks the property.
+func listRecordDifferences(current propertySet, record accessRecord, replica propertySet) (differences []difference) {
+	for name, digest := range record.Digests {
+		if computeDigest(current[name].value) != digest {
+			entry, isOnReplica := replica[name]
+			if !isOnReplica {
+				entry = property{kind: current[name].kind, name: name, description: name}
+			}
+			differences = append(differences, difference{entry, entry.value, current[name].value})
+		}
+	}
+	for name, entry := range current {
+		if entry.value != "" && record.Digests[name] == "" {
+			differences = append(differences, difference{entry, "", entry.value})
+		}
+	}
+	sortDifferences(differences)
+	return differences
+}
+
+// getRestoreSQL is getSQL, and also creates a missing role.
+func (d difference) getRestoreSQL() string {
+	if d.kind == kindRole {
+		return "SELECT lagproof.create_missing_role(" + postgres.QuoteLiteral(d.role) + ")"
+	}
+	return d.getSQL()
+}
