@@ -62,4 +62,4 @@ must answer. A quorum is not enough, because one replica alone can hold the last
 - `nextval` and reads on a restored primary do not wait, except for 3 s in a gateway.
 - Without the slot, a `COMMIT PREPARED` on the restored primary before it is fenced leaves no trace. If the log also has
   that commit, its rows in a table without a key are inserted twice.
-- A dump, or a base backup without a new timeline, is fenced but not rolled forward.
+- A dump is fenced but not rolled forward. For a base backup, see [its entry](primary-restored-without-slot-is-not-rolled-forward.md).

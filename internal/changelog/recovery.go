@@ -11,6 +11,7 @@ import (
 	"lagproof.dev/lagproof/internal/config"
 	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/internal/platform/rpc"
+	"lagproof.dev/lagproof/internal/schema"
 	"lagproof.dev/lagproof/internal/schema/fence"
 	"lagproof.dev/lagproof/internal/topology"
 )
@@ -55,7 +56,22 @@ func (l *leader) describeRecovery(database databaseState, end segment.Point) rol
 			)
 		},
 		ReadSequenceHistory: l.readSequenceHistory,
+		ReadReceivedAccess: func(ctx context.Context) schema.ReceivedAccess {
+			return l.readReceivedAccess(ctx, database.getEpoch())
+		},
 	}
+}
+
+// readReceivedAccess returns the latest roles of the primary of epoch among the replicas that answer.
+func (s *Service) readReceivedAccess(ctx context.Context, epoch uint64) (latest schema.ReceivedAccess) {
+	ctx, cancel := context.WithTimeout(ctx, SurvivorTimeout)
+	defer cancel()
+	for _, answer := range schema.ReceivedAccessEndpoint.CallAll(ctx, s.env.Client, s.listReplicaAgents(), rpc.Empty{}) {
+		if record := answer.Response.Record; record.Epoch == epoch && record.Version > latest.Record.Version {
+			latest = answer.Response
+		}
+	}
+	return latest
 }
 
 // readSequenceHistory returns the history with the latest sample among the replicas that answer.
@@ -99,18 +115,22 @@ func (s *Service) readSiteLog(
 		}
 		request := followRequest{After: after, Through: remaining.Through, IncludesUnserved: true}
 		err := receiveBlocks(ctx, s.env.Client, stores[index].Node, request, func(block segment.Block) error {
-			fragments, err := decoder.DecodeBlock(block)
-			for _, fragment := range fragments {
-				if err := handle(fragment); err != nil {
-					return err
-				}
-			}
 			remaining.After = block.End.Position
-			return err
+			return handleFragments(&decoder, block, handle)
 		})
 		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func handleFragments(decoder *segment.Decoder, block segment.Block, handle func(*change.Transaction) error) error {
+	fragments, err := decoder.DecodeBlock(block)
+	for _, fragment := range fragments {
+		if err := handle(fragment); err != nil {
+			return err
+		}
+	}
+	return err
 }

@@ -29,6 +29,10 @@ const (
 	dropSlotsSQL = "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots"
 	// extendWALSQL makes the WAL longer than it was before a restore.
 	extendWALSQL = "SELECT pg_logical_emit_message(true, 'other', repeat('x', 20000000))"
+	// consumeXIDsSQL commits 1000 transactions that change nothing.
+	consumeXIDsSQL = "DO $$ BEGIN FOR count IN 1..1000 LOOP PERFORM pg_current_xact_id(); COMMIT; END LOOP; END $$"
+	// forgetLoggedLSNSQL leaves the sequence as the upgrade of schema lagproof creates it.
+	forgetLoggedLSNSQL = "SELECT setval('lagproof.logged_lsn', 0, false)"
 )
 
 func (c *testCluster) waitForStoreError(name, expectedText string) {
@@ -116,10 +120,7 @@ func TestPromotionAfterARestoreDoesNotProveTheLostTransactions(t *testing.T) {
 			primary := startDatabase(t, control.StatePrimary)
 			cluster := startSingleStore(t, primary.DSN())
 			restoreDisk := primary.SaveDisk(t)
-			consumeXIDs := func() {
-				pgtest.Exec(t, primary.DSN(),
-					"DO $$ BEGIN FOR count IN 1..1000 LOOP PERFORM pg_current_xact_id(); COMMIT; END LOOP; END $$")
-			}
+			consumeXIDs := func() { pgtest.Exec(t, primary.DSN(), consumeXIDsSQL) }
 			if !isFencedFirst {
 				consumeXIDs()
 			}
@@ -179,27 +180,132 @@ func TestDumpThatIsRestoredOnTheRunningServerIsFenced(t *testing.T) {
 
 func TestPrimaryThatOnlyLostItsSlotProvesThatItHoldsTheLog(t *testing.T) {
 	t.Parallel()
+	for _, lastTransaction := range []string{"rows in the store", "marker on a replica", "logged by an earlier release"} {
+		t.Run(lastTransaction, func(t *testing.T) {
+			t.Parallel()
+			primary := startDatabase(t, control.StatePrimary)
+			pgtest.Exec(t, primary.DSN(), createEventSQL)
+			cluster := startSingleStore(t, primary.DSN(), hosttest.Site{Name: "b"})
+			earlierAnchor := pgtest.QueryValue[string](t, primary.DSN(), "SELECT anchor::text FROM lagproof.log_anchor")
+			position := cluster.getHead().Position
+			pgtest.Exec(t, primary.DSN(), insertEventSQL)
+			cluster.waitUntil("the events are logged", func() bool { return cluster.getHead().Position > position })
+			if lastTransaction == "marker on a replica" {
+				cluster.logMarker(change.MarkerCheckpoint)
+			}
+			cluster.stopStores()
+			tail := cluster.stores[firstStore].log.GetTail()
+			cluster.startAgent("b-0", topology.State{}, tail, fence.SequenceHistory{})
+			switch lastTransaction {
+			case "marker on a replica":
+				require.NoError(t, os.RemoveAll(cluster.getLogDirectory(firstStore)))
+			case "logged by an earlier release":
+				pgtest.Exec(t, primary.DSN(), forgetLoggedLSNSQL)
+			}
+			// The anchor trails the log by up to a second.
+			pgtest.Exec(t, primary.DSN(), `UPDATE lagproof.log_anchor SET anchor = $1::text::jsonb || jsonb_build_object(
+				'xid', pg_current_xact_id(), 'write_time', $2::timestamptz - interval '1s')`,
+				earlierAnchor, time.UnixMicro(tail.Cursor.CommitMicroseconds))
+			primary.Restart(t)
+			pgtest.Exec(t, primary.DSN(), dropSlotsSQL)
+			cluster.startStore(firstStore)
+			cluster.requireRolledForward(100)
+			require.Equal(t, 200, pgtest.QueryValue[int](t, primary.DSN(), "SELECT max(number) FROM event"))
+			cluster.logMarker(change.MarkerCheckpoint)
+			xids, err := control.ReadLogStoreXIDs(cluster.ctx, pgtest.Connect(t, primary.DSN()))
+			require.NoError(t, err)
+			require.NotContains(t, xids, uint64(0))
+		})
+	}
+}
+
+func TestRecentBackupOfAnEarlierReleaseWithoutASlotStaysFenced(t *testing.T) {
+	t.Parallel()
+	primary := startDatabase(t, control.StatePrimary)
+	cluster := startSingleStore(t, primary.DSN())
+	restoreDisk := primary.SaveDisk(t)
+	pgtest.Exec(t, primary.DSN(), consumeXIDsSQL)
+	cluster.insertRows(1)
+	cluster.logMarker(change.MarkerCheckpoint)
+	cluster.stopStores()
+	restoreDisk()
+	pgtest.Exec(t, primary.DSN(), forgetLoggedLSNSQL+";"+dropSlotsSQL+";"+extendWALSQL)
+	cluster.startStore(firstStore)
+	cluster.requireFencedUntilForced("its last transaction is unknown")
+}
+
+// saveBaseBackup returns a function that replaces the server's files with a pg_basebackup and starts it.
+func saveBaseBackup(t *testing.T, server *pgtest.Server) (restore func()) {
+	current, saved := server.Config().DataDirectory, filepath.Join(t.TempDir(), "data")
+	output, err := exec.CommandContext(t.Context(), filepath.Join(server.Config().BinDirectory, "pg_basebackup"),
+		"--dbname", server.DSN(), "--pgdata", saved, "--checkpoint=fast", "--no-sync").CombinedOutput()
+	require.NoError(t, err, string(output))
+	require.NoError(t, exec.CommandContext(t.Context(), "chown", "-R", "--reference", current, saved).Run())
+	return func() {
+		server.StopImmediately()
+		require.NoError(t, os.RemoveAll(current))
+		require.NoError(t, os.Rename(saved, current))
+		require.NoError(t, server.Start(t.Context()))
+	}
+}
+
+func TestBaseBackupOnTheSameTimelineIsRolledForwardUnlessItsForkIsUnknown(t *testing.T) {
+	t.Parallel()
+	for name, later := range map[string]struct {
+		statements     []string
+		crashes        bool
+		expectedReason string
+	}{
+		"first run": {statements: []string{extendWALSQL, consumeXIDsSQL}},
+		// The second run replays WAL of the first at the LSNs, and with the XIDs, of the missing transactions.
+		"second run": {[]string{extendWALSQL, consumeXIDsSQL, extendWALSQL}, true, "its last transaction is unknown"},
+		"later write": {
+			statements:     []string{confirmSQL, "INSERT INTO item VALUES (1)"},
+			expectedReason: "its fence has admitted writes since its restore",
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			primary := startDatabase(t, control.StatePrimary)
+			pgtest.Exec(t, primary.DSN(), createEventSQL)
+			cluster := startSingleStore(t, primary.DSN())
+			cluster.logEvents()
+			restoreBackup := saveBaseBackup(t, primary)
+			cluster.logEvents()
+			cluster.stopStores()
+			restoreBackup()
+			for _, statement := range later.statements {
+				pgtest.Exec(t, primary.DSN(), statement)
+			}
+			if later.crashes {
+				time.Sleep(time.Second) // pg_stat_file reports whole seconds.
+				primary.Crash(t)
+			}
+			cluster.startStore(firstStore)
+			if later.expectedReason == "" {
+				cluster.requireRolledForward(200)
+			} else {
+				cluster.requireFencedUntilForced(later.expectedReason)
+			}
+		})
+	}
+}
+
+// A backup under load ends with transactions that lagproof.logged_lsn does not cover yet.
+func TestBackupThatEndsWithUnloggedTransactionsIsRolledForward(t *testing.T) {
+	t.Parallel()
 	primary := startDatabase(t, control.StatePrimary)
 	pgtest.Exec(t, primary.DSN(), createEventSQL)
-	cluster := startSingleStore(t, primary.DSN(), hosttest.Site{Name: "b"})
-	earlierAnchor := pgtest.QueryValue[string](t, primary.DSN(), "SELECT anchor::text FROM lagproof.log_anchor")
+	cluster := startSingleStore(t, primary.DSN())
+	cluster.stopStores()
+	pgtest.Exec(t, primary.DSN(), insertEventSQL)
+	restoreBackup := saveBaseBackup(t, primary)
+	cluster.startStore(firstStore)
 	cluster.logEvents()
 	cluster.stopStores()
-	// Only a replica still knows the last transaction, which is a marker.
-	cluster.startAgent("b-0", topology.State{}, cluster.stores[firstStore].log.GetTail(), fence.SequenceHistory{})
-	require.NoError(t, os.RemoveAll(cluster.getLogDirectory(firstStore)))
-	// The anchor trails the log by up to a second.
-	pgtest.Exec(t, primary.DSN(),
-		"UPDATE lagproof.log_anchor SET anchor = $1::text::jsonb || jsonb_build_object('xid', pg_current_xact_id())",
-		earlierAnchor)
-	primary.Restart(t)
-	pgtest.Exec(t, primary.DSN(), dropSlotsSQL)
+	restoreBackup()
 	cluster.startStore(firstStore)
-	cluster.requireRolledForward(100)
-	require.Equal(t, 200, pgtest.QueryValue[int](t, primary.DSN(), "SELECT max(number) FROM event"))
-	xids, err := control.ReadLogStoreXIDs(cluster.ctx, pgtest.Connect(t, primary.DSN()))
-	require.NoError(t, err)
-	require.NotContains(t, xids, uint64(0))
+	cluster.requireRolledForward(200)
 }
 
 func TestPreparedTransactionsOfARestoredPrimaryDoNotKeepItOpen(t *testing.T) {
@@ -350,7 +456,7 @@ func TestBackupOfAnEarlierReleaseIsRolledForwardUnlessItHasCountedAWrite(t *test
 			})
 			primary.FailOver(t, standby)
 			// This is the state in which the upgrade of schema lagproof leaves such a backup.
-			pgtest.Exec(t, standby.DSN(), "SELECT setval('lagproof.logged_lsn', 0, false);"+confirmSQL)
+			pgtest.Exec(t, standby.DSN(), forgetLoggedLSNSQL+";"+confirmSQL)
 			if !hasWrite {
 				cluster.startStore(firstStore)
 				cluster.requireRolledForward(200)

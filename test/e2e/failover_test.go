@@ -75,6 +75,8 @@ func TestPrimaryRestoredFromAnOldDiskIsRolledForward(t *testing.T) {
 		t, source.DSN(),
 		"CREATE TABLE invoice (id integer GENERATED ALWAYS AS IDENTITY PRIMARY KEY, amount integer);"+insertInvoicesSQL,
 	)
+	pgtest.Exec(t, source.DSN(), "CREATE ROLE former LOGIN")
+	const canLogInSQL = "SELECT rolcanlogin FROM pg_roles WHERE rolname = 'former'"
 	directory := newOperatorDirectory(t)
 	directory.startCommand("run", "--durability", "single_disk", "--source", source.DSN(), "--target", target)
 	directory.waitForMatch()
@@ -83,10 +85,15 @@ func TestPrimaryRestoredFromAnOldDiskIsRolledForward(t *testing.T) {
 	pgtest.Exec(t, source.DSN(), insertInvoicesSQL+"DELETE FROM invoice WHERE id <= 100")
 	pgtest.Exec(t, source.DSN(), "CREATE TABLE depot (id serial PRIMARY KEY)")
 	pgtest.Exec(t, source.DSN(), "INSERT INTO depot DEFAULT VALUES")
+	pgtest.Exec(t, source.DSN(), "ALTER ROLE former NOLOGIN")
+	harness.WaitUntil(t, "the target disables the role", func() bool {
+		return !pgtest.QueryValue[bool](t, target, canLogInSQL)
+	})
 	directory.waitForMatch()
 	restoreDisk()
 	directory.waitForMatch()
 
+	require.False(t, pgtest.QueryValue[bool](t, source.DSN(), canLogInSQL))
 	requireGeneration(t, target, 2)
 	pgtest.Exec(t, source.DSN(), insertInvoicesSQL+"INSERT INTO depot DEFAULT VALUES")
 	directory.requireExit(harness.ExitSuccess, "cutover", "--to", "cloud-a", "--timeout", "1m")
@@ -95,4 +102,35 @@ func TestPrimaryRestoredFromAnOldDiskIsRolledForward(t *testing.T) {
 		t, []int{2900, 2},
 		pgtest.QueryValue[[]int](t, target, "SELECT ARRAY[count(*), (SELECT count(*) FROM depot)] FROM invoice"),
 	)
+}
+
+func TestNewPrimaryRestoredToBeforeItsCutoverIsRolledForward(t *testing.T) {
+	t.Parallel()
+	source, target := pgtest.Start(t, pgtest.WithSetting("fsync", "on")).DSN(),
+		pgtest.Start(t, pgtest.WithSetting("fsync", "on"))
+	const insertSQL = "INSERT INTO invoice (amount) SELECT generate_series(1, 100); INSERT INTO event VALUES (1);"
+	pgtest.Exec(t, source, `CREATE TABLE event (kind integer);
+		CREATE TABLE invoice (id integer GENERATED ALWAYS AS IDENTITY PRIMARY KEY, amount integer);`+insertSQL)
+	directory := newOperatorDirectory(t)
+	directory.startCommand("run", "--durability", "single_disk", "--source", source, "--target", target.DSN())
+	directory.waitForMatch()
+	cutOver := func(site string) {
+		directory.requireExit(harness.ExitSuccess, "cutover", "--to", site, "--timeout", "2m", "--allow-direct-writers")
+	}
+
+	restoreDisk := target.SaveDisk(t)
+	pgtest.Exec(t, source, insertSQL+"DELETE FROM invoice WHERE id <= 10")
+	pgtest.Exec(t, source, "CREATE TABLE depot (id serial PRIMARY KEY); INSERT INTO depot DEFAULT VALUES")
+	cutOver("cloud-a")
+	pgtest.Exec(t, target.DSN(), insertSQL+"INSERT INTO depot DEFAULT VALUES")
+	directory.waitForMatch()
+	restoreDisk()
+	directory.waitForMatch()
+
+	requireGeneration(t, source, 2)
+	pgtest.Exec(t, target.DSN(), insertSQL+"INSERT INTO depot DEFAULT VALUES")
+	cutOver("onprem")
+	require.NoError(t, oracle.CompareTables(t.Context(), source, target.DSN()))
+	require.Equal(t, []int{390, 4, 3}, pgtest.QueryValue[[]int](t, source,
+		"SELECT ARRAY[count(*), (SELECT count(*) FROM event), (SELECT count(*) FROM depot)] FROM invoice"))
 }

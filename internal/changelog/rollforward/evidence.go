@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pglogrepl"
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgtype"
@@ -19,6 +20,9 @@ import (
 
 // loggedLSNSequence is NULL in a schema that its agent has not upgraded yet.
 const loggedLSNSequence = "to_regclass('lagproof.logged_lsn')"
+
+// maxAnchorAge exceeds the time for which a log store can log transactions without writing the anchor.
+const maxAnchorAge = 15 * time.Second
 
 // RecordLoggedLSN stores in the primary that it holds every transaction that committed before loggedLSN. The caller may
 // log those once the WAL through recordEndLSN survives a failover.
@@ -53,6 +57,11 @@ type evidence struct {
 	canDecode bool
 	// switchLSN is where the primary left the anchor's timeline, or zero if it did not.
 	switchLSN change.LSN
+	// replayLSN is the end of the WAL that this run of the server replayed, if the anchor is of an earlier run. The
+	// primary holds no logged transaction from there on.
+	replayLSN change.LSN
+	// flushLSN is the present end of the WAL.
+	flushLSN change.LSN
 }
 
 func (r *recovery) collectEvidence(ctx context.Context) (found evidence, err error) {
@@ -70,11 +79,16 @@ func (r *recovery) collectEvidence(ctx context.Context) (found evidence, err err
 		SELECT (xmin::text::int8 <> (anchor ->> 'xid')::int8 % 4294967296) IS TRUE, pg_postmaster_start_time(),
 			`+postgres.TimelineSQL+`, pg_sequence_last_value(`+loggedLSNSequence+`), (
 				SELECT (mode = 'held' AND pg_sequence_last_value(to_regclass('lagproof.held_timeline')) <= $1) IS TRUE
-				FROM lagproof.fence)
+				FROM lagproof.fence),
+			coalesce(pg_last_wal_replay_lsn() - '0/0', 0), pg_current_wal_flush_lsn() - '0/0'
 		FROM lagproof.log_anchor`, r.Anchor.Timeline,
-	).Scan(&isRestoredDump, &startTime, &timeline, &loggedLSN, &wasHeldOnAnchorTimeline)
+	).Scan(&isRestoredDump, &startTime, &timeline, &loggedLSN, &wasHeldOnAnchorTimeline,
+		(*uint64)(&found.replayLSN), (*uint64)(&found.flushLSN))
 	if err != nil || isRestoredDump {
-		return found, err
+		return evidence{}, err
+	}
+	if startTime.Equal(r.Anchor.ServerStartTime) {
+		found.replayLSN = 0
 	}
 	found.loggedLSN, found.predatesUpgrade = change.LSN(loggedLSN.Int64), !loggedLSN.Valid
 	found.isSameRun = startTime.Equal(r.Anchor.ServerStartTime) &&
@@ -89,6 +103,19 @@ func (r *recovery) collectEvidence(ctx context.Context) (found evidence, err err
 	}
 	found.switchLSN, err = readSwitchLSN(ctx, r.Database, r.Anchor.Timeline, timeline)
 	return found, err
+}
+
+// isFirstRunOfBaseBackup reports whether the latest recovery began with a backup_label, so that no other run has extended
+// the WAL that it replayed. A recovery renames that file, and has a new checkpointer even if the postmaster survived.
+func (r *recovery) isFirstRunOfBaseBackup(ctx context.Context) (isFirstRun bool, err error) {
+	err = r.connection.QueryRow(ctx, `
+		SELECT EXISTS (
+			SELECT FROM pg_stat_activity, pg_stat_file('backup_label.old', true)
+			WHERE backend_type = 'checkpointer' AND change >= date_trunc('second', backend_start))`).Scan(&isFirstRun)
+	if postgres.GetSQLState(err) == pgerrcode.InsufficientPrivilege {
+		return false, nil
+	}
+	return isFirstRun, err
 }
 
 // proveContinuity returns capture.ErrContinuity unless the primary provably holds End. If prefersSlot, only a slot
@@ -109,7 +136,7 @@ func (r *recovery) proveContinuity(ctx context.Context, prefersSlot bool) error 
 			return nil
 		}
 		// Only a follower can know a transaction that no store has, and the switch is then the only evidence.
-		if _, err = r.findSwitchFork(ctx, found); errors.Is(err, errLogIncomplete) {
+		if _, err = r.findForkAt(ctx, found.loggedLSN, found.switchLSN); errors.Is(err, errLogIncomplete) {
 			return nil
 		} else if errors.Is(err, errForkUnknown) {
 			return errUnproven
@@ -121,6 +148,13 @@ func (r *recovery) proveContinuity(ctx context.Context, prefersSlot bool) error 
 		return nil
 	case found.canDecode:
 		return r.decodeEnd(ctx)
+	case found.predatesUpgrade && endLSN < found.flushLSN &&
+		time.UnixMicro(r.End.Cursor.CommitMicroseconds).Sub(r.Anchor.WriteTime) < maxAnchorAge:
+		// An earlier release recorded nothing about the transactions that followed its last anchor.
+		if _, err = r.findForkAt(ctx, 0, found.flushLSN); errors.Is(err, ErrDiverged) {
+			return errUnproven
+		}
+		return err
 	default:
 		return errUnproven
 	}

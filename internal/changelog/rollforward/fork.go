@@ -18,8 +18,8 @@ import (
 var (
 	errStopReading = errors.New("the reader has found what it needs")
 	errLaterWrites = fmt.Errorf("%w: it has accepted other writes since", ErrDiverged)
-	errForkUnknown = fmt.Errorf("%w: without its slot, its last transaction is unknown (a base backup that is "+
-		"first started with standby.signal, and then promoted, can be rolled forward)", ErrDiverged)
+	errForkUnknown = fmt.Errorf("%w: without its slot, its last transaction is unknown (a base backup can be "+
+		"rolled forward in its first run, or after a start with standby.signal and a promotion)", ErrDiverged)
 )
 
 func isApplicationChange(row change.Change) bool {
@@ -43,22 +43,21 @@ func (r *recovery) findFork(ctx context.Context) (change.Position, error) {
 			return fork, err
 		}
 	}
+	var fork change.Position
 	if found.switchLSN == 0 {
-		fork, err := r.scanLog(ctx, func(cursor capture.Cursor) bool { return cursor.CommitLSN < found.loggedLSN })
-		if err == nil && fork != r.End.Position {
-			err = errForkUnknown
-		}
-		return fork, err
+		fork, err = r.findForkOnAnchorTimeline(ctx, found)
+	} else {
+		fork, err = r.findForkAt(ctx, found.loggedLSN, found.switchLSN)
 	}
-	fork, err := r.findSwitchFork(ctx, found)
 	if err != nil || fork == r.End.Position {
 		return fork, err
 	}
-	// The anchor's run was on the earlier timeline.
 	hasNoWrites, err := fence.HasAdmittedNoWriteAfterRun(ctx, r.connection, r.Anchor.ServerStartTime)
 	switch {
 	case err != nil || hasNoWrites:
 		return fork, err
+	case found.switchLSN == 0:
+		return fork, fmt.Errorf("%w: its fence has admitted writes since its restore", ErrDiverged)
 	case found.predatesUpgrade:
 		return fork, r.requireNoCountedWrites(ctx, found.switchLSN)
 	default:
@@ -66,15 +65,33 @@ func (r *recovery) findFork(ctx context.Context) (change.Position, error) {
 	}
 }
 
-// findSwitchFork is scanLog for the transactions that precede the timeline switch. A backup that ran as a primary before
-// the switch has other WAL at their LSNs, so each one that loggedLSN does not cover must also be committed here.
-func (r *recovery) findSwitchFork(ctx context.Context, found evidence) (change.Position, error) {
+// findForkOnAnchorTimeline finds the fork of a primary that has neither its slot nor a new timeline.
+func (r *recovery) findForkOnAnchorTimeline(ctx context.Context, found evidence) (change.Position, error) {
+	if isFirstRun, err := r.isFirstRunOfBaseBackup(ctx); err != nil {
+		return 0, err
+	} else if isFirstRun && found.replayLSN != 0 {
+		return r.findForkAt(ctx, found.loggedLSN, found.replayLSN)
+	}
+	isNextMissing := false
+	fork, err := r.scanLog(ctx, func(cursor capture.Cursor) bool {
+		isNextMissing = found.replayLSN != 0 && cursor.CommitLSN >= found.replayLSN
+		return cursor.CommitLSN < found.loggedLSN
+	})
+	if err == nil && fork != r.End.Position && !isNextMissing {
+		err = errForkUnknown
+	}
+	return fork, err
+}
+
+// findForkAt is scanLog for the transactions that precede endLSN. A backup that ran as a primary before its WAL reached
+// endLSN has other WAL at their LSNs, so each one that loggedLSN does not cover must also be committed here.
+func (r *recovery) findForkAt(ctx context.Context, loggedLSN, endLSN change.LSN) (change.Position, error) {
 	var uncoveredXIDs []int64
 	fork, err := r.scanLog(ctx, func(cursor capture.Cursor) bool {
-		if found.loggedLSN <= cursor.CommitLSN && cursor.CommitLSN < found.switchLSN {
+		if loggedLSN <= cursor.CommitLSN && cursor.CommitLSN < endLSN {
 			uncoveredXIDs = append(uncoveredXIDs, int64(cursor.XID))
 		}
-		return cursor.CommitLSN < found.switchLSN
+		return cursor.CommitLSN < endLSN
 	})
 	if err != nil {
 		return 0, err

@@ -45,6 +45,11 @@ const (
 	phaseLossAccepted fence.Phase = "loss_accepted"
 )
 
+// recordRestoreSQL runs in the transaction that holds the fence.
+const recordRestoreSQL = `
+	SELECT setval('lagproof.accepted_epoch', 0), setval(to_regclass('lagproof.held_timeline'), ` + postgres.TimelineSQL + `),
+		setval(to_regclass('lagproof.restore_id'), (date_part('epoch', clock_timestamp()) * 1e6)::int8)`
+
 // ErrDiverged reports a primary that cannot be rolled forward without an operator's decision.
 var ErrDiverged = errors.New("the primary lacks logged transactions and cannot be rolled forward")
 
@@ -76,6 +81,8 @@ type Options struct {
 	ReadLog func(ctx context.Context, after change.Position, handle func(*change.Transaction) error) error
 	// ReadSequenceHistory returns the latest samples of the primary's sequences that a replica has.
 	ReadSequenceHistory func(ctx context.Context) fence.SequenceHistory
+	// ReadReceivedAccess returns the latest roles and database properties that a replica has received from the primary.
+	ReadReceivedAccess func(ctx context.Context) schema.ReceivedAccess
 }
 
 type recovery struct {
@@ -146,6 +153,9 @@ func (r *recovery) recoverPrimary(ctx context.Context, state fence.State) error 
 	} else if err != nil {
 		return err
 	}
+	if err := r.restoreAccess(ctx, state); err != nil {
+		return err
+	}
 	var margin int64
 	if lackedRows {
 		// Each missing change can have taken a value. Positions of different generations count no changes.
@@ -159,6 +169,20 @@ func (r *recovery) recoverPrimary(ctx context.Context, state fence.State) error 
 		_, err := fence.AdvanceSequences(ctx, transaction, history, margin)
 		return err
 	})
+}
+
+// restoreAccess repeats the changes of roles and database settings, which the log does not have.
+func (r *recovery) restoreAccess(ctx context.Context, state fence.State) error {
+	err := schema.RestoreAccess(ctx, r.connection, r.ReadReceivedAccess(ctx))
+	switch {
+	case !errors.Is(err, schema.ErrAccessNotRestored):
+		return err
+	case state.Phase != phaseLossAccepted && r.Config.Log.OnDivergedPrimary == config.DivergedPrimaryFence:
+		return fmt.Errorf("%w; it stays fenced until you repeat them on it. To accept their loss, "+
+			"run UPDATE lagproof.fence SET phase = '%s' on it", err, phaseLossAccepted)
+	}
+	r.Logger.Error("the primary keeps roles or database settings of its backup", "error", err.Error())
+	return nil
 }
 
 func (r *recovery) rollForward(ctx context.Context, state fence.State) (lackedRows bool, err error) {
@@ -222,10 +246,7 @@ func (r *recovery) holdFence(ctx context.Context) (fence.State, error) {
 		},
 		RunBefore: func(ctx context.Context, transaction pgx.Tx) (err error) {
 			if isNewRecovery {
-				_, err = transaction.Exec(ctx, `
-					UPDATE lagproof.fence SET mode = 'held';
-					SELECT setval('lagproof.accepted_epoch', 0), setval(to_regclass('lagproof.held_timeline'), `+postgres.TimelineSQL+`),
-						setval(to_regclass('lagproof.restore_id'), (date_part('epoch', clock_timestamp()) * 1e6)::int8)`)
+				_, err = transaction.Exec(ctx, "UPDATE lagproof.fence SET mode = 'held';"+recordRestoreSQL)
 			}
 			return err
 		},
