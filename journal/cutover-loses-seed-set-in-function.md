@@ -8,8 +8,8 @@ No query can read that state, and the gateway looked only at the session's own S
 
 ## Fix
 
-The session [ends at a cutover](cutover-loses-computed-setting.md) if it has called such a function. A call from a
-trigger, a view or dynamic SQL is still unseen.
+The session [ends at a cutover](cutover-loses-computed-setting.md) if it has called such a function. [Views and
+triggers](cutover-loses-seed-set-through-view.md) followed later.
 
 ## Cost
 

@@ -9,8 +9,8 @@ PostgreSQL reports neither change, and the gateway looked only at the session's 
 
 ## Fix
 
-A read endpoint refuses SQL that calls [a function](cutover-loses-computed-setting.md) with such an assignment. A view
-or dynamic SQL can still do it; only serving the endpoint from a physical standby would end that.
+A read endpoint refuses SQL that calls [a function](cutover-loses-computed-setting.md) with such an assignment. [Views](view-function-defeats-read-endpoint.md)
+followed later.
 
 ## Cost
 

@@ -12,8 +12,7 @@ PL/pgSQL resolves declarations once for each backend, and `DISCARD ALL` keeps co
 The pool key includes the session's effective schemas, and the connection on which they change is closed. The role itself
 is no part of the key, because `SET ROLE` for each request would then cost a login.
 
-The transaction that changes the schemas, as with `SET LOCAL`, is not covered: its connection is chosen before the
-gateway sees that statement.
+That missed `SET LOCAL` and cost too much, so [another rule](function-types-pass-between-clients-with-set-local.md) has replaced it.
 
 ## Cost
 

@@ -75,6 +75,8 @@ and defining the names beforehand would break `current_setting(name, true)::bool
 
 ## Literals of a moved prepared statement
 
+[A later fix](cutover-changes-prepared-date-literal.md) has replaced this decision.
+
 A statement prepared as `date '01/02/2020'` under DMY and executed under MDY gave 1 February on a direct connection, and 2 January after
 another session's `CREATE SCHEMA`. The gateway cannot see such invalidations, so replaying under the settings of `PREPARE` would
 also change results, back to a value that the session had left. A move therefore counts as one invalidation.

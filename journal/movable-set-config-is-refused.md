@@ -9,9 +9,11 @@
 - **Fix.** It skips those type names, reads the constants in the first column of a sole `VALUES` list, resolves `is_local`
   at Bind, and removes comments before the search. A cutover also reads the names that the scanner finds in functions.
   A `varchar` shorter than 63 may truncate the name, so that stays computed.
-- **Still open.** A function that takes both the name and `is_local` as arguments ends its session at a cutover, even if the
-  caller passes true. The gateway does not follow arguments into functions, and assuming true would lose settings
-  silently. An entry in `gateway.custom_settings` avoids it.
+- **Second fix.** A function that takes both the name and `is_local` as arguments still ended its session at a cutover.
+  Assuming true would have lost settings silently, so the scanner now follows the arguments: a call of such a function is
+  scanned as the call of `set_config` that it causes. That holds only if the body uses the argument nowhere else and has no
+  `FROM`, because an assignment or a column could otherwise replace it. Any other function stays computed.
 - **Cost.** A large Bind message with such an `is_local` parameter is buffered instead of streamed.
 - **Tests.** `TestMovableFormsOfSetConfigSurviveACutover`, and `TestUnknownSettingNameIsComputed` for the forms that must
   stay computed.
+  `TestSettingThatAnArgumentOrAQueryStringNamesSurvivesACutover` and `TestOnlyAnUnchangedArgumentIsForwarded` cover the second fix.

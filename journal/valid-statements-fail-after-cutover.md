@@ -11,7 +11,7 @@ The move parsed them in the idle session, and replaced each failure with a perma
 
 Session mode now records protocol-level statements as transaction mode does, and replaces a placeholder at its next use,
 with the first parameter types and a check of the result type. A changed result type therefore gives 0A000 as on a
-direct connection, instead of 26000. Statements of SQL `PREPARE` still get the placeholder.
+direct connection, instead of 26000. Statements of SQL `PREPARE` have [their own fix](sql-prepared-statement-fails-after-cutover.md).
 
 ## Cost
 

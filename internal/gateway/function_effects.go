@@ -18,21 +18,51 @@ func (e *endpoint) refreshFunctionEffects(ctx context.Context, maxAge time.Durat
 	}
 }
 
-// addFunctionFlags adds to summary what the functions that sql calls can do unseen, if that concerns this session.
+// addFunctionFlags adds to summary what the functions that sql runs can do unseen, if that concerns this session.
 func (s *session) addFunctionFlags(summary *sqlscan.Summary, sql []byte, hasBackslashEscapes bool) {
 	effects, mask := s.endpoint.functionEffects.Load(), sqlscan.CreatesHiddenState|sqlscan.ComputesSettingName
 	if s.endpoint.kind == readEndpoint {
 		mask = sqlscan.DisablesReadOnly
 	} else if s.isPooled {
+		mask = 0
+	}
+	if len(effects.Forwardings) > 0 {
+		calls := sqlscan.ScanForwardedCalls(sql, hasBackslashEscapes, effects.FindForwardings)
+		if s.isPooled {
+			// Transaction mode refuses no statement for what its functions do.
+			calls.Flags, calls.LocalParameters = calls.Flags&^sqlscan.ComputesSettingName, nil
+		}
+		summary.AddAssignments(calls)
+	}
+	if len(effects.Flags) == 0 || mask == 0 {
 		return
 	}
-	if len(effects.Flags) == 0 {
-		return
-	}
-	for name := range sqlscan.ListCalls(sql, hasBackslashEscapes) {
-		flags := effects.Flags[name] & mask
-		if summary.Flags |= flags; flags&sqlscan.CreatesHiddenState != 0 {
-			summary.Feature = "function " + name
+	for reference := range sqlscan.ListReferences(sql, hasBackslashEscapes) {
+		flags := effects.Flags[reference] & mask
+		summary.Flags |= flags
+		if flags&sqlscan.CreatesHiddenState != 0 && reference.Kind == sqlscan.Call {
+			summary.Feature = "function " + reference.Name
+		} else if flags&sqlscan.CreatesHiddenState != 0 {
+			summary.Feature = "a function of relation " + reference.Name
 		}
 	}
+}
+
+// hasValidFunctionTypesLocked reports whether the types that PL/pgSQL has resolved on connection suit this session.
+func (s *session) hasValidFunctionTypesLocked(connection *server) bool {
+	current := s.endpoint.functionEffects.Load().DeclaredTypes
+	if connection.lastOwner.Load() == nil {
+		return true
+	}
+	if connection.declaredTypes != current {
+		return false
+	}
+	if current.AmbiguousFunction == "" || !connection.hasServedOtherClient(s) {
+		return true
+	}
+	if !connection.route.hasLoggedUnshared.Swap(true) {
+		s.service.env.Logger.Warn("gateway opens a new server connection at each change of client; qualify the function's "+
+			"declared types, or give it a search_path", "site", connection.route.site, "function", current.AmbiguousFunction)
+	}
+	return false
 }

@@ -28,7 +28,7 @@ func (s *session) attachPooledServer(current *route, source *serverPool, connect
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if connection != nil && (connection.fingerprint == nil && connection.hasServedOtherClient(s) ||
-		!connection.Origin.Identity.Matches(s.identity)) {
+		!connection.Origin.Identity.Matches(s.identity) || !s.hasValidFunctionTypesLocked(connection)) {
 		connection.Close()
 		connection = nil
 	}
@@ -67,18 +67,12 @@ func (s *server) getPoolKey() profileKey {
 
 // updatePoolKeyLocked follows a read of the settings. After DISCARD ALL, a custom setting reads as an empty string
 // instead of being undefined, so only sessions that have defined the same ones share connections.
-// PL/pgSQL resolves the types of a function's variables once for each backend, so they must also have the same
-// schemas, and attached is closed if those have changed.
-func (s *session) updatePoolKeyLocked(attached *server, schemas string) {
+func (s *session) updatePoolKeyLocked() {
 	names := slices.DeleteFunc(slices.Sorted(maps.Keys(s.settings.values)), func(name string) bool {
 		return !strings.Contains(name, ".") || strings.HasPrefix(name, "lagproof.")
 	})
 	key := s.profile.Value()
 	key.customSettingNames = strings.Join(names, ",")
-	if schemas != s.origin.Schemas {
-		key.schemas = schemas
-	}
-	attached.mustClose = attached.mustClose || key.schemas != s.poolKey.Value().schemas
 	s.poolKey = unique.Make(key)
 }
 

@@ -116,7 +116,8 @@ func (s *session) handleRequestLocked(frame *wire.Frame) error {
 	if err := s.waitUntilLocked(func() bool { return s.cancels.count == 0 }); err != nil {
 		return err
 	}
-	if s.requests.isBetweenBatches() {
+	beginsBatch := s.requests.isBetweenBatches()
+	if beginsBatch {
 		if err := s.beginBatchLocked(frame.Type, &message.summary); err != nil {
 			return s.handleBeginFailureLocked(frame.Type, &message, err)
 		}
@@ -131,7 +132,10 @@ func (s *session) handleRequestLocked(frame *wire.Frame) error {
 		return s.refuseRequestLocked(frame.Type, &message.summary, refusal)
 	}
 	if !message.summary.IsEmpty() && frame.Type != wire.Parse {
-		if err := s.applySummaryLocked(frame, &message.summary); err != nil {
+		if len(message.summary.Preparations) > 0 {
+			s.readPreparationSettingsLocked(frame.Type, &message.summary, beginsBatch)
+		}
+		if err := s.applySummaryLocked(&message.summary); err != nil {
 			return err
 		}
 	}
@@ -153,7 +157,7 @@ func (s *session) decodeMessageLocked(frame *wire.Frame, message *clientMessage)
 	body := frame.Body()
 	switch frame.Type {
 	case wire.Query:
-		message.summary = s.scanSQLLocked(body)
+		message.summary = s.summarizeSQLLocked(body)
 		return nil
 	case wire.Parse:
 	case wire.Bind:
@@ -171,7 +175,7 @@ func (s *session) decodeMessageLocked(frame *wire.Frame, message *clientMessage)
 		return newMalformedError(frame.Type)
 	}
 	if frame.Type == wire.Parse {
-		message.summary = s.scanSQLLocked(message.afterName)
+		message.summary = s.summarizeSQLLocked(message.afterName)
 	} else if known := s.statements.summaries[string(message.name)]; frame.Type == wire.Bind && known != nil {
 		message.summary = *known
 		if known.DependsOnParameters() {
@@ -181,9 +185,18 @@ func (s *session) decodeMessageLocked(frame *wire.Frame, message *clientMessage)
 	return nil
 }
 
-// scanSQLLocked scans the string at the start of body. A large one can take seconds, so it leaves the event loop.
-func (s *session) scanSQLLocked(body []byte) sqlscan.Summary {
+// summarizeSQLLocked describes the string at the start of body.
+func (s *session) summarizeSQLLocked(body []byte) sqlscan.Summary {
 	sql, _, _ := wire.CutString(body)
+	summary := s.scanSQLLocked(sql)
+	if len(summary.Preparations)+len(summary.ExecutedNames) > 0 {
+		s.addExecutedAssignmentsLocked(&summary, sql)
+	}
+	return summary
+}
+
+// scanSQLLocked leaves the event loop for a large string, which can take seconds.
+func (s *session) scanSQLLocked(sql []byte) sqlscan.Summary {
 	hasBackslashEscapes := s.observations.hasBackslashEscapes
 	if len(sql) > maxRetainedOutputSize {
 		s.flushToServerLocked()
@@ -236,12 +249,12 @@ func (s *session) mustInterruptPipelineLocked() bool {
 		isRead && s.observations.hasChangedSettings
 }
 
-// applySummaryLocked precedes the Query or Bind message in frame.
-func (s *session) applySummaryLocked(frame *wire.Frame, summary *sqlscan.Summary) error {
+// applySummaryLocked precedes a Query or Bind message.
+func (s *session) applySummaryLocked(summary *sqlscan.Summary) error {
 	if state := s.findUnlistableSettingsLocked(summary); state != "" {
 		s.observations.hiddenState, s.observations.mayBeUnmovable = state, true
 	}
-	s.observations.addSummary(summary, frame.Body())
+	s.observations.addSummary(summary)
 	if summary.Has(sqlscan.ReadsTypeIDs) {
 		if err := s.types.recordCatalogRead(); err != nil {
 			return err
@@ -267,19 +280,24 @@ func (s *session) injectLocked(sent request, message pgproto3.Message) {
 	s.serverOutput = wire.AppendMessages(s.serverOutput, message)
 }
 
-// injectStatementLocked executes sql in the open batch, as the statement and the portal name.
-func (s *session) injectStatementLocked(name, sql string, isReset bool) {
-	s.injectLocked(request{messageType: wire.Parse, isReset: isReset}, &pgproto3.Parse{Name: name, Query: sql})
-	s.injectLocked(request{messageType: wire.Bind, isReset: isReset}, &pgproto3.Bind{
-		DestinationPortal: name, PreparedStatement: name,
-	})
-	s.injectLocked(request{messageType: wire.Execute, isReset: isReset}, &pgproto3.Execute{Portal: name})
+// injectStatementLocked executes sql in the open batch, as the statement and the portal name. Each of its requests is a
+// copy of sent.
+func (s *session) injectStatementLocked(name, sql string, sent request) {
+	sent.messageType = wire.Parse
+	s.injectLocked(sent, &pgproto3.Parse{Name: name, Query: sql})
+	sent.messageType = wire.Bind
+	s.injectLocked(sent, &pgproto3.Bind{DestinationPortal: name, PreparedStatement: name})
+	sent.messageType = wire.Execute
+	s.injectLocked(sent, &pgproto3.Execute{Portal: name})
 }
 
 // injectNamedStatementLocked executes sql in the open batch, and keeps the unnamed statement and portal.
-func (s *session) injectNamedStatementLocked(sql string) {
+func (s *session) injectNamedStatementLocked(sql string) { s.injectNamedQueryLocked(sql, nil) }
+
+// injectNamedQueryLocked is injectNamedStatementLocked with a receiver of the rows.
+func (s *session) injectNamedQueryLocked(sql string, result *reply) {
 	s.injectLocked(request{messageType: wire.Close}, newClose(internalName))
-	s.injectStatementLocked(internalName, sql, false)
+	s.injectStatementLocked(internalName, sql, request{result: result})
 	s.injectLocked(request{messageType: wire.Close}, &pgproto3.Close{ObjectType: wire.TargetPortal, Name: internalName})
 	s.injectLocked(request{messageType: wire.Close}, newClose(internalName))
 }

@@ -98,7 +98,11 @@ func (s *session) collectResponsesLocked(output []byte) ([]byte, error) {
 		}
 		switch frame.Type {
 		case wire.DataRow:
-			if s.requests.getOldest().isInjected || !s.types.translateRow(&frame) {
+			oldest := s.requests.getOldest()
+			if oldest.result != nil && !frame.IsContinuation && frame.RemainingSize == 0 {
+				oldest.result.addRow(frame.Body())
+			}
+			if oldest.isInjected || !s.types.translateRow(&frame) {
 				continue
 			}
 			s.commits.hasRows = true
@@ -176,9 +180,10 @@ func (s *session) trackResponseLocked(frame *wire.Frame) (isForClient bool, err 
 		s.server.mustClose = s.server.mustClose || s.requests.hasIgnoredSync
 	case wire.CommandComplete:
 		if !oldest.isInjected {
-			s.statements.trackCommand(body, oldest.deallocatedNames)
+			s.statements.trackCommand(body, &oldest)
 		}
 	case wire.ReadyForQuery:
+		s.statements.recordSettings(s.server)
 		if len(body) == 1 && body[0] == wire.StatusIdle {
 			// A pipeline keeps its permit from one transaction to the next.
 			s.transactionStartTime = time.Now()

@@ -43,7 +43,7 @@ func (n *successor) replayState(ctx context.Context, state sessionState, source 
 	}
 	n.state.settingsSQL, n.state.channels, n.state.transactionCount =
 		state.settingsSQL, state.channels, state.transactionCount
-	n.state.unnamed, n.channelCheckCount = state.unnamed, state.transactionCount
+	n.state.unnamed, n.state.unnamedSetup, n.channelCheckCount = state.unnamed, state.unnamedSetup, state.transactionCount
 	return n.replayStatements(ctx, state.statements, source)
 }
 
@@ -72,29 +72,29 @@ func (n *successor) replayStatements(
 		if prepared.isSame(n.state.statements[name]) {
 			continue
 		}
-		batch, err := prepared.formatCreation(ctx, name, source, n.server.route)
+		messages, err := prepared.listCreationMessages(ctx, name, source, n.server.route)
 		if err != nil {
 			return err
 		}
-		names, batches = append(names, name), append(batches, batch)
+		names, batches = append(names, name), append(batches, formatWithSetup(prepared.setup, messages...)...)
 	}
 	if len(closes)+len(names) == 0 {
 		n.isComplete = true
 		return nil
 	}
-	replies, err := n.server.exchange(ctx, append(batches, invalidationBatch)...)
+	replies, err := n.server.exchange(ctx, batches...)
 	if err != nil {
 		return err
 	}
 	n.state.statements, batches = statements, nil
 	for index, name := range names {
-		failure := replies[1+index].err
+		failure := replies[1+2*index].err
 		if prepared := statements[name]; !prepared.isFromSQL && (failure != nil || prepared.failure != nil) {
 			n.placeholderNames[name] = true
 		}
 		if failure != nil {
 			// The target may not have applied the statement's DDL yet, so the next replay tries again.
-			batches = append(batches, statements[name].formatPlaceholder(name, failure))
+			batches = append(batches, formatBatch(statements[name].newPlaceholder(name, failure)))
 			statements[name] = preparedStatement{}
 		}
 	}
@@ -103,27 +103,27 @@ func (n *successor) replayStatements(
 	return err
 }
 
-// formatCreation returns the batch that creates the statement on a connection of target.
-func (p preparedStatement) formatCreation(ctx context.Context, name string, source, target *route) ([]byte, error) {
+// listCreationMessages returns the messages that create the statement on a connection of target.
+func (p preparedStatement) listCreationMessages(ctx context.Context, name string, source, target *route) ([]pgproto3.Message, error) {
 	switch {
 	case p.failure != nil:
-		return p.formatPlaceholder(name, p.failure), nil
+		return []pgproto3.Message{p.newPlaceholder(name, p.failure)}, nil
 	case p.isFromSQL:
 		// sql is the whole query string, which may hold further statements.
 		if sql := sqlscan.FindPrepare([]byte(p.sql), name); sql != nil {
-			return formatQuery(sqlscan.DeclareParameterTypes(sql, p.typeNames)), nil
+			return listExecutionMessages(sqlscan.DeclareParameterTypes(sql, p.typeNames)), nil
 		}
-		return p.formatPlaceholder(name, newStatementError(pgerrcode.InvalidSQLStatementName,
-			"its text is unknown")), nil
+		return []pgproto3.Message{p.newPlaceholder(name, newStatementError(pgerrcode.InvalidSQLStatementName,
+			"its text is unknown"))}, nil
 	}
 	typeIDs, err := translateTypeIDs(ctx, p.typeIDs, source, target)
-	return formatBatch(&pgproto3.Parse{Name: name, Query: p.sql, ParameterOIDs: typeIDs}), err
+	return []pgproto3.Message{&pgproto3.Parse{Name: name, Query: p.sql, ParameterOIDs: typeIDs}}, err
 }
 
-// formatPlaceholder returns the batch that creates a statement whose execution fails. As on a direct connection, the
+// newPlaceholder returns the message that creates a statement whose execution fails. As on a direct connection, the
 // session continues and the name stays in use. If a Parse message created the statement, its next use replaces the
 // placeholder.
-func (p preparedStatement) formatPlaceholder(name string, cause *clientError) []byte {
+func (p preparedStatement) newPlaceholder(name string, cause *clientError) *pgproto3.Parse {
 	const textID = 25
 	code := pgerrcode.InvalidSQLStatementName
 	if p.isFromSQL {
@@ -138,7 +138,7 @@ func (p preparedStatement) formatPlaceholder(name string, cause *clientError) []
 	message := fmt.Sprintf("prepared statement %q was invalid when the primary changed: %s", name, cause.message)
 	body := fmt.Sprintf("BEGIN RAISE SQLSTATE '%s' USING MESSAGE = %s; END",
 		code, postgres.QuoteLiteral(strings.ToValidUTF8(message, "?")))
-	return formatBatch(&pgproto3.Parse{Name: name, Query: "DO " + postgres.QuoteLiteral(body), ParameterOIDs: typeIDs})
+	return &pgproto3.Parse{Name: name, Query: "DO " + postgres.QuoteLiteral(body), ParameterOIDs: typeIDs}
 }
 
 // replayUnnamed must be the last use of the successor, because each Query message destroys the unnamed statement.
@@ -150,7 +150,7 @@ func (n *successor) replayUnnamed(ctx context.Context, source *route) error {
 	}
 	var err error
 	if parse.ParameterOIDs, err = translateTypeIDs(ctx, parse.ParameterOIDs, source, n.server.route); err == nil {
-		_, err = n.server.exchange(ctx, formatBatch(&parse), invalidationBatch)
+		_, err = n.server.exchange(ctx, formatWithSetup(n.state.unnamedSetup, &parse)...)
 	}
 	return err
 }

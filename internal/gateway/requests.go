@@ -23,6 +23,10 @@ type request struct {
 	parameterTypes *[]uint32
 	// deallocatedNames points to the operands of the DEALLOCATE statements that the server has not completed, or is nil.
 	deallocatedNames *[]string
+	// preparations describes the request's PREPARE statements, or is nil.
+	preparations *preparationBatch
+	// result, if set, receives the rows of an injected request that fit in one frame.
+	result *reply
 	// copyEndCount is the number of CopyDone and CopyFail messages that follow the request. Each delimits a COPY whose
 	// CopyInResponse is still to come, or is ignored.
 	copyEndCount int

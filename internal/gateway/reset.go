@@ -113,16 +113,18 @@ func (s *session) resetServerLocked() {
 	s.statements.generation++
 	s.serverOutput = s.appendResetLocked(s.serverOutput)
 	if s.settings.sql != "" {
-		s.injectStatementLocked("", s.settings.sql, true)
+		s.injectStatementLocked("", s.settings.sql, request{isReset: true})
 	}
-	s.injectStatementLocked("", "COMMIT", true)
+	s.injectStatementLocked("", "COMMIT", request{isReset: true})
 	s.injectLocked(request{messageType: wire.Close, isReset: true, finish: func(outcome) {}}, newClose(""))
 }
 
 // appendResetLocked appends the part of the reset that another client can make fail. It is not in s.requests.
 func (s *session) appendResetLocked(output []byte) []byte {
 	attached, commandCount := s.server, int32(resetPrefixCommandCount)
-	attached.isReused = attached.lastOwner.Load() != nil
+	if attached.isReused = attached.lastOwner.Load() != nil; !attached.isReused {
+		attached.declaredTypes = s.endpoint.functionEffects.Load().DeclaredTypes
+	}
 	output = append(output, resetPrefix...)
 	if attached.hasServedOtherClient(s) {
 		seed := strconv.AppendFloat(nil, 2*rand.Float64()-1, 'g', -1, 64)

@@ -38,8 +38,6 @@ type profile struct {
 	defaults unique.Handle[string]
 	// customSettingNames lists the custom settings that the session has defined. A backend cannot undefine them.
 	customSettingNames string
-	// schemas is the result of upstream.SchemasSQL if that differs from the login's, and otherwise empty.
-	schemas string
 }
 
 type (

@@ -7,6 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+const processSQL = "SELECT pg_backend_pid()"
+
 func TestCompiledFunctionDoesNotServeAClientWithOtherSchemas(t *testing.T) {
 	f := startFixture(t, withPoolSize(1))
 	f.executeAtBothSites(`CREATE TABLE invoice (amount numeric(12, 1));
@@ -27,10 +29,45 @@ func TestCompiledFunctionDoesNotServeAClientWithOtherSchemas(t *testing.T) {
 		require.Equal(t, "12.34", convertAmount(france))
 		require.Equal(t, "12.3", convertAmount(unchanged))
 	}
+}
 
-	// A role without a schema of its own costs no login.
-	const processSQL = "SELECT pg_backend_pid()"
-	processID := queryValue[int](t, unchanged, processSQL)
-	executeSQL(t, unchanged, "SET ROLE clerk")
-	require.Equal(t, processID, queryValue[int](t, unchanged, processSQL))
+func TestFunctionTypesFollowALocalSearchPathAndLaterDDL(t *testing.T) {
+	f := startFixture(t, withPoolSize(1))
+	f.executeAtBothSites(`SET check_function_bodies = off;
+		CREATE SCHEMA japan CREATE TABLE invoice (amount numeric(12, 0));
+		CREATE SCHEMA france CREATE TABLE invoice (amount numeric(12, 2));
+		CREATE FUNCTION convert_amount(price numeric) RETURNS text LANGUAGE plpgsql AS
+			'DECLARE unused int; total CONSTANT invoice.amount%TYPE := price; BEGIN RETURN total; END'`)
+	convertAmount := func(client *pgx.Conn, schema string) string {
+		executeSQL(t, client, "BEGIN")
+		executeSQL(t, client, "SET LOCAL search_path = public, "+schema)
+		defer executeSQL(t, client, "COMMIT")
+		return queryValue[string](t, client, "SELECT convert_amount(12.34)")
+	}
+	japan, france := f.connectClient(), f.connectClient()
+	for range 2 {
+		require.Equal(t, "12", convertAmount(japan, "japan"))
+		require.Equal(t, "12.34", convertAmount(france, "france"))
+	}
+
+	// Both tables have the same type from now on, so clients share connections again.
+	f.executeAtBothSites("ALTER TABLE japan.invoice ALTER amount TYPE numeric(12, 1); ALTER TABLE france.invoice ALTER amount TYPE numeric(12, 1)")
+	waitUntil(t, func() bool { return convertAmount(france, "france") == "12.3" })
+	require.Equal(t, queryValue[int](t, japan, processSQL), queryValue[int](t, france, processSQL))
+}
+
+func TestChangeOfSearchPathCostsNoLogin(t *testing.T) {
+	f := startFixture(t, withPoolSize(1))
+	f.executeAtBothSites(`SET check_function_bodies = off;
+		CREATE SCHEMA north CREATE TABLE invoice (amount int); CREATE SCHEMA south CREATE TABLE invoice (amount int);
+		CREATE FUNCTION get_amount() RETURNS int LANGUAGE plpgsql AS 'DECLARE total invoice.amount%TYPE; BEGIN RETURN total; END';
+		CREATE FUNCTION north.get_row() RETURNS int LANGUAGE plpgsql SET search_path = north AS
+			'DECLARE item invoice%ROWTYPE; BEGIN RETURN item.amount; END'`)
+	first, second := f.connectClient(), f.connectClient()
+	processID := queryValue[int](t, first, processSQL)
+	for _, sql := range []string{"SET search_path = north", "SET search_path = south", "RESET search_path"} {
+		executeSQL(t, first, sql)
+		require.Equal(t, processID, queryValue[int](t, first, processSQL))
+		require.Equal(t, processID, queryValue[int](t, second, processSQL))
+	}
 }

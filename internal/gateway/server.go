@@ -39,6 +39,8 @@ type server struct {
 	poolKey atomic.Value
 	// fingerprint is the first result of fingerprintSQL, or nil if the connection must not serve a second client.
 	fingerprint []byte
+	// declaredTypes is the endpoint's value at the first transaction of a pooled connection.
+	declaredTypes upstream.DeclaredTypes
 	// resetCommandCount is the number of statements of appendResetLocked that have not succeeded.
 	resetCommandCount atomic.Int32
 	// clientOutput is the write buffer of the handler.
@@ -57,7 +59,7 @@ type server struct {
 	// outputSinceReset is what was sent during that reset. It starts with the resetSize bytes of appendResetLocked.
 	outputSinceReset []byte
 	resetSize        int
-	// mustClose is set if the connection may have responses or a signal outstanding, or fits no pool key.
+	// mustClose is set if the connection may have responses or a signal outstanding.
 	mustClose bool
 }
 

@@ -122,7 +122,7 @@ type session struct {
 	needsLeftoverCheck bool
 	// lastServer ran the latest transaction of a pooled session.
 	lastServer *server
-	// poolKey is profile with the session's customSettingNames and schemas. It changes only while the session has a permit.
+	// poolKey is profile with the session's customSettingNames. It changes only while the session has a permit.
 	poolKey profileKey
 	// isReplacingServer is set during resendBatchLocked.
 	isReplacingServer bool

@@ -48,8 +48,8 @@ func TestSummariesFollowTheServersStatements(t *testing.T) {
 	require.Same(t, first, table.summaries["first"])
 	parse("second", outcomeSucceeded)
 	parse("third", outcomeSkipped)
-	table.trackCommand([]byte("DEALLOCATE\x00"), &[]string{"second"})
+	table.trackCommand([]byte("DEALLOCATE\x00"), &request{deallocatedNames: &[]string{"second"}})
 	require.Len(t, table.summaries, 1)
-	table.trackCommand([]byte("DISCARD ALL\x00"), nil)
+	table.trackCommand([]byte("DISCARD ALL\x00"), &request{})
 	require.Empty(t, table.summaries)
 }

@@ -12,7 +12,6 @@ import (
 	"strings"
 
 	"lagproof.dev/lagproof/internal/gateway/sqlscan"
-	"lagproof.dev/lagproof/internal/gateway/upstream"
 )
 
 // Settings that the gateway interprets.
@@ -61,9 +60,6 @@ type observations struct {
 	// ownEpoch tells the client's own lagproof.epoch from an equal stamp. It is empty, a constant or computedEpoch.
 	ownEpoch            string
 	hasBackslashEscapes bool
-	// hasPreparedEscapes and hasPreparedBackslashes are set once a statement with a backslash has been prepared with
-	// and without hasBackslashEscapes.
-	hasPreparedEscapes, hasPreparedBackslashes bool
 	// hiddenState names state that no query can list, or is empty.
 	hiddenState string
 	// mayBeUnmovable is set by a statement that creates session state, until the session is inspected.
@@ -86,14 +82,10 @@ type settingNames struct {
 	ownEpoch string
 }
 
-// addSummary records a statement. body is its Query or Bind message.
-func (o *observations) addSummary(summary *sqlscan.Summary, body []byte) {
+// addSummary records a statement.
+func (o *observations) addSummary(summary *sqlscan.Summary) {
 	o.hasChangedSettings = o.hasChangedSettings || summary.Has(sqlscan.AssignsSetting)
 	o.mayBeUnmovable = o.mayBeUnmovable || summary.Feature != ""
-	if summary.Feature != "" {
-		// Feature names only the last use of session state, so any value may follow a PREPARE.
-		o.addPreparedText(body)
-	}
 	if summary.Has(sqlscan.AssignsEpoch) {
 		o.ownEpoch = cmp.Or(summary.Epoch, computedEpoch)
 	} else if summary.Has(sqlscan.ResetsEpoch) {
@@ -229,8 +221,7 @@ func (s *session) parseSettings(rows [][]string, query settingNames, source *rou
 
 // refreshSettings reads the settings after a transaction that assigned some, and then ends that transaction.
 func (s *session) refreshSettings(attached *server, query settingNames) {
-	rows, err := attached.queryRows(s.ctx,
-		query.buildQuery()+" UNION ALL SELECT 'schemas', "+upstream.SchemasSQL+", '', '', ''")
+	rows, err := attached.queryRows(s.ctx, query.buildQuery())
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if failure := findClientError(err); failure != nil {
@@ -240,7 +231,7 @@ func (s *session) refreshSettings(attached *server, query settingNames) {
 	}
 	s.settings, s.isClaimed = s.parseSettings(rows, query, attached.route), false
 	if s.isPooled {
-		s.updatePoolKeyLocked(attached, strings.Join(selectNames(rows, "schemas"), ""))
+		s.updatePoolKeyLocked()
 	}
 	s.finishIfIdleLocked()
 	s.changed.Broadcast()

@@ -198,6 +198,7 @@ func (s *session) applyStartupParameters(parameters map[string]string) (string, 
 	s.settings = newStartupSettings(parameters)
 	s.statements.summaries, s.observations.settingNames = map[string]*sqlscan.Summary{}, map[string]bool{}
 	s.statements.confirmed, s.statements.inBatch = map[string]*statement{}, map[string]*statement{}
+	s.statements.setups = map[string][]string{}
 	return serverParameters.Encode(), nil
 }
 
@@ -213,6 +214,7 @@ func (s *session) sendGreeting(opened *server) error {
 		s.settings.values[name] = cmp.Or(s.settings.values[name], defaults[name])
 	}
 	s.observations.hasBackslashEscapes = opened.Parameters["standard_conforming_strings"] == "off"
+	s.statements.recordSettings(opened)
 	greeting := slices.Concat(wire.AppendMessages(nil, &pgproto3.AuthenticationOk{}), opened.Notices,
 		[]byte(s.report.Value()))
 	if s.isPooled {

@@ -37,7 +37,8 @@ type sessionState struct {
 	channels   []string
 	statements map[string]preparedStatement
 	// unnamed is the definition of the unnamed statement, or is empty.
-	unnamed string
+	unnamed      string
+	unnamedSetup []string
 	// moveBlockers names the state that cannot move.
 	moveBlockers []string
 	// transactionCount is the session's at the time of the read.
@@ -53,6 +54,8 @@ type preparedStatement struct {
 	typeNames string
 	// preparedAt distinguishes statements with the same name.
 	preparedAt string
+	// setup assigns the settings under which the statement was prepared.
+	setup []string
 	// failure is set if DDL has invalidated the statement.
 	failure *clientError
 }
@@ -94,13 +97,11 @@ func (s *session) readState(attached *server, known map[string]preparedStatement
 	// The scanner knows forms of set_config that the pattern of ReadSettingNames does not.
 	catalogNames = slices.Concat(catalogNames, s.endpoint.functionEffects.Load().SettingNames)
 	var query settingNames
-	var hasChangedEscapes bool
 	s.runLocked(func() {
 		query, state.transactionCount = s.listSettingNamesLocked(catalogNames), s.transactionCount
-		hasChangedEscapes = s.observations.hasChangedEscapes()
 		if unnamed := s.statements.confirmed[""]; unnamed != nil && !unnamed.hasDroppedType &&
 			unnamed.hasSameMeaning(s.getSyntaxLocked()) {
-			state.unnamed = unnamed.formatDefinition(&s.types)
+			state.unnamed, state.unnamedSetup = unnamed.formatDefinition(&s.types), unnamed.formatSetup(s.statements.settings)
 		}
 	})
 	rows, err := attached.queryRows(s.ctx,
@@ -115,14 +116,23 @@ func (s *session) readState(attached *server, known map[string]preparedStatement
 		return state, err
 	}
 	state.statements = parseStatements(rows)
-	err = validateStatements(s.ctx, attached, state.statements, known)
-	for name, prepared := range state.statements {
-		if hasChangedEscapes && strings.Contains(prepared.sql, `\`) {
+	s.runLocked(func() { s.addSetupsLocked(state.statements) })
+	return state, validateStatements(s.ctx, attached, state.statements, known)
+}
+
+// addSetupsLocked adds to statements what only the gateway knows about them.
+func (s *session) addSetupsLocked(statements map[string]preparedStatement) {
+	for name, prepared := range statements {
+		if parsed := s.statements.confirmed[name]; parsed == nil {
+			prepared.setup = s.statements.setups[name]
+		} else if parsed.hasSameMeaning(textSyntax{parsed.syntax.clientEncoding, s.observations.hasBackslashEscapes}) {
+			// The server has converted the text to the current encoding.
+			prepared.setup = parsed.formatSetup(s.statements.settings)
+		} else {
 			prepared.failure = errSyntaxChanged
-			state.statements[name] = prepared
 		}
+		statements[name] = prepared
 	}
-	return state, err
 }
 
 // selectNames returns the sorted second column of the rows of kind.
@@ -189,25 +199,29 @@ func validateStatements(ctx context.Context, attached *server, statements, known
 			// PostgreSQL crashes on Describe of a FETCH whose cursor has been closed since its Parse.
 			prepared.failure = errCursorRequired
 			statements[name] = prepared
-		} else if !prepared.isSame(known[name]) {
+		} else if prepared.failure == nil && !prepared.isSame(known[name]) {
 			names = append(names, name)
 		}
 	}
-	if len(names) == 0 {
-		return nil
-	}
-	batches := make([][]byte, len(names))
-	for index, name := range names {
-		batches[index] = formatBatch(newDescribe(name))
-	}
-	replies, err := attached.exchange(ctx, append(batches, invalidationBatch)...)
-	if err != nil {
-		return err
-	}
-	for index, name := range names {
-		validated := statements[name]
-		validated.failure = replies[index].err
-		statements[name] = validated
+	for len(names) > 0 {
+		var batches [][]byte
+		for _, name := range names {
+			batches = append(batches, formatWithSetup(statements[name].setup, newDescribe(name))...)
+		}
+		replies, err := attached.exchange(ctx, batches...)
+		if err != nil {
+			return err
+		}
+		var retriedNames []string
+		for index, name := range names {
+			validated := statements[name]
+			// The session may since have used the statement under another search_path or role.
+			if validated.failure = replies[2*index].err; validated.failure != nil && validated.isFromSQL && len(validated.setup) > 0 {
+				validated.setup, retriedNames = nil, append(retriedNames, name)
+			}
+			statements[name] = validated
+		}
+		names = retriedNames
 	}
 	return nil
 }

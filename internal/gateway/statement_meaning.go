@@ -1,23 +1,34 @@
 package gateway
 
 import (
-	"bytes"
+	"fmt"
 	"strings"
 	"unicode"
 
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5/pgproto3"
+
+	"lagproof.dev/lagproof/internal/gateway/sqlscan"
 )
 
-// PostgreSQL splits a prepared statement into tokens once. It converts literals such as dates again at the first
-// execution after each invalidation, under the settings of that moment. Recreating a statement on another connection
-// must therefore have the effect of one invalidation, or fail.
+// PostgreSQL splits a prepared statement into tokens and converts its literals under the settings of its Parse. The
+// gateway therefore assigns those settings for the duration of each repeated Parse.
 
-// invalidationBatch defers the conversion of literals to each statement's next execution, because the settings under
-// which the gateway parses or describes a statement may never apply to it otherwise. It spares the unnamed statement.
-var invalidationBatch = formatBatch(
-	newClose(internalName), &pgproto3.Parse{Name: internalName, Query: "DISCARD PLANS"},
-	&pgproto3.Bind{PreparedStatement: internalName}, &pgproto3.Execute{}, newClose(internalName),
+// savedSettingsName holds the session's own values meanwhile. Only the server knows them in the middle of a batch.
+const savedSettingsName = "lagproof.saved_settings"
+
+// literalSettingNames determine the values of literals. The server reports each of them.
+var literalSettingNames = [...]string{"standard_conforming_strings", "DateStyle", "IntervalStyle", "TimeZone"}
+
+// literalSettings holds the values of literalSettingNames. Its zero value stands for unknown ones.
+type literalSettings [len(literalSettingNames)]string
+
+var (
+	saveSettingsSQL = fmt.Sprintf(`SELECT pg_catalog.set_config('%s', pg_catalog.array_agg(pg_catalog.current_setting(name))::pg_catalog.text,
+		true) FROM pg_catalog.unnest(ARRAY[%s]) AS name`, savedSettingsName, formatTextList(literalSettingNames[:]))
+	restoreSettingsSQL = fmt.Sprintf(`SELECT pg_catalog.set_config(name, value, true) FROM ROWS FROM (pg_catalog.unnest(ARRAY[%s]),
+		pg_catalog.unnest(pg_catalog.current_setting('%s')::pg_catalog.text[])) AS setting (name, value)`,
+		formatTextList(literalSettingNames[:]), savedSettingsName)
 )
 
 // errSyntaxChanged has the SQLSTATE after which drivers prepare a statement again.
@@ -40,29 +51,70 @@ func (s *session) getSyntaxLocked() textSyntax {
 	return textSyntax{encoding, s.observations.hasBackslashEscapes}
 }
 
-// hasSameMeaning reports whether the statement has its original tokens under current.
+// hasSameMeaning reports whether the statement has its original tokens under current and its formatSetup.
 func (s *statement) hasSameMeaning(current textSyntax) bool {
 	if s.syntax == current {
 		return true
 	}
 	sql, _, _ := strings.Cut(s.definition, "\x00")
 	return !strings.ContainsFunc(sql, func(character rune) bool {
-		return character == '\\' && s.syntax.hasBackslashEscapes != current.hasBackslashEscapes ||
+		return character == '\\' && s.syntax.hasBackslashEscapes != current.hasBackslashEscapes && s.settings == literalSettings{} ||
 			character > unicode.MaxASCII && s.syntax.clientEncoding != current.clientEncoding
 	})
 }
 
-func (o *observations) addPreparedText(sql []byte) {
-	if bytes.IndexByte(sql, '\\') >= 0 {
-		o.hasPreparedEscapes = o.hasPreparedEscapes || o.hasBackslashEscapes
-		o.hasPreparedBackslashes = o.hasPreparedBackslashes || !o.hasBackslashEscapes
+// formatSetup returns the statements that must precede a Parse of s in a session that has current.
+func (s *statement) formatSetup(current literalSettings) []string {
+	if s.settings == current || s.settings == (literalSettings{}) {
+		return nil
 	}
+	sql, _, _ := strings.Cut(s.definition, "\x00")
+	if (s.settings[0] == current[0] || !strings.Contains(sql, `\`)) && !sqlscan.MayHaveDateLiteral([]byte(sql), s.syntax.hasBackslashEscapes) {
+		return nil
+	}
+	return []string{formatLocalAssignments(literalSettingNames[:], s.settings[:])}
 }
 
-// hasChangedEscapes reports whether a backslash had another meaning in some statement that the session has prepared.
-func (o *observations) hasChangedEscapes() bool {
-	if o.hasBackslashEscapes {
-		return o.hasPreparedBackslashes
+func formatLocalAssignments(names, values []string) string {
+	calls := make([]string, len(names))
+	for index, name := range names {
+		calls[index] = fmt.Sprintf("pg_catalog.set_config('%s', %s, true)", name, formatText(values[index]))
 	}
-	return o.hasPreparedEscapes
+	return "SELECT " + strings.Join(calls, ", ")
+}
+
+// recordSettings follows each ReadyForQuery of reporter. If its batch has changed the settings, it is unknown whether
+// that preceded the batch's Parse messages.
+func (t *statementTable) recordSettings(reporter *server) {
+	previous := t.settings
+	for index, name := range literalSettingNames {
+		t.settings[index] = reporter.Parameters[name]
+	}
+	for _, parsed := range t.parsedInBatch {
+		if t.settings == previous {
+			parsed.settings = previous
+		}
+	}
+	clear(t.parsedInBatch)
+	t.parsedInBatch = t.parsedInBatch[:0]
+}
+
+// formatWithSetup returns two batches that send messages after the statements of setup, and then undo those. They spare
+// the unnamed statement.
+func formatWithSetup(setup []string, messages ...pgproto3.Message) [][]byte {
+	if len(setup) == 0 {
+		return [][]byte{formatBatch(messages...), formatBatch()}
+	}
+	batch := listExecutionMessages("BEGIN")
+	for _, sql := range setup {
+		batch = append(batch, listExecutionMessages(sql)...)
+	}
+	return [][]byte{formatBatch(append(batch, messages...)...), formatBatch(listExecutionMessages("ROLLBACK")...)}
+}
+
+func listExecutionMessages(sql string) []pgproto3.Message {
+	return []pgproto3.Message{
+		newClose(internalName), &pgproto3.Parse{Name: internalName, Query: sql},
+		&pgproto3.Bind{PreparedStatement: internalName}, &pgproto3.Execute{}, newClose(internalName),
+	}
 }

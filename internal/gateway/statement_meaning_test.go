@@ -28,27 +28,75 @@ func executePrepared(t *testing.T, client *pgx.Conn, name string) string {
 	return string(result.Rows[0][0])
 }
 
-func TestCutoverAffectsADateLiteralLikeAnInvalidationOnADirectConnection(t *testing.T) {
+func TestDateLiteralKeepsTheSettingsOfItsParse(t *testing.T) {
+	const dateSQL = "SELECT date '01/02/2020'"
 	runInBothModes(t, 1, func(t *testing.T, f *fixture) {
+		clients := []*pgx.Conn{pgtest.Connect(t, f.getCopyDSN(sourceSite)), f.connectClient()}
+		for _, client := range clients {
+			executeSQL(t, client, "SET DateStyle = 'ISO, DMY'")
+			prepareStatement(t, client, "first", dateSQL)
+			prepareStatement(t, client, "zoned", "SELECT extract(epoch FROM timestamptz '1970-01-01 09:00')::int")
+			executeSQL(t, client, "SET DateStyle = 'ISO, MDY'; SET TimeZone = 'Asia/Tokyo'")
+			prepareStatement(t, client, "second", dateSQL)
+		}
 		for _, phase := range []topology.CutoverPhase{topology.CutoverAborted, topology.CutoverCommitted} {
-			clients := []*pgx.Conn{pgtest.Connect(t, f.getCopyDSN(sourceSite)), f.connectClient()}
-			for _, client := range clients {
-				executeSQL(t, client, "SET DateStyle = 'ISO, DMY'")
-				prepareStatement(t, client, "first", "SELECT date '01/02/2020'")
-				prepareStatement(t, client, "second", "SELECT date '01/02/2020'")
-				executeSQL(t, client, "SET DateStyle = 'ISO, MDY'")
-			}
-			// This invalidates every prepared statement of the database.
-			pgtest.Exec(t, f.getCopyDSN(sourceSite), "CREATE SCHEMA unrelated; DROP SCHEMA unrelated")
 			require.NoError(t, f.beginAttempt(targetSite, testTimeout))
 			f.decideAttempt(phase)
+			executeSQL(t, f.connectClient(), "SELECT 1")
 			for _, client := range clients {
-				require.Equal(t, "2020-01-02", executePrepared(t, client, "first"), phase)
-				executeSQL(t, client, "SET DateStyle = 'ISO, DMY'")
-				require.Equal(t, "2020-02-01", executePrepared(t, client, "second"), phase)
+				executeSQL(t, client, "BEGIN; SET LOCAL DateStyle = 'German, YMD'")
+				require.Equal(t, "01.02.2020", executePrepared(t, client, "first"), phase)
+				require.Equal(t, "German, YMD", getSetting(t, client, "DateStyle"))
+				executeSQL(t, client, "COMMIT")
+				require.Equal(t, "2020-01-02", executePrepared(t, client, "second"), phase)
+				require.Equal(t, "32400", executePrepared(t, client, "zoned"), phase)
+				require.Equal(t, "Asia/Tokyo", getSetting(t, client, "TimeZone"))
 			}
 		}
 	})
+}
+
+func TestSQLPrepareKeepsItsSettingsAcrossCutovers(t *testing.T) {
+	f := startFixture(t)
+	f.executeAtBothSites(`CREATE SCHEMA north; CREATE TABLE north.shipment AS SELECT 1 AS id; CREATE TABLE north.moved AS SELECT 2 AS id;
+		CREATE TABLE shipment AS SELECT 'other type' AS id`)
+	client := f.connectClient()
+	executeSQL(t, client, "SET search_path = north; SET DateStyle = 'ISO, DMY'")
+	executeSQL(t, client, `PREPARE plain (int) AS SELECT id FROM shipment WHERE id > $1; PREPARE moved AS TABLE moved;
+		PREPARE escaped AS SELECT length('a\\b')`)
+	require.NoError(t, client.PgConn().ExecParams(t.Context(), "PREPARE bound AS SELECT date '01/02/2020'", nil, nil, nil, nil).Read().Err)
+	executeSQL(t, client, "RESET ALL")
+	executeSQL(t, client, "BEGIN; SET LOCAL search_path = north; PREPARE inline AS TABLE shipment; COMMIT")
+	requireSQLState(t, pgerrcode.DuplicatePreparedStatement, trySQL(client, "PREPARE bound AS SELECT date '01/02/2020'"))
+	executeSQL(t, client, "SET standard_conforming_strings = off; SET search_path = north")
+	f.executeAtBothSites("ALTER TABLE north.moved SET SCHEMA public")
+	for _, site := range []string{targetSite, sourceSite} {
+		executeSQL(t, client, "RESET search_path")
+		f.cutOver(site)
+		require.Equal(t, "2", executePrepared(t, client, "moved"))
+		require.Equal(t, `"$user", public`, getSetting(t, client, "search_path"))
+		executeSQL(t, client, "SET search_path = north")
+		require.Equal(t, 1, queryValue[int](t, client, "EXECUTE plain (0)", pgx.QueryExecModeExec))
+		for name, expected := range map[string]string{"inline": "1", "escaped": "4", "bound": "2020-02-01"} {
+			require.Equal(t, expected, executePrepared(t, client, name), name)
+		}
+	}
+}
+
+func TestSettingThatExecuteNamesSurvivesACutover(t *testing.T) {
+	f := startFixture(t)
+	client, computing := f.connectClient(), f.connectClient()
+	const prepareSQL = "PREPARE assign AS SELECT set_config($1, $2, false);"
+	executeSQL(t, client, prepareSQL+"EXECUTE assign ('app.first', 'north')")
+	executeSQL(t, client, "EXECUTE assign ('app.second', 'north')")
+	prepareStatement(t, client, "parsed", "SELECT set_config($2, $1, false)")
+	executeSQL(t, client, "EXECUTE parsed ('north', 'app.third')")
+	executeSQL(t, computing, prepareSQL+"EXECUTE assign ('app.' || 'first', 'north')")
+	f.cutOver(targetSite)
+	for _, name := range []string{"app.first", "app.second", "app.third"} {
+		require.Equal(t, "north", getSetting(t, client, name), name)
+	}
+	requireSQLState(t, pgerrcode.AdminShutdown, trySQL(computing, "SELECT 1"))
 }
 
 func TestStringLiteralOfAMovedStatementNeverChanges(t *testing.T) {
@@ -64,7 +112,7 @@ func TestStringLiteralOfAMovedStatementNeverChanges(t *testing.T) {
 		f.cutOver(targetSite)
 		require.Equal(t, "3", executePrepared(t, unchanged, "escaped"))
 		require.Equal(t, "1", executePrepared(t, unchanged, "encoded"))
-		require.Equal(t, pgerrcode.InvalidSQLStatementName, executePrepared(t, changed, "escaped"))
+		require.Equal(t, "3", executePrepared(t, changed, "escaped"))
 		require.Equal(t, "2", executePrepared(t, changed, "plain"))
 		// Only in session mode does the server convert the text to the new encoding.
 		expected := map[string]string{

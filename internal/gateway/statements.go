@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"hash/maphash"
+	"strings"
 
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5/pgproto3"
@@ -18,6 +19,9 @@ var resultTypeChanged = &pgproto3.ErrorResponse{
 	Message: "cached plan must not change result type", Routine: "RevalidateCachedQuery",
 }
 
+// maxParsedInBatch bounds the memory for a batch that never ends.
+const maxParsedInBatch = 1 << 12
+
 var resultTypeSeed = maphash.MakeSeed()
 
 // statement is a prepared statement that a Parse message created.
@@ -25,6 +29,8 @@ type statement struct {
 	// definition is the body of the message after the name, with the client's type IDs.
 	definition string
 	syntax     textSyntax
+	// settings are those of the first Parse.
+	settings   literalSettings
 	resultType resultType
 	// parameterTypes are those that the server chose at the first Parse, with the IDs of typeView.route, or nil.
 	parameterTypes []uint32
@@ -53,6 +59,13 @@ type statementTable struct {
 	summaries map[string]*sqlscan.Summary
 	// deallocatedNames is request.deallocatedNames for the next message that executes SQL.
 	deallocatedNames *[]string
+	// preparations is request.preparations for that message.
+	preparations *preparationBatch
+	// setups holds, for each statement of SQL PREPARE, the statements that assign the settings of that moment.
+	setups map[string][]string
+	// settings are those of the latest ReadyForQuery, and parsedInBatch holds the statements created since.
+	settings      literalSettings
+	parsedInBatch []*statement
 }
 
 // resultType is a hash of a statement's result columns. It is 0 if there are none, or none are known.
@@ -74,6 +87,7 @@ func computeResultType(rowDescription []byte) resultType {
 
 // setConfirmed replaces the statement name, or removes it if created is nil.
 func (t *statementTable) setConfirmed(name string, created *statement) {
+	delete(t.setups, name)
 	if previous := t.confirmed[name]; previous != nil {
 		t.markPrepared(previous)
 		if t.summaries[name] == previous.summary {
@@ -116,10 +130,13 @@ func (t *statementTable) dropUnnamed(result outcome) {
 	}
 }
 
-// trackCommand handles the tag of a CommandComplete message. names is request.deallocatedNames.
-func (t *statementTable) trackCommand(tag []byte, names *[]string) {
-	switch string(tag) {
+// trackCommand handles the tag of a CommandComplete message.
+func (t *statementTable) trackCommand(tag []byte, sent *request) {
+	switch names := sent.deallocatedNames; string(tag) {
+	case "PREPARE\x00":
+		t.completePreparation(sent.preparations)
 	case "DISCARD ALL\x00", "DEALLOCATE ALL\x00":
+		clear(t.setups)
 		for name := range t.confirmed {
 			if name != "" {
 				t.setConfirmed(name, nil)
@@ -174,6 +191,9 @@ func (s *session) forwardRequestLocked(frame *wire.Frame, message *clientMessage
 			sent.finish = func(outcome) {}
 		}
 	}
+	if frame.Type == wire.Query || frame.Type == wire.Execute {
+		sent.preparations, table.preparations = table.preparations, nil
+	}
 	s.forwardFrameLocked(frame, sent)
 	return nil
 }
@@ -186,7 +206,6 @@ func (s *session) forwardParseLocked(message *clientMessage) {
 	}
 	sql, _, _ := wire.CutString(message.afterName)
 	if name != "" {
-		s.observations.addPreparedText(sql)
 		// The server must refuse a duplicate name.
 		s.occupyNameLocked(name)
 	}
@@ -206,6 +225,9 @@ func (s *session) forwardParseLocked(message *clientMessage) {
 func (t *statementTable) finishParse(name string, created *statement, result outcome) {
 	if result == outcomeSucceeded {
 		t.setConfirmed(name, created)
+		if strings.ContainsAny(created.definition, "'$") && len(t.parsedInBatch) < maxParsedInBatch {
+			t.parsedInBatch = append(t.parsedInBatch, created)
+		}
 		return
 	}
 	if name == "" {
@@ -257,9 +279,17 @@ func (s *session) restoreStatementLocked(name string) error {
 			}
 		}
 	}
+	setup := missing.formatSetup(s.statements.settings)
+	if setup != nil {
+		s.injectNamedStatementLocked(saveSettingsSQL)
+		s.injectNamedStatementLocked(setup[0])
+	}
 	s.injectLocked(request{messageType: wire.Close}, newClose(name))
 	s.requests.addRequest(parse)
 	s.serverOutput = wire.AppendParse(s.serverOutput, name, missing.formatDefinition(&s.types))
+	if setup != nil {
+		s.injectNamedStatementLocked(restoreSettingsSQL)
+	}
 	if missing.resultType == 0 {
 		return nil
 	}

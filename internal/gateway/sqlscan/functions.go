@@ -1,7 +1,6 @@
 package sqlscan
 
 import (
-	"iter"
 	"regexp"
 	"strings"
 )
@@ -21,35 +20,40 @@ type Body struct {
 	// Flags can have ComputesSettingName, DisablesReadOnly and CreatesHiddenState. The last stands for setseed, and for
 	// dblink_connect without dblink_disconnect.
 	Flags Flags
+	// Forwardings holds the assignments whose name the caller passes. They do not count for ComputesSettingName.
+	Forwardings []Forwarding
 }
 
 // ScanBody summarizes the body of a function.
-func ScanBody(text []byte) Body {
+func ScanBody(text []byte, signature Signature) Body {
 	var summary Summary
+	forwardings, text := signature.extractForwardings(text)
 	for input := (lexer{input: text}); len(input.input) > 0; {
 		summary.scanWords(&input)
 	}
-	for input := (lexer{input: text}); len(input.input) > 0; {
-		if input.readToken().isKeyword("set", "reset", "local", "session") {
-			summary.scanReadOnlyAssignment(input)
-		}
-	}
+	summary.scanReadOnlyStatements(lexer{input: text})
 	isCalled := map[string]bool{}
 	for _, match := range hiddenStatePattern.FindAllSubmatch(removeComments(text), -1) {
 		isCalled[strings.ToLower(string(match[1]))] = true
 	}
-	flags := summary.Flags & (ComputesSettingName | DisablesReadOnly)
-	if len(summary.NameParameters)+len(summary.LocalParameters) > 0 {
-		// $1 is an argument of the function here.
-		flags |= ComputesSettingName
-	}
+	flags := summary.GetBodyFlags()
 	if isCalled["setseed"] || isCalled["dblink_connect"] && !isCalled["dblink_disconnect"] {
 		flags |= CreatesHiddenState
 	}
 	return Body{
 		SettingNames:     append(summary.SettingNames, findAssignedNames(text)...),
-		TakesSessionLock: sessionLockPattern.Match(text), Flags: flags,
+		TakesSessionLock: sessionLockPattern.Match(text), Flags: flags, Forwardings: forwardings,
 	}
+}
+
+// GetBodyFlags returns the Body.Flags of a summary of procedural code, other than CreatesHiddenState.
+func (s *Summary) GetBodyFlags() Flags {
+	flags := s.Flags & (ComputesSettingName | DisablesReadOnly)
+	if s.DependsOnParameters() {
+		// $1 is an argument of the function here.
+		flags |= ComputesSettingName
+	}
+	return flags
 }
 
 // removeComments returns the tokens of text, without quotes and separated by spaces.
@@ -67,20 +71,18 @@ func findAssignedNames(text []byte) (names []string) {
 	return names
 }
 
-// ListCalls yields the unqualified names that precede a parenthesis in sql, or in the body of DO.
-func ListCalls(sql []byte, hasBackslashEscapes bool) iter.Seq[string] {
-	return func(yield func(string) bool) {
-		inputs := []lexer{{sql, hasBackslashEscapes}}
-		for index := 0; index < len(inputs); index++ {
-			input, isInBlock := inputs[index], false
-			for previous, current := (token{}), input.readToken(); current.kind != tokenEnd; previous, current = current, input.readToken() {
-				isInBlock = index == 0 && (current.isKeyword("do") || isInBlock && !current.isSymbol(';'))
-				if isInBlock && current.kind == tokenString {
-					inputs = append(inputs, lexer{input: current.text})
-				} else if current.isSymbol('(') && previous.isIdentifier() && !yield(previous.getName()) {
-					return
-				}
-			}
+// scanReadOnlyStatements finds the assignments of the read-only mode in procedural code, also in strings for EXECUTE.
+func (s *Summary) scanReadOnlyStatements(input lexer) {
+	for isDynamic := false; len(input.input) > 0; {
+		current := input.readToken()
+		rest := input
+		isDynamic = current.isKeyword("execute") || isDynamic && !current.isSymbol(';')
+		switch {
+		case current.isKeyword("set", "reset", "local", "session"),
+			input.nesting > 0 && current.isKeyword("set_config") && rest.readToken().isSymbol('('):
+			s.scanReadOnlyAssignment(rest)
+		case isDynamic && current.kind == tokenString:
+			s.scanReadOnlyStatements(input.enterString(current))
 		}
 	}
 }

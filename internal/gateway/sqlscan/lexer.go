@@ -19,6 +19,8 @@ const (
 type token struct {
 	text []byte
 	kind tokenKind
+	// isQuoted is false for a dollar-quoted string, which has no escapes.
+	isQuoted bool
 }
 
 func (t token) isSymbol(symbol byte) bool { return t.kind == tokenSymbol && t.text[0] == symbol }
@@ -62,6 +64,22 @@ type lexer struct {
 	input []byte
 	// hasBackslashEscapes selects the syntax of standard_conforming_strings = off.
 	hasBackslashEscapes bool
+	// nesting is the number of strings that enclose input.
+	nesting uint8
+}
+
+// maxNesting bounds how often the scanner reads the same input.
+const maxNesting = 4
+
+// enterString returns a lexer for the SQL in a string that l has read. It is empty beyond maxNesting.
+func (l *lexer) enterString(text token) lexer {
+	if l.nesting >= maxNesting {
+		return lexer{}
+	}
+	if text.isQuoted {
+		text.text = bytes.ReplaceAll(text.text, []byte("''"), []byte("'"))
+	}
+	return lexer{input: text.text, nesting: l.nesting + 1}
 }
 
 var isWordCharacter = func() (table [256]bool) {
@@ -154,7 +172,7 @@ func (l *lexer) readQuoted(kind tokenKind, hasBackslashEscapes bool) token {
 			index++
 		case character == quote:
 			quoted := l.cutToken(kind, index)
-			l.input = l.input[1:]
+			l.input, quoted.isQuoted = l.input[1:], true
 			return quoted
 		}
 	}

@@ -6,6 +6,22 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+func TestOnlyAnUnchangedArgumentIsForwarded(t *testing.T) {
+	signature := Signature{Name: "assign", ArgumentNames: []string{"name", "is_local"}}
+	for body, expected := range map[string][]Forwarding{
+		"SELECT set_config((assign.name)::text, 'a', $2)":                     {{NameNumber: 1, LocalNumber: 2}},
+		"BEGIN is_local := false; PERFORM set_config($1, 'a', is_local); END": {{NameNumber: 1}},
+		"BEGIN name := 'a.b'; PERFORM set_config($1, 'a', false); END":        nil,
+		"SELECT set_config(name, 'a', false) FROM setting":                    nil,
+		"SELECT set_config(item.name, 'a', false)":                            nil,
+		"SELECT set_config(lower(name), 'a', false)":                          nil,
+	} {
+		scanned := ScanBody([]byte(body), signature)
+		require.Equal(t, expected, scanned.Forwardings, body)
+		require.Equal(t, expected == nil, scanned.Flags == ComputesSettingName, body)
+	}
+}
+
 func TestUnknownSettingNameIsComputed(t *testing.T) {
 	for _, sql := range []string{
 		"SELECT set_config($1::varchar(5), 'a', false)",
@@ -23,6 +39,6 @@ func TestUnknownSettingNameIsComputed(t *testing.T) {
 		summary := Scan([]byte(sql), false)
 		require.True(t, summary.Has(ComputesSettingName), sql)
 	}
-	require.Equal(t, ComputesSettingName, ScanBody([]byte("SELECT set_config(k, v, $1) FROM a")).Flags)
-	require.Equal(t, CreatesHiddenState, ScanBody([]byte("BEGIN EXECUTE 'SELECT setseed(0)'; END")).Flags)
+	require.Equal(t, ComputesSettingName, ScanBody([]byte("SELECT set_config(k, v, $1) FROM a"), Signature{}).Flags)
+	require.Equal(t, CreatesHiddenState, ScanBody([]byte("BEGIN EXECUTE 'SELECT setseed(0)'; END"), Signature{}).Flags)
 }

@@ -78,6 +78,9 @@ type Summary struct {
 	NameParameters []int
 	// LocalParameters lists the numbers of the is_local parameters that imply ComputesSettingName unless they are true.
 	LocalParameters []int
+	// Preparations and ExecutedNames hold the PREPARE statements and the operands of EXECUTE in order.
+	Preparations  []Preparation
+	ExecutedNames []string
 }
 
 // Has reports whether any of flags is set.
@@ -96,7 +99,9 @@ func Scan(sql []byte, hasBackslashEscapes bool) Summary {
 
 func scanStatements(sql []byte, hasBackslashEscapes, isReadOnly bool) (summary Summary) {
 	statementCount, assignmentCount, controlCount := 0, 0, 0
-	for input := (lexer{sql, hasBackslashEscapes}); len(input.input) > 0; {
+	var preparations preparationScanner
+	for input := (lexer{input: sql, hasBackslashEscapes: hasBackslashEscapes}); len(input.input) > 0; {
+		text := input.input
 		first := input.readToken()
 		if first.kind == tokenEnd || first.isSymbol(';') {
 			continue
@@ -121,7 +126,9 @@ func scanStatements(sql []byte, hasBackslashEscapes, isReadOnly bool) (summary S
 			replaceReadWrite(input)
 		}
 		summary.scanCommand(first, input)
+		rest := input
 		summary.scanWords(&input)
+		preparations.handleStatement(&summary, first, rest, text[:len(text)-len(input.input)])
 		if len(summary.LocalParameters) > 0 && !first.isKeyword("select", "with") {
 			// The parameters of PREPARE, for example, are not those of a Bind message.
 			summary.Flags |= ComputesSettingName
@@ -186,9 +193,14 @@ func (s *Summary) scanCommand(first token, rest lexer) {
 func (s *Summary) scanWords(input *lexer) {
 	var buffer [64]byte
 	var calls setConfigScanner
-	var readsSetting, listsSettings, hasTemporaryTarget bool
+	var readsSetting, listsSettings, hasTemporaryTarget, runsStrings bool
 	for current := input.readToken(); current.kind != tokenEnd && !current.isSymbol(';'); current = input.readToken() {
 		calls.handleToken(s, current, *input)
+		if runsStrings = runsStrings || takesQuery(current); runsStrings && current.kind == tokenString {
+			for query := input.enterString(current); len(query.input) > 0; {
+				s.scanWords(&query)
+			}
+		}
 		if current.kind == tokenSymbol || len(current.text) > len(buffer) {
 			continue
 		}
@@ -349,7 +361,8 @@ func (s *Summary) scanBlock(rest lexer) {
 		if containsRoleChange(lexer{input: current.text}) {
 			s.Flags |= ChangesRoles
 		}
-		for body := (lexer{input: current.text}); len(body.input) > 0; {
+		s.scanReadOnlyStatements(rest.enterString(current))
+		for body := rest.enterString(current); len(body.input) > 0; {
 			s.scanWords(&body)
 		}
 	}

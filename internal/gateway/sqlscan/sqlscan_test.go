@@ -86,7 +86,12 @@ func TestFindPrepareReturnsOneStatement(t *testing.T) {
 
 func FuzzScan(f *testing.F) {
 	f.Add([]byte("SET a.b = $x$; DO 'set_config((' ; DEALLOCATE; CREATE TEMP /*"))
+	f.Add([]byte("DECLARE a b.c%TYPE; BEGIN PERFORM set_config($1, assign(name, ']', $2), name); EXECUTE 'TABLE a.'; PREPARE"))
 	f.Fuzz(func(t *testing.T, sql []byte) {
+		body := ScanBody(sql, Signature{Name: "assign", ArgumentNames: []string{"name"}})
+		ScanForwardedCalls(sql, true, func(string) []Forwarding { return body.Forwardings })
+		ListDeclaredTypes(sql)
+		MayHaveDateLiteral(sql, true)
 		summary := Scan(sql, false)
 		require.False(t, summary.Has(AssignsEpoch) && summary.Has(ResetsEpoch))
 	})
@@ -97,9 +102,10 @@ func TestScanIsLinear(t *testing.T) {
 	const count = 300_000
 	for _, test := range []struct{ prefix, repeated, suffix string }{
 		{"SELECT ", "set_config(", ""}, {"SELECT ", "INTO TEMP a ", ""}, {"SET ", "a.", ""}, {"", "EXPLAIN (;", ""},
-		{"DO $$", "GRANT ", "ON a $$"},
+		{"DO $$", "GRANT ", "ON a $$"}, {"", "SET ROLE a; PREPARE a AS TABLE b;", ""}, {"SELECT ", "query_to_xml('a', ", ""},
 	} {
-		summary := Scan([]byte(test.prefix+strings.Repeat(test.repeated, count)+test.suffix+"; LISTEN a"), false)
-		require.Equal(t, "LISTEN", summary.Feature, test.repeated)
+		sql := []byte(test.prefix + strings.Repeat(test.repeated, count) + test.suffix + "; LISTEN a")
+		require.Equal(t, "LISTEN", Scan(sql, false).Feature, test.repeated)
+		ScanForwardedCalls(sql, false, func(string) []Forwarding { return []Forwarding{{NameNumber: 1}} })
 	}
 }

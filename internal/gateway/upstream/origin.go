@@ -9,13 +9,6 @@ import (
 	"unique"
 )
 
-// SchemasSQL is an expression that identifies the schemas in which the session resolves names. It is never empty.
-// current_schemas would create the temporary schema of a search_path that begins with it.
-const SchemasSQL = `pg_catalog.encode(pg_catalog.convert_to(
-	CASE WHEN pg_catalog.strpos(pg_catalog.lower(pg_catalog.current_setting('search_path')), 'pg_temp') > 0
-	THEN pg_catalog.concat(current_user, ' ', pg_catalog.current_setting('search_path'))
-	ELSE pg_catalog.current_schemas(false)::pg_catalog.text END, pg_catalog.getdatabaseencoding()), 'hex')`
-
 // originSQL returns the server's start time and the fields of Origin. The settings are those that a session can assign
 // and the two others that change what its statements do, as hexadecimal NUL-terminated names and values in the
 // database's encoding. pg_settings hides the role, the user and custom settings.
@@ -42,20 +35,17 @@ const originSQL = `SET LOCAL statement_timeout = 0;
 		pg_catalog.string_agg(pair, '') FILTER (WHERE NOT is_default),
 		pg_catalog.to_regrole(pg_catalog.quote_ident(session_user))::pg_catalog.oid,
 		pg_catalog.concat(pg_catalog.current_setting('is_superuser'), pg_catalog.pg_has_role(session_user, 10, 'MEMBER')),
-		` + SchemasSQL + `,
 		(SELECT pg_catalog.string_agg(pg_catalog.lower(name), ' ') FROM pg_catalog.pg_show_all_settings()
 			WHERE name LIKE '%.%' AND context <> 'user')
 	FROM encoded`
 
-const originColumnCount = 7
+const originColumnCount = 6
 
 // Origin is what a backend took from its login. No reset changes it, and a later login of the same role can differ.
 type Origin struct {
 	// Defaults holds the role, the user, and the settings from ALTER ROLE and ALTER DATABASE.
 	Defaults unique.Handle[string]
 	Identity Identity
-	// Schemas is the result of SchemasSQL.
-	Schemas string
 	// serverSettings holds the settings that the server's configuration determines.
 	serverSettings unique.Handle[string]
 	// restrictedNames lists the settings of loaded libraries that an ordinary session cannot assign. A server without
@@ -82,8 +72,8 @@ func parseOrigin(source *Copy, values [][]byte) (Origin, error) {
 	serverSettings, serverErr := hex.AppendDecode(nil, values[1])
 	return Origin{
 		Defaults: unique.Make(string(defaults)), serverSettings: unique.Make(string(serverSettings)),
-		Identity: Identity{source: source, roleID: string(values[2]), privileges: string(values[3])},
-		Schemas:  string(values[4]), restrictedNames: unique.Make(string(values[5])),
+		Identity:        Identity{source: source, roleID: string(values[2]), privileges: string(values[3])},
+		restrictedNames: unique.Make(string(values[4])),
 	}, errors.Join(defaultsErr, serverErr)
 }
 
