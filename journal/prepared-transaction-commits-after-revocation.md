@@ -10,7 +10,7 @@ A known limit, which the tester of the known issues, a model, reproduced.
 
 Committing them would have kept their rows in `lost-changes`, but as changes that the application may never have decided to commit.
 
-**Cost.** The rows of such a transaction are not in `lost-changes`, just as if the site had never returned. A transaction whose owner
+**Cost.** The rows of such a transaction are not in `lost-changes`, which [only names it](lost-changes-omits-prepared-transactions.md). A transaction whose owner
 lagproof's role cannot become stays prepared and is logged as an error. A commit in the milliseconds before the rollback still succeeds.
 
 **Tests.** `TestPreparedTransactionsAreRolledBackAsTheirOwners`. `TestPreparedTransactionCannotCommitOnASupersededPrimary` replaces a test that required the commit to succeed.

@@ -23,7 +23,8 @@ type LostChange struct {
 	// XID is the same for the consecutive changes of one transaction.
 	XID        uint32    `json:"xid"`
 	CommitTime time.Time `json:"commit_time"`
-	// Operation is insert, update, delete, truncate or ddl.
+	// Operation is insert, update, delete, truncate or ddl. A transaction that was only prepared has one LostChange,
+	// with operation prepare, position 0, and the time of PREPARE TRANSACTION.
 	Operation string `json:"operation"`
 	Table     string `json:"table,omitempty"`
 	// Old has the replica identity of a deleted row, or of an updated one if it changed. New omits each out-of-line
@@ -34,6 +35,10 @@ type LostChange struct {
 	IsHex bool `json:"is_hex,omitempty"`
 	// DDL is the payload of a change.MarkerDDL.
 	DDL json.RawMessage `json:"ddl,omitempty"`
+	// GID, Owner and Tables describe a prepared transaction. Tables are those that it has locked for writing.
+	GID    string   `json:"gid,omitempty"`
+	Owner  string   `json:"owner,omitempty"`
+	Tables []string `json:"tables,omitempty"`
 }
 
 var operationNames = map[change.Operation]string{

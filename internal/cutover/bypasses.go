@@ -8,6 +8,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"lagproof.dev/lagproof/internal/changelog"
 	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/internal/platform/host"
 	"lagproof.dev/lagproof/internal/schema/fence"
@@ -36,6 +37,13 @@ func waitUntilNothingBypasses(ctx context.Context, querier postgres.Querier) err
 		if err := host.Sleep(ctx, preparedPollInterval); err != nil {
 			return fmt.Errorf("prepared transaction %q has not ended: %w", transactions[0].GID, err)
 		}
+	}
+}
+
+// savePreparedTransactions only logs a failure, because they could commit until endBypasses, which logs them too.
+func (r *Resolver) savePreparedTransactions(ctx context.Context, lostEpoch uint64) {
+	if err := changelog.SavePreparedTransactions(ctx, r.pool, r.environment.Node, lostEpoch); err != nil {
+		r.environment.Logger.Error("lagproof lost-changes will omit the prepared transactions", "error", err)
 	}
 }
 

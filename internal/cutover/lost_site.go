@@ -86,7 +86,7 @@ func (p *Participant) sendLostChanges(ctx context.Context, epoch uint64, send fu
 		return err
 	}
 	rows, _ := connection.Query(
-		ctx, "SELECT content FROM lagproof.lost_change WHERE epoch = $1 ORDER BY position", epoch,
+		ctx, "SELECT content FROM lagproof.lost_change WHERE epoch = $1 ORDER BY position < 0, abs(position)", epoch,
 	)
 	var content []byte
 	if _, err := pgx.ForEachRow(rows, []any{&content}, func() error { return send(content) }); err != nil ||

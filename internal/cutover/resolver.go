@@ -177,11 +177,14 @@ func (r *Resolver) resolveFence(ctx context.Context, known topology.State) (fenc
 	if next, isDue := getNext(state); isDue {
 		if next.Phase == fence.PhaseSuperseded {
 			// With a promotion, the operator has attested that this copy serves no client.
-			wasLost := slices.ContainsFunc(known.EpochStarts, func(start topology.EpochStart) bool {
+			promotionIndex := slices.IndexFunc(known.EpochStarts, func(start topology.EpochStart) bool {
 				return start.Epoch > state.Epoch && start.Promotion != nil && start.PreviousSite == r.environment.Node.Site
 			})
-			if err := fence.RevokeEpoch(ctx, r.pool, next.Epoch, wasLost); err != nil {
+			if err := fence.RevokeEpoch(ctx, r.pool, next.Epoch, promotionIndex >= 0); err != nil {
 				return state, err
+			}
+			if promotionIndex >= 0 {
+				r.savePreparedTransactions(ctx, known.EpochStarts[promotionIndex].Epoch-1)
 			}
 			r.endBypasses(ctx)
 		}

@@ -212,7 +212,8 @@ func TestPreparedTransactionCannotCommitOnASupersededPrimary(t *testing.T) {
 	_, err := pgtest.Connect(t, dsn).Exec(t.Context(), "COMMIT PREPARED 'late'")
 	require.Equal(t, pgerrcode.UndefinedObject, postgres.GetSQLState(err))
 	require.Contains(t, cluster.ReadLog("onprem-0")+cluster.ReadLog("onprem-0-standby"), "ROLLBACK PREPARED")
-	require.Empty(t, waitForLostChanges(t, cluster))
+	require.Equal(t, []string{"prepare  "}, waitForLostChanges(t, cluster))
+	require.Regexp(t, `"gid":"late","owner":"\w+","tables":\["public.invoice"]`, cluster.MustRun("lost-changes").Stdout)
 	cluster.WaitForMatch()
 	cluster.RequireIdenticalCopies()
 }
