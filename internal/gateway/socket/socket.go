@@ -90,10 +90,26 @@ func (c *Conn) OpenBeside(connection net.Conn, role Role, peer *Conn) error {
 	if err := errors.Join(controlErr, err); err != nil {
 		return fmt.Errorf("duplicate the socket's descriptor: %w", err)
 	}
+	if err := checkReserve(c.descriptor); err != nil {
+		return errors.Join(err, unix.Close(c.descriptor))
+	}
 	c.loop, c.role, c.isOpen = group.assignLoop(role, peer), role, true
 	c.readable, c.writable, c.result = make(chan struct{}, 1), make(chan struct{}, 1), make(chan error, 1)
 	c.localAddress, c.remoteAddress = connection.LocalAddr(), connection.RemoteAddr()
 	return os.NewSyscallError("epoll_ctl", c.loop.addConn(c))
+}
+
+// checkReserve keeps the last sixteenth of the process's descriptors free. A gateway that could not accept the call of
+// a cutover's driver would be skipped like a stopped one. The kernel assigns the lowest free descriptor.
+func checkReserve(descriptor int) error {
+	var limit unix.Rlimit
+	if err := unix.Getrlimit(unix.RLIMIT_NOFILE, &limit); err != nil {
+		return os.NewSyscallError("getrlimit", err)
+	}
+	if uint64(descriptor) >= limit.Cur-limit.Cur/16 {
+		return fmt.Errorf("%w: the gateway's limit (ulimit -n) is %d", unix.EMFILE, limit.Cur)
+	}
+	return nil
 }
 
 // Serve calls handler again and again until it fails. Meanwhile Read returns EAGAIN instead of blocking;
