@@ -39,6 +39,23 @@ func findVerifier(ctx context.Context, session *session, shard string) (config.N
 		"the agent of the primary of %s is unreachable; if its site is lost, run lagproof promote --to SITE", shard)
 }
 
+// findPrimary is findVerifier, and checks the configuration against the topology that the agent has cached.
+func findPrimary(ctx context.Context, session *session, shard string) (config.Node, error) {
+	agent, _, err := findVerifier(ctx, session, shard)
+	if err != nil {
+		return agent, err
+	}
+	known, err := host.KnownTopologyEndpoint.Call(ctx, session.client, agent, rpc.Empty{})
+	if err != nil && rpc.GetCode(err) != rpc.CodeUnsupported {
+		return agent, err
+	}
+	session.topology.Advance(known)
+	if err := known.CheckConfiguration(session.config); err != nil {
+		return agent, rpc.Errorf(rpc.CodeRefused, "%v", err)
+	}
+	return agent, nil
+}
+
 // callPrimaries calls endpoint on the primary's agent of each of shards, and returns the results in that order.
 func callPrimaries[Request, Response any](
 	ctx context.Context, session *session, shards []config.Shard, endpoint rpc.Endpoint[Request, Response],
@@ -56,6 +73,11 @@ func callPrimaries[Request, Response any](
 		})
 	}
 	group.Wait()
+	// Without a quorum, findPrimary has learned the topology.
+	state, _ = session.topology.Get()
+	if err := session.checkConfiguration(state); err != nil {
+		return nil, err
+	}
 	return results, nil
 }
 
@@ -68,7 +90,7 @@ func callPrimary[Request, Response any](
 		var result rpc.Result[Response]
 		result.Node, _ = session.config.FindAgent(shard, primarySite)
 		if primarySite == "" {
-			result.Node, _, result.Err = findVerifier(ctx, session, shard)
+			result.Node, result.Err = findPrimary(ctx, session, shard)
 		}
 		if result.Err == nil {
 			result.Response, result.Err = endpoint.Call(ctx, session.client, result.Node, request)
