@@ -4,11 +4,20 @@ import (
 	"bytes"
 	"compress/gzip"
 	"context"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 
 	"lagproof.dev/lagproof/internal/topology"
+)
+
+const (
+	// partSize is the size limit of a topology.Record.
+	partSize = 1 << 20
+	// partKeyPrefix begins the value of a record whose content is larger. That value is the key prefix of the parts.
+	partKeyPrefix = "cutover-part/"
 )
 
 // The coordinator holds the evidence of each cutover as records of compressed JSON: one for each shard, and
@@ -50,7 +59,18 @@ func saveRecord(ctx context.Context, store topology.Store, key string, content a
 	if err := errors.Join(json.NewEncoder(writer).Encode(content), writer.Close()); err != nil {
 		return err
 	}
-	if err := store.CreateRecord(ctx, key, value.Bytes()); !errors.Is(err, topology.ErrRecordExists) {
+	stored := value.Bytes()
+	if len(stored) > partSize {
+		// The digest separates the parts of an interrupted call that had other content.
+		prefix := fmt.Sprintf("%s%x/", partKeyPrefix, sha256.Sum256(stored))
+		for index, part := range slices.Collect(slices.Chunk(stored, partSize)) {
+			if err := store.CreateRecord(ctx, fmt.Sprintf("%s%06d", prefix, index), part); err != nil {
+				return err
+			}
+		}
+		stored = []byte(prefix)
+	}
+	if err := store.CreateRecord(ctx, key, stored); !errors.Is(err, topology.ErrRecordExists) {
 		return err
 	}
 	return nil
@@ -63,7 +83,18 @@ func loadRecord[Content any](
 	if err != nil || len(records) == 0 {
 		return content, false, err
 	}
-	reader, err := gzip.NewReader(bytes.NewReader(records[0].Value))
+	stored := records[0].Value
+	if bytes.HasPrefix(stored, []byte(partKeyPrefix)) {
+		parts, err := store.ListRecords(ctx, string(stored), "", 0)
+		if err != nil {
+			return content, false, err
+		}
+		stored = nil
+		for _, part := range parts {
+			stored = append(stored, part.Value...)
+		}
+	}
+	reader, err := gzip.NewReader(bytes.NewReader(stored))
 	if err == nil {
 		err = json.NewDecoder(reader).Decode(&content)
 	}
