@@ -178,10 +178,15 @@ func (o *Operator) deleteSite(state *topology.State, site string) error {
 			"site %s is the primary; cut over to another site first or, if it is lost, run lagproof promote --to SITE",
 			site)
 	}
+	hadMember := slices.ContainsFunc(coordinator.SelectStateMembers(o.Config, *state), func(node config.Node) bool {
+		return node.Site == site
+	})
 	state.RemoveSite(site)
-	if len(coordinator.SelectStateMembers(o.Config, *state)) == 0 {
+	// A lost site's nodes may never return, so the coordinator must not move there.
+	if hadMember && len(coordinator.SelectMembers(o.Config, state.Sites)) == 0 {
 		return rpc.Errorf(rpc.CodeRefused,
-			"site %s has the only coordinator nodes; give role coordinator to a node of another site first", site)
+			"site %s has the only coordinator nodes that take part; "+
+				"give role coordinator to a node of another site first", site)
 	}
 	return nil
 }

@@ -6,12 +6,28 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"lagproof.dev/lagproof/internal/config"
 	"lagproof.dev/lagproof/internal/dev/hosttest"
 	"lagproof.dev/lagproof/internal/platform/rpc"
 	"lagproof.dev/lagproof/internal/readiness"
 	"lagproof.dev/lagproof/internal/schema"
 	"lagproof.dev/lagproof/internal/topology"
 )
+
+func TestRemovalDoesNotLeaveTheCoordinatorOnlyAtALostSite(t *testing.T) {
+	t.Parallel()
+	operator := &Operator{Config: &config.Config{Nodes: []config.Node{
+		{Name: "lost-coordinator", Site: "lost", Roles: []config.Role{config.RoleCoordinator}},
+		{Name: "read-coordinator", Site: "read", Roles: []config.Role{config.RoleCoordinator}},
+	}}}
+	removeSite := func(site string, sites ...string) error {
+		return operator.deleteSite(&topology.State{PrimarySite: "new", Sites: sites, LostSites: []string{"lost"}}, site)
+	}
+	require.ErrorContains(t, removeSite("read", "new", "read"), "only coordinator nodes")
+	require.NoError(t, removeSite("lost", "new", "read"))
+	require.NoError(t, removeSite("other", "new", "other"))
+	require.ErrorContains(t, removeSite("lost", "new"), "only coordinator nodes")
+}
 
 func TestRetirementChecksLargeObjectsAlthoughTheClusterStatusOmitsThem(t *testing.T) {
 	t.Parallel()
