@@ -2,6 +2,7 @@ package changelog
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
@@ -99,7 +100,12 @@ func (l *leader) runPipeline(ctx context.Context, start anchor, firstEpoch uint6
 		group.Go(func() error { return p.writeBlocks(ctx, p.blocks, p.publishPoint) })
 		return p.confirmSlot(ctx)
 	})
-	return group.Wait()
+	err := group.Wait()
+	if errors.Is(err, capture.ErrUndecodable) {
+		// A new generation lets every other row reach the replicas. The scrub names the row if it still exists.
+		return fmt.Errorf("%w: %w", capture.ErrContinuity, err)
+	}
+	return err
 }
 
 func (p *pipeline) publishStart(ctx context.Context) error {

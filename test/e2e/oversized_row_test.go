@@ -10,11 +10,11 @@ import (
 	"lagproof.dev/lagproof/test/harness"
 )
 
-func TestOversizedRowIsNamedByCaptureAndScrubAndIsNoDamage(t *testing.T) {
+func TestOversizedRowStopsNoOtherTableAndIsNoDamage(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartVerified(t, harness.Options{
 		InitSQL: "CREATE TABLE attachment (id integer PRIMARY KEY, content bytea); " +
-			"INSERT INTO attachment VALUES (1, 'x')",
+			"INSERT INTO attachment VALUES (1, 'x'); CREATE TABLE payment (id integer PRIMARY KEY)",
 	})
 	flushIndexes(cluster)
 	waitUntilNamedBy := func(component string) {
@@ -30,10 +30,10 @@ func TestOversizedRowIsNamedByCaptureAndScrubAndIsNoDamage(t *testing.T) {
 	}
 	primary := cluster.GetDSN(0, "onprem")
 	pgtest.Exec(t, primary, "INSERT INTO attachment VALUES (77, repeat(repeat('x', 1024), 540 * 1024)::bytea)")
-	waitUntilNamedBy("log store:")
-
-	// The operator drops the slot without correcting the row.
-	runWithoutLogStores(cluster, func() { dropLogSlot(t, cluster) })
+	pgtest.Exec(t, primary, "INSERT INTO payment VALUES (1)")
+	harness.WaitUntil(t, "the payment to arrive", func() bool {
+		return pgtest.QueryValue[bool](t, cluster.GetDSN(0, "cloud-b"), "SELECT EXISTS (TABLE payment)")
+	})
 	waitUntilNamedBy("scrub:")
 	require.False(t, cluster.GetStatus().IsCutoverReady)
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -16,6 +17,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"lagproof.dev/lagproof/internal/change"
+	"lagproof.dev/lagproof/internal/pg/catalog"
 	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/internal/schema/control"
 )
@@ -28,6 +30,9 @@ const (
 // limitReorderBufferSQL keeps the walsender's reorder buffer within the processor's cache; see journal/slot-reading.md.
 const limitReorderBufferSQL = "SELECT set_config(name, least(setting::int, 256)::text || 'kB', false) " +
 	"FROM pg_settings WHERE name = 'logical_decoding_work_mem'"
+
+// ErrUndecodable reports a row that the server cannot send, such as one above 1 GiB as text. The slot can never pass it.
+var ErrUndecodable = errors.New("the server cannot send a row")
 
 // slotLocation is where a connection starts to read.
 type slotLocation struct {
@@ -166,14 +171,11 @@ func (c *replicationConnection) handleMessage(message pgproto3.BackendMessage, m
 		if message.Code == pgerrcode.UndefinedFile || message.Code == pgerrcode.UndefinedObject {
 			return fmt.Errorf("%w: %w", ErrContinuity, err)
 		}
-		// Replacing the slot costs a resync, which cannot finish until the operator has corrected the value.
-		if pgerrcode.IsDataException(message.Code) {
-			row := "that holds a value which a SELECT cannot output either"
-			if message.Code == pgerrcode.UntranslatableCharacter {
-				row = "that lagproof check names"
-			}
-			return fmt.Errorf("%w; correct the row %s, then run SELECT pg_drop_replication_slot('%s') to resync",
-				err, row, c.start.name)
+		// The context names the output plugin's callback, which is "change" or "stream_change" for a row.
+		// pgerrcode.IsDataException lacks the newest codes of its class.
+		isBadValue := strings.HasPrefix(message.Code, "22") || catalog.IsSizeError(err)
+		if isBadValue && strings.Contains(message.Where, "change") {
+			return fmt.Errorf("%w: %w", ErrUndecodable, postgres.RedactError(err))
 		}
 		return err
 	case *pgproto3.CopyDone, *pgproto3.CommandComplete:

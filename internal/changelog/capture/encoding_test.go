@@ -11,11 +11,14 @@ import (
 	"lagproof.dev/lagproof/internal/pg/postgres"
 )
 
-func TestValueThatCannotBeSentStopsTheStreamWithARemedy(t *testing.T) {
+func TestValueThatCannotBeSentStopsTheStreamAsUndecodable(t *testing.T) {
 	t.Parallel()
-	for expectedRemedy, insertSQL := range map[string]string{
-		"that lagproof check names": `INSERT INTO note (body) VALUES (E'\x9d')`,
-		"a SELECT cannot output": `CREATE CAST (bigint AS timestamp) WITHOUT FUNCTION;
+	for expectedCode, insertSQL := range map[string]string{
+		"22P05": `INSERT INTO note (body) VALUES (E'\x9d')`,
+		"22P07": `CREATE TYPE size AS (width int, height int);
+			DO $$ DECLARE sizes size[] := '{"(1,2)"}'; BEGIN ALTER TYPE size ALTER ATTRIBUTE height TYPE bigint;
+				ALTER TABLE note ADD sizes size[]; INSERT INTO note (sizes) VALUES (sizes); END $$`,
+		"22008": `CREATE CAST (bigint AS timestamp) WITHOUT FUNCTION;
 			INSERT INTO note (created_at) VALUES ((-9e18)::bigint::timestamp)`,
 	} {
 		server := pgtest.Start(t)
@@ -34,7 +37,7 @@ func TestValueThatCannotBeSentStopsTheStreamWithARemedy(t *testing.T) {
 		}
 		err = NewStream(options).Run(ctx, func([]*change.Transaction) error { return nil })
 		cancel()
-		require.ErrorContains(t, err, expectedRemedy)
-		require.ErrorContains(t, err, "pg_drop_replication_slot('"+testSlot+"')")
+		require.ErrorContains(t, err, expectedCode)
+		require.ErrorIs(t, err, ErrUndecodable)
 	}
 }

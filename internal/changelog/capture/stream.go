@@ -88,7 +88,7 @@ func (s *Stream) Confirm(cursor Cursor) {
 }
 
 // Run passes the transactions that follow Options.After to handler. It may be called once, and always returns an
-// error: that of handler or ctx, ErrContinuity, or another one after which a new Stream may succeed.
+// error: that of handler or ctx, ErrContinuity, ErrUndecodable, or another one after which a new Stream may succeed.
 func (s *Stream) Run(ctx context.Context, handler Handler) error {
 	var workers sync.WaitGroup
 	defer workers.Wait()
@@ -186,9 +186,6 @@ func (r *slotReader) receiveMessages(
 			return nil, fmt.Errorf("read slot %s: %w", connection.start.name, err)
 		}
 		if err := connection.handleMessage(message, messages); err != nil {
-			if isOversizedRowError(message) {
-				err = r.explainOversizedRow(ctx, err)
-			}
 			return nil, err
 		}
 		if last := messages.output.last; r.options.IsReplica && last.XID != 0 && last != r.position.After {

@@ -53,7 +53,7 @@ func (f *feed) followSlot(ctx context.Context) error {
 		})
 	}
 	err := f.runConfirmed(ctx, follow, func(durable digestindex.Cursor) { stream.Confirm(durable.Transaction) })
-	if errors.Is(err, capture.ErrContinuity) {
+	if errors.Is(err, capture.ErrContinuity) || errors.Is(err, capture.ErrUndecodable) {
 		return f.skipSlotGap(ctx, err)
 	}
 	return err
