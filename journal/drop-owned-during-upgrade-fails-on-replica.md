@@ -16,13 +16,17 @@ preceded the statement, in which case it would drop tables that the primary kept
 
 ## Fix
 
-The refusal stays, because nothing safer is possible with that marker. It has its own message with the remedy, and the
-upgrade steps say to postpone `DROP OWNED`.
+The first fix only gave the refusal a remedy. The replay still fails, but the agent's refresh now retries it once the replica has
+exactly the primary's other statements. It commits only if no object that the primary's inventory has is gone. Otherwise it first
+repeats the reassignment that the inventory's owners imply, under the same condition.
+
+Asking the primary at the statement's own position was not chosen: a later rename or drop would hide an object that it had kept.
 
 ## Cost and limits
 
-Such a statement during a rolling upgrade needs an operator on each upgraded replica.
+The replica serves no reads until the retry, usually within a second. It needs an operator if another kind of statement has failed
+too, if several roles were reassigned, or during the initial copy.
 
 ## Test
 
-`TestDropOwnedFromAnOlderReleaseNamesItsRemedy` in `internal/schema`.
+`TestDropOwnedFromAnOlderReleaseDropsOnlyWhatThePrimaryLacks` in `internal/schema`.

@@ -21,7 +21,7 @@ primary, unless `schema.allow_privileged_functions` is set.
 
 ## Cost and limits
 
-The fix is partial. A `REVOKE` from the owner, `ALTER ROLE` or a new domain constraint can still stop apply. Refusing
+The fix is partial. A `REVOKE` of a function (for the table, see `revoke-from-owner-stops-apply.md`), `ALTER ROLE` or a new domain constraint can still stop apply. Refusing
 those would reject a script that grants the privilege in its next statement.
 
 ## Test

@@ -40,3 +40,14 @@ func TestUpdateAndDeleteByAnotherKeyAreRefused(t *testing.T) {
 	}
 	require.Equal(t, "1a", target.readItems())
 }
+
+func TestColumnThatWasDroppedTooEarlyHasARemedy(t *testing.T) {
+	t.Parallel()
+	target := newTarget(t)
+	insertion := []change.Change{insertItem("1", "a")}
+	pgtest.Exec(t, target.options.Database.DSN, "ALTER TABLE item DROP COLUMN name")
+	require.ErrorContains(t, target.applyTransactions(0, insertion), "ADD COLUMN or RENAME it here")
+	pgtest.Exec(t, target.options.Database.DSN, "ALTER TABLE item ADD COLUMN name text")
+	require.NoError(t, target.applyTransactions(0, insertion))
+	require.Equal(t, "1a", target.readItems())
+}

@@ -103,6 +103,9 @@ type columnMapping struct {
 	keyError error
 }
 
+// definitionRemedy ends the error about a definition that differs from the one at the applier's position.
+const definitionRemedy = ", even if the primary has changed it since, and repeat that change once the applier has passed it"
+
 // maxColumnMappings bounds a cache whose keys are pointers that the log reader keeps replacing.
 const maxColumnMappings = 32768
 
@@ -112,7 +115,8 @@ func (c *converter) getMapping(relation *change.Relation, target *table) (*colum
 		return mapping, nil
 	}
 	if target == nil {
-		return nil, fmt.Errorf("table %s is in the log but does not exist on this copy", relation.Name)
+		return nil, fmt.Errorf("table %s is in the log but does not exist on this copy; "+
+			"CREATE or RENAME it here"+definitionRemedy, relation.Name)
 	}
 	mapping := &columnMapping{table: target, keyError: target.checkLoggedKey(relation)}
 	for _, column := range target.columns {
@@ -120,14 +124,16 @@ func (c *converter) getMapping(relation *change.Relation, target *table) (*colum
 			return candidate.Name == column.Name
 		})
 		if index < 0 {
-			return nil, fmt.Errorf("column %q of table %s exists on this copy but is not in the log",
+			return nil, fmt.Errorf("column %q of table %s exists on this copy but is not in the log; "+
+				"DROP COLUMN or RENAME it here"+definitionRemedy,
 				column.Name, relation.Name)
 		}
 		mapping.streamIndexes = append(mapping.streamIndexes, index)
 	}
 	for _, column := range relation.Columns {
 		if _, isFound := target.FindColumn(column.Name); !isFound {
-			return nil, fmt.Errorf("column %q of table %s is in the log but does not exist on this copy",
+			return nil, fmt.Errorf("column %q of table %s is in the log but does not exist on this copy; "+
+				"ADD COLUMN or RENAME it here"+definitionRemedy,
 				column.Name, relation.Name)
 		}
 	}

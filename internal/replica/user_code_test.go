@@ -98,3 +98,25 @@ func TestOwnerCodeNeverRunsAsTheAppliersRole(t *testing.T) {
 		}
 	})
 }
+
+func TestOwnerThatRevokedItsOwnPrivilegesDoesNotStopTheApplier(t *testing.T) {
+	t.Parallel()
+	cluster, target := startStreamingCluster(t, `CREATE ROLE depot;
+		CREATE FUNCTION is_positive(int) RETURNS boolean LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN $1 > 0; END';
+		CREATE TABLE parcel (id int PRIMARY KEY, weight int CHECK (is_positive(weight)), label text UNIQUE);
+		ALTER TABLE parcel OWNER TO depot`)
+	const privilegesSQL = `SELECT concat(relacl, attacl) FROM pg_class JOIN pg_attribute ON attrelid = oid
+		WHERE relname = 'parcel' AND attname = 'label'`
+	for _, script := range []string{
+		"REVOKE UPDATE, DELETE ON parcel FROM depot; GRANT UPDATE (label) ON parcel TO depot",
+		"INSERT INTO parcel VALUES (1, 1), (2, 2)",
+		"UPDATE parcel SET weight = 3 WHERE id = 1; DELETE FROM parcel WHERE id = 2",
+		"REVOKE SELECT, INSERT ON parcel FROM depot",
+		"INSERT INTO parcel VALUES (4, 4, 'a'); UPDATE parcel SET label = 'b' WHERE id = 1",
+	} {
+		pgtest.Exec(t, cluster.source.DSN(), script)
+		cluster.requireExactReplication()
+		require.Equal(t, pgtest.QueryValue[string](t, cluster.source.DSN(), privilegesSQL),
+			pgtest.QueryValue[string](t, target.DSN(), privilegesSQL))
+	}
+}

@@ -36,6 +36,13 @@ func (s *Service) refreshStatus(
 	if _, err := connection.Exec(ctx, relinkIdentitiesSQL); err != nil {
 		return status, fmt.Errorf("write lagproof.replica_identity: %w", err)
 	}
+	// pg_upgrade to version 18 fires no event trigger.
+	if _, err := connection.Exec(ctx, "SELECT lagproof.publish_generated_columns()"); err != nil {
+		return status, fmt.Errorf("publish generated columns: %w", err)
+	}
+	if err := retryUnlistedDrop(ctx, s.environment, connection); err != nil {
+		s.environment.Logger.Warn("cannot replay DROP OWNED of an older release", "error", err)
+	}
 	if status.Blockers, err = s.findBlockers(ctx, connection); err != nil {
 		return status, err
 	}

@@ -266,21 +266,21 @@ func TestUnreplayableDDLFailsOnThePrimary(t *testing.T) {
 	t.Parallel()
 	m := newMigration(t, `CREATE TABLE item (id int PRIMARY KEY); CREATE TABLE skipped ();
 		CREATE TABLE link (id int NOT NULL); CREATE UNIQUE INDEX link_id ON link (id);
-		CREATE FUNCTION create_table() RETURNS void LANGUAGE sql AS 'CREATE TABLE from_sql ()';
+		CREATE FUNCTION create_table() RETURNS void LANGUAGE sql AS 'CREATE TABLE from_sql (); CREATE TABLE second ()';
 		CREATE TRIGGER suppress BEFORE UPDATE ON item FOR EACH ROW EXECUTE FUNCTION suppress_redundant_updates_trigger()`)
 	m.Config.Schema.Exclude = []string{"public.skipped"}
 	m.transferSchema(t)
 	for statement, expectedMessage := range map[string]string{
 		"SELECT create_table()": "its text cannot be determined",
-		"DO $$ BEGIN EXECUTE 'CREATE TABLE a (); CREATE TABLE b ()'; END $$": "its text cannot be determined",
-		"CREATE TEMPORARY TABLE scratch (); DROP TABLE scratch, item":        "both temporary and permanent",
-		"ALTER TABLE item ENABLE ALWAYS TRIGGER suppress":                    "would fire again on every replica",
-		"DROP INDEX CONCURRENTLY public.link_id":                             "is the replica identity",
-		"CREATE TABLE saved AS TABLE pg_class":                               "accepts no input",
-		"CREATE TEMP TABLE t (); CREATE TABLE p (LIKE t)":                    "definition of temporary table t",
-		"CREATE DOMAIN d int; ALTER DOMAIN d ADD CHECK (false) NOT VALID":    "would reject the old values",
-		"EXPLAIN ANALYZE CREATE TABLE e AS SELECT; ALTER TABLE e ADD n int":  "fired no event trigger",
-		"ALTER TABLE skipped RENAME TO included":                             "into or out of the excluded tables",
+		"DO $$ BEGIN EXECUTE 'CREATE TABLE a (); CREATE TABLE b ()'; END $$":         "its text cannot be determined",
+		"CREATE TEMPORARY TABLE scratch (); GRANT SELECT ON scratch, item TO PUBLIC": "both temporary and permanent",
+		"ALTER TABLE item ENABLE ALWAYS TRIGGER suppress":                            "would fire again on every replica",
+		"DROP INDEX CONCURRENTLY public.link_id":                                     "is the replica identity",
+		"CREATE TABLE saved AS TABLE pg_class":                                       "accepts no input",
+		"CREATE TEMP TABLE t (); CREATE TABLE p (LIKE t)":                            "definition of temporary table t",
+		"CREATE DOMAIN d int; ALTER DOMAIN d ADD CHECK (false) NOT VALID":            "would reject the old values",
+		"EXPLAIN ANALYZE CREATE TABLE e AS SELECT; ALTER TABLE e ADD n int":          "fired no event trigger",
+		"ALTER TABLE skipped RENAME TO included":                                     "into or out of the excluded tables",
 	} {
 		_, err := pgtest.Connect(t, m.sourceServer.DSN()).Exec(t.Context(), statement)
 		require.ErrorContains(t, err, expectedMessage, statement)

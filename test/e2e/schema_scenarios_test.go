@@ -158,7 +158,7 @@ func TestFunctionsThatBecomePrivilegedRunOnlyWithTheOption(t *testing.T) {
 		CREATE FUNCTION is_valid(int) RETURNS boolean LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN $1 > 0; END';
 		CREATE TABLE booking (id int PRIMARY KEY CHECK (is_valid(id)));
 		ALTER TABLE booking OWNER TO merchant`})
-	pgtest.Exec(t, cluster.GetGatewayDSN(0), "REVOKE DELETE ON booking FROM merchant")
+	pgtest.Exec(t, cluster.GetGatewayDSN(0), "REVOKE EXECUTE ON FUNCTION is_valid FROM PUBLIC")
 	pgtest.Exec(t, cluster.GetGatewayDSN(0), "INSERT INTO booking VALUES (1)")
 	harness.WaitUntil(t, "status names the option", func() bool {
 		return strings.Contains(cluster.Run("status").Stdout, "schema.allow_privileged_functions")

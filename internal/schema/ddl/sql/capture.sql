@@ -60,10 +60,16 @@ RETURNS event_trigger LANGUAGE plpgsql SET standard_conforming_strings = on AS $
 DECLARE
     name_pattern pg_catalog.text := pg_catalog.format('\mCONCURRENTLY\M\s*(?:IF\s+EXISTS\M\s*)?(?:%1$s\s*\.\s*(?=%1$s\s*\.))?(%1$s(?:\s*\.\s*%1$s)?)',
         '(?:(?:"[^"]+")+|(?:[\w$]|[^[:ascii:]])+)');
+    query pg_catalog.text := pg_catalog.current_query();
     identity_index record;
 BEGIN
+    IF query OPERATOR(pg_catalog.~) '--|/\*' AND query OPERATOR(pg_catalog.~*) 'CONCURRENTLY' THEN
+        SELECT pg_catalog.string_agg(CASE WHEN keyword OPERATOR(pg_catalog.=) '?' THEN pg_catalog.quote_ident(identifier) ELSE identifier END, ' '
+            ORDER BY token_index) INTO query
+        FROM lagproof.list_tokens(query, true);
+    END IF;
     SELECT indexrelid::pg_catalog.regclass AS index_name, indrelid::pg_catalog.regclass AS table_name INTO identity_index
-    FROM pg_catalog.regexp_matches(pg_catalog.current_query(), name_pattern, 'gi') AS names
+    FROM pg_catalog.regexp_matches(query, name_pattern, 'gi') AS names
     JOIN pg_catalog.pg_index ON indexrelid OPERATOR(pg_catalog.=) pg_catalog.to_regclass(names[1])::pg_catalog.oid
     JOIN pg_catalog.pg_publication_rel ON prrelid OPERATOR(pg_catalog.=) indrelid
     JOIN pg_catalog.pg_publication ON pg_publication.oid OPERATOR(pg_catalog.=) prpubid
@@ -135,7 +141,8 @@ BEGIN
         FROM pg_event_trigger_dropped_objects() WHERE original)::text, true);
     PERFORM set_config('lagproof.dropped_identities',
         -- PostgreSQL also marks a column as original if it has the row type of one dropped table and belongs to another.
-        (SELECT string_agg(object_identity, ', ') FROM pg_event_trigger_dropped_objects() WHERE original AND objsubid = 0), true)
+        (SELECT string_agg(object_identity, ', ') FROM pg_event_trigger_dropped_objects()
+         WHERE original AND objsubid = 0 AND NOT is_temporary AND NOT lagproof.is_local_object(schema_name, object_identity)), true)
     WHERE tg_tag ~ '^DROP (INDEX|TABLE|MATERIALIZED VIEW|FUNCTION|PROCEDURE|DOMAIN)$';
 END $function$;
 
@@ -273,7 +280,7 @@ BEGIN
     -- DROP OWNED also revokes privileges, which neither list shows.
     IF (true = ALL (local_flags) AND tg_tag <> 'DROP OWNED' AND coalesce(resent_oids, '{}') = '{}') OR tg_tag ~ ' (PUBLICATION|SUBSCRIPTION)$' THEN
         RETURN;
-    ELSIF true = ANY (local_flags) AND NOT is_extension_command AND tg_tag <> 'DROP OWNED' THEN
+    ELSIF true = ANY (local_flags) AND NOT is_extension_command AND tg_tag !~ '^DROP (OWNED|INDEX|TABLE|MATERIALIZED VIEW|FUNCTION|PROCEDURE|DOMAIN)$' THEN
         PERFORM lagproof.refuse_ddl(tg_tag, 'it names both temporary and permanent objects', 'Use one statement for each kind.');
     END IF;
     PERFORM lagproof.check_fence(), lagproof.check_snapshot((session ->> 'role')::name);
@@ -322,7 +329,10 @@ BEGIN
         'Copy the table with CREATE TABLE AS, and drop it.')
     FROM unnest(published_oids) AS table_oid
     WHERE NOT is_extension_command AND statement !~* '\mLOGGED\M'
-      AND table_oid NOT IN (SELECT objid FROM pg_event_trigger_ddl_commands() WHERE command_tag ~ '^(CREATE TABLE|SELECT INTO)');
+      AND table_oid NOT IN (SELECT objid FROM pg_event_trigger_ddl_commands() WHERE command_tag ~ '^(CREATE TABLE|SELECT INTO)')
+      -- A transaction can be older than the event triggers. Until the log has begun, each schema dump is yet to wait for it.
+      AND (EXISTS (SELECT FROM lagproof.log_anchor) OR lagproof.has_transaction_snapshot() OR NOT EXISTS (
+        SELECT FROM pg_event_trigger WHERE evtfoid = 'lagproof.capture_ddl'::regproc AND age(xmin) < age(xid(pg_current_xact_id()))));
     resent_oids := resent_oids || published_oids;
     IF rewritten_oids IS NOT NULL AND (is_extension_command OR lagproof.is_nondeterministic(statement))
         AND current_setting('lagproof.resend_rewritten_rows', true) IS DISTINCT FROM 'off' THEN

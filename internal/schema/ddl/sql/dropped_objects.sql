@@ -29,10 +29,13 @@ DECLARE
 BEGIN
     SELECT min(name) INTO unexpected_drop
     FROM (SELECT lagproof.list_guarded_drops(command_tag) EXCEPT SELECT jsonb_array_elements_text(nullif(expected_drops, 'null'))) AS unexpected (name)
-    WHERE expected_drops IS NOT NULL;
+    WHERE expected_drops IS NOT NULL AND NOT EXISTS (
+        -- drop_expected_extensions can drop a column before its table.
+        SELECT FROM jsonb_array_elements_text(nullif(expected_drops, 'null')) AS expected
+        WHERE command_tag = 'DROP EXTENSION' AND starts_with(name, regexp_replace(expected, '^table ', 'table column ') || '.'));
     IF unexpected_drop IS NOT NULL AND expected_drops = 'null' THEN
         RAISE dependent_objects_still_exist USING MESSAGE = format('it would drop %s, and the primary''s older release sent no list to compare with; '
-            'under SET lagproof.bypass_fence = on, repeat any REASSIGN OWNED and this statement here, then delete its row of lagproof.ddl_failure',
+            'if this lasts, repeat any REASSIGN OWNED and this statement here under SET lagproof.bypass_fence = on, then delete its row of lagproof.ddl_failure',
             unexpected_drop);
     ELSIF unexpected_drop IS NOT NULL THEN
         RAISE dependent_objects_still_exist USING MESSAGE = format('it would drop %s, which the primary did not drop%s', unexpected_drop,
@@ -47,7 +50,7 @@ RETURNS bigint LANGUAGE sql AS $function$
     HAVING NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtname = '~lagproof_drop' AND evtenabled = 'A')
 $function$;
 
--- Lists the owner of each relation, routine, type and schema that the application has created.
+-- Lists the owner of each extension, and of each relation, routine, type and schema that the application has created.
 CREATE OR REPLACE FUNCTION lagproof.list_owners()
 RETURNS TABLE (object_name text, owner_name name) LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $function$
     SELECT type || ' ' || replace(identity, '"', ''), pg_get_userbyid(owner_oid)
@@ -59,26 +62,44 @@ RETURNS TABLE (object_name text, owner_name name) LANGUAGE sql STABLE SET search
     ) AS owned (catalog_oid, object_oid, owner_oid, schema_oid)
     JOIN pg_namespace ON pg_namespace.oid = schema_oid, pg_identify_object(catalog_oid, object_oid, 0)
     WHERE {{user_schema}} AND identity IS NOT NULL
+    UNION ALL
+    SELECT 'extension ' || replace(extname, '"', ''), pg_get_userbyid(extowner) FROM pg_extension
 $function$;
 
+-- Runs REASSIGN OWNED, unless that would reach another database or a tablespace, or lagproof's own objects.
+CREATE OR REPLACE FUNCTION lagproof.reassign_local_objects(owner_name name, successor_name name)
+RETURNS void LANGUAGE plpgsql AS $function$
+BEGIN
+    IF owner_name <> current_user AND NOT EXISTS (
+        SELECT FROM pg_shdepend JOIN pg_roles ON pg_roles.oid = refobjid
+        WHERE rolname = owner_name AND deptype = 'o' AND dbid = 0
+          AND (classid, objid) <> (SELECT tableoid, oid FROM pg_database WHERE datname = current_database())
+    ) THEN
+        PERFORM lagproof.create_missing_role(successor_name);
+        EXECUTE format('REASSIGN OWNED BY %I TO %I', owner_name, successor_name);
+    END IF;
+END $function$;
+
 -- REASSIGN OWNED fires no event trigger, but usually precedes a DROP OWNED, whose payload has the primary's owners. This repeats it
--- for each named role whose objects here all have one other owner there, unless that would reach another database or a tablespace.
+-- for each named role whose objects here all have one other owner there.
 CREATE OR REPLACE FUNCTION lagproof.repeat_reassignments(payload jsonb)
 RETURNS void LANGUAGE plpgsql AS $function$
 DECLARE
     owners jsonb := payload -> 'owners';
-    reassignment record;
 BEGIN
-    FOR reassignment IN
-        SELECT owner_name, min(owners ->> object_name) AS successor_name FROM lagproof.list_owners()
-        WHERE payload -> 'role_names' ? owner_name AND owner_name <> current_user
-        GROUP BY owner_name
-        HAVING bool_and(coalesce(owners ->> object_name <> owner_name, false)) AND count(DISTINCT owners ->> object_name) = 1 AND NOT EXISTS (
-            SELECT FROM pg_shdepend JOIN pg_roles ON pg_roles.oid = refobjid
-            WHERE rolname = owner_name AND deptype = 'o' AND dbid = 0
-              AND (classid, objid) <> (SELECT tableoid, oid FROM pg_database WHERE datname = current_database()))
-    LOOP
-        PERFORM lagproof.create_missing_role(reassignment.successor_name::name);
-        EXECUTE format('REASSIGN OWNED BY %I TO %I', reassignment.owner_name, reassignment.successor_name);
-    END LOOP;
+    PERFORM lagproof.reassign_local_objects(owner_name, min(owners ->> object_name)::name) FROM lagproof.list_owners()
+    WHERE payload -> 'role_names' ? owner_name
+    GROUP BY owner_name
+    HAVING bool_and(coalesce(owners ->> object_name <> owner_name, false)) AND count(DISTINCT owners ->> object_name) = 1;
+END $function$;
+
+-- pg_dump sets no owner for an extension, so the one that a DROP OWNED dropped on the primary can belong to lagproof's role here.
+CREATE OR REPLACE FUNCTION lagproof.drop_expected_extensions(payload jsonb)
+RETURNS void LANGUAGE plpgsql AS $function$
+BEGIN
+    PERFORM lagproof.execute_as_role(payload || jsonb_build_object('role', current_user, 'statement', format('DROP EXTENSION %s CASCADE', names)))
+    FROM (
+        SELECT string_agg(quote_ident(extname), ', ') FROM pg_extension
+        WHERE payload -> 'dropped_objects' ? ('extension ' || extname) AND pg_get_userbyid(extowner) = current_user
+    ) AS expected (names) WHERE names IS NOT NULL;
 END $function$;

@@ -134,21 +134,46 @@ BEGIN
     END LOOP;
 END $function$;
 
+-- Returns the scripts that grant the owner of relation the privileges on its rows that it has revoked from itself, and that
+-- revoke them again. Both are NULL if it lacks none. REVOKE also removes the privileges on single columns.
+CREATE OR REPLACE FUNCTION lagproof.build_owner_grants(relation regclass, OUT grant_script text, OUT revoke_script text)
+LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $function$
+    SELECT string_agg(format('GRANT %s ON %s TO %s', privilege, relation, relowner::regrole), ';'),
+        string_agg(format('REVOKE %s ON %s FROM %s', privilege, relation, relowner::regrole) || concat((
+            SELECT string_agg(format('; GRANT %s (%I) ON %s TO %s %s', privilege, attname, relation, relowner::regrole,
+                CASE WHEN is_grantable THEN 'WITH GRANT OPTION' END), '')
+            FROM pg_attribute, aclexplode(attacl)
+            WHERE attrelid = relation AND NOT attisdropped AND (grantor, grantee, privilege_type) = (relowner, relowner, privilege))), ';')
+    FROM pg_class, unnest('{SELECT,INSERT,UPDATE,DELETE}'::text[]) AS privilege
+    WHERE oid = relation AND NOT has_table_privilege(relowner, oid, privilege)
+$function$;
+
 -- Returns the rows of a statement on relation. parameters is a row of parameter_count text arrays, and
 -- result_columns is the column definition list of the result.
 CREATE OR REPLACE FUNCTION lagproof.query_as_owner(relation regclass, statement text, parameters record, parameter_count integer, result_columns text)
 RETURNS SETOF record LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET client_min_messages = warning AS $function$
 DECLARE
-    role_oid oid := lagproof.choose_role(relation);
+    scripts record;
 BEGIN
-    RETURN QUERY EXECUTE format('SELECT * FROM %s($1, $2, $3) AS result (%s)', lagproof.prepare_role_function(role_oid, parameter_count), result_columns)
+    RETURN QUERY EXECUTE format('SELECT * FROM %s($1, $2, $3) AS result (%s)',
+        lagproof.prepare_role_function(lagproof.choose_role(relation), parameter_count), result_columns)
     USING statement, parameters, lagproof.get_search_path(relation);
     -- A SET in the called code outlasts the SET clauses of its callers.
     SET search_path = pg_catalog, pg_temp;
     PERFORM lagproof.discard_deferred_code();
 EXCEPTION WHEN OTHERS OR query_canceled OR assert_failure THEN
     PERFORM lagproof.deallocate_foreign_statements();
-    RAISE;
+    scripts := lagproof.build_owner_grants(relation);
+    -- Only a writer's session has this role.
+    IF SQLSTATE NOT IN ('42501', '55000') OR scripts.grant_script IS NULL OR current_setting('session_replication_role') <> 'replica' THEN
+        RAISE;
+    END IF;
+    -- The owner could grant itself these privileges, and no other session sees them. GRANT fails after a concurrent one.
+    PERFORM pg_advisory_xact_lock('pg_class'::regclass::integer, relation::oid::integer);
+    EXECUTE scripts.grant_script;
+    RETURN QUERY EXECUTE format('SELECT * FROM lagproof.query_as_owner($1, $2, $3, $4, $5) AS result (%s)', result_columns)
+    USING relation, statement, parameters, parameter_count, result_columns;
+    EXECUTE scripts.revoke_script;
 END $function$;
 
 -- Runs an INSERT, UPDATE or DELETE that writes or reads relation.

@@ -74,12 +74,25 @@ BEGIN
     RETURN publication.pubname;
 END $function$;
 
+-- PostgreSQL 18 rejects UPDATE and DELETE if the replica identity has an unpublished generated column.
+-- Without relation_oid, this covers every published table.
+CREATE OR REPLACE FUNCTION lagproof.publish_generated_columns(relation_oid oid DEFAULT NULL)
+RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $function$
+BEGIN
+    IF current_setting('server_version_num')::integer >= 180000 THEN
+        EXECUTE coalesce((
+            SELECT string_agg(DISTINCT format('ALTER PUBLICATION %I SET (publish_generated_columns = stored)', pubname), ';')
+            FROM pg_publication JOIN pg_publication_rel ON prpubid = pg_publication.oid JOIN pg_class ON pg_class.oid = prrelid
+            WHERE pubname ~ '{{publication_pattern}}' AND pubgencols = 'n' AND prrelid = coalesce(relation_oid, prrelid)
+              AND relreplident = 'f' AND EXISTS (SELECT FROM pg_attribute WHERE attrelid = prrelid AND attgenerated = 's')), '');
+    END IF;
+END $function$;
+
 -- Fences and publishes one table. It returns true if the table was not published before.
 CREATE OR REPLACE FUNCTION lagproof.reconcile_table(relation_oid oid)
 RETURNS boolean LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan AS $function$
 DECLARE
     state record;
-    publication_name name;
 BEGIN
     PERFORM lagproof.reconcile_replica_identity(relation_oid);
     SELECT * INTO state FROM lagproof.list_table_states() WHERE table_oid = relation_oid;
@@ -102,13 +115,7 @@ BEGIN
         EXECUTE format('ALTER PUBLICATION %I ADD TABLE ONLY %s', lagproof.choose_publication(), relation_oid::regclass);
         PERFORM lagproof.record_alterations(ARRAY[relation_oid]);
     END IF;
-    IF state.needs_generated_columns THEN
-        SELECT pubname INTO publication_name FROM pg_publication
-        WHERE pubname = lagproof.find_publication(relation_oid) AND to_jsonb(pg_publication) ->> 'pubgencols' = 'n';
-        IF FOUND THEN
-            EXECUTE format('ALTER PUBLICATION %I SET (publish_generated_columns = stored)', publication_name);
-        END IF;
-    END IF;
+    PERFORM lagproof.publish_generated_columns(relation_oid) WHERE state.needs_generated_columns;
     RETURN state.needs_publication;
 END $function$;
 

@@ -117,11 +117,38 @@ BEGIN
     END LOOP;
 END $function$;
 
+-- Returns the name after ATTACH PARTITION in a captured ALTER TABLE, as it is written, or NULL.
+CREATE OR REPLACE FUNCTION lagproof.find_attached_partition(payload jsonb)
+RETURNS text LANGUAGE sql STABLE AS $function$
+    WITH token AS (
+        SELECT *, lag(keyword) OVER (ORDER BY token_index) AS previous
+        FROM lagproof.list_tokens(payload ->> 'statement', (payload #>> '{settings,standard_conforming_strings}')::boolean)
+    ), clause AS (SELECT max(token_index) AS start_index FROM token WHERE (previous, keyword) = ('ATTACH', 'PARTITION'))
+    SELECT string_agg(quote_ident(identifier), '.' ORDER BY token_index) FROM token, clause
+    WHERE payload ->> 'tag' = 'ALTER TABLE' AND token_index > start_index AND (token_index = start_index + 1 OR previous = '.' AND depth = 0)
+$function$;
+
+-- It runs as a statement's author and under its search_path; every name is therefore qualified.
+CREATE OR REPLACE FUNCTION lagproof.drop_identities(relation regclass)
+RETURNS void LANGUAGE plpgsql AS $function$
+DECLARE
+    column_name pg_catalog.name;
+BEGIN
+    FOR column_name IN
+        SELECT attname FROM pg_catalog.pg_attribute
+        WHERE attrelid OPERATOR(pg_catalog.=) relation::pg_catalog.oid AND attidentity OPERATOR(pg_catalog.<>) '' AND NOT attisdropped
+    LOOP
+        EXECUTE pg_catalog.format('ALTER TABLE %s ALTER %I DROP IDENTITY', relation, column_name);
+    END LOOP;
+END $function$;
+
 -- Runs a captured statement, and runs it again in another form after an error that only a replica can have.
 CREATE OR REPLACE FUNCTION lagproof.execute_with_fallbacks(payload jsonb)
 RETURNS void LANGUAGE plpgsql AS $function$
 DECLARE
     restricts_search_path boolean := current_setting('server_version_num')::integer >= 170000;
+    -- From version 17 on, a partition has no identity column of its own.
+    shares_identities boolean := current_setting('server_version_num')::integer >= 170000;
     lacks_superuser boolean := (payload -> 'is_superuser')::boolean AND NOT current_setting('is_superuser')::boolean;
 BEGIN
     PERFORM lagproof.execute_as_role(payload);
@@ -144,11 +171,21 @@ EXCEPTION
         PERFORM lagproof.execute_with_fallbacks(payload || jsonb_build_object('role', current_user));
         PERFORM set_config('lagproof.own_role_token', payload ->> 'token', true);
     WHEN object_not_in_prerequisite_state THEN
-        IF payload ->> 'tag' <> 'ALTER TABLE' OR payload ->> 'statement' !~* '\mDETACH\s+PARTITION\M' THEN
+        IF payload ->> 'tag' = 'ALTER TABLE' AND payload ->> 'statement' ~* '\mDETACH\s+PARTITION\M' THEN
+            -- The partition is pending detach on this copy too.
+            PERFORM lagproof.execute_as_role(payload || jsonb_build_object('statement', payload ->> 'statement' || ' FINALIZE'));
+        ELSIF shares_identities AND lagproof.find_attached_partition(payload) IS NOT NULL THEN
+            -- The comparison before a cutover names the sequence that this copy then lacks.
+            PERFORM lagproof.execute_as_role(payload || jsonb_build_object('statement',
+                format('SELECT lagproof.drop_identities(%L); %s', lagproof.find_attached_partition(payload), payload ->> 'statement')));
+        ELSE
             RAISE;
         END IF;
-        -- The partition is pending detach on this copy too.
-        PERFORM lagproof.execute_as_role(payload || jsonb_build_object('statement', payload ->> 'statement' || ' FINALIZE'));
+    WHEN invalid_table_definition THEN
+        -- An older primary drops a partition's own identity, which this copy never had.
+        IF NOT shares_identities OR payload ->> 'statement' !~* '^\s*ALTER\s+TABLE\s[^,]*\sDROP\s+IDENTITY(\s+IF\s+EXISTS)?[\s;]*$' THEN
+            RAISE;
+        END IF;
     WHEN data_exception OR raise_exception THEN
         IF payload ->> 'tag' NOT IN ('CREATE INDEX', 'ALTER INDEX') THEN
             RAISE;
@@ -235,6 +272,7 @@ BEGIN
     END IF;
     PERFORM lagproof.repeat_reassignments(payload) WHERE jsonb_typeof(payload -> 'owners') = 'object';
     unguarded_object_count := lagproof.count_unguarded_objects() WHERE payload ->> 'tag' = 'DROP OWNED';
+    PERFORM lagproof.drop_expected_extensions(payload) WHERE payload ->> 'tag' = 'DROP OWNED';
     payload := lagproof.adapt_to_missing_objects(payload);
     PERFORM lagproof.execute_with_sequences('SELECT lagproof.execute_with_fallbacks($1)', lagproof.adopt_index_builds(payload));
     IF unguarded_object_count IS NOT NULL AND lagproof.count_unguarded_objects() < unguarded_object_count THEN

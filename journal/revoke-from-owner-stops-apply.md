@@ -1,0 +1,29 @@
+# An owner that revoked its own privilege stopped every applier
+
+## Found by
+
+A model that wrote scripts for the remaining limits.
+
+## How it showed
+
+After `REVOKE DELETE` from the owner of a table whose check calls a function, the table's next insert stopped apply for all tables.
+
+## Cause
+
+Such a table is written as its owner, and lagproof demanded all four privileges on the rows for each statement.
+
+## Fix
+
+The statement is tried as the owner. If it fails for a privilege on the table, a writer's session grants the missing ones, runs it
+again and revokes them, in the same transaction. The owner could do that itself, so its code gains nothing. `REVOKE` also removes
+the privileges on columns, which are restored.
+
+## Cost and limits
+
+Such a statement updates `pg_class` twice, and batches write that table one at a time. An insert into an append-only table costs
+nothing more. The scrub still stops at a table whose owner lacks `SELECT`, and apply at one whose owner may not call its function.
+
+## Test
+
+`TestOwnerThatRevokedItsOwnPrivilegesDoesNotStopTheApplier` in `internal/replica`.
+`TestFunctionsThatBecomePrivilegedRunOnlyWithTheOption` now reaches the stopped state by revoking `EXECUTE`.
