@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	_ "embed"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -11,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
@@ -34,17 +36,46 @@ type dump struct {
 	Access         access             `json:"Access"`
 }
 
-func (s *Service) createDump(ctx context.Context, connection *pgx.Conn) (result dump, err error) {
+var errSchemaChanged = rpc.Errorf(rpc.CodeUnavailable, "the schema changed while pg_dump ran")
+
+// dumper serves dumpEndpoint.
+type dumper struct {
+	*Service
+	// gateMutex serializes the dumps for which DDL waits.
+	gateMutex sync.Mutex
+	// discardedCount is the number of dumps that DDL has invalidated since the last usable one.
+	discardedCount atomic.Int64
+}
+
+func (d *dumper) createDump(ctx context.Context, connection *pgx.Conn) (result dump, err error) {
 	// A transaction that was open during the installation can have created a table since.
-	if err := s.installRemainingTables(ctx, connection); err != nil {
+	if err := d.installRemainingTables(ctx, connection); err != nil {
 		return result, err
 	}
-	transaction, err := connection.BeginTx(ctx, pgx.TxOptions{IsoLevel: pgx.RepeatableRead, AccessMode: pgx.ReadOnly})
-	if err != nil {
-		return result, err
+	attemptDump := func(lockSQL string) error {
+		transaction, err := connection.BeginTx(ctx, pgx.TxOptions{
+			BeginQuery: "BEGIN ISOLATION LEVEL REPEATABLE READ, READ ONLY; " + lockSQL,
+		})
+		if err != nil {
+			return err
+		}
+		defer func() { _ = transaction.Rollback(ctx) }()
+		result, err = d.dumpCurrentSnapshot(ctx, connection, func() error { return endDumpSnapshot(ctx, transaction) })
+		return err
 	}
-	defer func() { _ = transaction.Rollback(ctx) }()
-	return s.dumpCurrentSnapshot(ctx, connection, func() error { return endDumpSnapshot(ctx, transaction) })
+	if d.discardedCount.Load() < maxUngatedDumpCount {
+		err = attemptDump("")
+	} else {
+		d.gateMutex.Lock()
+		defer d.gateMutex.Unlock()
+		err = runBehindDumpGate(ctx, connection, attemptDump)
+	}
+	if errors.Is(err, errSchemaChanged) {
+		d.discardedCount.Add(1)
+	} else {
+		d.discardedCount.Store(0)
+	}
+	return result, err
 }
 
 // endDumpSnapshot commits transaction, and returns an error if a definition of its snapshot has changed.
@@ -63,7 +94,7 @@ func endDumpSnapshot(ctx context.Context, transaction pgx.Tx) error {
 		FROM (`+dumpVersionQuery+`) AS latest (alteration_count, row_versions)`,
 		false, alterationCount, touchedRows).Scan(&isChanged)
 	if err == nil && isChanged {
-		err = rpc.Errorf(rpc.CodeUnavailable, "the schema changed while pg_dump ran")
+		err = errSchemaChanged
 	}
 	return err
 }

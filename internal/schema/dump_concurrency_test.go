@@ -67,3 +67,21 @@ func TestRestoreKeepsNullableColumnsOfChildrenAndStopsSequences(t *testing.T) {
 	_, err := pgtest.Connect(t, m.targetServer.DSN()).Exec(t.Context(), "SELECT nextval('invoice_id_seq')")
 	require.ErrorContains(t, err, "2200H")
 }
+
+func TestDDLWaitsForTheDumpAfterItHasInvalidatedThree(t *testing.T) {
+	t.Parallel()
+	m := newMigration(t, "CREATE TYPE state_0 AS ENUM ('open'); CREATE TABLE invoice (state state_0)")
+	callEndpoint(t, m.source, schema.InstallEndpoint)
+	const renameSQL = `SET lock_timeout = '1s'; CREATE TEMPORARY TABLE scratch (); DROP TABLE scratch;
+		DO $$ BEGIN ALTER TYPE state_%d RENAME TO state_%d; EXCEPTION WHEN lock_not_available THEN END $$;`
+	for index := range 3 {
+		m.runAroundEachDump(t, fmt.Sprintf(renameSQL, index, index+1), "")
+		_, err := schema.Restore(t.Context(), m.target, nil)
+		require.ErrorContains(t, err, "the schema changed while pg_dump ran")
+	}
+	m.runAroundEachDump(t, fmt.Sprintf(renameSQL, 3, 4), "")
+	m.transferSchema(t)
+	m.execOnSource(t, "ALTER TYPE state_3 RENAME TO state_4")
+	require.NoError(t, m.replayHistory(t))
+	m.requireEqualSchemas(t)
+}

@@ -110,7 +110,7 @@ func New(environment *host.Environment) (*Service, error) {
 	handle(s, CheckCutoverEndpoint, func(ctx context.Context, connection *pgx.Conn) (Status, error) {
 		return s.refreshStatus(ctx, connection, true)
 	})
-	handle(s, dumpEndpoint, s.createDump)
+	handle(s, dumpEndpoint, (&dumper{Service: s}).createDump)
 	handle(s, referenceEndpoint, s.loadReference)
 	handle(s, accessEndpoint, exportAccess)
 	handle(s, ReceivedAccessEndpoint, loadReceivedAccess)
