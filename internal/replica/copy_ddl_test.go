@@ -90,3 +90,27 @@ func TestStatementThatChangesNoDefinitionDoesNotPostponeTheLoad(t *testing.T) {
 	releaseLastTable()
 	cluster.requireExactReplication()
 }
+
+func TestCopyLoadsRowsThatFailACheckWhichCannotBeDeferred(t *testing.T) {
+	t.Parallel()
+	cluster := newTestCluster(t, 1, `
+		CREATE DOMAIN office_time AS timestamptz CHECK (extract(hour FROM VALUE) BETWEEN 8 AND 18);
+		CREATE TABLE pickup (id int PRIMARY KEY, due_at office_time);
+		SET TimeZone = 'Asia/Tokyo';
+		INSERT INTO pickup SELECT n, '2026-03-02 09:00' FROM generate_series(1, 3000) AS n;
+		CREATE TABLE parcel (id int PRIMARY KEY, weight int);
+		CREATE TABLE letter (id int PRIMARY KEY, weight int) INHERITS (parcel);
+		INSERT INTO letter VALUES (1, 0);
+		ALTER TABLE parcel ADD CONSTRAINT positive_weight CHECK (weight > 0) NOT VALID`)
+	cluster.Config.Copy.Workers, cluster.Config.Copy.ChunkSize = 1, 32<<10
+	waitUntilBlocked, release := cluster.createBlockingTable("a_blocking", 1)
+	cluster.startMigration()
+	waitUntilBlocked()
+	pgtest.Exec(t, cluster.source.DSN(), "ALTER TABLE parcel DROP COLUMN weight")
+	release()
+	cluster.requireExactReplication()
+	for _, statement := range []string{"SELECT '2026-03-02 03:00'::office_time", "INSERT INTO letter VALUES (2, 0)"} {
+		require.ErrorContains(t, tryStatement(t, cluster.targets[0].DSN(),
+			"SET lagproof.bypass_fence = on; SET TimeZone = UTC; "+statement), "violates check constraint")
+	}
+}

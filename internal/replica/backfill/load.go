@@ -42,7 +42,7 @@ func chooseCopyFormat(table *catalog.Table) snapshot.CopyFormat {
 func (c *Copier) loadChunk(ctx context.Context, conn *pgx.Conn, table *tableLoad, next chunk) error {
 	usesStaging := table.hasLoggedRows.Load() || !tablesql.AcceptsCopy(table.definition)
 	var rowCount int64
-	err := pgx.BeginFunc(ctx, conn, func(transaction pgx.Tx) (err error) {
+	err := apply.RunInTransactionDespiteChecks(ctx, conn, table.definition.Name, func(transaction pgx.Tx) (err error) {
 		if !table.source.HasCompressibleIndex {
 			if _, err := transaction.Exec(ctx, postgres.UseLZ4SQL); err != nil {
 				return err

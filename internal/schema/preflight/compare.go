@@ -57,6 +57,12 @@ func compareFeatures(source, target Facts) []Finding {
 				"Drop it here, or create it in the source's schema."))
 		}
 	}
+	// A managed service can permit these to its administrative role, which no catalog shows.
+	if names := subtract(source.SuperuserObjects, target.SuperuserObjects); len(names) > 0 && !target.IsSuperuser {
+		findings = append(findings, newWarning(strings.Join(names, ", "),
+			"needs a superuser to be created, so the copy cannot begin unless this service permits it to lagproof's role",
+			"Have a superuser create each extension here, and drop the other objects on the source, or use a superuser."))
+	}
 	for _, name := range subtract(source.UsedCollations, target.AvailableCollations) {
 		findings = append(findings, newError("collation "+name, "is used on the source and does not exist here",
 			"Install the locale, and run SELECT pg_import_system_collations('pg_catalog')."))

@@ -44,6 +44,8 @@ type Facts struct {
 	// Superusers holds the superusers other than the session's own role.
 	Superusers  []string `json:"superusers"`
 	IsSuperuser bool     `json:"is_superuser"`
+	// SuperuserObjects are the objects that PostgreSQL lets only a superuser create.
+	SuperuserObjects []string `json:"superuser_objects,omitempty"`
 
 	// ExtensionSchemas maps each extension that the database has to its schema.
 	ExtensionSchemas    map[string]string `json:"extension_schemas"`

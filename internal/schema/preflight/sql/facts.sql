@@ -26,6 +26,21 @@ SELECT json_build_object(
     'login_roles', ARRAY(SELECT rolname FROM pg_roles WHERE rolcanlogin AND NOT rolsuper AND NOT rolreplication AND rolname <> current_user ORDER BY 1),
     'superusers', ARRAY(SELECT rolname FROM pg_roles WHERE rolsuper AND rolname <> current_user ORDER BY 1),
     'is_superuser', current_setting('is_superuser')::boolean,
+    'superuser_objects', ARRAY(
+        SELECT 'extension ' || extname FROM pg_extension JOIN pg_available_extension_versions ON (name, version) = (extname, extversion)
+        WHERE superuser AND NOT trusted
+        UNION ALL
+        SELECT pg_describe_object(catalog_oid, object_oid, 0) FROM (
+            SELECT tableoid, oid FROM pg_event_trigger WHERE evtname !~ '^[!~]?lagproof_'
+            UNION ALL SELECT tableoid, oid FROM pg_proc
+                WHERE (proleakproof OR prolang IN (SELECT oid FROM pg_language WHERE NOT lanpltrusted) AND prokind <> 'a')
+                  AND pronamespace IN (SELECT oid FROM pg_namespace WHERE {{user_schema}})
+            UNION ALL SELECT tableoid, oid FROM pg_foreign_data_wrapper
+            UNION ALL SELECT tableoid, oid FROM pg_opclass
+            UNION ALL SELECT tableoid, oid FROM pg_am
+        ) AS object (catalog_oid, object_oid)
+        WHERE object_oid >= 16384 AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = catalog_oid AND objid = object_oid AND deptype IN ('e', 'i'))
+        ORDER BY 1),
     'extension_schemas', (SELECT json_object_agg(extname, extnamespace::regnamespace) FROM pg_extension),
     'available_extensions', ARRAY(SELECT name FROM pg_available_extensions),
     'used_collations', ARRAY(

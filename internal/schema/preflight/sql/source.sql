@@ -10,6 +10,10 @@ FROM user_relation, LATERAL (VALUES
     (relkind IN ('r', 'p', 'S', 'm') AND NOT pg_has_role(relowner, 'USAGE'), 'error',
         format('is owned by %s, whose privileges lagproof''s role lacks', relowner::regrole),
         format('Run GRANT %s TO %I.', relowner::regrole, current_user)),
+    (relkind IN ('r', 'p') AND pg_has_role(relowner, 'USAGE') AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = user_relation.oid AND tgname = 'lagproof_fence')
+        AND NOT (has_table_privilege(oid, 'SELECT') AND has_table_privilege(oid, 'TRIGGER') AND has_table_privilege(oid, 'UPDATE, DELETE, TRUNCATE')), 'error',
+        'cannot be locked, fenced or read by lagproof''s role, because its owner has revoked its own privileges',
+        format('Run GRANT ALL ON %I.%I TO %I.', nspname, relname, current_user)),
     (relkind = 'r' AND row_security_active(oid), 'error', 'has row-level security that applies to lagproof''s role',
         format('Run ALTER ROLE %I BYPASSRLS.', current_user)),
     (relkind = 'r' AND NOT relispartition AND (
