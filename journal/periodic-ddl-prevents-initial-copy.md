@@ -10,7 +10,12 @@ not count, nor does the replacement of a view or a function, which the log repea
 first output of `pg_dump`, before a statement that has waited for its table locks can commit. A lock that makes DDL wait was rejected: the
 waiting statement holds locks that `pg_dump` needs, a deadlock that the server cannot see.
 
-**Cost.** Each dump reads the catalogs twice more. A statement that alters or drops an older object without waiting for
-`pg_dump`, such as `ALTER TYPE ... RENAME` or `DROP FUNCTION`, still causes another dump.
+That left statements that alter or drop an older object without waiting for `pg_dump`, such as `ALTER TYPE ... RENAME`. After three
+discarded dumps, an event trigger now makes them wait at their start. Only a transaction without an ID waits, which holds no lock that
+`pg_dump` needs.
 
-**Test.** `TestDumpIsDiscardedOnlyIfItsDefinitionsChanged` in `internal/schema`.
+**Cost.** Each dump reads the catalogs twice more. Such DDL can wait for one dump. DDL in a transaction that has already written can
+still cause another dump.
+
+**Test.** `TestDumpIsDiscardedOnlyIfItsDefinitionsChanged` and `TestDDLWaitsForTheDumpAfterItHasInvalidatedThree` in
+`internal/schema`.
