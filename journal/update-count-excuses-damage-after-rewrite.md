@@ -10,7 +10,8 @@ that was updated again left its share to the damaged row.
 
 **Fix.** The count is not used if the WAL names every updated key, if the gap removed a row, or if it updated rows in
 more than one file of the table. The evidence for a row that is not named is then missing. One case remains: an update
-that changed nothing, whose key cannot be decoded, still balances one damaged row.
+that changed nothing, whose key cannot be decoded, still balances one damaged row. The count has since been
+removed; see [no-op-update-excuses-damage.md](no-op-update-excuses-damage.md).
 
 **Cost.** If the updated keys cannot be decoded, updates before a rewrite need an operator as soon as the gap also
 deletes a row or updates one after the rewrite.

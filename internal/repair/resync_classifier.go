@@ -33,7 +33,7 @@ type question uint8
 const (
 	areAbsentRowsDeleted question = iota
 	areAbsentRowsLost
-	areRewrittenRowsUpdated
+	areRewrittenRowsInserted
 )
 
 // conclusion is a question that has been affirmed for one build of a table in the gap that follows startPosition.
@@ -78,8 +78,12 @@ func (c *rowClassifier) classifyRows(ctx context.Context, rows []ledger.Diverged
 		switch difference := row.Differences[c.replicaSite]; {
 		case isAbsentOnPrimary(difference):
 			statuses[index], err = c.classifyAbsentRow(ctx, row)
+		case len(difference.Columns) > 0 && c.countComputedColumns(row) == len(difference.Columns):
+			statuses[index] = walscan.Written
 		case c.isHiddenByRewrite(row, versions[index]):
-			statuses[index], err = c.classifyRewrittenRow(ctx, row)
+			statuses[index] = c.classifyRewrittenRow(row)
+		case versions[index].isRewritten:
+			statuses[index], err = c.conclude(ctx, areRewrittenRowsInserted, versions[index].status, c.checkAbsentRows)
 		default:
 			statuses[index] = versions[index].status
 		}
@@ -108,18 +112,24 @@ func (c *rowClassifier) classifyAbsentRow(ctx context.Context, row ledger.Diverg
 	return c.conclude(ctx, areAbsentRowsDeleted, walscan.Written, c.checkDeletedRows)
 }
 
-func (c *rowClassifier) classifyRewrittenRow(ctx context.Context, row ledger.DivergedRow) (walscan.WriteStatus, error) {
+// countComputedColumns returns in how many columns that the replica has computed itself row differs.
+func (c *rowClassifier) countComputedColumns(row ledger.DivergedRow) (columnCount int) {
+	for _, name := range row.Differences[c.replicaSite].Columns {
+		if slices.Contains(c.evidence.altered.ComputedNames, name) {
+			columnCount++
+		}
+	}
+	return columnCount
+}
+
+func (c *rowClassifier) classifyRewrittenRow(row ledger.DivergedRow) walscan.WriteStatus {
 	switch evidence := c.evidence; {
 	case evidence.removedKeys[string(row.Key)] || evidence.updatedKeys[string(row.Key)]:
-		return walscan.Written, nil
-	case !evidence.isComplete:
-		return walscan.Unknown, nil
-	case evidence.isUnchangedBeforeRewrite:
-		return walscan.NotWritten, nil
-	case evidence.updatedBeforeRewriteCount < 0:
-		return walscan.Unknown, nil
+		return walscan.Written
+	case evidence.isComplete && evidence.isUnchangedBeforeRewrite && c.countComputedColumns(row) == 0:
+		return walscan.NotWritten
 	default:
-		return c.conclude(ctx, areRewrittenRowsUpdated, walscan.Written, c.checkRewrittenRows)
+		return walscan.Unknown
 	}
 }
 
@@ -154,7 +164,9 @@ func (c *rowClassifier) checkLostRows(ctx context.Context) (bool, error) {
 	}
 	err = c.scanDivergedRows(func(rows []ledger.DivergedRow) error {
 		for _, row := range rows {
-			if difference := row.Differences[c.replicaSite]; row.IsPrimaryDamaged() {
+			// After a rewrite, a row that only the primary has can also be the result of an update.
+			difference := row.Differences[c.replicaSite]
+			if row.IsPrimaryDamaged() && (isAbsentOnPrimary(difference) || len(c.evidence.fillers.XIDs) == 0) {
 				lostCount -= difference.Replica.Sum.Count - difference.Primary.Sum.Count
 			}
 		}
@@ -181,11 +193,22 @@ func (c *rowClassifier) checkDeletedRows(ctx context.Context) (bool, error) {
 	return unexplainedCount == 0, err
 }
 
-// checkRewrittenRows reports whether exactly as many rewritten rows differ as were updated before the rewrite.
-func (c *rowClassifier) checkRewrittenRows(ctx context.Context) (bool, error) {
-	isCandidate := func(row ledger.DivergedRow) bool { return !c.evidence.removedKeys[string(row.Key)] }
-	rewrittenCount, err := c.countVersions(ctx, isCandidate, c.isHiddenByRewrite)
-	return rewrittenCount == c.evidence.updatedBeforeRewriteCount, err
+// checkAbsentRows reports whether the gap removed every row that the primary lacks. Otherwise a rewritten row that only
+// the primary has can be a damaged version of such a row.
+func (c *rowClassifier) checkAbsentRows(ctx context.Context) (bool, error) {
+	areRemoved := true
+	err := c.scanDivergedRows(func(rows []ledger.DivergedRow) error {
+		for _, row := range rows {
+			if areRemoved && isAbsentOnPrimary(row.Differences[c.replicaSite]) && c.pass.needsEvidence(row) {
+				status, err := c.classifyAbsentRow(ctx, row)
+				if areRemoved = status == walscan.Written; err != nil {
+					return err
+				}
+			}
+		}
+		return nil
+	})
+	return areRemoved, err
 }
 
 // countLostRows returns by how many rows the primary falls short of the replica at its start, plus the gap's writes.

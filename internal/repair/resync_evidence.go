@@ -55,9 +55,9 @@ type tableEvidence struct {
 	// removedKeys has every removed key if areRemovalsNamed. updatedKeys has some of the updated ones.
 	removedKeys, updatedKeys map[string]bool
 	areRemovalsNamed         bool
-	// These describe the former files of the table. The count is -1 if it proves nothing about the differing rows.
-	isUnchangedBeforeRewrite  bool
-	updatedBeforeRewriteCount int64
+	// isUnchangedBeforeRewrite is true if the former files of the table had no update or delete.
+	isUnchangedBeforeRewrite bool
+	altered                  replica.AlteredColumns
 	// startRowCount is the stored rows, less what the WAL has added since the start. It is -1 if the WAL names the
 	// keys of the table, or if damage prevents the count.
 	startRowCount int64
@@ -175,11 +175,18 @@ func (s *Service) readEvidence(
 	}
 	// VACUUM FULL gives the table a new file without logging a write of any row.
 	fileNodes := table.ListFileNodes()
+	if slices.Contains(evidence.gap.ListReplacedFiles(fileNodes), table.Catalog.OID) {
+		// The first file of a table is named after its OID.
+		fileNodes = append(fileNodes, table.Catalog.OID)
+	}
 	isKeyChanged, err := evidence.checkKeyChanged(ctx, conn, table.Catalog)
 	if err != nil {
 		return nil, err
 	}
 	described := evidence.describeTable(table.Catalog, fileNodes, isKeyChanged)
+	if err := s.describeRewrite(ctx, conn, site, evidence.gap, table.Catalog, fileNodes, described); err != nil {
+		return nil, err
+	}
 	if isCounted {
 		described.startRowCount = rowCount - evidence.countVisibleNetRows(fileNodes)
 	}
@@ -281,7 +288,7 @@ func (e *resyncEvidence) describeTable(table *catalog.Table, fileNodes []uint32,
 	known, all, former := e.gap.Writes.Combine(fileNodes), e.gap.Writes.Combine(allFiles), e.gap.Writes.Combine(allFiles[1:])
 	removedKeys := known.DecodeKeys(table)
 	described := &tableEvidence{
-		isTruncated: e.gap.IsTruncated(table.OID), isComplete: e.gap.IsComplete(), nextXID: e.lastSnapshot.XMax,
+		isTruncated: e.gap.IsTruncated(table.OID), isComplete: e.gap.HasEveryWrite(table.OID), nextXID: e.lastSnapshot.XMax,
 		writers:     e.gap.GetWriters(allFiles, e.lastSnapshot.XMax).Union(e.gap.GetLaterWriters(e.lastSnapshot)),
 		fillers:     all.GetFillers(),
 		removedKeys: newKeySet(removedKeys), startRowCount: -1,
@@ -290,23 +297,15 @@ func (e *resyncEvidence) describeTable(table *catalog.Table, fileNodes []uint32,
 	// A rewrite can change the type or the value of a key, so the keys of a former file are no complete list.
 	isRewritten := len(described.fillers.XIDs) > 0
 	described.areRemovalsNamed = int64(len(removedKeys)) == all.RemovedCount && (!isRewritten || former.RemovedCount == 0)
+	if isRewritten && len(table.KeyColumns) == 0 {
+		// Only the row count shows whether a damaged version of an absent row is among the rewritten ones.
+		described.areRemovalsNamed = false
+	}
 	if isKeyChanged && (all.HasUpdates || all.RemovedCount > 0) {
 		// The WAL has the former key of a deleted row, and no old value of a column that became the key later.
 		described.areRemovalsNamed = false
 	}
-	if isRewritten {
-		described.updatedKeys = newKeySet(known.DecodeUpdatedKeys(table))
-		described.updatedBeforeRewriteCount = -1
-		// An updated row that is removed or updated in another file would leave its share of the count to a damaged row.
-		updatedFiles := slices.DeleteFunc(slices.Clone(allFiles), func(fileNode uint32) bool {
-			return !e.gap.Writes[fileNode].HasUpdates
-		})
-		areUpdatesNamed := !isKeyChanged && int64(len(described.updatedKeys)) >= former.UpdatedRowCount
-		if !areUpdatesNamed && len(updatedFiles) == 1 && all.RemovedCount == 0 {
-			described.updatedBeforeRewriteCount = former.UpdatedRowCount
-		}
-		described.isUnchangedBeforeRewrite = !former.HasUpdates && former.RemovedCount == 0 && !all.HasChangedFill
-	}
+	described.isUnchangedBeforeRewrite = !former.HasUpdates && former.RemovedCount == 0 && !all.HasChangedFill
 	return described
 }
 

@@ -6,6 +6,8 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"lagproof.dev/lagproof/internal/change"
+	"lagproof.dev/lagproof/internal/changelog"
 	"lagproof.dev/lagproof/internal/pg/snapshot"
 	"lagproof.dev/lagproof/internal/pg/walscan"
 	"lagproof.dev/lagproof/internal/platform/rpc"
@@ -21,6 +23,8 @@ const (
 	// maxOpeningAge bounds how much older than that transaction one is that writes after it.
 	maxOpeningAge = 1 << 20
 )
+
+var errStartReached = errors.New("the log has been read up to the start of the resync")
 
 // readHorizon returns a horizon that the replica at site passed before start, or the zero value, and
 // resyncEvidence.openingXID.
@@ -44,5 +48,39 @@ func (s *Service) readHorizon(
 	if state, _ := s.env.Topology.Get(); saved.Epoch != state.Epoch || saved.Position > start.Position {
 		return walscan.Horizon{}, 0, nil
 	}
-	return saved.Horizon, 0, nil
+	horizon, err := s.advanceHorizon(ctx, saved, start)
+	return horizon, 0, err
+}
+
+// advanceHorizon adds to saved the transactions of the log up to start. The log continues while the primary's agent is
+// down, and only that agent saves horizons.
+func (s *Service) advanceHorizon(
+	ctx context.Context, saved verify.LogHorizon, start replica.ResyncStart,
+) (walscan.Horizon, error) {
+	horizon := saved.Horizon
+	// An earlier release saved no generation.
+	if saved.Position < start.Position && saved.Generation != 0 {
+		err := s.logClient.Follow(ctx, saved.Position, saved.Generation, func(fragments []*change.Transaction) error {
+			for _, fragment := range fragments {
+				if !fragment.HasMore && fragment.EndPosition() <= start.Position {
+					horizon.AddDelivered(fragment.XID, fragment.CommitLSN, fragment.CommitTime)
+				}
+				if fragment.EndPosition() >= start.Position {
+					return errStartReached
+				}
+			}
+			return nil
+		})
+		if _, isGap := errors.AsType[*changelog.ResyncError](err); !isGap && !errors.Is(err, errStartReached) {
+			return horizon, err
+		}
+		if last := horizon.Delivered.LastTime; !last.IsZero() && start.CommitTime.Sub(last) > walscan.MaxHorizonAge {
+			return walscan.Horizon{}, nil
+		}
+	}
+	if server, err := walscan.Open(ctx, s.env.GetDatabase()); err == nil && !horizon.IsDeliveredInherited(server) {
+		// The server can have assigned those IDs again.
+		horizon.Delivered = walscan.DeliveredTransactions{}
+	}
+	return horizon, nil
 }

@@ -38,7 +38,8 @@ func beginResync(ctx context.Context, conn *pgx.Conn) error {
 		}
 		_, err := transaction.Exec(ctx, `
 			DELETE FROM lagproof.resync_start;
-			INSERT INTO lagproof.resync_start (position, commit_time) SELECT applied_position, commit_time FROM lagproof.position;
+			INSERT INTO lagproof.resync_start (position, commit_time, attributes)
+			SELECT applied_position, commit_time, (`+attributesSQL+`) FROM lagproof.position;
 			SELECT lagproof.invalidate_reads()`)
 		return err
 	})
@@ -60,10 +61,16 @@ func waitForGateways(ctx context.Context, conn *pgx.Conn, start control.Position
 
 // endResync moves a copy in currentState to control.StateStreaming.
 func (s *Service) endResync(ctx context.Context, conn *pgx.Conn, currentState control.State) error {
+	// An index expression can fail on a row that the resync has since replaced.
+	_, err := conn.Exec(ctx, `SELECT lagproof.retry_failed_ddl()
+		WHERE (SELECT bool_and(payload ->> 'tag' = 'CREATE INDEX') FROM lagproof.ddl_failure)`)
+	if err != nil {
+		return err
+	}
 	if err := s.copier.EnterStreaming(ctx, conn, currentState); err != nil {
 		return err
 	}
-	_, err := conn.Exec(ctx, "DELETE FROM lagproof.resync_start")
+	_, err = conn.Exec(ctx, "DELETE FROM lagproof.resync_start")
 	return err
 }
 

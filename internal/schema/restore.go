@@ -153,7 +153,7 @@ func ReplayHistory(ctx context.Context, environment *host.Environment, history [
 			return err
 		}
 		for _, payload := range history {
-			if err := ddl.Replay(ctx, connection.PgConn(), payload); err != nil {
+			if err := ddl.ReplayMissed(ctx, connection.PgConn(), payload); err != nil {
 				return err
 			}
 		}

@@ -30,6 +30,8 @@ type LogHorizon struct {
 	Epoch    uint64          `json:"epoch"`
 	Position change.Position `json:"position"`
 	Horizon  walscan.Horizon `json:"horizon"`
+	// Generation is that of Position.
+	Generation uint64 `json:"generation,omitempty"`
 }
 
 // sendHorizon gives the replica the current horizon, once it has passed that without a gap.
@@ -49,7 +51,9 @@ func (c *replicaComparer) sendHorizon(ctx context.Context) error {
 		return checkpoint.IsConsistent && checkpoint.Position >= cursor.Position
 	})
 	if err == nil {
-		_, err = saveHorizonEndpoint.Call(ctx, verifier.env.Client, c.agent, LogHorizon{cursor.Epoch, cursor.Position, horizon})
+		_, err = saveHorizonEndpoint.Call(ctx, verifier.env.Client, c.agent, LogHorizon{
+			Epoch: cursor.Epoch, Position: cursor.Position, Horizon: horizon, Generation: cursor.Generation,
+		})
 	}
 	if err != nil && rpc.GetCode(err) != rpc.CodeUnsupported {
 		return err

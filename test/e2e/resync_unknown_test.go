@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
@@ -19,6 +20,8 @@ import (
 // gapCase describes one gap in the log of a new table, which its SQL calls TARGET.
 type gapCase struct {
 	name string
+	// idType replaces "int PRIMARY KEY".
+	idType string
 	// longSQL starts a transaction before the table is filled, and lateSQL is its last statement before the gap.
 	longSQL, lateSQL string
 	// setupSQL follows the filling of the table.
@@ -36,6 +39,7 @@ const (
 	gapDeleteSQL     = "DELETE FROM TARGET WHERE id <= 3"
 	gapRewriteSQL    = "ALTER TABLE TARGET ALTER amount TYPE bigint"
 	switchSegmentSQL = "SELECT pg_walfile_name(pg_switch_wal())"
+	gapVolatileSQL   = "ALTER TABLE TARGET ADD token uuid DEFAULT gen_random_uuid(), ADD number serial"
 	gapVacuumSQL     = "VACUUM FULL TARGET"
 )
 
@@ -60,6 +64,26 @@ func TestGapNeverLosesOrResurrectsAnAcknowledgedRow(t *testing.T) {
 		{name: "key change", setupSQL: "UPDATE TARGET SET amount = id + 5000 WHERE id <> 50", gapSQL: []string{
 			gapDeleteSQL, "ALTER TABLE TARGET DROP CONSTRAINT TARGET_pkey, ADD PRIMARY KEY (amount)",
 		}},
+	}, {
+		{name: "wider key", isAutomatic: true, gapSQL: []string{
+			"UPDATE TARGET SET amount = 2 WHERE id <= 30", gapDeleteSQL, "ALTER TABLE TARGET ALTER id TYPE bigint", gapUpdateSQL,
+		}},
+		{
+			name: "long writer of another table", idType: "int", longSQL: "INSERT INTO unused VALUES (1)",
+			gapSQL: []string{gapUpdateSQL}, losesEarlyWAL: true, isAutomatic: true,
+		},
+		{name: "savepoint without WAL", longSQL: "SAVEPOINT a; " + gapInsertSQL, losesWAL: true, isAutomatic: true},
+		{name: "statements that fail on stale rows", isAutomatic: true, losesIndex: true, gapSQL: []string{
+			"UPDATE TARGET SET note = id, amount = id WHERE id < 100", "DELETE FROM TARGET WHERE id = 100",
+			"CREATE UNIQUE INDEX ON TARGET (amount)", "ALTER TABLE TARGET ALTER note TYPE int USING note::int",
+		}},
+	}, {
+		{name: "rewrite without a key", idType: "int", gapSQL: []string{gapInsertSQL, gapRewriteSQL}, isDamaged: true},
+		{name: "update that changes nothing", idType: "numeric PRIMARY KEY", isDamaged: true, gapSQL: []string{
+			"UPDATE TARGET SET amount = 1 WHERE id = 20", gapRewriteSQL,
+		}},
+		{name: "volatile default", gapSQL: []string{gapVolatileSQL}, isDamaged: true},
+		{name: "volatile default in an intact table", gapSQL: []string{gapUpdateSQL, gapVolatileSQL}, isAutomatic: true},
 	}, generateGapCases(1, 4)} {
 		t.Run(fmt.Sprint(groupIndex), func(t *testing.T) {
 			t.Parallel()
@@ -100,7 +124,8 @@ func runGapCase(t *testing.T, cluster *harness.Cluster, table string, tested gap
 		return pgtest.QueryValue[string](t, cluster.GetDSN(0, site),
 			format("SELECT string_agg(TARGET::text, ' ' ORDER BY id) FROM TARGET WHERE "+condition))
 	}
-	pgtest.Exec(t, dsn, format("CREATE TABLE TARGET (id int PRIMARY KEY, note text, amount int DEFAULT 1)"))
+	pgtest.Exec(t, dsn,
+		format("CREATE TABLE TARGET (id "+cmp.Or(tested.idType, "int PRIMARY KEY")+", note text, amount int DEFAULT 1)"))
 	longConn := pgtest.Connect(t, dsn)
 	executeLong := func(sql string) {
 		_, err := longConn.Exec(t.Context(), format(sql))
@@ -148,7 +173,8 @@ func runGapCase(t *testing.T, cluster *harness.Cluster, table string, tested gap
 		// An operator who names a replica loses no write, and one who corrects the damage may accept the rest.
 		cluster.Run("repair", "--from", "cloud-a", "--timeout", "1m")
 		require.Equal(t, expectedOtherRows, readRows("onprem", "id <> 50"))
-		require.Equal(t, "(50,note-50.,1)", readRows("cloud-b", "id = 50"))
+		require.Equal(t, "(50,note-50.,1)", pgtest.QueryValue[string](t, cluster.GetDSN(0, "cloud-b"),
+			format("SELECT string_agg((id, note, amount)::text, ' ') FROM TARGET WHERE id = 50")))
 		pgtest.Exec(t, dsn, format("UPDATE TARGET SET note = 'note-50.' WHERE id = 50 AND note <> 'note-50.'"))
 		cluster.MustRun("repair", "--from", "onprem", "--accept-overwritten", "--timeout", "1m")
 	}
@@ -198,4 +224,38 @@ func damageWithoutRestart(t *testing.T, cluster *harness.Cluster, table, text st
 			SELECT pg_prewarm('filler') FROM generate_series(1, 8)`)
 		return pgtest.QueryValue[bool](t, dsn, "SELECT count(*) = 0 FROM "+table+" WHERE note = $1", text)
 	})
+}
+
+func TestDamageIsNoWriteOfTheGapWhileTheAgentWasDown(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartVerified(t, harness.Options{
+		InitSQL:   "CREATE TABLE invoice (id int PRIMARY KEY, note text)",
+		Arguments: []string{"--postgres-bin", pgtest.GetBinDirectory(t, 15), "--postgres-setting", "shared_buffers=16MB"},
+	})
+	dsn := cluster.GetDSN(0, "onprem")
+	for id, fault := range []string{"kill", "wipe"} {
+		note := fmt.Sprintf("note-%d.", id)
+		waitForHorizons(t, cluster, pgtest.QueryValue[uint64](t, dsn, "SELECT pg_current_xact_id()::text::bigint"))
+		flushIndexes(cluster)
+		cluster.InjectFault(fault, "onprem-0", "--only", "process")
+		pgtest.Exec(t, dsn, fmt.Sprintf("INSERT INTO invoice VALUES (%d, '%s')", id, note))
+		for _, site := range harness.Sites[1:] {
+			harness.WaitUntil(t, site+" has the row", func() bool {
+				return pgtest.QueryValue[bool](t, cluster.GetDSN(0, site), "SELECT count(*) > 0 FROM invoice WHERE id = $1", id)
+			})
+		}
+		cluster.InjectFault("kill", "onprem-0-standby", "--only", "process")
+		dropLogSlot(t, cluster)
+		damageWithoutRestart(t, cluster, "invoice", note)
+		waitForSegmentRemoval(t, cluster, pgtest.QueryValue[string](t, dsn, switchSegmentSQL))
+		cluster.InjectFault("start", "onprem-0-standby")
+		cluster.InjectFault("start", "onprem-0")
+		harness.WaitUntil(t, "the resync has ended or waits for the operator", func() bool {
+			cluster.Run("scrub", "--site", "onprem", "--table", "public.invoice")
+			return cluster.Run("repair", "--timeout", "1m").ExitStatus == harness.ExitRefused || cluster.Verify().ExitStatus == 0
+		})
+		cluster.MustRun("repair", "--from", "cloud-a", "--revert-written", "--timeout", "1m")
+		require.Equal(t, note, pgtest.QueryValue[string](t, dsn, "SELECT note FROM invoice WHERE id = $1", id), fault)
+		cluster.WaitForMatch()
+	}
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"time"
 
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/pg/snapshot"
@@ -12,23 +11,6 @@ import (
 
 // MaxGapTransactions keeps the xmin of a row that was written in a gap comparable in 32 bits.
 const MaxGapTransactions = 1 << 30
-
-// Horizon bounds the transactions that follow a point of a change stream.
-type Horizon struct {
-	// OldestXID is the lowest ID that such a transaction can have, or 0 if the horizon is unknown.
-	OldestXID uint64 `json:"OldestXID"`
-	// Snapshot contains none of them. Earlier releases stored only its XMin, as OldestXID.
-	Snapshot snapshot.Snapshot `json:"snapshot"`
-	// WALStart precedes all their writes, unless it is 0.
-	WALStart change.LSN `json:"WALStart"`
-	// InsertLSN precedes the writes of the transactions from NextXID on, unless it is 0.
-	InsertLSN change.LSN `json:"insert_lsn,omitempty"`
-	NextXID   uint64     `json:"next_xid,omitempty"`
-	// The other fields describe the database whose WAL the stream followed.
-	DatabaseOID     uint32    `json:"DatabaseOID"`
-	Timeline        int32     `json:"Timeline"`
-	ServerStartTime time.Time `json:"ServerStartTime"`
-}
 
 // Gap collects what is known about the transactions that a change stream has lost. It is not safe for concurrent use.
 type Gap struct {
@@ -41,7 +23,10 @@ type Gap struct {
 	Writes TableWrites
 
 	// partialXIDs belong to the commits whose first writes the scan may lack.
-	partialXIDs   RangeSet
+	partialXIDs RangeSet
+	// partialOIDs has the relations that those commits can have written unseen, unless lacksAnyWrite.
+	partialOIDs   []uint32
+	lacksAnyWrite bool
 	truncatedOIDs map[uint32]bool
 	// replacedFiles has, for each new file, those that its transaction dropped.
 	replacedFiles map[uint32][]uint32
@@ -90,6 +75,11 @@ func (g *Gap) AddCommit(commit Commit) {
 	}
 	g.Writes.Add(commit.Writes)
 	g.partialXIDs = g.partialXIDs.add(commit.partialXIDs, compactXIDs)
+	if len(commit.partialXIDs) > 0 {
+		oids, isListed := g.Horizon.Open.LockedOIDs[commit.partialXIDs[0].Start]
+		g.partialOIDs = append(g.partialOIDs, oids...)
+		g.lacksAnyWrite = g.lacksAnyWrite || !isListed || g.scanStart > g.Horizon.InsertLSN || g.collector.lacksOldKeys
+	}
 	for _, oid := range commit.TruncatedOIDs {
 		g.truncatedOIDs[oid] = true
 	}
@@ -104,6 +94,7 @@ func (g *Gap) AddCommit(commit Commit) {
 // DiscardCommits undoes every AddCommit. The visitor of Scan calls it at the start of the gap.
 func (g *Gap) DiscardCommits() {
 	g.Writes, g.partialXIDs, g.truncatedOIDs, g.replacedFiles, g.transientFiles = nil, nil, nil, nil, nil
+	g.partialOIDs, g.lacksAnyWrite = nil, false
 	g.collector.writtenLocations = map[rowLocation]bool{}
 	g.resetPrefixBudget()
 }
@@ -119,6 +110,26 @@ func (g *Gap) resetPrefixBudget() {
 
 // IsComplete reports whether the scan has read every write of every transaction of the gap.
 func (g *Gap) IsComplete() bool { return g.HasEveryCommit && len(g.partialXIDs) == 0 }
+
+// HasEveryWrite is IsComplete for the table with oid alone.
+func (g *Gap) HasEveryWrite(oid uint32) bool {
+	return g.HasEveryCommit && !g.lacksAnyWrite && !slices.Contains(g.partialOIDs, oid)
+}
+
+// FollowsFill reports whether a transaction of the gap filled the file with fileNode, or one that this has replaced.
+func (g *Gap) FollowsFill(fileNode uint32) bool {
+	return len(g.Writes.Combine(append(g.ListReplacedFiles([]uint32{fileNode}), fileNode)).fillXIDs) > 0
+}
+
+// ListReplacements returns the files whose transaction dropped the file with fileNode.
+func (g *Gap) ListReplacements(fileNode uint32) (fileNodes []uint32) {
+	for created, dropped := range g.replacedFiles {
+		if slices.Contains(dropped, fileNode) {
+			fileNodes = append(fileNodes, created)
+		}
+	}
+	return fileNodes
+}
 
 // IsTruncated reports whether the scan has read a TRUNCATE of the table with oid.
 func (g *Gap) IsTruncated(oid uint32) bool { return g.truncatedOIDs[oid] }
@@ -148,18 +159,12 @@ func (g *Gap) ListReplacedFiles(fileNodes []uint32) []uint32 {
 func (g *Gap) GetWriters(fileNodes []uint32, nextXID uint64) Writers {
 	writes := g.Writes.Combine(fileNodes)
 	writers := Writers{XIDs: slices.Concat(writes.xids, g.partialXIDs)}
-	oldestXID, horizon := g.Horizon.OldestXID, g.Horizon.Snapshot
 	switch {
 	case g.IsComplete() && len(fileNodes) == 1:
 		writers.Blocks = compactBlocks(writes.blocks)
-	case g.HasEveryCommit:
-	case oldestXID == 0 || nextXID-oldestXID > MaxGapTransactions:
-		writers.UnknownXIDs = RangeSet{{0, 1 << 32}}
-	default:
-		// A snapshot lists no subtransactions.
-		firstXID := max(oldestXID, horizon.XMax)
-		writers.UnknownXIDs = unionRanges(RangeSet{{oldestXID, firstXID}})
-		writers.XIDs = slices.Concat(writers.XIDs, newRangeSet(horizon.InProgress...), RangeSet{{firstXID, nextXID}})
+	case !g.HasEveryCommit:
+		estimated := g.Horizon.estimateWriters(nextXID)
+		writers.XIDs, writers.UnknownXIDs = slices.Concat(writers.XIDs, estimated.XIDs), estimated.UnknownXIDs
 	}
 	writers.XIDs = compactXIDs(writers.XIDs)
 	return writers

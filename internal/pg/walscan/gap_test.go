@@ -78,6 +78,29 @@ func TestGapSaysWhatItKnows(t *testing.T) {
 		require.False(t, gap.IsComplete())
 	})
 
+	t.Run("the key of an updated row is found behind other columns", func(t *testing.T) {
+		pgtest.Exec(t, dsn, `CREATE DOMAIN code AS text;
+			CREATE TABLE price (flag bool, dropped int8, absent int, long text, external text, id numeric, tag code, rest int);
+			ALTER TABLE price ALTER external SET STORAGE EXTERNAL;
+			INSERT INTO price SELECT true, 1, NULL, repeat('x', 130), repeat('y', 3000), id, 'a'
+			FROM unnest('{0,0.00,7,-10000,1.50,0.00001234,-123456789.0123456,1e40}'::numeric[]) AS id;
+			ALTER TABLE price DROP dropped`)
+		var expectedKeys []change.Tuple
+		require.NoError(t, snapshot.QueryRows(ctx, conn, "SELECT tag, id FROM public.price", nil, func(values []change.Value) error {
+			expectedKeys = append(expectedKeys, change.AppendTuple(nil, values...))
+			return nil
+		}))
+		gap, start := newGap()
+		gap.KeepsUpdatedKeys = true
+		pgtest.Exec(t, dsn, "UPDATE price SET rest = 1")
+		scanGap(gap, start, start)
+		attributes := pgtest.QueryValue[[]walscan.Attribute](t, dsn, "SELECT jsonb_agg("+walscan.AttributeSQL+
+			" ORDER BY attnum) FROM pg_attribute WHERE attrelid = 'price'::regclass AND attnum > 0")
+		writes := gap.Writes.Combine(listFiles("price"))
+		require.Equal(t, expectedKeys, writes.DecodeUpdatedKeys(attributes, []string{"tag", "id"}))
+		require.Empty(t, writes.DecodeUpdatedKeys(attributes, []string{"flag"}))
+	})
+
 	t.Run("special times are printed as by the server", func(t *testing.T) {
 		pgtest.Exec(t, dsn, `CREATE TABLE period (a date, b timestamp, c timestamptz, PRIMARY KEY (a, b, c));
 			INSERT INTO period SELECT value, value, value FROM unnest(

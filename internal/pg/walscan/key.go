@@ -91,34 +91,22 @@ func CanDecodeKeys(table *catalog.Table) bool {
 
 // DecodeKeys returns the text of OldKeys. It omits a key that it cannot decode, so the result names every removed row
 // only if its length is RemovedCount.
-func (w Writes) DecodeKeys(table *catalog.Table) []change.Tuple {
-	return w.decodeTuples(table, w.OldKeys, false)
-}
-
-// DecodeUpdatedKeys returns keys of updated rows. It knows no earlier layout of table, so it returns none unless
-// the key columns come first.
-func (w Writes) DecodeUpdatedKeys(table *catalog.Table) []change.Tuple {
-	isOutsideKey := func(column catalog.Column) bool { return !slices.Contains(table.KeyColumns, column.Name) }
-	if slices.ContainsFunc(table.Columns[:len(table.KeyColumns)], isOutsideKey) {
-		return nil
-	}
-	return w.decodeTuples(table, w.updatedRows, true)
-}
-
-func (w Writes) decodeTuples(table *catalog.Table, tuples [][]byte, hasOtherColumns bool) (keys []change.Tuple) {
+func (w Writes) DecodeKeys(table *catalog.Table) (keys []change.Tuple) {
 	if !CanDecodeKeys(table) {
 		return nil
 	}
-	needsConversion := func(value change.Value) bool {
-		return w.hasOtherEncoding && bytes.ContainsFunc(value.Data, func(r rune) bool { return r > unicode.MaxASCII })
-	}
-	for _, tuple := range tuples {
-		values, rest := decodeKey(table, tuple)
-		if !rest.isTruncated && (hasOtherColumns || len(rest.data) == 0) && !slices.ContainsFunc(values, needsConversion) {
+	for _, oldKey := range w.OldKeys {
+		if values, rest := decodeKey(table, oldKey); !rest.isTruncated && len(rest.data) == 0 && !w.needsConversion(values) {
 			keys = append(keys, change.AppendTuple(nil, values...))
 		}
 	}
 	return keys
+}
+
+func (w Writes) needsConversion(values []change.Value) bool {
+	return w.hasOtherEncoding && slices.ContainsFunc(values, func(value change.Value) bool {
+		return bytes.ContainsFunc(value.Data, func(r rune) bool { return r > unicode.MaxASCII })
+	})
 }
 
 // decodeKey relies on every other column before the last key column being null, which takes no space.

@@ -56,6 +56,27 @@ func unionRanges(sets ...RangeSet) (union RangeSet) {
 	return union
 }
 
+// subtract returns the ascending and disjoint ranges of the integers of s that other lacks.
+func (s RangeSet) subtract(other RangeSet) (difference RangeSet) {
+	other = unionRanges(other)
+	for _, part := range unionRanges(s) {
+		for ; len(other) > 0 && other[0].Start < part.End; other = other[1:] {
+			difference = append(difference, Range{part.Start, other[0].Start})
+			if part.Start = max(part.Start, other[0].End); part.Start >= part.End {
+				break
+			}
+		}
+		difference = append(difference, part)
+	}
+	return unionRanges(difference)
+}
+
+// keepNewestRanges returns a subset of set that leaves room for other ranges below maxRangeCount.
+func keepNewestRanges(set RangeSet) RangeSet {
+	set = unionRanges(set)
+	return set[max(0, len(set)-maxRangeCount/4):]
+}
+
 // compactXIDs joins the last ranges, because only the first transactions of a gap alternate with earlier ones.
 func compactXIDs(set RangeSet) RangeSet {
 	if set = unionRanges(set); len(set) > maxRangeCount {

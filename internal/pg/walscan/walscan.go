@@ -24,7 +24,7 @@ var ErrUnavailable = errors.New("the WAL is not available")
 const (
 	maxOldKeyBytes   = 256 << 20
 	maxLocationCount = 1 << 20
-	rowPrefixLength  = 96
+	rowPrefixLength  = 256
 )
 
 // The record types, flags and sizes of PostgreSQL's heap, storage and transaction resource managers.
@@ -191,9 +191,7 @@ func (c *commitCollector) readUpdate(update record, data *decoder) Writes {
 	oldOffset, newOffset := binary.LittleEndian.Uint16(header[4:]), binary.LittleEndian.Uint16(header[12:])
 	isRepeated := c.writtenLocations[rowLocation{update.fileNode, update.lastBlock, uint32(oldOffset)}]
 	c.addLocation(rowLocation{update.fileNode, update.firstBlock, uint32(newOffset)})
-	if writes.HasUpdates = true; !isRepeated {
-		writes.UpdatedRowCount = 1
-	}
+	writes.HasUpdates = true
 	if row := update.firstBlockData; !isRepeated && c.prefixBudget > 0 &&
 		header[heapFlagsOffset]&updateHasNewRow != 0 {
 		c.prefixBudget--

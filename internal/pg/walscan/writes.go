@@ -13,15 +13,13 @@ type Writes struct {
 	NetRowCount int64
 	// RemovedCount is the number of deletes and of updates that logged an old key or row.
 	RemovedCount int64
-	// UpdatedRowCount is the number of rows that were updated, other than those written since Gap.DiscardCommits.
-	UpdatedRowCount int64
-	HasUpdates      bool
+	HasUpdates   bool
 	// HasChangedFill is true if a transaction that filled a new file also updated or deleted rows in it.
 	HasChangedFill bool
 	// OldKeys holds, for DecodeKeys, the key of each deleted row and the old key of each update that changed it.
 	// It is empty under REPLICA IDENTITY FULL.
 	OldKeys [][]byte
-	// updatedRows has the first bytes of the rows of UpdatedRowCount.
+	// updatedRows has the first bytes of the updated rows, other than those written since Gap.DiscardCommits.
 	updatedRows [][]byte
 	// hasOtherEncoding is true if stored text may not be UTF-8.
 	hasOtherEncoding bool
@@ -56,7 +54,6 @@ func (t TableWrites) addWrites(fileNode uint32, added Writes) {
 	sum := t[fileNode]
 	sum.NetRowCount += added.NetRowCount
 	sum.RemovedCount += added.RemovedCount
-	sum.UpdatedRowCount += added.UpdatedRowCount
 	sum.HasChangedFill = sum.HasChangedFill || added.HasChangedFill
 	sum.HasUpdates = sum.HasUpdates || added.HasUpdates
 	sum.OldKeys = append(sum.OldKeys, added.OldKeys...)

@@ -59,6 +59,8 @@ var (
 	captureSQL string
 	//go:embed sql/replay.sql
 	replaySQL string
+	//go:embed sql/missed.sql
+	missedSQL string
 )
 
 // CreateTriggersSQL is the idempotent script that starts the capture of DDL. It needs the objects
@@ -79,6 +81,7 @@ func BuildInstallSQL() string {
 		buildTableStatesFunction(), statementSQL, ownerSQL, pinnedFunctionsSQL, definitionsSQL, staleViewsSQL,
 		reconcileSQL, deferredSQL, isolationSQL, editSQL, sideEffectsSQL, resendSQL, generatedNamesSQL,
 		indexBuildsSQL, primaryOnlySQL, stoppedSequencesSQL, captureSQL, droppedObjectsSQL, replaySQL, partialCopySQL,
+		missedSQL,
 	}, "\n"))
 }
 
@@ -86,7 +89,16 @@ func BuildInstallSQL() string {
 // does nothing if the copy already includes the statement. A statement that cannot succeed is
 // recorded for LoadFailures, and is not an error. The caller must reload table definitions afterwards.
 func Replay(ctx context.Context, connection *pgconn.PgConn, payload []byte) error {
-	_, err := connection.ExecParams(ctx, "SELECT lagproof.replay_ddl($1)", [][]byte{payload}, nil, nil, nil).Close()
+	return executeReplay(ctx, connection, "SELECT lagproof.replay_on_any_rows($1, is_missed => false)", payload)
+}
+
+// ReplayMissed is Replay for a statement in a gap of the log.
+func ReplayMissed(ctx context.Context, connection *pgconn.PgConn, payload []byte) error {
+	return executeReplay(ctx, connection, "SELECT lagproof.replay_on_any_rows($1, is_missed => true)", payload)
+}
+
+func executeReplay(ctx context.Context, connection *pgconn.PgConn, sql string, payload []byte) error {
+	_, err := connection.ExecParams(ctx, sql, [][]byte{payload}, nil, nil, nil).Close()
 	if err != nil {
 		return fmt.Errorf("replay DDL: %w", postgres.RedactError(err))
 	}

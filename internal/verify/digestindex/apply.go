@@ -16,6 +16,9 @@ func (x *Index) Apply(xid uint32, changes []change.Change, cursor Cursor) error 
 				return err
 			}
 		}
+		if last := cursor.Transaction; cursor.PartialCount == 0 && last.XID == xid {
+			x.state.Horizon.AddDelivered(xid, last.CommitLSN, time.UnixMicro(last.CommitMicroseconds).UTC())
+		}
 		x.state.Cursor = cursor
 		return nil
 	})
@@ -33,8 +36,11 @@ func (x *Index) ResolveIfDue() error {
 
 func (x *Index) applyChangeLocked(xid uint32, applied *change.Change) error {
 	if applied.Operation == change.OperationMarker {
-		if applied.Marker.Kind == change.MarkerDDL {
+		switch applied.Marker.Kind {
+		case change.MarkerDDL:
 			x.catalog.markStale(xid)
+		case change.MarkerPrimaryRepair:
+			x.pending.repairXID = xid
 		}
 		return nil
 	}

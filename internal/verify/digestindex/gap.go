@@ -101,7 +101,7 @@ func (w *rowWriter) openGap(t *table, evidence GapEvidence) error {
 	}
 	t.Gap.NextXID = uint32(evidence.NextXID)
 	t.Gap.ExpectedRowCount += writes.NetRowCount
-	t.Gap.HasRowCount = t.Gap.HasRowCount && evidence.IsComplete()
+	t.Gap.HasRowCount = t.Gap.HasRowCount && evidence.HasEveryWrite(t.Catalog.OID)
 	t.beginPass()
 	// A key that was inserted again has a new xmin, so the gap pass adds it.
 	for keys := range slices.Chunk(writes.DecodeKeys(t.Catalog), keyBatchLength) {

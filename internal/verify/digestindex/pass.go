@@ -137,6 +137,9 @@ func (x *Index) EndPass(id TableID) (hasEnded bool, err error) {
 		t.Pass.Stage = StageEnded
 		if t.Pass.UnreadablePageCount == 0 && !t.Gap.IsOpen() {
 			t.IsBuilt, t.ScrubbedAt, t.SuspensionReason = true, t.Pass.StartedAt, ""
+			if t.DamagedCount == 0 && t.Pass.Number > t.DamageWritePass {
+				t.DamageWritePass = 0
+			}
 		}
 		return nil
 	})

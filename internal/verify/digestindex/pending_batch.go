@@ -42,6 +42,8 @@ type pendingBatch struct {
 	arena      arena
 	size       int
 	dueTime    time.Time
+	// repairXID is the last transaction in which repair wrote a table without a key on the primary.
+	repairXID uint32
 	// The buffers are scratch space.
 	keyBuffer, rowKeyBuffer, imageBuffer []byte
 }
@@ -132,6 +134,11 @@ func (b *pendingBatch) adjustCount(resolved *operation, fetched lookup, incremen
 	t, previous := resolved.table, b.writer.rows.getRow(fetched)
 	next := t.carryKeylessRow(fetched.key, &previous)
 	next.origin = OriginWAL
+	isDamaged := previous.origin.IsDamage() && previous.origin != originAbsentAfterGap ||
+		previous.count <= 0 && t.IsBuilt && !t.Gap.IsOpen()
+	if isDamaged && increment < 0 && resolved.xid != b.repairXID {
+		t.DamageWritePass = t.Pass.Number
+	}
 	// During the build a row can be deleted before it is counted. Afterwards only a damaged row is uncounted.
 	// Until a gap pass merges its counts, the deleted row may be one that the gap inserted, so the old count stays.
 	switch {

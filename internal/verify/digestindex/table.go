@@ -87,6 +87,9 @@ type TableState struct {
 	DamagedCount int64 `json:"DamagedCount"`
 	// HasUnexplainedRows is true if a key may have OriginUnexplained.
 	HasUnexplainedRows bool `json:"has_unexplained_rows,omitempty"`
+	// DamageWritePass is 0 unless the application has updated or deleted a damaged row of a table without a key. It
+	// returns to 0 once a later pass than this one has ended without damage.
+	DamageWritePass uint32 `json:"damage_write_pass,omitempty"`
 	// FormerNames are the last names that the table had under this ID, newest first. The slice is never modified.
 	FormerNames []change.TableName `json:"former_names,omitempty"`
 	// StreamedTypeOIDs are the column types of the last relation that had more columns than the Definition. The slice

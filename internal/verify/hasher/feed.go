@@ -242,7 +242,7 @@ func (f *feed) refreshCatalog(ctx context.Context) error {
 	if err == nil {
 		f.idle.advance(probe.snapshot)
 		f.index.ObserveSnapshot(probe.snapshot)
-		f.index.SetHorizon(f.horizon.advance(f.index.GetHorizon(), f.cursor.Transaction.CommitLSN, &probe))
+		f.index.SetHorizon(f.horizon.advance(ctx, f.service.pool, f.index.GetHorizon(), f.cursor.Transaction.CommitLSN, &probe))
 	}
 	return err
 }

@@ -1,0 +1,168 @@
+package walscan
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"lagproof.dev/lagproof/internal/change"
+	"lagproof.dev/lagproof/internal/pg/postgres"
+	"lagproof.dev/lagproof/internal/pg/snapshot"
+)
+
+const (
+	// MaxHorizonAge is the commit time after which the delivered transactions replace the snapshot of a Horizon.
+	MaxHorizonAge = 30 * time.Second
+	// maxCheckedXIDCount bounds the cost of ReadOpenTransactions.
+	maxCheckedXIDCount = 100_000
+
+	openXIDsSQL = `
+		SELECT ARRAY(SELECT xid FROM generate_series($1::bigint, $2::bigint - 1) AS xid
+			WHERE pg_xact_status(xid::text::xid8) = 'in progress')`
+	lockedOIDsSQL = `
+		SELECT xid, oids FROM (
+			SELECT array_agg(transactionid::text::bigint) FILTER (WHERE locktype = 'transactionid' AND mode = 'ExclusiveLock'),
+				array_agg(relation) FILTER (WHERE locktype = 'relation' AND mode NOT IN ('AccessShareLock', 'RowShareLock', 'SIReadLock')
+					AND database = (SELECT oid FROM pg_database WHERE datname = current_database()))
+			FROM pg_locks GROUP BY virtualtransaction) AS holder (xids, oids)
+		JOIN unnest($1::bigint[]) AS xid ON xid % 4294967296 = ANY (xids)`
+)
+
+// Horizon bounds the transactions that follow a point of a change stream.
+type Horizon struct {
+	// OldestXID is the lowest ID that such a transaction can have, or 0 if the horizon is unknown.
+	OldestXID uint64 `json:"OldestXID"`
+	// Snapshot contains none of them. Earlier releases stored only its XMin, as OldestXID.
+	Snapshot snapshot.Snapshot `json:"snapshot"`
+	Open     OpenTransactions  `json:"open,omitzero"`
+	// Delivered has transactions that precede the point, although Snapshot does not contain them.
+	Delivered DeliveredTransactions `json:"delivered,omitzero"`
+	// WALStart precedes all their writes, unless it is 0.
+	WALStart change.LSN `json:"WALStart"`
+	// InsertLSN precedes the writes of the transactions from NextXID on, unless it is 0.
+	InsertLSN change.LSN `json:"insert_lsn,omitempty"`
+	NextXID   uint64     `json:"next_xid,omitempty"`
+	// The other fields describe the database whose WAL the stream followed.
+	DatabaseOID     uint32    `json:"DatabaseOID"`
+	Timeline        int32     `json:"Timeline"`
+	ServerStartTime time.Time `json:"ServerStartTime"`
+}
+
+// OpenTransactions describes the transactions that a snapshot lists as in progress. It is immutable.
+type OpenTransactions struct {
+	// XIDs has some of them and of their subtransactions, which a snapshot omits.
+	XIDs RangeSet `json:"xids,omitempty"`
+	// LockedOIDs has, for some of them, every relation that they can have written before Horizon.InsertLSN.
+	LockedOIDs map[uint64][]uint32 `json:"locked_oids,omitempty"`
+}
+
+// DeliveredTransactions describes the last commits of a change stream.
+type DeliveredTransactions struct {
+	// XIDs has the newest of them. A stream does not name subtransactions. The elements are never modified.
+	XIDs     RangeSet   `json:"xids,omitempty"`
+	LastTime time.Time  `json:"last_time,omitzero"`
+	LastLSN  change.LSN `json:"last_lsn,omitempty"`
+	// OldXID is 0, or committed at least MaxHorizonAge before LastTime. SampleXID, of SampleTime, succeeds it.
+	OldXID     uint64    `json:"old_xid,omitempty"`
+	SampleXID  uint64    `json:"sample_xid,omitempty"`
+	SampleTime time.Time `json:"sample_time,omitzero"`
+}
+
+// ReadOpenTransactions describes current, whose insert location has been read. previousOpen is the result for the
+// earlier snapshot previous, and both can be zero.
+func ReadOpenTransactions(
+	ctx context.Context, querier postgres.Querier, current, previous snapshot.Snapshot, previousOpen OpenTransactions,
+) (open OpenTransactions, err error) {
+	if len(current.InProgress) == 0 {
+		return open, nil
+	}
+	// The ID of a subtransaction exceeds that of its parent, so those below the first ended transaction are still open.
+	firstXID := previous.XMax
+	for _, xid := range previous.InProgress {
+		if !slices.Contains(current.InProgress, xid) {
+			firstXID = min(firstXID, xid)
+		}
+	}
+	var xids []uint64
+	checkedXID := max(firstXID, current.XMin, max(current.XMax, maxCheckedXIDCount)-maxCheckedXIDCount)
+	if err := querier.QueryRow(ctx, openXIDsSQL, checkedXID, current.XMax).Scan(&xids); err != nil {
+		return open, err
+	}
+	open.XIDs = unionRanges(previousOpen.XIDs.subtract(RangeSet{{0, current.XMin}, {firstXID, 1 << 63}}), newRangeSet(xids...))
+	open.XIDs = open.XIDs[:min(len(open.XIDs), maxRangeCount/4)]
+	if current.XMin < previous.XMax {
+		// Only a long transaction outlives the WAL of its first writes.
+		open.LockedOIDs, err = readLockedOIDs(ctx, querier, current.InProgress)
+	}
+	return open, err
+}
+
+func readLockedOIDs(ctx context.Context, querier postgres.Querier, xids []uint64) (map[uint64][]uint32, error) {
+	var xid uint64
+	var oids []uint32
+	oidsByXID := map[uint64][]uint32{}
+	rows, _ := querier.Query(ctx, lockedOIDsSQL, xids)
+	_, err := pgx.ForEachRow(rows, []any{&xid, &oids}, func() error {
+		oidsByXID[xid] = append(oidsByXID[xid], oids...)
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	// A transaction that has ended meanwhile may have released some of its locks first.
+	later, err := snapshot.ReadCurrent(ctx, querier)
+	for _, xid := range xids {
+		if !slices.Contains(later.InProgress, xid) {
+			delete(oidsByXID, xid)
+		}
+	}
+	return oidsByXID, err
+}
+
+// AddDelivered moves the point of h past a commit.
+func (h *Horizon) AddDelivered(xid uint32, lsn change.LSN, commitTime time.Time) {
+	if h.OldestXID == 0 {
+		return
+	}
+	delivered, wideXID := &h.Delivered, uint64(int64(h.OldestXID)+int64(int32(xid-uint32(h.OldestXID))))
+	delivered.XIDs = append(delivered.XIDs, Range{wideXID, wideXID + 1})
+	if len(delivered.XIDs) > 2*maxRangeCount {
+		delivered.XIDs = keepNewestRanges(delivered.XIDs)
+	}
+	if commitTime.Sub(delivered.SampleTime) >= MaxHorizonAge {
+		delivered.OldXID, delivered.SampleXID, delivered.SampleTime = delivered.SampleXID, wideXID, commitTime
+	}
+	delivered.LastLSN, delivered.LastTime = lsn, commitTime
+}
+
+// SetSnapshot replaces the snapshot of h by a later one.
+func (h *Horizon) SetSnapshot(later snapshot.Snapshot, open OpenTransactions) {
+	h.OldestXID, h.Snapshot, h.Open = later.XMin, later, open
+	h.Delivered.XIDs = keepNewestRanges(
+		h.Delivered.XIDs.subtract(RangeSet{{0, later.XMax}}.subtract(newRangeSet(later.InProgress...))))
+}
+
+// IsDeliveredInherited reports whether the history of server has the transactions of h.Delivered.
+func (h *Horizon) IsDeliveredInherited(server *Server) bool {
+	return server.getTimeline() == h.Timeline || server.HasInherited(h.Timeline, h.Delivered.LastLSN)
+}
+
+// estimateWriters returns the writers of any table in a gap that follows h and whose transactions precede nextXID.
+func (h *Horizon) estimateWriters(nextXID uint64) Writers {
+	if h.OldestXID == 0 || nextXID-h.OldestXID > MaxGapTransactions {
+		return Writers{UnknownXIDs: RangeSet{{0, 1 << 32}}}
+	}
+	// Any other ID below firstXID can be a subtransaction on either side of the point.
+	firstXID, openXIDs := max(h.OldestXID, h.Snapshot.XMax), h.Open.XIDs
+	if h.Delivered.OldXID > firstXID {
+		firstXID, openXIDs = h.Delivered.OldXID, nil
+	}
+	deliveredXIDs := keepNewestRanges(h.Delivered.XIDs)
+	return Writers{
+		XIDs: unionRanges(newRangeSet(h.Snapshot.InProgress...), openXIDs, RangeSet{{firstXID, nextXID}}).
+			subtract(deliveredXIDs),
+		UnknownXIDs: RangeSet{{h.OldestXID, firstXID}}.subtract(deliveredXIDs),
+	}
+}

@@ -1,0 +1,81 @@
+package walscan
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"lagproof.dev/lagproof/internal/dev/pgtest"
+	"lagproof.dev/lagproof/internal/pg/snapshot"
+)
+
+func TestSubtractKeepsExactlyTheOtherIntegers(t *testing.T) {
+	t.Parallel()
+	random := rand.New(rand.NewPCG(1, 0))
+	generateSet := func() (set RangeSet) {
+		for range random.IntN(6) {
+			start := random.Uint64N(40)
+			set = append(set, Range{start, start + random.Uint64N(12)})
+		}
+		return unionRanges(set)
+	}
+	for range 2000 {
+		first, second := generateSet(), generateSet()
+		difference := first.subtract(second)
+		for value := range uint32(60) {
+			require.Equal(t, first.containsXID(value) && !second.containsXID(value), difference.containsXID(value))
+		}
+	}
+}
+
+func TestDeliveredTransactionsAreNoWritersOfAGap(t *testing.T) {
+	t.Parallel()
+	var horizon Horizon
+	horizon.SetSnapshot(snapshot.Snapshot{XMin: 90, XMax: 100, InProgress: []uint64{90, 95}}, OpenTransactions{})
+	requireStatuses := func(expected map[uint32]WriteStatus) {
+		writers := horizon.estimateWriters(200)
+		for xid, status := range expected {
+			require.Equal(t, status, writers.GetStatus(xid), xid)
+		}
+	}
+	startTime := time.Unix(1e9, 0)
+	horizon.AddDelivered(95, 1, startTime)
+	horizon.AddDelivered(110, 2, startTime.Add(MaxHorizonAge))
+	requireStatuses(map[uint32]WriteStatus{90: Written, 93: Unknown, 95: NotWritten, 105: Written, 110: NotWritten})
+	horizon.AddDelivered(120, 3, startTime.Add(2*MaxHorizonAge))
+	requireStatuses(map[uint32]WriteStatus{90: Written, 105: Unknown, 110: NotWritten, 115: Written, 120: NotWritten})
+}
+
+func TestOpenTransactionsHaveTheirSubtransactionsAndLocks(t *testing.T) {
+	t.Parallel()
+	dsn, ctx := pgtest.Start(t).DSN(), t.Context()
+	pgtest.Exec(t, dsn, "CREATE TABLE item (id int); CREATE TABLE job (id int)")
+	conn, longConn := pgtest.Connect(t, dsn), pgtest.Connect(t, dsn)
+	var horizon Horizon
+	var xids []uint32
+	for range 3 {
+		_, err := longConn.Exec(ctx, "BEGIN; SELECT FROM job; SAVEPOINT a")
+		require.NoError(t, err)
+		var xid uint32
+		require.NoError(t, longConn.QueryRow(ctx, "INSERT INTO item VALUES (1) RETURNING xmin").Scan(&xid))
+		_, err = longConn.Exec(ctx, "RELEASE a")
+		require.NoError(t, err)
+		xids = append(xids, xid)
+		committedXID := pgtest.QueryValue[uint32](t, dsn, "INSERT INTO job VALUES (1) RETURNING xmin")
+		current, err := snapshot.ReadCurrent(ctx, conn)
+		require.NoError(t, err)
+		open, err := ReadOpenTransactions(ctx, conn, current, horizon.Snapshot, horizon.Open)
+		require.NoError(t, err)
+		horizon.SetSnapshot(current, open)
+		writers := horizon.estimateWriters(current.XMax)
+		require.Equal(t, Unknown, writers.GetStatus(committedXID))
+		for _, xid := range xids {
+			require.Equal(t, Written, writers.GetStatus(xid))
+		}
+	}
+	var topXID uint64
+	require.NoError(t, longConn.QueryRow(ctx, "SELECT pg_current_xact_id()::text::bigint").Scan(&topXID))
+	require.Equal(t, []uint32{pgtest.QueryValue[uint32](t, dsn, "SELECT 'item'::regclass::oid")}, horizon.Open.LockedOIDs[topXID])
+}

@@ -1,0 +1,86 @@
+package repair
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/jackc/pgx/v5"
+
+	"lagproof.dev/lagproof/internal/pg/catalog"
+	"lagproof.dev/lagproof/internal/pg/walscan"
+	"lagproof.dev/lagproof/internal/platform/rpc"
+	"lagproof.dev/lagproof/internal/replica"
+)
+
+const (
+	attributesSQL = "SELECT jsonb_agg(" + walscan.AttributeSQL + ` ORDER BY attnum)
+		FROM pg_attribute WHERE attrelid = $1 AND attnum > 0`
+	hasOtherTableSQL = "SELECT EXISTS (SELECT FROM pg_class WHERE relkind = 'r' AND oid <> $1 AND relfilenode = ANY ($2))"
+)
+
+// describeRewrite adds to described the keys that the gap wrote before a rewrite of table, which gives every row a new
+// xmin. fileNodes are the known files of table, newest first.
+func (s *Service) describeRewrite(ctx context.Context, conn *pgx.Conn, site string, gap *walscan.Gap,
+	table *catalog.Table, fileNodes []uint32, described *tableEvidence) error {
+	agent, _ := s.env.Config.FindAgent(s.env.Node.Shard, site)
+	altered, err := replica.AlteredColumnsEndpoint.Call(ctx, s.env.Client, agent, table.Name)
+	if err != nil && rpc.GetCode(err) != rpc.CodeUnsupported {
+		return markNetworkFailure(err)
+	}
+	described.altered, described.updatedKeys = altered, map[string]bool{}
+	if len(described.fillers.XIDs) == 0 || len(table.KeyColumns) == 0 {
+		return nil
+	}
+	var attributes []walscan.Attribute
+	if err := conn.QueryRow(ctx, attributesSQL, table.OID).Scan(&attributes); err != nil {
+		return err
+	}
+	formerTable, formerAttributes := *table, slices.Clone(attributes)
+	formerTable.Columns = slices.Clone(table.Columns)
+	for _, former := range altered.FormerAttributes {
+		if index := slices.IndexFunc(attributes, func(a walscan.Attribute) bool { return a.Name == former.Name }); index >= 0 {
+			formerAttributes[index] = former
+		}
+		if index := slices.IndexFunc(table.Columns, func(c catalog.Column) bool { return c.Name == former.Name }); index >= 0 {
+			formerTable.Columns[index].TypeOID, formerTable.Columns[index].IsVariableLength = former.TypeOID, former.Length < 0
+		}
+	}
+	formerFiles, err := findFormerFiles(ctx, conn, gap, table, fileNodes)
+	for _, fileNode := range slices.Concat(fileNodes, formerFiles) {
+		fileTable, fileAttributes, writes := table, attributes, gap.Writes[fileNode]
+		if !gap.FollowsFill(fileNode) {
+			fileTable, fileAttributes = &formerTable, formerAttributes
+		}
+		maps.Copy(described.removedKeys, newKeySet(writes.DecodeKeys(fileTable)))
+		maps.Copy(described.updatedKeys, newKeySet(writes.DecodeUpdatedKeys(fileAttributes, table.KeyColumns)))
+	}
+	return err
+}
+
+// findFormerFiles returns the files of table that precede fileNodes. A commit names only the files that it drops, so
+// it omits those of a transaction that has rewritten another table too, or dropped another table that was written.
+func findFormerFiles(
+	ctx context.Context, conn *pgx.Conn, gap *walscan.Gap, table *catalog.Table, fileNodes []uint32,
+) (formerFiles []uint32, err error) {
+	writtenFiles := slices.DeleteFunc(gap.ListReplacedFiles(fileNodes), func(fileNode uint32) bool {
+		return !gap.Writes[fileNode].HasUpdates && gap.Writes[fileNode].RemovedCount == 0
+	})
+	for _, fileNode := range writtenFiles {
+		replacements := gap.ListReplacements(fileNode)
+		isDroppedWithIt := func(other uint32) bool {
+			return other != fileNode && slices.Contains(gap.ListReplacements(other), replacements[0])
+		}
+		if slices.ContainsFunc(writtenFiles, isDroppedWithIt) || slices.ContainsFunc(fileNodes, isDroppedWithIt) {
+			continue
+		}
+		var hasOtherTable bool
+		if err := conn.QueryRow(ctx, hasOtherTableSQL, table.OID, replacements).Scan(&hasOtherTable); err != nil {
+			return nil, err
+		}
+		if !hasOtherTable {
+			formerFiles = append(formerFiles, fileNode)
+		}
+	}
+	return formerFiles, nil
+}

@@ -1,0 +1,48 @@
+package replica
+
+import (
+	"context"
+
+	"lagproof.dev/lagproof/internal/change"
+	"lagproof.dev/lagproof/internal/pg/postgres"
+	"lagproof.dev/lagproof/internal/pg/walscan"
+	"lagproof.dev/lagproof/internal/platform/rpc"
+)
+
+// AlteredColumnsEndpoint describes what the statements since the ResyncStart have done to a table.
+const AlteredColumnsEndpoint rpc.Endpoint[change.TableName, AlteredColumns] = "/replica/resync-altered-columns"
+
+// AlteredColumns uses the current names of the columns.
+type AlteredColumns struct {
+	// FormerAttributes has the earlier format of each column whose type has changed.
+	FormerAttributes []walscan.Attribute `json:"former_attributes"`
+	// ComputedNames are the columns that a nondeterministic expression has filled.
+	ComputedNames []string `json:"computed_names"`
+	// HasEvictedRows is true if the replica has removed rows on which a statement failed.
+	HasEvictedRows bool `json:"has_evicted_rows"`
+}
+
+const (
+	attributesSQL = `
+		SELECT jsonb_object_agg(attrelid || '.' || attnum, ` + walscan.AttributeSQL + ` - 'name')
+		FROM pg_attribute JOIN pg_class ON pg_class.oid = attrelid
+		WHERE relkind = 'r' AND relpersistence = 'p' AND attnum > 0 AND relnamespace <> 'pg_catalog'::regnamespace`
+	alteredColumnsSQL = `
+		SELECT jsonb_agg(former || jsonb_build_object('name', attname)) FILTER (WHERE former <> ` + walscan.AttributeSQL + ` - 'name'),
+			array_agg(attname::text) FILTER (WHERE column_id = ANY (computed_columns)),
+			coalesce(bool_or(attrelid = ANY (evicted_tables)), false)
+		FROM lagproof.resync_start, pg_attribute, concat(attrelid, '.', attnum) AS column_id,
+			jsonb_extract_path(attributes, column_id) AS former
+		WHERE attrelid = to_regclass($1) AND attnum > 0 AND NOT attisdropped`
+)
+
+func (s *Service) readAlteredColumns(ctx context.Context, name change.TableName) (altered AlteredColumns, err error) {
+	conn, err := postgres.Connect(ctx, s.env.GetDatabase(), "replica")
+	if err != nil {
+		return altered, rpc.Errorf(rpc.CodeUnavailable, "%v", err)
+	}
+	defer postgres.Close(conn)
+	err = conn.QueryRow(ctx, alteredColumnsSQL, name.SQL()).Scan(
+		&altered.FormerAttributes, &altered.ComputedNames, &altered.HasEvictedRows)
+	return altered, err
+}

@@ -1,0 +1,47 @@
+package schema_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"lagproof.dev/lagproof/internal/dev/pgtest"
+)
+
+func TestStatementsInAResyncRemoveOnlyTheRowsThatTheyReject(t *testing.T) {
+	runForEachVersion(t, func(t *testing.T, version pgtest.Option) {
+		const migratorSQL = `CREATE ROLE migrator LOGIN CREATEROLE PASSWORD 'secret'; ALTER DATABASE postgres OWNER TO migrator;
+			GRANT SET ON PARAMETER session_replication_role TO migrator;`
+		const rowsSQL = `
+			INSERT INTO invoice SELECT n, CASE WHEN n IN (7, 400) THEN 'n/a' ELSE n::text END FROM generate_series(1, 500) AS n;
+			INSERT INTO payment SELECT n, nullif(n, 3), n FROM generate_series(1, 9) AS n;
+			INSERT INTO event VALUES ('first');`
+		m := newMigration(t, migratorSQL+`CREATE ROLE app; CREATE SCHEMA billing AUTHORIZATION app; SET ROLE app;
+			SET search_path = billing; CREATE DOMAIN quantity AS int;
+			CREATE FUNCTION is_valid(int) RETURNS boolean LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN true; END';
+			CREATE TABLE invoice (id int PRIMARY KEY, amount text) PARTITION BY RANGE (id);
+			CREATE TABLE "Invoice 1" PARTITION OF invoice FOR VALUES FROM (1) TO (300);
+			CREATE TABLE invoice_2 PARTITION OF invoice DEFAULT;
+			CREATE TABLE payment (id int PRIMARY KEY CHECK (is_valid(id)), payer int, item_count quantity);
+			CREATE TABLE event (note text);`+rowsSQL, version)
+		pgtest.Exec(t, m.targetServer.DSN(), migratorSQL)
+		m.Config.Shards[0].Copies["target"] = m.targetServer.GetRoleDSN("migrator", "secret")
+		m.transferSchema(t)
+		pgtest.Exec(t, m.targetServer.DSN(), "SET lagproof.bypass_fence = on; SET search_path = billing;"+rowsSQL+`
+			UPDATE lagproof.position SET state = 'resync_required'; INSERT INTO lagproof.resync_start (position) VALUES (1)`)
+		m.execOnSource(t, `SET lagproof.bypass_fence = on; UPDATE billing.invoice SET amount = id;
+			UPDATE billing.payment SET payer = id, item_count = 1`)
+		m.replicateDDL(t, `SET ROLE app; ALTER TABLE billing.invoice ALTER amount TYPE int USING amount::int;
+			ALTER TABLE billing.payment ALTER payer SET NOT NULL; ALTER DOMAIN billing.quantity ADD CHECK (VALUE < 9);
+			ALTER TABLE billing.payment ADD token uuid DEFAULT gen_random_uuid(); ALTER TABLE billing.event ADD id serial`)
+
+		query := func(sql string) string { return pgtest.QueryValue[string](t, m.targetServer.DSN(), sql) }
+		require.Equal(t, "0 498 7 0", query(`SELECT concat_ws(' ', (SELECT count(*) FROM lagproof.ddl_failure),
+			(SELECT count(*) FROM billing.invoice), (SELECT count(*) FROM billing.payment), (SELECT count(*) FROM billing.event))`))
+		require.Equal(t, "3 400 7 9 first", query(`SELECT string_agg(value, ' ' ORDER BY value COLLATE "C")
+			FROM lagproof.quarantine, coalesce(row_values ->> 'id', row_values ->> 'note') AS value`))
+		require.Equal(t, query("SELECT ARRAY['billing.payment'::regclass::oid || '.4']::text"),
+			query("SELECT computed_columns::text FROM lagproof.resync_start"))
+		require.Equal(t, dumpSchema(t, m.sourceServer, "--schema=billing"), dumpSchema(t, m.targetServer, "--schema=billing"))
+	})
+}

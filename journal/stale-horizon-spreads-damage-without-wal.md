@@ -1,0 +1,22 @@
+# A stale horizon spreads damage
+
+**Found by.** The tester of the repair fixes, a model.
+
+**How it showed.** Rows were written while the primary's agent was down and its mirror served the log. After a failover
+and the loss of the WAL, damage in one of them reached every replica.
+
+**Cause.** Only that agent advanced the horizon, and every later transaction counted as one of the gap.
+
+**Fix.** The horizon excludes the transactions that the stream has delivered since its snapshot. Once those span 30 to
+60 seconds, the other IDs below them are unknown. If the digest index is lost, the agent reads the log from the
+replica's horizon to the gap; if that part of the log is gone and long, nothing is known.
+
+**What remains.** A row that a subtransaction wrote after the last snapshot, within a minute of the last delivered
+commit. `pgoutput` names only the top-level transaction, and the commit record that lists the others is gone, so its
+`xmin` looks exactly like that of a transaction that was open when the gap began. Calling both unknown would make every
+such failover under load wait for an operator. The same holds for all but the last 256 ranges of delivered IDs.
+
+**Cost.** A transaction that began while the agent was down and over 30 seconds before a gap without WAL needs an
+operator.
+
+**Test.** `TestDeliveredTransactionsAreNoWritersOfAGap` and `TestDamageIsNoWriteOfTheGapWhileTheAgentWasDown`.

@@ -1,0 +1,21 @@
+# A volatile default in a gap spreads damage
+
+**Found by.** The tester of the repair fixes, a model.
+
+**How it showed.** A gap only added a column with `DEFAULT gen_random_uuid()`. Damage in another column reached every
+replica.
+
+**Cause.** The replicas emptied the table for the resent rows, which the gap had lost, and so destroyed the witness.
+
+**Fix.** A replica runs a missed statement on its own rows and records the columns that it computed. A difference in
+only those columns is a write; any other needs the usual evidence.
+A first version let `repair --from REPLICA` restore a damaged row with the replica's own computed value; such a row now needs
+`--revert-written`.
+
+**What remains.** A table without a key, or whose key the statement computes. Its rows cannot be paired with those of
+the primary: keeping them would make each row a mismatch, also without damage. They now move to the quarantine instead
+of being truncated.
+
+**Cost.** The resync quarantines each row of the table, and the replica evaluates the default once for each.
+
+**Test.** `TestGapNeverLosesOrResurrectsAnAcknowledgedRow`, case "volatile default".
