@@ -29,7 +29,11 @@ func (v *Verifier) maintainBackup(ctx context.Context) error {
 	}
 	for delay := time.Duration(0); host.Sleep(ctx, delay) == nil; {
 		startTime := time.Now()
-		if revision := v.service.ledger.GetCounts().MismatchRevisions[v.state.PrimarySite] + 1; revision != savedRevision {
+		revision := uint64(1)
+		for _, siteRevision := range v.service.ledger.GetCounts().MismatchRevisions {
+			revision += siteRevision
+		}
+		if revision != savedRevision {
 			if err := v.saveBackup(ctx); err != nil {
 				return err
 			}
@@ -69,7 +73,7 @@ func (v *Verifier) saveBackup(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, markerTimeout)
 	defer cancel()
-	if len(backup.Mismatches) == 0 {
+	if len(backup.Mismatches)+len(backup.History) == 0 {
 		_, err = v.service.markerPool.Exec(ctx, "DELETE FROM lagproof.mismatch_backup")
 		return err
 	}

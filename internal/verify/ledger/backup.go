@@ -4,17 +4,24 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"lagproof.dev/lagproof/internal/platform/codec"
 )
 
 // maxBackupCount bounds the mismatches of a Backup.
 const maxBackupCount = 10_000
 
 // Backup holds the open mismatches of the primary. No comparison finds one again after its row has been overwritten.
+// It also holds the newest closed mismatches of every copy.
 type Backup struct {
 	LastID ID `json:"last_id"`
 	// Mismatches prefers those with ResolutionOverwritten. Rows has the diverged rows of the others.
 	Mismatches []Mismatch    `json:"mismatches"`
 	Rows       []DivergedRow `json:"rows"`
+	// History has closed mismatches, and their incidents without the open ones.
+	History []HistoryEntry `json:"history,omitempty"`
 }
 
 // CreateBackup returns the open mismatches of primarySite.
@@ -25,8 +32,8 @@ func (l *Ledger) CreateBackup(primarySite string) (backup Backup, err error) {
 	hasMismatches := l.GetCounts().Mismatches[primarySite] > 0
 	l.rowMutex.Unlock()
 	defer func() { err = errors.Join(err, snapshot.Close()) }()
-	if !hasMismatches {
-		return backup, nil
+	if backup.History, err = listClosedEntries(snapshot, backup.LastID); err != nil || !hasMismatches {
+		return backup, err
 	}
 	var diverged []Mismatch
 	err = scanValues(snapshot, []byte{prefixMismatch}, []byte{prefixMismatch + 1}, func(_ []byte, mismatch Mismatch) error {
@@ -58,6 +65,32 @@ func (l *Ledger) CreateBackup(primarySite string) (backup Backup, err error) {
 	return backup, err
 }
 
+// listClosedEntries returns Backup.History. It has the mismatches among the last maxBackupCount IDs, and the last
+// maxBackupCount incidents.
+func listClosedEntries(reader pebble.Reader, lastID ID) (entries []HistoryEntry, err error) {
+	addEntry := func(key []byte, value any) error {
+		encoded, err := codec.Marshal(value)
+		entries = append(entries, HistoryEntry{Key: slices.Clone(key), Value: encoded})
+		return err
+	}
+	err = scanValues(reader, []byte{prefixIncident}, []byte{prefixIncident + 1}, func(key []byte, incident Incident) error {
+		incident.MismatchCount, incident.OpenCount, incident.OverwrittenCount = incident.MismatchCount-incident.OpenCount, 0, 0
+		if incident.MismatchCount == 0 {
+			return nil
+		}
+		return addEntry(key, incident)
+	})
+	entries = entries[max(0, len(entries)-maxBackupCount):]
+	start := encodeKey(prefixMismatch, max(uint64(lastID), maxBackupCount)-maxBackupCount)
+	mismatchErr := scanValues(reader, start, []byte{prefixMismatch + 1}, func(key []byte, mismatch Mismatch) error {
+		if mismatch.IsOpen() {
+			return nil
+		}
+		return addEntry(key, mismatch)
+	})
+	return entries, errors.Join(err, mismatchErr)
+}
+
 // RestoreBackup adds the mismatches of backup that are newer than the ledger, and returns their number.
 func (l *Ledger) RestoreBackup(backup Backup) (restoredCount int, err error) {
 	err = l.updateRows(Comparison{}, func(writer *rowWriter) error {
@@ -86,8 +119,11 @@ func (l *Ledger) RestoreBackup(backup Backup) (restoredCount int, err error) {
 			}
 		}
 		writer.lastID = max(writer.lastID, backup.LastID)
-		return nil
+		return setValue(writer.batch, []byte{prefixLastID}, writer.lastID)
 	})
+	if err == nil {
+		err = l.ImportHistory(backup.History)
+	}
 	return restoredCount, errors.Join(err, l.Sync())
 }
 

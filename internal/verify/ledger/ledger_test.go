@@ -183,3 +183,20 @@ func TestAcceptanceClosesAnImportedIncident(t *testing.T) {
 	require.NoError(t, err)
 	require.Empty(t, incidents)
 }
+
+func TestBackupRestoresClosedMismatches(t *testing.T) {
+	lost := openLedger(t, t.TempDir())
+	recordDifferences(t, lost, newComparison("a", 10), newDifference("1", 5, 6), newDifference("2", 5, 0))
+	recordDifferences(t, lost, newComparison("a", 20), newDifference("1", 5, 5))
+	backup, err := lost.CreateBackup("primary")
+	require.NoError(t, err)
+
+	restored := openLedger(t, t.TempDir())
+	for _, target := range []*ledger.Ledger{lost, restored} {
+		_, err = target.RestoreBackup(backup)
+		require.NoError(t, err)
+		recordDifferences(t, target, newComparison("a", 10), newDifference("2", 5, 0))
+		require.Equal(t, []string{"a 1 different 10-20", "a 2 missing 10-0"}, describeMismatches(t, target))
+		require.EqualValues(t, 1, target.GetCounts().Mismatches["a"])
+	}
+}
