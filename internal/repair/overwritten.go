@@ -74,20 +74,25 @@ func isOverwritten(row ledger.DivergedRow, donorSite string, current digestindex
 // findMismatchOfKey returns the primary's mismatch at an item's EqualKey, which the write of that item repairs too, or
 // 0.
 func (p *pass) findMismatchOfKey(ctx context.Context, name change.TableName, key change.Tuple) (ledger.ID, error) {
-	index, err := p.hasher.WaitForIndex(ctx)
+	row, err := p.identifyRow(ctx, name, key)
 	if err != nil {
 		return 0, err
+	}
+	return p.verifier.GetLedger().FindPrimaryMismatch(row, p.policy.primarySite)
+}
+
+// identifyRow returns the fields by which the ledger finds the row with key.
+func (p *pass) identifyRow(ctx context.Context, name change.TableName, key change.Tuple) (ledger.DivergedRow, error) {
+	index, err := p.hasher.WaitForIndex(ctx)
+	if err != nil {
+		return ledger.DivergedRow{}, err
 	}
 	table, err := index.FindTable(name)
 	if err != nil {
-		return 0, err
+		return ledger.DivergedRow{}, err
 	}
 	encoded, err := table.Layout.EncodeKey(key)
-	if err != nil {
-		return 0, err
-	}
-	row := ledger.DivergedRow{Table: name, KeyHash: rowhash.HashKey(encoded), Key: key}
-	return p.verifier.GetLedger().FindPrimaryMismatch(row, p.policy.primarySite)
+	return ledger.DivergedRow{Table: name, KeyHash: rowhash.HashKey(encoded), Key: key}, err
 }
 
 // recordDecisions tells the ledger which mismatches of the primary the write of part has settled. The items

@@ -114,7 +114,7 @@ func (p *pass) scanRows(ctx context.Context) error {
 	}
 	for ctx.Err() == nil {
 		// A replica confirms a row by its absence from the row's differences, so its state is read first.
-		p.policy.replicas = p.verifier.GetReplicaStates()
+		p.policy.replicas, p.policy.refusals = p.verifier.GetReplicaStates(), p.verifier.GetRefusals()
 		p.pacer.isResync = p.policy.replicas[p.site].IsInResync
 		startTime := time.Now()
 		rows, err := p.verifier.GetLedger().ListDivergedRows(lastRow, p.pacer.getBatchRows())
@@ -157,7 +157,7 @@ func (p *pass) selectRows(
 		if reason == blockerSchema || row.Table == *schemaMismatchTable {
 			reason, *schemaMismatchTable = blockerSchema, row.Table
 		}
-		if reason == "" || reason == blockerUnexplained {
+		if reason == "" || reason == blockerUnexplained || reason == blockerPrimaryDamaged {
 			reason = cmp.Or(restoreBlockers[index], reason)
 		}
 		if difference := row.Differences[p.site]; difference.IsResync && !p.isLocalized(row) {

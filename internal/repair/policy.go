@@ -34,11 +34,16 @@ const (
 	blockerMayBeWritten blocker = "the evidence is missing: the application may have written these rows, " +
 		"but no write in the gap of the log is known to explain them; decide with SQL which are wrong, correct those " +
 		"and run 'repair --from PRIMARY', or undo any writes with 'repair --from REPLICA --revert-written'"
+	blockerMayBeReplaced blocker = "the table has no key, and the application has updated or deleted a damaged row, " +
+		"so these rows can be obsolete; restore them with 'repair --from REPLICA --restore-deleted', " +
+		"and then delete or correct the wrong versions with SQL"
 	blockerOverwritten blocker = "no copy has the replicas' version any more; " +
 		"compare the primary's rows with 'quarantine export', " +
 		"correct them with SQL, and run 'repair --accept-overwritten'"
 	blockerDonorUnverified blocker = "the donor has never matched the primary; " +
 		"name a replica that has, or correct the primary with SQL"
+	blockerDonorRefused blocker = "the donor has rejected a row or failed a statement of the log, so the primary is right; " +
+		"remove the cause on the donor, and run 'repair'"
 	blockerDonorOutlier blocker = "the donor's row is damaged or outvoted; name another donor"
 )
 
@@ -55,6 +60,7 @@ type policy struct {
 	isDonorUnverified bool
 	isResyncOnly      bool
 	replicas          map[string]verify.ReplicaState
+	refusals          map[string]ledger.Refusals
 }
 
 // isTarget reports whether the copy at site is one whose row must change.
@@ -110,6 +116,8 @@ func (p policy) findPrimaryBlocker(row ledger.DivergedRow) blocker {
 		return blockerPendingTable
 	case !differsAtDonor || difference.IsReplicaDamaged || p.isDonorOutvoted(row):
 		return blockerDonorOutlier
+	case row.MayBeRefused(p.donorSite, p.refusals) && !row.IsOutlier(p.primarySite):
+		return blockerDonorRefused
 	case difference.IsResync && p.hasConsistentDonor(row):
 		return blockerDonorInResync
 	default:
@@ -137,7 +145,7 @@ func (p policy) hasConsistentDonor(row ledger.DivergedRow) bool {
 
 func (p policy) isDonorOutvoted(row ledger.DivergedRow) bool {
 	for site := range row.Differences {
-		if row.CountVotes(site) > max(1, row.CountVotes(p.donorSite)) {
+		if row.CountVotes(site, p.refusals) > max(1, row.CountVotes(p.donorSite, p.refusals)) {
 			return true
 		}
 	}

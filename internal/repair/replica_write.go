@@ -2,6 +2,7 @@ package repair
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"runtime"
 	"sync"
@@ -11,6 +12,7 @@ import (
 	"lagproof.dev/lagproof/internal/apply"
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/pg/catalog"
+	"lagproof.dev/lagproof/internal/schema"
 	"lagproof.dev/lagproof/internal/schema/control"
 )
 
@@ -117,8 +119,44 @@ func (w replicaWrite) writeChunk(ctx context.Context, chunk rowChunk) (rejectedC
 			return fmt.Errorf("the copy is at position %d (%s), not at the marker's position %d",
 				current.AppliedPosition, current.State, w.position)
 		}
-		rejectedCount, err = w.storage.replaceRows(ctx, transaction, w.table, chunk.keys, chunk.rows, true)
+		counts, err := w.replaceRows(ctx, transaction, chunk)
+		rejectedCount = int64(len(chunk.rows)) - counts.Written
 		return err
 	})
 	return rejectedCount, err
+}
+
+// replaceRows evicts a stored row only for a duplicate in an index that the primary still enforces.
+func (w replicaWrite) replaceRows(
+	ctx context.Context, transaction pgx.Tx, chunk rowChunk,
+) (counts apply.RowCounts, err error) {
+	err = pgx.BeginFunc(ctx, transaction, func(savepoint pgx.Tx) (err error) {
+		counts, err = w.storage.replaceRows(ctx, savepoint, w.table, chunk.keys, chunk.rows, true)
+		if err != nil || counts.Quarantined == 0 {
+			return err
+		}
+		if hasDropped, err := w.dropReleasedIndexes(ctx, savepoint); !hasDropped {
+			return err
+		}
+		return errViolation
+	})
+	if !errors.Is(err, errViolation) {
+		return counts, err
+	}
+	if _, err := w.dropReleasedIndexes(ctx, transaction); err != nil {
+		return counts, err
+	}
+	return w.storage.replaceRows(ctx, transaction, w.table, chunk.keys, chunk.rows, true)
+}
+
+func (w replicaWrite) dropReleasedIndexes(ctx context.Context, transaction pgx.Tx) (hasDropped bool, err error) {
+	for _, index := range w.table.UniqueIndexes {
+		name := change.TableName{Schema: w.table.Name.Schema, Table: index.Name}
+		isDropped, err := schema.DropReleasedIndex(ctx, w.env, transaction.Conn(), name)
+		if err != nil {
+			return false, err
+		}
+		hasDropped = hasDropped || isDropped
+	}
+	return hasDropped, nil
 }

@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -65,7 +66,24 @@ func (p *pass) findRestoreBlockers(ctx context.Context, rows []ledger.DivergedRo
 			}
 		}
 	}
-	return blockers, nil
+	return blockers, p.blockReplacedRows(ctx, rows, blockers)
+}
+
+// blockReplacedRows sets the blocker of each of rows that a write of its damaged version may have replaced. Without a
+// key, nothing connects the two.
+func (p *pass) blockReplacedRows(ctx context.Context, rows []ledger.DivergedRow, blockers []blocker) error {
+	digests, err := p.hasher.WaitForIndex(ctx)
+	if err != nil || p.request.RestoresDeleted {
+		return err
+	}
+	for index, row := range rows {
+		if len(row.KeyColumns) == 0 && row.IsPrimaryDamaged() && isAbsentOnPrimary(row.Differences[p.policy.getWitness(row)]) {
+			if table, err := digests.FindTable(row.Table); err == nil && table.DamageWritePass != 0 {
+				blockers[index] = cmp.Or(blockers[index], blockerMayBeReplaced)
+			}
+		}
+	}
+	return nil
 }
 
 // getUnknownBlocker returns the blocker of the restoration of row from site if the gap may have written it.

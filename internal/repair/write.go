@@ -16,40 +16,39 @@ import (
 )
 
 // replaceRows moves the rows with one of keys to the quarantine, and inserts rows. On the primary it fails if a new
-// row violates a constraint. On a replica it evicts conflicting rows, and returns the number of rows that it could not
-// store.
+// row violates a constraint. On a replica it evicts conflicting rows.
 func (s *storageRepairs) replaceRows(
 	ctx context.Context, transaction pgx.Tx, table *catalog.Table, keys, rows []change.Tuple, isReplica bool,
-) (rejectedCount int64, err error) {
+) (counts apply.RowCounts, err error) {
 	state := s.getState(table.Name)
 	if state.hasUnreadablePages {
 		if _, err := transaction.Exec(ctx, "SET LOCAL zero_damaged_pages = on"); err != nil {
-			return 0, err
+			return counts, err
 		}
 	}
 	if _, err := transaction.Exec(
 		ctx, "SELECT lagproof.mark_dependent_views($1::text::regclass)", table.Name.SQL(),
 	); err != nil {
-		return 0, err
+		return counts, err
 	}
 	// The default, pglz, takes several times as long as the rest of the write.
 	if _, err := transaction.Exec(ctx, postgres.UseLZ4SQL); err != nil {
-		return 0, err
+		return counts, err
 	}
 	if err := deleteRows(ctx, transaction, table, keys, state.hasStaleIndexes); err != nil {
-		return 0, err
+		return counts, err
 	}
 	if !isReplica || table.HasCompressibleIndex {
 		if _, err := transaction.Exec(ctx, postgres.ResetCompressionSQL); err != nil {
-			return 0, err
+			return counts, err
 		}
 	}
-	counts, err := apply.ReplaceRows(ctx, transaction.Conn(), table, nil, rows, quarantineReason)
+	counts, err = apply.ReplaceRows(ctx, transaction.Conn(), table, nil, rows, quarantineReason)
 	// A stale index entry makes an unrelated row appear to conflict.
 	if err == nil && counts.Quarantined > 0 && (!isReplica || state.hasStaleIndexes) {
-		return 0, errors.New("a row of the donor violates a constraint of the target")
+		return counts, errors.New("a row of the donor violates a constraint of the target")
 	}
-	return int64(len(rows)) - counts.Written, err
+	return counts, err
 }
 
 func deleteRows(

@@ -88,6 +88,9 @@ func (c *replicaComparer) followReplica(ctx context.Context) error {
 func (c *replicaComparer) compareBatch(ctx context.Context, batch checkpointBatch, queue chan<- *checkpointPair) error {
 	c.verifier.updateCopy(c.agent.Site, func(current *copyProgress) {
 		current.isCopying, current.receivedAt, current.err = batch.IsCopying, time.Now(), nil
+		if len(batch.Checkpoints) > 0 {
+			current.refusals = batch.Refusals
+		}
 	})
 	// An agent of the first release sends its digests whatever the version of the request.
 	for index, checkpoint := range convertCheckpoints(batch.Checkpoints, version.Digest) {

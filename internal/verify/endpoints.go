@@ -63,6 +63,8 @@ type replicaRequest struct {
 type checkpointBatch struct {
 	Checkpoints []digest.Checkpoint `json:"Checkpoints"`
 	IsCopying   bool                `json:"IsCopying"`
+	// Refusals was read after Checkpoints were sealed.
+	Refusals ledger.Refusals `json:"refusals,omitzero"`
 }
 
 func (s *Service) registerEndpoints() {
@@ -121,6 +123,7 @@ func (s *Service) checkEpoch(epoch uint64) error {
 // rows.
 func (s *Service) streamCheckpoints(ctx context.Context, request replicaRequest, send func([]byte) error) error {
 	var index *digestindex.Index
+	var refusals ledger.Refusals
 	for after := request.Position; ; {
 		var checkpoints []digest.Checkpoint
 		var err error
@@ -151,10 +154,11 @@ func (s *Service) streamCheckpoints(ctx context.Context, request replicaRequest,
 			}
 		}
 		if len(checkpoints) > 0 {
-			after = checkpoints[len(checkpoints)-1].Position
+			after, refusals = checkpoints[len(checkpoints)-1].Position, s.readRefusals(ctx, refusals)
 		} else {
 			batch.IsCopying = s.replica.GetStatus().State == control.StateCopying
 		}
+		batch.Refusals = refusals
 		if err := sendMessage(send, batch); err != nil {
 			return err
 		}

@@ -61,7 +61,7 @@ func (c *replicaComparer) importHistory(ctx context.Context) error {
 func (v *Verifier) newComparison(position change.Position) ledger.Comparison {
 	return ledger.Comparison{
 		Epoch: v.state.Epoch, PrimarySite: v.state.PrimarySite, ReplicaCount: len(v.state.Sites) - 1,
-		Position: position,
+		Position: position, Refusals: v.GetRefusals(),
 		PreserveRows: func(keysByTable map[change.TableName][]change.Tuple) error {
 			ctx, cancel := context.WithTimeout(v.ctx, markerTimeout)
 			defer cancel()

@@ -60,6 +60,7 @@ type copyProgress struct {
 	outcomes map[change.TableName]localize.Outcome
 	// releasablePosition is the last position that the comparison of this copy no longer needs.
 	releasablePosition change.Position
+	refusals           ledger.Refusals
 	isCopying          bool
 	err                error
 }

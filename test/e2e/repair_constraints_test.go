@@ -75,3 +75,42 @@ func TestRepairOfRowsThatViolateACheckConstraint(t *testing.T) {
 	}
 	requireOpenMismatches(t, cluster, "cloud-b public.parcel 1 different")
 }
+
+func TestRepairKeepsDuplicatesInAnIndexThatThePrimaryHasReleased(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartVerified(t, harness.Options{InitSQL: `
+		CREATE TABLE customer (id int PRIMARY KEY, email text); CREATE UNIQUE INDEX email ON customer (email);
+		INSERT INTO customer VALUES (1, 'a')`})
+	dsn := cluster.GetDSN(0, "onprem")
+	runWithoutLogStores(cluster, func() {
+		// This is the state that an interrupted DROP INDEX CONCURRENTLY leaves.
+		pgtest.Exec(t, dsn, `UPDATE pg_index SET indisvalid = false, indisready = false, indislive = false
+			WHERE indexrelid = 'email'::regclass; ANALYZE customer`)
+		pgtest.Exec(t, dsn, "INSERT INTO customer VALUES (2, 'a')")
+		dropLogSlot(t, cluster)
+	})
+	cluster.WaitForMatch()
+	require.Equal(t, "2 0", pgtest.QueryValue[string](t, cluster.GetDSN(0, "cloud-a"),
+		"SELECT concat_ws(' ', count(*), (SELECT count(*) FROM lagproof.quarantine)) FROM customer"))
+}
+
+func TestReplicasThatRejectARowDoNotOutvoteThePrimary(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartVerified(t, harness.Options{InitSQL: "CREATE TABLE parcel (id int PRIMARY KEY, weight int)"})
+	for _, site := range harness.Sites[1:] {
+		cluster.WriteBypassingFence(0, site, "ALTER TABLE parcel ADD CONSTRAINT is_heavy CHECK (weight > 1)")
+	}
+	dsn := cluster.GetDSN(0, "onprem")
+	pgtest.Exec(t, dsn, "INSERT INTO parcel VALUES (1, 1)")
+	expectedMismatches := map[string]int{}
+	for _, site := range harness.Sites[1:] {
+		expectedMismatches[site+" public.parcel missing"] = 1
+	}
+	waitForMismatches(t, cluster, "", expectedMismatches)
+	cluster.Run("repair", "--from", "cloud-a", "--timeout", "1m").RequireExit(t, harness.ExitRefused)
+	require.Equal(t, 1, pgtest.QueryValue[int](t, dsn, "SELECT count(*) FROM parcel"))
+	for _, site := range harness.Sites[1:] {
+		cluster.WriteBypassingFence(0, site, "ALTER TABLE parcel DROP CONSTRAINT is_heavy")
+	}
+	cluster.WaitForMatch()
+}

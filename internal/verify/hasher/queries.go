@@ -110,3 +110,6 @@ func (s *Service) FindFirstRows(
 	})
 	return rows, err
 }
+
+// GetQuerier returns the connections of the hasher, for a short query.
+func (s *Service) GetQuerier() postgres.Querier { return s.pool }

@@ -20,6 +20,8 @@ type Comparison struct {
 	ReplicaCount               int
 	Position, LastGoodPosition change.Position
 	IsResync                   bool
+	// Refusals is keyed by site.
+	Refusals map[string]Refusals
 	// PreserveRows, unless it is nil, is called before the ledger records the primary as the outlier of rows that a
 	// replica has.
 	PreserveRows func(keysByTable map[change.TableName][]change.Tuple) error

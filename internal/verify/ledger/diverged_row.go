@@ -40,6 +40,20 @@ type ReplicaDifference struct {
 	IsPrimaryDamaged, IsReplicaDamaged bool
 }
 
+// Refusals describes the changes of the log that a replica's applier has refused. Replicas with the same schema refuse
+// the same changes, so their agreement is no evidence against the primary.
+type Refusals struct {
+	// Tables have rows that were rejected or evicted.
+	Tables             []change.TableName `json:"tables,omitempty"`
+	HasFailedStatement bool               `json:"has_failed_statement,omitempty"`
+}
+
+// MayBeRefused reports whether refusals, which is keyed by site, can explain the difference of the replica at site.
+func (r DivergedRow) MayBeRefused(site string, refusals map[string]Refusals) bool {
+	return !r.IsPrimaryDamaged() && r.Differences[site].IsCausedByReplica() &&
+		(refusals[site].HasFailedStatement || slices.Contains(refusals[site].Tables, r.Table))
+}
+
 // IsSchema reports whether the definition of the table differs, rather than a row.
 func (r DivergedRow) IsSchema() bool { return len(r.Key) == 0 }
 
@@ -77,10 +91,11 @@ func (r DivergedRow) IsResyncOnly() bool {
 }
 
 // CountVotes returns the number of replicas, site included, that differ from the primary as site does.
-func (r DivergedRow) CountVotes(site string) int {
+func (r DivergedRow) CountVotes(site string, refusals map[string]Refusals) int {
 	voteCount := 0
-	for _, difference := range r.Differences {
-		if difference.canVote() && difference.getOffset() == r.Differences[site].getOffset() {
+	for voter, difference := range r.Differences {
+		if difference.canVote() && !r.MayBeRefused(voter, refusals) &&
+			difference.getOffset() == r.Differences[site].getOffset() {
 			voteCount++
 		}
 	}
@@ -105,15 +120,15 @@ func (d ReplicaDifference) getOffset() hashtree.Sum { return d.Primary.Sum.Subtr
 
 // findOutliers maps each wrong copy to a difference that shows it. The primary is the outlier if it is
 // damaged, or if every replica differs from it and two of them agree. It remains so until all copies match.
-func (r DivergedRow) findOutliers(primarySite string, replicaCount int) map[string]ReplicaDifference {
-	outliers := map[string]ReplicaDifference{}
+func (r DivergedRow) findOutliers(comparison Comparison) map[string]ReplicaDifference {
+	outliers, primarySite := map[string]ReplicaDifference{}, comparison.PrimarySite
 	for site, difference := range r.Differences {
 		if !difference.IsResync {
 			outliers[site] = difference
 		}
 	}
 	for site, difference := range r.Differences {
-		isOutvoted := len(outliers) >= replicaCount && r.CountVotes(site) >= 2
+		isOutvoted := len(outliers) >= comparison.ReplicaCount && r.CountVotes(site, comparison.Refusals) >= 2
 		if isOutvoted || difference.IsPrimaryDamaged || r.IsOutlier(primarySite) {
 			return map[string]ReplicaDifference{primarySite: difference}
 		}
@@ -170,6 +185,12 @@ func (r DivergedRow) encodeKey() []byte {
 // ListDivergedRows returns up to limit rows that follow after, which is the zero value for the first page.
 func (l *Ledger) ListDivergedRows(after DivergedRow, limit int) ([]DivergedRow, error) {
 	return l.readDivergedRows(append(after.encodeKey(), 0), []byte{prefixDivergedRow + 1}, limit)
+}
+
+// GetDivergedRow returns the stored row with the key of row, or the zero value.
+func (l *Ledger) GetDivergedRow(row DivergedRow) (DivergedRow, error) {
+	stored, _, err := getValue[DivergedRow](l.database, row.encodeKey())
+	return stored, err
 }
 
 func (l *Ledger) readDivergedRows(start, end []byte, limit int) ([]DivergedRow, error) {

@@ -159,7 +159,7 @@ func (w *rowWriter) updateRow(row DivergedRow, modify func(DivergedRow)) error {
 	w.countDifferences(row, 1)
 
 	var err error
-	outliers := row.findOutliers(w.comparison.PrimarySite, w.comparison.ReplicaCount)
+	outliers := row.findOutliers(w.comparison)
 	for site, id := range row.MismatchIDs {
 		if _, isOutlier := outliers[site]; !isOutlier {
 			_, stillDiffers := row.Differences[site]

@@ -1,0 +1,16 @@
+# Restoring an updated row without a key keeps both versions
+
+**Found by.** The developer of the repair fixes, a model, by reading.
+
+**How it showed.** The application updated a damaged row of a table without a key. `repair --from REPLICA` then put the
+old version beside the new one.
+
+**Cause.** Without a key, nothing connects the absent intact row with the update of its damaged version.
+
+**Fix.** The primary's digest index notices a delete or update of a row that it does not have, or has marked as damaged.
+Until a later scrub finds no damage, restoring absent rows of that table needs `--restore-deleted`, and the message says
+why.
+
+**Cost.** An operator decides, also for other lost rows of that table. A rebuilt index forgets the mark.
+
+**Test.** `TestRepairOfThePrimaryRestoresOnlyCurrentRows`.
