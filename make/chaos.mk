@@ -15,6 +15,7 @@ chaos: setup chaos-build
 	bin/chaos run --family promotion --seed $(CHAOS_SEED) --count $(CHAOS_COUNT)
 	bin/chaos run --family integrity --seed $(CHAOS_SEED) --count $(CHAOS_COUNT)
 	bin/chaos run --family slot --seed $(CHAOS_SEED) --count $(CHAOS_COUNT)
+	bin/chaos run --family restore --seed $(CHAOS_SEED) --count $(CHAOS_COUNT)
 	bin/chaos run --family adoption --seed $(CHAOS_SEED) --count $(CHAOS_COUNT)
 
 # chaos-measure prints the client stall and the time to the next match for each kind of fault.

@@ -44,8 +44,12 @@ func (r *run) recordDisks(ctx context.Context, shard devcluster.ShardEndpoints, 
 	if err != nil {
 		return fmt.Errorf("read the WAL of %s at %s: %w", shard.Name, site, err)
 	}
+	current := history.Disk{Shard: shard.Name, Site: site, Commits: commits}
+	if r.schedule.restoresPrimaries {
+		current, replacedDisks = r.joinRestoredDisks(append(replacedDisks, current)), nil
+	}
 	r.updateHistory(func(h *history.History) {
-		h.Disks = append(append(h.Disks, disks...), history.Disk{Shard: shard.Name, Site: site, Commits: commits})
+		h.Disks = append(append(h.Disks, disks...), current)
 		h.ReplacedDisks = append(h.ReplacedDisks, replacedDisks...)
 	})
 	return nil

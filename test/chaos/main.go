@@ -32,7 +32,7 @@ var generatorByFamily = map[string]func(seed uint64) schedule{
 	"standby":   generateStandbySchedule,
 	"integrity": generateIntegritySchedule, "adoption": generateAdoptionSchedule, "slot": generateSlotSchedule,
 	"measurement": newMeasurementGenerator(measuredFaults), "full-disk": newMeasurementGenerator(measuredFullDisks),
-	"peak": generatePeakSchedule,
+	"peak": generatePeakSchedule, "restore": generateRestoreSchedule,
 }
 
 var familyNames = strings.Join(slices.Sorted(maps.Keys(generatorByFamily)), ", ")

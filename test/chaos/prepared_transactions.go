@@ -26,7 +26,7 @@ type preparedTransaction string
 
 // choosePreparedTransaction returns nil for a transaction that commits in one phase.
 func (c *client) choosePreparedTransaction(requestID int64) *preparedTransaction {
-	if c.random.IntN(5) > 0 {
+	if c.random.IntN(5) > 0 || c.run.schedule.restoresPrimaries {
 		return nil
 	}
 	return new(preparedTransaction(fmt.Sprintf("%s %d",

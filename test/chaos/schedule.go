@@ -51,6 +51,9 @@ type schedule struct {
 	hasArchive bool
 	// isPeakLoad selects one large shard and bulk updates. Such a run writes too much to record a history.
 	isPeakLoad bool
+	// restoresPrimaries is set if steps have a primaryRestore. No client then prepares a transaction, because
+	// resolveTransactions would commit it again on the restored server.
+	restoresPrimaries bool
 	// settings override configuration keys.
 	settings []string
 	// loadRate is the number of transactions per second of both loads together.
@@ -82,6 +85,8 @@ type step struct {
 	changesCatalog bool
 	// damage, if set, replaces the faults and the action.
 	damage *storageDamage
+	// primaryRestore, if set, replaces the faults and the action.
+	primaryRestore *primaryRestore
 	// restoration, if set, precedes the faults, and is adopted by the end of the step.
 	restoration *restoration
 	// waitsForMatch is false if the next step begins while the cluster is still recovering.

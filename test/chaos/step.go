@@ -36,6 +36,9 @@ func (r *run) runStep(ctx context.Context, planned step) error {
 	if planned.damage != nil {
 		return r.runDamageStep(ctx, *planned.damage)
 	}
+	if planned.primaryRestore != nil {
+		return r.restorePrimary(ctx, *planned.primaryRestore)
+	}
 	if planned.restoration != nil {
 		return r.restoreAndAdopt(ctx, []restoration{*planned.restoration}, planned)
 	}
