@@ -9,7 +9,8 @@ another region would keep it, and would freeze the application in each break.
 **An isolated old primary accepts writes after `promote`** (two scripts: direct, and through its gateway). From inside, a site
 cannot tell a break in which it must keep writing from one in which it was replaced. A lease would freeze every longer break and
 still lose the writes before it expired. `promote` therefore asks the operator to attest that no client reaches the old site.
-Not tried yet: testing again, just before the promotion commits, that the old primary is unreachable.
+The driver also [tests again](promotion-commits-after-primary-returned.md) just before the commit. Neither script changes by that,
+because their old primary stays cut off.
 
 **A source that is cut off after its vote stays closed.** The coordinator may have committed, and the source cannot learn it.
 Reopening could give two primaries. The window can shrink, but one side must always act on a message that can be lost.

@@ -168,6 +168,11 @@ func (e *executor) executeCommand(ctx context.Context, command protocol.Command,
 		defer func() { e.timings.addDuration(string(command.Action), subject, time.Since(startTime)) }()
 		return e.executePromotionCommand(ctx, command.Action, shard)
 	}
+	if e.request.IsPromotion && command.Action == protocol.ActionCommit {
+		if err := e.requirePrimaryUnreachable(ctx); err != nil {
+			return err
+		}
+	}
 	switch command.Action {
 	case protocol.ActionPrepare:
 		subject, err = "", e.prepareWithinTimeout(ctx)

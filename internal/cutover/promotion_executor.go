@@ -56,6 +56,24 @@ func (e *executor) prepareTargets(ctx context.Context) error {
 	return errors.Join(failures...)
 }
 
+// requirePrimaryUnreachable repeats the check of the preview just before the commit, because the survivors can take any
+// time to catch up.
+func (e *executor) requirePrimaryUnreachable(ctx context.Context) error {
+	configuration, client := e.environment.Config, e.environment.Client
+	var probes errgroup.Group
+	for _, shard := range e.shards {
+		probes.Go(func() error {
+			node := findReachablePrimaryNode(ctx, configuration, client, shard.source.Shard, shard.source.Site)
+			if node == "" {
+				return nil
+			}
+			return finalError{fmt.Errorf("the primary has become reachable through node %s; use lagproof cutover, "+
+				"which loses nothing, or stop every database of the site first", node)}
+		})
+	}
+	return cmp.Or(probes.Wait(), ctx.Err())
+}
+
 // proveSurvivors waits until the survivors of a shard are at its final position, and compares them there.
 func (e *executor) proveSurvivors(ctx context.Context, shard *shardProgress) error {
 	client, plan := e.environment.Client, e.request.Promotion.Shards[shard.target.Shard]
