@@ -12,5 +12,5 @@ became a mismatch of the primary.
 
 **Cost.** None. Deletes in that gap still need the operator.
 
-**Test.** `TestGapNeverLosesOrResurrectsAnAcknowledgedRow`, whose case "lost machine" has neither WAL nor index. No test
-runs `pg_upgrade`.
+**Test.** `TestGapNeverLosesOrResurrectsAnAcknowledgedRow`, whose case "lost machine" has neither WAL nor index, and
+`TestWritesBeforePgUpgradeOfThePrimaryReachTheReplica`.

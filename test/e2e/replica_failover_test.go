@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"lagproof.dev/lagproof/internal/dev/pgtest"
 	"lagproof.dev/lagproof/internal/observe/status"
 	"lagproof.dev/lagproof/test/harness"
@@ -85,4 +87,31 @@ func TestDifferencesThatAFailoverRemovesAreClosed(t *testing.T) {
 		cluster.RequireMatch()
 		harness.WaitUntil(t, "every mismatch is closed", func() bool { return !hasOpenMismatch() })
 	}
+}
+
+func TestFailoverOfAReplicaToItsSynchronousStandbyKeepsItsPosition(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartVerified(t, harness.Options{InitSQL: "CREATE TABLE item (id integer PRIMARY KEY)"})
+	readState := func(site string) []int64 {
+		return pgtest.QueryValue[[]int64](t, cluster.GetDSN(0, site),
+			"SELECT ARRAY[position, (SELECT count(*) FROM item)] FROM lagproof.position")
+	}
+	cluster.InjectFault("kill", "cloud-a-0-standby", "--only=database")
+	pgtest.Exec(t, cluster.GetGatewayDSN(0), "INSERT INTO item SELECT generate_series(1, 100)")
+	harness.WaitUntil(t, "cloud-b has the rows, and the applier of cloud-a commits", func() bool {
+		return readState("cloud-b")[1] == 100 && (readState("cloud-a")[1] == 100 || pgtest.QueryValue[bool](t,
+			cluster.GetDSN(0, "cloud-a"), "SELECT EXISTS (SELECT FROM pg_stat_activity WHERE wait_event = 'SyncRep')"))
+	})
+	before := readState("cloud-a")
+	cluster.InjectFault("kill", "cloud-a-0", "--only=database")
+	cluster.InjectFault("kill", "cloud-a-0", "--only=process")
+	cluster.InjectFault("failover", "cloud-a-0", "--only=database")
+	after := readState("cloud-a")
+	require.GreaterOrEqual(t, after[0], before[0])
+	require.GreaterOrEqual(t, after[1], before[1])
+
+	cluster.InjectFault("start", "cloud-a-0")
+	cluster.WaitForMatch()
+	require.Empty(t, cluster.ListMismatches())
+	cluster.RequireIdenticalCopies()
 }
