@@ -57,7 +57,7 @@ func (c *Copy) checkIdentity(ctx context.Context, current *monitor) (err error) 
 	if current.identity == c.identity || !c.isMigrationRunning() {
 		return nil
 	}
-	current.identity, err = postgres.ReadIdentity(ctx, current.connection.PgConn())
+	current.identity, err = postgres.ReadUsableIdentity(ctx, current.connection.PgConn(), c.identity)
 	if err != nil || current.identity == c.identity {
 		return err
 	}

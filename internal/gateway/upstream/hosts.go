@@ -97,7 +97,7 @@ func (c *Copy) connectMonitor(ctx context.Context, candidate *host) (*monitor, e
 		if !created.run.isPrimary() {
 			err = pgconn.ErrStandbyConnection
 		} else if len(c.hosts) > 1 {
-			created.identity, err = postgres.ReadIdentity(ctx, connection.PgConn())
+			created.identity, err = postgres.ReadUsableIdentity(ctx, connection.PgConn(), c.identity)
 		}
 	}
 	if err != nil {

@@ -12,6 +12,17 @@ import (
 // ErrOtherCopy reports a database that belongs to another migration, shard or site.
 var ErrOtherCopy = errors.New("the database is another copy")
 
+// ErrRestoreIncomplete reports a copy whose dump is still being restored.
+var ErrRestoreIncomplete = errors.New("the database is being restored from a dump; wait until section post-data is complete")
+
+// restoreIncompleteSQL returns a row for such a copy. A dump has the identity and the position before the application's
+// rows, and the fence's triggers after them, except in a parallel pg_restore. Only a dump changes the OID of a sequence.
+const restoreIncompleteSQL = `
+	SELECT FROM to_regclass('lagproof.confirmed_oid') AS sequence_oid
+	WHERE CASE WHEN pg_sequence_last_value(sequence_oid) IS DISTINCT FROM sequence_oid::int8 THEN
+		NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = to_regclass('lagproof.marker') AND tgname = 'lagproof_fence')
+		OR EXISTS (SELECT FROM pg_stat_activity WHERE datname = current_database() AND application_name = 'pg_restore') END`
+
 // Identity distinguishes one copy from every other database. It is empty for a database that has none.
 type Identity string
 
@@ -49,12 +60,28 @@ func ReadIdentity(ctx context.Context, connection *pgconn.PgConn) (Identity, err
 	return "", nil
 }
 
+// ReadUsableIdentity is ReadIdentity, but returns ErrRestoreIncomplete instead of expected while that copy can lack rows
+// or its fence.
+func ReadUsableIdentity(ctx context.Context, connection *pgconn.PgConn, expected Identity) (Identity, error) {
+	identity, err := ReadIdentity(ctx, connection)
+	if err != nil || identity != expected {
+		return identity, err
+	}
+	results, err := connection.Exec(ctx, restoreIncompleteSQL).ReadAll()
+	if err != nil {
+		return "", fmt.Errorf("read lagproof.confirmed_oid: %w", err)
+	} else if results[0].CommandTag.RowsAffected() > 0 {
+		return "", ErrRestoreIncomplete
+	}
+	return identity, nil
+}
+
 // checkIdentity accepts any database if expected is empty.
 func checkIdentity(ctx context.Context, connection *pgconn.PgConn, expected Identity) error {
 	if expected == "" {
 		return nil
 	}
-	identity, err := ReadIdentity(ctx, connection)
+	identity, err := ReadUsableIdentity(ctx, connection, expected)
 	switch {
 	case GetSQLState(err) == pgerrcode.InsufficientPrivilege:
 		return fmt.Errorf("%w, or another role installed it: %w", ErrOtherCopy, err)
