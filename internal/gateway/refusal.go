@@ -36,7 +36,7 @@ func (s *session) checkRequestLocked(messageType byte, summary *sqlscan.Summary)
 		refusal, err = s.checkReadLocked(messageType, summary)
 	}
 	if refusal == nil && err == nil && s.needsFenceCheckLocked(messageType, summary) {
-		refusal, err = s.checkFenceLocked(messageType)
+		refusal, err = s.checkFenceLocked(messageType, summary)
 	}
 	if refusal == nil && err == nil && summary.Has(sqlscan.ReadsWritePosition) && messageType != wire.Parse {
 		refusal, err = s.assignWritePositionLocked(messageType, summary)

@@ -30,7 +30,7 @@ type request struct {
 	// copyEndCount is the number of CopyDone and CopyFail messages that follow the request. Each delimits a COPY whose
 	// CopyInResponse is still to come, or is ignored.
 	copyEndCount int
-	// receivedError, if set, receives the server's error.
+	// receivedError, if set, receives the server's error, which the client does not see if isInjected is set.
 	receivedError *clientError
 	// failure replaces the server's error for a request that the gateway sent in order to fail.
 	failure *pgproto3.ErrorResponse
@@ -173,7 +173,7 @@ func (q *requestQueue) handleResponse(messageType byte, body []byte) (isForClien
 		}
 	}
 	// The client's own Query follows an injected one, and fails with the same error.
-	return !oldest.isInjected || oldest.messageType != wire.Query
+	return !oldest.isInjected || oldest.messageType != wire.Query && oldest.receivedError == nil
 }
 
 func (q *requestQueue) handleError() {

@@ -9,8 +9,12 @@ import (
 	"lagproof.dev/lagproof/internal/topology"
 )
 
-// checkFenceSQL fails like a write if the fence refuses the session.
-const checkFenceSQL = "SELECT lagproof.check_fence()"
+const (
+	// checkFenceSQL fails like a write if the fence refuses the session.
+	checkFenceSQL = "SELECT lagproof.check_fence()"
+	// bindFenceSQL does the same at its Bind message.
+	bindFenceSQL = "SELECT lagproof.check_fence_in_plan()"
+)
 
 func (s *session) needsFenceCheckLocked(messageType byte, summary *sqlscan.Summary) bool {
 	// The check is a query, after which the open transaction would refuse SET TRANSACTION.
@@ -25,7 +29,7 @@ func (s *session) needsFenceCheckLocked(messageType byte, summary *sqlscan.Summa
 // checkFenceLocked precedes a Query or Bind message that changes roles, for which PostgreSQL fires no trigger. The
 // check shares the transaction of a Bind, and its failure skips the batch. A Query is a batch of its own, so the
 // caller must replace it if the fence's refusal is returned.
-func (s *session) checkFenceLocked(messageType byte) (refusal *clientError, err error) {
+func (s *session) checkFenceLocked(messageType byte, summary *sqlscan.Summary) (refusal *clientError, err error) {
 	if messageType != wire.Query {
 		s.injectNamedStatementLocked(checkFenceSQL)
 		return nil, nil
@@ -37,9 +41,38 @@ func (s *session) checkFenceLocked(messageType byte) (refusal *clientError, err 
 	// The open batch keeps the permit while the mutex is released.
 	s.requests.isBatchOpen = true
 	err = s.waitUntilLocked(func() bool { return isAnswered })
+	if err == nil && failure.code == "" && !s.requests.isInTransaction && !s.requests.isSkipping &&
+		!summary.Has(sqlscan.SetsTransactionMode) {
+		return s.beginFencedTransactionLocked()
+	}
 	// In a failed transaction, the client's statement fails in the same way or ends that transaction.
 	if err != nil || failure.code == "" || failure.code == pgerrcode.InFailedSQLTransaction {
 		return nil, err
+	}
+	return &failure, nil
+}
+
+// beginFencedTransactionLocked checks the fence in a transaction that the next Query continues, so that no cutover can
+// close the fence between the two. After an Execute, PostgreSQL 18 would not commit at the end of that Query.
+func (s *session) beginFencedTransactionLocked() (refusal *clientError, err error) {
+	var failure clientError
+	isAnswered := false
+	s.injectLocked(request{messageType: wire.Close}, newClose(internalName))
+	s.injectLocked(request{messageType: wire.Parse, receivedError: &failure},
+		&pgproto3.Parse{Name: internalName, Query: bindFenceSQL})
+	s.injectLocked(request{messageType: wire.Bind, receivedError: &failure},
+		&pgproto3.Bind{DestinationPortal: internalName, PreparedStatement: internalName})
+	s.injectLocked(request{messageType: wire.Close}, &pgproto3.Close{ObjectType: wire.TargetPortal, Name: internalName})
+	s.injectLocked(request{messageType: wire.Close, finish: func(outcome) { isAnswered = true }}, newClose(internalName))
+	s.injectLocked(request{messageType: wire.Flush}, &pgproto3.Flush{})
+	if err := s.waitUntilLocked(func() bool { return isAnswered }); err != nil || failure.code == "" {
+		return nil, err
+	}
+	s.injectLocked(request{messageType: wire.Sync, receivedError: new(clientError)}, &pgproto3.Sync{})
+	s.requests.isBatchOpen = true
+	// No cutover can begin until the primary's agent has upgraded the schema.
+	if failure.code == pgerrcode.UndefinedFunction {
+		return nil, nil
 	}
 	return &failure, nil
 }

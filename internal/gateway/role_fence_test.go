@@ -2,10 +2,12 @@ package gateway_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/jackc/pgerrcode"
 	"github.com/stretchr/testify/require"
 
+	"lagproof.dev/lagproof/internal/config"
 	"lagproof.dev/lagproof/internal/dev/pgtest"
 	"lagproof.dev/lagproof/internal/schema/control"
 	"lagproof.dev/lagproof/internal/topology"
@@ -45,5 +47,44 @@ func TestRoleChangesNeedTheCurrentEpoch(t *testing.T) {
 		executeSQL(t, current, "SET ROLE manager")
 		executeSQL(t, current, "CREATE ROLE managed")
 		require.Equal(t, 3, queryValue[int](t, stale, countSQL))
+	})
+}
+
+func TestFenceCannotCloseBetweenTheCheckAndTheRoleChange(t *testing.T) {
+	forEachMode(t, 1, func(t *testing.T, option func(*config.Gateway)) {
+		t.Parallel()
+		server := pgtest.Start(t, pgtest.WithVersion(18))
+		f := startGateway(t, server, server.DSN(), server.CreateDatabase(t), option)
+		f.installFence(sourceSite, control.StatePrimary)
+		f.UpdateTopology(func(state *topology.State) { state.Phase = topology.PhaseRunning })
+		client, direct := f.connectClient(), pgtest.Connect(t, f.getCopyDSN(sourceSite))
+		executeSQL(t, direct, "SELECT pg_advisory_lock(1)")
+		result := startSQL(client, "SELECT pg_advisory_xact_lock(1); CREATE ROLE late")
+		require.Eventually(t, func() bool {
+			return queryValue[bool](t, direct, "SELECT EXISTS (SELECT FROM pg_locks WHERE NOT granted)")
+		}, time.Minute, 10*time.Millisecond)
+		requireSQLState(t, pgerrcode.LockNotAvailable, trySQL(direct, `SET LOCAL lock_timeout = 1;
+			SELECT lagproof.set_fence((true, 'closed', 1, 1, 'closed', 0, 0))`))
+		executeSQL(t, direct, "SELECT pg_advisory_unlock(1)")
+		require.NoError(t, <-result)
+
+		t.Log("the Query commits as without the check, also if the schema has not been upgraded")
+		for _, setup := range []string{"", "DROP FUNCTION lagproof.check_fence_in_plan"} {
+			executeSQL(t, direct, "SET lagproof.agent = on;"+setup)
+			for _, sql := range []string{
+				"CREATE ROLE added", "DO $$ BEGIN CREATE ROLE added; COMMIT; END $$", "BEGIN; CREATE ROLE added; COMMIT",
+				"BEGIN ISOLATION LEVEL SERIALIZABLE; CREATE ROLE added; COMMIT",
+			} {
+				executeSQL(t, client, sql)
+				require.EqualValues(t, 'I', client.PgConn().TxStatus(), sql)
+				executeSQL(t, direct, "DROP ROLE added")
+			}
+		}
+
+		t.Log("only the second check fails")
+		executeSQL(t, direct, `CREATE FUNCTION lagproof.check_fence_in_plan() RETURNS void LANGUAGE plpgsql IMMUTABLE
+			AS 'BEGIN RAISE read_only_sql_transaction; END'`)
+		requireSQLState(t, pgerrcode.ReadOnlySQLTransaction, trySQL(client, "CREATE ROLE added"))
+		require.False(t, queryValue[bool](t, client, "SELECT to_regrole('added') IS NOT NULL"))
 	})
 }

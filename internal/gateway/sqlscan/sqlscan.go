@@ -47,7 +47,7 @@ const (
 	CreatesHiddenState
 	// ChangesRoles marks a statement on roles or their privileges that fires no event trigger.
 	ChangesRoles
-	// SetsTransactionMode marks SET TRANSACTION, which must precede every query of its transaction.
+	// SetsTransactionMode marks SET TRANSACTION or BEGIN with a mode, which must precede every query of its transaction.
 	SetsTransactionMode
 	// DisablesReadOnly marks an assignment that may make transactions writable.
 	DisablesReadOnly
@@ -153,7 +153,15 @@ func scanStatements(sql []byte, hasBackslashEscapes, isReadOnly bool) (summary S
 // scanCommand handles a statement by its first words.
 func (s *Summary) scanCommand(first token, rest lexer) {
 	switch {
-	case first.isKeyword("select", "insert", "delete", "begin"):
+	case first.isKeyword("select", "insert", "delete"):
+	case first.isKeyword("begin", "start"):
+		mode := rest.readToken()
+		if mode.isKeyword("transaction", "work") {
+			mode = rest.readToken()
+		}
+		if mode.isKeyword("isolation", "read", "not", "deferrable") {
+			s.Flags |= SetsTransactionMode
+		}
 	case first.isKeyword("update"):
 		if name := readSettingName(rest); name == "pg_settings" || name == "pg_catalog.pg_settings" {
 			s.Flags |= AssignsSetting

@@ -60,9 +60,16 @@ CREATE OR REPLACE FUNCTION lagproof.check_fence()
 RETURNS void LANGUAGE plpgsql SECURITY DEFINER AS $$
 BEGIN
     PERFORM lagproof.check_epoch();
-    IF NOT lagproof.can_terminate_session() THEN
+    IF NOT lagproof.can_terminate_session() AND NOT pg_catalog.current_setting('transaction_read_only')::boolean THEN
         PERFORM lagproof.queue_commit_check();
     END IF;
+END $$;
+
+-- check_fence_in_plan is declared IMMUTABLE, so that a Bind message runs it. Its caller must not reuse the plan.
+CREATE OR REPLACE FUNCTION lagproof.check_fence_in_plan()
+RETURNS void LANGUAGE plpgsql IMMUTABLE SECURITY DEFINER AS $$
+BEGIN
+    PERFORM lagproof.check_fence();
 END $$;
 
 -- admit_write is check_fence with a shortcut for the applier of a replica. It returns NULL.
@@ -164,4 +171,4 @@ BEGIN
     END LOOP;
 END $$;
 GRANT EXECUTE ON FUNCTION lagproof.check_fence, lagproof.enforce_fence, lagproof.fence_table, lagproof.wait_for_epoch,
-    lagproof.warm_trigger, lagproof.warm_session TO PUBLIC;
+    lagproof.warm_trigger, lagproof.warm_session, lagproof.check_fence_in_plan TO PUBLIC;
