@@ -37,6 +37,21 @@ func TestWriteAllDataCannotOpenTheFence(t *testing.T) {
 	})
 }
 
+func TestChangedEpochSequenceIsCorrectedUnlessTheEpochIsRevoked(t *testing.T) {
+	runOnEachVersion(t, fence.Options{IsPrimary: true}, func(t *testing.T, database fixture) {
+		pgtest.Exec(t, database.DSN(), "GRANT pg_write_all_data TO application")
+		agent, client := database.connectAgent(), database.connect("application")
+		writeAfterCorrection := func() error {
+			require.NoError(t, execute(client, "SELECT setval('lagproof.accepted_epoch', 7)"))
+			require.NoError(t, fence.PublishEpoch(t.Context(), agent))
+			return execute(client, "SET lagproof.epoch = 1;"+insertSQL)
+		}
+		require.NoError(t, writeAfterCorrection())
+		require.NoError(t, fence.RevokeEpoch(t.Context(), agent, 2, false))
+		requireRefusal(t, writeAfterCorrection())
+	})
+}
+
 func TestReopeningDoesNotWaitForARefusedWriter(t *testing.T) {
 	runOnEachVersion(t, fence.Options{IsPrimary: true}, func(t *testing.T, database fixture) {
 		agent, client := database.connectAgent(), database.connect("application")

@@ -81,12 +81,14 @@ END $$;
 CREATE OR REPLACE FUNCTION lagproof.publish_epoch()
 RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    IF (SELECT CASE mode WHEN 'open' THEN pg_sequence_last_value('lagproof.accepted_epoch') = 0
+    -- Another positive value is the result of a setval by a member of pg_write_all_data.
+    IF (SELECT CASE mode WHEN 'open' THEN pg_sequence_last_value('lagproof.accepted_epoch') NOT IN (-1, epoch)
             OR pg_sequence_last_value('lagproof.open_time') IS NULL END FROM lagproof.fence) THEN
         SET LOCAL synchronous_commit = on;
         PERFORM setval('lagproof.open_time', coalesce(pg_sequence_last_value('lagproof.open_time'), lagproof.convert_to_microseconds(clock_timestamp()))),
             setval('lagproof.accepted_epoch', epoch)
-        FROM (SELECT epoch FROM lagproof.fence WHERE mode = 'open' FOR UPDATE) AS locked;
+        FROM (SELECT epoch FROM lagproof.fence WHERE mode = 'open' FOR UPDATE) AS locked
+        WHERE pg_sequence_last_value('lagproof.revoked_epoch') IS DISTINCT FROM epoch;
     END IF;
 END $$;
 
