@@ -49,6 +49,10 @@ type Resolver struct {
 	// readyState is the fence as this process marked it ready, which saves a read after the commit.
 	readyState atomic.Pointer[fence.State]
 	role       resolverRole
+	// cachedAttempt is the latest attempt that was known at the start of this process, and followedAttempt the latest
+	// one that this process has seen in progress.
+	cachedAttempt   uint64
+	followedAttempt atomic.Uint64
 }
 
 // NewResolver returns the service for a log store node without an agent, so that writes resume
@@ -62,7 +66,8 @@ func newResolver(environment *host.Environment, role resolverRole) (*Resolver, e
 	if err != nil {
 		return nil, err
 	}
-	resolver := &Resolver{environment: environment, pool: pool, role: role}
+	cached, _ := environment.Topology.Get()
+	resolver := &Resolver{environment: environment, pool: pool, role: role, cachedAttempt: cached.Cutover.Attempt}
 	fenceEndpoint.Handle(environment.Server, resolver.reportFence)
 	return resolver, nil
 }
@@ -92,6 +97,9 @@ func (r *Resolver) repeatUnlessStopped(ctx context.Context, operation string, st
 
 func (r *Resolver) resolveAndWait(ctx context.Context) error {
 	known, changed := r.environment.Topology.Get()
+	if attempt := known.Cutover.Attempt; attempt > r.cachedAttempt && known.IsPreparing(attempt) {
+		r.followedAttempt.Store(attempt)
+	}
 	startTime := time.Now()
 	state, err := r.resolveFence(ctx, known)
 	if errors.Is(err, fence.ErrTransitionRefused) {
@@ -175,6 +183,11 @@ func (r *Resolver) resolveFence(ctx context.Context, known topology.State) (fenc
 		return state, err
 	}
 	if next, isDue := getNext(state); isDue {
+		if state.Phase == fence.PhaseReady && r.followedAttempt.Load() != state.Attempt {
+			if err := r.confirmEpoch(ctx, next.Epoch); err != nil {
+				return state, err
+			}
+		}
 		if next.Phase == fence.PhaseSuperseded {
 			// With a promotion, the operator has attested that this copy serves no client.
 			promotionIndex := slices.IndexFunc(known.EpochStarts, func(start topology.EpochStart) bool {
@@ -194,6 +207,19 @@ func (r *Resolver) resolveFence(ctx context.Context, known topology.State) (fenc
 		err = fence.PublishEpoch(ctx, r.pool)
 	}
 	return state, err
+}
+
+// confirmEpoch precedes an opening that a cached topology demands. The opening also confirms the start of the server, and
+// another site may have been promoted while this one was down.
+func (r *Resolver) confirmEpoch(ctx context.Context, epoch uint64) error {
+	current, err := r.environment.Topology.Read(ctx)
+	if err != nil {
+		return fmt.Errorf("the fence opens once a coordinator quorum confirms epoch %d: %w", epoch, err)
+	}
+	if r.environment.Topology.Advance(current); current.Epoch != epoch {
+		return fmt.Errorf("the fence stays closed for epoch %d, because the current epoch is %d", epoch, current.Epoch)
+	}
+	return nil
 }
 
 // readFence sends no query before the migration starts, when it would only log an error on the server.
@@ -253,6 +279,7 @@ func (r *Resolver) applyTransitionOn(ctx context.Context, database fence.Databas
 	}
 	if state.Phase == fence.PhaseReady {
 		r.readyState.Store(&state)
+		r.followedAttempt.Store(state.Attempt)
 	}
 	r.logTransition(state, startTime)
 	return nil
