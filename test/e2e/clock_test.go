@@ -7,11 +7,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
 
 	"lagproof.dev/lagproof/internal/dev/pgserver"
 	"lagproof.dev/lagproof/internal/dev/pgtest"
 	"lagproof.dev/lagproof/internal/platform/statefile"
+	"lagproof.dev/lagproof/internal/schema/control"
+	"lagproof.dev/lagproof/internal/schema/fence"
 	"lagproof.dev/lagproof/test/harness"
 )
 
@@ -44,6 +47,38 @@ func createFakeTimePostgres(t *testing.T) (binDirectory string, setOffset func(t
 	}
 	setOffset(0)
 	return binDirectory, setOffset
+}
+
+func TestTransactionFromBeforeTheOpeningCannotWriteAfterTheClockIsSetBack(t *testing.T) {
+	t.Parallel()
+	binDirectory, setOffset := createFakeTimePostgres(t)
+	server := pgtest.Start(t, func(_ testing.TB, config *pgserver.Config) { config.BinDirectory = binDirectory })
+	agent, stale, fresh := pgtest.Connect(t, server.DSN()), pgtest.Connect(t, server.DSN()), pgtest.Connect(t, server.DSN())
+	require.NoError(t, control.Install(t.Context(), agent, control.StateResyncRequired))
+	require.NoError(t, fence.Install(t.Context(), agent, fence.Options{}))
+	pgtest.Exec(t, server.DSN(), "CREATE TABLE item (); SELECT lagproof.fence_table('item')")
+	insertItem := func(client *pgx.Conn) error {
+		return client.PgConn().Exec(t.Context(), "INSERT INTO item DEFAULT VALUES").Close()
+	}
+	require.NoError(t, stale.PgConn().Exec(t.Context(), "BEGIN; TABLE item").Close())
+	setOffset(-24 * time.Hour)
+	for _, connection := range []*pgx.Conn{agent, fresh} {
+		harness.WaitUntil(t, "libfaketime has moved the session's clock", func() bool {
+			var serverTime time.Time
+			require.NoError(t, connection.QueryRow(t.Context(), "SELECT now()").Scan(&serverTime))
+			return time.Since(serverTime) > time.Hour
+		})
+	}
+	require.NoError(t, agent.PgConn().Exec(t.Context(), `SET lagproof.agent = on;
+		SELECT lagproof.set_fence((true, 'open', 2, 1, 'committed', 0, 0))`).Close())
+	for range 2 {
+		require.NoError(t, fence.PublishEpoch(t.Context(), agent))
+	}
+	require.True(t, fence.IsRefusal(insertItem(stale)))
+
+	require.NoError(t, stale.PgConn().Exec(t.Context(), "ROLLBACK").Close())
+	require.NoError(t, fence.PublishEpoch(t.Context(), agent))
+	require.NoError(t, insertItem(fresh))
 }
 
 func TestVerdictsRepairAndCutoverSurviveJumpsOfDatabaseClocks(t *testing.T) {

@@ -75,20 +75,40 @@ BEGIN
     END IF;
 END $$;
 
+-- has_open_time reports whether the time of the opening is recorded, and is not ahead of the clock.
+CREATE OR REPLACE FUNCTION lagproof.has_open_time()
+RETURNS boolean LANGUAGE sql
+RETURN (pg_catalog.pg_sequence_last_value('lagproof.open_time')
+    OPERATOR(pg_catalog.<=) lagproof.convert_to_microseconds(pg_catalog.clock_timestamp())) IS TRUE;
+
 -- publish_epoch makes a fence whose row is open accept its epoch, and later transactions without one. setval takes
 -- effect before this transaction waits for the disk or the standby. Every client's commit follows the row's commit in
 -- the WAL, so no acknowledged write survives without it.
 CREATE OR REPLACE FUNCTION lagproof.publish_epoch()
 RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    open_epoch bigint := (SELECT epoch FROM lagproof.fence WHERE mode = 'open');
 BEGIN
+    IF open_epoch IS NULL THEN
+        RETURN;
+    END IF;
     -- Another positive value is the result of a setval by a member of pg_write_all_data.
-    IF (SELECT CASE mode WHEN 'open' THEN pg_sequence_last_value('lagproof.accepted_epoch') NOT IN (-1, epoch)
-            OR pg_sequence_last_value('lagproof.open_time') IS NULL END FROM lagproof.fence) THEN
-        SET LOCAL synchronous_commit = on;
-        PERFORM setval('lagproof.open_time', coalesce(pg_sequence_last_value('lagproof.open_time'), lagproof.convert_to_microseconds(clock_timestamp()))),
-            setval('lagproof.accepted_epoch', epoch)
-        FROM (SELECT epoch FROM lagproof.fence WHERE mode = 'open' FOR UPDATE) AS locked
-        WHERE pg_sequence_last_value('lagproof.revoked_epoch') IS DISTINCT FROM epoch;
+    IF lagproof.has_open_time() AND pg_sequence_last_value('lagproof.accepted_epoch') IN (-1, open_epoch) THEN
+        RETURN;
+    END IF;
+    SET LOCAL synchronous_commit = on;
+    SELECT epoch INTO open_epoch FROM lagproof.fence WHERE mode = 'open' FOR UPDATE;
+    IF NOT FOUND OR pg_sequence_last_value('lagproof.revoked_epoch') = open_epoch THEN
+        RETURN;
+    END IF;
+    PERFORM setval('lagproof.accepted_epoch', open_epoch) WHERE pg_sequence_last_value('lagproof.accepted_epoch') IS DISTINCT FROM -1;
+    -- If the clock was set back, a transaction that began on the replica has a later timestamp. Once none has, a later
+    -- call lowers the time.
+    IF NOT lagproof.has_open_time() THEN
+        PERFORM pg_stat_clear_snapshot();
+        PERFORM setval('lagproof.open_time', lagproof.convert_to_microseconds(greatest(clock_timestamp(), max(pg_stat_get_backend_xact_start(id)))))
+        FROM pg_stat_get_backend_idset() AS id
+        WHERE pg_stat_get_backend_dbid(id) = (SELECT oid FROM pg_database WHERE datname = current_database());
     END IF;
 END $$;
 
