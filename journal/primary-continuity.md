@@ -59,7 +59,7 @@ must answer. A quorum is not enough, because one replica alone can hold the last
 
 ## Not solved
 
-- `nextval` and reads on a restored primary do not wait, except for 3 s in a gateway.
+- `nextval` and reads on a restored primary do not wait, except [in a gateway](gateway-transaction-spans-roll-forward.md).
 - Without the slot, a `COMMIT PREPARED` on the restored primary before it is fenced leaves no trace. If the log also has
   that commit, its rows in a table without a key are inserted twice.
 - A dump is fenced but not rolled forward. For a base backup, see [its entry](primary-restored-without-slot-is-not-rolled-forward.md).

@@ -14,6 +14,7 @@ import (
 	"lagproof.dev/lagproof/internal/config"
 	"lagproof.dev/lagproof/internal/dev/hosttest"
 	"lagproof.dev/lagproof/internal/dev/pgtest"
+	"lagproof.dev/lagproof/internal/platform/host"
 	"lagproof.dev/lagproof/internal/schema/control"
 	"lagproof.dev/lagproof/internal/schema/fence"
 )
@@ -250,17 +251,18 @@ func TestRestartedFollowerDetectsSiteThatReturnedToAnEarlierState(t *testing.T) 
 	}
 }
 
-func TestWaitForLogContinuityEndsWhenAStoreHasCheckedTheServer(t *testing.T) {
+func TestLogContinuityIsConfirmedWhenAStoreHasCheckedTheServer(t *testing.T) {
 	t.Parallel()
 	primary := startDatabase(t, control.StatePrimary)
 	cluster := startMirroredSite(t, primary.DSN())
 	cluster.stopStores()
 	primary.Restart(t)
-	connection, startTime := pgtest.Connect(t, primary.DSN()), time.Now()
-	require.NoError(t, control.WaitForLogContinuity(cluster.ctx, connection, time.Second))
-	require.GreaterOrEqual(t, time.Since(startTime), time.Second)
+	connection := pgtest.Connect(t, primary.DSN())
+	require.ErrorIs(t, control.CheckLogContinuity(cluster.ctx, connection), control.ErrUnconfirmed)
 	cluster.startStore(firstStore)
-	require.NoError(t, control.WaitForLogContinuity(cluster.ctx, connection, time.Hour))
+	for control.CheckLogContinuity(cluster.ctx, connection) != nil {
+		require.NoError(t, host.Sleep(cluster.ctx, 20*time.Millisecond))
+	}
 }
 
 func TestInterruptedRollForwardIsResumedByTheOtherStore(t *testing.T) {

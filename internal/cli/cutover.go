@@ -107,7 +107,7 @@ func (o *cutoverOptions) checkPreconditions(
 	if refusal != nil && len(result.Blockers) == 0 {
 		return refusal
 	}
-	result.Sessions = session.describeGatewaySessions(command.Context())
+	result.Sessions = session.describeGatewaySessions(command.Context(), o.targetSite)
 	return cmp.Or(refusal, o.printResult(command, result, func(output io.Writer) {
 		for _, line := range result.Sessions {
 			fmt.Fprintf(output, "Sessions: %s\n", line)

@@ -221,6 +221,8 @@ func (s *session) finishIfIdleLocked() {
 	s.releasePermitLocked()
 	if s.service.isDraining.Load() {
 		s.terminateLocked(errShuttingDown)
+	} else if s.pendingCause != nil {
+		s.terminateLocked(s.pendingCause)
 	}
 }
 

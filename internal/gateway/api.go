@@ -19,8 +19,14 @@ const (
 	// MeasureReleaseEndpoint takes an attempt, and returns once the transactions that its hold queued have ended.
 	MeasureReleaseEndpoint rpc.Endpoint[uint64, []Release] = "/gateway/measure-release"
 	// InspectEndpoint asks each session for state that cannot move, and returns the resulting status.
-	InspectEndpoint rpc.Endpoint[rpc.Empty, Status] = "/gateway/inspect"
+	InspectEndpoint rpc.Endpoint[InspectRequest, Status] = "/gateway/inspect"
 )
+
+// InspectRequest selects the cutover whose effect on the sessions is reported.
+type InspectRequest struct {
+	// TargetSite, unless empty, is asked whether it accepts the sessions' settings.
+	TargetSite string `json:"target_site,omitempty"`
+}
 
 // PrepareRequest announces a cutover attempt.
 type PrepareRequest struct {

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"net"
 	"net/netip"
+	"strings"
 	"unique"
 
 	"github.com/jackc/pgerrcode"
@@ -45,9 +46,12 @@ func (s *session) authenticateClient(roleName, parameters string) (*server, erro
 			return nil, err
 		}
 		credentials.IsVerified = true
-		return s.logInToServer(credentials, parameters)
-	}
-	if s.isLoopback() && s.endpoint.shard.isTrueAtEverySite((*upstream.Copy).IsOnLoopback) {
+		opened, err := s.logInToServer(credentials, parameters)
+		// Only the server's request shows that the rule for the gateway's address has the method password.
+		if refusal := findClientError(err); refusal == nil || !strings.HasSuffix(refusal.message, upstream.CleartextRequired) {
+			return opened, err
+		}
+	} else if s.isLoopback() && s.endpoint.shard.isTrueAtEverySite((*upstream.Copy).IsOnLoopback) {
 		// This client could connect to a server that trusts loopback connections without the gateway.
 		trusted := upstream.Credentials{Role: roleName, IsVerified: true}
 		if opened, err := s.logInToServer(trusted, parameters); err == nil {
@@ -108,20 +112,12 @@ func (s *shard) isTrueAtEverySite(condition func(*upstream.Copy) bool) bool {
 
 // logInToServer opens a new server connection in both modes, because only a login applies the server's current rules.
 func (s *session) logInToServer(credentials upstream.Credentials, parameters string) (opened *server, err error) {
-	login, peer := profile{credentials: credentials, parameters: parameters}, &s.socket
-	if s.isPooled {
-		if err := s.endpoint.loginSlots.Acquire(s.ctx, 1); err != nil {
-			return nil, context.Cause(s.ctx)
-		}
-		defer s.endpoint.loginSlots.Release(1)
-		peer = nil
-	}
 	err = s.retryWhileUnavailable(func(current *route) (err error) {
 		if err = current.waitUntilOpened(s.ctx); err == nil && s.endpoint.kind == readEndpoint {
 			_, err = s.waitUntilReadable(current)
 		}
 		if err == nil {
-			opened, err = current.openServer(s.ctx, unique.Make(login), nil, peer)
+			opened, err = s.openFirstServer(current, unique.Make(profile{credentials: credentials, parameters: parameters}))
 		}
 		return err
 	})
@@ -131,7 +127,7 @@ func (s *session) logInToServer(credentials upstream.Credentials, parameters str
 func (s *session) requestPassword(roleName string) (string, error) {
 	if !s.isEncrypted() && !s.isLoopback() {
 		return "", newFatalError(pgerrcode.InvalidAuthorizationSpecification,
-			"the gateway has no SCRAM verifier for role %q and accepts its password only over TLS; "+
+			"the gateway cannot use SCRAM for role %q and accepts its password only over TLS; "+
 				"connect with sslmode=require",
 			roleName)
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"lagproof.dev/lagproof/internal/gateway/upstream"
 	"lagproof.dev/lagproof/internal/platform/host"
 )
 
@@ -89,12 +90,17 @@ func (s *session) forwardCancelLocked(ctx context.Context) {
 	target := s.server
 	s.cancels.count++
 	s.cancels.isPending = s.endpoint.kind == primaryEndpoint
+	var activity upstream.Activity
+	// One of the gateway's own statements may end before the signal arrives.
+	isClientsRequest := !s.requests.getOldest().isInjected
 	err := s.runUnlocked(func() error {
-		if s.endpoint.kind == primaryEndpoint && target.IsWaitingForStandby(ctx) {
+		if activity = target.ReadActivity(ctx); s.endpoint.kind == primaryEndpoint && activity.IsWaitingForStandby {
 			return errCommitUnconfirmed
 		}
 		return target.CancelQuery(ctx)
 	})
+	// A repetition would interrupt the statement's handler for query_canceled.
+	s.cancels.mustRepeat = s.cancels.mustRepeat && (err != nil || !activity.IsExecuting || !isClientsRequest)
 	if errors.Is(err, errCommitUnconfirmed) {
 		s.abandonCommitLocked()
 	} else if err != nil {

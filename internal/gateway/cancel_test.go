@@ -195,6 +195,16 @@ func TestCancelRequestIsNotRepeatedForLongRunningStatement(t *testing.T) {
 	f.requireNoRequest()
 }
 
+func TestCancelRequestIsNotRepeatedForStatementThatTheBackendIsExecuting(t *testing.T) {
+	f := startInterceptedFixture(t)
+	client := f.connectClient()
+	sendBatches(t, client.PgConn().StartPipeline(t.Context()), "SELECT pg_sleep(600)")
+	f.waitForWaitEvent("PgSleep")
+	time.Sleep(repeatWindow / 10)
+	f.sendDiscardedCancel(client)
+	f.requireNoRequest()
+}
+
 // The error of the first batch may be in transit, and a repetition would then fail the second as well.
 func TestCancelRequestIsNotRepeatedWhileTheServerHasALaterBatch(t *testing.T) {
 	f := startInterceptedFixture(t)

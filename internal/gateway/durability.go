@@ -28,6 +28,8 @@ type commitWatch struct {
 	// hasUncommittedWrite is set until the end of the transaction, by any such command outside a transaction block
 	// and by one other than a query inside it.
 	hasUncommittedWrite bool
+	// hasRunQuery is set until the end of the transaction by any command that may have written.
+	hasRunQuery bool
 	// mayAcknowledge is set if the collected responses may acknowledge a commit.
 	mayAcknowledge bool
 	// hasRows is set if they include the result of a query.
@@ -42,13 +44,13 @@ func (c *commitWatch) trackResponse(messageType byte, body []byte) {
 	case wire.CommandComplete:
 		c.trackCommand(body)
 	case wire.PortalSuspended, wire.FunctionCallResponse:
-		c.mayHaveWritten = true
+		c.mayHaveWritten, c.hasRunQuery = true, true
 	case wire.ErrorResponse:
 		c.mayHaveWritten, c.hasUncommittedWrite = false, c.hasUncommittedWrite && c.isInBlock
 	case wire.ReadyForQuery:
 		c.isInBlock = !bytes.Equal(body, []byte{wire.StatusIdle})
 		c.mayHaveWritten, c.mayAcknowledge = false, c.mayAcknowledge || c.mayHaveWritten && !c.isInBlock
-		c.hasUncommittedWrite = c.hasUncommittedWrite && c.isInBlock
+		c.hasUncommittedWrite, c.hasRunQuery = c.hasUncommittedWrite && c.isInBlock, c.hasRunQuery && c.isInBlock
 	}
 }
 
@@ -64,6 +66,7 @@ func (c *commitWatch) trackCommand(tag []byte) {
 		*c = commitWatch{mayAcknowledge: true, hasRows: c.hasRows, isCancelled: c.isCancelled}
 	default:
 		c.mayHaveWritten, c.mayAcknowledge, c.hasRows = true, c.mayAcknowledge || !c.isInBlock, true
+		c.hasRunQuery = true
 		c.hasUncommittedWrite = c.hasUncommittedWrite || !c.isInBlock || !bytes.HasPrefix(tag, []byte("SELECT "))
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"lagproof.dev/lagproof/internal/dev/pgtest"
 	"lagproof.dev/lagproof/internal/gateway"
 	"lagproof.dev/lagproof/internal/pg/postgres"
+	"lagproof.dev/lagproof/internal/schema/control"
 	"lagproof.dev/lagproof/internal/topology"
 )
 
@@ -151,6 +152,17 @@ func checkRestartedPrimaryServesNothingBeforeASynchronousCommit(t *testing.T, mo
 		require.Empty(t, result)
 	})
 	require.NoError(t, <-result)
+}
+
+func TestUnconfirmedPrimaryServesNoClient(t *testing.T) {
+	f := startFixture(t, withPoolSize(1), setShortQueueTimeout)
+	executeSQL(t, f.installFence(sourceSite, control.StatePrimary), "INSERT INTO lagproof.log_anchor (anchor) VALUES ('{}')")
+	client := f.connectClient()
+	f.server.Restart(t)
+	f.waitForNoServerConnections()
+	requireSQLState(t, pgerrcode.CannotConnectNow, trySQL(client, "TABLE item"))
+	pgtest.Exec(t, f.server.DSN(), "SELECT lagproof.confirm_start()")
+	executeSQL(t, client, "TABLE item")
 }
 
 func TestQueueTimeoutFailsTheStatementAndDisconnectRollsBack(t *testing.T) {

@@ -81,6 +81,19 @@ func (s *shard) checkFence(ctx context.Context, current *route) (fence.Observati
 	return watch.observation, watch.err
 }
 
+// endLeaseAtDisconnection waits until the primary ends the gateway's own connections. It does so when it revokes its
+// epoch, but may lack the privilege to end those of the clients.
+func (s *shard) endLeaseAtDisconnection(ctx context.Context) {
+	current := s.primary.route.Load()
+	if current.copy.WaitForDisconnection(ctx, func() bool { return s.primary.route.Load() == current && current.fence.hasLease() }) {
+		current.fence.lease.Store(nil)
+		// A check that began earlier may renew the lease once more.
+		if _, err := s.checkFence(ctx, current); err != nil {
+			current.fence.lease.Store(nil)
+		}
+	}
+}
+
 func (s *session) observeFence(current *route) (fence.Observation, error) {
 	// Other sessions share the result, so the end of this one must not fail it.
 	return s.endpoint.shard.checkFence(context.WithoutCancel(s.ctx), current)

@@ -120,3 +120,19 @@ func TestGatewayStopsReadingARevokedEpoch(t *testing.T) {
 	requireNoResult(t, pgerrcode.ConnectionFailure, client, "COMMIT")
 	f.waitForStatus(func(status gateway.ShardStatus) bool { return status.IsHeld })
 }
+
+// lagproof's role may not terminate the client here. The gateway's periodic check alone would leave it a lease.
+func TestRevocationEndsTheLeaseOfASessionThatItCannotTerminate(t *testing.T) {
+	t.Parallel()
+	const idleCountSQL = `SELECT count(*) FROM pg_stat_activity WHERE usename = 'lagproof' AND query = ''`
+	server := pgtest.Start(t)
+	pgtest.Exec(t, server.DSN(), "CREATE ROLE lagproof LOGIN PASSWORD 'first' IN ROLE pg_read_all_data")
+	f := startGateway(t, server, server.GetRoleDSN("lagproof", "first"), server.DSN(), setShortQueueTimeout)
+	client := f.connectClient()
+	executeSQL(t, client, "BEGIN; SELECT 1")
+	waitUntil(t, func() bool { return pgtest.QueryValue[int](t, server.DSN(), idleCountSQL) == 1 })
+	pgtest.Exec(t, server.DSN(), "ALTER ROLE lagproof NOLOGIN")
+	pgtest.Exec(t, server.DSN(), "SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_activity WHERE usename = 'lagproof'")
+	f.waitForStatus(func(status gateway.ShardStatus) bool { return status.LastError != "" })
+	requireNoResult(t, pgerrcode.ConnectionFailure, client, "SELECT 1")
+}

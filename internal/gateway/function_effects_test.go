@@ -91,6 +91,8 @@ func TestViewOrBlockCannotMakeAReadEndpointWritable(t *testing.T) {
 	}
 	requireSQLState(t, pgerrcode.ReadOnlySQLTransaction, trySQL(pgtest.Connect(t, f.getReadDSN("")),
 		"SELECT assign('default_transaction' || '_read_only', 'off')"))
+	requireSQLState(t, pgerrcode.ReadOnlySQLTransaction, trySQL(pgtest.Connect(t, f.getReadDSN("")),
+		"DO $$ BEGIN COMMIT; SET TRANSACTION READ WRITE; PERFORM nextval('number'); END $$"))
 	executeSQL(t, pgtest.Connect(t, f.getReadDSN("")), "SELECT assign('app.tenant', 'north') AS report")
 	require.False(t, pgtest.QueryValue[bool](t, f.getCopyDSN(targetSite), "SELECT is_called FROM number"))
 }

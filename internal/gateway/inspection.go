@@ -5,14 +5,15 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 	"time"
-
-	"lagproof.dev/lagproof/internal/platform/rpc"
 )
 
 const (
 	// inspectionInterval is how often the sessions that may be unmovable are inspected for the status.
 	inspectionInterval = 2 * time.Second
+	// settingsTrialTimeout keeps a slow target from failing the rest of an inspection.
+	settingsTrialTimeout = 3 * time.Second
 	// maxListedSessions bounds ShardStatus.UnmovableSessions.
 	maxListedSessions = 100
 )
@@ -60,30 +61,50 @@ func (s *session) needsInspection(lockHolders []uint32, isComplete bool) bool {
 		(isComplete || s.permit == nil && (isHolder || known.mayBeUnmovable || len(known.moveBlockers) > 0))
 }
 
-func (s *Service) handleInspect(ctx context.Context, _ rpc.Empty) (Status, error) {
+func (s *Service) handleInspect(ctx context.Context, request InspectRequest) (Status, error) {
 	for _, served := range s.shards {
 		if err := served.primary.inspectSessions(ctx, true); err != nil {
 			return Status{}, err
 		}
 	}
-	return s.GetStatus(), nil
+	status := s.GetStatus()
+	ctx, cancel := context.WithTimeout(ctx, settingsTrialTimeout)
+	defer cancel()
+	var tasks sync.WaitGroup
+	for index, served := range s.shards {
+		if served.copies[request.TargetSite] != nil {
+			tasks.Go(func() {
+				served.primary.describeSessions(&status.Shards[index], served.primary.findRefusedSettings(ctx, request.TargetSite))
+			})
+		}
+	}
+	tasks.Wait()
+	return status, nil
 }
 
-// describeSessions adds the unmovable sessions and the custom settings of e to status.
-func (e *endpoint) describeSessions(status *ShardStatus) {
+// describeSessions sets the unmovable sessions and the custom settings of e in status. refusals holds further move blockers.
+func (e *endpoint) describeSessions(status *ShardStatus, refusals map[*session]string) {
+	status.UnmovableCount, status.UnmovableSessions = 0, nil
 	names := map[string]bool{}
 	for _, client := range e.listSessions() {
 		client.runLocked(func() {
 			maps.Copy(names, client.observations.settingNames)
-			if len(client.observations.moveBlockers) == 0 {
+			moveBlockers, processID := client.observations.moveBlockers, client.key.ProcessID
+			if refusal := refusals[client]; refusal != "" && !slices.Contains(moveBlockers, refusal) {
+				moveBlockers = append(slices.Clip(moveBlockers), refusal)
+			}
+			if len(moveBlockers) == 0 {
 				return
+			}
+			if client.server != nil {
+				processID = client.server.Key.ProcessID
 			}
 			status.UnmovableCount++
 			if status.UnmovableCount <= maxListedSessions {
 				status.UnmovableSessions = append(status.UnmovableSessions, UnmovableSession{
-					ProcessID: client.server.Key.ProcessID, Role: client.profile.Value().credentials.Role,
+					ProcessID: processID, Role: client.profile.Value().credentials.Role,
 					ApplicationName: client.applicationName, ClientAddress: client.socket.RemoteAddr().String(),
-					MoveBlockers: client.observations.moveBlockers,
+					MoveBlockers: moveBlockers,
 				})
 			}
 		})

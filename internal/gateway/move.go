@@ -210,6 +210,7 @@ func (s *session) openSuccessor(target *route) (isNew bool, err error) {
 	if err != nil {
 		return false, err
 	}
+	opened.loginProcessID.Store(s.key.ProcessID)
 	s.successor = &successor{server: opened, placeholderNames: map[string]bool{}}
 	return true, nil
 }
@@ -238,7 +239,7 @@ func (s *session) updateSuccessor(waitContext context.Context, mayListen bool) e
 	}
 	err := next.replayState(s.ctx, state, source)
 	if failure := findClientError(err); failure != nil {
-		moveBlocker := "a setting that site " + next.server.route.site + " refuses (" + failure.message + ")"
+		moveBlocker := describeRefusedSetting(next.server.route.site, failure)
 		s.runLocked(func() { s.observations.moveBlockers = []string{moveBlocker} })
 		return newUnmovableError(moveBlocker)
 	}

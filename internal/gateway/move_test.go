@@ -125,7 +125,7 @@ func TestUnmovableSessionsAreNamedAndEndWithAnError(t *testing.T) {
 	f.waitForStatus(func(status gateway.ShardStatus) bool { return status.UnmovableCount == 4 })
 	executeSQL(t, movable, "DISCARD TEMP; SELECT pg_advisory_unlock(2)")
 
-	status, err := gateway.InspectEndpoint.Call(t.Context(), f.env.Client, f.env.Node, rpc.Empty{})
+	status, err := gateway.InspectEndpoint.Call(t.Context(), f.env.Client, f.env.Node, gateway.InspectRequest{})
 	require.NoError(t, err)
 	require.Equal(t, []string{"app.region", "app.tenant"}, status.Shards[0].CustomSettings)
 	require.Len(t, status.Shards[0].UnmovableSessions, len(clients))

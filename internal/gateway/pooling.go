@@ -12,10 +12,14 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	"lagproof.dev/lagproof/internal/gateway/upstream"
+	"lagproof.dev/lagproof/internal/platform/host"
 )
 
 // loginCheckInterval is how often transaction mode asks the server whether its clients could still log in.
 const loginCheckInterval = 3 * time.Second
+
+// maxEvictionCount bounds the idle connections that one login closes in order to get below a connection limit.
+const maxEvictionCount = 8
 
 // attachPooledServer gives the session connection, or a new one if that is nil, and the permit of source.
 func (s *session) attachPooledServer(current *route, source *serverPool, connection *server) (err error) {
@@ -24,6 +28,13 @@ func (s *session) attachPooledServer(current *route, source *serverPool, connect
 			source.AddIdle(s.poolKey, connection)
 		}
 		return err
+	}
+	if connection != nil && connection.isShared && connection.lastOwner.Load() == s {
+		s.socket.Detach()
+		if !connection.hasSameFingerprint(s.ctx) {
+			connection.Close()
+			connection = nil
+		}
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -35,7 +46,10 @@ func (s *session) attachPooledServer(current *route, source *serverPool, connect
 	if connection == nil {
 		s.socket.Detach()
 		if err := s.runUnlocked(func() error {
-			connection, err = current.openServer(s.ctx, s.profile, &s.origin, nil)
+			if connection, err = current.openServer(s.ctx, s.profile, &s.origin, nil); isOverLimit(err) {
+				// The caller tries again.
+				s.evictIdleServer(current, s.profile.Value().credentials.Role)
+			}
 			return err
 		}); err != nil {
 			return err
@@ -48,6 +62,26 @@ func (s *session) attachPooledServer(current *route, source *serverPool, connect
 	}
 	s.server, s.permit, s.identity = connection, source, connection.Origin.Identity
 	return nil
+}
+
+func isOverLimit(err error) bool {
+	refusal, isRefusal := errors.AsType[*upstream.LoginError](err)
+	return isRefusal && refusal.IsOverLimit()
+}
+
+// evictIdleServer closes an idle connection that counts toward a limit of roleName on the server of current, and gives its
+// backend time to exit. It reports whether one existed.
+func (s *session) evictIdleServer(current *route, roleName string) bool {
+	for _, other := range []*route{current, s.endpoint.shard.primary.route.Load(), s.endpoint.shard.read.route.Load()} {
+		for _, connection := range other.listServers() {
+			if other.copy == current.copy && connection.profile.Value().credentials.Role == roleName &&
+				(other.transactions.RemoveIdle(connection) || other.auxiliary.RemoveIdle(connection)) {
+				connection.Close()
+				return host.Sleep(s.ctx, reconnectInterval) == nil
+			}
+		}
+	}
+	return false
 }
 
 // runQueries returns the first error of any of queries.
@@ -81,7 +115,7 @@ func (s *session) hasLastUseLocked(connection *server) bool {
 }
 
 func newRestoreError(cause *clientError) error {
-	return newFatalError(cause.code, "cannot restore this session's settings on another server connection: %s",
+	return newFatalError(pgerrcode.AdminShutdown, "cannot restore this session's settings on another server connection: %s",
 		cause.message)
 }
 
@@ -108,7 +142,7 @@ func (s *session) closeLastServerLocked() {
 }
 
 // endRevokedSessions ends the pooled sessions of e whose login the server now refuses, although open connections
-// could go on serving them.
+// could go on serving them. As on a direct connection, an open transaction continues.
 func (e *endpoint) endRevokedSessions(ctx context.Context) {
 	current, refusals := e.route.Load(), map[upstream.Credentials]error{}
 	profileRefusals := map[profileKey]error{}
@@ -125,7 +159,7 @@ func (e *endpoint) endRevokedSessions(ctx context.Context) {
 			profileRefusals[client.profile] = current.findLoginRefusal(ctx, client.profile)
 		}
 		if refusal := profileRefusals[client.profile]; refusal != nil {
-			client.terminate(refusal)
+			client.terminateAfterTransaction(refusal)
 		}
 	}
 }

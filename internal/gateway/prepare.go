@@ -140,18 +140,16 @@ func (e *endpoint) prepareTarget(ctx context.Context, target *route) error {
 
 // checkClientAccess fails if the pg_hba.conf of target would refuse the next login of one of clients.
 func checkClientAccess(ctx context.Context, target *route, clients []*session) error {
+	// Concurrent checks share their round trips.
+	var tasks errgroup.Group
 	isChecked := map[upstream.Client]bool{}
 	for _, client := range clients {
-		origin := client.describeClient(client.profile.Value().credentials.Role)
-		if isChecked[origin] {
-			continue
+		if origin := client.describeClient(client.profile.Value().credentials.Role); !isChecked[origin] {
+			tasks.Go(func() error { return client.checkAccess(ctx, target, origin.Role) })
+			isChecked[origin] = true
 		}
-		if err := client.checkAccess(ctx, target, origin.Role); err != nil {
-			return err
-		}
-		isChecked[origin] = true
 	}
-	return nil
+	return tasks.Wait()
 }
 
 // openServersLike gives the pool of r as many connections of each profile as model has, and at least one for each

@@ -245,7 +245,7 @@ func (s *session) mustInterruptPipelineLocked() bool {
 	}
 	statistics, isRead := s.permit.GetStatistics(), s.endpoint.kind == readEndpoint
 	return statistics.IsPaused || s.purpose != purposeTransaction || s.cancels.isPending || s.claimCount > 0 ||
-		s.batchCount%maxPipelinedBatches == 0 && statistics.WaitingCount > 0 ||
+		s.pendingCause != nil || s.batchCount%maxPipelinedBatches == 0 && statistics.WaitingCount > 0 ||
 		isRead && s.observations.hasChangedSettings
 }
 
@@ -300,6 +300,15 @@ func (s *session) injectNamedQueryLocked(sql string, result *reply) {
 	s.injectStatementLocked(internalName, sql, request{result: result})
 	s.injectLocked(request{messageType: wire.Close}, &pgproto3.Close{ObjectType: wire.TargetPortal, Name: internalName})
 	s.injectLocked(request{messageType: wire.Close}, newClose(internalName))
+}
+
+// injectQueryLocked executes sql ahead of the client's Query or Bind message.
+func (s *session) injectQueryLocked(messageType byte, sql string, result *reply) {
+	if messageType == wire.Query {
+		s.injectLocked(request{messageType: wire.Query, result: result}, &pgproto3.Query{String: sql})
+	} else {
+		s.injectNamedQueryLocked(sql, result)
+	}
 }
 
 // flushToServerLocked writes the pending output. The server's goroutine reports a failed connection.

@@ -5,6 +5,8 @@ import (
 	"io"
 	"time"
 
+	"github.com/jackc/pgx/v5/pgproto3"
+
 	"lagproof.dev/lagproof/internal/gateway/sqlscan"
 	"lagproof.dev/lagproof/internal/gateway/wire"
 )
@@ -113,6 +115,7 @@ func (s *session) collectResponsesLocked(output []byte) ([]byte, error) {
 			if s.isPooled {
 				continue
 			}
+			s.server.translateSender(frame.Body())
 		case wire.ParameterStatus:
 			s.recordParameterLocked(frame.Body())
 			if s.hasNewServer {
@@ -193,7 +196,12 @@ func (s *session) trackResponseLocked(frame *wire.Frame) (isForClient bool, err 
 			*oldest.parameterTypes = decodeParameterTypes(body)
 		}
 		if frame.Type == wire.RowDescription && !oldest.isInjected {
-			if err := s.tables.recordDescription(body, s.server.route.copy); err != nil {
+			var description pgproto3.RowDescription
+			if err := description.Decode(body); err != nil {
+				return false, err
+			}
+			s.types.recordResultTypes(&description)
+			if err := s.tables.recordDescription(&description, s.server.route.copy); err != nil {
 				return false, err
 			}
 		}

@@ -79,6 +79,13 @@ func (s *server) readFingerprint(ctx context.Context) error {
 	return nil
 }
 
+// hasSameFingerprint precedes a transaction that needs no reset. A library that an earlier client used, and that was
+// dropped before the last reset, may have been created again.
+func (s *server) hasSameFingerprint(ctx context.Context) bool {
+	rows, err := s.queryRows(ctx, "SELECT 'fingerprint', "+fingerprintSQL)
+	return err == nil && slices.Equal(selectNames(rows, "fingerprint"), []string{string(s.fingerprint)})
+}
+
 func (s *server) hasServedOtherClient(client *session) bool {
 	lastOwner := s.lastOwner.Load()
 	return lastOwner != nil && lastOwner != client
@@ -129,7 +136,7 @@ func (s *session) appendResetLocked(output []byte) []byte {
 	if attached.hasServedOtherClient(s) {
 		seed := strconv.AppendFloat(nil, 2*rand.Float64()-1, 'g', -1, 64)
 		output = appendExecution(output, reuseCheckSQL, attached.fingerprint, seed)
-		commandCount++
+		commandCount, attached.isShared = commandCount+1, true
 	}
 	attached.resetCommandCount.Store(commandCount)
 	attached.resetSize, attached.outputSinceReset = len(output), resetBuffer(attached.outputSinceReset)

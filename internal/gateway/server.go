@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"maps"
 	"slices"
@@ -46,6 +47,9 @@ type server struct {
 	// clientOutput is the write buffer of the handler.
 	clientOutput []byte
 
+	// loginProcessID is the process ID that the client of a successor knows, and otherwise 0.
+	loginProcessID atomic.Uint32
+
 	notificationMutex sync.Mutex
 	// notifications arrived before the connection had its owner.
 	notifications []byte
@@ -54,6 +58,8 @@ type server struct {
 
 	// report caches getParameterReport. It is the zero value after Parameters changed.
 	report unique.Handle[string]
+	// isShared is set once a second client has used the connection.
+	isShared bool
 	// isReused is set if a transaction preceded the latest reset.
 	isReused bool
 	// outputSinceReset is what was sent during that reset. It starts with the resetSize bytes of appendResetLocked.
@@ -127,6 +133,7 @@ func (s *server) deliverNotification(message []byte) {
 	if s.route.service.isPooled() {
 		return
 	}
+	s.translateSender(message[wire.HeaderSize:])
 	s.notificationMutex.Lock()
 	owner := s.owner.Load()
 	if owner == nil {
@@ -135,6 +142,21 @@ func (s *server) deliverNotification(message []byte) {
 	s.notificationMutex.Unlock()
 	if owner != nil {
 		owner.runLocked(func() { owner.writeToClientLocked(message) })
+	}
+}
+
+// translateSender gives a session's own notification the process ID of its login, and no other notification that ID.
+func (s *server) translateSender(body []byte) {
+	const processIDSize = 4
+	loginID := s.loginProcessID.Load()
+	if loginID == 0 || len(body) < processIDSize {
+		return
+	}
+	switch binary.BigEndian.Uint32(body) {
+	case s.Key.ProcessID:
+		binary.BigEndian.PutUint32(body, loginID)
+	case loginID:
+		binary.BigEndian.PutUint32(body, s.Key.ProcessID)
 	}
 }
 

@@ -57,6 +57,7 @@ func New(env *host.Environment) (*Service, error) {
 	PrepareEndpoint.Handle(env.Server, service.handlePrepare)
 	HoldEndpoint.Handle(env.Server, service.handleHold)
 	MeasureReleaseEndpoint.Handle(env.Server, service.measureRelease)
+	primaryServerEndpoint.Handle(env.Server, service.handlePrimaryServer)
 	InspectEndpoint.Handle(env.Server, service.handleInspect)
 	return service, nil
 }

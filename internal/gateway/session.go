@@ -82,6 +82,8 @@ type session struct {
 	serverOutput []byte
 	// isTerminated is set soon after ctx ends.
 	isTerminated bool
+	// pendingCause ends the session after its transaction, or is nil.
+	pendingCause error
 	// isAcquiring is set while the client's handler waits to begin a transaction, and isCanceled by a cancel request
 	// meanwhile.
 	isAcquiring, isCanceled bool
@@ -250,6 +252,12 @@ func (s *session) terminateIfIdle(cause error) {
 	if s.permit == nil && !s.isAcquiring {
 		s.terminateLocked(cause)
 	}
+}
+
+// terminateAfterTransaction ends the session once it is idle.
+func (s *session) terminateAfterTransaction(cause error) {
+	s.runLocked(func() { s.pendingCause = cause })
+	s.terminateIfIdle(cause)
 }
 
 // handleServerLoss is called by the goroutine of a server connection that failed while attached.

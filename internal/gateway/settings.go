@@ -11,7 +11,10 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/jackc/pgx/v5/pgproto3"
+
 	"lagproof.dev/lagproof/internal/gateway/sqlscan"
+	"lagproof.dev/lagproof/internal/gateway/wire"
 )
 
 // Settings that the gateway interprets.
@@ -49,7 +52,7 @@ const (
 	resetSettingsSQL = "SET SESSION AUTHORIZATION DEFAULT; RESET ROLE; RESET ALL;"
 )
 
-var lagproofOptionPattern = regexp.MustCompile(`(?i)(?:^|\s)(?:-c\s*|--)(lagproof\.\w+)=(\S*)`)
+var lagproofOptionPattern = regexp.MustCompile(`(?i)(?:^|\s)(?:-c\s*|--)(lagproof\.[\w-]+)=(\S*)`)
 
 // observations is what the SQL of a session has revealed, and no query can.
 type observations struct {
@@ -147,11 +150,11 @@ func (s *session) findUnlistableSettingsLocked(summary *sqlscan.Summary) string 
 	return ""
 }
 
-// newStartupSettings returns the lagproof settings of a startup packet.
+// newStartupSettings returns the lagproof settings of a startup packet, for use until the server has read it.
 func newStartupSettings(parameters map[string]string) settings {
 	values := map[string]string{}
 	for _, match := range lagproofOptionPattern.FindAllStringSubmatch(parameters["options"], -1) {
-		values[strings.ToLower(match[1])] = match[2]
+		values[strings.ReplaceAll(strings.ToLower(match[1]), "-", "_")] = match[2]
 	}
 	for name, value := range parameters {
 		if name = strings.ToLower(name); strings.HasPrefix(name, "lagproof.") {
@@ -222,8 +225,18 @@ func (s *session) parseSettings(rows [][]string, query settingNames, source *rou
 // refreshSettings reads the settings after a transaction that assigned some, and then ends that transaction.
 func (s *session) refreshSettings(attached *server, query settingNames) {
 	rows, err := attached.queryRows(s.ctx, query.buildQuery())
+	// RESET returns to the backend's login, which lacks the client's application_name.
+	lacksName := err == nil && s.isPooled && s.applicationName != "" && !slices.Contains(selectNames(rows, "setting"), applicationNameSetting)
+	if lacksName {
+		_, err = attached.queryRows(s.ctx, "SELECT pg_catalog.set_config('application_name', "+formatText(s.applicationName)+", false)")
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if lacksName && err == nil {
+		s.writeToClientLocked(wire.AppendMessages(nil, &pgproto3.ParameterStatus{
+			Name: applicationNameSetting, Value: attached.Parameters[applicationNameSetting],
+		}))
+	}
 	if failure := findClientError(err); failure != nil {
 		s.terminateLocked(newFatalError(failure.code, "cannot read this session's settings: %s", failure.message))
 	} else if err != nil {

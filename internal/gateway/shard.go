@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/sync/semaphore"
 
 	"lagproof.dev/lagproof/internal/config"
 	"lagproof.dev/lagproof/internal/gateway/upstream"
@@ -42,8 +41,8 @@ type endpoint struct {
 	shard            *shard
 	route            atomic.Pointer[route]
 	transactionCount prometheus.Counter
-	// loginSlots bounds the connections that the logins of pooled sessions add to those of the pool.
-	loginSlots *semaphore.Weighted
+	// loginSlots also bounds the connections that the logins of pooled sessions add to those of the pool.
+	loginSlots loginSlots
 	// catalogSettingNames is the latest result of ReadSettingNames, for the status.
 	catalogSettingNames atomic.Pointer[[]string]
 	// functionEffects is never nil.
@@ -99,7 +98,10 @@ func newShard(service *Service, shardConfig config.Shard) (*shard, error) {
 
 func (s *shard) newEndpoint(kind endpointKind) *endpoint {
 	created := &endpoint{
-		kind: kind, shard: s, sessions: map[*session]bool{}, loginSlots: semaphore.NewWeighted(maxPooledLogins),
+		kind: kind, shard: s, sessions: map[*session]bool{}, loginSlots: loginSlots{freeCount: maxSessionLogins},
+	}
+	if s.service.isPooled() {
+		created.loginSlots.freeCount = maxPooledLogins
 	}
 	created.route.Store(newReadOnlyRoute(s, s.service.env.Node.Site))
 	created.functionEffects.Store(&upstream.FunctionEffects{})
@@ -125,6 +127,7 @@ func (s *shard) run(ctx context.Context) {
 		})
 		// A copy without clients keeps its monitor, whose server the next login would use.
 		runEvery(promotionCheckInterval, func() { target.route.Load().copy.CheckOtherHosts(ctx) })
+		runEvery(maintenanceInterval, func() { s.askPeersForPromotion(ctx, target.route.Load()) })
 		runEvery(inspectionInterval, func() {
 			if len(target.listSessions()) > 0 {
 				target.refreshFunctionEffects(ctx, 0)
@@ -146,6 +149,7 @@ func (s *shard) run(ctx context.Context) {
 			_, _ = s.checkFence(ctx, current)
 		}
 	})
+	runEvery(promotionCheckInterval, func() { s.endLeaseAtDisconnection(ctx) })
 	runEvery(serverIdleTimeout, func() { s.forEachRoute((*route).closeUnusedServers) })
 	tasks.Go(func() { s.watchReadConsistency(ctx) })
 	host.RunWithRetry(ctx, s.service.env.Logger.With("shard", s.name), "route gateway clients", s.followTopology)
@@ -206,7 +210,7 @@ func (e *endpoint) getStatus() ShardStatus {
 		Name: e.shard.name, Site: current.site, Epoch: current.epoch, IsHeld: statistics.IsPaused,
 		ActiveCount: statistics.ActiveCount, WaitingCount: statistics.WaitingCount,
 	}
-	e.describeSessions(&status)
+	e.describeSessions(&status, nil)
 	for _, connection := range current.listServers() {
 		status.ServerProcessIDs = append(status.ServerProcessIDs, connection.Key.ProcessID)
 	}

@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/jackc/pgx/v5/pgproto3"
-
 	"lagproof.dev/lagproof/internal/gateway/sqlscan"
 	"lagproof.dev/lagproof/internal/gateway/wire"
 )
@@ -33,10 +31,8 @@ func (s *session) readPreparationSettingsLocked(messageType byte, summary *sqlsc
 	batch := &preparationBatch{pending: summary.Preparations}
 	s.statements.preparations = batch
 	// A Query would commit the open batch, and SET TRANSACTION must precede every query.
-	if messageType == wire.Bind {
-		s.injectNamedQueryLocked(preparationSettingsSQL, &batch.settings)
-	} else if beginsBatch && !summary.Has(sqlscan.SetsTransactionMode) {
-		s.injectLocked(request{messageType: wire.Query, result: &batch.settings}, &pgproto3.Query{String: preparationSettingsSQL})
+	if messageType == wire.Bind || beginsBatch && !summary.Has(sqlscan.SetsTransactionMode) {
+		s.injectQueryLocked(messageType, preparationSettingsSQL, &batch.settings)
 	}
 }
 

@@ -211,7 +211,7 @@ func (s *session) sendGreeting(opened *server) error {
 	s.poolKey, s.origin, s.identity = s.profile, opened.Origin, opened.Origin.Identity
 	defaults := s.origin.GetDefaults()
 	for _, name := range []string{maxStalenessSetting, minPositionSetting} {
-		s.settings.values[name] = cmp.Or(s.settings.values[name], defaults[name])
+		s.settings.values[name] = defaults[name]
 	}
 	s.observations.hasBackslashEscapes = opened.Parameters["standard_conforming_strings"] == "off"
 	s.statements.recordSettings(opened)

@@ -44,12 +44,8 @@ func (t *tableIDs) getOrigin(id uint32) *tableOrigin {
 	return t.overflow
 }
 
-// recordDescription fails if the client may have cached another meaning for an ID in the RowDescription body.
-func (t *tableIDs) recordDescription(body []byte, source *upstream.Copy) error {
-	var description pgproto3.RowDescription
-	if err := description.Decode(body); err != nil {
-		return err
-	}
+// recordDescription fails if the client may have cached another meaning for an ID in description.
+func (t *tableIDs) recordDescription(description *pgproto3.RowDescription, source *upstream.Copy) error {
 	for _, field := range description.Fields {
 		switch origin := t.getOrigin(field.TableOID); {
 		case field.TableOID < firstUserObjectID, origin != nil && origin.source == source:

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"slices"
 	"strings"
 
@@ -21,6 +22,8 @@ var errTypeIDsChanged = newFatalError(pgerrcode.AdminShutdown,
 	"terminating connection because the primary changed and this session has read object IDs of user-defined types "+
 		"from the previous one; reconnect")
 
+var errSourceTypesUnknown = errors.New("the types of the previous primary are unknown")
+
 // typeView keeps the IDs of user-defined types that a client has learned. Drivers cache them for the life of a
 // connection, so after a cutover the gateway translates them in descriptions, statements and binary results.
 // PostgreSQL ignores them inside binary parameters.
@@ -29,6 +32,9 @@ type typeView struct {
 	route *route
 	// hasLearnedIDs is set once the client has read pg_type, or used such an ID for a parameter.
 	hasLearnedIDs bool
+	// hasResultIDs is set once a result had a column of such a type, and hasStaleResultIDs by a later move that
+	// translates nothing. Drivers such as JDBC look those IDs up only when they need them.
+	hasResultIDs, hasStaleResultIDs bool
 	// client and server are the types as the client knows them and as route has them, after the first move that
 	// followed.
 	client, server *upstream.Types
@@ -46,7 +52,7 @@ type typeView struct {
 func readTypePair(ctx context.Context, source, target *route) (sourceTypes, targetTypes *upstream.Types, err error) {
 	notBefore := *target.catalogTime.Load()
 	if sourceTypes, err = source.copy.ReadTypes(ctx, notBefore); sourceTypes == nil {
-		return nil, nil, err
+		return nil, nil, errors.Join(errSourceTypesUnknown, err)
 	}
 	targetTypes, err = target.copy.ReadTypes(ctx, notBefore)
 	return sourceTypes, targetTypes, err
@@ -88,7 +94,10 @@ func (s *session) updateTypeView(target *route) error {
 		if err := s.runUnlocked(func() (err error) {
 			sourceTypes, targetTypes, err = readTypePair(s.ctx, source, target)
 			return err
-		}); err != nil {
+		}); errors.Is(err, errSourceTypesUnknown) {
+			// No cutover has read them, so that site is lost.
+			return errTypeIDsChanged
+		} else if err != nil {
 			return err
 		}
 		view.server = targetTypes
@@ -99,14 +108,21 @@ func (s *session) updateTypeView(target *route) error {
 		s.statements.translateParameterTypes(sourceTypes, targetTypes)
 	} else if source.copy != target.copy {
 		s.statements.translateParameterTypes(nil, nil)
+		view.hasStaleResultIDs = view.hasResultIDs
 	}
 	view.route = target
 	return nil
 }
 
+func (v *typeView) recordResultTypes(description *pgproto3.RowDescription) {
+	for _, field := range description.Fields {
+		v.hasResultIDs = v.hasResultIDs || isUserType(field.DataTypeOID)
+	}
+}
+
 // recordCatalogRead fails if the result would contradict the IDs that the client already knows.
 func (v *typeView) recordCatalogRead() error {
-	if v.isTranslating {
+	if v.isTranslating || v.hasStaleResultIDs {
 		return errTypeIDsChanged
 	}
 	v.hasLearnedIDs, v.client = true, nil

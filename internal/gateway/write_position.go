@@ -8,7 +8,6 @@ import (
 
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
-	"github.com/jackc/pgx/v5/pgproto3"
 
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/changelog"
@@ -47,6 +46,17 @@ func (s *session) assignWritePositionLocked(
 	if s.requests.isCopying || s.commits.hasUncommittedWrite {
 		return errEarlyWritePosition, nil
 	}
+	if s.commits.hasRunQuery {
+		// The tag SELECT does not show whether a function or a WITH query has written.
+		var written reply
+		s.injectQueryLocked(messageType, "SELECT WHERE pg_catalog.pg_current_xact_id_if_assigned() IS NOT NULL", &written)
+		s.serverOutput = wire.AppendHeader(s.serverOutput, wire.Flush, 0)
+		if err := s.waitUntilLocked(s.requests.isEmpty); err != nil {
+			return nil, err
+		} else if len(written.rows) > 0 {
+			return errEarlyWritePosition, nil
+		}
+	}
 	s.flushToServerLocked()
 	var position change.Position
 	s.socket.Detach()
@@ -54,15 +64,9 @@ func (s *session) assignWritePositionLocked(
 		position, err = s.endpoint.shard.findWritePosition(context.WithoutCancel(s.ctx))
 		return err
 	}); err != nil {
-		return nil, newFatalError(pgerrcode.CannotConnectNow, "cannot determine %s: %v",
-			sqlscan.WritePositionSetting, err)
+		return newStatementError(pgerrcode.CannotConnectNow, "cannot determine %s: %v", sqlscan.WritePositionSetting, err), nil
 	}
-	sql := fmt.Sprintf("SET %s = '%d'", sqlscan.WritePositionSetting, position)
-	if messageType == wire.Query {
-		s.injectLocked(request{messageType: wire.Query}, &pgproto3.Query{String: sql})
-	} else {
-		s.injectNamedStatementLocked(sql)
-	}
+	s.injectQueryLocked(messageType, fmt.Sprintf("SET %s = '%d'", sqlscan.WritePositionSetting, position), nil)
 	return nil, nil
 }
 

@@ -22,6 +22,12 @@ func TestWritePositionIsRefusedBeforeTheCommit(t *testing.T) {
 		executeSQL(t, client, "BEGIN;"+insertSQL)
 		requireSQLState(t, pgerrcode.ActiveSQLTransaction, trySQL(client, showPositionSQL))
 		executeSQL(t, client, "ROLLBACK")
+		const hiddenInsertSQL = "WITH inserted AS (" + insertSQL + " RETURNING id) TABLE inserted"
+		executeSQL(t, client, "BEGIN; TABLE item")
+		executeSQL(t, client, showPositionSQL)
+		executeSQL(t, client, hiddenInsertSQL)
+		requireSQLState(t, pgerrcode.ActiveSQLTransaction, trySQL(client, showPositionSQL))
+		executeSQL(t, client, "ROLLBACK")
 		runBatch := func(statements ...string) error {
 			pipeline := client.PgConn().StartPipeline(t.Context())
 			for _, sql := range statements {
@@ -31,17 +37,21 @@ func TestWritePositionIsRefusedBeforeTheCommit(t *testing.T) {
 			return pipeline.Close()
 		}
 		requireSQLState(t, pgerrcode.ActiveSQLTransaction, runBatch(insertSQL, showPositionSQL))
+		requireSQLState(t, pgerrcode.ActiveSQLTransaction, runBatch("BEGIN", hiddenInsertSQL, showPositionSQL))
+		require.NoError(t, runBatch("ROLLBACK", "BEGIN", "TABLE item", showPositionSQL, "COMMIT"))
 		require.Zero(t, queryValue[int](t, client, "SELECT count(*) FROM item"))
 		require.NoError(t, runBatch("BEGIN", insertSQL, "COMMIT", "BEGIN", showPositionSQL, "COMMIT"))
 	})
 }
 
-// No log store runs, so every attempt to find a position ends the session.
+// No log store runs, so every attempt to find a position fails.
 func TestWritePositionFollowsEarlierBatchesAndTheServersState(t *testing.T) {
 	f := startFixture(t, withReadTimeout(0))
 	agent := f.installFence(sourceSite, control.StatePrimary)
 	t.Run("gateway that missed the start", func(t *testing.T) {
-		require.ErrorContains(t, trySQL(f.connectClient(), showPositionSQL), "cannot determine")
+		client := f.connectClient()
+		require.ErrorContains(t, trySQL(client, showPositionSQL), "cannot determine")
+		executeSQL(t, client, "SELECT 1")
 	})
 	t.Run("pipeline", func(t *testing.T) {
 		f.UpdateTopology(func(state *topology.State) { state.Phase = topology.PhaseRunning })

@@ -81,6 +81,8 @@ func (s *Summary) scanReadOnlyStatements(input lexer) {
 		case current.isKeyword("set", "reset", "local", "session"),
 			input.nesting > 0 && current.isKeyword("set_config") && rest.readToken().isSymbol('('):
 			s.scanReadOnlyAssignment(rest)
+		case current.isKeyword("read") && rest.readToken().isKeyword("write"):
+			s.Flags |= DisablesReadOnly
 		case isDynamic && current.kind == tokenString:
 			s.scanReadOnlyStatements(input.enterString(current))
 		}

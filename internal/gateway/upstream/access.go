@@ -12,25 +12,36 @@ import (
 	"github.com/jackc/pgx/v5"
 )
 
-// accessRulesSQL returns the TCP rules for role $1 and this database in the server's order. $2 is ruleFile.rules. A
+// maxRolesPerQuery keeps accessRulesSQL below monitorTimeout if each role has a rule of its own.
+const maxRolesPerQuery = 64
+
+// accessRulesSQL returns the TCP rules for the roles $1 and this database in the server's order. $2 is ruleFile.rules. A
 // superuser is no implicit member of a group, so it cannot use pg_has_role.
 const accessRulesSQL = `
-	WITH RECURSIVE membership (oid) AS (
-		SELECT oid FROM pg_roles WHERE rolname = $1::text
-		UNION SELECT roleid FROM pg_auth_members JOIN membership ON member = membership.oid
-	), groups AS (SELECT rolname::text FROM membership JOIN pg_roles USING (oid))
-	SELECT line_number, type, coalesce(address, ''), coalesce(netmask, ''), auth_method, coalesce(options::text ~ 'clientcert=', false)
-	FROM json_populate_recordset(NULL::pg_hba_file_rules, $2::text::json)
-	WHERE type <> 'local' AND auth_method IS NOT NULL
+	WITH rule AS MATERIALIZED (
+		SELECT * FROM json_populate_recordset(NULL::pg_hba_file_rules, $2::text::json) WITH ORDINALITY
+		WHERE type <> 'local' AND auth_method IS NOT NULL
+	), client AS MATERIALIZED (
+		SELECT role_name, ARRAY(
+			WITH RECURSIVE membership (oid) AS (
+				SELECT oid FROM pg_roles WHERE rolname = role_name::name
+				UNION SELECT roleid FROM pg_auth_members JOIN membership ON member = membership.oid
+			) SELECT pg_get_userbyid(oid)::text FROM membership) AS group_names
+		FROM unnest($1::text[]) AS role_name
+	)
+	SELECT role_name, line_number, type, coalesce(address, ''), coalesce(netmask, ''), auth_method,
+		coalesce(options::text ~ 'clientcert=', false)
+	FROM client, rule
+	WHERE EXISTS (SELECT FROM unnest(user_name) AS name WHERE CASE
+			WHEN name LIKE '+%' THEN substr(name, 2) = ANY (group_names)
+			WHEN name LIKE '/%' THEN role_name ~ substr(name, 2)
+			ELSE name IN ('all', role_name) END)
 		AND EXISTS (SELECT FROM unnest(database) AS name WHERE CASE
-			WHEN name = 'sameuser' THEN current_database() = $1
-			WHEN name IN ('samerole', 'samegroup') THEN current_database() IN (TABLE groups)
+			WHEN name = 'sameuser' THEN current_database() = role_name
+			WHEN name IN ('samerole', 'samegroup') THEN current_database() = ANY (group_names)
 			WHEN name LIKE '/%' THEN current_database() ~ substr(name, 2)
 			ELSE name IN ('all', current_database()) END)
-		AND EXISTS (SELECT FROM unnest(user_name) AS name WHERE CASE
-			WHEN name LIKE '+%' THEN substr(name, 2) IN (TABLE groups)
-			WHEN name LIKE '/%' THEN $1 ~ substr(name, 2)
-			ELSE name IN ('all', $1) END)`
+	ORDER BY ordinality`
 
 // Client is what pg_hba.conf knows about a client.
 type Client struct {
@@ -40,6 +51,7 @@ type Client struct {
 }
 
 type accessRule struct {
+	RoleName                       string
 	LineNumber                     int
 	Type, Address, Netmask, Method string
 	RequiresCertificate            bool
@@ -47,22 +59,44 @@ type accessRule struct {
 
 // CheckAccess returns a *LoginError unless pg_hba.conf would let client log in directly with a password.
 func (c *Copy) CheckAccess(ctx context.Context, client Client) error {
-	ruleSets, err := c.readRuleSets(ctx)
+	ruleSets, err := c.accessRules.readForRole(ctx, strings.ToValidUTF8(client.Role, "?"), c.readAccessRules)
 	for index := 0; err == nil && index < len(ruleSets); index++ {
-		err = c.checkRules(ctx, ruleSets[index], client)
+		err = checkRules(ctx, ruleSets[index], client)
 	}
 	return err
 }
 
-func (c *Copy) checkRules(ctx context.Context, ruleSet string, client Client) error {
-	var rules []accessRule
-	if err := c.RunQueries(ctx, func(ctx context.Context, connection *pgx.Conn) (err error) {
-		rows, _ := connection.Query(ctx, accessRulesSQL, strings.ToValidUTF8(client.Role, "?"), ruleSet)
-		rules, err = pgx.CollectRows(rows, pgx.RowToStructByPos[accessRule])
-		return err
-	}); err != nil {
-		return fmt.Errorf("apply the rules of pg_hba.conf: %w", err)
+// readAccessRules returns the rules of each role in each of the rule sets that must admit a client.
+func (c *Copy) readAccessRules(ctx context.Context, roleNames []string) (map[string][][]accessRule, error) {
+	ruleSets, err := c.readRuleSets(ctx)
+	if err != nil {
+		return nil, err
 	}
+	rulesByRole := map[string][][]accessRule{}
+	for _, name := range roleNames {
+		rulesByRole[name] = make([][]accessRule, len(ruleSets))
+	}
+	for index, ruleSet := range ruleSets {
+		for chunk := range slices.Chunk(roleNames, maxRolesPerQuery) {
+			var rules []accessRule
+			if err := c.RunQueries(ctx, func(ctx context.Context, connection *pgx.Conn) (err error) {
+				rows, _ := connection.Query(ctx, accessRulesSQL, chunk, ruleSet)
+				rules, err = pgx.CollectRows(rows, pgx.RowToStructByPos[accessRule])
+				return err
+			}); err != nil {
+				return nil, fmt.Errorf("apply the rules of pg_hba.conf: %w", err)
+			}
+			for _, rule := range rules {
+				if sets := rulesByRole[rule.RoleName]; sets != nil {
+					sets[index] = append(sets[index], rule)
+				}
+			}
+		}
+	}
+	return rulesByRole, nil
+}
+
+func checkRules(ctx context.Context, rules []accessRule, client Client) error {
 	subject := fmt.Sprintf("host %q, user %q", client.Address, client.Role)
 	index := slices.IndexFunc(rules, func(rule accessRule) bool { return rule.appliesTo(ctx, client) })
 	switch {

@@ -11,8 +11,6 @@ import (
 )
 
 const (
-	// continuityTimeout is below monitorTimeout.
-	continuityTimeout = 3 * time.Second
 	// synchronousCommitSQL returns once the synchronous standby holds every earlier commit.
 	synchronousCommitSQL = "SELECT set_config('synchronous_commit', 'on', true), pg_logical_emit_message(true, " +
 		"'lagproof.gateway', '')"
@@ -20,7 +18,8 @@ const (
 
 // Requirement is what a server must satisfy before it receives a client connection.
 type Requirement struct {
-	// IsDurable requires that this run of the server has completed a synchronous commit.
+	// IsDurable requires that this run of the server has completed a synchronous commit, and that a log store has
+	// confirmed it.
 	IsDurable bool
 	// Epoch, unless 0, requires that the fence has accepted this epoch during this run of the server.
 	Epoch uint64
@@ -31,6 +30,9 @@ func (c *Copy) admitServer(ctx context.Context, current *monitor, requirement Re
 		return err
 	}
 	if err := current.commitOnce(ctx); err != nil {
+		return err
+	}
+	if err := current.checkConfirmation(ctx); err != nil {
 		return err
 	}
 	if requirement.Epoch == 0 || requirement.Epoch == current.acceptedEpoch {
@@ -78,10 +80,23 @@ func (m *monitor) commitOnce(ctx context.Context) error {
 	if _, err := m.connection.Exec(ctx, synchronousCommitSQL); err != nil {
 		return fmt.Errorf("wait for a synchronous commit on %s: %w", m.run.host.address, err)
 	}
-	if err := control.WaitForLogContinuity(ctx, m.connection, continuityTimeout); err != nil {
-		return fmt.Errorf("wait for the log store to check %s: %w", m.run.host.address, err)
-	}
 	m.hasCommitted = true
+	return nil
+}
+
+// checkConfirmation fails until a log store has confirmed this run of the server. The fence refuses only writes before.
+func (m *monitor) checkConfirmation(ctx context.Context) (err error) {
+	if m.isConfirmed {
+		return nil
+	}
+	// Every waiting client repeats this call.
+	if err = control.ErrUnconfirmed; time.Since(m.unconfirmedAt) > sharedFailureDuration {
+		err = control.CheckLogContinuity(ctx, m.connection)
+		m.isConfirmed, m.unconfirmedAt = err == nil, time.Now()
+	}
+	if err != nil {
+		return fmt.Errorf("check server %s: %w", m.run.host.address, err)
+	}
 	return nil
 }
 

@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// waitEventTimeout bounds the delay that IsWaitingForStandby adds to a cancel request.
+	// waitEventTimeout bounds the delay that ReadActivity adds to a cancel request.
 	waitEventTimeout = time.Second
 	// flushPollMaxAge is how long an empty synchronous_standby_names, or a standby that has caught up, is trusted.
 	flushPollMaxAge = time.Second
@@ -141,14 +141,24 @@ func (c *Copy) RunWrites(ctx context.Context, write func(context.Context, *pgx.C
 	return c.writeConnection.runQueries(ctx, c, *c.monitoredRun.Load(), write)
 }
 
-// IsWaitingForStandby reports whether the connection's backend is known to wait for the synchronous standby.
-func (c *Connection) IsWaitingForStandby(ctx context.Context) (isWaiting bool) {
+// Activity is what a backend is known to do.
+type Activity struct {
+	IsWaitingForStandby bool
+	// IsExecuting is set if it has worked on one message for some time, and so would not discard a cancel request.
+	IsExecuting bool
+}
+
+// ReadActivity returns the zero value if the activity of the connection's backend is unknown.
+func (c *Connection) ReadActivity(ctx context.Context) (activity Activity) {
 	ctx, cancel := context.WithTimeout(ctx, waitEventTimeout)
 	defer cancel()
-	err := c.source.RunQueries(ctx, func(ctx context.Context, connection *pgx.Conn) error {
-		return connection.QueryRow(
-			ctx, "SELECT EXISTS (SELECT FROM pg_stat_get_activity($1) WHERE wait_event = 'SyncRep')", c.Key.ProcessID,
-		).Scan(&isWaiting)
-	})
-	return err == nil && isWaiting
+	if c.source.RunQueries(ctx, func(ctx context.Context, connection *pgx.Conn) error {
+		return connection.QueryRow(ctx, `
+			SELECT count(*) FILTER (WHERE wait_event = 'SyncRep') > 0, count(*) FILTER (WHERE state = 'active'
+				AND wait_event IS DISTINCT FROM 'ClientRead' AND state_change < clock_timestamp() - interval '20ms') > 0
+			FROM pg_stat_get_activity($1)`, c.Key.ProcessID).Scan(&activity.IsWaitingForStandby, &activity.IsExecuting)
+	}) != nil {
+		return Activity{}
+	}
+	return activity
 }

@@ -41,12 +41,14 @@ type monitor struct {
 	latestEpoch uint64
 	// hasCommitted is set once a synchronous commit has succeeded on connection.
 	hasCommitted bool
+	// isConfirmed caches a success of checkConfirmation, whose latest query ended at unconfirmedAt.
+	isConfirmed   bool
+	unconfirmedAt time.Time
 	// isInstalled caches a positive result of checkInstalled.
 	isInstalled bool
 	resyncCount control.ResyncCountReader
 	// checkedAt is when the last successful check started.
 	checkedAt time.Time
-	roles     map[string]observed[Role]
 }
 
 // observed is a query result and the time at which the query started.
@@ -81,6 +83,8 @@ type Copy struct {
 	settingNames    sharedRead[[]string]
 	functionEffects sharedRead[*FunctionEffects]
 	lockHolders     sharedRead[[]uint32]
+	roles           batchedRead[Role]
+	accessRules     batchedRead[[][]accessRule]
 	loadedRules     atomic.Pointer[loadedRules]
 	flushes         flushPoller
 	resyncs         resyncCounter

@@ -18,6 +18,7 @@ const (
 		AND pronamespace IS DISTINCT FROM to_regnamespace('lagproof')`
 	functionsVersionSQL = `SELECT concat(count(*), ':', sum(xmin::text::bigint),
 		(SELECT (count(*), sum(xmin::text::bigint)) FROM pg_rewrite WHERE oid >= 16384),
+		(SELECT (count(*), sum(xmin::text::bigint)) FROM pg_policy),
 		(SELECT (count(*), sum(objid::bigint)) FROM pg_depend WHERE refclassid = 'pg_proc'::regclass AND refobjid >= 16384))` +
 		userFunctionsSQL
 	// functionsSQL returns the name, the body, the arguments if all are inputs, and whether the caller's search_path
@@ -30,6 +31,11 @@ const (
 	// viewsSQL returns the views that call setseed (1599) or set_config (2078), on which PostgreSQL records no dependency.
 	viewsSQL = `SELECT relname, pg_get_viewdef(ev_class) FROM pg_rewrite JOIN pg_class ON pg_class.oid = ev_class
 		WHERE pg_rewrite.oid >= 16384 AND relkind = 'v' AND ev_type = '1' AND ev_action::text ~ ':funcid (1599|2078) '`
+	// relationLocksSQL is true if a view, rule or policy takes a session advisory lock.
+	relationLocksSQL = `SELECT EXISTS (
+		SELECT FROM (SELECT ev_action::text FROM pg_rewrite WHERE oid >= 16384
+			UNION ALL SELECT concat(polqual, polwithcheck) FROM pg_policy) AS object (tree)
+		WHERE tree ~ (SELECT concat(':funcid (', string_agg(oid::text, '|'), ') ') FROM pg_proc WHERE proname ~ '^pg_(try_)?advisory_lock'))`
 	// dependenciesSQL returns each relation with the functions and views that its use can run, and whether only a write does.
 	dependenciesSQL = `
 		SELECT DISTINCT relation.relname, is_write, proname IS NOT NULL, coalesce(proname, used.relname)
@@ -98,6 +104,9 @@ func (e *FunctionEffects) FindForwardings(name string) []sqlscan.Forwarding {
 func (e *FunctionEffects) readFunctions(ctx context.Context, connection *pgx.Conn) error {
 	// Decompiling a body locks its tables, and logins wait for this read.
 	if _, err := connection.Exec(ctx, "SET lock_timeout = '500ms'"); err != nil {
+		return err
+	}
+	if err := connection.QueryRow(ctx, relationLocksSQL).Scan(&e.TakesSessionLocks); err != nil {
 		return err
 	}
 	var signature sqlscan.Signature

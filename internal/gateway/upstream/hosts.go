@@ -9,6 +9,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -36,6 +37,8 @@ type host struct {
 	allowsPlaintext bool
 	// probe is the connection of CheckOtherHosts, or nil. Copy.probeMutex guards it.
 	probe *pgx.Conn
+	// isUnreachable is set if the latest probe has failed.
+	isUnreachable atomic.Bool
 }
 
 // serverRun is one run of the server at a host, from its start or promotion.
@@ -91,7 +94,7 @@ func (c *Copy) connectMonitor(ctx context.Context, candidate *host) (*monitor, e
 	if err != nil {
 		return nil, err
 	}
-	created := &monitor{connection: connection, roles: map[string]observed[Role]{}}
+	created := &monitor{connection: connection}
 	if created.run, err = candidate.readServerRun(ctx, connection); err == nil {
 		c.recordServerRun(created.run)
 		if !created.run.isPrimary() {
@@ -195,14 +198,21 @@ func (c *Copy) CheckOtherHosts(ctx context.Context) {
 		if monitored := c.monitoredRun.Load(); monitored != nil && other != monitored.host {
 			tasks.Go(func() {
 				run, err := other.probeServerRun(ctx)
-				if err == nil && c.recordServerRun(run) && run.supersedes(*monitored) {
-					(*c.interruptMonitor.Load())()
-					c.closeConnections(run.supersedes)
+				if other.isUnreachable.Store(err != nil); err == nil {
+					c.recordOtherHost(run, *monitored)
 				}
 			})
 		}
 	}
 	tasks.Wait()
+}
+
+// recordOtherHost leaves monitored if run has superseded it.
+func (c *Copy) recordOtherHost(run, monitored serverRun) {
+	if c.recordServerRun(run) && run.supersedes(monitored) {
+		(*c.interruptMonitor.Load())()
+		c.closeConnections(run.supersedes)
+	}
 }
 
 func (h *host) probeServerRun(ctx context.Context) (run serverRun, err error) {

@@ -14,6 +14,9 @@ import (
 	"lagproof.dev/lagproof/internal/gateway/wire"
 )
 
+// CleartextRequired ends the message of a *LoginError if the server wants the password of a client that used SCRAM.
+const CleartextRequired = "the server requires the cleartext password; use scram-sha-256 for the gateway's address in pg_hba.conf"
+
 var errOtherServer = errors.New("the address now leads to another server than the one that was checked")
 
 // Credentials are what the gateway learned from a client's authentication.
@@ -166,6 +169,9 @@ func (h *handshake) formatPassword(request pgproto3.BackendMessage) (string, err
 			stored := md5.Sum([]byte(password + h.credentials.Role))
 			return fmt.Sprintf("md5%x", md5.Sum(fmt.Appendf(nil, "%x%s", stored, request.Salt[:]))), nil
 		}
+	}
+	if _, isCleartext := request.(*pgproto3.AuthenticationCleartextPassword); isCleartext {
+		return "", errors.New(CleartextRequired)
 	}
 	return "", fmt.Errorf("the server sent %T; use scram-sha-256 for the gateway's address in pg_hba.conf", request)
 }

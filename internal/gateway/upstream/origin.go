@@ -22,7 +22,8 @@ const originSQL = `SET LOCAL statement_timeout = 0;
 		FROM pg_catalog.pg_show_all_settings() WHERE source <> 'client'
 			AND (context = 'user' OR name IN ('session_replication_role', 'lo_compat_privileges'))
 		UNION ALL SELECT name, pg_catalog.current_setting(name), true
-		FROM (SELECT name FROM configured WHERE name LIKE '%.%' UNION VALUES ('role'), ('session_authorization')) AS hidden
+		FROM (SELECT name FROM configured WHERE name LIKE '%.%'
+			UNION VALUES ('role'), ('session_authorization'), ('lagproof.max_staleness'), ('lagproof.min_position')) AS hidden
 		WHERE 'NO_SHOW_ALL' = ANY (pg_catalog.pg_settings_get_flags(name))
 			AND (name NOT LIKE 'lagproof.%' OR name IN ('lagproof.max_staleness', 'lagproof.min_position'))
 	), encoded AS (

@@ -59,46 +59,45 @@ func (c *Copy) IsInstalled(ctx context.Context) (isInstalled bool, err error) {
 	return isInstalled, err
 }
 
-// LookUpRole returns the role as of a time after the call. Concurrent calls for one role share a query.
-func (c *Copy) LookUpRole(ctx context.Context, name string) (role Role, err error) {
-	requestedAt := time.Now()
-	err = c.useMonitor(ctx, func(ctx context.Context, current *monitor) error {
-		if cached := current.roles[name]; cached.startedAt.After(requestedAt) {
-			role = cached.value
-			return nil
-		}
-		startedAt := time.Now()
-		if role, err = readRole(ctx, current.connection, name); err == nil && role.CanLogIn {
-			current.roles[name] = observed[Role]{role, startedAt}
-		}
-		return err
+// LookUpRole returns the role as of a time after the call. Concurrent calls share their queries.
+func (c *Copy) LookUpRole(ctx context.Context, name string) (Role, error) {
+	role, err := c.roles.readForRole(ctx, name, func(ctx context.Context, names []string) (roles map[string]Role, err error) {
+		err = c.RunQueries(ctx, func(ctx context.Context, connection *pgx.Conn) (err error) {
+			roles, err = readRoles(ctx, connection, names)
+			return err
+		})
+		return roles, err
 	})
-	return role, err
-}
-
-func readRole(ctx context.Context, connection *pgx.Conn, name string) (Role, error) {
-	var isPasswordReadable bool
-	var password string
-	err := connection.QueryRow(ctx, `
-		SELECT has_column_privilege('pg_authid', 'rolpassword', 'SELECT') FROM pg_roles
-		WHERE rolname = $1 AND rolcanlogin AND coalesce(rolvaliduntil > now(), true)
-			AND has_database_privilege(oid, current_database(), 'CONNECT')`, name).Scan(&isPasswordReadable)
-	if isPasswordReadable {
-		err = connection.QueryRow(
-			ctx, "SELECT coalesce(rolpassword, '') FROM pg_authid WHERE rolname = $1", name,
-		).Scan(&password)
-	}
-	if errors.Is(err, pgx.ErrNoRows) || pgerrcode.IsDataException(postgres.GetSQLState(err)) {
-		return Role{}, nil
-	}
-	if err != nil {
+	if err != nil && !pgerrcode.IsDataException(postgres.GetSQLState(err)) {
 		return Role{}, fmt.Errorf("look up role: %w", err)
 	}
-	role := Role{CanLogIn: true}
-	if verifier, err := scram.ParseVerifier(password); err == nil {
-		role.Verifier = &verifier
-	}
 	return role, nil
+}
+
+// readRoles omits the roles that cannot log in.
+func readRoles(ctx context.Context, connection *pgx.Conn, names []string) (map[string]Role, error) {
+	var isPasswordReadable bool
+	err := connection.QueryRow(ctx, "SELECT has_column_privilege('pg_authid', 'rolpassword', 'SELECT')").Scan(&isPasswordReadable)
+	if err != nil {
+		return nil, err
+	}
+	passwordSQL := "''"
+	if isPasswordReadable {
+		passwordSQL = "(SELECT coalesce(rolpassword, '') FROM pg_authid WHERE rolname = name::name)"
+	}
+	var name, password string
+	roles := map[string]Role{}
+	rows, _ := connection.Query(ctx, "SELECT name, "+passwordSQL+` FROM unnest($1::text[]) AS name JOIN pg_roles ON rolname = name::name
+		WHERE rolcanlogin AND coalesce(rolvaliduntil > now(), true) AND has_database_privilege(oid, current_database(), 'CONNECT')`, names)
+	_, err = pgx.ForEachRow(rows, []any{&name, &password}, func() error {
+		role := Role{CanLogIn: true}
+		if verifier, err := scram.ParseVerifier(password); err == nil {
+			role.Verifier = &verifier
+		}
+		roles[name] = role
+		return nil
+	})
+	return roles, err
 }
 
 // readPosition waits only briefly for a lock, because every login and every read endpoint shares the connection.

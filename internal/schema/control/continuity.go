@@ -2,7 +2,7 @@ package control
 
 import (
 	"context"
-	"time"
+	"errors"
 
 	"github.com/jackc/pgerrcode"
 
@@ -15,20 +15,21 @@ func FormatMayHaveLostWAL(startTimeSQL string) string {
 	return "pg_postmaster_start_time() <> " + startTimeSQL + " AND current_setting('synchronous_standby_names') = ''"
 }
 
-// WaitForLogContinuity gives the log store up to timeout to confirm that a restarted primary holds every logged
-// transaction, or else to fence it. Until then its rows and sequences may be those of a backup.
-func WaitForLogContinuity(ctx context.Context, querier postgres.Querier, timeout time.Duration) error {
-	for deadline := time.Now().Add(timeout); time.Now().Before(deadline); {
-		tag, err := querier.Exec(ctx, `
-			SELECT pg_sleep(0.02) FROM lagproof.log_anchor, lagproof.fence
-			WHERE mode = 'open' AND pg_sequence_last_value('lagproof.confirmed_run') <> lagproof.get_run_id()`)
-		if state := postgres.GetSQLState(err); state == pgerrcode.UndefinedTable || state == pgerrcode.UndefinedFunction {
-			break
-		} else if err != nil || tag.RowsAffected() == 0 {
-			return err
-		}
+// ErrUnconfirmed reports a primary whose rows and sequences may be those of a backup.
+var ErrUnconfirmed = errors.New("since the server started, no log store has confirmed that it is the current primary")
+
+// CheckLogContinuity returns ErrUnconfirmed until a log store has confirmed that a restarted primary holds every logged
+// transaction, or has fenced it.
+func CheckLogContinuity(ctx context.Context, querier postgres.Querier) error {
+	tag, err := querier.Exec(ctx, `
+		SELECT FROM lagproof.log_anchor, lagproof.fence
+		WHERE mode = 'open' AND pg_sequence_last_value('lagproof.confirmed_run') <> lagproof.get_run_id()`)
+	if state := postgres.GetSQLState(err); state == pgerrcode.UndefinedTable || state == pgerrcode.UndefinedFunction {
+		return nil
+	} else if err == nil && tag.RowsAffected() > 0 {
+		return ErrUnconfirmed
 	}
-	return nil
+	return err
 }
 
 // ReadLogStoreXIDs returns the latest transactions that have written lagproof.log_anchor or lagproof.logged_lsn, and

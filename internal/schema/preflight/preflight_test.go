@@ -202,11 +202,12 @@ func TestRemediesGiveARoleTheRequiredPrivileges(t *testing.T) {
 	server, options := startSafeServer(t)
 	pgtest.Exec(t, server.DSN(), `CREATE ROLE migrator LOGIN PASSWORD 'secret'; CREATE ROLE app;
 		CREATE TABLE secured (id int PRIMARY KEY);
-		ALTER TABLE secured OWNER TO app, ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY`)
+		ALTER TABLE secured OWNER TO app, ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY;
+		REVOKE EXECUTE ON FUNCTION pg_control_system FROM PUBLIC`)
 	dsn := server.GetRoleDSN("migrator", "secret")
 
 	findings := inspectDatabase(t, dsn, options).Findings
-	require.Len(t, listObjects(findings, preflight.SeverityError), 5)
+	require.Len(t, listObjects(findings, preflight.SeverityError), 6)
 	for _, finding := range findings {
 		if finding.Severity == preflight.SeverityError {
 			pgtest.Exec(t, server.DSN(), regexp.MustCompile(`^Run ([^.,]+)`).FindStringSubmatch(finding.Remedy)[1])

@@ -43,6 +43,8 @@ FROM pg_roles, LATERAL (SELECT
         'cannot set session_replication_role', format('Run GRANT SET ON PARAMETER session_replication_role TO %I.', rolname)),
     (current_setting('synchronous_standby_names') <> '' AND NOT 'pg_read_all_stats' = ANY (group_names), 'error', role_object,
         'cannot read the synchronous standby''s position in pg_stat_replication', format('Run GRANT pg_read_all_stats TO %I.', rolname)),
+    (NOT has_function_privilege('pg_control_system()', 'EXECUTE'), 'error', role_object,
+        'cannot call pg_control_system, which identifies the server', format('Run GRANT EXECUTE ON FUNCTION pg_control_system TO %I.', rolname)),
     (NOT has_database_privilege(current_database(), 'CREATE'), 'error', role_object,
         'cannot create schemas and publications', format('Run GRANT CREATE ON DATABASE %I TO %I.', current_database(), rolname)),
     (NOT has_database_privilege(current_database(), 'TEMPORARY'), 'error', role_object,

@@ -1,7 +1,7 @@
 #!/bin/bash
 # Transaction mode. One procedural block of an administrator creates the extension isn and drops it again, so its backend reports no
 # statistics in between. Meanwhile client A calls isn_weak(true), which PostgreSQL 15 keeps in the library's memory. Client B then receives A's
-# backend, and the block creates the extension again. CONTROL=1 leaves out A's call.
+# backend for a transaction, during which the block creates the extension again. CONTROL=1 leaves out A's call.
 # EXPECTED: B's invalid ISBN is refused. No library memory passes between clients (GW-9).
 source "$(dirname "$0")/../lib/local_cluster.sh" || exit 2
 
@@ -22,7 +22,7 @@ time.sleep(1)
 first.require_query('SELECT 1' if os.environ.get('CONTROL') == '1' else 'SELECT isn_weak(true)')
 controller.require_query('SELECT pg_advisory_unlock(1)')
 time.sleep(1)
-second.require_query('SELECT 1')
+second.require_query('BEGIN')
 controller.require_query('SELECT pg_advisory_unlock(2)')
 if errors := administrator.read_result()[1]:
     sys.exit(errors[0])

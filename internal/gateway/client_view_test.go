@@ -1,0 +1,111 @@
+package gateway_test
+
+import (
+	"net/url"
+	"testing"
+
+	"github.com/jackc/pgerrcode"
+	"github.com/stretchr/testify/require"
+
+	"lagproof.dev/lagproof/internal/config"
+	"lagproof.dev/lagproof/internal/dev/pgtest"
+	"lagproof.dev/lagproof/internal/gateway"
+	"lagproof.dev/lagproof/internal/schema/control"
+	"lagproof.dev/lagproof/internal/topology"
+)
+
+func TestResetKeepsTheApplicationNameOfTheLogin(t *testing.T) {
+	f := startFixture(t, withPoolSize(1))
+	client := pgtest.Connect(t, f.getDSN("application_name=depot7"))
+	for _, sql := range []string{"RESET ALL", "DISCARD ALL", "RESET application_name"} {
+		executeSQL(t, client, sql)
+		result := client.PgConn().ExecParams(t.Context(), "SHOW application_name", nil, nil, nil, nil).Read()
+		require.NoError(t, result.Err)
+		require.Equal(t, "depot7", string(result.Rows[0][0]), sql)
+		require.Equal(t, "depot7", client.PgConn().ParameterStatus("application_name"), sql)
+	}
+}
+
+func TestReadRequirementOfALoginIsTheServersValue(t *testing.T) {
+	f := startFixture(t, withReadTimeout(0))
+	executeSQL(t, f.installFence(targetSite, control.StateCopying), advanceSQL, 1, "0s")
+	connect := func(options string) string { return f.getReadDSN("options=" + url.QueryEscape(options)) }
+	requireLoginFailure(t, pgerrcode.CannotConnectNow, connect("--lagproof.min-position=9"))
+	requireSQLState(t, pgerrcode.CannotConnectNow, trySQL(pgtest.Connect(t, connect(`--lagproof.min\_position=9`)), "SELECT 1"))
+}
+
+func TestOwnNotificationKeepsTheProcessIDOfTheLogin(t *testing.T) {
+	f := startFixture(t)
+	client := f.connectClient()
+	executeSQL(t, client, "LISTEN events")
+	f.cutOver(targetSite)
+	executeSQL(t, client, "NOTIFY events")
+	notification, err := client.WaitForNotification(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, client.PgConn().PID(), notification.PID)
+
+	other := pgtest.Connect(t, f.getCopyDSN(targetSite))
+	executeSQL(t, other, "NOTIFY events")
+	notification, err = client.WaitForNotification(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, other.PgConn().PID(), notification.PID)
+}
+
+func TestLookupOfAResultsTypeAfterACutoverEndsTheSession(t *testing.T) {
+	forEachMode(t, 1, func(t *testing.T, mode func(*config.Gateway)) {
+		const lookupSQL = "SELECT count(*) FROM pg_type"
+		f := startFixtureWithTypes(t, mode)
+		client, other := f.connectClient(), f.connectClient()
+		executeSQL(t, client, "SELECT 'sad'::mood")
+		f.cutOver(targetSite)
+		executeSQL(t, client, "SELECT 'sad'::mood")
+		requireSQLState(t, pgerrcode.AdminShutdown, trySQL(client, lookupSQL))
+		executeSQL(t, other, "SELECT 'sad'::mood")
+		executeSQL(t, other, lookupSQL)
+	})
+}
+
+func TestAdvisoryLockOfAViewEndsAPooledSession(t *testing.T) {
+	f := startFixture(t, withPoolSize(1))
+	f.executeAtBothSites("CREATE VIEW next_job AS SELECT pg_try_advisory_lock(1)")
+	requireSQLState(t, pgerrcode.TransactionResolutionUnknown, trySQL(f.connectClient(), "TABLE next_job"))
+}
+
+func TestLibraryThatIsCreatedAgainHasNoMemoryOfAnEarlierClient(t *testing.T) {
+	f := startFixture(t, withPoolSize(1))
+	first, second := f.connectClient(), f.connectClient()
+	controller := pgtest.Connect(t, f.server.DSN())
+	executeSQL(t, controller, "SELECT pg_advisory_lock(1), pg_advisory_lock(2)")
+	executeSQL(t, first, "SELECT 1")
+	// One block reports no statistics before its end.
+	result := startSQL(pgtest.Connect(t, f.server.DSN()), `DO $$ BEGIN CREATE EXTENSION isn; COMMIT; PERFORM pg_advisory_lock(1);
+		DROP EXTENSION isn; COMMIT; PERFORM pg_advisory_lock(2); CREATE EXTENSION isn; END $$`)
+	waitForLock := func(key int) {
+		waitUntil(t, func() bool {
+			return queryValue[bool](t, controller, "SELECT count(*) > 0 FROM pg_locks WHERE objid::int = $1 AND NOT granted", key)
+		})
+	}
+	waitForLock(1)
+	executeSQL(t, first, "SELECT isn_weak(true)")
+	executeSQL(t, controller, "SELECT pg_advisory_unlock(1)")
+	waitForLock(2)
+	executeSQL(t, second, "SELECT 1")
+	executeSQL(t, controller, "SELECT pg_advisory_unlock(2)")
+	require.NoError(t, <-result)
+	require.ErrorContains(t, trySQL(second, "SELECT '978-0-393-04002-1'::isbn13"), "check digit")
+}
+
+func TestSessionThatKnowsTheTypesOfALostSiteEnds(t *testing.T) {
+	t.Parallel()
+	source, target := pgtest.Start(t), pgtest.Start(t)
+	f := startGateway(t, source, source.DSN(), target.DSN(), withPoolSize(1), setShortQueueTimeout)
+	client := f.connectClient()
+	executeSQL(t, client, "SELECT count(*) FROM pg_type")
+	source.RunWhileStopped(t, func() {
+		f.UpdateTopology(func(state *topology.State) {
+			state.PrimarySite, state.Epoch, state.LostSites = targetSite, 2, []string{sourceSite}
+		})
+		f.waitForStatus(func(status gateway.ShardStatus) bool { return status.Epoch == 2 })
+		requireSQLState(t, pgerrcode.AdminShutdown, trySQL(client, "SELECT 1"))
+	})
+}

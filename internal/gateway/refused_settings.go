@@ -1,0 +1,87 @@
+package gateway
+
+import (
+	"context"
+	"net/url"
+	"sync"
+	"unique"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// findRefusedSettings tries the settings of the sessions of e at site, and returns a move blocker for each session whose
+// settings that site refuses. It omits the sessions that it cannot try.
+func (e *endpoint) findRefusedSettings(ctx context.Context, site string) map[*session]string {
+	var mutex sync.Mutex
+	groups, moveBlockers := map[profile]map[string][]*session{}, map[*session]string{}
+	_ = e.forEachSession(ctx, func(waitContext context.Context, client *session) error {
+		if sql := client.readSettingsSQL(waitContext); sql != "" {
+			login := client.profile.Value()
+			parameters, _ := url.ParseQuery(login.parameters)
+			parameters.Del(applicationNameSetting)
+			login.parameters = parameters.Encode()
+			mutex.Lock()
+			defer mutex.Unlock()
+			if groups[login] == nil {
+				groups[login] = map[string][]*session{}
+			}
+			groups[login][sql] = append(groups[login][sql], client)
+		}
+		return nil
+	})
+	target := newRoute(e.shard, site, e.route.Load().epoch+1)
+	defer target.discard()
+	var tasks errgroup.Group
+	tasks.SetLimit(maxPooledLogins)
+	for login, group := range groups {
+		tasks.Go(func() error {
+			opened, err := target.openServer(ctx, unique.Make(login), nil, nil)
+			if err != nil {
+				return err
+			}
+			defer opened.Close()
+			var batches [][]byte
+			var clients [][]*session
+			for sql, owners := range group {
+				batches, clients = append(batches, formatQuery(resetSettingsSQL+sql)), append(clients, owners)
+			}
+			replies, err := opened.exchange(ctx, batches...)
+			mutex.Lock()
+			defer mutex.Unlock()
+			for index, received := range replies {
+				for _, client := range clients[index] {
+					if received.err != nil {
+						moveBlockers[client] = describeRefusedSetting(site, received.err)
+					}
+				}
+			}
+			return err
+		})
+	}
+	_ = tasks.Wait()
+	return moveBlockers
+}
+
+func describeRefusedSetting(site string, failure *clientError) string {
+	return "a setting that site " + site + " refuses (" + failure.message + ")"
+}
+
+// readSettingsSQL returns settings.sql, or "" if the session has assigned nothing or stays busy.
+func (s *session) readSettingsSQL(waitContext context.Context) (sql string) {
+	var query settingNames
+	s.runLocked(func() {
+		if s.isPooled {
+			sql = s.settings.sql
+		} else if s.observations.hasChangedSettings {
+			query = s.listSettingNamesLocked(nil)
+		}
+	})
+	if query.names != nil {
+		_ = s.claimServer(waitContext, func(attached *server) error {
+			rows, err := attached.queryRows(s.ctx, query.buildQuery())
+			sql = s.parseSettings(rows, query, attached.route).sql
+			return err
+		})
+	}
+	return sql
+}
