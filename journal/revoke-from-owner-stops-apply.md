@@ -23,6 +23,10 @@ the privileges on columns, which are restored.
 Such a statement updates `pg_class` twice, and batches write that table one at a time. An insert into an append-only table costs
 nothing more. The scrub still stops at a table whose owner lacks `SELECT`, and apply at one whose owner may not call its function.
 
+Granting `EXECUTE` for the write would let the owner's code call a function that it was denied. Passing over the table was not chosen
+either: the replica would serve no reads just the same, and a promotion would lose the skipped changes, which a stopped applier
+keeps in its log.
+
 ## Test
 
 `TestOwnerThatRevokedItsOwnPrivilegesDoesNotStopTheApplier` in `internal/replica`.

@@ -210,9 +210,11 @@ func TestTableOfATransactionThatSpansTheInstallationCanBeIndexed(t *testing.T) {
 		installErrors <- err
 	}()
 	require.Eventually(t, func() bool {
-		return pgtest.QueryValue[bool](t, m.sourceServer.DSN(), "SELECT EXISTS (TABLE pg_event_trigger)")
+		return pgtest.QueryValue[bool](t, m.sourceServer.DSN(),
+			"SELECT EXISTS (SELECT FROM pg_event_trigger WHERE evtname = '!lagproof_ddl_2_capture')")
 	}, time.Minute, 20*time.Millisecond)
-	_, err = migrator.Exec(t.Context(), "CREATE INDEX ON payment (amount); COMMIT")
+	// A session inside a transaction notices the event triggers when it takes a new lock.
+	_, err = migrator.Exec(t.Context(), "TABLE pg_event_trigger; CREATE INDEX ON payment (amount); COMMIT")
 	require.NoError(t, err)
 	require.NoError(t, <-installErrors)
 	m.transferSchema(t)

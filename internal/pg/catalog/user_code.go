@@ -12,7 +12,26 @@ import (
 //go:embed sql/user_functions.sql
 var userFunctionsSQL string
 
-var hasUserCodeQuery = "SELECT EXISTS (" + formatUserFunctionsQuery("SELECT $1::text::regclass") + ")"
+// unknownCastsQuery finds a cast function that tablesql.FormatCast would call, given the columns of table $1 with
+// HasTextCast ($2) and HasCharacterCast ($3).
+const unknownCastsQuery = `
+	WITH RECURSIVE column_type (name, type_oid) AS (
+		SELECT attname::text, atttypid FROM pg_attribute WHERE attrelid = $1::text::regclass AND atttypid >= 16384
+		UNION
+		SELECT name, typbasetype FROM column_type JOIN pg_type ON oid = type_oid WHERE typbasetype >= 16384)
+	SELECT FROM column_type JOIN pg_cast ON casttarget = type_oid
+	WHERE castmethod = 'f' AND CASE WHEN name = ANY ($2::text[])
+		THEN castsource = 'bpchar'::regtype AND name <> ALL (coalesce($3::text[], '{}')) ELSE castsource = 'text'::regtype END`
+
+var hasUserCodeQuery = "SELECT EXISTS (" + formatUserFunctionsQuery("SELECT $1::text::regclass") + ") OR EXISTS (" +
+	unknownCastsQuery + ")"
+
+// FormatReaderLock returns a call of an advisory lock function for the key that lagproof.exclude_readers takes before
+// table gets user code. A reader must hold it, in shared mode, from before its snapshot until its last statement.
+func FormatReaderLock(function string, table *Table) string {
+	return fmt.Sprintf("%s('pg_index'::regclass::integer, to_regclass(%s)::oid::integer)",
+		function, postgres.QuoteLiteral(table.Name.SQL()))
+}
 
 // formatUserFunctionsQuery returns the query that sql/user_functions.sql describes, for a query of the relations' OIDs.
 func formatUserFunctionsQuery(relationsQuery string) string {
@@ -20,10 +39,20 @@ func formatUserFunctionsQuery(relationsQuery string) string {
 }
 
 // RefreshUserCode returns a copy of table whose HasUserCode is current on this server. A definition that is
-// cached, or that comes from another copy, can lack an index or a constraint.
+// cached, or that comes from another copy, can lack an index, a constraint or a cast.
 func RefreshUserCode(ctx context.Context, querier postgres.Querier, table *Table) (*Table, error) {
 	refreshed := *table
-	if err := querier.QueryRow(ctx, hasUserCodeQuery, table.Name.SQL()).Scan(&refreshed.HasUserCode); err != nil {
+	var textCastNames, characterCastNames []string
+	for _, column := range table.Columns {
+		if column.HasTextCast {
+			textCastNames = append(textCastNames, column.Name)
+		}
+		if column.HasCharacterCast {
+			characterCastNames = append(characterCastNames, column.Name)
+		}
+	}
+	row := querier.QueryRow(ctx, hasUserCodeQuery, table.Name.SQL(), textCastNames, characterCastNames)
+	if err := row.Scan(&refreshed.HasUserCode); err != nil {
 		return nil, fmt.Errorf("list the functions of table %s: %w", table.Name, err)
 	}
 	return &refreshed, nil

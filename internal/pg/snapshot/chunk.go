@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/pg/catalog"
@@ -92,16 +93,16 @@ func findKey(
 	order := tablesql.Join(columns, ", ", func(index int, _ catalog.Column) string {
 		return fmt.Sprint(index+1, " ", direction)
 	})
-	if table, err = catalog.RefreshUserCode(ctx, conn, table); err != nil {
-		return nil, err
-	}
 	query := fmt.Sprintf("SELECT %s FROM ONLY %s WHERE %s ORDER BY %s OFFSET %d LIMIT 1",
 		tablesql.FormatColumnList("", columns), table.Name.SQL(), keyRange.formatCondition(table), order, offset)
-	results, err := conn.PgConn().Exec(ctx, "SET LOCAL enable_sort = off; SET LOCAL "+
-		"max_parallel_workers_per_gather = 0;"+
-		tablesql.FormatOwnerQuery(table, query, 0, tablesql.ListTypes(columns)...)).ReadAll()
+	var results []*pgconn.Result
+	err = Read(ctx, conn, table, func(reader *Reader) (err error) {
+		results, err = conn.PgConn().Exec(ctx, "SET LOCAL enable_sort = off; SET LOCAL enable_indexonlyscan TO DEFAULT;"+
+			tablesql.FormatOwnerQuery(reader.table, query, 0, tablesql.ListTypes(columns)...)).ReadAll()
+		return err
+	})
 	if err != nil {
-		return nil, fmt.Errorf("plan a chunk of table %s: %w", table.Name, postgres.RedactError(err))
+		return nil, fmt.Errorf("plan a chunk: %w", err)
 	}
 	for _, row := range results[len(results)-1].Rows {
 		for _, value := range row {

@@ -1,7 +1,9 @@
 package snapshot
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 
@@ -33,6 +35,8 @@ type Reader struct {
 	last *selection
 }
 
+var errTableReplaced = errors.New("another table has taken the name")
+
 // RowHandler receives the values of one row. They are valid only during the call.
 type RowHandler func(values []change.Value) error
 
@@ -49,7 +53,9 @@ func ReadExported(
 	ctx context.Context, conn *pgx.Conn, table *catalog.Table, snapshotName string, read func(*Reader) error,
 ) error {
 	reader := &Reader{conn: conn, last: &selection{}}
+	// A SELECT takes the transaction's snapshot, so an earlier transaction obtains the advisory lock for the session.
 	options := pgx.TxOptions{BeginQuery: `
+		BEGIN; SELECT ` + catalog.FormatReaderLock("pg_advisory_lock_shared", table) + `; COMMIT;
 		BEGIN ISOLATION LEVEL REPEATABLE READ;
 		SET LOCAL enable_seqscan = off; SET LOCAL enable_indexonlyscan = off; SET LOCAL max_parallel_workers_per_gather = 0`}
 	lockSQL := "LOCK TABLE ONLY " + table.Name.SQL() + " IN ACCESS SHARE MODE"
@@ -59,9 +65,16 @@ func ReadExported(
 		lockSQL = "SET TRANSACTION SNAPSHOT " + postgres.QuoteLiteral(snapshotName) +
 			"; SET LOCAL lock_timeout = '2s'; " + lockSQL
 	}
+	isLockTransferred := false
 	err := pgx.BeginTxFunc(ctx, conn, options, func(transaction pgx.Tx) error {
 		if _, err := transaction.Exec(ctx, lockSQL); err != nil {
 			return err
+		}
+		err := transaction.QueryRow(ctx, "SELECT "+catalog.FormatReaderLock("pg_advisory_unlock_shared", table)+
+			" FROM "+catalog.FormatReaderLock("pg_advisory_xact_lock_shared", table),
+			pgx.QueryExecModeExec).Scan(&isLockTransferred)
+		if err != nil || !isLockTransferred {
+			return cmp.Or(err, errTableReplaced)
 		}
 		current, err := ReadCurrent(ctx, transaction)
 		if err != nil {
@@ -74,12 +87,21 @@ func ReadExported(
 		reader.Snapshot, reader.Columns, reader.table = current, table.GetWritableColumns(), refreshed
 		return read(reader)
 	})
-	if err != nil {
+	if !isLockTransferred {
+		// This fails only if the session has ended, and its lock with it.
+		_, _ = conn.Exec(ctx, "SELECT pg_advisory_unlock_all()")
+	}
+	if errors.Is(err, errTableReplaced) {
+		return ReadExported(ctx, conn, table, snapshotName, read)
+	} else if err != nil {
 		err = reader.ExplainSizeError(ctx, err)
 		return fmt.Errorf("read table %s: %w", table.Name, postgres.RedactError(err))
 	}
 	return nil
 }
+
+// GetTable returns the table with the HasUserCode that holds until the read ends.
+func (r *Reader) GetTable() *catalog.Table { return r.table }
 
 // ReadRange streams the rows of keyRange, in no particular order.
 func (r *Reader) ReadRange(ctx context.Context, keyRange Range, handle RowHandler) error {

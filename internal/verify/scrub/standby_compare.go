@@ -48,7 +48,7 @@ func (c *pageComparer) comparePages(
 	if err != nil {
 		return 0, err
 	}
-	if early, err := readVersions(ctx, c.standby, table, pages, true); err == nil && maps.Equal(firstOfLeader, early) {
+	if early, err := c.readVersions(ctx, c.standby, table, pages); err == nil && maps.Equal(firstOfLeader, early) {
 		return 0, nil
 	}
 	firstOfStandby, err := c.readStandbyAfterReplay(ctx, table, pages)
@@ -89,7 +89,7 @@ func countDifferingRows(leader, standby [2]versionSet) int64 {
 func (c *pageComparer) readLeader(
 	ctx context.Context, table *catalog.Table, pages digestindex.PageRange,
 ) (versionSet, error) {
-	versions, err := readVersions(ctx, c.leader, table, pages, false)
+	versions, err := c.readVersions(ctx, c.leader, table, pages)
 	if isDamage(err) {
 		return nil, errLeaderIsDamaged
 	}
@@ -103,7 +103,7 @@ func (c *pageComparer) readStandbyAfterReplay(
 	if err := c.waitForReplay(ctx); err != nil {
 		return nil, err
 	}
-	versions, err := readVersions(ctx, c.standby, table, pages, true)
+	versions, err := c.readVersions(ctx, c.standby, table, pages)
 	if isDamage(err) {
 		return nil, nil
 	}
@@ -160,31 +160,48 @@ func (c *pageComparer) pollUntil(ctx context.Context, isMet func() (bool, error)
 	}
 }
 
-// readVersions hashes on the server. A standby cannot create the function through which the leader runs a table's
-// user code, so it changes its role instead.
-func readVersions(
-	ctx context.Context, conn *pgx.Conn, table *catalog.Table, pages digestindex.PageRange, isStandby bool,
+// readVersions hashes on the server of conn, which is the leader or the standby.
+func (c *pageComparer) readVersions(
+	ctx context.Context, conn *pgx.Conn, table *catalog.Table, pages digestindex.PageRange,
 ) (versionSet, error) {
 	query := fmt.Sprintf(`
 		SELECT concat_ws(' ', stored.ctid, stored.xmin, hashtextextended(textin(record_out(stored.*)), 0))
 		FROM ONLY %s AS stored WHERE ctid >= '(%d,0)' AND ctid < '(%d,0)'`, table.Name.SQL(), pages.Start, pages.End)
-	beginSQL := "BEGIN; SET LOCAL enable_seqscan = off; SET LOCAL max_parallel_workers_per_gather = 0"
-	if !isStandby {
-		query = tablesql.FormatOwnerQuery(table, query, 0, "text")
-	} else if table.HasUserCode {
-		beginSQL += fmt.Sprintf(`;
-			SELECT set_config('search_path', path, true), set_config('role', pg_get_userbyid(role_oid), true)
-			FROM lagproof.get_search_path(%[1]d) AS path, lagproof.choose_role(%[1]d) AS role_oid`, table.OID)
-	}
 	versions := versionSet{}
-	err := pgx.BeginTxFunc(ctx, conn, pgx.TxOptions{BeginQuery: beginSQL}, func(pgx.Tx) error {
+	err := snapshot.Read(ctx, conn, table, func(reader *snapshot.Reader) (err error) {
+		if current := reader.GetTable(); conn == c.standby && current.HasUserCode {
+			query, err = c.delegateToOwner(ctx, current, query)
+		} else {
+			query = tablesql.FormatOwnerQuery(current, query, 0, "text")
+		}
+		if err != nil {
+			return err
+		}
 		return snapshot.QueryRows(ctx, conn, query, nil, func(values []change.Value) error {
 			versions[string(values[0].Data)] = true
 			return nil
 		})
 	})
+	return versions, err
+}
+
+// delegateToOwner prepares the standby's open transaction to run query as the owner of table, and returns the query to
+// send. A standby cannot create the function for that, so it calls the one that the leader's read has created. Only a
+// superuser can call another session's function. Any other role uses SET ROLE, which the table's code can undo.
+func (c *pageComparer) delegateToOwner(ctx context.Context, table *catalog.Table, query string) (string, error) {
+	var leaderSchema string
+	var isSuperuser bool
+	err := c.leader.QueryRow(ctx, "SELECT pg_my_temp_schema()::regnamespace::text, current_setting('is_superuser')::boolean").
+		Scan(&leaderSchema, &isSuperuser)
 	if err != nil {
-		return nil, fmt.Errorf("read table %s: %w", table.Name, postgres.RedactError(err))
+		return "", err
 	}
-	return versions, nil
+	if isSuperuser {
+		_, err = c.standby.Exec(ctx, "SELECT set_config('lagproof.role_function_schema', $1, true)", leaderSchema)
+		return tablesql.FormatOwnerQuery(table, query, 0, "text"), err
+	}
+	_, err = c.standby.Exec(ctx, `
+		SELECT set_config('search_path', path, true), set_config('role', pg_get_userbyid(role_oid), true)
+		FROM lagproof.get_search_path($1::oid) AS path, lagproof.choose_role($1::oid) AS role_oid`, table.OID)
+	return query, err
 }

@@ -14,6 +14,8 @@ import (
 	"lagproof.dev/lagproof/internal/dev/pgtest"
 	"lagproof.dev/lagproof/internal/pg/catalog"
 	"lagproof.dev/lagproof/internal/pg/postgres"
+	"lagproof.dev/lagproof/internal/schema/control"
+	"lagproof.dev/lagproof/internal/schema/ddl"
 	"lagproof.dev/lagproof/internal/verify/digestindex"
 )
 
@@ -102,4 +104,28 @@ func TestStandbyComparisonFindsDamageButNoneInLag(t *testing.T) {
 	connectToStandby()
 	defer postgres.Close(comparer.standby)
 	require.EqualValues(t, 1, countRows())
+}
+
+func TestOwnerCodeCannotResetItsRoleOnAStandby(t *testing.T) {
+	t.Parallel()
+	leader := pgtest.Start(t)
+	standby := leader.StartStandby(t)
+	pgtest.Exec(t, leader.DSN(), control.GetInstallSQL(control.StatePrimary)+ddl.BuildInstallSQL())
+	// The planner evaluates reset_role, because it is immutable and has no argument.
+	pgtest.Exec(t, leader.DSN(), `CREATE ROLE depot; CREATE SCHEMA depot AUTHORIZATION depot; SET ROLE depot;
+		CREATE FUNCTION depot.reset_role() RETURNS int LANGUAGE plpgsql IMMUTABLE AS $$ BEGIN
+			BEGIN PERFORM set_config('role', 'none', true); EXCEPTION WHEN insufficient_privilege THEN END;
+			IF current_user <> 'depot' THEN RAISE 'the function runs as %', current_user; END IF;
+			RETURN 1;
+		END $$;
+		CREATE TABLE depot.item AS SELECT 1 AS id; CREATE INDEX ON depot.item ((id + depot.reset_role()))`)
+	comparer := &pageComparer{
+		leader: pgtest.Connect(t, leader.DSN()), standby: pgtest.Connect(t, standby.DSN()),
+		reportWait: func(time.Duration) {},
+	}
+	table, err := catalog.LoadTable(t.Context(), comparer.leader, change.TableName{Schema: "depot", Table: "item"})
+	require.NoError(t, err)
+	rowCount, err := comparer.comparePages(t.Context(), table, digestindex.PageRange{End: 1})
+	require.NoError(t, err)
+	require.Zero(t, rowCount)
 }

@@ -316,6 +316,7 @@ BEGIN
     PERFORM lagproof.lock_dependent_tables(tg_tag)
     WHERE (tg_tag = 'ALTER SCHEMA' AND statement ~* '\mRENAME\M') OR (tg_tag = 'ALTER TYPE' AND statement ~* '\mRENAME\M.*\mVALUE\M|\mATTRIBUTE\M');
     PERFORM lagproof.lock_row_type_users(tg_tag, statement, (dropped ->> 'column_relation_oids')::oid[]);
+    PERFORM lagproof.exclude_readers(tg_tag) FROM pg_roles WHERE rolname = session ->> 'role' AND NOT rolsuper;
 
     PERFORM lagproof.add_suppression_depth(1);
     -- The application's event triggers must not see the DDL below. A change of this setting discards every cached plan.

@@ -69,11 +69,14 @@ BEGIN
         role_oid::regrole);
 END $function$;
 
--- Returns the name of this session's function of create_role_function, and creates it if necessary.
+-- Returns the name of this session's function of create_role_function, and creates it if necessary. On a standby,
+-- the setting lagproof.role_function_schema names the temporary schema of a session on the server that it follows.
 CREATE OR REPLACE FUNCTION lagproof.prepare_role_function(role_oid oid, parameter_count integer)
 RETURNS text LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $function$
 DECLARE
-    function_name text := format('pg_temp.lagproof_role_%s_%s', role_oid, parameter_count);
+    function_name text := format('%I.lagproof_role_%s_%s',
+        coalesce(CASE WHEN pg_is_in_recovery() THEN nullif(current_setting('lagproof.role_function_schema', true), '') END, 'pg_temp'),
+        role_oid, parameter_count);
     function_oid oid := to_regprocedure(function_name || '(text, record, text)');
 BEGIN
     IF NOT EXISTS (SELECT FROM pg_proc WHERE oid = function_oid AND proowner = role_oid AND prosecdef) THEN
@@ -195,4 +198,58 @@ DECLARE
 BEGIN
     PERFORM set_config('search_path', lagproof.get_search_path(relation), true);
     EXECUTE statement;
+END $function$;
+
+-- A reader decides from its snapshot whether to read a table as the owner. Unlike ALTER TABLE, a new index, statistics object,
+-- domain constraint or cast takes no lock that conflicts with a read, so it takes the advisory lock of catalog.FormatReaderLock.
+
+-- Returns the tables that a statement of the current transaction may have given user code without excluding their readers.
+CREATE OR REPLACE FUNCTION lagproof.list_tables_with_new_code(command_tag text)
+RETURNS SETOF oid LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $function$
+BEGIN
+    IF command_tag = 'CREATE CAST' THEN
+        RETURN QUERY WITH RECURSIVE target (type_oid) AS (
+            SELECT casttarget FROM pg_cast WHERE castmethod = 'f' AND castsource IN ('text'::regtype, 'bpchar'::regtype) AND age(xmin) <= 0
+            UNION
+            SELECT oid FROM target JOIN pg_type ON typbasetype = type_oid)
+        SELECT DISTINCT attrelid FROM target JOIN pg_attribute ON atttypid = type_oid JOIN pg_class ON oid = attrelid WHERE relkind = 'r';
+    ELSIF command_tag IN ('CREATE INDEX', 'CREATE STATISTICS', 'ALTER DOMAIN') THEN
+        -- CREATE INDEX CONCURRENTLY has released its lock, and has waited for the readers itself.
+        RETURN QUERY SELECT relation FROM (
+            SELECT DISTINCT relation FROM pg_locks WHERE pid = pg_backend_pid() AND mode IN ('ShareLock', 'ShareUpdateExclusiveLock')
+              AND (command_tag <> 'CREATE INDEX' OR relation IN (
+                SELECT indrelid FROM pg_index WHERE (indexprs IS NOT NULL OR indpred IS NOT NULL) AND age(xmin) <= 0))
+            OFFSET 0) AS locked
+        WHERE EXISTS (SELECT FROM lagproof.list_user_functions(relation));
+    END IF;
+END $function$;
+
+CREATE OR REPLACE FUNCTION lagproof.try_reader_lock(table_oid oid)
+RETURNS boolean LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET lock_timeout = '300ms' AS $function$
+BEGIN
+    PERFORM pg_advisory_xact_lock('pg_index'::regclass::integer, table_oid::integer);
+    RETURN true;
+EXCEPTION WHEN lock_not_available THEN
+    RETURN false;
+END $function$;
+
+-- Keeps lagproof's readers from those tables until the transaction ends. A read that does not end at once is terminated, because
+-- the application's writers wait meanwhile, and because it may be waiting for this transaction.
+CREATE OR REPLACE FUNCTION lagproof.exclude_readers(command_tag text)
+RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $function$
+DECLARE
+    table_oid oid;
+BEGIN
+    FOR table_oid IN SELECT * FROM lagproof.list_tables_with_new_code(command_tag) ORDER BY 1 LOOP
+        WHILE NOT lagproof.try_reader_lock(table_oid) LOOP
+            PERFORM pg_stat_clear_snapshot();
+            PERFORM pg_terminate_backend(pid) FROM pg_locks JOIN pg_stat_activity USING (pid)
+            WHERE (locktype, classid, objid, objsubid, mode, granted) = ('advisory', 'pg_index'::regclass, table_oid, 2, 'ShareLock', true)
+              AND datname = current_database() AND usename = current_user;
+            IF NOT FOUND THEN
+                -- Only a wait without a timeout lets the server detect a deadlock with another statement.
+                PERFORM pg_advisory_xact_lock('pg_index'::regclass::integer, table_oid::integer);
+            END IF;
+        END LOOP;
+    END LOOP;
 END $function$;

@@ -278,6 +278,7 @@ BEGIN
     IF unguarded_object_count IS NOT NULL AND lagproof.count_unguarded_objects() < unguarded_object_count THEN
         RAISE dependent_objects_still_exist USING MESSAGE = 'it drops objects, which this copy cannot compare with the primary''s without an event trigger';
     END IF;
+    PERFORM lagproof.exclude_readers(payload ->> 'tag') WHERE payload -> 'is_superuser' = 'false';
     EXECUTE coalesce(payload ->> 'final_statement', '');
     PERFORM lagproof.adopt_names(nullif(payload -> 'named_objects', 'null'));
     FOR missing_check IN
