@@ -198,6 +198,10 @@ func (e *executor) executeCommand(ctx context.Context, command protocol.Command,
 	switch {
 	case errors.Is(err, errPauseLimit) && command.Action == protocol.ActionHold:
 		return fmt.Errorf("the gateways still had open transactions after the maximum pause of %s", e.request.MaxPause)
+	case errors.Is(err, errPauseLimit) && command.Action == protocol.ActionClose:
+		return fmt.Errorf("step close of shard %s did not finish within the maximum pause of %s; it waits for the "+
+			"write transactions of direct clients and unreachable gateways, and for the log stores",
+			shard.source.Shard, e.request.MaxPause)
 	case errors.Is(err, errPauseLimit):
 		return fmt.Errorf("step %s of shard %s did not finish within the maximum pause of %s",
 			command.Action, shard.source.Shard, e.request.MaxPause)

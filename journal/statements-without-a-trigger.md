@@ -1,0 +1,42 @@
+# Large objects, role changes and EXPLAIN ANALYZE pass the fence
+
+Known limits, which the tester of the known issues, a model, reproduced. Not refused; each result is named.
+
+**Symptom.** The old primary acknowledges a new large object, a direct role change and `EXPLAIN ANALYZE CREATE TABLE AS`. On the primary, a large object
+and such a table reach no replica, and a role change outside a gateway's sight ignores the session's epoch.
+
+**Cause.** PostgreSQL runs no code of the database's own for them. With event triggers that refuse every `ddl_command_start` and
+`ddl_command_end`, all three still succeeded on versions 15 and 18. Nor does it record which session changed a role.
+
+## Attempts
+
+Both were tried by hand on versions 15 and 18, in a new session of a role that is no superuser.
+
+| Statement | With `default_transaction_read_only` on the database |
+|---|---|
+| `lo_create` | Succeeds on 15; refused on 18 |
+| `EXPLAIN ANALYZE CREATE TABLE AS` | Succeeds on both |
+| `CREATE ROLE` | Refused, but succeeds after `BEGIN READ WRITE`, which drivers can send by themselves |
+| `setval` | Refused |
+| `CREATE TEMP TABLE` | Refused, although the manual permits it on a replica |
+
+The default also misses the sessions that were open at the cutover, which are the likeliest to write to the old primary, and those of the server's other
+databases, which share its roles. It would refuse writes to excluded tables and under `lagproof.bypass_fence`, and the connections that the gateways open
+on a target before a cutover would inherit it. It does nothing on the primary. So it breaks documented behaviour and closes none of these gaps.
+
+Revoking `EXECUTE` on `lo_create` from PUBLIC refused an ordinary role, but not a superuser, and needs one. `pg_dump` then writes that
+`REVOKE` into every backup and into the initial copy, where no removal of lagproof would know to undo it. On the primary it would also refuse an
+application that only holds a large object within a transaction. It was not adopted.
+
+The primary's agent could replicate a table of `EXPLAIN ANALYZE` afterwards. Statements on that table and on its dependents may have reached the replicas by
+then, and failed there. This was not built.
+
+Only a server module, with `ProcessUtility_hook` and `object_access_hook`, can refuse all of these for every role.
+
+## What names the result
+
+| Result | On the primary | On any other copy |
+|---|---|---|
+| A large object | Blocks every cutover | `large_object:on_replica` blocks a cutover to that copy, and `finish` |
+| A table of `EXPLAIN ANALYZE` | No match; blocks every cutover | No match; blocks every cutover |
+| A role change | Reaches every copy | `role:NAME:...` blocks a cutover to that copy; `finish` warns |
