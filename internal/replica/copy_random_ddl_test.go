@@ -148,36 +148,42 @@ func TestDDLOnAPartlyLoadedTable(t *testing.T) {
 			"INSERT INTO document VALUES (1500, 'invoice', 1), (1999, 'bill', 1)",
 		}, false},
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			cluster := newTestCluster(t, 1, `CREATE TYPE kind AS ENUM ('bill');
+		for _, isPaused := range []bool{true, false} {
+			t.Run(fmt.Sprintf("%s, paused %t", name, isPaused), func(t *testing.T) {
+				t.Parallel()
+				cluster := newTestCluster(t, 1, `CREATE TYPE kind AS ENUM ('bill');
 				CREATE TABLE zone AS SELECT 1 AS id; ALTER TABLE zone ADD PRIMARY KEY (id);
 				CREATE TABLE document (id int, kind kind, zone_id int, body text, note text, PRIMARY KEY (id, kind));
 				INSERT INTO document SELECT n, 'bill', 1, repeat('x', 500) FROM generate_series(2, 4000, 2) AS n;
 				INSERT INTO document VALUES (1, 'bill', 1); ANALYZE`)
-			cluster.useShortRounds()
-			cluster.setCopyRate(50_000)
-			cluster.startMigration()
-			target := cluster.targets[0]
-			waitUntilTrue(t, target.DSN(), "SELECT to_regclass('document') IS NOT NULL")
-			const versionSQL = "SELECT xmin::text FROM document WHERE id = 2"
-			waitUntilTrue(t, target.DSN(), "SELECT EXISTS ("+versionSQL+")")
-			loadedVersion := pgtest.QueryValue[string](t, target.DSN(), versionSQL)
-			// A round that is refused table document would load table zone before the statements are replayed.
-			cluster.setPaused(true)
-			target.waitForStatus(t, func(status replica.Status) bool { return status.Copy.Phase == backfill.PhasePaused })
-			for _, statement := range testCase.statements {
-				pgtest.Exec(t, cluster.source.DSN(), statement)
-			}
-			cluster.setPaused(false)
-			position := cluster.emitMarker(control.NewMarker(change.MarkerCheckpoint, nil))
-			waitUntilTrue(t, target.DSN(), fmt.Sprint("SELECT applied_position >= ", position, " FROM lagproof.position"))
-			cluster.setCopyRate(0)
-			target.waitForState(t, control.StateStreaming)
-			cluster.requireExactReplication()
-			cluster.requireEqualSchemas()
-			require.Equal(t, testCase.isReloaded, loadedVersion != pgtest.QueryValue[string](t, target.DSN(), versionSQL))
-		})
+				cluster.useShortRounds()
+				cluster.setCopyRate(50_000)
+				cluster.startMigration()
+				target := cluster.targets[0]
+				waitUntilTrue(t, target.DSN(), "SELECT to_regclass('document') IS NOT NULL")
+				const versionSQL = "SELECT xmin::text FROM document WHERE id = 2"
+				waitUntilTrue(t, target.DSN(), "SELECT EXISTS ("+versionSQL+")")
+				loadedVersion := pgtest.QueryValue[string](t, target.DSN(), versionSQL)
+				// A round that is refused table document would load table zone before the statements are replayed.
+				if isPaused {
+					cluster.setPaused(true)
+					target.waitForStatus(t, func(status replica.Status) bool { return status.Copy.Phase == backfill.PhasePaused })
+				}
+				for _, statement := range testCase.statements {
+					pgtest.Exec(t, cluster.source.DSN(), statement)
+				}
+				cluster.setPaused(false)
+				position := cluster.emitMarker(control.NewMarker(change.MarkerCheckpoint, nil))
+				waitUntilTrue(t, target.DSN(), fmt.Sprint("SELECT applied_position >= ", position, " FROM lagproof.position"))
+				cluster.setCopyRate(0)
+				target.waitForState(t, control.StateStreaming)
+				cluster.requireExactReplication()
+				cluster.requireEqualSchemas()
+				if isPaused {
+					require.Equal(t, testCase.isReloaded, loadedVersion != pgtest.QueryValue[string](t, target.DSN(), versionSQL))
+				}
+			})
+		}
 	}
 }
 

@@ -21,7 +21,8 @@ type Fingerprint struct {
 	// AttributeHash is local too. It changes when a column is replaced by another of the same name and type,
 	// and with any change of a column's enum or composite type or of a function that generates it, even one that is
 	// undone. It covers the value that a column has in the rows that are older than it.
-	// In a small table with a regclass or similar column, it changes with the name of any object.
+	// In a small table with a regclass or similar column, it changes with the name of any object, and in a large one
+	// with each captured statement that renames an object.
 	AttributeHash int64 `json:"attribute_hash"`
 	// AttributeVersion is local, and changes with any alteration of a column.
 	AttributeVersion int64 `json:"attribute_version"`
@@ -56,17 +57,46 @@ func queryFingerprints(
 		return nil, nil
 	}
 	rows, _ := querier.Query(ctx, fingerprintsQuery, oids)
+	dependsOnRenames := map[uint32]bool{}
 	fingerprints, err := pgx.CollectRows(rows, func(row pgx.CollectableRow) (fingerprint Fingerprint, err error) {
+		var isDependent bool
 		err = row.Scan(&fingerprint.Name.Schema, &fingerprint.Name.Table, &fingerprint.OID, &fingerprint.FileNode,
 			&fingerprint.AttributeHash, &fingerprint.AttributeVersion, &fingerprint.PublicationVersion,
 			&fingerprint.SchemaDigest, &fingerprint.IsPublished, &fingerprint.IsFenced,
-			&fingerprint.ColumnVersions, &fingerprint.AttributeCount, &fingerprint.KeyVersion)
+			&fingerprint.ColumnVersions, &fingerprint.AttributeCount, &fingerprint.KeyVersion, &isDependent)
+		if isDependent {
+			dependsOnRenames[fingerprint.OID] = true
+		}
 		return fingerprint, err
 	})
 	if err != nil {
 		return nil, fmt.Errorf("read table fingerprints: %w", err)
 	}
+	if len(dependsOnRenames) > 0 {
+		renameCount, err := countRenames(ctx, querier)
+		if err != nil {
+			return nil, fmt.Errorf("count the renames in lagproof.ddl_history: %w", err)
+		}
+		for index := range fingerprints {
+			if fingerprint := &fingerprints[index]; renameCount > 0 && dependsOnRenames[fingerprint.OID] {
+				fingerprint.AttributeHash += renameCount
+				fingerprint.ColumnVersions = fmt.Sprintf("%d renames %s", renameCount, fingerprint.ColumnVersions)
+			}
+		}
+	}
 	return slices.DeleteFunc(fingerprints, func(fingerprint Fingerprint) bool {
 		return IsExcluded(exclusions, fingerprint.Name)
 	}), nil
+}
+
+// countRenames returns the number of captured statements that can have changed the text of a regclass or similar value.
+func countRenames(ctx context.Context, querier postgres.Querier) (renameCount int64, err error) {
+	var isInstalled bool
+	err = querier.QueryRow(ctx, "SELECT to_regclass('lagproof.ddl_history') IS NOT NULL").Scan(&isInstalled)
+	if err == nil && isInstalled {
+		err = querier.QueryRow(ctx, `SELECT count(*) FROM lagproof.ddl_history
+			WHERE payload ->> 'tag' ~ '^ALTER (?!TRIGGER|POLICY|RULE|STATISTICS|EVENT|PUBLICATION|SERVER)'
+				AND payload ->> 'statement' ~* '\m(RENAME\s+TO|SET\s+SCHEMA)\M'`).Scan(&renameCount)
+	}
+	return renameCount, err
 }

@@ -37,7 +37,7 @@ generation_function AS MATERIALIZED (
     GROUP BY table_oid, column_number
 ),
 -- object_names: changes with the name of any object, which is the text form of a regclass or similar value. It also
--- changes with each new object, so only a table that is scrubbed quickly depends on it.
+-- changes with each new object, so only a table that is scrubbed quickly depends on it. A larger one depends on countRenames.
 object_names AS MATERIALIZED (
     SELECT sum(hashtext(name)) AS names_hash FROM (
         SELECT concat(oid, oid::regclass) FROM pg_class WHERE oid >= 16384 AND relpersistence <> 't' AND relkind NOT IN ('i', 'I', 't')
@@ -80,6 +80,7 @@ SELECT nspname, relname, oid, relfilenode,
     )::text)), 'hex'), 32),
     is_published, is_fenced,
     concat(CASE WHEN stores_names AND relpages < 1000 THEN (SELECT names_hash FROM object_names) END, column_versions), relnatts,
-    coalesce((SELECT key_index_oid FROM pg_class WHERE pg_class.oid = user_table.oid AND relreplident = 'f'), 0)::text
+    coalesce((SELECT key_index_oid FROM pg_class WHERE pg_class.oid = user_table.oid AND relreplident = 'f'), 0)::text,
+    coalesce(stores_names AND relpages >= 1000, false)
 FROM selected_table AS user_table LEFT JOIN table_columns ON attrelid = oid
 ORDER BY nspname, relname
