@@ -18,6 +18,9 @@ import (
 
 const indexStateEndpoint rpc.Endpoint[change.TableName, indexState] = "/schema/index-state"
 
+const droppedIndexError = "the index was dropped for a duplicate while the primary was lost, " +
+	"which may have been dropping it too"
+
 // indexState is the primary's evidence that it has stopped enforcing an index, from one snapshot.
 type indexState struct {
 	// IsBeingDropped is true if the index exists and receives no entries.
@@ -53,6 +56,35 @@ const droppableIndexSQL = `
 func DropReleasedIndex(
 	ctx context.Context, environment *host.Environment, connection *pgx.Conn, index change.TableName,
 ) (isDropped bool, err error) {
+	if topology, _ := environment.Topology.Get(); topology.IsPromoting() {
+		return DropAndRecordIndex(ctx, connection, index)
+	}
+	return dropIndexIf(ctx, connection, index, func(string) (bool, error) {
+		return askIfIndexIsReleased(ctx, environment, connection, index)
+	})
+}
+
+// DropAndRecordIndex is DropReleasedIndex if the server that wrote the log is lost.
+func DropAndRecordIndex(ctx context.Context, connection *pgx.Conn, index change.TableName) (isDropped bool, err error) {
+	return dropIndexIf(ctx, connection, index, func(creationPayload string) (bool, error) {
+		_, err := connection.Exec(ctx, "INSERT INTO lagproof.ddl_failure (error, payload) VALUES ($1, $2::text::jsonb)",
+			droppedIndexError, creationPayload)
+		return true, err
+	})
+}
+
+// ForgetDroppedIndexes deletes the records of DropAndRecordIndex whose index a statement of the log has dropped too.
+func ForgetDroppedIndexes(ctx context.Context, connection *pgx.Conn) error {
+	_, err := connection.Exec(ctx, `
+		DELETE FROM lagproof.ddl_failure AS failure USING lagproof.ddl_history AS history
+		WHERE error = $1 AND replace(history.payload ->> 'statement', '"', '')
+			= replace('DROP INDEX IF EXISTS ' || (failure.payload #>> '{objects,0}'), '"', '')`, droppedIndexError)
+	return err
+}
+
+func dropIndexIf(
+	ctx context.Context, connection *pgx.Conn, index change.TableName, checkReleased func(creationPayload string) (bool, error),
+) (isDropped bool, err error) {
 	var creationPayload string
 	err = connection.QueryRow(ctx, droppableIndexSQL, index.SQL()).Scan(&creationPayload)
 	if errors.Is(err, pgx.ErrNoRows) {
@@ -60,14 +92,7 @@ func DropReleasedIndex(
 	} else if err != nil {
 		return false, fmt.Errorf("read the definition of index %s: %w", index, err)
 	}
-	isReleased := true
-	if topology, _ := environment.Topology.Get(); topology.IsPromoting() {
-		_, err = connection.Exec(ctx, "INSERT INTO lagproof.ddl_failure (error, payload) VALUES ($1, $2::text::jsonb)",
-			"the index was dropped for a duplicate while the primary was lost, which may have been dropping it too",
-			creationPayload)
-	} else {
-		isReleased, err = askIfIndexIsReleased(ctx, environment, connection, index)
-	}
+	isReleased, err := checkReleased(creationPayload)
 	if err == nil && isReleased {
 		_, err = connection.Exec(ctx, "DROP INDEX "+index.SQL())
 	}

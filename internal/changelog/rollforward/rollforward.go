@@ -258,14 +258,18 @@ func (r *recovery) applyLog(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return apply.Run(ctx, apply.Options{
-		Database: r.Database, Config: r.Config.Apply, Start: row,
+	err = apply.Run(ctx, apply.Options{
+		Database: r.Database, Config: r.Config.Apply, Start: row, DropReleasedIndex: schema.DropAndRecordIndex,
 	}, func(ctx context.Context, pipeline *apply.Pipeline) error {
 		if err := r.readLog(ctx, row.AppliedPosition, pipeline.Append); err != nil {
 			return err
 		}
 		return pipeline.Drain()
 	})
+	if err != nil {
+		return err
+	}
+	return schema.ForgetDroppedIndexes(ctx, r.connection)
 }
 
 func (r *recovery) readLog(ctx context.Context, after change.Position, handle func(*change.Transaction) error) error {
