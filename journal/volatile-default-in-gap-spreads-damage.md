@@ -12,6 +12,9 @@ only those columns is a write; any other needs the usual evidence.
 A first version let `repair --from REPLICA` restore a damaged row with the replica's own computed value; such a row now needs
 `--revert-written`.
 
+It also required a differing column, but the 16-bit checksums of one in 65,536 rows are equal. For the same reason one
+damaged value in 65,536 still passes as a write.
+
 **What remains.** A table without a key, or whose key the statement computes. Its rows cannot be paired with those of
 the primary: keeping them would make each row a mismatch, also without damage. They now move to the quarantine instead
 of being truncated.

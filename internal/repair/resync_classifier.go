@@ -78,7 +78,7 @@ func (c *rowClassifier) classifyRows(ctx context.Context, rows []ledger.Diverged
 		switch difference := row.Differences[c.replicaSite]; {
 		case isAbsentOnPrimary(difference):
 			statuses[index], err = c.classifyAbsentRow(ctx, row)
-		case len(difference.Columns) > 0 && c.countComputedColumns(row) == len(difference.Columns):
+		case c.isComputedDifference(row):
 			statuses[index] = walscan.Written
 		case c.isHiddenByRewrite(row, versions[index]):
 			statuses[index] = c.classifyRewrittenRow(row)
@@ -110,6 +110,14 @@ func (c *rowClassifier) classifyAbsentRow(ctx context.Context, row ledger.Diverg
 		return c.conclude(ctx, areAbsentRowsLost, walscan.NotWritten, c.checkLostRows)
 	}
 	return c.conclude(ctx, areAbsentRowsDeleted, walscan.Written, c.checkDeletedRows)
+}
+
+// isComputedDifference reports whether row differs in no column other than those that the replica has computed itself.
+// The checksum of a column has 16 bits, so in a large table some such rows differ in none.
+func (c *rowClassifier) isComputedDifference(row ledger.DivergedRow) bool {
+	difference := row.Differences[c.replicaSite]
+	return len(c.evidence.altered.ComputedNames) > 0 && !c.table.IsKeyless() && difference.Primary.Sum.Count == 1 &&
+		difference.Replica.Sum.Count == 1 && c.countComputedColumns(row) == len(difference.Columns)
 }
 
 // countComputedColumns returns in how many columns that the replica has computed itself row differs.
