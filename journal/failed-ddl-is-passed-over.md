@@ -20,6 +20,9 @@ The applier's transaction records each table in which it skipped, rejected or ev
 gateway had admitted. The state stays `streaming`, so verdicts and repair work as before. The verifier reports each match to the
 replica, which then deletes the deviations up to it.
 
+Since such a failure now costs every region its reads, the script's own trigger is removed too. After a `CREATE INDEX` whose entry
+was too large, the agent stores the named columns' LZ4 values with pglz, waits for older snapshots, and retries once.
+
 ## Failed attempts
 
 - Entering a resync would have reused more code, but a resync overwrites rows in manual repair mode, and a copy in one is no donor.
@@ -35,5 +38,5 @@ match costs one call and one statement on each replica. A gateway of an earlier 
 
 ## Test
 
-`TestDeviatedReplicaServesNoReadsUntilItIsCorrected` in `test/e2e`, and `TestOnlyAChangeThatLeavesAnotherRowIsADeviation` in
-`internal/replica`. The chaos checker requires a fault for each withheld position.
+`TestDeviatedReplicaServesNoReadsUntilItIsCorrected` in `test/e2e`, and `TestOnlyAChangeThatLeavesAnotherRowIsADeviation` and
+`TestIndexThatFitsOnlyWithPglzIsBuilt` in `internal/replica`. The chaos checker requires a fault for each withheld position.

@@ -75,6 +75,21 @@ func TestOnlyAChangeThatLeavesAnotherRowIsADeviation(t *testing.T) {
 	require.Equal(t, "dock", deviations[0].Table.Table)
 }
 
+func TestIndexThatFitsOnlyWithPglzIsBuilt(t *testing.T) {
+	t.Parallel()
+	// pglz gives 2,405 bytes and LZ4 3,294. A B-tree entry holds 2,704.
+	cluster, target := startStreamingCluster(t, `CREATE TABLE route (id int PRIMARY KEY, stops text);
+		INSERT INTO route SELECT 1, string_agg('depot-' || left(md5(i::text), 2) || '/dock;', '' ORDER BY i)
+		FROM generate_series(1, 1000) AS i`)
+	require.Equal(t, "lz4", pgtest.QueryValue[string](t, target.DSN(), "SELECT pg_column_compression(stops) FROM route"))
+	pgtest.Exec(t, cluster.source.DSN(), "CREATE INDEX route_stops ON route (stops)")
+	require.Eventually(t, func() bool {
+		return pgtest.QueryValue[bool](t, target.DSN(), "SELECT to_regclass('route_stops') IS NOT NULL")
+	}, waitTimeout, 50*time.Millisecond)
+	pgtest.Exec(t, cluster.source.DSN(), "INSERT INTO route SELECT generate_series(2, 100), stops FROM route")
+	cluster.requireExactReplication()
+}
+
 func TestLargeTransactionIsAtomicAcrossARestart(t *testing.T) {
 	t.Parallel()
 	cluster, target := startStreamingCluster(t, "CREATE TABLE item (id int PRIMARY KEY, body text)")

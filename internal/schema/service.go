@@ -174,6 +174,9 @@ func (s *Service) refreshPeriodically(ctx context.Context, connection *pgx.Conn)
 		if err == nil && state.position == control.StateStreaming {
 			err = refreshStaleViews(ctx, s.environment.Logger, connection)
 		}
+		if err == nil && state.failureCount > 0 {
+			err = retryOversizedIndex(ctx, s.environment.Logger, connection)
+		}
 		if err != nil {
 			return err
 		}

@@ -72,3 +72,27 @@ BEGIN
     END LOOP;
     RETURN payload;
 END $function$;
+
+-- A replica stores large values with LZ4, so an index entry that fits with the primary's pglz can be too large there. This stores
+-- them with pglz for the oldest CREATE INDEX that has failed in that way, once, and returns its row of ddl_failure or NULL.
+-- The build must follow in a later transaction, because it would also index the old row versions.
+CREATE OR REPLACE FUNCTION lagproof.recompress_for_failed_index()
+RETURNS bigint LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET session_replication_role = replica
+SET default_toast_compression = pglz AS $function$
+DECLARE
+    failure lagproof.ddl_failure;
+BEGIN
+    UPDATE lagproof.ddl_failure SET payload = payload || '{"is_recompressed": true}' WHERE id = (
+        SELECT min(id) FROM lagproof.ddl_failure
+        WHERE payload ->> 'tag' = 'CREATE INDEX' AND error LIKE '%(SQLSTATE 54000)' AND NOT payload ? 'is_recompressed'
+          AND (payload ->> 'token')::uuid NOT IN (SELECT token FROM lagproof.discarded_ddl))
+    RETURNING * INTO failure;
+    -- No application can define a cast between two built-in types.
+    PERFORM lagproof.write_rows(attrelid, format('UPDATE ONLY %s SET %I = format(''%%s'', %2$I)::%s WHERE pg_column_compression(%2$I) = ''lz4''',
+        attrelid::regclass, attname, format_type(atttypid, atttypmod)))
+    FROM pg_attribute JOIN pg_class ON pg_class.oid = attrelid
+    WHERE attrelid IN (SELECT to_regclass(named ->> 'table_name') FROM jsonb_array_elements(nullif(failure.payload -> 'named_objects', 'null')) AS named)
+      AND relkind = 'r' AND attnum > 0 AND NOT attisdropped AND attlen = -1 AND attcompression = '' AND attgenerated = ''
+      AND atttypid < 16384 AND atttypid NOT IN ('xml'::regtype, 'xml[]'::regtype) AND lagproof.mentions_name(failure.payload ->> 'statement', attname);
+    RETURN failure.id;
+END $function$;
