@@ -9,8 +9,23 @@ CREATE OR REPLACE FUNCTION lagproof.get_run_id()
 RETURNS bigint LANGUAGE sql STABLE
 RETURN lagproof.get_start_time() OPERATOR(pg_catalog.+) 'lagproof.confirmed_run'::pg_catalog.regclass::pg_catalog.int8;
 
+-- has_few_connection_slots reports whether fewer than 10 unreserved slots are free, or a tenth of all if that is less.
+CREATE OR REPLACE FUNCTION lagproof.has_few_connection_slots()
+RETURNS boolean LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    slot_count integer := current_setting('max_connections')::integer - current_setting('superuser_reserved_connections')::integer
+        - coalesce(current_setting('reserved_connections', true)::integer, 0);
+    used_count integer;
+BEGIN
+    PERFORM pg_stat_clear_snapshot();
+    used_count := (SELECT count(*) FROM pg_stat_get_activity(NULL) WHERE datid IS NOT NULL AND usesysid IS NOT NULL);
+    PERFORM pg_stat_clear_snapshot();
+    RETURN slot_count - used_count < least(10, slot_count / 10);
+END $$;
+
 -- wait_for_confirmation returns when the run is confirmed or the fence no longer accepts an epoch. After 15 s it raises
--- SQLSTATE 25006.
+-- SQLSTATE 25006. Waiting writers make a client's pool grow, so it ends the session if the log store may otherwise find no
+-- connection slot.
 CREATE OR REPLACE FUNCTION lagproof.wait_for_confirmation()
 RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
@@ -23,6 +38,13 @@ BEGIN
             RETURN;
         END IF;
         EXIT WHEN clock_timestamp() >= deadline;
+        IF iteration % 100 = 1 THEN
+            IF lagproof.has_few_connection_slots() THEN
+                RAISE WARNING 'lagproof fence ends this wait, because a log store needs connection slots to confirm the primary';
+                PERFORM pg_terminate_backend(pg_backend_pid()) WHERE lagproof.can_terminate_session();
+                EXIT;
+            END IF;
+        END IF;
         PERFORM pg_sleep(0.01);
     END LOOP;
     RAISE read_only_sql_transaction USING
@@ -49,4 +71,4 @@ BEGIN
     WHERE pg_sequence_last_value('lagproof.open_time') > lagproof.convert_to_microseconds(clock_timestamp());
     PERFORM lagproof.record_confirmed_run();
 END $$;
-REVOKE ALL ON FUNCTION lagproof.wait_for_confirmation, lagproof.record_confirmed_run, lagproof.confirm_start FROM PUBLIC;
+REVOKE ALL ON FUNCTION lagproof.has_few_connection_slots, lagproof.wait_for_confirmation, lagproof.record_confirmed_run, lagproof.confirm_start FROM PUBLIC;
