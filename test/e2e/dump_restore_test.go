@@ -4,6 +4,7 @@ import (
 	"context"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"testing"
 	"time"
 
@@ -33,10 +34,13 @@ func TestCopyIsNotServedWhileItsDumpIsRestored(t *testing.T) {
 		InitSQL: "CREATE TABLE invoice (id serial PRIMARY KEY); INSERT INTO invoice DEFAULT VALUES",
 	})
 	dumpPath := filepath.Join(t.TempDir(), "dump")
-	runTool := func(name, site string, arguments ...string) {
-		arguments = append(arguments, "--dbname", cluster.GetDSN(0, site))
+	runTool := func(name, site string, arguments ...string) string {
+		if site != "" {
+			arguments = append(arguments, "--dbname", cluster.GetDSN(0, site))
+		}
 		output, err := exec.CommandContext(t.Context(), harness.FindPostgresProgram(t, name), arguments...).CombinedOutput()
 		require.NoError(t, err, string(output))
+		return string(output)
 	}
 	// restoreRows leaves the copy as a restore does while it loads a table or builds the indexes.
 	restoreRows := func(site string, nodes ...string) {
@@ -54,7 +58,12 @@ func TestCopyIsNotServedWhileItsDumpIsRestored(t *testing.T) {
 	restoreRows("cloud-b", "cloud-b-0")
 	readDSN := cluster.GetEndpoints().Shards[0].Copies["cloud-b"].ReadGateway
 	require.False(t, canRun(t, readDSN, "TABLE invoice"))
-	runTool("pg_restore", "cloud-b", "--section=post-data", dumpPath)
+	runTool("pg_restore", "cloud-b", "--section=post-data", "--no-publications", dumpPath)
+	require.False(t, canRun(t, readDSN, "TABLE invoice"))
+	publicationSQL := runTool("pg_restore", "", "--section=post-data", "--file=-", dumpPath)
+	for _, statement := range regexp.MustCompile(`(?m)^(CREATE|ALTER) PUBLICATION .*`).FindAllString(publicationSQL, -1) {
+		cluster.WriteBypassingFence(0, "cloud-b", statement)
+	}
 	cluster.WaitForMatch()
 	harness.WaitUntil(t, "the replica serves reads", func() bool { return canRun(t, readDSN, "TABLE invoice") })
 

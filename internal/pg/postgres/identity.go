@@ -13,14 +13,19 @@ import (
 var ErrOtherCopy = errors.New("the database is another copy")
 
 // ErrRestoreIncomplete reports a copy whose dump is still being restored.
-var ErrRestoreIncomplete = errors.New("the database is being restored from a dump; wait until section post-data is complete")
+var ErrRestoreIncomplete = errors.New("the restore of this database's dump is incomplete; " +
+	"wait until pg_restore has ended, and the triggers and publication lagproof exist")
 
 // restoreIncompleteSQL returns a row for such a copy. A dump has the identity and the position before the application's
-// rows, and the fence's triggers after them, except in a parallel pg_restore. Only a dump changes the OID of a sequence.
+// rows, and the fence's triggers and the publication after them, except in a parallel pg_restore. Only a dump changes
+// the OID of a sequence.
 const restoreIncompleteSQL = `
 	SELECT FROM to_regclass('lagproof.confirmed_oid') AS sequence_oid
 	WHERE CASE WHEN pg_sequence_last_value(sequence_oid) IS DISTINCT FROM sequence_oid::int8 THEN
 		NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = to_regclass('lagproof.marker') AND tgname = 'lagproof_fence')
+		OR NOT EXISTS (
+			SELECT FROM pg_publication JOIN pg_publication_rel ON prpubid = pg_publication.oid
+			WHERE pubname = 'lagproof' AND prrelid = to_regclass('lagproof.marker'))
 		OR EXISTS (SELECT FROM pg_stat_activity WHERE datname = current_database() AND application_name = 'pg_restore') END`
 
 // Identity distinguishes one copy from every other database. It is empty for a database that has none.
