@@ -21,7 +21,9 @@ event triggers, blocks cutover, and `uninstall` refuses to drop the schema while
 
 ## Cost and limits
 
-That role must qualify the names that it creates, or set `search_path`. The emergency SQL does not look for such tables.
+That role must qualify the names that it creates, or set `search_path`. `uninstall` refuses before it drops the
+event triggers, which refuse `ALTER TABLE ... SET SCHEMA` out of schema `lagproof` (0A000) because no replica has the table. So the remedy
+is to copy the table and drop it. The emergency SQL moves such tables to another schema.
 
 ## Test
 

@@ -7,13 +7,16 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/config"
+	"lagproof.dev/lagproof/internal/coordinator/audit"
 	"lagproof.dev/lagproof/internal/platform/host"
+	"lagproof.dev/lagproof/internal/topology"
 	"lagproof.dev/lagproof/internal/verify"
 	"lagproof.dev/lagproof/internal/verify/report"
 )
@@ -147,9 +150,9 @@ func (o *reportOptions) collectCutover(
 	if err != nil {
 		return report.Report{}, err
 	}
-	start, isFound := state.FindEpochStart(cmp.Or(o.epoch, state.Epoch))
-	if !isFound {
-		return report.Report{}, exitErrorf(exitRefused, "no cutover began epoch %d", cmp.Or(o.epoch, state.Epoch))
+	start, err := findEpochStart(ctx, session.topology, state, cmp.Or(o.epoch, state.Epoch))
+	if err != nil {
+		return report.Report{}, err
 	}
 	var evidence []report.Shard
 	for len(evidence) < len(shards) {
@@ -168,4 +171,27 @@ func (o *reportOptions) collectCutover(
 		result.LostSites = append(result.LostSites, start.PreviousSite)
 	}
 	return result, err
+}
+
+// findEpochStart returns the cutover that began epoch. state keeps every promotion but only the latest cutovers, so an
+// older one comes from the audit log, without its final positions.
+func findEpochStart(
+	ctx context.Context, store topology.Store, state topology.State, epoch uint64,
+) (topology.EpochStart, error) {
+	start, isFound := state.FindEpochStart(epoch)
+	if isFound {
+		return start, nil
+	}
+	entries, err := audit.ListEntries(ctx, store)
+	if err != nil {
+		return start, err
+	}
+	for _, entry := range entries {
+		if entry.Action == "cutover_"+string(topology.CutoverCommitted) && entry.Details["epoch"] == fmt.Sprint(epoch) {
+			start = topology.EpochStart{Epoch: epoch, Site: entry.Site, PreviousSite: entry.Details["source_site"]}
+			start.Attempt, err = strconv.ParseUint(entry.Details["attempt"], 10, 64)
+			return start, err
+		}
+	}
+	return start, exitErrorf(exitRefused, "no cutover began epoch %d", epoch)
 }

@@ -15,6 +15,8 @@ import (
 	"lagproof.dev/lagproof/internal/cutover"
 	"lagproof.dev/lagproof/internal/node"
 	"lagproof.dev/lagproof/internal/observe/status"
+	"lagproof.dev/lagproof/internal/platform/rpc"
+	"lagproof.dev/lagproof/internal/schema"
 	"lagproof.dev/lagproof/internal/topology"
 	"lagproof.dev/lagproof/internal/verify/verdict"
 )
@@ -67,7 +69,9 @@ func (o *globalOptions) runMigration(command *cobra.Command, session *session) e
 		if err != nil {
 			return err
 		}
-		if _, err := startMigration(command, session); err != nil && state.Phase != topology.PhaseRunning {
+		if state.Phase == topology.PhaseStopped && hasInstalledCopy(ctx, session) {
+			printProgressf(command, "The migration has stopped. The nodes run so that lagproof uninstall can finish.")
+		} else if _, err := startMigration(command, session); err != nil && state.Phase != topology.PhaseRunning {
 			return err
 		} else if err != nil {
 			// The application depends on the gateways of a running migration.
@@ -87,6 +91,15 @@ func (o *globalOptions) runMigration(command *cobra.Command, session *session) e
 		)
 	}
 	return nil
+}
+
+// hasInstalledCopy reports whether a database may still have lagproof's objects.
+func hasInstalledCopy(ctx context.Context, session *session) bool {
+	agents := session.config.SelectNodes(config.RoleAgent, "", "")
+	return slices.ContainsFunc(schema.RemovalFactsEndpoint.CallAll(ctx, session.client, agents, rpc.Empty{}),
+		func(result rpc.Result[schema.RemovalFacts]) bool {
+			return result.Err != nil || result.Response.Fence != nil
+		})
 }
 
 func waitForNodes(ctx context.Context, session *session) error {

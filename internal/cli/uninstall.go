@@ -43,6 +43,8 @@ type uninstalledCopy struct {
 	Shard   string           `json:"shard"`
 	Site    string           `json:"site"`
 	Outcome uninstallOutcome `json:"outcome"`
+	// Warnings name the standbys that can still have a slot.
+	Warnings []string `json:"warnings,omitempty"`
 	// unfenceFlag is the flag that removes the fence of this copy.
 	unfenceFlag string
 }
@@ -119,6 +121,9 @@ func (o *uninstallOptions) runUninstall(command *cobra.Command, session *session
 	err = o.printResult(command, map[string]any{"copies": copies}, func(output io.Writer) {
 		for _, uninstalled := range copies {
 			fmt.Fprintf(output, "%s/%s\t%s\n", uninstalled.Site, uninstalled.Shard, uninstalled.describeOutcome())
+			for _, warning := range uninstalled.Warnings {
+				fmt.Fprintf(output, "\twarning: %s\n", warning)
+			}
 		}
 	})
 	if err = errors.Join(append(failures, err)...); err != nil {
@@ -269,7 +274,7 @@ func (o *uninstallOptions) uninstallSite(
 			sequencesByShard[agent.Shard] = responses[index].Sequences
 		}
 		copies = append(copies, uninstalledCopy{
-			Shard: agent.Shard, Site: site, Outcome: outcome, unfenceFlag: unfenceFlag,
+			Shard: agent.Shard, Site: site, Outcome: outcome, Warnings: responses[index].Warnings, unfenceFlag: unfenceFlag,
 		})
 	}
 	return copies, errors.Join(failures...)

@@ -90,7 +90,7 @@ func (o *Operator) RetireSite(ctx context.Context, site string) (Membership, err
 func (o *Operator) checkQuarantines(ctx context.Context, site string) error {
 	agents := o.Config.SelectNodes(config.RoleAgent, "", site)
 	for _, result := range schema.RemovalFactsEndpoint.CallAll(ctx, o.Client, agents, rpc.Empty{}) {
-		if err := cmp.Or(result.Err, result.Response.CheckQuarantine()); err != nil {
+		if err := cmp.Or(result.Err, result.Response.CheckQuarantine(site)); err != nil {
 			return fmt.Errorf("%s/%s: %w", site, result.Node.Shard, err)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/jackc/pgerrcode"
@@ -93,6 +94,8 @@ type UninstallRequest struct {
 type UninstallResponse struct {
 	// Sequences is set by the primary.
 	Sequences []catalog.Sequence `json:"sequences,omitempty"`
+	// Warnings name the standbys that can still have a slot.
+	Warnings []string `json:"warnings,omitempty"`
 }
 
 func (s *Service) uninstall(ctx context.Context, request UninstallRequest) (response UninstallResponse, err error) {
@@ -105,7 +108,32 @@ func (s *Service) uninstall(ctx context.Context, request UninstallRequest) (resp
 		}
 		return err
 	})
+	if err == nil {
+		response.Warnings, err = dropStandbySlots(ctx, s.environment.GetDatabase())
+	}
 	return response, err
+}
+
+// dropStandbySlots drops the slots that a former primary has kept, which would retain WAL and dead catalog rows. The
+// server drops a synchronized slot by itself.
+func dropStandbySlots(ctx context.Context, database postgres.Database) (warnings []string, err error) {
+	addresses, err := postgres.ListAddresses(database)
+	if len(addresses) < 2 {
+		return nil, err
+	}
+	for _, address := range addresses {
+		connection, err := postgres.ConnectToStandby(ctx, database, address, "schema")
+		if err == nil {
+			_, err = connection.Exec(ctx, strings.TrimSuffix(dropSlotsSQL, ";\n")+
+				` AND NOT to_jsonb(pg_replication_slots) @> '{"synced": true}'`)
+			postgres.Close(connection)
+		}
+		if err != nil && !errors.Is(err, postgres.ErrNotStandby) {
+			warnings = append(warnings,
+				fmt.Sprintf("server %s can still have a slot of lagproof; run uninstall again: %v", address, err))
+		}
+	}
+	return warnings, nil
 }
 
 func (s *Service) removeObjects(ctx context.Context, connection *pgx.Conn, request UninstallRequest) error {

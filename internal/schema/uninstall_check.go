@@ -8,6 +8,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"lagproof.dev/lagproof/internal/pg/tablesql"
 	"lagproof.dev/lagproof/internal/platform/rpc"
 	"lagproof.dev/lagproof/internal/schema/control"
 	"lagproof.dev/lagproof/internal/schema/fence"
@@ -23,6 +24,8 @@ type RemovalFacts struct {
 	Fence               *fence.State `json:"fence,omitempty"`
 	QuarantinedRowCount int64        `json:"quarantined_row_count"`
 	LostChangeCount     int64        `json:"lost_change_count,omitempty"`
+	// LostEpochs are the epochs of those changes, in order.
+	LostEpochs []uint64 `json:"lost_epochs,omitempty"`
 	// IsIncomplete is true until the initial copy, its index builds and any resync have finished.
 	IsIncomplete bool `json:"is_incomplete,omitempty"`
 	// ApplicationObjects describes the application's objects that would be dropped with schema lagproof.
@@ -38,8 +41,8 @@ func readRemovalFacts(ctx context.Context, connection *pgx.Conn) (facts RemovalF
 	}
 	facts.Fence = &state
 	err = connection.QueryRow(ctx,
-		"SELECT (SELECT count(*) FROM lagproof.quarantine), (SELECT count(*) FROM lagproof.lost_change)",
-	).Scan(&facts.QuarantinedRowCount, &facts.LostChangeCount)
+		`SELECT (SELECT count(*) FROM lagproof.quarantine), count(*), array_agg(DISTINCT epoch) FROM lagproof.lost_change`,
+	).Scan(&facts.QuarantinedRowCount, &facts.LostChangeCount, &facts.LostEpochs)
 	if err != nil {
 		return facts, fmt.Errorf("count the rows of lagproof.quarantine and lagproof.lost_change: %w", err)
 	}
@@ -56,17 +59,22 @@ func readRemovalFacts(ctx context.Context, connection *pgx.Conn) (facts RemovalF
 	return facts, err
 }
 
-// CheckQuarantine refuses to give up a database that has quarantined rows or lost changes, which may exist nowhere else.
-func (f RemovalFacts) CheckQuarantine() error {
+// CheckQuarantine refuses to give up the database at site if it has quarantined rows or lost changes, which may
+// exist nowhere else.
+func (f RemovalFacts) CheckQuarantine(site string) error {
 	if f.LostChangeCount > 0 {
+		commands := tablesql.Join(f.LostEpochs, " and ", func(_ int, epoch uint64) string {
+			return fmt.Sprint("lagproof lost-changes --epoch ", epoch)
+		})
 		return rpc.Errorf(rpc.CodeRefused, "it holds %d changes that a promotion left out; save them with "+
-			"lagproof lost-changes, and run DELETE FROM lagproof.lost_change in that database", f.LostChangeCount)
+			"%s, and run DELETE FROM lagproof.lost_change in that database", f.LostChangeCount, commands)
 	}
 	if f.QuarantinedRowCount == 0 {
 		return nil
 	}
 	return rpc.Errorf(rpc.CodeRefused, "the quarantine holds %d rows that may exist nowhere else; save them with "+
-		"lagproof quarantine export, and run DELETE FROM lagproof.quarantine in that database", f.QuarantinedRowCount)
+		"lagproof quarantine export --site %s, and run DELETE FROM lagproof.quarantine in that database",
+		f.QuarantinedRowCount, site)
 }
 
 // CheckUninstall refuses request for the copy at site if it would drop quarantined rows or an object of the
@@ -91,7 +99,7 @@ func (f RemovalFacts) CheckUninstall(request UninstallRequest, known topology.St
 		return rpc.Errorf(rpc.CodeRefused, "its initial copy or resync has not finished, so it can lack rows and "+
 			"constraints; pass --allow-unverified to remove its fence anyway")
 	}
-	return cmp.Or(f.CheckQuarantine(), refuseApplicationObjects(f.ApplicationObjects))
+	return cmp.Or(f.CheckQuarantine(site), refuseApplicationObjects(f.ApplicationObjects))
 }
 
 // prepareUninstall tests request against the database, and fences a former primary that has yet to learn of its
