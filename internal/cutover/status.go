@@ -56,6 +56,10 @@ func (s Status) ListBlockers(limits config.Cutover, state topology.State, site s
 	switch {
 	case s.LastError != "":
 		return []string{"the fence cannot be read: " + s.LastError}
+	case contradictsCoordinator(s.Fence, state):
+		return []string{fmt.Sprintf("the fence (%s) conflicts with the coordinator's decision on that attempt, after "+
+			"lagproof.force_decision; the open copies have the latest writes, so connect the applications to them, "+
+			"and follow \"Emergency SQL\" in docs/cutover.md", s.Fence)}
 	case isPrimary && s.Fence.Mode == fence.ModeReplica && s.Fence.Phase != fence.PhaseReady:
 		return []string{fmt.Sprintf("the fence (%s) is a replica's, so this primary of epoch %d was restored from a "+
 			"backup that precedes its cutover; if its log store cannot roll it forward, restore a later backup, or stop the "+
@@ -82,6 +86,15 @@ func (s Status) ListBlockers(limits config.Cutover, state topology.State, site s
 		)
 	}
 	return blockers
+}
+
+// contradictsCoordinator reports whether the operator has forced the opposite of the decision in state.
+func contradictsCoordinator(copyFence fence.State, state topology.State) bool {
+	if copyFence.Phase == fence.PhaseForced {
+		start, isFound := state.FindEpochStart(state.Epoch)
+		return isFound && start.Attempt == copyFence.Attempt
+	}
+	return copyFence.Phase == fence.PhaseCommitted && copyFence.Epoch > state.Epoch && state.IsDecided(copyFence.Attempt)
 }
 
 // GetStatus returns the status. Fence follows each decision at once; the rest is up to statusInterval old.
