@@ -8,6 +8,9 @@ and such a table reach no replica, and a role change outside a gateway's sight i
 **Cause.** PostgreSQL runs no code of the database's own for them. With event triggers that refuse every `ddl_command_start` and
 `ddl_command_end`, all three still succeeded on versions 15 and 18. Nor does it record which session changed a role.
 
+The tester of the core, a model, found that the same holds for all DDL if lagproof's role cannot create event triggers, and that the manual
+did not say so. It and `check` now do. A new table or a rewritten row on such a copy prevents a match.
+
 ## Attempts
 
 Both were tried by hand on versions 15 and 18, in a new session of a role that is no superuser.
