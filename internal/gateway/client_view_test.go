@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/jackc/pgerrcode"
+	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
 
 	"lagproof.dev/lagproof/internal/config"
@@ -108,4 +109,66 @@ func TestSessionThatKnowsTheTypesOfALostSiteEnds(t *testing.T) {
 		f.waitForStatus(func(status gateway.ShardStatus) bool { return status.Epoch == 2 })
 		requireSQLState(t, pgerrcode.AdminShutdown, trySQL(client, "SELECT 1"))
 	})
+}
+
+func TestOwnEpochFollowsTheOutcomeOfItsTransaction(t *testing.T) {
+	const assignSQL = "SET lagproof.epoch = 1"
+	runInBothModes(t, 2, func(t *testing.T, f *fixture) {
+		f.executeAtBothSites("CREATE FUNCTION stamp() RETURNS text RETURN set_config('lagproof.epoch', current_setting('lagproof.epoch'), false)")
+		cases := []struct {
+			expected   string
+			statements []string
+		}{
+			{"1", []string{assignSQL, "BEGIN", "RESET ALL", "ROLLBACK"}},
+			{"1", []string{assignSQL, "BEGIN", "DISCARD ALL", "COMMIT"}},
+			{"1", []string{"SET lagproof.epoch FROM CURRENT"}},
+			{"1", []string{"DO $$ BEGIN " + assignSQL + "; COMMIT; RAISE division_by_zero; END $$"}},
+			{"1", []string{"SELECT stamp()"}},
+			{"1", []string{"BEGIN", assignSQL, "SAVEPOINT a", "ROLLBACK TO a", "COMMIT"}},
+			{"1", []string{assignSQL + "; COMMIT; BEGIN; RESET ALL; ROLLBACK"}},
+			{"1", []string{"ROLLBACK;" + assignSQL}},
+			{"2", []string{"BEGIN", assignSQL, "ROLLBACK"}},
+			{"2", []string{"BEGIN", assignSQL, "SELECT 1 / 0", "COMMIT"}},
+			{"2", []string{assignSQL, "DISCARD ALL"}},
+		}
+		var clients []*pgx.Conn
+		for _, test := range cases {
+			client := f.connectClient()
+			for _, sql := range test.statements {
+				_ = trySQL(client, sql)
+			}
+			clients = append(clients, client)
+		}
+		f.cutOver(targetSite)
+		for index, test := range cases {
+			require.Equal(t, test.expected, getSetting(t, clients[index], "lagproof.epoch"), test.statements)
+		}
+	})
+}
+
+func TestPooledSessionKeepsTheSettingsOfALoginTrigger(t *testing.T) {
+	t.Parallel()
+	server := pgtest.Start(t, pgtest.WithVersion(18))
+	pgtest.Exec(t, server.DSN(), `CREATE ROLE restricted; CREATE ROLE terminal LOGIN PASSWORD 't' IN ROLE restricted;
+		CREATE FUNCTION configure() RETURNS event_trigger STABLE LANGUAGE plpgsql AS $$ BEGIN
+			PERFORM set_config('app.depot', '7', false), set_config('role', 'restricted', false) WHERE session_user = 'terminal';
+		END $$;
+		CREATE EVENT TRIGGER configure ON login EXECUTE FUNCTION configure()`)
+	f := startGateway(t, server, server.DSN(), server.DSN(), withPoolSize(1))
+	first, second := pgtest.Connect(t, f.getRoleDSN("terminal", "t", "")), pgtest.Connect(t, f.getRoleDSN("terminal", "t", ""))
+	executeSQL(t, second, "SET work_mem = '5MB'")
+	for _, client := range []*pgx.Conn{first, second, first} {
+		require.Equal(t, "restricted7", queryValue[string](t, client, "SELECT concat(current_user, current_setting('app.depot', true))"))
+	}
+}
+
+func TestCutoverIsRefusedWhileARoleCannotCallSetConfig(t *testing.T) {
+	f := startFixture(t)
+	pgtest.Exec(t, f.server.DSN(), "CREATE ROLE terminal LOGIN PASSWORD 't'; REVOKE EXECUTE ON FUNCTION set_config FROM PUBLIC")
+	client := pgtest.Connect(t, f.getRoleDSN("terminal", "t", ""))
+	const remedySQL = "GRANT EXECUTE ON FUNCTION set_config TO terminal"
+	require.ErrorContains(t, f.prepareAttempt(targetSite), remedySQL)
+	pgtest.Exec(t, f.server.DSN(), remedySQL)
+	f.cutOver(targetSite)
+	executeSQL(t, client, "SELECT 1")
 }

@@ -20,11 +20,11 @@ func (e *endpoint) refreshFunctionEffects(ctx context.Context, maxAge time.Durat
 
 // addFunctionFlags adds to summary what the functions that sql runs can do unseen, if that concerns this session.
 func (s *session) addFunctionFlags(summary *sqlscan.Summary, sql []byte, hasBackslashEscapes bool) {
-	effects, mask := s.endpoint.functionEffects.Load(), sqlscan.CreatesHiddenState|sqlscan.ComputesSettingName
+	effects, mask := s.endpoint.functionEffects.Load(), sqlscan.CreatesHiddenState|sqlscan.ComputesSettingName|sqlscan.AssignsEpoch
 	if s.endpoint.kind == readEndpoint {
 		mask = sqlscan.DisablesReadOnly
 	} else if s.isPooled {
-		mask = 0
+		mask = sqlscan.AssignsEpoch
 	}
 	if len(effects.Forwardings) > 0 {
 		calls := sqlscan.ScanForwardedCalls(sql, hasBackslashEscapes, effects.FindForwardings)
@@ -34,12 +34,14 @@ func (s *session) addFunctionFlags(summary *sqlscan.Summary, sql []byte, hasBack
 		}
 		summary.AddAssignments(calls)
 	}
-	if len(effects.Flags) == 0 || mask == 0 {
+	if len(effects.Flags) == 0 {
 		return
 	}
 	for reference := range sqlscan.ListReferences(sql, hasBackslashEscapes) {
 		flags := effects.Flags[reference] & mask
-		summary.Flags |= flags
+		if summary.Flags |= flags; flags&sqlscan.AssignsEpoch != 0 {
+			summary.AddAssignments(sqlscan.Summary{Flags: sqlscan.AssignsEpoch | sqlscan.AssignsSetting})
+		}
 		if flags&sqlscan.CreatesHiddenState != 0 && reference.Kind == sqlscan.Call {
 			summary.Feature = "function " + reference.Name
 		} else if flags&sqlscan.CreatesHiddenState != 0 {

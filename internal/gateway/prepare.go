@@ -3,6 +3,8 @@ package gateway
 import (
 	"context"
 	"errors"
+	"maps"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -118,6 +120,13 @@ func (e *endpoint) prepareTarget(ctx context.Context, target *route) error {
 	}
 	if e.shard.service.isPooled() {
 		return target.openServersLike(ctx, source, clients)
+	}
+	roleNames := map[string]bool{}
+	for _, client := range clients {
+		roleNames[client.profile.Value().credentials.Role] = true
+	}
+	if err := source.copy.CheckSetConfigPrivilege(ctx, slices.Collect(maps.Keys(roleNames))); err != nil {
+		return err
 	}
 	// The successor of a session that the previous cutover has not moved yet holds its notifications.
 	if e.hasUnmovedSessions(source) {

@@ -275,6 +275,28 @@ func TestExtendedProtocolCopyReleasesItsConnection(t *testing.T) {
 	})
 }
 
+func TestSyncAheadOfCopyDataDoesNotBlockTheCopy(t *testing.T) {
+	f := startFixture(t, withPoolSize(1))
+	f.executeAtBothSites("CREATE TABLE item (id int)")
+	client := connectRawClient(t, f.getDSN(""))
+	client.exchangeMessages(matchOccurrence("ReadyForQuery", 1), &pgproto3.Parse{Query: "SELECT 1"}, &pgproto3.Sync{})
+	responses := client.exchangeMessages(matchOccurrence("ReadyForQuery", 1), &pgproto3.Query{String: "COPY item FROM STDIN"},
+		&pgproto3.Sync{}, &pgproto3.CopyData{Data: []byte("1\n")}, &pgproto3.CopyDone{})
+	require.Equal(t, []string{"CopyInResponse", "CommandComplete", "ReadyForQuery I"}, responses)
+	executeSQL(t, f.connectClient(), "SELECT 1")
+}
+
+func TestClientThatLeavesWhileItsRequestIsHeldReleasesItsTransaction(t *testing.T) {
+	f := startFixture(t)
+	client := connectRawClient(t, f.getDSN(""))
+	client.Send(&pgproto3.Query{String: "SELECT pg_sleep(3600)"})
+	client.Send(&pgproto3.Query{String: showPositionSQL})
+	require.NoError(t, client.Flush())
+	f.waitForWaitEvent("PgSleep")
+	require.NoError(t, client.connection.Close())
+	f.waitForActiveCount(0)
+}
+
 func TestStatementPreparedBeforeDDLNeverReturnsRowsOfAnotherType(t *testing.T) {
 	f := startFixture(t, withPoolSize(1))
 	before, after := f.connectClient(), f.connectClient()

@@ -218,8 +218,8 @@ func (s *session) beginBatchLocked(firstType byte, summary *sqlscan.Summary) err
 	s.batchCount++
 	mustDrain := firstType != wire.Sync && s.mustInterruptPipelineLocked()
 	if err := s.waitUntilLocked(func() bool {
-		// The outcome of earlier batches determines which statements the connection lacks.
-		return (!mustDrain || s.requests.isEmpty() && !s.isConfirming) && s.cancels.count == 0 &&
+		// The outcome of earlier batches determines which statements the connection lacks. COPY awaits this client.
+		return s.requests.isCopying || (!mustDrain || s.requests.isEmpty() && !s.isConfirming) && s.cancels.count == 0 &&
 			(!s.isClaimed || s.permit == nil) && (s.requests.changeCount == 0 || !s.isPooled && s.statements.deferredCount == 0)
 	}); err != nil {
 		return err

@@ -160,6 +160,7 @@ func (s *session) trackResponseLocked(frame *wire.Frame) (isForClient bool, err 
 	oldest, body := s.requests.getOldest(), frame.Body()
 	if !oldest.isInjected {
 		s.commits.trackResponse(frame.Type, body)
+		s.observations.ownEpoch.trackResponse(frame.Type, body, oldest.epochChange)
 	}
 	switch frame.Type {
 	case wire.NoticeResponse:

@@ -25,6 +25,8 @@ type request struct {
 	deallocatedNames *[]string
 	// preparations describes the request's PREPARE statements, or is nil.
 	preparations *preparationBatch
+	// epochChange is set if the request may change lagproof.epoch.
+	epochChange *epochChange
 	// result, if set, receives the rows of an injected request that fit in one frame.
 	result *reply
 	// copyEndCount is the number of CopyDone and CopyFail messages that follow the request. Each delimits a COPY whose

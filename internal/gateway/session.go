@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"errors"
+	"io"
 	"net"
 	"runtime/debug"
 	"sync"
@@ -82,6 +83,8 @@ type session struct {
 	serverOutput []byte
 	// isTerminated is set soon after ctx ends.
 	isTerminated bool
+	// isWaiting is set during waitUntilLocked, when nothing reads the client's socket.
+	isWaiting bool
 	// pendingCause ends the session after its transaction, or is nil.
 	pendingCause error
 	// isAcquiring is set while the client's handler waits to begin a transaction, and isCanceled by a cancel request
@@ -208,7 +211,9 @@ func (s *session) waitUntilLocked(condition func() bool) error {
 	for !s.isTerminated && !condition() {
 		s.flushToServerLocked()
 		s.socket.Detach()
+		s.isWaiting = true
 		s.changed.Wait()
+		s.isWaiting = false
 	}
 	return s.getCauseLocked()
 }
@@ -251,6 +256,15 @@ func (s *session) terminateIfIdle(cause error) {
 	defer s.mutex.Unlock()
 	if s.permit == nil && !s.isAcquiring {
 		s.terminateLocked(cause)
+	}
+}
+
+// terminateIfAbandoned ends a session whose client has left while its handler waits.
+func (s *session) terminateIfAbandoned() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isWaiting && s.socket.HasHungUp() {
+		s.terminateLocked(io.EOF)
 	}
 }
 

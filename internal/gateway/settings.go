@@ -29,7 +29,6 @@ const (
 const (
 	// maxSettingNames bounds the names that one session collects.
 	maxSettingNames = 1000
-	computedEpoch   = "computed"
 	// tooManySettings and computedSettingName name state that the gateway cannot read.
 	tooManySettings     = "more than 1000 custom settings"
 	computedSettingName = "a setting whose name is computed and not in gateway.custom_settings"
@@ -59,9 +58,8 @@ type observations struct {
 	// settingNames holds custom settings, which PostgreSQL cannot list.
 	settingNames map[string]bool
 	// hasChangedSettings is set by an assignment, until session.settings is read again.
-	hasChangedSettings bool
-	// ownEpoch tells the client's own lagproof.epoch from an equal stamp. It is empty, a constant or computedEpoch.
-	ownEpoch            string
+	hasChangedSettings  bool
+	ownEpoch            ownEpoch
 	hasBackslashEscapes bool
 	// hiddenState names state that no query can list, or is empty.
 	hiddenState string
@@ -89,11 +87,7 @@ type settingNames struct {
 func (o *observations) addSummary(summary *sqlscan.Summary) {
 	o.hasChangedSettings = o.hasChangedSettings || summary.Has(sqlscan.AssignsSetting)
 	o.mayBeUnmovable = o.mayBeUnmovable || summary.Feature != ""
-	if summary.Has(sqlscan.AssignsEpoch) {
-		o.ownEpoch = cmp.Or(summary.Epoch, computedEpoch)
-	} else if summary.Has(sqlscan.ResetsEpoch) {
-		o.ownEpoch = ""
-	}
+	o.ownEpoch.addSummary(summary)
 	if summary.Has(sqlscan.CreatesHiddenState) {
 		o.hiddenState = "state of " + summary.Feature
 	}
@@ -168,7 +162,7 @@ func (s *session) listSettingNamesLocked(catalogNames []string) settingNames {
 	names := slices.Concat(catalogNames, s.service.settings.CustomSettings, slices.Collect(maps.Keys(s.observations.settingNames)),
 		[]string{authorizationSetting, roleSetting, sqlscan.EpochSetting, maxStalenessSetting, minPositionSetting})
 	slices.Sort(names)
-	return settingNames{slices.Compact(names), s.observations.ownEpoch}
+	return settingNames{slices.Compact(names), s.observations.ownEpoch.value}
 }
 
 func (n settingNames) buildQuery() string { return fmt.Sprintf(settingsSQL, formatTextList(n.names)) }

@@ -127,6 +127,11 @@ func (s *shard) run(ctx context.Context) {
 		})
 		// A copy without clients keeps its monitor, whose server the next login would use.
 		runEvery(promotionCheckInterval, func() { target.route.Load().copy.CheckOtherHosts(ctx) })
+		runEvery(maintenanceInterval, func() {
+			for _, client := range target.listSessions() {
+				client.terminateIfAbandoned()
+			}
+		})
 		runEvery(maintenanceInterval, func() { s.askPeersForPromotion(ctx, target.route.Load()) })
 		runEvery(inspectionInterval, func() {
 			if len(target.listSessions()) > 0 {

@@ -82,6 +82,11 @@ func (s *session) logIn(kind endpointKind) error {
 		return err
 	}
 	s.endpoint.refreshFunctionEffects(s.ctx, 2*inspectionInterval)
+	if s.isPooled && opened.Origin.HasLoginTrigger {
+		if err := s.readLoginSettings(opened); err != nil {
+			return err
+		}
+	}
 	return s.sendGreeting(opened)
 }
 
@@ -219,11 +224,16 @@ func (s *session) sendGreeting(opened *server) error {
 		[]byte(s.report.Value()))
 	if s.isPooled {
 		s.key.ProcessID |= virtualProcessIDBit
-		s.settings.sql = s.parseSettings(nil, settingNames{}, opened.route).sql
+		if s.origin.HasLoginTrigger {
+			s.updatePoolKeyLocked()
+			opened.poolKey.Store(s.poolKey)
+		} else {
+			s.settings.sql = s.parseSettings(nil, settingNames{}, opened.route).sql
+		}
 		greeting = wire.AppendMessages(greeting, &pgproto3.ParameterStatus{
 			Name: applicationNameSetting, Value: s.applicationName,
 		})
-		opened.route.transactions.AddIdle(opened.profile, opened)
+		opened.route.transactions.AddIdle(s.poolKey, opened)
 	} else {
 		s.server = opened
 		opened.setOwner(s)

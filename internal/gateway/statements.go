@@ -193,6 +193,7 @@ func (s *session) forwardRequestLocked(frame *wire.Frame, message *clientMessage
 	}
 	if frame.Type == wire.Query || frame.Type == wire.Execute {
 		sent.preparations, table.preparations = table.preparations, nil
+		sent.epochChange, s.observations.ownEpoch.next = s.observations.ownEpoch.next, nil
 	}
 	s.forwardFrameLocked(frame, sent)
 	return nil

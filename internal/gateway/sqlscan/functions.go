@@ -8,6 +8,7 @@ import (
 var (
 	// These patterns also find the statements in strings for EXECUTE.
 	assignmentPattern  = regexp.MustCompile(`(?i)(?:set\s+(?:session\s+|local\s+)?|set_config\s*\(\s*e?'+)` + dottedNameGroup)
+	epochPattern       = regexp.MustCompile(`(?i)\bset\s+(?:session\s+)?"?lagproof"?\."?epoch\b`)
 	sessionLockPattern = regexp.MustCompile(`(?i)pg_(?:try_)?advisory_lock`)
 	hiddenStatePattern = regexp.MustCompile(`(?i)\b(setseed|dblink_connect|dblink_disconnect)(?:_u)?\s*\(`)
 )
@@ -17,7 +18,7 @@ type Body struct {
 	// SettingNames lists the custom settings that it assigns, also locally.
 	SettingNames     []string
 	TakesSessionLock bool
-	// Flags can have ComputesSettingName, DisablesReadOnly and CreatesHiddenState. The last stands for setseed, and for
+	// Flags can have ComputesSettingName, DisablesReadOnly, AssignsEpoch and CreatesHiddenState. The last stands for setseed, and for
 	// dblink_connect without dblink_disconnect.
 	Flags Flags
 	// Forwardings holds the assignments whose name the caller passes. They do not count for ComputesSettingName.
@@ -36,6 +37,9 @@ func ScanBody(text []byte, signature Signature) Body {
 	for _, match := range hiddenStatePattern.FindAllSubmatch(removeComments(text), -1) {
 		isCalled[strings.ToLower(string(match[1]))] = true
 	}
+	if epochPattern.Match(text) {
+		summary.Flags |= AssignsEpoch
+	}
 	flags := summary.GetBodyFlags()
 	if isCalled["setseed"] || isCalled["dblink_connect"] && !isCalled["dblink_disconnect"] {
 		flags |= CreatesHiddenState
@@ -48,7 +52,7 @@ func ScanBody(text []byte, signature Signature) Body {
 
 // GetBodyFlags returns the Body.Flags of a summary of procedural code, other than CreatesHiddenState.
 func (s *Summary) GetBodyFlags() Flags {
-	flags := s.Flags & (ComputesSettingName | DisablesReadOnly)
+	flags := s.Flags & (ComputesSettingName | DisablesReadOnly | AssignsEpoch)
 	if s.DependsOnParameters() {
 		// $1 is an argument of the function here.
 		flags |= ComputesSettingName

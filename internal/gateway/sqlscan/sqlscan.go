@@ -305,7 +305,9 @@ func (s *Summary) scanEpoch(rest lexer) {
 		return
 	}
 	for current := rest.readToken(); current.kind != tokenEnd && !current.isSymbol(';'); current = rest.readToken() {
-		s.Epoch = string(current.text)
+		if s.Epoch = string(current.text); current.isKeyword("current") {
+			s.Epoch = ""
+		}
 	}
 }
 
@@ -365,6 +367,9 @@ func (s *Summary) scanBlock(rest lexer) {
 		if bytes.Contains(bytes.ToLower(current.text), []byte("set")) {
 			s.Flags |= AssignsSetting
 			s.SettingNames = append(s.SettingNames, findAssignedNames(current.text)...)
+		}
+		if epochPattern.Match(current.text) {
+			s.recordAssignment(EpochSetting, AssignsEpoch)
 		}
 		if containsRoleChange(lexer{input: current.text}) {
 			s.Flags |= ChangesRoles

@@ -37,16 +37,19 @@ const originSQL = `SET LOCAL statement_timeout = 0;
 		pg_catalog.to_regrole(pg_catalog.quote_ident(session_user))::pg_catalog.oid,
 		pg_catalog.concat(pg_catalog.current_setting('is_superuser'), pg_catalog.pg_has_role(session_user, 10, 'MEMBER')),
 		(SELECT pg_catalog.string_agg(pg_catalog.lower(name), ' ') FROM pg_catalog.pg_show_all_settings()
-			WHERE name LIKE '%.%' AND context <> 'user')
+			WHERE name LIKE '%.%' AND context <> 'user'),
+		EXISTS (SELECT FROM pg_catalog.pg_event_trigger WHERE evtevent = 'login' AND evtenabled <> 'D')
 	FROM encoded`
 
-const originColumnCount = 6
+const originColumnCount = 7
 
 // Origin is what a backend took from its login. No reset changes it, and a later login of the same role can differ.
 type Origin struct {
 	// Defaults holds the role, the user, and the settings from ALTER ROLE and ALTER DATABASE.
 	Defaults unique.Handle[string]
 	Identity Identity
+	// HasLoginTrigger is set if an event trigger may have assigned settings at the login.
+	HasLoginTrigger bool
 	// serverSettings holds the settings that the server's configuration determines.
 	serverSettings unique.Handle[string]
 	// restrictedNames lists the settings of loaded libraries that an ordinary session cannot assign. A server without
@@ -74,7 +77,7 @@ func parseOrigin(source *Copy, values [][]byte) (Origin, error) {
 	return Origin{
 		Defaults: unique.Make(string(defaults)), serverSettings: unique.Make(string(serverSettings)),
 		Identity:        Identity{source: source, roleID: string(values[2]), privileges: string(values[3])},
-		restrictedNames: unique.Make(string(values[4])),
+		restrictedNames: unique.Make(string(values[4])), HasLoginTrigger: string(values[5]) == "t",
 	}, errors.Join(defaultsErr, serverErr)
 }
 

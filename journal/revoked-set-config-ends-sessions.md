@@ -1,0 +1,9 @@
+# A cutover ended the sessions of roles without set_config
+
+- **Found by** the gateway tester, a model.
+- **Symptom.** After `REVOKE EXECUTE ON FUNCTION set_config FROM PUBLIC`, a cutover ended every ordinary session.
+- **Cause.** The gateway reads and restores settings with that function, as the client's role.
+- **Fix.** The cutover is refused before its pause, with the `GRANT`. Restoring with `SET` instead would need each setting's
+  rules for quoting lists.
+- **Still open.** On a read endpoint and in transaction mode, such a role's `SET` ends its session.
+- **Test.** `TestCutoverIsRefusedWhileARoleCannotCallSetConfig` in `internal/gateway`.
