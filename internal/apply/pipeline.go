@@ -18,6 +18,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 
@@ -102,6 +103,8 @@ type Pipeline struct {
 	ddlCount int
 	// appendedRow is lagproof.position after the last complete transaction passed to Append.
 	appendedRow control.PositionRow
+	// checkpointRow is appendedRow at the latest checkpoint, or the zero value.
+	checkpointRow control.PositionRow
 	// nextPosition is the StartPosition that the next fragment must have.
 	nextPosition change.Position
 	// fragments are the buffered start of the current transaction, unless that is exclusive.
@@ -286,6 +289,9 @@ func (p *Pipeline) convertChange(xid uint32, source *change.Change, destination 
 	return nil
 }
 
+// maxCommitDelay is how much older than an earlier checkpoint's a commit time must be in order to count as false.
+const maxCommitDelay = time.Second
+
 // advanceAppendedRow moves appendedRow past the transaction that fragments completes, as part of a target
 // transaction that began at previousPosition.
 func (p *Pipeline) advanceAppendedRow(previousPosition change.Position) {
@@ -295,6 +301,12 @@ func (p *Pipeline) advanceAppendedRow(previousPosition change.Position) {
 		State: p.options.Start.State, PreviousPosition: previousPosition, AppliedPosition: last.EndPosition(),
 		Generation: last.Generation, Epoch: last.Epoch, CommitTime: last.CommitTime,
 		IsCheckpoint: marker != nil && marker.Kind.IsCheckpoint() && p.options.PartialCopy == nil,
+	}
+	if checkpoint := p.checkpointRow; p.appendedRow.IsCheckpoint {
+		p.checkpointRow = p.appendedRow
+	} else if checkpoint.Epoch == last.Epoch && last.CommitTime.Before(checkpoint.CommitTime.Add(-maxCommitDelay)) {
+		// A replication origin has supplied that time. The checkpoint's own would make a resync take it for this commit.
+		p.appendedRow.CommitTime = checkpoint.CommitTime.Add(-time.Microsecond)
 	}
 }
 
