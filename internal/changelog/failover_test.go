@@ -27,7 +27,8 @@ func TestTransactionIsReleasedOnlyAfterTheStandbyFlushesIt(t *testing.T) {
 	t.Parallel()
 	primary := startDatabase(t, control.StatePrimary)
 	standby := primary.StartStandby(t)
-	cluster := startMirroredSite(t, primary.DSN()+"&synchronous_commit=local")
+	// The fence leaves synchronous_commit as it is only in a session with an epoch.
+	cluster := startMirroredSite(t, primary.DSN()+"&synchronous_commit=local&lagproof.epoch=1")
 	follower := cluster.startFollower(1, 0)
 	standby.RunWhileStopped(t, func() {
 		cluster.insertRows(10)

@@ -183,7 +183,7 @@ func newGeneratedWorkload(profile workloadgen.Profile) application {
 			for index := range backlogClientCount {
 				clients = append(clients, profile.NewClient(index, backlogClientCount))
 			}
-			require.NoError(f.b, workloadgen.WriteChanges(f.b.Context(), f.sourceDSN, clients,
+			require.NoError(f.b, workloadgen.WriteChanges(f.b.Context(), harness.AddEpochOption(f.sourceDSN, 1), clients,
 				scaleCount(profile.ChangeCount)))
 		},
 	}

@@ -1,6 +1,12 @@
 CREATE OR REPLACE FUNCTION lagproof.convert_to_microseconds(moment timestamptz)
 RETURNS bigint LANGUAGE sql STABLE RETURN (extract(epoch FROM moment) OPERATOR(pg_catalog.*) 1000000)::bigint;
 
+-- skips_standby reports whether the session's commit would not wait for a configured synchronous standby.
+CREATE OR REPLACE FUNCTION lagproof.skips_standby()
+RETURNS boolean LANGUAGE sql STABLE
+RETURN pg_catalog.current_setting('synchronous_commit') OPERATOR(pg_catalog.=) ANY ('{off,local}')
+    AND pg_catalog.current_setting('synchronous_standby_names') OPERATOR(pg_catalog.<>) '';
+
 -- check_epoch raises SQLSTATE 25006 unless the session may write.
 CREATE OR REPLACE FUNCTION lagproof.check_epoch()
 RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
@@ -34,6 +40,8 @@ BEGIN
         -- An older transaction may have read rows that this copy then lacked.
         open_time := pg_sequence_last_value('lagproof.open_time');
         IF lagproof.convert_to_microseconds(transaction_timestamp()) > open_time THEN
+            -- A gateway waits for the standby itself. Nothing could detect the loss of a direct client's commit.
+            PERFORM set_config('synchronous_commit', 'on', true) WHERE lagproof.skips_standby();
             unix_time := date_part('epoch', clock_timestamp());
             unstamped_window := (unix_time << 32) | round(open_time / 1e6)::bigint;
             IF pg_sequence_last_value('lagproof.unstamped_window') IS DISTINCT FROM unstamped_window THEN
@@ -102,6 +110,7 @@ BEGIN
         -- check_fence, which costs more than a one-row UPDATE, has already recorded an unstamped write in this second.
         -- The exclusive or then leaves the second in which the fence opened; in any other second it is at least 2^32.
         ELSE (pg_catalog.pg_sequence_last_value('lagproof.accepted_epoch') OPERATOR(pg_catalog.>) 0)
+            AND NOT lagproof.skips_standby()
             AND (pg_catalog.pg_sequence_last_value('lagproof.unstamped_window') OPERATOR(pg_catalog.#)
                 (pg_catalog.date_part('epoch', pg_catalog.clock_timestamp())::pg_catalog.int8 OPERATOR(pg_catalog.<<) 32))
                 OPERATOR(pg_catalog.<) pg_catalog.date_part('epoch', pg_catalog.now())::pg_catalog.int8
