@@ -169,26 +169,24 @@ func TestRepairOfThePrimaryRestoresOnlyCurrentRows(t *testing.T) {
 		CREATE TABLE invoice AS SELECT n AS id, format('note-%s.', n) AS note FROM generate_series(1, 20) AS n`})
 	dsn := cluster.GetDSN(0, "onprem")
 
-	t.Run("lost rows that refer to each other", func(t *testing.T) {
-		for _, table := range []string{"team", "member"} {
-			filedamage.FindHeap(t, cluster, "onprem", table).ModifyContent(func(content []byte) { clear(content) })
-		}
-		cluster.Run("scrub", "--site", "onprem")
-		waitForMismatches(t, cluster, "", map[string]int{"onprem public.team missing": 1, "onprem public.member missing": 1})
-		cluster.MustRun("repair", "--from", "cloud-a", "--timeout", "1m")
-		require.Equal(t, 1, pgtest.QueryValue[int](t, dsn, "SELECT count(*) FROM team JOIN member ON member.id = leader_id"))
-	})
+	// Lost rows refer to each other.
+	for _, table := range []string{"team", "member"} {
+		filedamage.FindHeap(t, cluster, "onprem", table).ModifyContent(func(content []byte) { clear(content) })
+	}
+	cluster.Run("scrub", "--site", "onprem")
+	waitForMismatches(t, cluster, "", map[string]int{"onprem public.team missing": 1, "onprem public.member missing": 1})
+	cluster.MustRun("repair", "--from", "cloud-a", "--timeout", "1m")
+	require.Equal(t, 1, pgtest.QueryValue[int](t, dsn, "SELECT count(*) FROM team JOIN member ON member.id = leader_id"))
 
-	t.Run("a damaged row without a key that was updated", func(t *testing.T) {
-		const notesSQL = "SELECT string_agg(note, ' ' ORDER BY note) FROM invoice WHERE id = 7"
-		damageInvoice(t, cluster, "note-7.")
-		pgtest.Exec(t, dsn, "UPDATE invoice SET note = 'updated' WHERE id = 7")
-		cluster.Run("scrub", "--site", "onprem")
-		cluster.Verify().RequireExit(t, harness.ExitMismatch)
-		result := cluster.Run("repair", "--from", "cloud-a", "--timeout", "1m").RequireExit(t, harness.ExitRefused)
-		require.Contains(t, result.String(), "can be obsolete")
-		require.Equal(t, "updated", pgtest.QueryValue[string](t, dsn, notesSQL))
-		cluster.MustRun("repair", "--from", "cloud-a", "--restore-deleted", "--timeout", "1m")
-		require.Equal(t, "note-7. updated", pgtest.QueryValue[string](t, dsn, notesSQL))
-	})
+	// The application updates a damaged row of a table without a key.
+	const notesSQL = "SELECT string_agg(note, ' ' ORDER BY note) FROM invoice WHERE id = 7"
+	damageInvoice(t, cluster, "note-7.")
+	pgtest.Exec(t, dsn, "UPDATE invoice SET note = 'updated' WHERE id = 7")
+	cluster.Run("scrub", "--site", "onprem")
+	cluster.Verify().RequireExit(t, harness.ExitMismatch)
+	result := cluster.Run("repair", "--from", "cloud-a", "--timeout", "1m").RequireExit(t, harness.ExitRefused)
+	require.Contains(t, result.String(), "can be obsolete")
+	require.Equal(t, "updated", pgtest.QueryValue[string](t, dsn, notesSQL))
+	cluster.MustRun("repair", "--from", "cloud-a", "--restore-deleted", "--timeout", "1m")
+	require.Equal(t, "note-7. updated", pgtest.QueryValue[string](t, dsn, notesSQL))
 }
