@@ -139,6 +139,9 @@ func runGapCase(t *testing.T, cluster *harness.Cluster, table string, tested gap
 	var lostSegment string
 	if tested.losesEarlyWAL {
 		lostSegment = pgtest.QueryValue[string](t, dsn, switchSegmentSQL)
+		// The second horizon follows the switch, and knows that the transaction is a long one.
+		waitForHorizons(t, cluster, lastXID)
+		lastXID = pgtest.QueryValue[uint64](t, dsn, "SELECT pg_current_xact_id()::text::bigint")
 	}
 	waitForHorizons(t, cluster, lastXID)
 	flushIndexes(cluster)
