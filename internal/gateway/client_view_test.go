@@ -172,3 +172,53 @@ func TestCutoverIsRefusedWhileARoleCannotCallSetConfig(t *testing.T) {
 	f.cutOver(targetSite)
 	executeSQL(t, client, "SELECT 1")
 }
+
+func TestReplicasReadEndpointRefusesWhatItCannotKeepCurrent(t *testing.T) {
+	f := startFixture(t, withReadTimeout(0))
+	agent := f.installFence(targetSite, control.StateCopying)
+	executeSQL(t, agent, advanceSQL, 1, "0s")
+	executeSQL(t, agent, `CREATE FUNCTION public.require_position(value text) RETURNS text
+		RETURN set_config('lagproof.min_position', value, false)`)
+	dsn := f.getReadDSN("lagproof.max_staleness=1h")
+	t.Run("LISTEN", func(t *testing.T) {
+		requireSQLState(t, pgerrcode.ReadOnlySQLTransaction, trySQL(pgtest.Connect(t, dsn), "LISTEN events"))
+	})
+	t.Run("position that a function requires", func(t *testing.T) {
+		reader := pgtest.Connect(t, dsn)
+		executeSQL(t, reader, "SELECT require_position('9')")
+		requireSQLState(t, pgerrcode.CannotConnectNow, trySQL(reader, "TABLE item"))
+	})
+	t.Run("end of the migration", func(t *testing.T) {
+		reader := pgtest.Connect(t, dsn)
+		f.UpdateTopology(func(state *topology.State) { state.Phase = topology.PhaseStopped })
+		requireSQLState(t, pgerrcode.CannotConnectNow, trySQL(reader, "TABLE item"))
+	})
+}
+
+func TestHoldAsksEverySessionForItsChannelsAtOnce(t *testing.T) {
+	t.Parallel()
+	// This exceeds what two passes with a limit of 64 could ask.
+	const clientCount = 130
+	source, target := pgtest.Start(t), pgtest.Start(t)
+	pgtest.Exec(t, source.DSN(), `ALTER FUNCTION pg_listening_channels RENAME TO original_channels;
+		CREATE FUNCTION pg_catalog.pg_listening_channels() RETURNS SETOF text LANGUAGE plpgsql AS
+			'BEGIN PERFORM pg_advisory_xact_lock_shared(1); END'`)
+	f := startGateway(t, source, source.DSN(), target.DSN())
+	var clients []*pgx.Conn
+	for range clientCount {
+		clients = append(clients, f.connectClient())
+	}
+	require.NoError(t, f.prepareAttempt(targetSite))
+	blocker := pgtest.Connect(t, source.DSN())
+	executeSQL(t, blocker, "SELECT pg_advisory_lock(1)")
+	for _, client := range clients {
+		executeSQL(t, client, "SELECT 1")
+	}
+	result := make(chan error, 1)
+	go func() { result <- f.holdAttempt(testTimeout) }()
+	waitUntil(t, func() bool {
+		return queryValue[int](t, blocker, "SELECT count(*) FROM pg_locks WHERE NOT granted") == clientCount
+	})
+	executeSQL(t, blocker, "SELECT pg_advisory_unlock(1)")
+	require.NoError(t, <-result)
+}

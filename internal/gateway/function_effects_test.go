@@ -58,7 +58,7 @@ func TestSessionWhoseRelationOrArgumentCreatedHiddenStateEndsAtACutover(t *testi
 	for _, sql := range []string{
 		"TABLE outer_sample", "SELECT * FROM item, public.direct_sample", "SELECT count_samples()",
 		"INSERT INTO public.item VALUES (1)", "INSERT INTO defaulted DEFAULT VALUES",
-		"DO $$ BEGIN EXECUTE 'SELECT seed()'; END $$", "SELECT assign('app.' || 'tenant')", "SELECT assign_prefixed('tenant')",
+		"SELECT set_config('seed', '0.5', false)", "DO $$ BEGIN EXECUTE 'SELECT seed()'; END $$", "SELECT assign('app.' || 'tenant')", "SELECT assign_prefixed('tenant')",
 	} {
 		clients[sql] = f.connectClient()
 		executeSQL(t, clients[sql], sql)

@@ -37,8 +37,13 @@ func newUnmovableError(moveBlockers ...string) error {
 // forEachSession calls visit concurrently for each session of e. It returns the first error of a session that is
 // neither busy nor ended.
 func (e *endpoint) forEachSession(ctx context.Context, visit func(context.Context, *session) error) error {
+	return e.forEachSessionWithLimit(ctx, maxConcurrentMoves, visit)
+}
+
+// forEachSessionWithLimit is forEachSession with up to limit calls at a time, or with any number if that is negative.
+func (e *endpoint) forEachSessionWithLimit(ctx context.Context, limit int, visit func(context.Context, *session) error) error {
 	tasks, groupContext := errgroup.WithContext(ctx)
-	tasks.SetLimit(maxConcurrentMoves)
+	tasks.SetLimit(limit)
 	for _, client := range e.listSessions() {
 		tasks.Go(func() error {
 			if groupContext.Err() != nil {

@@ -216,7 +216,8 @@ func (e *endpoint) finishHold(ctx context.Context) error {
 		return nil
 	}
 	target.expireCatalog()
-	if err := e.forEachSession(ctx, func(waitContext context.Context, client *session) error {
+	// Writes are paused, so all sessions share one round trip.
+	if err := e.forEachSessionWithLimit(ctx, -1, func(waitContext context.Context, client *session) error {
 		return client.prepareChannels(waitContext, target)
 	}); err != nil {
 		return target.describeRefusal(err)

@@ -152,12 +152,17 @@ func (s *session) waitUntilReadable(current *route) (_ *upstream.Progress, err e
 
 // checkConsistency returns an error unless this site's copy is a prefix of the log.
 func (s *shard) checkConsistency(progress *upstream.Progress) error {
+	state, _ := s.service.env.Topology.Get()
+	site, condition := s.service.env.Node.Site, string(progress.State)
+	if state.Phase == topology.PhaseStopped && state.PrimarySite != site {
+		// Writes have no position any more, so no requirement could exclude this copy.
+		return newStatementError(pgerrcode.CannotConnectNow, "the migration has ended, so the copy at site %s serves no reads", site)
+	}
 	if progress.State == control.StateStreaming || progress.State == control.StatePrimary {
 		return nil
 	}
-	site, condition := s.service.env.Node.Site, string(progress.State)
 	if progress.State == "" {
-		if state, _ := s.service.env.Topology.Get(); state.PrimarySite == site {
+		if state.PrimarySite == site {
 			return nil
 		}
 		condition = "not started"

@@ -51,6 +51,9 @@ func (s *session) findRefusal(summary *sqlscan.Summary) *clientError {
 		return newStatementError(pgerrcode.FeatureNotSupported,
 			"the lagproof gateway cannot keep %s between transactions; it requires gateway.pool_mode: session",
 			feature)
+	case s.endpoint.kind == readEndpoint && feature == sqlscan.ListenFeature:
+		return newStatementError(pgerrcode.ReadOnlySQLTransaction,
+			"cannot execute LISTEN on a read endpoint, because notifications are not replicated; use gateway_address")
 	case s.endpoint.kind == readEndpoint && summary.Has(sqlscan.DisablesReadOnly):
 		return newStatementError(pgerrcode.ReadOnlySQLTransaction, "cannot set read-write mode on a read endpoint")
 	case s.endpoint.kind == readEndpoint && summary.Has(sqlscan.ExplainsTableCreation):

@@ -7,10 +7,11 @@ import (
 
 var (
 	// These patterns also find the statements in strings for EXECUTE.
-	assignmentPattern  = regexp.MustCompile(`(?i)(?:set\s+(?:session\s+|local\s+)?|set_config\s*\(\s*e?'+)` + dottedNameGroup)
-	epochPattern       = regexp.MustCompile(`(?i)\bset\s+(?:session\s+)?"?lagproof"?\."?epoch\b`)
-	sessionLockPattern = regexp.MustCompile(`(?i)pg_(?:try_)?advisory_lock`)
-	hiddenStatePattern = regexp.MustCompile(`(?i)\b(setseed|dblink_connect|dblink_disconnect)(?:_u)?\s*\(`)
+	assignmentPattern      = regexp.MustCompile(`(?i)(?:set\s+(?:session\s+|local\s+)?|set_config\s*\(\s*e?'+)` + dottedNameGroup)
+	epochPattern           = regexp.MustCompile(`(?i)\bset\s+(?:session\s+)?"?lagproof"?\."?epoch\b`)
+	readRequirementPattern = regexp.MustCompile(`(?i)lagproof\.(?:min_position|max_staleness)`)
+	sessionLockPattern     = regexp.MustCompile(`(?i)pg_(?:try_)?advisory_lock`)
+	hiddenStatePattern     = regexp.MustCompile(`(?i)\b(setseed|dblink_connect|dblink_disconnect)(?:_u)?\s*\(`)
 )
 
 // Body is the session state that the words of a function's body can create.
@@ -20,6 +21,7 @@ type Body struct {
 	TakesSessionLock bool
 	// Flags can have ComputesSettingName, DisablesReadOnly, AssignsEpoch and CreatesHiddenState. The last stands for setseed, and for
 	// dblink_connect without dblink_disconnect.
+	// AssignsSetting stands for a setting that read endpoints enforce.
 	Flags Flags
 	// Forwardings holds the assignments whose name the caller passes. They do not count for ComputesSettingName.
 	Forwardings []Forwarding
@@ -41,7 +43,10 @@ func ScanBody(text []byte, signature Signature) Body {
 		summary.Flags |= AssignsEpoch
 	}
 	flags := summary.GetBodyFlags()
-	if isCalled["setseed"] || isCalled["dblink_connect"] && !isCalled["dblink_disconnect"] {
+	if readRequirementPattern.Match(text) {
+		flags |= AssignsSetting
+	}
+	if summary.Feature == "setseed" || isCalled["setseed"] || isCalled["dblink_connect"] && !isCalled["dblink_disconnect"] {
 		flags |= CreatesHiddenState
 	}
 	return Body{

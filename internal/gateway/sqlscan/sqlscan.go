@@ -20,6 +20,9 @@ const (
 	dottedNameGroup    = `("?[a-z_][\w$]*"?(?:\."?[a-z_][\w$]*"?)+)`
 )
 
+// ListenFeature is the Summary.Feature of LISTEN.
+const ListenFeature = "LISTEN"
+
 // Flags describes a SQL string.
 type Flags uint32
 
@@ -183,7 +186,7 @@ func (s *Summary) scanCommand(first token, rest lexer) {
 	case first.isKeyword("prepare") && !rest.readToken().isKeyword("transaction"):
 		s.Feature = "PREPARE"
 	case first.isKeyword("listen"):
-		s.Feature = "LISTEN"
+		s.Feature = ListenFeature
 	case first.isKeyword("load"):
 		s.Feature, s.Flags = "LOAD", s.Flags|CreatesHiddenState
 	case first.isKeyword("declare") && hasPhrase(rest, "with", "hold"):
@@ -293,9 +296,6 @@ func (s *Summary) scanSet(rest lexer) {
 	} else {
 		s.recordAssignment(readSettingName(rest), AssignsEpoch)
 		s.scanEpoch(rest)
-		if readSettingName(rest) == "seed" {
-			s.Feature, s.Flags = "setseed", s.Flags|CreatesHiddenState
-		}
 	}
 }
 
@@ -315,6 +315,9 @@ func (s *Summary) recordAssignment(name string, epochFlag Flags) {
 	s.Flags |= AssignsSetting
 	if strings.Contains(name, ".") {
 		s.SettingNames = append(s.SettingNames, name)
+	}
+	if name == "seed" && epochFlag == AssignsEpoch {
+		s.Feature, s.Flags = "setseed", s.Flags|CreatesHiddenState
 	}
 	if name == EpochSetting || name == "all" {
 		s.Flags, s.Epoch = s.Flags&^(AssignsEpoch|ResetsEpoch)|epochFlag, ""
