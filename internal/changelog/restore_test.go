@@ -353,6 +353,25 @@ func TestRollForwardSkipsEverySequencePastItsIssuedValues(t *testing.T) {
 	require.Greater(t, pgtest.QueryValue[int](t, primary.DSN(), "SELECT nextval('unstored')"), 50000000)
 }
 
+func TestRollForwardDiscardsCachedSequenceValues(t *testing.T) {
+	t.Parallel()
+	primary := startDatabase(t, control.StatePrimary)
+	pgtest.Exec(t, primary.DSN(), "CREATE SEQUENCE cached CACHE 20 OWNED BY item.id")
+	cluster := startSingleStore(t, primary.DSN())
+	restoreDisk := primary.SaveDisk(t)
+	pgtest.Exec(t, primary.DSN(), "INSERT INTO item SELECT nextval('cached') FROM generate_series(1, 10)")
+	cluster.logMarker(change.MarkerCheckpoint)
+	cluster.stopStores()
+	restoreDisk()
+	client := pgtest.Connect(t, primary.DSN())
+	var value int
+	require.NoError(t, client.QueryRow(cluster.ctx, "SELECT nextval('cached')").Scan(&value))
+	cluster.startStore(firstStore)
+	cluster.waitForReopenedGeneration()
+	require.NoError(t, client.QueryRow(cluster.ctx, "SELECT nextval('cached')").Scan(&value))
+	require.Greater(t, value, 20)
+}
+
 func TestRestartedSiteAcceptsWritesOnlyAfterEveryReplicaHasAnswered(t *testing.T) {
 	t.Parallel()
 	for _, answer := range []string{"same log", "later transaction", "later epoch"} {

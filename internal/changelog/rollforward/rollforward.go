@@ -166,6 +166,13 @@ func (r *recovery) recoverPrimary(ctx context.Context, state fence.State) error 
 	}
 	history := r.ReadSequenceHistory(ctx)
 	return pgx.BeginFunc(ctx, r.connection, func(transaction pgx.Tx) error {
+		// setval would leave the values that sessions have cached. The fence resumes these sequences when it opens.
+		if _, err := transaction.Exec(ctx, fmt.Sprintf(`SET LOCAL lock_timeout = %d;
+			SELECT lagproof.stop_sequences(ARRAY(SELECT seqrelid FROM pg_sequence WHERE seqcache > 1), false) WHERE %t`,
+			fenceLockTimeout.Milliseconds(), lackedRows),
+		); err != nil {
+			return fmt.Errorf("discard the cached values of the sequences: %w", err)
+		}
 		_, err := fence.AdvanceSequences(ctx, transaction, history, margin)
 		return err
 	})
