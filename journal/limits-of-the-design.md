@@ -16,5 +16,11 @@ because their old primary stays cut off.
 Reopening could give two primaries. The window can shrink, but one side must always act on a message that can be lost.
 
 **Storage damage after a row's last read** (two scripts: a cutover onto it, and an update that carries it along). A proof can
-cover only what was read, and the next instant can damage it. Data checksums turn both cases into errors. A fix is left to try:
-a server without them could block a cutover by name. It has not been built.
+cover only what was read, and the next instant can damage it. Data checksums turn both cases into errors. Without them, the
+page holds no second record of a row, and the WAL of an update has only the new version, so nothing distinguishes damage that
+an update carried along from a value that the application wrote.
+
+A blocker for a target without checksums was built and tried, and not kept. It refused the cutover by name. After the
+acceptance the damaged row became the primary's exactly as before, and it does nothing for damage on the primary. `initdb`
+leaves checksums off before version 18, so it would also have refused an ordinary cutover, and the rollback to any such
+source, until an operator accepted it. Enabling them needs the server stopped. The manual recommends them.
