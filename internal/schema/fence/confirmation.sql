@@ -31,7 +31,7 @@ RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     deadline timestamptz := clock_timestamp() + interval '15s';
 BEGIN
-    -- The iteration count bounds the wait if the clock is set back.
+    -- The iteration count bounds the wait if the clock is set back; confirm_start ends the one sleep that this prolongs.
     FOR iteration IN 1..1500 LOOP
         IF pg_sequence_last_value('lagproof.confirmed_run') = lagproof.get_run_id()
             OR pg_sequence_last_value('lagproof.accepted_epoch') <= 0 THEN
@@ -64,11 +64,23 @@ END $$;
 -- confirm_start ends wait_for_confirmation. It takes no lock that a waiting writer holds.
 CREATE OR REPLACE FUNCTION lagproof.confirm_start()
 RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    sleeper_id integer;
 BEGIN
     SET LOCAL synchronous_commit = local;
     -- The fence opened before the server started, even if the clock has been set back since.
     PERFORM setval('lagproof.open_time', lagproof.get_start_time())
     WHERE pg_sequence_last_value('lagproof.open_time') > lagproof.convert_to_microseconds(clock_timestamp());
     PERFORM lagproof.record_confirmed_run();
+    -- pg_sleep waits for a time of day, so a waiting writer sleeps for as long as the clock has been set back.
+    FOR sleeper_id IN
+        SELECT pid FROM pg_stat_activity WHERE wait_event = 'PgSleep' AND datname = current_database() AND xact_start > clock_timestamp()
+    LOOP
+        BEGIN
+            PERFORM pg_cancel_backend(pid) FROM pg_locks WHERE pid = sleeper_id AND relation = 'lagproof.confirmed_run'::regclass;
+        EXCEPTION WHEN insufficient_privilege THEN
+            RAISE WARNING 'backend % waits until the clock reaches its earlier time; cancel it', sleeper_id;
+        END;
+    END LOOP;
 END $$;
 REVOKE ALL ON FUNCTION lagproof.has_few_connection_slots, lagproof.wait_for_confirmation, lagproof.record_confirmed_run, lagproof.confirm_start FROM PUBLIC;
