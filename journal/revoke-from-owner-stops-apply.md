@@ -16,14 +16,16 @@ Such a table is written as its owner, and lagproof demanded all four privileges 
 
 The statement is tried as the owner. If it fails for a privilege on the table, a writer's session grants the missing ones, runs it
 again and revokes them, in the same transaction. The owner could do that itself, so its code gains nothing. `REVOKE` also removes
-the privileges on columns, which are restored.
+the privileges on columns, which are restored. `EXECUTE` is granted likewise on a function in a trusted language that is not
+`SECURITY DEFINER`, because the owner could copy it.
 
 ## Cost and limits
 
-Such a statement updates `pg_class` twice, and batches write that table one at a time. An insert into an append-only table costs
-nothing more. The scrub still stops at a table whose owner lacks `SELECT`, and apply at one whose owner may not call its function.
+Such a statement updates `pg_class` twice, and batches write such tables one at a time. An insert into an append-only table costs
+nothing more. The scrub still stops at a table whose owner lacks `SELECT` or `EXECUTE`, and apply at one whose owner may not
+call its `SECURITY DEFINER` function.
 
-Granting `EXECUTE` for the write would let the owner's code call a function that it was denied. Passing over the table was not chosen
+Granting that too would let the owner's code act as the function's owner. Passing over the table was not chosen
 either: the replica would serve no reads just the same, and a promotion would lose the skipped changes, which a stopped applier
 keeps in its log.
 

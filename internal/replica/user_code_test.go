@@ -105,14 +105,15 @@ func TestOwnerThatRevokedItsOwnPrivilegesDoesNotStopTheApplier(t *testing.T) {
 		CREATE FUNCTION is_positive(int) RETURNS boolean LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN $1 > 0; END';
 		CREATE TABLE parcel (id int PRIMARY KEY, weight int CHECK (is_positive(weight)), label text UNIQUE);
 		ALTER TABLE parcel OWNER TO depot`)
-	const privilegesSQL = `SELECT concat(relacl, attacl) FROM pg_class JOIN pg_attribute ON attrelid = oid
-		WHERE relname = 'parcel' AND attname = 'label'`
+	const privilegesSQL = `SELECT concat(relacl, attacl, proacl) FROM pg_proc, pg_class JOIN pg_attribute ON attrelid = oid
+		WHERE relname = 'parcel' AND attname = 'label' AND proname = 'is_positive'`
 	for _, script := range []string{
 		"REVOKE UPDATE, DELETE ON parcel FROM depot; GRANT UPDATE (label) ON parcel TO depot",
 		"INSERT INTO parcel VALUES (1, 1), (2, 2)",
 		"UPDATE parcel SET weight = 3 WHERE id = 1; DELETE FROM parcel WHERE id = 2",
 		"REVOKE SELECT, INSERT ON parcel FROM depot",
 		"INSERT INTO parcel VALUES (4, 4, 'a'); UPDATE parcel SET label = 'b' WHERE id = 1",
+		"REVOKE EXECUTE ON FUNCTION is_positive FROM PUBLIC; INSERT INTO parcel VALUES (5, 5)",
 	} {
 		pgtest.Exec(t, cluster.source.DSN(), script)
 		cluster.requireExactReplication()

@@ -155,7 +155,8 @@ func TestFunctionsThatBecomePrivilegedRunOnlyWithTheOption(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartVerified(t, harness.Options{InitSQL: `
 		CREATE ROLE merchant;
-		CREATE FUNCTION is_valid(int) RETURNS boolean LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN $1 > 0; END';
+		CREATE FUNCTION is_valid(int) RETURNS boolean LANGUAGE plpgsql IMMUTABLE SECURITY DEFINER
+			AS 'BEGIN RETURN $1 > 0; END';
 		CREATE TABLE booking (id int PRIMARY KEY CHECK (is_valid(id)));
 		ALTER TABLE booking OWNER TO merchant`})
 	pgtest.Exec(t, cluster.GetGatewayDSN(0), "REVOKE EXECUTE ON FUNCTION is_valid FROM PUBLIC")

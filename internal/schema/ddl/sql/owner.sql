@@ -137,18 +137,28 @@ BEGIN
     END LOOP;
 END $function$;
 
--- Returns the scripts that grant the owner of relation the privileges on its rows that it has revoked from itself, and that
--- revoke them again. Both are NULL if it lacks none. REVOKE also removes the privileges on single columns.
+-- Returns the scripts that grant the owner of relation the missing privileges that give it nothing new, and that revoke them
+-- again. Both are NULL if there is none. The owner could grant itself those on the table, and could copy a function that
+-- is not SECURITY DEFINER.
 CREATE OR REPLACE FUNCTION lagproof.build_owner_grants(relation regclass, OUT grant_script text, OUT revoke_script text)
 LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $function$
-    SELECT string_agg(format('GRANT %s ON %s TO %s', privilege, relation, relowner::regrole), ';'),
-        string_agg(format('REVOKE %s ON %s FROM %s', privilege, relation, relowner::regrole) || concat((
-            SELECT string_agg(format('; GRANT %s (%I) ON %s TO %s %s', privilege, attname, relation, relowner::regrole,
-                CASE WHEN is_grantable THEN 'WITH GRANT OPTION' END), '')
+    SELECT string_agg(format('GRANT %s TO %s', privilege, relowner::regrole), ';'),
+        string_agg(format('REVOKE %s FROM %s; %s', privilege, relowner::regrole, column_script), ';')
+    FROM pg_class, LATERAL (
+        -- REVOKE also removes the privileges on single columns.
+        SELECT format('%s ON %s', kind, relation), relowner, (
+            SELECT string_agg(format('GRANT %s (%I) ON %s TO %s %s', kind, attname, relation, relowner::regrole,
+                CASE WHEN is_grantable THEN 'WITH GRANT OPTION' END), ';')
             FROM pg_attribute, aclexplode(attacl)
-            WHERE attrelid = relation AND NOT attisdropped AND (grantor, grantee, privilege_type) = (relowner, relowner, privilege))), ';')
-    FROM pg_class, unnest('{SELECT,INSERT,UPDATE,DELETE}'::text[]) AS privilege
-    WHERE oid = relation AND NOT has_table_privilege(relowner, oid, privilege)
+            WHERE attrelid = relation AND NOT attisdropped AND (grantor, grantee, privilege_type) = (relowner, relowner, kind))
+        FROM unnest('{SELECT,INSERT,UPDATE,DELETE}'::text[]) AS kind WHERE NOT has_table_privilege(relowner, pg_class.oid, kind)
+        UNION ALL
+        SELECT format('EXECUTE ON ROUTINE %s', pg_proc.oid::regprocedure), proowner, NULL FROM pg_proc
+        WHERE pg_proc.oid = ANY (ARRAY(SELECT lagproof.list_user_functions(relation)))
+          AND NOT prosecdef AND NOT has_function_privilege(relowner, pg_proc.oid, 'EXECUTE')
+          AND prolang IN (SELECT oid FROM pg_language WHERE lanpltrusted)
+    ) AS missing (privilege, grantor_oid, column_script)
+    WHERE oid = relation AND pg_has_role(grantor_oid, 'USAGE')
 $function$;
 
 -- Returns the rows of a statement on relation. parameters is a row of parameter_count text arrays, and
@@ -171,8 +181,8 @@ EXCEPTION WHEN OTHERS OR query_canceled OR assert_failure THEN
     IF SQLSTATE NOT IN ('42501', '55000') OR scripts.grant_script IS NULL OR current_setting('session_replication_role') <> 'replica' THEN
         RAISE;
     END IF;
-    -- The owner could grant itself these privileges, and no other session sees them. GRANT fails after a concurrent one.
-    PERFORM pg_advisory_xact_lock('pg_class'::regclass::integer, relation::oid::integer);
+    -- No other session sees these privileges. GRANT fails after a concurrent one, and tables can share a function.
+    PERFORM pg_advisory_xact_lock('pg_class'::regclass::integer, 0);
     EXECUTE scripts.grant_script;
     RETURN QUERY EXECUTE format('SELECT * FROM lagproof.query_as_owner($1, $2, $3, $4, $5) AS result (%s)', result_columns)
     USING relation, statement, parameters, parameter_count, result_columns;

@@ -1,12 +1,13 @@
 #!/bin/bash
-# After start, a table's owner loses EXECUTE on the function that its check calls, and another role inserts a row. CONTROL=1 omits the REVOKE.
+# After start, a table's owner loses EXECUTE on the SECURITY DEFINER function that its check calls, and another role inserts a row.
+# CONTROL=1 omits the REVOKE.
 # EXPECTED: the REVOKE is refused, or later writes to other tables still reach the replicas.
 source "$(dirname "$0")/../lib/local_cluster.sh" || exit 2
 
 create_cluster <<'SQL'
 CREATE TABLE payment (id int PRIMARY KEY);
 CREATE ROLE depot;
-CREATE FUNCTION is_positive(value int) RETURNS boolean LANGUAGE plpgsql IMMUTABLE AS $$ BEGIN RETURN value > 0; END $$;
+CREATE FUNCTION is_positive(value int) RETURNS boolean LANGUAGE plpgsql IMMUTABLE SECURITY DEFINER AS $$ BEGIN RETURN value > 0; END $$;
 CREATE TABLE parcel (id int PRIMARY KEY, weight int CHECK (is_positive(weight)));
 ALTER TABLE parcel OWNER TO depot;
 SQL
