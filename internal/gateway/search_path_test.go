@@ -60,7 +60,8 @@ func TestChangeOfSearchPathCostsNoLogin(t *testing.T) {
 	f := startFixture(t, withPoolSize(1))
 	f.executeAtBothSites(`SET check_function_bodies = off;
 		CREATE SCHEMA north CREATE TABLE invoice (amount int); CREATE SCHEMA south CREATE TABLE invoice (amount int);
-		CREATE FUNCTION get_amount() RETURNS int LANGUAGE plpgsql AS 'DECLARE total invoice.amount%TYPE; BEGIN RETURN total; END';
+		CREATE TABLE parameters (id int);
+		CREATE FUNCTION get_amount() RETURNS int LANGUAGE plpgsql AS 'DECLARE total invoice.amount%TYPE; item parameters; BEGIN RETURN total; END';
 		CREATE FUNCTION north.get_row() RETURNS int LANGUAGE plpgsql SET search_path = north AS
 			'DECLARE item invoice%ROWTYPE; BEGIN RETURN item.amount; END'`)
 	first, second := f.connectClient(), f.connectClient()

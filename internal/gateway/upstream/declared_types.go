@@ -19,6 +19,7 @@ const declaredTypesSQL = `
 		SELECT array_agg(DISTINCT CASE WHEN column_name = '' THEN nspname::text
 			ELSE concat(format_type(atttypid, atttypmod), attcollation::regcollation) END)
 		FROM pg_type JOIN pg_namespace ON pg_namespace.oid = typnamespace AND nspname NOT LIKE 'pg\_temp\_%'
+			AND nspname NOT IN ('lagproof', 'information_schema')
 		LEFT JOIN pg_attribute ON attrelid = typrelid AND attname = column_name::name
 		WHERE typname = name::name AND (column_name = '' OR attname IS NOT NULL)
 			AND NOT EXISTS (SELECT FROM pg_type WHERE typname = name::name AND typnamespace = 'pg_catalog'::regnamespace)
