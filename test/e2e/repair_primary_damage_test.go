@@ -121,6 +121,7 @@ func TestRepairOfThePrimaryObeysForeignKeysAndDeferrableConstraints(t *testing.T
 		CREATE TABLE a_line (id int PRIMARY KEY, invoice_id int REFERENCES invoice);
 		CREATE TABLE customer (name text COLLATE "C" PRIMARY KEY);
 		CREATE TABLE contract (customer_name text COLLATE "POSIX" REFERENCES customer);
+		CREATE ROLE clerk; ALTER TABLE contract OWNER TO clerk, ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY;
 		CREATE TABLE payment (id int PRIMARY KEY DEFERRABLE, note text);
 		CREATE TABLE booking (id int PRIMARY KEY, first_day int, last_day int,
 			EXCLUDE USING gist (int4range(first_day, last_day) WITH &&) WHERE (id > 0) DEFERRABLE);
