@@ -28,6 +28,8 @@ type Reader struct {
 	Condition string
 	// ChecksEncoding makes a read fail at a row whose UTF-8 text stands for other bytes. It needs schema lagproof.
 	ChecksEncoding bool
+	// ReadsStoredXML returns xml columns in the form of tablesql.FormatStoredXML, which must not be hashed.
+	ReadsStoredXML bool
 
 	conn  *pgx.Conn
 	table *catalog.Table
@@ -153,8 +155,21 @@ func (r *Reader) EvaluateRows(
 		input.GetParameters(), handle)
 }
 
+// formatColumns returns the select list and the result types of r.Columns.
+func (r *Reader) formatColumns() (columnList string, resultTypes []string) {
+	resultTypes = tablesql.ListTypes(r.Columns)
+	columnList = tablesql.Join(r.Columns, ", ", func(index int, column catalog.Column) string {
+		value := "stored." + postgres.QuoteIdentifier(column.Name)
+		if r.ReadsStoredXML {
+			value, resultTypes[index] = tablesql.FormatStoredXML(value, column)
+		}
+		return value
+	})
+	return columnList, resultTypes
+}
+
 func (r *Reader) formatSelectList() string {
-	columnList := tablesql.FormatColumnList("stored.", r.Columns)
+	columnList, _ := r.formatColumns()
 	if columnList != "" && r.ExtraExpression != "" {
 		columnList += ", "
 	}
@@ -167,7 +182,7 @@ func (r *Reader) formatOwnerQuery(query string, parameterCount int) string {
 		query += " AND " + r.Condition
 	}
 	query += r.formatEncodingCondition()
-	resultTypes := tablesql.ListTypes(r.Columns)
+	_, resultTypes := r.formatColumns()
 	if r.ExtraExpression != "" {
 		resultTypes = append(resultTypes, "text")
 	}
@@ -204,8 +219,9 @@ func (r *Reader) CopyRange(ctx context.Context, keyRange Range, format CopyForma
 func (r *Reader) selectRange(keyRange Range) string {
 	clauses := fmt.Sprintf("FROM ONLY %s AS stored WHERE %s", r.table.Name.SQL(), keyRange.formatCondition(r.table))
 	*r.last = selection{clauses: clauses}
-	query := "SELECT " + tablesql.FormatColumnList("", r.Columns) + " " + clauses + r.formatEncodingCondition()
-	return tablesql.FormatOwnerQuery(r.table, query, 0, tablesql.ListTypes(r.Columns)...)
+	columnList, resultTypes := r.formatColumns()
+	query := "SELECT " + columnList + " " + clauses + r.formatEncodingCondition()
+	return tablesql.FormatOwnerQuery(r.table, query, 0, resultTypes...)
 }
 
 // QueryRows streams the rows of query in text form. Its parameters are in tablesql.BinaryFormat.

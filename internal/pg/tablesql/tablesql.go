@@ -75,10 +75,7 @@ func FormatInputValue(inputIndex int, column catalog.Column) string {
 
 // FormatCast converts an expression of type text to the type of column, with that type's input function.
 func FormatCast(expression string, column catalog.Column) string {
-	if column.TypeOID == pgtype.XMLOID {
-		// The output function drops one leading newline, so the stored value needs one more than its text form.
-		expression = `pg_catalog.regexp_replace(` + expression + `, E'^\n', E'\n\n')`
-	}
+	expression = formatXMLInput(expression, column)
 	if column.HasTextCast && column.HasCharacterCast {
 		// The application can define a cast from every string type, but jsonb_to_record uses none.
 		return "(SELECT converted_value FROM pg_catalog.jsonb_to_record(pg_catalog.jsonb_build_object('converted_value', " +
@@ -94,7 +91,7 @@ func FormatCast(expression string, column catalog.Column) string {
 // AcceptsCopy reports whether COPY can write table. Otherwise an INSERT must convert each value with FormatCast.
 func AcceptsCopy(table *catalog.Table) bool {
 	return !table.HasUserCode && !slices.ContainsFunc(table.Columns, func(column catalog.Column) bool {
-		return column.TypeOID == pgtype.XMLOID
+		return isXML(column) || column.XMLPaths != ""
 	})
 }
 

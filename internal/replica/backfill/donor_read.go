@@ -67,7 +67,7 @@ func (r readRequest) allowsStandby() bool {
 func sendRows(ctx context.Context, conn *pgx.Conn, request readRequest, send blockSender) error {
 	writer := &blockWriter{send: send}
 	err := snapshot.ReadExported(ctx, conn, request.Table, request.SnapshotName, func(reader *snapshot.Reader) error {
-		reader.ChecksEncoding = true
+		reader.ChecksEncoding, reader.ReadsStoredXML = true, true
 		if err := checkVersion(ctx, conn, request.Table, request.Version); err != nil {
 			return err
 		}

@@ -17,6 +17,18 @@ SELECT nspname, relname, user_table.oid,
             'is_identity_always', attidentity = 'a',
             'has_text_cast', (atttypid, 'text'::regtype::oid) IN (TABLE text_cast_target),
             'has_character_cast', (atttypid, 'bpchar'::regtype::oid) IN (TABLE text_cast_target),
+            'xml_paths', CASE WHEN atttypid >= 16384 OR atttypid IN ('xml'::regtype, 'xml[]'::regtype) THEN (
+                WITH RECURSIVE part (type_oid, path) AS (
+                    SELECT atttypid, '$'
+                    UNION ALL
+                    SELECT contained.oid, path || step FROM part JOIN pg_type ON pg_type.oid = type_oid, LATERAL (
+                        VALUES (typbasetype, ''), (typelem, '.0')
+                        UNION ALL
+                        SELECT field.atttypid, '.' || row_number() OVER (ORDER BY field.attnum) FROM pg_attribute AS field
+                        WHERE field.attrelid = typrelid AND field.attnum > 0 AND NOT field.attisdropped
+                    ) AS contained (oid, step)
+                    WHERE contained.oid <> 0)
+                SELECT string_agg(path, ' ' ORDER BY path) FROM part WHERE type_oid = 'xml'::regtype) END,
             'operator_schema', CASE WHEN attnum = ANY (key_attnums) THEN (
                 SELECT operator_schema.nspname
                 FROM pg_opclass
