@@ -14,6 +14,7 @@ import (
 	"lagproof.dev/lagproof/internal/platform/version"
 	"lagproof.dev/lagproof/internal/verify/digest"
 	"lagproof.dev/lagproof/internal/verify/ledger"
+	"lagproof.dev/lagproof/internal/verify/localize"
 )
 
 const (
@@ -67,7 +68,7 @@ func (c *replicaComparer) followReplica(ctx context.Context) error {
 	}
 	queue := make(chan *checkpointPair, maxQueuedPairs)
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return c.scheduleLocalizations(ctx, cursor, queue) })
+	group.Go(func() error { return c.scheduleLocalizations(ctx, cursor, queue, (*localize.Comparison).Run) })
 	group.Go(func() error {
 		request := replicaRequest{
 			Epoch: c.verifier.state.Epoch, Position: max(cursor.Position, c.verifier.getFirstPosition()) - 1,

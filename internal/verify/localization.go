@@ -3,10 +3,11 @@ package verify
 import (
 	"context"
 	"errors"
-	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/platform/rpc"
@@ -17,40 +18,49 @@ import (
 const (
 	// maxConcurrentLocalizations exceeds the checkpoints that arrive during three round trips of 30 s.
 	maxConcurrentLocalizations = 128
+	// maxOverflowLocalizations may start in addition, one in each maxLocalizationBacklog, while a large difference is
+	// being recorded.
+	maxOverflowLocalizations = 512
 	// maxLocalizationBacklog is the queue delay beyond which only the latest checkpoint is localized. A row
 	// that differs only at the skipped checkpoints keeps their verdicts of mismatch, but is not named.
 	maxLocalizationBacklog = 45 * time.Second
 	// buildLocalizationInterval applies while the indexes are first built, because each localization flushes them.
 	buildLocalizationInterval = 5 * time.Second
-	// maxBufferedDifferences is how many differences a localization collects before it waits for its predecessor.
-	maxBufferedDifferences = 4096
 )
 
+// comparisonRunner is localize.Comparison.Run.
+type comparisonRunner func(*localize.Comparison, context.Context) error
+
 // localization finds the keys that began or ceased to differ at one checkpoint. Consecutive localizations
-// overlap their round trips, and write to the ledger in order.
+// overlap their round trips. They write each table to the ledger in order, and save their cursors in order.
 type localization struct {
-	comparer *replicaComparer
+	comparer      *replicaComparer
+	runComparison comparisonRunner
+	cursors       *cursorWriter
 	// base is the pair of the predecessor, or nil.
 	base, pair     *checkpointPair
 	previousCursor ledger.Cursor
-	outcomes       map[change.TableName]localize.Outcome
-	// done is closed once the ledger holds the result.
-	predecessorDone, done chan struct{}
-
-	bufferMutex sync.Mutex
-	buffer      []localize.Difference
+	// predecessor is nil for the first localization, and once done is closed.
+	predecessor atomic.Pointer[localization]
+	// planned is closed once outcomes and tables are set, and done once the ledger holds the result.
+	planned, done chan struct{}
+	outcomes      map[change.TableName]localize.Outcome
+	tables        map[change.TableName]*tableBuffer
+	// bufferedCount is the number of differences in tables.
+	bufferedCount atomic.Int64
 	// primaryRows is used under the ledger's lock.
 	primaryRows primaryRowReader
 }
 
 func (c *replicaComparer) scheduleLocalizations(
-	ctx context.Context, cursor ledger.Cursor, queue <-chan *checkpointPair,
+	ctx context.Context, cursor ledger.Cursor, queue <-chan *checkpointPair, runComparison comparisonRunner,
 ) error {
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(maxConcurrentLocalizations)
+	group.SetLimit(maxConcurrentLocalizations + maxOverflowLocalizations)
+	slots := semaphore.NewWeighted(maxConcurrentLocalizations)
+	cursors := &cursorWriter{ledger: c.verifier.service.ledger, site: c.agent.Site, saved: cursor}
 	var base *checkpointPair
-	predecessorDone := make(chan struct{})
-	close(predecessorDone)
+	var predecessor *localization
 	for {
 		var pair *checkpointPair
 		select {
@@ -58,11 +68,13 @@ func (c *replicaComparer) scheduleLocalizations(
 		case <-ctx.Done():
 			return group.Wait()
 		}
-		for isBehind := time.Since(pair.comparedAt) > maxLocalizationBacklog; isBehind && len(queue) > 0; {
+		releaseSlot := acquireSlot(ctx, slots, pair.comparedAt.Add(maxLocalizationBacklog))
+		for isBehind := time.Since(pair.comparedAt) >= maxLocalizationBacklog; isBehind && len(queue) > 0; {
 			pair = <-queue
 		}
 		if base != nil && cursor.MatchPosition == 0 && !pair.isComplete() &&
 			pair.comparedAt.Sub(base.comparedAt) < buildLocalizationInterval {
+			releaseSlot()
 			continue
 		}
 		// After a crash or a failover, a hasher may have sealed the position of the cursor again, with other contents.
@@ -76,26 +88,40 @@ func (c *replicaComparer) scheduleLocalizations(
 			cursor.UncertainPosition = max(cursor.UncertainPosition, cursor.Position)
 		}
 		next := &localization{
-			comparer: c, base: base, pair: pair, previousCursor: cursor, predecessorDone: predecessorDone,
-			done: make(chan struct{}),
+			comparer: c, runComparison: runComparison, cursors: cursors, base: base, pair: pair, previousCursor: cursor,
+			planned: make(chan struct{}), done: make(chan struct{}),
 		}
-		group.Go(func() error { return next.run(ctx) })
-		base, cursor, predecessorDone = pair, pair.getCursor(cursor), next.done
+		next.predecessor.Store(predecessor)
+		group.Go(func() error {
+			defer releaseSlot()
+			return next.run(ctx)
+		})
+		base, cursor, predecessor = pair, pair.getCursor(cursor), next
 	}
+}
+
+// acquireSlot returns without a slot at deadline.
+func acquireSlot(ctx context.Context, slots *semaphore.Weighted, deadline time.Time) (releaseSlot func()) {
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	if slots.Acquire(ctx, 1) != nil {
+		return func() {}
+	}
+	return func() { slots.Release(1) }
 }
 
 func (l *localization) run(ctx context.Context) error {
 	verifier, site := l.comparer.verifier, l.comparer.agent.Site
-	if !l.isDifferenceUnchanged() {
-		if err := l.recordChanges(ctx); err != nil {
-			return err
-		}
+	if l.isDifferenceUnchanged() {
+		close(l.planned)
+	} else if err := l.recordChanges(ctx); err != nil {
+		return err
 	}
 	if err := l.waitForPredecessor(ctx); err != nil {
 		return err
 	}
 	cursor := l.pair.getCursor(l.previousCursor)
-	if err := verifier.service.ledger.SaveCursor(site, cursor); err != nil {
+	if err := l.cursors.saveCursor(cursor); err != nil {
 		return err
 	}
 	verifier.updateCopy(site, func(current *copyProgress) {
@@ -105,6 +131,7 @@ func (l *localization) run(ctx context.Context) error {
 		}
 	})
 	close(l.done)
+	l.predecessor.Store(nil)
 	return nil
 }
 
@@ -115,80 +142,81 @@ func (l *localization) isDifferenceUnchanged() bool {
 		l.previousCursor.RootDifference == l.pair.getCursor(l.previousCursor).RootDifference
 }
 
-func (l *localization) recordChanges(ctx context.Context) (err error) {
+func (l *localization) recordChanges(ctx context.Context) error {
 	service := l.comparer.verifier.service
-	l.primaryRows = primaryRowReader{index: service.hasher, position: l.pair.primary.Position}
+	l.primaryRows = l.newPrimaryRowReader()
 	defer l.primaryRows.close()
-	var outcomes map[change.TableName]localize.Outcome
-	if !l.pair.isEqual() {
-		comparison := localize.Comparison{
-			Index: service.hasher, Client: service.env.Client, Replica: l.comparer.agent,
-			Interval: localize.Interval{Position: l.pair.primary.Position},
-			Reserve:  l.waitForPredecessor,
-			Report: func(ctx context.Context, differences []localize.Difference) error {
-				return l.bufferDifferences(ctx, differences, maxBufferedDifferences)
-			},
-		}
-		if l.base != nil {
-			comparison.Interval.Base = l.base.primary.Position
-		}
-		// The checkpoint stream detects a dead link. Restarting it for a link that only became slow would cost two
-		// round trips.
-		for outcomes, err = comparison.Run(ctx); errors.Is(err, rpc.ErrIdleTimeout) && ctx.Err() == nil; {
-			outcomes, err = comparison.Run(ctx)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	if err := l.bufferDifferences(ctx, nil, 0); err != nil {
+	if l.pair.isEqual() {
+		close(l.planned)
+	} else if err := l.recordTables(ctx); err != nil {
 		return err
 	}
-	if err := service.ledger.FinishComparison(l.describeComparison(), outcomes); err != nil {
+	if err := l.waitForPredecessor(ctx); err != nil {
 		return err
 	}
-	l.outcomes = outcomes
+	if err := l.cursors.markUncertain(l); err != nil {
+		return err
+	}
+	if err := service.ledger.FinishComparison(l.describeComparison(&l.primaryRows), l.outcomes); err != nil {
+		return err
+	}
 	if l.pair.isComplete() && !l.pair.isEqual() {
 		service.metrics.localizationDelay.Observe(time.Since(l.pair.comparedAt).Seconds())
 	}
 	return nil
 }
 
-// bufferDifferences adds differences to the buffer, and writes it to the ledger if it holds at least flushCount.
-func (l *localization) bufferDifferences(ctx context.Context, differences []localize.Difference, flushCount int) error {
-	l.bufferMutex.Lock()
-	defer l.bufferMutex.Unlock()
-	l.buffer = append(l.buffer, differences...)
-	if len(l.buffer) < flushCount {
-		return nil
+// recordTables writes the differing keys of every table to the ledger.
+func (l *localization) recordTables(ctx context.Context) error {
+	service := l.comparer.verifier.service
+	group, ctx := errgroup.WithContext(ctx)
+	comparison := &localize.Comparison{
+		Index: service.hasher, Client: service.env.Client, Replica: l.comparer.agent,
+		Interval: localize.Interval{Position: l.pair.primary.Position},
+		Plan:     l.planTables, Reserve: l.waitForTable, Report: l.bufferDifferences,
+		FinishTable: func(table change.TableName) {
+			if !l.tables[table].isReported.Swap(true) {
+				group.Go(func() error { return l.finishTable(ctx, table) })
+			}
+		},
 	}
-	if err := l.waitForPredecessor(ctx); err != nil {
+	if l.base != nil {
+		comparison.Interval.Base = l.base.primary.Position
+	}
+	group.Go(func() (err error) {
+		// The checkpoint stream detects a dead link. Restarting it for a link that only became slow would cost two
+		// round trips.
+		for err = l.runComparison(comparison, ctx); errors.Is(err, rpc.ErrIdleTimeout) && ctx.Err() == nil; {
+			err = l.runComparison(comparison, ctx)
+		}
 		return err
-	}
-	// This cursor remains if the localization is interrupted.
-	history, interrupted := l.comparer.verifier.service.ledger, l.previousCursor
-	interrupted.UncertainPosition = max(interrupted.UncertainPosition, l.pair.primary.Position)
-	if err := history.SaveCursor(l.comparer.agent.Site, interrupted); err != nil {
-		return err
-	}
-	err := history.RecordDifferences(l.describeComparison(), l.buffer)
-	l.buffer = l.buffer[:0]
-	return err
+	})
+	return group.Wait()
 }
 
-func (l *localization) describeComparison() ledger.Comparison {
+func (l *localization) newPrimaryRowReader() primaryRowReader {
+	return primaryRowReader{index: l.comparer.verifier.service.hasher, position: l.pair.primary.Position}
+}
+
+func (l *localization) describeComparison(primaryRows *primaryRowReader) ledger.Comparison {
 	comparison := l.comparer.verifier.newComparison(l.pair.primary.Position)
 	comparison.Site, comparison.LastGoodPosition = l.comparer.agent.Site, l.previousCursor.MatchPosition
 	comparison.IsResync = !l.pair.replica.IsConsistent || !l.pair.primary.IsConsistent
-	comparison.FindPrimaryRow = l.primaryRows.findRow
+	comparison.FindPrimaryRow = primaryRows.findRow
 	return comparison
 }
 
 func (l *localization) waitForPredecessor(ctx context.Context) error {
-	select {
-	case <-l.predecessorDone:
-		return ctx.Err()
-	case <-ctx.Done():
-		return ctx.Err()
+	if predecessor := l.predecessor.Load(); predecessor != nil {
+		return waitUntilClosed(ctx, predecessor.done)
 	}
+	return ctx.Err()
+}
+
+func waitUntilClosed(ctx context.Context, signal <-chan struct{}) error {
+	select {
+	case <-signal:
+	case <-ctx.Done():
+	}
+	return ctx.Err()
 }

@@ -118,18 +118,30 @@ func (l *Ledger) FinishComparison(comparison Comparison, outcomes map[change.Tab
 		}
 	}
 	for diverged, count := range l.getDifferenceCounts() {
-		outcome := outcomes[diverged.table]
-		isReportedAgain := outcome == localize.OutcomeEqual || outcome == localize.OutcomeFull
-		if diverged.site == comparison.Site && isReportedAgain && count.minPosition < comparison.Position {
-			isObsolete := func(difference ReplicaDifference) bool {
-				return difference.LatestPosition < comparison.Position
-			}
-			if err := l.sweepTable(comparison, diverged.table, isObsolete); err != nil {
+		if diverged.site == comparison.Site {
+			if err := l.closeUnreported(comparison, diverged.table, outcomes[diverged.table], count); err != nil {
 				return err
 			}
 		}
 	}
 	return l.RecordDifferences(comparison, schemaDifferences)
+}
+
+// FinishTable closes the differences of one table that FinishComparison would close.
+func (l *Ledger) FinishTable(comparison Comparison, table change.TableName, outcome localize.Outcome) error {
+	return l.closeUnreported(comparison, table, outcome, l.getDifferenceCounts()[copyTable{comparison.Site, table}])
+}
+
+func (l *Ledger) closeUnreported(
+	comparison Comparison, table change.TableName, outcome localize.Outcome, count differenceCount,
+) error {
+	isReportedAgain := outcome == localize.OutcomeEqual || outcome == localize.OutcomeFull
+	if !isReportedAgain || count.rowCount == 0 || count.minPosition >= comparison.Position {
+		return nil
+	}
+	return l.sweepTable(comparison, table, func(difference ReplicaDifference) bool {
+		return difference.LatestPosition < comparison.Position
+	})
 }
 
 // CloseOtherDifferences closes the differences that the verifier of comparison cannot resolve: those of
@@ -164,13 +176,19 @@ func (l *Ledger) sweepTable(
 			return err
 		}
 		start = append(rows[len(rows)-1].encodeKey(), 0)
-		rows = slices.DeleteFunc(rows, func(row DivergedRow) bool {
+		isKept := func(row DivergedRow) bool {
 			difference, isFound := row.Differences[comparison.Site]
 			return !isFound || !isObsolete(difference)
-		})
+		}
+		rows = slices.DeleteFunc(rows, isKept)
 		err = l.updateRows(comparison, func(writer *rowWriter) (err error) {
 			for index := 0; index < len(rows) && err == nil; index++ {
-				err = writer.updateRow(rows[index], func(row DivergedRow) { delete(row.Differences, comparison.Site) })
+				err = writer.updateRow(rows[index], func(row DivergedRow) {
+					// A later comparison may have recorded the row since it was read.
+					if !isKept(row) {
+						delete(row.Differences, comparison.Site)
+					}
+				})
 			}
 			return err
 		})

@@ -1,11 +1,15 @@
 package ledger
 
 import (
+	"bytes"
 	"fmt"
 	"math"
 	"time"
 
+	"github.com/fxamacker/cbor/v2"
+
 	"lagproof.dev/lagproof/internal/change"
+	"lagproof.dev/lagproof/internal/platform/codec"
 	"lagproof.dev/lagproof/internal/verify/digest/hashtree"
 )
 
@@ -115,6 +119,14 @@ type Filter struct {
 
 // ListMismatches returns the selected mismatches, oldest first.
 func (l *Ledger) ListMismatches(filter Filter) ([]Mismatch, error) {
+	if filter.Site != "" || filter.Table != "" {
+		// No mismatch precedes its incident, so the scan can skip the earlier ones of other tables.
+		incidents, err := l.ListIncidents(Filter{Site: filter.Site, Table: filter.Table, Limit: 1})
+		if err != nil || len(incidents) == 0 {
+			return nil, err
+		}
+		filter.FirstID = max(filter.FirstID, incidents[0].ID)
+	}
 	return listFindings(l, prefixMismatch, filter, func(mismatch Mismatch) (Finding, ID, bool) {
 		return mismatch.Finding, mismatch.IncidentID, mismatch.IsOpen()
 	})
@@ -152,7 +164,16 @@ func listFindings[T any](
 	}
 	var selected []T
 	start := encodeKey(prefix, uint64(max(filter.FirstID, filter.IncidentID)))
-	err := scanValues(ledger.database, start, encodeKey(prefix, end), func(_ []byte, value T) error {
+	table := []byte(filter.Table)
+	err := scanValues(ledger.database, start, encodeKey(prefix, end), func(_ []byte, encoded cbor.RawMessage) error {
+		// Another table can have millions of mismatches, which take too long to decode.
+		if !bytes.Contains(encoded, table) {
+			return nil
+		}
+		var value T
+		if err := codec.Unmarshal(encoded, &value); err != nil {
+			return err
+		}
 		finding, incidentID, isOpen := describe(value)
 		if isSelected(filter.Site, finding.Site) && isSelected(filter.Table, finding.Table) &&
 			isSelected(filter.IncidentID, incidentID) && isSelected(filter.IsOpenOnly, isOpen) {

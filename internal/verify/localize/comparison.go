@@ -42,37 +42,52 @@ type Comparison struct {
 	Client   *rpc.Client
 	Replica  config.Node
 	Interval Interval
-	// Report receives the differences, from several goroutines and in no particular order.
-	Report func(context.Context, []Difference) error
-	// Reserve is called before the comparison uses much memory, and may block.
-	Reserve func(context.Context) error
+	// Report receives differences of one table, from several goroutines and in no particular order.
+	Report func(context.Context, change.TableName, []Difference) error
+	// Reserve is called before the comparison of a table uses much memory, and may block.
+	Reserve func(context.Context, change.TableName) error
+	// Plan receives the outcomes other than OutcomeEqual before the first Report. FinishTable receives each table with
+	// OutcomeIncremental or OutcomeFull after its last Report.
+	Plan        func(map[change.TableName]Outcome) error
+	FinishTable func(change.TableName)
 }
 
-// Run reports the differences and returns the outcome of each table. It omits those with OutcomeEqual.
-func (c *Comparison) Run(ctx context.Context) (map[change.TableName]Outcome, error) {
+// Run reports the outcomes and the differences.
+func (c *Comparison) Run(ctx context.Context) error {
 	states, err := loadTableStates(c.Index, c.Interval)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	responses, err := tablesEndpoint.Call(ctx, c.Client, c.Replica, tablesRequest{Interval: c.Interval, Tables: states})
 	if err != nil {
-		return nil, err
+		return err
+	}
+	outcomes := map[change.TableName]Outcome{}
+	for name, response := range responses {
+		outcomes[name] = response.Outcome
+	}
+	if err := c.Plan(outcomes); err != nil {
+		return err
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentTables)
 	exchanges := semaphore.NewWeighted(maxConcurrentTables)
-	outcomes := map[change.TableName]Outcome{}
 	for name, response := range responses {
-		outcomes[name] = response.Outcome
 		if interval, needsDescent := getTableInterval(name, c.Interval, response.Outcome); needsDescent {
 			tableDescent := &descent{
 				Comparison: c, interval: interval, summary: states[name].Current, exchanges: exchanges,
 			}
 			tableDescent.density.Store(new(initialDensity))
-			group.Go(func() error { return tableDescent.compareLeaves(ctx, response.Leaves) })
+			group.Go(func() error {
+				err := tableDescent.compareLeaves(ctx, response.Leaves)
+				if err == nil {
+					c.FinishTable(name)
+				}
+				return err
+			})
 		}
 	}
-	return outcomes, group.Wait()
+	return group.Wait()
 }
 
 // descent compares one table.

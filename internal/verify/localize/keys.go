@@ -68,7 +68,7 @@ func (d *descent) buildKeysRequest(
 				append(part.Fingerprints, fingerprint), slices.Clone(current.Key)
 		})
 		if err == nil && len(keysByFingerprint) > maxUnreservedKeys {
-			err = d.Reserve(ctx)
+			err = d.Reserve(ctx, d.interval.Table)
 		}
 		if err != nil {
 			return request, nil, err
@@ -128,7 +128,7 @@ func (d *descent) reportEntries(ctx context.Context, view changeView, replicaEnt
 			Columns: selectDifferingColumns(d.summary.ColumnNames, primary.ColumnDigests, replica.ColumnDigests),
 		}
 	}
-	return d.Report(ctx, differences)
+	return d.Report(ctx, d.interval.Table, differences)
 }
 
 func selectDifferingColumns(names []string, primaryDigests, replicaDigests []byte) []string {

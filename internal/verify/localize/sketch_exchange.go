@@ -68,7 +68,7 @@ func (d *descent) exchangeSketch(ctx context.Context, view changeView, batch *ra
 	if view.base != nil || batch.rowCount < minSketchedRows || density > maxSketchedDensity {
 		return false, nil
 	}
-	if err := d.Reserve(ctx); err != nil {
+	if err := d.Reserve(ctx, d.interval.Table); err != nil {
 		return false, err
 	}
 	request := sketchRequest{Interval: d.interval, Ranges: batch.ranges}
