@@ -2,23 +2,15 @@
 # On the source, lagproof's role has the documented grants and is no superuser. After a cutover, a job that is still connected to the old
 # primary, with epoch 1, creates a table, inserts a row, and rewrites the values of a migrated table. CONTROL=1 uses a superuser.
 # EXPECTED: each statement fails with 25006.
-source "$(dirname "$0")/../lib/own_servers.sh" || exit 2
+source "$(dirname "$0")/../lib/replication_steps.sh" || exit 2
 
 create_databases "$POSTGRES15_BIN" "$POSTGRES15_BIN"
 create_invoice_table 1
-if [ "${CONTROL:-}" != 1 ]; then
-  run_setup_sql "$SOURCE_PORT" -c "CREATE ROLE migrator LOGIN REPLICATION PASSWORD 'secret'" -c 'GRANT CREATE, TEMP ON DATABASE app TO migrator' \
-    -c 'GRANT SET ON PARAMETER session_replication_role TO migrator' -c 'GRANT pg_read_all_stats, pg_signal_backend, billing TO migrator'
-  SOURCE_DSN=postgres://migrator:secret@127.0.0.1:$SOURCE_PORT/app
-fi
+[ "${CONTROL:-}" = 1 ] || restrict_source_role
 initialize_nodes
 start_migration
 run_setup_sql "$TARGET_PORT" -c "ALTER ROLE billing PASSWORD 'secret'"
-accept_and_cut_over() {
-  run_lagproof accept $(run_lagproof accept --json | jq -r '[.unaccepted[].name] | unique | .[]') >accept.log
-  run_lagproof cutover --to cloud-a --timeout 3s >cutover.log 2>&1
-}
-wait_until 60 accept_and_cut_over || abort_setup "lagproof cutover: $(tail -3 cutover.log)"
+accept_and_cut_over
 run_on_old_primary() { run_sql "$SOURCE_PORT" -U billing -c 'SET lagproof.epoch = 1' -c "$1" >>client.log 2>&1; }
 run_on_old_primary 'UPDATE invoice SET amount = 1'
 grep -q 'fence refused' client.log || abort_setup "the old primary did not refuse an update: $(<client.log)"
