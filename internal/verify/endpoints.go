@@ -104,6 +104,7 @@ func (s *Service) registerEndpoints() {
 	releaseEndpoint.Handle(s.env.Server, func(_ context.Context, request replicaRequest) (rpc.Empty, error) {
 		err := s.checkEpoch(request.Epoch)
 		if err == nil {
+			s.primaryContact.recordCall(time.Now())
 			s.hasher.Release(request.Position)
 		}
 		return rpc.Empty{}, err

@@ -29,20 +29,21 @@ func (v *Verifier) limitToRetained(position change.Position) change.Position {
 	return position
 }
 
-// releaseReplica lets the replica discard the checkpoints that have been compared.
+// releaseReplica lets the replica discard the checkpoints that have been compared. While the primary seals
+// checkpoints, it calls even without a new position, for Status.IsPrimaryConnected.
 func (c *replicaComparer) releaseReplica(ctx context.Context) error {
 	verifier := c.verifier
 	request := replicaRequest{Epoch: verifier.state.Epoch}
 	for host.Sleep(ctx, releaseInterval) == nil {
 		current, _ := verifier.progress.Get()
 		position := verifier.limitToRetained(current.copies[c.agent.Site].releasablePosition)
-		if position <= request.Position {
+		if position <= request.Position && verifier.isSilent(current.copies[verifier.state.PrimarySite]) {
 			continue
 		}
 		if err := verifier.service.ledger.Sync(); err != nil {
 			return err
 		}
-		request.Position = position
+		request.Position = max(request.Position, position)
 		if _, err := releaseEndpoint.Call(ctx, verifier.env.Client, c.agent, request); err != nil {
 			return err
 		}

@@ -35,6 +35,8 @@ type Service struct {
 	markerPool *pgxpool.Pool
 	metrics    *metrics
 
+	primaryContact contactTracker
+
 	// activeMutex guards active, and orders each addition to its tasks before the wait for them.
 	activeMutex sync.Mutex
 	// active is nil unless this copy is the primary.

@@ -18,6 +18,8 @@ const checkpointGracePeriod = 4 * time.Second
 // Status describes the verification of one shard. Only the primary's agent has one that IsActive.
 type Status struct {
 	IsActive bool `json:"is_active"`
+	// IsPrimaryConnected is true on a replica's agent while calls from the primary's verifier keep arriving.
+	IsPrimaryConnected bool `json:"is_primary_connected,omitempty"`
 	// Verdict combines the verdicts of Copies.
 	Verdict verdict.Verdict `json:"verdict"`
 	Reason  string          `json:"reason,omitempty"`
@@ -63,7 +65,9 @@ func (s *Service) GetStatus() Status {
 		return nil
 	})
 	if err != nil {
-		return Status{Verdict: verdict.Pending, Reason: err.Error()}
+		return Status{
+			Verdict: verdict.Pending, Reason: err.Error(), IsPrimaryConnected: s.primaryContact.isConnected(time.Now()),
+		}
 	}
 	return status
 }

@@ -146,8 +146,9 @@ func (s *summarizer) checkServices(shard Shard, site string) {
 
 // checkShard records causes rather than their consequences: a stale match only if no copy explains it.
 func (s *summarizer) checkShard(shard Shard) {
-	isExplained := s.findLogStatus(shard.Name).Role != changelog.RoleLeader
-	if isExplained {
+	isPrimaryLate := s.isReportLate(shard.Name, s.state.PrimarySite)
+	isExplained := isPrimaryLate || s.findLogStatus(shard.Name).Role != changelog.RoleLeader
+	if isExplained && !isPrimaryLate {
 		s.addBlockers(readiness.KindCluster, shard.Name, s.state.PrimarySite,
 			"no log store is capturing changes; check the log store nodes and the database")
 	}

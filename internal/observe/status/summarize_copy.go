@@ -2,6 +2,7 @@ package status
 
 import (
 	"cmp"
+	"slices"
 
 	"lagproof.dev/lagproof/internal/changelog"
 	"lagproof.dev/lagproof/internal/replica/backfill"
@@ -22,6 +23,8 @@ func (s *summarizer) summarizeCopy(shard, site string, head changelog.Head) Copy
 		result.State = s.getCopyState(site, node.Agent, verification)
 		result.addAgentReport(node.Agent, head)
 		s.warnings.add(shard, site, node.Agent.Scrub.Warnings...)
+	} else if s.isReportLate(shard, site) && result.IsPrimary {
+		result.State = StateStreaming
 	} else if s.isReportLate(shard, site) {
 		result.addVerification(verification, head)
 	}
@@ -64,9 +67,17 @@ func (s *summarizer) getVerification(shard, site string) verify.CopyStatus {
 }
 
 // isReportLate reports whether the call to a copy's agent timed out although the agent's stream to the verifier
-// is alive. A stream delivers messages over a link of any delay; a call needs several round trips.
+// is alive. A stream delivers messages over a link of any delay; a call needs several round trips. The
+// witnesses of the primary's agent are the replicas.
 func (s *summarizer) isReportLate(shard, site string) bool {
-	return s.getAgent(shard, site).HasTimedOut && s.getVerification(shard, site).IsConnected
+	isConnected := s.getVerification(shard, site).IsConnected
+	if site == s.state.PrimarySite {
+		isConnected = slices.ContainsFunc(s.state.Sites, func(replicaSite string) bool {
+			replica := s.getAgent(shard, replicaSite).Agent
+			return replica != nil && replica.Verify.IsPrimaryConnected
+		})
+	}
+	return s.getAgent(shard, site).HasTimedOut && isConnected
 }
 
 func (s *summarizer) getCopyState(site string, agent *AgentReport, verification verify.CopyStatus) CopyState {
