@@ -21,6 +21,9 @@ import (
 	"lagproof.dev/lagproof/internal/verify/verdict"
 )
 
+// abandonedMatchTimeout bounds the wait for a match that uninstall only records.
+const abandonedMatchTimeout = 15 * time.Second
+
 type uninstallOutcome string
 
 const (
@@ -101,10 +104,11 @@ func (o *uninstallOptions) runUninstall(command *cobra.Command, session *session
 	if err := o.checkCopies(command.Context(), session); err != nil {
 		return err
 	}
-	if err := o.requireMatch(command, session); err != nil {
+	isUnverified, err := o.requireMatch(command, session)
+	if err != nil {
 		return err
 	}
-	state, err := o.stopMigration(command.Context(), session)
+	state, err := o.stopMigration(command.Context(), session, isUnverified)
 	if err != nil {
 		return err
 	}
@@ -175,29 +179,41 @@ func isAgentUnreachable(err error) bool {
 }
 
 // requireMatch refuses to leave a copy behind for good, unless the migration is abandoned before any cutover
-// and its targets stay fenced.
-func (o *uninstallOptions) requireMatch(command *cobra.Command, session *session) error {
+// and its targets stay fenced. It then reports whether they failed to match, which a later run cannot find out.
+func (o *uninstallOptions) requireMatch(command *cobra.Command, session *session) (isUnverified bool, err error) {
 	state, err := session.readState(command.Context())
-	isAbandoned := state.Epoch == 1 && !o.unfencesReplicas
-	if err != nil || o.allowsUnverified || isAbandoned || state.Phase != topology.PhaseRunning ||
-		verdict.IsUndecidable(len(state.Sites)) {
-		return err
+	if state.IsStopUnverified && o.unfencesReplicas && !o.allowsUnverified {
+		return false, exitErrorf(exitRefused, "not every copy matched when uninstall stopped the migration, so a replica "+
+			"can lack rows; pass --allow-unverified to remove the fences anyway")
 	}
-	ctx, cancel := context.WithTimeout(command.Context(), o.timeout)
+	if err != nil || o.allowsUnverified || state.Phase != topology.PhaseRunning ||
+		verdict.IsUndecidable(len(state.Sites)) {
+		return false, err
+	}
+	isAbandoned, timeout := state.Epoch == 1 && !o.unfencesReplicas, o.timeout
+	if isAbandoned {
+		timeout = min(timeout, abandonedMatchTimeout)
+	}
+	ctx, cancel := context.WithTimeout(command.Context(), timeout)
 	defer cancel()
 	result, err := verifyShards(ctx, command, session)
+	if isAbandoned {
+		return result.Verdict != verdict.Match, command.Context().Err()
+	}
 	if err != nil || result.Verdict == verdict.Match {
-		return err
+		return false, err
 	}
 	shard := result.Shards[slices.IndexFunc(result.Shards, func(shard shardDecision) bool {
 		return shard.Verdict != verdict.Match
 	})]
-	return exitErrorf(exitRefused, "the verdict of shard %s is %s (%s), and no copy can catch up after uninstall; "+
+	return false, exitErrorf(exitRefused, "the verdict of shard %s is %s (%s), and no copy can catch up after uninstall; "+
 		"resolve what lagproof status names, run region remove, or pass --allow-unverified", shard.Name, shard.Verdict,
 		shard.Reason)
 }
 
-func (o *uninstallOptions) stopMigration(ctx context.Context, session *session) (topology.State, error) {
+func (o *uninstallOptions) stopMigration(
+	ctx context.Context, session *session, isUnverified bool,
+) (topology.State, error) {
 	entry := audit.Entry{Action: "uninstall", Details: map[string]string{
 		"unfence_old_primary": strconv.FormatBool(o.unfencesOldPrimary),
 		"unfence_replicas":    strconv.FormatBool(o.unfencesReplicas),
@@ -210,7 +226,7 @@ func (o *uninstallOptions) stopMigration(ctx context.Context, session *session) 
 		}
 		// An installation that start left incomplete can be removed and started again.
 		if state.Phase == topology.PhaseRunning {
-			state.Phase = topology.PhaseStopped
+			state.Phase, state.IsStopUnverified = topology.PhaseStopped, isUnverified
 		}
 		return nil
 	})

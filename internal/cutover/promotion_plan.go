@@ -161,6 +161,10 @@ func (p *shardPlanner) planShard(log changelog.SurvivingLog, survivorStates []rp
 	var points []segment.Point
 	for _, result := range survivorStates {
 		site, survivor := result.Node.Site, result.Response
+		if rpc.GetCode(result.Err) == rpc.CodeUnsupported {
+			p.addBlocker(site, "its agent runs another release; finish the upgrade of every surviving node (%v)", result.Err)
+			continue
+		}
 		if result.Err != nil {
 			p.addBlocker(
 				site,

@@ -66,17 +66,36 @@ SELECT format('ALTER TABLE ONLY %s REPLICA IDENTITY %s', table_oid::regclass, or
 -- 3. Remove DDL capture and the fence, and advance a replica's sequences past its rows. The database then
 --    accepts every write, so skip this step on an old primary that clients can still reach.
 ` + ddl.DropTriggersSQL + `SELECT format('SELECT %s()', name) FROM to_regproc('lagproof.release_sequences') AS name WHERE name IS NOT NULL \gexec
+-- Release 084bbd8 lacks that function.
+SELECT format('SELECT setval(%s, used_value) FROM (SELECT %s(%I) FROM %s WHERE %3$I BETWEEN %5$s AND %6$s) AS used (used_value)
+    WHERE used_value %7$s (SELECT last_value FROM %8$s)', quote_literal(seqrelid::regclass), CASE WHEN seqincrement > 0 THEN 'max' ELSE 'min' END,
+    attname, attrelid::regclass, seqmin, seqmax, CASE WHEN seqincrement > 0 THEN '>=' ELSE '<=' END, seqrelid::regclass)
+FROM pg_sequence JOIN (
+    SELECT objid, refobjid, refobjsubid FROM pg_depend WHERE classid = 'pg_class'::regclass AND refclassid = classid UNION
+    SELECT refobjid, adrelid, adnum FROM pg_depend JOIN pg_attrdef ON (classid, objid) = (pg_attrdef.tableoid, oid) WHERE refclassid = 'pg_class'::regclass
+) AS usage (sequence_oid, table_oid, column_number) ON sequence_oid = seqrelid
+JOIN pg_attribute ON (attrelid, attnum) = (table_oid, column_number) AND atttypid = ANY ('{int2,int4,int8}'::regtype[])
+JOIN pg_class ON oid = attrelid AND relkind IN ('r', 'p') AND relpersistence <> 't'
+WHERE to_regproc('lagproof.release_sequences') IS NULL AND (SELECT mode FROM lagproof.fence) = 'replica' \gexec
 -- Quarantined rows and the changes that a promotion left out move to a schema of their own.
 SELECT format('CREATE SCHEMA IF NOT EXISTS %I; ALTER TABLE %s SET SCHEMA %1$I', to_char(now(), '"quarantine_"YYYYMMDD_HH24MISS'), name)
 FROM unnest(ARRAY[to_regclass('lagproof.quarantine'), to_regclass('lagproof.lost_change')]) AS name
 WHERE query_to_xml('SELECT FROM ' || name || ' LIMIT 1', true, true, '')::text <> '' \gexec
--- So do the tables, enums and domains that the application has created in schema lagproof. psql prints each statement.
+-- So do the tables and types that the application has created in schema lagproof. psql prints each statement.
 \set ECHO queries
 SELECT format('CREATE SCHEMA IF NOT EXISTS %I; ALTER %s SET SCHEMA %1$I', to_char(now(), '"quarantine_"YYYYMMDD_HH24MISS'), object) FROM (
-    SELECT 'TYPE ' || oid::regtype FROM pg_type WHERE typnamespace = to_regnamespace('lagproof') AND typtype IN ('e', 'd') UNION ALL
+    SELECT 'TYPE ' || oid::regtype FROM pg_type WHERE typnamespace = to_regnamespace('lagproof')
+        AND (typtype IN ('e', 'd', 'r', 'm') OR typrelid IN (SELECT oid FROM pg_class WHERE relkind = 'c')) UNION ALL
     SELECT 'TABLE ' || oid::regclass FROM pg_class WHERE relnamespace = to_regnamespace('lagproof') AND relkind IN ('r', 'p') AND relname <> ALL (` +
 	formatOwnTableNames() + `)) AS misplaced (object) \gexec
 \set ECHO none
+SELECT format('DROP FUNCTION %s CASCADE', tgfoid::regprocedure) FROM pg_trigger WHERE tgname IN ('` + fence.TriggerName + `', '` +
+	fence.EncodingTriggerName + `') GROUP BY tgfoid \gexec
+
+-- 4. Drop schema lagproof, unless an object of the application depends on it.
+SELECT format('DO %L', format('BEGIN RAISE %L, %L; END', 'the fence is removed, but schema lagproof stays, because it would drop %; '
+    'redefine or drop each, and run this script again', string_agg(name, ', ' ORDER BY name))) FROM (
+` + dependentObjectsSQL + `) AS dependent_object (name) HAVING count(*) > 0 \gexec
 ` + dropSchemaSQL
 
 // UninstallRequest is the request of UninstallEndpoint.
