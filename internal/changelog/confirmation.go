@@ -17,6 +17,7 @@ import (
 	"lagproof.dev/lagproof/internal/platform/rpc"
 	"lagproof.dev/lagproof/internal/schema/control"
 	"lagproof.dev/lagproof/internal/schema/fence"
+	"lagproof.dev/lagproof/internal/schema/topologybackup"
 )
 
 const (
@@ -50,6 +51,8 @@ func (s *Service) surveyOtherSites(ctx context.Context, database databaseState, 
 	calls.Go(func() {
 		answers = describeRetainedEndpoint.CallAll(ctx, s.env.Client, s.listReplicaAgents(), describeRequest{})
 	})
+	var reports []rpc.Result[topologybackup.Report]
+	calls.Go(func() { reports = topologybackup.CollectReports(ctx, s.env, s.listReplicaAgents()) })
 	var silentNodes []string
 	for _, answer := range host.KnownTopologyEndpoint.CallAll(ctx, s.env.Client, s.listReplicaAgents(), rpc.Empty{}) {
 		if s.env.Topology.Advance(answer.Response); answer.Err != nil {
@@ -59,6 +62,14 @@ func (s *Service) surveyOtherSites(ctx context.Context, database databaseState, 
 	calls.Wait()
 	if known, _ := s.env.Topology.Get(); known.Epoch > epoch {
 		return fmt.Errorf("the database is the primary of epoch %d, but epoch %d has begun", epoch, known.Epoch)
+	}
+	for _, report := range reports {
+		if report.Err != nil {
+			silentNodes = append(silentNodes, report.Node.Name)
+		} else if report.Response.Fence.Epoch > epoch {
+			return fmt.Errorf("the database is the primary of epoch %d, but the fence at site %s has epoch %d",
+				epoch, report.Node.Site, report.Response.Fence.Epoch)
+		}
 	}
 	// The topology that the answers brought can have other sites.
 	var requiredNodes []string

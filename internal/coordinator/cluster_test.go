@@ -20,6 +20,7 @@ import (
 	"lagproof.dev/lagproof/internal/platform/pki"
 	"lagproof.dev/lagproof/internal/platform/rpc"
 	"lagproof.dev/lagproof/internal/platform/statefile"
+	"lagproof.dev/lagproof/internal/schema/topologybackup"
 	"lagproof.dev/lagproof/internal/topology"
 )
 
@@ -88,7 +89,7 @@ func (c *testCluster) startSlowNode(index int, responseDelay time.Duration) {
 	require.NoError(c.t, err)
 	environment.Topology = node.watcher
 	if environment.Node.HasRole(config.RoleCoordinator) {
-		node.member, err = NewMember(environment)
+		node.member, err = NewMember(environment, topologybackup.RecoverTopology)
 		require.NoError(c.t, err)
 		if environment.Node.Name == c.fullDiskNode {
 			node.member.minFreeBytes = math.MaxUint64

@@ -100,7 +100,8 @@ func (m *Member) serveWatch(ctx context.Context, known topology.State, send func
 	}
 	for err == nil {
 		state, err = m.state.WaitUntil(ctx, func(state memberState) bool {
-			return state.instance != running || state.latest.Revision > known.Revision || isOtherRun(state)
+			return state.instance != running || state.latest.Revision > known.Revision ||
+				state.latest.Epoch > known.Epoch || isOtherRun(state)
 		})
 		if err != nil || state.instance != running {
 			return errors.Join(errMemberStopped, err)
@@ -109,7 +110,7 @@ func (m *Member) serveWatch(ctx context.Context, known topology.State, send func
 			return rpc.Errorf(rpc.CodeRefused, "the coordinator has run_id %s, and this node %s",
 				state.latest.RunID, known.RunID)
 		}
-		known.Revision = state.latest.Revision
+		known.Revision, known.Epoch = state.latest.Revision, state.latest.Epoch
 		var message []byte
 		if message, err = codec.Marshal(state.latest); err == nil {
 			err = send(message)

@@ -65,20 +65,23 @@ type memberState struct {
 
 // Member is the service of a coordinator node. It runs etcd while SelectMembers includes the node.
 type Member struct {
-	environment *host.Environment
-	directory   string
+	environment     *host.Environment
+	directory       string
+	recoverTopology RecoverFunc
 	// minFreeBytes is the constant, except in tests.
 	minFreeBytes uint64
 	state        host.Watched[memberState]
 }
 
 // NewMember registers the member's endpoints. It needs environment.Topology.
-func NewMember(environment *host.Environment) (*Member, error) {
+func NewMember(environment *host.Environment, recoverTopology RecoverFunc) (*Member, error) {
 	directory, err := environment.CreateDirectory("etcd")
 	if err != nil {
 		return nil, err
 	}
-	member := &Member{environment: environment, directory: directory, minFreeBytes: minFreeBytes}
+	member := &Member{
+		environment: environment, directory: directory, recoverTopology: recoverTopology, minFreeBytes: minFreeBytes,
+	}
 	member.inspectDisk()
 	member.registerEndpoints()
 	return member, environment.Metrics.Register(prometheus.NewGaugeFunc(prometheus.GaugeOpts{

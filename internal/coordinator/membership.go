@@ -85,7 +85,12 @@ func (m *Member) reconcileMembership(ctx context.Context, running *instance) err
 	server := running.server
 	for _, member := range server.Cluster().Members() {
 		var err error
+		node, _ := m.environment.Config.FindNode(member.Name)
 		switch {
+		// Any other member that moves restarts, and then joins as a learner with its new address.
+		case node.Name == m.environment.Node.Name && !slices.Equal(member.PeerURLs, []string{getPeerURL(node).String()}):
+			member.PeerURLs = []string{getPeerURL(node).String()}
+			_, err = server.UpdateMember(ctx, *member)
 		case isSelected(member.Name) && member.IsLearner:
 			_, err = server.PromoteMember(ctx, uint64(member.ID))
 		case !isSelected(member.Name) && m.canRemoveMember(ctx, state.latest, running.listVoters(), member.Name):

@@ -116,9 +116,9 @@ func (w *Watcher) followMember(ctx context.Context, member config.Node) error {
 // maintainCache saves each state after it is published. A stale cache is safe, because every
 // reader of Get already tolerates a stale state.
 func (w *Watcher) maintainCache(ctx context.Context) error {
-	for savedRevision := int64(0); ; {
+	for saved := (topology.State{}); ; {
 		state, err := topology.WaitUntil(ctx, w, func(state topology.State) bool {
-			return state.Revision > savedRevision
+			return state.Supersedes(saved)
 		})
 		if err != nil {
 			return err
@@ -129,6 +129,6 @@ func (w *Watcher) maintainCache(ctx context.Context) error {
 		if err := statefile.Save(w.cachePath, topology.FormatVersion, state); err != nil {
 			return err
 		}
-		savedRevision = state.Revision
+		saved = state
 	}
 }

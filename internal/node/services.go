@@ -19,6 +19,7 @@ import (
 	"lagproof.dev/lagproof/internal/replica"
 	"lagproof.dev/lagproof/internal/replica/backfill"
 	"lagproof.dev/lagproof/internal/schema"
+	"lagproof.dev/lagproof/internal/schema/topologybackup"
 	"lagproof.dev/lagproof/internal/verify"
 	"lagproof.dev/lagproof/internal/verify/hasher"
 	"lagproof.dev/lagproof/internal/verify/scrub"
@@ -52,6 +53,7 @@ func newServiceSet(environment *host.Environment) (*serviceSet, error) {
 	}
 	if node.HasRole(config.RoleLogStore) || node.HasRole(config.RoleAgent) {
 		s.runners = append(s.runners, environment.WatchFailover)
+		addService(s, topologybackup.New)
 	}
 	if node.HasRole(config.RoleGateway) {
 		s.addGateway()
@@ -71,7 +73,7 @@ func addService[S service](set *serviceSet, construct func(*host.Environment) (S
 }
 
 func (s *serviceSet) addCoordinator() {
-	member := addService(s, coordinator.NewMember)
+	member := addService(s, withArgument(coordinator.NewMember, coordinator.RecoverFunc(topologybackup.RecoverTopology)))
 	addService(s, withArgument(cutover.NewDriver, cutover.AssessFunc(status.AssessCopies)))
 	addService(s, dashboard.New)
 	s.reporters = append(s.reporters, func(report *status.Report) { report.Coordinator = new(member.GetStatus()) })

@@ -1,0 +1,34 @@
+package changelog
+
+import (
+	"context"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"lagproof.dev/lagproof/internal/dev/hosttest"
+	"lagproof.dev/lagproof/internal/platform/host"
+	"lagproof.dev/lagproof/internal/schema/control"
+	"lagproof.dev/lagproof/internal/schema/fence"
+	"lagproof.dev/lagproof/internal/schema/topologybackup"
+	"lagproof.dev/lagproof/internal/topology"
+)
+
+func TestStartIsNotConfirmedWhileAnotherFenceHasALaterEpoch(t *testing.T) {
+	t.Parallel()
+	primary := startDatabase(t, control.StatePrimary)
+	cluster := startSingleStore(t, primary.DSN(), hosttest.Site{Name: "b"})
+	cluster.stopStores()
+	primary.Restart(t)
+	node, _ := cluster.Config.FindNode("b-0")
+	env, err := host.NewEnvironment(cluster.Config, node, cluster.Environments[node.Name].Logger)
+	require.NoError(t, err)
+	topologybackup.ReportEndpoint.Handle(env.Server, func(context.Context, topology.State) (topologybackup.Report, error) {
+		return topologybackup.Report{Fence: fence.State{Mode: fence.ModeOpen, Epoch: 2}}, nil
+	})
+	listener := hosttest.Listen(t, node.Address)
+	hosttest.Start(t, func(ctx context.Context) error { return env.Server.Serve(ctx, listener) })
+	cluster.startStore(firstStore)
+	cluster.waitForStoreError(firstStore, "the fence at site b has epoch 2")
+	cluster.requireNoWrite()
+}
