@@ -4,12 +4,12 @@ A model listed 80 statements of that manual that limit a promise, and another co
 "Fixed" names a file of this directory, and "Issue" a script in `test/knownbugs/testdata` that shows what remains.
 "Scope" says why the statement breaks none of the [five promises](../docs/guarantees.md) and none of the requirements on a
 move: no write freeze, no false alarm from lag, no recopy after a break, no repair storm, and incremental hashing.
-Each script was run. The rows marked "Scope" rest on reading.
+The comparison added 14 scripts, each run with and without its trigger. The other results rest on reading.
 
 | Limit | Result |
 |---|---|
 | A destroyed primary site takes its unreplicated writes with it. | Issue: `limits/site_loss_loses_acknowledged_write`. |
-| Durability depends on synchronous commits, a standby and an HA manager. | Fixed for a session's setting: `direct-asynchronous-commit-loss-is-undetected`. Issue: `restore/direct_commit_with_lowered_setting_is_lost`. Scope for `single_disk`: the operator declares that the disk is not lost, and a crash loses nothing. |
+| Durability depends on synchronous commits, a standby and an HA manager. | Fixed for a session's setting: `direct-asynchronous-commit-loss-is-undetected`. Issue: `restore/commit_made_asynchronous_after_write_is_lost`. Scope for `single_disk`: the operator declares that the disk is not lost, and a crash loses nothing. |
 | The loss of a commit that no log store read goes unnoticed. | Scope: it needs a failover to a server that is not the synchronous standby, or one of the two direct commits in this table. |
 | A primary that cannot be rolled forward waits for the operator. | Fixed for most backups: `primary-restored-without-slot-is-not-rolled-forward`, `new-primary-restored-before-cutover-is-not-rolled-forward`. Scope otherwise: it refuses to guess, and the replicas keep the rows. |
 | A roll-forward undoes an intended restore. | Scope: that restore would lose acknowledged writes. |
@@ -18,8 +18,8 @@ Each script was run. The rows marked "Scope" rest on reading.
 | `lost-changes` needs the lost site's disk and slot. | Issue: the same script; no other place has those writes. |
 | Large objects, unlogged tables and excluded objects are not copied. | Issues: `cutover/large_object_on_primary_reaches_no_region`, `replay/new_unlogged_table_reaches_no_replica`. Scope before `start`, which refuses them, and for exclusions, which the operator chooses and reports list. |
 | Tablespaces, publications, server configuration and other slots stay behind. | Scope: they describe a server, not the data. Those that change results block a cutover: `public-privileges-lost-at-cutover`. |
-| `xml`, `regclass` and `SQL_ASCII` values can change or need correction. | Issues: `repair/copied_xml_differs_at_match`, `repair/nested_xml_never_matches`, `repair/dropped_regclass_is_false_mismatch`, `replay/undecodable_row_reaches_no_replica`. |
-| The audit log and the topology depend on the nodes' disks. | Issue: `cutover/coordinator_disks_lose_earlier_audit_entries`. Scope for the topology: it needs the loss of every disk of every node, and no row is lost. |
+| `xml`, `regclass` and `SQL_ASCII` values can change or need correction. | Fixed: `copied-xml-differs-at-match`, `nested-xml-never-matches`. Issues: `repair/replicated_xml_differs_at_match`, `repair/dropped_regclass_is_false_mismatch`, `replay/undecodable_row_reaches_no_replica`. |
+| The audit log and the topology depend on the nodes' disks. | Issue: `cutover/coordinator_disks_lose_earlier_audit_entries`. Fixed for a lost epoch: `emptied-nodes-forget-promotion`. Scope for the rest of the topology: it needs the loss of every disk of every node, and no row is lost. |
 | Closed mismatches go with the disk of the primary's agent. | Fixed for the last 10,000: `agent-disk-loss-drops-closed-mismatches`. |
 | An unreadable page is not quarantined. | Scope: it cannot be read, and its rows come from another copy. |
 | Order holds only within a shard. | Scope: each shard is one database with one log, and no transaction spans two. |
@@ -27,7 +27,7 @@ Each script was run. The rows marked "Scope" rest on reading.
 | An old snapshot can find no position, and a reader can be cancelled. | Scope: the reader gets no answer, never a wrong position. |
 | A replica that skips or rejects a row advances all the same. | Fixed: `failed-ddl-is-passed-over`; it now reports no position. Issue: `replay/check_rejects_row_without_superuser`. |
 | A replica's failover can lower its position. | Fixed with a synchronous standby: `replica-failover-rewinds-position`. Scope otherwise: the new server still reports its own exact prefix. |
-| A replaced primary can serve stale reads. | Fixed: `gateway-reads-revoked-primary`, `gateway-reads-deposed-primary-without-synchronous-standby`. Issue: `limits/isolated_primary_accepts_gateway_write`. Scope for a suspended machine with stopped clocks: its writes are still refused, and its position is exact. |
+| A replaced primary can serve stale reads. | Fixed: `gateway-reads-revoked-primary`, `gateway-reads-deposed-primary-without-synchronous-standby`. Issues: `limits/isolated_primary_accepts_gateway_write`, `clients/isolated_gateway_reads_deposed_primary`. Scope for a suspended machine with stopped clocks: its writes are still refused, and its position is exact. |
 | `max_staleness` compares two clocks. | Scope: no promise bounds lag in time, and `min_position` reads no clock. Fixed for origins: `replication-origin-time-is-taken-for-lag`. |
 | SQL can defeat a read endpoint's read-only mode. | Fixed: `function-defeats-read-endpoint`, `view-function-defeats-read-endpoint`, `do-block-defeats-read-endpoint`. Issue: `clients/computed_sql_defeats_read_endpoint`. |
 | An old primary commits after `promote`. | Fixed once it has learned the epoch: `prepared-transaction-commits-after-revocation`, `unterminable-transaction-commits-after-revocation`. Issues: `limits/isolated_primary_accepts_direct_write`, `limits/isolated_primary_accepts_gateway_write`, `cutover/prepared_commit_passes_revocation_without_superuser`. |
@@ -42,11 +42,11 @@ Each script was run. The rows marked "Scope" rest on reading.
 | An update can carry damage along before a scrub. | Issue: `limits/overwritten_damage_is_never_found`. |
 | The two minutes need the primary's agent, reachable copies and complete indexes. | Issue: `repair/no_verdict_without_primary_agent`. Scope otherwise: verification must wait for a copy that is cut off or unverified. |
 | A checkpoint that a replica passes an hour late has no verdict, and verdicts expire. | Issue: `repair/late_replica_mismatch_is_not_reported`. Scope for expiry: a missing report claims nothing. |
-| A brief difference, or one at a skipped checkpoint, is not named. | Issue: `repair/large_mismatch_delays_later_mismatch`. Scope between checkpoints: no report covers that position. |
+| A brief difference, or one at a skipped checkpoint, is not named. | Fixed for other tables: `large-mismatch-delays-later-mismatch`. Scope otherwise: a skipped checkpoint keeps its verdict, and no report covers a position between two. |
 | A differing column can be omitted, and a row without a key has only a digest. | Scope: the verdict and the row are exact; the columns are a further detail. |
 | Materialized views and some catalog properties are not compared. | Scope: a verdict is about table rows. A view that differs or is too large blocks the cutover by name. |
 | Generated values are checked only by the scrub, and some tables stay `pending`. | Scope: `pending` is the required refusal, and a wrong stored value is storage damage, as above. |
-| Equal copies can be reported as different. | Fixed with event triggers: `renamed-regclass-is-false-damage`. Issues: `repair/renamed_regclass_is_false_damage_without_superuser`, `repair/generation_expression_is_false_mismatch`. |
+| Equal copies can be reported as different. | Fixed: `generation-expression-is-false-mismatch`, `renamed-regclass-is-false-damage`. Issue: `repair/renamed_regclass_is_false_damage_without_superuser`. |
 | Not every index can be checked. | Scope: a verdict is about rows, and an unchecked index of the target blocks the cutover until it is rebuilt or accepted. |
 | An acceptance covers too much. | Fixed for values: `acceptance-covers-later-value`. Scope otherwise: it is the operator's recorded decision, and never covers a row mismatch. |
 | A proof can be skipped, and removed sites and silent gateways do not count. | Scope: the flag and the removal are explicit, and the fence does not depend on a gateway. Fixed: `promote-without-confirmation`, `exhausted-gateway-is-skipped`. |
@@ -70,7 +70,7 @@ Each script was run. The rows marked "Scope" rest on reading.
 | `TRUNCATE` can cause lag, and a replica's indexes can be larger or fail. | Fixed for `CREATE INDEX`: `failed-ddl-is-passed-over`. Issue: `replay/unique_constraint_fails_on_lz4_replica`. Scope for lag and size. |
 | The full size, managed services and power loss are untested. | Scope: a limit of the evidence. The required test is at 200 GB. |
 | A cutover ends sessions whose state cannot move, and direct writers fail. | Scope: the error names the state, nothing acknowledged is lost, and the old epoch must be refused. |
-| A cutover loses session state in silence. | Fixed: `cutover-loses-computed-setting`, `cutover-loses-dblink-opened-in-function`, `cutover-changes-prepared-date-literal`, `valid-statements-fail-after-cutover`. Issue: `clients/cutover_loses_seed_set_by_computed_sql`. Scope for `currval`, which fails with an error. |
+| A cutover loses session state in silence. | Fixed: `cutover-loses-computed-setting`, `cutover-loses-dblink-opened-in-function`, `cutover-changes-prepared-date-literal`, `valid-statements-fail-after-cutover`. Issues: `clients/cutover_loses_seed_set_by_computed_sql`, `clients/sql_prepare_on_temporary_table_fails_after_cutover`. Scope for `currval`, which fails with an error. |
 | Transaction mode loses or shares session state. | Fixed: `advisory-lock-in-function-granted-twice`, `function-setting-defined-for-other-client`. Issue: `clients/library_created_in_open_transaction_keeps_memory`. Scope otherwise: the mode is optional, and no value passes between clients. |
 | Failovers and restarts end connections. | Scope: they do so without a gateway too, and no acknowledged write is lost. |
 | The gateway lacks some authentication methods. | Scope: such a login is refused at once, before the application depends on the gateway. |
