@@ -18,7 +18,9 @@ migration. So one node must have kept its data directory, as before.
 **Cost.** One short connection and one asynchronous update for each change of the topology. A single coordinator member
 also waits for a database in the two cases above.
 
-**Remains, from reading.** An *old* data directory still stands in for a database that is down at the same time.
+A data directory can also be old. So the confirmation of a primary that restarted with its log stores needs agents whose
+*process* has read its database. If an agent restarts while its database stays down, that primary waits as it does for a
+silent agent. The coordinator does not wait then: an earlier epoch has no confirmed primary, and is replaced later.
 
 **Tests.** `TestNodeWithAnEmptyDiskRecoversTheTopologyFromItsDatabase` in `internal/schema/topologybackup`, and
 `TestStartIsNotConfirmedWhileAnotherFenceHasALaterEpoch` in `internal/changelog`.

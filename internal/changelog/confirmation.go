@@ -64,7 +64,7 @@ func (s *Service) surveyOtherSites(ctx context.Context, database databaseState, 
 		return fmt.Errorf("the database is the primary of epoch %d, but epoch %d has begun", epoch, known.Epoch)
 	}
 	for _, report := range reports {
-		if report.Err != nil {
+		if report.Err != nil || report.Response.IsCacheOnly {
 			silentNodes = append(silentNodes, report.Node.Name)
 		} else if report.Response.Fence.Epoch > epoch {
 			return fmt.Errorf("the database is the primary of epoch %d, but the fence at site %s has epoch %d",
@@ -87,8 +87,9 @@ func (s *Service) surveyOtherSites(ctx context.Context, database databaseState, 
 		}
 	}
 	if len(requiredNodes) > 0 && !hasFollowedLog {
-		return fmt.Errorf("the primary refuses writes until nodes %v answer, because it has restarted together with "+
-			"its log stores; if it was not restored from a backup and no other site has become the primary, "+
+		return fmt.Errorf("the primary refuses writes until nodes %v answer and have read their databases, "+
+			"because it has restarted together with its log stores; "+
+			"if it was not restored from a backup and no other site has become the primary, "+
 			"run SELECT lagproof.confirm_start() on it", requiredNodes)
 	}
 	return nil

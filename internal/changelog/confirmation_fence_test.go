@@ -2,12 +2,14 @@ package changelog
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"lagproof.dev/lagproof/internal/dev/hosttest"
 	"lagproof.dev/lagproof/internal/platform/host"
+	"lagproof.dev/lagproof/internal/platform/rpc"
 	"lagproof.dev/lagproof/internal/schema/control"
 	"lagproof.dev/lagproof/internal/schema/fence"
 	"lagproof.dev/lagproof/internal/schema/topologybackup"
@@ -23,12 +25,22 @@ func TestStartIsNotConfirmedWhileAnotherFenceHasALaterEpoch(t *testing.T) {
 	node, _ := cluster.Config.FindNode("b-0")
 	env, err := host.NewEnvironment(cluster.Config, node, cluster.Environments[node.Name].Logger)
 	require.NoError(t, err)
+	var isDatabaseUp atomic.Bool
 	topologybackup.ReportEndpoint.Handle(env.Server, func(context.Context, topology.State) (topologybackup.Report, error) {
+		if !isDatabaseUp.Load() {
+			return topologybackup.Report{IsCacheOnly: true}, nil
+		}
 		return topologybackup.Report{Fence: fence.State{Mode: fence.ModeOpen, Epoch: 2}}, nil
+	})
+	NewClient(env).RegisterRetainedLog()
+	host.KnownTopologyEndpoint.Handle(env.Server, func(context.Context, rpc.Empty) (topology.State, error) {
+		return topology.State{}, nil
 	})
 	listener := hosttest.Listen(t, node.Address)
 	hosttest.Start(t, func(ctx context.Context) error { return env.Server.Serve(ctx, listener) })
 	cluster.startStore(firstStore)
+	cluster.waitForStoreError(firstStore, "have read their databases")
+	isDatabaseUp.Store(true)
 	cluster.waitForStoreError(firstStore, "the fence at site b has epoch 2")
 	cluster.requireNoWrite()
 }

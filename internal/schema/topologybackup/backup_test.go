@@ -61,6 +61,12 @@ func TestNodeWithAnEmptyDiskRecoversTheTopologyFromItsDatabase(t *testing.T) {
 
 	server.RunWhileStopped(t, func() {
 		requireEpoch(otherRun, 1)
+		require.True(t, service.hasReadDatabase.Load())
+		for _, hasReadDatabase := range []bool{true, false} {
+			service.hasReadDatabase.Store(hasReadDatabase)
+			report, _ := service.createReport(t.Context(), otherRun)
+			require.Equal(t, !hasReadDatabase, report.IsCacheOnly)
+		}
 		preparing := newPreparingState()
 		preparing.RunID, preparing.Revision = otherRun.RunID, otherRun.Revision+1
 		_, err = service.createReport(t.Context(), preparing)

@@ -21,6 +21,8 @@ type Report struct {
 	Topology topology.State `json:"topology"`
 	// Fence is zero if it was not read.
 	Fence fence.State `json:"fence"`
+	// IsCacheOnly is true if the node's process has never read its database, so that Topology may come from an old disk.
+	IsCacheOnly bool `json:"is_cache_only,omitempty"`
 }
 
 // CollectReports advances the topology of environment with the report of each of nodes. A node of an earlier release

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -35,6 +36,8 @@ type Service struct {
 	environment *host.Environment
 	// markerPath exists once the topology cache has been compared with the database. It holds the run ID.
 	markerPath string
+	// hasReadDatabase is markerPath for this process alone.
+	hasReadDatabase atomic.Bool
 }
 
 // New registers ReportEndpoint.
@@ -77,6 +80,7 @@ func (s *Service) createReport(ctx context.Context, callerState topology.State) 
 	store.Advance(callerState)
 	if known, _ := store.Get(); s.canBePrimary() && known.Phase != topology.PhaseStopped {
 		report.Fence, err = s.synchronize(ctx)
+		report.IsCacheOnly = report.Fence.Mode == "" && !s.hasReadDatabase.Load()
 	}
 	report.Topology, _ = store.Get()
 	// The cache stands in for a database that is down, unless it is new or the database may just have opened.
@@ -112,12 +116,15 @@ func (s *Service) synchronize(ctx context.Context) (fence.State, error) {
 	}
 	// Without a run ID, a saved state cannot be told from that of an uninstalled migration.
 	if known, _ := s.environment.Topology.Get(); known.Phase != topology.PhaseRunning {
+		s.hasReadDatabase.Store(copyFence.Epoch <= known.Epoch)
 		return copyFence, nil
 	}
 	if err = errNoBackupTable; hasBackup {
 		err = s.exchangeStates(ctx, connection)
 	}
-	if known, _ := s.environment.Topology.Get(); copyFence.Epoch <= known.Epoch && !s.isCacheChecked(known) {
+	known, _ := s.environment.Topology.Get()
+	s.hasReadDatabase.Store(copyFence.Epoch <= known.Epoch)
+	if copyFence.Epoch <= known.Epoch && !s.isCacheChecked(known) {
 		err = errors.Join(err, statefile.Save(s.markerPath, markerFormatVersion, known.RunID))
 	}
 	return copyFence, err
