@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"testing"
 
@@ -15,6 +16,14 @@ import (
 	"lagproof.dev/lagproof/internal/topology"
 )
 
+// copyConfiguration returns the configuration for the nodes that start later. A goroutine of a stopped node can still
+// read the previous one.
+func (c *testCluster) copyConfiguration() *config.Config {
+	c.configuration = new(*c.configuration)
+	c.configuration.Nodes = slices.Clone(c.configuration.Nodes)
+	return c.configuration
+}
+
 func TestOnlyMemberWithAnEmptyDiskFollowsTheFences(t *testing.T) {
 	t.Parallel()
 	cluster := startTestCluster(t, 1)
@@ -25,7 +34,7 @@ func TestOnlyMemberWithAnEmptyDiskFollowsTheFences(t *testing.T) {
 	cluster.waitForCachedCopyRate(1, 9)
 	cluster.wipeNode(0)
 	cluster.nodes[1].stop()
-	cluster.configuration.Nodes[1].Roles = []config.Role{config.RoleAgent, config.RoleLogStore}
+	cluster.copyConfiguration().Nodes[1].Roles = []config.Role{config.RoleAgent, config.RoleLogStore}
 	cluster.startNode(1)
 	var fenceAttempt atomic.Uint64
 	fenceAttempt.Store(2)
@@ -53,7 +62,7 @@ func TestOnlyMemberThatMovedPublishesItsPeerAddress(t *testing.T) {
 	for _, node := range cluster.nodes {
 		node.stop()
 	}
-	cluster.configuration.Nodes[0].EtcdPeerAddress = hosttest.ReserveAddress(t)
+	cluster.copyConfiguration().Nodes[0].EtcdPeerAddress = hosttest.ReserveAddress(t)
 	cluster.startNode(1)
 	cluster.startNode(0)
 	cluster.waitForMembers()
