@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"regexp"
-	"slices"
 	"strings"
 
 	"github.com/jackc/pgx/v5"
@@ -16,8 +15,8 @@ import (
 var arrayCastPattern = regexp.MustCompile(`(?:::[\w ."]+)+(,)|(?:::[\w ."]+)*(\])(?:::[\w ."]+\[\])*`)
 
 // LoadGenerationExpressions returns, by OID, a text of the generation expressions of each of tables that
-// has one. After NormalizeGenerationExpressions, it is equal on copies with the same definition. The call waits for a
-// session that holds an ACCESS EXCLUSIVE lock on such a table, which is why a Fingerprint lacks the text.
+// has one. It is equal on copies with the same definition. The call waits for a session that holds an
+// ACCESS EXCLUSIVE lock on such a table, which is why a Fingerprint lacks the text.
 func LoadGenerationExpressions(
 	ctx context.Context, querier postgres.Querier, tables []*Table,
 ) (map[uint32]string, error) {
@@ -41,20 +40,4 @@ func LoadGenerationExpressions(
 		return nil, fmt.Errorf("read generation expressions: %w", err)
 	}
 	return expressions, nil
-}
-
-// expressionTokenPattern finds the literals, the quoted names and the version-dependent syntax of a printed expression.
-var expressionTokenPattern = regexp.MustCompile(`'[^']*'|"[^"]*"| NO INDENT\b| IS DOCUMENT\b|[()]`)
-
-// NormalizeGenerationExpressions removes from a text of LoadGenerationExpressions what only some server versions
-// print: the default option of XMLSERIALIZE and, if the text has IS DOCUMENT, the parentheses. The scrub still compares
-// the values that the expressions compute.
-func NormalizeGenerationExpressions(text string) string {
-	omitsParentheses := slices.Contains(expressionTokenPattern.FindAllString(text, -1), " IS DOCUMENT")
-	return expressionTokenPattern.ReplaceAllStringFunc(text, func(token string) string {
-		if token == " NO INDENT" || omitsParentheses && (token == "(" || token == ")") {
-			return ""
-		}
-		return token
-	})
 }

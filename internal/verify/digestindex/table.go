@@ -196,7 +196,7 @@ func (f tableFactory) newTable(id TableID, definition *Definition) (Table, error
 	lineage := definition.getLineage()
 	layout, err := lineage.NewLayout(f.secret, definition.Catalog.KeyColumns)
 	schemaDigest := rowhash.HashBytes([]byte(definition.Catalog.Name.SQL() + definition.Fingerprint.SchemaDigest +
-		catalog.NormalizeGenerationExpressions(definition.GenerationExpressions)))
+		definition.GenerationExpressions))
 	return Table{
 		ID: id, Definition: definition, Layout: layout, SchemaDigest: schemaDigest, instanceID: f.instanceID,
 		LineageDigest: lineage.GetDigest(f.secret, definition.Catalog.Name),
