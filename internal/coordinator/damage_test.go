@@ -83,7 +83,7 @@ func TestOnlyMemberWaitsForEachCopyThatCanBeAPrimary(t *testing.T) {
 	}
 	cluster.nodes[1].stop()
 	restoreOldDisk()
-	cluster.configuration.Nodes[1].Roles = []config.Role{config.RoleAgent, config.RoleLogStore}
+	cluster.copyConfiguration().Nodes[1].Roles = []config.Role{config.RoleAgent, config.RoleLogStore}
 	restartWithoutCopy()
 	cluster.startNode(1)
 	require.EqualValues(t, 9, cluster.readCopyRate())
