@@ -60,6 +60,8 @@ END $$;
 -- A scan of the table would make concurrent serializable transactions conflict.
 CREATE OR REPLACE FUNCTION lagproof.check_commit()
 RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER SET enable_seqscan = off SET enable_tidscan = on AS $$
+DECLARE
+    call_stack pg_catalog.text;
 BEGIN
     IF pg_catalog.pg_sequence_last_value('lagproof.accepted_epoch') OPERATOR(pg_catalog.<) 0 THEN
         RAISE read_only_sql_transaction USING
@@ -70,6 +72,16 @@ BEGIN
         PERFORM pg_catalog.set_config('lagproof.has_commit_check', '', true);
         RETURN NULL;
     END IF;
+    -- A transaction that became read-only after its write leaves its row behind. It can queue no other check, so
+    -- SET CONSTRAINTS must still fail at the DELETE.
+    IF pg_catalog.current_setting('transaction_read_only')::boolean THEN
+        GET DIAGNOSTICS call_stack = PG_CONTEXT;
+        IF pg_catalog.concat(pg_catalog.current_query(), call_stack) OPERATOR(pg_catalog.!~*) '[[:<:]]CONSTRAINTS[[:>:]]' THEN
+            RETURN NULL;
+        END IF;
+    END IF;
+    -- RESET ALL may have cleared this setting, and each check at the commit would then queue another.
+    PERFORM pg_catalog.set_config('lagproof.has_commit_check', 'on', true);
     -- If SET CONSTRAINTS has fired this trigger, it fires at once for the DELETE too, and the next call queues another check.
     -- At the commit it is still deferred, so that call does nothing.
     DELETE FROM lagproof.commit_check WHERE ctid OPERATOR(pg_catalog.=) NEW.ctid;

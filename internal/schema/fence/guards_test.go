@@ -1,7 +1,9 @@
 package fence_test
 
 import (
+	"context"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
@@ -126,6 +128,32 @@ func TestTransactionThatCannotBeTerminatedFailsToCommitAfterARevocation(t *testi
 		}
 		require.Equal(t, 2+6, pgtest.QueryValue[int](t, database.DSN(), "SELECT count(*) FROM item"))
 		require.Zero(t, pgtest.QueryValue[int](t, database.DSN(), "SELECT count(*) FROM lagproof.commit_check"))
+	})
+}
+
+func TestCommitCheckSurvivesAChangeOfSettingsAfterTheWrite(t *testing.T) {
+	runOnEachVersion(t, fence.Options{IsPrimary: true}, func(t *testing.T, database fixture) {
+		var writers []*pgx.Conn
+		statements := []string{
+			"RESET ALL", "RESET ALL;" + insertSQL, "RESET ALL; SET CONSTRAINTS ALL IMMEDIATE",
+			"RESET ALL;" + insertSQL + "; SET CONSTRAINTS ALL IMMEDIATE; SET CONSTRAINTS ALL IMMEDIATE",
+			"SET TRANSACTION READ ONLY", "SET CONSTRAINTS ALL IMMEDIATE; SET TRANSACTION READ ONLY",
+		}
+		for _, sql := range statements {
+			writer := database.connect("superuser")
+			writers = append(writers, writer)
+			require.NoError(t, execute(writer, "BEGIN;"+insertSQL+";"+sql))
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			_, err := writer.Exec(ctx, "COMMIT")
+			cancel()
+			require.NoError(t, err, sql)
+			require.NoError(t, execute(writer, "BEGIN;"+insertSQL+";"+sql))
+		}
+		require.NoError(t, fence.RevokeEpoch(t.Context(), database.connectAgent(), 2, true))
+		for _, writer := range writers {
+			requireRefusal(t, execute(writer, "COMMIT"))
+		}
+		require.Equal(t, len(statements)+2, pgtest.QueryValue[int](t, database.DSN(), "SELECT count(*) FROM item"))
 	})
 }
 
