@@ -40,6 +40,12 @@ func TestRoleChangesNeedTheCurrentEpoch(t *testing.T) {
 		executeSQL(t, current, "ROLLBACK; CREATE ROLE added")
 		executeSQL(t, current, "BEGIN")
 		executeSQL(t, current, "SET TRANSACTION ISOLATION LEVEL SERIALIZABLE; ALTER USER clerk LOGIN; COMMIT")
+		for _, assignment := range []string{
+			"LOCAL transaction_isolation = 'serializable'", "transaction_deferrable = on",
+			"LOCAL TRANSACTION ISOLATION LEVEL SERIALIZABLE", "SESSION TRANSACTION DEFERRABLE",
+		} {
+			executeSQL(t, current, "BEGIN; SET "+assignment+"; ALTER USER clerk LOGIN; COMMIT")
+		}
 		require.NoError(
 			t, current.PgConn().ExecParams(t.Context(), "GRANT auditor TO clerk", nil, nil, nil, nil).Read().Err,
 		)

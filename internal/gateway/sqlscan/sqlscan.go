@@ -279,9 +279,12 @@ func NormalizeSettingName(name []byte) string { return token{text: name, kind: t
 
 func (s *Summary) scanSet(rest lexer) {
 	afterScope := rest
-	switch scope := afterScope.readToken(); {
-	case scope.isKeyword("transaction") && !afterScope.hasPrefix("."):
+	scope := afterScope.readToken()
+	if isTransactionMode(rest) || scope.isKeyword("local", "session") && isTransactionMode(afterScope) {
 		s.Flags |= SetsTransactionMode
+	}
+	switch {
+	case scope.isKeyword("transaction") && !afterScope.hasPrefix("."):
 		return
 	case scope.isKeyword("local", "constraints") && !afterScope.hasPrefix("."):
 		s.scanReadOnlyAssignment(afterScope)
@@ -296,6 +299,16 @@ func (s *Summary) scanSet(rest lexer) {
 	} else {
 		s.recordAssignment(readSettingName(rest), AssignsEpoch)
 		s.scanEpoch(rest)
+	}
+}
+
+// isTransactionMode reports whether the input after SET and its scope names a mode of the current transaction.
+func isTransactionMode(rest lexer) bool {
+	switch readSettingName(rest) {
+	case "transaction", "transaction_isolation", "transaction_read_only", "transaction_deferrable":
+		return true
+	default:
+		return false
 	}
 }
 
