@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -69,8 +70,9 @@ func (o *globalOptions) runMigration(command *cobra.Command, session *session) e
 		if err != nil {
 			return err
 		}
-		if state.Phase == topology.PhaseStopped && hasInstalledCopy(ctx, session) {
-			printProgressf(command, "The migration has stopped. The nodes run so that lagproof uninstall can finish.")
+		if remnants := describeInstalledCopies(ctx, session, state); len(remnants) > 0 {
+			printProgressf(command, "The migration has stopped. The nodes run only for lagproof uninstall:\n  %s",
+				strings.Join(remnants, "\n  "))
 		} else if _, err := startMigration(command, session); err != nil && state.Phase != topology.PhaseRunning {
 			return err
 		} else if err != nil {
@@ -93,13 +95,33 @@ func (o *globalOptions) runMigration(command *cobra.Command, session *session) e
 	return nil
 }
 
-// hasInstalledCopy reports whether a database may still have lagproof's objects.
-func hasInstalledCopy(ctx context.Context, session *session) bool {
+// describeInstalledCopies returns a line for each copy of a stopped migration that may still have lagproof's objects.
+func describeInstalledCopies(ctx context.Context, session *session, state topology.State) []string {
+	if state.Phase != topology.PhaseStopped {
+		return nil
+	}
 	agents := session.config.SelectNodes(config.RoleAgent, "", "")
-	return slices.ContainsFunc(schema.RemovalFactsEndpoint.CallAll(ctx, session.client, agents, rpc.Empty{}),
-		func(result rpc.Result[schema.RemovalFacts]) bool {
-			return result.Err != nil || result.Response.Fence != nil
-		})
+	results := schema.RemovalFactsEndpoint.CallAll(ctx, session.client, agents, rpc.Empty{})
+	return formatRemovalFacts(session, state, results)
+}
+
+func formatRemovalFacts(
+	session *session, state topology.State, results []rpc.Result[schema.RemovalFacts],
+) (lines []string) {
+	for _, result := range results {
+		name := result.Node.Site + "/" + result.Node.Shard
+		_, flag := new(uninstallOptions).chooseOutcome(session, state, result.Node.Site)
+		switch {
+		case result.Err != nil:
+			lines = append(lines, fmt.Sprintf("%s could not be checked: %v", name, result.Err))
+		case result.Response.Fence == nil:
+		case flag == "":
+			lines = append(lines, name+" still has lagproof's objects; run lagproof uninstall again")
+		default:
+			lines = append(lines, fmt.Sprintf("%s keeps its fence; lagproof uninstall %s removes it", name, flag))
+		}
+	}
+	return lines
 }
 
 func waitForNodes(ctx context.Context, session *session) error {
