@@ -49,6 +49,7 @@ func TestCharacterThatUTF8CannotCarryIsRefusedAtTheWrite(t *testing.T) {
 				"SET session_replication_role = replica; UPDATE product SET names = ARRAY['x', %s]",
 				"INSERT INTO later VALUES (1, %s)",
 				"CREATE TABLE derived AS SELECT %s AS name",
+				"ALTER TABLE later ALTER name TYPE varchar USING name || %s",
 				"DO $$ BEGIN EXECUTE format('ALTER TABLE later ADD note text DEFAULT %%L', %s); END $$",
 			} {
 				formatStatement := func(bytes string) string {

@@ -17,11 +17,46 @@ BEGIN
         HINT = 'Use the character that convert_from(convert_to(value, ''UTF8''), ''UTF8'') returns.';
 END $$;
 
+-- format_large_row returns the values of new_row that need a check. It omits bytea, and an unchanged value that exceeds
+-- the largest page, which the log does not repeat. Unlike pg_attribute, these functions are current in any snapshot.
+CREATE OR REPLACE FUNCTION lagproof.format_large_row(table_oid oid, new_row anyelement, old_row anyelement)
+RETURNS text LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    row_text text;
+BEGIN
+    EXECUTE (
+        SELECT format('SELECT array_to_string(ARRAY[%s], '','')', string_agg(format(
+            'CASE WHEN pg_typeof(($1).%1$I) = ''bytea''::regtype THEN NULL '
+            'WHEN pg_column_size(($1).%1$I) > 32768 AND record_image_eq(ROW(($1).%1$I), ROW(($2).%1$I)) THEN NULL '
+            'ELSE format(''%%s'', ($1).%1$I) END',
+            (pg_identify_object_as_address('pg_class'::regclass, table_oid, column_number)).object_names[3]), ', '))
+        FROM generate_series(1, 1600) AS column_number
+        WHERE has_column_privilege(table_oid, column_number::int2, 'SELECT') IS NOT NULL)
+    INTO row_text USING new_row, old_row;
+    RETURN row_text;
+END $$;
+
 -- format calls only output functions, whereas the application can define a cast of its row type to text.
 CREATE OR REPLACE FUNCTION lagproof.enforce_encoding()
 RETURNS trigger LANGUAGE plpgsql STABLE AS $$
 BEGIN
-    RETURN CASE WHEN lagproof.check_encoding(pg_catalog.format('%s', NEW), tg_relid, NULL) THEN NULL END;
+    RETURN CASE WHEN lagproof.check_encoding(CASE WHEN pg_catalog.pg_column_size(NEW) OPERATOR(pg_catalog.>) 65536
+        THEN lagproof.format_large_row(tg_relid, NEW, OLD) ELSE pg_catalog.format('%s', NEW) END, tg_relid, NULL) THEN NULL END;
+END $$;
+
+-- Checks the rows of tables after a rewrite, which fires no row trigger. A policy must not run as lagproof's role.
+CREATE OR REPLACE FUNCTION lagproof.check_rewritten_encoding(table_oids oid[])
+RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    table_oid regclass;
+BEGIN
+    FOR table_oid IN
+        SELECT tgrelid FROM pg_trigger WHERE tgrelid = ANY (table_oids) AND tgname = 'lagproof_encoding'
+            AND has_table_privilege(tgrelid, 'SELECT') AND NOT row_security_active(tgrelid)
+    LOOP
+        EXECUTE format('SELECT count(lagproof.check_encoding(format(''%%s'', stored.*), $1, NULL)) FROM ONLY %s AS stored', table_oid)
+        USING table_oid;
+    END LOOP;
 END $$;
 
 -- Gives a table trigger lagproof_encoding if the database needs it, and removes one that came with a dump. The rows that
@@ -62,4 +97,4 @@ BEGIN
             HINT = 'Partition the table by list, or by hash of other columns.';
     END LOOP;
 END $$;
-GRANT EXECUTE ON FUNCTION lagproof.check_encoding, lagproof.enforce_encoding TO PUBLIC;
+GRANT EXECUTE ON FUNCTION lagproof.check_encoding, lagproof.format_large_row, lagproof.enforce_encoding TO PUBLIC;

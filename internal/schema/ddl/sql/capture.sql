@@ -335,6 +335,7 @@ BEGIN
       AND (EXISTS (SELECT FROM lagproof.log_anchor) OR lagproof.has_transaction_snapshot() OR NOT EXISTS (
         SELECT FROM pg_event_trigger WHERE evtfoid = 'lagproof.capture_ddl'::regproc AND age(xmin) < age(xid(pg_current_xact_id()))));
     resent_oids := resent_oids || published_oids;
+    PERFORM lagproof.check_rewritten_encoding(rewritten_oids) WHERE rewritten_oids IS NOT NULL;
     IF rewritten_oids IS NOT NULL AND (is_extension_command OR lagproof.is_nondeterministic(statement))
         AND current_setting('lagproof.resend_rewritten_rows', true) IS DISTINCT FROM 'off' THEN
         resent_oids := ARRAY(SELECT table_oid FROM lagproof.list_table_states() WHERE table_oid = ANY (resent_oids || rewritten_oids));
