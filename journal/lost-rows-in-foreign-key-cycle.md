@@ -7,10 +7,11 @@ was rejected for its missing parent.
 
 **Cause.** A batch writes one table, and checked its foreign keys against stored rows only.
 
-**Fix.** A parent also counts if the scrub has proved it lost and the same command restores it. A parent that is only
-unexplained after a gap counts with `--restore-deleted`. Row-level security hides no row from these checks, because the
-session has `row_security = off`.
+**Failed attempt.** A parent also counted if the scrub had proved it lost and the same command restored it. That left rows
+without a parent on the primary, and was undone; see
+[primary-repair-restores-rows-without-parent.md](primary-repair-restores-rows-without-parent.md).
 
-**Cost.** If the parent then fails another constraint, its children stay without it, and its mismatch stays open.
+**Status.** Open. The repair refuses these rows, and the replicas keep them. A fix must write the whole cycle in one
+transaction.
 
-**Test.** `TestRepairOfThePrimaryRestoresOnlyCurrentRows`.
+**Test.** The known-bug script `repair/lost_rows_in_foreign_key_cycle_are_not_restored.sh`.

@@ -7,16 +7,14 @@ their resync never ended.
 
 **Cause.** Missed statements run before the rows are corrected, and rows are not compared while the definitions differ.
 
-**Fix.** In a resync, a statement that fails on values is tried on halves of the table, in subtransactions that are
-rolled back. The rows that fail alone move to the quarantine, and the resync fetches them again. A failed index is
-created again when the resync ends.
+**Fix.** A failed index is created again when the resync ends. Any other statement still waits for an operator.
+
+**Failed attempt.** The statement was tried on halves of the table, and the rows that failed moved to the quarantine. That
+lost rows, and was undone; see [missed-statement-evicts-lost-rows.md](missed-statement-evicts-lost-rows.md).
 
 **Rejected.** Emptying the table, as the initial copy does: the replica's rows are the only witness of damage on the
-primary, and the whole table would cross the network.
+primary, and the whole table would cross the network. Retrying every statement when the resync ends: a conversion with
+`USING` would run on rows that are already converted.
 
-**Cost.** About two runs of the statement on a shrinking share for each bit of the table size. After 20 seconds, or 64
-times the failed run, the remaining ranges that fail are removed whole, as is a range with duplicates. The replica
-cannot witness damage in a removed row.
-
-**Test.** `TestGapNeverLosesOrResurrectsAnAcknowledgedRow`, case "statements that fail on stale rows", and
-`TestStatementsInAResyncRemoveOnlyTheRowsThatTheyReject`.
+**Test.** `TestGapNeverLosesOrResurrectsAnAcknowledgedRow`, case "index that fails on stale rows", and the known-bug script
+`repair/missed_ddl_on_stale_rows_stops_resync.sh`.

@@ -19,6 +19,8 @@ damaged value in 65,536 still passes as a write.
 the primary: keeping them would make each row a mismatch, also without damage. They now move to the quarantine instead
 of being truncated.
 
-**Cost.** The resync quarantines each row of the table, and the replica evaluates the default once for each.
+**Cost.** The resync quarantines each row of the table, and the replica evaluates the default once for each. An update
+before the statement needs an operator if the WAL is gone. So does a later statement that makes the column the key, or computes
+another column from it.
 
 **Test.** `TestGapNeverLosesOrResurrectsAnAcknowledgedRow`, case "volatile default".

@@ -40,8 +40,6 @@ type constraint struct {
 	// OtherOID is 0 or the table on the other side, whose row "other" OtherCondition matches with "stored".
 	OtherOID       uint32
 	OtherCondition string
-	// ParentColumns maps the name of each of Columns to that of the column which an outgoing foreign key references.
-	ParentColumns map[string]string
 }
 
 // constraintChecker finds the rows of one write that violate a constraint. It identifies a row by its key or, in a table
@@ -50,24 +48,20 @@ type constraintChecker struct {
 	conn  *pgx.Conn
 	table *catalog.Table
 	// violations maps the identity of a row to the name of a constraint.
-	violations       map[string]string
-	isRestoredParent parentFinder
+	violations map[string]string
 }
 
 // writeCheckingConstraints calls write, which replaces the rows with keys by rows. If some of them violate a
 // constraint, it undoes the write and returns constraintChecker.violations.
 func writeCheckingConstraints(
-	ctx context.Context, transaction pgx.Tx, table *catalog.Table, keys, rows []change.Tuple,
-	isRestoredParent parentFinder, write func() error,
+	ctx context.Context, transaction pgx.Tx, table *catalog.Table, keys, rows []change.Tuple, write func() error,
 ) (map[string]string, error) {
 	result, _ := transaction.Query(ctx, primaryConstraintsSQL, table.OID)
 	constraints, err := pgx.CollectRows(result, pgx.RowToStructByPos[constraint])
 	if err != nil {
 		return nil, fmt.Errorf("read the constraints: %w", err)
 	}
-	checker := constraintChecker{
-		conn: transaction.Conn(), table: table, violations: map[string]string{}, isRestoredParent: isRestoredParent,
-	}
+	checker := constraintChecker{conn: transaction.Conn(), table: table, violations: map[string]string{}}
 	oldValues := make([][]change.Tuple, len(constraints))
 	for index, checked := range constraints {
 		if !checked.IsIncoming {
@@ -173,10 +167,10 @@ func (c constraintChecker) findForeignKeyViolations(
 		leaves[slices.Index(oids, table.OID)] = table
 	}
 	matched, unmatched, err := c.splitByMatch(ctx, checked, candidates, leaves, checked.OtherCondition)
-	if checked.IsIncoming || err != nil {
+	if checked.IsIncoming {
 		return matched, err
 	}
-	return c.omitRestoredParents(ctx, checked, unmatched, leaves)
+	return unmatched, err
 }
 
 // splitByMatch splits candidates, which have getColumns(checked), by whether a row of tables meets condition. Each

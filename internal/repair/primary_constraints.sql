@@ -21,7 +21,6 @@ WITH RECURSIVE base_type (oid, base_oid) AS (
         (SELECT confrelid FROM pg_constraint AS parent WHERE parent.oid = own.conparentid) AS parent_frelid
     FROM pg_constraint AS own, LATERAL (
         SELECT string_agg(format('stored.%I IS NOT NULL', child.attname), ' AND ') AS is_not_null,
-            jsonb_object_agg(child.attname, parent.attname) AS parent_columns,
             string_agg(format('other.%I%s %s stored.%I', parent.attname, collate_clause, name, child.attname), ' AND ') AS parent_match,
             string_agg(format('stored.%I%s %s other.%I', parent.attname, collate_clause, name, child.attname), ' AND ') AS child_match,
             string_agg(format('other.%I %s stored.%1$I', parent.attname, (SELECT name FROM operator_name WHERE oid = parent_operator)),
@@ -35,17 +34,17 @@ WITH RECURSIVE base_type (oid, base_oid) AS (
     WHERE contype = 'f' AND convalidated AND $1 IN (conrelid, confrelid)
 )
 SELECT conname::text, is_not_null, false, (SELECT jsonb_agg(definition) FROM own_column WHERE attnum = ANY (conkey)),
-    confrelid, parent_match, parent_columns
+    confrelid, parent_match
 FROM foreign_key WHERE conrelid = $1 AND parent_relid IS DISTINCT FROM $1
 UNION ALL
 SELECT conname::text, self_match, true, (SELECT jsonb_agg(definition) FROM own_column WHERE attnum = ANY (confkey)),
-    conrelid, child_match, '{}'
+    conrelid, child_match
 FROM foreign_key WHERE confrelid = $1 AND parent_frelid IS DISTINCT FROM $1
 UNION ALL
 -- The unqualified columns of an index expression belong to the innermost row.
 SELECT conname::text, format('EXISTS (SELECT FROM (SELECT %s WHERE %s) AS own WHERE EXISTS (SELECT FROM %s AS other WHERE '
     'other.ctid <> stored.ctid AND %2$s AND %4$s))', own_values, coalesce(pg_get_expr(indpred, indrelid), 'true'), relation_name.name, conflict),
-    false, '[]', 0, '', '{}'
+    false, '[]', 0, ''
 FROM pg_constraint JOIN pg_index ON indexrelid = conindid JOIN relation_name ON relation_name.oid = conrelid, LATERAL (
     SELECT string_agg(format('(%s) AS lagproof_%s', expression, number), ', ') AS own_values,
         string_agg(format('((%s) %s own.lagproof_%s', expression, name, number) ||

@@ -29,7 +29,7 @@ func (s *Service) describeRewrite(ctx context.Context, conn *pgx.Conn, site stri
 		return markNetworkFailure(err)
 	}
 	described.altered, described.updatedKeys = altered, map[string]bool{}
-	if len(described.fillers.XIDs) == 0 || len(table.KeyColumns) == 0 {
+	if len(described.fillers.XIDs) == 0 || len(table.KeyColumns) == 0 || altered.IsRekeyed {
 		return nil
 	}
 	var attributes []walscan.Attribute

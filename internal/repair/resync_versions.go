@@ -34,10 +34,7 @@ func (c *rowClassifier) readVersions(ctx context.Context, rows []ledger.Diverged
 	var keys []change.Tuple
 	for index, row := range rows {
 		difference := row.Differences[c.replicaSite]
-		if c.evidence.altered.HasEvictedRows && difference.Primary.Sum.Count > difference.Replica.Sum.Count {
-			// The replica cannot witness that such a row is new.
-			versions[index].status = walscan.Written
-		} else if difference.Primary.Sum.Count > 0 && !isAbsentOnPrimary(difference) {
+		if difference.Primary.Sum.Count > 0 && !isAbsentOnPrimary(difference) {
 			indexes, keys = append(indexes, index), append(keys, row.Key)
 		}
 	}

@@ -94,7 +94,7 @@ func (p *pass) writeProvenRows(ctx context.Context, transaction pgx.Tx, part *ta
 	if err != nil || len(keys) == 0 {
 		return true, err
 	}
-	violations, err := writeCheckingConstraints(ctx, transaction, table, keys, rows, p.isRestoredParent, func() (err error) {
+	violations, err := writeCheckingConstraints(ctx, transaction, table, keys, rows, func() (err error) {
 		if len(table.KeyColumns) == 0 {
 			err = control.EmitMarker(ctx, transaction, control.NewMarker(change.MarkerPrimaryRepair, nil))
 		}

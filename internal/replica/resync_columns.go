@@ -18,8 +18,8 @@ type AlteredColumns struct {
 	FormerAttributes []walscan.Attribute `json:"former_attributes"`
 	// ComputedNames are the columns that a nondeterministic expression has filled.
 	ComputedNames []string `json:"computed_names"`
-	// HasEvictedRows is true if the replica has removed rows on which a statement failed.
-	HasEvictedRows bool `json:"has_evicted_rows"`
+	// IsRekeyed is true if a statement has converted a key column with USING, which can give a key to another row.
+	IsRekeyed bool `json:"is_rekeyed"`
 }
 
 const (
@@ -30,7 +30,7 @@ const (
 	alteredColumnsSQL = `
 		SELECT jsonb_agg(former || jsonb_build_object('name', attname)) FILTER (WHERE former <> ` + walscan.AttributeSQL + ` - 'name'),
 			array_agg(attname::text) FILTER (WHERE column_id = ANY (computed_columns)),
-			coalesce(bool_or(attrelid = ANY (evicted_tables)), false)
+			coalesce(bool_or(attrelid = ANY (rekeyed_tables)), false)
 		FROM lagproof.resync_start, pg_attribute, concat(attrelid, '.', attnum) AS column_id,
 			jsonb_extract_path(attributes, column_id) AS former
 		WHERE attrelid = to_regclass($1) AND attnum > 0 AND NOT attisdropped`
@@ -43,6 +43,6 @@ func (s *Service) readAlteredColumns(ctx context.Context, name change.TableName)
 	}
 	defer postgres.Close(conn)
 	err = conn.QueryRow(ctx, alteredColumnsSQL, name.SQL()).Scan(
-		&altered.FormerAttributes, &altered.ComputedNames, &altered.HasEvictedRows)
+		&altered.FormerAttributes, &altered.ComputedNames, &altered.IsRekeyed)
 	return altered, err
 }

@@ -8,7 +8,7 @@ import (
 	"lagproof.dev/lagproof/internal/dev/pgtest"
 )
 
-func TestStatementsInAResyncRemoveOnlyTheRowsThatTheyReject(t *testing.T) {
+func TestStatementsInAResyncKeepTheRowsThatTheyReject(t *testing.T) {
 	runForEachVersion(t, func(t *testing.T, version pgtest.Option) {
 		const migratorSQL = `CREATE ROLE migrator LOGIN CREATEROLE PASSWORD 'secret'; ALTER DATABASE postgres OWNER TO migrator;
 			GRANT SET ON PARAMETER session_replication_role TO migrator;`
@@ -33,15 +33,21 @@ func TestStatementsInAResyncRemoveOnlyTheRowsThatTheyReject(t *testing.T) {
 			UPDATE billing.payment SET payer = id, item_count = 1`)
 		m.replicateDDL(t, `SET ROLE app; ALTER TABLE billing.invoice ALTER amount TYPE int USING amount::int;
 			ALTER TABLE billing.payment ALTER payer SET NOT NULL; ALTER DOMAIN billing.quantity ADD CHECK (VALUE < 9);
-			ALTER TABLE billing.payment ADD token uuid DEFAULT gen_random_uuid(); ALTER TABLE billing.event ADD id serial`)
+			ALTER TABLE billing.payment ADD token uuid DEFAULT gen_random_uuid(); ALTER TABLE billing.event ADD id serial;
+			ALTER TABLE billing.payment ALTER id TYPE int USING id + 100`)
 
 		query := func(sql string) string { return pgtest.QueryValue[string](t, m.targetServer.DSN(), sql) }
-		require.Equal(t, "0 498 7 0", query(`SELECT concat_ws(' ', (SELECT count(*) FROM lagproof.ddl_failure),
+		require.Equal(t, "3 500 9 0", query(`SELECT concat_ws(' ', (SELECT count(*) FROM lagproof.ddl_failure),
 			(SELECT count(*) FROM billing.invoice), (SELECT count(*) FROM billing.payment), (SELECT count(*) FROM billing.event))`))
-		require.Equal(t, "3 400 7 9 first", query(`SELECT string_agg(value, ' ' ORDER BY value COLLATE "C")
+		require.Equal(t, "first", query(`SELECT string_agg(value, ' ' ORDER BY value COLLATE "C")
 			FROM lagproof.quarantine, coalesce(row_values ->> 'id', row_values ->> 'note') AS value`))
 		require.Equal(t, query("SELECT ARRAY['billing.payment'::regclass::oid || '.4']::text"),
 			query("SELECT computed_columns::text FROM lagproof.resync_start"))
+		require.Equal(t, "{billing.payment}", query("SELECT rekeyed_tables::regclass[]::text FROM lagproof.resync_start"))
+
+		pgtest.Exec(t, m.targetServer.DSN(), `SET lagproof.bypass_fence = on; UPDATE billing.invoice SET amount = id;
+			UPDATE billing.payment SET payer = id, item_count = 1`)
+		require.Equal(t, "0", query("SELECT lagproof.retry_failed_ddl()::text"))
 		require.Equal(t, dumpSchema(t, m.sourceServer, "--schema=billing"), dumpSchema(t, m.targetServer, "--schema=billing"))
 	})
 }

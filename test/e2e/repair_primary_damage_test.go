@@ -163,21 +163,26 @@ func TestKeyThatATransactionDropsAndRestoresHidesNoRow(t *testing.T) {
 func TestRepairOfThePrimaryRestoresOnlyCurrentRows(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartVerified(t, harness.Options{InitSQL: `
-		CREATE TABLE team (id int PRIMARY KEY, leader_id int);
+		CREATE TABLE company (id int PRIMARY KEY);
+		CREATE TABLE team (id int PRIMARY KEY, company_id int REFERENCES company);
 		CREATE TABLE member (id bigint PRIMARY KEY, team_id int REFERENCES team);
-		INSERT INTO team VALUES (1, 10); INSERT INTO member VALUES (10, 1);
-		ALTER TABLE team ADD FOREIGN KEY (leader_id) REFERENCES member;
+		INSERT INTO company VALUES (1), (2); INSERT INTO team VALUES (1, 1), (2, 2); INSERT INTO member VALUES (10, 1), (20, 2);
 		CREATE TABLE invoice AS SELECT n AS id, format('note-%s.', n) AS note FROM generate_series(1, 20) AS n`})
 	dsn := cluster.GetDSN(0, "onprem")
 
-	// Lost rows refer to each other.
+	// A foreign key rejects the lost parent of a lost row.
+	const membersSQL = "SELECT coalesce(string_agg(id::text, ' ' ORDER BY id), '') FROM member"
 	for _, table := range []string{"team", "member"} {
 		filedamage.FindHeap(t, cluster, "onprem", table).ModifyContent(func(content []byte) { clear(content) })
 	}
 	cluster.Run("scrub", "--site", "onprem")
-	waitForMismatches(t, cluster, "", map[string]int{"onprem public.team missing": 1, "onprem public.member missing": 1})
+	waitForMismatches(t, cluster, "", map[string]int{"onprem public.team missing": 2, "onprem public.member missing": 2})
+	pgtest.Exec(t, dsn, "DELETE FROM company WHERE id = 2")
+	cluster.Run("repair", "--from", "cloud-a", "--timeout", "1m").RequireExit(t, harness.ExitRefused)
+	require.Equal(t, "10", pgtest.QueryValue[string](t, dsn, membersSQL))
+	pgtest.Exec(t, dsn, "INSERT INTO company VALUES (2)")
 	cluster.MustRun("repair", "--from", "cloud-a", "--timeout", "1m")
-	require.Equal(t, 1, pgtest.QueryValue[int](t, dsn, "SELECT count(*) FROM team JOIN member ON member.id = leader_id"))
+	require.Equal(t, "10 20", pgtest.QueryValue[string](t, dsn, membersSQL))
 
 	// The application updates a damaged row of a table without a key.
 	const notesSQL = "SELECT string_agg(note, ' ' ORDER BY note) FROM invoice WHERE id = 7"

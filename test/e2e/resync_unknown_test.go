@@ -73,9 +73,13 @@ func TestGapNeverLosesOrResurrectsAnAcknowledgedRow(t *testing.T) {
 			gapSQL: []string{gapUpdateSQL}, losesEarlyWAL: true, isAutomatic: true,
 		},
 		{name: "savepoint without WAL", longSQL: "SAVEPOINT a; " + gapInsertSQL, losesWAL: true, isAutomatic: true},
-		{name: "statements that fail on stale rows", isAutomatic: true, losesIndex: true, gapSQL: []string{
+		{name: "index that fails on stale rows", isAutomatic: true, losesIndex: true, gapSQL: []string{
 			"UPDATE TARGET SET note = id, amount = id WHERE id < 100", "DELETE FROM TARGET WHERE id = 100",
-			"CREATE UNIQUE INDEX ON TARGET (amount)", "ALTER TABLE TARGET ALTER note TYPE int USING note::int",
+			"CREATE UNIQUE INDEX ON TARGET (amount)",
+		}},
+		{name: "index that fails on the witness of damage", isDamaged: true, gapSQL: []string{
+			"UPDATE TARGET SET amount = id WHERE id <> 50 AND id > 1", "DELETE FROM TARGET WHERE id = 1",
+			"CREATE UNIQUE INDEX ON TARGET (amount)",
 		}},
 	}, {
 		{name: "rewrite without a key", idType: "int", gapSQL: []string{gapInsertSQL, gapRewriteSQL}, isDamaged: true},
@@ -84,6 +88,10 @@ func TestGapNeverLosesOrResurrectsAnAcknowledgedRow(t *testing.T) {
 		}},
 		{name: "volatile default", gapSQL: []string{gapVolatileSQL}, isDamaged: true},
 		{name: "volatile default in an intact table", gapSQL: []string{gapUpdateSQL, gapVolatileSQL}, isAutomatic: true},
+		{name: "former key of another row", isDamaged: true, gapSQL: []string{
+			"ALTER TABLE TARGET ALTER id TYPE int USING id + 30", "UPDATE TARGET SET amount = 2 WHERE id = 50",
+			"ALTER TABLE TARGET ALTER id TYPE int USING id - 30",
+		}},
 	}, generateGapCases(1, 4)} {
 		t.Run(fmt.Sprint(groupIndex), func(t *testing.T) {
 			t.Parallel()
