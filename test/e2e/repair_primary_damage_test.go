@@ -178,7 +178,7 @@ func TestRepairOfThePrimaryRestoresOnlyCurrentRows(t *testing.T) {
 	cluster.Run("scrub", "--site", "onprem")
 	waitForMismatches(t, cluster, "", map[string]int{"onprem public.team missing": 2, "onprem public.member missing": 2})
 	pgtest.Exec(t, dsn, "DELETE FROM company WHERE id = 2")
-	cluster.Run("repair", "--from", "cloud-a", "--timeout", "1m").RequireExit(t, harness.ExitRefused)
+	cluster.Run("repair", "--from", "cloud-a", "--timeout", "1m").RequireExit(t, harness.ExitFailure)
 	require.Equal(t, "10", pgtest.QueryValue[string](t, dsn, membersSQL))
 	pgtest.Exec(t, dsn, "INSERT INTO company VALUES (2)")
 	cluster.MustRun("repair", "--from", "cloud-a", "--timeout", "1m")
