@@ -48,3 +48,18 @@ func TestDirectChangesOfStoppedSequencesKeepThemStoppedAndTheirDefinitions(t *te
 		}
 	})
 }
+
+func TestManualNoCycleIsKeptAfterResumingTheSequences(t *testing.T) {
+	runOnEachVersion(t, fence.Options{}, func(t *testing.T, database fixture) {
+		agent, options := database.connectAgent(), fence.ReplicaStopOptions{LockTimeout: testTimeout}
+		require.NoError(t, execute(agent, "CREATE PUBLICATION lagproof; CREATE SEQUENCE public.number MAXVALUE 99 CYCLE"))
+		require.NoError(t, fence.StopReplicaSequences(t.Context(), agent, options))
+		require.NoError(t, execute(agent, "SELECT lagproof.resume_sequences(); ALTER SEQUENCE public.number NO CYCLE"))
+		require.NoError(t, fence.StopReplicaSequences(t.Context(), agent, options))
+		err := execute(agent, "SELECT nextval('public.number')")
+		require.Equal(t, pgerrcode.SequenceGeneratorLimitExceeded, postgres.GetSQLState(err))
+		require.NoError(t, fence.ResumeSequences(t.Context(), agent))
+		require.Equal(t, "(1,99,f)", pgtest.QueryValue[string](t, database.DSN(),
+			"SELECT (seqmin, seqmax, seqcycle)::text FROM pg_sequence WHERE seqrelid = 'public.number'::regclass"))
+	})
+}
