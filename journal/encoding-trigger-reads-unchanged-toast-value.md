@@ -5,7 +5,8 @@ A regression, found by the tester of the fence's fixes, a model. In WIN1252, an 
 
 **Cause.** The trigger formatted and converted the whole row.
 
-**Partial fix.** In a row above 64 kB it omits `bytea`, and unchanged values above 32 kB. The update takes about 140 ms.
+**Partial fix.** In a row above 512 kB it omits `bytea`, and unchanged values above 32 kB. The update takes about 70 ms.
+For smaller rows the dynamic SQL costs more than it saves.
 
 **Open.** The trigger still reads the value: `replay/encoding_trigger_reads_unchanged_toast_value`. PL/pgSQL reads every external value
 when it passes a row to dynamic SQL. Naming the columns in the trigger would make `DROP COLUMN` and `ALTER TYPE` fail, and a function

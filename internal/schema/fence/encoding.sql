@@ -24,11 +24,12 @@ RETURNS text LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     row_text text;
 BEGIN
+    -- The planner copies a row for each reference to its parameter, so OFFSET keeps each to one.
     EXECUTE (
-        SELECT format('SELECT array_to_string(ARRAY[%s], '','')', string_agg(format(
-            'CASE WHEN pg_typeof(($1).%1$I) = ''bytea''::regtype THEN NULL '
-            'WHEN pg_column_size(($1).%1$I) > 32768 AND record_image_eq(ROW(($1).%1$I), ROW(($2).%1$I)) THEN NULL '
-            'ELSE format(''%%s'', ($1).%1$I) END',
+        SELECT format('SELECT array_to_string(ARRAY[%s], '','') FROM (SELECT $1, $2 OFFSET 0) AS version (new_row, old_row)', string_agg(format(
+            'CASE WHEN pg_typeof((new_row).%1$I) = ''bytea''::regtype THEN NULL '
+            'WHEN pg_column_size((new_row).%1$I) > 32768 AND record_image_eq(ROW((new_row).%1$I), ROW((old_row).%1$I)) THEN NULL '
+            'ELSE format(''%%s'', (new_row).%1$I) END',
             (pg_identify_object_as_address('pg_class'::regclass, table_oid, column_number)).object_names[3]), ', '))
         FROM generate_series(1, 1600) AS column_number
         WHERE has_column_privilege(table_oid, column_number::int2, 'SELECT') IS NOT NULL)
@@ -40,7 +41,7 @@ END $$;
 CREATE OR REPLACE FUNCTION lagproof.enforce_encoding()
 RETURNS trigger LANGUAGE plpgsql STABLE AS $$
 BEGIN
-    RETURN CASE WHEN lagproof.check_encoding(CASE WHEN pg_catalog.pg_column_size(NEW) OPERATOR(pg_catalog.>) 65536
+    RETURN CASE WHEN lagproof.check_encoding(CASE WHEN pg_catalog.pg_column_size(NEW) OPERATOR(pg_catalog.>) 524288
         THEN lagproof.format_large_row(tg_relid, NEW, OLD) ELSE pg_catalog.format('%s', NEW) END, tg_relid, NULL) THEN NULL END;
 END $$;
 

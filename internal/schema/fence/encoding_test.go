@@ -23,16 +23,16 @@ func TestEncodingTriggerConvertsOnlyTheValuesThatTheLogCarries(t *testing.T) {
 	require.NoError(t, execute(connection, `
 		CREATE TABLE public.scan (dropped int, state int, "Short name" text, body text, content bytea, options json);
 		ALTER TABLE public.scan DROP dropped, ALTER body SET STORAGE EXTERNAL, ALTER content SET STORAGE EXTERNAL;
-		INSERT INTO public.scan VALUES (0, 'a', repeat('x', 100000) || `+unassignedSQL+`, NULL, '{}');
+		INSERT INTO public.scan VALUES (0, 'a', repeat('x', 600000) || `+unassignedSQL+`, NULL, '{}');
 		SELECT lagproof.reconcile_encoding_trigger('public.scan');
 		CREATE ROLE writer; GRANT INSERT, UPDATE ON public.scan TO writer; SET ROLE writer; RESET lagproof.agent`))
 
 	require.NoError(t, execute(connection, "UPDATE public.scan SET state = 1"))
-	require.NoError(t, execute(connection, "INSERT INTO public.scan (content) VALUES (repeat('x', 100000)::bytea)"))
+	require.NoError(t, execute(connection, "INSERT INTO public.scan (content) VALUES (repeat('x', 600000)::bytea)"))
 	for _, sql := range []string{
 		`UPDATE public.scan SET "Short name" = ` + unassignedSQL,
-		"UPDATE public.scan SET body = repeat('y', 100000) || " + unassignedSQL,
-		"INSERT INTO public.scan (body) VALUES (repeat('y', 100000) || " + unassignedSQL + ")",
+		"UPDATE public.scan SET body = repeat('y', 600000) || " + unassignedSQL,
+		"INSERT INTO public.scan (body) VALUES (repeat('y', 600000) || " + unassignedSQL + ")",
 	} {
 		require.ErrorContains(t, execute(connection, sql), "has no equivalent", sql)
 	}
