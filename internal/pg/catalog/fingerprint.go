@@ -21,8 +21,7 @@ type Fingerprint struct {
 	// AttributeHash is local too. It changes when a column is replaced by another of the same name and type,
 	// and with any change of a column's enum or composite type or of a function that generates it, even one that is
 	// undone. It covers the value that a column has in the rows that are older than it.
-	// In a small table with a regclass or similar column, it changes with the name of any object, and in a large one
-	// with each captured statement that renames an object.
+	// In a small table with a regclass or similar column, it changes with the name of any object.
 	AttributeHash int64 `json:"attribute_hash"`
 	// AttributeVersion is local, and changes with any alteration of a column.
 	AttributeVersion int64 `json:"attribute_version"`
@@ -33,6 +32,9 @@ type Fingerprint struct {
 	// KeyVersion is local. It changes when the key of a table with REPLICA IDENTITY FULL is dropped and added again,
 	// which its row events do not show. Earlier releases did not store it.
 	KeyVersion string `json:"key_version,omitempty"`
+	// RenameCounts is local. It is empty unless the table has a regclass or similar column. Earlier releases did not
+	// store it.
+	RenameCounts RenameCounts `json:"rename_counts,omitempty"`
 	// PublicationVersion is local, and changes when the table joins the publication or that is altered.
 	PublicationVersion string `json:"publication_version"`
 	// SchemaDigest covers the columns (in any order), their types' definitions, the functions that generated
@@ -73,30 +75,17 @@ func queryFingerprints(
 		return nil, fmt.Errorf("read table fingerprints: %w", err)
 	}
 	if len(dependsOnRenames) > 0 {
-		renameCount, err := countRenames(ctx, querier)
+		renameCounts, err := countRenames(ctx, querier)
 		if err != nil {
 			return nil, fmt.Errorf("count the renames in lagproof.ddl_history: %w", err)
 		}
 		for index := range fingerprints {
-			if fingerprint := &fingerprints[index]; renameCount > 0 && dependsOnRenames[fingerprint.OID] {
-				fingerprint.AttributeHash += renameCount
-				fingerprint.ColumnVersions = fmt.Sprintf("%d renames %s", renameCount, fingerprint.ColumnVersions)
+			if fingerprint := &fingerprints[index]; dependsOnRenames[fingerprint.OID] {
+				fingerprint.RenameCounts = renameCounts
 			}
 		}
 	}
 	return slices.DeleteFunc(fingerprints, func(fingerprint Fingerprint) bool {
 		return IsExcluded(exclusions, fingerprint.Name)
 	}), nil
-}
-
-// countRenames returns the number of captured statements that can have changed the text of a regclass or similar value.
-func countRenames(ctx context.Context, querier postgres.Querier) (renameCount int64, err error) {
-	var isInstalled bool
-	err = querier.QueryRow(ctx, "SELECT to_regclass('lagproof.ddl_history') IS NOT NULL").Scan(&isInstalled)
-	if err == nil && isInstalled {
-		err = querier.QueryRow(ctx, `SELECT count(*) FROM lagproof.ddl_history
-			WHERE payload ->> 'tag' ~ '^ALTER (?!TRIGGER|POLICY|RULE|STATISTICS|EVENT|PUBLICATION|SERVER)'
-				AND payload ->> 'statement' ~* '\m(RENAME\s+TO|SET\s+SCHEMA)\M'`).Scan(&renameCount)
-	}
-	return renameCount, err
 }

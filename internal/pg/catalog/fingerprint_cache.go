@@ -23,7 +23,7 @@ var (
 	catalogVersionQuery = formatCatalogVersionQuery("pg_class", "pg_attribute", "pg_index", "pg_type",
 		"pg_attrdef", "pg_proc",
 		"pg_operator", "pg_cast", "pg_enum", "pg_namespace", "pg_inherits", "pg_trigger",
-		"pg_publication", "pg_publication_rel")
+		"pg_publication", "pg_publication_rel", "pg_ts_config", "pg_ts_dict", "pg_collation")
 	tableVersionsQuery = WithUserTables(typeDefinitionsSQL + tableVersionsSQL)
 )
 

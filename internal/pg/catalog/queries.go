@@ -48,7 +48,6 @@ func WithUserTables(query string) string {
 func ExpandSQL(text string) string {
 	return strings.NewReplacer(
 		"{{user_schema}}", UserSchemaCondition,
-		"{{name_types}}", "'{regclass,regclass[],regtype,regtype[],regproc,regprocedure,regnamespace}'::regtype[]",
 		"{{lossless_encodings}}", losslessEncodingPattern,
 		"{{text_hash_tables}}", textHashTablesSQL,
 		"{{later_keywords}}", laterKeywords,

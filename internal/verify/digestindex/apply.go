@@ -45,6 +45,10 @@ func (x *Index) applyChangeLocked(xid uint32, applied *change.Change) error {
 		return nil
 	}
 	bound := x.trees.tables.bindRelation(applied.Relation)
+	if t := bound.table; t != nil && t.HasNameHashes {
+		x.trees.markDirty(t)
+		t.NameHashes = t.addStreamedNames(applied)
+	}
 	switch {
 	case bound.table == nil:
 	case applied.Operation == change.OperationTruncate:

@@ -38,7 +38,8 @@ func (t *table) keepDigests(next *Definition) *Definition {
 	case !t.hasSameRows(next.Fingerprint) || t.GenerationExpressions != next.GenerationExpressions:
 		return t.evolveDefinition(next)
 	case t.Fingerprint.ColumnVersions != next.Fingerprint.ColumnVersions ||
-		t.Fingerprint.KeyVersion != next.Fingerprint.KeyVersion:
+		t.Fingerprint.KeyVersion != next.Fingerprint.KeyVersion ||
+		t.Fingerprint.RenameCounts == "" && next.Fingerprint.RenameCounts != "":
 		return t.inheritLineage(next)
 	default:
 		return t.Definition
@@ -58,6 +59,9 @@ func (t *table) hasSameRows(fingerprint catalog.Fingerprint) bool {
 	}
 	if t.Fingerprint.KeyVersion == "" {
 		fingerprint.KeyVersion = ""
+	}
+	if !t.hasRenamedValue(fingerprint.RenameCounts) {
+		fingerprint.RenameCounts = t.Fingerprint.RenameCounts
 	}
 	return hasSameFile && fingerprint == t.Fingerprint
 }

@@ -80,6 +80,7 @@ func (c *catalogTracker) addTable(definition *Definition) (*table, error) {
 	if c.state.HasCatalog {
 		added.BuildOrigin = OriginRewrite
 	}
+	added.HasNameHashes = len(definition.NameColumns) > 0
 	added.FormerFileNodes = c.droppedFileNodes[definition.Catalog.OID]
 	t := &table{Table: added}
 	t.beginPass()

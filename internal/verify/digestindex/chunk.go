@@ -1,6 +1,8 @@
 package digestindex
 
 import (
+	"slices"
+
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/verify/digest/rowhash"
 )
@@ -16,6 +18,9 @@ type Chunk struct {
 	arena        arena
 	rowKeyBuffer []byte
 	keyBuffer    change.Tuple
+	// nameHashes covers the values of NameColumns, which have nameIndexes in a tuple.
+	nameHashes  nameSet
+	nameIndexes []int
 }
 
 // storedRow is what storage returned for one key.
@@ -34,7 +39,13 @@ type storedRow struct {
 // NewChunk returns an empty chunk for tuples with the columns of table.GetColumnNames.
 func NewChunk(table Table) (*Chunk, error) {
 	binding, err := table.Layout.Bind(table.GetColumnNames())
-	return &Chunk{table: table, binding: binding, hasher: rowhash.NewHasher()}, err
+	chunk := &Chunk{table: table, binding: binding, hasher: rowhash.NewHasher()}
+	for index, name := range table.GetColumnNames() {
+		if slices.Contains(table.NameColumns, name) {
+			chunk.nameIndexes = append(chunk.nameIndexes, index)
+		}
+	}
+	return chunk, err
 }
 
 // AddRow hashes values, which it does not retain.
@@ -46,6 +57,9 @@ func (c *Chunk) AddStaleRow(values []change.Value, staleText []byte) error {
 	hashed, err := c.hasher.HashValues(c.binding, values)
 	if err != nil {
 		return err
+	}
+	for _, index := range c.nameIndexes {
+		c.nameHashes = c.nameHashes.addWords(values[index].Data)
 	}
 	stored := storedRow{
 		digest: hashed.Digest, image: c.arena.clone(hashed.Image), isWide: hashed.IsWide,

@@ -39,7 +39,8 @@ func (t *table) evolveDefinition(next *Definition) *Definition {
 	hasSameColumns := old.ColumnVersions != "" && strings.HasPrefix(current.ColumnVersions, old.ColumnVersions) &&
 		current.AttributeCount-old.AttributeCount == addedCount && len(next.MissingValues) == current.AttributeCount
 	if !hasSameColumns || current.FileNode != t.FileNode || next.GenerationExpressions != t.GenerationExpressions ||
-		!current.IsPublished || current.PublicationVersion != old.PublicationVersion {
+		!current.IsPublished || current.PublicationVersion != old.PublicationVersion ||
+		t.hasRenamedValue(current.RenameCounts) {
 		return nil
 	}
 	for index, column := range next.Catalog.GetWritableColumns() {
@@ -56,7 +57,9 @@ func (t *table) evolveDefinition(next *Definition) *Definition {
 	if !hasSameKey || !isValid || cmp.Or(old.KeyVersion, current.KeyVersion) != current.KeyVersion {
 		return nil
 	}
-	return next.withLineage(lineage)
+	evolved := next.withLineage(lineage)
+	evolved.Fingerprint.RenameCounts = cmp.Or(old.RenameCounts, current.RenameCounts)
+	return evolved
 }
 
 // inheritLineage returns the definition with which t is built again. It keeps the lineage if it can, because

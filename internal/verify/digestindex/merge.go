@@ -15,6 +15,7 @@ func (s *Scan) MergePages(chunk *Chunk, pages PageRange, unreadablePageCount int
 		if !t.Pass.removePendingPages(pages) {
 			return fmt.Errorf("pages [%d, %d) of table %s are not pending", pages.Start, pages.End, t.Catalog.Name)
 		}
+		t.NameHashes = t.NameHashes.addSet(chunk.nameHashes)
 		t.Pass.UnreadablePageCount += int64(unreadablePageCount)
 		if err := x.rows.fetchRows(chunk.lookups); err != nil {
 			return err
@@ -87,6 +88,7 @@ func (s *Scan) MergeKeys(chunk *Chunk, keys []change.Tuple) error {
 	}
 	x := s.index
 	return s.updateTable(func(t *table) error {
+		t.NameHashes = t.NameHashes.addSet(chunk.nameHashes)
 		if err := x.rows.fetchRows(lookups); err != nil {
 			return err
 		}

@@ -32,6 +32,8 @@ type Definition struct {
 	MissingValues [][]byte `json:"-"`
 	// UnstableColumns is the table's element of catalog.LoadUnstableColumns. Only ReconcileTables reads it.
 	UnstableColumns []string `json:"-"`
+	// NameColumns is the table's element of catalog.LoadNameColumns.
+	NameColumns []string `json:"name_columns,omitempty"`
 	// Lineage is set by the index. It is nil for a new lineage.
 	Lineage *rowhash.Lineage `json:"Lineage,omitempty"`
 }
@@ -95,6 +97,9 @@ type TableState struct {
 	// StreamedTypeOIDs are the column types of the last relation that had more columns than the Definition. The slice
 	// is never modified.
 	StreamedTypeOIDs []uint32 `json:"streamed_type_oids,omitempty"`
+	// NameHashes covers each value of NameColumns that was hashed since the build began, if HasNameHashes is true.
+	NameHashes    nameSet `json:"name_hashes,omitempty"`
+	HasNameHashes bool    `json:"has_name_hashes,omitempty"`
 	// CorrectionCount is the number of times that a stored row differed from the index.
 	CorrectionCount int64 `json:"CorrectionCount"`
 

@@ -171,12 +171,17 @@ func loadMissingDefinitions(
 	if err != nil {
 		return err
 	}
+	nameColumns, err := catalog.LoadNameColumns(ctx, querier, oids)
+	if err != nil {
+		return err
+	}
 	expressions, err := catalog.LoadGenerationExpressions(ctx, querier, tables)
 	for _, table := range tables {
 		index := missingIndexes[table.OID]
 		definitions[index] = &digestindex.Definition{
 			Catalog: table, Fingerprint: fingerprints[index], GenerationExpressions: expressions[table.OID],
 			MissingValues: missingValues[table.OID], UnstableColumns: unstableColumns[table.OID],
+			NameColumns: nameColumns[table.OID],
 		}
 	}
 	return err

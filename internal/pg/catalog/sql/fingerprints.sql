@@ -37,7 +37,7 @@ generation_function AS MATERIALIZED (
     GROUP BY table_oid, column_number
 ),
 -- object_names: changes with the name of any object, which is the text form of a regclass or similar value. It also
--- changes with each new object, so only a table that is scrubbed quickly depends on it. A larger one depends on countRenames.
+-- changes with each new object, so only a table that is scrubbed quickly depends on it.
 object_names AS MATERIALIZED (
     SELECT sum(hashtext(name)) AS names_hash FROM (
         SELECT concat(oid, oid::regclass) FROM pg_class WHERE oid >= 16384 AND relpersistence <> 't' AND relkind NOT IN ('i', 'I', 't')
@@ -59,7 +59,8 @@ table_columns AS (
         string_agg(to_hex(hashtextextended((attnum, atttypid, attgenerated, type_versions, generation_versions,
             CASE WHEN atthasmissing THEN attmissingval::text END)::text, 0)) || ' ', '' ORDER BY attnum) AS column_versions,
         sum(pg_attribute.xmin::text::int8)::int8 AS attribute_version,
-        bool_or(atttypid = ANY ({{name_types}})) AS stores_names
+        bool_or(atttypid = ANY ('{regclass,regclass[],regtype,regtype[],regproc,regprocedure,regnamespace}'::regtype[])) AS stores_names,
+        bool_or(atttypid IN (TABLE name_type)) AS depends_on_renames
     FROM pg_attribute LEFT JOIN type_definition ON type_oid = atttypid
     LEFT JOIN generation_function ON table_oid = attrelid AND column_number = attnum
     WHERE attrelid = ANY (ARRAY(SELECT oid FROM selected_table)) AND attnum > 0 AND NOT attisdropped
@@ -81,6 +82,6 @@ SELECT nspname, relname, oid, relfilenode,
     is_published, is_fenced,
     concat(CASE WHEN stores_names AND relpages < 1000 THEN (SELECT names_hash FROM object_names) END, column_versions), relnatts,
     coalesce((SELECT key_index_oid FROM pg_class WHERE pg_class.oid = user_table.oid AND relreplident = 'f'), 0)::text,
-    coalesce(stores_names AND relpages >= 1000, false)
+    coalesce(depends_on_renames, false)
 FROM selected_table AS user_table LEFT JOIN table_columns ON attrelid = oid
 ORDER BY nspname, relname

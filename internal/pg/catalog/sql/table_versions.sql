@@ -7,7 +7,7 @@
 ), part (table_oid, version) AS (
     SELECT oid, version FROM migrated
     UNION ALL
-    SELECT attrelid, CASE WHEN attgenerated = '' AND atttypid <> ALL ({{name_types}})
+    SELECT attrelid, CASE WHEN attgenerated = '' AND atttypid NOT IN (TABLE name_type)
         THEN hashtextextended(pg_attribute.xmin::text, coalesce(version, 1)) END
     FROM pg_attribute LEFT JOIN type_version ON type_oid = atttypid WHERE attnum > 0
     UNION ALL SELECT indrelid, hashtextextended(xmin::text, 2) FROM pg_index WHERE indisunique

@@ -10,6 +10,19 @@
     ) AS contained (oid)
     WHERE contained.oid >= 16384
 ),
+-- name_type: regclass and the similar types, whose text form is the name of an object, and the types that contain one.
+builtin_name_type (type_oid) AS MATERIALIZED (
+    SELECT unnest(ARRAY[oid, typarray]) FROM pg_type WHERE oid = ANY ('{regclass,regcollation,regconfig,regdictionary,
+        regnamespace,regoper,regoperator,regproc,regprocedure,regrole,regtype}'::regtype[])
+),
+name_type AS MATERIALIZED (
+    TABLE builtin_name_type
+    UNION
+    SELECT type_oid FROM type_part JOIN pg_type ON pg_type.oid = part_oid, LATERAL (
+        VALUES (typbasetype) UNION ALL SELECT atttypid FROM pg_attribute WHERE attrelid = typrelid
+    ) AS contained (oid)
+    WHERE contained.oid IN (TABLE builtin_name_type)
+),
 -- type_definition: what determines the text form of stored values. Renaming an enum label or adding
 -- an attribute to a composite type changes that form without writing a row.
 type_definition AS (

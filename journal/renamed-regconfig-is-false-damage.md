@@ -1,0 +1,9 @@
+# A rename made `regconfig` values look damaged
+
+- **Found by** the tester of the fixes to the fence, a model.
+- **Symptom.** After a text search configuration was renamed, the scrub reported the rows that named it as damaged. So it did
+  for a domain over `regclass`.
+- **Cause.** The fingerprint knew only five of the types whose text is a name, and looked into no domain or composite.
+- **Fix.** It knows all eleven, at any depth of domains, arrays and composites.
+- **Limit.** The rename of a role fires no event trigger, so it is in no history. `renamed_regrole_is_false_damage.sh` shows this.
+- **Test.** `TestRenameCountsIdentifyTheFormerName` in `internal/pg/catalog`.
