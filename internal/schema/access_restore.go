@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/jackc/pgx/v5"
@@ -87,10 +88,23 @@ func repeatLostChanges(
 	backup, current := primary.RestoredRecord, primary.listProperties(primary)
 	hasAncestor := backup.Epoch == received.Record.Epoch
 	isComplete = hasAncestor
-	for _, d := range listRecordDifferences(current, received.Record, received.Local.listProperties(primary)) {
+	differences := listRecordDifferences(current, received.Record, received.Local.listProperties(primary))
+	mayHaveRename, err := hasVanishedRoleInUse(ctx, transaction, differences)
+	if err != nil {
+		return nil, false, err
+	}
+	for _, d := range differences {
+		isRoleMissing := d.role != "" && current[formatRoleName(d.role)].value == ""
 		currentDigest, receivedDigest := computeDigest(d.localValue), received.Record.Digests[d.name]
 		problem := "no replica has its value"
 		switch {
+		case mayHaveRename && isRoleMissing,
+			hasAncestor && backup.Digests[d.name] == receivedDigest && d.kind != kindRole &&
+				d.localValue != "" && currentDigest == primary.RestoredDigests[d.name]:
+			// A new role would lack the privileges of a renamed one. A value that the backup had not exported yet may
+			// have been removed later. The replicas name both.
+			isComplete = false
+			continue
 		case hasAncestor && backup.Digests[d.name] == receivedDigest, d.role == primary.SessionRole,
 			d.kind == kindRole && receivedDigest == "", receivedDigest == computeDigest(valueUnknown):
 			// As on a replica, a dropped role only loses its attributes and memberships.
@@ -110,11 +124,38 @@ func repeatLostChanges(
 			}
 			problem = postgres.RedactError(err).Error()
 		}
-		if isComplete = false; d.localValue != "" && !current[d.name].isHarmless {
+		isComplete = false
+		if d.localValue != "" && !current[d.name].isHarmless || d.isRestriction() && !isRoleMissing {
 			problems = append(problems, fmt.Sprintf("%s (%s)", d.description, problem))
 		}
 	}
 	return problems, isComplete, nil
+}
+
+// isRestriction reports whether the absence of the property gives a role more access.
+func (p property) isRestriction() bool {
+	return p.kind == kindAttribute && slices.ContainsFunc([]string{":valid_until", ":connection_limit", ":noinherit"},
+		func(suffix string) bool { return strings.HasSuffix(p.name, suffix) })
+}
+
+// hasVanishedRoleInUse reports whether a role that the later record lacks still has objects or privileges, so that it
+// may have been renamed rather than dropped.
+func hasVanishedRoleInUse(ctx context.Context, transaction pgx.Tx, differences []difference) (isUsed bool, err error) {
+	var roleNames []string
+	for _, d := range differences {
+		if d.kind == kindRole && d.localValue != "" {
+			roleNames = append(roleNames, d.role)
+		}
+	}
+	err = transaction.QueryRow(ctx, `
+		SELECT EXISTS (
+			SELECT FROM pg_shdepend JOIN pg_roles ON pg_roles.oid = refobjid JOIN pg_database ON pg_database.oid = dbid
+			WHERE refclassid = 'pg_authid'::regclass AND datname = current_database() AND rolname::text = ANY ($1))`,
+		roleNames).Scan(&isUsed)
+	if err != nil {
+		return false, fmt.Errorf("read pg_shdepend: %w", err)
+	}
+	return isUsed, nil
 }
 
 // listRecordDifferences returns the properties of current that differ from record. The primaryValue of each is that of

@@ -40,9 +40,11 @@ func hasRestoredAccessTable(ctx context.Context, querier postgres.Querier) (isPr
 }
 
 // mayHaveLostChange is false if the restored primary holds every change of the property that this copy has received.
-func (b baseline) mayHaveLostChange(restored accessRecord, name string) bool {
+// A value that the backup's record lacks may have been removed again before this copy could receive it.
+func (b baseline) mayHaveLostChange(restored accessRecord, d difference) bool {
 	return b.received.Version == 0 || b.received.Epoch != restored.Epoch ||
-		b.received.Version > restored.Version && b.received.Digests[name] != restored.Digests[name]
+		b.received.Version > restored.Version &&
+			(b.received.Digests[d.name] != restored.Digests[d.name] || d.kind != kindRole && d.primaryValue != "")
 }
 
 // findReverted returns the primary's values that this copy must not adopt. The change log has no roles or database
@@ -54,7 +56,7 @@ func (p *accessPair) findReverted(stored baseline) propertyDigests {
 		digest := computeDigest(d.primaryValue)
 		isFromBackup := p.primary.RestoredDigests == nil || p.primary.RestoredDigests[d.name] == digest
 		isNewlyReverted := stored.restoreID != p.primary.RestoreID && isFromBackup && p.hasChangedOnPrimary(d) &&
-			stored.mayHaveLostChange(p.primary.RestoredRecord, d.name)
+			stored.mayHaveLostChange(p.primary.RestoredRecord, d)
 		if isNewlyReverted || stored.reverted.hasProperty(d) && stored.reverted[d.name] == digest {
 			reverted[d.name] = digest
 		}

@@ -1,0 +1,51 @@
+package schema_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"lagproof.dev/lagproof/internal/dev/pgtest"
+	"lagproof.dev/lagproof/internal/schema"
+)
+
+func TestRestoreNamesTheRoleChangesThatItCannotRepeat(t *testing.T) {
+	t.Parallel()
+	const contractorSQL = "SELECT rolcanlogin FROM pg_roles WHERE rolname = 'contractor'"
+	for name, test := range map[string]struct{ unexportedSQL, laterSQL, expectedCondition, expectedError string }{
+		"unexported login": {
+			unexportedSQL: "ALTER ROLE contractor LOGIN", laterSQL: "ALTER ROLE contractor NOLOGIN CREATEDB",
+			expectedCondition: "role:contractor:login",
+		},
+		"renamed owner": {
+			unexportedSQL: "SELECT", laterSQL: "ALTER ROLE clerk RENAME TO depot", expectedCondition: "role:depot",
+		},
+		"expiry without a record": {
+			unexportedSQL: "SELECT", laterSQL: "ALTER ROLE clerk VALID UNTIL '2020-01-01'",
+			expectedError: `VALID UNTIL of role "clerk"`,
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			m := newMigration(t, `CREATE ROLE contractor; CREATE ROLE clerk LOGIN;
+				CREATE TABLE waybill (id int); ALTER TABLE waybill OWNER TO clerk`)
+			m.transferSchema(t)
+			require.Empty(t, listConditionNames(t, m.target))
+			m.execOnSource(t, test.unexportedSQL)
+			restoreDisk := m.sourceServer.SaveDisk(t)
+			m.execOnSource(t, "SELECT lagproof.confirm_start();"+test.laterSQL)
+			callEndpoint(t, m.target, schema.CheckCutoverEndpoint)
+			restoreDisk()
+			received := callEndpoint(t, m.target, schema.ReceivedAccessEndpoint)
+			if test.expectedError != "" {
+				m.execOnSource(t, "DELETE FROM lagproof.exported_access")
+				require.ErrorContains(t, schema.RestoreAccess(t.Context(), m.recordRestore(t), received), test.expectedError)
+				return
+			}
+			require.NoError(t, schema.RestoreAccess(t.Context(), m.recordRestore(t), received))
+			m.reopenSource(t)
+			require.Contains(t, listConditionNames(t, m.target), test.expectedCondition)
+			require.False(t, pgtest.QueryValue[bool](t, m.targetServer.DSN(), contractorSQL))
+		})
+	}
+}
