@@ -29,6 +29,7 @@ func ReplayCutover(ctx context.Context, options Options, epoch, attempt uint64) 
 		if err := r.applyLog(ctx); err != nil {
 			return err
 		}
+		hasSequenceSample := !r.ReadSequenceHistory(ctx).Latest.Time.IsZero()
 		_, err := fence.Apply(ctx, r.connection, fence.Transition{
 			LockTimeout: fenceLockTimeout,
 			GetNext: func(state fence.State) (fence.State, bool) {
@@ -38,7 +39,7 @@ func ReplayCutover(ctx context.Context, options Options, epoch, attempt uint64) 
 				}, state.Mode == fence.ModeReplica && state.Attempt < attempt
 			},
 			RunBefore: func(ctx context.Context, transaction pgx.Tx) error {
-				if err := requireCompleteReplica(ctx, transaction); err != nil {
+				if err := requireCompleteReplica(ctx, transaction, hasSequenceSample); err != nil {
 					return err
 				}
 				_, err := transaction.Exec(ctx, recordRestoreSQL)
@@ -50,7 +51,8 @@ func ReplayCutover(ctx context.Context, options Options, epoch, attempt uint64) 
 }
 
 // requireCompleteReplica repeats those preconditions of the cutover that the backup may not have met yet.
-func requireCompleteReplica(ctx context.Context, transaction pgx.Tx) error {
+// A replica has no value of a sequence, so one that feeds no integer column needs a sample.
+func requireCompleteReplica(ctx context.Context, transaction pgx.Tx, hasSequenceSample bool) error {
 	var problem string
 	err := transaction.QueryRow(ctx, `
 		SELECT CASE
@@ -58,7 +60,19 @@ func requireCompleteReplica(ctx context.Context, transaction pgx.Tx) error {
 			WHEN EXISTS (TABLE lagproof.ddl_failure) THEN 'has rows in lagproof.ddl_failure'
 			WHEN EXISTS (TABLE lagproof.deferred_statement) THEN 'lacks indexes or constraints'
 			WHEN EXISTS (TABLE lagproof.stale_view) THEN 'has materialized views that its agent has yet to refresh'
-			ELSE '' END`, control.StateStreaming).Scan(&problem)
+			WHEN EXISTS (TABLE lagproof.deviation) THEN 'has rows in lagproof.deviation'
+			WHEN NOT $2 AND EXISTS (
+				SELECT relation::oid FROM lagproof.stopped_sequence JOIN pg_sequence ON seqrelid = relation
+				EXCEPT SELECT sequence_oid FROM (
+					SELECT objid, refobjid, refobjsubid FROM pg_depend
+					WHERE classid = 'pg_class'::regclass AND refclassid = classid
+					UNION SELECT refobjid, adrelid, adnum FROM pg_depend JOIN pg_attrdef ON pg_attrdef.oid = objid
+					WHERE classid = 'pg_attrdef'::regclass AND refclassid = 'pg_class'::regclass
+				) AS dependency (sequence_oid, table_oid, column_number)
+				JOIN pg_attribute ON (attrelid, attnum) = (table_oid, column_number)
+				WHERE atttypid = ANY ('{int2,int4,int8}'::regtype[])
+			) THEN 'has a sequence that feeds no integer column, and no reachable replica has sampled its value'
+			ELSE '' END`, control.StateStreaming, hasSequenceSample).Scan(&problem)
 	if err == nil && problem != "" {
 		err = fmt.Errorf("the copy %s", problem)
 	}

@@ -1,6 +1,7 @@
 package rollforward
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -150,6 +151,9 @@ func (r *recovery) proveContinuity(ctx context.Context, prefersSlot bool) error 
 		return r.decodeEnd(ctx)
 	case found.predatesUpgrade && endLSN < found.flushLSN &&
 		time.UnixMicro(r.End.Cursor.CommitMicroseconds).Sub(r.Anchor.WriteTime) < maxAnchorAge:
+		if isFirstRun, err := r.isFirstRunOfBaseBackup(ctx); err != nil || isFirstRun && endLSN >= found.replayLSN {
+			return cmp.Or(err, errUnproven)
+		}
 		// An earlier release recorded nothing about the transactions that followed its last anchor.
 		if _, err = r.findForkAt(ctx, 0, found.flushLSN); errors.Is(err, ErrDiverged) {
 			return errUnproven
