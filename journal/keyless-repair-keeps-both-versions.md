@@ -13,4 +13,7 @@ why.
 
 **Cost.** An operator decides, also for other lost rows of that table. A rebuilt index forgets the mark.
 
+**Failed attempt.** Asking for the option whenever the index is newer than the difference covered the forgotten mark, but
+refused the ordinary repair in `TestRepairOfUnreadablePagesAndInvalidValuesInATableWithoutAKey`. The mark must be backed up with the mismatch.
+
 **Test.** `TestRepairOfThePrimaryRestoresOnlyCurrentRows`.
