@@ -5,5 +5,5 @@
 - **Cause.** Logins waited in arrival order for a server connection, and each was completed although its client had left.
 - **Fix.** The newest login goes first, and one whose client has closed its socket is dropped. Dropping alone would not do,
   because the oldest remaining client leaves during its own login.
-- **Cost.** Under overload, a patient client can be overtaken until its own timeout.
-- **Test.** `TestLoginSlotGoesToTheNewestClientThatStillWaits` in `internal/gateway`.
+- **Cost.** That order [starved earlier logins](reconnecting-clients-starve-earlier-logins.md), so it now applies to every second one.
+- **Test.** `TestLoginSlotAlternatesBetweenTheOldestAndTheNewestWaiter` in `internal/gateway`.

@@ -153,7 +153,10 @@ func TestPooledSessionKeepsTheSettingsOfALoginTrigger(t *testing.T) {
 		CREATE FUNCTION configure() RETURNS event_trigger STABLE LANGUAGE plpgsql AS $$ BEGIN
 			PERFORM set_config('app.depot', '7', false), set_config('role', 'restricted', false) WHERE session_user = 'terminal';
 		END $$;
-		CREATE EVENT TRIGGER configure ON login EXECUTE FUNCTION configure()`)
+		CREATE EVENT TRIGGER configure ON login EXECUTE FUNCTION configure();
+		CREATE FUNCTION audit() RETURNS event_trigger STABLE SECURITY DEFINER LANGUAGE plpgsql AS
+			$$ BEGIN PERFORM set_config('log_statement', 'ddl', false); END $$;
+		CREATE EVENT TRIGGER audit ON login EXECUTE FUNCTION audit()`)
 	f := startGateway(t, server, server.DSN(), server.DSN(), withPoolSize(1))
 	first, second := pgtest.Connect(t, f.getRoleDSN("terminal", "t", "")), pgtest.Connect(t, f.getRoleDSN("terminal", "t", ""))
 	executeSQL(t, second, "SET work_mem = '5MB'")

@@ -9,7 +9,7 @@ import (
 
 // refreshFunctionEffects updates e.functionEffects unless they were read within maxAge.
 func (e *endpoint) refreshFunctionEffects(ctx context.Context, maxAge time.Duration) {
-	effects, err := e.route.Load().copy.ReadFunctionEffects(context.WithoutCancel(ctx), time.Now().Add(-maxAge))
+	effects, err := e.route.Load().copy.ReadFunctionEffects(context.WithoutCancel(ctx), time.Now().Add(-maxAge), e.shard.service.isPooled())
 	if effects != nil {
 		e.functionEffects.Store(effects)
 	}
@@ -32,13 +32,15 @@ func (s *session) addFunctionFlags(summary *sqlscan.Summary, sql []byte, hasBack
 			// Transaction mode refuses no statement for what its functions do.
 			calls.Flags, calls.LocalParameters = calls.Flags&^sqlscan.ComputesSettingName, nil
 		}
-		summary.AddAssignments(calls)
+		if summary.AddAssignments(calls); calls.Flags&mask&sqlscan.CreatesHiddenState != 0 {
+			summary.Feature, summary.Flags = calls.Feature, summary.Flags|sqlscan.CreatesHiddenState
+		}
 	}
 	if len(effects.Flags) == 0 {
 		return
 	}
 	for reference := range sqlscan.ListReferences(sql, hasBackslashEscapes) {
-		flags := effects.Flags[reference] & mask
+		flags := effects.Flags[reference] & (mask | sqlscan.ChangesSearchPath)
 		if summary.Flags |= flags; flags&sqlscan.AssignsEpoch != 0 {
 			summary.AddAssignments(sqlscan.Summary{Flags: sqlscan.AssignsEpoch | sqlscan.AssignsSetting})
 		}
@@ -59,10 +61,10 @@ func (s *session) hasValidFunctionTypesLocked(connection *server) bool {
 	if connection.declaredTypes != current {
 		return false
 	}
-	if current.AmbiguousFunction == "" || !connection.hasServedOtherClient(s) {
+	if current.IsKnown && current.AmbiguousFunction == "" || !connection.hasServedOtherClient(s) {
 		return true
 	}
-	if !connection.route.hasLoggedUnshared.Swap(true) {
+	if current.IsKnown && !connection.route.hasLoggedUnshared.Swap(true) {
 		s.service.env.Logger.Warn("gateway opens a new server connection at each change of client; qualify the function's "+
 			"declared types, or give it a search_path", "site", connection.route.site, "function", current.AmbiguousFunction)
 	}

@@ -52,6 +52,8 @@ func TestSessionWhoseRelationOrArgumentCreatedHiddenStateEndsAtACutover(t *testi
 		CREATE TABLE item (sample int); CREATE TRIGGER seeds BEFORE INSERT ON item FOR EACH ROW EXECUTE FUNCTION seed_row();
 		CREATE TABLE defaulted (id int DEFAULT seed());
 		CREATE FUNCTION assign(name text, is_local bool DEFAULT false) RETURNS text RETURN set_config(name, '1', is_local);
+		CREATE FUNCTION assign_after_output(OUT result text, name text, value text) LANGUAGE plpgsql AS
+			$$ BEGIN result := set_config($2, $3, false); END $$;
 		CREATE FUNCTION assign_prefixed(name text) RETURNS text LANGUAGE plpgsql AS
 			$$ BEGIN name := 'app.' || name; RETURN set_config(name, '1', false); END $$`)
 	clients := map[string]*pgx.Conn{}
@@ -59,12 +61,13 @@ func TestSessionWhoseRelationOrArgumentCreatedHiddenStateEndsAtACutover(t *testi
 		"TABLE outer_sample", "SELECT * FROM item, public.direct_sample", "SELECT count_samples()",
 		"INSERT INTO public.item VALUES (1)", "INSERT INTO defaulted DEFAULT VALUES",
 		"SELECT set_config('seed', '0.5', false)", "DO $$ BEGIN EXECUTE 'SELECT seed()'; END $$", "SELECT assign('app.' || 'tenant')", "SELECT assign_prefixed('tenant')",
+		"SELECT assign_after_output('app.tenant', 'north')", "SELECT assign('seed')",
 	} {
 		clients[sql] = f.connectClient()
 		executeSQL(t, clients[sql], sql)
 	}
 	reader := f.connectClient()
-	executeSQL(t, reader, "SELECT sample FROM item JOIN defaulted ON item.sample = id")
+	executeSQL(t, reader, "SELECT id, sample FROM item JOIN defaulted ON item.sample = id")
 	f.cutOver(targetSite)
 	for sql, client := range clients {
 		t.Run(sql, func(t *testing.T) { requireSQLState(t, pgerrcode.AdminShutdown, trySQL(client, "SELECT 1")) })

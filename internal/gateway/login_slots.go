@@ -10,12 +10,14 @@ import (
 // maxSessionLogins is maxPooledLogins for session mode.
 const maxSessionLogins = 64
 
-// loginSlots is a semaphore that serves the newest waiter first. If clients time out and retry, the oldest one is always
-// about to leave, so in arrival order no login would complete.
+// loginSlots is a semaphore that alternates between the newest and the oldest waiter. In arrival order no login would
+// complete while clients time out and retry, and in reverse order clients that reconnect at once would starve the others.
 type loginSlots struct {
 	mutex     sync.Mutex
 	freeCount int
 	waiters   []chan struct{}
+	// isOldestNext selects the waiter for the next free slot.
+	isOldestNext bool
 }
 
 // acquireSlot returns false if ctx ends first.
@@ -47,10 +49,15 @@ func (l *loginSlots) releaseSlot() {
 }
 
 func (l *loginSlots) dispatchLocked() {
-	if last := len(l.waiters) - 1; last >= 0 && l.freeCount > 0 {
-		close(l.waiters[last])
-		l.waiters, l.freeCount = l.waiters[:last], l.freeCount-1
+	if len(l.waiters) == 0 || l.freeCount == 0 {
+		return
 	}
+	index := len(l.waiters) - 1
+	if l.isOldestNext {
+		index = 0
+	}
+	close(l.waiters[index])
+	l.waiters, l.freeCount, l.isOldestNext = slices.Delete(l.waiters, index, index+1), l.freeCount-1, !l.isOldestNext
 }
 
 // openFirstServer opens the connection of the session's login, unless the client has left meanwhile.

@@ -8,12 +8,12 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestLoginSlotGoesToTheNewestClientThatStillWaits(t *testing.T) {
+func TestLoginSlotAlternatesBetweenTheOldestAndTheNewestWaiter(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		slots, granted := loginSlots{freeCount: 1}, make(chan int, 3)
+		slots, granted := loginSlots{freeCount: 1}, make(chan int, 5)
 		require.True(t, slots.acquireSlot(t.Context()))
 		abandoned, cancel := context.WithCancel(t.Context())
-		for index, ctx := range []context.Context{t.Context(), t.Context(), abandoned} {
+		for index, ctx := range []context.Context{t.Context(), t.Context(), t.Context(), t.Context(), abandoned} {
 			go func() {
 				if slots.acquireSlot(ctx) {
 					granted <- index
@@ -22,7 +22,7 @@ func TestLoginSlotGoesToTheNewestClientThatStillWaits(t *testing.T) {
 			synctest.Wait()
 		}
 		cancel()
-		for _, expected := range []int{1, 0} {
+		for _, expected := range []int{0, 3, 1, 2} {
 			synctest.Wait()
 			require.Empty(t, granted)
 			slots.releaseSlot()

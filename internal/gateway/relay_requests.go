@@ -255,6 +255,9 @@ func (s *session) applySummaryLocked(summary *sqlscan.Summary) error {
 		s.observations.hiddenState, s.observations.mayBeUnmovable = state, true
 	}
 	s.observations.addSummary(summary)
+	if summary.Has(sqlscan.ChangesSearchPath) || summary.Has(sqlscan.ComputesSettingName) {
+		s.statements.searchPathVersion++
+	}
 	if summary.Has(sqlscan.ReadsTypeIDs) {
 		if err := s.types.recordCatalogRead(); err != nil {
 			return err

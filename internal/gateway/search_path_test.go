@@ -72,3 +72,36 @@ func TestChangeOfSearchPathCostsNoLogin(t *testing.T) {
 		require.Equal(t, processID, queryValue[int](t, second, processSQL))
 	}
 }
+
+func TestFunctionTypesOfATableWithABuiltInTypesNameStayWithTheirClient(t *testing.T) {
+	for name, declaration := range map[string]string{
+		"column": "total line.amount%TYPE := price; BEGIN RETURN total", "row": "item line%ROWTYPE; BEGIN item.amount := price; RETURN item.amount",
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startFixture(t, withPoolSize(1))
+			f.executeAtBothSites(`SET check_function_bodies = off;
+				CREATE SCHEMA japan CREATE TABLE line (amount numeric(12, 0));
+				CREATE SCHEMA france CREATE TABLE line (amount numeric(12, 2));
+				CREATE FUNCTION convert_amount(price numeric) RETURNS text LANGUAGE plpgsql AS 'DECLARE ` + declaration + "; END'")
+			japan, france := f.connectClient(), f.connectClient()
+			executeSQL(t, japan, "SET search_path = japan, public")
+			executeSQL(t, france, "SET search_path = france, public")
+			for range 3 {
+				require.Equal(t, "12", queryValue[string](t, japan, "SELECT convert_amount(12.34)"))
+				require.Equal(t, "12.34", queryValue[string](t, france, "SELECT convert_amount(12.34)"))
+			}
+		})
+	}
+}
+
+func TestDateLiteralFollowsTheTimeZoneOfANewSearchPath(t *testing.T) {
+	runInBothModes(t, 1, func(t *testing.T, f *fixture) {
+		f.executeAtBothSites("CREATE SCHEMA tokyo")
+		client := f.connectClient()
+		executeSQL(t, client, "SET TimeZone = 'UTC'")
+		prepareStatement(t, client, "zoned", "SELECT extract(epoch FROM timestamptz '1970-01-01 09:00')::int")
+		executeSQL(t, client, "SET search_path = tokyo; SET TimeZone = 'Asia/Tokyo'")
+		f.cutOver(targetSite)
+		require.Equal(t, "0", executePrepared(t, client, "zoned"))
+	})
+}

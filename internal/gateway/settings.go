@@ -127,6 +127,10 @@ func resolveSettingNames(summary *sqlscan.Summary, afterName []byte) {
 			if name == sqlscan.EpochSetting {
 				summary.Flags, summary.Epoch = summary.Flags|sqlscan.AssignsEpoch, ""
 			}
+		} else if name == "seed" {
+			summary.Feature, summary.Flags = "setseed", summary.Flags|sqlscan.CreatesHiddenState
+		} else {
+			summary.Flags |= sqlscan.GetAssignmentFlags(name)
 		}
 	}
 }

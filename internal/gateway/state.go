@@ -101,7 +101,7 @@ func (s *session) readState(attached *server, known map[string]preparedStatement
 		query, state.transactionCount = s.listSettingNamesLocked(catalogNames), s.transactionCount
 		if unnamed := s.statements.confirmed[""]; unnamed != nil && !unnamed.hasDroppedType &&
 			unnamed.hasSameMeaning(s.getSyntaxLocked()) {
-			state.unnamed, state.unnamedSetup = unnamed.formatDefinition(&s.types), unnamed.formatSetup(s.statements.settings)
+			state.unnamed, state.unnamedSetup = unnamed.formatDefinition(&s.types), unnamed.formatSetup(&s.statements)
 		}
 	})
 	rows, err := attached.queryRows(s.ctx,
@@ -127,7 +127,7 @@ func (s *session) addSetupsLocked(statements map[string]preparedStatement) {
 			prepared.setup = s.statements.setups[name]
 		} else if parsed.hasSameMeaning(textSyntax{parsed.syntax.clientEncoding, s.observations.hasBackslashEscapes}) {
 			// The server has converted the text to the current encoding.
-			prepared.setup = parsed.formatSetup(s.statements.settings)
+			prepared.setup = parsed.formatSetup(&s.statements)
 		} else {
 			prepared.failure = errSyntaxChanged
 		}

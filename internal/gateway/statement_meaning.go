@@ -63,14 +63,22 @@ func (s *statement) hasSameMeaning(current textSyntax) bool {
 	})
 }
 
-// formatSetup returns the statements that must precede a Parse of s in a session that has current.
-func (s *statement) formatSetup(current literalSettings) []string {
-	if s.settings == current || s.settings == (literalSettings{}) {
+// formatSetup returns the statements that must precede a Parse of s in the session of table.
+func (s *statement) formatSetup(table *statementTable) []string {
+	expected, current := s.settings, table.settings
+	if s.searchPathVersion != table.searchPathVersion {
+		// PostgreSQL converts the literals again under another search_path, but keeps the tokens.
+		copy(expected[1:], current[1:])
+	}
+	if expected == current || s.settings == (literalSettings{}) {
 		return nil
 	}
 	sql, _, _ := strings.Cut(s.definition, "\x00")
 	if (s.settings[0] == current[0] || !strings.Contains(sql, `\`)) && !sqlscan.MayHaveDateLiteral([]byte(sql), s.syntax.hasBackslashEscapes) {
 		return nil
+	}
+	if s.searchPathVersion != table.searchPathVersion {
+		return []string{formatLocalAssignments(literalSettingNames[:1], s.settings[:])}
 	}
 	return []string{formatLocalAssignments(literalSettingNames[:], s.settings[:])}
 }

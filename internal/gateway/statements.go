@@ -30,8 +30,10 @@ type statement struct {
 	definition string
 	syntax     textSyntax
 	// settings are those of the first Parse.
-	settings   literalSettings
-	resultType resultType
+	settings literalSettings
+	// searchPathVersion is statementTable.searchPathVersion at that Parse.
+	searchPathVersion uint64
+	resultType        resultType
 	// parameterTypes are those that the server chose at the first Parse, with the IDs of typeView.route, or nil.
 	parameterTypes []uint32
 	// hasDroppedType is set if one of them does not exist on that route.
@@ -66,6 +68,8 @@ type statementTable struct {
 	// settings are those of the latest ReadyForQuery, and parsedInBatch holds the statements created since.
 	settings      literalSettings
 	parsedInBatch []*statement
+	// searchPathVersion counts the messages that may have changed the search_path.
+	searchPathVersion uint64
 }
 
 // resultType is a hash of a statement's result columns. It is 0 if there are none, or none are known.
@@ -202,6 +206,7 @@ func (s *session) forwardRequestLocked(frame *wire.Frame, message *clientMessage
 func (s *session) forwardParseLocked(message *clientMessage) {
 	name, table := string(message.name), &s.statements
 	created := &statement{definition: string(message.afterName), syntax: s.getSyntaxLocked(), generation: table.generation}
+	created.searchPathVersion = table.searchPathVersion
 	if !message.summary.IsEmpty() {
 		created.summary = new(message.summary)
 	}
@@ -280,7 +285,7 @@ func (s *session) restoreStatementLocked(name string) error {
 			}
 		}
 	}
-	setup := missing.formatSetup(s.statements.settings)
+	setup := missing.formatSetup(&s.statements)
 	if setup != nil {
 		s.injectNamedStatementLocked(saveSettingsSQL)
 		s.injectNamedStatementLocked(setup[0])

@@ -17,6 +17,8 @@ type Forwarding struct {
 type Signature struct {
 	Name          string
 	ArgumentNames []string
+	// HasModes is set if a parameter is not IN, so that its number in the body can differ from that in a call.
+	HasModes bool
 }
 
 // splitArguments returns the arguments of the call whose opening parenthesis input has just read, and consumes them.
@@ -72,7 +74,7 @@ func (s Signature) extractForwardings(body []byte) (forwardings []Forwarding, re
 	isUsedElsewhere, copiedSize := map[int]bool{}, 0
 	for input := (lexer{input: body}); len(input.input) > 0; {
 		current := input.readToken()
-		if current.isKeyword("from") {
+		if s.HasModes || current.isKeyword("from") {
 			return nil, body
 		}
 		if isUsedElsewhere[s.findNumber(current)] = true; !current.isKeyword("set_config") || !isCall(input) {
@@ -139,7 +141,7 @@ func (f Forwarding) formatCall(arguments []lexer) []byte {
 
 // AddAssignments adds the assignments of other, which describes calls in the same SQL.
 func (s *Summary) AddAssignments(other Summary) {
-	s.Flags |= other.Flags & (AssignsSetting | ComputesSettingName | DefinesSetting | DisablesReadOnly)
+	s.Flags |= other.Flags & (AssignsSetting | ComputesSettingName | DefinesSetting | DisablesReadOnly | ChangesSearchPath)
 	if other.Has(AssignsEpoch) {
 		s.Flags, s.Epoch = s.Flags&^ResetsEpoch|AssignsEpoch, ""
 	}

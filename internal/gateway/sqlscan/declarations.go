@@ -4,6 +4,8 @@ package sqlscan
 type DeclaredType struct {
 	// Name is a type or a relation. Column is empty unless the declaration is "Name.Column%TYPE".
 	Name, Column string
+	// IsRelation is set for %TYPE and %ROWTYPE, which a built-in type of the same name does not hide.
+	IsRelation bool
 }
 
 // ListDeclaredTypes returns the types of the variables and cursor arguments in a PL/pgSQL body.
@@ -34,10 +36,10 @@ func readDeclaration(rest lexer) DeclaredType {
 	switch next := rest.readToken(); {
 	case !name.isIdentifier(), next.isSymbol('%') && rest.readToken().isKeyword("type"):
 	case !next.isSymbol('.'):
-		return DeclaredType{Name: name.getName()}
+		return DeclaredType{Name: name.getName(), IsRelation: next.isSymbol('%')}
 	default:
 		if column := rest.readToken(); rest.readToken().isSymbol('%') && rest.readToken().isKeyword("type") {
-			return DeclaredType{name.getName(), column.getName()}
+			return DeclaredType{name.getName(), column.getName(), true}
 		}
 	}
 	return DeclaredType{}

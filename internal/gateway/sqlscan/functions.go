@@ -19,8 +19,8 @@ type Body struct {
 	// SettingNames lists the custom settings that it assigns, also locally.
 	SettingNames     []string
 	TakesSessionLock bool
-	// Flags can have ComputesSettingName, DisablesReadOnly, AssignsEpoch and CreatesHiddenState. The last stands for setseed, and for
-	// dblink_connect without dblink_disconnect.
+	// Flags can have ComputesSettingName, DisablesReadOnly, AssignsEpoch, ChangesSearchPath and CreatesHiddenState. The last
+	// stands for setseed, and for dblink_connect without dblink_disconnect.
 	// AssignsSetting stands for a setting that read endpoints enforce.
 	Flags Flags
 	// Forwardings holds the assignments whose name the caller passes. They do not count for ComputesSettingName.
@@ -57,7 +57,7 @@ func ScanBody(text []byte, signature Signature) Body {
 
 // GetBodyFlags returns the Body.Flags of a summary of procedural code, other than CreatesHiddenState.
 func (s *Summary) GetBodyFlags() Flags {
-	flags := s.Flags & (ComputesSettingName | DisablesReadOnly | AssignsEpoch)
+	flags := s.Flags & (ComputesSettingName | DisablesReadOnly | AssignsEpoch | ChangesSearchPath)
 	if s.DependsOnParameters() {
 		// $1 is an argument of the function here.
 		flags |= ComputesSettingName
@@ -85,7 +85,7 @@ func (s *Summary) scanReadOnlyStatements(input lexer) {
 	for isDynamic := false; len(input.input) > 0; {
 		current := input.readToken()
 		rest := input
-		isDynamic = current.isKeyword("execute") || isDynamic && !current.isSymbol(';')
+		isDynamic = current.isKeyword("execute") || isDynamic && !current.isSymbol(';') && !current.isKeyword("using")
 		switch {
 		case current.isKeyword("set", "reset", "local", "session"),
 			input.nesting > 0 && current.isKeyword("set_config") && rest.readToken().isSymbol('('):

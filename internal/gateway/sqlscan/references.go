@@ -41,7 +41,7 @@ func listReferences(sql []byte, hasBackslashEscapes bool) iter.Seq2[Reference, l
 
 func yieldReferences(input lexer, yield func(Reference, lexer) bool) bool {
 	var position ReferenceKind
-	var runsStrings bool
+	var runsStrings, isInSelectList bool
 	for previous, current := (token{}), input.readToken(); current.kind != tokenEnd; previous, current = current, input.readToken() {
 		runsStrings = current.isKeyword("do", "execute") || takesQuery(current) || runsStrings && !current.isSymbol(';')
 		if runsStrings && current.kind == tokenString && !yieldReferences(input.enterString(current), yield) ||
@@ -50,12 +50,14 @@ func yieldReferences(input lexer, yield func(Reference, lexer) bool) bool {
 			position == Write && current.isIdentifier() && !yield(Reference{Write, current.getName()}, input) {
 			return false
 		}
+		isInSelectList = current.isKeyword("select") ||
+			isInSelectList && !current.isKeyword("from") && !current.isSymbol(')') && !current.isSymbol(';')
 		switch {
 		case current.isKeyword("into", "update", "copy", "truncate"), current.isKeyword("from") && previous.isKeyword("delete"):
 			position = Write
 		case current.isKeyword("only", "table"):
 			position = max(position, Read)
-		case current.isKeyword("from", "join", "using"), current.isSymbol(','):
+		case current.isKeyword("from", "join", "using"), current.isSymbol(',') && !isInSelectList:
 			position = Read
 		case current.isSymbol('.'), current.isSymbol('(') && !previous.isIdentifier(), input.hasPrefix("."):
 		case current.isSymbol('(') && previous.isKeyword("from", "join"):

@@ -21,10 +21,10 @@ const (
 		(SELECT (count(*), sum(xmin::text::bigint)) FROM pg_policy),
 		(SELECT (count(*), sum(objid::bigint)) FROM pg_depend WHERE refclassid = 'pg_proc'::regclass AND refobjid >= 16384))` +
 		userFunctionsSQL
-	// functionsSQL returns the name, the body, the arguments if all are inputs, and whether the caller's search_path
+	// functionsSQL returns the name, the body, the arguments, whether any has a mode other than IN, and whether the caller's search_path
 	// applies to PL/pgSQL declarations.
 	functionsSQL = `SELECT proname, concat(prosrc, ' ', pg_get_function_sqlbody(oid), ' SET ', array_to_string(proconfig, '; SET ')),
-		CASE WHEN proargmodes IS NULL THEN proargnames END,
+		proargnames, proargmodes IS NOT NULL,
 		prolang IN (SELECT oid FROM pg_language WHERE lanname = 'plpgsql')
 			AND NOT EXISTS (SELECT FROM unnest(proconfig) AS item WHERE item LIKE 'search_path=%' AND item NOT LIKE '%$user%')` +
 		userFunctionsSQL
@@ -67,11 +67,13 @@ type FunctionEffects struct {
 	// declarations holds a function without a search_path of its own for each type that one declares.
 	declarations  map[sqlscan.DeclaredType]string
 	DeclaredTypes DeclaredTypes
+	// declaredTypesVersion is the result of declaredTypesVersionSQL for DeclaredTypes.
+	declaredTypesVersion string
 }
 
 // ReadFunctionEffects returns the effects as of a time after notBefore. After a failure it returns the last known ones,
-// or nil, and tries again only for a later notBefore.
-func (c *Copy) ReadFunctionEffects(ctx context.Context, notBefore time.Time) (effects *FunctionEffects, err error) {
+// or nil, and tries again only for a later notBefore. It reads DeclaredTypes only if isPooled.
+func (c *Copy) ReadFunctionEffects(ctx context.Context, notBefore time.Time, isPooled bool) (effects *FunctionEffects, err error) {
 	effects, _ = c.functionEffects.getSince(notBefore, func(previous *FunctionEffects) (*FunctionEffects, error) {
 		next := &FunctionEffects{
 			Flags: map[sqlscan.Reference]sqlscan.Flags{}, Forwardings: map[string][]sqlscan.Forwarding{},
@@ -85,11 +87,11 @@ func (c *Copy) ReadFunctionEffects(ctx context.Context, notBefore time.Time) (ef
 		} else if err == nil {
 			err = c.runOnNewConnection(ctx, next.readFunctions)
 		}
-		if err == nil && len(next.declarations) > 0 {
-			err = c.RunQueries(ctx, next.resolveDeclarations)
-		}
 		if err != nil {
 			return previous, nil
+		}
+		if isPooled {
+			err = c.resolveDeclarations(ctx, next)
 		}
 		return next, nil
 	})
@@ -122,7 +124,7 @@ func (e *FunctionEffects) readFunctions(ctx context.Context, connection *pgx.Con
 		}
 	}
 	rows, _ := connection.Query(ctx, functionsSQL)
-	if _, err := pgx.ForEachRow(rows, []any{&signature.Name, &text, &signature.ArgumentNames, &usesSearchPath}, func() error {
+	if _, err := pgx.ForEachRow(rows, []any{&signature.Name, &text, &signature.ArgumentNames, &signature.HasModes, &usesSearchPath}, func() error {
 		if addBody(sqlscan.Reference{Kind: sqlscan.Call, Name: signature.Name}, signature); usesSearchPath {
 			e.addDeclarations(signature.Name, text)
 		}
@@ -177,7 +179,7 @@ func (e *FunctionEffects) propagateFlags(ctx context.Context, connection *pgx.Co
 			}
 			calls := sqlscan.ScanForwardedCalls([]byte(text), false, e.FindForwardings)
 			e.SettingNames = append(e.SettingNames, calls.SettingNames...)
-			e.addFlags(owner, calls.GetBodyFlags())
+			e.addFlags(owner, calls.GetBodyFlags()|calls.Flags&sqlscan.CreatesHiddenState)
 		}
 	}
 	for pending := slices.Collect(maps.Keys(e.Flags)); len(pending) > 0; pending = pending[1:] {
