@@ -24,7 +24,7 @@ type AlteredColumns struct {
 
 const (
 	attributesSQL = `
-		SELECT jsonb_object_agg(attrelid || '.' || attnum, ` + walscan.AttributeSQL + ` - 'name')
+		SELECT jsonb_object_agg(concat(attrelid, '.', attnum), ` + walscan.AttributeSQL + ` - 'name')
 		FROM pg_attribute JOIN pg_class ON pg_class.oid = attrelid
 		WHERE relkind = 'r' AND relpersistence = 'p' AND attnum > 0 AND relnamespace <> 'pg_catalog'::regnamespace`
 	alteredColumnsSQL = `

@@ -24,7 +24,7 @@ SELECT nspname, relname, user_table.oid,
                     SELECT contained.oid, path || step FROM part JOIN pg_type ON pg_type.oid = type_oid, LATERAL (
                         VALUES (typbasetype, ''), (typelem, '.0')
                         UNION ALL
-                        SELECT field.atttypid, '.' || row_number() OVER (ORDER BY field.attnum) FROM pg_attribute AS field
+                        SELECT field.atttypid, concat('.', row_number() OVER (ORDER BY field.attnum)) FROM pg_attribute AS field
                         WHERE field.attrelid = typrelid AND field.attnum > 0 AND NOT field.attisdropped
                     ) AS contained (oid, step)
                     WHERE contained.oid <> 0)
