@@ -13,11 +13,8 @@ import (
 	"lagproof.dev/lagproof/internal/replica"
 )
 
-const (
-	attributesSQL = "SELECT jsonb_agg(" + walscan.AttributeSQL + ` ORDER BY attnum)
-		FROM pg_attribute WHERE attrelid = $1 AND attnum > 0`
-	hasOtherTableSQL = "SELECT EXISTS (SELECT FROM pg_class WHERE relkind = 'r' AND oid <> $1 AND relfilenode = ANY ($2))"
-)
+const attributesSQL = "SELECT jsonb_agg(" + walscan.AttributeSQL + ` ORDER BY attnum)
+	FROM pg_attribute WHERE attrelid = $1 AND attnum > 0`
 
 // describeRewrite adds to described the keys that the gap wrote before a rewrite of table, which gives every row a new
 // xmin. fileNodes are the known files of table, newest first.
@@ -46,8 +43,7 @@ func (s *Service) describeRewrite(ctx context.Context, conn *pgx.Conn, site stri
 			formerTable.Columns[index].TypeOID, formerTable.Columns[index].IsVariableLength = former.TypeOID, former.Length < 0
 		}
 	}
-	formerFiles, err := findFormerFiles(ctx, conn, gap, table, fileNodes)
-	for _, fileNode := range slices.Concat(fileNodes, formerFiles) {
+	for _, fileNode := range fileNodes {
 		fileTable, fileAttributes, writes := table, attributes, gap.Writes[fileNode]
 		if !gap.FollowsFill(fileNode) {
 			fileTable, fileAttributes = &formerTable, formerAttributes
@@ -55,32 +51,5 @@ func (s *Service) describeRewrite(ctx context.Context, conn *pgx.Conn, site stri
 		maps.Copy(described.removedKeys, newKeySet(writes.DecodeKeys(fileTable)))
 		maps.Copy(described.updatedKeys, newKeySet(writes.DecodeUpdatedKeys(fileAttributes, table.KeyColumns)))
 	}
-	return err
-}
-
-// findFormerFiles returns the files of table that precede fileNodes. A commit names only the files that it drops, so
-// it omits those of a transaction that has rewritten another table too, or dropped another table that was written.
-func findFormerFiles(
-	ctx context.Context, conn *pgx.Conn, gap *walscan.Gap, table *catalog.Table, fileNodes []uint32,
-) (formerFiles []uint32, err error) {
-	writtenFiles := slices.DeleteFunc(gap.ListReplacedFiles(fileNodes), func(fileNode uint32) bool {
-		return !gap.Writes[fileNode].HasUpdates && gap.Writes[fileNode].RemovedCount == 0
-	})
-	for _, fileNode := range writtenFiles {
-		replacements := gap.ListReplacements(fileNode)
-		isDroppedWithIt := func(other uint32) bool {
-			return other != fileNode && slices.Contains(gap.ListReplacements(other), replacements[0])
-		}
-		if slices.ContainsFunc(writtenFiles, isDroppedWithIt) || slices.ContainsFunc(fileNodes, isDroppedWithIt) {
-			continue
-		}
-		var hasOtherTable bool
-		if err := conn.QueryRow(ctx, hasOtherTableSQL, table.OID, replacements).Scan(&hasOtherTable); err != nil {
-			return nil, err
-		}
-		if !hasOtherTable {
-			formerFiles = append(formerFiles, fileNode)
-		}
-	}
-	return formerFiles, nil
+	return nil
 }

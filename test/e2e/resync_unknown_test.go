@@ -88,6 +88,11 @@ func TestGapNeverLosesOrResurrectsAnAcknowledgedRow(t *testing.T) {
 		}},
 		{name: "volatile default", gapSQL: []string{gapVolatileSQL}, isDamaged: true},
 		{name: "volatile default in an intact table", gapSQL: []string{gapUpdateSQL, gapVolatileSQL}, isAutomatic: true},
+		{
+			name: "key of a dropped table", isDamaged: true, losesIndex: true,
+			setupSQL: gapRewriteSQL + "; CREATE TABLE draft (LIKE TARGET INCLUDING ALL); INSERT INTO draft VALUES (50)",
+			gapSQL:   []string{"UPDATE draft SET amount = 2", "ALTER TABLE TARGET ALTER amount TYPE int; DROP TABLE draft"},
+		},
 		{name: "former key of another row", isDamaged: true, gapSQL: []string{
 			"ALTER TABLE TARGET ALTER id TYPE int USING id + 30", "UPDATE TARGET SET amount = 2 WHERE id = 50",
 			"ALTER TABLE TARGET ALTER id TYPE int USING id - 30",

@@ -121,16 +121,6 @@ func (g *Gap) FollowsFill(fileNode uint32) bool {
 	return len(g.Writes.Combine(append(g.ListReplacedFiles([]uint32{fileNode}), fileNode)).fillXIDs) > 0
 }
 
-// ListReplacements returns the files whose transaction dropped the file with fileNode.
-func (g *Gap) ListReplacements(fileNode uint32) (fileNodes []uint32) {
-	for created, dropped := range g.replacedFiles {
-		if slices.Contains(dropped, fileNode) {
-			fileNodes = append(fileNodes, created)
-		}
-	}
-	return fileNodes
-}
-
 // IsTruncated reports whether the scan has read a TRUNCATE of the table with oid.
 func (g *Gap) IsTruncated(oid uint32) bool { return g.truncatedOIDs[oid] }
 
