@@ -179,25 +179,26 @@ func isAgentUnreachable(err error) bool {
 }
 
 // requireMatch refuses to leave a copy behind for good, unless the migration is abandoned before any cutover
-// and its targets stay fenced. It then reports whether they failed to match, which a later run cannot find out.
+// and its targets stay fenced, or --allow-unverified is set. It then reports whether the copies failed to match, which
+// a later run cannot find out.
 func (o *uninstallOptions) requireMatch(command *cobra.Command, session *session) (isUnverified bool, err error) {
 	state, err := session.readState(command.Context())
-	if state.IsStopUnverified && o.unfencesReplicas && !o.allowsUnverified {
+	unfencesCopy := o.unfencesReplicas || o.unfencesOldPrimary && state.Epoch > 1
+	if state.IsStopUnverified && unfencesCopy && !o.allowsUnverified {
 		return false, exitErrorf(exitRefused, "not every copy matched when uninstall stopped the migration, so a replica "+
 			"can lack rows; pass --allow-unverified to remove the fences anyway")
 	}
-	if err != nil || o.allowsUnverified || state.Phase != topology.PhaseRunning ||
-		verdict.IsUndecidable(len(state.Sites)) {
+	if err != nil || state.Phase != topology.PhaseRunning || verdict.IsUndecidable(len(state.Sites)) {
 		return false, err
 	}
-	isAbandoned, timeout := state.Epoch == 1 && !o.unfencesReplicas, o.timeout
-	if isAbandoned {
+	isMatchOptional, timeout := o.allowsUnverified || state.Epoch == 1 && !o.unfencesReplicas, o.timeout
+	if isMatchOptional {
 		timeout = min(timeout, abandonedMatchTimeout)
 	}
 	ctx, cancel := context.WithTimeout(command.Context(), timeout)
 	defer cancel()
 	result, err := verifyShards(ctx, command, session)
-	if isAbandoned {
+	if isMatchOptional {
 		return result.Verdict != verdict.Match, command.Context().Err()
 	}
 	if err != nil || result.Verdict == verdict.Match {

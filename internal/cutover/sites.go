@@ -53,6 +53,10 @@ func (o *Operator) ForceRemoveSite(ctx context.Context, site string) (Membership
 	members := slices.DeleteFunc(o.Config.SelectNodes(config.RoleCoordinator, "", ""), func(node config.Node) bool {
 		return node.Site == site
 	})
+	if len(members) == 0 {
+		// The members of site can outlive its database, which they wait for.
+		members = o.Config.SelectNodes(config.RoleCoordinator, "", site)
+	}
 	err := retryUntilDone(ctx, func(ctx context.Context) error {
 		callContext, cancel := context.WithTimeout(ctx, optionalStepTimeout)
 		defer cancel()

@@ -54,6 +54,20 @@ func TestEmergencySQLKeepsDependentObjects(t *testing.T) {
 	})
 }
 
+func TestEmergencySQLKeepsColumnsWithMisplacedRangeOrCollation(t *testing.T) {
+	runForEachVersion(t, func(t *testing.T, version pgtest.Option) {
+		m := newMigration(t, "CREATE TABLE item (id int PRIMARY KEY)", version)
+		m.transferSchema(t)
+		dsn := m.targetServer.DSN()
+		pgtest.Exec(t, dsn, `SET lagproof.agent = on; CREATE TYPE lagproof.weight_range AS RANGE (subtype = float8);
+			CREATE COLLATION lagproof.bytewise FROM "C";
+			ALTER TABLE item ADD weight lagproof.weight_range, ADD reference text COLLATE lagproof.bytewise`)
+		runPsql(t, m.targetServer, schema.EmergencySQL)
+		require.True(t, pgtest.QueryValue[bool](t, dsn, "SELECT to_regnamespace('lagproof') IS NULL"))
+		pgtest.Exec(t, dsn, "INSERT INTO item (id, weight, reference) VALUES (1, '[1,2)', 'R1')")
+	})
+}
+
 func TestEmergencySQLAdvancesTheSequencesOfAFirstReleaseReplica(t *testing.T) {
 	t.Parallel()
 	server := pgtest.Start(t)

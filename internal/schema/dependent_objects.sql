@@ -3,6 +3,7 @@ WITH member (catalog_oid, object_oid) AS (
     SELECT tableoid, oid FROM pg_class WHERE relnamespace = 'lagproof'::regnamespace
     UNION ALL SELECT tableoid, oid FROM pg_proc WHERE pronamespace = 'lagproof'::regnamespace
     UNION ALL SELECT tableoid, oid FROM pg_type WHERE typnamespace = 'lagproof'::regnamespace
+    UNION SELECT classid, objid FROM pg_depend WHERE (refclassid, refobjid, deptype) = ('pg_namespace'::regclass, 'lagproof'::regnamespace, 'n')
 ), dependent AS MATERIALIZED (
     -- A view depends on objects through its rule.
     SELECT DISTINCT CASE WHEN ev_class IS NULL THEN classid ELSE 'pg_class'::regclass END AS classid, coalesce(ev_class, objid) AS objid, objsubid
@@ -11,6 +12,9 @@ WITH member (catalog_oid, object_oid) AS (
     WHERE deptype = 'n' AND (classid, objid) NOT IN (
         SELECT tableoid, oid FROM pg_trigger WHERE tgname IN ('lagproof_fence', 'lagproof_encoding', 'lagproof_owner')
         UNION ALL SELECT tableoid, oid FROM pg_event_trigger WHERE evtname ~ '^[!~]?lagproof_')
+    -- A range type is dropped with its constructor function.
+    UNION SELECT refclassid, refobjid, refobjsubid
+    FROM pg_depend JOIN member ON (classid, objid) = (catalog_oid, object_oid) WHERE deptype = 'i'
 )
 SELECT object.type || ' ' || object.identity
 FROM dependent, pg_identify_object(classid, objid, objsubid) AS object, pg_identify_object_as_address(classid, objid, objsubid) AS address

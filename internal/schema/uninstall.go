@@ -81,9 +81,12 @@ WHERE to_regproc('lagproof.release_sequences') IS NULL AND (SELECT mode FROM lag
 SELECT format('CREATE SCHEMA IF NOT EXISTS %I; ALTER TABLE %s SET SCHEMA %1$I', to_char(now(), '"quarantine_"YYYYMMDD_HH24MISS'), name)
 FROM unnest(ARRAY[to_regclass('lagproof.quarantine'), to_regclass('lagproof.lost_change')]) AS name
 WHERE query_to_xml('SELECT FROM ' || name || ' LIMIT 1', true, true, '')::text <> '' \gexec
--- So do the tables and types that the application has created in schema lagproof. psql prints each statement.
+-- So do the tables, types and collations that the application has created in schema lagproof. psql prints each statement.
 \set ECHO queries
 SELECT format('CREATE SCHEMA IF NOT EXISTS %I; ALTER %s SET SCHEMA %1$I', to_char(now(), '"quarantine_"YYYYMMDD_HH24MISS'), object) FROM (
+    SELECT 'FUNCTION ' || oid::regprocedure FROM pg_proc WHERE pronamespace = to_regnamespace('lagproof')
+        AND oid IN (SELECT objid FROM pg_depend WHERE classid = 'pg_proc'::regclass AND deptype = 'i') UNION ALL
+    SELECT format('COLLATION lagproof.%I', collname) FROM pg_collation WHERE collnamespace = to_regnamespace('lagproof') UNION ALL
     SELECT 'TYPE ' || oid::regtype FROM pg_type WHERE typnamespace = to_regnamespace('lagproof')
         AND (typtype IN ('e', 'd', 'r', 'm') OR typrelid IN (SELECT oid FROM pg_class WHERE relkind = 'c')) UNION ALL
     SELECT 'TABLE ' || oid::regclass FROM pg_class WHERE relnamespace = to_regnamespace('lagproof') AND relkind IN ('r', 'p') AND relname <> ALL (` +

@@ -58,7 +58,7 @@ type State struct {
 	// EpochStarts lists every promotion and the latest committed cutovers, oldest first. Epoch 1 has no entry.
 	EpochStarts []EpochStart `json:"epoch_starts,omitempty"`
 	Controls    Controls     `json:"controls"`
-	// IsStopUnverified is true if uninstall stopped the migration before any cutover, while not every copy matched.
+	// IsStopUnverified is true if uninstall stopped the migration while not every copy matched.
 	IsStopUnverified bool `json:"is_stop_unverified,omitempty"`
 	// Acceptances outlast cutovers, so that a difference which was accepted does not block the rollback.
 	Acceptances []Acceptance `json:"acceptances,omitempty"`

@@ -11,10 +11,17 @@ import (
 
 func TestLaterUninstallDoesNotUnfenceAReplicaThatLagged(t *testing.T) {
 	t.Parallel()
+	for _, allowFlag := range []string{"--allow-unverified=false", "--allow-unverified"} {
+		t.Run(allowFlag, func(t *testing.T) { checkLaterUninstallIsRefused(t, allowFlag) })
+	}
+}
+
+func checkLaterUninstallIsRefused(t *testing.T, allowFlag string) {
+	t.Parallel()
 	cluster := harness.StartVerified(t, harness.Options{InitSQL: uninstallSchemaSQL})
 	cluster.InjectFault("kill", "cloud-b-0", "--only", "process")
 	pgtest.Exec(t, cluster.GetDSN(0, "onprem"), noteInsertSQL)
-	cluster.Run("uninstall", "--timeout", "1s").RequireExit(t, harness.ExitFailure)
+	cluster.Run("uninstall", "--timeout", "1s", allowFlag).RequireExit(t, harness.ExitFailure)
 	cluster.InjectFault("start", "cloud-b-0")
 
 	require.Contains(t, cluster.Run("uninstall", "--unfence-replicas").RequireExit(t, harness.ExitRefused).Stderr,

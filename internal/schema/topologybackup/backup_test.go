@@ -3,6 +3,7 @@ package topologybackup
 import (
 	"os"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -75,6 +76,26 @@ func TestNodeWithAnEmptyDiskRecoversTheTopologyFromItsDatabase(t *testing.T) {
 		_, err = service.createReport(t.Context(), earlier)
 		require.ErrorContains(t, err, "may have opened", "a cache that was never compared with the database")
 	})
+}
+
+func TestCacheIsCheckedAgainstASlowDatabase(t *testing.T) {
+	t.Parallel()
+	server := pgtest.Start(t)
+	pgtest.Exec(t, server.DSN(),
+		control.GetInstallSQL(control.StatePrimary)+fence.BuildInstallSQL(fence.Options{IsPrimary: true}))
+	// Each connection then takes longer than reportTimeout.
+	slowDSN := server.DSN() + "&post_auth_delay=4&connect_timeout=60"
+	environment := hosttest.NewCluster(t, hosttest.Site{Name: "b", DSN: slowDSN}).Environments["b-0"]
+	state := newPreparingState()
+	state.Cutover = topology.Cutover{}
+	environment.Topology = topology.NewMemoryStore(state)
+	service, err := New(environment)
+	require.NoError(t, err)
+	hosttest.Start(t, service.Run)
+	require.Eventually(t, func() bool { return service.isCacheChecked(state) }, time.Minute, 50*time.Millisecond)
+	report, err := service.createReport(t.Context(), state)
+	require.NoError(t, err)
+	require.False(t, report.IsCacheOnly)
 }
 
 func TestCommitIsRebuiltOnlyFromFencesThatAgree(t *testing.T) {

@@ -22,8 +22,10 @@ import (
 )
 
 const (
-	// databaseTimeout is below the timeouts of the callers of ReportEndpoint.
-	databaseTimeout = 3 * time.Second
+	// reportTimeout is below the timeouts of the callers of ReportEndpoint.
+	reportTimeout = 3 * time.Second
+	// backgroundTimeout allows for a distant database. A report that times out relies on the cache that Run has checked.
+	backgroundTimeout = 30 * time.Second
 	// retryInterval applies while the database is down or has no backup table.
 	retryInterval       = 2 * time.Second
 	markerFormatVersion = 1
@@ -56,7 +58,7 @@ func (s *Service) Run(ctx context.Context) error {
 		var retry <-chan time.Time
 		if s.canBePrimary() && known.IsRunningAt(s.environment.Node.Site) {
 			// The status reports a database that is down.
-			if _, err := s.synchronize(ctx); err != nil {
+			if _, err := s.synchronize(ctx, backgroundTimeout); err != nil {
 				s.environment.Logger.Debug("the topology is not saved in the database", "error", err)
 				retry = time.After(retryInterval)
 			}
@@ -79,7 +81,7 @@ func (s *Service) createReport(ctx context.Context, callerState topology.State) 
 	store := s.environment.Topology
 	store.Advance(callerState)
 	if known, _ := store.Get(); s.canBePrimary() && known.Phase != topology.PhaseStopped {
-		report.Fence, err = s.synchronize(ctx)
+		report.Fence, err = s.synchronize(ctx, reportTimeout)
 		report.IsCacheOnly = report.Fence.Mode == "" && !s.hasReadDatabase.Load()
 	}
 	report.Topology, _ = store.Get()
@@ -95,8 +97,8 @@ func (s *Service) createReport(ctx context.Context, callerState topology.State) 
 }
 
 // synchronize gives both this node and its database the later of their states, and returns the fence if it was read.
-func (s *Service) synchronize(ctx context.Context) (fence.State, error) {
-	ctx, cancel := context.WithTimeout(ctx, databaseTimeout)
+func (s *Service) synchronize(ctx context.Context, timeout time.Duration) (fence.State, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	connection, err := postgres.Connect(ctx, s.environment.GetDatabase(), "topology backup")
 	if err != nil {
