@@ -24,5 +24,7 @@ func NewPool(database postgres.Database, component string, maxConnections int) (
 }
 
 func configureWriter(ctx context.Context, conn *pgconn.PgConn) error {
-	return conn.Exec(ctx, "SET session_replication_role = replica; SET synchronous_commit = on").Close()
+	// lagproof.query_as_owner reads lagproof.is_writer.
+	return conn.Exec(ctx,
+		"SET session_replication_role = replica; SET synchronous_commit = on; SET lagproof.is_writer = on").Close()
 }

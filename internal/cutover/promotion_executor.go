@@ -85,9 +85,10 @@ func (e *executor) proveSurvivors(ctx context.Context, shard *shardProgress) err
 		}
 	}
 	group, groupContext := errgroup.WithContext(ctx)
-	for _, agent := range agents {
-		group.Go(func() error {
-			_, err := catchUpEndpoint.Call(groupContext, client, agent, plan.FinalPosition)
+	caughtUp := make([]catchUpResult, len(agents))
+	for index, agent := range agents {
+		group.Go(func() (err error) {
+			caughtUp[index], err = catchUpEndpoint.Call(groupContext, client, agent, plan.FinalPosition)
 			return err
 		})
 	}
@@ -96,7 +97,8 @@ func (e *executor) proveSurvivors(ctx context.Context, shard *shardProgress) err
 	}
 	sealContext, cancel := context.WithTimeout(ctx, prepareTimeout)
 	defer cancel()
-	shard.promoted = compareSurvivors(hasher.SealEndpoint.CallAll(sealContext, client, agents, plan.FinalPosition))
+	shard.promoted = compareSurvivors(
+		hasher.SealEndpoint.CallAll(sealContext, client, agents, plan.FinalPosition), caughtUp)
 	for _, site := range plan.ResyncSites {
 		shard.promoted.Unconfirmed = append(shard.promoted.Unconfirmed, site+" cannot reach that position")
 	}
@@ -109,8 +111,9 @@ func (e *executor) proveSurvivors(ctx context.Context, shard *shardProgress) err
 	return ctx.Err()
 }
 
-// compareSurvivors compares each checkpoint with the first, which is the target's.
-func compareSurvivors(results []rpc.Result[digest.Checkpoint]) PromotedShard {
+// compareSurvivors compares each checkpoint with the first, which is the target's. caughtUp has the same order.
+// Two copies that have both deviated from the log can lack the same transaction, so their equality confirms nothing.
+func compareSurvivors(results []rpc.Result[digest.Checkpoint], caughtUp []catchUpResult) PromotedShard {
 	target := results[0].Response
 	evidence := PromotedShard{Name: results[0].Node.Shard, ConfirmingSites: []string{}}
 	for index, result := range results {
@@ -125,6 +128,8 @@ func compareSurvivors(results []rpc.Result[digest.Checkpoint]) PromotedShard {
 		case index == 0 || !target.IsComplete:
 		case checkpoint.Root != target.Root || checkpoint.SchemaDigest != target.SchemaDigest:
 			evidence.Unconfirmed = append(evidence.Unconfirmed, site+" differs")
+		case caughtUp[0].HasDeviated && caughtUp[index].HasDeviated:
+			evidence.Unconfirmed = append(evidence.Unconfirmed, site+" and the target have both deviated from the log")
 		default:
 			evidence.ConfirmingSites = append(evidence.ConfirmingSites, site)
 		}

@@ -19,8 +19,8 @@ func TestPromotionWithoutAComparableSurvivorNeedsConsent(t *testing.T) {
 	cluster := hosttest.NewCluster(t,
 		hosttest.Site{Name: "lost"}, hosttest.Site{Name: "target"}, hosttest.Site{Name: "other"})
 	environment := cluster.Environments["target-0"]
-	catchUpEndpoint.Handle(environment.Server, func(context.Context, change.Position) (rpc.Empty, error) {
-		return rpc.Empty{}, nil
+	catchUpEndpoint.Handle(environment.Server, func(context.Context, change.Position) (catchUpResult, error) {
+		return catchUpResult{}, nil
 	})
 	hasher.SealEndpoint.Handle(environment.Server, func(context.Context, change.Position) (digest.Checkpoint, error) {
 		return digest.Checkpoint{IsComplete: true}, nil

@@ -31,7 +31,7 @@ const (
 	sequencesEndpoint rpc.Endpoint[rpc.Empty, []catalog.Sequence]  = "/cutover/sequences"
 	survivorEndpoint  rpc.Endpoint[survivorRequest, survivorState] = "/cutover/survey" + rpc.ProtocolScoped
 	// catchUpEndpoint returns once the copy is streaming at exactly the position.
-	catchUpEndpoint      rpc.Endpoint[change.Position, rpc.Empty]              = "/cutover/catch-up"
+	catchUpEndpoint      rpc.Endpoint[change.Position, catchUpResult]          = "/cutover/catch-up"
 	promoteReadyEndpoint rpc.Endpoint[attemptRequest, []fence.SequenceAdvance] = "/cutover/promote-ready"
 )
 
@@ -39,6 +39,11 @@ const (
 	sequenceHistoryFormatVersion = 1
 	sequenceSampleInterval       = 2 * time.Second
 )
+
+type catchUpResult struct {
+	// HasDeviated is control.PositionRow.HasDeviated at the requested position.
+	HasDeviated bool `json:"has_deviated,omitempty"`
+}
 
 type survivorRequest struct {
 	PrimarySite    string `json:"primary_site"`
@@ -48,10 +53,11 @@ type survivorRequest struct {
 
 // survivorState is what a surviving copy holds and sees.
 type survivorState struct {
-	State      control.State   `json:"state"`
-	Generation uint64          `json:"generation"`
-	Position   change.Position `json:"position"`
-	CommitTime time.Time       `json:"commit_time"`
+	State       control.State   `json:"state"`
+	Generation  uint64          `json:"generation"`
+	Position    change.Position `json:"position"`
+	CommitTime  time.Time       `json:"commit_time"`
+	HasDeviated bool            `json:"has_deviated,omitempty"`
 	// ReachablePrimaryNode is a node through which the copy's agent reaches the primary's database, or empty.
 	ReachablePrimaryNode string `json:"reachable_primary_node,omitempty"`
 	// ReachableEnd is the highest position that the copy's agent can fetch over its own links.
@@ -77,9 +83,12 @@ func (p *Participant) registerPromotionEndpoints() {
 		return p.loadSequenceHistory(), nil
 	})
 	survivorEndpoint.Handle(server, p.describeSurvivor)
-	catchUpEndpoint.Handle(server, func(ctx context.Context, finalPosition change.Position) (rpc.Empty, error) {
-		_, err := waitForPosition(ctx, p.pool, finalPosition)
-		return rpc.Empty{}, err
+	catchUpEndpoint.Handle(server, func(ctx context.Context, finalPosition change.Position) (catchUpResult, error) {
+		if _, err := waitForPosition(ctx, p.pool, finalPosition); err != nil {
+			return catchUpResult{}, err
+		}
+		row, err := control.ReadPosition(ctx, p.pool)
+		return catchUpResult{HasDeviated: row.HasDeviated}, err
 	})
 	promoteReadyEndpoint.Handle(server, p.markSurvivorReady)
 	LostChangesEndpoint.Handle(server, p.sendLostChanges)
@@ -129,6 +138,7 @@ func (p *Participant) describeSurvivor(
 	}
 	survivor.State, survivor.Generation, survivor.Position, survivor.CommitTime =
 		row.State, row.Generation, row.AppliedPosition, row.CommitTime
+	survivor.HasDeviated = row.HasDeviated
 	survivor.ReachableEnd = log.FindEnd(row.Generation, row.AppliedPosition)
 	if err == nil && environment.Node.Site == request.TargetSite && row.State == control.StateStreaming {
 		history := p.loadSequenceHistory()

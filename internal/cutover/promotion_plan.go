@@ -177,6 +177,10 @@ func (p *shardPlanner) planShard(log changelog.SurvivingLog, survivorStates []rp
 		p.preview.Copies = append(p.preview.Copies, SurvivingCopy{
 			Site: site, State: survivor.State, Position: survivor.Position,
 		})
+		if survivor.HasDeviated {
+			p.addWarning(site, "it has deviated from the log by a failed DDL statement or a diverged row, "+
+				"and may lack transactions before its position")
+		}
 		points = append(points, segment.Point{Generation: survivor.Generation, Position: survivor.Position})
 		if site == p.targetSite {
 			target = survivor

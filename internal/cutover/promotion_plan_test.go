@@ -133,7 +133,7 @@ func TestOnlyAnEqualCompleteCheckpointConfirmsAPromotedTarget(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			testCase.target.Node.Site, testCase.other.Node.Site = "target", "other"
-			evidence := compareSurvivors([]result{testCase.target, testCase.other})
+			evidence := compareSurvivors([]result{testCase.target, testCase.other}, make([]catchUpResult, 2))
 			if testCase.expectedUnconfirmed == "" {
 				require.Equal(t, PromotedShard{ConfirmingSites: []string{"other"}}, evidence)
 			} else {
@@ -142,4 +142,16 @@ func TestOnlyAnEqualCompleteCheckpointConfirmsAPromotedTarget(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestDeviatedSurvivorDoesNotConfirmADeviatedTarget(t *testing.T) {
+	var results []rpc.Result[digest.Checkpoint]
+	for _, site := range []string{"target", "deviated", "exact"} {
+		results = append(results, rpc.Result[digest.Checkpoint]{
+			Node: config.Node{Site: site}, Response: digest.Checkpoint{IsComplete: true},
+		})
+	}
+	evidence := compareSurvivors(results, []catchUpResult{{HasDeviated: true}, {HasDeviated: true}, {}})
+	require.Equal(t, []string{"exact"}, evidence.ConfirmingSites)
+	require.Equal(t, []string{"deviated and the target have both deviated from the log"}, evidence.Unconfirmed)
 }

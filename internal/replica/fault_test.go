@@ -77,12 +77,22 @@ func TestOnlyAChangeThatLeavesAnotherRowIsADeviation(t *testing.T) {
 
 func TestIndexThatFitsOnlyWithPglzIsBuilt(t *testing.T) {
 	t.Parallel()
+	requireIndexWithPglz(t, "CREATE INDEX route_stops ON route (stops)")
+}
+
+func TestUniqueConstraintThatFitsOnlyWithPglzIsBuilt(t *testing.T) {
+	t.Parallel()
+	requireIndexWithPglz(t, "ALTER TABLE route ADD CONSTRAINT route_stops UNIQUE (stops, id)")
+}
+
+func requireIndexWithPglz(t *testing.T, statement string) {
+	t.Helper()
 	// pglz gives 2,405 bytes and LZ4 3,294. A B-tree entry holds 2,704.
 	cluster, target := startStreamingCluster(t, `CREATE TABLE route (id int PRIMARY KEY, stops text);
 		INSERT INTO route SELECT 1, string_agg('depot-' || left(md5(i::text), 2) || '/dock;', '' ORDER BY i)
 		FROM generate_series(1, 1000) AS i`)
 	require.Equal(t, "lz4", pgtest.QueryValue[string](t, target.DSN(), "SELECT pg_column_compression(stops) FROM route"))
-	pgtest.Exec(t, cluster.source.DSN(), "CREATE INDEX route_stops ON route (stops)")
+	pgtest.Exec(t, cluster.source.DSN(), statement)
 	require.Eventually(t, func() bool {
 		return pgtest.QueryValue[bool](t, target.DSN(), "SELECT to_regclass('route_stops') IS NOT NULL")
 	}, waitTimeout, 50*time.Millisecond)

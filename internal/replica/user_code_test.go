@@ -120,4 +120,11 @@ func TestOwnerThatRevokedItsOwnPrivilegesDoesNotStopTheApplier(t *testing.T) {
 		require.Equal(t, pgtest.QueryValue[string](t, cluster.source.DSN(), privilegesSQL),
 			pgtest.QueryValue[string](t, target.DSN(), privilegesSQL))
 	}
+
+	for _, session := range []struct{ dsn, isWriter string }{{target.DSN(), "off"}, {cluster.source.DSN(), "on"}} {
+		_, err := pgtest.Connect(t, session.dsn).Exec(t.Context(),
+			"SET session_replication_role = replica; SET lagproof.is_writer = "+session.isWriter+`;
+			SELECT FROM lagproof.query_as_owner('parcel', 'SELECT id FROM parcel', ROW(), 0, 'id int') AS result (id int)`)
+		require.ErrorContains(t, err, "give the owner those privileges", "only a replica's writer grants them")
+	}
 }

@@ -57,6 +57,9 @@ func (s *Service) refreshStatus(
 			status.TargetBlockers = s.findTargetBlockersLocked(ctx, connection, isForCutover)
 			status.Conditions, status.Warnings =
 				slices.Concat(s.accessResult.conditions, s.comparison.conditions), s.accessResult.warnings
+			if position.HasDeviated {
+				status.Warnings = slices.Concat(status.Warnings, describeDeviations(ctx, connection))
+			}
 			if !isForCutover {
 				err = s.synchronizeEncodings(ctx, connection)
 			}
@@ -73,6 +76,19 @@ func (s *Service) refreshStatus(
 		s.status.Update(func(stored *storedStatus) { *stored = storedStatus{status, isReplica} })
 	}
 	return status, err
+}
+
+// describeDeviations returns a warning for each row of lagproof.deviation, or one for the failure to read them.
+func describeDeviations(ctx context.Context, connection *pgx.Conn) (warnings []string) {
+	deviations, err := control.LoadDeviations(ctx, connection)
+	if err != nil {
+		return []string{err.Error()}
+	}
+	for _, deviation := range deviations {
+		warnings = append(warnings, fmt.Sprintf("table %s has deviated from the log by a skipped, rejected or evicted row, "+
+			"so this copy serves no reads until it matches again; see lagproof repair", deviation.Table))
+	}
+	return truncateBlockers(warnings)
 }
 
 func (s *Service) findBlockers(ctx context.Context, connection *pgx.Conn) ([]string, error) {

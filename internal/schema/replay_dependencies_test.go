@@ -98,18 +98,26 @@ func TestDropOwnedFromAnOlderReleaseDropsOnlyWhatThePrimaryLacks(t *testing.T) {
 	m := newMigration(t, `CREATE ROLE analyst; CREATE TABLE scratch (); ALTER TABLE scratch OWNER TO analyst;
 		CREATE ROLE clerk; CREATE TABLE invoice (); ALTER TABLE invoice OWNER TO clerk; CREATE ROLE billing`)
 	m.transferSchema(t)
+	// The applier sets the position in the same way at each commit.
+	const hasPositionSQL = `UPDATE lagproof.position SET state = 'streaming', position = applied_position
+		RETURNING (position IS NOT NULL)::text`
+	require.Equal(t, "true", m.queryTarget(t, hasPositionSQL))
 	const olderMarkerSQL = "; UPDATE lagproof.ddl_history SET payload = payload - 'dropped_objects' - 'owners'"
 	m.replicateDDL(t, "DROP OWNED BY analyst"+olderMarkerSQL)
 	require.Contains(t, m.queryTarget(t, failureErrorsSQL), "older release")
+	require.Equal(t, "false", m.queryTarget(t, hasPositionSQL))
 	m.requireEqualSchemas(t)
+	require.Equal(t, "true", m.queryTarget(t, hasPositionSQL))
 
 	m.replicateDDL(t, "REASSIGN OWNED BY clerk TO billing; DROP OWNED BY clerk"+olderMarkerSQL)
 	m.execOnSource(t, "ALTER TABLE invoice RENAME TO bill")
 	callEndpoint(t, m.target, schema.CheckCutoverEndpoint)
 	require.Equal(t, "invoice", m.queryTarget(t, "SELECT 'invoice'::regclass::text"), "the copy is behind in DDL")
+	require.Equal(t, "false", m.queryTarget(t, hasPositionSQL))
 	require.NoError(t, m.replayHistory(t))
 	callEndpoint(t, m.target, schema.CheckCutoverEndpoint)
 	m.requireEqualSchemas(t)
+	require.Equal(t, "true", m.queryTarget(t, hasPositionSQL))
 }
 
 func TestPartitionWithItsOwnIdentityIsAttachedOnANewerReplica(t *testing.T) {
@@ -126,6 +134,9 @@ func TestPartitionWithItsOwnIdentityIsAttachedOnANewerReplica(t *testing.T) {
 		"scan_1_id_seq")
 	m.replicateDDL(t, `ALTER TABLE "Depot".scan_1 ALTER id DROP IDENTITY`)
 	require.Empty(t, listConditionNames(t, m.target))
+
+	m.replicateDDL(t, "ALTER TABLE ONLY scan ALTER id DROP IDENTITY")
+	require.Contains(t, m.queryTarget(t, failureErrorsSQL), "only the partitioned table")
 }
 
 func TestRefreshPublishesGeneratedColumnsAfterAServerUpgrade(t *testing.T) {
@@ -175,13 +186,11 @@ func TestRemovalOfAnExtensionsOwnerIsReplayed(t *testing.T) {
 	})
 }
 
-func TestDDLInASQLFunctionAndAMixedDropAreReplayed(t *testing.T) {
+func TestMixedDropIsReplayed(t *testing.T) {
 	runForEachVersion(t, func(t *testing.T, version pgtest.Option) {
-		m := newMigration(t, `CREATE TABLE invoice (id int); CREATE TABLE staging (); CREATE TABLE scratch ();
-			CREATE FUNCTION add_note() RETURNS void LANGUAGE sql AS
-				'SELECT 1; ALTER TABLE invoice ADD note text; CREATE INDEX ON invoice (note)'`, version)
+		m := newMigration(t, "CREATE TABLE staging (); CREATE TABLE scratch ()", version)
 		m.transferSchema(t)
-		m.replicateDDL(t, "SELECT add_note(); CREATE TEMPORARY TABLE scratch (); DROP TABLE scratch, staging")
+		m.replicateDDL(t, "CREATE TEMPORARY TABLE scratch (); DROP TABLE scratch, staging")
 		m.requireEqualSchemas(t)
 	})
 }

@@ -266,7 +266,7 @@ func TestUnreplayableDDLFailsOnThePrimary(t *testing.T) {
 	t.Parallel()
 	m := newMigration(t, `CREATE TABLE item (id int PRIMARY KEY); CREATE TABLE skipped ();
 		CREATE TABLE link (id int NOT NULL); CREATE UNIQUE INDEX link_id ON link (id);
-		CREATE FUNCTION create_table() RETURNS void LANGUAGE sql AS 'CREATE TABLE from_sql (); CREATE TABLE second ()';
+		CREATE FUNCTION create_table() RETURNS void LANGUAGE sql AS 'CREATE TABLE from_sql ()';
 		CREATE TRIGGER suppress BEFORE UPDATE ON item FOR EACH ROW EXECUTE FUNCTION suppress_redundant_updates_trigger()`)
 	m.Config.Schema.Exclude = []string{"public.skipped"}
 	m.transferSchema(t)

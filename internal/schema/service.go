@@ -195,12 +195,13 @@ func (s *Service) refreshPeriodically(ctx context.Context, connection *pgx.Conn)
 	}
 }
 
-// copyState changes at the end of the initial copy, at a cutover and when a DDL statement fails, each of which outdates
-// the Status.
+// copyState changes at the end of the initial copy, at a cutover, when a DDL statement fails and with a deviation, each of
+// which outdates the Status.
 type copyState struct {
 	position     control.State
 	primarySite  string
 	failureCount int
+	hasDeviated  bool
 }
 
 // readCopyState leaves position empty if it cannot be read. refreshStatus reports the error.
@@ -208,7 +209,7 @@ type copyState struct {
 func (s *Service) readCopyState(ctx context.Context, connection *pgx.Conn) copyState {
 	position, _ := control.ReadPosition(ctx, connection)
 	state, _ := s.environment.Topology.Get()
-	result := copyState{position: position.State, primarySite: state.PrimarySite}
+	result := copyState{position: position.State, primarySite: state.PrimarySite, hasDeviated: position.HasDeviated}
 	if position.State == control.StateStreaming {
 		_ = connection.QueryRow(ctx, "SELECT count(*) FROM lagproof.ddl_failure").Scan(&result.failureCount)
 	}

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/jackc/pgx/v5"
@@ -48,6 +49,9 @@ func TestDeviatedReplicaServesNoReadsUntilItIsCorrected(t *testing.T) {
 	requireWithheldReads(1)
 	require.Equal(t, []string{"invoice"},
 		pgtest.QueryValue[[]string](t, replica, "SELECT array_agg(table_name) FROM lagproof.deviation"))
+	harness.WaitUntil(t, "status to name the deviation", func() bool {
+		return strings.Contains(cluster.Run("status").Stdout, "invoice has deviated")
+	})
 	cluster.Verify().RequireExit(t, harness.ExitMismatch)
 	cluster.MustRun("repair")
 	waitForReads()

@@ -42,3 +42,22 @@ func TestOversizedRowStopsNoOtherTableAndIsNoDamage(t *testing.T) {
 	cluster.RequireIdenticalCopies()
 	require.NotContains(t, cluster.ReadLog("onprem-0"), "storage damage")
 }
+
+func TestResyncWaitsForARowThatCannotBeOutput(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartVerified(t, harness.Options{
+		InitSQL: "CREATE TABLE note (id int PRIMARY KEY, created_at timestamp)",
+	})
+	flushIndexes(cluster)
+	primary := cluster.GetDSN(0, "onprem")
+	pgtest.Exec(t, primary, "CREATE CAST (bigint AS timestamp) WITHOUT FUNCTION")
+	cluster.WaitForMatch()
+	pgtest.Exec(t, primary, "INSERT INTO note VALUES (1, (-9e18)::bigint::timestamp)")
+	harness.WaitUntil(t, "status to name the table", func() bool {
+		return strings.Contains(cluster.Run("status").Stdout, "public.note has a new value that the server cannot output")
+	})
+
+	pgtest.Exec(t, primary, "UPDATE note SET created_at = NULL")
+	cluster.WaitForMatch()
+	cluster.RequireIdenticalCopies()
+}

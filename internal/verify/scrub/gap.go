@@ -4,6 +4,9 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/jackc/pgerrcode"
+
+	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/internal/pg/snapshot"
 	"lagproof.dev/lagproof/internal/pg/tablesql"
 	"lagproof.dev/lagproof/internal/verify/digestindex"
@@ -49,7 +52,11 @@ func (r *scanReader) readAroundGap(ctx context.Context, chunk *digestindex.Chunk
 	}
 	reader := *r.reader
 	reader.Condition = fmt.Sprintf("(%s)", written)
-	if err := read(&reader, handle); err != nil {
+	if err := read(&reader, handle); pgerrcode.IsDataException(postgres.GetSQLState(err)) {
+		// The index lacks this row version, so isDamage must not accept the error: the gap would close without the row.
+		return fmt.Errorf("table %s has a new value that the server cannot output (SQLSTATE %s); correct or delete its row",
+			r.table.Catalog.Name, postgres.GetSQLState(err))
+	} else if err != nil {
 		return err
 	}
 	if gap.Writers != nil && len(gap.Writers.UnknownXIDs) > 0 {

@@ -74,7 +74,7 @@ BEGIN
 END $function$;
 
 -- A replica stores large values with LZ4, so an index entry that fits with the primary's pglz can be too large there. This stores
--- them with pglz for the oldest CREATE INDEX that has failed in that way, once, and returns its row of ddl_failure or NULL.
+-- them with pglz for the oldest statement that has failed in that way, once, and returns its row of ddl_failure or NULL.
 -- The build must follow in a later transaction, because it would also index the old row versions.
 CREATE OR REPLACE FUNCTION lagproof.recompress_for_failed_index()
 RETURNS bigint LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET session_replication_role = replica
@@ -84,7 +84,10 @@ DECLARE
 BEGIN
     UPDATE lagproof.ddl_failure SET payload = payload || '{"is_recompressed": true}' WHERE id = (
         SELECT min(id) FROM lagproof.ddl_failure
-        WHERE payload ->> 'tag' = 'CREATE INDEX' AND error LIKE '%(SQLSTATE 54000)' AND NOT payload ? 'is_recompressed'
+        WHERE error LIKE '%(SQLSTATE 54000)' AND NOT payload ? 'is_recompressed'
+          -- Any other subcommand could change rows that were applied after the failure.
+          AND (payload ->> 'tag' = 'CREATE INDEX'
+            OR payload ->> 'statement' ~* '^\s*ALTER\s+TABLE\s[^,(]*\sADD\s+(CONSTRAINT\s+\S+\s+)?UNIQUE\s*\([^()]*\)[\s;]*$')
           AND (payload ->> 'token')::uuid NOT IN (SELECT token FROM lagproof.discarded_ddl))
     RETURNING * INTO failure;
     -- No application can define a cast between two built-in types.

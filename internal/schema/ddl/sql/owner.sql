@@ -176,17 +176,19 @@ BEGIN
     PERFORM lagproof.discard_deferred_code();
 EXCEPTION WHEN OTHERS OR query_canceled OR assert_failure THEN
     PERFORM lagproof.deallocate_foreign_statements();
-    scripts := lagproof.build_owner_grants(relation);
-    -- Only a writer's session has this role.
-    IF SQLSTATE NOT IN ('42501', '55000') OR scripts.grant_script IS NULL OR current_setting('session_replication_role') <> 'replica' THEN
+    -- A reader changes no privilege, and neither does a writer on the primary, where it would conflict with a client's GRANT.
+    IF SQLSTATE NOT IN ('42501', '55000') OR current_setting('lagproof.is_writer', true) IS DISTINCT FROM 'on' THEN
+        RAISE;
+    ELSIF EXISTS (SELECT FROM lagproof.position WHERE state = 'primary') OR (lagproof.build_owner_grants(relation)).grant_script IS NULL THEN
         RAISE;
     END IF;
     -- No other session sees these privileges. GRANT fails after a concurrent one, and tables can share a function.
     PERFORM pg_advisory_xact_lock('pg_class'::regclass::integer, 0);
-    EXECUTE scripts.grant_script;
+    scripts := lagproof.build_owner_grants(relation);
+    EXECUTE coalesce(scripts.grant_script, '');
     RETURN QUERY EXECUTE format('SELECT * FROM lagproof.query_as_owner($1, $2, $3, $4, $5) AS result (%s)', result_columns)
     USING relation, statement, parameters, parameter_count, result_columns;
-    EXECUTE scripts.revoke_script;
+    EXECUTE coalesce(scripts.revoke_script, '');
 END $function$;
 
 -- Runs an INSERT, UPDATE or DELETE that writes or reads relation.
@@ -194,6 +196,7 @@ CREATE OR REPLACE FUNCTION lagproof.write_rows(relation regclass, statement text
 RETURNS void LANGUAGE plpgsql AS $function$
 BEGIN
     IF EXISTS (SELECT FROM lagproof.list_user_functions(relation)) THEN
+        PERFORM pg_catalog.set_config('lagproof.is_writer', 'on', true);
         PERFORM FROM lagproof.query_as_owner(relation, statement || ' RETURNING true', ROW(), 0, 'c0 boolean') AS result (c0 boolean);
     ELSE
         EXECUTE statement;

@@ -149,6 +149,7 @@ DECLARE
     restricts_search_path boolean := current_setting('server_version_num')::integer >= 170000;
     -- From version 17 on, a partition has no identity column of its own.
     shares_identities boolean := current_setting('server_version_num')::integer >= 170000;
+    error_hint text;
     lacks_superuser boolean := (payload -> 'is_superuser')::boolean AND NOT current_setting('is_superuser')::boolean;
 BEGIN
     PERFORM lagproof.execute_as_role(payload);
@@ -182,8 +183,10 @@ EXCEPTION
             RAISE;
         END IF;
     WHEN invalid_table_definition THEN
-        -- An older primary drops a partition's own identity, which this copy never had.
-        IF NOT shares_identities OR payload ->> 'statement' !~* '^\s*ALTER\s+TABLE\s[^,]*\sDROP\s+IDENTITY(\s+IF\s+EXISTS)?[\s;]*$' THEN
+        -- An older primary drops a partition's own identity, which this copy never had. The error for ONLY on a
+        -- partitioned table has a hint, and that for a partition has none.
+        GET STACKED DIAGNOSTICS error_hint = PG_EXCEPTION_HINT;
+        IF NOT shares_identities OR error_hint <> '' OR payload ->> 'statement' !~* '^\s*ALTER\s+TABLE\s[^,]*\sDROP\s+IDENTITY(\s+IF\s+EXISTS)?[\s;]*$' THEN
             RAISE;
         END IF;
     WHEN data_exception OR raise_exception THEN

@@ -178,24 +178,14 @@ BEGIN
     RETURN CASE WHEN split_part(next_statement.keywords, ' ', 1) = split_part(command_tag, ' ', 1) THEN next_statement.statement END;
 END $function$;
 
--- Returns the body of the SQL function that call_stack names. It is NULL if functions of that name have different bodies, or if
--- the transaction's snapshot may show an older one.
-CREATE OR REPLACE FUNCTION lagproof.find_function_body(call_stack text)
-RETURNS text LANGUAGE plpgsql STABLE AS $function$
-BEGIN
-    RETURN min(prosrc) FROM pg_proc JOIN pg_language ON pg_language.oid = prolang
-    WHERE proname = substring(call_stack FROM '^[^\n]*\nSQL function "([^\n]*)" statement \d+(?:\n|$)')::name AND lanname = 'sql'
-    HAVING count(DISTINCT prosrc) = 1 AND NOT lagproof.has_transaction_snapshot();
-END $function$;
-
--- Returns the statement that a function in PL/pgSQL or SQL, or a DO block, is executing, taken from the
+-- Returns the statement that a PL/pgSQL function or DO block is executing, taken from the
 -- PG_CONTEXT of the trigger function. The result is NULL for other languages, and for an EXECUTE
--- string or a SQL function in which more than one statement corresponds to command_tag.
+-- string in which more than one statement corresponds to command_tag.
 CREATE OR REPLACE FUNCTION lagproof.find_nested_statement(call_stack text, command_tag text, has_standard_strings boolean)
 RETURNS text LANGUAGE plpgsql STABLE AS $function$
 DECLARE
-    script bytea := convert_to(coalesce(
-        substring(call_stack FROM '^[^\n]*?\nSQL statement "(.*?)"\nPL/pgSQL function '), lagproof.find_function_body(call_stack)), getdatabaseencoding());
+    script bytea := convert_to(
+        substring(call_stack FROM '^[^\n]*?\nSQL statement "(.*?)"\nPL/pgSQL function '), getdatabaseencoding());
     candidate record := lagproof.read_captured_statement(script, 0, has_standard_strings);
     statements text[] := '{}';
     matching_statements text[] := '{}';
