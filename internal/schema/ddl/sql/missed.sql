@@ -17,6 +17,7 @@ BEGIN
     FROM pg_attribute WHERE attrelid = relation AND attnum > 0 AND NOT attisdropped AND attgenerated = '';
     query := format('DELETE FROM ONLY %s RETURNING ARRAY[%s]::text[]', relation, row_texts);
     IF EXISTS (SELECT FROM lagproof.list_user_functions(relation)) THEN
+        PERFORM set_config('lagproof.is_writer', 'on', true);
         query := format('SELECT * FROM lagproof.query_as_owner(%s::oid, %L, ROW(), 0, ''c0 text[]'') AS result (c0 text[])', relation::oid, query);
     END IF;
     EXECUTE format('WITH deleted (texts) AS (%s)
