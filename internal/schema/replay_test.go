@@ -276,6 +276,7 @@ func TestUnreplayableDDLFailsOnThePrimary(t *testing.T) {
 		"CREATE TEMPORARY TABLE scratch (); GRANT SELECT ON scratch, item TO PUBLIC": "both temporary and permanent",
 		"ALTER TABLE item ENABLE ALWAYS TRIGGER suppress":                            "would fire again on every replica",
 		"DROP INDEX CONCURRENTLY public.link_id":                                     "is the replica identity",
+		"CREATE TEMP TABLE t (); CREATE TABLE p AS SELECT t FROM t":                  "has a temporary type",
 		"CREATE TABLE saved AS TABLE pg_class":                                       "accepts no input",
 		"CREATE TEMP TABLE t (); CREATE TABLE p (LIKE t)":                            "definition of temporary table t",
 		"CREATE DOMAIN d int; ALTER DOMAIN d ADD CHECK (false) NOT VALID":            "would reject the old values",

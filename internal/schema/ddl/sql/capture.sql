@@ -106,7 +106,7 @@ RETURNS void LANGUAGE sql AS $function$
             OR object_type = 'extension' AND objid IN (SELECT oid FROM pg_extension WHERE extnamespace = 'lagproof'::regnamespace))
 $function$;
 
--- Reports whether a function or a domain uses a temporary type of this session, with which PostgreSQL will drop it.
+-- Reports whether a function, a domain or a table uses a temporary type of this session, with which PostgreSQL will drop it.
 CREATE OR REPLACE FUNCTION lagproof.uses_temporary_type(catalog_oid oid, object_oid oid)
 RETURNS boolean LANGUAGE plpgsql STABLE AS $function$
 BEGIN
@@ -286,6 +286,11 @@ BEGIN
     PERFORM lagproof.check_fence(), lagproof.check_snapshot((session ->> 'role')::name);
     IF NOT EXISTS (SELECT FROM pg_publication WHERE pubname ~ '{{publication_pattern}}') THEN
         RETURN; -- uninstall has left only the fence.
+    END IF;
+    IF pg_my_temp_schema() <> 0 THEN
+        PERFORM lagproof.refuse_ddl(tg_tag, format('a column of %s has a temporary type', object_identity), 'Give the column a permanent type.')
+        FROM pg_event_trigger_ddl_commands()
+        WHERE object_type = 'table' AND NOT lagproof.is_local_object(schema_name, object_identity) AND lagproof.uses_temporary_type(classid, objid);
     END IF;
 
     IF tg_tag IN ('CREATE TABLE AS', 'SELECT INTO') THEN

@@ -1,0 +1,26 @@
+# A column of a temporary type stopped apply
+
+## Found by
+
+The tester of the changes to apply and replay, a model.
+
+## How it showed
+
+The primary accepted `CREATE TABLE saved AS SELECT scratch FROM scratch` for a temporary table. The replicas could not create
+the table, and apply stopped for all tables.
+
+## Cause
+
+Capture looked for temporary types only in functions and types.
+
+## Fix
+
+The primary refuses a statement that leaves a permanent table with such a column.
+
+## Cost and limits
+
+PostgreSQL alone accepts the statement, and drops the column at the end of the session.
+
+## Test
+
+`TestUnreplayableDDLFailsOnThePrimary` in `internal/schema`.
