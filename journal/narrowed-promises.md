@@ -11,7 +11,7 @@ The comparison added 14 scripts, each run with and without its trigger. The othe
 | A destroyed primary site takes its unreplicated writes with it. | Issue: `limits/site_loss_loses_acknowledged_write`. |
 | Durability depends on synchronous commits, a standby and an HA manager. | Fixed for a session's setting: `direct-asynchronous-commit-loss-is-undetected`. Issue: `restore/commit_made_asynchronous_after_write_is_lost`. Scope for `single_disk`: the operator declares that the disk is not lost, and a crash loses nothing. |
 | The loss of a commit that no log store read goes unnoticed. | Scope: it needs a failover to a server that is not the synchronous standby, or one of the two direct commits in this table. |
-| A primary that cannot be rolled forward waits for the operator. | Fixed for most backups: `primary-restored-without-slot-is-not-rolled-forward`, `new-primary-restored-before-cutover-is-not-rolled-forward`. Scope otherwise: it refuses to guess, and the replicas keep the rows. |
+| A primary that cannot be rolled forward waits for the operator. | Fixed for most backups: `primary-restored-without-slot-is-not-rolled-forward`. Open: `new-primary-restored-before-cutover-is-not-rolled-forward`. Scope otherwise: it refuses to guess, and the replicas keep the rows. |
 | A roll-forward undoes an intended restore. | Scope: that restore would lose acknowledged writes. |
 | A commit whose wait is cancelled reports success. | Fixed for gateways: `cancelled-commit-retry-on-other-gateway`. Issue: `restore/direct_cancelled_commit_is_lost`. |
 | After `promote`, shards end at different times, sequences skip by an estimate, and lost DDL is undone by hand. | Issue: all follow from `limits/site_loss_loses_acknowledged_write`. Fixed in part: `promote-exhausts-sequence`, `lost-ddl-replayed-after-failback`. |

@@ -1,4 +1,4 @@
-# A new primary restored to before its cutover was not rolled forward
+# A new primary restored to before its cutover is not rolled forward
 
 Found by the tester of the operator's tools, a model.
 
@@ -6,15 +6,20 @@ Found by the tester of the operator's tools, a model.
 
 **Cause.** The backup is a replica. No applier runs at the primary site, and the roll-forward handled only a primary.
 
-**Fix.** A replica knows its exact position, so no fork must be found. The log leader applies the earlier epochs from the
-former primary's stores or the replicas' retained logs, and then holds the fence as the primary of the current epoch.
-The ordinary roll-forward applies the rest, advances the sequences and reopens it in a new generation.
+**Failed attempt.** A replica knows its exact position, so the log leader applied the earlier epochs from the former
+primary's stores or the replicas' retained logs, and held the fence as the primary of the current epoch. The ordinary
+roll-forward applied the rest and reopened it. The copy thus opened without the proof that a cutover needs. It
+[served damage that had been repaired](restored-target-reopens-with-repaired-damage.md),
+[repeated sequence values](restored-target-repeats-sequence-values.md) and
+[accepted an expired login](restored-target-accepts-expired-login.md). Tests of the backup's own tables cannot exclude
+silent damage. Staying closed loses nothing, so the attempt was undone.
 
-The copy stays a replica, with the earlier remedies, unless the site's stores hold the whole epoch and the copy has no
-failed DDL, missing index or stale materialized view.
+**What a fix needs.** After that replay, and while the fence is still held:
 
-**Not solved.** A backup from before a promotion, from another generation, or from before a repair of the former primary
-is not rolled forward. The backup has no record of exported roles, so a later removal of access must be repeated by hand
-before the fence opens.
+- a match with a replica at the end of the log, from digests of the restored rows and not from the backup's digest index,
+  and a repair from that replica where they differ;
+- the cutover's other preconditions: equal schemas, and no failed DDL, missing index or stale materialized view;
+- the value of each sequence at the cutover or later, because a replica has only the start value;
+- the later roles and settings, although a replica's backup has no record of exported roles to merge from.
 
-**Test.** `TestNewPrimaryRestoredToBeforeItsCutoverIsRolledForward`.
+**Test.** `restore/new_primary_restored_before_cutover_is_not_rolled_forward` in `test/knownbugs`, expected to fail.

@@ -6,8 +6,8 @@ Found by the tester of the operator's tools, a model.
 
 **Cause.** A replica's fence opens only from phase `ready`, and the roll-forward handles only a copy that is a primary.
 
-**Fix.** Only the diagnosis: the blocker names the cause, and two remedies that lose no logged transaction. A
-[later fix](new-primary-restored-before-cutover-is-not-rolled-forward.md) rolls the copy forward.
+**Fix.** Only the diagnosis: the blocker names the cause, and two remedies that lose no logged transaction. The copy is
+still [not rolled forward](new-primary-restored-before-cutover-is-not-rolled-forward.md).
 
 **Cost.** None.
 

@@ -1,14 +1,14 @@
-# A new primary restored to before its cutover reopens with repaired damage
+# A new primary restored to before its cutover reopened with repaired damage
 
 A regression, found by the tester of the later restore fixes, a model. It served rows that a later repair had corrected, and an
 update carried one to the replica.
 
-**Cause.** The repairs of a replica are not in the log, and the repeated cutover does not repeat the match.
+**Cause.** The repairs of a replica are not in the log, and the repeated cutover did not repeat the match.
 
-**Fix.** Only in part: a backup with rows in `lagproof.deviation` stays closed. Silent damage needs a match before the fence
-opens, which has not been attempted.
+**Failed attempt.** Refusing a backup with rows in `lagproof.deviation` missed silent damage.
 
-**Cost.** Such a backup needs the operator.
+**Fix.** [The repeated cutover](new-primary-restored-before-cutover-is-not-rolled-forward.md) was removed, and the copy stays closed.
 
-**Test.** `restore/restored_target_reopens_with_repaired_damage` in `test/knownbugs`, expected to fail. For the refusal,
-`TestCutoverIsNotRepeatedWithADeviationOrAnUnknownSequenceValue` in `internal/changelog/rollforward`.
+**Cost.** Every backup from before the cutover needs the operator.
+
+**Test.** `TestNewPrimaryRestoredToBeforeItsCutoverStaysClosedAndLosesNothing` in `test/e2e`.

@@ -5,8 +5,8 @@ million.
 
 **Cause.** A replica has only the start value, and no reachable replica had a sample.
 
-**Fix.** The cutover is then not repeated, and the copy stays closed.
+**Fix.** [The repeated cutover](new-primary-restored-before-cutover-is-not-rolled-forward.md) was removed, and the copy stays closed.
 
-**Cost.** That restore waits for a replica with a sample, or for the operator.
+**Cost.** Every backup from before the cutover needs the operator.
 
-**Test.** `TestCutoverIsNotRepeatedWithADeviationOrAnUnknownSequenceValue` in `internal/changelog/rollforward`.
+**Test.** `TestNewPrimaryRestoredToBeforeItsCutoverStaysClosedAndLosesNothing` in `test/e2e`.

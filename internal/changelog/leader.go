@@ -63,9 +63,6 @@ func (d databaseState) getFirstEpoch() uint64 {
 
 // captureLog extends the log until an error occurs that another store, or a later attempt, may not have.
 func (l *leader) captureLog(ctx context.Context) error {
-	if err := l.recoverCutoverTarget(ctx); err != nil {
-		return err
-	}
 	for {
 		database, end, peers, err := l.readSiteState(ctx)
 		if err != nil {

@@ -115,22 +115,18 @@ func (s *Service) readSiteLog(
 		}
 		request := followRequest{After: after, Through: remaining.Through, IncludesUnserved: true}
 		err := receiveBlocks(ctx, s.env.Client, stores[index].Node, request, func(block segment.Block) error {
+			fragments, err := decoder.DecodeBlock(block)
+			for _, fragment := range fragments {
+				if err := handle(fragment); err != nil {
+					return err
+				}
+			}
 			remaining.After = block.End.Position
-			return handleFragments(&decoder, block, handle)
+			return err
 		})
 		if err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-func handleFragments(decoder *segment.Decoder, block segment.Block, handle func(*change.Transaction) error) error {
-	fragments, err := decoder.DecodeBlock(block)
-	for _, fragment := range fragments {
-		if err := handle(fragment); err != nil {
-			return err
-		}
-	}
-	return err
 }

@@ -62,8 +62,8 @@ func (s Status) ListBlockers(limits config.Cutover, state topology.State, site s
 			"and follow \"Emergency SQL\" in docs/cutover.md", s.Fence)}
 	case isPrimary && s.Fence.Mode == fence.ModeReplica && s.Fence.Phase != fence.PhaseReady:
 		return []string{fmt.Sprintf("the fence (%s) is a replica's, so this primary of epoch %d was restored from a "+
-			"backup that precedes its cutover; if its log store cannot roll it forward, restore a later backup, or stop the "+
-			"databases of site %s, leave its log stores running, and run lagproof promote", s.Fence, state.Epoch, site)}
+			"backup that precedes its cutover; restore a later backup, or stop the databases of site %s, leave its log "+
+			"stores running, and run lagproof promote", s.Fence, state.Epoch, site)}
 	case isPrimary && (s.Fence.Mode != fence.ModeOpen || s.Fence.Epoch != state.Epoch),
 		!isPrimary && s.Fence.Mode != fence.ModeReplica:
 		return []string{

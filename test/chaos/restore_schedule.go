@@ -16,7 +16,6 @@ import (
 	"lagproof.dev/lagproof/internal/dev/devcluster"
 	"lagproof.dev/lagproof/internal/platform/host"
 	"lagproof.dev/lagproof/test/chaos/history"
-	"lagproof.dev/lagproof/test/harness"
 )
 
 const restoreStepCount = 5
@@ -26,8 +25,6 @@ type primaryRestore struct {
 	shardIndex int
 	// beginsTimeline starts the snapshot through archive recovery and without lagproof's slots.
 	beginsTimeline bool
-	// precedesCutover takes the snapshot of a replica, which a cutover then makes the primary.
-	precedesCutover bool
 	// killedNodeCount is the number of the site's two log stores that are down during the restore.
 	killedNodeCount int
 }
@@ -39,8 +36,7 @@ func generateRestoreSchedule(seed uint64) schedule {
 	plan.restoresPrimaries, plan.steps = true, []step{{waitsForMatch: true}}
 	for range restoreStepCount {
 		restore := &primaryRestore{
-			shardIndex: g.IntN(shardCount), beginsTimeline: g.IntN(2) == 0, precedesCutover: g.IntN(3) == 0,
-			killedNodeCount: g.IntN(3),
+			shardIndex: g.IntN(shardCount), beginsTimeline: g.IntN(2) == 0, killedNodeCount: g.IntN(3),
 		}
 		recovery := step{action: chooseItem(g.Rand, "", actionCorrupt, actionCutover), waitsForMatch: true}
 		if candidate := g.generateFault(); !candidate.losesState() {
@@ -54,9 +50,6 @@ func generateRestoreSchedule(seed uint64) schedule {
 func (r *run) restorePrimary(ctx context.Context, planned primaryRestore) error {
 	r.pollStatus(ctx)
 	site, shard := r.getPrimarySite(), r.endpoints.Shards[planned.shardIndex]
-	if planned.precedesCutover {
-		site = devcluster.SitesWithStandby[1-slices.Index(devcluster.SitesWithStandby, site)]
-	}
 	endpoints, snapshotPath := shard.Copies[site], filepath.Join(r.directory, "primary.snapshot")
 	record := history.Fault{
 		Description: fmt.Sprintf("restore %s %+v", endpoints.Node, planned), Shard: shard.Name,
@@ -74,11 +67,6 @@ func (r *run) restorePrimary(ctx context.Context, planned primaryRestore) error 
 		r.runDev(ctx, "fault", "resume", endpoints.Node, onlyDatabaseOption),
 	); err != nil {
 		return err
-	}
-	if planned.precedesCutover {
-		if result := r.runCutover(ctx, r.schedule.recoveryTimeout); result.ExitStatus != harness.ExitSuccess {
-			return fmt.Errorf("no cutover without faults: %s", result)
-		}
 	}
 	if err := errors.Join(r.waitForWrites(ctx), host.Sleep(ctx, snapshotAge)); err != nil {
 		return err

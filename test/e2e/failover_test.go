@@ -4,6 +4,7 @@ import (
 	"net/url"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -104,7 +105,7 @@ func TestPrimaryRestoredFromAnOldDiskIsRolledForward(t *testing.T) {
 	)
 }
 
-func TestNewPrimaryRestoredToBeforeItsCutoverIsRolledForward(t *testing.T) {
+func TestNewPrimaryRestoredToBeforeItsCutoverStaysClosedAndLosesNothing(t *testing.T) {
 	t.Parallel()
 	source, target := pgtest.Start(t, pgtest.WithSetting("fsync", "on")).DSN(),
 		pgtest.Start(t, pgtest.WithSetting("fsync", "on"))
@@ -114,23 +115,30 @@ func TestNewPrimaryRestoredToBeforeItsCutoverIsRolledForward(t *testing.T) {
 	directory := newOperatorDirectory(t)
 	directory.startCommand("run", "--durability", "single_disk", "--source", source, "--target", target.DSN())
 	directory.waitForMatch()
-	cutOver := func(site string) {
-		directory.requireExit(harness.ExitSuccess, "cutover", "--to", site, "--timeout", "2m", "--allow-direct-writers")
-	}
 
-	restoreDisk := target.SaveDisk(t)
+	restoreEarlierDisk := target.SaveDisk(t)
 	pgtest.Exec(t, source, insertSQL+"DELETE FROM invoice WHERE id <= 10")
-	pgtest.Exec(t, source, "CREATE TABLE depot (id serial PRIMARY KEY); INSERT INTO depot DEFAULT VALUES")
-	cutOver("cloud-a")
-	pgtest.Exec(t, target.DSN(), insertSQL+"INSERT INTO depot DEFAULT VALUES")
+	directory.requireExit(harness.ExitSuccess, "cutover", "--to", "cloud-a", "--timeout", "2m", "--allow-direct-writers")
+	pgtest.Exec(t, target.DSN(), insertSQL)
 	directory.waitForMatch()
-	restoreDisk()
+	restoreLaterDisk := target.SaveDisk(t)
 	directory.waitForMatch()
+	pgtest.Exec(t, target.DSN(), insertSQL)
+	directory.waitForMatch()
+	restoreEarlierDisk()
 
-	requireGeneration(t, source, 2)
-	pgtest.Exec(t, target.DSN(), insertSQL+"INSERT INTO depot DEFAULT VALUES")
-	cutOver("onprem")
+	harness.WaitUntil(t, "status names the restore", func() bool {
+		return strings.Contains(directory.runCommand(t.Context(), "status").Stdout, "precedes its cutover; restore a later backup")
+	})
+	time.Sleep(10 * time.Second) // The log store retries several times in this interval.
+	require.Equal(t, "replica", pgtest.QueryValue[string](t, target.DSN(), "SELECT mode FROM lagproof.fence"))
+	_, err := pgtest.Connect(t, target.DSN()).Exec(t.Context(), insertSQL)
+	require.Error(t, err)
+	const countRowsSQL = "SELECT ARRAY[count(*), (SELECT count(*) FROM event)] FROM invoice"
+	require.Equal(t, []int{390, 4}, pgtest.QueryValue[[]int](t, source, countRowsSQL))
+
+	restoreLaterDisk()
+	directory.waitForMatch()
 	require.NoError(t, oracle.CompareTables(t.Context(), source, target.DSN()))
-	require.Equal(t, []int{390, 4, 3}, pgtest.QueryValue[[]int](t, source,
-		"SELECT ARRAY[count(*), (SELECT count(*) FROM event), (SELECT count(*) FROM depot)] FROM invoice"))
+	require.Equal(t, []int{390, 4}, pgtest.QueryValue[[]int](t, target.DSN(), countRowsSQL))
 }

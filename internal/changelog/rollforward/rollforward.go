@@ -45,11 +45,6 @@ const (
 	phaseLossAccepted fence.Phase = "loss_accepted"
 )
 
-// recordRestoreSQL runs in the transaction that holds the fence.
-const recordRestoreSQL = `
-	SELECT setval('lagproof.accepted_epoch', 0), setval(to_regclass('lagproof.held_timeline'), ` + postgres.TimelineSQL + `),
-		setval(to_regclass('lagproof.restore_id'), (date_part('epoch', clock_timestamp()) * 1e6)::int8)`
-
 // ErrDiverged reports a primary that cannot be rolled forward without an operator's decision.
 var ErrDiverged = errors.New("the primary lacks logged transactions and cannot be rolled forward")
 
@@ -253,7 +248,10 @@ func (r *recovery) holdFence(ctx context.Context) (fence.State, error) {
 		},
 		RunBefore: func(ctx context.Context, transaction pgx.Tx) (err error) {
 			if isNewRecovery {
-				_, err = transaction.Exec(ctx, "UPDATE lagproof.fence SET mode = 'held';"+recordRestoreSQL)
+				_, err = transaction.Exec(ctx, `
+					UPDATE lagproof.fence SET mode = 'held';
+					SELECT setval('lagproof.accepted_epoch', 0), setval(to_regclass('lagproof.held_timeline'), `+postgres.TimelineSQL+`),
+						setval(to_regclass('lagproof.restore_id'), (date_part('epoch', clock_timestamp()) * 1e6)::int8)`)
 			}
 			return err
 		},
