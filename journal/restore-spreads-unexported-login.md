@@ -11,3 +11,5 @@ and that was revoked later. The replicas adopted it.
 named too.
 
 **Test.** `TestRestoreNamesTheRoleChangesThatItCannotRepeat` in `internal/schema`.
+
+**Not solved.** The primary accepts that login: `restore/rolled_forward_primary_accepts_revoked_login` in `test/knownbugs`.

@@ -11,3 +11,5 @@ missing ones.
 **Cost.** The operator repeats the rename and restores the login, which the old name has lost.
 
 **Test.** `TestRestoreNamesTheRoleChangesThatItCannotRepeat` in `internal/schema`.
+
+**Not solved.** The rename is not repeated: `restore/rolled_forward_primary_loses_role_rename` in `test/knownbugs`.

@@ -1,0 +1,38 @@
+#!/bin/bash
+# While the only replica is down, a contractor's role gets LOGIN and the primary's disk is saved. The replica returns, LOGIN is
+# revoked again, and the replica adopts both changes. The primary is then restored from that snapshot, with the replica reachable.
+# CONTROL=1 keeps the replica running, so that it has received LOGIN before the snapshot.
+# EXPECTED: the rolled-forward primary refuses the role, whose revocation a reachable replica has received.
+source "$(dirname "$0")/../lib/own_servers.sh" || exit 2
+
+login_sql="SELECT rolcanlogin FROM pg_roles WHERE rolname = 'contractor'"
+wait_for_login() { wait_until 30 is_query_true "$TARGET_PORT" "SELECT ($login_sql) = $1" || abort_setup "rolcanlogin = $1 did not reach the target"; }
+
+create_databases "$POSTGRES15_BIN" "$POSTGRES15_BIN"
+create_invoice_table 10
+run_setup_sql "$SOURCE_PORT" -c "CREATE ROLE contractor NOLOGIN PASSWORD 'secret' IN ROLE billing"
+initialize_nodes
+start_migration
+wait_for_preconditions
+[ "${CONTROL:-}" = 1 ] || stop_server target
+run_setup_sql "$GATEWAY_PORT" -c "ALTER ROLE contractor LOGIN"
+[ "${CONTROL:-}" != 1 ] || wait_for_login true
+stop_server source
+cp -a source snapshot
+start_server source
+[ "${CONTROL:-}" = 1 ] || start_server target
+wait_until 40 insert_invoice "$GATEWAY_PORT" || abort_setup "the gateway accepts no write"
+wait_for_login true
+run_setup_sql "$GATEWAY_PORT" -c "ALTER ROLE contractor NOLOGIN"
+wait_for_login false
+wait_until 30 is_query_true "$TARGET_PORT" "SELECT count(*) = 11 FROM invoice" || abort_setup "the target did not receive the row"
+stop_server source immediate
+rm -rf source && mv snapshot source
+start_server source
+wait_until 60 is_query_true "$SOURCE_PORT" "SELECT mode = 'open' AND (SELECT count(*) FROM invoice) = 11 FROM lagproof.fence" ||
+  abort_setup "the primary was not rolled forward"
+wait_until 30 insert_invoice "$GATEWAY_PORT" || abort_setup "the gateway accepts no write after the restore"
+wait_until 7 is_query_true "$SOURCE_PORT" "SELECT NOT ($login_sql)" && report_success "the role is disabled on the primary"
+run_setup_sql "$GATEWAY_PORT" -U contractor -c "INSERT INTO invoice DEFAULT VALUES"
+save_status; cat findings.log
+report_fault "the role whose LOGIN was revoked inserted a row on the rolled-forward primary"
