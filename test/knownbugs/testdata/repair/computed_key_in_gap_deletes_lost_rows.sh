@@ -3,6 +3,7 @@
 # new column with DEFAULT gen_random_uuid(). The WAL is kept. CONTROL=1 adds the column and keeps the key.
 # EXPECTED: the replicas keep the rows of that page, or a mismatch blocks the cutover.
 source "$(dirname "$0")/../lib/local_cluster.sh" || exit 2
+source "$(dirname "$0")/../lib/gap_steps.sh" || exit 2
 
 gap_statements="ALTER TABLE invoice DROP CONSTRAINT invoice_pkey, ADD token uuid DEFAULT gen_random_uuid() PRIMARY KEY;"
 [ "${CONTROL:-}" = 1 ] && gap_statements="ALTER TABLE invoice ADD token uuid DEFAULT gen_random_uuid();"
@@ -10,21 +11,10 @@ create_cluster --postgres-setting wal_keep_size=128MB <<'SQL'
 CREATE TABLE invoice (id int PRIMARY KEY, note text, amount int);
 INSERT INTO invoice SELECT n, 'amount=1000;invoice=' || n || ';', n FROM generate_series(1, 300) n;
 SQL
-start_migration
-# A digest index that was just built does not survive a gap. The scrub flushes it.
-sleep 3; run_lagproof scrub >/dev/null || fail_setup "scrub"
-require_sql onprem dsn 'VACUUM FREEZE invoice' CHECKPOINT "SELECT pg_relation_filepath('invoice')"
-relation_file=$(dirname "$cluster_directory"/data/onprem-0*/standby.signal)/$sql_output
-standby_dsn=$(get_endpoint onprem dsn | sed 's/target_session_attrs=primary/target_session_attrs=standby/')
-sleep 3; run_sql_at "$standby_dsn" CHECKPOINT || fail_setup "CHECKPOINT on the standby"
-for node in onprem-0 onprem-0-standby; do inject_fault kill $node --only process; done
-inject_fault kill onprem-0-standby --only database
-zero_page "$relation_file" 1
-inject_fault start onprem-0-standby --only database
-inject_fault failover onprem-0
-require_sql onprem dsn "DO \$\$ BEGIN IF to_regprocedure('lagproof.confirm_start()') IS NOT NULL THEN PERFORM lagproof.confirm_start(); END IF; END \$\$"
-run_until_deadline psql -Xq -v ON_ERROR_STOP=1 "$(get_endpoint onprem gateway)" <<<"$gap_statements" || fail_setup "the statements of the gap failed"
-for node in onprem-0 onprem-0-standby; do inject_fault start $node; done
+start_migration_with_durable_index
+stop_nodes_and_damage_standby
+write_gap_after_failover "$gap_statements"
+start_primary_nodes
 run_lagproof verify --timeout 60s >/dev/null
 sleep 8 # An automatic repair may follow the first verdict.
 capture_lagproof verify --timeout 10s; verify_status=$command_status
