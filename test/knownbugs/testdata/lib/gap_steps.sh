@@ -1,4 +1,5 @@
-# Steps for a gap of the log in table invoice. Source it after local_cluster.sh.
+# Steps for a gap of the log in table invoice, on the cluster of local_cluster.sh.
+source "$(dirname "${BASH_SOURCE[0]}")/local_cluster.sh" || exit 2
 
 start_migration_with_durable_index() {
   start_migration

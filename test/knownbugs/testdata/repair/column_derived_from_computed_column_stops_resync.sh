@@ -2,7 +2,6 @@
 # After a failover, the gap adds a column with DEFAULT gen_random_uuid(), and a second ALTER TABLE computes another column from it.
 # The WAL is kept. CONTROL=1 computes that column from id.
 # EXPECTED: nothing is damaged, so the resync ends without an operator, and every copy has the primary's rows.
-source "$(dirname "$0")/../lib/local_cluster.sh" || exit 2
 source "$(dirname "$0")/../lib/gap_steps.sh" || exit 2
 
 gap_statements="ALTER TABLE invoice ADD token uuid DEFAULT gen_random_uuid(); ALTER TABLE invoice ALTER note TYPE text USING note || token::text;"

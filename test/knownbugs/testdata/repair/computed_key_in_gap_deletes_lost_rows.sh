@@ -2,7 +2,6 @@
 # Zeroes one page of a table on the primary's standby and fails over to it. The only statement of the gap replaces the primary key by a
 # new column with DEFAULT gen_random_uuid(). The WAL is kept. CONTROL=1 adds the column and keeps the key.
 # EXPECTED: the replicas keep the rows of that page, or a mismatch blocks the cutover.
-source "$(dirname "$0")/../lib/local_cluster.sh" || exit 2
 source "$(dirname "$0")/../lib/gap_steps.sh" || exit 2
 
 gap_statements="ALTER TABLE invoice DROP CONSTRAINT invoice_pkey, ADD token uuid DEFAULT gen_random_uuid() PRIMARY KEY;"

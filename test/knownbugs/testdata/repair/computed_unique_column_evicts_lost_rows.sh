@@ -2,7 +2,6 @@
 # Zeroes one page of a table on the primary's standby and fails over to it. The only statement of the gap adds a bigserial UNIQUE
 # column, which the replicas number differently. The operator runs the advised `repair --from cloud-a`. CONTROL=1 omits UNIQUE.
 # EXPECTED: the replicas keep every row of that page.
-source "$(dirname "$0")/../lib/local_cluster.sh" || exit 2
 source "$(dirname "$0")/../lib/gap_steps.sh" || exit 2
 
 gap_statements="ALTER TABLE invoice ADD number bigserial UNIQUE;"

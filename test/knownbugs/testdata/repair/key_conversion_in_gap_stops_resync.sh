@@ -2,7 +2,6 @@
 # After a failover, the gap updates one row and converts the key from int to numeric(12, 2), which prints 3 as 3.00. The WAL is kept.
 # CONTROL=1 converts the key to bigint.
 # EXPECTED: nothing is damaged, so the resync ends without an operator, and every copy has the primary's rows.
-source "$(dirname "$0")/../lib/local_cluster.sh" || exit 2
 source "$(dirname "$0")/../lib/gap_steps.sh" || exit 2
 
 gap_statements="UPDATE invoice SET amount = -1 WHERE id = 3; ALTER TABLE invoice ALTER id TYPE numeric(12, 2);"

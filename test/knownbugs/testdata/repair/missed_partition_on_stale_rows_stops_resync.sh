@@ -2,7 +2,6 @@
 # After a failover, the gap deletes a range of rows from a default partition and creates a partition for that range. The replicas replay
 # CREATE TABLE ... PARTITION OF while they still have the rows. The WAL is kept. CONTROL=1 creates a partition for an unused range.
 # EXPECTED: nothing is damaged, so the resync ends without an operator, and every copy has the primary's rows.
-source "$(dirname "$0")/../lib/local_cluster.sh" || exit 2
 source "$(dirname "$0")/../lib/gap_steps.sh" || exit 2
 
 gap_statements="DELETE FROM invoice WHERE id >= 200; CREATE TABLE invoice_new PARTITION OF invoice FOR VALUES FROM (200) TO (400);"

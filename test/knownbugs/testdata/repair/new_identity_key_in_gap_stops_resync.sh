@@ -2,7 +2,6 @@
 # After a failover, the gap deletes a row, adds an identity column and, in a second statement, makes it the primary key. The WAL is kept.
 # CONTROL=1 keeps the former key.
 # EXPECTED: nothing is damaged, so the resync ends without an operator, and every copy has the primary's rows.
-source "$(dirname "$0")/../lib/local_cluster.sh" || exit 2
 source "$(dirname "$0")/../lib/gap_steps.sh" || exit 2
 
 gap_statements="DELETE FROM invoice WHERE id = 4; ALTER TABLE invoice ADD number bigint GENERATED ALWAYS AS IDENTITY; ALTER TABLE invoice DROP CONSTRAINT invoice_pkey, ADD PRIMARY KEY (number);"

@@ -2,7 +2,6 @@
 # A failover loses the agent's disk. The gap updates one row of a table that has been rewritten before; one transaction then widens a
 # column and creates another table. The WAL is kept. CONTROL=1 commits each statement.
 # EXPECTED: nothing is damaged, so the resync ends without an operator, and every copy has the primary's rows.
-source "$(dirname "$0")/../lib/local_cluster.sh" || exit 2
 source "$(dirname "$0")/../lib/gap_steps.sh" || exit 2
 
 gap_statements="UPDATE invoice SET amount = -1 WHERE id = 3; BEGIN; ALTER TABLE invoice ALTER amount TYPE bigint; CREATE TABLE payment (id int PRIMARY KEY); COMMIT;"

@@ -2,7 +2,6 @@
 # After a failover, the gap updates one row of a table whose key has an enum column, and then widens another column. The WAL is kept.
 # A bytea key, or one that follows 256 bytes of the row, has the same effect. CONTROL=1 updates the row after the rewrite.
 # EXPECTED: nothing is damaged, so the resync ends without an operator, and every copy has the primary's rows.
-source "$(dirname "$0")/../lib/local_cluster.sh" || exit 2
 source "$(dirname "$0")/../lib/gap_steps.sh" || exit 2
 
 gap_statements="UPDATE invoice SET amount = -1 WHERE id = 3; ALTER TABLE invoice ALTER amount TYPE bigint;"

@@ -2,7 +2,6 @@
 # After a failover, the gap updates one row and adds a column with DEFAULT gen_random_uuid(). Its WAL is removed, as with PostgreSQL's
 # default wal_keep_size. CONTROL=1 updates the row after that statement.
 # EXPECTED: nothing is damaged, so the resync ends without an operator, and every copy has the primary's rows.
-source "$(dirname "$0")/../lib/local_cluster.sh" || exit 2
 source "$(dirname "$0")/../lib/gap_steps.sh" || exit 2
 
 gap_statements="UPDATE invoice SET amount = -1 WHERE id = 3; ALTER TABLE invoice ADD token uuid DEFAULT gen_random_uuid();"

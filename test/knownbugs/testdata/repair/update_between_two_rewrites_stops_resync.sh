@@ -2,7 +2,6 @@
 # After a failover, one transaction of the gap rewrites a table, updates a row and rewrites the table again. The WAL is kept.
 # CONTROL=1 commits each statement.
 # EXPECTED: nothing is damaged, so the resync ends without an operator, and every copy has the primary's rows.
-source "$(dirname "$0")/../lib/local_cluster.sh" || exit 2
 source "$(dirname "$0")/../lib/gap_steps.sh" || exit 2
 
 gap_statements="BEGIN; ALTER TABLE invoice ALTER amount TYPE bigint; UPDATE invoice SET amount = -1 WHERE id = 3; ALTER TABLE invoice ALTER amount TYPE numeric; COMMIT;"
