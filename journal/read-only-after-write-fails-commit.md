@@ -10,3 +10,6 @@ A regression, found by the tester of the fence's fixes, a model, in a session th
 still fails, because no other check could be queued for the commit: `cutover/commit_check_refuses_read_only_constraints`.
 
 **Test.** `TestCommitCheckSurvivesAChangeOfSettingsAfterTheWrite` in `internal/schema/fence`.
+
+The tester of this fix, a model, found that the word "constraints" anywhere in the query still failed the commit. `IMMEDIATE` must
+now follow it (`TestDeferredConstraintsDoNotFailAReadOnlyCommit`).

@@ -11,3 +11,6 @@ reported unreadable pages.
 security applies to lagproof's role.
 
 **Test.** `TestCharacterThatUTF8CannotCarryIsRefusedAtTheWrite` in `internal/replica`.
+
+The tester of this fix, a model, found that the scan evaluated virtual columns, whose error refused valid DDL. It now reads only stored
+columns (`TestRewriteInALossyEncodingEvaluatesNoVirtualColumn`).

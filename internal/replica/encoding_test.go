@@ -113,3 +113,11 @@ func TestLaterHashPartitioningOnTextNeedsEqualEncodings(t *testing.T) {
 		})
 	}
 }
+
+func TestRewriteInALossyEncodingEvaluatesNoVirtualColumn(t *testing.T) {
+	t.Parallel()
+	cluster := newTestCluster(t, 1, `CREATE TABLE rate (id int PRIMARY KEY, divisor int, share int GENERATED ALWAYS AS (1 / divisor));
+		INSERT INTO rate VALUES (1, 0)`, pgtest.WithVersion(18), withEncodings("WIN1252", "WIN1252"))
+	cluster.startMigration()
+	require.NoError(t, tryStatement(t, cluster.source.DSN(), "ALTER TABLE rate ALTER id TYPE bigint"))
+}

@@ -100,7 +100,7 @@ func repeatLostChanges(
 		switch {
 		case mayHaveRename && isRoleMissing,
 			hasAncestor && backup.Digests[d.name] == receivedDigest && d.kind != kindRole &&
-				d.localValue != "" && currentDigest == primary.RestoredDigests[d.name]:
+				(d.localValue != "" || d.isRestriction()) && currentDigest == primary.RestoredDigests[d.name]:
 			// A new role would lack the privileges of a renamed one. A value that the backup had not exported yet may
 			// have been removed later. The replicas name both.
 			isComplete = false

@@ -17,6 +17,11 @@ func TestRestoreNamesTheRoleChangesThatItCannotRepeat(t *testing.T) {
 			unexportedSQL: "ALTER ROLE contractor LOGIN", laterSQL: "ALTER ROLE contractor NOLOGIN CREATEDB",
 			expectedCondition: "role:contractor:login",
 		},
+		"unexported removal of a limit": {
+			unexportedSQL:     "ALTER ROLE auditor CONNECTION LIMIT -1",
+			laterSQL:          "ALTER ROLE auditor CONNECTION LIMIT 0 CREATEDB",
+			expectedCondition: "role:auditor:connection_limit",
+		},
 		"renamed owner": {
 			unexportedSQL: "SELECT", laterSQL: "ALTER ROLE clerk RENAME TO depot", expectedCondition: "role:depot",
 		},
@@ -27,7 +32,7 @@ func TestRestoreNamesTheRoleChangesThatItCannotRepeat(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			m := newMigration(t, `CREATE ROLE contractor; CREATE ROLE clerk LOGIN;
+			m := newMigration(t, `CREATE ROLE contractor; CREATE ROLE clerk LOGIN; CREATE ROLE auditor CONNECTION LIMIT 0;
 				CREATE TABLE waybill (id int); ALTER TABLE waybill OWNER TO clerk`)
 			m.transferSchema(t)
 			require.Empty(t, listConditionNames(t, m.target))
@@ -46,6 +51,8 @@ func TestRestoreNamesTheRoleChangesThatItCannotRepeat(t *testing.T) {
 			m.reopenSource(t)
 			require.Contains(t, listConditionNames(t, m.target), test.expectedCondition)
 			require.False(t, pgtest.QueryValue[bool](t, m.targetServer.DSN(), contractorSQL))
+			require.Zero(t, pgtest.QueryValue[int](t, m.targetServer.DSN(),
+				"SELECT rolconnlimit FROM pg_roles WHERE rolname = 'auditor'"))
 		})
 	}
 }

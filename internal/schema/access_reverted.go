@@ -44,7 +44,8 @@ func hasRestoredAccessTable(ctx context.Context, querier postgres.Querier) (isPr
 func (b baseline) mayHaveLostChange(restored accessRecord, d difference) bool {
 	return b.received.Version == 0 || b.received.Epoch != restored.Epoch ||
 		b.received.Version > restored.Version &&
-			(b.received.Digests[d.name] != restored.Digests[d.name] || d.kind != kindRole && d.primaryValue != "")
+			(b.received.Digests[d.name] != restored.Digests[d.name] ||
+				d.kind != kindRole && d.primaryValue != "" || d.isRestriction())
 }
 
 // findReverted returns the primary's values that this copy must not adopt. The change log has no roles or database

@@ -55,7 +55,9 @@ BEGIN
         SELECT tgrelid FROM pg_trigger WHERE tgrelid = ANY (table_oids) AND tgname = 'lagproof_encoding'
             AND has_table_privilege(tgrelid, 'SELECT') AND NOT row_security_active(tgrelid)
     LOOP
-        EXECUTE format('SELECT count(lagproof.check_encoding(format(''%%s'', stored.*), $1, NULL)) FROM ONLY %s AS stored', table_oid)
+        EXECUTE format('SELECT count(lagproof.check_encoding(format(''%%s'', ROW(%s)), $1, NULL)) FROM ONLY %s', (
+            SELECT string_agg(quote_ident(attname), ', ') FROM pg_attribute
+            WHERE attrelid = table_oid AND attnum > 0 AND NOT attisdropped AND attgenerated <> 'v'), table_oid)
         USING table_oid;
     END LOOP;
 END $$;

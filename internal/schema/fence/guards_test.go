@@ -157,6 +157,13 @@ func TestCommitCheckSurvivesAChangeOfSettingsAfterTheWrite(t *testing.T) {
 	})
 }
 
+func TestDeferredConstraintsDoNotFailAReadOnlyCommit(t *testing.T) {
+	runOnEachVersion(t, fence.Options{IsPrimary: true}, func(t *testing.T, database fixture) {
+		require.NoError(t, execute(database.connect("superuser"),
+			"BEGIN; SET CONSTRAINTS ALL DEFERRED;"+insertSQL+"; SET TRANSACTION READ ONLY; COMMIT"))
+	})
+}
+
 func TestPreparedTransactionsAreRolledBackAsTheirOwners(t *testing.T) {
 	runOnEachVersion(t, fence.Options{IsPrimary: true}, func(t *testing.T, database fixture) {
 		pgtest.Exec(t, database.DSN(), "GRANT application TO lagproof")
