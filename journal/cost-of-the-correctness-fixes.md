@@ -1,6 +1,6 @@
 # What the fixes after fe3df62 cost
 
-fe3df62 and d163cb2 ran alternately, three times each, on an idle 32-core machine. `docs/benchmarks.md` has the table.
+fe3df62 and d163cb2 ran alternately, three times each, on an idle 32-core machine.
 
 - Through the gateway, with a synchronous standby, reads fell to 32 to 60% of their former rate and writes to 55 to 75%.
   The likely cause is the confirmation of each transaction's end against the standby's flush position, which adds a round trip
@@ -11,3 +11,7 @@ fe3df62 and d163cb2 ran alternately, three times each, on an idle 32-core machin
 
 Nothing was tuned. Exempting reads from the confirmation was considered and rejected: `SELECT record_payment(1)` can be the
 retry of a commit that no standby has.
+
+The same comparison at 165add9 is the table of `docs/benchmarks.md`. Gateway reads are at 26 to 53% of fe3df62 and gateway writes at 51 to
+65%. Direct writes are within fe3df62's range. A direct client with `synchronous_commit = off` is at 10%, because the fence now makes it
+wait for the synchronous standby.

@@ -24,3 +24,6 @@ PostgreSQL alone accepts the statement, and drops the column at the end of the s
 ## Test
 
 `TestUnreplayableDDLFailsOnThePrimary` in `internal/schema`.
+
+The tester of this fix, a model, found that a composite type with such an attribute still failed on the replicas. The primary refuses
+it too, which is another case of `TestUnreplayableDDLFailsOnThePrimary`.

@@ -23,3 +23,6 @@ A statement with other subcommands or clauses is left to the operator, because a
 ## Test
 
 `TestUniqueConstraintThatFitsOnlyWithPglzIsBuilt` in `internal/replica`.
+
+The tester of this fix, a model, found that it missed `DEFERRABLE` and other options, which it now accepts
+(`TestDeferrableUniqueConstraintThatFitsOnlyWithPglzIsBuilt`). A statement with several subcommands stays a known issue.

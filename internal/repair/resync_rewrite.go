@@ -26,6 +26,10 @@ func (s *Service) describeRewrite(ctx context.Context, conn *pgx.Conn, site stri
 		return markNetworkFailure(err)
 	}
 	described.altered, described.updatedKeys = altered, map[string]bool{}
+	if altered.IsRekeyed {
+		// A key in the WAL can now belong to another row.
+		described.removedKeys, described.isComplete = nil, false
+	}
 	if len(described.fillers.XIDs) == 0 || len(table.KeyColumns) == 0 || altered.IsRekeyed {
 		return nil
 	}

@@ -85,6 +85,11 @@ func TestUniqueConstraintThatFitsOnlyWithPglzIsBuilt(t *testing.T) {
 	requireIndexWithPglz(t, "ALTER TABLE route ADD CONSTRAINT route_stops UNIQUE (stops, id)")
 }
 
+func TestDeferrableUniqueConstraintThatFitsOnlyWithPglzIsBuilt(t *testing.T) {
+	t.Parallel()
+	requireIndexWithPglz(t, "ALTER TABLE route ADD CONSTRAINT route_stops UNIQUE NULLS NOT DISTINCT (stops, id) DEFERRABLE")
+}
+
 func requireIndexWithPglz(t *testing.T, statement string) {
 	t.Helper()
 	// pglz gives 2,405 bytes and LZ4 3,294. A B-tree entry holds 2,704.

@@ -30,7 +30,8 @@ const (
 	alteredColumnsSQL = `
 		SELECT jsonb_agg(former || jsonb_build_object('name', attname)) FILTER (WHERE former <> ` + walscan.AttributeSQL + ` - 'name'),
 			array_agg(attname::text) FILTER (WHERE column_id = ANY (computed_columns)),
-			coalesce(bool_or(attrelid = ANY (rekeyed_tables)), false)
+			coalesce(bool_or(column_id = ANY (converted_columns) AND EXISTS (
+				SELECT FROM pg_index WHERE indrelid = attrelid AND (indisprimary OR indisreplident) AND attnum = ANY (indkey))), false)
 		FROM lagproof.resync_start, pg_attribute, concat(attrelid, '.', attnum) AS column_id,
 			jsonb_extract_path(attributes, column_id) AS former
 		WHERE attrelid = to_regclass($1) AND attnum > 0 AND NOT attisdropped`

@@ -43,7 +43,8 @@ func TestStatementsInAResyncKeepTheRowsThatTheyReject(t *testing.T) {
 			FROM lagproof.quarantine, coalesce(row_values ->> 'id', row_values ->> 'note') AS value`))
 		require.Equal(t, query("SELECT ARRAY['billing.payment'::regclass::oid || '.4']::text"),
 			query("SELECT computed_columns::text FROM lagproof.resync_start"))
-		require.Equal(t, "{billing.payment}", query("SELECT rekeyed_tables::regclass[]::text FROM lagproof.resync_start"))
+		require.Equal(t, "{billing.payment.id}", query(`SELECT array_agg(concat(attrelid::regclass, '.', attname))::text
+			FROM lagproof.resync_start, pg_attribute WHERE concat(attrelid, '.', attnum) = ANY (converted_columns)`))
 
 		pgtest.Exec(t, m.targetServer.DSN(), `SET lagproof.bypass_fence = on; UPDATE billing.invoice SET amount = id;
 			UPDATE billing.payment SET payer = id, item_count = 1`)

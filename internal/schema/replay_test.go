@@ -273,6 +273,7 @@ func TestUnreplayableDDLFailsOnThePrimary(t *testing.T) {
 	for statement, expectedMessage := range map[string]string{
 		"SELECT create_table()": "its text cannot be determined",
 		"DO $$ BEGIN EXECUTE 'CREATE TABLE a (); CREATE TABLE b ()'; END $$":         "its text cannot be determined",
+		"CREATE TEMPORARY TABLE scratch (); CREATE TYPE wrapper AS (item scratch)":   "has a temporary type",
 		"CREATE TEMPORARY TABLE scratch (); GRANT SELECT ON scratch, item TO PUBLIC": "both temporary and permanent",
 		"ALTER TABLE item ENABLE ALWAYS TRIGGER suppress":                            "would fire again on every replica",
 		"DROP INDEX CONCURRENTLY public.link_id":                                     "is the replica identity",

@@ -97,6 +97,19 @@ func TestGapNeverLosesOrResurrectsAnAcknowledgedRow(t *testing.T) {
 			"ALTER TABLE TARGET ALTER id TYPE int USING id + 30", "UPDATE TARGET SET amount = 2 WHERE id = 50",
 			"ALTER TABLE TARGET ALTER id TYPE int USING id - 30",
 		}},
+	}, {
+		{name: "conversion without a key", isDamaged: true, gapSQL: []string{
+			"ALTER TABLE TARGET DROP CONSTRAINT TARGET_pkey", "ALTER TABLE TARGET ALTER id TYPE int USING id + 30",
+			"UPDATE TARGET SET amount = 2 WHERE id = 50", "ALTER TABLE TARGET ALTER id TYPE int USING id - 30",
+			"ALTER TABLE TARGET ADD PRIMARY KEY (id)",
+		}},
+		{name: "deleted former key", isDamaged: true, gapSQL: []string{
+			"ALTER TABLE TARGET ALTER id TYPE int USING id + 30", "DELETE FROM TARGET WHERE id = 50",
+			"ALTER TABLE TARGET ALTER id TYPE int USING id - 30",
+		}},
+		{name: "key widened with a cast", isAutomatic: true, gapSQL: []string{
+			gapUpdateSQL, gapDeleteSQL, `ALTER TABLE TARGET ALTER COLUMN "id" TYPE bigint USING "id"::bigint`,
+		}},
 	}, generateGapCases(1, 4)} {
 		t.Run(fmt.Sprint(groupIndex), func(t *testing.T) {
 			t.Parallel()

@@ -290,7 +290,9 @@ BEGIN
     IF pg_my_temp_schema() <> 0 THEN
         PERFORM lagproof.refuse_ddl(tg_tag, format('a column of %s has a temporary type', object_identity), 'Give the column a permanent type.')
         FROM pg_event_trigger_ddl_commands()
-        WHERE object_type = 'table' AND NOT lagproof.is_local_object(schema_name, object_identity) AND lagproof.uses_temporary_type(classid, objid);
+        WHERE object_type IN ('table', 'type', 'composite type') AND NOT lagproof.is_local_object(schema_name, object_identity)
+            AND lagproof.uses_temporary_type('pg_class'::regclass,
+                CASE object_type WHEN 'type' THEN (SELECT typrelid FROM pg_type WHERE oid = objid) ELSE objid END);
     END IF;
 
     IF tg_tag IN ('CREATE TABLE AS', 'SELECT INTO') THEN

@@ -87,7 +87,7 @@ BEGIN
         WHERE error LIKE '%(SQLSTATE 54000)' AND NOT payload ? 'is_recompressed'
           -- Any other subcommand could change rows that were applied after the failure.
           AND (payload ->> 'tag' = 'CREATE INDEX'
-            OR payload ->> 'statement' ~* '^\s*ALTER\s+TABLE\s[^,(]*\sADD\s+(CONSTRAINT\s+\S+\s+)?UNIQUE\s*\([^()]*\)[\s;]*$')
+            OR payload ->> 'statement' ~* '^\s*ALTER\s+TABLE\s[^,(]*\sADD\s+(CONSTRAINT\s+\S+\s+)?UNIQUE[\w\s]*(\([^()]*\)[\w\s]*)+[\s;]*$')
           AND (payload ->> 'token')::uuid NOT IN (SELECT token FROM lagproof.discarded_ddl))
     RETURNING * INTO failure;
     -- No application can define a cast between two built-in types.

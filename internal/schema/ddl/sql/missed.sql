@@ -72,15 +72,17 @@ END $function$;
 CREATE OR REPLACE FUNCTION lagproof.replay_on_any_rows(captured jsonb, is_missed boolean)
 RETURNS void LANGUAGE plpgsql SET session_replication_role = replica SET lock_timeout = 0 AS $function$
 DECLARE
-    key_versions jsonb;
+    -- A cast of the column itself gives the values that the conversion has without USING.
+    plain_cast_pattern constant text := '\mALTER\s+(?:COLUMN\s+)?"?(\w+)"?\s+(?:SET\s+DATA\s+)?TYPE\s[\w\s]+\sUSING\s+"?\1"?::\w+\s*(?=[,;]|$)';
+    column_versions jsonb;
 BEGIN
     IF captured ->> 'version' IN ('1', '2') AND captured ->> 'tag' = 'ALTER TABLE'
         AND EXISTS (SELECT FROM lagproof.position WHERE state = 'resync_required')
         AND NOT EXISTS (SELECT FROM lagproof.schema_restore WHERE is_loading)
         AND NOT EXISTS (SELECT FROM lagproof.ddl_history WHERE token = (captured ->> 'token')::uuid) THEN
-        IF captured ->> 'statement' ~* '\mTYPE\M.*\mUSING\M' THEN
-            SELECT jsonb_object_agg(column_id, column_version) INTO key_versions
-            FROM lagproof.list_column_versions(ARRAY(SELECT indrelid FROM pg_index WHERE indisprimary OR indisreplident)) WHERE is_key;
+        IF regexp_replace(captured ->> 'statement', plain_cast_pattern, '', 'gi') ~* '\mTYPE\M.*\mUSING\M' THEN
+            SELECT jsonb_object_agg(column_id, column_version) INTO column_versions
+            FROM lagproof.list_column_versions(ARRAY(SELECT oid FROM pg_class WHERE relkind = 'r' AND oid >= 16384));
         END IF;
         BEGIN
             INSERT INTO lagproof.ddl_history (token, payload) VALUES ((captured ->> 'token')::uuid, captured);
@@ -100,9 +102,9 @@ BEGIN
         END;
     END IF;
     PERFORM lagproof.replay_ddl(captured);
-    IF key_versions IS NOT NULL THEN
-        UPDATE lagproof.resync_start SET rekeyed_tables = rekeyed_tables || ARRAY(
-            SELECT relation_oid FROM lagproof.list_column_versions(ARRAY(SELECT indrelid FROM pg_index))
-            WHERE column_version <> key_versions ->> column_id);
+    IF column_versions IS NOT NULL THEN
+        UPDATE lagproof.resync_start SET converted_columns = converted_columns || ARRAY(
+            SELECT column_id FROM lagproof.list_column_versions(ARRAY(SELECT oid FROM pg_class WHERE relkind = 'r' AND oid >= 16384))
+            WHERE column_version <> column_versions ->> column_id);
     END IF;
 END $function$;
