@@ -67,7 +67,7 @@ The comparison added 14 scripts, each run with and without its trigger. The othe
 | A row that PostgreSQL cannot send stops the log. | Fixed for other tables: `oversized-row-stops-log`, `unassigned-byte-stops-log`, `outdated-composite-stops-log`. Issue: `replay/undecodable_row_reaches_no_replica`. |
 | Apply or the copy stops at a missing column, a privilege or a domain. | Fixed: `domain-check-stops-initial-copy`, `revoke-from-owner-stops-apply`. Issues: `copy/domain_check_stops_copy_without_superuser`, `replay/revoked_function_stops_apply`, `replay/ddl_reaches_no_replica_without_superuser`. Scope for open transactions, which only delay. |
 | Some rows cannot be repaired automatically. | Issue: `replay/check_rejects_row_without_superuser`. Scope for unreadable storage: it is reported, blocks the cutover and has a documented remedy. |
-| `TRUNCATE` can cause lag, and a replica's indexes can be larger or fail. | Fixed for `CREATE INDEX`: `failed-ddl-is-passed-over`. Issue: `replay/unique_constraint_fails_on_lz4_replica`. Scope for lag and size. |
+| `TRUNCATE` can cause lag, and a replica's indexes can be larger or fail. | Fixed for `CREATE INDEX`: `failed-ddl-is-passed-over`. Issue: `replay/unique_constraint_with_subcommand_ends_reads`. Scope for lag and size. |
 | The full size, managed services and power loss are untested. | Scope: a limit of the evidence. The required test is at 200 GB. |
 | A cutover ends sessions whose state cannot move, and direct writers fail. | Scope: the error names the state, nothing acknowledged is lost, and the old epoch must be refused. |
 | A cutover loses session state in silence. | Fixed: `cutover-loses-computed-setting`, `cutover-loses-dblink-opened-in-function`, `cutover-changes-prepared-date-literal`, `valid-statements-fail-after-cutover`. Issues: `clients/cutover_loses_seed_set_by_computed_sql`, `clients/sql_prepare_on_temporary_table_fails_after_cutover`. Scope for `currval`, which fails with an error. |

@@ -105,6 +105,9 @@ BEGIN
     IF column_versions IS NOT NULL THEN
         UPDATE lagproof.resync_start SET converted_columns = converted_columns || ARRAY(
             SELECT column_id FROM lagproof.list_column_versions(ARRAY(SELECT oid FROM pg_class WHERE relkind = 'r' AND oid >= 16384))
-            WHERE column_version <> column_versions ->> column_id);
+            JOIN pg_attribute ON attrelid = relation_oid AND attnum = split_part(column_id, '.', 2)::smallint
+            -- On some minor releases a rewrite changes the version of every column.
+            WHERE column_version <> column_versions ->> column_id
+              AND lagproof.list_names(captured ->> 'statement') @> lagproof.list_names(attname));
     END IF;
 END $function$;
