@@ -7,7 +7,8 @@ the row that then had that key reached the replicas, and lost rows were deleted 
 only the updated keys of the WAL, not the deleted ones.
 
 **Fix.** The replica records every column that is converted with `USING`. If one is in the current key, no key of the WAL is evidence,
-and an absent row is unknown. `USING id::bigint` does not count, because it gives the values that the conversion has without it.
+and an absent row is unknown. A cast of the column to its new type, with `::` or `CAST`, does not count, because it gives the values
+that the conversion has without `USING`.
 
 **Cost.** A gap that deletes rows and computes a new key needs an operator.
 

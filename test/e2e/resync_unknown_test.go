@@ -110,6 +110,9 @@ func TestGapNeverLosesOrResurrectsAnAcknowledgedRow(t *testing.T) {
 		{name: "key widened with a cast", isAutomatic: true, gapSQL: []string{
 			gapUpdateSQL, gapDeleteSQL, `ALTER TABLE TARGET ALTER COLUMN "id" TYPE bigint USING "id"::bigint`,
 		}},
+		{name: "key widened with CAST", isAutomatic: true, gapSQL: []string{
+			gapDeleteSQL, "ALTER TABLE TARGET ALTER id TYPE bigint USING CAST(id AS bigint)",
+		}},
 	}, generateGapCases(1, 4)} {
 		t.Run(fmt.Sprint(groupIndex), func(t *testing.T) {
 			t.Parallel()

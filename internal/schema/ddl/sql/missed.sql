@@ -72,8 +72,9 @@ END $function$;
 CREATE OR REPLACE FUNCTION lagproof.replay_on_any_rows(captured jsonb, is_missed boolean)
 RETURNS void LANGUAGE plpgsql SET session_replication_role = replica SET lock_timeout = 0 AS $function$
 DECLARE
-    -- A cast of the column itself gives the values that the conversion has without USING.
-    plain_cast_pattern constant text := '\mALTER\s+(?:COLUMN\s+)?"?(\w+)"?\s+(?:SET\s+DATA\s+)?TYPE\s[\w\s]+\sUSING\s+"?\1"?::\w+\s*(?=[,;]|$)';
+    -- A cast of the column to its new type gives the values that the conversion has without USING.
+    plain_cast_pattern constant text := '\mALTER\s+(?:COLUMN\s+)?"?(\w+)"?\s+(?:SET\s+DATA\s+)?TYPE\s+(\w+(?:\([\d, ]+\))?)\s+USING\s+'
+        '(?:\(?"?\1"?::\2\)?|CAST\s*\("?\1"?\s+AS\s+\2\))\s*(?=[,;]|$)';
     column_versions jsonb;
 BEGIN
     IF captured ->> 'version' IN ('1', '2') AND captured ->> 'tag' = 'ALTER TABLE'
