@@ -13,3 +13,5 @@ still fails, because no other check could be queued for the commit: `cutover/com
 
 The tester of this fix, a model, found that the word "constraints" anywhere in the query still failed the commit. `IMMEDIATE` must
 now follow it (`TestDeferredConstraintsDoNotFailAReadOnlyCommit`).
+That test first joined the query and the call stack without a space, so a final `IMMEDIATE` was no word and used up the commit check.
+`commit_check_refuses_read_only_constraints.sh` showed it.

@@ -76,7 +76,7 @@ BEGIN
     -- SET CONSTRAINTS must still fail at the DELETE.
     IF pg_catalog.current_setting('transaction_read_only')::boolean THEN
         GET DIAGNOSTICS call_stack = PG_CONTEXT;
-        IF pg_catalog.concat(pg_catalog.current_query(), call_stack) OPERATOR(pg_catalog.!~*) '[[:<:]]CONSTRAINTS[[:>:]].*[[:<:]]IMMEDIATE[[:>:]]' THEN
+        IF pg_catalog.concat_ws(' ', pg_catalog.current_query(), call_stack) OPERATOR(pg_catalog.!~*) '[[:<:]]CONSTRAINTS[[:>:]].*[[:<:]]IMMEDIATE[[:>:]]' THEN
             RETURN NULL;
         END IF;
     END IF;
