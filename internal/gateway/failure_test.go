@@ -227,13 +227,17 @@ func TestIdleGatewayLeavesADeposedPrimary(t *testing.T) {
 	postgres.Close(f.connectClient())
 	f.waitForNoServerConnections()
 	promoteStandby(t, standby)
-	// Only a probe that begins after the promotion can observe it.
-	const probeSQL = `SELECT count(*) > 0 FROM pg_stat_activity
-		WHERE application_name = 'lagproof gateway' AND query_start > $1::text::timestamptz`
-	observer := pgtest.Connect(t, standby.DSN())
+	// Only a probe that begins after the promotion can observe it. If the gateway then uses its monitor connection,
+	// that moves to the standby, and the probes move to the old server.
+	const probeSQL = `SELECT count(*) > 0 FROM pg_stat_activity WHERE application_name = 'lagproof gateway'
+		AND query LIKE '%pg_control_system()%' AND query_start > $1::text::timestamptz`
+	standbyObserver, oldObserver := pgtest.Connect(t, standby.DSN()), pgtest.Connect(t, f.server.DSN())
 	for range 2 {
-		startTime := queryValue[string](t, observer, "SELECT now()::text")
-		waitUntil(t, func() bool { return queryValue[bool](t, observer, probeSQL, startTime) })
+		startTime := queryValue[string](t, standbyObserver, "SELECT now()::text")
+		waitUntil(t, func() bool {
+			return queryValue[bool](t, standbyObserver, probeSQL, startTime) ||
+				queryValue[bool](t, oldObserver, probeSQL, startTime)
+		})
 	}
 	requireServer(t, standby, f.connectClient())
 }
