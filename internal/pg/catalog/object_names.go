@@ -30,6 +30,9 @@ func HashName(name string) NameHash {
 // list of "hash:count", separated by spaces, that always includes AnyNameHash.
 type RenameCounts string
 
+// NoRenames is the RenameCounts of a history without a rename.
+const NoRenames RenameCounts = "0:0"
+
 // ListChangedHashes returns the hashes whose count differs in other, possibly twice.
 func (c RenameCounts) ListChangedHashes(other RenameCounts) (hashes []NameHash) {
 	if c == other {
@@ -50,13 +53,16 @@ func (c RenameCounts) ListChangedHashes(other RenameCounts) (hashes []NameHash) 
 }
 
 // renamesSQL returns the number of statements for each former name. The name is empty unless the statement is a plain
-// RENAME TO of an object whose name is one ASCII word. SET SCHEMA also moves objects that it does not mention.
+// RENAME of an object whose name is one ASCII word. A constraint shares its name with its index. SET SCHEMA also moves
+// objects that it does not mention.
 const renamesSQL = `
 	SELECT coalesce(substring(payload ->> 'statement' FROM '(?i)^\s*ALTER\s[a-z\s]*\s(?:"?\w+"?\.)?"?([a-z0-9_]{1,63})"?'
-		'\s*(?:\([^()]*\))?\s+RENAME\s+TO\s+"?\w+"?[\s;]*$'), ''), count(*)
+		'\s*(?:\([^()]*\))?\s+RENAME\s+TO\s+"?\w+"?[\s;]*$'),
+		substring(payload ->> 'statement' FROM '(?i)^\s*ALTER\s[\w\s".]*\sRENAME\s+CONSTRAINT\s+"?([a-z0-9_]{1,63})"?'
+		'\s+TO\s+"?\w+"?[\s;]*$'), ''), count(*)
 	FROM lagproof.ddl_history
 	WHERE payload ->> 'tag' ~ '^ALTER (?!TRIGGER|POLICY|RULE|STATISTICS|EVENT|PUBLICATION|SERVER)'
-		AND payload ->> 'statement' ~* '\m(RENAME\s+TO|SET\s+SCHEMA)\M'
+		AND payload ->> 'statement' ~* '\m(RENAME\s+(TO|CONSTRAINT)|SET\s+SCHEMA)\M'
 	GROUP BY 1`
 
 // countRenames reads lagproof.ddl_history, if it exists.

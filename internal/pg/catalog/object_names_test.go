@@ -34,6 +34,8 @@ func TestRenameCountsIdentifyTheFormerName(t *testing.T) {
 		`ALTER TABLE "public"."Tariff" RENAME TO "Rate"`:             tariffHash,
 		"ALTER TEXT SEARCH CONFIGURATION tariff RENAME TO rate":      tariffHash,
 		"ALTER FUNCTION tariff(integer, text) RENAME TO rate":        tariffHash,
+		"ALTER TABLE public.item RENAME CONSTRAINT tariff TO rate":   tariffHash,
+		`ALTER TABLE item RENAME CONSTRAINT "old tariff" TO rate`:    catalog.AnyNameHash,
 		"ALTER TABLE tariff SET SCHEMA archive":                      catalog.AnyNameHash,
 		`ALTER TABLE "old tariff" RENAME TO rate`:                    catalog.AnyNameHash,
 		`ALTER TABLE U&"t\0061riff" RENAME TO rate`:                  catalog.AnyNameHash,

@@ -46,7 +46,8 @@ func (t *table) evolveDefinition(next *Definition) *Definition {
 	for index, column := range next.Catalog.GetWritableColumns() {
 		// The values of an added column were hashed in the text form that they had in the stream.
 		if index >= len(oldNames) && index < len(t.StreamedTypeOIDs) &&
-			(t.StreamedTypeOIDs[index] != column.TypeOID || slices.Contains(next.UnstableColumns, column.Name)) {
+			(t.StreamedTypeOIDs[index] != column.TypeOID || slices.Contains(next.UnstableColumns, column.Name) ||
+				t.canHaveRenamedFirstName(next, column.Name)) {
 			return nil
 		}
 	}

@@ -71,3 +71,10 @@ func (t *table) hasRenamedValue(counts catalog.RenameCounts) bool {
 			return !t.HasNameHashes || hash == catalog.AnyNameHash || t.NameHashes.contains(hash)
 		})
 }
+
+// canHaveRenamedFirstName reports whether a rename can have changed a streamed value of columnName, which next adds. A
+// table without NameColumns has no counts from before that value, so every rename of the history is a candidate.
+func (t *table) canHaveRenamedFirstName(next *Definition, columnName string) bool {
+	return t.Fingerprint.RenameCounts == "" && next.Fingerprint.RenameCounts != catalog.NoRenames &&
+		slices.Contains(next.NameColumns, columnName)
+}

@@ -1,0 +1,8 @@
+# `RENAME CONSTRAINT` made a `regclass` value look damaged
+
+- **Found by** the tester of the fixes to verification, a model.
+- **Symptom.** After a primary key was renamed, the scrub reported the rows that named its index as damaged.
+- **Cause.** The statement renames the index too, and the count of renames knew only `RENAME TO` and `SET SCHEMA`.
+- **Fix.** It counts `RENAME CONSTRAINT` under the constraint's former name.
+- **Cost.** A table whose values contain that name is read again. No digest changed.
+- **Test.** `TestRenameCountsIdentifyTheFormerName` in `internal/pg/catalog`.
