@@ -32,6 +32,9 @@ type exclusiveTransaction struct {
 	isPositionHidden bool
 	// isInScript is true between a change.MarkerScriptStart and its change.MarkerScriptEnd.
 	isInScript bool
+	// isInResentRows is true from the first change.MarkerRows of a statement to its last, and isMerging if their
+	// tables have kept their own rows.
+	isInResentRows, isMerging bool
 	// hasBuiltIndexes is true if buildLeadingIndexes has run a build.
 	hasBuiltIndexes bool
 	// stopEndingBlockers ends Pipeline.endBlockers, and waits for it.
@@ -108,7 +111,11 @@ func (p *Pipeline) startEndingBlockers(applier *session) (stop func()) {
 
 func (t *exclusiveTransaction) writeFragment(fragment *change.Transaction) (err error) {
 	for index := range fragment.Changes {
-		switch next := &fragment.Changes[index]; {
+		next := &fragment.Changes[index]
+		if err := t.switchResentRows(next.Marker != nil && next.Marker.Kind == change.MarkerRows); err != nil {
+			return err
+		}
+		switch {
 		case isDDL(next):
 			err = t.applyMarker(fragment.XID, next.Marker)
 		case t.isInScript:
@@ -124,7 +131,29 @@ func (t *exclusiveTransaction) writeFragment(fragment *change.Transaction) (err 
 	if fragment.HasMore {
 		return nil
 	}
+	if err := t.switchResentRows(false); err != nil {
+		return err
+	}
 	return t.flushPending()
+}
+
+// switchResentRows begins or ends the rows that one statement has resent.
+func (t *exclusiveTransaction) switchResentRows(isInResentRows bool) (err error) {
+	if isInResentRows == t.isInResentRows {
+		return nil
+	}
+	if t.isInResentRows = isInResentRows; isInResentRows {
+		t.isMerging, err = ddl.IsMergingRows(t.pipeline.ctx, t.session.conn)
+		return err
+	}
+	if !t.isMerging {
+		return nil
+	}
+	if err := t.flushPending(); err != nil {
+		return err
+	}
+	t.isMerging = false
+	return t.session.executeSQL(t.pipeline.ctx, useDefaultPlansSQL+"; SELECT lagproof.end_row_merge(); "+useLookupPlansSQL)
 }
 
 func (t *exclusiveTransaction) addRowChange(xid uint32, next *change.Change) error {
@@ -153,7 +182,11 @@ func (t *exclusiveTransaction) applyMarker(xid uint32, marker *change.Marker) er
 func (t *exclusiveTransaction) flushPending() error {
 	changes := t.pending
 	t.pending = changes.newSuccessor()
-	counts, err := t.session.writeChangeSet(t.pipeline.ctx, &changes, t.pipeline.getInsertMode())
+	mode := t.pipeline.getInsertMode()
+	if t.isMerging {
+		mode = insertReplace
+	}
+	counts, err := t.session.writeChangeSet(t.pipeline.ctx, &changes, mode)
 	if err != nil {
 		return err
 	}

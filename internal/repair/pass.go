@@ -45,7 +45,7 @@ func (s *Service) newPass(verifier *verify.Verifier, site string, request Reques
 	}
 	return &pass{
 		Service: s, verifier: verifier, site: site, request: request, peer: peer,
-		policy: policy{primarySite: s.env.Node.Site, donorSite: request.DonorSite},
+		policy: policy{primarySite: s.env.Node.Site, donorSite: request.DonorSite, hasOwnRows: map[replicaTable]bool{}},
 		pacer: pacer{
 			env: s.env, governor: s.governor, limiter: s.targets[site].limiter, batchRows: minBatchRows,
 		},
@@ -144,6 +144,9 @@ func (p *pass) scanRows(ctx context.Context) error {
 func (p *pass) selectRows(
 	ctx context.Context, rows []ledger.DivergedRow, schemaMismatchTable *change.TableName,
 ) ([]ledger.DivergedRow, error) {
+	if err := p.findOwnRows(rows); err != nil {
+		return nil, err
+	}
 	restoreBlockers, err := p.findRestoreBlockers(ctx, rows)
 	if err != nil {
 		return nil, err

@@ -61,6 +61,8 @@ type policy struct {
 	isResyncOnly      bool
 	replicas          map[string]verify.ReplicaState
 	refusals          map[string]ledger.Refusals
+	// hasOwnRows is true for a table in which a replica has a row whose getOwnerSite it is.
+	hasOwnRows map[replicaTable]bool
 }
 
 // isTarget reports whether the copy at site is one whose row must change.
@@ -91,7 +93,7 @@ func (p policy) findBlocker(row ledger.DivergedRow, site string) blocker {
 		return blockerManualMode
 	case p.donorSite == p.primarySite || difference.IsReplicaDamaged || p.countConfirmations(row, site) > 0:
 		return ""
-	case len(row.Differences) < len(p.replicas):
+	case !p.mayAllDiffer(row):
 		return blockerUnconfirmed
 	case difference.IsCausedByReplica():
 		return ""
@@ -149,7 +151,7 @@ func (p policy) isDonorOutvoted(row ledger.DivergedRow) bool {
 			return true
 		}
 	}
-	return !row.IsPrimaryDamaged() && len(row.Differences) < len(p.replicas)
+	return !row.IsPrimaryDamaged() && !p.mayAllDiffer(row)
 }
 
 // countConfirmations returns the number of replicas that equal the primary at the row since the replica at site began
@@ -157,8 +159,7 @@ func (p policy) isDonorOutvoted(row ledger.DivergedRow) bool {
 func (p policy) countConfirmations(row ledger.DivergedRow, site string) int {
 	confirmationCount := 0
 	for otherSite, state := range p.replicas {
-		_, differs := row.Differences[otherSite]
-		if !differs && state.HasCompared(row.Table, row.Differences[site].FirstPosition) {
+		if !p.mayDiffer(row, otherSite) && state.HasCompared(row.Table, row.Differences[site].FirstPosition) {
 			confirmationCount++
 		}
 	}

@@ -35,7 +35,7 @@ func (p *pass) selectExplainedRows(ctx context.Context, rows []ledger.DivergedRo
 		switch {
 		case !p.needsEvidence(row) || statuses[index] == walscan.Written:
 			explained = append(explained, row)
-		case len(row.Differences) < len(p.policy.replicas):
+		case !p.policy.mayAllDiffer(row):
 			// A replica that fell off the log later may have the primary's row.
 			p.result.addRemainingRow(p.site, row.Table.String(), blockerUnconfirmed)
 		default:

@@ -170,7 +170,7 @@ func (c *rowClassifier) checkLostRows(ctx context.Context) (bool, error) {
 	if !isKnown || c.evidence.hasUncountedRemovals {
 		return false, err
 	}
-	err = c.scanDivergedRows(func(rows []ledger.DivergedRow) error {
+	err = c.pass.scanDivergedRows(c.table.Catalog.Name, func(rows []ledger.DivergedRow) error {
 		for _, row := range rows {
 			// After a rewrite, a row that only the primary has can also be the result of an update.
 			difference := row.Differences[c.replicaSite]
@@ -205,7 +205,7 @@ func (c *rowClassifier) checkDeletedRows(ctx context.Context) (bool, error) {
 // the primary has can be a damaged version of such a row.
 func (c *rowClassifier) checkAbsentRows(ctx context.Context) (bool, error) {
 	areRemoved := true
-	err := c.scanDivergedRows(func(rows []ledger.DivergedRow) error {
+	err := c.pass.scanDivergedRows(c.table.Catalog.Name, func(rows []ledger.DivergedRow) error {
 		for _, row := range rows {
 			if areRemoved && isAbsentOnPrimary(row.Differences[c.replicaSite]) && c.pass.needsEvidence(row) {
 				status, err := c.classifyAbsentRow(ctx, row)
@@ -233,7 +233,7 @@ func (c *rowClassifier) countLostRows(ctx context.Context) (lostCount int64, isK
 // countVersions returns the number of diverged rows that are isCandidate and whose stored version isCounted.
 func (c *rowClassifier) countVersions(ctx context.Context, isCandidate func(ledger.DivergedRow) bool,
 	isCounted func(ledger.DivergedRow, storedVersion) bool) (rowCount int64, err error) {
-	err = c.scanDivergedRows(func(rows []ledger.DivergedRow) error {
+	err = c.pass.scanDivergedRows(c.table.Catalog.Name, func(rows []ledger.DivergedRow) error {
 		rows = slices.DeleteFunc(slices.Clone(rows), func(row ledger.DivergedRow) bool { return !isCandidate(row) })
 		versions, err := c.readVersions(ctx, rows)
 		for index, version := range versions {
@@ -246,11 +246,10 @@ func (c *rowClassifier) countVersions(ctx context.Context, isCandidate func(ledg
 	return rowCount, err
 }
 
-// scanDivergedRows passes the diverged rows of the table to visit, in batches.
-func (c *rowClassifier) scanDivergedRows(visit func([]ledger.DivergedRow) error) error {
-	name := c.table.Catalog.Name
+// scanDivergedRows passes the diverged rows of the table with name to visit, in batches.
+func (p *pass) scanDivergedRows(name change.TableName, visit func([]ledger.DivergedRow) error) error {
 	for after := (ledger.DivergedRow{Table: name}); ; {
-		rows, err := c.pass.verifier.GetLedger().ListDivergedRows(after, scanBatchSize)
+		rows, err := p.verifier.GetLedger().ListDivergedRows(after, scanBatchSize)
 		rows = slices.DeleteFunc(rows, func(row ledger.DivergedRow) bool { return row.Table != name })
 		if err != nil || len(rows) == 0 {
 			return err

@@ -18,7 +18,8 @@ type AlteredColumns struct {
 	FormerAttributes []walscan.Attribute `json:"former_attributes"`
 	// ComputedNames are the columns that a nondeterministic expression has filled.
 	ComputedNames []string `json:"computed_names"`
-	// IsRekeyed is true if a statement has converted a key column with USING, which can give a key to another row.
+	// IsRekeyed is true if a statement has computed a key column or converted it with USING, which can give a key to
+	// another row.
 	IsRekeyed bool `json:"is_rekeyed"`
 }
 
@@ -30,7 +31,7 @@ const (
 	alteredColumnsSQL = `
 		SELECT jsonb_agg(former || jsonb_build_object('name', attname)) FILTER (WHERE former <> ` + walscan.AttributeSQL + ` - 'name'),
 			array_agg(attname::text) FILTER (WHERE column_id = ANY (computed_columns)),
-			coalesce(bool_or(column_id = ANY (converted_columns) AND EXISTS (
+			coalesce(bool_or(column_id = ANY (converted_columns || computed_columns) AND EXISTS (
 				SELECT FROM pg_index WHERE indrelid = attrelid AND (indisprimary OR indisreplident) AND attnum = ANY (indkey))), false)
 		FROM lagproof.resync_start, pg_attribute, concat(attrelid, '.', attnum) AS column_id,
 			jsonb_extract_path(attributes, column_id) AS former

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"lagproof.dev/lagproof/internal/dev/pgtest"
+	"lagproof.dev/lagproof/internal/schema/ddl"
 )
 
 func TestStatementsInAResyncKeepTheRowsThatTheyReject(t *testing.T) {
@@ -51,4 +52,52 @@ func TestStatementsInAResyncKeepTheRowsThatTheyReject(t *testing.T) {
 		require.Equal(t, "0", query("SELECT lagproof.retry_failed_ddl()::text"))
 		require.Equal(t, dumpSchema(t, m.sourceServer, "--schema=billing"), dumpSchema(t, m.targetServer, "--schema=billing"))
 	})
+}
+
+func TestMissedVolatileDefaultKeepsRowsThatThePrimaryLacks(t *testing.T) {
+	runForEachVersion(t, func(t *testing.T, version pgtest.Option) {
+		const rowsSQL = `INSERT INTO invoice SELECT n, nullif(n, 2) FROM generate_series(1, 3) AS n; INSERT INTO rekeyed TABLE invoice;
+			INSERT INTO numbered TABLE invoice; INSERT INTO event TABLE invoice; INSERT INTO intact TABLE invoice;`
+		m := newMigration(t, `CREATE TABLE invoice (id int PRIMARY KEY, amount int); CREATE TABLE rekeyed (LIKE invoice INCLUDING ALL);
+			CREATE TABLE numbered (LIKE invoice INCLUDING ALL) PARTITION BY RANGE (id); CREATE TABLE numbered_1 PARTITION OF numbered DEFAULT;
+			CREATE TABLE event (LIKE invoice); CREATE TABLE intact (LIKE invoice INCLUDING ALL);`+rowsSQL, version)
+		m.transferSchema(t)
+		pgtest.Exec(t, m.targetServer.DSN(), "SET lagproof.bypass_fence = on;"+rowsSQL+`
+			UPDATE lagproof.position SET state = 'resync_required'; INSERT INTO lagproof.resync_start (position) VALUES (1)`)
+		m.execOnSource(t, `SET lagproof.bypass_fence = on; DELETE FROM invoice WHERE id = 2; DELETE FROM rekeyed WHERE id = 1;
+			DELETE FROM numbered WHERE id = 1; UPDATE event SET amount = 9 WHERE id = 1; UPDATE intact SET amount = 2 WHERE id = 2`)
+		m.replicateDDL(t, `ALTER TABLE invoice ADD token uuid DEFAULT gen_random_uuid(), ALTER amount SET NOT NULL;
+			ALTER TABLE intact ADD token uuid DEFAULT gen_random_uuid(), ALTER amount SET NOT NULL;
+			ALTER TABLE rekeyed DROP CONSTRAINT rekeyed_pkey, ADD token uuid DEFAULT gen_random_uuid() PRIMARY KEY;
+			ALTER TABLE numbered ADD number bigserial, ADD UNIQUE (number, id); ALTER TABLE event ADD token uuid DEFAULT gen_random_uuid()`)
+
+		requireState := func(expected string) {
+			require.Equal(t, expected, pgtest.QueryValue[string](t, m.targetServer.DSN(), `SELECT concat_ws(' ',
+				(SELECT count(*) FROM lagproof.ddl_failure), (SELECT count(*) FROM invoice), (SELECT count(*) FROM rekeyed),
+				(SELECT count(*) FROM event), (SELECT max(number) FROM numbered), (SELECT count(*) FROM intact),
+				(SELECT cardinality(computed_columns) FROM lagproof.resync_start WHERE NOT EXISTS (
+					SELECT FROM lagproof.ddl_history WHERE payload ? 'keeps_rows')))`))
+		}
+		requireState("1 3 3 3 -1 0 3")
+		pgtest.Exec(t, m.targetServer.DSN(), `SET lagproof.bypass_fence = on; UPDATE invoice SET amount = id; SELECT lagproof.retry_failed_ddl()`)
+		requireState("0 3 3 3 -1 0 5")
+	})
+}
+
+func TestStatementThatFailsOnSurplusRowsDoesNotEmptyTheTable(t *testing.T) {
+	t.Parallel()
+	m := newMigration(t, "CREATE TABLE invoice (id int PRIMARY KEY, amount int); INSERT INTO invoice VALUES (1, 1)")
+	m.transferSchema(t)
+	pgtest.Exec(t, m.targetServer.DSN(), `SET lagproof.bypass_fence = on; INSERT INTO invoice VALUES (1, 1), (2, NULL);
+		UPDATE lagproof.position SET state = 'streaming'`)
+	m.execOnSource(t, "ALTER TABLE invoice ADD token uuid DEFAULT gen_random_uuid(), ALTER amount SET NOT NULL")
+	payload := pgtest.QueryValue[string](t, m.sourceServer.DSN(), "SELECT payload::text FROM lagproof.ddl_history")
+	conn := pgtest.Connect(t, m.targetServer.DSN())
+	_, err := conn.Exec(t.Context(), "SET lagproof.agent = on; SET search_path = pg_catalog")
+	require.NoError(t, err)
+	require.ErrorContains(t, ddl.Replay(t.Context(), conn.PgConn(), []byte(payload)), "fails on the 2 rows of table public.invoice")
+	_, err = conn.Exec(t.Context(), "DELETE FROM public.invoice WHERE id = 2")
+	require.NoError(t, err)
+	require.NoError(t, ddl.Replay(t.Context(), conn.PgConn(), []byte(payload)))
+	require.Zero(t, pgtest.QueryValue[int](t, m.targetServer.DSN(), "SELECT count(token) FROM invoice"))
 }

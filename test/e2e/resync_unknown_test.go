@@ -51,6 +51,7 @@ func TestGapNeverLosesOrResurrectsAnAcknowledgedRow(t *testing.T) {
 		{name: "long delete", longSQL: "SELECT", lateSQL: gapDeleteSQL, losesEarlyWAL: true},
 		{name: "rewrite", gapSQL: []string{gapInsertSQL, gapUpdateSQL, gapRewriteSQL}, isDamaged: true},
 		{name: "rewrite of an intact table", gapSQL: []string{gapUpdateSQL, gapDeleteSQL, gapRewriteSQL}, isAutomatic: true},
+		{name: "volatile default without a key", idType: "int", gapSQL: []string{gapVolatileSQL}, isDamaged: true},
 	}, {
 		{name: "reindexed table", gapSQL: []string{gapInsertSQL, gapVacuumSQL}, losesWAL: true, isAutomatic: true},
 		{name: "lost machine", gapSQL: []string{gapInsertSQL, gapUpdateSQL}, losesWAL: true, losesIndex: true, isAutomatic: true},
@@ -63,6 +64,12 @@ func TestGapNeverLosesOrResurrectsAnAcknowledgedRow(t *testing.T) {
 		{name: "update before and after a rewrite", gapSQL: []string{gapUpdateSQL, gapRewriteSQL, gapUpdateSQL}, isDamaged: true},
 		{name: "key change", setupSQL: "UPDATE TARGET SET amount = id + 5000 WHERE id <> 50", gapSQL: []string{
 			gapDeleteSQL, "ALTER TABLE TARGET DROP CONSTRAINT TARGET_pkey, ADD PRIMARY KEY (amount)",
+		}},
+		{name: "computed key of an intact table", isAutomatic: true, gapSQL: []string{
+			gapVolatileSQL, "ALTER TABLE TARGET DROP CONSTRAINT TARGET_pkey, ADD PRIMARY KEY (token)", gapUpdateSQL,
+		}},
+		{name: "column derived from a computed one", isAutomatic: true, gapSQL: []string{
+			gapVolatileSQL, "ALTER TABLE TARGET ALTER note TYPE text USING note || token::text",
 		}},
 	}, {
 		{name: "wider key", isAutomatic: true, gapSQL: []string{

@@ -71,6 +71,32 @@ func TestRewriteWithoutResentRowsIsAMismatchUntilRepaired(t *testing.T) {
 		cluster.WaitForMatch()
 		cluster.RequireIdenticalCopies()
 	}
+
+	t.Run("resent rows keep those that the primary lacks", func(t *testing.T) {
+		replicaDSN := cluster.GetDSN(0, "cloud-a")
+		pgtest.Exec(t, cluster.GetGatewayDSN(0), `CREATE ROLE billing; GRANT CREATE ON SCHEMA public TO billing; SET ROLE billing;
+			CREATE FUNCTION is_valid(int) RETURNS boolean LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN true; END';
+			CREATE TABLE invoice (id int PRIMARY KEY); CREATE TABLE rekeyed (id int PRIMARY KEY); CREATE TABLE event (id int CHECK (is_valid(id)));
+			INSERT INTO invoice VALUES (2), (3); INSERT INTO rekeyed TABLE invoice; INSERT INTO event VALUES (2), (2), (3)`)
+		cluster.WaitForMatch()
+		pgtest.Exec(t, replicaDSN, `SET lagproof.bypass_fence = on; INSERT INTO invoice VALUES (1); UPDATE invoice SET id = 2 WHERE id = 2;
+			INSERT INTO rekeyed VALUES (1); INSERT INTO event VALUES (1), (2)`)
+		pgtest.Exec(t, cluster.GetGatewayDSN(0), `ALTER TABLE invoice ADD number int GENERATED ALWAYS AS IDENTITY UNIQUE;
+			ALTER TABLE rekeyed DROP CONSTRAINT rekeyed_pkey, ADD number serial PRIMARY KEY; ALTER TABLE event ADD number serial;
+			INSERT INTO invoice VALUES (4)`)
+		harness.WaitUntil(t, "cloud-a has applied the statements", func() bool {
+			return pgtest.QueryValue[bool](t, replicaDSN, "SELECT count(*) > 0 FROM invoice WHERE id = 4")
+		})
+		for table, expected := range map[string]string{"invoice": "1- 2 3 4", "rekeyed": "1- 2 3", "event": "1- 2- 2 2 3"} {
+			require.Equal(t, expected, pgtest.QueryValue[string](t, replicaDSN,
+				"SELECT string_agg(concat(id, CASE WHEN number < 0 THEN '-' END), ' ' ORDER BY id, number) FROM "+table), table)
+		}
+		require.Zero(t, pgtest.QueryValue[int](t, replicaDSN, "SELECT count(*) FROM lagproof.quarantine WHERE table_name <> 'token'"))
+		cluster.Verify().RequireExit(t, harness.ExitMismatch)
+		cluster.MustRun("repair", "--from", "onprem", "--timeout", harness.Timeout.String())
+		cluster.WaitForMatch()
+		cluster.RequireIdenticalCopies()
+	})
 }
 
 func TestAmbiguousEncodingsAreMismatches(t *testing.T) {

@@ -34,32 +34,54 @@ RETURNS TABLE (relation_oid oid, column_id text, column_version text, has_missin
     FROM pg_attribute WHERE attrelid = ANY (relations) AND attnum > 0 AND NOT attisdropped
 $function$;
 
--- Runs a statement whose resent rows are lost in the gap on this copy's own rows, and records the columns that it computes.
--- It returns false, and does nothing, unless those rows can still be matched with the primary's by their keys.
-CREATE OR REPLACE FUNCTION lagproof.execute_on_resent_tables(payload jsonb)
-RETURNS boolean LANGUAGE plpgsql AS $function$
+-- Runs a statement on this copy's own rows, and records the columns that it computes. Without differing_oids it fails unless those
+-- rows can still be matched with the primary's by their keys. Unless the statement is_missed, its resent rows follow.
+CREATE OR REPLACE FUNCTION lagproof.execute_on_resent_tables(payload jsonb, differing_oids oid[], is_missed boolean)
+RETURNS void LANGUAGE plpgsql AS $function$
 DECLARE
     resent_oids oid[] := ARRAY(SELECT to_regclass(jsonb_array_elements_text(payload -> 'resent_tables')));
     earlier jsonb := (SELECT jsonb_object_agg(column_id, listed) FROM lagproof.list_column_versions(resent_oids) AS listed);
     computed_ids text[];
+    unmatched_oids oid[];
 BEGIN
-    IF payload ->> 'tag' <> 'ALTER TABLE' OR earlier IS NULL OR NOT EXISTS (SELECT FROM lagproof.resync_start)
-        OR EXISTS (SELECT FROM unnest(resent_oids) AS resent_oid WHERE lagproof.find_publication(resent_oid) IS NULL)
-        OR EXISTS (SELECT FROM lagproof.list_column_versions(resent_oids) GROUP BY relation_oid HAVING NOT bool_or(is_key)) THEN
-        RETURN false;
-    END IF;
-    PERFORM lagproof.execute_captured_statement(payload || '{"resent_tables": []}');
+    PERFORM lagproof.execute_captured_statement(payload - 'keeps_rows' || '{"resent_tables": []}');
     -- A rewrite also writes the row of each column with a missing value.
     computed_ids := ARRAY(SELECT column_id FROM lagproof.list_column_versions(resent_oids)
         WHERE column_version IS DISTINCT FROM earlier #>> ARRAY[column_id, 'column_version']
           AND ((earlier #> ARRAY[column_id, 'has_missing_value'])::boolean IS NOT TRUE
             OR lagproof.mentions_name(payload ->> 'statement', (SELECT attname FROM pg_attribute WHERE attrelid = relation_oid
                 AND attnum = split_part(column_id, '.', 2)::smallint))));
-    IF EXISTS (SELECT FROM lagproof.list_column_versions(resent_oids) GROUP BY relation_oid
-        HAVING NOT bool_or(is_key) OR bool_or(is_key AND column_id = ANY (computed_ids))) THEN
-        RAISE 'the statement computes a key';
+    unmatched_oids := ARRAY(SELECT relation_oid FROM lagproof.list_column_versions(resent_oids) GROUP BY relation_oid
+        HAVING NOT bool_or(is_key) OR bool_or(is_key AND column_id = ANY (computed_ids)));
+    IF differing_oids = '{}' AND unmatched_oids <> '{}' AND NOT payload ? 'keeps_rows' THEN
+        RAISE 'a table has no key, or the statement computes it';
     END IF;
-    UPDATE lagproof.resync_start SET computed_columns = computed_columns || computed_ids;
+    PERFORM lagproof.clear_table(relation) FROM unnest(CASE WHEN is_missed THEN unmatched_oids ELSE resent_oids END) AS relation
+    WHERE relation <> ALL (differing_oids);
+    PERFORM lagproof.negate_sequence_values(payload, ARRAY(
+        SELECT column_id FROM lagproof.list_column_versions(differing_oids) WHERE NOT earlier ? column_id));
+    IF is_missed THEN
+        UPDATE lagproof.resync_start SET computed_columns = computed_columns || computed_ids,
+            redundant_oids = ARRAY(SELECT unnest(redundant_oids || resent_oids) EXCEPT SELECT unnest(differing_oids));
+    ELSE
+        PERFORM lagproof.begin_row_merge(payload, ARRAY(SELECT unnest(differing_oids) INTERSECT SELECT unnest(unmatched_oids)));
+    END IF;
+END $function$;
+
+-- Replays a statement with execute_on_resent_tables or, if kept_oids is NULL, moves the resent tables to the quarantine first.
+-- After a failure it does nothing and returns false.
+CREATE OR REPLACE FUNCTION lagproof.try_replay(captured jsonb, kept_oids oid[], is_missed boolean)
+RETURNS boolean LANGUAGE plpgsql AS $function$
+BEGIN
+    INSERT INTO lagproof.ddl_history (token, payload) VALUES ((captured ->> 'token')::uuid, captured);
+    IF kept_oids IS NOT NULL THEN
+        PERFORM lagproof.execute_on_resent_tables(captured, kept_oids, is_missed);
+    ELSE
+        PERFORM lagproof.quarantine_table_rows(relation)
+        FROM jsonb_array_elements_text(captured -> 'resent_tables') AS table_name, to_regclass(table_name) AS relation
+        WHERE lagproof.find_publication(relation) IS NOT NULL AND NOT EXISTS (SELECT FROM pg_constraint WHERE confrelid = relation);
+        PERFORM lagproof.execute_captured_statement(captured);
+    END IF;
     RETURN true;
 EXCEPTION
     WHEN transaction_rollback OR insufficient_resources OR lock_not_available OR operator_intervention OR system_error THEN
@@ -76,31 +98,34 @@ DECLARE
     plain_cast_pattern constant text := '\mALTER\s+(?:COLUMN\s+)?"?(\w+)"?\s+(?:SET\s+DATA\s+)?TYPE\s+(\w+(?:\([\d, ]+\))?)\s+USING\s+'
         '(?:\(?"?\1"?::\2\)?|CAST\s*\("?\1"?\s+AS\s+\2\))\s*(?=[,;]|$)';
     column_versions jsonb;
+    is_in_resync boolean := EXISTS (SELECT FROM lagproof.position WHERE state = 'resync_required');
+    differing_oids oid[] := '{}';
+    is_replayed boolean := false;
 BEGIN
+    PERFORM set_config('lagproof.merged_tables', '', true);
     IF captured ->> 'version' IN ('1', '2') AND captured ->> 'tag' = 'ALTER TABLE'
-        AND EXISTS (SELECT FROM lagproof.position WHERE state = 'resync_required')
         AND NOT EXISTS (SELECT FROM lagproof.schema_restore WHERE is_loading)
         AND NOT EXISTS (SELECT FROM lagproof.ddl_history WHERE token = (captured ->> 'token')::uuid) THEN
-        IF regexp_replace(captured ->> 'statement', plain_cast_pattern, '', 'gi') ~* '\mTYPE\M.*\mUSING\M' THEN
+        IF is_in_resync AND regexp_replace(captured ->> 'statement', plain_cast_pattern, '', 'gi') ~* '\mTYPE\M.*\mUSING\M' THEN
             SELECT jsonb_object_agg(column_id, column_version) INTO column_versions
             FROM lagproof.list_column_versions(ARRAY(SELECT oid FROM pg_class WHERE relkind = 'r' AND oid >= 16384));
         END IF;
-        BEGIN
-            INSERT INTO lagproof.ddl_history (token, payload) VALUES ((captured ->> 'token')::uuid, captured);
-            IF NOT (is_missed AND lagproof.execute_on_resent_tables(captured)) THEN
-                -- The statement empties these tables.
-                PERFORM lagproof.quarantine_table_rows(relation)
-                FROM jsonb_array_elements_text(captured -> 'resent_tables') AS table_name, to_regclass(table_name) AS relation
-                WHERE is_missed AND lagproof.find_publication(relation) IS NOT NULL
-                  AND NOT EXISTS (SELECT FROM pg_constraint WHERE confrelid = relation);
-                PERFORM lagproof.execute_captured_statement(captured);
-            END IF;
-        EXCEPTION
-            WHEN transaction_rollback OR insufficient_resources OR lock_not_available OR operator_intervention OR system_error THEN
-                RAISE;
-            WHEN OTHERS THEN
-                -- replay_ddl runs the statement again and records its failure.
-        END;
+        -- The rows of a copy that has never been consistent are evidence of nothing.
+        IF true = ALL (SELECT lagproof.find_publication(to_regclass(jsonb_array_elements_text(captured -> 'resent_tables'))) IS NOT NULL)
+            AND captured -> 'resent_tables' <> '[]' AND (is_in_resync AND EXISTS (SELECT FROM lagproof.resync_start)
+                OR NOT is_missed AND EXISTS (SELECT FROM lagproof.position WHERE state = 'streaming')) THEN
+            differing_oids := lagproof.list_differing_tables(captured, is_missed);
+            is_replayed := CASE WHEN is_missed OR differing_oids <> '{}'
+                THEN lagproof.try_replay(captured, differing_oids, is_missed) ELSE false END;
+        END IF;
+        IF NOT is_replayed AND is_missed AND differing_oids <> '{}' THEN
+            -- This records the failure. A retry keeps the rows too.
+            PERFORM lagproof.replay_ddl(captured || '{"keeps_rows": true}');
+            UPDATE lagproof.ddl_history SET payload = captured WHERE token = (captured ->> 'token')::uuid;
+        ELSIF NOT is_replayed AND (is_missed AND is_in_resync OR differing_oids <> '{}') THEN
+            PERFORM lagproof.refuse_surplus_rows(captured, relation) FROM unnest(differing_oids) AS relation WHERE NOT is_in_resync;
+            PERFORM lagproof.try_replay(captured, kept_oids => NULL, is_missed => is_missed);
+        END IF;
     END IF;
     PERFORM lagproof.replay_ddl(captured);
     IF column_versions IS NOT NULL THEN
@@ -110,5 +135,16 @@ BEGIN
             -- On some minor releases a rewrite changes the version of every column.
             WHERE column_version <> column_versions ->> column_id
               AND lagproof.list_names(captured ->> 'statement') @> lagproof.list_names(attname));
+    END IF;
+    IF is_missed AND is_in_resync THEN
+        -- No row of these tables can equal the primary's any more, and they have shown that it had lost none.
+        PERFORM lagproof.clear_table(relation_oid)
+        FROM lagproof.resync_start, lagproof.list_column_versions(redundant_oids)
+        JOIN pg_attribute ON attrelid = relation_oid AND attnum = split_part(column_id, '.', 2)::smallint
+        WHERE pg_relation_size(relation_oid) > 0 GROUP BY relation_oid
+        HAVING NOT bool_or(is_key) OR bool_or(is_key AND column_id = ANY (computed_columns))
+            -- The statement has converted a column with USING, and names one that an earlier statement has computed.
+            OR bool_or(column_id = ANY (converted_columns) AND column_id <> ALL (computed_columns) AND column_version <> column_versions ->> column_id)
+                AND bool_or(column_id = ANY (computed_columns) AND lagproof.mentions_name(captured ->> 'statement', attname));
     END IF;
 END $function$;

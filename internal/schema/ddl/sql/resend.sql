@@ -1,6 +1,22 @@
 -- Sends the rows that a statement stored without logical changes, or that its replay would compute differently, as
 -- markers. The table is only read. package change describes the payloads.
 
+-- Returns the function that runs a query of relation as its owner, or NULL if the table has no user code. The caller drops it.
+CREATE OR REPLACE FUNCTION lagproof.create_row_reader(relation regclass)
+RETURNS text LANGUAGE plpgsql AS $function$
+DECLARE
+    function_name text;
+BEGIN
+    IF EXISTS (SELECT FROM lagproof.list_user_functions(relation)) THEN
+        -- A temporary function would make PREPARE TRANSACTION fail, but only a superuser can give away another.
+        function_name := format('%s.lagproof_read_%s',
+            CASE WHEN rolsuper THEN 'lagproof' ELSE 'pg_temp' END, pg_current_xact_id())
+        FROM pg_roles WHERE rolname = current_user;
+        PERFORM lagproof.create_role_function(function_name, lagproof.choose_role(relation), 0);
+    END IF;
+    RETURN function_name;
+END $function$;
+
 -- Emits every row of a table that the transaction's snapshot shows. The settings are those of a replication connection.
 CREATE OR REPLACE FUNCTION lagproof.emit_rows(relation regclass)
 RETURNS void LANGUAGE plpgsql
@@ -24,12 +40,8 @@ BEGIN
     EXECUTE query INTO header USING (pg_identify_object_as_address('pg_class'::regclass, relation, 0)).object_names;
 
     query := format('SELECT ROW(%s)::text FROM ONLY %s', column_list, relation);
-    IF EXISTS (SELECT FROM lagproof.list_user_functions(relation)) THEN
-        -- A temporary function would make PREPARE TRANSACTION fail, but only a superuser can give away another.
-        function_name := format('%s.lagproof_read_%s',
-            CASE WHEN rolsuper THEN 'lagproof' ELSE 'pg_temp' END, pg_current_xact_id())
-        FROM pg_roles WHERE rolname = current_user;
-        PERFORM lagproof.create_role_function(function_name, lagproof.choose_role(relation), 0);
+    function_name := lagproof.create_row_reader(relation);
+    IF function_name IS NOT NULL THEN
         query := format('SELECT c0 FROM %s(%L, ROW(), %L) AS result (c0 text)',
             function_name, query, lagproof.get_search_path(relation));
     END IF;

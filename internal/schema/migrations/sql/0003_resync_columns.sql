@@ -1,5 +1,5 @@
 -- attributes has the storage format of each column at the start of the resync, and computed_columns the columns whose values a
 -- missed statement has computed differently than on the primary. converted_columns were converted with USING. Each names a column
--- "TABLE_OID.ATTNUM".
+-- "TABLE_OID.ATTNUM". redundant_oids are the tables that had the primary's rows when such a statement ran.
 ALTER TABLE lagproof.resync_start ADD attributes jsonb, ADD computed_columns text[] NOT NULL DEFAULT '{}',
-    ADD converted_columns text[] NOT NULL DEFAULT '{}';
+    ADD converted_columns text[] NOT NULL DEFAULT '{}', ADD redundant_oids oid[] NOT NULL DEFAULT '{}';
