@@ -52,6 +52,60 @@ func TestHistoryIsBoundedAndKeepsPeaks(t *testing.T) {
 	require.True(t, slices.ContainsFunc(selected, func(point Point) bool { return point.LagSeconds["a"] == 1001 }))
 }
 
+func TestHistoryHasThePeaksOfEveryNodeAndMarksUnsampledIntervals(t *testing.T) {
+	// Both nodes are paused from second 200 to 260. The first, which knows more sites, also misses the peak.
+	var paused, isolated history
+	for second := range int64(300) {
+		if second >= 200 && second < 260 {
+			continue
+		}
+		lag := 9.0
+		if second < 100 || second >= 130 {
+			lag = 0
+			paused = append(paused, Point{Time: time.Unix(second, 0), LagSeconds: map[string]float64{"a": 0, "b": 0}})
+		}
+		isolated = append(isolated, Point{Time: time.Unix(second, 5e8), LagSeconds: map[string]float64{"a": lag}})
+	}
+	merged := mergeHistories([]history{isolated, paused})
+	var gapSeconds []int64
+	for _, point := range merged {
+		second := point.Time.Unix()
+		if len(point.LagSeconds) == 0 {
+			gapSeconds = append(gapSeconds, second)
+		} else if second < 99 {
+			require.Contains(t, point.LagSeconds, "b", "second %d", second)
+		}
+	}
+	require.True(t, slices.ContainsFunc(merged, func(point Point) bool { return point.LagSeconds["a"] == 9 }))
+	require.Len(t, gapSeconds, 1)
+	require.InDelta(t, 230, gapSeconds[0], 29)
+}
+
+func TestLongHistoryWithUnevenSamplesHasNoGap(t *testing.T) {
+	var points history
+	for elapsed := time.Duration(0); elapsed < historyDuration; elapsed += viewedSampleInterval {
+		if elapsed > historyDuration/2 || elapsed%idleSampleInterval == 0 {
+			points = append(points, Point{Time: time.Unix(0, 0).Add(elapsed), Position: 1})
+		}
+	}
+	for _, point := range mergeHistories([]history{points.selectPoints(historyDuration)}) {
+		require.NotZero(t, point.Position, point.Time)
+	}
+}
+
+func TestOverviewHasNoEstimateAtZeroPercent(t *testing.T) {
+	configuration := hosttest.NewCluster(t, hosttest.Site{Name: "a"}).Config
+	for completedBytes, expectedSeconds := range map[int64]int{9: 0, 10: 60} {
+		progress := &status.Progress{CompletedBytes: completedBytes, TotalBytes: 1000, RemainingSeconds: 60}
+		overview := buildOverview(configuration, &status.Cluster{
+			Sites:  []status.Site{{Name: "a"}},
+			Shards: []status.Shard{{Copies: []status.Copy{{Site: "a", State: status.StateCopying, CopyProgress: progress}}}},
+		}, time.Now())
+		require.InDelta(t, expectedSeconds, overview.Loads["a"].RemainingSeconds, 0.1)
+		require.InDelta(t, expectedSeconds, overview.Cluster.Shards[0].Copies[0].CopyProgress.RemainingSeconds, 0.1)
+	}
+}
+
 func TestUnknownLagAndAnIsolatedObserverExportNoSeries(t *testing.T) {
 	env := hosttest.NewCluster(t, hosttest.Site{Name: "a"}).Environments["a-0"]
 	service, err := New(env)

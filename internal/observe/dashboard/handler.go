@@ -80,8 +80,8 @@ func (b *backend) getOverview(request *http.Request) (Overview, error) {
 	return buildOverview(b.config, cluster, sampledAt), nil
 }
 
-// getHistory returns that of the coordinator node that knows the most values, because an isolated one has gaps.
-func (b *backend) getHistory(request *http.Request) (points []Point, err error) {
+// getHistory merges the histories of the coordinator nodes that answer.
+func (b *backend) getHistory(request *http.Request) ([]Point, error) {
 	window, err := time.ParseDuration(request.FormValue("window"))
 	if err != nil || window <= 0 {
 		return nil, rpc.Errorf(rpc.CodeInvalid, "window is %q; expected a positive duration",
@@ -90,14 +90,15 @@ func (b *backend) getHistory(request *http.Request) (points []Point, err error) 
 	ctx, cancel := context.WithTimeout(request.Context(), callTimeout)
 	defer cancel()
 	coordinators := b.config.SelectNodes(config.RoleCoordinator, "", "")
+	var histories []history
 	for _, result := range overviewEndpoint.CallAll(ctx, b.client, coordinators, window) {
 		err = errors.Join(err, result.Err)
-		if candidate := result.Response.History; points == nil || measureCoverage(candidate) > measureCoverage(points) {
-			points = candidate
+		if len(result.Response.History) > 0 {
+			histories = append(histories, result.Response.History)
 		}
 	}
-	if points == nil {
+	if histories == nil {
 		return nil, errors.Join(errors.New("no coordinator node answers"), err)
 	}
-	return points, nil
+	return mergeHistories(histories), nil
 }

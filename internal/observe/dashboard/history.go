@@ -1,6 +1,7 @@
 package dashboard
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -11,8 +12,10 @@ import (
 
 const (
 	historyDuration = 24 * time.Hour
-	// maxPlotPointCount bounds the points of one response.
+	// maxPlotPointCount bounds the points of one node's response.
 	maxPlotPointCount = 300
+	// maxSampleInterval allows for the timeouts of status.Collect.
+	maxSampleInterval = idleSampleInterval + 7*time.Second
 )
 
 // Point is one sample of the plots.
@@ -61,26 +64,74 @@ func (h history) addPoint(point Point) history { return append(h, point).getSuff
 
 // getSuffix returns the points within window of the last one.
 func (h history) getSuffix(window time.Duration) history {
-	index, _ := slices.BinarySearchFunc(h, h[len(h)-1].Time.Add(-window), func(point Point, start time.Time) int {
-		return point.Time.Compare(start)
-	})
+	index, _ := h.findTime(h[len(h)-1].Time.Add(-window))
 	return h[index:]
 }
 
-// selectPoints merges neighbouring points. Each result keeps their largest lag, so that no peak disappears.
+// findTime returns the index of the first point that does not precede start.
+func (h history) findTime(start time.Time) (index int, isFound bool) {
+	return slices.BinarySearchFunc(h, start, func(point Point, start time.Time) int { return point.Time.Compare(start) })
+}
+
+// selectPoints merges the points of each step. Each result keeps their largest lag, so that no peak disappears.
 func (h history) selectPoints(window time.Duration) (points []Point) {
 	selected := h.getSuffix(window)
-	for group := range slices.Chunk(selected, len(selected)/maxPlotPointCount+1) {
-		merged := group[len(group)-1]
-		merged.LagSeconds = maps.Clone(merged.LagSeconds)
-		for _, point := range group {
-			for site, lag := range point.LagSeconds {
-				merged.LagSeconds[site] = max(merged.LagSeconds[site], lag)
-			}
+	step, previousIndex := selected.getStep(), time.Duration(-1)
+	for _, point := range selected {
+		if index := point.Time.Sub(selected[0].Time) / step; index != previousIndex {
+			points, previousIndex = append(points, point), index
+		} else {
+			points[len(points)-1] = point.includeLags(points[len(points)-1])
 		}
-		points = append(points, merged)
 	}
 	return points
+}
+
+// getStep returns the shortest duration that divides h into maxPlotPointCount intervals.
+func (h history) getStep() time.Duration {
+	return h[len(h)-1].Time.Sub(h[0].Time)/maxPlotPointCount + 1
+}
+
+// includeLags returns p with the larger of its own and other's lag for each site.
+func (p Point) includeLags(other Point) Point {
+	lags := map[string]float64{}
+	maps.Copy(lags, p.LagSeconds)
+	for site, lag := range other.LagSeconds {
+		lags[site] = max(lags[site], lag)
+	}
+	p.LagSeconds = lags
+	return p
+}
+
+// mergeHistories combines nonempty results of selectPoints from several nodes, each of which can have been stopped or
+// isolated for a time. An interval that no node has sampled gets a point without values.
+func mergeHistories(histories []history) history {
+	// The first history supplies the times and positions wherever it has samples.
+	slices.SortStableFunc(histories, func(a, b history) int { return cmp.Compare(measureCoverage(b), measureCoverage(a)) })
+	var maxInterval time.Duration
+	for _, points := range histories {
+		maxInterval = max(maxInterval, maxSampleInterval+points.getStep())
+	}
+	merged := slices.Clone(histories[0])
+	for _, points := range histories[1:] {
+		var added history
+		for _, point := range points {
+			index, isFound := merged.findTime(point.Time)
+			if isFound || index > 0 && index < len(merged) && merged[index].Time.Sub(merged[index-1].Time) <= maxInterval {
+				merged[index] = merged[index].includeLags(point)
+			} else {
+				added = append(added, point)
+			}
+		}
+		merged = append(merged, added...)
+		slices.SortFunc(merged, func(a, b Point) int { return a.Time.Compare(b.Time) })
+	}
+	for index := len(merged) - 1; index > 0; index-- {
+		if start := merged[index-1].Time; merged[index].Time.Sub(start) > maxInterval {
+			merged = slices.Insert(merged, index, Point{Time: start.Add(maxInterval), LagSeconds: map[string]float64{}})
+		}
+	}
+	return merged
 }
 
 // measureCoverage returns the sum, over the sites, of the time for which points know the lag.

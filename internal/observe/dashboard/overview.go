@@ -66,6 +66,16 @@ func classifyCopy(shardCopy status.Copy) Condition {
 	}
 }
 
+// omitEarlyEstimate returns progress without an estimate at 0%, as the status command prints it.
+func omitEarlyEstimate(progress *status.Progress) *status.Progress {
+	if progress == nil || progress.GetPercent() > 0 {
+		return progress
+	}
+	result := *progress
+	result.RemainingSeconds = 0
+	return &result
+}
+
 func buildOverview(configuration *config.Config, cluster *status.Cluster, sampledAt time.Time) Overview {
 	overview := Overview{
 		Cluster: *cluster, Conditions: map[string]Condition{}, Loads: map[string]*status.Progress{},
@@ -73,15 +83,22 @@ func buildOverview(configuration *config.Config, cluster *status.Cluster, sample
 	}
 	overview.Cluster.Nodes = nil
 	var copies []status.Copy
-	for _, shard := range cluster.Shards {
+	overview.Cluster.Shards = slices.Clone(cluster.Shards)
+	for shardIndex, shard := range cluster.Shards {
 		copies = append(copies, shard.Copies...)
+		shownCopies := slices.Clone(shard.Copies)
+		for index, shardCopy := range shownCopies {
+			shownCopies[index].CopyProgress = omitEarlyEstimate(shardCopy.CopyProgress)
+			shownCopies[index].ScrubProgress = omitEarlyEstimate(shardCopy.ScrubProgress)
+		}
+		overview.Cluster.Shards[shardIndex].Copies = shownCopies
 	}
 	for _, shardCopy := range copies {
 		overview.Conditions[shardCopy.Node] = classifyCopy(shardCopy)
 	}
 	for _, site := range cluster.SummarizeSites() {
 		if site.LoadProgress != nil {
-			overview.Loads[site.Name] = site.LoadProgress
+			overview.Loads[site.Name] = omitEarlyEstimate(site.LoadProgress)
 		}
 	}
 	awaitsScrub := func(c status.Copy) bool {

@@ -34,7 +34,8 @@ func (s *summarizer) checkCluster(cluster *Cluster) {
 	}
 	if !cluster.HasQuorum {
 		s.addBlockers(readiness.KindCluster, "",
-			"", "the coordinator has no quorum; start a majority of the nodes with role coordinator")
+			"", "the coordinator has no quorum; a majority of the nodes with role coordinator must run, "+
+				"and reach each other over their links")
 	}
 	if s.state.Phase == topology.PhaseStopped {
 		s.addBlockers(readiness.KindCluster, "",

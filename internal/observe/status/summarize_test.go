@@ -97,6 +97,7 @@ func TestHealthyClusterIsReady(t *testing.T) {
 func TestEachConditionYieldsOneBlocker(t *testing.T) {
 	for expectedBlocker, modify := range map[string]func(*fixture){
 		"no quorum":                    func(f *fixture) { f.hasQuorum = false },
+		"reach each other":             func(f *fixture) { f.hasQuorum = false },
 		"run lagproof start":           func(f *fixture) { f.state.Phase = topology.PhaseIdle },
 		"run lagproof resume":          func(f *fixture) { f.state.Controls.IsPaused = true },
 		"no log store is capturing":    func(f *fixture) { f.nodes["onprem-0"].LogStore.Role = changelog.RoleMirror },

@@ -46,6 +46,9 @@ var (
 		Kind: readiness.KindScrub, IsTargetOnly: true, Message: "the scrub has not examined the server yet",
 		Remedy: "wait for it",
 	}
+	pausedCondition = readiness.Condition{
+		Kind: readiness.KindScrub, IsTargetOnly: true, Message: "the scrub is paused", Remedy: "run lagproof resume",
+	}
 	restartedCondition = readiness.Condition{
 		Kind: readiness.KindScrub, IsTargetOnly: true, Remedy: "wait for the scrub",
 		Message: "the scrub has not read every row since the server started or was promoted",
@@ -59,6 +62,9 @@ func (s *Service) GetStatus() Status {
 	running, _ := s.scheduler.Get()
 	if running == nil || server.Identity == "" {
 		status.Conditions = []readiness.Condition{notStartedCondition}
+		if state, _ := s.env.Topology.Get(); state.Controls.IsPaused {
+			status.Conditions = []readiness.Condition{pausedCondition}
+		}
 		return status
 	}
 	status.Conditions, status.Warnings = running.indexChecker.describeIndexes(server)
