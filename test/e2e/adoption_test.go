@@ -36,6 +36,7 @@ func TestSeededTargetsAreAdoptedUnderLoadThroughCutover(t *testing.T) {
 	const versionSQL = "SELECT xmin::text FROM shipment WHERE id = -3"
 	cluster := harness.Start(t, harness.Options{Settings: []string{"repair.mode=manual"}})
 	insertIdleShipments(t, cluster.GetDSN(0, "onprem"))
+	pgtest.Exec(t, cluster.GetDSN(0, "onprem"), "CREATE ROLE seed_reader; GRANT SELECT ON shipment TO seed_reader")
 	load := cluster.StartLoad(100)
 	// cloud-c stays empty and is copied.
 	cluster.InjectFault("restore-dump", "cloud-a-0", "onprem")

@@ -37,6 +37,9 @@ func (c *cluster) seedDatabase(ctx context.Context, fault Fault) error {
 	if err := target.createEmpty(ctx); err != nil {
 		return err
 	}
+	if err := server.RestoreRoles(ctx, original, nodeRole); err != nil {
+		return err
+	}
 	if err := server.RestoreDump(ctx, original, Database); err != nil {
 		return err
 	}
