@@ -245,6 +245,9 @@ func (o *uninstallOptions) chooseOutcome(
 	if site == session.config.SourceSite ||
 		slices.ContainsFunc(state.EpochStarts, func(start topology.EpochStart) bool { return start.Site == site }) {
 		unfences, flag = o.unfencesOldPrimary, "--unfence-old-primary"
+	} else if !slices.Contains(state.Sites, site) {
+		// A removed replica has stopped following the primary, and no verdict covers it.
+		unfences, flag = unfences && o.allowsUnverified, flag+" --allow-unverified"
 	}
 	if unfences {
 		return outcomeUnfenced, flag
