@@ -12,3 +12,6 @@ name. The options still cannot be copied.
 **Cost.** The operator sets the options on the target and accepts the name.
 
 **Test.** `TestWhatLagproofsRoleCannotReadIsNamed` in `internal/schema`. Without the fix there is no condition.
+
+A script now shows the missing options: `cutover/unreadable_user_mapping_is_not_copied.sh` in `test/knownbugs`. No fix exists, because the server shows them
+only to a superuser, to the mapped role and, for PUBLIC, to the owner of the foreign server.

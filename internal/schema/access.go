@@ -95,6 +95,8 @@ type serverGrant struct {
 	Privilege string `json:"privilege"`
 	// Subject is the parameter or the group.
 	Subject string `json:"subject"`
+	// HasOptions is true for a membership that a plain GRANT does not reproduce.
+	HasOptions bool `json:"has_options"`
 }
 
 // access holds what pg_dump omits because it belongs to the server: roles, and the owner,
@@ -118,6 +120,8 @@ type access struct {
 	RestoredRecord accessRecord `json:"restored_record"`
 	// RecordVersion is, in an export, the accessRecord.Version of this state, or 0 if it has none.
 	RecordVersion int64 `json:"record_version"`
+	// IsOnlyDatabase is true if the server has no other database besides "postgres" and the templates.
+	IsOnlyDatabase bool `json:"is_only_database"`
 	// IsClosed is true while the fence is closed for a cutover.
 	IsClosed      bool   `json:"is_closed"`
 	ServerVersion int    `json:"server_version"`

@@ -44,10 +44,13 @@ SELECT json_build_object(
         SELECT json_build_object('grantee', 'public', 'privilege', privilege_type, 'subject', parname)
         FROM (SELECT DISTINCT privilege_type, parname FROM pg_parameter_acl, aclexplode(paracl) WHERE grantee = 0 ORDER BY 1, 2) AS granted
         UNION ALL
-        SELECT json_build_object('grantee', member_name, 'subject', group_name)
+        SELECT json_build_object('grantee', member_name, 'subject', group_name, 'has_options', has_options)
         FROM (
-            SELECT DISTINCT member_name, group_name FROM pg_auth_members, pg_get_userbyid(member) AS member_name, pg_get_userbyid(roleid) AS group_name
-            WHERE member_name ~ '^pg_' AND roleid IN (TABLE privileged_role) ORDER BY 1, 2) AS granted),
+            SELECT member_name, group_name,
+                bool_or(admin_option OR options @> '{"inherit_option": false}' OR options @> '{"set_option": false}') AS has_options
+            FROM pg_auth_members, to_jsonb(pg_auth_members) AS options, pg_get_userbyid(member) AS member_name, pg_get_userbyid(roleid) AS group_name
+            WHERE member_name ~ '^pg_' AND roleid IN (TABLE privileged_role) GROUP BY 1, 2 ORDER BY 1, 2) AS granted),
+    'is_only_database', NOT EXISTS (SELECT FROM pg_database WHERE NOT datistemplate AND datname NOT IN ('postgres', current_database())),
     'roles', ARRAY(
         SELECT json_build_object(
             'name', rolname,

@@ -90,8 +90,8 @@ func (p *accessPair) hasChangedOnPrimary(d difference) bool {
 // shouldAdopt reports whether lagproof removes the difference by changing this copy.
 func (p *accessPair) shouldAdopt(d difference) bool {
 	switch {
-	case d.getSQL() == "", d.kind == kindRole, d.kind == kindGlobalSetting, d.kind == kindServerGrant,
-		d.kind == kindConnectionLimit:
+	case d.getSQL() == "", d.kind == kindRole, d.kind == kindGlobalSetting, d.kind == kindConnectionLimit,
+		d.kind == kindServerGrant && (!p.local.IsOnlyDatabase || d.hasOptions):
 		// A dropped role can own objects in other databases, so it only loses its attributes and memberships.
 		// The other kinds would affect other databases, or limit lagproof's own connections.
 		return false

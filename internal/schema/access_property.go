@@ -54,6 +54,8 @@ type property struct {
 	setSQL, resetSQL string
 	// isHarmless is true if a difference changes no result of this database's application.
 	isHarmless bool
+	// hasOptions is serverGrant.HasOptions.
+	hasOptions bool
 }
 
 // isSecret reports whether the value and setSQL must stay out of messages.
@@ -259,7 +261,7 @@ func (g serverGrant) newProperty() property {
 	grantee := postgres.QuoteIdentifier(g.Grantee)
 	return property{
 		kind: kindServerGrant, name: formatRoleName(g.Grantee, relation, g.Subject),
-		description: "the grant of " + clause + " to " + grantee, value: valuePresent,
+		description: "the grant of " + clause + " to " + grantee, value: valuePresent, hasOptions: g.HasOptions,
 		setSQL: "GRANT " + clause + " TO " + grantee, resetSQL: "REVOKE " + clause + " FROM " + grantee,
 	}
 }

@@ -31,6 +31,31 @@ func TestEmergencySQLKeepsMisplacedTables(t *testing.T) {
 	pgtest.Exec(t, dsn, "INSERT INTO item VALUES (1)")
 }
 
+func TestMisplacedViewsFunctionsAndSequencesAreKept(t *testing.T) {
+	runForEachVersion(t, func(t *testing.T, version pgtest.Option) {
+		m := newMigration(t, "CREATE TABLE item (id int PRIMARY KEY)", version)
+		callEndpoint(t, m.source, schema.InstallEndpoint)
+		require.Empty(t, callEndpoint(t, m.source, schema.RemovalFactsEndpoint).ApplicationObjects)
+		m.execOnSource(t, `SET lagproof.agent = on; CREATE VIEW lagproof.open_item AS TABLE item;
+			CREATE MATERIALIZED VIEW lagproof.total AS SELECT 5; CREATE SEQUENCE lagproof.receipt_number START 7;
+			CREATE FUNCTION lagproof.get_tax_rate() RETURNS int RETURN 19`)
+		require.Equal(t, []string{
+			"materialized view lagproof.total", "routine lagproof.get_tax_rate()", "sequence lagproof.receipt_number",
+			"view lagproof.open_item",
+		}, callEndpoint(t, m.source, schema.RemovalFactsEndpoint).ApplicationObjects)
+		m.execOnSource(t, "SET lagproof.agent = on; CREATE EXTENSION citext SCHEMA lagproof")
+
+		runPsql(t, m.sourceServer, schema.EmergencySQL)
+		dsn := m.sourceServer.DSN()
+		require.True(t, pgtest.QueryValue[bool](t, dsn, "SELECT to_regnamespace('lagproof') IS NULL"))
+		searchPath := pgtest.QueryValue[string](t, dsn,
+			"SELECT string_agg(nspname, ',') FROM pg_namespace WHERE nspname ~ '^quarantine_'")
+		require.Equal(t, "19 7 5 0 t", pgtest.QueryValue[string](t, dsn+"&search_path="+searchPath,
+			`SELECT concat_ws(' ', get_tax_rate(), nextval('receipt_number'), (TABLE total), count(*), 'a'::citext = 'A')
+			FROM open_item`))
+	})
+}
+
 func TestEmergencySQLKeepsDependentObjects(t *testing.T) {
 	runForEachVersion(t, func(t *testing.T, version pgtest.Option) {
 		m := newMigration(t, "CREATE TABLE item (id serial PRIMARY KEY)", version)

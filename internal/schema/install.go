@@ -44,6 +44,7 @@ func buildDefinitionsSQL(state control.State, epoch uint64) string {
 func buildBaseSQL(environment *host.Environment, state control.State, epoch uint64) string {
 	parts := []string{
 		buildDefinitionsSQL(state, epoch),
+		buildMisplacedObjectsFunctionSQL(),
 		control.BuildIdentitySQL(environment.GetOwnCopyIdentity()),
 		publicationsSQL,
 		completeInstallSQL,

@@ -63,7 +63,7 @@ func describeMisplacedTables(ctx context.Context, connection *pgx.Conn) (blocker
 
 // listApplicationObjects describes the application's objects that would be dropped with schema lagproof.
 func listApplicationObjects(ctx context.Context, connection *pgx.Conn) ([]string, error) {
-	rows, _ := connection.Query(ctx, dependentObjectsSQL)
+	rows, _ := connection.Query(ctx, "("+dependentObjectsSQL+") UNION ALL "+insertOwnObjectNames(misplacedObjectsSQL))
 	objects, err := pgx.CollectRows(rows, pgx.RowTo[string])
 	if err != nil {
 		return nil, fmt.Errorf("list the objects that depend on schema lagproof: %w", err)

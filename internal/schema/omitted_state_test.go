@@ -120,11 +120,29 @@ func TestGrantsToPublicAndToPredefinedRolesAreNamed(t *testing.T) {
 	const grantSQL = "GRANT SET ON PARAMETER temp_file_limit TO PUBLIC; GRANT reader TO pg_monitor"
 	m := newMigrationBetween(t, "CREATE ROLE reader; CREATE TABLE job (); GRANT SELECT ON job TO reader;"+grantSQL,
 		pgtest.Start(t, pgtest.WithVersion(15)), pgtest.Start(t, pgtest.WithVersion(18)))
+	pgtest.Exec(t, m.targetServer.DSN(), "CREATE DATABASE other")
 	m.transferSchema(t)
 	require.ElementsMatch(t, []string{"role:public:set:temp_file_limit", "role:pg_monitor:member_of:reader"},
 		listConditionNames(t, m.target))
 	pgtest.Exec(t, m.targetServer.DSN(), "SET lagproof.agent = on;"+grantSQL)
 	require.Empty(t, listConditionNames(t, m.target))
+}
+
+func TestGrantsToPublicAndToPredefinedRolesReachAServerWithoutOtherDatabases(t *testing.T) {
+	t.Parallel()
+	m := newMigrationBetween(t, `CREATE ROLE reader; CREATE TABLE job (); GRANT SELECT ON job TO reader;
+		GRANT SET ON PARAMETER temp_file_limit TO PUBLIC; GRANT reader TO pg_monitor;
+		GRANT reader TO pg_checkpoint WITH INHERIT FALSE`,
+		pgtest.Start(t, pgtest.WithVersion(18)), pgtest.Start(t, pgtest.WithVersion(18)))
+	m.transferSchema(t)
+	require.Equal(t, []string{"role:pg_checkpoint:member_of:reader"}, listConditionNames(t, m.target))
+	const grantsSQL = `SELECT concat(has_parameter_privilege('reader', 'temp_file_limit', 'SET'),
+		has_table_privilege('pg_monitor', 'job', 'SELECT'), has_table_privilege('pg_checkpoint', 'job', 'SELECT'))`
+	require.Equal(t, "ttf", pgtest.QueryValue[string](t, m.targetServer.DSN(), grantsSQL))
+
+	m.execOnSource(t, `REVOKE SET ON PARAMETER temp_file_limit FROM PUBLIC; REVOKE reader FROM pg_monitor, pg_checkpoint`)
+	require.Empty(t, listConditionNames(t, m.target))
+	require.Equal(t, "fff", pgtest.QueryValue[string](t, m.targetServer.DSN(), grantsSQL))
 }
 
 func TestWhatLagproofsRoleCannotReadIsNamed(t *testing.T) {

@@ -95,7 +95,14 @@ SELECT format('CREATE SCHEMA IF NOT EXISTS %I; ALTER %s SET SCHEMA %1$I', to_cha
 SELECT format('DROP FUNCTION %s CASCADE', tgfoid::regprocedure) FROM pg_trigger WHERE tgname IN ('` + fence.TriggerName + `', '` +
 	fence.EncodingTriggerName + `') GROUP BY tgfoid \gexec
 
--- 4. Drop schema lagproof, unless an object of the application depends on it.
+-- 4. Move the application's other objects, and drop schema lagproof unless one still depends on it.
+SELECT to_regproc('lagproof.list_misplaced_objects') IS NOT NULL AS can_list_objects \gset
+\if :can_list_objects
+\set ECHO queries
+SELECT format('CREATE SCHEMA IF NOT EXISTS %I; ALTER %s SET SCHEMA %1$I', to_char(now(), '"quarantine_"YYYYMMDD_HH24MISS'), object)
+FROM lagproof.list_misplaced_objects() AS object \gexec
+\set ECHO none
+\endif
 SELECT format('DO %L', format('BEGIN RAISE %L, %L; END', 'the fence is removed, but schema lagproof stays, because it would drop %; '
     'redefine or drop each, and run this script again', string_agg(name, ', ' ORDER BY name))) FROM (
 ` + dependentObjectsSQL + `) AS dependent_object (name) HAVING count(*) > 0 \gexec

@@ -36,8 +36,9 @@ var (
 // getUpgradeSQL returns the script that gives an installed copy, in any state, this release's objects.
 var getUpgradeSQL = sync.OnceValue(func() string {
 	return strings.Join([]string{
-		upgradeBeginSQL,
+		insertOwnObjectNames(upgradeBeginSQL),
 		buildDefinitionsSQL(control.StateCopying, 0),
+		buildMisplacedObjectsFunctionSQL(),
 		completeInstallSQL,
 		strings.Replace(upgradeEndSQL, "{{create_triggers}}", ddl.CreateTriggersSQL, 1),
 	}, "\n")

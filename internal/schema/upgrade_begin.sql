@@ -25,7 +25,7 @@ BEGIN
     END LOOP;
     PERFORM set_config('lagproof.existing_relations', ARRAY(SELECT oid FROM pg_class WHERE relnamespace = 'lagproof'::regnamespace)::text, true);
     PERFORM set_config('lagproof.existing_functions',
-        ARRAY(SELECT concat(oid, ' ', xmin) FROM pg_proc WHERE pronamespace = 'lagproof'::regnamespace)::text, true);
+        ARRAY(SELECT concat(oid, ' ', xmin) FROM pg_proc WHERE pronamespace = 'lagproof'::regnamespace AND proname = ANY ({{own_names}}))::text, true);
     PERFORM set_config('lagproof.had_event_triggers', '', true);
     FOR trigger_name IN
         SELECT evtname FROM pg_event_trigger JOIN pg_proc ON pg_proc.oid = evtfoid WHERE pronamespace = 'lagproof'::regnamespace

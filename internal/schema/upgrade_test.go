@@ -16,17 +16,17 @@ import (
 // outdateSQL makes a copy look like one of another release, whose capture_ddl calls a function that this one lacks.
 const outdateSQL = `
 	SET lagproof.agent = on;
-	CREATE FUNCTION lagproof.obsolete() RETURNS void LANGUAGE sql AS '';
+	CREATE FUNCTION lagproof.set_missing_value() RETURNS void LANGUAGE sql AS '';
 	CREATE OR REPLACE FUNCTION lagproof.capture_ddl() RETURNS event_trigger LANGUAGE plpgsql AS $$ BEGIN
 		IF current_setting('lagproof.agent', true) IS NULL THEN
 			PERFORM pg_advisory_xact_lock_shared(1);
 			PERFORM pg_sleep(0.01);
-			PERFORM lagproof.obsolete();
+			PERFORM lagproof.set_missing_value();
 		END IF;
 	END $$;
 	UPDATE lagproof.definitions SET digest = 'other';`
 
-const isOutdatedSQL = "SELECT to_regproc('lagproof.obsolete') IS NOT NULL"
+const isOutdatedSQL = "SELECT to_regproc('lagproof.set_missing_value') IS NOT NULL"
 
 func connectAsAgent(t *testing.T, environment *host.Environment) error {
 	connection, err := postgres.Connect(t.Context(), environment.GetDatabase(), "test")
@@ -83,6 +83,12 @@ func TestUpgrade(t *testing.T) {
 			)
 			waitForUpgrade(t, m.source)
 			m.execOnSource(t, "INSERT INTO invoice VALUES (2)")
+		})
+
+		t.Run("keeps a function of the application", func(t *testing.T) {
+			m.execOnSource(t, outdateSQL+"CREATE FUNCTION lagproof.get_tax_rate() RETURNS int RETURN 19")
+			waitForUpgrade(t, m.source)
+			m.execOnSource(t, "SET lagproof.agent = on; DROP FUNCTION lagproof.get_tax_rate")
 		})
 
 		t.Run("leaves the schema of a later release", func(t *testing.T) {
