@@ -18,7 +18,7 @@ of the standby's lag, and of the time until the check notices, to be lost in sil
 instead of 0.36 to 0.49 s, in three runs each on a machine that was busy with other tests. It also waits while the standby
 is down. Every other write without an epoch reads one more setting.
 
-**Not solved.** A session still gets an asynchronous commit if it lowers the setting after its last write, or sets
-`lagproof.epoch` without a gateway. The benchmarks' loaders do the latter.
+**Not solved.** A session still gets an asynchronous commit if it lowers the setting after its last write.
+[A session with an epoch](direct-commit-with-epoch-is-lost.md) was at first exempt.
 
 **Test.** `TestDirectWriteWaitsForTheSynchronousStandbyWhateverItsSetting`.

@@ -27,8 +27,8 @@ func TestTransactionIsReleasedOnlyAfterTheStandbyFlushesIt(t *testing.T) {
 	t.Parallel()
 	primary := startDatabase(t, control.StatePrimary)
 	standby := primary.StartStandby(t)
-	// The fence leaves synchronous_commit as it is only in a session with an epoch.
-	cluster := startMirroredSite(t, primary.DSN()+"&synchronous_commit=local&lagproof.epoch=1")
+	// The fence leaves synchronous_commit as it is in lagproof's own sessions.
+	cluster := startMirroredSite(t, primary.DSN()+"&synchronous_commit=local&lagproof.agent=on")
 	follower := cluster.startFollower(1, 0)
 	standby.RunWhileStopped(t, func() {
 		cluster.insertRows(10)

@@ -34,8 +34,8 @@ var plantedBugs = []plantedBug{
 		checker.PromiseDurability, "the fence makes commits skip the wait for the disk and the standby",
 		harness.SourceEdit{
 			File: "internal/schema/fence/install.sql",
-			Old:  "BEGIN\n    RETURN CASE WHEN CASE",
-			New:  "BEGIN\n    PERFORM set_config('synchronous_commit', 'off', false);\n    RETURN CASE WHEN CASE",
+			Old:  "RETURN pg_catalog.current_setting('synchronous_commit') OPERATOR(pg_catalog.=) ANY ('{off,local}')",
+			New:  "RETURN pg_catalog.set_config('synchronous_commit', 'off', false) OPERATOR(pg_catalog.=) 'on'",
 		},
 	},
 	{

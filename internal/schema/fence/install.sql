@@ -33,6 +33,8 @@ BEGIN
         PERFORM lagproof.wait_for_confirmation();
         accepted_epoch := lagproof.get_accepted_epoch();
     END IF;
+    -- Nothing could detect the loss of a commit that the standby lacks. A direct client can have an epoch too.
+    PERFORM set_config('synchronous_commit', 'on', true) WHERE lagproof.skips_standby();
     IF accepted_epoch > 0 AND stamp = accepted_epoch::text THEN
         RETURN;
     END IF;
@@ -40,8 +42,6 @@ BEGIN
         -- An older transaction may have read rows that this copy then lacked.
         open_time := pg_sequence_last_value('lagproof.open_time');
         IF lagproof.convert_to_microseconds(transaction_timestamp()) > open_time THEN
-            -- A gateway waits for the standby itself. Nothing could detect the loss of a direct client's commit.
-            PERFORM set_config('synchronous_commit', 'on', true) WHERE lagproof.skips_standby();
             unix_time := date_part('epoch', clock_timestamp());
             unstamped_window := (unix_time << 32) | round(open_time / 1e6)::bigint;
             IF pg_sequence_last_value('lagproof.unstamped_window') IS DISTINCT FROM unstamped_window THEN
@@ -110,12 +110,11 @@ BEGIN
         -- check_fence, which costs more than a one-row UPDATE, has already recorded an unstamped write in this second.
         -- The exclusive or then leaves the second in which the fence opened; in any other second it is at least 2^32.
         ELSE (pg_catalog.pg_sequence_last_value('lagproof.accepted_epoch') OPERATOR(pg_catalog.>) 0)
-            AND NOT lagproof.skips_standby()
             AND (pg_catalog.pg_sequence_last_value('lagproof.unstamped_window') OPERATOR(pg_catalog.#)
                 (pg_catalog.date_part('epoch', pg_catalog.clock_timestamp())::pg_catalog.int8 OPERATOR(pg_catalog.<<) 32))
                 OPERATOR(pg_catalog.<) pg_catalog.date_part('epoch', pg_catalog.now())::pg_catalog.int8
     END AND pg_catalog.pg_sequence_last_value('lagproof.confirmed_run') OPERATOR(pg_catalog.=) lagproof.get_run_id()
-        AND lagproof.get_fence_mode() OPERATOR(pg_catalog.=) 'open'
+        AND lagproof.get_fence_mode() OPERATOR(pg_catalog.=) 'open' AND NOT lagproof.skips_standby()
     THEN CASE WHEN NOT lagproof.can_terminate_session() THEN lagproof.queue_commit_check() END
     ELSE lagproof.admit_write() END;
 END $$;

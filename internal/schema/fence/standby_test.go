@@ -11,18 +11,19 @@ import (
 func TestDirectWriteWaitsForTheSynchronousStandbyWhateverItsSetting(t *testing.T) {
 	runOnEachVersion(t, fence.Options{IsPrimary: true}, func(t *testing.T, database fixture) {
 		// getCommitSetting returns the setting that a transaction would commit with.
-		getCommitSetting := func(setting string) (effective string) {
+		getCommitSetting := func(setting, epoch string) (effective string) {
 			writer := database.connect("application")
-			require.NoError(t, execute(writer, "SET synchronous_commit = "+setting))
+			require.NoError(t, execute(writer, "SET lagproof.epoch = '"+epoch+"'; SET synchronous_commit = "+setting))
 			require.NoError(t, execute(writer, "BEGIN; "+insertSQL))
 			require.NoError(t, writer.QueryRow(t.Context(), "SHOW synchronous_commit").Scan(&effective))
 			require.NoError(t, execute(writer, "ROLLBACK"))
 			return effective
 		}
-		require.Equal(t, "off", getCommitSetting("off"))
+		require.Equal(t, "off", getCommitSetting("off", ""))
 		database.StartStandby(t)
 		for setting, expected := range map[string]string{"off": "on", "local": "on", "remote_apply": "remote_apply"} {
-			require.Equal(t, expected, getCommitSetting(setting), setting)
+			require.Equal(t, expected, getCommitSetting(setting, ""), setting)
+			require.Equal(t, expected, getCommitSetting(setting, "1"), setting)
 		}
 	})
 }
