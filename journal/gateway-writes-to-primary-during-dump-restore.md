@@ -14,8 +14,7 @@ covers a parallel restore, which has no fixed order.
 
 **Cost.** One more query for each connection of a node, and for each monitor connection of a gateway.
 
-**Not solved.** A direct client can still write. The restore's own `COPY` is a direct write, and everything that could
-refuse one (triggers, policies, event triggers) is in section post-data. Connections that outlive a `pg_restore --clean`
-are not checked again. A dump of fe3df62 or earlier has no such sequence, and is not recognized.
+**Not solved.** [A direct client can still write](direct-write-during-dump-restore-is-lost.md). Later fixes cover
+[a restore with `--clean`](gateway-writes-during-clean-restore.md) and [an older dump](gateway-writes-during-restore-of-older-dump.md).
 
 **Test.** `TestCopyIsNotServedWhileItsDumpIsRestored`.

@@ -44,8 +44,8 @@ type monitor struct {
 	// isConfirmed caches a success of checkConfirmation, whose latest query ended at unconfirmedAt.
 	isConfirmed   bool
 	unconfirmedAt time.Time
-	// isInstalled caches a positive result of checkInstalled.
-	isInstalled bool
+	// fenceOID caches the OID of lagproof.fence for checkInstalled. It is 0 if that is missing or must be read again.
+	fenceOID    uint32
 	resyncCount control.ResyncCountReader
 	// checkedAt is when the last successful check started.
 	checkedAt time.Time
@@ -68,9 +68,11 @@ type Copy struct {
 	isMigrationRunning func() bool
 	findLatestEpoch    func(context.Context) uint64
 
-	// monitorLock has capacity 1 and guards monitor, which is nil while disconnected.
+	// monitorLock has capacity 1. It guards monitor, which is nil while disconnected, and fenceOID, which is the latest
+	// nonzero monitor.fenceOID of monitoredRun.
 	monitorLock chan struct{}
 	monitor     *monitor
+	fenceOID    uint32
 	// monitoredRun is the server of the latest monitor, and interruptMonitor cancels the latest operation under
 	// monitorLock.
 	monitoredRun     atomic.Pointer[serverRun]
@@ -150,7 +152,7 @@ func (m *monitor) checkSince(ctx context.Context, requestedAt time.Time) error {
 	}
 	startedAt := time.Now()
 	// lagproof may have been uninstalled.
-	m.isInstalled = false
+	m.fenceOID = 0
 	if _, err := m.checkInstalled(ctx); err != nil {
 		return fmt.Errorf("check server %s: %w", m.run.host.address, err)
 	}
@@ -210,7 +212,9 @@ func (c *Copy) tryMonitorLocked(ctx context.Context, use func(context.Context, *
 		if c.monitor, err = c.findPrimary(ctx); err != nil {
 			return err
 		}
-		c.monitoredRun.Store(&c.monitor.run)
+		if previous := c.monitoredRun.Swap(&c.monitor.run); previous != nil && *previous != c.monitor.run {
+			c.fenceOID = 0
+		}
 		c.closeConnections(func(run serverRun) bool { return run != c.monitor.run })
 		c.monitor.latestEpoch = c.findLatestEpoch(context.WithoutCancel(ctx))
 	}
@@ -219,6 +223,15 @@ func (c *Copy) tryMonitorLocked(ctx context.Context, use func(context.Context, *
 	defer cancel()
 	c.interruptMonitor.Store(&cancel)
 	err = use(ctx, c.monitor)
+	if current := c.monitor.fenceOID; current != 0 {
+		if c.fenceOID != 0 && c.fenceOID != current {
+			// A restore with --clean replaces the database under its sessions, and creates the fence's triggers last.
+			c.closeConnections(func(serverRun) bool { return true })
+			postgres.Close(c.monitor.connection)
+			err = fmt.Errorf("server %s: schema lagproof was dropped and created again", c.monitor.run.host.address)
+		}
+		c.fenceOID = current
+	}
 	if c.monitor.connection.IsClosed() {
 		c.monitor = nil
 	}

@@ -42,10 +42,10 @@ func (c *Connection) IsDescribedBy(progress *Progress) bool { return progress.ru
 
 // checkInstalled keeps queries of the missing schema lagproof, and their errors, out of the server's log.
 func (m *monitor) checkInstalled(ctx context.Context) (isInstalled bool, err error) {
-	if !m.isInstalled {
-		err = m.connection.QueryRow(ctx, "SELECT to_regclass('lagproof.fence') IS NOT NULL").Scan(&m.isInstalled)
+	if m.fenceOID == 0 {
+		err = m.connection.QueryRow(ctx, "SELECT coalesce(to_regclass('lagproof.fence')::oid, 0)").Scan(&m.fenceOID)
 	}
-	return m.isInstalled, err
+	return m.fenceOID != 0, err
 }
 
 // IsInstalled reports whether the copy has lagproof's fence, as of a time after the call.
@@ -53,7 +53,7 @@ func (c *Copy) IsInstalled(ctx context.Context) (isInstalled bool, err error) {
 	requestedAt := time.Now()
 	err = c.useMonitor(ctx, func(ctx context.Context, current *monitor) error {
 		err := current.checkSince(ctx, requestedAt)
-		isInstalled = err == nil && current.isInstalled
+		isInstalled = err == nil && current.fenceOID != 0
 		return err
 	})
 	return isInstalled, err

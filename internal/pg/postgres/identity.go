@@ -18,10 +18,13 @@ var ErrRestoreIncomplete = errors.New("the restore of this database's dump is in
 
 // restoreIncompleteSQL returns a row for such a copy. A dump has the identity and the position before the application's
 // rows, and the fence's triggers and the publication after them, except in a parallel pg_restore. Only a dump changes
-// the OID of a sequence.
+// the OID of a sequence. Release fe3df62 lacks that one, but only a dump creates and fills lagproof.identity in separate
+// transactions.
 const restoreIncompleteSQL = `
 	SELECT FROM to_regclass('lagproof.confirmed_oid') AS sequence_oid
-	WHERE CASE WHEN pg_sequence_last_value(sequence_oid) IS DISTINCT FROM sequence_oid::int8 THEN
+	WHERE CASE WHEN pg_sequence_last_value(sequence_oid) IS DISTINCT FROM sequence_oid::int8 OR sequence_oid IS NULL AND NOT EXISTS (
+		SELECT FROM lagproof.identity JOIN pg_attribute ON attrelid = identity.tableoid AND pg_attribute.xmin = identity.xmin
+	) THEN
 		NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = to_regclass('lagproof.marker') AND tgname = 'lagproof_fence')
 		OR NOT EXISTS (
 			SELECT FROM pg_publication JOIN pg_publication_rel ON prpubid = pg_publication.oid

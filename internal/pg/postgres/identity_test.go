@@ -48,3 +48,24 @@ func TestIdentityAndSlotNameKeepTheirReleasedEncoding(t *testing.T) {
 	require.EqualValues(t, "shard main at site east of migration 0123456789abcdef", identity)
 	require.Equal(t, "lagproof_log_02fd07ab0506", control.GetSlotName(control.SlotLog, identity))
 }
+
+func TestRestoreOfAnEarlierReleasesDumpIsIncompleteUntilItHasItsFence(t *testing.T) {
+	t.Parallel()
+	dsn := pgtest.Start(t).DSN()
+	connection := pgtest.Connect(t, dsn)
+	checkAfter := func(sql string) error {
+		pgtest.Exec(t, dsn, sql)
+		_, err := postgres.ReadUsableIdentity(t.Context(), connection.PgConn(), "own")
+		return err
+	}
+	// An incomplete uninstall leaves such a schema.
+	require.NoError(t,
+		checkAfter("CREATE SCHEMA lagproof; CREATE TABLE lagproof.marker (); "+control.BuildIdentitySQL("own")))
+	require.NoError(t, checkAfter("VACUUM (FULL, FREEZE) lagproof.identity, pg_attribute"))
+
+	pgtest.Exec(t, dsn, "DROP TABLE lagproof.identity; CREATE TABLE lagproof.identity (copy text)")
+	require.ErrorIs(t, checkAfter("INSERT INTO lagproof.identity VALUES ('own')"), postgres.ErrRestoreIncomplete)
+	require.NoError(t, checkAfter(`CREATE PUBLICATION lagproof FOR TABLE lagproof.marker;
+		CREATE TRIGGER lagproof_fence BEFORE UPDATE ON lagproof.marker
+		FOR EACH ROW EXECUTE FUNCTION suppress_redundant_updates_trigger()`))
+}
