@@ -18,6 +18,27 @@ A fix must withhold the acknowledgement, keep the wait from ending, or have the 
 Refusing every direct write would end the loss, and with it the migration of an application that has yet to move to a gateway.
 [A gateway does not acknowledge such a commit](cancelled-commit-retry-on-other-gateway.md).
 
+## Logging the commit without the standby
+
+A log store can read the commit from the slot, and a cancelled wait makes its transaction visible, so the store could log exactly
+those transactions and roll the promoted standby forward. This was worked out and not built. A primary whose host is cut off from the
+standby has cancelled waits as a matter of course, because drivers cancel on a timeout, also through a gateway. Its store would log
+them while the other store continues the log on the promoted standby. On its return the two logs would diverge, which fences the
+healthy primary until an operator acts. The commit would still be lost if the primary died before the store had read it.
+
+## What changed: the loss is reported
+
+Each log store polls the standby's progress on its lease connection. While the standby is absent or more than 1 s late, it saves the
+primary's timeline and flushed LSN. If a later timeline begins before that LSN, the store logs an error with the discarded range, and
+`status` warns for a day. `verify` still matches, because the copies are equal.
+
+The warning cannot name rows, and also appears if only unacknowledged commits were discarded. It is missing if no store was running,
+or if the standby failed less than one poll (250 to 500 ms) before the primary. Without an observer no report is possible: the survivors
+are then in the same state whether or not the commit happened.
+
+**Cost.** One query at each poll of the lease, and one small file write at each while the standby is absent.
+
 ## Test
 
-`restore/direct_cancelled_commit_is_lost` in `test/knownbugs`, expected to fail.
+`TestFailoverIsReportedIfItDiscardsACancelledCommit` in `internal/changelog`, and `restore/direct_cancelled_commit_is_lost` in
+`test/knownbugs`, expected to fail.

@@ -30,31 +30,38 @@ const (
 type lease struct {
 	mutex      sync.Mutex
 	connection *pgx.Conn
+	// observe, unless it is nil, runs at each poll and each ping.
+	observe func(context.Context, postgres.Querier)
 }
 
 // runWithLease waits for the lease and calls run, whose context ends if the lease is lost.
 func runWithLease(ctx context.Context, database postgres.Database, run func(context.Context, *lease) error) error {
+	return new(lease).acquireAndRun(ctx, database, run)
+}
+
+func (l *lease) acquireAndRun(
+	ctx context.Context, database postgres.Database, run func(context.Context, *lease) error,
+) error {
 	config, err := postgres.ParseConfig(database, "log store")
 	if err != nil {
 		return err
 	}
 	config.RuntimeParams["idle_session_timeout"] = leaseTimeout
 	config.RuntimeParams["synchronous_commit"] = "local"
-	acquired := &lease{}
-	if acquired.connection, err = pgx.ConnectConfig(ctx, config); err != nil {
+	if l.connection, err = pgx.ConnectConfig(ctx, config); err != nil {
 		return err
 	}
-	defer postgres.Close(acquired.connection)
-	if err := acquired.acquireLock(ctx); err != nil {
+	defer postgres.Close(l.connection)
+	if err := l.acquireLock(ctx); err != nil {
 		return fmt.Errorf("acquire the log store lease: %w", err)
 	}
 
 	group, ctx := errgroup.WithContext(ctx)
 	done := make(chan struct{})
-	group.Go(func() error { return acquired.keepAlive(ctx, done) })
+	group.Go(func() error { return l.keepAlive(ctx, done) })
 	group.Go(func() error {
 		defer close(done)
-		return run(ctx, acquired)
+		return run(ctx, l)
 	})
 	return group.Wait()
 }
@@ -64,6 +71,7 @@ func (l *lease) acquireLock(ctx context.Context) error {
 	for {
 		var isAcquired bool
 		err := l.useConnection(ctx, queryTimeout, func(ctx context.Context, querier postgres.Querier) error {
+			l.observeServer(ctx)
 			return querier.QueryRow(ctx, "SELECT pg_try_advisory_lock($1)", int64(leaseLockKey)).Scan(&isAcquired)
 		})
 		if err != nil || isAcquired {
@@ -83,11 +91,18 @@ func (l *lease) keepAlive(ctx context.Context, done <-chan struct{}) error {
 		case <-ticks:
 		}
 		err := l.useConnection(ctx, queryTimeout, func(ctx context.Context, _ postgres.Querier) error {
+			l.observeServer(ctx)
 			return l.connection.Ping(ctx)
 		})
 		if err != nil {
 			return fmt.Errorf("renew the log store lease: %w", err)
 		}
+	}
+}
+
+func (l *lease) observeServer(ctx context.Context) {
+	if l.observe != nil {
+		l.observe(ctx, l.connection)
 	}
 }
 

@@ -78,6 +78,7 @@ type Service struct {
 	state     host.Watched[storeState]
 	markers   markerIndex
 	retention retention
+	failovers *failoverMonitor
 	// standbyWaitStart is nil unless a block is waiting for the synchronous standby.
 	standbyWaitStart atomic.Pointer[time.Time]
 }
@@ -102,6 +103,7 @@ func New(env *host.Environment) (*Service, error) {
 		slotName: control.GetSlotName(control.SlotLog, env.GetOwnCopyIdentity()),
 		peers:    slices.DeleteFunc(stores, func(node config.Node) bool { return node.Name == env.Node.Name }),
 	}
+	service.failovers = newFailoverMonitor(env)
 	service.markers.loadRecentMarkers(log)
 	service.loadAcknowledgements()
 	service.state.Update(func(state *storeState) { state.role, state.head = RoleIdle, log.GetTail() })
@@ -169,7 +171,8 @@ func (s *Service) runMirrorThenLeader(ctx context.Context) error {
 	}
 	defer mirror.Wait()
 	defer stopMirror()
-	err := runWithLease(ctx, s.env.GetDatabase(), func(ctx context.Context, lease *lease) error {
+	observed := &lease{observe: s.failovers.observeServer}
+	err := observed.acquireAndRun(ctx, s.env.GetDatabase(), func(ctx context.Context, lease *lease) error {
 		stopMirror()
 		mirror.Wait()
 		s.state.Update(func(state *storeState) { state.role = RoleLeader })

@@ -44,6 +44,8 @@ type Status struct {
 	// StandbyWaitSeconds is how long the next transaction has waited for the synchronous standby.
 	StandbyWaitSeconds float64 `json:"standby_wait_seconds"`
 	LastError          string  `json:"last_error,omitempty"`
+	// LossyFailoverTime is the time of a failover in the last day that discarded WAL for which commits had waited.
+	LossyFailoverTime time.Time `json:"lossy_failover_time,omitzero"`
 }
 
 // GetStatus returns the current Status.
@@ -54,6 +56,7 @@ func (s *Service) GetStatus() Status {
 		SizeBytes: s.log.GetSize(), MaxSizeBytes: maxSize,
 		RetentionSecondsLeft: s.retention.estimateSecondsLeft(maxSize),
 		IsMirrorStale:        state.isExtending && len(s.peers) > 0 && !state.isMirrorInSync,
+		LossyFailoverTime:    s.failovers.getLossyFailoverTime(),
 	}
 	if ranges := s.log.GetRanges(); len(ranges) > 0 {
 		status.OldestPosition = ranges[0].After

@@ -102,7 +102,7 @@ func (r *recovery) collectEvidence(ctx context.Context) (found evidence, err err
 	if timeline <= r.Anchor.Timeline || wasHeldOnAnchorTimeline {
 		return found, nil
 	}
-	found.switchLSN, err = readSwitchLSN(ctx, r.Database, r.Anchor.Timeline, timeline)
+	found.switchLSN, err = ReadSwitchLSN(ctx, r.Database, r.Anchor.Timeline, timeline)
 	return found, err
 }
 
@@ -178,8 +178,8 @@ func (r *recovery) decodeEnd(ctx context.Context) error {
 	return err
 }
 
-// readSwitchLSN returns the end of the WAL that currentTimeline inherited from earlierTimeline.
-func readSwitchLSN(
+// ReadSwitchLSN returns the end of the WAL that currentTimeline inherited from earlierTimeline.
+func ReadSwitchLSN(
 	ctx context.Context, database postgres.Database, earlierTimeline, currentTimeline int32,
 ) (change.LSN, error) {
 	config, err := postgres.ParseConfig(database, component)

@@ -242,6 +242,9 @@ func listLogProblems(log *changelog.Status) []string {
 		problems = append(problems, fmt.Sprintf("a stalled copy would fall off the log within %s; raise log.max_size",
 			retentionWarningSeconds*time.Second))
 	}
+	if !log.LossyFailoverTime.IsZero() {
+		problems = append(problems, "a recent failover promoted a standby that lacked the end of the WAL; "+changelog.LossyFailoverEffect)
+	}
 	if log.IsMirrorStale {
 		problems = append(problems, "the mirror is stale, so the log is on one disk")
 	}
