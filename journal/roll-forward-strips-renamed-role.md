@@ -12,4 +12,4 @@ missing ones.
 
 **Test.** `TestRestoreNamesTheRoleChangesThatItCannotRepeat` in `internal/schema`.
 
-**Not solved.** The rename is not repeated: `restore/rolled_forward_primary_loses_role_rename` in `test/knownbugs`.
+Most renames are now [repeated](rolled-forward-primary-loses-role-rename.md), and this handles the others.

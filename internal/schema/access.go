@@ -114,6 +114,8 @@ type access struct {
 	IsUnconfirmed bool `json:"is_unconfirmed"`
 	// RestoreID changes each time that the copy is found to be a primary that lacks logged transactions.
 	RestoreID int64 `json:"restore_id"`
+	// RoleNames is keyed by OID.
+	RoleNames map[uint32]string `json:"role_names"`
 	// RestoredDigests is the state that the copy had at that time, or nil if it is unknown.
 	RestoredDigests propertyDigests `json:"restored_digests"`
 	// RestoredRecord is the latest record whose changes the copy is known to hold after that restore.

@@ -29,6 +29,7 @@ SELECT json_build_object(
     'open_epoch', greatest(pg_sequence_last_value('lagproof.accepted_epoch'), 0),
     'is_closed', pg_sequence_last_value('lagproof.accepted_epoch') < 0,
     'is_unconfirmed', pg_sequence_last_value('lagproof.confirmed_run') IS DISTINCT FROM lagproof.get_run_id(),
+    'role_names', (SELECT json_object_agg(oid, rolname) FROM pg_roles WHERE rolname !~ '^pg_'),
     'restore_id', pg_sequence_last_value('lagproof.restore_id'),
     'restored_digests', (SELECT digests FROM restored), 'restored_record', (SELECT record FROM restored),
     'server_version', current_setting('server_version_num')::integer,

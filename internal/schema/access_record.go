@@ -18,6 +18,9 @@ type accessRecord struct {
 	// Version is 0 if there is no record.
 	Version int64           `json:"version,omitempty"`
 	Digests propertyDigests `json:"digests,omitempty"`
+	// RoleNames is keyed by OID. An OID identifies a role only among the records of one RestoreID.
+	RoleNames map[uint32]string `json:"role_names,omitempty"`
+	RestoreID int64             `json:"restore_id,omitempty"`
 }
 
 func (a access) computeDigests() propertyDigests {
@@ -31,7 +34,9 @@ func (a access) getRecord() accessRecord {
 	if a.RecordVersion == 0 {
 		return accessRecord{}
 	}
-	return accessRecord{Epoch: a.OpenEpoch, Version: a.RecordVersion, Digests: a.computeDigests()}
+	return accessRecord{
+		Epoch: a.OpenEpoch, Version: a.RecordVersion, Digests: a.computeDigests(), RoleNames: a.RoleNames, RestoreID: a.RestoreID,
+	}
 }
 
 func loadExportedRecord(ctx context.Context, querier postgres.Querier) (record accessRecord, err error) {

@@ -65,6 +65,9 @@ func RestoreAccess(ctx context.Context, connection *pgx.Conn, received ReceivedA
 			(primary.OpenEpoch != received.Record.Epoch || exported.Version != primary.RestoredRecord.Version) {
 			return err
 		}
+		if primary, err = repeatRenames(ctx, transaction, primary, received.Record); err != nil {
+			return err
+		}
 		var isComplete bool
 		if problems, isComplete, err = repeatLostChanges(ctx, transaction, primary, received); err != nil || !isComplete {
 			return err

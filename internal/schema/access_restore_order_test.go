@@ -22,8 +22,8 @@ func TestRestoreNamesTheRoleChangesThatItCannotRepeat(t *testing.T) {
 			laterSQL:          "ALTER ROLE auditor CONNECTION LIMIT 0 CREATEDB",
 			expectedCondition: "role:auditor:connection_limit",
 		},
-		"renamed owner": {
-			unexportedSQL: "SELECT", laterSQL: "ALTER ROLE clerk RENAME TO depot", expectedCondition: "role:depot",
+		"renamed owner with an unexported change": {
+			unexportedSQL: "ALTER ROLE clerk CREATEDB", laterSQL: "ALTER ROLE clerk RENAME TO depot", expectedCondition: "role:depot",
 		},
 		"expiry without a record": {
 			unexportedSQL: "SELECT", laterSQL: "ALTER ROLE clerk VALID UNTIL '2020-01-01'",
