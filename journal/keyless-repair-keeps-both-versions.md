@@ -11,9 +11,12 @@ old version beside the new one.
 Until a later scrub finds no damage, restoring absent rows of that table needs `--restore-deleted`, and the message says
 why.
 
-**Cost.** An operator decides, also for other lost rows of that table. A rebuilt index forgets the mark.
+**Cost.** An operator decides, also for other lost rows of that table.
+
+A tester, a model, then showed that an agent that loses its disk forgets the mark, but not the mismatch. The backup of the mismatches now
+names the marked tables, for as long as the primary has an open mismatch.
 
 **Failed attempt.** Asking for the option whenever the index is newer than the difference covered the forgotten mark, but
-refused the ordinary repair in `TestRepairOfUnreadablePagesAndInvalidValuesInATableWithoutAKey`. The mark must be backed up with the mismatch.
+refused the ordinary repair in `TestRepairOfUnreadablePagesAndInvalidValuesInATableWithoutAKey`.
 
 **Test.** `TestRepairOfThePrimaryRestoresOnlyCurrentRows`.

@@ -14,7 +14,8 @@ than its parent, so a probe checks only the new IDs and those above a transactio
 write has brought back.
 
 **Cost.** One more query for each checkpoint at which a writer is open, over at most 100,000 IDs. The horizon keeps 256
-ranges of them; the others stay unknown.
+ranges of them; the others stay unknown. Rolled-back savepoints used to split those ranges, as a tester, a model, showed with a loop that has an
+`EXCEPTION` block. A range now includes the aborted IDs that adjoin it, which no row has.
 
 **Test.** `TestGapNeverLosesOrResurrectsAnAcknowledgedRow`, case "savepoint without WAL", and
 `TestOpenTransactionsHaveTheirSubtransactionsAndLocks`.

@@ -14,7 +14,7 @@ replica's horizon to the gap; if that part of the log is gone and long, nothing 
 **What remains.** A row that a subtransaction wrote after the last snapshot, within a minute of the last delivered
 commit. `pgoutput` names only the top-level transaction, and the commit record that lists the others is gone, so its
 `xmin` looks exactly like that of a transaction that was open when the gap began. Calling both unknown would make every
-such failover under load wait for an operator. The same holds for all but the last 256 ranges of delivered IDs.
+such failover under load wait for an operator.
 
 **Cost.** A transaction that began while the agent was down and over 30 seconds before a gap without WAL needs an
 operator.

@@ -78,7 +78,7 @@ func (p *pass) blockReplacedRows(ctx context.Context, rows []ledger.DivergedRow,
 	}
 	for index, row := range rows {
 		if len(row.KeyColumns) == 0 && row.IsPrimaryDamaged() && isAbsentOnPrimary(row.Differences[p.policy.getWitness(row)]) {
-			if table, err := digests.FindTable(row.Table); err == nil && table.DamageWritePass != 0 {
+			if table, err := digests.FindTable(row.Table); err == nil && p.verifier.HasReplacedDamage(table) {
 				blockers[index] = cmp.Or(blockers[index], blockerMayBeReplaced)
 			}
 		}

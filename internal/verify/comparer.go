@@ -101,6 +101,7 @@ func (c *replicaComparer) compareBatch(ctx context.Context, batch checkpointBatc
 		}
 		// If the primary has released the position or never sealed it, its verdict stays pending.
 		if primaryCheckpoints[0].Position != checkpoint.Position {
+			c.verifier.updateCopy(c.agent.Site, func(current *copyProgress) { current.advancedAt = time.Now() })
 			continue
 		}
 		if index == len(batch.Checkpoints)-1 {

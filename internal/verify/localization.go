@@ -125,7 +125,7 @@ func (l *localization) run(ctx context.Context) error {
 		return err
 	}
 	verifier.updateCopy(site, func(current *copyProgress) {
-		current.cursor, current.releasablePosition = cursor, cursor.Position-1
+		current.cursor, current.releasablePosition, current.advancedAt = cursor, cursor.Position-1, time.Now()
 		if !l.isDifferenceUnchanged() {
 			current.outcomes = l.outcomes
 		}

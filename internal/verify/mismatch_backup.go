@@ -3,12 +3,14 @@ package verify
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/jackc/pgx/v5"
 
 	"lagproof.dev/lagproof/internal/platform/compressed"
 	"lagproof.dev/lagproof/internal/platform/host"
+	"lagproof.dev/lagproof/internal/verify/digestindex"
 	"lagproof.dev/lagproof/internal/verify/ledger"
 )
 
@@ -20,7 +22,8 @@ const (
 
 // maintainBackup restores lagproof.mismatch_backup to the ledger, and then keeps it current.
 func (v *Verifier) maintainBackup(ctx context.Context) error {
-	savedRevision := uint64(0)
+	var savedRevision uint64
+	var savedOIDs []uint32
 	if isRestored, _ := v.isBackupRestored.Get(); !isRestored {
 		if err := v.restoreBackup(ctx); err != nil {
 			return err
@@ -33,15 +36,46 @@ func (v *Verifier) maintainBackup(ctx context.Context) error {
 		for _, siteRevision := range v.service.ledger.GetCounts().MismatchRevisions {
 			revision += siteRevision
 		}
-		if revision != savedRevision {
-			if err := v.saveBackup(ctx); err != nil {
+		replacedOIDs := v.collectReplacedOIDs(ctx)
+		if revision != savedRevision || !slices.Equal(replacedOIDs, savedOIDs) {
+			if err := v.saveBackup(ctx, replacedOIDs); err != nil {
 				return err
 			}
-			savedRevision = revision
+			savedRevision, savedOIDs = revision, replacedOIDs
 		}
 		delay = max(backupPollInterval, backupDelayFactor*time.Since(startTime))
 	}
 	return ctx.Err()
+}
+
+// HasReplacedDamage reports whether the application has updated or deleted a damaged row of table, which has no key.
+// Unlike the digest index, it remembers that while the primary has an open mismatch.
+func (v *Verifier) HasReplacedDamage(table digestindex.Table) bool {
+	_, isRemembered := v.replacedOIDs.Load(table.Catalog.OID)
+	return isRemembered || table.DamageWritePass != 0
+}
+
+// collectReplacedOIDs returns, in order, the tables for which HasReplacedDamage is true, if the primary has a mismatch.
+func (v *Verifier) collectReplacedOIDs(ctx context.Context) (oids []uint32) {
+	if v.service.ledger.GetCounts().Mismatches[v.state.PrimarySite] == 0 {
+		v.replacedOIDs.Clear()
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, backupPollInterval)
+	defer cancel()
+	if index, err := v.service.hasher.WaitForIndex(ctx); err == nil {
+		tables, _ := index.GetTables()
+		for _, table := range tables {
+			if table.DamageWritePass != 0 {
+				v.replacedOIDs.Store(table.Catalog.OID, nil)
+			}
+		}
+	}
+	for oid := range v.replacedOIDs.Range {
+		oids = append(oids, oid.(uint32))
+	}
+	slices.Sort(oids)
+	return oids
 }
 
 func (v *Verifier) restoreBackup(ctx context.Context) error {
@@ -59,6 +93,9 @@ func (v *Verifier) restoreBackup(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	for _, oid := range backup.ReplacedOIDs {
+		v.replacedOIDs.Store(oid, nil)
+	}
 	restoredCount, err := v.service.ledger.RestoreBackup(backup)
 	if restoredCount > 0 {
 		v.env.Logger.Warn("restored open mismatches that the ledger had lost", "mismatch_count", restoredCount)
@@ -66,7 +103,7 @@ func (v *Verifier) restoreBackup(ctx context.Context) error {
 	return err
 }
 
-func (v *Verifier) saveBackup(ctx context.Context) error {
+func (v *Verifier) saveBackup(ctx context.Context, replacedOIDs []uint32) error {
 	backup, err := v.service.ledger.CreateBackup(v.state.PrimarySite)
 	if err != nil {
 		return err
@@ -77,6 +114,7 @@ func (v *Verifier) saveBackup(ctx context.Context) error {
 		_, err = v.service.markerPool.Exec(ctx, "DELETE FROM lagproof.mismatch_backup")
 		return err
 	}
+	backup.ReplacedOIDs = replacedOIDs
 	content, err := compressed.Marshal(backup)
 	if err == nil {
 		_, err = v.service.markerPool.Exec(ctx, `INSERT INTO lagproof.mismatch_backup VALUES ($1, $2)

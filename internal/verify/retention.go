@@ -2,10 +2,12 @@ package verify
 
 import (
 	"context"
+	"math"
 	"time"
 
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/platform/host"
+	"lagproof.dev/lagproof/internal/verify/digest"
 )
 
 const (
@@ -51,30 +53,39 @@ func (c *replicaComparer) releaseReplica(ctx context.Context) error {
 	return nil
 }
 
-// releasePrimary discards the primary's checkpoints that every replica has passed or that exceed
-// verify.max_checkpoint_age. A replica in its initial copy will never seal them.
+// releasePrimary discards the primary's checkpoints that every replica has passed, and those that exceed
+// verify.max_checkpoint_age unless a replica that needs them is advancing. A replica in its initial copy will never seal them.
 func (v *Verifier) releasePrimary(ctx context.Context) error {
 	oldestCheckpoints, err := v.service.hasher.ListCheckpoints(ctx, 0, maxCheckpointBatchSize)
 	if err != nil {
 		return err
 	}
-	current, _ := v.progress.Get()
-	position := v.limitToRetained(current.copies[v.state.PrimarySite].releasablePosition)
-	for _, site := range v.state.Sites {
-		if !current.copies[site].isCopying {
-			position = min(position, current.copies[site].releasablePosition)
-		}
-	}
-	for _, checkpoint := range oldestCheckpoints {
-		if time.Since(checkpoint.SealedAt) > v.env.Config.Verify.MaxCheckpointAge {
-			position = max(position, checkpoint.Position-1)
-		}
-	}
+	position := v.chooseReleasedPosition(oldestCheckpoints)
 	if err := v.service.ledger.Sync(); err != nil {
 		return err
 	}
 	v.service.hasher.Release(position)
 	return host.Sleep(ctx, releaseInterval)
+}
+
+func (v *Verifier) chooseReleasedPosition(oldestCheckpoints []digest.Checkpoint) change.Position {
+	current, _ := v.progress.Get()
+	position := v.limitToRetained(current.copies[v.state.PrimarySite].releasablePosition)
+	maxAge, expirablePosition := v.env.Config.Verify.MaxCheckpointAge, change.Position(math.MaxInt64)
+	for _, site := range v.state.Sites {
+		if compared := current.copies[site]; !compared.isCopying {
+			position = min(position, compared.releasablePosition)
+			if time.Since(compared.advancedAt) < maxAge+maxLocalizationBacklog {
+				expirablePosition = min(expirablePosition, compared.releasablePosition)
+			}
+		}
+	}
+	for _, checkpoint := range oldestCheckpoints {
+		if time.Since(checkpoint.SealedAt) > maxAge {
+			position = max(position, min(checkpoint.Position-1, expirablePosition))
+		}
+	}
+	return position
 }
 
 func (v *Verifier) pruneHistory(ctx context.Context) error {

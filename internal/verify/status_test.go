@@ -12,6 +12,7 @@ import (
 	"lagproof.dev/lagproof/internal/platform/host"
 	"lagproof.dev/lagproof/internal/platform/rpc"
 	"lagproof.dev/lagproof/internal/topology"
+	"lagproof.dev/lagproof/internal/verify/digest"
 	"lagproof.dev/lagproof/internal/verify/localize"
 	"lagproof.dev/lagproof/internal/verify/verdict"
 )
@@ -83,6 +84,17 @@ func TestOldestRetentionLimitsTheReleaseOfCheckpoints(t *testing.T) {
 	require.EqualValues(t, 20, verifier.limitToRetained(30))
 	endLater()
 	require.EqualValues(t, 30, verifier.limitToRetained(30))
+}
+
+func TestOldCheckpointsAreKeptWhileALateReplicaAdvances(t *testing.T) {
+	verifier := newTestVerifier(t)
+	longAgo := time.Now().Add(-2 * verifier.env.Config.Verify.MaxCheckpointAge)
+	checkpoints := []digest.Checkpoint{{Position: 11, SealedAt: longAgo}, {Position: 21, SealedAt: longAgo}}
+	verifier.updateCopy("primary", func(current *copyProgress) { current.releasablePosition = 30 })
+	for expected, advancedAt := range map[change.Position]time.Time{10: time.Now(), 20: longAgo} {
+		verifier.updateCopy("replica", func(current *copyProgress) { current.releasablePosition, current.advancedAt = 10, advancedAt })
+		require.Equal(t, expected, verifier.chooseReleasedPosition(checkpoints))
+	}
 }
 
 func TestTableIsComparedOnlyAtALocalizedPosition(t *testing.T) {

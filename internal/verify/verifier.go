@@ -32,6 +32,8 @@ type Verifier struct {
 	progress host.Watched[progress]
 	// retainedPositions is a set of *change.Position, after each of which no checkpoint is released.
 	retainedPositions sync.Map
+	// replacedOIDs is the set of ledger.Backup.ReplacedOIDs.
+	replacedOIDs sync.Map
 	// No replica is compared before isBackupRestored.
 	isBackupRestored host.Watched[bool]
 }
@@ -60,9 +62,11 @@ type copyProgress struct {
 	outcomes map[change.TableName]localize.Outcome
 	// releasablePosition is the last position that the comparison of this copy no longer needs.
 	releasablePosition change.Position
-	refusals           ledger.Refusals
-	isCopying          bool
-	err                error
+	// advancedAt is when the copy last raised releasablePosition, or passed a checkpoint that had been released.
+	advancedAt time.Time
+	refusals   ledger.Refusals
+	isCopying  bool
+	err        error
 }
 
 func newVerifier(ctx context.Context, service *Service, state topology.State) *Verifier {

@@ -6,6 +6,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"lagproof.dev/lagproof/internal/dev/pgtest"
+	"lagproof.dev/lagproof/internal/platform/compressed"
+	"lagproof.dev/lagproof/internal/verify/ledger"
 	"lagproof.dev/lagproof/test/filedamage"
 	"lagproof.dev/lagproof/test/harness"
 )
@@ -191,6 +193,18 @@ func TestRepairOfThePrimaryRestoresOnlyCurrentRows(t *testing.T) {
 	cluster.Run("scrub", "--site", "onprem")
 	cluster.Verify().RequireExit(t, harness.ExitMismatch)
 	result := cluster.Run("repair", "--from", "cloud-a", "--timeout", "1m").RequireExit(t, harness.ExitRefused)
+	require.Contains(t, result.String(), "can be obsolete")
+	harness.WaitUntil(t, "the backup of the mismatch names the table", func() bool {
+		backup, err := compressed.Unmarshal[ledger.Backup](pgtest.QueryValue[[]byte](t, dsn,
+			"SELECT (SELECT content FROM lagproof.mismatch_backup)"))
+		return err == nil && len(backup.ReplacedOIDs) > 0 && len(backup.Rows) > 0
+	})
+	cluster.InjectFault("wipe", "onprem-0", "--only", "process")
+	cluster.InjectFault("start", "onprem-0")
+	harness.WaitUntil(t, "the new digest index has a verdict", func() bool {
+		return cluster.Verify().ExitStatus == harness.ExitMismatch
+	})
+	result = cluster.Run("repair", "--from", "cloud-a", "--timeout", "1m").RequireExit(t, harness.ExitRefused)
 	require.Contains(t, result.String(), "can be obsolete")
 	require.Equal(t, "updated", pgtest.QueryValue[string](t, dsn, notesSQL))
 	cluster.MustRun("repair", "--from", "cloud-a", "--restore-deleted", "--timeout", "1m")

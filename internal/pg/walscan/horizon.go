@@ -17,10 +17,12 @@ const (
 	MaxHorizonAge = 30 * time.Second
 	// maxCheckedXIDCount bounds the cost of ReadOpenTransactions.
 	maxCheckedXIDCount = 100_000
+	// maxDeliveredRangeCount bounds DeliveredTransactions.XIDs, which is checked after each maxRangeCount commits.
+	maxDeliveredRangeCount = 4 * maxRangeCount
 
 	openXIDsSQL = `
-		SELECT ARRAY(SELECT xid FROM generate_series($1::bigint, $2::bigint - 1) AS xid
-			WHERE pg_xact_status(xid::text::xid8) = 'in progress')`
+		SELECT array_agg(xid) FILTER (WHERE status = 'in progress'), array_agg(xid) FILTER (WHERE status = 'aborted')
+		FROM generate_series($1::bigint, $2::bigint - 1) AS xid, pg_xact_status(xid::text::xid8) AS status`
 	lockedOIDsSQL = `
 		SELECT xid, oids FROM (
 			SELECT array_agg(transactionid::text::bigint) FILTER (WHERE locktype = 'transactionid' AND mode = 'ExclusiveLock'),
@@ -52,7 +54,7 @@ type Horizon struct {
 
 // OpenTransactions describes the transactions that a snapshot lists as in progress. It is immutable.
 type OpenTransactions struct {
-	// XIDs has some of them and of their subtransactions, which a snapshot omits.
+	// XIDs has some of them and of their subtransactions, which a snapshot omits. It can also have aborted IDs.
 	XIDs RangeSet `json:"xids,omitempty"`
 	// LockedOIDs has, for some of them, every relation that they can have written before Horizon.InsertLSN.
 	LockedOIDs map[uint64][]uint32 `json:"locked_oids,omitempty"`
@@ -61,7 +63,9 @@ type OpenTransactions struct {
 // DeliveredTransactions describes the last commits of a change stream.
 type DeliveredTransactions struct {
 	// XIDs has the newest of them. A stream does not name subtransactions. The elements are never modified.
-	XIDs     RangeSet   `json:"xids,omitempty"`
+	XIDs RangeSet `json:"xids,omitempty"`
+	// Omitted covers those that XIDs has no room for.
+	Omitted  Range      `json:"omitted,omitzero"`
 	LastTime time.Time  `json:"last_time,omitzero"`
 	LastLSN  change.LSN `json:"last_lsn,omitempty"`
 	// OldXID is 0, or committed at least MaxHorizonAge before LastTime. SampleXID, of SampleTime, succeeds it.
@@ -85,12 +89,14 @@ func ReadOpenTransactions(
 			firstXID = min(firstXID, xid)
 		}
 	}
-	var xids []uint64
+	var xids, abortedXIDs []uint64
 	checkedXID := max(firstXID, current.XMin, max(current.XMax, maxCheckedXIDCount)-maxCheckedXIDCount)
-	if err := querier.QueryRow(ctx, openXIDsSQL, checkedXID, current.XMax).Scan(&xids); err != nil {
+	if err := querier.QueryRow(ctx, openXIDsSQL, checkedXID, current.XMax).Scan(&xids, &abortedXIDs); err != nil {
 		return open, err
 	}
 	open.XIDs = unionRanges(previousOpen.XIDs.subtract(RangeSet{{0, current.XMin}, {firstXID, 1 << 63}}), newRangeSet(xids...))
+	// No row has an aborted ID, and those of rolled-back savepoints would separate the others.
+	open.XIDs = open.XIDs.extendBy(newRangeSet(abortedXIDs...))
 	open.XIDs = open.XIDs[:min(len(open.XIDs), maxRangeCount/4)]
 	if current.XMin < previous.XMax {
 		// Only a long transaction outlives the WAL of its first writes.
@@ -128,8 +134,8 @@ func (h *Horizon) AddDelivered(xid uint32, lsn change.LSN, commitTime time.Time)
 	}
 	delivered, wideXID := &h.Delivered, uint64(int64(h.OldestXID)+int64(int32(xid-uint32(h.OldestXID))))
 	delivered.XIDs = append(delivered.XIDs, Range{wideXID, wideXID + 1})
-	if len(delivered.XIDs) > 2*maxRangeCount {
-		delivered.XIDs = keepNewestRanges(delivered.XIDs)
+	if len(delivered.XIDs)%maxRangeCount == 0 {
+		delivered.limitRanges(h.Snapshot.XMax, maxDeliveredRangeCount)
 	}
 	if commitTime.Sub(delivered.SampleTime) >= MaxHorizonAge {
 		delivered.OldXID, delivered.SampleXID, delivered.SampleTime = delivered.SampleXID, wideXID, commitTime
@@ -140,8 +146,24 @@ func (h *Horizon) AddDelivered(xid uint32, lsn change.LSN, commitTime time.Time)
 // SetSnapshot replaces the snapshot of h by a later one.
 func (h *Horizon) SetSnapshot(later snapshot.Snapshot, open OpenTransactions) {
 	h.OldestXID, h.Snapshot, h.Open = later.XMin, later, open
-	h.Delivered.XIDs = keepNewestRanges(
-		h.Delivered.XIDs.subtract(RangeSet{{0, later.XMax}}.subtract(newRangeSet(later.InProgress...))))
+	h.Delivered.XIDs = h.Delivered.XIDs.subtract(RangeSet{{0, later.XMax}}.subtract(newRangeSet(later.InProgress...)))
+	if h.Delivered.Omitted.End <= later.XMin {
+		h.Delivered.Omitted = Range{}
+	}
+}
+
+// limitRanges keeps the IDs below firstXID, which a snapshot lists, and the newest rangeCount ranges of the others.
+func (d *DeliveredTransactions) limitRanges(firstXID uint64, rangeCount int) {
+	d.XIDs = unionRanges(d.XIDs)
+	later := d.XIDs.subtract(RangeSet{{0, firstXID}})
+	if len(later) <= rangeCount {
+		return
+	}
+	omitted := Range{later[0].Start, later[len(later)-rangeCount-1].End}
+	if d.Omitted != (Range{}) {
+		omitted = Range{min(omitted.Start, d.Omitted.Start), max(omitted.End, d.Omitted.End)}
+	}
+	d.XIDs, d.Omitted = d.XIDs.subtract(RangeSet{{firstXID, omitted.End}}), omitted
 }
 
 // IsDeliveredInherited reports whether the history of server has the transactions of h.Delivered.
@@ -159,10 +181,11 @@ func (h *Horizon) estimateWriters(nextXID uint64) Writers {
 	if h.Delivered.OldXID > firstXID {
 		firstXID, openXIDs = h.Delivered.OldXID, nil
 	}
-	deliveredXIDs := keepNewestRanges(h.Delivered.XIDs)
+	delivered := h.Delivered
+	delivered.limitRanges(h.Snapshot.XMax, maxRangeCount/2)
 	return Writers{
 		XIDs: unionRanges(newRangeSet(h.Snapshot.InProgress...), openXIDs, RangeSet{{firstXID, nextXID}}).
-			subtract(deliveredXIDs),
-		UnknownXIDs: RangeSet{{h.OldestXID, firstXID}}.subtract(deliveredXIDs),
+			subtract(unionRanges(delivered.XIDs, RangeSet{delivered.Omitted})),
+		UnknownXIDs: RangeSet{{h.OldestXID, firstXID}, delivered.Omitted}.subtract(delivered.XIDs),
 	}
 }

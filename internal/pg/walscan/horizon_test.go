@@ -2,6 +2,7 @@ package walscan
 
 import (
 	"math/rand/v2"
+	"strings"
 	"testing"
 	"time"
 
@@ -48,6 +49,26 @@ func TestDeliveredTransactionsAreNoWritersOfAGap(t *testing.T) {
 	requireStatuses(map[uint32]WriteStatus{90: Written, 105: Unknown, 110: NotWritten, 115: Written, 120: NotWritten})
 }
 
+func TestNoDeliveredTransactionIsAWriterAfterManyRollbacks(t *testing.T) {
+	t.Parallel()
+	for _, commitCount := range []uint32{400, 2 * maxRangeCount, 3 * maxDeliveredRangeCount} {
+		var horizon Horizon
+		horizon.SetSnapshot(snapshot.Snapshot{XMin: 90, XMax: 100, InProgress: []uint64{90, 95}}, OpenTransactions{})
+		horizon.AddDelivered(95, 1, time.Unix(1e9, 0))
+		nextXID := 100 + 2*commitCount
+		for xid := uint32(100); xid < nextXID; xid += 2 {
+			horizon.AddDelivered(xid, 1, time.Unix(1e9, 0))
+		}
+		writers := (&Gap{Horizon: horizon}).GetWriters(nil, uint64(nextXID))
+		for xid := uint32(100); xid < nextXID; xid += 2 {
+			require.NotEqual(t, Written, writers.GetStatus(xid), xid)
+			require.NotEqual(t, NotWritten, writers.GetStatus(xid+1), xid+1)
+		}
+		require.Equal(t, []WriteStatus{Written, NotWritten, Written},
+			[]WriteStatus{writers.GetStatus(90), writers.GetStatus(95), writers.GetStatus(nextXID - 3)})
+	}
+}
+
 func TestOpenTransactionsHaveTheirSubtransactionsAndLocks(t *testing.T) {
 	t.Parallel()
 	dsn, ctx := pgtest.Start(t).DSN(), t.Context()
@@ -57,6 +78,9 @@ func TestOpenTransactionsHaveTheirSubtransactionsAndLocks(t *testing.T) {
 	var xids []uint32
 	for range 3 {
 		_, err := longConn.Exec(ctx, "BEGIN; SELECT FROM job; SAVEPOINT a")
+		require.NoError(t, err)
+		_, err = longConn.Exec(ctx, strings.Repeat(
+			"SAVEPOINT b; INSERT INTO item VALUES (2); RELEASE b; SAVEPOINT c; INSERT INTO item VALUES (3); ROLLBACK TO c; RELEASE c;", 300))
 		require.NoError(t, err)
 		var xid uint32
 		require.NoError(t, longConn.QueryRow(ctx, "INSERT INTO item VALUES (1) RETURNING xmin").Scan(&xid))

@@ -71,10 +71,12 @@ func (s RangeSet) subtract(other RangeSet) (difference RangeSet) {
 	return unionRanges(difference)
 }
 
-// keepNewestRanges returns a subset of set that leaves room for other ranges below maxRangeCount.
-func keepNewestRanges(set RangeSet) RangeSet {
-	set = unionRanges(set)
-	return set[max(0, len(set)-maxRangeCount/4):]
+// extendBy returns s, a result of unionRanges, with the ranges of other that adjoin it.
+func (s RangeSet) extendBy(other RangeSet) RangeSet {
+	return slices.DeleteFunc(unionRanges(s, other), func(joined Range) bool {
+		index := sort.Search(len(s), func(index int) bool { return joined.Start < s[index].End })
+		return index == len(s) || s[index].Start >= joined.End
+	})
 }
 
 // compactXIDs joins the last ranges, because only the first transactions of a gap alternate with earlier ones.

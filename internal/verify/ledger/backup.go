@@ -22,6 +22,8 @@ type Backup struct {
 	Rows       []DivergedRow `json:"rows"`
 	// History has closed mismatches, and their incidents without the open ones.
 	History []HistoryEntry `json:"history,omitempty"`
+	// ReplacedOIDs are the tables without a key in which the application has updated or deleted a damaged row.
+	ReplacedOIDs []uint32 `json:"replaced_oids,omitempty"`
 }
 
 // CreateBackup returns the open mismatches of primarySite.
