@@ -225,6 +225,9 @@ func (t *exclusiveTransaction) replayDDL(payload []byte) error {
 	if err := ddl.Replay(ctx, t.session.conn.PgConn(), payload); err != nil {
 		return err
 	}
+	if err := t.recompressIfOversized(payload); err != nil {
+		return err
+	}
 	if err := t.pipeline.tableCache.evictAltered(ctx, t.session.conn, getTag(payload)); err != nil {
 		return err
 	}

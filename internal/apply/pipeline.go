@@ -61,6 +61,8 @@ type Options struct {
 	OnBlocked func(message string)
 	// DropReleasedIndex, if set, is called before a duplicate in a unique index evicts a stored row.
 	DropReleasedIndex IndexDropper
+	// RecompressedTokens, if not nil, collects the statements that the next Run must apply without LZ4.
+	RecompressedTokens map[string]bool
 }
 
 // PartialCopy adapts a Pipeline to tables in which rows are missing or ahead of the log.
@@ -145,6 +147,7 @@ func Run(ctx context.Context, options Options, feed func(context.Context, *Pipel
 	p.converter.mappings = map[*change.Relation]*columnMapping{}
 	p.tableCache = tableCache{
 		tables: map[change.TableName]*table{}, hasAllIndexes: options.Start.State == control.StateStreaming,
+		requiresPglz: len(options.RecompressedTokens) > 0,
 	}
 	if err := p.tableCache.loadAll(p.ctx, first.conn); err != nil {
 		return err

@@ -35,6 +35,8 @@ type tableCache struct {
 	singleLoadCount int
 	// hasAllIndexes is false while the copy may lack an index that the initial copy deferred.
 	hasAllIndexes bool
+	// requiresPglz is true after an index entry was too large with LZ4.
+	requiresPglz bool
 }
 
 func (c *tableCache) loadAll(ctx context.Context, querier postgres.Querier) error {
@@ -52,7 +54,7 @@ func (c *tableCache) addTables(ctx context.Context, querier postgres.Querier, de
 	for _, definition := range definitions {
 		if c.tables[definition.Name] == nil {
 			target := newTable(definition)
-			target.allowsLZ4 = c.hasAllIndexes && !definition.HasCompressibleIndex
+			target.allowsLZ4 = c.hasAllIndexes && !c.requiresPglz && !definition.HasCompressibleIndex
 			c.tables[definition.Name], added = target, append(added, target)
 		}
 	}

@@ -90,6 +90,13 @@ func TestDeferrableUniqueConstraintThatFitsOnlyWithPglzIsBuilt(t *testing.T) {
 	requireIndexWithPglz(t, "ALTER TABLE route ADD CONSTRAINT route_stops UNIQUE NULLS NOT DISTINCT (stops, id) DEFERRABLE")
 }
 
+func TestStatementWithSeveralSubcommandsBuildsAnIndexThatFitsOnlyWithPglz(t *testing.T) {
+	t.Parallel()
+	requireIndexWithPglz(t, `INSERT INTO route SELECT generate_series(101, 200), stops FROM route;
+		ALTER TABLE route ADD CONSTRAINT route_stops UNIQUE (stops, id), ADD note text DEFAULT 'old';
+		UPDATE route SET note = 'new' WHERE id = 1; DELETE FROM route WHERE id > 1`)
+}
+
 func requireIndexWithPglz(t *testing.T, statement string) {
 	t.Helper()
 	// pglz gives 2,405 bytes and LZ4 3,294. A B-tree entry holds 2,704.

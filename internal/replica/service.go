@@ -37,13 +37,15 @@ type Service struct {
 	finishRequests chan *finishRequest
 	// breakpoints maps a marker token to its *Breakpoint.
 	breakpoints sync.Map
+	// recompressedTokens is apply.Options.RecompressedTokens.
+	recompressedTokens map[string]bool
 }
 
 // New returns the service of the node's own copy.
 func New(env *host.Environment, logClient *changelog.Client) (*Service, error) {
 	s := &Service{
 		env: env, logClient: logClient, copier: backfill.NewCopier(env, logClient),
-		finishRequests: make(chan *finishRequest),
+		finishRequests: make(chan *finishRequest), recompressedTokens: map[string]bool{},
 	}
 	s.registerMetrics()
 	ResyncStartEndpoint.Handle(env.Server, s.readResyncStart)

@@ -74,11 +74,24 @@ BEGIN
 END $function$;
 
 -- A replica stores large values with LZ4, so an index entry that fits with the primary's pglz can be too large there. This stores
--- them with pglz for the oldest statement that has failed in that way, once, and returns its row of ddl_failure or NULL.
--- The build must follow in a later transaction, because it would also index the old row versions.
+-- those of the columns that a statement names with pglz. The build must follow in a later transaction, because it would also
+-- index the old row versions.
+CREATE OR REPLACE FUNCTION lagproof.recompress_named_columns(payload jsonb)
+RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET session_replication_role = replica
+SET default_toast_compression = pglz SET lock_timeout = 0 AS $function$
+BEGIN
+    -- No application can define a cast between two built-in types.
+    PERFORM lagproof.write_rows(attrelid, format('UPDATE ONLY %s SET %I = format(''%%s'', %2$I)::%s WHERE pg_column_compression(%2$I) = ''lz4''',
+        attrelid::regclass, attname, format_type(atttypid, atttypmod)))
+    FROM pg_attribute JOIN pg_class ON pg_class.oid = attrelid
+    WHERE attrelid IN (SELECT to_regclass(named ->> 'table_name') FROM jsonb_array_elements(nullif(payload -> 'named_objects', 'null')) AS named)
+      AND relkind = 'r' AND attnum > 0 AND NOT attisdropped AND attlen = -1 AND attcompression = '' AND attgenerated = ''
+      AND atttypid < 16384 AND atttypid NOT IN ('xml'::regtype, 'xml[]'::regtype) AND lagproof.mentions_name(payload ->> 'statement', attname);
+END $function$;
+
+-- Does that for the oldest recorded failure of this kind, once, and returns its row of ddl_failure or NULL.
 CREATE OR REPLACE FUNCTION lagproof.recompress_for_failed_index()
-RETURNS bigint LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET session_replication_role = replica
-SET default_toast_compression = pglz AS $function$
+RETURNS bigint LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET session_replication_role = replica AS $function$
 DECLARE
     failure lagproof.ddl_failure;
 BEGIN
@@ -90,12 +103,6 @@ BEGIN
             OR payload ->> 'statement' ~* '^\s*ALTER\s+TABLE\s[^,(]*\sADD\s+(CONSTRAINT\s+\S+\s+)?UNIQUE[\w\s]*(\([^()]*\)[\w\s]*)+[\s;]*$')
           AND (payload ->> 'token')::uuid NOT IN (SELECT token FROM lagproof.discarded_ddl))
     RETURNING * INTO failure;
-    -- No application can define a cast between two built-in types.
-    PERFORM lagproof.write_rows(attrelid, format('UPDATE ONLY %s SET %I = format(''%%s'', %2$I)::%s WHERE pg_column_compression(%2$I) = ''lz4''',
-        attrelid::regclass, attname, format_type(atttypid, atttypmod)))
-    FROM pg_attribute JOIN pg_class ON pg_class.oid = attrelid
-    WHERE attrelid IN (SELECT to_regclass(named ->> 'table_name') FROM jsonb_array_elements(nullif(failure.payload -> 'named_objects', 'null')) AS named)
-      AND relkind = 'r' AND attnum > 0 AND NOT attisdropped AND attlen = -1 AND attcompression = '' AND attgenerated = ''
-      AND atttypid < 16384 AND atttypid NOT IN ('xml'::regtype, 'xml[]'::regtype) AND lagproof.mentions_name(failure.payload ->> 'statement', attname);
+    PERFORM lagproof.recompress_named_columns(failure.payload);
     RETURN failure.id;
 END $function$;
