@@ -128,3 +128,37 @@ func TestOwnerThatRevokedItsOwnPrivilegesDoesNotStopTheApplier(t *testing.T) {
 		require.ErrorContains(t, err, "give the owner those privileges", "only a replica's writer grants them")
 	}
 }
+
+func TestRevokedFunctionsAndSchemasStopNeitherTheApplierNorARead(t *testing.T) {
+	t.Parallel()
+	cluster, target := startStreamingCluster(t, `CREATE ROLE depot; CREATE TABLE tariff (max_weight int);
+		CREATE FUNCTION is_positive(int) RETURNS boolean LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN $1 > 0; END';
+		CREATE FUNCTION is_weight(int) RETURNS boolean LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN public.is_positive($1); END';
+		CREATE FUNCTION is_code(int) RETURNS boolean LANGUAGE plpgsql IMMUTABLE SECURITY DEFINER AS 'BEGIN RETURN $1 > 0; END';
+		CREATE FUNCTION is_priced() RETURNS boolean LANGUAGE plpgsql AS 'BEGIN RETURN count(*) >= 0 FROM public.tariff; END';
+		CREATE DOMAIN code AS int CHECK (is_code(VALUE));
+		CREATE TABLE parcel (id int PRIMARY KEY CHECK (is_code(id)), weight int, code code);
+		CREATE INDEX ON parcel (is_weight(weight));
+		CREATE TABLE letter (id int PRIMARY KEY CHECK (is_priced()));
+		ALTER TABLE parcel OWNER TO depot; ALTER TABLE letter OWNER TO depot`)
+	pgtest.Exec(t, cluster.source.DSN(), `REVOKE EXECUTE ON ALL FUNCTIONS IN SCHEMA public FROM PUBLIC;
+		INSERT INTO parcel VALUES (1, 1, 1), (2, 2, 2); INSERT INTO letter VALUES (1)`)
+	cluster.requireExactReplication()
+	for _, dsn := range []string{cluster.source.DSN(), target.DSN()} {
+		connection := pgtest.Connect(t, dsn)
+		_, err := connection.Exec(t.Context(), "SET lagproof.agent = on")
+		require.NoError(t, err)
+		var readerName string
+		require.NoError(t, connection.QueryRow(t.Context(), `SELECT reader FROM lagproof.query_as_owner('parcel',
+			'SELECT current_user FROM parcel', ROW(), 0, 'reader name') AS result (reader name)`).Scan(&readerName))
+		require.Equal(t, "depot", readerName)
+	}
+
+	pgtest.Exec(t, cluster.source.DSN(), `REVOKE ALL ON SCHEMA public FROM PUBLIC;
+		UPDATE parcel SET weight = 3, code = 3 WHERE id = 1; DELETE FROM parcel WHERE id = 2`)
+	cluster.requireExactReplication()
+	const stateSQL = `SELECT concat(has_schema_privilege('depot', 'public', 'USAGE'),
+		ARRAY(SELECT proname FROM pg_proc WHERE proname ~ '^is_(positive|weight|code)$' AND has_function_privilege('depot', oid, 'EXECUTE')),
+		(SELECT relchecks FROM pg_class WHERE relname = 'parcel'), (SELECT contype FROM pg_constraint WHERE conname = 'code_check'))`
+	require.Equal(t, "f{}1c", pgtest.QueryValue[string](t, target.DSN(), stateSQL))
+}

@@ -3,6 +3,8 @@ package schema_test
 import (
 	"testing"
 
+	"github.com/jackc/pgerrcode"
+	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
 
 	"lagproof.dev/lagproof/internal/change"
@@ -67,4 +69,32 @@ func TestCodeThatAnOwnerAddsDuringAReadNeverRunsAsTheReadersRole(t *testing.T) {
 		}
 	}
 	require.Empty(t, m.queryTarget(t, failureErrorsSQL))
+}
+
+func TestIndexBuildersExcludeReadersButNotEachOther(t *testing.T) {
+	t.Parallel()
+	m := newMigration(t, newCodeSchemaSQL)
+	m.transferSchema(t)
+	dsn := m.sourceServer.DSN()
+	var builders []*pgx.Conn
+	for _, name := range []string{"first_index", "second_index"} {
+		builder := pgtest.Connect(t, dsn)
+		_, err := builder.Exec(t.Context(), "SET ROLE depot; SET lock_timeout = '20s'; BEGIN; CREATE INDEX "+name+
+			" ON depot.indexed ((length(id) + depot.record_role()))")
+		require.NoError(t, err)
+		builders = append(builders, builder)
+	}
+	reader := pgtest.Connect(t, dsn)
+	table, err := catalog.LoadTable(t.Context(), reader, change.TableName{Schema: "depot", Table: "indexed"})
+	require.NoError(t, err)
+	for _, builder := range builders {
+		blocked := pgtest.Connect(t, dsn)
+		_, err = blocked.Exec(t.Context(), "SET lock_timeout = '100ms'")
+		require.NoError(t, err)
+		err = snapshot.Read(t.Context(), blocked, table, func(*snapshot.Reader) error { return nil })
+		require.Equal(t, pgerrcode.LockNotAvailable, postgres.GetSQLState(err))
+		_, err = builder.Exec(t.Context(), "COMMIT")
+		require.NoError(t, err)
+	}
+	require.NoError(t, snapshot.Read(t.Context(), reader, table, func(*snapshot.Reader) error { return nil }))
 }

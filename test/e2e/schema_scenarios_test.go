@@ -157,7 +157,7 @@ func TestFunctionsThatBecomePrivilegedRunOnlyWithTheOption(t *testing.T) {
 		CREATE ROLE merchant;
 		CREATE FUNCTION is_valid(int) RETURNS boolean LANGUAGE plpgsql IMMUTABLE SECURITY DEFINER
 			AS 'BEGIN RETURN $1 > 0; END';
-		CREATE TABLE booking (id int PRIMARY KEY CHECK (is_valid(id)));
+		CREATE TABLE booking (id int PRIMARY KEY); CREATE INDEX ON booking (is_valid(id));
 		ALTER TABLE booking OWNER TO merchant`})
 	pgtest.Exec(t, cluster.GetGatewayDSN(0), "REVOKE EXECUTE ON FUNCTION is_valid FROM PUBLIC")
 	pgtest.Exec(t, cluster.GetGatewayDSN(0), "INSERT INTO booking VALUES (1)")

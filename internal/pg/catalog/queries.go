@@ -19,6 +19,9 @@ const (
 const UserSchemaCondition = `nspname !~ '^pg_' AND nspname NOT IN ('information_schema', '` + ControlSchemaName + `')
 	AND (nspname <> 'repack' OR (SELECT count(*) FROM pg_catalog.pg_extension WHERE extname = 'pg_repack') = 0)`
 
+const canOwnerCallFunctionsSQL = `true = ALL (
+	SELECT has_function_privilege(relowner, function_oid, 'EXECUTE') FROM ({{relation_functions}}) AS called)`
+
 var (
 	//go:embed sql/common.sql
 	commonSQL string
@@ -56,5 +59,8 @@ func ExpandSQL(text string) string {
 		"{{safe_sqlstate_pattern}}", postgres.SafeSQLStatePattern,
 		"{{table_functions}}", formatUserFunctionsQuery("SELECT oid FROM selected_table"),
 		"{{relation_functions}}", formatUserFunctionsQuery("SELECT relation"),
-	).Replace(strings.ReplaceAll(text, "{{can_act_as_owner}}", canActAsOwnerSQL))
+	).Replace(strings.NewReplacer(
+		"{{can_act_as_owner}}", "("+canActAsOwnerSQL+" AND "+canOwnerCallFunctionsSQL+")",
+		"{{can_read_as_owner}}", canActAsOwnerSQL,
+	).Replace(text))
 }

@@ -33,6 +33,13 @@ func FormatReaderLock(function string, table *Table) string {
 		function, postgres.QuoteLiteral(table.Name.SQL()))
 }
 
+// FormatReaderEntry returns the statements that wait for the transactions which are giving table user code, and then
+// take the lock of FormatReaderLock for the session. They must run in a transaction of their own.
+func FormatReaderEntry(table *Table) string {
+	return fmt.Sprintf("SELECT pg_advisory_xact_lock('pg_proc'::regclass::integer, to_regclass(%s)::oid::integer); SELECT %s",
+		postgres.QuoteLiteral(table.Name.SQL()), FormatReaderLock("pg_advisory_lock_shared", table))
+}
+
 // formatUserFunctionsQuery returns the query that sql/user_functions.sql describes, for a query of the relations' OIDs.
 func formatUserFunctionsQuery(relationsQuery string) string {
 	return strings.ReplaceAll(userFunctionsSQL, "{{relations}}", relationsQuery)

@@ -57,7 +57,7 @@ func ReadExported(
 	reader := &Reader{conn: conn, last: &selection{}}
 	// A SELECT takes the transaction's snapshot, so an earlier transaction obtains the advisory lock for the session.
 	options := pgx.TxOptions{BeginQuery: `
-		BEGIN; SELECT ` + catalog.FormatReaderLock("pg_advisory_lock_shared", table) + `; COMMIT;
+		BEGIN; ` + catalog.FormatReaderEntry(table) + `; COMMIT;
 		BEGIN ISOLATION LEVEL REPEATABLE READ;
 		SET LOCAL enable_seqscan = off; SET LOCAL enable_indexonlyscan = off; SET LOCAL max_parallel_workers_per_gather = 0`}
 	lockSQL := "LOCK TABLE ONLY " + table.Name.SQL() + " IN ACCESS SHARE MODE"

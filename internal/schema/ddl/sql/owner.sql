@@ -97,8 +97,12 @@ BEGIN
     END IF;
     IF EXISTS (SELECT FROM lagproof.list_user_functions(relation))
         AND NOT EXISTS (SELECT FROM lagproof.enabled_option WHERE name = 'schema.allow_privileged_functions') THEN
+        -- The server checks EXECUTE for the functions that a statement calls, and a read calls no check.
+        IF (SELECT {{can_read_as_owner}} FROM pg_class WHERE oid = relation) THEN
+            RETURN owner_oid;
+        END IF;
         RAISE object_not_in_prerequisite_state USING MESSAGE = format(
-            'the functions of table %s would run as lagproof''s role, because its owner %s cannot call them or cannot '
+            'the functions of table %s would run as lagproof''s role, because its owner %s cannot '
             'read and write every row; give the owner those privileges on this copy, '
             'or set schema.allow_privileged_functions',
             relation, owner_oid::regrole);
@@ -137,9 +141,21 @@ BEGIN
     END LOOP;
 END $function$;
 
+-- Returns the functions of relation, and those that their bodies seem to call.
+CREATE OR REPLACE FUNCTION lagproof.list_reachable_functions(relation regclass)
+RETURNS SETOF oid LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $function$
+    WITH RECURSIVE reachable (function_oid) AS (
+        SELECT lagproof.list_user_functions(relation)
+        UNION
+        SELECT callee.oid FROM reachable JOIN pg_proc AS caller ON caller.oid = function_oid,
+            regexp_matches(caller.prosrc, '"([^"]+)"\s*\(|([\w$]+)\s*\(', 'g') AS called (names)
+            JOIN pg_proc AS callee ON callee.proname = coalesce(names[1], lower(names[2]))::name AND callee.oid >= 16384)
+    TABLE reachable
+$function$;
+
 -- Returns the scripts that grant the owner of relation the missing privileges that give it nothing new, and that revoke them
 -- again. Both are NULL if there is none. The owner could grant itself those on the table, and could copy a function that
--- is not SECURITY DEFINER.
+-- is not SECURITY DEFINER. It also regains the schemas that the definition of its table uses.
 CREATE OR REPLACE FUNCTION lagproof.build_owner_grants(relation regclass, OUT grant_script text, OUT revoke_script text)
 LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $function$
     SELECT string_agg(format('GRANT %s TO %s', privilege, relowner::regrole), ';'),
@@ -154,9 +170,15 @@ LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $function$
         FROM unnest('{SELECT,INSERT,UPDATE,DELETE}'::text[]) AS kind WHERE NOT has_table_privilege(relowner, pg_class.oid, kind)
         UNION ALL
         SELECT format('EXECUTE ON ROUTINE %s', pg_proc.oid::regprocedure), proowner, NULL FROM pg_proc
-        WHERE pg_proc.oid = ANY (ARRAY(SELECT lagproof.list_user_functions(relation)))
+        WHERE pg_proc.oid = ANY (ARRAY(SELECT lagproof.list_reachable_functions(relation)))
           AND NOT prosecdef AND NOT has_function_privilege(relowner, pg_proc.oid, 'EXECUTE')
           AND prolang IN (SELECT oid FROM pg_language WHERE lanpltrusted)
+        UNION ALL
+        SELECT format('USAGE ON SCHEMA %I', nspname), nspowner, NULL FROM pg_namespace
+        WHERE pg_namespace.oid = ANY (relnamespace
+                || ARRAY(SELECT typnamespace FROM pg_attribute JOIN pg_type ON pg_type.oid = atttypid WHERE attrelid = relation)
+                || ARRAY(SELECT pronamespace FROM pg_proc WHERE pg_proc.oid IN (SELECT lagproof.list_user_functions(relation))))
+          AND NOT has_schema_privilege(relowner, pg_namespace.oid, 'USAGE')
     ) AS missing (privilege, grantor_oid, column_script)
     WHERE oid = relation AND pg_has_role(grantor_oid, 'USAGE')
 $function$;
@@ -167,6 +189,7 @@ CREATE OR REPLACE FUNCTION lagproof.query_as_owner(relation regclass, statement 
 RETURNS SETOF record LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET client_min_messages = warning AS $function$
 DECLARE
     scripts record;
+    check_count integer := 0;
 BEGIN
     RETURN QUERY EXECUTE format('SELECT * FROM %s($1, $2, $3) AS result (%s)',
         lagproof.prepare_role_function(lagproof.choose_role(relation), parameter_count), result_columns)
@@ -179,16 +202,27 @@ EXCEPTION WHEN OTHERS OR query_canceled OR assert_failure THEN
     -- A reader changes no privilege, and neither does a writer on the primary, where it would conflict with a client's GRANT.
     IF SQLSTATE NOT IN ('42501', '55000') OR current_setting('lagproof.is_writer', true) IS DISTINCT FROM 'on' THEN
         RAISE;
-    ELSIF EXISTS (SELECT FROM lagproof.position WHERE state = 'primary') OR (lagproof.build_owner_grants(relation)).grant_script IS NULL THEN
+    ELSIF EXISTS (SELECT FROM lagproof.position WHERE state = 'primary') THEN
         RAISE;
     END IF;
     -- No other session sees these privileges. GRANT fails after a concurrent one, and tables can share a function.
     PERFORM pg_advisory_xact_lock('pg_class'::regclass::integer, 0);
     scripts := lagproof.build_owner_grants(relation);
+    IF scripts.grant_script IS NULL THEN
+        -- A check can need any privilege of the client that wrote the row, and the primary has evaluated it.
+        check_count := lagproof.suspend_checks(relation);
+        IF check_count = 0 AND SQLSTATE = '42501' THEN
+            RAISE insufficient_privilege USING MESSAGE = format(
+                '%s; give the owner of table %s that privilege on this copy, or set schema.allow_privileged_functions', SQLERRM, relation);
+        ELSIF check_count = 0 THEN
+            RAISE;
+        END IF;
+    END IF;
     EXECUTE coalesce(scripts.grant_script, '');
     RETURN QUERY EXECUTE format('SELECT * FROM lagproof.query_as_owner($1, $2, $3, $4, $5) AS result (%s)', result_columns)
     USING relation, statement, parameters, parameter_count, result_columns;
     EXECUTE coalesce(scripts.revoke_script, '');
+    PERFORM lagproof.restore_checks(relation, check_count) WHERE check_count <> 0;
 END $function$;
 
 -- Runs an INSERT, UPDATE or DELETE that writes or reads relation.
@@ -214,7 +248,7 @@ BEGIN
 END $function$;
 
 -- A reader decides from its snapshot whether to read a table as the owner. Unlike ALTER TABLE, a new index, statistics object,
--- domain constraint or cast takes no lock that conflicts with a read, so it takes the advisory lock of catalog.FormatReaderLock.
+-- domain constraint or cast takes no lock that conflicts with a read, so it takes the advisory locks of catalog.FormatReaderEntry.
 
 -- Returns the tables that a statement of the current transaction may have given user code without excluding their readers.
 CREATE OR REPLACE FUNCTION lagproof.list_tables_with_new_code(command_tag text)
@@ -237,16 +271,18 @@ BEGIN
     END IF;
 END $function$;
 
+-- Reports whether the reads of a table have ended. It keeps no lock.
 CREATE OR REPLACE FUNCTION lagproof.try_reader_lock(table_oid oid)
 RETURNS boolean LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET lock_timeout = '300ms' AS $function$
 BEGIN
     PERFORM pg_advisory_xact_lock('pg_index'::regclass::integer, table_oid::integer);
-    RETURN true;
-EXCEPTION WHEN lock_not_available THEN
-    RETURN false;
+    RAISE 'roll back the block';
+EXCEPTION WHEN lock_not_available OR raise_exception THEN
+    RETURN SQLSTATE = 'P0001';
 END $function$;
 
--- Keeps lagproof's readers from those tables until the transaction ends. A read that does not end at once is terminated, because
+-- Keeps lagproof's readers from those tables until the transaction ends. It holds only the shared form of the lock that a new
+-- read takes exclusively, so two such transactions do not conflict. A read that does not end at once is terminated, because
 -- the application's writers wait meanwhile, and because it may be waiting for this transaction.
 CREATE OR REPLACE FUNCTION lagproof.exclude_readers(command_tag text)
 RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $function$
@@ -254,15 +290,12 @@ DECLARE
     table_oid oid;
 BEGIN
     FOR table_oid IN SELECT * FROM lagproof.list_tables_with_new_code(command_tag) ORDER BY 1 LOOP
+        PERFORM pg_advisory_xact_lock_shared('pg_proc'::regclass::integer, table_oid::integer);
         WHILE NOT lagproof.try_reader_lock(table_oid) LOOP
             PERFORM pg_stat_clear_snapshot();
             PERFORM pg_terminate_backend(pid) FROM pg_locks JOIN pg_stat_activity USING (pid)
             WHERE (locktype, classid, objid, objsubid, mode, granted) = ('advisory', 'pg_index'::regclass, table_oid, 2, 'ShareLock', true)
               AND datname = current_database() AND usename = current_user;
-            IF NOT FOUND THEN
-                -- Only a wait without a timeout lets the server detect a deadlock with another statement.
-                PERFORM pg_advisory_xact_lock('pg_index'::regclass::integer, table_oid::integer);
-            END IF;
         END LOOP;
     END LOOP;
 END $function$;

@@ -1,5 +1,5 @@
 #!/bin/bash
-# After start, a table's owner loses EXECUTE on the SECURITY DEFINER function that its check calls, and another role inserts a row.
+# After start, a table's owner loses EXECUTE on the SECURITY DEFINER function that its index calls, and another role inserts a row.
 # CONTROL=1 omits the REVOKE.
 # EXPECTED: the REVOKE is refused, or later writes to other tables still reach the replicas.
 source "$(dirname "$0")/../lib/local_cluster.sh" || exit 2
@@ -8,7 +8,7 @@ create_cluster <<'SQL'
 CREATE TABLE payment (id int PRIMARY KEY);
 CREATE ROLE depot;
 CREATE FUNCTION is_positive(value int) RETURNS boolean LANGUAGE plpgsql IMMUTABLE SECURITY DEFINER AS $$ BEGIN RETURN value > 0; END $$;
-CREATE TABLE parcel (id int PRIMARY KEY, weight int CHECK (is_positive(weight)));
+CREATE TABLE parcel (id int PRIMARY KEY, weight int); CREATE INDEX ON parcel (is_positive(weight));
 ALTER TABLE parcel OWNER TO depot;
 SQL
 start_migration
