@@ -116,6 +116,7 @@ func New(environment *host.Environment) (*Service, error) {
 	handle(s, ReceivedAccessEndpoint, loadReceivedAccess)
 	handleRequest(s, restoreAccessEndpoint, restoreAccessAfterReopening)
 	handleRequest(s, inventoryEndpoint, loadInventory)
+	handleRequest(s, objectPrivilegesEndpoint, exportObjectPrivileges)
 	handleRequest(s, encodingEndpoint, s.handleEncoding)
 	handle(s, clusteredIndexesEndpoint, listClusteredIndexes)
 	handle(s, pendingDetachesEndpoint, listPendingDetaches)

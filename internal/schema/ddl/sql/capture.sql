@@ -175,6 +175,9 @@ BEGIN
     JOIN pg_class ON relname = coalesce(names[1], lower(names[2]))::name AND relnamespace = pg_my_temp_schema()
     WHERE command_tag = 'CREATE TABLE';
 
+    IF command_tag IN ('CREATE TABLE', 'CREATE FOREIGN TABLE', 'ALTER TABLE') AND statement ~* '\mPARTITION\M.*\mVALUES\M' THEN
+        statement := lagproof.substitute_partition_bound(command_tag, statement, has_standard_strings);
+    END IF;
     IF statement ~* '\mSESSION_USER\M' THEN
         statement := lagproof.substitute_session_user(command_tag, statement, has_standard_strings);
     END IF;
@@ -212,6 +215,9 @@ DECLARE
                 -- Giving an object to a role needs no inherited privilege.
                 OR NOT granted.rolsuper AND lagproof.mentions_name(statement, granted.rolname) AND pg_has_role(author, granted.oid,
                     CASE WHEN current_setting('server_version_num')::integer >= 160000 THEN 'SET' ELSE 'MEMBER' END))),
+        -- The limit keeps the history small in a database with a role for each tenant.
+        'role_uses', (SELECT CASE WHEN count(*) <= 200 THEN coalesce(array_agg(role_use), '{}') END FROM lagproof.list_role_uses()
+            WHERE (SELECT NOT rolsuper FROM pg_roles WHERE rolname = author)),
         'objects', ARRAY(SELECT DISTINCT object_identity FROM pg_event_trigger_ddl_commands() WHERE object_identity IS NOT NULL LIMIT 10),
         'owners', (SELECT (SELECT jsonb_object_agg(object_name, owner_name) FROM lagproof.list_owners()) WHERE command_tag = 'DROP OWNED'),
         'resent_tables', resent_oids::regclass[]::text[],
@@ -331,6 +337,7 @@ BEGIN
     -- CREATE INDEX holds only a SHARE lock, but a unique index can become the table's replica identity.
     PERFORM lagproof.record_alterations(ARRAY[indrelid]) FROM pg_event_trigger_ddl_commands() JOIN pg_index ON indexrelid = objid
     WHERE tg_tag = 'CREATE INDEX' AND indisunique;
+    PERFORM lagproof.record_released_identity(statement);
     published_oids := lagproof.reconcile_altered_tables(tg_tag);
     -- The replicas lack such a table, and would stop at its first row.
     PERFORM lagproof.refuse_ddl(tg_tag, format('the creation of table %s fired no event trigger, as under EXPLAIN ANALYZE', table_oid::regclass),

@@ -103,3 +103,23 @@ BEGIN
         WHERE payload -> 'dropped_objects' ? ('extension ' || extname) AND pg_get_userbyid(extowner) = current_user
     ) AS expected (names) WHERE names IS NOT NULL;
 END $function$;
+
+-- Lists the roles that own an object of this database ("o") or have a privilege on one ("a").
+CREATE OR REPLACE FUNCTION lagproof.list_role_uses()
+RETURNS TABLE (role_oid oid, role_use text) LANGUAGE sql STABLE AS $function$
+    SELECT refobjid, concat(deptype, ':', pg_get_userbyid(refobjid)) FROM (
+        SELECT DISTINCT refobjid, deptype FROM pg_shdepend
+        WHERE dbid = (SELECT oid FROM pg_database WHERE datname = current_database()) AND deptype IN ('o', 'a')) AS used
+$function$;
+
+-- Returns payload for a second replay whose author is also a member of each role that had lost its objects or its name on
+-- the primary, or NULL if there is none. This copy adopts REASSIGN OWNED and a role's new name only outside the log.
+CREATE OR REPLACE FUNCTION lagproof.add_former_roles(payload jsonb)
+RETURNS jsonb LANGUAGE sql STABLE AS $function$
+    SELECT (payload - 'role_uses') || jsonb_build_object('group_names', (payload -> 'group_names') || jsonb_agg(DISTINCT rolname))
+    FROM lagproof.list_role_uses() JOIN pg_roles ON oid = role_oid
+    WHERE jsonb_typeof(payload -> 'role_uses') = 'array' AND NOT payload -> 'role_uses' ? role_use
+      AND NOT pg_has_role(role_oid, current_user, 'MEMBER') AND NOT pg_has_role(role_oid, (payload ->> 'role')::name, 'MEMBER')
+      AND NOT EXISTS (SELECT FROM pg_roles AS granted WHERE granted.rolsuper AND pg_has_role(role_oid, granted.oid, 'MEMBER'))
+    HAVING count(*) > 0
+$function$;

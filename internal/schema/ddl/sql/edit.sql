@@ -128,3 +128,24 @@ BEGIN
     END LOOP;
     RETURN edited;
 END $function$;
+
+-- Replaces the bound of a list or range partition, which can be an expression such as now(), by the primary's values.
+CREATE OR REPLACE FUNCTION lagproof.substitute_partition_bound(command_tag text, statement text, has_standard_strings boolean)
+RETURNS text LANGUAGE plpgsql AS $function$
+DECLARE
+    bound text := lagproof.get_partition_bound(lagproof.find_attached_partition(jsonb_build_object('tag', command_tag, 'statement', statement,
+        'settings', jsonb_build_object('standard_conforming_strings', has_standard_strings))), has_standard_strings);
+BEGIN
+    RETURN (
+        WITH token AS (
+            SELECT *, lead(keyword) OVER ordered AS following, lead(keyword, 2) OVER ordered AS second_next
+            FROM lagproof.list_tokens(statement, has_standard_strings) WINDOW ordered AS (ORDER BY token_index)
+        ), clause AS MATERIALIZED (
+            SELECT token_index AS first_index, (
+                SELECT token_index FROM token WHERE token_index > opening.token_index AND keyword = ')' AND depth = 0
+                ORDER BY token_index LIMIT 1 OFFSET (opening.second_next = 'FROM')::integer) AS last_index
+            FROM token AS opening WHERE (keyword, following, depth) = ('FOR', 'VALUES', 0) AND second_next IN ('IN', 'FROM') AND bound IS NOT NULL)
+        SELECT coalesce(string_agg(CASE WHEN token_index = first_index THEN ' ' || bound
+            WHEN token_index NOT BETWEEN first_index AND last_index THEN source END, '' ORDER BY token_index), statement)
+        FROM token, clause);
+END $function$;

@@ -172,3 +172,73 @@ BEGIN
     END LOOP;
     RETURN published_oids;
 END $function$;
+
+-- PostgreSQL refuses DROP NOT NULL on a column of a replica identity, before any event trigger is told the table. If lagproof
+-- chose that identity, a statement of its own therefore replaces it by FULL first, and is captured like any other.
+
+-- Returns the tables whose installed identity has a column that script seems to make nullable.
+CREATE OR REPLACE FUNCTION lagproof.list_nullable_identities(script text, schema_names name[])
+RETURNS SETOF oid LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on AS $function$
+    WITH RECURSIVE altered (relation_oid, column_name, includes_children) AS (
+        SELECT (SELECT pg_class.oid FROM pg_class JOIN pg_namespace ON pg_namespace.oid = relnamespace
+                WHERE relname = parts[cardinality(parts)]::name
+                  AND coalesce(nspname = parts[cardinality(parts) - 1]::name, nspname = ANY (schema_names))
+                ORDER BY array_position(schema_names, nspname) LIMIT 1),
+            (parse_ident(action[1]))[1]::name, statement[1] IS NULL
+        FROM CAST('(?:(?:"[^"]+")+|(?:[a-zA-Z_]|[^[:ascii:]])(?:[\w$]|[^[:ascii:]])*)' AS text) AS name_pattern,
+            regexp_matches(script, format('\mALTER\s+TABLE\s+(?:IF\s+EXISTS\s+)?(ONLY\s+)?(%1$s(?:\s*\.\s*%1$s)*)([^;]*)', name_pattern), 'gi') AS statement,
+            regexp_matches(statement[3], format('\mALTER\s+(?:COLUMN\s+)?(%s)\s+DROP\s+NOT\s+NULL\M', name_pattern), 'gi') AS action,
+            parse_ident(statement[2]) AS parts
+        UNION
+        SELECT inhrelid, column_name, true FROM altered JOIN pg_inherits ON inhparent = relation_oid WHERE includes_children)
+    SELECT DISTINCT relation_oid FROM altered JOIN lagproof.replica_identity ON table_oid = relation_oid
+    JOIN pg_attribute ON (attrelid, attname) = (relation_oid, column_name)
+    JOIN pg_index ON indrelid = relation_oid AND indisreplident AND attnum = ANY (indkey[:indnkeyatts - 1])
+    WHERE installed_identity = 'i'
+$function$;
+
+-- Returns the statements that must precede the ALTER TABLE of call_stack or of the client's query string.
+CREATE OR REPLACE FUNCTION lagproof.build_identity_releases(call_stack text, schema_names name[], has_standard_strings boolean)
+RETURNS text[] LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on AS $function$
+DECLARE
+    script text := CASE WHEN strpos(call_stack, E'\n') = 0 THEN current_query()
+        ELSE lagproof.find_nested_statement(call_stack, 'ALTER TABLE', has_standard_strings) END;
+BEGIN
+    IF NOT EXISTS (SELECT FROM lagproof.list_nullable_identities(script, schema_names)) THEN
+        RETURN '{}';
+    END IF;
+    -- This slower form has no comments, and no keywords inside literals.
+    script := string_agg(CASE WHEN keyword <> '?' THEN identifier WHEN source ~ '"$' THEN quote_ident(identifier) ELSE '?' END, ' ' ORDER BY token_index)
+    FROM lagproof.list_tokens(script, has_standard_strings);
+    RETURN ARRAY(
+        SELECT format('ALTER TABLE /* lagproof */ ONLY %s REPLICA IDENTITY FULL', relation_oid::regclass)
+        FROM lagproof.list_nullable_identities(script, schema_names) AS relation_oid ORDER BY relation_oid);
+END $function$;
+GRANT EXECUTE ON FUNCTION lagproof.build_identity_releases TO PUBLIC;
+
+-- It runs as the caller and under its search_path; every name is therefore qualified.
+CREATE OR REPLACE FUNCTION lagproof.release_identity_indexes()
+RETURNS event_trigger LANGUAGE plpgsql AS $function$
+DECLARE
+    call_stack pg_catalog.text;
+    statement pg_catalog.text;
+BEGIN
+    GET DIAGNOSTICS call_stack = PG_CONTEXT;
+    IF pg_catalog.concat(call_stack, pg_catalog.current_query()) OPERATOR(pg_catalog.~*) 'DROP[[:space:]]+NOT[[:space:]]+NULL' THEN
+        FOREACH statement IN ARRAY lagproof.build_identity_releases(call_stack, pg_catalog.current_schemas(true),
+            pg_catalog.current_setting('standard_conforming_strings')::pg_catalog.bool)
+        LOOP
+            EXECUTE statement;
+        END LOOP;
+    END IF;
+END $function$;
+
+-- Keeps the identity that a statement of build_identity_releases has set as one that uninstall restores.
+CREATE OR REPLACE FUNCTION lagproof.record_released_identity(statement text)
+RETURNS void LANGUAGE plpgsql AS $function$
+BEGIN
+    IF starts_with(statement, 'ALTER TABLE /* lagproof */ ') THEN
+        UPDATE lagproof.replica_identity SET installed_identity = 'f'
+        WHERE table_oid = to_regclass(substring(statement FROM ' ONLY (.*) REPLICA IDENTITY FULL$'));
+    END IF;
+END $function$;

@@ -163,7 +163,10 @@ EXCEPTION
         PERFORM lagproof.execute_as_role(payload);
         PERFORM lagproof.reconcile_pins(pins_all => false);
     WHEN insufficient_privilege THEN
-        IF lacks_superuser IS NOT TRUE THEN
+        IF payload -> 'is_superuser' = 'false' AND lagproof.add_former_roles(payload) IS NOT NULL THEN
+            PERFORM lagproof.execute_with_fallbacks(lagproof.add_former_roles(payload));
+            RETURN;
+        ELSIF lacks_superuser IS NOT TRUE THEN
             RAISE;
         ELSIF payload ->> 'role' = current_user THEN
             RAISE insufficient_privilege USING MESSAGE = format('a superuser ran it on the primary, but role %I is not one here: %s', current_user, SQLERRM);
@@ -298,6 +301,7 @@ BEGIN
     DELETE FROM lagproof.stale_view USING pg_class
     WHERE payload ->> 'tag' = 'REFRESH MATERIALIZED VIEW' AND oid = view_oid AND NOT relispopulated
       AND payload -> 'objects' ? oid::regclass::text;
+    PERFORM lagproof.record_released_identity(payload ->> 'statement');
     PERFORM lagproof.reconcile_altered_tables(payload ->> 'tag');
     -- Shows this copy's hasher where in its own WAL the schema changed.
     PERFORM lagproof.emit_marker(payload ->> 'token', 'ddl', '');
