@@ -41,7 +41,7 @@ The comparison added 14 scripts, each run with and without its trigger. The othe
 | A cached page hides damage to its file. | Issue: the same script, which evicts the page. Until then every read is right. |
 | An update can carry damage along before a scrub. | Issue: `limits/overwritten_damage_is_never_found`. |
 | The two minutes need the primary's agent, reachable copies and complete indexes. | Issue: `repair/no_verdict_without_primary_agent`. Scope otherwise: verification must wait for a copy that is cut off or unverified. |
-| A checkpoint that a replica passes an hour late has no verdict, and verdicts expire. | Issue: `repair/late_replica_mismatch_is_not_reported`. Scope for expiry: a missing report claims nothing. |
+| A checkpoint that a replica passes an hour late has no verdict, and verdicts expire. | Fixed: `late-replica-mismatch-is-not-reported`. Scope for expiry: a missing report claims nothing. |
 | A brief difference, or one at a skipped checkpoint, is not named. | Fixed for other tables: `large-mismatch-delays-later-mismatch`. Scope otherwise: a skipped checkpoint keeps its verdict, and no report covers a position between two. |
 | A differing column can be omitted, and a row without a key has only a digest. | Scope: the verdict and the row are exact; the columns are a further detail. |
 | Materialized views and some catalog properties are not compared. | Scope: a verdict is about table rows. A view that differs or is too large blocks the cutover by name. |
@@ -52,7 +52,7 @@ The comparison added 14 scripts, each run with and without its trigger. The othe
 | A proof can be skipped, and removed sites and silent gateways do not count. | Scope: the flag and the removal are explicit, and the fence does not depend on a gateway. Fixed: `promote-without-confirmation`, `exhausted-gateway-is-skipped`. |
 | Without a majority, repair presumes the primary right. | Fixed after a rebuilt index: `rebuild-spreads-primary-damage`. Scope otherwise: the primary's log defines the data, each donor row is checked against its digest, and the quarantine keeps the other version. |
 | A delete in a gap can need the operator. | Issue: `repair/resync_waits_after_delete_in_gap`. Fixed for the row count: `undecoded-key-resurrects-deleted-rows`. |
-| A rewrite in a gap excuses damage, or makes writes mismatches. | Fixed: `rewrite-in-gap-spreads-damage`, `key-widening-in-gap-stops-resync`, `volatile-default-in-gap-spreads-damage`. Issue: `repair/keyless_volatile_default_spreads_damage`. |
+| A rewrite in a gap excuses damage, or makes writes mismatches. | Fixed: `rewrite-in-gap-spreads-damage`, `key-widening-in-gap-stops-resync`, `volatile-default-in-gap-spreads-damage`. Also fixed: `resent-rows-replace-lost-rows`. |
 | A cutover pauses writes, without limit after the source's vote. | Issues: `limits/voted_source_stays_closed_in_break`, `cutover/overlapping_transactions_prevent_cutover`. Scope for the pause of seconds: gateways queue the writes, and none fails. |
 | A target that is down, or a reader of its sequences, delays the opening. | Fixed for the reader: `abort-leaves-source-closed`. Scope otherwise: that target is the primary, and this is an ordinary outage of it. |
 | Two coordinator faults leave no quorum. | Issue: `cutover/two_coordinator_faults_leave_no_quorum`. |

@@ -15,9 +15,7 @@ A first version let `repair --from REPLICA` restore a damaged row with the repli
 It also required a differing column, but the 16-bit checksums of one in 65,536 rows are equal. For the same reason one
 damaged value in 65,536 still passes as a write.
 
-**What remains.** A table without a key, or whose key the statement computes. Its rows cannot be paired with those of
-the primary: keeping them would make each row a mismatch, also without damage. They now move to the quarantine instead
-of being truncated.
+A table without a key, or whose key the statement computes, was [fixed later](resent-rows-replace-lost-rows.md).
 
 **Cost.** The resync quarantines each row of the table, and the replica evaluates the default once for each. An update
 before the statement needs an operator if the WAL is gone. So does a later statement that makes the column the key, or computes

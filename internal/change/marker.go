@@ -7,7 +7,7 @@ type MarkerKind string
 const (
 	// MarkerCheckpoint is a consistent cut at which every copy seals its hash trees.
 	MarkerCheckpoint MarkerKind = "checkpoint"
-	// MarkerBarrier only identifies a point in the stream.
+	// MarkerBarrier identifies a point in the stream. Its payload is empty, or a snapshot that precedes that point.
 	MarkerBarrier MarkerKind = "barrier"
 	// MarkerDDL carries a schema change, inside the transaction that made it.
 	MarkerDDL MarkerKind = "ddl"

@@ -83,6 +83,7 @@ func (s *serviceSet) addLogStore() {
 	store := addService(s, changelog.New)
 	if !s.environment.Node.HasRole(config.RoleAgent) {
 		addService(s, cutover.NewResolver)
+		addService(s, withArgument(verify.NewSnapshotLogger, store))
 	}
 	s.reporters = append(s.reporters, func(report *status.Report) { report.LogStore = new(store.GetStatus()) })
 }

@@ -64,6 +64,9 @@ func (s *Service) advanceHorizon(
 			for _, fragment := range fragments {
 				if !fragment.HasMore && fragment.EndPosition() <= start.Position {
 					horizon.AddDelivered(fragment.XID, fragment.CommitLSN, fragment.CommitTime)
+					if logged, isFound := horizon.FindLoggedSnapshot(fragment); isFound {
+						horizon.SetSnapshot(logged.Snapshot, logged.Open)
+					}
 				}
 				if fragment.EndPosition() >= start.Position {
 					return errStartReached
@@ -80,6 +83,7 @@ func (s *Service) advanceHorizon(
 	}
 	if server, err := walscan.Open(ctx, s.env.GetDatabase()); err == nil && !horizon.IsDeliveredInherited(server) {
 		// The server can have assigned those IDs again.
+		horizon = saved.Horizon
 		horizon.Delivered = walscan.DeliveredTransactions{}
 	}
 	return horizon, nil

@@ -268,7 +268,7 @@ func damageWithoutRestart(t *testing.T, cluster *harness.Cluster, table, text st
 func TestDamageIsNoWriteOfTheGapWhileTheAgentWasDown(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartVerified(t, harness.Options{
-		InitSQL:   "CREATE TABLE invoice (id int PRIMARY KEY, note text)",
+		InitSQL:   "CREATE TABLE invoice (id int PRIMARY KEY, note text); CREATE TABLE job (id serial PRIMARY KEY)",
 		Arguments: []string{"--postgres-bin", pgtest.GetBinDirectory(t, 15), "--postgres-setting", "shared_buffers=16MB"},
 	})
 	dsn := cluster.GetDSN(0, "onprem")
@@ -277,12 +277,8 @@ func TestDamageIsNoWriteOfTheGapWhileTheAgentWasDown(t *testing.T) {
 		waitForHorizons(t, cluster, pgtest.QueryValue[uint64](t, dsn, "SELECT pg_current_xact_id()::text::bigint"))
 		flushIndexes(cluster)
 		cluster.InjectFault(fault, "onprem-0", "--only", "process")
-		pgtest.Exec(t, dsn, fmt.Sprintf("INSERT INTO invoice VALUES (%d, '%s')", id, note))
-		for _, site := range harness.Sites[1:] {
-			harness.WaitUntil(t, site+" has the row", func() bool {
-				return pgtest.QueryValue[bool](t, cluster.GetDSN(0, site), "SELECT count(*) > 0 FROM invoice WHERE id = $1", id)
-			})
-		}
+		pgtest.Exec(t, dsn, fmt.Sprintf("BEGIN; SAVEPOINT a; INSERT INTO invoice VALUES (%d, '%s'); COMMIT", id, note))
+		waitForLoggedSnapshot(t, cluster, id)
 		cluster.InjectFault("kill", "onprem-0-standby", "--only", "process")
 		dropLogSlot(t, cluster)
 		damageWithoutRestart(t, cluster, "invoice", note)
@@ -296,5 +292,23 @@ func TestDamageIsNoWriteOfTheGapWhileTheAgentWasDown(t *testing.T) {
 		cluster.MustRun("repair", "--from", "cloud-a", "--revert-written", "--timeout", "1m")
 		require.Equal(t, note, pgtest.QueryValue[string](t, dsn, "SELECT note FROM invoice WHERE id = $1", id), fault)
 		cluster.WaitForMatch()
+	}
+}
+
+// waitForLoggedSnapshot waits until each replica has the invoice with id and a snapshot that follows it.
+func waitForLoggedSnapshot(t *testing.T, cluster *harness.Cluster, id int) {
+	const progressSQL = `
+		SELECT coalesce(max(applied_position), 0) - (SELECT count(*) FROM job) FROM lagproof.position, invoice WHERE id = $1`
+	for _, site := range harness.Sites[1:] {
+		// The position less the jobs counts markers. The mirror writes one after each job, and the first can have an older snapshot.
+		var firstCount int64
+		harness.WaitUntil(t, site+" has the row and two later markers", func() bool {
+			pgtest.Exec(t, cluster.GetDSN(0, "onprem"), "INSERT INTO job DEFAULT VALUES")
+			markerCount := pgtest.QueryValue[int64](t, cluster.GetDSN(0, site), progressSQL, id)
+			if firstCount <= 0 {
+				firstCount = markerCount
+			}
+			return firstCount > 0 && markerCount >= firstCount+2
+		})
 	}
 }

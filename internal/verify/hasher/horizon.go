@@ -45,3 +45,13 @@ func (h *horizonTracker) advance(
 	}
 	return current
 }
+
+// adoptLoggedSnapshot returns the horizon that follows current, once the feed has passed fragment.
+func (h *horizonTracker) adoptLoggedSnapshot(current digestindex.Horizon, fragment *change.Transaction) digestindex.Horizon {
+	// An earlier candidate would later take the horizon back.
+	if logged, isFound := current.FindLoggedSnapshot(fragment); isFound &&
+		(h.candidate == nil || h.candidate.snapshot.Includes(logged.Snapshot)) {
+		current.SetSnapshot(logged.Snapshot, logged.Open)
+	}
+	return current
+}

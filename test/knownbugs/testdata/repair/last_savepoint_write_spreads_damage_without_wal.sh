@@ -4,7 +4,8 @@
 # EXPECTED: the replicas keep the intact row.
 source "$(dirname "$0")/../lib/local_cluster.sh" || exit 2
 
-create_cluster <<<'CREATE TABLE invoice (id int PRIMARY KEY, note text NOT NULL);'
+# No snapshot may follow the transaction. By default one does within two seconds.
+create_cluster --set verify.checkpoint_interval=1h <<<'CREATE TABLE invoice (id int PRIMARY KEY, note text NOT NULL);'
 start_migration
 sleep 11 # An idle agent flushes its digest index every 10 s.
 inject_fault kill onprem-0 --only process
