@@ -40,7 +40,7 @@ func (s *session) addFunctionFlags(summary *sqlscan.Summary, sql []byte, hasBack
 		return
 	}
 	for reference := range sqlscan.ListReferences(sql, hasBackslashEscapes) {
-		flags := effects.Flags[reference] & (mask | sqlscan.ChangesSearchPath)
+		flags := effects.Flags[reference] & mask
 		if summary.Flags |= flags; flags&sqlscan.AssignsEpoch != 0 {
 			summary.AddAssignments(sqlscan.Summary{Flags: sqlscan.AssignsEpoch | sqlscan.AssignsSetting})
 		}

@@ -225,6 +225,7 @@ func (s *session) beginBatchLocked(firstType byte, summary *sqlscan.Summary) err
 		return err
 	}
 	clear(s.statements.inBatch)
+	s.statements.batch = batchProgress{followsOtherBatch: !s.requests.isEmpty()}
 	if s.permit != nil {
 		s.batchStartTime = time.Now()
 		s.reads.beginBatch(&s.requests)
@@ -255,9 +256,6 @@ func (s *session) applySummaryLocked(summary *sqlscan.Summary) error {
 		s.observations.hiddenState, s.observations.mayBeUnmovable = state, true
 	}
 	s.observations.addSummary(summary)
-	if summary.Has(sqlscan.ChangesSearchPath) || summary.Has(sqlscan.ComputesSettingName) {
-		s.statements.searchPathVersion++
-	}
 	if summary.Has(sqlscan.ReadsTypeIDs) {
 		if err := s.types.recordCatalogRead(); err != nil {
 			return err

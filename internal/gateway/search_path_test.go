@@ -5,6 +5,8 @@ import (
 
 	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
+
+	"lagproof.dev/lagproof/internal/dev/pgtest"
 )
 
 const processSQL = "SELECT pg_backend_pid()"
@@ -103,5 +105,34 @@ func TestDateLiteralFollowsTheTimeZoneOfANewSearchPath(t *testing.T) {
 		executeSQL(t, client, "SET search_path = tokyo; SET TimeZone = 'Asia/Tokyo'")
 		f.cutOver(targetSite)
 		require.Equal(t, "0", executePrepared(t, client, "zoned"))
+	})
+}
+
+func TestDateLiteralIsConvertedAgainExactlyWhenTheSearchPathDiffers(t *testing.T) {
+	runInBothModes(t, 1, func(t *testing.T, f *fixture) {
+		f.executeAtBothSites(`CREATE SCHEMA north; CREATE SCHEMA south; CREATE FUNCTION select_tenant(tenant text) RETURNS void
+			LANGUAGE plpgsql AS $$ BEGIN EXECUTE format('SET search_path = %I, public', tenant); END $$`)
+		direct, client, other := pgtest.Connect(t, f.getCopyDSN(sourceSite)), f.connectClient(), f.connectClient()
+		for _, connection := range []*pgx.Conn{direct, client} {
+			executeSQL(t, connection, "SET search_path = north, public; SET TimeZone = 'UTC'")
+			prepareStatement(t, connection, "zoned", "SELECT extract(epoch FROM timestamptz '1970-01-02 00:00')::int")
+		}
+		for index, sql := range []string{
+			"SET search_path = north, public; SET TimeZone = 'Asia/Tokyo'",
+			"BEGIN; SELECT select_tenant('south')",
+			"ROLLBACK",
+			"SET TimeZone = 'Asia/Dubai'",
+			"BEGIN; SELECT set_config(name, 'north', true) FROM lower('SEARCH_PATH') AS name; SET LOCAL TimeZone = 'Asia/Kabul'",
+			"COMMIT",
+			"SET search_path = north; SET TimeZone = 'UTC'",
+		} {
+			executeSQL(t, direct, sql)
+			executeSQL(t, client, sql)
+			if client.PgConn().TxStatus() == 'I' {
+				f.cutOver(map[string]string{sourceSite: targetSite, targetSite: sourceSite}[f.service.GetStatus().Shards[0].Site])
+				executeSQL(t, other, "SELECT 1")
+			}
+			require.Equal(t, executePrepared(t, direct, "zoned"), executePrepared(t, client, "zoned"), "step %d: %s", index, sql)
+		}
 	})
 }

@@ -74,6 +74,8 @@ type reply struct {
 	rows           [][]string
 	functionResult string
 	err            *clientError
+	// handleRow, if set, is called with each row.
+	handleRow func([]string)
 }
 
 // collector receives the responses to the gateway's own batches.
@@ -258,7 +260,9 @@ func (r *reply) addRow(body []byte) {
 	for index, value := range message.Values {
 		row[index] = string(value)
 	}
-	r.rows = append(r.rows, row)
+	if r.rows = append(r.rows, row); r.handleRow != nil {
+		r.handleRow(row)
+	}
 }
 
 // getParameterReport returns a ParameterStatus message for each reported setting.

@@ -129,8 +129,6 @@ func resolveSettingNames(summary *sqlscan.Summary, afterName []byte) {
 			}
 		} else if name == "seed" {
 			summary.Feature, summary.Flags = "setseed", summary.Flags|sqlscan.CreatesHiddenState
-		} else {
-			summary.Flags |= sqlscan.GetAssignmentFlags(name)
 		}
 	}
 }

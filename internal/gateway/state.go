@@ -227,7 +227,7 @@ func validateStatements(ctx context.Context, attached *server, statements, known
 }
 
 func (p preparedStatement) isSame(other preparedStatement) bool {
-	return p.preparedAt == other.preparedAt && p.sql == other.sql
+	return p.preparedAt == other.preparedAt && p.sql == other.sql && (p.isFromSQL || slices.Equal(p.setup, other.setup))
 }
 
 var errSessionBusy = errors.New("the session has an open transaction or unread output")

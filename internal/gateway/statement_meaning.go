@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"encoding/hex"
 	"fmt"
 	"strings"
 	"unicode"
@@ -8,14 +9,12 @@ import (
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5/pgproto3"
 
-	"lagproof.dev/lagproof/internal/gateway/sqlscan"
+	"lagproof.dev/lagproof/internal/gateway/wire"
 )
 
-// PostgreSQL splits a prepared statement into tokens and converts its literals under the settings of its Parse. The
-// gateway therefore assigns those settings for the duration of each repeated Parse.
-
-// savedSettingsName holds the session's own values meanwhile. Only the server knows them in the middle of a batch.
-const savedSettingsName = "lagproof.saved_settings"
+// PostgreSQL splits a prepared statement into tokens under the settings of its Parse. It converts the literals then, and
+// again at each use under another search_path or role. The gateway reads those settings from the server at the same
+// moments, and assigns them for the duration of each repeated Parse.
 
 // literalSettingNames determine the values of literals. The server reports each of them.
 var literalSettingNames = [...]string{"standard_conforming_strings", "DateStyle", "IntervalStyle", "TimeZone"}
@@ -23,13 +22,18 @@ var literalSettingNames = [...]string{"standard_conforming_strings", "DateStyle"
 // literalSettings holds the values of literalSettingNames. Its zero value stands for unknown ones.
 type literalSettings [len(literalSettingNames)]string
 
-var (
-	saveSettingsSQL = fmt.Sprintf(`SELECT pg_catalog.set_config('%s', pg_catalog.array_agg(pg_catalog.current_setting(name))::pg_catalog.text,
-		true) FROM pg_catalog.unnest(ARRAY[%s]) AS name`, savedSettingsName, formatTextList(literalSettingNames[:]))
-	restoreSettingsSQL = fmt.Sprintf(`SELECT pg_catalog.set_config(name, value, true) FROM ROWS FROM (pg_catalog.unnest(ARRAY[%s]),
-		pg_catalog.unnest(pg_catalog.current_setting('%s')::pg_catalog.text[])) AS setting (name, value)`,
-		formatTextList(literalSettingNames[:]), savedSettingsName)
-)
+// nameScope holds the values of search_path and of the current role. Its zero value stands for unknown ones.
+type nameScope struct{ searchPath, role string }
+
+// analysisSettingsSQL returns one row with the hexadecimal values of literalSettings and nameScope.
+var analysisSettingsSQL = func() string {
+	const format = "pg_catalog.encode(pg_catalog.convert_to(%s, pg_catalog.getdatabaseencoding()), 'hex')"
+	sql := "SELECT "
+	for _, name := range append(literalSettingNames[:], "search_path") {
+		sql += fmt.Sprintf(format, "pg_catalog.current_setting('"+name+"')") + ", "
+	}
+	return sql + fmt.Sprintf(format, "current_user")
+}()
 
 // errSyntaxChanged has the SQLSTATE after which drivers prepare a statement again.
 var errSyntaxChanged = newStatementError(pgerrcode.InvalidSQLStatementName,
@@ -63,24 +67,98 @@ func (s *statement) hasSameMeaning(current textSyntax) bool {
 	})
 }
 
-// formatSetup returns the statements that must precede a Parse of s in the session of table.
-func (s *statement) formatSetup(table *statementTable) []string {
-	expected, current := s.settings, table.settings
-	if s.searchPathVersion != table.searchPathVersion {
-		// PostgreSQL converts the literals again under another search_path, but keeps the tokens.
-		copy(expected[1:], current[1:])
-	}
-	if expected == current || s.settings == (literalSettings{}) {
-		return nil
-	}
+// needsOtherEscapes reports whether the statement has a backslash that current would read differently.
+func (s *statement) needsOtherEscapes(current literalSettings) bool {
 	sql, _, _ := strings.Cut(s.definition, "\x00")
-	if (s.settings[0] == current[0] || !strings.Contains(sql, `\`)) && !sqlscan.MayHaveDateLiteral([]byte(sql), s.syntax.hasBackslashEscapes) {
+	return s.settings != literalSettings{} && s.settings[0] != current[0] && strings.Contains(sql, `\`)
+}
+
+// formatSetup returns the statements that must precede the Parse of s in a move of the session of table.
+func (s *statement) formatSetup(table *statementTable) []string {
+	switch {
+	case s.hasDateLiteral && s.scope != nameScope{}:
+		return []string{formatLocalAssignments(preparationSettingNames, append(s.settings[:], s.scope.searchPath, s.scope.role))}
+	case s.hasDateLiteral && s.settings != literalSettings{}, s.needsOtherEscapes(table.settings):
+		return []string{formatLocalAssignments(literalSettingNames[:], s.settings[:])}
+	default:
 		return nil
 	}
-	if s.searchPathVersion != table.searchPathVersion {
-		return []string{formatLocalAssignments(literalSettingNames[:1], s.settings[:])}
+}
+
+// recordUse handles the row of analysisSettingsSQL that precedes a use of s, and returns the settings in that row.
+func (s *statement) recordUse(row []string) (current literalSettings) {
+	values := make([]string, len(row))
+	for index, text := range row {
+		value, _ := hex.DecodeString(text)
+		values[index] = string(value)
 	}
-	return []string{formatLocalAssignments(literalSettingNames[:], s.settings[:])}
+	copy(current[:], values)
+	scope := nameScope{searchPath: values[len(current)], role: values[len(current)+1]}
+	if s.settings == (literalSettings{}) {
+		s.settings = current
+	} else if s.scope != scope && s.scope != (nameScope{}) {
+		// The tokens stay those of the first Parse.
+		copy(s.settings[1:], current[1:])
+	}
+	s.scope = scope
+	return current
+}
+
+// mustEndImplicitBlock reports whether the gateway must end the transaction of its own statements ahead of a message for s.
+// In their implicit block, PostgreSQL would refuse VACUUM or a procedure's COMMIT, and version 18 would not commit a Query.
+func (s *statement) mustEndImplicitBlock(messageType byte) bool {
+	return s.isCall || messageType != wire.Bind
+}
+
+// observeUseLocked precedes a message for used. The result receives the server's current settings, unless the batch fails.
+func (s *session) observeUseLocked(messageType byte, used *statement) (*literalSettings, error) {
+	current, batch := new(literalSettings), s.statements.batch
+	if used.mustEndImplicitBlock(messageType) && batch.hasEndedTransaction {
+		return current, nil
+	}
+	if used.mustEndImplicitBlock(messageType) && !batch.hasPortal && batch.followsOtherBatch {
+		// Only the responses to that batch show whether a transaction is open.
+		s.serverOutput = wire.AppendHeader(s.serverOutput, wire.Flush, 0)
+		if err := s.waitUntilLocked(func() bool { return s.requests.isEmpty() || s.requests.isCopying }); err != nil {
+			return nil, err
+		}
+		s.statements.batch.followsOtherBatch = false
+	}
+	s.injectNamedQueryLocked(analysisSettingsSQL, &reply{handleRow: func(row []string) { *current = used.recordUse(row) }})
+	s.endImplicitBlockLocked(messageType, used)
+	return current, nil
+}
+
+func (s *session) endImplicitBlockLocked(messageType byte, used *statement) {
+	if used.mustEndImplicitBlock(messageType) && !s.statements.batch.hasPortal && !s.requests.isInTransaction {
+		// COMMIT alone would cause a warning, and an earlier BEGIN would keep a failed transaction open.
+		s.injectNamedStatementLocked("BEGIN")
+		s.injectNamedStatementLocked("COMMIT")
+	}
+}
+
+// runWithOriginalSettingsLocked calls parse, which repeats the Parse of missing, under the settings of its literals.
+func (s *session) runWithOriginalSettingsLocked(messageType byte, missing *statement, parse func()) error {
+	current := new(literalSettings)
+	if missing.hasDateLiteral || missing.needsOtherEscapes(s.statements.settings) {
+		var err error
+		if current, err = s.observeUseLocked(messageType, missing); err != nil {
+			return err
+		}
+		s.serverOutput = wire.AppendHeader(s.serverOutput, wire.Flush, 0)
+		if err := s.waitUntilLocked(s.requests.isEmpty); err != nil {
+			return err
+		}
+	}
+	if *current == (literalSettings{}) || *current == missing.settings {
+		parse()
+		return nil
+	}
+	s.injectNamedStatementLocked(formatLocalAssignments(literalSettingNames[:], missing.settings[:]))
+	parse()
+	s.injectNamedStatementLocked(formatLocalAssignments(literalSettingNames[:], current[:]))
+	s.endImplicitBlockLocked(messageType, missing)
+	return nil
 }
 
 func formatLocalAssignments(names, values []string) string {
@@ -99,7 +177,7 @@ func (t *statementTable) recordSettings(reporter *server) {
 		t.settings[index] = reporter.Parameters[name]
 	}
 	for _, parsed := range t.parsedInBatch {
-		if t.settings == previous {
+		if t.settings == previous && parsed.settings == (literalSettings{}) {
 			parsed.settings = previous
 		}
 	}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/stretchr/testify/require"
 
 	"lagproof.dev/lagproof/internal/config"
@@ -119,5 +120,34 @@ func TestStringLiteralOfAMovedStatementNeverChanges(t *testing.T) {
 			config.PoolModeSession: "1", config.PoolModeTransaction: pgerrcode.InvalidSQLStatementName,
 		}
 		require.Equal(t, expected[f.Config.Gateway.PoolMode], executePrepared(t, changed, "encoded"))
+	})
+}
+
+func TestStatementWithADateLiteralOpensNoTransactionBlock(t *testing.T) {
+	forEachMode(t, 1, func(t *testing.T, option func(*config.Gateway)) {
+		t.Parallel()
+		server := pgtest.Start(t, pgtest.WithVersion(18))
+		pgtest.Exec(t, server.DSN(), `CREATE TABLE closed_day (day date); CREATE PROCEDURE close_day(day date) LANGUAGE plpgsql AS
+			'BEGIN INSERT INTO closed_day VALUES (day); COMMIT; END'`)
+		f := startGateway(t, server, server.DSN(), server.DSN(), option)
+		client, other := f.connectClient(), f.connectClient()
+		prepareStatement(t, client, "call", "CALL close_day('01/02/2020')")
+		executeSQL(t, client, "SET DateStyle = 'ISO, DMY'")
+		executeSQL(t, other, "SELECT 1")
+		pipeline := client.PgConn().StartPipeline(t.Context())
+		for _, sql := range []string{"SELECT 1", "BEGIN", "ROLLBACK"} {
+			sendBatches(t, pipeline, sql)
+			pipeline.SendQueryPrepared("call", nil, nil, nil)
+			require.NoError(t, pipeline.Sync())
+		}
+		// Only the call inside the client's transaction cannot commit.
+		requireSQLState(t, pgerrcode.InvalidTransactionTermination, readFirstError(pipeline))
+		_ = pipeline.Close()
+		require.Equal(t, 2, queryValue[int](t, other, "SELECT count(*) FROM closed_day WHERE day = '2020-01-02'"))
+
+		// asyncpg ends a Parse with Flush, and may continue with a Query.
+		client.PgConn().Frontend().Send(&pgproto3.Parse{Name: "unsynchronized", Query: "SELECT date '2020-01-01'"})
+		require.NoError(t, client.PgConn().Exec(t.Context(), "DELETE FROM closed_day").Close())
+		require.Zero(t, pgtest.QueryValue[int](t, server.DSN(), "SELECT count(*) FROM closed_day"))
 	})
 }

@@ -29,11 +29,12 @@ type statement struct {
 	// definition is the body of the message after the name, with the client's type IDs.
 	definition string
 	syntax     textSyntax
-	// settings are those of the first Parse.
+	// settings and scope are those under which the server last converted the literals.
 	settings literalSettings
-	// searchPathVersion is statementTable.searchPathVersion at that Parse.
-	searchPathVersion uint64
-	resultType        resultType
+	scope    nameScope
+	// hasDateLiteral is the result of sqlscan.MayHaveDateLiteral.
+	hasDateLiteral, isCall bool
+	resultType             resultType
 	// parameterTypes are those that the server chose at the first Parse, with the IDs of typeView.route, or nil.
 	parameterTypes []uint32
 	// hasDroppedType is set if one of them does not exist on that route.
@@ -68,8 +69,17 @@ type statementTable struct {
 	// settings are those of the latest ReadyForQuery, and parsedInBatch holds the statements created since.
 	settings      literalSettings
 	parsedInBatch []*statement
-	// searchPathVersion counts the messages that may have changed the search_path.
-	searchPathVersion uint64
+	batch         batchProgress
+}
+
+// batchProgress describes the client's messages in the open batch.
+type batchProgress struct {
+	// followsOtherBatch is set while an earlier batch may be unanswered.
+	followsOtherBatch bool
+	// hasPortal is set by Bind and Execute.
+	hasPortal bool
+	// hasEndedTransaction is set if the latest Bind was that of COMMIT or a similar statement.
+	hasEndedTransaction bool
 }
 
 // resultType is a hash of a statement's result columns. It is 0 if there are none, or none are known.
@@ -169,8 +179,7 @@ func (s *session) forwardRequestLocked(frame *wire.Frame, message *clientMessage
 	table := &s.statements
 	switch {
 	case frame.Type == wire.Parse:
-		s.forwardParseLocked(message)
-		return nil
+		return s.forwardParseLocked(message)
 	case frame.Type == wire.Query && (table.confirmed[""] != nil || s.requests.changeCount > 0):
 		sent.finish = table.dropUnnamed
 	case !message.namesStatement:
@@ -181,8 +190,19 @@ func (s *session) forwardRequestLocked(frame *wire.Frame, message *clientMessage
 				table.setConfirmed(name, nil)
 			}
 		}
+	case frame.Type == wire.Bind && table.findMissing(string(message.name)) == nil:
+		// No statement can have changed a setting since a Parse of the same batch, unless the batch has a portal.
+		used, isInBatch := table.inBatch[string(message.name)]
+		if !isInBatch {
+			used = table.confirmed[string(message.name)]
+		}
+		if used != nil && used.hasDateLiteral && (!isInBatch || table.batch.hasPortal && len(message.name) > 0) {
+			if _, err := s.observeUseLocked(wire.Bind, used); err != nil {
+				return err
+			}
+		}
 	case s.isPooled || table.deferredCount > 0:
-		if err := s.restoreStatementLocked(string(message.name)); err != nil {
+		if err := s.restoreStatementLocked(frame.Type, string(message.name)); err != nil {
 			return err
 		}
 		if described := table.inBatch[""]; frame.Type == wire.Describe && len(message.name) == 0 && described != nil {
@@ -199,18 +219,27 @@ func (s *session) forwardRequestLocked(frame *wire.Frame, message *clientMessage
 		sent.preparations, table.preparations = table.preparations, nil
 		sent.epochChange, s.observations.ownEpoch.next = s.observations.ownEpoch.next, nil
 	}
+	if frame.Type == wire.Bind {
+		table.batch.hasEndedTransaction = message.summary.Has(sqlscan.EndsTransaction)
+	}
+	table.batch.hasPortal = table.batch.hasPortal || frame.Type == wire.Bind || frame.Type == wire.Execute
 	s.forwardFrameLocked(frame, sent)
 	return nil
 }
 
-func (s *session) forwardParseLocked(message *clientMessage) {
+func (s *session) forwardParseLocked(message *clientMessage) error {
 	name, table := string(message.name), &s.statements
 	created := &statement{definition: string(message.afterName), syntax: s.getSyntaxLocked(), generation: table.generation}
-	created.searchPathVersion = table.searchPathVersion
 	if !message.summary.IsEmpty() {
 		created.summary = new(message.summary)
 	}
 	sql, _, _ := wire.CutString(message.afterName)
+	created.hasDateLiteral, created.isCall = sqlscan.MayHaveDateLiteral(sql, created.syntax.hasBackslashEscapes), sqlscan.IsCall(sql)
+	if name != "" && created.hasDateLiteral {
+		if _, err := s.observeUseLocked(wire.Parse, created); err != nil {
+			return err
+		}
+	}
 	if name != "" {
 		// The server must refuse a duplicate name.
 		s.occupyNameLocked(name)
@@ -226,6 +255,7 @@ func (s *session) forwardParseLocked(message *clientMessage) {
 			messageType: wire.Describe, resultType: &created.resultType, parameterTypes: &created.parameterTypes,
 		}, newDescribe(name))
 	}
+	return nil
 }
 
 func (t *statementTable) finishParse(name string, created *statement, result outcome) {
@@ -263,7 +293,7 @@ func (s *session) prepareDeallocationLocked(names []string) {
 
 // restoreStatementLocked parses the statement name again if the server connection lacks it. If DDL has changed its
 // columns meanwhile, the batch fails, because the client would decode the rows with the old types.
-func (s *session) restoreStatementLocked(name string) error {
+func (s *session) restoreStatementLocked(messageType byte, name string) error {
 	missing := s.statements.findMissing(name)
 	if missing == nil {
 		return nil
@@ -285,19 +315,12 @@ func (s *session) restoreStatementLocked(name string) error {
 			}
 		}
 	}
-	setup := missing.formatSetup(&s.statements)
-	if setup != nil {
-		s.injectNamedStatementLocked(saveSettingsSQL)
-		s.injectNamedStatementLocked(setup[0])
-	}
-	s.injectLocked(request{messageType: wire.Close}, newClose(name))
-	s.requests.addRequest(parse)
-	s.serverOutput = wire.AppendParse(s.serverOutput, name, missing.formatDefinition(&s.types))
-	if setup != nil {
-		s.injectNamedStatementLocked(restoreSettingsSQL)
-	}
-	if missing.resultType == 0 {
-		return nil
+	if err := s.runWithOriginalSettingsLocked(messageType, missing, func() {
+		s.injectLocked(request{messageType: wire.Close}, newClose(name))
+		s.requests.addRequest(parse)
+		s.serverOutput = wire.AppendParse(s.serverOutput, name, missing.formatDefinition(&s.types))
+	}); err != nil || missing.resultType == 0 {
+		return err
 	}
 	var actual resultType
 	s.injectLocked(request{messageType: wire.Describe, resultType: &actual}, newDescribe(name))

@@ -141,7 +141,7 @@ func (f Forwarding) formatCall(arguments []lexer) []byte {
 
 // AddAssignments adds the assignments of other, which describes calls in the same SQL.
 func (s *Summary) AddAssignments(other Summary) {
-	s.Flags |= other.Flags & (AssignsSetting | ComputesSettingName | DefinesSetting | DisablesReadOnly | ChangesSearchPath)
+	s.Flags |= other.Flags & (AssignsSetting | ComputesSettingName | DefinesSetting | DisablesReadOnly)
 	if other.Has(AssignsEpoch) {
 		s.Flags, s.Epoch = s.Flags&^ResetsEpoch|AssignsEpoch, ""
 	}

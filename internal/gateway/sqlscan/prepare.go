@@ -47,9 +47,10 @@ func (p *preparationScanner) handleStatement(summary *Summary, first token, rest
 	}
 }
 
-// MayHaveDateLiteral reports whether the single statement sql is a query with a string that contains a digit.
+// MayHaveDateLiteral reports whether the single statement sql is a query with a string that has at least two digits.
 // PostgreSQL converts the literals of other statements at their execution.
 func MayHaveDateLiteral(sql []byte, hasBackslashEscapes bool) bool {
+	const digits = "0123456789"
 	if !bytes.ContainsAny(sql, "'$") {
 		return false
 	}
@@ -59,9 +60,15 @@ func MayHaveDateLiteral(sql []byte, hasBackslashEscapes bool) bool {
 		return false
 	}
 	for current := input.readToken(); current.kind != tokenEnd; current = input.readToken() {
-		if current.kind == tokenString && bytes.ContainsAny(current.text, "0123456789") {
+		if current.kind == tokenString && bytes.IndexAny(current.text, digits) != bytes.LastIndexAny(current.text, digits) {
 			return true
 		}
 	}
 	return false
+}
+
+// IsCall reports whether the single statement sql is CALL.
+func IsCall(sql []byte) bool {
+	input := lexer{input: sql}
+	return input.readToken().isKeyword("call")
 }

@@ -66,8 +66,6 @@ const (
 	ContinuesAfterTransaction
 	// ReadsWritePositionEarly is set if WritePositionSetting is read by or after a statement that may write or commit.
 	ReadsWritePositionEarly
-	// ChangesSearchPath marks an assignment, also a local one, of search_path or of the role that it depends on.
-	ChangesSearchPath
 )
 
 // Summary is the result of Scan.
@@ -327,7 +325,7 @@ func (s *Summary) scanEpoch(rest lexer) {
 }
 
 func (s *Summary) recordAssignment(name string, epochFlag Flags) {
-	s.Flags |= AssignsSetting | GetAssignmentFlags(name)
+	s.Flags |= AssignsSetting
 	if strings.Contains(name, ".") {
 		s.SettingNames = append(s.SettingNames, name)
 	}
@@ -339,17 +337,7 @@ func (s *Summary) recordAssignment(name string, epochFlag Flags) {
 	}
 }
 
-// GetAssignmentFlags returns the flags for any assignment to name, which may be the first keyword after SET or RESET.
-func GetAssignmentFlags(name string) Flags {
-	switch name {
-	case "search_path", "schema", "role", "session_authorization", "session", "authorization", "all":
-		return ChangesSearchPath
-	}
-	return 0
-}
-
 func (s *Summary) recordLocalAssignment(name string) {
-	s.Flags |= GetAssignmentFlags(name)
 	if strings.Contains(name, ".") && !strings.HasPrefix(name, "lagproof.") {
 		s.Flags, s.SettingNames = s.Flags|DefinesSetting, append(s.SettingNames, name)
 	}
