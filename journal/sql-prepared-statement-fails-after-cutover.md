@@ -8,6 +8,6 @@
   statements that precede it in its string. The move validates and repeats it under those, in a transaction that it rolls
   back. If it is no longer valid there, the current settings apply as before.
 - **Rejected.** Preparing it at its next use fails for `SET search_path = north; EXECUTE ...` in one string.
-- **Still open.** A statement on a table with `ON COMMIT DROP` is invalid between transactions under any settings.
+- **Limit.** A statement on a table with `ON COMMIT DROP` [ends its session](sql-prepare-on-temporary-table-fails-after-cutover.md).
 - **Cost.** One more query for each string with `PREPARE`, without a round trip.
 - **Test.** `TestSQLPrepareKeepsItsSettingsAcrossCutovers` in `internal/gateway`.

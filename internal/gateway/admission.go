@@ -204,6 +204,11 @@ func (s *session) finishIfIdleLocked() {
 		s.startLeftoverCheckLocked(nil)
 		return
 	}
+	if s.hasWritePosition {
+		s.hasWritePosition, s.isClaimed = false, true
+		go s.resetWritePosition(s.server)
+		return
+	}
 	if s.observations.hasChangedSettings && (s.isPooled || s.endpoint.kind == readEndpoint) {
 		// The caller may be the handler that must read the response.
 		s.observations.hasChangedSettings, s.isClaimed = false, true

@@ -6,6 +6,7 @@ import (
 
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/stretchr/testify/require"
 
 	"lagproof.dev/lagproof/internal/config"
@@ -25,6 +26,26 @@ func TestResetKeepsTheApplicationNameOfTheLogin(t *testing.T) {
 		require.Equal(t, "depot7", string(result.Rows[0][0]), sql)
 		require.Equal(t, "depot7", client.PgConn().ParameterStatus("application_name"), sql)
 	}
+}
+
+func TestApplicationNameFollowsAResetAtOnce(t *testing.T) {
+	runInBothModes(t, 1, func(t *testing.T, f *fixture) {
+		const showSQL, name = "SHOW application_name", `depot'7\`
+		client := pgtest.Connect(t, f.getDSN("application_name="+url.QueryEscape(name))).PgConn()
+		results, err := client.Exec(t.Context(), `BEGIN; SET application_name = other; RESET ALL -- comment
+			;`+showSQL+"; SET LOCAL application_name TO DEFAULT;"+showSQL+"; RESET application_name").ReadAll()
+		require.NoError(t, err)
+		var tags []string
+		for _, result := range results {
+			tags = append(tags, result.CommandTag.String())
+		}
+		require.Equal(t, []string{"BEGIN", "SET", "RESET", "SHOW", "SET", "SHOW", "RESET"}, tags)
+		require.Equal(t, []string{name, name}, []string{string(results[3].Rows[0][0]), string(results[5].Rows[0][0])})
+		for _, sql := range []string{"SELECT", "RESET ALL"} {
+			require.NoError(t, client.ExecParams(t.Context(), sql, nil, nil, nil, nil).Read().Err)
+			require.Equal(t, name, string(client.ExecParams(t.Context(), showSQL, nil, nil, nil, nil).Read().Rows[0][0]), sql)
+		}
+	})
 }
 
 func TestReadRequirementOfALoginIsTheServersValue(t *testing.T) {
@@ -155,13 +176,23 @@ func TestPooledSessionKeepsTheSettingsOfALoginTrigger(t *testing.T) {
 		END $$;
 		CREATE EVENT TRIGGER configure ON login EXECUTE FUNCTION configure();
 		CREATE FUNCTION audit() RETURNS event_trigger STABLE SECURITY DEFINER LANGUAGE plpgsql AS
-			$$ BEGIN PERFORM set_config('log_statement', 'ddl', false); END $$;
+			$$ BEGIN PERFORM set_config('log_statement', 'ddl', false), set_config('lock_timeout', '9s', false); END $$;
 		CREATE EVENT TRIGGER audit ON login EXECUTE FUNCTION audit()`)
-	f := startGateway(t, server, server.DSN(), server.DSN(), withPoolSize(1))
-	first, second := pgtest.Connect(t, f.getRoleDSN("terminal", "t", "")), pgtest.Connect(t, f.getRoleDSN("terminal", "t", ""))
-	executeSQL(t, second, "SET work_mem = '5MB'")
-	for _, client := range []*pgx.Conn{first, second, first} {
-		require.Equal(t, "restricted7", queryValue[string](t, client, "SELECT concat(current_user, current_setting('app.depot', true))"))
+	for _, mode := range []string{config.PoolModeSession, config.PoolModeTransaction} {
+		f := startGateway(t, server, server.DSN(), server.DSN(), withPool(mode, 1))
+		connect := func() *pgx.Conn { return pgtest.Connect(t, f.getRoleDSN("terminal", "t", "")) }
+		first, second, reset := connect(), connect(), connect()
+		executeSQL(t, second, "SET work_mem = '5MB'; RESET lock_timeout")
+		executeSQL(t, reset, "RESET ALL")
+		for _, site := range []string{targetSite, sourceSite} {
+			for client, expected := range map[*pgx.Conn]string{
+				first: "restricted,7,ddl,9s,4MB", second: "restricted,7,ddl,0,5MB", reset: "restricted,,none,0,4MB",
+			} {
+				require.Equal(t, expected, queryValue[string](t, client, `SELECT concat_ws(',', current_user, current_setting('app.depot', true),
+					current_setting('log_statement'), current_setting('lock_timeout'), current_setting('work_mem'))`), mode)
+			}
+			f.cutOver(site)
+		}
 	}
 }
 
@@ -181,10 +212,21 @@ func TestReplicasReadEndpointRefusesWhatItCannotKeepCurrent(t *testing.T) {
 	agent := f.installFence(targetSite, control.StateCopying)
 	executeSQL(t, agent, advanceSQL, 1, "0s")
 	executeSQL(t, agent, `CREATE FUNCTION public.require_position(value text) RETURNS text
-		RETURN set_config('lagproof.min_position', value, false)`)
+		RETURN set_config('lagproof.min_position', value, false);
+		CREATE FUNCTION public.store_receipt() RETURNS oid LANGUAGE sql AS 'SELECT lo_create(0)'`)
 	dsn := f.getReadDSN("lagproof.max_staleness=1h")
 	t.Run("LISTEN", func(t *testing.T) {
 		requireSQLState(t, pgerrcode.ReadOnlySQLTransaction, trySQL(pgtest.Connect(t, dsn), "LISTEN events"))
+	})
+	t.Run("large object", func(t *testing.T) {
+		client := pgtest.Connect(t, dsn)
+		requireSQLState(t, pgerrcode.ReadOnlySQLTransaction, trySQL(client, "SELECT lo_from_bytea(0, 'receipt')"))
+		requireSQLState(t, pgerrcode.ReadOnlySQLTransaction, trySQL(client, "SELECT store_receipt()"))
+		client.PgConn().Frontend().Send(&pgproto3.FunctionCall{
+			Function: queryValue[uint32](t, agent, "SELECT 'lo_creat'::regproc::oid"), Arguments: [][]byte{[]byte("-1")},
+		})
+		requireSQLState(t, pgerrcode.ReadOnlySQLTransaction, trySQL(client, "SELECT 1"))
+		require.Zero(t, queryValue[int](t, agent, "SELECT count(*) FROM pg_largeobject_metadata"))
 	})
 	t.Run("position that a function requires", func(t *testing.T) {
 		reader := pgtest.Connect(t, dsn)

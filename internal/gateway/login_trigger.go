@@ -2,16 +2,33 @@ package gateway
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 
 	"github.com/jackc/pgerrcode"
 )
 
-// assignableSettingsSQL omits those rows of settingsSQL that the session could not restore, because a SECURITY DEFINER
-// function has assigned them.
-const assignableSettingsSQL = `SELECT * FROM (%s) AS assigned WHERE name NOT IN (
-	SELECT name FROM pg_catalog.pg_settings WHERE source = 'session' AND context = 'superuser'
-		AND NOT pg_catalog.has_parameter_privilege(name, 'SET') AND NOT pg_catalog.has_parameter_privilege(session_user, name, 'SET'))`
+// A SECURITY DEFINER login trigger can assign a setting that the session could not restore after a reset. Such a session
+// moves only to a connection that still has the value of its own login, and that reset spares the value.
+
+// resetOtherSettingsSQL resets the assigned settings that are not in a list.
+const resetOtherSettingsSQL = `SELECT pg_catalog.set_config(name, NULL, false) FROM pg_catalog.pg_settings WHERE source = 'session'
+	AND name NOT IN ('transaction_isolation', 'transaction_read_only', 'transaction_deferrable', %s)`
+
+// listResetStatements returns the statements that must precede s.sql on a connection that has other settings.
+func (s settings) listResetStatements() []string {
+	reset := "RESET ALL"
+	if s.hasPrivilegedValue {
+		reset = fmt.Sprintf(resetOtherSettingsSQL, formatTextList(slices.Sorted(maps.Keys(s.values))))
+	}
+	return []string{"SET SESSION AUTHORIZATION DEFAULT", "RESET ROLE", reset}
+}
+
+// formatReplacement returns a query string that replaces a connection's settings with s.
+func (s settings) formatReplacement() string {
+	return strings.Join(append(s.listResetStatements(), s.sql), ";")
+}
 
 // readLoginSettings makes the assignments of a login trigger the settings of a pooled session, because the reset of each
 // connection discards them.
@@ -19,12 +36,13 @@ func (s *session) readLoginSettings(opened *server) error {
 	s.endpoint.refreshFunctionEffects(s.ctx, 0)
 	var query settingNames
 	s.runLocked(func() { query = s.listSettingNamesLocked(s.endpoint.functionEffects.Load().SettingNames) })
-	rows, err := opened.queryRows(s.ctx, fmt.Sprintf(assignableSettingsSQL, query.buildQuery()))
+	rows, err := opened.queryRows(s.ctx, query.buildQuery())
 	if err != nil {
 		opened.Close()
 		return newFatalError(pgerrcode.CannotConnectNow, "cannot read the settings that the login trigger has assigned: %v", err)
 	}
 	s.runLocked(func() {
+		s.origin = opened.Origin
 		s.settings = s.parseSettings(rows, query, opened.route)
 		for name := range s.settings.values {
 			if strings.Contains(name, ".") {

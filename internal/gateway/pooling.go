@@ -39,6 +39,7 @@ func (s *session) attachPooledServer(current *route, source *serverPool, connect
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if connection != nil && (connection.fingerprint == nil && connection.hasServedOtherClient(s) ||
+		s.settings.hasPrivilegedValue && connection.lastOwner.Load() != nil && !s.hasLastUseLocked(connection) ||
 		!connection.Origin.Identity.Matches(s.identity) || !s.hasValidFunctionTypesLocked(connection)) {
 		connection.Close()
 		connection = nil

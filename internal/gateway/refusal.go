@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"errors"
+	"strings"
 
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5/pgproto3"
@@ -56,6 +57,10 @@ func (s *session) findRefusal(summary *sqlscan.Summary) *clientError {
 			"cannot execute LISTEN on a read endpoint, because notifications are not replicated; use gateway_address")
 	case s.endpoint.kind == readEndpoint && summary.Has(sqlscan.DisablesReadOnly):
 		return newStatementError(pgerrcode.ReadOnlySQLTransaction, "cannot set read-write mode on a read endpoint")
+	case s.endpoint.kind == readEndpoint && summary.Has(sqlscan.WritesLargeObject) &&
+		strings.HasPrefix(s.server.Parameters["server_version"], "15"):
+		// Later versions refuse it themselves, and only if the call is executed.
+		return newStatementError(pgerrcode.ReadOnlySQLTransaction, "cannot write a large object on a read endpoint")
 	case s.endpoint.kind == readEndpoint && summary.Has(sqlscan.ExplainsTableCreation):
 		// PostgreSQL creates the relation without firing an event trigger, even in a read-only transaction.
 		return newStatementError(pgerrcode.ReadOnlySQLTransaction,

@@ -9,14 +9,21 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
+// trialLogin selects the connection on which a session's settings are tried.
+type trialLogin struct {
+	profile
+	// hasPrivilegedValue keeps the RESET ALL of another session from removing that value.
+	hasPrivilegedValue bool
+}
+
 // findRefusedSettings tries the settings of the sessions of e at site, and returns a move blocker for each session whose
 // settings that site refuses. It omits the sessions that it cannot try.
 func (e *endpoint) findRefusedSettings(ctx context.Context, site string) map[*session]string {
 	var mutex sync.Mutex
-	groups, moveBlockers := map[profile]map[string][]*session{}, map[*session]string{}
+	groups, moveBlockers := map[trialLogin]map[string][]*session{}, map[*session]string{}
 	_ = e.forEachSession(ctx, func(waitContext context.Context, client *session) error {
-		if sql := client.readSettingsSQL(waitContext); sql != "" {
-			login := client.profile.Value()
+		if current := client.readSettings(waitContext); current.sql != "" {
+			login, sql := trialLogin{client.profile.Value(), current.hasPrivilegedValue}, current.formatReplacement()
 			parameters, _ := url.ParseQuery(login.parameters)
 			parameters.Del(applicationNameSetting)
 			login.parameters = parameters.Encode()
@@ -35,7 +42,7 @@ func (e *endpoint) findRefusedSettings(ctx context.Context, site string) map[*se
 	tasks.SetLimit(maxPooledLogins)
 	for login, group := range groups {
 		tasks.Go(func() error {
-			opened, err := target.openServer(ctx, unique.Make(login), nil, nil)
+			opened, err := target.openServer(ctx, unique.Make(login.profile), nil, nil)
 			if err != nil {
 				return err
 			}
@@ -43,7 +50,7 @@ func (e *endpoint) findRefusedSettings(ctx context.Context, site string) map[*se
 			var batches [][]byte
 			var clients [][]*session
 			for sql, owners := range group {
-				batches, clients = append(batches, formatQuery(resetSettingsSQL+sql)), append(clients, owners)
+				batches, clients = append(batches, formatQuery(sql)), append(clients, owners)
 			}
 			replies, err := opened.exchange(ctx, batches...)
 			mutex.Lock()
@@ -66,12 +73,12 @@ func describeRefusedSetting(site string, failure *clientError) string {
 	return "a setting that site " + site + " refuses (" + failure.message + ")"
 }
 
-// readSettingsSQL returns settings.sql, or "" if the session has assigned nothing or stays busy.
-func (s *session) readSettingsSQL(waitContext context.Context) (sql string) {
+// readSettings returns the zero value if the session has assigned nothing or stays busy.
+func (s *session) readSettings(waitContext context.Context) (current settings) {
 	var query settingNames
 	s.runLocked(func() {
 		if s.isPooled {
-			sql = s.settings.sql
+			current = s.settings
 		} else if s.observations.hasChangedSettings {
 			query = s.listSettingNamesLocked(nil)
 		}
@@ -79,9 +86,9 @@ func (s *session) readSettingsSQL(waitContext context.Context) (sql string) {
 	if query.names != nil {
 		_ = s.claimServer(waitContext, func(attached *server) error {
 			rows, err := attached.queryRows(s.ctx, query.buildQuery())
-			sql = s.parseSettings(rows, query, attached.route).sql
+			current = s.parseSettings(rows, query, attached.route)
 			return err
 		})
 	}
-	return sql
+	return current
 }

@@ -1,7 +1,9 @@
 package gateway
 
 import (
+	"encoding/binary"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgproto3"
@@ -16,6 +18,9 @@ const (
 	// maxPipelinedBatches is the number of batches after which a pipeline lets waiting sessions run.
 	maxPipelinedBatches = 1024
 )
+
+// largeObjectWriterIDs holds the object IDs of the functions of sqlscan.WritesLargeObject, by which drivers call them.
+var largeObjectWriterIDs = []uint32{715, 764, 767, 955, 957, 964, 1004, 3172, 3457, 3460}
 
 // clientMessage is what the gateway needs to know about a request.
 type clientMessage struct {
@@ -159,6 +164,11 @@ func (s *session) decodeMessageLocked(frame *wire.Frame, message *clientMessage)
 	case wire.Query:
 		message.summary = s.summarizeSQLLocked(body)
 		return nil
+	case wire.FunctionCall:
+		if len(body) >= typeIDSize && slices.Contains(largeObjectWriterIDs, binary.BigEndian.Uint32(body)) {
+			message.summary.Flags = sqlscan.WritesLargeObject
+		}
+		return nil
 	case wire.Parse:
 	case wire.Bind:
 		_, body, _ = wire.CutString(body)
@@ -247,7 +257,7 @@ func (s *session) mustInterruptPipelineLocked() bool {
 	statistics, isRead := s.permit.GetStatistics(), s.endpoint.kind == readEndpoint
 	return statistics.IsPaused || s.purpose != purposeTransaction || s.cancels.isPending || s.claimCount > 0 ||
 		s.pendingCause != nil || s.batchCount%maxPipelinedBatches == 0 && statistics.WaitingCount > 0 ||
-		isRead && s.observations.hasChangedSettings
+		isRead && s.observations.hasChangedSettings || s.hasWritePosition || s.nameReset.isDiscarded
 }
 
 // applySummaryLocked precedes a Query or Bind message.

@@ -158,6 +158,9 @@ func (s *session) appendReportLocked(output []byte) []byte {
 // trackResponseLocked may replace frame.Bytes. An error ends the session.
 func (s *session) trackResponseLocked(frame *wire.Frame) (isForClient bool, err error) {
 	oldest, body := s.requests.getOldest(), frame.Body()
+	if frame.Type == wire.CommandComplete && oldest.insertedAssignments.consumeTag(body) {
+		return false, nil
+	}
 	if !oldest.isInjected {
 		s.commits.trackResponse(frame.Type, body)
 		s.observations.ownEpoch.trackResponse(frame.Type, body, oldest.epochChange)

@@ -33,7 +33,7 @@ func (n *successor) replayState(ctx context.Context, state sessionState, source 
 	// The channels and statements are in the client_encoding that the settings select.
 	var queries []string
 	if state.settingsSQL != n.state.settingsSQL {
-		queries = append(queries, resetSettingsSQL+state.settingsSQL)
+		queries = append(queries, state.settingsSQL)
 	}
 	queries = append(queries, formatChannelCommands("LISTEN", state.channels, n.state.channels)...)
 	queries = append(queries, formatChannelCommands("UNLISTEN", n.state.channels, state.channels)...)

@@ -25,6 +25,8 @@ type request struct {
 	deallocatedNames *[]string
 	// preparations describes the request's PREPARE statements, or is nil.
 	preparations *preparationBatch
+	// insertedAssignments is set if the gateway may have inserted statements into the request.
+	insertedAssignments *insertedAssignments
 	// epochChange is set if the request may change lagproof.epoch.
 	epochChange *epochChange
 	// result, if set, receives the rows of an injected request that fit in one frame.

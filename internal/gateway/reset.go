@@ -36,13 +36,14 @@ const (
 		pg_catalog.set_config('temp_buffers', '101', true), pg_catalog.setseed($2)`
 	// uncountedWritesSQL returns a row if the write counters of fingerprintSQL are disabled.
 	uncountedWritesSQL = "SELECT 'track_counts = off' WHERE pg_catalog.current_setting('track_counts') = 'off'"
-	// resetPrefixCommandCount is the number of statements in resetPrefix.
-	resetPrefixCommandCount = 2
 )
 
-// resetPrefix opens a transaction of its own, so that the client's transaction neither inherits a snapshot nor rolls
-// back the settings.
-var resetPrefix = appendExecution(appendExecution(nil, "DISCARD ALL"), "BEGIN ISOLATION LEVEL READ COMMITTED")
+var (
+	resetDiscard = appendExecution(nil, "DISCARD ALL")
+	// resetBegin opens a transaction of its own, so that the client's transaction neither inherits a snapshot nor rolls
+	// back the settings.
+	resetBegin = appendExecution(nil, "BEGIN ISOLATION LEVEL READ COMMITTED")
+)
 
 // errResetFailed ends a connection whose server has skipped everything after the reset.
 var errResetFailed = errors.New("the reset of the server connection failed")
@@ -119,6 +120,11 @@ func (s *session) resetServerLocked() {
 	}
 	s.statements.generation++
 	s.serverOutput = s.appendResetLocked(s.serverOutput)
+	if s.settings.hasPrivilegedValue {
+		for _, sql := range s.settings.listResetStatements() {
+			s.injectStatementLocked("", sql, request{isReset: true})
+		}
+	}
 	if s.settings.sql != "" {
 		s.injectStatementLocked("", s.settings.sql, request{isReset: true})
 	}
@@ -128,11 +134,14 @@ func (s *session) resetServerLocked() {
 
 // appendResetLocked appends the part of the reset that another client can make fail. It is not in s.requests.
 func (s *session) appendResetLocked(output []byte) []byte {
-	attached, commandCount := s.server, int32(resetPrefixCommandCount)
+	attached, commandCount := s.server, int32(1)
 	if attached.isReused = attached.lastOwner.Load() != nil; !attached.isReused {
 		attached.declaredTypes = s.endpoint.functionEffects.Load().DeclaredTypes
 	}
-	output = append(output, resetPrefix...)
+	if attached.isReused || !s.settings.hasPrivilegedValue {
+		output, commandCount = append(output, resetDiscard...), commandCount+1
+	}
+	output = append(output, resetBegin...)
 	if attached.hasServedOtherClient(s) {
 		seed := strconv.AppendFloat(nil, 2*rand.Float64()-1, 'g', -1, 64)
 		output = appendExecution(output, reuseCheckSQL, attached.fingerprint, seed)

@@ -125,6 +125,9 @@ type session struct {
 	identity upstream.Identity
 	// needsLeftoverCheck is set from the start of a pooled transaction until checkLeftoverState.
 	needsLeftoverCheck bool
+	// hasWritePosition is set from an assignment of lagproof.write_position until resetWritePosition.
+	hasWritePosition bool
+	nameReset        nameReset
 	// lastServer ran the latest transaction of a pooled session.
 	lastServer *server
 	// poolKey is profile with the session's customSettingNames. It changes only while the session has a permit.

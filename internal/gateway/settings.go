@@ -33,22 +33,23 @@ const (
 	tooManySettings     = "more than 1000 custom settings"
 	computedSettingName = "a setting whose name is computed and not in gateway.custom_settings"
 	// settingsSQL returns the settings that the session assigned, and those among a list of names that pg_settings
-	// hides. The fourth column is true if only the current role may assign the setting.
+	// hides. The fourth column is true if only the current role may assign the setting, and the fifth if neither
+	// that nor the user may.
 	settingsSQL = `SELECT kind, name, pg_catalog.encode(pg_catalog.convert_to(pg_catalog.current_setting(name),
-			pg_catalog.getdatabaseencoding()), 'hex'), needs_role::pg_catalog.text, '' FROM (
+			pg_catalog.getdatabaseencoding()), 'hex'), needs_role::pg_catalog.text, is_privileged::pg_catalog.text FROM (
 		SELECT 'setting', name, context = 'superuser' AND pg_catalog.has_parameter_privilege(name, 'SET')
+			AND NOT pg_catalog.has_parameter_privilege(session_user, name, 'SET'),
+			context = 'superuser' AND NOT pg_catalog.has_parameter_privilege(name, 'SET')
 			AND NOT pg_catalog.has_parameter_privilege(session_user, name, 'SET')
 		FROM pg_catalog.pg_settings WHERE source = 'session'
 			AND name NOT IN ('transaction_isolation', 'transaction_read_only', 'transaction_deferrable', 'statement_timeout')
-		UNION ALL SELECT 'hidden', name, false FROM pg_catalog.unnest(ARRAY[%s]) AS name
-		WHERE 'NO_SHOW_ALL' = ANY (pg_catalog.pg_settings_get_flags(name))) AS setting (kind, name, needs_role)`
+		UNION ALL SELECT 'hidden', name, false, false FROM pg_catalog.unnest(ARRAY[%s]) AS name
+		WHERE 'NO_SHOW_ALL' = ANY (pg_catalog.pg_settings_get_flags(name))) AS setting (kind, name, needs_role, is_privileged)`
 	// suspendTimeoutSQL keeps the session's statement_timeout from failing the gateway's query, and returns it as
 	// settingsSQL would.
 	suspendTimeoutSQL = `SELECT 'hidden', 'statement_timeout',
 		pg_catalog.encode(pg_catalog.textsend(pg_catalog.current_setting('statement_timeout')), 'hex'),
 		pg_catalog.set_config('statement_timeout', '0', true)`
-	// resetSettingsSQL undoes any settings.sql. RESET ALL excludes the user and the role.
-	resetSettingsSQL = "SET SESSION AUTHORIZATION DEFAULT; RESET ROLE; RESET ALL;"
 )
 
 var lagproofOptionPattern = regexp.MustCompile(`(?i)(?:^|\s)(?:-c\s*|--)(lagproof\.[\w-]+)=(\S*)`)
@@ -75,6 +76,8 @@ type settings struct {
 	values map[string]string
 	// sql is one statement that assigns the values, or is empty. It is ASCII, so it suits every client_encoding.
 	sql string
+	// hasPrivilegedValue is set if a login trigger may have assigned a value that the session cannot assign.
+	hasPrivilegedValue bool
 }
 
 // settingNames is the input of one read of the settings.
@@ -192,6 +195,9 @@ func (s *session) parseSettings(rows [][]string, query settingNames, source *rou
 			parsed.values[row[1]], isHidden[row[1]] = string(value), row[0] == "hidden"
 			if row[3] == "true" {
 				rank[row[1]] = rank[roleSetting] + 1
+			} else if s.origin.HasLoginTrigger && len(row) > 4 && row[4] == "true" {
+				// Like a hidden setting, it is assigned only if the new connection has another value.
+				isHidden[row[1]], parsed.hasPrivilegedValue = true, true
 			}
 		}
 	}
@@ -238,7 +244,7 @@ func (s *session) refreshSettings(attached *server, query settingNames) {
 	} else if err != nil {
 		s.terminateLocked(errServerLost)
 	}
-	s.settings, s.isClaimed = s.parseSettings(rows, query, attached.route), false
+	s.settings, s.isClaimed, s.nameReset = s.parseSettings(rows, query, attached.route), false, nameReset{}
 	if s.isPooled {
 		s.updatePoolKeyLocked()
 	}

@@ -5,6 +5,9 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/jackc/pgerrcode"
+	"github.com/jackc/pgx/v5/pgproto3"
+
 	"lagproof.dev/lagproof/internal/gateway/sqlscan"
 	"lagproof.dev/lagproof/internal/gateway/wire"
 )
@@ -58,6 +61,32 @@ func (t *statementTable) completePreparation(batch *preparationBatch) {
 	} else {
 		t.setups[completed.Name] = append([]string{formatLocalAssignments(preparationSettingNames, values)}, completed.Setup...)
 	}
+}
+
+// findTemporaryPreparation returns a move blocker if a statement of SQL PREPARE lacks its table, in a session that has
+// used temporary ones. A later transaction may create the table again, but the target cannot prepare the statement now.
+func (s *session) findTemporaryPreparation(attached *server) (moveBlockers []string, err error) {
+	rows, err := attached.queryRows(s.ctx, statementsSQL)
+	if err != nil {
+		return nil, err
+	}
+	statements := parseStatements(rows)
+	s.runLocked(func() { s.addSetupsLocked(statements) })
+	for _, name := range selectNames(rows, "PREPARE") {
+		prepared := statements[name]
+		// Describe would not analyze a statement without a result.
+		messages := []pgproto3.Message{newClose(internalName), &pgproto3.Parse{
+			Name: internalName, Query: sqlscan.GetPreparedQuery(sqlscan.FindPrepare([]byte(prepared.sql), name)), ParameterOIDs: prepared.typeIDs,
+		}, newClose(internalName)}
+		replies, err := attached.exchange(s.ctx, append(formatWithSetup(prepared.setup, messages...), formatBatch(messages...))...)
+		if err != nil {
+			return nil, err
+		}
+		if failure := replies[0].err; failure != nil && failure.code == pgerrcode.UndefinedTable && replies[2].err != nil {
+			return []string{"a statement of SQL PREPARE on a temporary table"}, nil
+		}
+	}
+	return nil, nil
 }
 
 // addExecutedAssignmentsLocked adds to summary the assignments of the prepared statements that sql executes.

@@ -15,9 +15,12 @@ import (
 )
 
 const (
-	// moveBlockersSQL names the state that cannot be recreated, other than advisory locks.
+	// moveBlockersSQL names the state that cannot be recreated, other than advisory locks. The kind suspect
+	// calls for findTemporaryPreparation.
 	moveBlockersSQL = `SELECT 'blocker', 'a cursor WITH HOLD', '', '', '' WHERE EXISTS (SELECT FROM pg_catalog.pg_cursor() WHERE is_holdable)
-		UNION ALL SELECT 'blocker', 'temporary objects', '', '', '' WHERE ` + temporaryObjectsSQL
+		UNION ALL SELECT 'blocker', 'temporary objects', '', '', '' WHERE ` + temporaryObjectsSQL + `
+		UNION ALL SELECT 'suspect', '', '', '', '' WHERE pg_catalog.pg_my_temp_schema() <> 0
+			AND EXISTS (SELECT FROM pg_catalog.pg_prepared_statement() WHERE from_sql)`
 	channelsSQL   = "SELECT 'channel', name, '', '', '' FROM pg_catalog.pg_listening_channels() AS name"
 	statementsSQL = `SELECT CASE WHEN from_sql THEN 'PREPARE' ELSE 'Parse' END, name, statement,
 			pg_catalog.array_to_string(parameter_types::pg_catalog.oid[], ' '), EXTRACT(epoch FROM prepare_time)::pg_catalog.text
@@ -111,7 +114,7 @@ func (s *session) readState(attached *server, known map[string]preparedStatement
 	} else if err != nil {
 		return state, err
 	}
-	state.settingsSQL, state.channels = s.parseSettings(rows, query, attached.route).sql, selectNames(rows, "channel")
+	state.settingsSQL, state.channels = s.parseSettings(rows, query, attached.route).formatReplacement(), selectNames(rows, "channel")
 	if state.moveBlockers, err = s.recordMoveBlockers(attached, rows); err != nil {
 		return state, err
 	}
@@ -149,6 +152,12 @@ func selectNames(rows [][]string, kind string) (names []string) {
 // recordMoveBlockers completes the rows of moveBlockersSQL, and stores the result for the gateway's status.
 func (s *session) recordMoveBlockers(attached *server, rows [][]string) ([]string, error) {
 	moveBlockers := selectNames(rows, "blocker")
+	if len(moveBlockers) == 0 && len(selectNames(rows, "suspect")) > 0 {
+		var err error
+		if moveBlockers, err = s.findTemporaryPreparation(attached); err != nil {
+			return nil, err
+		}
+	}
 	var idleSince time.Time
 	s.runLocked(func() { idleSince = s.transactionEndTime })
 	holders, err := attached.route.copy.ListAdvisoryLockHolders(s.ctx, idleSince)

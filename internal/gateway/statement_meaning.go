@@ -129,6 +129,19 @@ func (s *session) observeUseLocked(messageType byte, used *statement) (*literalS
 	return current, nil
 }
 
+// observeBindLocked precedes a Bind message for the statement name, which the server connection has.
+func (s *session) observeBindLocked(name string) (err error) {
+	used, isInBatch := s.statements.inBatch[name]
+	if !isInBatch {
+		used = s.statements.confirmed[name]
+	}
+	// Only a portal can have changed a setting since a Parse of the same batch.
+	if used != nil && used.hasDateLiteral && (!isInBatch || s.statements.batch.hasPortal && name != "") {
+		_, err = s.observeUseLocked(wire.Bind, used)
+	}
+	return err
+}
+
 func (s *session) endImplicitBlockLocked(messageType byte, used *statement) {
 	if used.mustEndImplicitBlock(messageType) && !s.statements.batch.hasPortal && !s.requests.isInTransaction {
 		// COMMIT alone would cause a warning, and an earlier BEGIN would keep a failed transaction open.

@@ -10,6 +10,7 @@ import (
 
 	"lagproof.dev/lagproof/internal/config"
 	"lagproof.dev/lagproof/internal/dev/pgtest"
+	"lagproof.dev/lagproof/internal/gateway"
 	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/internal/topology"
 )
@@ -82,6 +83,21 @@ func TestSQLPrepareKeepsItsSettingsAcrossCutovers(t *testing.T) {
 			require.Equal(t, expected, executePrepared(t, client, name), name)
 		}
 	}
+}
+
+func TestSQLPrepareOnATemporaryTableIsAMoveBlocker(t *testing.T) {
+	f := startFixture(t)
+	const createSQL = "BEGIN; CREATE TEMP TABLE shipment (id int) ON COMMIT DROP;"
+	blocked, movable := f.connectClient(), f.connectClient()
+	executeSQL(t, blocked, createSQL+"PREPARE store (int) AS INSERT INTO shipment VALUES ($1); COMMIT")
+	executeSQL(t, movable, createSQL+"PREPARE constant AS SELECT 1; COMMIT")
+	waitUntil(t, func() bool {
+		status, err := gateway.InspectEndpoint.Call(t.Context(), f.env.Client, f.env.Node, gateway.InspectRequest{TargetSite: targetSite})
+		return err == nil && status.Shards[0].UnmovableCount == 1
+	})
+	f.cutOver(targetSite)
+	requireSQLState(t, pgerrcode.AdminShutdown, trySQL(blocked, "SELECT 1"))
+	require.Equal(t, "1", executePrepared(t, movable, "constant"))
 }
 
 func TestSettingThatExecuteNamesSurvivesACutover(t *testing.T) {

@@ -82,6 +82,13 @@ type batchProgress struct {
 	hasEndedTransaction bool
 }
 
+func (b *batchProgress) addMessage(messageType byte, summary *sqlscan.Summary) {
+	if messageType == wire.Bind {
+		b.hasEndedTransaction = summary.Has(sqlscan.EndsTransaction)
+	}
+	b.hasPortal = b.hasPortal || messageType == wire.Bind || messageType == wire.Execute
+}
+
 // resultType is a hash of a statement's result columns. It is 0 if there are none, or none are known.
 type resultType uint64
 
@@ -191,15 +198,8 @@ func (s *session) forwardRequestLocked(frame *wire.Frame, message *clientMessage
 			}
 		}
 	case frame.Type == wire.Bind && table.findMissing(string(message.name)) == nil:
-		// No statement can have changed a setting since a Parse of the same batch, unless the batch has a portal.
-		used, isInBatch := table.inBatch[string(message.name)]
-		if !isInBatch {
-			used = table.confirmed[string(message.name)]
-		}
-		if used != nil && used.hasDateLiteral && (!isInBatch || table.batch.hasPortal && len(message.name) > 0) {
-			if _, err := s.observeUseLocked(wire.Bind, used); err != nil {
-				return err
-			}
+		if err := s.observeBindLocked(string(message.name)); err != nil {
+			return err
 		}
 	case s.isPooled || table.deferredCount > 0:
 		if err := s.restoreStatementLocked(frame.Type, string(message.name)); err != nil {
@@ -219,11 +219,8 @@ func (s *session) forwardRequestLocked(frame *wire.Frame, message *clientMessage
 		sent.preparations, table.preparations = table.preparations, nil
 		sent.epochChange, s.observations.ownEpoch.next = s.observations.ownEpoch.next, nil
 	}
-	if frame.Type == wire.Bind {
-		table.batch.hasEndedTransaction = message.summary.Has(sqlscan.EndsTransaction)
-	}
-	table.batch.hasPortal = table.batch.hasPortal || frame.Type == wire.Bind || frame.Type == wire.Execute
-	s.forwardFrameLocked(frame, sent)
+	table.batch.addMessage(frame.Type, &message.summary)
+	s.forwardKeepingNameLocked(frame, message, sent)
 	return nil
 }
 

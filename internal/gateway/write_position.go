@@ -66,8 +66,26 @@ func (s *session) assignWritePositionLocked(
 	}); err != nil {
 		return newStatementError(pgerrcode.CannotConnectNow, "cannot determine %s: %v", sqlscan.WritePositionSetting, err), nil
 	}
-	s.injectQueryLocked(messageType, fmt.Sprintf("SET %s = '%d'", sqlscan.WritePositionSetting, position), nil)
+	command := "SET LOCAL"
+	if !s.requests.isInTransaction || s.statements.batch.hasPortal {
+		command, s.hasWritePosition = "SET", true
+	}
+	s.injectQueryLocked(messageType, fmt.Sprintf("%s %s = '%d'", command, sqlscan.WritePositionSetting, position), nil)
 	return nil, nil
+}
+
+// resetWritePosition ends the transaction of a claimed server. A later read that the scanner does not recognize would
+// otherwise return a position that precedes the session's commits.
+func (s *session) resetWritePosition(attached *server) {
+	replies, err := attached.exchange(s.ctx, formatBatch(listExecutionMessages("RESET "+sqlscan.WritePositionSetting)...))
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if err != nil || findFailure(replies) != nil {
+		s.terminateLocked(errServerLost)
+	}
+	s.isClaimed = false
+	s.finishIfIdleLocked()
+	s.changed.Broadcast()
 }
 
 // findWritePosition returns a position that follows every transaction committed before the call.

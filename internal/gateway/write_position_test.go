@@ -62,3 +62,15 @@ func TestWritePositionFollowsEarlierBatchesAndTheServersState(t *testing.T) {
 		require.Equal(t, 1, pgtest.QueryValue[int](t, f.server.DSN(), "SELECT count(*) FROM item"))
 	})
 }
+
+func TestWritePositionDoesNotOutlastItsTransaction(t *testing.T) {
+	runInBothModes(t, 1, func(t *testing.T, f *fixture) {
+		client := f.connectClient()
+		for _, statements := range [][]string{{showPositionSQL}, {"BEGIN", showPositionSQL, "COMMIT AND CHAIN"}} {
+			for _, sql := range statements {
+				executeSQL(t, client, sql)
+			}
+			require.Equal(t, "unknown", getSetting(t, client, "lagproof.write_position"), statements)
+		}
+	})
+}

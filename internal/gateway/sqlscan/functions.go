@@ -19,7 +19,7 @@ type Body struct {
 	// SettingNames lists the custom settings that it assigns, also locally.
 	SettingNames     []string
 	TakesSessionLock bool
-	// Flags can have ComputesSettingName, DisablesReadOnly, AssignsEpoch and CreatesHiddenState. The last
+	// Flags can have ComputesSettingName, DisablesReadOnly, WritesLargeObject, AssignsEpoch and CreatesHiddenState. The last
 	// stands for setseed, and for dblink_connect without dblink_disconnect.
 	// AssignsSetting stands for a setting that read endpoints enforce.
 	Flags Flags
@@ -57,7 +57,7 @@ func ScanBody(text []byte, signature Signature) Body {
 
 // GetBodyFlags returns the Body.Flags of a summary of procedural code, other than CreatesHiddenState.
 func (s *Summary) GetBodyFlags() Flags {
-	flags := s.Flags & (ComputesSettingName | DisablesReadOnly | AssignsEpoch)
+	flags := s.Flags & (ComputesSettingName | DisablesReadOnly | WritesLargeObject | AssignsEpoch)
 	if s.DependsOnParameters() {
 		// $1 is an argument of the function here.
 		flags |= ComputesSettingName

@@ -72,3 +72,14 @@ func IsCall(sql []byte) bool {
 	input := lexer{input: sql}
 	return input.readToken().isKeyword("call")
 }
+
+// GetPreparedQuery returns the text after AS in the PREPARE statement sql, or "".
+func GetPreparedQuery(sql []byte) string {
+	input := lexer{input: sql}
+	for current := input.readToken(); current.kind != tokenEnd; current = input.readToken() {
+		if current.isKeyword("as") {
+			return string(input.input)
+		}
+	}
+	return ""
+}

@@ -41,7 +41,8 @@ func listReferences(sql []byte, hasBackslashEscapes bool) iter.Seq2[Reference, l
 
 func yieldReferences(input lexer, yield func(Reference, lexer) bool) bool {
 	var position ReferenceKind
-	var runsStrings, isInSelectList bool
+	var runsStrings bool
+	var lists relationLists
 	for previous, current := (token{}), input.readToken(); current.kind != tokenEnd; previous, current = current, input.readToken() {
 		runsStrings = current.isKeyword("do", "execute") || takesQuery(current) || runsStrings && !current.isSymbol(';')
 		if runsStrings && current.kind == tokenString && !yieldReferences(input.enterString(current), yield) ||
@@ -50,14 +51,13 @@ func yieldReferences(input lexer, yield func(Reference, lexer) bool) bool {
 			position == Write && current.isIdentifier() && !yield(Reference{Write, current.getName()}, input) {
 			return false
 		}
-		isInSelectList = current.isKeyword("select") ||
-			isInSelectList && !current.isKeyword("from") && !current.isSymbol(')') && !current.isSymbol(';')
+		lists.handleToken(previous, current)
 		switch {
 		case current.isKeyword("into", "update", "copy", "truncate"), current.isKeyword("from") && previous.isKeyword("delete"):
 			position = Write
 		case current.isKeyword("only", "table"):
 			position = max(position, Read)
-		case current.isKeyword("from", "join", "using"), current.isSymbol(',') && !isInSelectList:
+		case current.isKeyword("from", "join", "using"), current.isSymbol(',') && lists.isOpen:
 			position = Read
 		case current.isSymbol('.'), current.isSymbol('(') && !previous.isIdentifier(), input.hasPrefix("."):
 		case current.isSymbol('(') && previous.isKeyword("from", "join"):
@@ -66,6 +66,29 @@ func yieldReferences(input lexer, yield func(Reference, lexer) bool) bool {
 		}
 	}
 	return true
+}
+
+// relationLists follows the clauses in which a comma precedes a relation.
+type relationLists struct {
+	isOpen bool
+	// outer holds isOpen for each enclosing level of parentheses.
+	outer []bool
+}
+
+func (l *relationLists) handleToken(previous, current token) {
+	switch {
+	case current.isSymbol('('):
+		l.outer, l.isOpen = append(l.outer, l.isOpen), false
+	case current.isSymbol(')') && len(l.outer) > 0:
+		l.outer, l.isOpen = l.outer[:len(l.outer)-1], l.outer[len(l.outer)-1]
+	case previous.isSymbol('.'):
+	case current.isKeyword("from") && !previous.isKeyword("distinct"), current.isKeyword("using", "truncate"):
+		l.isOpen = true
+	// Each of these words is reserved, so it cannot be a name inside the list.
+	case current.isSymbol(';'), current.isKeyword("select", "where", "group", "order", "window", "returning", "do"),
+		current.isKeyword("update") && previous.isKeyword("then"):
+		l.isOpen = false
+	}
 }
 
 // takesQuery reports whether name is a built-in function that runs its argument.

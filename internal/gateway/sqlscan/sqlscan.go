@@ -66,6 +66,10 @@ const (
 	ContinuesAfterTransaction
 	// ReadsWritePositionEarly is set if WritePositionSetting is read by or after a statement that may write or commit.
 	ReadsWritePositionEarly
+	// ResetsApplicationName marks SET, RESET or DISCARD ALL if that returns application_name to its default.
+	ResetsApplicationName
+	// WritesLargeObject marks a call of a function that PostgreSQL 15 allows in a read-only transaction.
+	WritesLargeObject
 )
 
 // Summary is the result of Scan.
@@ -120,7 +124,9 @@ func scanStatements(sql []byte, hasBackslashEscapes, isReadOnly bool) (summary S
 			summary.Flags |= ContinuesAfterTransaction
 		}
 		if first.isKeyword("set", "reset") {
-			assignmentCount++
+			if assignmentCount++; resetsApplicationName(first, input) {
+				summary.Flags |= ResetsApplicationName
+			}
 		}
 		if changesRoles(first, input) {
 			summary.Flags |= ChangesRoles
@@ -177,7 +183,7 @@ func (s *Summary) scanCommand(first token, rest lexer) {
 	case first.isKeyword("show") && readSettingName(rest) == WritePositionSetting:
 		s.Flags |= ReadsWritePosition
 	case first.isKeyword("discard") && rest.readToken().isKeyword("all"):
-		s.Flags |= Deallocates
+		s.Flags |= Deallocates | ResetsApplicationName
 		s.recordAssignment("all", ResetsEpoch)
 	case first.isKeyword("deallocate"):
 		s.scanDeallocate(rest)
@@ -236,19 +242,31 @@ func (s *Summary) scanWords(input *lexer) {
 				s.scanReadOnlyAssignment(rest)
 				calls.beginCall()
 			}
-		case "pg_advisory_lock", "pg_advisory_lock_shared", "pg_try_advisory_lock", "pg_try_advisory_lock_shared":
-			if isCall(*input) {
-				s.Feature = "a session advisory lock"
-			}
-		case "setseed", "dblink_connect", "dblink_connect_u":
-			if isCall(*input) {
-				s.Feature, s.Flags = string(name), s.Flags|CreatesHiddenState
-			}
+		default:
+			s.scanCall(name, *input)
 		}
 	}
 	// The names in pg_settings are those that the gateway can list too.
 	if !listsSettings {
 		calls.recordComputedNames(s)
+	}
+}
+
+// scanCall handles a word that may be the name of a function.
+func (s *Summary) scanCall(name []byte, rest lexer) {
+	switch string(name) {
+	case "pg_advisory_lock", "pg_advisory_lock_shared", "pg_try_advisory_lock", "pg_try_advisory_lock_shared":
+		if isCall(rest) {
+			s.Feature = "a session advisory lock"
+		}
+	case "setseed", "dblink_connect", "dblink_connect_u":
+		if isCall(rest) {
+			s.Feature, s.Flags = string(name), s.Flags|CreatesHiddenState
+		}
+	case "lo_creat", "lo_create", "lo_from_bytea", "lo_import", "lo_put", "lowrite", "lo_truncate", "lo_truncate64", "lo_unlink":
+		if isCall(rest) {
+			s.Flags |= WritesLargeObject
+		}
 	}
 }
 
@@ -428,10 +446,8 @@ func DeclareParameterTypes(sql []byte, typeNames string) string {
 	input.readToken()
 	input.readToken()
 	head := sql[:len(sql)-len(input.input)]
-	for current := input.readToken(); typeNames != "" && current.kind != tokenEnd; current = input.readToken() {
-		if current.isKeyword("as") {
-			return string(head) + " (" + typeNames + ") AS" + string(input.input)
-		}
+	if query := GetPreparedQuery(sql); typeNames != "" && query != "" {
+		return string(head) + " (" + typeNames + ") AS" + query
 	}
 	return string(sql)
 }

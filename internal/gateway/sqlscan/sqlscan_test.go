@@ -26,7 +26,7 @@ func TestScan(t *testing.T) {
 			Flags: AssignsSetting, NameParameters: []int{1},
 		},
 		"SET lagproof.epoch = 1; RESET ALL": {
-			Flags: assignment | ResetsEpoch, SettingNames: []string{EpochSetting},
+			Flags: assignment | ResetsEpoch | ResetsApplicationName, SettingNames: []string{EpochSetting},
 		},
 		"SET client_min_messages TO 'warning'": {
 			Flags: assignment,
