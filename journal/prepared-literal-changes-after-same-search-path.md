@@ -13,4 +13,5 @@
   then, as after any [invalidation](prepared-literal-ignores-invalidation.md).
 - **Cost.** In both modes, one more query without a round trip for each use of a prepared query that has a string with two
   digits. An unnamed statement that is bound in the batch of its Parse needs none. A repeated Parse costs a round trip.
+  On an overloaded machine a trivial query took 0.84, 0.89 and 0.81 ms with such a string, and 0.49, 0.46 and 0.80 ms without.
 - **Test.** `TestDateLiteralIsConvertedAgainExactlyWhenTheSearchPathDiffers` in `internal/gateway` compares with a direct connection.

@@ -228,6 +228,14 @@ func TestReplicasReadEndpointRefusesWhatItCannotKeepCurrent(t *testing.T) {
 		requireSQLState(t, pgerrcode.ReadOnlySQLTransaction, trySQL(client, "SELECT 1"))
 		require.Zero(t, queryValue[int](t, agent, "SELECT count(*) FROM pg_largeobject_metadata"))
 	})
+	t.Run("role without set_config", func(t *testing.T) {
+		executeSQL(t, agent, "CREATE ROLE terminal; REVOKE EXECUTE ON FUNCTION set_config FROM PUBLIC")
+		client := pgtest.Connect(t, dsn)
+		executeSQL(t, client, "SET ROLE terminal")
+		executeSQL(t, client, "SELECT 1")
+		executeSQL(t, client, "SET lagproof.min_position = 9")
+		requireSQLState(t, pgerrcode.CannotConnectNow, trySQL(client, "SELECT 1"))
+	})
 	t.Run("position that a function requires", func(t *testing.T) {
 		reader := pgtest.Connect(t, dsn)
 		executeSQL(t, reader, "SELECT require_position('9')")

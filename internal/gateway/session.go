@@ -116,7 +116,7 @@ type session struct {
 	hasNewServer bool
 
 	observations observations
-	// settings is the result of the last read. Only pooled sessions and read endpoints keep it up to date.
+	// settings is the result of the last read. Only pooled sessions keep it up to date, and read endpoints their requirement.
 	settings   settings
 	statements statementTable
 	types      typeView

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"cmp"
+	"context"
 	"encoding/binary"
 	"encoding/hex"
 	"fmt"
@@ -226,7 +227,13 @@ func (s *session) parseSettings(rows [][]string, query settingNames, source *rou
 
 // refreshSettings reads the settings after a transaction that assigned some, and then ends that transaction.
 func (s *session) refreshSettings(attached *server, query settingNames) {
-	rows, err := attached.queryRows(s.ctx, query.buildQuery())
+	var rows [][]string
+	var err error
+	if s.isPooled {
+		rows, err = attached.queryRows(s.ctx, query.buildQuery())
+	} else {
+		rows, err = attached.readRequirementRows(s.ctx)
+	}
 	// RESET returns to the backend's login, which lacks the client's application_name.
 	lacksName := err == nil && s.isPooled && s.applicationName != "" && !slices.Contains(selectNames(rows, "setting"), applicationNameSetting)
 	if lacksName {
@@ -250,6 +257,18 @@ func (s *session) refreshSettings(attached *server, query settingNames) {
 	}
 	s.finishIfIdleLocked()
 	s.changed.Broadcast()
+}
+
+// readRequirementRows returns the rows of settingsSQL that a read endpoint needs in session mode. Its query is no slower
+// than suspendTimeoutSQL, and needs no privilege on set_config.
+func (s *server) readRequirementRows(ctx context.Context) ([][]string, error) {
+	const sql = `SELECT 'hidden', name, pg_catalog.encode(pg_catalog.textsend(pg_catalog.current_setting(name, true)), 'hex'), ''
+		FROM (VALUES ('` + maxStalenessSetting + `'), ('` + minPositionSetting + `')) AS setting (name)`
+	replies, err := s.exchange(ctx, formatBatch(listExecutionMessages(sql)...))
+	if err != nil {
+		return nil, err
+	}
+	return replies[0].rows, findFailure(replies)
 }
 
 // formatText returns an ASCII expression for value, which is in the database's encoding.
