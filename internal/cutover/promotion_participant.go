@@ -38,6 +38,8 @@ const (
 const (
 	sequenceHistoryFormatVersion = 1
 	sequenceSampleInterval       = 2 * time.Second
+	// readRegionSampleInterval applies to a replica that cannot be promoted.
+	readRegionSampleInterval = 30 * time.Second
 )
 
 type catchUpResult struct {
@@ -58,6 +60,8 @@ type survivorState struct {
 	Position    change.Position `json:"position"`
 	CommitTime  time.Time       `json:"commit_time"`
 	HasDeviated bool            `json:"has_deviated,omitempty"`
+	// PreservedTables have quarantined rows of which the application may have overwritten a damaged version.
+	PreservedTables []string `json:"preserved_tables,omitempty"`
 	// ReachablePrimaryNode is a node through which the copy's agent reaches the primary's database, or empty.
 	ReachablePrimaryNode string `json:"reachable_primary_node,omitempty"`
 	// ReachableEnd is the highest position that the copy's agent can fetch over its own links.
@@ -140,6 +144,10 @@ func (p *Participant) describeSurvivor(
 		row.State, row.Generation, row.AppliedPosition, row.CommitTime
 	survivor.HasDeviated = row.HasDeviated
 	survivor.ReachableEnd = log.FindEnd(row.Generation, row.AppliedPosition)
+	if err == nil {
+		err = p.pool.QueryRow(ctx, `SELECT ARRAY(SELECT DISTINCT format('%I.%I', table_schema, table_name)
+			FROM lagproof.quarantine WHERE reason = 'preserved' ORDER BY 1)`).Scan(&survivor.PreservedTables)
+	}
 	if err == nil && environment.Node.Site == request.TargetSite && row.State == control.StateStreaming {
 		history := p.loadSequenceHistory()
 		survivor.SequenceSampleTime = history.Latest.Time
@@ -188,13 +196,12 @@ func (p *Participant) loadSequenceHistory() fence.SequenceHistory {
 	return history
 }
 
-// sampleSequences records the primary's sequences on a replica that can be promoted, and then waits for the next
-// sample.
+// sampleSequences records the primary's sequences on a replica, and then waits for the next sample.
 func (p *Participant) sampleSequences(ctx context.Context) error {
 	environment, node := p.environment, p.environment.Node
-	canBePrimary := len(environment.Config.SelectNodes(config.RoleLogStore, node.Shard, node.Site)) > 0
+	interval := sequenceSampleInterval
 	state, err := topology.WaitUntil(ctx, environment.Topology, func(state topology.State) bool {
-		return canBePrimary && state.IsRunningAt(node.Site) && state.PrimarySite != node.Site &&
+		return state.IsRunningAt(node.Site) && state.PrimarySite != node.Site &&
 			!state.IsPreparing(state.Cutover.Attempt)
 	})
 	if err != nil {
@@ -213,6 +220,15 @@ func (p *Participant) sampleSequences(ctx context.Context) error {
 				return fmt.Errorf("save the primary's sequences: %w", err)
 			}
 		}
+		// The status shows a database that is down, and the next sample replaces this one.
+		recordContext, cancel := context.WithTimeout(ctx, operationTimeout)
+		err = fence.RecordSequenceSample(recordContext, p.pool, sample.Sequences)
+		cancel()
+		if err != nil {
+			environment.Logger.Debug("the primary's sequences are not saved in the database", "error", err)
+		} else if len(environment.Config.SelectNodes(config.RoleLogStore, node.Shard, node.Site)) == 0 {
+			interval = readRegionSampleInterval
+		}
 	}
-	return host.Sleep(ctx, sequenceSampleInterval)
+	return host.Sleep(ctx, interval)
 }

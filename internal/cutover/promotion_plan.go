@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/jackc/pgerrcode"
+
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/changelog"
 	"lagproof.dev/lagproof/internal/changelog/segment"
@@ -109,7 +111,7 @@ func (o *Operator) inspectShard(
 	var probes sync.WaitGroup
 	probes.Go(func() { log = changelog.ReadSurvivingLog(ctx, o.Config, o.Client, state, shard) })
 	probes.Go(func() { reachableNode = findReachablePrimaryNode(ctx, o.Config, o.Client, shard, state.PrimarySite) })
-	probes.Go(func() { isDatabaseReachable = o.canReadFence(ctx, shard, state.PrimarySite) })
+	probes.Go(func() { isDatabaseReachable = o.canReachDatabase(ctx, shard, state.PrimarySite) })
 	survivorStates := survivorEndpoint.CallAll(ctx, o.Client, agents, survivorRequest{
 		state.PrimarySite, options.TargetSite, options.SequenceMargin,
 	})
@@ -125,18 +127,20 @@ func (o *Operator) inspectShard(
 	planner.planShard(log, survivorStates)
 }
 
-// canReadFence finds a primary whose nodes are down, and which clients may still be writing to.
-func (o *Operator) canReadFence(ctx context.Context, shardName, site string) bool {
+// canReachDatabase finds a primary whose nodes are down, and which clients may still be writing to. That includes a
+// server that refuses only this login.
+func (o *Operator) canReachDatabase(ctx context.Context, shardName, site string) bool {
 	ctx, cancel := context.WithTimeout(ctx, changelog.SurvivorTimeout)
 	defer cancel()
 	shard, _ := o.Config.FindShard(shardName)
 	connection, err := postgres.Connect(ctx, postgres.Database{DSN: shard.Copies[site]}, "promote")
-	if err != nil {
-		return false
+	if err == nil {
+		defer postgres.Close(connection)
+		_, err = fence.Read(ctx, connection)
 	}
-	defer postgres.Close(connection)
-	_, err = fence.Read(ctx, connection)
-	return err == nil
+	code := postgres.GetSQLState(err)
+	return err == nil || pgerrcode.IsInvalidAuthorizationSpecification(code) || code == pgerrcode.TooManyConnections ||
+		code == pgerrcode.InsufficientPrivilege
 }
 
 func (p *shardPlanner) addBlocker(site, format string, arguments ...any) {
@@ -180,6 +184,10 @@ func (p *shardPlanner) planShard(log changelog.SurvivingLog, survivorStates []rp
 		if survivor.HasDeviated {
 			p.addWarning(site, "it has deviated from the log by a failed DDL statement or a diverged row, "+
 				"and may lack transactions before its position")
+		}
+		for _, table := range survivor.PreservedTables {
+			p.addWarning(site, "its quarantine has preserved rows of table %s, whose damaged versions the application may "+
+				"have overwritten; a promotion ends that mismatch, so compare them with lagproof quarantine export", table)
 		}
 		points = append(points, segment.Point{Generation: survivor.Generation, Position: survivor.Position})
 		if site == p.targetSite {

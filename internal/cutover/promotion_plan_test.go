@@ -3,12 +3,14 @@ package cutover
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/changelog"
 	"lagproof.dev/lagproof/internal/config"
+	"lagproof.dev/lagproof/internal/dev/pgtest"
 	"lagproof.dev/lagproof/internal/platform/rpc"
 	"lagproof.dev/lagproof/internal/readiness"
 	"lagproof.dev/lagproof/internal/schema/control"
@@ -24,6 +26,18 @@ func listConditionSites(conditions []readiness.Condition) (sites []string) {
 	return sites
 }
 
+func TestServerThatRefusesTheOperatorsLoginIsReachable(t *testing.T) {
+	t.Parallel()
+	server := pgtest.Start(t)
+	operator := &Operator{Config: &config.Config{Shards: []config.Shard{{Name: "main", Copies: map[string]string{
+		"refusing": server.GetRoleDSN("lagproof", "incorrect"), "empty": server.DSN(),
+	}}}}}
+	require.Eventually(t, func() bool { return operator.canReachDatabase(t.Context(), "main", "refusing") },
+		time.Minute, 10*time.Millisecond)
+	require.False(t, operator.canReachDatabase(t.Context(), "main", "empty"))
+	server.RunWhileStopped(t, func() { require.False(t, operator.canReachDatabase(t.Context(), "main", "refusing")) })
+}
+
 func TestPromotionEndsAtTheHighestPositionThatTheTargetCanReach(t *testing.T) {
 	type survivor = rpc.Result[survivorState]
 	newSurvivor := func(site string, state control.State, generation uint64, position change.Position) survivor {
@@ -33,6 +47,8 @@ func TestPromotionEndsAtTheHighestPositionThatTheTargetCanReach(t *testing.T) {
 		}
 	}
 	target := newSurvivor("target", control.StateStreaming, 1, 100)
+	preserving := newSurvivor("other", control.StateStreaming, 1, 150)
+	preserving.Response.PreservedTables = []string{"public.invoice"}
 	// The log lacks the positions 151 to 200.
 	log := changelog.SurvivingLog{
 		{Generation: 1, After: 90, Through: 120}, {Generation: 1, After: 110, Through: 150},
@@ -65,6 +81,7 @@ func TestPromotionEndsAtTheHighestPositionThatTheTargetCanReach(t *testing.T) {
 		"past the gap with a log store": {
 			other: newSurvivor("candidate", control.StateStreaming, 1, 200), isBlocked: true, isResync: true,
 		},
+		"with preserved rows": {other: preserving, isWarned: true},
 		"unreachable": {
 			other: survivor{Node: config.Node{Site: "other"}, Err: errors.New("timeout")}, isBlocked: true,
 		},

@@ -66,6 +66,8 @@ type SequenceAdvance struct {
 type sequenceDefinition struct {
 	Schema, Name                  string
 	Increment, MinValue, MaxValue int64
+	// ColumnLimits has the largest value of each integer column that the sequence feeds.
+	ColumnLimits []int64
 }
 
 // planAdvance skips margin values after the furthest of knownValues, of which the first is within the sequence's range.
@@ -82,6 +84,12 @@ func (d sequenceDefinition) planAdvance(margin float64, knownValues ...int64) Se
 		furthest -= int64(uint64(furthest-base) % uint64(d.Increment))
 	} else if d.Increment < 0 && base <= d.MaxValue && base > furthest {
 		furthest += int64(uint64(base-furthest) % uint64(-d.Increment))
+	}
+	// A column that the sequence has already outgrown limits nothing.
+	for _, limit := range d.ColumnLimits {
+		if furthest <= limit && furthest >= -limit {
+			d.MinValue, d.MaxValue = max(d.MinValue, -limit), min(d.MaxValue, limit)
+		}
 	}
 	remainingCount := uint64(d.MaxValue-furthest) / uint64(d.Increment)
 	if d.Increment < 0 {
@@ -107,8 +115,14 @@ func PlanSequenceAdvances(
 		return nil, err
 	}
 	rows, _ := querier.Query(ctx, `
-		SELECT nspname, relname, seqincrement, seqmin, seqmax
+		SELECT nspname, relname, seqincrement, seqmin, seqmax, limits
 		FROM lagproof.sequence_definition JOIN pg_class ON pg_class.oid = seqrelid JOIN pg_namespace ON pg_namespace.oid = relnamespace
+		LEFT JOIN (
+			SELECT refobjid, array_agg(CASE typlen WHEN 2 THEN 32767 ELSE 2147483647 END) AS limits
+			FROM pg_depend JOIN pg_attrdef ON (classid, objid) = (pg_attrdef.tableoid, pg_attrdef.oid)
+			JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum) JOIN pg_type ON pg_type.oid = atttypid
+			WHERE refclassid = 'pg_class'::regclass AND typoutput IN ('int2out'::regproc, 'int4out'::regproc) GROUP BY refobjid
+		) AS narrow ON refobjid = seqrelid
 		WHERE `+catalog.UserSchemaCondition+` ORDER BY nspname, relname`)
 	definitions, err := pgx.CollectRows(rows, pgx.RowToStructByPos[sequenceDefinition])
 	if err != nil {
@@ -150,4 +164,30 @@ func AdvanceSequences(
 		sequences[index] = catalog.Sequence{Name: advance.Name, LastValue: advance.LastValue, IsCalled: true}
 	}
 	return advances, StageSequences(ctx, transaction, sequences)
+}
+
+// RecordSequenceSample saves the primary's sequences on a replica, for lagproof.release_sequences. It waits for no row.
+func RecordSequenceSample(ctx context.Context, database Database, sequences []catalog.Sequence) error {
+	var schemas, names []string
+	var lastValues []int64
+	for _, sequence := range sequences {
+		if sequence.IsCalled {
+			schemas, names = append(schemas, sequence.Name.Schema), append(names, sequence.Name.Table)
+			lastValues = append(lastValues, sequence.LastValue)
+		}
+	}
+	options := pgx.TxOptions{
+		BeginQuery: "BEGIN; SET LOCAL synchronous_commit = off; SET LOCAL idle_in_transaction_session_timeout = '5s'",
+	}
+	return pgx.BeginTxFunc(ctx, database, options, func(transaction pgx.Tx) error {
+		_, err := transaction.Exec(ctx, `
+			UPDATE lagproof.stopped_sequence SET sampled_value = changed.value FROM (
+				SELECT relation, value FROM unnest($1::name[], $2::name[], $3::bigint[]) AS sample (nspname, relname, value)
+				JOIN pg_namespace USING (nspname) JOIN pg_class ON (pg_class.relname, relnamespace) = (sample.relname, pg_namespace.oid)
+				JOIN lagproof.stopped_sequence ON relation = pg_class.oid
+				WHERE sampled_value IS DISTINCT FROM value AND relation NOT IN (SELECT sequence_oid FROM lagproof.list_sequence_columns())
+				FOR UPDATE OF stopped_sequence SKIP LOCKED
+			) AS changed WHERE stopped_sequence.relation = changed.relation`, schemas, names, lastValues)
+		return err
+	})
 }

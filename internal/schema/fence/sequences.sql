@@ -176,6 +176,21 @@ BEGIN
     END LOOP;
 END $$;
 
+-- list_sequence_columns returns the integer columns that each sequence feeds.
+CREATE OR REPLACE FUNCTION lagproof.list_sequence_columns()
+RETURNS TABLE (sequence_oid oid, attrelid oid, attname name) LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
+    SELECT sequence_oid, attrelid, attname FROM (
+        SELECT objid, refobjid, refobjsubid FROM pg_depend
+        WHERE classid = 'pg_class'::regclass AND refclassid = 'pg_class'::regclass
+        UNION
+        SELECT refobjid, adrelid, adnum FROM pg_depend JOIN pg_attrdef ON pg_attrdef.oid = objid
+        WHERE classid = 'pg_attrdef'::regclass AND refclassid = 'pg_class'::regclass
+    ) AS dependency (sequence_oid, table_oid, column_number)
+    JOIN pg_sequence ON seqrelid = sequence_oid
+    JOIN pg_attribute ON attrelid = table_oid AND attnum = column_number AND atttypid = ANY ('{int2,int4,int8}'::regtype[])
+    JOIN pg_class ON pg_class.oid = table_oid AND relkind IN ('r', 'p') AND relpersistence <> 't'
+$$;
+
 -- advance_sequences moves each sequence past the values of the integer columns that it feeds. The log holds no change of a sequence.
 -- A stopped sequence stays stopped. Values in the last 1% of the range, such as 2147483647, are taken for the application's
 -- constants if neither the sequence nor any other row is in the second half.
@@ -191,16 +206,7 @@ BEGIN
     FOR usage IN
         SELECT seqrelid::regclass AS sequence_name, attrelid::regclass AS table_name, attname, seqincrement > 0 AS is_ascending, seqmin, seqmax, seqstart,
             (seqmin / 2.0 + seqmax / 2.0)::bigint AS middle_value, floor((seqmax::numeric - seqmin) / 100)::bigint AS reserved_count
-        FROM lagproof.sequence_definition
-        JOIN (
-            SELECT objid, refobjid, refobjsubid FROM pg_depend
-            WHERE classid = 'pg_class'::regclass AND refclassid = 'pg_class'::regclass
-            UNION
-            SELECT refobjid, adrelid, adnum FROM pg_depend JOIN pg_attrdef ON pg_attrdef.oid = objid
-            WHERE classid = 'pg_attrdef'::regclass AND refclassid = 'pg_class'::regclass
-        ) AS dependency (sequence_oid, table_oid, column_number) ON sequence_oid = seqrelid
-        JOIN pg_attribute ON attrelid = table_oid AND attnum = column_number AND atttypid = ANY ('{int2,int4,int8}'::regtype[])
-        JOIN pg_class ON pg_class.oid = table_oid AND relkind IN ('r', 'p') AND relpersistence <> 't'
+        FROM lagproof.sequence_definition JOIN lagproof.list_sequence_columns() ON sequence_oid = seqrelid
     LOOP
         select_furthest := format('SELECT %s(%I) FROM %s WHERE %2$I BETWEEN $1 AND $2', CASE WHEN usage.is_ascending THEN 'max' ELSE 'min' END,
             usage.attname, usage.table_name);
@@ -225,8 +231,21 @@ END $$;
 -- release_sequences prepares the sequences of a copy that is about to lose its fence without a cutover.
 CREATE OR REPLACE FUNCTION lagproof.release_sequences()
 RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    stopped record;
 BEGIN
     PERFORM FROM lagproof.fence FOR UPDATE;
+    -- No row shows the value of a sequence without an integer column. It skips a million values after the primary's latest
+    -- sample, but at most half of the remaining ones.
+    FOR stopped IN
+        UPDATE lagproof.stopped_sequence SET is_called = is_called OR sampled_value IS NOT NULL, last_value = coalesce(sampled_value + seqincrement *
+            least(1000000, trunc((CASE WHEN seqincrement > 0 THEN seqmax ELSE seqmin END::numeric - sampled_value) / seqincrement / 2)), last_value)
+        FROM lagproof.sequence_definition, lagproof.fence
+        WHERE seqrelid = relation AND mode = 'replica' AND relation NOT IN (SELECT sequence_oid FROM lagproof.list_sequence_columns())
+        RETURNING relation, last_value
+    LOOP
+        RAISE WARNING 'sequence % feeds no integer column, so its value % is an estimate; check it against the rows', stopped.relation, stopped.last_value;
+    END LOOP;
     PERFORM lagproof.resume_sequences();
     PERFORM lagproof.advance_sequences() FROM lagproof.fence WHERE mode IN ('replica', 'held');
 END $$;
