@@ -1,0 +1,16 @@
+# A dump without schema `lagproof` did not restore
+
+Found by the tester of the operator's tools, a model.
+
+**Symptom.** The manual advises `--exclude-schema=lagproof` for an unprivileged role. `pg_restore --single-transaction` then restored
+nothing, because the dump's triggers call functions of that schema.
+
+**Cause.** A trigger is dumped with its table, event triggers and publications belong to no schema, and `pg_dump` has no option that
+omits triggers.
+
+**Fix.** The advice now includes the restore, with a list that leaves those entries out.
+
+**Rejected.** Letting every role read the schema would expose quarantined rows and captured passwords.
+
+**Test.** `TestDumpWithoutSchemaLagproofRestoresAsTheManualSays` in `internal/schema` runs the manual's commands, and compares the
+result with the schema before `start`.
