@@ -27,7 +27,7 @@ would stop writes after an asynchronous failover during a link break.
 
 **Cost.** One row write on the primary for each observed change. A recovery waits up to 2 s more for the replicas.
 
-**Not solved.** A change that no reachable replica has received is unknown when the primary reopens. A replica that
+**Not solved.** A change that neither a reachable replica nor [a log store](disabled-login-works-until-replica-returns.md) has received is unknown when the primary reopens. A replica that
 returns supplies it, unless the primary has exported another change meanwhile; it is then named. A change of the last 5 s
 before the loss may have reached no replica.
 

@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/changelog/rollforward"
 	"lagproof.dev/lagproof/internal/changelog/segment"
 	"lagproof.dev/lagproof/internal/config"
 	"lagproof.dev/lagproof/internal/pg/postgres"
+	"lagproof.dev/lagproof/internal/platform/host"
 	"lagproof.dev/lagproof/internal/platform/rpc"
 	"lagproof.dev/lagproof/internal/schema"
 	"lagproof.dev/lagproof/internal/schema/fence"
@@ -18,6 +20,23 @@ import (
 
 // SequenceHistoryEndpoint, on a replica's agent, returns its samples of the primary's sequences.
 const SequenceHistoryEndpoint rpc.Endpoint[rpc.Empty, fence.SequenceHistory] = "/log/sequence-history"
+
+// retainedAccessEndpoint, on a log store, returns the latest request of schema.RetainAccessEndpoint.
+const retainedAccessEndpoint rpc.Endpoint[rpc.Empty, schema.ReceivedAccess] = "/log/retained-access"
+
+// registerAccessEndpoints makes the store keep the primary's roles in memory. If every store of the site restarts
+// together with the primary, its confirmation waits for the replicas, which then supply them.
+func (s *Service) registerAccessEndpoints() {
+	var retained host.Watched[schema.ReceivedAccess]
+	schema.RetainAccessEndpoint.Handle(s.env.Server, func(_ context.Context, latest schema.ReceivedAccess) (rpc.Empty, error) {
+		retained.Update(func(value *schema.ReceivedAccess) { *value = latest })
+		return rpc.Empty{}, nil
+	})
+	retainedAccessEndpoint.Handle(s.env.Server, func(context.Context, rpc.Empty) (schema.ReceivedAccess, error) {
+		value, _ := retained.Get()
+		return value, nil
+	})
+}
 
 // recoverPrimary makes sure that the primary holds the log through end, because it is the donor of the
 // resync that follows.
@@ -62,11 +81,18 @@ func (l *leader) describeRecovery(database databaseState, end segment.Point) rol
 	}
 }
 
-// readReceivedAccess returns the latest roles of the primary of epoch among the replicas that answer.
+// readReceivedAccess returns the latest roles of the primary of epoch among the replicas and stores that answer.
 func (s *Service) readReceivedAccess(ctx context.Context, epoch uint64) (latest schema.ReceivedAccess) {
 	ctx, cancel := context.WithTimeout(ctx, SurvivorTimeout)
 	defer cancel()
-	for _, answer := range schema.ReceivedAccessEndpoint.CallAll(ctx, s.env.Client, s.listReplicaAgents(), rpc.Empty{}) {
+	var storeAnswers []rpc.Result[schema.ReceivedAccess]
+	var calls sync.WaitGroup
+	calls.Go(func() {
+		storeAnswers = retainedAccessEndpoint.CallAll(ctx, s.env.Client, append([]config.Node{s.env.Node}, s.peers...), rpc.Empty{})
+	})
+	replicaAnswers := schema.ReceivedAccessEndpoint.CallAll(ctx, s.env.Client, s.listReplicaAgents(), rpc.Empty{})
+	calls.Wait()
+	for _, answer := range append(replicaAnswers, storeAnswers...) {
 		if record := answer.Response.Record; record.Epoch == epoch && record.Version > latest.Record.Version {
 			latest = answer.Response
 		}

@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 
+	"lagproof.dev/lagproof/internal/config"
 	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/internal/platform/rpc"
 )
@@ -18,6 +20,10 @@ const (
 	ReceivedAccessEndpoint rpc.Endpoint[rpc.Empty, ReceivedAccess] = "/schema/received-access"
 	// restoreAccessEndpoint is RestoreAccess for a replica that the log store did not reach before the primary reopened.
 	restoreAccessEndpoint rpc.Endpoint[ReceivedAccess, rpc.Empty] = "/schema/restore-access"
+	// RetainAccessEndpoint, on a log store, receives each export of the primary, for a restore while no replica answers.
+	RetainAccessEndpoint rpc.Endpoint[ReceivedAccess, rpc.Empty] = "/log/retain-access"
+
+	retainAccessTimeout = 2 * time.Second
 )
 
 // ErrAccessNotRestored reports that a restored primary keeps a login, password, privilege or setting of its backup.
@@ -28,6 +34,21 @@ type ReceivedAccess struct {
 	Record accessRecord `json:"record"`
 	// Local supplies the values of Record.Digests, as far as the replica has adopted them.
 	Local access `json:"local"`
+}
+
+// exportAndRetainAccess is exportAccess, and also sends a recorded state to the log stores of the site. It does not wait
+// for them, because the next export repeats the call.
+func (s *Service) exportAndRetainAccess(ctx context.Context, connection *pgx.Conn) (access, error) {
+	exported, err := exportAccess(ctx, connection)
+	if err == nil && exported.RecordVersion != 0 {
+		stores := s.environment.Config.SelectNodes(config.RoleLogStore, s.environment.Node.Shard, s.environment.Node.Site)
+		go func() {
+			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), retainAccessTimeout)
+			defer cancel()
+			RetainAccessEndpoint.CallAll(ctx, s.environment.Client, stores, ReceivedAccess{exported.getRecord(), exported})
+		}()
+	}
+	return exported, err
 }
 
 func loadReceivedAccess(ctx context.Context, connection *pgx.Conn) (ReceivedAccess, error) {

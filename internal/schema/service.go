@@ -112,7 +112,7 @@ func New(environment *host.Environment) (*Service, error) {
 	})
 	handle(s, dumpEndpoint, (&dumper{Service: s}).createDump)
 	handle(s, referenceEndpoint, s.loadReference)
-	handle(s, accessEndpoint, exportAccess)
+	handle(s, accessEndpoint, s.exportAndRetainAccess)
 	handle(s, ReceivedAccessEndpoint, loadReceivedAccess)
 	handleRequest(s, restoreAccessEndpoint, restoreAccessAfterReopening)
 	handleRequest(s, inventoryEndpoint, loadInventory)
@@ -174,6 +174,10 @@ func (s *Service) refreshPeriodically(ctx context.Context, connection *pgx.Conn)
 		status, err := s.refreshStatus(ctx, connection, false)
 		if err == nil && state.position == control.StateStreaming {
 			err = refreshStaleViews(ctx, s.environment.Logger, connection)
+		}
+		if err == nil && state.position == control.StatePrimary {
+			// A log store that restarts needs the roles again, even if no replica requests them.
+			_, err = s.exportAndRetainAccess(ctx, connection)
 		}
 		if err == nil && state.failureCount > 0 {
 			err = retryOversizedIndex(ctx, s.environment.Logger, connection)

@@ -69,8 +69,9 @@ func selectStandby(t *testing.T, dsn string) string {
 
 func TestPrimaryRestoredFromAnOldDiskIsRolledForward(t *testing.T) {
 	t.Parallel()
-	source, target := pgtest.Start(t, pgtest.WithSetting("fsync", "on")), pgtest.Start(t,
-		pgtest.WithSetting("fsync", "on")).DSN()
+	source, targetServer := pgtest.Start(t, pgtest.WithSetting("fsync", "on")), pgtest.Start(t,
+		pgtest.WithSetting("fsync", "on"))
+	target := targetServer.DSN()
 	const insertInvoicesSQL = "INSERT INTO invoice (amount) SELECT generate_series(1, 1000);"
 	pgtest.Exec(
 		t, source.DSN(),
@@ -96,6 +97,29 @@ func TestPrimaryRestoredFromAnOldDiskIsRolledForward(t *testing.T) {
 
 	require.False(t, pgtest.QueryValue[bool](t, source.DSN(), canLogInSQL))
 	requireGeneration(t, target, 2)
+
+	// The log store supplies a change of a role while no replica can.
+	replicateLogin := func(expected bool) {
+		pgtest.Exec(t, source.DSN(), map[bool]string{true: "ALTER ROLE former LOGIN", false: "ALTER ROLE former NOLOGIN"}[expected])
+		harness.WaitUntil(t, "the target follows the role", func() bool {
+			return pgtest.QueryValue[bool](t, target, canLogInSQL) == expected
+		})
+		directory.waitForMatch()
+	}
+	replicateLogin(true)
+	restoreDisk = source.SaveDisk(t)
+	pgtest.Exec(t, source.DSN(), "UPDATE invoice SET amount = 0")
+	replicateLogin(false)
+	targetServer.RunWhileStopped(t, func() {
+		restoreDisk()
+		harness.WaitUntil(t, "the primary is rolled forward", func() bool {
+			return pgtest.QueryValue[bool](t, source.DSN(),
+				"SELECT mode = 'open' AND (SELECT max(amount) FROM invoice) = 0 FROM lagproof.fence")
+		})
+		require.False(t, pgtest.QueryValue[bool](t, source.DSN(), canLogInSQL))
+	})
+	directory.waitForMatch()
+
 	pgtest.Exec(t, source.DSN(), insertInvoicesSQL+"INSERT INTO depot DEFAULT VALUES")
 	directory.requireExit(harness.ExitSuccess, "cutover", "--to", "cloud-a", "--timeout", "1m")
 	require.NoError(t, oracle.CompareTables(t.Context(), source.DSN(), target))

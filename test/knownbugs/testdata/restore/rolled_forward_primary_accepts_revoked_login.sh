@@ -1,7 +1,7 @@
 #!/bin/bash
-# While the only replica is down, a contractor's role gets LOGIN and the primary's disk is saved. The replica returns, LOGIN is
+# While the nodes are stopped, a contractor's role gets LOGIN and the primary's disk is saved. The nodes return, LOGIN is
 # revoked again, and the replica adopts both changes. The primary is then restored from that snapshot, with the replica reachable.
-# CONTROL=1 keeps the replica running, so that it has received LOGIN before the snapshot.
+# CONTROL=1 keeps the nodes running, so that the replica has received LOGIN before the snapshot.
 # EXPECTED: the rolled-forward primary refuses the role, whose revocation a reachable replica has received.
 source "$(dirname "$0")/../lib/own_servers.sh" || exit 2
 
@@ -14,13 +14,13 @@ run_setup_sql "$SOURCE_PORT" -c "CREATE ROLE contractor NOLOGIN PASSWORD 'secret
 initialize_nodes
 start_migration
 wait_for_preconditions
-[ "${CONTROL:-}" = 1 ] || stop_server target
-run_setup_sql "$GATEWAY_PORT" -c "ALTER ROLE contractor LOGIN"
+[ "${CONTROL:-}" = 1 ] || stop_nodes
+run_setup_sql "$SOURCE_PORT" -c "ALTER ROLE contractor LOGIN"
 [ "${CONTROL:-}" != 1 ] || wait_for_login true
 stop_server source
 cp -a source snapshot
 start_server source
-[ "${CONTROL:-}" = 1 ] || start_server target
+[ "${CONTROL:-}" = 1 ] || start_nodes || abort_setup "the gateway accepts no connection"
 wait_until 40 insert_invoice "$GATEWAY_PORT" || abort_setup "the gateway accepts no write"
 wait_for_login true
 run_setup_sql "$GATEWAY_PORT" -c "ALTER ROLE contractor NOLOGIN"
