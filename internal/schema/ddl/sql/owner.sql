@@ -190,6 +190,7 @@ RETURNS SETOF record LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET 
 DECLARE
     scripts record;
     check_count integer := 0;
+    error_location text;
 BEGIN
     RETURN QUERY EXECUTE format('SELECT * FROM %s($1, $2, $3) AS result (%s)',
         lagproof.prepare_role_function(lagproof.choose_role(relation), parameter_count), result_columns)
@@ -208,7 +209,11 @@ EXCEPTION WHEN OTHERS OR query_canceled OR assert_failure THEN
     -- No other session sees these privileges. GRANT fails after a concurrent one, and tables can share a function.
     PERFORM pg_advisory_xact_lock('pg_class'::regclass::integer, 0);
     scripts := lagproof.build_owner_grants(relation);
-    IF scripts.grant_script IS NULL THEN
+    GET STACKED DIAGNOSTICS error_location = PG_EXCEPTION_CONTEXT;
+    IF scripts.grant_script IS NULL AND split_part(error_location, E'\n', 1) ~ '\mRAISE\M' THEN
+        -- The server has denied nothing, and the application's message can quote a row value.
+        RAISE;
+    ELSIF scripts.grant_script IS NULL THEN
         -- A check can need any privilege of the client that wrote the row, and the primary has evaluated it.
         check_count := lagproof.suspend_checks(relation);
         IF check_count = 0 AND SQLSTATE = '42501' THEN
