@@ -174,10 +174,9 @@ func (s *Service) readEvidence(
 		return nil, err
 	}
 	// VACUUM FULL gives the table a new file without logging a write of any row.
-	fileNodes := table.ListFileNodes()
-	if slices.Contains(evidence.gap.ListReplacedFiles(fileNodes), table.Catalog.OID) {
-		// The first file of a table is named after its OID.
-		fileNodes = append(fileNodes, table.Catalog.OID)
+	fileNodes, err := addFormerFiles(ctx, conn, evidence.gap, table.Catalog.OID, table.ListFileNodes())
+	if err != nil {
+		return nil, err
 	}
 	isKeyChanged, err := evidence.checkKeyChanged(ctx, conn, table.Catalog)
 	if err != nil {

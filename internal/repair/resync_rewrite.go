@@ -16,6 +16,22 @@ import (
 const attributesSQL = "SELECT jsonb_agg(" + walscan.AttributeSQL + ` ORDER BY attnum)
 	FROM pg_attribute WHERE attrelid = $1 AND attnum > 0`
 
+// formerFilesSQL selects those of the files $2 that the table with OID $1 has had. The first file of a table is named after its OID.
+const formerFilesSQL = `
+	SELECT ARRAY(SELECT unnest($2::oid[]) INTERSECT (
+		SELECT $1::oid UNION SELECT (payload -> 'former_files' ->> $1::oid::text)::oid FROM lagproof.ddl_history))`
+
+// addFormerFiles appends to fileNodes the files that gap has replaced by them, if they were those of the table with oid.
+func addFormerFiles(ctx context.Context, conn *pgx.Conn, gap *walscan.Gap, oid uint32, fileNodes []uint32) ([]uint32, error) {
+	replaced := gap.ListReplacedFiles(fileNodes)
+	if len(replaced) == 0 {
+		return fileNodes, nil
+	}
+	var formerFiles []uint32
+	err := conn.QueryRow(ctx, formerFilesSQL, oid, replaced).Scan(&formerFiles)
+	return append(fileNodes, formerFiles...), err
+}
+
 // describeRewrite adds to described the keys that the gap wrote before a rewrite of table, which gives every row a new
 // xmin. fileNodes are the known files of table, newest first.
 func (s *Service) describeRewrite(ctx context.Context, conn *pgx.Conn, site string, gap *walscan.Gap,

@@ -55,10 +55,14 @@ func TestGapNeverLosesOrResurrectsAnAcknowledgedRow(t *testing.T) {
 	}, {
 		{name: "reindexed table", gapSQL: []string{gapInsertSQL, gapVacuumSQL}, losesWAL: true, isAutomatic: true},
 		{name: "lost machine", gapSQL: []string{gapInsertSQL, gapUpdateSQL}, losesWAL: true, losesIndex: true, isAutomatic: true},
+		{
+			name: "second rewrite after a lost machine", setupSQL: "CLUSTER TARGET USING TARGET_pkey", losesIndex: true, isAutomatic: true,
+			gapSQL: []string{gapUpdateSQL, gapRewriteSQL + "; CREATE TABLE payment (id int PRIMARY KEY)"},
+		},
 		{name: "unknown former file", gapSQL: []string{gapDeleteSQL, gapVacuumSQL}, losesIndex: true},
 		{name: "rewrite without WAL", gapSQL: []string{gapUpdateSQL, gapRewriteSQL}, isDamaged: true, losesWAL: true},
 	}, {
-		{name: "two rewrites", gapSQL: []string{strings.Join([]string{
+		{name: "two rewrites", isAutomatic: true, gapSQL: []string{strings.Join([]string{
 			gapRewriteSQL, gapUpdateSQL, gapDeleteSQL, "ALTER TABLE TARGET ALTER amount TYPE int",
 		}, "; ")}},
 		{name: "update before and after a rewrite", gapSQL: []string{gapUpdateSQL, gapRewriteSQL, gapUpdateSQL}, isDamaged: true},
