@@ -18,3 +18,11 @@ A known limit, which the tester of the known issues, a model, reproduced.
 must precede the check, or that changes a role after its own `COMMIT`. Such a change [blocks the rollback by name](statements-without-a-trigger.md).
 
 **Test.** `TestFenceCannotCloseBetweenTheCheckAndTheRoleChange`.
+
+## The remaining window
+
+**Fix.** For such a query the gateway opens another connection, checks the fence there, and keeps that transaction open until the client's has ended. It takes no
+snapshot in the client's session, and outlasts the client's `COMMIT`. A session-level lock would have needed a release in an aborted transaction, and `LOCK TABLE` cannot check the epoch.
+
+**Cost.** One login for such a query, which fails if the server has no free connection. If the gateway is killed while the query waits, the statement can still run, but
+no client receives its result.

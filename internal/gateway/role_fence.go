@@ -1,11 +1,17 @@
 package gateway
 
 import (
+	"cmp"
+	"context"
+	"time"
+
 	"github.com/jackc/pgerrcode"
+	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"lagproof.dev/lagproof/internal/gateway/sqlscan"
 	"lagproof.dev/lagproof/internal/gateway/wire"
+	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/internal/topology"
 )
 
@@ -17,9 +23,7 @@ const (
 )
 
 func (s *session) needsFenceCheckLocked(messageType byte, summary *sqlscan.Summary) bool {
-	// The check is a query, after which the open transaction would refuse SET TRANSACTION.
-	if !summary.Has(sqlscan.ChangesRoles) || messageType == wire.Parse ||
-		summary.Has(sqlscan.SetsTransactionMode) && s.requests.isInTransaction {
+	if !summary.Has(sqlscan.ChangesRoles) || messageType == wire.Parse {
 		return false
 	}
 	state, _ := s.service.env.Topology.Get()
@@ -30,6 +34,15 @@ func (s *session) needsFenceCheckLocked(messageType byte, summary *sqlscan.Summa
 // check shares the transaction of a Bind, and its failure skips the batch. A Query is a batch of its own, so the
 // caller must replace it if the fence's refusal is returned.
 func (s *session) checkFenceLocked(messageType byte, summary *sqlscan.Summary) (refusal *clientError, err error) {
+	if s.endpoint.kind == primaryEndpoint && summary.Has(sqlscan.SetsTransactionMode|sqlscan.ContinuesAfterTransaction) {
+		if refusal, err := s.lockFenceLocked(); refusal != nil || err != nil {
+			return refusal, err
+		}
+	}
+	// The check is a query, after which the open transaction would refuse SET TRANSACTION.
+	if summary.Has(sqlscan.SetsTransactionMode) && s.requests.isInTransaction {
+		return nil, nil
+	}
 	if messageType != wire.Query {
 		s.injectNamedStatementLocked(checkFenceSQL)
 		return nil, nil
@@ -50,6 +63,36 @@ func (s *session) checkFenceLocked(messageType byte, summary *sqlscan.Summary) (
 		return nil, err
 	}
 	return &failure, nil
+}
+
+// lockFenceLocked keeps the fence open, from another connection, until the session returns its permit. It serves a
+// request whose role statement cannot share a transaction with the check.
+func (s *session) lockFenceLocked() (refusal *clientError, err error) {
+	current, number := s.server, s.transactionCount
+	if s.fenceLockNumber == number {
+		return nil, nil
+	}
+	// The open batch keeps the permit while the mutex is released.
+	s.requests.isBatchOpen = true
+	var connection *pgx.Conn
+	err = s.runUnlocked(func() (err error) {
+		ctx, cancel := context.WithTimeout(s.ctx, s.service.settings.QueueTimeout)
+		defer cancel()
+		connection, err = current.LockFence(ctx, current.route.epoch)
+		return err
+	})
+	if err != nil {
+		return newStatementError(cmp.Or(postgres.GetSQLState(err), pgerrcode.CannotConnectNow),
+			"the lagproof gateway could not check the fence for a role statement: %v", err), s.getCauseLocked()
+	}
+	s.fenceLockNumber = number
+	go func() {
+		defer postgres.Close(connection)
+		for s.getCurrentTransactionNumber() == number {
+			time.Sleep(backlogPollInterval)
+		}
+	}()
+	return nil, s.getCauseLocked()
 }
 
 // beginFencedTransactionLocked checks the fence in a transaction that the next Query continues, so that no cutover can

@@ -64,15 +64,28 @@ func TestFenceCannotCloseBetweenTheCheckAndTheRoleChange(t *testing.T) {
 		f.installFence(sourceSite, control.StatePrimary)
 		f.UpdateTopology(func(state *topology.State) { state.Phase = topology.PhaseRunning })
 		client, direct := f.connectClient(), pgtest.Connect(t, f.getCopyDSN(sourceSite))
-		executeSQL(t, direct, "SELECT pg_advisory_lock(1)")
-		result := startSQL(client, "SELECT pg_advisory_xact_lock(1); CREATE ROLE late")
-		require.Eventually(t, func() bool {
-			return queryValue[bool](t, direct, "SELECT EXISTS (SELECT FROM pg_locks WHERE NOT granted)")
-		}, time.Minute, 10*time.Millisecond)
-		requireSQLState(t, pgerrcode.LockNotAvailable, trySQL(direct, `SET LOCAL lock_timeout = 1;
-			SELECT lagproof.set_fence((true, 'closed', 1, 1, 'closed', 0, 0))`))
-		executeSQL(t, direct, "SELECT pg_advisory_unlock(1)")
-		require.NoError(t, <-result)
+		const (
+			roleSQL  = "SELECT pg_advisory_xact_lock(1); CREATE ROLE late"
+			closeSQL = "SELECT lagproof.set_fence((true, 'closed', 1, 1, 'closed', 0, 0))"
+		)
+		for _, queries := range [][2]string{
+			{"", roleSQL},
+			{"", "BEGIN ISOLATION LEVEL SERIALIZABLE;" + roleSQL + "; COMMIT"},
+			{"BEGIN", "SET TRANSACTION ISOLATION LEVEL SERIALIZABLE;" + roleSQL + "; COMMIT"},
+			{"BEGIN", "COMMIT;" + roleSQL},
+		} {
+			executeSQL(t, direct, "SELECT pg_advisory_lock(1)")
+			executeSQL(t, client, queries[0])
+			result := startSQL(client, queries[1])
+			require.Eventually(t, func() bool {
+				return queryValue[bool](t, direct, "SELECT EXISTS (SELECT FROM pg_locks WHERE NOT granted)")
+			}, time.Minute, 10*time.Millisecond)
+			requireSQLState(t, pgerrcode.LockNotAvailable, trySQL(direct, "SET LOCAL lock_timeout = 1;"+closeSQL))
+			executeSQL(t, direct, "SELECT pg_advisory_unlock(1)")
+			require.NoError(t, <-result, queries)
+			executeSQL(t, direct, `DROP ROLE late; SET LOCAL lagproof.agent = on; SET LOCAL lock_timeout = '1min';
+				ALTER SEQUENCE lagproof.accepted_epoch CACHE 1`)
+		}
 
 		t.Log("the Query commits as without the check, also if the schema has not been upgraded")
 		for _, setup := range []string{"", "DROP FUNCTION lagproof.check_fence_in_plan"} {
@@ -92,5 +105,12 @@ func TestFenceCannotCloseBetweenTheCheckAndTheRoleChange(t *testing.T) {
 			AS 'BEGIN RAISE read_only_sql_transaction; END'`)
 		requireSQLState(t, pgerrcode.ReadOnlySQLTransaction, trySQL(client, "CREATE ROLE added"))
 		require.False(t, queryValue[bool](t, client, "SELECT to_regrole('added') IS NOT NULL"))
+
+		t.Log("the fence closes inside the client's transaction")
+		executeSQL(t, client, "BEGIN")
+		executeSQL(t, direct, closeSQL)
+		requireSQLState(t, pgerrcode.ReadOnlySQLTransaction,
+			trySQL(client, "SET TRANSACTION ISOLATION LEVEL SERIALIZABLE; CREATE ROLE added; COMMIT"))
+		require.False(t, queryValue[bool](t, direct, "SELECT to_regrole('added') IS NOT NULL"))
 	})
 }

@@ -108,6 +108,8 @@ type session struct {
 	cancels           cancelState
 	commits           commitWatch
 	transactionCount  uint64
+	// fenceLockNumber is the transactionCount at the latest success of lockFenceLocked.
+	fenceLockNumber uint64
 	// batchCount is the number of batches of the open transaction or pipeline.
 	batchCount                                               int
 	transactionStartTime, batchStartTime, transactionEndTime time.Time
