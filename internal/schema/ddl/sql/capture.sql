@@ -178,6 +178,8 @@ BEGIN
     IF command_tag IN ('CREATE TABLE', 'CREATE FOREIGN TABLE', 'ALTER TABLE') AND statement ~* '\mPARTITION\M.*\mVALUES\M' THEN
         statement := lagproof.substitute_partition_bound(command_tag, statement, has_standard_strings);
     END IF;
+    -- A replica has these already; see drop_restored_trigger.
+    statement := regexp_replace(statement, '^CREATE (?=TRIGGER "?lagproof_(?:fence|encoding)"? )', 'CREATE OR REPLACE ');
     IF statement ~* '\mSESSION_USER\M' THEN
         statement := lagproof.substitute_session_user(command_tag, statement, has_standard_strings);
     END IF;

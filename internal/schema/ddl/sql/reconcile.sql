@@ -242,3 +242,29 @@ BEGIN
         WHERE table_oid = to_regclass(substring(statement FROM ' ONLY (.*) REPLICA IDENTITY FULL$'));
     END IF;
 END $function$;
+
+-- A dump of a table has lagproof's triggers, which the restored table has already got. This drops the one that the client's
+-- statement is about to create, so the table never lacks it outside that statement.
+CREATE OR REPLACE FUNCTION lagproof.drop_restored_trigger()
+RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on AS $function$
+DECLARE
+    names text[] := regexp_match(current_query(),
+        '^(?:\s|--[^\n\r]*[\n\r])*CREATE TRIGGER "?(lagproof_fence|lagproof_encoding)"? [A-Z ]+ ON ((?:(?:"[^"]+")+|\w+)\.(?:(?:"[^"]+")+|\w+)) FOR EACH (.*)$');
+    call_stack text;
+    replication_role text := current_setting('session_replication_role');
+BEGIN
+    GET DIAGNOSTICS call_stack = PG_CONTEXT;
+    -- Only then is the current command that statement, and captured.
+    IF names IS NULL OR names[3] ~* '\mCREATE\M' OR strpos(call_stack, E'\n') > 0 OR lagproof.is_agent_statement() THEN
+        RETURN;
+    END IF;
+    IF EXISTS (
+        SELECT FROM pg_trigger JOIN pg_class ON pg_class.oid = tgrelid
+        WHERE tgrelid = to_regclass(names[2]) AND tgname = names[1] AND relnamespace <> 'lagproof'::regnamespace
+          AND pg_has_role(session_user, relowner, 'MEMBER')
+    ) THEN
+        PERFORM lagproof.add_suppression_depth(1), set_config('session_replication_role', 'replica', true);
+        EXECUTE format('DROP TRIGGER %I ON %s', names[1], to_regclass(names[2]));
+        PERFORM lagproof.add_suppression_depth(-1), set_config('session_replication_role', replication_role, true);
+    END IF;
+END $function$;
