@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -68,6 +69,52 @@ type sequenceDefinition struct {
 	Increment, MinValue, MaxValue int64
 	// ColumnLimits has the largest value of each integer column that the sequence feeds.
 	ColumnLimits []int64
+	Cycles       bool
+}
+
+// canWrapFrom reports whether the sequence can pass the end of its range after value, without overflowing a column.
+func (d sequenceDefinition) canWrapFrom(value int64) bool {
+	return d.Cycles && value >= d.MinValue && value <= d.MaxValue &&
+		!slices.ContainsFunc(d.ColumnLimits, func(limit int64) bool { return d.MaxValue > limit || d.MinValue < -limit-1 })
+}
+
+// countSteps returns how many increments lie between first and last, which must not precede it.
+func (d sequenceDefinition) countSteps(first, last int64) uint64 {
+	if d.Increment < 0 {
+		return uint64(first-last) / uint64(-d.Increment)
+	}
+	return uint64(last-first) / uint64(d.Increment)
+}
+
+// planCyclicAdvance moves at most half a cycle from the primary's sampledValue. ownValue can come from rows of the
+// previous cycle, so it counts only within that half.
+func (d sequenceDefinition) planCyclicAdvance(margin float64, ownValue, sampledValue int64) SequenceAdvance {
+	first, last := d.MinValue, d.MaxValue
+	if d.Increment < 0 {
+		first, last = last, first
+	}
+	maxStepCount, stepCount := d.countSteps(first, last)/2, uint64(0)
+	if (ownValue > sampledValue) == (d.Increment > 0) && d.countSteps(sampledValue, ownValue) <= maxStepCount {
+		stepCount = d.countSteps(sampledValue, ownValue)
+	}
+	advance := d.newAdvance(margin, maxStepCount-stepCount)
+	stepCount += uint64(advance.Margin)
+	advance.LastValue = sampledValue + int64(stepCount)*d.Increment
+	if remainingCount := d.countSteps(sampledValue, last); stepCount > remainingCount {
+		advance.LastValue = first + int64(stepCount-remainingCount-1)*d.Increment
+	}
+	return advance
+}
+
+// newAdvance returns an advance without LastValue.
+func (d sequenceDefinition) newAdvance(margin float64, maxMargin uint64) SequenceAdvance {
+	advance := SequenceAdvance{
+		Name: change.TableName{Schema: d.Schema, Table: d.Name}, Margin: int64(maxMargin), IsReduced: true,
+	}
+	if margin < float64(advance.Margin) {
+		advance.Margin, advance.IsReduced = int64(margin), false
+	}
+	return advance
 }
 
 // planAdvance skips margin values after the furthest of knownValues, of which the first is within the sequence's range.
@@ -91,16 +138,11 @@ func (d sequenceDefinition) planAdvance(margin float64, knownValues ...int64) Se
 			d.MinValue, d.MaxValue = max(d.MinValue, -limit), min(d.MaxValue, limit)
 		}
 	}
-	remainingCount := uint64(d.MaxValue-furthest) / uint64(d.Increment)
+	last := d.MaxValue
 	if d.Increment < 0 {
-		remainingCount = uint64(furthest-d.MinValue) / uint64(-d.Increment)
+		last = d.MinValue
 	}
-	advance := SequenceAdvance{
-		Name: change.TableName{Schema: d.Schema, Table: d.Name}, Margin: int64(remainingCount / 2), IsReduced: true,
-	}
-	if margin < float64(advance.Margin) {
-		advance.Margin, advance.IsReduced = int64(margin), false
-	}
+	advance := d.newAdvance(margin, d.countSteps(furthest, last)/2)
 	advance.LastValue = furthest + advance.Margin*d.Increment
 	return advance
 }
@@ -115,7 +157,7 @@ func PlanSequenceAdvances(
 		return nil, err
 	}
 	rows, _ := querier.Query(ctx, `
-		SELECT nspname, relname, seqincrement, seqmin, seqmax, limits
+		SELECT nspname, relname, seqincrement, seqmin, seqmax, limits, seqcycle
 		FROM lagproof.sequence_definition JOIN pg_class ON pg_class.oid = seqrelid JOIN pg_namespace ON pg_namespace.oid = relnamespace
 		LEFT JOIN (
 			SELECT refobjid, array_agg(CASE typlen WHEN 2 THEN 32767 ELSE 2147483647 END) AS limits
@@ -144,6 +186,9 @@ func PlanSequenceAdvances(
 			}
 		}
 		advances[index] = definition.planAdvance(margin, knownValues...)
+		if latestValue, isSampled := latest[name]; isSampled && definition.canWrapFrom(latestValue) {
+			advances[index] = definition.planCyclicAdvance(margin, own[name], latestValue)
+		}
 	}
 	return advances, nil
 }
