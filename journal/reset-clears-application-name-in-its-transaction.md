@@ -6,6 +6,6 @@
 - **Fix.** An assignment follows each such statement: after its Execute, or inside its query string. The gateway hides the
   response. A pipeline waits after `DISCARD ALL`.
 - **Not chosen.** The name as a startup parameter would need a pool for each terminal.
-- **Limit.** A reset inside a function is not seen. A string is not changed after a backslash, where the tokens depend on
+- **Limit.** A reset inside a function is mended only after its transaction. A string is not changed after a backslash, where the tokens depend on
   settings. The position of a later syntax error in that string counts the inserted text.
 - **Test.** `TestApplicationNameFollowsAResetAtOnce` in `internal/gateway`.

@@ -26,6 +26,9 @@ func (s *session) addFunctionFlags(summary *sqlscan.Summary, sql []byte, hasBack
 	} else if s.isPooled {
 		mask = sqlscan.AssignsEpoch
 	}
+	if s.isPooled {
+		mask |= sqlscan.RunsAssignment
+	}
 	if len(effects.Forwardings) > 0 {
 		calls := sqlscan.ScanForwardedCalls(sql, hasBackslashEscapes, effects.FindForwardings)
 		if s.isPooled {

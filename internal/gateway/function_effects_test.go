@@ -41,6 +41,26 @@ func TestSettingThatAnArgumentOrAQueryStringNamesSurvivesACutover(t *testing.T) 
 	})
 }
 
+func TestSettingThatAFunctionAssignsFollowsAPooledSession(t *testing.T) {
+	f := startFixture(t, withPoolSize(1))
+	f.executeAtBothSites(`
+		CREATE FUNCTION run_set() RETURNS void LANGUAGE plpgsql AS 'BEGIN IF true THEN SET search_path = north; END IF; END';
+		CREATE FUNCTION run_string() RETURNS void LANGUAGE plpgsql AS $$ BEGIN EXECUTE format('SET search_path = %I', 'north'); END $$;
+		CREATE FUNCTION run_call() RETURNS text RETURN set_config('search_path', 'north', false);
+		CREATE FUNCTION run_nested() RETURNS void LANGUAGE sql AS 'SELECT run_set()';
+		CREATE FUNCTION run_privileged() RETURNS void SECURITY DEFINER LANGUAGE plpgsql AS
+			'BEGIN SET session_replication_role = replica; SET session_replication_role = origin; SET search_path = north; END'`)
+	pgtest.Exec(t, f.server.DSN(), "CREATE ROLE terminal LOGIN PASSWORD 't'")
+	connect := func() *pgx.Conn { return pgtest.Connect(t, f.getRoleDSN("terminal", "t", "")) }
+	other := connect()
+	for _, name := range []string{"run_set", "run_string", "run_call", "run_nested", "run_privileged"} {
+		client := connect()
+		executeSQL(t, client, "SELECT "+name+"()")
+		require.NotEqual(t, "north", getSetting(t, other, "search_path"), name)
+		require.Equal(t, "north", getSetting(t, client, "search_path"), name)
+	}
+}
+
 func TestSessionWhoseRelationOrArgumentCreatedHiddenStateEndsAtACutover(t *testing.T) {
 	f := startFixture(t)
 	f.executeAtBothSites(`

@@ -89,7 +89,7 @@ type settingNames struct {
 
 // addSummary records a statement.
 func (o *observations) addSummary(summary *sqlscan.Summary) {
-	o.hasChangedSettings = o.hasChangedSettings || summary.Has(sqlscan.AssignsSetting)
+	o.hasChangedSettings = o.hasChangedSettings || summary.Has(sqlscan.AssignsSetting|sqlscan.RunsAssignment)
 	o.mayBeUnmovable = o.mayBeUnmovable || summary.Feature != ""
 	o.ownEpoch.addSummary(summary)
 	if summary.Has(sqlscan.CreatesHiddenState) {
@@ -196,9 +196,9 @@ func (s *session) parseSettings(rows [][]string, query settingNames, source *rou
 			parsed.values[row[1]], isHidden[row[1]] = string(value), row[0] == "hidden"
 			if row[3] == "true" {
 				rank[row[1]] = rank[roleSetting] + 1
-			} else if s.origin.HasLoginTrigger && len(row) > 4 && row[4] == "true" {
+			} else if len(row) > 4 && row[4] == "true" {
 				// Like a hidden setting, it is assigned only if the new connection has another value.
-				isHidden[row[1]], parsed.hasPrivilegedValue = true, true
+				isHidden[row[1]], parsed.hasPrivilegedValue = true, s.origin.HasLoginTrigger
 			}
 		}
 	}

@@ -130,6 +130,7 @@ func (s *shard) run(ctx context.Context) {
 		runEvery(maintenanceInterval, func() {
 			for _, client := range target.listSessions() {
 				client.terminateIfAbandoned()
+				client.finishIdlePreparation()
 			}
 		})
 		runEvery(maintenanceInterval, func() { s.askPeersForPromotion(ctx, target.route.Load()) })

@@ -13,9 +13,13 @@ import (
 	"lagproof.dev/lagproof/internal/changelog"
 	"lagproof.dev/lagproof/internal/gateway/sqlscan"
 	"lagproof.dev/lagproof/internal/gateway/wire"
+	"lagproof.dev/lagproof/internal/platform/host"
 	"lagproof.dev/lagproof/internal/schema/control"
 	"lagproof.dev/lagproof/internal/topology"
 )
+
+// barrierRepeatInterval is how often a marker that the log lacks is emitted again.
+const barrierRepeatInterval = time.Second
 
 // writeBarrier is the latest attempt to find the end of a shard's log.
 type writeBarrier struct {
@@ -111,11 +115,20 @@ func (s *shard) findWritePosition(ctx context.Context) (change.Position, error) 
 }
 
 func (s *shard) emitBarrier(ctx context.Context) (change.Position, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	marker := control.NewMarker(change.MarkerBarrier, nil)
 	emit := func(ctx context.Context, marker change.Marker) error {
 		return s.primary.route.Load().copy.RunWrites(ctx, func(ctx context.Context, connection *pgx.Conn) error {
 			return control.EmitMarker(ctx, connection, marker)
 		})
 	}
+	go func() {
+		// A marker that precedes the log's slot is never logged. Each repetition also follows the caller's commit.
+		for host.Sleep(ctx, barrierRepeatInterval) == nil {
+			_ = emit(ctx, marker)
+		}
+	}()
 	logClient := changelog.NewShardClient(s.service.env, s.name)
-	return logClient.LogMarker(ctx, control.NewMarker(change.MarkerBarrier, nil), s.service.settings.ReadTimeout, emit)
+	return logClient.LogMarker(ctx, marker, s.service.settings.ReadTimeout, emit)
 }

@@ -2,6 +2,7 @@ package gateway_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/jackc/pgerrcode"
 	"github.com/stretchr/testify/require"
@@ -72,5 +73,18 @@ func TestWritePositionDoesNotOutlastItsTransaction(t *testing.T) {
 			}
 			require.Equal(t, "unknown", getSetting(t, client, "lagproof.write_position"), statements)
 		}
+	})
+}
+
+// No log store runs, so no marker is logged.
+func TestWritePositionRepeatsAMarkerThatIsNotLogged(t *testing.T) {
+	f := startFixture(t, withReadTimeout(2*time.Second))
+	agent := f.installFence(sourceSite, control.StatePrimary)
+	executeSQL(t, agent, `CREATE SEQUENCE public.marker_count; DROP FUNCTION lagproof.emit_marker;
+		CREATE FUNCTION lagproof.emit_marker(text, text, text) RETURNS bigint RETURN nextval('public.marker_count')`)
+	client := f.connectClient()
+	waitUntil(t, func() bool {
+		executeSQL(t, agent, "SELECT setval('public.marker_count', 1, false)")
+		return trySQL(client, showPositionSQL) != nil && queryValue[bool](t, agent, "SELECT last_value > 1 FROM public.marker_count")
 	})
 }

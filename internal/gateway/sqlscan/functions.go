@@ -19,6 +19,8 @@ type Body struct {
 	// SettingNames lists the custom settings that it assigns, also locally.
 	SettingNames     []string
 	TakesSessionLock bool
+	// MayAssignSetting is set if it has an assignment that is not local.
+	MayAssignSetting bool
 	// Flags can have ComputesSettingName, DisablesReadOnly, WritesLargeObject, AssignsEpoch and CreatesHiddenState. The last
 	// stands for setseed, and for dblink_connect without dblink_disconnect.
 	// AssignsSetting stands for a setting that read endpoints enforce.
@@ -52,6 +54,7 @@ func ScanBody(text []byte, signature Signature) Body {
 	return Body{
 		SettingNames:     append(summary.SettingNames, findAssignedNames(text)...),
 		TakesSessionLock: sessionLockPattern.Match(text), Flags: flags, Forwardings: forwardings,
+		MayAssignSetting: summary.Has(AssignsSetting) || hasSessionAssignment(lexer{input: text}),
 	}
 }
 
@@ -63,6 +66,19 @@ func (s *Summary) GetBodyFlags() Flags {
 		flags |= ComputesSettingName
 	}
 	return flags
+}
+
+// hasSessionAssignment reports whether a statement of procedural code, or a string in it, begins with SET or RESET and is
+// not local.
+func hasSessionAssignment(input lexer) bool {
+	for previous, current := (token{}), input.readToken(); current.kind != tokenEnd; previous, current = current, input.readToken() {
+		beginsStatement := previous.kind == tokenEnd || previous.isSymbol(';') || previous.isKeyword("begin", "then", "else", "loop")
+		if rest := input; beginsStatement && current.isKeyword("set", "reset") && !rest.readToken().isKeyword("local", "constraints") ||
+			current.kind == tokenString && hasSessionAssignment(input.enterString(current)) {
+			return true
+		}
+	}
+	return false
 }
 
 // removeComments returns the tokens of text, without quotes and separated by spaces.

@@ -70,6 +70,8 @@ const (
 	ResetsApplicationName
 	// WritesLargeObject marks a call of a function that PostgreSQL 15 allows in a read-only transaction.
 	WritesLargeObject
+	// RunsAssignment marks the use of a function with Body.MayAssignSetting.
+	RunsAssignment
 )
 
 // Summary is the result of Scan.

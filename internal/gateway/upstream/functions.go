@@ -22,8 +22,9 @@ const (
 		(SELECT (count(*), sum(objid::bigint)) FROM pg_depend WHERE refclassid = 'pg_proc'::regclass AND refobjid >= 16384))` +
 		userFunctionsSQL
 	// functionsSQL returns the name, the body, the arguments, whether any has a mode other than IN, and whether the caller's search_path
-	// applies to PL/pgSQL declarations.
-	functionsSQL = `SELECT proname, concat(prosrc, ' ', pg_get_function_sqlbody(oid), ' SET ', array_to_string(proconfig, '; SET ')),
+	// applies to PL/pgSQL declarations. CONFIG keeps a SET clause, which ends with the call, from beginning a statement.
+	functionsSQL = `SELECT proname, concat(prosrc, ' ', pg_get_function_sqlbody(oid), ' CONFIG SET ',
+			array_to_string(proconfig, '; CONFIG SET ')),
 		proargnames, proargmodes IS NOT NULL,
 		prolang IN (SELECT oid FROM pg_language WHERE lanname = 'plpgsql')
 			AND NOT EXISTS (SELECT FROM unnest(proconfig) AS item WHERE item LIKE 'search_path=%' AND item NOT LIKE '%$user%')` +
@@ -117,6 +118,9 @@ func (e *FunctionEffects) readFunctions(ctx context.Context, connection *pgx.Con
 	bodies := map[sqlscan.Reference][]string{}
 	addBody := func(owner sqlscan.Reference, signature sqlscan.Signature) {
 		body := sqlscan.ScanBody([]byte(text), signature)
+		if body.MayAssignSetting {
+			body.Flags |= sqlscan.RunsAssignment
+		}
 		e.TakesSessionLocks = e.TakesSessionLocks || body.TakesSessionLock
 		e.SettingNames, bodies[owner] = append(e.SettingNames, body.SettingNames...), append(bodies[owner], text)
 		if e.addFlags(owner, body.Flags); len(body.Forwardings) > 0 {
@@ -180,6 +184,9 @@ func (e *FunctionEffects) propagateFlags(ctx context.Context, connection *pgx.Co
 			calls := sqlscan.ScanForwardedCalls([]byte(text), false, e.FindForwardings)
 			e.SettingNames = append(e.SettingNames, calls.SettingNames...)
 			e.addFlags(owner, calls.GetBodyFlags()|calls.Flags&sqlscan.CreatesHiddenState)
+			if calls.Has(sqlscan.AssignsSetting) {
+				e.addFlags(owner, sqlscan.RunsAssignment)
+			}
 		}
 	}
 	for pending := slices.Collect(maps.Keys(e.Flags)); len(pending) > 0; pending = pending[1:] {
