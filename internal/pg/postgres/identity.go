@@ -29,7 +29,18 @@ const restoreIncompleteSQL = `
 		OR NOT EXISTS (
 			SELECT FROM pg_publication JOIN pg_publication_rel ON prpubid = pg_publication.oid
 			WHERE pubname = 'lagproof' AND prrelid = to_regclass('lagproof.marker'))
-		OR EXISTS (SELECT FROM pg_stat_activity WHERE datname = current_database() AND application_name = 'pg_restore') END`
+		OR ` + isRestoreConnectedSQL + ` END`
+
+const isRestoreConnectedSQL = `
+	EXISTS (SELECT FROM pg_stat_activity WHERE datname = current_database() AND application_name = 'pg_restore')`
+
+// identityPendingSQL returns a row if a restore has yet to load lagproof.identity, given that it has no row. A restore
+// of only the schema loads no table.
+const identityPendingSQL = `
+	SELECT FROM pg_class AS identity WHERE oid = to_regclass('lagproof.identity')
+		AND CASE WHEN ` + isRestoreConnectedSQL + ` THEN true ELSE EXISTS (
+			SELECT FROM pg_class
+			WHERE CASE WHEN relnamespace = identity.relnamespace AND relkind = 'r' THEN pg_relation_size(oid) > 0 END) END`
 
 // Identity distinguishes one copy from every other database. It is empty for a database that has none.
 type Identity string
@@ -68,16 +79,19 @@ func ReadIdentity(ctx context.Context, connection *pgconn.PgConn) (Identity, err
 	return "", nil
 }
 
-// ReadUsableIdentity is ReadIdentity, but returns ErrRestoreIncomplete instead of expected while that copy can lack rows
-// or its fence.
+// ReadUsableIdentity is ReadIdentity, but returns ErrRestoreIncomplete while the copy expected can lack rows, its
+// identity or its fence.
 func ReadUsableIdentity(ctx context.Context, connection *pgconn.PgConn, expected Identity) (Identity, error) {
 	identity, err := ReadIdentity(ctx, connection)
-	if err != nil || identity != expected {
+	sql := restoreIncompleteSQL
+	if err == nil && identity == "" {
+		sql = identityPendingSQL
+	} else if err != nil || identity != expected {
 		return identity, err
 	}
-	results, err := connection.Exec(ctx, restoreIncompleteSQL).ReadAll()
+	results, err := connection.Exec(ctx, sql).ReadAll()
 	if err != nil {
-		return "", fmt.Errorf("read lagproof.confirmed_oid: %w", err)
+		return "", fmt.Errorf("look for an incomplete restore: %w", err)
 	} else if results[0].CommandTag.RowsAffected() > 0 {
 		return "", ErrRestoreIncomplete
 	}

@@ -69,3 +69,19 @@ func TestRestoreOfAnEarlierReleasesDumpIsIncompleteUntilItHasItsFence(t *testing
 		CREATE TRIGGER lagproof_fence BEFORE UPDATE ON lagproof.marker
 		FOR EACH ROW EXECUTE FUNCTION suppress_redundant_updates_trigger()`))
 }
+
+func TestRestoreIsIncompleteBeforeItHasLoadedTheIdentity(t *testing.T) {
+	t.Parallel()
+	dsn := pgtest.Start(t).DSN()
+	connection := pgtest.Connect(t, dsn)
+	checkAfter := func(sql string) error {
+		require.NoError(t, connection.PgConn().Exec(t.Context(), sql).Close())
+		_, err := postgres.ReadUsableIdentity(t.Context(), connection.PgConn(), "own")
+		return err
+	}
+	require.NoError(t, checkAfter("SET application_name = pg_restore"))
+	require.ErrorIs(t, checkAfter(`CREATE SCHEMA lagproof; CREATE TABLE lagproof.identity (copy text);
+		CREATE TABLE lagproof.migration (name text)`), postgres.ErrRestoreIncomplete)
+	require.NoError(t, checkAfter("RESET application_name"), "a restore of only the schema has ended")
+	require.ErrorIs(t, checkAfter("INSERT INTO lagproof.migration VALUES ('0001_initial')"), postgres.ErrRestoreIncomplete)
+}
