@@ -73,6 +73,7 @@ func TestFenceCannotCloseBetweenTheCheckAndTheRoleChange(t *testing.T) {
 			{"", "BEGIN ISOLATION LEVEL SERIALIZABLE;" + roleSQL + "; COMMIT"},
 			{"BEGIN", "SET TRANSACTION ISOLATION LEVEL SERIALIZABLE;" + roleSQL + "; COMMIT"},
 			{"BEGIN", "COMMIT;" + roleSQL},
+			{"", "DO $$ BEGIN COMMIT; PERFORM pg_advisory_xact_lock(1); CREATE ROLE late; END $$"},
 		} {
 			executeSQL(t, direct, "SELECT pg_advisory_lock(1)")
 			executeSQL(t, client, queries[0])

@@ -1,5 +1,10 @@
 package sqlscan
 
+import "regexp"
+
+// transactionEndPattern matches the body of a DO that may end its transaction.
+var transactionEndPattern = regexp.MustCompile(`(?i)\b(commit|rollback|call)\b`)
+
 // changesRoles reports whether the statement that begins with first can change a role or a membership.
 func changesRoles(first token, rest lexer) bool {
 	if first.isKeyword("grant", "revoke") {

@@ -409,6 +409,9 @@ func (s *Summary) scanBlock(rest lexer) {
 		}
 		if containsRoleChange(lexer{input: current.text}) {
 			s.Flags |= ChangesRoles
+			if transactionEndPattern.Match(current.text) {
+				s.Flags |= ContinuesAfterTransaction
+			}
 		}
 		s.scanReadOnlyStatements(rest.enterString(current))
 		for body := rest.enterString(current); len(body.input) > 0; {
