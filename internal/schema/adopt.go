@@ -33,7 +33,7 @@ DO $block$ BEGIN
         CREATE TEMPORARY TABLE inherited_lost_change ON COMMIT DROP AS TABLE lagproof.lost_change;
     END IF;
     IF to_regproc('lagproof.resume_sequences') IS NOT NULL THEN
-        -- Only the definitions matter, because Finish stops the sequences again.
+        -- Only the definitions matter, because Adopt stops the sequences again.
         PERFORM lagproof.resume_sequences(ARRAY(SELECT relation FROM lagproof.stopped_sequence WHERE is_narrowed));
     END IF;
 END $block$;
@@ -105,7 +105,13 @@ func Adopt(
 	if err != nil {
 		return nil, err
 	}
-	return append(findings, unmanaged...), createEventTriggers(ctx, transaction)
+	// With an error, lagproof's role may not own the sequences.
+	if findings = append(findings, unmanaged...); !preflight.HasError(findings) {
+		if _, err := transaction.Exec(ctx, "SELECT lagproof.stop_sequences(narrows_all => false)"); err != nil {
+			return nil, fmt.Errorf("stop the sequences: %w", err)
+		}
+	}
+	return findings, createEventTriggers(ctx, transaction)
 }
 
 func replaceInstallation(
