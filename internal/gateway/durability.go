@@ -86,6 +86,8 @@ func (s *session) confirmCommitsLocked() error {
 	err := s.runConfirmationLocked(func() error {
 		ctx, cancel := context.WithTimeout(s.ctx, min(s.service.settings.QueueTimeout, maxStandbyWait))
 		defer cancel()
+		// This handler reads no input meanwhile, so it would miss that the connection to a lost site was closed.
+		defer context.AfterFunc(source.route.lifetime, cancel)()
 		return source.ConfirmCommits(ctx)
 	})
 	if err == nil {

@@ -34,12 +34,14 @@ type readWatch struct {
 	needsCheck bool
 	// hasUnansweredEnd is set while the server may have left the transaction that it last reported.
 	hasUnansweredEnd bool
+	requirement      requirementWatch
 }
 
 // beginBatch precedes each batch after the first of an admission.
 func (w *readWatch) beginBatch(requests *requestQueue) {
 	w.hasUnansweredEnd = w.hasUnansweredEnd && !requests.isEmpty()
 	w.needsCheck = w.needsCheck || w.hasUnansweredEnd || !requests.isInTransaction
+	w.requirement.mayHaveChanged = w.requirement.mayHaveChanged || !requests.isInTransaction
 }
 
 // checkReadLocked returns a refusal if the message may take a transaction's first snapshot, and the attached server does
@@ -48,6 +50,15 @@ func (s *session) checkReadLocked(messageType byte, summary *sqlscan.Summary) (r
 	watch := &s.reads
 	takesSnapshot := s.purpose.readsRows() && !summary.Has(sqlscan.OnlyControlsSession) &&
 		slices.Contains([]byte{wire.Query, wire.Parse, wire.Bind, wire.FunctionCall}, messageType)
+	if summary.Has(sqlscan.ContinuesAfterMinPosition) {
+		return errReadInAssignment, nil
+	}
+	isQuery := takesSnapshot && !summary.Has(sqlscan.OnlyControlsSavepoint)
+	if isQuery && messageType != wire.FunctionCall {
+		if refusal, err := s.refreshRequirementLocked(messageType, summary); refusal != nil || err != nil {
+			return refusal, err
+		}
+	}
 	if takesSnapshot && (watch.needsCheck || summary.Has(sqlscan.ContinuesAfterTransaction)) {
 		if err := s.waitUntilServerIsReadableLocked(); err != nil {
 			if refusal = findClientError(err); refusal == nil || refusal.isFatal || s.isTerminated {
@@ -58,10 +69,17 @@ func (s *session) checkReadLocked(messageType byte, summary *sqlscan.Summary) (r
 		// A batch that only prepares a statement may be followed by its execution much later.
 		watch.needsCheck = messageType == wire.Parse
 	}
+	if isQuery && (!watch.requirement.hasSnapshot || summary.Has(sqlscan.ContinuesAfterTransaction)) {
+		watch.requirement.hasSnapshot = true
+		watch.requirement.snapshotRequirement, err = s.getReadRequirementLocked()
+	}
+	if messageType != wire.Parse {
+		watch.requirement.addSummary(summary)
+	}
 	if messageType != wire.Parse && summary.Has(sqlscan.EndsTransaction) {
 		watch.needsCheck, watch.hasUnansweredEnd = true, true
 	}
-	return nil, nil
+	return nil, err
 }
 
 // waitUntilServerIsReadableLocked is waitUntilReadable for the attached connection, whose server may have replaced the
@@ -92,14 +110,14 @@ func (s *session) waitUntilServerIsReadableLocked() error {
 
 func (s *session) getReadRequirementLocked() (readRequirement, error) {
 	requirement := readRequirement{maxStaleness: s.service.settings.MaxStaleness}
-	if text := s.settings.values[maxStalenessSetting]; text != "" {
+	if text := s.getRequirementSettingLocked(maxStalenessSetting); text != "" {
 		var err error
 		if requirement.maxStaleness, err = time.ParseDuration(text); err != nil {
 			return requirement, newFatalError(pgerrcode.InvalidParameterValue,
 				"%s is %q; expected a duration such as '2s'", maxStalenessSetting, text)
 		}
 	}
-	if text := s.settings.values[minPositionSetting]; text != "" {
+	if text := s.getRequirementSettingLocked(minPositionSetting); text != "" {
 		position, err := strconv.ParseUint(text, 10, 63)
 		if err != nil {
 			return requirement, newFatalError(pgerrcode.InvalidParameterValue,
@@ -140,6 +158,9 @@ func (s *session) waitUntilReadable(current *route) (_ *upstream.Progress, err e
 		shortfall := s.endpoint.shard.describeShortfall(progress, requirement)
 		if shortfall == "" {
 			return progress, nil
+		}
+		if progress.State == control.StateStreaming && measureStaleness(progress) > requirement.maxStaleness {
+			s.endpoint.shard.requestHeartbeat()
 		}
 		if time.Since(startTime) > s.service.settings.ReadTimeout {
 			return nil, newStatementError(pgerrcode.CannotConnectNow, "the copy at site %s %s", current.site, shortfall)
@@ -218,14 +239,17 @@ func (s *shard) describeShortfall(progress *upstream.Progress, requirement readR
 	if progress.CommitTime.IsZero() {
 		return "has not yet applied a transaction of the primary"
 	}
-	// The first term compares two machines' clocks. The second is monotonic, and detects a stopped stream
-	// whatever the clocks say.
-	staleness := max(time.Since(progress.CommitTime), time.Since(progress.AdvancedAt))
-	if staleness > requirement.maxStaleness {
+	if staleness := measureStaleness(progress); staleness > requirement.maxStaleness {
 		return fmt.Sprintf("is %v behind the primary, above %s = %v",
 			staleness.Round(time.Millisecond), maxStalenessSetting, requirement.maxStaleness)
 	}
 	return ""
+}
+
+func measureStaleness(progress *upstream.Progress) time.Duration {
+	// The first term compares two machines' clocks. The second is monotonic, and detects a stopped stream
+	// whatever the clocks say.
+	return max(time.Since(progress.CommitTime), time.Since(progress.AdvancedAt))
 }
 
 // confirmReadLocked returns an error unless the copy has been consistent from the admission of the open transaction

@@ -63,6 +63,11 @@ type route struct {
 	opened   chan struct{}
 	markOpen func()
 	isClosed atomic.Bool
+	// lifetime ends with discard.
+	lifetime    context.Context
+	endLifetime context.CancelFunc
+	// hasRecentHeartbeat limits the rate of requestHeartbeat.
+	hasRecentHeartbeat atomic.Bool
 	// catalogTime is how recent the types must be with which a session moves to this route.
 	catalogTime atomic.Pointer[time.Time]
 	fence       fenceWatch
@@ -90,6 +95,7 @@ func newRoute(owner *shard, site string, epoch uint64) *route {
 		transactions: pool.New[profileKey, *server](size), auxiliary: pool.New[profileKey, *server](auxiliarySize),
 		opened: make(chan struct{}), servers: map[*server]bool{},
 	}
+	created.lifetime, created.endLifetime = context.WithCancel(context.Background())
 	created.markOpen = sync.OnceFunc(func() {
 		created.expireCatalog()
 		close(created.opened)
@@ -169,6 +175,7 @@ func (r *route) close() {
 // discard closes a route and its connections, also those with an open transaction.
 func (r *route) discard() {
 	r.close()
+	r.endLifetime()
 	for _, connection := range r.listServers() {
 		connection.Close()
 	}

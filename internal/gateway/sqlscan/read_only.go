@@ -8,7 +8,9 @@ import (
 // ScanReadOnly is Scan for a session that must not write. It replaces the transaction mode READ WRITE in sql by
 // READ ONLY, because some drivers request that mode for every transaction.
 func ScanReadOnly(sql []byte, hasBackslashEscapes bool) Summary {
-	return scanStatements(sql, hasBackslashEscapes, true)
+	summary := scanStatements(sql, hasBackslashEscapes, true)
+	summary.scanRequirement(lexer{input: sql, hasBackslashEscapes: hasBackslashEscapes})
+	return summary
 }
 
 // replaceReadWrite overwrites each READ WRITE in the rest of a statement.

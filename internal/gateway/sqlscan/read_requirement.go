@@ -1,0 +1,51 @@
+package sqlscan
+
+// The flags that only ScanReadOnly sets. They take the highest bits.
+const (
+	// AssignsMinPosition and AssignsMaxStaleness mark SET or set_config of that setting, also a local one.
+	AssignsMinPosition Flags = 1 << (31 - iota)
+	AssignsMaxStaleness
+	// AssignsParameterName marks set_config with a parameter as the name, also a local one.
+	AssignsParameterName
+	// ContinuesAfterMinPosition is set if a statement that may read rows follows one with AssignsMinPosition.
+	ContinuesAfterMinPosition
+	// OnlyControlsSavepoint is set if SAVEPOINT or RELEASE is all that excludes OnlyControlsSession.
+	OnlyControlsSavepoint
+)
+
+var requirementFlags = map[string]Flags{"lagproof.min_position": AssignsMinPosition, "lagproof.max_staleness": AssignsMaxStaleness}
+
+// scanRequirement finds the assignments of the settings that determine how recent a read must be.
+func (s *Summary) scanRequirement(input lexer) {
+	var hasSavepoint, hasQuery bool
+	for len(input.input) > 0 {
+		current := input.readToken()
+		switch {
+		case current.isKeyword("set"):
+			rest := input
+			if afterScope := input; afterScope.readToken().isKeyword("local", "session") {
+				rest = afterScope
+			}
+			s.Flags |= requirementFlags[readSettingName(rest)]
+		case current.isKeyword("savepoint", "release"):
+			hasSavepoint = true
+		case current.kind == tokenEnd, current.isSymbol(';'), current.isKeyword("reset", "show"):
+		case !new(Summary).scanTransactionControl(current, input):
+			if hasQuery = true; s.Has(AssignsMinPosition) {
+				s.Flags |= ContinuesAfterMinPosition
+			}
+		}
+		for ; current.kind != tokenEnd && !current.isSymbol(';'); current = input.readToken() {
+			if rest := input; current.isKeyword("set_config") && rest.readToken().isSymbol('(') {
+				if name := rest.readToken(); name.kind == tokenParameter {
+					s.Flags |= AssignsParameterName
+				} else if name.kind == tokenString {
+					s.Flags |= requirementFlags[NormalizeSettingName(name.text)]
+				}
+			}
+		}
+	}
+	if hasSavepoint && !hasQuery {
+		s.Flags |= OnlyControlsSavepoint
+	}
+}
