@@ -1,18 +1,5 @@
 package sqlscan
 
-// The flags that only ScanReadOnly sets. They take the highest bits.
-const (
-	// AssignsMinPosition and AssignsMaxStaleness mark SET or set_config of that setting, also a local one.
-	AssignsMinPosition Flags = 1 << (31 - iota)
-	AssignsMaxStaleness
-	// AssignsParameterName marks set_config with a parameter as the name, also a local one.
-	AssignsParameterName
-	// ContinuesAfterMinPosition is set if a statement that may read rows follows one with AssignsMinPosition.
-	ContinuesAfterMinPosition
-	// OnlyControlsSavepoint is set if SAVEPOINT or RELEASE is all that excludes OnlyControlsSession.
-	OnlyControlsSavepoint
-)
-
 var requirementFlags = map[string]Flags{"lagproof.min_position": AssignsMinPosition, "lagproof.max_staleness": AssignsMaxStaleness}
 
 // scanRequirement finds the assignments of the settings that determine how recent a read must be.

@@ -72,6 +72,18 @@ const (
 	WritesLargeObject
 	// RunsAssignment marks the use of a function with Body.MayAssignSetting.
 	RunsAssignment
+
+	// Only ScanReadOnly sets the remaining flags.
+
+	// AssignsMinPosition and AssignsMaxStaleness mark SET or set_config of that setting, also a local one.
+	AssignsMinPosition
+	AssignsMaxStaleness
+	// AssignsParameterName marks set_config with a parameter as the name, also a local one.
+	AssignsParameterName
+	// ContinuesAfterMinPosition is set if a statement that may read rows follows one with AssignsMinPosition.
+	ContinuesAfterMinPosition
+	// OnlyControlsSavepoint is set if SAVEPOINT or RELEASE is all that excludes OnlyControlsSession.
+	OnlyControlsSavepoint
 )
 
 // Summary is the result of Scan.
