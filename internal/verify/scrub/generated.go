@@ -1,6 +1,7 @@
 package scrub
 
 import (
+	"cmp"
 	"context"
 	_ "embed"
 	"errors"
@@ -183,25 +184,34 @@ func (s *Service) generateValues(ctx context.Context, request generateRequest) (
 	if table == nil {
 		return response, err
 	}
+	err = s.pool.AcquireFunc(ctx, func(conn *pgxpool.Conn) (err error) {
+		response.Digests, err = hashGeneratedValues(ctx, conn.Conn(), table.Catalog, request)
+		return err
+	})
+	return response, err
+}
+
+// hashGeneratedValues returns errCatalogIsStale if the OID of table has no stored generated column any more.
+func hashGeneratedValues(
+	ctx context.Context, conn *pgx.Conn, table *catalog.Table, request generateRequest,
+) (digests []rowhash.Digest, err error) {
 	columns := make([]catalog.Column, len(request.ColumnNames))
 	for position, name := range request.ColumnNames {
-		columns[position], _ = table.Catalog.FindColumn(name)
+		columns[position], _ = table.FindColumn(name)
 	}
 	var input tablesql.InputRows
 	for _, row := range request.Rows {
 		input.AppendRow(row.AppendValues(nil)...)
 	}
-	err = s.pool.AcquireFunc(ctx, func(conn *pgxpool.Conn) error {
-		return snapshot.Read(ctx, conn.Conn(), table.Catalog, func(reader *snapshot.Reader) error {
-			loaded, err := loadGeneration(ctx, conn.Conn(), table.Catalog)
-			if err != nil {
-				return err
-			}
-			return reader.EvaluateRows(ctx, loaded.computedSQL, columns, &input, func(values []change.Value) error {
-				response.Digests = append(response.Digests, rowhash.HashBytes(values[0].Data))
-				return nil
-			})
+	err = snapshot.Read(ctx, conn, table, func(reader *snapshot.Reader) error {
+		loaded, err := loadGeneration(ctx, conn, table)
+		if err != nil || loaded.computedSQL == "" {
+			return cmp.Or[error](err, errCatalogIsStale)
+		}
+		return reader.EvaluateRows(ctx, loaded.computedSQL, columns, &input, func(values []change.Value) error {
+			digests = append(digests, rowhash.HashBytes(values[0].Data))
+			return nil
 		})
 	})
-	return response, err
+	return digests, err
 }
