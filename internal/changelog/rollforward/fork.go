@@ -56,10 +56,10 @@ func (r *recovery) findFork(ctx context.Context) (change.Position, error) {
 	switch {
 	case err != nil || hasNoWrites:
 		return fork, err
+	case found.predatesUpgrade:
+		return fork, r.requireNoCountedWrites(ctx, found)
 	case found.switchLSN == 0:
 		return fork, fmt.Errorf("%w: its fence has admitted writes since its restore", ErrDiverged)
-	case found.predatesUpgrade:
-		return fork, r.requireNoCountedWrites(ctx, found.switchLSN)
 	default:
 		return fork, fmt.Errorf("%w: its fence has admitted writes since its promotion", ErrDiverged)
 	}

@@ -1,6 +1,7 @@
 package rollforward
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -15,8 +16,12 @@ import (
 // PGSTAT_MIN_INTERVAL in which it may have become idle without a report.
 const statisticsDelay = 12 * time.Second
 
-// promotionEvidenceSQL returns whether the statistics cover the whole time since the promotion at $1, and whether there
-// are signs of a write since.
+var errIncompleteStatistics = fmt.Errorf("%w: it is a backup of an earlier release, and its statistics do not reach back "+
+	"to its restore or promotion, so it may have accepted other writes (if it has not, restore the backup again with "+
+	"standby.signal and track_counts = on, and promote it while the nodes run)", ErrDiverged)
+
+// promotionEvidenceSQL returns whether the statistics cover the whole time since the recovery that ended at $1, and
+// whether there are signs of a write since.
 //
 // The statistics of a standby do not count replayed changes. A crash resets them, and its recovery then ends after $1.
 // After a clean restart no recovery has run, so an earlier crash cannot be excluded. DDL leaves a row in
@@ -33,28 +38,35 @@ const promotionEvidenceSQL = `
 	` AND relkind = 'r' AND age(pg_class.xmin) BETWEEN 0 AND age(log_anchor.xmin))`
 
 // requireNoCountedWrites returns nil only if the statistics prove that the fenced primary has accepted no write after
-// switchLSN. It is for a backup of an earlier release, whose fence kept no record of that.
-func (r *recovery) requireNoCountedWrites(ctx context.Context, switchLSN change.LSN) error {
-	if err := r.checkStatistics(ctx, switchLSN); err != nil {
+// its promotion or restore. It is for a backup of an earlier release, whose fence kept no record of that.
+func (r *recovery) requireNoCountedWrites(ctx context.Context, found evidence) error {
+	recoveryEndLSN := found.switchLSN
+	if recoveryEndLSN == 0 {
+		// The recovery of a later run also replays the writes of the first, and counts none of them.
+		if isFirstRun, err := r.isFirstRunOfBaseBackup(ctx); err != nil || !isFirstRun {
+			return cmp.Or(err, errIncompleteStatistics)
+		}
+		recoveryEndLSN = found.replayLSN
+	}
+	if err := r.checkStatistics(ctx, recoveryEndLSN); err != nil {
 		return err
 	}
 	if err := r.waitForStatistics(ctx); err != nil {
 		return err
 	}
-	return r.checkStatistics(ctx, switchLSN)
+	return r.checkStatistics(ctx, recoveryEndLSN)
 }
 
-func (r *recovery) checkStatistics(ctx context.Context, switchLSN change.LSN) error {
+func (r *recovery) checkStatistics(ctx context.Context, recoveryEndLSN change.LSN) error {
 	var hasCompleteStatistics, hasWrites bool
-	err := r.connection.QueryRow(ctx, promotionEvidenceSQL, switchLSN.String()).Scan(&hasCompleteStatistics, &hasWrites)
+	err := r.connection.QueryRow(ctx, promotionEvidenceSQL, recoveryEndLSN.String()).Scan(&hasCompleteStatistics, &hasWrites)
 	switch {
 	case err != nil:
 		return err
 	case hasWrites:
 		return errLaterWrites
 	case !hasCompleteStatistics:
-		return fmt.Errorf("%w: its statistics do not reach back to its promotion, so it may have accepted other writes",
-			ErrDiverged)
+		return errIncompleteStatistics
 	}
 	return nil
 }
