@@ -11,14 +11,15 @@ import (
 
 // originSQL returns the server's start time and the fields of Origin. The settings are those that a session can assign
 // and the two others that change what its statements do, as hexadecimal NUL-terminated names and values in the
-// database's encoding. pg_settings hides the role, the user and custom settings.
-const originSQL = `SET LOCAL statement_timeout = 0;
+// database's encoding. pg_settings hides the role, the user and custom settings. A login with
+// enable_seqscan = off would spend most of a second on the JIT compilation of this query.
+const originSQL = `SET LOCAL statement_timeout = 0; SET LOCAL jit = off;
 	WITH configured (name) AS (
 		SELECT DISTINCT pg_catalog.lower(pg_catalog.split_part(pg_catalog.unnest(setconfig), '=', 1))
 		FROM pg_catalog.pg_db_role_setting WHERE setrole IN (0, pg_catalog.to_regrole(pg_catalog.quote_ident(session_user)))
 	), setting (name, value, is_default) AS (
 		SELECT name, reset_val, source IN ('global', 'database', 'user', 'database user')
-			OR name = 'statement_timeout' AND name IN (TABLE configured)
+			OR name IN ('statement_timeout', 'jit') AND name IN (TABLE configured)
 		FROM pg_catalog.pg_show_all_settings() WHERE source <> 'client'
 			AND (context = 'user' OR name IN ('session_replication_role', 'lo_compat_privileges'))
 		UNION ALL SELECT name, pg_catalog.current_setting(name), true
