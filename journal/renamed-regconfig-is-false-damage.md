@@ -6,4 +6,6 @@
 - **Cause.** The fingerprint knew only five of the types whose text is a name, and looked into no domain or composite.
 - **Fix.** It knows all eleven, at any depth of domains, arrays and composites.
 - **Limit.** The rename of a role fires no event trigger, so it is in no history. `renamed_regrole_is_false_damage.sh` shows this.
+  A hash of all roles in the fingerprint was considered and not built. It changes with each `CREATE ROLE`, so only a small table could
+  depend on it, and it misses a rename that is undone between two reads of the catalog.
 - **Test.** `TestRenameCountsIdentifyTheFormerName` in `internal/pg/catalog`.

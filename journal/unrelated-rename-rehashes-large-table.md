@@ -13,6 +13,9 @@
 - **Rejected.** Resolving the stored names again needs no DDL history, but after a swap of two tables each name still resolves,
   so it needs the OID that each value had when it was hashed. It was not built. Waiting until the scrub finds a difference
   would let a copy that has scrubbed differ from one that has not.
+- **Also not built.** Counting `SET SCHEMA` by the name in the statement misses the indexes and sequences that move with a table, and
+  counting it by the former schema matches nearly every value. The event trigger would have to record the moved names. Comparing two
+  reads of the catalog, which would also work without event triggers, misses an object that is created, stored and renamed between them.
 - **Cost.** The feed decodes each new row of such a table once more. With 4,000 tables and as many domains, reading the catalog
   after DDL took 0.42 s instead of 0.28 s. No digest changed.
 - **Test.** `TestRenameDiscardsDigestsOnlyIfAValueCanHaveTheName` in `internal/verify/digestindex`.
