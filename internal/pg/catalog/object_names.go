@@ -53,16 +53,22 @@ func (c RenameCounts) ListChangedHashes(other RenameCounts) (hashes []NameHash) 
 }
 
 // renamesSQL returns the number of statements for each former name. The name is empty unless the statement is a plain
-// RENAME of an object whose name is one ASCII word. A constraint shares its name with its index. SET SCHEMA also moves
-// objects that it does not mention.
+// rename of an object whose name is one ASCII word. SET SCHEMA also moves objects that it does not mention. An index
+// takes the name of its constraint.
 const renamesSQL = `
-	SELECT coalesce(substring(payload ->> 'statement' FROM '(?i)^\s*ALTER\s[a-z\s]*\s(?:"?\w+"?\.)?"?([a-z0-9_]{1,63})"?'
-		'\s*(?:\([^()]*\))?\s+RENAME\s+TO\s+"?\w+"?[\s;]*$'),
-		substring(payload ->> 'statement' FROM '(?i)^\s*ALTER\s[\w\s".]*\sRENAME\s+CONSTRAINT\s+"?([a-z0-9_]{1,63})"?'
-		'\s+TO\s+"?\w+"?[\s;]*$'), ''), count(*)
-	FROM lagproof.ddl_history
-	WHERE payload ->> 'tag' ~ '^ALTER (?!TRIGGER|POLICY|RULE|STATISTICS|EVENT|PUBLICATION|SERVER)'
-		AND payload ->> 'statement' ~* '\m(RENAME\s+(TO|CONSTRAINT)|SET\s+SCHEMA)\M'
+	WITH altering AS (
+		SELECT payload ->> 'statement' AS statement FROM lagproof.ddl_history
+		WHERE payload ->> 'tag' ~ '^ALTER (?!TRIGGER|POLICY|RULE|STATISTICS|EVENT|PUBLICATION|SERVER)'
+	)
+	SELECT coalesce(name, ''), count(*) FROM (
+		SELECT substring(statement FROM '(?i)^\s*ALTER\s[a-z\s]*\s(?:"?\w+"?\.)?"?([a-z0-9_]{1,63})"?'
+			'\s*(?:\([^()]*\))?\s+RENAME\s+TO\s+"?\w+"?[\s;]*$')
+		FROM altering WHERE statement ~* '\m(RENAME\s+TO|SET\s+SCHEMA)\M'
+		UNION ALL
+		SELECT btrim(captures[1], '"')
+		FROM altering, regexp_matches(statement, '\m(?:RENAME\s+CONSTRAINT|(?:KEY|UNIQUE)\s+USING\s+INDEX)\M'
+			'(?:\s+([a-z0-9_]{1,63}|"[a-z0-9_]{1,63}")(?=[\s,;]|$))?', 'gi') AS captures
+	) AS former (name)
 	GROUP BY 1`
 
 // countRenames reads lagproof.ddl_history, if it exists.

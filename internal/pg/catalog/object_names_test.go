@@ -29,18 +29,20 @@ func TestRenameCountsIdentifyTheFormerName(t *testing.T) {
 	require.ElementsMatch(t, strings.Fields("a b c d e"), columnNames[previous.OID])
 	tariffHash := catalog.HashName("tariff")
 	for statement, expected := range map[string]catalog.NameHash{
-		"ALTER TABLE tariff RENAME TO rate":                          tariffHash,
-		"alter table if exists only public.TARIFF\n rename to rate;": tariffHash,
-		`ALTER TABLE "public"."Tariff" RENAME TO "Rate"`:             tariffHash,
-		"ALTER TEXT SEARCH CONFIGURATION tariff RENAME TO rate":      tariffHash,
-		"ALTER FUNCTION tariff(integer, text) RENAME TO rate":        tariffHash,
-		"ALTER TABLE public.item RENAME CONSTRAINT tariff TO rate":   tariffHash,
-		`ALTER TABLE item RENAME CONSTRAINT "old tariff" TO rate`:    catalog.AnyNameHash,
-		"ALTER TABLE tariff SET SCHEMA archive":                      catalog.AnyNameHash,
-		`ALTER TABLE "old tariff" RENAME TO rate`:                    catalog.AnyNameHash,
-		`ALTER TABLE U&"t\0061riff" RENAME TO rate`:                  catalog.AnyNameHash,
-		"ALTER TABLE tarifé RENAME TO rate":                          catalog.AnyNameHash,
-		"ALTER TABLE tariff -- old\n RENAME TO rate":                 catalog.AnyNameHash,
+		"ALTER TABLE tariff RENAME TO rate":                           tariffHash,
+		"alter table if exists only public.TARIFF\n rename to rate;":  tariffHash,
+		`ALTER TABLE "public"."Tariff" RENAME TO "Rate"`:              tariffHash,
+		"ALTER TEXT SEARCH CONFIGURATION tariff RENAME TO rate":       tariffHash,
+		"ALTER FUNCTION tariff(integer, text) RENAME TO rate":         tariffHash,
+		"ALTER TABLE public.item RENAME CONSTRAINT tariff TO rate":    tariffHash,
+		`ALTER TABLE item RENAME CONSTRAINT "old tariff" TO rate`:     catalog.AnyNameHash,
+		`/* a */ ALTER TABLE item RENAME CONSTRAINT "Tariff" TO b`:    tariffHash,
+		"ALTER TABLE item ADD CONSTRAINT a UNIQUE USING INDEX tariff": tariffHash,
+		"ALTER TABLE tariff SET SCHEMA archive":                       catalog.AnyNameHash,
+		`ALTER TABLE "old tariff" RENAME TO rate`:                     catalog.AnyNameHash,
+		`ALTER TABLE U&"t\0061riff" RENAME TO rate`:                   catalog.AnyNameHash,
+		"ALTER TABLE tarifé RENAME TO rate":                           catalog.AnyNameHash,
+		"ALTER TABLE tariff -- old\n RENAME TO rate":                  catalog.AnyNameHash,
 	} {
 		_, err := connection.Exec(t.Context(), `INSERT INTO lagproof.ddl_history
 			VALUES (jsonb_build_object('tag', 'ALTER TABLE', 'statement', $1::text))`, statement)
