@@ -44,6 +44,45 @@ func (s *Service) surveyOtherSites(ctx context.Context, database databaseState, 
 	if hasFollowedLog {
 		timeout = optionalAnswerTimeout
 	}
+	silentNodes, err := s.askReplicas(ctx, epoch, timeout)
+	if len(silentNodes) > 0 && !hasFollowedLog {
+		return fmt.Errorf("the primary refuses writes until nodes %v answer and have read their databases, "+
+			"because it has restarted together with its log stores; "+
+			"if it was not restored from a backup and no other site has become the primary, "+
+			"run SELECT lagproof.confirm_start() on it", silentNodes)
+	}
+	return err
+}
+
+// requireLogEnd makes every replica answer before a primary that may have been restored opens, unless every store of
+// the site has followed the log. A store cannot know whether the other has continued the log without it.
+func (l *leader) requireLogEnd(ctx context.Context, database databaseState, peers []rpc.Result[description]) error {
+	epoch := database.getEpoch()
+	haveAllFollowedLog := l.getState().followedEpoch == epoch &&
+		!slices.ContainsFunc(peers, func(peer rpc.Result[description]) bool { return peer.Response.FollowedEpoch != epoch })
+	if database.row.State != control.StatePrimary || database.isStartConfirmed || haveAllFollowedLog {
+		return nil
+	}
+	// A server that was running when an earlier timeline stored the anchor is a promoted standby, not a restored backup.
+	var isFailover bool
+	err := l.lease.useConnection(ctx, queryTimeout, func(ctx context.Context, querier postgres.Querier) error {
+		return querier.QueryRow(ctx, "SELECT "+postgres.TimelineSQL+" > $1 AND pg_postmaster_start_time() < $2",
+			database.anchor.Timeline, database.anchor.WriteTime).Scan(&isFailover)
+	})
+	if err != nil || isFailover {
+		return err
+	}
+	silentNodes, err := l.askReplicas(ctx, epoch, requiredAnswerTimeout)
+	if len(silentNodes) > 0 {
+		return fmt.Errorf("the primary may lack logged transactions and refuses writes until nodes %v answer, "+
+			"because a log store of its site has stopped or restarted and the other may lack the end of the log; "+
+			"start those nodes, or remove a lost site with lagproof region remove", silentNodes)
+	}
+	return err
+}
+
+// askReplicas records the replicas' last transactions of epoch, and returns the agents that gave no complete answer.
+func (s *Service) askReplicas(ctx context.Context, epoch uint64, timeout time.Duration) ([]string, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	var calls sync.WaitGroup
@@ -61,13 +100,13 @@ func (s *Service) surveyOtherSites(ctx context.Context, database databaseState, 
 	}
 	calls.Wait()
 	if known, _ := s.env.Topology.Get(); known.Epoch > epoch {
-		return fmt.Errorf("the database is the primary of epoch %d, but epoch %d has begun", epoch, known.Epoch)
+		return nil, fmt.Errorf("the database is the primary of epoch %d, but epoch %d has begun", epoch, known.Epoch)
 	}
 	for _, report := range reports {
 		if report.Err != nil || report.Response.IsCacheOnly {
 			silentNodes = append(silentNodes, report.Node.Name)
 		} else if report.Response.Fence.Epoch > epoch {
-			return fmt.Errorf("the database is the primary of epoch %d, but the fence at site %s has epoch %d",
+			return nil, fmt.Errorf("the database is the primary of epoch %d, but the fence at site %s has epoch %d",
 				epoch, report.Node.Site, report.Response.Fence.Epoch)
 		}
 	}
@@ -82,17 +121,11 @@ func (s *Service) surveyOtherSites(ctx context.Context, database databaseState, 
 		} else if last := selectLater(answers[index].Response.Tail, answers[index].Response.Head); last.Epoch == epoch {
 			s.recordFollower(last)
 			if err := s.checkHistory(last); err != nil && rpc.GetCode(err) != codeDiverged {
-				return err
+				return nil, err
 			}
 		}
 	}
-	if len(requiredNodes) > 0 && !hasFollowedLog {
-		return fmt.Errorf("the primary refuses writes until nodes %v answer and have read their databases, "+
-			"because it has restarted together with its log stores; "+
-			"if it was not restored from a backup and no other site has become the primary, "+
-			"run SELECT lagproof.confirm_start() on it", requiredNodes)
-	}
-	return nil
+	return requiredNodes, nil
 }
 
 func (s *Service) listReplicaAgents() []config.Node {

@@ -71,6 +71,12 @@ func (l *leader) captureLog(ctx context.Context) error {
 		if err := l.surveyOtherSites(ctx, database, peers); err != nil {
 			return err
 		}
+		// No reachable store has the anchor, so the log has continued without them.
+		if end.Position < database.anchor.Position {
+			if err := l.requireLogEnd(ctx, database, peers); err != nil {
+				return err
+			}
+		}
 		// If the other store continued another history while this one was away, this records the divergence.
 		if err := l.checkHistory(database.anchor.Point); err != nil && rpc.GetCode(err) != codeDiverged {
 			return err
@@ -87,7 +93,7 @@ func (l *leader) captureLog(ctx context.Context) error {
 			err = l.runPipeline(ctx, start, database.getFirstEpoch())
 			if errors.Is(err, capture.ErrContinuity) {
 				var readError error // The anchor and the log have advanced meanwhile.
-				if database, end, _, readError = l.readSiteState(ctx); readError != nil {
+				if database, end, peers, readError = l.readSiteState(ctx); readError != nil {
 					return readError
 				}
 			}
@@ -95,6 +101,9 @@ func (l *leader) captureLog(ctx context.Context) error {
 		switch {
 		case errors.Is(err, errReplayWithheld), errors.Is(err, errStartUnconfirmed):
 		case errors.Is(err, errNoStartPoint), errors.Is(err, capture.ErrContinuity):
+			if err := l.requireLogEnd(ctx, database, peers); err != nil {
+				return err
+			}
 			if err := l.restartLog(ctx, database, end, err); err != nil {
 				return err
 			}
