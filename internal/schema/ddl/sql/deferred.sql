@@ -245,11 +245,11 @@ BEGIN
     PERFORM lagproof.reconcile_pins(pins_all => false);
 END $function$;
 
--- Returns the words of an SQL text that can be names, in lower case.
+-- Returns the words of an SQL text that can be names, in lower case. Every ASCII punctuation character but _ and $ ends a word.
 CREATE OR REPLACE FUNCTION lagproof.list_names(sql_text text)
 RETURNS text[] LANGUAGE sql IMMUTABLE AS $function$
     SELECT ARRAY(
-        SELECT regexp_split_to_table(lower(sql_text COLLATE "C"), '[\s.,;()"''\\]+')
+        SELECT regexp_split_to_table(lower(sql_text COLLATE "C"), '[\s!-#%-/:-@[-^`{-~]+')
         EXCEPT SELECT unnest('{"",alter,table,only,column,constraint,index,if,exists,to,set,add,on,default,not,"null"}'::text[]))
 $function$;
 

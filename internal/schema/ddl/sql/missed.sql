@@ -90,13 +90,38 @@ EXCEPTION
         RETURN false;
 END $function$;
 
+-- Removes each type change whose USING only casts the column to its new type, which gives the values that it has without USING.
+CREATE OR REPLACE FUNCTION lagproof.remove_plain_casts(statement text)
+RETURNS text LANGUAGE plpgsql STABLE AS $function$
+DECLARE
+    type_pattern constant text := '(\w+(?:\s+(?:PRECISION|VARYING))?(?:\s*\([\d, ]+\))?(?:\s+WITH(?:OUT)?\s+TIME\s+ZONE)?)';
+    clause record;
+BEGIN
+    -- With its terminator, the text of a plain clause is no prefix of another clause.
+    statement := concat(statement, ';');
+    FOR clause IN
+        SELECT part[1] AS sql_text, lower(part[3]) AS new_type, lower(coalesce(part[4], part[5])) AS cast_type
+        FROM regexp_matches(statement, concat('(\mALTER\s+(?:COLUMN\s+)?"?(\w+)"?\s+(?:SET\s+DATA\s+)?TYPE\s+', type_pattern, '\s+USING\s+',
+            '(?:\(?"?\2"?::', type_pattern, '\)?|CAST\s*\("?\2"?\s+AS\s+', type_pattern, '\))\s*[,;])'), 'gi') AS part
+    LOOP
+        BEGIN
+            -- to_regtype ignores a length or precision, which char and bit have by default.
+            IF clause.new_type = clause.cast_type OR to_regtype(clause.new_type) = to_regtype(clause.cast_type)
+                AND to_regtype(clause.new_type) NOT IN ('bpchar'::regtype, 'bit'::regtype)
+                AND regexp_replace(clause.new_type, '^[^(]*|[^)]*$|\s', '', 'g') = regexp_replace(clause.cast_type, '^[^(]*|[^)]*$|\s', '', 'g') THEN
+                statement := replace(statement, clause.sql_text, ' ');
+            END IF;
+        EXCEPTION WHEN syntax_error_or_access_rule_violation OR data_exception THEN
+            -- The clause is in a comment or a string, and names no type.
+        END;
+    END LOOP;
+    RETURN statement;
+END $function$;
+
 -- Is replay_ddl for a copy that can be in a resync. The log does not have the rows that a statement which is_missed has resent.
 CREATE OR REPLACE FUNCTION lagproof.replay_on_any_rows(captured jsonb, is_missed boolean)
 RETURNS void LANGUAGE plpgsql SET session_replication_role = replica SET lock_timeout = 0 AS $function$
 DECLARE
-    -- A cast of the column to its new type gives the values that the conversion has without USING.
-    plain_cast_pattern constant text := '\mALTER\s+(?:COLUMN\s+)?"?(\w+)"?\s+(?:SET\s+DATA\s+)?TYPE\s+(\w+(?:\([\d, ]+\))?)\s+USING\s+'
-        '(?:\(?"?\1"?::\2\)?|CAST\s*\("?\1"?\s+AS\s+\2\))\s*(?=[,;]|$)';
     column_versions jsonb;
     is_in_resync boolean := EXISTS (SELECT FROM lagproof.position WHERE state = 'resync_required');
     differing_oids oid[] := '{}';
@@ -106,7 +131,7 @@ BEGIN
     IF captured ->> 'version' IN ('1', '2') AND captured ->> 'tag' = 'ALTER TABLE'
         AND NOT EXISTS (SELECT FROM lagproof.schema_restore WHERE is_loading)
         AND NOT EXISTS (SELECT FROM lagproof.ddl_history WHERE token = (captured ->> 'token')::uuid) THEN
-        IF is_in_resync AND regexp_replace(captured ->> 'statement', plain_cast_pattern, '', 'gi') ~* '\mTYPE\M.*\mUSING\M' THEN
+        IF is_in_resync AND lagproof.remove_plain_casts(captured ->> 'statement') ~* '\mTYPE\M.*\mUSING\M' THEN
             SELECT jsonb_object_agg(column_id, column_version) INTO column_versions
             FROM lagproof.list_column_versions(ARRAY(SELECT oid FROM pg_class WHERE relkind = 'r' AND oid >= 16384));
         END IF;
