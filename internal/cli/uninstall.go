@@ -144,9 +144,8 @@ func (o *uninstallOptions) checkCopies(ctx context.Context, session *session) er
 		// stopMigration refuses during an attempt.
 		return err
 	}
-	if len(state.LostSites) > 0 && state.Phase == topology.PhaseRunning && !o.allowsUnverified {
-		return exitErrorf(exitRefused, "site %s is lost and has not been fenced, so it may accept writes when it returns; "+
-			"wait until it has rejoined, run region remove %[1]s, or pass --allow-unverified", state.LostSites[0])
+	if err := o.checkLostSites(state); err != nil {
+		return err
 	}
 	agents := session.config.SelectNodes(config.RoleAgent, "", "")
 	var refusals []error
@@ -167,6 +166,22 @@ func (o *uninstallOptions) checkCopies(ctx context.Context, session *session) er
 		return withExitStatus(exitRefused, errors.Join(refusals...))
 	}
 	return nil
+}
+
+// checkLostSites needs --allow-unverified to stop the migration without a lost site, and again to remove its fence.
+func (o *uninstallOptions) checkLostSites(state topology.State) error {
+	switch {
+	case len(state.LostSites) == 0 || o.allowsUnverified:
+		return nil
+	case state.Phase == topology.PhaseRunning:
+		return exitErrorf(exitRefused, "site %s is lost and has not been fenced, so it may accept writes when it returns; "+
+			"wait until it has rejoined, run region remove %[1]s, or pass --allow-unverified", state.LostSites[0])
+	case o.unfencesOldPrimary:
+		return exitErrorf(exitRefused, "site %s was lost when uninstall stopped the migration, so it can lack rows; "+
+			"pass --allow-unverified to remove its fence anyway", state.LostSites[0])
+	default:
+		return nil
+	}
 }
 
 func (o *uninstallOptions) newRequest(outcome uninstallOutcome) schema.UninstallRequest {

@@ -24,3 +24,13 @@ func TestRemovedReplicaIsUnfencedOnlyIfUnverifiedIsAllowed(t *testing.T) {
 	require.Equal(t, outcomeUnfenced, outcome)
 	require.Equal(t, "--unfence-replicas --allow-unverified", flag)
 }
+
+func TestLostSiteIsUnfencedOnlyIfUnverifiedIsAllowed(t *testing.T) {
+	state := topology.State{Phase: topology.PhaseStopped, LostSites: []string{"old"}}
+	options := uninstallOptions{unfencesReplicas: true}
+	require.NoError(t, options.checkLostSites(state))
+	options.unfencesOldPrimary = true
+	require.ErrorContains(t, options.checkLostSites(state), "--allow-unverified")
+	options.allowsUnverified = true
+	require.NoError(t, options.checkLostSites(state))
+}
