@@ -54,6 +54,17 @@ func (s *Service) surveyOtherSites(ctx context.Context, database databaseState, 
 	return err
 }
 
+// surveyLogEnd is surveyOtherSites for a leader. If the anchor is beyond end, the log has continued without every
+// reachable store.
+func (l *leader) surveyLogEnd(
+	ctx context.Context, database databaseState, end segment.Point, peers []rpc.Result[description],
+) error {
+	if err := l.surveyOtherSites(ctx, database, peers); err != nil || end.Position >= database.anchor.Position {
+		return err
+	}
+	return l.requireLogEnd(ctx, database, peers)
+}
+
 // requireLogEnd makes every replica answer before a primary that may have been restored opens, unless every store of
 // the site has followed the log. A store cannot know whether the other has continued the log without it.
 func (l *leader) requireLogEnd(ctx context.Context, database databaseState, peers []rpc.Result[description]) error {

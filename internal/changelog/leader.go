@@ -68,14 +68,8 @@ func (l *leader) captureLog(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if err := l.surveyOtherSites(ctx, database, peers); err != nil {
+		if err := l.surveyLogEnd(ctx, database, end, peers); err != nil {
 			return err
-		}
-		// No reachable store has the anchor, so the log has continued without them.
-		if end.Position < database.anchor.Position {
-			if err := l.requireLogEnd(ctx, database, peers); err != nil {
-				return err
-			}
 		}
 		// If the other store continued another history while this one was away, this records the divergence.
 		if err := l.checkHistory(database.anchor.Point); err != nil && rpc.GetCode(err) != codeDiverged {
