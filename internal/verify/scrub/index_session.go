@@ -123,7 +123,9 @@ func (s *indexSession) rebuildIndex(ctx context.Context, index indexDefinition) 
 	if index.IsExclusion {
 		return s.runStatement(ctx, index, "SET LOCAL lock_timeout = '100ms'; REINDEX INDEX "+index.Name)
 	}
-	return s.runYielding(ctx, index, "REINDEX INDEX CONCURRENTLY "+index.Name)
+	return s.runWithSwapGuard(ctx, func(ctx context.Context) error {
+		return s.runYielding(ctx, index, "REINDEX INDEX CONCURRENTLY "+index.Name)
+	})
 }
 
 // runStatement sets the search_path with which the server runs the functions of index as the table's owner.

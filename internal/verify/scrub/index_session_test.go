@@ -74,6 +74,38 @@ func TestIndexSessionChecksWithoutAnExtensionAndYieldsToDDL(t *testing.T) {
 			require.Equal(t, 1, pgtest.QueryValue[int](t, dsn, invalidCountSQL))
 			require.NoError(t, DropLeftoverIndexes(t.Context(), openSession(dsn).conn, "public.item"))
 			require.Zero(t, pgtest.QueryValue[int](t, dsn, invalidCountSQL))
+
+			pgtest.Exec(t, dsn, "UPDATE behavior SET delay_seconds = 0; GRANT SELECT ON behavior TO migrator; "+
+				"ALTER TABLE item OWNER TO migrator; GRANT CREATE ON SCHEMA public TO migrator")
+			requireSwapAfterDump(t, dsn, openSession(roleDSN), index)
 		})
 	}
+}
+
+// requireSwapAfterDump starts a dump while the rebuild of index waits for an older snapshot.
+func requireSwapAfterDump(t *testing.T, dsn string, session *indexSession, index indexDefinition) {
+	t.Helper()
+	const snapshotSQL = "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT"
+	report, dump := pgtest.Connect(t, dsn), pgtest.Connect(t, dsn)
+	_, err := report.Exec(t.Context(), snapshotSQL)
+	require.NoError(t, err)
+	rebuildErr := make(chan error, 1)
+	go func() { rebuildErr <- session.rebuildIndex(t.Context(), index) }()
+	for len(rebuildErr) == 0 && !pgtest.QueryValue[bool](t, dsn,
+		"SELECT EXISTS (SELECT FROM pg_stat_progress_create_index WHERE phase = 'waiting for old snapshots')") {
+		time.Sleep(10 * time.Millisecond)
+	}
+	_, err = dump.Exec(t.Context(), "SET application_name = pg_dump")
+	require.NoError(t, err)
+	_, err = dump.Exec(t.Context(), snapshotSQL)
+	require.NoError(t, err)
+	postgres.Close(report)
+	time.Sleep(10 * lockPollInterval)
+	var definition string
+	require.NoError(t, dump.QueryRow(t.Context(),
+		"SELECT coalesce(pg_get_indexdef(oid), '') FROM pg_class WHERE relname = 'item_key'").Scan(&definition))
+	require.Contains(t, definition, "CREATE INDEX item_key ON")
+	postgres.Close(dump)
+	require.NoError(t, <-rebuildErr)
+	require.NotEqual(t, index.OID, pgtest.QueryValue[uint32](t, dsn, "SELECT 'item_key'::regclass::oid"))
 }

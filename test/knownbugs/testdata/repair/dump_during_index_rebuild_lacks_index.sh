@@ -1,6 +1,6 @@
 #!/bin/bash
 # A pg_dump of a replica takes its snapshot while the scrub rebuilds a GIN index, and locks the table after the rebuild has ended.
-# An exported snapshot stands for a pg_dump that is still locking other tables.
+# The snapshot is exported by a session whose application_name is not pg_dump, so the rebuild does not wait for it.
 # EXPECTED: the dump has the index.
 source "$(dirname "$0")/../lib/own_servers.sh" || exit 2
 
@@ -23,6 +23,7 @@ hold_snapshot report
 wait_until 30 is_query_true "$TARGET_PORT" "SELECT phase = 'waiting for old snapshots' FROM pg_stat_progress_create_index" ||
   abort_setup "the scrub began no rebuild"
 index_oid=$(run_sql "$TARGET_PORT" -c "SELECT 'invoice_tags'::regclass::oid")
+sleep 2 # The scrub lists the old snapshots.
 # The control takes the snapshot after the rebuild.
 [ "${CONTROL:-0}" = 1 ] || hold_snapshot dump
 end_session report
