@@ -187,7 +187,7 @@ func (p *shardPlanner) planShard(log changelog.SurvivingLog, survivorStates []rp
 		}
 		for _, table := range survivor.PreservedTables {
 			p.addWarning(site, "its quarantine has preserved rows of table %s, whose damaged versions the application may "+
-				"have overwritten; a promotion ends that mismatch, so compare them with lagproof quarantine export", table)
+				"have overwritten; compare them with lagproof quarantine export", table)
 		}
 		points = append(points, segment.Point{Generation: survivor.Generation, Position: survivor.Position})
 		if site == p.targetSite {

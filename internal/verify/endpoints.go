@@ -91,6 +91,8 @@ func (s *Service) registerEndpoints() {
 	adoptLineagesEndpoint.Handle(s.env.Server, s.adoptLineages)
 	HorizonEndpoint.Handle(s.env.Server, s.loadHorizon)
 	saveHorizonEndpoint.Handle(s.env.Server, s.saveHorizon)
+	saveOverwrittenEndpoint.Handle(s.env.Server, s.saveOverwritten)
+	loadBackupEndpoint.Handle(s.env.Server, s.loadBackup)
 	clearDamageEndpoint.Handle(s.env.Server, s.clearDamage)
 	historyEndpoint.Handle(s.env.Server, s.exportHistory)
 	finishResyncEndpoint.Handle(s.env.Server, func(ctx context.Context, request replicaRequest) (rpc.Empty, error) {

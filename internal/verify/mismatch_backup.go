@@ -78,18 +78,23 @@ func (v *Verifier) collectReplacedOIDs(ctx context.Context) (oids []uint32) {
 	return oids
 }
 
-func (v *Verifier) restoreBackup(ctx context.Context) error {
+// loadBackup returns the last backup within epochs, or the zero value.
+func (s *Service) loadBackup(ctx context.Context, epochs epochRange) (ledger.Backup, error) {
+	const backupSQL = "SELECT content FROM lagproof.mismatch_backup WHERE epoch BETWEEN $1 AND $2 ORDER BY epoch DESC LIMIT 1"
 	ctx, cancel := context.WithTimeout(ctx, markerTimeout)
 	defer cancel()
 	var content []byte
-	err := v.service.markerPool.QueryRow(ctx, "SELECT content FROM lagproof.mismatch_backup WHERE epoch = $1",
-		v.state.Epoch).Scan(&content)
+	err := s.markerPool.QueryRow(ctx, backupSQL, epochs.First, epochs.Last).Scan(&content)
 	if errors.Is(err, pgx.ErrNoRows) {
-		return nil
+		return ledger.Backup{}, nil
 	} else if err != nil {
-		return err
+		return ledger.Backup{}, err
 	}
-	backup, err := compressed.Unmarshal[ledger.Backup](content)
+	return compressed.Unmarshal[ledger.Backup](content)
+}
+
+func (v *Verifier) restoreBackup(ctx context.Context) error {
+	backup, err := v.service.loadBackup(ctx, epochRange{First: v.state.Epoch, Last: v.state.Epoch})
 	if err != nil {
 		return err
 	}
@@ -100,7 +105,10 @@ func (v *Verifier) restoreBackup(ctx context.Context) error {
 	if restoredCount > 0 {
 		v.env.Logger.Warn("restored open mismatches that the ledger had lost", "mismatch_count", restoredCount)
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return v.inheritOverwritten(ctx)
 }
 
 func (v *Verifier) saveBackup(ctx context.Context, replacedOIDs []uint32) error {
@@ -108,17 +116,21 @@ func (v *Verifier) saveBackup(ctx context.Context, replacedOIDs []uint32) error 
 	if err != nil {
 		return err
 	}
+	backup.ReplacedOIDs = replacedOIDs
+	return v.service.storeBackup(ctx, v.state.Epoch, backup)
+}
+
+func (s *Service) storeBackup(ctx context.Context, epoch uint64, backup ledger.Backup) error {
 	ctx, cancel := context.WithTimeout(ctx, markerTimeout)
 	defer cancel()
 	if len(backup.Mismatches)+len(backup.History) == 0 {
-		_, err = v.service.markerPool.Exec(ctx, "DELETE FROM lagproof.mismatch_backup")
+		_, err := s.markerPool.Exec(ctx, "DELETE FROM lagproof.mismatch_backup")
 		return err
 	}
-	backup.ReplacedOIDs = replacedOIDs
 	content, err := compressed.Marshal(backup)
 	if err == nil {
-		_, err = v.service.markerPool.Exec(ctx, `INSERT INTO lagproof.mismatch_backup VALUES ($1, $2)
-			ON CONFLICT (epoch) DO UPDATE SET content = excluded.content`, v.state.Epoch, content)
+		_, err = s.markerPool.Exec(ctx, `INSERT INTO lagproof.mismatch_backup VALUES ($1, $2)
+			ON CONFLICT (epoch) DO UPDATE SET content = excluded.content`, epoch, content)
 	}
 	return err
 }

@@ -91,6 +91,7 @@ func (v *Verifier) startTasks() {
 			v.startTask("compare "+site, v.trackError(site, comparer.followReplica))
 			v.startTask("release the checkpoints of "+site, comparer.releaseReplica)
 			v.startTask("send the horizon to "+site, comparer.sendHorizon)
+			v.startTask("send the overwritten mismatches to "+site, comparer.sendOverwritten)
 			v.startTask("clear the damage marks of "+site, comparer.clearReplicaDamage)
 			v.startTask("connect to "+site, comparer.keepConnectionsOpen)
 			v.startTask("finish the resync of "+site, comparer.finishResync)

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -76,6 +77,40 @@ func TestOverwrittenMismatchOutlivesTheAgentsDisk(t *testing.T) {
 	cluster.Run("cutover", "--to", "cloud-a", "--dry-run", "--timeout", "2s").RequireExit(t, harness.ExitRefused)
 	requireStdout(t, cluster.MustRun("repair", "--accept-overwritten"), "accepted rows: 1")
 	cluster.CutOver("cloud-a")
+}
+
+func TestOverwrittenMismatchOutlivesAPromotion(t *testing.T) {
+	t.Parallel()
+	cluster := startWithGapSchema(t)
+	damageInvoice(t, cluster, "note-7.")
+	cluster.Run("scrub", "--site", "onprem")
+	waitForMismatches(t, cluster, "", map[string]int{"onprem public.invoice different": 1})
+	pgtest.Exec(t, cluster.GetDSN(0, "onprem"), "UPDATE invoice SET is_paid = true WHERE id = 7")
+	for _, site := range []string{"cloud-a", "cloud-b"} {
+		harness.WaitUntil(t, "the replica has saved the mismatch", func() bool {
+			return pgtest.QueryValue[bool](t, cluster.GetDSN(0, site), "SELECT count(*) > 0 FROM lagproof.mismatch_backup")
+		})
+	}
+	cluster.WaitForMatch()
+	for _, node := range []string{"onprem-0", "onprem-0-standby", "onprem-gateway", "onprem-coordinator"} {
+		cluster.InjectFault("kill", node)
+	}
+	harness.WaitUntil(t, "the promotion is possible", func() bool {
+		return strings.Contains(cluster.Run("promote", "--to", "cloud-a").Stderr, "nothing was changed")
+	})
+	// This stands for a target whose agent was unreachable.
+	pgtest.Exec(t, cluster.GetDSN(0, "cloud-a"), "DELETE FROM lagproof.mismatch_backup")
+	cluster.MustRun(promoteArguments...)
+	waitForMismatches(t, cluster, "overwritten", map[string]int{"cloud-a public.invoice different": 1})
+	requireStdout(t, cluster.Run("status"), "only you can choose the right version")
+
+	cluster.InjectFault("kill", "cloud-a-0", "--only", "process")
+	cluster.InjectFault("start", "cloud-a-0")
+	waitForMismatches(t, cluster, "overwritten", map[string]int{"cloud-a public.invoice different": 1})
+	requireStdout(t, cluster.MustRun("repair", "--accept-overwritten"), "accepted rows: 1")
+	harness.WaitUntil(t, "the replica has deleted the mismatch", func() bool {
+		return pgtest.QueryValue[bool](t, cluster.GetDSN(0, "cloud-b"), "SELECT count(*) = 0 FROM lagproof.mismatch_backup")
+	})
 }
 
 func TestCorrectedRowWithATOASTValueIsNoLongerDamaged(t *testing.T) {

@@ -129,6 +129,45 @@ func (l *Ledger) RestoreBackup(backup Backup) (restoredCount int, err error) {
 	return restoredCount, errors.Join(err, l.Sync())
 }
 
+// ListOverwritten returns the first maxBackupCount mismatches of site with ResolutionOverwritten.
+func (l *Ledger) ListOverwritten(site string) (mismatches []Mismatch, err error) {
+	if l.GetCounts().OverwrittenCount == 0 {
+		return nil, nil
+	}
+	err = scanValues(l.database, []byte{prefixMismatch}, []byte{prefixMismatch + 1}, func(_ []byte, mismatch Mismatch) error {
+		if len(mismatches) == maxBackupCount {
+			return errStopScan
+		}
+		if mismatch.Site == site && mismatch.Resolution == ResolutionOverwritten {
+			mismatches = append(mismatches, mismatch)
+		}
+		return nil
+	})
+	return mismatches, err
+}
+
+// InheritOverwritten opens a mismatch of comparison.PrimarySite for each of mismatches with ResolutionOverwritten.
+// It does nothing once the ledger has assigned an ID in comparison.Epoch.
+func (l *Ledger) InheritOverwritten(comparison Comparison, mismatches []Mismatch) error {
+	err := l.updateRows(comparison, func(writer *rowWriter) error {
+		if writer.lastID > NewID(comparison.Epoch, 0) {
+			return nil
+		}
+		for _, mismatch := range mismatches {
+			if mismatch.Resolution != ResolutionOverwritten {
+				continue
+			}
+			mismatch.Site, mismatch.IncidentID = comparison.PrimarySite, writer.allocateID()
+			mismatch.ID = writer.allocateID()
+			if err := writer.restoreMismatch(mismatch); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return errors.Join(err, l.Sync())
+}
+
 func (w *rowWriter) restoreMismatch(mismatch Mismatch) error {
 	incident, isOpen := w.openIncidents[incidentKey{mismatch.Site, mismatch.Table}]
 	if !isOpen {
