@@ -7,10 +7,23 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/pg/catalog"
 	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/internal/platform/rpc"
+	"lagproof.dev/lagproof/internal/schema/control"
 )
+
+// ReceivedClusteringEndpoint, on a replica's agent, returns an element of the argument of RestoreClustering.
+const ReceivedClusteringEndpoint rpc.Endpoint[rpc.Empty, ReceivedClustering] = "/schema/received-clustering"
+
+// ReceivedClustering lists the clustered indexes of a replica at AppliedPosition.
+type ReceivedClustering struct {
+	IndexNames      []string        `json:"index_names"`
+	AppliedPosition change.Position `json:"applied_position"`
+	// SynchronizedPosition had been applied before the replica last adopted the primary's clustered indexes.
+	SynchronizedPosition change.Position `json:"synchronized_position"`
+}
 
 const clusteredIndexesSQL = `
 	SELECT indexrelid, indrelid FROM pg_index JOIN pg_class ON pg_class.oid = indexrelid JOIN pg_namespace ON pg_namespace.oid = relnamespace
@@ -33,29 +46,94 @@ func listClusteredIndexes(ctx context.Context, connection *pgx.Conn) ([]string, 
 	return pgx.CollectRows(rows, pgx.RowTo[string])
 }
 
+// exportClusteredIndexes refuses while the primary may be a backup that has yet to be rolled forward.
+func exportClusteredIndexes(ctx context.Context, connection *pgx.Conn) ([]string, error) {
+	const mayBeBackupSQL = `
+		SELECT pg_sequence_last_value('lagproof.confirmed_run') IS DISTINCT FROM lagproof.get_run_id()
+			OR coalesce(pg_sequence_last_value('lagproof.accepted_epoch'), 0) = 0`
+	var mayBeBackup bool
+	if err := connection.QueryRow(ctx, mayBeBackupSQL).Scan(&mayBeBackup); err != nil {
+		return nil, fmt.Errorf("read the state of the fence: %w", err)
+	} else if mayBeBackup {
+		return nil, rpc.Errorf(rpc.CodeRefused, "%v", errPrimaryFenced)
+	}
+	return listClusteredIndexes(ctx, connection)
+}
+
 // synchronizeClustering adopts the primary's clustered indexes. CLUSTER ... USING sets one without firing an event
 // trigger.
 func (s *Service) synchronizeClustering(ctx context.Context, connection *pgx.Conn) error {
-	indexNames, err := callPrimary(ctx, s.environment, clusteredIndexesEndpoint, rpc.Empty{})
+	position, err := control.ReadPosition(ctx, connection)
 	if err != nil {
 		return err
 	}
+	indexNames, err := callPrimary(ctx, s.environment, clusteredIndexesEndpoint, rpc.Empty{})
+	if rpc.GetCode(err) == rpc.CodeRefused {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	isComplete, err := setClusteredIndexes(ctx, connection, indexNames, clusteringLockTimeout)
+	if isComplete {
+		s.clusteringPosition.Update(func(stored *change.Position) { *stored = position.AppliedPosition })
+	}
+	return err
+}
+
+func (s *Service) loadReceivedClustering(ctx context.Context, connection *pgx.Conn) (ReceivedClustering, error) {
+	var received ReceivedClustering
+	received.SynchronizedPosition, _ = s.clusteringPosition.Get()
+	position, err := control.ReadPosition(ctx, connection)
+	if err != nil || position.State != control.StateStreaming {
+		return received, err
+	}
+	received.AppliedPosition = position.AppliedPosition
+	received.IndexNames, err = listClusteredIndexes(ctx, connection)
+	return received, err
+}
+
+// RestoreClustering gives a primary that was rolled forward from position fork to end the clustered indexes of a
+// replica. That replica must be at end, and must have adopted them after fork, so that they are later than the backup's.
+func RestoreClustering(
+	ctx context.Context, connection *pgx.Conn, replicas []ReceivedClustering, fork, end change.Position,
+) error {
+	// This exceeds the default deadlock_timeout, after which autovacuum releases its lock.
+	const lockTimeout = 2 * time.Second
+	latest := ReceivedClustering{SynchronizedPosition: fork}
+	for _, replica := range replicas {
+		if replica.AppliedPosition == end && replica.SynchronizedPosition > latest.SynchronizedPosition {
+			latest = replica
+		}
+	}
+	if latest.SynchronizedPosition == fork {
+		return nil
+	}
+	_, err := setClusteredIndexes(ctx, connection, latest.IndexNames, lockTimeout)
+	return err
+}
+
+// setClusteredIndexes reports whether the server has accepted every statement.
+func setClusteredIndexes(
+	ctx context.Context, connection *pgx.Conn, indexNames []string, lockTimeout time.Duration,
+) (isComplete bool, err error) {
 	rows, _ := connection.Query(ctx, clusteringStatementsSQL, indexNames)
 	statements, err := pgx.CollectRows(rows, pgx.RowTo[string])
 	if err != nil {
-		return fmt.Errorf("compare the clustered indexes: %w", err)
+		return false, fmt.Errorf("compare the clustered indexes: %w", err)
 	}
+	isComplete = true
 	for _, statement := range statements {
 		err := pgx.BeginTxFunc(ctx, connection, pgx.TxOptions{
-			BeginQuery: formatBeginSQL(clusteringLockTimeout),
+			BeginQuery: formatBeginSQL(lockTimeout),
 		}, func(transaction pgx.Tx) error {
 			_, err := transaction.Exec(ctx, statement)
 			return err
 		})
 		// The mark affects no query, so the server's refusal blocks nothing.
 		if err != nil && postgres.GetSQLState(err) == "" {
-			return err
+			return false, err
 		}
+		isComplete = isComplete && err == nil
 	}
-	return nil
+	return isComplete, nil
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/internal/platform/host"
 	"lagproof.dev/lagproof/internal/platform/rpc"
@@ -88,6 +89,8 @@ type Service struct {
 	environment *host.Environment
 	status      host.Watched[storedStatus]
 	upgrader    *upgrader
+	// clusteringPosition is ReceivedClustering.SynchronizedPosition.
+	clusteringPosition host.Watched[change.Position]
 	// installMutex serializes installation and removal.
 	installMutex sync.Mutex
 
@@ -118,7 +121,8 @@ func New(environment *host.Environment) (*Service, error) {
 	handleRequest(s, inventoryEndpoint, loadInventory)
 	handleRequest(s, objectPrivilegesEndpoint, exportObjectPrivileges)
 	handleRequest(s, encodingEndpoint, s.handleEncoding)
-	handle(s, clusteredIndexesEndpoint, listClusteredIndexes)
+	handle(s, clusteredIndexesEndpoint, exportClusteredIndexes)
+	handle(s, ReceivedClusteringEndpoint, s.loadReceivedClustering)
 	handle(s, pendingDetachesEndpoint, listPendingDetaches)
 	handleRequest(s, indexStateEndpoint, loadIndexState)
 	handle(s, historyEndpoint, func(ctx context.Context, connection *pgx.Conn) ([][]byte, error) {
