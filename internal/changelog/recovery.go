@@ -82,7 +82,7 @@ func (l *leader) describeRecovery(database databaseState, end segment.Point) rol
 }
 
 // readReceivedAccess returns the latest roles of the primary of epoch among the replicas and stores that answer.
-func (s *Service) readReceivedAccess(ctx context.Context, epoch uint64) (latest schema.ReceivedAccess) {
+func (s *Service) readReceivedAccess(ctx context.Context, epoch uint64) schema.ReceivedAccess {
 	ctx, cancel := context.WithTimeout(ctx, SurvivorTimeout)
 	defer cancel()
 	var storeAnswers []rpc.Result[schema.ReceivedAccess]
@@ -92,7 +92,15 @@ func (s *Service) readReceivedAccess(ctx context.Context, epoch uint64) (latest 
 	})
 	replicaAnswers := schema.ReceivedAccessEndpoint.CallAll(ctx, s.env.Client, s.listReplicaAgents(), rpc.Empty{})
 	calls.Wait()
-	for _, answer := range append(replicaAnswers, storeAnswers...) {
+	return selectLatestAccess(epoch, storeAnswers, replicaAnswers)
+}
+
+// selectLatestAccess prefers a store at an equal version. It has the primary's own export, whereas a replica may not have
+// adopted a value, or may be unable to read passwords.
+func selectLatestAccess(
+	epoch uint64, storeAnswers, replicaAnswers []rpc.Result[schema.ReceivedAccess],
+) (latest schema.ReceivedAccess) {
+	for _, answer := range slices.Concat(storeAnswers, replicaAnswers) {
 		if record := answer.Response.Record; record.Epoch == epoch && record.Version > latest.Record.Version {
 			latest = answer.Response
 		}
