@@ -74,7 +74,8 @@ func (l *leader) describeRecovery(database databaseState, end segment.Point) rol
 				ctx, segment.Range{Generation: end.Generation, After: after, Through: end.Position}, handle,
 			)
 		},
-		ReadSequenceHistory: l.readSequenceHistory,
+		ReadSequenceHistory:    l.readSequenceHistory,
+		ReadReceivedClustering: l.readReceivedClustering,
 		ReadReceivedAccess: func(ctx context.Context) schema.ReceivedAccess {
 			return l.readReceivedAccess(ctx, database.getEpoch())
 		},

@@ -78,6 +78,8 @@ type Options struct {
 	ReadSequenceHistory func(ctx context.Context) fence.SequenceHistory
 	// ReadReceivedAccess returns the latest roles and database properties that a replica has received from the primary.
 	ReadReceivedAccess func(ctx context.Context) schema.ReceivedAccess
+	// ReadReceivedClustering returns the clustered indexes of the replicas.
+	ReadReceivedClustering func(ctx context.Context) []schema.ReceivedClustering
 }
 
 type recovery struct {
@@ -220,10 +222,13 @@ func (r *recovery) rollForward(ctx context.Context, state fence.State) (lackedRo
 			return apply.SkipToPosition(ctx, transaction, control.StatePrimary, r.End.Generation, fork)
 		},
 	})
+	if err == nil {
+		err = r.applyLog(ctx)
+	}
 	if err != nil {
 		return true, err
 	}
-	return true, r.applyLog(ctx)
+	return true, schema.RestoreClustering(ctx, r.connection, r.ReadReceivedClustering(ctx), fork, r.End.Position)
 }
 
 // holdFence refuses new writes. Unlike another change of mode, it does not wait for the transactions that have
