@@ -6,17 +6,15 @@
 
 **Cause.** The statement fires no event trigger.
 
-**Fix.** When the comparison finds a difference, a replica that has exactly the primary's statements and no failed one asks for the
-primary's owners and privileges. Equal names then denote equal objects. It adopts each owner, and the grants of those objects.
-
-DDL can precede that. Its marker lists the roles that own or may use an object on the primary. If the replay lacks a privilege, it
+**Partial fix.** The marker of later DDL lists the roles that own or may use an object on the primary. If the replay lacks a privilege, it
 runs again with the author as a member of the roles that do so only on the replica, except those that lead to a superuser or to
-lagproof's role.
+lagproof's role. The marker of a role that is no superuser reads `pg_shdepend` for that, and has no list above 200 entries.
 
-**Not chosen.** A marker from the primary's agent, which needs a stored copy of all owners and is late just the same.
+**Failed attempt.** A replica with exactly the primary's statements adopted each owner that differed, and the grants of that object.
+It was undone; see `restored-primary-strips-replica-privileges.md`.
 
-**Cost and limits.** The change is not at a log position, and waits for a moment without DDL in transit. The marker of a role that is no
-superuser reads `pg_shdepend`, and has no list above 200 entries. DDL in that interval then fails on a replica, as it does if the old
-owner was a superuser.
+**Open.** The difference blocks a cutover until the statement is repeated on each replica: `replay/reassign_owned_reaches_no_replica`.
+A restore of the primary from an earlier backup, or a promotion, loses a reassignment that was not repeated. The owner of schema
+`public` is not compared. A fix needs the statement at a log position.
 
-**Test.** `TestReplicaFollowsReassignedOwnersAndRenamedRoles` in `internal/schema`.
+**Test.** `TestDDLOfANewOwnerOrRenamedRoleIsReplayed` in `internal/schema`.

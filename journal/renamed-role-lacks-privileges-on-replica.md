@@ -6,12 +6,11 @@
 
 **Cause.** Role synchronization saw a dropped role and a new one, and the grants stayed with the first.
 
-**Fix.** As in `reassign-owned-reaches-no-replica.md`. A replica also adopts the grants, default privileges and policy roles of each
-object that names a role which the primary no longer has, or for which the primary names a role that has no privilege on the replica.
+**Failed attempt.** A replica adopted the grants of each object that named a role which the primary no longer had. It was undone;
+see `restored-primary-strips-replica-privileges.md`.
 
 **Not chosen.** Renaming the role. It belongs to the server, where other databases and shards use it, the new name may exist already,
-and an OID does not identify it after a restore. Adopting every grant would revoke one that an operator gave on a replica.
+and an OID does not identify it after a restore.
 
-**Cost and limits.** User mappings, and an exchange of names between two roles that both have privileges, still block a cutover.
-
-**Test.** `TestReplicaFollowsReassignedOwnersAndRenamedRoles` in `internal/schema`.
+**Open.** The difference blocks a cutover: `replay/renamed_role_lacks_privileges_on_replica`. DDL of the renamed role is replayed as in
+`reassign-owned-reaches-no-replica.md`, but without its default privileges, and its `DROP OWNED` drops nothing on a replica.

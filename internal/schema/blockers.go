@@ -170,7 +170,7 @@ func (s *Service) findTargetBlockersLocked(ctx context.Context, connection *pgx.
 		err = s.synchronizePendingDetaches(ctx, connection)
 	}
 	if err == nil {
-		differences, err = s.compareAfterAdoptionLocked(ctx, connection, isForCutover)
+		differences, err = s.compareWithPrimaryLocked(ctx, connection, isForCutover)
 	}
 	if err == nil {
 		staleViews, err = listStaleViews(ctx, connection)

@@ -37,9 +37,6 @@ type comparison struct {
 	conditions []readiness.Condition
 	// comparedAt is when the versions of the two catalogs were last read.
 	comparedAt time.Time
-	// adoptedVersions are those of primary and local at the last complete adoption of owners and privileges.
-	adoptedVersions [2]string
-	adoptionError   string
 }
 
 // Reading a catalog's version takes time in proportion to its size, so equal schemas are compared at an interval that

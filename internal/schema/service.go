@@ -119,7 +119,6 @@ func New(environment *host.Environment) (*Service, error) {
 	handle(s, ReceivedAccessEndpoint, loadReceivedAccess)
 	handleRequest(s, restoreAccessEndpoint, restoreAccessAfterReopening)
 	handleRequest(s, inventoryEndpoint, loadInventory)
-	handleRequest(s, objectPrivilegesEndpoint, exportObjectPrivileges)
 	handleRequest(s, encodingEndpoint, s.handleEncoding)
 	handle(s, clusteredIndexesEndpoint, exportClusteredIndexes)
 	handle(s, ReceivedClusteringEndpoint, s.loadReceivedClustering)

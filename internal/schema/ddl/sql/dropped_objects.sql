@@ -113,7 +113,7 @@ RETURNS TABLE (role_oid oid, role_use text) LANGUAGE sql STABLE AS $function$
 $function$;
 
 -- Returns payload for a second replay whose author is also a member of each role that had lost its objects or its name on
--- the primary, or NULL if there is none. This copy adopts REASSIGN OWNED and a role's new name only outside the log.
+-- the primary, or NULL if there is none. Neither REASSIGN OWNED nor a role's new name is in the log.
 CREATE OR REPLACE FUNCTION lagproof.add_former_roles(payload jsonb)
 RETURNS jsonb LANGUAGE sql STABLE AS $function$
     SELECT (payload - 'role_uses') || jsonb_build_object('group_names', (payload -> 'group_names') || jsonb_agg(DISTINCT rolname))
