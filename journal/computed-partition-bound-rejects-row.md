@@ -8,7 +8,7 @@
 
 **Fix.** The marker's statement has the bound that the primary stored, for every list and range partition that is created or attached.
 
-**Limits.** The text is unchanged inside `CREATE SCHEMA`, and if an unqualified name matches two partitions of one parent that the
+**Limits.** The text is unchanged if an unqualified name matches two partitions of one parent that the
 transaction has locked.
 
 **Test.** `TestReplayUsesThePrimarysPartitionBound` in `internal/schema`.

@@ -13,7 +13,6 @@ agent's applier writes no LZ4, which covers rows of the same transaction. The la
 **Not chosen.** Recompressing inside the transaction, because the build also indexes the old row versions. Giving up LZ4, which
 slows every copy of large values and leaves the existing ones.
 
-**Cost.** The replica lags during the update and for up to 30 s more. A longer snapshot there, or a rename of the table or column in
-the same transaction, still leaves the statement to the operator.
+**Cost.** The replica lags during the update and for up to 30 s more. A longer snapshot there still leaves the statement to the operator.
 
 **Test.** `TestStatementWithSeveralSubcommandsBuildsAnIndexThatFitsOnlyWithPglz` in `internal/replica`.

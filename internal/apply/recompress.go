@@ -30,9 +30,13 @@ func (t *exclusiveTransaction) recompressIfOversized(payload []byte) error {
 		return nil
 	}
 	options.RecompressedTokens[token] = true
-	_, err := t.session.conn.Exec(ctx, "ROLLBACK")
+	var columns string
+	err := t.session.conn.QueryRow(ctx, "SELECT lagproof.list_named_columns($1::text::jsonb)::text", string(payload)).Scan(&columns)
 	if err == nil {
-		_, err = t.session.conn.Exec(ctx, "SELECT lagproof.recompress_named_columns($1::text::jsonb)", string(payload))
+		_, err = t.session.conn.Exec(ctx, "ROLLBACK")
+	}
+	if err == nil {
+		_, err = t.session.conn.Exec(ctx, "SELECT lagproof.recompress_columns($1::text::jsonb)", columns)
 	}
 	if err == nil {
 		_, err = t.session.conn.Exec(ctx, "SELECT lagproof.wait_for_older_snapshots()")

@@ -97,6 +97,13 @@ func TestStatementWithSeveralSubcommandsBuildsAnIndexThatFitsOnlyWithPglz(t *tes
 		UPDATE route SET note = 'new' WHERE id = 1; DELETE FROM route WHERE id > 1`)
 }
 
+func TestIndexOnARenamedColumnThatFitsOnlyWithPglzIsBuilt(t *testing.T) {
+	t.Parallel()
+	requireIndexWithPglz(t, `ALTER TABLE route RENAME stops TO path; ALTER TABLE route RENAME TO trip;
+		ALTER TABLE trip ADD CONSTRAINT route_stops UNIQUE (path, id), ADD note text;
+		ALTER TABLE trip RENAME TO route; ALTER TABLE route RENAME path TO stops`)
+}
+
 func requireIndexWithPglz(t *testing.T, statement string) {
 	t.Helper()
 	// pglz gives 2,405 bytes and LZ4 3,294. A B-tree entry holds 2,704.

@@ -13,6 +13,7 @@ func TestDropNotNullReplacesOnlyTheIdentityThatLagproofChose(t *testing.T) {
 		m := newMigration(t, `CREATE ROLE depot; CREATE SCHEMA depot AUTHORIZATION depot;
 			CREATE TABLE tag (code text NOT NULL UNIQUE, note text NOT NULL);
 			CREATE TABLE chosen (code text NOT NULL UNIQUE); ALTER TABLE chosen REPLICA IDENTITY USING INDEX chosen_code_key;
+			CREATE TABLE seal (code text NOT NULL UNIQUE);
 			SET ROLE depot; CREATE TABLE depot.tag ("Code" text NOT NULL UNIQUE);
 			CREATE TABLE depot.label (code text NOT NULL UNIQUE) PARTITION BY LIST (code);
 			CREATE TABLE depot.label_1 PARTITION OF depot.label DEFAULT`, version)
@@ -22,12 +23,14 @@ func TestDropNotNullReplacesOnlyTheIdentityThatLagproofChose(t *testing.T) {
 
 			SET ROLE depot; ALTER TABLE tag ADD note text, ALTER COLUMN "Code" DROP NOT NULL; CREATE INDEX ON tag (note)
 
+			SET ROLE depot; ALTER TABLE tag ADD weight int; RESET ROLE; ALTER TABLE public.seal ALTER code DROP NOT NULL
+
 			DO $$ BEGIN EXECUTE format('ALTER TABLE IF EXISTS %s ALTER code DROP NOT NULL', 'depot.label'); END $$`)
 		_, err := pgtest.Connect(t, m.sourceServer.DSN()).Exec(t.Context(), "ALTER TABLE chosen ALTER code DROP NOT NULL")
 		require.ErrorContains(t, err, "used as replica identity")
 		m.requireEqualSchemas(t)
 		for _, dsn := range []string{m.sourceServer.DSN(), m.targetServer.DSN()} {
-			require.Equal(t, "depot.label_1 f DEFAULT, depot.tag f DEFAULT, tag i DEFAULT", pgtest.QueryValue[string](t, dsn, `
+			require.Equal(t, "depot.label_1 f DEFAULT, depot.tag f DEFAULT, seal f DEFAULT, tag i DEFAULT", pgtest.QueryValue[string](t, dsn, `
 				SELECT string_agg(concat_ws(' ', oid::regclass, relreplident, original_clause), ', ' ORDER BY oid::regclass::text)
 				FROM lagproof.replica_identity JOIN pg_class ON oid = table_oid AND relreplident = installed_identity`))
 		}

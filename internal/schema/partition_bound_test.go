@@ -12,6 +12,7 @@ func TestReplayUsesThePrimarysPartitionBound(t *testing.T) {
 	runForEachVersion(t, func(t *testing.T, version pgtest.Option) {
 		m := newMigration(t, `CREATE TABLE scan (scanned_at timestamptz, id int) PARTITION BY RANGE (scanned_at, id);
 			CREATE TABLE label (name text) PARTITION BY LIST (name);
+			CREATE TABLE route (stops text[]) PARTITION BY LIST (stops);
 			CREATE TABLE delay (length interval) PARTITION BY LIST (length);
 			CREATE SCHEMA archive; CREATE TABLE archive."Old scan" (LIKE scan)`, version)
 		m.transferSchema(t)
@@ -25,6 +26,12 @@ func TestReplayUsesThePrimarysPartitionBound(t *testing.T) {
 			CREATE TABLE first_label PARTITION OF label FOR VALUES IN ('a\b''', NULL) WITH (fillfactor = 50)`)
 		connection := pgtest.Connect(t, m.sourceServer.DSN())
 		for _, statement := range []string{
+			`CREATE SCHEMA depot CREATE TABLE label_2 PARTITION OF public.label FOR VALUES IN ('b' || inet_server_port())
+				CREATE TABLE other_label PARTITION OF public.label DEFAULT
+				CREATE TABLE new_scan_1 PARTITION OF public.new_scan FOR VALUES WITH (MODULUS 2, REMAINDER 1)
+				CREATE TABLE label_1 PARTITION OF public.label FOR VALUES IN ('a' || inet_server_port())`,
+			"SET array_nulls = off",
+			"CREATE TABLE route_a PARTITION OF route FOR VALUES IN (ARRAY[NULL, 'a'])",
 			"SET standard_conforming_strings = off",
 			`CREATE TABLE second_label PARTITION OF label FOR VALUES IN ('c\\d' || inet_server_port())`,
 		} {

@@ -32,3 +32,15 @@ func TestDumpOfMigratedTablesIsRestoredOnThePrimary(t *testing.T) {
 	_, err := pgtest.Connect(t, m.targetServer.DSN()).Exec(t.Context(), createSQL)
 	require.Error(t, err, "a replica refuses the statement")
 }
+
+func TestDropOfTheEncodingTriggerIsReplayedOnACopyWithoutIt(t *testing.T) {
+	t.Parallel()
+	m := newMigration(t, "CREATE TABLE parcel (id int PRIMARY KEY, note text)", func(_ testing.TB, config *pgserver.Config) {
+		config.InitdbArguments = []string{"--encoding=WIN1252", "--locale=C"}
+	})
+	m.transferSchema(t)
+	m.execOnTarget(t, "SET session_replication_role = replica; DROP TRIGGER lagproof_encoding ON parcel")
+	m.replicateDDL(t, "DROP TRIGGER lagproof_encoding ON public.parcel; DROP TABLE public.parcel")
+	require.Empty(t, m.queryTarget(t, failureErrorsSQL))
+	m.requireEqualSchemas(t)
+}

@@ -175,11 +175,13 @@ BEGIN
     JOIN pg_class ON relname = coalesce(names[1], lower(names[2]))::name AND relnamespace = pg_my_temp_schema()
     WHERE command_tag = 'CREATE TABLE';
 
-    IF command_tag IN ('CREATE TABLE', 'CREATE FOREIGN TABLE', 'ALTER TABLE') AND statement ~* '\mPARTITION\M.*\mVALUES\M' THEN
+    IF command_tag IN ('CREATE TABLE', 'CREATE FOREIGN TABLE', 'ALTER TABLE', 'CREATE SCHEMA') AND statement ~* '\mPARTITION\M.*\mVALUES\M' THEN
         statement := lagproof.substitute_partition_bound(command_tag, statement, has_standard_strings);
     END IF;
     -- A replica has these already; see drop_restored_trigger.
     statement := regexp_replace(statement, '^CREATE (?=TRIGGER "?lagproof_(?:fence|encoding)"? )', 'CREATE OR REPLACE ');
+    -- Whether a copy has this trigger depends on its encoding.
+    statement := regexp_replace(statement, '^DROP TRIGGER (?="?lagproof_encoding"? )', 'DROP TRIGGER IF EXISTS ');
     IF statement ~* '\mSESSION_USER\M' THEN
         statement := lagproof.substitute_session_user(command_tag, statement, has_standard_strings);
     END IF;

@@ -129,13 +129,16 @@ BEGIN
     RETURN edited;
 END $function$;
 
--- Replaces the bound of a list or range partition, which can be an expression such as now(), by the primary's values.
+-- Replaces the bound of each list or range partition, which can be an expression such as now(), by the primary's values.
 CREATE OR REPLACE FUNCTION lagproof.substitute_partition_bound(command_tag text, statement text, has_standard_strings boolean)
 RETURNS text LANGUAGE plpgsql AS $function$
 DECLARE
-    bound text := lagproof.get_partition_bound(lagproof.find_attached_partition(jsonb_build_object('tag', command_tag, 'statement', statement,
+    bounds text[] := lagproof.list_partition_bounds(lagproof.find_attached_partition(jsonb_build_object('tag', command_tag, 'statement', statement,
         'settings', jsonb_build_object('standard_conforming_strings', has_standard_strings))), has_standard_strings);
 BEGIN
+    IF bounds IS NULL THEN
+        RETURN statement;
+    END IF;
     RETURN (
         WITH token AS (
             SELECT *, lead(keyword) OVER ordered AS following, lead(keyword, 2) OVER ordered AS second_next
@@ -143,9 +146,11 @@ BEGIN
         ), clause AS MATERIALIZED (
             SELECT token_index AS first_index, (
                 SELECT token_index FROM token WHERE token_index > opening.token_index AND keyword = ')' AND depth = 0
-                ORDER BY token_index LIMIT 1 OFFSET (opening.second_next = 'FROM')::integer) AS last_index
-            FROM token AS opening WHERE (keyword, following, depth) = ('FOR', 'VALUES', 0) AND second_next IN ('IN', 'FROM') AND bound IS NOT NULL)
-        SELECT coalesce(string_agg(CASE WHEN token_index = first_index THEN ' ' || bound
-            WHEN token_index NOT BETWEEN first_index AND last_index THEN source END, '' ORDER BY token_index), statement)
-        FROM token, clause);
+                ORDER BY token_index LIMIT 1 OFFSET (opening.second_next = 'FROM')::integer) AS last_index,
+                bounds[row_number() OVER (ORDER BY token_index)] AS bound, count(*) OVER () AS clause_count
+            FROM token AS opening WHERE (keyword, following, depth) = ('FOR', 'VALUES', 0) AND second_next IN ('IN', 'FROM'))
+        SELECT string_agg(CASE WHEN bound IS NULL THEN source WHEN token_index = first_index THEN ' ' || bound END, '' ORDER BY token_index)
+        FROM token LEFT JOIN clause ON token_index BETWEEN first_index AND last_index AND clause_count = cardinality(bounds)
+            -- With array_nulls = off, no literal denotes a NULL element.
+            AND (current_setting('array_nulls')::boolean OR bound !~ '[{].*NULL'));
 END $function$;

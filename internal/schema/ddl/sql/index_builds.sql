@@ -73,10 +73,18 @@ BEGIN
     RETURN payload;
 END $function$;
 
+-- Returns the columns that a statement names, as an array of [attrelid, attnum], which survives the rollback of a rename.
+CREATE OR REPLACE FUNCTION lagproof.list_named_columns(payload jsonb)
+RETURNS jsonb LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $function$
+    SELECT coalesce(jsonb_agg(jsonb_build_array(attrelid, attnum)), '[]') FROM pg_attribute
+    WHERE attrelid IN (SELECT to_regclass(named ->> 'table_name') FROM jsonb_array_elements(nullif(payload -> 'named_objects', 'null')) AS named)
+      AND attnum > 0 AND NOT attisdropped AND lagproof.mentions_name(payload ->> 'statement', attname)
+$function$;
+
 -- A replica stores large values with LZ4, so an index entry that fits with the primary's pglz can be too large there. This stores
--- those of the columns that a statement names with pglz. The build must follow in a later transaction, because it would also
+-- those of the columns of list_named_columns with pglz. The build must follow in a later transaction, because it would also
 -- index the old row versions.
-CREATE OR REPLACE FUNCTION lagproof.recompress_named_columns(payload jsonb)
+CREATE OR REPLACE FUNCTION lagproof.recompress_columns(named_columns jsonb)
 RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET session_replication_role = replica
 SET default_toast_compression = pglz SET lock_timeout = 0 AS $function$
 BEGIN
@@ -84,9 +92,9 @@ BEGIN
     PERFORM lagproof.write_rows(attrelid, format('UPDATE ONLY %s SET %I = format(''%%s'', %2$I)::%s WHERE pg_column_compression(%2$I) = ''lz4''',
         attrelid::regclass, attname, format_type(atttypid, atttypmod)))
     FROM pg_attribute JOIN pg_class ON pg_class.oid = attrelid
-    WHERE attrelid IN (SELECT to_regclass(named ->> 'table_name') FROM jsonb_array_elements(nullif(payload -> 'named_objects', 'null')) AS named)
-      AND relkind = 'r' AND attnum > 0 AND NOT attisdropped AND attlen = -1 AND attcompression = '' AND attgenerated = ''
-      AND atttypid < 16384 AND atttypid NOT IN ('xml'::regtype, 'xml[]'::regtype) AND lagproof.mentions_name(payload ->> 'statement', attname);
+    WHERE (attrelid, attnum) IN (SELECT (named ->> 0)::oid, (named ->> 1)::smallint FROM jsonb_array_elements(named_columns) AS named)
+      AND relkind = 'r' AND NOT attisdropped AND attlen = -1 AND attcompression = '' AND attgenerated = ''
+      AND atttypid < 16384 AND atttypid NOT IN ('xml'::regtype, 'xml[]'::regtype);
 END $function$;
 
 -- Does that for the oldest recorded failure of this kind, once, and returns its row of ddl_failure or NULL.
@@ -103,6 +111,6 @@ BEGIN
             OR payload ->> 'statement' ~* '^\s*ALTER\s+TABLE\s[^,(]*\sADD\s+(CONSTRAINT\s+\S+\s+)?UNIQUE[\w\s]*(\([^()]*\)[\w\s]*)+[\s;]*$')
           AND (payload ->> 'token')::uuid NOT IN (SELECT token FROM lagproof.discarded_ddl))
     RETURNING * INTO failure;
-    PERFORM lagproof.recompress_named_columns(failure.payload);
+    PERFORM lagproof.recompress_columns(lagproof.list_named_columns(failure.payload));
     RETURN failure.id;
 END $function$;

@@ -197,8 +197,9 @@ RETURNS SETOF oid LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp SET 
     WHERE installed_identity = 'i'
 $function$;
 
--- Returns the statements that must precede the ALTER TABLE of call_stack or of the client's query string.
-CREATE OR REPLACE FUNCTION lagproof.build_identity_releases(call_stack text, schema_names name[], has_standard_strings boolean)
+-- Returns the statements that must precede the ALTER TABLE of call_stack or of the client's query string. They omit the tables
+-- that role_name cannot alter, because a later statement of that string can have another role.
+CREATE OR REPLACE FUNCTION lagproof.build_identity_releases(call_stack text, role_name name, schema_names name[], has_standard_strings boolean)
 RETURNS text[] LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on AS $function$
 DECLARE
     script text := CASE WHEN strpos(call_stack, E'\n') = 0 THEN current_query()
@@ -212,7 +213,8 @@ BEGIN
     FROM lagproof.list_tokens(script, has_standard_strings);
     RETURN ARRAY(
         SELECT format('ALTER TABLE /* lagproof */ ONLY %s REPLICA IDENTITY FULL', relation_oid::regclass)
-        FROM lagproof.list_nullable_identities(script, schema_names) AS relation_oid ORDER BY relation_oid);
+        FROM lagproof.list_nullable_identities(script, schema_names) AS relation_oid JOIN pg_class ON pg_class.oid = relation_oid
+        WHERE pg_has_role(role_name, relowner, 'USAGE') AND has_schema_privilege(role_name, relnamespace, 'USAGE') ORDER BY relation_oid);
 END $function$;
 GRANT EXECUTE ON FUNCTION lagproof.build_identity_releases TO PUBLIC;
 
@@ -225,7 +227,7 @@ DECLARE
 BEGIN
     GET DIAGNOSTICS call_stack = PG_CONTEXT;
     IF pg_catalog.concat(call_stack, pg_catalog.current_query()) OPERATOR(pg_catalog.~*) 'DROP[[:space:]]+NOT[[:space:]]+NULL' THEN
-        FOREACH statement IN ARRAY lagproof.build_identity_releases(call_stack, pg_catalog.current_schemas(true),
+        FOREACH statement IN ARRAY lagproof.build_identity_releases(call_stack, CURRENT_USER, pg_catalog.current_schemas(true),
             pg_catalog.current_setting('standard_conforming_strings')::pg_catalog.bool)
         LOOP
             EXECUTE statement;

@@ -132,22 +132,22 @@ BEGIN
     PERFORM lagproof.block_writers(relations);
 END $function$;
 
--- Returns the bound of the partition that the current command has created or attached, or NULL. The text has the same
--- value under any settings that a marker carries.
-CREATE OR REPLACE FUNCTION lagproof.get_partition_bound(attached_name text, has_standard_strings boolean)
-RETURNS text LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on
+-- Returns the bounds of the list and range partitions that the current command has created, in that order, or may have attached.
+-- The text has the same value under any settings that a marker carries, except array_nulls.
+CREATE OR REPLACE FUNCTION lagproof.list_partition_bounds(attached_name text, has_standard_strings boolean)
+RETURNS text[] LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on
 SET DateStyle = 'ISO, YMD' SET IntervalStyle = iso_8601 SET extra_float_digits = 3 SET bytea_output = hex SET lc_monetary = 'C' AS $function$
 DECLARE
     name_parts text[] := parse_ident(attached_name);
+    partition_oids oid[] := ARRAY(SELECT objid FROM pg_event_trigger_ddl_commands() WHERE command_tag IN ('CREATE TABLE', 'CREATE FOREIGN TABLE'))
+        || ARRAY(SELECT inhrelid FROM pg_event_trigger_ddl_commands() JOIN pg_inherits ON inhparent = objid WHERE attached_name IS NOT NULL);
 BEGIN
     PERFORM set_config('standard_conforming_strings', has_standard_strings::text, true);
-    RETURN min(pg_get_expr(relpartbound, pg_class.oid)) FROM pg_class JOIN pg_namespace ON pg_namespace.oid = relnamespace
-    WHERE relispartition AND pg_class.oid = ANY (ARRAY(
-            SELECT objid FROM pg_event_trigger_ddl_commands() WHERE command_tag IN ('CREATE TABLE', 'CREATE FOREIGN TABLE')
-            UNION
-            SELECT inhrelid FROM pg_event_trigger_ddl_commands() JOIN pg_inherits ON inhparent = objid WHERE attached_name IS NOT NULL))
+    RETURN array_agg(pg_get_expr(relpartbound, pg_class.oid) ORDER BY array_position(partition_oids, pg_class.oid))
+        FILTER (WHERE pg_get_expr(relpartbound, pg_class.oid) ~ '^FOR VALUES (IN|FROM)')
+    FROM pg_class JOIN pg_namespace ON pg_namespace.oid = relnamespace
+    WHERE relispartition AND pg_class.oid = ANY (partition_oids)
       AND (attached_name IS NULL OR relname = name_parts[cardinality(name_parts)]::name
             AND nspname = coalesce(name_parts[cardinality(name_parts) - 1]::name, nspname)
-            AND pg_class.oid = ANY (lagproof.list_locked_relations()))
-    HAVING count(*) = 1;
+            AND pg_class.oid = ANY (lagproof.list_locked_relations()));
 END $function$;
