@@ -6,7 +6,8 @@ roll-forward of a restored primary, it issued 1, 2 and so on again.
 **Cause.** The largest known value was taken for the latest.
 
 **Fix.** Such a sequence moves from the primary's last sample, by at most half a cycle, and wraps around. Rows count only within that half.
+That [wrapped other sequences into live rows](promote-wraps-cycle-sequence-into-live-rows.md), and was replaced.
 
-**Cost.** A sample that is more than half a cycle old looks current. Without any sample, and in the emergency SQL, the largest row still decides.
+**Cost.** Without any sample, and in the emergency SQL, the largest row still decides.
 
 **Test.** `TestPromotionContinuesAWrappedSequenceAfterThePrimarysSample`.

@@ -67,9 +67,11 @@ type SequenceAdvance struct {
 type sequenceDefinition struct {
 	Schema, Name                  string
 	Increment, MinValue, MaxValue int64
-	// ColumnLimits has the largest value of each integer column that the sequence feeds.
+	// ColumnLimits has the largest value of each narrow column that the sequence feeds.
 	ColumnLimits []int64
 	Cycles       bool
+	// RowQueries select the values of each integer column that a CYCLE sequence feeds.
+	RowQueries []string
 }
 
 // canWrapFrom reports whether the sequence can pass the end of its range after value, without overflowing a column.
@@ -78,43 +80,20 @@ func (d sequenceDefinition) canWrapFrom(value int64) bool {
 		!slices.ContainsFunc(d.ColumnLimits, func(limit int64) bool { return d.MaxValue > limit || d.MinValue < -limit-1 })
 }
 
+// getBounds returns the ends of the range in the order in which the sequence reaches them.
+func (d sequenceDefinition) getBounds() (first, last int64) {
+	if d.Increment < 0 {
+		return d.MaxValue, d.MinValue
+	}
+	return d.MinValue, d.MaxValue
+}
+
 // countSteps returns how many increments lie between first and last, which must not precede it.
 func (d sequenceDefinition) countSteps(first, last int64) uint64 {
 	if d.Increment < 0 {
 		return uint64(first-last) / uint64(-d.Increment)
 	}
 	return uint64(last-first) / uint64(d.Increment)
-}
-
-// planCyclicAdvance moves at most half a cycle from the primary's sampledValue. ownValue can come from rows of the
-// previous cycle, so it counts only within that half.
-func (d sequenceDefinition) planCyclicAdvance(margin float64, ownValue, sampledValue int64) SequenceAdvance {
-	first, last := d.MinValue, d.MaxValue
-	if d.Increment < 0 {
-		first, last = last, first
-	}
-	maxStepCount, stepCount := d.countSteps(first, last)/2, uint64(0)
-	if (ownValue > sampledValue) == (d.Increment > 0) && d.countSteps(sampledValue, ownValue) <= maxStepCount {
-		stepCount = d.countSteps(sampledValue, ownValue)
-	}
-	advance := d.newAdvance(margin, maxStepCount-stepCount)
-	stepCount += uint64(advance.Margin)
-	advance.LastValue = sampledValue + int64(stepCount)*d.Increment
-	if remainingCount := d.countSteps(sampledValue, last); stepCount > remainingCount {
-		advance.LastValue = first + int64(stepCount-remainingCount-1)*d.Increment
-	}
-	return advance
-}
-
-// newAdvance returns an advance without LastValue.
-func (d sequenceDefinition) newAdvance(margin float64, maxMargin uint64) SequenceAdvance {
-	advance := SequenceAdvance{
-		Name: change.TableName{Schema: d.Schema, Table: d.Name}, Margin: int64(maxMargin), IsReduced: true,
-	}
-	if margin < float64(advance.Margin) {
-		advance.Margin, advance.IsReduced = int64(margin), false
-	}
-	return advance
 }
 
 // planAdvance skips margin values after the furthest of knownValues, of which the first is within the sequence's range.
@@ -138,11 +117,14 @@ func (d sequenceDefinition) planAdvance(margin float64, knownValues ...int64) Se
 			d.MinValue, d.MaxValue = max(d.MinValue, -limit), min(d.MaxValue, limit)
 		}
 	}
-	last := d.MaxValue
-	if d.Increment < 0 {
-		last = d.MinValue
+	_, last := d.getBounds()
+	advance := SequenceAdvance{
+		Name:   change.TableName{Schema: d.Schema, Table: d.Name},
+		Margin: int64(d.countSteps(furthest, last) / 2), IsReduced: true,
 	}
-	advance := d.newAdvance(margin, d.countSteps(furthest, last)/2)
+	if margin < float64(advance.Margin) {
+		advance.Margin, advance.IsReduced = int64(margin), false
+	}
 	advance.LastValue = furthest + advance.Margin*d.Increment
 	return advance
 }
@@ -152,20 +134,27 @@ func (d sequenceDefinition) planAdvance(margin float64, knownValues ...int64) Se
 func PlanSequenceAdvances(
 	ctx context.Context, querier postgres.Querier, history SequenceHistory, minMargin int64, now time.Time,
 ) ([]SequenceAdvance, error) {
+	return planSequenceAdvances(ctx, querier, history, minMargin, now, false)
+}
+
+// planSequenceAdvances reads no table of the application unless readsRows is true.
+func planSequenceAdvances(
+	ctx context.Context, querier postgres.Querier, history SequenceHistory, minMargin int64, now time.Time,
+	readsRows bool,
+) ([]SequenceAdvance, error) {
 	sequences, err := LoadSequences(ctx, querier)
 	if err != nil {
 		return nil, err
 	}
 	rows, _ := querier.Query(ctx, `
-		SELECT nspname, relname, seqincrement, seqmin, seqmax, limits, seqcycle
+		SELECT nspname, relname, seqincrement, seqmin, seqmax, limits, seqcycle, row_queries
 		FROM lagproof.sequence_definition JOIN pg_class ON pg_class.oid = seqrelid JOIN pg_namespace ON pg_namespace.oid = relnamespace
+		LEFT JOIN lagproof.list_sequence_limits() AS narrow ON narrow.sequence_oid = seqrelid
 		LEFT JOIN (
-			SELECT refobjid, array_agg(CASE typlen WHEN 2 THEN 32767 ELSE 2147483647 END) AS limits
-			FROM pg_depend JOIN pg_attrdef ON (classid, objid) = (pg_attrdef.tableoid, pg_attrdef.oid)
-			JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum) JOIN pg_type ON pg_type.oid = atttypid
-			WHERE refclassid = 'pg_class'::regclass AND typoutput IN ('int2out'::regproc, 'int4out'::regproc) GROUP BY refobjid
-		) AS narrow ON refobjid = seqrelid
-		WHERE `+catalog.UserSchemaCondition+` ORDER BY nspname, relname`)
+			SELECT sequence_oid, array_agg(format('SELECT %I FROM %s', attname, attrelid::regclass)) AS row_queries
+			FROM lagproof.list_sequence_columns() WHERE $1 GROUP BY sequence_oid
+		) AS stored ON stored.sequence_oid = seqrelid AND seqcycle
+		WHERE `+catalog.UserSchemaCondition+` ORDER BY nspname, relname`, readsRows)
 	definitions, err := pgx.CollectRows(rows, pgx.RowToStructByPos[sequenceDefinition])
 	if err != nil {
 		return nil, fmt.Errorf("read lagproof.sequence_definition: %w", err)
@@ -187,7 +176,10 @@ func PlanSequenceAdvances(
 		}
 		advances[index] = definition.planAdvance(margin, knownValues...)
 		if latestValue, isSampled := latest[name]; isSampled && definition.canWrapFrom(latestValue) {
-			advances[index] = definition.planCyclicAdvance(margin, own[name], latestValue)
+			advances[index], err = definition.planCyclicAdvance(ctx, querier, margin, own[name], latestValue)
+			if err != nil {
+				return nil, fmt.Errorf("find unused values of sequence %s: %w", name, err)
+			}
 		}
 	}
 	return advances, nil
@@ -200,7 +192,7 @@ func AdvanceSequences(
 	if _, err := transaction.Exec(ctx, "SELECT lagproof.advance_sequences()"); err != nil {
 		return nil, fmt.Errorf("advance the sequences: %w", err)
 	}
-	advances, err := PlanSequenceAdvances(ctx, transaction, history, minMargin, time.Now())
+	advances, err := planSequenceAdvances(ctx, transaction, history, minMargin, time.Now(), true)
 	if err != nil {
 		return nil, err
 	}
@@ -230,7 +222,7 @@ func RecordSequenceSample(ctx context.Context, database Database, sequences []ca
 				SELECT relation, value FROM unnest($1::name[], $2::name[], $3::bigint[]) AS sample (nspname, relname, value)
 				JOIN pg_namespace USING (nspname) JOIN pg_class ON (pg_class.relname, relnamespace) = (sample.relname, pg_namespace.oid)
 				JOIN lagproof.stopped_sequence ON relation = pg_class.oid
-				WHERE sampled_value IS DISTINCT FROM value AND relation NOT IN (SELECT sequence_oid FROM lagproof.list_sequence_columns())
+				WHERE sampled_value IS DISTINCT FROM value AND relation IN (SELECT lagproof.list_estimated_sequences())
 				FOR UPDATE OF stopped_sequence SKIP LOCKED
 			) AS changed WHERE stopped_sequence.relation = changed.relation`, schemas, names, lastValues)
 		return err

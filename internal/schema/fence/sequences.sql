@@ -191,6 +191,34 @@ RETURNS TABLE (sequence_oid oid, attrelid oid, attname name) LANGUAGE sql STABLE
     JOIN pg_class ON pg_class.oid = table_oid AND relkind IN ('r', 'p') AND relpersistence <> 't'
 $$;
 
+-- list_sequence_defaults returns the type of each column whose default uses a sequence.
+CREATE OR REPLACE FUNCTION lagproof.list_sequence_defaults()
+RETURNS TABLE (sequence_oid oid, atttypid oid, typoutput regproc, modifier integer) LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
+    SELECT seqrelid, atttypid, typoutput, nullif(greatest(atttypmod, typtypmod), -1) - 4
+    FROM pg_sequence JOIN pg_depend ON (refclassid, refobjid) = ('pg_class'::regclass, seqrelid)
+    JOIN pg_attrdef ON (classid, objid) = (pg_attrdef.tableoid, pg_attrdef.oid)
+    JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum) JOIN pg_type ON pg_type.oid = atttypid
+$$;
+
+-- list_sequence_limits returns the largest value of each column that a sequence feeds and that is narrower than bigint.
+CREATE OR REPLACE FUNCTION lagproof.list_sequence_limits()
+RETURNS TABLE (sequence_oid oid, limits bigint[]) LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
+    SELECT sequence_oid, array_agg(max_value) FROM lagproof.list_sequence_defaults(),
+        -- The modifier of numeric has the precision in its upper 16 bits, and the signed scale in its lower 11 bits.
+        LATERAL (SELECT CASE WHEN typoutput = 'numeric_out'::regproc THEN (modifier >> 16) - (((modifier & 2047) # 1024) - 1024)
+            WHEN typoutput IN ('varcharout'::regproc, 'bpcharout'::regproc) THEN modifier END) AS width (digit_count),
+        LATERAL (SELECT CASE WHEN typoutput = 'int2out'::regproc THEN 32767 WHEN typoutput = 'int4out'::regproc THEN 2147483647
+            WHEN digit_count BETWEEN 1 AND 18 THEN repeat('9', digit_count)::bigint END) AS capacity (max_value)
+    WHERE max_value IS NOT NULL GROUP BY sequence_oid
+$$;
+
+-- list_estimated_sequences returns the sequences whose latest value may be in no integer column.
+CREATE OR REPLACE FUNCTION lagproof.list_estimated_sequences()
+RETURNS SETOF oid LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
+    SELECT seqrelid FROM pg_sequence EXCEPT SELECT sequence_oid FROM lagproof.list_sequence_columns()
+    UNION SELECT sequence_oid FROM lagproof.list_sequence_defaults() WHERE atttypid <> ALL ('{int2,int4,int8}'::regtype[])
+$$;
+
 -- advance_sequences moves each sequence past the values of the integer columns that it feeds. The log holds no change of a sequence.
 -- A stopped sequence stays stopped. Values in the last 1% of the range, such as 2147483647, are taken for the application's
 -- constants if neither the sequence nor any other row is in the second half.
@@ -235,16 +263,19 @@ DECLARE
     stopped record;
 BEGIN
     PERFORM FROM lagproof.fence FOR UPDATE;
-    -- No row shows the value of a sequence without an integer column. It skips a million values after the primary's latest
-    -- sample, but at most half of the remaining ones.
+    -- An estimated sequence skips a million values after the primary's latest sample, but at most half of those that remain
+    -- to it and to the columns that it has not outgrown.
     FOR stopped IN
-        UPDATE lagproof.stopped_sequence SET is_called = is_called OR sampled_value IS NOT NULL, last_value = coalesce(sampled_value + seqincrement *
-            least(1000000, trunc((CASE WHEN seqincrement > 0 THEN seqmax ELSE seqmin END::numeric - sampled_value) / seqincrement / 2)), last_value)
-        FROM lagproof.sequence_definition, lagproof.fence
-        WHERE seqrelid = relation AND mode = 'replica' AND relation NOT IN (SELECT sequence_oid FROM lagproof.list_sequence_columns())
+        UPDATE lagproof.stopped_sequence SET is_called = is_called OR sampled_value IS NOT NULL, last_value = coalesce(sampled_value + seqincrement * (
+            SELECT least(1000000, trunc((CASE WHEN seqincrement > 0 THEN least(seqmax, min(column_limit))
+                ELSE greatest(seqmin, -min(column_limit)) END::numeric - sampled_value) / seqincrement / 2))
+            FROM unnest(limits) AS column_limit WHERE sampled_value BETWEEN -column_limit AND column_limit), last_value)
+        FROM lagproof.sequence_definition LEFT JOIN lagproof.list_sequence_limits() ON sequence_oid = seqrelid, lagproof.fence
+        WHERE seqrelid = relation AND mode = 'replica' AND relation IN (SELECT lagproof.list_estimated_sequences())
         RETURNING relation, last_value
     LOOP
-        RAISE WARNING 'sequence % feeds no integer column, so its value % is an estimate; check it against the rows', stopped.relation, stopped.last_value;
+        RAISE WARNING 'the latest value of sequence % may be in no integer column, so its value % is an estimate; check it against the rows',
+            stopped.relation, stopped.last_value;
     END LOOP;
     PERFORM lagproof.resume_sequences();
     PERFORM lagproof.advance_sequences() FROM lagproof.fence WHERE mode IN ('replica', 'held');
