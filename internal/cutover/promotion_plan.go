@@ -7,13 +7,10 @@ import (
 	"sync"
 	"time"
 
-	"github.com/jackc/pgerrcode"
-
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/changelog"
 	"lagproof.dev/lagproof/internal/changelog/segment"
 	"lagproof.dev/lagproof/internal/config"
-	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/internal/platform/rpc"
 	"lagproof.dev/lagproof/internal/readiness"
 	"lagproof.dev/lagproof/internal/schema/control"
@@ -108,10 +105,11 @@ func (o *Operator) inspectShard(
 	var log changelog.SurvivingLog
 	var reachableNode string
 	var isDatabaseReachable bool
+	var probeError error
 	var probes sync.WaitGroup
 	probes.Go(func() { log = changelog.ReadSurvivingLog(ctx, o.Config, o.Client, state, shard) })
 	probes.Go(func() { reachableNode = findReachablePrimaryNode(ctx, o.Config, o.Client, shard, state.PrimarySite) })
-	probes.Go(func() { isDatabaseReachable = o.canReachDatabase(ctx, shard, state.PrimarySite) })
+	probes.Go(func() { isDatabaseReachable, probeError = o.canReachDatabase(ctx, shard, state.PrimarySite) })
 	survivorStates := survivorEndpoint.CallAll(ctx, o.Client, agents, survivorRequest{
 		state.PrimarySite, options.TargetSite, options.SequenceMargin,
 	})
@@ -123,24 +121,12 @@ func (o *Operator) inspectShard(
 		planner.addBlocker(state.PrimarySite,
 			"the primary is reachable; use lagproof cutover, which loses nothing, "+
 				"or stop every database of the site first")
+	} else if probeError != nil {
+		planner.addBlocker(state.PrimarySite,
+			"this host cannot check whether the primary is reachable; correct its connection string or certificates: %v",
+			probeError)
 	}
 	planner.planShard(log, survivorStates)
-}
-
-// canReachDatabase finds a primary whose nodes are down, and which clients may still be writing to. That includes a
-// server that refuses only this login.
-func (o *Operator) canReachDatabase(ctx context.Context, shardName, site string) bool {
-	ctx, cancel := context.WithTimeout(ctx, changelog.SurvivorTimeout)
-	defer cancel()
-	shard, _ := o.Config.FindShard(shardName)
-	connection, err := postgres.Connect(ctx, postgres.Database{DSN: shard.Copies[site]}, "promote")
-	if err == nil {
-		defer postgres.Close(connection)
-		_, err = fence.Read(ctx, connection)
-	}
-	code := postgres.GetSQLState(err)
-	return err == nil || pgerrcode.IsInvalidAuthorizationSpecification(code) || code == pgerrcode.TooManyConnections ||
-		code == pgerrcode.InsufficientPrivilege
 }
 
 func (p *shardPlanner) addBlocker(site, format string, arguments ...any) {

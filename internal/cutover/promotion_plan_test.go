@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"lagproof.dev/lagproof/internal/change"
@@ -32,10 +33,14 @@ func TestServerThatRefusesTheOperatorsLoginIsReachable(t *testing.T) {
 	operator := &Operator{Config: &config.Config{Shards: []config.Shard{{Name: "main", Copies: map[string]string{
 		"refusing": server.GetRoleDSN("lagproof", "incorrect"), "empty": server.DSN(),
 	}}}}}
-	require.Eventually(t, func() bool { return operator.canReachDatabase(t.Context(), "main", "refusing") },
-		time.Minute, 10*time.Millisecond)
-	require.False(t, operator.canReachDatabase(t.Context(), "main", "empty"))
-	server.RunWhileStopped(t, func() { require.False(t, operator.canReachDatabase(t.Context(), "main", "refusing")) })
+	isReachable := func(site string) bool {
+		result, err := operator.canReachDatabase(t.Context(), "main", site)
+		assert.NoError(t, err)
+		return result
+	}
+	require.Eventually(t, func() bool { return isReachable("refusing") }, time.Minute, 10*time.Millisecond)
+	require.False(t, isReachable("empty"))
+	server.RunWhileStopped(t, func() { require.False(t, isReachable("refusing")) })
 }
 
 func TestPromotionEndsAtTheHighestPositionThatTheTargetCanReach(t *testing.T) {

@@ -1,0 +1,38 @@
+package cutover
+
+import (
+	"crypto/tls"
+	"net/http"
+	"net/http/httptest"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"lagproof.dev/lagproof/internal/config"
+)
+
+func TestProbeThatCannotUseItsCertificatesProvesNothing(t *testing.T) {
+	t.Parallel()
+	// With sslnegotiation=direct, the handshake precedes PostgreSQL's protocol, so any TLS server suffices.
+	server := httptest.NewUnstartedServer(http.NotFoundHandler())
+	server.TLS = &tls.Config{NextProtos: []string{"postgresql"}}
+	server.StartTLS()
+	defer server.Close()
+	dsn := "postgres://lagproof@" + server.Listener.Addr().String() + "/app?sslnegotiation=direct&sslmode="
+	for options, expectedMessage := range map[string]string{
+		"verify-full&sslrootcert=" + filepath.Join(t.TempDir(), "absent.crt"): "invalid connection string",
+		"verify-full": "certificate",
+		"verify-ca":   "certificate",
+	} {
+		operator := &Operator{Config: &config.Config{Shards: []config.Shard{
+			{Name: "main", Copies: map[string]string{"primary": dsn + options}},
+		}}}
+		require.EventuallyWithT(t, func(collector *assert.CollectT) {
+			_, err := operator.canReachDatabase(t.Context(), "main", "primary")
+			assert.ErrorContains(collector, err, expectedMessage)
+		}, time.Minute, 10*time.Millisecond, options)
+	}
+}
