@@ -20,7 +20,8 @@ func TestAdvisedExportHasTheQuarantineOfARemovedSite(t *testing.T) {
 	})
 	cluster.WaitForMatch()
 	cluster.MustRun("region", "remove", "cloud-b")
-	refusal := cluster.Run("uninstall", "--unfence-replicas").RequireExit(t, harness.ExitRefused).Stderr
+	refusal := cluster.Run("uninstall", "--unfence-replicas", "--allow-unverified").
+		RequireExit(t, harness.ExitRefused).Stderr
 	advice := regexp.MustCompile(`save them with lagproof ([^,]+),`).FindStringSubmatch(refusal)
 	require.NotNil(t, advice, refusal)
 	require.Contains(t, cluster.MustRun(strings.Fields(advice[1])...).Stdout, "only copy")
