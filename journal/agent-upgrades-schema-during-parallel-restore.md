@@ -9,7 +9,7 @@ and the copy never matched again.
 once that table had its row. Until then the copy looked like an installation with outdated definitions.
 
 **Fix.** An empty `lagproof.identity` is an incomplete restore too, while `pg_restore` is connected or another table of the schema has
-data. A database that was restored with `--schema-only` has neither, and is treated as before.
+data. A database that was restored with `--schema-only` has neither at first; see [its own entry](schema-only-restore-is-incomplete-forever.md).
 
 **Cost.** One more query for each connection to a database without an identity.
 

@@ -13,8 +13,7 @@ import (
 var ErrOtherCopy = errors.New("the database is another copy")
 
 // ErrRestoreIncomplete reports a copy whose dump is still being restored.
-var ErrRestoreIncomplete = errors.New("the restore of this database's dump is incomplete; " +
-	"wait until pg_restore has ended, and the triggers and publication lagproof exist")
+var ErrRestoreIncomplete = errors.New("the restore of this database's dump is incomplete")
 
 // restoreIncompleteSQL returns a row for such a copy. A dump has the identity and the position before the application's
 // rows, and the fence's triggers and the publication after them, except in a parallel pg_restore. Only a dump changes
@@ -83,9 +82,10 @@ func ReadIdentity(ctx context.Context, connection *pgconn.PgConn) (Identity, err
 // identity or its fence.
 func ReadUsableIdentity(ctx context.Context, connection *pgconn.PgConn, expected Identity) (Identity, error) {
 	identity, err := ReadIdentity(ctx, connection)
-	sql := restoreIncompleteSQL
+	sql, remedy := restoreIncompleteSQL, "wait until pg_restore has ended, and the triggers and publication lagproof exist"
 	if err == nil && identity == "" {
-		sql = identityPendingSQL
+		sql, remedy = identityPendingSQL, "lagproof.identity is empty. If the restore has ended, as one with --schema-only, "+
+			"create the database again, and restore the whole dump or, on a replica, leave it empty"
 	} else if err != nil || identity != expected {
 		return identity, err
 	}
@@ -93,7 +93,7 @@ func ReadUsableIdentity(ctx context.Context, connection *pgconn.PgConn, expected
 	if err != nil {
 		return "", fmt.Errorf("look for an incomplete restore: %w", err)
 	} else if results[0].CommandTag.RowsAffected() > 0 {
-		return "", ErrRestoreIncomplete
+		return "", fmt.Errorf("%w; %s", ErrRestoreIncomplete, remedy)
 	}
 	return identity, nil
 }

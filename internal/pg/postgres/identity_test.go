@@ -84,4 +84,5 @@ func TestRestoreIsIncompleteBeforeItHasLoadedTheIdentity(t *testing.T) {
 		CREATE TABLE lagproof.migration (name text)`), postgres.ErrRestoreIncomplete)
 	require.NoError(t, checkAfter("RESET application_name"), "a restore of only the schema has ended")
 	require.ErrorIs(t, checkAfter("INSERT INTO lagproof.migration VALUES ('0001_initial')"), postgres.ErrRestoreIncomplete)
+	require.ErrorContains(t, checkAfter("SELECT"), "create the database again")
 }
