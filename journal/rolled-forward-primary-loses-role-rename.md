@@ -11,7 +11,7 @@ the later record, and rewrites the backup's record as if it had had that name. O
 restores, because a dump or an abandoned history can give an OID to another role.
 
 **Limits.** The operator still repeats the rename if the backup has a change of that role that was not yet recorded, if two roles
-exchanged their names, or if the backup's record predates an earlier restore.
+exchanged their names, or if [replayed DDL uses the new name](rename-beside-ddl-is-not-restored.md) or a reused one.
 
 **Cost.** Each export of the roles lists their names once more.
 

@@ -79,7 +79,12 @@ func loadRecordedAccess(ctx context.Context, connection *pgx.Conn) (result acces
 		}
 		if stored.Epoch == result.OpenEpoch && maps.Equal(stored.Digests, result.computeDigests()) {
 			result.RecordVersion = stored.Version
-			return nil
+			if stored.RestoreID != result.RestoreID {
+				// The next backup needs the current OIDs. A new Version would end the wait for a late replica's changes.
+				return saveExportedRecord(ctx, transaction, result.getRecord())
+			} else if maps.Equal(stored.RoleNames, result.RoleNames) {
+				return nil
+			}
 		}
 		// A counter alone would repeat the versions that a restore has removed.
 		result.RecordVersion = max(stored.Version+1, time.Now().UnixMicro())

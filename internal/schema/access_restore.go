@@ -111,7 +111,8 @@ func repeatLostChanges(
 ) (problems []string, isComplete bool, err error) {
 	backup, current := primary.RestoredRecord, primary.listProperties(primary)
 	hasAncestor := backup.Epoch == received.Record.Epoch
-	isComplete = hasAncestor
+	problems, ambiguousRoleNames := describeRenameConflicts(primary, received.Record)
+	isComplete = hasAncestor && len(problems) == 0
 	differences := listRecordDifferences(current, received.Record, received.Local.listProperties(primary))
 	mayHaveRename, err := hasVanishedRoleInUse(ctx, transaction, differences)
 	if err != nil {
@@ -122,6 +123,8 @@ func repeatLostChanges(
 		currentDigest, receivedDigest := computeDigest(d.localValue), received.Record.Digests[d.name]
 		problem := "no replica has its value"
 		switch {
+		case slices.Contains(ambiguousRoleNames, d.role):
+			continue
 		case mayHaveRename && isRoleMissing,
 			hasAncestor && backup.Digests[d.name] == receivedDigest && d.kind != kindRole &&
 				(d.localValue != "" || d.isRestriction()) && currentDigest == primary.RestoredDigests[d.name]:

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 
 	"github.com/jackc/pgx/v5"
 
@@ -13,19 +14,63 @@ import (
 
 var errRenameConflict = errors.New("the role differs from the record of the backup")
 
+// roleRename is a rename that a restored primary lacks.
+type roleRename struct {
+	oid              uint32
+	oldName, newName string
+	// isOldNameReused is true if the later record gives oldName to another role.
+	isOldNameReused bool
+}
+
+// listMissingRenames returns the renames between the backup of primary and later, in the order of the roles' OIDs.
+func listMissingRenames(primary access, later accessRecord) (renames []roleRename) {
+	backup := primary.RestoredRecord
+	if backup.Epoch != later.Epoch || backup.RestoreID != later.RestoreID {
+		return nil
+	}
+	for _, oid := range slices.Sorted(maps.Keys(later.RoleNames)) {
+		oldName, newName := backup.RoleNames[oid], later.RoleNames[oid]
+		if oldName != "" && oldName != newName && primary.RoleNames[oid] == oldName {
+			renames = append(renames, roleRename{oid, oldName, newName, later.Digests[formatRoleName(oldName)] != ""})
+		}
+	}
+	return renames
+}
+
+// describeRenameConflicts describes each missing rename with a name that denotes two roles. A merge by name would give
+// one of them the attributes of the other and hide that their privileges differ, so it must skip roleNames.
+func describeRenameConflicts(primary access, later accessRecord) (problems, roleNames []string) {
+	for _, rename := range listMissingRenames(primary, later) {
+		var problem string
+		switch {
+		case slices.Contains(slices.Collect(maps.Values(primary.RoleNames)), rename.newName):
+			problem = fmt.Sprintf("the backup or the replayed DDL has another role %q", rename.newName)
+		case rename.isOldNameReused:
+			problem = fmt.Sprintf("role %q may have objects or privileges of the later role with that name", rename.oldName)
+		default:
+			continue
+		}
+		problems = append(problems, fmt.Sprintf("the rename of role %q to %q (%s)", rename.oldName, rename.newName, problem))
+		roleNames = append(roleNames, rename.oldName, rename.newName)
+	}
+	return problems, roleNames
+}
+
 // repeatRenames gives the roles of a restored primary the names that they have in later, and returns its new state. A
 // rename that is refused or ambiguous is left to the operator.
 func repeatRenames(ctx context.Context, transaction pgx.Tx, primary access, later accessRecord) (access, error) {
-	if backup := primary.RestoredRecord; backup.Epoch != later.Epoch || backup.RestoreID != later.RestoreID {
-		return primary, nil
+	var replayedNames []string
+	err := transaction.QueryRow(ctx, "SELECT replayed_role_names::text[] FROM lagproof.restored_access").Scan(&replayedNames)
+	if err != nil {
+		return primary, fmt.Errorf("read lagproof.restored_access: %w", err)
 	}
 	// One rename can free the name that another needs.
 	for hasRenamed := true; hasRenamed; {
 		hasRenamed = false
-		for oid, newName := range later.RoleNames {
-			oldName := primary.RestoredRecord.RoleNames[oid]
-			if oldName == "" || oldName == newName || primary.RoleNames[oid] != oldName {
-				continue
+		for _, rename := range listMissingRenames(primary, later) {
+			oid, oldName, newName := rename.oid, rename.oldName, rename.newName
+			if rename.isOldNameReused && slices.Contains(replayedNames, oldName) {
+				continue // The log does not show which of the two roles a statement meant.
 			}
 			err := pgx.BeginFunc(ctx, transaction, func(savepoint pgx.Tx) error {
 				return renameRestoredRole(ctx, savepoint, primary, oid, newName)

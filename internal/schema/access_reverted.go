@@ -25,7 +25,7 @@ func RecordRestoredAccess(ctx context.Context, querier postgres.Querier) error {
 	}
 	if _, err := querier.Exec(ctx, `
 		INSERT INTO lagproof.restored_access (restore_id, digests, record) VALUES ($1, $2, $3)
-		ON CONFLICT (is_singleton) DO UPDATE SET restore_id = $1, digests = $2, record = $3`,
+		ON CONFLICT (is_singleton) DO UPDATE SET restore_id = $1, digests = $2, record = $3, replayed_role_names = DEFAULT`,
 		restored.RestoreID, restored.computeDigests(), record,
 	); err != nil {
 		return fmt.Errorf("write lagproof.restored_access: %w", err)

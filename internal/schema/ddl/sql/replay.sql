@@ -4,6 +4,9 @@
 CREATE OR REPLACE FUNCTION lagproof.create_missing_role(new_role_name name)
 RETURNS void LANGUAGE plpgsql AS $function$
 BEGIN
+    -- A restored primary replays with the role names of its backup, which limits the renames that it can repeat.
+    UPDATE lagproof.restored_access SET replayed_role_names = array_append(replayed_role_names, new_role_name)
+    WHERE new_role_name <> ALL (replayed_role_names) AND EXISTS (SELECT FROM lagproof.fence WHERE mode = 'held');
     IF EXISTS (SELECT FROM pg_roles WHERE rolname = new_role_name) THEN
         RETURN;
     END IF;

@@ -18,5 +18,7 @@ CREATE TABLE lagproof.restored_access (
     is_singleton boolean PRIMARY KEY DEFAULT true CHECK (is_singleton),
     restore_id bigint NOT NULL,
     digests jsonb NOT NULL,
-    record jsonb NOT NULL
+    record jsonb NOT NULL,
+    -- The role names that the roll-forward has resolved.
+    replayed_role_names name[] NOT NULL DEFAULT '{}'
 );
