@@ -22,7 +22,7 @@ func (e *endpoint) refreshFunctionEffects(ctx context.Context, maxAge time.Durat
 func (s *session) addFunctionFlags(summary *sqlscan.Summary, sql []byte, hasBackslashEscapes bool) {
 	effects, mask := s.endpoint.functionEffects.Load(), sqlscan.CreatesHiddenState|sqlscan.ComputesSettingName|sqlscan.AssignsEpoch
 	if s.endpoint.kind == readEndpoint {
-		mask = sqlscan.DisablesReadOnly | sqlscan.WritesLargeObject | sqlscan.AssignsSetting
+		mask = sqlscan.DisablesReadOnly | sqlscan.WritesLargeObject | sqlscan.AssignsSetting | sqlscan.AssignsParameterName
 	} else if s.isPooled {
 		mask = sqlscan.AssignsEpoch
 	}

@@ -11,7 +11,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lagproof.dev/lagproof/internal/gateway/pool"
-	"lagproof.dev/lagproof/internal/schema/fence"
 )
 
 // A session moves in up to four steps, each of which does only what the earlier ones left:
@@ -82,8 +81,7 @@ func (s *session) prepareSuccessor(waitContext context.Context, target *route, m
 		defer cancel()
 	}
 	if s.updateSuccessor(waitContext, mayListen) == nil && isNew && mayListen {
-		// This only fills caches.
-		_ = s.successor.server.runQueries(s.ctx, fence.WarmSessionSQL)
+		s.successor.warmCaches(s.ctx, s.getRoute())
 	}
 	return nil
 }

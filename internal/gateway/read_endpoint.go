@@ -35,6 +35,8 @@ type readWatch struct {
 	// hasUnansweredEnd is set while the server may have left the transaction that it last reported.
 	hasUnansweredEnd bool
 	requirement      requirementWatch
+	// queryCount counts the messages that may take a snapshot.
+	queryCount uint64
 }
 
 // beginBatch precedes each batch after the first of an admission.
@@ -55,6 +57,9 @@ func (s *session) checkReadLocked(messageType byte, summary *sqlscan.Summary) (r
 	}
 	isQuery := takesSnapshot && !summary.Has(sqlscan.OnlyControlsSavepoint)
 	if isQuery && messageType != wire.FunctionCall {
+		if err := s.waitForSnapshotStatusLocked(); err != nil {
+			return nil, err
+		}
 		if refusal, err := s.refreshRequirementLocked(messageType, summary); refusal != nil || err != nil {
 			return refusal, err
 		}
@@ -68,6 +73,9 @@ func (s *session) checkReadLocked(messageType byte, summary *sqlscan.Summary) (r
 		}
 		// A batch that only prepares a statement may be followed by its execution much later.
 		watch.needsCheck = messageType == wire.Parse
+	}
+	if isQuery {
+		watch.queryCount++
 	}
 	if isQuery && (!watch.requirement.hasSnapshot || summary.Has(sqlscan.ContinuesAfterTransaction)) {
 		watch.requirement.hasSnapshot = true

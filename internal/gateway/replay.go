@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -12,6 +13,7 @@ import (
 	"lagproof.dev/lagproof/internal/gateway/sqlscan"
 	"lagproof.dev/lagproof/internal/gateway/wire"
 	"lagproof.dev/lagproof/internal/pg/postgres"
+	"lagproof.dev/lagproof/internal/schema/fence"
 )
 
 // successor is the connection to a cutover's target that will replace a session's own.
@@ -101,6 +103,20 @@ func (n *successor) replayStatements(
 	_, err = n.server.exchange(ctx, batches...)
 	n.isComplete = len(batches) == 0
 	return err
+}
+
+// warmCaches plans every statement under the session's own settings. That can convert the literals of a statement with a
+// setup again, so it then repeats the creation of those.
+func (n *successor) warmCaches(ctx context.Context, source *route) {
+	_ = n.server.runQueries(ctx, fence.WarmSessionSQL)
+	statements, wasComplete := maps.Clone(n.state.statements), n.isComplete
+	for name, prepared := range statements {
+		if len(prepared.setup) > 0 {
+			n.state.statements[name] = preparedStatement{}
+		}
+	}
+	err := n.replayStatements(ctx, statements, source)
+	n.isComplete = n.isComplete && wasComplete && err == nil
 }
 
 // listCreationMessages returns the messages that create the statement on a connection of target.

@@ -29,6 +29,8 @@ type request struct {
 	insertedAssignments *insertedAssignments
 	// epochChange is set if the request may change lagproof.epoch.
 	epochChange *epochChange
+	// queryCount is readWatch.queryCount at the time of a message of the client.
+	queryCount uint64
 	// result, if set, receives the rows of an injected request that fit in one frame.
 	result *reply
 	// copyEndCount is the number of CopyDone and CopyFail messages that follow the request. Each delimits a COPY whose

@@ -190,6 +190,7 @@ func (s *session) parseSettings(rows [][]string, query settingNames, source *rou
 	}
 	// Changing the user drops privileges that earlier assignments may need, and resets the role.
 	rank := map[string]int{authorizationSetting: 1, roleSetting: 2}
+	var privilegedNames []string
 	for _, row := range rows {
 		if row[0] == "setting" || row[0] == "hidden" {
 			value, _ := hex.DecodeString(row[2])
@@ -199,7 +200,14 @@ func (s *session) parseSettings(rows [][]string, query settingNames, source *rou
 			} else if len(row) > 4 && row[4] == "true" {
 				// Like a hidden setting, it is assigned only if the new connection has another value.
 				isHidden[row[1]], parsed.hasPrivilegedValue = true, s.origin.HasLoginTrigger
+				privilegedNames = append(privilegedNames, row[1])
 			}
+		}
+	}
+	if s.isPooled && !s.origin.HasLoginTrigger && parsed.values[authorizationSetting] == s.profile.Value().credentials.Role {
+		// A SECURITY DEFINER function has assigned these, and the next connection would refuse them.
+		for _, name := range privilegedNames {
+			delete(parsed.values, name)
 		}
 	}
 	delete(parsed.values, sqlscan.WritePositionSetting)

@@ -3,6 +3,8 @@ package gateway
 import (
 	"encoding/hex"
 	"fmt"
+	"maps"
+	"regexp"
 	"slices"
 
 	"github.com/jackc/pgerrcode"
@@ -18,7 +20,10 @@ import (
 var (
 	preparationSettingNames = slices.Concat(literalSettingNames[:], []string{"search_path", roleSetting})
 	preparationSettingsSQL  = fmt.Sprintf(`SELECT pg_catalog.encode(pg_catalog.convert_to(pg_catalog.current_setting(name),
-		pg_catalog.getdatabaseencoding()), 'hex') FROM pg_catalog.unnest(ARRAY[%s]) AS name`, formatTextList(preparationSettingNames))
+		pg_catalog.getdatabaseencoding()), 'hex'), %s FROM pg_catalog.unnest(ARRAY[%s]) AS name`,
+		temporaryObjectsSQL, formatTextList(preparationSettingNames))
+	// temporaryWordPattern finds a temporary table that the query string of a PREPARE statement may have created.
+	temporaryWordPattern = regexp.MustCompile(`(?i)\b(?:pg_temp|temp|temporary)\b`)
 )
 
 // preparationBatch describes the PREPARE statements of one Query or Bind message.
@@ -47,6 +52,7 @@ func (t *statementTable) completePreparation(batch *preparationBatch) {
 	completed := batch.pending[0]
 	batch.pending = batch.pending[1:]
 	delete(t.setups, completed.Name)
+	t.hadTemporaryObjects[completed.Name] = len(batch.settings.rows) > 0 && batch.settings.rows[0][1] == "t"
 	var values []string
 	for _, row := range batch.settings.rows {
 		value, _ := hex.DecodeString(row[0])
@@ -63,17 +69,24 @@ func (t *statementTable) completePreparation(batch *preparationBatch) {
 	}
 }
 
-// findTemporaryPreparation returns a move blocker if a statement of SQL PREPARE lacks its table, in a session that has
-// used temporary ones. A later transaction may create the table again, but the target cannot prepare the statement now.
+// findTemporaryPreparation returns a move blocker if a statement of SQL PREPARE lacks its table, and was prepared while the
+// session had temporary ones. A later transaction may create the table again, but the target cannot prepare the statement now.
 func (s *session) findTemporaryPreparation(attached *server) (moveBlockers []string, err error) {
 	rows, err := attached.queryRows(s.ctx, statementsSQL)
 	if err != nil {
 		return nil, err
 	}
 	statements := parseStatements(rows)
-	s.runLocked(func() { s.addSetupsLocked(statements) })
+	var hadTemporaryObjects map[string]bool
+	s.runLocked(func() {
+		s.addSetupsLocked(statements)
+		hadTemporaryObjects = maps.Clone(s.statements.hadTemporaryObjects)
+	})
 	for _, name := range selectNames(rows, "PREPARE") {
 		prepared := statements[name]
+		if !hadTemporaryObjects[name] && !temporaryWordPattern.MatchString(prepared.sql) {
+			continue
+		}
 		// Describe would not analyze a statement without a result.
 		messages := []pgproto3.Message{newClose(internalName), &pgproto3.Parse{
 			Name: internalName, Query: sqlscan.GetPreparedQuery(sqlscan.FindPrepare([]byte(prepared.sql), name)), ParameterOIDs: prepared.typeIDs,

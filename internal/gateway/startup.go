@@ -203,7 +203,7 @@ func (s *session) applyStartupParameters(parameters map[string]string) (string, 
 	s.settings = newStartupSettings(parameters)
 	s.statements.summaries, s.observations.settingNames = map[string]*sqlscan.Summary{}, map[string]bool{}
 	s.statements.confirmed, s.statements.inBatch = map[string]*statement{}, map[string]*statement{}
-	s.statements.setups = map[string][]string{}
+	s.statements.setups, s.statements.hadTemporaryObjects = map[string][]string{}, map[string]bool{}
 	return serverParameters.Encode(), nil
 }
 

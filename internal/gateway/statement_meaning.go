@@ -112,21 +112,9 @@ func (s *statement) mustEndImplicitBlock(messageType byte) bool {
 
 // observeUseLocked precedes a message for used. The result receives the server's current settings, unless the batch fails.
 func (s *session) observeUseLocked(messageType byte, used *statement) (*literalSettings, error) {
-	current, batch := new(literalSettings), s.statements.batch
-	if used.mustEndImplicitBlock(messageType) && batch.hasEndedTransaction {
-		return current, nil
-	}
-	if used.mustEndImplicitBlock(messageType) && !batch.hasPortal && batch.followsOtherBatch {
-		// Only the responses to that batch show whether a transaction is open.
-		s.serverOutput = wire.AppendHeader(s.serverOutput, wire.Flush, 0)
-		if err := s.waitUntilLocked(func() bool { return s.requests.isEmpty() || s.requests.isCopying }); err != nil {
-			return nil, err
-		}
-		s.statements.batch.followsOtherBatch = false
-	}
+	current := new(literalSettings)
 	s.injectNamedQueryLocked(analysisSettingsSQL, &reply{handleRow: func(row []string) { *current = used.recordUse(row) }})
-	s.endImplicitBlockLocked(messageType, used)
-	return current, nil
+	return current, s.endImplicitBlockLocked(messageType, used)
 }
 
 // observeBindLocked precedes a Bind message for the statement name, which the server connection has.
@@ -142,12 +130,23 @@ func (s *session) observeBindLocked(name string) (err error) {
 	return err
 }
 
-func (s *session) endImplicitBlockLocked(messageType byte, used *statement) {
-	if used.mustEndImplicitBlock(messageType) && !s.statements.batch.hasPortal && !s.requests.isInTransaction {
-		// COMMIT alone would cause a warning, and an earlier BEGIN would keep a failed transaction open.
-		s.injectNamedStatementLocked("BEGIN")
-		s.injectNamedStatementLocked("COMMIT")
+// endImplicitBlockLocked sends a Sync that the client does not see, unless the transaction has a portal of the client.
+func (s *session) endImplicitBlockLocked(messageType byte, used *statement) error {
+	batch, queue := &s.statements.batch, &s.requests
+	if !used.mustEndImplicitBlock(messageType) || batch.hasPortal && !batch.hasEndedTransaction ||
+		queue.isInTransaction && !batch.hasPortal && !batch.followsOtherBatch {
+		return nil
 	}
+	// After an error, the server must skip the client's messages until the client's own Sync.
+	s.serverOutput = wire.AppendHeader(s.serverOutput, wire.Flush, 0)
+	if err := s.waitUntilLocked(func() bool { return queue.isEmpty() || queue.isCopying }); err != nil {
+		return err
+	}
+	if batch.followsOtherBatch = false; !queue.isSkipping && !queue.isCopying {
+		s.injectLocked(request{messageType: wire.Sync, receivedError: new(clientError)}, &pgproto3.Sync{})
+		queue.isBatchOpen = true
+	}
+	return nil
 }
 
 // runWithOriginalSettingsLocked calls parse, which repeats the Parse of missing, under the settings of its literals.
@@ -170,8 +169,7 @@ func (s *session) runWithOriginalSettingsLocked(messageType byte, missing *state
 	s.injectNamedStatementLocked(formatLocalAssignments(literalSettingNames[:], missing.settings[:]))
 	parse()
 	s.injectNamedStatementLocked(formatLocalAssignments(literalSettingNames[:], current[:]))
-	s.endImplicitBlockLocked(messageType, missing)
-	return nil
+	return s.endImplicitBlockLocked(messageType, missing)
 }
 
 func formatLocalAssignments(names, values []string) string {

@@ -66,6 +66,8 @@ type statementTable struct {
 	preparations *preparationBatch
 	// setups holds, for each statement of SQL PREPARE, the statements that assign the settings of that moment.
 	setups map[string][]string
+	// hadTemporaryObjects holds the names of those that were prepared while the session had temporary objects.
+	hadTemporaryObjects map[string]bool
 	// settings are those of the latest ReadyForQuery, and parsedInBatch holds the statements created since.
 	settings      literalSettings
 	parsedInBatch []*statement
@@ -78,15 +80,21 @@ type batchProgress struct {
 	followsOtherBatch bool
 	// hasPortal is set by Bind and Execute.
 	hasPortal bool
-	// hasEndedTransaction is set if the latest Bind was that of COMMIT or a similar statement.
+	// endingPortal names the portal of the latest Bind if its statement is COMMIT or a similar one, and is otherwise nil.
+	endingPortal *string
+	// hasEndedTransaction is set from the Execute of that portal until the next Bind or Execute.
 	hasEndedTransaction bool
 }
 
-func (b *batchProgress) addMessage(messageType byte, summary *sqlscan.Summary) {
-	if messageType == wire.Bind {
-		b.hasEndedTransaction = summary.Has(sqlscan.EndsTransaction)
+func (b *batchProgress) addMessage(frame *wire.Frame, summary *sqlscan.Summary) {
+	if frame.Type != wire.Bind && frame.Type != wire.Execute {
+		return
 	}
-	b.hasPortal = b.hasPortal || messageType == wire.Bind || messageType == wire.Execute
+	portal, _, _ := wire.CutString(frame.Body())
+	b.hasEndedTransaction = frame.Type == wire.Execute && b.endingPortal != nil && *b.endingPortal == string(portal)
+	if b.hasPortal, b.endingPortal = true, nil; summary.Has(sqlscan.EndsTransaction) {
+		b.endingPortal = new(string(portal))
+	}
 }
 
 // resultType is a hash of a statement's result columns. It is 0 if there are none, or none are known.
@@ -109,6 +117,7 @@ func computeResultType(rowDescription []byte) resultType {
 // setConfirmed replaces the statement name, or removes it if created is nil.
 func (t *statementTable) setConfirmed(name string, created *statement) {
 	delete(t.setups, name)
+	delete(t.hadTemporaryObjects, name)
 	if previous := t.confirmed[name]; previous != nil {
 		t.markPrepared(previous)
 		if t.summaries[name] == previous.summary {
@@ -158,6 +167,7 @@ func (t *statementTable) trackCommand(tag []byte, sent *request) {
 		t.completePreparation(sent.preparations)
 	case "DISCARD ALL\x00", "DEALLOCATE ALL\x00":
 		clear(t.setups)
+		clear(t.hadTemporaryObjects)
 		for name := range t.confirmed {
 			if name != "" {
 				t.setConfirmed(name, nil)
@@ -219,7 +229,8 @@ func (s *session) forwardRequestLocked(frame *wire.Frame, message *clientMessage
 		sent.preparations, table.preparations = table.preparations, nil
 		sent.epochChange, s.observations.ownEpoch.next = s.observations.ownEpoch.next, nil
 	}
-	table.batch.addMessage(frame.Type, &message.summary)
+	table.batch.addMessage(frame, &message.summary)
+	sent.queryCount = s.reads.queryCount
 	s.forwardKeepingNameLocked(frame, message, sent)
 	return nil
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgproto3"
 
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/changelog"
@@ -74,14 +75,28 @@ func (s *session) assignWritePositionLocked(
 	if !s.requests.isInTransaction || s.statements.batch.hasPortal {
 		command, s.hasWritePosition = "SET", true
 	}
-	s.injectQueryLocked(messageType, fmt.Sprintf("%s %s = '%d'", command, sqlscan.WritePositionSetting, position), nil)
-	return nil, nil
+	sql := fmt.Sprintf("%s %s = '%d'", command, sqlscan.WritePositionSetting, position)
+	if messageType != wire.Query {
+		s.injectNamedStatementLocked(sql)
+		return nil, nil
+	}
+	// Outside a transaction block, the client's Query would run after a cancelled assignment, and return no position.
+	var failure clientError
+	s.injectLocked(request{messageType: wire.Query, receivedError: &failure}, &pgproto3.Query{String: sql})
+	if err := s.waitUntilLocked(s.requests.isEmpty); err != nil || failure.code == "" {
+		return nil, err
+	}
+	return &failure, nil
 }
 
 // resetWritePosition ends the transaction of a claimed server. A later read that the scanner does not recognize would
 // otherwise return a position that precedes the session's commits.
 func (s *session) resetWritePosition(attached *server) {
-	replies, err := attached.exchange(s.ctx, formatBatch(listExecutionMessages("RESET "+sqlscan.WritePositionSetting)...))
+	batch := formatBatch(listExecutionMessages("RESET " + sqlscan.WritePositionSetting)...)
+	replies, err := attached.exchange(s.ctx, batch)
+	for err == nil && replies[0].err != nil && replies[0].err.code == pgerrcode.QueryCanceled {
+		replies, err = attached.exchange(s.ctx, batch)
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if err != nil || findFailure(replies) != nil {

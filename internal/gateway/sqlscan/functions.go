@@ -10,6 +10,8 @@ var (
 	assignmentPattern      = regexp.MustCompile(`(?i)(?:set\s+(?:session\s+|local\s+)?|set_config\s*\(\s*e?'+)` + dottedNameGroup)
 	epochPattern           = regexp.MustCompile(`(?i)\bset\s+(?:session\s+)?"?lagproof"?\."?epoch\b`)
 	readRequirementPattern = regexp.MustCompile(`(?i)lagproof\.(?:min_position|max_staleness)`)
+	setConfigPattern       = regexp.MustCompile(`(?i)set_config\s*\(`)
+	constantNamePattern    = regexp.MustCompile(`(?i)set_config\s*\(\s*'+[\w.]+'+(?:::text)?\s*,`)
 	sessionLockPattern     = regexp.MustCompile(`(?i)pg_(?:try_)?advisory_lock`)
 	hiddenStatePattern     = regexp.MustCompile(`(?i)\b(setseed|dblink_connect|dblink_disconnect)(?:_u)?\s*\(`)
 )
@@ -23,7 +25,7 @@ type Body struct {
 	MayAssignSetting bool
 	// Flags can have ComputesSettingName, DisablesReadOnly, WritesLargeObject, AssignsEpoch and CreatesHiddenState. The last
 	// stands for setseed, and for dblink_connect without dblink_disconnect.
-	// AssignsSetting stands for a setting that read endpoints enforce.
+	// AssignsSetting stands for a setting that read endpoints enforce, and AssignsParameterName for any name that is no constant.
 	Flags Flags
 	// Forwardings holds the assignments whose name the caller passes. They do not count for ComputesSettingName.
 	Forwardings []Forwarding
@@ -32,6 +34,7 @@ type Body struct {
 // ScanBody summarizes the body of a function.
 func ScanBody(text []byte, signature Signature) Body {
 	var summary Summary
+	hasVariableName := len(setConfigPattern.FindAllIndex(text, -1)) > len(constantNamePattern.FindAllIndex(text, -1))
 	forwardings, text := signature.extractForwardings(text)
 	for input := (lexer{input: text}); len(input.input) > 0; {
 		summary.scanWords(&input)
@@ -45,6 +48,9 @@ func ScanBody(text []byte, signature Signature) Body {
 		summary.Flags |= AssignsEpoch
 	}
 	flags := summary.GetBodyFlags()
+	if hasVariableName {
+		flags |= AssignsParameterName
+	}
 	if readRequirementPattern.Match(text) {
 		flags |= AssignsSetting
 	}
@@ -68,14 +74,23 @@ func (s *Summary) GetBodyFlags() Flags {
 	return flags
 }
 
-// hasSessionAssignment reports whether a statement of procedural code, or a string in it, begins with SET or RESET and is
-// not local.
+// hasSessionAssignment reports whether a statement of procedural code, or a string in it, has an assignment that is not
+// local. It leaves set_config outside strings to scanWords.
 func hasSessionAssignment(input lexer) bool {
 	for previous, current := (token{}), input.readToken(); current.kind != tokenEnd; previous, current = current, input.readToken() {
 		beginsStatement := previous.kind == tokenEnd || previous.isSymbol(';') || previous.isKeyword("begin", "then", "else", "loop")
 		if rest := input; beginsStatement && current.isKeyword("set", "reset") && !rest.readToken().isKeyword("local", "constraints") ||
 			current.kind == tokenString && hasSessionAssignment(input.enterString(current)) {
 			return true
+		}
+		if current.isKeyword("update") && strings.TrimPrefix(readSettingName(input), "pg_catalog.") == "pg_settings" {
+			return true
+		}
+		if input.nesting > 0 && current.isKeyword("set_config") && isCall(input) {
+			input.readToken()
+			if arguments := splitArguments(&input); len(arguments) == 0 || !arguments[len(arguments)-1].isConstantTrue() {
+				return true
+			}
 		}
 	}
 	return false

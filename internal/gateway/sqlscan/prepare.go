@@ -1,6 +1,12 @@
 package sqlscan
 
-import "bytes"
+import (
+	"bytes"
+	"regexp"
+)
+
+// dateDigitsPattern finds two numbers, or one that is long enough for a date or time without separators.
+var dateDigitsPattern = regexp.MustCompile(`\d\D+\d|\d{4}`)
 
 // maxSetupSize bounds Preparation.Setup.
 const maxSetupSize = 16
@@ -47,10 +53,9 @@ func (p *preparationScanner) handleStatement(summary *Summary, first token, rest
 	}
 }
 
-// MayHaveDateLiteral reports whether the single statement sql is a query with a string that has at least two digits.
+// MayHaveDateLiteral reports whether the single statement sql is a query with a string that has two numbers or four digits.
 // PostgreSQL converts the literals of other statements at their execution.
 func MayHaveDateLiteral(sql []byte, hasBackslashEscapes bool) bool {
-	const digits = "0123456789"
 	if !bytes.ContainsAny(sql, "'$") {
 		return false
 	}
@@ -60,7 +65,7 @@ func MayHaveDateLiteral(sql []byte, hasBackslashEscapes bool) bool {
 		return false
 	}
 	for current := input.readToken(); current.kind != tokenEnd; current = input.readToken() {
-		if current.kind == tokenString && bytes.IndexAny(current.text, digits) != bytes.LastIndexAny(current.text, digits) {
+		if current.kind == tokenString && dateDigitsPattern.Match(current.text) {
 			return true
 		}
 	}

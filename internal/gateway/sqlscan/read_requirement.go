@@ -14,7 +14,7 @@ func (s *Summary) scanRequirement(input lexer) {
 				rest = afterScope
 			}
 			s.Flags |= requirementFlags[readSettingName(rest)]
-		case current.isKeyword("savepoint", "release"):
+		case current.isKeyword("savepoint", "release", "lock"):
 			hasSavepoint = true
 		case current.kind == tokenEnd, current.isSymbol(';'), current.isKeyword("reset", "show"):
 		case !new(Summary).scanTransactionControl(current, input):

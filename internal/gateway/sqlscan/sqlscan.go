@@ -73,7 +73,7 @@ const (
 	// RunsAssignment marks the use of a function with Body.MayAssignSetting.
 	RunsAssignment
 
-	// Only ScanReadOnly sets the remaining flags.
+	// Scan does not set the remaining flags, which concern read endpoints.
 
 	// AssignsMinPosition and AssignsMaxStaleness mark SET or set_config of that setting, also a local one.
 	AssignsMinPosition
@@ -82,7 +82,7 @@ const (
 	AssignsParameterName
 	// ContinuesAfterMinPosition is set if a statement that may read rows follows one with AssignsMinPosition.
 	ContinuesAfterMinPosition
-	// OnlyControlsSavepoint is set if SAVEPOINT or RELEASE is all that excludes OnlyControlsSession.
+	// OnlyControlsSavepoint is set if SAVEPOINT, RELEASE or LOCK is all that excludes OnlyControlsSession. They take no snapshot.
 	OnlyControlsSavepoint
 )
 
