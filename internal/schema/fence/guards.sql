@@ -56,6 +56,24 @@ BEGIN
     RETURN NULL;
 END $$;
 
+-- queue_standby_check makes the commit wait for the standby even if the session lowers synchronous_commit first. Unlike
+-- queue_commit_check, it does nothing in a security-restricted operation, which forbids deferred triggers. It returns NULL.
+CREATE OR REPLACE FUNCTION lagproof.queue_standby_check()
+RETURNS boolean LANGUAGE plpgsql AS $$
+BEGIN
+    IF pg_catalog.current_setting('lagproof.has_commit_check', true) OPERATOR(pg_catalog.=) 'on' THEN
+        RETURN NULL;
+    END IF;
+    -- Such an operation forbids CLOSE too. Catching the error of the INSERT would cost a second transaction ID.
+    BEGIN
+        EXECUTE 'CLOSE "lagproof undefined cursor"';
+    EXCEPTION
+        WHEN insufficient_privilege THEN RETURN NULL;
+        WHEN invalid_cursor_name THEN NULL;
+    END;
+    RETURN lagproof.queue_commit_check();
+END $$;
+
 -- A close waits for every transaction that has written, so such a transaction reads -1 only after a revocation.
 -- A scan of the table would make concurrent serializable transactions conflict.
 CREATE OR REPLACE FUNCTION lagproof.check_commit()
@@ -68,15 +86,19 @@ BEGIN
             MESSAGE = 'lagproof fence refused a commit: this database has stopped being the primary',
             HINT = 'Retry the transaction through a lagproof gateway, or on the current primary; lagproof status shows both.';
     END IF;
+    IF lagproof.skips_standby() AND lagproof.needs_standby_check() THEN
+        PERFORM pg_catalog.set_config('synchronous_commit', 'on', true);
+    END IF;
     IF tg_op OPERATOR(pg_catalog.=) 'DELETE' THEN
         PERFORM pg_catalog.set_config('lagproof.has_commit_check', '', true);
         RETURN NULL;
     END IF;
     -- A transaction that became read-only after its write leaves its row behind. It can queue no other check, so
-    -- SET CONSTRAINTS must still fail at the DELETE.
+    -- SET CONSTRAINTS must still fail at the DELETE, unless a revocation can terminate the session.
     IF pg_catalog.current_setting('transaction_read_only')::boolean THEN
         GET DIAGNOSTICS call_stack = PG_CONTEXT;
-        IF pg_catalog.concat_ws(' ', pg_catalog.current_query(), call_stack) OPERATOR(pg_catalog.!~*) '[[:<:]]CONSTRAINTS[[:>:]].*[[:<:]]IMMEDIATE[[:>:]]' THEN
+        IF lagproof.can_terminate_session()
+            OR pg_catalog.concat_ws(' ', pg_catalog.current_query(), call_stack) OPERATOR(pg_catalog.!~*) '[[:<:]]CONSTRAINTS[[:>:]].*[[:<:]]IMMEDIATE[[:>:]]' THEN
             RETURN NULL;
         END IF;
     END IF;
@@ -85,7 +107,7 @@ BEGIN
     -- If SET CONSTRAINTS has fired this trigger, it fires at once for the DELETE too, and the next call queues another check.
     -- At the commit it is still deferred, so that call does nothing.
     DELETE FROM lagproof.commit_check WHERE ctid OPERATOR(pg_catalog.=) NEW.ctid;
-    PERFORM lagproof.queue_commit_check();
+    PERFORM CASE WHEN lagproof.can_terminate_session() THEN lagproof.queue_standby_check() ELSE lagproof.queue_commit_check() END;
     RETURN NULL;
 END $$;
 
@@ -97,7 +119,8 @@ BEGIN
         PERFORM lagproof.queue_commit_check();
     END IF;
 END $$;
-REVOKE ALL ON FUNCTION lagproof.define_fence_mode, lagproof.get_accepted_epoch, lagproof.queue_commit_check FROM PUBLIC;
+REVOKE ALL ON FUNCTION lagproof.define_fence_mode, lagproof.get_accepted_epoch, lagproof.queue_commit_check,
+    lagproof.queue_standby_check FROM PUBLIC;
 
 DO $$ BEGIN
     IF NOT EXISTS (SELECT FROM pg_catalog.pg_trigger WHERE tgrelid = 'lagproof.commit_check'::pg_catalog.regclass) THEN

@@ -7,6 +7,14 @@ RETURNS boolean LANGUAGE sql STABLE
 RETURN pg_catalog.current_setting('synchronous_commit') OPERATOR(pg_catalog.=) ANY ('{off,local}')
     AND pg_catalog.current_setting('synchronous_standby_names') OPERATOR(pg_catalog.<>) '';
 
+-- needs_standby_check reports whether only the session's own commit waits for a configured synchronous standby. A gateway
+-- waits for it itself, and defines lagproof.write_position at each login.
+CREATE OR REPLACE FUNCTION lagproof.needs_standby_check()
+RETURNS boolean LANGUAGE sql STABLE
+RETURN pg_catalog.current_setting('lagproof.write_position', true) IS NULL
+    AND pg_catalog.current_setting('synchronous_standby_names') OPERATOR(pg_catalog.<>) ''
+    AND (pg_catalog.current_setting('lagproof.agent', true) OPERATOR(pg_catalog.=) 'on') IS NOT TRUE;
+
 -- check_epoch raises SQLSTATE 25006 unless the session may write.
 CREATE OR REPLACE FUNCTION lagproof.check_epoch()
 RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
@@ -101,7 +109,7 @@ END $$;
 CREATE OR REPLACE FUNCTION lagproof.enforce_fence()
 RETURNS trigger LANGUAGE plpgsql STABLE SECURITY DEFINER AS $$
 BEGIN
-    RETURN CASE WHEN CASE
+    RETURN coalesce(CASE WHEN CASE
         -- In byte order this excludes the empty string, 0 and negative numbers.
         WHEN pg_catalog.current_setting('lagproof.epoch', true) OPERATOR(pg_catalog.~>=~) '1' THEN
             pg_catalog.current_setting('lagproof.epoch') OPERATOR(pg_catalog.=)
@@ -116,7 +124,8 @@ BEGIN
     END AND pg_catalog.pg_sequence_last_value('lagproof.confirmed_run') OPERATOR(pg_catalog.=) lagproof.get_run_id()
         AND lagproof.get_fence_mode() OPERATOR(pg_catalog.=) 'open' AND NOT lagproof.skips_standby()
     THEN CASE WHEN NOT lagproof.can_terminate_session() THEN lagproof.queue_commit_check() END
-    ELSE lagproof.admit_write() END;
+    ELSE lagproof.admit_write() END,
+    CASE WHEN lagproof.needs_standby_check() THEN lagproof.queue_standby_check() END);
 END $$;
 
 -- fence_table takes no lock on a table that is already fenced.

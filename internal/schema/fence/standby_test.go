@@ -2,9 +2,11 @@ package fence_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"lagproof.dev/lagproof/internal/dev/pgtest"
 	"lagproof.dev/lagproof/internal/schema/fence"
 )
 
@@ -24,6 +26,48 @@ func TestDirectWriteWaitsForTheSynchronousStandbyWhateverItsSetting(t *testing.T
 		for setting, expected := range map[string]string{"off": "on", "local": "on", "remote_apply": "remote_apply"} {
 			require.Equal(t, expected, getCommitSetting(setting, ""), setting)
 			require.Equal(t, expected, getCommitSetting(setting, "1"), setting)
+		}
+	})
+}
+
+func TestCommitWaitsForTheStandbyAfterTheSettingIsLowered(t *testing.T) {
+	const lowerSQL = "SET LOCAL synchronous_commit = local;"
+	runOnEachVersion(t, fence.Options{IsPrimary: true}, func(t *testing.T, database fixture) {
+		pgtest.Exec(t, database.DSN(), `GRANT pg_signal_backend TO lagproof; GRANT CREATE ON SCHEMA public TO application`)
+		observer, writer := pgtest.Connect(t, database.DSN()), database.connect("application")
+		require.NoError(t, execute(writer, "CREATE FUNCTION write_item() RETURNS int LANGUAGE sql AS $$"+
+			"SET LOCAL search_path = public;"+insertSQL+`; SET CONSTRAINTS ALL IMMEDIATE; SELECT 1$$;
+			CREATE MATERIALIZED VIEW total AS SELECT public.write_item() WITH NO DATA`))
+		require.NoError(t, execute(observer, "ALTER SYSTEM SET synchronous_standby_names = 'absent'"))
+		require.NoError(t, execute(observer, "SELECT pg_reload_conf()"))
+		// requireWait cancels the wait, which PostgreSQL reports as a success. The setting takes effect after a delay.
+		requireWait := func(sql string, isRepeated bool) {
+			result := make(chan error, 1)
+			go func() { result <- execute(writer, sql) }()
+			for isWaiting := false; !isWaiting; time.Sleep(10 * time.Millisecond) {
+				select {
+				case err := <-result:
+					require.NoError(t, err, sql)
+					require.True(t, isRepeated, "the commit did not wait: %s", sql)
+					go func() { result <- execute(writer, sql) }()
+				default:
+				}
+				require.NoError(t, observer.QueryRow(t.Context(), `SELECT count(pg_cancel_backend(pid)) > 0
+					FROM pg_stat_activity WHERE pid = $1 AND wait_event = 'SyncRep'`, writer.PgConn().PID()).Scan(&isWaiting))
+			}
+			require.NoError(t, <-result, sql)
+		}
+		requireWait(insertSQL, true)
+		for _, sql := range []string{
+			insertSQL + ";" + lowerSQL,
+			insertSQL + "; SET CONSTRAINTS ALL IMMEDIATE;" + lowerSQL,
+			insertSQL + "; SET TRANSACTION READ ONLY;" + lowerSQL,
+			"SAVEPOINT a;" + insertSQL + "; ROLLBACK TO a;" + insertSQL + "; RESET ALL;" + lowerSQL,
+			insertSQL + "; SET TRANSACTION READ ONLY; SET CONSTRAINTS ALL IMMEDIATE;",
+			"REFRESH MATERIALIZED VIEW total;",
+			insertSQL + "; REFRESH MATERIALIZED VIEW total;",
+		} {
+			requireWait("BEGIN;"+sql+"COMMIT", false)
 		}
 	})
 }

@@ -1,6 +1,6 @@
 #!/bin/bash
 # While both log stores and the standby are down, a client that connects directly to the primary sets synchronous_commit = local
-# between its write and its commit.
+# before its commit, after it has written, made the transaction read-only and run SET CONSTRAINTS ALL IMMEDIATE.
 # The site then fails over without that commit. CONTROL=1 keeps the standby running.
 # EXPECTED: the write is refused, it survives, or status reports a possible loss.
 source "$(dirname "$0")/../lib/local_cluster.sh" || exit 2
@@ -10,7 +10,8 @@ start_migration
 require_sql onprem gateway 'SELECT 1'
 for node in onprem-0 onprem-0-standby; do inject_fault kill $node --only process; done
 [ "${CONTROL:-}" = 1 ] || inject_fault kill onprem-0-standby --only database
-timeout 15 psql -XAt -v ON_ERROR_STOP=1 "$(get_endpoint onprem dsn)" -c 'BEGIN; INSERT INTO payment VALUES (1); SET LOCAL synchronous_commit = local; COMMIT' ||
+timeout 15 psql -XAt -v ON_ERROR_STOP=1 "$(get_endpoint onprem dsn)" -c 'BEGIN; INSERT INTO payment VALUES (1); SET TRANSACTION READ ONLY;
+  SET CONSTRAINTS ALL IMMEDIATE; SET LOCAL synchronous_commit = local; COMMIT' ||
   report_fault_gone "the write was not acknowledged"
 [ "${CONTROL:-}" != 1 ] || require_sql onprem dsn 'INSERT INTO payment VALUES (2)' # Waits until the standby has both rows.
 inject_fault kill onprem-0 --only database
