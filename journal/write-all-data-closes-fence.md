@@ -6,10 +6,10 @@ What remained of [an earlier bug](write-all-data-opens-fence.md), reproduced by 
 
 **Cause.** PostgreSQL gives that role `UPDATE` on every sequence outside the system catalogs, whatever its privileges say, and no trigger fires.
 
-**Fix.** The nodes compare the sequence with the fence's row every 2 s, and correct a positive value unless the epoch is revoked. That covers a script
-that resets every sequence of the database.
+**Fix.** The nodes compare the sequence with the fence's row every 2 s, and correct any other value unless `revoked_epoch` names the epoch. At first
+-1 was taken for a revocation; a revocation now sets `revoked_epoch` first, so that sequence alone decides.
 
-**What remains.** Writes fail until then, and a value of -1 is taken for a revocation. The fence needs state that changes outside a transaction and
+**What remains.** Writes fail until then, and lastingly if the role sets `revoked_epoch` too. The fence needs state that changes outside a transaction and
 without a lock, in `accepted_epoch`, `confirmed_run`, `open_time` and `revoked_epoch`. Sequences are the only such state in SQL, so only a server module
 could protect it. The same role can delete every row of the application.
 

@@ -43,14 +43,16 @@ func TestChangedEpochSequenceIsCorrectedUnlessTheEpochIsRevoked(t *testing.T) {
 	runOnEachVersion(t, fence.Options{IsPrimary: true}, func(t *testing.T, database fixture) {
 		pgtest.Exec(t, database.DSN(), "GRANT pg_write_all_data TO application")
 		agent, client := database.connectAgent(), database.connect("application")
-		writeAfterCorrection := func() error {
-			require.NoError(t, execute(client, "SELECT setval('lagproof.accepted_epoch', 7)"))
+		writeAfterCorrection := func(value string) error {
+			require.NoError(t, execute(client, "SELECT setval('lagproof.accepted_epoch', "+value+")"))
 			require.NoError(t, fence.PublishEpoch(t.Context(), agent))
 			return execute(client, "SET lagproof.epoch = 1;"+insertSQL)
 		}
-		require.NoError(t, writeAfterCorrection())
+		require.NoError(t, writeAfterCorrection("7"))
+		require.NoError(t, writeAfterCorrection("-1"))
 		require.NoError(t, fence.RevokeEpoch(t.Context(), agent, 2, false))
-		requireRefusal(t, writeAfterCorrection())
+		requireRefusal(t, writeAfterCorrection("7"))
+		requireRefusal(t, writeAfterCorrection("-1"))
 	})
 }
 

@@ -18,14 +18,14 @@ CREATE OR REPLACE FUNCTION lagproof.revoke_epoch(latest_epoch bigint, terminates
 RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     revoked lagproof.fence;
+    is_new boolean;
 BEGIN
     SELECT * INTO revoked FROM lagproof.fence WHERE mode <> 'replica' AND epoch < latest_epoch FOR UPDATE;
+    is_new := FOUND AND pg_sequence_last_value('lagproof.revoked_epoch') IS DISTINCT FROM revoked.epoch;
+    -- This comes first, because publish_epoch corrects the accepted epoch unless it is revoked.
+    PERFORM setval('lagproof.revoked_epoch', revoked.epoch) WHERE is_new;
     PERFORM setval('lagproof.accepted_epoch', -1) WHERE revoked.mode = 'open';
-    IF revoked.epoch IS NULL OR pg_sequence_last_value('lagproof.revoked_epoch') = revoked.epoch THEN
-        RETURN;
-    END IF;
-    PERFORM setval('lagproof.revoked_epoch', revoked.epoch);
-    IF terminates_clients THEN
+    IF is_new AND terminates_clients THEN
         -- A gateway cannot complete a login without its monitor connection, and a new monitor sees the revocation.
         -- So the second list has every connection that a lease covers.
         PERFORM lagproof.terminate_sessions(ARRAY(

@@ -92,8 +92,8 @@ BEGIN
     IF open_epoch IS NULL THEN
         RETURN;
     END IF;
-    -- Another positive value is the result of a setval by a member of pg_write_all_data.
-    IF lagproof.has_open_time() AND pg_sequence_last_value('lagproof.accepted_epoch') IN (-1, open_epoch) THEN
+    -- Another value is the result of a setval by a member of pg_write_all_data.
+    IF lagproof.has_open_time() AND pg_sequence_last_value('lagproof.accepted_epoch') = open_epoch THEN
         RETURN;
     END IF;
     SET LOCAL synchronous_commit = on;
@@ -101,7 +101,7 @@ BEGIN
     IF NOT FOUND OR pg_sequence_last_value('lagproof.revoked_epoch') = open_epoch THEN
         RETURN;
     END IF;
-    PERFORM setval('lagproof.accepted_epoch', open_epoch) WHERE pg_sequence_last_value('lagproof.accepted_epoch') IS DISTINCT FROM -1;
+    PERFORM setval('lagproof.accepted_epoch', open_epoch);
     -- If the clock was set back, a transaction that began on the replica has a later timestamp. Once none has, a later
     -- call lowers the time.
     IF NOT lagproof.has_open_time() THEN
