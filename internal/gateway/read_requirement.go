@@ -7,7 +7,11 @@ import (
 	"lagproof.dev/lagproof/internal/gateway/wire"
 )
 
-const isolationSetting = "transaction_isolation"
+const (
+	isolationSetting = "transaction_isolation"
+	// defineRequirementSQL makes SHOW accept the settings of a readRequirement, and keeps the values of the login.
+	defineRequirementSQL = "BEGIN; RESET " + minPositionSetting + "; RESET " + maxStalenessSetting + "; ROLLBACK"
+)
 
 // requirementFlags maps each setting of a readRequirement to the flag of its assignment.
 var requirementFlags = map[string]sqlscan.Flags{
@@ -51,8 +55,7 @@ func (w *requirementWatch) addSummary(summary *sqlscan.Summary) {
 	}
 }
 
-// listQueries returns the query for each setting that must be read again. SHOW takes no snapshot, but fails for a
-// setting that the backend has never assigned.
+// listQueries returns the query for each setting that must be read again. SHOW takes no snapshot.
 func (w *requirementWatch) listQueries() map[string]string {
 	if !w.mayHaveChanged {
 		return nil
@@ -62,7 +65,7 @@ func (w *requirementWatch) listQueries() map[string]string {
 		if w.hasSnapshot && (w.hasComputedAssignment || w.assignedFlags != 0) {
 			queries[name] = "SELECT pg_catalog.current_setting('" + name + "', true)"
 			queries[isolationSetting] = "SHOW " + isolationSetting
-		} else if w.assignedFlags&flag != 0 {
+		} else if w.hasComputedAssignment || w.assignedFlags&flag != 0 {
 			queries[name] = "SHOW " + name
 		}
 	}

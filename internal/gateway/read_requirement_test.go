@@ -28,6 +28,8 @@ func TestRequirementThatATransactionAssignsIsChecked(t *testing.T) {
 		"after a query":     {isBehind, []string{"BEGIN", readSQL, pendingSQL}},
 		"local set_config":  {isBehind, []string{"BEGIN", "SELECT set_config('lagproof.min_position', '4', true)"}},
 		"function":          {isBehind, []string{"BEGIN", "SELECT require_position()"}},
+		"function, chained": {isBehind, []string{isolatedSQL, "SELECT require_position()", "COMMIT AND CHAIN"}},
+		"other, chained":    {"", []string{isolatedSQL, "SELECT set_config('app.tenant', '1', false)", "COMMIT AND CHAIN"}},
 		"staleness":         {isBehind, []string{"BEGIN", "SET LOCAL lagproof.max_staleness = '1s'"}},
 		"restored":          {isBehind, []string{"BEGIN", pendingSQL, "SAVEPOINT a", reachedSQL, readSQL, "ROLLBACK TO a"}},
 		"old snapshot":      {isLate, []string{isolatedSQL, readSQL, reachedSQL}},

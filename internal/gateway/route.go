@@ -219,6 +219,12 @@ func (r *route) openServer(
 		opened.relayResponses()
 		r.removeServer(opened)
 	}()
+	if r.isReadOnly {
+		if err := opened.runQueries(ctx, defineRequirementSQL); err != nil {
+			opened.Close()
+			return nil, err
+		}
+	}
 	if r.service.isPooled() {
 		if err := opened.readFingerprint(ctx); err != nil {
 			return nil, err
