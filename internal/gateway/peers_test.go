@@ -18,12 +18,21 @@ import (
 
 func TestGatewayWithoutARouteToThePromotedStandbyLearnsOfItFromAnother(t *testing.T) {
 	t.Parallel()
+	testPromotionReport(t, config.RoleGateway, func(peer *fixture) { peer.startService() })
+}
+
+func TestGatewayWithoutARouteToThePromotedStandbyLearnsOfItFromTheAgent(t *testing.T) {
+	t.Parallel()
+	testPromotionReport(t, config.RoleAgent, func(peer *fixture) { gateway.RegisterAgentEndpoint(peer.env) })
+}
+
+func testPromotionReport(t *testing.T, role config.Role, startPeer func(*fixture)) {
 	server := pgtest.Start(t)
 	standby := server.StartStandby(t)
 	require.NoError(t, server.AlterSystem(t.Context(), "synchronous_standby_names", ""))
 	f := newFixture(t, server, server.GetFailoverDSN(standby), server.DSN())
 	for index := range f.Config.Nodes {
-		f.Config.Nodes[index].Roles = []config.Role{config.RoleGateway}
+		f.Config.Nodes[index].Roles = []config.Role{role}
 	}
 	peer := &fixture{Cluster: f.Cluster, t: t, server: server, env: f.Environments[sourceSite+"-0"]}
 	peer.env.Node.GatewayAddress = hosttest.ReserveAddress(t)
@@ -34,7 +43,7 @@ func TestGatewayWithoutARouteToThePromotedStandbyLearnsOfItFromAnother(t *testin
 		}
 		return dial(ctx, network, address)
 	}
-	peer.startService()
+	startPeer(peer)
 	f.startService()
 	client := f.connectClient()
 	requireServer(t, server, client)

@@ -100,6 +100,7 @@ func (s *serviceSet) addAgent() {
 
 	schemaService := addService(s, schema.New)
 	estimate.RegisterEndpoints(s.environment)
+	gateway.RegisterAgentEndpoint(s.environment)
 	governor := addService(s, throttle.NewGovernor)
 	monitor := addService(s, servermonitor.New)
 	addService(s, func(environment *host.Environment) (*backfill.Donor, error) {

@@ -31,6 +31,12 @@ func (c *Copy) HasUnreachableHost() bool {
 	})
 }
 
+// IsKnownAsynchronous reports whether the latest poll, of any age, found no synchronous standby.
+func (c *Copy) IsKnownAsynchronous() bool {
+	poll := c.flushes.latest.Load()
+	return poll != nil && poll.err == nil && !poll.hasStandby
+}
+
 // RecordPrimaryServer leaves the monitored server if reported has superseded it.
 func (c *Copy) RecordPrimaryServer(reported PrimaryServer) {
 	monitored := c.monitoredRun.Load()

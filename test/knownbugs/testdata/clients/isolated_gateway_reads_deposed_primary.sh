@@ -1,6 +1,6 @@
 #!/bin/bash
 # The primary's standby is asynchronous, and the site cloud-c has no route to it. That standby is promoted while the old server keeps running, and
-# a client updates a row on it. No other gateway runs. Another client reads the row through cloud-c's gateway.
+# a client updates a row on it. Neither another gateway nor that copy's agent runs. Another client reads the row through cloud-c's gateway.
 # CONTROL=1 keeps the route.
 # EXPECTED: the read returns the new value, fails or waits.
 source "$(dirname "$0")/../lib/local_cluster.sh" || exit 2
@@ -22,6 +22,7 @@ wait_until 20 is_sql_result 100 cloud-c gateway 'SELECT balance FROM account' ||
 PGAPPNAME=other_client psql -Xq "$(get_endpoint cloud-c gateway)" -c 'SELECT pg_sleep(150)' >/dev/null 2>&1 &
 require_backend onprem "application_name = 'other_client' AND wait_event = 'PgSleep'"
 for site in onprem cloud-a cloud-b; do inject_fault kill "$site-gateway"; done
+inject_fault kill onprem-0 --only process
 run_sql_at "$standby_dsn" "ALTER SYSTEM SET synchronous_standby_names = ''" 'SELECT pg_reload_conf()' 'SELECT pg_promote()' || fail_setup "pg_promote"
 promoted_dsn=${standby_dsn/target_session_attrs=standby/target_session_attrs=primary}
 promoted_dsn=$(sed -E "s|@[^/]*/|@127.0.0.1:$standby_port/|" <<<"$promoted_dsn")
