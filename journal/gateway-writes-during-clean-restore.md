@@ -12,8 +12,12 @@ closes its connections there, and a new monitor refuses the database until the r
 **Rejected.** Ending the sessions as soon as the schema or the publication is missing would also end them at an `uninstall` that the
 gateway has not learned of, and would still leave the second until the next check.
 
-**Not solved.** The restore drops the event triggers, publications and triggers first, and nothing in the database can then refuse a
-write. From then until a second after the schema is created again, a write is acknowledged and not logged:
-`restore/gateway_writes_at_start_of_clean_restore` in `test/knownbugs`.
+**Second fix.** The restore drops the event triggers, publications and triggers first, and nothing in the database can then refuse a
+write. So the gateway's query after each commit also reads the publications, the slots and the fence's OID. If a publication is missing while
+a slot exists, the response waits, and the session ends with 08007 at the timeout or when the OID changes. An `uninstall` drops the slots
+first, and the end of the migration releases the wait. Without any slot no write is logged, with or without a restore, and the gateway does not wait.
 
-**Test.** `TestSessionEndsWhenARestoreReplacesItsDatabase` in `internal/gateway`.
+**Cost.** During a migration, a primary without a synchronous standby now costs that shared round trip for each transaction too.
+
+**Tests.** `TestSessionEndsWhenARestoreReplacesItsDatabase`, `TestCommitIsNotAcknowledgedAfterARestoreHasDroppedAPublication` and
+`TestCommitWithoutAPublicationIsAcknowledgedOnceTheMigrationHasEnded` in `internal/gateway`.

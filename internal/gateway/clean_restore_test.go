@@ -30,3 +30,36 @@ func TestSessionEndsWhenARestoreReplacesItsDatabase(t *testing.T) {
 	require.Error(t, trySQL(client, "INSERT INTO item VALUES (2)"))
 	require.Equal(t, 1, pgtest.QueryValue[int](t, server.DSN(), "SELECT count(*) FROM item"))
 }
+
+// startUnpublishedWrite drops a publication of a running migration, and returns once the server has committed a row.
+func startUnpublishedWrite(t *testing.T) (*fixture, <-chan error) {
+	server := pgtest.Start(t)
+	f := newFixture(t, server, server.DSN(), server.DSN())
+	agent := f.installFence(sourceSite, control.StatePrimary)
+	executeSQL(t, agent, `DO $$ BEGIN CREATE PUBLICATION lagproof;
+		FOR suffix IN 1..15 LOOP EXECUTE format('CREATE PUBLICATION lagproof_%s', suffix); END LOOP; END $$`)
+	executeSQL(t, agent, "SELECT pg_create_logical_replication_slot('lagproof_log', 'pgoutput')")
+	f.UpdateTopology(func(state *topology.State) { state.Phase = topology.PhaseRunning })
+	f.startService()
+	client := f.connectClient()
+	executeSQL(t, client, "INSERT INTO item VALUES (1)")
+	executeSQL(t, agent, "DROP PUBLICATION lagproof_9")
+	result := startSQL(client, "INSERT INTO item VALUES (2)")
+	waitUntil(t, func() bool { return queryValue[int](t, agent, "SELECT count(*) FROM public.item") == 2 })
+	return f, result
+}
+
+func TestCommitIsNotAcknowledgedAfterARestoreHasDroppedAPublication(t *testing.T) {
+	t.Parallel()
+	f, result := startUnpublishedWrite(t)
+	pgtest.Exec(t, f.server.DSN(), `ALTER TABLE lagproof.fence RENAME TO dropped_fence;
+		CREATE TABLE lagproof.fence AS TABLE lagproof.dropped_fence; CREATE PUBLICATION lagproof_9`)
+	require.Error(t, <-result)
+}
+
+func TestCommitWithoutAPublicationIsAcknowledgedOnceTheMigrationHasEnded(t *testing.T) {
+	t.Parallel()
+	f, result := startUnpublishedWrite(t)
+	f.UpdateTopology(func(state *topology.State) { state.Phase = topology.PhaseStopped })
+	require.NoError(t, <-result)
+}

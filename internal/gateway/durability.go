@@ -3,8 +3,12 @@ package gateway
 import (
 	"bytes"
 	"context"
+	"errors"
 	"time"
 
+	"github.com/jackc/pgerrcode"
+
+	"lagproof.dev/lagproof/internal/gateway/upstream"
 	"lagproof.dev/lagproof/internal/gateway/wire"
 )
 
@@ -80,7 +84,11 @@ func (s *session) confirmCommitsLocked() error {
 	mayAcknowledge, hasRows := watch.mayAcknowledge && s.endpoint.kind == primaryEndpoint, watch.hasRows
 	watch.mayAcknowledge, watch.hasRows = false, false
 	// A primary whose standby was promoted confirms nothing, and its rows are stale.
-	if !mayAcknowledge && (!hasRows || source.HasRecentConfirmation()) || source.HasNoSynchronousStandby() {
+	if !mayAcknowledge && (!hasRows || source.HasRecentConfirmation()) {
+		return nil
+	}
+	// Even without a standby, a commit during a migration needs the check for a restore.
+	if source.HasNoSynchronousStandby() && (!mayAcknowledge || !source.IsMigrationRunning()) {
 		return nil
 	}
 	err := s.runConfirmationLocked(func() error {
@@ -92,6 +100,8 @@ func (s *session) confirmCommitsLocked() error {
 	})
 	if err == nil {
 		return nil
+	} else if errors.Is(err, upstream.ErrUnpublished) {
+		return newFatalError(pgerrcode.TransactionResolutionUnknown, "%v; what this transaction wrote may reach no replica", err)
 	} else if s.ctx.Err() == nil {
 		s.service.env.Logger.Warn("cannot confirm that the synchronous standby holds a commit", "error", err)
 	}

@@ -22,7 +22,22 @@ const (
 	flushPollMaxAge = time.Second
 	// maxFlushPollInterval bounds the delay between two polls for one caller, which grows with its wait.
 	maxFlushPollInterval = 50 * time.Millisecond
+	// captureSQL returns the fields of captureState. Every copy has 16 publications.
+	captureSQL = `SELECT coalesce(to_regclass('lagproof.fence')::oid, 0),
+		(SELECT count(*) >= 16 FROM pg_publication WHERE pubname ~ '` + control.PublicationPattern + `'),
+		EXISTS (SELECT FROM pg_get_replication_slots() JOIN pg_database ON pg_database.oid = datoid
+			WHERE datname = current_database() AND starts_with(slot_name, '` + control.SlotPrefix + `'))`
 )
+
+// ErrUnpublished reports that a commit may reach no log.
+var ErrUnpublished = errors.New("the database lacks lagproof's publications, as during a restore with --clean")
+
+// captureState shows whether a commit reaches the log. A restore with --clean drops the publications before the tables,
+// and keeps the slots. An uninstallation drops the slots first.
+type captureState struct {
+	fenceOID                 uint32
+	hasPublications, hasSlot bool
+}
 
 // flushPoll is one read of the WAL locations of a server and its synchronous standbys. It is immutable once done is
 // closed.
@@ -33,6 +48,7 @@ type flushPoll struct {
 	startedAt                 time.Time
 	flushedLSN, replicatedLSN change.LSN
 	hasStandby                bool
+	capture                   captureState
 	err                       error
 }
 
@@ -55,6 +71,9 @@ func (c *Connection) HasNoSynchronousStandby() bool {
 	return poll.isRecent(c.run) && poll.err == nil && !poll.hasStandby
 }
 
+// IsMigrationRunning reports whether the commits of the connection must reach the log.
+func (c *Connection) IsMigrationRunning() bool { return c.source.isMigrationRunning() }
+
 // HasRecentConfirmation reports whether a recent call of ConfirmCommits has succeeded for the connection's server.
 func (c *Connection) HasRecentConfirmation() bool {
 	return c.source.flushes.confirmed.Load().isRecent(c.run)
@@ -65,19 +84,33 @@ func (p *flushPoll) isRecent(run serverRun) bool {
 }
 
 // ConfirmCommits waits until the synchronous standbys hold every commit that the connection's server had flushed at
-// the call.
+// the call. During a migration, it fails if a restore is replacing the database.
 func (c *Connection) ConfirmCommits(ctx context.Context) error {
 	var first *flushPoll
+	isUnpublished := false
+	getCause := func(err error) error {
+		if isUnpublished {
+			return ErrUnpublished
+		}
+		return err
+	}
 	for startTime := time.Now(); ; {
 		poll := c.requestFlushPoll(context.WithoutCancel(ctx))
 		select {
 		case <-poll.done:
 		case <-ctx.Done():
-			return ctx.Err()
+			return getCause(ctx.Err())
 		}
 		delay := maxFlushPollInterval
 		if poll.err == nil {
-			if first = cmp.Or(first, poll); poll.replicatedLSN >= first.flushedLSN {
+			// The monitor marks the earlier connections as obsolete before it stores another OID.
+			if known := c.source.fenceOID.Load(); known != 0 && poll.capture.fenceOID != 0 &&
+				(known != poll.capture.fenceOID || c.IsObsolete()) {
+				return errOtherServer
+			}
+			// The gateway may learn a little later that the migration has ended.
+			isUnpublished = (isUnpublished || poll.capture.hasSlot) && !poll.capture.hasPublications && c.IsMigrationRunning()
+			if first = cmp.Or(first, poll); poll.replicatedLSN >= first.flushedLSN && !isUnpublished {
 				c.source.flushes.confirmed.Store(first)
 				return nil
 			}
@@ -87,7 +120,7 @@ func (c *Connection) ConfirmCommits(ctx context.Context) error {
 			return errOtherServer
 		}
 		if err := platformhost.Sleep(ctx, delay); err != nil {
-			return errors.Join(err, poll.err)
+			return getCause(errors.Join(err, poll.err))
 		}
 	}
 }
@@ -119,7 +152,13 @@ func (c *Connection) requestFlushPoll(ctx context.Context) *flushPoll {
 }
 
 func (p *flushPoll) readLocations(ctx context.Context, connection *pgx.Conn) error {
-	standbys, err := control.ReadStandbys(ctx, connection)
+	var standbys control.Standbys
+	var batch pgx.Batch
+	control.QueueStandbys(&batch, &standbys)
+	batch.Queue(captureSQL).QueryRow(func(row pgx.Row) error {
+		return row.Scan(&p.capture.fenceOID, &p.capture.hasPublications, &p.capture.hasSlot)
+	})
+	err := connection.SendBatch(ctx, &batch).Close()
 	if err != nil {
 		return err
 	}

@@ -68,11 +68,11 @@ type Copy struct {
 	isMigrationRunning func() bool
 	findLatestEpoch    func(context.Context) uint64
 
-	// monitorLock has capacity 1. It guards monitor, which is nil while disconnected, and fenceOID, which is the latest
-	// nonzero monitor.fenceOID of monitoredRun.
+	// monitorLock has capacity 1. It guards monitor, which is nil while disconnected, and the writes of fenceOID,
+	// which is the latest nonzero monitor.fenceOID of monitoredRun.
 	monitorLock chan struct{}
 	monitor     *monitor
-	fenceOID    uint32
+	fenceOID    atomic.Uint32
 	// monitoredRun is the server of the latest monitor, and interruptMonitor cancels the latest operation under
 	// monitorLock.
 	monitoredRun     atomic.Pointer[serverRun]
@@ -213,7 +213,7 @@ func (c *Copy) tryMonitorLocked(ctx context.Context, use func(context.Context, *
 			return err
 		}
 		if previous := c.monitoredRun.Swap(&c.monitor.run); previous != nil && *previous != c.monitor.run {
-			c.fenceOID = 0
+			c.fenceOID.Store(0)
 		}
 		c.closeConnections(func(run serverRun) bool { return run != c.monitor.run })
 		c.monitor.latestEpoch = c.findLatestEpoch(context.WithoutCancel(ctx))
@@ -224,13 +224,13 @@ func (c *Copy) tryMonitorLocked(ctx context.Context, use func(context.Context, *
 	c.interruptMonitor.Store(&cancel)
 	err = use(ctx, c.monitor)
 	if current := c.monitor.fenceOID; current != 0 {
-		if c.fenceOID != 0 && c.fenceOID != current {
+		if known := c.fenceOID.Load(); known != 0 && known != current {
 			// A restore with --clean replaces the database under its sessions, and creates the fence's triggers last.
 			c.closeConnections(func(serverRun) bool { return true })
 			postgres.Close(c.monitor.connection)
 			err = fmt.Errorf("server %s: schema lagproof was dropped and created again", c.monitor.run.host.address)
 		}
-		c.fenceOID = current
+		c.fenceOID.Store(current)
 	}
 	if c.monitor.connection.IsClosed() {
 		c.monitor = nil

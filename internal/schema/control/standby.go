@@ -8,6 +8,8 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/jackc/pgx/v5"
+
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/pg/postgres"
 )
@@ -39,12 +41,20 @@ const standbysSQL = `
 
 // ReadStandbys reads the synchronous standbys of a server that is not in recovery.
 func ReadStandbys(ctx context.Context, querier postgres.Querier) (standbys Standbys, err error) {
-	err = querier.QueryRow(ctx, standbysSQL).Scan(&standbys.Names, &standbys.canReadProgress, &standbys.HasPhysical,
-		&standbys.flushedLSNs)
-	if err != nil {
-		return standbys, fmt.Errorf("read the synchronous standbys: %w", err)
+	err = standbys.scanRow(querier.QueryRow(ctx, standbysSQL))
+	return standbys, err
+}
+
+// QueueStandbys is ReadStandbys as a part of batch.
+func QueueStandbys(batch *pgx.Batch, standbys *Standbys) {
+	batch.Queue(standbysSQL).QueryRow(standbys.scanRow)
+}
+
+func (s *Standbys) scanRow(row pgx.Row) error {
+	if err := row.Scan(&s.Names, &s.canReadProgress, &s.HasPhysical, &s.flushedLSNs); err != nil {
+		return fmt.Errorf("read the synchronous standbys: %w", err)
 	}
-	return standbys, nil
+	return nil
 }
 
 // GetRequiredCount returns how many standbys must flush a commit.
