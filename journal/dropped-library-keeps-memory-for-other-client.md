@@ -9,5 +9,8 @@
   simpler, but would end `currval` for a lone client.
 - **Limit.** The extension can still return during the second client's open transaction. Before version 18 no query lists a
   backend's libraries, and no catalog shows a function that was created and dropped.
+- **Failed attempt.** Checking the fingerprint after each transaction too made the script pass. With the first client's call in a
+  transaction block that outlasts the `DROP EXTENSION`, the invalid ISBN passed again. It would have cost a catalog query for every
+  transaction and left the bug, so it was not adopted.
 - **Cost.** One more round trip when a client receives the same shared backend twice in a row.
 - **Test.** `TestLibraryThatIsCreatedAgainHasNoMemoryOfAnEarlierClient` in `internal/gateway`.

@@ -8,7 +8,7 @@ A known limit, which the tester of the known issues, a model, reproduced. Fixed 
 
 | Option | Assessment |
 |---|---|
-| Narrow every sequence, as on a former primary | Closes the window. But every schema dump of a replica is wrong, and a promotion must first widen them, which one idle reader of `pg_sequences` prevents. Not built. |
+| Narrow every sequence, as on a former primary | Closes the window. But every schema dump of a replica is wrong, and a promotion must first widen them, which one idle reader of `pg_sequences` prevents. Built and not adopted: `setval` then failed, but `pg_dump` of a replica gave a `serial` column's sequence `START WITH 2147483647 MINVALUE 2147483646`, so a restored backup could insert no row. |
 | A read-only default | See [statements without a trigger](statements-without-a-trigger.md). |
 | **The agent exhausts a changed sequence again** | Chosen. |
 
