@@ -8,6 +8,8 @@ Found by the tester of the latest restore fixes, a model. The message was a regr
 **Cause.** A database with an empty `lagproof.identity` and data in another table of that schema counts as an incomplete restore, and
 had the same remedy as one that lacks its triggers. The data probably comes from the agent's first upgrade of the schema.
 
-**Fix.** An empty `lagproof.identity` has its own remedy: create the database again. Such a replica is still not copied again by itself.
+**Fix.** An empty `lagproof.identity` has its own remedy: create the database again. So has an empty `lagproof.position`, which
+is the error if no table has data. Such a replica is still not copied again by itself.
 
-**Test.** `TestRestoreIsIncompleteBeforeItHasLoadedTheIdentity` in `internal/pg/postgres`.
+**Test.** `TestRestoreIsIncompleteBeforeItHasLoadedTheIdentity` in `internal/pg/postgres`, and `TestEmptyPositionTableNamesTheRemedy`
+in `internal/schema/control`.

@@ -15,6 +15,10 @@ var ErrOtherCopy = errors.New("the database is another copy")
 // ErrRestoreIncomplete reports a copy whose dump is still being restored.
 var ErrRestoreIncomplete = errors.New("the restore of this database's dump is incomplete")
 
+// SchemaOnlyRestoreRemedy completes each error about a table of schema lagproof that lacks its only row.
+const SchemaOnlyRestoreRemedy = "if a restore has ended without the rows, as with --schema-only, create the database again, " +
+	"and restore the whole dump or, on a replica, leave it empty"
+
 // restoreIncompleteSQL returns a row for such a copy. A dump has the identity and the position before the application's
 // rows, and the fence's triggers and the publication after them, except in a parallel pg_restore. Only a dump changes
 // the OID of a sequence. Release fe3df62 lacks that one, but only a dump creates and fills lagproof.identity in separate
@@ -84,8 +88,7 @@ func ReadUsableIdentity(ctx context.Context, connection *pgconn.PgConn, expected
 	identity, err := ReadIdentity(ctx, connection)
 	sql, remedy := restoreIncompleteSQL, "wait until pg_restore has ended, and the triggers and publication lagproof exist"
 	if err == nil && identity == "" {
-		sql, remedy = identityPendingSQL, "lagproof.identity is empty. If the restore has ended, as one with --schema-only, "+
-			"create the database again, and restore the whole dump or, on a replica, leave it empty"
+		sql, remedy = identityPendingSQL, "lagproof.identity is empty; "+SchemaOnlyRestoreRemedy
 	} else if err != nil || identity != expected {
 		return identity, err
 	}

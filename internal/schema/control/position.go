@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/jackc/pgerrcode"
+	"github.com/jackc/pgx/v5"
 
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/pg/postgres"
@@ -82,6 +83,8 @@ func ReadPosition(ctx context.Context, querier postgres.Querier) (PositionRow, e
 	switch {
 	case postgres.GetSQLState(err) == pgerrcode.UndefinedTable:
 		return row, ErrNotInstalled
+	case errors.Is(err, pgx.ErrNoRows):
+		return row, fmt.Errorf("read lagproof.position: %w; %s", err, postgres.SchemaOnlyRestoreRemedy)
 	case err != nil:
 		return row, fmt.Errorf("read lagproof.position: %w", err)
 	case storedVersion != formatVersion:
