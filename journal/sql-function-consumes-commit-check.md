@@ -7,6 +7,10 @@ acknowledged its commit.
 **Cause.** The check took a call for the commit unless the query or the call stack showed `SET CONSTRAINTS`. The frame of an SQL
 function has no statement text.
 
-**Open.** `cutover/sql_function_consumes_commit_check.sh` shows it. In a trial the script passed when a call counted as the commit
-only if it had no caller, or the caller was a procedure's `COMMIT`. The function then fails in such a transaction, as the plain
-statement does. That change is not applied yet.
+**Fix.** A call also counts as the commit only if it has no caller, or the caller is a procedure's `COMMIT`. Allowing no caller at
+all would have failed that `COMMIT`.
+
+**Cost.** The function fails in such a transaction, as the plain statement does
+(`cutover/commit_check_refuses_read_only_constraints.sh`).
+
+**Test.** `TestFunctionCannotConsumeTheCommitCheckOfAReadOnlyTransaction`.

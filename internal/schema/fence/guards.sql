@@ -97,8 +97,10 @@ BEGIN
     -- SET CONSTRAINTS must still fail at the DELETE, unless a revocation can terminate the session.
     IF pg_catalog.current_setting('transaction_read_only')::boolean THEN
         GET DIAGNOSTICS call_stack = PG_CONTEXT;
+        -- A commit has no caller, or a procedure's COMMIT. The frame of an SQL function does not show its statement.
         IF lagproof.can_terminate_session()
-            OR pg_catalog.concat_ws(' ', pg_catalog.current_query(), call_stack) OPERATOR(pg_catalog.!~*) '[[:<:]]CONSTRAINTS[[:>:]].*[[:<:]]IMMEDIATE[[:>:]]' THEN
+            OR pg_catalog.concat_ws(' ', pg_catalog.current_query(), call_stack) OPERATOR(pg_catalog.!~*) '[[:<:]]CONSTRAINTS[[:>:]].*[[:<:]]IMMEDIATE[[:>:]]'
+            AND pg_catalog.split_part(call_stack, pg_catalog.chr(10), 2) OPERATOR(pg_catalog.~) '^$|[[:<:]]COMMIT[[:>:]]' THEN
             RETURN NULL;
         END IF;
     END IF;
