@@ -16,6 +16,7 @@ replicas name the role. A comparison of `pg_shdepend` was rejected, because it m
 
 **Cost.** Such a restore needs an operator, even if the statement came before the rename.
 
-**Limit.** A role that took the old name and lost it again before the restore is not detected, because the record has only the last names.
+**Limit.** The record has only the last names, so a role that took the old name and lost it again before the restore is not detected.
+Its grants go to the renamed role, and `status` then names each relation whose privileges differ on a replica.
 
 **Test.** `TestRestoreNamesARenameThatItCannotOrderAgainstReplayedDDL` in `internal/schema`.
