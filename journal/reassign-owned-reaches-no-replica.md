@@ -14,7 +14,7 @@ lagproof's role. The marker of a role that is no superuser reads `pg_shdepend` f
 It was undone; see `restored-primary-strips-replica-privileges.md`.
 
 **Open.** The difference blocks a cutover until the statement is repeated on each replica: `replay/reassign_owned_reaches_no_replica`.
-A restore of the primary from an earlier backup, or a promotion, loses a reassignment that was not repeated. The owner of schema
-`public` is not compared. A fix needs the statement at a log position.
+A restore of the primary from an earlier backup, or a promotion, loses a reassignment that was not repeated.
+A fix needs the statement at a log position.
 
 **Test.** `TestDDLOfANewOwnerOrRenamedRoleIsReplayed` in `internal/schema`.

@@ -1,6 +1,7 @@
 package schema_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -27,6 +28,17 @@ func TestReplicaKeepsOwnersAndGrantsThatThePrimaryLostOutsideTheLog(t *testing.T
 		UPDATE pg_class SET relowner = 'billing'::regrole, relacl = NULL WHERE oid = 'depot.tariff'::regclass`)
 	require.NotEmpty(t, callEndpoint(t, m.target, schema.CheckCutoverEndpoint).ListBlockers())
 	require.Equal(t, expectedSchema, dumpSchema(t, m.targetServer, "--schema=depot"))
+}
+
+func TestReassignedSchemaPublicBlocksACutover(t *testing.T) {
+	t.Parallel()
+	m := newMigration(t, "CREATE ROLE former; CREATE ROLE successor; ALTER SCHEMA public OWNER TO former")
+	m.transferSchema(t)
+	m.execOnTarget(t, "UPDATE lagproof.position SET state = 'streaming'")
+	require.Empty(t, listConditionNames(t, m.target))
+
+	m.execOnSource(t, "REASSIGN OWNED BY former TO successor")
+	require.Contains(t, fmt.Sprint(callEndpoint(t, m.target, schema.CheckCutoverEndpoint).ListBlockers()), "schema public")
 }
 
 func TestDDLOfANewOwnerOrRenamedRoleIsReplayed(t *testing.T) {
