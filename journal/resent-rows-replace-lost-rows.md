@@ -24,8 +24,8 @@ replicas "confirmed" their absence and repair deleted them. A replica that has s
 application's next insert evicts a row too.
 
 **Cost.** Each copy reads the table once more during such a statement. A gap that writes a table and then gives it a volatile column needs an
-operator if the table has no key or the column becomes the key, and so does such a statement that fails on stale rows. A copy with another
-encoding can have another sum, with the same effect. A restored row has a negative number in a new `serial` column.
+operator if the table has no key or the column becomes the key, and so does such a statement that fails on stale rows.
+A restored row has a negative number in a new `serial` column.
 
 **What remains.** Damage in a column that the statement names, or outside a gap in any column but the key, counts as overwritten by the application.
 

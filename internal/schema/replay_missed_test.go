@@ -1,8 +1,12 @@
 package schema_test
 
 import (
+	_ "embed"
+	"fmt"
 	"testing"
 
+	"github.com/jackc/pgx/v5"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"lagproof.dev/lagproof/internal/dev/pgtest"
@@ -81,6 +85,12 @@ func TestMissedVolatileDefaultKeepsRowsThatThePrimaryLacks(t *testing.T) {
 		requireState("1 3 3 3 -1 0 3")
 		pgtest.Exec(t, m.targetServer.DSN(), `SET lagproof.bypass_fence = on; UPDATE invoice SET amount = id; SELECT lagproof.retry_failed_ddl()`)
 		requireState("0 3 3 3 -1 0 5")
+
+		m.replicateDDL(t, "ALTER TABLE numbered ADD CHECK (number > 0), ADD CHECK (id > 1)")
+		requireState("1 3 3 3 -1 0 5")
+		m.replicateDDL(t, "ALTER TABLE numbered ADD root float8 GENERATED ALWAYS AS (sqrt(number)) STORED")
+		require.Equal(t, "1 3", pgtest.QueryValue[string](t, m.targetServer.DSN(), `SELECT concat_ws(' ',
+			(SELECT count(*) FROM lagproof.ddl_failure), count(root)) FROM numbered WHERE number > 1e9`))
 	})
 }
 
@@ -101,3 +111,69 @@ func TestStatementThatFailsOnSurplusRowsDoesNotEmptyTheTable(t *testing.T) {
 	require.NoError(t, ddl.Replay(t.Context(), conn.PgConn(), []byte(payload)))
 	require.Zero(t, pgtest.QueryValue[int](t, m.targetServer.DSN(), "SELECT count(token) FROM invoice"))
 }
+
+func TestResentRowsNeitherEvictNorDuplicateKeptRows(t *testing.T) {
+	t.Parallel()
+	const rowsSQL = `INSERT INTO invoice VALUES (1), (2), (3); INSERT INTO event TABLE invoice; INSERT INTO bounded TABLE invoice;
+		INSERT INTO deferred TABLE invoice;`
+	m := newMigration(t, `CREATE SEQUENCE reference; CREATE DOMAIN code AS bigint DEFAULT nextval('reference');
+		CREATE FUNCTION get_number() RETURNS bigint LANGUAGE plpgsql AS 'BEGIN RETURN nextval(''reference''); END';
+		CREATE TABLE invoice (id int PRIMARY KEY); CREATE TABLE event (id int);
+		CREATE TABLE bounded (id int); CREATE TABLE deferred (id int PRIMARY KEY DEFERRABLE);`+rowsSQL)
+	m.transferSchema(t)
+	pgtest.Exec(t, m.targetServer.DSN(), "SET lagproof.bypass_fence = on;"+rowsSQL+`INSERT INTO invoice VALUES (4);
+		INSERT INTO event VALUES (4); INSERT INTO bounded VALUES (4); INSERT INTO deferred VALUES (4);
+		UPDATE lagproof.position SET state = 'streaming'`)
+	conn := pgtest.Connect(t, m.targetServer.DSN())
+	_, err := conn.Exec(t.Context(), "SET lagproof.agent = on; SET search_path = pg_catalog; BEGIN")
+	require.NoError(t, err)
+	replay := func(statement string) error {
+		m.execOnSource(t, statement)
+		return ddl.Replay(t.Context(), conn.PgConn(), []byte(pgtest.QueryValue[string](t, m.sourceServer.DSN(),
+			"SELECT payload::text FROM lagproof.ddl_history WHERE payload ->> 'statement' = $1", statement)))
+	}
+	for statement, conditionSQL := range map[string]string{
+		"ALTER TABLE invoice ADD number text DEFAULT concat('INV-', nextval('reference')) UNIQUE": `
+			SELECT count(*) = 4 FROM public.invoice WHERE number !~ '^INV-[0-9]+$'`,
+		"ALTER TABLE event ADD number serial PRIMARY KEY CHECK (number > 0)":              "SELECT count(*) = 4 FROM public.event WHERE number > 1e9",
+		"ALTER TABLE invoice ADD a bigint DEFAULT get_number() UNIQUE, ADD b code UNIQUE": "SELECT count(*) = 4 FROM public.invoice WHERE a < 0 AND b < 0",
+		"ALTER TABLE deferred ADD number serial":                                          "SELECT current_setting('lagproof.merged_tables') ~ 'deferred'",
+	} {
+		require.NoError(t, replay(statement))
+		var isTrue bool
+		require.NoError(t, conn.QueryRow(t.Context(), conditionSQL).Scan(&isTrue))
+		assert.True(t, isTrue, statement)
+	}
+	require.ErrorContains(t, replay("ALTER TABLE bounded ADD number serial PRIMARY KEY CHECK (number BETWEEN 1 AND 999)"),
+		"fails on the 4 rows of table public.bounded")
+}
+
+func TestRowSummaryIsIndependentOfTheEncoding(t *testing.T) {
+	t.Parallel()
+	server := pgtest.Start(t)
+	summaries := map[string]string{}
+	for _, encoding := range []string{"UTF8", "LATIN1", "SQL_ASCII"} {
+		pgtest.Exec(t, server.DSN(), fmt.Sprintf(`CREATE DATABASE "%s" ENCODING '%[1]s' LOCALE 'C' TEMPLATE template0`, encoding))
+		config, err := pgx.ParseConfig(server.DSN())
+		require.NoError(t, err)
+		config.Database = encoding
+		conn, err := pgx.ConnectConfig(t.Context(), config)
+		require.NoError(t, err)
+
+		// In SQL_ASCII, chr(252) has no UTF8 form.
+		_, err = conn.Exec(t.Context(), `CREATE SCHEMA lagproof; SET check_function_bodies = off;
+			CREATE FUNCTION lagproof.create_row_reader(regclass) RETURNS text RETURN NULL;
+			CREATE FUNCTION lagproof.list_user_functions(regclass) RETURNS SETOF oid LANGUAGE sql AS 'SELECT 0::oid LIMIT 0';
+			CREATE TABLE invoice AS SELECT chr(252) AS customer;`+keptRowsSQL)
+		require.NoError(t, err)
+		var summary string
+		require.NoError(t, conn.QueryRow(t.Context(), "SELECT lagproof.summarize_rows('invoice', '{customer}', true)").Scan(&summary))
+		summaries[encoding] = summary
+		require.NoError(t, conn.Close(t.Context()))
+	}
+	require.Equal(t, summaries["UTF8"], summaries["LATIN1"])
+	require.Regexp(t, `^1 -?\d+$`, summaries["SQL_ASCII"])
+}
+
+//go:embed ddl/sql/kept_rows.sql
+var keptRowsSQL string

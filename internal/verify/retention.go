@@ -54,7 +54,8 @@ func (c *replicaComparer) releaseReplica(ctx context.Context) error {
 }
 
 // releasePrimary discards the primary's checkpoints that every replica has passed, and those that exceed
-// verify.max_checkpoint_age unless a replica that needs them is advancing. A replica in its initial copy will never seal them.
+// verify.max_checkpoint_age unless a replica that needs them is advancing and they are within
+// verify.history_retention. A replica in its initial copy will never seal them.
 func (v *Verifier) releasePrimary(ctx context.Context) error {
 	oldestCheckpoints, err := v.service.hasher.ListCheckpoints(ctx, 0, maxCheckpointBatchSize)
 	if err != nil {
@@ -81,7 +82,9 @@ func (v *Verifier) chooseReleasedPosition(oldestCheckpoints []digest.Checkpoint)
 		}
 	}
 	for _, checkpoint := range oldestCheckpoints {
-		if time.Since(checkpoint.SealedAt) > maxAge {
+		if age := time.Since(checkpoint.SealedAt); age > max(maxAge, v.env.Config.Verify.HistoryRetention) {
+			position = max(position, checkpoint.Position-1)
+		} else if age > maxAge {
 			position = max(position, min(checkpoint.Position-1, expirablePosition))
 		}
 	}

@@ -95,6 +95,9 @@ func TestOldCheckpointsAreKeptWhileALateReplicaAdvances(t *testing.T) {
 		verifier.updateCopy("replica", func(current *copyProgress) { current.releasablePosition, current.advancedAt = 10, advancedAt })
 		require.Equal(t, expected, verifier.chooseReleasedPosition(checkpoints))
 	}
+	verifier.updateCopy("replica", func(current *copyProgress) { current.advancedAt = time.Now() })
+	checkpoints[1].SealedAt = time.Now().Add(-2 * verifier.env.Config.Verify.HistoryRetention)
+	require.EqualValues(t, 20, verifier.chooseReleasedPosition(checkpoints))
 }
 
 func TestTableIsComparedOnlyAtALocalizedPosition(t *testing.T) {

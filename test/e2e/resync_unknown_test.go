@@ -276,13 +276,23 @@ func TestDamageIsNoWriteOfTheGapWhileTheAgentWasDown(t *testing.T) {
 		Arguments: []string{"--postgres-bin", pgtest.GetBinDirectory(t, 15), "--postgres-setting", "shared_buffers=16MB"},
 	})
 	dsn := cluster.GetDSN(0, "onprem")
-	for id, fault := range []string{"kill", "wipe"} {
+	// The first two rows are plain inserts that no snapshot follows.
+	for id, fault := range []string{"kill", "wipe", "kill", "wipe"} {
 		note := fmt.Sprintf("note-%d.", id)
 		waitForHorizons(t, cluster, pgtest.QueryValue[uint64](t, dsn, "SELECT pg_current_xact_id()::text::bigint"))
 		flushIndexes(cluster)
 		cluster.InjectFault(fault, "onprem-0", "--only", "process")
-		pgtest.Exec(t, dsn, fmt.Sprintf("BEGIN; SAVEPOINT a; INSERT INTO invoice VALUES (%d, '%s'); COMMIT", id, note))
-		waitForLoggedSnapshot(t, cluster, id)
+		if insertSQL := fmt.Sprintf("INSERT INTO invoice VALUES (%d, '%s')", id, note); id < 2 {
+			pgtest.Exec(t, dsn, insertSQL)
+			for _, site := range harness.Sites[1:] {
+				harness.WaitUntil(t, site+" has the row", func() bool {
+					return pgtest.QueryValue[bool](t, cluster.GetDSN(0, site), "SELECT count(*) > 0 FROM invoice WHERE id = $1", id)
+				})
+			}
+		} else {
+			pgtest.Exec(t, dsn, "BEGIN; SAVEPOINT a; "+insertSQL+"; COMMIT")
+			waitForLoggedSnapshot(t, cluster, id)
+		}
 		cluster.InjectFault("kill", "onprem-0-standby", "--only", "process")
 		dropLogSlot(t, cluster)
 		damageWithoutRestart(t, cluster, "invoice", note)

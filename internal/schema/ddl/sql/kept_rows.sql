@@ -22,18 +22,20 @@ RETURNS text LANGUAGE sql IMMUTABLE AS $function$
     FROM unnest(column_names) AS column_name
 $function$;
 
--- Returns the row count of a table and a sum of hashes of column_names, which can differ between encodings.
-CREATE OR REPLACE FUNCTION lagproof.summarize_rows(relation regclass, column_names text[], is_primary boolean)
+-- Returns the row count of a table and a sum of hashes of column_names. It hashes their UTF8 form if is_converted and every row has one.
+CREATE OR REPLACE FUNCTION lagproof.summarize_rows(relation regclass, column_names text[], is_primary boolean, is_converted boolean DEFAULT true)
 RETURNS text LANGUAGE plpgsql
 SET search_path = pg_catalog, pg_temp SET DateStyle = 'ISO, YMD' SET IntervalStyle = postgres SET TimeZone = 'UTC'
 SET extra_float_digits = 3 SET bytea_output = hex SET lc_monetary = 'C' SET quote_all_identifiers = off
 SET row_security = off AS $function$
 DECLARE
     query text := format('SELECT pg_catalog.concat_ws('' '', pg_catalog.count(*), pg_catalog.sum(pg_catalog.hashtextextended(%s, 0))) FROM ONLY %s',
-        lagproof.format_row_text(column_names), relation);
-    function_name text := CASE WHEN is_primary THEN lagproof.create_row_reader(relation) END;
+        format(CASE WHEN is_converted THEN 'pg_catalog.encode(pg_catalog.sha256(pg_catalog.convert_to(%s, ''UTF8'')), ''hex'')' ELSE '%s' END,
+            lagproof.format_row_text(column_names)), relation);
+    function_name text;
     summary text;
 BEGIN
+    function_name := CASE WHEN is_primary THEN lagproof.create_row_reader(relation) END;
     IF function_name IS NULL THEN
         RETURN lagproof.query_text(relation, query);
     END IF;
@@ -41,6 +43,11 @@ BEGIN
     USING query, lagproof.get_search_path(relation);
     EXECUTE format('DROP FUNCTION %s(text, record, text)', function_name);
     RETURN summary;
+EXCEPTION WHEN character_not_in_repertoire OR untranslatable_character OR undefined_function THEN
+    IF NOT is_converted THEN
+        RAISE;
+    END IF;
+    RETURN lagproof.summarize_rows(relation, column_names, is_primary, is_converted => false);
 END $function$;
 
 -- Summarizes, by table name, the columns that an ALTER TABLE does not name, whose values it has therefore kept.
@@ -99,27 +106,50 @@ END $function$;
 
 -- Negates the values that this copy's sequences have given to the new columns with column_ids. The primary gives the same values
 -- to other rows, each of which would evict a row here if the column is or becomes unique.
-CREATE OR REPLACE FUNCTION lagproof.negate_sequence_values(payload jsonb, column_ids text[])
+-- A unique column that takes no negative number gets an offset or, if it is a string, a suffix. If that fails too, so does this
+-- function, unless the statement is_missed. With is_reversed, it instead moves the negative values above that offset.
+CREATE OR REPLACE FUNCTION lagproof.negate_sequence_values(payload jsonb, column_ids text[], is_missed boolean, is_reversed boolean DEFAULT false)
 RETURNS void LANGUAGE plpgsql AS $function$
 DECLARE
-    statement text;
+    target record;
+    expression text;
 BEGIN
-    FOR statement IN
-        SELECT format('ALTER TABLE %s ALTER %2$I TYPE %3$s USING OPERATOR(pg_catalog.-) %2$I',
-            attrelid::regclass, attname, format_type(atttypid, atttypmod))
-        FROM pg_attribute
+    <<next_column>>
+    FOR target IN
+        SELECT format('ALTER TABLE %s ALTER %I TYPE %s USING ', attrelid::regclass, attname, format_type(atttypid, atttypmod)) AS prefix, attname,
+            is_unique, has_sequence,
+            CASE WHEN (SELECT typcategory FROM pg_type WHERE oid = atttypid) = 'S' THEN format('pg_catalog.textcat(%I, ''-'')', attname)
+                ELSE format('%I OPERATOR(pg_catalog.+) %s', attname, value_offset) END AS fallback,
+            format('CASE WHEN %1$I OPERATOR(pg_catalog.<) 0 THEN %2$s OPERATOR(pg_catalog.-) %1$I ELSE %1$I END', attname, value_offset) AS reversal
+        FROM pg_attribute, LATERAL (SELECT 1::bigint << CASE attlen WHEN 2 THEN 14 WHEN 4 THEN 30 ELSE 52 END) AS shifted (value_offset),
+            LATERAL (SELECT EXISTS (SELECT FROM pg_index WHERE indrelid = attrelid AND indisunique AND attnum = ANY (indkey))) AS indexed (is_unique),
+            LATERAL (
+                -- Any function can call nextval. In a gap, changing the values of all would make later statements fail.
+                SELECT attidentity <> '' OR count(seqrelid) > 0, bool_or(lanname NOT IN ('c', 'internal') AND (NOT is_missed OR prosrc ~* 'nextval'))
+                FROM pg_depend LEFT JOIN pg_sequence ON refclassid = 'pg_class'::regclass AND seqrelid = refobjid
+                LEFT JOIN (pg_proc JOIN pg_language ON pg_language.oid = prolang) ON refclassid = 'pg_proc'::regclass AND pg_proc.oid = refobjid
+                WHERE classid = 'pg_attrdef'::regclass AND objid IN (SELECT oid FROM pg_attrdef WHERE adrelid = attrelid AND adnum = attnum)
+                   OR classid = 'pg_type'::regclass AND objid = atttypid AND is_unique AND NOT atthasdef
+            ) AS dependency (has_sequence, has_function)
         WHERE (attrelid, attname) IN (
             SELECT coalesce(pg_partition_root(attrelid), attrelid), attname FROM unnest(column_ids) AS column_id
             JOIN pg_attribute ON attrelid = split_part(column_id, '.', 1)::oid AND attnum = split_part(column_id, '.', 2)::smallint)
-          AND attinhcount = 0 AND (attidentity <> '' OR EXISTS (
-            SELECT FROM pg_attrdef JOIN pg_depend ON classid = 'pg_attrdef'::regclass AND objid = pg_attrdef.oid
-            JOIN pg_sequence ON refclassid = 'pg_class'::regclass AND seqrelid = refobjid WHERE adrelid = attrelid AND adnum = attnum))
+          AND attinhcount = 0 AND (has_sequence OR is_unique AND has_function)
     LOOP
-        BEGIN
-            PERFORM lagproof.execute_with_sequences('SELECT lagproof.execute_as_role($1)', payload || jsonb_build_object('statement', statement));
-        EXCEPTION WHEN integrity_constraint_violation OR syntax_error_or_access_rule_violation OR feature_not_supported THEN
-            -- The column takes no negative number.
-        END;
+        FOREACH expression IN ARRAY CASE WHEN is_reversed THEN ARRAY[target.reversal] ELSE array_remove(
+            ARRAY[format('OPERATOR(pg_catalog.-) %I', target.attname), CASE WHEN target.is_unique THEN target.fallback END], NULL) END
+        LOOP
+            BEGIN
+                PERFORM lagproof.execute_with_sequences('SELECT lagproof.execute_as_role($1)',
+                    payload || jsonb_build_object('statement', target.prefix || expression));
+                CONTINUE next_column;
+            EXCEPTION WHEN integrity_constraint_violation OR syntax_error_or_access_rule_violation OR feature_not_supported OR data_exception THEN
+                -- The column does not take the values of expression.
+            END;
+        END LOOP;
+        IF target.is_unique AND target.has_sequence AND NOT is_missed THEN
+            RAISE 'the values of unique column % can equal those of other rows on the primary', target.attname;
+        END IF;
     END LOOP;
 END $function$;
 

@@ -30,7 +30,7 @@ END $function$;
 CREATE OR REPLACE FUNCTION lagproof.list_column_versions(relations oid[])
 RETURNS TABLE (relation_oid oid, column_id text, column_version text, has_missing_value boolean, is_key boolean) LANGUAGE sql AS $function$
     SELECT attrelid, concat(attrelid, '.', attnum), concat(xmin, ctid), atthasmissing,
-        EXISTS (SELECT FROM pg_index WHERE indrelid = attrelid AND (indisprimary OR indisreplident) AND attnum = ANY (indkey))
+        EXISTS (SELECT FROM pg_index WHERE indrelid = attrelid AND (indisprimary OR indisreplident) AND indimmediate AND attnum = ANY (indkey))
     FROM pg_attribute WHERE attrelid = ANY (relations) AND attnum > 0 AND NOT attisdropped
 $function$;
 
@@ -59,7 +59,7 @@ BEGIN
     PERFORM lagproof.clear_table(relation) FROM unnest(CASE WHEN is_missed THEN unmatched_oids ELSE resent_oids END) AS relation
     WHERE relation <> ALL (differing_oids);
     PERFORM lagproof.negate_sequence_values(payload, ARRAY(
-        SELECT column_id FROM lagproof.list_column_versions(differing_oids) WHERE NOT earlier ? column_id));
+        SELECT column_id FROM lagproof.list_column_versions(differing_oids) WHERE NOT earlier ? column_id), is_missed);
     IF is_missed THEN
         UPDATE lagproof.resync_start SET computed_columns = computed_columns || computed_ids,
             redundant_oids = ARRAY(SELECT unnest(redundant_oids || resent_oids) EXCEPT SELECT unnest(differing_oids));
@@ -118,8 +118,33 @@ BEGIN
     RETURN statement;
 END $function$;
 
+-- Replays a missed statement that has failed again, after reversing negate_sequence_values in the computed columns that it names.
+-- If it names none or fails again, this does nothing and returns false.
+CREATE OR REPLACE FUNCTION lagproof.retry_on_positive_values(captured jsonb)
+RETURNS boolean LANGUAGE plpgsql AS $function$
+DECLARE
+    column_ids text[] := ARRAY(
+        SELECT column_id FROM lagproof.resync_start, unnest(computed_columns) AS column_id
+        JOIN pg_attribute ON attrelid = split_part(column_id, '.', 1)::oid AND attnum = split_part(column_id, '.', 2)::smallint
+        WHERE lagproof.mentions_name(captured ->> 'statement', attname));
+BEGIN
+    IF column_ids = '{}' THEN
+        RETURN false;
+    END IF;
+    DELETE FROM lagproof.ddl_failure WHERE payload ->> 'token' = captured ->> 'token';
+    DELETE FROM lagproof.ddl_history WHERE token = (captured ->> 'token')::uuid;
+    PERFORM lagproof.negate_sequence_values(captured, column_ids, is_missed => true, is_reversed => true);
+    PERFORM lagproof.replay_on_any_rows(captured, is_missed => true, is_retry => true);
+    IF EXISTS (SELECT FROM lagproof.ddl_failure WHERE payload ->> 'token' = captured ->> 'token') THEN
+        RAISE 'roll back the block';
+    END IF;
+    RETURN true;
+EXCEPTION WHEN raise_exception THEN
+    RETURN false;
+END $function$;
+
 -- Is replay_ddl for a copy that can be in a resync. The log does not have the rows that a statement which is_missed has resent.
-CREATE OR REPLACE FUNCTION lagproof.replay_on_any_rows(captured jsonb, is_missed boolean)
+CREATE OR REPLACE FUNCTION lagproof.replay_on_any_rows(captured jsonb, is_missed boolean, is_retry boolean DEFAULT false)
 RETURNS void LANGUAGE plpgsql SET session_replication_role = replica SET lock_timeout = 0 AS $function$
 DECLARE
     column_versions jsonb;
@@ -153,6 +178,12 @@ BEGIN
         END IF;
     END IF;
     PERFORM lagproof.replay_ddl(captured);
+    IF is_missed AND is_in_resync AND NOT is_retry AND captured ->> 'tag' = 'ALTER TABLE'
+        AND EXISTS (SELECT FROM lagproof.ddl_failure WHERE payload ->> 'token' = captured ->> 'token') THEN
+        IF lagproof.retry_on_positive_values(captured) THEN
+            RETURN;
+        END IF;
+    END IF;
     IF column_versions IS NOT NULL THEN
         UPDATE lagproof.resync_start SET converted_columns = converted_columns || ARRAY(
             SELECT column_id FROM lagproof.list_column_versions(ARRAY(SELECT oid FROM pg_class WHERE relkind = 'r' AND oid >= 16384))
