@@ -50,7 +50,7 @@ func (w *requirementWatch) addSummary(summary *sqlscan.Summary) {
 	w.mayHaveChanged = w.mayHaveChanged ||
 		summary.Has(assignments|sqlscan.AssignsSetting|sqlscan.AssignsParameterName|sqlscan.EndsTransaction) ||
 		summary.Has(sqlscan.OnlyControlsSession|sqlscan.OnlyControlsSavepoint)
-	if summary.Has(sqlscan.BeginsTransaction|sqlscan.EndsTransaction) && summary.Has(sqlscan.OnlyControlsSession) {
+	if summary.Has(sqlscan.EndsTransaction) && summary.Has(sqlscan.OnlyControlsSession) {
 		w.hasSnapshot = false
 	}
 }
