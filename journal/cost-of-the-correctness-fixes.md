@@ -12,6 +12,10 @@ fe3df62 and d163cb2 ran alternately, three times each, on an idle 32-core machin
 Nothing was tuned. Exempting reads from the confirmation was considered and rejected: `SELECT record_payment(1)` can be the
 retry of a commit that no standby has.
 
-The same comparison at 165add9 is the table of `docs/benchmarks.md`. Gateway reads are at 26 to 53% of fe3df62 and gateway writes at 51 to
+In the same comparison at 165add9, gateway reads are at 26 to 53% of fe3df62 and gateway writes at 51 to
 65%. Direct writes are within fe3df62's range. A direct client with `synchronous_commit = off` is at 10%, because the fence now makes it
 wait for the synchronous standby.
+
+The comparison at d9b5543 is the table of `docs/benchmarks.md`. Gateway reads are at 26 to 55% of fe3df62 and gateway writes at 51 to 57%. Direct
+writes fell to 81%, probably through the check that raises `synchronous_commit` again at each commit. With `synchronous_commit = off` they
+are at 15%; fe3df62 itself was slower in that case than in the earlier comparison.
