@@ -18,7 +18,7 @@ func TestOnlyAnUnchangedArgumentIsForwarded(t *testing.T) {
 	} {
 		scanned := ScanBody([]byte(body), signature)
 		require.Equal(t, expected, scanned.Forwardings, body)
-		require.Equal(t, expected == nil, scanned.Flags == ComputesSettingName, body)
+		require.Equal(t, expected == nil, scanned.Flags == ComputesSettingName|AssignsParameterName, body)
 	}
 }
 
@@ -39,6 +39,7 @@ func TestUnknownSettingNameIsComputed(t *testing.T) {
 		summary := Scan([]byte(sql), false)
 		require.True(t, summary.Has(ComputesSettingName), sql)
 	}
-	require.Equal(t, ComputesSettingName, ScanBody([]byte("SELECT set_config(k, v, $1) FROM a"), Signature{}).Flags)
+	require.Equal(t, ComputesSettingName|AssignsParameterName,
+		ScanBody([]byte("SELECT set_config(k, v, $1) FROM a"), Signature{}).Flags)
 	require.Equal(t, CreatesHiddenState, ScanBody([]byte("BEGIN EXECUTE 'SELECT setseed(0)'; END"), Signature{}).Flags)
 }
