@@ -10,7 +10,7 @@
   when the other old snapshots have ended and no session with the `application_name` `pg_dump` is connected.
 - **Rejected.** A plain `REINDEX` keeps the OID but blocks the replica's readers and applier. Cancelling the rebuild for a dump would keep
   a long rebuild from ever ending. Waiting until no session has a snapshot would do so on a busy replica.
-- **Cost.** One more connection and an old snapshot during a rebuild, which delays vacuum and other concurrent builds. A rebuild
+- **Cost.** One more connection and an old snapshot during a rebuild, which delays vacuum. A rebuild
   lasts at least 100 ms, and until every `pg_dump` of the database has ended.
 - **What remains.** A dump with another `application_name`, or from a snapshot that another program exported, is not recognized:
   `dump_during_index_rebuild_lacks_index.sh` is still expected to fail. A `pg_dump` could also connect and take its snapshot between the

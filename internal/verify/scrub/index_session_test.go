@@ -75,6 +75,8 @@ func TestIndexSessionChecksWithoutAnExtensionAndYieldsToDDL(t *testing.T) {
 			require.NoError(t, DropLeftoverIndexes(t.Context(), openSession(dsn).conn, "public.item"))
 			require.Zero(t, pgtest.QueryValue[int](t, dsn, invalidCountSQL))
 
+			requireYieldToConcurrentBuild(t, dsn, openSession(dsn))
+
 			pgtest.Exec(t, dsn, "UPDATE behavior SET delay_seconds = 0; GRANT SELECT ON behavior TO migrator; "+
 				"ALTER TABLE item OWNER TO migrator; GRANT CREATE ON SCHEMA public TO migrator")
 			requireSwapAfterDump(t, dsn, openSession(roleDSN), index)
@@ -108,4 +110,29 @@ func requireSwapAfterDump(t *testing.T, dsn string, session *indexSession, index
 	postgres.Close(dump)
 	require.NoError(t, <-rebuildErr)
 	require.NotEqual(t, index.OID, pgtest.QueryValue[uint32](t, dsn, "SELECT 'item_key'::regclass::oid"))
+}
+
+// requireYieldToConcurrentBuild builds an index of another table while a writer delays the rebuild by session.
+func requireYieldToConcurrentBuild(t *testing.T, dsn string, session *indexSession) {
+	t.Helper()
+	pgtest.Exec(t, dsn, "CREATE TABLE parcel (id integer PRIMARY KEY)")
+	index := indexDefinition{
+		Name: "public.parcel_pkey", TableOID: pgtest.QueryValue[uint32](t, dsn, "SELECT 'parcel'::regclass::oid"),
+	}
+	writer := pgtest.Connect(t, dsn)
+	defer postgres.Close(writer)
+	_, err := writer.Exec(t.Context(), "BEGIN; LOCK parcel IN ROW EXCLUSIVE MODE")
+	require.NoError(t, err)
+	rebuildErr := make(chan error, 1)
+	go func() { rebuildErr <- session.rebuildIndex(t.Context(), index) }()
+	for len(rebuildErr) == 0 && !pgtest.QueryValue[bool](t, dsn,
+		"SELECT EXISTS (SELECT FROM pg_stat_progress_create_index WHERE phase = 'waiting for writers before build')") {
+		time.Sleep(10 * time.Millisecond)
+	}
+	builder := pgtest.Connect(t, dsn)
+	_, err = builder.Exec(t.Context(), "SET lock_timeout = '60s'")
+	require.NoError(t, err)
+	_, err = builder.Exec(t.Context(), "CREATE INDEX CONCURRENTLY ON behavior (increment)")
+	require.NoError(t, err)
+	require.ErrorIs(t, <-rebuildErr, errYieldedLock)
 }

@@ -19,11 +19,13 @@ const (
 		WHERE name IN ('idle_in_transaction_session_timeout', 'transaction_timeout');
 		COMMIT; BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT`
 
-	// readSwapStateSQL returns whether backend $1 waits for old snapshots, whether pg_dump is connected,
-	// and the transactions with a snapshot for which it may wait next. Unless $2 is NULL, it restricts those.
+	// readSwapStateSQL returns whether backend $1 waits for old snapshots, whether another backend waits for this
+	// transaction, whether pg_dump is connected, and the transactions with a snapshot for which $1 may wait next.
+	// Unless $2 is NULL, it restricts those.
 	readSwapStateSQL = `
 		SELECT EXISTS (SELECT FROM pg_stat_progress_create_index WHERE pid = $1 AND phase = 'waiting for old snapshots')
 				OR pg_backend_pid() = ANY (pg_blocking_pids($1)),
+			EXISTS (SELECT FROM pg_locks WHERE NOT granted AND pid <> $1 AND pg_backend_pid() = ANY (pg_blocking_pids(pid))),
 			EXISTS (SELECT FROM pg_stat_activity WHERE datname = current_database() AND application_name = 'pg_dump'),
 			ARRAY(
 				SELECT virtualxid FROM pg_locks JOIN pg_stat_activity USING (pid)
@@ -61,18 +63,22 @@ func (s *indexSession) runWithSwapGuard(ctx context.Context, rebuild func(contex
 }
 
 // releaseSwapGuard ends the transaction of guard once nothing else delays the swap by backendID, and no pg_dump is
-// connected.
+// connected. It returns errYieldedLock if another backend, such as a concurrent index build, waits for guard.
 func releaseSwapGuard(ctx context.Context, guard *pgx.Conn, backendID uint32) error {
 	var oldTransactions []string
 	for host.Sleep(ctx, lockPollInterval) == nil {
-		var isWaiting, hasDump bool
+		var isWaiting, isBlocking, hasDump bool
 		var transactions []string
 		_, err := guard.Exec(ctx, "SELECT pg_stat_clear_snapshot()")
 		if err == nil {
-			err = guard.QueryRow(ctx, readSwapStateSQL, backendID, oldTransactions).Scan(&isWaiting, &hasDump, &transactions)
+			err = guard.QueryRow(ctx, readSwapStateSQL, backendID, oldTransactions).
+				Scan(&isWaiting, &isBlocking, &hasDump, &transactions)
 		}
 		if err != nil {
 			return err
+		}
+		if isBlocking {
+			return errYieldedLock
 		}
 		if !isWaiting {
 			continue
