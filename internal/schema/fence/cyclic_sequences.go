@@ -9,18 +9,21 @@ import (
 
 // planCyclicAdvance continues a CYCLE sequence in the longest run of unused values after the primary's sampledValue.
 // The furthest row does not show the sequence's state, because it can belong to the previous cycle. The search wraps
-// around only if no value is left before the end of the range.
+// around only if the gap before the end of the range is negligible.
 func (d sequenceDefinition) planCyclicAdvance(
 	ctx context.Context, querier postgres.Querier, margin float64, ownValue, sampledValue int64,
 ) (SequenceAdvance, error) {
 	base := sampledValue
 	gapStart, gapEnd, err := d.findLongestGap(ctx, querier, base, ownValue)
-	if err == nil && d.countSteps(gapStart, gapEnd) < 2 {
+	if err == nil && d.isGapNegligible(gapStart, gapEnd, sampledValue) {
 		base, _ = d.getBounds()
 		gapStart, gapEnd, err = d.findLongestGap(ctx, querier, base, ownValue)
 	}
 	if err != nil {
 		return SequenceAdvance{}, err
+	}
+	if d.isGapNegligible(gapStart, gapEnd, sampledValue) {
+		return d.planAdvanceFromSample(margin, sampledValue), nil
 	}
 	if d.Increment > 0 {
 		d.MaxValue = gapEnd
@@ -28,6 +31,29 @@ func (d sequenceDefinition) planCyclicAdvance(
 		d.MinValue = gapEnd
 	}
 	return d.planAdvance(margin, gapStart, base), nil
+}
+
+// isGapNegligible reports whether a gap has no unused value, or is shorter than 1% of the cycle and starts more than 1%
+// of it after sampledValue. Rollbacks leave such gaps anywhere, so they do not show the sequence's state.
+func (d sequenceDefinition) isGapNegligible(gapStart, gapEnd, sampledValue int64) bool {
+	cycleLength := d.countSteps(d.getBounds())
+	distance := d.countSteps(sampledValue, gapStart)
+	if gapStart != sampledValue && (gapStart < sampledValue) == (d.Increment > 0) {
+		distance = cycleLength - d.countSteps(gapStart, sampledValue)
+	}
+	gapLength := d.countSteps(gapStart, gapEnd)
+	return gapLength < 2 || gapLength < cycleLength/100 && distance > cycleLength/100
+}
+
+// planAdvanceFromSample skips margin values after sampledValue, but at most half a cycle, and wraps around.
+func (d sequenceDefinition) planAdvanceFromSample(margin float64, sampledValue int64) SequenceAdvance {
+	first, last := d.getBounds()
+	advance := d.newAdvance(margin, d.countSteps(first, last)/2)
+	advance.LastValue = sampledValue + advance.Margin*d.Increment
+	if remainingCount := d.countSteps(sampledValue, last); uint64(advance.Margin) > remainingCount {
+		advance.LastValue = first + (advance.Margin-int64(remainingCount)-1)*d.Increment
+	}
+	return advance
 }
 
 // findLongestGap returns the two consecutive used values that are furthest apart between base and the end of the

@@ -96,6 +96,17 @@ func (d sequenceDefinition) countSteps(first, last int64) uint64 {
 	return uint64(last-first) / uint64(d.Increment)
 }
 
+// newAdvance returns an advance without LastValue, whose Margin is at most maxMargin.
+func (d sequenceDefinition) newAdvance(margin float64, maxMargin uint64) SequenceAdvance {
+	advance := SequenceAdvance{
+		Name: change.TableName{Schema: d.Schema, Table: d.Name}, Margin: int64(maxMargin), IsReduced: true,
+	}
+	if margin < float64(advance.Margin) {
+		advance.Margin, advance.IsReduced = int64(margin), false
+	}
+	return advance
+}
+
 // planAdvance skips margin values after the furthest of knownValues, of which the first is within the sequence's range.
 // The result is a whole number of increments from the last of them, because shards can interleave their values.
 func (d sequenceDefinition) planAdvance(margin float64, knownValues ...int64) SequenceAdvance {
@@ -118,13 +129,7 @@ func (d sequenceDefinition) planAdvance(margin float64, knownValues ...int64) Se
 		}
 	}
 	_, last := d.getBounds()
-	advance := SequenceAdvance{
-		Name:   change.TableName{Schema: d.Schema, Table: d.Name},
-		Margin: int64(d.countSteps(furthest, last) / 2), IsReduced: true,
-	}
-	if margin < float64(advance.Margin) {
-		advance.Margin, advance.IsReduced = int64(margin), false
-	}
+	advance := d.newAdvance(margin, d.countSteps(furthest, last)/2)
 	advance.LastValue = furthest + advance.Margin*d.Increment
 	return advance
 }

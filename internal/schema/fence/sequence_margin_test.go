@@ -70,6 +70,12 @@ func TestPromotionKeepsACycleSequenceOutOfItsRows(t *testing.T) {
 			"previous_cycle":      {"value <= 110 OR value >= 210", 100, 161},
 			"late_in_cycle":       {"value <= 600 OR value >= 900", 600, 751},
 			"wrapped_past_sample": {"value <= 10 OR value >= 500", 990, 256},
+			"full_history":        {"true", 100, 600},
+			"full_late_in_cycle":  {"true", 900, 401},
+			"rollback_ahead":      {"value <> 990", 100, 600},
+			"rollback_behind":     {"value <> 50", 100, 600},
+			"purged_just_ahead":   {"value NOT BETWEEN 103 AND 107", 100, 106},
+			"near_end_of_range":   {"value <= 993", 993, 997},
 		}
 		sample := fence.SequenceSample{Time: time.Now()}
 		for name, testCase := range testCases {
