@@ -11,6 +11,9 @@ and could not log in, the new name could not use them, and `status` named nothin
 exchanged their names, and a rename to the name of a dropped role. Once the operator has reassigned the objects of the additional role
 and dropped it, the rename is repeated and the primary reopens.
 
+**Cost.** The tester of the latest schema fixes, a model, found that a renamed role with only memberships now needs an operator too if a later
+`GRANT` uses its new name. The merge by name had been right for it. An exemption for a role without rows in `pg_shdepend` was not attempted.
+
 **Rejected.** Merging the additional role into the old one: a replayed `REVOKE` or `DROP OWNED` leaves no trace on it, so the old role
 would keep privileges that it had lost. A full fix has to rename during the replay, which needs the role OIDs in each captured
 statement; it was not attempted.
