@@ -22,6 +22,10 @@ const (
 	statusInterval = 2 * time.Second
 	// downStatusInterval applies while the database is down, so that its return shows before the next verdict.
 	downStatusInterval = 100 * time.Millisecond
+	// missingPublicationsSQL returns NULL without the first publication, as before an installation or after an uninstallation.
+	missingPublicationsSQL = `SELECT array_agg(name) FROM generate_series(1, 15) AS suffix, concat('lagproof_', suffix) AS name
+		WHERE EXISTS (SELECT FROM pg_publication WHERE pubname = '` + control.PublicationName + `')
+			AND NOT EXISTS (SELECT FROM pg_publication WHERE pubname = name)`
 )
 
 // Status describes one copy's readiness for a cutover.
@@ -43,6 +47,8 @@ type Status struct {
 	Server       observable.Server `json:"server,omitzero"`
 	// Subscriptions are the enabled ones of the copy's database.
 	Subscriptions []string `json:"subscriptions,omitempty"`
+	// MissingPublications are the additional publications of lagproof that an open primary lacks.
+	MissingPublications []string `json:"missing_publications,omitempty"`
 	// Conditions concern what an application can observe besides the tables and the schema.
 	Conditions []readiness.Condition `json:"conditions,omitempty"`
 }
@@ -74,6 +80,10 @@ func (s Status) ListBlockers(limits config.Cutover, state topology.State, site s
 	var blockers []string
 	for _, name := range s.Subscriptions {
 		blockers = append(blockers, describeSubscription(name))
+	}
+	for _, name := range s.MissingPublications {
+		blockers = append(blockers, fmt.Sprintf("publication %s is missing, so the gateways acknowledge no statement; "+
+			"unless a restore is running, run CREATE PUBLICATION %[1]s as lagproof's role, and restart the nodes of site %s", name, site))
 	}
 	if isPrimary && s.DirectWriter != "" && !limits.AllowDirectWriters {
 		blockers = append(
@@ -131,6 +141,9 @@ func (p *Participant) readStatus(ctx context.Context) (status Status, err error)
 		return status, err
 	}
 	if status.Fence, err = p.readFence(ctx); err != nil || status.Fence.Mode != fence.ModeOpen {
+		return status, err
+	}
+	if err = p.pool.QueryRow(ctx, missingPublicationsSQL).Scan(&status.MissingPublications); err != nil {
 		return status, err
 	}
 	status.DirectWriter, err = fence.DescribeUnstampedWriter(ctx, p.pool,
