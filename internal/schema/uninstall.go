@@ -92,6 +92,10 @@ SELECT format('CREATE SCHEMA IF NOT EXISTS %I; ALTER %s SET SCHEMA %1$I', to_cha
     SELECT 'TABLE ' || oid::regclass FROM pg_class WHERE relnamespace = to_regnamespace('lagproof') AND relkind IN ('r', 'p') AND relname <> ALL (` +
 	formatOwnTableNames() + `)) AS misplaced (object) \gexec
 \set ECHO none
+-- Locking one table in each transaction avoids a deadlock with clients. The next statement covers the tables of other owners.
+SELECT format('DROP TRIGGER IF EXISTS %I ON %s', tgname, tgrelid::regclass) FROM pg_trigger JOIN pg_class ON pg_class.oid = tgrelid
+WHERE tgname IN ('` + fence.TriggerName + `', '` + fence.EncodingTriggerName + `') AND tgparentid = 0 AND relpersistence <> 't'
+    AND pg_has_role(relowner, 'USAGE') AND has_schema_privilege(relnamespace, 'USAGE') \gexec
 SELECT format('DROP FUNCTION %s CASCADE', tgfoid::regprocedure) FROM pg_trigger WHERE tgname IN ('` + fence.TriggerName + `', '` +
 	fence.EncodingTriggerName + `') GROUP BY tgfoid \gexec
 
