@@ -14,9 +14,9 @@ WITH user_schema AS (
     WHERE typnamespace IN (SELECT oid FROM user_schema) AND (tableoid, oid) NOT IN (TABLE extension_member)
       AND (typtype IN ('d', 'e', 'r') OR typrelid IN (SELECT oid FROM user_relation WHERE relkind = 'c'))
 ), object (name, properties, owner, acl, definition) AS (
-    -- pg_dump sets no owner for a schema that an extension creates, nor the default owner of schema public.
+    -- pg_dump sets no owner for a schema that an extension creates. inventory_details.sql has the owner of schema public.
     SELECT 'schema ' || oid::regnamespace,
-        CASE WHEN nspowner <> 'pg_database_owner'::regrole AND (tableoid, oid) NOT IN (TABLE extension_member) THEN 'owner=' || nspowner::regrole END, nspowner, nspacl, NULL
+        CASE WHEN nspname <> 'public' AND (tableoid, oid) NOT IN (TABLE extension_member) THEN 'owner=' || nspowner::regrole END, nspowner, nspacl, NULL
     FROM user_schema
     UNION ALL
     SELECT concat('default privileges of ', defaclrole::regrole, ' on ',

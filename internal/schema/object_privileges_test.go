@@ -1,7 +1,6 @@
 package schema_test
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -38,7 +37,7 @@ func TestReassignedSchemaPublicBlocksACutover(t *testing.T) {
 	require.Empty(t, listConditionNames(t, m.target))
 
 	m.execOnSource(t, "REASSIGN OWNED BY former TO successor")
-	require.Contains(t, fmt.Sprint(callEndpoint(t, m.target, schema.CheckCutoverEndpoint).ListBlockers()), "schema public")
+	require.Contains(t, listConditionNames(t, m.target), "schema:details_of_schema_public")
 }
 
 func TestDDLOfANewOwnerOrRenamedRoleIsReplayed(t *testing.T) {
