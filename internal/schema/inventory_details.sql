@@ -23,7 +23,7 @@ WITH user_schema AS (
     SELECT tableoid, oid, 'row type of ' || oid::regclass, reloftype::regtype::text, NULL FROM user_relation WHERE reloftype <> 0
     UNION ALL
     -- A provider can give schema public an owner that lagproof's role cannot change.
-    SELECT tableoid, oid, 'details of schema public', 'owner=' || nspowner::regrole, NULL FROM pg_namespace
+    SELECT tableoid, oid, 'owner of schema public', 'owner=' || nspowner::regrole, NULL FROM pg_namespace
     WHERE nspname = 'public' AND oid IN (TABLE user_schema) AND nspowner <> 'pg_database_owner'::regrole
     UNION ALL
     -- Such a grant matters once the owner has revoked its own privilege on the table.

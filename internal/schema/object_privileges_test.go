@@ -37,7 +37,7 @@ func TestReassignedSchemaPublicBlocksACutover(t *testing.T) {
 	require.Empty(t, listConditionNames(t, m.target))
 
 	m.execOnSource(t, "REASSIGN OWNED BY former TO successor")
-	require.Contains(t, listConditionNames(t, m.target), "schema:details_of_schema_public")
+	require.Contains(t, listConditionNames(t, m.target), "schema:owner_of_schema_public")
 }
 
 func TestDDLOfANewOwnerOrRenamedRoleIsReplayed(t *testing.T) {
