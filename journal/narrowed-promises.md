@@ -88,3 +88,9 @@ The comparison added 14 scripts, each run with and without its trigger. The othe
 | With some methods the gateway sees passwords. | Scope: it is trusted like the server, and with SCRAM it sees none if it can read the verifiers. |
 | Running a function as its owner is no sandbox. | Fixed: `owner-function-runs-as-lagproof`, `owner-adds-code-during-a-read`. Scope otherwise: no promise covers a hostile owner. |
 | A password rotation can need a restart, and must avoid a cutover. | Scope: a failed login only delays or aborts the cutover. |
+
+## Scripts that have since been removed
+
+Fixes ended `replay/valid_ddl_fails_on_primary`, `replay/computed_partition_bound_rejects_row`, `replay/unique_constraint_with_subcommand_ends_reads`,
+`replay/revoked_function_stops_apply`, `clients/sql_prepare_on_temporary_table_fails_after_cutover`, `cutover/role_change_passes_cutover_after_check` and
+`operator/dump_without_schema_lagproof_fails_to_restore`. The README lists what remains of each.
