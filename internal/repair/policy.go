@@ -120,7 +120,7 @@ func (p policy) findPrimaryBlocker(row ledger.DivergedRow) blocker {
 		return blockerDonorOutlier
 	case row.MayBeRefused(p.donorSite, p.refusals) && !row.IsOutlier(p.primarySite):
 		return blockerDonorRefused
-	case difference.IsResync && p.hasConsistentDonor(row):
+	case difference.IsResync && p.hasBetterDonor(row):
 		return blockerDonorInResync
 	default:
 		return ""
@@ -135,10 +135,11 @@ func (p policy) getWitness(row ledger.DivergedRow) string {
 	return slices.Min(slices.Collect(maps.Keys(row.Differences)))
 }
 
-// hasConsistentDonor reports whether a replica that has missed no write has an undamaged version of row.
-func (p policy) hasConsistentDonor(row ledger.DivergedRow) bool {
+// hasBetterDonor reports whether a replica that has missed no write of row has an undamaged version that is not the donor's.
+// Of two replicas with the same version and the same gap, only one may have been compared before that gap.
+func (p policy) hasBetterDonor(row ledger.DivergedRow) bool {
 	for _, difference := range row.Differences {
-		if !difference.IsResync && !difference.IsReplicaDamaged {
+		if !difference.IsResync && !difference.IsReplicaDamaged && difference.Replica.Sum != row.Differences[p.donorSite].Replica.Sum {
 			return true
 		}
 	}

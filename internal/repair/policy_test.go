@@ -26,6 +26,8 @@ func TestPolicyChoosesTargetsAndBlockers(t *testing.T) {
 	extra.Replica.Sum.Count = 1
 	otherVersion := primaryDamage
 	otherVersion.Replica.Sum.Low++
+	staleResync := resync
+	staleResync.Replica.Sum.Low++
 
 	for name, testCase := range map[string]struct {
 		differences       differences
@@ -77,6 +79,13 @@ func TestPolicyChoosesTargetsAndBlockers(t *testing.T) {
 		},
 		"damaged primary": {
 			differences: differences{"a": primaryDamage}, donorSite: "a", expected: targets{"primary": ""},
+		},
+		"donor in a resync with the version of a consistent replica": {
+			differences: differences{"a": resync, "b": primaryDamage}, donorSite: "a", expected: targets{"primary": ""},
+		},
+		"donor in a resync with another version": {
+			differences: differences{"a": staleResync, "b": primaryDamage}, donorSite: "a",
+			expected: targets{"primary": blockerDonorInResync},
 		},
 		"outvoted donor": {
 			differences: differences{"a": otherVersion, "b": primaryDamage, "c": primaryDamage}, donorSite: "a",
