@@ -64,10 +64,12 @@ func (l *leader) describeRecovery(database databaseState, end segment.Point) rol
 		end = database.anchor.Point // The cutover to this site proved that it holds every earlier epoch.
 	}
 	diverged := l.getState().diverged
+	known, _ := l.env.Topology.Get()
+	epochStart, _ := known.FindEpochStart(database.getEpoch())
 	return rollforward.Options{
 		Database: l.env.GetDatabase(), Slot: l.slotName, SpoolDirectory: l.spoolDirectory, Config: l.env.Config,
 		Logger: l.env.Logger,
-		Anchor: database.anchor.Anchor, End: end,
+		Anchor: database.anchor.Anchor, End: end, EpochStartPosition: epochStart.GetStartPosition(l.env.Node.Shard),
 		HasDivergedFollower: diverged.Generation >= max(database.anchor.Generation, 1),
 		ReadLog: func(ctx context.Context, after change.Position, handle func(*change.Transaction) error) error {
 			return l.readSiteLog(

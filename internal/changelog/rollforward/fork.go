@@ -10,6 +10,7 @@ import (
 
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/changelog/capture"
+	"lagproof.dev/lagproof/internal/changelog/segment"
 	"lagproof.dev/lagproof/internal/platform/host"
 	"lagproof.dev/lagproof/internal/schema/control"
 	"lagproof.dev/lagproof/internal/schema/fence"
@@ -27,6 +28,31 @@ func isApplicationChange(row change.Change) bool {
 		return row.Marker.Kind == change.MarkerDDL
 	}
 	return !control.IsPositionChange(row)
+}
+
+// resolveAwaitingAnchor moves an anchor without a generation, which a cutover's target has until after its epoch_start
+// marker is logged, to that marker if the primary has committed it. That transaction wrote the row of lagproof.position.
+func (r *recovery) resolveAwaitingAnchor(ctx context.Context, state fence.State) error {
+	if r.Anchor.Generation != 0 || r.Anchor.WriteTime.IsZero() {
+		return nil
+	}
+	var positionXID uint32
+	if err := r.connection.QueryRow(ctx, "SELECT xmin FROM lagproof.position").Scan(&positionXID); err != nil {
+		return err
+	}
+	err := r.readLog(ctx, r.EpochStartPosition, func(fragment *change.Transaction) error {
+		marker := fragment.GetLastMarker()
+		// A roll-forward that has begun has passed this check, and has rewritten the row.
+		if marker != nil && marker.Kind == change.MarkerEpochStart &&
+			(fragment.XID == positionXID || state.Phase == phaseRollingForward) {
+			r.Anchor.Point = segment.GetEndPoint(fragment)
+		}
+		return errStopReading
+	})
+	if errors.Is(err, errStopReading) || errors.Is(err, errLogIncomplete) {
+		return nil
+	}
+	return err
 }
 
 // findFork returns the position after which the log can safely be applied, or End if no application

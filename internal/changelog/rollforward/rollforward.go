@@ -67,6 +67,8 @@ type Options struct {
 	Config         *config.Config
 	Logger         *slog.Logger
 	Anchor         Anchor
+	// EpochStartPosition precedes the epoch_start marker of the primary's epoch.
+	EpochStartPosition change.Position
 	// End is the last known point of the log.
 	End segment.Point
 	// HasDivergedFollower is set if a replica or store holds transactions that the current log contradicts.
@@ -132,6 +134,9 @@ func runRecovery(ctx context.Context, options Options, run func(*recovery) error
 }
 
 func (r *recovery) recoverPrimary(ctx context.Context, state fence.State) error {
+	if err := r.resolveAwaitingAnchor(ctx, state); err != nil {
+		return err
+	}
 	lackedRows, err := true, ErrDiverged
 	if state.Phase != phaseLossAccepted {
 		lackedRows, err = r.rollForward(ctx, state)
