@@ -128,12 +128,27 @@ func (r DivergedRow) findOutliers(comparison Comparison) map[string]ReplicaDiffe
 		}
 	}
 	for site, difference := range r.Differences {
-		isOutvoted := len(outliers) >= comparison.ReplicaCount && r.CountVotes(site, comparison.Refusals) >= 2
+		isOutvoted := len(outliers) >= comparison.ReplicaCount && r.CountVotes(site, comparison.Refusals) >= 2 &&
+			!r.hasResolvedDifference()
 		if isOutvoted || difference.IsPrimaryDamaged || r.IsOutlier(primarySite) {
 			return map[string]ReplicaDifference{primarySite: difference}
 		}
 	}
 	return outliers
+}
+
+// hasResolvedDifference reports whether the primary has received the version of a replica since that replica was last
+// compared, as the donor's after a repair.
+func (r DivergedRow) hasResolvedDifference() bool {
+	for _, earlier := range r.Differences {
+		for _, later := range r.Differences {
+			if earlier.LatestPosition < later.LatestPosition && earlier.Replica.Sum == later.Primary.Sum &&
+				earlier.getOffset() != later.getOffset() {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // describeMismatch returns the mismatch of an outlier, without its Finding and incident.

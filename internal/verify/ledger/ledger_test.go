@@ -94,6 +94,22 @@ func TestOutvotedPrimaryReplacesTheMismatchesOfTheReplicas(t *testing.T) {
 		describeMismatches(t, opened))
 }
 
+func TestRowRestoredFromOneReplicaDoesNotOutvoteThePrimary(t *testing.T) {
+	opened := openLedger(t, t.TempDir())
+	record := func(site string, position change.Position, differences ...localize.Difference) {
+		comparison := newComparison(site, position)
+		comparison.ReplicaCount = 3
+		recordDifferences(t, opened, comparison, differences...)
+	}
+	// The primary receives row 1 as the donor has it, and row 2 in another version. The donor is compared last.
+	record("donor", 10, newDifference("1", 0, 6), newDifference("2", 0, 6))
+	record("b", 20, newDifference("1", 6, 0), newDifference("2", 7, 0))
+	record("c", 20, newDifference("1", 6, 0), newDifference("2", 7, 0))
+	record("donor", 20, newDifference("1", 6, 6))
+	require.ElementsMatch(t, []string{"donor 1 extra 10-20", "b 1 missing 20-0", "c 1 missing 20-0", "primary 2 extra 20-0"},
+		describeMismatches(t, opened))
+}
+
 func TestDamagedPrimaryIsTheOutlierWithoutAVote(t *testing.T) {
 	opened, difference := openLedger(t, t.TempDir()), newDifference("1", 0, 6)
 	difference.Primary.Origin = digestindex.OriginScrub
