@@ -19,6 +19,7 @@ import (
 
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/pg/catalog"
+	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/internal/platform/rpc"
 	"lagproof.dev/lagproof/internal/schema/control"
 	"lagproof.dev/lagproof/internal/schema/ddl"
@@ -256,6 +257,9 @@ var (
 	eventTriggerPattern = regexp.MustCompile(`(?m)^(CREATE|ALTER) EVENT TRIGGER "[!~]?lagproof_\w+" [^;]*;$`)
 	// Only its owner may comment on an extension, and a superuser can have created it on the target beforehand.
 	extensionCommentPattern = regexp.MustCompile(`(?m)^--\n\nCOMMENT ON EXTENSION ("[^"]*")+ IS ('[^']*')+;$`)
+	// A provider's role can own schema public on the target. The comparison before a cutover names a different owner.
+	publicSchemaPattern = regexp.MustCompile(`(?m)^(--\n\n|-- \*not\* creating schema, .*\n+)` +
+		`(COMMENT ON SCHEMA "public" IS (?:'[^']*')+;|ALTER SCHEMA "public" OWNER TO (?:"[^"]*")+;)$`)
 	// Only a superuser may set the session's user. The current role determines the grantor just as well.
 	delegatedGrantPattern = regexp.MustCompile(
 		`(?m)^SET SESSION AUTHORIZATION (".*";\n(?:GRANT .*\n)+)RESET SESSION AUTHORIZATION;$`,
@@ -274,6 +278,11 @@ func adaptScript(script string) string {
 	header, body, _ := strings.Cut(script, "\nSET client_encoding")
 	header = strings.Replace(header, "SET transaction_timeout = 0;", "", 1)
 	body = extensionCommentPattern.ReplaceAllString(body, "")
+	body = publicSchemaPattern.ReplaceAllStringFunc(body, func(entry string) string {
+		match := publicSchemaPattern.FindStringSubmatch(entry)
+		block := "BEGIN " + match[2] + " EXCEPTION WHEN insufficient_privilege THEN NULL; END"
+		return match[1] + "DO " + postgres.QuoteLiteral(block) + ";"
+	})
 	body = columnVersionPattern.ReplaceAllString(body, "$1")
 	body = delegatedGrantPattern.ReplaceAllString(body, "SET ROLE ${1}RESET ROLE;")
 	return header + "\nSET client_encoding" + eventTriggerPattern.ReplaceAllString(body, "")

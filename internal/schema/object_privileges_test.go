@@ -51,3 +51,20 @@ func TestDDLOfANewOwnerOrRenamedRoleIsReplayed(t *testing.T) {
 		require.Equal(t, "0", m.queryTarget(t, "SELECT count(note)::text FROM depot.tariff, depot.finding"))
 	})
 }
+
+func TestRestoreNeedsNoOwnershipOfSchemaPublic(t *testing.T) {
+	runForEachVersion(t, func(t *testing.T, version pgtest.Option) {
+		const rolesSQL = `CREATE ROLE migrator LOGIN CREATEROLE PASSWORD 'secret'; CREATE ROLE provider;
+			ALTER DATABASE postgres OWNER TO migrator; GRANT SET ON PARAMETER session_replication_role TO migrator;
+			GRANT ALL ON SCHEMA public TO PUBLIC;`
+		m := newMigration(t, rolesSQL+`ALTER SCHEMA public OWNER TO migrator; COMMENT ON SCHEMA public IS 'it''s \ $$';
+			CREATE TABLE invoice (); ALTER TABLE invoice OWNER TO migrator`, version)
+		pgtest.Exec(t, m.targetServer.DSN(), rolesSQL+"ALTER SCHEMA public OWNER TO provider")
+		m.Config.Shards[0].Copies["target"] = m.targetServer.GetRoleDSN("migrator", "secret")
+		m.transferSchema(t)
+		require.Contains(t, listConditionNames(t, m.target), "schema:owner_of_schema_public")
+
+		pgtest.Exec(t, m.targetServer.DSN(), "SET lagproof.agent = on; REVOKE CREATE ON SCHEMA public FROM PUBLIC")
+		require.Contains(t, callEndpoint(t, m.target, schema.CheckCutoverEndpoint).ListBlockers()[0], "schema public has")
+	})
+}
