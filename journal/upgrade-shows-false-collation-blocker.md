@@ -10,6 +10,7 @@ one version on all agents. The version is part of the cache key, so the comparis
 upgraded.
 
 **Cost.** `status` shows no schema difference between two releases. A replica that still runs fe3df62 under an upgraded
-primary, against the documented order, still shows false conditions.
+primary, against the documented order, ignores that version and showed false conditions, as the tester of the changes to replay,
+a model, saw. The primary now refuses its request, so its only blocker says to upgrade that agent.
 
-**Test.** `TestInventoriesOfTwoReleasesAreNotCompared` in `internal/schema`.
+**Test.** `TestInventoriesOfTwoReleasesAreNotCompared` and `TestAgentOfAnEarlierReleaseGetsNoInventory` in `internal/schema`.

@@ -62,10 +62,10 @@ func (s *Service) compareWithPrimaryLocked(
 	}
 	var primaryRequest, localRequest inventoryRequest
 	if lockTimeout := s.environment.Config.Schema.LockTimeout; !isForCutover {
-		primaryRequest, localRequest =
-			inventoryRequest{last.primary.Version, lockTimeout}, inventoryRequest{last.local.Version, lockTimeout}
+		primaryRequest = inventoryRequest{KnownVersion: last.primary.Version, LockTimeout: lockTimeout}
+		localRequest = inventoryRequest{KnownVersion: last.local.Version, LockTimeout: lockTimeout}
 	}
-	primary, err := callPrimary(ctx, s.environment, inventoryEndpoint, primaryRequest)
+	primary, err := fetchInventory(ctx, s.environment, primaryRequest)
 	if err != nil {
 		return nil, err
 	} else if primary.Version != primaryRequest.KnownVersion {

@@ -10,6 +10,8 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"lagproof.dev/lagproof/internal/pg/catalog"
+	"lagproof.dev/lagproof/internal/platform/host"
+	"lagproof.dev/lagproof/internal/platform/rpc"
 	"lagproof.dev/lagproof/internal/platform/version"
 )
 
@@ -51,6 +53,21 @@ type inventoryRequest struct {
 	KnownVersion string `json:"KnownVersion"`
 	// LockTimeout bounds each wait for a table whose definitions are printed. It is 0 for no limit.
 	LockTimeout time.Duration `json:"LockTimeout"`
+	// Protocol is the version.Protocol of the agent that calls inventoryEndpoint. It is 0 before version 3.
+	Protocol int `json:"protocol,omitempty"`
+}
+
+// serveInventory refuses an agent that ignores inventory.Protocol, because it would report false differences.
+func serveInventory(ctx context.Context, connection *pgx.Conn, request inventoryRequest) (inventory, error) {
+	if request.Protocol == 0 {
+		return inventory{}, rpc.Errorf(rpc.CodeRefused, "the primary's agent runs a newer release; upgrade this copy's agent")
+	}
+	return loadInventory(ctx, connection, request)
+}
+
+func fetchInventory(ctx context.Context, environment *host.Environment, request inventoryRequest) (inventory, error) {
+	request.Protocol = version.Protocol
+	return callPrimary(ctx, environment, inventoryEndpoint, request)
 }
 
 func loadInventory(ctx context.Context, connection *pgx.Conn, request inventoryRequest) (result inventory, err error) {
