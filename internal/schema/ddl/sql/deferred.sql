@@ -246,11 +246,19 @@ BEGIN
 END $function$;
 
 -- Returns the words of an SQL text that can be names, in lower case. Every ASCII punctuation character but _ and $ ends a word.
+-- It also returns each quoted identifier as it is written, because one such as "#" has no word.
 CREATE OR REPLACE FUNCTION lagproof.list_names(sql_text text)
 RETURNS text[] LANGUAGE sql IMMUTABLE AS $function$
     SELECT ARRAY(
         SELECT regexp_split_to_table(lower(sql_text COLLATE "C"), '[\s!-#%-/:-@[-^`{-~]+')
+        UNION SELECT unnest(regexp_matches(sql_text COLLATE "C", '"[^"]+"', 'g'))
         EXCEPT SELECT unnest('{"",alter,table,only,column,constraint,index,if,exists,to,set,add,on,default,not,"null"}'::text[]))
+$function$;
+
+-- Reports whether a statement seems to name a column, also one for which list_names returns nothing.
+CREATE OR REPLACE FUNCTION lagproof.mentions_column(statement text, column_name text)
+RETURNS boolean LANGUAGE sql IMMUTABLE AS $function$
+    SELECT lagproof.mentions_name(statement, column_name) AND lagproof.list_names(statement) @> lagproof.list_names(replace(column_name, '"', ' '))
 $function$;
 
 -- Returns, in the order of their execution, the deferred statements of the tables, of their descendants, to which DDL recurses,

@@ -55,9 +55,9 @@ CREATE OR REPLACE FUNCTION lagproof.summarize_resent_tables(statement text, rese
 RETURNS jsonb LANGUAGE sql AS $function$
     SELECT jsonb_object_agg(relation, jsonb_build_object(
         'column_names', column_names, 'summary', lagproof.summarize_rows(relation, column_names, is_primary => true)))
-    FROM lagproof.list_names(statement) AS names, unnest(resent_oids::regclass[]) AS relation, LATERAL (SELECT ARRAY(
+    FROM unnest(resent_oids::regclass[]) AS relation, LATERAL (SELECT ARRAY(
         SELECT attname::text FROM pg_attribute
-        WHERE attrelid = relation AND attnum > 0 AND NOT attisdropped AND attgenerated = '' AND NOT names @> lagproof.list_names(attname)
+        WHERE attrelid = relation AND attnum > 0 AND NOT attisdropped AND attgenerated = '' AND NOT lagproof.mentions_column(statement, attname)
         ORDER BY attnum)) AS unnamed (column_names)
 $function$;
 

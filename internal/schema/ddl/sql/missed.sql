@@ -190,7 +190,7 @@ BEGIN
             JOIN pg_attribute ON attrelid = relation_oid AND attnum = split_part(column_id, '.', 2)::smallint
             -- On some minor releases a rewrite changes the version of every column.
             WHERE column_version <> column_versions ->> column_id
-              AND lagproof.list_names(captured ->> 'statement') @> lagproof.list_names(attname));
+              AND lagproof.mentions_column(captured ->> 'statement', attname));
     END IF;
     IF is_missed AND is_in_resync THEN
         -- No row of these tables can equal the primary's any more, and they have shown that it had lost none.
