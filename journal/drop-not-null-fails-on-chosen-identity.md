@@ -14,3 +14,9 @@ even if the text misled the trigger. `uninstall` restores the original identity.
 additional statement. In a query string with several statements it runs before the first `ALTER TABLE`.
 
 **Test.** `TestDropNotNullReplacesOnlyTheIdentityThatLagproofChose` in `internal/schema`.
+
+**PostgreSQL 18.** `DROP CONSTRAINT` of the column's `NOT NULL` failed in the same way, as the tester of the changes to replay, a model, saw. The trigger now
+looks that name up in `pg_constraint`. `TestDropOfANotNullConstraintReplacesTheIdentityThatLagproofChose` failed without that.
+
+**Open.** Without event triggers, no code of lagproof runs before the statement, so it fails until the table has `REPLICA IDENTITY FULL`:
+`replay/drop_not_null_fails_without_superuser`.

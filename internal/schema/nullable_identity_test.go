@@ -36,3 +36,21 @@ func TestDropNotNullReplacesOnlyTheIdentityThatLagproofChose(t *testing.T) {
 		}
 	})
 }
+
+func TestDropOfANotNullConstraintReplacesTheIdentityThatLagproofChose(t *testing.T) {
+	t.Parallel()
+	m := newMigration(t, `CREATE TABLE tag (code text NOT NULL UNIQUE, note text NOT NULL, CHECK (code <> ''));
+		CREATE TABLE seal (code text CONSTRAINT "Has code" NOT NULL UNIQUE);
+		CREATE TABLE label (code text NOT NULL UNIQUE) PARTITION BY LIST (code);
+		CREATE TABLE label_1 PARTITION OF label DEFAULT`, pgtest.WithVersion(18))
+	m.transferSchema(t)
+	m.replicateDDL(t, `ALTER TABLE tag DROP CONSTRAINT tag_note_not_null, DROP CONSTRAINT tag_code_check
+
+		ALTER TABLE seal DROP CONSTRAINT IF EXISTS "Has code"
+
+		DO $$ BEGIN ALTER TABLE label DROP CONSTRAINT label_code_not_null; END $$`)
+	m.requireEqualSchemas(t)
+	require.Equal(t, "label_1 f, seal f, tag i", m.queryTarget(t, `
+		SELECT string_agg(concat_ws(' ', relname, relreplident), ', ' ORDER BY relname)
+		FROM lagproof.replica_identity JOIN pg_class ON oid = table_oid AND relreplident = installed_identity`))
+}

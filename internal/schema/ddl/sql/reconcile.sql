@@ -180,15 +180,20 @@ END $function$;
 CREATE OR REPLACE FUNCTION lagproof.list_nullable_identities(script text, schema_names name[])
 RETURNS SETOF oid LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on AS $function$
     WITH RECURSIVE altered (relation_oid, column_name, includes_children) AS (
-        SELECT (SELECT pg_class.oid FROM pg_class JOIN pg_namespace ON pg_namespace.oid = relnamespace
-                WHERE relname = parts[cardinality(parts)]::name
-                  AND coalesce(nspname = parts[cardinality(parts) - 1]::name, nspname = ANY (schema_names))
-                ORDER BY array_position(schema_names, nspname) LIMIT 1),
-            (parse_ident(action[1]))[1]::name, statement[1] IS NULL
+        SELECT named_oid, coalesce((parse_ident(action[1]))[1]::name, (
+                -- From version 18 on, NOT NULL is a constraint with a name.
+                SELECT attname FROM pg_constraint JOIN pg_attribute ON attrelid = conrelid AND attnum = conkey[1]
+                WHERE conrelid = named_oid AND contype = 'n' AND conname = (parse_ident(action[2]))[1]::name)),
+            statement[1] IS NULL
         FROM CAST('(?:(?:"[^"]+")+|(?:[a-zA-Z_]|[^[:ascii:]])(?:[\w$]|[^[:ascii:]])*)' AS text) AS name_pattern,
             regexp_matches(script, format('\mALTER\s+TABLE\s+(?:IF\s+EXISTS\s+)?(ONLY\s+)?(%1$s(?:\s*\.\s*%1$s)*)([^;]*)', name_pattern), 'gi') AS statement,
-            regexp_matches(statement[3], format('\mALTER\s+(?:COLUMN\s+)?(%s)\s+DROP\s+NOT\s+NULL\M', name_pattern), 'gi') AS action,
-            parse_ident(statement[2]) AS parts
+            regexp_matches(statement[3], format(
+                '\mALTER\s+(?:COLUMN\s+)?(%1$s)\s+DROP\s+NOT\s+NULL\M|\mDROP\s+CONSTRAINT\s+(?:IF\s+EXISTS\s+)?(%1$s)', name_pattern), 'gi') AS action,
+            parse_ident(statement[2]) AS parts, LATERAL (
+                SELECT pg_class.oid FROM pg_class JOIN pg_namespace ON pg_namespace.oid = relnamespace
+                WHERE relname = parts[cardinality(parts)]::name
+                  AND coalesce(nspname = parts[cardinality(parts) - 1]::name, nspname = ANY (schema_names))
+                ORDER BY array_position(schema_names, nspname) LIMIT 1) AS named (named_oid)
         UNION
         SELECT inhrelid, column_name, true FROM altered JOIN pg_inherits ON inhparent = relation_oid WHERE includes_children)
     SELECT DISTINCT relation_oid FROM altered JOIN lagproof.replica_identity ON table_oid = relation_oid
@@ -226,7 +231,9 @@ DECLARE
     statement pg_catalog.text;
 BEGIN
     GET DIAGNOSTICS call_stack = PG_CONTEXT;
-    IF pg_catalog.concat(call_stack, pg_catalog.current_query()) OPERATOR(pg_catalog.~*) 'DROP[[:space:]]+NOT[[:space:]]+NULL' THEN
+    IF pg_catalog.concat(call_stack, pg_catalog.current_query()) OPERATOR(pg_catalog.~*) 'DROP[[:space:]]+NOT[[:space:]]+NULL'
+        OR pg_catalog.concat(call_stack, pg_catalog.current_query()) OPERATOR(pg_catalog.~*) 'DROP[[:space:]]+CONSTRAINT'
+            AND pg_catalog.current_setting('server_version_num')::pg_catalog.int4 OPERATOR(pg_catalog.>=) 180000 THEN
         FOREACH statement IN ARRAY lagproof.build_identity_releases(call_stack, CURRENT_USER, pg_catalog.current_schemas(true),
             pg_catalog.current_setting('standard_conforming_strings')::pg_catalog.bool)
         LOOP
