@@ -2,8 +2,10 @@ package verify
 
 import (
 	"context"
+	"slices"
 
 	"lagproof.dev/lagproof/internal/verify/ledger"
+	"lagproof.dev/lagproof/internal/verify/verdict"
 )
 
 // refusalsSQL takes the schemas and names of the tables that are known to have a refusal. A skipped update is none: replicas
@@ -24,6 +26,27 @@ func (v *Verifier) GetRefusals() map[string]ledger.Refusals {
 		refusals[site] = replica.refusals
 	}
 	return refusals
+}
+
+// decideDespiteRefusals is record.Decide, but names the replicas that differ from the primary if each of them has
+// refused a change and the ledger holds the primary to be right. Their agreement is then no evidence.
+func (v *Verifier) decideDespiteRefusals(record verdict.Record) verdict.Decision {
+	decision, mismatchCounts := record.Decide(), v.service.ledger.GetCounts().Mismatches
+	if !slices.Contains(decision.OutlierSites, record.PrimarySite) || mismatchCounts[record.PrimarySite] > 0 {
+		return decision
+	}
+	var differingSites []string
+	refusals := v.GetRefusals()
+	for _, site := range record.Sites {
+		if record.DecideCopy(site).Verdict != verdict.Mismatch {
+			continue
+		}
+		if mismatchCounts[site] == 0 || !refusals[site].HasFailedStatement && len(refusals[site].Tables) == 0 {
+			return decision
+		}
+		differingSites = append(differingSites, site)
+	}
+	return decision.WithOutliers(differingSites)
 }
 
 // readRefusals returns what this replica has refused to apply since it last matched, or previous after an error.

@@ -51,7 +51,7 @@ func (v *Verifier) VerifyNow(ctx context.Context) (verdict.Decision, error) {
 	}
 	var decision verdict.Decision
 	err = v.service.ledger.ScanRecords(position, func(record verdict.Record) bool {
-		decision = record.Decide()
+		decision = v.decideDespiteRefusals(record)
 		return decision.Verdict == verdict.Pending
 	})
 	return decision, err

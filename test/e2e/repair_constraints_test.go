@@ -107,6 +107,9 @@ func TestReplicasThatRejectARowDoNotOutvoteThePrimary(t *testing.T) {
 		expectedMismatches[site+" public.parcel missing"] = 1
 	}
 	waitForMismatches(t, cluster, "", expectedMismatches)
+	harness.WaitUntil(t, "verify names the replicas", func() bool {
+		return strings.Contains(cluster.Run("verify").Stdout, "diverged: "+strings.Join(harness.Sites[1:], ", "))
+	})
 	cluster.Run("repair", "--from", "cloud-a", "--timeout", "1m").RequireExit(t, harness.ExitRefused)
 	require.Equal(t, 1, pgtest.QueryValue[int](t, dsn, "SELECT count(*) FROM parcel"))
 	for _, site := range harness.Sites[1:] {

@@ -68,6 +68,12 @@ type Decision struct {
 	ScrubbedAt time.Time `json:"scrubbed_at,omitzero"`
 }
 
+// WithOutliers returns d as a mismatch that names sites.
+func (d Decision) WithOutliers(sites []string) Decision {
+	d.Verdict, d.Reason, d.OutlierSites = Mismatch, "diverged: "+strings.Join(sites, ", "), sites
+	return d
+}
+
 // Decide returns the verdict that the record supports.
 func (r Record) Decide() Decision {
 	return r.compareSites(r.Sites)
@@ -98,7 +104,7 @@ func (r Record) compareSites(sites []string) Decision {
 	decision.OutlierSites = r.findOutliers(comparableSites)
 	switch {
 	case len(decision.OutlierSites) > 0:
-		decision.Verdict, decision.Reason = Mismatch, "diverged: "+strings.Join(decision.OutlierSites, ", ")
+		return decision.WithOutliers(decision.OutlierSites)
 	case IsUndecidable(len(r.Sites)):
 		decision.Reason = "there is nothing to compare, because " + r.Sites[0] +
 			" is the only site; add another with lagproof region add"
