@@ -32,7 +32,11 @@ trigger can defer another.
 
 Each such call has a subtransaction and three catalog queries more; we did not measure that. This is a list of routes,
 not a sandbox. An owner who adds an index or a cast on the primary between a reader's look at the definition and its
-read can still have a function called as lagproof's role.
+read can still have a function called as lagproof's role on a standby, in a repair and in the copy's row estimate. The other reads
+hold an advisory lock that such DDL waits for.
+
+`replay/new_index_function_runs_as_lagproof_in_repair` shows it for a repair, which loads the definition and then waits for the table's lock.
+No fix was tried. The repair reads and writes on several connections and inside its marker's transaction, and an advisory lock does not reach a standby.
 
 ## Test
 

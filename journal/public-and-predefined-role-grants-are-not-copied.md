@@ -10,3 +10,5 @@ What remained of [an earlier bug](public-privileges-lost-at-cutover.md), found b
 or `SET FALSE`, which a plain `GRANT` would widen or narrow.
 
 **Test.** `TestGrantsToPublicAndToPredefinedRolesReachAServerWithoutOtherDatabases`.
+
+**Open.** `cutover/public_grant_is_not_copied_to_shared_server` shows that blocker. Copying the grant would widen the privileges in databases that are not migrated.

@@ -4,6 +4,11 @@
 
 **How it showed.** After a table's owner lost `EXECUTE` on that function, `repair` failed with SQLSTATE 42501, and the mismatch stayed. Apply continued.
 
-**Cause.** Probably the lookup by key, which casts to the domain as the owner. A reader gets no temporary grant.
+**Cause.** The lookup by key cast to the domain as the owner. A reader gets no temporary grant.
 
-**Open.** No fix was tried: `replay/repair_fails_on_revoked_domain_function`. The lookup could cast to the domain's base type.
+**Fix.** A read by key casts to the domain's base type, which calls no check. That costs a table with user code one catalog query for each read.
+
+**Open.** A repair of the primary must evaluate the checks, and changes no privilege there, so it fails until the owner has `EXECUTE` again:
+`replay/repair_of_primary_fails_on_revoked_function`. The lookup still casts to a domain inside an array or over a composite, enum or range.
+
+**Test.** `TestLookupByKeyNeedsNoPrivilegeOnADomainsFunction` in `internal/schema`, which failed without the fix.

@@ -19,3 +19,11 @@ skipping the table would lose its changes in a promotion.
 
 **Test.** `TestRevokedFunctionsAndSchemasStopNeitherTheApplierNorARead` in `internal/replica`.
 `TestFunctionsThatBecomePrivilegedRunOnlyWithTheOption` now reaches the stopped state through an index.
+
+**Failed attempt: reject the row.** With SQLSTATE 42501 as a row violation, the other tables kept replicating. But the row went to the quarantine
+on every replica, none served reads, and the automatic repair failed repeatedly and advised dropping a constraint. That replaces a stall, which
+ends by itself after a `GRANT`, with copies that lack acknowledged rows, so it was discarded.
+
+**Only considered.** Granting `EXECUTE` where the owner has no function in the table's definition is not safe: a function without its own
+`search_path` would run as its definer with the owner's schemas in the path. Making the function `SECURITY INVOKER` for the write could
+silently change its result, and so the index. Refusing the `REVOKE` would fail a script that grants again in its next statement, and miss a revoked membership.

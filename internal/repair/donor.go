@@ -116,6 +116,10 @@ func isInvalidValue(err error) bool {
 func readRows(ctx context.Context, conn *pgx.Conn, table *catalog.Table, items []item, mode lockMode) (int, error) {
 	var input tablesql.InputRows
 	keyColumns := tablesql.GetKeyColumns(table)
+	lookupColumns, err := snapshot.LoadLookupColumns(ctx, conn, table)
+	if err != nil {
+		return 0, err
+	}
 	for index, requested := range items {
 		values := requested.Key.AppendValues(nil)
 		if len(values) != len(keyColumns) {
@@ -126,12 +130,12 @@ func readRows(ctx context.Context, conn *pgx.Conn, table *catalog.Table, items [
 	columns := slices.Concat(keyColumns, table.GetWritableColumns())
 	query := fmt.Sprintf("SELECT input.c%d, %s FROM %s JOIN ONLY %s AS stored ON %s %s", len(keyColumns),
 		tablesql.FormatColumnList("stored.", columns),
-		tablesql.FormatInputRows(len(keyColumns)+1), table.Name.SQL(), tablesql.FormatKeyMatch(keyColumns, 0), mode)
+		tablesql.FormatInputRows(len(keyColumns)+1), table.Name.SQL(), tablesql.FormatKeyMatch(lookupColumns, 0), mode)
 	query = tablesql.FormatOwnerQuery(table, query, len(keyColumns)+1,
 		append([]string{"text"}, tablesql.ListTypes(columns)...)...)
 	var storedKey change.Tuple
 	byteCount, itemCount := 0, len(items)
-	err := snapshot.QueryRows(ctx, conn, query, input.GetParameters(), func(values []change.Value) error {
+	err = snapshot.QueryRows(ctx, conn, query, input.GetParameters(), func(values []change.Value) error {
 		index, err := strconv.Atoi(string(values[0].Data))
 		if err != nil {
 			return err

@@ -129,9 +129,13 @@ func (r *Reader) ReadKeys(ctx context.Context, keys []Key, handle RowHandler) er
 		}
 		input.AppendRow(key.GetValues()...)
 	}
+	lookupColumns, err := LoadLookupColumns(ctx, r.conn, r.table)
+	if err != nil {
+		return err
+	}
 	clauses := fmt.Sprintf("FROM %s JOIN ONLY %s AS stored ON %s",
 		tablesql.FormatInputRows(len(r.table.KeyColumns)), r.table.Name.SQL(),
-		tablesql.FormatKeyMatch(tablesql.GetKeyColumns(r.table), 0))
+		tablesql.FormatKeyMatch(lookupColumns, 0))
 	return r.readSelection(ctx, selection{clauses: clauses, parameters: input.GetParameters()}, handle)
 }
 
