@@ -14,13 +14,18 @@ promoted standby, whose server was already running when the anchor was written, 
 **Cost.** A restore, or a restart beside a stale mirror, waits for every replica's agent while the other store is down or has
 restarted. It continues when they answer, or after `region remove` of a lost site.
 
-**Remains.** A backup that holds all that the mirror has, and precedes the anchor that records the mirror as stale, gives
-neither kind of evidence: `restore/stale_mirror_confirms_backup_of_its_last_position.sh`. From reading, the same holds for a
-failover to an asynchronous standby. Database and mirror then look as after a restart or failover that lost only the leader.
+**Second fix.** A backup that holds all that the mirror has, and precedes the anchor that records the mirror as stale, gave neither
+kind of evidence. A script showed that it still reopened. Database and mirror then look as after a reboot of
+the primary's machine, so no evidence can tell them apart. The test for evidence is gone: after any start but a failover, the answers are
+required unless every store has followed the log.
 
-**Rejected.** Requiring the answers whenever the other store is silent closes that too, but stops writes after every loss of
-the primary's machine during a link break. A mirror could detect its own pause with a clock, but not a broken link to a
-running leader. Neither was built.
+**Its cost.** After a reboot of the primary's machine that restarts a log store too, or a restart of the database while a store is down,
+writes wait until every replica's agent answers. During a link break that lasts until the link returns, or `lagproof.confirm_start()`.
+A crash of the database alone, and a failover, wait for nobody.
 
-**Tests.** `TestStaleMirrorRollsARestoredPrimaryForwardOnlyToTheReplicasEnd`, and
+**Remains.** From reading, a failover to an asynchronous standby at the stale mirror's position is still confirmed.
+
+**Rejected.** A mirror could detect its own pause with a clock, but not a broken link to a running leader.
+
+**Tests.** `TestStaleMirrorRollsARestoredPrimaryForwardOnlyToTheReplicasEnd`, `TestMirrorDoesNotConfirmABackupOfItsLastPositionWithoutTheReplicas`, and
 `TestFailoverWithoutTheLeaderNeedsNoAnswerOfAReplica` for the exemption.

@@ -54,12 +54,9 @@ func (s *Service) surveyOtherSites(ctx context.Context, database databaseState, 
 	return err
 }
 
-// surveyLogEnd is surveyOtherSites for a leader. If the anchor is beyond end, the log has continued without every
-// reachable store.
-func (l *leader) surveyLogEnd(
-	ctx context.Context, database databaseState, end segment.Point, peers []rpc.Result[description],
-) error {
-	if err := l.surveyOtherSites(ctx, database, peers); err != nil || end.Position >= database.anchor.Position {
+// surveyLogEnd is surveyOtherSites for a leader.
+func (l *leader) surveyLogEnd(ctx context.Context, database databaseState, peers []rpc.Result[description]) error {
+	if err := l.surveyOtherSites(ctx, database, peers); err != nil {
 		return err
 	}
 	return l.requireLogEnd(ctx, database, peers)
@@ -87,7 +84,8 @@ func (l *leader) requireLogEnd(ctx context.Context, database databaseState, peer
 	if len(silentNodes) > 0 {
 		return fmt.Errorf("the primary may lack logged transactions and refuses writes until nodes %v answer, "+
 			"because a log store of its site has stopped or restarted and the other may lack the end of the log; "+
-			"start those nodes, or remove a lost site with lagproof region remove", silentNodes)
+			"start those nodes, or remove a lost site with lagproof region remove; "+
+			"if it was not restored from a backup, you can run SELECT lagproof.confirm_start() on it", silentNodes)
 	}
 	return err
 }

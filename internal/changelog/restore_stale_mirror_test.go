@@ -56,6 +56,38 @@ func TestStaleMirrorRollsARestoredPrimaryForwardOnlyToTheReplicasEnd(t *testing.
 	}
 }
 
+// The backup has all that the mirror has and no later anchor, as after a restart that lost only the leader.
+func TestMirrorDoesNotConfirmABackupOfItsLastPositionWithoutTheReplicas(t *testing.T) {
+	t.Parallel()
+	primary := startDatabase(t, control.StatePrimary)
+	pgtest.Exec(t, primary.DSN(), createEventSQL)
+	cluster := startMirroredSiteWithSilentReplica(t, primary.DSN())
+	primary.Restart(t) // Both stores have kept running, so this needs no answer.
+	cluster.logEvents()
+	cluster.waitUntil("both stores hold the whole log", func() bool {
+		return cluster.stores[firstStore].log.GetTail() == cluster.stores[secondStore].log.GetTail()
+	})
+	cluster.stopStores()
+	restoreDisk := primary.SaveDisk(t)
+	pgtest.Exec(t, primary.DSN(), confirmSQL)
+	cluster.startStore(firstStore)
+	cluster.logEvents()
+	last := cluster.stores[firstStore].log.GetTail()
+	cluster.stores[firstStore].stop()
+	restoreDisk()
+
+	cluster.startStore(secondStore)
+	cluster.stores[secondStore].state.Update(func(state *storeState) { state.followedEpoch = 1 })
+	cluster.waitForStoreError(secondStore, "may lack logged transactions and refuses writes until nodes [b-0] answer")
+	cluster.requireNoWrite()
+
+	known, _ := cluster.Topology.Get()
+	cluster.startAgent("b-0", known, last, fence.SequenceHistory{})
+	cluster.waitForStoreError(secondStore, "it stays fenced")
+	cluster.startStore(firstStore)
+	cluster.requireRolledForward(200)
+}
+
 func TestFailoverWithoutTheLeaderNeedsNoAnswerOfAReplica(t *testing.T) {
 	t.Parallel()
 	primary := startDatabase(t, control.StatePrimary, pgtest.WithVersion(15))
