@@ -2,6 +2,7 @@ package changelog
 
 import (
 	"context"
+	"errors"
 	"path/filepath"
 	"sync/atomic"
 	"time"
@@ -73,8 +74,10 @@ func (m *failoverMonitor) observeServer(ctx context.Context, querier postgres.Qu
 		return
 	}
 	if previous.FlushedLSN != 0 && next.Timeline > previous.Timeline {
-		// An unknown switch counts as a loss.
 		switchLSN, err := rollforward.ReadSwitchLSN(ctx, m.env.GetDatabase(), previous.Timeline, next.Timeline)
+		if err != nil && !errors.Is(err, rollforward.ErrUnrelatedTimeline) {
+			return // The record stays, so the next call reads the history again.
+		}
 		if switchLSN < previous.FlushedLSN {
 			next.LossyFailoverTime = time.Now()
 			m.env.Logger.Error("the promoted standby lacks the end of the former primary's WAL; "+LossyFailoverEffect,

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"lagproof.dev/lagproof/internal/change"
+	"lagproof.dev/lagproof/internal/dev/hosttest"
 	"lagproof.dev/lagproof/internal/dev/pgtest"
 	"lagproof.dev/lagproof/internal/schema/control"
 )
@@ -50,4 +51,26 @@ func TestFailoverIsReportedIfItDiscardsACancelledCommit(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestFailedReadOfTheTimelineHistoryIsNoLossyFailover(t *testing.T) {
+	t.Parallel()
+	primary := startDatabase(t, control.StatePrimary)
+	standby := primary.StartStandby(t)
+	lsn := change.LSN(pgtest.QueryValue[int64](t, primary.DSN(), "SELECT pg_current_wal_flush_lsn() - '0/0'"))
+	pgtest.Exec(t, primary.DSN(), "INSERT INTO item VALUES (1)")
+	primary.FailOver(t, standby)
+	monitor := newFailoverMonitor(newTestCluster(t, hosttest.Site{Name: "a", DSN: standby.DSN()}).Environments[firstStore])
+	pending := failoverRecord{FlushedLSN: lsn, Timeline: 1}
+	monitor.record.Store(&pending)
+	connection := pgtest.Connect(t, standby.DSN())
+	_, err := connection.Exec(t.Context(), "ALTER ROLE postgres NOLOGIN")
+	require.NoError(t, err)
+	monitor.observeServer(t.Context(), connection)
+	require.Equal(t, pending, *monitor.record.Load())
+
+	_, err = connection.Exec(t.Context(), "ALTER ROLE postgres LOGIN")
+	require.NoError(t, err)
+	monitor.observeServer(t.Context(), connection)
+	require.Zero(t, *monitor.record.Load())
 }

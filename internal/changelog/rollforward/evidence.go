@@ -178,6 +178,9 @@ func (r *recovery) decodeEnd(ctx context.Context) error {
 	return err
 }
 
+// ErrUnrelatedTimeline reports that a timeline does not descend from another.
+var ErrUnrelatedTimeline = errors.New("does not descend from timeline")
+
 // ReadSwitchLSN returns the end of the WAL that currentTimeline inherited from earlierTimeline.
 func ReadSwitchLSN(
 	ctx context.Context, database postgres.Database, earlierTimeline, currentTimeline int32,
@@ -201,5 +204,5 @@ func ReadSwitchLSN(
 			return pglogrepl.ParseLSN(fields[1])
 		}
 	}
-	return 0, fmt.Errorf("timeline %d does not descend from timeline %d", currentTimeline, earlierTimeline)
+	return 0, fmt.Errorf("timeline %d %w %d", currentTimeline, ErrUnrelatedTimeline, earlierTimeline)
 }
