@@ -12,7 +12,7 @@ named too.
 
 **Test.** `TestRestoreNamesTheRoleChangesThatItCannotRepeat` in `internal/schema`.
 
-**Not solved.** The primary accepts that login: `restore/rolled_forward_primary_accepts_revoked_login` in `test/knownbugs`.
+The primary [still accepted that login](rolled-forward-primary-accepts-revoked-login.md).
 
 The tester of this fix, a model, found that it missed a removed `CONNECTION LIMIT`, `VALID UNTIL` or `NOINHERIT`, whose absence is the
 permissive value. These count too; the case "unexported removal of a limit" shows it.

@@ -121,16 +121,21 @@ func repeatLostChanges(
 	for _, d := range differences {
 		isRoleMissing := d.role != "" && current[formatRoleName(d.role)].value == ""
 		currentDigest, receivedDigest := computeDigest(d.localValue), received.Record.Digests[d.name]
+		// Such a value is either the backup's, and was changed later, or was set between the restore and its fence.
+		isUnexported := hasAncestor && currentDigest == primary.RestoredDigests[d.name] && currentDigest != backup.Digests[d.name]
 		problem := "no replica has its value"
 		switch {
 		case slices.Contains(ambiguousRoleNames, d.role):
 			continue
-		case mayHaveRename && isRoleMissing,
-			hasAncestor && backup.Digests[d.name] == receivedDigest && d.kind != kindRole &&
-				(d.localValue != "" || d.isRestriction()) && currentDigest == primary.RestoredDigests[d.name]:
-			// A new role would lack the privileges of a renamed one. A value that the backup had not exported yet may
-			// have been removed later. The replicas name both.
+		case mayHaveRename && isRoleMissing:
+			// A new role would lack the privileges of a renamed one. The replicas name it.
 			isComplete = false
+			continue
+		case isUnexported && d.role != primary.SessionRole && d.mayGrantAccess(backup.Digests[d.name], receivedDigest):
+			problem = "a later record lacks this value, so it was revoked unless you set it after the restore"
+		case isUnexported && backup.Digests[d.name] == receivedDigest && d.kind != kindRole &&
+			(d.localValue != "" || d.isRestriction()):
+			isComplete = false // The replicas name it.
 			continue
 		case hasAncestor && backup.Digests[d.name] == receivedDigest, d.role == primary.SessionRole,
 			d.kind == kindRole && receivedDigest == "", receivedDigest == computeDigest(valueUnknown):
@@ -157,6 +162,22 @@ func repeatLostChanges(
 		}
 	}
 	return problems, isComplete, nil
+}
+
+// mayGrantAccess reports whether the local value, which neither the backup's record nor the received one has, can admit a
+// client that the received value refuses.
+func (d difference) mayGrantAccess(backupDigest, receivedDigest string) bool {
+	switch {
+	case receivedDigest == computeDigest(valueUnknown):
+		return false
+	case d.isRestriction():
+		return receivedDigest != ""
+	case d.kind == kindPassword:
+		// A salted password does not return to an earlier value, so this one was set after the restore.
+		return d.localValue != "" && (receivedDigest == "" || receivedDigest != backupDigest)
+	default:
+		return d.localValue != "" && (d.kind == kindAttribute || d.kind == kindMembership)
+	}
 }
 
 // isRestriction reports whether the absence of the property gives a role more access.

@@ -15,15 +15,16 @@ func TestRestoreNamesTheRoleChangesThatItCannotRepeat(t *testing.T) {
 	for name, test := range map[string]struct{ unexportedSQL, laterSQL, expectedCondition, expectedError string }{
 		"unexported login": {
 			unexportedSQL: "ALTER ROLE contractor LOGIN", laterSQL: "ALTER ROLE contractor NOLOGIN CREATEDB",
-			expectedCondition: "role:contractor:login",
+			expectedCondition: "role:contractor:login", expectedError: `LOGIN of role "contractor" (a later record`,
 		},
 		"unexported removal of a limit": {
 			unexportedSQL:     "ALTER ROLE auditor CONNECTION LIMIT -1",
 			laterSQL:          "ALTER ROLE auditor CONNECTION LIMIT 0 CREATEDB",
-			expectedCondition: "role:auditor:connection_limit",
+			expectedCondition: "role:auditor:connection_limit", expectedError: `role "auditor" (a later record`,
 		},
 		"renamed owner with an unexported change": {
 			unexportedSQL: "ALTER ROLE clerk CREATEDB", laterSQL: "ALTER ROLE clerk RENAME TO depot", expectedCondition: "role:depot",
+			expectedError: `CREATEDB of role "clerk" (a later record`,
 		},
 		"expiry without a record": {
 			unexportedSQL: "SELECT", laterSQL: "ALTER ROLE clerk VALID UNTIL '2020-01-01'",
@@ -42,13 +43,15 @@ func TestRestoreNamesTheRoleChangesThatItCannotRepeat(t *testing.T) {
 			callEndpoint(t, m.target, schema.CheckCutoverEndpoint)
 			restoreDisk()
 			received := callEndpoint(t, m.target, schema.ReceivedAccessEndpoint)
-			if test.expectedError != "" {
+			if test.expectedCondition == "" {
 				m.execOnSource(t, "DELETE FROM lagproof.exported_access")
 				require.ErrorContains(t, schema.RestoreAccess(t.Context(), m.recordRestore(t), received), test.expectedError)
 				return
 			}
-			require.NoError(t, schema.RestoreAccess(t.Context(), m.recordRestore(t), received))
-			m.reopenSource(t)
+			err := schema.RestoreAccess(t.Context(), m.recordRestore(t), received)
+			require.ErrorIs(t, err, schema.ErrAccessNotRestored)
+			require.ErrorContains(t, err, test.expectedError)
+			m.reopenSource(t) // The operator accepts the loss.
 			require.Contains(t, listConditionNames(t, m.target), test.expectedCondition)
 			require.False(t, pgtest.QueryValue[bool](t, m.targetServer.DSN(), contractorSQL))
 			require.Zero(t, pgtest.QueryValue[int](t, m.targetServer.DSN(),

@@ -125,9 +125,10 @@ func TestRoleChangeBetweenARestoreAndItsFenceIsKept(t *testing.T) {
 	m, _ := restoreSource(t)
 	m.execOnSource(t, "ALTER ROLE untouched NOLOGIN; ALTER ROLE clerk PASSWORD 'md511111111111111111111111111111111'")
 	received := callEndpoint(t, m.target, schema.ReceivedAccessEndpoint)
-	require.NoError(t, schema.RestoreAccess(t.Context(), m.recordRestore(t), received))
+	// The password has changed in both histories, and the operator keeps the primary's.
+	require.EqualError(t, schema.RestoreAccess(t.Context(), m.recordRestore(t), received), schema.ErrAccessNotRestored.Error()+
+		`: PASSWORD of role "clerk" (a later record lacks this value, so it was revoked unless you set it after the restore)`)
 	m.reopenSource(t)
-	// The password has changed in both histories.
 	require.Equal(t, []string{"role:clerk:password"}, listConditionNames(t, m.target))
 	require.Contains(t, pgtest.QueryValue[string](t, m.sourceServer.DSN(), describeRolesSQL), "clerk md51111")
 	for _, server := range []*pgtest.Server{m.sourceServer, m.targetServer} {

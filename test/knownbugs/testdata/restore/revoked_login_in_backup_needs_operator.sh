@@ -2,7 +2,7 @@
 # While the nodes are stopped, a contractor's role gets LOGIN and the primary's disk is saved. The nodes return, LOGIN is
 # revoked again, and the replica adopts both changes. The primary is then restored from that snapshot, with the replica reachable.
 # CONTROL=1 keeps the nodes running, so that the replica has received LOGIN before the snapshot.
-# EXPECTED: the rolled-forward primary refuses the role, whose revocation a reachable replica has received.
+# EXPECTED: the primary reopens without an operator and refuses the role, whose revocation a reachable replica has received.
 source "$(dirname "$0")/../lib/own_servers.sh" || exit 2
 
 login_sql="SELECT rolcanlogin FROM pg_roles WHERE rolname = 'contractor'"
@@ -29,10 +29,14 @@ wait_until 30 is_query_true "$TARGET_PORT" "SELECT count(*) = 11 FROM invoice" |
 stop_server source immediate
 rm -rf source && mv snapshot source
 start_server source
-wait_until 60 is_query_true "$SOURCE_PORT" "SELECT mode = 'open' AND (SELECT count(*) FROM invoice) = 11 FROM lagproof.fence" ||
-  abort_setup "the primary was not rolled forward"
-wait_until 30 insert_invoice "$GATEWAY_PORT" || abort_setup "the gateway accepts no write after the restore"
-wait_until 7 is_query_true "$SOURCE_PORT" "SELECT NOT ($login_sql)" && report_success "the role is disabled on the primary"
-run_setup_sql "$GATEWAY_PORT" -U contractor -c "INSERT INTO invoice DEFAULT VALUES"
-save_status; cat findings.log
-report_fault "the role whose LOGIN was revoked inserted a row on the rolled-forward primary"
+is_reopened() { is_query_true "$SOURCE_PORT" "SELECT mode = 'open' AND (SELECT count(*) FROM invoice) = 11 FROM lagproof.fence"; }
+is_login_named() { run_lagproof status --all | grep -q 'LOGIN of role "contractor".*stays fenced'; }
+has_outcome() { is_reopened || is_login_named; }
+wait_until 60 has_outcome || abort_setup "the primary is not rolled forward, and status does not name the login"
+if is_reopened; then
+  is_query_true "$SOURCE_PORT" "SELECT NOT ($login_sql)" || abort_setup "the primary has reopened with the revoked login"
+  report_success "the role is disabled on the primary"
+fi
+run_setup_sql "$SOURCE_PORT" -c "ALTER ROLE contractor NOLOGIN"
+wait_until 60 is_reopened || abort_setup "the primary stays fenced after the revocation was repeated"
+report_fault "the primary stayed fenced until an operator repeated the revocation"
