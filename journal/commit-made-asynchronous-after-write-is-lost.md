@@ -20,6 +20,10 @@ tests for a security-restricted operation with `CLOSE`, which writes nothing, an
 **What remains.** PostgreSQL lets no code be queued for the commit in a read-only transaction, or inside a materialized view's query.
 So the setting can still be lowered after `SET TRANSACTION READ ONLY` and `SET CONSTRAINTS ALL IMMEDIATE`, or if that query has the only write.
 
+**Failed attempt.** A read-only transaction may declare a cursor `WITH HOLD`, whose query runs at the commit. In a prototype on PostgreSQL 15
+the deferred trigger declared one that raises the setting, and the commit then waited. But `CLOSE ALL` before the commit restored the fault,
+and `PREPARE TRANSACTION` failed because of the cursor. That keeps the loss and adds a refusal, so it was dropped.
+
 **What changed.** A running log store [reports such a failover](direct-cancelled-commit-is-lost.md#what-changed-the-loss-is-reported).
 
 **Tests.** `TestCommitWaitsForTheStandbyAfterTheSettingIsLowered`. `restore/commit_made_asynchronous_after_write_is_lost` in

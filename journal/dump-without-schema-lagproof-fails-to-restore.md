@@ -12,5 +12,8 @@ omits triggers.
 
 **Rejected.** Letting every role read the schema would expose quarantined rows and captured passwords.
 
+**What remains.** A replica identity is part of its table's entry in the dump, so the restored table keeps the one that lagproof chose:
+`restore/dump_without_schema_keeps_replica_identity` in `test/knownbugs`. No row is affected.
+
 **Test.** `TestDumpWithoutSchemaLagproofRestoresAsTheManualSays` in `internal/schema` runs the manual's commands, and compares the
 result with the schema before `start`.

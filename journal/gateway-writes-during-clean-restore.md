@@ -17,6 +17,10 @@ write. So the gateway's query after each commit also reads the publications, the
 a slot exists, the response waits, and the session ends with 08007 at the timeout or when the OID changes. An `uninstall` drops the slots
 first, and the end of the migration releases the wait. Without any slot no write is logged, with or without a restore, and the gateway does not wait.
 
+**What remains.** Without a slot, missing publications look like the emergency SQL, after which a gateway that reaches no coordinator must
+keep serving. A write just before that restore would be lost too, because nothing logs it. No fix was tried.
+`restore/clean_restore_without_slots_loses_gateway_write` in `test/knownbugs` shows it.
+
 **Cost.** During a migration, a primary without a synchronous standby now costs that shared round trip for each transaction too.
 
 **Tests.** `TestSessionEndsWhenARestoreReplacesItsDatabase`, `TestCommitIsNotAcknowledgedAfterARestoreHasDroppedAPublication` and

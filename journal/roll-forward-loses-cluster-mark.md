@@ -11,4 +11,5 @@
   supplies none.
 - **What remains.** The backup's marks stay if no such replica answers, if its agent has restarted since the restore, or if the roll-forward was interrupted.
   A mark of the last 5 s has reached no replica.
-- **Test.** `TestRestoredPrimaryAdoptsOnlyLaterClusteredIndexes`.
+- **Tests.** `TestRestoredPrimaryAdoptsOnlyLaterClusteredIndexes` and `TestRollForwardAdoptsTheClusteredIndexOfAReplica`.
+  `restore/roll_forward_misses_cluster_without_replica` in `test/knownbugs` shows what remains.
