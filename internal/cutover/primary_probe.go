@@ -6,9 +6,12 @@ import (
 	"crypto/x509"
 	"errors"
 	"net"
+	"slices"
+	"strings"
 
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 
 	"lagproof.dev/lagproof/internal/changelog"
 	"lagproof.dev/lagproof/internal/pg/postgres"
@@ -29,7 +32,7 @@ func (o *Operator) canReachDatabase(ctx context.Context, shardName, site string)
 	if err == nil {
 		defer postgres.Close(connection)
 		_, err = fence.Read(ctx, connection)
-	} else if isCertificateError(err) {
+	} else if isCertificateError(err) || isRequiredTLSRefused(connectionConfig, err) {
 		return false, err
 	}
 	code := postgres.GetSQLState(err)
@@ -44,4 +47,13 @@ func isCertificateError(err error) bool {
 	return isNetworkError && networkError.Op == "remote error" ||
 		errors.As(err, new(*tls.CertificateVerificationError)) ||
 		errors.As(err, new(x509.UnknownAuthorityError)) || errors.As(err, new(x509.CertificateInvalidError))
+}
+
+// isRequiredTLSRefused reports whether a server has answered that it has no TLS, and sslmode allows no login without it.
+// pgx has no type for that error.
+func isRequiredTLSRefused(connectionConfig *pgx.ConnConfig, err error) bool {
+	return strings.Contains(err.Error(), "server refused TLS connection") && connectionConfig.TLSConfig != nil &&
+		!slices.ContainsFunc(connectionConfig.Fallbacks, func(fallback *pgconn.FallbackConfig) bool {
+			return fallback.TLSConfig == nil
+		})
 }

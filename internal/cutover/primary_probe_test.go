@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"lagproof.dev/lagproof/internal/config"
+	"lagproof.dev/lagproof/internal/dev/pgtest"
 )
 
 func TestProbeThatCannotUseItsCertificatesProvesNothing(t *testing.T) {
@@ -35,4 +37,25 @@ func TestProbeThatCannotUseItsCertificatesProvesNothing(t *testing.T) {
 			assert.ErrorContains(collector, err, expectedMessage)
 		}, time.Minute, 10*time.Millisecond, options)
 	}
+}
+
+func TestServerThatRefusesTLSIsNotUnreachable(t *testing.T) {
+	t.Parallel()
+	server := pgtest.Start(t)
+	probeDatabase := func(database, sslMode string) (bool, error) {
+		dsn := strings.Replace(server.GetDSN(database), "sslmode=disable", "sslmode="+sslMode, 1)
+		operator := &Operator{Config: &config.Config{Shards: []config.Shard{
+			{Name: "main", Copies: map[string]string{"primary": dsn}},
+		}}}
+		return operator.canReachDatabase(t.Context(), "main", "primary")
+	}
+	require.EventuallyWithT(t, func(collector *assert.CollectT) {
+		_, err := probeDatabase("postgres", "require")
+		assert.ErrorContains(collector, err, "refused TLS")
+	}, time.Minute, 10*time.Millisecond)
+
+	// With sslmode=prefer, the answer to the login without TLS decides.
+	isReachable, err := probeDatabase("dropped", "prefer")
+	require.NoError(t, err)
+	require.False(t, isReachable)
 }
