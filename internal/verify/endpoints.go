@@ -92,7 +92,7 @@ func (s *Service) registerEndpoints() {
 	HorizonEndpoint.Handle(s.env.Server, s.loadHorizon)
 	saveHorizonEndpoint.Handle(s.env.Server, s.saveHorizon)
 	saveOverwrittenEndpoint.Handle(s.env.Server, s.saveOverwritten)
-	loadBackupEndpoint.Handle(s.env.Server, s.loadBackup)
+	loadBackupEndpoint.Handle(s.env.Server, s.loadOverwritten)
 	clearDamageEndpoint.Handle(s.env.Server, s.clearDamage)
 	historyEndpoint.Handle(s.env.Server, s.exportHistory)
 	finishResyncEndpoint.Handle(s.env.Server, func(ctx context.Context, request replicaRequest) (rpc.Empty, error) {

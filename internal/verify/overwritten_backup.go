@@ -3,11 +3,13 @@ package verify
 import (
 	"cmp"
 	"context"
+	"path/filepath"
 	"slices"
 
 	"lagproof.dev/lagproof/internal/config"
 	"lagproof.dev/lagproof/internal/platform/host"
 	"lagproof.dev/lagproof/internal/platform/rpc"
+	"lagproof.dev/lagproof/internal/platform/statefile"
 	"lagproof.dev/lagproof/internal/verify/ledger"
 )
 
@@ -19,6 +21,8 @@ const (
 	loadBackupEndpoint      rpc.Endpoint[epochRange, ledger.Backup]    = "/verify/load-backup"
 )
 
+const acceptancesFormatVersion = 1
+
 type epochRange struct {
 	First uint64 `json:"first"`
 	Last  uint64 `json:"last"`
@@ -27,6 +31,8 @@ type epochRange struct {
 type overwrittenBackup struct {
 	Epoch      uint64            `json:"epoch"`
 	Mismatches []ledger.Mismatch `json:"mismatches"`
+	// Accepted overrules the backup of a replica that has missed an acceptance.
+	Accepted []ledger.Finding `json:"accepted,omitempty"`
 }
 
 // sendOverwritten keeps the replica's backup current.
@@ -46,6 +52,9 @@ func (c *replicaComparer) sendOverwritten(ctx context.Context) error {
 		if request.Mismatches, err = history.ListOverwritten(verifier.state.PrimarySite); err != nil {
 			return err
 		}
+		if request.Accepted, err = history.ListAccepted(); err != nil {
+			return err
+		}
 		_, err = saveOverwrittenEndpoint.Call(ctx, verifier.env.Client, c.agent, request)
 		if rpc.GetCode(err) == rpc.CodeUnsupported {
 			return host.Sleep(ctx, emptyBatchInterval)
@@ -61,7 +70,26 @@ func (s *Service) saveOverwritten(ctx context.Context, request overwrittenBackup
 	if err := s.checkEpoch(request.Epoch); err != nil {
 		return rpc.Empty{}, err
 	}
+	if err := statefile.Save(s.getAcceptancesPath(), acceptancesFormatVersion, request.Accepted); err != nil {
+		return rpc.Empty{}, err
+	}
 	return rpc.Empty{}, s.storeBackup(ctx, request.Epoch, ledger.Backup{Mismatches: request.Mismatches})
+}
+
+// loadOverwritten returns what saveOverwritten has stored within epochs.
+func (s *Service) loadOverwritten(ctx context.Context, epochs epochRange) (ledger.Backup, error) {
+	backup, err := s.loadBackup(ctx, epochs)
+	if err != nil {
+		return backup, err
+	}
+	if _, err := statefile.Load(s.getAcceptancesPath(), acceptancesFormatVersion, &backup.Accepted); err != nil {
+		s.env.Logger.Warn("ignoring the saved acceptances, whose mismatches may open again", "error", err.Error())
+	}
+	return backup, nil
+}
+
+func (s *Service) getAcceptancesPath() string {
+	return filepath.Join(s.env.Node.DataDirectory, "accepted-mismatches.json")
 }
 
 // inheritOverwritten adds to the ledger what this copy and the reachable survivors have received since the last cutover.
@@ -76,7 +104,7 @@ func (v *Verifier) inheritOverwritten(ctx context.Context) error {
 	if epochs.First > epochs.Last {
 		return nil
 	}
-	backup, err := v.service.loadBackup(ctx, epochs)
+	backup, err := v.service.loadOverwritten(ctx, epochs)
 	if err != nil {
 		return err
 	}
@@ -85,14 +113,15 @@ func (v *Verifier) inheritOverwritten(ctx context.Context) error {
 	})
 	callCtx, cancel := context.WithTimeout(ctx, markerTimeout)
 	defer cancel()
-	mismatches := backup.Mismatches
+	mismatches, accepted := backup.Mismatches, backup.Accepted
 	for _, answer := range loadBackupEndpoint.CallAll(callCtx, v.env.Client, agents, epochs) {
 		mismatches = append(mismatches, answer.Response.Mismatches...)
+		accepted = append(accepted, answer.Response.Accepted...)
 	}
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
 	slices.SortFunc(mismatches, func(a, b ledger.Mismatch) int { return cmp.Compare(a.ID, b.ID) })
 	mismatches = slices.CompactFunc(mismatches, func(a, b ledger.Mismatch) bool { return a.ID == b.ID })
-	return v.service.ledger.InheritOverwritten(v.newComparison(0), mismatches)
+	return v.service.ledger.InheritOverwritten(v.newComparison(0), ledger.RemoveAccepted(mismatches, accepted))
 }

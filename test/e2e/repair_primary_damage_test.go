@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -82,15 +83,27 @@ func TestOverwrittenMismatchOutlivesTheAgentsDisk(t *testing.T) {
 func TestOverwrittenMismatchOutlivesAPromotion(t *testing.T) {
 	t.Parallel()
 	cluster := startWithGapSchema(t)
-	damageInvoice(t, cluster, "note-7.")
-	cluster.Run("scrub", "--site", "onprem")
-	waitForMismatches(t, cluster, "", map[string]int{"onprem public.invoice different": 1})
-	pgtest.Exec(t, cluster.GetDSN(0, "onprem"), "UPDATE invoice SET is_paid = true WHERE id = 7")
-	for _, site := range []string{"cloud-a", "cloud-b"} {
-		harness.WaitUntil(t, "the replica has saved the mismatch", func() bool {
-			return pgtest.QueryValue[bool](t, cluster.GetDSN(0, site), "SELECT count(*) > 0 FROM lagproof.mismatch_backup")
-		})
+	waitForBackups := func(expectedCount int) {
+		for _, site := range []string{"cloud-a", "cloud-b"} {
+			harness.WaitUntil(t, "the replica's backup of the mismatches is current", func() bool {
+				return pgtest.QueryValue[int](t, cluster.GetDSN(0, site),
+					"SELECT count(*) FROM lagproof.mismatch_backup") == expectedCount
+			})
+		}
 	}
+	overwriteDamage := func(id int) {
+		damageInvoice(t, cluster, fmt.Sprintf("note-%d.", id))
+		cluster.Run("scrub", "--site", "onprem")
+		waitForMismatches(t, cluster, "", map[string]int{"onprem public.invoice different": 1})
+		pgtest.Exec(t, cluster.GetDSN(0, "onprem"), "UPDATE invoice SET is_paid = true WHERE id = $1", id)
+		waitForBackups(1)
+	}
+	overwriteDamage(8)
+	staleBackup := pgtest.QueryValue[[]byte](t, cluster.GetDSN(0, "cloud-a"), "SELECT content FROM lagproof.mismatch_backup")
+	cluster.WaitForMatch()
+	requireStdout(t, cluster.MustRun("repair", "--accept-overwritten"), "accepted rows: 1")
+	waitForBackups(0)
+	overwriteDamage(7)
 	cluster.WaitForMatch()
 	for _, node := range []string{"onprem-0", "onprem-0-standby", "onprem-gateway", "onprem-coordinator"} {
 		cluster.InjectFault("kill", node)
@@ -98,10 +111,11 @@ func TestOverwrittenMismatchOutlivesAPromotion(t *testing.T) {
 	harness.WaitUntil(t, "the promotion is possible", func() bool {
 		return strings.Contains(cluster.Run("promote", "--to", "cloud-a").Stderr, "nothing was changed")
 	})
-	// This stands for a target whose agent was unreachable.
-	pgtest.Exec(t, cluster.GetDSN(0, "cloud-a"), "DELETE FROM lagproof.mismatch_backup")
+	// This stands for a target whose agent has missed the acceptance and the second mismatch.
+	pgtest.Exec(t, cluster.GetDSN(0, "cloud-a"), "UPDATE lagproof.mismatch_backup SET content = $1", staleBackup)
 	cluster.MustRun(promoteArguments...)
 	waitForMismatches(t, cluster, "overwritten", map[string]int{"cloud-a public.invoice different": 1})
+	requireStdout(t, cluster.Run("mismatches", "--open"), "id=7")
 	requireStdout(t, cluster.Run("status"), "only you can choose the right version")
 
 	cluster.InjectFault("kill", "cloud-a-0", "--only", "process")

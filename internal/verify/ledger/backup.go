@@ -24,6 +24,8 @@ type Backup struct {
 	History []HistoryEntry `json:"history,omitempty"`
 	// ReplacedOIDs are the tables without a key in which the application has updated or deleted a damaged row.
 	ReplacedOIDs []uint32 `json:"replaced_oids,omitempty"`
+	// Accepted is what a replica has received of the primary's ListAccepted. It is not stored with the backup.
+	Accepted []Finding `json:"accepted,omitempty"`
 }
 
 // CreateBackup returns the open mismatches of primarySite.

@@ -42,7 +42,8 @@ func (l *Ledger) ExportHistory(send func([]HistoryEntry) error) error {
 	return nil
 }
 
-// ImportHistory stores a page that ExportHistory of another ledger produced. It replaces no incident or mismatch.
+// ImportHistory stores a page that ExportHistory of another ledger produced. It replaces no incident or mismatch,
+// but closes a mismatch with ResolutionOverwritten that an operator has closed in the other ledger.
 func (l *Ledger) ImportHistory(page []HistoryEntry) error {
 	for _, entry := range page {
 		if len(entry.Key) == 0 || !slices.Contains(historyPrefixes, entry.Key[0]) {
@@ -64,7 +65,9 @@ func (l *Ledger) importEntry(entry HistoryEntry) error {
 		_, _, err := l.MergeRecord(record)
 		return err
 	}
-	if _, isFound, err := getValue[cbor.RawMessage](l.database, entry.Key); err != nil || isFound {
+	if _, isFound, err := getValue[cbor.RawMessage](l.database, entry.Key); isFound && entry.Key[0] == prefixMismatch {
+		return errors.Join(err, l.importDecision(entry))
+	} else if err != nil || isFound {
 		return err
 	}
 	if entry.Key[0] == prefixIncident {
@@ -97,5 +100,22 @@ func (l *Ledger) importOpenIncident(incident Incident) error {
 			writer.saveIncident(incident)
 		}
 		return setValue(writer.batch, encodeKey(prefixIncident, uint64(incident.ID)), incident)
+	})
+}
+
+// importDecision applies the decision that has closed the mismatch of entry to the stored one.
+func (l *Ledger) importDecision(entry HistoryEntry) error {
+	var imported Mismatch
+	if err := codec.Unmarshal(entry.Value, &imported); err != nil || imported.IsOpen() || imported.Decision == "" {
+		return err
+	}
+	return l.updateRows(Comparison{}, func(writer *rowWriter) error {
+		stored, _, err := getValue[Mismatch](writer.batch, entry.Key)
+		if err != nil || stored.Resolution != ResolutionOverwritten || !stored.isSame(imported.Finding) ||
+			writer.openIncidents[incidentKey{stored.Site, stored.Table}].ID != stored.IncidentID {
+			return err
+		}
+		stored.Decision = imported.Decision
+		return writer.resolveMismatch(stored, imported.Decision)
 	})
 }
