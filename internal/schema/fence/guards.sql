@@ -52,6 +52,13 @@ BEGIN
     END IF;
     PERFORM pg_catalog.set_config('lagproof.has_commit_check', 'on', true);
     SET CONSTRAINTS lagproof.check_commit DEFERRED;
+    -- A database-wide REINDEX or VACUUM FULL waits for one table at a time, and every writer would queue behind it.
+    BEGIN
+        LOCK lagproof.commit_check IN ROW EXCLUSIVE MODE NOWAIT;
+    EXCEPTION WHEN lock_not_available THEN
+        INSERT INTO lagproof.commit_check_spare DEFAULT VALUES;
+        RETURN NULL;
+    END;
     INSERT INTO lagproof.commit_check DEFAULT VALUES;
     RETURN NULL;
 END $$;
@@ -108,7 +115,11 @@ BEGIN
     PERFORM pg_catalog.set_config('lagproof.has_commit_check', 'on', true);
     -- If SET CONSTRAINTS has fired this trigger, it fires at once for the DELETE too, and the next call queues another check.
     -- At the commit it is still deferred, so that call does nothing.
-    DELETE FROM lagproof.commit_check WHERE ctid OPERATOR(pg_catalog.=) NEW.ctid;
+    IF tg_table_name OPERATOR(pg_catalog.=) 'commit_check' THEN
+        DELETE FROM lagproof.commit_check WHERE ctid OPERATOR(pg_catalog.=) NEW.ctid;
+    ELSE
+        DELETE FROM lagproof.commit_check_spare WHERE ctid OPERATOR(pg_catalog.=) NEW.ctid;
+    END IF;
     PERFORM CASE WHEN lagproof.can_terminate_session() THEN lagproof.queue_standby_check() ELSE lagproof.queue_commit_check() END;
     RETURN NULL;
 END $$;
@@ -124,10 +135,14 @@ END $$;
 REVOKE ALL ON FUNCTION lagproof.define_fence_mode, lagproof.get_accepted_epoch, lagproof.queue_commit_check,
     lagproof.queue_standby_check FROM PUBLIC;
 
-DO $$ BEGIN
-    IF NOT EXISTS (SELECT FROM pg_catalog.pg_trigger WHERE tgrelid = 'lagproof.commit_check'::pg_catalog.regclass) THEN
-        CREATE CONSTRAINT TRIGGER check_commit AFTER INSERT OR DELETE ON lagproof.commit_check
-        INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION lagproof.check_commit();
-        ALTER TABLE lagproof.commit_check ENABLE ALWAYS TRIGGER check_commit;
-    END IF;
+DO $$
+DECLARE
+    table_oid pg_catalog.regclass;
+BEGIN
+    FOREACH table_oid IN ARRAY '{lagproof.commit_check,lagproof.commit_check_spare}'::pg_catalog.regclass[] LOOP
+        CONTINUE WHEN EXISTS (SELECT FROM pg_catalog.pg_trigger WHERE tgrelid = table_oid AND tgname = 'check_commit');
+        EXECUTE pg_catalog.format('CREATE CONSTRAINT TRIGGER check_commit AFTER INSERT OR DELETE ON %1$s '
+            'INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION lagproof.check_commit(); '
+            'ALTER TABLE %1$s ENABLE ALWAYS TRIGGER check_commit', table_oid);
+    END LOOP;
 END $$;
