@@ -70,8 +70,7 @@ type sequenceDefinition struct {
 	// ColumnLimits has the largest value of each narrow column that the sequence feeds.
 	ColumnLimits []int64
 	Cycles       bool
-	// RowQueries select the values of each integer column that a CYCLE sequence feeds.
-	RowQueries []string
+	OID          uint32
 }
 
 // canWrapFrom reports whether the sequence can pass the end of its range after value, without overflowing a column.
@@ -152,14 +151,10 @@ func planSequenceAdvances(
 		return nil, err
 	}
 	rows, _ := querier.Query(ctx, `
-		SELECT nspname, relname, seqincrement, seqmin, seqmax, limits, seqcycle, row_queries
+		SELECT nspname, relname, seqincrement, seqmin, seqmax, limits, seqcycle, seqrelid
 		FROM lagproof.sequence_definition JOIN pg_class ON pg_class.oid = seqrelid JOIN pg_namespace ON pg_namespace.oid = relnamespace
 		LEFT JOIN lagproof.list_sequence_limits() AS narrow ON narrow.sequence_oid = seqrelid
-		LEFT JOIN (
-			SELECT sequence_oid, array_agg(format('SELECT %I FROM %s', attname, attrelid::regclass)) AS row_queries
-			FROM lagproof.list_sequence_columns() WHERE $1 GROUP BY sequence_oid
-		) AS stored ON stored.sequence_oid = seqrelid AND seqcycle
-		WHERE `+catalog.UserSchemaCondition+` ORDER BY nspname, relname`, readsRows)
+		WHERE `+catalog.UserSchemaCondition+` ORDER BY nspname, relname`)
 	definitions, err := pgx.CollectRows(rows, pgx.RowToStructByPos[sequenceDefinition])
 	if err != nil {
 		return nil, fmt.Errorf("read lagproof.sequence_definition: %w", err)
@@ -181,7 +176,7 @@ func planSequenceAdvances(
 		}
 		advances[index] = definition.planAdvance(margin, knownValues...)
 		if latestValue, isSampled := latest[name]; isSampled && definition.canWrapFrom(latestValue) {
-			advances[index], err = definition.planCyclicAdvance(ctx, querier, margin, own[name], latestValue)
+			advances[index], err = definition.planCyclicAdvance(ctx, querier, margin, own[name], latestValue, readsRows)
 			if err != nil {
 				return nil, fmt.Errorf("find unused values of sequence %s: %w", name, err)
 			}
@@ -227,7 +222,7 @@ func RecordSequenceSample(ctx context.Context, database Database, sequences []ca
 				SELECT relation, value FROM unnest($1::name[], $2::name[], $3::bigint[]) AS sample (nspname, relname, value)
 				JOIN pg_namespace USING (nspname) JOIN pg_class ON (pg_class.relname, relnamespace) = (sample.relname, pg_namespace.oid)
 				JOIN lagproof.stopped_sequence ON relation = pg_class.oid
-				WHERE sampled_value IS DISTINCT FROM value AND relation IN (SELECT lagproof.list_estimated_sequences())
+				WHERE sampled_value IS DISTINCT FROM value AND (cycles OR relation IN (SELECT lagproof.list_estimated_sequences()))
 				FOR UPDATE OF stopped_sequence SKIP LOCKED
 			) AS changed WHERE stopped_sequence.relation = changed.relation`, schemas, names, lastValues)
 		return err

@@ -200,13 +200,38 @@ RETURNS TABLE (sequence_oid oid, atttypid oid, typoutput regproc, modifier integ
     JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum) JOIN pg_type ON pg_type.oid = atttypid
 $$;
 
+-- list_sequence_formats returns how many digits a default leaves to a sequence: the width of its lpad or to_char, and
+-- that of its column without the constants, if it only concatenates those and the value. It runs no such expression.
+CREATE OR REPLACE FUNCTION lagproof.list_sequence_formats()
+RETURNS TABLE (sequence_oid oid, digit_count integer) LANGUAGE sql STABLE
+SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on SET quote_all_identifiers = off AS $$
+    SELECT seqrelid, digit_count
+    FROM pg_sequence JOIN pg_depend ON (refclassid, refobjid) = ('pg_class'::regclass, seqrelid)
+    JOIN pg_attrdef ON (classid, objid) = (pg_attrdef.tableoid, pg_attrdef.oid)
+    JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum) JOIN pg_type ON pg_type.oid = atttypid,
+        -- A relation's OID would make pg_get_expr lock it. Only a generated column's expression needs one.
+        replace(pg_get_expr(CASE WHEN attgenerated = '' THEN adbin END, 0),
+            format('nextval(''%s''::regclass)', replace(seqrelid::regclass::text, '''', '''''')), '#') AS expression,
+        unnest(ARRAY[
+            substring(expression, 'lpad[(][(]#[)]::text, ([0-9]{1,2})[,)]')::integer,
+            length(substring(expression, 'to_char[(]#, ''(?:FM|fm)?([09]+)''::text[)]')),
+            CASE WHEN typoutput IN ('varcharout'::regproc, 'bpcharout'::regproc)
+                AND regexp_replace(expression, '''[^'']*''|::text|[()| ]', '', 'g') = '#'
+            THEN nullif(greatest(atttypmod, typtypmod), -1) - 4
+                - (SELECT sum(length(constant[1]))::integer FROM regexp_matches(expression, '''([^'']*)''', 'g') AS constant) END
+        ]) AS digit_count
+$$;
+
 -- list_sequence_limits returns the largest value of each column that a sequence feeds and that is narrower than bigint.
 CREATE OR REPLACE FUNCTION lagproof.list_sequence_limits()
 RETURNS TABLE (sequence_oid oid, limits bigint[]) LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
-    SELECT sequence_oid, array_agg(max_value) FROM lagproof.list_sequence_defaults(),
+    SELECT sequence_oid, array_agg(max_value) FROM (
         -- The modifier of numeric has the precision in its upper 16 bits, and the signed scale in its lower 11 bits.
-        LATERAL (SELECT CASE WHEN typoutput = 'numeric_out'::regproc THEN (modifier >> 16) - (((modifier & 2047) # 1024) - 1024)
-            WHEN typoutput IN ('varcharout'::regproc, 'bpcharout'::regproc) THEN modifier END) AS width (digit_count),
+        SELECT sequence_oid, typoutput, CASE WHEN typoutput = 'numeric_out'::regproc THEN (modifier >> 16) - (((modifier & 2047) # 1024) - 1024)
+            WHEN typoutput IN ('varcharout'::regproc, 'bpcharout'::regproc) THEN modifier END
+        FROM lagproof.list_sequence_defaults()
+        UNION ALL SELECT sequence_oid, NULL, digit_count FROM lagproof.list_sequence_formats()
+    ) AS width (sequence_oid, typoutput, digit_count),
         LATERAL (SELECT CASE WHEN typoutput = 'int2out'::regproc THEN 32767 WHEN typoutput = 'int4out'::regproc THEN 2147483647
             WHEN digit_count BETWEEN 1 AND 18 THEN repeat('9', digit_count)::bigint END) AS capacity (max_value)
     WHERE max_value IS NOT NULL GROUP BY sequence_oid
@@ -256,13 +281,71 @@ BEGIN
     END LOOP;
 END $$;
 
+-- find_unused_range returns the longest run of values after sampled_value that no integer column of a CYCLE sequence has,
+-- as the two used values around it. The search covers the range from base_value to its end, and starts over at the
+-- beginning only if it finds a negligible run: an empty one, or one that is shorter than 1% of the cycle and starts
+-- more than 1% after sampled_value. Rollbacks leave those anywhere. There is no row if both searches find such a run.
+-- own_value counts as used, and no table is read unless reads_rows is true.
+CREATE OR REPLACE FUNCTION lagproof.find_unused_range(relation oid, sampled_value bigint, own_value bigint, reads_rows boolean)
+RETURNS TABLE (base_value bigint, gap_start bigint, gap_end bigint) LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    definition record;
+    gap_length numeric;
+    distance numeric;
+BEGIN
+    SELECT seqincrement::numeric AS increment, div(seqmax::numeric - seqmin, abs(seqincrement::numeric)) AS cycle_length,
+        CASE WHEN seqincrement > 0 THEN seqmin ELSE seqmax END AS first_value, CASE WHEN seqincrement > 0 THEN seqmax ELSE seqmin END AS final_value,
+        (SELECT string_agg(format('UNION ALL SELECT %I FROM %s', attname, attrelid::regclass), ' ')
+            FROM lagproof.list_sequence_columns() WHERE sequence_oid = relation AND reads_rows) AS row_queries
+    INTO STRICT definition FROM lagproof.sequence_definition WHERE seqrelid = relation;
+    FOREACH base_value IN ARRAY ARRAY[sampled_value, definition.first_value] LOOP
+        EXECUTE format('SELECT value, next_value FROM (
+                SELECT value, lead(value, 1, value) OVER (ORDER BY value::numeric * $4) AS next_value
+                FROM (VALUES ($1), ($2), ($3) %s) AS used (value) WHERE value BETWEEN least($1, $2) AND greatest($1, $2)
+            ) AS gap ORDER BY abs(next_value::numeric - value) DESC, value::numeric * $4 DESC LIMIT 1', definition.row_queries)
+        INTO gap_start, gap_end USING base_value, definition.final_value, own_value, definition.increment;
+        gap_length := div(gap_end::numeric - gap_start, definition.increment);
+        distance := div(gap_start::numeric - sampled_value, definition.increment);
+        IF (gap_start::numeric - sampled_value) * definition.increment < 0 THEN
+            distance := definition.cycle_length + distance;
+        END IF;
+        IF gap_length >= 2 AND (gap_length >= div(definition.cycle_length, 100) OR distance <= div(definition.cycle_length, 100)) THEN
+            RETURN NEXT;
+            RETURN;
+        END IF;
+    END LOOP;
+END $$;
+
+-- continue_cyclic_sequence sets a CYCLE sequence, whose furthest row can belong to the previous cycle, to the start of its
+-- unused range. If it has none, the sequence skips a million values after sampled_value, but at most half a cycle.
+CREATE OR REPLACE FUNCTION lagproof.continue_cyclic_sequence(relation regclass, sampled_value bigint)
+RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    furthest_value bigint := pg_sequence_last_value(relation);
+    continued_value bigint;
+BEGIN
+    SELECT setval(relation, coalesce(
+        (SELECT gap_start FROM lagproof.find_unused_range(relation, sampled_value, sampled_value, true)),
+        (seqmin + mod(sampled_value::numeric - seqmin + range_size + skipped_count * seqincrement, range_size))::bigint))
+    INTO continued_value FROM pg_sequence, LATERAL (SELECT seqmax::numeric - seqmin + 1) AS bounds (range_size),
+        LATERAL (SELECT least(1000000, div(range_size, 2 * abs(seqincrement::numeric)))) AS margin (skipped_count)
+    WHERE seqrelid = relation AND sampled_value BETWEEN seqmin AND seqmax;
+    IF continued_value <> furthest_value THEN
+        RAISE WARNING 'sequence % may have wrapped around, so its value % is an estimate; check it against the rows', relation, continued_value;
+    END IF;
+END $$;
+
 -- release_sequences prepares the sequences of a copy that is about to lose its fence without a cutover.
 CREATE OR REPLACE FUNCTION lagproof.release_sequences()
 RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     stopped record;
+    cyclic_sequences lagproof.stopped_sequence[];
 BEGIN
     PERFORM FROM lagproof.fence FOR UPDATE;
+    cyclic_sequences := ARRAY(
+        SELECT stopped_sequence FROM lagproof.stopped_sequence JOIN lagproof.sequence_definition ON seqrelid = relation, lagproof.fence
+        WHERE seqcycle AND sampled_value IS NOT NULL AND mode = 'replica' AND relation NOT IN (SELECT lagproof.list_estimated_sequences()));
     -- An estimated sequence skips a million values after the primary's latest sample, but at most half of those that remain
     -- to it and to the columns that it has not outgrown.
     FOR stopped IN
@@ -279,8 +362,10 @@ BEGIN
     END LOOP;
     PERFORM lagproof.resume_sequences();
     PERFORM lagproof.advance_sequences() FROM lagproof.fence WHERE mode IN ('replica', 'held');
+    PERFORM lagproof.continue_cyclic_sequence(relation, sampled_value) FROM unnest(cyclic_sequences);
 END $$;
 REVOKE ALL ON FUNCTION lagproof.stop_sequences, lagproof.restore_definition, lagproof.widen_sequences, lagproof.resume_sequences,
     lagproof.list_sequences_to_stop, lagproof.stop_replica_sequences, lagproof.exhaust_widened_sequences,
     lagproof.lock_replica_fence, lagproof.restop_changed_sequences,
-    lagproof.start_widened_sequences, lagproof.advance_sequences, lagproof.release_sequences FROM PUBLIC;
+    lagproof.start_widened_sequences, lagproof.advance_sequences, lagproof.release_sequences,
+    lagproof.find_unused_range, lagproof.continue_cyclic_sequence FROM PUBLIC;

@@ -1,14 +1,13 @@
 #!/bin/bash
-# A key of type varchar(10) is 'INV-' and a sequence's value, which leaves six digits. The primary site is lost, and cloud-a is promoted
+# A check constraint limits a serial key to six digits. The primary site is lost, and cloud-a is promoted
 # with the default --sequence-margin.
 # EXPECTED: inserts succeed: a sequence skips "at most half of the range that remains to it and to its columns" (docs/runbook.md).
-# CONTROL=1 declares the key text.
+# CONTROL=1 leaves the constraint out.
 source "$(dirname "$0")/../lib/local_cluster.sh" || exit 2
 
-key_type='varchar(10)'; [ "${CONTROL:-}" = 1 ] && key_type=text
+constraint_sql='CHECK (code <= 999999)'; [ "${CONTROL:-}" = 1 ] && constraint_sql=
 create_cluster <<SQL
-CREATE SEQUENCE invoice_number;
-CREATE TABLE invoice (code $key_type PRIMARY KEY DEFAULT 'INV-' || nextval('invoice_number')::text);
+CREATE TABLE invoice (code serial PRIMARY KEY $constraint_sql);
 INSERT INTO invoice DEFAULT VALUES;
 SQL
 start_migration
@@ -17,5 +16,5 @@ capture_lagproof promote --to cloud-a --accept-data-loss --timeout 60s
 [ $command_status = 0 ] || fail_setup "promote exited with status $command_status"
 insert_output=$(run_sql cloud-a gateway "INSERT INTO invoice DEFAULT VALUES RETURNING code") &&
   report_fault_gone "the next code is $insert_output"
-has_text 'value too long' "$insert_output" || fail_setup "$insert_output"
+has_text 'violates check constraint' "$insert_output" || fail_setup "$insert_output"
 report_fault_exists "promote exits with 0, and every insert then fails: $insert_output"
