@@ -36,6 +36,21 @@ then, and failed there. This was not built.
 
 Only a server module, with `ProcessUtility_hook` and `object_access_hook`, can refuse all of these for every role.
 
+### Further attempts on an old primary
+
+These concern `large_object_on_old_primary_is_lost`, `large_object_on_primary_reaches_no_region`, `role_change_on_old_primary_is_lost` and
+`role_change_with_old_epoch_replicates`. Each ran by hand on the old primary of a local cluster, on version 15.
+
+| Attempt | Result |
+|---|---|
+| Revoke `lo_create`, `lo_creat` and `lo_from_bytea` there only | An ordinary role was refused, a superuser was not, and the preconditions of a rollback held. `GRANT` restored the rights, though not the null `proacl`. But `pg_dump` wrote the three `REVOKE` statements outside schema `lagproof`, so a backup that is restored without that schema would refuse large objects for ever. |
+| The fence's trigger on `pg_largeobject_metadata` and `pg_authid`, with `allow_system_table_mods` | It was created and never fired: PostgreSQL writes its catalogs without the executor. |
+| A session that holds both catalogs in `SHARE` mode | Both statements waited and were not refused, so they would succeed when that session ends. It also blocked a role change in another database of the server. |
+
+None helps on the current primary. A role change there is valid for a session without an epoch, and the catalog row does not show the session's
+settings, so nothing can tell the two apart afterwards. A large object could reach the replicas only by a second mechanism of replication and
+verification, because logical decoding omits catalogs.
+
 ## What names the result
 
 | Result | On the primary | On any other copy |
