@@ -7,6 +7,7 @@ import (
 
 	"lagproof.dev/lagproof/internal/config"
 	"lagproof.dev/lagproof/internal/dev/pgtest"
+	"lagproof.dev/lagproof/internal/schema/control"
 	"lagproof.dev/lagproof/internal/schema/fence"
 	"lagproof.dev/lagproof/internal/topology"
 )
@@ -17,7 +18,7 @@ func TestMissingPublicationHasABlockerWithARemedy(t *testing.T) {
 	listBlockers := func() []string {
 		status := Status{
 			Fence:               fence.State{Mode: fence.ModeOpen, Epoch: 1},
-			MissingPublications: pgtest.QueryValue[[]string](t, dsn, missingPublicationsSQL),
+			MissingPublications: pgtest.QueryValue[[]string](t, dsn, control.MissingPublicationsSQL),
 		}
 		return status.ListBlockers(config.Cutover{}, topology.State{Epoch: 1, PrimarySite: "a"}, "a")
 	}

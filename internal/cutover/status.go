@@ -22,10 +22,6 @@ const (
 	statusInterval = 2 * time.Second
 	// downStatusInterval applies while the database is down, so that its return shows before the next verdict.
 	downStatusInterval = 100 * time.Millisecond
-	// missingPublicationsSQL returns NULL without the first publication, as before an installation or after an uninstallation.
-	missingPublicationsSQL = `SELECT array_agg(name) FROM generate_series(1, 15) AS suffix, concat('lagproof_', suffix) AS name
-		WHERE EXISTS (SELECT FROM pg_publication WHERE pubname = '` + control.PublicationName + `')
-			AND NOT EXISTS (SELECT FROM pg_publication WHERE pubname = name)`
 )
 
 // Status describes one copy's readiness for a cutover.
@@ -143,7 +139,7 @@ func (p *Participant) readStatus(ctx context.Context) (status Status, err error)
 	if status.Fence, err = p.readFence(ctx); err != nil || status.Fence.Mode != fence.ModeOpen {
 		return status, err
 	}
-	if err = p.pool.QueryRow(ctx, missingPublicationsSQL).Scan(&status.MissingPublications); err != nil {
+	if err = p.pool.QueryRow(ctx, control.MissingPublicationsSQL).Scan(&status.MissingPublications); err != nil {
 		return status, err
 	}
 	status.DirectWriter, err = fence.DescribeUnstampedWriter(ctx, p.pool,

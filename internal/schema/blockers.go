@@ -40,6 +40,11 @@ func (s *Service) refreshStatus(
 	if _, err := connection.Exec(ctx, "SELECT lagproof.publish_generated_columns()"); err != nil {
 		return status, fmt.Errorf("publish generated columns: %w", err)
 	}
+	if position.State == control.StatePrimary {
+		if err := s.replaceEmptyPublications(ctx, connection); err != nil {
+			s.environment.Logger.Warn("cannot replace a dropped publication", "error", err)
+		}
+	}
 	if err := retryUnlistedDrop(ctx, s.environment, connection); err != nil {
 		s.environment.Logger.Warn("cannot replay DROP OWNED of an older release", "error", err)
 	}

@@ -23,6 +23,12 @@ const (
 	PublicationPattern = catalog.PublicationPattern
 )
 
+// MissingPublicationsSQL returns an array of the additional publications that the copy lacks. It returns NULL without the
+// first publication, as before an installation or after an uninstallation.
+const MissingPublicationsSQL = `SELECT array_agg(name ORDER BY suffix) FROM generate_series(1, 15) AS suffix, concat('lagproof_', suffix) AS name
+	WHERE EXISTS (SELECT FROM pg_publication WHERE pubname = '` + PublicationName + `')
+		AND NOT EXISTS (SELECT FROM pg_publication WHERE pubname = name)`
+
 // formatVersion is the value of lagproof.format.version that this release reads and writes. Only a migration
 // with which an earlier release cannot work raises it.
 const formatVersion = 1

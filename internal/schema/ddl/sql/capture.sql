@@ -128,10 +128,27 @@ RETURNS boolean[] LANGUAGE sql STABLE AS $function$
     WHERE name_list !~* '^ALL\s'
 $function$;
 
+-- Refuses the drop of one of lagproof's publications, which would interrupt the log and stop the gateways. A restore with --clean
+-- must drop them, or the replicas would repeat its DROP statements. It drops the event triggers first if its dump has them.
+CREATE OR REPLACE FUNCTION lagproof.protect_publications()
+RETURNS void LANGUAGE plpgsql AS $function$
+DECLARE
+    publication_name text;
+BEGIN
+    SELECT address_names[1] INTO publication_name FROM pg_event_trigger_dropped_objects()
+    WHERE classid = 'pg_publication'::regclass AND address_names[1] ~ '{{publication_pattern}}';
+    IF FOUND AND current_setting('lagproof.agent', true) IS DISTINCT FROM 'on' AND current_setting('application_name') <> 'pg_restore' THEN
+        RAISE dependent_objects_still_exist USING
+            MESSAGE = format('cannot drop publication %s because lagproof requires it', publication_name),
+            HINT = 'Run lagproof uninstall, or the script of lagproof uninstall --sql.';
+    END IF;
+END $function$;
+
 -- Saves what the current command dropped, which is available in the sql_drop event only.
 CREATE OR REPLACE FUNCTION lagproof.save_dropped_objects()
 RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on AS $function$
 BEGIN
+    PERFORM lagproof.protect_publications() WHERE tg_tag = 'DROP PUBLICATION';
     PERFORM lagproof.check_expected_drops(tg_tag);
     PERFORM set_config('lagproof.dropped_objects', jsonb_build_object(
         'names', ARRAY(SELECT lagproof.list_guarded_drops(tg_tag)),

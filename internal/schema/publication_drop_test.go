@@ -1,0 +1,60 @@
+package schema_test
+
+import (
+	"testing"
+
+	"github.com/jackc/pgerrcode"
+	"github.com/stretchr/testify/require"
+
+	"lagproof.dev/lagproof/internal/dev/pgtest"
+	"lagproof.dev/lagproof/internal/pg/postgres"
+	"lagproof.dev/lagproof/internal/schema"
+	"lagproof.dev/lagproof/internal/schema/ddl"
+)
+
+func TestDropOfLagproofsPublicationIsRefused(t *testing.T) {
+	t.Parallel()
+	m := newMigration(t, "CREATE TABLE invoice (id int PRIMARY KEY); CREATE PUBLICATION lagproof_report")
+	m.transferSchema(t)
+	for _, server := range []*pgtest.Server{m.sourceServer, m.targetServer} {
+		client := pgtest.Connect(t, server.DSN())
+		for _, sql := range []string{
+			"DROP PUBLICATION lagproof", "DROP PUBLICATION IF EXISTS lagproof_report, lagproof_9 CASCADE",
+			"SET session_replication_role = replica; SET quote_all_identifiers = on; DO 'BEGIN DROP PUBLICATION lagproof_15; END'",
+		} {
+			_, err := client.Exec(t.Context(), sql)
+			require.Equal(t, pgerrcode.DependentObjectsStillExist, postgres.GetSQLState(err), "%s: %v", sql, err)
+		}
+		for _, sql := range []string{
+			"DROP PUBLICATION IF EXISTS lagproof_report", "SET LOCAL lagproof.agent = on; DROP PUBLICATION lagproof_1",
+			"SET LOCAL application_name = pg_restore; DROP PUBLICATION lagproof_2",
+		} {
+			_, err := client.Exec(t.Context(), sql)
+			require.NoError(t, err, sql)
+		}
+		require.Equal(t, 14, pgtest.QueryValue[int](t, server.DSN(), "SELECT count(*) FROM pg_publication"))
+	}
+}
+
+func TestOnlyAnEmptyPublicationIsReplacedWithoutEventTriggers(t *testing.T) {
+	t.Parallel()
+	m := newMigration(t, "CREATE TABLE invoice (id int PRIMARY KEY); CREATE TABLE event (day int) PARTITION BY LIST (day)")
+	callEndpoint(t, m.source, schema.InstallEndpoint)
+	requirePublicationCount := func(expected int, sql string) {
+		t.Helper()
+		m.execOnSource(t, "SET lagproof.agent = on; "+sql)
+		callEndpoint(t, m.source, schema.CheckCutoverEndpoint)
+		require.Equal(t, expected, pgtest.QueryValue[int](t, m.sourceServer.DSN(), "SELECT count(*) FROM pg_publication"), sql)
+	}
+	requirePublicationCount(15, "DROP PUBLICATION lagproof_9")
+	restore := pgtest.Connect(t, m.sourceServer.DSN())
+	_, err := restore.Exec(t.Context(), "SET application_name = pg_restore")
+	require.NoError(t, err)
+	requirePublicationCount(15, ddl.DropTriggersSQL)
+	_, err = restore.Exec(t.Context(), "RESET application_name")
+	require.NoError(t, err)
+	requirePublicationCount(16, "DROP PUBLICATION lagproof_2; CREATE TABLE unmigrated ()")
+	requirePublicationCount(15, `ALTER PUBLICATION lagproof_3 ADD TABLE invoice; ALTER PUBLICATION lagproof DROP TABLE invoice;
+		DROP PUBLICATION lagproof_3`)
+	requirePublicationCount(14, "ALTER PUBLICATION lagproof_4 ADD TABLE invoice; DROP PUBLICATION lagproof")
+}
