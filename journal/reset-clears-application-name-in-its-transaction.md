@@ -8,4 +8,7 @@
 - **Not chosen.** The name as a startup parameter would need a pool for each terminal.
 - **Limit.** A reset inside a function is mended only after its transaction. A string is not changed after a backslash, where the tokens depend on
   settings. The position of a later syntax error in that string counts the inserted text.
+- **No fix for a function.** An assignment after the statement would leave the name empty for the rest of the function and of that
+  statement, which can already store it. PostgreSQL resets only to a value of the login, so a complete fix needs the pool for each
+  terminal. None was built; `reset_in_function_clears_application_name.sh` in `test/knownbugs` shows the fault.
 - **Test.** `TestApplicationNameFollowsAResetAtOnce` in `internal/gateway`.

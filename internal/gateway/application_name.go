@@ -17,6 +17,10 @@ type nameReset struct {
 	next string
 	// isDiscarded is set from DISCARD ALL, which must be alone in its transaction, until refreshSettings.
 	isDiscarded bool
+	// discardPortal points to the name of the portal of DISCARD ALL from its Bind until the next one, or is nil.
+	discardPortal *string
+	// followsDiscard is set from the Execute of that portal until the next request.
+	followsDiscard bool
 }
 
 // insertedAssignments finds the responses to the statements that the gateway has inserted into a Query message.
@@ -49,20 +53,38 @@ func (s *session) forwardKeepingNameLocked(frame *wire.Frame, message *clientMes
 	if s.isPooled && s.applicationName != "" && message.summary.Has(sqlscan.ResetsApplicationName) {
 		sent.insertedAssignments = s.keepApplicationNameLocked(frame, message)
 	} else if frame.Type == wire.Bind || frame.Type == wire.Query {
-		s.nameReset.next = ""
+		s.nameReset.next, s.nameReset.discardPortal = "", nil
 	}
 	s.forwardFrameLocked(frame, sent)
+	if frame.Type == wire.Execute && s.nameReset.discardPortal != nil {
+		portal, _, _ := wire.CutString(frame.Body())
+		s.nameReset.followsDiscard = string(portal) == *s.nameReset.discardPortal
+	}
 	if frame.Type == wire.Execute && s.nameReset.next != "" {
 		s.injectNamedStatementLocked(s.nameReset.next)
 		s.nameReset.next = ""
 	}
 }
 
+// assignDiscardedNameLocked precedes each request. DISCARD ALL has committed and closed every portal, so the assignment gets a
+// transaction of its own, after which the client can still run a statement such as VACUUM.
+func (s *session) assignDiscardedNameLocked(messageType byte) error {
+	followsDiscard := s.nameReset.followsDiscard
+	if s.nameReset.followsDiscard = false; !followsDiscard || messageType == wire.Sync {
+		return nil
+	}
+	s.injectNamedStatementLocked(s.formatNameAssignment(false))
+	return s.injectSyncLocked()
+}
+
 // keepApplicationNameLocked precedes a Query or Bind message with a reset. It may replace frame.Bytes.
 func (s *session) keepApplicationNameLocked(frame *wire.Frame, message *clientMessage) *insertedAssignments {
 	s.nameReset = nameReset{isDiscarded: s.nameReset.isDiscarded || message.summary.Has(sqlscan.Deallocates)}
 	if frame.Type == wire.Bind {
-		if !message.summary.Has(sqlscan.Deallocates) {
+		if message.summary.Has(sqlscan.Deallocates) {
+			portal, _, _ := wire.CutString(frame.Body())
+			s.nameReset.discardPortal = new(string(portal))
+		} else {
 			s.nameReset.next = s.formatNameAssignment(!message.summary.Has(sqlscan.AssignsSetting))
 		}
 		return nil

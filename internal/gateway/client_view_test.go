@@ -7,6 +7,7 @@ import (
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgproto3"
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/require"
 
 	"lagproof.dev/lagproof/internal/config"
@@ -45,6 +46,42 @@ func TestApplicationNameFollowsAResetAtOnce(t *testing.T) {
 			require.NoError(t, client.ExecParams(t.Context(), sql, nil, nil, nil, nil).Read().Err)
 			require.Equal(t, name, string(client.ExecParams(t.Context(), showSQL, nil, nil, nil, nil).Read().Rows[0][0]), sql)
 		}
+	})
+}
+
+func TestApplicationNameFollowsDiscardAllInItsBatch(t *testing.T) {
+	runInBothModes(t, 1, func(t *testing.T, f *fixture) {
+		const discardSQL, showSQL = "DISCARD ALL", "SHOW application_name"
+		const insertSQL = "INSERT INTO item VALUES (1) RETURNING current_setting('application_name')"
+		client := pgtest.Connect(t, f.getDSN("application_name=depot7"))
+		executeSQL(t, client, "CREATE TABLE item (id int)")
+		runBatch := func(statements ...string) (values []string, err error) {
+			var batch pgconn.Batch
+			for _, sql := range statements {
+				batch.ExecParams(sql, nil, nil, nil, nil)
+			}
+			results, err := client.PgConn().ExecBatch(t.Context(), &batch).ReadAll()
+			for _, result := range results {
+				for _, row := range result.Rows {
+					values = append(values, string(row[0]))
+				}
+			}
+			return values, err
+		}
+		// DISCARD ALL and VACUUM fail in a transaction that has run another statement.
+		values, err := runBatch(discardSQL, discardSQL, "VACUUM item", showSQL, "BEGIN", "ROLLBACK", showSQL)
+		require.NoError(t, err)
+		require.Equal(t, []string{"depot7", "depot7"}, values)
+
+		values, err = runBatch(discardSQL, insertSQL, "SELECT 1 / 0")
+		requireSQLState(t, pgerrcode.DivisionByZero, err)
+		require.Equal(t, []string{"depot7"}, values)
+
+		_, err = runBatch("BEGIN", discardSQL, "ROLLBACK", insertSQL)
+		requireSQLState(t, pgerrcode.ActiveSQLTransaction, err)
+		executeSQL(t, client, "ROLLBACK")
+		require.Zero(t, queryValue[int](t, client, "SELECT count(*) FROM item"))
+		require.Equal(t, "depot7", client.PgConn().ParameterStatus("application_name"))
 	})
 }
 

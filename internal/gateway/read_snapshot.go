@@ -4,8 +4,8 @@ import "lagproof.dev/lagproof/internal/gateway/wire"
 
 // A transaction can end without a statement that says so. The server's status then shows that its snapshot is gone.
 
-// recordIdleStatus handles the idle status of a batch that ended after queryCount queries of the admission.
-func (w *readWatch) recordIdleStatus(queryCount uint64) {
+// recordSnapshotEnd handles a batch that left no snapshot, and ended after queryCount queries of the admission.
+func (w *readWatch) recordSnapshotEnd(queryCount uint64) {
 	w.requirement.hasSnapshot = w.requirement.hasSnapshot && queryCount != w.queryCount
 }
 

@@ -43,3 +43,34 @@ func TestPositionIsRefusedOnlyAfterTheSnapshotOfItsTransaction(t *testing.T) {
 		})
 	}
 }
+
+func TestQueryStringThatEndsItsTransactionEndsItsSnapshot(t *testing.T) {
+	const beginSQL = "BEGIN ISOLATION LEVEL REPEATABLE READ"
+	f := startFixture(t, withReadTimeout(0))
+	executeSQL(t, f.installFence(targetSite, control.StateCopying), advanceSQL, 3, "1min")
+	for name, test := range map[string]struct {
+		expected string
+		queries  []string
+	}{
+		"BEGIN":       {"", []string{beginSQL, "TABLE item; COMMIT;" + beginSQL}},
+		"chained":     {"", []string{beginSQL + "; TABLE item; COMMIT AND CHAIN; SAVEPOINT a; SHOW work_mem"}},
+		"later query": {pgerrcode.ActiveSQLTransaction, []string{beginSQL, "TABLE item; COMMIT AND CHAIN; TABLE item"}},
+		"next string": {pgerrcode.ActiveSQLTransaction, []string{beginSQL, "TABLE item; COMMIT AND CHAIN", "TABLE item"}},
+		"savepoint":   {pgerrcode.ActiveSQLTransaction, []string{beginSQL, "SAVEPOINT a; TABLE item; ROLLBACK TO a"}},
+		"skipped COMMIT": {pgerrcode.ActiveSQLTransaction, []string{
+			beginSQL + "; SAVEPOINT a", "SELECT 1 / 0; COMMIT AND CHAIN", "ROLLBACK TO a",
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			reader := pgtest.Connect(t, f.getReadDSN("lagproof.max_staleness=1h"))
+			for _, sql := range test.queries {
+				if err := trySQL(reader, sql); err != nil {
+					requireSQLState(t, pgerrcode.DivisionByZero, err)
+				}
+			}
+			executeSQL(t, reader, "SET lagproof.min_position = 3")
+			err := trySQL(reader, "TABLE item")
+			require.Equal(t, test.expected, postgres.GetSQLState(err), "%v", err)
+		})
+	}
+}

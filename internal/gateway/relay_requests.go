@@ -130,6 +130,9 @@ func (s *session) handleRequestLocked(frame *wire.Frame) error {
 	s.isHandlingRequest = true
 	defer func() { s.isHandlingRequest = false }()
 	s.requests.isBatchOpen = s.requests.isBatchOpen || !s.requests.isCopying
+	if err := s.assignDiscardedNameLocked(frame.Type); err != nil {
+		return err
+	}
 	refusal, err := s.checkRequestLocked(frame.Type, &message.summary)
 	if err != nil {
 		return err

@@ -194,7 +194,9 @@ func (s *session) trackResponseLocked(frame *wire.Frame) (isForClient bool, err 
 		if len(body) == 1 && body[0] == wire.StatusIdle {
 			// A pipeline keeps its permit from one transaction to the next.
 			s.transactionStartTime = time.Now()
-			s.reads.recordIdleStatus(oldest.queryCount)
+			s.reads.recordSnapshotEnd(oldest.queryCount)
+		} else if oldest.endsSnapshot && len(body) == 1 && body[0] != wire.StatusFailed {
+			s.reads.recordSnapshotEnd(oldest.queryCount)
 		}
 	case wire.RowDescription, wire.NoData, wire.ParameterDescription:
 		if frame.Type == wire.ParameterDescription && oldest.parameterTypes != nil {

@@ -31,6 +31,8 @@ type request struct {
 	epochChange *epochChange
 	// queryCount is readWatch.queryCount at the time of a message of the client.
 	queryCount uint64
+	// endsSnapshot is set for a Query message that leaves no snapshot if all of its statements succeed.
+	endsSnapshot bool
 	// result, if set, receives the rows of an injected request that fit in one frame.
 	result *reply
 	// copyEndCount is the number of CopyDone and CopyFail messages that follow the request. Each delimits a COPY whose

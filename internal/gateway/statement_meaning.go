@@ -137,6 +137,12 @@ func (s *session) endImplicitBlockLocked(messageType byte, used *statement) erro
 		queue.isInTransaction && !batch.hasPortal && !batch.followsOtherBatch {
 		return nil
 	}
+	return s.injectSyncLocked()
+}
+
+// injectSyncLocked ends the transaction of the gateway's statements, and keeps the client's batch open.
+func (s *session) injectSyncLocked() error {
+	batch, queue := &s.statements.batch, &s.requests
 	// After an error, the server must skip the client's messages until the client's own Sync.
 	s.serverOutput = wire.AppendHeader(s.serverOutput, wire.Flush, 0)
 	if err := s.waitUntilLocked(func() bool { return queue.isEmpty() || queue.isCopying }); err != nil {

@@ -6,6 +6,7 @@ var requirementFlags = map[string]Flags{"lagproof.min_position": AssignsMinPosit
 func (s *Summary) scanRequirement(input lexer) {
 	var hasSavepoint, hasQuery bool
 	for len(input.input) > 0 {
+		var control Summary
 		current := input.readToken()
 		switch {
 		case current.isKeyword("set"):
@@ -17,7 +18,12 @@ func (s *Summary) scanRequirement(input lexer) {
 		case current.isKeyword("savepoint", "release", "lock"):
 			hasSavepoint = true
 		case current.kind == tokenEnd, current.isSymbol(';'), current.isKeyword("reset", "show"):
-		case !new(Summary).scanTransactionControl(current, input):
+		case control.scanTransactionControl(current, input):
+			if control.Has(EndsTransaction) {
+				s.Flags |= EndsLastSnapshot
+			}
+		default:
+			s.Flags &^= EndsLastSnapshot
 			if hasQuery = true; s.Has(AssignsMinPosition) {
 				s.Flags |= ContinuesAfterMinPosition
 			}

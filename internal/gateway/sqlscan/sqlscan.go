@@ -84,6 +84,8 @@ const (
 	ContinuesAfterMinPosition
 	// OnlyControlsSavepoint is set if SAVEPOINT, RELEASE or LOCK is all that excludes OnlyControlsSession. They take no snapshot.
 	OnlyControlsSavepoint
+	// EndsLastSnapshot is set if a transaction ends, and no later statement takes a snapshot.
+	EndsLastSnapshot
 )
 
 // Summary is the result of Scan.
