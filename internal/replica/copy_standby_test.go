@@ -1,6 +1,9 @@
 package replica_test
 
 import (
+	"log/slog"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -105,9 +108,17 @@ func TestCopyContinuesOnThePrimaryAfterAChunkExceedsTheBuffer(t *testing.T) {
 		ANALYZE item`)
 	cluster.addSourceStandby()
 	cluster.Config.Copy.Workers, cluster.Config.Copy.ChunkSize = 1, 4<<20
+	logFile, err := os.Create(filepath.Join(t.TempDir(), "source.log"))
+	require.NoError(t, err)
+	defer logFile.Close()
+	source := cluster.source.env
+	source.Logger = slog.New(slog.NewMultiHandler(source.Logger.Handler(), slog.NewTextHandler(logFile, nil)))
 	cluster.startMigration()
 	cluster.requireExactReplication()
 	require.NotZero(t, cluster.source.readCounter(t, standbyChunkCounter))
+	logText, err := os.ReadFile(logFile.Name())
+	require.NoError(t, err)
+	require.Contains(t, string(logText), "exceeds the buffer of 8388608 bytes")
 }
 
 // A backend that waits to write to its client ignores recovery conflicts, and so stops the standby's replay.
