@@ -110,7 +110,7 @@ func TestCopyContinuesOnThePrimaryAfterAChunkExceedsTheBuffer(t *testing.T) {
 	cluster.Config.Copy.Workers, cluster.Config.Copy.ChunkSize = 1, 4<<20
 	logFile, err := os.Create(filepath.Join(t.TempDir(), "source.log"))
 	require.NoError(t, err)
-	defer logFile.Close()
+	defer func() { require.NoError(t, logFile.Close()) }()
 	source := cluster.source.env
 	source.Logger = slog.New(slog.NewMultiHandler(source.Logger.Handler(), slog.NewTextHandler(logFile, nil)))
 	cluster.startMigration()
