@@ -43,19 +43,21 @@ func (s *statement) formatDefinition(view *typeView) string {
 	return string(definition)
 }
 
-// translateParameterTypes follows a move to another copy. source and target are nil if the client has never seen the
-// ID of a user-defined type; the target then infers those types.
+// translateParameterTypes follows a move to another copy, also for result columns. source and target are nil if the client
+// has never seen the ID of a user-defined type; the target then infers those types.
 func (t *statementTable) translateParameterTypes(source, target *upstream.Types) {
 	for _, prepared := range t.confirmed {
-		for index, id := range prepared.parameterTypes {
-			if !isUserType(id) {
-				continue
+		for _, ids := range [][]uint32{prepared.parameterTypes, prepared.resultType.userTypeIDs} {
+			for index, id := range ids {
+				if !isUserType(id) {
+					continue
+				}
+				translated, isKnown := uint32(0), true
+				if source != nil {
+					translated, isKnown = source.TranslateID(id, target)
+				}
+				ids[index], prepared.hasDroppedType = translated, prepared.hasDroppedType || !isKnown
 			}
-			translated, isKnown := uint32(0), true
-			if source != nil {
-				translated, isKnown = source.TranslateID(id, target)
-			}
-			prepared.parameterTypes[index], prepared.hasDroppedType = translated, prepared.hasDroppedType || !isKnown
 		}
 	}
 }

@@ -24,6 +24,7 @@ func TestPositionIsRefusedOnlyAfterTheSnapshotOfItsTransaction(t *testing.T) {
 		"LOCK":                  {"", [][]string{{"BEGIN", "LOCK item IN ACCESS SHARE MODE", assignSQL, readSQL}}},
 		"repeated BEGIN":        {pgerrcode.ActiveSQLTransaction, [][]string{{"BEGIN", readSQL}, {"BEGIN"}, {assignSQL}, {readSQL}}},
 		"same batch":            {pgerrcode.ActiveSQLTransaction, [][]string{{readSQL}, {readSQL, assignSQL, readSQL}}},
+		"DISCARD ALL":           {"", [][]string{{"BEGIN", assignSQL, readSQL, "COMMIT"}, {"DISCARD ALL"}, {readSQL}}},
 		"unexecuted assignment": {"", [][]string{
 			{"BEGIN", "SELECT set_config('lagproof.min_position', '3', true) WHERE false", "COMMIT AND CHAIN", readSQL},
 		}},

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"hash/maphash"
+	"slices"
 	"strings"
 
 	"github.com/jackc/pgerrcode"
@@ -37,7 +38,7 @@ type statement struct {
 	resultType             resultType
 	// parameterTypes are those that the server chose at the first Parse, with the IDs of typeView.route, or nil.
 	parameterTypes []uint32
-	// hasDroppedType is set if one of them does not exist on that route.
+	// hasDroppedType is set if one of them, or a type of the result, does not exist on that route.
 	hasDroppedType bool
 	// generation equals statementTable.generation while the server connection has the statement.
 	generation uint64
@@ -97,21 +98,35 @@ func (b *batchProgress) addMessage(frame *wire.Frame, summary *sqlscan.Summary) 
 	}
 }
 
-// resultType is a hash of a statement's result columns. It is 0 if there are none, or none are known.
-type resultType uint64
+// resultType describes a statement's result columns.
+type resultType struct {
+	// hash is 0 if there are no columns, or none are known. It treats all user-defined types as equal.
+	hash uint64
+	// userTypeIDs lists those types with the IDs of typeView.route. An ID is 0 after a move that did not translate it.
+	userTypeIDs []uint32
+}
 
-func computeResultType(rowDescription []byte) resultType {
+func (r resultType) matches(actual resultType) bool {
+	return r.hash == actual.hash &&
+		slices.EqualFunc(r.userTypeIDs, actual.userTypeIDs, func(id, actualID uint32) bool { return id == 0 || id == actualID })
+}
+
+func computeResultType(rowDescription []byte) (result resultType) {
 	var description pgproto3.RowDescription
 	if description.Decode(rowDescription) != nil {
-		return 0
+		return result
 	}
 	var digest maphash.Hash
 	digest.SetSeed(resultTypeSeed)
 	for _, column := range description.Fields {
 		maphash.WriteComparable(&digest, string(column.Name))
 		maphash.WriteComparable(&digest, min(column.DataTypeOID, firstUserObjectID))
+		if isUserType(column.DataTypeOID) {
+			result.userTypeIDs = append(result.userTypeIDs, column.DataTypeOID)
+		}
 	}
-	return resultType(digest.Sum64() | 1)
+	result.hash = digest.Sum64() | 1
+	return result
 }
 
 // setConfirmed replaces the statement name, or removes it if created is nil.
@@ -317,7 +332,9 @@ func (s *session) restoreStatementLocked(messageType byte, name string) error {
 		return nil
 	}
 	parse := request{messageType: wire.Parse, isInjected: true}
-	if missing.resultType == 0 {
+	// The columns of a FETCH are those of the current cursor.
+	checksResult := missing.resultType.hash != 0 && !sqlscan.IsFetch([]byte(missing.definition))
+	if !checksResult {
 		parse.finish = func(result outcome) {
 			if result == outcomeSucceeded {
 				s.statements.markPrepared(missing)
@@ -328,7 +345,7 @@ func (s *session) restoreStatementLocked(messageType byte, name string) error {
 		s.injectLocked(request{messageType: wire.Close}, newClose(name))
 		s.requests.addRequest(parse)
 		s.serverOutput = wire.AppendParse(s.serverOutput, name, missing.formatDefinition(&s.types))
-	}); err != nil || missing.resultType == 0 {
+	}); err != nil || !checksResult {
 		return err
 	}
 	var actual resultType
@@ -337,7 +354,8 @@ func (s *session) restoreStatementLocked(messageType byte, name string) error {
 	if err := s.waitUntilLocked(s.requests.isEmpty); err != nil {
 		return err
 	}
-	if actual == missing.resultType {
+	if missing.resultType.matches(actual) {
+		missing.resultType = actual
 		s.statements.markPrepared(missing)
 	} else {
 		s.injectFailureLocked(resultTypeChanged)

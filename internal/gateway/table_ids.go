@@ -36,6 +36,11 @@ type tableOrigin struct {
 	isLookedUp bool
 }
 
+// newLateError returns cause for a response. The server has the statement by then, so the SQLSTATE must not suggest a retry.
+func newLateError(cause *clientError) error {
+	return newFatalError(pgerrcode.TransactionResolutionUnknown, "%s (the last statement may have committed)", cause.message)
+}
+
 // getOrigin returns nil if the client has not received id.
 func (t *tableIDs) getOrigin(id uint32) *tableOrigin {
 	if origin := t.origins[id]; origin != nil || id < firstUserObjectID {
@@ -50,7 +55,7 @@ func (t *tableIDs) recordDescription(description *pgproto3.RowDescription, sourc
 		switch origin := t.getOrigin(field.TableOID); {
 		case field.TableOID < firstUserObjectID, origin != nil && origin.source == source:
 		case origin != nil && origin.isLookedUp:
-			return errTableIDsChanged
+			return newLateError(errTableIDsChanged)
 		case origin != nil:
 			origin.source = nil
 		case len(t.origins) == maxTableIDs:

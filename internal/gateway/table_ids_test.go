@@ -41,7 +41,7 @@ func checkTableIDs(t *testing.T, mode func(*config.Gateway)) {
 	require.Equal(t, id, readTableID(ordinary, "refund"))
 	requireSQLState(t, pgerrcode.AdminShutdown, trySQL(late, lookupSQL))
 	executeSQL(t, caching, "TABLE invoice")
-	requireSQLState(t, pgerrcode.AdminShutdown, trySQL(caching, "TABLE refund"))
+	requireSQLState(t, pgerrcode.TransactionResolutionUnknown, trySQL(caching, "INSERT INTO refund VALUES (1) RETURNING paid"))
 	f.server = target
 	fresh := f.connectClient()
 	readTableID(fresh, "refund")

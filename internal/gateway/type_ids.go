@@ -183,7 +183,7 @@ func (v *typeView) translateDescription(frame *wire.Frame, isInjected bool) (err
 	for _, id := range ids {
 		translated, isKnown := v.server.TranslateID(*id, v.client)
 		if isNew := !isKnown && isUserType(*id) && !isInjected; isNew && v.client.GetType(*id).Name != "" {
-			return errTypeIDsChanged
+			return newLateError(errTypeIDsChanged)
 		} else if isNew && v.isTranslating {
 			v.hasNewIDs = true
 		}

@@ -8,6 +8,7 @@ func (s *Summary) scanRequirement(input lexer) {
 	for len(input.input) > 0 {
 		var control Summary
 		current := input.readToken()
+		afterFirst := input
 		switch {
 		case current.isKeyword("set"):
 			rest := input
@@ -15,11 +16,11 @@ func (s *Summary) scanRequirement(input lexer) {
 				rest = afterScope
 			}
 			s.Flags |= requirementFlags[readSettingName(rest)]
-		case current.isKeyword("savepoint", "release", "lock"):
+		case current.isKeyword("savepoint", "release", "lock"), current.isKeyword("discard") && afterFirst.readToken().isKeyword("all"):
 			hasSavepoint = true
 		case current.kind == tokenEnd, current.isSymbol(';'), current.isKeyword("reset", "show"):
 		case control.scanTransactionControl(current, input):
-			if control.Has(EndsTransaction) {
+			if hasQuery && control.Has(EndsTransaction) {
 				s.Flags |= EndsLastSnapshot
 			}
 		default:

@@ -82,9 +82,10 @@ const (
 	AssignsParameterName
 	// ContinuesAfterMinPosition is set if a statement that may read rows follows one with AssignsMinPosition.
 	ContinuesAfterMinPosition
-	// OnlyControlsSavepoint is set if SAVEPOINT, RELEASE or LOCK is all that excludes OnlyControlsSession. They take no snapshot.
+	// OnlyControlsSavepoint is set if SAVEPOINT, RELEASE, LOCK or DISCARD ALL is all that excludes OnlyControlsSession. They
+	// leave no snapshot.
 	OnlyControlsSavepoint
-	// EndsLastSnapshot is set if a transaction ends, and no later statement takes a snapshot.
+	// EndsLastSnapshot is set if a transaction ends after the last statement that takes a snapshot.
 	EndsLastSnapshot
 )
 
@@ -448,6 +449,9 @@ func FindPrepare(sql []byte, name string) (found []byte) {
 	}
 	return found
 }
+
+// IsFetch reports whether the single statement sql is FETCH.
+func IsFetch(sql []byte) bool { return (&lexer{input: sql}).readToken().isKeyword("fetch") }
 
 // MayFetch reports whether the single statement sql is FETCH, or EXECUTE, whose operand can be a FETCH.
 func MayFetch(sql []byte) bool {
