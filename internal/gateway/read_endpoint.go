@@ -225,6 +225,9 @@ func (s *shard) describeShortfall(progress *upstream.Progress, requirement readR
 	if progress.IsLocked {
 		return "is applying a schema change or TRUNCATE, which can wait for its other readers"
 	}
+	if progress.MayBeBackup {
+		return "is a primary that may lack logged transactions; see lagproof status"
+	}
 	if progress.State != control.StateStreaming {
 		// A primary has every write, unless a cutover or a promotion that it has not seen has already replaced it.
 		primary := s.primary.route.Load()

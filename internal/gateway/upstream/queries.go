@@ -34,7 +34,9 @@ type Progress struct {
 	AdvancedAt time.Time
 	// IsLocked is true if the applier holds or awaits the table's lock. PositionRow is then the previous one.
 	IsLocked bool
-	run      serverRun
+	// MayBeBackup is true for a primary that is unconfirmed, or fenced because it may lack logged transactions.
+	MayBeBackup bool
+	run         serverRun
 }
 
 // IsDescribedBy reports whether progress was observed on the connection's server.
@@ -110,6 +112,20 @@ func (m *monitor) readPosition(ctx context.Context) (row control.PositionRow, er
 	return row, err
 }
 
+// mayBeBackup reads the mode last, because checkConfirmation also succeeds once the fence is held.
+func (m *monitor) mayBeBackup(ctx context.Context) (isHeld bool, err error) {
+	if err := m.checkConfirmation(ctx); errors.Is(err, control.ErrUnconfirmed) {
+		return true, nil
+	} else if err != nil {
+		return false, err
+	}
+	err = m.connection.QueryRow(ctx, "SELECT mode = 'held' FROM lagproof.fence").Scan(&isHeld)
+	if postgres.GetSQLState(err) == pgerrcode.UndefinedTable {
+		return false, nil // An uninstallation has dropped the schema since the read of the position.
+	}
+	return isHeld, err
+}
+
 // GetProgress returns the latest observation.
 func (c *Copy) GetProgress() *Progress { return c.progress.Load() }
 
@@ -136,6 +152,9 @@ func (c *Copy) ReadProgress(ctx context.Context, oldest time.Time) (*Progress, e
 		}
 		if isInstalled && err == nil {
 			next.PositionRow, err = current.readPosition(ctx)
+		}
+		if err == nil && next.State == control.StatePrimary {
+			next.MayBeBackup, err = current.mayBeBackup(ctx)
 		}
 		if postgres.GetSQLState(err) == pgerrcode.LockNotAvailable {
 			next.PositionRow, next.IsLocked, err = previous.PositionRow, true, nil
