@@ -11,7 +11,7 @@ fails again, both steps are rolled back.
 
 **Rejected.** Negating only unique columns: a later statement can add the unique index.
 
-**What remains.** A statement that takes neither negative nor large values, such as `CHECK (number BETWEEN 1 AND 999999)`
-(`bounded_serial_values_stop_resync`).
+A statement that takes neither negative nor large values, such as `CHECK (number BETWEEN 1 AND 999999)`, failed even so. The retry now also tries
+six smaller offsets, so a statement that cannot succeed runs up to eight times.
 
-**Test.** `TestMissedVolatileDefaultKeepsRowsThatThePrimaryLacks`.
+**Test.** `TestMissedVolatileDefaultKeepsRowsThatThePrimaryLacks` and `TestMissedSequenceValuesDifferFromThoseOfThePrimary`.

@@ -8,7 +8,16 @@ replica had 293 of 400 rows, and the verdict was `match`. Its quarantine had the
 **Cause.** The summaries were equal at the statement, so the replica emptied the table. Nothing compares the summary's row count with the
 WAL and the primary's rows afterwards.
 
-**Open.** No fix has been tried. Keeping the rows would make each such resync need an operator. The row count of the summary could be
-the base of the count of lost rows.
+**Fix.** The replica records how many rows it clears, and now quarantines them also when a later statement makes it clear the table, unless a
+foreign key references that. If the primary has fewer rows than that count plus the inserts and minus the deletes in its WAL, its rows become mismatches.
+`repair --from REPLICA` refuses them with every option, because it would empty the primary's table, and names the quarantine.
 
-**Test.** `page_lost_after_volatile_default_in_gap_is_deleted.sh`, which is expected to fail.
+**Rejected.** Keeping the rows: later statements of an ordinary migration, such as `SET NOT NULL` after a backfill, would fail on them.
+
+**Cost.** One count of the table on each side. A delete after such a statement needs an operator if its WAL is gone or if it is in the
+transaction of a rewrite.
+
+**What remains.** A mismatch needs a row, so the loss of every row that the gap left in the table is not reported
+(`only_page_lost_after_volatile_default_in_gap_is_deleted.sh`). A count also misses a changed value, and a loss that inserts without WAL make up for.
+
+**Test.** `TestVolatileDefaultInAGapHidesNoLaterDamage`.

@@ -9,3 +9,5 @@
   A hash of all roles in the fingerprint was considered and not built. It changes with each `CREATE ROLE`, so only a small table could
   depend on it, and it misses a rename that is undone between two reads of the catalog.
 - **Test.** `TestRenameCountsIdentifyTheFormerName` in `internal/pg/catalog`.
+- **Renamed roles, still open.** Adding each role's name and OID to the rename counts was designed and not built. The table would be indexed again as soon
+  as one copy has the new name, and since each server's roles are renamed separately, one false report of damage would become a mismatch and a repair.

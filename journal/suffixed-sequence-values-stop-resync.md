@@ -7,7 +7,9 @@ needed an operator. It is a regression of [the fix that keeps resent rows from r
 
 **Cause.** The replica appends `-` to its own values of such a column, so the conversion fails. The retry of a missed statement changes only numbers.
 
-**Open.** Removing the suffix, or adding none in a gap, was rejected without an attempt: the values would again equal those of other rows on the
-primary, which would replace rows that only the replicas have. A stopped resync loses nothing.
+**Fix.** The retry replaces the first character with the `-`, which restores the length and still differs from the primary's values.
 
-**Test.** `suffixed_sequence_values_stop_resync.sh`, which is expected to fail.
+**Rejected.** Removing the suffix, or adding none in a gap: the values would again equal those of other rows on the
+primary, which would replace rows that only the replicas have.
+
+**Test.** `TestMissedSequenceValuesDifferFromThoseOfThePrimary`.

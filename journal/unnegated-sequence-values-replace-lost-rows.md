@@ -15,8 +15,12 @@ or from its domain is changed too.
 
 **Cost.** A restored row has such a value. A replica with surplus rows stops applying if the column takes none of them.
 
-**What remains.** In a gap the values still collide if the column takes none of the other values (`bounded_serial_in_gap_evicts_lost_rows`);
-failing there would stop ordinary resyncs. By the code they also do if a function calls `nextval` only through another function in a gap, or
-if the column of a function's values takes no other.
+**In a gap** the values at first still collided if the column took none of the other values, as with `CHECK (number BETWEEN 1 AND 999999)`, or if a
+function called `nextval` only through another function. The replica now also tries half of each power of ten from 10^9 to 10^4 as the offset, if that is at least
+twice its largest value, and `-` as the first character of a string. If nothing fits, the statement fails and the resync waits for an operator
+(`narrow_unique_serial_in_gap_stops_resync.sh`). The lock that `nextval` takes shows that a function has used a sequence, which replaces a search of its source.
 
-**Test.** `TestResentRowsNeitherEvictNorDuplicateKeptRows`.
+**What remains,** by the code. The values collide if the primary's sequence reaches the offset during the resync, if a later statement adds the unique index to a
+string column or to one that a function fills, or if a function derives a value that is neither a number nor a string from a sequence.
+
+**Test.** `TestResentRowsNeitherEvictNorDuplicateKeptRows` and `TestMissedSequenceValuesDifferFromThoseOfThePrimary`.

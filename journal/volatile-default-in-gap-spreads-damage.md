@@ -13,7 +13,7 @@ A first version let `repair --from REPLICA` restore a damaged row with the repli
 `--revert-written`.
 
 It also required a differing column, but the 16-bit checksums of one in 65,536 rows are equal. For the same reason one
-damaged value in 65,536 still passes as a write.
+damaged value in 65,536 [passed as a write](equal-checksum-spreads-damage-in-gap.md).
 
 A table without a key, or whose key the statement computes, was [fixed later](resent-rows-replace-lost-rows.md).
 

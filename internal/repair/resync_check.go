@@ -66,7 +66,29 @@ func (p *pass) findRestoreBlockers(ctx context.Context, rows []ledger.DivergedRo
 			}
 		}
 	}
+	if err := p.blockClearedTables(ctx, rows, blockers); err != nil {
+		return nil, err
+	}
 	return blockers, p.blockReplacedRows(ctx, rows, blockers)
+}
+
+// blockClearedTables sets the blocker of each of rows that the witness lacks because it has cleared the table. No option
+// lifts it, because the restoration would empty the primary's table too.
+func (p *pass) blockClearedTables(ctx context.Context, rows []ledger.DivergedRow, blockers []blocker) error {
+	for index, row := range rows {
+		site := p.policy.getWitness(row)
+		if difference := row.Differences[site]; difference.IsResync && difference.Replica.Sum.Count == 0 &&
+			row.IsUnexplained() && p.isSelected(row) {
+			classifier, err := p.getClassifier(ctx, site, row.Table)
+			if err != nil {
+				return err
+			}
+			if classifier.evidence.altered.ClearedRowCount > 0 {
+				blockers[index] = blockerDonorCleared
+			}
+		}
+	}
+	return nil
 }
 
 // blockReplacedRows sets the blocker of each of rows that a write of its damaged version may have replaced. Without a

@@ -72,13 +72,17 @@ func (c *rowClassifier) classifyRows(ctx context.Context, rows []ledger.Diverged
 	if c.evidence == nil || c.evidence.isTruncated {
 		return statuses, nil
 	}
+	isComputed, err := c.findComputedDifferences(ctx, rows)
+	if err != nil {
+		return nil, err
+	}
 	versions, err := c.readVersions(ctx, rows)
 	for index := 0; index < len(rows) && err == nil; index++ {
 		row := rows[index]
 		switch difference := row.Differences[c.replicaSite]; {
 		case isAbsentOnPrimary(difference):
 			statuses[index], err = c.classifyAbsentRow(ctx, row)
-		case c.isComputedDifference(row):
+		case isComputed[index]:
 			statuses[index] = walscan.Written
 		case c.isHiddenByRewrite(row, versions[index]):
 			statuses[index] = c.classifyRewrittenRow(row)
@@ -86,6 +90,9 @@ func (c *rowClassifier) classifyRows(ctx context.Context, rows []ledger.Diverged
 			statuses[index], err = c.conclude(ctx, areRewrittenRowsInserted, versions[index].status, c.checkAbsentRows)
 		default:
 			statuses[index] = versions[index].status
+		}
+		if err == nil && statuses[index] == walscan.Written && c.mayLackClearedRows(row) {
+			statuses[index] = walscan.Unknown
 		}
 	}
 	return statuses, err
@@ -112,7 +119,7 @@ func (c *rowClassifier) classifyAbsentRow(ctx context.Context, row ledger.Diverg
 	return c.conclude(ctx, areAbsentRowsDeleted, walscan.Written, c.checkDeletedRows)
 }
 
-// isComputedDifference reports whether row differs in no column other than those that the replica has computed itself.
+// isComputedDifference reports whether the checksums of row differ in no column other than those that the replica has computed itself.
 // The checksum of a column has 16 bits, so in a large table some such rows differ in none.
 func (c *rowClassifier) isComputedDifference(row ledger.DivergedRow) bool {
 	difference := row.Differences[c.replicaSite]
@@ -217,6 +224,13 @@ func (c *rowClassifier) checkAbsentRows(ctx context.Context) (bool, error) {
 		return nil
 	})
 	return areRemoved, err
+}
+
+// mayLackClearedRows reports whether the primary has row in a table with fewer rows than the replica has cleared, plus the
+// gap's writes. No row of the replica can show that loss.
+func (c *rowClassifier) mayLackClearedRows(row ledger.DivergedRow) bool {
+	clearedCount := c.evidence.altered.ClearedRowCount
+	return clearedCount > 0 && c.evidence.startRowCount < clearedCount && !isAbsentOnPrimary(row.Differences[c.replicaSite])
 }
 
 // countLostRows returns by how many rows the primary falls short of the replica at its start, plus the gap's writes.

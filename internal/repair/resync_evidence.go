@@ -59,7 +59,7 @@ type tableEvidence struct {
 	isUnchangedBeforeRewrite bool
 	altered                  replica.AlteredColumns
 	// startRowCount is the stored rows, less what the WAL has added since the start. It is -1 if the WAL names the
-	// keys of the table, or if damage prevents the count.
+	// keys of a table that the replica has not cleared, or if damage prevents the count.
 	startRowCount int64
 	// hasUncountedRemovals is true if startRowCount may lack deleted rows.
 	hasUncountedRemovals bool
@@ -154,8 +154,16 @@ func (s *Service) readEvidence(
 		evidence.start, evidence.gap = start, &walscan.Gap{Horizon: horizon, KeepsUpdatedKeys: true}
 		evidence.openingXID, evidence.laterCommits, evidence.hasStarted, evidence.hasStartCommit = openingXID, nil, false, false
 	}
+	var altered replica.AlteredColumns
+	if table != nil {
+		agent, _ := s.env.Config.FindAgent(s.env.Node.Shard, site)
+		altered, err = replica.AlteredColumnsEndpoint.Call(ctx, s.env.Client, agent, table.Catalog.Name)
+		if err != nil && rpc.GetCode(err) != rpc.CodeUnsupported {
+			return nil, markNetworkFailure(err)
+		}
+	}
 	var rowCount int64
-	isCounted := table != nil && !walscan.CanDecodeKeys(table.Catalog)
+	isCounted := table != nil && (!walscan.CanDecodeKeys(table.Catalog) || altered.ClearedRowCount > 0)
 	if isCounted {
 		rowCount, evidence.lastSnapshot, err = snapshot.CountRows(ctx, conn, table.Catalog)
 		isCounted = !isCausedByDamage(err)
@@ -183,7 +191,8 @@ func (s *Service) readEvidence(
 		return nil, err
 	}
 	described := evidence.describeTable(table.Catalog, fileNodes, isKeyChanged)
-	if err := s.describeRewrite(ctx, conn, site, evidence.gap, table.Catalog, fileNodes, described); err != nil {
+	described.altered = altered
+	if err := describeRewrite(ctx, conn, evidence.gap, table.Catalog, fileNodes, described); err != nil {
 		return nil, err
 	}
 	if isCounted {

@@ -9,8 +9,6 @@ import (
 
 	"lagproof.dev/lagproof/internal/pg/catalog"
 	"lagproof.dev/lagproof/internal/pg/walscan"
-	"lagproof.dev/lagproof/internal/platform/rpc"
-	"lagproof.dev/lagproof/internal/replica"
 )
 
 const attributesSQL = "SELECT jsonb_agg(" + walscan.AttributeSQL + ` ORDER BY attnum)
@@ -34,14 +32,10 @@ func addFormerFiles(ctx context.Context, conn *pgx.Conn, gap *walscan.Gap, oid u
 
 // describeRewrite adds to described the keys that the gap wrote before a rewrite of table, which gives every row a new
 // xmin. fileNodes are the known files of table, newest first.
-func (s *Service) describeRewrite(ctx context.Context, conn *pgx.Conn, site string, gap *walscan.Gap,
+func describeRewrite(ctx context.Context, conn *pgx.Conn, gap *walscan.Gap,
 	table *catalog.Table, fileNodes []uint32, described *tableEvidence) error {
-	agent, _ := s.env.Config.FindAgent(s.env.Node.Shard, site)
-	altered, err := replica.AlteredColumnsEndpoint.Call(ctx, s.env.Client, agent, table.Name)
-	if err != nil && rpc.GetCode(err) != rpc.CodeUnsupported {
-		return markNetworkFailure(err)
-	}
-	described.altered, described.updatedKeys = altered, map[string]bool{}
+	altered := described.altered
+	described.updatedKeys = map[string]bool{}
 	if altered.IsRekeyed {
 		// A key in the WAL can now belong to another row.
 		described.removedKeys, described.isComplete = nil, false

@@ -121,6 +121,7 @@ func New(env *host.Environment, logClient *changelog.Client, verification *verif
 	stageEndpoint.Handle(env.Server, service.stageBatch)
 	commitEndpoint.Handle(env.Server, service.commitBatch)
 	fetchEndpoint.Handle(env.Server, service.fetchBatch)
+	hashColumnsEndpoint.Handle(env.Server, service.hashColumns)
 	dropDeadPagesEndpoint.Handle(env.Server, service.handleDropDeadPages)
 	permitEndpoint.Handle(env.Server, service.grantPermit)
 	QuarantineEndpoint.Handle(env.Server, service.listQuarantine)

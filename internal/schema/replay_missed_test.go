@@ -94,6 +94,37 @@ func TestMissedVolatileDefaultKeepsRowsThatThePrimaryLacks(t *testing.T) {
 	})
 }
 
+func TestMissedSequenceValuesDifferFromThoseOfThePrimary(t *testing.T) {
+	runForEachVersion(t, func(t *testing.T, version pgtest.Option) {
+		const rowsSQL = "INSERT INTO invoice SELECT generate_series(1, 3)"
+		m := newMigration(t, `CREATE SEQUENCE reference; CREATE DOMAIN bounded AS int CHECK (VALUE BETWEEN 1 AND 999999);
+			CREATE FUNCTION get_next() RETURNS bigint LANGUAGE plpgsql AS 'BEGIN RETURN nextval(''reference''); END';
+			CREATE FUNCTION get_number() RETURNS bigint LANGUAGE plpgsql AS 'BEGIN RETURN get_next(); END';
+			CREATE FUNCTION get_token() RETURNS text LANGUAGE plpgsql AS 'BEGIN RETURN md5(random()::text); END';
+			CREATE TABLE invoice (id int PRIMARY KEY);`+rowsSQL, version)
+		m.transferSchema(t)
+		pgtest.Exec(t, m.targetServer.DSN(), "SET lagproof.bypass_fence = on;"+rowsSQL+`; INSERT INTO invoice VALUES (4);
+			UPDATE lagproof.position SET state = 'resync_required'; INSERT INTO lagproof.resync_start (position) VALUES (1)`)
+		for _, step := range []struct{ statement, condition string }{
+			{"ADD token text DEFAULT get_token() UNIQUE", "token !~ '-'"},
+			{"ADD a bigint DEFAULT get_number() UNIQUE", "a < 0"},
+			{"ADD b serial UNIQUE CHECK (b BETWEEN 1 AND 999999)", "b > 500000"},
+			{"ADD c serial", "c < 0"},
+			{"ALTER c TYPE bounded", "c > 500000"},
+			{"ADD d text DEFAULT lpad(nextval('reference')::text, 8, '0') UNIQUE", "d LIKE '%-'"},
+			{"ALTER d TYPE varchar(8)", "d LIKE '-0%'"},
+			{"ADD e char(8) DEFAULT lpad(nextval('reference')::text, 8, '0') UNIQUE", "e LIKE '-0%'"},
+		} {
+			m.replicateDDL(t, "ALTER TABLE invoice "+step.statement)
+			assert.Equal(t, "0 4", pgtest.QueryValue[string](t, m.targetServer.DSN(),
+				"SELECT concat_ws(' ', (SELECT count(*) FROM lagproof.ddl_failure), count(*)) FROM invoice WHERE "+step.condition), step.statement)
+		}
+		m.replicateDDL(t, "ALTER TABLE invoice ADD f serial UNIQUE CHECK (f BETWEEN 1 AND 9)")
+		require.Equal(t, "1 4", pgtest.QueryValue[string](t, m.targetServer.DSN(),
+			"SELECT concat_ws(' ', (SELECT count(*) FROM lagproof.ddl_failure), count(*)) FROM invoice"))
+	})
+}
+
 func TestStatementThatFailsOnSurplusRowsDoesNotEmptyTheTable(t *testing.T) {
 	t.Parallel()
 	m := newMigration(t, "CREATE TABLE invoice (id int PRIMARY KEY, amount int); INSERT INTO invoice VALUES (1, 1)")

@@ -252,6 +252,11 @@ func waitForHorizons(t *testing.T, cluster *harness.Cluster, xid uint64) {
 
 // damageWithoutRestart changes the first byte of text in the primary's file, and makes the server read that again.
 func damageWithoutRestart(t *testing.T, cluster *harness.Cluster, table, text string) {
+	modifyWithoutRestart(t, cluster, table, text, func(content []byte) { filedamage.FindText(t, content, text)[0] ^= 1 })
+}
+
+// modifyWithoutRestart applies modify to the primary's file, and waits until the server has no row with the note text.
+func modifyWithoutRestart(t *testing.T, cluster *harness.Cluster, table, text string, modify func(content []byte)) {
 	dsn := cluster.GetDSN(0, "onprem")
 	directory := cluster.GetEndpoints().Shards[0].Copies["onprem"].DataDirectory
 	// A query of every row sets the hint bits, so that the server does not write the page again.
@@ -259,7 +264,7 @@ func damageWithoutRestart(t *testing.T, cluster *harness.Cluster, table, text st
 	path := filepath.Join(directory, pgtest.QueryValue[string](t, dsn, "SELECT pg_relation_filepath('"+table+"')"))
 	content, err := os.ReadFile(path)
 	require.NoError(t, err)
-	filedamage.FindText(t, content, text)[0] ^= 1
+	modify(content)
 	require.NoError(t, os.WriteFile(path, content, 0o600))
 	harness.WaitUntil(t, "the page is evicted", func() bool {
 		pgtest.Exec(t, strings.Replace(dsn, "/app", "/postgres", 1), `CREATE EXTENSION IF NOT EXISTS pg_prewarm;

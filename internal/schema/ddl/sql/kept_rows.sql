@@ -104,28 +104,47 @@ BEGIN
     END IF;
 END $function$;
 
+-- Returns the offsets to try, largest first, for a column with an upper bound. Each is half of a power of ten.
+CREATE OR REPLACE FUNCTION lagproof.list_bounded_offsets()
+RETURNS bigint[] LANGUAGE sql IMMUTABLE AS $function$
+    SELECT '{500000000, 50000000, 5000000, 500000, 50000, 5000}'::bigint[]
+$function$;
+
+-- Returns the SQL expression that adds value_offset to the absolute value of a column. It divides by zero at a value above half of
+-- value_offset, because the primary's sequence could then reach the results during the resync.
+CREATE OR REPLACE FUNCTION lagproof.format_offset_value(column_name text, value_offset bigint)
+RETURNS text LANGUAGE sql IMMUTABLE AS $function$
+    SELECT format('pg_catalog.abs(%1$I) OPERATOR(pg_catalog.+) (%2$s OPERATOR(pg_catalog./) (pg_catalog.abs(%1$I) OPERATOR(pg_catalog.<=) %3$s)::integer)',
+        column_name, value_offset, value_offset / 2)
+$function$;
+
 -- Negates the values that this copy's sequences have given to the new columns with column_ids. The primary gives the same values
 -- to other rows, each of which would evict a row here if the column is or becomes unique.
--- A unique column that takes no negative number gets an offset or, if it is a string, a suffix. If that fails too, so does this
--- function, unless the statement is_missed. With is_reversed, it instead moves the negative values above that offset.
-CREATE OR REPLACE FUNCTION lagproof.negate_sequence_values(payload jsonb, column_ids text[], is_missed boolean, is_reversed boolean DEFAULT false)
+-- A unique column that takes no negative number gets an offset or, if it is a string, a '-' after it or as its first character.
+-- If that fails too, so does this function. With reversal_offset, it instead moves the negative numbers above an offset of at most
+-- that, and the final '-' of a string to its first character.
+CREATE OR REPLACE FUNCTION lagproof.negate_sequence_values(payload jsonb, column_ids text[], is_missed boolean, reversal_offset bigint DEFAULT NULL)
 RETURNS void LANGUAGE plpgsql AS $function$
 DECLARE
     target record;
     expression text;
+    expressions text[];
+    -- nextval locks its sequence until the transaction ends, through however many functions it was called.
+    has_used_sequence boolean := EXISTS (
+        SELECT FROM pg_locks JOIN pg_class ON pg_class.oid = relation
+        WHERE pid = pg_backend_pid() AND mode = 'RowExclusiveLock' AND relkind = 'S' AND relnamespace <> 'lagproof'::regnamespace);
 BEGIN
     <<next_column>>
     FOR target IN
         SELECT format('ALTER TABLE %s ALTER %I TYPE %s USING ', attrelid::regclass, attname, format_type(atttypid, atttypmod)) AS prefix, attname,
-            is_unique, has_sequence,
-            CASE WHEN (SELECT typcategory FROM pg_type WHERE oid = atttypid) = 'S' THEN format('pg_catalog.textcat(%I, ''-'')', attname)
-                ELSE format('%I OPERATOR(pg_catalog.+) %s', attname, value_offset) END AS fallback,
-            format('CASE WHEN %1$I OPERATOR(pg_catalog.<) 0 THEN %2$s OPERATOR(pg_catalog.-) %1$I ELSE %1$I END', attname, value_offset) AS reversal
-        FROM pg_attribute, LATERAL (SELECT 1::bigint << CASE attlen WHEN 2 THEN 14 WHEN 4 THEN 30 ELSE 52 END) AS shifted (value_offset),
+            is_unique, has_sequence, (SELECT typcategory FROM pg_type WHERE oid = atttypid) AS category,
+            1::bigint << CASE attlen WHEN 2 THEN 14 WHEN 4 THEN 30 ELSE 52 END AS value_offset
+        FROM pg_attribute,
             LATERAL (SELECT EXISTS (SELECT FROM pg_index WHERE indrelid = attrelid AND indisunique AND attnum = ANY (indkey))) AS indexed (is_unique),
             LATERAL (
                 -- Any function can call nextval. In a gap, changing the values of all would make later statements fail.
-                SELECT attidentity <> '' OR count(seqrelid) > 0, bool_or(lanname NOT IN ('c', 'internal') AND (NOT is_missed OR prosrc ~* 'nextval'))
+                SELECT attidentity <> '' OR count(seqrelid) > 0,
+                    bool_or(lanname NOT IN ('c', 'internal') AND (NOT is_missed OR has_used_sequence OR reversal_offset IS NOT NULL))
                 FROM pg_depend LEFT JOIN pg_sequence ON refclassid = 'pg_class'::regclass AND seqrelid = refobjid
                 LEFT JOIN (pg_proc JOIN pg_language ON pg_language.oid = prolang) ON refclassid = 'pg_proc'::regclass AND pg_proc.oid = refobjid
                 WHERE classid = 'pg_attrdef'::regclass AND objid IN (SELECT oid FROM pg_attrdef WHERE adrelid = attrelid AND adnum = attnum)
@@ -136,9 +155,20 @@ BEGIN
             JOIN pg_attribute ON attrelid = split_part(column_id, '.', 1)::oid AND attnum = split_part(column_id, '.', 2)::smallint)
           AND attinhcount = 0 AND (has_sequence OR is_unique AND has_function)
     LOOP
-        FOREACH expression IN ARRAY CASE WHEN is_reversed THEN ARRAY[target.reversal] ELSE array_remove(
-            ARRAY[format('OPERATOR(pg_catalog.-) %I', target.attname), CASE WHEN target.is_unique THEN target.fallback END], NULL) END
-        LOOP
+        expressions := ARRAY[format('OPERATOR(pg_catalog.-) %I', target.attname)];
+        IF reversal_offset IS NOT NULL AND target.category = 'S' THEN
+            expressions := ARRAY[format('pg_catalog.regexp_replace(%I, ''^.(.*)-$'', E''-\\1'')', target.attname)];
+        ELSIF reversal_offset IS NOT NULL THEN
+            expressions := ARRAY[format('CASE WHEN %1$I OPERATOR(pg_catalog.<) 0 THEN %2$s ELSE %1$I END',
+                target.attname, lagproof.format_offset_value(target.attname, least(target.value_offset, reversal_offset)))];
+        ELSIF target.is_unique AND target.category = 'S' THEN
+            expressions := ARRAY[format('pg_catalog.textcat(%I, ''-'')', target.attname),
+                format('pg_catalog.regexp_replace(%I, ''^.'', ''-'')', target.attname)];
+        ELSIF target.is_unique THEN
+            expressions := expressions || format('%I OPERATOR(pg_catalog.+) %s', target.attname, target.value_offset) || ARRAY(
+                SELECT lagproof.format_offset_value(target.attname, unnest(lagproof.list_bounded_offsets())));
+        END IF;
+        FOREACH expression IN ARRAY expressions LOOP
             BEGIN
                 PERFORM lagproof.execute_with_sequences('SELECT lagproof.execute_as_role($1)',
                     payload || jsonb_build_object('statement', target.prefix || expression));
@@ -147,7 +177,7 @@ BEGIN
                 -- The column does not take the values of expression.
             END;
         END LOOP;
-        IF target.is_unique AND target.has_sequence AND NOT is_missed THEN
+        IF target.is_unique AND reversal_offset IS NULL AND (target.has_sequence OR is_missed AND target.category IN ('N', 'S')) THEN
             RAISE 'the values of unique column % can equal those of other rows on the primary', target.attname;
         END IF;
     END LOOP;

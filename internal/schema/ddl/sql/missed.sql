@@ -26,6 +26,18 @@ BEGIN
     USING (pg_identify_object_as_address('pg_class'::regclass, relation, 0)).object_names, column_names;
 END $function$;
 
+-- Moves the rows of relation to the quarantine or, if a foreign key references it and includes_referenced, deletes them. After a
+-- statement that is_missed, no row shows whether the primary loses some before the resync, so this records their count.
+CREATE OR REPLACE FUNCTION lagproof.clear_redundant_table(relation regclass, includes_referenced boolean, is_missed boolean DEFAULT true)
+RETURNS void LANGUAGE plpgsql AS $function$
+BEGIN
+    UPDATE lagproof.resync_start SET cleared_row_counts = jsonb_build_object(relation::oid, lagproof.query_text(
+        relation, format('SELECT pg_catalog.count(*)::pg_catalog.text FROM ONLY %s', relation))) || cleared_row_counts
+    WHERE is_missed;
+    PERFORM lagproof.quarantine_table_rows(relation) WHERE NOT EXISTS (SELECT FROM pg_constraint WHERE confrelid = relation);
+    PERFORM lagproof.clear_table(relation) WHERE includes_referenced;
+END $function$;
+
 -- Lists the columns of relations, with a value that changes when ALTER TABLE computes the column.
 CREATE OR REPLACE FUNCTION lagproof.list_column_versions(relations oid[])
 RETURNS TABLE (relation_oid oid, column_id text, column_version text, has_missing_value boolean, is_key boolean) LANGUAGE sql AS $function$
@@ -56,8 +68,9 @@ BEGIN
     IF differing_oids = '{}' AND unmatched_oids <> '{}' AND NOT payload ? 'keeps_rows' THEN
         RAISE 'a table has no key, or the statement computes it';
     END IF;
-    PERFORM lagproof.clear_table(relation) FROM unnest(CASE WHEN is_missed THEN unmatched_oids ELSE resent_oids END) AS relation
-    WHERE relation <> ALL (differing_oids);
+    PERFORM lagproof.clear_table(relation) FROM unnest(resent_oids) AS relation WHERE NOT is_missed AND relation <> ALL (differing_oids);
+    PERFORM lagproof.clear_redundant_table(relation, includes_referenced => true) FROM unnest(unmatched_oids) AS relation
+    WHERE is_missed AND relation <> ALL (differing_oids);
     PERFORM lagproof.negate_sequence_values(payload, ARRAY(
         SELECT column_id FROM lagproof.list_column_versions(differing_oids) WHERE NOT earlier ? column_id), is_missed);
     IF is_missed THEN
@@ -77,9 +90,9 @@ BEGIN
     IF kept_oids IS NOT NULL THEN
         PERFORM lagproof.execute_on_resent_tables(captured, kept_oids, is_missed);
     ELSE
-        PERFORM lagproof.quarantine_table_rows(relation)
+        PERFORM lagproof.clear_redundant_table(relation, includes_referenced => false, is_missed => is_missed)
         FROM jsonb_array_elements_text(captured -> 'resent_tables') AS table_name, to_regclass(table_name) AS relation
-        WHERE lagproof.find_publication(relation) IS NOT NULL AND NOT EXISTS (SELECT FROM pg_constraint WHERE confrelid = relation);
+        WHERE lagproof.find_publication(relation) IS NOT NULL;
         PERFORM lagproof.execute_captured_statement(captured);
     END IF;
     RETURN true;
@@ -119,8 +132,8 @@ BEGIN
 END $function$;
 
 -- Replays a missed statement that has failed again, after reversing negate_sequence_values in the computed columns that it names.
--- If it names none or fails again, this does nothing and returns false.
-CREATE OR REPLACE FUNCTION lagproof.retry_on_positive_values(captured jsonb)
+-- If it names none or fails again, this does nothing and returns false. max_offset bounds the offset of their values.
+CREATE OR REPLACE FUNCTION lagproof.retry_on_positive_values(captured jsonb, max_offset bigint)
 RETURNS boolean LANGUAGE plpgsql AS $function$
 DECLARE
     column_ids text[] := ARRAY(
@@ -133,7 +146,7 @@ BEGIN
     END IF;
     DELETE FROM lagproof.ddl_failure WHERE payload ->> 'token' = captured ->> 'token';
     DELETE FROM lagproof.ddl_history WHERE token = (captured ->> 'token')::uuid;
-    PERFORM lagproof.negate_sequence_values(captured, column_ids, is_missed => true, is_reversed => true);
+    PERFORM lagproof.negate_sequence_values(captured, column_ids, is_missed => true, reversal_offset => max_offset);
     PERFORM lagproof.replay_on_any_rows(captured, is_missed => true, is_retry => true);
     IF EXISTS (SELECT FROM lagproof.ddl_failure WHERE payload ->> 'token' = captured ->> 'token') THEN
         RAISE 'roll back the block';
@@ -151,6 +164,7 @@ DECLARE
     is_in_resync boolean := EXISTS (SELECT FROM lagproof.position WHERE state = 'resync_required');
     differing_oids oid[] := '{}';
     is_replayed boolean := false;
+    max_offset bigint;
 BEGIN
     PERFORM set_config('lagproof.merged_tables', '', true);
     IF captured ->> 'version' IN ('1', '2') AND captured ->> 'tag' = 'ALTER TABLE'
@@ -180,9 +194,11 @@ BEGIN
     PERFORM lagproof.replay_ddl(captured);
     IF is_missed AND is_in_resync AND NOT is_retry AND captured ->> 'tag' = 'ALTER TABLE'
         AND EXISTS (SELECT FROM lagproof.ddl_failure WHERE payload ->> 'token' = captured ->> 'token') THEN
-        IF lagproof.retry_on_positive_values(captured) THEN
-            RETURN;
-        END IF;
+        FOREACH max_offset IN ARRAY (1::bigint << 52) || lagproof.list_bounded_offsets() LOOP
+            IF lagproof.retry_on_positive_values(captured, max_offset) THEN
+                RETURN;
+            END IF;
+        END LOOP;
     END IF;
     IF column_versions IS NOT NULL THEN
         UPDATE lagproof.resync_start SET converted_columns = converted_columns || ARRAY(
@@ -194,7 +210,7 @@ BEGIN
     END IF;
     IF is_missed AND is_in_resync THEN
         -- No row of these tables can equal the primary's any more, and they have shown that it had lost none.
-        PERFORM lagproof.clear_table(relation_oid)
+        PERFORM lagproof.clear_redundant_table(relation_oid, includes_referenced => true)
         FROM lagproof.resync_start, lagproof.list_column_versions(redundant_oids)
         JOIN pg_attribute ON attrelid = relation_oid AND attnum = split_part(column_id, '.', 2)::smallint
         WHERE pg_relation_size(relation_oid) > 0 GROUP BY relation_oid

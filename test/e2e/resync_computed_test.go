@@ -1,0 +1,85 @@
+package e2e
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"lagproof.dev/lagproof/internal/dev/pgtest"
+	"lagproof.dev/lagproof/internal/verify/digest/rowhash"
+	"lagproof.dev/lagproof/test/filedamage"
+	"lagproof.dev/lagproof/test/harness"
+)
+
+// findCollidingNote returns a value whose column checksum stays the same if the lowest bit of its first byte flips.
+func findCollidingNote() string {
+	getChecksum := func(value string) string {
+		return string(append(rowhash.Image{byte(len(value))}, value...).AppendChecksums(nil))
+	}
+	for index := 0; ; index++ {
+		if suffix := fmt.Sprintf("ote-%d.", index); getChecksum("n"+suffix) == getChecksum("o"+suffix) {
+			return "n" + suffix
+		}
+	}
+}
+
+func TestVolatileDefaultInAGapHidesNoLaterDamage(t *testing.T) {
+	t.Parallel()
+	note := findCollidingNote()
+	cluster := harness.StartVerified(t, harness.Options{InitSQL: `
+		CREATE TABLE invoice (id int PRIMARY KEY, note text); INSERT INTO invoice VALUES (1, '` + note + `'), (2, 'intact');
+		CREATE TABLE event AS SELECT n AS id, format('event-%s.', n) AS note FROM generate_series(1, 400) AS n;
+		CREATE TABLE rekeyed AS TABLE event; ALTER TABLE rekeyed ADD PRIMARY KEY (id); CREATE TABLE intact AS TABLE event`,
+		Arguments: []string{
+			"--postgres-bin", pgtest.GetBinDirectory(t, 15), "--postgres-setting", "wal_keep_size=256MB",
+			"--postgres-setting", "shared_buffers=16MB",
+		},
+	})
+	requireNewGenerationIsApplied(t, cluster)
+	flushIndexes(cluster)
+	dsn := cluster.GetDSN(0, "onprem")
+	expectedMismatches := map[string]int{"onprem public.invoice different": 1}
+	runWithoutLogStores(cluster, func() {
+		dropLogSlot(t, cluster)
+		for _, table := range []string{"invoice", "event", "rekeyed", "intact"} {
+			pgtest.Exec(t, dsn, "ALTER TABLE "+table+" ADD token uuid DEFAULT gen_random_uuid()")
+		}
+		pgtest.Exec(t, dsn, `ALTER TABLE rekeyed DROP CONSTRAINT rekeyed_pkey, ADD PRIMARY KEY (token);
+			DELETE FROM intact WHERE id <= 9; INSERT INTO intact VALUES (1000); UPDATE intact SET note = 'updated' WHERE id = 20`)
+		damageWithoutRestart(t, cluster, "invoice", note)
+		for _, table := range []string{"event", "rekeyed"} {
+			modifyWithoutRestart(t, cluster, table, "event-1.", func(content []byte) { clear(filedamage.GetPage(content, 0)) })
+			expectedMismatches["onprem public."+table+" extra"] = pgtest.QueryValue[int](t, dsn, "SELECT count(*) FROM "+table)
+		}
+	})
+	waitForMismatches(t, cluster, "", expectedMismatches)
+	refusal := cluster.Run("repair", "--from", "cloud-a", "--revert-written", "--restore-deleted", "--timeout", "1m")
+	requireStdout(t, refusal.RequireExit(t, harness.ExitRefused), "quarantine export")
+	require.Equal(t, note, pgtest.QueryValue[string](t, dsn, "SELECT note FROM invoice WHERE id = 1"))
+	for _, table := range []string{"event", "rekeyed"} {
+		require.Equal(t, expectedMismatches["onprem public."+table+" extra"], pgtest.QueryValue[int](t, dsn, "SELECT count(*) FROM "+table))
+		require.Equal(t, 400, pgtest.QueryValue[int](t, cluster.GetDSN(0, "cloud-a"),
+			"SELECT count(*) FROM lagproof.quarantine WHERE table_name = $1", table))
+	}
+	cluster.MustRun("repair", "--from", "onprem", "--timeout", "1m")
+	cluster.WaitForMatch()
+}
+
+// requireNewGenerationIsApplied makes cloud-c learn of a gap after a write and a statement of the next generation, and requires that
+// it needs no repair.
+func requireNewGenerationIsApplied(t *testing.T, cluster *harness.Cluster) {
+	const generationSQL = "SELECT generation FROM lagproof.position"
+	replicaDSN := cluster.GetDSN(0, "cloud-c")
+	flushIndexes(cluster)
+	cluster.InjectFault("kill", "cloud-c-0", "--only", "process")
+	generation := pgtest.QueryValue[int64](t, replicaDSN, generationSQL)
+	runWithoutLogStores(cluster, func() { dropLogSlot(t, cluster) })
+	harness.WaitUntil(t, "cloud-a follows the new generation", func() bool {
+		return pgtest.QueryValue[int64](t, cluster.GetDSN(0, "cloud-a"), generationSQL) > generation
+	})
+	pgtest.Exec(t, cluster.GetDSN(0, "onprem"), "UPDATE intact SET note = 'updated' WHERE id = 21; CREATE TABLE payment (id int PRIMARY KEY)")
+	cluster.InjectFault("start", "cloud-c-0")
+	cluster.WaitForMatch()
+	require.Zero(t, pgtest.QueryValue[int](t, replicaDSN, "SELECT count(*) FROM lagproof.quarantine"))
+}
