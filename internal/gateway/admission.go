@@ -196,6 +196,7 @@ func (s *session) finishIfIdleLocked() {
 	if s.isPooled && s.server != nil && !s.hasNewServer && !s.isClaimed {
 		// The server reports no change if the previous client had the same value.
 		s.observations.hasBackslashEscapes = s.server.Parameters["standard_conforming_strings"] == "off"
+		s.observations.clientEncoding = s.server.Parameters["client_encoding"]
 	}
 	if !s.canFinishLocked() {
 		return

@@ -210,7 +210,7 @@ func (s *session) summarizeSQLLocked(body []byte) sqlscan.Summary {
 
 // scanSQLLocked leaves the event loop for a large string, which can take seconds.
 func (s *session) scanSQLLocked(sql []byte) sqlscan.Summary {
-	hasBackslashEscapes := s.observations.hasBackslashEscapes
+	hasBackslashEscapes, encoding := s.observations.hasBackslashEscapes, s.observations.clientEncoding
 	if len(sql) > maxRetainedOutputSize {
 		s.flushToServerLocked()
 		s.socket.Detach()
@@ -221,9 +221,11 @@ func (s *session) scanSQLLocked(sql []byte) sqlscan.Summary {
 	if s.endpoint.kind == readEndpoint {
 		scan = sqlscan.ScanReadOnly
 	}
-	summary := scan(sql, hasBackslashEscapes)
-	s.addFunctionFlags(&summary, sql, hasBackslashEscapes)
-	return summary
+	return sqlscan.ScanEncoded(sql, encoding, func() sqlscan.Summary {
+		summary := scan(sql, hasBackslashEscapes)
+		s.addFunctionFlags(&summary, sql, hasBackslashEscapes)
+		return summary
+	})
 }
 
 // beginBatchLocked ensures that the session has a permit and a server connection for a new batch.

@@ -100,15 +100,16 @@ func (s *session) collectResponsesLocked(output []byte) ([]byte, error) {
 		}
 		switch frame.Type {
 		case wire.DataRow:
-			oldest := s.requests.getOldest()
-			if oldest.result != nil && !frame.IsContinuation && frame.RemainingSize == 0 {
-				oldest.result.addRow(frame.Body())
-			}
-			if oldest.isInjected || !s.types.translateRow(&frame) {
+			if !s.trackRowLocked(&frame) {
 				continue
 			}
 			s.commits.hasRows = true
 		case wire.CopyData:
+			if isComplete, err := s.types.checkCopyRow(&frame); err != nil {
+				return output, err
+			} else if !isComplete {
+				continue
+			}
 			s.commits.hasRows = true
 		case wire.NotificationResponse:
 			// A function of the previous client may have run LISTEN.
@@ -139,10 +140,21 @@ func (s *session) collectResponsesLocked(output []byte) ([]byte, error) {
 	}
 }
 
+// trackRowLocked handles a frame of a DataRow, and may replace frame.Bytes.
+func (s *session) trackRowLocked(frame *wire.Frame) (isForClient bool) {
+	oldest := s.requests.getOldest()
+	if oldest.result != nil && !frame.IsContinuation && frame.RemainingSize == 0 {
+		oldest.result.addRow(frame.Body())
+	}
+	return !oldest.isInjected && s.types.translateRow(frame)
+}
+
 func (s *session) recordParameterLocked(body []byte) {
 	s.server.recordParameter(body)
 	if bytes.HasPrefix(body, []byte("standard_conforming_strings\x00")) {
 		s.observations.hasBackslashEscapes = bytes.Equal(body, escapesOffStatus)
+	} else if bytes.HasPrefix(body, []byte("client_encoding\x00")) {
+		s.observations.clientEncoding = s.server.Parameters["client_encoding"]
 	}
 }
 
@@ -185,6 +197,8 @@ func (s *session) trackResponseLocked(frame *wire.Frame) (isForClient bool, err 
 		}
 		s.cancels.mustRepeat = false
 		s.server.mustClose = s.server.mustClose || s.requests.hasIgnoredSync
+	case wire.CopyOutResponse:
+		s.types.isCopyBinary = bytes.HasPrefix(body, []byte{pgproto3.BinaryFormat})
 	case wire.CommandComplete:
 		if !oldest.isInjected {
 			s.statements.trackCommand(body, &oldest)

@@ -63,7 +63,7 @@ func (n *successor) replayStatements(
 ) error {
 	var closes []pgproto3.Message
 	for name, previous := range n.state.statements {
-		if !previous.isSame(statements[name]) {
+		if current, exists := statements[name]; !exists || !previous.isSame(current) {
 			closes = append(closes, newClose(name))
 			delete(n.placeholderNames, name)
 		}
@@ -78,7 +78,7 @@ func (n *successor) replayStatements(
 		if err != nil {
 			return err
 		}
-		names, batches = append(names, name), append(batches, formatWithSetup(prepared.setup, messages...)...)
+		names, batches = append(names, name), append(batches, formatWithSetup(prepared.setup, append(messages, newDescribe(name))...)...)
 	}
 	if len(closes)+len(names) == 0 {
 		n.isComplete = true
@@ -89,19 +89,22 @@ func (n *successor) replayStatements(
 		return err
 	}
 	n.state.statements, batches = statements, nil
+	isComplete := true
 	for index, name := range names {
-		failure := replies[1+2*index].err
-		if prepared := statements[name]; !prepared.isFromSQL && (failure != nil || prepared.failure != nil) {
+		prepared, failure := statements[name], replies[1+2*index].err
+		if !prepared.isFromSQL && (failure != nil || prepared.failure != nil) {
 			n.placeholderNames[name] = true
 		}
 		if failure != nil {
+			batches = append(batches, formatBatch(prepared.newPlaceholder(name, failure)))
+		}
+		if failure != nil || prepared.failure == nil && !hasSameColumns(ctx, prepared.columns, replies[1+2*index].columns, source, n.server.route) {
 			// The target may not have applied the statement's DDL yet, so the next replay tries again.
-			batches = append(batches, formatBatch(statements[name].newPlaceholder(name, failure)))
-			statements[name] = preparedStatement{}
+			statements[name], isComplete = preparedStatement{}, false
 		}
 	}
 	_, err = n.server.exchange(ctx, batches...)
-	n.isComplete = len(batches) == 0
+	n.isComplete = isComplete
 	return err
 }
 

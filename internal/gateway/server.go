@@ -73,6 +73,7 @@ type server struct {
 type reply struct {
 	rows           [][]string
 	functionResult string
+	columns        []resultColumn
 	err            *clientError
 	// handleRow, if set, is called with each row.
 	handleRow func([]string)
@@ -239,6 +240,8 @@ func (c *collector) handleFrame(frame *wire.Frame) (isDone bool) {
 			current.addRow(c.row[wire.HeaderSize:])
 			c.row = nil
 		}
+	case wire.RowDescription:
+		current.columns = decodeResultColumns(frame.Body())
 	case wire.FunctionCallResponse:
 		result := binaryValue(frame.Body())
 		current.functionResult = string(result.takeValue())

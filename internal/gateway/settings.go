@@ -63,6 +63,7 @@ type observations struct {
 	hasChangedSettings  bool
 	ownEpoch            ownEpoch
 	hasBackslashEscapes bool
+	clientEncoding      string
 	// hiddenState names state that no query can list, or is empty.
 	hiddenState string
 	// mayBeUnmovable is set by a statement that creates session state, until the session is inspected.
@@ -123,6 +124,11 @@ func resolveSettingNames(summary *sqlscan.Summary, afterName []byte) {
 		}
 	}
 	summary.SettingNames = slices.Clip(summary.SettingNames)
+	for _, number := range summary.DefinitionParameters {
+		if number >= 1 && number <= len(values) {
+			summary.RecordLocalName(values[number-1])
+		}
+	}
 	for _, number := range summary.NameParameters {
 		if number < 1 || number > len(values) {
 			summary.Flags |= sqlscan.ComputesSettingName

@@ -219,6 +219,7 @@ func (s *session) sendGreeting(opened *server) error {
 		s.settings.values[name] = defaults[name]
 	}
 	s.observations.hasBackslashEscapes = opened.Parameters["standard_conforming_strings"] == "off"
+	s.observations.clientEncoding = opened.Parameters["client_encoding"]
 	s.statements.recordSettings(opened)
 	greeting := slices.Concat(wire.AppendMessages(nil, &pgproto3.AuthenticationOk{}), opened.Notices,
 		[]byte(s.report.Value()))

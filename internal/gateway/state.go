@@ -59,6 +59,8 @@ type preparedStatement struct {
 	preparedAt string
 	// setup assigns the settings under which the statement was prepared.
 	setup []string
+	// columns describes the result on the session's own connection.
+	columns []resultColumn
 	// failure is set if DDL has invalidated the statement.
 	failure *clientError
 }
@@ -210,6 +212,9 @@ func validateStatements(ctx context.Context, attached *server, statements, known
 			statements[name] = prepared
 		} else if prepared.failure == nil && !prepared.isSame(known[name]) {
 			names = append(names, name)
+		} else {
+			prepared.columns = known[name].columns
+			statements[name] = prepared
 		}
 	}
 	for len(names) > 0 {
@@ -224,6 +229,7 @@ func validateStatements(ctx context.Context, attached *server, statements, known
 		var retriedNames []string
 		for index, name := range names {
 			validated := statements[name]
+			validated.columns = replies[2*index].columns
 			// The session may since have used the statement under another search_path or role.
 			if validated.failure = replies[2*index].err; validated.failure != nil && validated.isFromSQL && len(validated.setup) > 0 {
 				validated.setup, retriedNames = nil, append(retriedNames, name)

@@ -196,6 +196,15 @@ func (t *statementTable) trackCommand(tag []byte, sent *request) {
 	}
 }
 
+// closeAllInBatch records that the open batch has run DEALLOCATE ALL or DISCARD ALL.
+func (t *statementTable) closeAllInBatch() {
+	for name := range t.confirmed {
+		if name != "" {
+			t.inBatch[name] = nil
+		}
+	}
+}
+
 // findMissing returns the statement name if the session has it and the server connection does not.
 func (t *statementTable) findMissing(name string) *statement {
 	_, isInBatch := t.inBatch[name]
@@ -236,6 +245,9 @@ func (s *session) forwardRequestLocked(frame *wire.Frame, message *clientMessage
 	}
 	if table.deallocatedNames != nil && (frame.Type == wire.Query || frame.Type == wire.Execute) {
 		sent.deallocatedNames, table.deallocatedNames = table.deallocatedNames, nil
+		if len(*sent.deallocatedNames) == 0 {
+			table.closeAllInBatch()
+		}
 		if sent.finish == nil {
 			sent.finish = func(outcome) {}
 		}

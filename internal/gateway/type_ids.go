@@ -44,7 +44,9 @@ type typeView struct {
 	// columnTypes holds the server's ID for each binary column of the current result that may contain IDs, and
 	// otherwise 0. It is nil if there is no such column.
 	columnTypes []uint32
-	// row holds the frames of an incomplete DataRow.
+	// isCopyBinary describes the latest COPY TO STDOUT.
+	isCopyBinary bool
+	// row holds the frames of an incomplete DataRow or CopyData message.
 	row []byte
 }
 
@@ -216,17 +218,24 @@ func (v *typeView) translateRow(frame *wire.Frame) bool {
 	if v.columnTypes == nil || !v.isTranslating {
 		return true
 	}
-	v.row = append(v.row, frame.Bytes...)
-	if frame.RemainingSize > 0 {
+	if !v.assembleRow(frame) {
 		return false
 	}
-	frame.Bytes, v.row = v.row, nil
 	const countSize = 2
 	values := binaryValue(frame.Bytes[wire.HeaderSize:])
 	values.take(countSize)
 	for _, id := range v.columnTypes {
 		v.translateValue(values.takeValue(), id)
 	}
+	return true
+}
+
+// assembleRow reports whether frame is the last of its message, and then replaces frame.Bytes with the whole message.
+func (v *typeView) assembleRow(frame *wire.Frame) bool {
+	if v.row = append(v.row, frame.Bytes...); frame.RemainingSize > 0 {
+		return false
+	}
+	frame.Bytes, v.row = v.row, nil
 	return true
 }
 

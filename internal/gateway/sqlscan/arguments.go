@@ -147,5 +147,6 @@ func (s *Summary) AddAssignments(other Summary) {
 	}
 	s.SettingNames = slices.Concat(s.SettingNames, other.SettingNames)
 	s.NameParameters = slices.Concat(s.NameParameters, other.NameParameters)
+	s.DefinitionParameters = slices.Concat(s.DefinitionParameters, other.DefinitionParameters)
 	s.LocalParameters = slices.Concat(s.LocalParameters, other.LocalParameters)
 }

@@ -67,7 +67,7 @@ func ScanBody(text []byte, signature Signature) Body {
 // GetBodyFlags returns the Body.Flags of a summary of procedural code, other than CreatesHiddenState.
 func (s *Summary) GetBodyFlags() Flags {
 	flags := s.Flags & (ComputesSettingName | DisablesReadOnly | WritesLargeObject | AssignsEpoch)
-	if s.DependsOnParameters() {
+	if len(s.NameParameters)+len(s.LocalParameters) > 0 {
 		// $1 is an argument of the function here.
 		flags |= ComputesSettingName
 	}

@@ -31,12 +31,17 @@ type setConfigCall struct {
 	argumentSize int
 	// column is the first argument if that is one identifier, and localParameter the last if that is one parameter.
 	column, localParameter token
-	// rest is the input after the call.
-	rest lexer
+	// arguments is the input after the opening parenthesis, and rest that after the call.
+	arguments, rest lexer
 }
 
 // beginCall precedes the opening parenthesis of a call.
-func (c *setConfigScanner) beginCall() { c.calls = append(c.calls, setConfigCall{depth: c.depth}) }
+func (c *setConfigScanner) beginCall(arguments lexer) {
+	c.calls = append(c.calls, setConfigCall{depth: c.depth, arguments: arguments})
+}
+
+// RecordLocalName records a local assignment whose name is the value of one of DefinitionParameters.
+func (s *Summary) RecordLocalName(name []byte) { s.recordLocalAssignment(NormalizeSettingName(name)) }
 
 func (c *setConfigScanner) handleToken(summary *Summary, current token, rest lexer) {
 	if len(c.calls) == 0 {
@@ -121,13 +126,15 @@ func (c *setConfigScanner) finishCall(summary *Summary, call setConfigCall) {
 	}
 	// The result of this call is no constant for an outer one.
 	c.previous = token{}
+	isNameParameter := call.name.kind == tokenParameter && !call.isNameComputed
+	number, _ := strconv.Atoi(string(call.name.text))
 	if isLocal {
-		summary.recordLocalAssignment(name)
+		if summary.recordLocalAssignment(name); isNameParameter {
+			summary.Flags, summary.DefinitionParameters = summary.Flags|DefinesSetting, append(summary.DefinitionParameters, number)
+		}
 		return
 	}
-	summary.recordAssignment(name, AssignsEpoch)
-	if call.name.kind == tokenParameter && !call.isNameComputed {
-		number, _ := strconv.Atoi(string(call.name.text))
+	if summary.recordAssignment(name, AssignsEpoch); isNameParameter {
 		summary.NameParameters = append(summary.NameParameters, number)
 	} else if name == "" {
 		c.computedCalls = append(c.computedCalls, call)
@@ -136,6 +143,10 @@ func (c *setConfigScanner) finishCall(summary *Summary, call setConfigCall) {
 
 // recordComputedNames follows the last token of a statement.
 func (c *setConfigScanner) recordComputedNames(summary *Summary) {
+	// The names in pg_settings are those that the gateway can list too.
+	if len(c.computedCalls) == 1 && c.computedCalls[0].takesNameFromCatalog() {
+		return
+	}
 	if len(c.computedCalls) == 1 && c.computedCalls[0].column.isIdentifier() {
 		if names := readListedNames(c.computedCalls[0].rest, c.computedCalls[0].column.getName()); names != nil {
 			for _, name := range names {
@@ -151,6 +162,33 @@ func (c *setConfigScanner) recordComputedNames(summary *Summary) {
 			summary.Flags |= ComputesSettingName
 		}
 	}
+}
+
+// takesNameFromCatalog reports whether the call has the form "set_config([alias.]name, ...) ... FROM pg_settings [alias]".
+func (c setConfigCall) takesNameFromCatalog() bool {
+	var qualifier string
+	column := c.arguments.readToken()
+	if c.arguments.hasPrefix(".") {
+		c.arguments.readToken()
+		qualifier, column = column.getName(), c.arguments.readToken()
+	}
+	if !column.isIdentifier() || column.getName() != "name" || !c.arguments.readToken().isSymbol(',') {
+		return false
+	}
+	for current := c.rest.readToken(); !current.isKeyword("from"); current = c.rest.readToken() {
+		if current.kind == tokenEnd || current.isSymbol(';') || current.isKeyword("select") {
+			return false
+		}
+	}
+	relation := c.rest.readToken()
+	if relation.getName() == "pg_catalog" && c.rest.readToken().isSymbol('.') {
+		relation = c.rest.readToken()
+	}
+	alias := c.rest.readToken()
+	if alias.isKeyword("as") {
+		alias = c.rest.readToken()
+	}
+	return relation.getName() == "pg_settings" && slices.Contains([]string{"", "pg_settings", alias.getName()}, qualifier)
 }
 
 // readListedNames returns the names in "FROM (VALUES ('name', ...), ...) AS alias (column, ...)", or nil for other input.

@@ -100,6 +100,8 @@ type Summary struct {
 	SettingNames, DeallocatedNames []string
 	// NameParameters lists the numbers of the parameters that name a setting for AssignsSetting.
 	NameParameters []int
+	// DefinitionParameters lists those that name a setting for DefinesSetting.
+	DefinitionParameters []int
 	// LocalParameters lists the numbers of the is_local parameters that imply ComputesSettingName unless they are true.
 	LocalParameters []int
 	// Preparations and ExecutedNames hold the PREPARE statements and the operands of EXECUTE in order.
@@ -111,7 +113,9 @@ type Summary struct {
 func (s *Summary) Has(flags Flags) bool { return s.Flags&flags != 0 }
 
 // DependsOnParameters reports whether the values of a Bind message complete the summary.
-func (s *Summary) DependsOnParameters() bool { return len(s.NameParameters)+len(s.LocalParameters) > 0 }
+func (s *Summary) DependsOnParameters() bool {
+	return len(s.NameParameters)+len(s.DefinitionParameters)+len(s.LocalParameters) > 0
+}
 
 // IsEmpty reports whether the SQL is of no interest to the gateway.
 func (s *Summary) IsEmpty() bool { return s.Flags == 0 && s.Feature == "" }
@@ -212,7 +216,7 @@ func (s *Summary) scanCommand(first token, rest lexer) {
 		s.Feature = ListenFeature
 	case first.isKeyword("load"):
 		s.Feature, s.Flags = "LOAD", s.Flags|CreatesHiddenState
-	case first.isKeyword("declare") && hasPhrase(rest, "with", "hold"):
+	case first.isKeyword("declare") && declaresHoldableCursor(rest):
 		s.Feature = "a cursor WITH HOLD"
 	case first.isKeyword("create"):
 		s.scanTemporary(rest)
@@ -227,7 +231,7 @@ func (s *Summary) scanCommand(first token, rest lexer) {
 func (s *Summary) scanWords(input *lexer) {
 	var buffer [64]byte
 	var calls setConfigScanner
-	var readsSetting, listsSettings, hasTemporaryTarget, runsStrings bool
+	var readsSetting, hasTemporaryTarget, runsStrings bool
 	for current := input.readToken(); current.kind != tokenEnd && !current.isSymbol(';'); current = input.readToken() {
 		calls.handleToken(s, current, *input)
 		if runsStrings = runsStrings || takesQuery(current); runsStrings && current.kind == tokenString {
@@ -240,7 +244,10 @@ func (s *Summary) scanWords(input *lexer) {
 		}
 		switch name := current.appendName(buffer[:0]); string(name) {
 		case "pg_type", "regtype", "to_regtype":
-			s.Flags |= ReadsTypeIDs
+			// Procedural code can build SQL from a string.
+			if current.kind != tokenString || runsStrings || input.nesting > 0 {
+				s.Flags |= ReadsTypeIDs
+			}
 		case "pg_class", "pg_attribute":
 			s.Flags |= ReadsTableCatalog
 		case "current_setting":
@@ -252,21 +259,16 @@ func (s *Summary) scanWords(input *lexer) {
 		case "into":
 			// Each further call would read to the end of the statement again.
 			hasTemporaryTarget = hasTemporaryTarget || s.scanTemporary(*input)
-		case "pg_settings":
-			listsSettings = true
 		case "set_config":
 			if rest := *input; rest.readToken().isSymbol('(') {
 				s.scanReadOnlyAssignment(rest)
-				calls.beginCall()
+				calls.beginCall(rest)
 			}
 		default:
 			s.scanCall(name, *input)
 		}
 	}
-	// The names in pg_settings are those that the gateway can list too.
-	if !listsSettings {
-		calls.recordComputedNames(s)
-	}
+	calls.recordComputedNames(s)
 }
 
 // scanCall handles a word that may be the name of a function.
@@ -285,6 +287,16 @@ func (s *Summary) scanCall(name []byte, rest lexer) {
 			s.Flags |= WritesLargeObject
 		}
 	}
+}
+
+// declaresHoldableCursor handles the input after DECLARE. The query after FOR can also begin with WITH hold.
+func declaresHoldableCursor(rest lexer) bool {
+	for current := rest.readToken(); current.kind != tokenEnd && !current.isSymbol(';'); current = rest.readToken() {
+		if current.isKeyword("with", "for") {
+			return current.isKeyword("with")
+		}
+	}
+	return false
 }
 
 func isCall(rest lexer) bool { return rest.readToken().isSymbol('(') }

@@ -17,8 +17,9 @@ const (
 	typesSQL = `SELECT t.oid, format_type(t.oid, NULL),
 		CASE WHEN t.typsend = 'array_send'::regproc AND t.typtype = 'b' THEN 'a' ELSE t.typtype::text END,
 		coalesce(r.rngsubtype, t.typbasetype)` + userTypesSQL
-	typesVersionSQL = "SELECT concat(count(*), ':', sum(xmin::text::bigint), ':', pg_postmaster_start_time()) " +
-		"FROM pg_type WHERE oid >= 16384"
+	// The name of a type includes that of its schema.
+	typesVersionSQL = `SELECT concat(count(*), ':', sum(t.xmin::text::bigint), ':', sum(n.xmin::text::bigint), ':', pg_postmaster_start_time())
+		FROM pg_type t JOIN pg_namespace n ON n.oid = t.typnamespace WHERE t.oid >= 16384`
 )
 
 // Values of Type.Kind.

@@ -37,6 +37,7 @@ const (
 	CloseComplete        = '3'
 	CommandComplete      = 'C'
 	CopyInResponse       = 'G'
+	CopyOutResponse      = 'H'
 	DataRow              = 'D'
 	EmptyQueryResponse   = 'I'
 	ErrorResponse        = 'E'

@@ -1,0 +1,69 @@
+package gateway
+
+import (
+	"bytes"
+
+	"github.com/jackc/pgx/v5/pgtype"
+
+	"lagproof.dev/lagproof/internal/gateway/wire"
+)
+
+const (
+	// The header of a binary COPY is its signature, the flags and the length of an empty extension.
+	binaryCopySignature  = "PGCOPY\n\xff\r\n\x00"
+	binaryCopyHeaderSize = len(binaryCopySignature) + 8
+	// maxValueDepth bounds the search of nested arrays and records.
+	maxValueDepth = 16
+)
+
+// checkCopyRow handles a CopyData message. It returns false until it has the last frame of a row that it must check.
+// COPY does not describe its columns, and a bytea can look like an array, so the IDs in it cannot be translated.
+func (v *typeView) checkCopyRow(frame *wire.Frame) (isComplete bool, err error) {
+	if !v.isTranslating || !v.isCopyBinary {
+		return true, nil
+	}
+	if !v.assembleRow(frame) {
+		return false, nil
+	}
+	values := binaryValue(frame.Bytes[wire.HeaderSize:])
+	if bytes.HasPrefix(values, []byte(binaryCopySignature)) {
+		values.take(binaryCopyHeaderSize)
+	}
+	const countSize = 2
+	for values.take(countSize); len(values) > 0; {
+		if v.mayHaveChangedID(values.takeValue(), maxValueDepth) {
+			return false, newLateError(errTypeIDsChanged)
+		}
+	}
+	return true, nil
+}
+
+// mayHaveChangedID reports whether value, read as an array or a record, has a type that the client knows by another ID.
+func (v *typeView) mayHaveChangedID(value binaryValue, depth int) bool {
+	const minSize, dimensionSize, maxDimensionCount, maxFieldCount = 12, 8, 6, 1664
+	if len(value) < minSize || depth == 0 {
+		return false
+	}
+	isChanged := func(id uint32) bool {
+		translated, _ := v.server.TranslateID(id, v.client)
+		return translated != id
+	}
+	mayNest := func(id uint32) bool { return isUserType(id) || id == pgtype.RecordOID || id == pgtype.RecordArrayOID }
+	count := value.takeInteger()
+	// The flags of an array are 0 or 1, and a record has the ID of its first field there.
+	if array := value; count <= maxDimensionCount && array.takeInteger() <= 1 {
+		elementID := array.takeInteger()
+		for array.take(int(count) * dimensionSize); mayNest(elementID) && len(array) > 0; {
+			if v.mayHaveChangedID(array.takeValue(), depth-1) {
+				return true
+			}
+		}
+		return isChanged(elementID)
+	}
+	for ; 0 < count && count <= maxFieldCount && len(value) > 0; count-- {
+		if id, field := value.takeInteger(), value.takeValue(); isChanged(id) || mayNest(id) && v.mayHaveChangedID(field, depth-1) {
+			return true
+		}
+	}
+	return false
+}
