@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/stretchr/testify/require"
 
 	"lagproof.dev/lagproof/internal/dev/pgtest"
@@ -28,4 +29,20 @@ func TestReadEndpointServesNoPrimaryThatIsBeingRolledForward(t *testing.T) {
 	executeSQL(t, agent, "UPDATE lagproof.fence SET mode = 'open'")
 	time.Sleep(control.StateMaxAge)
 	executeSQL(t, reader, "TABLE item")
+}
+
+func TestPrimaryThatIsFencedBeforeItsConfirmationServesNoClient(t *testing.T) {
+	f := startFixture(t, withPoolSize(1), setShortQueueTimeout)
+	executeSQL(t, f.installFence(sourceSite, control.StatePrimary), "INSERT INTO lagproof.log_anchor (anchor) VALUES ('{}')")
+	client := f.connectClient()
+	f.server.Restart(t)
+	f.waitForNoServerConnections()
+	waitUntil(t, func() bool { // The gateway has then seen the open fence of the backup.
+		return pgtest.QueryValue[bool](t, f.server.DSN(), `SELECT EXISTS (SELECT FROM pg_stat_activity
+			WHERE state = 'idle' AND query LIKE '%lagproof.wait_for_epoch%' AND pid <> pg_backend_pid())`)
+	})
+	pgtest.Exec(t, f.server.DSN(), "UPDATE lagproof.fence SET mode = 'held'")
+	requireSQLState(t, pgerrcode.CannotConnectNow, trySQL(client, "TABLE item"))
+	pgtest.Exec(t, f.server.DSN(), "SELECT lagproof.confirm_start(); UPDATE lagproof.fence SET mode = 'open'")
+	executeSQL(t, client, "TABLE item")
 }

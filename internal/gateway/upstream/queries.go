@@ -112,7 +112,7 @@ func (m *monitor) readPosition(ctx context.Context) (row control.PositionRow, er
 	return row, err
 }
 
-// mayBeBackup reads the mode last, because checkConfirmation also succeeds once the fence is held.
+// mayBeBackup also reads the mode, because checkConfirmation caches a success and the fence can be held later.
 func (m *monitor) mayBeBackup(ctx context.Context) (isHeld bool, err error) {
 	if err := m.checkConfirmation(ctx); errors.Is(err, control.ErrUnconfirmed) {
 		return true, nil

@@ -20,7 +20,7 @@ stop_server source immediate
 rm -rf source && mv backup source
 start_server source
 [ "${CONTROL:-}" = 1 ] || { stop_server source; start_server source; }
-start_nodes || abort_setup "the gateway accepts no connection"
+start_process nodes.log "$LAGPROOF" node --all # The gateway serves no client while the primary is fenced.
 wait_until 60 has_outcome || { save_status; abort_setup "the primary is neither reopened nor reported: $(<blockers.log)"; }
 is_reopened && report_success "the primary was rolled forward and reopened"
 report_fault "the primary stays fenced and lacks a row that the log has: $(<blocker.log)"

@@ -1,0 +1,19 @@
+# A gateway admitted clients to a primary during its roll-forward
+
+Found by the tester of the core, a model, also with a history checker.
+
+**Symptom.** Clients that waited for a restored primary were admitted once its fence was held. They read the backup's rows, and `nextval`
+repeated values. A serializable transaction that outlasted the roll-forward committed a value that it had read from the backup.
+
+**Cause.** The gateway had cached that the backup's open fence accepted its epoch, and its wait for the confirmation also ended at a held fence.
+
+**Fix.** A held fence counts as unconfirmed, so the clients wait until the primary has reopened.
+
+**Cost.** A gateway accepts no login, even for reads, while the primary stays fenced.
+
+**What remains.** A direct session that sets `lagproof.epoch` can still write after the reopening in a transaction that read the backup.
+Only writes without an epoch are compared with the time of the opening; the fence's shortcut for the others reads no time. No fix was tried.
+From reading, sessions that are already connected can go on reading if the fence is held later in a confirmed run of the server.
+
+**Tests.** `TestPrimaryThatIsFencedBeforeItsConfirmationServesNoClient` in `internal/gateway`.
+`restore/direct_snapshot_of_backup_commits_after_roll_forward` in `test/knownbugs` shows what remains.
