@@ -46,7 +46,7 @@ type uninstalledCopy struct {
 	Shard   string           `json:"shard"`
 	Site    string           `json:"site"`
 	Outcome uninstallOutcome `json:"outcome"`
-	// Warnings name the standbys that can still have a slot.
+	// Warnings name the standbys that can still have a slot, and an unfenced copy that no verdict covers.
 	Warnings []string `json:"warnings,omitempty"`
 	// unfenceFlag is the flag that removes the fence of this copy.
 	unfenceFlag string
@@ -257,11 +257,15 @@ func (o *uninstallOptions) chooseOutcome(
 		return outcomeRemoved, ""
 	}
 	unfences, flag := o.unfencesReplicas, "--unfence-replicas"
+	isRemoved := !slices.Contains(state.Sites, site)
 	if site == session.config.SourceSite ||
 		slices.ContainsFunc(state.EpochStarts, func(start topology.EpochStart) bool { return start.Site == site }) {
 		unfences, flag = o.unfencesOldPrimary, "--unfence-old-primary"
-	} else if !slices.Contains(state.Sites, site) {
-		// A removed replica has stopped following the primary, and no verdict covers it.
+		// finish has verified the site that it retired.
+		isRemoved = isRemoved && slices.Contains(state.RemovedSites, site)
+	}
+	if isRemoved {
+		// A removed copy has stopped following the primary, and no verdict covers it.
 		unfences, flag = unfences && o.allowsUnverified, flag+" --allow-unverified"
 	}
 	if unfences {
@@ -308,8 +312,12 @@ func (o *uninstallOptions) uninstallSite(
 		if site == state.PrimarySite && err == nil {
 			sequencesByShard[agent.Shard] = responses[index].Sequences
 		}
+		warnings := responses[index].Warnings
+		if outcome == outcomeUnfenced && !slices.Contains(state.Sites, site) {
+			warnings = append(warnings, "this copy lacks every write since its site left the migration")
+		}
 		copies = append(copies, uninstalledCopy{
-			Shard: agent.Shard, Site: site, Outcome: outcome, Warnings: responses[index].Warnings, unfenceFlag: unfenceFlag,
+			Shard: agent.Shard, Site: site, Outcome: outcome, Warnings: warnings, unfenceFlag: unfenceFlag,
 		})
 	}
 	return copies, errors.Join(failures...)

@@ -40,7 +40,12 @@ func (o *Operator) AddSite(ctx context.Context, site string) (Membership, error)
 // RemoveSite takes a replica site, reachable or not, out of verdicts, log retention and the coordinator.
 func (o *Operator) RemoveSite(ctx context.Context, site string) (Membership, error) {
 	return o.changeSites(ctx, audit.Entry{Action: "region_remove", Site: site},
-		func(state *topology.State) error { return o.deleteSite(state, site) },
+		func(state *topology.State) error {
+			if slices.Contains(state.Sites, site) || slices.Contains(state.LostSites, site) {
+				state.RemovedSites = append(state.RemovedSites, site)
+			}
+			return o.deleteSite(state, site)
+		},
 		func(context.Context, topology.State) error { return nil })
 }
 

@@ -51,7 +51,7 @@ func (e EpochStart) GetStartPosition(shard string) change.Position {
 
 // AddSite makes site take part in the migration.
 func (s *State) AddSite(site string) {
-	s.LostSites = deleteSite(s.LostSites, site)
+	s.LostSites, s.RemovedSites = deleteSite(s.LostSites, site), deleteSite(s.RemovedSites, site)
 	if !slices.Contains(s.Sites, site) {
 		s.Sites = append(s.Sites, site)
 	}

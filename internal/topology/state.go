@@ -55,6 +55,8 @@ type State struct {
 	Promotion *Promotion `json:"promotion,omitempty"`
 	// LostSites were removed by a promotion. Each rejoins Sites once it has returned and is fenced.
 	LostSites []string `json:"lost_sites,omitempty"`
+	// RemovedSites left through region remove, which unlike finish verifies nothing. Releases up to fe3df62 recorded none.
+	RemovedSites []string `json:"removed_sites,omitempty"`
 	// EpochStarts lists every promotion and the latest committed cutovers, oldest first. Epoch 1 has no entry.
 	EpochStarts []EpochStart `json:"epoch_starts,omitempty"`
 	Controls    Controls     `json:"controls"`
@@ -73,7 +75,7 @@ func NewInitialState(configuration *config.Config) State {
 func (s State) Clone() State {
 	s.Sites, s.LostSites = slices.Clone(s.Sites), slices.Clone(s.LostSites)
 	s.EpochStarts = slices.Clone(s.EpochStarts)
-	s.Acceptances = slices.Clone(s.Acceptances)
+	s.Acceptances, s.RemovedSites = slices.Clone(s.Acceptances), slices.Clone(s.RemovedSites)
 	return s
 }
 
