@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -17,6 +18,9 @@ import (
 	"lagproof.dev/lagproof/internal/schema"
 	"lagproof.dev/lagproof/internal/topology"
 )
+
+// installationCheckTimeout bounds the wait for a primary that does not answer, which start does not need.
+const installationCheckTimeout = 5 * time.Second
 
 func init() { registerCommand(newStartCommand) }
 
@@ -30,6 +34,9 @@ func newStartCommand(options *globalOptions) *cobra.Command {
 		RunE: options.withSession(func(command *cobra.Command, session *session) error {
 			state, err := startMigration(command, session)
 			if err != nil {
+				return err
+			}
+			if err := requireInstalledPrimary(command.Context(), session, state.PrimarySite); err != nil {
 				return err
 			}
 			return options.printResult(command, state, func(output io.Writer) {
@@ -70,6 +77,21 @@ func startMigration(command *cobra.Command, session *session) (topology.State, e
 		return state, err
 	}
 	return session.updateState(ctx, audit.Entry{Action: "start"}, beginRunning)
+}
+
+// requireInstalledPrimary refuses if an agent of primarySite reports that its database has no schema lagproof.
+func requireInstalledPrimary(ctx context.Context, session *session, primarySite string) error {
+	ctx, cancel := context.WithTimeout(ctx, installationCheckTimeout)
+	defer cancel()
+	agents := session.config.SelectNodes(config.RoleAgent, "", primarySite)
+	for _, result := range schema.RemovalFactsEndpoint.CallAll(ctx, session.client, agents, rpc.Empty{}) {
+		if result.Err == nil && result.Response.Fence == nil {
+			return exitErrorf(exitRefused, "lagproof is not installed in the primary %s/%s, so nothing replicates; if the "+
+				"emergency SQL removed it, end this migration with lagproof uninstall --allow-unverified",
+				primarySite, result.Node.Shard)
+		}
+	}
+	return nil
 }
 
 func installOnPrimary(ctx context.Context, session *session, primarySite string) (err error) {

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -77,4 +78,11 @@ func TestEmergencySQLWorksWhileTheNodesAreUnresponsive(t *testing.T) {
 		pgtest.Exec(t, dsn, "DELETE FROM note")
 		require.Equal(t, 3, pgtest.QueryValue[int](t, dsn, "INSERT INTO item DEFAULT VALUES RETURNING id"), site)
 	}
+	for _, node := range []string{"onprem-0", "onprem-0-standby", "cloud-b-0"} {
+		cluster.InjectFault("resume", node)
+	}
+	harness.WaitUntil(t, "start reports the removal", func() bool {
+		result := cluster.Run("start")
+		return result.ExitStatus == harness.ExitRefused && strings.Contains(result.Stderr, "not installed in the primary")
+	})
 }
