@@ -87,7 +87,7 @@ func TestReleasedEmergencySQLLeavesUsableSequences(t *testing.T) {
 		DROP EVENT TRIGGER IF EXISTS "!lagproof_ddl_2_capture", "!lagproof_ddl_1_session",
 			lagproof_rewrite, "~lagproof_drop", lagproof_drop_index, lagproof_extension;
 		DROP SCHEMA IF EXISTS lagproof CASCADE;`)
-	require.Equal(t, "1 1 100 t", pgtest.QueryValue[string](t, m.targetServer.DSN(),
+	require.Equal(t, "51 1 100 t", pgtest.QueryValue[string](t, m.targetServer.DSN(),
 		"SELECT concat_ws(' ', nextval('receipt'), seqmin, seqmax, seqcycle) FROM pg_sequence"))
 }
 

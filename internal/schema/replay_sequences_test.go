@@ -154,6 +154,6 @@ func TestEmergencySQLResumesTheSequencesOfARestoredDumpOfAReplica(t *testing.T) 
 	}
 	runProgram("psql", restored, runProgram("pg_dump", m.targetServer, ""))
 	runProgram("psql", restored, schema.EmergencySQL)
-	require.Equal(t, []int{41, 1},
+	require.Equal(t, []int{41, 6},
 		pgtest.QueryValue[[]int](t, restored.DSN(), "SELECT ARRAY[nextval('item_id_seq'), nextval('cycling')]"))
 }

@@ -116,7 +116,7 @@ func TestReleasedSequenceWithoutAnIntegerColumnPassesThePrimarysSample(t *testin
 		}
 		require.NoError(t, fence.RecordSequenceSample(t.Context(), agent, sample))
 		require.NoError(t, fence.ReleaseSequences(t.Context(), agent, nil))
-		require.Equal(t, []int{101, 1000101, 151, 1, 1000101, 550}, pgtest.QueryValue[[]int](t, database.DSN(),
+		require.Equal(t, []int{101, 1000101, 151, 1000002, 1000101, 550}, pgtest.QueryValue[[]int](t, database.DSN(),
 			`SELECT ARRAY[nextval('invoice_id_seq'), nextval('number'), nextval('short'), nextval('unused'),
 				nextval('shared'), nextval('narrow')]`))
 	})

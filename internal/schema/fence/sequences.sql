@@ -343,16 +343,19 @@ DECLARE
     cyclic_sequences lagproof.stopped_sequence[];
 BEGIN
     PERFORM FROM lagproof.fence FOR UPDATE;
+    -- Until the first sample arrives, the primary can have used a sequence that this copy knows as unused.
+    UPDATE lagproof.stopped_sequence SET sampled_value = last_value
+    WHERE sampled_value IS NULL AND (is_called OR relation IN (SELECT lagproof.list_estimated_sequences()));
     cyclic_sequences := ARRAY(
         SELECT stopped_sequence FROM lagproof.stopped_sequence JOIN lagproof.sequence_definition ON seqrelid = relation, lagproof.fence
         WHERE seqcycle AND sampled_value IS NOT NULL AND mode = 'replica' AND relation NOT IN (SELECT lagproof.list_estimated_sequences()));
     -- An estimated sequence skips a million values after the primary's latest sample, but at most half of those that remain
     -- to it and to the columns that it has not outgrown.
     FOR stopped IN
-        UPDATE lagproof.stopped_sequence SET is_called = is_called OR sampled_value IS NOT NULL, last_value = coalesce(sampled_value + seqincrement * (
+        UPDATE lagproof.stopped_sequence SET is_called = true, last_value = sampled_value + seqincrement * (
             SELECT least(1000000, trunc((CASE WHEN seqincrement > 0 THEN least(seqmax, min(column_limit))
                 ELSE greatest(seqmin, -min(column_limit)) END::numeric - sampled_value) / seqincrement / 2))
-            FROM unnest(limits) AS column_limit WHERE sampled_value BETWEEN -column_limit AND column_limit), last_value)
+            FROM unnest(limits) AS column_limit WHERE sampled_value BETWEEN -column_limit AND column_limit)
         FROM lagproof.sequence_definition LEFT JOIN lagproof.list_sequence_limits() ON sequence_oid = seqrelid, lagproof.fence
         WHERE seqrelid = relation AND mode = 'replica' AND relation IN (SELECT lagproof.list_estimated_sequences())
         RETURNING relation, last_value

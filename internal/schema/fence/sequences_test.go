@@ -177,7 +177,20 @@ func TestReplicaStopsItsSequencesInBatchesUntilItIsUninstalled(t *testing.T) {
 
 		require.NoError(t, execute(agent, "DROP PUBLICATION lagproof; SELECT lagproof.release_sequences()"))
 		require.NoError(t, fence.StopReplicaSequences(t.Context(), agent, options))
-		require.Equal(t, 1, pgtest.QueryValue[int](t, database.DSN(), "SELECT nextval('s1')"))
+		require.Equal(t, 1000002, pgtest.QueryValue[int](t, database.DSN(), "SELECT nextval('s1')"))
+	})
+}
+
+func TestReleasedSequenceWithoutASampleContinuesAfterItsOwnValue(t *testing.T) {
+	runOnEachVersion(t, fence.Options{}, func(t *testing.T, database fixture) {
+		require.NoError(t, execute(database.connectAgent(), `
+			CREATE SEQUENCE public.used; SELECT setval('public.used', 5); CREATE SEQUENCE public.unused;
+			CREATE SEQUENCE public.wrapped MAXVALUE 100 CYCLE; SELECT setval('public.wrapped', 10);
+			CREATE TABLE public.slot (id int DEFAULT nextval('public.wrapped'));
+			INSERT INTO public.slot SELECT id FROM generate_series(1, 100) AS id WHERE id NOT BETWEEN 16 AND 80;
+			SELECT lagproof.stop_sequences(narrows_all => false); SELECT lagproof.release_sequences()`))
+		require.Equal(t, []int{1000006, 1000002, 16}, pgtest.QueryValue[[]int](t, database.DSN(),
+			"SELECT ARRAY[nextval('used'), nextval('unused'), nextval('wrapped')]"))
 	})
 }
 
