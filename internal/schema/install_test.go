@@ -144,6 +144,8 @@ func TestUninstallAndEmergencySQLRestoreTheOriginalSchema(t *testing.T) {
 		uninstall(t, m.target, schema.UninstallRequest{})
 		runPsql(t, m.sourceServer, schema.EmergencySQL)
 		for _, server := range servers {
+			// The script also succeeds where lagproof has been removed.
+			runPsql(t, server, schema.EmergencySQL)
 			require.Equal(t, originalDump, dumpSchema(t, server))
 			require.Equal(t, []string{"unrelated"},
 				pgtest.QueryValue[[]string](t, server.DSN(),

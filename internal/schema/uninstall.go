@@ -58,8 +58,11 @@ SET lock_timeout = '2s';
 SELECT pg_terminate_backend(pid, 5000) FROM pg_stat_activity
 WHERE datname = current_database() AND starts_with(application_name, '` + postgres.ApplicationNamePrefix +
 	`') AND xact_start IS NOT NULL AND pid <> pg_backend_pid();
-` + dropPublicationsSQL +
-	`SELECT format('SELECT %s()', name) FROM to_regproc('lagproof.relink_replica_identities') AS name WHERE name IS NOT NULL \gexec
+` + dropPublicationsSQL + `SELECT to_regnamespace('lagproof') IS NULL AS is_removed \gset
+\if :is_removed
+\echo This database has no schema lagproof.
+\else
+SELECT format('SELECT %s()', name) FROM to_regproc('lagproof.relink_replica_identities') AS name WHERE name IS NOT NULL \gexec
 SELECT format('ALTER TABLE ONLY %s REPLICA IDENTITY %s', table_oid::regclass, original_clause) FROM (` +
 	restorableIdentitiesSQL + `) AS restorable \gexec
 
@@ -110,7 +113,7 @@ FROM lagproof.list_misplaced_objects() AS object \gexec
 SELECT format('DO %L', format('BEGIN RAISE %L, %L; END', 'the fence is removed, but schema lagproof stays, because it would drop %; '
     'redefine or drop each, and run this script again', string_agg(name, ', ' ORDER BY name))) FROM (
 ` + dependentObjectsSQL + `) AS dependent_object (name) HAVING count(*) > 0 \gexec
-` + dropSchemaSQL
+` + dropSchemaSQL + "\\endif\n"
 
 // UninstallRequest is the request of UninstallEndpoint.
 type UninstallRequest struct {
