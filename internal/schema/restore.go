@@ -95,6 +95,9 @@ func restoreDump(ctx context.Context, environment *host.Environment, transaction
 	); err != nil {
 		return err
 	}
+	if _, err := transaction.Exec(ctx, relinkObjectsSQL); err != nil {
+		return err
+	}
 	if err := ddl.SaveHistory(ctx, transaction, source.History); err != nil {
 		return err
 	}

@@ -169,11 +169,18 @@ func (s *Service) Run(ctx context.Context) error {
 	return nil
 }
 
+const relinkObjectsSQL = "SELECT lagproof.relink_objects()"
+
 // refreshPeriodically always returns an error.
 func (s *Service) refreshPeriodically(ctx context.Context, connection *pgx.Conn) error {
 	backoff := host.Backoff{Min: minRefreshInterval, Max: refreshInterval}
 	for {
 		state := s.readCopyState(ctx, connection)
+		if state.position != "" {
+			if _, err := connection.Exec(ctx, relinkObjectsSQL); err != nil {
+				return fmt.Errorf("update the OIDs and names in schema lagproof: %w", err)
+			}
+		}
 		status, err := s.refreshStatus(ctx, connection, false)
 		if err == nil && state.position == control.StateStreaming {
 			err = refreshStaleViews(ctx, s.environment.Logger, connection)

@@ -29,6 +29,8 @@ var (
 	pinnedFunctionsSQL string
 	//go:embed sql/definitions.sql
 	definitionsSQL string
+	//go:embed sql/relink.sql
+	relinkSQL string
 	//go:embed sql/stale_views.sql
 	staleViewsSQL string
 	//go:embed sql/reconcile.sql
@@ -80,7 +82,7 @@ const DropTriggersSQL = `DROP EVENT TRIGGER IF EXISTS "!lagproof_ddl_2_capture",
 // It needs the objects of package control.
 func BuildInstallSQL() string {
 	return catalog.ExpandSQL(strings.Join([]string{
-		buildTableStatesFunction(), statementSQL, ownerSQL, pinnedFunctionsSQL, definitionsSQL, staleViewsSQL,
+		buildTableStatesFunction(), statementSQL, ownerSQL, relinkSQL, pinnedFunctionsSQL, definitionsSQL, staleViewsSQL,
 		reconcileSQL, deferredSQL, isolationSQL, editSQL, sideEffectsSQL, resendSQL, keptRowsSQL, generatedNamesSQL,
 		indexBuildsSQL, primaryOnlySQL, stoppedSequencesSQL, captureSQL, droppedObjectsSQL, replaySQL, partialCopySQL,
 		missedSQL,

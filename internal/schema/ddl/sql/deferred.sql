@@ -208,9 +208,11 @@ DECLARE
     removal_text text := CASE
         WHEN captured_statement ~* '\m(RENAME\s+TO|SET\s+SCHEMA)\M' THEN captured_statement
         ELSE substring(regexp_replace(captured_statement, '\mDROP\s+(DEFAULT|NOT\s+NULL)\M', '', 'gi') FROM '(?i)\m(?:DROP|RENAME)\M(.*)$') END;
-    required_oids oid[] := ARRAY(SELECT lagproof.list_tables_with_required_keys(command_tag, captured_statement));
+    required_oids oid[];
     table_oids oid[];
 BEGIN
+    PERFORM lagproof.relink_objects();
+    required_oids := ARRAY(SELECT lagproof.list_tables_with_required_keys(command_tag, captured_statement));
     PERFORM lagproof.require_deferred_objects(required_oids) WHERE required_oids <> '{}';
     -- The name that PostgreSQL generates for an unnamed index depends on the existing indexes.
     IF command_tag IN ('CREATE FUNCTION', 'CREATE PROCEDURE') OR (command_tag = 'CREATE INDEX' AND captured_statement !~* '\mINDEX\s+ON\M')

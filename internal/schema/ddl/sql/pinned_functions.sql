@@ -10,7 +10,7 @@ RETURNS TABLE (function_oid oid, is_pinned boolean) LANGUAGE sql STABLE AS $func
     LEFT JOIN unnest(proconfig) AS own_setting ON starts_with(own_setting, 'search_path=')
     WHERE {{user_schema}} AND prokind = 'f' AND prosqlbody IS NULL AND prorettype NOT IN ('trigger'::regtype, 'event_trigger'::regtype)
       AND prolang IN (SELECT oid FROM pg_language WHERE lanname NOT IN ('c', 'internal')) AND pg_has_role(proowner, 'USAGE')
-      AND (own_setting IS NULL OR (pg_proc.oid, own_setting) IN (TABLE lagproof.pinned_function))
+      AND (own_setting IS NULL OR (pg_proc.oid, own_setting) IN (SELECT pin.function_oid, setting FROM lagproof.pinned_function AS pin))
 $function$;
 
 CREATE OR REPLACE FUNCTION lagproof.build_pin_clause(function_oid oid)
@@ -69,6 +69,7 @@ DECLARE
         SELECT function_oid FROM pg_class, lagproof.list_user_functions(oid) AS function_oid WHERE relkind = 'm');
     candidate record;
 BEGIN
+    PERFORM lagproof.relink_objects();
     FOR candidate IN
         SELECT *, CASE WHEN pins_all THEN true
             WHEN current_setting('server_version_num')::integer < 170000 OR function_oid <> ALL (maintained_oids) THEN false
@@ -82,6 +83,8 @@ BEGIN
             DELETE FROM lagproof.pinned_function WHERE function_oid = candidate.function_oid;
         END IF;
     END LOOP;
+    -- A dump must have the names of the new pins.
+    PERFORM lagproof.relink_objects();
 END $function$;
 
 -- Creates an extension in the primary's version if this server has it, because the dump can name that version's objects.
