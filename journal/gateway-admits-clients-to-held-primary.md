@@ -11,9 +11,7 @@ repeated values. A serializable transaction that outlasted the roll-forward comm
 
 **Cost.** A gateway accepts no login, even for reads, while the primary stays fenced.
 
-**What remains.** A direct session that sets `lagproof.epoch` can still write after the reopening in a transaction that read the backup.
-Only writes without an epoch are compared with the time of the opening; the fence's shortcut for the others reads no time. No fix was tried.
-From reading, sessions that are already connected can go on reading if the fence is held later in a confirmed run of the server.
+**What remains.** From reading, sessions that are already connected can go on reading if the fence is held later in a confirmed run of the server.
 
 **Tests.** `TestPrimaryThatIsFencedBeforeItsConfirmationServesNoClient` in `internal/gateway`.
-`restore/direct_snapshot_of_backup_commits_after_roll_forward` in `test/knownbugs` shows what remains.
+The same fault of a direct session is in `direct-snapshot-of-backup-commits.md`.

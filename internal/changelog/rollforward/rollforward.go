@@ -160,6 +160,9 @@ func (r *recovery) recoverPrimary(ctx context.Context, state fence.State) error 
 	}
 	var margin int64
 	if lackedRows {
+		if err := r.endStaleTransactions(ctx); err != nil {
+			return err
+		}
 		// Each missing change can have taken a value. Positions of different generations count no changes.
 		margin = minSequenceMargin
 		if r.End.Generation == r.Anchor.Generation && r.End.Position > r.Anchor.Position {

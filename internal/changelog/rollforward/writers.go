@@ -23,28 +23,46 @@ type preparedWriter struct {
 	prepareTime time.Time
 }
 
-// waitForWriters waits for the transactions that passed the fence before it was held. It returns the prepared ones by
-// XID.
-func (r *recovery) waitForWriters(ctx context.Context) (map[uint32]preparedWriter, error) {
+// waitForTransactions waits for the transactions that now have a row of pg_locks that satisfies condition. If terminates is set,
+// it terminates each of their sessions that lagproof's role may signal.
+func (r *recovery) waitForTransactions(ctx context.Context, condition string, terminates bool) error {
 	var openTransactions []string // nil selects all
 	for deadline := time.Now().Add(fenceLockTimeout); ; {
 		var processIDs []int32
 		if err := r.connection.QueryRow(ctx, `
 			SELECT array_agg(virtualtransaction), array_agg(pid) FROM pg_locks
-			WHERE relation = 'lagproof.accepted_epoch'::regclass
-				AND database = (SELECT oid FROM pg_database WHERE datname = current_database())
-				AND pid IS NOT NULL AND ($1::text[] IS NULL OR virtualtransaction = ANY ($1))`, openTransactions,
-		).Scan(&openTransactions, &processIDs); err != nil {
-			return nil, err
-		} else if len(processIDs) == 0 {
-			break
+			WHERE pid IS NOT NULL AND ($1::text[] IS NULL OR virtualtransaction = ANY ($1)) AND `+condition, openTransactions,
+		).Scan(&openTransactions, &processIDs); err != nil || len(processIDs) == 0 {
+			return err
 		} else if time.Now().After(deadline) {
-			return nil, fmt.Errorf("the primary may lack logged transactions and is fenced; "+
+			return fmt.Errorf("the primary may lack logged transactions and is fenced; "+
 				"its recovery waits for the open transactions of backends %v", processIDs)
 		}
-		if err := host.Sleep(ctx, writerPollInterval); err != nil {
-			return nil, err
+		if terminates {
+			if _, err := r.connection.Exec(ctx, "SELECT lagproof.terminate_sessions($1)", processIDs); err != nil {
+				return err
+			}
 		}
+		if err := host.Sleep(ctx, writerPollInterval); err != nil {
+			return err
+		}
+	}
+}
+
+// endStaleTransactions ends the clients' open transactions. Each may have read rows before the roll-forward changed them, and
+// with the unchanged epoch could write after the fence has reopened. Autovacuum has no user.
+func (r *recovery) endStaleTransactions(ctx context.Context) error {
+	return r.waitForTransactions(ctx, `locktype = 'virtualxid' AND granted AND pid IN (
+		SELECT pid FROM pg_stat_activity WHERE datname = current_database() AND usesysid IS NOT NULL AND pid <> pg_backend_pid()
+			AND (usename = session_user AND application_name LIKE 'lagproof %') IS NOT TRUE)`, true)
+}
+
+// waitForWriters waits for the transactions that passed the fence before it was held. It returns the prepared ones by
+// XID.
+func (r *recovery) waitForWriters(ctx context.Context) (map[uint32]preparedWriter, error) {
+	if err := r.waitForTransactions(ctx, `relation = 'lagproof.accepted_epoch'::regclass
+		AND database = (SELECT oid FROM pg_database WHERE datname = current_database())`, false); err != nil {
+		return nil, err
 	}
 	rows, _ := r.connection.Query(ctx,
 		"SELECT transaction, gid, prepared FROM pg_prepared_xacts WHERE database = current_database()")

@@ -1,0 +1,37 @@
+package changelog
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"lagproof.dev/lagproof/internal/change"
+	"lagproof.dev/lagproof/internal/dev/pgtest"
+	"lagproof.dev/lagproof/internal/schema/control"
+)
+
+func TestRollForwardEndsTheTransactionsThatReadTheBackup(t *testing.T) {
+	t.Parallel()
+	primary := startDatabase(t, control.StatePrimary)
+	cluster := startSingleStore(t, primary.DSN())
+	restoreDisk := primary.SaveDisk(t)
+	pgtest.Exec(t, primary.DSN(), "INSERT INTO item VALUES (1)")
+	cluster.logMarker(change.MarkerCheckpoint)
+	cluster.stopStores()
+	restoreDisk()
+	reader, idleClient := pgtest.Connect(t, primary.DSN()), pgtest.Connect(t, primary.DSN())
+	_, err := reader.Exec(cluster.ctx, "SET lagproof.epoch = 1; BEGIN")
+	require.NoError(t, err)
+	var rowCount int
+	require.NoError(t, reader.QueryRow(cluster.ctx, "SELECT count(*) FROM item").Scan(&rowCount))
+	require.Zero(t, rowCount)
+
+	cluster.startStore(firstStore)
+	cluster.waitForReopenedGeneration()
+	_, err = idleClient.Exec(cluster.ctx, "SET lagproof.epoch = 1; INSERT INTO item VALUES (2)")
+	require.NoError(t, err)
+	_, err = reader.Exec(cluster.ctx, "INSERT INTO item VALUES (3); COMMIT")
+	require.Error(t, err)
+	require.NoError(t, idleClient.QueryRow(cluster.ctx, "SELECT count(*) FROM item").Scan(&rowCount))
+	require.Equal(t, 2, rowCount)
+}
