@@ -51,3 +51,15 @@ func TestColumnThatWasDroppedTooEarlyHasARemedy(t *testing.T) {
 	require.NoError(t, target.applyTransactions(0, insertion))
 	require.Equal(t, "1a", target.readItems())
 }
+
+func TestKeyColumnCanOverrideTheCollationOfItsDomain(t *testing.T) {
+	t.Parallel()
+	target := newTarget(t)
+	pgtest.Exec(t, target.options.Database.DSN, `DROP TABLE item; CREATE DOMAIN code AS text COLLATE "C";
+		CREATE TABLE item (id code COLLATE "en-x-icu" PRIMARY KEY, name text UNIQUE);
+		INSERT INTO item VALUES ('1', 'a'), ('2', 'b'), ('3', 'c')`)
+	require.NoError(t, target.applyTransactions(0, []change.Change{
+		updateItem("1", "d"), deleteItem("2"), moveItem("3", "4"), insertItem("5", "a"),
+	}))
+	require.Equal(t, "1d 4c 5a", target.readItems())
+}

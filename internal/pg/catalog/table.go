@@ -30,6 +30,8 @@ type Column struct {
 	HasTextCast bool `json:"has_text_cast"`
 	// HasCharacterCast is the same for a cast from type character to a type that is not built in.
 	HasCharacterCast bool `json:"has_character_cast,omitempty"`
+	// OverridesCollation is true if the type or its base type has a collation that is neither the default nor the column's.
+	OverridesCollation bool `json:"overrides_collation,omitempty"`
 	// XMLPaths locates the xml values in the column, with one path for each, separated by spaces. A path is "$",
 	// followed by ".0" for the elements of an array, or ".N" for the Nth attribute of a composite, at each level.
 	XMLPaths string `json:"xml_paths,omitempty"`

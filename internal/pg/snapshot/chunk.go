@@ -144,7 +144,7 @@ func formatComparison(columns []catalog.Column, operator string, bound Key) stri
 			formatComparison(columns[:1], strictOperator, bound), formatComparison(columns[1:], operator, bound[1:]))
 	}
 	literals := tablesql.Join(columns, ", ", func(index int, column catalog.Column) string {
-		return postgres.QuoteLiteral(bound[index]) + "::" + column.SQLType
+		return tablesql.FormatOperand(postgres.QuoteLiteral(bound[index])+"::"+column.SQLType, column)
 	})
 	return fmt.Sprintf("(%s) %s (%s)",
 		tablesql.FormatColumnList("", columns), tablesql.FormatOperator(columns[0], operator), literals)

@@ -150,11 +150,14 @@ func (r *Reader) readSelection(ctx context.Context, rows selection, handle RowHa
 func (r *Reader) EvaluateRows(
 	ctx context.Context, expression string, columns []catalog.Column, input *tablesql.InputRows, handle RowHandler,
 ) error {
+	values := tablesql.Join(columns, ", ", func(index int, column catalog.Column) string {
+		return tablesql.FormatOperand(tablesql.FormatInputValue(index, column), column)
+	})
 	// The empty branch gives each value the name and the collation of its column.
 	query := fmt.Sprintf("SELECT %s FROM (SELECT tableoid, %s FROM ONLY %s WHERE false UNION ALL SELECT %d::oid, %s "+
 		"FROM %s) AS evaluated_row",
 		expression, tablesql.FormatColumnList("", columns), r.table.Name.SQL(), r.table.OID,
-		tablesql.Join(columns, ", ", tablesql.FormatInputValue), tablesql.FormatInputRows(len(columns)))
+		values, tablesql.FormatInputRows(len(columns)))
 	return QueryRows(ctx, r.conn, tablesql.FormatOwnerQuery(r.table, query, len(columns), "text"),
 		input.GetParameters(), handle)
 }

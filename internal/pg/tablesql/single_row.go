@@ -32,7 +32,7 @@ func FormatParameter(inputIndex int, column catalog.Column) string {
 func FormatParameterKeyMatch(keyColumns []catalog.Column) string {
 	return Join(keyColumns, " AND ", func(index int, column catalog.Column) string {
 		return "stored." + postgres.QuoteIdentifier(column.Name) + " " + FormatOperator(column, "=") + " " +
-			FormatParameter(index, column)
+			FormatOperand(FormatParameter(index, column), column)
 	})
 }
 

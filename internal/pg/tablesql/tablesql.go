@@ -88,6 +88,20 @@ func FormatCast(expression string, column catalog.Column) string {
 	return expression + "::" + column.SQLType
 }
 
+// FormatOperand prepares value, which has the type of column, for a comparison or union with column under the column's
+// collation. The subquery makes the default collation implicit, so the column's takes precedence. A COLLATE clause
+// with the column's collation would need USAGE on that collation's schema.
+func FormatOperand(value string, column catalog.Column) string {
+	if !column.OverridesCollation {
+		return value
+	}
+	if !column.IsVariableLength {
+		// COALESCE replaces a domain with its base type. The coercion of an array to name[] would add the collation "C".
+		value = "COALESCE(" + value + ", NULL)"
+	}
+	return "(SELECT " + value + ` COLLATE pg_catalog."default")`
+}
+
 // AcceptsCopy reports whether COPY can write table. Otherwise an INSERT must convert each value with FormatCast.
 func AcceptsCopy(table *catalog.Table) bool {
 	return !table.HasUserCode && !slices.ContainsFunc(table.Columns, func(column catalog.Column) bool {
@@ -109,7 +123,7 @@ func FormatKeyMatch(keyColumns []catalog.Column, firstInputIndex int) string {
 // statistics of a nearly empty table, the planner compares every stored row with every input row.
 func FormatKeyLookup(keyColumns []catalog.Column, formatValue func(index int, column catalog.Column) string) string {
 	return Join(keyColumns, " AND ", func(index int, column catalog.Column) string {
-		value := formatValue(index, column)
+		value := FormatOperand(formatValue(index, column), column)
 		if !strings.HasSuffix(column.SQLType, "[]") {
 			value = "ANY (ARRAY[" + value + "])"
 		}

@@ -17,6 +17,11 @@ SELECT nspname, relname, user_table.oid,
             'is_identity_always', attidentity = 'a',
             'has_text_cast', (atttypid, 'text'::regtype::oid) IN (TABLE text_cast_target),
             'has_character_cast', (atttypid, 'bpchar'::regtype::oid) IN (TABLE text_cast_target),
+            -- Collation 100 is the default.
+            'overrides_collation', attcollation <> 0 AND EXISTS (
+                WITH RECURSIVE column_type (type_oid) AS (
+                    SELECT atttypid UNION ALL SELECT typbasetype FROM column_type JOIN pg_type ON oid = type_oid WHERE typtype = 'd')
+                SELECT FROM column_type WHERE (SELECT typcollation FROM pg_type WHERE oid = type_oid) NOT IN (100, attcollation)),
             'xml_paths', CASE WHEN atttypid >= 16384 OR atttypid IN ('xml'::regtype, 'xml[]'::regtype) THEN (
                 WITH RECURSIVE part (type_oid, path) AS (
                     SELECT atttypid, '$'
