@@ -200,8 +200,9 @@ RETURNS TABLE (sequence_oid oid, atttypid oid, typoutput regproc, modifier integ
     JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum) JOIN pg_type ON pg_type.oid = atttypid
 $$;
 
--- list_sequence_formats returns how many digits a default leaves to a sequence: the width of its lpad or to_char, and
--- that of its column without the constants, if it only concatenates those and the value. It runs no such expression.
+-- list_sequence_formats returns how many digits a default leaves to a sequence: the width of an lpad, rpad, left, right,
+-- to_char or cast around the value, and that of its column without the constants, if it only concatenates those and the value.
+-- It runs no such expression.
 CREATE OR REPLACE FUNCTION lagproof.list_sequence_formats()
 RETURNS TABLE (sequence_oid oid, digit_count integer) LANGUAGE sql STABLE
 SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on SET quote_all_identifiers = off AS $$
@@ -211,12 +212,18 @@ SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on SET q
     JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum) JOIN pg_type ON pg_type.oid = atttypid,
         -- A relation's OID would make pg_get_expr lock it. Only a generated column's expression needs one.
         replace(pg_get_expr(CASE WHEN attgenerated = '' THEN adbin END, 0),
-            format('nextval(''%s''::regclass)', replace(seqrelid::regclass::text, '''', '''''')), '#') AS expression,
+            format('nextval(''%s''::regclass)', replace(seqrelid::regclass::text, '''', '''''')), '#') AS printed_expression,
+        -- Of a cast to a string or integer type, only the parentheses around its operand remain.
+        regexp_replace(printed_expression, '::(text|bpchar|character varying|character|smallint|integer|bigint|numeric)\M([(][0-9]+[)])?', '', 'g') AS expression,
+        regexp_replace(substring(expression, 'to_char[(]+#[)]*, ''((?:[^'']|'''')*)'''), '"(\\.|[^"\\])*"', '', 'g') AS number_format,
         unnest(ARRAY[
-            substring(expression, 'lpad[(][(]#[)]::text, ([0-9]{1,2})[,)]')::integer,
-            length(substring(expression, 'to_char[(]#, ''(?:FM|fm)?([09]+)''::text[)]')),
+            substring(expression, '\m(?:lpad|rpad|left"|right")[(]+#[)]*, ([0-9]{1,2})[,)]')::integer,
+            substring(expression, '"right"[(]+''0+''[)]* [|][|] [(]*#[)]+, ([0-9]{1,2})[)]')::integer,
+            substring(printed_expression, '[(]#(?:[)]::[a-z ]+)*[)]::character(?: varying)?[(]([0-9]{1,2})[)]')::integer,
+            -- The digits after a period, D or V are not those of the value's integer part.
+            CASE WHEN number_format !~* 'EEEE' THEN length(regexp_replace(number_format, '[.DdVv].*|[^09]', '', 'g')) END,
             CASE WHEN typoutput IN ('varcharout'::regproc, 'bpcharout'::regproc)
-                AND regexp_replace(expression, '''[^'']*''|::text|[()| ]', '', 'g') = '#'
+                AND regexp_replace(expression, '''[^'']*''|concat[(]|[()|, ]', '', 'g') = '#'
             THEN nullif(greatest(atttypmod, typtypmod), -1) - 4
                 - (SELECT sum(length(constant[1]))::integer FROM regexp_matches(expression, '''([^'']*)''', 'g') AS constant) END
         ]) AS digit_count
