@@ -70,15 +70,23 @@ func (f *feed) skipGap(ctx context.Context, cause error, end change.LSN, resumed
 		return err
 	}
 	evidence := digestindex.GapEvidence{Gap: &walscan.Gap{Horizon: horizon}, NextXID: probe.nextXID}
-	isInHistory, err := f.readGapWAL(ctx, end, evidence.Gap)
-	if err != nil && !errors.Is(err, walscan.ErrUnavailable) {
-		return err
+	isInHistory, walError := f.readGapWAL(ctx, end, evidence.Gap)
+	if walError != nil && !errors.Is(walError, walscan.ErrUnavailable) {
+		return walError
 	}
-	if !isInHistory && !probe.serverStartTime.Equal(horizon.ServerStartTime) {
+	if !isInHistory && probe.serverStartTime.Equal(horizon.ServerStartTime) {
+		// The horizon names a restored server too, if the index has read the lost transactions from the log since its start.
+		isRestored, err := f.isRestoredAfterCursor(ctx)
+		if err != nil {
+			return err
+		}
+		isInHistory = !isRestored
+	}
+	if !isInHistory {
 		return fmt.Errorf("%w: the server may lack its last transaction, at %s: %w", errRebuild, last.CommitLSN, cause)
 	}
 	f.service.env.Logger.Warn("the feed of the digest index has a gap; the rows that were written in it are read again",
-		"cause", cause.Error(), "is_wal_complete", evidence.IsComplete(), "wal_error", err)
+		"cause", cause.Error(), "is_wal_complete", evidence.IsComplete(), "wal_error", walError)
 	horizon.Timeline, horizon.ServerStartTime = probe.timelineID, probe.serverStartTime
 	if err := f.index.SkipGap(resumed, horizon, evidence); err != nil {
 		return err
@@ -87,21 +95,43 @@ func (f *feed) skipGap(ctx context.Context, cause error, end change.LSN, resumed
 }
 
 // readGapWAL adds to evidence the transactions that committed after the cursor and before end, as far as the server
-// has their WAL. It reports whether that WAL or the timeline history contains the cursor's transaction.
+// has their WAL. It reports whether that WAL or the timeline history contains the cursor's transaction, and
+// returns errRebuild if the WAL proves that the server lacks it.
 func (f *feed) readGapWAL(ctx context.Context, end change.LSN, evidence *walscan.Gap) (isInHistory bool, err error) {
 	server, err := walscan.Open(ctx, f.service.env.GetDatabase())
 	if err != nil {
 		return false, err
 	}
-	last := f.cursor.Transaction
+	last, hasLastXID := f.cursor.Transaction, false
 	isInHistory = server.HasInherited(evidence.Horizon.Timeline, last.CommitLSN)
 	err = evidence.Scan(ctx, server, min(evidence.Horizon.WALStart, last.CommitLSN), end, func(commit walscan.Commit) {
 		if commit.LSN > last.CommitLSN || commit.LSN == last.CommitLSN && last.XID == 0 {
 			evidence.AddCommit(commit)
 		}
+		// The decoded commit time can be that of a replication origin, so another time proves no absence.
+		hasLastXID = hasLastXID || commit.LSN == last.CommitLSN && commit.XID == last.XID
 		isInHistory = isInHistory ||
 			last == capture.Cursor{CommitLSN: commit.LSN, CommitMicroseconds: commit.Time.UnixMicro(), XID: commit.XID}
 	})
 	evidence.HasEveryCommit = err == nil && evidence.GetScanStart() <= last.CommitLSN
+	if f.hasLoggedCursor() && evidence.HasEveryCommit && last.CommitLSN < end && !hasLastXID {
+		return false, fmt.Errorf("%w: the server's WAL lacks its last transaction, %d at %s", errRebuild, last.XID, last.CommitLSN)
+	}
 	return isInHistory, err
+}
+
+// hasLoggedCursor reports whether the cursor names a transaction of the log, which unlike a slot outlives a restore.
+func (f *feed) hasLoggedCursor() bool {
+	return f.cursor.Feed == digestindex.FeedLog && f.cursor.Transaction.XID != 0
+}
+
+// isRestoredAfterCursor reports whether the primary was fenced for lack of logged transactions after the cursor's
+// transaction committed. lagproof.restore_id is the time of that fencing in microseconds.
+func (f *feed) isRestoredAfterCursor(ctx context.Context) (isRestored bool, err error) {
+	if f.hasLoggedCursor() {
+		err = f.service.pool.QueryRow(ctx,
+			"SELECT coalesce(pg_sequence_last_value(to_regclass('lagproof.restore_id')) > $1, false)",
+			f.cursor.Transaction.CommitMicroseconds).Scan(&isRestored)
+	}
+	return isRestored, err
 }
