@@ -19,7 +19,7 @@ switched past the lost transactions, and the loss was accepted.
 
 | Table | Before the fix | After it |
 |---|---|---|
-| One row | The scrub called the intact row damaged, and `repair --from PRIMARY`, also tried on a larger table, was refused. | The documented mismatch, which that command repairs. |
+| Scrubbed at once | The scrub called the intact row damaged, so `repair --from PRIMARY` was refused. | The documented mismatch, which that command repairs. |
 | 240 MB, `scrub.foreground_rate: 16MiB` | **A false match**: `verify` exited with status 0 while the primary had balance 100 and a replica 0. | The same as above. |
 
 The gap pass reads only the keys of rows that the gap did not write, so the false match lasts until the full pass that follows a
