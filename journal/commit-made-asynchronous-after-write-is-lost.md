@@ -20,6 +20,10 @@ tests for a security-restricted operation with `CLOSE`, which writes nothing, an
 **What remains.** PostgreSQL lets no code be queued for the commit in a read-only transaction, or inside a materialized view's query.
 So the setting can still be lowered after `SET TRANSACTION READ ONLY` and `SET CONSTRAINTS ALL IMMEDIATE`, or if that query has the only write.
 
+DDL was suspected too, because its event trigger queues no check. A script did not show that for `ALTER TABLE`: the write of its marker
+passes the fence's trigger, and the commit waited. DDL without a marker is lost, as `restore/direct_asynchronous_publication_is_lost` shows
+for the application's `CREATE PUBLICATION`. No fix was tried.
+
 **Failed attempt.** A read-only transaction may declare a cursor `WITH HOLD`, whose query runs at the commit. In a prototype on PostgreSQL 15
 the deferred trigger declared one that raises the setting, and the commit then waited. But `CLOSE ALL` before the commit restored the fault,
 and `PREPARE TRANSACTION` failed because of the cursor. That keeps the loss and adds a refusal, so it was dropped.

@@ -19,7 +19,8 @@ gateways wait for up to 7 s, and the drop still begins a new log generation befo
 
 **Rejected.** Ignoring an empty publication in the gateway would acknowledge writes at the start of a restore again. Creating a
 publication where event triggers exist could lose changes: a running capture has a fixed list, and a new table could join the new one.
-Publishing a dropped publication's tables again would hide the changes that they had meanwhile, so the gateways keep refusing then.
+Publishing a dropped publication's tables again would hide the changes that they had meanwhile, so the gateways keep refusing then
+(`restore/dropped_publication_stops_gateways_without_superuser` in `test/knownbugs`).
 
 **Tests.** `TestDropOfLagproofsPublicationIsRefused`, `TestOnlyAnEmptyPublicationIsReplacedWithoutEventTriggers` and
 `TestMissingPublicationHasABlockerWithARemedy`.

@@ -21,7 +21,8 @@ functions](pinned-function-blocks-cutover-after-pg-upgrade.md).
 ## Cost and limits
 
 A dump that an earlier release wrote has no names, and neither has a view in the first 5 s after a repair marks it. The
-restore of a dump computes each populated view anyway.
+restore of a dump computes each populated view anyway. `copy/dump_of_previous_release_lacks_deferred_index` in
+`test/knownbugs` shows the dump of an earlier release. No fix was tried.
 
 ## Test
 

@@ -22,5 +22,7 @@ twice its largest value, and `-` as the first character of a string. If nothing 
 
 **What remains,** by the code. The values collide if the primary's sequence reaches the offset during the resync, if a later statement adds the unique index to a
 string column or to one that a function fills, or if a function derives a value that is neither a number nor a string from a sequence.
+`repair/later_unique_index_in_gap_evicts_lost_rows` in `test/knownbugs` shows the later index: the resync moves 128 of 136 lost rows to the
+quarantine, and `repair` cannot restore them. No fix was tried.
 
 **Test.** `TestResentRowsNeitherEvictNorDuplicateKeptRows` and `TestMissedSequenceValuesDifferFromThoseOfThePrimary`.
