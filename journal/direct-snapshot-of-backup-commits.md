@@ -10,6 +10,9 @@ amount in the same transaction after the reopening. An acknowledged update had a
 **Fix.** Once the rows are complete, the roll-forward terminates every client session that is in a transaction, and waits until those
 transactions are gone. One that begins later reads the complete rows.
 
+**Regression.** The first version gave up after 2 s, and each new attempt listed the transactions again. The tester of the fix, a model, kept a primary
+fenced with two overlapping reports that lagproof's role could not signal. The wait now keeps its first list.
+
 **Not chosen.** Comparing the time for every write would add a read to the fence's shortcut, and a clock that is set back would then refuse
 the gateways' writes too.
 

@@ -76,6 +76,7 @@ func (l *leader) describeRecovery(database databaseState, end segment.Point) rol
 				ctx, segment.Range{Generation: end.Generation, After: after, Through: end.Position}, handle,
 			)
 		},
+		ReportWait:             func(reason error) { l.state.Update(func(state *storeState) { state.lastError = reason }) },
 		ReadSequenceHistory:    l.readSequenceHistory,
 		ReadReceivedClustering: l.readReceivedClustering,
 		ReadReceivedAccess: func(ctx context.Context) schema.ReceivedAccess {

@@ -1,6 +1,8 @@
 package changelog
 
 import (
+	"sync"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -26,9 +28,19 @@ func TestRollForwardEndsTheTransactionsThatReadTheBackup(t *testing.T) {
 	require.NoError(t, reader.QueryRow(cluster.ctx, "SELECT count(*) FROM item").Scan(&rowCount))
 	require.Zero(t, rowCount)
 
+	// A stopped backend outlasts its termination, like one that lagproof's role may not signal.
+	readerPID := int(reader.PgConn().PID())
+	require.NoError(t, syscall.Kill(readerPID, syscall.SIGSTOP))
+	resumeReader := sync.OnceFunc(func() { require.NoError(t, syscall.Kill(readerPID, syscall.SIGCONT)) })
+	defer resumeReader()
 	cluster.startStore(firstStore)
+	cluster.waitForStoreError(firstStore, "waits for the open transactions")
+	// This transaction reads the complete rows, so it neither ends nor prolongs the wait.
+	_, err = idleClient.Exec(cluster.ctx, "SET lagproof.epoch = 1; BEGIN; SELECT FROM item")
+	require.NoError(t, err)
+	resumeReader()
 	cluster.waitForReopenedGeneration()
-	_, err = idleClient.Exec(cluster.ctx, "SET lagproof.epoch = 1; INSERT INTO item VALUES (2)")
+	_, err = idleClient.Exec(cluster.ctx, "INSERT INTO item VALUES (2); COMMIT")
 	require.NoError(t, err)
 	_, err = reader.Exec(cluster.ctx, "INSERT INTO item VALUES (3); COMMIT")
 	require.Error(t, err)

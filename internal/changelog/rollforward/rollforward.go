@@ -67,6 +67,8 @@ type Options struct {
 	Config         *config.Config
 	Logger         *slog.Logger
 	Anchor         Anchor
+	// ReportWait shows why the recovery has not yet finished.
+	ReportWait func(reason error)
 	// EpochStartPosition precedes the epoch_start marker of the primary's epoch.
 	EpochStartPosition change.Position
 	// End is the last known point of the log.

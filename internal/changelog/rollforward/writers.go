@@ -24,7 +24,8 @@ type preparedWriter struct {
 }
 
 // waitForTransactions waits for the transactions that now have a row of pg_locks that satisfies condition. If terminates is set,
-// it terminates each of their sessions that lagproof's role may signal.
+// it terminates each of their sessions that lagproof's role may signal, and has no timeout: another attempt would also wait for
+// the transactions that have begun meanwhile.
 func (r *recovery) waitForTransactions(ctx context.Context, condition string, terminates bool) error {
 	var openTransactions []string // nil selects all
 	for deadline := time.Now().Add(fenceLockTimeout); ; {
@@ -35,8 +36,12 @@ func (r *recovery) waitForTransactions(ctx context.Context, condition string, te
 		).Scan(&openTransactions, &processIDs); err != nil || len(processIDs) == 0 {
 			return err
 		} else if time.Now().After(deadline) {
-			return fmt.Errorf("the primary may lack logged transactions and is fenced; "+
+			err := fmt.Errorf("the primary may lack logged transactions and is fenced; "+
 				"its recovery waits for the open transactions of backends %v", processIDs)
+			if !terminates {
+				return err
+			}
+			r.ReportWait(err)
 		}
 		if terminates {
 			if _, err := r.connection.Exec(ctx, "SELECT lagproof.terminate_sessions($1)", processIDs); err != nil {
