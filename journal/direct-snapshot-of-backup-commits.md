@@ -7,7 +7,7 @@ amount in the same transaction after the reopening. An acknowledged update had a
 
 **Cause.** A reopening keeps the epoch, and the fence compares a transaction's start with the time of the opening only if it has no epoch.
 
-**Fix.** Once the rows are complete, the roll-forward terminates every client session that is in a transaction, and waits until those
+**Fix.** Once the rows and sequences are complete, the roll-forward terminates every client session that is in a transaction, and waits until those
 transactions are gone. One that begins later reads the complete rows.
 
 **Regression.** The first version gave up after 2 s, and each new attempt listed the transactions again. The tester of the fix, a model, kept a primary

@@ -162,9 +162,6 @@ func (r *recovery) recoverPrimary(ctx context.Context, state fence.State) error 
 	}
 	var margin int64
 	if lackedRows {
-		if err := r.endStaleTransactions(ctx); err != nil {
-			return err
-		}
 		// Each missing change can have taken a value. Positions of different generations count no changes.
 		margin = minSequenceMargin
 		if r.End.Generation == r.Anchor.Generation && r.End.Position > r.Anchor.Position {
@@ -172,7 +169,7 @@ func (r *recovery) recoverPrimary(ctx context.Context, state fence.State) error 
 		}
 	}
 	history := r.ReadSequenceHistory(ctx)
-	return pgx.BeginFunc(ctx, r.connection, func(transaction pgx.Tx) error {
+	err = pgx.BeginFunc(ctx, r.connection, func(transaction pgx.Tx) error {
 		// setval would leave the values that sessions have cached. The fence resumes these sequences when it opens.
 		if _, err := transaction.Exec(ctx, fmt.Sprintf(`SET LOCAL lock_timeout = %d;
 			SELECT lagproof.stop_sequences(ARRAY(SELECT seqrelid FROM pg_sequence WHERE seqcache > 1), false) WHERE %t`,
@@ -183,6 +180,11 @@ func (r *recovery) recoverPrimary(ctx context.Context, state fence.State) error 
 		_, err := fence.AdvanceSequences(ctx, transaction, history, margin)
 		return err
 	})
+	if err != nil || !lackedRows {
+		return err
+	}
+	// This comes last, because a transaction can also have taken a value that the sequences have now skipped.
+	return r.endStaleTransactions(ctx)
 }
 
 // restoreAccess repeats the changes of roles and database settings, which the log does not have.
