@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
-	"time"
 
 	"github.com/jackc/pgx/v5"
 
@@ -17,9 +15,6 @@ import (
 	"lagproof.dev/lagproof/internal/schema/control"
 	"lagproof.dev/lagproof/internal/schema/ddl"
 )
-
-// generationScanTimeout bounds the search of a new generation for the statements that a copy lacks.
-const generationScanTimeout = 30 * time.Second
 
 // SkipGap moves a copy that reports no position past the changes that the log cannot supply. Its rows stay
 // for a resync to correct, and its schema becomes exactly that of the position at which it resumes.
@@ -49,16 +44,9 @@ func (c *Copier) chooseResumePoint(
 	if err != nil {
 		return resume, nil, err
 	}
-	start := barrier{Generation: gap.Generation, Position: gap.Position}
 	// The rows of an adopted copy, whose generation is 0, can be newer than the start of the log.
 	if history, err = schema.FetchHistory(ctx, c.env); err != nil || len(history) == 0 && row.Generation != 0 {
-		return start, nil, err
-	}
-	// A write that the copy skips needs evidence, so it applies all of a new generation if it has the schema of its start.
-	if row.Generation != 0 && row.Generation != gap.Generation {
-		if earlier, hasSchema, err := c.checkSchemaAt(ctx, conn, start, history); err != nil || hasSchema {
-			return start, earlier, err
-		}
+		return barrier{Generation: gap.Generation, Position: gap.Position}, nil, err
 	}
 	// A new barrier also follows every statement that an interrupted call has replayed.
 	if resume, err = barrierEndpoint.Call(ctx, c.env.Client, findDonor(c.env), rpc.Empty{}); err != nil {
@@ -73,31 +61,6 @@ func (c *Copier) chooseResumePoint(
 	}
 	history, err = ddl.RemoveStatements(history, laterTokens)
 	return resume, history, err
-}
-
-// checkSchemaAt reports whether the copy has each statement of history that precedes start and none that follows it, and returns
-// the former. It reports false if it cannot read the log from start.
-func (c *Copier) checkSchemaAt(
-	ctx context.Context, conn *pgx.Conn, start barrier, history [][]byte,
-) (earlier [][]byte, hasSchema bool, err error) {
-	var ownTokens []string
-	if err := conn.QueryRow(ctx, "SELECT ARRAY(SELECT token::text FROM lagproof.ddl_history)").Scan(&ownTokens); err != nil {
-		return nil, false, fmt.Errorf("read lagproof.ddl_history: %w", err)
-	}
-	scanCtx, cancel := context.WithTimeout(ctx, generationScanTimeout)
-	defer cancel()
-	tokens, err := c.collectDDLTokens(scanCtx, start)
-	if err != nil || slices.ContainsFunc(ownTokens, func(token string) bool { return tokens[token] }) {
-		return nil, false, ctx.Err()
-	}
-	if earlier, err = ddl.RemoveStatements(history, tokens); err != nil {
-		return nil, false, err
-	}
-	for _, token := range ownTokens {
-		tokens[token] = true
-	}
-	missed, err := ddl.RemoveStatements(history, tokens)
-	return earlier, len(missed) == 0, err
 }
 
 // collectDDLTokens returns the tokens of the statements that the primary has committed since start.
