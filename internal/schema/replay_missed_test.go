@@ -125,6 +125,25 @@ func TestMissedSequenceValuesDifferFromThoseOfThePrimary(t *testing.T) {
 	})
 }
 
+func TestReferencedTableIsQuarantinedBeforeItIsCleared(t *testing.T) {
+	runForEachVersion(t, func(t *testing.T, version pgtest.Option) {
+		const rowsSQL = "INSERT INTO invoice VALUES (1, 1), (2, 2); INSERT INTO event VALUES (1), (2), (3); INSERT INTO payment VALUES (1, 1, 1);"
+		m := newMigration(t, `CREATE TABLE invoice (id int PRIMARY KEY, number int UNIQUE); CREATE TABLE event (number int UNIQUE);
+			CREATE TABLE payment (id int PRIMARY KEY, invoice_number int REFERENCES invoice (number) ON DELETE CASCADE,
+				event_number int REFERENCES event (number));`+rowsSQL, version)
+		m.transferSchema(t)
+		pgtest.Exec(t, m.targetServer.DSN(), "SET lagproof.bypass_fence = on;"+rowsSQL+`
+			UPDATE lagproof.position SET state = 'resync_required'; INSERT INTO lagproof.resync_start (position) VALUES (1)`)
+		m.replicateDDL(t, `ALTER TABLE invoice ADD token uuid DEFAULT gen_random_uuid();
+			ALTER TABLE invoice DROP CONSTRAINT invoice_pkey, ADD PRIMARY KEY (token);
+			ALTER TABLE event ADD token uuid DEFAULT gen_random_uuid()`)
+		require.Equal(t, "0 0 0 1 event:1,event:2,event:3,invoice:1,invoice:2", pgtest.QueryValue[string](t, m.targetServer.DSN(), `
+			SELECT concat_ws(' ', (SELECT count(*) FROM lagproof.ddl_failure), (SELECT count(*) FROM invoice), (SELECT count(*) FROM event),
+				(SELECT count(*) FROM payment), string_agg(entry, ',' ORDER BY entry))
+			FROM lagproof.quarantine, concat(table_name, ':', row_values ->> 'number') AS entry`))
+	})
+}
+
 func TestStatementThatFailsOnSurplusRowsDoesNotEmptyTheTable(t *testing.T) {
 	t.Parallel()
 	m := newMigration(t, "CREATE TABLE invoice (id int PRIMARY KEY, amount int); INSERT INTO invoice VALUES (1, 1)")

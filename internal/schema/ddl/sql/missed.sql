@@ -1,7 +1,7 @@
 -- Replays statements on rows that lack the writes of a gap in the log. A resync corrects those rows afterwards, and needs
 -- them to tell the gap's writes from damage on the primary, so a statement that fails on them removes none.
 
--- Moves every row of relation to the quarantine.
+-- Copies every row of relation to the quarantine. It deletes them unless a foreign key, which a statement can validate, references relation.
 CREATE OR REPLACE FUNCTION lagproof.quarantine_table_rows(relation regclass)
 RETURNS void LANGUAGE plpgsql
 SET DateStyle = 'ISO, YMD' SET IntervalStyle = postgres SET TimeZone = 'UTC' SET extra_float_digits = 3 SET bytea_output = hex
@@ -15,18 +15,19 @@ BEGIN
         'CASE pg_catalog.num_nulls(%1$I) WHEN 0 THEN pg_catalog.format(''%%s'', %1$I) COLLATE "C" END', attname), ', ' ORDER BY attnum)
     INTO column_names, row_texts
     FROM pg_attribute WHERE attrelid = relation AND attnum > 0 AND NOT attisdropped AND attgenerated = '';
-    query := format('DELETE FROM ONLY %s RETURNING ARRAY[%s]::text[]', relation, row_texts);
+    query := format(CASE WHEN EXISTS (SELECT FROM pg_constraint WHERE confrelid = relation) THEN 'SELECT ARRAY[%2$s]::text[] FROM ONLY %1$s'
+        ELSE 'DELETE FROM ONLY %s RETURNING ARRAY[%s]::text[]' END, relation, row_texts);
     IF EXISTS (SELECT FROM lagproof.list_user_functions(relation)) THEN
         PERFORM set_config('lagproof.is_writer', 'on', true);
         query := format('SELECT * FROM lagproof.query_as_owner(%s::oid, %L, ROW(), 0, ''c0 text[]'') AS result (c0 text[])', relation::oid, query);
     END IF;
-    EXECUTE format('WITH deleted (texts) AS (%s)
+    EXECUTE format('WITH quarantined (texts) AS (%s)
         INSERT INTO lagproof.quarantine (position, table_schema, table_name, reason, row_values)
-        SELECT (SELECT applied_position FROM lagproof.position), $1[1], $1[2], ''repair'', json_object($2, texts) FROM deleted', query)
+        SELECT (SELECT applied_position FROM lagproof.position), $1[1], $1[2], ''repair'', json_object($2, texts) FROM quarantined', query)
     USING (pg_identify_object_as_address('pg_class'::regclass, relation, 0)).object_names, column_names;
 END $function$;
 
--- Moves the rows of relation to the quarantine or, if a foreign key references it and includes_referenced, deletes them. After a
+-- Moves the rows of relation to the quarantine. If a foreign key references it, they also stay unless includes_referenced. After a
 -- statement that is_missed, no row shows whether the primary loses some before the resync, so this records their count.
 CREATE OR REPLACE FUNCTION lagproof.clear_redundant_table(relation regclass, includes_referenced boolean, is_missed boolean DEFAULT true)
 RETURNS void LANGUAGE plpgsql AS $function$
@@ -34,7 +35,7 @@ BEGIN
     UPDATE lagproof.resync_start SET cleared_row_counts = jsonb_build_object(relation::oid, lagproof.query_text(
         relation, format('SELECT pg_catalog.count(*)::pg_catalog.text FROM ONLY %s', relation))) || cleared_row_counts
     WHERE is_missed;
-    PERFORM lagproof.quarantine_table_rows(relation) WHERE NOT EXISTS (SELECT FROM pg_constraint WHERE confrelid = relation);
+    PERFORM lagproof.quarantine_table_rows(relation);
     PERFORM lagproof.clear_table(relation) WHERE includes_referenced;
 END $function$;
 
