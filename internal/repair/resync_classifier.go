@@ -230,7 +230,8 @@ func (c *rowClassifier) checkAbsentRows(ctx context.Context) (bool, error) {
 // gap's writes. No row of the replica can show that loss.
 func (c *rowClassifier) mayLackClearedRows(row ledger.DivergedRow) bool {
 	clearedCount := c.evidence.altered.ClearedRowCount
-	return clearedCount > 0 && c.evidence.startRowCount < clearedCount && !isAbsentOnPrimary(row.Differences[c.replicaSite])
+	minStartCount := c.evidence.startRowCount - c.evidence.uncountedInsertCount
+	return clearedCount > 0 && minStartCount < clearedCount && !isAbsentOnPrimary(row.Differences[c.replicaSite])
 }
 
 // countLostRows returns by how many rows the primary falls short of the replica at its start, plus the gap's writes.

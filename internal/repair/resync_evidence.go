@@ -61,6 +61,8 @@ type tableEvidence struct {
 	// startRowCount is the stored rows, less what the WAL has added since the start. It is -1 if the WAL names the
 	// keys of a table that the replica has not cleared, or if damage prevents the count.
 	startRowCount int64
+	// uncountedInsertCount is the net inserts into files that may have been the table's. startRowCount can be too high by that.
+	uncountedInsertCount int64
 	// hasUncountedRemovals is true if startRowCount may lack deleted rows.
 	hasUncountedRemovals bool
 }
@@ -182,7 +184,7 @@ func (s *Service) readEvidence(
 		return nil, err
 	}
 	// VACUUM FULL gives the table a new file without logging a write of any row.
-	fileNodes, err := addFormerFiles(ctx, conn, evidence.gap, table.Catalog.OID, table.ListFileNodes())
+	fileNodes, err := addFormerFiles(ctx, conn, evidence.gap, formerFilesSQL, table.Catalog.OID, table.ListFileNodes())
 	if err != nil {
 		return nil, err
 	}
@@ -196,7 +198,14 @@ func (s *Service) readEvidence(
 		return nil, err
 	}
 	if isCounted {
-		described.startRowCount = rowCount - evidence.countVisibleNetRows(fileNodes)
+		countedFiles, err := addFormerFiles(ctx, conn, evidence.gap, newFilesSQL, table.Catalog.OID, fileNodes)
+		if err != nil {
+			return nil, err
+		}
+		described.startRowCount = rowCount - evidence.countVisibleNetRows(countedFiles)
+		for _, fileNode := range evidence.gap.ListReplacedFiles(countedFiles) {
+			described.uncountedInsertCount += max(0, evidence.countVisibleNetRows([]uint32{fileNode}))
+		}
 	}
 	if !described.isComplete {
 		described.lastAlterXID, err = findLastAlteration(ctx, conn, table.Catalog, described.writers)

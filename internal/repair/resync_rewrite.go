@@ -19,14 +19,20 @@ const formerFilesSQL = `
 	SELECT ARRAY(SELECT unnest($2::oid[]) INTERSECT (
 		SELECT $1::oid UNION SELECT (payload -> 'former_files' ->> $1::oid::text)::oid FROM lagproof.ddl_history))`
 
-// addFormerFiles appends to fileNodes the files that gap has replaced by them, if they were those of the table with oid.
-func addFormerFiles(ctx context.Context, conn *pgx.Conn, gap *walscan.Gap, oid uint32, fileNodes []uint32) ([]uint32, error) {
+// newFilesSQL selects those of the files $2 that an ALTER TABLE has created for the table with OID $1.
+const newFilesSQL = `
+	SELECT ARRAY(SELECT unnest($2::oid[]) INTERSECT SELECT (payload -> 'new_files' ->> $1::oid::text)::oid FROM lagproof.ddl_history)`
+
+// addFormerFiles appends to fileNodes the files that gap has replaced by them, if filesSQL selects them for the table with oid.
+func addFormerFiles(
+	ctx context.Context, conn *pgx.Conn, gap *walscan.Gap, filesSQL string, oid uint32, fileNodes []uint32,
+) ([]uint32, error) {
 	replaced := gap.ListReplacedFiles(fileNodes)
 	if len(replaced) == 0 {
 		return fileNodes, nil
 	}
 	var formerFiles []uint32
-	err := conn.QueryRow(ctx, formerFilesSQL, oid, replaced).Scan(&formerFiles)
+	err := conn.QueryRow(ctx, filesSQL, oid, replaced).Scan(&formerFiles)
 	return append(fileNodes, formerFiles...), err
 }
 

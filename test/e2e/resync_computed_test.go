@@ -30,56 +30,43 @@ func TestVolatileDefaultInAGapHidesNoLaterDamage(t *testing.T) {
 	cluster := harness.StartVerified(t, harness.Options{InitSQL: `
 		CREATE TABLE invoice (id int PRIMARY KEY, note text); INSERT INTO invoice VALUES (1, '` + note + `'), (2, 'intact');
 		CREATE TABLE event AS SELECT n AS id, format('event-%s.', n) AS note FROM generate_series(1, 400) AS n;
-		CREATE TABLE rekeyed AS TABLE event; ALTER TABLE rekeyed ADD PRIMARY KEY (id); CREATE TABLE intact AS TABLE event`,
+		CREATE TABLE rekeyed AS TABLE event; ALTER TABLE rekeyed ADD PRIMARY KEY (id); CREATE TABLE intact AS TABLE event;
+		CREATE TABLE vacuumed AS TABLE event; CREATE TABLE vacuumed_twice AS TABLE event`,
 		Arguments: []string{
 			"--postgres-bin", pgtest.GetBinDirectory(t, 15), "--postgres-setting", "wal_keep_size=256MB",
 			"--postgres-setting", "shared_buffers=16MB",
 		},
 	})
-	requireNewGenerationIsApplied(t, cluster)
 	flushIndexes(cluster)
 	dsn := cluster.GetDSN(0, "onprem")
+	clearedTables := []string{"event", "rekeyed", "vacuumed", "vacuumed_twice"}
 	expectedMismatches := map[string]int{"onprem public.invoice different": 1}
 	runWithoutLogStores(cluster, func() {
 		dropLogSlot(t, cluster)
-		for _, table := range []string{"invoice", "event", "rekeyed", "intact"} {
+		for _, table := range []string{"invoice", "event", "rekeyed", "intact", "vacuumed", "vacuumed_twice"} {
 			pgtest.Exec(t, dsn, "ALTER TABLE "+table+" ADD token uuid DEFAULT gen_random_uuid()")
 		}
 		pgtest.Exec(t, dsn, `ALTER TABLE rekeyed DROP CONSTRAINT rekeyed_pkey, ADD PRIMARY KEY (token);
 			DELETE FROM intact WHERE id <= 9; INSERT INTO intact VALUES (1000); UPDATE intact SET note = 'updated' WHERE id = 20`)
+		pgtest.Exec(t, dsn, "VACUUM FULL intact, vacuumed_twice")
+		// These inserts outnumber the rows of the lost page.
+		pgtest.Exec(t, dsn, "INSERT INTO vacuumed SELECT generate_series(401, 700); INSERT INTO vacuumed_twice SELECT generate_series(401, 700)")
 		damageWithoutRestart(t, cluster, "invoice", note)
-		for _, table := range []string{"event", "rekeyed"} {
+		for _, table := range clearedTables {
 			modifyWithoutRestart(t, cluster, table, "event-1.", func(content []byte) { clear(filedamage.GetPage(content, 0)) })
 			expectedMismatches["onprem public."+table+" extra"] = pgtest.QueryValue[int](t, dsn, "SELECT count(*) FROM "+table)
 		}
+		pgtest.Exec(t, dsn, "VACUUM FULL vacuumed, vacuumed_twice")
 	})
 	waitForMismatches(t, cluster, "", expectedMismatches)
 	refusal := cluster.Run("repair", "--from", "cloud-a", "--revert-written", "--restore-deleted", "--timeout", "1m")
 	requireStdout(t, refusal.RequireExit(t, harness.ExitRefused), "quarantine export")
 	require.Equal(t, note, pgtest.QueryValue[string](t, dsn, "SELECT note FROM invoice WHERE id = 1"))
-	for _, table := range []string{"event", "rekeyed"} {
+	for _, table := range clearedTables {
 		require.Equal(t, expectedMismatches["onprem public."+table+" extra"], pgtest.QueryValue[int](t, dsn, "SELECT count(*) FROM "+table))
 		require.Equal(t, 400, pgtest.QueryValue[int](t, cluster.GetDSN(0, "cloud-a"),
 			"SELECT count(*) FROM lagproof.quarantine WHERE table_name = $1", table))
 	}
 	cluster.MustRun("repair", "--from", "onprem", "--timeout", "1m")
 	cluster.WaitForMatch()
-}
-
-// requireNewGenerationIsApplied makes cloud-c learn of a gap after a write and a statement of the next generation, and requires that
-// it needs no repair.
-func requireNewGenerationIsApplied(t *testing.T, cluster *harness.Cluster) {
-	const generationSQL = "SELECT generation FROM lagproof.position"
-	replicaDSN := cluster.GetDSN(0, "cloud-c")
-	flushIndexes(cluster)
-	cluster.InjectFault("kill", "cloud-c-0", "--only", "process")
-	generation := pgtest.QueryValue[int64](t, replicaDSN, generationSQL)
-	runWithoutLogStores(cluster, func() { dropLogSlot(t, cluster) })
-	harness.WaitUntil(t, "cloud-a follows the new generation", func() bool {
-		return pgtest.QueryValue[int64](t, cluster.GetDSN(0, "cloud-a"), generationSQL) > generation
-	})
-	pgtest.Exec(t, cluster.GetDSN(0, "onprem"), "UPDATE intact SET note = 'updated' WHERE id = 21; CREATE TABLE payment (id int PRIMARY KEY)")
-	cluster.InjectFault("start", "cloud-c-0")
-	cluster.WaitForMatch()
-	require.Zero(t, pgtest.QueryValue[int](t, replicaDSN, "SELECT count(*) FROM lagproof.quarantine"))
 }

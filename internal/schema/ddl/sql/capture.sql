@@ -381,7 +381,8 @@ BEGIN
     IF pg_sequence_last_value('lagproof.accepted_epoch') <> 0 THEN
         -- No marker is emitted if adapt_for_replicas returns NULL.
         PERFORM lagproof.emit_ddl_marker(tg_tag, lagproof.adapt_for_replicas(tg_tag, statement, has_standard_strings),
-            session || jsonb_build_object('dropped_objects', coalesce(dropped -> 'names', '[]'), 'former_files', former_files, 'row_summaries',
+            session || jsonb_build_object('dropped_objects', coalesce(dropped -> 'names', '[]'), 'former_files', former_files,
+                'new_files', (SELECT jsonb_object_agg(table_oid, pg_relation_filenode(table_oid)) FROM unnest(rewritten_oids) AS table_oid), 'row_summaries',
                 CASE WHEN tg_tag = 'ALTER TABLE' AND resent_oids <> '{}' THEN lagproof.summarize_resent_tables(statement, resent_oids) END), resent_oids);
         PERFORM lagproof.emit_rows(relation_oid) FROM unnest(resent_oids) AS relation_oid WHERE pg_relation_size(relation_oid) > 0;
     END IF;
