@@ -38,7 +38,7 @@ func (v *typeView) checkCopyRow(frame *wire.Frame) (isComplete bool, err error) 
 	return true, nil
 }
 
-// mayHaveChangedID reports whether value, read as an array or a record, has a type that the client knows by another ID.
+// mayHaveChangedID reports whether the whole of value parses as an array or a record with a type that the client knows by another ID.
 func (v *typeView) mayHaveChangedID(value binaryValue, depth int) bool {
 	const minSize, dimensionSize, maxDimensionCount, maxFieldCount = 12, 8, 6, 1664
 	if len(value) < minSize || depth == 0 {
@@ -49,21 +49,30 @@ func (v *typeView) mayHaveChangedID(value binaryValue, depth int) bool {
 		return translated != id
 	}
 	mayNest := func(id uint32) bool { return isUserType(id) || id == pgtype.RecordOID || id == pgtype.RecordArrayOID }
-	count := value.takeInteger()
+	count, hasChangedID, isValid := value.takeInteger(), false, true
+	checkNested := func(id uint32) {
+		const lengthSize, nullLength = 4, -1
+		hasLength := len(value) >= lengthSize
+		length := int(int32(value.takeInteger()))
+		isValid = isValid && hasLength && nullLength <= length && length <= len(value)
+		nested := value.take(length)
+		hasChangedID = hasChangedID || isValid && mayNest(id) && v.mayHaveChangedID(nested, depth-1)
+	}
 	// The flags of an array are 0 or 1, and a record has the ID of its first field there.
 	if array := value; count <= maxDimensionCount && array.takeInteger() <= 1 {
 		elementID := array.takeInteger()
-		for array.take(int(count) * dimensionSize); mayNest(elementID) && len(array) > 0; {
-			if v.mayHaveChangedID(array.takeValue(), depth-1) {
-				return true
-			}
+		if count == 0 || len(array) <= int(count)*dimensionSize {
+			return count == 0 && len(array) == 0 && isChanged(elementID)
 		}
-		return isChanged(elementID)
-	}
-	for ; 0 < count && count <= maxFieldCount && len(value) > 0; count-- {
-		if id, field := value.takeInteger(), value.takeValue(); isChanged(id) || mayNest(id) && v.mayHaveChangedID(field, depth-1) {
-			return true
+		for value = array[count*dimensionSize:]; isValid && len(value) > 0; {
+			checkNested(elementID)
 		}
+		return isValid && (hasChangedID || isChanged(elementID))
 	}
-	return false
+	for ; isValid && 0 < count && count <= maxFieldCount; count-- {
+		id := value.takeInteger()
+		checkNested(id)
+		hasChangedID = hasChangedID || isChanged(id)
+	}
+	return isValid && len(value) == 0 && hasChangedID
 }

@@ -2,6 +2,7 @@ package gateway_test
 
 import (
 	"bytes"
+	"strconv"
 	"testing"
 
 	"github.com/jackc/pgerrcode"
@@ -54,13 +55,34 @@ func TestSettingNamesInParametersAndShiftJISMove(t *testing.T) {
 	})
 }
 
+func TestInvalidOrManyLocalSettingNamesLeaveTheSessionUsable(t *testing.T) {
+	runInBothModes(t, 1, func(t *testing.T, f *fixture) {
+		const assignSQL = "SELECT set_config($1, 'x', true)"
+		client := f.connectClient()
+		for _, name := range []string{"app.caf\xe9", "app.a\x00"} {
+			result := client.PgConn().ExecParams(t.Context(), assignSQL, [][]byte{[]byte(name)}, nil, nil, nil).Read()
+			requireSQLState(t, pgerrcode.CharacterNotInRepertoire, result.Err)
+		}
+		executeSQL(t, client, assignSQL, "app.café")
+		executeSQL(t, client, "BEGIN")
+		for index := range 1100 {
+			executeSQL(t, client, assignSQL, "request.cookie"+strconv.Itoa(index))
+		}
+		executeSQL(t, client, "COMMIT")
+		executeSQL(t, client, "SET app.tenant = 7")
+		f.cutOver(targetSite)
+		require.Equal(t, "7", getSetting(t, client, "app.tenant"))
+		require.Empty(t, queryValue[string](t, client, "SELECT current_setting($1)", "app.café"))
+	})
+}
+
 func TestBinaryCopyNeverSendsTheTargetsTypeIDs(t *testing.T) {
 	forEachMode(t, 1, func(t *testing.T, mode func(*config.Gateway)) {
 		f := startFixtureWithTypes(t, mode)
-		const plainSQL = `COPY (SELECT n, n::int8, n::numeric, ARRAY[n, n], 'sad'::mood, ROW(n, 'a'), NULL, repeat('a', n / 17000 * 500000)
+		const plainSQL = `COPY (SELECT n, n::int8, n::numeric, ARRAY[n, n], make_interval(days => n), 'sad'::mood, ROW(n, 'a'), NULL, repeat('a', n / 17000 * 500000)
 			FROM generate_series(16384, 17000) AS n) TO STDOUT (FORMAT binary)`
 		var copies []func()
-		for _, value := range []string{"ARRAY['sad'::mood]", "ARRAY[ROW(repeat('a', 500000), ROW('sad'::mood))]"} {
+		for _, value := range []string{"ARRAY['sad'::mood]", "'{}'::mood[]", "'{{NULL},{sad}}'::mood[]", "ROW(NULL::mood, 1)", "ARRAY[ROW(repeat('a', 500000), ROW('sad'::mood))]"} {
 			client := f.connectClient()
 			executeSQL(t, client, "SELECT 'mood'::regtype")
 			var before, after bytes.Buffer

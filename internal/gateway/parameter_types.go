@@ -47,13 +47,14 @@ func (s *statement) formatDefinition(view *typeView) string {
 // has never seen the ID of a user-defined type; the target then infers those types.
 func (t *statementTable) translateParameterTypes(source, target *upstream.Types) {
 	for _, prepared := range t.confirmed {
-		for _, ids := range [][]uint32{prepared.parameterTypes, prepared.resultType.userTypeIDs} {
+		for isResult, ids := range map[bool][]uint32{false: prepared.parameterTypes, true: prepared.resultType.userTypeIDs} {
 			for index, id := range ids {
 				if !isUserType(id) {
 					continue
 				}
 				translated, isKnown := uint32(0), true
-				if source != nil {
+				// Types omits the row types of partitions.
+				if source != nil && (!isResult || source.GetType(id).Name != "") {
 					translated, isKnown = source.TranslateID(id, target)
 				}
 				ids[index], prepared.hasDroppedType = translated, prepared.hasDroppedType || !isKnown

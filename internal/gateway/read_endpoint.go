@@ -37,6 +37,8 @@ type readWatch struct {
 	requirement      requirementWatch
 	// queryCount counts the messages that may take a snapshot.
 	queryCount uint64
+	// endingPortal is the portal of the latest Bind message if its statement ends a transaction, until its Execute.
+	endingPortal *string
 }
 
 // beginBatch precedes each batch after the first of an admission.
@@ -74,7 +76,8 @@ func (s *session) checkReadLocked(messageType byte, summary *sqlscan.Summary) (r
 		// A batch that only prepares a statement may be followed by its execution much later.
 		watch.needsCheck = messageType == wire.Parse
 	}
-	if isQuery {
+	// DISCARD ALL takes a snapshot before it fails in a transaction block.
+	if isQuery = isQuery || takesSnapshot && messageType != wire.Parse && summary.Has(sqlscan.Deallocates); isQuery {
 		watch.queryCount++
 	}
 	if isQuery && (!watch.requirement.hasSnapshot || summary.Has(sqlscan.ContinuesAfterTransaction)) {

@@ -50,9 +50,6 @@ func (w *requirementWatch) addSummary(summary *sqlscan.Summary) {
 	w.mayHaveChanged = w.mayHaveChanged ||
 		summary.Has(assignments|sqlscan.AssignsSetting|sqlscan.AssignsParameterName|sqlscan.EndsTransaction) ||
 		summary.Has(sqlscan.OnlyControlsSession|sqlscan.OnlyControlsSavepoint)
-	if summary.Has(sqlscan.EndsTransaction) && summary.Has(sqlscan.OnlyControlsSession) {
-		w.hasSnapshot = false
-	}
 }
 
 // listQueries returns the query for each setting that must be read again. SHOW takes no snapshot.

@@ -1,10 +1,42 @@
 package gateway
 
-import "lagproof.dev/lagproof/internal/gateway/wire"
+import (
+	"lagproof.dev/lagproof/internal/gateway/sqlscan"
+	"lagproof.dev/lagproof/internal/gateway/wire"
+)
 
-// A transaction can end without a statement that says so. The server's status then shows that its snapshot is gone.
+// A transaction can end without a statement that says so, and the server can skip a statement that would end it. Only the
+// responses show that a snapshot is gone.
 
-// recordSnapshotEnd handles a batch that left no snapshot, and ended after queryCount queries of the admission.
+// trackSnapshotEnd reports whether the request of frame leaves no snapshot if it succeeds.
+func (w *readWatch) trackSnapshotEnd(frame *wire.Frame, summary *sqlscan.Summary) bool {
+	endsTransaction := summary.Has(sqlscan.EndsTransaction) && summary.Has(sqlscan.OnlyControlsSession)
+	switch frame.Type {
+	case wire.Query:
+		w.endingPortal = nil
+		return endsTransaction || summary.Has(sqlscan.EndsLastSnapshot)
+	case wire.Bind:
+		if w.endingPortal = nil; endsTransaction {
+			portal, _, _ := wire.CutString(frame.Body())
+			w.endingPortal = new(string(portal))
+		}
+	case wire.Execute:
+		if portal, _, _ := wire.CutString(frame.Body()); w.endingPortal != nil && *w.endingPortal == string(portal) {
+			w.endingPortal = nil
+			return true
+		}
+	}
+	return false
+}
+
+// trackCommand handles the CommandComplete message of sent.
+func (w *readWatch) trackCommand(tag []byte, sent *request) {
+	if sent.messageType == wire.Execute && (sent.endsSnapshot || string(tag) == "DISCARD ALL\x00") {
+		w.recordSnapshotEnd(sent.queryCount)
+	}
+}
+
+// recordSnapshotEnd handles a request or batch that left no snapshot, and ended after queryCount queries of the admission.
 func (w *readWatch) recordSnapshotEnd(queryCount uint64) {
 	w.requirement.hasSnapshot = w.requirement.hasSnapshot && queryCount != w.queryCount
 }

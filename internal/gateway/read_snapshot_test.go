@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/jackc/pgerrcode"
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/require"
 
 	"lagproof.dev/lagproof/internal/dev/pgtest"
@@ -19,12 +20,15 @@ func TestPositionIsRefusedOnlyAfterTheSnapshotOfItsTransaction(t *testing.T) {
 		expected string
 		batches  [][]string
 	}{
-		"implicit transactions": {"", [][]string{{readSQL}, {assignSQL, readSQL}}},
-		"BEGIN after a batch":   {"", [][]string{{readSQL}, {"BEGIN"}, {assignSQL}, {readSQL}}},
-		"LOCK":                  {"", [][]string{{"BEGIN", "LOCK item IN ACCESS SHARE MODE", assignSQL, readSQL}}},
-		"repeated BEGIN":        {pgerrcode.ActiveSQLTransaction, [][]string{{"BEGIN", readSQL}, {"BEGIN"}, {assignSQL}, {readSQL}}},
-		"same batch":            {pgerrcode.ActiveSQLTransaction, [][]string{{readSQL}, {readSQL, assignSQL, readSQL}}},
-		"DISCARD ALL":           {"", [][]string{{"BEGIN", assignSQL, readSQL, "COMMIT"}, {"DISCARD ALL"}, {readSQL}}},
+		"implicit transactions":   {"", [][]string{{readSQL}, {assignSQL, readSQL}}},
+		"BEGIN after a batch":     {"", [][]string{{readSQL}, {"BEGIN"}, {assignSQL}, {readSQL}}},
+		"LOCK":                    {"", [][]string{{"BEGIN", "LOCK item IN ACCESS SHARE MODE", assignSQL, readSQL}}},
+		"repeated BEGIN":          {pgerrcode.ActiveSQLTransaction, [][]string{{"BEGIN", readSQL}, {"BEGIN"}, {assignSQL}, {readSQL}}},
+		"same batch":              {pgerrcode.ActiveSQLTransaction, [][]string{{readSQL}, {readSQL, assignSQL, readSQL}}},
+		"DISCARD ALL":             {"", [][]string{{"BEGIN", assignSQL, readSQL, "COMMIT"}, {"DISCARD ALL"}, {readSQL}}},
+		"query after DISCARD ALL": {"", [][]string{{"DISCARD ALL", "BEGIN", assignSQL, readSQL}}},
+		"COMMIT in the batch":     {"", [][]string{{"BEGIN", readSQL, "COMMIT", "BEGIN", assignSQL, readSQL}}},
+		"chained ROLLBACK":        {"", [][]string{{"BEGIN", readSQL, "ROLLBACK AND CHAIN"}, {assignSQL, readSQL}}},
 		"unexecuted assignment": {"", [][]string{
 			{"BEGIN", "SELECT set_config('lagproof.min_position', '3', true) WHERE false", "COMMIT AND CHAIN", readSQL},
 		}},
@@ -55,6 +59,7 @@ func TestQueryStringThatEndsItsTransactionEndsItsSnapshot(t *testing.T) {
 	}{
 		"BEGIN":       {"", []string{beginSQL, "TABLE item; COMMIT;" + beginSQL}},
 		"chained":     {"", []string{beginSQL + "; TABLE item; COMMIT AND CHAIN; SAVEPOINT a; SHOW work_mem"}},
+		"only COMMIT": {"", []string{beginSQL, "TABLE item", "COMMIT AND CHAIN"}},
 		"later query": {pgerrcode.ActiveSQLTransaction, []string{beginSQL, "TABLE item; COMMIT AND CHAIN; TABLE item"}},
 		"next string": {pgerrcode.ActiveSQLTransaction, []string{beginSQL, "TABLE item; COMMIT AND CHAIN", "TABLE item"}},
 		"savepoint":   {pgerrcode.ActiveSQLTransaction, []string{beginSQL, "SAVEPOINT a; TABLE item; ROLLBACK TO a"}},
@@ -72,6 +77,37 @@ func TestQueryStringThatEndsItsTransactionEndsItsSnapshot(t *testing.T) {
 			executeSQL(t, reader, "SET lagproof.min_position = 3")
 			err := trySQL(reader, "TABLE item")
 			require.Equal(t, test.expected, postgres.GetSQLState(err), "%v", err)
+		})
+	}
+}
+
+func TestSnapshotOutlastsAFailureUnderASavepoint(t *testing.T) {
+	f := startFixture(t, withReadTimeout(0))
+	executeSQL(t, f.installFence(targetSite, control.StateCopying), advanceSQL, 3, "1min")
+	for name, test := range map[string]struct {
+		firstSQL, simpleSQL string
+		batch               []string
+	}{
+		"simple DISCARD ALL":   {simpleSQL: "DISCARD ALL"},
+		"extended DISCARD ALL": {batch: []string{"DISCARD ALL"}},
+		"simple COMMIT":        {firstSQL: "TABLE item", simpleSQL: "SET work_mem = 'x'; COMMIT"},
+		"extended COMMIT":      {firstSQL: "TABLE item", batch: []string{"SELECT 1 / 0", "COMMIT"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			reader := pgtest.Connect(t, f.getReadDSN("lagproof.max_staleness=1h"))
+			executeSQL(t, reader, "BEGIN ISOLATION LEVEL REPEATABLE READ; SAVEPOINT a;"+test.firstSQL)
+			if test.batch == nil {
+				require.Error(t, trySQL(reader, test.simpleSQL))
+			} else {
+				var batch pgconn.Batch
+				for _, sql := range test.batch {
+					batch.ExecParams(sql, nil, nil, nil, nil)
+				}
+				require.Error(t, reader.PgConn().ExecBatch(t.Context(), &batch).Close())
+			}
+			executeSQL(t, reader, "ROLLBACK TO a")
+			executeSQL(t, reader, "SET lagproof.min_position = 3")
+			requireSQLState(t, pgerrcode.ActiveSQLTransaction, trySQL(reader, "TABLE item"))
 		})
 	}
 }

@@ -271,6 +271,7 @@ func (s *session) applySummaryLocked(summary *sqlscan.Summary) error {
 		s.observations.hiddenState, s.observations.mayBeUnmovable = state, true
 	}
 	s.observations.addSummary(summary)
+	s.observations.addLocalNames(summary.LocalNames, s.server.Parameters["server_encoding"])
 	if summary.Has(sqlscan.ReadsTypeIDs) {
 		if err := s.types.recordCatalogRead(); err != nil {
 			return err

@@ -203,6 +203,7 @@ func (s *session) trackResponseLocked(frame *wire.Frame) (isForClient bool, err 
 		if !oldest.isInjected {
 			s.statements.trackCommand(body, &oldest)
 		}
+		s.reads.trackCommand(body, &oldest)
 	case wire.ReadyForQuery:
 		s.statements.recordSettings(s.server)
 		if len(body) == 1 && body[0] == wire.StatusIdle {

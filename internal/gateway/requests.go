@@ -31,7 +31,7 @@ type request struct {
 	epochChange *epochChange
 	// queryCount is readWatch.queryCount at the time of a message of the client.
 	queryCount uint64
-	// endsSnapshot is set for a Query message that leaves no snapshot if all of its statements succeed.
+	// endsSnapshot is set for a Query or Execute message that leaves no snapshot if all of its statements succeed.
 	endsSnapshot bool
 	// result, if set, receives the rows of an injected request that fit in one frame.
 	result *reply

@@ -13,11 +13,12 @@ func TestRestoredStatementHasTheResultCheckOfADirectConnection(t *testing.T) {
 	f := startFixture(t, withPoolSize(1))
 	for _, site := range []string{sourceSite, targetSite} {
 		pgtest.Exec(t, f.getCopyDSN(site), `CREATE TYPE state AS ENUM ('a'); CREATE TYPE phase AS ENUM ('a');
-			CREATE TABLE early (value state); CREATE TABLE late (value state)`)
+			CREATE TABLE early (value state); CREATE TABLE late (value state);
+			CREATE TABLE event (day int) PARTITION BY LIST (day); CREATE TABLE event_1 PARTITION OF event DEFAULT`)
 	}
 	learned, plain, other := f.connectClient(), f.connectClient(), f.connectClient()
 	executeSQL(t, learned, "SELECT 'state'::regtype")
-	for name, sql := range map[string]string{"early": "TABLE early", "late": "TABLE late"} {
+	for name, sql := range map[string]string{"early": "TABLE early", "late": "TABLE late", "partition": "SELECT e, ARRAY[e] FROM event_1 e"} {
 		_, err := learned.PgConn().Prepare(t.Context(), name, sql, nil)
 		require.NoError(t, err)
 		_, err = plain.PgConn().Prepare(t.Context(), name, sql, nil)
@@ -43,6 +44,7 @@ func TestRestoredStatementHasTheResultCheckOfADirectConnection(t *testing.T) {
 	checkTypeChange("early")
 	f.cutOver(targetSite)
 	checkTypeChange("late")
+	require.NoError(t, learned.PgConn().ExecPrepared(t.Context(), "partition", nil, nil, nil).Read().Err)
 
 	executeSQL(t, plain, "BEGIN; DECLARE report CURSOR FOR SELECT 1")
 	_, err := plain.PgConn().Prepare(t.Context(), "fetch", "FETCH ALL FROM report", nil)

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
@@ -59,6 +60,8 @@ var lagproofOptionPattern = regexp.MustCompile(`(?i)(?:^|\s)(?:-c\s*|--)(lagproo
 type observations struct {
 	// settingNames holds custom settings, which PostgreSQL cannot list.
 	settingNames map[string]bool
+	// localNames holds the first maxSettingNames custom settings that parameters of local assignments have named.
+	localNames []string
 	// hasChangedSettings is set by an assignment, until session.settings is read again.
 	hasChangedSettings  bool
 	ownEpoch            ownEpoch
@@ -99,6 +102,18 @@ func (o *observations) addSummary(summary *sqlscan.Summary) {
 	for _, name := range summary.SettingNames {
 		if !o.settingNames[name] && len(o.settingNames) < maxSettingNames {
 			o.hasChangedSettings, o.settingNames[name] = true, true
+		}
+	}
+}
+
+// addLocalNames omits a name that may be invalid in serverEncoding, because it would fail each read of the settings.
+func (o *observations) addLocalNames(names []string, serverEncoding string) {
+	for _, name := range names {
+		isValid := utf8.ValidString(name) && !strings.ContainsFunc(name, func(character rune) bool {
+			return character == 0 || character >= utf8.RuneSelf && serverEncoding != "UTF8"
+		})
+		if index, isKnown := slices.BinarySearch(o.localNames, name); isValid && !isKnown && len(o.localNames) < maxSettingNames {
+			o.hasChangedSettings, o.localNames = true, slices.Insert(o.localNames, index, name)
 		}
 	}
 }
@@ -172,7 +187,7 @@ func newStartupSettings(parameters map[string]string) settings {
 
 func (s *session) listSettingNamesLocked(catalogNames []string) settingNames {
 	names := slices.Concat(catalogNames, s.service.settings.CustomSettings, slices.Collect(maps.Keys(s.observations.settingNames)),
-		[]string{authorizationSetting, roleSetting, sqlscan.EpochSetting, maxStalenessSetting, minPositionSetting})
+		s.observations.localNames, []string{authorizationSetting, roleSetting, sqlscan.EpochSetting, maxStalenessSetting, minPositionSetting})
 	slices.Sort(names)
 	return settingNames{slices.Compact(names), s.observations.ownEpoch.value}
 }

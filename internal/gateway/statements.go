@@ -258,7 +258,7 @@ func (s *session) forwardRequestLocked(frame *wire.Frame, message *clientMessage
 	}
 	table.batch.addMessage(frame, &message.summary)
 	sent.queryCount = s.reads.queryCount
-	sent.endsSnapshot = frame.Type == wire.Query && message.summary.Has(sqlscan.EndsLastSnapshot)
+	sent.endsSnapshot = s.reads.trackSnapshotEnd(frame, &message.summary)
 	s.forwardKeepingNameLocked(frame, message, sent)
 	return nil
 }

@@ -8,13 +8,21 @@ import (
 
 func TestOnlyANameFromTheSettingsCatalogIsListable(t *testing.T) {
 	for sql, isComputed := range map[string]bool{
-		"SELECT set_config(name, 'view', false) FROM pg_settings WHERE name = 'a'":                     false,
-		"SELECT set_config(s.name, s.reset_val, false) AS value FROM pg_catalog.pg_settings AS s":      false,
-		"SELECT set_config(k, v, false) FROM preference WHERE k NOT IN (SELECT name FROM pg_settings)": true,
-		"SELECT set_config(name, v, false) FROM preference LEFT JOIN pg_settings USING (name)":         true,
-		"SELECT set_config(name, v, false), (SELECT count(*) FROM pg_settings) FROM preference":        true,
-		"SELECT set_config(p.name, v, false) FROM pg_settings s, preference p":                         true,
-		"SELECT set_config('app.' || name, setting, false) FROM pg_settings":                           true,
+		"SELECT set_config(name, 'view', false) FROM pg_settings WHERE name = 'a'":                                 false,
+		"SELECT set_config(s.name, s.reset_val, false) AS value FROM pg_catalog.pg_settings AS s":                  false,
+		"SELECT set_config(k, v, false) FROM preference WHERE k NOT IN (SELECT name FROM pg_settings)":             true,
+		"SELECT set_config(name, v, false) FROM preference LEFT JOIN pg_settings USING (name)":                     true,
+		"SELECT set_config(name, v, false), (SELECT count(*) FROM pg_settings) FROM preference":                    true,
+		"SELECT set_config(p.name, v, false) FROM pg_settings s, preference p":                                     true,
+		"SELECT set_config(name::text, 'a', false) FROM pg_settings":                                               false,
+		"SELECT set_config(s.name, v, false) FROM (VALUES ('a', 'b')) p (name, v) JOIN pg_settings s USING (name)": false,
+		"SELECT set_config(name, 'a', false) FROM (SELECT name FROM pg_settings WHERE name IN ('a')) s":            false,
+		"SELECT set_config(name, 'a', false) FROM (SELECT name FROM pg_settings UNION SELECT k FROM preference) s": true,
+		"SELECT set_config(s.name, v, false) FROM preference s WHERE EXISTS (SELECT FROM pg_settings s)":           true,
+		"SELECT set_config(s.name, v, false) FROM preference s UNION SELECT name FROM pg_settings s":               true,
+		"SELECT (SELECT set_config(s.name, v, false) FROM preference s) FROM pg_settings s":                        true,
+		"SELECT set_config(name::text || '.a', 'a', false) FROM pg_settings":                                       true,
+		"SELECT set_config('app.' || name, setting, false) FROM pg_settings":                                       true,
 	} {
 		summary := Scan([]byte(sql), false)
 		require.Equal(t, isComputed, summary.Has(ComputesSettingName), sql)

@@ -41,7 +41,11 @@ func (c *setConfigScanner) beginCall(arguments lexer) {
 }
 
 // RecordLocalName records a local assignment whose name is the value of one of DefinitionParameters.
-func (s *Summary) RecordLocalName(name []byte) { s.recordLocalAssignment(NormalizeSettingName(name)) }
+func (s *Summary) RecordLocalName(name []byte) {
+	var local Summary
+	local.recordLocalAssignment(NormalizeSettingName(name))
+	s.LocalNames = append(s.LocalNames, local.SettingNames...)
+}
 
 func (c *setConfigScanner) handleToken(summary *Summary, current token, rest lexer) {
 	if len(c.calls) == 0 {
@@ -164,7 +168,8 @@ func (c *setConfigScanner) recordComputedNames(summary *Summary) {
 	}
 }
 
-// takesNameFromCatalog reports whether the call has the form "set_config([alias.]name, ...) ... FROM pg_settings [alias]".
+// takesNameFromCatalog reports whether the call has the form "set_config([alias.]name[::text], ...)", and its FROM clause has
+// pg_settings under that alias, or as the first relation if there is no alias.
 func (c setConfigCall) takesNameFromCatalog() bool {
 	var qualifier string
 	column := c.arguments.readToken()
@@ -172,23 +177,63 @@ func (c setConfigCall) takesNameFromCatalog() bool {
 		c.arguments.readToken()
 		qualifier, column = column.getName(), c.arguments.readToken()
 	}
+	if cast := c.arguments; cast.hasPrefix("::") {
+		cast.readToken()
+		if cast.readToken(); cast.readToken().isKeyword("text") {
+			c.arguments = cast
+		}
+	}
 	if !column.isIdentifier() || column.getName() != "name" || !c.arguments.readToken().isSymbol(',') {
 		return false
 	}
-	for current := c.rest.readToken(); !current.isKeyword("from"); current = c.rest.readToken() {
-		if current.kind == tokenEnd || current.isSymbol(';') || current.isKeyword("select") {
+	depth, hasFrom := 0, false
+	for current := c.rest.readToken(); current.kind != tokenEnd && !current.isSymbol(';'); current = c.rest.readToken() {
+		switch {
+		case current.isKeyword("select") && (!hasFrom || depth == 0), current.isSymbol(')') && hasFrom && depth == 0:
 			return false
+		case current.isSymbol('(') && hasFrom:
+			depth++
+		case current.isSymbol(')') && hasFrom:
+			depth--
+		case depth == 0 && (current.isKeyword("from") || hasFrom && (current.isKeyword("join") || current.isSymbol(','))):
+			alias, isCatalog := readSettingsRelation(c.rest)
+			if hasFrom = true; qualifier == "" || isCatalog && (qualifier == "pg_settings" || qualifier == alias) {
+				return isCatalog
+			}
 		}
 	}
-	relation := c.rest.readToken()
-	if relation.getName() == "pg_catalog" && c.rest.readToken().isSymbol('.') {
-		relation = c.rest.readToken()
+	return false
+}
+
+// readSettingsRelation reports whether rest begins with pg_settings, or with "(SELECT name FROM pg_settings ...)" that has no
+// UNION or JOIN. alias is the next identifier.
+func readSettingsRelation(rest lexer) (alias string, isCatalog bool) {
+	relation := rest.readToken()
+	isSubquery := relation.isSymbol('(')
+	if isSubquery {
+		if !rest.readToken().isKeyword("select") || !rest.readToken().isKeyword("name") || !rest.readToken().isKeyword("from") {
+			return "", false
+		}
+		relation = rest.readToken()
 	}
-	alias := c.rest.readToken()
-	if alias.isKeyword("as") {
-		alias = c.rest.readToken()
+	if relation.getName() == "pg_catalog" && rest.readToken().isSymbol('.') {
+		relation = rest.readToken()
 	}
-	return relation.getName() == "pg_settings" && slices.Contains([]string{"", "pg_settings", alias.getName()}, qualifier)
+	for depth := 1; isSubquery && depth > 0; {
+		switch current := rest.readToken(); {
+		case current.kind == tokenEnd, current.isKeyword("union", "join"):
+			return "", false
+		case current.isSymbol('('):
+			depth++
+		case current.isSymbol(')'):
+			depth--
+		}
+	}
+	next := rest.readToken()
+	if next.isKeyword("as") {
+		next = rest.readToken()
+	}
+	return next.getName(), relation.getName() == "pg_settings"
 }
 
 // readListedNames returns the names in "FROM (VALUES ('name', ...), ...) AS alias (column, ...)", or nil for other input.

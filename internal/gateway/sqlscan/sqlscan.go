@@ -102,6 +102,8 @@ type Summary struct {
 	NameParameters []int
 	// DefinitionParameters lists those that name a setting for DefinesSetting.
 	DefinitionParameters []int
+	// LocalNames lists their values in a Bind message, which the server has not validated.
+	LocalNames []string
 	// LocalParameters lists the numbers of the is_local parameters that imply ComputesSettingName unless they are true.
 	LocalParameters []int
 	// Preparations and ExecutedNames hold the PREPARE statements and the operands of EXECUTE in order.
