@@ -11,10 +11,10 @@ repeated values. A serializable transaction that outlasted the roll-forward comm
 
 **Cost.** A gateway accepts no login, even for reads, while the primary stays fenced.
 
-**What remains.** A gateway also caches a closed fence as confirmed, so its clients read a backup that was taken during a cutover's pause
-(`restore/gateway_reads_backup_of_closed_fence` in `test/knownbugs`). An open transaction goes on reading if the fence is held later in a
+**What remains.** An open transaction goes on reading if the fence is held later in a
 confirmed run of the server, as after a mistaken `lagproof.confirm_start()` (`restore/open_transaction_reads_held_primary`). An idle session did not
-show that: its read timed out 3 s after the fence was held, and a dump that was restored on the running server ended it. No fix was tried for either.
+show that: its read timed out 3 s after the fence was held, and a dump that was restored on the running server ended it. No fix was tried.
 
 **Tests.** `TestPrimaryThatIsFencedBeforeItsConfirmationServesNoClient` in `internal/gateway`.
 The same fault of a direct session is in `direct-snapshot-of-backup-commits.md`.
+That of a closed fence is in `backup-with-closed-fence-is-served.md`.

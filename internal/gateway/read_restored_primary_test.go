@@ -46,3 +46,17 @@ func TestPrimaryThatIsFencedBeforeItsConfirmationServesNoClient(t *testing.T) {
 	pgtest.Exec(t, f.server.DSN(), "SELECT lagproof.confirm_start(); UPDATE lagproof.fence SET mode = 'open'")
 	executeSQL(t, client, "TABLE item")
 }
+
+func TestUnconfirmedPrimaryWithAClosedFenceServesNoClient(t *testing.T) {
+	f := startFixture(t, withPoolSize(1), setShortQueueTimeout)
+	executeSQL(t, f.installFence(sourceSite, control.StatePrimary), "INSERT INTO lagproof.log_anchor (anchor) VALUES ('{}')")
+	client := f.connectClient()
+	pgtest.Exec(t, f.server.DSN(), "UPDATE lagproof.fence SET mode = 'closed'")
+	f.server.Restart(t)
+	f.waitForNoServerConnections()
+	requireSQLState(t, pgerrcode.CannotConnectNow, trySQL(client, "TABLE item"))
+	pgtest.Exec(t, f.server.DSN(), "UPDATE lagproof.fence SET mode = 'open'")
+	requireSQLState(t, pgerrcode.CannotConnectNow, trySQL(client, "TABLE item"))
+	pgtest.Exec(t, f.server.DSN(), "SELECT lagproof.confirm_start()")
+	executeSQL(t, client, "TABLE item")
+}

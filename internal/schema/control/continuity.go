@@ -19,11 +19,11 @@ func FormatMayHaveLostWAL(startTimeSQL string) string {
 var ErrUnconfirmed = errors.New("since the server started, no log store has confirmed that it is the current primary")
 
 // CheckLogContinuity returns ErrUnconfirmed until a log store has confirmed that a restarted primary holds every logged
-// transaction, or has rolled it forward and reopened it.
+// transaction, or has rolled it forward and reopened it. A closed fence can reopen in the same run of the server.
 func CheckLogContinuity(ctx context.Context, querier postgres.Querier) error {
 	tag, err := querier.Exec(ctx, `
 		SELECT FROM lagproof.log_anchor, lagproof.fence
-		WHERE mode = 'held' OR mode = 'open' AND pg_sequence_last_value('lagproof.confirmed_run') <> lagproof.get_run_id()`)
+		WHERE mode = 'held' OR mode <> 'replica' AND pg_sequence_last_value('lagproof.confirmed_run') <> lagproof.get_run_id()`)
 	if state := postgres.GetSQLState(err); state == pgerrcode.UndefinedTable || state == pgerrcode.UndefinedFunction {
 		return nil
 	} else if err == nil && tag.RowsAffected() > 0 {
