@@ -18,12 +18,17 @@ import (
 	"lagproof.dev/lagproof/internal/schema/control"
 	"lagproof.dev/lagproof/internal/schema/fence"
 	"lagproof.dev/lagproof/internal/schema/topologybackup"
+	"lagproof.dev/lagproof/internal/topology"
 )
 
 const (
 	// optionalAnswerTimeout bounds the wait for other sites if a store of this site knows the end of the log.
 	optionalAnswerTimeout = time.Second
-	requiredAnswerTimeout = 5 * time.Second
+	// requiredAnswerTimeout bounds the first survey, whose silent nodes the status then names. It exceeds the minimum idle
+	// timeout of an RPC, so that the second survey has a longer one.
+	requiredAnswerTimeout = 6 * time.Second
+	// confirmationPollInterval is how often a leader that waits for answers checks for a manual confirmation.
+	confirmationPollInterval = time.Second
 )
 
 var errStartUnconfirmed = errors.New("the upgrade of schema lagproof left the start of the primary unconfirmed")
@@ -40,26 +45,49 @@ func (s *Service) surveyOtherSites(ctx context.Context, database databaseState, 
 		slices.ContainsFunc(peers, func(peer rpc.Result[description]) bool {
 			return peer.Response.FollowedEpoch == epoch
 		})
-	timeout := requiredAnswerTimeout
 	if hasFollowedLog {
-		timeout = optionalAnswerTimeout
+		ctx, cancel := context.WithTimeout(ctx, optionalAnswerTimeout)
+		defer cancel()
+		_, err := s.askReplicas(ctx, database, peers)
+		return err
 	}
-	silentNodes, err := s.askReplicas(ctx, epoch, timeout)
-	if len(silentNodes) > 0 && !hasFollowedLog {
+	return s.requireAnswers(ctx, database, peers, func(silentNodes []string) error {
 		return fmt.Errorf("the primary refuses writes until nodes %v answer and have read their databases, "+
 			"because it has restarted together with its log stores; "+
 			"if it was not restored from a backup and no other site has become the primary, "+
 			"run SELECT lagproof.confirm_start() on it", silentNodes)
-	}
-	return err
+	})
 }
 
 // surveyLogEnd is surveyOtherSites for a leader.
 func (l *leader) surveyLogEnd(ctx context.Context, database databaseState, peers []rpc.Result[description]) error {
-	if err := l.surveyOtherSites(ctx, database, peers); err != nil {
+	surveyCtx, cancel := l.cancelOnConfirmation(ctx)
+	defer cancel()
+	if err := l.surveyOtherSites(surveyCtx, database, peers); err != nil {
 		return err
 	}
+	cancel()
 	return l.requireLogEnd(ctx, database, peers)
+}
+
+// cancelOnConfirmation returns a context that ends once the start is confirmed, so that capture resumes after a manual
+// confirmation.
+func (l *leader) cancelOnConfirmation(ctx context.Context) (context.Context, context.CancelFunc) {
+	surveyCtx, cancel := context.WithCancel(ctx)
+	var poller sync.WaitGroup
+	poller.Go(func() {
+		defer cancel()
+		var isConfirmed bool
+		var err error
+		for !isConfirmed && err == nil && host.Sleep(surveyCtx, confirmationPollInterval) == nil {
+			// Cancelling a query would close the connection that holds the lease.
+			err = l.lease.useConnection(ctx, queryTimeout, func(ctx context.Context, querier postgres.Querier) (err error) {
+				isConfirmed, err = fence.IsStartConfirmed(ctx, querier)
+				return err
+			})
+		}
+	})
+	return surveyCtx, func() { cancel(); poller.Wait() }
 }
 
 // requireLogEnd makes every replica answer before a primary that may have been restored opens, unless every store of
@@ -80,24 +108,58 @@ func (l *leader) requireLogEnd(ctx context.Context, database databaseState, peer
 	if err != nil || isFailover {
 		return err
 	}
-	silentNodes, err := l.askReplicas(ctx, epoch, requiredAnswerTimeout)
-	if len(silentNodes) > 0 {
+	ctx, cancel := l.cancelOnConfirmation(ctx)
+	defer cancel()
+	return l.requireAnswers(ctx, database, peers, func(silentNodes []string) error {
 		return fmt.Errorf("the primary may lack logged transactions and refuses writes until nodes %v answer, "+
 			"because a log store of its site has stopped or restarted and the other may lack the end of the log; "+
 			"start those nodes, or remove a lost site with lagproof region remove; "+
 			"if it was not restored from a backup, you can run SELECT lagproof.confirm_start() on it", silentNodes)
+	})
+}
+
+// requireAnswers returns the result of newRefusal unless every replica answers askReplicas. Only the RPC idle timeout,
+// which adapts to a link's delay, bounds the second survey.
+func (s *Service) requireAnswers(
+	ctx context.Context, database databaseState, peers []rpc.Result[description], newRefusal func(silentNodes []string) error,
+) error {
+	initial, _ := s.env.Topology.Get()
+	firstCtx, cancelFirst := context.WithTimeout(ctx, requiredAnswerTimeout)
+	defer cancelFirst()
+	silentNodes, err := s.askReplicas(firstCtx, database, peers)
+	if len(silentNodes) == 0 {
+		return err
 	}
+	refusal := newRefusal(silentNodes)
+	s.state.Update(func(state *storeState) { state.lastError = refusal })
+	ctx, cancel := topology.CancelUnless(ctx, s.env.Topology, func(state topology.State) bool {
+		return state.Epoch == initial.Epoch && slices.Equal(state.Sites, initial.Sites)
+	})
+	defer cancel()
+	if silentNodes, err = s.askReplicas(ctx, database, peers); len(silentNodes) > 0 {
+		return newRefusal(silentNodes)
+	}
+	s.state.Update(func(state *storeState) { state.lastError = err })
 	return err
 }
 
-// askReplicas records the replicas' last transactions of epoch, and returns the agents that gave no complete answer.
-func (s *Service) askReplicas(ctx context.Context, epoch uint64, timeout time.Duration) ([]string, error) {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
+// askReplicas records the replicas' last transactions of the primary's epoch, and returns the agents that gave no
+// complete answer.
+func (s *Service) askReplicas(ctx context.Context, database databaseState, peers []rpc.Result[description]) ([]string, error) {
+	epoch := database.getEpoch()
+	end := selectLater(s.log.GetTail(), database.anchor.Point)
+	for _, peer := range peers {
+		end = selectLater(end, peer.Response.Tail)
+	}
 	var calls sync.WaitGroup
 	var answers []rpc.Result[description]
 	calls.Go(func() {
 		answers = describeRetainedEndpoint.CallAll(ctx, s.env.Client, s.listReplicaAgents(), describeRequest{})
+		for index, answer := range answers {
+			if rpc.GetCode(answer.Err) == rpc.CodeUnsupported && s.isLegacyReplicaWithin(ctx, answer.Node, epoch, end.Position) {
+				answers[index].Err = nil
+			}
+		}
 	})
 	var reports []rpc.Result[topologybackup.Report]
 	calls.Go(func() { reports = topologybackup.CollectReports(ctx, s.env, s.listReplicaAgents()) })

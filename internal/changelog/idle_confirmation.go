@@ -25,11 +25,12 @@ func (s *Service) confirmStartsOutsideMigration(ctx context.Context, initial top
 		if err != nil {
 			continue
 		}
+		hasReportedError := s.getState().lastError != nil
 		if isConfirmed, readError := fence.IsStartConfirmed(ctx, connection); readError == nil && !isConfirmed {
 			err = s.confirmStartWithoutLog(ctx, connection, initial)
 		}
 		postgres.Close(connection)
-		if err != nil && ctx.Err() == nil && s.getState().lastError == nil {
+		if err != nil && ctx.Err() == nil && !hasReportedError {
 			s.env.Logger.Warn("the start of the primary's server is not confirmed", "error", err.Error())
 		}
 		s.state.Update(func(state *storeState) { state.lastError = err })
