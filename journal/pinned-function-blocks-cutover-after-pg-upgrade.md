@@ -22,8 +22,8 @@ would make `pg_upgrade` refuse.
 
 ## Cost and limits
 
-The signature follows a rename within one refresh of the status, about 5 s. A dump in that interval, or one that an
-earlier release wrote, still has the fault. That follows from the code; `copy/dump_of_previous_release_lacks_deferred_index`
+On a primary, the signature follows a rename within one refresh of the status, about 5 s. A dump in that interval, or one
+that an earlier release wrote, still has the fault. That follows from the code; `copy/dump_of_previous_release_lacks_deferred_index`
 in `test/knownbugs` shows the same cause for a deferred index. No fix was tried.
 
 ## Test

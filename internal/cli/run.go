@@ -117,6 +117,8 @@ func formatRemovalFacts(
 		case result.Response.Fence == nil:
 		case flag == "":
 			lines = append(lines, name+" still has lagproof's objects; run lagproof uninstall again")
+		case result.Response.LacksFence:
+			lines = append(lines, fmt.Sprintf("%s ACCEPTS WRITES; lagproof uninstall %s removes schema lagproof", name, flag))
 		default:
 			lines = append(lines, fmt.Sprintf("%s keeps its fence; lagproof uninstall %s removes it", name, flag))
 		}

@@ -36,7 +36,7 @@ func newStartCommand(options *globalOptions) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if err := requireInstalledPrimary(command.Context(), session, state.PrimarySite); err != nil {
+			if err := requireInstalledPrimary(command, session, state.PrimarySite); err != nil {
 				return err
 			}
 			return options.printResult(command, state, func(output io.Writer) {
@@ -79,13 +79,17 @@ func startMigration(command *cobra.Command, session *session) (topology.State, e
 	return session.updateState(ctx, audit.Entry{Action: "start"}, beginRunning)
 }
 
-// requireInstalledPrimary refuses if an agent of primarySite reports that its database has no schema lagproof.
-func requireInstalledPrimary(ctx context.Context, session *session, primarySite string) error {
-	ctx, cancel := context.WithTimeout(ctx, installationCheckTimeout)
+// requireInstalledPrimary refuses if an agent of primarySite reports that its database lacks lagproof's schema or
+// publication, and warns of an agent that reports nothing.
+func requireInstalledPrimary(command *cobra.Command, session *session, primarySite string) error {
+	ctx, cancel := context.WithTimeout(command.Context(), installationCheckTimeout)
 	defer cancel()
 	agents := session.config.SelectNodes(config.RoleAgent, "", primarySite)
 	for _, result := range schema.RemovalFactsEndpoint.CallAll(ctx, session.client, agents, rpc.Empty{}) {
-		if result.Err == nil && result.Response.Fence == nil {
+		if result.Err != nil {
+			command.PrintErrf("warning: the installation in the primary %s/%s could not be checked: %v\n",
+				primarySite, result.Node.Shard, result.Err)
+		} else if result.Response.Fence == nil || result.Response.LacksPublication {
 			return exitErrorf(exitRefused, "lagproof is not installed in the primary %s/%s, so nothing replicates; if the "+
 				"emergency SQL removed it, end this migration with lagproof uninstall --allow-unverified",
 				primarySite, result.Node.Shard)

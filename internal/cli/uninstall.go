@@ -50,9 +50,14 @@ type uninstalledCopy struct {
 	Warnings []string `json:"warnings,omitempty"`
 	// unfenceFlag is the flag that removes the fence of this copy.
 	unfenceFlag string
+	// wasUnfenced is true if the fence was already absent, in which case schema lagproof can remain.
+	wasUnfenced bool
 }
 
 func (c uninstalledCopy) describeOutcome() string {
+	if c.wasUnfenced {
+		return "the slots were removed; this copy has no fence, does not follow the primary, and ACCEPTS WRITES"
+	}
 	if c.Outcome == outcomeLeftFenced {
 		return fmt.Sprintf(uninstallDescriptions[c.Outcome], c.unfenceFlag)
 	}
@@ -308,6 +313,8 @@ func (o *uninstallOptions) uninstallSite(
 			outcome = outcomeSkipped
 		} else if err != nil {
 			outcome, failures = outcomeFailed, append(failures, err)
+		} else if responses[index].LacksFence {
+			outcome = outcomeUnfenced
 		}
 		if site == state.PrimarySite && err == nil {
 			sequencesByShard[agent.Shard] = responses[index].Sequences
@@ -318,6 +325,7 @@ func (o *uninstallOptions) uninstallSite(
 		}
 		copies = append(copies, uninstalledCopy{
 			Shard: agent.Shard, Site: site, Outcome: outcome, Warnings: warnings, unfenceFlag: unfenceFlag,
+			wasUnfenced: responses[index].LacksFence,
 		})
 	}
 	return copies, errors.Join(failures...)

@@ -34,3 +34,15 @@ func TestRestoredDumpOfAnUnfinishedCopyKeepsItsPinsAndDeferredObjects(t *testing
 		(SELECT count(*) FROM pg_indexes WHERE tablename = 'Invoice.1'),
 		(SELECT count(*) FROM pg_constraint WHERE confrelid = 'account'::regclass), (SELECT count(*) FROM total)]`))
 }
+
+func TestReplayedRenameUpdatesTheSignatureOfAPin(t *testing.T) {
+	t.Parallel()
+	m := newMigrationBetween(t, `CREATE TABLE invoice (id int PRIMARY KEY);
+		CREATE FUNCTION get_bucket(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN $1 % 10; END';
+		CREATE FUNCTION get_key(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN get_bucket($1); END';
+		CREATE INDEX ON invoice (get_key(id))`,
+		pgtest.Start(t, pgtest.WithVersion(15)), pgtest.Start(t, pgtest.WithVersion(18)))
+	m.transferSchema(t)
+	m.replicateDDL(t, "ALTER FUNCTION get_key RENAME TO get_new_key")
+	require.Equal(t, `"public"."get_new_key"(integer)`, m.queryTarget(t, "SELECT signature FROM lagproof.pinned_function"))
+}

@@ -132,7 +132,16 @@ type UninstallResponse struct {
 	Sequences []catalog.Sequence `json:"sequences,omitempty"`
 	// Warnings name the standbys that can still have a slot.
 	Warnings []string `json:"warnings,omitempty"`
+	// LacksFence is true if the request has KeepsFence, and the database has no fence to keep.
+	LacksFence bool `json:"lacks_fence,omitempty"`
 }
+
+// lacksFenceSQL also detects an emergency SQL that dropped the triggers named $1 and left schema lagproof.
+var lacksFenceSQL = catalog.ExpandSQL(`
+	SELECT to_regclass('lagproof.fence') IS NULL OR NOT EXISTS (SELECT FROM pg_trigger WHERE tgname = $1) AND EXISTS (
+		SELECT FROM pg_class JOIN pg_namespace ON pg_namespace.oid = relnamespace
+		WHERE {{user_schema}} AND relkind = 'r' AND relpersistence = 'p'
+			AND (pg_class.tableoid, pg_class.oid) NOT IN (SELECT classid, objid FROM pg_depend WHERE deptype = 'e'))`)
 
 func (s *Service) uninstall(ctx context.Context, request UninstallRequest) (response UninstallResponse, err error) {
 	s.installMutex.Lock()
@@ -141,6 +150,9 @@ func (s *Service) uninstall(ctx context.Context, request UninstallRequest) (resp
 		err := s.removeObjects(ctx, connection, request)
 		if err == nil && s.isPrimary() {
 			response.Sequences, err = catalog.LoadSequences(ctx, connection)
+		}
+		if err == nil && request.KeepsFence {
+			err = connection.QueryRow(ctx, lacksFenceSQL, fence.TriggerName).Scan(&response.LacksFence)
 		}
 		return err
 	})

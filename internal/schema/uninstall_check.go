@@ -28,6 +28,10 @@ type RemovalFacts struct {
 	LostEpochs []uint64 `json:"lost_epochs,omitempty"`
 	// IsIncomplete is true until the initial copy, its index builds and any resync have finished.
 	IsIncomplete bool `json:"is_incomplete,omitempty"`
+	// LacksFence is true if schema lagproof exists without the triggers that enforce Fence.
+	LacksFence bool `json:"lacks_fence,omitempty"`
+	// LacksPublication is true if schema lagproof exists without the publication that capture needs.
+	LacksPublication bool `json:"lacks_publication,omitempty"`
 	// ApplicationObjects describes the application's objects that would be dropped with schema lagproof.
 	ApplicationObjects []string `json:"application_objects,omitempty"`
 }
@@ -45,6 +49,14 @@ func readRemovalFacts(ctx context.Context, connection *pgx.Conn) (facts RemovalF
 	).Scan(&facts.QuarantinedRowCount, &facts.LostChangeCount, &facts.LostEpochs)
 	if err != nil {
 		return facts, fmt.Errorf("count the rows of lagproof.quarantine and lagproof.lost_change: %w", err)
+	}
+	err = connection.QueryRow(ctx, "SELECT NOT EXISTS (SELECT FROM pg_publication WHERE pubname = $1)",
+		control.PublicationName).Scan(&facts.LacksPublication)
+	if err != nil {
+		return facts, fmt.Errorf("look for publication %s: %w", control.PublicationName, err)
+	}
+	if err := connection.QueryRow(ctx, lacksFenceSQL, fence.TriggerName).Scan(&facts.LacksFence); err != nil {
+		return facts, fmt.Errorf("look for trigger %s: %w", fence.TriggerName, err)
 	}
 	if facts.ApplicationObjects, err = listApplicationObjects(ctx, connection); err != nil {
 		return facts, err

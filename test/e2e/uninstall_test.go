@@ -57,6 +57,7 @@ func TestUninstallWaitsForEveryCopyAndUnfencesOnlyOnRequest(t *testing.T) {
 		require.NoError(t, oracle.CompareSequences(t.Context(), cluster.GetDSN(0, "cloud-a"), dsn))
 		pgtest.Exec(t, dsn, write)
 	}
+	require.NotContains(t, cluster.MustRun("uninstall").Stdout, "stays fenced")
 }
 
 func TestEmergencySQLWorksWhileTheNodesAreUnresponsive(t *testing.T) {

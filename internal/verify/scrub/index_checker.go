@@ -231,6 +231,10 @@ func (c *indexChecker) checkIndex(ctx context.Context, record *indexRecord, heap
 	if err == nil {
 		record.VerifiedAt, record.IsDamaged = startTime, false
 	}
+	if isUnresolvedName(err) {
+		record.limitation = "amcheck cannot resolve a name that its functions use"
+		return nil
+	}
 	if !isDamage(err) {
 		return err
 	}

@@ -118,6 +118,13 @@ func (s *indexSession) checkIndex(ctx context.Context, index indexDefinition) er
 	)
 }
 
+// isUnresolvedName reports whether checkIndex failed on a name in a function of the index. Some minor releases before
+// version 17 restrict search_path in amcheck, but not in REINDEX.
+func isUnresolvedName(err error) bool {
+	code := postgres.GetSQLState(err)
+	return code == pgerrcode.UndefinedFunction || code == pgerrcode.UndefinedObject || code == pgerrcode.UndefinedTable
+}
+
 // rebuildIndex blocks no reader or writer, unless the index belongs to an exclusion constraint.
 func (s *indexSession) rebuildIndex(ctx context.Context, index indexDefinition) error {
 	if index.IsExclusion {

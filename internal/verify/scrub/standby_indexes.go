@@ -55,6 +55,8 @@ func (c *standbyIndexChecker) checkTable(ctx context.Context, table digestindex.
 			c.scrubber.service.env.Logger.Warn("the check of an index on a standby conflicts with its replay",
 				"address", c.scrubber.address, "index", index.Name)
 			isDamaged = slices.Contains(record.DamagedIndexes, index.Name)
+		} else if isUnresolvedName(err) {
+			isDamaged = slices.Contains(record.DamagedIndexes, index.Name)
 		} else if err != nil {
 			return fmt.Errorf("check index %s: %w", index.Name, err)
 		}

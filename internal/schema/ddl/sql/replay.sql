@@ -306,6 +306,8 @@ BEGIN
       AND payload -> 'objects' ? oid::regclass::text;
     PERFORM lagproof.record_released_identity(payload ->> 'statement');
     PERFORM lagproof.reconcile_altered_tables(payload ->> 'tag');
+    -- The statement can have changed the signature of a pinned function.
+    PERFORM lagproof.relink_objects() WHERE starts_with(payload ->> 'tag', 'ALTER ') AND EXISTS (SELECT FROM lagproof.pinned_function);
     -- Shows this copy's hasher where in its own WAL the schema changed.
     PERFORM lagproof.emit_marker(payload ->> 'token', 'ddl', '');
     PERFORM lagproof.clear_resent_tables(payload, includes_referenced => true);

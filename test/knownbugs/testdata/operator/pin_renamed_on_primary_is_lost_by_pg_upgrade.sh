@@ -1,0 +1,42 @@
+#!/bin/bash
+# lagproof has pinned an index function on a copy of version 17, which becomes the primary. The function is renamed there after the
+# agent's last refresh of the names (here: while the nodes are stopped), and pg_upgrade follows. CONTROL=1 leaves out the rename.
+# EXPECTED: lagproof.pinned_function still has the pin, so the comparison of the schemas ignores its search_path.
+source "$(dirname "$0")/../lib/own_servers.sh" || exit 2
+
+# upgrade_server NAME PORT BIN_DIRECTORY follows the runbook: it stops the nodes, drops the slots, runs pg_upgrade and starts both.
+upgrade_server() {
+  local old_bin_directory
+  old_bin_directory=$(get_bin_directory "$1")
+  stop_nodes
+  run_setup_sql "$2" -c "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name ^@ 'lagproof_'"
+  stop_server "$1"
+  mv "$1" "old_$1"
+  create_server "$1" "$2" "$3"
+  run_as_server_owner "$3/pg_checksums" --disable --no-sync -D "$1" >/dev/null 2>&1
+  prepend_hba_rule "$1" "local all all trust"
+  prepend_hba_rule "old_$1" "local all all trust"
+  run_as_server_owner env -u PGHOST timeout 90 "$3/pg_upgrade" -N -b "$old_bin_directory" -d "old_$1" -D "$1" -U postgres \
+    -p $((FIRST_PORT + 30)) -P $((FIRST_PORT + 31)) >upgrade.log 2>&1 || abort_setup "pg_upgrade: $(tail -3 upgrade.log)"
+  sed -i "s|$old_bin_directory/pg_dump|$3/pg_dump|" lagproof.yaml
+  start_server "$1"
+  start_nodes || abort_setup "the gateway does not serve after the upgrade"
+}
+
+create_databases "${LAGPROOF_POSTGRES16_BIN:?}" "${LAGPROOF_POSTGRES17_BIN:?}"
+create_invoice_table
+run_setup_sql "$SOURCE_PORT" -U billing <<'SQL'
+CREATE FUNCTION get_bucket(integer) RETURNS integer IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN $1 % 10; END';
+CREATE FUNCTION get_index_key(integer) RETURNS integer IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN get_bucket($1); END';
+CREATE INDEX ON invoice (get_index_key(id));
+SQL
+initialize_nodes
+start_migration
+run_cutover cloud-a ""
+stop_nodes
+[ "${CONTROL:-}" = 1 ] || run_setup_sql "$TARGET_PORT" -U billing -c "ALTER FUNCTION get_index_key RENAME TO get_index_key_2"
+upgrade_server target "$TARGET_PORT" "$POSTGRES18_BIN"
+run_setup_sql "$TARGET_PORT" -c "SELECT lagproof.relink_objects()"
+is_query_true "$TARGET_PORT" "SELECT proconfig IS NOT NULL FROM pg_proc WHERE proname ^@ 'get_index_key'" || abort_setup "the function is not pinned"
+is_query_true "$TARGET_PORT" "SELECT count(*) = 1 FROM lagproof.pinned_function" && report_success "the pin is recorded"
+report_fault "after pg_upgrade, the search_path that lagproof added to a function counts as the application's"
