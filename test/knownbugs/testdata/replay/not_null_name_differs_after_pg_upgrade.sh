@@ -4,25 +4,6 @@
 # EXPECTED: the statement reaches the replica, and so does a row with a null.
 source "$(dirname "$0")/../lib/own_servers.sh" || exit 2
 
-# upgrade_server NAME PORT BIN_DIRECTORY follows the runbook: it stops the nodes, drops the slots, runs pg_upgrade and starts both.
-upgrade_server() {
-  local old_bin_directory
-  old_bin_directory=$(get_bin_directory "$1")
-  stop_nodes
-  run_setup_sql "$2" -c "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name ^@ 'lagproof_'"
-  stop_server "$1"
-  mv "$1" "old_$1"
-  create_server "$1" "$2" "$3"
-  run_as_server_owner "$3/pg_checksums" --disable --no-sync -D "$1" >/dev/null 2>&1
-  prepend_hba_rule "$1" "local all all trust"
-  prepend_hba_rule "old_$1" "local all all trust"
-  run_as_server_owner env -u PGHOST timeout 90 "$3/pg_upgrade" -N -b "$old_bin_directory" -d "old_$1" -D "$1" -U postgres \
-    -p $((FIRST_PORT + 30)) -P $((FIRST_PORT + 31)) >upgrade.log 2>&1 || abort_setup "pg_upgrade: $(tail -3 upgrade.log)"
-  sed -i "s|$old_bin_directory/pg_dump|$3/pg_dump|" lagproof.yaml
-  start_server "$1"
-  start_nodes || abort_setup "the gateway does not serve after the upgrade"
-}
-
 rename_column() { run_setup_sql "$1" -U billing -c "ALTER TABLE invoice RENAME amount TO total"; }
 
 create_databases "${LAGPROOF_POSTGRES16_BIN:?}" "$POSTGRES18_BIN"
