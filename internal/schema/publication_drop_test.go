@@ -19,6 +19,7 @@ func TestDropOfLagproofsPublicationIsRefused(t *testing.T) {
 	for _, server := range []*pgtest.Server{m.sourceServer, m.targetServer} {
 		client := pgtest.Connect(t, server.DSN())
 		for _, sql := range []string{
+			"ALTER PUBLICATION lagproof RENAME TO renamed", "DO 'BEGIN ALTER PUBLICATION lagproof_4 RENAME TO lagproof_99; END'",
 			"DROP PUBLICATION lagproof", "DROP PUBLICATION IF EXISTS lagproof_report, lagproof_9 CASCADE",
 			"SET session_replication_role = replica; SET quote_all_identifiers = on; DO 'BEGIN DROP PUBLICATION lagproof_15; END'",
 		} {
@@ -26,6 +27,8 @@ func TestDropOfLagproofsPublicationIsRefused(t *testing.T) {
 			require.Equal(t, pgerrcode.DependentObjectsStillExist, postgres.GetSQLState(err), "%s: %v", sql, err)
 		}
 		for _, sql := range []string{
+			"CREATE PUBLICATION draft; ALTER PUBLICATION draft RENAME TO final; DROP PUBLICATION final",
+			"ALTER PUBLICATION lagproof_4 OWNER TO CURRENT_USER",
 			"DROP PUBLICATION IF EXISTS lagproof_report", "SET LOCAL lagproof.agent = on; DROP PUBLICATION lagproof_1",
 			"SET LOCAL application_name = pg_restore; DROP PUBLICATION lagproof_2",
 		} {

@@ -144,6 +144,22 @@ BEGIN
     END IF;
 END $function$;
 
+-- Refuses an ALTER PUBLICATION that leaves one of lagproof's publications missing. The former name is unknown in ddl_command_end.
+CREATE OR REPLACE FUNCTION lagproof.protect_publication_names()
+RETURNS void LANGUAGE plpgsql AS $function$
+DECLARE
+    required_names text[] := ARRAY(SELECT concat('lagproof', '_' || nullif(suffix, 0)::text) FROM generate_series(0, 15) AS suffix);
+    missing_name text := (SELECT min(name) FROM unnest(required_names) AS name WHERE NOT EXISTS (SELECT FROM pg_publication WHERE pubname = name));
+BEGIN
+    IF missing_name IS NOT NULL AND current_setting('application_name') <> 'pg_restore' AND EXISTS (
+        SELECT FROM pg_event_trigger_ddl_commands() JOIN pg_publication ON oid = objid
+        WHERE classid = 'pg_publication'::regclass AND pubname <> ALL (required_names)
+    ) THEN
+        RAISE dependent_objects_still_exist USING
+            MESSAGE = format('cannot alter this publication because lagproof requires a publication named %s', missing_name);
+    END IF;
+END $function$;
+
 -- Saves what the current command dropped, which is available in the sql_drop event only.
 CREATE OR REPLACE FUNCTION lagproof.save_dropped_objects()
 RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on AS $function$
@@ -287,6 +303,7 @@ BEGIN
         resent_oids := lagproof.emit_script_end(tg_tag);
     END IF;
     PERFORM lagproof.refuse_application_objects(tg_tag);
+    PERFORM lagproof.protect_publication_names() WHERE tg_tag = 'ALTER PUBLICATION';
     GET DIAGNOSTICS call_stack = PG_CONTEXT;
     nested_call_stack := CASE WHEN strpos(call_stack, E'\n') > 0 THEN call_stack END;
     IF is_multi_statement AND nested_call_stack IS NULL AND tg_tag <> 'SELECT INTO' THEN
