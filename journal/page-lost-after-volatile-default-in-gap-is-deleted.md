@@ -19,6 +19,6 @@ transaction of a rewrite.
 
 **What remains.** A mismatch needs a row, so the loss of every row that the gap left in the table is not reported
 (`only_page_lost_after_volatile_default_in_gap_is_deleted.sh`). A count also misses a changed value
-(`value_damaged_after_volatile_default_in_gap_spreads.sh`; no fix was tried), and a loss that inserts without WAL make up for.
+(`value-damaged-after-volatile-default-in-gap-spreads.md`), and a loss that inserts without WAL make up for.
 
 **Test.** `TestVolatileDefaultInAGapHidesNoLaterDamage`.

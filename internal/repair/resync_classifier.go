@@ -34,6 +34,7 @@ const (
 	areAbsentRowsDeleted question = iota
 	areAbsentRowsLost
 	areRewrittenRowsInserted
+	areRewrittenValuesIntact
 )
 
 // conclusion is a question that has been affirmed for one build of a table in the gap that follows startPosition.
@@ -93,6 +94,9 @@ func (c *rowClassifier) classifyRows(ctx context.Context, rows []ledger.Diverged
 		}
 		if err == nil && statuses[index] == walscan.Written && c.mayLackClearedRows(row) {
 			statuses[index] = walscan.Unknown
+		}
+		if err == nil && statuses[index] == walscan.Written && c.mayReplaceClearedRow(row) {
+			statuses[index], err = c.conclude(ctx, areRewrittenValuesIntact, walscan.Written, c.checkRewrittenValues)
 		}
 	}
 	return statuses, err

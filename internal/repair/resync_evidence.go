@@ -63,6 +63,8 @@ type tableEvidence struct {
 	startRowCount int64
 	// uncountedInsertCount is the net inserts into files that may have been the table's. startRowCount can be too high by that.
 	uncountedInsertCount int64
+	// hasChangedRows is true if any file of the table had an update or delete.
+	hasChangedRows bool
 	// hasUncountedRemovals is true if startRowCount may lack deleted rows.
 	hasUncountedRemovals bool
 }
@@ -322,6 +324,7 @@ func (e *resyncEvidence) describeTable(table *catalog.Table, fileNodes []uint32,
 		// The WAL has the former key of a deleted row, and no old value of a column that became the key later.
 		described.areRemovalsNamed = false
 	}
+	described.hasChangedRows = all.HasUpdates || all.RemovedCount > 0
 	described.isUnchangedBeforeRewrite = !former.HasUpdates && former.RemovedCount == 0 && !all.HasChangedFill
 	return described
 }

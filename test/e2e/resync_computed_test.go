@@ -31,7 +31,9 @@ func TestVolatileDefaultInAGapHidesNoLaterDamage(t *testing.T) {
 		CREATE TABLE invoice (id int PRIMARY KEY, note text); INSERT INTO invoice VALUES (1, '` + note + `'), (2, 'intact');
 		CREATE TABLE event AS SELECT n AS id, format('event-%s.', n) AS note FROM generate_series(1, 400) AS n;
 		CREATE TABLE rekeyed AS TABLE event; ALTER TABLE rekeyed ADD PRIMARY KEY (id); CREATE TABLE intact AS TABLE event;
-		CREATE TABLE vacuumed AS TABLE event; CREATE TABLE vacuumed_twice AS TABLE event`,
+		CREATE TABLE vacuumed AS TABLE event; CREATE TABLE vacuumed_twice AS TABLE event;
+		CREATE TABLE changed AS TABLE event; CREATE TABLE appended AS TABLE event; CREATE TABLE replaced AS TABLE event;
+		CREATE TABLE swapped AS SELECT 1 AS debit, 2 AS credit`,
 		Arguments: []string{
 			"--postgres-bin", pgtest.GetBinDirectory(t, 15), "--postgres-setting", "wal_keep_size=256MB",
 			"--postgres-setting", "shared_buffers=16MB",
@@ -57,7 +59,9 @@ func TestVolatileDefaultInAGapHidesNoLaterDamage(t *testing.T) {
 			expectedMismatches["onprem public."+table+" extra"] = pgtest.QueryValue[int](t, dsn, "SELECT count(*) FROM "+table)
 		}
 		pgtest.Exec(t, dsn, "VACUUM FULL vacuumed, vacuumed_twice")
+		changeSummarizedTables(t, cluster)
 	})
+	clearedTables, expectedMismatches["onprem public.changed extra"] = append(clearedTables, "changed"), 401
 	waitForMismatches(t, cluster, "", expectedMismatches)
 	refusal := cluster.Run("repair", "--from", "cloud-a", "--revert-written", "--restore-deleted", "--timeout", "1m")
 	requireStdout(t, refusal.RequireExit(t, harness.ExitRefused), "quarantine export")
@@ -69,4 +73,18 @@ func TestVolatileDefaultInAGapHidesNoLaterDamage(t *testing.T) {
 	}
 	cluster.MustRun("repair", "--from", "onprem", "--timeout", "1m")
 	cluster.WaitForMatch()
+}
+
+// changeSummarizedTables damages a value of table changed after its rewrite. The other tables differ from their summaries without damage.
+func changeSummarizedTables(t *testing.T, cluster *harness.Cluster) {
+	const addColumnSQL = " ADD token uuid DEFAULT gen_random_uuid();"
+	for _, sql := range []string{
+		"ALTER TABLE changed" + addColumnSQL + "ALTER TABLE appended" + addColumnSQL + "ALTER TABLE swapped" + addColumnSQL,
+		"INSERT INTO changed VALUES (1000); INSERT INTO appended VALUES (1000)",
+		"ALTER TABLE replaced" + addColumnSQL + "INSERT INTO replaced VALUES (1000)", "DELETE FROM replaced WHERE id = 1",
+		"ALTER TABLE swapped RENAME debit TO spare; ALTER TABLE swapped RENAME credit TO debit; ALTER TABLE swapped RENAME spare TO credit",
+	} {
+		pgtest.Exec(t, cluster.GetDSN(0, "onprem"), sql)
+	}
+	damageWithoutRestart(t, cluster, "changed", "event-1.")
 }

@@ -23,15 +23,18 @@ RETURNS text LANGUAGE sql IMMUTABLE AS $function$
 $function$;
 
 -- Returns the row count of a table and a sum of hashes of column_names. It hashes their UTF8 form if is_converted and every row has one.
-CREATE OR REPLACE FUNCTION lagproof.summarize_rows(relation regclass, column_names text[], is_primary boolean, is_converted boolean DEFAULT true)
+-- It reads only the rows that satisfy row_condition, which calls the table "stored".
+CREATE OR REPLACE FUNCTION lagproof.summarize_rows(relation regclass, column_names text[], is_primary boolean, is_converted boolean DEFAULT true,
+    row_condition text DEFAULT 'true')
 RETURNS text LANGUAGE plpgsql
 SET search_path = pg_catalog, pg_temp SET DateStyle = 'ISO, YMD' SET IntervalStyle = postgres SET TimeZone = 'UTC'
 SET extra_float_digits = 3 SET bytea_output = hex SET lc_monetary = 'C' SET quote_all_identifiers = off
 SET row_security = off AS $function$
 DECLARE
-    query text := format('SELECT pg_catalog.concat_ws('' '', pg_catalog.count(*), pg_catalog.sum(pg_catalog.hashtextextended(%s, 0))) FROM ONLY %s',
+    query text := format('SELECT pg_catalog.concat_ws('' '', pg_catalog.count(*), pg_catalog.sum(pg_catalog.hashtextextended(%s, 0))) '
+        || 'FROM ONLY %s AS stored WHERE %s',
         format(CASE WHEN is_converted THEN 'pg_catalog.encode(pg_catalog.sha256(pg_catalog.convert_to(%s, ''UTF8'')), ''hex'')' ELSE '%s' END,
-            lagproof.format_row_text(column_names)), relation);
+            lagproof.format_row_text(column_names)), relation, row_condition);
     function_name text;
     summary text;
 BEGIN
@@ -47,7 +50,7 @@ EXCEPTION WHEN character_not_in_repertoire OR untranslatable_character OR undefi
     IF NOT is_converted THEN
         RAISE;
     END IF;
-    RETURN lagproof.summarize_rows(relation, column_names, is_primary, is_converted => false);
+    RETURN lagproof.summarize_rows(relation, column_names, is_primary, is_converted => false, row_condition => row_condition);
 END $function$;
 
 -- Summarizes, by table name, the columns that an ALTER TABLE does not name, whose values it has therefore kept.

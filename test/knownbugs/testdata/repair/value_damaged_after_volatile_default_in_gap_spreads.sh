@@ -1,6 +1,6 @@
 #!/bin/bash
 # The slot is lost. The gap adds a column with a volatile default to a table without a key, and the primary's storage then changes a
-# value of another column. The WAL is kept. CONTROL=1 gives the table a primary key.
+# value of another column. The gap also updates another row. The WAL is kept. CONTROL=1 gives the table a primary key.
 # EXPECTED: the replica keeps the right value, or a mismatch blocks the cutover.
 source "$(dirname "$0")/../lib/own_servers.sh" || exit 2
 
@@ -19,7 +19,7 @@ sleep 3 # A digest index that was just built does not survive a gap. The scrub f
 run_lagproof scrub >/dev/null || abort_setup "scrub"
 stop_nodes
 wait_until 15 run_sql "$SOURCE_PORT" -c "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots" || abort_setup "a slot is active"
-run_setup_sql "$SOURCE_PORT" -c "ALTER TABLE invoice ADD token uuid DEFAULT gen_random_uuid()"
+run_setup_sql "$SOURCE_PORT" -c "ALTER TABLE invoice ADD token uuid DEFAULT gen_random_uuid()" -c "UPDATE invoice SET note = 'paid' WHERE id = 1"
 relation_file=source/$(run_sql "$SOURCE_PORT" -c "SELECT pg_relation_filepath('invoice')")
 stop_server source
 offset=$(grep -Fabo '1000;invoice=25' "$relation_file" | head -1 | cut -d: -f1)
