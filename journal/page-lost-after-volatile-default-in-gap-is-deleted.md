@@ -8,8 +8,8 @@ replica had 293 of 400 rows, and the verdict was `match`. Its quarantine had the
 **Cause.** The summaries were equal at the statement, so the replica emptied the table. Nothing compares the summary's row count with the
 WAL and the primary's rows afterwards.
 
-**Fix.** The replica records how many rows it clears, and now quarantines them also when a later statement makes it clear the table, unless a
-foreign key references that. If the primary has fewer rows than that count plus the inserts and minus the deletes in its WAL, its rows become mismatches.
+**Fix.** The replica records how many rows it clears, and now quarantines them also when a later statement makes it clear the table.
+If the primary has fewer rows than that count plus the inserts and minus the deletes in its WAL, its rows become mismatches.
 `repair --from REPLICA` refuses them with every option, because it would empty the primary's table, and names the quarantine.
 
 **Rejected.** Keeping the rows: later statements of an ordinary migration, such as `SET NOT NULL` after a backfill, would fail on them.
