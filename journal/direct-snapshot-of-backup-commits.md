@@ -11,7 +11,8 @@ amount in the same transaction after the reopening. An acknowledged update had a
 transactions are gone. One that begins later reads the complete rows.
 
 **Regression.** The first version gave up after 2 s, and each new attempt listed the transactions again. The tester of the fix, a model, kept a primary
-fenced with two overlapping reports that lagproof's role could not signal. The wait now keeps its first list.
+fenced with two overlapping reports that lagproof's role could not signal. The wait now keeps its first list. Ending the transactions only after the
+sequences had skipped let one that had called `nextval` block that skip, as another tester showed, so they are now also ended if it fails.
 
 **Not chosen.** Comparing the time for every write would add a read to the fence's shortcut, and a clock that is set back would then refuse
 the gateways' writes too.
@@ -19,4 +20,5 @@ the gateways' writes too.
 **Cost.** A long read, such as a dump, of a primary that is rolled forward fails. If lagproof's role may not signal its session, the primary
 stays fenced until that transaction ends, and `status` names the backend. A failover to the synchronous standby has no roll-forward.
 
-**Test.** `TestRollForwardEndsTheTransactionsThatReadTheBackup` in `internal/changelog`, which failed without the fix.
+**Tests.** `TestRollForwardEndsTheTransactionsThatReadTheBackup` in `internal/changelog`, which failed without the fix, and
+`TestRollForwardEndsATransactionThatBlocksASequence`, whose case failed without it as a part of the former.

@@ -7,3 +7,6 @@
 - **Cost.** That also holds for a type that was dropped since the statement's last use before the cutover. A change of its column to
   another user-defined type then goes unreported, as in a session that has never read `pg_type`.
 - **Test.** `TestRestoredStatementHasTheResultCheckOfADirectConnection` in `internal/gateway`.
+
+The tester of this fix, a model, showed its cost with a replaced composite type: `clients/dropped_result_type_is_decoded_after_cutover`.
+The code before both changes had that fault too. No fix was tried; `Types` would have to keep the IDs of partitions' row types.

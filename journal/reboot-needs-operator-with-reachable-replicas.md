@@ -14,7 +14,10 @@ no later epoch whose applied position the site's stores or the anchor cover.
 
 **Cost.** With a delay of 6 s, writes resumed 13 s after the reboot.
 
-**Limit.** From reading: an agent of 084bbd8 does not report transactions that it has received but not applied. One that is ahead of the stores cannot
+**Regression.** An agent of 084bbd8 does not report transactions that it has received but not applied. The tester of this fix, a model, blocked the
+replicas' apply and restored the whole site, which then reopened without an acknowledged row. Its answer now counts only if a store of the site kept running.
+
+**Limit.** An agent of 084bbd8 that is ahead of the stores cannot
 identify its last transaction, so the primary waits for its upgrade.
 
 **Tests.** `TestConfirmationWaitsForASlowReplica` and `TestConfirmationAcceptsALegacyAgentOnlyWithinTheLog` in `internal/changelog`, which failed

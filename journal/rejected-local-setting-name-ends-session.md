@@ -5,3 +5,7 @@
 - **Cause.** The gateway kept the parameter's bytes, although the server had rejected them.
 - **Fix.** It keeps a name only if that is ASCII, or valid in a UTF-8 database, and has no zero byte.
 - **Test.** `TestInvalidOrManyLocalSettingNamesLeaveTheSessionUsable` in `internal/gateway`.
+
+The tester of this fix, a model, showed two cases that remain, for which no fix was tried: the same name in a lasting `set_config`
+(`clients/rejected_setting_name_ends_session`), and a local name with a library's reserved prefix, which worked before local names
+were carried over (`clients/reserved_local_setting_name_ends_session`).

@@ -40,12 +40,7 @@ func (s *Service) surveyOtherSites(ctx context.Context, database databaseState, 
 	if database.row.State != control.StatePrimary || database.isStartConfirmed {
 		return nil
 	}
-	epoch := database.getEpoch()
-	hasFollowedLog := s.getState().followedEpoch == epoch ||
-		slices.ContainsFunc(peers, func(peer rpc.Result[description]) bool {
-			return peer.Response.FollowedEpoch == epoch
-		})
-	if hasFollowedLog {
+	if s.hasFollowedLog(database.getEpoch(), peers) {
 		ctx, cancel := context.WithTimeout(ctx, optionalAnswerTimeout)
 		defer cancel()
 		_, err := s.askReplicas(ctx, database, peers)
@@ -57,6 +52,12 @@ func (s *Service) surveyOtherSites(ctx context.Context, database databaseState, 
 			"if it was not restored from a backup and no other site has become the primary, "+
 			"run SELECT lagproof.confirm_start() on it", silentNodes)
 	})
+}
+
+// hasFollowedLog reports whether the process of a store of this site has followed the log in epoch.
+func (s *Service) hasFollowedLog(epoch uint64, peers []rpc.Result[description]) bool {
+	return s.getState().followedEpoch == epoch ||
+		slices.ContainsFunc(peers, func(peer rpc.Result[description]) bool { return peer.Response.FollowedEpoch == epoch })
 }
 
 // surveyLogEnd is surveyOtherSites for a leader.
@@ -156,7 +157,9 @@ func (s *Service) askReplicas(ctx context.Context, database databaseState, peers
 	calls.Go(func() {
 		answers = describeRetainedEndpoint.CallAll(ctx, s.env.Client, s.listReplicaAgents(), describeRequest{})
 		for index, answer := range answers {
-			if rpc.GetCode(answer.Err) == rpc.CodeUnsupported && s.isLegacyReplicaWithin(ctx, answer.Node, epoch, end.Position) {
+			// Such an agent does not report what it has only received, so it cannot show that the whole site was restored.
+			if rpc.GetCode(answer.Err) == rpc.CodeUnsupported &&
+				s.isLegacyReplicaWithin(ctx, answer.Node, epoch, end.Position) && s.hasFollowedLog(epoch, peers) {
 				answers[index].Err = nil
 			}
 		}

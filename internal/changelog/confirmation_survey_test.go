@@ -26,6 +26,13 @@ func restartPrimarySite(t *testing.T, waitForLink func(context.Context) error, r
 	cluster := startSingleStore(t, primary.DSN(), hosttest.Site{Name: "b"})
 	cluster.insertRows(1)
 	cluster.logMarker(change.MarkerCheckpoint)
+	return restartWithFirstStore(t, cluster, primary, waitForLink, register)
+}
+
+// restartWithFirstStore is restartPrimarySite for a running cluster. Any second store stays down.
+func restartWithFirstStore(
+	t *testing.T, cluster *testCluster, primary *pgtest.Server, waitForLink func(context.Context) error, register func(*host.Environment),
+) *testCluster {
 	cluster.stopStores()
 	primary.Restart(t)
 
@@ -87,7 +94,11 @@ func TestConfirmationAcceptsALegacyAgentOnlyWithinTheLog(t *testing.T) {
 	var replica atomic.Value
 	var requestCount atomic.Int64
 	replica.Store(object{})
-	cluster := restartPrimarySite(t, func(context.Context) error { return nil }, func(env *host.Environment) {
+	primary := startDatabase(t, control.StatePrimary)
+	pgtest.Exec(t, primary.DSN(), createEventSQL)
+	cluster := startMirroredSiteWithSilentReplica(t, primary.DSN())
+	cluster.logEvents()
+	restartWithFirstStore(t, cluster, primary, func(context.Context) error { return nil }, func(env *host.Environment) {
 		rpc.Endpoint[rpc.Empty, object]("/status").Handle(env.Server, func(context.Context, rpc.Empty) (object, error) {
 			requestCount.Add(1)
 			return object{"agent": object{"replica": replica.Load()}}, nil
@@ -95,17 +106,20 @@ func TestConfirmationAcceptsALegacyAgentOnlyWithinTheLog(t *testing.T) {
 	})
 	cluster.waitForStoreError(firstStore, missingAnswerText)
 	end := cluster.stores[firstStore].log.GetTail().Position
-	for _, status := range []object{
-		{"state": "streaming", "epoch": 1, "applied_position": end + 1},
-		{"state": "streaming", "epoch": 2, "applied_position": end},
-		{"state": "primary", "epoch": 1, "applied_position": end},
-	} {
+	requireRefusal := func(status object) {
 		replica.Store(status)
 		// A confirmation needs two surveys, so a third one follows a refusal.
 		expectedCount := requestCount.Load() + 3
 		cluster.waitUntil("the store has repeated its survey", func() bool { return requestCount.Load() >= expectedCount })
 		cluster.requireNoWrite()
 	}
+	// The whole site may have been restored, and the agent may hold transactions that it has not applied.
+	requireRefusal(object{"state": "streaming", "epoch": 1, "applied_position": end})
+	requireRefusal(object{})
+	cluster.stores[firstStore].state.Update(func(state *storeState) { state.followedEpoch = 1 })
+	requireRefusal(object{"state": "streaming", "epoch": 1, "applied_position": end + 1})
+	requireRefusal(object{"state": "streaming", "epoch": 2, "applied_position": end})
+	requireRefusal(object{"state": "primary", "epoch": 1, "applied_position": end})
 	replica.Store(object{"state": "streaming", "epoch": 1, "applied_position": end})
 	cluster.waitForCapture()
 }

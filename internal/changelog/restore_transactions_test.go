@@ -47,3 +47,23 @@ func TestRollForwardEndsTheTransactionsThatReadTheBackup(t *testing.T) {
 	require.NoError(t, idleClient.QueryRow(cluster.ctx, "SELECT count(*) FROM item").Scan(&rowCount))
 	require.Equal(t, 2, rowCount)
 }
+
+func TestRollForwardEndsATransactionThatBlocksASequence(t *testing.T) {
+	t.Parallel()
+	primary := startDatabase(t, control.StatePrimary)
+	pgtest.Exec(t, primary.DSN(), "CREATE SEQUENCE cached CACHE 20")
+	cluster := startSingleStore(t, primary.DSN())
+	restoreDisk := primary.SaveDisk(t)
+	cluster.insertRows(1)
+	cluster.logMarker(change.MarkerCheckpoint)
+	cluster.stopStores()
+	restoreDisk()
+	client := pgtest.Connect(t, primary.DSN())
+	_, err := client.Exec(cluster.ctx, "BEGIN; SELECT nextval('cached')")
+	require.NoError(t, err)
+
+	cluster.startStore(firstStore)
+	cluster.waitForReopenedGeneration()
+	_, err = client.Exec(cluster.ctx, "COMMIT")
+	require.Error(t, err)
+}

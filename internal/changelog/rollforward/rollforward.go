@@ -180,11 +180,11 @@ func (r *recovery) recoverPrimary(ctx context.Context, state fence.State) error 
 		_, err := fence.AdvanceSequences(ctx, transaction, history, margin)
 		return err
 	})
-	if err != nil || !lackedRows {
+	if !lackedRows {
 		return err
 	}
-	// This comes last, because a transaction can also have taken a value that the sequences have now skipped.
-	return r.endStaleTransactions(ctx)
+	// A transaction can have taken a value that the sequences have now skipped, or have blocked that change until the next attempt.
+	return errors.Join(err, r.endStaleTransactions(ctx))
 }
 
 // restoreAccess repeats the changes of roles and database settings, which the log does not have.
