@@ -7,3 +7,6 @@
 - **What remains.** Nothing records the file between two runs of `VACUUM FULL`, so a delete there still needs an operator
   (`delete_between_vacuum_fulls_stops_resync.sh`). Counting the deletes of a file that may be another table's could hide a loss.
 - **Test.** `TestVolatileDefaultInAGapHidesNoLaterDamage`, table `intact`.
+
+The tester of this fix, a model, showed that a large value between two runs of `VACUUM FULL` now stops the resync too
+(`toast_insert_between_vacuum_fulls_stops_resync.sh`). The fix stays, because the fault that it ended lost rows under a match.

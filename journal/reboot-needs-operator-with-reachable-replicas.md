@@ -22,3 +22,6 @@ identify its last transaction, so the primary waits for its upgrade.
 
 **Tests.** `TestConfirmationWaitsForASlowReplica` and `TestConfirmationAcceptsALegacyAgentOnlyWithinTheLog` in `internal/changelog`, which failed
 without the fix. `TestWaitForASilentReplicaEndsOnOperatorAction` covers the end of the second survey.
+
+A further tester, a model, showed that the store which kept running can itself be stale: `restore/legacy_replica_and_paused_store_confirm_backup`.
+An agent of 084bbd8 cannot tell that case from a reboot, so refusing it would stop writes after every reboot during the upgrade. That was not built.

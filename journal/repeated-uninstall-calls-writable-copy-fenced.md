@@ -24,3 +24,6 @@ With an agent of an earlier release, the planned outcome is still printed.
 ## Test
 
 `TestUninstallWaitsForEveryCopyAndUnfencesOnlyOnRequest` in `test/e2e`.
+
+The tester of this fix, a model, showed that a partly removed fence still counts as one, because the agent reports only that no trigger is left
+(`operator/interrupted_emergency_sql_is_reported_as_fenced`). No fix was tried.

@@ -20,6 +20,7 @@ every row from the replica, and the names and formats that the columns had when 
 **What remains.** A sum cannot be compared once one of its rows is gone. The damage still spreads if the gap also updates or deletes a row of the table
 (`value_damaged_after_volatile_default_in_gap_spreads.sh`), inserts one in the transaction of the rewrite, or lacks WAL. It also does after a statement that
 can change the text of a column: a later rewrite or rename of the table, an `ALTER` that names the column, or any `ALTER` if its type is not built in. A table
-with a column of an OID alias type or `aclitem` is not checked.
+with a column of an OID alias type or `aclitem` is not checked. The tester of this fix, a model, showed that an `ALTER` of another table counts too
+(`unrelated_alter_in_gap_spreads_damaged_value.sh`). Limiting the condition to statements on the table and its ancestors was not tried.
 
 **Test.** `TestVolatileDefaultInAGapHidesNoLaterDamage`.

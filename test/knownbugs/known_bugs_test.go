@@ -83,10 +83,12 @@ func TestKnownBugStillFails(t *testing.T) {
 	binaryPath, err := harness.BuildBinary(t.Context(), t.TempDir())
 	require.NoError(t, err)
 	previousBinaryPath := harness.BuildReleasedBinary(t, harness.Releases[len(harness.Releases)-1])
+	firstBinaryPath := harness.BuildReleasedBinary(t, harness.Releases[0])
 	for _, name := range listBugs(t) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			arguments := append(listVariables(t, name), "PREVIOUS_BINARY="+previousBinaryPath, getScriptPath(name), binaryPath)
+			arguments := append(listVariables(t, name),
+				"PREVIOUS_BINARY="+previousBinaryPath, "RELEASED_BINARY="+firstBinaryPath, getScriptPath(name), binaryPath)
 			var result harness.Result
 			for range maxAttemptCount {
 				ctx, cancel := context.WithTimeout(t.Context(), scriptTimeout)

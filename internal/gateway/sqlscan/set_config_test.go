@@ -19,6 +19,7 @@ func TestOnlyAnUnchangedArgumentIsForwarded(t *testing.T) {
 		scanned := ScanBody([]byte(body), signature)
 		require.Equal(t, expected, scanned.Forwardings, body)
 		require.Equal(t, expected == nil, scanned.Flags == ComputesSettingName|AssignsParameterName, body)
+		require.Equal(t, expected == nil, scanned.Flags&ComputesSettingName != 0, body)
 	}
 }
 
