@@ -16,6 +16,9 @@ In the same comparison at 165add9, gateway reads are at 26 to 53% of fe3df62 and
 65%. Direct writes are within fe3df62's range. A direct client with `synchronous_commit = off` is at 10%, because the fence now makes it
 wait for the synchronous standby.
 
-The comparison at d9b5543 is the table of `docs/benchmarks.md`. Gateway reads are at 26 to 55% of fe3df62 and gateway writes at 51 to 57%. Direct
+At d9b5543, gateway reads are at 26 to 55% of fe3df62 and gateway writes at 51 to 57%. Direct
 writes fell to 81%, probably through the check that raises `synchronous_commit` again at each commit. With `synchronous_commit = off` they
 are at 15%; fe3df62 itself was slower in that case than in the earlier comparison.
+
+The comparison at ab42852 is the table of `docs/benchmarks.md`: gateway reads at 28 to 54%, gateway writes at 50 to 70%, direct writes at 85%, and 17% with
+`synchronous_commit = off`. The subtransaction that each commit check has since gained shows no cost beyond the spread of the runs.

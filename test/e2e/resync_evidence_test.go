@@ -196,11 +196,11 @@ func TestRowsThatMayBeDeletedAreRestoredOnlyOnRequest(t *testing.T) {
 			runWithoutLogStores(cluster, func() {
 				for _, table := range []string{"rate", "event"} {
 					expectedMismatches["onprem public."+table+" missing"] = 3 + countRows(table+" WHERE ctid < '(1,0)'")
-					filedamage.FindHeap(t, cluster, "onprem", table).ModifyContent(func(content []byte) {
+					filedamage.FindHeap(t, cluster, "onprem", table).ModifyContentWithoutAgent(func(content []byte) {
 						clear(filedamage.GetPage(content, 0))
 					})
 				}
-				killAgentAfterRestart(t, cluster)
+				pgtest.Exec(t, dsn, "SELECT lagproof.confirm_start()")
 				dropLogSlot(t, cluster)
 				pgtest.Exec(
 					t, dsn,

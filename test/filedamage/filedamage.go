@@ -63,7 +63,21 @@ func (f *File) ReadContent() []byte {
 }
 
 // ModifyContent kills the server, which empties its buffers, applies modify to the file and starts the server again.
+// It also starts the node's process if that is down.
 func (f *File) ModifyContent(modify func(content []byte)) {
+	f.t.Helper()
+	f.stopAndModify(modify)
+	f.cluster.InjectFault("start", f.node)
+}
+
+// ModifyContentWithoutAgent is ModifyContent that leaves the node's process down, so that no scrub finds the damage.
+func (f *File) ModifyContentWithoutAgent(modify func(content []byte)) {
+	f.t.Helper()
+	f.stopAndModify(modify)
+	f.cluster.InjectFault("start", f.node, "--only", "database")
+}
+
+func (f *File) stopAndModify(modify func(content []byte)) {
 	f.t.Helper()
 	content := f.ReadContent()
 	f.cluster.InjectFault("kill", f.node, "--only", "database")
@@ -71,7 +85,6 @@ func (f *File) ModifyContent(modify func(content []byte)) {
 	if err := os.WriteFile(f.path, content, 0o600); err != nil {
 		f.t.Fatal(err)
 	}
-	f.cluster.InjectFault("start", f.node)
 }
 
 // FindText returns the part of content that holds the only occurrence of text.
