@@ -10,3 +10,6 @@ ended. Both agents' logs show that the scrub found the 185 rows in that time, be
 
 **Change.** The test restarts only the database, so the agent stays down as its comment intended. Its assertions, rows and timeouts are unchanged.
 Other tests keep the restart with the agent, which once exposed a real fault (`repair-refuses-donor-in-resync.md`).
+
+The same run failed the set-up of the known-bug script `clients/isolated_gateway_reads_deposed_primary`. It wrote once, directly after it had promoted an
+asynchronous standby, which is rightly fenced until its roll-forward. It now repeats that write until it is accepted.

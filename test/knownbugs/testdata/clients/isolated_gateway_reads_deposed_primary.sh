@@ -26,7 +26,8 @@ inject_fault kill onprem-0 --only process
 run_sql_at "$standby_dsn" "ALTER SYSTEM SET synchronous_standby_names = ''" 'SELECT pg_reload_conf()' 'SELECT pg_promote()' || fail_setup "pg_promote"
 promoted_dsn=${standby_dsn/target_session_attrs=standby/target_session_attrs=primary}
 promoted_dsn=$(sed -E "s|@[^/]*/|@127.0.0.1:$standby_port/|" <<<"$promoted_dsn")
-run_sql_at "$promoted_dsn" 'UPDATE account SET balance = 0' || fail_setup "the promoted server accepts no write"
+# An asynchronous standby that lacks the end of the log is fenced until its roll-forward.
+wait_until 40 run_sql_at "$promoted_dsn" 'UPDATE account SET balance = 0' || fail_setup "the promoted server accepts no write"
 sleep 4
 read_output=$(timeout 20 psql -XAtq "$(get_endpoint cloud-c gateway)" -c 'SELECT balance FROM account' 2>&1); echo "read: $read_output"
 get_status_findings
