@@ -167,8 +167,10 @@ func (c *replicationConnection) handleMessage(message pgproto3.BackendMessage, m
 		messages.handleStart()
 	case *pgproto3.ErrorResponse:
 		err := fmt.Errorf("read slot %s: %w", c.start.name, pgconn.ErrorResponseToPgError(message))
-		// The slot can never pass a removed WAL file, or a change made while the publication did not exist.
-		if message.Code == pgerrcode.UndefinedFile || message.Code == pgerrcode.UndefinedObject {
+		// The slot can never pass a removed WAL file, a change made while the publication did not exist, or a row of a file that
+		// DDL created during the slot's creation. The last error has no code of its own, and is never translated.
+		isUnknownFile := message.Code == pgerrcode.InternalError && strings.HasPrefix(message.Message, "could not map filen")
+		if message.Code == pgerrcode.UndefinedFile || message.Code == pgerrcode.UndefinedObject || isUnknownFile {
 			return fmt.Errorf("%w: %w", ErrContinuity, err)
 		}
 		// The context names the output plugin's callback, which is "change" or "stream_change" for a row.
