@@ -42,7 +42,7 @@ type leader struct {
 type databaseState struct {
 	row    control.PositionRow
 	anchor anchor
-	slot   capture.Cursor // zero if the slot is missing or invalidated
+	slot   change.Cursor // zero if the slot is missing or invalidated
 	// mayHaveLostWAL is set if the server has no synchronous standby and restarted after the anchor was written.
 	mayHaveLostWAL bool
 	// These are read only on a primary.

@@ -46,7 +46,7 @@ type pipeline struct {
 	pending chan pendingBlock
 	blocks  chan segment.Block
 	// skipped is the last transaction that was read while waiting for epoch_start.
-	skipped atomic.Pointer[capture.Cursor]
+	skipped atomic.Pointer[change.Cursor]
 
 	// The block being built.
 	builder     *segment.Builder
@@ -166,7 +166,7 @@ func (p *pipeline) sequenceBatch(ctx context.Context, sequence *sequencer, batch
 			return err
 		}
 		if sequence.point.Generation == 0 && !fragment.HasMore {
-			p.skipped.Store(new(capture.GetCursor(fragment)))
+			p.skipped.Store(new(fragment.GetCursor()))
 		}
 	}
 	if !p.builder.HasMarker() {

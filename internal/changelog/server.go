@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 
-	"lagproof.dev/lagproof/internal/changelog/capture"
 	"lagproof.dev/lagproof/internal/changelog/segment"
 	"lagproof.dev/lagproof/internal/platform/host"
 	"lagproof.dev/lagproof/internal/platform/rpc"
@@ -122,7 +121,7 @@ func (s *Service) checkHistory(follower segment.Point) error {
 // compareHistory returns codeDiverged unless the first change of block belongs to the follower's last transaction.
 func compareHistory(block segment.Block, follower segment.Point) error {
 	fragments, err := new(segment.Decoder).DecodeBlock(block)
-	if err != nil || capture.GetCursor(fragments[0]) == follower.Cursor {
+	if err != nil || fragments[0].GetCursor() == follower.Cursor {
 		return err
 	}
 	return rpc.Errorf(codeDiverged,

@@ -16,7 +16,7 @@ const (
 type assembler struct {
 	handler Handler
 	header  change.Transaction // of the current transaction
-	last    Cursor             // the last transaction that ended and was not empty
+	last    change.Cursor      // the last transaction that ended and was not empty
 
 	changes      []change.Change
 	fragmentSize int
@@ -54,7 +54,7 @@ func (a *assembler) endTransaction(endLSN change.LSN) error {
 	if len(a.changes) == 0 {
 		return nil
 	}
-	a.header.EndLSN, a.last = endLSN, GetCursor(&a.header)
+	a.header.EndLSN, a.last = endLSN, a.header.GetCursor()
 	return a.endFragment(false)
 }
 

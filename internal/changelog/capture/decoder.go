@@ -120,7 +120,7 @@ func (d *decoder) beginTransaction(header change.Transaction, fields *fieldReade
 	d.inTransaction, d.isRepeating = true, !d.isContinuous
 	// A temporary slot can start before Options.After.
 	if after := d.options.After; d.isRepeating && header.CommitLSN >= after.CommitLSN {
-		if GetCursor(&header) != after {
+		if header.GetCursor() != after {
 			return fmt.Errorf("%w: slot %s sent transaction %d at %s instead of repeating transaction %d at %s",
 				ErrContinuity, d.options.Slot, header.XID, header.CommitLSN, after.XID, after.CommitLSN)
 		}

@@ -61,7 +61,7 @@ type successor struct {
 
 // handleCommit is called after each transaction, and returns the connection that takes over, if one does.
 // needsSuccessor says that the walsender lags and the handler waits for it.
-func (h *handover) handleCommit(ctx context.Context, last Cursor, needsSuccessor bool) (next *replicationConnection) {
+func (h *handover) handleCommit(ctx context.Context, last change.Cursor, needsSuccessor bool) (next *replicationConnection) {
 	if h.pending != nil {
 		select {
 		case <-h.pending.ready:

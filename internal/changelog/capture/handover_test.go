@@ -87,7 +87,7 @@ func TestSuccessorsDeliverTheSameTransactionsAsOneSlot(t *testing.T) {
 				pgtest.Exec(t, source.DSN(), fmt.Sprintf("ALTER TABLE item ADD extra%d int DEFAULT 1", round))
 				fragments, barrier := reader.readToBarrier(t)
 				delivered = append(append(delivered, fragments...), barrier)
-				reader.Confirm(GetCursor(barrier))
+				reader.Confirm(barrier.GetCursor())
 				waitForSlots(t, source.DSN(),
 					fmt.Sprintf("bool_or(slot_name = '%s' AND confirmed_flush_lsn = '%s')",
 						testSlot, barrier.CommitLSN))
@@ -127,7 +127,7 @@ func TestPermanentSlotContinuesAfterATemporaryOneFails(t *testing.T) {
 	require.NotErrorIs(t, <-reader.result, ErrContinuity)
 
 	pgtest.Exec(t, source.DSN(), "INSERT INTO item VALUES (0)")
-	require.Equal(t, []string{"I item t0 n"}, source.startReader(t, GetCursor(barrier)).describeToBarrier(t))
+	require.Equal(t, []string{"I item t0 n"}, source.startReader(t, barrier.GetCursor()).describeToBarrier(t))
 }
 
 func TestSuccessorHoldsNoSnapshotWhileItWaitsForATransaction(t *testing.T) {

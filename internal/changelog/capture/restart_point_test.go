@@ -47,13 +47,13 @@ func TestRestartLocationFollowsTheConfirmedOne(t *testing.T) {
 				pgtest.Exec(t, source.DSN(),
 					"SELECT lagproof.emit_marker(gen_random_uuid()::text, 'ddl', '') FROM generate_series(1, $1::int)", testCase.ddlCount)
 				_, barrier = reader.readToBarrier(t)
-				reader.Confirm(GetCursor(barrier))
+				reader.Confirm(barrier.GetCursor())
 				time.Sleep(testTimeout / 200) // Each barrier leaves a connection open.
 			}
 			reader.cancel()
 			waitForSlots(t, source.DSN(), "NOT bool_or(temporary)")
 			pgtest.Exec(t, source.DSN(), "INSERT INTO item VALUES (0)")
-			require.Equal(t, []string{"I item t0 n"}, source.startReader(t, GetCursor(barrier)).describeToBarrier(t))
+			require.Equal(t, []string{"I item t0 n"}, source.startReader(t, barrier.GetCursor()).describeToBarrier(t))
 		})
 	}
 }
@@ -71,14 +71,14 @@ func BenchmarkReconnection(b *testing.B) {
 			}
 			stream := NewStream(options)
 			stream.restartPointDistance, stream.minHandoverLag = distance, time.Hour
-			var confirmed atomic.Pointer[Cursor]
+			var confirmed atomic.Pointer[change.Cursor]
 			confirmations := rate.Sometimes{Interval: 2 * time.Second}
 			stopReader := hosttest.Start(b, func(ctx context.Context) error {
 				return stream.Run(ctx, func(batch []*change.Transaction) error {
 					if last := batch[len(batch)-1]; !last.HasMore {
 						confirmations.Do(func() {
-							confirmed.Store(new(GetCursor(last)))
-							stream.Confirm(GetCursor(last))
+							confirmed.Store(new(last.GetCursor()))
+							stream.Confirm(last.GetCursor())
 						})
 					}
 					return nil
@@ -88,7 +88,7 @@ func BenchmarkReconnection(b *testing.B) {
 				return writePeakLoad(ctx, b, source.DSN())
 			})
 			time.Sleep(warmUpDuration)
-			var cursors []Cursor
+			var cursors []change.Cursor
 			for index := range copyCount {
 				time.Sleep(copyInterval)
 				pgtest.Exec(b, source.DSN(), "SELECT pg_copy_logical_replication_slot($1, $2)", testSlot,

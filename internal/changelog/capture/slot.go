@@ -24,53 +24,37 @@ const (
 // it is missing, invalidated or further ahead, or the server's WAL has another history.
 var ErrContinuity = errors.New("replication slot continuity is lost")
 
-// Cursor identifies the last transaction that a reader processed. If XID is zero it is only a
-// location in the WAL, as CreateSlot returns. The zero Cursor is wherever the slot is.
-type Cursor struct {
-	CommitLSN change.LSN `json:"commit_lsn"`
-	// CommitMicroseconds is the commit time since the Unix epoch.
-	CommitMicroseconds int64  `json:"commit_microseconds"`
-	XID                uint32 `json:"xid"`
-}
-
-// GetCursor returns the Cursor of a reader that has processed every fragment of transaction.
-func GetCursor(transaction *change.Transaction) Cursor {
-	return Cursor{
-		CommitLSN: transaction.CommitLSN, CommitMicroseconds: transaction.CommitTime.UnixMicro(), XID: transaction.XID,
-	}
-}
-
 // ReadSlot returns the location from which the slot can deliver transactions, or ErrContinuity if
 // the slot is missing or invalidated.
-func ReadSlot(ctx context.Context, querier postgres.Querier, name string) (Cursor, error) {
+func ReadSlot(ctx context.Context, querier postgres.Querier, name string) (change.Cursor, error) {
 	var confirmedLSN *uint64
 	err := querier.QueryRow(ctx, `
 		SELECT confirmed_flush_lsn - '0/0' FROM pg_replication_slots
 		WHERE slot_name = $1 AND database = current_database() AND wal_status IS DISTINCT FROM 'lost'`, name).Scan(&confirmedLSN)
 	switch {
 	case errors.Is(err, pgx.ErrNoRows):
-		return Cursor{}, fmt.Errorf("%w: slot %s is missing or invalidated", ErrContinuity, name)
+		return change.Cursor{}, fmt.Errorf("%w: slot %s is missing or invalidated", ErrContinuity, name)
 	case err != nil:
-		return Cursor{}, fmt.Errorf("read slot %s: %w", name, err)
+		return change.Cursor{}, fmt.Errorf("read slot %s: %w", name, err)
 	case confirmedLSN == nil:
-		return Cursor{}, fmt.Errorf("another session is creating slot %s", name)
+		return change.Cursor{}, fmt.Errorf("another session is creating slot %s", name)
 	}
-	return Cursor{CommitLSN: change.LSN(*confirmedLSN)}, nil
+	return change.Cursor{CommitLSN: change.LSN(*confirmedLSN)}, nil
 }
 
 // CreateSlot creates the slot unless a valid one exists, and returns its location. Every transaction
 // is then either delivered by the slot or visible to each later snapshot. CreateSlot waits for the
 // transactions that are open when it is called; querier must not be in one.
-func CreateSlot(ctx context.Context, querier postgres.Querier, name string) (Cursor, error) {
+func CreateSlot(ctx context.Context, querier postgres.Querier, name string) (change.Cursor, error) {
 	cursor, err := ReadSlot(ctx, querier, name)
 	if errors.Is(err, ErrContinuity) {
 		if err := replaceSlot(ctx, querier, name); err != nil {
-			return Cursor{}, fmt.Errorf("create slot %s: %w", name, err)
+			return change.Cursor{}, fmt.Errorf("create slot %s: %w", name, err)
 		}
 		cursor, err = ReadSlot(ctx, querier, name)
 	}
 	if err != nil {
-		return Cursor{}, err
+		return change.Cursor{}, err
 	}
 	return cursor, WaitForOpenTransactions(ctx, querier)
 }

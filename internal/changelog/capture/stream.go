@@ -41,7 +41,7 @@ type Options struct {
 	// SpoolDirectory is an existing directory for the temporary files of messages that cannot be delivered yet.
 	SpoolDirectory string
 	// After is the reader's last processed transaction, or the result of CreateSlot.
-	After Cursor
+	After change.Cursor
 	// IsReplica says that appliers write the server's transactions, a few large ones at a time. The server then streams
 	// them from a small size, and may be given temporary slots so that it keeps up and restarts quickly.
 	IsReplica bool
@@ -77,7 +77,7 @@ func NewStream(options Options) *Stream {
 
 // Confirm lets the server discard the WAL before cursor, which must be durable: no later Stream can
 // start from an earlier one. It does not block and is safe for concurrent use.
-func (s *Stream) Confirm(cursor Cursor) {
+func (s *Stream) Confirm(cursor change.Cursor) {
 	s.confirmedLSN.Store(uint64(cursor.CommitLSN))
 	if s.options.IsReplica {
 		select {

@@ -28,7 +28,7 @@ const (
 // testSource is a server with a published table and a slot.
 type testSource struct {
 	*pgtest.Server
-	start Cursor
+	start change.Cursor
 }
 
 func startSource(t testing.TB, options ...pgtest.Option) testSource {
@@ -50,7 +50,7 @@ type testReader struct {
 	cancel    context.CancelFunc
 }
 
-func (s testSource) startReader(t testing.TB, after Cursor, adjustments ...func(*Stream)) *testReader {
+func (s testSource) startReader(t testing.TB, after change.Cursor, adjustments ...func(*Stream)) *testReader {
 	require.NoError(t, DisconnectReader(t.Context(), pgtest.Connect(t, s.DSN()), testSlot))
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	reader := &testReader{
@@ -153,7 +153,7 @@ func TestLargeTransactionArrivesInBoundedFragments(t *testing.T) {
 			for index, fragment := range fragments {
 				require.Equal(t, index < len(fragments)-1, fragment.HasMore)
 				require.Equal(t, fragment.HasMore, fragment.EndLSN == 0)
-				require.Equal(t, GetCursor(fragments[0]), GetCursor(fragment))
+				require.Equal(t, fragments[0].GetCursor(), fragment.GetCursor())
 				rowCount += len(fragment.Changes)
 			}
 			require.Equal(t, 20000, rowCount)
@@ -200,7 +200,7 @@ func TestSubtransactionSpilledBeforeStreamingIsOmittedAfterAbort(t *testing.T) {
 			require.NoError(t, err)
 			_, barrier := source.startReader(t, source.start).readToBarrier(t)
 
-			reader := source.startReader(t, GetCursor(barrier))
+			reader := source.startReader(t, barrier.GetCursor())
 			_, err = writer.Exec(t.Context(),
 				"SAVEPOINT b; INSERT INTO item SELECT n FROM generate_series(30000, 50000) n")
 			require.NoError(t, err)
@@ -220,7 +220,7 @@ func TestStreamResumesAfterItsCursorAcrossShutdownAndCrash(t *testing.T) {
 	reader := source.startReader(t, source.start)
 	for index, restart := range []func(testing.TB){source.Restart, source.Crash} {
 		_, barrier := reader.readToBarrier(t)
-		reader.Confirm(GetCursor(barrier))
+		reader.Confirm(barrier.GetCursor())
 		connection := pgtest.Connect(t, source.DSN())
 		require.Eventually(t, func() bool {
 			slot, err := ReadSlot(t.Context(), connection, testSlot)
@@ -232,7 +232,7 @@ func TestStreamResumesAfterItsCursorAcrossShutdownAndCrash(t *testing.T) {
 		require.NotErrorIs(t, err, ErrContinuity)
 		require.NotErrorIs(t, err, context.DeadlineExceeded)
 
-		reader = source.startReader(t, GetCursor(barrier))
+		reader = source.startReader(t, barrier.GetCursor())
 		require.Equal(t, []string{fmt.Sprintf("I item t%d n", index)}, reader.describeToBarrier(t))
 	}
 }
@@ -243,7 +243,7 @@ func TestStreamDetectsLostContinuity(t *testing.T) {
 	restoreDisk := source.SaveDisk(t)
 	pgtest.Exec(t, source.DSN(), "INSERT INTO item SELECT n FROM generate_series(1, 1000) n")
 	_, barrier := source.startReader(t, source.start).readToBarrier(t)
-	requireLost := func(after Cursor, expectedMessage string) {
+	requireLost := func(after change.Cursor, expectedMessage string) {
 		t.Helper()
 		reader := source.startReader(t, after)
 		err := <-reader.result
@@ -253,20 +253,20 @@ func TestStreamDetectsLostContinuity(t *testing.T) {
 	}
 
 	pgtest.Exec(t, source.DSN(), "INSERT INTO item VALUES (0)")
-	otherTime := GetCursor(barrier)
+	otherTime := barrier.GetCursor()
 	otherTime.CommitMicroseconds++
 	requireLost(otherTime, "instead of repeating")
 
 	restoreDisk()
-	requireLost(GetCursor(barrier), "holds the WAL from")
+	requireLost(barrier.GetCursor(), "holds the WAL from")
 	pgtest.Exec(
 		t, source.DSN(), "BEGIN; INSERT INTO item SELECT n FROM generate_series(1, 9000) n; ROLLBACK; CHECKPOINT",
 	)
-	requireLost(GetCursor(barrier), "without repeating")
+	requireLost(barrier.GetCursor(), "without repeating")
 
 	connection := pgtest.Connect(t, source.DSN())
 	require.NoError(t, DropSlot(t.Context(), connection, testSlot))
-	requireLost(GetCursor(barrier), "missing or invalidated")
+	requireLost(barrier.GetCursor(), "missing or invalidated")
 	_, err := CreateSlot(t.Context(), connection, testSlot)
 	require.NoError(t, err)
 	requireLost(source.start, "holds the WAL from")

@@ -99,7 +99,7 @@ func (r *recovery) findForkOnAnchorTimeline(ctx context.Context, found evidence)
 		return r.findForkAt(ctx, found.loggedLSN, found.replayLSN)
 	}
 	isNextMissing := false
-	fork, err := r.scanLog(ctx, func(cursor capture.Cursor) bool {
+	fork, err := r.scanLog(ctx, func(cursor change.Cursor) bool {
 		isNextMissing = found.replayLSN != 0 && cursor.CommitLSN >= found.replayLSN
 		return cursor.CommitLSN < found.loggedLSN
 	})
@@ -113,7 +113,7 @@ func (r *recovery) findForkOnAnchorTimeline(ctx context.Context, found evidence)
 // endLSN has other WAL at their LSNs, so each one that loggedLSN does not cover must also be committed here.
 func (r *recovery) findForkAt(ctx context.Context, loggedLSN, endLSN change.LSN) (change.Position, error) {
 	var uncoveredXIDs []int64
-	fork, err := r.scanLog(ctx, func(cursor capture.Cursor) bool {
+	fork, err := r.scanLog(ctx, func(cursor change.Cursor) bool {
 		if loggedLSN <= cursor.CommitLSN && cursor.CommitLSN < endLSN {
 			uncoveredXIDs = append(uncoveredXIDs, int64(cursor.XID))
 		}
@@ -139,10 +139,10 @@ func (r *recovery) findForkAt(ctx context.Context, loggedLSN, endLSN change.LSN)
 
 // scanLog returns the end of the transactions for which isOnPrimary is true, or End if no application
 // change follows them. It calls isOnPrimary once for each transaction, in order, until that returns false.
-func (r *recovery) scanLog(ctx context.Context, isOnPrimary func(capture.Cursor) bool) (change.Position, error) {
+func (r *recovery) scanLog(ctx context.Context, isOnPrimary func(change.Cursor) bool) (change.Position, error) {
 	fork, isShared, previous := r.Anchor.Position, true, r.Anchor.Cursor
 	err := r.readLog(ctx, fork, func(fragment *change.Transaction) error {
-		cursor := capture.GetCursor(fragment)
+		cursor := fragment.GetCursor()
 		isShared, previous = isShared && (cursor == previous || isOnPrimary(cursor)), cursor
 		if isShared {
 			fork = fragment.EndPosition()
@@ -159,7 +159,7 @@ func (r *recovery) scanLog(ctx context.Context, isOnPrimary func(capture.Cursor)
 
 // decodedTransaction summarizes a transaction of the primary that has, or would have, a position.
 type decodedTransaction struct {
-	cursor               capture.Cursor
+	cursor               change.Cursor
 	hasApplicationChange bool
 }
 
@@ -173,7 +173,7 @@ func (r *recovery) compareWithSlot(ctx context.Context) (fork change.Position, e
 	})
 	hasLaterWrites := false
 	group.Go(func() (err error) {
-		fork, err = r.scanLog(ctx, func(cursor capture.Cursor) bool {
+		fork, err = r.scanLog(ctx, func(cursor change.Cursor) bool {
 			next := <-decoded
 			hasLaterWrites = next.cursor != cursor && next.hasApplicationChange
 			return next.cursor == cursor
@@ -209,7 +209,7 @@ func (r *recovery) decodeSlot(ctx context.Context, decoded chan<- decodedTransac
 			}
 			if logged := slices.DeleteFunc(fragment.Changes, control.IsPositionChange); len(logged) > 0 {
 				current = decodedTransaction{
-					capture.GetCursor(fragment),
+					fragment.GetCursor(),
 					current.hasApplicationChange || slices.ContainsFunc(logged, isApplicationChange),
 				}
 			}

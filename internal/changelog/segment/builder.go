@@ -6,7 +6,6 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"lagproof.dev/lagproof/internal/change"
-	"lagproof.dev/lagproof/internal/changelog/capture"
 )
 
 const (
@@ -30,7 +29,7 @@ var compressor, _ = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest)
 // Integers are varints, and a string follows its length.
 type Builder struct {
 	block           Block
-	previous        capture.Cursor
+	previous        change.Cursor
 	relationIndexes map[*change.Relation]int
 }
 
@@ -65,7 +64,7 @@ func GetEndPoint(fragment *change.Transaction) Point {
 	marker := fragment.GetLastMarker()
 	return Point{
 		Generation: fragment.Generation, Epoch: fragment.Epoch, Position: fragment.EndPosition(),
-		Cursor: capture.GetCursor(fragment), IsFinal: marker != nil && marker.Kind == change.MarkerFinal,
+		Cursor: fragment.GetCursor(), IsFinal: marker != nil && marker.Kind == change.MarkerFinal,
 	}
 }
 

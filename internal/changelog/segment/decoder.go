@@ -10,7 +10,6 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"lagproof.dev/lagproof/internal/change"
-	"lagproof.dev/lagproof/internal/changelog/capture"
 )
 
 const maxCachedRelations = 1 << 16
@@ -35,7 +34,7 @@ func (d *Decoder) DecodeBlock(block Block) ([]*change.Transaction, error) {
 	changes := make([]change.Change, payload.checkCount(int64(block.End.Position-block.After), 1, len(payload.data)))
 
 	var fragments []*change.Transaction
-	var cursor capture.Cursor
+	var cursor change.Cursor
 	for position := block.After; len(changes) > 0 && payload.err == nil; {
 		cursor.XID += uint32(payload.readInteger())
 		cursor.CommitLSN += change.LSN(payload.readInteger())

@@ -23,7 +23,6 @@ import (
 	"hash/crc32"
 
 	"lagproof.dev/lagproof/internal/change"
-	"lagproof.dev/lagproof/internal/changelog/capture"
 )
 
 const (
@@ -49,7 +48,7 @@ type Point struct {
 	Generation uint64          `json:"generation"`
 	Epoch      uint64          `json:"epoch"`
 	Position   change.Position `json:"position"`
-	Cursor     capture.Cursor  `json:"cursor"`
+	Cursor     change.Cursor   `json:"cursor"`
 	// IsFinal is set if the transaction ends with a change.MarkerFinal.
 	IsFinal bool `json:"is_final"`
 }
@@ -95,7 +94,7 @@ func parsePoint(data []byte) Point {
 		Generation: binary.LittleEndian.Uint64(data),
 		Epoch:      binary.LittleEndian.Uint64(data[8:]),
 		Position:   change.Position(binary.LittleEndian.Uint64(data[16:])),
-		Cursor: capture.Cursor{
+		Cursor: change.Cursor{
 			CommitLSN:          change.LSN(binary.LittleEndian.Uint64(data[24:])),
 			CommitMicroseconds: int64(binary.LittleEndian.Uint64(data[32:])),
 			XID:                binary.LittleEndian.Uint32(data[40:]),

@@ -22,7 +22,6 @@ import (
 	"sync"
 
 	"lagproof.dev/lagproof/internal/change"
-	"lagproof.dev/lagproof/internal/changelog/capture"
 	"lagproof.dev/lagproof/internal/platform/host"
 	"lagproof.dev/lagproof/internal/platform/pebblestore"
 	"lagproof.dev/lagproof/internal/verify/digest/rowhash"
@@ -50,7 +49,7 @@ const (
 type Cursor struct {
 	Feed Feed `json:"Feed"`
 	// Transaction is the last complete transaction, in the copy's own WAL.
-	Transaction capture.Cursor `json:"Transaction"`
+	Transaction change.Cursor `json:"Transaction"`
 	// PartialCount is the number of changes of the next transaction, PartialXID, that the index already contains.
 	PartialCount int    `json:"PartialCount"`
 	PartialXID   uint32 `json:"PartialXID"`

@@ -10,7 +10,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lagproof.dev/lagproof/internal/change"
-	"lagproof.dev/lagproof/internal/changelog/capture"
 	"lagproof.dev/lagproof/internal/pg/catalog"
 	"lagproof.dev/lagproof/internal/pg/snapshot"
 	"lagproof.dev/lagproof/internal/platform/host"
@@ -169,7 +168,7 @@ func (f *feed) applyFragment(ctx context.Context, fragment *change.Transaction, 
 			f.idle.observeTransaction(fragment)
 		}
 		f.receivedCount = 0
-		next.Transaction = capture.GetCursor(fragment)
+		next.Transaction = fragment.GetCursor()
 	}
 	if err := f.index.Apply(fragment.XID, newChanges, next); err != nil {
 		return err

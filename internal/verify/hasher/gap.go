@@ -34,7 +34,7 @@ func (f *feed) skipLogGap(ctx context.Context, gap *changelog.ResyncError) error
 	}
 	return f.skipGap(ctx, gap, first.CommitLSN, digestindex.Cursor{
 		Feed: digestindex.FeedLog, Epoch: first.Epoch, Generation: gap.Generation, Position: gap.Position,
-		Transaction: capture.Cursor{CommitLSN: first.CommitLSN - 1},
+		Transaction: change.Cursor{CommitLSN: first.CommitLSN - 1},
 	})
 }
 
@@ -111,7 +111,7 @@ func (f *feed) readGapWAL(ctx context.Context, end change.LSN, evidence *walscan
 		// The decoded commit time can be that of a replication origin, so another time proves no absence.
 		hasLastXID = hasLastXID || commit.LSN == last.CommitLSN && commit.XID == last.XID
 		isInHistory = isInHistory ||
-			last == capture.Cursor{CommitLSN: commit.LSN, CommitMicroseconds: commit.Time.UnixMicro(), XID: commit.XID}
+			last == change.Cursor{CommitLSN: commit.LSN, CommitMicroseconds: commit.Time.UnixMicro(), XID: commit.XID}
 	})
 	evidence.HasEveryCommit = err == nil && evidence.GetScanStart() <= last.CommitLSN
 	if f.hasLoggedCursor() && evidence.HasEveryCommit && last.CommitLSN < end && !hasLastXID {

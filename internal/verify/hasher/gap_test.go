@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"lagproof.dev/lagproof/internal/change"
-	"lagproof.dev/lagproof/internal/changelog/capture"
 	"lagproof.dev/lagproof/internal/config"
 	"lagproof.dev/lagproof/internal/dev/pgtest"
 	"lagproof.dev/lagproof/internal/pg/postgres"
@@ -19,14 +18,14 @@ import (
 )
 
 // commitInsert returns the cursor of a new transaction.
-func commitInsert(t *testing.T, dsn string) (cursor capture.Cursor) {
+func commitInsert(t *testing.T, dsn string) (cursor change.Cursor) {
 	start := pgtest.QueryValue[uint64](t, dsn, "SELECT pg_current_wal_flush_lsn() - '0/0'")
 	xid := pgtest.QueryValue[uint32](t, dsn, "INSERT INTO sample VALUES (1) RETURNING xmin")
 	server, err := walscan.Open(t.Context(), postgres.Database{DSN: dsn})
 	require.NoError(t, err)
 	require.NoError(t, server.ScanCommits(t.Context(), change.LSN(start), server.GetEnd(), func(commit walscan.Commit) {
 		if commit.XID == xid {
-			cursor = capture.Cursor{CommitLSN: commit.LSN, CommitMicroseconds: commit.Time.UnixMicro(), XID: xid}
+			cursor = change.Cursor{CommitLSN: commit.LSN, CommitMicroseconds: commit.Time.UnixMicro(), XID: xid}
 		}
 	}))
 	require.NotZero(t, cursor)

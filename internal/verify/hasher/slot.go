@@ -3,6 +3,7 @@ package hasher
 import (
 	"context"
 
+	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/changelog/capture"
 	"lagproof.dev/lagproof/internal/platform/rpc"
 	"lagproof.dev/lagproof/internal/topology"
@@ -86,11 +87,11 @@ func (s *Service) dropSlot(ctx context.Context) error {
 }
 
 // recreateSlot returns the start of a new slot. An old one would only deliver changes that the scrub will read anyway.
-func (s *Service) recreateSlot(ctx context.Context) (capture.Cursor, error) {
+func (s *Service) recreateSlot(ctx context.Context) (change.Cursor, error) {
 	s.slotMutex.Lock()
 	defer s.slotMutex.Unlock()
 	if err := capture.DropSlot(ctx, s.pool, s.slotName); err != nil {
-		return capture.Cursor{}, err
+		return change.Cursor{}, err
 	}
 	return capture.CreateSlot(ctx, s.pool, s.slotName)
 }
