@@ -15,7 +15,7 @@ import (
 // registerMonitoring adds metrics, health checks and profiles to the admin API. The returned handler
 // omits the profiles, which need a client certificate.
 func registerMonitoring(environment *host.Environment, services *serviceSet, health *host.Health) http.Handler {
-	environment.Metrics.MustRegister(collectors.NewGoCollector(),
+	environment.Metrics.MustRegister(environment.Stages, collectors.NewGoCollector(),
 		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	mux := http.NewServeMux()
 	for pattern, handler := range map[string]http.Handler{

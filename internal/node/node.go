@@ -13,6 +13,7 @@ import (
 	"lagproof.dev/lagproof/internal/observe/status"
 	"lagproof.dev/lagproof/internal/platform/host"
 	"lagproof.dev/lagproof/internal/platform/rpc"
+	"lagproof.dev/lagproof/internal/platform/stage"
 )
 
 // Run runs the node until ctx ends or one of its services fails.
@@ -50,7 +51,7 @@ func Run(ctx context.Context, configuration *config.Config, node config.Node, lo
 	}
 	environment.Logger.Info("node started",
 		"site", node.Site, "shard", node.Shard, "roles", node.Roles, "address", node.Address)
-	return services.run(host.WithHealth(ctx, health))
+	return services.run(stage.WithRecorder(host.WithHealth(ctx, health), environment.Stages))
 }
 
 // run keeps the servers up until every service has stopped, so that a draining gateway still answers cutover and health

@@ -52,7 +52,7 @@ func newServiceSet(environment *host.Environment) (*serviceSet, error) {
 		s.addAgent()
 	}
 	if node.HasRole(config.RoleLogStore) || node.HasRole(config.RoleAgent) {
-		s.runners = append(s.runners, environment.WatchFailover)
+		s.runners = append(s.runners, environment.WatchFailover, environment.SampleBackends)
 		addService(s, topologybackup.New)
 	}
 	if node.HasRole(config.RoleGateway) {

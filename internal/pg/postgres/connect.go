@@ -103,6 +103,9 @@ func ParsePoolConfig(database Database, component string) (*pgxpool.Config, erro
 		if err := checkIdentity(ctx, connection, database.ExpectedIdentity); err != nil {
 			return err
 		}
+		if database.OnConnect != nil {
+			database.OnConnect(connection, "")
+		}
 		// A replication connection runs no DDL, and needs UTF8 for as long as pgx formats its queries.
 		if config.RuntimeParams["replication"] != "" {
 			return connection.Exec(ctx, disableTransactionTimeoutSQL).Close()

@@ -64,6 +64,9 @@ type Database struct {
 	// Prepare, unless it is nil, runs on each new connection other than a replication connection. Its error fails the
 	// connection.
 	Prepare func(context.Context, *pgconn.PgConn) error
+	// OnConnect, unless it is nil, receives each new connection to the copy. standbyAddress is that of ConnectToStandby,
+	// or empty.
+	OnConnect func(connection *pgconn.PgConn, standbyAddress string)
 }
 
 // ReadIdentity returns the value of lagproof.identity, or "" if the database has none.

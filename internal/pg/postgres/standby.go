@@ -102,6 +102,9 @@ func parseStandbyConfig(database Database, address, component string) (*pgxpool.
 		if err := checkIdentity(ctx, connection, database.ExpectedIdentity); err != nil {
 			return err
 		}
+		if database.OnConnect != nil {
+			database.OnConnect(connection, address)
+		}
 		return PrepareSession(ctx, connection)
 	}
 	return poolConfig, nil

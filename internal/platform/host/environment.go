@@ -15,6 +15,7 @@ import (
 	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/internal/platform/pki"
 	"lagproof.dev/lagproof/internal/platform/rpc"
+	"lagproof.dev/lagproof/internal/platform/stage"
 	"lagproof.dev/lagproof/internal/platform/statefile"
 	"lagproof.dev/lagproof/internal/topology"
 )
@@ -26,6 +27,7 @@ type Environment struct {
 	Identity *pki.Identity
 	Logger   *slog.Logger
 	Metrics  *prometheus.Registry
+	Stages   *stage.Recorder
 	Topology topology.Store
 	Server   *rpc.Server
 	Client   *rpc.Client
@@ -49,6 +51,7 @@ func NewEnvironment(configuration *config.Config, node config.Node, logger *slog
 		Identity: identity,
 		Logger:   logger.With("node", node.Name),
 		Metrics:  prometheus.NewRegistry(),
+		Stages:   stage.NewRecorder(),
 		Server:   rpc.NewServer(identity),
 		Client:   rpc.NewClient(identity, dial),
 		Dial:     dial,
@@ -61,6 +64,18 @@ func (e *Environment) GetDatabase() postgres.Database {
 	return postgres.Database{
 		DSN: shard.Copies[e.Node.Site], ExpectedIdentity: e.GetOwnCopyIdentity(), Prepare: e.PrepareConnection,
 	}
+}
+
+// GetStageDatabase is GetDatabase for the connections of a stage, whose wait events are sampled.
+func (e *Environment) GetStageDatabase(name stage.Name) postgres.Database {
+	return e.Stages.TrackBackends(e.GetDatabase(), name)
+}
+
+// SampleBackends samples the wait events of the connections of GetStageDatabase until ctx ends.
+func (e *Environment) SampleBackends(ctx context.Context) error {
+	database := e.GetDatabase()
+	database.Prepare = nil
+	return e.Stages.SampleBackends(ctx, database, e.Logger)
 }
 
 // GetOwnCopyIdentity returns GetCopyIdentity for the node's own copy.
