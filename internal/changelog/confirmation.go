@@ -156,13 +156,6 @@ func (s *Service) askReplicas(ctx context.Context, database databaseState, peers
 	var answers []rpc.Result[description]
 	calls.Go(func() {
 		answers = describeRetainedEndpoint.CallAll(ctx, s.env.Client, s.listReplicaAgents(), describeRequest{})
-		for index, answer := range answers {
-			// Such an agent does not report what it has only received, so it cannot show that the whole site was restored.
-			if rpc.GetCode(answer.Err) == rpc.CodeUnsupported &&
-				s.isLegacyReplicaWithin(ctx, answer.Node, epoch, end.Position) && s.hasFollowedLog(epoch, peers) {
-				answers[index].Err = nil
-			}
-		}
 	})
 	var reports []rpc.Result[topologybackup.Report]
 	calls.Go(func() { reports = topologybackup.CollectReports(ctx, s.env, s.listReplicaAgents()) })

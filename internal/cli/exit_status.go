@@ -41,7 +41,8 @@ func getExitStatus(err error) int {
 	switch code := rpc.GetCode(err); {
 	case code == rpc.CodeInvalid:
 		return exitUsage
-	case code == rpc.CodeRefused, code == rpc.CodeUnavailable, errors.Is(err, context.DeadlineExceeded):
+	case code == rpc.CodeRefused, code == rpc.CodeUnavailable, errors.Is(err, context.DeadlineExceeded),
+		errors.Is(err, rpc.ErrOtherProtocol):
 		return exitRefused
 	default:
 		return exitFailure

@@ -26,14 +26,20 @@ func findVerifier(ctx context.Context, session *session, shard string) (config.N
 	results := make(chan rpc.Result[verify.Status], len(agents))
 	for _, agent := range agents {
 		go func() {
-			status, _ := verify.StatusEndpoint.Call(ctx, session.client, agent, rpc.Empty{})
-			results <- rpc.Result[verify.Status]{Node: agent, Response: status}
+			status, err := verify.StatusEndpoint.Call(ctx, session.client, agent, rpc.Empty{})
+			results <- rpc.Result[verify.Status]{Node: agent, Response: status, Err: err}
 		}()
 	}
+	var protocolError error
 	for range agents {
 		if result := <-results; result.Response.IsActive {
 			return result.Node, result.Response, nil
+		} else if errors.Is(result.Err, rpc.ErrOtherProtocol) {
+			protocolError = result.Err
 		}
+	}
+	if protocolError != nil {
+		return config.Node{}, verify.Status{}, protocolError
 	}
 	return config.Node{}, verify.Status{}, rpc.Errorf(rpc.CodeUnavailable,
 		"the agent of the primary of %s is unreachable; if its site is lost, run lagproof promote --to SITE", shard)
@@ -46,7 +52,7 @@ func findPrimary(ctx context.Context, session *session, shard string) (config.No
 		return agent, err
 	}
 	known, err := host.KnownTopologyEndpoint.Call(ctx, session.client, agent, rpc.Empty{})
-	if err != nil && rpc.GetCode(err) != rpc.CodeUnsupported {
+	if err != nil {
 		return agent, err
 	}
 	session.topology.Advance(known)

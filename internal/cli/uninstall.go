@@ -195,7 +195,7 @@ func (o *uninstallOptions) newRequest(outcome uninstallOutcome) schema.Uninstall
 
 func isAgentUnreachable(err error) bool {
 	code := rpc.GetCode(err)
-	return err != nil && (code == "" || code == rpc.CodeUnavailable)
+	return err != nil && !errors.Is(err, rpc.ErrOtherProtocol) && (code == "" || code == rpc.CodeUnavailable)
 }
 
 // requireMatch refuses to leave a copy behind for good, unless the migration is abandoned before any cutover

@@ -22,7 +22,7 @@ import (
 // Endpoints of a Participant. Each is idempotent and has no effect once a later step is recorded.
 const (
 	checkEndpoint   rpc.Endpoint[rpc.Empty, Status]             = "/cutover/check"
-	prepareEndpoint rpc.Endpoint[attemptRequest, rpc.Empty]     = "/cutover/prepare" + rpc.ProtocolScoped
+	prepareEndpoint rpc.Endpoint[attemptRequest, rpc.Empty]     = "/cutover/prepare"
 	closeEndpoint   rpc.Endpoint[attemptRequest, closeResponse] = "/cutover/close"
 	readyEndpoint   rpc.Endpoint[readyRequest, readyResponse]   = "/cutover/ready"
 	voteEndpoint    rpc.Endpoint[voteRequest, rpc.Empty]        = "/cutover/vote"

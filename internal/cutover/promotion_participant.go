@@ -29,7 +29,7 @@ const (
 	fenceEndpoint rpc.Endpoint[rpc.Empty, fence.State] = "/cutover/fence"
 	// sequencesEndpoint returns the sequences of an open primary.
 	sequencesEndpoint rpc.Endpoint[rpc.Empty, []catalog.Sequence]  = "/cutover/sequences"
-	survivorEndpoint  rpc.Endpoint[survivorRequest, survivorState] = "/cutover/survey" + rpc.ProtocolScoped
+	survivorEndpoint  rpc.Endpoint[survivorRequest, survivorState] = "/cutover/survey"
 	// catchUpEndpoint returns once the copy is streaming at exactly the position.
 	catchUpEndpoint      rpc.Endpoint[change.Position, catchUpResult]          = "/cutover/catch-up"
 	promoteReadyEndpoint rpc.Endpoint[attemptRequest, []fence.SequenceAdvance] = "/cutover/promote-ready"
@@ -106,7 +106,8 @@ func (r *Resolver) reportFence(ctx context.Context, _ rpc.Empty) (fence.State, e
 	return state, err
 }
 
-// findReachablePrimaryNode returns the name of a node that reads the fence of shard's database at site, or "".
+// findReachablePrimaryNode returns the name of a node that reads the fence of shard's database at site, or "". A node
+// of another protocol version counts, because it runs and cannot be asked.
 func findReachablePrimaryNode(
 	ctx context.Context, configuration *config.Config, client *rpc.Client, shard, site string,
 ) string {
@@ -115,7 +116,7 @@ func findReachablePrimaryNode(
 	nodes := slices.Concat(configuration.SelectNodes(config.RoleAgent, shard, site),
 		configuration.SelectNodes(config.RoleLogStore, shard, site))
 	for _, result := range fenceEndpoint.CallAll(ctx, client, nodes, rpc.Empty{}) {
-		if result.Response.Mode != "" {
+		if result.Response.Mode != "" || errors.Is(result.Err, rpc.ErrOtherProtocol) {
 			return result.Node.Name
 		}
 	}

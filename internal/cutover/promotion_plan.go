@@ -2,6 +2,7 @@ package cutover
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -151,7 +152,7 @@ func (p *shardPlanner) planShard(log changelog.SurvivingLog, survivorStates []rp
 	var points []segment.Point
 	for _, result := range survivorStates {
 		site, survivor := result.Node.Site, result.Response
-		if rpc.GetCode(result.Err) == rpc.CodeUnsupported {
+		if errors.Is(result.Err, rpc.ErrOtherProtocol) {
 			p.addBlocker(site, "its agent runs another release; finish the upgrade of every surviving node (%v)", result.Err)
 			continue
 		}

@@ -113,7 +113,7 @@ func TestPromotionEndsAtTheHighestPositionThatTheTargetCanReach(t *testing.T) {
 	for expectedMessage, target := range map[string]survivor{
 		"holds position 150, but no survivor reaches it": isolated,
 		"no node has role log_store":                     newSurvivor("other", control.StateStreaming, 1, 100),
-		"finish the upgrade":                             {Node: target.Node, Err: rpc.Errorf(rpc.CodeUnsupported, "it does not serve it")},
+		"finish the upgrade":                             {Node: target.Node, Err: rpc.ErrOtherProtocol},
 		"it holds no position of the log":                newSurvivor("target", control.StateCopying, 1, 100),
 	} {
 		planner := shardPlanner{

@@ -242,7 +242,7 @@ func (c *rowClassifier) mayLackClearedRows(row ledger.DivergedRow) bool {
 func (c *rowClassifier) countLostRows(ctx context.Context) (lostCount int64, isKnown bool, err error) {
 	agent, _ := c.pass.env.Config.FindAgent(c.pass.env.Node.Shard, c.replicaSite)
 	rowCounts, err := replica.RowCountsEndpoint.Call(ctx, c.pass.env.Client, agent, rpc.Empty{})
-	if err != nil && rpc.GetCode(err) != rpc.CodeUnsupported {
+	if err != nil {
 		return 0, false, markNetworkFailure(err)
 	}
 	rowCount, isKnown := rowCounts[c.table.Catalog.Name.SQL()]

@@ -74,7 +74,7 @@ func (s *Service) readResyncStart(
 	ctx context.Context, agent config.Node, lastMatch change.Position,
 ) (replica.ResyncStart, error) {
 	start, err := replica.ResyncStartEndpoint.Call(ctx, s.env.Client, agent, rpc.Empty{})
-	if err != nil && rpc.GetCode(err) != rpc.CodeUnsupported {
+	if err != nil {
 		return start, markNetworkFailure(err)
 	}
 	if start.Position == 0 && !start.IsSuperseded && !start.IsFirst {
@@ -162,7 +162,7 @@ func (s *Service) readEvidence(
 	if table != nil {
 		agent, _ := s.env.Config.FindAgent(s.env.Node.Shard, site)
 		altered, err = replica.AlteredColumnsEndpoint.Call(ctx, s.env.Client, agent, table.Catalog.Name)
-		if err != nil && rpc.GetCode(err) != rpc.CodeUnsupported {
+		if err != nil {
 			return nil, markNetworkFailure(err)
 		}
 	}

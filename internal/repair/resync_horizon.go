@@ -42,7 +42,7 @@ func (s *Service) readHorizon(
 	}
 	agent, _ := s.env.Config.FindAgent(s.env.Node.Shard, site)
 	saved, err := verify.HorizonEndpoint.Call(ctx, s.env.Client, agent, rpc.Empty{})
-	if err != nil && rpc.GetCode(err) != rpc.CodeUnsupported {
+	if err != nil {
 		return walscan.Horizon{}, 0, markNetworkFailure(err)
 	}
 	if state, _ := s.env.Topology.Get(); saved.Epoch != state.Epoch || saved.Position > start.Position {

@@ -16,7 +16,7 @@ import (
 )
 
 // hashColumnsEndpoint returns, for each key, a hash of the columns of its row, or 0 if the copy has no such row.
-const hashColumnsEndpoint rpc.Endpoint[hashColumnsRequest, []uint64] = "/repair/hash-columns" + rpc.DigestScoped
+const hashColumnsEndpoint rpc.Endpoint[hashColumnsRequest, []uint64] = "/repair/hash-columns"
 
 type hashColumnsRequest struct {
 	Table       change.TableName `json:"table"`

@@ -11,7 +11,6 @@ import (
 	"cmp"
 	"context"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgxpool"
@@ -68,9 +67,7 @@ type target struct {
 	limiter  *throttle.Limiter
 	// claimTimeout is how long the applier waits at a marker. It grows while that is too short.
 	claimTimeout host.Watched[time.Duration]
-	// stagesOneBatch is true if the copy's agent is of a release that discards a staged batch when the next arrives.
-	stagesOneBatch atomic.Bool
-	evidence       resyncEvidence
+	evidence     resyncEvidence
 	// conclusions is a set of conclusion.
 	conclusions sync.Map
 }

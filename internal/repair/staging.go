@@ -23,11 +23,11 @@ import (
 // calls one of the others.
 const (
 	// stageEndpoint makes the applier stop at the marker, and keeps the batch.
-	stageEndpoint rpc.Endpoint[batchRequest, stageResponse] = "/repair/stage" + rpc.DigestScoped
+	stageEndpoint rpc.Endpoint[batchRequest, rpc.Empty] = "/repair/stage"
 	// commitEndpoint amends the staged batch and writes it at the marker.
-	commitEndpoint rpc.Endpoint[batchRequest, commitResponse] = "/repair/commit" + rpc.DigestScoped
+	commitEndpoint rpc.Endpoint[batchRequest, commitResponse] = "/repair/commit"
 	// fetchEndpoint returns a prefix of the batch with the replica's rows at the marker.
-	fetchEndpoint rpc.Endpoint[batchRequest, []byte] = "/repair/fetch" + rpc.DigestScoped
+	fetchEndpoint rpc.Endpoint[batchRequest, []byte] = "/repair/fetch"
 )
 
 const (
@@ -44,11 +44,6 @@ type batchRequest struct {
 	Batch []byte `json:"Batch"`
 	// ClaimTimeout is how long the applier waits at the marker for the second call.
 	ClaimTimeout time.Duration `json:"ClaimTimeout"`
-}
-
-type stageResponse struct {
-	// MaxStagedCount is the number of batches that the agent keeps. The first release omits it, and keeps one.
-	MaxStagedCount int `json:"max_staged_count"`
 }
 
 type commitResponse struct {
@@ -75,7 +70,7 @@ func (b *stagedBatch) release() {
 	b.parts, b.localRows = nil, nil
 }
 
-func (s *Service) stageBatch(ctx context.Context, request batchRequest) (response stageResponse, err error) {
+func (s *Service) stageBatch(ctx context.Context, request batchRequest) (response rpc.Empty, err error) {
 	staged := &stagedBatch{token: request.Token, localRows: map[change.TableName]map[string]change.Tuple{}}
 	if staged.parts, err = compressed.Unmarshal[batch](request.Batch); err != nil {
 		return response, err
@@ -105,7 +100,7 @@ func (s *Service) stageBatch(ctx context.Context, request batchRequest) (respons
 	s.staged = append(s.staged, staged)
 	s.stagedMutex.Unlock()
 	s.expireStaged(maxTransfers)
-	return stageResponse{MaxStagedCount: maxTransfers}, nil
+	return response, nil
 }
 
 // explainUnreadableRows adds the remedy to a replica's error about stored bytes. PostgreSQL cannot delete a row

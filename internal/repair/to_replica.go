@@ -82,10 +82,7 @@ func (p *pass) stageOnPeer(ctx context.Context, token string, parts batch, claim
 	}
 	p.byteCounter.WithLabelValues(p.site).Add(float64(len(encoded)))
 	request := batchRequest{Token: token, Batch: encoded, ClaimTimeout: claimTimeout}
-	response, err := stageEndpoint.Call(ctx, p.env.Client, p.peer, request)
-	if err == nil {
-		p.targets[p.site].stagesOneBatch.Store(response.MaxStagedCount < maxTransfers)
-	}
+	_, err = stageEndpoint.Call(ctx, p.env.Client, p.peer, request)
 	return markNetworkFailure(err)
 }
 

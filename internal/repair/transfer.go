@@ -61,7 +61,7 @@ func (q *transferQueue) close() {
 
 // isPipelined reports whether batches overlap. A copy in a resync serves no reads, so its lag need not stay low.
 func (p *pass) isPipelined() bool {
-	return p.policy.replicas[p.site].IsInResync && !p.targets[p.site].stagesOneBatch.Load()
+	return p.policy.replicas[p.site].IsInResync
 }
 
 // repairRows may return while batches are in flight.

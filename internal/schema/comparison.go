@@ -65,7 +65,7 @@ func (s *Service) compareWithPrimaryLocked(
 		primaryRequest = inventoryRequest{KnownVersion: last.primary.Version, LockTimeout: lockTimeout}
 		localRequest = inventoryRequest{KnownVersion: last.local.Version, LockTimeout: lockTimeout}
 	}
-	primary, err := fetchInventory(ctx, s.environment, primaryRequest)
+	primary, err := callPrimary(ctx, s.environment, inventoryEndpoint, primaryRequest)
 	if err != nil {
 		return nil, err
 	} else if primary.Version != primaryRequest.KnownVersion {
@@ -87,11 +87,6 @@ func (s *Service) compareWithPrimaryLocked(
 
 // compareInventories sets blockers and conditions.
 func (c *comparison) compareInventories(ctx context.Context, connection *pgx.Conn, cache definitionCache) error {
-	if c.primary.Protocol != c.local.Protocol {
-		// Two releases describe equal schemas differently. A cutover needs one release on all agents.
-		c.blockers, c.conditions = nil, nil
-		return nil
-	}
 	differences, err := cache.listDifferences(ctx, connection, c.local.Objects, c.primary.Objects)
 	c.blockers = formatBlockers(differences)
 	c.conditions = append(compareProperties(c.local, c.primary), listAdditionalObjects(c.local, c.primary)...)
@@ -150,10 +145,6 @@ func (c definitionCache) listDifferences(
 
 // compareProperties returns a condition for each difference of inventory.Properties.
 func compareProperties(local, primary inventory) (conditions []readiness.Condition) {
-	if primary.Properties == nil {
-		// The primary's agent runs an older version, which blocks a cutover by itself.
-		return nil
-	}
 	names := slices.Concat(slices.Collect(maps.Keys(primary.Properties)), slices.Collect(maps.Keys(local.Properties)))
 	slices.Sort(names)
 	for _, name := range slices.Compact(names) {

@@ -42,7 +42,8 @@ func retryUnlistedDrop(ctx context.Context, environment *host.Environment, conne
 	} else if err != nil {
 		return fmt.Errorf("read lagproof.ddl_failure: %w", err)
 	}
-	primary, err := fetchInventory(ctx, environment, inventoryRequest{LockTimeout: environment.Config.Schema.LockTimeout})
+	primary, err := callPrimary(ctx, environment, inventoryEndpoint,
+		inventoryRequest{LockTimeout: environment.Config.Schema.LockTimeout})
 	if err != nil {
 		return err
 	}

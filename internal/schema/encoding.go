@@ -27,15 +27,10 @@ func getServerEncoding(connection *pgx.Conn) string {
 	return connection.PgConn().ParameterStatus("server_encoding")
 }
 
-// exchangeEncodings reports the encoding of a replica to the primary. The result is empty if the primary's agent is
-// of an earlier release.
+// exchangeEncodings reports the encoding of a replica to the primary.
 func exchangeEncodings(ctx context.Context, environment *host.Environment, connection *pgx.Conn) (siteEncoding, error) {
-	primary, err := callPrimary(ctx, environment, encodingEndpoint,
+	return callPrimary(ctx, environment, encodingEndpoint,
 		siteEncoding{Site: environment.Node.Site, Encoding: getServerEncoding(connection)})
-	if rpc.GetCode(err) == rpc.CodeUnsupported {
-		return siteEncoding{}, nil
-	}
-	return primary, err
 }
 
 func (s *Service) handleEncoding(ctx context.Context, connection *pgx.Conn, replica siteEncoding) (siteEncoding, error) {
@@ -46,7 +41,7 @@ func (s *Service) handleEncoding(ctx context.Context, connection *pgx.Conn, repl
 // synchronizeEncodings updates lagproof.other_encoding on a replica and on its primary.
 func (s *Service) synchronizeEncodings(ctx context.Context, connection *pgx.Conn) error {
 	primary, err := exchangeEncodings(ctx, s.environment, connection)
-	if err != nil || primary.Site == "" {
+	if err != nil {
 		return err
 	}
 	return s.saveEncoding(ctx, connection, primary)

@@ -10,9 +10,6 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"lagproof.dev/lagproof/internal/pg/catalog"
-	"lagproof.dev/lagproof/internal/platform/host"
-	"lagproof.dev/lagproof/internal/platform/rpc"
-	"lagproof.dev/lagproof/internal/platform/version"
 )
 
 var (
@@ -30,9 +27,7 @@ const propertiesUnreadable = "hidden from lagproof's role"
 // inventory describes the schema objects of one copy. It covers what verification does not, and so detects DDL
 // that was not captured.
 type inventory struct {
-	// Protocol is the version.Protocol of the agent that has read the inventory. It is 0 before version 3.
-	Protocol int `json:"protocol,omitempty"`
-	// Version is local to the copy, and changes with its catalog and with Protocol.
+	// Version is local to the copy, and changes with its catalog.
 	Version string `json:"Version"`
 	// Objects is keyed by names such as "index public.shipment_status".
 	Objects map[string]objectDescription `json:"Objects"`
@@ -53,21 +48,6 @@ type inventoryRequest struct {
 	KnownVersion string `json:"KnownVersion"`
 	// LockTimeout bounds each wait for a table whose definitions are printed. It is 0 for no limit.
 	LockTimeout time.Duration `json:"LockTimeout"`
-	// Protocol is the version.Protocol of the agent that calls inventoryEndpoint. It is 0 before version 3.
-	Protocol int `json:"protocol,omitempty"`
-}
-
-// serveInventory refuses an agent that ignores inventory.Protocol, because it would report false differences.
-func serveInventory(ctx context.Context, connection *pgx.Conn, request inventoryRequest) (inventory, error) {
-	if request.Protocol == 0 {
-		return inventory{}, rpc.Errorf(rpc.CodeRefused, "the primary's agent runs a newer release; upgrade this copy's agent")
-	}
-	return loadInventory(ctx, connection, request)
-}
-
-func fetchInventory(ctx context.Context, environment *host.Environment, request inventoryRequest) (inventory, error) {
-	request.Protocol = version.Protocol
-	return callPrimary(ctx, environment, inventoryEndpoint, request)
 }
 
 func loadInventory(ctx context.Context, connection *pgx.Conn, request inventoryRequest) (result inventory, err error) {
@@ -76,7 +56,7 @@ func loadInventory(ctx context.Context, connection *pgx.Conn, request inventoryR
 	if err != nil {
 		return inventory{}, err
 	}
-	result.Protocol, result.Version = version.Protocol, fmt.Sprintf("%d/%s", version.Protocol, catalogVersion)
+	result.Version = catalogVersion
 	if result.Version == request.KnownVersion {
 		return result, nil
 	}

@@ -40,9 +40,7 @@ func listPendingDetaches(ctx context.Context, connection *pgx.Conn) (pending pen
 // hides the partition from its parent without firing an event trigger.
 func (s *Service) synchronizePendingDetaches(ctx context.Context, connection *pgx.Conn) error {
 	pending, err := callPrimary(ctx, s.environment, pendingDetachesEndpoint, rpc.Empty{})
-	if rpc.GetCode(err) == rpc.CodeUnsupported {
-		return nil
-	} else if err != nil {
+	if err != nil {
 		return err
 	}
 	rows, _ := connection.Query(ctx, missingDetachesSQL, pending.PartitionNames, pending.StatementCount)

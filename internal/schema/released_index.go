@@ -106,10 +106,7 @@ func askIfIndexIsReleased(
 	ctx context.Context, environment *host.Environment, connection *pgx.Conn, index change.TableName,
 ) (isReleased bool, err error) {
 	state, err := callPrimary(ctx, environment, indexStateEndpoint, index)
-	if rpc.GetCode(err) == rpc.CodeUnsupported {
-		// The primary's agent is upgraded last.
-		return false, nil
-	} else if err != nil || state.IsBeingDropped {
+	if err != nil || state.IsBeingDropped {
 		return err == nil, err
 	}
 	err = connection.QueryRow(ctx,

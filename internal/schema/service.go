@@ -118,7 +118,7 @@ func New(environment *host.Environment) (*Service, error) {
 	handle(s, accessEndpoint, s.exportAndRetainAccess)
 	handle(s, ReceivedAccessEndpoint, loadReceivedAccess)
 	handleRequest(s, restoreAccessEndpoint, restoreAccessAfterReopening)
-	handleRequest(s, inventoryEndpoint, serveInventory)
+	handleRequest(s, inventoryEndpoint, loadInventory)
 	handleRequest(s, encodingEndpoint, s.handleEncoding)
 	handle(s, clusteredIndexesEndpoint, exportClusteredIndexes)
 	handle(s, ReceivedClusteringEndpoint, s.loadReceivedClustering)

@@ -11,7 +11,6 @@ import (
 	"lagproof.dev/lagproof/internal/platform/codec"
 	"lagproof.dev/lagproof/internal/platform/host"
 	"lagproof.dev/lagproof/internal/platform/rpc"
-	"lagproof.dev/lagproof/internal/platform/version"
 	"lagproof.dev/lagproof/internal/verify/digest"
 	"lagproof.dev/lagproof/internal/verify/ledger"
 	"lagproof.dev/lagproof/internal/verify/localize"
@@ -72,8 +71,6 @@ func (c *replicaComparer) followReplica(ctx context.Context) error {
 	group.Go(func() error {
 		request := replicaRequest{
 			Epoch: c.verifier.state.Epoch, Position: max(cursor.Position, c.verifier.getFirstPosition()) - 1,
-			DigestVersion: version.Digest,
-			HasLineages:   true,
 		}
 		return checkpointsEndpoint.Receive(ctx, c.verifier.env.Client, c.agent, request, func(message []byte) error {
 			var batch checkpointBatch
@@ -93,8 +90,7 @@ func (c *replicaComparer) compareBatch(ctx context.Context, batch checkpointBatc
 			current.refusals = batch.Refusals
 		}
 	})
-	// An agent of the first release sends its digests whatever the version of the request.
-	for index, checkpoint := range convertCheckpoints(batch.Checkpoints, version.Digest) {
+	for index, checkpoint := range batch.Checkpoints {
 		primaryCheckpoints, err := c.verifier.service.hasher.ListCheckpoints(ctx, checkpoint.Position-1, 1)
 		if err != nil {
 			return err
@@ -112,11 +108,6 @@ func (c *replicaComparer) compareBatch(ctx context.Context, batch checkpointBatc
 		checkpoint = maskOtherLineages(primaryCheckpoints[0], checkpoint)
 		if err := c.verifier.recordComparison(c.agent.Site, primaryCheckpoints[0], checkpoint); err != nil {
 			return err
-		}
-		if !checkpoint.HasDigestVersion(version.Digest) {
-			c.verifier.updateCopy(c.agent.Site, func(current *copyProgress) {
-				current.releasablePosition = checkpoint.Position - 1
-			})
 		}
 		if primaryCheckpoints[0].IsCatalogStale || checkpoint.IsCatalogStale {
 			continue

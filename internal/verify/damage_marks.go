@@ -39,7 +39,7 @@ func (c *replicaComparer) clearReplicaDamage(ctx context.Context) error {
 		if request.Position = current.lastMatch.Position; err == nil {
 			_, err = clearDamageEndpoint.Call(ctx, c.verifier.env.Client, c.agent, request)
 		}
-		if err != nil && rpc.GetCode(err) != rpc.CodeUnsupported {
+		if err != nil {
 			return err
 		}
 	}

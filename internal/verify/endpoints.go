@@ -54,10 +54,6 @@ type replicaRequest struct {
 	// Epoch lets a replica refuse a verifier that missed a cutover.
 	Epoch    uint64          `json:"Epoch"`
 	Position change.Position `json:"Position"`
-	// DigestVersion is the verifier's version.Digest, for checkpointsEndpoint.
-	DigestVersion int `json:"digest_version,omitempty"`
-	// HasLineages is false in the request of a verifier of the first release to checkpointsEndpoint.
-	HasLineages bool `json:"has_lineages,omitempty"`
 }
 
 type checkpointBatch struct {
@@ -150,12 +146,7 @@ func (s *Service) streamCheckpoints(ctx context.Context, request replicaRequest,
 		if err := s.checkEpoch(request.Epoch); err != nil {
 			return err
 		}
-		batch := checkpointBatch{Checkpoints: convertCheckpoints(checkpoints, request.DigestVersion)}
-		if !request.HasLineages {
-			if err := s.maskForFirstRelease(ctx, request.Epoch, batch.Checkpoints); err != nil {
-				return err
-			}
-		}
+		batch := checkpointBatch{Checkpoints: checkpoints}
 		if len(checkpoints) > 0 {
 			after, refusals = checkpoints[len(checkpoints)-1].Position, s.readRefusals(ctx, refusals)
 		} else {
@@ -166,13 +157,6 @@ func (s *Service) streamCheckpoints(ctx context.Context, request replicaRequest,
 			return err
 		}
 	}
-}
-
-func convertCheckpoints(checkpoints []digest.Checkpoint, verifierDigestVersion int) (converted []digest.Checkpoint) {
-	for _, checkpoint := range checkpoints {
-		converted = append(converted, checkpoint.ConvertForVerifier(verifierDigestVersion))
-	}
-	return converted
 }
 
 func sendMessage(send func([]byte) error, value any) error {

@@ -22,7 +22,7 @@ const (
 	// EvidenceEndpoint returns, on the primary's agent, the part of a report that describes its shard.
 	EvidenceEndpoint rpc.Endpoint[EvidenceRequest, report.Shard] = "/verify/evidence"
 	// tableDigestsEndpoint returns the digests of one copy at a retained checkpoint, by table.
-	tableDigestsEndpoint rpc.Endpoint[EvidenceRequest, map[string]report.Copy] = "/verify/tables" + rpc.DigestScoped
+	tableDigestsEndpoint rpc.Endpoint[EvidenceRequest, map[string]report.Copy] = "/verify/tables"
 )
 
 // EvidenceRequest selects the evidence of one checkpoint.

@@ -55,7 +55,7 @@ func (c *replicaComparer) sendHorizon(ctx context.Context) error {
 			Epoch: cursor.Epoch, Position: cursor.Position, Horizon: horizon, Generation: cursor.Generation,
 		})
 	}
-	if err != nil && rpc.GetCode(err) != rpc.CodeUnsupported {
+	if err != nil {
 		return err
 	}
 	return host.Sleep(ctx, horizonInterval)

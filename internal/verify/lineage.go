@@ -43,22 +43,6 @@ func (c *replicaComparer) alignLineages(ctx context.Context, primary, replica di
 	request := lineagesRequest{Epoch: c.verifier.state.Epoch, Position: primary.Position, Lineages: view.ListLineages()}
 	view.Close()
 	_, err = adoptLineagesEndpoint.Call(ctx, c.verifier.env.Client, c.agent, request)
-	if rpc.GetCode(err) == rpc.CodeUnsupported {
-		// An agent of the first release has only new lineages.
-		request.Lineages = nil
-		_, err = c.verifier.service.adoptLineages(ctx, request)
-	}
-	return err
-}
-
-// maskForFirstRelease prepares checkpoints for a verifier that has only new lineages, and returns the index to those.
-func (s *Service) maskForFirstRelease(ctx context.Context, epoch uint64, checkpoints []digest.Checkpoint) (err error) {
-	for index, checkpoint := range checkpoints {
-		checkpoints[index] = maskOtherLineages(digest.Checkpoint{}, checkpoint)
-		if index == len(checkpoints)-1 && checkpoint.LineageDigest != "" {
-			_, err = s.adoptLineages(ctx, lineagesRequest{Epoch: epoch, Position: checkpoint.Position})
-		}
-	}
 	return err
 }
 

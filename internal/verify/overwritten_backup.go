@@ -56,9 +56,7 @@ func (c *replicaComparer) sendOverwritten(ctx context.Context) error {
 			return err
 		}
 		_, err = saveOverwrittenEndpoint.Call(ctx, verifier.env.Client, c.agent, request)
-		if rpc.GetCode(err) == rpc.CodeUnsupported {
-			return host.Sleep(ctx, emptyBatchInterval)
-		} else if err != nil {
+		if err != nil {
 			return err
 		}
 		sentCount, sentRevision = counts.OverwrittenCount, revision

@@ -72,10 +72,7 @@ func New(
 
 // Run verifies the shard whenever this copy is its primary, until ctx ends.
 func (s *Service) Run(ctx context.Context) error {
-	var poller sync.WaitGroup
-	poller.Go(func() { s.pollMatches(ctx) })
 	host.RunWithRetry(ctx, s.env.Logger, "use the ledger", s.runWithLedger)
-	poller.Wait()
 	s.markerPool.Close()
 	return nil
 }

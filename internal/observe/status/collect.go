@@ -51,15 +51,14 @@ type Report struct {
 
 // AgentReport holds the status of the services of a copy's agent.
 type AgentReport struct {
-	Schema  schema.Status  `json:"schema"`
-	Replica replica.Status `json:"replica"`
-	Hasher  hasher.Status  `json:"hasher"`
-	Scrub   scrub.Status   `json:"scrub"`
-	Verify  verify.Status  `json:"verify"`
-	Repair  repair.Status  `json:"repair"`
-	Cutover cutover.Status `json:"cutover"`
-	// Server is empty if the agent is of an earlier release.
-	Server servermonitor.Status `json:"server"`
+	Schema  schema.Status        `json:"schema"`
+	Replica replica.Status       `json:"replica"`
+	Hasher  hasher.Status        `json:"hasher"`
+	Scrub   scrub.Status         `json:"scrub"`
+	Verify  verify.Status        `json:"verify"`
+	Repair  repair.Status        `json:"repair"`
+	Cutover cutover.Status       `json:"cutover"`
+	Server  servermonitor.Status `json:"server"`
 	// PacingRate is the limit in bytes per second that the application's load puts on reads of the copy, or 0.
 	PacingRate int64 `json:"pacing_bytes_per_second"`
 }
@@ -72,6 +71,8 @@ type Node struct {
 	Error string `json:"error,omitempty"`
 	// HasTimedOut is true if Error is the end of responseTimeout.
 	HasTimedOut bool `json:"has_timed_out,omitempty"`
+	// HasOtherProtocol is true if the node runs, and Error is its refusal of the caller's protocol version.
+	HasOtherProtocol bool `json:"has_other_protocol,omitempty"`
 	Report
 }
 
@@ -111,12 +112,10 @@ func Collect(ctx context.Context, configuration *config.Config, client *rpc.Clie
 
 func fetchReport(ctx context.Context, client *rpc.Client, configured config.Node, knownRevision int64) Node {
 	report, err := NodeEndpoint.Call(ctx, client, configured, Request{Revision: knownRevision})
-	if err == nil && report.Versions == (Versions{}) {
-		report.Versions = firstReleaseVersions
-	}
 	node := Node{Name: configured.Name, Site: configured.Site, Shard: configured.Shard, Report: report}
 	if err != nil {
 		node.Error, node.HasTimedOut = err.Error(), errors.Is(err, context.DeadlineExceeded)
+		node.HasOtherProtocol = errors.Is(err, rpc.ErrOtherProtocol)
 	}
 	return node
 }

@@ -8,7 +8,7 @@ import (
 	"lagproof.dev/lagproof/internal/readiness"
 )
 
-// Membership names what a node's configuration makes it include in a cutover. Earlier releases report none.
+// Membership names what a node's configuration makes it include in a cutover.
 type Membership struct {
 	Shards   []string `json:"shards"`
 	Gateways []string `json:"gateways"`

@@ -23,9 +23,6 @@ type Versions struct {
 	Schema int `json:"schema,omitempty"`
 }
 
-// firstReleaseVersions are those of a node that reports none.
-var firstReleaseVersions = Versions{Binary: "084bbd8", Protocol: 1, Digest: 1}
-
 // GetOwnVersions returns the versions of this executable.
 func GetOwnVersions() Versions {
 	return Versions{Binary: version.GetBinary(), Protocol: version.Protocol, Digest: version.Digest}
@@ -51,21 +48,19 @@ func formatNodeNames(names []string) string {
 	return strings.Join(names, ", ")
 }
 
-// checkVersions blocks a cutover during an upgrade, because an older node omits the steps that a release added.
+// checkVersions blocks a cutover during an upgrade.
 func (s *summarizer) checkVersions(nodes []Node) {
-	latestProtocol := 0
+	var names []string
 	for _, node := range nodes {
-		latestProtocol = max(latestProtocol, node.Versions.Protocol)
-	}
-	var messages []string
-	for versions, names := range groupNodesByVersions(nodes) {
-		if versions.Protocol < latestProtocol {
-			messages = append(messages, fmt.Sprintf("protocol version %d is still used by %s, "+
-				"and version %d by other nodes; finish the upgrade",
-				versions.Protocol, formatNodeNames(names), latestProtocol))
+		if node.HasOtherProtocol {
+			names = append(names, node.Name)
 		}
 	}
-	s.addBlockers(readiness.KindCluster, "", "", slices.Sorted(slices.Values(messages))...)
+	if len(names) > 0 {
+		s.addBlockers(readiness.KindCluster, "", "", fmt.Sprintf(
+			"protocol version %d is not used by %s, and nodes of different versions wait for each other; finish the upgrade",
+			version.Protocol, formatNodeNames(names)))
+	}
 }
 
 func (c *Cluster) writeVersions(output io.Writer) {

@@ -90,8 +90,8 @@ func (e StreamEndpoint[Request]) Receive(
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	response, err := client.sendRequest(ctx, cancel, node, getWirePath(string(e), scopeVersions), body)
-	if GetCode(err) != "" {
+	response, err := client.sendRequest(ctx, cancel, node, string(e), body)
+	if GetCode(err) != "" || errors.Is(err, ErrOtherProtocol) {
 		return fmt.Errorf("node %s: %w", node.Name, err)
 	} else if err != nil {
 		return describeFailure(ctx, node, err)
@@ -117,7 +117,7 @@ func (e StreamEndpoint[Request]) Receive(
 func (c *Client) sendRequest(
 	ctx context.Context, cancel context.CancelCauseFunc, node config.Node, path string, body []byte,
 ) (*watchedReader, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+node.Address+path,
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+node.Address+getWirePath(path),
 		bytes.NewReader(body))
 	if err != nil {
 		return nil, err

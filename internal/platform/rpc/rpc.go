@@ -31,7 +31,7 @@ const (
 	CodeRefused Code = "refused"
 	// CodeUnavailable reports that this node cannot serve the request now. Commands exit with status 3.
 	CodeUnavailable Code = "unavailable"
-	// CodeUnsupported reports a node that lacks the endpoint, as one of another release can. The call has not run.
+	// CodeUnsupported reports a node that lacks the role that serves the endpoint. The call has not run.
 	CodeUnsupported Code = "unsupported"
 )
 

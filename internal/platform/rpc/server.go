@@ -14,7 +14,6 @@ import (
 
 	"lagproof.dev/lagproof/internal/platform/codec"
 	"lagproof.dev/lagproof/internal/platform/pki"
-	"lagproof.dev/lagproof/internal/platform/version"
 )
 
 const (
@@ -31,7 +30,9 @@ type Server struct {
 
 // NewServer returns a server without handlers.
 func NewServer(identity *pki.Identity) *Server {
-	return &Server{identity: identity, mux: http.NewServeMux()}
+	mux := http.NewServeMux()
+	mux.HandleFunc("POST /", refuseUnknownPath)
+	return &Server{identity: identity, mux: mux}
 }
 
 // HandleHTTP registers a plain HTTP handler for callers that hold a certificate of the migration.
@@ -87,14 +88,10 @@ func (e StreamEndpoint[Request]) Handle(
 func registerHandler[Request any](
 	server *Server, path string, handler func(context.Context, Request, *frameWriter) error,
 ) {
-	path = getWirePath(path, scopeVersions)
 	serveCall := func(httpRequest *http.Request, writer *frameWriter) (err error) {
 		defer convertPanic(path, &err)
 		if name := httpRequest.Header.Get(nodeHeader); name != server.identity.Name {
 			return Errorf(CodeUnavailable, "the address of node %q leads to node %q", name, server.identity.Name)
-		}
-		if err := checkProtocol(httpRequest.Header, version.MinProtocol); err != nil {
-			return err
 		}
 		body, err := io.ReadAll(httpRequest.Body)
 		if err != nil {
@@ -107,8 +104,7 @@ func registerHandler[Request any](
 		go sendHeartbeats(httpRequest.Context(), writer)
 		return handler(httpRequest.Context(), request, writer)
 	}
-	server.HandleHTTP("POST "+path, http.HandlerFunc(func(response http.ResponseWriter, httpRequest *http.Request) {
-		setProtocol(response.Header())
+	server.HandleHTTP("POST "+getWirePath(path), http.HandlerFunc(func(response http.ResponseWriter, httpRequest *http.Request) {
 		writer := &frameWriter{response: response}
 		kind, payload := encodeResult(serveCall(httpRequest, writer))
 		// A caller that misses the last frame reports a truncated response.

@@ -35,8 +35,7 @@ const (
 const framePartial frameKind = 'P'
 
 func (e StreamEndpoint[Request]) getStripedEndpoints() (StreamEndpoint[Request], StreamEndpoint[string]) {
-	path := getWirePath(string(e), scopeVersions)
-	return StreamEndpoint[Request](path + stripedSuffix), StreamEndpoint[string](path + secondarySuffix)
+	return e + stripedSuffix, StreamEndpoint[string](e + secondarySuffix)
 }
 
 // HandleStriped registers handler for both Receive and ReceiveStriped. Its send is not safe for concurrent use.
@@ -131,8 +130,7 @@ func (s *chunkSplitter) sendChunk(ctx context.Context, kind frameKind, data []by
 	}
 }
 
-// ReceiveStriped is Receive on as many connections as the stream's rate needs. It uses one connection if node has
-// registered the endpoint with Handle.
+// ReceiveStriped is Receive on as many connections as the stream's rate needs.
 func (e StreamEndpoint[Request]) ReceiveStriped(
 	ctx context.Context, client *Client, node config.Node, request Request, receive func(message []byte) error,
 ) error {
@@ -145,9 +143,7 @@ func (e StreamEndpoint[Request]) ReceiveStriped(
 	main, secondary := e.getStripedEndpoints()
 	go receiveChunks(callCtx, &merger, main, client, node, request)
 	_, streamID, err := merger.readMessage(ctx)
-	if GetCode(err) == CodeUnsupported {
-		return e.Receive(ctx, client, node, request, receive)
-	} else if err != nil {
+	if err != nil {
 		return err
 	}
 	merger.onThreshold = sync.OnceFunc(func() {

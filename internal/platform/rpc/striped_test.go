@@ -66,16 +66,3 @@ func TestStripedStreamDeliversAnOrderedPrefixAndTheResult(t *testing.T) {
 		require.Greater(t, secondaryByteCount.Load(), int64(1<<20))
 	}
 }
-
-func TestStripedCallerAcceptsAnUnstripedEndpoint(t *testing.T) {
-	caller, callee := startPair(t)
-	countEndpoint.Handle(callee.Server, func(_ context.Context, _ int, send func([]byte) error) error {
-		return send([]byte("message"))
-	})
-	var received string
-	require.NoError(t, countEndpoint.ReceiveStriped(t.Context(), caller.Client, callee.Node, 0, func(message []byte) error {
-		received += string(message)
-		return nil
-	}))
-	require.Equal(t, "message", received)
-}

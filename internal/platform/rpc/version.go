@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -16,54 +17,45 @@ const protocolHeader = "Lagproof-Protocol"
 
 const maxExplanationSize = 1024
 
-// A scope ends the path of an endpoint whose two sides need the same version. The path on the wire then contains that
-// version, so that a call between two versions fails with CodeUnsupported, whichever is the caller's.
-const (
-	// DigestScoped is for messages that contain digests.
-	DigestScoped = "{digest}"
-	// ProtocolScoped is for the first call of an operation that nodes of two releases must not perform together.
-	ProtocolScoped = "{protocol}"
+var (
+	// ErrHTTPStatus reports a node that is running, but has rejected a call before its handler.
+	ErrHTTPStatus = errors.New("HTTP status")
+	// ErrOtherProtocol is the ErrHTTPStatus of a node with another version.Protocol. Like a network failure it has no
+	// Code, so a caller draws no conclusion from it and tries again.
+	ErrOtherProtocol = errors.New("nodes of different protocol versions wait for each other; finish the upgrade")
+
+	ownProtocol = strconv.Itoa(version.Protocol)
 )
 
-var scopeVersions = map[string]int{"digest": version.Digest, "protocol": version.Protocol}
+// getWirePath puts the protocol version into path, so that no handler of another version can run.
+func getWirePath(path string) string { return "/protocol-" + ownProtocol + path }
 
-// getWirePath omits version 1, as the first release did.
-func getWirePath(path string, versions map[string]int) string {
-	basePath, scope, _ := strings.Cut(strings.TrimSuffix(path, "}"), "{")
-	if versions[scope] <= 1 {
-		return basePath
+func setProtocol(header http.Header) { header.Set(protocolHeader, ownProtocol) }
+
+// refuseUnknownPath answers a call that matches no handler. A caller of another version must not get StatusNotFound,
+// which versions 2 and 3 take for an older node whose answer they can do without.
+func refuseUnknownPath(response http.ResponseWriter, request *http.Request) {
+	setProtocol(response.Header())
+	if request.Header.Get(protocolHeader) == ownProtocol {
+		http.NotFound(response, request)
+		return
 	}
-	return fmt.Sprintf("%s/%s-%d", basePath, scope, versions[scope])
-}
-
-func setProtocol(header http.Header) { header.Set(protocolHeader, strconv.Itoa(version.Protocol)) }
-
-// checkProtocol refuses a peer that is too old. A peer that is too new refuses this node.
-func checkProtocol(header http.Header, minProtocol int) error {
-	// The first release sends no header.
-	received, _ := strconv.Atoi(header.Get(protocolHeader))
-	if peerProtocol := version.Resolve(received); peerProtocol < minProtocol {
-		return Errorf(CodeUnsupported,
-			"protocol version %d cannot be used with version %d, which needs at least %d; "+
-				"upgrade one release at a time",
-			peerProtocol, version.Protocol, minProtocol)
-	}
-	return nil
+	http.Error(response, fmt.Sprintf("it has protocol version %s: %v", ownProtocol, ErrOtherProtocol),
+		http.StatusUpgradeRequired)
 }
 
 // checkResponse returns the error of a response that has no frames to read.
-// ErrHTTPStatus reports a node that is running, but has rejected a call before its handler.
-var ErrHTTPStatus = errors.New("HTTP status")
-
 func checkResponse(path string, response *http.Response) error {
-	switch response.StatusCode {
-	case http.StatusOK:
-		return checkProtocol(response.Header, version.MinProtocol)
-	case http.StatusNotFound:
-		return Errorf(
-			CodeUnsupported,
-			"it does not serve %s, because it has other roles or runs another release; see lagproof status", path,
-		)
+	peerProtocol := response.Header.Get(protocolHeader)
+	switch status := response.StatusCode; {
+	case status == http.StatusOK:
+		return nil
+	case status == http.StatusNotFound && peerProtocol == ownProtocol:
+		return Errorf(CodeUnsupported, "it does not serve %s, because it has other roles; see lagproof status", path)
+	case status == http.StatusNotFound, status == http.StatusUpgradeRequired:
+		// Versions 1 to 3 answer an unknown path without protocolHeader.
+		return fmt.Errorf("it has protocol version %s, not %s (%w %d): %w",
+			cmp.Or(peerProtocol, "3 or lower"), ownProtocol, ErrHTTPStatus, status, ErrOtherProtocol)
 	default:
 		explanation, _ := io.ReadAll(io.LimitReader(response.Body, maxExplanationSize))
 		return fmt.Errorf("%s returned %w %s: %s",

@@ -2,22 +2,33 @@ package rpc
 
 import (
 	"net/http"
+	"net/http/httptest"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 )
 
-func TestScopedPathIsThatOfTheFirstReleaseOnlyForVersion1(t *testing.T) {
-	versions := map[string]int{"digest": 1, "protocol": 2}
-	require.Equal(t, "/localize/keys", getWirePath("/localize/keys"+DigestScoped, versions))
-	require.Equal(t, "/cutover/prepare/protocol-2", getWirePath("/cutover/prepare"+ProtocolScoped, versions))
-	require.Equal(t, "/status", getWirePath("/status", versions))
+func TestCallerOfAnotherProtocolIsRefusedBeforeAnyHandler(t *testing.T) {
+	server := NewServer(nil)
+	Endpoint[Empty, Empty]("/status").Handle(server, nil)
+	for protocol, path := range map[string]string{"": "/status", "3": "/status", "99": "/protocol-99/status"} {
+		request, response := httptest.NewRequest(http.MethodPost, path, nil), httptest.NewRecorder()
+		request.Header.Set(protocolHeader, protocol)
+		server.mux.ServeHTTP(response, request)
+		require.Equal(t, http.StatusUpgradeRequired, response.Code, path)
+		require.Contains(t, response.Body.String(), "finish the upgrade", path)
+	}
 }
 
-func TestPeerBelowMinProtocolIsRefused(t *testing.T) {
-	header := http.Header{}
-	require.NoError(t, checkProtocol(header, 1))
-	require.Equal(t, CodeUnsupported, GetCode(checkProtocol(header, 2)))
-	setProtocol(header)
-	require.NoError(t, checkProtocol(header, 2))
+func TestResponseOfAnotherProtocolHasNoCode(t *testing.T) {
+	for expectedText, response := range map[string]*http.Response{
+		"protocol version 3 or lower": {StatusCode: http.StatusNotFound},
+		"protocol version 99":         {StatusCode: http.StatusUpgradeRequired, Header: http.Header{protocolHeader: {"99"}}},
+	} {
+		err := checkResponse("/status", response)
+		require.ErrorIs(t, err, ErrOtherProtocol)
+		require.ErrorIs(t, err, ErrHTTPStatus)
+		require.ErrorContains(t, err, expectedText)
+		require.Empty(t, GetCode(err))
+	}
 }

@@ -1,18 +1,14 @@
 // Package version holds the versions that the nodes of a migration compare with each other.
 package version
 
-import (
-	"cmp"
-	"runtime/debug"
-)
+import "runtime/debug"
 
 const (
-	// Protocol is the version of the messages between nodes. A release that adds an endpoint or a field raises it.
-	Protocol = 3
-	// MinProtocol is the oldest protocol version with which this release exchanges messages.
-	MinProtocol = 1
+	// Protocol is the version of the messages between nodes. Nodes of different versions refuse each other's calls. A
+	// release that changes an endpoint, a message or Digest raises it.
+	Protocol = 4
 	// Digest is the version of row digests, key hashes and schema digests. Any change of their values raises it. Each
-	// agent then rebuilds its index once, and copies with different versions are pending instead of compared.
+	// agent then rebuilds its index once.
 	Digest = 1
 )
 
@@ -26,6 +22,3 @@ func GetBinary() string {
 	}
 	return binary
 }
-
-// Resolve returns a stored or received version, in which 0 stands for the first release, which sent none.
-func Resolve(received int) int { return cmp.Or(received, 1) }

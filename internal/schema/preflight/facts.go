@@ -26,8 +26,6 @@ var factsSQL string
 type Facts struct {
 	MajorVersion int    `json:"major_version"`
 	Encoding     string `json:"encoding"`
-	// Locale is read only by the command line of protocol 1. Report.Profile has the locale that is compared.
-	Locale string `json:"locale"`
 	// Instance is equal for two connections to one database of one running server.
 	Instance string `json:"instance"`
 	// IsInstalled is true if the database has lagproof's objects, and they are its own.

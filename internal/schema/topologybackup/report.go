@@ -25,15 +25,12 @@ type Report struct {
 	IsCacheOnly bool `json:"is_cache_only,omitempty"`
 }
 
-// CollectReports advances the topology of environment with the report of each of nodes. A node of an earlier release
-// gives the zero Report.
+// CollectReports advances the topology of environment with the report of each of nodes.
 func CollectReports(ctx context.Context, environment *host.Environment, nodes []config.Node) []rpc.Result[Report] {
 	known, _ := environment.Topology.Get()
 	results := ReportEndpoint.CallAll(ctx, environment.Client, nodes, known)
-	for index, result := range results {
-		if environment.Topology.Advance(result.Response.Topology); rpc.GetCode(result.Err) == rpc.CodeUnsupported {
-			results[index].Err = nil
-		}
+	for _, result := range results {
+		environment.Topology.Advance(result.Response.Topology)
 	}
 	return results
 }

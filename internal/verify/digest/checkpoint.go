@@ -2,11 +2,9 @@
 package digest
 
 import (
-	"fmt"
 	"time"
 
 	"lagproof.dev/lagproof/internal/change"
-	"lagproof.dev/lagproof/internal/platform/version"
 	"lagproof.dev/lagproof/internal/verify/digest/hashtree"
 	"lagproof.dev/lagproof/internal/verify/digest/rowhash"
 )
@@ -37,22 +35,8 @@ type Checkpoint struct {
 	ScrubbedAt time.Time `json:"scrubbed_at"`
 }
 
-// HasDigestVersion reports whether the digests of the checkpoint have digestVersion.
-func (c Checkpoint) HasDigestVersion(digestVersion int) bool {
-	return version.Resolve(c.DigestVersion) == version.Resolve(digestVersion)
-}
-
-// ConvertForVerifier returns the checkpoint for a verifier whose digests have digestVersion. If its own have another,
-// the result has no digests, and a verifier that knows nothing of versions neither compares nor localizes it.
-func (c Checkpoint) ConvertForVerifier(digestVersion int) Checkpoint {
-	if !c.HasDigestVersion(digestVersion) {
-		c.Root, c.SchemaDigest, c.IsComplete, c.IsCatalogStale = hashtree.Sum{}, rowhash.Digest{}, false, true
-		c.PendingReason = fmt.Sprintf("its digest version %d cannot be compared with the primary's version %d; "+
-			"upgrade the remaining agents",
-			version.Resolve(c.DigestVersion), version.Resolve(digestVersion))
-	}
-	return c
-}
+// GetDigestVersion returns DigestVersion, which release 084bbd8 did not store.
+func (c Checkpoint) GetDigestVersion() int { return max(c.DigestVersion, 1) }
 
 // TableSummary describes one table at a checkpoint.
 type TableSummary struct {

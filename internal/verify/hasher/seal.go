@@ -11,7 +11,7 @@ import (
 
 // SealEndpoint returns the current digests of a replica that has stopped at a position, where the log need not have a
 // marker. Unlike an earlier checkpoint at that position, they include every later local write and scrub finding.
-const SealEndpoint rpc.Endpoint[change.Position, digest.Checkpoint] = "/hasher/seal" + rpc.DigestScoped
+const SealEndpoint rpc.Endpoint[change.Position, digest.Checkpoint] = "/hasher/seal"
 
 func (s *Service) sealPosition(ctx context.Context, position change.Position) (digest.Checkpoint, error) {
 	// A new index learns its position only from an update of this row.

@@ -14,13 +14,11 @@ import (
 
 // The endpoints of a replica's agent, in the order of the descent.
 const (
-	tablesEndpoint rpc.Endpoint[tablesRequest, map[change.TableName]tableResponse] = "/localize/tables" +
-		rpc.DigestScoped
-	childrenEndpoint rpc.Endpoint[childrenRequest, [][]rangeChange] = "/localize/children" +
-		rpc.DigestScoped
+	tablesEndpoint   rpc.Endpoint[tablesRequest, map[change.TableName]tableResponse] = "/localize/tables"
+	childrenEndpoint rpc.Endpoint[childrenRequest, [][]rangeChange]                  = "/localize/children"
 	// keysEndpoint streams compressed values of keysResponse, each for a whole number of ranges.
-	keysEndpoint    rpc.StreamEndpoint[keysRequest]       = "/localize/keys" + rpc.DigestScoped
-	entriesEndpoint rpc.Endpoint[entriesRequest, []entry] = "/localize/entries" + rpc.DigestScoped
+	keysEndpoint    rpc.StreamEndpoint[keysRequest]       = "/localize/keys"
+	entriesEndpoint rpc.Endpoint[entriesRequest, []entry] = "/localize/entries"
 )
 
 // minResponseEntries is the number of entries from which a keysResponse is sent.

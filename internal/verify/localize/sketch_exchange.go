@@ -13,7 +13,7 @@ import (
 )
 
 // sketchEndpoint returns one compressed keysResponse for all ranges, or nothing if the sketch is too small.
-const sketchEndpoint rpc.Endpoint[sketchRequest, []byte] = "/localize/sketch" + rpc.DigestScoped
+const sketchEndpoint rpc.Endpoint[sketchRequest, []byte] = "/localize/sketch"
 
 const (
 	// minSketchedRows is the row count below which a list of fingerprints is too short to risk a second round trip.
@@ -78,9 +78,7 @@ func (d *descent) exchangeSketch(ctx context.Context, view changeView, batch *ra
 		return false, err
 	}
 	message, err := sketchEndpoint.Call(ctx, d.Client, d.Replica, request)
-	if rpc.GetCode(err) == rpc.CodeUnsupported {
-		return false, nil
-	} else if err != nil || len(message) == 0 {
+	if err != nil || len(message) == 0 {
 		return false, err
 	}
 	response, err := compressed.Unmarshal[keysResponse](message)

@@ -25,7 +25,7 @@ import (
 // The second step finds what no catalog shows, such as another library version.
 
 // generateEndpoint evaluates, on the primary, the stored generated columns of a table.
-const generateEndpoint rpc.Endpoint[generateRequest, generateResponse] = "/scrub/generate" + rpc.DigestScoped
+const generateEndpoint rpc.Endpoint[generateRequest, generateResponse] = "/scrub/generate"
 
 // maxGenerateRequestSize is the size of the inputs at which they are sent.
 const maxGenerateRequestSize = 1 << 20

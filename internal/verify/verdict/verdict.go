@@ -119,15 +119,16 @@ func (r Record) compareSites(sites []string) Decision {
 // GetPendingReason says why the copy at site cannot be compared, or returns "" if it can.
 func (r Record) GetPendingReason(site string) string {
 	checkpoint, isSealed := r.Checkpoints[site]
-	if primary, isFound := r.Checkpoints[r.PrimarySite]; isFound {
-		// A record can combine checkpoints from before and after an upgrade.
-		checkpoint = checkpoint.ConvertForVerifier(primary.DigestVersion)
-	}
+	primary, hasPrimary := r.Checkpoints[r.PrimarySite]
 	switch {
 	case !isSealed || checkpoint.Position != r.Position:
 		return fmt.Sprintf("has not sealed position %d", r.Position)
 	case !checkpoint.IsConsistent:
 		return "resync is in progress"
+	case hasPrimary && checkpoint.GetDigestVersion() != primary.GetDigestVersion():
+		// A record can combine checkpoints from before and after an upgrade.
+		return fmt.Sprintf("its digest version %d cannot be compared with the primary's version %d",
+			checkpoint.GetDigestVersion(), primary.GetDigestVersion())
 	case checkpoint.IsCatalogStale:
 		return cmp.Or(checkpoint.PendingReason, "the catalog changed")
 	case !checkpoint.IsComplete:

@@ -1,7 +1,6 @@
 SELECT json_build_object(
     'major_version', current_setting('server_version_num')::integer / 10000,
     'encoding', getdatabaseencoding(),
-    'locale', concat_ws(' ', datcollate, nullif(datctype, datcollate), to_jsonb(pg_database) ->> 'daticulocale', to_jsonb(pg_database) ->> 'datlocale'),
     'is_installed', EXISTS (SELECT FROM pg_tables WHERE schemaname = 'lagproof' AND tablename = 'format'),
     'instance', concat_ws(' ', pg_postmaster_start_time(), pg_database.oid, current_setting('port')),
     'can_create_roles', (SELECT rolsuper OR rolcreaterole FROM pg_roles WHERE rolname = current_user),

@@ -1,0 +1,1 @@
+-- This version changes functions. The record of this migration keeps a node of an earlier release from restoring its own.
