@@ -7,12 +7,10 @@ RETURNS boolean LANGUAGE sql STABLE
 RETURN pg_catalog.current_setting('synchronous_commit') OPERATOR(pg_catalog.=) ANY ('{off,local}')
     AND pg_catalog.current_setting('synchronous_standby_names') OPERATOR(pg_catalog.<>) '';
 
--- needs_standby_check reports whether only the session's own commit waits for a configured synchronous standby. A gateway
--- waits for it itself, and defines lagproof.write_position at each login.
+-- needs_standby_check reports whether a client's commit must wait for a configured synchronous standby.
 CREATE OR REPLACE FUNCTION lagproof.needs_standby_check()
 RETURNS boolean LANGUAGE sql STABLE
-RETURN pg_catalog.current_setting('lagproof.write_position', true) IS NULL
-    AND pg_catalog.current_setting('synchronous_standby_names') OPERATOR(pg_catalog.<>) ''
+RETURN pg_catalog.current_setting('synchronous_standby_names') OPERATOR(pg_catalog.<>) ''
     AND (pg_catalog.current_setting('lagproof.agent', true) OPERATOR(pg_catalog.=) 'on') IS NOT TRUE;
 
 -- check_epoch raises SQLSTATE 25006 unless the session may write.

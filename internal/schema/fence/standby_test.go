@@ -66,6 +66,7 @@ func TestCommitWaitsForTheStandbyAfterTheSettingIsLowered(t *testing.T) {
 			insertSQL + "; SET TRANSACTION READ ONLY; SET CONSTRAINTS ALL IMMEDIATE;",
 			"REFRESH MATERIALIZED VIEW total;",
 			insertSQL + "; REFRESH MATERIALIZED VIEW total;",
+			"SET lagproof.write_position = unknown;" + insertSQL + ";" + lowerSQL,
 		} {
 			requireWait("BEGIN;"+sql+"COMMIT", false)
 		}
