@@ -30,6 +30,9 @@ var encodingSQL string
 //go:embed install.sql
 var installSQL string
 
+//go:embed write_report.sql
+var writeReportSQL string
+
 //go:embed guards.sql
 var guardsSQL string
 
@@ -58,7 +61,7 @@ func BuildInstallSQL(options Options) string {
 	if options.IsPrimary {
 		initialState = State{Mode: ModeOpen, Epoch: max(options.Epoch, 1)}
 	}
-	return installSQL + guardsSQL + confirmationSQL + leaseSQL + transitionSQL +
+	return installSQL + writeReportSQL + guardsSQL + confirmationSQL + leaseSQL + transitionSQL +
 		catalog.ExpandSQL(sequencesSQL+encodingSQL) + fmt.Sprintf(`
 DO $$ BEGIN
     INSERT INTO lagproof.fence (mode, epoch) VALUES ('%s', %d) ON CONFLICT DO NOTHING;

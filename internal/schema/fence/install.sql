@@ -74,6 +74,7 @@ CREATE OR REPLACE FUNCTION lagproof.check_fence()
 RETURNS void LANGUAGE plpgsql SECURITY DEFINER AS $$
 BEGIN
     PERFORM lagproof.check_epoch();
+    PERFORM lagproof.report_write() WHERE lagproof.needs_write_report();
     IF NOT lagproof.can_terminate_session() AND NOT pg_catalog.current_setting('transaction_read_only')::boolean THEN
         PERFORM lagproof.queue_commit_check();
     END IF;
@@ -123,7 +124,8 @@ BEGIN
         AND lagproof.get_fence_mode() OPERATOR(pg_catalog.=) 'open' AND NOT lagproof.skips_standby()
     THEN CASE WHEN NOT lagproof.can_terminate_session() THEN lagproof.queue_commit_check() END
     ELSE lagproof.admit_write() END,
-    CASE WHEN lagproof.needs_standby_check() THEN lagproof.queue_standby_check() END);
+    CASE WHEN lagproof.needs_standby_check() THEN lagproof.queue_standby_check() END,
+    CASE WHEN lagproof.needs_write_report() THEN lagproof.report_write() END);
 END $$;
 
 -- fence_table takes no lock on a table that is already fenced.
