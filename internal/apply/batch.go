@@ -8,6 +8,7 @@ import (
 
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/pg/postgres"
+	"lagproof.dev/lagproof/internal/platform/stage"
 	"lagproof.dev/lagproof/internal/schema/control"
 )
 
@@ -23,6 +24,8 @@ type batch struct {
 	// row is lagproof.position after the batch.
 	row     control.PositionRow
 	session *session
+	// worker is in stage.WaitDatabase, except while it plans, builds statements or waits for an earlier batch.
+	worker *stage.Worker
 	// isLast is true if Pipeline.Drain waits for the batch, so that it cannot grow. Pipeline.mutex guards it.
 	isLast bool
 	// isConnecting is true while a batch that started without a session has none. If its predecessor commits
@@ -70,6 +73,7 @@ var errRollbackRequested = errors.New("an earlier batch requested a rollback")
 
 // writeBatch writes and commits current after earlierBatches, which were uncommitted when it started.
 func (p *Pipeline) writeBatch(current *batch, earlierBatches []*predecessor) (err error) {
+	current.worker.Set(stage.WaitDatabase)
 	if current.session == nil {
 		if err := p.obtainSession(current, earlierBatches); err != nil {
 			return err
@@ -96,7 +100,7 @@ func (p *Pipeline) writeBatch(current *batch, earlierBatches []*predecessor) (er
 func (p *Pipeline) obtainSession(current *batch, earlierBatches []*predecessor) (err error) {
 	current.session, err = p.openSession()
 	if postgres.GetSQLState(err) == pgerrcode.TooManyConnections && len(earlierBatches) > 0 {
-		err = p.waitForCommits(earlierBatches, nil)
+		err = p.waitForCommits(current, earlierBatches, nil)
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -130,9 +134,11 @@ func (p *Pipeline) writeConcurrently(current *batch, earlierBatches []*predecess
 			lastStage++
 		}
 		chunks, stopBuilding := planned.startBuilding(firstStage, lastStage)
-		err = p.waitForCommits(earlierBatches[:lastStage], current.rollbackRequested)
+		err = p.waitForCommits(current, earlierBatches[:lastStage], current.rollbackRequested)
 		for err == nil {
+			current.worker.Set(stage.Computing)
 			statements, isOpen := <-chunks
+			current.worker.Set(stage.WaitDatabase)
 			if !isOpen {
 				break
 			}
@@ -152,7 +158,9 @@ func (p *Pipeline) planBatch(current *batch, earlierBatches []*predecessor) (*pl
 	for index, earlier := range earlierBatches {
 		earlierSets[index], earlier.tables = &changeSet{tables: earlier.tables}, nil
 	}
+	current.worker.Set(stage.Computing)
 	planned := newPlan(&current.changes, p.getInsertMode(), earlierSets)
+	current.worker.Set(stage.WaitDatabase)
 	err := current.session.executeSQL(p.ctx, beginConcurrentSQL)
 	if err == nil {
 		err = planned.findReleasedValues(p.ctx, current.session)
@@ -172,6 +180,7 @@ func (p *Pipeline) planBatch(current *batch, earlierBatches []*predecessor) (*pl
 	if err := planned.findInsertedValues(p.ctx, current.session); err != nil {
 		return nil, err
 	}
+	defer current.worker.Set(current.worker.Set(stage.Computing))
 	planned.assignStages()
 	return planned, nil
 }
@@ -183,7 +192,7 @@ func (p *Pipeline) rewriteBatch(current *batch, earlierBatches []*predecessor, c
 	if err := current.session.executeSQL(p.ctx, "ROLLBACK"); err != nil {
 		return RowCounts{}, err
 	}
-	if err := p.waitForCommits(earlierBatches, nil); err != nil {
+	if err := p.waitForCommits(current, earlierBatches, nil); err != nil {
 		return RowCounts{}, err
 	}
 	beginSQL := beginConcurrentSQL
@@ -201,10 +210,11 @@ func (p *Pipeline) rewriteBatch(current *batch, earlierBatches []*predecessor, c
 	return counts, err
 }
 
-func (p *Pipeline) waitForCommits(batches []*predecessor, rollbackRequested <-chan struct{}) error {
+func (p *Pipeline) waitForCommits(current *batch, batches []*predecessor, rollbackRequested <-chan struct{}) error {
 	if len(batches) == 0 {
 		return nil
 	}
+	defer current.worker.Set(current.worker.Set(stage.WaitOther))
 	select {
 	case <-batches[len(batches)-1].committed:
 		return nil

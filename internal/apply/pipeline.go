@@ -26,6 +26,7 @@ import (
 	"lagproof.dev/lagproof/internal/config"
 	"lagproof.dev/lagproof/internal/pg/catalog"
 	"lagproof.dev/lagproof/internal/pg/postgres"
+	"lagproof.dev/lagproof/internal/platform/stage"
 	"lagproof.dev/lagproof/internal/schema/control"
 )
 
@@ -190,7 +191,9 @@ func (p *Pipeline) Append(fragment *change.Transaction) error {
 	var err error
 	switch {
 	case p.exclusive != nil || p.needsExclusiveTransaction():
+		restoreActivity := stage.Enter(p.ctx, stage.WaitDatabase)
 		err = p.writeExclusively()
+		restoreActivity()
 	case fragment.HasMore:
 		return nil
 	default:
@@ -217,7 +220,9 @@ func (p *Pipeline) waitUntilLocked(condition func() bool) error {
 		if condition() {
 			return nil
 		}
+		restoreActivity := stage.Enter(p.ctx, stage.WaitOutput)
 		p.progressed.Wait()
+		restoreActivity()
 	}
 	return context.Cause(p.ctx)
 }
@@ -357,6 +362,8 @@ func (p *Pipeline) startBatchLocked() {
 	}
 	started.isConnecting = started.session == nil
 	p.workers.Go(func() {
+		_, started.worker = stage.StartWorker(p.ctx, stage.Apply)
+		defer started.worker.Stop()
 		if err := p.writeBatch(started, earlierBatches); err != nil {
 			p.fail(fmt.Errorf("apply positions %d to %d: %w",
 				started.row.PreviousPosition+1, started.row.AppliedPosition, err))

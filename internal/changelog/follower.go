@@ -14,6 +14,7 @@ import (
 	"lagproof.dev/lagproof/internal/config"
 	"lagproof.dev/lagproof/internal/platform/host"
 	"lagproof.dev/lagproof/internal/platform/rpc"
+	"lagproof.dev/lagproof/internal/platform/stage"
 	"lagproof.dev/lagproof/internal/topology"
 )
 
@@ -55,17 +56,23 @@ func (f *follower) followLog(
 	ctx context.Context, writer *retainedWriter, handler func([]*change.Transaction) error,
 ) error {
 	fetchCtx, cancel := context.WithCancelCause(ctx)
+	fetchCtx, fetchWorker := stage.StartWorker(fetchCtx, stage.Transfer)
+	defer fetchWorker.Stop()
+	fetchWorker.Set(stage.WaitNetwork)
 	var fetcher sync.WaitGroup
 	defer fetcher.Wait()
 	defer cancel(nil)
 	batches := make(chan []*change.Transaction, stageQueueSize)
 	var decoder segment.Decoder
 	f.deliver = func(ctx context.Context, block segment.Block) error {
+		defer fetchWorker.Set(fetchWorker.Set(stage.Computing))
 		batch, err := decoder.DecodeBlock(block)
 		if err == nil {
+			fetchWorker.Set(stage.WaitOutput)
 			err = host.SendValue(ctx, batches, batch)
 		}
 		if err == nil {
+			fetchWorker.Set(stage.Disk)
 			f.witness.recordPoint(block.End)
 			writer.retainBlock(block)
 		}
@@ -82,13 +89,17 @@ func (f *follower) followLog(
 			return err
 		})
 	})
+	defer stage.Enter(ctx, stage.WaitInput)()
+	worker := stage.GetWorker(ctx)
 	for batch := range batches {
 		if ctx.Err() != nil {
 			break
 		}
+		worker.Set(stage.Computing)
 		if err := handler(batch); err != nil {
 			return err
 		}
+		worker.Set(stage.WaitInput)
 	}
 	return cmp.Or(ctx.Err(), context.Cause(fetchCtx))
 }
@@ -131,7 +142,7 @@ func (f *follower) fetchBlocks(ctx context.Context, state topology.State) error 
 		return f.requestResync(ctx, state, segment.Point{},
 			fmt.Sprintf("a promotion discarded the changes after position %d", f.after.Position))
 	}
-	request := followRequest{After: f.after}
+	request := followRequest{After: f.after, Site: f.env.Node.Site}
 	request.After.Epoch = max(f.after.Epoch, state.Epoch)
 	if f.after.Cursor.XID == 0 {
 		request.Witness = f.witness.getPoint(f.after.Generation, state.Epoch)

@@ -44,6 +44,8 @@ type followRequest struct {
 	IncludesUnserved bool `json:"IncludesUnserved"`
 	// Witness, unless zero, is a transaction that the follower's node has received. It is checked like After.
 	Witness segment.Point `json:"witness,omitzero"`
+	// Site is the follower's, for the accounting of the transfer.
+	Site string `json:"site,omitempty"`
 }
 
 type describeRequest struct {

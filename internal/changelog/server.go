@@ -8,6 +8,7 @@ import (
 	"lagproof.dev/lagproof/internal/changelog/segment"
 	"lagproof.dev/lagproof/internal/platform/host"
 	"lagproof.dev/lagproof/internal/platform/rpc"
+	"lagproof.dev/lagproof/internal/platform/stage"
 )
 
 func (s *Service) registerEndpoints() {
@@ -67,9 +68,12 @@ func (s *Service) handleFollow(ctx context.Context, request followRequest, send 
 	reader := s.log.NewReader(request.After.Generation, request.After.Position)
 	defer reader.Close()
 	s.recordFollower(request.After)
+	_, worker := stage.StartSiteWorker(ctx, stage.Transfer, cmp.Or(request.Site, s.env.Node.Site))
+	defer worker.Stop()
 	var message []byte
 	after := request.After
 	for ; request.Through == 0 || after.Position < request.Through; after.Position = reader.GetPosition() {
+		worker.Set(stage.Disk)
 		state, changed := s.state.Get()
 		block, err := segment.Block{}, segment.ErrNotStored
 		if request.IncludesUnserved || after.Position < state.head.Position {
@@ -80,6 +84,7 @@ func (s *Service) handleFollow(ctx context.Context, request followRequest, send 
 		}
 		switch {
 		case err == nil:
+			worker.Set(stage.Sending)
 			message = block.AppendEncoding(message[:0])
 			err = send(message)
 		case errors.Is(err, segment.ErrCorrupt):
@@ -88,6 +93,7 @@ func (s *Service) handleFollow(ctx context.Context, request followRequest, send 
 			if !state.describeHead().willAppend(after) {
 				return nil
 			}
+			worker.Set(stage.WaitInput)
 			_, err = host.ReceiveValue(ctx, changed)
 		}
 		if err != nil {

@@ -7,8 +7,8 @@ import (
 
 	"lagproof.dev/lagproof/internal/platform/host"
 	"lagproof.dev/lagproof/internal/platform/rpc"
+	"lagproof.dev/lagproof/internal/platform/stage"
 	"lagproof.dev/lagproof/internal/platform/throttle"
-	"lagproof.dev/lagproof/internal/topology"
 )
 
 // permitEndpoint sends one message once the caller may run a large repair. The permit ends with the call.
@@ -93,6 +93,7 @@ func (p *pacer) recordWrite(cost batchCost) {
 }
 
 func (p *pacer) waitForNextBatch(ctx context.Context, isLarge bool) error {
+	defer stage.Enter(ctx, stage.WaitPacing)()
 	err := cmp.Or(p.limiter.WaitForBytes(ctx, p.lastReadBytes), host.Sleep(ctx, time.Until(p.nextBatchTime)))
 	if err == nil && isLarge {
 		err = p.governor.WaitForBytes(ctx, p.lastReadBytes+rowLookupCost*p.lastReadRows)
@@ -106,10 +107,7 @@ func (p *pacer) waitForNextBatch(ctx context.Context, isLarge bool) error {
 		p.releasePermit()
 		p.acquirePermit(ctx)
 	}
-	_, err = topology.WaitUntil(ctx, p.env.Topology, func(state topology.State) bool {
-		return !state.Controls.IsPaused
-	})
-	return err
+	return p.env.WaitUntilResumed(ctx)
 }
 
 // acquirePermit asks the agent of the first shard in this site. If that agent is down, the repair

@@ -11,6 +11,7 @@ import (
 	"lagproof.dev/lagproof/internal/config"
 	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/internal/platform/host"
+	"lagproof.dev/lagproof/internal/platform/stage"
 	"lagproof.dev/lagproof/internal/verify"
 	"lagproof.dev/lagproof/internal/verify/ledger"
 )
@@ -62,6 +63,8 @@ func (p *pass) run(ctx context.Context) error {
 		}
 		defer func() { <-passLock }()
 	}
+	ctx, worker := stage.StartSiteWorker(ctx, stage.Repair, p.site)
+	defer worker.Stop()
 	err := p.scanRows(ctx)
 	err = cmp.Or(err, p.firstFailure)
 	p.queue.close()
@@ -92,6 +95,7 @@ func (p *pass) getDonorSite() string {
 
 // waitForLedger waits until the ledger reflects the writes of the pass, so that no later pass repeats them.
 func (p *pass) waitForLedger(ctx context.Context) error {
+	defer stage.Enter(ctx, stage.WaitNetwork)()
 	position, err := p.verifier.CreateCheckpoint(ctx)
 	if err != nil {
 		return err

@@ -20,6 +20,7 @@ import (
 	"lagproof.dev/lagproof/internal/apply"
 	"lagproof.dev/lagproof/internal/changelog"
 	"lagproof.dev/lagproof/internal/platform/host"
+	"lagproof.dev/lagproof/internal/platform/stage"
 	"lagproof.dev/lagproof/internal/platform/throttle"
 	"lagproof.dev/lagproof/internal/replica"
 	"lagproof.dev/lagproof/internal/verify"
@@ -87,7 +88,7 @@ func New(env *host.Environment, logClient *changelog.Client, verification *verif
 		return nil, err
 	}
 	// One more connection stages the next batch.
-	writerPool, err := apply.NewPool(env.GetDatabase(), component, maxWriters+1)
+	writerPool, err := apply.NewPool(env.GetStageDatabase(stage.Repair), component, maxWriters+1)
 	if err != nil {
 		return nil, err
 	}

@@ -16,6 +16,7 @@ import (
 	"lagproof.dev/lagproof/internal/platform/compressed"
 	"lagproof.dev/lagproof/internal/platform/host"
 	"lagproof.dev/lagproof/internal/platform/rpc"
+	"lagproof.dev/lagproof/internal/platform/stage"
 	"lagproof.dev/lagproof/internal/replica"
 )
 
@@ -188,6 +189,9 @@ func (s *Service) commitBatch(ctx context.Context, request batchRequest) (commit
 	response := commitResponse{Failures: map[change.TableName]string{}}
 	var parts batch
 	err := s.runAtMarker(ctx, request, func(staged *stagedBatch, amendments batch, position change.Position) error {
+		_, worker := stage.StartWorker(ctx, stage.Repair)
+		defer worker.Stop()
+		worker.Set(stage.WaitDatabase)
 		startTime := time.Now()
 		defer func() { response.WriteDuration = time.Since(startTime) }()
 		parts = staged.parts

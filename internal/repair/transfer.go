@@ -9,6 +9,7 @@ import (
 
 	"lagproof.dev/lagproof/internal/apply"
 	"lagproof.dev/lagproof/internal/pg/postgres"
+	"lagproof.dev/lagproof/internal/platform/stage"
 	"lagproof.dev/lagproof/internal/verify/ledger"
 )
 
@@ -132,10 +133,11 @@ func (p *pass) startTransfers(ctx context.Context, rows []ledger.DivergedRow, mo
 
 // startTransfer queues the transfer of a prefix of parts. That to the primary has ended when it returns.
 func (p *pass) startTransfer(ctx context.Context, parts batch, mode lockMode) (_ *transfer, err error) {
+	defer stage.Enter(ctx, stage.WaitDatabase)()
 	started := &transfer{mode: mode, done: make(chan struct{})}
 	if last := len(p.queue.idleConnections) - 1; last >= 0 {
 		started.conn, p.queue.idleConnections = p.queue.idleConnections[last], p.queue.idleConnections[:last]
-	} else if started.conn, err = apply.Connect(ctx, p.env.GetDatabase(), component); err != nil {
+	} else if started.conn, err = apply.Connect(ctx, p.env.GetStageDatabase(stage.Repair), component); err != nil {
 		return nil, err
 	}
 	p.queue.inFlight = append(p.queue.inFlight, started)
@@ -166,7 +168,9 @@ func (p *pass) startTransfer(ctx context.Context, parts batch, mode lockMode) (_
 func (p *pass) finishTransfers(ctx context.Context, remainingCount int) error {
 	for len(p.queue.inFlight) > remainingCount {
 		oldest := p.queue.inFlight[0]
+		restoreActivity := stage.Enter(ctx, stage.WaitNetwork)
 		<-oldest.done
+		restoreActivity()
 		p.queue.inFlight, p.queue.idleConnections = p.queue.inFlight[1:], append(p.queue.idleConnections, oldest.conn)
 		if oldest.err != nil {
 			return oldest.err

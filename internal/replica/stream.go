@@ -14,9 +14,9 @@ import (
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/changelog"
 	"lagproof.dev/lagproof/internal/platform/rpc"
+	"lagproof.dev/lagproof/internal/platform/stage"
 	"lagproof.dev/lagproof/internal/schema"
 	"lagproof.dev/lagproof/internal/schema/control"
-	"lagproof.dev/lagproof/internal/topology"
 )
 
 const (
@@ -133,8 +133,10 @@ func (s *Service) receiveFinishRequest(ctx context.Context, stalePosition change
 
 func (s *Service) applyLog(ctx context.Context, start control.PositionRow) error {
 	s.logClient.Acknowledge(changelog.ConsumerApplier, start.AppliedPosition)
+	ctx, worker := stage.StartWorker(ctx, stage.Apply)
+	defer worker.Stop()
 	divergenceLog := rate.Sometimes{Interval: divergenceLogInterval}
-	options := apply.Options{Database: s.env.GetDatabase(), Config: s.env.Config.Apply, Start: start, OnCommit: func(commit apply.Commit) {
+	options := apply.Options{Database: s.env.GetStageDatabase(stage.Apply), Config: s.env.Config.Apply, Start: start, OnCommit: func(commit apply.Commit) {
 		s.publishCommit(commit)
 		s.logClient.Acknowledge(changelog.ConsumerApplier, commit.Row.AppliedPosition)
 		if counts := commit.Counts; counts.Missing+counts.Quarantined > 0 && start.State == control.StateStreaming {
@@ -156,11 +158,10 @@ func (s *Service) applyLog(ctx context.Context, start control.PositionRow) error
 		err := s.logClient.FollowAndRetain(ctx, start.AppliedPosition, start.Generation, func(fragments []*change.Transaction) error {
 			for _, fragment := range fragments {
 				// A pause inside a transaction would keep its locks.
-				_, err := topology.WaitUntil(ctx, s.env.Topology, func(state topology.State) bool {
-					return isInsideTransaction || !state.Controls.IsPaused
-				})
-				if err != nil {
-					return err
+				if !isInsideTransaction {
+					if err := s.env.WaitUntilResumed(ctx); err != nil {
+						return err
+					}
 				}
 				isInsideTransaction = fragment.HasMore
 				fragment = filter.filterFragment(fragment)

@@ -78,6 +78,17 @@ func (e *Environment) SampleBackends(ctx context.Context) error {
 	return e.Stages.SampleBackends(ctx, database, e.Logger)
 }
 
+// WaitUntilResumed blocks while the operator has paused the migration.
+func (e *Environment) WaitUntilResumed(ctx context.Context) error {
+	isResumed := func(state topology.State) bool { return !state.Controls.IsPaused }
+	if state, _ := e.Topology.Get(); isResumed(state) {
+		return nil
+	}
+	defer stage.Enter(ctx, stage.WaitPause)()
+	_, err := topology.WaitUntil(ctx, e.Topology, isResumed)
+	return err
+}
+
 // GetOwnCopyIdentity returns GetCopyIdentity for the node's own copy.
 func (e *Environment) GetOwnCopyIdentity() postgres.Identity {
 	return e.GetCopyIdentity(e.Node.Shard, e.Node.Site)

@@ -13,6 +13,7 @@ import (
 	"lagproof.dev/lagproof/internal/pg/catalog"
 	"lagproof.dev/lagproof/internal/pg/snapshot"
 	"lagproof.dev/lagproof/internal/platform/host"
+	"lagproof.dev/lagproof/internal/platform/stage"
 	"lagproof.dev/lagproof/internal/schema/control"
 	"lagproof.dev/lagproof/internal/verify/digestindex"
 )
@@ -89,6 +90,9 @@ func (f *feed) initialize(ctx context.Context) error {
 
 // run follows the feed of the cursor until it fails or is switched.
 func (f *feed) run(ctx context.Context) error {
+	ctx, worker := stage.StartWorker(ctx, stage.Hashing)
+	defer worker.Stop()
+	worker.Set(stage.WaitInput)
 	f.cursor, f.receivedCount = f.index.GetCursor(), 0
 	f.service.status.Update(func(status *Status) { status.Feed = f.cursor.Feed })
 	err := f.sealIfNeeded(ctx)
@@ -133,6 +137,7 @@ func (f *feed) switchFeed(cursor digestindex.Cursor) error {
 func (f *feed) handleBatch(
 	ctx context.Context, batch []*change.Transaction, handle func(context.Context, *change.Transaction) error,
 ) error {
+	defer stage.Enter(ctx, stage.Computing)()
 	changeCount := 0
 	for _, fragment := range batch {
 		if err := handle(ctx, fragment); err != nil {
@@ -234,6 +239,7 @@ func (f *feed) isServerIdle(ctx context.Context, current snapshot.Snapshot) bool
 }
 
 func (f *feed) refreshCatalog(ctx context.Context) error {
+	defer stage.Enter(ctx, stage.WaitDatabase)()
 	probe, err := f.catalog.probeTimeline(ctx)
 	if err == nil && !f.isServerIdle(ctx, probe.snapshot) {
 		err = f.catalog.read(ctx, func(_ context.Context, _ pgx.Tx, fingerprints []catalog.Fingerprint) error {

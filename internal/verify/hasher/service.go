@@ -23,6 +23,7 @@ import (
 	"lagproof.dev/lagproof/internal/changelog"
 	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/internal/platform/host"
+	"lagproof.dev/lagproof/internal/platform/stage"
 	"lagproof.dev/lagproof/internal/platform/statefile"
 	"lagproof.dev/lagproof/internal/schema/control"
 	"lagproof.dev/lagproof/internal/topology"
@@ -69,7 +70,7 @@ func New(env *host.Environment, logClient *changelog.Client) (*Service, error) {
 	if err != nil {
 		return nil, err
 	}
-	pool, err := postgres.NewPool(env.GetDatabase(), "hasher", maxConnectionCount)
+	pool, err := postgres.NewPool(env.GetStageDatabase(stage.Hashing), "hasher", maxConnectionCount)
 	if err != nil {
 		return nil, err
 	}
