@@ -6,12 +6,14 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"net/http"
 	"os/exec"
 	"path/filepath"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"lagproof.dev/lagproof/internal/config"
 	"lagproof.dev/lagproof/internal/dev/devcluster"
 	"lagproof.dev/lagproof/internal/platform/host"
 )
@@ -95,15 +97,29 @@ func resolveExecutable(path string) (string, error) {
 	return filepath.Abs(found)
 }
 
+// waitForDevCoordinator returns once a coordinator has read the topology from a quorum. It uses the readiness check,
+// because with --node-binary the nodes can have another protocol version.
 func waitForDevCoordinator(ctx context.Context, options *globalOptions) error {
-	session, err := options.openSession()
+	configuration, err := options.loadConfig()
 	if err != nil {
 		return err
 	}
-	defer session.client.Close()
+	node := configuration.SelectNodes(config.RoleCoordinator, "", "")[0]
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+node.MonitoringAddress+"/readyz", nil)
+	if err != nil {
+		return err
+	}
 	for {
-		if _, err := session.readState(ctx); err == nil || host.Sleep(ctx, 50*time.Millisecond) != nil {
-			return err
+		response, err := http.DefaultClient.Do(request)
+		if err == nil {
+			_ = response.Body.Close()
+			if response.StatusCode == http.StatusOK {
+				return nil
+			}
+			err = errors.New(response.Status)
+		}
+		if host.Sleep(ctx, 50*time.Millisecond) != nil {
+			return fmt.Errorf("coordinator %s is not ready: %w", node.Name, err)
 		}
 	}
 }

@@ -41,19 +41,24 @@ func runForEachRelease(t *testing.T, test func(*testing.T, harness.Release)) {
 	}
 }
 
-func TestUpgradeFromEachReleaseWithThePrimaryFirst(t *testing.T) {
-	runForEachRelease(t, testUpgradeWithThePrimaryFirst)
+func TestUpgradeFromEachReleaseInTheDocumentedOrder(t *testing.T) {
+	runForEachRelease(t, testUpgradeInTheDocumentedOrder)
 }
 
-func testUpgradeWithThePrimaryFirst(t *testing.T, release harness.Release) {
+func testUpgradeInTheDocumentedOrder(t *testing.T, release harness.Release) {
 	var expectedSchema string
 	t.Run("fresh installation", func(t *testing.T) {
 		expectedSchema = dumpInstalledObjects(t, harness.StartVerified(t, harness.Options{}), "onprem")
 	})
 	f := startUpgradeFixture(t, release, harness.GetBinaryPath(), version.Digest)
-	for _, agent := range listAgents() {
+	f.upgradeAgent("onprem-0")
+	f.requireNodesToWait()
+	f.upgradeNodes("onprem-0-standby")
+	for _, agent := range listAgents()[1:] {
 		f.upgradeAgent(agent)
 	}
+	f.requireNodesToWait()
+	f.upgradeNodes(f.listOldNodes()...)
 	f.RequireMatch()
 	for _, site := range harness.Sites {
 		expectedSiteSchema := expectedSchema
@@ -63,37 +68,21 @@ func testUpgradeWithThePrimaryFirst(t *testing.T, release harness.Release) {
 		}
 		require.Equal(t, expectedSiteSchema, dumpInstalledObjects(t, f.Cluster, site), site)
 	}
-	require.Contains(
-		t, f.Run("cutover", "--to", "cloud-a", "--dry-run").RequireExit(t, harness.ExitRefused).String(),
-		fmt.Sprint("protocol version ", release.ProtocolVersion),
-	)
-	expectedRefusal := "protocol version"
-	if release.ProtocolVersion == 1 {
-		// That release's command and driver know nothing of the blocker.
-		expectedRefusal = "/cutover/prepare"
-	}
-	f.OperatorBinary = harness.BuildReleasedBinary(t, release)
-	require.Contains(
-		t, f.Run("cutover", "--to", "cloud-a", "--timeout", "5s").RequireExit(t, harness.ExitRefused).String(),
-		expectedRefusal,
-	)
-	f.OperatorBinary = f.newBinary
-	f.upgradeNodes(f.listOldNodes()...)
 	f.cutOverAndVerify()
 }
 
-func TestUpgradeFromTheLatestReleaseInTheDocumentedOrder(t *testing.T) {
+func TestUpgradeFromTheLatestReleaseWithThePrimaryLast(t *testing.T) {
 	t.Parallel()
 	f := startUpgradeFixture(t, harness.Releases[len(harness.Releases)-1], harness.GetBinaryPath(), version.Digest)
 	f.upgradeNodes(f.listOldNodesWithoutAgents()...)
 	for _, agent := range slices.Backward(listAgents()) {
+		f.requireNodesToWait()
 		f.upgradeAgent(agent)
-		f.RequireMatch()
 	}
 	f.cutOverAndVerify()
 }
 
-func TestUpgradeFromTheReleaseToAnotherDigestWithTheAgentsLast(t *testing.T) {
+func TestUpgradeFromTheReleaseToAnotherDigest(t *testing.T) {
 	t.Parallel()
 	newBinary, err := harness.BuildBinary(t.Context(), t.TempDir(), harness.SourceEdit{
 		File: "internal/platform/version/version.go", Old: fmt.Sprint("Digest = ", version.Digest),
@@ -101,59 +90,46 @@ func TestUpgradeFromTheReleaseToAnotherDigestWithTheAgentsLast(t *testing.T) {
 	})
 	require.NoError(t, err)
 	f := startUpgradeFixture(t, harness.Releases[0], newBinary, version.Digest+1)
-	f.upgradeNodes(f.listOldNodesWithoutAgents()...)
-	f.RequireMatch()
-
-	// First the verifier is the released binary, and then the replica.
-	f.upgradeAgent("cloud-a-0")
-	f.waitForPendingReason(fmt.Sprintf("cloud-a: its digest version %d cannot be compared with the primary's version 1",
-		f.newDigestVersion))
 	f.upgradeNodes("onprem-0")
-	f.waitForPendingReason(fmt.Sprintf("cloud-b: its digest version 1 cannot be compared with the primary's version %d",
-		f.newDigestVersion))
 	f.upgradeNodes(f.listOldNodes()...)
 	f.RequireMatch()
 	f.InjectFault("restart", "cloud-b-0")
 	f.cutOverAndVerify()
 }
 
-func TestCopyAndRepairContinueBetweenAgentsOfTwoReleases(t *testing.T) {
-	runForEachRelease(t, testCopyAndRepairBetweenTwoReleases)
+func TestCopyOfEachReleaseFinishesAfterTheUpgrade(t *testing.T) {
+	runForEachRelease(t, testCopyFinishesAfterTheUpgrade)
 }
 
-func testCopyAndRepairBetweenTwoReleases(t *testing.T, release harness.Release) {
-	for _, upgradedAgent := range []string{"onprem-0", "cloud-a-0"} {
-		t.Run(upgradedAgent, func(t *testing.T) {
-			t.Parallel()
-			releasedBinary := harness.BuildReleasedBinary(t, release)
-			cluster := harness.Start(t, harness.Options{Arguments: []string{"--node-binary", releasedBinary}, InitSQL: `
-				CREATE TABLE bill (id int PRIMARY KEY, note text);
-				INSERT INTO bill SELECT id, repeat(md5(id::text), 4) FROM generate_series(1, 100000) AS id;
-				CREATE TABLE tag AS SELECT id % 10 AS id FROM generate_series(1, 100) AS id;`})
-			cluster.OperatorBinary = releasedBinary
-			cluster.MustRun("throttle", "--copy", "100KB")
-			cluster.MustRun("start")
-			harness.WaitUntil(t, "cloud-a is copying rows", func() bool {
-				return pgtest.QueryValue[bool](t, cluster.GetDSN(0, "cloud-a"),
-					"SELECT to_regclass('lagproof.copy_chunk') IS NOT NULL")
-			})
-			cluster.InjectFault("restart", upgradedAgent, "--binary", harness.GetBinaryPath())
-			cluster.OperatorBinary = ""
-			cluster.MustRun("throttle", "--copy", "0")
-			cluster.RequireMatch()
-			// An application that has not moved to a gateway still writes without an epoch.
-			pgtest.Exec(t, cluster.GetDSN(0, "onprem"), "INSERT INTO bill VALUES (0, 'direct')")
-
-			for index, site := range []string{"cloud-a", "cloud-b"} {
-				cluster.WriteBypassingFence(0, site,
-					fmt.Sprintf("UPDATE bill SET note = '' WHERE id = 1 + %[1]d; INSERT INTO tag VALUES (%[1]d)",
-						index))
-			}
-			cluster.WaitForMatch()
-			cluster.RequireIdenticalCopies()
-			require.Len(t, cluster.ListMismatches(), 4)
-		})
+func testCopyFinishesAfterTheUpgrade(t *testing.T, release harness.Release) {
+	releasedBinary := harness.BuildReleasedBinary(t, release)
+	cluster := harness.Start(t, harness.Options{Arguments: []string{"--node-binary", releasedBinary}, InitSQL: `
+		CREATE TABLE bill (id int PRIMARY KEY, note text);
+		INSERT INTO bill SELECT id, repeat(md5(id::text), 4) FROM generate_series(1, 100000) AS id;
+		CREATE TABLE tag AS SELECT id % 10 AS id FROM generate_series(1, 100) AS id;`})
+	cluster.OperatorBinary = releasedBinary
+	cluster.MustRun("throttle", "--copy", "100KB")
+	cluster.MustRun("start")
+	harness.WaitUntil(t, "cloud-a is copying rows", func() bool {
+		return pgtest.QueryValue[bool](t, cluster.GetDSN(0, "cloud-a"),
+			"SELECT to_regclass('lagproof.copy_chunk') IS NOT NULL")
+	})
+	for _, name := range (&upgradeFixture{Cluster: cluster, t: t}).listOldNodes() {
+		cluster.InjectFault("restart", name, "--binary", harness.GetBinaryPath())
 	}
+	cluster.OperatorBinary = ""
+	cluster.MustRun("throttle", "--copy", "0")
+	cluster.RequireMatch()
+	// An application that has not moved to a gateway still writes without an epoch.
+	pgtest.Exec(t, cluster.GetDSN(0, "onprem"), "INSERT INTO bill VALUES (0, 'direct')")
+
+	for index, site := range []string{"cloud-a", "cloud-b"} {
+		cluster.WriteBypassingFence(0, site,
+			fmt.Sprintf("UPDATE bill SET note = '' WHERE id = 1 + %[1]d; INSERT INTO tag VALUES (%[1]d)", index))
+	}
+	cluster.WaitForMatch()
+	cluster.RequireIdenticalCopies()
+	require.Len(t, cluster.ListMismatches(), 4)
 }
 
 // dumpInstalledObjects returns the definitions and privileges of schema lagproof, and its event triggers.
@@ -198,7 +174,7 @@ func startUpgradeFixture(t *testing.T, release harness.Release, newBinary string
 	return f
 }
 
-// requireUnchangedRoles fails if an agent took a field that an old peer does not send for a removed property.
+// requireUnchangedRoles fails if an agent took the refusal of another release for a removed property.
 func (f *upgradeFixture) requireUnchangedRoles() {
 	for _, site := range harness.Sites {
 		require.Equal(f.t, "t t 5 {work_mem=7MB} t", pgtest.QueryValue[string](f.t, f.GetDSN(0, site), `
@@ -247,7 +223,7 @@ func (f *upgradeFixture) upgradeAgent(name string) {
 	f.upgradedNodes = append(f.upgradedNodes, name)
 	f.changeSchema()
 	harness.WaitUntil(f.t, name+" has upgraded its schema", func() bool {
-		return f.GetStatus().GetNode(name).Versions.Schema > f.release.SchemaVersion
+		return strings.Contains(f.ReadLog(name), "upgraded schema lagproof")
 	})
 	f.changeSchema()
 	f.requireUnchangedRoles()
@@ -267,18 +243,24 @@ func (f *upgradeFixture) changeSchema() {
 	}
 }
 
-func (f *upgradeFixture) waitForPendingReason(expectedReason string) {
-	harness.WaitUntil(f.t, "status reports "+expectedReason, func() bool {
-		return strings.Contains(f.MustRun("status", "--json").Stdout, expectedReason)
-	})
-	f.Run("verify", "--timeout", "2s").RequireExit(f.t, harness.ExitRefused)
-	f.requireUnchangedRoles()
+// requireNodesToWait checks a cluster with nodes of both releases: status explains it, neither release's command
+// changes the primary, and the application writes.
+func (f *upgradeFixture) requireNodesToWait() {
+	t := f.t
+	require.Contains(t, f.Run("status").String(), "finish the upgrade")
+	for _, binary := range []string{harness.BuildReleasedBinary(t, f.release), f.newBinary} {
+		f.OperatorBinary = binary
+		require.NotZero(t, f.Run("cutover", "--to", "cloud-a", "--timeout", "2s").ExitStatus, binary)
+	}
+	require.Equal(t, "open", pgtest.QueryValue[string](t, f.GetDSN(0, "onprem"), "SELECT mode FROM lagproof.fence"))
+	f.load.WaitForCommits(20)
 }
 
 func (f *upgradeFixture) cutOverAndVerify() {
 	t := f.t
 	f.MustRun("start")
 	f.RequireMatch()
+	require.Greater(t, f.GetStatus().GetNode("onprem-0").Versions.Schema, f.release.SchemaVersion)
 	for _, node := range f.GetStatus().Nodes {
 		require.Equal(t, []int{version.Protocol, f.newDigestVersion},
 			[]int{node.Versions.Protocol, node.Versions.Digest}, node.Name)

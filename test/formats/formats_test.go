@@ -21,8 +21,8 @@ func TestEncodedTypes(t *testing.T) {
 				loaded[0].Fset.Position(field.Pos()), field.Name())
 		}
 	})
-	// encodings.txt holds the Description.Lines of the release. Edit it only for a renamed root type, or for a
-	// message that no node sends and no store holds any more.
+	// encodings.txt holds the Description.Lines of the release, without its messages, which only one protocol version
+	// reads. Edit it only for a renamed root type, or for one that is neither stored nor printed.
 	t.Run("every released key keeps its type", func(t *testing.T) {
 		runForEachRelease(t, func(t *testing.T, r release) {
 			for line := range strings.Lines(string(r.readFile(t, "encodings.txt"))) {

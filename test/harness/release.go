@@ -12,12 +12,12 @@ import (
 
 // Release is a released version, from which a running migration must be upgradable.
 type Release struct {
-	Commit                         string
-	ProtocolVersion, SchemaVersion int
+	Commit        string
+	SchemaVersion int
 }
 
 // Releases lists them, oldest first.
-var Releases = []Release{{"084bbd8", 1, 1}, {"fe3df62", 2, 2}}
+var Releases = []Release{{"084bbd8", 1}, {"fe3df62", 2}, {"63c854af", 3}}
 
 var releaseMutex sync.Mutex
 

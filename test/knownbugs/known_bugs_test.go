@@ -82,7 +82,7 @@ func TestReadmeListsEveryKnownBug(t *testing.T) {
 func TestKnownBugStillFails(t *testing.T) {
 	binaryPath, err := harness.BuildBinary(t.Context(), t.TempDir())
 	require.NoError(t, err)
-	previousBinaryPath := harness.BuildReleasedBinary(t, harness.Releases[len(harness.Releases)-1])
+	previousBinaryPath := harness.BuildReleasedBinary(t, harness.Releases[1])
 	firstBinaryPath := harness.BuildReleasedBinary(t, harness.Releases[0])
 	for _, name := range listBugs(t) {
 		t.Run(name, func(t *testing.T) {
