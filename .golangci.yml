@@ -36,7 +36,7 @@ linters:
           files: ["!$test", "**/internal/{change,readiness,config,topology,pg,platform,coordinator,schema,dev}/**"]
           deny: [{pkg: lagproof.dev/lagproof/internal/apply, desc: it is not in a lower layer}]
         changelog:
-          files: ["!$test", "**/internal/**", "!**/internal/{changelog,gateway,replica,verify,cutover,repair,observe,node,cli}/**"]
+          files: ["!$test", "**/internal/**", "!**/internal/{changelog,gateway,replica,rollforward,verify,cutover,repair,observe,node,cli}/**"]
           deny: [{pkg: lagproof.dev/lagproof/internal/changelog, desc: it is not in a lower layer}]
         gateway:
           files: ["!$test", "**/internal/**", "!**/internal/{gateway,verify,cutover,repair,observe,node,cli}/**"]
@@ -44,6 +44,9 @@ linters:
         replica:
           files: ["!$test", "**/internal/**", "!**/internal/{replica,verify,cutover,repair,observe,node,cli}/**"]
           deny: [{pkg: lagproof.dev/lagproof/internal/replica, desc: it is not in a lower layer}]
+        rollforward:
+          files: ["!$test", "**/internal/**", "!**/internal/{rollforward,verify,cutover,repair,observe,node,cli}/**"]
+          deny: [{pkg: lagproof.dev/lagproof/internal/rollforward, desc: it is not in a lower layer}]
         verify:
           files: ["!$test", "**/internal/**", "!**/internal/{verify,cutover,repair,observe,node,cli}/**"]
           deny: [{pkg: lagproof.dev/lagproof/internal/verify, desc: it is not in a lower layer}]

@@ -7,7 +7,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"lagproof.dev/lagproof/internal/changelog/rollforward"
+	"lagproof.dev/lagproof/internal/changelog/recovery"
 	"lagproof.dev/lagproof/internal/changelog/segment"
 	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/internal/platform/version"
@@ -20,12 +20,12 @@ const anchorFormatVersion = 1
 // store whose log ends before the anchor is stale.
 type anchor struct {
 	FormatVersion int `json:"format_version"`
-	rollforward.Anchor
+	recovery.Anchor
 	// Attempt is set at the target of a cutover until its epoch_start marker. The Point then has only a Cursor.
 	Attempt uint64 `json:"attempt,omitempty"`
 }
 
-func newAnchor(point segment.Point) anchor { return anchor{Anchor: rollforward.Anchor{Point: point}} }
+func newAnchor(point segment.Point) anchor { return anchor{Anchor: recovery.Anchor{Point: point}} }
 
 func (a anchor) isAwaitingEpoch() bool { return a.Attempt != 0 }
 

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"lagproof.dev/lagproof/internal/changelog/capture"
-	"lagproof.dev/lagproof/internal/changelog/rollforward"
+	"lagproof.dev/lagproof/internal/changelog/recovery"
 	"lagproof.dev/lagproof/internal/changelog/segment"
 	"lagproof.dev/lagproof/internal/config"
 	"lagproof.dev/lagproof/internal/pg/postgres"
@@ -206,13 +206,13 @@ func (s *Service) listReplicaAgents() []config.Node {
 // checkPrimary returns capture.ErrContinuity for a primary that is fenced for a recovery, or that has started and
 // cannot prove that it holds the log through end. Otherwise the primary accepts writes afterwards.
 func (l *leader) checkPrimary(ctx context.Context, database databaseState, end segment.Point) error {
-	if rollforward.IsInProgress(database.fence, database.anchor.Point) {
+	if recovery.IsInProgress(database.fence, database.anchor.Point) {
 		return fmt.Errorf("%w: the primary is fenced because it lacked logged transactions", capture.ErrContinuity)
 	}
 	if database.isStartConfirmed {
 		return nil
 	}
-	if err := rollforward.ProveContinuity(ctx, l.describeRecovery(database, end)); err != nil {
+	if err := l.recoveryHandler.ProveContinuity(ctx, l.describeRecovery(database, end)); err != nil {
 		return err
 	}
 	return l.confirmStart(ctx)

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"lagproof.dev/lagproof/internal/change"
-	"lagproof.dev/lagproof/internal/changelog/rollforward"
+	"lagproof.dev/lagproof/internal/changelog/recovery"
 	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/internal/platform/host"
 	"lagproof.dev/lagproof/internal/platform/statefile"
@@ -74,8 +74,8 @@ func (m *failoverMonitor) observeServer(ctx context.Context, querier postgres.Qu
 		return
 	}
 	if previous.FlushedLSN != 0 && next.Timeline > previous.Timeline {
-		switchLSN, err := rollforward.ReadSwitchLSN(ctx, m.env.GetDatabase(), previous.Timeline, next.Timeline)
-		if err != nil && !errors.Is(err, rollforward.ErrUnrelatedTimeline) {
+		switchLSN, err := recovery.ReadSwitchLSN(ctx, m.env.GetDatabase(), previous.Timeline, next.Timeline)
+		if err != nil && !errors.Is(err, recovery.ErrUnrelatedTimeline) {
 			return // The record stays, so the next call reads the history again.
 		}
 		if switchLSN < previous.FlushedLSN {

@@ -18,6 +18,7 @@ import (
 	"lagproof.dev/lagproof/internal/dev/pgtest"
 	"lagproof.dev/lagproof/internal/platform/host"
 	"lagproof.dev/lagproof/internal/platform/loopback"
+	"lagproof.dev/lagproof/internal/rollforward"
 	"lagproof.dev/lagproof/internal/schema/control"
 	"lagproof.dev/lagproof/internal/schema/ddl"
 	"lagproof.dev/lagproof/internal/schema/fence"
@@ -96,7 +97,7 @@ func (c *testCluster) startStore(name string) {
 	env, err := host.NewEnvironment(c.Config, node, slog.New(handler))
 	require.NoError(c.t, err)
 	env.Topology = c.Topology
-	service, err := New(env)
+	service, err := New(env, rollforward.New(env))
 	require.NoError(c.t, err)
 	listener := hosttest.Listen(c.t, node.Address)
 	stopServer := hosttest.Start(c.t, func(ctx context.Context) error { return env.Server.Serve(ctx, listener) })

@@ -8,7 +8,7 @@ import (
 
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/changelog/capture"
-	"lagproof.dev/lagproof/internal/changelog/rollforward"
+	"lagproof.dev/lagproof/internal/changelog/recovery"
 	"lagproof.dev/lagproof/internal/changelog/segment"
 	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/internal/platform/rpc"
@@ -204,7 +204,7 @@ func (l *leader) restartLog(ctx context.Context, database databaseState, end seg
 		if next.Cursor, err = capture.CreateSlot(ctx, querier, l.slotName); err != nil {
 			return err
 		}
-		if err := rollforward.ResetLoggedLSN(ctx, querier); err != nil {
+		if err := recovery.ResetLoggedLSN(ctx, querier); err != nil {
 			return err
 		}
 		// If the copy has become primary meanwhile, its epoch_start marker may precede the slot.

@@ -11,7 +11,7 @@ import (
 
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/changelog/capture"
-	"lagproof.dev/lagproof/internal/changelog/rollforward"
+	"lagproof.dev/lagproof/internal/changelog/recovery"
 	"lagproof.dev/lagproof/internal/changelog/segment"
 	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/internal/platform/host"
@@ -113,7 +113,7 @@ func (p *pipeline) publishStart(ctx context.Context) error {
 		return err
 	}
 	if isNewGeneration := p.start.Generation > 1 && p.start.Cursor.XID == 0; isNewGeneration {
-		if err := rollforward.ReopenFence(ctx, p.env.GetDatabase(), p.start.Point); err != nil {
+		if err := recovery.ReopenFence(ctx, p.env.GetDatabase(), p.start.Point); err != nil {
 			return err
 		}
 	}
@@ -210,7 +210,7 @@ func (p *pipeline) releaseBlocks(ctx context.Context) error {
 		}
 		if pending.commitLSN >= loggedLSN {
 			err := p.lease.useConnection(ctx, queryTimeout, func(ctx context.Context, querier postgres.Querier) (err error) {
-				loggedLSN, recordEndLSN, err = rollforward.RecordLoggedLSN(ctx, querier)
+				loggedLSN, recordEndLSN, err = recovery.RecordLoggedLSN(ctx, querier)
 				return err
 			})
 			if err != nil {

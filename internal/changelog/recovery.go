@@ -4,39 +4,16 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync"
 
 	"lagproof.dev/lagproof/internal/change"
-	"lagproof.dev/lagproof/internal/changelog/rollforward"
+	"lagproof.dev/lagproof/internal/changelog/recovery"
 	"lagproof.dev/lagproof/internal/changelog/segment"
 	"lagproof.dev/lagproof/internal/config"
 	"lagproof.dev/lagproof/internal/pg/postgres"
-	"lagproof.dev/lagproof/internal/platform/host"
 	"lagproof.dev/lagproof/internal/platform/rpc"
-	"lagproof.dev/lagproof/internal/schema"
 	"lagproof.dev/lagproof/internal/schema/fence"
 	"lagproof.dev/lagproof/internal/topology"
 )
-
-// SequenceHistoryEndpoint, on a replica's agent, returns its samples of the primary's sequences.
-const SequenceHistoryEndpoint rpc.Endpoint[rpc.Empty, fence.SequenceHistory] = "/log/sequence-history"
-
-// retainedAccessEndpoint, on a log store, returns the latest request of schema.RetainAccessEndpoint.
-const retainedAccessEndpoint rpc.Endpoint[rpc.Empty, schema.ReceivedAccess] = "/log/retained-access"
-
-// registerAccessEndpoints makes the store keep the primary's roles in memory. If every store of the site restarts
-// together with the primary, its confirmation waits for the replicas, which then supply them.
-func (s *Service) registerAccessEndpoints() {
-	var retained host.Watched[schema.ReceivedAccess]
-	schema.RetainAccessEndpoint.Handle(s.env.Server, func(_ context.Context, latest schema.ReceivedAccess) (rpc.Empty, error) {
-		retained.Update(func(value *schema.ReceivedAccess) { *value = latest })
-		return rpc.Empty{}, nil
-	})
-	retainedAccessEndpoint.Handle(s.env.Server, func(context.Context, rpc.Empty) (schema.ReceivedAccess, error) {
-		value, _ := retained.Get()
-		return value, nil
-	})
-}
 
 // recoverPrimary makes sure that the primary holds the log through end, because it is the donor of the
 // resync that follows.
@@ -44,7 +21,7 @@ func (l *leader) recoverPrimary(ctx context.Context, database databaseState, end
 	if err := l.checkCutoverDecided(ctx, end); err != nil {
 		return err
 	}
-	if err := rollforward.Run(ctx, l.describeRecovery(database, end)); err != nil {
+	if err := l.recoveryHandler.Recover(ctx, l.describeRecovery(database, end)); err != nil {
 		return err
 	}
 	return l.confirmStart(ctx)
@@ -59,16 +36,15 @@ func (l *leader) includeFollowers(database databaseState, end segment.Point) seg
 	return end
 }
 
-func (l *leader) describeRecovery(database databaseState, end segment.Point) rollforward.Options {
+func (l *leader) describeRecovery(database databaseState, end segment.Point) recovery.Request {
 	if end.Epoch < database.getEpoch() {
 		end = database.anchor.Point // The cutover to this site proved that it holds every earlier epoch.
 	}
 	diverged := l.getState().diverged
 	known, _ := l.env.Topology.Get()
 	epochStart, _ := known.FindEpochStart(database.getEpoch())
-	return rollforward.Options{
-		Database: l.env.GetDatabase(), Slot: l.slotName, SpoolDirectory: l.spoolDirectory, Config: l.env.Config,
-		Logger: l.env.Logger,
+	return recovery.Request{
+		Slot: l.slotName, SpoolDirectory: l.spoolDirectory, Epoch: database.getEpoch(),
 		Anchor: database.anchor.Anchor, End: end, EpochStartPosition: epochStart.GetStartPosition(l.env.Node.Shard),
 		HasDivergedFollower: diverged.Generation >= max(database.anchor.Generation, 1),
 		ReadLog: func(ctx context.Context, after change.Position, handle func(*change.Transaction) error) error {
@@ -76,52 +52,9 @@ func (l *leader) describeRecovery(database databaseState, end segment.Point) rol
 				ctx, segment.Range{Generation: end.Generation, After: after, Through: end.Position}, handle,
 			)
 		},
-		ReportWait:             func(reason error) { l.state.Update(func(state *storeState) { state.lastError = reason }) },
-		ReadSequenceHistory:    l.readSequenceHistory,
-		ReadReceivedClustering: l.readReceivedClustering,
-		ReadReceivedAccess: func(ctx context.Context) schema.ReceivedAccess {
-			return l.readReceivedAccess(ctx, database.getEpoch())
-		},
+		ListReplicaAgents: l.listReplicaAgents,
+		ReportWait:        func(reason error) { l.state.Update(func(state *storeState) { state.lastError = reason }) },
 	}
-}
-
-// readReceivedAccess returns the latest roles of the primary of epoch among the replicas and stores that answer.
-func (s *Service) readReceivedAccess(ctx context.Context, epoch uint64) schema.ReceivedAccess {
-	ctx, cancel := context.WithTimeout(ctx, SurvivorTimeout)
-	defer cancel()
-	var storeAnswers []rpc.Result[schema.ReceivedAccess]
-	var calls sync.WaitGroup
-	calls.Go(func() {
-		storeAnswers = retainedAccessEndpoint.CallAll(ctx, s.env.Client, append([]config.Node{s.env.Node}, s.peers...), rpc.Empty{})
-	})
-	replicaAnswers := schema.ReceivedAccessEndpoint.CallAll(ctx, s.env.Client, s.listReplicaAgents(), rpc.Empty{})
-	calls.Wait()
-	return selectLatestAccess(epoch, storeAnswers, replicaAnswers)
-}
-
-// selectLatestAccess prefers a store at an equal version. It has the primary's own export, whereas a replica may not have
-// adopted a value, or may be unable to read passwords.
-func selectLatestAccess(
-	epoch uint64, storeAnswers, replicaAnswers []rpc.Result[schema.ReceivedAccess],
-) (latest schema.ReceivedAccess) {
-	for _, answer := range slices.Concat(storeAnswers, replicaAnswers) {
-		if record := answer.Response.Record; record.Epoch == epoch && record.Version > latest.Record.Version {
-			latest = answer.Response
-		}
-	}
-	return latest
-}
-
-// readSequenceHistory returns the history with the latest sample among the replicas that answer.
-func (s *Service) readSequenceHistory(ctx context.Context) (latest fence.SequenceHistory) {
-	ctx, cancel := context.WithTimeout(ctx, SurvivorTimeout)
-	defer cancel()
-	for _, answer := range SequenceHistoryEndpoint.CallAll(ctx, s.env.Client, s.listReplicaAgents(), rpc.Empty{}) {
-		if answer.Response.Latest.Time.After(latest.Latest.Time) {
-			latest = answer.Response
-		}
-	}
-	return latest
 }
 
 // checkCutoverDecided refuses a new generation while an attempt may still commit, because the target

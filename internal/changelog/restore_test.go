@@ -19,6 +19,7 @@ import (
 	"lagproof.dev/lagproof/internal/pg/catalog"
 	"lagproof.dev/lagproof/internal/platform/host"
 	"lagproof.dev/lagproof/internal/platform/rpc"
+	"lagproof.dev/lagproof/internal/rollforward"
 	"lagproof.dev/lagproof/internal/schema/control"
 	"lagproof.dev/lagproof/internal/schema/ddl"
 	"lagproof.dev/lagproof/internal/schema/fence"
@@ -63,7 +64,7 @@ func (c *testCluster) startAgent(
 	host.KnownTopologyEndpoint.Handle(env.Server, func(context.Context, rpc.Empty) (topology.State, error) {
 		return known, nil
 	})
-	SequenceHistoryEndpoint.Handle(env.Server, func(context.Context, rpc.Empty) (fence.SequenceHistory, error) {
+	rollforward.SequenceHistoryEndpoint.Handle(env.Server, func(context.Context, rpc.Empty) (fence.SequenceHistory, error) {
 		return history, nil
 	})
 	listener := hosttest.Listen(c.t, node.Address)

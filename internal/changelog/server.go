@@ -18,7 +18,6 @@ func (s *Service) registerEndpoints() {
 	prepareEndpoint.Handle(s.env.Server, s.handlePrepare)
 	acknowledgeEndpoint.Handle(s.env.Server, s.retention.handleAcknowledgement)
 	mirroredEndpoint.Handle(s.env.Server, s.handleMirrored)
-	s.registerAccessEndpoints()
 }
 
 func (state storeState) describeHead() description {

@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"lagproof.dev/lagproof/internal/changelog/capture"
+	"lagproof.dev/lagproof/internal/changelog/recovery"
 	"lagproof.dev/lagproof/internal/changelog/segment"
 	"lagproof.dev/lagproof/internal/config"
 	"lagproof.dev/lagproof/internal/pg/postgres"
@@ -69,11 +70,12 @@ type storeState struct {
 
 // Service is one log store.
 type Service struct {
-	env            *host.Environment
-	log            *segment.Log
-	slotName       string
-	spoolDirectory string
-	peers          []config.Node // the other store of the site, if it has one
+	env             *host.Environment
+	log             *segment.Log
+	slotName        string
+	spoolDirectory  string
+	peers           []config.Node // the other store of the site, if it has one
+	recoveryHandler recovery.Handler
 
 	state     host.Watched[storeState]
 	markers   markerIndex
@@ -84,7 +86,7 @@ type Service struct {
 }
 
 // New recovers the node's segments and registers its endpoints and metrics.
-func New(env *host.Environment) (*Service, error) {
+func New(env *host.Environment, recoveryHandler recovery.Handler) (*Service, error) {
 	logDirectory, err := env.CreateDirectory("log")
 	if err != nil {
 		return nil, err
@@ -99,7 +101,7 @@ func New(env *host.Environment) (*Service, error) {
 	}
 	stores := env.Config.SelectNodes(config.RoleLogStore, env.Node.Shard, env.Node.Site)
 	service := &Service{
-		env: env, log: log, spoolDirectory: spoolDirectory,
+		env: env, log: log, spoolDirectory: spoolDirectory, recoveryHandler: recoveryHandler,
 		slotName: control.GetSlotName(control.SlotLog, env.GetOwnCopyIdentity()),
 		peers:    slices.DeleteFunc(stores, func(node config.Node) bool { return node.Name == env.Node.Name }),
 	}

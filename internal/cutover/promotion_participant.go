@@ -18,6 +18,7 @@ import (
 	"lagproof.dev/lagproof/internal/platform/host"
 	"lagproof.dev/lagproof/internal/platform/rpc"
 	"lagproof.dev/lagproof/internal/platform/statefile"
+	"lagproof.dev/lagproof/internal/rollforward"
 	"lagproof.dev/lagproof/internal/schema/control"
 	"lagproof.dev/lagproof/internal/schema/fence"
 	"lagproof.dev/lagproof/internal/topology"
@@ -83,7 +84,7 @@ func (p *Participant) registerPromotionEndpoints() {
 		}
 		return fence.LoadSequences(ctx, p.pool)
 	})
-	changelog.SequenceHistoryEndpoint.Handle(server, func(context.Context, rpc.Empty) (fence.SequenceHistory, error) {
+	rollforward.SequenceHistoryEndpoint.Handle(server, func(context.Context, rpc.Empty) (fence.SequenceHistory, error) {
 		return p.loadSequenceHistory(), nil
 	})
 	survivorEndpoint.Handle(server, p.describeSurvivor)

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"lagproof.dev/lagproof/internal/changelog"
+	"lagproof.dev/lagproof/internal/changelog/recovery"
 	"lagproof.dev/lagproof/internal/config"
 	"lagproof.dev/lagproof/internal/coordinator"
 	"lagproof.dev/lagproof/internal/cutover"
@@ -18,6 +19,7 @@ import (
 	"lagproof.dev/lagproof/internal/repair/adopt"
 	"lagproof.dev/lagproof/internal/replica"
 	"lagproof.dev/lagproof/internal/replica/backfill"
+	"lagproof.dev/lagproof/internal/rollforward"
 	"lagproof.dev/lagproof/internal/schema"
 	"lagproof.dev/lagproof/internal/schema/topologybackup"
 	"lagproof.dev/lagproof/internal/verify"
@@ -80,7 +82,7 @@ func (s *serviceSet) addCoordinator() {
 }
 
 func (s *serviceSet) addLogStore() {
-	store := addService(s, changelog.New)
+	store := addService(s, withArgument(changelog.New, recovery.Handler(rollforward.New(s.environment))))
 	if !s.environment.Node.HasRole(config.RoleAgent) {
 		addService(s, cutover.NewResolver)
 		addService(s, withArgument(verify.NewSnapshotLogger, store))

@@ -18,6 +18,7 @@ import (
 	"lagproof.dev/lagproof/internal/platform/throttle"
 	"lagproof.dev/lagproof/internal/replica"
 	"lagproof.dev/lagproof/internal/replica/backfill"
+	"lagproof.dev/lagproof/internal/rollforward"
 	"lagproof.dev/lagproof/internal/schema"
 	"lagproof.dev/lagproof/internal/schema/control"
 	"lagproof.dev/lagproof/internal/topology"
@@ -89,7 +90,7 @@ func (c *testCluster) startMigration() {
 		site.startService(c.t)
 	}
 	var err error
-	c.logStore, err = changelog.New(c.source.env)
+	c.logStore, err = changelog.New(c.source.env, rollforward.New(c.source.env))
 	require.NoError(c.t, err)
 	c.stopLogStore = hosttest.Start(c.t, c.logStore.Run)
 	_, err = schema.InstallEndpoint.Call(c.t.Context(), c.source.env.Client, c.source.env.Node, rpc.Empty{})

@@ -14,7 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"lagproof.dev/lagproof/internal/change"
-	"lagproof.dev/lagproof/internal/changelog/rollforward"
+	"lagproof.dev/lagproof/internal/changelog/recovery"
 	"lagproof.dev/lagproof/internal/changelog/segment"
 	"lagproof.dev/lagproof/internal/config"
 	"lagproof.dev/lagproof/internal/coordinator/audit"
@@ -108,7 +108,7 @@ func TestReleasedStateFilesLoad(t *testing.T) {
 
 func TestReleasedLogAnchorDecodes(t *testing.T) {
 	runForEachRelease(t, func(t *testing.T, r release) {
-		var anchor rollforward.Anchor
+		var anchor recovery.Anchor
 		require.NoError(t, json.Unmarshal(r.readFile(t, "anchor.json"), &anchor))
 		require.Equal(t, r.anchor,
 			fmt.Sprintf("position %d, generation %d, XID %d, timeline %d",

@@ -11,7 +11,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -19,9 +18,11 @@ import (
 	"lagproof.dev/lagproof/internal/apply"
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/changelog/capture"
+	"lagproof.dev/lagproof/internal/changelog/recovery"
 	"lagproof.dev/lagproof/internal/changelog/segment"
 	"lagproof.dev/lagproof/internal/config"
 	"lagproof.dev/lagproof/internal/pg/postgres"
+	"lagproof.dev/lagproof/internal/platform/host"
 	"lagproof.dev/lagproof/internal/schema"
 	"lagproof.dev/lagproof/internal/schema/control"
 	"lagproof.dev/lagproof/internal/schema/fence"
@@ -39,7 +40,7 @@ const (
 	// lagproof.position holds the progress, so that any log store can resume.
 	phaseBehindLog      fence.Phase = "behind_log"
 	phaseRollingForward fence.Phase = "rolling_forward"
-	// phaseDiverged records Options.HasDivergedFollower.
+	// phaseDiverged records Request.HasDivergedFollower.
 	phaseDiverged fence.Phase = "diverged"
 	// phaseLossAccepted is set by the operator.
 	phaseLossAccepted fence.Phase = "loss_accepted"
@@ -50,68 +51,35 @@ var ErrDiverged = errors.New("the primary lacks logged transactions and cannot b
 
 var errLogIncomplete = fmt.Errorf("%w: no reachable log store holds all of them", ErrDiverged)
 
-// Anchor is a point of the log that was stored in the primary, which therefore holds it.
-type Anchor struct {
-	segment.Point
-	// These fields describe the server when it stored the anchor.
-	ServerStartTime time.Time `json:"server_start_time"`
-	WriteTime       time.Time `json:"write_time"`
-	Timeline        int32     `json:"timeline"`
+// Handler is the recovery.Handler of a log store.
+type Handler struct{ env *host.Environment }
+
+// New registers the endpoints through which the log store of env retains the primary's roles.
+func New(env *host.Environment) *Handler {
+	registerAccessEndpoints(env.Server)
+	return &Handler{env: env}
 }
 
-// Options describes a primary whose slot cannot continue the log.
-type Options struct {
-	Database       postgres.Database
-	Slot           string
-	SpoolDirectory string
-	Config         *config.Config
-	Logger         *slog.Logger
-	Anchor         Anchor
-	// ReportWait shows why the recovery has not yet finished.
-	ReportWait func(reason error)
-	// EpochStartPosition precedes the epoch_start marker of the primary's epoch.
-	EpochStartPosition change.Position
-	// End is the last known point of the log.
-	End segment.Point
-	// HasDivergedFollower is set if a replica or store holds transactions that the current log contradicts.
-	HasDivergedFollower bool
-	// ReadLog passes the fragments between position after and End to handle. It returns
-	// segment.ErrNotStored if no store holds one of them.
-	ReadLog func(ctx context.Context, after change.Position, handle func(*change.Transaction) error) error
-	// ReadSequenceHistory returns the latest samples of the primary's sequences that a replica has.
-	ReadSequenceHistory func(ctx context.Context) fence.SequenceHistory
-	// ReadReceivedAccess returns the latest roles and database properties that a replica has received from the primary.
-	ReadReceivedAccess func(ctx context.Context) schema.ReceivedAccess
-	// ReadReceivedClustering returns the clustered indexes of the replicas.
-	ReadReceivedClustering func(ctx context.Context) []schema.ReceivedClustering
-}
-
-type recovery struct {
-	Options
+// attempt is one call of a Handler.
+type attempt struct {
+	recovery.Request
+	env        *host.Environment
 	connection *pgx.Conn
 }
 
-// IsInProgress reports whether the fence is held, and the anchor is not the start of the generation that follows Run.
-func IsInProgress(state fence.State, anchor segment.Point) bool {
-	isRecovered := anchor.Generation > max(state.LogEnd.Generation, 1) && anchor.Cursor.XID == 0
-	return state.Mode == fence.ModeRecovering && !isRecovered
+// ProveContinuity implements recovery.Handler.
+func (h *Handler) ProveContinuity(ctx context.Context, request recovery.Request) error {
+	return h.runAttempt(ctx, request, func(r *attempt) error { return r.proveContinuity(ctx, false) })
 }
 
-// ProveContinuity returns capture.ErrContinuity unless the primary provably holds the log through End.
-func ProveContinuity(ctx context.Context, options Options) error {
-	return runRecovery(ctx, options, func(r *recovery) error { return r.proveContinuity(ctx, false) })
-}
-
-// Run returns nil once the primary holds every logged transaction, or the operator has accepted their
-// loss. The primary may then still be fenced: the caller starts a generation after the fence's LogEnd,
-// and calls ReopenFence.
-func Run(ctx context.Context, options Options) error {
-	return runRecovery(ctx, options, func(r *recovery) error {
+// Recover implements recovery.Handler.
+func (h *Handler) Recover(ctx context.Context, request recovery.Request) error {
+	return h.runAttempt(ctx, request, func(r *attempt) error {
 		state, err := fence.Read(ctx, r.connection)
 		if err != nil {
 			return err
 		}
-		if !IsInProgress(state, r.Anchor.Point) {
+		if !recovery.IsInProgress(state, r.Anchor.Point) {
 			if err := r.proveContinuity(ctx, true); !errors.Is(err, capture.ErrContinuity) {
 				return err
 			}
@@ -126,23 +94,23 @@ func Run(ctx context.Context, options Options) error {
 	})
 }
 
-func runRecovery(ctx context.Context, options Options, run func(*recovery) error) error {
-	connection, err := postgres.Connect(ctx, options.Database, component)
+func (h *Handler) runAttempt(ctx context.Context, request recovery.Request, run func(*attempt) error) error {
+	connection, err := postgres.Connect(ctx, h.env.GetDatabase(), component)
 	if err != nil {
 		return err
 	}
 	defer postgres.Close(connection)
-	return run(&recovery{Options: options, connection: connection})
+	return run(&attempt{Request: request, env: h.env, connection: connection})
 }
 
-func (r *recovery) recoverPrimary(ctx context.Context, state fence.State) error {
+func (r *attempt) recoverPrimary(ctx context.Context, state fence.State) error {
 	if err := r.resolveAwaitingAnchor(ctx, state); err != nil {
 		return err
 	}
 	lackedRows, err := true, ErrDiverged
 	if state.Phase != phaseLossAccepted {
 		lackedRows, err = r.rollForward(ctx, state)
-		if errors.Is(err, ErrDiverged) && r.Config.Log.OnDivergedPrimary == config.DivergedPrimaryFence {
+		if errors.Is(err, ErrDiverged) && r.env.Config.Log.OnDivergedPrimary == config.DivergedPrimaryFence {
 			return fmt.Errorf(
 				"%w; it stays fenced. To accept their loss and resync the replicas, "+
 					"run UPDATE lagproof.fence SET phase = '%s' on it",
@@ -151,7 +119,7 @@ func (r *recovery) recoverPrimary(ctx context.Context, state fence.State) error 
 		}
 	}
 	if errors.Is(err, ErrDiverged) {
-		r.Logger.Error("logged transactions that the primary lacks are abandoned; "+
+		r.env.Logger.Error("logged transactions that the primary lacks are abandoned; "+
 			"the resync moves their rows to each replica's quarantine",
 			"last_position", state.LogEnd.Position)
 	} else if err != nil {
@@ -168,7 +136,7 @@ func (r *recovery) recoverPrimary(ctx context.Context, state fence.State) error 
 			margin += int64(r.End.Position - r.Anchor.Position)
 		}
 	}
-	history := r.ReadSequenceHistory(ctx)
+	history := r.readSequenceHistory(ctx)
 	err = pgx.BeginFunc(ctx, r.connection, func(transaction pgx.Tx) error {
 		// setval would leave the values that sessions have cached. The fence resumes these sequences when it opens.
 		if _, err := transaction.Exec(ctx, fmt.Sprintf(`SET LOCAL lock_timeout = %d;
@@ -188,20 +156,20 @@ func (r *recovery) recoverPrimary(ctx context.Context, state fence.State) error 
 }
 
 // restoreAccess repeats the changes of roles and database settings, which the log does not have.
-func (r *recovery) restoreAccess(ctx context.Context, state fence.State) error {
-	err := schema.RestoreAccess(ctx, r.connection, r.ReadReceivedAccess(ctx))
+func (r *attempt) restoreAccess(ctx context.Context, state fence.State) error {
+	err := schema.RestoreAccess(ctx, r.connection, r.readReceivedAccess(ctx))
 	switch {
 	case !errors.Is(err, schema.ErrAccessNotRestored):
 		return err
-	case state.Phase != phaseLossAccepted && r.Config.Log.OnDivergedPrimary == config.DivergedPrimaryFence:
+	case state.Phase != phaseLossAccepted && r.env.Config.Log.OnDivergedPrimary == config.DivergedPrimaryFence:
 		return fmt.Errorf("%w; it stays fenced until you repeat them on it. To accept their loss, "+
 			"run UPDATE lagproof.fence SET phase = '%s' on it", err, phaseLossAccepted)
 	}
-	r.Logger.Error("the primary keeps roles or database settings of its backup", "error", err.Error())
+	r.env.Logger.Error("the primary keeps roles or database settings of its backup", "error", err.Error())
 	return nil
 }
 
-func (r *recovery) rollForward(ctx context.Context, state fence.State) (lackedRows bool, err error) {
+func (r *attempt) rollForward(ctx context.Context, state fence.State) (lackedRows bool, err error) {
 	switch {
 	case state.Phase == phaseDiverged:
 		return true, fmt.Errorf("%w: the log has continued without them", ErrDiverged)
@@ -221,7 +189,7 @@ func (r *recovery) rollForward(ctx context.Context, state fence.State) (lackedRo
 	if err := r.rollBackLoggedWriters(ctx, preparedWriters, fork); err != nil {
 		return true, err
 	}
-	r.Logger.Warn("the primary lacks logged transactions; rolling it forward",
+	r.env.Logger.Warn("the primary lacks logged transactions; rolling it forward",
 		"after_position", fork, "last_position", r.End.Position)
 	_, err = fence.Apply(ctx, r.connection, fence.Transition{
 		LockTimeout: fenceLockTimeout,
@@ -240,12 +208,12 @@ func (r *recovery) rollForward(ctx context.Context, state fence.State) (lackedRo
 	if err != nil {
 		return true, err
 	}
-	return true, schema.RestoreClustering(ctx, r.connection, r.ReadReceivedClustering(ctx), fork, r.End.Position)
+	return true, schema.RestoreClustering(ctx, r.connection, r.readReceivedClustering(ctx), fork, r.End.Position)
 }
 
 // holdFence refuses new writes. Unlike another change of mode, it does not wait for the transactions that have
 // written, because a prepared one may never end.
-func (r *recovery) holdFence(ctx context.Context) (fence.State, error) {
+func (r *attempt) holdFence(ctx context.Context) (fence.State, error) {
 	var isNewRecovery bool
 	return fence.Apply(ctx, r.connection, fence.Transition{
 		LockTimeout: fenceLockTimeout,
@@ -253,7 +221,7 @@ func (r *recovery) holdFence(ctx context.Context) (fence.State, error) {
 			if state.Mode != fence.ModeOpen && state.Mode != fence.ModeRecovering {
 				return state, false
 			}
-			if isNewRecovery = !IsInProgress(state, r.Anchor.Point); isNewRecovery {
+			if isNewRecovery = !recovery.IsInProgress(state, r.Anchor.Point); isNewRecovery {
 				state.Mode, state.Phase, state.LogEnd = fence.ModeRecovering, phaseBehindLog, fence.LogEnd{}
 			}
 			if r.HasDivergedFollower && state.Phase == phaseBehindLog {
@@ -275,13 +243,13 @@ func (r *recovery) holdFence(ctx context.Context) (fence.State, error) {
 	})
 }
 
-func (r *recovery) applyLog(ctx context.Context) error {
+func (r *attempt) applyLog(ctx context.Context) error {
 	row, err := control.ReadPosition(ctx, r.connection)
 	if err != nil {
 		return err
 	}
 	err = apply.Run(ctx, apply.Options{
-		Database: r.Database, Config: r.Config.Apply, Start: row, DropReleasedIndex: schema.DropAndRecordIndex,
+		Database: r.env.GetDatabase(), Config: r.env.Config.Apply, Start: row, DropReleasedIndex: schema.DropAndRecordIndex,
 	}, func(ctx context.Context, pipeline *apply.Pipeline) error {
 		if err := r.readLog(ctx, row.AppliedPosition, pipeline.Append); err != nil {
 			return err
@@ -294,28 +262,10 @@ func (r *recovery) applyLog(ctx context.Context) error {
 	return schema.ForgetDroppedIndexes(ctx, r.connection)
 }
 
-func (r *recovery) readLog(ctx context.Context, after change.Position, handle func(*change.Transaction) error) error {
+func (r *attempt) readLog(ctx context.Context, after change.Position, handle func(*change.Transaction) error) error {
 	err := r.ReadLog(ctx, after, handle)
 	if errors.Is(err, segment.ErrNotStored) {
 		return errLogIncomplete
 	}
-	return err
-}
-
-// ReopenFence opens the fence if Run closed it, and anchor starts the generation that follows.
-func ReopenFence(ctx context.Context, database postgres.Database, anchor segment.Point) error {
-	connection, err := postgres.Connect(ctx, database, component)
-	if err != nil {
-		return err
-	}
-	defer postgres.Close(connection)
-	if state, err := fence.Read(ctx, connection); err != nil || state.Mode != fence.ModeRecovering {
-		return err
-	}
-	_, err = fence.Apply(ctx, connection, fence.Transition{LockTimeout: fenceLockTimeout, GetNext: func(state fence.State) (fence.State, bool) {
-		return fence.State{
-			Mode: fence.ModeOpen, Epoch: state.Epoch, Attempt: state.Attempt,
-		}, state.Mode == fence.ModeRecovering && !IsInProgress(state, anchor)
-	}})
 	return err
 }

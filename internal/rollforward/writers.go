@@ -26,7 +26,7 @@ type preparedWriter struct {
 // waitForTransactions waits for the transactions that now have a row of pg_locks that satisfies condition. If terminates is set,
 // it terminates each of their sessions that lagproof's role may signal, and has no timeout: another attempt would also wait for
 // the transactions that have begun meanwhile.
-func (r *recovery) waitForTransactions(ctx context.Context, condition string, terminates bool) error {
+func (r *attempt) waitForTransactions(ctx context.Context, condition string, terminates bool) error {
 	var openTransactions []string // nil selects all
 	for deadline := time.Now().Add(fenceLockTimeout); ; {
 		var processIDs []int32
@@ -56,7 +56,7 @@ func (r *recovery) waitForTransactions(ctx context.Context, condition string, te
 
 // endStaleTransactions ends the clients' open transactions. Each may have read rows before the roll-forward changed them, and
 // with the unchanged epoch could write after the fence has reopened. Autovacuum has no user.
-func (r *recovery) endStaleTransactions(ctx context.Context) error {
+func (r *attempt) endStaleTransactions(ctx context.Context) error {
 	return r.waitForTransactions(ctx, `locktype = 'virtualxid' AND granted AND pid IN (
 		SELECT pid FROM pg_stat_activity WHERE datname = current_database() AND usesysid IS NOT NULL AND pid <> pg_backend_pid()
 			AND (usename = session_user AND application_name LIKE 'lagproof %') IS NOT TRUE)`, true)
@@ -64,7 +64,7 @@ func (r *recovery) endStaleTransactions(ctx context.Context) error {
 
 // waitForWriters waits for the transactions that passed the fence before it was held. It returns the prepared ones by
 // XID.
-func (r *recovery) waitForWriters(ctx context.Context) (map[uint32]preparedWriter, error) {
+func (r *attempt) waitForWriters(ctx context.Context) (map[uint32]preparedWriter, error) {
 	if err := r.waitForTransactions(ctx, `relation = 'lagproof.accepted_epoch'::regclass
 		AND database = (SELECT oid FROM pg_database WHERE datname = current_database())`, false); err != nil {
 		return nil, err
@@ -83,7 +83,7 @@ func (r *recovery) waitForWriters(ctx context.Context) (map[uint32]preparedWrite
 
 // rollBackLoggedWriters rolls back the prepared transactions whose commits are in the log after fork, which then
 // supplies their changes in the original order. It ends none if the outcome of one is unknown.
-func (r *recovery) rollBackLoggedWriters(
+func (r *attempt) rollBackLoggedWriters(
 	ctx context.Context, writers map[uint32]preparedWriter, fork change.Position,
 ) error {
 	if len(writers) == 0 {

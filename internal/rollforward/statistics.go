@@ -39,7 +39,7 @@ const promotionEvidenceSQL = `
 
 // requireNoCountedWrites returns nil only if the statistics prove that the fenced primary has accepted no write after
 // its promotion or restore. It is for a backup of an earlier release, whose fence kept no record of that.
-func (r *recovery) requireNoCountedWrites(ctx context.Context, found evidence) error {
+func (r *attempt) requireNoCountedWrites(ctx context.Context, found evidence) error {
 	recoveryEndLSN := found.switchLSN
 	if recoveryEndLSN == 0 {
 		// The recovery of a later run also replays the writes of the first, and counts none of them.
@@ -57,7 +57,7 @@ func (r *recovery) requireNoCountedWrites(ctx context.Context, found evidence) e
 	return r.checkStatistics(ctx, recoveryEndLSN)
 }
 
-func (r *recovery) checkStatistics(ctx context.Context, recoveryEndLSN change.LSN) error {
+func (r *attempt) checkStatistics(ctx context.Context, recoveryEndLSN change.LSN) error {
 	var hasCompleteStatistics, hasWrites bool
 	err := r.connection.QueryRow(ctx, promotionEvidenceSQL, recoveryEndLSN.String()).Scan(&hasCompleteStatistics, &hasWrites)
 	switch {
@@ -72,7 +72,7 @@ func (r *recovery) checkStatistics(ctx context.Context, recoveryEndLSN change.LS
 }
 
 // waitForStatistics returns once every session has reported its writes, which it does only while it is idle.
-func (r *recovery) waitForStatistics(ctx context.Context) error {
+func (r *attempt) waitForStatistics(ctx context.Context) error {
 	if err := host.Sleep(ctx, statisticsDelay); err != nil {
 		return err
 	}

@@ -32,7 +32,7 @@ func isApplicationChange(row change.Change) bool {
 
 // resolveAwaitingAnchor moves an anchor without a generation, which a cutover's target has until after its epoch_start
 // marker is logged, to that marker if the primary has committed it. That transaction wrote the row of lagproof.position.
-func (r *recovery) resolveAwaitingAnchor(ctx context.Context, state fence.State) error {
+func (r *attempt) resolveAwaitingAnchor(ctx context.Context, state fence.State) error {
 	if r.Anchor.Generation != 0 || r.Anchor.WriteTime.IsZero() {
 		return nil
 	}
@@ -57,7 +57,7 @@ func (r *recovery) resolveAwaitingAnchor(ctx context.Context, state fence.State)
 
 // findFork returns the position after which the log can safely be applied, or End if no application
 // change is missing.
-func (r *recovery) findFork(ctx context.Context) (change.Position, error) {
+func (r *attempt) findFork(ctx context.Context) (change.Position, error) {
 	found, err := r.collectEvidence(ctx)
 	switch {
 	case err != nil:
@@ -92,7 +92,7 @@ func (r *recovery) findFork(ctx context.Context) (change.Position, error) {
 }
 
 // findForkOnAnchorTimeline finds the fork of a primary that has neither its slot nor a new timeline.
-func (r *recovery) findForkOnAnchorTimeline(ctx context.Context, found evidence) (change.Position, error) {
+func (r *attempt) findForkOnAnchorTimeline(ctx context.Context, found evidence) (change.Position, error) {
 	if isFirstRun, err := r.isFirstRunOfBaseBackup(ctx); err != nil {
 		return 0, err
 	} else if isFirstRun && found.replayLSN != 0 {
@@ -111,7 +111,7 @@ func (r *recovery) findForkOnAnchorTimeline(ctx context.Context, found evidence)
 
 // findForkAt is scanLog for the transactions that precede endLSN. A backup that ran as a primary before its WAL reached
 // endLSN has other WAL at their LSNs, so each one that loggedLSN does not cover must also be committed here.
-func (r *recovery) findForkAt(ctx context.Context, loggedLSN, endLSN change.LSN) (change.Position, error) {
+func (r *attempt) findForkAt(ctx context.Context, loggedLSN, endLSN change.LSN) (change.Position, error) {
 	var uncoveredXIDs []int64
 	fork, err := r.scanLog(ctx, func(cursor change.Cursor) bool {
 		if loggedLSN <= cursor.CommitLSN && cursor.CommitLSN < endLSN {
@@ -139,7 +139,7 @@ func (r *recovery) findForkAt(ctx context.Context, loggedLSN, endLSN change.LSN)
 
 // scanLog returns the end of the transactions for which isOnPrimary is true, or End if no application
 // change follows them. It calls isOnPrimary once for each transaction, in order, until that returns false.
-func (r *recovery) scanLog(ctx context.Context, isOnPrimary func(change.Cursor) bool) (change.Position, error) {
+func (r *attempt) scanLog(ctx context.Context, isOnPrimary func(change.Cursor) bool) (change.Position, error) {
 	fork, isShared, previous := r.Anchor.Position, true, r.Anchor.Cursor
 	err := r.readLog(ctx, fork, func(fragment *change.Transaction) error {
 		cursor := fragment.GetCursor()
@@ -164,7 +164,7 @@ type decodedTransaction struct {
 }
 
 // compareWithSlot decodes the fenced primary's WAL after the anchor in step with the log.
-func (r *recovery) compareWithSlot(ctx context.Context) (fork change.Position, err error) {
+func (r *attempt) compareWithSlot(ctx context.Context) (fork change.Position, err error) {
 	decoded := make(chan decodedTransaction, 1024)
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
@@ -193,14 +193,14 @@ func (r *recovery) compareWithSlot(ctx context.Context) (fork change.Position, e
 }
 
 // decodeSlot sends every transaction between the anchor and a new marker.
-func (r *recovery) decodeSlot(ctx context.Context, decoded chan<- decodedTransaction) error {
+func (r *attempt) decodeSlot(ctx context.Context, decoded chan<- decodedTransaction) error {
 	barrier := control.NewMarker(change.MarkerBarrier, nil)
 	if err := control.EmitMarker(ctx, r.connection, barrier); err != nil {
 		return err
 	}
 	var current decodedTransaction
 	stream := capture.NewStream(capture.Options{
-		Database: r.Database, Slot: r.Slot, SpoolDirectory: r.SpoolDirectory, After: r.Anchor.Cursor,
+		Database: r.env.GetDatabase(), Slot: r.Slot, SpoolDirectory: r.SpoolDirectory, After: r.Anchor.Cursor,
 	})
 	err := stream.Run(ctx, func(batch []*change.Transaction) error {
 		for _, fragment := range batch {

@@ -1,0 +1,67 @@
+package recovery
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/jackc/pglogrepl"
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"lagproof.dev/lagproof/internal/change"
+	"lagproof.dev/lagproof/internal/pg/postgres"
+)
+
+// LoggedLSNSequence is NULL in a schema that its agent has not upgraded yet.
+const LoggedLSNSequence = "to_regclass('lagproof.logged_lsn')"
+
+// RecordLoggedLSN stores in the primary that it holds every transaction that committed before loggedLSN. The caller may
+// log those once the WAL through recordEndLSN survives a failover.
+func RecordLoggedLSN(ctx context.Context, querier postgres.Querier) (loggedLSN, recordEndLSN change.LSN, err error) {
+	err = querier.QueryRow(ctx, `
+		SELECT coalesce(logged_lsn, 0), CASE WHEN logged_lsn IS NULL THEN 0 ELSE (pg_current_wal_insert_lsn() - '0/0')::int8 END
+		FROM setval(`+LoggedLSNSequence+`, (pg_current_wal_insert_lsn() - '0/0')::int8) AS logged_lsn,
+			setval(to_regclass('lagproof.logged_xid'), pg_current_xact_id()::text::int8) AS logged_xid`,
+	).Scan((*uint64)(&loggedLSN), (*uint64)(&recordEndLSN))
+	if err != nil {
+		return 0, 0, fmt.Errorf("write lagproof.logged_lsn: %w", err)
+	}
+	return loggedLSN, recordEndLSN, nil
+}
+
+// ResetLoggedLSN must precede the first anchor of a slot, because the old value can belong to another server's WAL.
+func ResetLoggedLSN(ctx context.Context, querier postgres.Querier) error {
+	_, err := querier.Exec(ctx, "SELECT setval("+LoggedLSNSequence+", 0)")
+	return err
+}
+
+// ErrUnrelatedTimeline reports that a timeline does not descend from another.
+var ErrUnrelatedTimeline = errors.New("does not descend from timeline")
+
+// ReadSwitchLSN returns the end of the WAL that currentTimeline inherited from earlierTimeline.
+func ReadSwitchLSN(
+	ctx context.Context, database postgres.Database, earlierTimeline, currentTimeline int32,
+) (change.LSN, error) {
+	config, err := postgres.ParseConfig(database, component)
+	if err != nil {
+		return 0, err
+	}
+	config.RuntimeParams["replication"] = "database"
+	connection, err := pgconn.ConnectConfig(ctx, &config.Config)
+	if err != nil {
+		return 0, err
+	}
+	defer postgres.Close(connection)
+	history, err := pglogrepl.TimelineHistory(ctx, connection, currentTimeline)
+	if err != nil {
+		return 0, fmt.Errorf("read the history of timeline %d: %w", currentTimeline, err)
+	}
+	for line := range strings.Lines(string(history.Content)) {
+		if fields := strings.Fields(line); len(fields) >= 2 && fields[0] == strconv.Itoa(int(earlierTimeline)) {
+			return pglogrepl.ParseLSN(fields[1])
+		}
+	}
+	return 0, fmt.Errorf("timeline %d %w %d", currentTimeline, ErrUnrelatedTimeline, earlierTimeline)
+}
