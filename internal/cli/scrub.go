@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -59,15 +60,17 @@ func newScrubCommand(options *globalOptions) *cobra.Command {
 		"how long to wait; the scrub then continues at its background rate")
 	site := command.Flags().String("site", "", "read only the copies at this `site`")
 	shard := command.Flags().String("shard", "", "read only the copies of this `shard`")
-	var table string
-	addTableFlag(command.Flags(), &table, "read only this table")
+	request := scrub.Request{IsComplete: true}
+	addTableFlag(command.Flags(), &request.Table, "read only this table")
+	command.Flags().BoolVar(&request.IncludesLargeIndexes, "large-indexes", false,
+		"also check the indexes of tables above 256 MiB at the primary site, which holds a long snapshot there")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		return options.runWithTimeout(command, *timeout, func(ctx context.Context, session *session) error {
 			agents, err := selectScrubAgents(ctx, session, *shard, *site)
 			if err != nil {
 				return err
 			}
-			copies, err := runScrubRequest(ctx, command, session, agents, scrub.Request{Table: table, IsComplete: true})
+			copies, err := runScrubRequest(ctx, command, session, agents, request)
 			if err != nil {
 				return err
 			}
@@ -229,11 +232,9 @@ func (c copyScrub) describeFindings() (lines []string) {
 			unchecked = append(unchecked, index)
 		}
 	}
-	if len(unchecked) > 0 {
-		lines = append(lines, fmt.Sprintf("%s not checked, such as %s: %s",
-			english.Plural(len(unchecked), "index", "indexes"), unchecked[0].Name, unchecked[0].Reason))
-	}
+	lines = append(lines, describeUncheckedIndexes("", unchecked)...)
 	for _, standby := range c.Standbys {
+		lines = append(lines, describeUncheckedIndexes(" on standby "+standby.Address, standby.UncheckedIndexes)...)
 		for _, sentence := range standby.DescribeDamage() {
 			lines = append(lines, "DAMAGED: "+sentence)
 		}
@@ -241,6 +242,20 @@ func (c copyScrub) describeFindings() (lines []string) {
 			lines = append(lines, fmt.Sprintf("standby %s was not read: %s",
 				standby.Address, strings.Join(strings.Fields(standby.Error), " ")))
 		}
+	}
+	return lines
+}
+
+// describeUncheckedIndexes returns a line for each reason. location follows "not checked".
+func describeUncheckedIndexes(location string, indexes []scrub.IndexFinding) (lines []string) {
+	namesByReason := map[string][]string{}
+	for _, index := range indexes {
+		namesByReason[index.Reason] = append(namesByReason[index.Reason], index.Name)
+	}
+	for _, reason := range slices.Sorted(maps.Keys(namesByReason)) {
+		names := namesByReason[reason]
+		lines = append(lines, fmt.Sprintf("%s not checked%s (%s): %s",
+			english.Plural(len(names), "index", "indexes"), location, strings.Join(names, ", "), reason))
 	}
 	return lines
 }

@@ -50,8 +50,7 @@ func (s *storageRepairs) getState(table change.TableName) storageState {
 // isCausedByDamage reports whether err can result from the contents of a damaged row or page.
 func isCausedByDamage(err error) bool {
 	code := postgres.GetSQLState(err)
-	return pgerrcode.IsInternalError(code) || pgerrcode.IsDataException(code) ||
-		pgerrcode.IsIntegrityConstraintViolation(code) ||
+	return postgres.IsCorruption(err) || postgres.IsValueError(err) || pgerrcode.IsIntegrityConstraintViolation(code) ||
 		pgerrcode.IsProgramLimitExceeded(code)
 }
 

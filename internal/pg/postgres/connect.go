@@ -95,7 +95,7 @@ func ParsePoolConfig(database Database, component string) (*pgxpool.Config, erro
 	})
 	maps.Copy(config.RuntimeParams, fixedSettings)
 	config.RuntimeParams["application_name"] = ApplicationNamePrefix + component
-	config.LookupFunc = primaryHistory.lookupHost
+	config.LookupFunc, config.OnNotice = primaryHistory.lookupHost, database.OnNotice
 	config.ValidateConnect = func(ctx context.Context, connection *pgconn.PgConn) error {
 		if err := primaryHistory.validatePrimary(ctx, connection); err != nil {
 			return err

@@ -67,6 +67,8 @@ type Database struct {
 	// OnConnect, unless it is nil, receives each new connection to the copy. standbyAddress is that of ConnectToStandby,
 	// or empty.
 	OnConnect func(connection *pgconn.PgConn, standbyAddress string)
+	// OnNotice, unless it is nil, receives the notices of each connection.
+	OnNotice pgconn.NoticeHandler
 }
 
 // ReadIdentity returns the value of lagproof.identity, or "" if the database has none.

@@ -12,6 +12,7 @@ import (
 	"lagproof.dev/lagproof/internal/pg/catalog"
 	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/internal/platform/host"
+	"lagproof.dev/lagproof/internal/platform/stage"
 	"lagproof.dev/lagproof/internal/readiness"
 	"lagproof.dev/lagproof/internal/topology"
 )
@@ -22,20 +23,26 @@ const (
 	saveInterval = 2 * time.Second
 	// indexRetryDelay, plus idleTimeFactor times the duration of a failed attempt, separates it from the next.
 	indexRetryDelay = 3 * time.Second
+	// maxPrimaryCheckSize is the size of an index and its table that amcheck reads in a few seconds. A longer snapshot
+	// on the primary, or on its standby, would keep the server from pruning the application's dead rows.
+	maxPrimaryCheckSize = 256 << 20
 )
 
 var (
-	errCopyIsPrimary  = errors.New("lagproof rebuilds no index of the primary")
-	errTableIsDamaged = errors.New("its table has damaged rows")
-	errRebuildBlocks  = errors.New("that would lock a table larger than repair.max_rewrite_size")
+	errCopyIsPrimary     = errors.New("lagproof rebuilds no index of the primary")
+	errAmcheckIsUnusable = errors.New("lagproof's role cannot use amcheck")
+	errCheckIsLong       = errors.New("its check holds a long snapshot on the primary; run lagproof scrub --large-indexes")
+	errTableIsDamaged    = errors.New("its table has damaged rows")
+	errRebuildBlocks     = errors.New("that would lock a table larger than repair.max_rewrite_size")
 )
 
-// indexChecker keeps evidence that each PostgreSQL index of the copy is intact. It checks a B-tree with amcheck.
-// On a replica it rebuilds an index that is damaged, or that it cannot check and that was not built recently.
+// indexChecker keeps evidence that each PostgreSQL index of the copy is intact. It checks a B-tree with amcheck:
+// on the primary only for a Request. On a replica it rebuilds an index that is damaged, or that it cannot check and that
+// was not built recently.
 type indexChecker struct {
 	scheduler *scheduler
 	service   *Service
-	// session is nil while there is no work. It and saveTime belong to the goroutine of run.
+	// session is closed while there is no work. It and saveTime belong to the goroutine of run.
 	session  *indexSession
 	saveTime time.Time
 
@@ -49,21 +56,25 @@ type indexChecker struct {
 
 func newIndexChecker(owner *scheduler) *indexChecker {
 	checker := &indexChecker{scheduler: owner, service: owner.service, rebuildTimes: map[string]time.Time{}}
+	checker.session = &indexSession{isBlocking: owner.service.isBlockingDDL, waitForBytes: owner.foregroundLimiter.WaitForBytes}
 	if !owner.service.loadState(indexFileName, &checker.state) {
 		checker.state = indexState{}
 	}
 	return checker
 }
 
-// run works until a cutover attempt begins, which must not wait for a long snapshot.
+// run works until a cutover attempt begins, which must not wait for a long snapshot, or the primary site changes.
 func (c *indexChecker) run(parent context.Context) error {
 	env := c.service.env
-	if _, err := topology.WaitUntil(parent, env.Topology, isOutsideCutover); err != nil {
+	initial, err := topology.WaitUntil(parent, env.Topology, isOutsideCutover)
+	if err != nil {
 		return err
 	}
-	ctx, cancel := topology.CancelUnless(parent, env.Topology, isOutsideCutover)
+	ctx, cancel := topology.CancelUnless(parent, env.Topology, func(state topology.State) bool {
+		return isOutsideCutover(state) && state.PrimarySite == initial.PrimarySite
+	})
 	defer cancel()
-	defer c.closeSession()
+	defer c.session.close()
 	for listTime := (time.Time{}); ctx.Err() == nil; {
 		_, evaluation := c.scheduler.evaluations.Get()
 		var err error
@@ -110,23 +121,16 @@ func (c *indexChecker) refreshList(ctx context.Context) error {
 	return c.save()
 }
 
-func (c *indexChecker) openSession(ctx context.Context) (err error) {
-	if c.session == nil || c.session.conn.IsClosed() {
-		c.session, err = c.service.openIndexSession(ctx)
+func (c *indexChecker) openSession(ctx context.Context) error {
+	if c.session.isOpen() {
+		return nil
 	}
-	return err
-}
-
-func (c *indexChecker) closeSession() {
-	if c.session != nil {
-		postgres.Close(c.session.conn)
-		c.session = nil
-	}
+	return c.session.open(ctx, c.service.env.GetStageDatabase(stage.Scrub), "")
 }
 
 // processDueIndexes waits for the pass over an index's table, so that a damaged row is not taken for a damaged index.
 func (c *indexChecker) processDueIndexes(ctx context.Context) error {
-	defer c.closeSession()
+	defer c.session.close()
 	if err := c.dropLeftovers(ctx); err != nil {
 		return err
 	}
@@ -159,6 +163,9 @@ func (c *indexChecker) isDue(record *indexRecord, server serverStorage) bool {
 	if record.awaitsAttempt(c.scheduler.getRequestTime(record.Table)) {
 		return true
 	}
+	if c.service.isPrimary() {
+		return false
+	}
 	renewalAge := c.service.env.Config.Scrub.MaxAge / passesPerMaxAge
 	if record.limitation != "" {
 		if c.checkRebuildAllowed(record) != nil {
@@ -172,7 +179,7 @@ func (c *indexChecker) isDue(record *indexRecord, server serverStorage) bool {
 // checkRebuildAllowed returns an error if the topology forbids a rebuild.
 func (c *indexChecker) checkRebuildAllowed(record *indexRecord) error {
 	switch state, _ := c.service.env.Topology.Get(); {
-	case state.PrimarySite == c.service.env.Node.Site:
+	case c.service.isPrimary():
 		return errCopyIsPrimary
 	case !record.IsDamaged && state.IsAccepted(record.getConditionName()):
 		return errors.New("the operator has accepted it")
@@ -184,15 +191,22 @@ func (c *indexChecker) checkRebuildAllowed(record *indexRecord) error {
 func (c *indexChecker) processIndex(
 	ctx context.Context, record *indexRecord, heap heapSummary, server serverStorage,
 ) error {
+	ctx, worker := stage.StartWorker(ctx, stage.Scrub)
+	defer worker.Stop()
 	if err := c.openSession(ctx); err != nil {
 		return err
 	}
 	next := *record
+	if !server.isCoveredBy(next.progress.startTime) ||
+		next.progress.startTime.Before(c.scheduler.getRequestTime(record.Table)) ||
+		time.Since(next.progress.startTime) > c.service.env.Config.Scrub.MaxAge/passesPerMaxAge {
+		next.progress = checkProgress{}
+	}
 	next.attemptTime, next.limitation, next.failure, next.retryTime = time.Now(), "", "", time.Time{}
 	if record.AccessMethod != "btree" {
 		next.limitation = "amcheck cannot compare a " + record.AccessMethod + " index with its table"
 	} else if c.session.checkFunction == "" {
-		next.limitation = "lagproof's role cannot use amcheck"
+		next.limitation = errAmcheckIsUnusable.Error()
 	}
 
 	var err error
@@ -206,6 +220,7 @@ func (c *indexChecker) processIndex(
 		err = c.rebuildIndex(ctx, &next, heap)
 	}
 	if ctx.Err() != nil {
+		c.update(func() { record.progress = next.progress })
 		return ctx.Err()
 	}
 	if err != nil {
@@ -223,28 +238,48 @@ func (c *indexChecker) checkIndex(ctx context.Context, record *indexRecord, heap
 	if heap.hasUnreadablePages {
 		return errTableIsDamaged
 	}
-	if _, err := c.session.waitForRate(ctx, c.scheduler, record.indexDefinition); err != nil {
+	if err := c.scheduler.checkSnapshotAllowed(ctx, c.session, record.indexDefinition); err != nil {
 		return err
 	}
-	startTime := time.Now()
-	err := c.session.checkIndex(ctx, record.indexDefinition)
-	if err == nil {
-		record.VerifiedAt, record.IsDamaged = startTime, false
-	}
-	if isUnresolvedName(err) {
+	switch err := c.session.checkIndex(ctx, record.indexDefinition, &record.progress); {
+	case err == nil:
+		record.VerifiedAt, record.IsDamaged, record.progress = record.progress.startTime, false, checkProgress{}
+	case isUnresolvedName(err):
 		record.limitation = "amcheck cannot resolve a name that its functions use"
+	case errors.Is(err, errFilterIsFull):
+		record.limitation = err.Error()
+	case postgres.IsCorruption(err):
+		return c.recordDamage(ctx, record, err)
+	case postgres.IsValueError(err):
+		// Damage is one possible cause, so the earlier evidence no longer counts.
+		record.VerifiedAt, record.limitation, record.progress = time.Time{}, "amcheck failed: "+err.Error(), checkProgress{}
+	default:
+		return err
+	}
+	return nil
+}
+
+// checkSnapshotAllowed returns errCheckIsLong for a large index of the primary site, unless a request includes it.
+func (s *scheduler) checkSnapshotAllowed(ctx context.Context, session *indexSession, index indexDefinition) error {
+	isIncluded := func(waiting *request) bool { return waiting.IncludesLargeIndexes && !waiting.excludesName(index.Table) }
+	if !s.service.isPrimary() || !s.findRequestTime(isIncluded).IsZero() {
 		return nil
 	}
-	if !isDamage(err) {
-		return err
+	size, err := session.measureIndex(ctx, index)
+	if err == nil && size.getReadBytes() > maxPrimaryCheckSize {
+		return errCheckIsLong
 	}
+	return err
+}
+
+func (c *indexChecker) recordDamage(ctx context.Context, record *indexRecord, cause error) error {
 	if isPresent, queryErr := c.session.hasIndexFile(ctx, record.indexFile); !isPresent {
 		return queryErr
 	}
 	if !record.IsDamaged {
-		c.service.env.Logger.Error("the scrub found a damaged index", "index", record.Name, "error", err)
+		c.service.env.Logger.Error("the scrub found a damaged index", "index", record.Name, "error", cause)
 	}
-	record.IsDamaged = true
+	record.IsDamaged, record.progress = true, checkProgress{}
 	return nil
 }
 
@@ -256,12 +291,15 @@ func (c *indexChecker) rebuildIndex(ctx context.Context, record *indexRecord, he
 	if heap.hasDamagedRows || heap.hasUnreadablePages {
 		return errTableIsDamaged
 	}
-	sizeBytes, err := c.session.waitForRate(ctx, c.scheduler, record.indexDefinition)
+	size, err := c.session.measureIndex(ctx, record.indexDefinition)
 	if err != nil {
 		return err
 	}
-	if record.IsExclusion && sizeBytes > int64(c.service.env.Config.Repair.MaxRewriteSize) {
+	if record.IsExclusion && size.tableBytes > int64(c.service.env.Config.Repair.MaxRewriteSize) {
 		return errRebuildBlocks
+	}
+	if err := c.session.waitForBytes(ctx, int(size.getReadBytes())); err != nil {
+		return err
 	}
 	c.update(func() { c.state.RebuiltTable = record.Table.SQL() })
 	if err := c.save(); err != nil {
@@ -311,7 +349,29 @@ func (c *indexChecker) describeIndexes(server serverStorage) (conditions []readi
 			warnings = append(warnings, record.describeDamage().Describe())
 		}
 	}
-	return c.state.listConditions(server, c.service.env.Config.Scrub.MaxAge), warnings
+	unchecked := c.service.newScrubCondition(server)
+	if c.service.isPrimary() {
+		unchecked = readiness.Condition{IsTargetOnly: true, Remedy: "run lagproof scrub, so that a rollback need not wait"}
+	}
+	return c.state.listConditions(server, c.service.env.Config.Scrub.MaxAge, unchecked), warnings
+}
+
+// listUnchecked returns the indexes that are neither known to be damaged, nor checked or built within scrub.max_age.
+func (c *indexChecker) listUnchecked(server serverStorage) (findings []IndexFinding) {
+	defaultReason := "the scrub has yet to check it"
+	if c.service.isPrimary() {
+		defaultReason = "only lagproof scrub checks the indexes of the primary"
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for position := range c.state.Indexes {
+		record := &c.state.Indexes[position]
+		if record.Name != "" && !record.IsDamaged && !record.hasEvidence(server, c.service.env.Config.Scrub.MaxAge) {
+			reason := cmp.Or(record.limitation, record.failure, defaultReason)
+			findings = append(findings, IndexFinding{Name: record.Name, Reason: reason})
+		}
+	}
+	return findings
 }
 
 // listFindings returns the results of the attempts since the start of polled.

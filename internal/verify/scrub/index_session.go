@@ -13,8 +13,11 @@ import (
 
 	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/internal/platform/host"
+	"lagproof.dev/lagproof/internal/platform/stage"
 )
 
+// Polls of the lock table are lockPollInterval apart, or idleTimeFactor times their duration, which grows with the
+// number of connections.
 const lockPollInterval = 100 * time.Millisecond
 
 var errYieldedLock = errors.New("interrupted for a session that waited for the table's lock")
@@ -28,10 +31,12 @@ const (
 			AND pronargs = 2 AND has_function_privilege(oid, 'EXECUTE') AND has_schema_privilege(pronamespace, 'USAGE')
 		LIMIT 1`
 
-	// isBlockingSQL is true while DDL waits for backend $1. Every later query would queue behind that DDL.
+	// isBlockingSQL is true while DDL waits for a lock of backend $1, or a concurrent index build for its snapshot.
+	// Every later query would queue behind that DDL, and a replica applies nothing during that build.
 	isBlockingSQL = `
 		SELECT EXISTS (
-			SELECT FROM pg_locks WHERE NOT granted AND locktype = 'relation' AND $1 = ANY (pg_blocking_pids(pid)))`
+			SELECT FROM pg_locks
+			WHERE CASE WHEN NOT granted AND locktype IN ('relation', 'virtualxid') THEN $1 = ANY (pg_blocking_pids(pid)) END)`
 
 	// listLeftoverIndexesSQL returns a DROP statement for each invalid index that a failed REINDEX CONCURRENTLY
 	// left on table $1 or its TOAST table.
@@ -52,21 +57,40 @@ type indexSession struct {
 	conn *pgx.Conn
 	// isBlocking reports, through another connection, whether the backend of conn must yield.
 	isBlocking func(ctx context.Context, backendID uint32) bool
+	// waitForBytes applies the operator's limit to a whole statement beforehand. The governor cannot pause a statement,
+	// and would take bytes that nothing reads yet for harmless reads.
+	waitForBytes func(ctx context.Context, byteCount int) error
 	// checkFunction is empty if the role cannot use amcheck.
 	checkFunction string
+	// filterSize bounds the bytes of amcheck's Bloom filter, and filterFill is the fraction of the last one that was set.
+	filterSize int64
+	filterFill float64
 }
 
-func (s *Service) openIndexSession(ctx context.Context) (*indexSession, error) {
-	conn, err := postgres.Connect(ctx, s.env.GetDatabase(), "scrub")
+// open connects to the standby at standbyAddress, or to the server of database if that is empty.
+func (s *indexSession) open(ctx context.Context, database postgres.Database, standbyAddress string) (err error) {
+	database.OnNotice, s.filterSize = s.recordNotice, maxFilterSize
+	if standbyAddress == "" {
+		s.conn, err = postgres.Connect(ctx, database, "scrub")
+	} else {
+		s.conn, err = postgres.ConnectToStandby(ctx, database, standbyAddress, "scrub")
+	}
 	if err != nil {
-		return nil, err
+		return err
 	}
-	session := &indexSession{conn: conn, isBlocking: s.isBlockingDDL}
-	if err := session.prepare(ctx); err != nil {
-		postgres.Close(conn)
-		return nil, fmt.Errorf("look for amcheck: %w", err)
+	if err := s.prepare(ctx); err != nil {
+		s.close()
+		return fmt.Errorf("look for amcheck: %w", err)
 	}
-	return session, nil
+	return nil
+}
+
+func (s *indexSession) isOpen() bool { return s.conn != nil && !s.conn.IsClosed() }
+
+func (s *indexSession) close() {
+	if s.conn != nil {
+		postgres.Close(s.conn)
+	}
 }
 
 func (s *Service) isBlockingDDL(ctx context.Context, backendID uint32) (isBlocking bool) {
@@ -88,20 +112,11 @@ func (s *indexSession) prepare(ctx context.Context) error {
 		s.checkFunction = ""
 		return nil
 	}
-	return err
-}
-
-// waitForRate applies the operator's limit to the whole table beforehand, and returns the table's size. The governor
-// cannot pause a single statement, and would take bytes that nothing reads yet for harmless reads.
-func (s *indexSession) waitForRate(
-	ctx context.Context, owner *scheduler, index indexDefinition,
-) (sizeBytes int64, err error) {
-	const sizeSQL = "SELECT coalesce(pg_relation_size($1::oid), 0), coalesce(pg_relation_size($2::oid), 0)"
-	var indexBytes int64
-	if err := s.conn.QueryRow(ctx, sizeSQL, index.TableOID, index.OID).Scan(&sizeBytes, &indexBytes); err != nil {
-		return 0, err
+	if postgres.IsLibraryError(err) {
+		// Each check fails with this error, and reports it.
+		return nil
 	}
-	return sizeBytes, owner.foregroundLimiter.WaitForBytes(ctx, int(sizeBytes+indexBytes))
+	return err
 }
 
 // hasIndexFile distinguishes damage from a dropped index, which raises an internal error too.
@@ -109,13 +124,6 @@ func (s *indexSession) hasIndexFile(ctx context.Context, file indexFile) (isPres
 	const presenceSQL = "SELECT EXISTS (SELECT FROM pg_class WHERE oid = $1 AND relfilenode = $2)"
 	err = s.conn.QueryRow(ctx, presenceSQL, file.OID, file.FileNode).Scan(&isPresent)
 	return isPresent, err
-}
-
-// checkIndex verifies the structure of a B-tree, and that it has an entry for every row of its table.
-func (s *indexSession) checkIndex(ctx context.Context, index indexDefinition) error {
-	return s.runYielding(
-		ctx, index, fmt.Sprintf("SELECT %s(%d::pg_catalog.regclass, true)", s.checkFunction, index.OID),
-	)
 }
 
 // isUnresolvedName reports whether checkIndex failed on a name in a function of the index. Some minor releases before
@@ -141,6 +149,7 @@ func (s *indexSession) runStatement(ctx context.Context, index indexDefinition, 
 	if _, err := s.conn.Exec(ctx, setPathSQL, index.TableOID); err != nil {
 		return err
 	}
+	defer stage.Enter(ctx, stage.WaitDatabase)()
 	err := s.conn.PgConn().Exec(ctx, statement).Close()
 	_, resetErr := s.conn.Exec(ctx, "RESET search_path")
 	return cmp.Or(postgres.RedactError(err), resetErr)
@@ -154,7 +163,7 @@ func (s *indexSession) runYielding(parent context.Context, index indexDefinition
 	defer cancel(nil)
 	backendID := s.conn.PgConn().PID()
 	polls.Go(func() {
-		for host.Sleep(ctx, lockPollInterval) == nil {
+		for pollTime := time.Now(); waitForNextPoll(ctx, &pollTime) == nil; {
 			// The end of the statement must not close the connection of a running poll.
 			if s.isBlocking(parent, backendID) {
 				cancel(errYieldedLock)
@@ -163,4 +172,12 @@ func (s *indexSession) runYielding(parent context.Context, index indexDefinition
 	})
 	err := s.runStatement(ctx, index, statement)
 	return cmp.Or(context.Cause(ctx), err)
+}
+
+// waitForNextPoll takes the start of the previous poll in pollTime, and sets it to that of the next.
+func waitForNextPoll(ctx context.Context, pollTime *time.Time) error {
+	const maxInterval = 10 * lockPollInterval
+	err := host.Sleep(ctx, min(max(lockPollInterval, idleTimeFactor*time.Since(*pollTime)), maxInterval))
+	*pollTime = time.Now()
+	return err
 }

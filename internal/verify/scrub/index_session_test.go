@@ -36,40 +36,37 @@ func TestIndexSessionChecksWithoutAnExtensionAndYieldsToDDL(t *testing.T) {
 			require.NoError(t, err)
 			defer pool.Close()
 			openSession := func(dsn string) *indexSession {
-				conn, err := postgres.Connect(t.Context(), postgres.Database{DSN: dsn}, "test")
-				require.NoError(t, err)
-				t.Cleanup(func() { postgres.Close(conn) })
-				session := &indexSession{conn: conn, isBlocking: (&Service{pool: pool}).isBlockingDDL}
-				require.NoError(t, session.prepare(t.Context()))
+				session := openTestSession(t, dsn, "")
+				session.isBlocking = (&Service{pool: pool}).isBlockingDDL
 				return session
 			}
-			index := indexDefinition{
-				Name: "public.item_key", TableOID: pgtest.QueryValue[uint32](t, dsn, "SELECT 'item'::regclass::oid"),
-			}
-			index.OID = pgtest.QueryValue[uint32](t, dsn, "SELECT 'item_key'::regclass::oid")
+			index := findItemIndex(t, dsn)
 			roleDSN := server.GetRoleDSN("migrator", "secret")
 
 			session := openSession(dsn)
-			require.NoError(t, session.checkIndex(t.Context(), index))
+			require.NoError(t, session.checkIndex(t.Context(), index, &checkProgress{}))
 			require.Empty(t, openSession(roleDSN).checkFunction)
 			pgtest.Exec(t, dsn, "UPDATE behavior SET increment = 1")
-			require.True(t, isDamage(session.checkIndex(t.Context(), index)))
+			require.True(t, postgres.IsCorruption(session.checkIndex(t.Context(), index, &checkProgress{})))
 			pgtest.Exec(
 				t, dsn,
 				"CREATE EXTENSION amcheck; GRANT EXECUTE ON FUNCTION bt_index_check(regclass, boolean) TO migrator",
 			)
-			require.True(t, isDamage(openSession(roleDSN).checkIndex(t.Context(), index)))
+			require.True(t, postgres.IsCorruption(openSession(roleDSN).checkIndex(t.Context(), index, &checkProgress{})))
 
 			pgtest.Exec(t, dsn, "UPDATE behavior SET delay_seconds = 600")
-			rebuildErr := make(chan error, 1)
-			go func() { rebuildErr <- session.rebuildIndex(t.Context(), index) }()
-			for !pgtest.QueryValue[bool](
-				t, dsn, "SELECT EXISTS (SELECT FROM pg_stat_activity WHERE wait_event = 'PgSleep')",
-			) {
-				time.Sleep(10 * time.Millisecond)
+			requireYield := func(ddl string, run func() error) {
+				runErr := make(chan error, 1)
+				go func() { runErr <- run() }()
+				require.NoError(t, server.WaitUntil(t.Context(), "EXISTS (SELECT FROM pg_stat_activity WHERE wait_event = 'PgSleep')"))
+				pgtest.Exec(t, dsn+"&lock_timeout=60s", ddl)
+				require.ErrorIs(t, <-runErr, errYieldedLock)
 			}
-			pgtest.Exec(t, dsn, "ALTER TABLE item ADD note text")
-			require.ErrorIs(t, <-rebuildErr, errYieldedLock)
+			requireYield("CREATE INDEX CONCURRENTLY ON behavior (delay_seconds)", func() error {
+				return session.checkIndex(t.Context(), index, &checkProgress{})
+			})
+			session = openSession(dsn)
+			requireYield("ALTER TABLE item ADD note text", func() error { return session.rebuildIndex(t.Context(), index) })
 			const invalidCountSQL = "SELECT count(*) FROM pg_index WHERE NOT indisvalid"
 			require.Equal(t, 1, pgtest.QueryValue[int](t, dsn, invalidCountSQL))
 			require.NoError(t, DropLeftoverIndexes(t.Context(), openSession(dsn).conn, "public.item"))

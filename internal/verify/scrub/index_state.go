@@ -55,6 +55,8 @@ type indexRecord struct {
 	attemptTime, retryTime time.Time
 	// limitation says why the index cannot be checked, and failure why the last attempt had no result.
 	limitation, failure string
+	// progress is that of an interrupted check.
+	progress checkProgress
 }
 
 // indexState is the content of indexFileName.
@@ -64,9 +66,11 @@ type indexState struct {
 	Indexes  []indexRecord `json:"indexes"`
 	// RebuiltTable is the SQL name of a table on which an interrupted rebuild may have left an invalid index.
 	RebuiltTable string `json:"rebuilt_table,omitempty"`
+	// HasBoundedMissRate is false in the file of release 63c854af, whose check of a large B-tree missed most damage.
+	HasBoundedMissRate bool `json:"has_bounded_miss_rate"`
 }
 
-// IndexFinding describes an index that a Request could not confirm as intact.
+// IndexFinding describes an index that is not confirmed as intact.
 type IndexFinding struct {
 	Name string `json:"name"`
 	// IsDamaged is true also if IsRebuilt.
@@ -112,10 +116,13 @@ func (s *indexState) replaceIndexes(definitions []indexDefinition, listedAt time
 		if !isKnown {
 			record.VerifiedAt, hasChanged = s.ListedAt, true
 		}
+		if isKnown && !s.HasBoundedMissRate && definition.AccessMethod == "btree" {
+			record.VerifiedAt, hasChanged = time.Time{}, true
+		}
 		record.indexDefinition = definition
 		records[position] = record
 	}
-	s.Indexes, s.ListedAt = records, listedAt
+	s.Indexes, s.ListedAt, s.HasBoundedMissRate = records, listedAt, true
 	return hasChanged
 }
 
@@ -148,8 +155,11 @@ func (r *indexRecord) describeDamage() readiness.Condition {
 	return condition
 }
 
-// listConditions returns why the indexes keep the copy from becoming the primary.
-func (s *indexState) listConditions(server serverStorage, maxAge time.Duration) (conditions []readiness.Condition) {
+// listConditions returns why the indexes keep the copy from becoming the primary. All indexes that await a check share
+// one condition, which is a copy of unchecked.
+func (s *indexState) listConditions(
+	server serverStorage, maxAge time.Duration, unchecked readiness.Condition,
+) (conditions []readiness.Condition) {
 	var uncheckedNames []string
 	for position := range s.Indexes {
 		switch record := &s.Indexes[position]; {
@@ -163,11 +173,9 @@ func (s *indexState) listConditions(server serverStorage, maxAge time.Duration) 
 		}
 	}
 	if len(uncheckedNames) > 0 {
-		conditions = append(conditions, readiness.Condition{
-			Kind: readiness.KindIndex, IsTargetOnly: true, Remedy: "wait for the scrub",
-			Message: fmt.Sprintf("the scrub has yet to check %s, such as %s",
-				english.Plural(len(uncheckedNames), "index", "indexes"), uncheckedNames[0]),
-		})
+		unchecked.Kind, unchecked.Message = readiness.KindIndex, fmt.Sprintf("the scrub has yet to check %s, such as %s",
+			english.Plural(len(uncheckedNames), "index", "indexes"), uncheckedNames[0])
+		conditions = append(conditions, unchecked)
 	}
 	return conditions
 }

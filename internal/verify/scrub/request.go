@@ -31,6 +31,8 @@ type Request struct {
 	Table string `json:"table,omitempty"`
 	// IsComplete includes the PostgreSQL indexes and the standbys.
 	IsComplete bool `json:"is_complete,omitempty"`
+	// IncludesLargeIndexes permits checks that hold a long snapshot at the primary site.
+	IncludesLargeIndexes bool `json:"includes_large_indexes,omitempty"`
 }
 
 // Progress is the state of a Request on one copy.
@@ -184,7 +186,12 @@ func (s *scheduler) addFindings(updated *request, tables []digestindex.Table) {
 	progress.Indexes, areIndexesDone = s.indexChecker.listFindings(updated)
 	isWaiting := func(standby *standbyScrubber) bool { return !standby.hasAnswered(updated, tables) }
 	progress.IsDone = progress.IsDone && areIndexesDone && !slices.ContainsFunc(s.standbys, isWaiting)
-	progress.Standbys = s.describeStandbys()
+	for _, standby := range s.standbys {
+		if status, isStandby := standby.getStatus(); isStandby {
+			status.UncheckedIndexes = standby.listUncheckedIndexes(updated.startTime)
+			progress.Standbys = append(progress.Standbys, status)
+		}
+	}
 }
 
 // getRequestTime returns the start of the latest unfinished complete request that includes table, or zero.

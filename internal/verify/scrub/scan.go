@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgxpool"
 
@@ -182,7 +181,11 @@ func (r *scanReader) readBisecting(
 		if err := r.reader.ExplainSizeError(ctx, readError); !isDamage(err) {
 			return nil, err
 		}
-		return []int{start}, r.rollBackRead(ctx)
+		if err := r.rollBackRead(ctx); err != nil || postgres.IsCorruption(readError) {
+			return []int{start}, err
+		}
+		// An error that also occurs without any row is no evidence about the rows.
+		return []int{start}, r.reader.ReadPages(ctx, 0, 0, func([]change.Value) error { return nil })
 	}
 	middle := (start + end) / 2
 	firstHalf, err := r.readBisecting(ctx, chunk, start, middle, read)
@@ -198,11 +201,7 @@ func (r *scanReader) rollBackRead(ctx context.Context) error {
 	return err
 }
 
-// isDamage reports whether err is one that a plain SELECT raises only for invalid stored bytes: a
-// failed checksum or read, a missing TOAST chunk or commit status, or a value that cannot be printed. The last
-// also holds for an intact row that is too large; see snapshot.Reader.ExplainSizeError.
-func isDamage(err error) bool {
-	code := postgres.GetSQLState(err)
-	return pgerrcode.IsInternalError(code) || pgerrcode.IsDataException(code) ||
-		code == pgerrcode.IOError || code == pgerrcode.UndefinedFile || code == pgerrcode.ProgramLimitExceeded
-}
+// isDamage reports whether err is one that a plain SELECT raises for invalid stored bytes: a failed checksum or read, a
+// missing TOAST chunk or commit status, or a value that cannot be printed. The last also holds for an intact row that is
+// too large; see snapshot.Reader.ExplainSizeError.
+func isDamage(err error) bool { return postgres.IsCorruption(err) || postgres.IsValueError(err) }

@@ -24,7 +24,8 @@ const (
 const serverQuery = `
 	SELECT concat_ws('/', (pg_control_system()).system_identifier, left(pg_walfile_name(pg_current_wal_lsn()), 8),
 			pg_postmaster_start_time()),
-		clock_timestamp() - pg_postmaster_start_time()`
+		clock_timestamp() - pg_postmaster_start_time(), current_setting('data_checksums')::boolean,
+		pg_size_bytes(current_setting('shared_buffers'))`
 
 // serverStorage says which reads are evidence about the storage of the copy's current server.
 type serverStorage struct {
@@ -32,6 +33,9 @@ type serverStorage struct {
 	Identity string `json:"identity"`
 	// ValidFrom is, by the agent's clock, the earliest start of such a read.
 	ValidFrom time.Time `json:"valid_from"`
+
+	hasChecksums      bool
+	sharedBuffersSize int64
 }
 
 // isCoveredBy reports whether a read that began at readTime is evidence. A time in the future is not, because
@@ -58,13 +62,16 @@ func (s *Service) watchServer(ctx context.Context) error {
 
 	var identity string
 	var uptime time.Duration
-	if err := conn.QueryRow(ctx, serverQuery).Scan(&identity, &uptime); err != nil {
+	var hasChecksums bool
+	var sharedBuffersSize int64
+	if err := conn.QueryRow(ctx, serverQuery).Scan(&identity, &uptime, &hasChecksums, &sharedBuffersSize); err != nil {
 		return fmt.Errorf("identify the server: %w", err)
 	}
 	storage, err := s.recordServer(identity, uptime)
 	if err != nil {
 		return err
 	}
+	storage.hasChecksums, storage.sharedBuffersSize = hasChecksums, sharedBuffersSize
 	defer s.publishServer(serverStorage{})
 	for !time.Now().Before(storage.ValidFrom) {
 		s.publishServer(storage)

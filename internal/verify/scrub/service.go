@@ -16,6 +16,7 @@ import (
 
 	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/internal/platform/host"
+	"lagproof.dev/lagproof/internal/platform/stage"
 	"lagproof.dev/lagproof/internal/platform/throttle"
 	"lagproof.dev/lagproof/internal/topology"
 	"lagproof.dev/lagproof/internal/verify/hasher"
@@ -46,7 +47,7 @@ func New(env *host.Environment, copyHasher *hasher.Service, governor *throttle.G
 	if err != nil {
 		return nil, err
 	}
-	pool, err := postgres.NewPool(env.GetDatabase(), "scrub", env.Config.Scrub.Workers)
+	pool, err := postgres.NewPool(env.GetStageDatabase(stage.Scrub), "scrub", env.Config.Scrub.Workers)
 	if err != nil {
 		return nil, err
 	}
@@ -55,6 +56,7 @@ func New(env *host.Environment, copyHasher *hasher.Service, governor *throttle.G
 	}
 	service.registerMetrics()
 	RunEndpoint.Handle(env.Server, service.handleRequest)
+	UncheckedIndexesEndpoint.Handle(env.Server, service.listUncheckedIndexes)
 	generateEndpoint.Handle(env.Server, service.generateValues)
 	return service, nil
 }
@@ -67,6 +69,11 @@ func (s *Service) Run(ctx context.Context) error {
 	host.RunWithRetry(ctx, s.env.Logger, "scrub", s.runScheduler)
 	group.Wait()
 	return nil
+}
+
+func (s *Service) isPrimary() bool {
+	state, _ := s.env.Topology.Get()
+	return state.PrimarySite == s.env.Node.Site
 }
 
 func (s *Service) runScheduler(ctx context.Context) error {

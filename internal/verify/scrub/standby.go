@@ -17,6 +17,7 @@ import (
 	"lagproof.dev/lagproof/internal/pg/catalog"
 	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/internal/platform/host"
+	"lagproof.dev/lagproof/internal/platform/stage"
 	"lagproof.dev/lagproof/internal/readiness"
 	"lagproof.dev/lagproof/internal/verify/digestindex"
 )
@@ -41,6 +42,8 @@ type StandbyStatus struct {
 	Damage     []StandbyDamage `json:"damage,omitempty"`
 	// DamagedIndexes are qualified and quoted for SQL.
 	DamagedIndexes []string `json:"damaged_indexes,omitempty"`
+	// UncheckedIndexes has the B-trees for which the last check had no result. Only a Progress lists them.
+	UncheckedIndexes []IndexFinding `json:"unchecked_indexes,omitempty"`
 	// Error says why the standby is not being read.
 	Error string `json:"error,omitempty"`
 }
@@ -100,6 +103,10 @@ type standbyTable struct {
 	// IndexesCheckedAt is the start of the last check of the table's B-trees, which found DamagedIndexes.
 	IndexesCheckedAt time.Time `json:"indexes_checked_at,omitzero"`
 	DamagedIndexes   []string  `json:"damaged_indexes,omitempty"`
+	// DamagedFileNodes corresponds to DamagedIndexes by index. The file of release 63c854af lacks it.
+	DamagedFileNodes []uint32 `json:"damaged_file_nodes,omitempty"`
+	// uncheckedIndexes are those for which the last check had no result.
+	uncheckedIndexes []IndexFinding
 }
 
 // getRepairedCount returns the number of damaged rows that the leader has had, or 0 while one of them is not repaired.
@@ -232,7 +239,10 @@ func (s *standbyScrubber) isDue(table digestindex.Table) bool {
 }
 
 func (s *standbyScrubber) compareTables(ctx context.Context, tables []digestindex.Table) error {
-	database := s.service.env.GetDatabase()
+	ctx, worker := stage.StartWorker(ctx, stage.Scrub)
+	defer worker.Stop()
+	worker.Set(stage.WaitDatabase)
+	database := s.service.env.GetStageDatabase(stage.Scrub)
 	standby, err := postgres.ConnectToStandby(ctx, database, s.address, "scrub")
 	if err != nil {
 		return err
@@ -251,8 +261,8 @@ func (s *standbyScrubber) compareTables(ctx context.Context, tables []digestinde
 	if err := comparer.waitForReplay(ctx); err != nil {
 		return err
 	}
-	checker := &standbyIndexChecker{scrubber: s, comparer: comparer}
-	defer checker.close()
+	checker := newStandbyIndexChecker(s, comparer)
+	defer checker.session.close()
 	var firstErr error
 	for _, table := range tables {
 		if !s.isDue(table) {
@@ -404,6 +414,18 @@ func (s *standbyScrubber) getStatus() (StandbyStatus, bool) {
 		status.Error = s.err.Error()
 	}
 	return status, !errors.Is(s.err, postgres.ErrNotStandby)
+}
+
+// listUncheckedIndexes returns those of the checks since startTime.
+func (s *standbyScrubber) listUncheckedIndexes(startTime time.Time) (findings []IndexFinding) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, oid := range slices.Sorted(maps.Keys(s.tables)) {
+		if record := s.tables[oid]; !record.IndexesCheckedAt.Before(startTime) {
+			findings = append(findings, record.uncheckedIndexes...)
+		}
+	}
+	return findings
 }
 
 // listConditions returns why a failover to this host could give wrong results after a cutover to the copy.

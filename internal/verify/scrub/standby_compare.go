@@ -105,7 +105,8 @@ func (c *pageComparer) readStandbyAfterReplay(
 	}
 	versions, err := c.readVersions(ctx, c.standby, table, pages)
 	if isDamage(err) {
-		return nil, nil
+		// An error that also occurs without any row is no evidence about the rows.
+		return c.readVersions(ctx, c.standby, table, digestindex.PageRange{})
 	}
 	return versions, err
 }

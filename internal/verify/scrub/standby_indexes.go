@@ -10,72 +10,103 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	"lagproof.dev/lagproof/internal/pg/postgres"
+	"lagproof.dev/lagproof/internal/platform/stage"
 	"lagproof.dev/lagproof/internal/verify/digestindex"
 )
 
 // isReplayBlockedSQL is true while a standby's replay waits for a query, which it cancels after
 // max_standby_streaming_delay.
-const isReplayBlockedSQL = `
+var isReplayBlockedSQL = `
 	SELECT EXISTS (
-		SELECT FROM pg_stat_activity
+		SELECT FROM ` + postgres.FormatActivity("pg_stat_get_backend_dbid(backend_id) = 0") + `
 		WHERE backend_type = 'startup' AND (wait_event_type = 'Lock' OR wait_event LIKE 'RecoveryConflict%'))`
 
 // standbyIndexChecker checks the B-trees of one standby during one round. It connects on demand.
 type standbyIndexChecker struct {
 	scrubber *standbyScrubber
 	comparer *pageComparer
-	session  *indexSession
+	session  indexSession
 }
 
-// isDue is true for a table with a damaged index in every round, so that a rebuild clears the finding.
+func newStandbyIndexChecker(scrubber *standbyScrubber, comparer *pageComparer) *standbyIndexChecker {
+	checker := &standbyIndexChecker{scrubber: scrubber, comparer: comparer}
+	checker.session.isBlocking = checker.isReplayBlocked
+	checker.session.waitForBytes = scrubber.scheduler.foregroundLimiter.WaitForBytes
+	return checker
+}
+
+// isDue is true at the primary site only for a request.
 func (c *standbyIndexChecker) isDue(table digestindex.Table, record standbyTable) bool {
-	renewalAge := c.scrubber.service.env.Config.Scrub.MaxAge / passesPerMaxAge
-	return len(record.DamagedIndexes) > 0 || time.Since(record.IndexesCheckedAt.Round(0)).Abs() >= renewalAge ||
+	service := c.scrubber.service
+	renewalAge := service.env.Config.Scrub.MaxAge / passesPerMaxAge
+	return !service.isPrimary() && time.Since(record.IndexesCheckedAt.Round(0)).Abs() >= renewalAge ||
 		record.IndexesCheckedAt.Before(c.scrubber.scheduler.getRequestTime(table.Catalog.Name))
 }
 
-// checkTable updates the index fields of record. A check that would delay the standby's replay keeps its earlier
-// result.
+// checkTable updates the index fields of record. An index that it does not check stays damaged until it is rebuilt.
 func (c *standbyIndexChecker) checkTable(ctx context.Context, table digestindex.Table, record *standbyTable) error {
-	if !c.isDue(table, *record) {
+	isDue, startTime := c.isDue(table, *record), time.Now()
+	if !isDue && len(record.DamagedIndexes) == 0 {
 		return nil
 	}
-	startTime := time.Now()
 	indexes, err := queryIndexes(ctx, c.comparer.standby, table.Catalog.OID)
 	if err != nil {
 		return err
 	}
-	var damagedNames []string
+	next := *record
+	next.DamagedIndexes, next.DamagedFileNodes = nil, nil
+	if isDue {
+		next.IndexesCheckedAt, next.uncheckedIndexes = startTime, nil
+	}
 	for _, index := range indexes {
-		if index.AccessMethod != "btree" {
-			continue
-		}
-		isDamaged, err := c.checkIndex(ctx, index)
-		if errors.Is(err, errYieldedLock) || postgres.GetSQLState(err) == pgerrcode.SerializationFailure {
-			c.scrubber.service.env.Logger.Warn("the check of an index on a standby conflicts with its replay",
-				"address", c.scrubber.address, "index", index.Name)
-			isDamaged = slices.Contains(record.DamagedIndexes, index.Name)
-		} else if isUnresolvedName(err) {
-			isDamaged = slices.Contains(record.DamagedIndexes, index.Name)
-		} else if err != nil {
-			return fmt.Errorf("check index %s: %w", index.Name, err)
+		isDamaged := record.isIndexDamaged(index)
+		if isDue && index.AccessMethod == "btree" {
+			switch hasDamage, err := c.checkIndex(ctx, index); {
+			case err == nil:
+				isDamaged = hasDamage
+			case ctx.Err() != nil || !c.session.isOpen() && !isReplayConflict(err):
+				return fmt.Errorf("check index %s: %w", index.Name, err)
+			default:
+				next.uncheckedIndexes = append(next.uncheckedIndexes, IndexFinding{Name: index.Name, Reason: err.Error()})
+				c.scrubber.service.env.Logger.Warn("an index of a standby was not checked",
+					"address", c.scrubber.address, "index", index.Name, "error", err)
+			}
 		}
 		if isDamaged {
-			damagedNames = append(damagedNames, index.Name)
+			next.DamagedIndexes = append(next.DamagedIndexes, index.Name)
+			next.DamagedFileNodes = append(next.DamagedFileNodes, index.FileNode)
 		}
 	}
-	record.IndexesCheckedAt, record.DamagedIndexes = startTime, damagedNames
+	*record = next
 	return nil
 }
 
+func isReplayConflict(err error) bool {
+	return errors.Is(err, errYieldedLock) || postgres.GetSQLState(err) == pgerrcode.SerializationFailure
+}
+
+// isIndexDamaged reports whether the last check found damage in this build of index.
+func (r standbyTable) isIndexDamaged(index indexDefinition) bool {
+	if len(r.DamagedFileNodes) == 0 {
+		return slices.Contains(r.DamagedIndexes, index.Name)
+	}
+	return slices.Contains(r.DamagedFileNodes, index.FileNode)
+}
+
 func (c *standbyIndexChecker) checkIndex(ctx context.Context, index indexDefinition) (isDamaged bool, err error) {
-	if err := c.openSession(ctx); err != nil || c.session.checkFunction == "" {
+	if !c.session.isOpen() {
+		err = c.session.open(ctx, c.scrubber.service.env.GetStageDatabase(stage.Scrub), c.scrubber.address)
+	}
+	if err == nil && c.session.checkFunction == "" {
+		err = errAmcheckIsUnusable
+	}
+	if err == nil {
+		err = c.scrubber.scheduler.checkSnapshotAllowed(ctx, &c.session, index)
+	}
+	if err != nil {
 		return false, err
 	}
-	if _, err := c.session.waitForRate(ctx, c.scrubber.scheduler, index); err != nil {
-		return false, err
-	}
-	if err = c.session.checkIndex(ctx, index); !isDamage(err) {
+	if err = c.session.checkIndex(ctx, index, &checkProgress{}); !postgres.IsCorruption(err) {
 		return false, err
 	}
 	isDamaged, queryErr := c.session.hasIndexFile(ctx, index.indexFile)
@@ -86,28 +117,7 @@ func (c *standbyIndexChecker) checkIndex(ctx context.Context, index indexDefinit
 	return isDamaged, queryErr
 }
 
-func (c *standbyIndexChecker) openSession(ctx context.Context) error {
-	if c.session != nil && !c.session.conn.IsClosed() {
-		return nil
-	}
-	conn, err := postgres.ConnectToStandby(ctx, c.scrubber.service.env.GetDatabase(), c.scrubber.address, "scrub")
-	if err != nil {
-		return err
-	}
-	c.session = &indexSession{conn: conn, isBlocking: c.isReplayBlocked}
-	if err = c.session.prepare(ctx); err != nil {
-		c.close()
-	}
-	return err
-}
-
 func (c *standbyIndexChecker) isReplayBlocked(ctx context.Context, _ uint32) (isBlocked bool) {
 	_ = c.comparer.standby.QueryRow(ctx, isReplayBlockedSQL).Scan(&isBlocked)
 	return isBlocked
-}
-
-func (c *standbyIndexChecker) close() {
-	if c.session != nil {
-		postgres.Close(c.session.conn)
-	}
 }

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"lagproof.dev/lagproof/internal/dev/pgtest"
-	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/internal/schema/control"
 )
 
@@ -24,18 +23,14 @@ func TestIndexCheckOnAStandbyYieldsToReplay(t *testing.T) {
 			pgtest.Exec(t, server.DSN(), indexSessionSchema+"UPDATE behavior SET delay_seconds = 600")
 			standby := server.StartStandby(t)
 			require.NoError(t, standby.AlterSystem(t.Context(), "hot_standby_feedback", "off"))
-			conn, err := postgres.ConnectToStandby(t.Context(), postgres.Database{DSN: standby.DSN()},
-				standby.Address(), "test")
-			require.NoError(t, err)
-			defer postgres.Close(conn)
-			indexes, err := queryIndexes(t.Context(), conn, 0)
+			session := openTestSession(t, standby.DSN(), standby.Address())
+			indexes, err := queryIndexes(t.Context(), session.conn, 0)
 			require.NoError(t, err)
 			checker := &standbyIndexChecker{comparer: &pageComparer{standby: pgtest.Connect(t, standby.DSN())}}
-			session := &indexSession{conn: conn, isBlocking: checker.isReplayBlocked}
-			require.NoError(t, session.prepare(t.Context()))
+			session.isBlocking = checker.isReplayBlocked
 
 			result := make(chan error, 1)
-			go func() { result <- session.checkIndex(t.Context(), indexes[0]) }()
+			go func() { result <- session.checkIndex(t.Context(), indexes[0], &checkProgress{}) }()
 			const isRunningSQL = "SELECT EXISTS (SELECT FROM pg_stat_activity WHERE wait_event = 'PgSleep')"
 			for len(result) == 0 && !pgtest.QueryValue[bool](t, standby.DSN(), isRunningSQL) {
 				time.Sleep(10 * time.Millisecond)

@@ -1,14 +1,23 @@
 package scrub
 
 import (
+	"context"
+	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"lagproof.dev/lagproof/internal/platform/rpc"
 	"lagproof.dev/lagproof/internal/readiness"
 	"lagproof.dev/lagproof/internal/verify/digestindex"
 )
+
+// maxStatusIndexCount bounds Status.UncheckedIndexes.
+const maxStatusIndexCount = 20
+
+// UncheckedIndexesEndpoint returns every index that Status.UncheckedIndexCount counts.
+const UncheckedIndexesEndpoint rpc.Endpoint[struct{}, []IndexFinding] = "/scrub/unchecked-indexes"
 
 // Status describes the scrub of one copy.
 type Status struct {
@@ -31,6 +40,9 @@ type Status struct {
 	Conditions []readiness.Condition `json:"conditions,omitempty"`
 	// Warnings describe the damaged indexes and standbys, each with its remedy.
 	Warnings []string `json:"warnings,omitempty"`
+	// UncheckedIndexCount is the number of indexes without a current check or build. UncheckedIndexes has the first.
+	UncheckedIndexCount int            `json:"unchecked_index_count"`
+	UncheckedIndexes    []IndexFinding `json:"unchecked_indexes,omitempty"`
 
 	// oldestPassTime is ScrubbedAt among the tables that have had a pass.
 	oldestPassTime time.Time
@@ -49,11 +61,35 @@ var (
 	pausedCondition = readiness.Condition{
 		Kind: readiness.KindScrub, IsTargetOnly: true, Message: "the scrub is paused", Remedy: "run lagproof resume",
 	}
-	restartedCondition = readiness.Condition{
-		Kind: readiness.KindScrub, IsTargetOnly: true, Remedy: "wait for the scrub",
-		Message: "the scrub has not read every row since the server started or was promoted",
-	}
 )
+
+// newScrubCondition returns a condition, without a message, for reads that the scrub has yet to make. An acceptance of
+// it ends with the process of server.
+func (s *Service) newScrubCondition(server serverStorage) readiness.Condition {
+	return readiness.Condition{
+		Kind: readiness.KindScrub, IsTargetOnly: true, Remedy: "wait for the scrub",
+		Name: readiness.FormatName(readiness.KindScrub, s.env.Node.Site),
+	}.WithValues(server.Identity, server.Identity)
+}
+
+// describeRestart permits an acceptance only with data checksums, which make the server refuse a changed page.
+func (s *Service) describeRestart(server serverStorage) readiness.Condition {
+	condition := s.newScrubCondition(server)
+	condition.Message = "the scrub has not read every row since the server started or was promoted"
+	if !server.hasChecksums {
+		condition.Name, condition.ValueDigests = "", ""
+	}
+	return condition
+}
+
+func (s *Service) listUncheckedIndexes(context.Context, struct{}) ([]IndexFinding, error) {
+	running, _ := s.scheduler.Get()
+	if running == nil {
+		return nil, rpc.Errorf(rpc.CodeUnavailable, "the scrub is paused or has not started")
+	}
+	server, _ := s.server.Get()
+	return running.indexChecker.listUnchecked(server), nil
+}
 
 // GetStatus returns the current status.
 func (s *Service) GetStatus() Status {
@@ -70,26 +106,21 @@ func (s *Service) GetStatus() Status {
 	status.Conditions, status.Warnings = running.indexChecker.describeIndexes(server)
 	// A table without any pass blocks every cutover through the verdict.
 	if !status.oldestPassTime.IsZero() && !server.isCoveredBy(status.oldestPassTime) {
-		// The indexes wait for this.
-		status.Conditions = []readiness.Condition{restartedCondition}
+		// The checks of the indexes wait for this. Known damage has no name, so that no acceptance covers it.
+		hasName := func(condition readiness.Condition) bool { return condition.Name != "" }
+		status.Conditions = append([]readiness.Condition{s.describeRestart(server)},
+			slices.DeleteFunc(status.Conditions, hasName)...)
 	}
+	unchecked := running.indexChecker.listUnchecked(server)
+	status.UncheckedIndexCount, status.UncheckedIndexes = len(unchecked), unchecked[:min(len(unchecked), maxStatusIndexCount)]
 	for _, standby := range running.standbys {
 		status.Conditions = append(status.Conditions, standby.listConditions(status.repairedTables)...)
-	}
-	status.Standbys = running.describeStandbys()
-	for _, standby := range status.Standbys {
-		status.Warnings = append(status.Warnings, standby.DescribeDamage()...)
-	}
-	return status
-}
-
-func (s *scheduler) describeStandbys() (statuses []StandbyStatus) {
-	for _, standby := range s.standbys {
-		if status, isStandby := standby.getStatus(); isStandby {
-			statuses = append(statuses, status)
+		if described, isStandby := standby.getStatus(); isStandby {
+			status.Standbys = append(status.Standbys, described)
+			status.Warnings = append(status.Warnings, described.DescribeDamage()...)
 		}
 	}
-	return statuses
+	return status
 }
 
 // progressSample is the progress at the first observation of a round.

@@ -4,12 +4,12 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
 
 	"lagproof.dev/lagproof/internal/pg/postgres"
-	"lagproof.dev/lagproof/internal/platform/host"
 )
 
 const (
@@ -66,7 +66,7 @@ func (s *indexSession) runWithSwapGuard(ctx context.Context, rebuild func(contex
 // connected. It returns errYieldedLock if another backend, such as a concurrent index build, waits for guard.
 func releaseSwapGuard(ctx context.Context, guard *pgx.Conn, backendID uint32) error {
 	var oldTransactions []string
-	for host.Sleep(ctx, lockPollInterval) == nil {
+	for pollTime := time.Now(); waitForNextPoll(ctx, &pollTime) == nil; {
 		var isWaiting, isBlocking, hasDump bool
 		var transactions []string
 		_, err := guard.Exec(ctx, "SELECT pg_stat_clear_snapshot()")
