@@ -40,7 +40,7 @@ func (x *Index) applyChangeLocked(xid uint32, applied *change.Change) error {
 		case change.MarkerDDL:
 			x.catalog.markStale(xid)
 		case change.MarkerPrimaryRepair:
-			x.pending.repairXID = xid
+			x.pending.writer.repairXID = xid
 		}
 		return nil
 	}

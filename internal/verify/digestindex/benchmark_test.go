@@ -142,3 +142,28 @@ func (f *fixture) updateRows(checkpointCount, updatedRowCount int, appendKey fun
 	require.NoError(f, f.index.Flush())
 	f.index.store.rows.WaitForMerges()
 }
+
+// BenchmarkUpdateBesideScans keeps scanCount scans open during each checkpoint interval, as a scrub does.
+func BenchmarkUpdateBesideScans(b *testing.B) {
+	const rowCount, checkpointCount = 2_000_000, 10
+	for _, scanCount := range []int{0, 1, 24} {
+		b.Run(strconv.Itoa(scanCount), func(b *testing.B) {
+			f := newFixture(b, newTestTable("item", false))
+			f.buildTable(rowCount, keyFormats[0].appendKey)
+			reportCost(b, checkpointCount*benchmarkCheckpointChanges, func() {
+				for range checkpointCount {
+					scans := make([]*Scan, scanCount)
+					for index := range scans {
+						var err error
+						scans[index], _, err = f.beginScan(f.tables[0], f.getPosition())
+						require.NoError(b, err)
+					}
+					f.updateRows(1, rowCount, keyFormats[0].appendKey)
+					for _, scan := range scans {
+						scan.Close()
+					}
+				}
+			})
+		})
+	}
+}

@@ -112,14 +112,29 @@ func (w *rowWriter) openGap(t *table, evidence GapEvidence) error {
 	return nil
 }
 
-// countExpectedRows adds an operation of the feed to Gap.ExpectedRowCount.
-func (t *table) countExpectedRows(oldLookup, newLookup lookup) {
+// amendKeyedWrite adjusts a write of the feed to a table whose gap is open.
+func (g *Gap) amendKeyedWrite(write *keyedWrite, passNumber uint32) {
 	switch {
-	case !t.Gap.IsOpen():
-	case oldLookup.key == nil:
-		t.Gap.ExpectedRowCount++
-	case newLookup.key == nil:
-		t.Gap.ExpectedRowCount--
+	case write.oldKey == nil:
+		g.ExpectedRowCount++
+	case write.newKey == nil:
+		g.ExpectedRowCount--
+	case write.operation.isPartial:
+		// The gap may have changed the values that the update kept.
+		write.next.isQueued = write.next.isQueued || write.oldRow.isQueued || write.oldRow.pass != passNumber
+	}
+}
+
+// amendKeylessWrite is amendKeyedWrite for a table without a key.
+func (g *Gap) amendKeylessWrite(write *keylessWrite) {
+	g.ExpectedRowCount += write.increment
+	previous := &write.previous
+	write.isOfDamagedRow = previous.origin.IsDamage() && previous.origin != originAbsentAfterGap
+	if g.IsCounted {
+		write.next.count = previous.count + write.increment
+	} else if write.increment < 0 {
+		// Until the gap pass merges its counts, the deleted row may be one that the gap inserted.
+		write.next.count = previous.count
 	}
 }
 

@@ -126,7 +126,7 @@ func newIndex(store *store, secret []byte) *Index {
 	x.rows = rowStore{store: store, cache: rowCache{maxSize: maxRowCacheSize}}
 	x.trees = treeStore{state: &x.state, tables: newTableSet(), active: newWriteSet()}
 	x.writer = rowWriter{rows: &x.rows, trees: &x.trees, damage: x.damageLog, scrubSignal: x.scrubSignal}
-	x.pending = pendingBatch{writer: &x.writer, hasher: x.hasher}
+	x.pending = pendingBatch{writer: &operationWriter{rowWriter: &x.writer, hasher: x.hasher}, hasher: x.hasher}
 	x.catalog = catalogTracker{
 		state: &x.state, trees: &x.trees, pending: &x.pending, factory: x.factory,
 		droppedFileNodes: map[uint32][]uint32{},

@@ -31,7 +31,7 @@ func (s *Scan) MergePages(chunk *Chunk, pages PageRange, unreadablePageCount int
 
 func (s *Scan) updateTable(modify func(*table) error) error {
 	return s.index.updateTable(s.tableID, func(t *table) error {
-		if s.size > maxScanSize {
+		if s.start < s.writes.start {
 			return ErrSnapshotTooOld
 		}
 		return modify(t)
@@ -40,17 +40,13 @@ func (s *Scan) updateTable(modify func(*table) error) error {
 
 // rollForwardLocked completes, or checks, the changed rows that still have values of a row of chunk.
 func (s *Scan) rollForwardLocked(t *table, chunk *Chunk) error {
-	currentKeys := map[string]string{}
-	for key, changed := range s.changedKeys {
-		if changed.sourceKey != "" {
-			currentKeys[changed.sourceKey] = key
-		}
-	}
 	var lookups []lookup
 	var sources []*storedRow
-	for index := 0; index < len(chunk.lookups) && len(currentKeys) > 0; index++ {
-		if key, isFound := currentKeys[string(chunk.lookups[index].key)]; isFound && !chunk.rows[index].isKeyOnly {
-			lookups, sources = append(lookups, t.newLookup([]byte(key))), append(sources, &chunk.rows[index])
+	var images []rowhash.Image
+	for index, read := range chunk.lookups {
+		if changed := s.findChange(read.key); changed != nil && changed.currentKey != nil && !chunk.rows[index].isKeyOnly {
+			lookups, sources = append(lookups, t.newLookup(changed.currentKey)), append(sources, &chunk.rows[index])
+			images = append(images, changed.image)
 		}
 	}
 	x := s.index
@@ -59,7 +55,7 @@ func (s *Scan) rollForwardLocked(t *table, chunk *Chunk) error {
 	}
 	for index, fetched := range lookups {
 		if previous := x.rows.getRow(fetched); !previous.hasDuplicate {
-			image := rowhash.AppendMerged(nil, s.changedKeys[string(fetched.key)].image, sources[index].image)
+			image := rowhash.AppendMerged(nil, images[index], sources[index].image)
 			stored := storedRow{
 				digest: x.hasher.HashImage(t.Layout, image), image: image, isWide: true,
 				isUnreadable: sources[index].isUnreadable,
@@ -94,7 +90,7 @@ func (s *Scan) MergeKeys(chunk *Chunk, keys []change.Tuple) error {
 		}
 		for _, fetched := range lookups {
 			previous := x.rows.getRow(fetched)
-			stored, changed := storedRows[string(fetched.key)], s.changedKeys[string(fetched.key)]
+			stored, changed := storedRows[string(fetched.key)], s.findChange(fetched.key)
 			next := t.recordTransition(t.getScrubState().decideKeyRead(&previous, stored, changed))
 			x.writer.putRow(t, fetched, &previous, &next)
 		}
@@ -130,7 +126,7 @@ func (s *Scan) decidePageRead(t *table, key []byte, previous *row, stored *store
 	if t.IsKeyless() {
 		return decideKeylessPageRead(t.carryKeylessRow(key, previous), stored)
 	}
-	return t.getScrubState().decidePageRead(previous, stored, s.changedKeys[string(key)])
+	return t.getScrubState().decidePageRead(previous, stored, s.findChange(key))
 }
 
 func (s *TableState) getScrubState() scrubState {

@@ -87,6 +87,12 @@ func (r *row) hasDigest() bool { return !r.isQueued || r.hasDuplicate }
 
 func (r *row) getSum() hashtree.Sum { return hashtree.NewSum(r.digest, r.count) }
 
+// needsImage reports whether the row that replaces previous may have an out-of-line value. storesImages is the
+// table's.
+func needsImage(isWide, storesImages bool, previous *row) bool {
+	return isWide || storesImages || previous.keepsImage
+}
+
 func getFlag(isSet bool, flag byte) byte {
 	if isSet {
 		return flag

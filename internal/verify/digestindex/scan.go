@@ -1,19 +1,11 @@
 package digestindex
 
 import (
-	"bytes"
 	"errors"
 	"slices"
 
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/pg/snapshot"
-	"lagproof.dev/lagproof/internal/verify/digest/rowhash"
-)
-
-const (
-	// maxScanSize bounds the memory in which a Scan tracks concurrent changes.
-	maxScanSize        = 24 << 20
-	changedKeyOverhead = 160
 )
 
 // ErrSnapshotTooOld reports that rows must be read again in a new snapshot.
@@ -25,22 +17,16 @@ type Scan struct {
 	index    *Index
 	tableID  TableID
 	snapshot snapshot.Snapshot
-	// The other fields are guarded by the index's mutex. trackedKeys is nil if every key is tracked.
-	trackedKeys map[string]bool
-	changedKeys map[string]*changedKey
-	size        int
+	// writes has the changes from event number start on. The index's mutex guards both.
+	writes *writeLog
+	start  int
 }
 
-// changedKey describes a key that a transaction outside the snapshot has changed.
-type changedKey struct {
-	// visibleRow is the index entry before the first such change, without its image.
-	visibleRow row
-	// isUpdatedInPlace is true if each change was an update that kept the key.
-	isUpdatedInPlace bool
-	// If the current row still has values of a row in the snapshot, sourceKey is the key of that row, and
-	// image is the current image with those columns unknown.
-	sourceKey string
-	image     rowhash.Image
+// scanSet holds the open scans of one table.
+type scanSet struct {
+	open []*Scan
+	// shared is the log of each scan that is not limited to keys. It is nil if there is none.
+	shared *writeLog
 }
 
 // BeginScan must be called at once after readSnapshot is taken, and the Scan must be closed. It returns
@@ -60,8 +46,11 @@ func (x *Index) BeginScan(id TableID, readSnapshot snapshot.Snapshot) (*Scan, er
 		x.trees.markDirty(t)
 		t.beginPass()
 	}
-	scan := &Scan{index: x, tableID: id, snapshot: readSnapshot, changedKeys: map[string]*changedKey{}}
-	t.scans = append(t.scans, scan)
+	if t.scans.shared == nil {
+		t.scans.shared = newWriteLog(nil)
+	}
+	scan := &Scan{index: x, tableID: id, snapshot: readSnapshot, writes: t.scans.shared, start: t.scans.shared.getEnd()}
+	t.scans.open = append(t.scans.open, scan)
 	return scan, nil
 }
 
@@ -70,60 +59,52 @@ func (s *Scan) Close() {
 	s.index.mutex.Lock()
 	defer s.index.mutex.Unlock()
 	if t := s.index.trees.tables.byID[s.tableID]; t != nil {
-		t.scans = slices.DeleteFunc(t.scans, func(other *Scan) bool { return other == s })
+		t.scans.open = slices.DeleteFunc(t.scans.open, func(other *Scan) bool { return other == s })
+		t.scans.trimSharedLog()
 	}
 }
 
-// LimitToKeys stops the tracking of rows with other keys, so that a slow read of keys cannot exceed maxScanSize.
+// LimitToKeys stops the tracking of rows with other keys, so that a slow read of keys cannot exceed maxWriteLogSize.
 func (s *Scan) LimitToKeys(keys []change.Tuple) error {
 	return s.updateTable(func(t *table) error {
 		lookups, err := t.encodeKeys(keys)
-		s.trackedKeys = map[string]bool{}
+		trackedKeys := map[string]bool{}
 		for _, tracked := range lookups {
-			s.trackedKeys[string(tracked.key)] = true
+			trackedKeys[string(tracked.key)] = true
 		}
+		s.writes, s.start = s.writes.selectKeys(s.start, trackedKeys), 0
+		t.scans.trimSharedLog()
 		return err
 	})
 }
 
-func (s *Scan) isTracked(key []byte) bool {
-	return s.trackedKeys == nil || s.trackedKeys[string(key)] || s.changedKeys[string(key)] != nil
+func (s *Scan) findChange(key []byte) *changedKey {
+	return s.writes.findChange(key, s.start, &s.snapshot)
 }
 
-// recordChange tracks an operation outside the snapshot. oldRow and replacedRow are the entries that
-// oldKey and newKey had before it. An insert has no oldKey and a delete has no newKey.
-func (s *Scan) recordChange(resolved *operation, oldKey []byte, oldRow *row, newKey []byte, replacedRow *row) {
-	if s.size > maxScanSize || !s.isTracked(oldKey) && !s.isTracked(newKey) {
-		return
+// trimSharedLog discards the events that no scan needs. The scans are in the order of their start.
+func (s *scanSet) trimSharedLog() {
+	if index := slices.IndexFunc(s.open, func(scan *Scan) bool { return scan.writes == s.shared }); index >= 0 {
+		s.shared.discardBefore(s.open[index].start)
+	} else {
+		s.shared = nil
 	}
-	var source changedKey
-	keepsKey := bytes.Equal(oldKey, newKey)
-	if oldKey != nil {
-		changed := s.trackKey(oldKey, oldRow)
-		source = *changed
-		s.size -= len(changed.image)
-		changed.sourceKey, changed.image, changed.isUpdatedInPlace = "", nil, changed.isUpdatedInPlace && keepsKey
-	}
-	if newKey == nil {
-		return
-	}
-	changed := s.trackKey(newKey, replacedRow)
-	changed.sourceKey, changed.image, changed.isUpdatedInPlace = "", nil, changed.isUpdatedInPlace && keepsKey
-	if resolved.isPartial && source.sourceKey != "" {
-		if image := rowhash.AppendMerged(nil, resolved.image, source.image); image.HasUnknownColumn() {
-			changed.sourceKey, changed.image = source.sourceKey, image
-			s.size += len(image)
+}
+
+// recordKeyedWrite adds write to the log of each scan whose snapshot lacks it.
+func (s *scanSet) recordKeyedWrite(write *keyedWrite) {
+	isInSharedLog := false
+	for _, scan := range s.open {
+		if isShared := scan.writes == s.shared; !(isShared && isInSharedLog) && !scan.snapshot.IsVisible(write.operation.xid) {
+			scan.writes.addWrite(write)
+			isInSharedLog = isInSharedLog || isShared
 		}
 	}
 }
 
-func (s *Scan) trackKey(key []byte, current *row) *changedKey {
-	changed := s.changedKeys[string(key)]
-	if changed == nil {
-		changed = &changedKey{visibleRow: *current, isUpdatedInPlace: true, sourceKey: string(key)}
-		changed.visibleRow.image, changed.visibleRow.checksums = nil, nil
-		s.changedKeys[changed.sourceKey] = changed
-		s.size += changedKeyOverhead + len(key)
+// amendKeylessWrite counts a write that the read of the table does not see. Such a table has one scan at a time.
+func (s *scanSet) amendKeylessWrite(write *keylessWrite) {
+	if len(s.open) > 0 && !s.open[0].snapshot.IsVisible(write.xid) {
+		write.next.readCount += write.increment
 	}
-	return changed
 }

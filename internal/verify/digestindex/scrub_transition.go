@@ -81,7 +81,7 @@ func (s scrubState) decideKeyRead(previous *row, storedRows []storedRow, changed
 func (s scrubState) decideStoredRow(previous *row, stored *storedRow, count int64) transition {
 	result := transition{next: row{
 		digest: stored.digest, count: count, pass: s.passNumber, origin: previous.origin, hasDuplicate: count > 1,
-		image: stored.image, keepsImage: s.needsImage(stored.isWide, previous),
+		image: stored.image, keepsImage: needsImage(stored.isWide, s.storesImages, previous),
 	}}
 	next := &result.next
 	differs := next.getSum() != previous.getSum() && (previous.hasDigest() || count != 1 || stored.isUnreadable)
@@ -106,11 +106,6 @@ func (s scrubState) decideStoredRow(previous *row, stored *storedRow, count int6
 		next.origin = OriginScrub
 	}
 	return result
-}
-
-// needsImage reports whether the row that replaces previous may have an out-of-line value.
-func (s scrubState) needsImage(isWide bool, previous *row) bool {
-	return isWide || s.storesImages || previous.keepsImage
 }
 
 // decideKeylessPageRead counts one occurrence of carried, which is a result of carryKeylessRow.

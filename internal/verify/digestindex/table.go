@@ -187,7 +187,23 @@ type table struct {
 	encodedState []byte
 	// history is nil unless the table has changed in the open segment.
 	history *tableHistory
-	scans   []*Scan
+	scans   scanSet
+}
+
+// amendKeyedWrite shows a write of the feed, before it is stored, to the open gap and the open scans of the table.
+func (t *table) amendKeyedWrite(write *keyedWrite) {
+	if t.Gap.IsOpen() {
+		t.Gap.amendKeyedWrite(write, t.Pass.Number)
+	}
+	t.scans.recordKeyedWrite(write)
+}
+
+// amendKeylessWrite is amendKeyedWrite for a table without a key.
+func (t *table) amendKeylessWrite(write *keylessWrite) {
+	if t.Gap.IsOpen() {
+		t.Gap.amendKeylessWrite(write)
+	}
+	t.scans.amendKeylessWrite(write)
 }
 
 // tableFactory derives the layout and the digests of a table from its definition. It is immutable.
