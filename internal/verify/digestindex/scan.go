@@ -95,10 +95,12 @@ func (s *scanSet) trimSharedLog() {
 func (s *scanSet) recordKeyedWrite(write *keyedWrite) {
 	isInSharedLog := false
 	for _, scan := range s.open {
-		if isShared := scan.writes == s.shared; !(isShared && isInSharedLog) && !scan.snapshot.IsVisible(write.operation.xid) {
-			scan.writes.addWrite(write)
-			isInSharedLog = isInSharedLog || isShared
+		isShared := scan.writes == s.shared
+		if isShared && isInSharedLog || scan.snapshot.IsVisible(write.operation.xid) {
+			continue
 		}
+		scan.writes.addWrite(write)
+		isInSharedLog = isInSharedLog || isShared
 	}
 }
 
