@@ -51,6 +51,12 @@ var releases = []release{
 		digestKey:     "f46077adec39ffd08bdbd2379620e4366732dcd6660ff3b1a9284d7d08ca2b2a",
 		matchPosition: 24, mismatchPosition: 27, endPosition: 42,
 	},
+	{
+		commit: "63c854af", owner: "node onprem-0 of migration 90c740fd8bd94ec8",
+		anchor:        "position 47, generation 1, XID 851, timeline 1",
+		digestKey:     "496a4bdc3163e56fb583efaa63792c9f31a7859b8c221fc25daa9b6cb3c22855",
+		matchPosition: 40, mismatchPosition: 43, endPosition: 47,
+	},
 }
 
 var (
