@@ -1,5 +1,5 @@
-// Package knownbugs_test holds the tests that are expected to fail: one script in testdata for each known issue of the
-// README. A script takes the path of the binary, and its exit status tells the fault from a failed set-up. With
+// Package knownbugs_test holds the tests that are expected to fail: one script in testdata for each entry of
+// docs/known-issues.md. A script takes the path of the binary, and its exit status tells the fault from a failed set-up. With
 // CONTROL=1 it leaves out the trigger. When a bug is fixed, a test beside the fix replaces its script.
 package knownbugs_test
 
@@ -68,15 +68,26 @@ func listVariables(t *testing.T, name string) (assignments []string) {
 	return assignments
 }
 
-func TestReadmeListsEveryKnownBug(t *testing.T) {
-	readme, err := os.ReadFile("../../README.md")
+// listEntries returns the names of the scripts in a page's rows whose tier matches tierPattern.
+func listEntries(t *testing.T, path, tierPattern string) (names []string) {
+	page, err := os.ReadFile(path)
 	require.NoError(t, err)
-	var listedNames []string
-	for _, link := range regexp.MustCompile(`\(test/knownbugs/testdata/(\w+/\w+)\.sh\)`).FindAllSubmatch(readme, -1) {
-		listedNames = append(listedNames, string(link[1]))
+	rowPattern := regexp.MustCompile(`(?m)^\| ` + tierPattern + ` \|.*test/knownbugs/testdata/(\w+/\w+)\.sh\)`)
+	for _, row := range rowPattern.FindAllSubmatch(page, -1) {
+		names = append(names, string(row[1]))
 	}
-	require.ElementsMatch(t, listBugs(t), listedNames)
-	require.Subset(t, listedNames, intermittentBugs)
+	return names
+}
+
+func TestManualListsEveryKnownBug(t *testing.T) {
+	const listPath, readmePath = "../../docs/known-issues.md", "../../README.md"
+	require.ElementsMatch(t, listBugs(t), listEntries(t, listPath, "[123]"))
+	require.Subset(t, listBugs(t), intermittentBugs)
+	require.ElementsMatch(t, listEntries(t, listPath, "1"), listEntries(t, readmePath, "1"))
+	readme, err := os.ReadFile(readmePath)
+	require.NoError(t, err)
+	require.Contains(t, string(readme), fmt.Sprintf("%d of tier 2 and %d of tier 3",
+		len(listEntries(t, listPath, "2")), len(listEntries(t, listPath, "3"))))
 }
 
 func TestKnownBugStillFails(t *testing.T) {
@@ -101,7 +112,7 @@ func TestKnownBugStillFails(t *testing.T) {
 				}
 			}
 			require.NotEqual(t, statusFaultGone, result.ExitStatus,
-				"the bug is gone: replace its script with a test of the fix, and remove it from the README")
+				"the bug is gone: replace its script with a test of the fix, and remove it from docs/known-issues.md")
 			t.Fatal("the set-up failed, so the script shows neither the fault nor its absence")
 		})
 	}
