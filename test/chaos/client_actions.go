@@ -11,6 +11,7 @@ import (
 
 	"lagproof.dev/lagproof/internal/dev/devcluster"
 	"lagproof.dev/lagproof/internal/dev/workload"
+	"lagproof.dev/lagproof/internal/platform/host"
 	"lagproof.dev/lagproof/test/chaos/history"
 )
 
@@ -37,6 +38,18 @@ func (c *client) closeConnections() {
 	}
 }
 
+// repeatAction calls action after each interval until ctx ends, which does not interrupt action.
+func (c *client) repeatAction(
+	ctx context.Context, getInterval func() time.Duration, action func(*client, context.Context),
+) {
+	defer c.closeConnections()
+	for host.Sleep(ctx, getInterval()) == nil {
+		actionCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), clientTimeout)
+		action(c, actionCtx)
+		cancel()
+	}
+}
+
 // largeUpdateSQL exceeds logical_decoding_work_mem and an apply batch, and rolls part of itself back.
 const largeUpdateSQL = `UPDATE scan_event SET terminal_id = terminal_id + 1 WHERE id <= 400;
 	SAVEPOINT discarded; UPDATE scan_event SET status = 'discarded' WHERE id <= 400; ROLLBACK TO discarded`
@@ -54,9 +67,9 @@ func (c *client) sendSlowWrite(ctx context.Context, isStamped bool) {
 	epoch := max(1, c.run.epoch.Load()+chooseItem[int64](c.random, -2, -1, 0, 0, 0, 1))
 	write, dsn := history.Write{Route: shard.Copies[site].Node, ScanCount: 1, Epoch: epoch}, shard.Copies[site].DSN
 	// A direct client must itself avoid an unrelated database at the copy's address.
-	setupSQL := fmt.Sprint("SET lagproof.epoch = ", epoch)
+	setupSQL, scanStatus := fmt.Sprint("SET lagproof.epoch = ", epoch), "stamped"
 	if !isStamped {
-		write.Epoch, setupSQL = history.NoEpoch, "RESET lagproof.epoch"
+		write.Epoch, setupSQL, scanStatus = history.NoEpoch, "RESET lagproof.epoch", history.UnstampedStatus
 	}
 	if isStamped && c.random.IntN(4) == 0 {
 		write.Route, dsn = getGatewayName(site), shard.Copies[site].Gateway
@@ -74,14 +87,8 @@ func (c *client) sendSlowWrite(ctx context.Context, isStamped bool) {
 	// The first sleep lets the snapshot precede a closing of the fence, and the second lets the write do so.
 	statements := []string{
 		fmt.Sprintf("SELECT pg_sleep(%de-3)", c.random.IntN(60)),
-		fmt.Sprintf(
-			"INSERT INTO scan_event (request_id, shipment_id, terminal_id, status) VALUES (%d, 1, 0, 'stamped')",
-			write.RequestID,
-		),
+		fmt.Sprintf(insertScanPrefix+"VALUES (%d, 1, 0, '%s')", write.RequestID, scanStatus),
 		fmt.Sprintf("SELECT pg_sleep(%de-3)", c.random.IntN(60)),
-	}
-	if !isStamped {
-		statements = append(statements, history.LabelUnstampedSQL)
 	}
 	if c.random.IntN(20) == 0 {
 		statements = append(statements, largeUpdateSQL)
@@ -141,7 +148,10 @@ var schemaChanges = []string{
 }
 
 func (c *client) changeSchema(ctx context.Context) {
-	shard := chooseItem(c.random, c.run.endpoints.Shards...)
+	c.changeShardSchema(ctx, chooseItem(c.random, c.run.endpoints.Shards...))
+}
+
+func (c *client) changeShardSchema(ctx context.Context, shard devcluster.ShardEndpoints) {
 	record := history.Fault{
 		Description: chooseItem(c.random, schemaChanges...), Shard: shard.Name, LosesState: true,
 		InjectedAt: time.Now(),

@@ -35,12 +35,7 @@ func (r *run) startClients(ctx context.Context) (stop func() error) {
 		streamCount++
 		actor := r.newClient(streamCount)
 		group.Go(func() error {
-			defer actor.closeConnections()
-			for host.Sleep(ctx, interval) == nil {
-				actionCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), clientTimeout)
-				action(actor, actionCtx)
-				cancel()
-			}
+			actor.repeatAction(ctx, func() time.Duration { return interval }, action)
 			return nil
 		})
 	}

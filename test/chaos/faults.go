@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -44,7 +45,7 @@ func (r *run) runFault(ctx context.Context, planned fault) error {
 	}
 	r.logf("fault: %s", planned)
 	err := r.injectFault(ctx, planned, &record)
-	if err == nil && planned.kind != "failover" && planned.kind != "flap" {
+	if err == nil && !slices.Contains([]string{"failover", "flap", kindTerminate}, planned.kind) {
 		err = host.Sleep(ctx, planned.duration)
 	}
 	if err == nil && planned.requiresMatch {
@@ -89,6 +90,8 @@ func (r *run) injectFault(ctx context.Context, planned fault, record *history.Fa
 				r.runDev(ctx, "fault", "heal"), host.Sleep(ctx, flapInterval))
 		}
 		return err
+	case kindTerminate:
+		return r.terminateBackends(ctx, planned)
 	case kindDropSlot:
 		return r.dropSlots(ctx, planned)
 	case "damage":

@@ -33,6 +33,8 @@ var generatorByFamily = map[string]func(seed uint64) schedule{
 	"integrity": generateIntegritySchedule, "adoption": generateAdoptionSchedule, "slot": generateSlotSchedule,
 	"measurement": newMeasurementGenerator(measuredFaults), "full-disk": newMeasurementGenerator(measuredFullDisks),
 	"peak": generatePeakSchedule, "restore": generateRestoreSchedule,
+	"commit": generateCommitSchedule, "fence": generateFenceSchedule, "capture": generateCaptureSchedule,
+	"copy": generateCopySchedule,
 }
 
 var familyNames = strings.Join(slices.Sorted(maps.Keys(generatorByFamily)), ", ")

@@ -100,3 +100,12 @@ func (r *run) runCutover(ctx context.Context, timeout time.Duration) harness.Res
 	r.updateHistory(func(h *history.History) { h.Cutovers = append(h.Cutovers, cutover) })
 	return result
 }
+
+func (r *run) requireCutover(ctx context.Context) error {
+	r.pollStatus(ctx)
+	if result := r.runCutover(ctx, r.schedule.recoveryTimeout); result.ExitStatus != harness.ExitSuccess {
+		return fmt.Errorf("no cutover without faults: %s", result)
+	}
+	r.pollStatus(ctx)
+	return nil
+}

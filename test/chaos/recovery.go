@@ -178,7 +178,8 @@ func (r *run) waitForWrites(ctx context.Context) error {
 			newWrites := h.Writes[seenCount:]
 			seenCount = len(h.Writes)
 			for _, write := range newWrites {
-				if write.Epoch == 0 && write.Outcome == workload.OutcomeAcknowledged && write.SentAt.After(startedAt) {
+				if write.Epoch == 0 && write.Style == "" && write.Outcome == workload.OutcomeAcknowledged &&
+					write.SentAt.After(startedAt) {
 					isWritable[write.Shard+" through "+write.Route] = true
 				}
 			}

@@ -115,7 +115,7 @@ func runSchedule(ctx context.Context, binaryPath string, plan schedule) (result,
 
 func (r *run) startCluster(ctx context.Context) (err error) {
 	scriptPath := filepath.Join(r.directory, "init.sql")
-	script := workload.FreightSchema + history.LabelClientsSQL
+	script := workload.FreightSchema + history.LabelClientsSQL + r.schedule.setupSQL
 	if r.schedule.hasArchive {
 		script += createArchiveSQL + createRolesSQL
 	}
@@ -123,7 +123,7 @@ func (r *run) startCluster(ctx context.Context) (err error) {
 		return err
 	}
 	arguments := []string{
-		"--record-history", "--init-sql", scriptPath, "--shards", strconv.Itoa(shardCount),
+		"--record-history", "--init-sql", scriptPath, "--shards", strconv.Itoa(r.schedule.getShardCount()),
 		"--var", fmt.Sprint("shipments=", shipmentCount), "--var", fmt.Sprint("documents=", documentCount),
 		"--initdb-argument=--wal-segsize=4", "--postgres-setting", "shared_buffers=32MB",
 		"--postgres-setting", "logical_decoding_work_mem=64kB",
@@ -222,9 +222,8 @@ func (r *run) runSteps(ctx context.Context) (err error) {
 	if r.schedule.isPeakLoad {
 		return nil
 	}
-	r.pollStatus(ctx)
-	if result := r.runCutover(ctx, r.schedule.recoveryTimeout); result.ExitStatus != harness.ExitSuccess {
-		return fmt.Errorf("no cutover without faults: %s", result)
+	if err := r.requireCutover(ctx); err != nil {
+		return err
 	}
 	r.checkCatalogChanges(ctx)
 	return r.waitForWrites(ctx)

@@ -24,7 +24,12 @@ const (
 	actionAdopt   = "adopt"
 	actionCorrupt = "corrupt"
 	actionCutover = "cutover"
-	actionScrub   = "scrub"
+	// actionRequiredCutover must succeed, so that later steps know the primary.
+	actionRequiredCutover = "required cutover"
+	// actionRollback is two required cutovers, after which the first primary has the third epoch.
+	actionRollback     = "rollback"
+	actionProbeCommits = "probe commits"
+	actionScrub        = "scrub"
 )
 
 // Roles of the node that a fault hits.
@@ -49,6 +54,8 @@ type schedule struct {
 	changesSchema   bool
 	// hasArchive creates the table and the roles that step.damage and step.changesCatalog need.
 	hasArchive bool
+	// setupSQL creates what the steps' activities need. A schedule that has it runs on one shard.
+	setupSQL string
 	// isPeakLoad selects one large shard and bulk updates. Such a run writes too much to record a history.
 	isPeakLoad bool
 	// restoresPrimaries is set if steps have a primaryRestore. No client then prepares a transaction, because
@@ -68,6 +75,13 @@ type schedule struct {
 	recoveryTimeout time.Duration
 }
 
+func (s schedule) getShardCount() int {
+	if s.setupSQL != "" {
+		return 1
+	}
+	return shardCount
+}
+
 func (s schedule) hasFault(isSought func(fault) bool) bool {
 	return slices.ContainsFunc(s.steps, func(planned step) bool {
 		return slices.ContainsFunc(planned.faults, isSought)
@@ -83,6 +97,8 @@ type step struct {
 	cutoverStage string
 	// changesCatalog changes roles and definitions from cutoverStage on.
 	changesCatalog bool
+	// activity, if set, is a key of activityStarters. It runs from before the faults until their removal.
+	activity string
 	// damage, if set, replaces the faults and the action.
 	damage *storageDamage
 	// primaryRestore, if set, replaces the faults and the action.

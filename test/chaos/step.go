@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -42,6 +43,9 @@ func (r *run) runStep(ctx context.Context, planned step) error {
 	if planned.restoration != nil {
 		return r.restoreAndAdopt(ctx, []restoration{*planned.restoration}, planned)
 	}
+	if planned.activity != "" {
+		defer r.startActivity(ctx, planned.activity)()
+	}
 	var group errgroup.Group
 	if planned.cutoverStage != "" {
 		if err := r.startStagedCutover(ctx, &group, planned.cutoverStage); err != nil {
@@ -67,6 +71,12 @@ func (r *run) runStep(ctx context.Context, planned step) error {
 			r.corruptReplica(ctx)
 		case actionCutover:
 			r.runCutover(ctx, actionTimeout)
+		case actionProbeCommits:
+			group.Go(func() error { return r.probeCommits(ctx) })
+		case actionRollback:
+			group.Go(func() error { return errors.Join(r.requireCutover(ctx), r.requireCutover(ctx)) })
+		case actionRequiredCutover:
+			group.Go(func() error { return r.requireCutover(ctx) })
 		}
 	}
 	if err := group.Wait(); err != nil || planned.action != actionCutover {
@@ -106,5 +116,5 @@ func (r *run) startStagedCutover(ctx context.Context, group *errgroup.Group, sta
 }
 
 func (r *run) sleepUpTo(ctx context.Context, limit time.Duration) {
-	_ = host.Sleep(ctx, time.Duration(r.random.Int64N(int64(limit))))
+	_ = host.Sleep(ctx, chooseDuration(r.random, limit))
 }

@@ -52,6 +52,7 @@ type Coverage map[string]int
 const (
 	CoveredWrites          = "acknowledged writes"
 	CoveredPreparedWrites  = "acknowledged prepared transactions"
+	CoveredStyledWrites    = "acknowledged writes in unusual styles"
 	CoveredStaleWrites     = "writes with an old epoch"
 	CoveredUnstampedWrites = "writes without an epoch after a cutover"
 	CoveredReplicaStates   = "replica states"

@@ -1,6 +1,10 @@
 package checker
 
-import "lagproof.dev/lagproof/internal/dev/workload"
+import (
+	"strings"
+
+	"lagproof.dev/lagproof/internal/dev/workload"
+)
 
 // checkDurability checks P1: the log holds each acknowledged write exactly once and no refused one, a cutover
 // loses none, and every copy ends with the log's final rows.
@@ -26,13 +30,18 @@ func (c *shardChecker) checkDurability() {
 			if write.IsPrepared {
 				c.coverage[CoveredPreparedWrites]++
 			}
+			if write.Style != "" {
+				c.coverage[CoveredStyledWrites]++
+			}
 		}
 		count := scanCounts[write.RequestID]
 		isValidCommit := count == write.ScanCount && write.Outcome != workload.OutcomeRefused
 		isValidRollback := count == 0 && write.Outcome != workload.OutcomeAcknowledged
 		if !isValidCommit && !isValidRollback {
+			// The style is part of the format, so that each one counts as its own kind of violation.
+			styleSuffix := strings.TrimSuffix(" ("+write.Style+")", " ()")
 			c.reportf(PromiseDurability,
-				"request %d through %s was %s at %s (%s), but the primaries committed %d of its %d scans",
+				"request %d"+styleSuffix+" through %s was %s at %s (%s), but the primaries committed %d of its %d scans",
 				write.RequestID, write.Route, write.Outcome, formatTime(write.FinishedAt), write.Error, count,
 				write.ScanCount)
 		}

@@ -77,7 +77,7 @@ func CheckClientErrors(record *history.History, shard string) []Violation {
 // a cutover or another node's failure, and never a duplicate key from a sequence that a cutover left behind.
 func (c *shardChecker) checkClientErrors() {
 	for _, write := range c.record.Writes {
-		if write.Shard != c.shard || write.Epoch != 0 || write.Error == "" {
+		if write.Shard != c.shard || write.Epoch != 0 || write.Style != "" || write.Error == "" {
 			continue
 		}
 		isExplained := slices.ContainsFunc(c.record.Faults, func(fault history.Fault) bool {

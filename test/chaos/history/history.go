@@ -57,6 +57,8 @@ type Write struct {
 	Epoch int64 `json:",omitempty"`
 	// IsPrepared is true if PREPARE TRANSACTION succeeded. The outcome is then the client's decision.
 	IsPrepared bool `json:",omitempty"`
+	// Style describes the statements and the protocol of a client that provokes errors on purpose.
+	Style string `json:",omitempty"`
 }
 
 // Digest summarizes the rows of the application's tables.

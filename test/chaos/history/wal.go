@@ -18,13 +18,16 @@ const LabelClientsSQL = `
 CREATE FUNCTION label_client_write() RETURNS trigger LANGUAGE plpgsql AS $$
 BEGIN
     PERFORM pg_logical_emit_message(true, 'client', coalesce(current_setting('lagproof.epoch', true), ''));
+    IF NEW.status = '` + UnstampedStatus + `' THEN
+        PERFORM pg_logical_emit_message(true, 'unstamped', (extract(epoch FROM now()) * 1000000)::bigint::text);
+    END IF;
     RETURN NULL;
 END $$;
-CREATE TRIGGER label_client_write AFTER INSERT ON scan_event EXECUTE FUNCTION label_client_write();
+CREATE TRIGGER label_client_write AFTER INSERT ON scan_event FOR EACH ROW EXECUTE FUNCTION label_client_write();
 `
 
-// LabelUnstampedSQL sets Commit.UnstampedBeginTime for the transaction that runs it.
-const LabelUnstampedSQL = `SELECT pg_logical_emit_message(true, 'unstamped', (extract(epoch FROM now()) * 1000000)::bigint::text)`
+// UnstampedStatus is the status of a scan that sets Commit.UnstampedBeginTime for its transaction.
+const UnstampedStatus = "unstamped"
 
 // LabelCorruptionSQL sets Commit.IsCorruption for the transaction that runs it.
 const LabelCorruptionSQL = `SELECT pg_logical_emit_message(true, 'corruption', '')`
@@ -111,11 +114,11 @@ func (r *replayer) addChange(table, operation, tuples string) {
 			Generation:   parseInteger(values["generation"]),
 			IsCheckpoint: values["is_checkpoint"] == "true",
 		}
-	case table == ArchiveTable:
-		r.current.ChangeCount++
 	case r.tables[table] != nil:
 		r.current.ChangeCount++
 		r.applyRowChange(table, operation, tuples)
+	case strings.HasPrefix(table, "public."):
+		r.current.ChangeCount++
 	}
 }
 

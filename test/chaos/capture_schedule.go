@@ -1,0 +1,102 @@
+package main
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"lagproof.dev/lagproof/internal/platform/host"
+)
+
+const (
+	// kindTerminate terminates lagproof's own backends on a copy, one at a time.
+	kindTerminate     = "terminate-backends"
+	terminateInterval = 100 * time.Millisecond
+	// terminateBackendSQL prefers a backend that is working.
+	terminateBackendSQL = `SELECT pg_terminate_backend(pid) FROM (
+		SELECT pid FROM pg_stat_activity WHERE usename = 'lagproof'
+		ORDER BY state <> 'active', random() LIMIT 1) AS backend`
+	captureRoundCount = 4
+	backlogDuration   = 5 * time.Second
+)
+
+// longStyles stay open across many batches of the decoder, and exceed logical_decoding_work_mem.
+var longStyles = []writeStyle{
+	newSequentialStyle("a long transaction", "BEGIN", insertScanSQL, "SELECT pg_sleep(random() * 6)", "COMMIT"),
+	newSequentialStyle("a long and large transaction", "BEGIN", insertScanSQL, "SELECT pg_sleep(random() * 2)",
+		"SAVEPOINT kept", "UPDATE ledger SET amount = amount + 1 WHERE id <= 1500", "SELECT pg_sleep(random())",
+		"SAVEPOINT discarded", "DELETE FROM ledger WHERE id <= 1500", "SELECT pg_sleep(random())",
+		"ROLLBACK TO discarded", "COMMIT"),
+	newSequentialStyle("a long transaction that fails", "BEGIN", insertScanSQL,
+		"UPDATE ledger SET amount = 0 WHERE id > 1500", "SELECT pg_sleep(random() * 4)", "SELECT 1 / 0"),
+}
+
+const createLedgerSQL = `
+	CREATE TABLE ledger (id integer PRIMARY KEY, amount bigint NOT NULL);
+	INSERT INTO ledger SELECT n, n FROM generate_series(1, 3000) AS n;
+`
+
+// generateCaptureSchedule stops both of the primary's log stores while clients write a backlog. Another fault then hits
+// its decoding.
+func generateCaptureSchedule(seed uint64) schedule {
+	plan := generateMixedSchedule(seed)
+	random := rand.New(rand.NewPCG(seed, 18))
+	plan.setupSQL, plan.changesSchema = createStyleRoutinesSQL+createLedgerSQL, false
+	plan.settings, plan.steps = nil, []step{{waitsForMatch: true}}
+	primarySite := "onprem"
+	for index := range captureRoundCount {
+		if index == captureRoundCount/2 {
+			plan.steps, primarySite = append(plan.steps, step{action: actionRequiredCutover}), "cloud-a"
+		}
+		outage := fault{
+			kind: "kill", site: primarySite, role: roleAgent,
+			options: []string{onlyProcessOption}, duration: backlogDuration,
+		}
+		mirrorOutage, interruption := outage, outage
+		mirrorOutage.role = roleStandby
+		interruption.kind = chooseItem(random, kindTerminate, kindTerminate, "kill", "pause", "failover")
+		interruption.delay, interruption.duration = chooseDuration(random, 2*time.Second), 2*time.Second
+		interruption.options = nil
+		if interruption.kind == "kill" || interruption.kind == "pause" {
+			interruption.options = chooseItem(random, []string{onlyProcessOption}, []string{onlyDatabaseOption})
+		}
+		replicaInterruption := fault{
+			kind: kindTerminate, site: "cloud-b", role: roleAgent,
+			duration: backlogDuration,
+		}
+		plan.steps = append(plan.steps,
+			step{activity: activityBacklog, faults: []fault{outage, mirrorOutage}},
+			step{activity: activityBacklog, faults: []fault{interruption, replicaInterruption}, waitsForMatch: true})
+	}
+	return plan
+}
+
+func (a *activityClients) startBacklog() {
+	route := a.getDirectRoute(a.primarySite, a.run.epoch.Load())
+	for range 2 {
+		a.repeatProcedureCommits(300*time.Millisecond, route, 200)
+	}
+	for _, style := range longStyles {
+		a.repeatWrites(time.Second, route, style)
+	}
+	// A switch lengthens the backlog by a WAL segment, and a checkpoint writes a running-transactions record.
+	a.repeatStatements(200*time.Millisecond, route.dsn, "SELECT pg_switch_wal()", "SELECT pg_switch_wal()", "CHECKPOINT")
+	a.repeatAction(3*time.Second, func(c *client, ctx context.Context) { c.changeShardSchema(ctx, a.shard) })
+}
+
+func (r *run) terminateBackends(ctx context.Context, planned fault) error {
+	terminator := r.newClient(0)
+	defer terminator.closeConnections()
+	dsn := r.endpoints.Shards[planned.shardIndex].Copies[planned.site].DSN
+	for end := time.Now().Add(planned.duration); time.Now().Before(end); {
+		if connection := terminator.getConnection(ctx, dsn); connection != nil {
+			if _, err := connection.Exec(ctx, terminateBackendSQL); err != nil {
+				return err
+			}
+		}
+		if err := host.Sleep(ctx, terminateInterval); err != nil {
+			return err
+		}
+	}
+	return nil
+}
