@@ -4,6 +4,7 @@ import (
 	"strings"
 
 	"lagproof.dev/lagproof/internal/dev/workload"
+	"lagproof.dev/lagproof/test/chaos/history"
 )
 
 // checkDurability checks P1: the log holds each acknowledged write exactly once and no refused one, a cutover
@@ -22,28 +23,8 @@ func (c *shardChecker) checkDurability() {
 		}
 	}
 	for _, write := range c.record.Writes {
-		if write.Shard != c.shard {
-			continue
-		}
-		if write.Outcome == workload.OutcomeAcknowledged {
-			c.coverage[CoveredWrites]++
-			if write.IsPrepared {
-				c.coverage[CoveredPreparedWrites]++
-			}
-			if write.Style != "" {
-				c.coverage[CoveredStyledWrites]++
-			}
-		}
-		count := scanCounts[write.RequestID]
-		isValidCommit := count == write.ScanCount && write.Outcome != workload.OutcomeRefused
-		isValidRollback := count == 0 && write.Outcome != workload.OutcomeAcknowledged
-		if !isValidCommit && !isValidRollback {
-			// The style is part of the format, so that each one counts as its own kind of violation.
-			styleSuffix := strings.TrimSuffix(" ("+write.Style+")", " ()")
-			c.reportf(PromiseDurability,
-				"request %d"+styleSuffix+" through %s was %s at %s (%s), but the primaries committed %d of its %d scans",
-				write.RequestID, write.Route, write.Outcome, formatTime(write.FinishedAt), write.Error, count,
-				write.ScanCount)
+		if write.Shard == c.shard {
+			c.checkWrite(write, scanCounts[write.RequestID])
 		}
 	}
 	isCompleteBySite := map[string]bool{}
@@ -55,5 +36,28 @@ func (c *shardChecker) checkDurability() {
 		if c.record.HasConverged && !isCompleteBySite[site] {
 			c.reportf(PromiseDurability, "%s does not end with the primary's rows", site)
 		}
+	}
+}
+
+// checkWrite requires that committedScanCount agrees with the outcome of write.
+func (c *shardChecker) checkWrite(write history.Write, committedScanCount int) {
+	if write.Outcome == workload.OutcomeAcknowledged {
+		c.coverage[CoveredWrites]++
+		if write.IsPrepared {
+			c.coverage[CoveredPreparedWrites]++
+		}
+		if write.Style != "" {
+			c.coverage[CoveredStyledWrites]++
+		}
+	}
+	isValidCommit := committedScanCount == write.ScanCount && write.Outcome != workload.OutcomeRefused
+	isValidRollback := committedScanCount == 0 && write.Outcome != workload.OutcomeAcknowledged
+	if !isValidCommit && !isValidRollback {
+		// The style is part of the format, so that each one counts as its own kind of violation.
+		styleSuffix := strings.TrimSuffix(" ("+write.Style+")", " ()")
+		c.reportf(PromiseDurability,
+			"request %d"+styleSuffix+" through %s was %s at %s (%s), but the primaries committed %d of its %d scans",
+			write.RequestID, write.Route, write.Outcome, formatTime(write.FinishedAt), write.Error,
+			committedScanCount, write.ScanCount)
 	}
 }
