@@ -87,7 +87,7 @@ func (d *progressDisplay) showCluster(cluster *status.Cluster) {
 			d.update(site.Name, states, site.LoadProgress.GetPercent(), site.LoadProgress.String())
 		case states == string(status.StateStreaming):
 			d.update(site.Name, states, 100,
-				fmt.Sprintf("%s, %d changes behind", site.DescribeVerdict(), site.LagChanges))
+				fmt.Sprintf("%s; lag: %s", site.DescribeVerdict(), site.DescribeLag()))
 		default:
 			d.update(site.Name, states, 0, "")
 		}

@@ -32,6 +32,16 @@ type Status struct {
 	// OpenMismatchCount is the sum of that field over Copies.
 	OpenMismatchCount int64        `json:"open_mismatch_count"`
 	Copies            []CopyStatus `json:"copies"`
+	Markers           MarkerStatus `json:"markers,omitzero"`
+}
+
+// MarkerStatus shows how far the primary has committed, whether or not capture keeps up.
+type MarkerStatus struct {
+	// CommittedAfter is a time of the server after which it committed the last periodic marker but one. A capture that
+	// keeps up has logged that marker.
+	CommittedAfter time.Time `json:"committed_after"`
+	// Age is the time since the last periodic marker.
+	Age time.Duration `json:"age_nanoseconds"`
 }
 
 // CopyStatus is the latest comparison of one copy with the primary.
@@ -77,6 +87,9 @@ func (v *Verifier) getStatus() Status {
 	status := Status{
 		IsActive: true, Verdict: verdict.Match, VerifiedPosition: current.lastMatch.Position,
 		ScrubbedAt: current.lastMatch.ScrubbedAt,
+	}
+	if times, _ := v.markerTimes.Get(); !times.previous.IsZero() {
+		status.Markers = MarkerStatus{CommittedAfter: times.previous, Age: time.Since(times.emittedAt)}
 	}
 	var reasons []string
 	counts := v.service.ledger.GetCounts()

@@ -36,7 +36,11 @@ type Verifier struct {
 	replacedOIDs sync.Map
 	// No replica is compared before isBackupRestored.
 	isBackupRestored host.Watched[bool]
+	markerTimes      host.Watched[markerTimes]
 }
+
+// markerTimes has the server's times just before the last two periodic markers, and the local time after the last.
+type markerTimes struct{ previous, latest, emittedAt time.Time }
 
 // progress is replaced by copy on write.
 type progress struct {
@@ -136,10 +140,27 @@ func (v *Verifier) updateCopy(site string, modify func(*copyProgress)) {
 func (v *Verifier) emitPeriodicMarker(ctx context.Context) error {
 	nextTime := time.Now().Add(v.env.Config.Verify.CheckpointInterval)
 	// A closed fence refuses markers for the duration of a cutover attempt.
-	if err := v.emitMarker(ctx, control.NewMarker(change.MarkerCheckpoint, nil)); err != nil && !fence.IsRefusal(err) {
+	if err := v.emitTimedMarker(ctx); err != nil && !fence.IsRefusal(err) {
 		return err
 	}
 	return host.Sleep(ctx, time.Until(nextTime))
+}
+
+// emitTimedMarker emits a checkpoint and records it in markerTimes.
+func (v *Verifier) emitTimedMarker(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, markerTimeout)
+	defer cancel()
+	var serverTime time.Time
+	if err := v.service.markerPool.QueryRow(ctx, "SELECT clock_timestamp()").Scan(&serverTime); err != nil {
+		return err
+	}
+	if err := v.emitMarker(ctx, control.NewMarker(change.MarkerCheckpoint, nil)); err != nil {
+		return err
+	}
+	v.markerTimes.Update(func(times *markerTimes) {
+		*times = markerTimes{previous: times.latest, latest: serverTime, emittedAt: time.Now()}
+	})
+	return nil
 }
 
 func (v *Verifier) emitMarker(ctx context.Context, marker change.Marker) error {

@@ -147,12 +147,18 @@ func TestDashboardShowsNoFalseState(t *testing.T) {
 		window.originalFetch = window.fetch;
 		window.fetch = async (url, options) => {
 			const response = await window.originalFetch.call(window, url, options);
-			return String(url).includes("incidents") ? Response.json({ ...await response.json(), open_count: 1 }) : response;
+			const incidents = [{ name: "shard0/1.1", site: "cloud-c", table: "t", mismatch_count: 1, open_count: 1, detected_at: 0 }];
+			return String(url).includes("incidents") ? Response.json({ ...await response.json(), open_count: 1, incidents }) : response;
 		};
 		true
 	}`)
 	page.waitForText("#readiness.failed", "Not safe to cut over")
+	page.waitForText("[data-node=cloud-c-0].outdated", "Match")
 	page.evaluateCondition("window.fetch = window.originalFetch; true")
+	page.waitForText("#readiness.passed", "Safe to cut over")
+	// One silent node delays every overview unless the command stops waiting for it, and a late one is never positive.
+	cluster.InjectFault("pause", harness.Sites[0]+"-coordinator")
+	page.waitForText(".warnings", harness.Sites[0]+"-coordinator")
 	page.waitForText("#readiness.passed", "Safe to cut over")
 	// The state between the stall and the late answer is too short to poll for.
 	page.evaluateCondition(`{
@@ -160,7 +166,7 @@ func TestDashboardShowsNoFalseState(t *testing.T) {
 		new MutationObserver(() => { window.wasUnknown ||= element.textContent.startsWith("Status unknown"); }).observe(element, { childList: true });
 		true
 	}`)
-	for _, site := range harness.Sites[:3] {
+	for _, site := range harness.Sites[1:3] {
 		cluster.InjectFault("pause", site+"-coordinator")
 	}
 	page.waitForText(".blockers", "no quorum")

@@ -111,7 +111,7 @@ func TestUnknownLagAndAnIsolatedObserverExportNoSeries(t *testing.T) {
 	service, err := New(env)
 	require.NoError(t, err)
 	shards := []status.Shard{{Name: "s", Copies: []status.Copy{
-		{Site: "a", State: status.StateStreaming, Position: new(change.Position(1))},
+		{Site: "a", State: status.StateStreaming, Position: new(change.Position(1)), IsLagSecondsKnown: true},
 		{Site: "b", State: status.StateUnreachable},
 	}}}
 	for hasQuorum, expectedCount := range map[bool]int{true: 1, false: 0} {
@@ -143,5 +143,12 @@ func TestAlertRules(t *testing.T) {
 	} {
 		output, err := exec.CommandContext(t.Context(), "promtool", strings.Fields(arguments)...).CombinedOutput()
 		require.NoError(t, err, string(output))
+	}
+}
+
+func TestPointHasNoPositionWithoutTheLog(t *testing.T) {
+	for generation, expected := range []change.Position{0, 7} {
+		cluster := &status.Cluster{Shards: []status.Shard{{Generation: uint64(generation), Position: 7}}}
+		require.Equal(t, expected, newPoint(cluster, time.Now()).Position)
 	}
 }

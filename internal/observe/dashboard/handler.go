@@ -25,9 +25,10 @@ var assets embed.FS
 
 // backend answers the page's requests through the admin API.
 type backend struct {
-	config   *config.Config
-	client   *rpc.Client
-	topology topology.Store
+	config    *config.Config
+	client    *rpc.Client
+	topology  topology.Store
+	collector status.Collector
 }
 
 // NewHandler serves the page under /token/, and nothing to a request without that secret. client must hold
@@ -73,7 +74,7 @@ func newJSONHandler[Result any](handle func(*http.Request) (Result, error)) http
 // getOverview asks the nodes in the same way as the status command, for each request anew.
 func (b *backend) getOverview(request *http.Request) (Overview, error) {
 	sampledAt := time.Now()
-	cluster := status.Collect(request.Context(), b.config, b.client, b.topology)
+	cluster := b.collector.Collect(request.Context(), b.config, b.client, b.topology)
 	if !cluster.HasAnsweringNode() {
 		return Overview{}, errors.New("no node answers")
 	}

@@ -32,6 +32,10 @@ func newPoint(cluster *status.Cluster, now time.Time) Point {
 	point := Point{
 		Time: now,
 		Position: sumPositions(cluster.Shards, func(shard status.Shard) change.Position {
+			// Without the log, shard.Position is that of whichever copy has answered.
+			if shard.Generation == 0 {
+				return 0
+			}
 			return shard.Position
 		}),
 		VerifiedPosition: sumPositions(cluster.Shards, func(shard status.Shard) change.Position {
@@ -40,7 +44,7 @@ func newPoint(cluster *status.Cluster, now time.Time) Point {
 		LagSeconds: map[string]float64{},
 	}
 	for _, site := range cluster.SummarizeSites() {
-		if site.HasPosition && !site.IsPrimary && !site.IsLagUnknown && site.StateCounts[status.StateUnreachable] == 0 {
+		if site.IsLagSecondsKnown && !site.IsPrimary && site.StateCounts[status.StateUnreachable] == 0 {
 			point.LagSeconds[site.Name] = site.LagSeconds
 		}
 	}

@@ -85,16 +85,18 @@ func (w gaugeWriter) writeShard(shard status.Shard) {
 		w.writeValue("retention_remaining_seconds", "Time until a stalled copy would fall off the log.",
 			shard.RetentionSecondsLeft)
 	}
+	w.writeValue("capture_lag_seconds", "Part of each replica's lag that precedes the log.", shard.CaptureLagSeconds)
 	w.writeFlag("direct_writer", "1 if a client recently wrote without a gateway or an epoch.",
 		shard.DirectWriter != "")
 }
 
 func (c collector) collectCopy(writer gaugeWriter, shardCopy status.Copy, sampledAt time.Time) {
 	configuration := c.service.env.Config
-	if shardCopy.Position != nil && !shardCopy.IsLagUnknown {
-		writer.writeValue("lag_seconds",
-			"Difference between the commit times at the end of the log and at the copy's position.",
+	if shardCopy.IsLagSecondsKnown {
+		writer.writeValue("lag_seconds", "Time from the commit at the copy's position to the primary's latest commit.",
 			shardCopy.LagSeconds)
+	}
+	if shardCopy.Position != nil && !shardCopy.IsLagUnknown {
 		writer.writeValue("lag_changes", "Changes that the copy has not applied.", float64(shardCopy.LagChanges))
 	}
 	if !shardCopy.ScrubbedAt.IsZero() {

@@ -123,7 +123,9 @@ func buildOverview(configuration *config.Config, cluster *status.Cluster, sample
 		checkNoCopy("Every copy is reachable", func(c status.Copy) bool { return c.State == status.StateUnreachable }),
 		checkNoCopy("Every copy is streaming", func(c status.Copy) bool { return c.State != status.StateStreaming }),
 		checkNoCopy(fmt.Sprintf("Lag is at most %g s", configuration.Cutover.MaxLag.Seconds()),
-			func(c status.Copy) bool { return c.Position == nil || c.IsLagUnknown || c.IsBehind }),
+			func(c status.Copy) bool {
+				return !c.IsLagSecondsKnown || c.IsBehind
+			}),
 		checkNoCopy("Every copy matches", func(c status.Copy) bool { return c.Verdict != verdict.Match }),
 		checkNoCopy("Every copy has a recent scrub", awaitsScrub),
 		{"No writer bypasses the gateways", !hasUnknownWriters && !hasDirectWriter},

@@ -23,8 +23,12 @@ import (
 	"lagproof.dev/lagproof/internal/verify/scrub"
 )
 
-// responseTimeout bounds the wait for the coordinator and the nodes.
-const responseTimeout = 3 * time.Second
+const (
+	// responseTimeout bounds the wait for the coordinator and the nodes.
+	responseTimeout = 3 * time.Second
+	// silentResponseTimeout applies instead to one whose previous call has timed out.
+	silentResponseTimeout = 300 * time.Millisecond
+)
 
 // NodeEndpoint returns the Report of one node.
 const NodeEndpoint rpc.Endpoint[Request, Report] = "/status"
@@ -76,11 +80,56 @@ type Node struct {
 	Report
 }
 
+// Collector collects the status repeatedly. A node that stalls delays only the first result, so that the reports of
+// the others stay fresh. The zero value is ready for concurrent use.
+type Collector struct {
+	// timedOutResults has the last result of each callee, if that was a timeout.
+	timedOutResults sync.Map
+}
+
+// coordinatorKey is the key of the coordinator in Collector.timedOutResults. That of a node is its name.
+type coordinatorKey struct{}
+
+// callUnlessSilent returns the result of call. If the previous call for key timed out, it returns that result after
+// silentResponseTimeout, and call continues in the background.
+func callUnlessSilent[Result any](
+	ctx context.Context, collector *Collector, key any, call func(context.Context) Result,
+) Result {
+	var shortTimeout <-chan time.Time
+	previous, isSilent := collector.timedOutResults.Load(key)
+	if isSilent {
+		ctx, shortTimeout = context.WithoutCancel(ctx), time.After(silentResponseTimeout)
+	}
+	results := make(chan Result, 1)
+	go func() {
+		ctx, cancel := context.WithTimeout(ctx, responseTimeout)
+		defer cancel()
+		result := call(ctx)
+		if errors.Is(ctx.Err(), context.DeadlineExceeded) {
+			collector.timedOutResults.Store(key, result)
+		} else {
+			collector.timedOutResults.Delete(key)
+		}
+		results <- result
+	}()
+	select {
+	case result := <-results:
+		return result
+	case <-shortTimeout:
+		return previous.(Result)
+	}
+}
+
+// Collect is Collector.Collect for a single result.
+func Collect(ctx context.Context, configuration *config.Config, client *rpc.Client, store topology.Store) *Cluster {
+	return new(Collector).Collect(ctx, configuration, client, store)
+}
+
 // Collect asks the coordinator for the topology and, at the same time, every node of the participating
 // sites for its report. It needs no quorum, and reports each failure in the result.
-func Collect(ctx context.Context, configuration *config.Config, client *rpc.Client, store topology.Store) *Cluster {
-	ctx, cancel := context.WithTimeout(ctx, responseTimeout)
-	defer cancel()
+func (c *Collector) Collect(
+	ctx context.Context, configuration *config.Config, client *rpc.Client, store topology.Store,
+) *Cluster {
 	known, _ := store.Get()
 	nodes := make([]Node, len(configuration.Nodes))
 	var group sync.WaitGroup
@@ -89,15 +138,20 @@ func Collect(ctx context.Context, configuration *config.Config, client *rpc.Clie
 			continue
 		}
 		group.Go(func() {
-			// The machines of a retired site may no longer exist.
-			callContext, cancelCall := topology.CancelUnless(ctx, store, func(state topology.State) bool {
-				return slices.Contains(state.Sites, configured.Site)
+			nodes[index] = callUnlessSilent(ctx, c, configured.Name, func(ctx context.Context) Node {
+				// The machines of a retired site may no longer exist.
+				ctx, cancel := topology.CancelUnless(ctx, store, func(state topology.State) bool {
+					return slices.Contains(state.Sites, configured.Site)
+				})
+				defer cancel()
+				return fetchReport(ctx, client, configured, known.Revision)
 			})
-			defer cancelCall()
-			nodes[index] = fetchReport(callContext, client, configured, known.Revision)
 		})
 	}
-	_, quorumErr := store.Read(ctx)
+	hasQuorum := callUnlessSilent(ctx, c, coordinatorKey{}, func(ctx context.Context) bool {
+		_, err := store.Read(ctx)
+		return err == nil
+	})
 	group.Wait()
 
 	state, _ := store.Get()
@@ -107,7 +161,7 @@ func Collect(ctx context.Context, configuration *config.Config, client *rpc.Clie
 		}
 	}
 	nodes = slices.DeleteFunc(nodes, func(node Node) bool { return !slices.Contains(state.Sites, node.Site) })
-	return Summarize(configuration, state, quorumErr == nil, nodes, time.Now())
+	return Summarize(configuration, state, hasQuorum, nodes, time.Now())
 }
 
 func fetchReport(ctx context.Context, client *rpc.Client, configured config.Node, knownRevision int64) Node {

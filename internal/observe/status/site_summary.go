@@ -21,10 +21,12 @@ type SiteSummary struct {
 	LagChanges  uint64
 	LagSeconds  float64
 	// IsLagUnknown is true if it is for any copy. The lag is then a lower bound.
-	IsLagUnknown    bool
-	ExposureSeconds float64
-	IsBehind        bool
-	ScrubbedAt      time.Time
+	IsLagUnknown bool
+	// IsLagSecondsKnown is true if it is for every copy.
+	IsLagSecondsKnown bool
+	ExposureSeconds   float64
+	IsBehind          bool
+	ScrubbedAt        time.Time
 	// LoadProgress covers what delays a verdict: the initial copy of all shards, else the index builds. It is nil
 	// without any.
 	LoadProgress *Progress
@@ -38,6 +40,7 @@ func (c *Cluster) SummarizeSites() []SiteSummary {
 	for siteIndex, site := range c.Sites {
 		summary := SiteSummary{
 			Site: site, IsPrimary: site.Name == c.PrimarySite, StateCounts: map[CopyState]int{}, Verdict: verdict.Match,
+			IsLagSecondsKnown: true,
 		}
 		var buildProgress, scrubProgress *Progress
 		for shardIndex, shard := range c.Shards {
@@ -53,6 +56,7 @@ func (c *Cluster) SummarizeSites() []SiteSummary {
 				summary.ScrubbedAt = shardCopy.ScrubbedAt
 			}
 			summary.IsLagUnknown = summary.IsLagUnknown || shardCopy.IsLagUnknown
+			summary.IsLagSecondsKnown = summary.IsLagSecondsKnown && shardCopy.IsLagSecondsKnown
 			summary.ExposureSeconds = max(summary.ExposureSeconds, shardCopy.ExposureSeconds)
 			scrubProgress = addProgress(scrubProgress, shardCopy.ScrubProgress)
 			if shardCopy.State == StateRebuilding {

@@ -81,6 +81,9 @@ type Shard struct {
 	Verdict            verdict.Verdict `json:"verdict"`
 	// RetentionSecondsLeft is the time until a stalled copy would fall off the log, or 0 if the log is not growing.
 	RetentionSecondsLeft float64 `json:"retention_seconds_left"`
+	// CaptureLagSeconds is the time from the last commit in the log to a later one that capture has not logged, or 0.
+	// The LagSeconds of every replica includes it.
+	CaptureLagSeconds float64 `json:"capture_lag_seconds"`
 	// DirectWriter describes a client that bypasses the gateways.
 	DirectWriter string `json:"direct_writer,omitempty"`
 	Copies       []Copy `json:"copies"`
@@ -97,9 +100,11 @@ type Copy struct {
 	LagChanges uint64           `json:"lag_changes"`
 	// LagSeconds is the difference between two commit times of the primary, so it needs no synchronized clocks.
 	LagSeconds float64 `json:"lag_seconds"`
-	// IsLagUnknown is true for a replica without a Position, and while the end of the primary's log is unknown.
-	// LagChanges and LagSeconds are then only lower bounds.
+	// IsLagUnknown is true for a replica without a Position or in an earlier generation, and while the log may lack
+	// commits of the primary. LagChanges and LagSeconds are then only lower bounds.
 	IsLagUnknown bool `json:"is_lag_unknown"`
+	// IsLagSecondsKnown is true if LagSeconds is measured, even if LagChanges is not.
+	IsLagSecondsKnown bool `json:"is_lag_seconds_known"`
 	// ExposureSeconds is set if IsLagUnknown: the copy lacks whatever the primary committed in that many seconds
 	// before now. It compares the caller's clock with the primary's.
 	ExposureSeconds float64 `json:"exposure_seconds,omitempty"`

@@ -97,7 +97,7 @@ func (s *summarizer) summarizeSite(name string) Site {
 }
 
 func (s *summarizer) summarizeShard(name string) Shard {
-	log := s.findLogStatus(name)
+	log, capture := s.findLogStatus(name), s.getCaptureState(name)
 	primary := cmp.Or(s.getAgent(name, s.state.PrimarySite).Agent, &AgentReport{})
 	shard := Shard{
 		Name: name, Epoch: s.state.Epoch, Generation: log.Generation,
@@ -106,10 +106,11 @@ func (s *summarizer) summarizeShard(name string) Shard {
 		VerifiedAgeSeconds:   primary.Verify.VerifiedAge.Seconds(),
 		Verdict:              cmp.Or(primary.Verify.Verdict, verdict.Pending),
 		RetentionSecondsLeft: log.RetentionSecondsLeft,
+		CaptureLagSeconds:    capture.lag.Seconds(),
 		DirectWriter:         primary.Cutover.DirectWriter,
 	}
 	for _, site := range s.state.Sites {
-		shardCopy := s.summarizeCopy(name, site, log.Head)
+		shardCopy := s.summarizeCopy(name, site, capture)
 		shard.Copies = append(shard.Copies, shardCopy)
 		// The nodes answer at slightly different times, so a replica can appear to be ahead of the log.
 		if shardCopy.Position != nil {

@@ -12,7 +12,7 @@ import (
 	"lagproof.dev/lagproof/internal/verify/verdict"
 )
 
-func (s *summarizer) summarizeCopy(shard, site string, head changelog.Head) Copy {
+func (s *summarizer) summarizeCopy(shard, site string, capture captureState) Copy {
 	node, verification := s.getAgent(shard, site), s.getVerification(shard, site)
 	result := Copy{
 		Site: site, Node: node.Name, IsPrimary: site == s.state.PrimarySite, State: StateUnreachable,
@@ -21,37 +21,23 @@ func (s *summarizer) summarizeCopy(shard, site string, head changelog.Head) Copy
 	}
 	if node.Agent != nil {
 		result.State = s.getCopyState(site, node.Agent, verification)
-		result.addAgentReport(node.Agent, head)
+		result.addAgentReport(node.Agent, capture.head)
 		s.warnings.add(shard, site, node.Agent.Scrub.Warnings...)
 	} else if s.isReportLate(shard, site) && result.IsPrimary {
 		result.State = StateStreaming
 	} else if s.isReportLate(shard, site) {
-		result.addVerification(verification, head)
+		result.addVerification(verification)
 	}
-	if !result.IsPrimary {
-		s.markUnknownLag(&result, shard, node.Agent, verification)
+	if result.IsPrimary {
+		result.IsLagSecondsKnown = result.Position != nil
+	} else {
+		s.fillLag(&result, capture, node.Agent, verification)
 	}
 	if result.State != StateStreaming && result.Verdict == verdict.Match {
 		result.Verdict = verdict.Pending
 	}
 	result.IsBehind = result.LagSeconds > s.config.Cutover.MaxLag.Seconds()
 	return result
-}
-
-// markUnknownLag keeps a lag that cannot be measured from reading as zero.
-func (s *summarizer) markUnknownLag(replica *Copy, shard string, agent *AgentReport, verification verify.CopyStatus) {
-	log, primary := s.findLogStatus(shard), s.getAgent(shard, s.state.PrimarySite).Agent
-	isCapturing := log.Role == changelog.RoleLeader && (primary == nil || !primary.Cutover.IsDatabaseDown)
-	replica.IsLagUnknown = replica.Position == nil || !isCapturing
-	switch {
-	case replica.Position == nil || agent == nil:
-	case agent.Replica.CommitTime.IsZero():
-		// The agent has applied nothing since it started.
-		replica.LagSeconds = verification.Lag.Seconds()
-		replica.IsLagUnknown = replica.IsLagUnknown || replica.LagChanges > 0 && verification.Lag == 0
-	case replica.IsLagUnknown:
-		replica.ExposureSeconds = max(0, s.now.Sub(agent.Replica.CommitTime).Seconds())
-	}
 }
 
 // getVerification returns what the shard's verifier knows about the copy at site.
@@ -109,15 +95,11 @@ func (c *Copy) addAgentReport(agent *AgentReport, head changelog.Head) {
 		c.Position = &head.Position
 	} else if replica.State == control.StateStreaming {
 		c.Position = &replica.AppliedPosition
-		if replica.AppliedPosition < head.Position {
-			c.LagChanges = uint64(head.Position - replica.AppliedPosition)
-			c.LagSeconds = max(0, head.CommitTime.Sub(cmp.Or(replica.CommitTime, head.CommitTime)).Seconds())
-		}
 	}
 }
 
 // addVerification describes a replica by the last checkpoint that the verifier received from it.
-func (c *Copy) addVerification(verification verify.CopyStatus, head changelog.Head) {
+func (c *Copy) addVerification(verification verify.CopyStatus) {
 	switch {
 	case verification.IsCopying:
 		c.State = StateCopying
@@ -126,8 +108,7 @@ func (c *Copy) addVerification(verification verify.CopyStatus, head changelog.He
 	case !verification.IsIndexComplete:
 		c.State = StateRebuilding
 	default:
-		c.State, c.Position, c.LagSeconds = StateStreaming, &verification.Position, verification.Lag.Seconds()
-		c.LagChanges = uint64(max(head.Position, verification.Position) - verification.Position)
+		c.State, c.Position = StateStreaming, &verification.Position
 	}
 }
 

@@ -184,7 +184,7 @@ func (c *Cluster) writeShards(output io.Writer, rowLimit int) {
 }
 
 func (s SiteSummary) writeRow(output io.Writer) {
-	lag, scrubAge, survivesDiskLoss := s.describeLag(), "-", "no"
+	lag, scrubAge, survivesDiskLoss := s.DescribeLag(), "-", "no"
 	if s.IsBehind && s.StateCounts[StateUnreachable] == 0 {
 		lag = "BEHIND " + lag
 	}
@@ -201,7 +201,8 @@ func (s SiteSummary) writeRow(output io.Writer) {
 		cmp.Or(s.LoadProgress, s.ScrubProgress))
 }
 
-func (s SiteSummary) describeLag() string {
+// DescribeLag returns the lag of the site, or what is known of it.
+func (s SiteSummary) DescribeLag() string {
 	switch {
 	case s.IsPrimary:
 		return "primary"

@@ -34,7 +34,7 @@ export function renderGrid(overview) {
   const rows = (isCompact ? shards.toSorted((left, right) => getRank(left) - getRank(right)) : shards).map((shard) => [
     createElement("th", { scope: "row" }, shard.name,
       createElement("small", {}, shard.verified_position ? `verified ${formatDuration(Math.max(1, shard.verified_age_seconds))} ago` : "no match known")),
-    ...shard.copies.map((copy) => createCell(copy, overview.conditions[copy.node], Date.parse(overview.sampled_at))),
+    ...shard.copies.map((copy) => createCell(shard.name, copy, overview.conditions[copy.node], Date.parse(overview.sampled_at))),
   ]);
   const headings = sites.map((site) => (site.name === primarySite ? `${site.name} (primary)` : site.name));
   setContent("grid", createTable(isCompact ? "grid compact" : "grid", ["Shard", ...headings], rows));
@@ -45,12 +45,13 @@ export function renderGrid(overview) {
 }
 
 /**
+ * @param {string} shardName
  * @param {Copy} copy
  * @param {Condition} condition
  * @param {number} sampleTime milliseconds since 1970
  * @returns {Element}
  */
-function createCell(copy, condition, sampleTime) {
+function createCell(shardName, copy, condition, sampleTime) {
   const progress = condition === "loading" ? (copy.copy_progress ?? copy.scrub_progress) : undefined;
   const percent = progress ? getPercent(progress) : 0;
   const title = {
@@ -65,7 +66,7 @@ function createCell(copy, condition, sampleTime) {
     ? [describeProgress(progress)]
     : [describePosition(copy), describeScrub(copy, sampleTime)];
   const tooltip = [copy.node, ...lines, copy.reason ?? ""].join("\n");
-  return createElement("td", { class: `condition ${condition}`, "data-node": copy.node, title: tooltip },
+  return createElement("td", { class: `condition ${condition}`, "data-node": copy.node, "data-copy": `${shardName}/${copy.site}`, title: tooltip },
     title,
     createElement("span", { class: "site" }, copy.site + (copy.is_primary ? " (primary)" : "")),
     ...lines.map((line) => createElement("small", {}, line)),

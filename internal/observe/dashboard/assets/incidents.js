@@ -6,6 +6,8 @@ import { createBadge, createElement, createFacts, createTable, fetchJSON, format
 let selection;
 /** The number of open incidents in the list that is shown. */
 export let openIncidentCount = 0;
+/** Their outliers, as "SHARD/SITE". @type {Set<string>} */
+export let divergedCopies = new Set();
 
 /** @type {(headings: string[], rows: import("./page.js").Child[][]) => Element} */
 const createList = (headings, rows) =>
@@ -22,6 +24,7 @@ const getDialog = () => /** @type {HTMLDialogElement} */ (getElement("incident-d
 /** @type {(counts: string, note: string) => void} */
 const showNoIncidents = (counts, note) => {
   openIncidentCount = 0;
+  divergedCopies = new Set();
   setContent("incident-counts", counts);
   setContent("incidents", createNote(note));
   setContent("incident-keys", createNote(note));
@@ -41,6 +44,7 @@ export async function refreshIncidents(cluster, onListRendered) {
     const list = await fetchJSON("incidents", { primary: site });
     renderList(list, site);
     openIncidentCount = list.open_count;
+    divergedCopies = new Set(list.incidents.filter((incident) => incident.open_count).map(({ name, site }) => `${name.split("/")[0]}/${site}`));
     onListRendered();
     if (!selection || !getDialog().open) return;
     if (selection.site !== site) return setContent("incident-keys", createNote(`The primary is now ${site}. Select the incident again.`));

@@ -1,15 +1,15 @@
 // @ts-check
 /** @import { Overview } from "../api" */
 import { renderGrid, renderLoads } from "./grid.js";
-import { openIncidentCount, refreshIncidents } from "./incidents.js";
+import { divergedCopies, openIncidentCount, refreshIncidents } from "./incidents.js";
 import { createElement, createFacts, fetchJSON, formatCount, getElement, setContent } from "./page.js";
 import { refreshPlots } from "./plots.js";
 
 const REFRESH_INTERVAL_MILLISECONDS = 1000;
 /** How much longer than the last one an overview may take. */
 const TOLERANCE_MILLISECONDS = 500;
-/** This exceeds the time for which the command waits for a node. */
-const MAX_DELAY_MILLISECONDS = 4000;
+/** This exceeds the time for which the command waits for the nodes of two overviews. */
+const MAX_DELAY_MILLISECONDS = 5000;
 
 /** @type {(className: string, text: string) => void} */
 const setReadiness = (className, text) => {
@@ -84,6 +84,9 @@ function checkAge() {
     else setReadiness("", "Status unknown; waiting for the nodes");
     getElement("cutover").classList.add("outdated");
   }
+  for (const cell of getElement("grid").querySelectorAll("td.match")) {
+    cell.classList.toggle("outdated", delay > 0 || divergedCopies.has(cell.getAttribute("data-copy") ?? ""));
+  }
 }
 
 async function refreshOverview() {
@@ -91,9 +94,10 @@ async function refreshOverview() {
   try {
     /** @type {Overview} */
     const overview = await fetchJSON("overview", {});
-    const duration = Math.min(Date.now() - startTime, MAX_DELAY_MILLISECONDS);
+    // A slow overview is already old, so it does not extend the life of its answers.
+    const duration = Math.min(Date.now() - startTime, REFRESH_INTERVAL_MILLISECONDS);
     latestOverview = overview;
-    dueTime = startTime + Math.max(REFRESH_INTERVAL_MILLISECONDS, duration) + duration + TOLERANCE_MILLISECONDS;
+    dueTime = startTime + REFRESH_INTERVAL_MILLISECONDS + duration + TOLERANCE_MILLISECONDS;
     for (const renderView of [renderHeader, renderLoads, renderGrid, renderChecklist]) renderView(overview);
     getElement("cutover").classList.remove("outdated");
     getElement("failure").hidden = true;
