@@ -140,6 +140,7 @@ func (o *reportOptions) collectCheckpoints(
 	state, _ := session.topology.Get()
 	result.Context = report.NewContext(cluster.ListServers(),
 		slices.Concat(cluster.AcceptedConditions, cluster.Conditions), state)
+	result.NotCovered = verify.FetchOmissions(ctx, session.config, session.client, state, shards)
 	return result, nil
 }
 

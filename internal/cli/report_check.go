@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"lagproof.dev/lagproof/internal/schema/observable"
 	"lagproof.dev/lagproof/internal/verify/report"
 )
 
@@ -86,6 +87,9 @@ func printReportSummary(output io.Writer, checked report.Report) {
 	for _, server := range checked.Servers {
 		fmt.Fprintf(output, "Server\t%s at %s: PostgreSQL %s, system identifier %s\n",
 			server.Shard, server.Site, server.Version, server.SystemIdentifier)
+	}
+	for _, line := range observable.DescribeOmissions(checked.NotCovered) {
+		fmt.Fprintf(output, "Not covered\t%s\n", line)
 	}
 	for _, condition := range checked.Unproved {
 		fmt.Fprintf(output, "Not proved\t%s at %s: %s\n", condition.Shard, condition.Site, condition.Message)

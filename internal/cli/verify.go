@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"lagproof.dev/lagproof/internal/platform/rpc"
+	"lagproof.dev/lagproof/internal/schema/observable"
 	"lagproof.dev/lagproof/internal/verify"
 	"lagproof.dev/lagproof/internal/verify/verdict"
 )
@@ -22,6 +23,8 @@ type verifyResult struct {
 	Shards  []shardDecision `json:"shards"`
 	// LostSites were not compared.
 	LostSites []string `json:"lost_sites,omitempty"`
+	// NotCovered is set with a match or a mismatch.
+	NotCovered []observable.Omission `json:"not_covered,omitempty"`
 }
 
 type shardDecision struct {
@@ -70,6 +73,9 @@ func verifyShards(ctx context.Context, command *cobra.Command, session *session)
 		result.Verdict = verdict.Combine(result.Verdict, shard.Verdict)
 	}
 	group.Wait()
+	if result.Verdict != verdict.Pending {
+		result.NotCovered = verify.FetchOmissions(ctx, session.config, session.client, state, session.config.Shards)
+	}
 	return result, nil
 }
 
@@ -98,6 +104,9 @@ func (r verifyResult) printText(output io.Writer) {
 		default:
 			fmt.Fprintf(output, "%s\tpending\t%s\n", shard.Name, shard.Reason)
 		}
+	}
+	for _, line := range observable.DescribeOmissions(r.NotCovered) {
+		fmt.Fprintf(output, "Not covered: %s\n", line)
 	}
 	for _, site := range r.LostSites {
 		fmt.Fprintf(output, "The lost site %s was not compared.\n", site)

@@ -8,7 +8,6 @@ import (
 	"io/fs"
 	"os"
 	"slices"
-	"syscall"
 
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/wal"
@@ -162,14 +161,11 @@ func (m *Member) catchUpWithNodes(ctx context.Context, summary peerSummary) {
 
 // checkFreeSpace prevents a start that would end in a panic of etcd, and so of the whole node.
 func checkFreeSpace(directory string, minFreeBytes uint64) error {
-	var statistics syscall.Statfs_t
-	if err := syscall.Statfs(directory, &statistics); err != nil {
-		return fmt.Errorf("read the free space of %s: %w", directory, err)
-	}
-	if freeBytes := statistics.Bavail * uint64(statistics.Bsize); freeBytes < minFreeBytes {
+	freeBytes, err := statefile.ReadFreeBytes(directory)
+	if err == nil && freeBytes < minFreeBytes {
 		return fmt.Errorf("%s has %d MiB of free space; etcd needs %d MiB", directory, freeBytes>>20, minFreeBytes>>20)
 	}
-	return nil
+	return err
 }
 
 // pollPeers also asks the nodes that are not selected: the known state may be stale, and a

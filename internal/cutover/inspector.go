@@ -2,6 +2,7 @@ package cutover
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -46,6 +47,8 @@ type inspection struct {
 	primarySite string
 	server      observable.Server
 	conditions  []readiness.Condition
+	// omissions is set on the primary.
+	omissions []observable.Omission
 	// hasFailed is true if the profiles could not be compared.
 	hasFailed bool
 }
@@ -66,6 +69,7 @@ func newInspector(environment *host.Environment, querier observable.Querier) (*i
 	if err != nil {
 		return nil, err
 	}
+	reader.AppliesHBARules = len(environment.Config.Gateway.AllowedNetworks) == 0
 	i := &inspector{environment: environment, querier: querier, reader: reader}
 	profileEndpoint.Handle(environment.Server, func(ctx context.Context, isNew bool) (observable.Profile, error) {
 		if profile, _ := i.profile.Get(); profile != nil && !isNew {
@@ -157,12 +161,16 @@ func (i *inspector) compareProfiles(ctx context.Context, primarySite string, isF
 	own, err := i.readProfile(ctx)
 	result := inspection{primarySite: primarySite, server: own.Server}
 	if err != nil || primarySite == i.environment.Node.Site {
-		result.conditions = observable.ListPrimaryConditions(own)
+		result.conditions, result.omissions = observable.ListPrimaryConditions(own), own.Omissions
 		return result, err
 	}
 	agent, _ := i.environment.Config.FindAgent(i.environment.Node.Shard, primarySite)
 	primary, err := profileEndpoint.Call(ctx, i.environment.Client, agent, isForCutover)
-	result.conditions = observable.Compare(primary, own)
+	result.conditions = slices.DeleteFunc(observable.Compare(primary, own), func(condition readiness.Condition) bool {
+		// A rollback returns the application to the protection that it had.
+		return condition.Name == observable.DataChecksumsConditionName &&
+			i.environment.Node.Site == i.environment.Config.SourceSite
+	})
 	return result, err
 }
 

@@ -14,6 +14,7 @@ import (
 	"lagproof.dev/lagproof/internal/platform/rpc"
 	"lagproof.dev/lagproof/internal/readiness"
 	"lagproof.dev/lagproof/internal/topology"
+	"lagproof.dev/lagproof/internal/verify"
 	"lagproof.dev/lagproof/internal/verify/report"
 )
 
@@ -47,8 +48,10 @@ func (e *executor) establishReadiness(ctx context.Context) error {
 	}
 	e.checkedVersions = result.versions
 	accepted := readiness.SelectForTarget(result.AcceptedConditions, e.request.TargetSite)
-	return report.SaveAttemptContext(ctx, e.environment.Topology, e.request.Attempt,
-		report.NewContext(result.Servers, accepted, e.state))
+	attemptContext, configuration := report.NewContext(result.Servers, accepted, e.state), e.environment.Config
+	attemptContext.NotCovered = verify.FetchOmissions(ctx, configuration, e.environment.Client, e.state,
+		configuration.Shards)
+	return report.SaveAttemptContext(ctx, e.environment.Topology, e.request.Attempt, attemptContext)
 }
 
 // proveShard requires, behind the closed fence, that all copies match and that the conditions still hold. They

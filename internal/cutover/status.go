@@ -47,6 +47,8 @@ type Status struct {
 	MissingPublications []string `json:"missing_publications,omitempty"`
 	// Conditions concern what an application can observe besides the tables and the schema.
 	Conditions []readiness.Condition `json:"conditions,omitempty"`
+	// Omissions is the data of a primary that no verdict covers.
+	Omissions []observable.Omission `json:"omissions,omitempty"`
 }
 
 // ListConditions implements readiness.Source.
@@ -109,6 +111,7 @@ func (p *Participant) GetStatus() Status {
 	latest, _ := p.observation.Get()
 	inspected := p.inspector.getInspection()
 	status.Fence, status.Server, status.Conditions = latest.Fence, inspected.server, inspected.conditions
+	status.Omissions = inspected.omissions
 	return status
 }
 

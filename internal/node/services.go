@@ -14,6 +14,7 @@ import (
 	"lagproof.dev/lagproof/internal/observe/servermonitor"
 	"lagproof.dev/lagproof/internal/observe/status"
 	"lagproof.dev/lagproof/internal/platform/host"
+	"lagproof.dev/lagproof/internal/platform/statefile"
 	"lagproof.dev/lagproof/internal/platform/throttle"
 	"lagproof.dev/lagproof/internal/repair"
 	"lagproof.dev/lagproof/internal/repair/adopt"
@@ -148,6 +149,8 @@ func (s *serviceSet) getReport(_ context.Context, request status.Request) (repor
 		report.State = &state
 	}
 	report.Versions, report.Membership = status.GetOwnVersions(), status.NewMembership(s.environment.Config)
+	freeBytes, _ := statefile.ReadFreeBytes(s.environment.Node.DataDirectory)
+	report.FreeBytes = &freeBytes
 	for _, fillReport := range s.reporters {
 		fillReport(&report)
 	}

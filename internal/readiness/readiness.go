@@ -19,6 +19,7 @@ const (
 	KindFence            Kind = "fence"
 	KindTransaction      Kind = "transaction"
 	KindDurability       Kind = "durability"
+	KindDisk             Kind = "disk"
 	KindGateway          Kind = "gateway"
 	KindSchema           Kind = "schema"
 	KindRole             Kind = "role"

@@ -252,6 +252,7 @@ func (s *Service) inspectDatabase(ctx context.Context, request CheckRequest) (pr
 	return preflight.Inspect(ctx, s.environment.GetDatabase(), preflight.Options{
 		IsPrimary: s.isPrimary(), ShouldAdopt: request.ShouldAdopt && !s.isPrimary(),
 		Durability: site.Durability, Schema: s.environment.Config.Schema,
+		AppliesHBARules: len(s.environment.Config.Gateway.AllowedNetworks) == 0,
 	})
 }
 

@@ -98,6 +98,7 @@ func (s *Service) registerEndpoints() {
 		return rpc.Empty{}, s.replica.FinishResync(ctx, request.Position)
 	})
 	StatusEndpoint.Handle(s.env.Server, func(context.Context, rpc.Empty) (Status, error) { return s.GetStatus(), nil })
+	omissionsEndpoint.Handle(s.env.Server, s.listOmissions)
 	checkpointsEndpoint.Handle(s.env.Server, s.streamCheckpoints)
 	releaseEndpoint.Handle(s.env.Server, func(_ context.Context, request replicaRequest) (rpc.Empty, error) {
 		err := s.checkEpoch(request.Epoch)

@@ -53,6 +53,12 @@ func TestMigrationUnderLoadToManagedTargets(t *testing.T) {
 		pgtest.Exec(t, cluster.GetGatewayDSN(0), "ALTER TABLE invoice ADD note text DEFAULT 'by a superuser'")
 		cluster.RequireMatch()
 		acceptWhenNamed(t, cluster, "role:analyst:member_of:provider_iam")
+		if site == "cloud-a" {
+			refusal := cluster.Run("cutover", "--to", site, "--dry-run")
+			require.Equal(t, 3, refusal.ExitStatus)
+			require.Contains(t, refusal.Stdout+refusal.Stderr, "would refuse every login from another host")
+		}
+		acceptWhenNamed(t, cluster, "gateway:remote_logins")
 	})
 	require.False(t, pgtest.QueryValue[bool](t, cluster.GetDSN(0, "cloud-a"),
 		"SELECT pg_has_role('lagproof', 'provider_iam', 'MEMBER')"))

@@ -59,6 +59,7 @@ export interface Overview {
   cluster: Cluster;
   conditions: Record<string, Condition>;
   checklist: { title: string; is_passed: boolean }[];
+  not_covered: string[] | null;
   loads: Record<string, Progress>;
   sampled_at: string;
 }

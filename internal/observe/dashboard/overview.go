@@ -8,6 +8,7 @@ import (
 	"lagproof.dev/lagproof/internal/config"
 	"lagproof.dev/lagproof/internal/observe/status"
 	"lagproof.dev/lagproof/internal/readiness"
+	"lagproof.dev/lagproof/internal/schema/observable"
 	"lagproof.dev/lagproof/internal/topology"
 	"lagproof.dev/lagproof/internal/verify/verdict"
 )
@@ -33,6 +34,8 @@ type Overview struct {
 	// Conditions is keyed by the name of the copy's node.
 	Conditions map[string]Condition `json:"conditions"`
 	Checklist  []Check              `json:"checklist"`
+	// NotCovered is Cluster.NotCovered in words.
+	NotCovered []string `json:"not_covered"`
 	// Loads is keyed by the name of each site that is being copied or indexed.
 	Loads     map[string]*status.Progress `json:"loads"`
 	SampledAt time.Time                   `json:"sampled_at"`
@@ -79,7 +82,7 @@ func omitEarlyEstimate(progress *status.Progress) *status.Progress {
 func buildOverview(configuration *config.Config, cluster *status.Cluster, sampledAt time.Time) Overview {
 	overview := Overview{
 		Cluster: *cluster, Conditions: map[string]Condition{}, Loads: map[string]*status.Progress{},
-		SampledAt: sampledAt,
+		SampledAt: sampledAt, NotCovered: observable.DescribeOmissions(cluster.NotCovered),
 	}
 	overview.Cluster.Nodes = nil
 	var copies []status.Copy

@@ -46,7 +46,9 @@ type Report struct {
 	// Membership is that of the configuration which the node loaded.
 	Membership Membership `json:"-" cbor:"membership"`
 
-	Versions    Versions            `json:"versions,omitzero"`
+	Versions Versions `json:"versions,omitzero"`
+	// FreeBytes is the free space of the data directory. A failure to read it counts as none.
+	FreeBytes   *uint64             `json:"free_bytes,omitempty"`
 	Coordinator *coordinator.Status `json:"coordinator,omitempty"`
 	Gateway     *gateway.Status     `json:"gateway,omitempty"`
 	LogStore    *changelog.Status   `json:"log_store,omitempty"`

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"lagproof.dev/lagproof/internal/readiness"
+	"lagproof.dev/lagproof/internal/schema/observable"
 )
 
 func (n Node) listAgentConditions() []readiness.Condition {
@@ -53,4 +54,19 @@ func (s *summarizer) addConditions(conditions ...readiness.Condition) {
 			*list = append(*list, condition)
 		}
 	}
+}
+
+// listOmissions returns what the node's agent knows to be outside the verdicts.
+func (n Node) listOmissions(primarySite string) (omissions []observable.Omission) {
+	if n.Agent != nil && n.Site == primarySite {
+		for _, omission := range n.Agent.Cutover.Omissions {
+			omission.Shard = n.Shard
+			omissions = append(omissions, omission)
+		}
+	}
+	if n.Agent != nil && n.Agent.Scrub.UncheckedIndexCount > 0 {
+		omissions = append(omissions,
+			observable.Omission{Kind: observable.OmissionUncheckedIndex, Shard: n.Shard, Site: n.Site})
+	}
+	return omissions
 }

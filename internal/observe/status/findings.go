@@ -64,6 +64,7 @@ func (s *summarizer) checkCluster(cluster *Cluster) {
 	}
 	for _, node := range cluster.Nodes {
 		s.addConditions(node.listOtherConditions()...)
+		s.checkDisk(node)
 	}
 	for _, site := range cluster.Sites {
 		if site.HasSlowLink {

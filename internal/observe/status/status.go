@@ -8,6 +8,7 @@ import (
 
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/readiness"
+	"lagproof.dev/lagproof/internal/schema/observable"
 	"lagproof.dev/lagproof/internal/topology"
 	"lagproof.dev/lagproof/internal/verify/verdict"
 )
@@ -41,6 +42,8 @@ type Cluster struct {
 	// AcceptedConditions hold too, but the operator has accepted their names.
 	AcceptedConditions []readiness.Condition `json:"accepted_conditions,omitempty"`
 	Warnings           []string              `json:"warnings"`
+	// NotCovered is what the verdicts do not cover, as of the agents' last inspections.
+	NotCovered []observable.Omission `json:"not_covered,omitempty"`
 	// RollbackSite is the previous primary site, while it takes part in the migration.
 	RollbackSite  string            `json:"rollback_site,omitempty"`
 	RollbackReady bool              `json:"rollback_ready"`

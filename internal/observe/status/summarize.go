@@ -36,6 +36,7 @@ func Summarize(
 	}
 	for _, node := range nodes {
 		s.nodesByName[node.Name] = node
+		cluster.NotCovered = append(cluster.NotCovered, node.listOmissions(state.PrimarySite)...)
 		if node.Gateway != nil {
 			cluster.ClientCount += node.Gateway.ClientCount
 			for _, served := range node.Gateway.Shards {

@@ -13,6 +13,7 @@ import (
 	"github.com/dustin/go-humanize/english"
 
 	"lagproof.dev/lagproof/internal/gateway"
+	"lagproof.dev/lagproof/internal/schema/observable"
 	"lagproof.dev/lagproof/internal/topology"
 	"lagproof.dev/lagproof/internal/verify/verdict"
 )
@@ -36,6 +37,9 @@ func (c *Cluster) WriteText(output io.Writer, isComplete bool) {
 		site.writeRow(output)
 	}
 	c.writeShards(output, rowLimit)
+	if omissions := observable.DescribeOmissions(c.NotCovered); omissions != nil {
+		fmt.Fprintf(output, "\nNot covered: %s\n", strings.Join(omissions, "\nNot covered: "))
+	}
 }
 
 func (c *Cluster) formatClientCount() string {

@@ -48,7 +48,7 @@ func ListPrimaryConditions(primary Profile) (conditions []readiness.Condition) {
 // Compare returns what would change for the application if replica became the primary.
 func Compare(primary, replica Profile) []readiness.Condition {
 	conditions := slices.Concat(compareSettings(primary.Settings, replica.Settings),
-		compareCollations(primary, replica), compareViews(primary.Views, replica.Views))
+		compareCollations(primary, replica), compareViews(primary.Views, replica.Views), compareProtections(primary, replica))
 	if replica.HasLargeObjects && !primary.HasLargeObjects {
 		conditions = append(conditions, newCondition(readiness.KindLargeObject, "on_replica",
 			"this copy holds large objects that the primary lacks, because no fence can refuse them",

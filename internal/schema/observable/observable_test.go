@@ -63,7 +63,8 @@ func TestDefaultServersOfDifferentVersionsAreEquivalent(t *testing.T) {
 	source.execute(viewSQL + "ASC")
 	target.execute(viewSQL + "DESC")
 	require.Empty(t, listDifferences(source, target))
-	require.Empty(t, listDifferences(target, source))
+	// initdb enables data checksums from version 18 on.
+	require.Equal(t, []string{"setting:data_checksums"}, listDifferences(target, source))
 	require.Empty(t, observable.ListPrimaryConditions(source.readProfile()))
 
 	target.execute("ALTER DATABASE postgres SET transaction_timeout = '1h'")

@@ -55,7 +55,9 @@ type Profile struct {
 	// Views are the populated materialized views, by qualified name.
 	Views map[string]View `json:"views"`
 	// HasLargeObjects is false if large objects are excluded.
-	HasLargeObjects bool `json:"has_large_objects"`
+	HasLargeObjects bool         `json:"has_large_objects"`
+	LoginProblem    LoginProblem `json:"login_problem,omitzero"`
+	Omissions       []Omission   `json:"omissions,omitempty"`
 }
 
 // Server identifies a PostgreSQL server and the database of the copy.
@@ -64,8 +66,9 @@ type Server struct {
 	// SystemIdentifier is shared by a server and its physical standbys. It is empty if the role may not read it.
 	SystemIdentifier string `json:"system_identifier,omitempty"`
 	// Address is the server's end of the connection. It is empty for a Unix socket.
-	Address  string `json:"address,omitempty"`
-	Database string `json:"database"`
+	Address          string `json:"address,omitempty"`
+	Database         string `json:"database"`
+	HasDataChecksums bool   `json:"has_data_checksums,omitempty"`
 }
 
 // Locale holds the locale columns of pg_database.
@@ -93,6 +96,9 @@ type Querier interface {
 
 // Reader reads the Profile of one copy. It is safe for concurrent use if its Querier is.
 type Reader struct {
+	// AppliesHBARules is true if the gateways apply pg_hba.conf. Without it, a Profile has no LoginProblem.
+	AppliesHBARules bool
+
 	querier    Querier
 	exclusions []string
 
@@ -140,12 +146,13 @@ func (r *Reader) ReadProfile(ctx context.Context, needsDigest func(viewName stri
 	if profile.XMLColumns, err = r.listColumns(ctx, []string{"xml"}, nil); err != nil {
 		return Profile{}, fmt.Errorf("list the columns that store xml: %w", err)
 	}
-	if !catalog.IsExcluded(r.exclusions, change.TableName{Schema: "pg_catalog", Table: "pg_largeobject"}) {
-		err := r.querier.QueryRow(
-			ctx, "SELECT EXISTS (SELECT FROM pg_largeobject_metadata)",
-		).Scan(&profile.HasLargeObjects)
-		if err != nil {
-			return Profile{}, fmt.Errorf("look for large objects: %w", err)
+	if profile.Omissions, err = ListOmissions(ctx, r.querier, r.exclusions); err != nil {
+		return Profile{}, err
+	}
+	profile.HasLargeObjects = slices.Contains(profile.Omissions, Omission{Kind: OmissionLargeObjects})
+	if r.AppliesHBARules {
+		if profile.LoginProblem, err = readLoginProblem(ctx, r.querier); err != nil {
+			return Profile{}, err
 		}
 	}
 	r.addViewDigests(ctx, profile.Views, needsDigest)
@@ -176,8 +183,9 @@ func (r *Reader) readUnversionedParts(ctx context.Context) (profile Profile, err
 
 func (r *Reader) readServer(ctx context.Context) (server Server, err error) {
 	err = r.querier.QueryRow(ctx, `
-		SELECT current_setting('server_version'), concat_ws(':', host(inet_server_addr()), inet_server_port()), current_database()`,
-	).Scan(&server.Version, &server.Address, &server.Database)
+		SELECT current_setting('server_version'), concat_ws(':', host(inet_server_addr()), inet_server_port()), current_database(),
+			current_setting('data_checksums') = 'on'`,
+	).Scan(&server.Version, &server.Address, &server.Database, &server.HasDataChecksums)
 	if err == nil {
 		err = r.querier.QueryRow(
 			ctx, "SELECT system_identifier::text FROM pg_control_system()",

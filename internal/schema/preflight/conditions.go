@@ -18,6 +18,7 @@ func readProfile(
 		return nil, err
 	}
 	defer reader.Close()
+	reader.AppliesHBARules = options.AppliesHBARules
 	profile, err := reader.ReadProfile(ctx, func(string) bool { return false })
 	return &profile, err
 }

@@ -57,6 +57,8 @@ type Options struct {
 	ShouldAdopt bool
 	Durability  config.Durability
 	Schema      config.Schema
+	// AppliesHBARules is true unless gateway.allowed_networks is set.
+	AppliesHBARules bool
 	// isInherited is true if schema lagproof belongs to another copy.
 	isInherited bool
 }

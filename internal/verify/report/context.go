@@ -17,6 +17,8 @@ type Context struct {
 	Acceptances []topology.Acceptance `json:"acceptances,omitempty"`
 	// LostSites were not compared, because a promotion removed them and they have not rejoined.
 	LostSites []string `json:"lost_sites,omitempty"`
+	// NotCovered is what no verdict covered when the report was created, or before its cutover.
+	NotCovered []observable.Omission `json:"not_covered,omitempty"`
 }
 
 // Server identifies the server of one copy.

@@ -49,7 +49,7 @@ function renderHeader({ cluster, sampled_at: sampledAt }) {
 }
 
 /** @param {Overview} overview */
-function renderChecklist({ cluster, checklist }) {
+function renderChecklist({ cluster, checklist, not_covered: notCovered }) {
   const targets = cluster.sites.filter((site) => site.name !== cluster.primary_site).map((site) =>
     createCheck(cluster.cutover_ready && site.target_blockers.length === 0,
       site.name + (site.name === cluster.rollback_site ? " (rollback)" : ""), site.target_blockers));
@@ -58,7 +58,8 @@ function renderChecklist({ cluster, checklist }) {
     createElement("ul", { class: "checks" }, ...checklist.map((check) => createCheck(check.is_passed, check.title))),
     ...createFindings("What blocks a cutover", "blockers", cluster.blockers),
     createElement("h3", {}, "Can become primary now"),
-    createElement("ul", { class: "checks" }, ...targets));
+    createElement("ul", { class: "checks" }, ...targets),
+    ...createFindings("Not covered by the verdicts", "omissions", notCovered ?? []));
   setContent("warnings", ...createFindings("Warnings", "warnings", cluster.warnings));
 }
 

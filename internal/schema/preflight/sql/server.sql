@@ -31,6 +31,10 @@ FROM pg_roles, LATERAL (SELECT
         'is off, so a power loss can destroy acknowledged writes', 'Set it to on.'),
     (current_setting('full_page_writes') = 'off', 'warning', 'full_page_writes',
         'is off, so a power loss can corrupt pages', 'Set it to on, unless the file system prevents partial writes.'),
+    (current_setting('data_checksums') = 'off', 'warning', 'data_checksums',
+        'is off, so storage damage gives wrong rows instead of an error until a scrub finds it'
+            || CASE WHEN $1 THEN ', and an update can carry such a row to every copy' ELSE '' END,
+        CASE WHEN $1 OR $2 THEN 'Stop the server and run pg_checksums --enable.' ELSE 'Create the server again with initdb --data-checksums, or run pg_checksums --enable.' END),
     ($1 AND current_setting('synchronous_commit') = 'off', 'warning', 'synchronous_commit',
         'is off, so a crash can lose acknowledged writes', 'Set it to on.'),
     ($1 AND $3 = 'synchronous_standby' AND current_setting('synchronous_standby_names') = '', 'warning', 'synchronous_standby_names',

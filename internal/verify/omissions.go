@@ -1,0 +1,61 @@
+package verify
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"lagproof.dev/lagproof/internal/config"
+	"lagproof.dev/lagproof/internal/platform/rpc"
+	"lagproof.dev/lagproof/internal/schema/observable"
+	"lagproof.dev/lagproof/internal/topology"
+	"lagproof.dev/lagproof/internal/verify/scrub"
+)
+
+// omissionsEndpoint returns, on the primary's agent, the data that no verdict covers now.
+const omissionsEndpoint rpc.Endpoint[rpc.Empty, []observable.Omission] = "/verify/omissions"
+
+const omissionsTimeout = 5 * time.Second
+
+func (s *Service) listOmissions(ctx context.Context, _ rpc.Empty) ([]observable.Omission, error) {
+	return observable.ListOmissions(ctx, s.markerPool, s.env.Config.Schema.Exclude)
+}
+
+// FetchOmissions returns what the verdicts of shards do not cover now. It also works after ctx has ended.
+func FetchOmissions(
+	ctx context.Context, configuration *config.Config, client *rpc.Client, state topology.State, shards []config.Shard,
+) []observable.Omission {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), omissionsTimeout)
+	defer cancel()
+	selectAgents := func(sites ...string) []config.Node {
+		return slices.DeleteFunc(configuration.SelectNodes(config.RoleAgent, "", ""), func(agent config.Node) bool {
+			return !slices.Contains(sites, agent.Site) ||
+				!slices.ContainsFunc(shards, func(shard config.Shard) bool { return shard.Name == agent.Shard })
+		})
+	}
+	omissions := []observable.Omission{}
+	addUnknown := func(agent config.Node) {
+		omissions = append(omissions,
+			observable.Omission{Kind: observable.OmissionUnknown, Shard: agent.Shard, Site: agent.Site})
+	}
+	for _, result := range omissionsEndpoint.CallAll(ctx, client, selectAgents(state.PrimarySite), rpc.Empty{}) {
+		if result.Err != nil {
+			addUnknown(result.Node)
+		}
+		for _, omission := range result.Response {
+			omission.Shard = result.Node.Shard
+			omissions = append(omissions, omission)
+		}
+	}
+	for _, result := range scrub.UncheckedIndexesEndpoint.CallAll(ctx, client, selectAgents(state.Sites...), struct{}{}) {
+		if result.Err != nil {
+			addUnknown(result.Node)
+		}
+		for _, index := range result.Response {
+			omissions = append(omissions, observable.Omission{
+				Kind: observable.OmissionUncheckedIndex, Shard: result.Node.Shard, Site: result.Node.Site, Name: index.Name,
+			})
+		}
+	}
+	return omissions
+}
