@@ -86,7 +86,7 @@ func corruptSubtree(ctx context.Context, p *plan, result *stepResult) error {
 		return err
 	}
 	var ids []string
-	for index := range p.ShipmentCount {
+	for index := range p.getInvoiceCount() {
 		id := strconv.Itoa(index + 1)
 		key, err := layout.EncodeKey(change.AppendTuple(nil, change.NewText(id)))
 		if err != nil {

@@ -43,9 +43,12 @@ func runHost(ctx context.Context, p *plan, hostNames []string) error {
 	if len(hostNames) == 0 {
 		return errors.New("expected the name of a host of the plan")
 	}
+	if err := p.limitMemory(hostNames); err != nil {
+		return err
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	sampler := &hostSampler{waitEvents: map[string]map[string]int{}}
-	group.Go(func() error { return sampler.recordSamples(ctx, p, hostNames[0]) })
+	group.Go(func() error { return sampler.recordSamples(ctx, p, hostNames) })
 	for _, database := range p.copies {
 		for serverIndex, server := range database.servers {
 			serverConfig := server.Config()
@@ -98,20 +101,60 @@ func (p *plan) createDatabase(ctx context.Context, database databaseCopy, server
 	if err := server.Start(ctx); err != nil {
 		return err
 	}
-	script := fmt.Sprintf("CREATE DATABASE %[1]s;\n\\connect %[1]s\n", devcluster.Database)
-	if (database.site == sourceSite || database.site == p.SeededSite) && p.ShipmentCount > 0 {
-		script += workload.FreightSchema + insertDocumentsSQL +
-			fmt.Sprintf("CREATE ROLE %[1]s LOGIN PASSWORD %s; GRANT ALL ON ALL TABLES IN SCHEMA public TO %[1]s; VACUUM;\n",
-				applicationRole, postgres.QuoteLiteral(p.Password))
-	}
-	script += fmt.Sprintf("\\connect %s\nCREATE TABLE is_filled ();\n", pgserver.MaintenanceDatabase)
-	scriptPath := filepath.Join(filepath.Dir(server.Config().DataDirectory), "create.sql")
-	if err := os.WriteFile(scriptPath, []byte(script), 0o600); err != nil {
+	if _, err := server.RunSQL(ctx, pgserver.MaintenanceDatabase, "CREATE DATABASE "+devcluster.Database); err != nil {
 		return err
 	}
-	return server.RunScript(ctx, pgserver.MaintenanceDatabase, scriptPath,
-		fmt.Sprint("shard=", database.shardIndex), fmt.Sprint("shipments=", p.ShipmentCount), "documents=0",
+	if (database.site == sourceSite || database.site == p.SeededSite) && p.ShipmentCount > 0 {
+		if err := p.fillDatabase(ctx, database.shardIndex, server); err != nil {
+			return err
+		}
+	}
+	_, err := server.RunSQL(ctx, pgserver.MaintenanceDatabase, "CREATE TABLE is_filled ()")
+	return err
+}
+
+func (p *plan) fillDatabase(ctx context.Context, shardIndex int, server *pgserver.Server) error {
+	fill := p.fillFreightTables
+	if p.Terminals != nil {
+		fill = p.fillTerminalTables
+	}
+	if err := fill(ctx, shardIndex, server); err != nil {
+		return err
+	}
+	_, err := server.RunSQL(ctx, devcluster.Database,
+		fmt.Sprintf("CREATE ROLE %s LOGIN PASSWORD %s", applicationRole, postgres.QuoteLiteral(p.Password)),
+		"GRANT ALL ON ALL TABLES IN SCHEMA public TO "+applicationRole, "VACUUM (FREEZE, ANALYZE)")
+	return err
+}
+
+func (p *plan) fillFreightTables(ctx context.Context, shardIndex int, server *pgserver.Server) error {
+	scriptPath := filepath.Join(filepath.Dir(server.Config().DataDirectory), "create.sql")
+	if err := os.WriteFile(scriptPath, []byte(workload.FreightSchema+insertDocumentsSQL), 0o600); err != nil {
+		return err
+	}
+	return server.RunScript(ctx, devcluster.Database, scriptPath,
+		fmt.Sprint("shard=", shardIndex), fmt.Sprint("shipments=", p.ShipmentCount), "documents=0",
 		"partitions=8", fmt.Sprint("bulk_documents=", p.DocumentCount))
+}
+
+// limitMemory locks the memory of this machine beyond its entry of memory_limits, until the process ends.
+func (p *plan) limitMemory(hostNames []string) error {
+	for key, limit := range p.MemoryLimits {
+		if !slices.Contains(p.DatabaseHosts[key], hostNames[0]) {
+			continue
+		}
+		var machine syscall.Sysinfo_t
+		err := syscall.Sysinfo(&machine)
+		if excess := int(machine.Totalram)*int(machine.Unit) - int(limit); err == nil && excess > 0 {
+			_, err = syscall.Mmap(-1, 0, excess, syscall.PROT_READ|syscall.PROT_WRITE,
+				syscall.MAP_PRIVATE|syscall.MAP_ANONYMOUS|syscall.MAP_LOCKED|syscall.MAP_POPULATE)
+		}
+		if err != nil {
+			return fmt.Errorf("limit the memory of %s to %d bytes: %w", hostNames[0], limit, err)
+		}
+		return nil
+	}
+	return nil
 }
 
 // newLagproofCommand uses the lagproof program in PATH.

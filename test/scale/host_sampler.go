@@ -60,7 +60,8 @@ func (s *hostSampler) sampleWaitEvents(ctx context.Context, shard string, server
 	})
 }
 
-func (s *hostSampler) recordSamples(ctx context.Context, p *plan, hostName string) error {
+func (s *hostSampler) recordSamples(ctx context.Context, p *plan, hostNames []string) error {
+	hostName, counters := hostNames[0], newCounterSampler(p, hostNames)
 	files, err := procfs.NewDefaultFS()
 	if err != nil {
 		return err
@@ -72,6 +73,7 @@ func (s *hostSampler) recordSamples(ctx context.Context, p *plan, hostName strin
 		current, err = files.Stat()
 		sample := newHostSample(hostName, previous.CPUTotal, current.CPUTotal)
 		previous = current
+		counters.addGrowth(ctx, files, &sample)
 		s.mutex.Lock()
 		sample.WaitEvents, s.waitEvents = s.waitEvents, map[string]map[string]int{}
 		s.mutex.Unlock()

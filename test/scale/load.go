@@ -54,13 +54,18 @@ func runLoad(ctx context.Context, p *plan, operands []string) error {
 		shardHistory := &history{startTime: time.Now()}
 		recorder.histories[getShardName(shardIndex)] = shardHistory
 		options.Observe = func(record workload.Record) {
-			shardHistory.addRecord(record)
+			if p.Terminals == nil || p.Terminals.insertsScan(workload.GetIndex(record.RequestID)) {
+				shardHistory.addRecord(record)
+			}
 			recorder.addRecord(record)
 		}
 		group.Go(func() error {
 			shardHistory.probePositions(loadContext, options.Targets[0].DSN)
 			return nil
 		})
+		if p.Terminals != nil {
+			p.startJobs(loadContext, group, options.Targets[0])
+		}
 		group.Go(func() error {
 			summary, err := workload.Run(loadContext, options)
 			log.Printf("%s: %+v", getShardName(shardIndex), summary)
@@ -88,7 +93,7 @@ func (p *plan) newWorkloadOptions(shardIndex int, gateway config.Node) workload.
 	}
 	_, port, _ := net.SplitHostPort(gateway.GatewayAddress)
 	shard := getShardName(shardIndex)
-	return workload.Options{
+	options := workload.Options{
 		Targets: []workload.Target{
 			{
 				Shard: shard,
@@ -100,6 +105,13 @@ func (p *plan) newWorkloadOptions(shardIndex int, gateway config.Node) workload.
 		Seed:            uint64(shardIndex), Skew: workload.DefaultSkew, ScansPerTransaction: p.ScansPerTransaction,
 		ExchangeFraction: exchangeFraction,
 	}
+	if p.Terminals != nil {
+		options.Rate = share * p.ChangesPerSecond * p.Terminals.getTransactionsPerChange()
+		options.NewBuilder = func(shipmentCount uint64) workload.Builder {
+			return p.Terminals.newBuilder(options.Seed, shipmentCount, p.DocumentCount)
+		}
+	}
+	return options
 }
 
 func (r *loadRecorder) addRecord(record workload.Record) {

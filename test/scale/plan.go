@@ -53,6 +53,10 @@ type plan struct {
 	DocumentCount    int     `yaml:"documents"`
 	ChangesPerSecond float64 `yaml:"changes_per_second"`
 	ConnectionCount  int     `yaml:"connections"`
+	// Terminals, if set, replaces the freight sample with the schema and the traffic of terminals.go.
+	Terminals *terminalWorkload `yaml:"terminals"`
+	// MemoryLimits maps a key of DatabaseHosts to the memory that those hosts may use.
+	MemoryLimits map[string]config.ByteSize `yaml:"memory_limits"`
 	// ScansPerTransaction sets the size of a transaction; a scan is a little over two changes.
 	ScansPerTransaction int `yaml:"scans_per_transaction"`
 	// BacklogChangeCount is the backlog of each shard in the step throughput.
@@ -119,6 +123,14 @@ func loadPlan(path, outputDirectory string) (*plan, error) {
 	}
 	if p.SeededSite != "" && !slices.Contains(devcluster.Sites[1:], p.SeededSite) {
 		return nil, fmt.Errorf("%s: seeded_site is %q; expected one of %v", path, p.SeededSite, devcluster.Sites[1:])
+	}
+	if p.Terminals != nil && p.ScansPerTransaction != 1 {
+		return nil, fmt.Errorf("%s: scans_per_transaction is %d; expected 1 with terminals", path, p.ScansPerTransaction)
+	}
+	for key := range p.MemoryLimits {
+		if p.DatabaseHosts[key] == nil {
+			return nil, fmt.Errorf("%s: memory_limits lists %q, which is no key of database_hosts", path, key)
+		}
 	}
 	return p, p.buildLayout()
 }
@@ -189,7 +201,7 @@ func (p *plan) addCopy(shardIndex int, site string) error {
 // addNode returns a pointer that is valid until the next call.
 func (p *plan) addNode(name, site, host string, roles ...config.Role) *config.Node {
 	p.config.Nodes = append(p.config.Nodes, config.Node{
-		Name: name, Site: site, Roles: roles, Address: p.newAddress(host),
+		Name: name, Site: site, Roles: roles, Address: p.newAddress(host), MonitoringAddress: p.newAddress(host),
 		DataDirectory: filepath.Join(p.DataDirectory, name, "node"),
 	})
 	node := &p.config.Nodes[len(p.config.Nodes)-1]

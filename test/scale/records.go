@@ -58,6 +58,13 @@ type hostSample struct {
 	BusyPercent   int `json:"busy_percent"`
 	IOWaitPercent int `json:"iowait_percent"`
 	StealPercent  int `json:"steal_percent"`
+	// The byte counts are those of the busiest network interface other than the loopback, and of the busiest disk.
+	SentBytes        uint64 `json:"sent_bytes"`
+	ReceivedBytes    uint64 `json:"received_bytes"`
+	DiskReadBytes    uint64 `json:"disk_read_bytes"`
+	DiskWrittenBytes uint64 `json:"disk_written_bytes"`
+	// StageSeconds has the growth of the stage metrics of the host's nodes.
+	StageSeconds []stageSample `json:"stage_seconds,omitempty"`
 	// WaitEvents counts the samples of the application's running statements, by shard and wait event.
 	WaitEvents map[string]map[string]int `json:"wait_events,omitempty"`
 }

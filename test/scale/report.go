@@ -118,6 +118,8 @@ func writeReport(_ context.Context, p *plan, _ []string) error {
 	}
 	hostSamples, hostErr := readRecords[hostSample](getPattern(hostFileTemplate))
 	printWaitEvents(reported, hostSamples)
+	p.printHostUse(records, hostSamples)
+	printStageTimes(records, hostSamples)
 	return errors.Join(checkErr, hostErr, printTimings(records), p.writeTimeline(records, statusSamples, loadSamples))
 }
 

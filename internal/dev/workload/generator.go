@@ -50,9 +50,14 @@ type Options struct {
 	BulkRowCount int
 	// ExchangeFraction is the fraction of the transactions that exchange the unique tracking numbers of two shipments.
 	ExchangeFraction float64
+	// NewBuilder, if set, gives each connection other transactions than the freight sample's.
+	NewBuilder func(shipmentCount uint64) Builder
 	// Observe, if set, receives the record of every transaction, one call at a time.
 	Observe func(Record)
 }
+
+// Builder returns the statements of transaction index of a shard.
+type Builder func(index, requestID int64) *pgx.Batch
 
 // Validate returns an error that names the first invalid option.
 func (o Options) Validate() error {
@@ -108,6 +113,9 @@ func Run(ctx context.Context, options Options) (Summary, error) {
 	return recorder.summarize(elapsed, options.Rate), nil
 }
 
+// GetIndex returns the index of the transaction with requestID among those of its shard.
+func GetIndex(requestID int64) int64 { return requestID & (1<<requestIndexBits - 1) }
+
 // shardSchedule hands out one shard's transactions to its clients.
 type shardSchedule struct {
 	target         Target
@@ -118,7 +126,7 @@ type shardSchedule struct {
 
 type client struct {
 	schedule   *shardSchedule
-	builder    *transactionBuilder
+	builder    Builder
 	connection *pgx.Conn
 }
 
@@ -146,7 +154,11 @@ func connectClients(ctx context.Context, options Options) ([]*client, error) {
 			if err != nil {
 				return fmt.Errorf("read the freight sample schema of %s: %w", client.schedule.target.Shard, err)
 			}
-			client.builder = newTransactionBuilder(options, shardIndex, shipmentCount)
+			if options.NewBuilder != nil {
+				client.builder = options.NewBuilder(shipmentCount)
+			} else {
+				client.builder = newTransactionBuilder(options, shardIndex, shipmentCount).buildTransaction
+			}
 			return nil
 		})
 	}
@@ -186,7 +198,7 @@ func (c *client) run(ctx, drainCtx context.Context, startedAt time.Time, recorde
 		if c.schedule.rate > 0 {
 			record.ScheduledAt = startedAt.Add(time.Duration(float64(index) / c.schedule.rate * float64(time.Second)))
 		}
-		batch := c.builder.buildTransaction(index, record.RequestID)
+		batch := c.builder(index, record.RequestID)
 		if !sleepUntil(ctx, record.ScheduledAt) {
 			return
 		}
@@ -205,7 +217,9 @@ func (c *client) sendTransaction(ctx context.Context, batch *pgx.Batch) (int64, 
 		if err != nil {
 			break // Close returns the error.
 		}
-		changeCount += tag.RowsAffected()
+		if !tag.Select() {
+			changeCount += tag.RowsAffected()
+		}
 	}
 	return changeCount, results.Close()
 }

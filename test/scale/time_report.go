@@ -1,0 +1,90 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+)
+
+// minMeanCount hides an activity in which fewer goroutines or backends than this were, on average.
+const minMeanCount = 0.05
+
+func selectSamples(samples []hostSample, step stepRecord) []hostSample {
+	return slices.DeleteFunc(slices.Clone(samples), func(sample hostSample) bool {
+		return !sample.Time.After(step.StartTime) || sample.Time.After(step.EndTime)
+	})
+}
+
+// printHostUse shows, for each step and each key of database_hosts, the mean use of one such host.
+func (p *plan) printHostUse(steps []stepRecord, samples []hostSample) {
+	printTableHeader("Step", "Hosts", "Computing", "On disk", "Steal", "Sent MB/s", "Received MB/s", "Read MB/s", "Written MB/s")
+	hostGroups := maps.Clone(p.DatabaseHosts)
+	hostGroups["clients"] = p.ClientHosts
+	for _, step := range steps {
+		stepSamples := selectSamples(samples, step)
+		for _, key := range slices.Sorted(maps.Keys(hostGroups)) {
+			var sums [7]float64
+			var sampleCount float64
+			for _, sample := range stepSamples {
+				if !slices.Contains(hostGroups[key], sample.Host) {
+					continue
+				}
+				sampleCount++
+				for index, value := range []float64{
+					float64(sample.BusyPercent), float64(sample.IOWaitPercent), float64(sample.StealPercent),
+					float64(sample.SentBytes) / 1e6, float64(sample.ReceivedBytes) / 1e6,
+					float64(sample.DiskReadBytes) / 1e6, float64(sample.DiskWrittenBytes) / 1e6,
+				} {
+					sums[index] += value
+				}
+			}
+			if sampleCount > 0 {
+				fmt.Printf("| %s | %s | %.0f%% | %.0f%% | %.0f%% | %.0f | %.0f | %.0f | %.0f |\n", step.Name, key,
+					sums[0]/sampleCount, sums[1]/sampleCount, sums[2]/sampleCount, sums[3]/sampleCount,
+					sums[4]/sampleCount, sums[5]/sampleCount, sums[6]/sampleCount)
+			}
+		}
+	}
+}
+
+// printStageTimes shows, for each step, site and stage, the mean number of goroutines and backends in each activity.
+func printStageTimes(steps []stepRecord, samples []hostSample) {
+	printTableHeader("Step", "Site", "Stage", "Goroutines", "Backends")
+	for _, step := range steps {
+		meanCounts := map[stageAccount]map[string]float64{}
+		var rows []stageAccount
+		for _, sample := range selectSamples(samples, step) {
+			for _, growth := range sample.StageSeconds {
+				key := stageAccount{Site: growth.Site, Stage: growth.Stage, IsBackend: growth.IsBackend}
+				if meanCounts[key] == nil {
+					meanCounts[key] = map[string]float64{}
+					rows = append(rows, stageAccount{Site: key.Site, Stage: key.Stage})
+				}
+				meanCounts[key][growth.Activity] += growth.Seconds / step.EndTime.Sub(step.StartTime).Seconds()
+			}
+		}
+		slices.SortFunc(rows, func(a, b stageAccount) int {
+			return cmp.Or(cmp.Compare(a.Site, b.Site), cmp.Compare(a.Stage, b.Stage))
+		})
+		for _, row := range slices.Compact(rows) {
+			backends := row
+			backends.IsBackend = true
+			fmt.Printf("| %s | %s | %s | %s | %s |\n", step.Name, row.Site, row.Stage,
+				formatMeanCounts(meanCounts[row]), formatMeanCounts(meanCounts[backends]))
+		}
+	}
+}
+
+func formatMeanCounts(meanCounts map[string]float64) string {
+	var parts []string
+	for _, activity := range slices.SortedFunc(maps.Keys(meanCounts), func(a, b string) int {
+		return cmp.Compare(meanCounts[b], meanCounts[a])
+	}) {
+		if meanCounts[activity] >= minMeanCount {
+			parts = append(parts, fmt.Sprintf("%s %.2f", activity, meanCounts[activity]))
+		}
+	}
+	return strings.Join(parts, ", ")
+}
