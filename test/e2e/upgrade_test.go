@@ -137,7 +137,10 @@ func dumpInstalledObjects(t *testing.T, cluster *harness.Cluster, site string) s
 	dsn := cluster.GetDSN(0, site)
 	dump := harness.RunProgram(t.Context(), harness.FindPostgresProgram(t, "pg_dump"),
 		"--schema-only", "--schema=lagproof", "--dbname", dsn)
-	return regexp.MustCompile(`(?m)^\\(un)?restrict .*`).ReplaceAllString(dump.RequireExit(t, 0).Stdout, "") +
+	// The agent of an open primary replaces the fence's trigger function, and describes the result in its comment.
+	variablePattern := regexp.MustCompile(
+		`(?ms)^\\(un)?restrict .*?$|^--\n-- Name: (FUNCTION )?enforce_fence\(\); Type: (FUNCTION|COMMENT);.*?;\n\n\n`)
+	return variablePattern.ReplaceAllString(dump.RequireExit(t, 0).Stdout, "") +
 		pgtest.QueryValue[string](t, dsn,
 			"SELECT string_agg(concat_ws(' ', evtname, evtevent, evttags, evtenabled, evtfoid::regproc), ', "+
 				"' ORDER BY evtname) FROM pg_event_trigger")
