@@ -251,10 +251,11 @@ func (f *upgradeFixture) changeSchema() {
 func (f *upgradeFixture) requireNodesToWait() {
 	t := f.t
 	require.Contains(t, f.Run("status").String(), "finish the upgrade")
-	for _, binary := range []string{harness.BuildReleasedBinary(t, f.release), f.newBinary} {
-		f.OperatorBinary = binary
-		require.NotZero(t, f.Run("cutover", "--to", "cloud-a", "--timeout", "2s").ExitStatus, binary)
-	}
+	f.OperatorBinary = harness.BuildReleasedBinary(t, f.release)
+	require.NotZero(t, f.Run("cutover", "--to", "cloud-a", "--timeout", "2s").ExitStatus)
+	f.OperatorBinary = f.newBinary
+	require.Contains(t, f.Run("cutover", "--to", "cloud-a", "--timeout", "2s").RequireExit(t, harness.ExitRefused).String(),
+		"finish the upgrade")
 	require.Equal(t, "open", pgtest.QueryValue[string](t, f.GetDSN(0, "onprem"), "SELECT mode FROM lagproof.fence"))
 	f.load.WaitForCommits(20)
 }
