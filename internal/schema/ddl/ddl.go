@@ -61,6 +61,8 @@ var (
 	droppedObjectsSQL string
 	//go:embed sql/capture.sql
 	captureSQL string
+	//go:embed sql/slot_gate.sql
+	slotGateSQL string
 	//go:embed sql/replay.sql
 	replaySQL string
 	//go:embed sql/missed.sql
@@ -85,7 +87,7 @@ func BuildInstallSQL() string {
 		buildTableStatesFunction(), statementSQL, ownerSQL, relinkSQL, pinnedFunctionsSQL, definitionsSQL, staleViewsSQL,
 		reconcileSQL, deferredSQL, isolationSQL, editSQL, sideEffectsSQL, resendSQL, keptRowsSQL, generatedNamesSQL,
 		indexBuildsSQL, primaryOnlySQL, stoppedSequencesSQL, captureSQL, droppedObjectsSQL, replaySQL, partialCopySQL,
-		missedSQL,
+		missedSQL, slotGateSQL,
 	}, "\n"))
 }
 

@@ -18,6 +18,15 @@ RETURNS boolean LANGUAGE sql STABLE AS $function$
         ELSE false END
 $function$;
 
+-- Reports whether no replica gets a statement, whatever it names. pg_restore populates materialized views after it has created
+-- the event triggers.
+CREATE OR REPLACE FUNCTION lagproof.is_uncaptured_statement(command_tag text)
+RETURNS boolean LANGUAGE plpgsql AS $function$
+BEGIN
+    RETURN command_tag = 'REINDEX' OR lagproof.is_agent_statement() OR command_tag = 'REFRESH MATERIALIZED VIEW'
+        AND pg_sequence_last_value('lagproof.confirmed_oid') <> 'lagproof.confirmed_oid'::regclass::int8;
+END $function$;
+
 CREATE OR REPLACE FUNCTION lagproof.enter_extension_script()
 RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $function$
 DECLARE
@@ -292,9 +301,7 @@ BEGIN
     PERFORM set_config(dropped_objects_setting, '', true), set_config('lagproof.dropped_objects', '', true);
     -- The tables that an extension's script rewrites belong to the enclosing command.
     PERFORM set_config('lagproof.rewritten_tables', '', true), set_config('lagproof.former_files', '', true) WHERE NOT is_suppressed;
-    -- pg_restore populates materialized views after it has created the event triggers.
-    IF tg_tag = 'REINDEX' OR lagproof.is_agent_statement() OR tg_tag = 'REFRESH MATERIALIZED VIEW'
-        AND pg_sequence_last_value('lagproof.confirmed_oid') <> 'lagproof.confirmed_oid'::regclass::int8 THEN
+    IF lagproof.is_uncaptured_statement(tg_tag) THEN
         RETURN;
     ELSIF is_suppressed THEN
         PERFORM lagproof.check_fence();
@@ -354,6 +361,7 @@ BEGIN
     ELSIF statement ~ '^ALTER TABLE .* ENABLE ALWAYS TRIGGER repack_trigger$' AND lagproof.is_local_object('repack', '') THEN
         RETURN;
     END IF;
+    PERFORM lagproof.require_log_slot(tg_tag);
     PERFORM lagproof.refuse_ddl(tg_tag, format('a replica would reject the old values that violate constraint %I', conname),
         'Correct the values, then add the constraint without NOT VALID.')
     FROM pg_event_trigger_ddl_commands() JOIN pg_constraint ON contypid = objid

@@ -8,7 +8,8 @@ BEGIN
     FOR definition IN SELECT * FROM (VALUES
         ('lagproof_extension', $$ddl_command_start WHEN TAG IN ('CREATE EXTENSION', 'ALTER EXTENSION')$$, 'enter_extension_script'),
         ('lagproof_drop_index', $$ddl_command_start WHEN TAG IN ('DROP INDEX')$$, 'protect_identity_index'),
-        -- Only the removal of schema lagproof drops these four.
+        -- Only the removal of schema lagproof drops these five.
+        ('!lagproof_ddl_0_slot', 'ddl_command_start', 'check_slot_at_start'),
         ('lagproof_restored_trigger', $$ddl_command_start WHEN TAG IN ('CREATE TRIGGER')$$, 'drop_restored_trigger'),
         ('lagproof_identity', $$ddl_command_start WHEN TAG IN ('ALTER TABLE')$$, 'release_identity_indexes'),
         ('lagproof_view_query', $$ddl_command_start WHEN TAG IN ('CREATE MATERIALIZED VIEW', 'REFRESH MATERIALIZED VIEW')$$, 'prepare_view_query'),
