@@ -37,8 +37,8 @@ const (
 	blockerMayBeReplaced blocker = "the table has no key, and the application has updated or deleted a damaged row, " +
 		"so these rows can be obsolete; restore them with 'repair --from REPLICA --restore-deleted', " +
 		"and then delete or correct the wrong versions with SQL"
-	blockerDonorCleared blocker = "the table has fewer rows than the gap of the log explains, or other values, and a missed " +
-		"ALTER TABLE has moved the replicas' rows to their quarantine; compare with 'quarantine export', correct the primary with SQL, " +
+	blockerDonorCleared blocker = "a missed ALTER TABLE has moved the replicas' rows to their quarantine; " +
+		"compare with 'quarantine export', correct the primary with SQL, " +
 		"and run 'repair --from PRIMARY'"
 	blockerOverwritten blocker = "no copy has the replicas' version any more; " +
 		"compare the primary's rows with 'quarantine export', " +

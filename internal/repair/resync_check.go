@@ -83,7 +83,7 @@ func (p *pass) blockClearedTables(ctx context.Context, rows []ledger.DivergedRow
 			if err != nil {
 				return err
 			}
-			if classifier.evidence.altered.ClearedRowCount > 0 {
+			if classifier.evidence.altered.IsCleared {
 				blockers[index] = blockerDonorCleared
 			}
 		}

@@ -34,7 +34,6 @@ const (
 	areAbsentRowsDeleted question = iota
 	areAbsentRowsLost
 	areRewrittenRowsInserted
-	areRewrittenValuesIntact
 )
 
 // conclusion is a question that has been affirmed for one build of a table in the gap that follows startPosition.
@@ -72,6 +71,8 @@ func (c *rowClassifier) classifyRows(ctx context.Context, rows []ledger.Diverged
 	statuses := slices.Repeat([]walscan.WriteStatus{walscan.Written}, len(rows))
 	if c.evidence == nil || c.evidence.isTruncated {
 		return statuses, nil
+	} else if c.evidence.altered.IsCleared {
+		return slices.Repeat([]walscan.WriteStatus{walscan.Unknown}, len(rows)), nil
 	}
 	isComputed, err := c.findComputedDifferences(ctx, rows)
 	if err != nil {
@@ -91,12 +92,6 @@ func (c *rowClassifier) classifyRows(ctx context.Context, rows []ledger.Diverged
 			statuses[index], err = c.conclude(ctx, areRewrittenRowsInserted, versions[index].status, c.checkAbsentRows)
 		default:
 			statuses[index] = versions[index].status
-		}
-		if err == nil && statuses[index] == walscan.Written && c.mayLackClearedRows(row) {
-			statuses[index] = walscan.Unknown
-		}
-		if err == nil && statuses[index] == walscan.Written && c.mayReplaceClearedRow(row) {
-			statuses[index], err = c.conclude(ctx, areRewrittenValuesIntact, walscan.Written, c.checkRewrittenValues)
 		}
 	}
 	return statuses, err
@@ -145,7 +140,7 @@ func (c *rowClassifier) classifyRewrittenRow(row ledger.DivergedRow) walscan.Wri
 	switch evidence := c.evidence; {
 	case evidence.removedKeys[string(row.Key)] || evidence.updatedKeys[string(row.Key)]:
 		return walscan.Written
-	case evidence.isComplete && evidence.isUnchangedBeforeRewrite && c.countComputedColumns(row) == 0:
+	case evidence.isComplete && evidence.isUnchangedBeforeRewrite && !evidence.altered.HasComputedValues:
 		return walscan.NotWritten
 	default:
 		return walscan.Unknown
@@ -228,14 +223,6 @@ func (c *rowClassifier) checkAbsentRows(ctx context.Context) (bool, error) {
 		return nil
 	})
 	return areRemoved, err
-}
-
-// mayLackClearedRows reports whether the primary has row in a table with fewer rows than the replica has cleared, plus the
-// gap's writes. No row of the replica can show that loss.
-func (c *rowClassifier) mayLackClearedRows(row ledger.DivergedRow) bool {
-	clearedCount := c.evidence.altered.ClearedRowCount
-	minStartCount := c.evidence.startRowCount - c.evidence.uncountedInsertCount
-	return clearedCount > 0 && minStartCount < clearedCount && !isAbsentOnPrimary(row.Differences[c.replicaSite])
 }
 
 // countLostRows returns by how many rows the primary falls short of the replica at its start, plus the gap's writes.

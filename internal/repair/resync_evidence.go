@@ -59,12 +59,8 @@ type tableEvidence struct {
 	isUnchangedBeforeRewrite bool
 	altered                  replica.AlteredColumns
 	// startRowCount is the stored rows, less what the WAL has added since the start. It is -1 if the WAL names the
-	// keys of a table that the replica has not cleared, or if damage prevents the count.
+	// keys, or if damage prevents the count.
 	startRowCount int64
-	// uncountedInsertCount is the net inserts into files that may have been the table's. startRowCount can be too high by that.
-	uncountedInsertCount int64
-	// hasChangedRows is true if any file of the table had an update or delete.
-	hasChangedRows bool
 	// hasUncountedRemovals is true if startRowCount may lack deleted rows.
 	hasUncountedRemovals bool
 }
@@ -167,7 +163,7 @@ func (s *Service) readEvidence(
 		}
 	}
 	var rowCount int64
-	isCounted := table != nil && (!walscan.CanDecodeKeys(table.Catalog) || altered.ClearedRowCount > 0)
+	isCounted := table != nil && !walscan.CanDecodeKeys(table.Catalog)
 	if isCounted {
 		rowCount, evidence.lastSnapshot, err = snapshot.CountRows(ctx, conn, table.Catalog)
 		isCounted = !isCausedByDamage(err)
@@ -205,9 +201,6 @@ func (s *Service) readEvidence(
 			return nil, err
 		}
 		described.startRowCount = rowCount - evidence.countVisibleNetRows(countedFiles)
-		for _, fileNode := range evidence.gap.ListReplacedFiles(countedFiles) {
-			described.uncountedInsertCount += max(0, evidence.countVisibleNetRows([]uint32{fileNode}))
-		}
 	}
 	if !described.isComplete {
 		described.lastAlterXID, err = findLastAlteration(ctx, conn, table.Catalog, described.writers)
@@ -324,7 +317,6 @@ func (e *resyncEvidence) describeTable(table *catalog.Table, fileNodes []uint32,
 		// The WAL has the former key of a deleted row, and no old value of a column that became the key later.
 		described.areRemovalsNamed = false
 	}
-	described.hasChangedRows = all.HasUpdates || all.RemovedCount > 0
 	described.isUnchangedBeforeRewrite = !former.HasUpdates && former.RemovedCount == 0 && !all.HasChangedFill
 	return described
 }

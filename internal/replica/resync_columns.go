@@ -21,8 +21,10 @@ type AlteredColumns struct {
 	// IsRekeyed is true if a statement has computed a key column or converted it with USING, which can give a key to
 	// another row.
 	IsRekeyed bool `json:"is_rekeyed"`
-	// ClearedRowCount is the number of rows that the replica had before a statement made it empty the table, or 0.
-	ClearedRowCount int64 `json:"cleared_row_count"`
+	// HasComputedValues is true if there are ComputedNames, or were until a statement dropped them.
+	HasComputedValues bool `json:"has_computed_values"`
+	// IsCleared is true if release 63c854af has moved the table's rows to the quarantine in this resync.
+	IsCleared bool `json:"is_cleared"`
 }
 
 const (
@@ -35,7 +37,8 @@ const (
 			array_agg(attname::text) FILTER (WHERE column_id = ANY (computed_columns)),
 			coalesce(bool_or(column_id = ANY (converted_columns || computed_columns) AND EXISTS (
 				SELECT FROM pg_index WHERE indrelid = attrelid AND (indisprimary OR indisreplident) AND attnum = ANY (indkey))), false),
-			coalesce(max((cleared_row_counts ->> attrelid::text)::bigint), 0)
+			coalesce(bool_or(array_to_string(computed_columns, ' ') ~ concat('\m', attrelid, '\.')), false),
+			coalesce(max((cleared_row_counts ->> attrelid::text)::bigint), 0) > 0
 		FROM lagproof.resync_start, pg_attribute, concat(attrelid, '.', attnum) AS column_id,
 			jsonb_extract_path(attributes, column_id) AS former
 		WHERE attrelid = to_regclass($1) AND attnum > 0 AND NOT attisdropped`
@@ -48,6 +51,6 @@ func (s *Service) readAlteredColumns(ctx context.Context, name change.TableName)
 	}
 	defer postgres.Close(conn)
 	err = conn.QueryRow(ctx, alteredColumnsSQL, name.SQL()).Scan(
-		&altered.FormerAttributes, &altered.ComputedNames, &altered.IsRekeyed, &altered.ClearedRowCount)
+		&altered.FormerAttributes, &altered.ComputedNames, &altered.IsRekeyed, &altered.HasComputedValues, &altered.IsCleared)
 	return altered, err
 }

@@ -42,11 +42,10 @@ func TestStatementsInAResyncKeepTheRowsThatTheyReject(t *testing.T) {
 			ALTER TABLE billing.payment ALTER id TYPE int USING id + 100`)
 
 		query := func(sql string) string { return pgtest.QueryValue[string](t, m.targetServer.DSN(), sql) }
-		require.Equal(t, "3 500 9 0", query(`SELECT concat_ws(' ', (SELECT count(*) FROM lagproof.ddl_failure),
+		require.Equal(t, "3 0 500 9 1", query(`SELECT concat_ws(' ', (SELECT count(*) FROM lagproof.ddl_failure),
+			(SELECT count(*) FROM lagproof.quarantine),
 			(SELECT count(*) FROM billing.invoice), (SELECT count(*) FROM billing.payment), (SELECT count(*) FROM billing.event))`))
-		require.Equal(t, "first", query(`SELECT string_agg(value, ' ' ORDER BY value COLLATE "C")
-			FROM lagproof.quarantine, coalesce(row_values ->> 'id', row_values ->> 'note') AS value`))
-		require.Equal(t, query("SELECT ARRAY['billing.payment'::regclass::oid || '.4']::text"),
+		require.Equal(t, query("SELECT ARRAY['billing.payment'::regclass::oid || '.4', 'billing.event'::regclass::oid || '.2']::text"),
 			query("SELECT computed_columns::text FROM lagproof.resync_start"))
 		require.Equal(t, "{billing.payment.id}", query(`SELECT array_agg(concat(attrelid::regclass, '.', attname))::text
 			FROM lagproof.resync_start, pg_attribute WHERE concat(attrelid, '.', attnum) = ANY (converted_columns)`))
@@ -82,22 +81,20 @@ func TestMissedVolatileDefaultKeepsRowsThatThePrimaryLacks(t *testing.T) {
 				(SELECT cardinality(computed_columns) FROM lagproof.resync_start WHERE NOT EXISTS (
 					SELECT FROM lagproof.ddl_history WHERE payload ? 'keeps_rows')))`))
 		}
-		requireState("1 3 3 3 -1 0 3")
-		pgtest.Exec(t, m.targetServer.DSN(), `SET lagproof.bypass_fence = on; UPDATE invoice SET amount = id; SELECT lagproof.retry_failed_ddl()`)
-		requireState("0 3 3 3 -1 0 5")
+		requireState("2 3 3 3 -1 3 3")
+		pgtest.Exec(t, m.targetServer.DSN(), `SET lagproof.bypass_fence = on; UPDATE invoice SET amount = id; UPDATE intact SET amount = id;
+			SELECT lagproof.retry_failed_ddl()`)
+		requireState("0 3 3 3 -1 3 7")
 
 		m.replicateDDL(t, "ALTER TABLE numbered ADD CHECK (number > 0), ADD CHECK (id > 1)")
-		requireState("1 3 3 3 -1 0 5")
-		m.replicateDDL(t, "ALTER TABLE numbered ADD root float8 GENERATED ALWAYS AS (sqrt(number)) STORED")
-		require.Equal(t, "1 3", pgtest.QueryValue[string](t, m.targetServer.DSN(), `SELECT concat_ws(' ',
-			(SELECT count(*) FROM lagproof.ddl_failure), count(root)) FROM numbered WHERE number > 1e9`))
+		requireState("1 3 3 3 -1 3 7")
 	})
 }
 
 func TestMissedSequenceValuesDifferFromThoseOfThePrimary(t *testing.T) {
 	runForEachVersion(t, func(t *testing.T, version pgtest.Option) {
 		const rowsSQL = "INSERT INTO invoice SELECT generate_series(1, 3)"
-		m := newMigration(t, `CREATE SEQUENCE reference; CREATE DOMAIN bounded AS int CHECK (VALUE BETWEEN 1 AND 999999);
+		m := newMigration(t, `CREATE SEQUENCE reference;
 			CREATE FUNCTION get_next() RETURNS bigint LANGUAGE plpgsql AS 'BEGIN RETURN nextval(''reference''); END';
 			CREATE FUNCTION get_number() RETURNS bigint LANGUAGE plpgsql AS 'BEGIN RETURN get_next(); END';
 			CREATE FUNCTION get_token() RETURNS text LANGUAGE plpgsql AS 'BEGIN RETURN md5(random()::text); END';
@@ -110,9 +107,7 @@ func TestMissedSequenceValuesDifferFromThoseOfThePrimary(t *testing.T) {
 			{"ADD a bigint DEFAULT get_number() UNIQUE", "a < 0"},
 			{"ADD b serial UNIQUE CHECK (b BETWEEN 1 AND 999999)", "b > 500000"},
 			{"ADD c serial", "c < 0"},
-			{"ALTER c TYPE bounded", "c > 500000"},
 			{"ADD d text DEFAULT lpad(nextval('reference')::text, 8, '0') UNIQUE", "d LIKE '%-'"},
-			{"ALTER d TYPE varchar(8)", "d LIKE '-0%'"},
 			{"ADD e char(8) DEFAULT lpad(nextval('reference')::text, 8, '0') UNIQUE", "e LIKE '-0%'"},
 		} {
 			m.replicateDDL(t, "ALTER TABLE invoice "+step.statement)
@@ -125,7 +120,7 @@ func TestMissedSequenceValuesDifferFromThoseOfThePrimary(t *testing.T) {
 	})
 }
 
-func TestReferencedTableIsQuarantinedBeforeItIsCleared(t *testing.T) {
+func TestMissedVolatileDefaultKeepsTheRowsOfIntactTablesWithoutAStableKey(t *testing.T) {
 	runForEachVersion(t, func(t *testing.T, version pgtest.Option) {
 		const rowsSQL = "INSERT INTO invoice VALUES (1, 1), (2, 2); INSERT INTO event VALUES (1), (2), (3); INSERT INTO payment VALUES (1, 1, 1);"
 		m := newMigration(t, `CREATE TABLE invoice (id int PRIMARY KEY, number int UNIQUE); CREATE TABLE event (number int UNIQUE);
@@ -137,10 +132,9 @@ func TestReferencedTableIsQuarantinedBeforeItIsCleared(t *testing.T) {
 		m.replicateDDL(t, `ALTER TABLE invoice ADD token uuid DEFAULT gen_random_uuid();
 			ALTER TABLE invoice DROP CONSTRAINT invoice_pkey, ADD PRIMARY KEY (token);
 			ALTER TABLE event ADD token uuid DEFAULT gen_random_uuid()`)
-		require.Equal(t, "0 0 0 1 event:1,event:2,event:3,invoice:1,invoice:2", pgtest.QueryValue[string](t, m.targetServer.DSN(), `
+		require.Equal(t, "0 2 3 1 0", pgtest.QueryValue[string](t, m.targetServer.DSN(), `
 			SELECT concat_ws(' ', (SELECT count(*) FROM lagproof.ddl_failure), (SELECT count(*) FROM invoice), (SELECT count(*) FROM event),
-				(SELECT count(*) FROM payment), string_agg(entry, ',' ORDER BY entry))
-			FROM lagproof.quarantine, concat(table_name, ':', row_values ->> 'number') AS entry`))
+				(SELECT count(*) FROM payment), (SELECT count(*) FROM lagproof.quarantine))`))
 	})
 }
 

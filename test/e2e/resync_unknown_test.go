@@ -69,11 +69,11 @@ func TestGapNeverLosesOrResurrectsAnAcknowledgedRow(t *testing.T) {
 		{name: "key change", setupSQL: "UPDATE TARGET SET amount = id + 5000 WHERE id <> 50", gapSQL: []string{
 			gapDeleteSQL, "ALTER TABLE TARGET DROP CONSTRAINT TARGET_pkey, ADD PRIMARY KEY (amount)",
 		}},
-		{name: "computed key of an intact table", isAutomatic: true, gapSQL: []string{
+		{name: "computed key of an intact table", gapSQL: []string{
 			gapVolatileSQL, "ALTER TABLE TARGET DROP CONSTRAINT TARGET_pkey, ADD PRIMARY KEY (token)", gapUpdateSQL,
 		}},
-		{name: "column derived from a computed one", isAutomatic: true, gapSQL: []string{
-			gapVolatileSQL, "ALTER TABLE TARGET ALTER note TYPE text USING note || token::text",
+		{name: "column derived from a computed one", setupSQL: "ALTER TABLE TARGET ADD label text", gapSQL: []string{
+			gapVolatileSQL, "ALTER TABLE TARGET ALTER label TYPE text USING token::text", "ALTER TABLE TARGET DROP token, DROP number",
 		}},
 	}, {
 		{name: "wider key", isAutomatic: true, gapSQL: []string{
@@ -189,13 +189,13 @@ func runGapCase(t *testing.T, cluster *harness.Cluster, table string, tested gap
 	var expectedRows, expectedOtherRows string
 	runWithoutLogStores(cluster, func() {
 		executeLong("COMMIT")
-		dropLogSlot(t, cluster)
 		if tested.isDamaged {
 			damageWithoutRestart(t, cluster, table, "note-50.")
 		}
 		for _, sql := range tested.gapSQL {
 			pgtest.Exec(t, dsn, format(sql))
 		}
+		dropLogSlot(t, cluster)
 		if tested.losesWAL {
 			lostSegment = pgtest.QueryValue[string](t, dsn, switchSegmentSQL)
 		}

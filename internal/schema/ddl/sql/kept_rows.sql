@@ -23,18 +23,16 @@ RETURNS text LANGUAGE sql IMMUTABLE AS $function$
 $function$;
 
 -- Returns the row count of a table and a sum of hashes of column_names. It hashes their UTF8 form if is_converted and every row has one.
--- It reads only the rows that satisfy row_condition, which calls the table "stored".
-CREATE OR REPLACE FUNCTION lagproof.summarize_rows(relation regclass, column_names text[], is_primary boolean, is_converted boolean DEFAULT true,
-    row_condition text DEFAULT 'true')
+CREATE OR REPLACE FUNCTION lagproof.summarize_rows(relation regclass, column_names text[], is_primary boolean, is_converted boolean DEFAULT true)
 RETURNS text LANGUAGE plpgsql
 SET search_path = pg_catalog, pg_temp SET DateStyle = 'ISO, YMD' SET IntervalStyle = postgres SET TimeZone = 'UTC'
 SET extra_float_digits = 3 SET bytea_output = hex SET lc_monetary = 'C' SET quote_all_identifiers = off
 SET row_security = off AS $function$
 DECLARE
     query text := format('SELECT pg_catalog.concat_ws('' '', pg_catalog.count(*), pg_catalog.sum(pg_catalog.hashtextextended(%s, 0))) '
-        || 'FROM ONLY %s AS stored WHERE %s',
+        || 'FROM ONLY %s',
         format(CASE WHEN is_converted THEN 'pg_catalog.encode(pg_catalog.sha256(pg_catalog.convert_to(%s, ''UTF8'')), ''hex'')' ELSE '%s' END,
-            lagproof.format_row_text(column_names)), relation, row_condition);
+            lagproof.format_row_text(column_names)), relation);
     function_name text;
     summary text;
 BEGIN
@@ -50,7 +48,7 @@ EXCEPTION WHEN character_not_in_repertoire OR untranslatable_character OR undefi
     IF NOT is_converted THEN
         RAISE;
     END IF;
-    RETURN lagproof.summarize_rows(relation, column_names, is_primary, is_converted => false, row_condition => row_condition);
+    RETURN lagproof.summarize_rows(relation, column_names, is_primary, is_converted => false);
 END $function$;
 
 -- Summarizes, by table name, the columns that an ALTER TABLE does not name, whose values it has therefore kept.
@@ -124,9 +122,8 @@ $function$;
 -- Negates the values that this copy's sequences have given to the new columns with column_ids. The primary gives the same values
 -- to other rows, each of which would evict a row here if the column is or becomes unique.
 -- A unique column that takes no negative number gets an offset or, if it is a string, a '-' after it or as its first character.
--- If that fails too, so does this function. With reversal_offset, it instead moves the negative numbers above an offset of at most
--- that, and the final '-' of a string to its first character.
-CREATE OR REPLACE FUNCTION lagproof.negate_sequence_values(payload jsonb, column_ids text[], is_missed boolean, reversal_offset bigint DEFAULT NULL)
+-- If that fails too, so does this function.
+CREATE OR REPLACE FUNCTION lagproof.negate_sequence_values(payload jsonb, column_ids text[], is_missed boolean)
 RETURNS void LANGUAGE plpgsql AS $function$
 DECLARE
     target record;
@@ -147,7 +144,7 @@ BEGIN
             LATERAL (
                 -- Any function can call nextval. In a gap, changing the values of all would make later statements fail.
                 SELECT attidentity <> '' OR count(seqrelid) > 0,
-                    bool_or(lanname NOT IN ('c', 'internal') AND (NOT is_missed OR has_used_sequence OR reversal_offset IS NOT NULL))
+                    bool_or(lanname NOT IN ('c', 'internal') AND (NOT is_missed OR has_used_sequence))
                 FROM pg_depend LEFT JOIN pg_sequence ON refclassid = 'pg_class'::regclass AND seqrelid = refobjid
                 LEFT JOIN (pg_proc JOIN pg_language ON pg_language.oid = prolang) ON refclassid = 'pg_proc'::regclass AND pg_proc.oid = refobjid
                 WHERE classid = 'pg_attrdef'::regclass AND objid IN (SELECT oid FROM pg_attrdef WHERE adrelid = attrelid AND adnum = attnum)
@@ -159,12 +156,7 @@ BEGIN
           AND attinhcount = 0 AND (has_sequence OR is_unique AND has_function)
     LOOP
         expressions := ARRAY[format('OPERATOR(pg_catalog.-) %I', target.attname)];
-        IF reversal_offset IS NOT NULL AND target.category = 'S' THEN
-            expressions := ARRAY[format('pg_catalog.regexp_replace(%I, ''^.(.*)-$'', E''-\\1'')', target.attname)];
-        ELSIF reversal_offset IS NOT NULL THEN
-            expressions := ARRAY[format('CASE WHEN %1$I OPERATOR(pg_catalog.<) 0 THEN %2$s ELSE %1$I END',
-                target.attname, lagproof.format_offset_value(target.attname, least(target.value_offset, reversal_offset)))];
-        ELSIF target.is_unique AND target.category = 'S' THEN
+        IF target.is_unique AND target.category = 'S' THEN
             expressions := ARRAY[format('pg_catalog.textcat(%I, ''-'')', target.attname),
                 format('pg_catalog.regexp_replace(%I, ''^.'', ''-'')', target.attname)];
         ELSIF target.is_unique THEN
@@ -180,7 +172,7 @@ BEGIN
                 -- The column does not take the values of expression.
             END;
         END LOOP;
-        IF target.is_unique AND reversal_offset IS NULL AND (target.has_sequence OR is_missed AND target.category IN ('N', 'S')) THEN
+        IF target.is_unique AND (target.has_sequence OR is_missed AND target.category IN ('N', 'S')) THEN
             RAISE 'the values of unique column % can equal those of other rows on the primary', target.attname;
         END IF;
     END LOOP;

@@ -1,5 +1,6 @@
--- Replays statements on rows that lack the writes of a gap in the log. A resync corrects those rows afterwards, and needs
--- them to tell the gap's writes from damage on the primary, so a statement that fails on them removes none.
+-- Replays statements on rows that lack the writes of a gap in the log. A gap can have a statement that committed while the slot
+-- was still valid, or that the log no longer retains. A resync needs the rows to tell the gap's writes from damage on the primary,
+-- so no such statement removes them.
 
 -- Copies every row of relation to the quarantine. It deletes them unless a foreign key, which a statement can validate, references relation.
 CREATE OR REPLACE FUNCTION lagproof.quarantine_table_rows(relation regclass)
@@ -27,18 +28,6 @@ BEGIN
     USING (pg_identify_object_as_address('pg_class'::regclass, relation, 0)).object_names, column_names;
 END $function$;
 
--- Moves the rows of relation to the quarantine. If a foreign key references it, they also stay unless includes_referenced. After a
--- statement that is_missed, no row shows whether the primary loses some before the resync, so this records their count.
-CREATE OR REPLACE FUNCTION lagproof.clear_redundant_table(relation regclass, includes_referenced boolean, is_missed boolean DEFAULT true)
-RETURNS void LANGUAGE plpgsql AS $function$
-BEGIN
-    UPDATE lagproof.resync_start SET cleared_row_counts = jsonb_build_object(relation::oid, lagproof.query_text(
-        relation, format('SELECT pg_catalog.count(*)::pg_catalog.text FROM ONLY %s', relation))) || cleared_row_counts
-    WHERE is_missed;
-    PERFORM lagproof.quarantine_table_rows(relation);
-    PERFORM lagproof.clear_table(relation) WHERE includes_referenced;
-END $function$;
-
 -- Lists the columns of relations, with a value that changes when ALTER TABLE computes the column.
 CREATE OR REPLACE FUNCTION lagproof.list_column_versions(relations oid[])
 RETURNS TABLE (relation_oid oid, column_id text, column_version text, has_missing_value boolean, is_key boolean) LANGUAGE sql AS $function$
@@ -47,15 +36,14 @@ RETURNS TABLE (relation_oid oid, column_id text, column_version text, has_missin
     FROM pg_attribute WHERE attrelid = ANY (relations) AND attnum > 0 AND NOT attisdropped
 $function$;
 
--- Runs a statement on this copy's own rows, and records the columns that it computes. Without differing_oids it fails unless those
--- rows can still be matched with the primary's by their keys. Unless the statement is_missed, its resent rows follow.
+-- Runs a statement on this copy's own rows, and records the columns that it computes.
+-- Unless the statement is_missed, its resent rows follow.
 CREATE OR REPLACE FUNCTION lagproof.execute_on_resent_tables(payload jsonb, differing_oids oid[], is_missed boolean)
 RETURNS void LANGUAGE plpgsql AS $function$
 DECLARE
     resent_oids oid[] := ARRAY(SELECT to_regclass(jsonb_array_elements_text(payload -> 'resent_tables')));
     earlier jsonb := (SELECT jsonb_object_agg(column_id, listed) FROM lagproof.list_column_versions(resent_oids) AS listed);
     computed_ids text[];
-    unmatched_oids oid[];
 BEGIN
     PERFORM lagproof.execute_captured_statement(payload - 'keeps_rows' || '{"resent_tables": []}');
     -- A rewrite also writes the row of each column with a missing value.
@@ -64,21 +52,15 @@ BEGIN
           AND ((earlier #> ARRAY[column_id, 'has_missing_value'])::boolean IS NOT TRUE
             OR lagproof.mentions_name(payload ->> 'statement', (SELECT attname FROM pg_attribute WHERE attrelid = relation_oid
                 AND attnum = split_part(column_id, '.', 2)::smallint))));
-    unmatched_oids := ARRAY(SELECT relation_oid FROM lagproof.list_column_versions(resent_oids) GROUP BY relation_oid
-        HAVING NOT bool_or(is_key) OR bool_or(is_key AND column_id = ANY (computed_ids)));
-    IF differing_oids = '{}' AND unmatched_oids <> '{}' AND NOT payload ? 'keeps_rows' THEN
-        RAISE 'a table has no key, or the statement computes it';
-    END IF;
     PERFORM lagproof.clear_table(relation) FROM unnest(resent_oids) AS relation WHERE NOT is_missed AND relation <> ALL (differing_oids);
-    PERFORM lagproof.clear_redundant_table(relation, includes_referenced => true) FROM unnest(unmatched_oids) AS relation
-    WHERE is_missed AND relation <> ALL (differing_oids);
     PERFORM lagproof.negate_sequence_values(payload, ARRAY(
         SELECT column_id FROM lagproof.list_column_versions(differing_oids) WHERE NOT earlier ? column_id), is_missed);
     IF is_missed THEN
-        UPDATE lagproof.resync_start SET computed_columns = computed_columns || computed_ids,
-            redundant_oids = ARRAY(SELECT unnest(redundant_oids || resent_oids) EXCEPT SELECT unnest(differing_oids));
+        UPDATE lagproof.resync_start SET computed_columns = computed_columns || computed_ids;
     ELSE
-        PERFORM lagproof.begin_row_merge(payload, ARRAY(SELECT unnest(differing_oids) INTERSECT SELECT unnest(unmatched_oids)));
+        PERFORM lagproof.begin_row_merge(payload, ARRAY(
+            SELECT relation_oid FROM lagproof.list_column_versions(differing_oids) GROUP BY relation_oid
+            HAVING NOT bool_or(is_key) OR bool_or(is_key AND column_id = ANY (computed_ids))));
     END IF;
 END $function$;
 
@@ -91,7 +73,7 @@ BEGIN
     IF kept_oids IS NOT NULL THEN
         PERFORM lagproof.execute_on_resent_tables(captured, kept_oids, is_missed);
     ELSE
-        PERFORM lagproof.clear_redundant_table(relation, includes_referenced => false, is_missed => is_missed)
+        PERFORM lagproof.quarantine_table_rows(relation)
         FROM jsonb_array_elements_text(captured -> 'resent_tables') AS table_name, to_regclass(table_name) AS relation
         WHERE lagproof.find_publication(relation) IS NOT NULL;
         PERFORM lagproof.execute_captured_statement(captured);
@@ -132,40 +114,15 @@ BEGIN
     RETURN statement;
 END $function$;
 
--- Replays a missed statement that has failed again, after reversing negate_sequence_values in the computed columns that it names.
--- If it names none or fails again, this does nothing and returns false. max_offset bounds the offset of their values.
-CREATE OR REPLACE FUNCTION lagproof.retry_on_positive_values(captured jsonb, max_offset bigint)
-RETURNS boolean LANGUAGE plpgsql AS $function$
-DECLARE
-    column_ids text[] := ARRAY(
-        SELECT column_id FROM lagproof.resync_start, unnest(computed_columns) AS column_id
-        JOIN pg_attribute ON attrelid = split_part(column_id, '.', 1)::oid AND attnum = split_part(column_id, '.', 2)::smallint
-        WHERE lagproof.mentions_name(captured ->> 'statement', attname));
-BEGIN
-    IF column_ids = '{}' THEN
-        RETURN false;
-    END IF;
-    DELETE FROM lagproof.ddl_failure WHERE payload ->> 'token' = captured ->> 'token';
-    DELETE FROM lagproof.ddl_history WHERE token = (captured ->> 'token')::uuid;
-    PERFORM lagproof.negate_sequence_values(captured, column_ids, is_missed => true, reversal_offset => max_offset);
-    PERFORM lagproof.replay_on_any_rows(captured, is_missed => true, is_retry => true);
-    IF EXISTS (SELECT FROM lagproof.ddl_failure WHERE payload ->> 'token' = captured ->> 'token') THEN
-        RAISE 'roll back the block';
-    END IF;
-    RETURN true;
-EXCEPTION WHEN raise_exception THEN
-    RETURN false;
-END $function$;
-
 -- Is replay_ddl for a copy that can be in a resync. The log does not have the rows that a statement which is_missed has resent.
-CREATE OR REPLACE FUNCTION lagproof.replay_on_any_rows(captured jsonb, is_missed boolean, is_retry boolean DEFAULT false)
+CREATE OR REPLACE FUNCTION lagproof.replay_on_any_rows(captured jsonb, is_missed boolean)
 RETURNS void LANGUAGE plpgsql SET session_replication_role = replica SET lock_timeout = 0 AS $function$
 DECLARE
     column_versions jsonb;
     is_in_resync boolean := EXISTS (SELECT FROM lagproof.position WHERE state = 'resync_required');
     differing_oids oid[] := '{}';
+    keeps_rows boolean := false;
     is_replayed boolean := false;
-    max_offset bigint;
 BEGIN
     PERFORM set_config('lagproof.merged_tables', '', true);
     IF captured ->> 'version' IN ('1', '2') AND captured ->> 'tag' = 'ALTER TABLE'
@@ -180,27 +137,19 @@ BEGIN
             AND captured -> 'resent_tables' <> '[]' AND (is_in_resync AND EXISTS (SELECT FROM lagproof.resync_start)
                 OR NOT is_missed AND EXISTS (SELECT FROM lagproof.position WHERE state = 'streaming')) THEN
             differing_oids := lagproof.list_differing_tables(captured, is_missed);
-            is_replayed := CASE WHEN is_missed OR differing_oids <> '{}'
-                THEN lagproof.try_replay(captured, differing_oids, is_missed) ELSE false END;
+            keeps_rows := is_missed OR differing_oids <> '{}';
+            is_replayed := CASE WHEN keeps_rows THEN lagproof.try_replay(captured, differing_oids, is_missed) ELSE false END;
         END IF;
-        IF NOT is_replayed AND is_missed AND differing_oids <> '{}' THEN
+        IF NOT is_replayed AND is_missed AND keeps_rows THEN
             -- This records the failure. A retry keeps the rows too.
             PERFORM lagproof.replay_ddl(captured || '{"keeps_rows": true}');
             UPDATE lagproof.ddl_history SET payload = captured WHERE token = (captured ->> 'token')::uuid;
-        ELSIF NOT is_replayed AND (is_missed AND is_in_resync OR differing_oids <> '{}') THEN
+        ELSIF NOT is_replayed AND (is_missed AND is_in_resync OR keeps_rows) THEN
             PERFORM lagproof.refuse_surplus_rows(captured, relation) FROM unnest(differing_oids) AS relation WHERE NOT is_in_resync;
             PERFORM lagproof.try_replay(captured, kept_oids => NULL, is_missed => is_missed);
         END IF;
     END IF;
     PERFORM lagproof.replay_ddl(captured);
-    IF is_missed AND is_in_resync AND NOT is_retry AND captured ->> 'tag' = 'ALTER TABLE'
-        AND EXISTS (SELECT FROM lagproof.ddl_failure WHERE payload ->> 'token' = captured ->> 'token') THEN
-        FOREACH max_offset IN ARRAY (1::bigint << 52) || lagproof.list_bounded_offsets() LOOP
-            IF lagproof.retry_on_positive_values(captured, max_offset) THEN
-                RETURN;
-            END IF;
-        END LOOP;
-    END IF;
     IF column_versions IS NOT NULL THEN
         UPDATE lagproof.resync_start SET converted_columns = converted_columns || ARRAY(
             SELECT column_id FROM lagproof.list_column_versions(ARRAY(SELECT oid FROM pg_class WHERE relkind = 'r' AND oid >= 16384))
@@ -208,16 +157,5 @@ BEGIN
             -- On some minor releases a rewrite changes the version of every column.
             WHERE column_version <> column_versions ->> column_id
               AND lagproof.mentions_column(captured ->> 'statement', attname));
-    END IF;
-    IF is_missed AND is_in_resync THEN
-        -- No row of these tables can equal the primary's any more, and they have shown that it had lost none.
-        PERFORM lagproof.clear_redundant_table(relation_oid, includes_referenced => true)
-        FROM lagproof.resync_start, lagproof.list_column_versions(redundant_oids)
-        JOIN pg_attribute ON attrelid = relation_oid AND attnum = split_part(column_id, '.', 2)::smallint
-        WHERE pg_relation_size(relation_oid) > 0 GROUP BY relation_oid
-        HAVING NOT bool_or(is_key) OR bool_or(is_key AND column_id = ANY (computed_columns))
-            -- The statement has converted a column with USING, and names one that an earlier statement has computed.
-            OR bool_or(column_id = ANY (converted_columns) AND column_id <> ALL (computed_columns) AND column_version <> column_versions ->> column_id)
-                AND bool_or(column_id = ANY (computed_columns) AND lagproof.mentions_name(captured ->> 'statement', attname));
     END IF;
 END $function$;
