@@ -22,11 +22,11 @@ stop_nodes_and_damage_standby() {
   inject_fault start onprem-0-standby --only database
 }
 
-# write_gap_after_failover STATEMENTS loses the slot, and runs STATEMENTS while the primary's nodes are stopped.
-write_gap_after_failover() {
+# write_gap_before_failover STATEMENTS runs STATEMENTS while the primary's nodes are stopped, and then loses the slot.
+write_gap_before_failover() {
+  run_until_deadline psql -Xq -v ON_ERROR_STOP=1 "$(get_endpoint onprem gateway)" <<<"$1" || fail_setup "the statements of the gap failed"
   inject_fault failover onprem-0
   require_sql onprem dsn "DO \$\$ BEGIN IF to_regprocedure('lagproof.confirm_start()') IS NOT NULL THEN PERFORM lagproof.confirm_start(); END IF; END \$\$"
-  run_until_deadline psql -Xq -v ON_ERROR_STOP=1 "$(get_endpoint onprem gateway)" <<<"$1" || fail_setup "the statements of the gap failed"
 }
 
 # report_resync_outcome reports a fault if the resync waits for an operator.

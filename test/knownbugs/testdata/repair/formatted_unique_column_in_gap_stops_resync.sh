@@ -20,8 +20,8 @@ start_migration
 sleep 3 # A digest index that was just built does not survive a gap. The scrub flushes it.
 run_lagproof scrub >/dev/null 2>&1 || abort_setup "scrub"
 stop_nodes
-wait_until 15 run_sql "$SOURCE_PORT" -c "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots" || abort_setup "a slot is active"
 run_setup_sql "$SOURCE_PORT" -c "$update_sql" -c "ALTER TABLE invoice $column_sql"
+wait_until 15 run_sql "$SOURCE_PORT" -c "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots" || abort_setup "a slot is active"
 start_nodes || abort_setup "the nodes did not start"
 wait_until 20 wait_for_match 5 && report_success "the resync ended"
 is_query_true "$TARGET_PORT" "SELECT count(*) > 0 FROM lagproof.ddl_failure" || abort_setup "the resync neither ended nor failed at the statement"

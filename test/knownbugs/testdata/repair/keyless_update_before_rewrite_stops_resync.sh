@@ -1,5 +1,5 @@
 #!/bin/bash
-# After a failover, the gap updates one row of a table without a key, and then widens a column. The WAL is kept.
+# A failover loses the slot. The gap before it updates one row of a table without a key, and then widens a column. The WAL is kept.
 # CONTROL=1 updates the row after the rewrite.
 # EXPECTED: nothing is damaged, so the resync ends without an operator, and every copy has the primary's rows.
 source "$(dirname "$0")/../lib/gap_steps.sh" || exit 2
@@ -12,6 +12,6 @@ INSERT INTO invoice SELECT n, 'amount=1000;invoice=' || n || ';', n FROM generat
 SQL
 start_migration_with_durable_index
 stop_primary_nodes
-write_gap_after_failover "$gap_statements"
+write_gap_before_failover "$gap_statements"
 start_primary_nodes
 report_resync_outcome

@@ -1,6 +1,6 @@
 #!/bin/bash
-# The slot is lost, and the primary loses a page. The gap then adds a text column from a sequence, and a second statement makes it
-# unique. The WAL is kept. CONTROL=1 makes it unique in the first statement.
+# While the nodes are stopped, the primary loses a page, gets a text column from a sequence that a second statement makes unique,
+# and loses the slot. The WAL is kept. CONTROL=1 makes it unique in the first statement.
 # EXPECTED: the replica keeps the rows of that page in its table, from which a repair can restore them.
 source "$(dirname "$0")/../lib/own_servers.sh" || exit 2
 
@@ -17,12 +17,12 @@ start_migration
 sleep 3 # A digest index that was just built does not survive a gap. The scrub flushes it.
 run_lagproof scrub >/dev/null || abort_setup "scrub"
 stop_nodes
-wait_until 15 run_sql "$SOURCE_PORT" -c "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots" || abort_setup "a slot is active"
 relation_file=source/$(run_sql "$SOURCE_PORT" -c "SELECT pg_relation_filepath('invoice')")
 stop_server source
 dd if=/dev/zero of="$relation_file" bs=8192 seek=1 count=1 conv=notrunc status=none || abort_setup "cannot zero page 1"
 start_server source
 run_setup_sql "$SOURCE_PORT" -c "SELECT lagproof.confirm_start()" -f - <<<"$ddl_sql"
+wait_until 15 run_sql "$SOURCE_PORT" -c "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots" || abort_setup "a slot is active"
 start_nodes || abort_setup "the nodes did not start"
 wait_until 60 is_query_true "$TARGET_PORT" "SELECT count(*) = 2 FROM pg_indexes WHERE tablename = 'invoice'" ||
   abort_setup "the index did not reach the replica"

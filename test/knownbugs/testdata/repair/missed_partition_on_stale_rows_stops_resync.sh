@@ -1,5 +1,5 @@
 #!/bin/bash
-# After a failover, the gap deletes a range of rows from a default partition and creates a partition for that range. The replicas replay
+# A failover loses the slot. The gap before it deletes a range of rows from a default partition and creates a partition for that range. The replicas replay
 # CREATE TABLE ... PARTITION OF while they still have the rows. The WAL is kept. CONTROL=1 creates a partition for an unused range.
 # EXPECTED: nothing is damaged, so the resync ends without an operator, and every copy has the primary's rows.
 source "$(dirname "$0")/../lib/gap_steps.sh" || exit 2
@@ -13,6 +13,6 @@ INSERT INTO invoice SELECT n, 'amount=1000;invoice=' || n || ';', n FROM generat
 SQL
 start_migration_with_durable_index
 stop_primary_nodes
-write_gap_after_failover "$gap_statements"
+write_gap_before_failover "$gap_statements"
 start_primary_nodes
 report_resync_outcome

@@ -12,6 +12,6 @@ INSERT INTO invoice SELECT n, 'invoice ' || n FROM generate_series(1, 100) n;
 SQL
 start_migration_with_durable_index
 stop_primary_nodes
-write_gap_after_failover "$insert_sql ALTER TABLE invoice ADD number serial UNIQUE CHECK (number BETWEEN 1 AND 999);"
+write_gap_before_failover "$insert_sql ALTER TABLE invoice ADD number serial UNIQUE CHECK (number BETWEEN 1 AND 999);"
 start_primary_nodes
 report_resync_outcome

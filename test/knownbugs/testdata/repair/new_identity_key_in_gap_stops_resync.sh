@@ -1,5 +1,5 @@
 #!/bin/bash
-# After a failover, the gap deletes a row, adds an identity column and, in a second statement, makes it the primary key. The WAL is kept.
+# A failover loses the slot. The gap before it deletes a row, adds an identity column and, in a second statement, makes it the primary key. The WAL is kept.
 # CONTROL=1 keeps the former key.
 # EXPECTED: nothing is damaged, so the resync ends without an operator, and every copy has the primary's rows.
 source "$(dirname "$0")/../lib/gap_steps.sh" || exit 2
@@ -12,6 +12,6 @@ INSERT INTO invoice SELECT n, 'amount=1000;invoice=' || n || ';', n FROM generat
 SQL
 start_migration_with_durable_index
 stop_primary_nodes
-write_gap_after_failover "$gap_statements"
+write_gap_before_failover "$gap_statements"
 start_primary_nodes
 report_resync_outcome

@@ -1,5 +1,5 @@
 #!/bin/bash
-# After a failover, the gap updates one row of a table whose key has an enum column, and then widens another column. The WAL is kept.
+# A failover loses the slot. The gap before it updates one row of a table whose key has an enum column, and then widens another column. The WAL is kept.
 # A bytea key, or one that follows 256 bytes of the row, has the same effect. CONTROL=1 updates the row after the rewrite.
 # EXPECTED: nothing is damaged, so the resync ends without an operator, and every copy has the primary's rows.
 source "$(dirname "$0")/../lib/gap_steps.sh" || exit 2
@@ -13,6 +13,6 @@ INSERT INTO invoice SELECT n, 'amount=1000;invoice=' || n || ';', n FROM generat
 SQL
 start_migration_with_durable_index
 stop_primary_nodes
-write_gap_after_failover "$gap_statements"
+write_gap_before_failover "$gap_statements"
 start_primary_nodes
 report_resync_outcome

@@ -1,5 +1,5 @@
 #!/bin/bash
-# After a failover, the gap updates one row and adds a column with DEFAULT gen_random_uuid(). Its WAL is removed, as with PostgreSQL's
+# A failover loses the slot. The gap before it updates one row and adds a column with DEFAULT gen_random_uuid(). Its WAL is removed, as with PostgreSQL's
 # default wal_keep_size. CONTROL=1 updates the row after that statement.
 # EXPECTED: nothing is damaged, so the resync ends without an operator, and every copy has the primary's rows.
 source "$(dirname "$0")/../lib/gap_steps.sh" || exit 2
@@ -12,7 +12,7 @@ INSERT INTO invoice SELECT n, 'amount=1000;invoice=' || n || ';', n FROM generat
 SQL
 start_migration_with_durable_index
 stop_primary_nodes
-write_gap_after_failover "$gap_statements"
+write_gap_before_failover "$gap_statements"
 require_sql onprem dsn 'ALTER SYSTEM SET wal_keep_size = 0' 'SELECT pg_reload_conf()'
 for _ in 1 2 3; do require_sql onprem dsn "SELECT pg_logical_emit_message(true, 'test', '')" 'SELECT pg_switch_wal()' CHECKPOINT; done
 start_primary_nodes
