@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/jackc/pgx/v5"
+
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/pg/catalog"
 	"lagproof.dev/lagproof/internal/pg/postgres"
@@ -124,6 +126,24 @@ func (b batch) visitTables(
 		}
 	}
 	return ctx.Err()
+}
+
+// transactionStarter is a *pgx.Conn, or a pgx.Tx, whose Begin creates a savepoint.
+type transactionStarter interface {
+	Begin(ctx context.Context) (pgx.Tx, error)
+}
+
+// runWithLockedTable calls run in a transaction or savepoint of starter, with the result of catalog.LockUserCode.
+func runWithLockedTable(
+	ctx context.Context, starter transactionStarter, table *catalog.Table, run func(pgx.Tx, *catalog.Table) error,
+) error {
+	return pgx.BeginFunc(ctx, starter, func(transaction pgx.Tx) error {
+		locked, err := catalog.LockUserCode(ctx, transaction, table)
+		if err != nil {
+			return err
+		}
+		return run(transaction, locked)
+	})
 }
 
 func getColumnNames(table *catalog.Table) []string {

@@ -60,25 +60,10 @@ func (s *Service) readBatch(ctx context.Context, conn *pgx.Conn, parts batch, is
 			}
 			return err
 		}
-		readCount := 0
-		for keyCount := firstReadKeys; readCount < len(part.Items) && byteCount < maxBatchBytes; {
-			items := part.Items[readCount:min(readCount+keyCount, len(part.Items))]
-			itemCount, err := readValidKeys(ctx, conn, table, items)
-			if err != nil {
-				return err
-			} else if itemCount < len(items) {
-				readCount, byteCount = readCount+itemCount, maxBatchBytes
-				break
-			}
-			readCount, byteCount = readCount+len(items), byteCount+countItemBytes(items)
-			keyCount = min(maxUrgentReadKeys, 4*keyCount, 1+keyCount*(maxBatchBytes-byteCount)/countItemBytes(items))
-			if !isUrgent {
-				keyCount = min(keyCount, maxReadKeys)
-				time.Sleep(readInterval)
-			}
-		}
-		part.Items = part.Items[:readCount]
-		return nil
+		return runWithLockedTable(ctx, conn, table, func(transaction pgx.Tx, table *catalog.Table) (err error) {
+			byteCount, err = readKeyedRows(ctx, transaction, table, part, byteCount, isUrgent)
+			return err
+		})
 	})
 	if byteCount >= maxBatchBytes {
 		hasRows := func(read item) bool { return len(read.Rows) > 0 }
@@ -89,20 +74,50 @@ func (s *Service) readBatch(ctx context.Context, conn *pgx.Conn, parts batch, is
 	return parts, err
 }
 
+// readKeyedRows reads the first items of part until byteCount has grown to about maxBatchBytes, shortens part to them,
+// and returns the new byteCount.
+func readKeyedRows(
+	ctx context.Context, transaction pgx.Tx, table *catalog.Table, part *tableBatch, byteCount int, isUrgent bool,
+) (int, error) {
+	readCount := 0
+	for keyCount := firstReadKeys; readCount < len(part.Items) && byteCount < maxBatchBytes; {
+		items := part.Items[readCount:min(readCount+keyCount, len(part.Items))]
+		itemCount, err := readValidKeys(ctx, transaction, table, items)
+		if err != nil {
+			return byteCount, err
+		} else if itemCount < len(items) {
+			readCount, byteCount = readCount+itemCount, maxBatchBytes
+			break
+		}
+		readCount, byteCount = readCount+len(items), byteCount+countItemBytes(items)
+		keyCount = min(maxUrgentReadKeys, 4*keyCount, 1+keyCount*(maxBatchBytes-byteCount)/countItemBytes(items))
+		if !isUrgent {
+			keyCount = min(keyCount, maxReadKeys)
+			time.Sleep(readInterval)
+		}
+	}
+	part.Items = part.Items[:readCount]
+	return byteCount, nil
+}
+
 // readValidKeys is readRows without locks. It takes a key that is no valid value, which damage of another
 // copy can produce, for an absent row.
-func readValidKeys(ctx context.Context, conn *pgx.Conn, table *catalog.Table, items []item) (int, error) {
-	if itemCount, err := readRows(ctx, conn, table, items, lockNone); !isInvalidValue(err) {
+func readValidKeys(ctx context.Context, transaction pgx.Tx, table *catalog.Table, items []item) (itemCount int, err error) {
+	err = pgx.BeginFunc(ctx, transaction, func(pgx.Tx) (err error) {
+		itemCount, err = readRows(ctx, transaction.Conn(), table, items, lockNone)
+		return err
+	})
+	if !isInvalidValue(err) {
 		return itemCount, err
 	}
 	half := len(items) / 2
 	if half == 0 {
 		return len(items), nil
 	}
-	if itemCount, err := readValidKeys(ctx, conn, table, items[:half]); err != nil || itemCount < half {
+	if itemCount, err := readValidKeys(ctx, transaction, table, items[:half]); err != nil || itemCount < half {
 		return itemCount, err
 	}
-	itemCount, err := readValidKeys(ctx, conn, table, items[half:])
+	itemCount, err = readValidKeys(ctx, transaction, table, items[half:])
 	return half + itemCount, err
 }
 

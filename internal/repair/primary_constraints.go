@@ -45,8 +45,8 @@ type constraint struct {
 // constraintChecker finds the rows of one write that violate a constraint. It identifies a row by its key or, in a table
 // without one, by its writable columns.
 type constraintChecker struct {
-	conn  *pgx.Conn
-	table *catalog.Table
+	transaction pgx.Tx
+	table       *catalog.Table
 	// violations maps the identity of a row to the name of a constraint.
 	violations map[string]string
 }
@@ -61,7 +61,7 @@ func writeCheckingConstraints(
 	if err != nil {
 		return nil, fmt.Errorf("read the constraints: %w", err)
 	}
-	checker := constraintChecker{conn: transaction.Conn(), table: table, violations: map[string]string{}}
+	checker := constraintChecker{transaction: transaction, table: table, violations: map[string]string{}}
 	oldValues := make([][]change.Tuple, len(constraints))
 	for index, checked := range constraints {
 		if !checked.IsIncoming {
@@ -146,7 +146,7 @@ func (c constraintChecker) checkConstraint(ctx context.Context, checked constrai
 func (c constraintChecker) findForeignKeyViolations(
 	ctx context.Context, checked constraint, candidates []change.Tuple,
 ) ([]change.Tuple, error) {
-	result, _ := c.conn.Query(ctx, leafTablesSQL, checked.OtherOID)
+	result, _ := c.transaction.Query(ctx, leafTablesSQL, checked.OtherOID)
 	leaves, err := pgx.CollectRows(result, func(row pgx.CollectableRow) (*catalog.Table, error) {
 		// A table that package catalog does not describe, such as an unlogged one, is read as its owner.
 		leaf := &catalog.Table{HasUserCode: true}
@@ -159,12 +159,14 @@ func (c constraintChecker) findForeignKeyViolations(
 	for index, leaf := range leaves {
 		oids[index] = leaf.OID
 	}
-	tables, err := catalog.LoadTablesByOID(ctx, c.conn, oids)
+	tables, err := catalog.LoadTablesByOID(ctx, c.transaction, oids)
 	if err != nil {
 		return nil, err
 	}
 	for _, table := range tables {
-		leaves[slices.Index(oids, table.OID)] = table
+		if leaves[slices.Index(oids, table.OID)], err = catalog.LockUserCode(ctx, c.transaction, table); err != nil {
+			return nil, err
+		}
 	}
 	matched, unmatched, err := c.splitByMatch(ctx, checked, candidates, leaves, checked.OtherCondition)
 	if checked.IsIncoming {
@@ -217,7 +219,7 @@ func (c constraintChecker) readRows(
 	isSelected, identityCount := newKeySet(keys), len(getIdentityColumns(c.table))
 	var rows []change.Tuple
 	query := fmt.Sprintf("SELECT %s FROM ONLY %s AS stored WHERE %s", selectList, c.table.Name.SQL(), condition)
-	err := snapshot.QueryRows(ctx, c.conn, tablesql.FormatOwnerQuery(c.table, query, 0, types...), nil,
+	err := snapshot.QueryRows(ctx, c.transaction.Conn(), tablesql.FormatOwnerQuery(c.table, query, 0, types...), nil,
 		func(values []change.Value) error {
 			if isSelected[string(change.AppendTuple(nil, values[:identityCount]...))] {
 				rows = append(rows, change.AppendTuple(nil, values...))
@@ -237,7 +239,7 @@ func (c constraintChecker) queryTuples(
 	}
 	parameters := input.GetParameters()
 	query = tablesql.FormatOwnerQuery(table, query, len(parameters), resultTypes...)
-	err = snapshot.QueryRows(ctx, c.conn, query, parameters, func(values []change.Value) error {
+	err = snapshot.QueryRows(ctx, c.transaction.Conn(), query, parameters, func(values []change.Value) error {
 		rows = append(rows, change.AppendTuple(nil, values...))
 		return nil
 	})

@@ -233,7 +233,9 @@ func findLastAlteration(
 	query := fmt.Sprintf("SELECT EXISTS (SELECT FROM ONLY %s AS stored WHERE NOT (%s) AND xmin::text <> '%d')",
 		table.Name.SQL(), written, xid)
 	var hasOlderRow bool
-	err = conn.QueryRow(ctx, tablesql.FormatOwnerQuery(table, query, 0, "boolean")).Scan(&hasOlderRow)
+	err = runWithLockedTable(ctx, conn, table, func(transaction pgx.Tx, table *catalog.Table) error {
+		return transaction.QueryRow(ctx, tablesql.FormatOwnerQuery(table, query, 0, "boolean")).Scan(&hasOlderRow)
+	})
 	if hasOlderRow {
 		return 0, nil
 	} else if isCausedByDamage(err) {

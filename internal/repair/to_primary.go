@@ -65,6 +65,9 @@ func (p *pass) writeUnderTableLock(ctx context.Context, transaction pgx.Tx, part
 	fetchPosition change.Position,
 	localRows map[string]change.Tuple) error {
 	_, err := transaction.Exec(ctx, "LOCK TABLE ONLY "+table.Name.SQL()+" IN EXCLUSIVE MODE")
+	if err == nil {
+		table, err = catalog.LockUserCode(ctx, transaction, table)
+	}
 	if err != nil {
 		return err
 	}

@@ -139,7 +139,7 @@ func lockRows(ctx context.Context, transaction pgx.Tx, parts batch, mode lockMod
 		if len(table.KeyColumns) == 0 {
 			return nil
 		}
-		err := pgx.BeginFunc(ctx, transaction, func(pgx.Tx) error {
+		err := runWithLockedTable(ctx, transaction, table, func(_ pgx.Tx, table *catalog.Table) error {
 			_, err := readRows(ctx, transaction.Conn(), table, part.Items, mode)
 			return err
 		})

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/jackc/pgx/v5"
+
 	"lagproof.dev/lagproof/internal/pg/postgres"
 )
 
@@ -36,8 +38,33 @@ func FormatReaderLock(function string, table *Table) string {
 // FormatReaderEntry returns the statements that wait for the transactions which are giving table user code, and then
 // take the lock of FormatReaderLock for the session. They must run in a transaction of their own.
 func FormatReaderEntry(table *Table) string {
-	return fmt.Sprintf("SELECT pg_advisory_xact_lock('pg_proc'::regclass::integer, to_regclass(%s)::oid::integer); SELECT %s",
-		postgres.QuoteLiteral(table.Name.SQL()), FormatReaderLock("pg_advisory_lock_shared", table))
+	return fmt.Sprintf("SELECT %s; SELECT %s", formatWriterWait(table), FormatReaderLock("pg_advisory_lock_shared", table))
+}
+
+// LockUserCode is RefreshUserCode for a READ COMMITTED transaction, until whose end table then gains no user code. It fails if
+// another relation has taken the name of table.
+func LockUserCode(ctx context.Context, transaction pgx.Tx, table *Table) (*Table, error) {
+	// The shared lock stops later statements, and the exclusive one waits for the transactions of earlier ones.
+	_, err := transaction.Exec(ctx, fmt.Sprintf(`
+		LOCK TABLE ONLY %s IN ACCESS SHARE MODE; SELECT %s;
+		SAVEPOINT user_code; SELECT %s; ROLLBACK TO user_code; RELEASE user_code`,
+		table.Name.SQL(), FormatReaderLock("pg_advisory_xact_lock_shared", table), formatWriterWait(table)))
+	var oid uint32
+	if err == nil {
+		err = transaction.QueryRow(ctx, "SELECT $1::text::regclass::oid", table.Name.SQL()).Scan(&oid)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("lock table %s: %w", table.Name, err)
+	} else if oid != table.OID {
+		return nil, fmt.Errorf("another relation has replaced table %s", table.Name)
+	}
+	return RefreshUserCode(ctx, transaction, table)
+}
+
+// formatWriterWait returns a call that waits for the transactions which are giving table user code.
+func formatWriterWait(table *Table) string {
+	return fmt.Sprintf("pg_advisory_xact_lock('pg_proc'::regclass::integer, to_regclass(%s)::oid::integer)",
+		postgres.QuoteLiteral(table.Name.SQL()))
 }
 
 // formatUserFunctionsQuery returns the query that sql/user_functions.sql describes, for a query of the relations' OIDs.
