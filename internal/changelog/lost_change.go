@@ -13,7 +13,10 @@ import (
 
 const lostChangeFormatVersion = 1
 
-// LostChange is a change that a primary committed, and that a promotion left out of the migration.
+// AbandonedEpoch is the key in lagproof.lost_change of the logged changes that a restored primary has continued without.
+const AbandonedEpoch uint64 = 0
+
+// LostChange is a change that a primary committed, and that a promotion or a restore left out of the migration.
 type LostChange struct {
 	Version  int             `json:"version"`
 	Shard    string          `json:"shard"`

@@ -95,6 +95,41 @@ func (s *lostEpochSaver) saveEpoch(ctx context.Context) error {
 	})
 }
 
+// saveAbandonedChanges saves the log between the positions after and through under AbandonedEpoch.
+func (s *Service) saveAbandonedChanges(ctx context.Context, after, through change.Position) error {
+	connection, err := postgres.Connect(ctx, s.env.GetDatabase(), "log store")
+	if err != nil {
+		return err
+	}
+	defer postgres.Close(connection)
+	var ranges SurvivingLog
+	for _, store := range s.describeStores(ctx, append([]config.Node{s.env.Node}, s.peers...), noTimeout) {
+		ranges = append(ranges, store.Response.Ranges...)
+	}
+	return pgx.BeginFunc(ctx, connection, func(transaction pgx.Tx) error {
+		saver := &lostEpochSaver{
+			Service: s, epoch: AbandonedEpoch, plan: topology.ShardPromotion{StartPosition: through}, transaction: transaction,
+		}
+		// An earlier attempt can have saved them.
+		err := transaction.QueryRow(ctx, "SELECT greatest(max(position), $2) FROM lagproof.lost_change WHERE epoch = $1",
+			AbandonedEpoch, uint64(after)).Scan(&saver.position)
+		if err == nil {
+			err = saver.saveRanges(ctx, ranges)
+		}
+		if err == nil {
+			err = saver.flushRows(ctx)
+		}
+		if saver.position < through {
+			saver.recordGap(fmt.Sprintf("no reachable log store held the changes after position %d", saver.position))
+		}
+		if err == nil && saver.incompleteReason != "" {
+			_, err = transaction.Exec(ctx, "INSERT INTO lagproof.lost_epoch VALUES ($1, $2) ON CONFLICT DO NOTHING",
+				AbandonedEpoch, saver.incompleteReason)
+		}
+		return err
+	})
+}
+
 // waitUntilFenced also waits through the installation on a database that returned empty.
 func waitUntilFenced(ctx context.Context, querier postgres.Querier) (fence.State, error) {
 	for {

@@ -52,6 +52,9 @@ func (l *leader) describeRecovery(database databaseState, end segment.Point) rec
 				ctx, segment.Range{Generation: end.Generation, After: after, Through: end.Position}, handle,
 			)
 		},
+		SaveAbandoned: func(ctx context.Context, after change.Position) error {
+			return l.saveAbandonedChanges(ctx, after, end.Position)
+		},
 		ListReplicaAgents: l.listReplicaAgents,
 		ReportWait:        func(reason error) { l.state.Update(func(state *storeState) { state.lastError = reason }) },
 	}

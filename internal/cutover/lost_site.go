@@ -9,6 +9,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"lagproof.dev/lagproof/internal/changelog"
 	"lagproof.dev/lagproof/internal/config"
 	"lagproof.dev/lagproof/internal/coordinator/audit"
 	"lagproof.dev/lagproof/internal/pg/postgres"
@@ -78,11 +79,11 @@ func (p *Participant) sendLostChanges(ctx context.Context, epoch uint64, send fu
 	err = connection.QueryRow(
 		ctx, "SELECT incomplete_reason FROM lagproof.lost_epoch WHERE epoch = $1", epoch,
 	).Scan(&incompleteReason)
-	if errors.Is(err, pgx.ErrNoRows) {
+	if isAbsent := errors.Is(err, pgx.ErrNoRows); isAbsent && epoch != changelog.AbandonedEpoch {
 		return rpc.Errorf(rpc.CodeUnavailable,
 			"the changes of epoch %d have not been saved yet; start the site's log stores, and see lagproof status",
 			epoch)
-	} else if err != nil {
+	} else if err != nil && !isAbsent {
 		return err
 	}
 	rows, _ := connection.Query(
@@ -93,8 +94,6 @@ func (p *Participant) sendLostChanges(ctx context.Context, epoch uint64, send fu
 		incompleteReason == "" {
 		return err
 	}
-	return fmt.Errorf(
-		"the changes of epoch %d are incomplete: %s; see lagproof quarantine export for the rows that differed", epoch,
-		incompleteReason,
-	)
+	return fmt.Errorf("the saved changes are incomplete: %s; see lagproof quarantine export for the rows that differed",
+		incompleteReason)
 }

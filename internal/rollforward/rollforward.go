@@ -4,7 +4,8 @@
 // A primary counts as such unless it proves that it holds the last logged transaction. The package
 // fences it, finds the last logged transaction that the primary holds (the fork), and
 // applies the rest of the log. If the primary accepted writes after the fork, or the fork is unknown,
-// either history would overwrite acknowledged writes of the other, so the primary stays fenced.
+// either history would overwrite acknowledged writes of the other, so the primary stays fenced. So does one that was
+// restored to a recovery target.
 package rollforward
 
 import (
@@ -42,8 +43,9 @@ const (
 	phaseRollingForward fence.Phase = "rolling_forward"
 	// phaseDiverged records Request.HasDivergedFollower.
 	phaseDiverged fence.Phase = "diverged"
-	// phaseLossAccepted is set by the operator.
-	phaseLossAccepted fence.Phase = "loss_accepted"
+	// The operator sets these two.
+	phaseRollForwardAccepted fence.Phase = "roll_forward_accepted"
+	phaseLossAccepted        fence.Phase = "loss_accepted"
 )
 
 // ErrDiverged reports a primary that cannot be rolled forward without an operator's decision.
@@ -119,10 +121,9 @@ func (r *attempt) recoverPrimary(ctx context.Context, state fence.State) error {
 		}
 	}
 	if errors.Is(err, ErrDiverged) {
-		r.env.Logger.Error("logged transactions that the primary lacks are abandoned; "+
-			"the resync moves their rows to each replica's quarantine",
-			"last_position", state.LogEnd.Position)
-	} else if err != nil {
+		err = r.abandonMissingChanges(ctx)
+	}
+	if err != nil {
 		return err
 	}
 	if err := r.restoreAccess(ctx, state); err != nil {
@@ -155,6 +156,44 @@ func (r *attempt) recoverPrimary(ctx context.Context, state fence.State) error {
 	return errors.Join(err, r.endStaleTransactions(ctx))
 }
 
+// abandonMissingChanges saves each logged change unless the primary provably holds it. A replica has only the last
+// version of a row, and may not have applied the whole log.
+func (r *attempt) abandonMissingChanges(ctx context.Context) error {
+	row, err := control.ReadPosition(ctx, r.connection)
+	if err != nil {
+		return err
+	}
+	// An interrupted roll-forward has advanced the row.
+	lastHeldPosition := max(r.Anchor.Position, row.AppliedPosition)
+	if fork, err := r.findFork(ctx); err == nil {
+		lastHeldPosition = max(lastHeldPosition, fork)
+	} else if !errors.Is(err, ErrDiverged) {
+		return err
+	}
+	r.env.Logger.Error("logged transactions that the primary lacks are abandoned; see lagproof lost-changes --abandoned",
+		"after_position", lastHeldPosition, "last_position", r.End.Position)
+	return r.SaveAbandoned(ctx, lastHeldPosition)
+}
+
+// requireRollForwardPermission refuses to undo a restore to a recovery target, which an operator may have chosen to
+// escape a later transaction.
+func (r *attempt) requireRollForwardPermission(ctx context.Context, state fence.State) error {
+	var timeline int32
+	err := r.connection.QueryRow(ctx, "SELECT "+postgres.TimelineSQL).Scan(&timeline)
+	if err != nil || state.Phase == phaseRollForwardAccepted {
+		return err
+	}
+	target, err := recovery.ReadRecoveryTarget(ctx, r.env.GetDatabase(), r.Anchor.Timeline, timeline)
+	if err != nil || target == "" {
+		return err
+	}
+	return fmt.Errorf("the primary was restored to a recovery target (%s), and stays fenced until you choose. "+
+		"To roll it forward to the end of the log, run UPDATE lagproof.fence SET phase = '%s' on it. "+
+		"To keep the restore, run UPDATE lagproof.fence SET phase = '%s' on it; then undo on the replicas any DDL that "+
+		"lagproof lost-changes --abandoned lists, and run lagproof repair --from %s if status shows a mismatch",
+		target, phaseRollForwardAccepted, phaseLossAccepted, r.env.Node.Site)
+}
+
 // restoreAccess repeats the changes of roles and database settings, which the log does not have.
 func (r *attempt) restoreAccess(ctx context.Context, state fence.State) error {
 	err := schema.RestoreAccess(ctx, r.connection, r.readReceivedAccess(ctx))
@@ -170,12 +209,16 @@ func (r *attempt) restoreAccess(ctx context.Context, state fence.State) error {
 }
 
 func (r *attempt) rollForward(ctx context.Context, state fence.State) (lackedRows bool, err error) {
+	row, err := control.ReadPosition(ctx, r.connection)
 	switch {
+	case err != nil:
+		return true, err
 	case state.Phase == phaseDiverged:
 		return true, fmt.Errorf("%w: the log has continued without them", ErrDiverged)
 	case r.End.Position < state.LogEnd.Position:
 		return true, errLogIncomplete
-	case state.Phase == phaseRollingForward:
+	// A repetition of the operator's statement overwrites phaseRollingForward.
+	case state.Phase == phaseRollingForward, state.Phase == phaseRollForwardAccepted && row.AppliedPosition > r.Anchor.Position:
 		return true, r.applyLog(ctx)
 	}
 	preparedWriters, err := r.waitForWriters(ctx)
@@ -183,6 +226,9 @@ func (r *attempt) rollForward(ctx context.Context, state fence.State) (lackedRow
 		return true, err
 	}
 	fork, err := r.findFork(ctx)
+	if err == nil {
+		err = r.requireRollForwardPermission(ctx, state)
+	}
 	if err != nil || fork == r.End.Position {
 		return err != nil, err
 	}
@@ -224,7 +270,7 @@ func (r *attempt) holdFence(ctx context.Context) (fence.State, error) {
 			if isNewRecovery = !recovery.IsInProgress(state, r.Anchor.Point); isNewRecovery {
 				state.Mode, state.Phase, state.LogEnd = fence.ModeRecovering, phaseBehindLog, fence.LogEnd{}
 			}
-			if r.HasDivergedFollower && state.Phase == phaseBehindLog {
+			if r.HasDivergedFollower && (state.Phase == phaseBehindLog || state.Phase == phaseRollForwardAccepted) {
 				state.Phase = phaseDiverged
 			}
 			state.LogEnd.Position = max(state.LogEnd.Position, r.End.Position)

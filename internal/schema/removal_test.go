@@ -52,7 +52,7 @@ func TestRemovalKeepsLostChangesAndTheFenceOfAnIncompleteCopy(t *testing.T) {
 	pgtest.Exec(t, dsn, lostChangeSQL)
 	_, err = schema.UninstallEndpoint.Call(t.Context(), m.target.Client, m.target.Node,
 		schema.UninstallRequest{AllowsIncompleteCopy: true})
-	require.ErrorContains(t, err, "1 changes that a promotion left out")
+	require.ErrorContains(t, err, "1 changes that a promotion or a restore left out")
 	runPsql(t, m.targetServer, schema.EmergencySQL)
 	keptTable := pgtest.QueryValue[string](t, dsn,
 		"SELECT string_agg(oid::regclass::text, ', ') FROM pg_class WHERE relname IN ('lost_change', 'quarantine')")

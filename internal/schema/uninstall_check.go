@@ -76,9 +76,12 @@ func readRemovalFacts(ctx context.Context, connection *pgx.Conn) (facts RemovalF
 func (f RemovalFacts) CheckQuarantine(site string) error {
 	if f.LostChangeCount > 0 {
 		commands := tablesql.Join(f.LostEpochs, " and ", func(_ int, epoch uint64) string {
+			if epoch == 0 {
+				return "lagproof lost-changes --abandoned"
+			}
 			return fmt.Sprint("lagproof lost-changes --epoch ", epoch)
 		})
-		return rpc.Errorf(rpc.CodeRefused, "it holds %d changes that a promotion left out; save them with "+
+		return rpc.Errorf(rpc.CodeRefused, "it holds %d changes that a promotion or a restore left out; save them with "+
 			"%s, and run DELETE FROM lagproof.lost_change in that database", f.LostChangeCount, commands)
 	}
 	if f.QuarantinedRowCount == 0 {

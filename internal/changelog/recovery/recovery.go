@@ -50,6 +50,8 @@ type Request struct {
 	// ReadLog passes the fragments between position after and End to handle. It returns
 	// segment.ErrNotStored if no store holds one of them.
 	ReadLog func(ctx context.Context, after change.Position, handle func(*change.Transaction) error) error
+	// SaveAbandoned stores the changes between position after and End in the primary, which will not get them.
+	SaveAbandoned func(ctx context.Context, after change.Position) error
 	// ListReplicaAgents returns the shard's agents at the other sites of the current topology.
 	ListReplicaAgents func() []config.Node
 	// ReportWait shows why the recovery has not yet finished.

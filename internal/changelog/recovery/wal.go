@@ -40,28 +40,75 @@ func ResetLoggedLSN(ctx context.Context, querier postgres.Querier) error {
 // ErrUnrelatedTimeline reports that a timeline does not descend from another.
 var ErrUnrelatedTimeline = errors.New("does not descend from timeline")
 
+// noRecoveryTarget is the reason that PostgreSQL records, untranslated, for a timeline that began at the end of the WAL.
+const noRecoveryTarget = "no recovery target specified"
+
+// timelineSwitch is a line of a timeline's history.
+type timelineSwitch struct {
+	parentTimeline int32
+	lsn            change.LSN
+	reason         string
+}
+
 // ReadSwitchLSN returns the end of the WAL that currentTimeline inherited from earlierTimeline.
 func ReadSwitchLSN(
 	ctx context.Context, database postgres.Database, earlierTimeline, currentTimeline int32,
 ) (change.LSN, error) {
-	config, err := postgres.ParseConfig(database, component)
+	switches, err := readTimelineHistory(ctx, database, currentTimeline)
 	if err != nil {
 		return 0, err
+	}
+	for _, entry := range switches {
+		if entry.parentTimeline == earlierTimeline {
+			return entry.lsn, nil
+		}
+	}
+	return 0, fmt.Errorf("timeline %d %w %d", currentTimeline, ErrUnrelatedTimeline, earlierTimeline)
+}
+
+// ReadRecoveryTarget returns PostgreSQL's description of the first recovery target at which the server has stopped since
+// earlierTimeline, or "" if there was none.
+func ReadRecoveryTarget(
+	ctx context.Context, database postgres.Database, earlierTimeline, currentTimeline int32,
+) (string, error) {
+	if currentTimeline <= earlierTimeline {
+		return "", nil
+	}
+	switches, err := readTimelineHistory(ctx, database, currentTimeline)
+	for _, entry := range switches {
+		if entry.parentTimeline >= earlierTimeline && entry.reason != noRecoveryTarget {
+			return entry.reason, nil
+		}
+	}
+	return "", err
+}
+
+func readTimelineHistory(ctx context.Context, database postgres.Database, timeline int32) (switches []timelineSwitch, err error) {
+	config, err := postgres.ParseConfig(database, component)
+	if err != nil {
+		return nil, err
 	}
 	config.RuntimeParams["replication"] = "database"
 	connection, err := pgconn.ConnectConfig(ctx, &config.Config)
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	defer postgres.Close(connection)
-	history, err := pglogrepl.TimelineHistory(ctx, connection, currentTimeline)
+	history, err := pglogrepl.TimelineHistory(ctx, connection, timeline)
 	if err != nil {
-		return 0, fmt.Errorf("read the history of timeline %d: %w", currentTimeline, err)
+		return nil, fmt.Errorf("read the history of timeline %d: %w", timeline, err)
 	}
 	for line := range strings.Lines(string(history.Content)) {
-		if fields := strings.Fields(line); len(fields) >= 2 && fields[0] == strconv.Itoa(int(earlierTimeline)) {
-			return pglogrepl.ParseLSN(fields[1])
+		fields := strings.Fields(line)
+		if len(fields) < 2 || strings.HasPrefix(fields[0], "#") {
+			continue
 		}
+		parentTimeline, numberError := strconv.ParseInt(fields[0], 10, 32)
+		lsn, lsnError := pglogrepl.ParseLSN(fields[1])
+		if err := errors.Join(numberError, lsnError); err != nil {
+			return nil, fmt.Errorf("parse the history of timeline %d: %w", timeline, err)
+		}
+		switches = append(switches, timelineSwitch{int32(parentTimeline), lsn, strings.Join(fields[2:], " ")})
 	}
-	return 0, fmt.Errorf("timeline %d %w %d", currentTimeline, ErrUnrelatedTimeline, earlierTimeline)
+	return switches, nil
 }
