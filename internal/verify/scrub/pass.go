@@ -1,29 +1,15 @@
 package scrub
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"iter"
 	"sync/atomic"
-
-	"golang.org/x/sync/errgroup"
 
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/pg/catalog"
 	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/internal/verify/digestindex"
-)
-
-// Chunk sizes include TOAST. A background chunk is small, because its merge delays the feed.
-const (
-	foregroundChunkSize = 4 << 20
-	backgroundChunkSize = 1 << 20
-	// chunkRowCount bounds the memory of a chunk of narrow rows, each of which takes about 200 bytes.
-	chunkRowCount = 20_000
-	// initialRowsPerPage is that of a table of a few numbers.
-	initialRowsPerPage = 128
 )
 
 var errUnreadablePages = errors.New("unreadable pages prevent its first complete scrub; the PostgreSQL log names them")
@@ -93,65 +79,6 @@ func (s *tableScrubber) measurePages(ctx context.Context, querier postgres.Queri
 	return s.index.SetPassPages(s.table.ID, uint32(measured.PageCount), measured.SizeBytes)
 }
 
-func (s *tableScrubber) readPendingPages(ctx context.Context, pass digestindex.Pass) error {
-	group, groupContext := errgroup.WithContext(ctx)
-	if s.isBackground {
-		group.SetLimit(chunksPerWorker)
-	}
-	for pages, byteCount := range s.splitPages(pass) {
-		if s.waitForRate(groupContext, byteCount, s.isBackground) != nil ||
-			s.chunkSlots.Acquire(groupContext, 1) != nil {
-			break
-		}
-		group.Go(func() error {
-			defer s.chunkSlots.Release(1)
-			return s.readPages(groupContext, pages)
-		})
-	}
-	return errors.Join(group.Wait(), ctx.Err())
-}
-
-// splitPages yields the chunks of the pending pages with their estimated sizes.
-func (s *tableScrubber) splitPages(pass digestindex.Pass) iter.Seq2[digestindex.PageRange, int64] {
-	chunkSize, pageSize := int64(foregroundChunkSize), max(1, pass.SizeBytes/int64(max(1, pass.PageCount)))
-	if s.isBackground {
-		chunkSize = backgroundChunkSize
-	}
-	return func(yield func(digestindex.PageRange, int64) bool) {
-		for _, pending := range pass.PendingPages {
-			for pending.Start < pending.End {
-				maxPageCount := min(chunkSize/pageSize, chunkRowCount/cmp.Or(s.rowsPerPage.Load(), initialRowsPerPage))
-				pageCount := min(uint32(max(1, maxPageCount)), pending.End-pending.Start)
-				if !yield(
-					digestindex.PageRange{Start: pending.Start, End: pending.Start + pageCount},
-					int64(pageCount)*pageSize,
-				) {
-					return
-				}
-				pending.Start += pageCount
-			}
-		}
-	}
-}
-
-func (s *tableScrubber) readPages(ctx context.Context, pages digestindex.PageRange) error {
-	var chunk *digestindex.Chunk
-	var unreadableCount int
-	read := func(reader *scanReader) (err error) {
-		// A pause may have begun while the chunk waited for a connection.
-		if err := s.service.governor.WaitForPauseEnd(ctx); err != nil {
-			return err
-		}
-		if chunk, unreadableCount, err = reader.readPages(ctx, pages); err == nil {
-			s.rowsPerPage.Store(int64(chunk.GetRowCount())/int64(pages.End-pages.Start) + 1)
-		}
-		return err
-	}
-	return s.runScan(ctx, read, func(scan *digestindex.Scan) error {
-		return scan.MergePages(chunk, pages, unreadableCount)
-	})
-}
-
 func (s *tableScrubber) readQueuedKeys(ctx context.Context) error {
 	return s.index.ListQueuedKeys(s.table.ID, func(keys []change.Tuple) error { return s.readKeys(ctx, keys) })
 }
@@ -182,14 +109,14 @@ func (s *tableScrubber) readKeylessTable(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		for pages, byteCount := range s.splitPages(pass) {
-			chunk, unreadableCount, err := reader.readPages(ctx, pages)
+		for pages := range s.splitPages(pass) {
+			chunk, unreadableCount, err := reader.readPages(ctx, pages.PageRange)
 			if err != nil {
 				return err
 			}
 			if err := errors.Join(
-				reader.scan.MergePages(chunk, pages, unreadableCount),
-				s.foregroundLimiter.WaitForBytes(ctx, int(byteCount)),
+				reader.scan.MergePages(chunk, pages.PageRange, unreadableCount),
+				s.foregroundLimiter.WaitForBytes(ctx, int(pages.byteCount)),
 			); err != nil {
 				return err
 			}

@@ -15,6 +15,7 @@ import (
 	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/internal/pg/snapshot"
 	"lagproof.dev/lagproof/internal/platform/host"
+	"lagproof.dev/lagproof/internal/platform/stage"
 	"lagproof.dev/lagproof/internal/verify/digestindex"
 )
 
@@ -49,6 +50,7 @@ func (s *tableScrubber) tryScan(
 	var scan *digestindex.Scan
 	barrier := s.service.hasher.NewBarrier()
 	defer barrier.Close()
+	defer stage.Enter(ctx, stage.WaitDatabase)()
 	err := s.service.pool.AcquireFunc(ctx, func(conn *pgxpool.Conn) error {
 		err := snapshot.Read(ctx, conn.Conn(), s.table.Catalog, func(reader *snapshot.Reader) (err error) {
 			if scan, err = s.index.BeginScan(s.table.ID, reader.Snapshot); err != nil {
@@ -77,12 +79,16 @@ func (s *tableScrubber) tryScan(
 	if scan != nil {
 		defer scan.Close()
 	}
-	if err == nil {
-		err = barrier.Wait(ctx)
-	}
 	if err != nil {
 		return err
 	}
+	worker, startTime := stage.GetWorker(ctx), time.Now()
+	worker.Set(stage.WaitInput)
+	if err := barrier.Wait(ctx); err != nil {
+		return err
+	}
+	s.window.markerLatency.Store(int64(time.Since(startTime)))
+	worker.Set(stage.Computing)
 	return merge(scan)
 }
 

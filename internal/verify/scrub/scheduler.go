@@ -8,9 +8,8 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"lagproof.dev/lagproof/internal/platform/host"
+	"lagproof.dev/lagproof/internal/platform/stage"
 	"lagproof.dev/lagproof/internal/verify/digestindex"
 )
 
@@ -22,8 +21,8 @@ const (
 	idleTimeFactor = 20
 	// passesPerMaxAge leaves a margin: the evidence of a pass is two passes old just before it is replaced.
 	passesPerMaxAge = 3
-	// chunksPerWorker lets a connection read while earlier chunks wait for their barriers.
-	chunksPerWorker = 3
+	// jobsPerWorker lets a connection read other small tables while earlier ones wait for their markers.
+	jobsPerWorker = 32
 
 	minRetryDelay = 50 * time.Millisecond
 	maxRetryDelay = 2 * time.Second
@@ -59,8 +58,7 @@ type failure struct {
 type scheduler struct {
 	service *Service
 	index   *digestindex.Index
-	// chunkSlots bounds the chunks in memory.
-	chunkSlots *semaphore.Weighted
+	window  *window
 	*rates
 	indexChecker *indexChecker
 	standbys     []*standbyScrubber
@@ -82,8 +80,8 @@ type scheduler struct {
 func newScheduler(service *Service, index *digestindex.Index) *scheduler {
 	created := &scheduler{
 		service: service, index: index, rates: newRates(service),
-		chunkSlots: semaphore.NewWeighted(int64(chunksPerWorker * service.env.Config.Scrub.Workers)),
-		running:    map[job]context.CancelFunc{}, failures: map[job]failure{}, requests: map[string]*request{},
+		window:  newWindow(service.env.Config.Scrub.Workers),
+		running: map[job]context.CancelFunc{}, failures: map[job]failure{}, requests: map[string]*request{},
 		passDurations: map[digestindex.TableID]time.Duration{},
 	}
 	created.indexChecker, created.standbys = newIndexChecker(created), newStandbyScrubbers(created)
@@ -145,7 +143,7 @@ func (s *scheduler) schedule(ctx context.Context) time.Duration {
 }
 
 func (s *scheduler) startWaitingJobsLocked(ctx context.Context, kind jobKind) {
-	freeCount := chunksPerWorker * s.service.env.Config.Scrub.Workers
+	freeCount := jobsPerWorker * s.service.env.Config.Scrub.Workers
 	if kind == jobBackground {
 		freeCount = 1
 	}
@@ -275,6 +273,8 @@ func (s *scheduler) runJob(ctx context.Context, started job, requiredPass uint32
 	if err != nil {
 		return err
 	}
+	ctx, worker := stage.StartWorker(ctx, stage.Scrub)
+	defer worker.Stop()
 	scrubber := &tableScrubber{scheduler: s, table: table, isBackground: started.kind == jobBackground}
 	if started.kind == jobQueue {
 		return scrubber.readQueuedKeys(ctx)
