@@ -2,7 +2,6 @@ package throttle
 
 import (
 	"context"
-	"fmt"
 	"sync/atomic"
 	"time"
 
@@ -12,6 +11,7 @@ import (
 
 	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/internal/platform/host"
+	"lagproof.dev/lagproof/internal/platform/stage"
 )
 
 const (
@@ -23,21 +23,10 @@ const (
 	drainDuration = 80 * time.Millisecond
 	// While the rate does not limit the reads, a pause costs time, so only one in sparsePauseInterval cycles has one.
 	sparsePauseInterval = 4
-	// Samples are sampleCostFactor times their duration apart, which grows with the number of sessions.
-	minSampleInterval = 15 * time.Millisecond
-	sampleCostFactor  = 30
+	sampleInterval      = 15 * time.Millisecond
 	// samplingDuration is how long sampling continues after the last read.
 	samplingDuration = 10 * time.Second
 )
-
-// sampleQuery leaves out statements that have run for a second, whose age says nothing about the current load.
-const sampleQuery = `
-	SELECT count(*), coalesce(sum(ln(age)), 0), pg_snapshot_xmax(pg_current_snapshot())::text::bigint,
-		now(), clock_timestamp() - now()
-	FROM (
-		SELECT date_part('epoch', clock_timestamp() - query_start) AS age FROM pg_stat_get_activity(NULL)
-		WHERE state = 'active' AND backend_type = 'client backend' AND NOT starts_with(application_name, $1) OFFSET 0) AS statement
-	WHERE age > 0 AND age < 1`
 
 // Governor paces all bulk reads of one copy by their effect on the application. An idle server is read
 // without a limit. On a busy one the reads pause briefly, and the rate follows the difference in the
@@ -81,6 +70,7 @@ func (g *Governor) WaitForLowPriorityBytes(ctx context.Context, byteCount int) e
 }
 
 func (g *Governor) waitForLimiter(ctx context.Context, byteCount int, wait func(context.Context, int) error) error {
+	defer stage.Enter(ctx, stage.WaitPacing)()
 	select {
 	case g.demand <- struct{}{}:
 	default:
@@ -98,6 +88,7 @@ func (g *Governor) waitForLimiter(ctx context.Context, byteCount int, wait func(
 // WaitForPauseEnd blocks while the reads pause.
 func (g *Governor) WaitForPauseEnd(ctx context.Context) error {
 	if remaining := g.getRemainingPause(time.Now()); remaining > 0 {
+		defer stage.Enter(ctx, stage.WaitPacing)()
 		return host.Sleep(ctx, remaining)
 	}
 	return nil
@@ -142,23 +133,16 @@ func (g *Governor) Run(ctx context.Context) error {
 func (g *Governor) controlRate(ctx context.Context, conn *pgx.Conn) error {
 	state := controller{minRate: float64(g.env.Config.Pacing.MinRate), rate: float64(g.GetRate())}
 	g.byteCount.Store(0)
-	var previousXID int64
-	var previousTime time.Time
+	application := sampler{conn: conn}
+	g.ownTransactionCount.Store(0)
 	var pausedDuration, previousPause time.Duration
 	for cycleStart, demandTime := time.Now(), time.Now(); time.Since(demandTime) < samplingDuration; {
-		sample := activity{sampleCount: 1}
-		var xid int64
-		var serverTime time.Time
-		var cost time.Duration
 		now := time.Now()
-		row := conn.QueryRow(ctx, sampleQuery, postgres.ApplicationNamePrefix)
-		if err := row.Scan(&sample.statementCount, &sample.logAgeSum, &xid, &serverTime, &cost); err != nil {
-			return fmt.Errorf("sample pg_stat_activity: %w", err)
+		sample, err := application.readSample(ctx)
+		if err != nil {
+			return err
 		}
-		ownCount := g.ownTransactionCount.Swap(0)
-		if !previousTime.IsZero() {
-			sample.transactionCount, sample.duration = xid-previousXID-ownCount, max(serverTime.Sub(previousTime), 0)
-		}
+		sample.transactionCount -= g.ownTransactionCount.Swap(0)
 		if elapsed := now.Sub(cycleStart); elapsed > getCycleOffset(now) && elapsed > cycleDuration/2 {
 			state.endCycle(float64(g.byteCount.Swap(0)) / (elapsed - pausedDuration).Seconds())
 			cycleStart, pausedDuration = now, 0
@@ -172,12 +156,12 @@ func (g *Governor) controlRate(ctx context.Context, conn *pgx.Conn) error {
 		default:
 			state.recordSample(sample, nil)
 		}
-		previousXID, previousTime, previousPause = xid, serverTime, remainingPause
+		previousPause = remainingPause
 		pausedDuration = max(pausedDuration, remainingPause)
 		g.hasSpareRate.Store(state.hasSpareRate)
 		g.rate.Store(int64(state.rate))
 		g.isRateCurrent.Update(func(isCurrent *bool) { *isCurrent = *isCurrent || state.hasClassifiedLoad() })
-		if err := host.Sleep(ctx, min(max(minSampleInterval, sampleCostFactor*cost), cycleDuration/3)); err != nil {
+		if err := host.Sleep(ctx, sampleInterval); err != nil {
 			return err
 		}
 		select {

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"lagproof.dev/lagproof/internal/platform/host"
+	"lagproof.dev/lagproof/internal/platform/stage"
 )
 
 // burstsPerSecond keeps each wait short, so that a new rate takes effect promptly.
@@ -32,6 +33,7 @@ func (l *Limiter) GetRate() int64 { return l.getRate() }
 
 // WaitForBytes blocks until byteCount more bytes are within the rate.
 func (l *Limiter) WaitForBytes(ctx context.Context, byteCount int) error {
+	defer stage.Enter(ctx, stage.WaitPacing)()
 	for bytesPerSecond := l.getRate(); byteCount > 0 && bytesPerSecond > 0; bytesPerSecond = l.getRate() {
 		burst := int(max(bytesPerSecond/burstsPerSecond, 1))
 		if err := host.Sleep(ctx, l.reserve(bytesPerSecond, burst, min(byteCount, burst))); err != nil {
