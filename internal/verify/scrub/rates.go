@@ -22,6 +22,10 @@ const (
 	// tablesPerInterval is the number of tables above which scrub.interval grows in proportion, because a pass costs
 	// milliseconds of CPU time even if the table is empty.
 	tablesPerInterval = 200
+	// bufferTurnoverDuration is the least time in which the continuous scrub reads as much as a busy server's shared
+	// buffers hold. PostgreSQL has no ring buffer for ranges of pages or for TOAST, so each read replaces a buffer, but
+	// never one that the application has used since the clock sweep last passed it.
+	bufferTurnoverDuration = 10 * time.Minute
 )
 
 // rates paces all reads of a scheduler.
@@ -37,12 +41,31 @@ func newRates(service *Service) *rates {
 		return created.getRate(int64(service.env.Config.Scrub.ForegroundRate))
 	})
 	created.backgroundLimiter = throttle.NewLimiter(func() int64 {
-		if status, _ := service.status.Get(); status.TotalBytes <= smallCopySize {
-			return cmp.Or(created.getBackgroundRate(), smallCopyRate)
-		}
-		return created.getBackgroundRate()
+		return cmp.Or(created.getFixedRate(), created.getBufferRate(service.governor.GetRate() > 0))
 	})
 	return created
+}
+
+// getFixedRate returns the continuous scrub's rate if that does not depend on the load, and otherwise 0.
+func (r *rates) getFixedRate() int64 {
+	if status, _ := r.service.status.Get(); status.TotalBytes <= smallCopySize {
+		return cmp.Or(r.getBackgroundRate(), smallCopyRate)
+	}
+	return r.getBackgroundRate()
+}
+
+// getBufferRate returns the rate that keeps the application's pages in the shared buffers, unless scrub.max_age needs a
+// higher one, or 0 for no limit. The governor cannot measure that cost, because it outlasts a pause.
+func (r *rates) getBufferRate(isBusy bool) int64 {
+	status, _ := r.service.status.Get()
+	server, _ := r.service.server.Get()
+	if !isBusy || status.TotalBytes <= server.sharedBuffersSize {
+		return 0
+	}
+	settings := r.service.env.Config
+	requiredRate := float64(status.TotalBytes) * passesPerMaxAge / settings.Scrub.MaxAge.Seconds()
+	turnoverRate := float64(server.sharedBuffersSize) / bufferTurnoverDuration.Seconds()
+	return max(int64(requiredRate), int64(turnoverRate), int64(settings.Pacing.MinRate))
 }
 
 // getRate returns the rate of the throttle command, or else configuredRate.
@@ -74,7 +97,7 @@ func (r *rates) waitForRate(ctx context.Context, byteCount int64, isBackground b
 	}
 	err := r.backgroundLimiter.WaitForBytes(ctx, cost)
 	// The governor would permit a lower rate anyway, and would sample the server for as long as the scrub runs.
-	if rate := r.backgroundLimiter.GetRate(); err == nil && (rate == 0 || rate > int64(env.Config.Pacing.MinRate)) {
+	if rate := r.getFixedRate(); err == nil && (rate == 0 || rate > int64(env.Config.Pacing.MinRate)) {
 		err = r.service.governor.WaitForLowPriorityBytes(ctx, cost)
 	}
 	if err != nil {

@@ -94,3 +94,14 @@ func TestPassIntervalGrowsWithItsCostUpToAThirdOfMaxAge(t *testing.T) {
 	tested.service.env.Config.Scrub.Rate = 1 << 20
 	require.Equal(t, 2*time.Hour, tested.getPassInterval(time.Hour), "a configured rate limits the cost instead")
 }
+
+func TestContinuousScrubOfABusyServerSparesItsSharedBuffers(t *testing.T) {
+	tested := newTestScheduler(time.Now())
+	tested.service.env.Config.Scrub.MaxAge = 7 * 24 * time.Hour
+	tested.service.server.Update(func(server *serverStorage) { server.sharedBuffersSize = 60e9 })
+	for totalBytes, expectedRate := range map[int64]int64{50e9: 0, 1e12: 100e6, 40e12: 198_412_698} {
+		tested.service.status.Update(func(status *Status) { status.TotalBytes = totalBytes })
+		require.Equal(t, expectedRate, tested.getBufferRate(true), totalBytes)
+		require.Zero(t, tested.getBufferRate(false), totalBytes)
+	}
+}
