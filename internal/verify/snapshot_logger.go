@@ -76,7 +76,7 @@ func (l *SnapshotLogger) emitSnapshot(ctx context.Context) error {
 	if !current.Includes(l.last.Snapshot) {
 		l.last = walscan.LoggedSnapshot{}
 	}
-	open, err := walscan.ReadOpenTransactions(ctx, conn, current, l.last.Snapshot, l.last.Open)
+	open, err := walscan.ReadOpenTransactions(ctx, conn, current, &walscan.Horizon{Snapshot: l.last.Snapshot, Open: l.last.Open})
 	if err != nil {
 		return err
 	}

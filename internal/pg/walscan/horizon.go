@@ -15,14 +15,19 @@ import (
 const (
 	// MaxHorizonAge is the commit time after which the delivered transactions replace the snapshot of a Horizon.
 	MaxHorizonAge = 30 * time.Second
-	// maxCheckedXIDCount bounds the cost of ReadOpenTransactions.
+	// maxCheckedXIDCount is the number of newest IDs among which ReadOpenTransactions looks for subtransactions.
 	maxCheckedXIDCount = 100_000
 	// maxDeliveredRangeCount bounds DeliveredTransactions.XIDs, which is checked after each maxRangeCount commits.
 	maxDeliveredRangeCount = 4 * maxRangeCount
 
+	// openXIDsSQL takes the starts and ends of ranges. pg_xact_status searches the process array under ProcArrayLock, so
+	// the limit keeps the query below about 15 ms at any number of connections.
 	openXIDsSQL = `
 		SELECT array_agg(xid) FILTER (WHERE status = 'in progress'), array_agg(xid) FILTER (WHERE status = 'aborted')
-		FROM generate_series($1::bigint, $2::bigint - 1) AS xid, pg_xact_status(xid::text::xid8) AS status`
+		FROM (
+			SELECT generate_series(range_start, range_end - 1) FROM unnest($1::bigint[], $2::bigint[]) AS checked (range_start, range_end)
+			LIMIT 20000000 / current_setting('max_connections')::integer) AS candidate (xid),
+			pg_xact_status(xid::text::xid8) AS status`
 	lockedOIDsSQL = `
 		SELECT xid, oids FROM (
 			SELECT array_agg(transactionid::text::bigint) FILTER (WHERE locktype = 'transactionid' AND mode = 'ExclusiveLock'),
@@ -74,35 +79,47 @@ type DeliveredTransactions struct {
 	SampleTime time.Time `json:"sample_time,omitzero"`
 }
 
-// ReadOpenTransactions describes current, whose insert location has been read. previousOpen is the result for the
-// earlier snapshot previous, and both can be zero.
+// ReadOpenTransactions describes current, whose insert location has been read. previous has an earlier snapshot with its
+// result and the transactions delivered since, and can be zero.
 func ReadOpenTransactions(
-	ctx context.Context, querier postgres.Querier, current, previous snapshot.Snapshot, previousOpen OpenTransactions,
+	ctx context.Context, querier postgres.Querier, current snapshot.Snapshot, previous *Horizon,
 ) (open OpenTransactions, err error) {
 	if len(current.InProgress) == 0 {
 		return open, nil
 	}
-	// The ID of a subtransaction exceeds that of its parent, so those below the first ended transaction are still open.
-	firstXID := previous.XMax
-	for _, xid := range previous.InProgress {
-		if !slices.Contains(current.InProgress, xid) {
-			firstXID = min(firstXID, xid)
-		}
+	unchanged, candidates := previous.listOpenCandidates(current)
+	starts, ends := make([]uint64, len(candidates)), make([]uint64, len(candidates))
+	for index, checked := range candidates {
+		starts[index], ends[index] = checked.Start, checked.End
 	}
 	var xids, abortedXIDs []uint64
-	checkedXID := max(firstXID, current.XMin, max(current.XMax, maxCheckedXIDCount)-maxCheckedXIDCount)
-	if err := querier.QueryRow(ctx, openXIDsSQL, checkedXID, current.XMax).Scan(&xids, &abortedXIDs); err != nil {
+	if err := querier.QueryRow(ctx, openXIDsSQL, starts, ends).Scan(&xids, &abortedXIDs); err != nil {
 		return open, err
 	}
-	open.XIDs = unionRanges(previousOpen.XIDs.subtract(RangeSet{{0, current.XMin}, {firstXID, 1 << 63}}), newRangeSet(xids...))
+	open.XIDs = unionRanges(unchanged, newRangeSet(xids...))
 	// No row has an aborted ID, and those of rolled-back savepoints would separate the others.
 	open.XIDs = open.XIDs.extendBy(newRangeSet(abortedXIDs...))
 	open.XIDs = open.XIDs[:min(len(open.XIDs), maxRangeCount/4)]
-	if current.XMin < previous.XMax {
+	if current.XMin < previous.Snapshot.XMax {
 		// Only a long transaction outlives the WAL of its first writes.
 		open.LockedOIDs, err = readLockedOIDs(ctx, querier, current.InProgress)
 	}
 	return open, err
+}
+
+// listOpenCandidates returns the IDs of h.Open that are still open in current, and the IDs whose status must be read.
+func (h *Horizon) listOpenCandidates(current snapshot.Snapshot) (unchanged, candidates RangeSet) {
+	// The ID of a subtransaction exceeds that of its parent, so those below the first ended transaction are still open.
+	firstXID := h.Snapshot.XMax
+	for _, xid := range h.Snapshot.InProgress {
+		if _, isOpen := slices.BinarySearch(current.InProgress, xid); !isOpen {
+			firstXID = min(firstXID, xid)
+		}
+	}
+	checkedXID := max(firstXID, current.XMin, max(current.XMax, maxCheckedXIDCount)-maxCheckedXIDCount)
+	return h.Open.XIDs.subtract(RangeSet{{0, current.XMin}, {firstXID, 1 << 63}}),
+		unionRanges(h.Open.XIDs, RangeSet{{h.Snapshot.XMax, current.XMax}}).
+			subtract(append(RangeSet{{0, checkedXID}}, h.Delivered.XIDs...))
 }
 
 func readLockedOIDs(ctx context.Context, querier postgres.Querier, xids []uint64) (map[uint64][]uint32, error) {

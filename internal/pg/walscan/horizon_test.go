@@ -69,6 +69,21 @@ func TestNoDeliveredTransactionIsAWriterAfterManyRollbacks(t *testing.T) {
 	}
 }
 
+func TestLongTransactionMakesOnlyUndeliveredIDsCandidates(t *testing.T) {
+	t.Parallel()
+	var horizon Horizon
+	horizon.SetSnapshot(snapshot.Snapshot{XMin: 90, XMax: 1000, InProgress: []uint64{90, 500}},
+		OpenTransactions{XIDs: newRangeSet(90, 91, 500, 600)})
+	for xid := uint32(1000); xid < 50_000; xid++ {
+		if xid != 2000 {
+			horizon.AddDelivered(xid, 1, time.Unix(1e9, 0))
+		}
+	}
+	unchanged, candidates := horizon.listOpenCandidates(snapshot.Snapshot{XMin: 90, XMax: 50_010, InProgress: []uint64{90}})
+	require.Equal(t, RangeSet{{90, 92}}, unchanged)
+	require.Equal(t, RangeSet{{500, 501}, {600, 601}, {2000, 2001}, {50_000, 50_010}}, candidates)
+}
+
 func TestOpenTransactionsHaveTheirSubtransactionsAndLocks(t *testing.T) {
 	t.Parallel()
 	dsn, ctx := pgtest.Start(t).DSN(), t.Context()
@@ -90,7 +105,7 @@ func TestOpenTransactionsHaveTheirSubtransactionsAndLocks(t *testing.T) {
 		committedXID := pgtest.QueryValue[uint32](t, dsn, "INSERT INTO job VALUES (1) RETURNING xmin")
 		current, err := snapshot.ReadCurrent(ctx, conn)
 		require.NoError(t, err)
-		open, err := ReadOpenTransactions(ctx, conn, current, horizon.Snapshot, horizon.Open)
+		open, err := ReadOpenTransactions(ctx, conn, current, &horizon)
 		require.NoError(t, err)
 		horizon.SetSnapshot(current, open)
 		writers := horizon.estimateWriters(current.XMax)

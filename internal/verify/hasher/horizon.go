@@ -37,7 +37,7 @@ func (h *horizonTracker) advance(
 		ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 		defer cancel()
 		// After an error the horizon knows less.
-		h.open, _ = walscan.ReadOpenTransactions(ctx, querier, probe.snapshot, current.Snapshot, current.Open)
+		h.open, _ = walscan.ReadOpenTransactions(ctx, querier, probe.snapshot, &current)
 		h.candidate = probe
 	}
 	if h.start == nil {
