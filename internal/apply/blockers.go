@@ -15,8 +15,8 @@ const blockerPollInterval = time.Second
 
 // listBlockersSQL omits lagproof's own sessions, whose transactions are short or must not be lost.
 const listBlockersSQL = `
-	SELECT pid, coalesce(state, '') FROM pg_stat_activity
-	WHERE pid = ANY (pg_blocking_pids($1)) AND NOT (usename = session_user AND starts_with(application_name, 'lagproof '))`
+	SELECT pid, coalesce(state, '') FROM (SELECT DISTINCT unnest(pg_blocking_pids($1))) AS blocker (blocker_pid), pg_stat_get_activity(blocker_pid)
+	WHERE NOT (pg_get_userbyid(usesysid) = session_user AND starts_with(application_name, 'lagproof '))`
 
 // blocker is a session that holds a lock which the applier needs.
 type blocker struct {

@@ -34,9 +34,11 @@ func listTransactions(ctx context.Context, querier postgres.Querier) ([]Transact
 	rows, _ := querier.Query(ctx, `
 		SELECT * FROM (
 			SELECT format('the %s of backend %s (role %s, database %s)',
-					CASE WHEN backend_xid IS NULL THEN 'transaction' ELSE 'write transaction' END, pid, usename, datname),
+					CASE WHEN backend_xid IS NULL THEN 'transaction' ELSE 'write transaction' END, pid, rolname, datname),
 				pid, clock_timestamp() - xact_start AS age, backend_xid IS NOT NULL, datname = current_database()
-			FROM pg_stat_activity WHERE usename IS NOT NULL AND datname IS NOT NULL AND NOT starts_with(application_name, $1)
+			FROM `+postgres.FormatActivity("pg_stat_get_backend_xact_start(backend_id) < clock_timestamp() - interval '100 ms'")+`
+			JOIN pg_roles ON pg_roles.oid = usesysid JOIN pg_database ON pg_database.oid = datid
+			WHERE NOT starts_with(application_name, $1)
 			UNION ALL
 			SELECT format('prepared transaction %L (database %s)', gid, database), 0, clock_timestamp() - prepared, true, database = current_database()
 			FROM pg_prepared_xacts) AS open
