@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -148,6 +150,32 @@ func TestContinuousScrubFindsDamageButNoneInHotRows(t *testing.T) {
 		return len(cluster.ListMismatches()) > 0 && strings.Contains(cluster.ReadLog("cloud-c-0"), "storage damage")
 	})
 	require.Equal(t, []string{"public.toast_byte 7 different"}, stored.listDamagedKeys())
+}
+
+func TestContinuousScrubReadsOnWhileItsMarkersAreDelayed(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartVerified(t, harness.Options{
+		InitSQL: `
+			CREATE TABLE item (id integer PRIMARY KEY, body text) WITH (fillfactor = 10);
+			INSERT INTO item SELECT id, repeat('x', 500) FROM generate_series(1, 3000) AS id`,
+		Settings:  []string{"scrub.interval=1ms", "scrub.rate=20KB"},
+		Arguments: []string{"--postgres-setting=cloud-b:log_statement=all"},
+	})
+	dsn := cluster.GetDSN(0, "cloud-b")
+	senderID := pgtest.QueryValue[int](t, dsn, "SELECT active_pid FROM pg_replication_slots WHERE active")
+	require.NoError(t, syscall.Kill(senderID, syscall.SIGSTOP))
+	resumeSender := sync.OnceFunc(func() { require.NoError(t, syscall.Kill(senderID, syscall.SIGCONT)) })
+	defer resumeSender()
+
+	// Each row has a page of its own, so the table has 24 chunks.
+	const lastPageQuery = "ctid < '(3000,0)'"
+	readCount := strings.Count(cluster.ReadLog("cloud-b-0.postgres-1"), lastPageQuery)
+	cluster.MustRun("throttle", "--scrub", "1GB")
+	harness.WaitUntil(t, "the scrub has read the last page", func() bool {
+		return strings.Count(cluster.ReadLog("cloud-b-0.postgres-1"), lastPageQuery) > readCount
+	})
+	resumeSender()
+	cluster.RequireMatch()
 }
 
 func TestStoredGeneratedValueThatDiffersFromItsExpressionNeverMatches(t *testing.T) {

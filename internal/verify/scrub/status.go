@@ -72,7 +72,7 @@ func (s *Service) newScrubCondition(server serverStorage) readiness.Condition {
 	}.WithValues(server.Identity, server.Identity)
 }
 
-// describeRestart permits an acceptance only with data checksums, which make the server refuse a changed page.
+// describeRestart permits an acceptance only with data checksums, which make the server refuse a page with changed bytes.
 func (s *Service) describeRestart(server serverStorage) readiness.Condition {
 	condition := s.newScrubCondition(server)
 	condition.Message = "the scrub has not read every row since the server started or was promoted"
