@@ -2,7 +2,6 @@ package changelog
 
 import (
 	"context"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -14,6 +13,7 @@ import (
 	"lagproof.dev/lagproof/internal/platform/host"
 	"lagproof.dev/lagproof/internal/platform/rpc"
 	"lagproof.dev/lagproof/internal/schema/control"
+	"lagproof.dev/lagproof/internal/schema/topologybackup"
 	"lagproof.dev/lagproof/internal/topology"
 )
 
@@ -50,7 +50,16 @@ func restartWithFirstStore(
 	return cluster
 }
 
-func registerRetainedLog(env *host.Environment) { NewClient(env).RegisterRetainedLog() }
+func registerRetainedLog(env *host.Environment) {
+	NewClient(env).RegisterRetainedLog()
+	registerEmptyReport(env)
+}
+
+func registerEmptyReport(env *host.Environment) {
+	topologybackup.ReportEndpoint.Handle(env.Server, func(context.Context, topology.State) (topologybackup.Report, error) {
+		return topologybackup.Report{}, nil
+	})
+}
 
 func (c *testCluster) waitForCapture() {
 	c.t.Helper()
@@ -88,38 +97,17 @@ func TestWaitForASilentReplicaEndsOnOperatorAction(t *testing.T) {
 	}
 }
 
-func TestConfirmationAcceptsALegacyAgentOnlyWithinTheLog(t *testing.T) {
+func TestAgentThatLacksAnEndpointConfirmsNothing(t *testing.T) {
 	t.Parallel()
-	type object = map[string]any
-	var replica atomic.Value
-	var requestCount atomic.Int64
-	replica.Store(object{})
-	primary := startDatabase(t, control.StatePrimary)
-	pgtest.Exec(t, primary.DSN(), createEventSQL)
-	cluster := startMirroredSiteWithSilentReplica(t, primary.DSN())
-	cluster.logEvents()
-	restartWithFirstStore(t, cluster, primary, func(context.Context) error { return nil }, func(env *host.Environment) {
-		rpc.Endpoint[rpc.Empty, object]("/status").Handle(env.Server, func(context.Context, rpc.Empty) (object, error) {
-			requestCount.Add(1)
-			return object{"agent": object{"replica": replica.Load()}}, nil
+	for name, register := range map[string]func(*host.Environment){
+		"no retained log": registerEmptyReport,
+		"no report":       func(env *host.Environment) { NewClient(env).RegisterRetainedLog() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := restartPrimarySite(t, func(context.Context) error { return nil }, register)
+			cluster.waitForStoreError(firstStore, missingAnswerText)
+			cluster.requireNoWrite()
 		})
-	})
-	cluster.waitForStoreError(firstStore, missingAnswerText)
-	end := cluster.stores[firstStore].log.GetTail().Position
-	requireRefusal := func(status object) {
-		replica.Store(status)
-		// A confirmation needs two surveys, so a third one follows a refusal.
-		expectedCount := requestCount.Load() + 3
-		cluster.waitUntil("the store has repeated its survey", func() bool { return requestCount.Load() >= expectedCount })
-		cluster.requireNoWrite()
 	}
-	// The whole site may have been restored, and the agent may hold transactions that it has not applied.
-	requireRefusal(object{"state": "streaming", "epoch": 1, "applied_position": end})
-	requireRefusal(object{})
-	cluster.stores[firstStore].state.Update(func(state *storeState) { state.followedEpoch = 1 })
-	requireRefusal(object{"state": "streaming", "epoch": 1, "applied_position": end + 1})
-	requireRefusal(object{"state": "streaming", "epoch": 2, "applied_position": end})
-	requireRefusal(object{"state": "primary", "epoch": 1, "applied_position": end})
-	replica.Store(object{"state": "streaming", "epoch": 1, "applied_position": end})
-	cluster.waitForCapture()
 }

@@ -61,6 +61,7 @@ func (c *testCluster) startAgent(
 	client := NewClient(env)
 	client.RegisterRetainedLog()
 	client.witness.recordPoint(last)
+	registerEmptyReport(env)
 	host.KnownTopologyEndpoint.Handle(env.Server, func(context.Context, rpc.Empty) (topology.State, error) {
 		return known, nil
 	})
