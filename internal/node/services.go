@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"time"
 
 	"lagproof.dev/lagproof/internal/changelog"
 	"lagproof.dev/lagproof/internal/changelog/recovery"
@@ -9,6 +10,7 @@ import (
 	"lagproof.dev/lagproof/internal/coordinator"
 	"lagproof.dev/lagproof/internal/cutover"
 	"lagproof.dev/lagproof/internal/gateway"
+	"lagproof.dev/lagproof/internal/observe/bottleneck"
 	"lagproof.dev/lagproof/internal/observe/dashboard"
 	"lagproof.dev/lagproof/internal/observe/estimate"
 	"lagproof.dev/lagproof/internal/observe/servermonitor"
@@ -38,11 +40,13 @@ type serviceSet struct {
 	runners, servers []func(context.Context) error
 	reporters        []func(*status.Report)
 	readinessChecks  []func() error
-	err              error
+	// getCommitTime is the argument of bottleneck.NewMonitor.
+	getCommitTime func() time.Time
+	err           error
 }
 
 func newServiceSet(environment *host.Environment) (*serviceSet, error) {
-	s := &serviceSet{environment: environment}
+	s := &serviceSet{environment: environment, getCommitTime: func() time.Time { return time.Time{} }}
 	environment.Topology = addService(s, coordinator.NewWatcher)
 	node := environment.Node
 	if node.HasRole(config.RoleCoordinator) {
@@ -55,7 +59,9 @@ func newServiceSet(environment *host.Environment) (*serviceSet, error) {
 		s.addAgent()
 	}
 	if node.HasRole(config.RoleLogStore) || node.HasRole(config.RoleAgent) {
-		s.runners = append(s.runners, environment.WatchFailover, environment.SampleBackends)
+		monitor := bottleneck.NewMonitor(environment.Stages, s.getCommitTime)
+		s.runners = append(s.runners, environment.WatchFailover, environment.SampleBackends, monitor.Run)
+		s.reporters = append(s.reporters, func(report *status.Report) { report.Stages = monitor.GetReport() })
 		addService(s, topologybackup.New)
 	}
 	if node.HasRole(config.RoleGateway) {
@@ -110,6 +116,7 @@ func (s *serviceSet) addAgent() {
 		return backfill.NewDonor(environment, logClient, governor, backfill.DefaultStandbyTimeouts)
 	})
 	replicaService := addService(s, withArgument(replica.New, logClient))
+	s.getCommitTime = func() time.Time { return replicaService.GetStatus().CommitTime }
 	hasherService := addService(s, withArgument(hasher.New, logClient))
 	scrubService := addService(s, func(environment *host.Environment) (*scrub.Service, error) {
 		return scrub.New(environment, hasherService, governor)

@@ -8,6 +8,7 @@ import (
 	"lagproof.dev/lagproof/internal/apply"
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/platform/host"
+	"lagproof.dev/lagproof/internal/platform/stage"
 )
 
 // ErrBreakpointCanceled reports that the applier will not stop at a marker.
@@ -72,6 +73,7 @@ func (s *Service) waitAtBreakpoint(ctx context.Context, pipeline *apply.Pipeline
 	if err := pipeline.Drain(); err != nil {
 		return err
 	}
+	defer stage.Enter(ctx, stage.WaitOutput)()
 	breakpoint := registered.(*Breakpoint)
 	breakpoint.state.Update(func(state *breakpointState) { state.position = fragment.EndPosition() })
 	// Cancellation would let a new applier start while its owner is writing.

@@ -9,6 +9,13 @@ export interface Progress {
   remaining_seconds: number;
 }
 
+export type Share = "computing" | "network" | "disk" | "blocked" | "idle";
+
+export interface Step {
+  stage: string;
+  shares: Partial<Record<Share, number>>;
+}
+
 export interface Copy {
   site: string;
   node: string;
@@ -23,6 +30,8 @@ export interface Copy {
   scrubbed_at?: string;
   copy_progress?: Progress;
   scrub_progress?: Progress;
+  bottleneck?: { stage: string; cause: string; description: string; remedy: string; remaining_seconds?: number };
+  pipeline?: Step[];
 }
 
 export interface Shard {
@@ -58,6 +67,7 @@ export interface Point {
 export interface Overview {
   cluster: Cluster;
   conditions: Record<string, Condition>;
+  outlooks: Record<string, string>;
   checklist: { title: string; is_passed: boolean }[];
   not_covered: string[] | null;
   loads: Record<string, Progress>;

@@ -1,6 +1,7 @@
 package dashboard
 
 import (
+	"maps"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -102,6 +103,11 @@ func (c collector) collectCopy(writer gaugeWriter, shardCopy status.Copy, sample
 	if !shardCopy.ScrubbedAt.IsZero() {
 		writer.writeValue("scrub_age_ratio", "Age of the last complete scrub, divided by scrub.max_age.",
 			sampledAt.Sub(shardCopy.ScrubbedAt).Seconds()/configuration.Scrub.MaxAge.Seconds())
+	}
+	if limit := shardCopy.Bottleneck; limit != nil {
+		labels := maps.Clone(writer.labels)
+		labels["stage"], labels["cause"] = string(limit.Stage), string(limit.Cause)
+		gaugeWriter{writer.output, labels}.writeValue("bottleneck_info", "1 for what limits a copy that is behind or loading.", 1)
 	}
 	writer.labels["state"], writer.labels["condition"] = string(shardCopy.State), string(classifyCopy(shardCopy))
 	writer.writeValue("copy_info", "Always 1; the labels give the copy's state and its condition on the dashboard.", 1)

@@ -33,7 +33,9 @@ type Overview struct {
 	Cluster status.Cluster `json:"cluster"`
 	// Conditions is keyed by the name of the copy's node.
 	Conditions map[string]Condition `json:"conditions"`
-	Checklist  []Check              `json:"checklist"`
+	// Outlooks has the status.Copy.DescribeOutlook of each copy with a bottleneck, by the same key.
+	Outlooks  map[string]string `json:"outlooks"`
+	Checklist []Check           `json:"checklist"`
 	// NotCovered is Cluster.NotCovered in words.
 	NotCovered []string `json:"not_covered"`
 	// Loads is keyed by the name of each site that is being copied or indexed.
@@ -82,7 +84,7 @@ func omitEarlyEstimate(progress *status.Progress) *status.Progress {
 func buildOverview(configuration *config.Config, cluster *status.Cluster, sampledAt time.Time) Overview {
 	overview := Overview{
 		Cluster: *cluster, Conditions: map[string]Condition{}, Loads: map[string]*status.Progress{},
-		SampledAt: sampledAt, NotCovered: observable.DescribeOmissions(cluster.NotCovered),
+		Outlooks: map[string]string{}, SampledAt: sampledAt, NotCovered: observable.DescribeOmissions(cluster.NotCovered),
 	}
 	overview.Cluster.Nodes = nil
 	var copies []status.Copy
@@ -98,6 +100,9 @@ func buildOverview(configuration *config.Config, cluster *status.Cluster, sample
 	}
 	for _, shardCopy := range copies {
 		overview.Conditions[shardCopy.Node] = classifyCopy(shardCopy)
+		if shardCopy.Bottleneck != nil {
+			overview.Outlooks[shardCopy.Node] = shardCopy.DescribeOutlook()
+		}
 	}
 	for _, site := range cluster.SummarizeSites() {
 		if site.LoadProgress != nil {

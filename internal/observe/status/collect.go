@@ -12,6 +12,7 @@ import (
 	"lagproof.dev/lagproof/internal/coordinator"
 	"lagproof.dev/lagproof/internal/cutover"
 	"lagproof.dev/lagproof/internal/gateway"
+	"lagproof.dev/lagproof/internal/observe/bottleneck"
 	"lagproof.dev/lagproof/internal/observe/servermonitor"
 	"lagproof.dev/lagproof/internal/platform/rpc"
 	"lagproof.dev/lagproof/internal/repair"
@@ -53,6 +54,7 @@ type Report struct {
 	Gateway     *gateway.Status     `json:"gateway,omitempty"`
 	LogStore    *changelog.Status   `json:"log_store,omitempty"`
 	Agent       *AgentReport        `json:"agent,omitempty"`
+	Stages      bottleneck.Report   `json:"stages,omitzero"`
 }
 
 // AgentReport holds the status of the services of a copy's agent.

@@ -43,8 +43,10 @@ func (s *summarizer) getCopyBlocker(shard Shard, shardCopy Copy) string {
 }
 
 func (s *summarizer) describeLag(shardCopy Copy) string {
-	remedy := describeWait(s.nodesByName[shardCopy.Node].Agent,
-		"wait for it to catch up, and check its link if the lag does not fall")
+	remedy := "wait for it to catch up"
+	if limit := shardCopy.Bottleneck; limit != nil {
+		remedy = limit.Description + "; " + limit.Remedy
+	}
 	return fmt.Sprintf("more than %s behind the primary (cutover.max_lag); %s", s.config.Cutover.MaxLag, remedy)
 }
 

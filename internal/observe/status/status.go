@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lagproof.dev/lagproof/internal/change"
+	"lagproof.dev/lagproof/internal/observe/bottleneck"
 	"lagproof.dev/lagproof/internal/readiness"
 	"lagproof.dev/lagproof/internal/schema/observable"
 	"lagproof.dev/lagproof/internal/topology"
@@ -124,6 +125,10 @@ type Copy struct {
 	ScrubProgress *Progress `json:"scrub_progress,omitempty"`
 	// SizeBytes is that of the tables that the copy's scrub knows, without indexes.
 	SizeBytes int64 `json:"size_bytes"`
+	// Bottleneck is set while the copy is behind or loading, as far as it can be measured.
+	Bottleneck *bottleneck.Bottleneck `json:"bottleneck,omitempty"`
+	// Pipeline is set for a replica that is reachable and has begun its work.
+	Pipeline []bottleneck.Step `json:"pipeline,omitempty"`
 }
 
 // Progress describes a running initial copy or scrub.

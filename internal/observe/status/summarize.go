@@ -112,6 +112,7 @@ func (s *summarizer) summarizeShard(name string) Shard {
 	}
 	for _, site := range s.state.Sites {
 		shardCopy := s.summarizeCopy(name, site, capture)
+		s.fillBottleneck(&shardCopy, shard)
 		shard.Copies = append(shard.Copies, shardCopy)
 		// The nodes answer at slightly different times, so a replica can appear to be ahead of the log.
 		if shardCopy.Position != nil {
@@ -132,12 +133,18 @@ func (s *summarizer) getAgent(shard, site string) Node {
 	return s.nodesByName[agent.Name]
 }
 
-// findLogStatus returns the status of the shard's leading log store, or else that of its mirror.
-func (s *summarizer) findLogStatus(shard string) (status changelog.Status) {
+// findLogStore returns the shard's leading log store, or else its mirror, or else the zero value.
+func (s *summarizer) findLogStore(shard string) (found Node) {
 	for _, store := range s.config.SelectNodes(config.RoleLogStore, shard, s.state.PrimarySite) {
-		if report := s.nodesByName[store.Name].LogStore; report != nil && status.Role != changelog.RoleLeader {
-			status = *report
+		if node := s.nodesByName[store.Name]; node.LogStore != nil {
+			if found = node; node.LogStore.Role == changelog.RoleLeader {
+				break
+			}
 		}
 	}
-	return status
+	return found
+}
+
+func (s *summarizer) findLogStatus(shard string) changelog.Status {
+	return *cmp.Or(s.findLogStore(shard).LogStore, &changelog.Status{})
 }

@@ -26,11 +26,12 @@ const maxSummaryRows = 8
 func (c *Cluster) WriteText(output io.Writer, isComplete bool) {
 	rowLimit := maxSummaryRows
 	if isComplete {
-		rowLimit = len(c.Shards) + len(c.Blockers) + len(c.Warnings)
+		rowLimit = len(c.Shards)*len(c.Sites) + len(c.Blockers) + len(c.Warnings)
 	}
 	c.writeHeader(output)
 	c.writeVersions(output)
 	writeList(output, "Blockers", c.Blockers, rowLimit)
+	writeList(output, "Bottlenecks", c.listBottlenecks(), rowLimit)
 	writeList(output, "Warnings", c.Warnings, rowLimit)
 	fmt.Fprintln(output, "\nSITE\tSTATE\tVERDICT\tLAG\tSCRUBBED\tSURVIVES DISK LOSS\tPROGRESS")
 	for _, site := range c.SummarizeSites() {

@@ -135,7 +135,8 @@ type serverSampler struct {
 	standbyAddress string
 	connection     *pgx.Conn
 	// lastCost is the server's time for the previous sample.
-	lastCost time.Duration
+	lastCost       time.Duration
+	lastLockSearch time.Time
 }
 
 // recordSample adds weight to the account of each active backend in stages, and returns the time until the next sample.
@@ -145,6 +146,9 @@ func (s *serverSampler) recordSample(
 	ctx, cancel := context.WithTimeout(ctx, sampleTimeout)
 	defer cancel()
 	samples, err := s.readSamples(ctx, stages)
+	if err == nil {
+		err = s.recordLockHolders(ctx, samples, stages)
+	}
 	if err != nil {
 		s.closeConnection()
 		return retryInterval, err

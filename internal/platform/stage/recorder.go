@@ -20,22 +20,23 @@ var (
 
 // Account is one use of a stage's time.
 type Account struct {
-	Stage Name
+	Stage Name `json:"stage"`
 	// Site is that of StartSiteWorker.
-	Site     string
-	Activity Activity
+	Site     string   `json:"site,omitempty"`
+	Activity Activity `json:"activity"`
 	// IsBackend distinguishes the time of PostgreSQL's backends from that of workers.
-	IsBackend bool
+	IsBackend bool `json:"is_backend,omitempty"`
 	// WaitEvent is "TYPE:EVENT" for a backend that waits.
-	WaitEvent string
+	WaitEvent string `json:"wait_event,omitempty"`
 }
 
 // Recorder sums the time of a node's stages. It is a prometheus.Collector.
 type Recorder struct {
-	mutex    sync.Mutex
-	totals   map[Account]time.Duration
-	workers  map[*Worker]struct{}
-	backends map[*pgconn.PgConn]backend
+	mutex       sync.Mutex
+	totals      map[Account]time.Duration
+	workers     map[*Worker]struct{}
+	backends    map[*pgconn.PgConn]backend
+	lockHolders map[Name]LockHolder
 }
 
 type recorderContextKey struct{}
@@ -44,6 +45,7 @@ type recorderContextKey struct{}
 func NewRecorder() *Recorder {
 	return &Recorder{
 		totals: map[Account]time.Duration{}, workers: map[*Worker]struct{}{}, backends: map[*pgconn.PgConn]backend{},
+		lockHolders: map[Name]LockHolder{},
 	}
 }
 

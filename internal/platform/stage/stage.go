@@ -2,7 +2,10 @@
 // Worker, and the wait events of the stage's PostgreSQL backends are sampled.
 package stage
 
-import "slices"
+import (
+	"fmt"
+	"slices"
+)
 
 // Name identifies a stage.
 type Name string
@@ -59,6 +62,19 @@ var activityNames = [activityCount]string{
 
 // String returns the value of the metric label activity.
 func (a Activity) String() string { return activityNames[a] }
+
+// MarshalText implements encoding.TextMarshaler.
+func (a Activity) MarshalText() ([]byte, error) { return []byte(a.String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (a *Activity) UnmarshalText(text []byte) error {
+	index := slices.Index(activityNames[:], string(text))
+	if index < 0 {
+		return fmt.Errorf("activity %q is not one of %v", text, activityNames)
+	}
+	*a = Activity(index)
+	return nil
+}
 
 // classifyWaitEvent returns the activity of an active backend. waitEventType is empty if it does not wait.
 func classifyWaitEvent(waitEventType, waitEvent string) Activity {

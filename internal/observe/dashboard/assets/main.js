@@ -3,6 +3,7 @@
 import { renderGrid, renderLoads } from "./grid.js";
 import { divergedCopies, openIncidentCount, refreshIncidents } from "./incidents.js";
 import { createElement, createFacts, fetchJSON, formatCount, getElement, setContent } from "./page.js";
+import { renderPipelines } from "./pipeline.js";
 import { refreshPlots } from "./plots.js";
 
 const REFRESH_INTERVAL_MILLISECONDS = 1000;
@@ -99,7 +100,7 @@ async function refreshOverview() {
     const duration = Math.min(Date.now() - startTime, REFRESH_INTERVAL_MILLISECONDS);
     latestOverview = overview;
     dueTime = startTime + REFRESH_INTERVAL_MILLISECONDS + duration + TOLERANCE_MILLISECONDS;
-    for (const renderView of [renderHeader, renderLoads, renderGrid, renderChecklist]) renderView(overview);
+    for (const renderView of [renderHeader, renderLoads, renderGrid, renderPipelines, renderChecklist]) renderView(overview);
     getElement("cutover").classList.remove("outdated");
     getElement("failure").hidden = true;
     checkAge();

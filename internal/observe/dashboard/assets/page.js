@@ -3,7 +3,7 @@
 
 /** @typedef {Node | string} Child */
 
-const SVG_TAGS = ["svg", "line", "path", "text"];
+const SVG_TAGS = ["svg", "line", "path", "rect", "text"];
 
 /** @type {(tag: string, attributes: Record<string, string | number>, ...children: Child[]) => Element} */
 export const createElement = (tag, attributes, ...children) => {
