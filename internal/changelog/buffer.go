@@ -11,6 +11,7 @@ import (
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/changelog/segment"
 	"lagproof.dev/lagproof/internal/platform/host"
+	"lagproof.dev/lagproof/internal/platform/spill"
 )
 
 const (
@@ -48,7 +49,7 @@ type bufferEntry struct {
 	size        int64
 	// Either block or extent is set.
 	block  *segment.Block
-	extent spillExtent
+	extent spill.Extent
 }
 
 type readerLease struct {
@@ -56,9 +57,9 @@ type readerLease struct {
 	expiry   time.Time
 }
 
-func newBlockBuffer(start segment.Point, spill *spillWriter) *blockBuffer {
+func newBlockBuffer(start segment.Point, writer *spillWriter) *blockBuffer {
 	return &blockBuffer{
-		spill: spill, sizeLimit: spill.getSizeLimit(), readPosition: start.Position, leases: map[string]readerLease{},
+		spill: writer, sizeLimit: writer.getSizeLimit(), readPosition: start.Position, leases: map[string]readerLease{},
 		storedRange: segment.Range{Generation: start.Generation, After: start.Position, Through: start.Position},
 	}
 }
@@ -85,7 +86,7 @@ func (b *blockBuffer) updateState(modify func()) {
 		if oldest.block != nil {
 			b.memorySize -= oldest.size
 		}
-		oldest.extent.file.releaseReference()
+		oldest.extent.Release()
 		b.entries[0] = bufferEntry{}
 		b.entries, b.size, b.storedRange.After = b.entries[1:], b.size-oldest.size, oldest.endPosition
 	}
@@ -121,7 +122,7 @@ func (b *blockBuffer) appendBlock(ctx context.Context, block segment.Block) erro
 	}
 	sizeLimit := b.spill.getSizeLimit()
 	b.updateState(func() {
-		if entry.extent.file == nil {
+		if entry.extent.GetSize() == 0 {
 			entry.block, b.memorySize = &block, b.memorySize+entry.size
 		}
 		b.entries, b.size, b.sizeLimit = append(b.entries, entry), b.size+entry.size, sizeLimit
@@ -144,7 +145,7 @@ func (b *blockBuffer) readBlock(ctx context.Context, position change.Position) (
 	case entry.block != nil:
 		block = *entry.block
 	default:
-		block, err = entry.extent.readBlock()
+		block, err = readSpilledBlock(entry.extent)
 	}
 	if err != nil || block.After == position {
 		return block, err
@@ -223,5 +224,5 @@ func (b *blockBuffer) waitUntilRead(ctx context.Context) error {
 // close discards every block and makes readers fail with cause. Only the appender may call it.
 func (b *blockBuffer) close(cause error) {
 	b.updateState(func() { b.closeCause = cause })
-	b.spill.closeFile()
+	b.spill.files.Close()
 }

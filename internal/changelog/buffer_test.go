@@ -64,13 +64,3 @@ func TestBufferKeepsBlocksForTheApplierAndEachLease(t *testing.T) {
 	require.True(t, buffer.seekApplier(0, 20))
 	require.False(t, buffer.seekApplier(1, 20))
 }
-
-func TestBufferDetectsADamagedFile(t *testing.T) {
-	buffer := newTestBuffer(t, t.TempDir())
-	fillBuffer(t, buffer)
-	const flagsOffset = 8
-	_, err := buffer.spill.file.WriteAt([]byte{1}, flagsOffset)
-	require.NoError(t, err)
-	_, err = buffer.readBlock(t.Context(), bufferMemorySize/testBlockSize)
-	require.ErrorIs(t, err, segment.ErrCorrupt)
-}

@@ -73,6 +73,11 @@ func (m *markerIndex) loadRecentMarkers(log *segment.Log) {
 func (s *Service) handleMarker(ctx context.Context, token string) (position change.Position, err error) {
 	var generation uint64 // of this store when the request first saw it lead the log
 	var isServed bool
+	if _, isLogged := s.markers.findMarker(token); !isLogged {
+		if stream := s.activeStream.Load(); stream != nil {
+			stream.Expedite()
+		}
+	}
 	_, err = s.state.WaitUntil(ctx, func(state storeState) bool {
 		position, isServed = s.markers.findMarker(token)
 		isServed = isServed && position <= state.head.Position

@@ -15,6 +15,7 @@ import (
 	"lagproof.dev/lagproof/internal/changelog/segment"
 	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/internal/platform/host"
+	"lagproof.dev/lagproof/internal/platform/stage"
 	"lagproof.dev/lagproof/internal/topology"
 )
 
@@ -71,13 +72,15 @@ func (l *leader) runPipeline(ctx context.Context, start anchor, firstEpoch uint6
 	p := &pipeline{
 		leader: l, start: start, builder: &segment.Builder{},
 		stream: capture.NewStream(capture.Options{
-			Database: l.env.GetDatabase(), Slot: l.slotName, SpoolDirectory: l.spoolDirectory, After: start.Cursor,
-			OnContinuity: func() { close(continuity) },
+			Database: l.env.GetStageDatabase(stage.Capture), Slot: l.slotName, SpoolDirectory: l.spoolDirectory,
+			After: start.Cursor, OnContinuity: func() { close(continuity) }, IsUrgent: l.isCutoverPreparing,
 		}),
 		batches: make(chan []*change.Transaction, stageQueueSize),
 		pending: make(chan pendingBlock, stageQueueSize),
 		blocks:  make(chan segment.Block, writeQueueSize),
 	}
+	l.activeStream.Store(p.stream)
+	defer l.activeStream.Store(nil)
 	defer l.state.Update(func(state *storeState) {
 		state.isExtending, state.isMirrorInSync, state.preparedAttempt = false, false, 0
 	})
@@ -97,7 +100,11 @@ func (l *leader) runPipeline(ctx context.Context, start anchor, firstEpoch uint6
 		}
 		group.Go(func() error { return p.buildBlocks(ctx, firstEpoch) })
 		group.Go(func() error { return p.releaseBlocks(ctx) })
-		group.Go(func() error { return p.writeBlocks(ctx, p.blocks, p.publishPoint) })
+		group.Go(func() error {
+			ctx, worker := stage.StartWorker(ctx, stage.Capture)
+			defer worker.Stop()
+			return p.writeBlocks(ctx, p.blocks, p.publishPoint)
+		})
 		return p.confirmSlot(ctx)
 	})
 	err := group.Wait()
@@ -153,8 +160,13 @@ func (p *pipeline) buildBlocks(ctx context.Context, firstEpoch uint64) error {
 	}
 }
 
+func (s *Service) isCutoverPreparing() bool {
+	known, _ := s.env.Topology.Get()
+	return known.Cutover.Phase == topology.CutoverPreparing
+}
+
 func (p *pipeline) getBlockDelay() time.Duration {
-	if known, _ := p.env.Topology.Get(); known.Cutover.Phase == topology.CutoverPreparing {
+	if p.isCutoverPreparing() {
 		return cutoverBlockDelay
 	}
 	return maxBlockDelay
@@ -202,13 +214,17 @@ func (p *pipeline) flushBlock(ctx context.Context) error {
 
 // releaseBlocks passes on a block once the primary and its standby can prove that they hold its changes.
 func (p *pipeline) releaseBlocks(ctx context.Context) error {
+	ctx, worker := stage.StartWorker(ctx, stage.Capture)
+	defer worker.Stop()
 	var loggedLSN, recordEndLSN change.LSN
 	for {
+		worker.Set(stage.WaitInput)
 		pending, err := host.ReceiveValue(ctx, p.pending)
 		if err != nil {
 			return err
 		}
 		if pending.commitLSN >= loggedLSN {
+			worker.Set(stage.WaitDatabase)
 			err := p.lease.useConnection(ctx, queryTimeout, func(ctx context.Context, querier postgres.Querier) (err error) {
 				loggedLSN, recordEndLSN, err = recovery.RecordLoggedLSN(ctx, querier)
 				return err
@@ -217,9 +233,11 @@ func (p *pipeline) releaseBlocks(ctx context.Context) error {
 				return err
 			}
 		}
+		worker.Set(stage.WaitStandby)
 		if err := p.waitForStandby(ctx, max(pending.requiredLSN, recordEndLSN)); err != nil {
 			return fmt.Errorf("wait for the synchronous standby: %w", err)
 		}
+		worker.Set(stage.WaitOutput)
 		if err := host.SendValue(ctx, p.blocks, <-pending.result); err != nil {
 			return err
 		}
@@ -228,6 +246,7 @@ func (p *pipeline) releaseBlocks(ctx context.Context) error {
 
 // publishPoint serves the log through a locally durable point, once the mirror has it or is marked stale.
 func (p *pipeline) publishPoint(ctx context.Context, point segment.Point) error {
+	defer stage.Enter(ctx, stage.WaitStandby)()
 	mirrorCtx, cancel := context.WithTimeout(ctx, mirrorTimeout)
 	defer cancel()
 	_, timeoutError := p.state.WaitUntil(mirrorCtx, func(state storeState) bool {

@@ -81,6 +81,8 @@ type Service struct {
 	markers   markerIndex
 	retention retention
 	failovers *failoverMonitor
+	// activeStream is nil unless this store reads the slot.
+	activeStream atomic.Pointer[capture.Stream]
 	// standbyWaitStart is nil unless a block is waiting for the synchronous standby.
 	standbyWaitStart atomic.Pointer[time.Time]
 }

@@ -7,6 +7,7 @@ import (
 
 	"lagproof.dev/lagproof/internal/changelog/segment"
 	"lagproof.dev/lagproof/internal/platform/host"
+	"lagproof.dev/lagproof/internal/platform/stage"
 )
 
 // writeBlocks appends consecutive blocks until ctx ends, with one fsync for all that are
@@ -17,12 +18,14 @@ func (s *Service) writeBlocks(
 	writer := blockWriter{store: s}
 	defer writer.close(&err)
 	var durable segment.Point
-	for {
+	for worker := stage.GetWorker(ctx); ; {
 		for count := 0; count == 0 || (len(blocks) > 0 && count < 4*writeQueueSize); count++ {
+			worker.Set(stage.WaitInput)
 			block, err := host.ReceiveValue(ctx, blocks)
 			if err != nil {
 				return err
 			}
+			worker.Set(stage.Disk)
 			if err := writer.appendBlock(block); err != nil {
 				return err
 			}

@@ -6,11 +6,8 @@ import (
 	"lagproof.dev/lagproof/internal/change"
 )
 
-const (
-	// maxFragmentSize bounds a fragment, and a batch before its last fragment, by change.Change.GetSize.
-	maxFragmentSize = 1 << 20
-	arenaSize       = 64 << 10
-)
+// maxFragmentSize bounds a fragment, and a batch before its last fragment, by change.Change.GetSize.
+const maxFragmentSize = 1 << 20
 
 // assembler groups changes into fragments and batches of bounded size.
 type assembler struct {
@@ -22,32 +19,20 @@ type assembler struct {
 	fragmentSize int
 	batch        []*change.Transaction
 	batchSize    int
-	arena        []byte // the unused part of an allocation that tuples share
+	// isIncomplete is set while a fragment has been passed on and the last of its transaction has not.
+	isIncomplete bool
 }
 
-// addChange copies the tuples of row. A full fragment ends only here, so that the last is never empty.
+// addChange retains the tuples of row. A full fragment ends only here, so that the last is never empty.
 func (a *assembler) addChange(row change.Change) error {
 	if a.fragmentSize >= maxFragmentSize {
 		if err := a.endFragment(true); err != nil {
 			return err
 		}
 	}
-	row.Old, row.New = a.copyTuple(row.Old), a.copyTuple(row.New)
 	a.changes = append(a.changes, row)
 	a.fragmentSize += row.GetSize()
 	return nil
-}
-
-func (a *assembler) copyTuple(tuple change.Tuple) change.Tuple {
-	if tuple == nil || len(tuple) > arenaSize/8 {
-		return slices.Clone(tuple)
-	}
-	if len(tuple) > len(a.arena) {
-		a.arena = make([]byte, arenaSize)
-	}
-	size := copy(a.arena, tuple)
-	tuple, a.arena = a.arena[:size:size], a.arena[size:]
-	return tuple
 }
 
 func (a *assembler) endTransaction(endLSN change.LSN) error {
@@ -62,12 +47,18 @@ func (a *assembler) endFragment(hasMore bool) error {
 	fragment := a.header
 	fragment.Changes, fragment.HasMore = slices.Clone(a.changes), hasMore
 	a.batch, a.batchSize = append(a.batch, &fragment), a.batchSize+a.fragmentSize
-	clear(a.changes)
-	a.changes, a.fragmentSize = a.changes[:0], 0
+	a.isIncomplete = hasMore
+	a.discardChanges()
 	if a.batchSize < maxFragmentSize {
 		return nil
 	}
 	return a.flushBatch()
+}
+
+// discardChanges forgets the changes that are in no fragment yet.
+func (a *assembler) discardChanges() {
+	clear(a.changes)
+	a.changes, a.fragmentSize = a.changes[:0], 0
 }
 
 func (a *assembler) flushBatch() error {

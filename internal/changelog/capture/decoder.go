@@ -1,9 +1,9 @@
 package capture
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/jackc/pglogrepl"
 
@@ -20,11 +20,15 @@ type relationCache map[uint32]*change.Relation
 
 // decoder turns the messages of pgoutput protocol version 2 into committed transactions.
 type decoder struct {
+	// options.After is the transaction that the current reader must repeat.
 	options       Options
 	selectAborted func(xids []uint32) ([]uint32, error)
+	onDDL         func()
 	output        assembler
 	relations     relationCache
 	spools        spoolSet
+	// decodedLSN is a location before which every commit has been decoded.
+	decodedLSN change.LSN
 
 	isContinuous  bool
 	inTransaction bool
@@ -32,21 +36,23 @@ type decoder struct {
 	isRepeating bool
 }
 
-func newDecoder(options Options, handler Handler, selectAborted func([]uint32) ([]uint32, error)) *decoder {
+func newDecoder(options Options, handler Handler) *decoder {
 	return &decoder{
-		options: options, selectAborted: selectAborted, output: assembler{handler: handler},
+		options: options, onDDL: func() {}, output: assembler{handler: handler},
 		relations: relationCache{}, spools: newSpoolSet(options.SpoolDirectory),
 	}
 }
 
-func (d *decoder) close() { d.spools.close() }
+func (d *decoder) close() { d.spools.discardAll() }
 
-// getCommitTime returns the commit time of the last message, or zero within a stream block.
-func (d *decoder) getCommitTime() time.Time {
-	if d.spools.isReceiving() {
-		return time.Time{}
-	}
-	return d.output.header.CommitTime
+// getResumeCursor returns the last transaction that was delivered, or else Options.After.
+func (d *decoder) getResumeCursor() change.Cursor { return cmp.Or(d.output.last, d.options.After) }
+
+// restart prepares for the messages of another reader, which must repeat the transaction of getResumeCursor.
+func (d *decoder) restart() {
+	d.options.After, d.isContinuous, d.inTransaction = d.getResumeCursor(), false, false
+	d.spools.discardAll()
+	d.output.discardChanges()
 }
 
 // handleStart is called once the server has acquired the slot.
@@ -60,6 +66,7 @@ func (d *decoder) recordContinuity() {
 	d.isContinuous = true
 	if d.options.OnContinuity != nil {
 		d.options.OnContinuity()
+		d.options.OnContinuity = nil
 	}
 }
 
@@ -69,12 +76,17 @@ func (d *decoder) handleProgress(lsn change.LSN) error {
 		return fmt.Errorf("%w: slot %s passed %s without repeating transaction %d",
 			ErrContinuity, d.options.Slot, after.CommitLSN, after.XID)
 	}
+	d.decodedLSN = lsn
 	return nil
 }
 
+// decodeMessage retains data.
 func (d *decoder) decodeMessage(data []byte) error {
 	fields := fieldReader{data: data}
 	kind := pglogrepl.MessageType(fields.readUint8())
+	if kind == messageTypeProgress && len(data) > 0 {
+		return d.handleProgress(fields.readLSN())
+	}
 	if d.spools.isReceiving() {
 		return d.spoolMessage(kind, data)
 	}
@@ -137,7 +149,7 @@ func (d *decoder) commitTransaction(endLSN change.LSN, fields *fieldReader) erro
 	if !d.inTransaction {
 		return errMessageOrder
 	}
-	d.inTransaction = false
+	d.inTransaction, d.decodedLSN = false, endLSN
 	return d.output.endTransaction(endLSN)
 }
 
@@ -247,6 +259,9 @@ func (d *decoder) addChange(row change.Change, oid uint32, relations relationCac
 	marker := &change.Marker{
 		Token: string(values[0].Data), Kind: change.MarkerKind(values[1].Data),
 		Payload: append([]byte(nil), values[2].Data...),
+	}
+	if marker.Kind == change.MarkerDDL {
+		d.onDDL()
 	}
 	return d.output.addChange(change.Change{Operation: change.OperationMarker, Marker: marker})
 }

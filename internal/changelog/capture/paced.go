@@ -22,6 +22,8 @@ const (
 	// readPacer chooses the interval between small reads from this range.
 	minReadInterval = time.Millisecond
 	maxReadInterval = 50 * time.Millisecond
+	// busyReadInterval closes the TCP window for most messages of a busy server that the walsender keeps up with.
+	busyReadInterval = 20 * time.Millisecond
 	// minBufferTime is the output that the smallest socket buffers hold.
 	minBufferTime = 4 * time.Millisecond
 	// socketBufferSize closes the TCP window early in each interval. It would limit the throughput
@@ -117,6 +119,10 @@ func (p *readPacer) recordMessage(sendTime time.Time) {
 }
 
 // chooseInterval takes the commit time of the last message, or zero if its transaction has not committed.
-func (p *readPacer) chooseInterval(commitTime time.Time) time.Duration {
-	return min(max(p.sendTime.Sub(commitTime)/2, minReadInterval), p.bufferTime, p.maxInterval)
+func (p *readPacer) chooseInterval(commitTime time.Time, mayDelay bool) time.Duration {
+	interval := max(p.sendTime.Sub(commitTime)/2, minReadInterval)
+	if mayDelay {
+		interval = max(interval, busyReadInterval)
+	}
+	return min(interval, p.bufferTime, p.maxInterval)
 }

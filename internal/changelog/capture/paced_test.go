@@ -16,8 +16,9 @@ func TestReadIntervalFollowsLagAndShrinksWhenTheSenderBlocks(t *testing.T) {
 	for lag, expected := range map[time.Duration]time.Duration{
 		-time.Hour: minReadInterval, 20 * time.Millisecond: 10 * time.Millisecond, time.Hour: maxReadInterval,
 	} {
-		require.Equal(t, expected, pacer.chooseInterval(pacer.sendTime.Add(-lag)))
+		require.Equal(t, expected, pacer.chooseInterval(pacer.sendTime.Add(-lag), false))
 	}
+	require.Equal(t, busyReadInterval, pacer.chooseInterval(pacer.sendTime, true))
 	pacer.recordMessage(pacer.sendTime.Add(maxReadInterval / 2))
-	require.Equal(t, maxReadInterval/2, pacer.chooseInterval(time.Time{}))
+	require.Equal(t, maxReadInterval/2, pacer.chooseInterval(time.Time{}, false))
 }

@@ -2,56 +2,55 @@ package capture
 
 import (
 	"context"
+	"fmt"
 	"time"
 
-	"lagproof.dev/lagproof/internal/change"
+	"github.com/jackc/pgx/v5"
+
 	"lagproof.dev/lagproof/internal/pg/postgres"
-	"lagproof.dev/lagproof/internal/platform/host"
 )
 
-// The measurements behind these values are in journal/slot-restart.md.
 const (
-	restartPointInterval = 2 * time.Second
-	// restartPointDistance is the WAL, in bytes, that the reader must confirm between two restart points.
-	restartPointDistance = 32 << 20
-	// restartPointDDLCount is the number of DDL statements that justify one too. The slot keeps the dead catalog rows
-	// since the last point, and they slow down each further statement.
+	// restartPointDDLCount is the number of DDL statements that justify a restart point on a replica. The slot keeps the
+	// dead catalog rows since the last point, and they slow down each further statement.
 	restartPointDDLCount = 50
+	// restartPointIdleTimeout closes the session of a stream that needs no restart points for now.
+	restartPointIdleTimeout = 10 * time.Second
 )
 
-// logRestartPoints shortens the WAL that a new connection must decode again, until ctx ends. A slot's restart_lsn
-// advances only to a record of the running transactions, which the server by itself logs every 15 s.
-func (s *Stream) logRestartPoints(ctx context.Context) {
-	for lastLSN := uint64(s.options.After.CommitLSN); host.Sleep(ctx, s.restartPointInterval) == nil; {
-		confirmedLSN := s.confirmedLSN.Load()
-		if confirmedLSN >= lastLSN+s.restartPointDistance || s.ddlCount.Load() >= restartPointDDLCount {
-			lastLSN = confirmedLSN
-			s.ddlCount.Store(0)
-			_ = s.LogRunningTransactions(ctx) // A failure only makes the next connection slower.
+// logRestartPoints logs a restart point for each request, until ctx ends. A slot's restart_lsn advances only to a record
+// of the running transactions, which the server by itself logs every 15 s.
+func (s *Stream) logRestartPoints(ctx context.Context, requests <-chan struct{}) {
+	session := lazySession{stream: s}
+	defer session.close()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(restartPointIdleTimeout):
+			session.close()
+		case <-requests:
+			_ = session.logRestartPoint(ctx) // A failure only makes the next reader slower.
 		}
 	}
 }
 
-func (s *Stream) countDDL(batch []*change.Transaction) {
-	for _, fragment := range batch {
-		for index := range fragment.Changes {
-			if marker := fragment.Changes[index].Marker; marker != nil && marker.Kind == change.MarkerDDL {
-				s.ddlCount.Add(1)
-			}
-		}
-	}
+func (s *lazySession) logRestartPoint(ctx context.Context) error {
+	return s.use(ctx, func(connection *pgx.Conn) error { return LogRestartPoint(ctx, connection, s.stream.options.Slot) })
 }
 
-// LogRunningTransactions logs a restart point by creating a temporary slot, which ends with the session. Unlike
-// pg_log_standby_snapshot, that needs no further privilege and exists in version 15.
-func (s *Stream) LogRunningTransactions(ctx context.Context) error {
+// LogRestartPoint logs the running transactions by creating and dropping a temporary slot, whose name starts with slot.
+// Unlike pg_log_standby_snapshot, that needs no further privilege and exists in version 15. The record is logged first, so
+// the timeout ends only the wait for those transactions.
+func LogRestartPoint(ctx context.Context, querier postgres.Querier, slot string) error {
 	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()
-	session, err := s.openReplicationSession(ctx)
-	if err != nil {
+	var isAllowed bool
+	if err := querier.QueryRow(ctx, "SELECT "+freeSlotCountSQL+" >= $1", reservedSlotCount).Scan(&isAllowed); err != nil || !isAllowed {
 		return err
 	}
-	defer postgres.Close(session)
-	_, err = s.createTemporarySlot(ctx, session)
+	nameSQL := "(" + postgres.QuoteLiteral(slot+"_") + " || pg_backend_pid()::text)"
+	_, err := querier.Exec(ctx, fmt.Sprintf("SET LOCAL statement_timeout = '1s'; %s; SELECT pg_drop_replication_slot(%s)",
+		postgres.FormatSlotCreation(nameSQL, ", temporary => true"), nameSQL))
 	return err
 }

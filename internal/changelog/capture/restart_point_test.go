@@ -35,8 +35,8 @@ func TestRestartLocationFollowsTheConfirmedOne(t *testing.T) {
 			require.NoError(t, syscall.Kill(writerPID, syscall.SIGSTOP))
 			defer func() { _ = syscall.Kill(writerPID, syscall.SIGCONT) }()
 			reader := source.startReader(t, source.start, func(stream *Stream) {
-				stream.options.IsReplica, stream.minHandoverLag = true, time.Hour
-				stream.restartPointInterval, stream.restartPointDistance = 20*time.Millisecond, testCase.distance
+				stream.options.IsReplica = true
+				stream.tuning.pollInterval, stream.tuning.restartPointDistance = 20*time.Millisecond, testCase.distance
 			})
 			_, barrier := reader.readToBarrier(t)
 			isPastFirstBarrier := fmt.Sprintf(
@@ -48,7 +48,7 @@ func TestRestartLocationFollowsTheConfirmedOne(t *testing.T) {
 					"SELECT lagproof.emit_marker(gen_random_uuid()::text, 'ddl', '') FROM generate_series(1, $1::int)", testCase.ddlCount)
 				_, barrier = reader.readToBarrier(t)
 				reader.Confirm(barrier.GetCursor())
-				time.Sleep(testTimeout / 200) // Each barrier leaves a connection open.
+				time.Sleep(testTimeout / 200)
 			}
 			reader.cancel()
 			waitForSlots(t, source.DSN(), "NOT bool_or(temporary)")
@@ -62,15 +62,15 @@ func TestRestartLocationFollowsTheConfirmedOne(t *testing.T) {
 // copy waits for its first transaction.
 func BenchmarkReconnection(b *testing.B) {
 	const copyCount, copyInterval, warmUpDuration = 5, 3 * time.Second, 32 * time.Second
-	for _, distance := range []uint64{math.MaxInt64, restartPointDistance} {
-		b.Run(fmt.Sprintf("restart_points=%t", distance == restartPointDistance), func(b *testing.B) {
+	for _, distance := range []uint64{math.MaxInt64, defaultTuning.restartPointDistance} {
+		b.Run(fmt.Sprintf("restart_points=%t", distance != math.MaxInt64), func(b *testing.B) {
 			source := startSource(b, pgtest.WithSetting("shared_buffers", "512MB"))
 			options := Options{
 				Database: postgres.Database{DSN: source.DSN()}, Slot: testSlot, SpoolDirectory: b.TempDir(),
 				After: source.start, IsReplica: true,
 			}
 			stream := NewStream(options)
-			stream.restartPointDistance, stream.minHandoverLag = distance, time.Hour
+			stream.tuning.restartPointDistance, stream.tuning.minStretchSize = distance, math.MaxInt64
 			var confirmed atomic.Pointer[change.Cursor]
 			confirmations := rate.Sometimes{Interval: 2 * time.Second}
 			stopReader := hosttest.Start(b, func(ctx context.Context) error {

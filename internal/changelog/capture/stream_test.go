@@ -28,17 +28,29 @@ const (
 // testSource is a server with a published table and a slot.
 type testSource struct {
 	*pgtest.Server
+	dsn   string
 	start change.Cursor
 }
 
 func startSource(t testing.TB, options ...pgtest.Option) testSource {
 	server := pgtest.Start(t, options...)
-	pgtest.Exec(t, server.DSN(), control.GetInstallSQL(control.StatePrimary)+`
+	return prepareSource(t, server, server.DSN())
+}
+
+func prepareSource(t testing.TB, server *pgtest.Server, dsn string) testSource {
+	pgtest.Exec(t, dsn, control.GetInstallSQL(control.StatePrimary)+`
 		CREATE TABLE item (id bigint PRIMARY KEY, name text);
 		CREATE PUBLICATION lagproof FOR TABLE lagproof.marker, lagproof.position, TABLES IN SCHEMA public`)
-	start, err := CreateSlot(t.Context(), pgtest.Connect(t, server.DSN()), testSlot)
+	start, err := CreateSlot(t.Context(), pgtest.Connect(t, dsn), testSlot)
 	require.NoError(t, err)
-	return testSource{Server: server, start: start}
+	return testSource{Server: server, dsn: dsn, start: start}
+}
+
+func (s testSource) getOptions(t testing.TB, after change.Cursor) Options {
+	return Options{
+		Database: postgres.Database{DSN: strings.Replace(s.dsn, "sslmode=disable", "sslmode=prefer", 1)},
+		Slot:     testSlot, SpoolDirectory: t.TempDir(), After: after,
+	}
 }
 
 // testReader is a running Stream.
@@ -48,17 +60,16 @@ type testReader struct {
 	fragments chan *change.Transaction
 	result    chan error
 	cancel    context.CancelFunc
+	// afterMarker is called once readToBarrier has emitted its marker.
+	afterMarker func()
 }
 
 func (s testSource) startReader(t testing.TB, after change.Cursor, adjustments ...func(*Stream)) *testReader {
 	require.NoError(t, DisconnectReader(t.Context(), pgtest.Connect(t, s.DSN()), testSlot))
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	reader := &testReader{
-		Stream: NewStream(Options{
-			Database: postgres.Database{DSN: strings.Replace(s.DSN(), "sslmode=disable", "sslmode=prefer", 1)},
-			Slot:     testSlot, SpoolDirectory: t.TempDir(), After: after,
-		}),
-		dsn: s.DSN(), fragments: make(chan *change.Transaction, 10_000), result: make(chan error, 1), cancel: cancel,
+		Stream: NewStream(s.getOptions(t, after)), afterMarker: func() {},
+		dsn: s.dsn, fragments: make(chan *change.Transaction, 10_000), result: make(chan error, 1), cancel: cancel,
 	}
 	for _, adjust := range adjustments {
 		adjust(reader.Stream)
@@ -77,7 +88,10 @@ func (s testSource) startReader(t testing.TB, after change.Cursor, adjustments .
 // readToBarrier emits a marker and returns the fragments before it, and its transaction.
 func (r *testReader) readToBarrier(t testing.TB) (fragments []*change.Transaction, barrier *change.Transaction) {
 	marker := control.NewMarker(change.MarkerBarrier, nil)
-	require.NoError(t, control.EmitMarker(t.Context(), pgtest.Connect(t, r.dsn), marker))
+	connection := pgtest.Connect(t, r.dsn)
+	require.NoError(t, control.EmitMarker(t.Context(), connection, marker))
+	postgres.Close(connection)
+	r.afterMarker()
 	for {
 		select {
 		case err := <-r.result:

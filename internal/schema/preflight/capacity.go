@@ -148,7 +148,7 @@ func (c Capacity) checkSlots(total demand) (findings []Finding) {
 			findings = append(findings, newError(setting, problem, remedy))
 		} else if availableCount < parallelSlotsPerCopy*total.copyCount {
 			findings = append(findings, newWarning(setting,
-				fmt.Sprintf("%s; with fewer than %d each, a replica may verify a backlog more slowly",
+				fmt.Sprintf("%s; with fewer than %d each, capture is slower or costs the server more",
 					problem, parallelSlotsPerCopy),
 				remedy))
 		}

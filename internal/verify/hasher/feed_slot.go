@@ -10,6 +10,7 @@ import (
 
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/changelog/capture"
+	"lagproof.dev/lagproof/internal/platform/stage"
 	"lagproof.dev/lagproof/internal/schema/control"
 	"lagproof.dev/lagproof/internal/verify/digestindex"
 )
@@ -38,16 +39,16 @@ func (f *feed) initializeFromSlot(ctx context.Context) error {
 func (f *feed) followSlot(ctx context.Context) error {
 	service, connection := f.service, &slotFeed{feed: f}
 	stream := capture.NewStream(capture.Options{
-		Database: service.env.GetDatabase(), Slot: service.slotName, SpoolDirectory: service.spoolDirectory,
-		After:     f.cursor.Transaction,
-		IsReplica: true,
+		Database: service.env.GetStageDatabase(stage.Hashing), Slot: service.slotName,
+		SpoolDirectory: service.spoolDirectory, After: f.cursor.Transaction,
+		IsReplica: true, Stage: stage.Hashing,
 	})
 	follow := func(ctx context.Context) error {
 		var workers sync.WaitGroup
 		defer workers.Wait()
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
-		workers.Go(func() { f.limitSlotRetention(ctx, stream) })
+		workers.Go(func() { f.limitSlotRetention(ctx) })
 		return stream.Run(ctx, func(batch []*change.Transaction) error {
 			return f.handleBatch(ctx, batch, connection.handleFragment)
 		})

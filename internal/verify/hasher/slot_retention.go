@@ -23,7 +23,7 @@ const readRetentionSQL = `
 
 // limitSlotRetention keeps the slot within max_slot_wal_keep_size while the server writes WAL that the feed receives
 // no commit for, as in a concurrent index build. It runs until ctx ends.
-func (f *feed) limitSlotRetention(ctx context.Context, stream *capture.Stream) {
+func (f *feed) limitSlotRetention(ctx context.Context) {
 	for interval := time.Duration(0); host.Sleep(ctx, interval) == nil; {
 		var limitBytes, retainedBytes int64
 		err := f.service.pool.QueryRow(ctx, readRetentionSQL, f.service.slotName).Scan(&limitBytes, &retainedBytes)
@@ -33,16 +33,16 @@ func (f *feed) limitSlotRetention(ctx context.Context, stream *capture.Stream) {
 		}
 		limitDuration := time.Duration(float64(limitBytes) / maxWALRate * float64(time.Second))
 		interval = min(max(limitDuration, minRetentionInterval), maxRetentionInterval)
-		if retainedBytes > limitBytes/retentionDivisor && f.advanceSlot(ctx, stream) != nil {
+		if retainedBytes > limitBytes/retentionDivisor && f.advanceSlot(ctx) != nil {
 			interval = maxRetentionInterval
 		}
 	}
 }
 
 // advanceSlot confirms a commit that follows a new restart point.
-func (f *feed) advanceSlot(ctx context.Context, stream *capture.Stream) error {
+func (f *feed) advanceSlot(ctx context.Context) error {
 	// A server that allows no temporary slot still logs a restart point at each checkpoint and every 15 s.
-	_ = stream.LogRunningTransactions(ctx)
+	_ = capture.LogRestartPoint(ctx, f.service.pool, f.service.slotName)
 	if err := f.service.WaitUntilCurrent(ctx); err != nil {
 		return err
 	}

@@ -1,0 +1,225 @@
+package capture
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"lagproof.dev/lagproof/internal/change"
+	"lagproof.dev/lagproof/internal/dev/pgtest"
+)
+
+// handoverCounts counts the readers that the decoder moved to, by kind.
+type handoverCounts [copyBatches + 1]atomic.Int64
+
+// adjust makes a stream change its readers after a few kilobytes and milliseconds, and spill their queues.
+func (c *handoverCounts) adjust(stream *Stream) {
+	const delay = 20 * time.Millisecond
+	stream.tuning = tuning{
+		pollInterval: delay / 2, minLag: delay, minStretchSize: 64 << 10, returnDelay: delay, retryDelay: 5 * delay,
+		slotAdvanceInterval: delay, restartPointDistance: 32 << 10,
+		batchInterval: delay, batchRetryDelay: 5 * delay, queueMemorySize: 32 << 10, maxReadInterval: maxReadInterval,
+		onHandover: func(kind readerKind) { c[kind].Add(1) },
+	}
+}
+
+// readUntilHandover returns the changes up to a barrier that follows the next handover to a reader of kind.
+func (c *handoverCounts) readUntilHandover(t *testing.T, reader *testReader, kind readerKind) (descriptions []string) {
+	for initialCount := c[kind].Load(); c[kind].Load() == initialCount; time.Sleep(10 * time.Millisecond) {
+		descriptions = append(descriptions, reader.describeToBarrier(t)...)
+	}
+	return descriptions
+}
+
+// preferBatches keeps a stream from falling behind and from ending its batches for a lack of transactions.
+func preferBatches(stream *Stream) { stream.tuning.minStretchSize = 1 << 40 }
+
+func waitForSlots(t *testing.T, dsn, condition string) {
+	t.Helper()
+	connection := pgtest.Connect(t, dsn)
+	require.Eventually(t, func() (isMet bool) {
+		return connection.QueryRow(context.Background(),
+			"SELECT coalesce("+condition+", false) FROM pg_replication_slots").Scan(&isMet) == nil && isMet
+	}, testTimeout, 5*time.Millisecond, condition)
+}
+
+// writeBacklog commits transactionCount one-row transactions, with a restart point after each hundred.
+func writeBacklog(t *testing.T, dsn string, transactionCount int) {
+	connection := pgtest.Connect(t, dsn)
+	for first := 0; first < transactionCount; first += 100 {
+		_, err := connection.Exec(t.Context(), fmt.Sprintf(`DO $$ BEGIN FOR id IN %d..%[1]d + 99 LOOP
+			INSERT INTO public.item VALUES (id, repeat('x', 1000)); COMMIT; END LOOP; END $$`, first))
+		require.NoError(t, err)
+		require.NoError(t, LogRestartPoint(t.Context(), connection, "backlog"))
+	}
+}
+
+func TestBatchesAdvanceThePermanentSlotOnlyAsFarAsConfirmed(t *testing.T) {
+	t.Parallel()
+	source := startSource(t, pgtest.WithVersion(18))
+	var counts handoverCounts
+	reader := source.startReader(t, source.start, counts.adjust, preferBatches)
+	counts.readUntilHandover(t, reader, copyBatches)
+	_, barrier := reader.readToBarrier(t)
+	pgtest.Exec(t, source.DSN(), "INSERT INTO item VALUES (1)")
+	require.Equal(t, []string{"I item t1 n"}, reader.describeToBarrier(t))
+	reader.Confirm(barrier.GetCursor())
+	waitForSlots(t, source.DSN(), fmt.Sprintf(
+		"bool_or(slot_name = '%s' AND failover AND NOT active AND confirmed_flush_lsn = '%s')", testSlot, barrier.CommitLSN))
+
+	source.Crash(t)
+	require.NotErrorIs(t, <-reader.result, ErrContinuity)
+	require.Contains(t, source.startReader(t, barrier.GetCursor()).describeToBarrier(t), "I item t1 n")
+}
+
+func TestBatchesEndForALongTransactionOrAnUrgentReader(t *testing.T) {
+	t.Parallel()
+	source := startSource(t)
+	var counts handoverCounts
+	var isUrgent atomic.Bool
+	reader := source.startReader(t, source.start, counts.adjust, preferBatches, func(stream *Stream) {
+		stream.options.IsUrgent = isUrgent.Load
+	})
+	counts.readUntilHandover(t, reader, copyBatches)
+	isUrgent.Store(true)
+	counts.readUntilHandover(t, reader, permanentWalSender)
+	isUrgent.Store(false)
+	counts.readUntilHandover(t, reader, copyBatches)
+
+	writer := pgtest.Connect(t, source.DSN())
+	_, err := writer.Exec(t.Context(), "BEGIN; INSERT INTO item VALUES (1)")
+	require.NoError(t, err)
+	require.Empty(t, counts.readUntilHandover(t, reader, permanentWalSender))
+	_, err = writer.Exec(t.Context(), "COMMIT")
+	require.NoError(t, err)
+	require.Equal(t, []string{"I item t1 n"}, reader.describeToBarrier(t))
+}
+
+func TestExpediteStartsTheNextBatch(t *testing.T) {
+	t.Parallel()
+	source := startSource(t)
+	var counts handoverCounts
+	reader := source.startReader(t, source.start, counts.adjust, preferBatches, func(stream *Stream) {
+		stream.tuning.batchInterval = time.Hour
+	})
+	reader.afterMarker = func() {
+		time.Sleep(2 * time.Second / maxExpediteRate)
+		reader.Expedite()
+	}
+	counts.readUntilHandover(t, reader, copyBatches)
+	pgtest.Exec(t, source.DSN(), "INSERT INTO item VALUES (1)")
+	require.Equal(t, []string{"I item t1 n"}, reader.describeToBarrier(t))
+	require.Zero(t, counts[permanentWalSender].Load())
+}
+
+func TestBatchesReportALostPermanentSlot(t *testing.T) {
+	t.Parallel()
+	source := startSource(t)
+	var counts handoverCounts
+	reader := source.startReader(t, source.start, counts.adjust, preferBatches)
+	counts.readUntilHandover(t, reader, copyBatches)
+	require.NoError(t, DropSlot(t.Context(), pgtest.Connect(t, source.DSN()), testSlot))
+	require.ErrorIs(t, <-reader.result, ErrContinuity)
+}
+
+// The role is no superuser, the database sets timeouts and holds bytes that are not UTF-8, and a row exceeds the space for
+// the output of a batch.
+func TestBatchesWithARestrictedRoleAndDatabase(t *testing.T) {
+	t.Parallel()
+	server := pgtest.Start(t, pgtest.WithVersion(17))
+	for _, statement := range []string{
+		"CREATE DATABASE legacy ENCODING 'SQL_ASCII' LOCALE 'C' TEMPLATE template0",
+		`CREATE ROLE decoder LOGIN REPLICATION PASSWORD 'secret'; GRANT SET ON PARAMETER log_min_messages TO decoder;
+			ALTER ROLE decoder SET statement_timeout = 1; ALTER ROLE decoder SET idle_session_timeout = 1000;
+			ALTER ROLE decoder SET transaction_timeout = 1000; ALTER ROLE decoder SET temp_file_limit = 0`,
+	} {
+		pgtest.Exec(t, server.DSN(), statement)
+	}
+	source := prepareSource(t, server, server.GetDSN("legacy"))
+	var counts handoverCounts
+	reader := source.startReader(t, source.start, counts.adjust, preferBatches, func(stream *Stream) {
+		stream.options.Database.DSN += "&user=decoder&password=secret"
+	})
+	counts.readUntilHandover(t, reader, copyBatches)
+	require.True(t, pgtest.QueryValue[bool](t, source.dsn, `SELECT bool_and(usename = 'decoder') FROM pg_stat_activity
+		WHERE application_name = 'lagproof capture'`))
+	pgtest.Exec(t, source.dsn, `INSERT INTO item VALUES (1, E'\xff')`)
+	require.Equal(t, []string{"I item t1 t\xff"}, reader.describeToBarrier(t))
+	require.Equal(t, int64(1), counts[copyBatches].Load())
+
+	pgtest.Exec(t, source.dsn, "INSERT INTO item VALUES (2, repeat('x', 70000000))")
+	fragments, _ := reader.readToBarrier(t)
+	require.Len(t, fragments, 1)
+	require.True(t, strings.Repeat("x", 70_000_000) == string(fragments[0].Changes[0].New.AppendValues(nil)[1].Data))
+}
+
+func TestBacklogIsReadWithAnyNumberOfFreeSlots(t *testing.T) {
+	t.Parallel()
+	for _, slotCount := range []int{1, 1 + reservedSlotCount, 2 + reservedSlotCount} {
+		t.Run(fmt.Sprint(slotCount), func(t *testing.T) {
+			t.Parallel()
+			source := startSource(t, pgtest.WithSetting("max_replication_slots", fmt.Sprint(slotCount)))
+			writeBacklog(t, source.DSN(), 3000)
+			var counts handoverCounts
+			reader := source.startReader(t, source.start, counts.adjust, func(stream *Stream) {
+				stream.tuning.queueMemorySize = defaultTuning.queueMemorySize
+			})
+			fragments, _ := reader.readToBarrier(t)
+			require.Len(t, fragments, 3000)
+			if slotCount > 1+reservedSlotCount {
+				require.Empty(t, counts.readUntilHandover(t, reader, copyBatches))
+				return
+			}
+			time.Sleep(10 * reader.tuning.minLag)
+			require.Empty(t, reader.describeToBarrier(t))
+			require.Zero(t, counts[copyWalSender].Load()+counts[copyBatches].Load())
+		})
+	}
+}
+
+func TestStretchSizeFollowsTheBacklogAndTheRereadDistance(t *testing.T) {
+	t.Parallel()
+	const mebibyte = 1 << 20
+	for _, testCase := range []struct{ backlog, reread, expected uint64 }{
+		{10_000, 1, 32}, {10_000, 100, 200}, {600, 100, 100}, {60, 100, 50}, {100_000, 6000, maxRereadDistance / mebibyte},
+	} {
+		require.Equal(t, testCase.expected*mebibyte,
+			defaultTuning.chooseStretchSize(testCase.backlog*mebibyte, testCase.reread*mebibyte), "%+v", testCase)
+	}
+}
+
+// A copy that started inside a long transaction must not get a successor inside it, which would decode it once more.
+func TestNoCopyStartsInsideTheTransactionOfItsPredecessor(t *testing.T) {
+	t.Parallel()
+	source := startSource(t)
+	writeBacklog(t, source.DSN(), 100)
+	pgtest.Exec(t, source.DSN(), "INSERT INTO item SELECT n, repeat('x', 1000) FROM generate_series(1000, 9000) n")
+	commitLSN := pgtest.QueryValue[uint64](t, source.DSN(), "SELECT pg_current_wal_flush_lsn() - '0/0'")
+	var counts handoverCounts
+	stream := NewStream(source.getOptions(t, source.start))
+	counts.adjust(stream)
+	p := &planner{chain: &chain{Stream: stream, server: inspector{database: stream.options.Database}}}
+	ctx, cancel := context.WithCancel(t.Context())
+	defer p.close()
+	defer cancel()
+	first, err := p.openPermanentReader(ctx, source.start.CommitLSN)
+	require.NoError(t, err)
+	first.queue.maySpill.Store(false)
+	p.readers = []*reader{first}
+	for hasAppended := true; hasAppended; {
+		tail := p.readers[len(p.readers)-1]
+		current, err := p.server.readSample(ctx, tail.slot)
+		require.NoError(t, err)
+		hasAppended = p.appendStretch(ctx, tail, current)
+	}
+	require.True(t, p.nextCopyTime.IsZero(), "a copy failed")
+	require.NotZero(t, p.pinnedLSN)
+	for _, reader := range p.readers {
+		require.Less(t, reader.startLSN, change.LSN(commitLSN-6<<20))
+	}
+}

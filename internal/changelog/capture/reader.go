@@ -1,0 +1,104 @@
+package capture
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"math"
+	"sync/atomic"
+
+	"github.com/jackc/pglogrepl"
+
+	"lagproof.dev/lagproof/internal/change"
+)
+
+// messageTypeProgress is not of pgoutput. It holds an LSN before which the reader has sent every commit.
+const messageTypeProgress pglogrepl.MessageType = 0
+
+// errStretchEnded stops a reader that has sent a transaction of its successor's stretch.
+var errStretchEnded = errors.New("the reader has passed the start of its successor")
+
+type readerKind int
+
+const (
+	permanentWalSender readerKind = iota
+	copyWalSender
+	copyBatches
+)
+
+// reader queues the messages of the transactions that commit from startLSN on.
+type reader struct {
+	kind     readerKind
+	slot     string
+	startLSN change.LSN
+	queue    *messageQueue
+	// endLSN is the startLSN of the next reader, if there is one.
+	endLSN atomic.Uint64
+	// position is the end of the WAL that the server has decoded for this reader.
+	position atomic.Uint64
+	// isInefficient is set by SQL batches that cost more than a walsender would.
+	isInefficient atomic.Bool
+
+	cancel    context.CancelFunc
+	isStopped atomic.Bool
+	// err is final once the queue has ended.
+	err error
+}
+
+// messageSource is a connection that fills a reader.
+type messageSource interface {
+	// readMessages returns only with an error.
+	readMessages(ctx context.Context, output *reader) error
+	close()
+}
+
+// startReader takes ownership of source. The caller must close the reader.
+func (s *Stream) startReader(ctx context.Context, kind readerKind, start slotLocation, source messageSource) *reader {
+	r := &reader{
+		kind: kind, slot: start.name, startLSN: start.lsn,
+		queue: newMessageQueue(s.options.SpoolDirectory, s.tuning.queueMemorySize),
+	}
+	r.endLSN.Store(math.MaxUint64)
+	ctx, r.cancel = context.WithCancel(ctx)
+	go func() {
+		defer r.queue.closeInput()
+		r.err = source.readMessages(ctx, r)
+		source.close()
+		r.isStopped.Store(true)
+		_ = r.queue.flushChunk(ctx) // It fails only once the reader is closed.
+	}()
+	return r
+}
+
+// getFrontLSN returns the location from which the reader has yet to send transactions.
+func (r *reader) getFrontLSN() change.LSN { return max(r.startLSN, change.LSN(r.position.Load())) }
+
+func (r *reader) recordPosition(lsn change.LSN) {
+	if uint64(lsn) > r.position.Load() {
+		r.position.Store(uint64(lsn))
+	}
+}
+
+// addMessage returns errStretchEnded after the first transaction that the next reader can repeat.
+func (r *reader) addMessage(ctx context.Context, message []byte) error {
+	if err := r.queue.appendMessage(ctx, message); err != nil {
+		return err
+	}
+	// A streamed transaction may be empty, and another reader would then omit it.
+	if fields := (fieldReader{data: message}); fields.readUint8() == byte(pglogrepl.MessageTypeCommit) {
+		if fields.readUint8(); fields.readUint64() >= r.endLSN.Load() {
+			return errStretchEnded
+		}
+	}
+	return nil
+}
+
+func (r *reader) addProgress(ctx context.Context, lsn change.LSN) error {
+	r.recordPosition(lsn)
+	return r.queue.appendMessage(ctx, binary.BigEndian.AppendUint64([]byte{byte(messageTypeProgress)}, uint64(lsn)))
+}
+
+func (r *reader) close() {
+	r.cancel()
+	r.queue.discardChunks()
+}

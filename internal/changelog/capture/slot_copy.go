@@ -1,0 +1,130 @@
+package capture
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/jackc/pgerrcode"
+	"github.com/jackc/pgx/v5"
+
+	"lagproof.dev/lagproof/internal/change"
+	"lagproof.dev/lagproof/internal/pg/postgres"
+	"lagproof.dev/lagproof/internal/platform/host"
+)
+
+// silenceLogSQL omits the session's messages from the server's log, if its role may. PostgreSQL logs several lines each
+// time that a function reads a slot.
+const silenceLogSQL = `
+	SELECT count(set_config('log_min_messages', 'fatal', false)) WHERE has_parameter_privilege('log_min_messages', 'SET')`
+
+// openSQLSession opens an ordinary connection. PostgreSQL 15 wakes a replication connection at each commit, even if it
+// is idle.
+func (s *Stream) openSQLSession(ctx context.Context) (*pgx.Conn, error) {
+	session, err := postgres.Connect(ctx, s.options.Database, component)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := session.Exec(ctx, silenceLogSQL); err != nil {
+		postgres.Close(session)
+		return nil, err
+	}
+	return session, nil
+}
+
+// slotCopy is a temporary slot, which ends with its session.
+type slotCopy struct {
+	slotLocation
+	session *pgx.Conn
+	// restartLSN is where the server begins to read the WAL for this slot.
+	restartLSN change.LSN
+}
+
+// getRereadDistance returns the bytes of WAL that a reader of the copy must decode before its first transaction.
+func (c *slotCopy) getRereadDistance() uint64 { return uint64(c.lsn - c.restartLSN) }
+
+// copySlot copies the slot of source, which may be in use.
+func (c *chain) copySlot(ctx context.Context, session *pgx.Conn, source *reader) (*slotCopy, error) {
+	copied := &slotCopy{session: session}
+	copied.name = fmt.Sprintf("%s_%d", c.options.Slot, session.PgConn().PID())
+	err := session.QueryRow(ctx, `
+		SELECT lsn - '0/0' FROM pg_copy_logical_replication_slot($2::text, $3::text, true) WHERE pg_postmaster_start_time() = $1`,
+		c.server.startTime, source.slot, copied.name).Scan((*uint64)(&copied.lsn))
+	return copied, err
+}
+
+// advanceTo moves the copy to lsn, unless it is further already. That is several times as fast as decoding.
+func (c *slotCopy) advanceTo(ctx context.Context, lsn change.LSN) error {
+	c.lsn = max(c.lsn, lsn)
+	// The first call moves restart_lsn by only one restart point, and the second to the last one that it can use.
+	for range 2 {
+		_, err := c.session.Exec(ctx, "SELECT pg_replication_slot_advance($1::text, $2::text::pg_lsn)", c.name, c.lsn.String())
+		if err != nil {
+			return err
+		}
+	}
+	return c.readLocation(ctx)
+}
+
+func (c *slotCopy) readLocation(ctx context.Context) error {
+	return c.session.QueryRow(ctx,
+		"SELECT confirmed_flush_lsn - '0/0', restart_lsn - '0/0' FROM pg_replication_slots WHERE slot_name = $1::text",
+		c.name).Scan((*uint64)(&c.lsn), (*uint64)(&c.restartLSN))
+}
+
+// advancePermanentSlotSQL skips an advance that would only read the WAL of an open transaction again.
+const advancePermanentSlotSQL = `
+	SELECT pg_replication_slot_advance(slot_name, $2::text::pg_lsn) FROM pg_replication_slots
+	WHERE slot_name = $1 AND NOT active AND confirmed_flush_lsn < $2::text::pg_lsn
+		AND restart_lsn < (SELECT restart_lsn FROM pg_replication_slots WHERE slot_name = $3)`
+
+// advancePermanentSlot confirms the permanent slot while no walsender reads it. It returns when ctx ends, or when the slot
+// cannot be advanced and a new connection must report why.
+func (c *chain) advancePermanentSlot(ctx context.Context) error {
+	session := lazySession{stream: c.Stream}
+	defer session.close()
+	for {
+		if err := host.Sleep(ctx, c.tuning.slotAdvanceInterval); err != nil {
+			return err
+		}
+		readers := c.listReaders()
+		if readers[0].kind == permanentWalSender {
+			session.close()
+			continue
+		}
+		err := session.use(ctx, func(connection *pgx.Conn) error {
+			if _, err := ReadSlot(ctx, connection, c.options.Slot); err != nil {
+				return err
+			}
+			c.permanentSlotMutex.Lock()
+			defer c.permanentSlotMutex.Unlock()
+			_, err := connection.Exec(ctx, advancePermanentSlotSQL,
+				c.options.Slot, change.LSN(c.confirmedLSN.Load()).String(), readers[len(readers)-1].slot)
+			return err
+		})
+		if err != nil && postgres.GetSQLState(err) != pgerrcode.ObjectInUse {
+			return fmt.Errorf("advance slot %s: %w", c.options.Slot, err)
+		}
+	}
+}
+
+// lazySession is a session of openSQLSession that connects on first use, and again after a broken connection.
+type lazySession struct {
+	stream     *Stream
+	connection *pgx.Conn
+}
+
+func (s *lazySession) use(ctx context.Context, run func(*pgx.Conn) error) (err error) {
+	if s.connection == nil || s.connection.IsClosed() {
+		if s.connection, err = s.stream.openSQLSession(ctx); err != nil {
+			return err
+		}
+	}
+	return run(s.connection)
+}
+
+func (s *lazySession) close() {
+	if s.connection != nil {
+		postgres.Close(s.connection)
+		s.connection = nil
+	}
+}
