@@ -6,14 +6,15 @@ import (
 )
 
 const (
-	// throughputTolerance is the fraction of its write transactions that the application may lose while reads run.
+	// throughputTolerance is the fraction of its throughput that the application may lose while reads run.
 	throughputTolerance = 0.07
 	// latencyTolerance is the natural logarithm of the factor by which reads may lengthen the application's statements.
 	latencyTolerance = 0.2
-	// A server is busy if it runs minBusyStatements of the application on average, over at least minSampleCount
-	// samples.
-	minBusyStatements = 0.5
-	minSampleCount    = 10
+	// A server is busy if it runs minBusyStatements of the application on average, or starts about minBusyStatementRate
+	// a second, over at least minSampleCount samples.
+	minBusyStatements    = 0.5
+	minBusyStatementRate = 5000
+	minSampleCount       = 10
 	// The rate rises to at most growthFactor times the measured read rate. It starts at startFactor times the minimum,
 	// and rises by that factor too after the first two observations, which weigh less than startWeight.
 	growthFactor = 2
@@ -25,11 +26,29 @@ const (
 	limitingFraction = 0.7
 )
 
+// ageSum describes the ages of some statements.
+type ageSum struct {
+	// logSum sums the natural logarithms of the ages in seconds.
+	count, logSum float64
+}
+
+func (s *ageSum) add(other ageSum) { s.count, s.logSum = s.count+other.count, s.logSum+other.logSum }
+
+// getIncrease returns the logarithm of the factor by which the ages exceed those of baseline, or 0 if either has none.
+func (s ageSum) getIncrease(baseline ageSum) float64 {
+	if s.count == 0 || baseline.count == 0 {
+		return 0
+	}
+	return s.logSum/s.count - baseline.logSum/baseline.count
+}
+
 // activity sums samples of the application.
 type activity struct {
-	sampleCount, statementCount int
-	// logAgeSum sums the natural logarithm of the seconds for which each running statement had run.
-	logAgeSum float64
+	sampleCount int
+	// statements has the last statement of each open transaction. sessions has that of each session which has just begun
+	// one, whether or not it has ended: a client that sends each statement after the result of the last gives ages that
+	// are inversely proportional to its throughput, also if it only reads.
+	statements, sessions ageSum
 	// transactionCount is the number of transaction IDs that the application used in duration.
 	transactionCount int64
 	duration         time.Duration
@@ -37,17 +56,18 @@ type activity struct {
 
 func (a *activity) add(other activity) {
 	a.sampleCount += other.sampleCount
-	a.statementCount += other.statementCount
-	a.logAgeSum += other.logAgeSum
+	a.statements.add(other.statements)
+	a.sessions.add(other.sessions)
 	a.transactionCount += other.transactionCount
 	a.duration += other.duration
 }
 
 func (a activity) isBusy() bool {
-	return float64(a.statementCount) >= minBusyStatements*float64(max(a.sampleCount, minSampleCount))
+	sampleCount := float64(max(a.sampleCount, minSampleCount))
+	// A mean age is about half of the interval between a session's statements.
+	interval := 2 * math.Exp(a.sessions.logSum/max(a.sessions.count, 1))
+	return a.statements.count >= minBusyStatements*sampleCount || a.sessions.count/interval >= minBusyStatementRate*sampleCount
 }
-
-func (a activity) getMeanLogAge() float64 { return a.logAgeSum / float64(a.statementCount) }
 
 func (a activity) getTransactionRate() float64 {
 	return float64(max(a.transactionCount, 0)) / a.duration.Seconds()
@@ -62,8 +82,8 @@ type controller struct {
 	// hasSpareRate is true if something other than the rate limited the reads of the last cycle.
 	hasSpareRate bool
 	// cycle holds all samples of the current cycle, and reading and paused its two parts.
-	cycle, reading, paused      activity
-	throughputCost, latencyCost costEstimate
+	cycle, reading, paused              activity
+	writeCost, sessionCost, latencyCost costEstimate
 }
 
 // recordSample counts sample towards the detection of a busy server and, unless part is nil, towards part.
@@ -79,7 +99,7 @@ func (c *controller) recordSample(sample activity, part *activity) {
 
 // hasClassifiedLoad is false while the samples show statements, but are too few to tell a busy server from an idle one.
 func (c *controller) hasClassifiedLoad() bool {
-	return c.rate > 0 || c.cycle.statementCount == 0 || c.cycle.sampleCount >= minSampleCount
+	return c.rate > 0 || c.cycle.statements.count == 0 || c.cycle.sampleCount >= minSampleCount
 }
 
 // endCycle takes the bytes per second that were read outside the cycle's pause.
@@ -91,9 +111,9 @@ func (c *controller) endCycle(readRate float64) {
 		if isSevere := c.recordSlowdown(readRate); !isSevere {
 			c.rate = c.getGrownRate(readRate)
 		}
-		c.rate = max(c.minRate, min(c.rate,
-			c.throughputCost.findMaxRate(throughputTolerance), c.latencyCost.findMaxRate(latencyTolerance)))
-	case c.cycle.statementCount == 0:
+		c.rate = max(c.minRate, min(c.rate, c.writeCost.findMaxRate(throughputTolerance),
+			c.sessionCost.findMaxRate(throughputTolerance), c.latencyCost.findMaxRate(latencyTolerance)))
+	case c.cycle.statements.count == 0:
 		c.rate = 0
 	default:
 		c.rate = c.getGrownRate(readRate)
@@ -103,7 +123,7 @@ func (c *controller) endCycle(readRate float64) {
 }
 
 func (c *controller) getGrownRate(readRate float64) float64 {
-	if weight := c.throughputCost.weight; weight > 0 && weight < startWeight {
+	if weight := c.writeCost.weight; weight > 0 && weight < startWeight {
 		return max(c.rate, startFactor*readRate)
 	}
 	return max(c.rate, growthFactor*readRate)
@@ -113,17 +133,17 @@ func (c *controller) recordSlowdown(readRate float64) (isSevere bool) {
 	if c.paused.duration == 0 || c.reading.duration == 0 || readRate == 0 {
 		return false
 	}
-	var throughputLoss, latencyIncrease float64
+	var writeLoss float64
 	if paused, reading := c.paused.getTransactionRate(), c.reading.getTransactionRate(); paused+reading > 0 {
 		// The divisor is symmetric, so that noise has no bias.
-		throughputLoss = 2 * (paused - reading) / (paused + reading)
+		writeLoss = 2 * (paused - reading) / (paused + reading)
 	}
-	if c.paused.statementCount > 0 && c.reading.statementCount > 0 {
-		latencyIncrease = c.reading.getMeanLogAge() - c.paused.getMeanLogAge()
-	}
-	c.throughputCost.addObservation(readRate, throughputLoss)
+	sessionLoss := c.reading.sessions.getIncrease(c.paused.sessions)
+	latencyIncrease := c.reading.statements.getIncrease(c.paused.statements)
+	c.writeCost.addObservation(readRate, writeLoss)
+	c.sessionCost.addObservation(readRate, sessionLoss)
 	c.latencyCost.addObservation(readRate, latencyIncrease)
-	return throughputLoss > severeFactor*throughputTolerance || latencyIncrease > severeFactor*latencyTolerance
+	return max(writeLoss, sessionLoss) > severeFactor*throughputTolerance || latencyIncrease > severeFactor*latencyTolerance
 }
 
 // observationDecay is the factor by which each observation reduces the weight of the earlier ones.

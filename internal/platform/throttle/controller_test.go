@@ -24,8 +24,8 @@ func newSimulation() *simulation {
 func (s *simulation) newSample(throughputLoss, latencyIncrease float64) activity {
 	const statementCount = 200
 	return activity{
-		sampleCount: 20, statementCount: statementCount, duration: time.Second,
-		logAgeSum:        statementCount * (latencyIncrease + 0.14*s.random.NormFloat64()),
+		sampleCount: 20, duration: time.Second,
+		statements:       ageSum{statementCount, statementCount * (latencyIncrease + 0.14*s.random.NormFloat64())},
 		transactionCount: int64(1000 * math.Exp(0.07*s.random.NormFloat64()-throughputLoss)),
 	}
 }
@@ -46,6 +46,18 @@ func TestRateFollowsTheSlowdownOfTheApplication(t *testing.T) {
 	require.InDelta(t, 125, newSimulation().runCycles(2000, throughputTolerance/100, 0), 25)
 	require.InDelta(t, 125, newSimulation().runCycles(2000, 0, latencyTolerance/100), 25)
 	require.InEpsilon(t, 1, newSimulation().runCycles(2000, 1, 0), 0.01)
+}
+
+func TestRateFollowsTheThroughputOfClientsThatOnlyRead(t *testing.T) {
+	c := &controller{minRate: 1, rate: 1}
+	for range 30 {
+		sample := activity{sampleCount: 20, sessions: ageSum{640, 640 * math.Log(0.001)}, duration: time.Second}
+		c.recordSample(sample, &c.paused)
+		sample.sessions.logSum += 640 * throughputTolerance / 100 * c.rate
+		c.recordSample(sample, &c.reading)
+		c.endCycle(c.rate)
+	}
+	require.InDelta(t, 100, c.rate, 1)
 }
 
 func TestNoiseDoesNotLimitHarmlessReads(t *testing.T) {
@@ -69,7 +81,7 @@ func TestRateFollowsAChangeOfTheLoad(t *testing.T) {
 func TestLightLoadDoesNotLimitReads(t *testing.T) {
 	c := &controller{minRate: 1, rate: 1}
 	for range 12 {
-		c.recordSample(activity{sampleCount: 50, statementCount: 5}, &c.reading)
+		c.recordSample(activity{sampleCount: 50, statements: ageSum{count: 5}}, &c.reading)
 		c.endCycle(min(c.rate, linkRate))
 	}
 	require.Greater(t, c.rate, float64(linkRate))
@@ -82,7 +94,7 @@ func TestModerateLoadIsClassifiedOnlyOnceItCountsAsBusy(t *testing.T) {
 	c := &controller{minRate: 1}
 	for c.rate == 0 {
 		require.Equal(t, c.cycle.sampleCount == 0, c.hasClassifiedLoad())
-		c.recordSample(activity{sampleCount: 1, statementCount: 1}, nil)
+		c.recordSample(activity{sampleCount: 1, statements: ageSum{count: 1}}, nil)
 	}
 	require.True(t, c.hasClassifiedLoad())
 }

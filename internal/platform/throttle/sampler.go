@@ -19,26 +19,34 @@ const (
 
 const nextXIDSQL = "SELECT pg_snapshot_xmax(pg_current_snapshot())::text::bigint, clock_timestamp()"
 
-// statementsSQL returns the number of the application's open transactions, the sum of the logarithms of the ages of
-// their last statements, and its own duration. It leaves out ages above a second, which say nothing about the current
-// load. Only the application name tells lagproof's sessions from others of its role, and that is expensive to read, so
-// it takes a random sample of those.
+// statementsSQL returns the two ageSums of activity, and its own duration. An age is the time since the start of a
+// session's last statement. It leaves out ages that say nothing about the current load. Only the application name tells
+// lagproof's sessions from others of its role, and that is expensive to read, so it weights a random sample of those.
 const statementsSQL = `
 	WITH copied AS MATERIALIZED (SELECT clock_timestamp() AS copy_time FROM ` + postgres.Backends + ` LIMIT 1),
-	statement AS (
+	recent AS (
 		SELECT * FROM (
-			SELECT pg_stat_get_backend_pid(backend_id) AS backend_pid, pg_stat_get_backend_userid(backend_id) AS role_oid,
-				date_part('epoch', (SELECT copy_time FROM copied) - pg_stat_get_backend_activity_start(backend_id)) AS age
+			SELECT pg_stat_get_backend_pid(backend_id) AS backend_pid, pg_stat_get_backend_xact_start(backend_id) IS NOT NULL AS is_open,
+				pg_stat_get_backend_userid(backend_id) = (SELECT to_regrole(quote_ident(session_user))) AS has_own_role,
+				date_part('epoch', (TABLE copied) - pg_stat_get_backend_activity_start(backend_id)) AS age
 			FROM ` + postgres.Backends + `
-			WHERE (SELECT true FROM copied) AND pg_stat_get_backend_xact_start(backend_id) IS NOT NULL OFFSET 0) AS open
-		WHERE age > 0 AND age < 1 AND role_oid <> 0 AND backend_pid <> pg_backend_pid()),
-	own AS (SELECT role_oid FROM to_regrole(quote_ident(session_user)) AS role_oid)
-	SELECT count(*), coalesce(sum(ln(age)), 0), clock_timestamp() - statement_timestamp() FROM (
-		SELECT age FROM statement WHERE role_oid <> (TABLE own)
+			WHERE pg_stat_get_backend_activity_start(backend_id) > (SELECT copy_time - interval '1 s' FROM copied)
+				AND pg_stat_get_backend_userid(backend_id) <> 0 OFFSET 0) AS session
+		WHERE age > 0 AND (is_open OR age < $1) AND backend_pid <> pg_backend_pid()),
+	application AS (
+		SELECT is_open, age, 1::float8 AS weight FROM recent WHERE NOT has_own_role
 		UNION ALL
-		SELECT age FROM (SELECT * FROM statement WHERE role_oid = (TABLE own) ORDER BY random() LIMIT 24) AS sampled,
-			pg_stat_get_activity(backend_pid)
-		WHERE NOT starts_with(application_name, '` + postgres.ApplicationNamePrefix + `')) AS application`
+		SELECT is_open, age, weight FROM (
+			SELECT * FROM (
+				SELECT *, greatest(count(*) OVER (PARTITION BY is_open) / 16::float8, 1) AS weight,
+					row_number() OVER (PARTITION BY is_open ORDER BY random())
+				FROM recent WHERE has_own_role) AS numbered
+			WHERE row_number <= 16 OFFSET 0) AS sampled, pg_stat_get_activity(backend_pid)
+		WHERE NOT starts_with(application_name, '` + postgres.ApplicationNamePrefix + `'))
+	SELECT coalesce(sum(weight) FILTER (WHERE is_open), 0), coalesce(sum(weight * ln(age)) FILTER (WHERE is_open), 0),
+		coalesce(sum(weight) FILTER (WHERE age < $1), 0), coalesce(sum(weight * ln(age)) FILTER (WHERE age < $1), 0),
+		clock_timestamp() - statement_timestamp()
+	FROM application`
 
 // sampler observes the application of one server. The cost of its queries is at most linear in the number of
 // connections.
@@ -66,7 +74,9 @@ func (s *sampler) readSample(ctx context.Context) (sample activity, err error) {
 		return sample, nil
 	}
 	previousCost := s.statementCost
-	if err := s.conn.QueryRow(ctx, statementsSQL).Scan(&sample.statementCount, &sample.logAgeSum, &s.statementCost); err != nil {
+	err = s.conn.QueryRow(ctx, statementsSQL, drainDuration.Seconds()).Scan(
+		&sample.statements.count, &sample.statements.logSum, &sample.sessions.count, &sample.sessions.logSum, &s.statementCost)
+	if err != nil {
 		return sample, fmt.Errorf("sample the running statements: %w", err)
 	}
 	// The lower of two costs ignores a read during which the backend was preempted.

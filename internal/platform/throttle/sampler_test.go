@@ -45,7 +45,7 @@ func TestSamplerSeesTheApplicationOfAnyRoleButNotLagproof(t *testing.T) {
 					require.NoError(t, err)
 					isTimely = time.Since(startTime) < time.Second
 				}
-				require.Equal(t, min(expectedCount, 1), sample.statementCount, dsn)
+				require.EqualValues(t, min(expectedCount, 1), sample.statements.count, dsn)
 				_, err = client.Exec(ctx, "ROLLBACK")
 				require.NoError(t, err)
 			}
