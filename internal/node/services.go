@@ -6,6 +6,7 @@ import (
 
 	"lagproof.dev/lagproof/internal/changelog"
 	"lagproof.dev/lagproof/internal/changelog/recovery"
+	"lagproof.dev/lagproof/internal/changelog/standbyslot"
 	"lagproof.dev/lagproof/internal/config"
 	"lagproof.dev/lagproof/internal/coordinator"
 	"lagproof.dev/lagproof/internal/cutover"
@@ -112,6 +113,7 @@ func (s *serviceSet) addAgent() {
 	gateway.RegisterAgentEndpoint(s.environment)
 	governor := addService(s, throttle.NewGovernor)
 	monitor := addService(s, servermonitor.New)
+	addService(s, standbyslot.New)
 	addService(s, func(environment *host.Environment) (*backfill.Donor, error) {
 		return backfill.NewDonor(environment, logClient, governor, backfill.DefaultStandbyTimeouts)
 	})

@@ -88,12 +88,13 @@ func (s *Server) writeStandbySettings(ctx context.Context, primary *Server, sour
 	// The rebuild of the old primary forces a checkpoint, which would remove the WAL that a resync reads after a
 	// failover.
 	settings += "wal_keep_size = '64MB'\n"
-	canSynchronizeSlots, err := primary.RunSQL(ctx, MaintenanceDatabase,
-		"SELECT current_setting('server_version_num')::int >= 170000")
-	if err != nil {
+	majorVersion, err := primary.RunSQL(ctx, MaintenanceDatabase, "SELECT current_setting('server_version_num')::int / 10000")
+	switch {
+	case err != nil:
 		return err
-	}
-	if canSynchronizeSlots == "t" && s.config.Settings["sync_replication_slots"] != "off" {
+	case majorVersion == "16":
+		settings += "hot_standby_feedback = 'on'\n"
+	case majorVersion > "16" && s.config.Settings["sync_replication_slots"] != "off":
 		settings += "sync_replication_slots = 'on'\nhot_standby_feedback = 'on'\n"
 	}
 	if err := s.writeFile("postgresql.auto.conf", settings); err != nil {
