@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"fmt"
 	"net/url"
 	"strings"
 	"testing"
@@ -35,7 +36,17 @@ func TestFailoversThatLoseTheSlotKeepEveryAcknowledgedWrite(t *testing.T) {
 
 func TestFailoversWithSynchronizedSlotNeedNoResync(t *testing.T) {
 	t.Parallel()
-	cluster := startWithoutRepair(t, "--postgres-bin", pgtest.GetBinDirectory(t, 18))
+	// The agent keeps the slots on a standby of version 16, and PostgreSQL on a later one.
+	for _, majorVersion := range []int{16, 18} {
+		t.Run(fmt.Sprint(majorVersion), func(t *testing.T) {
+			t.Parallel()
+			testFailoversWithoutResync(t, majorVersion)
+		})
+	}
+}
+
+func testFailoversWithoutResync(t *testing.T, majorVersion int) {
+	cluster := startWithoutRepair(t, "--postgres-bin", pgtest.GetBinDirectory(t, majorVersion))
 	configuration, err := config.Load(cluster.ConfigPath)
 	require.NoError(t, err)
 	load := cluster.StartLoad(200)
@@ -44,8 +55,8 @@ func TestFailoversWithSynchronizedSlotNeedNoResync(t *testing.T) {
 		harness.WaitUntil(t, "the standby has the log's slot", func() bool {
 			pgtest.Exec(t, cluster.GetDSN(0, site), "SELECT pg_log_standby_snapshot()")
 			return pgtest.QueryValue[bool](t, selectStandby(t, standbyDSN),
-				"SELECT EXISTS (SELECT FROM pg_replication_slots WHERE slot_name ^@ 'lagproof_log' AND synced AND "+
-					"NOT temporary)")
+				"SELECT EXISTS (SELECT FROM pg_replication_slots WHERE slot_name ^@ 'lagproof_log' AND NOT temporary AND "+
+					"NOT to_jsonb(pg_replication_slots) @> '{\"synced\": false}')")
 		})
 		cluster.InjectFault("failover", site+"-0")
 		load.WaitForCommits(100)

@@ -45,20 +45,33 @@ func TestWhatANewerVersionLacksIsNamed(t *testing.T) {
 		inspectDatabase(t, oldServer.CreateDatabase(t), preflight.Options{}).Facts))
 }
 
-func TestStandbyThatDoesNotSynchronizeSlotsIsAWarning(t *testing.T) {
+func waitForFailoverFinding(t *testing.T, dsn string, options preflight.Options, severity preflight.Severity, isExpected bool) {
+	t.Helper()
+	require.Eventually(t, func() bool {
+		return slices.Contains(listObjects(inspectDatabase(t, dsn, options).Findings, severity), "a failover") == isExpected
+	}, time.Minute, 50*time.Millisecond)
+}
+
+func TestStandbyThatDoesNotSynchronizeSlotsIsAnErrorOnlyForThePrimary(t *testing.T) {
 	t.Parallel()
 	server := pgtest.Start(t, pgtest.WithVersion(18))
-	waitForWarning := func(isExpected bool) {
-		require.Eventually(t, func() bool {
-			findings := inspectDatabase(t, server.DSN(), preflight.Options{}).Findings
-			return slices.Contains(listObjects(findings, preflight.SeverityWarning), "a failover") == isExpected
-		}, time.Minute, 50*time.Millisecond)
-	}
 	standby := server.StartStandby(t)
-	waitForWarning(false)
-	pgtest.Exec(t, standby.DSN(), "ALTER SYSTEM SET sync_replication_slots = off")
-	pgtest.Exec(t, standby.DSN(), "SELECT pg_reload_conf()")
-	waitForWarning(true)
+	primaryOptions := preflight.Options{IsPrimary: true}
+	waitForFailoverFinding(t, server.DSN(), primaryOptions, preflight.SeverityError, false)
+	waitForFailoverFinding(t, server.DSN(), preflight.Options{}, preflight.SeverityWarning, false)
+	require.NoError(t, standby.AlterSystem(t.Context(), "sync_replication_slots", "off"))
+	waitForFailoverFinding(t, server.DSN(), preflight.Options{}, preflight.SeverityWarning, true)
+	waitForFailoverFinding(t, server.DSN(), primaryOptions, preflight.SeverityError, true)
+}
+
+func TestVersion16StandbyThatCannotKeepSlotsIsAWarning(t *testing.T) {
+	t.Parallel()
+	server := pgtest.Start(t, pgtest.WithVersion(16))
+	standby := server.StartStandby(t)
+	waitForFailoverFinding(t, server.GetFailoverDSN(standby), preflight.Options{}, preflight.SeverityWarning, false)
+	waitForFailoverFinding(t, server.DSN(), preflight.Options{}, preflight.SeverityWarning, true)
+	require.NoError(t, standby.AlterSystem(t.Context(), "hot_standby_feedback", "off"))
+	waitForFailoverFinding(t, server.GetFailoverDSN(standby), preflight.Options{}, preflight.SeverityWarning, true)
 }
 
 func TestUnlimitedSlotSizeCanBeAllowed(t *testing.T) {

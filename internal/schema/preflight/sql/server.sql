@@ -1,6 +1,6 @@
 -- The settings and privileges that every copy needs. $1: the copy is the primary. $2: lagproof is
 -- installed. $3: the site's durability. $4: schema.allow_unlimited_slot_size.
--- $5: an inherited installation is replaced.
+-- $5: an inherited installation is replaced. $6: the connection string lists several servers.
 SELECT severity, '', object, problem, remedy
 FROM pg_roles, LATERAL (SELECT
     'role ' || quote_ident(rolname) AS role_object,
@@ -8,6 +8,13 @@ FROM pg_roles, LATERAL (SELECT
     EXISTS (SELECT FROM pg_stat_replication JOIN pg_stat_activity USING (pid) WHERE datid IS NULL) AS has_standby,
     EXISTS (SELECT FROM pg_stat_activity WHERE pid <> pg_backend_pid() AND (
         application_name LIKE '%slotsync worker' OR query ~ '^SELECT slot_name, .* WHERE failover\M')) AS has_slot_synchronization,
+    -- A standby without a physical slot sends its feedback to the sender.
+    EXISTS (SELECT FROM pg_stat_activity WHERE datid IS NULL AND pid IN (SELECT pid FROM pg_stat_replication) AND backend_xmin IS NOT NULL)
+        OR EXISTS (SELECT FROM pg_replication_slots WHERE slot_type = 'physical' AND active AND xmin IS NOT NULL) AS has_standby_feedback,
+    EXISTS (SELECT FROM pg_stat_replication WHERE sync_state IN ('sync', 'quorum')) AS has_synchronous_standby,
+    current_setting('server_version_num')::integer / 10000 AS major_version,
+    CASE WHEN $1 THEN 'every table is then read again, and no replica serves reads until it has resynchronized'
+        ELSE 'this copy then reads every table again before its next verdict' END AS slot_loss_cost,
     ARRAY(SELECT granted.rolname FROM pg_roles AS granted WHERE pg_has_role(granted.oid, 'USAGE')) AS group_names,
     CASE WHEN $1 AND $3 <> 'single_disk' THEN 'error' ELSE 'warning' END AS durability_severity
 ) AS server, LATERAL (VALUES
@@ -18,11 +25,15 @@ FROM pg_roles, LATERAL (SELECT
         'is unlimited, so the WAL would fill the disk if every lagproof node stopped',
         'Run ALTER SYSTEM SET max_slot_wal_keep_size = ''50GB'' with a size that the disk can hold, then SELECT pg_reload_conf(). '
             || 'If the provider fixes the value, alert on the slots'' retained WAL and set schema.allow_unlimited_slot_size.'),
-    (has_standby AND current_setting('server_version_num')::integer < 170000, 'warning', 'a failover',
-        'loses lagproof''s replication slots, because PostgreSQL keeps them on a standby only from version 17 on; the copies then resynchronize',
+    (has_standby AND major_version = 15, 'warning', 'a failover',
+        'loses lagproof''s replication slots, because PostgreSQL 15 cannot create them on a standby; ' || slot_loss_cost,
         'If Patroni manages the server, list the slots under slots in its configuration.'),
-    (has_standby AND current_setting('server_version_num')::integer >= 170000 AND NOT has_slot_synchronization, 'warning', 'a failover',
-        'loses lagproof''s replication slots, because no standby is seen to synchronize them; the copies then resynchronize',
+    (has_standby AND major_version = 16 AND NOT ($6 AND has_standby_feedback), 'warning', 'a failover',
+        'loses lagproof''s replication slots, because lagproof cannot keep them on a standby; ' || slot_loss_cost,
+        'List each standby in the connection string, and set hot_standby_feedback and primary_slot_name on it.'),
+    (has_standby AND major_version >= 17 AND NOT has_slot_synchronization,
+        CASE WHEN $1 AND NOT $2 AND has_synchronous_standby THEN 'error' ELSE 'warning' END, 'a failover',
+        'loses lagproof''s replication slots, because no standby is seen to synchronize them; ' || slot_loss_cost,
         'On the standby, set sync_replication_slots, hot_standby_feedback, primary_slot_name, and dbname in primary_conninfo.'),
     (current_setting('synchronous_standby_names') ~ '\*', 'error', 'synchronous_standby_names',
         'contains *, so a lagproof connection could become the synchronous standby and delay commits',
