@@ -54,16 +54,11 @@ func readAnchor(ctx context.Context, querier postgres.Querier) (anchor, error) {
 func (l *lease) writeAnchor(ctx context.Context, value anchor) error {
 	value.FormatVersion = anchorFormatVersion
 	return l.useConnection(ctx, queryTimeout, func(ctx context.Context, querier postgres.Querier) error {
-		// A schema without confirmed_run gets no check after a start. is_start_unchecked keeps its upgrade from taking
-		// the new server_start_time as evidence of one; see fence.BuildInstallSQL.
 		_, err := querier.Exec(ctx, `
 			INSERT INTO lagproof.log_anchor (anchor) VALUES ($1::jsonb || jsonb_build_object(
 				'server_start_time', pg_postmaster_start_time(), 'write_time', now(), 'xid', pg_current_xact_id(),
 				'timeline', `+postgres.TimelineSQL+`))
-			ON CONFLICT (is_singleton) DO UPDATE SET anchor = excluded.anchor || CASE
-				WHEN to_regclass('lagproof.confirmed_run') IS NULL AND (log_anchor.anchor ? 'is_start_unchecked'
-					OR (log_anchor.anchor ->> 'server_start_time')::timestamptz <> pg_postmaster_start_time())
-				THEN '{"is_start_unchecked": true}'::jsonb ELSE '{}' END`, value)
+			ON CONFLICT (is_singleton) DO UPDATE SET anchor = excluded.anchor`, value)
 		if err != nil {
 			return fmt.Errorf("write lagproof.log_anchor: %w", err)
 		}

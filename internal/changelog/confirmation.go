@@ -2,7 +2,6 @@ package changelog
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -30,8 +29,6 @@ const (
 	// confirmationPollInterval is how often a leader that waits for answers checks for a manual confirmation.
 	confirmationPollInterval = time.Second
 )
-
-var errStartUnconfirmed = errors.New("the upgrade of schema lagproof left the start of the primary unconfirmed")
 
 // surveyOtherSites learns the epoch and the replicas' last transactions, for a primary whose server has started. The
 // files of this site may have been restored together with the database. So every replica must answer, unless the
@@ -204,13 +201,15 @@ func (s *Service) listReplicaAgents() []config.Node {
 }
 
 // checkPrimary returns capture.ErrContinuity for a primary that is fenced for a recovery, or that has started and
-// cannot prove that it holds the log through end. Otherwise the primary accepts writes afterwards.
+// lacks its slot or cannot prove that it holds the log through end. Otherwise the primary accepts writes afterwards.
 func (l *leader) checkPrimary(ctx context.Context, database databaseState, end segment.Point) error {
 	if recovery.IsInProgress(database.fence, database.anchor.Point) {
 		return fmt.Errorf("%w: the primary is fenced because it lacked logged transactions", capture.ErrContinuity)
 	}
 	if database.isStartConfirmed {
 		return nil
+	} else if database.slot.CommitLSN == 0 {
+		return fmt.Errorf("%w: slot %s is missing or invalidated", capture.ErrContinuity, l.slotName)
 	}
 	if err := l.recoveryHandler.ProveContinuity(ctx, l.describeRecovery(database, end)); err != nil {
 		return err
@@ -224,19 +223,5 @@ func (l *leader) confirmStart(ctx context.Context) error {
 			return err
 		}
 		return fence.ConfirmStart(ctx, querier)
-	})
-}
-
-// requireConfirmedStart returns errStartUnconfirmed if checkPrimary must run again, because it saw the schema of an
-// earlier release.
-func (l *leader) requireConfirmedStart(ctx context.Context) error {
-	if !l.isPrimary {
-		return nil
-	}
-	return l.lease.useConnection(ctx, queryTimeout, func(ctx context.Context, querier postgres.Querier) error {
-		if isConfirmed, err := fence.IsStartConfirmed(ctx, querier); err != nil || isConfirmed {
-			return err
-		}
-		return errStartUnconfirmed
 	})
 }

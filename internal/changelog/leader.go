@@ -4,7 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
 
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/changelog/capture"
@@ -14,11 +17,15 @@ import (
 	"lagproof.dev/lagproof/internal/platform/rpc"
 	"lagproof.dev/lagproof/internal/schema/control"
 	"lagproof.dev/lagproof/internal/schema/fence"
+	"lagproof.dev/lagproof/internal/schema/migrations"
 )
 
 // generationStride separates generations. The anchor trails the served log by about a second and one
 // transaction, so no position this far beyond every known one has been served.
 const generationStride change.Position = 10_000_000_000
+
+// maxSlotCreationDelay is how long the creation of a slot can delay the writes of a primary that has just started.
+const maxSlotCreationDelay = 2 * time.Second
 
 // errNoStartPoint reports that neither the anchor nor the local log belongs to the copy's current epoch.
 var errNoStartPoint = errors.New("the log has no point to continue from")
@@ -93,7 +100,7 @@ func (l *leader) captureLog(ctx context.Context) error {
 			}
 		}
 		switch {
-		case errors.Is(err, errReplayWithheld), errors.Is(err, errStartUnconfirmed):
+		case errors.Is(err, errReplayWithheld):
 		case errors.Is(err, errNoStartPoint), errors.Is(err, capture.ErrContinuity):
 			if err := l.requireLogEnd(ctx, database, peers); err != nil {
 				return err
@@ -128,6 +135,9 @@ func (l *leader) readSiteState(
 
 func (l *leader) readDatabaseState(ctx context.Context) (database databaseState, err error) {
 	err = l.lease.useConnection(ctx, queryTimeout, func(ctx context.Context, querier postgres.Querier) (err error) {
+		if err := requireUpgradedSchema(ctx, l.lease.connection.PgConn()); err != nil {
+			return err
+		}
 		var hasPublication bool
 		if err := querier.QueryRow(
 			ctx, "SELECT EXISTS (SELECT FROM pg_publication WHERE pubname = $1)", control.PublicationName,
@@ -166,6 +176,21 @@ func (l *leader) readDatabaseState(ctx context.Context) (database databaseState,
 	return database, err
 }
 
+// requireUpgradedSchema fails if schema lagproof is installed and lacks a migration of this release.
+func requireUpgradedSchema(ctx context.Context, connection *pgconn.PgConn) error {
+	installation, err := migrations.Load(ctx, connection)
+	if err != nil || len(installation.Names) == 0 {
+		return err
+	}
+	for _, name := range migrations.ListNames() {
+		if !slices.Contains(installation.Names, name) {
+			return fmt.Errorf("capture waits until this site's agent has upgraded schema lagproof, which lacks migration %s; "+
+				"start that agent with this release", name)
+		}
+	}
+	return nil
+}
+
 // chooseStart selects where to read the slot, given the furthest tail of the reachable stores.
 func chooseStart(database databaseState, tail segment.Point) (anchor, error) {
 	stored := database.anchor
@@ -201,6 +226,11 @@ func (l *leader) restartLog(ctx context.Context, database databaseState, end seg
 		if err := capture.DropSlot(ctx, querier, l.slotName); err != nil {
 			return err
 		}
+		if database.row.State == control.StatePrimary {
+			if err := l.confirmStartAfterSlot(ctx, querier); err != nil {
+				return err
+			}
+		}
 		if next.Cursor, err = capture.CreateSlot(ctx, querier, l.slotName); err != nil {
 			return err
 		}
@@ -232,6 +262,17 @@ func (l *leader) restartLog(ctx context.Context, database databaseState, end seg
 			"generation", next.Generation, "position", next.Position, "cause", cause.Error())
 	}
 	return l.lease.writeAnchor(ctx, next)
+}
+
+// confirmStartAfterSlot tries to create the slot while writes still wait for the confirmation, so that the gap gets none.
+func (l *leader) confirmStartAfterSlot(ctx context.Context, querier postgres.Querier) error {
+	if isConfirmed, err := fence.IsStartConfirmed(ctx, querier); err != nil || isConfirmed {
+		return err
+	}
+	if err := capture.TryCreateSlot(ctx, querier, l.slotName, maxSlotCreationDelay); err != nil {
+		return err
+	}
+	return fence.ConfirmStart(ctx, querier)
 }
 
 // planGeneration returns the number and start of a generation that follows every known point.

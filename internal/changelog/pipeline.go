@@ -271,9 +271,6 @@ func (p *pipeline) confirmSlot(ctx context.Context) error {
 		if err := host.Sleep(ctx, anchorInterval); err != nil {
 			return err
 		}
-		if err := p.requireConfirmedStart(ctx); err != nil {
-			return err
-		}
 		if state := p.getState(); state.isExtending {
 			if err := p.checkFollowers(ctx, state); err != nil {
 				return err

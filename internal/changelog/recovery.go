@@ -21,10 +21,7 @@ func (l *leader) recoverPrimary(ctx context.Context, database databaseState, end
 	if err := l.checkCutoverDecided(ctx, end); err != nil {
 		return err
 	}
-	if err := l.recoveryHandler.Recover(ctx, l.describeRecovery(database, end)); err != nil {
-		return err
-	}
-	return l.confirmStart(ctx)
+	return l.recoveryHandler.Recover(ctx, l.describeRecovery(database, end))
 }
 
 // includeFollowers returns the end of the log, given that of the reachable stores. A follower may have read more of

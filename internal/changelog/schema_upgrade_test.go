@@ -6,9 +6,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"lagproof.dev/lagproof/internal/change"
+	"lagproof.dev/lagproof/internal/dev/hosttest"
 	"lagproof.dev/lagproof/internal/dev/pgtest"
 	"lagproof.dev/lagproof/internal/schema/control"
 	"lagproof.dev/lagproof/internal/schema/fence"
+	"lagproof.dev/lagproof/internal/schema/migrations"
 )
 
 func TestSchemaUpgradeConfirmsOnlyARunThatAnEarlierReleaseChecked(t *testing.T) {
@@ -47,16 +49,20 @@ func TestSchemaUpgradeConfirmsOnlyARunThatAnEarlierReleaseChecked(t *testing.T) 
 	require.True(t, upgradeSchema(), "an agent of the earlier release has confirmed this run")
 
 	downgradeSchema()
-	primary.Restart(t)
+	pgtest.Exec(t, primary.DSN(), `SELECT setval('lagproof.confirmed_start', 0, false);
+		UPDATE lagproof.log_anchor SET anchor = anchor ||
+			jsonb_build_object('server_start_time', pg_postmaster_start_time(), 'is_start_unchecked', true)`)
+	require.False(t, upgradeSchema(), "a store of release 63c854af wrote the anchor without a check")
+}
+
+func TestStoreWaitsForTheUpgradeOfItsSchema(t *testing.T) {
+	t.Parallel()
+	primary := startDatabase(t, control.StatePrimary)
+	pgtest.Exec(t, primary.DSN(), migrations.BuildRecordSQL("")+"DELETE FROM lagproof.migration WHERE name = '0004_functions'")
+	cluster := newTestCluster(t, hosttest.Site{Name: "a", DSN: primary.DSN()})
 	cluster.startStore(firstStore)
-	cluster.waitUntil("the store writes an anchor", func() bool {
-		return pgtest.QueryValue[bool](t, primary.DSN(),
-			"SELECT (anchor ->> 'server_start_time')::timestamptz = pg_postmaster_start_time() FROM lagproof.log_anchor")
-	})
-	require.False(t, upgradeSchema(), "the store wrote the anchor without a check")
-	cluster.waitUntil("the running store confirms the start", func() bool {
-		return pgtest.QueryValue[bool](t, primary.DSN(),
-			"SELECT pg_sequence_last_value('lagproof.confirmed_run') = lagproof.get_run_id()")
-	})
-	cluster.insertRows(1)
+	cluster.waitForStoreError(firstStore, "lacks migration 0004_functions")
+	require.Zero(t, pgtest.QueryValue[int](t, primary.DSN(), "SELECT count(*) FROM pg_replication_slots"))
+	pgtest.Exec(t, primary.DSN(), "INSERT INTO lagproof.migration VALUES ('0004_functions')")
+	cluster.getHead()
 }
