@@ -31,6 +31,8 @@ const (
 
 // testCluster has coordinator nodes node0.. in sites site0.., followed by one node that only watches.
 type testCluster struct {
+	// createReport, if set, answers for each agent that starts afterwards.
+	createReport  func() topologybackup.Report
 	t             *testing.T
 	configuration *config.Config
 	nodes         []*testNode
@@ -94,6 +96,15 @@ func (c *testCluster) startSlowNode(index int, responseDelay time.Duration) {
 		if environment.Node.Name == c.fullDiskNode {
 			node.member.minFreeBytes = math.MaxUint64
 		}
+	}
+	if environment.Node.HasRole(config.RoleAgent) {
+		createReport := c.createReport
+		topologybackup.ReportEndpoint.Handle(environment.Server, func(context.Context, topology.State) (topologybackup.Report, error) {
+			if createReport == nil {
+				return topologybackup.Report{}, nil
+			}
+			return createReport(), nil
+		})
 	}
 	listener := hosttest.Listen(c.t, environment.Node.Address)
 	node.stop = hosttest.Start(c.t, func(ctx context.Context) error {

@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"context"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -35,15 +34,14 @@ func TestOnlyMemberWithAnEmptyDiskFollowsTheFences(t *testing.T) {
 	cluster.wipeNode(0)
 	cluster.nodes[1].stop()
 	cluster.copyConfiguration().Nodes[1].Roles = []config.Role{config.RoleAgent, config.RoleLogStore}
-	cluster.startNode(1)
 	var fenceAttempt atomic.Uint64
 	fenceAttempt.Store(2)
-	topologybackup.ReportEndpoint.Handle(cluster.nodes[1].watcher.environment.Server,
-		func(context.Context, topology.State) (topologybackup.Report, error) {
-			return topologybackup.Report{Fence: fence.State{
-				Mode: fence.ModeOpen, Epoch: 2, Attempt: fenceAttempt.Load(), Phase: fence.PhaseCommitted,
-			}}, nil
-		})
+	cluster.createReport = func() topologybackup.Report {
+		return topologybackup.Report{Fence: fence.State{
+			Mode: fence.ModeOpen, Epoch: 2, Attempt: fenceAttempt.Load(), Phase: fence.PhaseCommitted,
+		}}
+	}
+	cluster.startNode(1)
 	cluster.startNode(0)
 	require.EventuallyWithT(t, func(collector *assert.CollectT) {
 		assert.Contains(collector, cluster.nodes[0].member.GetStatus().LastError, "is ahead of epoch 1")
