@@ -44,7 +44,9 @@ type checkResult struct {
 	Findings    []copyFinding     `json:"findings"`
 	Excluded    []string          `json:"excluded"`
 	Estimate    estimate.Estimate `json:"estimate"`
-	Plans       []shardPlan       `json:"plans,omitempty"`
+	// Capacity is set only before the start of the migration.
+	Capacity *estimate.Capacity `json:"capacity,omitempty"`
+	Plans    []shardPlan        `json:"plans,omitempty"`
 	// sourceReports has the report of each shard's primary.
 	sourceReports map[string]preflight.Report
 }
@@ -55,8 +57,9 @@ func newCheckCommand(options *globalOptions) *cobra.Command {
 	var printsPlan bool
 	command := &cobra.Command{
 		Use:   "check",
-		Short: "Inspect every database, without changing anything",
-		Long: "Inspect every database through its agent, and estimate disk space, bandwidth and duration.\n" +
+		Short: "Inspect every database, without changing any data",
+		Long: "Inspect every database through its agent, estimate disk space and duration, and measure\n" +
+			"whether decoding, the links and the targets can keep up with the application's current writes.\n" +
 			"Exit status 3 names each unsupported object or setting and its remedy.",
 		Example: "  lagproof check\n  lagproof check --plan > plan.sql",
 		Args:    cobra.NoArgs,
@@ -76,7 +79,7 @@ func runCheck(command *cobra.Command, options *globalOptions, session *session, 
 		return err
 	}
 	result := checkSites(command, session, state, state.Sites)
-	result.computeEstimate(command.Context(), session, state)
+	result.computeEstimate(command.Context(), session, state, hasAdoptFlag(command))
 	printText := result.printReport
 	if printsPlan {
 		result.printFindings(command.ErrOrStderr())
@@ -173,21 +176,26 @@ func inspectCopies(
 }
 
 // computeEstimate measures no speed during a migration, whose change stream the measurement would delay.
-func (r *checkResult) computeEstimate(ctx context.Context, session *session, state topology.State) {
-	var samples map[string]estimate.ReadSample
-	var linkRate int64
+func (r *checkResult) computeEstimate(ctx context.Context, session *session, state topology.State, shouldAdopt bool) {
+	var measurements estimate.Measurements
 	isSourceRefused := slices.ContainsFunc(r.Findings, func(finding copyFinding) bool {
 		return finding.IsError() && finding.Site == state.PrimarySite
 	})
-	if !isSourceRefused && state.Phase == topology.PhaseIdle {
-		samples, linkRate = estimate.MeasureSpeeds(ctx, session.client, session.config, state)
+	isMeasured := !isSourceRefused && state.Phase == topology.PhaseIdle
+	if isMeasured {
+		// Only a target that is known to be empty is written to.
+		measurements = estimate.Measure(ctx, session.client, session.config, state, r.IsReady && !shouldAdopt)
 	}
 	var shards []estimate.Shard
 	for name, report := range r.sourceReports {
-		shards = append(shards, estimate.Shard{Volume: report.Facts.Volume, Sample: samples[name]})
+		shards = append(shards, estimate.Shard{Volume: report.Facts.Volume, Sample: measurements.Reads[name]})
 	}
 	copyRate := cmp.Or(state.Controls.CopyRate, int64(session.config.Copy.Rate))
-	r.Estimate = estimate.Compute(shards, len(state.Sites)-1, linkRate, copyRate)
+	r.Estimate = estimate.Compute(shards, len(state.Sites)-1, measurements.GetSlowestLinkRate(), copyRate)
+	if isMeasured {
+		r.Capacity = new(estimate.ComputeCapacity(measurements, state.PrimarySite, r.Estimate))
+		r.addCapacityFindings(session.config.Log.MaxSize)
+	}
 }
 
 func collectPlans(ctx context.Context, session *session, primarySite string) ([]shardPlan, error) {
@@ -262,9 +270,16 @@ func (r *checkResult) printReport(output io.Writer) {
 	}
 	fmt.Fprintf(output, "Speed:\treading a shard %s, slowest link %s; lower while the application is busy\n",
 		formatRate(estimate.ReadBytesPerSecond), formatRate(estimate.LinkBytesPerSecond))
-	fmt.Fprintf(output, "Duration:\tabout %s to the first match by copying, %s with --adopt if %g%% of rows differ\n",
-		time.Duration(estimate.DurationSeconds)*time.Second, time.Duration(estimate.AdoptionSeconds)*time.Second,
-		stalePercentage)
+	if r.Capacity == nil || r.Capacity.KeepsUp {
+		fmt.Fprintf(output, "Duration:\tabout %s to the first match by copying, %s with --adopt if %g%% of rows differ\n",
+			time.Duration(estimate.DurationSeconds)*time.Second, time.Duration(estimate.AdoptionSeconds)*time.Second,
+			stalePercentage)
+	} else {
+		fmt.Fprintln(output, "Duration:\tno match for as long as the application writes at this rate")
+	}
+	if r.Capacity != nil {
+		printCapacity(output, r.Capacity)
+	}
 	if r.IsReady {
 		fmt.Fprintln(output, "Result:\tready")
 	}

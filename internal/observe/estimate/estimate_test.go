@@ -16,3 +16,23 @@ func TestShardsShareTheLinkButNotTheDisks(t *testing.T) {
 	require.InDelta(t, 100_000+1000, Compute([]Shard{shard}, 3, 100e6, 10e6).DurationSeconds, 1)
 	require.EqualValues(t, 1, Compute([]Shard{{}}, 3, 0, 0).DurationSeconds)
 }
+
+func TestScarcestResourceGivesTheVerdictAndTheDurations(t *testing.T) {
+	sample := ChangeSample{ChangesPerSecond: 1000, WALBytesPerSecond: 4e6, LogBytesPerSecond: 1e6, DecodedWALBytesPerSecond: 1e8}
+	measurements := Measurements{
+		Changes:   map[string]ChangeSample{"first": sample, "second": sample, "idle": {}},
+		LinkRates: map[string]int64{"east": 6e6, "unmeasured": 0},
+		Writes:    map[string]map[string]WriteSample{"first": {"east": {RowsPerSecond: 5000, WALBytesPerSecond: 1e8}}},
+	}
+	capacity := ComputeCapacity(measurements, "source", Estimate{DurationSeconds: 100})
+	require.Equal(t, Headroom{ResourceLink, "east", "", 2e6, 6e6, 3}, capacity.Headrooms[0])
+	require.Len(t, capacity.Headrooms, 5)
+	require.Equal(t, []int64{150, 300, 2400e6, 600e6},
+		[]int64{capacity.CutoverSeconds, capacity.RecoverySeconds, capacity.SlotBytes, capacity.LogBytes})
+
+	measurements.Writes["second"] = map[string]WriteSample{"east": {RowsPerSecond: 900}}
+	capacity = ComputeCapacity(measurements, "source", Estimate{DurationSeconds: 100})
+	require.Equal(t, ResourceApply, capacity.Headrooms[0].Resource)
+	require.False(t, capacity.KeepsUp)
+	require.Zero(t, capacity.CutoverSeconds)
+}

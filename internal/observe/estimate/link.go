@@ -15,9 +15,9 @@ const (
 	// randomBytesEndpoint streams maxMessageCount incompressible messages.
 	randomBytesEndpoint rpc.StreamEndpoint[rpc.Empty] = "/estimate/random-bytes"
 
-	messageSize     = 64 << 10
-	maxMessageCount = 1024
-	linkTimeout     = time.Second
+	messageSize     = 16 << 10
+	maxMessageCount = 8192
+	linkTimeout     = 2 * time.Second
 )
 
 func sendRandomBytes(_ context.Context, _ rpc.Empty, send func([]byte) error) error {
@@ -34,7 +34,7 @@ func (s sampler) measureLink(ctx context.Context, site string) (int64, error) {
 	ctx, cancel := context.WithTimeout(ctx, linkTimeout)
 	defer cancel()
 	var arrivalTimes []time.Time
-	err := randomBytesEndpoint.Receive(ctx, s.env.Client, sender, rpc.Empty{}, func([]byte) error {
+	err := randomBytesEndpoint.ReceiveStriped(ctx, s.env.Client, sender, rpc.Empty{}, func([]byte) error {
 		arrivalTimes = append(arrivalTimes, time.Now())
 		return nil
 	})

@@ -12,7 +12,6 @@ import (
 
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/pg/catalog"
-	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/internal/pg/snapshot"
 	"lagproof.dev/lagproof/internal/platform/compressed"
 	"lagproof.dev/lagproof/internal/platform/rpc"
@@ -22,7 +21,6 @@ import (
 const readEndpoint rpc.Endpoint[rpc.Empty, ReadSample] = "/estimate/read"
 
 const (
-	component       = "check"
 	sampleDuration  = 500 * time.Millisecond
 	maxSampleTables = 8
 	// minTableBytes leaves out the tables whose sample would measure round trips.
@@ -31,7 +29,6 @@ const (
 	maxPageBytes = 64 << 20
 	// maxCompressedBytes is the part of its rows that each connection compresses.
 	maxCompressedBytes = 1 << 20
-	timeoutsSQL        = "SET lock_timeout = '500ms'; SET statement_timeout = '5s'"
 )
 
 // ReadSample describes a read of random pages of the largest tables, on as many connections as a scrub uses.
@@ -43,17 +40,10 @@ type ReadSample struct {
 }
 
 func (s sampler) measureReads(ctx context.Context, _ rpc.Empty) (ReadSample, error) {
-	conns := make([]*pgx.Conn, s.env.Config.Scrub.Workers)
-	for index := range conns {
-		conn, err := postgres.Connect(ctx, s.env.GetDatabase(), component)
-		if err != nil {
-			return ReadSample{}, err
-		}
-		defer postgres.Close(conn)
-		if _, err := conn.Exec(ctx, timeoutsSQL); err != nil {
-			return ReadSample{}, err
-		}
-		conns[index] = conn
+	conns, closeConnections, err := s.openConnections(ctx, s.env.Config.Scrub.Workers)
+	defer closeConnections()
+	if err != nil {
+		return ReadSample{}, err
 	}
 	tables, err := s.selectTables(ctx, conns[0])
 	if err != nil || len(tables) == 0 {
