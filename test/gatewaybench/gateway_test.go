@@ -31,19 +31,21 @@ import (
 )
 
 const (
-	gatewayNode          = "onprem-gateway"
+	sourceSite           = "onprem"
+	gatewaySuffix        = "-gateway"
+	gatewayNode          = sourceSite + gatewaySuffix
 	warmupSeconds        = 2
 	spareConnectionCount = 300
 	role                 = "terminal"
 	password             = "benchmark"
-	schemaSQL            = `CREATE TABLE account AS SELECT id, id * 3 AS balance FROM generate_series(1, 100000) id;
+	schemaSQL            = `CREATE TABLE account AS SELECT id, id * 3 AS balance, 0 AS version FROM generate_series(1, 100000) id;
 		ALTER TABLE account ADD PRIMARY KEY (id); VACUUM ANALYZE account;
 		CREATE FUNCTION get_balance(int) RETURNS int LANGUAGE plpgsql STABLE AS 'BEGIN RETURN (SELECT balance FROM account WHERE id = $1); END';
 		CREATE ROLE :role LOGIN PASSWORD :'verifier'; GRANT SELECT, UPDATE ON account TO :role`
-	lookupSQL = "SELECT balance FROM account WHERE id = :id"
+	lookupSQL = "SELECT balance FROM account WHERE id = :id \\gset"
 	// scriptFormat runs a query for skewed keys. A wrong answer divides by zero, which aborts the run.
 	scriptFormat = `\set id random_exponential(1, 100000, 10)
-%s \gset
+%s
 \set check 1 / CASE WHEN :balance = 3 * :id THEN 1 ELSE 0 END
 `
 	pgBouncerFormat = `[databases]
@@ -82,8 +84,11 @@ func TestMain(m *testing.M) { os.Exit(harness.RunTests(m)) }
 type proxy struct {
 	processIDs []int
 	dsn        url.URL
+	// serverDirectory is the data directory of the primary.
+	serverDirectory string
 }
 
+// workload is a pgbench script whose sql assigns the variable balance.
 type workload struct{ name, protocol, sslMode, sql string }
 
 // startCluster gives the servers a connection for each client in session mode.
@@ -117,23 +122,32 @@ func compareProxies(b *testing.B, cluster *harness.Cluster) {
 		{"extended", "extended", "disable", lookupSQL},
 		{"prepared", "prepared", "disable", lookupSQL},
 		{"tls", "simple", "require", lookupSQL},
-		{"function", "simple", "disable", "SELECT get_balance(:id) AS balance"},
+		{"function", "simple", "disable", `SELECT get_balance(:id) AS balance \gset`},
 	} {
 		for _, coreCount := range slices.Compact([]int{1, min(4, runtime.NumCPU()), runtime.NumCPU()}) {
-			// PgBouncer supports prepared statements only from version 1.21.
-			if load.protocol != "prepared" {
-				b.Run(fmt.Sprint(load.name, "/pgbouncer-processes=", coreCount), func(b *testing.B) {
-					measureProxy(b, startPgBouncer(b, cluster, coreCount), load)
-				})
-			}
-			for binaryPath := range strings.SplitSeq(cmp.Or(*binaryPaths, harness.GetBinaryPath()), ",") {
-				b.Run(fmt.Sprint(load.name, "/gateway-GOMAXPROCS=", coreCount,
-					"/", filepath.Base(binaryPath)), func(b *testing.B) {
-					measureProxy(b, startGateway(b, cluster, binaryPath, coreCount), load)
-				})
-			}
+			compareOnWorkload(b, cluster, load, coreCount)
 		}
 	}
+}
+
+func compareOnWorkload(b *testing.B, cluster *harness.Cluster, load workload, coreCount int) {
+	configuration, err := config.Load(cluster.ConfigPath)
+	require.NoError(b, err)
+	// In transaction mode, PgBouncer supports prepared statements only from version 1.21.
+	if load.protocol != "prepared" || configuration.Gateway.PoolMode == config.PoolModeSession {
+		b.Run(fmt.Sprint(load.name, "/pgbouncer-processes=", coreCount), func(b *testing.B) {
+			measureProxy(b, startPgBouncer(b, cluster, coreCount), load)
+		})
+	}
+	for _, binaryPath := range listBinaries() {
+		b.Run(fmt.Sprint(load.name, "/gateway-GOMAXPROCS=", coreCount, "/", filepath.Base(binaryPath)), func(b *testing.B) {
+			measureProxy(b, startGateway(b, cluster, sourceSite, binaryPath, coreCount), load)
+		})
+	}
+}
+
+func listBinaries() []string {
+	return strings.Split(cmp.Or(*binaryPaths, harness.GetBinaryPath()), ",")
 }
 
 // buildVerifier uses one iteration, so that pgbench spends little time on its logins.
@@ -146,14 +160,14 @@ func buildVerifier(b *testing.B) string {
 	}.String()
 }
 
-// startGateway runs the cluster's gateway node on coreCount cores.
-func startGateway(b *testing.B, cluster *harness.Cluster, binaryPath string, coreCount int) proxy {
-	command := exec.CommandContext(b.Context(), binaryPath, "node", "--name", gatewayNode,
+// startGateway runs the gateway node of site on coreCount cores.
+func startGateway(b *testing.B, cluster *harness.Cluster, site, binaryPath string, coreCount int) proxy {
+	command := exec.CommandContext(b.Context(), binaryPath, "node", "--name", site+gatewaySuffix,
 		"--config", cluster.ConfigPath)
 	command.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", coreCount))
-	dsn, err := url.Parse(cluster.GetGatewayDSN(0))
+	dsn, err := url.Parse(cluster.GetEndpoints().Shards[0].Copies[site].Gateway)
 	require.NoError(b, err)
-	return waitForProxy(b, []int{startProcess(b, command, "gateway routes to primary")}, *dsn)
+	return waitForProxy(b, cluster, []int{startProcess(b, command, "gateway routes to primary")}, *dsn)
 }
 
 // startPgBouncer runs processCount processes, which share one port. In transaction mode they divide the gateway's pool
@@ -163,7 +177,7 @@ func startPgBouncer(b *testing.B, cluster *harness.Cluster, processCount int) pr
 	require.NoError(b, err)
 	identity, err := pki.Load(configuration.SecretsDirectory, gatewayNode)
 	require.NoError(b, err)
-	dsn, err := url.Parse(cluster.GetDSN(0, "onprem"))
+	dsn, err := url.Parse(cluster.GetDSN(0, sourceSite))
 	require.NoError(b, err)
 	server, err := pgconn.ParseConfig(dsn.String())
 	require.NoError(b, err)
@@ -196,7 +210,7 @@ func startPgBouncer(b *testing.B, cluster *harness.Cluster, processCount int) pr
 		processIDs = append(processIDs, startProcess(b, command, "process up"))
 	}
 	dsn.Host = fmt.Sprint("127.0.0.1:", port.Number)
-	return waitForProxy(b, processIDs, *dsn)
+	return waitForProxy(b, cluster, processIDs, *dsn)
 }
 
 // startProcess returns the process ID of command, once its log contains readyText.
@@ -213,13 +227,13 @@ func startProcess(b *testing.B, command *exec.Cmd, readyText string) int {
 	return child.PID()
 }
 
-func waitForProxy(b *testing.B, processIDs []int, dsn url.URL) proxy {
+func waitForProxy(b *testing.B, cluster *harness.Cluster, processIDs []int, dsn url.URL) proxy {
 	harness.WaitUntil(b, "the proxy accepts connections", func() bool {
 		return harness.RunProgram(b.Context(), harness.FindPostgresProgram(b, "pg_isready"),
 			"--dbname", dsn.String()).ExitStatus == 0
 	})
 	dsn.User = url.UserPassword(role, password)
-	return proxy{processIDs, dsn}
+	return proxy{processIDs, dsn, cluster.GetEndpoints().Shards[0].Copies[sourceSite].DataDirectory}
 }
 
 // measureProxy reports throughput and CPU use between two of pgbench's progress lines, which excludes logins.
@@ -238,8 +252,8 @@ func measureProxy(b *testing.B, target proxy, load workload) {
 	require.NoError(b, command.Start())
 
 	type sample struct {
-		seconds, transactionCount, cpuSeconds float64
-		residentSize                          int
+		seconds, transactionCount, cpuSeconds, serverSeconds float64
+		residentSize                                         int
 	}
 	var samples []sample
 	var latest sample
@@ -249,7 +263,7 @@ func measureProxy(b *testing.B, target proxy, load workload) {
 			b.Fatal(lines.Text())
 		}
 		cpuSeconds, residentSize := readUsage(b, target)
-		latest = sample{seconds, latest.transactionCount + rate*(seconds-latest.seconds), cpuSeconds, residentSize}
+		latest = sample{seconds, latest.transactionCount + rate*(seconds-latest.seconds), cpuSeconds, readServerSeconds(b, target), residentSize}
 		if samples = append(samples, latest); len(samples) == warmupSeconds+*measuredSeconds {
 			// SIGALRM is how pgbench learns that --time has passed.
 			require.NoError(b, command.Process.Signal(syscall.SIGALRM))
@@ -261,6 +275,11 @@ func measureProxy(b *testing.B, target proxy, load workload) {
 	transactionCount := last.transactionCount - first.transactionCount
 	b.ReportMetric(0, "ns/op")
 	b.ReportMetric(transactionCount/(last.seconds-first.seconds), "tps")
+	if *rate == 0 {
+		b.ReportMetric(1e3*float64(*clientCount)*(last.seconds-first.seconds)/transactionCount, "latency-ms")
+	}
+	b.ReportMetric(1e6*(last.cpuSeconds-first.cpuSeconds)/transactionCount, "proxy-µs")
+	b.ReportMetric(1e6*(last.serverSeconds-first.serverSeconds)/transactionCount, "server-µs")
 	b.ReportMetric(transactionCount/(last.cpuSeconds-first.cpuSeconds), "tps/core")
 	b.ReportMetric(float64(last.residentSize)/(1<<20), "resident-MiB")
 }
@@ -275,4 +294,21 @@ func readUsage(b *testing.B, target proxy) (cpuSeconds float64, residentSize int
 		cpuSeconds, residentSize = cpuSeconds+status.CPUTime(), residentSize+status.ResidentMemory()
 	}
 	return cpuSeconds, residentSize
+}
+
+// readServerSeconds returns the CPU time of the primary's child processes, including those that have ended.
+func readServerSeconds(b *testing.B, target proxy) float64 {
+	content, err := os.ReadFile(filepath.Join(target.serverDirectory, "postmaster.pid"))
+	require.NoError(b, err)
+	var postmasterID, tickCount int
+	_, err = fmt.Sscan(string(content), &postmasterID)
+	require.NoError(b, err)
+	entries, err := procfs.AllProcs()
+	require.NoError(b, err)
+	for _, entry := range entries {
+		if status, err := entry.Stat(); err == nil && (status.PID == postmasterID || status.PPID == postmasterID) {
+			tickCount += int(status.UTime+status.STime) + status.CUTime + status.CSTime
+		}
+	}
+	return procfs.ProcStat{UTime: uint(tickCount)}.CPUTime()
 }
