@@ -1,102 +1,80 @@
 package gateway
 
 import (
-	"bytes"
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"github.com/jackc/pgerrcode"
 
+	"lagproof.dev/lagproof/internal/gateway/protocol"
 	"lagproof.dev/lagproof/internal/gateway/upstream"
-	"lagproof.dev/lagproof/internal/gateway/wire"
+	"lagproof.dev/lagproof/internal/platform/host"
 )
 
-// If a commit's wait for the synchronous standby is cancelled, PostgreSQL shows the transaction to every session and
-// reports success. Its only sign is a warning to that session, which any function can suppress. A retry through any
-// gateway would find its row, write nothing and succeed too. So a response that ends a transaction waits until the
-// standby has flushed all WAL that the primary had flushed by then.
+// If a commit is asynchronous, or its wait for the synchronous standby is cancelled, PostgreSQL shows the transaction to
+// every session and reports success. The only sign of a cancellation is a warning to that session, which any function can
+// suppress. A retry through any gateway would find its row, write nothing and succeed too. So the gateway acknowledges a
+// transaction that may have written only with a proof from its own connection (commit_proof.go), or after it has seen that
+// the standby has every commit. Reads rely on leases. See journal/decisions/gateway-commit-proof.md.
 
-// maxStandbyWait bounds that wait, unless gateway.queue_timeout is shorter.
-const maxStandbyWait = 30 * time.Second
+const (
+	// maxStandbyWait bounds the wait for a confirmation, unless gateway.queue_timeout is shorter.
+	maxStandbyWait = 30 * time.Second
+	// standbyRenewalInterval is the time between the starts of two renewals of the standby lease.
+	standbyRenewalInterval = upstream.StandbyLeaseDuration / 4
+	// leaseIdleTimeout is how long a gateway without responses goes on renewing that lease.
+	leaseIdleTimeout = 10 * time.Minute
+)
 
-// cancelledCommitField is the source routine field of both warnings with which PostgreSQL abandons the
-// wait for a synchronous standby. Unlike their text, it is not translated.
-var cancelledCommitField = []byte("\x00RSyncRepWaitForLSN\x00")
-
-// commitWatch finds the responses that may acknowledge a commit.
-type commitWatch struct {
-	isInBlock bool
-	// mayHaveWritten is set from a command that may have written until its error or the end of its batch.
-	mayHaveWritten bool
-	// hasUncommittedWrite is set until the end of the transaction, by any such command outside a transaction block
-	// and by one other than a query inside it.
-	hasUncommittedWrite bool
-	// hasRunQuery is set until the end of the transaction by any command that may have written.
-	hasRunQuery bool
-	// mayAcknowledge is set if the collected responses may acknowledge a commit.
-	mayAcknowledge bool
-	// hasRows is set if they include the result of a query.
-	hasRows bool
-	// isCancelled is set by the warning.
-	isCancelled bool
+func (s *Service) getStandbyTimeout() time.Duration {
+	return min(s.settings.QueueTimeout, maxStandbyWait)
 }
 
-// trackResponse handles one response to a request of the client.
-func (c *commitWatch) trackResponse(messageType byte, body []byte) {
-	switch messageType {
-	case wire.CommandComplete:
-		c.trackCommand(body)
-	case wire.PortalSuspended, wire.FunctionCallResponse:
-		c.mayHaveWritten, c.hasRunQuery = true, true
-	case wire.ErrorResponse:
-		c.mayHaveWritten, c.hasUncommittedWrite = false, c.hasUncommittedWrite && c.isInBlock
-	case wire.ReadyForQuery:
-		c.isInBlock = !bytes.Equal(body, []byte{wire.StatusIdle})
-		c.mayHaveWritten, c.mayAcknowledge = false, c.mayAcknowledge || c.mayHaveWritten && !c.isInBlock
-		c.hasUncommittedWrite, c.hasRunQuery = c.hasUncommittedWrite && c.isInBlock, c.hasRunQuery && c.isInBlock
+// isCoveredByLeasesLocked reports whether responses with requirement need no query.
+func (s *session) isCoveredByLeasesLocked(requirement protocol.Requirement) bool {
+	if requirement == protocol.NeedsNothing {
+		return true
 	}
-}
-
-func (c *commitWatch) trackCommand(tag []byte) {
-	switch string(tag) {
-	case "SET\x00", "RESET\x00", "SHOW\x00", "DISCARD ALL\x00", "SAVEPOINT\x00", "RELEASE\x00", "DEALLOCATE\x00":
-	case "BEGIN\x00", "START TRANSACTION\x00":
-		c.isInBlock = true
-	case "ROLLBACK\x00":
-		// The tag does not show AND CHAIN or a savepoint. ReadyForQuery corrects the assumption.
-		c.isInBlock, c.mayHaveWritten = false, false
-	case "COMMIT\x00", "COMMIT PREPARED\x00", "PREPARE TRANSACTION\x00":
-		*c = commitWatch{mayAcknowledge: true, hasRows: c.hasRows, isCancelled: c.isCancelled}
+	if used := &s.endpoint.shard.hasUsedLeases; !used.Load() {
+		used.Store(true)
+	}
+	switch leases := s.server.GetLeases(); {
+	case !leases.HasStandbyLease:
+		// A primary whose standby was promoted confirms nothing, and its rows are stale.
+		return false
+	case requirement == protocol.NeedsRowLease || s.endpoint.kind == readEndpoint:
+		return true
+	case leases.HasNoStandby:
+		// A commit during a migration still needs the check for a restore.
+		return leases.Catalog != nil || !s.server.IsMigrationRunning()
 	default:
-		c.mayHaveWritten, c.mayAcknowledge, c.hasRows = true, c.mayAcknowledge || !c.isInBlock, true
-		c.hasRunQuery = true
-		c.hasUncommittedWrite = c.hasUncommittedWrite || !c.isInBlock || !bytes.HasPrefix(tag, []byte("SELECT "))
+		return leases.Catalog != nil && (requirement == protocol.NeedsCommitLease ||
+			requirement == protocol.NeedsGuardLease && !leases.Catalog.HasDeferredTriggers)
 	}
 }
 
-// confirmCommitsLocked returns an error unless the collected responses may be sent. The server's handler calls it.
-func (s *session) confirmCommitsLocked() error {
-	watch, source := &s.commits, s.server
-	if watch.isCancelled {
+// confirmCommitsLocked returns an error unless the collected responses, which have requirement, may be sent. The server's
+// handler calls it.
+func (s *session) confirmCommitsLocked(requirement protocol.Requirement) error {
+	source := s.server
+	if s.commits.IsCancelled {
+		// A client that reacts to the error must not find its rows under a lease that predates the commit.
+		_ = s.runConfirmationLocked(func() error { return host.Sleep(s.ctx, upstream.StandbyLeaseDuration) })
 		return errCommitUnconfirmed
 	}
-	mayAcknowledge, hasRows := watch.mayAcknowledge && s.endpoint.kind == primaryEndpoint, watch.hasRows
-	watch.mayAcknowledge, watch.hasRows = false, false
-	// A primary whose standby was promoted confirms nothing, and its rows are stale.
-	if !mayAcknowledge && (!hasRows || source.HasRecentConfirmation()) {
+	if s.isCoveredByLeasesLocked(requirement) {
 		return nil
 	}
-	// Even without a standby, a commit during a migration needs the check for a restore.
-	if source.HasNoSynchronousStandby() && (!mayAcknowledge || !source.IsMigrationRunning()) {
-		return nil
-	}
+	s.service.metrics.confirmations.Inc()
+	mustFlush := s.endpoint.kind == primaryEndpoint && requirement > protocol.NeedsRowLease
 	err := s.runConfirmationLocked(func() error {
-		ctx, cancel := context.WithTimeout(s.ctx, min(s.service.settings.QueueTimeout, maxStandbyWait))
+		ctx, cancel := context.WithTimeout(s.ctx, s.service.getStandbyTimeout())
 		defer cancel()
 		// This handler reads no input meanwhile, so it would miss that the connection to a lost site was closed.
 		defer context.AfterFunc(source.route.lifetime, cancel)()
-		return source.ConfirmCommits(ctx)
+		return source.ConfirmCommits(ctx, mustFlush)
 	})
 	if err == nil {
 		return nil
@@ -106,4 +84,39 @@ func (s *session) confirmCommitsLocked() error {
 		s.service.env.Logger.Warn("cannot confirm that the synchronous standby holds a commit", "error", err)
 	}
 	return errCommitUnconfirmed
+}
+
+// needsLeases reports whether siteCopy has connections, and is the primary or the target of an announced cutover.
+func (s *shard) needsLeases(siteCopy *upstream.Copy) bool {
+	routing, _ := s.routing.Get()
+	return (s.primary.route.Load().copy == siteCopy || routing.preparedRoute != nil && routing.preparedRoute.copy == siteCopy) &&
+		siteCopy.HasConnections()
+}
+
+// renewStandbyLeases runs until ctx ends. After a failure, the sessions confirm their responses and report the error.
+func (s *shard) renewStandbyLeases(ctx context.Context) {
+	var lastUseTime time.Time
+	for startTime := time.Now(); host.Sleep(ctx, standbyRenewalInterval-time.Since(startTime)) == nil; {
+		if startTime = time.Now(); s.hasUsedLeases.Swap(false) {
+			lastUseTime = startTime
+		}
+		var renewals sync.WaitGroup
+		for _, siteCopy := range s.copies {
+			if time.Since(lastUseTime) < leaseIdleTimeout && s.needsLeases(siteCopy) {
+				renewals.Go(func() { _ = siteCopy.RenewStandbyLease(ctx) })
+			}
+		}
+		renewals.Wait()
+	}
+}
+
+// renewCatalogLease runs until ctx ends.
+func (s *shard) renewCatalogLease(ctx context.Context, siteCopy *upstream.Copy) {
+	for delay := standbyRenewalInterval; host.Sleep(ctx, delay) == nil; {
+		delay = standbyRenewalInterval
+		if err := siteCopy.HoldCatalogLease(ctx, func() bool { return s.needsLeases(siteCopy) }); err != nil {
+			s.service.env.Logger.Debug("gateway has lost its catalog lease", "shard", s.name, "error", err)
+			delay = maintenanceInterval
+		}
+	}
 }

@@ -2,12 +2,12 @@ package gateway
 
 import (
 	"context"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgerrcode"
 
+	"lagproof.dev/lagproof/internal/gateway/coalesce"
 	"lagproof.dev/lagproof/internal/platform/host"
 	"lagproof.dev/lagproof/internal/schema/fence"
 )
@@ -34,13 +34,8 @@ func (l *lease) isValid(now time.Time) bool {
 
 // fenceWatch is what a route knows about its server's fence.
 type fenceWatch struct {
-	lease atomic.Pointer[lease]
-
-	// mutex guards the result of the latest check, which answers every request from before checkTime.
-	mutex       sync.Mutex
-	checkTime   time.Time
-	observation fence.Observation
-	err         error
+	lease  atomic.Pointer[lease]
+	checks coalesce.Query[fence.Observation]
 }
 
 func (w *fenceWatch) hasLease() bool { return w.lease.Load().isValid(time.Now()) }
@@ -65,20 +60,13 @@ func (s *shard) waitForFence(
 
 // checkFence returns an observation that began after the call, and pauses current unless that IsOpen.
 func (s *shard) checkFence(ctx context.Context, current *route) (fence.Observation, error) {
-	watch, requestTime := &current.fence, time.Now()
-	watch.mutex.Lock()
-	defer watch.mutex.Unlock()
-	if !watch.checkTime.After(requestTime) {
-		watch.checkTime = time.Now()
-		watch.observation, watch.err = s.waitForFence(ctx, current, 0, 0)
-		if watch.err != nil {
-			// The waiting callers share the failure, so that a silent server costs each of them only one timeout.
-			watch.checkTime = time.Now()
-		} else if !watch.observation.IsOpen {
+	return current.fence.checks.Run(ctx, func(ctx context.Context) (fence.Observation, error) {
+		observation, err := s.waitForFence(ctx, current, 0, 0)
+		if err == nil && !observation.IsOpen {
 			s.routing.Update(func(*routingState) { current.setPaused(true) })
 		}
-	}
-	return watch.observation, watch.err
+		return observation, err
+	})
 }
 
 // endLeaseAtDisconnection waits until the primary ends the gateway's own connections. It does so when it revokes its
@@ -95,8 +83,7 @@ func (s *shard) endLeaseAtDisconnection(ctx context.Context) {
 }
 
 func (s *session) observeFence(current *route) (fence.Observation, error) {
-	// Other sessions share the result, so the end of this one must not fail it.
-	return s.endpoint.shard.checkFence(context.WithoutCancel(s.ctx), current)
+	return s.endpoint.shard.checkFence(s.ctx, current)
 }
 
 // waitForObservation repeats a failed observeFence for up to gateway.queue_timeout, while source stays open.

@@ -6,9 +6,10 @@ import (
 )
 
 type metrics struct {
-	factory     promauto.Factory
-	waitSeconds prometheus.Histogram
-	errors      *prometheus.CounterVec
+	factory       promauto.Factory
+	waitSeconds   prometheus.Histogram
+	confirmations prometheus.Counter
+	errors        *prometheus.CounterVec
 }
 
 func newMetrics(service *Service) *metrics {
@@ -21,6 +22,10 @@ func newMetrics(service *Service) *metrics {
 			Name:    "lagproof_gateway_wait_seconds",
 			Help:    "Time in the queue, for transactions that could not start at once.",
 			Buckets: prometheus.ExponentialBuckets(0.001, 4, 9),
+		}),
+		confirmations: factory.NewCounter(prometheus.CounterOpts{
+			Name: "lagproof_gateway_confirmations_total",
+			Help: "Responses that waited for a separate query of the synchronous standby's progress.",
 		}),
 		errors: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "lagproof_gateway_errors_total",

@@ -8,6 +8,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"lagproof.dev/lagproof/internal/gateway/protocol"
 	"lagproof.dev/lagproof/internal/gateway/sqlscan"
 	"lagproof.dev/lagproof/internal/gateway/wire"
 )
@@ -158,7 +159,12 @@ func (s *session) handleRequestLocked(frame *wire.Frame) error {
 			ObjectType: wire.TargetPortal, Name: string(portal),
 		})
 	}
-	return s.forwardRequestLocked(frame, &message)
+	needsBarrier := s.planProofLocked(frame.Type, &message.summary, beginsBatch)
+	if err := s.forwardRequestLocked(frame, &message); err != nil || !needsBarrier {
+		return err
+	}
+	s.injectProofLocked(protocol.Barrier, new(clientError))
+	return nil
 }
 
 func (s *session) decodeMessageLocked(frame *wire.Frame, message *clientMessage) error {
@@ -224,6 +230,9 @@ func (s *session) scanSQLLocked(sql []byte) sqlscan.Summary {
 	return sqlscan.ScanEncoded(sql, encoding, func() sqlscan.Summary {
 		summary := scan(sql, hasBackslashEscapes)
 		s.addFunctionFlags(&summary, sql, hasBackslashEscapes)
+		if s.endpoint.kind == primaryEndpoint {
+			summary.Effects = sqlscan.FindEffects(sql, hasBackslashEscapes, s.endpoint.functionEffects.Load().ReadOnlyNames)
+		}
 		return summary
 	})
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"lagproof.dev/lagproof/internal/gateway/protocol"
 	"lagproof.dev/lagproof/internal/gateway/sqlscan"
 	"lagproof.dev/lagproof/internal/gateway/wire"
 )
@@ -37,7 +38,15 @@ func (s *session) handleServerInput(source *server) (wasAttached bool) {
 
 func (s *session) forwardResponsesLocked(source *server) {
 	wasResponseIncomplete := s.isResponseIncomplete
+	// Held responses end with a complete message.
+	s.isResponseIncomplete = wasResponseIncomplete && len(source.clientOutput) == 0
 	output, err := s.collectResponsesLocked(source.clientOutput)
+	if err == nil && s.mustHoldResponsesLocked(output) {
+		source.clientOutput, s.isResponseIncomplete, s.proofs.heldSince = output, wasResponseIncomplete, time.Now()
+		s.changed.Broadcast()
+		return
+	}
+	s.proofs.heldSince = time.Time{}
 	if refusal := s.confirmResponsesLocked(output); refusal != nil {
 		s.isResponseIncomplete, err = wasResponseIncomplete, refusal
 	} else if err == nil && s.needsLeftoverCheck && s.canFinishLocked() && !s.server.mustClose {
@@ -59,19 +68,20 @@ func (s *session) confirmResponsesLocked(output []byte) error {
 	if s.endpoint.kind == readEndpoint && s.server.Parameters[sqlscan.DefaultReadOnlySetting] == "off" {
 		return errReadOnlyDisabled
 	}
-	if len(output) == 0 || s.permit == nil || !s.purpose.readsRows() {
+	requirement := s.commits.TakeRequirement()
+	if len(output) == 0 && !s.commits.IsCancelled || s.permit == nil || !s.purpose.readsRows() {
 		return nil
 	}
 	if s.endpoint.kind == readEndpoint {
 		if err := s.confirmReadLocked(); err != nil || !s.server.route.isPrimary() {
 			return err
 		}
-		return s.confirmCommitsLocked()
+		return s.confirmCommitsLocked(requirement)
 	}
 	if err := s.confirmPrimaryLocked(); err != nil {
 		return err
 	}
-	return s.confirmCommitsLocked()
+	return s.confirmCommitsLocked(requirement)
 }
 
 // runConfirmationLocked runs confirm outside the event loop and without the mutex. The transaction stays open meanwhile.
@@ -103,14 +113,14 @@ func (s *session) collectResponsesLocked(output []byte) ([]byte, error) {
 			if !s.trackRowLocked(&frame) {
 				continue
 			}
-			s.commits.hasRows = true
+			s.commits.TrackRow()
 		case wire.CopyData:
 			if isComplete, err := s.types.checkCopyRow(&frame); err != nil {
 				return output, err
 			} else if !isComplete {
 				continue
 			}
-			s.commits.hasRows = true
+			s.commits.TrackRow()
 		case wire.NotificationResponse:
 			// A function of the previous client may have run LISTEN.
 			if s.isPooled {
@@ -173,17 +183,16 @@ func (s *session) trackResponseLocked(frame *wire.Frame) (isForClient bool, err 
 	if frame.Type == wire.CommandComplete && oldest.insertedAssignments.consumeTag(body) {
 		return false, nil
 	}
-	if !oldest.isInjected {
-		s.commits.trackResponse(frame.Type, body)
+	if s.trackCommitLocked(frame, &oldest); !oldest.isInjected {
 		s.observations.ownEpoch.trackResponse(frame.Type, body, oldest.epochChange)
 	}
 	switch frame.Type {
 	case wire.NoticeResponse:
-		if bytes.Contains(body, cancelledCommitField) {
-			s.commits.isCancelled = true
+		isForClient = s.commits.TrackNotice(body) && !oldest.isReset && oldest.proof == protocol.NoProof
+		if s.commits.IsCancelled {
 			return false, errCommitUnconfirmed
 		}
-		return !oldest.isReset, nil
+		return isForClient, nil
 	case wire.ErrorResponse:
 		switch {
 		case bytes.Contains(body, fatalSeverityField):
@@ -214,22 +223,27 @@ func (s *session) trackResponseLocked(frame *wire.Frame) (isForClient bool, err 
 			s.reads.recordSnapshotEnd(oldest.queryCount)
 		}
 	case wire.RowDescription, wire.NoData, wire.ParameterDescription:
-		if frame.Type == wire.ParameterDescription && oldest.parameterTypes != nil {
-			*oldest.parameterTypes = decodeParameterTypes(body)
-		}
-		if frame.Type == wire.RowDescription && !oldest.isInjected {
-			var description pgproto3.RowDescription
-			if err := description.Decode(body); err != nil {
-				return false, err
-			}
-			s.types.recordResultTypes(&description)
-			if err := s.tables.recordDescription(&description, s.server.route.copy); err != nil {
-				return false, err
-			}
-		}
-		if err := s.types.translateDescription(frame, oldest.isInjected); err != nil {
+		if err := s.trackDescriptionLocked(frame, &oldest); err != nil {
 			return false, err
 		}
 	}
 	return s.requests.handleResponse(frame.Type, body), nil
+}
+
+// trackDescriptionLocked handles a RowDescription, NoData or ParameterDescription message. It may replace frame.Bytes.
+func (s *session) trackDescriptionLocked(frame *wire.Frame, oldest *request) error {
+	if frame.Type == wire.ParameterDescription && oldest.parameterTypes != nil {
+		*oldest.parameterTypes = decodeParameterTypes(frame.Body())
+	}
+	if frame.Type == wire.RowDescription && !oldest.isInjected {
+		var description pgproto3.RowDescription
+		if err := description.Decode(frame.Body()); err != nil {
+			return err
+		}
+		s.types.recordResultTypes(&description)
+		if err := s.tables.recordDescription(&description, s.server.route.copy); err != nil {
+			return err
+		}
+	}
+	return s.types.translateDescription(frame, oldest.isInjected)
 }

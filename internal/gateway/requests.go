@@ -5,6 +5,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"lagproof.dev/lagproof/internal/gateway/protocol"
 	"lagproof.dev/lagproof/internal/gateway/wire"
 )
 
@@ -15,6 +16,10 @@ type request struct {
 	isInjected bool
 	// isReset marks a message that prepares a pooled connection for its new client.
 	isReset bool
+	// proof marks the messages of a proof.
+	proof protocol.Proof
+	// hasOnlyRead is protocol.CommitPlanner.HasOnlyRead for a message of the client.
+	hasOnlyRead bool
 	// finish is set if the message changes the prepared statements.
 	finish func(outcome)
 	// resultType receives the response to a Describe.
@@ -73,8 +78,8 @@ type requestQueue struct {
 	isCopying bool
 	// hasIgnoredSync is set from the first Sync that COPY may have ignored until that COPY succeeds. If
 	// COPY fails first, the server may answer the Sync after all.
-	hasIgnoredSync  bool
-	isInTransaction bool
+	hasIgnoredSync                         bool
+	isInTransaction, isInFailedTransaction bool
 	// changeCount is the number of outstanding requests that have a finish function.
 	changeCount int
 }
@@ -174,6 +179,7 @@ func (q *requestQueue) handleResponse(messageType byte, body []byte) (isForClien
 		q.handleError()
 	case wire.ReadyForQuery:
 		q.isInTransaction = len(body) != 1 || body[0] != wire.StatusIdle
+		q.isInFailedTransaction = len(body) == 1 && body[0] == wire.StatusFailed
 		if endsWithReady(oldest.messageType) {
 			q.removeOldest(outcomeSucceeded)
 		} else if q.isEmpty() {

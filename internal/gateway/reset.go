@@ -147,6 +147,7 @@ func (s *session) appendResetLocked(output []byte) []byte {
 		output = appendExecution(output, reuseCheckSQL, attached.fingerprint, seed)
 		commandCount, attached.isShared = commandCount+1, true
 	}
+	attached.proofs.invalidate()
 	attached.resetCommandCount.Store(commandCount)
 	attached.resetSize, attached.outputSinceReset = len(output), resetBuffer(attached.outputSinceReset)
 	attached.lastOwner.Store(s)

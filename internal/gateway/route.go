@@ -246,6 +246,8 @@ func (r *route) buildLogin(client profile, peer *socket.Conn) upstream.Login {
 	options += "-c " + sqlscan.WritePositionSetting + "=unknown "
 	if r.isReadOnly {
 		login.Parameters[sqlscan.DefaultReadOnlySetting] = "on"
+	} else {
+		options += "-c " + reportsWritesSetting + "=on "
 	}
 	login.Parameters["options"] = options + login.Parameters["options"]
 	return login

@@ -44,7 +44,7 @@ type server struct {
 	declaredTypes upstream.DeclaredTypes
 	// resetCommandCount is the number of statements of appendResetLocked that have not succeeded.
 	resetCommandCount atomic.Int32
-	// clientOutput is the write buffer of the handler.
+	// clientOutput is the write buffer of the handler. Between its calls it holds the responses that wait for a proof.
 	clientOutput []byte
 
 	// loginProcessID is the process ID that the client of a successor knows, and otherwise 0.
@@ -65,6 +65,7 @@ type server struct {
 	// outputSinceReset is what was sent during that reset. It starts with the resetSize bytes of appendResetLocked.
 	outputSinceReset []byte
 	resetSize        int
+	proofs           preparedProofs
 	// mustClose is set if the connection may have responses or a signal outstanding.
 	mustClose bool
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"lagproof.dev/lagproof/internal/gateway/pool"
+	"lagproof.dev/lagproof/internal/gateway/protocol"
 	"lagproof.dev/lagproof/internal/gateway/socket"
 	"lagproof.dev/lagproof/internal/gateway/upstream"
 	"lagproof.dev/lagproof/internal/gateway/wire"
@@ -106,7 +107,8 @@ type session struct {
 	isHandlingRequest bool
 	reads             readWatch
 	cancels           cancelState
-	commits           commitWatch
+	commits           protocol.CommitTracker
+	proofs            proofState
 	transactionCount  uint64
 	// fenceLockNumber is the transactionCount at the latest success of lockFenceLocked.
 	fenceLockNumber uint64
@@ -286,7 +288,9 @@ func (s *session) handleServerLoss(lost *server, cause error) {
 	if s.server != lost {
 		return
 	}
-	if !lost.isReused || !errors.Is(cause, errResetFailed) {
+	if !s.proofs.heldSince.IsZero() {
+		s.terminateLocked(errCommitUnconfirmed)
+	} else if !lost.isReused || !errors.Is(cause, errResetFailed) {
 		s.terminateLocked(errServerLost)
 	} else if err := s.resendBatchLocked(); err != nil {
 		s.terminateLocked(err)

@@ -232,6 +232,7 @@ func (s *session) parseSettings(rows [][]string, query settingNames, source *rou
 		}
 	}
 	delete(parsed.values, sqlscan.WritePositionSetting)
+	delete(parsed.values, reportsWritesSetting)
 	stamp := strconv.FormatUint(source.epoch, 10)
 	if parsed.values[sqlscan.EpochSetting] == stamp && query.ownEpoch != stamp && query.ownEpoch != computedEpoch {
 		delete(parsed.values, sqlscan.EpochSetting)

@@ -12,7 +12,9 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/config"
+	"lagproof.dev/lagproof/internal/gateway/coalesce"
 	"lagproof.dev/lagproof/internal/gateway/upstream"
 	"lagproof.dev/lagproof/internal/platform/host"
 	"lagproof.dev/lagproof/internal/topology"
@@ -61,10 +63,12 @@ type shard struct {
 	name     string
 	database string
 	// copies is keyed by site.
-	copies       map[string]*upstream.Copy
-	primary      *endpoint
-	read         *endpoint
-	writeBarrier writeBarrier
+	copies        map[string]*upstream.Copy
+	primary       *endpoint
+	read          *endpoint
+	writeBarriers coalesce.Query[change.Position]
+	// hasUsedLeases is set by each response with rows, and cleared by renewStandbyLeases.
+	hasUsedLeases atomic.Bool
 	// loggedPosition is a position that this site's log reached while the site was the primary.
 	loggedPosition atomic.Uint64
 
@@ -131,6 +135,7 @@ func (s *shard) run(ctx context.Context) {
 			for _, client := range target.listSessions() {
 				client.terminateIfAbandoned()
 				client.finishIdlePreparation()
+				client.terminateIfUnproven()
 			}
 		})
 		runEvery(maintenanceInterval, func() { s.askPeersForPromotion(ctx, target.route.Load()) })
@@ -158,6 +163,10 @@ func (s *shard) run(ctx context.Context) {
 	runEvery(promotionCheckInterval, func() { s.endLeaseAtDisconnection(ctx) })
 	runEvery(serverIdleTimeout, func() { s.forEachRoute((*route).closeUnusedServers) })
 	tasks.Go(func() { s.watchReadConsistency(ctx) })
+	tasks.Go(func() { s.renewStandbyLeases(ctx) })
+	for _, siteCopy := range s.copies {
+		tasks.Go(func() { s.renewCatalogLease(ctx, siteCopy) })
+	}
 	host.RunWithRetry(ctx, s.service.env.Logger.With("shard", s.name), "route gateway clients", s.followTopology)
 	tasks.Wait()
 	s.forEachRoute((*route).close)

@@ -24,7 +24,7 @@ const (
 	channelsSQL   = "SELECT 'channel', name, '', '', '' FROM pg_catalog.pg_listening_channels() AS name"
 	statementsSQL = `SELECT CASE WHEN from_sql THEN 'PREPARE' ELSE 'Parse' END, name, statement,
 			pg_catalog.array_to_string(parameter_types::pg_catalog.oid[], ' '), EXTRACT(epoch FROM prepare_time)::pg_catalog.text
-		FROM pg_catalog.pg_prepared_statement() WHERE name <> '` + internalName + `'
+		FROM pg_catalog.pg_prepared_statement() WHERE NOT pg_catalog.starts_with(name, '` + internalName + `')
 		UNION ALL SELECT 'types', name, pg_catalog.array_to_string(parameter_types, ','), '', ''
 		FROM pg_catalog.pg_prepared_statement() WHERE from_sql`
 	advisoryLockMoveBlocker = "a session advisory lock"

@@ -42,8 +42,7 @@ type statement struct {
 	hasDroppedType bool
 	// generation equals statementTable.generation while the server connection has the statement.
 	generation uint64
-	// summary is nil if the SQL is of no interest.
-	summary *sqlscan.Summary
+	summary    *sqlscan.Summary
 	// isDeferred is set while a placeholder has the statement's name in session mode.
 	isDeferred bool
 }
@@ -257,6 +256,7 @@ func (s *session) forwardRequestLocked(frame *wire.Frame, message *clientMessage
 		sent.epochChange, s.observations.ownEpoch.next = s.observations.ownEpoch.next, nil
 	}
 	table.batch.addMessage(frame, &message.summary)
+	sent.hasOnlyRead = s.proofs.hasOnlyRead
 	sent.queryCount = s.reads.queryCount
 	sent.endsSnapshot = s.reads.trackSnapshotEnd(frame, &message.summary)
 	s.forwardKeepingNameLocked(frame, message, sent)
@@ -266,9 +266,7 @@ func (s *session) forwardRequestLocked(frame *wire.Frame, message *clientMessage
 func (s *session) forwardParseLocked(message *clientMessage) error {
 	name, table := string(message.name), &s.statements
 	created := &statement{definition: string(message.afterName), syntax: s.getSyntaxLocked(), generation: table.generation}
-	if !message.summary.IsEmpty() {
-		created.summary = new(message.summary)
-	}
+	created.summary = new(message.summary)
 	sql, _, _ := wire.CutString(message.afterName)
 	created.hasDateLiteral, created.isCall = sqlscan.MayHaveDateLiteral(sql, created.syntax.hasBackslashEscapes), sqlscan.IsCall(sql)
 	if name != "" && created.hasDateLiteral {

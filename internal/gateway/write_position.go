@@ -3,7 +3,6 @@ package gateway
 import (
 	"context"
 	"fmt"
-	"sync"
 	"time"
 
 	"github.com/jackc/pgerrcode"
@@ -21,14 +20,6 @@ import (
 
 // barrierRepeatInterval is how often a marker that the log lacks is emitted again.
 const barrierRepeatInterval = time.Second
-
-// writeBarrier is the latest attempt to find the end of a shard's log.
-type writeBarrier struct {
-	mutex     sync.Mutex
-	startedAt time.Time
-	position  change.Position
-	err       error
-}
 
 // errEarlyWritePosition refuses a position that would precede the session's own commit.
 var errEarlyWritePosition = newStatementError(pgerrcode.ActiveSQLTransaction,
@@ -48,10 +39,10 @@ func (s *session) assignWritePositionLocked(
 	if err := s.waitUntilLocked(func() bool { return s.requests.isEmpty() || s.requests.isCopying }); err != nil {
 		return nil, err
 	}
-	if s.requests.isCopying || s.commits.hasUncommittedWrite {
+	if s.requests.isCopying || s.commits.HasUncommittedWrite {
 		return errEarlyWritePosition, nil
 	}
-	if s.commits.hasRunQuery {
+	if s.commits.HasRunQuery {
 		// The tag SELECT does not show whether a function or a WITH query has written.
 		var written reply
 		s.injectQueryLocked(messageType, "SELECT WHERE pg_catalog.pg_current_xact_id_if_assigned() IS NOT NULL", &written)
@@ -66,7 +57,7 @@ func (s *session) assignWritePositionLocked(
 	var position change.Position
 	s.socket.Detach()
 	if err := s.runUnlocked(func() (err error) {
-		position, err = s.endpoint.shard.findWritePosition(context.WithoutCancel(s.ctx))
+		position, err = s.endpoint.shard.findWritePosition(s.ctx)
 		return err
 	}); err != nil {
 		return newStatementError(pgerrcode.CannotConnectNow, "cannot determine %s: %v", sqlscan.WritePositionSetting, err), nil
@@ -119,14 +110,7 @@ func (s *shard) findWritePosition(ctx context.Context) (change.Position, error) 
 			return 0, err
 		}
 	}
-	requestedAt, barrier := time.Now(), &s.writeBarrier
-	barrier.mutex.Lock()
-	defer barrier.mutex.Unlock()
-	if !barrier.startedAt.After(requestedAt) {
-		barrier.startedAt = time.Now()
-		barrier.position, barrier.err = s.emitBarrier(ctx)
-	}
-	return barrier.position, barrier.err
+	return s.writeBarriers.Run(ctx, s.emitBarrier)
 }
 
 func (s *shard) emitBarrier(ctx context.Context) (change.Position, error) {

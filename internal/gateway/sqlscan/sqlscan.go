@@ -92,6 +92,8 @@ const (
 // Summary is the result of Scan.
 type Summary struct {
 	Flags Flags
+	// Effects is the result of FindEffects, which Scan does not call.
+	Effects Effects
 	// Feature names a use of session state other than settings, or is empty.
 	Feature string
 	// Epoch is the constant that AssignsEpoch refers to, or empty if that is an expression.
@@ -119,7 +121,7 @@ func (s *Summary) DependsOnParameters() bool {
 	return len(s.NameParameters)+len(s.DefinitionParameters)+len(s.LocalParameters) > 0
 }
 
-// IsEmpty reports whether the SQL is of no interest to the gateway.
+// IsEmpty reports whether the SQL has neither a flag nor a feature.
 func (s *Summary) IsEmpty() bool { return s.Flags == 0 && s.Feature == "" }
 
 // Scan summarizes sql. hasBackslashEscapes selects standard_conforming_strings = off.

@@ -11,9 +11,9 @@ import (
 )
 
 const (
+	emitMessageSQL = "pg_logical_emit_message(true, 'lagproof.gateway', '')"
 	// synchronousCommitSQL returns once the synchronous standby holds every earlier commit.
-	synchronousCommitSQL = "SELECT set_config('synchronous_commit', 'on', true), pg_logical_emit_message(true, " +
-		"'lagproof.gateway', '')"
+	synchronousCommitSQL = "SELECT set_config('synchronous_commit', 'on', true), " + emitMessageSQL
 )
 
 // Requirement is what a server must satisfy before it receives a client connection.
@@ -34,6 +34,9 @@ func (c *Copy) admitServer(ctx context.Context, current *monitor, requirement Re
 	}
 	if err := current.checkConfirmation(ctx); err != nil {
 		return err
+	}
+	if time.Since(c.promotionSeenAt) < StandbyLeaseDuration {
+		return fmt.Errorf("server %s was just promoted, and another gateway may still read its predecessor", current.run.host.address)
 	}
 	if requirement.Epoch == 0 || requirement.Epoch == current.acceptedEpoch {
 		return nil

@@ -4,22 +4,23 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"sync"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5"
 
 	"lagproof.dev/lagproof/internal/change"
+	"lagproof.dev/lagproof/internal/gateway/coalesce"
+	"lagproof.dev/lagproof/internal/gateway/wire"
+	"lagproof.dev/lagproof/internal/pg/postgres"
 	platformhost "lagproof.dev/lagproof/internal/platform/host"
 	"lagproof.dev/lagproof/internal/schema/control"
 )
 
 const (
-	// waitEventTimeout bounds the delay that ReadActivity adds to a cancel request.
-	waitEventTimeout = time.Second
-	// flushPollMaxAge is how long an empty synchronous_standby_names, or a standby that has caught up, is trusted.
-	flushPollMaxAge = time.Second
+	// StandbyLeaseDuration is how long an empty synchronous_standby_names, or a standby that has caught up, is trusted.
+	StandbyLeaseDuration = time.Second
 	// maxFlushPollInterval bounds the delay between two polls for one caller, which grows with its wait.
 	maxFlushPollInterval = 50 * time.Millisecond
 	// captureSQL returns the fields of captureState. Every copy has 16 publications.
@@ -27,6 +28,9 @@ const (
 		(SELECT count(*) >= 16 FROM pg_publication WHERE pubname ~ '` + control.PublicationPattern + `'),
 		EXISTS (SELECT FROM pg_get_replication_slots() JOIN pg_database ON pg_database.oid = datoid
 			WHERE datname = current_database() AND starts_with(slot_name, '` + control.SlotPrefix + `'))`
+	// forceFlushSQL makes its transaction flush every earlier asynchronous commit, without a wait for the standby.
+	forceFlushSQL = `SELECT set_config('synchronous_commit', 'local', true), ` + emitMessageSQL + `
+		WHERE pg_current_wal_flush_lsn() < pg_current_wal_insert_lsn() AND current_setting('synchronous_standby_names') <> ''`
 )
 
 // ErrUnpublished reports that a commit may reach no log.
@@ -39,127 +43,120 @@ type captureState struct {
 	hasPublications, hasSlot bool
 }
 
-// flushPoll is one read of the WAL locations of a server and its synchronous standbys. It is immutable once done is
-// closed.
+// flushPoll is one read of the WAL locations of a server and its synchronous standbys. It is immutable once returned.
 type flushPoll struct {
-	run  serverRun
-	done chan struct{}
-
+	run                       serverRun
 	startedAt                 time.Time
 	flushedLSN, replicatedLSN change.LSN
 	hasStandby                bool
 	capture                   captureState
-	err                       error
 }
 
 // flushPoller shares each flushPoll among the sessions that requested it before it started.
 type flushPoller struct {
-	// runningMutex is held during a poll.
-	runningMutex sync.Mutex
-	latest       atomic.Pointer[flushPoll]
-	// confirmed is a poll whose flushedLSN the standbys have reached.
-	confirmed atomic.Pointer[flushPoll]
-
-	mutex sync.Mutex
-	// pending has not started, or is nil.
-	pending *flushPoll
-}
-
-// HasNoSynchronousStandby reports whether the connection's server is known to commit without a standby.
-func (c *Connection) HasNoSynchronousStandby() bool {
-	poll := c.source.flushes.latest.Load()
-	return poll.isRecent(c.run) && poll.err == nil && !poll.hasStandby
+	// A request of polls is true if forceFlushSQL must precede the poll.
+	polls coalesce.Group[bool, *flushPoll]
+	// lease is a poll whose flushedLSN the standbys have reached, or nil.
+	lease atomic.Pointer[flushPoll]
 }
 
 // IsMigrationRunning reports whether the commits of the connection must reach the log.
 func (c *Connection) IsMigrationRunning() bool { return c.source.isMigrationRunning() }
 
-// HasRecentConfirmation reports whether a recent call of ConfirmCommits has succeeded for the connection's server.
-func (c *Connection) HasRecentConfirmation() bool {
-	return c.source.flushes.confirmed.Load().isRecent(c.run)
-}
-
-func (p *flushPoll) isRecent(run serverRun) bool {
-	return p != nil && p.run == run && time.Since(p.startedAt) < flushPollMaxAge
-}
-
 // ConfirmCommits waits until the synchronous standbys hold every commit that the connection's server had flushed at
-// the call. During a migration, it fails if a restore is replacing the database.
-func (c *Connection) ConfirmCommits(ctx context.Context) error {
+// the call, and with mustFlush also the asynchronous ones. During a migration, it fails if a restore is replacing the
+// database.
+func (c *Connection) ConfirmCommits(ctx context.Context, mustFlush bool) error {
+	return c.source.confirmCommits(ctx, c.run, mustFlush, c.IsObsolete)
+}
+
+// RenewStandbyLease is ConfirmCommits for the monitored server.
+func (c *Copy) RenewStandbyLease(ctx context.Context) error {
+	run := c.monitoredRun.Load()
+	if run == nil {
+		return errOtherServer
+	}
+	ctx, cancel := context.WithTimeout(ctx, StandbyLeaseDuration)
+	defer cancel()
+	return c.confirmCommits(ctx, *run, false, func() bool { return *c.monitoredRun.Load() != *run })
+}
+
+func (c *Copy) confirmCommits(ctx context.Context, run serverRun, mustFlush bool, isObsolete func() bool) error {
 	var first *flushPoll
 	isUnpublished := false
-	getCause := func(err error) error {
-		if isUnpublished {
-			return ErrUnpublished
-		}
-		return err
-	}
 	for startTime := time.Now(); ; {
-		poll := c.requestFlushPoll(context.WithoutCancel(ctx))
-		select {
-		case <-poll.done:
-		case <-ctx.Done():
-			return getCause(ctx.Err())
-		}
+		poll, err := c.pollLocations(ctx, run, mustFlush && first == nil)
 		delay := maxFlushPollInterval
-		if poll.err == nil {
+		if err == nil {
 			// The monitor marks the earlier connections as obsolete before it stores another OID.
-			if known := c.source.fenceOID.Load(); known != 0 && poll.capture.fenceOID != 0 &&
-				(known != poll.capture.fenceOID || c.IsObsolete()) {
+			if known := c.fenceOID.Load(); known != 0 && poll.capture.fenceOID != 0 &&
+				(known != poll.capture.fenceOID || isObsolete()) {
 				return errOtherServer
 			}
 			// The gateway may learn a little later that the migration has ended.
-			isUnpublished = (isUnpublished || poll.capture.hasSlot) && !poll.capture.hasPublications && c.IsMigrationRunning()
+			isUnpublished = (isUnpublished || poll.capture.hasSlot) && !poll.capture.hasPublications && c.isMigrationRunning()
 			if first = cmp.Or(first, poll); poll.replicatedLSN >= first.flushedLSN && !isUnpublished {
-				c.source.flushes.confirmed.Store(first)
+				c.flushes.extendLease(first)
 				return nil
 			}
 			delay = min(delay, time.Since(startTime)/8)
 		}
-		if errors.Is(poll.err, errOtherServer) || c.IsObsolete() {
+		if errors.Is(err, errOtherServer) || isObsolete() {
 			return errOtherServer
 		}
-		if err := platformhost.Sleep(ctx, delay); err != nil {
-			return getCause(errors.Join(err, poll.err))
+		if sleepErr := platformhost.Sleep(ctx, delay); sleepErr != nil && isUnpublished {
+			return ErrUnpublished
+		} else if sleepErr != nil {
+			return errors.Join(sleepErr, err)
 		}
 	}
 }
 
-// requestFlushPoll returns a poll of the connection's server that starts after the call.
-func (c *Connection) requestFlushPoll(ctx context.Context) *flushPoll {
-	poller := &c.source.flushes
-	poller.mutex.Lock()
-	defer poller.mutex.Unlock()
-	if poller.pending != nil && poller.pending.run == c.run {
-		return poller.pending
+func (p *flushPoller) extendLease(confirmed *flushPoll) {
+	if current := p.lease.Load(); current == nil || current.startedAt.Before(confirmed.startedAt) {
+		p.lease.CompareAndSwap(current, confirmed)
 	}
-	poll := &flushPoll{run: c.run, done: make(chan struct{})}
-	poller.pending = poll
-	go func() {
-		poller.runningMutex.Lock()
-		defer poller.runningMutex.Unlock()
-		poller.mutex.Lock()
-		if poller.pending == poll {
-			poller.pending = nil
-		}
-		poller.mutex.Unlock()
-		poll.startedAt = time.Now()
-		poll.err = c.source.readConnection.runQueries(ctx, c.source, poll.run, poll.readLocations)
-		poller.latest.Store(poll)
-		close(poll.done)
-	}()
-	return poll
 }
 
-func (p *flushPoll) readLocations(ctx context.Context, connection *pgx.Conn) error {
+// pollLocations returns a poll of run that starts after the call.
+func (c *Copy) pollLocations(ctx context.Context, run serverRun, mustFlush bool) (*flushPoll, error) {
+	for {
+		poll, err := c.flushes.polls.Run(ctx, mustFlush, func(ctx context.Context, requests []bool) (*flushPoll, error) {
+			poll := &flushPoll{run: run, startedAt: time.Now()}
+			err := c.readConnection.runQueries(ctx, c, run, func(ctx context.Context, connection *pgx.Conn) error {
+				return poll.readLocations(ctx, connection, slices.Contains(requests, true))
+			})
+			// A standby that has disconnected may have been promoted.
+			if lease := c.flushes.lease.Load(); err == nil && poll.hasStandby && lease != nil &&
+				(poll.replicatedLSN == 0 || !lease.hasStandby) {
+				c.flushes.lease.Store(nil)
+			}
+			return poll, err
+		})
+		// After a failover, the shared poll may have gone to another server.
+		if poll == nil || poll.run == run {
+			return poll, err
+		}
+	}
+}
+
+func (p *flushPoll) readLocations(ctx context.Context, connection *pgx.Conn, mustFlush bool) error {
 	var standbys control.Standbys
 	var batch pgx.Batch
+	if mustFlush {
+		batch.Queue("BEGIN")
+		batch.Queue(forceFlushSQL)
+		batch.Queue("COMMIT")
+	}
 	control.QueueStandbys(&batch, &standbys)
 	batch.Queue(captureSQL).QueryRow(func(row pgx.Row) error {
 		return row.Scan(&p.capture.fenceOID, &p.capture.hasPublications, &p.capture.hasSlot)
 	})
 	err := connection.SendBatch(ctx, &batch).Close()
 	if err != nil {
+		if connection.PgConn().TxStatus() != wire.StatusIdle {
+			postgres.Close(connection)
+		}
 		return err
 	}
 	p.flushedLSN, p.hasStandby = standbys.GetFlushedLSN(), standbys.GetRequiredCount() > 0
@@ -178,26 +175,4 @@ func (c *Copy) RunWrites(ctx context.Context, write func(context.Context, *pgx.C
 		return err
 	}
 	return c.writeConnection.runQueries(ctx, c, *c.monitoredRun.Load(), write)
-}
-
-// Activity is what a backend is known to do.
-type Activity struct {
-	IsWaitingForStandby bool
-	// IsExecuting is set if it has worked on one message for some time, and so would not discard a cancel request.
-	IsExecuting bool
-}
-
-// ReadActivity returns the zero value if the activity of the connection's backend is unknown.
-func (c *Connection) ReadActivity(ctx context.Context) (activity Activity) {
-	ctx, cancel := context.WithTimeout(ctx, waitEventTimeout)
-	defer cancel()
-	if c.source.RunQueries(ctx, func(ctx context.Context, connection *pgx.Conn) error {
-		return connection.QueryRow(ctx, `
-			SELECT count(*) FILTER (WHERE wait_event = 'SyncRep') > 0, count(*) FILTER (WHERE state = 'active'
-				AND wait_event IS DISTINCT FROM 'ClientRead' AND state_change < clock_timestamp() - interval '20ms') > 0
-			FROM pg_stat_get_activity($1)`, c.Key.ProcessID).Scan(&activity.IsWaitingForStandby, &activity.IsExecuting)
-	}) != nil {
-		return Activity{}
-	}
-	return activity
 }

@@ -73,6 +73,8 @@ type Copy struct {
 	monitorLock chan struct{}
 	monitor     *monitor
 	fenceOID    atomic.Uint32
+	// promotionSeenAt is when the monitor last moved to a promoted standby. monitorLock guards it.
+	promotionSeenAt time.Time
 	// monitoredRun is the server of the latest monitor, and interruptMonitor cancels the latest operation under
 	// monitorLock.
 	monitoredRun     atomic.Pointer[serverRun]
@@ -85,10 +87,11 @@ type Copy struct {
 	settingNames    sharedRead[[]string]
 	functionEffects sharedRead[*FunctionEffects]
 	lockHolders     sharedRead[[]uint32]
-	roles           batchedRead[Role]
-	accessRules     batchedRead[[][]accessRule]
+	roles           roleRead[Role]
+	accessRules     roleRead[[][]accessRule]
 	loadedRules     atomic.Pointer[loadedRules]
 	flushes         flushPoller
+	catalogLease    atomic.Pointer[CatalogLease]
 	resyncs         resyncCounter
 	// Only the queries of writeConnection can wait for the synchronous standby.
 	readConnection, writeConnection sideConnection
@@ -134,6 +137,13 @@ func (c *Copy) IsInUse() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return len(c.connections) > 0 || c.lastError != nil
+}
+
+// HasConnections reports whether the copy has client connections.
+func (c *Copy) HasConnections() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return len(c.connections) > 0
 }
 
 // Check confirms that the server responds. If another host has become the primary, it closes the client
@@ -214,6 +224,9 @@ func (c *Copy) tryMonitorLocked(ctx context.Context, use func(context.Context, *
 		}
 		if previous := c.monitoredRun.Swap(&c.monitor.run); previous != nil && *previous != c.monitor.run {
 			c.fenceOID.Store(0)
+			if c.monitor.run.supersedes(*previous) {
+				c.promotionSeenAt = time.Now()
+			}
 		}
 		c.closeConnections(func(run serverRun) bool { return run != c.monitor.run })
 		c.monitor.latestEpoch = c.findLatestEpoch(context.WithoutCancel(ctx))

@@ -37,6 +37,10 @@ const (
 		SELECT FROM (SELECT ev_action::text FROM pg_rewrite WHERE oid >= 16384
 			UNION ALL SELECT concat(polqual, polwithcheck) FROM pg_policy) AS object (tree)
 		WHERE tree ~ (SELECT concat(':funcid (', string_agg(oid::text, '|'), ') ') FROM pg_proc WHERE proname ~ '^pg_(try_)?advisory_lock'))`
+	// readOnlyNamesSQL returns the keywords and the names of the functions that are not volatile, or are known not to write.
+	readOnlyNamesSQL = `SELECT word FROM pg_get_keywords() UNION SELECT proname FROM pg_proc
+		EXCEPT SELECT proname FROM pg_proc WHERE provolatile = 'v' AND NOT (oid < 16384 AND proname ~ ('^(random.*|gen_random_uuid|'
+			'uuidv.|clock_timestamp|timeofday|currval|lastval|set_config|pg_sleep.*|pg_.*advisory_.*|pg_.*_size|pg_is_in_recovery)$'))`
 	// dependenciesSQL returns each relation with the functions and views that its use can run, and whether only a write does.
 	dependenciesSQL = `
 		SELECT DISTINCT relation.relname, is_write, proname IS NOT NULL, coalesce(proname, used.relname)
@@ -59,6 +63,10 @@ const (
 type FunctionEffects struct {
 	version           string
 	TakesSessionLocks bool
+	// Deallocates is set if a function may deallocate prepared statements.
+	Deallocates bool
+	// ReadOnlyNames suits sqlscan.FindEffects.
+	ReadOnlyNames map[string]bool
 	// SettingNames lists the custom settings that they assign.
 	SettingNames []string
 	// Flags holds sqlscan.Body.Flags for each function or relation whose use can run a function that has any.
@@ -78,7 +86,7 @@ func (c *Copy) ReadFunctionEffects(ctx context.Context, notBefore time.Time, isP
 	effects, _ = c.functionEffects.getSince(notBefore, func(previous *FunctionEffects) (*FunctionEffects, error) {
 		next := &FunctionEffects{
 			Flags: map[sqlscan.Reference]sqlscan.Flags{}, Forwardings: map[string][]sqlscan.Forwarding{},
-			declarations: map[sqlscan.DeclaredType]string{},
+			declarations: map[sqlscan.DeclaredType]string{}, ReadOnlyNames: map[string]bool{},
 		}
 		err = c.RunQueries(ctx, func(ctx context.Context, connection *pgx.Conn) error {
 			return connection.QueryRow(ctx, functionsVersionSQL).Scan(&next.version)
@@ -114,6 +122,13 @@ func (e *FunctionEffects) readFunctions(ctx context.Context, connection *pgx.Con
 	}
 	var signature sqlscan.Signature
 	var text string
+	rows, _ := connection.Query(ctx, readOnlyNamesSQL)
+	if _, err := pgx.ForEachRow(rows, []any{&text}, func() error {
+		e.ReadOnlyNames[text] = true
+		return nil
+	}); err != nil {
+		return err
+	}
 	var usesSearchPath bool
 	bodies := map[sqlscan.Reference][]string{}
 	addBody := func(owner sqlscan.Reference, signature sqlscan.Signature) {
@@ -121,13 +136,14 @@ func (e *FunctionEffects) readFunctions(ctx context.Context, connection *pgx.Con
 		if body.MayAssignSetting {
 			body.Flags |= sqlscan.RunsAssignment
 		}
+		e.Deallocates = e.Deallocates || strings.Contains(strings.ToLower(text), "deallocate")
 		e.TakesSessionLocks = e.TakesSessionLocks || body.TakesSessionLock
 		e.SettingNames, bodies[owner] = append(e.SettingNames, body.SettingNames...), append(bodies[owner], text)
 		if e.addFlags(owner, body.Flags); len(body.Forwardings) > 0 {
 			e.Forwardings[owner.Name] = append(e.Forwardings[owner.Name], body.Forwardings...)
 		}
 	}
-	rows, _ := connection.Query(ctx, functionsSQL)
+	rows, _ = connection.Query(ctx, functionsSQL)
 	if _, err := pgx.ForEachRow(rows, []any{&signature.Name, &text, &signature.ArgumentNames, &signature.HasModes, &usesSearchPath}, func() error {
 		if addBody(sqlscan.Reference{Kind: sqlscan.Call, Name: signature.Name}, signature); usesSearchPath {
 			e.addDeclarations(signature.Name, text)

@@ -31,10 +31,10 @@ func (c *Copy) HasUnreachableHost() bool {
 	})
 }
 
-// IsKnownAsynchronous reports whether the latest poll, of any age, found no synchronous standby.
+// IsKnownAsynchronous reports whether the latest lease, of any age, found no synchronous standby.
 func (c *Copy) IsKnownAsynchronous() bool {
-	poll := c.flushes.latest.Load()
-	return poll != nil && poll.err == nil && !poll.hasStandby
+	poll := c.flushes.lease.Load()
+	return poll != nil && !poll.hasStandby
 }
 
 // RecordPrimaryServer leaves the monitored server if reported has superseded it.

@@ -1,40 +1,41 @@
 package upstream
 
 import (
+	"cmp"
 	"context"
-	"sync"
-	"time"
 
 	"github.com/jackc/pgx/v5"
 
+	"lagproof.dev/lagproof/internal/gateway/coalesce"
 	"lagproof.dev/lagproof/internal/schema/control"
 )
 
-// resyncCounter shares each read of lagproof.resync_count among the sessions that requested it before it started.
+// resyncCounter reads lagproof.resync_count.
 type resyncCounter struct {
-	mutex  sync.Mutex
+	reads  coalesce.Query[resyncCount]
 	reader control.ResyncCountReader
-	// latest and err are the result of the last query, which went to run.
-	latest observed[int64]
-	err    error
-	run    serverRun
+}
+
+type resyncCount struct {
+	run   serverRun
+	value int64
 }
 
 // ReadResyncCount returns lagproof.resync_count of the connection's server, as of a time after the call.
 func (c *Connection) ReadResyncCount(ctx context.Context) (int64, error) {
-	counter, requestedAt := &c.source.resyncs, time.Now()
-	counter.mutex.Lock()
-	defer counter.mutex.Unlock()
-	if counter.run != c.run || !counter.latest.startedAt.After(requestedAt) {
-		counter.run, counter.latest.startedAt = c.run, time.Now()
-		// Other sessions share the result, so the end of this one must not fail it.
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), monitorTimeout)
-		defer cancel()
-		readCount := func(ctx context.Context, connection *pgx.Conn) (err error) {
-			counter.latest.value, err = counter.reader.ReadCount(ctx, connection)
-			return err
+	counter := &c.source.resyncs
+	for {
+		count, err := counter.reads.Run(ctx, func(ctx context.Context) (resyncCount, error) {
+			count := resyncCount{run: c.run}
+			err := c.source.readConnection.runQueries(ctx, c.source, c.run, func(ctx context.Context, connection *pgx.Conn) (err error) {
+				count.value, err = counter.reader.ReadCount(ctx, connection)
+				return err
+			})
+			return count, err
+		})
+		// After a failover, the shared query may have gone to another server.
+		if count.run == c.run || ctx.Err() != nil {
+			return count.value, cmp.Or(err, ctx.Err())
 		}
-		counter.err = c.source.readConnection.runQueries(ctx, c.source, c.run, readCount)
 	}
-	return counter.latest.value, counter.err
 }

@@ -65,6 +65,8 @@ var (
 	slotGateSQL string
 	//go:embed sql/replay.sql
 	replaySQL string
+	//go:embed sql/gateway_leases.sql
+	gatewayLeasesSQL string
 	//go:embed sql/missed.sql
 	missedSQL string
 )
@@ -87,7 +89,7 @@ func BuildInstallSQL() string {
 		buildTableStatesFunction(), statementSQL, ownerSQL, relinkSQL, pinnedFunctionsSQL, definitionsSQL, staleViewsSQL,
 		reconcileSQL, deferredSQL, isolationSQL, editSQL, sideEffectsSQL, resendSQL, keptRowsSQL, generatedNamesSQL,
 		indexBuildsSQL, primaryOnlySQL, stoppedSequencesSQL, captureSQL, droppedObjectsSQL, replaySQL, partialCopySQL,
-		missedSQL, slotGateSQL,
+		missedSQL, gatewayLeasesSQL, slotGateSQL,
 	}, "\n"))
 }
 
