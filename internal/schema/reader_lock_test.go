@@ -12,6 +12,7 @@ import (
 	"lagproof.dev/lagproof/internal/pg/catalog"
 	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/internal/pg/snapshot"
+	"lagproof.dev/lagproof/internal/schema"
 )
 
 // The planner evaluates record_role, because it is immutable and has no argument.
@@ -69,6 +70,38 @@ func TestCodeThatAnOwnerAddsDuringAReadNeverRunsAsTheReadersRole(t *testing.T) {
 		}
 	}
 	require.Empty(t, m.queryTarget(t, failureErrorsSQL))
+}
+
+func TestStandbyReplaysNewCodeOnlyAfterItsReads(t *testing.T) {
+	t.Parallel()
+	m := newMigration(t, newCodeSchemaSQL+`; SET ROLE depot;
+		CREATE OR REPLACE FUNCTION depot.record_role() RETURNS int LANGUAGE plpgsql IMMUTABLE AS $$ BEGIN
+			IF current_user <> 'depot' THEN RAISE 'the function runs as %', current_user; END IF;
+			RETURN 1;
+		END $$`)
+	callEndpoint(t, m.source, schema.InstallEndpoint)
+	standby := m.sourceServer.StartStandby(t)
+	connection, owner := pgtest.Connect(t, standby.DSN()), pgtest.Connect(t, m.sourceServer.DSN())
+	mustExecute(t, owner, "SET ROLE depot")
+	for name, statement := range map[string]string{
+		"indexed":   "CREATE INDEX ON depot.indexed ((length(id) + depot.record_role()))",
+		"converted": "CREATE INDEX CONCURRENTLY ON depot.converted (id) WHERE depot.record_role() = 1",
+		"analyzed":  "CREATE STATISTICS depot.lengths ON (length(id) + depot.record_role()) FROM depot.analyzed",
+		"checked":   "ALTER DOMAIN depot.code ADD CHECK (depot.record_role() = 1)",
+	} {
+		waitForReplay := func(condition string) {
+			lsn := pgtest.QueryValue[string](t, m.sourceServer.DSN(), "SELECT pg_current_wal_flush_lsn()::text")
+			require.NoError(t, standby.WaitUntil(t.Context(), "pg_last_wal_replay_lsn() >= '"+lsn+"' OR "+condition))
+		}
+		waitForReplay("false")
+		table, err := catalog.LoadTable(t.Context(), connection, change.TableName{Schema: "depot", Table: name})
+		require.NoError(t, err)
+		require.NoError(t, snapshot.Read(t.Context(), connection, table, func(reader *snapshot.Reader) error {
+			mustExecute(t, owner, statement)
+			waitForReplay("EXISTS (SELECT FROM pg_locks WHERE NOT granted)")
+			return reader.ReadKeys(t.Context(), []snapshot.Key{{"new"}}, func([]change.Value) error { return nil })
+		}), name)
+	}
 }
 
 func TestIndexBuildersExcludeReadersButNotEachOther(t *testing.T) {

@@ -61,6 +61,10 @@ func ReadExported(
 		BEGIN ISOLATION LEVEL REPEATABLE READ;
 		SET LOCAL enable_seqscan = off; SET LOCAL enable_indexonlyscan = off; SET LOCAL max_parallel_workers_per_gather = 0`}
 	lockSQL := "LOCK TABLE ONLY " + table.Name.SQL() + " IN ACCESS SHARE MODE"
+	if conn.PgConn().ParameterStatus("in_hot_standby") == "on" {
+		// See lagproof.exclude_standby_readers. Replay locks the table first too.
+		lockSQL += "; LOCK TABLE lagproof.standby_reader_lock IN ACCESS SHARE MODE"
+	}
 	if snapshotName != "" {
 		// Behind DDL that waits for the exporting transaction, the lock would be a deadlock that the server cannot
 		// detect.

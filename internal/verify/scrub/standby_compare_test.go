@@ -23,7 +23,7 @@ func TestStandbyComparisonFindsDamageButNoneInLag(t *testing.T) {
 	t.Parallel()
 	leader := pgtest.Start(t)
 	standby := leader.StartStandby(t)
-	pgtest.Exec(t, leader.DSN(), `
+	pgtest.Exec(t, leader.DSN(), control.GetInstallSQL(control.StatePrimary)+ddl.BuildInstallSQL()+`
 		CREATE TABLE item (id integer, stored text);
 		INSERT INTO item SELECT n, 'label ' || n || '.' FROM generate_series(1, 300) AS n`)
 	comparer := &pageComparer{leader: pgtest.Connect(t, leader.DSN()), reportWait: func(time.Duration) {}}

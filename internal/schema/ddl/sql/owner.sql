@@ -304,3 +304,32 @@ BEGIN
         END LOOP;
     END LOOP;
 END $function$;
+
+-- A standby replays no advisory lock, so its readers lock this view before their snapshot. pg_dump locks no view.
+CREATE OR REPLACE VIEW lagproof.standby_reader_lock AS SELECT;
+
+-- Makes each standby end its reads before it replays a commit that may give a table user code. It runs at the commit, so that such
+-- transactions do not exclude each other until then.
+CREATE OR REPLACE FUNCTION lagproof.exclude_standby_readers()
+RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $function$
+BEGIN
+    IF NEW.payload ->> 'tag' <> 'CREATE INDEX' OR EXISTS (
+        SELECT FROM pg_index WHERE (indexprs IS NOT NULL OR indpred IS NOT NULL) AND age(xmin) <= 0
+            AND EXISTS (SELECT FROM lagproof.list_user_functions(indrelid))
+    ) THEN
+        LOCK TABLE lagproof.standby_reader_lock IN ACCESS EXCLUSIVE MODE;
+    END IF;
+    RETURN NULL;
+END $function$;
+
+DO $block$
+BEGIN
+    IF NOT EXISTS (
+        SELECT FROM pg_catalog.pg_trigger WHERE tgrelid = 'lagproof.ddl_history'::pg_catalog.regclass AND tgname = 'exclude_standby_readers'
+    ) THEN
+        CREATE CONSTRAINT TRIGGER exclude_standby_readers AFTER INSERT ON lagproof.ddl_history INITIALLY DEFERRED FOR EACH ROW
+        WHEN (NEW.payload ->> 'tag' IN ('CREATE INDEX', 'CREATE STATISTICS', 'ALTER DOMAIN', 'CREATE CAST') AND NEW.payload ->> 'is_superuser' = 'false')
+        EXECUTE FUNCTION lagproof.exclude_standby_readers();
+        ALTER TABLE lagproof.ddl_history ENABLE ALWAYS TRIGGER exclude_standby_readers;
+    END IF;
+END $block$;
