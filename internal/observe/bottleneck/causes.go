@@ -48,7 +48,7 @@ func newLinkBottleneck(name stage.Name, site string) *Bottleneck {
 }
 
 // newBottleneck names the largest use of the profile of a stage that runs on node. copySite is that of the copy which
-// the stage delays.
+// the stage delays. It returns nil if the stage was idle.
 func newBottleneck(p profile, node Node, copySite string) *Bottleneck {
 	largest, meanCount := p.findLargestUse()
 	result := &Bottleneck{Stage: p.stage, WaitEvent: p.waitEvents[largest]}
@@ -61,6 +61,9 @@ func newBottleneck(p profile, node Node, copySite string) *Bottleneck {
 		return result
 	}
 	switch activity := largest.activity; {
+	// An idle capture that is behind can only be waiting for its backends.
+	case meanCount < minBusyCount && p.stage != stage.Capture:
+		return nil
 	case meanCount < minBusyCount || activity == stage.WaitDatabase:
 		return describe(CauseDatabase, "waits for "+server+", whose backends show no work",
 			"check that server, and its round trip from node "+node.Name)

@@ -3,8 +3,11 @@ package estimate
 import (
 	"context"
 	"crypto/rand"
-	"errors"
+	"slices"
+	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"lagproof.dev/lagproof/internal/platform/rpc"
 )
@@ -15,9 +18,12 @@ const (
 	// randomBytesEndpoint streams maxMessageCount incompressible messages.
 	randomBytesEndpoint rpc.StreamEndpoint[rpc.Empty] = "/estimate/random-bytes"
 
-	messageSize     = 16 << 10
-	maxMessageCount = 8192
-	linkTimeout     = 2 * time.Second
+	messageSize     = 8 << 10
+	maxMessageCount = 4096
+	// streamCount lifts the limit of one TCP window, as the striping of the log does. A striped stream would not count
+	// the bytes that wait for an earlier chunk.
+	streamCount = 4
+	linkTimeout = 2 * time.Second
 )
 
 func sendRandomBytes(_ context.Context, _ rpc.Empty, send func([]byte) error) error {
@@ -33,16 +39,25 @@ func (s sampler) measureLink(ctx context.Context, site string) (int64, error) {
 	sender, _ := s.env.Config.FindAgent(s.env.Node.Shard, site)
 	ctx, cancel := context.WithTimeout(ctx, linkTimeout)
 	defer cancel()
+	var mutex sync.Mutex
 	var arrivalTimes []time.Time
-	err := randomBytesEndpoint.ReceiveStriped(ctx, s.env.Client, sender, rpc.Empty{}, func([]byte) error {
-		arrivalTimes = append(arrivalTimes, time.Now())
-		return nil
-	})
-	// The first half includes TCP's slow start.
-	arrivalTimes = arrivalTimes[len(arrivalTimes)/2:]
-	if len(arrivalTimes) < 2 || err != nil && !errors.Is(ctx.Err(), context.DeadlineExceeded) {
+	var streams errgroup.Group
+	startTime := time.Now()
+	for range streamCount {
+		streams.Go(func() error {
+			return randomBytesEndpoint.Receive(ctx, s.env.Client, sender, rpc.Empty{}, func([]byte) error {
+				mutex.Lock()
+				defer mutex.Unlock()
+				arrivalTimes = append(arrivalTimes, time.Now())
+				return nil
+			})
+		})
+	}
+	if err := streams.Wait(); err != nil && (ctx.Err() == nil || len(arrivalTimes) == 0) {
 		return 0, err
 	}
-	lastIndex := len(arrivalTimes) - 1
-	return int64(float64(lastIndex*messageSize) / arrivalTimes[lastIndex].Sub(arrivalTimes[0]).Seconds()), nil
+	// The first half includes the handshakes and TCP's slow start.
+	halfDuration := time.Since(startTime) / 2
+	earlyCount, _ := slices.BinarySearchFunc(arrivalTimes, startTime.Add(halfDuration), time.Time.Compare)
+	return int64(float64((len(arrivalTimes)-earlyCount)*messageSize) / halfDuration.Seconds()), nil
 }

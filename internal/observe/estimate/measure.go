@@ -30,7 +30,7 @@ func RegisterEndpoints(env *host.Environment) {
 	changesEndpoint.Handle(env.Server, sampler{env}.measureChanges)
 	writesEndpoint.Handle(env.Server, sampler{env}.measureWrites)
 	linkEndpoint.Handle(env.Server, sampler{env}.measureLink)
-	randomBytesEndpoint.HandleStriped(env.Server, sendRandomBytes)
+	randomBytesEndpoint.Handle(env.Server, sendRandomBytes)
 }
 
 // openConnections returns connections with short timeouts. closeAll is needed after an error too.
