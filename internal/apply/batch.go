@@ -89,7 +89,7 @@ func (p *Pipeline) writeBatch(current *batch, earlierBatches []*predecessor) (er
 	if err != nil {
 		return err
 	}
-	if err := p.recordMoves(current.session, &current.changes); err != nil {
+	if err := p.reportToCopy(current.session, &current.changes); err != nil {
 		return err
 	}
 	return p.commitTransaction(current.session, commit)
@@ -223,25 +223,6 @@ func (p *Pipeline) waitForCommits(current *batch, batches []*predecessor, rollba
 	case <-p.ctx.Done():
 		return p.ctx.Err()
 	}
-}
-
-func (p *Pipeline) recordMoves(writer *session, changes *changeSet) error {
-	if p.options.PartialCopy == nil {
-		return nil
-	}
-	var moves []Move
-	for _, next := range changes.changes {
-		if next.isMove() {
-			moves = append(moves, Move{
-				XID: next.xid, Table: next.table.Table, PreviousKey: change.Tuple(next.previousKey),
-				Key: change.Tuple(next.key),
-			})
-		}
-	}
-	if len(moves) == 0 {
-		return nil
-	}
-	return p.options.PartialCopy.RecordMoves(p.ctx, writer.conn, moves)
 }
 
 func (p *Pipeline) commitTransaction(writer *session, commit Commit) error {

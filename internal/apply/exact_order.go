@@ -49,6 +49,12 @@ func (s *session) writeChangeSet(ctx context.Context, changes *changeSet, mode i
 		return counts, err
 	}
 	recordConflict(violation)
+	// A chunk that inserts the same key meanwhile must not look like a conflicting row.
+	if s.partialCopy != nil {
+		if err := s.partialCopy.ExcludeLoads(ctx, s.conn); err != nil {
+			return RowCounts{}, err
+		}
+	}
 	switch {
 	case len(changes.tables) > 1:
 		return s.writeTablesSeparately(ctx, changes.changes, mode)

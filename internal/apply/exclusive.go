@@ -119,6 +119,7 @@ func (t *exclusiveTransaction) writeFragment(fragment *change.Transaction) (err 
 		case isDDL(next):
 			err = t.applyMarker(fragment.XID, next.Marker)
 		case t.isInScript:
+			err = t.skipScriptChange(next)
 		case next.Operation == change.OperationTruncate:
 			err = t.truncateTable(next.Relation.Name)
 		default:
@@ -191,7 +192,7 @@ func (t *exclusiveTransaction) flushPending() error {
 		return err
 	}
 	t.counts.Add(counts)
-	return t.pipeline.recordMoves(t.session, &changes)
+	return t.pipeline.reportToCopy(t.session, &changes)
 }
 
 // truncateTable uses CASCADE, because the primary's statement must have covered every referencing table too.

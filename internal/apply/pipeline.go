@@ -20,11 +20,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/jackc/pgx/v5"
-
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/config"
-	"lagproof.dev/lagproof/internal/pg/catalog"
 	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/internal/platform/stage"
 	"lagproof.dev/lagproof/internal/schema/control"
@@ -64,22 +61,6 @@ type Options struct {
 	DropReleasedIndex IndexDropper
 	// RecompressedTokens, if not nil, collects the statements that the next Run must apply without LZ4.
 	RecompressedTokens map[string]bool
-}
-
-// PartialCopy adapts a Pipeline to tables in which rows are missing or ahead of the log.
-type PartialCopy interface {
-	// ShouldApply reports whether the row changes of transaction xid to table must be written.
-	ShouldApply(xid uint32, table *catalog.Table) bool
-	// RecordMoves is called in log order, inside the transaction that writes moves.
-	RecordMoves(ctx context.Context, conn *pgx.Conn, moves []Move) error
-}
-
-// Move is an update that changes a row's key and leaves a TOAST value unchanged. It is the only
-// change whose result depends on the stored row of another key.
-type Move struct {
-	XID              uint32
-	Table            *catalog.Table
-	PreviousKey, Key change.Tuple
 }
 
 // Commit describes one committed target transaction.
@@ -165,7 +146,7 @@ func (p *Pipeline) openSession() (*session, error) {
 		return nil, err
 	}
 	opened := newSession(conn)
-	opened.arbiter = p.newIndexArbiter(opened)
+	opened.arbiter, opened.partialCopy = p.newIndexArbiter(opened), p.options.PartialCopy
 	return opened, nil
 }
 
@@ -233,7 +214,7 @@ func (p *Pipeline) needsExclusiveTransaction() bool {
 		changeCount += len(fragment.Changes)
 		for index := range fragment.Changes {
 			next := &fragment.Changes[index]
-			if next.Operation == change.OperationTruncate || isDDL(next) {
+			if isSchemaChange(next) {
 				return true
 			}
 			byteCount += len(next.Old) + len(next.New)
@@ -241,6 +222,10 @@ func (p *Pipeline) needsExclusiveTransaction() bool {
 	}
 	return changeCount > maxTransactionBatches*p.options.Config.BatchSize ||
 		byteCount > maxTransactionBatches*int(p.options.Config.BatchBytes)
+}
+
+func isSchemaChange(source *change.Change) bool {
+	return source.Operation == change.OperationTruncate || isDDL(source)
 }
 
 func isDDL(source *change.Change) bool {

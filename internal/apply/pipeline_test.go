@@ -184,9 +184,13 @@ func TestKeyOfAnUncommittedBatchIsWrittenAfterIt(t *testing.T) {
 }
 
 // loadedCopy is an initial copy in which every table has loaded rows.
-type loadedCopy struct{}
+type loadedCopy struct{ apply.PartialCopy }
 
 func (loadedCopy) ShouldApply(uint32, *catalog.Table) bool { return true }
+
+func (loadedCopy) IsScanning(*catalog.Table) bool { return false }
+
+func (loadedCopy) ExcludeLoads(context.Context, *pgx.Conn) error { return nil }
 
 func (loadedCopy) RecordMoves(context.Context, *pgx.Conn, []apply.Move) error { return nil }
 

@@ -122,7 +122,7 @@ func (e *statementError) Unwrap() error { return e.cause }
 // page. It returns the zero value for any other error.
 func GetDamagedTable(err error) change.TableName {
 	failed, isFound := errors.AsType[*statementError](err)
-	if isFound && pgerrcode.IsInternalError(postgres.GetSQLState(err)) {
+	if isFound && pgerrcode.IsInternalError(postgres.GetSQLState(err)) && !postgres.IsLibraryError(err) {
 		return failed.statement.table.Name
 	}
 	return change.TableName{}
@@ -138,6 +138,8 @@ type session struct {
 	// missCount is the number of statements that have found preparedNames full.
 	missCount int
 	arbiter   indexArbiter
+	// partialCopy is Options.PartialCopy.
+	partialCopy PartialCopy
 	// deviatedTables are those in which the open transaction has skipped, rejected or evicted a row.
 	deviatedTables []change.TableName
 }

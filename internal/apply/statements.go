@@ -196,7 +196,7 @@ func (t *table) appendReinsertStatement(statements []*statement, reinsertions []
 func (t *table) appendInsertStatement(statements []*statement, rows []change.Tuple) []*statement {
 	if len(rows) >= minCopyRowCount && tablesql.AcceptsCopy(t.Table) || len(rows) > 0 && len(t.columns) == 0 {
 		return append(statements, &statement{
-			table: t, sql: t.getSQL(sqlKey{kind: sqlCopy}, 0), copyData: encodeCopyText(rows),
+			table: t, sql: t.getSQL(sqlKey{kind: sqlCopy}, 0), copyData: EncodeCopyText(rows),
 			expectedRowCount: len(rows),
 		})
 	}
@@ -239,7 +239,8 @@ func (t *table) appendStatement(statements []*statement, key sqlKey, input *tabl
 // copyEscapes maps a byte to the letter that follows a backslash in COPY's text format.
 var copyEscapes = [256]byte{'\\': '\\', '\t': 't', '\n': 'n', '\r': 'r'}
 
-func encodeCopyText(rows []change.Tuple) []byte {
+// EncodeCopyText returns rows as the input of a COPY in text format.
+func EncodeCopyText(rows []change.Tuple) []byte {
 	byteCount := 0
 	for _, row := range rows {
 		byteCount += len(row)

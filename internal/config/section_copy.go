@@ -4,11 +4,11 @@ import "time"
 
 // Copy configures the initial copy.
 type Copy struct {
-	// Workers is the number of chunks that each copy loads concurrently.
+	// Workers is the number of chunks that each copy writes concurrently.
 	Workers int `yaml:"workers" validate:"positive"`
-	// ChunkSize is the approximate stored size of the rows that are read in one snapshot.
+	// ChunkSize limits the expected size of the rows that are read in one snapshot.
 	ChunkSize ByteSize `yaml:"chunk_size" validate:"positive"`
-	// RoundDuration is how long a copy loads chunks before it applies the log that accumulated meanwhile.
+	// RoundDuration limits how long a copy continues to load chunks while DDL waits to be replayed.
 	RoundDuration time.Duration `yaml:"round_duration" validate:"positive"`
 	// Rate limits the uncompressed bytes per second that each copy loads. Zero is unlimited.
 	Rate ByteSize `yaml:"rate"`

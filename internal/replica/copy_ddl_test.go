@@ -11,7 +11,13 @@ import (
 	"lagproof.dev/lagproof/internal/schema/control"
 )
 
-// createBlockingTable creates a table on the source whose load waits on the first target until release is called.
+// useOneSmallWindow keeps the copy from reading the tables that follow one of createBlockingTable.
+func (c *testCluster) useOneSmallWindow() {
+	c.Config.Copy.Workers, c.Config.Copy.ChunkSize, c.Config.Copy.RoundDuration = 1, 32<<10, time.Hour
+}
+
+// createBlockingTable creates a table on the source whose load waits on the first target until release is called. With
+// lockID 1 it has an index, and is therefore loaded first.
 func (c *testCluster) createBlockingTable(name string, lockID int) (waitUntilBlocked, release func()) {
 	t, targetDSN := c.t.(*testing.T), c.targets[0].DSN()
 	lockHolder := pgtest.Connect(t, targetDSN)
@@ -19,7 +25,10 @@ func (c *testCluster) createBlockingTable(name string, lockID int) (waitUntilBlo
 	require.NoError(t, err)
 	pgtest.Exec(t, c.source.DSN(), fmt.Sprintf(`
 		CREATE TABLE %s (id int PRIMARY KEY CHECK (pg_advisory_xact_lock_shared(%d) IS NOT NULL));
-		INSERT INTO %[1]s VALUES (1)`, name, lockID))
+		INSERT INTO %[1]s SELECT generate_series(1, 8000)`, name, lockID))
+	if lockID == 1 {
+		pgtest.Exec(t, c.source.DSN(), "CREATE INDEX ON "+name+" (id)")
+	}
 	return func() {
 		waitUntilTrue(t, targetDSN, fmt.Sprintf(
 			"SELECT EXISTS (SELECT FROM pg_locks WHERE locktype = 'advisory' AND objid = %d AND NOT granted)", lockID))
@@ -56,7 +65,7 @@ func TestDDLBetweenTheBarrierAndTheReadOfATable(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			cluster := newTestCluster(t, 1, testCase.schemaSQL)
-			cluster.Config.Copy.Workers, cluster.Config.Copy.RoundDuration = 1, time.Hour
+			cluster.useOneSmallWindow()
 			waitForFirstRound, releaseFirstRound := cluster.createBlockingTable("a_blocking", 1)
 			cluster.startMigration()
 			waitForFirstRound()
@@ -78,7 +87,7 @@ func TestDDLBetweenTheBarrierAndTheReadOfATable(t *testing.T) {
 func TestStatementThatChangesNoDefinitionDoesNotPostponeTheLoad(t *testing.T) {
 	t.Parallel()
 	cluster := newTestCluster(t, 1, "CREATE TABLE job (id int PRIMARY KEY, state text); INSERT INTO job VALUES (1)")
-	cluster.Config.Copy.Workers, cluster.Config.Copy.RoundDuration = 1, time.Hour
+	cluster.useOneSmallWindow()
 	waitForFirstTable, releaseFirstTable := cluster.createBlockingTable("a_blocking", 1)
 	waitForLastTable, releaseLastTable := cluster.createBlockingTable("z_blocking", 2)
 	cluster.startMigration()
@@ -102,7 +111,7 @@ func TestCopyLoadsRowsThatFailACheckWhichCannotBeDeferred(t *testing.T) {
 		CREATE TABLE letter (id int PRIMARY KEY, weight int) INHERITS (parcel);
 		INSERT INTO letter VALUES (1, 0);
 		ALTER TABLE parcel ADD CONSTRAINT positive_weight CHECK (weight > 0) NOT VALID`)
-	cluster.Config.Copy.Workers, cluster.Config.Copy.ChunkSize = 1, 32<<10
+	cluster.useOneSmallWindow()
 	waitUntilBlocked, release := cluster.createBlockingTable("a_blocking", 1)
 	cluster.startMigration()
 	waitUntilBlocked()

@@ -1,9 +1,6 @@
 package replica_test
 
 import (
-	"log/slog"
-	"os"
-	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -97,34 +94,28 @@ func TestCopyContinuesOnThePrimaryAfterARecoveryConflict(t *testing.T) {
 	require.Zero(t, cluster.source.readCounter(t, standbyChunkCounter))
 }
 
-// The read fails in the middle of its chunk, as it can in a recovery conflict, so its first blocks must be discarded.
-func TestCopyContinuesOnThePrimaryAfterAChunkExceedsTheBuffer(t *testing.T) {
+// The statistics make the table's rows look alike, so the range with the large ones is refused at first.
+func TestRangeThatExceedsTheBufferIsSplit(t *testing.T) {
 	t.Parallel()
 	cluster := newTestCluster(t, 1, `
 		CREATE TABLE item (id int PRIMARY KEY, noise bytea);
 		INSERT INTO item SELECT n, repeat('x', 1000)::bytea FROM generate_series(1, 6000) AS n;
-		UPDATE item SET noise = (SELECT string_agg(sha512(int4send(n)), '') FROM generate_series(1, 160000) AS n)
-		WHERE id = 5500;
+		ALTER TABLE item ALTER noise SET STORAGE EXTERNAL;
+		INSERT INTO item SELECT n, repeat('y', 1 << 20)::bytea FROM generate_series(6001, 6030) AS n;
 		ANALYZE item`)
 	cluster.addSourceStandby()
-	cluster.Config.Copy.Workers, cluster.Config.Copy.ChunkSize = 1, 4<<20
-	logFile, err := os.Create(filepath.Join(t.TempDir(), "source.log"))
-	require.NoError(t, err)
-	defer func() { require.NoError(t, logFile.Close()) }()
-	source := cluster.source.env
-	source.Logger = slog.New(slog.NewMultiHandler(source.Logger.Handler(), slog.NewTextHandler(logFile, nil)))
+	cluster.Config.Copy.Workers, cluster.Config.Copy.ChunkSize = 1, 1<<20
 	cluster.startMigration()
 	cluster.requireExactReplication()
 	require.NotZero(t, cluster.source.readCounter(t, standbyChunkCounter))
-	logText, err := os.ReadFile(logFile.Name())
-	require.NoError(t, err)
-	require.Contains(t, string(logText), "exceeds the buffer of 8388608 bytes")
+	require.LessOrEqual(t, pgtest.QueryValue[int](t, cluster.targets[0].DSN(),
+		"SELECT max(count) FROM (SELECT count(*) FROM item WHERE id > 6000 GROUP BY xmin::text) AS chunks"), 5)
 }
 
 // A backend that waits to write to its client ignores recovery conflicts, and so stops the standby's replay.
 func TestStalledTargetKeepsNoSnapshotOnAStandby(t *testing.T) {
 	t.Parallel()
-	// Each chunk is half of the table, which exceeds the socket buffers.
+	// The table exceeds the socket buffers.
 	cluster := newTestCluster(t, 1, `
 		CREATE TABLE item (id int PRIMARY KEY, noise bytea);
 		ALTER TABLE item ALTER noise SET STORAGE EXTERNAL;
@@ -138,13 +129,10 @@ func TestStalledTargetKeepsNoSnapshotOnAStandby(t *testing.T) {
 	_, err := locker.Exec(t.Context(), "BEGIN; LOCK TABLE item IN SHARE MODE")
 	require.NoError(t, err)
 	cluster.setPaused(false)
-	// The first chunk is the empty range after the last key.
-	cluster.waitForStandbyChunks(1)
-	_, err = locker.Exec(t.Context(), "ROLLBACK; BEGIN; LOCK TABLE item IN SHARE MODE")
-	require.NoError(t, err)
 	cluster.waitForStandbyChunks(2)
-	require.Zero(t, pgtest.QueryValue[int](t, standby.DSN(),
-		"SELECT count(backend_xmin) FROM pg_stat_activity WHERE application_name LIKE '%copy reader'"))
+	waitUntilTrue(t, cluster.targets[0].DSN(), "SELECT EXISTS (SELECT FROM pg_locks WHERE NOT granted)")
+	waitUntilTrue(t, standby.DSN(),
+		"SELECT count(backend_xmin) = 0 FROM pg_stat_activity WHERE application_name LIKE '%copy reader'")
 	_, err = locker.Exec(t.Context(), "ROLLBACK")
 	require.NoError(t, err)
 	cluster.requireExactReplication()

@@ -68,7 +68,7 @@ func TestCopyThatLostARowToAUniqueConflictNeedsAResync(t *testing.T) {
 		ALTER TABLE badge REPLICA IDENTITY USING INDEX badge_serial_number_key;
 		INSERT INTO badge VALUES (1, 'a'), (2, 'b')`)
 	target := cluster.targets[0]
-	cluster.Config.Copy.Workers, cluster.Config.Copy.RoundDuration = 1, time.Hour
+	cluster.useOneSmallWindow()
 	cluster.Config.Apply.BatchSize, cluster.Config.Apply.Connections = 1, 1
 	waitUntilBlocked, release := cluster.createBlockingTable("a_blocking", 1)
 	cluster.startMigration()

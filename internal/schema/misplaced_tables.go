@@ -20,7 +20,7 @@ var dependentObjectsSQL string
 
 // listOwnTableNames returns the names of the tables that the migrations, package control and the initial copy create.
 var listOwnTableNames = sync.OnceValue(func() []string {
-	names := []string{"identity", "copy_state", "copy_chunk", "copy_queue"}
+	names := []string{"identity", "copy_state", "copy_chunk", "copy_missing", "copy_queue"}
 	pattern := regexp.MustCompile(`\bTABLE (?:IF NOT EXISTS )?lagproof\.(\w+)`)
 	for _, match := range pattern.FindAllStringSubmatch(migrations.BuildSQL(), -1) {
 		names = append(names, match[1])

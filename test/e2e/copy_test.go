@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -35,6 +36,24 @@ func TestInitialCopySurvivesTheLossOfRelayDonorAndTarget(t *testing.T) {
 	cluster.RequireMatch()
 	load.StopAndVerify()
 	require.Empty(t, cluster.ListMismatches())
+}
+
+func TestLoadOfATableWithoutAKeySurvivesALinkBreak(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Start(t, harness.Options{Settings: slowCopySettings, InitSQL: `
+		CREATE TABLE scan_event AS SELECT n AS id, repeat(md5(n::text), 30) AS content FROM generate_series(1, 6000) AS n`})
+	cluster.MustRun("start")
+	waitForLoadedChunks(t, cluster, "cloud-a")
+	const versionSQL = "SELECT min(xmin::text::bigint) FROM scan_event"
+	loadedVersion := pgtest.QueryValue[int64](t, cluster.GetDSN(0, "cloud-a"), versionSQL)
+	cluster.InjectFault("partition", "onprem")
+	harness.WaitUntil(t, "a failed read", func() bool {
+		return strings.Contains(cluster.ReadLog("cloud-a-0"), "repeats a failed read")
+	})
+	cluster.InjectFault("heal")
+	cluster.RequireMatch()
+	cluster.RequireIdenticalCopies()
+	require.Equal(t, loadedVersion, pgtest.QueryValue[int64](t, cluster.GetDSN(0, "cloud-a"), versionSQL))
 }
 
 func TestDuplicateWrittenDuringTheCopyIsRepairedBeforeItsIndexIsBuilt(t *testing.T) {

@@ -37,28 +37,15 @@ func checkKeyComparisons(t *testing.T, server *pgtest.Server, columnType string)
 		FROM unnest('{a,B,c,D}'::text[]) AS letter`)
 	rowCount := 0
 	countRow := func([]change.Value) error { rowCount++; return nil }
-	for after, isLast := snapshot.Key(nil), false; !isLast; {
-		keyRange, err := snapshot.PlanChunk(t.Context(), conn, table, snapshot.Range{After: after}, 3)
-		require.NoError(t, err)
-		require.NoError(t, snapshot.Read(t.Context(), conn, table, func(reader *snapshot.Reader) error {
-			return reader.ReadRange(t.Context(), keyRange, countRow)
-		}))
-		require.LessOrEqual(t, rowCount, 20)
-		after, isLast = keyRange.Through, keyRange.IsLast()
-	}
-	require.Equal(t, 20, rowCount)
-
 	var input tablesql.InputRows
 	input.AppendRow(change.NewText("{B}"), change.NewText("2"))
 	require.NoError(t, snapshot.Read(t.Context(), conn, table, func(reader *snapshot.Reader) error {
 		require.NoError(t, reader.EvaluateRows(t.Context(), "lower(id::text)", table.Columns, &input, countRow))
 		return reader.ReadKeys(t.Context(), []snapshot.Key{{"{B}", "2"}}, countRow)
 	}))
-	require.Equal(t, 22, rowCount)
+	require.Equal(t, 2, rowCount)
 
-	withUserCode := *table
-	withUserCode.HasUserCode = true
-	baseColumns, err := snapshot.LoadLookupColumns(t.Context(), conn, &withUserCode)
+	baseColumns, err := snapshot.LoadLookupColumns(t.Context(), conn, table)
 	require.NoError(t, err)
 	_, err = conn.Exec(t.Context(), "SET enable_seqscan = off")
 	require.NoError(t, err)

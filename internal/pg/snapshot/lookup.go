@@ -3,11 +3,15 @@ package snapshot
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"lagproof.dev/lagproof/internal/pg/catalog"
 	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/internal/pg/tablesql"
 )
+
+// firstUserOID is PostgreSQL's FirstNormalObjectId.
+const firstUserOID = 16384
 
 // baseTypesQuery returns, by column name, the base type of each column of table $1 that has a domain.
 const baseTypesQuery = `
@@ -18,11 +22,12 @@ const baseTypesQuery = `
 	SELECT json_object_agg(name, format_type(type_oid, modifier))
 	FROM column_type JOIN pg_type ON oid = type_oid WHERE is_base AND typtype = 'b'`
 
-// LoadLookupColumns returns the key columns for tablesql.FormatKeyMatch in a read. If table has user code, a base type
-// replaces each domain over it, because the table's owner can lack a privilege that the domain's checks need.
+// LoadLookupColumns returns the key columns for tablesql.FormatKeyMatch in a read. A base type replaces each domain
+// over it, because a stored key can fail the domain's checks in this session, or the table's owner can lack a privilege
+// that they need.
 func LoadLookupColumns(ctx context.Context, querier postgres.Querier, table *catalog.Table) ([]catalog.Column, error) {
 	columns := tablesql.GetKeyColumns(table)
-	if !table.HasUserCode {
+	if !slices.ContainsFunc(columns, func(column catalog.Column) bool { return column.TypeOID >= firstUserOID }) {
 		return columns, nil
 	}
 	var baseTypes map[string]string

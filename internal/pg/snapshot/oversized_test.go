@@ -24,7 +24,7 @@ func TestReadNamesAnOversizedRowWithoutItsTextKey(t *testing.T) {
 	ignoreRow := func([]change.Value) error { return nil }
 	for name, read := range map[string]func(*snapshot.Reader) error{
 		"copy": func(r *snapshot.Reader) error {
-			return r.CopyRange(ctx, snapshot.Range{}, snapshot.CopyText, io.Discard)
+			return r.CopyRange(ctx, snapshot.WholeTable, snapshot.CopyText, io.Discard)
 		},
 		"keys": func(r *snapshot.Reader) error { return r.ReadKeys(ctx, []snapshot.Key{{"a"}, {"secret"}}, ignoreRow) },
 	} {

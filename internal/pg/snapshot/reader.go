@@ -109,9 +109,9 @@ func ReadExported(
 // GetTable returns the table with the HasUserCode that holds until the read ends.
 func (r *Reader) GetTable() *catalog.Table { return r.table }
 
-// ReadRange streams the rows of keyRange, in no particular order.
-func (r *Reader) ReadRange(ctx context.Context, keyRange Range, handle RowHandler) error {
-	return QueryRows(ctx, r.conn, r.selectRange(keyRange), nil, handle)
+// ReadRange streams the rows of tuples, in physical order.
+func (r *Reader) ReadRange(ctx context.Context, tuples Range, handle RowHandler) error {
+	return QueryRows(ctx, r.conn, r.selectRange(tuples), nil, handle)
 }
 
 // ReadPages streams the rows stored in the heap pages [startPage, endPage), without using an index.
@@ -218,17 +218,17 @@ const (
 	CopyBinary CopyFormat = "binary"
 )
 
-// CopyRange writes the rows of keyRange to writer as COPY data, with one Write for each row.
-func (r *Reader) CopyRange(ctx context.Context, keyRange Range, format CopyFormat, writer io.Writer) error {
+// CopyRange writes the rows of tuples to writer as COPY data, with one Write for each row.
+func (r *Reader) CopyRange(ctx context.Context, tuples Range, format CopyFormat, writer io.Writer) error {
 	statement := fmt.Sprintf("COPY (%s) TO STDOUT (FORMAT %s)",
-		r.selectRange(keyRange), pgx.Identifier{string(format)}.Sanitize())
+		r.selectRange(tuples), pgx.Identifier{string(format)}.Sanitize())
 	_, err := r.conn.PgConn().CopyTo(ctx, writer, statement)
 	return err
 }
 
-// selectRange returns the query for keyRange, and records it as the last read.
-func (r *Reader) selectRange(keyRange Range) string {
-	clauses := fmt.Sprintf("FROM ONLY %s AS stored WHERE %s", r.table.Name.SQL(), keyRange.formatCondition(r.table))
+// selectRange returns the query for tuples, and records it as the last read.
+func (r *Reader) selectRange(tuples Range) string {
+	clauses := fmt.Sprintf("FROM ONLY %s AS stored WHERE %s", r.table.Name.SQL(), tuples.formatCondition())
 	*r.last = selection{clauses: clauses}
 	columnList, resultTypes := r.formatColumns()
 	query := "SELECT " + columnList + " " + clauses + r.formatEncodingCondition()

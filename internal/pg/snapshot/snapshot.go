@@ -70,6 +70,13 @@ func (s Snapshot) IsVisible(xid uint32) bool {
 	return distance < 0 && !s.isInProgress(uint64(int64(s.XMax)+int64(distance)))
 }
 
+// MayBeInProgress reports whether a transaction in InProgress has xid as its low 32 bits. Unlike IsVisible, it holds at
+// any distance.
+func (s Snapshot) MayBeInProgress(xid uint32) bool {
+	// No transaction in progress is 2^32 below XMax.
+	return s.isInProgress(s.XMax - uint64(uint32(s.XMax)-xid))
+}
+
 // Includes reports whether every transaction that had ended in earlier has also ended in s.
 func (s Snapshot) Includes(earlier Snapshot) bool {
 	return s.XMax >= earlier.XMax && !slices.ContainsFunc(s.InProgress, func(xid uint64) bool {

@@ -1,7 +1,6 @@
 package snapshot_test
 
 import (
-	"strings"
 	"testing"
 
 	"github.com/jackc/pgx/v5"
@@ -60,37 +59,34 @@ func createTable(t *testing.T, server *pgtest.Server, sql string) (*pgx.Conn, *c
 	return conn, tables[0]
 }
 
-func TestChunksReturnEveryRowOnce(t *testing.T) {
+func TestRangesReturnEveryRowOnceInPhysicalOrder(t *testing.T) {
 	t.Parallel()
-	server := pgtest.Start(t)
-	for name, sql := range map[string]string{
-		"enum and collation": `CREATE TYPE level AS ENUM ('z', 'a');
-			CREATE TABLE item (n int, name text COLLATE "und-x-icu", level level, PRIMARY KEY (level, name, n));
-			INSERT INTO item SELECT * FROM generate_series(1, 10), unnest(ARRAY['', 'a', 'B', 'ä', 'q''\']) AS name, unnest('{z,a}'::level[]) AS level`,
-		"operators in two schemas": `CREATE EXTENSION citext; CREATE TABLE item (name citext, n int, PRIMARY KEY (name, n));
-			INSERT INTO item SELECT * FROM unnest('{a,B,c,D}'::text[]), generate_series(1, 25)`,
-		"no key": `CREATE TABLE item AS SELECT generate_series(1, 100) AS n`,
-	} {
-		t.Run(name, func(t *testing.T) {
-			conn, table := createTable(t, server, sql)
-			seenRows := map[string]bool{}
-			for after, isLast := snapshot.Key(nil), false; !isLast; {
-				keyRange, err := snapshot.PlanChunk(t.Context(), conn, table, snapshot.Range{After: after}, 7)
-				require.NoError(t, err)
-				previousRowCount := len(seenRows)
-				require.NoError(t, snapshot.Read(t.Context(), conn, table, func(reader *snapshot.Reader) error {
-					return reader.ReadRange(t.Context(), keyRange, func(values []change.Value) error {
-						row := strings.Join(snapshot.NewKey(values), "|")
-						require.False(t, seenRows[row], row)
-						seenRows[row] = true
-						return nil
-					})
-				}))
-				after, isLast = keyRange.Through, keyRange.IsLast()
-				require.True(t, isLast || len(seenRows) == previousRowCount+7)
+	// A row without columns is small enough for offsets above TupleIDsPerPage.
+	conn, table := createTable(t, pgtest.Start(t), "CREATE TABLE item AS SELECT FROM generate_series(1, 1000)")
+	for _, length := range []snapshot.TupleID{85, snapshot.TupleIDsPerPage, 700} {
+		var rowIDs []string
+		for start, end := snapshot.TupleID(0), length; start < snapshot.EndOfTable; start, end = end, end+length {
+			if end > 3*snapshot.TupleIDsPerPage {
+				end = snapshot.EndOfTable
 			}
-			require.Len(t, seenRows, 100)
-		})
+			require.NoError(t, snapshot.Read(t.Context(), conn, table, func(reader *snapshot.Reader) error {
+				reader.Columns = []catalog.Column{{Name: "ctid"}}
+				return reader.ReadRange(t.Context(), snapshot.Range{Start: start, End: end}, func(values []change.Value) error {
+					rowIDs = append(rowIDs, string(values[0].Data))
+					return nil
+				})
+			}))
+		}
+		require.Equal(t, pgtest.QueryValue[[]string](t, conn.Config().ConnString(),
+			"SELECT array_agg(ctid::text ORDER BY ctid) FROM item"), rowIDs)
+	}
+}
+
+func TestOnlyAListedTransactionMayBeInProgressAtAnyDistance(t *testing.T) {
+	const wraparound = 5 << 32
+	current := snapshot.Snapshot{XMin: wraparound - 7, XMax: wraparound + 9, InProgress: []uint64{wraparound - 7, wraparound + 4}}
+	for xid, expected := range map[uint32]bool{1<<32 - 7: true, 4: true, 5: false, 9: false, 1<<31 + 8: false} {
+		require.Equal(t, expected, current.MayBeInProgress(xid), xid)
 	}
 }
 

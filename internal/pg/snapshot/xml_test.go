@@ -64,7 +64,7 @@ func TestXMLSurvivesReadAndCast(t *testing.T) {
 		var input tablesql.InputRows
 		require.NoError(t, snapshot.Read(t.Context(), conn, table, func(reader *snapshot.Reader) error {
 			reader.ReadsStoredXML = readsStoredXML
-			return reader.ReadRange(t.Context(), snapshot.Range{}, func(values []change.Value) error {
+			return reader.ReadRange(t.Context(), snapshot.WholeTable, func(values []change.Value) error {
 				input.AppendRow(values...)
 				return nil
 			})

@@ -2,11 +2,9 @@ package backfill
 
 import (
 	"cmp"
-	"context"
 
 	"lagproof.dev/lagproof/internal/platform/host"
 	"lagproof.dev/lagproof/internal/platform/throttle"
-	"lagproof.dev/lagproof/internal/topology"
 )
 
 // controls applies the operator's pause and copy rate.
@@ -30,11 +28,4 @@ func (c *controls) getRate() int64 {
 func (c *controls) isPaused() bool {
 	state, _ := c.env.Topology.Get()
 	return state.Controls.IsPaused
-}
-
-func (c *controls) waitUntilResumed(ctx context.Context) error {
-	_, err := topology.WaitUntil(ctx, c.env.Topology, func(state topology.State) bool {
-		return !state.Controls.IsPaused
-	})
-	return err
 }

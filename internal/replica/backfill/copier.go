@@ -1,34 +1,32 @@
 // Package backfill loads an empty target from a primary that keeps accepting writes, in short snapshots.
 //
-// The copy alternates between loading chunks and applying the log up to a new barrier marker. Its invariants:
+// It reads each table as ranges of ctids, and applies the log at the same time. Its invariants:
 //
-//   - A transaction is applied only once it is visible on the primary. Every later chunk therefore includes
-//     every applied transaction: a loaded row is never behind the log, although it may be ahead.
-//     A standby serves a chunk only after it has replayed the WAL that preceded the request.
+//   - A chunk includes every transaction that the applier admits before the chunk commits; see gate. It inserts only
+//     absent keys. A stored row is therefore never behind the log, although it may be ahead.
 //   - Applying a change to a row that is ahead is harmless. An insert replaces the row, a delete removes it,
 //     and an update assigns every column that it changed, so each column ends with its last logged value,
 //     or with the loaded one if the log has none.
-//   - The exception is an apply.Move, which takes values from the row of another key. Its key is queued and
-//     read again. A table without a key is read in one snapshot and receives only the changes that it lacks.
-//   - A chunk is read only if the table's definition is the one that the primary had at the last barrier.
+//   - Only an update can move a row out of the ranges that remain. If it finds no row, its key is recorded, and is read
+//     after the last range unless the row has arrived by then.
+//   - An apply.Move takes values from the row of another key, so its key is queued and read again. A table without a
+//     key is read in one snapshot and receives only the changes that it lacks.
+//   - A chunk is read only if the table's definition is the one that the primary had at the start of the round. DDL and
+//     TRUNCATE end a round, and are replayed while no chunk is in flight.
 //
-// The copy is consistent once every chunk is loaded, the log has passed a later barrier, and the queue is empty.
+// journal/decisions/bulk-copy-pipeline.md has the argument.
 package backfill
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"io"
-	"slices"
 	"time"
 
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 
 	"lagproof.dev/lagproof/internal/apply"
-	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/changelog"
 	"lagproof.dev/lagproof/internal/config"
 	"lagproof.dev/lagproof/internal/pg/postgres"
@@ -46,30 +44,28 @@ const (
 	indexBuildHookTimeout   = 3 * time.Second
 )
 
-var errEndReached = errors.New("the log has been applied as far as requested")
-
 // Copier runs the initial copy of one target.
 type Copier struct {
 	env       *host.Environment
 	logClient *changelog.Client
 	progress  progressTracker
 	controls  *controls
+	ownRelay  *relay
 	// indexBuildHook may be nil.
 	indexBuildHook func(context.Context) error
 
 	// These fields belong to the current call of Copy.
-	conn   *pgx.Conn
-	source *chunkSource
-	epoch  uint64
-	// visible is a snapshot of the primary that includes every applied transaction.
-	visible snapshot.Snapshot
+	conn  *pgx.Conn
+	donor config.Node
+	relay *relayClient
+	epoch uint64
 	// queueSnapshot is that of partialCopy.
 	queueSnapshot *snapshot.Snapshot
 }
 
-// NewCopier returns a Copier for the node's own copy.
+// NewCopier returns a Copier for the node's own copy, and registers the endpoints of its relay.
 func NewCopier(env *host.Environment, logClient *changelog.Client) *Copier {
-	c := &Copier{env: env, logClient: logClient, controls: newControls(env)}
+	c := &Copier{env: env, logClient: logClient, controls: newControls(env), ownRelay: newRelay(env)}
 	c.progress.registerMetrics(env.Metrics)
 	return c
 }
@@ -92,7 +88,8 @@ func (c *Copier) Copy(ctx context.Context, conn *pgx.Conn) error {
 		return current.Epoch == state.Epoch
 	})
 	defer cancel()
-	c.conn, c.epoch, c.source, c.queueSnapshot = conn, state.Epoch, newChunkSource(c.env), nil
+	c.conn, c.epoch, c.donor, c.queueSnapshot = conn, state.Epoch, findDonor(c.env), nil
+	c.relay = newRelayClient(c.env, c.ownRelay, state)
 	if err := c.copyUntilConsistent(ctx); err != nil {
 		return err
 	}
@@ -136,10 +133,12 @@ func (c *Copier) runIndexBuildHook(ctx context.Context) error {
 func (c *Copier) copyUntilConsistent(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	go c.source.renewLease(ctx)
+	go c.relay.renewMembership(ctx)
 	_, err := control.ReadPosition(ctx, c.conn)
 	if errors.Is(err, control.ErrNotInstalled) {
 		err = c.restoreSchema(ctx)
+	} else if err == nil {
+		err = createState(ctx, c.conn)
 	}
 	for isConsistent := false; err == nil && !isConsistent; {
 		isConsistent, err = c.runRound(ctx)
@@ -162,7 +161,7 @@ func (c *Copier) EnterStreaming(ctx context.Context, conn *pgx.Conn, currentStat
 	}
 	return pgx.BeginFunc(ctx, conn, func(transaction pgx.Tx) error {
 		_, err := transaction.Exec(
-			ctx, "DROP TABLE IF EXISTS lagproof.copy_state, lagproof.copy_chunk, lagproof.copy_queue",
+			ctx, "DROP TABLE IF EXISTS lagproof.copy_state, lagproof.copy_chunk, lagproof.copy_missing, lagproof.copy_queue",
 		)
 		if err != nil {
 			return err
@@ -171,27 +170,28 @@ func (c *Copier) EnterStreaming(ctx context.Context, conn *pgx.Conn, currentStat
 	})
 }
 
+func createState(ctx context.Context, querier postgres.Querier) error {
+	if _, err := querier.Exec(ctx, createStateSQL); err != nil {
+		return fmt.Errorf("create the state of the initial copy: %w", err)
+	}
+	return nil
+}
+
 // restoreSchema creates the empty tables together with a start position at which every transaction is visible.
 func (c *Copier) restoreSchema(ctx context.Context) error {
 	c.progress.setPhase(PhaseWaiting)
-	start, err := barrierEndpoint.Call(ctx, c.env.Client, c.source.donor, rpc.Empty{})
+	start, err := barrierEndpoint.Call(ctx, c.env.Client, c.donor, barrierRequest{})
 	if err != nil {
 		return err
 	}
 	c.logClient.Acknowledge(changelog.ConsumerApplier, start.Position)
-	// Every transaction up to start has a lower ID than the marker of a later barrier.
-	later, err := barrierEndpoint.Call(ctx, c.env.Client, c.source.donor, rpc.Empty{})
-	if err != nil {
-		return err
-	}
-	c.visible = later.Snapshot
-	if err := c.waitForSnapshot(ctx, func() bool { return c.visible.XMin >= later.Snapshot.XMax }); err != nil {
+	if err := c.waitForOpenTransactions(ctx, start.Snapshot); err != nil {
 		return err
 	}
 	c.progress.setPhase(PhaseSchema)
 	_, err = schema.Restore(ctx, c.env, func(ctx context.Context, transaction pgx.Tx) error {
-		if _, err := transaction.Exec(ctx, createStateSQL); err != nil {
-			return fmt.Errorf("create the state of the initial copy: %w", err)
+		if err := createState(ctx, transaction); err != nil {
+			return err
 		}
 		return control.SwapPosition(ctx, transaction, control.StateCopying,
 			control.PositionRow{
@@ -207,16 +207,19 @@ func (c *Copier) runRound(ctx context.Context) (isConsistent bool, err error) {
 	if c.controls.isPaused() {
 		c.progress.setPhase(PhasePaused)
 	}
-	if err := c.controls.waitUntilResumed(ctx); err != nil {
+	if err := c.env.WaitUntilResumed(ctx); err != nil {
 		return false, err
 	}
 	c.progress.setPhase(PhaseLog)
-	target, err := barrierEndpoint.Call(ctx, c.env.Client, c.source.donor, rpc.Empty{})
+	if c.progress.hasUnsettledTable() {
+		c.relay.beginPreparation()
+	}
+	startTime := time.Now()
+	first, err := barrierEndpoint.Call(ctx, c.env.Client, c.donor, barrierRequest{DescribesTables: true})
 	if err != nil {
 		return false, err
 	}
-	c.visible = target.Snapshot
-	err = c.applyLogToBarrier(ctx, target.Position)
+	last, err := c.applyLogToBarrier(ctx, first)
 	if gap, isGap := errors.AsType[*changelog.ResyncError](err); isGap {
 		return false, c.SkipGap(ctx, c.conn, control.StateCopying, gap)
 	}
@@ -224,109 +227,41 @@ func (c *Copier) runRound(ctx context.Context) (isConsistent bool, err error) {
 		return false, err
 	}
 
-	state, err := c.loadState(ctx)
+	state, err := c.loadState(ctx, first.Tables)
 	if err != nil {
 		return false, err
 	}
-	if err := state.consolidateTables(ctx, c.conn); err != nil {
+	if err := state.consolidateTables(ctx, c.conn, last.Snapshot.XMax); err != nil {
 		return false, err
 	}
-	if state, err = c.loadState(ctx); err != nil {
+	if state, err = c.loadState(ctx, first.Tables); err != nil {
 		return false, err
 	}
-	tables := pairTables(state, target.Tables)
-	c.progress.beginRound(tables)
-	tables = slices.DeleteFunc(tables, func(table *tableLoad) bool { return table.isConsistent() })
-	if len(tables) == 0 {
-		return true, nil
-	}
-	unsettled := slices.DeleteFunc(slices.Clone(tables), (*tableLoad).isConsolidated)
-	if len(unsettled) == 0 {
-		return false, c.loadQueuedKeys(ctx, tables[0])
-	}
-	return false, c.loadTables(ctx, unsettled)
-}
-
-// loadQueuedKeys takes a snapshot first and then applies the log up to it, so that the queue holds the keys that the
-// rows have in that snapshot, however often they move.
-func (c *Copier) loadQueuedKeys(ctx context.Context, table *tableLoad) error {
-	c.source.endSchedule()
-	return c.runInExportedSnapshot(ctx, table, func(exported exportedSnapshot) error {
-		err := c.applyLog(ctx, func(_ context.Context, pipeline *apply.Pipeline, fragment *change.Transaction) error {
-			if !exported.Snapshot.IsVisible(fragment.XID) {
-				return errEndReached
-			}
-			return pipeline.Append(fragment)
-		})
-		if err != nil {
-			return err
+	c.queueSnapshot = nil
+	c.progress.beginRound(state)
+	var queued *tableState
+	for _, table := range state {
+		if table.getPhase() != tableSettled {
+			return false, c.loadTables(ctx, state, last, time.Since(startTime))
+		} else if !table.isConsistent() {
+			queued = table
 		}
-		c.queueSnapshot = &exported.Snapshot
-		return c.loadTables(ctx, []*tableLoad{table})
-	})
+	}
+	c.relay.endPreparation()
+	if queued == nil || time.Since(startTime) > maxQueueLag {
+		return queued == nil, nil
+	}
+	return false, c.reloadQueuedKeys(ctx, state, queued, last)
 }
 
-func (c *Copier) applyLogToBarrier(ctx context.Context, barrierPosition change.Position) error {
-	return c.applyLog(ctx, func(ctx context.Context, pipeline *apply.Pipeline, fragment *change.Transaction) error {
-		// The primary applied the transactions of earlier epochs before it became the primary.
-		isVisible := func() bool { return fragment.Epoch < c.epoch || c.visible.IsVisible(fragment.XID) }
-		if err := c.waitForSnapshot(ctx, isVisible); err != nil {
-			return err
-		}
-		err := pipeline.Append(fragment)
-		if err != nil || fragment.EndPosition() < barrierPosition || fragment.HasMore {
-			return err
-		}
-		return errEndReached
-	})
-}
-
-// applyLog passes the log to appendFragment until that returns errEndReached, between two transactions.
-func (c *Copier) applyLog(
-	ctx context.Context, appendFragment func(context.Context, *apply.Pipeline, *change.Transaction) error,
-) error {
-	state, err := c.loadState(ctx)
-	if err != nil {
-		return err
-	}
-	start, err := control.ReadPosition(ctx, c.conn)
-	if err != nil {
-		return err
-	}
-	c.logClient.Acknowledge(changelog.ConsumerApplier, start.AppliedPosition)
-	options := apply.Options{
-		Database: c.env.GetDatabase(), Config: c.env.Config.Apply, Start: start,
-		PartialCopy: partialCopy{copyState: state, queueSnapshot: c.queueSnapshot},
-		OnCommit: func(commit apply.Commit) {
-			c.logClient.Acknowledge(changelog.ConsumerApplier, commit.Row.AppliedPosition)
-		},
-	}
-	err = apply.Run(ctx, options, func(ctx context.Context, pipeline *apply.Pipeline) error {
-		return c.logClient.Follow(ctx, start.AppliedPosition, start.Generation, func(fragments []*change.Transaction) error {
-			for _, fragment := range fragments {
-				if err := appendFragment(ctx, pipeline, fragment); errors.Is(err, errEndReached) {
-					return cmp.Or(pipeline.Drain(), err)
-				} else if err != nil {
-					return err
-				}
-			}
-			return nil
-		})
-	})
-	if errors.Is(err, errEndReached) {
-		return nil
-	}
-	return cmp.Or(err, io.ErrUnexpectedEOF)
-}
-
-// waitForSnapshot replaces c.visible with newer snapshots until isSufficient returns true.
-func (c *Copier) waitForSnapshot(ctx context.Context, isSufficient func() bool) (err error) {
+// waitForOpenTransactions returns once the transactions that are in progress in start have ended.
+func (c *Copier) waitForOpenTransactions(ctx context.Context, start snapshot.Snapshot) (err error) {
 	backoff := host.Backoff{Min: minSnapshotPollInterval, Max: maxSnapshotPollInterval}
-	for !isSufficient() {
+	for current := start; current.XMin < start.XMax; {
 		if err := backoff.Sleep(ctx); err != nil {
 			return err
 		}
-		if c.visible, err = snapshotEndpoint.Call(ctx, c.env.Client, c.source.donor, rpc.Empty{}); err != nil {
+		if current, err = snapshotEndpoint.Call(ctx, c.env.Client, c.donor, rpc.Empty{}); err != nil {
 			return err
 		}
 	}

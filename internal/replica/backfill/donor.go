@@ -1,7 +1,6 @@
 package backfill
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"sync"
@@ -11,21 +10,19 @@ import (
 	"github.com/jackc/pgx/v5/pgxpool"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/semaphore"
 
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/changelog"
 	"lagproof.dev/lagproof/internal/pg/catalog"
 	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/internal/pg/snapshot"
-	"lagproof.dev/lagproof/internal/pg/tablesql"
 	"lagproof.dev/lagproof/internal/platform/host"
 	"lagproof.dev/lagproof/internal/platform/rpc"
+	"lagproof.dev/lagproof/internal/platform/stage"
 	"lagproof.dev/lagproof/internal/platform/throttle"
 	"lagproof.dev/lagproof/internal/schema/control"
 )
-
-// samplePageCount is the number of pages from which the row count of a table without current statistics is estimated.
-const samplePageCount = 64
 
 const markerTimeout = time.Minute
 
@@ -46,21 +43,40 @@ const versionsQuery = `
 	FROM unnest($1::text[]) WITH ORDINALITY AS requested (table_name, ordinal) LEFT JOIN pg_class ON oid = to_regclass(table_name)
 	ORDER BY ordinal`
 
+// storageQuery returns File, HeapBytes, SecondaryIndexCount and NeedsOrder of each named table.
+const storageQuery = `
+	SELECT format('%s/%s', table_oid::oid, pg_relation_filenode(table_oid)), coalesce(pg_relation_size(table_oid), 0), indexes.*
+	FROM unnest($1::text[]) WITH ORDINALITY AS requested (table_name, ordinal), to_regclass(table_name) AS table_oid, LATERAL (
+		SELECT count(*) FILTER (WHERE NOT indisprimary AND NOT indisreplident),
+			coalesce(bool_or(indisclustered OR relam = (SELECT oid FROM pg_am WHERE amname = 'brin')), false)
+		FROM pg_index JOIN pg_class ON oid = indexrelid WHERE indrelid = table_oid) AS indexes
+	ORDER BY ordinal`
+
 // Donor serves the rows of the primary to the copies that are being loaded.
 type Donor struct {
 	env       *host.Environment
 	logClient *changelog.Client
-	// controlPool is separate from readPool, so that planning never waits for a chunk.
+	// controlPool is separate from readPool, so that a barrier never waits for a chunk.
 	controlPool, readPool *pgxpool.Pool
-	pacer                 *readPacer
+	governor              *throttle.Governor
 	standbys              []*standby
-	// unpacedRead is held by the one read that bypasses pacer.
+	// unpacedRead is held by the one read that bypasses governor.
 	unpacedRead              sync.Mutex
 	sentBytes, standbyChunks prometheus.Counter
+	// lifetime ends with Run.
+	lifetime    context.Context
+	endLifetime context.CancelFunc
+
+	barrierMutex  sync.Mutex
+	latestBarrier barrier
+
+	// exportAdmission lets a request find the snapshot that a simultaneous one opens.
+	exportAdmission *semaphore.Weighted
+	exportsMutex    sync.Mutex
+	exports         map[string]*export
 }
 
-// NewDonor registers the endpoints of the donor and the relay. Every agent has both; a donor refuses calls unless its
-// copy is the primary.
+// NewDonor registers the endpoints of the donor, which refuses calls unless its copy is the primary.
 func NewDonor(
 	env *host.Environment, logClient *changelog.Client, governor *throttle.Governor, timeouts StandbyTimeouts,
 ) (*Donor, error) {
@@ -69,13 +85,16 @@ func NewDonor(
 	if err != nil {
 		return nil, err
 	}
-	readPool, err := postgres.NewPool(env.GetDatabase(), "copy reader", targetCount*(env.Config.Copy.Workers+1))
+	readPool, err := postgres.NewPool(
+		env.GetStageDatabase(stage.Transfer), "copy reader", targetCount*(env.Config.Copy.Workers+1))
 	if err != nil {
 		return nil, err
 	}
 	d := &Donor{
-		env: env, logClient: logClient, controlPool: controlPool, readPool: readPool, pacer: newReadPacer(governor),
+		env: env, logClient: logClient, controlPool: controlPool, readPool: readPool, governor: governor,
+		exportAdmission: semaphore.NewWeighted(1), exports: map[string]*export{},
 	}
+	d.lifetime, d.endLifetime = context.WithCancel(context.Background())
 	d.sentBytes = promauto.With(env.Metrics).NewCounter(prometheus.CounterOpts{
 		Name: "lagproof_copy_sent_bytes_total",
 		Help: "Compressed row data that the primary has sent for initial copies.",
@@ -90,15 +109,16 @@ func NewDonor(
 	snapshotEndpoint.Handle(env.Server, func(ctx context.Context, _ rpc.Empty) (snapshot.Snapshot, error) {
 		return snapshot.ReadCurrent(ctx, controlPool)
 	})
-	planEndpoint.Handle(env.Server, d.planChunks)
+	exportEndpoint.Handle(env.Server, d.handleExport)
+	leaseEndpoint.Handle(env.Server, d.handleLease)
 	readEndpoint.Handle(env.Server, d.handleRead)
-	registerRelay(env)
 	return d, nil
 }
 
 // Run closes the donor's connections when ctx ends.
 func (d *Donor) Run(ctx context.Context) error {
 	<-ctx.Done()
+	d.endLifetime()
 	d.controlPool.Close()
 	d.readPool.Close()
 	for _, server := range d.standbys {
@@ -107,7 +127,7 @@ func (d *Donor) Run(ctx context.Context) error {
 	return nil
 }
 
-func (d *Donor) emitBarrier(ctx context.Context, _ rpc.Empty) (result barrier, err error) {
+func (d *Donor) emitBarrier(ctx context.Context, request barrierRequest) (result barrier, err error) {
 	if err := checkIsPrimary(ctx, d.controlPool); err != nil {
 		return result, err
 	}
@@ -115,19 +135,47 @@ func (d *Donor) emitBarrier(ctx context.Context, _ rpc.Empty) (result barrier, e
 	if err != nil {
 		return result, err
 	}
-	result.Generation = head.Generation
-	if result.Tables, err = d.describeTables(ctx); err != nil {
-		return result, err
+	var tables []sourceTable
+	if request.DescribesTables {
+		if tables, err = d.describeTables(ctx); err != nil {
+			return result, err
+		}
 	}
-	marker := control.NewMarker(change.MarkerBarrier, nil)
 	emit := func(ctx context.Context, marker change.Marker) error {
+		d.governor.RecordOwnTransaction()
 		return control.EmitMarker(ctx, d.controlPool, marker)
 	}
-	if result.Position, err = d.logClient.LogMarker(ctx, marker, markerTimeout, emit); err != nil {
+	position, err := d.logClient.LogMarker(ctx, control.NewMarker(change.MarkerBarrier, nil), markerTimeout, emit)
+	if err != nil {
 		return result, fmt.Errorf("wait for the log to reach a barrier marker: %w", err)
 	}
-	result.Snapshot, err = snapshot.ReadCurrent(ctx, d.controlPool)
+	result, err = d.completeBarrier(ctx, barrier{Generation: head.Generation, Position: position})
+	result.Tables = tables
 	return result, err
+}
+
+// completeBarrier adds the snapshot to logged. If a later marker has overtaken it, that barrier serves instead.
+func (d *Donor) completeBarrier(ctx context.Context, logged barrier) (_ barrier, err error) {
+	d.barrierMutex.Lock()
+	defer d.barrierMutex.Unlock()
+	if d.latestBarrier.Position > logged.Position && d.latestBarrier.Generation >= logged.Generation {
+		return d.latestBarrier, nil
+	}
+	// A snapshot lists no transaction above the highest that has ended.
+	d.governor.RecordOwnTransaction()
+	if _, err := d.controlPool.Exec(ctx, "SELECT pg_current_xact_id()"); err != nil {
+		return logged, fmt.Errorf("assign a transaction ID: %w", err)
+	}
+	if logged.Snapshot, err = snapshot.ReadCurrent(ctx, d.controlPool); err == nil {
+		d.latestBarrier = logged
+	}
+	return logged, err
+}
+
+func (d *Donor) getLatestBarrierPosition() change.Position {
+	d.barrierMutex.Lock()
+	defer d.barrierMutex.Unlock()
+	return d.latestBarrier.Position
 }
 
 func (d *Donor) describeTables(ctx context.Context) ([]sourceTable, error) {
@@ -135,40 +183,32 @@ func (d *Donor) describeTables(ctx context.Context) ([]sourceTable, error) {
 	if err != nil {
 		return nil, err
 	}
-	names, analyzedPageCounts := make([]string, len(tables)), make([]int64, len(tables))
+	names := make([]string, len(tables))
 	for index, table := range tables {
-		names[index], analyzedPageCounts[index] = table.Name.SQL(), table.PageCount
+		names[index] = table.Name.SQL()
 	}
-	if err := catalog.MeasureSizes(ctx, d.controlPool, tables); err != nil {
-		return nil, err
-	}
+	// The versions come first: if a file changes afterwards, reads of its table are refused.
 	versions, err := readVersions(ctx, d.controlPool, names)
 	if err != nil {
 		return nil, err
 	}
-	described := make([]sourceTable, len(tables))
-	for index, table := range tables {
-		if table.SizeBytes > d.getMinChunkSize() && table.PageCount > 2*analyzedPageCounts[index] {
-			fraction := min(samplePageCount/float64(table.PageCount), 1)
-			query := fmt.Sprintf("SELECT (count(*) / %g)::bigint FROM ONLY %s TABLESAMPLE SYSTEM (%g) REPEATABLE (0)",
-				fraction, names[index], 100*fraction)
-			err := d.controlPool.QueryRow(ctx,
-				tablesql.FormatOwnerQuery(table, query, 0, "bigint")).Scan(&table.EstimatedRowCount)
-			if err != nil {
-				return nil, fmt.Errorf("estimate the row count of table %s: %w", table.Name, err)
-			}
-		}
-		described[index] = sourceTable{
-			Name: table.Name, Version: versions[index], EstimatedRowCount: table.EstimatedRowCount,
-			SizeBytes:            table.SizeBytes,
-			HasCompressibleIndex: table.HasCompressibleIndex,
-		}
+	if err := catalog.MeasureSizes(ctx, d.controlPool, tables); err != nil {
+		return nil, err
+	}
+	var described []sourceTable
+	var next sourceTable
+	rows, _ := d.controlPool.Query(ctx, storageQuery, names)
+	_, err = pgx.ForEachRow(rows, []any{&next.File, &next.HeapBytes, &next.SecondaryIndexCount, &next.NeedsOrder}, func() error {
+		table := tables[len(described)]
+		next.Name, next.Version, next.SizeBytes, next.PageCount = table.Name, versions[len(described)], table.SizeBytes, table.PageCount
+		next.HasCompressibleIndex, next.HasUserCode = table.HasCompressibleIndex, table.HasUserCode
+		described = append(described, next)
+		return nil
+	})
+	if err != nil {
+		return nil, fmt.Errorf("read the files and indexes of the tables: %w", err)
 	}
 	return described, nil
-}
-
-func (d *Donor) getMinChunkSize() int64 {
-	return min(minChunkSize, int64(d.env.Config.Copy.ChunkSize))
 }
 
 func readVersions(ctx context.Context, querier postgres.Querier, quotedNames []string) ([]string, error) {
@@ -198,26 +238,4 @@ func checkVersion(ctx context.Context, querier postgres.Querier, table *catalog.
 			"table %s was altered or truncated after the position of the requesting copy", table.Name)
 	}
 	return checkIsPrimary(ctx, querier)
-}
-
-func (d *Donor) planChunks(ctx context.Context, request planRequest) (ranges []snapshot.Range, err error) {
-	err = d.controlPool.AcquireFunc(ctx, func(conn *pgxpool.Conn) (err error) {
-		ranges = request.collectRanges(func(rest snapshot.Range) (snapshot.Range, bool) {
-			rest, err = planRange(ctx, conn.Conn(), request, rest)
-			return rest, err == nil
-		})
-		return cmp.Or(checkVersion(ctx, conn, request.Table, request.Version), err)
-	})
-	return ranges, err
-}
-
-func planRange(ctx context.Context, conn *pgx.Conn, request planRequest, rest snapshot.Range) (snapshot.Range, error) {
-	if !rest.IsLast() {
-		return snapshot.PlanChunk(ctx, conn, request.Table, rest, request.RowCount)
-	}
-	lastKey, err := snapshot.FindLastKey(ctx, conn, request.Table, rest)
-	if lastKey != nil {
-		rest.After = lastKey
-	}
-	return rest, err
 }

@@ -2,77 +2,104 @@ package backfill
 
 import (
 	"context"
+	"errors"
+	"fmt"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgxpool"
 
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/pg/snapshot"
+	"lagproof.dev/lagproof/internal/platform/codec"
+	"lagproof.dev/lagproof/internal/platform/stage"
 )
 
-// handleRead serves readEndpoint.
+// binaryTrailerSize is the size of the last write of a binary COPY, which is no row.
+const binaryTrailerSize = 2
+
+var errTooLarge = errors.New("the rows exceed the limit of the response")
+
+// handleRead serves readEndpoint. The snapshot is open neither while it waits for the pacing nor while it sends.
 func (d *Donor) handleRead(ctx context.Context, request readRequest, send func([]byte) error) error {
-	if request.ExportsSnapshot {
-		return d.exportSnapshot(ctx, request, send)
+	ctx, worker := stage.StartSiteWorker(ctx, stage.Transfer, request.Site)
+	defer worker.Stop()
+	result, err := d.readAtPermittedRate(ctx, request)
+	if err != nil {
+		return err
 	}
-	sendBlock := func(block []byte) error {
-		d.sentBytes.Add(float64(len(block)))
-		return send(block)
+	worker.Set(stage.Sending)
+	header, err := codec.Marshal(result.header)
+	if err == nil {
+		err = send(header)
 	}
-	read := func(waitForBytes func(byteCount int) error) error {
-		return d.readFromAnyServer(ctx, request, waitForBytes, sendBlock)
+	for index := 0; index < len(result.blocks) && err == nil; index++ {
+		d.sentBytes.Add(float64(len(result.blocks[index])))
+		err, result.blocks[index] = send(result.blocks[index]), nil
 	}
+	return err
+}
+
+func (d *Donor) readAtPermittedRate(ctx context.Context, request readRequest) (*response, error) {
 	// An exported snapshot holds back vacuum and the log until its last read ends, so one read at a time is not paced.
-	if request.SnapshotName != "" && d.unpacedRead.TryLock() {
+	if request.Exported != nil && d.unpacedRead.TryLock() {
 		defer d.unpacedRead.Unlock()
-		return read(func(int) error { return nil })
+		return d.readFromAnyServer(ctx, request)
 	}
-	return d.pacer.runRead(ctx, read)
+	defer stage.Enter(ctx, stage.WaitPacing)()
+	if err := d.governor.WaitForBytes(ctx, int(request.ExpectedBytes)); err != nil {
+		return nil, err
+	}
+	result, err := d.readFromAnyServer(ctx, request)
+	if err != nil || result.byteCount <= request.ExpectedBytes {
+		return result, err
+	}
+	return result, d.governor.WaitForBytes(ctx, int(result.byteCount-request.ExpectedBytes))
 }
 
 // readFromAnyServer prefers a standby, and reads on the primary if none can supply the whole chunk.
-func (d *Donor) readFromAnyServer(
-	ctx context.Context, request readRequest, waitForBytes func(byteCount int) error, send func([]byte) error,
-) error {
+func (d *Donor) readFromAnyServer(ctx context.Context, request readRequest) (result *response, err error) {
+	defer stage.Enter(ctx, stage.WaitDatabase)()
 	for _, server := range d.standbys {
-		if !request.allowsStandby() || !server.isUsable() {
-			continue
-		}
-		blocks, err := server.readBlocks(ctx, request, waitForBytes)
-		if err != nil {
-			continue
-		}
-		d.standbyChunks.Inc()
-		for index := 0; index < len(blocks) && err == nil; index++ {
-			err, blocks[index] = send(blocks[index]), nil
-		}
-		return err
-	}
-	return d.readPool.AcquireFunc(ctx, func(conn *pgxpool.Conn) error {
-		return sendRows(ctx, conn.Conn(), request, func(block []byte, uncompressedSize int) error {
-			if err := waitForBytes(uncompressedSize); err != nil {
-				return err
+		if request.allowsStandby() && server.isUsable() {
+			if result, err = server.readRows(ctx, request); err == nil {
+				d.standbyChunks.Inc()
+				return result, nil
 			}
-			return send(block)
-		})
+		}
+	}
+	err = d.readPool.AcquireFunc(ctx, func(conn *pgxpool.Conn) (err error) {
+		result, err = readRows(ctx, conn.Conn(), request, func() {})
+		return err
 	})
+	return result, err
 }
 
 // allowsStandby is false where the target evaluates the snapshot, because pg_current_snapshot omits the running
 // transactions on a standby. A table with user code is read through a function that a standby cannot create.
 func (r readRequest) allowsStandby() bool {
-	return len(r.Table.KeyColumns) > 0 && len(r.Keys) == 0 && !r.Table.HasUserCode
+	return len(r.Table.KeyColumns) > 0 && r.Exported == nil && !r.Table.HasUserCode
 }
 
-func sendRows(ctx context.Context, conn *pgx.Conn, request readRequest, send blockSender) error {
-	writer := &blockWriter{send: send}
-	err := snapshot.ReadExported(ctx, conn, request.Table, request.SnapshotName, func(reader *snapshot.Reader) error {
+// readRows returns the compressed response to request, and calls onBlock after each block.
+func readRows(ctx context.Context, conn *pgx.Conn, request readRequest, onBlock func()) (*response, error) {
+	writer := &blockWriter{ctx: ctx, response: response{header: &readHeader{}}, onBlock: onBlock}
+	if len(request.Keys) > 1 || request.Range.End-request.Range.Start > 1 {
+		writer.limit = request.getResponseLimit()
+	}
+	var snapshotName string
+	if request.Exported != nil {
+		snapshotName = request.Exported.Name
+	}
+	err := snapshot.ReadExported(ctx, conn, request.Table, snapshotName, func(reader *snapshot.Reader) error {
 		reader.ChecksEncoding, reader.ReadsStoredXML = true, true
 		if err := checkVersion(ctx, conn, request.Table, request.Version); err != nil {
 			return err
 		}
-		if err := send([]byte(reader.Snapshot.String()), 0); err != nil {
-			return err
+		writer.header.Snapshot = reader.Snapshot
+		err := conn.QueryRow(ctx, "SELECT pg_relation_size($1::text::regclass) / current_setting('block_size')::bigint * $2",
+			request.Table.Name.SQL(), int64(snapshot.TupleIDsPerPage)).Scan(&writer.header.TableEnd)
+		if err != nil {
+			return fmt.Errorf("read the size of the table: %w", err)
 		}
 		if len(request.Keys) == 0 {
 			return reader.CopyRange(ctx, request.Range, request.Format, writer)
@@ -82,8 +109,40 @@ func sendRows(ctx context.Context, conn *pgx.Conn, request readRequest, send blo
 			return err
 		})
 	})
-	if err != nil {
-		return err
+	if writer.header.IsTooLarge {
+		writer.blocks = nil
+		return &writer.response, nil
 	}
-	return writer.flushBlock()
+	writer.flushBlock()
+	return &writer.response, err
+}
+
+// blockWriter collects the rows that are written to it as compressed blocks.
+type blockWriter struct {
+	response
+	ctx context.Context
+	// limit is the uncompressed size after which a further row is refused, or 0.
+	limit   int64
+	onBlock func()
+	buffer  []byte
+}
+
+func (w *blockWriter) Write(row []byte) (int, error) {
+	if w.limit > 0 && w.byteCount > w.limit && len(row) > binaryTrailerSize {
+		w.header.IsTooLarge = true
+		return 0, errTooLarge
+	}
+	w.buffer, w.byteCount = append(w.buffer, row...), w.byteCount+int64(len(row))
+	if len(w.buffer) >= blockSize {
+		w.flushBlock()
+	}
+	return len(row), nil
+}
+
+func (w *blockWriter) flushBlock() {
+	if len(w.buffer) > 0 {
+		defer stage.Enter(w.ctx, stage.Computing)()
+		w.blocks, w.buffer = append(w.blocks, blockEncoder.EncodeAll(w.buffer, nil)), w.buffer[:0]
+		w.onBlock()
+	}
 }

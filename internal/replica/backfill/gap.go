@@ -10,7 +10,6 @@ import (
 	"lagproof.dev/lagproof/internal/apply"
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/changelog"
-	"lagproof.dev/lagproof/internal/platform/rpc"
 	"lagproof.dev/lagproof/internal/schema"
 	"lagproof.dev/lagproof/internal/schema/control"
 	"lagproof.dev/lagproof/internal/schema/ddl"
@@ -49,7 +48,7 @@ func (c *Copier) chooseResumePoint(
 		return barrier{Generation: gap.Generation, Position: gap.Position}, nil, err
 	}
 	// A new barrier also follows every statement that an interrupted call has replayed.
-	if resume, err = barrierEndpoint.Call(ctx, c.env.Client, findDonor(c.env), rpc.Empty{}); err != nil {
+	if resume, err = barrierEndpoint.Call(ctx, c.env.Client, findDonor(c.env), barrierRequest{}); err != nil {
 		return resume, nil, err
 	}
 	if history, err = schema.FetchHistory(ctx, c.env); err != nil {
@@ -65,7 +64,7 @@ func (c *Copier) chooseResumePoint(
 
 // collectDDLTokens returns the tokens of the statements that the primary has committed since start.
 func (c *Copier) collectDDLTokens(ctx context.Context, start barrier) (map[string]bool, error) {
-	end, err := barrierEndpoint.Call(ctx, c.env.Client, findDonor(c.env), rpc.Empty{})
+	end, err := barrierEndpoint.Call(ctx, c.env.Client, findDonor(c.env), barrierRequest{})
 	if err != nil {
 		return nil, err
 	}

@@ -2,21 +2,21 @@ package backfill
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"io"
+	"net"
 	"slices"
+	"time"
 
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgtype"
 
 	"lagproof.dev/lagproof/internal/apply"
-	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/pg/catalog"
 	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/internal/pg/snapshot"
 	"lagproof.dev/lagproof/internal/pg/tablesql"
+	"lagproof.dev/lagproof/internal/platform/host"
 )
 
 // binaryTypeOIDs are the types whose binary form is the same on every supported server and holds no OID.
@@ -29,6 +29,17 @@ var binaryTypeOIDs = []uint32{
 
 const stagingTable = "pg_temp.lagproof_chunk"
 
+const (
+	// loaderSettingsSQL makes a chunk yield to the applier before the server looks for a deadlock. A chunk and its record
+	// are lost together, and any later durable commit flushes both.
+	loaderSettingsSQL = "SET synchronous_commit = off; SET lock_timeout = '500ms';" + postgres.BulkWriteSettingsSQL
+	// stagedChunksAfterConflict is the number of chunks without a stored key after which a table returns to direct COPY.
+	stagedChunksAfterConflict = 4
+	// maxDuplicateCount is the number of unique violations after which a chunk conflicts for another reason than a race.
+	maxDuplicateCount = 10
+	maxLoadRetryDelay = 200 * time.Millisecond
+)
+
 func chooseCopyFormat(table *catalog.Table) snapshot.CopyFormat {
 	needsText := func(column catalog.Column) bool { return !slices.Contains(binaryTypeOIDs, column.TypeOID) }
 	if table.HasUserCode || slices.ContainsFunc(table.GetWritableColumns(), needsText) {
@@ -37,48 +48,85 @@ func chooseCopyFormat(table *catalog.Table) snapshot.CopyFormat {
 	return snapshot.CopyBinary
 }
 
-// loadChunk copies one chunk straight into its table or, where the log has already inserted some of its
-// rows or COPY cannot write the table, through a staging table.
-func (c *Copier) loadChunk(ctx context.Context, conn *pgx.Conn, table *tableLoad, next chunk) error {
-	usesStaging := table.hasLoggedRows.Load() || !tablesql.AcceptsCopy(table.definition)
-	var rowCount int64
-	err := apply.RunInTransactionDespiteChecks(ctx, conn, table.definition.Name, func(transaction pgx.Tx) (err error) {
-		if !table.source.HasCompressibleIndex {
-			if _, err := transaction.Exec(ctx, postgres.UseLZ4SQL); err != nil {
-				return err
-			}
-		}
-		var source snapshot.Snapshot
-		if usesStaging {
-			source, rowCount, err = c.copyThroughStaging(ctx, conn, table, next)
+// copyData is the input of a COPY of all writable columns.
+type copyData struct {
+	format snapshot.CopyFormat
+	blocks [][]byte
+}
+
+// copyInto passes the data to the table destinationSQL without parsing it.
+func (d copyData) copyInto(ctx context.Context, conn *pgx.Conn, table *catalog.Table, destinationSQL string) (int64, error) {
+	reader := net.Buffers(slices.Clone(d.blocks))
+	tag, err := conn.PgConn().CopyFrom(ctx, &reader, fmt.Sprintf("COPY %s FROM STDIN (FORMAT %s)",
+		tablesql.FormatTarget(destinationSQL, table.GetWritableColumns()), d.format))
+	return tag.RowsAffected(), err
+}
+
+// loadChunk inserts the rows of a range together with its record.
+func loadChunk(ctx context.Context, conn *pgx.Conn, next *chunk) (err error) {
+	table, header := next.table, next.response.header
+	// Only a table without a key needs the snapshot, whose text can have thousands of transactions.
+	recorded := snapshot.Snapshot{XMin: header.Snapshot.XMin, XMax: header.Snapshot.XMax}
+	if !table.hasKey() {
+		recorded = header.Snapshot
+	}
+	rows := copyData{format: chooseCopyFormat(table.definition), blocks: next.response.blocks}
+	return insertAbsentRows(ctx, conn, table, rows, func(rowCount int64) error {
+		next.rowCount = rowCount
+		_, err := conn.Exec(ctx, `
+			INSERT INTO lagproof.copy_chunk (
+				table_oid, chunk_index, end_tuple, table_end, row_count, source_snapshot, table_signature, source_file)
+			VALUES ($1, $2, $3, $4, $5, $6, $7, $8)`,
+			table.definition.OID, next.Range.Start, next.Range.End, header.TableEnd, rowCount, recorded.String(),
+			table.signature, table.source.File)
+		return err
+	})
+}
+
+// insertAbsentRows copies rows straight into table or, where some of their keys are stored or COPY cannot write the
+// table, through a staging table. It calls beforeCommit in the transaction, with the number of rows.
+func insertAbsentRows(
+	ctx context.Context, conn *pgx.Conn, table *tableLoad, rows copyData, beforeCommit func(rowCount int64) error,
+) error {
+	beginSQL := "LOCK TABLE lagproof.copy_chunk IN ROW EXCLUSIVE MODE;"
+	if !table.source.HasCompressibleIndex {
+		beginSQL += postgres.UseLZ4SQL
+	}
+	write := func(transaction pgx.Tx) (err error) {
+		var rowCount int64
+		if _, err = transaction.Exec(ctx, beginSQL); err != nil {
+			return err
+		} else if table.stagedChunkCount.Load() > 0 || !tablesql.AcceptsCopy(table.definition) {
+			rowCount, err = copyThroughStaging(ctx, conn, table, rows)
 		} else {
-			source, rowCount, err = c.copyRange(ctx, conn, table, next, table.definition.Name.SQL())
+			rowCount, err = rows.copyInto(ctx, conn, table.definition, table.definition.Name.SQL())
 		}
 		if err != nil {
 			return err
 		}
-		_, err = transaction.Exec(ctx, `
-			INSERT INTO lagproof.copy_chunk (table_oid, chunk_index, after_key, through_key, row_count, source_snapshot, table_signature)
-			VALUES ($1, $2, $3, $4, $5, $6, $7)`,
-			table.definition.OID, next.index, []string(next.keyRange.After), []string(next.keyRange.Through), rowCount,
-			source.String(), table.signature)
-		return err
-	})
-	if postgres.GetSQLState(err) == pgerrcode.UniqueViolation && table.hasKey() && !usesStaging {
-		table.hasLoggedRows.Store(true)
-		return c.loadChunk(ctx, conn, table, next)
+		return beforeCommit(rowCount)
 	}
-	if err != nil {
-		return fmt.Errorf("load chunk %d of table %s: %w", next.index, table.definition.Name, postgres.RedactError(err))
+	// The chunk's pin lets the applier write only a finite number of conflicting rows.
+	backoff := host.Backoff{Min: time.Millisecond, Max: maxLoadRetryDelay}
+	for duplicateCount := 0; ; {
+		err := apply.RunInTransactionDespiteChecks(ctx, conn, table.definition.Name, write)
+		switch code := postgres.GetSQLState(err); {
+		case err == nil:
+			return nil
+		case code == pgerrcode.UniqueViolation && table.hasKey() && duplicateCount < maxDuplicateCount:
+			duplicateCount++
+			table.stagedChunkCount.Store(stagedChunksAfterConflict)
+		case code != pgerrcode.LockNotAvailable && code != pgerrcode.DeadlockDetected:
+			return fmt.Errorf("load rows of table %s: %w", table.definition.Name, postgres.RedactError(err))
+		}
+		if err := backoff.Sleep(ctx); err != nil {
+			return err
+		}
 	}
-	c.progress.addRows(table, rowCount)
-	return nil
 }
 
-// copyThroughStaging keeps the rows that the log inserted. They are exact at the applied position, or queued.
-func (c *Copier) copyThroughStaging(
-	ctx context.Context, conn *pgx.Conn, table *tableLoad, next chunk,
-) (snapshot.Snapshot, int64, error) {
+// copyThroughStaging keeps the stored rows, which are never behind the log, or are queued.
+func copyThroughStaging(ctx context.Context, conn *pgx.Conn, table *tableLoad, rows copyData) (int64, error) {
 	definition := table.definition
 	columns, needsCast := definition.GetWritableColumns(), !tablesql.AcceptsCopy(definition)
 	// As text, the values pass through no domain constraint before the owner inserts them.
@@ -92,7 +140,7 @@ func (c *Copier) copyThroughStaging(
 	_, err := conn.Exec(ctx, fmt.Sprintf(`SET LOCAL enable_seqscan = off; SET LOCAL jit = off;
 		CREATE TEMPORARY TABLE %s (%s) ON COMMIT DROP; GRANT SELECT ON %[1]s TO PUBLIC`, stagingTable, stagingColumns))
 	if err != nil {
-		return snapshot.Snapshot{}, 0, err
+		return 0, err
 	}
 	formatValue := func(_ int, column catalog.Column) string {
 		value := "staged." + postgres.QuoteIdentifier(column.Name)
@@ -108,84 +156,13 @@ func (c *Copier) copyThroughStaging(
 		insertSQL += fmt.Sprintf(" WHERE NOT EXISTS (SELECT FROM ONLY %s AS stored WHERE %s OFFSET 0)",
 			definition.Name.SQL(), tablesql.FormatKeyLookup(tablesql.GetKeyColumns(definition), formatValue))
 	}
-	source, rowCount, err := c.copyRange(ctx, conn, table, next, stagingTable)
-	if err == nil {
-		_, err = conn.Exec(ctx, tablesql.FormatOwnerWrite(definition, insertSQL, 0))
-	}
-	return source, rowCount, err
-}
-
-// copyRange pipes the donor's COPY data into the table destinationSQL without parsing it.
-func (c *Copier) copyRange(
-	ctx context.Context, conn *pgx.Conn, table *tableLoad, next chunk, destinationSQL string,
-) (snapshot.Snapshot, int64, error) {
-	columns := table.definition.GetWritableColumns()
-	request := table.newReadRequest()
-	request.ChunkIndex, request.Range, request.Format = next.index, next.keyRange, chooseCopyFormat(table.definition)
-	pipeReader, pipeWriter := io.Pipe()
-	var source snapshot.Snapshot
-	receiveResult := make(chan error)
-	go func() {
-		var err error
-		source, err = c.receiveRows(ctx, request, func(data []byte) error {
-			_, err := pipeWriter.Write(data)
-			return err
-		})
-		pipeWriter.CloseWithError(err)
-		receiveResult <- err
-	}()
-	tag, err := conn.PgConn().CopyFrom(ctx, pipeReader,
-		fmt.Sprintf("COPY %s FROM STDIN (FORMAT %s)", tablesql.FormatTarget(destinationSQL, columns), request.Format))
-	_ = pipeReader.Close()
-	if receiveErr := <-receiveResult; err == nil || receiveErr != nil && !errors.Is(receiveErr, io.ErrClosedPipe) {
-		err = receiveErr
-	}
-	if err == nil && request.SnapshotName != "" && source.String() != table.exported.Snapshot.String() {
-		err = fmt.Errorf("the chunk has snapshot %s instead of the exported %s", source, table.exported.Snapshot)
-	}
-	return source, tag.RowsAffected(), err
-}
-
-// reloadKeys replaces the rows of keys, whose entries in lagproof.copy_queue have queueIDs.
-func (c *Copier) reloadKeys(
-	ctx context.Context, conn *pgx.Conn, table *tableLoad, queueIDs []int64, keys []change.Tuple,
-) error {
-	request := table.newReadRequest()
-	for _, key := range keys {
-		request.Keys = append(request.Keys, snapshot.NewKey(key.AppendValues(nil)))
-	}
-	var rows []change.Tuple
-	_, err := c.receiveRows(ctx, request, func(data []byte) (err error) {
-		for data = slices.Clone(data); len(data) > 0 && err == nil; {
-			var row change.Tuple
-			row, data, err = change.ParseTuple(data)
-			rows = append(rows, row)
-		}
-		return err
-	})
+	rowCount, err := rows.copyInto(ctx, conn, definition, stagingTable)
 	if err != nil {
-		return err
+		return 0, err
 	}
-	return pgx.BeginFunc(ctx, conn, func(transaction pgx.Tx) error {
-		if _, err := apply.ReplaceRows(ctx, conn, table.definition, keys, rows, ""); err != nil {
-			return err
-		}
-		_, err := transaction.Exec(ctx, "UPDATE lagproof.copy_queue SET is_read = true WHERE id = ANY ($1)", queueIDs)
-		return err
-	})
-}
-
-// receiveRows passes the uncompressed blocks of a read to handleBlock, at the permitted rate, and returns the read's
-// snapshot.
-func (c *Copier) receiveRows(
-	ctx context.Context, request readRequest, handleBlock func(data []byte) error,
-) (snapshot.Snapshot, error) {
-	decoder := responseDecoder{handleBlock: func(data []byte) error {
-		if err := c.controls.limiter.WaitForBytes(ctx, len(data)); err != nil {
-			return err
-		}
-		return handleBlock(data)
-	}}
-	err := c.source.readRows(ctx, request, decoder.decodeMessage)
-	return decoder.snapshot, err
+	tag, err := conn.Exec(ctx, tablesql.FormatOwnerWrite(definition, insertSQL, 0))
+	if err == nil && tag.RowsAffected() == rowCount {
+		table.stagedChunkCount.Add(-1)
+	}
+	return rowCount, err
 }

@@ -6,12 +6,15 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"lagproof.dev/lagproof/internal/pg/snapshot"
 )
 
 // Phase is what an initial copy is doing.
 type Phase string
 
-// Phases. PhaseRows and PhaseLog alternate.
+// Phases. The log is also applied in PhaseRows. PhaseLog follows an interruption, DDL and the last row.
 const (
 	// PhaseWaiting lasts until the transactions that were open on the primary at the start have ended.
 	PhaseWaiting Phase = "waiting_for_transactions"
@@ -42,8 +45,9 @@ type progressTracker struct {
 	mutex    sync.Mutex
 	progress Progress
 	// startTime and startBytes are the origin of the rate.
-	startTime  time.Time
-	startBytes int64
+	startTime   time.Time
+	startBytes  int64
+	fetchedRows prometheus.Counter
 }
 
 func (t *progressTracker) registerMetrics(registry prometheus.Registerer) {
@@ -52,6 +56,10 @@ func (t *progressTracker) registerMetrics(registry prometheus.Registerer) {
 			return float64(getValue(t.getProgress()))
 		}))
 	}
+	t.fetchedRows = promauto.With(registry).NewCounter(prometheus.CounterOpts{
+		Name: "lagproof_copy_fetched_rows_total",
+		Help: "Rows that the initial copy has read by key, because an update moved them out of the remaining pages.",
+	})
 	addGauge("lagproof_copy_loaded_bytes", "Estimated stored size of the rows that the initial copy has loaded.",
 		func(progress Progress) int64 { return progress.CopiedBytes })
 	addGauge("lagproof_copy_source_bytes", "Stored size of the tables that the initial copy loads.",
@@ -83,20 +91,14 @@ func (t *progressTracker) setPhase(phase Phase) {
 }
 
 // beginRound recomputes the progress from the durable state of every table.
-func (t *progressTracker) beginRound(tables []*tableLoad) {
+func (t *progressTracker) beginRound(tables copyState) {
 	progress := Progress{Phase: PhaseRows, TableCount: len(tables)}
 	for _, table := range tables {
-		var rowCount int64
-		for _, loaded := range table.chunks {
-			rowCount += loaded.rowCount
-		}
-		copiedBytes := table.source.estimateSize(rowCount)
-		if table.isConsolidated() {
+		if table.getPhase() == tableSettled {
 			progress.CompletedTableCount++
-			copiedBytes = table.source.SizeBytes
 		}
-		progress.CopiedRowCount += rowCount
-		progress.CopiedBytes += copiedBytes
+		progress.CopiedRowCount += table.rowCount
+		progress.CopiedBytes += table.estimateLoadedBytes()
 		progress.TotalBytes += table.source.SizeBytes
 		progress.QueuedKeyCount += table.queuedKeyCount
 	}
@@ -108,13 +110,24 @@ func (t *progressTracker) beginRound(tables []*tableLoad) {
 	}
 }
 
-func (t *progressTracker) addRows(table *tableLoad, rowCount int64) {
+func (t *progressTracker) addProgress(rowCount, byteCount int64, completedTableCount int) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.progress.CopiedRowCount += rowCount
-	t.progress.CopiedBytes += table.source.estimateSize(rowCount)
+	t.progress.CopiedBytes += byteCount
+	t.progress.CompletedTableCount += completedTableCount
 }
 
-func (t sourceTable) estimateSize(rowCount int64) int64 {
-	return int64(float64(t.SizeBytes) * min(float64(rowCount)/float64(max(t.EstimatedRowCount, 1)), 1))
+// hasUnsettledTable is true unless the latest round has found or left every table settled.
+func (t *progressTracker) hasUnsettledTable() bool {
+	progress := t.getProgress()
+	return progress.TableCount == 0 || progress.CompletedTableCount < progress.TableCount
+}
+
+// estimateLoadedBytes returns the share of the primary's stored size that the loaded ranges stand for.
+func (t *tableState) estimateLoadedBytes() int64 {
+	if t.getPhase() >= tableScanned {
+		return t.source.SizeBytes
+	}
+	return int64(float64(t.source.SizeBytes) * float64(t.loaded.countCovered(snapshot.Range{End: t.end})) / float64(t.end))
 }

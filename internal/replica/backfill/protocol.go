@@ -1,9 +1,8 @@
 package backfill
 
 import (
-	"cmp"
+	"crypto/sha256"
 	"fmt"
-	"slices"
 
 	"github.com/klauspost/compress/zstd"
 
@@ -11,136 +10,164 @@ import (
 	"lagproof.dev/lagproof/internal/pg/catalog"
 	"lagproof.dev/lagproof/internal/pg/snapshot"
 	"lagproof.dev/lagproof/internal/pg/tablesql"
+	"lagproof.dev/lagproof/internal/platform/codec"
 	"lagproof.dev/lagproof/internal/platform/rpc"
 )
 
 // The endpoints of a Donor.
 const (
-	barrierEndpoint  rpc.Endpoint[rpc.Empty, barrier]            = "/backfill/barrier"
-	snapshotEndpoint rpc.Endpoint[rpc.Empty, snapshot.Snapshot]  = "/backfill/snapshot"
-	planEndpoint     rpc.Endpoint[planRequest, []snapshot.Range] = "/backfill/plan"
-	// readEndpoint sends the text of its snapshot, then zstd blocks of row data; or else one exportedSnapshot.
+	barrierEndpoint  rpc.Endpoint[barrierRequest, barrier]         = "/backfill/barrier"
+	snapshotEndpoint rpc.Endpoint[rpc.Empty, snapshot.Snapshot]    = "/backfill/snapshot"
+	exportEndpoint   rpc.Endpoint[exportRequest, exportedSnapshot] = "/backfill/export"
+	leaseEndpoint    rpc.Endpoint[leaseRequest, rpc.Empty]         = "/backfill/lease"
+	// readEndpoint sends a readHeader, then zstd blocks of row data.
 	readEndpoint rpc.StreamEndpoint[readRequest] = "/backfill/read"
 )
 
 // The endpoints of a relay.
 const (
-	relayReportEndpoint rpc.Endpoint[memberReport, rpc.Empty]       = "/backfill/relay/report"
-	relayPlanEndpoint   rpc.Endpoint[planRequest, []snapshot.Range] = "/backfill/relay/plan"
-	relayReadEndpoint   rpc.StreamEndpoint[relayReadRequest]        = "/backfill/relay/read"
+	relayClaimEndpoint rpc.Endpoint[claimRequest, claimResponse] = "/backfill/relay/claim"
+	// relayReadEndpoint sends the messages of readEndpoint.
+	relayReadEndpoint rpc.StreamEndpoint[relayReadRequest] = "/backfill/relay/read"
 )
 
-// codeRelayFailed reports a failure of the relay, after which the donor may still be reachable.
-const codeRelayFailed rpc.Code = "relay_failed"
+const (
+	// codeRelayFailed reports that the relay could not reach the donor.
+	codeRelayFailed rpc.Code = "relay_failed"
+	// codeChunkEvicted reports that the relay no longer has an offered chunk.
+	codeChunkEvicted rpc.Code = "chunk_evicted"
+)
 
-// chunkID orders chunks as every target requests them.
-type chunkID struct {
-	Table change.TableName `json:"Table"`
-	Index int64            `json:"Index"`
+type barrierRequest struct {
+	DescribesTables bool `json:"describes_tables"`
 }
 
-func (id chunkID) compare(other chunkID) int {
-	return cmp.Or(id.Table.Compare(other.Table), cmp.Compare(id.Index, other.Index))
-}
-
-// memberReport tells the relay which chunks a target is going to request: Pending, and those after Cursor.
-type memberReport struct {
-	Site string `json:"Site"`
-	// Sequence orders the reports of a site, which travel on several connections.
-	Sequence int64     `json:"Sequence"`
-	Cursor   chunkID   `json:"Cursor"`
-	Pending  []chunkID `json:"Pending"`
-	// IsCursorAtEnd is true if the target lacks no chunk after Cursor.
-	IsCursorAtEnd bool `json:"IsCursorAtEnd"`
-	// IsIdle is true while the target is paused or bypasses the relay.
-	IsIdle bool `json:"IsIdle"`
-}
-
-type relayReadRequest struct {
-	Read   readRequest  `json:"Read"`
-	Report memberReport `json:"Report"`
-}
-
-// barrier is a marker that the donor emitted on request.
+// barrier is a marker that the donor emitted on request. Of two barriers, the one with the greater Position has the
+// later Snapshot.
 type barrier struct {
-	Generation uint64          `json:"Generation"`
-	Position   change.Position `json:"Position"`
+	Generation uint64          `json:"generation"`
+	Position   change.Position `json:"position"`
 	// Tables were read before the marker, so the DDL that they reflect precedes Position.
-	Tables []sourceTable `json:"Tables"`
-	// Snapshot was taken after the marker.
-	Snapshot snapshot.Snapshot `json:"Snapshot"`
+	Tables []sourceTable `json:"tables"`
+	// Snapshot was taken after the marker. Each transaction up to Position is visible in it, or is in its InProgress.
+	Snapshot snapshot.Snapshot `json:"snapshot"`
 }
 
 // sourceTable describes a table of the primary.
 type sourceTable struct {
-	Name change.TableName `json:"Name"`
+	Name change.TableName `json:"name"`
 	// Version changes with any DDL that changes the table's columns, keys or constraints, or the meaning of its rows.
-	Version           string `json:"Version"`
-	EstimatedRowCount int64  `json:"EstimatedRowCount"`
-	SizeBytes         int64  `json:"SizeBytes"`
-	// HasCompressibleIndex is that of the primary's catalog.Table, which also has the deferred indexes.
-	HasCompressibleIndex bool `json:"HasCompressibleIndex"`
+	Version string `json:"version"`
+	// File changes whenever rows can get other ctids without a logged change.
+	File      string `json:"file"`
+	SizeBytes int64  `json:"size_bytes"`
+	HeapBytes int64  `json:"heap_bytes"`
+	PageCount int64  `json:"page_count"`
+	// SecondaryIndexCount omits the index of the key.
+	SecondaryIndexCount int64 `json:"secondary_index_count"`
+	// NeedsOrder is true if the table has a BRIN index or is clustered.
+	NeedsOrder bool `json:"needs_order"`
+	// HasCompressibleIndex and HasUserCode are those of the primary's catalog.Table, which also has the deferred indexes.
+	HasCompressibleIndex bool `json:"has_compressible_index"`
+	HasUserCode          bool `json:"has_user_code"`
 }
 
-// planRequest asks for the next ranges to load of Range. For a bounded Range those are up to chunksPerPlan
-// consecutive ranges of RowCount rows from its start. For an unbounded one it is the part after its last row.
-type planRequest struct {
-	Table    *catalog.Table `json:"Table"`
-	Version  string         `json:"Version"`
-	Range    snapshot.Range `json:"Range"`
-	RowCount int            `json:"RowCount"`
+// exportRequest asks for a snapshot of Table that the donor keeps open while Site renews its lease.
+type exportRequest struct {
+	Site    string         `json:"site"`
+	Table   *catalog.Table `json:"table"`
+	Version string         `json:"version"`
+	// Floor is a barrier that the site has received. An open snapshot serves if its own is at least MinFloor.
+	Floor    change.Position `json:"floor"`
+	MinFloor change.Position `json:"min_floor"`
 }
 
-// collectRanges calls planRange on the unplanned rest of the request's Range until the response is complete
-// or planRange has no result.
-func (r planRequest) collectRanges(
-	planRange func(rest snapshot.Range) (snapshot.Range, bool),
-) (ranges []snapshot.Range) {
-	for rest := r.Range; len(ranges) < chunksPerPlan; {
-		next, isFound := planRange(rest)
-		if !isFound {
-			break
-		}
-		ranges = append(ranges, next)
-		if slices.Equal(next.Through, rest.Through) {
-			break
-		}
-		rest.After = next.Through
-	}
-	return ranges
+// exportedSnapshot is an open snapshot of one table of the primary, in which several connections can read.
+type exportedSnapshot struct {
+	Name     string            `json:"name"`
+	Snapshot snapshot.Snapshot `json:"snapshot"`
+	Floor    change.Position   `json:"floor"`
 }
 
-// chunksPerPlan keeps the round trip of planning from limiting the throughput on a distant link.
-const chunksPerPlan = 4
+// leaseRequest begins, renews or ends the lease of Site on the exported snapshot Name.
+type leaseRequest struct {
+	Site      string `json:"site"`
+	Name      string `json:"name"`
+	IsRelease bool   `json:"is_release"`
+}
 
 // readRequest asks for Range as COPY data in Format or, if Keys is set, for those rows as consecutive change.Tuples.
 type readRequest struct {
-	Table      *catalog.Table      `json:"Table"`
-	Version    string              `json:"Version"`
-	ChunkIndex int64               `json:"ChunkIndex"`
-	Range      snapshot.Range      `json:"Range"`
-	Format     snapshot.CopyFormat `json:"Format"`
-	Keys       []snapshot.Key      `json:"Keys"`
-	// ExportsSnapshot asks for an exportedSnapshot instead of rows. SnapshotName, if not empty, is the one to read in.
-	ExportsSnapshot bool   `json:"ExportsSnapshot,omitempty"`
-	SnapshotName    string `json:"SnapshotName,omitempty"`
+	Site    string              `json:"site"`
+	Table   *catalog.Table      `json:"table"`
+	Version string              `json:"version"`
+	Range   snapshot.Range      `json:"range"`
+	Format  snapshot.CopyFormat `json:"format"`
+	Keys    []snapshot.Key      `json:"keys"`
+	// ExpectedBytes estimates the uncompressed size of the response.
+	ExpectedBytes int64 `json:"expected_bytes"`
+	// Exported, if not nil, is the snapshot to read in.
+	Exported *exportedSnapshot `json:"exported"`
 }
 
-func (r readRequest) getChunkID() chunkID {
-	return chunkID{Table: r.Table.Name, Index: r.ChunkIndex}
-}
-
-// getIdentity is equal for two requests of a Range if one response serves both.
-func (r readRequest) getIdentity() string {
+// getLayout is equal for two requests if a response to either has the form and the meaning that the other needs.
+func (r readRequest) getLayout() [sha256.Size]byte {
 	columns := tablesql.FormatColumnList("", r.Table.GetWritableColumns())
-	return fmt.Sprintf("%q", []any{
-		r.Table.Name, r.Version, columns, r.Table.KeyColumns, r.Range.After, r.Range.Through, r.Format, r.SnapshotName,
-	})
+	return sha256.Sum256(fmt.Appendf(nil, "%q", []any{r.Table.Name, r.Version, columns, r.Table.KeyColumns, r.Format}))
 }
 
-// isShareable is false for the reads of queued keys, which differ between targets, and for their snapshot.
-func (r readRequest) isShareable() bool {
-	return len(r.Table.KeyColumns) == 0 || !r.ExportsSnapshot && len(r.Keys) == 0
+// minResponseLimit is the size up to which no response counts as too large.
+const minResponseLimit = 4 << 20
+
+// getResponseLimit returns the uncompressed size after which the donor refuses a further row.
+func (r readRequest) getResponseLimit() int64 {
+	return max(4*r.ExpectedBytes, minResponseLimit)
+}
+
+type readHeader struct {
+	Snapshot snapshot.Snapshot `json:"snapshot"`
+	// TableEnd follows every tuple of the table that Snapshot shows.
+	TableEnd snapshot.TupleID `json:"table_end"`
+	// IsTooLarge is true if the rows exceed readRequest.getResponseLimit. No block follows then.
+	IsTooLarge bool `json:"is_too_large"`
+}
+
+// claimRequest asks for the chunks that the relay has not yet offered to Site, and proposes further ones. Without
+// Proposals it only renews the site's membership.
+type claimRequest struct {
+	Site  string `json:"site"`
+	Epoch uint64 `json:"epoch"`
+	// IsPreparing is true while the site cannot load, because it restores the schema or replays DDL.
+	IsPreparing bool `json:"is_preparing"`
+	// Floor is the latest barrier that the site has received.
+	Floor change.Position `json:"floor"`
+	// The site accepts only chunks with a floor of at least MinFloor and an expected size of at most MaxChunkBytes.
+	MinFloor      change.Position `json:"min_floor"`
+	MaxChunkBytes int64           `json:"max_chunk_bytes"`
+	Proposals     []readRequest   `json:"proposals"`
+}
+
+type claimResponse struct {
+	Offers []offer `json:"offers"`
+	// HasPreparingMember is true if another site will soon be able to share chunks.
+	HasPreparingMember bool `json:"has_preparing_member"`
+}
+
+// offer describes a chunk that the relay has begun to read.
+type offer struct {
+	ID            string            `json:"id"`
+	Table         change.TableName  `json:"table"`
+	Layout        [sha256.Size]byte `json:"layout"`
+	Range         snapshot.Range    `json:"range"`
+	ExpectedBytes int64             `json:"expected_bytes"`
+	Exported      *exportedSnapshot `json:"exported"`
+	// Floor is the position of a barrier whose snapshot precedes the chunk's.
+	Floor change.Position `json:"floor"`
+}
+
+type relayReadRequest struct {
+	Site string `json:"site"`
+	ID   string `json:"id"`
 }
 
 const (
@@ -155,49 +182,23 @@ var (
 	blockDecoder, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecoderMaxMemory(maxBlockSize))
 )
 
-type blockSender func(block []byte, uncompressedSize int) error
-
-// blockWriter sends what is written to it as compressed blocks.
-type blockWriter struct {
-	send               blockSender
-	buffer, compressed []byte
+// response is the result of a read. Its blocks are compressed on the donor, and uncompressed on a target.
+type response struct {
+	header    *readHeader
+	blocks    [][]byte
+	byteCount int64
 }
 
-func (w *blockWriter) Write(data []byte) (int, error) {
-	w.buffer = append(w.buffer, data...)
-	if len(w.buffer) < blockSize {
-		return len(data), nil
+// decodeMessage adds a message of readEndpoint to r, and returns the number of uncompressed bytes that it held.
+func (r *response) decodeMessage(message []byte) (int, error) {
+	if r.header == nil {
+		r.header = &readHeader{}
+		return 0, codec.Unmarshal(message, r.header)
 	}
-	return len(data), w.flushBlock()
-}
-
-func (w *blockWriter) flushBlock() error {
-	if len(w.buffer) == 0 {
-		return nil
+	block, err := blockDecoder.DecodeAll(message, nil)
+	if err != nil {
+		return 0, fmt.Errorf("decompress a block of %d bytes: %w", len(message), err)
 	}
-	w.compressed = blockEncoder.EncodeAll(w.buffer, w.compressed[:0])
-	uncompressedSize := len(w.buffer)
-	w.buffer = w.buffer[:0]
-	return w.send(w.compressed, uncompressedSize)
-}
-
-// responseDecoder interprets the messages of readEndpoint.
-type responseDecoder struct {
-	// handleBlock receives uncompressed data, which is valid only during the call.
-	handleBlock func(data []byte) error
-	snapshot    snapshot.Snapshot
-	hasSnapshot bool
-	buffer      []byte
-}
-
-func (d *responseDecoder) decodeMessage(message []byte) (err error) {
-	if !d.hasSnapshot {
-		d.hasSnapshot = true
-		d.snapshot, err = snapshot.Parse(string(message))
-		return err
-	}
-	if d.buffer, err = blockDecoder.DecodeAll(message, d.buffer[:0]); err != nil {
-		return fmt.Errorf("decompress a block of %d bytes: %w", len(message), err)
-	}
-	return d.handleBlock(d.buffer)
+	r.blocks, r.byteCount = append(r.blocks, block), r.byteCount+int64(len(block))
+	return len(block), nil
 }

@@ -2,247 +2,234 @@ package backfill
 
 import (
 	"context"
-	"fmt"
-	"maps"
+	"crypto/rand"
 	"slices"
 	"sync"
 	"time"
 
-	"lagproof.dev/lagproof/internal/pg/snapshot"
+	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/platform/host"
 	"lagproof.dev/lagproof/internal/platform/rpc"
+	"lagproof.dev/lagproof/internal/platform/stage"
 )
 
 const (
-	// maxMemberDelay is how long one target may hold up a read that others are waiting for.
-	maxMemberDelay = time.Minute
-	// leaseCheckInterval is how often a waiting read looks for expired leases.
-	leaseCheckInterval = 250 * time.Millisecond
-	// subscriberBufferSize is the number of blocks by which the targets of one read may differ.
-	subscriberBufferSize = 16
-	maxCachedRanges      = 100_000
+	// chunkRetention is how long after the start of its read a chunk waits for the members that have not received it.
+	chunkRetention = 10 * time.Second
+	// memberLease is how long a claim makes its site a member.
+	memberLease = 3 * time.Second
+	// maxPreparationWait is how long targets wait for one that cannot load yet.
+	maxPreparationWait = 20 * time.Second
 )
 
-// relay makes each chunk leave the primary's site once. It gives all targets the same key ranges, holds a
-// request until the other targets that will make it have done so, and sends one read of the donor to all.
-//
-// It stores no rows. A read starts after every request that it serves, so it is as current as a direct one.
+// relay makes each chunk leave the primary's site once. It reads the chunk that any target proposes, keeps it in memory
+// for a few seconds and offers it to the others. It waits for none of them: one that is slower skips chunks, and
+// proposes them itself later.
 type relay struct {
-	env     *host.Environment
-	members host.Watched[map[string]member]
+	env *host.Environment
 
-	readsMutex sync.Mutex
-	// waitingReads holds the subscribers of each read that has not started, by readRequest.getIdentity.
-	waitingReads map[string][]*subscriber
-
-	rangesMutex sync.Mutex
-	// plannedRanges maps a table version and an unplanned range to the part of it that is loaded next.
-	plannedRanges map[string]snapshot.Range
+	mutex   sync.Mutex
+	members map[string]member
+	// chunks are in the order of their proposals. cachedBytes is the sum of their expected sizes.
+	chunks      []*cachedChunk
+	cachedBytes int64
 }
 
-// member is a target that is copying.
+// member is the last claim of a site.
 type member struct {
-	memberReport
+	epoch       uint64
+	floor       change.Position
 	leaseExpiry time.Time
-	// requested lists the chunks of Pending whose requests have arrived, possibly with other bounds than those of other
-	// members.
-	requested []chunkID
-	// ignoredUntil is the chunk for which the member exceeded maxMemberDelay. No read waits for it before it gets
-	// there.
-	ignoredUntil chunkID
+	// preparationStart is zero unless the site is preparing.
+	preparationStart time.Time
 }
 
-type subscriber struct {
-	ctx      context.Context
-	site     string
-	messages chan []byte
-	// err is the result of the read, valid once messages is closed.
-	err error
+// cachedChunk is one read of the donor. relay.mutex guards its maps and readerCount.
+type cachedChunk struct {
+	offer
+	epoch uint64
+	// offeredSites have been offered the chunk or cannot use it. pendingSites may still read it.
+	offeredSites, pendingSites map[string]bool
+	readerCount                int
+	isEvicted                  bool
+	stopRead, stopExpiry       func()
+	stream                     host.Watched[chunkStream]
 }
 
-func registerRelay(env *host.Environment) {
-	r := &relay{env: env, waitingReads: map[string][]*subscriber{}, plannedRanges: map[string]snapshot.Range{}}
-	relayReportEndpoint.Handle(env.Server, func(_ context.Context, report memberReport) (rpc.Empty, error) {
-		r.recordReport(report)
-		return rpc.Empty{}, nil
+type chunkStream struct {
+	messages [][]byte
+	hasEnded bool
+	err      error
+}
+
+func newRelay(env *host.Environment) *relay {
+	r := &relay{env: env, members: map[string]member{}}
+	relayClaimEndpoint.Handle(env.Server, r.claimChunks)
+	relayReadEndpoint.Handle(env.Server, func(ctx context.Context, request relayReadRequest, send func([]byte) error) error {
+		ctx, worker := stage.StartSiteWorker(ctx, stage.Transfer, request.Site)
+		defer worker.Stop()
+		worker.Set(stage.Sending)
+		return r.sendChunk(ctx, request, send)
 	})
-	relayPlanEndpoint.Handle(env.Server, r.planChunks)
-	relayReadEndpoint.Handle(env.Server, r.sendRows)
+	return r
 }
 
-// updateMember replaces the map, because readers use it without a lock.
-func (r *relay) updateMember(site string, modify func(*member)) {
-	r.members.Update(func(members *map[string]member) {
-		updated := (*members)[site]
-		modify(&updated)
-		replacement := map[string]member{}
-		maps.Copy(replacement, *members)
-		replacement[site] = updated
-		*members = replacement
-	})
-}
-
-func (r *relay) recordReport(report memberReport, requested ...chunkID) {
-	r.updateMember(report.Site, func(current *member) {
-		if report.Sequence > current.Sequence || !current.hasLease() {
-			current.memberReport, current.leaseExpiry = report, time.Now().Add(leaseDuration)
-		}
-		current.requested = slices.DeleteFunc(slices.Concat(current.requested, requested), func(id chunkID) bool {
-			return !slices.Contains(current.Pending, id)
-		})
-	})
-}
-
-func (m member) hasLease() bool {
-	return time.Now().Before(m.leaseExpiry)
-}
-
-func (m member) willRequest(id chunkID) bool {
-	isActive := m.hasLease() && !m.IsIdle && m.Cursor.compare(m.ignoredUntil) >= 0
-	isAhead := !m.IsCursorAtEnd && m.Cursor.compare(id) < 0
-	return isActive && (isAhead || slices.Contains(m.Pending, id) && !slices.Contains(m.requested, id))
-}
-
-func (r *relay) planChunks(ctx context.Context, request planRequest) ([]snapshot.Range, error) {
-	formatKey := func(rest snapshot.Range) string {
-		return fmt.Sprintf("%s %q %q", request.Version, request.Table.KeyColumns, rest)
-	}
-	r.rangesMutex.Lock()
-	defer r.rangesMutex.Unlock()
-	ranges := request.collectRanges(func(rest snapshot.Range) (snapshot.Range, bool) {
-		next, isFound := r.plannedRanges[formatKey(rest)]
-		return next, isFound
-	})
-	if len(ranges) > 0 {
-		return ranges, nil
-	}
-	ranges, err := planEndpoint.Call(ctx, r.env.Client, findDonor(r.env), request)
-	if len(r.plannedRanges) > maxCachedRanges {
-		clear(r.plannedRanges)
-	}
-	rest := request.Range
-	for _, next := range ranges {
-		r.plannedRanges[formatKey(rest)] = next
-		rest.After = next.Through
-	}
-	return ranges, convertDonorError(err)
-}
-
-// convertDonorError tells a target whether it should try the donor itself.
-func convertDonorError(err error) error {
-	if err != nil && rpc.GetCode(err) == "" {
-		return rpc.Errorf(codeRelayFailed, "%v", err)
-	}
-	return err
-}
-
-func (r *relay) sendRows(ctx context.Context, request relayReadRequest, send func([]byte) error) error {
-	own := &subscriber{ctx: ctx, site: request.Report.Site, messages: make(chan []byte, subscriberBufferSize)}
-	r.addSubscriber(request, own)
-	// The update also wakes the read, which may have been waiting for this subscriber.
-	r.recordReport(request.Report, request.Read.getChunkID())
-	for {
-		select {
-		case message, isOpen := <-own.messages:
-			if !isOpen {
-				return own.err
-			}
-			if err := send(message); err != nil {
-				return err
-			}
-		case <-ctx.Done():
-			return ctx.Err()
+func (r *relay) claimChunks(_ context.Context, request claimRequest) (result claimResponse, _ error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.recordMember(request)
+	for site, other := range r.members {
+		if time.Now().After(other.leaseExpiry) {
+			delete(r.members, site)
+		} else if site != request.Site && time.Since(other.preparationStart) < maxPreparationWait {
+			result.HasPreparingMember = true
 		}
 	}
-}
-
-func (r *relay) addSubscriber(request relayReadRequest, added *subscriber) {
-	identity := request.Read.getIdentity()
-	r.readsMutex.Lock()
-	defer r.readsMutex.Unlock()
-	if r.waitingReads[identity] == nil {
-		go func() { r.broadcastRead(request.Read, r.gatherSubscribers(identity, request.Read.getChunkID())) }()
+	if len(request.Proposals) == 0 {
+		return result, nil
 	}
-	r.waitingReads[identity] = append(r.waitingReads[identity], added)
-}
-
-// gatherSubscribers waits until no other member will request the read, and closes it to new subscribers.
-func (r *relay) gatherSubscribers(identity string, id chunkID) []*subscriber {
-	for deadline := time.Now().Add(maxMemberDelay); ; {
-		members, changed := r.members.Get()
-		r.readsMutex.Lock()
-		subscribers := r.waitingReads[identity]
-		absentSites := slices.DeleteFunc(slices.Collect(maps.Keys(members)), func(site string) bool {
-			return !members[site].willRequest(id) ||
-				slices.ContainsFunc(subscribers, func(present *subscriber) bool { return present.site == site })
-		})
-		isComplete := len(absentSites) == 0 || time.Now().After(deadline) ||
-			!slices.ContainsFunc(subscribers, (*subscriber).isConnected)
-		if isComplete {
-			delete(r.waitingReads, identity)
-		}
-		r.readsMutex.Unlock()
-		if isComplete {
-			for _, site := range absentSites {
-				r.updateMember(site, func(absent *member) { absent.ignoredUntil = id })
-			}
-			return subscribers
-		}
-		select {
-		case <-changed:
-		case <-time.After(leaseCheckInterval):
+	unseen := r.takeUnseenOffers(request)
+	result.Offers = unseen
+	for _, proposal := range request.Proposals {
+		// The site proposes again once it knows how far the others have come in this table.
+		if !slices.ContainsFunc(unseen, func(other offer) bool {
+			return other.Table == proposal.Table.Name && other.Range.End > proposal.Range.Start
+		}) {
+			result.Offers = append(result.Offers, r.startRead(request, proposal))
 		}
 	}
+	return result, nil
 }
 
-func (s *subscriber) isConnected() bool {
-	return s.ctx.Err() == nil
+func (r *relay) recordMember(request claimRequest) {
+	updated := r.members[request.Site]
+	updated.epoch, updated.floor, updated.leaseExpiry = request.Epoch, request.Floor, time.Now().Add(memberLease)
+	if !request.IsPreparing {
+		updated.preparationStart = time.Time{}
+	} else if updated.preparationStart.IsZero() {
+		updated.preparationStart = time.Now()
+	}
+	r.members[request.Site] = updated
 }
 
-func (s *subscriber) finishRead(err error) {
-	s.err = err
-	close(s.messages)
+func (r *relay) takeUnseenOffers(request claimRequest) (offers []offer) {
+	for _, cached := range slices.Clone(r.chunks) {
+		if cached.offeredSites[request.Site] {
+			continue
+		}
+		cached.offeredSites[request.Site] = true
+		if cached.epoch == request.Epoch && cached.Floor >= request.MinFloor && cached.ExpectedBytes <= request.MaxChunkBytes {
+			offers = append(offers, cached.offer)
+		} else {
+			r.removePendingSite(cached, request.Site)
+		}
+	}
+	return offers
 }
 
-// broadcastRead runs one read of the donor for as long as any subscriber is connected.
-func (r *relay) broadcastRead(request readRequest, subscribers []*subscriber) {
+// startRead begins after every barrier that a member has reported, so the latest of them is the chunk's floor.
+func (r *relay) startRead(request claimRequest, proposal readRequest) offer {
+	cached := &cachedChunk{
+		offer: offer{
+			ID: rand.Text(), Table: proposal.Table.Name, Layout: proposal.getLayout(), Range: proposal.Range,
+			ExpectedBytes: proposal.ExpectedBytes, Exported: proposal.Exported,
+		},
+		epoch: request.Epoch, offeredSites: map[string]bool{request.Site: true}, pendingSites: map[string]bool{},
+	}
+	for site, next := range r.members {
+		if next.epoch == request.Epoch {
+			cached.Floor, cached.pendingSites[site] = max(cached.Floor, next.floor), true
+		}
+	}
+	if proposal.Exported != nil {
+		cached.Floor = proposal.Exported.Floor
+	}
 	ctx, cancel := context.WithCancel(context.Background())
+	evict := func() {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		r.evictChunk(cached)
+	}
+	expiry := time.AfterFunc(chunkRetention, evict)
+	cached.stopRead, cached.stopExpiry = cancel, func() { expiry.Stop() }
+	r.chunks, r.cachedBytes = append(r.chunks, cached), r.cachedBytes+cached.ExpectedBytes
+	for len(r.chunks) > 1 && r.cachedBytes > 2*getMaxBytesInFlight(r.env.Config.Copy) {
+		r.evictChunk(r.chunks[0])
+	}
+	proposal.Site = r.env.Node.Site
 	go func() {
-		defer cancel()
-		for _, next := range subscribers {
-			<-next.ctx.Done()
-		}
-	}()
-	remaining := slices.Clone(subscribers)
-	err := readEndpoint.Receive(ctx, r.env.Client, findDonor(r.env), request, func(message []byte) error {
-		isShared := len(remaining) > 1
-		remaining = slices.DeleteFunc(remaining, func(next *subscriber) bool {
-			isDelivered := r.deliverMessage(next, message, isShared)
-			if !isDelivered {
-				next.finishRead(rpc.Errorf(codeRelayFailed,
-					"site %s stopped receiving a chunk that it shares with other sites", next.site))
-			}
-			return !isDelivered
+		err := readEndpoint.Receive(ctx, r.env.Client, findDonor(r.env), proposal, func(message []byte) error {
+			cached.stream.Update(func(stream *chunkStream) { stream.messages = append(stream.messages, message) })
+			return nil
 		})
-		return nil
-	})
-	for _, next := range remaining {
-		next.finishRead(convertDonorError(err))
+		if err != nil && rpc.GetCode(err) == "" {
+			err = rpc.Errorf(codeRelayFailed, "%v", err)
+		}
+		cached.stream.Update(func(stream *chunkStream) { stream.hasEnded, stream.err = true, err })
+	}()
+	return cached.offer
+}
+
+func (r *relay) removePendingSite(cached *cachedChunk, site string) {
+	if delete(cached.pendingSites, site); len(cached.pendingSites) == 0 {
+		r.evictChunk(cached)
 	}
 }
 
-func (r *relay) deliverMessage(destination *subscriber, message []byte, isShared bool) bool {
-	for deadline := time.Now().Add(maxMemberDelay); ; {
-		select {
-		case destination.messages <- message:
-			return true
-		case <-destination.ctx.Done():
-			return false
-		case <-time.After(leaseCheckInterval):
-			if members, _ := r.members.Get(); isShared &&
-				(!members[destination.site].hasLease() || time.Now().After(deadline)) {
-				return false
-			}
+// evictChunk lets the running readers of cached finish.
+func (r *relay) evictChunk(cached *cachedChunk) {
+	if !cached.isEvicted {
+		cached.isEvicted, r.cachedBytes = true, r.cachedBytes-cached.ExpectedBytes
+		r.chunks = slices.DeleteFunc(r.chunks, func(next *cachedChunk) bool { return next == cached })
+		cached.stopExpiry()
+	}
+	if cached.readerCount == 0 {
+		cached.stopRead()
+	}
+}
+
+// sendChunk forwards each message as soon as it has arrived.
+func (r *relay) sendChunk(ctx context.Context, request relayReadRequest, send func([]byte) error) error {
+	cached := r.addReader(request)
+	if cached == nil {
+		return rpc.Errorf(codeChunkEvicted, "the relay no longer has chunk %s", request.ID)
+	}
+	defer r.removeReader(cached)
+	for sentCount := 0; ; sentCount++ {
+		restore := stage.Enter(ctx, stage.WaitNetwork)
+		stream, err := cached.stream.WaitUntil(ctx, func(stream chunkStream) bool {
+			return stream.hasEnded || len(stream.messages) > sentCount
+		})
+		restore()
+		switch {
+		case err != nil:
+			return err
+		case stream.err != nil || sentCount == len(stream.messages):
+			return stream.err
 		}
+		if err := send(stream.messages[sentCount]); err != nil {
+			return err
+		}
+	}
+}
+
+func (r *relay) addReader(request relayReadRequest) *cachedChunk {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	index := slices.IndexFunc(r.chunks, func(cached *cachedChunk) bool { return cached.ID == request.ID })
+	if index < 0 {
+		return nil
+	}
+	cached := r.chunks[index]
+	cached.readerCount++
+	r.removePendingSite(cached, request.Site)
+	return cached
+}
+
+func (r *relay) removeReader(cached *cachedChunk) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if cached.readerCount--; cached.isEvicted {
+		r.evictChunk(cached)
 	}
 }

@@ -2,114 +2,139 @@ package backfill
 
 import (
 	"context"
-	"errors"
-	"io"
 	"slices"
 	"sync"
 	"time"
 
+	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/config"
-	"lagproof.dev/lagproof/internal/pg/snapshot"
 	"lagproof.dev/lagproof/internal/platform/host"
 	"lagproof.dev/lagproof/internal/platform/rpc"
+	"lagproof.dev/lagproof/internal/topology"
 )
 
 const (
-	reportInterval = 500 * time.Millisecond
-	leaseDuration  = 3 * time.Second
-	// bypassDuration is how long a target calls the donor directly after the relay has failed.
+	membershipInterval = 500 * time.Millisecond
+	memberPollInterval = 20 * time.Millisecond
+	// A target uses its own relay for bypassDuration once the shared one has failed for bypassDelay.
+	bypassDelay    = 2 * time.Second
 	bypassDuration = 10 * time.Second
 )
 
-// chunkSource plans and reads chunks through the relay if there are several targets and the relay works,
-// and otherwise on the donor.
-type chunkSource struct {
-	env          *host.Environment
-	donor, relay config.Node
-	hasRelay     bool
+// relayClient claims and reads chunks through the shared relay, or through the node's own while that fails.
+type relayClient struct {
+	env    *host.Environment
+	own    *relay
+	shared config.Node
+	// isSharedRemote is false if the node's own relay is the shared one.
+	isSharedRemote bool
+	epoch          uint64
 
 	mutex       sync.Mutex
-	report      memberReport
-	bypassUntil time.Time
+	isPreparing bool
+	floor       change.Position
+	// failureStart is zero unless every recent call of the shared relay has failed while the donor was reachable.
+	failureStart time.Time
+	bypassEnd    time.Time
 }
 
-// newChunkSource chooses the agent of the first target site as the relay.
-func newChunkSource(env *host.Environment) *chunkSource {
-	s := &chunkSource{
-		env: env, donor: findDonor(env), report: memberReport{Site: env.Node.Site, Sequence: time.Now().UnixNano()},
+// newRelayClient chooses the agent of the first target site as the shared relay.
+func newRelayClient(env *host.Environment, own *relay, state topology.State) *relayClient {
+	c := &relayClient{env: env, own: own, epoch: state.Epoch, isPreparing: true}
+	index := slices.IndexFunc(state.Sites, func(site string) bool { return site != state.PrimarySite })
+	if index >= 0 && state.Sites[index] != env.Node.Site {
+		c.shared, c.isSharedRemote = env.Config.FindAgent(env.Node.Shard, state.Sites[index])
 	}
-	state, _ := env.Topology.Get()
-	targets := slices.DeleteFunc(slices.Clone(state.Sites), func(site string) bool { return site == state.PrimarySite })
-	if len(targets) > 1 {
-		s.relay, s.hasRelay = env.Config.FindAgent(env.Node.Shard, targets[0])
-	}
-	return s
+	return c
 }
 
-// renewLease keeps this target a member of the relay until ctx ends.
-func (s *chunkSource) renewLease(ctx context.Context) {
-	for s.hasRelay && ctx.Err() == nil {
-		report, _ := s.prepareCall()
-		_, err := relayReportEndpoint.Call(ctx, s.env.Client, s.relay, report)
-		_ = s.recordResult(ctx, err)
-		_ = host.Sleep(ctx, reportInterval)
+// renewMembership runs until ctx ends.
+func (c *relayClient) renewMembership(ctx context.Context) {
+	for ctx.Err() == nil {
+		_, _, _ = c.claimChunks(ctx, claimRequest{})
+		_ = host.Sleep(ctx, membershipInterval)
 	}
 }
 
-// beginChunk announces that id will be requested, and that no earlier unannounced chunk will.
-func (s *chunkSource) beginChunk(id chunkID) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.report.Cursor, s.report.Pending, s.report.IsCursorAtEnd = id, append(s.report.Pending, id), false
+func (c *relayClient) beginPreparation() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.isPreparing = true
 }
 
-// endSchedule announces that only the pending chunks will be requested.
-func (s *chunkSource) endSchedule() {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.report.IsCursorAtEnd = true
+func (c *relayClient) endPreparation() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.isPreparing = false
 }
 
-func (s *chunkSource) endChunk(id chunkID) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.report.Pending = slices.DeleteFunc(s.report.Pending, func(pending chunkID) bool { return pending == id })
+// waitForMembers waits for the other targets, so that they share the first chunks. floor is the latest barrier.
+func (c *relayClient) waitForMembers(ctx context.Context, floor change.Position) error {
+	c.endPreparation()
+	for {
+		if result, _, err := c.claimChunks(ctx, claimRequest{Floor: floor}); err != nil || !result.HasPreparingMember {
+			return ctx.Err()
+		}
+		if err := host.Sleep(ctx, memberPollInterval); err != nil {
+			return err
+		}
+	}
 }
 
-func (s *chunkSource) prepareCall() (report memberReport, usesRelay bool) {
-	state, _ := s.env.Topology.Get()
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.report.Sequence++
-	report, usesRelay = s.report, s.hasRelay && time.Now().After(s.bypassUntil)
-	report.Pending, report.IsIdle = slices.Clone(report.Pending), !usesRelay || state.Controls.IsPaused
-	return report, usesRelay
+// claimChunks completes and sends request. readChunk needs isRemote for each of the offers.
+func (c *relayClient) claimChunks(ctx context.Context, request claimRequest) (_ claimResponse, isRemote bool, _ error) {
+	c.mutex.Lock()
+	c.floor = max(c.floor, request.Floor)
+	request.Site, request.Epoch, request.IsPreparing, request.Floor = c.env.Node.Site, c.epoch, c.isPreparing, c.floor
+	isRemote = c.isSharedRemote && time.Now().After(c.bypassEnd)
+	c.mutex.Unlock()
+	if !isRemote {
+		result, err := c.own.claimChunks(ctx, request)
+		return result, false, err
+	}
+	result, err := relayClaimEndpoint.Call(ctx, c.env.Client, c.shared, request)
+	if err != nil {
+		c.recordFailure(ctx)
+	}
+	return result, true, err
 }
 
-// recordResult starts a bypass if err came from the relay and not from the donor or the caller. It returns err.
-func (s *chunkSource) recordResult(ctx context.Context, err error) error {
-	code := rpc.GetCode(err)
-	if err != nil && ctx.Err() == nil && !errors.Is(err, io.ErrClosedPipe) && (code == "" || code == codeRelayFailed) {
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		s.bypassUntil = time.Now().Add(bypassDuration)
+func (c *relayClient) readChunk(ctx context.Context, id string, isRemote bool, receive func(message []byte) error) error {
+	request := relayReadRequest{Site: c.env.Node.Site, ID: id}
+	if !isRemote {
+		return c.own.sendChunk(ctx, request, receive)
+	}
+	err := relayReadEndpoint.Receive(ctx, c.env.Client, c.shared, request, receive)
+	if isLinkFailure(err) {
+		c.recordFailure(ctx)
+	} else {
+		c.forgetFailures()
 	}
 	return err
 }
 
-func (s *chunkSource) planChunks(ctx context.Context, request planRequest) ([]snapshot.Range, error) {
-	if _, usesRelay := s.prepareCall(); !usesRelay {
-		return planEndpoint.Call(ctx, s.env.Client, s.donor, request)
-	}
-	ranges, err := relayPlanEndpoint.Call(ctx, s.env.Client, s.relay, request)
-	return ranges, s.recordResult(ctx, err)
+// isLinkFailure reports whether a call of the relay or the donor failed before the donor could answer.
+func isLinkFailure(err error) bool {
+	code := rpc.GetCode(err)
+	return err != nil && (code == "" || code == codeRelayFailed)
 }
 
-func (s *chunkSource) readRows(ctx context.Context, request readRequest, receive func(message []byte) error) error {
-	report, usesRelay := s.prepareCall()
-	if !usesRelay || !request.isShareable() {
-		return readEndpoint.Receive(ctx, s.env.Client, s.donor, request, receive)
+func (c *relayClient) recordFailure(ctx context.Context) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	switch {
+	case ctx.Err() != nil:
+	case c.failureStart.IsZero():
+		c.failureStart = time.Now()
+	case time.Since(c.failureStart) > bypassDelay:
+		c.bypassEnd = time.Now().Add(bypassDuration)
 	}
-	return s.recordResult(ctx, relayReadEndpoint.Receive(ctx, s.env.Client, s.relay,
-		relayReadRequest{Read: request, Report: report}, receive))
+}
+
+// forgetFailures follows a read that the shared relay has served, and a failure to reach the donor directly. A bypass
+// would not help then, and would send each chunk several times once the link is back.
+func (c *relayClient) forgetFailures() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.failureStart = time.Time{}
 }

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -17,6 +16,7 @@ import (
 	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/internal/platform/host"
 	"lagproof.dev/lagproof/internal/platform/rpc"
+	"lagproof.dev/lagproof/internal/platform/stage"
 	"lagproof.dev/lagproof/internal/schema/control"
 )
 
@@ -65,8 +65,6 @@ type standby struct {
 	primary  postgres.Querier
 	logger   *slog.Logger
 	timeouts StandbyTimeouts
-	// maxBufferSize limits the compressed bytes of one chunk.
-	maxBufferSize int64
 	// retryTime is nil until a read has failed.
 	retryTime atomic.Pointer[time.Time]
 }
@@ -79,13 +77,12 @@ func newStandbys(
 		return nil, err
 	}
 	for _, address := range addresses {
-		pool, err := postgres.NewStandbyPool(env.GetDatabase(), address, "copy reader", maxConnections)
+		pool, err := postgres.NewStandbyPool(env.GetStageDatabase(stage.Transfer), address, "copy reader", maxConnections)
 		if err != nil {
 			return nil, err
 		}
 		standbys = append(standbys, &standby{
 			address: address, pool: pool, primary: primary, logger: env.Logger, timeouts: timeouts,
-			maxBufferSize: 2 * max(int64(env.Config.Copy.ChunkSize), minChunkSize),
 		})
 	}
 	return standbys, nil
@@ -96,32 +93,18 @@ func (s *standby) isUsable() bool {
 	return retryTime == nil || time.Now().After(*retryTime)
 }
 
-// readBlocks returns the response to request, from a snapshot that includes every transaction that was in the log
-// before the call and none that a failover can lose. It buffers the whole response, because a backend that waits for
-// a slow target would not even yield to a recovery conflict.
-func (s *standby) readBlocks(
-	parent context.Context, request readRequest, waitForBytes func(byteCount int) error,
-) (blocks [][]byte, err error) {
+// readRows returns the response to request, from a snapshot that includes every transaction that was in the log
+// before the call and none that a failover can lose.
+func (s *standby) readRows(parent context.Context, request readRequest) (result *response, err error) {
 	ctx, cancel := context.WithCancelCause(parent)
 	defer cancel(nil)
 	watchdog := time.AfterFunc(standbyIdleTimeout, func() { cancel(errStandbyIsIdle) })
 	defer watchdog.Stop()
-	var bufferedSize int64
-	appendBlock := func(block []byte, uncompressedSize int) error {
-		bufferedSize += int64(len(block))
-		if bufferedSize > s.maxBufferSize {
-			return fmt.Errorf("a chunk of table %s exceeds the buffer of %d bytes", request.Table.Name, s.maxBufferSize)
-		}
-		watchdog.Stop()
-		defer watchdog.Reset(standbyIdleTimeout)
-		blocks = append(blocks, slices.Clone(block))
-		return waitForBytes(uncompressedSize)
-	}
-	err = s.pool.AcquireFunc(ctx, func(conn *pgxpool.Conn) error {
+	err = s.pool.AcquireFunc(ctx, func(conn *pgxpool.Conn) (err error) {
 		if err := s.waitForReplay(ctx, conn); err != nil {
 			return err
 		}
-		if err := sendRows(ctx, conn.Conn(), request, appendBlock); err != nil {
+		if result, err = readRows(ctx, conn.Conn(), request, func() { watchdog.Reset(standbyIdleTimeout) }); err != nil {
 			return err
 		}
 		return s.waitForReplication(ctx, conn)
@@ -129,7 +112,7 @@ func (s *standby) readBlocks(
 	if err != nil && parent.Err() == nil && rpc.GetCode(err) != rpc.CodeRefused {
 		s.recordFailure(cmp.Or(context.Cause(ctx), err))
 	}
-	return blocks, err
+	return result, err
 }
 
 func (s *standby) recordFailure(err error) {

@@ -4,11 +4,11 @@ import (
 	"context"
 	_ "embed"
 	"fmt"
-	"slices"
+	"sync/atomic"
 
 	"github.com/jackc/pgx/v5"
 
-	"lagproof.dev/lagproof/internal/apply"
+	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/pg/catalog"
 	"lagproof.dev/lagproof/internal/pg/snapshot"
 	"lagproof.dev/lagproof/internal/pg/tablesql"
@@ -17,37 +17,110 @@ import (
 //go:embed state.sql
 var createStateSQL string
 
+const (
+	// tableFactsQuery returns the signature, the number of queued keys and whether keys are missing, for each table of
+	// $1. $2 has the names of its key columns, and $3 is the epoch.
+	tableFactsQuery = `
+		SELECT requested.table_oid, ($3::bigint, pg_relation_filenode(requested.table_oid), ARRAY(
+				SELECT (attnum, atttypid, attcollation)
+				FROM jsonb_array_elements_text(nullif(key_names -> 'names', 'null')) WITH ORDINALITY AS key_column (name, ordinal)
+				JOIN pg_attribute ON attrelid = requested.table_oid AND attname = name::name ORDER BY ordinal))::text,
+			coalesce(key_count, 0), EXISTS (SELECT FROM lagproof.copy_missing WHERE table_oid = requested.table_oid)
+		FROM unnest($1::oid[], $2::jsonb[]) AS requested (table_oid, key_names)
+		LEFT JOIN (SELECT table_oid, count(*) AS key_count FROM lagproof.copy_queue GROUP BY 1) AS queued USING (table_oid)`
+
+	// collapseChunksSQL replaces the rows of each table of $1 with one that has no range. It takes is_settled as $2 and
+	// source_file as $3.
+	collapseChunksSQL = `
+		WITH collapsed AS (DELETE FROM lagproof.copy_chunk WHERE table_oid = ANY ($1) RETURNING *)
+		INSERT INTO lagproof.copy_chunk (
+			table_oid, chunk_index, end_tuple, row_count, source_snapshot, table_signature, is_settled, source_file)
+		SELECT table_oid, -1, -1, CASE WHEN $2 THEN sum(row_count) ELSE 0 END, min(source_snapshot), min(table_signature), $2, $3
+		FROM collapsed GROUP BY table_oid`
+
+	// mergeChunksSQL joins the adjacent ranges of table $1.
+	mergeChunksSQL = `
+		WITH removed AS (DELETE FROM lagproof.copy_chunk WHERE table_oid = $1 AND chunk_index >= 0 RETURNING *),
+		merged AS (
+			SELECT range_agg(int8range(chunk_index, end_tuple)) AS ranges, sum(row_count) AS row_count, min(table_end) AS table_end,
+				min(source_snapshot) AS source_snapshot, min(table_signature) AS table_signature, min(source_file) AS source_file
+			FROM removed)
+		INSERT INTO lagproof.copy_chunk (
+			table_oid, chunk_index, end_tuple, row_count, table_end, source_snapshot, table_signature, source_file)
+		SELECT $1, lower(tuples), upper(tuples), CASE lower(tuples) WHEN lower(ranges) THEN row_count ELSE 0 END,
+			table_end, source_snapshot, table_signature, source_file
+		FROM merged, unnest(ranges) AS tuples`
+)
+
+// maxSnapshotAge is the number of transactions after a snapshot up to which the copy relies on Snapshot.IsVisible.
+const maxSnapshotAge = 1 << 30
+
+// tablePhase is how far the load of a table has come.
+type tablePhase int32
+
+const (
+	// tableEmpty has no committed chunk, so its chunks will include every transaction that the applier has admitted.
+	tableEmpty tablePhase = iota
+	// tableScanning lacks a range.
+	tableScanning
+	// tableScanned has every range, but the log may not have passed their snapshots.
+	tableScanned
+	// tableFetching lacks only rows whose keys are in lagproof.copy_missing or lagproof.copy_queue.
+	tableFetching
+	// tableSettled equals the primary's table at the applied position, apart from the keys in lagproof.copy_queue.
+	tableSettled
+)
+
 // copyState is the content of the lagproof.copy_* tables, keyed by the target's table OIDs.
 type copyState map[uint32]*tableState
 
 type tableState struct {
 	definition *catalog.Table
+	// source is the zero value if the primary had no such table at the round's first barrier.
+	source sourceTable
 	// signature changes whenever stored keys or snapshots lose their meaning: with the primary's epoch,
-	// a rewrite or TRUNCATE, or another key.
-	signature string
-	// chunks are the loaded chunks, in key order.
-	chunks         []loadedChunk
-	queuedKeyCount int64
+	// a rewrite or TRUNCATE, or another key. storedSignature and storedFile are those of the chunks.
+	signature, storedSignature, storedFile string
+	queuedKeyCount                         int64
+	hasMissingKeys                         bool
+
+	loaded rangeSet
+	// end follows every tuple that the log does not supply.
+	end      snapshot.TupleID
+	rowCount int64
+	// snapshot is that of the chunks of a table without a key. The applier reads it from tableScanned on.
+	snapshot snapshot.Snapshot
+	phase    atomic.Int32
 }
 
-// tailChunkIndex is the index of the unbounded last range of a table that has several chunks. It is loaded first.
-const tailChunkIndex = -1
+func (t *tableState) getPhase() tablePhase      { return tablePhase(t.phase.Load()) }
+func (t *tableState) setPhase(phase tablePhase) { t.phase.Store(int32(phase)) }
 
-// chunk is a key range of a table. Indexes other than tailChunkIndex start at 0 and ascend with the keys.
-type chunk struct {
-	index    int64
-	keyRange snapshot.Range
+func (t *tableState) hasKey() bool {
+	return len(t.definition.KeyColumns) > 0
 }
 
-type loadedChunk struct {
-	chunk
-	rowCount       int64
-	snapshot       snapshot.Snapshot
-	signature      string
-	isConsolidated bool
+func (t *tableState) isConsistent() bool {
+	return t.getPhase() == tableSettled && t.queuedKeyCount == 0
 }
 
-func (c *Copier) loadState(ctx context.Context) (copyState, error) {
+// addLoadedRange records a committed chunk, in whose snapshot the table had no tuple from tableEnd on.
+func (t *tableState) addLoadedRange(tuples snapshot.Range, tableEnd snapshot.TupleID, rowCount int64) {
+	t.loaded.addRange(tuples)
+	t.end, t.rowCount = min(t.end, tableEnd), t.rowCount+rowCount
+	if _, hasGap := t.loaded.findFirstGap(t.end); hasGap {
+		t.setPhase(tableScanning)
+	} else {
+		t.setPhase(tableScanned)
+	}
+}
+
+// loadState reads the durable state, and pairs each table with its element of sources.
+func (c *Copier) loadState(ctx context.Context, sources []sourceTable) (copyState, error) {
+	sourceByName := map[change.TableName]sourceTable{}
+	for _, source := range sources {
+		sourceByName[source.Name] = source
+	}
 	state := copyState{}
 	err := pgx.BeginFunc(ctx, c.conn, func(transaction pgx.Tx) error {
 		// The lock waits for any commit that an earlier attempt sent before it lost its connection.
@@ -61,9 +134,11 @@ func (c *Copier) loadState(ctx context.Context) (copyState, error) {
 			return err
 		}
 		for _, definition := range definitions {
-			state[definition.OID] = &tableState{definition: definition}
+			state[definition.OID] = &tableState{
+				definition: definition, source: sourceByName[definition.Name], end: snapshot.EndOfTable,
+			}
 		}
-		if err := state.readSignatures(ctx, transaction, c.epoch); err != nil {
+		if err := state.readTableFacts(ctx, transaction, c.epoch); err != nil {
 			return err
 		}
 		return state.readChunks(ctx, transaction)
@@ -74,137 +149,81 @@ func (c *Copier) loadState(ctx context.Context) (copyState, error) {
 	return state, nil
 }
 
-func (s copyState) readSignatures(ctx context.Context, transaction pgx.Tx, epoch uint64) error {
-	var queries pgx.Batch
-	for tableOID, table := range s {
-		queries.Queue(`
-			SELECT ($3::bigint, pg_relation_filenode($1::oid), ARRAY(
-					SELECT (attnum, atttypid, attcollation) FROM pg_attribute
-					WHERE attrelid = $1 AND attname = ANY ($2::name[]) ORDER BY array_position($2, attname)))::text,
-				(SELECT count(*) FROM lagproof.copy_queue WHERE table_oid = $1)`,
-			tableOID, table.definition.KeyColumns, epoch,
-		).QueryRow(func(row pgx.Row) error { return row.Scan(&table.signature, &table.queuedKeyCount) })
+func (s copyState) readTableFacts(ctx context.Context, transaction pgx.Tx, epoch uint64) error {
+	var oids []uint32
+	var keyNames []map[string][]string
+	for oid, table := range s {
+		oids, keyNames = append(oids, oid), append(keyNames, map[string][]string{"names": table.definition.KeyColumns})
 	}
-	return transaction.SendBatch(ctx, &queries).Close()
+	var oid uint32
+	var next tableState
+	rows, _ := transaction.Query(ctx, tableFactsQuery, oids, keyNames, epoch)
+	_, err := pgx.ForEachRow(rows, []any{&oid, &next.signature, &next.queuedKeyCount, &next.hasMissingKeys}, func() error {
+		s[oid].signature, s[oid].queuedKeyCount, s[oid].hasMissingKeys = next.signature, next.queuedKeyCount, next.hasMissingKeys
+		return nil
+	})
+	return err
 }
 
 func (s copyState) readChunks(ctx context.Context, transaction pgx.Tx) error {
 	rows, _ := transaction.Query(ctx, `
-		SELECT table_oid, chunk_index, after_key, through_key, row_count, source_snapshot, table_signature, is_settled
-		FROM lagproof.copy_chunk ORDER BY table_oid, chunk_index < 0, chunk_index`)
-	var tableOID uint32
-	var next loadedChunk
+		SELECT table_oid, chunk_index, end_tuple, coalesce(table_end, $1), row_count, source_snapshot, table_signature,
+			source_file, is_settled
+		FROM lagproof.copy_chunk`, int64(snapshot.EndOfTable))
+	var oid uint32
+	var tuples snapshot.Range
+	var next tableState
 	var snapshotText string
+	var isSettled bool
 	destinations := []any{
-		&tableOID, &next.index, &next.keyRange.After, &next.keyRange.Through, &next.rowCount, &snapshotText,
-		&next.signature, &next.isConsolidated,
+		&oid, &tuples.Start, &tuples.End, &next.end, &next.rowCount, &snapshotText, &next.storedSignature, &next.storedFile,
+		&isSettled,
 	}
 	_, err := pgx.ForEachRow(rows, destinations, func() (err error) {
-		if table := s[tableOID]; table != nil {
-			next.snapshot, err = snapshot.Parse(snapshotText)
-			table.chunks = append(table.chunks, next)
+		table := s[oid]
+		if table == nil {
+			return nil
 		}
-		next = loadedChunk{}
+		table.storedSignature, table.storedFile = next.storedSignature, next.storedFile
+		table.addLoadedRange(tuples, next.end, next.rowCount)
+		if isSettled {
+			table.setPhase(tableSettled)
+		} else if !table.hasKey() {
+			table.snapshot, err = snapshot.Parse(snapshotText)
+		}
 		return err
 	})
 	return err
 }
 
-// ShouldApply skips a table without loaded rows, whose chunks will include the transaction. Changes to a
-// table without a key are not idempotent, so it receives exactly those that its only snapshot lacks.
-func (s copyState) ShouldApply(xid uint32, definition *catalog.Table) bool {
-	table := s[definition.OID]
-	if table == nil || len(table.chunks) == 0 {
-		return false
-	}
-	return table.hasKey() || table.isConsolidated() || !table.chunks[0].snapshot.IsVisible(xid)
-}
-
-// partialCopy implements apply.PartialCopy.
-type partialCopy struct {
-	copyState
-	// queueSnapshot is the snapshot in which the queued keys with is_read were read, or nil if that is unknown.
-	queueSnapshot *snapshot.Snapshot
-}
-
-// RecordMoves queues the new key of each move whose previous row may have been missing or ahead of the log. A row
-// that was read again is neither, for a move that its snapshot lacks: every change that it shows precedes that move.
-func (p partialCopy) RecordMoves(ctx context.Context, conn *pgx.Conn, moves []apply.Move) error {
+// consolidateTables updates the durable state once the log has passed the snapshot of every earlier read, at a barrier
+// with barrierXMax. The caller must load the state again.
+func (s copyState) consolidateTables(ctx context.Context, conn *pgx.Conn, barrierXMax uint64) error {
 	var queries pgx.Batch
-	for _, move := range moves {
-		followsRead := p.queueSnapshot != nil && !p.queueSnapshot.IsVisible(move.XID)
-		queries.Queue(`
-			WITH previous AS (
-				DELETE FROM lagproof.copy_queue WHERE table_oid = $1 AND sha256(row_key) = sha256($2) RETURNING is_read)
-			INSERT INTO lagproof.copy_queue (table_oid, row_key) SELECT $1, $3
-			WHERE NOT $4 OR EXISTS (SELECT FROM previous WHERE NOT (is_read AND $5))
-			ON CONFLICT (table_oid, sha256(row_key)) DO UPDATE SET is_read = false`,
-			move.Table.OID, []byte(move.PreviousKey), []byte(move.Key), p.copyState[move.Table.OID].isConsolidated(),
-			followsRead)
-	}
-	if err := conn.SendBatch(ctx, &queries).Close(); err != nil {
-		return fmt.Errorf("write lagproof.copy_queue: %w", err)
-	}
-	return nil
-}
-
-func (t *tableState) hasKey() bool {
-	return len(t.definition.KeyColumns) > 0
-}
-
-// isConsolidated reports whether every row outside the queue equals the primary's at the applied position.
-func (t *tableState) isConsolidated() bool {
-	return len(t.chunks) == 1 && t.chunks[0].isConsolidated
-}
-
-func (t *tableState) isConsistent() bool {
-	return t.isConsolidated() && t.queuedKeyCount == 0
-}
-
-// findMissingChunks returns the gaps between the loaded chunks. The last one extends to the end of the
-// table unless that has been loaded.
-func (t *tableState) findMissingChunks() []chunk {
-	var missing []chunk
-	var next chunk
-	for _, loaded := range t.chunks {
-		if !slices.Equal(next.keyRange.After, loaded.keyRange.After) {
-			next.keyRange.Through = loaded.keyRange.After
-			missing = append(missing, next)
-		}
-		if loaded.keyRange.IsLast() {
-			return missing
-		}
-		next = chunk{index: loaded.index + 1, keyRange: snapshot.Range{After: loaded.keyRange.Through}}
-	}
-	return append(missing, next)
-}
-
-// consolidateTables updates the durable state after the log has passed the snapshot of every earlier read.
-func (s copyState) consolidateTables(ctx context.Context, conn *pgx.Conn) error {
-	var queries pgx.Batch
-	for tableOID, table := range s {
+	var settledOIDs []uint32
+	for oid, table := range s {
+		phase, isCurrent := table.getPhase(), table.storedSignature == table.signature
 		// The chunks of a table without a key are of no use once their snapshot has ended.
-		switch isLoaded := len(table.findMissingChunks()) == 0; {
-		case len(table.chunks) == 0:
-		case table.chunks[0].signature == table.signature && (table.hasKey() || isLoaded):
-			if !table.isConsolidated() && isLoaded {
-				queries.Queue(`
-					WITH collapsed AS (DELETE FROM lagproof.copy_chunk WHERE table_oid = $1 AND chunk_index <> 0 RETURNING row_count)
-					UPDATE lagproof.copy_chunk
-					SET is_settled = true, through_key = NULL, row_count = row_count + (SELECT coalesce(sum(row_count), 0) FROM collapsed)
-					WHERE table_oid = $1 AND chunk_index = 0`, tableOID)
-			}
-		case table.isConsistent():
-			queries.Queue("UPDATE lagproof.copy_chunk SET table_signature = $2 WHERE table_oid = $1",
-				tableOID, table.signature)
-		default:
+		isUsable := isCurrent && (table.hasKey() || phase == tableSettled ||
+			phase == tableScanned && barrierXMax <= table.snapshot.XMax+maxSnapshotAge)
+		switch {
+		case phase == tableEmpty:
+		case !isCurrent && table.isConsistent():
+			queries.Queue("UPDATE lagproof.copy_chunk SET table_signature = $2 WHERE table_oid = $1", oid, table.signature)
+		case !isUsable:
 			// The table is copied again. A foreign key could refuse TRUNCATE.
-			queries.Queue(tablesql.FormatOwnerWrite(table.definition,
-				"DELETE FROM ONLY "+table.definition.Name.SQL(), 0))
-			queries.Queue("DELETE FROM lagproof.copy_chunk WHERE table_oid = $1", tableOID)
-			queries.Queue("DELETE FROM lagproof.copy_queue WHERE table_oid = $1", tableOID)
+			queries.Queue(tablesql.FormatOwnerWrite(table.definition, "DELETE FROM ONLY "+table.definition.Name.SQL(), 0))
+			for _, name := range []string{"copy_chunk", "copy_missing", "copy_queue"} {
+				queries.Queue("DELETE FROM lagproof."+name+" WHERE table_oid = $1", oid)
+			}
+		case phase == tableScanning && table.storedFile != table.source.File && table.source.File != "":
+			// The stored rows stay, because the log keeps them current.
+			queries.Queue(collapseChunksSQL, []uint32{oid}, false, table.source.File)
+		case phase == tableScanned && !table.hasMissingKeys:
+			settledOIDs = append(settledOIDs, oid)
 		}
 	}
+	queries.Queue(collapseChunksSQL, settledOIDs, true, "")
 	queries.Queue("DELETE FROM lagproof.copy_queue WHERE is_read")
 	// A batch is one implicit transaction.
 	if err := conn.SendBatch(ctx, &queries).Close(); err != nil {

@@ -21,10 +21,10 @@ func TestKeyThatWasReadStaysQueuedAfterAnotherMoveToIt(t *testing.T) {
 	conn, definition := pgtest.Connect(t, dsn), &catalog.Table{OID: 1}
 	state := copyState{definition.OID: {definition: definition}}
 
-	require.NoError(t, partialCopy{copyState: state}.RecordMoves(t.Context(), conn, []apply.Move{
+	require.NoError(t, (&partialCopy{tables: state}).RecordMoves(t.Context(), conn, []apply.Move{
 		{Table: definition, PreviousKey: []byte("c"), Key: []byte("a")},
 	}))
-	require.NoError(t, state.consolidateTables(t.Context(), conn))
+	require.NoError(t, state.consolidateTables(t.Context(), conn, 0))
 	require.Equal(
 		t, []string{"a"},
 		pgtest.QueryValue[[]string](t, dsn, "SELECT array_agg(encode(row_key, 'escape')) FROM lagproof.copy_queue"),

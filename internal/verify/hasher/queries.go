@@ -106,7 +106,7 @@ func (s *Service) FindFirstRows(
 	}
 	defer postgres.Close(conn)
 	err = snapshot.Read(ctx, conn, table.Catalog, func(reader *snapshot.Reader) error {
-		return reader.ReadRange(ctx, snapshot.Range{}, matchRow)
+		return reader.ReadRange(ctx, snapshot.WholeTable, matchRow)
 	})
 	return rows, err
 }

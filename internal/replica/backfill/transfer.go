@@ -1,0 +1,316 @@
+package backfill
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"lagproof.dev/lagproof/internal/config"
+	"lagproof.dev/lagproof/internal/pg/snapshot"
+	"lagproof.dev/lagproof/internal/platform/host"
+	"lagproof.dev/lagproof/internal/platform/rpc"
+	"lagproof.dev/lagproof/internal/platform/stage"
+)
+
+const (
+	// A transfer should take baseTargetLatency and roundTripsPerTransfer round trips, which is what a break repeats.
+	baseTargetLatency     = 500 * time.Millisecond
+	roundTripsPerTransfer = 4
+	// maxOfferAge is how long a chunk that another target proposed waits for room, before this one skips it.
+	maxOfferAge = 4 * time.Second
+
+	minRetryDelay, maxRetryDelay = 50 * time.Millisecond, time.Second
+)
+
+// chunk is a range of a table from the relay's offer to its commit.
+type chunk struct {
+	offer
+	table    *tableLoad
+	isRemote bool
+	unpin    func()
+	// startTime is zero until the transfer starts.
+	offerTime, startTime time.Time
+	response             response
+	rowCount             int64
+}
+
+// transferState is the part of a round that moves chunks from the relay into memory.
+type transferState struct {
+	// transferWindow holds each chunk from the start to the end of its transfer.
+	transferWindow window
+	// roundTrip is the shortest duration of a claim.
+	roundTrip time.Duration
+	// offered are the chunks whose transfer has not started. chunkCount includes them; the other totals do not.
+	offered                  []*chunk
+	chunkCount, startedCount int
+	startedBytes             int64
+	isClaiming, isExporting  bool
+
+	// failureStart is zero unless every call since then has failed. No claim starts before retryTime.
+	failureStart, retryTime time.Time
+	retryBackoff            host.Backoff
+}
+
+func newTransferState(settings config.Copy) transferState {
+	return transferState{transferWindow: newWindow(settings), retryBackoff: host.Backoff{Min: minRetryDelay, Max: maxRetryDelay}}
+}
+
+func (s *transferState) getTargetLatency() time.Duration {
+	return baseTargetLatency + roundTripsPerTransfer*s.roundTrip
+}
+
+func (r *round) hasRoom(next *lane) bool {
+	settings := r.env.Config.Copy
+	return r.startedCount < maxChunksPerWorker*settings.Workers && r.startedBytes < getMaxBytesInFlight(settings) &&
+		r.transferWindow.hasRoom() && next.window.hasRoom()
+}
+
+// changeUsage adds a chunk to the totals and to its lane if direction is 1, and removes it if that is -1.
+func (r *round) changeUsage(next *lane, byteCount int64, direction int) {
+	r.startedCount, r.startedBytes = r.startedCount+direction, r.startedBytes+int64(direction)*byteCount
+	next.window.changeUsage(byteCount, direction)
+}
+
+// startTransfers starts the offered chunks that have room, and claims more. It reports whether a range that this round
+// must load is unclaimed.
+func (r *round) startTransfers(isEnding bool) (hasUnclaimedRange bool) {
+	// An operator's limit bounds the window at once, so that a pause or DDL does not wait for a large one.
+	if rate := r.controls.getRate(); rate > 0 {
+		r.transferWindow.setSize(min(r.transferWindow.size, int64(float64(rate)*r.getTargetLatency().Seconds())))
+	}
+	r.offered = slices.DeleteFunc(r.offered, func(next *chunk) bool {
+		switch {
+		case r.hasRoom(next.table.lane):
+			r.startTransfer(next)
+		case time.Since(next.offerTime) > maxOfferAge:
+			r.abandonChunk(next)
+		default:
+			return false
+		}
+		return true
+	})
+	var proposals []*chunk
+	mayClaim := !r.isClaiming && time.Now().After(r.retryTime)
+	for _, next := range r.lanes {
+		for table := next.findUnclaimedTable(isEnding); table != nil; table = next.findUnclaimedTable(isEnding) {
+			if hasUnclaimedRange = true; !mayClaim || !r.hasRoom(next) {
+				break
+			}
+			if table.needsExport && table.exported == nil {
+				r.startExport(table)
+				break
+			}
+			proposals = append(proposals, r.reserveProposal(table))
+		}
+	}
+	if len(proposals) > 0 {
+		r.startClaim(proposals)
+	}
+	return hasUnclaimedRange
+}
+
+// reserveProposal takes the range and the room of a chunk, so that the next proposal follows it.
+func (r *round) reserveProposal(table *tableLoad) *chunk {
+	settings := r.env.Config.Copy
+	chunkBytes := min(r.transferWindow.size, table.lane.window.size) / chunksPerWindow
+	proposal := &chunk{table: table}
+	proposal.Range, proposal.ExpectedBytes = table.chooseRange(min(max(chunkBytes, getMinChunkSize(settings)), int64(settings.ChunkSize)))
+	table.claimed.addRange(proposal.Range)
+	r.changeUsage(table.lane, proposal.ExpectedBytes, 1)
+	r.transferWindow.changeUsage(proposal.ExpectedBytes, 1)
+	return proposal
+}
+
+// startClaim returns the reservations of proposals, because the relay's offers decide which ranges are read.
+func (r *round) startClaim(proposals []*chunk) {
+	request := claimRequest{MaxChunkBytes: max(2*r.transferWindow.size, minResponseLimit)}
+	for _, proposal := range slices.Backward(proposals) {
+		proposal.table.claimed.removeRange(proposal.Range)
+		proposal.table.lane.prioritizeTable(proposal.table)
+		r.changeUsage(proposal.table.lane, proposal.ExpectedBytes, -1)
+		r.transferWindow.changeUsage(proposal.ExpectedBytes, -1)
+	}
+	for _, proposal := range proposals {
+		read := r.newReadRequest(proposal.table.tableState)
+		read.Range, read.ExpectedBytes, read.Exported = proposal.Range, proposal.ExpectedBytes, proposal.table.exported
+		request.Proposals = append(request.Proposals, read)
+	}
+	unpin := r.gate.pinCurrent()
+	request.MinFloor, request.Floor = r.gate.getFloors()
+	r.isClaiming = true
+	r.start(func() func() error {
+		startTime := time.Now()
+		result, isRemote, err := r.relay.claimChunks(r.ctx, request)
+		duration := time.Since(startTime)
+		return func() error {
+			defer unpin()
+			if r.isClaiming = false; err != nil {
+				return r.recordFailure(err)
+			}
+			if r.roundTrip == 0 || duration < r.roundTrip {
+				r.roundTrip = duration
+			}
+			for _, next := range result.Offers {
+				r.acceptOffer(next, isRemote)
+			}
+			return nil
+		}
+	})
+}
+
+// acceptOffer ignores a chunk that the table does not need, or that lacks a transaction which the applier has admitted.
+func (r *round) acceptOffer(offered offer, isRemote bool) {
+	table := r.tables[offered.Table]
+	if table == nil || table.failure != nil || table.getPhase() >= tableScanned || table.layout != offered.Layout ||
+		offered.Range.Start >= table.end || table.claimed.countCovered(offered.Range) > 0 {
+		return
+	}
+	if !table.hasKey() && !r.sharesSnapshot(table, offered) {
+		return
+	}
+	if unpin := r.gate.pinFloor(offered.Floor); unpin != nil {
+		accepted := &chunk{offer: offered, table: table, isRemote: isRemote, unpin: unpin, offerTime: time.Now()}
+		table.claimed.addRange(offered.Range)
+		table.chunks, r.offered, r.chunkCount = append(table.chunks, accepted), append(r.offered, accepted), r.chunkCount+1
+	}
+}
+
+// sharesSnapshot reports whether offered has the one snapshot of a table without a key. The first chunk chooses that.
+func (r *round) sharesSnapshot(table *tableLoad, offered offer) bool {
+	if offered.Exported == nil {
+		return table.exported == nil && offered.Range == snapshot.WholeTable
+	}
+	r.adoptExport(table, *offered.Exported)
+	return table.exported != nil && table.exported.Name == offered.Exported.Name
+}
+
+func (r *round) startExport(table *tableLoad) {
+	if r.isExporting {
+		return
+	}
+	r.isExporting = true
+	unpin := r.gate.pinCurrent()
+	minFloor, latestFloor := r.gate.getFloors()
+	r.start(func() func() error {
+		exported, err := r.exportSnapshot(r.ctx, table.tableState, minFloor, latestFloor)
+		return func() error {
+			defer unpin()
+			if r.isExporting = false; err != nil {
+				return r.handleReadError(table, err)
+			}
+			// The lease on a snapshot that another has overtaken expires.
+			r.adoptExport(table, exported)
+			return nil
+		}
+	})
+}
+
+// adoptExport makes exported the snapshot of table, unless that has one or the applier has passed it.
+func (r *round) adoptExport(table *tableLoad, exported exportedSnapshot) {
+	if table.exported != nil || len(table.claimed) > 0 {
+		return
+	}
+	unpin := r.gate.pinFloor(exported.Floor)
+	if unpin == nil {
+		return
+	}
+	ctx, release := context.WithCancel(r.ctx)
+	go r.holdLease(ctx, exported.Name)
+	table.needsExport, table.exported, table.releaseExport = true, &exported, func() {
+		release()
+		unpin()
+	}
+	table.lane.prioritizeTable(table)
+}
+
+func (t *tableLoad) endExportIfUnused() {
+	if t.exported != nil && len(t.chunks) == 0 && (t.failure != nil || t.getPhase() >= tableScanned) {
+		t.releaseExport()
+	}
+}
+
+func (r *round) startTransfer(next *chunk) {
+	next.startTime = time.Now()
+	r.changeUsage(next.table.lane, next.ExpectedBytes, 1)
+	r.transferWindow.changeUsage(next.ExpectedBytes, 1)
+	r.start(func() func() error {
+		ctx, worker := stage.StartWorker(r.ctx, stage.Transfer)
+		defer worker.Stop()
+		worker.Set(stage.WaitNetwork)
+		err := r.relay.readChunk(ctx, next.ID, next.isRemote, r.newReceiver(ctx, &next.response))
+		latency := time.Since(next.startTime)
+		return func() error { return r.completeTransfer(next, latency, err) }
+	})
+}
+
+func (r *round) completeTransfer(received *chunk, latency time.Duration, err error) error {
+	if err == nil {
+		r.transferWindow.recordLatency(received.ExpectedBytes, latency, r.getTargetLatency())
+	}
+	r.transferWindow.changeUsage(received.ExpectedBytes, -1)
+	if err != nil {
+		r.abandonChunk(received)
+		return r.handleReadError(received.table, err)
+	}
+	r.failureStart = time.Time{}
+	r.retryBackoff.Reset()
+	received.table.recordSize(received)
+	if received.response.header.IsTooLarge {
+		r.abandonChunk(received)
+	} else {
+		r.arrived = append(r.arrived, received)
+	}
+	return nil
+}
+
+func (r *round) handleReadError(table *tableLoad, err error) error {
+	switch {
+	case isLinkFailure(err):
+		return r.recordFailure(err)
+	case rpc.GetCode(err) != codeChunkEvicted:
+		r.failTable(table, err)
+	}
+	return nil
+}
+
+// recordFailure delays the next claim. It returns err once nothing has arrived for maxFailureDuration, so that status
+// shows it, unless the end of the round would lose the chunks of an open snapshot.
+func (r *round) recordFailure(err error) error {
+	if r.failureStart.IsZero() {
+		r.failureStart = time.Now()
+		r.env.Logger.Warn("the initial copy repeats a failed read", "error", err.Error())
+	}
+	if time.Now().After(r.retryTime) {
+		r.retryTime = time.Now().Add(r.retryBackoff.Advance())
+	}
+	timeout := maxFailureDuration
+	for _, table := range r.tables {
+		if table.exported != nil && table.failure == nil && table.getPhase() < tableScanned {
+			timeout = maxExportLease
+		}
+	}
+	if time.Since(r.failureStart) > timeout {
+		return err
+	}
+	return nil
+}
+
+// abandonChunk makes the range of a chunk that no loader has taken unclaimed again.
+func (r *round) abandonChunk(abandoned *chunk) {
+	abandoned.table.claimed.removeRange(abandoned.Range)
+	abandoned.table.lane.prioritizeTable(abandoned.table)
+	r.removeChunk(abandoned)
+}
+
+func (r *round) removeChunk(removed *chunk) {
+	table := removed.table
+	table.chunks = slices.DeleteFunc(table.chunks, func(next *chunk) bool { return next == removed })
+	if r.chunkCount--; !removed.startTime.IsZero() {
+		r.changeUsage(table.lane, removed.ExpectedBytes, -1)
+	}
+	removed.unpin()
+	table.endExportIfUnused()
+	if len(table.chunks) == 0 && table.getPhase() == tableScanned {
+		r.awaitLog(table)
+	}
+}
