@@ -226,6 +226,11 @@ func (t *exclusiveTransaction) replayDDL(payload []byte) error {
 	if err := ddl.Replay(ctx, t.session.conn.PgConn(), payload); err != nil {
 		return err
 	}
+	if partial := t.pipeline.options.PartialCopy; partial != nil && getTag(payload) == "CREATE TABLE" {
+		if err := partial.RecordCreatedTables(ctx, t.session.conn); err != nil {
+			return err
+		}
+	}
 	if err := t.recompressIfOversized(payload); err != nil {
 		return err
 	}

@@ -20,6 +20,8 @@ type PartialCopy interface {
 	RecordUpdates(ctx context.Context, conn *pgx.Conn, table *catalog.Table, keys []change.Tuple) error
 	// RecordMoves is called in log order.
 	RecordMoves(ctx context.Context, conn *pgx.Conn, moves []Move) error
+	// RecordCreatedTables follows the replay of CREATE TABLE, while no batch runs.
+	RecordCreatedTables(ctx context.Context, conn *pgx.Conn) error
 	// ExcludeLoads waits for the other sessions' inserts, and prevents further ones until the transaction ends.
 	ExcludeLoads(ctx context.Context, conn *pgx.Conn) error
 }

@@ -32,18 +32,19 @@ const (
 		FROM lagproof.deferred_statement JOIN pg_class ON oid = root_oid
 		WHERE (stage = 1) = $1 ORDER BY stage, pg_relation_size(root_oid) DESC, id`
 
-	// ANALYZE of a partitioned table covers its partitions.
+	// analyzeTasksQuery takes the OIDs to omit. ANALYZE of a partitioned table covers its partitions.
 	analyzeTasksQuery = `
 		SELECT format('analyze %s', oid::regclass), format('ANALYZE %s', oid::regclass)
 		FROM pg_class
 		WHERE NOT relispartition AND (relkind = 'm' OR oid IN (SELECT table_oid FROM lagproof.list_table_states()))
+		  AND oid NOT IN (SELECT unnest($1::oid[]))
 		ORDER BY pg_relation_size(oid) DESC`
 )
 
 // Finish stops the sequences, creates the objects that Restore deferred, refreshes the materialized views and
-// analyzes the tables. The copy's rows must be consistent at one position, and nothing else may write
-// meanwhile. After an interruption it continues with the statements that are left.
-func Finish(ctx context.Context, environment *host.Environment) error {
+// analyzes the tables other than analyzedOIDs. The copy's rows must be consistent at one position, and nothing else may
+// write meanwhile. After an interruption it continues with the statements that are left.
+func Finish(ctx context.Context, environment *host.Environment, analyzedOIDs ...uint32) error {
 	return withConnection(ctx, environment, func(connection *pgx.Conn) error {
 		if isFinished, err := IsRestoreFinished(ctx, connection); err != nil || isFinished {
 			return err
@@ -52,7 +53,7 @@ func Finish(ctx context.Context, environment *host.Environment) error {
 		if err := fence.StopReplicaSequences(ctx, connection, stopOptions); err != nil {
 			return err
 		}
-		if _, err := connection.Exec(ctx, "SELECT lagproof.reconcile_pins(pins_all => true)"); err != nil {
+		if _, err := connection.Exec(ctx, "SELECT lagproof.drop_unfinished_indexes(), lagproof.reconcile_pins(pins_all => true)"); err != nil {
 			return fmt.Errorf("set the search_path of functions for the index builds: %w", err)
 		}
 		workerCount := environment.Config.Schema.IndexWorkers
@@ -72,7 +73,7 @@ func Finish(ctx context.Context, environment *host.Environment) error {
 		if err := refreshStaleViews(ctx, environment.Logger, connection); err != nil {
 			return err
 		}
-		if err := runTaskQuery(ctx, environment, connection, workerCount, analyzeTasksQuery); err != nil {
+		if err := runTaskQuery(ctx, environment, connection, workerCount, analyzeTasksQuery, analyzedOIDs); err != nil {
 			return err
 		}
 		_, err = connection.Exec(
@@ -115,12 +116,8 @@ func runTaskQuery(
 
 func runTasks(ctx context.Context, environment *host.Environment, queue <-chan task) error {
 	return withConnection(ctx, environment, func(connection *pgx.Conn) error {
-		// Finish ends with a synchronous commit, which makes these durable too.
-		_, err := connection.Exec(ctx, fmt.Sprintf(`SET maintenance_work_mem = '%dB'; SET synchronous_commit = off;
-			SET client_connection_check_interval = '1s'; %s`,
-			environment.Config.Schema.IndexMemory, postgres.BulkWriteSettingsSQL))
-		if err != nil {
-			return fmt.Errorf("apply schema.index_memory: %w", err)
+		if err := ConfigureBuildSession(ctx, environment, connection); err != nil {
+			return err
 		}
 		for task := range queue {
 			if _, err := connection.Exec(ctx, task.SQL); err != nil {
@@ -129,4 +126,16 @@ func runTasks(ctx context.Context, environment *host.Environment, queue <-chan t
 		}
 		return nil
 	})
+}
+
+// ConfigureBuildSession prepares connection for index builds. Finish ends with a synchronous commit, which makes its
+// commits durable too.
+func ConfigureBuildSession(ctx context.Context, environment *host.Environment, connection *pgx.Conn) error {
+	_, err := connection.Exec(ctx, fmt.Sprintf(`SET maintenance_work_mem = '%dB'; SET synchronous_commit = off;
+		SET client_connection_check_interval = '1s'; %s`,
+		environment.Config.Schema.IndexMemory, postgres.BulkWriteSettingsSQL))
+	if err != nil {
+		return fmt.Errorf("apply schema.index_memory: %w", err)
+	}
+	return nil
 }

@@ -33,6 +33,7 @@ import (
 	"lagproof.dev/lagproof/internal/pg/snapshot"
 	"lagproof.dev/lagproof/internal/platform/host"
 	"lagproof.dev/lagproof/internal/platform/rpc"
+	"lagproof.dev/lagproof/internal/replica/maintenance"
 	"lagproof.dev/lagproof/internal/schema"
 	"lagproof.dev/lagproof/internal/schema/control"
 	"lagproof.dev/lagproof/internal/topology"
@@ -55,10 +56,13 @@ type Copier struct {
 	indexBuildHook func(context.Context) error
 
 	// These fields belong to the current call of Copy.
-	conn  *pgx.Conn
-	donor config.Node
-	relay *relayClient
-	epoch uint64
+	copyCtx         context.Context
+	conn            *pgx.Conn
+	donor           config.Node
+	relay           *relayClient
+	finisher        *maintenance.Queue
+	hasStartedScrub bool
+	epoch           uint64
 	// queueSnapshot is that of partialCopy.
 	queueSnapshot *snapshot.Snapshot
 }
@@ -88,8 +92,8 @@ func (c *Copier) Copy(ctx context.Context, conn *pgx.Conn) error {
 		return current.Epoch == state.Epoch
 	})
 	defer cancel()
-	c.conn, c.epoch, c.donor, c.queueSnapshot = conn, state.Epoch, findDonor(c.env), nil
-	c.relay = newRelayClient(c.env, c.ownRelay, state)
+	c.copyCtx, c.conn, c.epoch, c.donor, c.queueSnapshot = ctx, conn, state.Epoch, findDonor(c.env), nil
+	c.relay, c.finisher, c.hasStartedScrub = newRelayClient(c.env, c.ownRelay, state), maintenance.NewQueue(c.env), false
 	if err := c.copyUntilConsistent(ctx); err != nil {
 		return err
 	}
@@ -102,10 +106,7 @@ func (c *Copier) Copy(ctx context.Context, conn *pgx.Conn) error {
 		return fmt.Errorf("read lagproof.copy_state: %w", err)
 	}
 	if !lacksRows {
-		if err := c.runIndexBuildHook(ctx); err != nil {
-			return err
-		}
-		err := c.EnterStreaming(ctx, conn, control.StateCopying)
+		err := c.EnterStreaming(ctx, conn, control.StateCopying, c.finisher.ListAnalyzedTables()...)
 		if !pgerrcode.IsIntegrityConstraintViolation(postgres.GetSQLState(err)) {
 			return err
 		}
@@ -114,20 +115,37 @@ func (c *Copier) Copy(ctx context.Context, conn *pgx.Conn) error {
 	return apply.ChangeState(ctx, conn, control.StateCopying, control.StateResyncRequired)
 }
 
-// runIndexBuildHook skips the hook unless the server may keep as much WAL as the tables are large, because a slot
-// retains all the WAL of an index build until that commits. The copy continues if the hook takes too long.
-func (c *Copier) runIndexBuildHook(ctx context.Context) error {
-	var maxWALSize int64
+// startScrub runs the hook once every table is settled. It skips it unless the server may keep as much WAL as the tables
+// with a late index build are large, because a slot retains all the WAL of such a build until that commits. A slot cannot
+// be created during a build either, so the next ones wait for it a little.
+func (c *Copier) startScrub(ctx context.Context) error {
+	if c.indexBuildHook == nil || c.hasStartedScrub {
+		return nil
+	}
+	c.hasStartedScrub = true
+	var fitsWAL bool
 	err := c.conn.QueryRow(ctx, `
-		SELECT min(pg_size_bytes(setting || unit)) FROM pg_settings
-		WHERE name IN ('max_wal_size', 'max_slot_wal_keep_size') AND setting <> '-1'`).Scan(&maxWALSize)
-	if err != nil || c.indexBuildHook == nil || c.GetProgress().TotalBytes > maxWALSize {
+		SELECT min(pg_size_bytes(setting || unit)) >= (
+			SELECT coalesce(sum(pg_relation_size(relid)), 0) FROM lagproof.deferred_statement,
+				unnest(ARRAY(SELECT root_oid UNION SELECT relid FROM pg_partition_tree(root_oid))) AS relid
+			WHERE stage = 1 AND NOT is_early AND (table_name IS NULL OR to_regclass(table_name) = relid))
+		FROM pg_settings WHERE name IN ('max_wal_size', 'max_slot_wal_keep_size') AND setting <> '-1'`).Scan(&fitsWAL)
+	if err != nil || !fitsWAL {
 		return err
 	}
-	hookCtx, cancel := context.WithTimeout(ctx, indexBuildHookTimeout)
-	defer cancel()
-	_ = c.indexBuildHook(hookCtx)
-	return ctx.Err()
+	timeout, hasStarted := indexBuildHookTimeout, make(chan struct{})
+	if c.finisher.IsBuilding() {
+		timeout = 0
+	}
+	go func(ctx context.Context) {
+		defer close(hasStarted)
+		_ = c.indexBuildHook(ctx)
+	}(c.copyCtx)
+	select {
+	case <-hasStarted:
+	case <-time.After(timeout):
+	}
+	return nil
 }
 
 func (c *Copier) copyUntilConsistent(ctx context.Context) error {
@@ -140,8 +158,23 @@ func (c *Copier) copyUntilConsistent(ctx context.Context) error {
 	} else if err == nil {
 		err = createState(ctx, c.conn)
 	}
+	if err != nil {
+		return err
+	}
+	finisherCtx, stopFinisher := context.WithCancel(ctx)
+	finisherResult := make(chan error, 1)
+	go func() {
+		finisherResult <- c.finisher.Run(finisherCtx)
+		if finisherCtx.Err() == nil {
+			cancel()
+		}
+	}()
 	for isConsistent := false; err == nil && !isConsistent; {
 		isConsistent, err = c.runRound(ctx)
+	}
+	stopFinisher()
+	if finisherErr := <-finisherResult; !errors.Is(finisherErr, context.Canceled) {
+		return finisherErr
 	}
 	return err
 }
@@ -153,10 +186,10 @@ func findDonor(env *host.Environment) config.Node {
 }
 
 // EnterStreaming declares the rows of the copy, which is in currentState, consistent. If they are so for
-// the first time, it first builds the deferred indexes, whose unique constraints could not hold earlier.
-func (c *Copier) EnterStreaming(ctx context.Context, conn *pgx.Conn, currentState control.State) error {
+// the first time, it first runs schema.Finish with analyzedOIDs.
+func (c *Copier) EnterStreaming(ctx context.Context, conn *pgx.Conn, currentState control.State, analyzedOIDs ...uint32) error {
 	c.progress.setPhase(PhaseIndexes)
-	if err := schema.Finish(ctx, c.env); err != nil {
+	if err := schema.Finish(ctx, c.env, analyzedOIDs...); err != nil {
 		return err
 	}
 	return pgx.BeginFunc(ctx, conn, func(transaction pgx.Tx) error {
@@ -239,19 +272,58 @@ func (c *Copier) runRound(ctx context.Context) (isConsistent bool, err error) {
 	}
 	c.queueSnapshot = nil
 	c.progress.beginRound(state)
+	return c.continueRound(ctx, state, last, time.Since(startTime))
+}
+
+// continueRound does the next work that state needs. The applier has reached last, which took preparationDuration.
+func (c *Copier) continueRound(
+	ctx context.Context, state copyState, last barrier, preparationDuration time.Duration,
+) (isConsistent bool, err error) {
+	var settled []*tableState
 	var queued *tableState
-	for _, table := range state {
+	for oid, table := range state {
 		if table.getPhase() != tableSettled {
-			return false, c.loadTables(ctx, state, last, time.Since(startTime))
-		} else if !table.isConsistent() {
+			c.finisher.ForgetTable(oid)
+		} else if settled = append(settled, table); !table.isConsistent() {
 			queued = table
 		}
 	}
-	c.relay.endPreparation()
-	if queued == nil || time.Since(startTime) > maxQueueLag {
-		return queued == nil, nil
+	isLoaded := len(settled) == len(state)
+	if preparationDuration < maintenance.MaxBlockingLag {
+		c.finisher.RecordCaughtUp()
 	}
-	return false, c.reloadQueuedKeys(ctx, state, queued, last)
+	if err := c.finishTables(ctx, settled, isLoaded); err != nil {
+		return false, err
+	}
+	if !isLoaded {
+		err = c.relay.waitForMembers(ctx, last.Position)
+	}
+	c.relay.endPreparation()
+	switch {
+	case err != nil:
+		return false, err
+	case !isLoaded || queued == nil && !c.finisher.IsIdle():
+		return false, c.loadTables(ctx, state, last, preparationDuration)
+	case queued == nil || preparationDuration > maxQueueLag:
+		return queued == nil, nil
+	default:
+		return false, c.reloadQueuedKeys(ctx, state, queued, last)
+	}
+}
+
+// finishTables passes settled tables to the finisher. isLoaded is true if every table is settled.
+func (c *Copier) finishTables(ctx context.Context, settled []*tableState, isLoaded bool) error {
+	if isLoaded {
+		c.progress.setPhase(PhaseIndexes)
+		if err := c.startScrub(ctx); err != nil {
+			return err
+		}
+	}
+	signatures := map[uint32]string{}
+	for _, table := range settled {
+		signatures[table.definition.OID] = table.signature
+	}
+	return c.finisher.AddExactTables(ctx, c.conn, signatures)
 }
 
 // waitForOpenTransactions returns once the transactions that are in progress in start have ended.

@@ -17,6 +17,7 @@ import (
 	"lagproof.dev/lagproof/internal/pg/snapshot"
 	"lagproof.dev/lagproof/internal/platform/host"
 	"lagproof.dev/lagproof/internal/platform/stage"
+	"lagproof.dev/lagproof/internal/schema"
 	"lagproof.dev/lagproof/internal/schema/control"
 )
 
@@ -47,20 +48,19 @@ func (c *Copier) newPartialCopy(ctx context.Context, tables copyState, first bar
 func (p *partialCopy) ShouldApply(xid uint32, definition *catalog.Table) bool {
 	table := p.tables[definition.OID]
 	switch {
-	case table == nil:
+	case table == nil || table.getPhase() == tableEmpty:
 		return false
-	case table.hasKey():
-		return table.getPhase() != tableEmpty
+	case table.getPhase() == tableSettled || table.hasKey():
+		return true
 	}
-	phase := table.getPhase()
-	return phase == tableSettled || phase >= tableScanned &&
+	return table.getPhase() >= tableScanned &&
 		(p.barrier.Snapshot.XMax > table.snapshot.XMax+maxSnapshotAge || !table.snapshot.IsVisible(xid))
 }
 
 // IsScanning implements apply.PartialCopy.
 func (p *partialCopy) IsScanning(definition *catalog.Table) bool {
 	table := p.tables[definition.OID]
-	return table != nil && table.hasKey() && table.getPhase() < tableFetching
+	return table != nil && table.getPhase() < tableFetching && table.hasKey()
 }
 
 // RecordUpdates saves those of keys that have no row.
@@ -93,6 +93,21 @@ func (p *partialCopy) RecordMoves(ctx context.Context, conn *pgx.Conn, moves []a
 	}
 	if err := conn.SendBatch(ctx, &queries).Close(); err != nil {
 		return fmt.Errorf("write lagproof.copy_queue: %w", err)
+	}
+	return nil
+}
+
+// RecordCreatedTables adds the tables that lagproof.execute_on_partial_copy has recorded as exact.
+func (p *partialCopy) RecordCreatedTables(ctx context.Context, conn *pgx.Conn) error {
+	var oid uint32
+	rows, _ := conn.Query(ctx, "SELECT table_oid FROM lagproof.copy_chunk WHERE table_signature = 'created'")
+	_, err := pgx.ForEachRow(rows, []any{&oid}, func() error {
+		p.tables[oid] = &tableState{}
+		p.tables[oid].setPhase(tableSettled)
+		return nil
+	})
+	if err != nil {
+		return fmt.Errorf("read lagproof.copy_chunk: %w", err)
 	}
 	return nil
 }
@@ -206,6 +221,9 @@ func (c *Copier) applyLog(
 		Database: c.env.GetStageDatabase(stage.Apply), Config: c.env.Config.Apply, Start: start, PartialCopy: partial,
 	}
 	c.logClient.Acknowledge(changelog.ConsumerApplier, start.AppliedPosition)
+	options.DropReleasedIndex = func(ctx context.Context, conn *pgx.Conn, index change.TableName) (bool, error) {
+		return schema.DropReleasedIndex(ctx, c.env, conn, index)
+	}
 	options.OnCommit = func(commit apply.Commit) {
 		c.logClient.Acknowledge(changelog.ConsumerApplier, commit.Row.AppliedPosition)
 		if onCommit != nil {

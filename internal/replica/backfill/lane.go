@@ -47,6 +47,8 @@ type tableLoad struct {
 	sampledBytes, sampledTuples float64
 	// unmergedCount is the number of rows that this round has added to lagproof.copy_chunk since it last merged them.
 	unmergedCount int
+	// unfrozenBytes have been loaded since the last vacuum was queued.
+	unfrozenBytes int64
 	// stagedChunkCount is positive while chunks are likely to hold stored keys.
 	stagedChunkCount atomic.Int32
 

@@ -16,6 +16,7 @@ import (
 	"lagproof.dev/lagproof/internal/platform/host"
 	"lagproof.dev/lagproof/internal/platform/rpc"
 	"lagproof.dev/lagproof/internal/platform/stage"
+	"lagproof.dev/lagproof/internal/replica/maintenance"
 )
 
 const (
@@ -27,9 +28,11 @@ const (
 	pollInterval = 50 * time.Millisecond
 	// chunksPerMerge bounds the rows of one table in lagproof.copy_chunk.
 	chunksPerMerge = 256
+	// bytesPerFreeze is how much of a table loads between two vacuums, which then find its pages in the cache.
+	bytesPerFreeze = 128 << 20
 )
 
-// round loads the unsettled tables, while the applier follows, until they are settled or the log has DDL. One goroutine
+// round loads the unsettled tables, while the applier follows, until they are finished or the log has DDL. One goroutine
 // owns its state. The others change that only through the functions that they send to events.
 type round struct {
 	*Copier
@@ -57,9 +60,6 @@ type round struct {
 
 // loadTables runs one round. The applier has reached first, which took preparationDuration.
 func (c *Copier) loadTables(ctx context.Context, state copyState, first barrier, preparationDuration time.Duration) error {
-	if err := c.relay.waitForMembers(ctx, first.Position); err != nil {
-		return err
-	}
 	partial, err := c.newPartialCopy(ctx, state, first)
 	if err != nil {
 		return err
@@ -122,6 +122,7 @@ func (r *round) handleEvents() error {
 	defer poll.Stop()
 	for isFirst := true; ; isFirst = false {
 		passedNumber, passed := r.gate.passedNumber.Get()
+		finished := r.finisher.GetChanged()
 		// Even a round that ends at once loads one window.
 		isEnding := r.controls.isPaused() || !isFirst && !r.endTime.IsZero() && time.Now().After(r.endTime)
 		if err := r.advanceTables(passedNumber); err != nil {
@@ -131,7 +132,7 @@ func (r *round) handleEvents() error {
 			return err
 		}
 		if hasUnclaimedRange := r.startTransfers(isEnding); !hasUnclaimedRange && r.isIdle() {
-			if isEnding || len(r.fetching) == 0 && (r.hasApplierStopped || len(r.awaiting) == 0) {
+			if isEnding || len(r.fetching) == 0 && (r.hasApplierStopped || len(r.awaiting) == 0 && r.finisher.IsIdle()) {
 				return nil
 			}
 		}
@@ -141,6 +142,10 @@ func (r *round) handleEvents() error {
 				return err
 			}
 		case <-passed:
+			if r.gate.getNextNumber()-passedNumber < int(maintenance.MaxBlockingLag/barrierInterval) {
+				r.finisher.RecordCaughtUp()
+			}
+		case <-finished:
 		case <-poll.C:
 		case <-r.ctx.Done():
 			return context.Cause(r.ctx)
@@ -257,6 +262,10 @@ func (r *round) completeChunk(loaded *chunk, err error) error {
 	r.hasProgressed = true
 	table.lane.window.recordLatency(loaded.ExpectedBytes, time.Since(loaded.startTime), 2*r.getTargetLatency())
 	r.removeChunk(loaded)
+	if table.unfrozenBytes += loaded.response.byteCount; table.unfrozenBytes > bytesPerFreeze {
+		table.unfrozenBytes = 0
+		r.finisher.FreezeLoadedRows(table.definition.OID)
+	}
 	if table.unmergedCount++; table.unmergedCount < chunksPerMerge {
 		return nil
 	}
@@ -330,12 +339,12 @@ func (r *round) advanceTables(passedNumber int) error {
 	if err != nil {
 		return fmt.Errorf("read lagproof.copy_missing: %w", err)
 	}
-	var settled []*tableLoad
+	var settled []*tableState
 	for _, table := range passed {
 		if slices.Contains(incompleteOIDs, table.definition.OID) {
 			r.fetching = append(r.fetching, table)
 		} else {
-			settled, settledOIDs = append(settled, table), append(settledOIDs, table.definition.OID)
+			settled, settledOIDs = append(settled, table.tableState), append(settledOIDs, table.definition.OID)
 		}
 	}
 	if _, err := r.conn.Exec(r.ctx, collapseChunksSQL, settledOIDs, true, ""); err != nil {
@@ -345,5 +354,5 @@ func (r *round) advanceTables(passedNumber int) error {
 		table.setPhase(tableSettled)
 	}
 	r.progress.addProgress(0, 0, len(settled))
-	return nil
+	return r.finishTables(r.ctx, settled, !r.progress.hasUnsettledTable())
 }

@@ -38,23 +38,38 @@ RETURNS TABLE (stage integer, statement text) LANGUAGE sql STABLE AS $function$
     WHERE indexrelid = index_oid AND step.statement IS NOT NULL
 $function$;
 
--- Returns the indexes that the initial copy does not need, with the root of each one's partition tree.
+-- Reports whether the initial copy has made a table equal to the primary's at the applied position.
+CREATE OR REPLACE FUNCTION lagproof.is_table_exact(relation_oid oid)
+RETURNS boolean LANGUAGE plpgsql AS $function$
+BEGIN
+    IF to_regclass('lagproof.copy_chunk') IS NULL THEN
+        RETURN false;
+    END IF;
+    RETURN EXISTS (SELECT FROM lagproof.copy_chunk WHERE table_oid = relation_oid AND is_settled)
+        AND NOT EXISTS (SELECT FROM lagproof.copy_queue WHERE table_oid = relation_oid);
+END $function$;
+
+-- Returns the indexes that the initial copy does not need, with the root of each one's partition tree. An exact table keeps its
+-- unique indexes.
 CREATE OR REPLACE FUNCTION lagproof.list_deferrable_indexes(includes_non_unique boolean)
 RETURNS TABLE (index_oid oid, root_index_oid oid) LANGUAGE sql AS $function$
     SELECT unnest(array_agg(indexrelid)), coalesce(pg_partition_root(indexrelid), indexrelid)::oid
     FROM pg_index
-    WHERE indrelid IN (SELECT oid FROM pg_class WHERE relkind IN ('r', 'p'))
+    JOIN pg_class AS indexed ON indexed.oid = indrelid AND indexed.relkind IN ('r', 'p')
+    JOIN pg_class AS own ON own.oid = indexrelid AND own.relname !~ '^lagproof_deferred_[0-9]+$'
     GROUP BY 2
     HAVING bool_and(indisvalid AND NOT indisprimary AND NOT indisreplident
         AND (includes_non_unique OR indisunique OR indisexclusion)
         AND indrelid IN (SELECT table_oid FROM lagproof.list_table_states()))
+      AND (includes_non_unique OR NOT bool_and(
+        indexed.relkind = 'p' OR (indisunique OR indisexclusion) AND NOT indisprimary AND lagproof.is_table_exact(indrelid)))
 $function$;
 
 CREATE OR REPLACE FUNCTION lagproof.defer_statement(
     stage integer, table_oid oid, object_name text, statement text, referenced_oid oid DEFAULT 0)
 RETURNS void LANGUAGE sql AS $function$
-    INSERT INTO lagproof.deferred_statement (stage, object_name, statement, root_oid, referenced_root_oid)
-    SELECT stage, object_name, statement,
+    INSERT INTO lagproof.deferred_statement (stage, object_name, statement, table_name, root_oid, referenced_root_oid)
+    SELECT stage, object_name, statement, table_oid::regclass::text,
         coalesce(pg_partition_root(table_oid), table_oid), coalesce(pg_partition_root(referenced_oid), referenced_oid)
     WHERE statement IS NOT NULL
 $function$;
@@ -147,6 +162,10 @@ BEGIN
     PERFORM lagproof.defer_statement(stage, indrelid, relname, statement)
     FROM pg_index JOIN pg_class ON pg_class.oid = indexrelid, lagproof.build_index_statements(indexrelid)
     WHERE indexrelid = ANY (index_oids);
+    -- The index of a deferrable constraint would reject the applier's rows until it has that constraint.
+    UPDATE lagproof.deferred_statement SET is_early = true WHERE index_oids <> '{}' AND stage = 1 AND statement IN (
+        SELECT pg_get_indexdef(indexrelid) FROM unnest(index_oids) AS index_oid JOIN pg_index ON indexrelid = index_oid
+        WHERE indimmediate AND NOT lagproof.needs_author_session(index_oid));
     PERFORM lagproof.defer_statement(constraint_stage, conrelid, conname,
         format('ALTER TABLE %s ADD CONSTRAINT %I %s', conrelid::regclass, conname, pg_get_constraintdef(oid))
             || CASE WHEN contype = 'c' AND convalidated
@@ -171,6 +190,22 @@ BEGIN
     END IF;
 END $function$;
 
+-- Drops the indexes that concurrent builds of deferred statements have not completed: that of one statement, those of one table,
+-- or all. The agent cancels a build for whose lock this waits.
+CREATE OR REPLACE FUNCTION lagproof.drop_unfinished_indexes(statement_id bigint DEFAULT NULL, relation_oid oid DEFAULT NULL)
+RETURNS void LANGUAGE plpgsql SET plan_cache_mode = force_custom_plan AS $function$
+DECLARE
+    drop_statement text;
+BEGIN
+    FOREACH drop_statement IN ARRAY ARRAY(
+        SELECT format('DROP INDEX IF EXISTS %s', indexrelid::regclass) FROM pg_class JOIN pg_index ON indexrelid = oid
+        WHERE relname ~ ('^lagproof_deferred_' || coalesce(statement_id::text, '[0-9]+') || '$') AND NOT relispartition
+          AND (relation_oid IS NULL OR indrelid = relation_oid)
+    ) LOOP
+        EXECUTE drop_statement;
+    END LOOP;
+END $function$;
+
 -- Runs one deferred statement and removes it, atomically.
 CREATE OR REPLACE FUNCTION lagproof.run_deferred_statement(statement_id bigint)
 RETURNS void LANGUAGE plpgsql AS $function$
@@ -179,8 +214,34 @@ DECLARE
 BEGIN
     DELETE FROM lagproof.deferred_statement WHERE id = statement_id RETURNING statement INTO statement_text;
     IF FOUND THEN
+        PERFORM lagproof.drop_unfinished_indexes(statement_id);
         EXECUTE statement_text;
     END IF;
+END $function$;
+
+-- Runs a statement with is_early, or gives the index that was built concurrently for it its name. It does neither if DDL has
+-- run the statement or restarted the load of its table meanwhile.
+CREATE OR REPLACE FUNCTION lagproof.complete_early_build(statement_id bigint, was_concurrent boolean)
+RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $function$
+DECLARE
+    relation regclass := (SELECT to_regclass(table_name) FROM lagproof.deferred_statement WHERE id = statement_id);
+    built regclass;
+    index_name text;
+BEGIN
+    IF relation IS NOT NULL THEN
+        EXECUTE format('LOCK TABLE ONLY %s IN SHARE %s MODE', relation, CASE WHEN was_concurrent THEN 'UPDATE EXCLUSIVE' END);
+    END IF;
+    IF lagproof.is_table_exact(relation) AND NOT was_concurrent THEN
+        PERFORM lagproof.run_deferred_statement(statement_id);
+    ELSIF lagproof.is_table_exact(relation) THEN
+        SELECT indexrelid INTO built FROM pg_index JOIN pg_class ON oid = indexrelid
+        WHERE indrelid = relation AND relname = 'lagproof_deferred_' || statement_id AND indisvalid;
+        DELETE FROM lagproof.deferred_statement WHERE id = statement_id AND built IS NOT NULL RETURNING object_name INTO index_name;
+        IF FOUND THEN
+            EXECUTE format('ALTER INDEX %s RENAME TO %I', built, index_name);
+        END IF;
+    END IF;
+    PERFORM lagproof.drop_unfinished_indexes(statement_id) WHERE was_concurrent;
 END $function$;
 
 -- Returns the tables with a statement of defer_foreign_key that must run before a captured statement, because the latter
@@ -214,8 +275,11 @@ BEGIN
     PERFORM lagproof.relink_objects();
     required_oids := ARRAY(SELECT lagproof.list_tables_with_required_keys(command_tag, captured_statement));
     PERFORM lagproof.require_deferred_objects(required_oids) WHERE required_oids <> '{}';
-    -- The name that PostgreSQL generates for an unnamed index depends on the existing indexes.
-    IF command_tag IN ('CREATE FUNCTION', 'CREATE PROCEDURE') OR (command_tag = 'CREATE INDEX' AND captured_statement !~* '\mINDEX\s+ON\M')
+    -- The name that PostgreSQL generates for an unnamed index depends on the existing indexes. A new partitioned index
+    -- would take an equal one that was built early and is not yet attached.
+    IF command_tag IN ('CREATE FUNCTION', 'CREATE PROCEDURE') OR (command_tag = 'CREATE INDEX' AND captured_statement !~* '\mINDEX\s+ON\M'
+            AND (captured_statement ~* '\mON\s+ONLY\M' OR NOT EXISTS (
+                SELECT FROM pg_class WHERE CASE WHEN relkind = 'p' THEN lagproof.mentions_column(captured_statement, relname) END)))
         OR captured_statement !~* '\m(RENAME|DROP|TYPE|SCHEMA|PARTITION|INHERITS?|LIKE|REFERENCES|INDEX|CONSTRAINT|UNIQUE|EXCLUDE|CHECK|CLUSTER)\M' THEN
         RETURN;
     END IF;

@@ -19,6 +19,7 @@ SET datestyle = 'ISO, YMD' SET intervalstyle = postgres SET extra_float_digits =
                 obj_description(indexrelid, 'pg_class'))::text,
             concat(indisunique, indisprimary, indpred IS NULL), indkey::smallint[], indexrelid
         FROM pg_index JOIN pg_class ON oid = indexrelid WHERE indrelid = ANY (table_oids) AND (indisvalid OR relkind = 'I')
+          AND relname !~ '^lagproof_deferred_[0-9]+$'
         UNION ALL
         SELECT conrelid, 'constraint', conname, pg_get_constraintdef(oid), contype::text, conkey, oid
         FROM pg_constraint WHERE conrelid = ANY (table_oids) AND contype IN ('c', 'f') AND conparentid = 0 AND coninhcount = 0

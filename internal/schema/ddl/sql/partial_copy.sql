@@ -7,6 +7,7 @@ RETURNS void LANGUAGE plpgsql AS $function$
 BEGIN
     IF to_regclass('lagproof.copy_chunk') IS NOT NULL THEN
         UPDATE lagproof.copy_chunk SET table_signature = '', is_settled = false WHERE table_oid = relation_oid;
+        PERFORM lagproof.drop_unfinished_indexes(relation_oid => relation_oid);
     END IF;
 END $function$;
 
@@ -56,6 +57,68 @@ BEGIN
     RETURN FOUND;
 END $function$;
 
+-- Replays a statement that creates or attaches a partition, with only the indexes of the partitioned tables, which have no
+-- entries. The other partitions' stay deferred. It returns false, and changes nothing, if the statement may need more.
+CREATE OR REPLACE FUNCTION lagproof.add_partition_alone(payload jsonb)
+RETURNS boolean LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $function$
+DECLARE
+    captured_statement text := payload ->> 'statement';
+    is_attach boolean := payload ->> 'tag' = 'ALTER TABLE' AND captured_statement ~* '^[^,;(]*\mATTACH\s+PARTITION\M';
+    named_oids oid[];
+    root_oids oid[];
+BEGIN
+    IF NOT is_attach AND (payload ->> 'tag' <> 'CREATE TABLE' OR captured_statement ~* '\m(REFERENCES|INHERITS)\M') THEN
+        RETURN false;
+    END IF;
+    named_oids := ARRAY(SELECT oid FROM pg_class WHERE CASE WHEN relkind IN ('r', 'p') AND lagproof.mentions_name(captured_statement, relname)
+        THEN lagproof.mentions_column(captured_statement, relname) END);
+    root_oids := ARRAY(SELECT pg_partition_root(oid) FROM pg_class WHERE oid = ANY (named_oids) AND relkind = 'p');
+    IF NOT EXISTS (SELECT FROM lagproof.deferred_statement WHERE root_oid = ANY (root_oids)) OR EXISTS (
+        SELECT FROM lagproof.deferred_statement
+        WHERE ARRAY[root_oid, referenced_root_oid] && root_oids AND (stage > 4 OR table_name IS NULL)
+    ) OR EXISTS (
+        -- A unique index that is attached to an invalid one cannot be deferred again.
+        SELECT FROM pg_class WHERE oid = ANY (named_oids) AND relkind = 'r' AND (is_attach AND NOT lagproof.is_table_exact(oid)
+            OR EXISTS (SELECT FROM lagproof.deferred_statement WHERE root_oid = oid OR table_name = oid::regclass::text))
+    ) THEN
+        RETURN false;
+    END IF;
+    PERFORM lagproof.run_deferred_statement(id) FROM unnest(ARRAY(
+        SELECT id FROM lagproof.deferred_statement JOIN pg_class ON oid = to_regclass(table_name)
+        WHERE root_oid = ANY (root_oids) AND stage = 2 AND relkind = 'p' ORDER BY id)) AS id;
+    PERFORM lagproof.execute_captured_statement(payload);
+    -- The deferred statements of an attached tree would have the wrong root.
+    IF EXISTS (SELECT FROM unnest(root_oids) AS root_oid WHERE pg_partition_root(root_oid) <> root_oid) THEN
+        RAISE 'the statement needs the deferred objects';
+    END IF;
+    RETURN true;
+EXCEPTION WHEN raise_exception OR integrity_constraint_violation OR syntax_error_or_access_rule_violation THEN
+    RETURN false;
+END $function$;
+
+-- Replays DROP TABLE without CASCADE, and discards the deferred statements of the dropped tables instead of running them. It
+-- returns false, and changes nothing, for any other statement or if that could leave something invalid.
+CREATE OR REPLACE FUNCTION lagproof.drop_table_alone(payload jsonb)
+RETURNS boolean LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $function$
+BEGIN
+    IF payload ->> 'tag' <> 'DROP TABLE' OR payload ->> 'statement' ~* '\mCASCADE\M'
+        OR EXISTS (SELECT FROM lagproof.deferred_statement WHERE table_name IS NULL OR stage = 200) THEN
+        RETURN false;
+    END IF;
+    PERFORM lagproof.execute_captured_statement(payload);
+    DELETE FROM lagproof.deferred_statement WHERE to_regclass(table_name) IS NULL;
+    -- Only ATTACH PARTITION makes a partitioned index valid.
+    IF EXISTS (
+        SELECT FROM pg_index JOIN pg_class ON oid = indexrelid WHERE relkind = 'I' AND NOT indisvalid AND NOT EXISTS (
+            SELECT FROM lagproof.deferred_statement WHERE starts_with(statement, format('ALTER INDEX %s ATTACH ', oid::regclass)))
+    ) THEN
+        RAISE 'the statement needs the deferred objects';
+    END IF;
+    RETURN true;
+EXCEPTION WHEN raise_exception OR syntax_error_or_access_rule_violation THEN
+    RETURN false;
+END $function$;
+
 CREATE OR REPLACE FUNCTION lagproof.execute_on_partial_copy(payload jsonb)
 RETURNS void LANGUAGE plpgsql AS $function$
 DECLARE
@@ -67,8 +130,14 @@ DECLARE
     table_name text;
     constraint_name text;
     violating_oid oid;
+    -- Only the applier delivers the later changes of a table that a statement creates. The replay after a gap does not.
+    earlier_oids oid[] := CASE WHEN payload ->> 'tag' = 'CREATE TABLE' AND current_setting('lagproof.is_writer', true) = 'on'
+        AND to_regclass('lagproof.copy_chunk') IS NOT NULL THEN ARRAY(SELECT oid FROM pg_class WHERE relkind = 'r') END;
+    is_executed boolean;
 BEGIN
-    LOOP
+    PERFORM lagproof.relink_objects();
+    is_executed := lagproof.add_partition_alone(payload) OR lagproof.drop_table_alone(payload);
+    WHILE NOT is_executed LOOP
         has_created_objects := false;
         BEGIN
             PERFORM lagproof.create_affected_objects(payload ->> 'tag', payload ->> 'statement', requires_all_objects);
@@ -97,6 +166,12 @@ BEGIN
                 emptied_oids := emptied_oids || violating_oid;
         END;
     END LOOP;
+    -- A new table is empty, and so exact. It needs no load and keeps its indexes.
+    IF earlier_oids IS NOT NULL THEN
+        INSERT INTO lagproof.copy_chunk (table_oid, chunk_index, row_count, source_snapshot, table_signature, is_settled)
+        SELECT oid, -1, 0, '', 'created', true FROM (SELECT oid FROM pg_class WHERE relkind = 'r' EXCEPT SELECT unnest(earlier_oids)) AS created
+        WHERE lagproof.find_publication(oid) IS NOT NULL;
+    END IF;
     PERFORM lagproof.invalidate_chunks(relation_oid) FROM (
         SELECT * FROM jsonb_to_recordset(key_formats) AS stored (relation_oid oid, key_format text)
         EXCEPT SELECT * FROM lagproof.list_key_formats() WHERE key_formats IS NOT NULL) AS changed;

@@ -1,0 +1,327 @@
+// Package maintenance builds the deferred indexes of a replica, and vacuums and analyzes its tables, while the log is applied.
+package maintenance
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/jackc/pgerrcode"
+	"github.com/jackc/pgx/v5"
+	"golang.org/x/sync/errgroup"
+
+	"lagproof.dev/lagproof/internal/apply"
+	"lagproof.dev/lagproof/internal/pg/postgres"
+	"lagproof.dev/lagproof/internal/platform/host"
+	"lagproof.dev/lagproof/internal/platform/stage"
+	"lagproof.dev/lagproof/internal/schema"
+)
+
+// MaxBlockingLag is how long after Queue.RecordCaughtUp a build may block the applier.
+const MaxBlockingLag = 5 * time.Second
+
+const (
+	// A build may block the applier if the heap has at most maxBlockingHeapBytes and a logSizeDivisor-th of log.max_size.
+	maxBlockingHeapBytes = 1 << 30
+	logSizeDivisor       = 64
+	// Even a lagging applier loses less to the build of tinyHeapBytes than a concurrent one would wait.
+	tinyHeapBytes = 512 << 10
+	// maxCancelCount is the number of cancellations for DDL after which a table's work is left to schema.Finish.
+	maxCancelCount       = 3
+	blockerCheckInterval = 200 * time.Millisecond
+
+	// These read no index and take no exclusive lock.
+	freezeSQL           = "VACUUM (FREEZE, INDEX_CLEANUP off, TRUNCATE off)"
+	freezeAndAnalyzeSQL = "VACUUM (FREEZE, INDEX_CLEANUP off, TRUNCATE off, ANALYZE)"
+
+	// cancelBlockersSQL cancels a Queue's statements for whose lock on a table DDL waits.
+	cancelBlockersSQL = `
+		SELECT pg_cancel_backend(pid) FROM pg_stat_activity
+		WHERE application_name = 'lagproof maintenance' AND datname = current_database() AND pid IN (
+			SELECT unnest(pg_blocking_pids(pid)) FROM pg_locks JOIN pg_stat_activity USING (pid)
+			WHERE NOT granted AND locktype = 'relation' AND mode <> 'RowExclusiveLock'
+			  AND application_name <> 'lagproof maintenance' AND backend_type = 'client backend')`
+)
+
+// Queue runs index builds and vacuums on schema.index_workers connections, and cancels one that holds up DDL. It keeps no
+// durable state. An index whose build fails stays deferred for schema.Finish.
+type Queue struct {
+	env *host.Environment
+	// caughtUpTime is when the applier last committed a recent barrier.
+	caughtUpTime atomic.Pointer[time.Time]
+	// changed is updated whenever a task is added or ends.
+	changed host.Watched[struct{}]
+
+	mutex  sync.Mutex
+	tables map[uint32]*tableWork
+	// vacuums is ordered by readyTime.
+	builds, vacuums, running []*task
+}
+
+type tableWork struct {
+	schema.ExactTable
+	// signature is that of the exact table, or empty before.
+	signature                              string
+	buildCount, cancelCount                int
+	isVacuumQueued, hasFailed, hasAnalyzed bool
+}
+
+type task struct {
+	table *tableWork
+	// buildID is 0 for a vacuum.
+	buildID int64
+	// readyTime follows the commits of the rows that a vacuum freezes. A build has it from its start.
+	readyTime time.Time
+	// isExclusive is false for a build that blocks the applier, because several of those can share a table.
+	isExclusive bool
+	// vacuumSQL lacks the name of the table.
+	vacuumSQL string
+}
+
+// NewQueue returns an empty queue for the node's own copy.
+func NewQueue(env *host.Environment) *Queue {
+	return &Queue{env: env, tables: map[uint32]*tableWork{}}
+}
+
+func (q *Queue) modify(change func()) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	change()
+	q.changed.Update(func(*struct{}) {})
+}
+
+// AddExactTables queues the builds of tables of the initial copy, and then freezes and analyzes them. signatures has a
+// text for each OID that changes with a rewrite. It ignores a table that is not exact, or that it has taken before.
+func (q *Queue) AddExactTables(ctx context.Context, conn *pgx.Conn, signatures map[uint32]string) error {
+	var oids []uint32
+	q.mutex.Lock()
+	for oid, signature := range signatures {
+		if known := q.tables[oid]; known == nil || known.signature != signature {
+			oids = append(oids, oid)
+		}
+	}
+	q.mutex.Unlock()
+	if len(oids) == 0 {
+		return nil
+	}
+	exactTables, err := schema.ListExactTables(ctx, conn, oids)
+	q.modify(func() {
+		for _, exact := range exactTables {
+			table := &tableWork{ExactTable: exact, signature: signatures[exact.OID], buildCount: len(exact.EarlyBuildIDs)}
+			q.tables[exact.OID] = table
+			for _, id := range exact.EarlyBuildIDs {
+				q.builds = append(q.builds, &task{table: table, buildID: id})
+			}
+			q.queueFinalVacuumLocked(table)
+		}
+	})
+	return err
+}
+
+// ForgetTable makes AddExactTables take a table again, because it is not settled.
+func (q *Queue) ForgetTable(oid uint32) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if table := q.tables[oid]; table != nil && table.signature != "" {
+		delete(q.tables, oid)
+	}
+}
+
+// FreezeLoadedRows vacuums a table that is still loading.
+func (q *Queue) FreezeLoadedRows(oid uint32) {
+	q.modify(func() {
+		if q.tables[oid] == nil {
+			q.tables[oid] = &tableWork{ExactTable: schema.ExactTable{OID: oid}}
+		}
+		if table := q.tables[oid]; !table.isVacuumQueued {
+			table.isVacuumQueued = true
+			q.vacuums = append(q.vacuums, &task{table: table, readyTime: time.Now(), isExclusive: true, vacuumSQL: freezeSQL})
+		}
+	})
+}
+
+func (q *Queue) queueFinalVacuumLocked(table *tableWork) {
+	if table.buildCount > 0 {
+		return
+	}
+	final := &task{table: table, readyTime: time.Now(), isExclusive: true, vacuumSQL: freezeAndAnalyzeSQL}
+	if table.NeedsLateAnalyze || table.hasFailed {
+		final.vacuumSQL = freezeSQL
+	}
+	q.vacuums = append(q.vacuums, final)
+}
+
+// GetChanged returns a channel that is closed when a task is added or ends.
+func (q *Queue) GetChanged() <-chan struct{} {
+	_, changed := q.changed.Get()
+	return changed
+}
+
+// IsIdle reports whether every task has ended.
+func (q *Queue) IsIdle() bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return len(q.builds)+len(q.vacuums)+len(q.running) == 0
+}
+
+// IsBuilding reports whether a build is running.
+func (q *Queue) IsBuilding() bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return slices.ContainsFunc(q.running, func(running *task) bool { return running.buildID != 0 })
+}
+
+// RecordCaughtUp says that the applier has no backlog.
+func (q *Queue) RecordCaughtUp() {
+	q.caughtUpTime.Store(new(time.Now()))
+}
+
+// ListAnalyzedTables returns the tables that schema.Finish need not analyze.
+func (q *Queue) ListAnalyzedTables() (oids []uint32) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for oid, table := range q.tables {
+		if table.hasAnalyzed {
+			oids = append(oids, oid)
+		}
+	}
+	return oids
+}
+
+// takeTask returns nil if no task can start now.
+func (q *Queue) takeTask() *task {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	caughtUpTime := q.caughtUpTime.Load()
+	blockingLimit := int64(-1)
+	if caughtUpTime != nil && time.Since(*caughtUpTime) < MaxBlockingLag {
+		blockingLimit = min(maxBlockingHeapBytes, int64(q.env.Config.Log.MaxSize)/logSizeDivisor)
+	}
+	for _, queue := range []*[]*task{&q.builds, &q.vacuums} {
+		for index, next := range *queue {
+			if next.buildID != 0 {
+				next.isExclusive, next.readyTime = next.table.HeapBytes > max(blockingLimit, tinyHeapBytes), time.Now()
+			}
+			if !slices.ContainsFunc(q.running, next.mustFollow) {
+				*queue, q.running = slices.Delete(*queue, index, index+1), append(q.running, next)
+				return next
+			}
+		}
+	}
+	return nil
+}
+
+// mustFollow reports whether the task needs a lock of running, or could freeze nothing because of its snapshot.
+func (t *task) mustFollow(running *task) bool {
+	return t.table.OID == running.table.OID && (t.isExclusive || running.isExclusive) ||
+		t.buildID == 0 && running.buildID != 0 && running.readyTime.Before(t.readyTime)
+}
+
+func (q *Queue) completeTask(ended *task, err error) {
+	table := ended.table
+	isCancelled := postgres.GetSQLState(err) == pgerrcode.QueryCanceled || postgres.GetSQLState(err) == pgerrcode.DeadlockDetected
+	q.modify(func() {
+		q.running = slices.DeleteFunc(q.running, func(other *task) bool { return other == ended })
+		if isCancelled && table.cancelCount < maxCancelCount {
+			table.cancelCount++
+			if ended.buildID != 0 {
+				q.builds = append(q.builds, ended)
+			} else {
+				q.vacuums = append(q.vacuums, ended)
+			}
+			return
+		}
+		if err != nil {
+			table.hasFailed = true
+			q.env.Logger.Info("a maintenance statement failed, and is left for later", "error", err.Error())
+		}
+		if ended.buildID != 0 {
+			table.buildCount--
+			q.queueFinalVacuumLocked(table)
+		} else {
+			table.isVacuumQueued, table.hasAnalyzed = false, ended.vacuumSQL == freezeAndAnalyzeSQL && err == nil
+		}
+	})
+}
+
+// Run works until ctx ends or a connection fails.
+func (q *Queue) Run(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for range q.env.Config.Schema.IndexWorkers {
+		group.Go(func() error { return q.runWorker(ctx) })
+	}
+	group.Go(func() error { return q.yieldToDDL(ctx) })
+	return group.Wait()
+}
+
+func (q *Queue) runWorker(ctx context.Context) error {
+	ctx, worker := stage.StartWorker(ctx, stage.IndexBuild)
+	defer worker.Stop()
+	var conn *pgx.Conn
+	for {
+		worker.Set(stage.WaitInput)
+		if err := q.env.WaitUntilResumed(ctx); err != nil {
+			return err
+		}
+		changed := q.GetChanged()
+		next := q.takeTask()
+		if next == nil {
+			if _, err := host.ReceiveValue(ctx, changed); err != nil {
+				return err
+			}
+			continue
+		}
+		worker.Set(stage.WaitDatabase)
+		if conn == nil {
+			var err error
+			if conn, err = apply.Connect(ctx, q.env.GetStageDatabase(stage.IndexBuild), "maintenance"); err != nil {
+				return err
+			}
+			defer postgres.Close(conn)
+			if err := schema.ConfigureBuildSession(ctx, q.env, conn); err != nil {
+				return err
+			}
+		}
+		err := next.run(ctx, conn)
+		if conn.IsClosed() {
+			return err
+		}
+		q.completeTask(next, err)
+	}
+}
+
+func (t *task) run(ctx context.Context, conn *pgx.Conn) error {
+	if t.buildID != 0 {
+		return schema.BuildEarly(ctx, conn, t.buildID, t.isExclusive)
+	}
+	var name string
+	err := conn.QueryRow(ctx, "SELECT oid::regclass::text FROM pg_class WHERE oid = $1", t.table.OID).Scan(&name)
+	if errors.Is(err, pgx.ErrNoRows) {
+		return nil
+	} else if err == nil {
+		_, err = conn.Exec(ctx, t.vacuumSQL+" "+name)
+	}
+	if err != nil {
+		return fmt.Errorf("%s %s: %w", t.vacuumSQL, name, postgres.RedactError(err))
+	}
+	return nil
+}
+
+// yieldToDDL keeps a build from stopping the applier. A cancelled task starts again behind the DDL's lock.
+func (q *Queue) yieldToDDL(ctx context.Context) error {
+	conn, err := postgres.Connect(ctx, q.env.GetDatabase(), "maintenance locks")
+	if err != nil {
+		return err
+	}
+	defer postgres.Close(conn)
+	for err == nil {
+		if err = host.Sleep(ctx, blockerCheckInterval); err == nil && !q.IsIdle() {
+			_, err = conn.Exec(ctx, cancelBlockersSQL)
+		}
+	}
+	return err
+}
