@@ -16,6 +16,12 @@ type Schema struct {
 	// AllowUnlimitedSlotSize lets the migration start although max_slot_wal_keep_size is -1, which some providers fix.
 	// The primary's disk then fills if every log store stays down.
 	AllowUnlimitedSlotSize bool `yaml:"allow_unlimited_slot_size"`
+	// GuardDirectCommits makes the commit of a direct client wait for the synchronous standby even if that client
+	// lowers synchronous_commit after its last write, so that a failover cannot lose the transaction. It is off because
+	// its deferred trigger triples the processor time of a one-row transaction, and such a client gets the
+	// same asynchronous commit without lagproof. Turn it on if a client does that and must not lose those commits.
+	// See journal/decisions/fence-shortcut.md.
+	GuardDirectCommits bool `yaml:"guard_direct_commits"`
 	// PgDump is the pg_dump program on the agents. It must be at least as new as the server.
 	PgDump string `yaml:"pg_dump"`
 	// LockTimeout is the longest that the application's writes queue behind the first attempt of start or

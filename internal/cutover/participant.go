@@ -28,7 +28,8 @@ import (
 const (
 	maxConnectionCount = 3
 	// positionPollInterval is how often a target reads its position while writes are paused.
-	positionPollInterval = 500 * time.Microsecond
+	positionPollInterval    = 500 * time.Microsecond
+	shortcutRefreshInterval = time.Second
 )
 
 // Participant is the service of an agent that performs its copy's steps of a cutover.
@@ -88,7 +89,21 @@ func (p *Participant) Run(ctx context.Context) error {
 	})
 	group.Go(func() { p.repeatUnlessStopped(ctx, "stop the sequences", p.keepSequencesStopped) })
 	group.Go(func() { p.repeatUnlessStopped(ctx, "sample the primary's sequences", p.sampleSequences) })
+	group.Go(func() { p.repeatUnlessStopped(ctx, "refresh the fence's shortcut", p.refreshShortcut) })
 	return p.Resolver.Run(ctx)
+}
+
+// refreshShortcut keeps the fence's trigger cheap, and returns when its next call is due. It skips an attempt, whose
+// close it could only delay.
+func (p *Participant) refreshShortcut(ctx context.Context) error {
+	known, _ := p.environment.Topology.Get()
+	latest, _ := p.observation.Get()
+	if latest.Fence.Mode != "" && known.Phase != topology.PhaseIdle && known.Cutover.Phase != topology.CutoverPreparing {
+		if err := fence.RefreshShortcut(ctx, p.pool, p.environment.Config.Schema.GuardDirectCommits); err != nil {
+			return err
+		}
+	}
+	return host.Sleep(ctx, shortcutRefreshInterval)
 }
 
 func (p *Participant) prepareCopy(ctx context.Context, request attemptRequest) (rpc.Empty, error) {
@@ -155,6 +170,9 @@ func (p *Participant) closeSource(ctx context.Context, request attemptRequest) (
 		return response, topology.ErrAlreadyDecided
 	}
 	err = measureDuration(&response.FenceDuration, func() error {
+		if err := fence.DisableShortcut(ctx, p.pool); err != nil {
+			return err
+		}
 		return p.applyTransition(ctx, fence.Transition{
 			GetNext: func(state fence.State) (fence.State, bool) {
 				return state.Close(request.Attempt, request.Epoch)

@@ -65,9 +65,15 @@ func (r *attempt) endStaleTransactions(ctx context.Context) error {
 // waitForWriters waits for the transactions that passed the fence before it was held. It returns the prepared ones by
 // XID.
 func (r *attempt) waitForWriters(ctx context.Context) (map[uint32]preparedWriter, error) {
-	if err := r.waitForTransactions(ctx, `relation = 'lagproof.accepted_epoch'::regclass
-		AND database = (SELECT oid FROM pg_database WHERE datname = current_database())`, false); err != nil {
-		return nil, err
+	// A transaction can pass from the first condition to the second.
+	for _, condition := range []string{
+		"virtualtransaction IN (SELECT virtualtransaction FROM lagproof.list_shortcut_writers())",
+		`relation = 'lagproof.accepted_epoch'::regclass
+			AND database = (SELECT oid FROM pg_database WHERE datname = current_database())`,
+	} {
+		if err := r.waitForTransactions(ctx, condition, false); err != nil {
+			return nil, err
+		}
 	}
 	rows, _ := r.connection.Query(ctx,
 		"SELECT transaction, gid, prepared FROM pg_prepared_xacts WHERE database = current_database()")

@@ -19,34 +19,42 @@ type exploration struct {
 	maxEpoch   uint64
 }
 
-type searchNode struct {
-	world  world
-	step   step
-	parent *searchNode
+type searchNode[State, Step any] struct {
+	state  State
+	step   Step
+	parent *searchNode[State, Step]
 }
 
-// exploreStates visits every reachable world breadth first, so that a counterexample is a shortest one.
-func exploreStates(subject model) (result exploration, err error) {
-	queue := []*searchNode{{world: subject.newWorld()}}
-	isVisited := map[world]bool{queue[0].world: true}
+// searchStates checks every reachable state breadth first, so that a counterexample is a shortest one.
+func searchStates[State comparable, Step any](
+	initial State, visitSuccessors func(State, func(Step, State)), check func(State) error,
+) (stateCount int, err error) {
+	queue := []*searchNode[State, Step]{{state: initial}}
+	isVisited := map[State]bool{initial: true}
 	for ; len(queue) > 0; queue = queue[1:] {
 		node := queue[0]
-		if err := cmp.Or(subject.checkSafety(node.world), subject.checkRecovery(node.world)); err != nil {
-			return result, fmt.Errorf("%w, after:\n%s", err, formatTrace(node))
+		if err := check(node.state); err != nil {
+			return len(isVisited), fmt.Errorf("%w, after:\n%s", err, formatTrace(node))
 		}
-		result.stateCount++
-		result.maxEpoch = max(result.maxEpoch, node.world.topology.state.Epoch)
-		subject.visitSuccessors(node.world, func(step step, next world) {
-			if next != node.world && !isVisited[next] {
+		visitSuccessors(node.state, func(step Step, next State) {
+			if next != node.state && !isVisited[next] {
 				isVisited[next] = true
-				queue = append(queue, &searchNode{next, step, node})
+				queue = append(queue, &searchNode[State, Step]{next, step, node})
 			}
 		})
 	}
-	return result, nil
+	return len(isVisited), nil
 }
 
-func formatTrace(node *searchNode) string {
+func exploreStates(subject model) (result exploration, err error) {
+	result.stateCount, err = searchStates(subject.newWorld(), subject.visitSuccessors, func(current world) error {
+		result.maxEpoch = max(result.maxEpoch, current.topology.state.Epoch)
+		return cmp.Or(subject.checkSafety(current), subject.checkRecovery(current))
+	})
+	return result, err
+}
+
+func formatTrace[State, Step any](node *searchNode[State, Step]) string {
 	var lines []string
 	for ; node.parent != nil; node = node.parent {
 		lines = append(lines, fmt.Sprintf("  %+v", node.step))

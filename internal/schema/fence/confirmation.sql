@@ -18,7 +18,8 @@ DECLARE
     used_count integer;
 BEGIN
     PERFORM pg_stat_clear_snapshot();
-    used_count := (SELECT count(*) FROM pg_stat_get_activity(NULL) WHERE datid IS NOT NULL AND usesysid IS NOT NULL);
+    -- The time of pg_stat_get_activity is quadratic in the number of backends.
+    used_count := (SELECT count(*) FROM pg_stat_get_backend_idset() AS id WHERE pg_stat_get_backend_dbid(id) <> 0 AND pg_stat_get_backend_userid(id) <> 0);
     PERFORM pg_stat_clear_snapshot();
     RETURN slot_count - used_count < least(10, slot_count / 10);
 END $$;

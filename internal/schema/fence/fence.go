@@ -1,9 +1,10 @@
 // Package fence refuses writes that carry the wrong epoch, inside PostgreSQL, so that safety
 // depends on no gateway, lease or clock.
 //
-// A statement trigger on every table compares the session's lagproof.epoch with a sequence. The row
-// in lagproof.fence determines that sequence and records the copy's part in the latest cutover
-// attempt. The methods of State are the only transitions of that row, and perform no I/O.
+// A statement trigger on every table compares the session's lagproof.epoch with a sequence, or while
+// the fence is open with a constant (shortcut.sql). The row in lagproof.fence determines both, and
+// records the copy's part in the latest cutover attempt. The methods of State are the only transitions
+// of that row, and perform no I/O.
 package fence
 
 import (
@@ -61,7 +62,7 @@ func BuildInstallSQL(options Options) string {
 	if options.IsPrimary {
 		initialState = State{Mode: ModeOpen, Epoch: max(options.Epoch, 1)}
 	}
-	return installSQL + writeReportSQL + guardsSQL + confirmationSQL + leaseSQL + transitionSQL +
+	return installSQL + writeReportSQL + guardsSQL + confirmationSQL + leaseSQL + transitionSQL + shortcutSQL +
 		catalog.ExpandSQL(sequencesSQL+encodingSQL) + fmt.Sprintf(`
 DO $$ BEGIN
     INSERT INTO lagproof.fence (mode, epoch) VALUES ('%s', %d) ON CONFLICT DO NOTHING;
@@ -86,6 +87,8 @@ DO $$ BEGIN
                 OR (anchor ->> 'server_start_time')::timestamptz <> pg_catalog.pg_postmaster_start_time());
     END IF;
     PERFORM lagproof.define_fence_mode(mode) FROM (SELECT mode FROM lagproof.fence FOR UPDATE) AS locked;
+    PERFORM lagproof.define_trigger_function(NULL);
+    GRANT EXECUTE ON FUNCTION lagproof.enforce_fence TO PUBLIC;
     PERFORM lagproof.fence_table('lagproof.marker'), lagproof.reconcile_encoding_trigger('lagproof.marker');
 END $$;
 `, initialState.Mode, initialState.Epoch, options.IsPrimary)
@@ -112,11 +115,13 @@ func DescribeUnstampedWriter(
 	// The absolute age keeps a backward clock jump from reporting an old write for a long time.
 	err = querier.QueryRow(ctx, `
 		SELECT CASE WHEN abs(date_part('epoch', clock_timestamp()) - (sample >> 32)) <= $1
-			THEN concat_ws(', ', 'backend ' || (sample & 4294967295)::text, nullif(backend_type, 'client backend'), 'role ' || usename,
+				OR lagproof.get_shortcut() ->> 'recording_group' IS NOT NULL
+			THEN concat_ws(', ', 'backend ' || (sample & 2147483647)::text, nullif(backend_type, 'client backend'), 'role ' || rolname,
 				'application ' || nullif(application_name, ''), 'address ' || host(client_addr))
 			ELSE '' END
 		FROM pg_sequence_last_value('lagproof.unstamped_write') AS sample
-		LEFT JOIN pg_stat_activity ON pid = sample & 4294967295`, maxAge.Seconds()).Scan(&description)
+		LEFT JOIN pg_stat_get_activity(coalesce(sample & 2147483647, 0)::integer) ON true
+		LEFT JOIN pg_roles ON pg_roles.oid = usesysid`, maxAge.Seconds()).Scan(&description)
 	if err != nil {
 		return "", fmt.Errorf("read the latest unstamped write: %w", err)
 	}

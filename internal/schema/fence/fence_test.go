@@ -3,6 +3,7 @@ package fence_test
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -125,7 +126,10 @@ func TestEachModeAcceptsOnlyItsSessions(t *testing.T) {
 	runOnEachVersion(t, fence.Options{IsPrimary: true}, func(t *testing.T, database fixture) {
 		for _, mode := range []string{"closed", "open", "held", "open", "replica"} {
 			database.setState(fence.State{Mode: fence.Mode(mode), Epoch: 3})
-			for _, session := range sessions {
+			for index, session := range slices.Concat(sessions, sessions) {
+				if index == len(sessions) {
+					require.Equal(t, mode == "open", database.enableShortcut())
+				}
 				connection := database.connect(session.role)
 				err := execute(connection, session.setup+";"+insertSQL)
 				postgres.Close(connection)
@@ -365,7 +369,7 @@ func TestInterruptedOpeningRefusesWritesUntilTheEpochIsPublished(t *testing.T) {
 		agent, client := database.connectAgent(), database.connect("application")
 		database.setPosition(0)
 		require.NoError(t, fence.PublishEpoch(t.Context(), agent))
-		require.NoError(t, execute(agent, "SELECT lagproof.set_fence((true, 'open', 2, 1, 'committed', 0, 0), true)"))
+		require.NoError(t, execute(agent, "SELECT lagproof.set_fence((true, 'open', 2, 1, 'committed', 0, 0))"))
 		requireRefusal(t, execute(client, stampedInsertSQL))
 		observation, err := fence.WaitUntilOpen(t.Context(), database.connectAgent(), 2, 1, 10*time.Millisecond)
 		require.NoError(t, err)
@@ -399,27 +403,12 @@ func startFencedDatabase(b *testing.B) *pgx.Conn {
 	return client
 }
 
-// BenchmarkInsertStatement times one INSERT inside the server, with and without the fence's trigger.
-func BenchmarkInsertStatement(b *testing.B) {
-	client := startFencedDatabase(b)
-	for _, variant := range []struct{ name, setup string }{
-		{"unfenced", "CREATE TABLE public.item (id int)"},
-		{"unstamped", "SELECT lagproof.fence_table('public.item')"},
-		{"stamped", "SET lagproof.epoch = 1"},
-	} {
-		require.NoError(b, execute(client, variant.setup))
-		b.Run(variant.name, func(b *testing.B) {
-			require.NoError(b, execute(client, fmt.Sprintf("DO $$ BEGIN FOR i IN 1..%d LOOP %s; END LOOP; END $$",
-				b.N, insertSQL)))
-		})
-	}
-}
-
 func TestSessionKeepsOnePlanForEachFencedTable(t *testing.T) {
 	const tableCount = 20
 	runOnEachVersion(t, fence.Options{IsPrimary: true}, func(t *testing.T, database fixture) {
 		client := database.connect("superuser")
 		require.NoError(t, execute(client, "SET lagproof.epoch = 1"))
+		require.True(t, database.enableShortcut())
 		planCounts := make([]int, 1+tableCount)
 		for index := range planCounts {
 			pgtest.Exec(t, database.DSN(),

@@ -36,12 +36,18 @@ RETURNS pg_catalog.oid LANGUAGE sql STABLE
 RETURN CASE WHEN pg_catalog.current_setting('lagproof.login_role', true) OPERATOR(pg_catalog.<>) ''
     THEN pg_catalog.current_setting('lagproof.login_role') ELSE lagproof.read_login_role() END::pg_catalog.oid;
 
--- can_terminate_session reports whether the current role may signal this session. Only a superuser may update pg_authid.
+-- can_terminate_role reports whether the current role may signal the sessions of login_role. Only a superuser may update pg_authid.
+CREATE OR REPLACE FUNCTION lagproof.can_terminate_role(login_role pg_catalog.oid)
+RETURNS boolean LANGUAGE sql STABLE
+RETURN pg_catalog.has_table_privilege('pg_catalog.pg_authid'::pg_catalog.regclass, 'UPDATE')
+    OR ((pg_catalog.pg_has_role('pg_signal_backend', 'USAGE') OR pg_catalog.pg_has_role(login_role, 'USAGE'))
+        AND NOT pg_catalog.has_table_privilege(login_role, 'pg_catalog.pg_authid'::pg_catalog.regclass, 'UPDATE'));
+
+-- can_terminate_session reads the login role only if the current role is no superuser.
 CREATE OR REPLACE FUNCTION lagproof.can_terminate_session()
 RETURNS boolean LANGUAGE sql STABLE
 RETURN pg_catalog.has_table_privilege('pg_catalog.pg_authid'::pg_catalog.regclass, 'UPDATE')
-    OR ((pg_catalog.pg_has_role('pg_signal_backend', 'USAGE') OR pg_catalog.pg_has_role(lagproof.get_login_role(), 'USAGE'))
-        AND NOT pg_catalog.has_table_privilege(lagproof.get_login_role(), 'pg_catalog.pg_authid'::pg_catalog.regclass, 'UPDATE'));
+    OR lagproof.can_terminate_role(lagproof.get_login_role());
 
 -- queue_commit_check makes the transaction fail at its commit if the epoch is revoked by then. It returns NULL.
 CREATE OR REPLACE FUNCTION lagproof.queue_commit_check()

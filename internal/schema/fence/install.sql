@@ -13,6 +13,28 @@ RETURNS boolean LANGUAGE sql STABLE
 RETURN pg_catalog.current_setting('synchronous_standby_names') OPERATOR(pg_catalog.<>) ''
     AND (pg_catalog.current_setting('lagproof.agent', true) OPERATOR(pg_catalog.=) 'on') IS NOT TRUE;
 
+-- define_commit_guard makes lagproof.guards_direct_commits() return is_enabled.
+CREATE OR REPLACE FUNCTION lagproof.define_commit_guard(is_enabled boolean)
+RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    EXECUTE format('CREATE OR REPLACE FUNCTION lagproof.guards_direct_commits() RETURNS boolean LANGUAGE sql STABLE RETURN %s', is_enabled::text);
+END $$;
+REVOKE ALL ON FUNCTION lagproof.define_commit_guard FROM PUBLIC;
+DO $$ BEGIN
+    PERFORM FROM lagproof.fence FOR UPDATE;
+    IF pg_catalog.to_regproc('lagproof.guards_direct_commits') IS NULL THEN
+        PERFORM lagproof.define_commit_guard(false);
+    END IF;
+    -- An upgrade drops each function that it has not defined again.
+    PERFORM lagproof.define_commit_guard(lagproof.guards_direct_commits());
+END $$;
+
+-- needs_commit_guard reports whether the fence must notice that this session lowers synchronous_commit after its last write.
+-- A gateway defines lagproof.write_position at each login.
+CREATE OR REPLACE FUNCTION lagproof.needs_commit_guard()
+RETURNS boolean LANGUAGE sql STABLE
+RETURN lagproof.guards_direct_commits() OR pg_catalog.current_setting('lagproof.write_position', true) IS NOT NULL;
+
 -- check_epoch raises SQLSTATE 25006 unless the session may write.
 CREATE OR REPLACE FUNCTION lagproof.check_epoch()
 RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
@@ -20,6 +42,7 @@ DECLARE
     accepted_epoch bigint := lagproof.get_accepted_epoch();
     stamp text := nullif(current_setting('lagproof.epoch', true), '');
     open_time bigint;
+    write_time double precision;
     unix_time bigint;
     unstamped_window bigint;
 BEGIN
@@ -48,10 +71,13 @@ BEGIN
         -- An older transaction may have read rows that this copy then lacked.
         open_time := pg_sequence_last_value('lagproof.open_time');
         IF lagproof.convert_to_microseconds(transaction_timestamp()) > open_time THEN
-            unix_time := date_part('epoch', clock_timestamp());
+            write_time := date_part('epoch', clock_timestamp());
+            unix_time := round(write_time);
             unstamped_window := (unix_time << 32) | round(open_time / 1e6)::bigint;
             IF pg_sequence_last_value('lagproof.unstamped_window') IS DISTINCT FROM unstamped_window THEN
-                PERFORM setval('lagproof.unstamped_write', (unix_time << 32) | pg_backend_pid()), setval('lagproof.unstamped_window', unstamped_window);
+                -- Bit 31 is set if the rounded second's first such write came in its first 10 ms, as it does at hundreds a second.
+                PERFORM setval('lagproof.unstamped_write', (unix_time << 32) | ((write_time - unix_time < -0.49)::integer::bigint << 31) | pg_backend_pid()),
+                    setval('lagproof.unstamped_window', unstamped_window);
             END IF;
             RETURN;
         END IF;
@@ -87,27 +113,18 @@ BEGIN
     PERFORM lagproof.check_fence();
 END $$;
 
--- admit_write is check_fence with a shortcut for the applier of a replica. It returns NULL.
+-- admit_write decides each write statement that the trigger's shortcut does not admit. It is check_fence with cheaper tests
+-- for the applier of a replica and for an open primary. Every name is qualified, because a SET clause would invalidate the
+-- session's search path cache on each call. It returns NULL.
 CREATE OR REPLACE FUNCTION lagproof.admit_write()
-RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+RETURNS boolean LANGUAGE plpgsql STABLE SECURITY DEFINER AS $$
 BEGIN
-    IF (pg_catalog.pg_sequence_last_value('lagproof.accepted_epoch') OPERATOR(pg_catalog.=) 0)
-        AND (lagproof.get_fence_mode() OPERATOR(pg_catalog.<>) 'closed')
-        AND (session_user OPERATOR(pg_catalog.=) current_user)
-        AND (pg_catalog.current_setting('lagproof.agent', true) OPERATOR(pg_catalog.=) 'on') THEN
-        RETURN NULL;
+    IF pg_catalog.current_setting('lagproof.agent', true) OPERATOR(pg_catalog.=) 'on' THEN
+        IF (pg_catalog.pg_sequence_last_value('lagproof.accepted_epoch') OPERATOR(pg_catalog.=) 0)
+            AND (lagproof.get_fence_mode() OPERATOR(pg_catalog.<>) 'closed') AND (session_user OPERATOR(pg_catalog.=) current_user) THEN
+            RETURN NULL;
+        END IF;
     END IF;
-    PERFORM lagproof.check_fence();
-    RETURN NULL;
-END $$;
-
--- enforce_fence runs before every write statement, and has the shortcuts for an open primary. Every name here and in
--- admit_write is qualified, because a SET clause would invalidate the session's search path cache on each call.
--- A session plans each expression of a trigger function once for each table, and visits all its plans at every
--- catalog invalidation, so there must be only one (journal/source-cost.md).
-CREATE OR REPLACE FUNCTION lagproof.enforce_fence()
-RETURNS trigger LANGUAGE plpgsql STABLE SECURITY DEFINER AS $$
-BEGIN
     RETURN coalesce(CASE WHEN CASE
         -- In byte order this excludes the empty string, 0 and negative numbers.
         WHEN pg_catalog.current_setting('lagproof.epoch', true) OPERATOR(pg_catalog.~>=~) '1' THEN
@@ -123,8 +140,8 @@ BEGIN
     END AND pg_catalog.pg_sequence_last_value('lagproof.confirmed_run') OPERATOR(pg_catalog.=) lagproof.get_run_id()
         AND lagproof.get_fence_mode() OPERATOR(pg_catalog.=) 'open' AND NOT lagproof.skips_standby()
     THEN CASE WHEN NOT lagproof.can_terminate_session() THEN lagproof.queue_commit_check() END
-    ELSE lagproof.admit_write() END,
-    CASE WHEN lagproof.needs_standby_check() THEN lagproof.queue_standby_check() END,
+    ELSE CASE WHEN lagproof.check_fence() IS NULL THEN NULL::boolean END END,
+    CASE WHEN lagproof.needs_commit_guard() AND lagproof.needs_standby_check() THEN lagproof.queue_standby_check() END,
     CASE WHEN lagproof.needs_write_report() THEN lagproof.report_write() END);
 END $$;
 
@@ -187,5 +204,5 @@ BEGIN
         END;
     END LOOP;
 END $$;
-GRANT EXECUTE ON FUNCTION lagproof.check_fence, lagproof.enforce_fence, lagproof.fence_table, lagproof.wait_for_epoch,
+GRANT EXECUTE ON FUNCTION lagproof.check_fence, lagproof.fence_table, lagproof.wait_for_epoch,
     lagproof.warm_trigger, lagproof.warm_session, lagproof.check_fence_in_plan TO PUBLIC;

@@ -83,7 +83,11 @@ func AnnounceAttempt(ctx context.Context, querier postgres.Querier, attempt uint
 // Apply, it does not wait for the transactions that have written. With terminatesClients, the first call also ends
 // those transactions and the current leases, by terminating each client session that lagproof's role may signal.
 func RevokeEpoch(ctx context.Context, querier postgres.Querier, latestEpoch uint64, terminatesClients bool) error {
-	if _, err := querier.Exec(ctx, "SELECT lagproof.revoke_epoch($1, $2)", latestEpoch, terminatesClients); err != nil {
+	err := runWithoutShortcut(ctx, querier, func() error {
+		_, err := querier.Exec(ctx, "SELECT lagproof.revoke_epoch($1, $2)", latestEpoch, terminatesClients)
+		return err
+	})
+	if err != nil {
 		return fmt.Errorf("revoke the epoch of the fence: %w", err)
 	}
 	return nil

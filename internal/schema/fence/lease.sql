@@ -21,10 +21,16 @@ DECLARE
     is_new boolean;
 BEGIN
     SELECT * INTO revoked FROM lagproof.fence WHERE mode <> 'replica' AND epoch < latest_epoch FOR UPDATE;
-    is_new := FOUND AND pg_sequence_last_value('lagproof.revoked_epoch') IS DISTINCT FROM revoked.epoch;
+    IF NOT FOUND THEN
+        RETURN;
+    END IF;
+    PERFORM lagproof.require_no_shortcut();
+    is_new := pg_sequence_last_value('lagproof.revoked_epoch') IS DISTINCT FROM revoked.epoch;
     -- This comes first, because publish_epoch corrects the accepted epoch unless it is revoked.
     PERFORM setval('lagproof.revoked_epoch', revoked.epoch) WHERE is_new;
     PERFORM setval('lagproof.accepted_epoch', -1) WHERE revoked.mode = 'open';
+    -- The later statements of these transactions could still use the shortcut.
+    PERFORM lagproof.terminate_sessions(ARRAY(SELECT pid FROM lagproof.list_shortcut_writers() WHERE pid IS NOT NULL));
     IF is_new AND terminates_clients THEN
         -- A gateway cannot complete a login without its monitor connection, and a new monitor sees the revocation.
         -- So the second list has every connection that a lease covers.

@@ -26,6 +26,10 @@ func TestDirectWriteWaitsForTheSynchronousStandbyWhateverItsSetting(t *testing.T
 		for setting, expected := range map[string]string{"off": "on", "local": "on", "remote_apply": "remote_apply"} {
 			require.Equal(t, expected, getCommitSetting(setting, ""), setting)
 			require.Equal(t, expected, getCommitSetting(setting, "1"), setting)
+			require.True(t, database.enableShortcut())
+			require.Equal(t, expected, getCommitSetting(setting, ""), setting)
+			require.Equal(t, expected, getCommitSetting(setting, "1"), setting)
+			require.NoError(t, fence.DisableShortcut(t.Context(), database.connectAgent()))
 		}
 	})
 }
@@ -38,6 +42,8 @@ func TestCommitWaitsForTheStandbyAfterTheSettingIsLowered(t *testing.T) {
 		require.NoError(t, execute(writer, "CREATE FUNCTION write_item() RETURNS int LANGUAGE sql AS $$"+
 			"SET LOCAL search_path = public;"+insertSQL+`; SET CONSTRAINTS ALL IMMEDIATE; SELECT 1$$;
 			CREATE MATERIALIZED VIEW total AS SELECT public.write_item() WITH NO DATA`))
+		require.NoError(t, fence.RefreshShortcut(t.Context(), database.connectAgent(), true))
+		require.NoError(t, fence.Install(t.Context(), database.connectAgent(), fence.Options{}), "it keeps the guard")
 		require.NoError(t, execute(observer, "ALTER SYSTEM SET synchronous_standby_names = 'absent'"))
 		require.NoError(t, execute(observer, "SELECT pg_reload_conf()"))
 		// requireWait cancels the wait, which PostgreSQL reports as a success. The setting takes effect after a delay.
@@ -66,9 +72,20 @@ func TestCommitWaitsForTheStandbyAfterTheSettingIsLowered(t *testing.T) {
 			insertSQL + "; SET TRANSACTION READ ONLY; SET CONSTRAINTS ALL IMMEDIATE;",
 			"REFRESH MATERIALIZED VIEW total;",
 			insertSQL + "; REFRESH MATERIALIZED VIEW total;",
-			"SET lagproof.write_position = unknown;" + insertSQL + ";" + lowerSQL,
 		} {
 			requireWait("BEGIN;"+sql+"COMMIT", false)
 		}
+
+		t.Log("the guard excludes the shortcut")
+		const loweredInsertSQL = "BEGIN;" + insertSQL + ";" + lowerSQL + "COMMIT"
+		require.NoError(t, fence.RefreshShortcut(t.Context(), database.connectAgent(), true))
+		requireWait("SET LOCAL lagproof.epoch = 1;"+loweredInsertSQL, false)
+
+		t.Log("without the option, only a gateway's session is guarded")
+		require.NoError(t, fence.RefreshShortcut(t.Context(), database.connectAgent(), false))
+		require.NoError(t, execute(writer, loweredInsertSQL))
+		writer = database.connect("application")
+		require.NoError(t, execute(writer, "SET lagproof.epoch = 1; SET lagproof.write_position = unknown"))
+		requireWait(loweredInsertSQL, false)
 	})
 }

@@ -53,7 +53,7 @@ func Apply(ctx context.Context, database Database, transition Transition) (next 
 	begin := fmt.Sprintf("BEGIN; SET LOCAL synchronous_commit = on; SET LOCAL idle_in_transaction_session_timeout = "+
 		"'5s'; SET LOCAL lock_timeout = %d",
 		max(transition.LockTimeout.Milliseconds(), 1))
-	err = pgx.BeginTxFunc(ctx, database, pgx.TxOptions{BeginQuery: begin}, func(transaction pgx.Tx) error {
+	setFence := func(transaction pgx.Tx) error {
 		current, err := queryState(ctx, transaction, selectStateSQL+" FOR UPDATE")
 		if err != nil {
 			return err
@@ -71,6 +71,9 @@ func Apply(ctx context.Context, database Database, transition Transition) (next 
 			return fmt.Errorf("set the fence to %s: %w", next, err)
 		}
 		return nil
+	}
+	err = runWithoutShortcut(ctx, database, func() error {
+		return pgx.BeginTxFunc(ctx, database, pgx.TxOptions{BeginQuery: begin}, setFence)
 	})
 	if err == nil && next.Mode == ModeOpen {
 		err = PublishEpoch(ctx, database)
@@ -118,6 +121,8 @@ func WarmUp(ctx context.Context, session postgres.Querier) error {
 		SELECT lagproof.publish_epoch(), lagproof.convert_to_microseconds(now()), fence = fence FROM lagproof.fence;
 		SELECT lagproof.start_widened_sequences(), lagproof.resume_sequences()
 		WHERE NOT EXISTS (TABLE lagproof.stopped_sequence);
+		SELECT lagproof.disable_shortcut();
+		SELECT lagproof.require_no_shortcut(), (SELECT count(*) FROM lagproof.list_shortcut_writers());
 		UPDATE lagproof.position SET epoch = epoch WHERE false;
 		ALTER SEQUENCE IF EXISTS lagproof.nonexistent RESTART;
 		ROLLBACK`)

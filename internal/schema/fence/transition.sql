@@ -1,8 +1,7 @@
 -- set_fence replaces the row of lagproof.fence. A change of mode also updates the sequence, the log
 -- and lagproof.position in the same transaction. Its callers decide whether the change is allowed.
--- A replica that opens refuses clients until publish_epoch runs. Only earlier releases' calls need the
--- ignored parameter defers_sequence.
-CREATE OR REPLACE FUNCTION lagproof.set_fence(updated lagproof.fence, defers_sequence boolean DEFAULT false)
+-- A replica that opens refuses clients until publish_epoch runs.
+CREATE OR REPLACE FUNCTION lagproof.set_fence(updated lagproof.fence)
 RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     previous_mode text := (SELECT mode FROM lagproof.fence);
@@ -11,6 +10,9 @@ DECLARE
 BEGIN
     UPDATE lagproof.fence SET mode = updated.mode, epoch = updated.epoch, attempt = updated.attempt,
         phase = updated.phase, final_position = updated.final_position, generation = updated.generation;
+    IF admitted_writers AND updated.mode <> 'open' THEN
+        PERFORM lagproof.require_no_shortcut();
+    END IF;
     IF updated.mode = previous_mode THEN
         RETURN;
     END IF;
@@ -19,6 +21,7 @@ BEGIN
     -- assigns new storage, which makes setval transactional. The value 0 admits this session's marker.
     -- Any other transition waits for no client, and get_fence_mode keeps the previous mode if it is rolled back.
     IF admitted_writers THEN
+        PERFORM lagproof.drain_shortcut_writers();
         ALTER SEQUENCE lagproof.accepted_epoch RESTART;
     END IF;
     PERFORM setval('lagproof.accepted_epoch', 0);

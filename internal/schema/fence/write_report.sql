@@ -9,8 +9,11 @@ BEGIN
     RETURN NULL;
 END $$;
 
--- needs_write_report is false for a query that begins with D, I or U, which a gateway never takes for a read.
+-- is_evident_write reports whether the query begins with D, I or U, so that a gateway never takes it for a read.
+CREATE OR REPLACE FUNCTION lagproof.is_evident_write()
+RETURNS boolean LANGUAGE sql
+RETURN pg_catalog.ascii(pg_catalog.current_query()) OPERATOR(pg_catalog.=) ANY ('{68,73,85,100,105,117}'::pg_catalog.int4[]);
+
 CREATE OR REPLACE FUNCTION lagproof.needs_write_report()
 RETURNS boolean LANGUAGE sql
-RETURN (pg_catalog.ascii(pg_catalog.current_query()) OPERATOR(pg_catalog.|) 32) OPERATOR(pg_catalog.<>) ALL ('{100,105,117}'::pg_catalog.int4[])
-    AND pg_catalog.current_setting('lagproof.reports_writes', true) OPERATOR(pg_catalog.=) 'on';
+RETURN pg_catalog.current_setting('lagproof.reports_writes', true) OPERATOR(pg_catalog.=) 'on' AND NOT lagproof.is_evident_write();

@@ -14,7 +14,11 @@ import (
 func TestWriteInsideAnotherStatementIsReportedOnceInEachTransaction(t *testing.T) {
 	runOnEachVersion(t, fence.Options{IsPrimary: true}, func(t *testing.T, database fixture) {
 		const hiddenSQL = "WITH written AS (" + insertSQL + ") SELECT;"
-		for setting, expectedCounts := range map[string][]int{"on": {0, 1, 1, 1, 1, 0}, "": {0, 0, 0, 0, 0, 0}} {
+		for index, setting := range []string{"on", "", "on", ""} {
+			if index == 2 {
+				require.True(t, database.enableShortcut())
+			}
+			expectedCounts := map[string][]int{"on": {0, 1, 1, 1, 1, 0}, "": {0, 0, 0, 0, 0, 0}}[setting]
 			config, err := pgx.ParseConfig(database.GetRoleDSN("application", "secret"))
 			require.NoError(t, err)
 			if setting != "" {

@@ -1,11 +1,11 @@
 #!/bin/bash
 # While both log stores and the standby are down, a client that connects directly to the primary sets synchronous_commit = local
 # before its commit, after it has written, made the transaction read-only and run SET CONSTRAINTS ALL IMMEDIATE.
-# The site then fails over without that commit. CONTROL=1 keeps the standby running.
+# schema.guard_direct_commits is on. The site then fails over without that commit. CONTROL=1 keeps the standby running.
 # EXPECTED: the write is refused, it survives, or status reports a possible loss.
 source "$(dirname "$0")/../lib/local_cluster.sh" || exit 2
 
-create_cluster <<<'CREATE TABLE payment (id int PRIMARY KEY);'
+create_cluster --set schema.guard_direct_commits=true <<<'CREATE TABLE payment (id int PRIMARY KEY);'
 start_migration
 require_sql onprem gateway 'SELECT 1'
 for node in onprem-0 onprem-0-standby; do inject_fault kill $node --only process; done
