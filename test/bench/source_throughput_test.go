@@ -6,13 +6,17 @@ import (
 	"lagproof.dev/lagproof/internal/dev/pgtest"
 )
 
-// BenchmarkSourceThroughput saturates the source's processors with one-row updates from clients without an epoch. It
-// measures their rate alone, with only the fence, and with the fence and decoding.
+// BenchmarkSourceThroughput saturates the source's processors with one-row updates from clients without an epoch, whose
+// commits wait for the synchronous standby. It measures their rate alone, with only the fence, and with the fence and
+// decoding.
 func BenchmarkSourceThroughput(b *testing.B) {
 	f := newFixture(b, dataSet{rowCount: 500_000, payloadSize: narrowPayload})
 	f.SeparateMachines(false)
+	f.requireSynchronousStandby()
+	// Most clients are waiting for the standby at any moment.
+	f.clientCount = 96
 	measureRate := func() float64 {
-		result := f.startPgbench(b.Context(), updatePattern{changeCount: 1}, "off", "--time=6")().RequireExit(b, 0)
+		result := f.startPgbench(b.Context(), updatePattern{changeCount: 1}, "on", "--time=6")().RequireExit(b, 0)
 		return extractNumber(b, transactionRatePattern, result.Stdout)
 	}
 	// The first write of a page logs all of it.
