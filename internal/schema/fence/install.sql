@@ -30,10 +30,11 @@ DO $$ BEGIN
 END $$;
 
 -- needs_commit_guard reports whether the fence must notice that this session lowers synchronous_commit after its last write.
--- A gateway defines lagproof.write_position at each login.
+-- Every gateway defines lagproof.write_position at each login, and one that guards its own commits also lagproof.reports_writes.
 CREATE OR REPLACE FUNCTION lagproof.needs_commit_guard()
 RETURNS boolean LANGUAGE sql STABLE
-RETURN lagproof.guards_direct_commits() OR pg_catalog.current_setting('lagproof.write_position', true) IS NOT NULL;
+RETURN pg_catalog.current_setting('lagproof.reports_writes', true) IS NULL
+    AND (lagproof.guards_direct_commits() OR pg_catalog.current_setting('lagproof.write_position', true) IS NOT NULL);
 
 -- check_epoch raises SQLSTATE 25006 unless the session may write.
 CREATE OR REPLACE FUNCTION lagproof.check_epoch()

@@ -81,11 +81,12 @@ func TestCommitWaitsForTheStandbyAfterTheSettingIsLowered(t *testing.T) {
 		require.NoError(t, fence.RefreshShortcut(t.Context(), database.connectAgent(), true))
 		requireWait("SET LOCAL lagproof.epoch = 1;"+loweredInsertSQL, false)
 
-		t.Log("without the option, only a gateway's session is guarded")
+		t.Log("without the option, only the session of a gateway that lacks its own guard has one")
 		require.NoError(t, fence.RefreshShortcut(t.Context(), database.connectAgent(), false))
 		require.NoError(t, execute(writer, loweredInsertSQL))
 		writer = database.connect("application")
 		require.NoError(t, execute(writer, "SET lagproof.epoch = 1; SET lagproof.write_position = unknown"))
 		requireWait(loweredInsertSQL, false)
+		require.NoError(t, execute(writer, "SET lagproof.reports_writes = on;"+loweredInsertSQL))
 	})
 }
