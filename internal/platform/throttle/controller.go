@@ -13,7 +13,7 @@ const (
 	// A server is busy if it runs minBusyStatements of the application on average, or starts about minBusyStatementRate
 	// a second, over at least minSampleCount samples.
 	minBusyStatements    = 0.5
-	minBusyStatementRate = 5000
+	minBusyStatementRate = 1000
 	minSampleCount       = 10
 	// The rate rises to at most growthFactor times the measured read rate. It starts at startFactor times the minimum,
 	// and rises by that factor too after the first two observations, which weigh less than startWeight.

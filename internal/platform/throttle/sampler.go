@@ -3,6 +3,7 @@ package throttle
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -13,7 +14,7 @@ import (
 const (
 	// Reads of the statements are statementCostFactor times their duration apart, which grows with the number of
 	// connections, but each pause has one.
-	statementCostFactor  = 30
+	statementCostFactor  = 12
 	maxStatementInterval = (pauseDuration - drainDuration) / 2
 )
 
@@ -22,6 +23,7 @@ const nextXIDSQL = "SELECT pg_snapshot_xmax(pg_current_snapshot())::text::bigint
 // statementsSQL returns the two ageSums of activity, and its own duration. An age is the time since the start of a
 // session's last statement. It leaves out ages that say nothing about the current load. Only the application name tells
 // lagproof's sessions from others of its role, and that is expensive to read, so it weights a random sample of those.
+// Half a millisecond is added to the ages of open transactions, because the ratios of shorter times are mostly noise.
 const statementsSQL = `
 	WITH copied AS MATERIALIZED (SELECT clock_timestamp() AS copy_time FROM ` + postgres.Backends + ` LIMIT 1),
 	recent AS (
@@ -43,7 +45,7 @@ const statementsSQL = `
 				FROM recent WHERE has_own_role) AS numbered
 			WHERE row_number <= 16 OFFSET 0) AS sampled, pg_stat_get_activity(backend_pid)
 		WHERE NOT starts_with(application_name, '` + postgres.ApplicationNamePrefix + `'))
-	SELECT coalesce(sum(weight) FILTER (WHERE is_open), 0), coalesce(sum(weight * ln(age)) FILTER (WHERE is_open), 0),
+	SELECT coalesce(sum(weight) FILTER (WHERE is_open), 0), coalesce(sum(weight * ln(age + 0.0005)) FILTER (WHERE is_open), 0),
 		coalesce(sum(weight) FILTER (WHERE age < $1), 0), coalesce(sum(weight * ln(age)) FILTER (WHERE age < $1), 0),
 		clock_timestamp() - statement_timestamp()
 	FROM application`
@@ -80,7 +82,9 @@ func (s *sampler) readSample(ctx context.Context) (sample activity, err error) {
 		return sample, fmt.Errorf("sample the running statements: %w", err)
 	}
 	// The lower of two costs ignores a read during which the backend was preempted.
-	s.statementTime = now.Add(min(statementCostFactor*min(previousCost, s.statementCost), maxStatementInterval))
+	interval := min(statementCostFactor*min(previousCost, s.statementCost), maxStatementInterval)
+	// The jitter keeps the samples from following a period of the application.
+	s.statementTime = now.Add(time.Duration((0.5 + rand.Float64()) * float64(interval)))
 	sample.sampleCount = 1
 	return sample, nil
 }
