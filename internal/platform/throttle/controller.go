@@ -79,7 +79,8 @@ type controller struct {
 	minRate float64
 	// rate is in bytes per second, or 0 for no limit.
 	rate float64
-	// hasSpareRate is true if something other than the rate limited the reads of the last cycle.
+	// hasSpareRate is true if something other than the rate limited the reads of the last cycle, and they are not
+	// suspected of slowing the application.
 	hasSpareRate bool
 	// cycle holds all samples of the current cycle, and reading and paused its two parts.
 	cycle, reading, paused              activity
@@ -105,12 +106,15 @@ func (c *controller) hasClassifiedLoad() bool {
 // endCycle takes the bytes per second that were read outside the cycle's pause.
 func (c *controller) endCycle(readRate float64) {
 	wasLimiting := readRate > limitingFraction*c.rate
+	var needsObservation bool
 	switch {
 	case c.rate == 0:
 	case c.cycle.isBusy():
-		if isSevere := c.recordSlowdown(readRate); !isSevere {
+		isSevere := c.recordSlowdown(readRate)
+		if !isSevere {
 			c.rate = c.getGrownRate(readRate)
 		}
+		needsObservation = isSevere || c.writeCost.weight < startWeight
 		c.rate = max(c.minRate, min(c.rate, c.writeCost.findMaxRate(throughputTolerance),
 			c.sessionCost.findMaxRate(throughputTolerance), c.latencyCost.findMaxRate(latencyTolerance)))
 	case c.cycle.statements.count == 0:
@@ -118,7 +122,7 @@ func (c *controller) endCycle(readRate float64) {
 	default:
 		c.rate = c.getGrownRate(readRate)
 	}
-	c.hasSpareRate = !wasLimiting && readRate <= limitingFraction*c.rate
+	c.hasSpareRate = !needsObservation && !wasLimiting && readRate <= limitingFraction*c.rate
 	c.cycle, c.reading, c.paused = activity{}, activity{}, activity{}
 }
 

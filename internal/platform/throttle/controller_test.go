@@ -78,6 +78,15 @@ func TestRateFollowsAChangeOfTheLoad(t *testing.T) {
 	require.Greater(t, server.runCycles(100, 0, 0), 0.95*linkRate)
 }
 
+func TestPausesBecomeFrequentAfterASevereSlowdown(t *testing.T) {
+	server := newSimulation()
+	server.runCycles(100, 0, 0)
+	require.True(t, server.hasSpareRate)
+	server.runCycles(1, 0.5/linkRate, 0)
+	require.Greater(t, server.rate, 1.5*linkRate, "one observation does not decide the rate")
+	require.False(t, server.hasSpareRate)
+}
+
 func TestLightLoadDoesNotLimitReads(t *testing.T) {
 	c := &controller{minRate: 1, rate: 1}
 	for range 12 {
