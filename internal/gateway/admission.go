@@ -78,9 +78,8 @@ func (s *session) beginTransactionLocked(reason purpose) error {
 	s.transactionCount++
 	s.endpoint.transactionCount.Inc()
 	if s.isPooled {
-		s.needsLeftoverCheck = reason == purposeTransaction &&
-			(s.endpoint.kind == primaryEndpoint || needsLeftoverQuery(s.endpoint.functionEffects.Load()))
 		s.resetServerLocked()
+		s.requireStateCheckLocked()
 	}
 	return s.getCauseLocked()
 }
@@ -201,8 +200,8 @@ func (s *session) finishIfIdleLocked() {
 	if !s.canFinishLocked() {
 		return
 	}
-	if s.needsLeftoverCheck {
-		s.startLeftoverCheckLocked(nil)
+	if s.needsStateCheck {
+		s.startStateCheckLocked(nil)
 		return
 	}
 	if s.hasWritePosition {

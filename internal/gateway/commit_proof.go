@@ -67,15 +67,15 @@ type proofState struct {
 // findProofOptionsLocked reports whether the session's commits need proofs and can have them, and whether a Guard is one.
 func (s *session) findProofOptionsLocked() (canProve, canGuard bool) {
 	leases := s.server.GetLeases()
-	canProve = leases.HasStandbyLease && !leases.HasNoStandby && leases.Catalog != nil && leases.Catalog.AllowsGuard &&
-		!s.requests.isCopying && !s.requests.isSkipping
+	canProve = leases.HasStandbyLease && !leases.HasNoStandby && leases.Catalog != nil && leases.Catalog.AllowsGuard
 	return canProve, canProve && !leases.Catalog.HasDeferredTriggers
 }
 
-// planProofLocked precedes each request that the gateway forwards. It returns true if a Barrier must follow the request.
-func (s *session) planProofLocked(messageType byte, summary *sqlscan.Summary, beginsBatch bool) (needsBarrier bool) {
+// planProofLocked precedes each request that the gateway forwards. It reports whether the request is expected to leave
+// the server idle, and whether a Barrier must follow it.
+func (s *session) planProofLocked(messageType byte, summary *sqlscan.Summary, beginsBatch bool) (endsTransaction, needsBarrier bool) {
 	if s.endpoint.kind != primaryEndpoint {
-		return false
+		return false, false
 	}
 	planner := &s.proofs.planner
 	if beginsBatch && s.requests.isEmpty() {
@@ -91,11 +91,13 @@ func (s *session) planProofLocked(messageType byte, summary *sqlscan.Summary, be
 		}
 	}
 	if s.proofs.hasOnlyRead = planner.HasOnlyRead(); !endsWithReady(messageType) {
-		return false
+		return false, false
 	}
-	var canProve, canGuard bool
 	// A Query in an open batch is skipped after an error, and the Sync of a Barrier would end the skipping too early.
-	if planner.MayNeedProof() && (messageType == wire.Sync || beginsBatch) {
+	endsTransaction = planner.EndsTransaction() && (messageType == wire.Sync || beginsBatch) &&
+		!s.requests.isCopying && !s.requests.isSkipping
+	var canProve, canGuard bool
+	if endsTransaction && !s.proofs.hasOnlyRead {
 		canProve, canGuard = s.findProofOptionsLocked()
 	}
 	proof := planner.EndBatch(canGuard && messageType == wire.Sync, s.commits.ExpectsCallToWrite())
@@ -103,7 +105,7 @@ func (s *session) planProofLocked(messageType byte, summary *sqlscan.Summary, be
 		// The client sees an error of the guard as one of the commit.
 		s.injectProofLocked(protocol.Guard, nil)
 	}
-	return canProve && proof == protocol.Barrier
+	return endsTransaction, canProve && proof == protocol.Barrier
 }
 
 // guardCommitLocked precedes the first message of a batch, if that refers to COMMIT and the server is idle.
@@ -128,7 +130,8 @@ func (s *session) guardCommitLocked(messageType byte) {
 func (s *session) injectProofLocked(proof protocol.Proof, receivedError *clientError) {
 	addRequest := func(messageType byte, finish func(outcome)) {
 		s.requests.addRequest(request{
-			messageType: messageType, isInjected: true, proof: proof, receivedError: receivedError, finish: finish,
+			messageType: messageType, isInjected: true, proof: proof, isTrailer: proof == protocol.Barrier,
+			receivedError: receivedError, finish: finish,
 		})
 	}
 	if prepared := &s.server.proofs; !prepared.isPrepared[proof] {
@@ -164,12 +167,6 @@ func (s *session) trackCommitLocked(frame *wire.Frame, oldest *request) {
 			frame.Bytes, *guardError = wire.AppendMessages(nil, guardError.buildResponse("ERROR")), clientError{}
 		}
 	}
-}
-
-// mustHoldResponsesLocked reports whether collected responses must wait for a Barrier, which is all that the server is
-// working on.
-func (s *session) mustHoldResponsesLocked(output []byte) bool {
-	return len(output) > 0 && len(output) < maxRetainedOutputSize && s.requests.getOldest().proof == protocol.Barrier
 }
 
 // terminateIfUnproven ends a session whose responses have waited too long for a Barrier.

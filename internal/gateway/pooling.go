@@ -29,7 +29,7 @@ func (s *session) attachPooledServer(current *route, source *serverPool, connect
 		}
 		return err
 	}
-	if connection != nil && connection.isShared && connection.lastOwner.Load() == s {
+	if connection != nil && connection.isShared && connection.lastOwner.Load() == s && !connection.updateLibraryVersion() {
 		s.socket.Detach()
 		if !connection.hasSameFingerprint(s.ctx) {
 			connection.Close()

@@ -159,11 +159,16 @@ func (s *session) handleRequestLocked(frame *wire.Frame) error {
 			ObjectType: wire.TargetPortal, Name: string(portal),
 		})
 	}
-	needsBarrier := s.planProofLocked(frame.Type, &message.summary, beginsBatch)
-	if err := s.forwardRequestLocked(frame, &message); err != nil || !needsBarrier {
+	endsTransaction, needsBarrier := s.planProofLocked(frame.Type, &message.summary, beginsBatch)
+	if err := s.forwardRequestLocked(frame, &message); err != nil {
 		return err
 	}
-	s.injectProofLocked(protocol.Barrier, new(clientError))
+	if needsBarrier {
+		s.injectProofLocked(protocol.Barrier, &s.trailerError)
+	}
+	if endsTransaction {
+		s.pipelineStateCheckLocked()
+	}
 	return nil
 }
 
@@ -253,6 +258,9 @@ func (s *session) beginBatchLocked(firstType byte, summary *sqlscan.Summary) err
 	if s.permit != nil {
 		s.batchStartTime = time.Now()
 		s.reads.beginBatch(&s.requests)
+		if s.isPooled {
+			s.requireStateCheckLocked()
+		}
 		return nil
 	}
 	err := s.beginTransactionLocked(findPurpose(firstType, summary, s.reader.Buffered(), s.mustFailTransaction))

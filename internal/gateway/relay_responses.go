@@ -41,16 +41,19 @@ func (s *session) forwardResponsesLocked(source *server) {
 	// Held responses end with a complete message.
 	s.isResponseIncomplete = wasResponseIncomplete && len(source.clientOutput) == 0
 	output, err := s.collectResponsesLocked(source.clientOutput)
-	if err == nil && s.mustHoldResponsesLocked(output) {
-		source.clientOutput, s.isResponseIncomplete, s.proofs.heldSince = output, wasResponseIncomplete, time.Now()
+	s.proofs.heldSince = time.Time{}
+	if oldest := s.requests.getOldest(); err == nil && oldest.isTrailer && len(output) > 0 && len(output) < maxRetainedOutputSize {
+		source.clientOutput, s.isResponseIncomplete = output, wasResponseIncomplete
+		if oldest.proof == protocol.Barrier {
+			s.proofs.heldSince = time.Now()
+		}
 		s.changed.Broadcast()
 		return
 	}
-	s.proofs.heldSince = time.Time{}
 	if refusal := s.confirmResponsesLocked(output); refusal != nil {
 		s.isResponseIncomplete, err = wasResponseIncomplete, refusal
-	} else if err == nil && s.needsLeftoverCheck && s.canFinishLocked() && !s.server.mustClose {
-		s.startLeftoverCheckLocked(output)
+	} else if err == nil && s.needsStateCheck && s.canFinishLocked() && !s.server.mustClose {
+		s.startStateCheckLocked(output)
 	} else {
 		s.writeToClientLocked(output)
 	}
@@ -206,6 +209,10 @@ func (s *session) trackResponseLocked(frame *wire.Frame) (isForClient bool, err 
 		}
 		s.cancels.mustRepeat = false
 		s.server.mustClose = s.server.mustClose || s.requests.hasIgnoredSync
+	case wire.FunctionCallResponse:
+		if oldest.isTrailer {
+			s.trackStateCheckLocked(body)
+		}
 	case wire.CopyOutResponse:
 		s.types.isCopyBinary = bytes.HasPrefix(body, []byte{pgproto3.BinaryFormat})
 	case wire.CommandComplete:

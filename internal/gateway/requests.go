@@ -16,6 +16,8 @@ type request struct {
 	isInjected bool
 	// isReset marks a message that prepares a pooled connection for its new client.
 	isReset bool
+	// isTrailer marks an injected message that follows a batch of the client, whose responses wait for it.
+	isTrailer bool
 	// proof marks the messages of a proof.
 	proof protocol.Proof
 	// hasOnlyRead is protocol.CommitPlanner.HasOnlyRead for a message of the client.
@@ -94,9 +96,15 @@ func (q *requestQueue) isBetweenBatches() bool {
 	return !q.isBatchOpen && !q.isSkipping && !q.isCopying
 }
 
-// hasSingleBatch reports whether requests are outstanding, and all belong to one batch.
+func (q *requestQueue) hasSingleRequest() bool { return len(q.entries)-q.head == 1 }
+
+// hasSingleBatch reports whether requests other than the last trailers are outstanding, and all belong to one batch.
 func (q *requestQueue) hasSingleBatch() bool {
-	return !q.isEmpty() && !slices.ContainsFunc(q.entries[q.head:len(q.entries)-1], func(sent request) bool {
+	end := len(q.entries)
+	for end > q.head && q.entries[end-1].isTrailer {
+		end--
+	}
+	return end > q.head && !slices.ContainsFunc(q.entries[q.head:end-1], func(sent request) bool {
 		return endsWithReady(sent.messageType)
 	})
 }

@@ -18,7 +18,8 @@ import (
 // DISCARD ALL does not reset a library's memory, the temporary schema or the seed of random. A backend therefore
 // serves a second client only if the database had only stateless libraries when it started, and if its fingerprint
 // is unchanged since. The reset checks the fingerprint ahead of the client's first batch. After a failure the server
-// skips that batch, and the gateway sends it again on a new connection. See journal/gateway-reset.md.
+// skips that batch, and the gateway sends it again on a new connection. During a migration, the catalog lease
+// shows that no library was created, which spares the check. See journal/gateway-reset.md.
 
 const (
 	// fingerprintSQL changes when the backend creates a temporary schema, or the database may have gained a library.
@@ -29,11 +30,12 @@ const (
 		pg_catalog.pg_stat_get_tuples_updated(1255) + pg_catalog.pg_stat_get_xact_tuples_updated(1255),
 		(SELECT pg_catalog.sum(pg_catalog.hashtext(probin)) FROM pg_catalog.pg_proc WHERE oid >= 16384 AND prolang = 13),
 		pg_catalog.pg_my_temp_schema())`
-	// reuseCheckSQL fails unless the fingerprint is $1, and sets the seed to $2. PostgreSQL refuses to change
-	// temp_buffers once the backend has used a temporary table, even one that was rolled back.
-	reuseCheckSQL = `SELECT CASE WHEN ` + fingerprintSQL + ` <> $1
-		THEN pg_catalog.current_setting('the lagproof gateway replaces this backend instead of sharing it') END,
-		pg_catalog.set_config('temp_buffers', '101', true), pg_catalog.setseed($2)`
+	// reseedSQL sets the seed to $1. It fails if the backend has used a temporary table, even one that was rolled back,
+	// because PostgreSQL then refuses to change temp_buffers.
+	reseedSQL = `SELECT pg_catalog.set_config('temp_buffers', '101', true), pg_catalog.setseed($1)`
+	// reuseCheckSQL also fails unless the fingerprint is $2.
+	reuseCheckSQL = reseedSQL + `, CASE WHEN ` + fingerprintSQL + ` <> $2
+		THEN pg_catalog.current_setting('the lagproof gateway replaces this backend instead of sharing it') END`
 	// uncountedWritesSQL returns a row if the write counters of fingerprintSQL are disabled.
 	uncountedWritesSQL = "SELECT 'track_counts = off' WHERE pg_catalog.current_setting('track_counts') = 'off'"
 )
@@ -85,6 +87,17 @@ func (s *server) readFingerprint(ctx context.Context) error {
 func (s *server) hasSameFingerprint(ctx context.Context) bool {
 	rows, err := s.queryRows(ctx, "SELECT 'fingerprint', "+fingerprintSQL)
 	return err == nil && slices.Equal(selectNames(rows, "fingerprint"), []string{string(s.fingerprint)})
+}
+
+// updateLibraryVersion reports whether no library was created since the latest check of the fingerprint. Otherwise the caller
+// must check that, and close the connection if it has changed.
+func (s *server) updateLibraryVersion() (isUnchanged bool) {
+	previous := s.libraryVersion
+	s.libraryVersion = 0
+	if lease := s.GetLeases().Catalog; lease != nil {
+		s.libraryVersion = lease.LibraryVersion
+	}
+	return previous != 0 && previous == s.libraryVersion
 }
 
 func (s *server) hasServedOtherClient(client *session) bool {
@@ -144,7 +157,11 @@ func (s *session) appendResetLocked(output []byte) []byte {
 	output = append(output, resetBegin...)
 	if attached.hasServedOtherClient(s) {
 		seed := strconv.AppendFloat(nil, 2*rand.Float64()-1, 'g', -1, 64)
-		output = appendExecution(output, reuseCheckSQL, attached.fingerprint, seed)
+		if attached.updateLibraryVersion() && attached.hasNoTemporarySchema {
+			output = appendExecution(output, reseedSQL, seed)
+		} else {
+			output = appendExecution(output, reuseCheckSQL, seed, attached.fingerprint)
+		}
 		commandCount, attached.isShared = commandCount+1, true
 	}
 	attached.proofs.invalidate()

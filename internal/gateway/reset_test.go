@@ -13,6 +13,7 @@ import (
 	"lagproof.dev/lagproof/internal/config"
 	"lagproof.dev/lagproof/internal/dev/pgtest"
 	"lagproof.dev/lagproof/internal/pg/postgres"
+	"lagproof.dev/lagproof/internal/schema/ddl"
 )
 
 const (
@@ -209,4 +210,17 @@ func TestBatchAfterAFailedResetRunsExactlyOnce(t *testing.T) {
 	}
 	require.Equal(t, roundCount*len(writers),
 		queryValue[int](t, clients[0], "SELECT count(*) FROM item WHERE payload = $1", payload))
+}
+
+// During a migration, a lease replaces the check of the libraries at each change of client.
+func TestStateOfALibraryCreatedUnderALeaseReachesNoOtherClient(t *testing.T) {
+	f, agent := startMigrationWithStandby(t, withPoolSize(1))
+	executeSQL(t, agent, ddl.BuildInstallSQL()+ddl.CreateTriggersSQL)
+	createOpenLink(t, f.server)
+	client, other := f.connectClient(), f.connectClient()
+	f.waitForOneRoundTrip(t, func() error { return trySQL(client, "SELECT 1") })
+	require.Equal(t, getBackendID(t, other), getBackendID(t, client))
+	executeSQL(t, agent, "SET track_counts = off; CREATE EXTENSION dblink")
+	executeSQL(t, client, "SELECT open_link()")
+	require.Zero(t, queryValue[int](t, other, countLinksSQL))
 }

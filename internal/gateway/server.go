@@ -60,6 +60,10 @@ type server struct {
 	report unique.Handle[string]
 	// isShared is set once a second client has used the connection.
 	isShared bool
+	// libraryVersion is the upstream.CatalogLease.LibraryVersion from before the latest check of the fingerprint, or 0.
+	libraryVersion uint64
+	// hasNoTemporarySchema is set if a check has shown that since the latest batch.
+	hasNoTemporarySchema bool
 	// isReused is set if a transaction preceded the latest reset.
 	isReused bool
 	// outputSinceReset is what was sent during that reset. It starts with the resetSize bytes of appendResetLocked.

@@ -127,8 +127,12 @@ type session struct {
 	tables     tableIDs
 	// identity is that of the latest connection of a pooled session.
 	identity upstream.Identity
-	// needsLeftoverCheck is set from the start of a pooled transaction until checkLeftoverState.
-	needsLeftoverCheck bool
+	// needsStateCheck is set from the start of a pooled transaction until a check of its state.
+	needsStateCheck bool
+	// stateCheckBatchCount is the batchCount at the latest pipelineStateCheckLocked.
+	stateCheckBatchCount int
+	// trailerError receives the errors of trailers, after which the gateway makes its check by another query.
+	trailerError clientError
 	// hasWritePosition is set from an assignment of lagproof.write_position until resetWritePosition.
 	hasWritePosition bool
 	nameReset        nameReset

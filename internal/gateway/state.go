@@ -105,7 +105,7 @@ func (s *session) readState(attached *server, known map[string]preparedStatement
 	s.runLocked(func() {
 		query, state.transactionCount = s.listSettingNamesLocked(catalogNames), s.transactionCount
 		if unnamed := s.statements.confirmed[""]; unnamed != nil && !unnamed.hasDroppedType &&
-			unnamed.hasSameMeaning(s.getSyntaxLocked()) {
+			unnamed.hasSameTokens(s.getSyntaxLocked()) {
 			state.unnamed, state.unnamedSetup = unnamed.formatDefinition(&s.types), unnamed.formatSetup(&s.statements)
 		}
 	})
@@ -130,7 +130,7 @@ func (s *session) addSetupsLocked(statements map[string]preparedStatement) {
 	for name, prepared := range statements {
 		if parsed := s.statements.confirmed[name]; parsed == nil {
 			prepared.setup = s.statements.setups[name]
-		} else if parsed.hasSameMeaning(textSyntax{parsed.syntax.clientEncoding, s.observations.hasBackslashEscapes}) {
+		} else if parsed.hasSameTokens(textSyntax{parsed.syntax.clientEncoding, s.observations.hasBackslashEscapes}) {
 			// The server has converted the text to the current encoding.
 			prepared.setup = parsed.formatSetup(&s.statements)
 		} else {

@@ -333,7 +333,7 @@ func (s *session) restoreStatementLocked(messageType byte, name string) error {
 		return nil
 	}
 	s.statements.inBatch[name] = missing
-	if !missing.hasSameMeaning(s.getSyntaxLocked()) {
+	if !missing.hasSameTokens(s.getSyntaxLocked()) {
 		s.injectFailureLocked(errSyntaxChanged.buildResponse("ERROR"))
 		return nil
 	}

@@ -55,9 +55,9 @@ func (p *CommitPlanner) HasOnlyRead() bool {
 	return max(p.class, p.committedClass) <= sqlscan.ClassRead
 }
 
-// MayNeedProof is false if EndBatch would return NoProof whatever its arguments.
-func (p *CommitPlanner) MayNeedProof() bool {
-	return !p.isInBlock && max(p.class, p.committedClass) > sqlscan.ClassRead
+// EndsTransaction reports whether the open batch has a statement, and is expected to leave the server idle.
+func (p *CommitPlanner) EndsTransaction() bool {
+	return !p.isInBlock && p.class != sqlscan.ClassUnknown && !p.hasUnknownStatement
 }
 
 // CanGuardCommit reports whether no statement of the open block can run code during its COMMIT.

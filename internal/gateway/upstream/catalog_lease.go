@@ -14,7 +14,8 @@ import (
 )
 
 // Without a check after each commit, the gateway must know that no restore has dropped lagproof's publications, and that no
-// deferred trigger can undo its guard. During a migration it holds locks that such a change must wait for. Two connections
+// deferred trigger can undo its guard. Without one at each change of client, it must know that no library was created.
+// During a migration it holds locks that such a change must wait for. Two connections
 // take them in turn, so that no transaction lasts long. A waiting change makes the next renewal fail, which ends the lease
 // before it releases the locks.
 
@@ -35,7 +36,8 @@ const (
 	readCatalogSQL = `SELECT (SELECT bool_and(has_function_privilege('public', oid, 'EXECUTE')) FROM pg_proc WHERE oid < 16384
 			AND proname IN ('set_config', 'current_setting', 'pg_logical_emit_message', 'pg_current_xact_id_if_assigned')),
 		EXISTS (SELECT FROM pg_trigger JOIN pg_proc ON pg_proc.oid = tgfoid WHERE tgconstraint > 0 AND tgdeferrable
-			AND tgfoid >= 16384 AND pronamespace IS DISTINCT FROM to_regnamespace('lagproof'))`
+			AND tgfoid >= 16384 AND pronamespace IS DISTINCT FROM to_regnamespace('lagproof')),
+		EXISTS (SELECT FROM pg_event_trigger WHERE evtname = 'lagproof_gateway_leases' AND evtenabled = 'A')`
 )
 
 // CatalogLease describes a database whose commits reach the log and whose fence reports writes, or one without a
@@ -45,6 +47,8 @@ type CatalogLease struct {
 	AllowsGuard bool
 	// HasDeferredTriggers is set if a function of the application can run during a commit.
 	HasDeferredTriggers bool
+	// LibraryVersion changes before a new C function can run. It is 0 if no lock ensures that.
+	LibraryVersion uint64
 
 	run       serverRun
 	startedAt time.Time
@@ -149,8 +153,20 @@ func (c *Copy) renewCatalogLease(ctx context.Context, run serverRun, connection 
 		if !hasLocks || hasSlot && !hasPublications || fenceOID != strconv.FormatUint(uint64(c.fenceOID.Load()), 10) {
 			return nil, nil
 		}
+		if hasEventTrigger := isTrue(0, 2); hasEventTrigger {
+			lease.LibraryVersion = c.findLibraryVersion()
+		}
 	}
 	return lease, nil
+}
+
+// findLibraryVersion keeps the version of the current lease if its locks have lasted until the renewal had its own.
+func (c *Copy) findLibraryVersion() uint64 {
+	if current := c.catalogLease.Load(); current == nil || current.LibraryVersion == 0 ||
+		time.Since(current.startedAt) >= catalogLeaseDuration {
+		c.libraryVersion++
+	}
+	return c.libraryVersion
 }
 
 // endTransaction accepts a nil connection.

@@ -92,7 +92,9 @@ type Copy struct {
 	loadedRules     atomic.Pointer[loadedRules]
 	flushes         flushPoller
 	catalogLease    atomic.Pointer[CatalogLease]
-	resyncs         resyncCounter
+	// libraryVersion belongs to HoldCatalogLease.
+	libraryVersion uint64
+	resyncs        resyncCounter
 	// Only the queries of writeConnection can wait for the synchronous standby.
 	readConnection, writeConnection sideConnection
 

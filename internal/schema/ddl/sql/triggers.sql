@@ -9,7 +9,8 @@ BEGIN
         ('lagproof_extension', $$ddl_command_start WHEN TAG IN ('CREATE EXTENSION', 'ALTER EXTENSION')$$, 'enter_extension_script'),
         ('lagproof_drop_index', $$ddl_command_start WHEN TAG IN ('DROP INDEX')$$, 'protect_identity_index'),
         -- Only the removal of schema lagproof drops these six.
-        ('lagproof_deferred_trigger', $$ddl_command_end WHEN TAG IN ('CREATE TRIGGER', 'CREATE SCHEMA')$$, 'wait_for_gateway_leases'),
+        ('lagproof_gateway_leases', $$ddl_command_end WHEN TAG IN ('CREATE TRIGGER', 'CREATE SCHEMA', 'CREATE FUNCTION', 'CREATE PROCEDURE')$$,
+            'wait_for_gateway_leases'),
         ('!lagproof_ddl_0_slot', 'ddl_command_start', 'check_slot_at_start'),
         ('lagproof_restored_trigger', $$ddl_command_start WHEN TAG IN ('CREATE TRIGGER')$$, 'drop_restored_trigger'),
         ('lagproof_identity', $$ddl_command_start WHEN TAG IN ('ALTER TABLE')$$, 'release_identity_indexes'),

@@ -55,8 +55,8 @@ func (s *session) getSyntaxLocked() textSyntax {
 	return textSyntax{encoding, s.observations.hasBackslashEscapes}
 }
 
-// hasSameMeaning reports whether the statement has its original tokens under current and its formatSetup.
-func (s *statement) hasSameMeaning(current textSyntax) bool {
+// hasSameTokens reports whether the statement has its original tokens under current and its formatSetup.
+func (s *statement) hasSameTokens(current textSyntax) bool {
 	if s.syntax == current {
 		return true
 	}

@@ -24,11 +24,12 @@ const (
 	// temporaryObjectsSQL is true if the session has a temporary object.
 	temporaryObjectsSQL = `EXISTS (SELECT FROM pg_catalog.pg_depend
 		WHERE refclassid = 'pg_catalog.pg_namespace'::pg_catalog.regclass AND refobjid = pg_catalog.pg_my_temp_schema())`
-	leftoverObjectsSQL = "SELECT 'temporary', '', '' WHERE pg_catalog.pg_my_temp_schema() <> 0 AND " + temporaryObjectsSQL
-	leftoverLocksSQL   = ` UNION ALL SELECT 'lock', '', '' FROM pg_catalog.pg_lock_status()
+	temporaryStateSQL = "SELECT CASE WHEN " + temporaryObjectsSQL + " THEN 'temporary' ELSE 'schema' END, '', '' " +
+		"WHERE pg_catalog.pg_my_temp_schema() <> 0"
+	sessionLocksSQL = ` UNION ALL SELECT 'lock', '', '' FROM pg_catalog.pg_lock_status()
 		WHERE locktype = 'advisory' AND pid = pg_catalog.pg_backend_pid()`
-	// leftoverSettingsSQL returns the defined ones among a list of custom settings. Names and values are hexadecimal.
-	leftoverSettingsSQL = ` UNION ALL SELECT 'custom',
+	// definedSettingsSQL returns the defined ones among a list of custom settings. Names and values are hexadecimal.
+	definedSettingsSQL = ` UNION ALL SELECT 'custom',
 			pg_catalog.encode(pg_catalog.convert_to(name, pg_catalog.getdatabaseencoding()), 'hex'),
 			pg_catalog.encode(pg_catalog.convert_to(pg_catalog.current_setting(name), pg_catalog.getdatabaseencoding()), 'hex')
 		FROM pg_catalog.unnest(ARRAY[%s]) AS name WHERE 'NO_SHOW_ALL' = ANY (pg_catalog.pg_settings_get_flags(name))`
@@ -47,16 +48,42 @@ var (
 			"session; the transaction may have committed")
 )
 
-// startLeftoverCheckLocked claims the server of a transaction that could end. lastResponses follow the check, so that
-// a session is idle once its client has them.
-func (s *session) startLeftoverCheckLocked(lastResponses []byte) {
-	s.needsLeftoverCheck, s.isClaimed = false, true
-	// The caller may be the handler that must read the response.
-	go s.checkLeftoverState(s.server, slices.Clone(lastResponses))
+// requireStateCheckLocked precedes each batch of a pooled session.
+func (s *session) requireStateCheckLocked() {
+	s.server.hasNoTemporarySchema = false
+	s.needsStateCheck = s.purpose == purposeTransaction &&
+		(s.endpoint.kind == primaryEndpoint || needsStateQuery(s.endpoint.functionEffects.Load()))
 }
 
-func (s *session) checkLeftoverState(attached *server, lastResponses []byte) {
-	rows, err := attached.readLeftoverState(s.ctx, s.endpoint.functionEffects.Load())
+// pipelineStateCheckLocked follows a batch that is expected to end its transaction. If the backend then has no temporary
+// schema, that spares the round trip of startStateCheckLocked.
+func (s *session) pipelineStateCheckLocked() {
+	if s.needsStateCheck && len(s.reader.Buffered()) == 0 && !needsStateQuery(s.endpoint.functionEffects.Load()) {
+		s.stateCheckBatchCount = s.batchCount
+		s.requests.addRequest(request{messageType: wire.FunctionCall, isInjected: true, isTrailer: true, receivedError: &s.trailerError})
+		s.serverOutput = append(s.serverOutput, temporarySchemaCall...)
+	}
+}
+
+// trackStateCheckLocked handles the FunctionCallResponse of pipelineStateCheckLocked.
+func (s *session) trackStateCheckLocked(result binaryValue) {
+	// Only the ReadyForQuery of this call may be outstanding.
+	if string(result.takeValue()) == "0" && s.stateCheckBatchCount == s.batchCount && s.requests.hasSingleRequest() &&
+		!s.requests.isInTransaction {
+		s.needsStateCheck, s.server.hasNoTemporarySchema = false, true
+	}
+}
+
+// startStateCheckLocked claims the server of a transaction that could end. lastResponses follow the check, so that
+// a session is idle once its client has them.
+func (s *session) startStateCheckLocked(lastResponses []byte) {
+	s.needsStateCheck, s.isClaimed = false, true
+	// The caller may be the handler that must read the response.
+	go s.checkSessionState(s.server, slices.Clone(lastResponses))
+}
+
+func (s *session) checkSessionState(attached *server, lastResponses []byte) {
+	rows, err := attached.readPersistentState(s.ctx, s.endpoint.functionEffects.Load())
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if len(selectNames(rows, "lock")) > 0 {
@@ -70,6 +97,7 @@ func (s *session) checkLeftoverState(attached *server, lastResponses []byte) {
 	} else if len(selectNames(rows, "temporary")) > 0 {
 		s.terminateLocked(errTemporaryObjects)
 	}
+	attached.hasNoTemporarySchema = err == nil && len(selectNames(rows, "schema")) == 0
 	for _, row := range rows {
 		if row[0] == "custom" {
 			name, _ := hex.DecodeString(row[1])
@@ -83,15 +111,15 @@ func (s *session) checkLeftoverState(attached *server, lastResponses []byte) {
 	s.changed.Broadcast()
 }
 
-func (s *server) readLeftoverState(ctx context.Context, effects *upstream.FunctionEffects) ([][]string, error) {
-	sql := leftoverObjectsSQL
+func (s *server) readPersistentState(ctx context.Context, effects *upstream.FunctionEffects) ([][]string, error) {
+	sql := temporaryStateSQL
 	if effects.TakesSessionLocks {
-		sql += leftoverLocksSQL
+		sql += sessionLocksSQL
 	}
 	if len(effects.SettingNames) > 0 {
-		sql += fmt.Sprintf(leftoverSettingsSQL, formatTextList(effects.SettingNames))
+		sql += fmt.Sprintf(definedSettingsSQL, formatTextList(effects.SettingNames))
 	}
-	if !needsLeftoverQuery(effects) {
+	if !needsStateQuery(effects) {
 		replies, err := s.exchange(ctx, temporarySchemaCall)
 		if err != nil || replies[0].err == nil && replies[0].functionResult == "0" {
 			return nil, err
@@ -100,6 +128,6 @@ func (s *server) readLeftoverState(ctx context.Context, effects *upstream.Functi
 	return s.queryRows(ctx, sql)
 }
 
-func needsLeftoverQuery(effects *upstream.FunctionEffects) bool {
+func needsStateQuery(effects *upstream.FunctionEffects) bool {
 	return effects.TakesSessionLocks || len(effects.SettingNames) > 0
 }
