@@ -41,7 +41,7 @@ func newProofStatement(name, sql string) proofStatement {
 }
 
 var proofStatements = [...]proofStatement{
-	protocol.Guard: newProofStatement("guard", guardSQL), protocol.Barrier: newProofStatement("barrier", "SELECT lagproof.confirm_commits()"),
+	protocol.Guard: newProofStatement("guard", guardSQL), protocol.Barrier: newProofStatement("barrier", barrierSQL),
 }
 
 // preparedProofs is the set of proofStatements that a server connection has.
@@ -68,7 +68,7 @@ type proofState struct {
 func (s *session) findProofOptionsLocked() (canProve, canGuard bool) {
 	leases := s.server.GetLeases()
 	canProve = leases.HasStandbyLease && !leases.HasNoStandby && leases.Catalog != nil && leases.Catalog.AllowsGuard
-	return canProve, false
+	return canProve, canProve && !leases.Catalog.HasDeferredTriggers
 }
 
 // planProofLocked precedes each request that the gateway forwards. It reports whether the request is expected to leave
@@ -97,7 +97,7 @@ func (s *session) planProofLocked(messageType byte, summary *sqlscan.Summary, be
 	endsTransaction = planner.EndsTransaction() && (messageType == wire.Sync || beginsBatch) &&
 		!s.requests.isCopying && !s.requests.isSkipping
 	var canProve, canGuard bool
-	if endsTransaction {
+	if endsTransaction && !s.proofs.hasOnlyRead {
 		canProve, canGuard = s.findProofOptionsLocked()
 	}
 	proof := planner.EndBatch(canGuard && messageType == wire.Sync, s.commits.ExpectsCallToWrite())
@@ -105,7 +105,7 @@ func (s *session) planProofLocked(messageType byte, summary *sqlscan.Summary, be
 		// The client sees an error of the guard as one of the commit.
 		s.injectProofLocked(protocol.Guard, nil)
 	}
-	return endsTransaction, canProve
+	return endsTransaction, canProve && proof == protocol.Barrier
 }
 
 // guardCommitLocked precedes the first message of a batch, if that refers to COMMIT and the server is idle.

@@ -15,16 +15,3 @@ BEGIN
         PERFORM pg_advisory_xact_lock(1818322800, 1735680867);
     END IF;
 END $function$;
-
--- confirm_commits returns once the synchronous standby has the WAL that is flushed now, and the publications exist.
-CREATE OR REPLACE FUNCTION lagproof.confirm_commits()
-RETURNS void LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $function$
-DECLARE
-    flushed_lsn pg_lsn := pg_current_wal_flush_lsn();
-BEGIN
-    WHILE NOT EXISTS (SELECT FROM pg_stat_get_wal_senders() WHERE sync_state = 'sync' AND flush_lsn >= flushed_lsn)
-        OR (SELECT count(*) < 16 FROM pg_publication WHERE starts_with(pubname, 'lagproof')) LOOP
-        PERFORM pg_sleep(0.001);
-    END LOOP;
-END $function$;
-GRANT EXECUTE ON FUNCTION lagproof.confirm_commits TO PUBLIC;
