@@ -8,6 +8,7 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	"lagproof.dev/lagproof/internal/gateway/pool"
+	"lagproof.dev/lagproof/internal/gateway/protocol"
 	"lagproof.dev/lagproof/internal/gateway/socket"
 	"lagproof.dev/lagproof/internal/gateway/sqlscan"
 	"lagproof.dev/lagproof/internal/gateway/upstream"
@@ -186,7 +187,7 @@ func (s *session) resumeOwnServer(current *route, source *serverPool) error {
 
 // canFinishLocked reports whether the server is idle and nothing is in flight in either direction.
 func (s *session) canFinishLocked() bool {
-	return s.permit != nil && s.requests.isIdle() && !s.isAcquiring && !s.isForwardingMessage && !s.isClaimed &&
+	return s.permit != nil && s.machine.Requests.IsIdle() && !s.isAcquiring && !s.machine.IsForwardingMessage && !s.isClaimed &&
 		!s.isHandlingRequest && s.cancels.count == 0 && !s.isConfirming && !s.isTerminated
 }
 
@@ -245,21 +246,21 @@ func (s *session) retryWhileUnavailable(attempt func(*route) error) error {
 	for {
 		current := s.endpoint.route.Load()
 		err := attempt(current)
-		if err == nil || errors.Is(err, socket.ErrSuspended) || findClientError(err) != nil {
+		if err == nil || errors.Is(err, socket.ErrSuspended) || protocol.FindError(err) != nil {
 			return err
 		}
 		cause := "lagproof status shows the cause"
 		if refusal, isRefusal := errors.AsType[*upstream.LoginError](err); isRefusal {
 			// A client that is logging in learns of a connection limit at once, as on a direct connection.
 			if !refusal.IsTransient() && (!refusal.IsOverLimit() || s.profile == profileKey{}) {
-				return newFatalError(refusal.Code, "%s", refusal.Message)
+				return protocol.NewFatalError(refusal.Code, "%s", refusal.Message)
 			}
 			cause = "the server refuses new connections: " + refusal.Message
 		}
 		if firstFailureTime.IsZero() {
 			firstFailureTime = time.Now()
 		} else if time.Since(firstFailureTime) > s.endpoint.getConnectTimeout() {
-			return newStatementError(pgerrcode.CannotConnectNow, "shard %s at site %s is unavailable; %s",
+			return protocol.NewStatementError(pgerrcode.CannotConnectNow, "shard %s at site %s is unavailable; %s",
 				s.endpoint.shard.name, current.site, cause)
 		}
 		delay := reconnectInterval

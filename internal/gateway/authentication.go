@@ -13,6 +13,7 @@ import (
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"lagproof.dev/lagproof/internal/gateway/protocol"
 	"lagproof.dev/lagproof/internal/gateway/scram"
 	"lagproof.dev/lagproof/internal/gateway/upstream"
 	"lagproof.dev/lagproof/internal/gateway/wire"
@@ -48,7 +49,7 @@ func (s *session) authenticateClient(roleName, parameters string) (*server, erro
 		credentials.IsVerified = true
 		opened, err := s.logInToServer(credentials, parameters)
 		// Only the server's request shows that the rule for the gateway's address has the method password.
-		if refusal := findClientError(err); refusal == nil || !strings.HasSuffix(refusal.message, upstream.CleartextRequired) {
+		if refusal := protocol.FindError(err); refusal == nil || !strings.HasSuffix(refusal.Message, upstream.CleartextRequired) {
 			return opened, err
 		}
 	} else if s.isLoopback() && s.endpoint.shard.isTrueAtEverySite((*upstream.Copy).IsOnLoopback) {
@@ -76,12 +77,12 @@ func (s *session) checkAccess(ctx context.Context, current *route, roleName stri
 		if s.service.settings.IsAllowed(client.Address) {
 			return nil
 		}
-		return newFatalError(pgerrcode.InvalidAuthorizationSpecification, "host %q is not in gateway.allowed_networks",
+		return protocol.NewFatalError(pgerrcode.InvalidAuthorizationSpecification, "host %q is not in gateway.allowed_networks",
 			client.Address)
 	}
 	err := current.copy.CheckAccess(ctx, client)
 	if errors.Is(err, upstream.ErrRulesUnreadable) {
-		return newFatalError(pgerrcode.InvalidAuthorizationSpecification,
+		return protocol.NewFatalError(pgerrcode.InvalidAuthorizationSpecification,
 			"the gateway cannot tell whether pg_hba.conf admits host %q, because %v; set gateway.allowed_networks",
 			client.Address, err)
 	}
@@ -98,7 +99,7 @@ func getIPAddress(address net.Addr) netip.Addr {
 }
 
 func newPasswordError(roleName string) error {
-	return newFatalError(pgerrcode.InvalidPassword, "password authentication failed for user %q", roleName)
+	return protocol.NewFatalError(pgerrcode.InvalidPassword, "password authentication failed for user %q", roleName)
 }
 
 func (s *shard) isTrueAtEverySite(condition func(*upstream.Copy) bool) bool {
@@ -126,7 +127,7 @@ func (s *session) logInToServer(credentials upstream.Credentials, parameters str
 
 func (s *session) requestPassword(roleName string) (string, error) {
 	if !s.isEncrypted() && !s.isLoopback() {
-		return "", newFatalError(pgerrcode.InvalidAuthorizationSpecification,
+		return "", protocol.NewFatalError(pgerrcode.InvalidAuthorizationSpecification,
 			"the gateway cannot use SCRAM for role %q and accepts its password only over TLS; "+
 				"connect with sslmode=require",
 			roleName)
@@ -173,7 +174,7 @@ func (s *session) exchangeMessages(request, response pgproto3.Message) error {
 	}
 	frame, err := s.reader.ReadFrame()
 	if err == nil && (frame.Type != wire.Password || response.Decode(frame.Body()) != nil) {
-		err = newMalformedError(frame.Type)
+		err = protocol.NewMalformedError(frame.Type)
 	}
 	return err
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgtype"
 
+	"lagproof.dev/lagproof/internal/gateway/protocol"
 	"lagproof.dev/lagproof/internal/gateway/wire"
 )
 
@@ -48,7 +49,9 @@ func (v *typeView) mayHaveChangedID(value binaryValue, depth int) bool {
 		translated, _ := v.server.TranslateID(id, v.client)
 		return translated != id
 	}
-	mayNest := func(id uint32) bool { return isUserType(id) || id == pgtype.RecordOID || id == pgtype.RecordArrayOID }
+	mayNest := func(id uint32) bool {
+		return protocol.IsUserType(id) || id == pgtype.RecordOID || id == pgtype.RecordArrayOID
+	}
 	count, hasChangedID, isValid := value.takeInteger(), false, true
 	checkNested := func(id uint32) {
 		const lengthSize, nullLength = 4, -1

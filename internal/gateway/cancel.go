@@ -50,11 +50,11 @@ func (s *session) cancelStatement(ctx context.Context, processID uint32) {
 		if s.interrupt != nil {
 			s.interrupt(errCanceled)
 		}
-	case s.isConfirming && s.requests.isEmpty() && s.endpoint.kind == primaryEndpoint:
+	case s.isConfirming && s.machine.Requests.IsEmpty() && s.endpoint.kind == primaryEndpoint:
 		s.abandonCommitLocked()
-	case s.permit != nil && !s.requests.isIdle():
+	case s.permit != nil && !s.machine.Requests.IsIdle():
 		batchStartTime := s.batchStartTime
-		mustRepeat := !s.requests.isEmpty() && (time.Since(batchStartTime) < repeatWindow || s.server.isResetting())
+		mustRepeat := !s.machine.Requests.IsEmpty() && (time.Since(batchStartTime) < repeatWindow || s.server.isResetting())
 		s.cancels.mustRepeat = s.cancels.mustRepeat || mustRepeat
 		s.forwardCancelLocked(ctx)
 		if mustRepeat {
@@ -66,7 +66,7 @@ func (s *session) cancelStatement(ctx context.Context, processID uint32) {
 // mayPrecedeStatementLocked reports whether the server is idle while a message of the client is unread, or is
 // delayed within a transaction. The server would discard a cancel request that precedes that message.
 func (s *session) mayPrecedeStatementLocked() bool {
-	return s.requests.isEmpty() && !s.isAcquiring && s.socket.HasUnhandledInput()
+	return s.machine.Requests.IsEmpty() && !s.isAcquiring && s.socket.HasUnhandledInput()
 }
 
 // repeatCancel ends when the batch of batchStartTime is answered, or is no longer the latest.
@@ -74,10 +74,10 @@ func (s *session) repeatCancel(batchStartTime time.Time) {
 	mustRepeat := true
 	for interval := firstRepeatInterval; mustRepeat && host.Sleep(s.ctx, interval) == nil; interval *= 2 {
 		s.mutex.Lock()
-		mustRepeat = s.cancels.mustRepeat && s.batchStartTime.Equal(batchStartTime) && !s.requests.isIdle() &&
+		mustRepeat = s.cancels.mustRepeat && s.batchStartTime.Equal(batchStartTime) && !s.machine.Requests.IsIdle() &&
 			!s.isTerminated
 		// The error of an earlier batch may be in transit. One request would then fail two batches.
-		if mustRepeat && s.requests.hasSingleBatch() {
+		if mustRepeat && s.machine.Requests.HasSingleBatch() {
 			s.forwardCancelLocked(s.ctx)
 		}
 		s.mutex.Unlock()
@@ -92,7 +92,7 @@ func (s *session) forwardCancelLocked(ctx context.Context) {
 	s.cancels.isPending = s.endpoint.kind == primaryEndpoint
 	var activity upstream.Activity
 	// One of the gateway's own statements may end before the signal arrives.
-	isClientsRequest := !s.requests.getOldest().isInjected
+	isClientsRequest := !s.machine.Requests.GetOldest().IsInjected
 	err := s.runUnlocked(func() error {
 		if activity = target.ReadActivity(ctx); s.endpoint.kind == primaryEndpoint && activity.IsWaitingForStandby {
 			return errCommitUnconfirmed
@@ -121,14 +121,14 @@ func (s *session) abandonCommitLocked() {
 	time.AfterFunc(commitGracePeriod, func() {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		if (!s.requests.isEmpty() || s.isConfirming) && s.batchStartTime.Equal(batchStartTime) {
+		if (!s.machine.Requests.IsEmpty() || s.isConfirming) && s.batchStartTime.Equal(batchStartTime) {
 			s.terminateLocked(errCommitUnconfirmed)
 		}
 	})
 }
 
 func (s *session) expireCancelLocked() {
-	s.cancels.isPending = s.cancels.isPending && (s.cancels.count > 0 || !s.requests.isEmpty())
+	s.cancels.isPending = s.cancels.isPending && (s.cancels.count > 0 || !s.machine.Requests.IsEmpty())
 	// restoreStatementLocked holds a message until the server has answered the requests before it.
-	s.cancels.mustRepeat = s.cancels.mustRepeat && (!s.requests.isEmpty() || s.requests.isBatchOpen)
+	s.cancels.mustRepeat = s.cancels.mustRepeat && (!s.machine.Requests.IsEmpty() || s.machine.Requests.IsBatchOpen)
 }

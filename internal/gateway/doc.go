@@ -8,6 +8,9 @@
 // In session mode a server connection serves one client for its whole life (move.go). In transaction mode it is
 // reset at each change of client (pooling.go).
 //
+// Package protocol holds each session's protocol state, and performs no I/O. This package feeds it, writes its output and
+// waits where it needs an answer of the server (relay_requests.go, relay_responses.go).
+//
 // Each client and each server connection has one handler, which reads from it and writes directly to the
 // peer. Handlers share the workers of package socket, so each wait in one must follow a Detach. The
 // session's mutex guards both sides. Writes never block, and the mutex is never held during a wait.

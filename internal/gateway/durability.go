@@ -16,10 +16,12 @@ import (
 // If a commit is asynchronous, or its wait for the synchronous standby is cancelled, PostgreSQL shows the transaction to
 // every session and reports success. The only sign of a cancellation is a warning to that session, which any function can
 // suppress. A retry through any gateway would find its row, write nothing and succeed too. So the gateway acknowledges a
-// transaction that may have written only with a proof from its own connection (commit_proof.go), or after it has seen that
+// transaction that may have written only with a proof from its own connection (protocol.Proof), or after it has seen that
 // the standby has every commit. Reads rely on leases. See journal/decisions/gateway-commit-proof.md.
 
 const (
+	// reportsWritesSetting makes the fence call lagproof.report_write.
+	reportsWritesSetting = "lagproof.reports_writes"
 	// maxStandbyWait bounds the wait for a confirmation, unless gateway.queue_timeout is shorter.
 	maxStandbyWait = 30 * time.Second
 	// standbyRenewalInterval is the time between the starts of two renewals of the standby lease.
@@ -59,7 +61,7 @@ func (s *session) isCoveredByLeasesLocked(requirement protocol.Requirement) bool
 // handler calls it.
 func (s *session) confirmCommitsLocked(requirement protocol.Requirement) error {
 	source := s.server
-	if s.commits.IsCancelled {
+	if s.machine.Commits.IsCancelled {
 		// A client that reacts to the error must not find its rows under a lease that predates the commit.
 		_ = s.runConfirmationLocked(func() error { return host.Sleep(s.ctx, upstream.StandbyLeaseDuration) })
 		return errCommitUnconfirmed
@@ -79,7 +81,7 @@ func (s *session) confirmCommitsLocked(requirement protocol.Requirement) error {
 	if err == nil {
 		return nil
 	} else if errors.Is(err, upstream.ErrUnpublished) {
-		return newFatalError(pgerrcode.TransactionResolutionUnknown, "%v; what this transaction wrote may reach no replica", err)
+		return protocol.NewFatalError(pgerrcode.TransactionResolutionUnknown, "%v; what this transaction wrote may reach no replica", err)
 	} else if s.ctx.Err() == nil {
 		s.service.env.Logger.Warn("cannot confirm that the synchronous standby holds a commit", "error", err)
 	}
@@ -118,5 +120,24 @@ func (s *shard) renewCatalogLease(ctx context.Context, siteCopy *upstream.Copy) 
 			s.service.env.Logger.Debug("gateway has lost its catalog lease", "shard", s.name, "error", err)
 			delay = maintenanceInterval
 		}
+	}
+}
+
+// FindProofOptions implements protocol.ProofSource. The caller holds the mutex.
+func (s *session) FindProofOptions() (canProve, canGuard bool) {
+	leases := s.server.GetLeases()
+	canProve = leases.HasStandbyLease && !leases.HasNoStandby && leases.Catalog != nil && leases.Catalog.AllowsGuard
+	return canProve, canProve && !leases.Catalog.HasDeferredTriggers
+}
+
+// MayDeallocate implements protocol.ProofSource.
+func (s *session) MayDeallocate() bool { return s.endpoint.functionEffects.Load().Deallocates }
+
+// terminateIfUnproven ends a session whose responses have waited too long for a Barrier.
+func (s *session) terminateIfUnproven() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if heldSince := s.heldSince; !heldSince.IsZero() && time.Since(heldSince) >= s.service.getStandbyTimeout() {
+		s.terminateLocked(errCommitUnconfirmed)
 	}
 }

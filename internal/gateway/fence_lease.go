@@ -8,6 +8,7 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	"lagproof.dev/lagproof/internal/gateway/coalesce"
+	"lagproof.dev/lagproof/internal/gateway/protocol"
 	"lagproof.dev/lagproof/internal/platform/host"
 	"lagproof.dev/lagproof/internal/schema/fence"
 )
@@ -108,11 +109,11 @@ func (s *session) confirmPrimaryLocked() error {
 	return s.runConfirmationLocked(func() error {
 		switch observation, err := s.waitForObservation(source); {
 		case err != nil:
-			return newFatalError(pgerrcode.ConnectionFailure, "cannot confirm that site %s is still the primary; "+
+			return protocol.NewFatalError(pgerrcode.ConnectionFailure, "cannot confirm that site %s is still the primary; "+
 				"an open transaction may or may not have committed", current.site)
 		// A hold admits the end of a prepared transaction, and a cutover includes its result.
 		case observation.IsSuperseded, observation.MayHaveSuccessor && !isSecondPhase:
-			return newFatalError(pgerrcode.ConnectionFailure, "another site may have replaced site %s as the primary; "+
+			return protocol.NewFatalError(pgerrcode.ConnectionFailure, "another site may have replaced site %s as the primary; "+
 				"an open transaction may or may not have committed", current.site)
 		default:
 			return nil

@@ -5,6 +5,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"lagproof.dev/lagproof/internal/gateway/protocol"
 	"lagproof.dev/lagproof/internal/gateway/wire"
 )
 
@@ -13,14 +14,14 @@ import (
 func (s *session) finishIdlePreparation() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	queue := &s.requests
-	if !queue.isBatchOpen || !queue.isEmpty() || queue.isSkipping || queue.isCopying || queue.isInTransaction ||
-		s.statements.batch.hasPortal || time.Since(s.batchStartTime) < maintenanceInterval {
+	queue := &s.machine.Requests
+	if !queue.IsBatchOpen || !queue.IsEmpty() || queue.IsSkipping || queue.IsCopying || queue.IsInTransaction ||
+		s.machine.Statements.Batch.HasPortal || time.Since(s.batchStartTime) < maintenanceInterval {
 		return
 	}
-	if s.permit == nil || s.isHandlingRequest || s.isForwardingMessage || s.isClaimed || s.isTerminated {
+	if s.permit == nil || s.isHandlingRequest || s.machine.IsForwardingMessage || s.isClaimed || s.isTerminated {
 		return
 	}
-	s.injectLocked(request{messageType: wire.Sync, receivedError: new(clientError)}, &pgproto3.Sync{})
+	s.machine.Inject(protocol.Request{MessageType: wire.Sync, ReceivedError: new(protocol.Error)}, &pgproto3.Sync{})
 	s.flushToServerLocked()
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/jackc/pgerrcode"
 
+	"lagproof.dev/lagproof/internal/gateway/protocol"
 	"lagproof.dev/lagproof/internal/gateway/upstream"
 )
 
@@ -24,7 +25,7 @@ func (e defaultsError) Error() string { return e.Unwrap().Error() }
 
 // Unwrap returns the error that ends the session.
 func (e defaultsError) Unwrap() error {
-	return newFatalError(pgerrcode.AdminShutdown, "terminating connection because this session has %s", e.moveBlocker)
+	return protocol.NewFatalError(pgerrcode.AdminShutdown, "terminating connection because this session has %s", e.moveBlocker)
 }
 
 // logInWithDefaults returns a connection with the defaults of origin, unless that is nil.

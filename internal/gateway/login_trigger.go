@@ -7,6 +7,8 @@ import (
 	"strings"
 
 	"github.com/jackc/pgerrcode"
+
+	"lagproof.dev/lagproof/internal/gateway/protocol"
 )
 
 // A SECURITY DEFINER login trigger can assign a setting that the session could not restore after a reset. Such a session
@@ -20,7 +22,7 @@ const resetOtherSettingsSQL = `SELECT pg_catalog.set_config(name, NULL, false) F
 func (s settings) listResetStatements() []string {
 	reset := "RESET ALL"
 	if s.hasPrivilegedValue {
-		reset = fmt.Sprintf(resetOtherSettingsSQL, formatTextList(slices.Sorted(maps.Keys(s.values))))
+		reset = fmt.Sprintf(resetOtherSettingsSQL, protocol.FormatTextList(slices.Sorted(maps.Keys(s.values))))
 	}
 	return []string{"SET SESSION AUTHORIZATION DEFAULT", "RESET ROLE", reset}
 }
@@ -39,7 +41,7 @@ func (s *session) readLoginSettings(opened *server) error {
 	rows, err := opened.queryRows(s.ctx, query.buildQuery())
 	if err != nil {
 		opened.Close()
-		return newFatalError(pgerrcode.CannotConnectNow, "cannot read the settings that the login trigger has assigned: %v", err)
+		return protocol.NewFatalError(pgerrcode.CannotConnectNow, "cannot read the settings that the login trigger has assigned: %v", err)
 	}
 	s.runLocked(func() {
 		s.origin = opened.Origin

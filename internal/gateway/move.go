@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lagproof.dev/lagproof/internal/gateway/pool"
+	"lagproof.dev/lagproof/internal/gateway/protocol"
 )
 
 // A session moves in up to four steps, each of which does only what the earlier ones left:
@@ -28,7 +29,7 @@ const (
 )
 
 func newUnmovableError(moveBlockers ...string) error {
-	return newFatalError(pgerrcode.AdminShutdown,
+	return protocol.NewFatalError(pgerrcode.AdminShutdown,
 		"terminating connection because the primary changed and this session cannot move: it has %s",
 		strings.Join(moveBlockers, ", "))
 }
@@ -136,7 +137,7 @@ func (s *session) moveTo(waitContext context.Context, target *route) error {
 	if err == nil {
 		err = s.claimServer(waitContext, s.replaceServer)
 	}
-	if failure := findClientError(err); failure != nil {
+	if failure := protocol.FindError(err); failure != nil {
 		s.terminate(failure)
 	}
 	return err
@@ -170,7 +171,8 @@ func (s *session) replaceServer(previous *server) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.server, s.hasNewServer, s.successor = next.server, true, nil
-	s.statements.deferStatements(next.placeholderNames)
+	s.machine.InvalidateProofs()
+	s.machine.Statements.DeferStatements(next.placeholderNames)
 	previous.setOwner(nil)
 	time.AfterFunc(disconnectDelay, previous.Close)
 	s.writeToClientLocked(next.server.setOwner(s))
@@ -241,7 +243,7 @@ func (s *session) updateSuccessor(waitContext context.Context, mayListen bool) e
 		return newUnmovableError("a LISTEN channel that may have missed notifications")
 	}
 	err := next.replayState(s.ctx, state, source)
-	if failure := findClientError(err); failure != nil {
+	if failure := protocol.FindError(err); failure != nil {
 		moveBlocker := describeRefusedSetting(next.server.route.site, failure)
 		s.runLocked(func() { s.observations.moveBlockers = []string{moveBlocker} })
 		return newUnmovableError(moveBlocker)

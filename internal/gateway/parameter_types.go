@@ -5,6 +5,7 @@ import (
 	"math"
 	"strings"
 
+	"lagproof.dev/lagproof/internal/gateway/protocol"
 	"lagproof.dev/lagproof/internal/gateway/upstream"
 )
 
@@ -30,12 +31,12 @@ func decodeParameterTypes(body []byte) (ids []uint32) {
 func limitParameterTypes(ids []uint32) []uint32 { return ids[:min(len(ids), maxParameterCount)] }
 
 // formatDefinition returns the body of a Parse message after the name, for the server of view.
-func (s *statement) formatDefinition(view *typeView) string {
-	if s.parameterTypes == nil {
-		return view.translateDefinition(s.definition)
+func formatDefinition(s *protocol.Statement, view *typeView) string {
+	if s.ParameterTypes == nil {
+		return view.translateDefinition(s.Definition)
 	}
-	sql, _, _ := strings.Cut(s.definition, "\x00")
-	ids := limitParameterTypes(s.parameterTypes)
+	sql, _, _ := strings.Cut(s.Definition, "\x00")
+	ids := limitParameterTypes(s.ParameterTypes)
 	definition := binary.BigEndian.AppendUint16(append([]byte(sql), 0), uint16(len(ids)))
 	for _, id := range ids {
 		definition = binary.BigEndian.AppendUint32(definition, id)
@@ -45,11 +46,11 @@ func (s *statement) formatDefinition(view *typeView) string {
 
 // translateParameterTypes follows a move to another copy, also for result columns. source and target are nil if the client
 // has never seen the ID of a user-defined type; the target then infers those types.
-func (t *statementTable) translateParameterTypes(source, target *upstream.Types) {
-	for _, prepared := range t.confirmed {
-		for isResult, ids := range map[bool][]uint32{false: prepared.parameterTypes, true: prepared.resultType.userTypeIDs} {
+func translateParameterTypes(t *protocol.StatementTable, source, target *upstream.Types) {
+	for _, prepared := range t.Confirmed {
+		for isResult, ids := range map[bool][]uint32{false: prepared.ParameterTypes, true: prepared.ResultType.UserTypeIDs} {
 			for index, id := range ids {
-				if !isUserType(id) {
+				if !protocol.IsUserType(id) {
 					continue
 				}
 				translated, isKnown := uint32(0), true
@@ -57,7 +58,7 @@ func (t *statementTable) translateParameterTypes(source, target *upstream.Types)
 				if source != nil && (!isResult || source.GetType(id).Name != "") {
 					translated, isKnown = source.TranslateID(id, target)
 				}
-				ids[index], prepared.hasDroppedType = translated, prepared.hasDroppedType || !isKnown
+				ids[index], prepared.HasDroppedType = translated, prepared.HasDroppedType || !isKnown
 			}
 		}
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/jackc/pgerrcode"
 
+	"lagproof.dev/lagproof/internal/gateway/protocol"
 	"lagproof.dev/lagproof/internal/gateway/upstream"
 	"lagproof.dev/lagproof/internal/platform/host"
 )
@@ -89,7 +90,7 @@ func (s *session) evictIdleServer(current *route, roleName string) bool {
 func (s *server) runQueries(ctx context.Context, queries ...string) error {
 	var batches [][]byte
 	for _, sql := range queries {
-		batches = append(batches, formatQuery(sql))
+		batches = append(batches, protocol.FormatQuery(sql))
 	}
 	replies, err := s.exchange(ctx, batches...)
 	return errors.Join(err, findFailure(replies))
@@ -115,9 +116,9 @@ func (s *session) hasLastUseLocked(connection *server) bool {
 	return s.lastServer == connection && connection.lastOwner.Load() == s
 }
 
-func newRestoreError(cause *clientError) error {
-	return newFatalError(pgerrcode.AdminShutdown, "cannot restore this session's settings on another server connection: %s",
-		cause.message)
+func newRestoreError(cause *protocol.Error) error {
+	return protocol.NewFatalError(pgerrcode.AdminShutdown, "cannot restore this session's settings on another server connection: %s",
+		cause.Message)
 }
 
 // releasePooledServerLocked returns the connection together with the permit, unless it must be closed.
@@ -173,7 +174,7 @@ func (r *route) findLoginRefusal(ctx context.Context, key profileKey) error {
 	refusal, isRefusal := errors.AsType[*upstream.LoginError](err)
 	if isRefusal && (pgerrcode.IsInvalidAuthorizationSpecification(refusal.Code) ||
 		refusal.Code == pgerrcode.InsufficientPrivilege) {
-		return newFatalError(refusal.Code, "terminating connection because its login is no longer valid: %s",
+		return protocol.NewFatalError(refusal.Code, "terminating connection because its login is no longer valid: %s",
 			refusal.Message)
 	}
 	return nil

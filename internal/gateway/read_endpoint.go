@@ -11,6 +11,7 @@ import (
 
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/changelog"
+	"lagproof.dev/lagproof/internal/gateway/protocol"
 	"lagproof.dev/lagproof/internal/gateway/sqlscan"
 	"lagproof.dev/lagproof/internal/gateway/upstream"
 	"lagproof.dev/lagproof/internal/gateway/wire"
@@ -42,15 +43,15 @@ type readWatch struct {
 }
 
 // beginBatch precedes each batch after the first of an admission.
-func (w *readWatch) beginBatch(requests *requestQueue) {
-	w.hasUnansweredEnd = w.hasUnansweredEnd && !requests.isEmpty()
-	w.needsCheck = w.needsCheck || w.hasUnansweredEnd || !requests.isInTransaction
-	w.requirement.mayHaveChanged = w.requirement.mayHaveChanged || !requests.isInTransaction
+func (w *readWatch) beginBatch(requests *protocol.RequestQueue) {
+	w.hasUnansweredEnd = w.hasUnansweredEnd && !requests.IsEmpty()
+	w.needsCheck = w.needsCheck || w.hasUnansweredEnd || !requests.IsInTransaction
+	w.requirement.mayHaveChanged = w.requirement.mayHaveChanged || !requests.IsInTransaction
 }
 
 // checkReadLocked returns a refusal if the message may take a transaction's first snapshot, and the attached server does
 // not meet the session's requirement. err ends the session.
-func (s *session) checkReadLocked(messageType byte, summary *sqlscan.Summary) (refusal *clientError, err error) {
+func (s *session) checkReadLocked(messageType byte, summary *sqlscan.Summary) (refusal *protocol.Error, err error) {
 	watch := &s.reads
 	takesSnapshot := s.purpose.readsRows() && !summary.Has(sqlscan.OnlyControlsSession) &&
 		slices.Contains([]byte{wire.Query, wire.Parse, wire.Bind, wire.FunctionCall}, messageType)
@@ -68,7 +69,7 @@ func (s *session) checkReadLocked(messageType byte, summary *sqlscan.Summary) (r
 	}
 	if takesSnapshot && (watch.needsCheck || summary.Has(sqlscan.ContinuesAfterTransaction)) {
 		if err := s.waitUntilServerIsReadableLocked(); err != nil {
-			if refusal = findClientError(err); refusal == nil || refusal.isFatal || s.isTerminated {
+			if refusal = protocol.FindError(err); refusal == nil || refusal.IsFatal || s.isTerminated {
 				return nil, err
 			}
 			return refusal, nil
@@ -111,8 +112,8 @@ func (s *session) waitUntilServerIsReadableLocked() error {
 		progress, err := s.waitUntilReadable(attached.route)
 		if err == nil && !attached.IsDescribedBy(progress) {
 			return errServerLost
-		} else if err != nil && findClientError(err) == nil {
-			return newStatementError(pgerrcode.CannotConnectNow, "cannot read the position of the copy at site %s",
+		} else if err != nil && protocol.FindError(err) == nil {
+			return protocol.NewStatementError(pgerrcode.CannotConnectNow, "cannot read the position of the copy at site %s",
 				attached.route.site)
 		}
 		return err
@@ -124,14 +125,14 @@ func (s *session) getReadRequirementLocked() (readRequirement, error) {
 	if text := s.getRequirementSettingLocked(maxStalenessSetting); text != "" {
 		var err error
 		if requirement.maxStaleness, err = time.ParseDuration(text); err != nil {
-			return requirement, newFatalError(pgerrcode.InvalidParameterValue,
+			return requirement, protocol.NewFatalError(pgerrcode.InvalidParameterValue,
 				"%s is %q; expected a duration such as '2s'", maxStalenessSetting, text)
 		}
 	}
 	if text := s.getRequirementSettingLocked(minPositionSetting); text != "" {
 		position, err := strconv.ParseUint(text, 10, 63)
 		if err != nil {
-			return requirement, newFatalError(pgerrcode.InvalidParameterValue,
+			return requirement, protocol.NewFatalError(pgerrcode.InvalidParameterValue,
 				"%s is %q; expected a non-negative integer", minPositionSetting, text)
 		}
 		requirement.minPosition = change.Position(position)
@@ -174,7 +175,7 @@ func (s *session) waitUntilReadable(current *route) (_ *upstream.Progress, err e
 			s.endpoint.shard.requestHeartbeat()
 		}
 		if time.Since(startTime) > s.service.settings.ReadTimeout {
-			return nil, newStatementError(pgerrcode.CannotConnectNow, "the copy at site %s %s", current.site, shortfall)
+			return nil, protocol.NewStatementError(pgerrcode.CannotConnectNow, "the copy at site %s %s", current.site, shortfall)
 		}
 		if err := s.sleepInterruptibly(progressPollInterval); err != nil {
 			return nil, err
@@ -188,7 +189,7 @@ func (s *shard) checkConsistency(progress *upstream.Progress) error {
 	site, condition := s.service.env.Node.Site, string(progress.State)
 	if state.Phase == topology.PhaseStopped && state.PrimarySite != site {
 		// Writes have no position any more, so no requirement could exclude this copy.
-		return newStatementError(pgerrcode.CannotConnectNow, "the migration has ended, so the copy at site %s serves no reads", site)
+		return protocol.NewStatementError(pgerrcode.CannotConnectNow, "the migration has ended, so the copy at site %s serves no reads", site)
 	}
 	if progress.State == control.StateStreaming || progress.State == control.StatePrimary {
 		return nil
@@ -199,7 +200,7 @@ func (s *shard) checkConsistency(progress *upstream.Progress) error {
 		}
 		condition = "not started"
 	}
-	return newStatementError(pgerrcode.CannotConnectNow,
+	return protocol.NewStatementError(pgerrcode.CannotConnectNow,
 		"the copy at site %s is not consistent (%s) and serves no reads", site, condition)
 }
 
@@ -279,10 +280,10 @@ func (s *session) confirmReadLocked() error {
 	switch {
 	case err != nil:
 		s.service.env.Logger.Warn("cannot confirm that a read was consistent", "error", err)
-		return newFatalError(pgerrcode.CannotConnectNow,
+		return protocol.NewFatalError(pgerrcode.CannotConnectNow,
 			"cannot confirm that the copy at site %s is still consistent", source.route.site)
 	case count != s.admittedResyncCount:
-		return newFatalError(pgerrcode.CannotConnectNow,
+		return protocol.NewFatalError(pgerrcode.CannotConnectNow,
 			"the copy at site %s began a resync or deviated from the log during this transaction", source.route.site)
 	default:
 		return nil

@@ -3,8 +3,8 @@ package gateway
 import (
 	"github.com/jackc/pgerrcode"
 
+	"lagproof.dev/lagproof/internal/gateway/protocol"
 	"lagproof.dev/lagproof/internal/gateway/sqlscan"
-	"lagproof.dev/lagproof/internal/gateway/wire"
 )
 
 const (
@@ -19,9 +19,9 @@ var requirementFlags = map[string]sqlscan.Flags{
 }
 
 var (
-	errReadInAssignment = newStatementError(pgerrcode.ActiveSQLTransaction,
+	errReadInAssignment = protocol.NewStatementError(pgerrcode.ActiveSQLTransaction,
 		"%s must be set by a query string of its own", minPositionSetting)
-	errSnapshotPrecedesPosition = newStatementError(pgerrcode.ActiveSQLTransaction,
+	errSnapshotPrecedesPosition = protocol.NewStatementError(pgerrcode.ActiveSQLTransaction,
 		"above READ COMMITTED, %s must be set with SET before the transaction's first query", minPositionSetting)
 )
 
@@ -71,10 +71,10 @@ func (w *requirementWatch) listQueries() map[string]string {
 
 // refreshRequirementLocked precedes a Query, Parse or Bind message that reads rows. It asks the server for the settings
 // that the admission may have assigned. err ends the session.
-func (s *session) refreshRequirementLocked(messageType byte, summary *sqlscan.Summary) (refusal *clientError, err error) {
+func (s *session) refreshRequirementLocked(messageType byte, summary *sqlscan.Summary) (refusal *protocol.Error, err error) {
 	watch := &s.reads.requirement
 	queries := watch.listQueries()
-	if len(queries) == 0 || s.requests.isCopying {
+	if len(queries) == 0 || s.machine.Requests.IsCopying {
 		return nil, nil
 	}
 	previous, err := s.getReadRequirementLocked()
@@ -83,11 +83,11 @@ func (s *session) refreshRequirementLocked(messageType byte, summary *sqlscan.Su
 	}
 	values := map[string]string{}
 	for name, sql := range queries {
-		s.injectQueryLocked(messageType, sql, &reply{handleRow: func(row []string) { values[name] = row[0] }})
+		s.machine.InjectQuery(messageType, sql, &protocol.Reply{HandleRow: func(row []string) { values[name] = row[0] }})
 	}
-	s.serverOutput = wire.AppendHeader(s.serverOutput, wire.Flush, 0)
+	s.machine.InjectFlush()
 	// A failed transaction returns no value.
-	if err := s.waitUntilLocked(func() bool { return s.requests.isEmpty() || s.requests.isCopying }); err != nil || len(values) == 0 {
+	if err := s.waitUntilLocked(func() bool { return s.machine.Requests.IsEmpty() || s.machine.Requests.IsCopying }); err != nil || len(values) == 0 {
 		return nil, err
 	}
 	watch.values, watch.mayHaveChanged = values, false

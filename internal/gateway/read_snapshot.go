@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"lagproof.dev/lagproof/internal/gateway/protocol"
 	"lagproof.dev/lagproof/internal/gateway/sqlscan"
 	"lagproof.dev/lagproof/internal/gateway/wire"
 )
@@ -30,9 +31,9 @@ func (w *readWatch) trackSnapshotEnd(frame *wire.Frame, summary *sqlscan.Summary
 }
 
 // trackCommand handles the CommandComplete message of sent.
-func (w *readWatch) trackCommand(tag []byte, sent *request) {
-	if sent.messageType == wire.Execute && (sent.endsSnapshot || string(tag) == "DISCARD ALL\x00") {
-		w.recordSnapshotEnd(sent.queryCount)
+func (w *readWatch) trackCommand(tag []byte, sent *protocol.Request) {
+	if sent.MessageType == wire.Execute && (sent.EndsSnapshot || string(tag) == "DISCARD ALL\x00") {
+		w.recordSnapshotEnd(sent.QueryCount)
 	}
 }
 
@@ -44,9 +45,9 @@ func (w *readWatch) recordSnapshotEnd(queryCount uint64) {
 // waitForSnapshotStatusLocked waits for the status of the earlier batches if the requirement may have changed since the
 // latest snapshot.
 func (s *session) waitForSnapshotStatusLocked() error {
-	if watch := &s.reads.requirement; !watch.hasSnapshot || s.requests.isEmpty() || len(watch.listQueries()) == 0 {
+	if watch := &s.reads.requirement; !watch.hasSnapshot || s.machine.Requests.IsEmpty() || len(watch.listQueries()) == 0 {
 		return nil
 	}
-	s.serverOutput = wire.AppendHeader(s.serverOutput, wire.Flush, 0)
-	return s.waitUntilLocked(func() bool { return s.requests.isEmpty() || s.requests.isCopying })
+	s.machine.InjectFlush()
+	return s.waitUntilLocked(func() bool { return s.machine.Requests.IsEmpty() || s.machine.Requests.IsCopying })
 }

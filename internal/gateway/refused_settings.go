@@ -7,6 +7,8 @@ import (
 	"unique"
 
 	"golang.org/x/sync/errgroup"
+
+	"lagproof.dev/lagproof/internal/gateway/protocol"
 )
 
 // trialLogin selects the connection on which a session's settings are tried.
@@ -50,15 +52,15 @@ func (e *endpoint) findRefusedSettings(ctx context.Context, site string) map[*se
 			var batches [][]byte
 			var clients [][]*session
 			for sql, owners := range group {
-				batches, clients = append(batches, formatQuery(sql)), append(clients, owners)
+				batches, clients = append(batches, protocol.FormatQuery(sql)), append(clients, owners)
 			}
 			replies, err := opened.exchange(ctx, batches...)
 			mutex.Lock()
 			defer mutex.Unlock()
 			for index, received := range replies {
 				for _, client := range clients[index] {
-					if received.err != nil {
-						moveBlockers[client] = describeRefusedSetting(site, received.err)
+					if received.Err != nil {
+						moveBlockers[client] = describeRefusedSetting(site, received.Err)
 					}
 				}
 			}
@@ -69,8 +71,8 @@ func (e *endpoint) findRefusedSettings(ctx context.Context, site string) map[*se
 	return moveBlockers
 }
 
-func describeRefusedSetting(site string, failure *clientError) string {
-	return "a setting that site " + site + " refuses (" + failure.message + ")"
+func describeRefusedSetting(site string, failure *protocol.Error) string {
+	return "a setting that site " + site + " refuses (" + failure.Message + ")"
 }
 
 // readSettings returns the zero value if the session has assigned nothing or stays busy.

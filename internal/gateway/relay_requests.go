@@ -23,15 +23,6 @@ const (
 // largeObjectWriterIDs holds the object IDs of the functions of sqlscan.WritesLargeObject, by which drivers call them.
 var largeObjectWriterIDs = []uint32{715, 764, 767, 955, 957, 964, 1004, 3172, 3457, 3460}
 
-// clientMessage is what the gateway needs to know about a request.
-type clientMessage struct {
-	// namesStatement is set if the message refers to the prepared statement name. afterName is the rest of its body.
-	namesStatement  bool
-	name, afterName []byte
-	// summary describes the SQL that a Query, Parse or Bind message refers to.
-	summary sqlscan.Summary
-}
-
 // HandleInput implements socket.Handler. It forwards every buffered frame with one write.
 func (s *session) HandleInput() error {
 	backlog := &s.socket
@@ -81,17 +72,14 @@ func (s *session) handleClientFramesLocked() error {
 
 // mayTruncateSettingNamesLocked reports whether frame begins a streamed Bind message whose parameters name settings.
 func (s *session) mayTruncateSettingNamesLocked(frame *wire.Frame) bool {
-	var message clientMessage
+	var message protocol.ClientMessage
 	return frame.Type == wire.Bind && !frame.IsContinuation && frame.RemainingSize > 0 &&
-		s.decodeMessageLocked(frame, &message) == nil && message.summary.DependsOnParameters()
+		s.decodeMessageLocked(frame, &message) == nil && message.Summary.DependsOnParameters()
 }
 
 func (s *session) handleClientFrameLocked(frame *wire.Frame) error {
 	if frame.IsContinuation {
-		if s.isForwardingMessage {
-			s.serverOutput = append(s.serverOutput, frame.Bytes...)
-			s.isForwardingMessage = frame.RemainingSize > 0
-		}
+		s.machine.ForwardContinuation(frame)
 		return nil
 	}
 	switch frame.Type {
@@ -100,71 +88,74 @@ func (s *session) handleClientFrameLocked(frame *wire.Frame) error {
 	case wire.CopyData, wire.CopyDone, wire.CopyFail, wire.Flush:
 		// An idle server ignores these.
 		if s.permit != nil && !s.isClaimed {
-			s.forwardFrameLocked(frame, request{})
+			s.machine.ForwardFrame(frame, protocol.Request{})
 		}
 		return nil
 	case wire.Query, wire.Parse, wire.Bind, wire.Describe, wire.Execute, wire.Close, wire.Sync, wire.FunctionCall:
 		return s.handleRequestLocked(frame)
 	default:
-		return newMalformedError(frame.Type)
+		return protocol.NewMalformedError(frame.Type)
 	}
 }
 
 func (s *session) handleRequestLocked(frame *wire.Frame) error {
-	var message clientMessage
+	var message protocol.ClientMessage
 	if err := s.decodeMessageLocked(frame, &message); err != nil {
 		return err
 	}
-	if s.rejection.err != nil {
+	if s.machine.IsRejecting() {
 		return s.skipMessageLocked(frame.Type, &message, frame.Type == wire.Sync)
 	}
 	// A cancel request in flight must not reach a later statement.
 	if err := s.waitUntilLocked(func() bool { return s.cancels.count == 0 }); err != nil {
 		return err
 	}
-	beginsBatch := s.requests.isBetweenBatches()
+	beginsBatch := s.machine.Requests.IsBetweenBatches()
 	if beginsBatch {
-		if err := s.beginBatchLocked(frame.Type, &message.summary); err != nil {
+		if err := s.beginBatchLocked(frame.Type, &message.Summary); err != nil {
 			return s.handleBeginFailureLocked(frame.Type, &message, err)
 		}
 	}
 	s.isHandlingRequest = true
 	defer func() { s.isHandlingRequest = false }()
-	s.requests.isBatchOpen = s.requests.isBatchOpen || !s.requests.isCopying
+	s.machine.Requests.IsBatchOpen = s.machine.Requests.IsBatchOpen || !s.machine.Requests.IsCopying
 	if err := s.assignDiscardedNameLocked(frame.Type); err != nil {
 		return err
 	}
-	refusal, err := s.checkRequestLocked(frame.Type, &message.summary)
+	refusal, err := s.checkRequestLocked(frame.Type, &message.Summary)
 	if err != nil {
 		return err
 	} else if refusal != nil {
-		return s.refuseRequestLocked(frame.Type, &message.summary, refusal)
+		return s.refuseRequestLocked(frame.Type, &message.Summary, refusal)
 	}
-	if !message.summary.IsEmpty() && frame.Type != wire.Parse {
-		if len(message.summary.Preparations) > 0 {
-			s.readPreparationSettingsLocked(frame.Type, &message.summary, beginsBatch)
+	if !message.Summary.IsEmpty() && frame.Type != wire.Parse {
+		if len(message.Summary.Preparations) > 0 {
+			s.machine.ReadPreparationSettings(frame.Type, &message.Summary, beginsBatch)
 		}
-		if err := s.applySummaryLocked(&message.summary); err != nil {
+		if err := s.applySummaryLocked(&message.Summary); err != nil {
 			return err
 		}
 	}
-	if message.summary.Has(sqlscan.ReadsTableCatalog) && frame.Type != wire.Bind {
+	if message.Summary.Has(sqlscan.ReadsTableCatalog) && frame.Type != wire.Bind {
 		if err := s.tables.recordLookup(frame.Body(), s.server.route.copy); err != nil {
 			return err
 		}
 	}
 	if frame.Type == wire.Execute && s.types.isTranslating {
 		portal, _, _ := wire.CutString(frame.Body())
-		s.injectLocked(request{messageType: wire.Describe}, &pgproto3.Describe{
+		s.machine.Inject(protocol.Request{MessageType: wire.Describe}, &pgproto3.Describe{
 			ObjectType: wire.TargetPortal, Name: string(portal),
 		})
 	}
-	endsTransaction, needsBarrier := s.planProofLocked(frame.Type, &message.summary, beginsBatch)
+	var endsTransaction, needsBarrier bool
+	if s.endpoint.kind == primaryEndpoint {
+		endsTransaction, needsBarrier = s.machine.PlanProof(frame.Type, &message.Summary, beginsBatch, s.reader.Buffered(), s)
+	}
 	if err := s.forwardRequestLocked(frame, &message); err != nil {
 		return err
 	}
 	if needsBarrier {
-		s.injectProofLocked(protocol.Barrier, &s.trailerError)
+		s.machine.InjectBarrier()
 	}
 	if endsTransaction {
 		s.pipelineStateCheckLocked()
@@ -172,15 +163,15 @@ func (s *session) handleRequestLocked(frame *wire.Frame) error {
 	return nil
 }
 
-func (s *session) decodeMessageLocked(frame *wire.Frame, message *clientMessage) error {
+func (s *session) decodeMessageLocked(frame *wire.Frame, message *protocol.ClientMessage) error {
 	body := frame.Body()
 	switch frame.Type {
 	case wire.Query:
-		message.summary = s.summarizeSQLLocked(body)
+		message.Summary = s.summarizeSQLLocked(body)
 		return nil
 	case wire.FunctionCall:
 		if len(body) >= typeIDSize && slices.Contains(largeObjectWriterIDs, binary.BigEndian.Uint32(body)) {
-			message.summary.Flags = sqlscan.WritesLargeObject
+			message.Summary.Flags = sqlscan.WritesLargeObject
 		}
 		return nil
 	case wire.Parse:
@@ -194,16 +185,16 @@ func (s *session) decodeMessageLocked(frame *wire.Frame, message *clientMessage)
 	default:
 		return nil
 	}
-	message.name, message.afterName, message.namesStatement = wire.CutString(body)
-	if !message.namesStatement {
-		return newMalformedError(frame.Type)
+	message.Name, message.AfterName, message.NamesStatement = wire.CutString(body)
+	if !message.NamesStatement {
+		return protocol.NewMalformedError(frame.Type)
 	}
 	if frame.Type == wire.Parse {
-		message.summary = s.summarizeSQLLocked(message.afterName)
-	} else if known := s.statements.summaries[string(message.name)]; frame.Type == wire.Bind && known != nil {
-		message.summary = *known
+		message.Summary = s.summarizeSQLLocked(message.AfterName)
+	} else if known := s.machine.Statements.Summaries[string(message.Name)]; frame.Type == wire.Bind && known != nil {
+		message.Summary = *known
 		if known.DependsOnParameters() {
-			resolveSettingNames(&message.summary, message.afterName)
+			resolveSettingNames(&message.Summary, message.AfterName)
 		}
 	}
 	return nil
@@ -248,24 +239,23 @@ func (s *session) beginBatchLocked(firstType byte, summary *sqlscan.Summary) err
 	mustDrain := firstType != wire.Sync && s.mustInterruptPipelineLocked()
 	if err := s.waitUntilLocked(func() bool {
 		// The outcome of earlier batches determines which statements the connection lacks. COPY awaits this client.
-		return s.requests.isCopying || (!mustDrain || s.requests.isEmpty() && !s.isConfirming) && s.cancels.count == 0 &&
-			(!s.isClaimed || s.permit == nil) && (s.requests.changeCount == 0 || !s.isPooled && s.statements.deferredCount == 0)
+		return s.machine.Requests.IsCopying || (!mustDrain || s.machine.Requests.IsEmpty() && !s.isConfirming) && s.cancels.count == 0 &&
+			(!s.isClaimed || s.permit == nil) && (s.machine.Requests.ChangeCount == 0 || !s.isPooled && s.machine.Statements.DeferredCount == 0)
 	}); err != nil {
 		return err
 	}
-	clear(s.statements.inBatch)
-	s.statements.batch = batchProgress{followsOtherBatch: !s.requests.isEmpty()}
+	s.machine.BeginBatch()
 	if s.permit != nil {
 		s.batchStartTime = time.Now()
-		s.reads.beginBatch(&s.requests)
+		s.reads.beginBatch(&s.machine.Requests)
 		if s.isPooled {
 			s.requireStateCheckLocked()
 		}
 		return nil
 	}
-	err := s.beginTransactionLocked(findPurpose(firstType, summary, s.reader.Buffered(), s.mustFailTransaction))
+	err := s.beginTransactionLocked(findPurpose(firstType, summary, s.reader.Buffered(), s.machine.MustFailTransaction))
 	if err == nil {
-		s.applyRejectionsLocked()
+		s.machine.ApplyRejections()
 	}
 	return err
 }
@@ -273,13 +263,13 @@ func (s *session) beginBatchLocked(firstType byte, summary *sqlscan.Summary) err
 // mustInterruptPipelineLocked reports whether the next batch must wait for the outstanding ones. A client
 // that always has a batch in flight would otherwise never release its permit.
 func (s *session) mustInterruptPipelineLocked() bool {
-	if s.requests.isEmpty() && !s.isConfirming {
+	if s.machine.Requests.IsEmpty() && !s.isConfirming {
 		return false
 	}
 	statistics, isRead := s.permit.GetStatistics(), s.endpoint.kind == readEndpoint
 	return statistics.IsPaused || s.purpose != purposeTransaction || s.cancels.isPending || s.claimCount > 0 ||
 		s.pendingCause != nil || s.batchCount%maxPipelinedBatches == 0 && statistics.WaitingCount > 0 ||
-		isRead && s.observations.hasChangedSettings || s.hasWritePosition || s.nameReset.isDiscarded
+		isRead && s.observations.hasChangedSettings || s.hasWritePosition || s.machine.NameReset.IsDiscarded
 }
 
 // applySummaryLocked precedes a Query or Bind message.
@@ -288,6 +278,7 @@ func (s *session) applySummaryLocked(summary *sqlscan.Summary) error {
 		s.observations.hiddenState, s.observations.mayBeUnmovable = state, true
 	}
 	s.observations.addSummary(summary)
+	s.machine.Epoch.AddSummary(summary)
 	s.observations.addLocalNames(summary.LocalNames, s.server.Parameters["server_encoding"])
 	if summary.Has(sqlscan.ReadsTypeIDs) {
 		if err := s.types.recordCatalogRead(); err != nil {
@@ -295,64 +286,19 @@ func (s *session) applySummaryLocked(summary *sqlscan.Summary) error {
 		}
 	}
 	if summary.Has(sqlscan.Deallocates) {
-		s.prepareDeallocationLocked(summary.DeallocatedNames)
+		s.machine.PrepareDeallocation(summary.DeallocatedNames)
 	}
 	return nil
 }
 
-func (s *session) forwardFrameLocked(frame *wire.Frame, sent request) {
-	sent.messageType = frame.Type
-	s.requests.addRequest(sent)
-	s.serverOutput = append(s.serverOutput, frame.Bytes...)
-	s.isForwardingMessage = frame.RemainingSize > 0
-}
-
-// injectLocked sends a message of the gateway, whose success the client does not see.
-func (s *session) injectLocked(sent request, message pgproto3.Message) {
-	sent.isInjected = true
-	s.requests.addRequest(sent)
-	s.serverOutput = wire.AppendMessages(s.serverOutput, message)
-}
-
-// injectStatementLocked executes sql in the open batch, as the statement and the portal name. Each of its requests is a
-// copy of sent.
-func (s *session) injectStatementLocked(name, sql string, sent request) {
-	sent.messageType = wire.Parse
-	s.injectLocked(sent, &pgproto3.Parse{Name: name, Query: sql})
-	sent.messageType = wire.Bind
-	s.injectLocked(sent, &pgproto3.Bind{DestinationPortal: name, PreparedStatement: name})
-	sent.messageType = wire.Execute
-	s.injectLocked(sent, &pgproto3.Execute{Portal: name})
-}
-
-// injectNamedStatementLocked executes sql in the open batch, and keeps the unnamed statement and portal.
-func (s *session) injectNamedStatementLocked(sql string) { s.injectNamedQueryLocked(sql, nil) }
-
-// injectNamedQueryLocked is injectNamedStatementLocked with a receiver of the rows.
-func (s *session) injectNamedQueryLocked(sql string, result *reply) {
-	s.injectLocked(request{messageType: wire.Close}, newClose(internalName))
-	s.injectStatementLocked(internalName, sql, request{result: result})
-	s.injectLocked(request{messageType: wire.Close}, &pgproto3.Close{ObjectType: wire.TargetPortal, Name: internalName})
-	s.injectLocked(request{messageType: wire.Close}, newClose(internalName))
-}
-
-// injectQueryLocked executes sql ahead of the client's Query or Bind message.
-func (s *session) injectQueryLocked(messageType byte, sql string, result *reply) {
-	if messageType == wire.Query {
-		s.injectLocked(request{messageType: wire.Query, result: result}, &pgproto3.Query{String: sql})
-	} else {
-		s.injectNamedQueryLocked(sql, result)
-	}
-}
-
 // flushToServerLocked writes the pending output. The server's goroutine reports a failed connection.
 func (s *session) flushToServerLocked() {
-	if len(s.serverOutput) > 0 {
+	if len(s.machine.Output) > 0 {
 		if s.server.isResetting() {
-			s.server.outputSinceReset = append(s.server.outputSinceReset, s.serverOutput...)
+			s.server.outputSinceReset = append(s.server.outputSinceReset, s.machine.Output...)
 		}
-		_, _ = s.server.Write(s.serverOutput)
-		s.serverOutput = resetBuffer(s.serverOutput)
+		_, _ = s.server.Write(s.machine.Output)
+		s.machine.Output = resetBuffer(s.machine.Output)
 	}
 }
 

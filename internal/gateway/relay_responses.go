@@ -41,11 +41,11 @@ func (s *session) forwardResponsesLocked(source *server) {
 	// Held responses end with a complete message.
 	s.isResponseIncomplete = wasResponseIncomplete && len(source.clientOutput) == 0
 	output, err := s.collectResponsesLocked(source.clientOutput)
-	s.proofs.heldSince = time.Time{}
-	if oldest := s.requests.getOldest(); err == nil && oldest.isTrailer && len(output) > 0 && len(output) < maxRetainedOutputSize {
+	s.heldSince = time.Time{}
+	if oldest := s.machine.Requests.GetOldest(); err == nil && oldest.IsTrailer && len(output) > 0 && len(output) < maxRetainedOutputSize {
 		source.clientOutput, s.isResponseIncomplete = output, wasResponseIncomplete
-		if oldest.proof == protocol.Barrier {
-			s.proofs.heldSince = time.Now()
+		if oldest.Proof == protocol.Barrier {
+			s.heldSince = time.Now()
 		}
 		s.changed.Broadcast()
 		return
@@ -71,8 +71,8 @@ func (s *session) confirmResponsesLocked(output []byte) error {
 	if s.endpoint.kind == readEndpoint && s.server.Parameters[sqlscan.DefaultReadOnlySetting] == "off" {
 		return errReadOnlyDisabled
 	}
-	requirement := s.commits.TakeRequirement()
-	if len(output) == 0 && !s.commits.IsCancelled || s.permit == nil || !s.purpose.readsRows() {
+	requirement := s.machine.Commits.TakeRequirement()
+	if len(output) == 0 && !s.machine.Commits.IsCancelled || s.permit == nil || !s.purpose.readsRows() {
 		return nil
 	}
 	if s.endpoint.kind == readEndpoint {
@@ -116,14 +116,14 @@ func (s *session) collectResponsesLocked(output []byte) ([]byte, error) {
 			if !s.trackRowLocked(&frame) {
 				continue
 			}
-			s.commits.TrackRow()
+			s.machine.Commits.TrackRow()
 		case wire.CopyData:
 			if isComplete, err := s.types.checkCopyRow(&frame); err != nil {
 				return output, err
 			} else if !isComplete {
 				continue
 			}
-			s.commits.TrackRow()
+			s.machine.Commits.TrackRow()
 		case wire.NotificationResponse:
 			// A function of the previous client may have run LISTEN.
 			if s.isPooled {
@@ -155,11 +155,11 @@ func (s *session) collectResponsesLocked(output []byte) ([]byte, error) {
 
 // trackRowLocked handles a frame of a DataRow, and may replace frame.Bytes.
 func (s *session) trackRowLocked(frame *wire.Frame) (isForClient bool) {
-	oldest := s.requests.getOldest()
-	if oldest.result != nil && !frame.IsContinuation && frame.RemainingSize == 0 {
-		oldest.result.addRow(frame.Body())
+	oldest := s.machine.Requests.GetOldest()
+	if oldest.Result != nil && !frame.IsContinuation && frame.RemainingSize == 0 {
+		oldest.Result.AddRow(frame.Body())
 	}
-	return !oldest.isInjected && s.types.translateRow(frame)
+	return !oldest.IsInjected && s.types.translateRow(frame)
 }
 
 func (s *session) recordParameterLocked(body []byte) {
@@ -182,67 +182,50 @@ func (s *session) appendReportLocked(output []byte) []byte {
 
 // trackResponseLocked may replace frame.Bytes. An error ends the session.
 func (s *session) trackResponseLocked(frame *wire.Frame) (isForClient bool, err error) {
-	oldest, body := s.requests.getOldest(), frame.Body()
-	if frame.Type == wire.CommandComplete && oldest.insertedAssignments.consumeTag(body) {
-		return false, nil
-	}
-	if s.trackCommitLocked(frame, &oldest); !oldest.isInjected {
-		s.observations.ownEpoch.trackResponse(frame.Type, body, oldest.epochChange)
-	}
+	oldest, body := s.machine.Requests.GetOldest(), frame.Body()
 	switch frame.Type {
-	case wire.NoticeResponse:
-		isForClient = s.commits.TrackNotice(body) && !oldest.isReset && oldest.proof == protocol.NoProof
-		if s.commits.IsCancelled {
-			return false, errCommitUnconfirmed
-		}
-		return isForClient, nil
 	case wire.ErrorResponse:
-		switch {
-		case bytes.Contains(body, fatalSeverityField):
+		if bytes.Contains(body, fatalSeverityField) {
 			return true, io.EOF
-		case oldest.isReset:
-			return false, newRestoreError(decodeError(body))
-		case oldest.receivedError != nil:
-			*oldest.receivedError = *decodeError(body)
-		case oldest.failure != nil:
-			frame.Bytes = wire.AppendMessages(nil, oldest.failure)
+		} else if oldest.IsReset {
+			return false, newRestoreError(protocol.DecodeError(body))
 		}
 		s.cancels.mustRepeat = false
-		s.server.mustClose = s.server.mustClose || s.requests.hasIgnoredSync
+		s.server.mustClose = s.server.mustClose || s.machine.Requests.HasIgnoredSync
 	case wire.FunctionCallResponse:
-		if oldest.isTrailer {
+		if oldest.IsTrailer {
 			s.trackStateCheckLocked(body)
 		}
 	case wire.CopyOutResponse:
 		s.types.isCopyBinary = bytes.HasPrefix(body, []byte{pgproto3.BinaryFormat})
 	case wire.CommandComplete:
-		if !oldest.isInjected {
-			s.statements.trackCommand(body, &oldest)
-		}
 		s.reads.trackCommand(body, &oldest)
 	case wire.ReadyForQuery:
-		s.statements.recordSettings(s.server)
+		s.machine.Statements.RecordSettings(s.server.Parameters)
 		if len(body) == 1 && body[0] == wire.StatusIdle {
 			// A pipeline keeps its permit from one transaction to the next.
 			s.transactionStartTime = time.Now()
-			s.reads.recordSnapshotEnd(oldest.queryCount)
-		} else if oldest.endsSnapshot && len(body) == 1 && body[0] != wire.StatusFailed {
-			s.reads.recordSnapshotEnd(oldest.queryCount)
+			s.reads.recordSnapshotEnd(oldest.QueryCount)
+		} else if oldest.EndsSnapshot && len(body) == 1 && body[0] != wire.StatusFailed {
+			s.reads.recordSnapshotEnd(oldest.QueryCount)
 		}
 	case wire.RowDescription, wire.NoData, wire.ParameterDescription:
 		if err := s.trackDescriptionLocked(frame, &oldest); err != nil {
 			return false, err
 		}
 	}
-	return s.requests.handleResponse(frame.Type, body), nil
+	if isForClient = s.machine.HandleResponse(frame, body); s.machine.Commits.IsCancelled {
+		return false, errCommitUnconfirmed
+	}
+	return isForClient, nil
 }
 
 // trackDescriptionLocked handles a RowDescription, NoData or ParameterDescription message. It may replace frame.Bytes.
-func (s *session) trackDescriptionLocked(frame *wire.Frame, oldest *request) error {
-	if frame.Type == wire.ParameterDescription && oldest.parameterTypes != nil {
-		*oldest.parameterTypes = decodeParameterTypes(frame.Body())
+func (s *session) trackDescriptionLocked(frame *wire.Frame, oldest *protocol.Request) error {
+	if frame.Type == wire.ParameterDescription && oldest.ParameterTypes != nil {
+		*oldest.ParameterTypes = decodeParameterTypes(frame.Body())
 	}
-	if frame.Type == wire.RowDescription && !oldest.isInjected {
+	if frame.Type == wire.RowDescription && !oldest.IsInjected {
 		var description pgproto3.RowDescription
 		if err := description.Decode(frame.Body()); err != nil {
 			return err
@@ -252,5 +235,5 @@ func (s *session) trackDescriptionLocked(frame *wire.Frame, oldest *request) err
 			return err
 		}
 	}
-	return s.types.translateDescription(frame, oldest.isInjected)
+	return s.types.translateDescription(frame, oldest.IsInjected)
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"lagproof.dev/lagproof/internal/gateway/protocol"
 	"lagproof.dev/lagproof/internal/gateway/sqlscan"
 	"lagproof.dev/lagproof/internal/gateway/wire"
 	"lagproof.dev/lagproof/internal/pg/postgres"
@@ -64,7 +65,7 @@ func (n *successor) replayStatements(
 	var closes []pgproto3.Message
 	for name, previous := range n.state.statements {
 		if current, exists := statements[name]; !exists || !previous.isSame(current) {
-			closes = append(closes, newClose(name))
+			closes = append(closes, protocol.NewClose(name))
 			delete(n.placeholderNames, name)
 		}
 	}
@@ -78,7 +79,7 @@ func (n *successor) replayStatements(
 		if err != nil {
 			return err
 		}
-		names, batches = append(names, name), append(batches, formatWithSetup(prepared.setup, append(messages, newDescribe(name))...)...)
+		names, batches = append(names, name), append(batches, formatWithSetup(prepared.setup, append(messages, protocol.NewDescribe(name))...)...)
 	}
 	if len(closes)+len(names) == 0 {
 		n.isComplete = true
@@ -91,14 +92,14 @@ func (n *successor) replayStatements(
 	n.state.statements, batches = statements, nil
 	isComplete := true
 	for index, name := range names {
-		prepared, failure := statements[name], replies[1+2*index].err
+		prepared, failure := statements[name], replies[1+2*index].Err
 		if !prepared.isFromSQL && (failure != nil || prepared.failure != nil) {
 			n.placeholderNames[name] = true
 		}
 		if failure != nil {
 			batches = append(batches, formatBatch(prepared.newPlaceholder(name, failure)))
 		}
-		if failure != nil || prepared.failure == nil && !hasSameColumns(ctx, prepared.columns, replies[1+2*index].columns, source, n.server.route) {
+		if failure != nil || prepared.failure == nil && !hasSameColumns(ctx, prepared.columns, replies[1+2*index].Columns, source, n.server.route) {
 			// The target may not have applied the statement's DDL yet, so the next replay tries again.
 			statements[name], isComplete = preparedStatement{}, false
 		}
@@ -132,7 +133,7 @@ func (p preparedStatement) listCreationMessages(ctx context.Context, name string
 		if sql := sqlscan.FindPrepare([]byte(p.sql), name); sql != nil {
 			return listExecutionMessages(sqlscan.DeclareParameterTypes(sql, p.typeNames)), nil
 		}
-		return []pgproto3.Message{p.newPlaceholder(name, newStatementError(pgerrcode.InvalidSQLStatementName,
+		return []pgproto3.Message{p.newPlaceholder(name, protocol.NewStatementError(pgerrcode.InvalidSQLStatementName,
 			"its text is unknown"))}, nil
 	}
 	typeIDs, err := translateTypeIDs(ctx, p.typeIDs, source, target)
@@ -142,19 +143,19 @@ func (p preparedStatement) listCreationMessages(ctx context.Context, name string
 // newPlaceholder returns the message that creates a statement whose execution fails. As on a direct connection, the
 // session continues and the name stays in use. If a Parse message created the statement, its next use replaces the
 // placeholder.
-func (p preparedStatement) newPlaceholder(name string, cause *clientError) *pgproto3.Parse {
+func (p preparedStatement) newPlaceholder(name string, cause *protocol.Error) *pgproto3.Parse {
 	const textID = 25
 	code := pgerrcode.InvalidSQLStatementName
 	if p.isFromSQL {
-		code = cause.code
+		code = cause.Code
 	}
 	typeIDs := slices.Clone(p.typeIDs)
 	for index, id := range typeIDs {
-		if id >= firstUserObjectID {
+		if id >= protocol.FirstUserObjectID {
 			typeIDs[index] = textID
 		}
 	}
-	message := fmt.Sprintf("prepared statement %q was invalid when the primary changed: %s", name, cause.message)
+	message := fmt.Sprintf("prepared statement %q was invalid when the primary changed: %s", name, cause.Message)
 	body := fmt.Sprintf("BEGIN RAISE SQLSTATE '%s' USING MESSAGE = %s; END",
 		code, postgres.QuoteLiteral(strings.ToValidUTF8(message, "?")))
 	return &pgproto3.Parse{Name: name, Query: "DO " + postgres.QuoteLiteral(body), ParameterOIDs: typeIDs}

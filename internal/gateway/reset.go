@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"lagproof.dev/lagproof/internal/gateway/protocol"
 	"lagproof.dev/lagproof/internal/gateway/wire"
 	"lagproof.dev/lagproof/internal/pg/catalog"
 	"lagproof.dev/lagproof/internal/platform/host"
@@ -58,8 +59,8 @@ func appendExecution(output []byte, sql string, parameters ...[]byte) []byte {
 // readFingerprint sets the fingerprint of a new connection, unless it must not serve a second client. The fingerprint
 // is read first, so that it cannot cover a library that the list lacks.
 func (s *server) readFingerprint(ctx context.Context) error {
-	replies, err := s.exchange(ctx, formatQuery("SELECT "+fingerprintSQL),
-		formatQuery(catalog.LibrariesSQL+";"+uncountedWritesSQL))
+	replies, err := s.exchange(ctx, protocol.FormatQuery("SELECT "+fingerprintSQL),
+		protocol.FormatQuery(catalog.LibrariesSQL+";"+uncountedWritesSQL))
 	if err != nil {
 		return err
 	}
@@ -67,13 +68,13 @@ func (s *server) readFingerprint(ctx context.Context) error {
 	if failure := findFailure(replies); failure != nil {
 		causes = append(causes, failure.Error())
 	}
-	for _, row := range replies[1].rows {
+	for _, row := range replies[1].Rows {
 		if !catalog.IsStatelessLibrary(row[0], s.route.service.settings.StatelessLibraries) {
 			causes = append(causes, row[0])
 		}
 	}
 	if len(causes) == 0 {
-		s.fingerprint = []byte(replies[0].rows[0][0])
+		s.fingerprint = []byte(replies[0].Rows[0][0])
 	} else if !s.route.hasLoggedUnshared.Swap(true) {
 		s.route.service.env.Logger.Warn(
 			"gateway opens a new server connection at each change of client; see gateway.stateless_libraries",
@@ -131,21 +132,22 @@ func (s *session) resetServerLocked() {
 	if s.hasLastUseLocked(s.server) {
 		return
 	}
-	s.statements.generation++
-	s.serverOutput = s.appendResetLocked(s.serverOutput)
+	s.machine.Statements.Generation++
+	s.machine.InvalidateProofs()
+	s.machine.Output = s.appendResetLocked(s.machine.Output)
 	if s.settings.hasPrivilegedValue {
 		for _, sql := range s.settings.listResetStatements() {
-			s.injectStatementLocked("", sql, request{isReset: true})
+			s.machine.InjectStatement("", sql, protocol.Request{IsReset: true})
 		}
 	}
 	if s.settings.sql != "" {
-		s.injectStatementLocked("", s.settings.sql, request{isReset: true})
+		s.machine.InjectStatement("", s.settings.sql, protocol.Request{IsReset: true})
 	}
-	s.injectStatementLocked("", "COMMIT", request{isReset: true})
-	s.injectLocked(request{messageType: wire.Close, isReset: true, finish: func(outcome) {}}, newClose(""))
+	s.machine.InjectStatement("", "COMMIT", protocol.Request{IsReset: true})
+	s.machine.Inject(protocol.Request{MessageType: wire.Close, IsReset: true, Finish: func(protocol.Outcome) {}}, protocol.NewClose(""))
 }
 
-// appendResetLocked appends the part of the reset that another client can make fail. It is not in s.requests.
+// appendResetLocked appends the part of the reset that another client can make fail. It is not in s.machine.requests.
 func (s *session) appendResetLocked(output []byte) []byte {
 	attached, commandCount := s.server, int32(1)
 	if attached.isReused = attached.lastOwner.Load() != nil; !attached.isReused {
@@ -164,7 +166,6 @@ func (s *session) appendResetLocked(output []byte) []byte {
 		}
 		commandCount, attached.isShared = commandCount+1, true
 	}
-	attached.proofs.invalidate()
 	attached.resetCommandCount.Store(commandCount)
 	attached.resetSize, attached.outputSinceReset = len(output), resetBuffer(attached.outputSinceReset)
 	attached.lastOwner.Store(s)
@@ -185,7 +186,7 @@ func (s *session) resendBatchLocked() error {
 		opened, err = s.openReplacement(failed.route)
 		return err
 	}); err != nil {
-		return newFatalError(pgerrcode.CannotConnectNow,
+		return protocol.NewFatalError(pgerrcode.CannotConnectNow,
 			"cannot replace this session's server connection; the statement was not executed: %v", err)
 	}
 	s.server = opened
@@ -194,8 +195,8 @@ func (s *session) resendBatchLocked() error {
 		opened.Close()
 		return errServerLost
 	}
-	skipped := slices.Concat(failed.outputSinceReset, s.serverOutput)[failed.resetSize:]
-	s.serverOutput = append(s.appendResetLocked(nil), skipped...)
+	skipped := slices.Concat(failed.outputSinceReset, s.machine.Output)[failed.resetSize:]
+	s.machine.Output = append(s.appendResetLocked(nil), skipped...)
 	s.flushToServerLocked()
 	return nil
 }
@@ -206,9 +207,18 @@ func (s *session) openReplacement(current *route) (*server, error) {
 	defer cancel()
 	for {
 		opened, err := current.openServer(ctx, s.profile, &s.origin, nil)
-		if err == nil || findClientError(err) != nil || current.isClosed.Load() ||
+		if err == nil || protocol.FindError(err) != nil || current.isClosed.Load() ||
 			host.Sleep(ctx, reconnectInterval) != nil {
 			return opened, err
 		}
 	}
+}
+
+// assignDiscardedNameLocked precedes each request. DISCARD ALL has committed and closed every portal, so the assignment gets a
+// transaction of its own, after which the client can still run a statement such as VACUUM.
+func (s *session) assignDiscardedNameLocked(messageType byte) error {
+	if !s.machine.AssignDiscardedName(messageType) {
+		return nil
+	}
+	return s.injectSyncLocked()
 }

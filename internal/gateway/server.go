@@ -12,12 +12,10 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"lagproof.dev/lagproof/internal/gateway/protocol"
 	"lagproof.dev/lagproof/internal/gateway/upstream"
 	"lagproof.dev/lagproof/internal/gateway/wire"
 )
-
-// internalName names the statement and the portal of the gateway's own queries, which must spare the unnamed ones.
-const internalName = "lagproof_gateway"
 
 // errStaleServer reports a connection that was unusable. The next attempt needs no delay.
 var errStaleServer = errors.New("the server connection was lost")
@@ -69,25 +67,14 @@ type server struct {
 	// outputSinceReset is what was sent during that reset. It starts with the resetSize bytes of appendResetLocked.
 	outputSinceReset []byte
 	resetSize        int
-	proofs           preparedProofs
 	// mustClose is set if the connection may have responses or a signal outstanding.
 	mustClose bool
-}
-
-// reply is the response to one batch of the gateway.
-type reply struct {
-	rows           [][]string
-	functionResult string
-	columns        []resultColumn
-	err            *clientError
-	// handleRow, if set, is called with each row.
-	handleRow func([]string)
 }
 
 // collector receives the responses to the gateway's own batches.
 type collector struct {
 	// replies[index] is incomplete, and row holds the frames of its incomplete DataRow.
-	replies []reply
+	replies []protocol.Reply
 	index   int
 	row     []byte
 	done    chan struct{}
@@ -178,13 +165,13 @@ func (s *server) setOwner(owner *session) (notifications []byte) {
 }
 
 // exchange sends batches to an idle server and returns a reply for each. After an error the connection is closed.
-func (s *server) exchange(ctx context.Context, batches ...[]byte) ([]reply, error) {
+func (s *server) exchange(ctx context.Context, batches ...[]byte) ([]protocol.Reply, error) {
 	if len(batches) == 0 {
 		return nil, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, s.route.service.settings.QueueTimeout)
 	defer cancel()
-	receiver := &collector{replies: make([]reply, len(batches)), done: make(chan struct{})}
+	receiver := &collector{replies: make([]protocol.Reply, len(batches)), done: make(chan struct{})}
 	s.collector.Store(receiver)
 	if _, err := s.Write(slices.Concat(batches...)); err == nil {
 		select {
@@ -203,21 +190,21 @@ func (s *server) exchange(ctx context.Context, batches ...[]byte) ([]reply, erro
 func (s *server) queryRows(ctx context.Context, sql string) ([][]string, error) {
 	var messages []pgproto3.Message
 	for _, text := range []string{suspendTimeoutSQL, sql} {
-		messages = append(messages, newClose(internalName),
-			&pgproto3.Parse{Name: internalName, Query: text}, &pgproto3.Bind{PreparedStatement: internalName},
+		messages = append(messages, protocol.NewClose(protocol.InternalName),
+			&pgproto3.Parse{Name: protocol.InternalName, Query: text}, &pgproto3.Bind{PreparedStatement: protocol.InternalName},
 			&pgproto3.Execute{})
 	}
-	replies, err := s.exchange(ctx, formatBatch(messages...), formatBatch(newClose(internalName)))
+	replies, err := s.exchange(ctx, formatBatch(messages...), formatBatch(protocol.NewClose(protocol.InternalName)))
 	if err != nil {
 		return nil, err
 	}
-	return replies[0].rows, findFailure(replies)
+	return replies[0].Rows, findFailure(replies)
 }
 
-func findFailure(replies []reply) error {
+func findFailure(replies []protocol.Reply) error {
 	for _, received := range replies {
-		if received.err != nil {
-			return received.err
+		if received.Err != nil {
+			return received.Err
 		}
 	}
 	return nil
@@ -227,50 +214,25 @@ func formatBatch(messages ...pgproto3.Message) []byte {
 	return wire.AppendHeader(wire.AppendMessages(nil, messages...), wire.Sync, 0)
 }
 
-func formatQuery(sql string) []byte { return wire.AppendMessages(nil, &pgproto3.Query{String: sql}) }
-
-func newClose(name string) *pgproto3.Close {
-	return &pgproto3.Close{ObjectType: wire.TargetStatement, Name: name}
-}
-
-func newDescribe(name string) *pgproto3.Describe {
-	return &pgproto3.Describe{ObjectType: wire.TargetStatement, Name: name}
-}
-
 func (c *collector) handleFrame(frame *wire.Frame) (isDone bool) {
 	switch current := &c.replies[c.index]; frame.Type {
 	case wire.DataRow:
 		c.row = append(c.row, frame.Bytes...)
 		if frame.RemainingSize == 0 {
-			current.addRow(c.row[wire.HeaderSize:])
+			current.AddRow(c.row[wire.HeaderSize:])
 			c.row = nil
 		}
 	case wire.RowDescription:
-		current.columns = decodeResultColumns(frame.Body())
+		current.Columns = decodeResultColumns(frame.Body())
 	case wire.FunctionCallResponse:
 		result := binaryValue(frame.Body())
-		current.functionResult = string(result.takeValue())
+		current.FunctionResult = string(result.takeValue())
 	case wire.ErrorResponse:
-		current.err = decodeError(frame.Body())
+		current.Err = protocol.DecodeError(frame.Body())
 	case wire.ReadyForQuery:
 		c.index++
 	}
 	return c.index == len(c.replies)
-}
-
-func (r *reply) addRow(body []byte) {
-	var message pgproto3.DataRow
-	if err := message.Decode(body); err != nil {
-		r.err = findClientError(newMalformedError(wire.DataRow))
-		return
-	}
-	row := make([]string, len(message.Values))
-	for index, value := range message.Values {
-		row[index] = string(value)
-	}
-	if r.rows = append(r.rows, row); r.handleRow != nil {
-		r.handleRow(row)
-	}
 }
 
 // getParameterReport returns a ParameterStatus message for each reported setting.

@@ -16,6 +16,7 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	"lagproof.dev/lagproof/internal/config"
+	"lagproof.dev/lagproof/internal/gateway/protocol"
 	"lagproof.dev/lagproof/internal/platform/host"
 )
 
@@ -128,7 +129,7 @@ func (s *Service) addSession(client *session) error {
 		return errShuttingDown
 	}
 	if len(s.sessions) >= s.settings.MaxClients {
-		return newFatalError(pgerrcode.TooManyConnections, "too many clients: gateway.max_clients is %d",
+		return protocol.NewFatalError(pgerrcode.TooManyConnections, "too many clients: gateway.max_clients is %d",
 			s.settings.MaxClients)
 	}
 	secret := make([]byte, secretKeySize)

@@ -62,11 +62,6 @@ type session struct {
 	permitRequest pool.Request[*server]
 	queuedRoute   *route
 	queuedPool    *serverPool
-	rejection     rejectedBatch
-	// mustFailTransaction is set while the client is in a failed transaction that no server has begun.
-	mustFailTransaction bool
-	// mustCloseUnnamed is set if a rejected message would have destroyed the server's unnamed statement.
-	mustCloseUnnamed bool
 
 	// moveMutex guards successor, and is locked before mutex.
 	moveMutex sync.Mutex
@@ -78,10 +73,9 @@ type session struct {
 	// server is nil between the transactions of a pooled session.
 	server *server
 	// permit is the pool that admitted the open transaction, or nil.
-	permit       *serverPool
-	purpose      purpose
-	requests     requestQueue
-	serverOutput []byte
+	permit  *serverPool
+	purpose purpose
+	machine protocol.Machine
 	// isTerminated is set soon after ctx ends.
 	isTerminated bool
 	// isWaiting is set during waitUntilLocked, when nothing reads the client's socket.
@@ -101,15 +95,15 @@ type session struct {
 	isConfirming bool
 	// admittedResyncCount is upstream.Progress.ResyncCount at the admission of a read endpoint's open transaction.
 	admittedResyncCount int64
-	// isForwardingMessage and isResponseIncomplete are set between the frames of one message.
-	isForwardingMessage, isResponseIncomplete bool
+	// isResponseIncomplete is set between the frames of one response.
+	isResponseIncomplete bool
 	// isHandlingRequest keeps the transaction from ending while the client's handler has released the mutex.
 	isHandlingRequest bool
 	reads             readWatch
 	cancels           cancelState
-	commits           protocol.CommitTracker
-	proofs            proofState
-	transactionCount  uint64
+	// heldSince is when the responses in server.clientOutput began to wait for a Barrier, or zero.
+	heldSince        time.Time
+	transactionCount uint64
 	// fenceLockNumber is the transactionCount at the latest success of lockFenceLocked.
 	fenceLockNumber uint64
 	// batchCount is the number of batches of the open transaction or pipeline.
@@ -121,21 +115,17 @@ type session struct {
 
 	observations observations
 	// settings is the result of the last read. Only pooled sessions keep it up to date, and read endpoints their requirement.
-	settings   settings
-	statements statementTable
-	types      typeView
-	tables     tableIDs
+	settings settings
+	types    typeView
+	tables   tableIDs
 	// identity is that of the latest connection of a pooled session.
 	identity upstream.Identity
 	// needsStateCheck is set from the start of a pooled transaction until a check of its state.
 	needsStateCheck bool
 	// stateCheckBatchCount is the batchCount at the latest pipelineStateCheckLocked.
 	stateCheckBatchCount int
-	// trailerError receives the errors of trailers, after which the gateway makes its check by another query.
-	trailerError clientError
 	// hasWritePosition is set from an assignment of lagproof.write_position until resetWritePosition.
 	hasWritePosition bool
-	nameReset        nameReset
 	// lastServer ran the latest transaction of a pooled session.
 	lastServer *server
 	// poolKey is profile with the session's customSettingNames. It changes only while the session has a permit.
@@ -199,9 +189,9 @@ func (s *session) close(cause error) {
 	}
 	s.releasePermitLocked()
 	s.closeLastServerLocked()
-	if reported := findClientError(context.Cause(s.ctx)); reported != nil && !s.isResponseIncomplete {
-		s.service.metrics.errors.WithLabelValues(reported.code).Inc()
-		_, _ = s.client.Write(wire.AppendMessages(nil, reported.buildResponse("FATAL")))
+	if reported := protocol.FindError(context.Cause(s.ctx)); reported != nil && !s.isResponseIncomplete {
+		s.service.metrics.errors.WithLabelValues(reported.Code).Inc()
+		_, _ = s.client.Write(wire.AppendMessages(nil, reported.BuildResponse("FATAL")))
 	}
 	s.mutex.Unlock()
 
@@ -292,7 +282,7 @@ func (s *session) handleServerLoss(lost *server, cause error) {
 	if s.server != lost {
 		return
 	}
-	if !s.proofs.heldSince.IsZero() {
+	if !s.heldSince.IsZero() {
 		s.terminateLocked(errCommitUnconfirmed)
 	} else if !lost.isReused || !errors.Is(cause, errResetFailed) {
 		s.terminateLocked(errServerLost)

@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"lagproof.dev/lagproof/internal/gateway/protocol"
 	"lagproof.dev/lagproof/internal/gateway/upstream"
 	"lagproof.dev/lagproof/internal/gateway/wire"
 )
@@ -21,10 +22,7 @@ import (
 const (
 	// myTemporarySchemaID is the object ID of pg_my_temp_schema.
 	myTemporarySchemaID = 2854
-	// temporaryObjectsSQL is true if the session has a temporary object.
-	temporaryObjectsSQL = `EXISTS (SELECT FROM pg_catalog.pg_depend
-		WHERE refclassid = 'pg_catalog.pg_namespace'::pg_catalog.regclass AND refobjid = pg_catalog.pg_my_temp_schema())`
-	temporaryStateSQL = "SELECT CASE WHEN " + temporaryObjectsSQL + " THEN 'temporary' ELSE 'schema' END, '', '' " +
+	temporaryStateSQL   = "SELECT CASE WHEN " + protocol.TemporaryObjectsSQL + " THEN 'temporary' ELSE 'schema' END, '', '' " +
 		"WHERE pg_catalog.pg_my_temp_schema() <> 0"
 	sessionLocksSQL = ` UNION ALL SELECT 'lock', '', '' FROM pg_catalog.pg_lock_status()
 		WHERE locktype = 'advisory' AND pid = pg_catalog.pg_backend_pid()`
@@ -39,11 +37,11 @@ const (
 var temporarySchemaCall = wire.AppendMessages(nil, &pgproto3.FunctionCall{Function: myTemporarySchemaID})
 
 var (
-	errTemporaryObjects = newFatalError(pgerrcode.FeatureNotSupported,
+	errTemporaryObjects = protocol.NewFatalError(pgerrcode.FeatureNotSupported,
 		"terminating connection because its last transaction has left a temporary object, which the lagproof gateway "+
 			"cannot keep; use ON COMMIT DROP or gateway.pool_mode: session")
 	// errSessionLock replaces the last responses, so its SQLSTATE must not suggest a rollback.
-	errSessionLock = newFatalError(pgerrcode.TransactionResolutionUnknown,
+	errSessionLock = protocol.NewFatalError(pgerrcode.TransactionResolutionUnknown,
 		"terminating connection because a function took a session advisory lock, which requires gateway.pool_mode: "+
 			"session; the transaction may have committed")
 )
@@ -60,16 +58,15 @@ func (s *session) requireStateCheckLocked() {
 func (s *session) pipelineStateCheckLocked() {
 	if s.needsStateCheck && len(s.reader.Buffered()) == 0 && !needsStateQuery(s.endpoint.functionEffects.Load()) {
 		s.stateCheckBatchCount = s.batchCount
-		s.requests.addRequest(request{messageType: wire.FunctionCall, isInjected: true, isTrailer: true, receivedError: &s.trailerError})
-		s.serverOutput = append(s.serverOutput, temporarySchemaCall...)
+		s.machine.InjectTrailerCall(temporarySchemaCall)
 	}
 }
 
 // trackStateCheckLocked handles the FunctionCallResponse of pipelineStateCheckLocked.
 func (s *session) trackStateCheckLocked(result binaryValue) {
 	// Only the ReadyForQuery of this call may be outstanding.
-	if string(result.takeValue()) == "0" && s.stateCheckBatchCount == s.batchCount && s.requests.hasSingleRequest() &&
-		!s.requests.isInTransaction {
+	if string(result.takeValue()) == "0" && s.stateCheckBatchCount == s.batchCount && s.machine.Requests.HasSingleRequest() &&
+		!s.machine.Requests.IsInTransaction {
 		s.needsStateCheck, s.server.hasNoTemporarySchema = false, true
 	}
 }
@@ -90,8 +87,8 @@ func (s *session) checkSessionState(attached *server, lastResponses []byte) {
 		s.terminateLocked(errSessionLock)
 	}
 	s.writeToClientLocked(lastResponses)
-	if failure := findClientError(err); failure != nil {
-		s.terminateLocked(newFatalError(failure.code, "cannot read this session's state: %s", failure.message))
+	if failure := protocol.FindError(err); failure != nil {
+		s.terminateLocked(protocol.NewFatalError(failure.Code, "cannot read this session's state: %s", failure.Message))
 	} else if err != nil {
 		s.terminateLocked(errServerLost)
 	} else if len(selectNames(rows, "temporary")) > 0 {
@@ -117,11 +114,11 @@ func (s *server) readPersistentState(ctx context.Context, effects *upstream.Func
 		sql += sessionLocksSQL
 	}
 	if len(effects.SettingNames) > 0 {
-		sql += fmt.Sprintf(definedSettingsSQL, formatTextList(effects.SettingNames))
+		sql += fmt.Sprintf(definedSettingsSQL, protocol.FormatTextList(effects.SettingNames))
 	}
 	if !needsStateQuery(effects) {
 		replies, err := s.exchange(ctx, temporarySchemaCall)
-		if err != nil || replies[0].err == nil && replies[0].functionResult == "0" {
+		if err != nil || replies[0].Err == nil && replies[0].FunctionResult == "0" {
 			return nil, err
 		}
 	}

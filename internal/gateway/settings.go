@@ -15,6 +15,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"lagproof.dev/lagproof/internal/gateway/protocol"
 	"lagproof.dev/lagproof/internal/gateway/sqlscan"
 	"lagproof.dev/lagproof/internal/gateway/wire"
 )
@@ -64,7 +65,6 @@ type observations struct {
 	localNames []string
 	// hasChangedSettings is set by an assignment, until session.settings is read again.
 	hasChangedSettings  bool
-	ownEpoch            ownEpoch
 	hasBackslashEscapes bool
 	clientEncoding      string
 	// hiddenState names state that no query can list, or is empty.
@@ -95,7 +95,6 @@ type settingNames struct {
 func (o *observations) addSummary(summary *sqlscan.Summary) {
 	o.hasChangedSettings = o.hasChangedSettings || summary.Has(sqlscan.AssignsSetting|sqlscan.RunsAssignment)
 	o.mayBeUnmovable = o.mayBeUnmovable || summary.Feature != ""
-	o.ownEpoch.addSummary(summary)
 	if summary.Has(sqlscan.CreatesHiddenState) {
 		o.hiddenState = "state of " + summary.Feature
 	}
@@ -189,17 +188,11 @@ func (s *session) listSettingNamesLocked(catalogNames []string) settingNames {
 	names := slices.Concat(catalogNames, s.service.settings.CustomSettings, slices.Collect(maps.Keys(s.observations.settingNames)),
 		s.observations.localNames, []string{authorizationSetting, roleSetting, sqlscan.EpochSetting, maxStalenessSetting, minPositionSetting})
 	slices.Sort(names)
-	return settingNames{slices.Compact(names), s.observations.ownEpoch.value}
+	return settingNames{slices.Compact(names), s.machine.Epoch.Value}
 }
 
-func (n settingNames) buildQuery() string { return fmt.Sprintf(settingsSQL, formatTextList(n.names)) }
-
-func formatTextList(values []string) string {
-	literals := make([]string, len(values))
-	for index, value := range values {
-		literals[index] = formatText(value)
-	}
-	return strings.Join(literals, ",")
+func (n settingNames) buildQuery() string {
+	return fmt.Sprintf(settingsSQL, protocol.FormatTextList(n.names))
 }
 
 // parseSettings decodes the rows of settingsSQL from a connection of source.
@@ -234,7 +227,7 @@ func (s *session) parseSettings(rows [][]string, query settingNames, source *rou
 	delete(parsed.values, sqlscan.WritePositionSetting)
 	delete(parsed.values, reportsWritesSetting)
 	stamp := strconv.FormatUint(source.epoch, 10)
-	if parsed.values[sqlscan.EpochSetting] == stamp && query.ownEpoch != stamp && query.ownEpoch != computedEpoch {
+	if parsed.values[sqlscan.EpochSetting] == stamp && query.ownEpoch != stamp && query.ownEpoch != protocol.ComputedEpoch {
 		delete(parsed.values, sqlscan.EpochSetting)
 	}
 	var assignments []string
@@ -242,7 +235,7 @@ func (s *session) parseSettings(rows [][]string, query settingNames, source *rou
 		return cmp.Or(rank[left]-rank[right], strings.Compare(left, right))
 	}) {
 		assignments = append(assignments, fmt.Sprintf("(%s, %s, %t)",
-			formatText(name), formatText(parsed.values[name]), isHidden[name]))
+			protocol.FormatText(name), protocol.FormatText(parsed.values[name]), isHidden[name]))
 	}
 	if len(assignments) > 0 {
 		// The source of a hidden setting is unknown, so it is assigned only if the default differs. A placeholder
@@ -267,7 +260,7 @@ func (s *session) refreshSettings(attached *server, query settingNames) {
 	// RESET returns to the backend's login, which lacks the client's application_name.
 	lacksName := err == nil && s.isPooled && s.applicationName != "" && !slices.Contains(selectNames(rows, "setting"), applicationNameSetting)
 	if lacksName {
-		_, err = attached.queryRows(s.ctx, "SELECT pg_catalog.set_config('application_name', "+formatText(s.applicationName)+", false)")
+		_, err = attached.queryRows(s.ctx, "SELECT pg_catalog.set_config('application_name', "+protocol.FormatText(s.applicationName)+", false)")
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -276,12 +269,12 @@ func (s *session) refreshSettings(attached *server, query settingNames) {
 			Name: applicationNameSetting, Value: attached.Parameters[applicationNameSetting],
 		}))
 	}
-	if failure := findClientError(err); failure != nil {
-		s.terminateLocked(newFatalError(failure.code, "cannot read this session's settings: %s", failure.message))
+	if failure := protocol.FindError(err); failure != nil {
+		s.terminateLocked(protocol.NewFatalError(failure.Code, "cannot read this session's settings: %s", failure.Message))
 	} else if err != nil {
 		s.terminateLocked(errServerLost)
 	}
-	s.settings, s.isClaimed, s.nameReset = s.parseSettings(rows, query, attached.route), false, nameReset{}
+	s.settings, s.isClaimed, s.machine.NameReset = s.parseSettings(rows, query, attached.route), false, protocol.NameReset{}
 	if s.isPooled {
 		s.updatePoolKeyLocked()
 	}
@@ -298,16 +291,5 @@ func (s *server) readRequirementRows(ctx context.Context) ([][]string, error) {
 	if err != nil {
 		return nil, err
 	}
-	return replies[0].rows, findFailure(replies)
-}
-
-// formatText returns an ASCII expression for value, which is in the database's encoding.
-func formatText(value string) string {
-	if !strings.ContainsFunc(value, func(character rune) bool {
-		return character < ' ' || character > '~' || character == '\'' || character == '\\'
-	}) {
-		return "'" + value + "'"
-	}
-	return "pg_catalog.convert_from(pg_catalog.decode('" + hex.EncodeToString([]byte(value)) +
-		"', 'hex'), pg_catalog.getdatabaseencoding())"
+	return replies[0].Rows, findFailure(replies)
 }

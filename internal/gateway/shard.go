@@ -196,7 +196,7 @@ func (e *endpoint) endUnansweredSessions() {
 	}
 	for _, client := range e.listSessions() {
 		client.runLocked(func() {
-			if client.permit != nil && !client.requests.isEmpty() && time.Since(client.batchStartTime) >= timeout {
+			if client.permit != nil && !client.machine.Requests.IsEmpty() && time.Since(client.batchStartTime) >= timeout {
 				client.terminateLocked(errServerLost)
 			}
 		})

@@ -17,7 +17,7 @@ import (
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5/pgproto3"
 
-	"lagproof.dev/lagproof/internal/gateway/sqlscan"
+	"lagproof.dev/lagproof/internal/gateway/protocol"
 	"lagproof.dev/lagproof/internal/gateway/wire"
 )
 
@@ -43,7 +43,7 @@ const (
 
 // logIn performs everything up to the first ReadyForQuery.
 func (s *session) logIn(kind endpointKind) error {
-	errTimeout := newFatalError(pgerrcode.QueryCanceled, "canceling authentication due to timeout")
+	errTimeout := protocol.NewFatalError(pgerrcode.QueryCanceled, "canceling authentication due to timeout")
 	defer time.AfterFunc(loginTimeout, func() { s.terminate(errTimeout) }).Stop()
 	parameters, err := s.readStartupParameters()
 	if err != nil {
@@ -54,12 +54,12 @@ func (s *session) logIn(kind endpointKind) error {
 	})
 	policy := s.service.settings.RequireTLS
 	if !s.isEncrypted() && (policy == "always" || policy == "remote" && !s.isLoopback()) {
-		return newFatalError(pgerrcode.InvalidAuthorizationSpecification,
+		return protocol.NewFatalError(pgerrcode.InvalidAuthorizationSpecification,
 			"TLS is required (gateway.require_tls is %q); connect with sslmode=require", policy)
 	}
 	role := truncateName(parameters["user"])
 	if role == "" {
-		return newFatalError(pgerrcode.InvalidAuthorizationSpecification,
+		return protocol.NewFatalError(pgerrcode.InvalidAuthorizationSpecification,
 			"no PostgreSQL user name specified in startup packet")
 	}
 	if s.endpoint, err = s.service.findEndpoint(cmp.Or(truncateName(parameters["database"]), role), kind); err != nil {
@@ -124,7 +124,7 @@ func (s *session) acceptDirectTLS() (io.Reader, error) {
 		return nil, err
 	}
 	if encrypted.ConnectionState().NegotiatedProtocol != alpnProtocol {
-		return nil, newFatalError(pgerrcode.ProtocolViolation,
+		return nil, protocol.NewFatalError(pgerrcode.ProtocolViolation,
 			"received direct SSL connection request without ALPN protocol negotiation extension")
 	}
 	return encrypted, nil
@@ -151,7 +151,7 @@ func (s *session) readStartupParameters() (map[string]string, error) {
 		case code>>16 == 3:
 			return s.negotiateProtocol(code, body)
 		default:
-			err = newFatalError(pgerrcode.FeatureNotSupported,
+			err = protocol.NewFatalError(pgerrcode.FeatureNotSupported,
 				"unsupported frontend protocol %d.%d: the gateway supports 3.0", code>>16, code&0xffff)
 		}
 		if err != nil {
@@ -193,7 +193,7 @@ func (s *session) applyStartupParameters(parameters map[string]string) (string, 
 			}
 		case "replication":
 			if !slices.Contains([]string{"off", "false", "f", "no", "n", "0"}, strings.ToLower(value)) {
-				return "", newFatalError(pgerrcode.FeatureNotSupported,
+				return "", protocol.NewFatalError(pgerrcode.FeatureNotSupported,
 					"the gateway does not serve replication connections; connect to PostgreSQL directly")
 			}
 		default:
@@ -201,9 +201,10 @@ func (s *session) applyStartupParameters(parameters map[string]string) (string, 
 		}
 	}
 	s.settings = newStartupSettings(parameters)
-	s.statements.summaries, s.observations.settingNames = map[string]*sqlscan.Summary{}, map[string]bool{}
-	s.statements.confirmed, s.statements.inBatch = map[string]*statement{}, map[string]*statement{}
-	s.statements.setups, s.statements.hadTemporaryObjects = map[string][]string{}, map[string]bool{}
+	s.machine, s.observations.settingNames = protocol.NewMachine(), map[string]bool{}
+	if s.isPooled {
+		s.machine.KeptApplicationName = s.applicationName
+	}
 	return serverParameters.Encode(), nil
 }
 
@@ -220,7 +221,7 @@ func (s *session) sendGreeting(opened *server) error {
 	}
 	s.observations.hasBackslashEscapes = opened.Parameters["standard_conforming_strings"] == "off"
 	s.observations.clientEncoding = opened.Parameters["client_encoding"]
-	s.statements.recordSettings(opened)
+	s.machine.Statements.RecordSettings(opened.Parameters)
 	greeting := slices.Concat(wire.AppendMessages(nil, &pgproto3.AuthenticationOk{}), opened.Notices,
 		[]byte(s.report.Value()))
 	if s.isPooled {
@@ -261,7 +262,7 @@ func (s *Service) findEndpoint(database string, kind endpointKind) (*endpoint, e
 			return candidate.primary, nil
 		}
 	}
-	return nil, newFatalError(pgerrcode.InvalidCatalogName,
+	return nil, protocol.NewFatalError(pgerrcode.InvalidCatalogName,
 		"database %q does not exist: no entry of shards in the lagproof configuration has this database", database)
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"github.com/jackc/pgerrcode"
 
+	"lagproof.dev/lagproof/internal/gateway/protocol"
 	"lagproof.dev/lagproof/internal/gateway/sqlscan"
 )
 
@@ -18,20 +19,20 @@ const (
 	// moveBlockersSQL names the state that cannot be recreated, other than advisory locks. The kind suspect
 	// calls for findTemporaryPreparation.
 	moveBlockersSQL = `SELECT 'blocker', 'a cursor WITH HOLD', '', '', '' WHERE EXISTS (SELECT FROM pg_catalog.pg_cursor() WHERE is_holdable)
-		UNION ALL SELECT 'blocker', 'temporary objects', '', '', '' WHERE ` + temporaryObjectsSQL + `
+		UNION ALL SELECT 'blocker', 'temporary objects', '', '', '' WHERE ` + protocol.TemporaryObjectsSQL + `
 		UNION ALL SELECT 'suspect', '', '', '', '' WHERE pg_catalog.pg_my_temp_schema() <> 0
 			AND EXISTS (SELECT FROM pg_catalog.pg_prepared_statement() WHERE from_sql)`
 	channelsSQL   = "SELECT 'channel', name, '', '', '' FROM pg_catalog.pg_listening_channels() AS name"
 	statementsSQL = `SELECT CASE WHEN from_sql THEN 'PREPARE' ELSE 'Parse' END, name, statement,
 			pg_catalog.array_to_string(parameter_types::pg_catalog.oid[], ' '), EXTRACT(epoch FROM prepare_time)::pg_catalog.text
-		FROM pg_catalog.pg_prepared_statement() WHERE NOT pg_catalog.starts_with(name, '` + internalName + `')
+		FROM pg_catalog.pg_prepared_statement() WHERE NOT pg_catalog.starts_with(name, '` + protocol.InternalName + `')
 		UNION ALL SELECT 'types', name, pg_catalog.array_to_string(parameter_types, ','), '', ''
 		FROM pg_catalog.pg_prepared_statement() WHERE from_sql`
 	advisoryLockMoveBlocker = "a session advisory lock"
 )
 
 // errCursorRequired defers the Parse of a statement to its next use.
-var errCursorRequired = newStatementError(pgerrcode.InvalidCursorName, "it may need an open cursor")
+var errCursorRequired = protocol.NewStatementError(pgerrcode.InvalidCursorName, "it may need an open cursor")
 
 // sessionState is what one read of an idle session found. Text is in the session's client_encoding.
 type sessionState struct {
@@ -60,9 +61,9 @@ type preparedStatement struct {
 	// setup assigns the settings under which the statement was prepared.
 	setup []string
 	// columns describes the result on the session's own connection.
-	columns []resultColumn
+	columns []protocol.ResultColumn
 	// failure is set if DDL has invalidated the statement.
-	failure *clientError
+	failure *protocol.Error
 }
 
 // claimServer calls use with the server connection of a session-mode session, between two of its transactions.
@@ -104,15 +105,15 @@ func (s *session) readState(attached *server, known map[string]preparedStatement
 	var query settingNames
 	s.runLocked(func() {
 		query, state.transactionCount = s.listSettingNamesLocked(catalogNames), s.transactionCount
-		if unnamed := s.statements.confirmed[""]; unnamed != nil && !unnamed.hasDroppedType &&
-			unnamed.hasSameTokens(s.getSyntaxLocked()) {
-			state.unnamed, state.unnamedSetup = unnamed.formatDefinition(&s.types), unnamed.formatSetup(&s.statements)
+		if unnamed := s.machine.Statements.Confirmed[""]; unnamed != nil && !unnamed.HasDroppedType &&
+			unnamed.HasSameTokens(s.getSyntaxLocked()) {
+			state.unnamed, state.unnamedSetup = formatDefinition(unnamed, &s.types), unnamed.FormatSetup(&s.machine.Statements)
 		}
 	})
 	rows, err := attached.queryRows(s.ctx,
 		strings.Join([]string{query.buildQuery(), channelsSQL, statementsSQL, moveBlockersSQL}, " UNION ALL "))
-	if failure := findClientError(err); failure != nil {
-		rows = [][]string{{"blocker", fmt.Sprintf("state that the gateway cannot read (%s)", failure.message)}}
+	if failure := protocol.FindError(err); failure != nil {
+		rows = [][]string{{"blocker", fmt.Sprintf("state that the gateway cannot read (%s)", failure.Message)}}
 	} else if err != nil {
 		return state, err
 	}
@@ -128,11 +129,11 @@ func (s *session) readState(attached *server, known map[string]preparedStatement
 // addSetupsLocked adds to statements what only the gateway knows about them.
 func (s *session) addSetupsLocked(statements map[string]preparedStatement) {
 	for name, prepared := range statements {
-		if parsed := s.statements.confirmed[name]; parsed == nil {
-			prepared.setup = s.statements.setups[name]
-		} else if parsed.hasSameTokens(textSyntax{parsed.syntax.clientEncoding, s.observations.hasBackslashEscapes}) {
+		if parsed := s.machine.Statements.Confirmed[name]; parsed == nil {
+			prepared.setup = s.machine.Statements.Setups[name]
+		} else if parsed.HasSameTokens(protocol.TextSyntax{ClientEncoding: parsed.Syntax.ClientEncoding, HasBackslashEscapes: s.observations.hasBackslashEscapes}) {
 			// The server has converted the text to the current encoding.
-			prepared.setup = parsed.formatSetup(&s.statements)
+			prepared.setup = parsed.FormatSetup(&s.machine.Statements)
 		} else {
 			prepared.failure = errSyntaxChanged
 		}
@@ -220,7 +221,7 @@ func validateStatements(ctx context.Context, attached *server, statements, known
 	for len(names) > 0 {
 		var batches [][]byte
 		for _, name := range names {
-			batches = append(batches, formatWithSetup(statements[name].setup, newDescribe(name))...)
+			batches = append(batches, formatWithSetup(statements[name].setup, protocol.NewDescribe(name))...)
 		}
 		replies, err := attached.exchange(ctx, batches...)
 		if err != nil {
@@ -229,9 +230,9 @@ func validateStatements(ctx context.Context, attached *server, statements, known
 		var retriedNames []string
 		for index, name := range names {
 			validated := statements[name]
-			validated.columns = replies[2*index].columns
+			validated.columns = replies[2*index].Columns
 			// The session may since have used the statement under another search_path or role.
-			if validated.failure = replies[2*index].err; validated.failure != nil && validated.isFromSQL && len(validated.setup) > 0 {
+			if validated.failure = replies[2*index].Err; validated.failure != nil && validated.isFromSQL && len(validated.setup) > 0 {
 				validated.setup, retriedNames = nil, append(retriedNames, name)
 			}
 			statements[name] = validated

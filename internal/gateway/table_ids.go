@@ -7,6 +7,7 @@ import (
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"lagproof.dev/lagproof/internal/gateway/protocol"
 	"lagproof.dev/lagproof/internal/gateway/upstream"
 )
 
@@ -14,7 +15,7 @@ import (
 const maxTableIDs = 16384
 
 var (
-	errTableIDsChanged = newFatalError(pgerrcode.AdminShutdown,
+	errTableIDsChanged = protocol.NewFatalError(pgerrcode.AdminShutdown,
 		"terminating connection because the primary changed and this session uses the object ID of a table "+
 			"on the previous one; reconnect")
 	objectIDPattern = regexp.MustCompile(`\b\d{5,10}\b`)
@@ -37,13 +38,13 @@ type tableOrigin struct {
 }
 
 // newLateError returns cause for a response. The server has the statement by then, so the SQLSTATE must not suggest a retry.
-func newLateError(cause *clientError) error {
-	return newFatalError(pgerrcode.TransactionResolutionUnknown, "%s (the last statement may have committed)", cause.message)
+func newLateError(cause *protocol.Error) error {
+	return protocol.NewFatalError(pgerrcode.TransactionResolutionUnknown, "%s (the last statement may have committed)", cause.Message)
 }
 
 // getOrigin returns nil if the client has not received id.
 func (t *tableIDs) getOrigin(id uint32) *tableOrigin {
-	if origin := t.origins[id]; origin != nil || id < firstUserObjectID {
+	if origin := t.origins[id]; origin != nil || id < protocol.FirstUserObjectID {
 		return origin
 	}
 	return t.overflow
@@ -53,7 +54,7 @@ func (t *tableIDs) getOrigin(id uint32) *tableOrigin {
 func (t *tableIDs) recordDescription(description *pgproto3.RowDescription, source *upstream.Copy) error {
 	for _, field := range description.Fields {
 		switch origin := t.getOrigin(field.TableOID); {
-		case field.TableOID < firstUserObjectID, origin != nil && origin.source == source:
+		case field.TableOID < protocol.FirstUserObjectID, origin != nil && origin.source == source:
 		case origin != nil && origin.isLookedUp:
 			return newLateError(errTableIDsChanged)
 		case origin != nil:

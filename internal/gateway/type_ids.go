@@ -11,14 +11,12 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/jackc/pgx/v5/pgtype"
 
+	"lagproof.dev/lagproof/internal/gateway/protocol"
 	"lagproof.dev/lagproof/internal/gateway/upstream"
 	"lagproof.dev/lagproof/internal/gateway/wire"
 )
 
-// firstUserObjectID is PostgreSQL's FirstNormalObjectId. Higher object IDs differ between sites.
-const firstUserObjectID = 16384
-
-var errTypeIDsChanged = newFatalError(pgerrcode.AdminShutdown,
+var errTypeIDsChanged = protocol.NewFatalError(pgerrcode.AdminShutdown,
 	"terminating connection because the primary changed and this session has read object IDs of user-defined types "+
 		"from the previous one; reconnect")
 
@@ -62,7 +60,7 @@ func readTypePair(ctx context.Context, source, target *route) (sourceTypes, targ
 
 // translateTypeIDs replaces an unknown ID with 0, which makes the server infer the type.
 func translateTypeIDs(ctx context.Context, ids []uint32, source, target *route) ([]uint32, error) {
-	if !slices.ContainsFunc(ids, isUserType) {
+	if !slices.ContainsFunc(ids, protocol.IsUserType) {
 		return ids, nil
 	}
 	sourceTypes, targetTypes, err := readTypePair(ctx, source, target)
@@ -73,14 +71,12 @@ func translateTypeIDs(ctx context.Context, ids []uint32, source, target *route) 
 	for index, id := range ids {
 		if targetID, isKnown := sourceTypes.TranslateID(id, targetTypes); isKnown {
 			translated[index] = targetID
-		} else if isUserType(id) {
+		} else if protocol.IsUserType(id) {
 			translated[index] = 0
 		}
 	}
 	return translated, nil
 }
-
-func isUserType(id uint32) bool { return id >= firstUserObjectID }
 
 // updateTypeView precedes the session's first use of target.
 func (s *session) updateTypeView(target *route) error {
@@ -107,9 +103,9 @@ func (s *session) updateTypeView(target *route) error {
 			view.client = sourceTypes
 		}
 		view.isTranslating, view.columnTypes = !view.client.HasSameIDs(view.server), nil
-		s.statements.translateParameterTypes(sourceTypes, targetTypes)
+		translateParameterTypes(&s.machine.Statements, sourceTypes, targetTypes)
 	} else if source.copy != target.copy {
-		s.statements.translateParameterTypes(nil, nil)
+		translateParameterTypes(&s.machine.Statements, nil, nil)
 		view.hasStaleResultIDs = view.hasResultIDs
 	}
 	view.route = target
@@ -118,7 +114,7 @@ func (s *session) updateTypeView(target *route) error {
 
 func (v *typeView) recordResultTypes(description *pgproto3.RowDescription) {
 	for _, field := range description.Fields {
-		v.hasResultIDs = v.hasResultIDs || isUserType(field.DataTypeOID)
+		v.hasResultIDs = v.hasResultIDs || protocol.IsUserType(field.DataTypeOID)
 	}
 }
 
@@ -137,8 +133,8 @@ func (v *typeView) translateDefinition(definition string) string {
 	start := strings.IndexByte(definition, 0) + 1 + typeCountSize
 	for offset := start; offset+typeIDSize <= len(definition); offset += typeIDSize {
 		id := binary.BigEndian.Uint32([]byte(definition[offset : offset+typeIDSize]))
-		v.hasLearnedIDs = v.hasLearnedIDs || isUserType(id)
-		if v.client == nil || !isUserType(id) {
+		v.hasLearnedIDs = v.hasLearnedIDs || protocol.IsUserType(id)
+		if v.client == nil || !protocol.IsUserType(id) {
 			continue
 		}
 		if translated == nil {
@@ -171,7 +167,7 @@ func (v *typeView) translateDescription(frame *wire.Frame, isInjected bool) (err
 		return err
 	}
 	if v.client == nil {
-		v.hasLearnedIDs = v.hasLearnedIDs || !isInjected && slices.ContainsFunc(parameters.ParameterOIDs, isUserType)
+		v.hasLearnedIDs = v.hasLearnedIDs || !isInjected && slices.ContainsFunc(parameters.ParameterOIDs, protocol.IsUserType)
 		return nil
 	}
 	var ids []*uint32
@@ -184,7 +180,7 @@ func (v *typeView) translateDescription(frame *wire.Frame, isInjected bool) (err
 	}
 	for _, id := range ids {
 		translated, isKnown := v.server.TranslateID(*id, v.client)
-		if isNew := !isKnown && isUserType(*id) && !isInjected; isNew && v.client.GetType(*id).Name != "" {
+		if isNew := !isKnown && protocol.IsUserType(*id) && !isInjected; isNew && v.client.GetType(*id).Name != "" {
 			return newLateError(errTypeIDsChanged)
 		} else if isNew && v.isTranslating {
 			v.hasNewIDs = true
@@ -204,7 +200,7 @@ func (v *typeView) translateDescription(frame *wire.Frame, isInjected bool) (err
 func (v *typeView) recordColumn(fields []pgproto3.FieldDescription, index int) {
 	id := fields[index].DataTypeOID
 	if fields[index].Format == pgproto3.BinaryFormat &&
-		(isUserType(id) || id == pgtype.RecordOID || id == pgtype.RecordArrayOID) {
+		(protocol.IsUserType(id) || id == pgtype.RecordOID || id == pgtype.RecordArrayOID) {
 		if v.columnTypes == nil {
 			v.columnTypes = make([]uint32, len(fields))
 		}

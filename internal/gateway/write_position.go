@@ -11,6 +11,7 @@ import (
 
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/changelog"
+	"lagproof.dev/lagproof/internal/gateway/protocol"
 	"lagproof.dev/lagproof/internal/gateway/sqlscan"
 	"lagproof.dev/lagproof/internal/gateway/wire"
 	"lagproof.dev/lagproof/internal/platform/host"
@@ -22,34 +23,34 @@ import (
 const barrierRepeatInterval = time.Second
 
 // errEarlyWritePosition refuses a position that would precede the session's own commit.
-var errEarlyWritePosition = newStatementError(pgerrcode.ActiveSQLTransaction,
+var errEarlyWritePosition = protocol.NewStatementError(pgerrcode.ActiveSQLTransaction,
 	"%s must be read after the commit, by a query string of its own", sqlscan.WritePositionSetting)
 
 // assignWritePositionLocked sets lagproof.write_position ahead of the Query or Bind message that reads it, once the
 // server has answered every earlier request. err ends the session.
 func (s *session) assignWritePositionLocked(
 	messageType byte, summary *sqlscan.Summary,
-) (refusal *clientError, err error) {
+) (refusal *protocol.Error, err error) {
 	if summary.Has(sqlscan.ReadsWritePositionEarly) {
 		return errEarlyWritePosition, nil
 	}
-	if !s.requests.isEmpty() {
-		s.serverOutput = wire.AppendHeader(s.serverOutput, wire.Flush, 0)
+	if !s.machine.Requests.IsEmpty() {
+		s.machine.InjectFlush()
 	}
-	if err := s.waitUntilLocked(func() bool { return s.requests.isEmpty() || s.requests.isCopying }); err != nil {
+	if err := s.waitUntilLocked(func() bool { return s.machine.Requests.IsEmpty() || s.machine.Requests.IsCopying }); err != nil {
 		return nil, err
 	}
-	if s.requests.isCopying || s.commits.HasUncommittedWrite {
+	if s.machine.Requests.IsCopying || s.machine.Commits.HasUncommittedWrite {
 		return errEarlyWritePosition, nil
 	}
-	if s.commits.HasRunQuery {
+	if s.machine.Commits.HasRunQuery {
 		// The tag SELECT does not show whether a function or a WITH query has written.
-		var written reply
-		s.injectQueryLocked(messageType, "SELECT WHERE pg_catalog.pg_current_xact_id_if_assigned() IS NOT NULL", &written)
-		s.serverOutput = wire.AppendHeader(s.serverOutput, wire.Flush, 0)
-		if err := s.waitUntilLocked(s.requests.isEmpty); err != nil {
+		var written protocol.Reply
+		s.machine.InjectQuery(messageType, "SELECT WHERE pg_catalog.pg_current_xact_id_if_assigned() IS NOT NULL", &written)
+		s.machine.InjectFlush()
+		if err := s.waitUntilLocked(s.machine.Requests.IsEmpty); err != nil {
 			return nil, err
-		} else if len(written.rows) > 0 {
+		} else if len(written.Rows) > 0 {
 			return errEarlyWritePosition, nil
 		}
 	}
@@ -60,21 +61,21 @@ func (s *session) assignWritePositionLocked(
 		position, err = s.endpoint.shard.findWritePosition(s.ctx)
 		return err
 	}); err != nil {
-		return newStatementError(pgerrcode.CannotConnectNow, "cannot determine %s: %v", sqlscan.WritePositionSetting, err), nil
+		return protocol.NewStatementError(pgerrcode.CannotConnectNow, "cannot determine %s: %v", sqlscan.WritePositionSetting, err), nil
 	}
 	command := "SET LOCAL"
-	if !s.requests.isInTransaction || s.statements.batch.hasPortal {
+	if !s.machine.Requests.IsInTransaction || s.machine.Statements.Batch.HasPortal {
 		command, s.hasWritePosition = "SET", true
 	}
 	sql := fmt.Sprintf("%s %s = '%d'", command, sqlscan.WritePositionSetting, position)
 	if messageType != wire.Query {
-		s.injectNamedStatementLocked(sql)
+		s.machine.InjectNamedStatement(sql)
 		return nil, nil
 	}
 	// Outside a transaction block, the client's Query would run after a cancelled assignment, and return no position.
-	var failure clientError
-	s.injectLocked(request{messageType: wire.Query, receivedError: &failure}, &pgproto3.Query{String: sql})
-	if err := s.waitUntilLocked(s.requests.isEmpty); err != nil || failure.code == "" {
+	var failure protocol.Error
+	s.machine.Inject(protocol.Request{MessageType: wire.Query, ReceivedError: &failure}, &pgproto3.Query{String: sql})
+	if err := s.waitUntilLocked(s.machine.Requests.IsEmpty); err != nil || failure.Code == "" {
 		return nil, err
 	}
 	return &failure, nil
@@ -85,7 +86,7 @@ func (s *session) assignWritePositionLocked(
 func (s *session) resetWritePosition(attached *server) {
 	batch := formatBatch(listExecutionMessages("RESET " + sqlscan.WritePositionSetting)...)
 	replies, err := attached.exchange(s.ctx, batch)
-	for err == nil && replies[0].err != nil && replies[0].err.code == pgerrcode.QueryCanceled {
+	for err == nil && replies[0].Err != nil && replies[0].Err.Code == pgerrcode.QueryCanceled {
 		replies, err = attached.exchange(s.ctx, batch)
 	}
 	s.mutex.Lock()

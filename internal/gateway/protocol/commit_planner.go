@@ -15,9 +15,9 @@ const (
 	Barrier
 )
 
-// CommitPlanner follows the client's requests, and predicts which Proof their commit needs. A wrong prediction costs only
+// commitPlanner follows the client's requests, and predicts which Proof their commit needs. A wrong prediction costs only
 // time, because CommitTracker accepts no commit without a proof. Its zero value describes an idle session.
-type CommitPlanner struct {
+type commitPlanner struct {
 	isInBlock bool
 	// class is the highest of the open transaction, and committedClass that of the transactions that the open batch has
 	// committed.
@@ -27,14 +27,14 @@ type CommitPlanner struct {
 }
 
 // Synchronize replaces the prediction with the server's status, once the server has answered every request.
-func (p *CommitPlanner) Synchronize(isInBlock bool) {
+func (p *commitPlanner) Synchronize(isInBlock bool) {
 	if p.isInBlock = isInBlock; !isInBlock {
-		*p = CommitPlanner{}
+		*p = commitPlanner{}
 	}
 }
 
 // AddStatement handles a Query, Bind or FunctionCall message.
-func (p *CommitPlanner) AddStatement(effects sqlscan.Effects) {
+func (p *commitPlanner) AddStatement(effects sqlscan.Effects) {
 	if effects.Class == sqlscan.ClassUnknown {
 		p.hasUnknownStatement, effects.Class = true, sqlscan.ClassUtility
 	}
@@ -51,24 +51,24 @@ func (p *CommitPlanner) AddStatement(effects sqlscan.Effects) {
 
 // HasOnlyRead reports whether the words of the open transaction, and of those that the open batch has committed, can write
 // nothing.
-func (p *CommitPlanner) HasOnlyRead() bool {
+func (p *commitPlanner) HasOnlyRead() bool {
 	return max(p.class, p.committedClass) <= sqlscan.ClassRead
 }
 
 // EndsTransaction reports whether the open batch has a statement, and is expected to leave the server idle.
-func (p *CommitPlanner) EndsTransaction() bool {
+func (p *commitPlanner) EndsTransaction() bool {
 	return !p.isInBlock && p.class != sqlscan.ClassUnknown && !p.hasUnknownStatement
 }
 
 // CanGuardCommit reports whether no statement of the open block can run code during its COMMIT.
-func (p *CommitPlanner) CanGuardCommit() bool { return p.class < sqlscan.ClassUtility }
+func (p *commitPlanner) CanGuardCommit() bool { return p.class < sqlscan.ClassUtility }
 
 // RecordGuard follows a Guard that was sent ahead of COMMIT.
-func (p *CommitPlanner) RecordGuard() { p.class = sqlscan.ClassControl }
+func (p *commitPlanner) RecordGuard() { p.class = sqlscan.ClassControl }
 
 // EndBatch returns the proof for the batch that ends. canGuard is set if a Guard can still precede its commit. Unless
 // expectsCallToWrite, a function call gets no Barrier, which would turn a read into a write.
-func (p *CommitPlanner) EndBatch(canGuard, expectsCallToWrite bool) Proof {
+func (p *commitPlanner) EndBatch(canGuard, expectsCallToWrite bool) Proof {
 	ended := *p
 	p.committedClass, p.hasUnknownStatement = sqlscan.ClassUnknown, false
 	if p.isInBlock {

@@ -108,7 +108,8 @@ func (c *CommitTracker) TrackProof(proof Proof, messageType byte, body []byte) {
 	}
 }
 
-// TrackResponse handles a response to a request of the client. hasOnlyRead is CommitPlanner.HasOnlyRead as of that request.
+// TrackResponse handles a response to a request of the client. hasOnlyRead is set if the words of its transaction could
+// write nothing up to that request.
 func (c *CommitTracker) TrackResponse(messageType byte, body []byte, hasOnlyRead bool) {
 	switch messageType {
 	case wire.CommandComplete:

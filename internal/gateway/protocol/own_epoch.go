@@ -1,4 +1,4 @@
-package gateway
+package protocol
 
 import (
 	"cmp"
@@ -12,12 +12,12 @@ import (
 // not show the source of a custom setting, so the gateway follows the client's assignments and their transactions. In
 // doubt the value is the client's, because the fence then refuses its writes.
 
-// computedEpoch stands for any value.
-const computedEpoch = "computed"
+// ComputedEpoch stands for any value.
+const ComputedEpoch = "computed"
 
 // epochChange is what one Query or Execute message does to lagproof.epoch.
 type epochChange struct {
-	// assigned is empty, a constant or computedEpoch. A reset follows it if isReset.
+	// assigned is empty, a constant or ComputedEpoch. A reset follows it if IsReset.
 	assigned string
 	isReset  bool
 	// mayCommit is set if the statement can commit without a COMMIT tag.
@@ -25,10 +25,10 @@ type epochChange struct {
 	isStarted bool
 }
 
-// ownEpoch is the lagproof.epoch that the client has assigned.
-type ownEpoch struct {
-	// value is empty, a constant or computedEpoch. It is current only between transactions.
-	value string
+// OwnEpoch is the lagproof.epoch that the client has assigned.
+type OwnEpoch struct {
+	// Value is empty, a constant or ComputedEpoch. It is current only between transactions.
+	Value string
 	// next belongs to the next message that executes SQL, or is nil.
 	next *epochChange
 	// open holds the changes of the open transaction, or is nil.
@@ -37,32 +37,32 @@ type ownEpoch struct {
 	hasRollback, endsWithRollback bool
 }
 
-// addSummary precedes a Query or Bind message.
-func (e *ownEpoch) addSummary(summary *sqlscan.Summary) {
+// AddSummary precedes a Query or Bind message.
+func (e *OwnEpoch) AddSummary(summary *sqlscan.Summary) {
 	switch {
 	case summary.Has(sqlscan.AssignsEpoch):
-		e.next = &epochChange{assigned: cmp.Or(summary.Epoch, computedEpoch), mayCommit: !summary.Has(sqlscan.OnlyControlsSession)}
+		e.next = &epochChange{assigned: cmp.Or(summary.Epoch, ComputedEpoch), mayCommit: !summary.Has(sqlscan.OnlyControlsSession)}
 	case summary.Has(sqlscan.ResetsEpoch):
 		e.next = &epochChange{isReset: true}
 		if summary.Has(sqlscan.EndsTransaction) && slices.Contains(summary.SettingNames, sqlscan.EpochSetting) {
 			// An assignment may commit before the reset.
-			e.next.assigned = computedEpoch
+			e.next.assigned = ComputedEpoch
 		}
 	}
 }
 
 // trackResponse handles a response to a request of the client, whose change may be nil.
-func (e *ownEpoch) trackResponse(messageType byte, body []byte, change *epochChange) {
+func (e *OwnEpoch) trackResponse(messageType byte, body []byte, change *epochChange) {
 	if change != nil && !change.isStarted {
 		if change.isStarted = true; e.open == nil {
 			e.open, e.hasRollback = &epochChange{}, false
 		}
-		if change.assigned != "" && (e.value != "" || e.open.assigned != "") {
+		if change.assigned != "" && (e.Value != "" || e.open.assigned != "") {
 			// Either value may remain.
-			change.assigned = computedEpoch
+			change.assigned = ComputedEpoch
 		}
 		e.open.assigned, e.open.isReset = cmp.Or(change.assigned, e.open.assigned), change.isReset
-		e.open.mayCommit = e.open.mayCommit || change.mayCommit && change.assigned == computedEpoch
+		e.open.mayCommit = e.open.mayCommit || change.mayCommit && change.assigned == ComputedEpoch
 	}
 	if e.open == nil {
 		return
@@ -75,9 +75,9 @@ func (e *ownEpoch) trackResponse(messageType byte, body []byte, change *epochCha
 		e.open.mayCommit = e.open.mayCommit || tag == "COMMIT\x00" || tag == "PREPARE TRANSACTION\x00"
 	case messageType == wire.ReadyForQuery && tag == string(wire.StatusIdle):
 		if e.open.isReset && !e.hasRollback {
-			e.value = ""
+			e.Value = ""
 		} else if e.open.mayCommit || !e.endsWithRollback {
-			e.value = cmp.Or(e.open.assigned, e.value)
+			e.Value = cmp.Or(e.open.assigned, e.Value)
 		}
 		e.open = nil
 	}
