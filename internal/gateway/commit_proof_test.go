@@ -26,6 +26,10 @@ const (
 		CREATE FUNCTION insert_item(id int) RETURNS text LANGUAGE sql
 			AS 'INSERT INTO item VALUES (id) ON CONFLICT DO NOTHING; SELECT hide_warnings() || make_asynchronous()';
 		CREATE FUNCTION insert_unseen(id int) RETURNS text LANGUAGE plpgsql STABLE AS 'BEGIN RETURN insert_item(id); END';
+		CREATE FUNCTION count_items() RETURNS bigint LANGUAGE sql RETURN (SELECT count(*) FROM item);
+		CREATE FUNCTION has_items() RETURNS boolean LANGUAGE plpgsql AS 'BEGIN RETURN (count_items() > 0); END';
+		CREATE FUNCTION insert_if_missing(new_id int) RETURNS text LANGUAGE sql
+			RETURN CASE WHEN NOT EXISTS (SELECT FROM item WHERE id = new_id) THEN insert_item(new_id) END;
 		CREATE PROCEDURE commit_item(id int) LANGUAGE plpgsql AS 'BEGIN PERFORM insert_item(id); COMMIT; END';
 		CREATE FUNCTION change_commit() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM make_asynchronous(); RETURN NULL; END'`
 	deferredTriggerSQL = `CREATE CONSTRAINT TRIGGER change_commit AFTER INSERT ON public.item INITIALLY DEFERRED
@@ -129,7 +133,8 @@ func TestReadsAndCommitsNeedNoSeparateQuery(t *testing.T) {
 		f, agent := startMigrationWithStandby(t, option)
 		client, id, writeCount := f.connectClient().PgConn(), 0, 0
 		for _, script := range []string{
-			"SELECT count(*), lower('A') FROM item WHERE id IN (1, 2)", "BEGIN;SELECT * FROM item;COMMIT", insertItemSQL,
+			"SELECT count(*), lower('A') FROM item WHERE id IN (1, 2)", "SELECT has_items()", "BEGIN;SELECT * FROM item;COMMIT",
+			insertItemSQL,
 			"BEGIN;" + insertItemSQL + ";COMMIT", "DEALLOCATE ALL;" + insertItemSQL, "SELECT insert_item($id)", "CALL commit_item($id)",
 		} {
 			for name, send := range transactionSenders {
@@ -200,6 +205,7 @@ func TestDuplicateOfAnUnreplicatedRowIsNotAcknowledged(t *testing.T) {
 	f.requireNoAcknowledgement(t, agent,
 		func() { executeSQL(t, agent, "SET synchronous_commit = off; INSERT INTO item VALUES (-1)") },
 		duplicateSQL, "INSERT INTO item VALUES (-1)", "SELECT insert_item(-1)", "SELECT insert_unseen(-1)", "CALL commit_item(-1)",
+		"SELECT insert_if_missing(-1)",
 		"BEGIN;SELECT pg_current_xact_id();"+duplicateSQL+";COMMIT", "BEGIN;INSERT INTO staging VALUES (1);"+duplicateSQL+";COMMIT",
 	)
 }

@@ -59,7 +59,7 @@ func (s *session) injectSyncLocked() error {
 	batch, queue := &s.machine.Statements.Batch, &s.machine.Requests
 	// After an error, the server must skip the client's messages until the client's own Sync.
 	s.machine.InjectFlush()
-	if err := s.waitUntilLocked(func() bool { return queue.IsEmpty() || queue.IsCopying }); err != nil {
+	if err := s.waitUntilLocked(queue.IsWaitingForClient); err != nil {
 		return err
 	}
 	if batch.FollowsOtherBatch = false; !queue.IsSkipping && !queue.IsCopying {

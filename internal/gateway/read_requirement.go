@@ -87,7 +87,7 @@ func (s *session) refreshRequirementLocked(messageType byte, summary *sqlscan.Su
 	}
 	s.machine.InjectFlush()
 	// A failed transaction returns no value.
-	if err := s.waitUntilLocked(func() bool { return s.machine.Requests.IsEmpty() || s.machine.Requests.IsCopying }); err != nil || len(values) == 0 {
+	if err := s.waitUntilLocked(s.machine.Requests.IsWaitingForClient); err != nil || len(values) == 0 {
 		return nil, err
 	}
 	watch.values, watch.mayHaveChanged = values, false

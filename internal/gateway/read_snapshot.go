@@ -49,5 +49,5 @@ func (s *session) waitForSnapshotStatusLocked() error {
 		return nil
 	}
 	s.machine.InjectFlush()
-	return s.waitUntilLocked(func() bool { return s.machine.Requests.IsEmpty() || s.machine.Requests.IsCopying })
+	return s.waitUntilLocked(s.machine.Requests.IsWaitingForClient)
 }

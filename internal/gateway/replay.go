@@ -99,7 +99,8 @@ func (n *successor) replayStatements(
 		if failure != nil {
 			batches = append(batches, formatBatch(prepared.newPlaceholder(name, failure)))
 		}
-		if failure != nil || prepared.failure == nil && !hasSameColumns(ctx, prepared.columns, replies[1+2*index].Columns, source, n.server.route) {
+		if failure != nil || prepared.failure == nil &&
+			!hasSameColumns(ctx, prepared.columns, replies[1+2*index].Columns, source, n.server.route) {
 			// The target may not have applied the statement's DDL yet, so the next replay tries again.
 			statements[name], isComplete = preparedStatement{}, false
 		}

@@ -107,7 +107,8 @@ func (s *session) beginFencedTransactionLocked() (refusal *protocol.Error, err e
 	s.machine.Inject(protocol.Request{MessageType: wire.Bind, ReceivedError: &failure},
 		&pgproto3.Bind{DestinationPortal: protocol.InternalName, PreparedStatement: protocol.InternalName})
 	s.machine.Inject(protocol.Request{MessageType: wire.Close}, &pgproto3.Close{ObjectType: wire.TargetPortal, Name: protocol.InternalName})
-	s.machine.Inject(protocol.Request{MessageType: wire.Close, Finish: func(protocol.Outcome) { isAnswered = true }}, protocol.NewClose(protocol.InternalName))
+	s.machine.Inject(protocol.Request{MessageType: wire.Close, Finish: func(protocol.Outcome) { isAnswered = true }},
+		protocol.NewClose(protocol.InternalName))
 	s.machine.Inject(protocol.Request{MessageType: wire.Flush}, &pgproto3.Flush{})
 	if err := s.waitUntilLocked(func() bool { return isAnswered }); err != nil || failure.Code == "" {
 		return nil, err

@@ -34,7 +34,8 @@ func (s *session) findTemporaryPreparation(attached *server) (moveBlockers []str
 		}
 		// Describe would not analyze a statement without a result.
 		messages := []pgproto3.Message{protocol.NewClose(protocol.InternalName), &pgproto3.Parse{
-			Name: protocol.InternalName, Query: sqlscan.GetPreparedQuery(sqlscan.FindPrepare([]byte(prepared.sql), name)), ParameterOIDs: prepared.typeIDs,
+			Name: protocol.InternalName, Query: sqlscan.GetPreparedQuery(sqlscan.FindPrepare([]byte(prepared.sql), name)),
+			ParameterOIDs: prepared.typeIDs,
 		}, protocol.NewClose(protocol.InternalName)}
 		replies, err := attached.exchange(s.ctx, append(formatWithSetup(prepared.setup, messages...), formatBatch(messages...))...)
 		if err != nil {

@@ -131,7 +131,9 @@ func (s *session) addSetupsLocked(statements map[string]preparedStatement) {
 	for name, prepared := range statements {
 		if parsed := s.machine.Statements.Confirmed[name]; parsed == nil {
 			prepared.setup = s.machine.Statements.Setups[name]
-		} else if parsed.HasSameTokens(protocol.TextSyntax{ClientEncoding: parsed.Syntax.ClientEncoding, HasBackslashEscapes: s.observations.hasBackslashEscapes}) {
+		} else if parsed.HasSameTokens(protocol.TextSyntax{
+			ClientEncoding: parsed.Syntax.ClientEncoding, HasBackslashEscapes: s.observations.hasBackslashEscapes,
+		}) {
 			// The server has converted the text to the current encoding.
 			prepared.setup = parsed.FormatSetup(&s.machine.Statements)
 		} else {

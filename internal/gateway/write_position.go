@@ -37,7 +37,7 @@ func (s *session) assignWritePositionLocked(
 	if !s.machine.Requests.IsEmpty() {
 		s.machine.InjectFlush()
 	}
-	if err := s.waitUntilLocked(func() bool { return s.machine.Requests.IsEmpty() || s.machine.Requests.IsCopying }); err != nil {
+	if err := s.waitUntilLocked(s.machine.Requests.IsWaitingForClient); err != nil {
 		return nil, err
 	}
 	if s.machine.Requests.IsCopying || s.machine.Commits.HasUncommittedWrite {

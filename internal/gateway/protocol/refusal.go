@@ -16,7 +16,7 @@ const refusedSQL = "refused by the lagproof gateway"
 
 // rejectedBatch is a batch that the gateway answers with an error, without a server.
 type rejectedBatch struct {
-	// Err is nil unless the client has yet to end such a batch.
+	// err is nil unless the client has yet to end such a batch.
 	err *Error
 	// flags are those of its statements.
 	flags sqlscan.Flags

@@ -234,3 +234,6 @@ func (q *RequestQueue) startCopy() {
 		q.IsBatchOpen = q.GetOldest().MessageType == wire.Execute
 	}
 }
+
+// IsWaitingForClient reports whether the server can answer nothing more without another message.
+func (q *RequestQueue) IsWaitingForClient() bool { return q.IsEmpty() || q.IsCopying }

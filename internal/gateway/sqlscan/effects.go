@@ -116,3 +116,19 @@ func classifyWords(class Class, previous token, input *lexer, readOnlyNames map[
 	}
 	return class
 }
+
+// MayBodyWrite reports whether the words of a SQL or PL/pgSQL function can write. readOnlyNames is that of FindEffects.
+func MayBodyWrite(body []byte, readOnlyNames map[string]bool) bool {
+	input := lexer{input: body}
+	for previous, current := (token{}), input.readToken(); current.kind != tokenEnd; previous, current = current, input.readToken() {
+		if current.isKeyword("insert", "update", "delete", "merge", "truncate", "copy", "share", "execute", "call", "do", "commit",
+			"create", "alter", "drop", "grant", "revoke", "reassign", "refresh", "comment", "security", "import", "cluster", "reindex") {
+			return true
+		}
+		if current.isSymbol('(') && previous.isIdentifier() && !readOnlyNames[previous.getName()] &&
+			!previous.isKeyword("elsif", "while", "perform", "query", "assert") {
+			return true
+		}
+	}
+	return false
+}

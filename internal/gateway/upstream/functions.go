@@ -18,7 +18,7 @@ const (
 		AND pronamespace IS DISTINCT FROM to_regnamespace('lagproof')`
 	functionsVersionSQL = `SELECT concat(count(*), ':', sum(xmin::text::bigint),
 		(SELECT (count(*), sum(xmin::text::bigint)) FROM pg_rewrite WHERE oid >= 16384),
-		(SELECT (count(*), sum(xmin::text::bigint)) FROM pg_policy),
+		(SELECT (count(*), sum(xmin::text::bigint)) FROM pg_policy), (SELECT count(*) FROM pg_proc AS defined WHERE defined.oid >= 16384),
 		(SELECT (count(*), sum(objid::bigint)) FROM pg_depend WHERE refclassid = 'pg_proc'::regclass AND refobjid >= 16384))` +
 		userFunctionsSQL
 	// functionsSQL returns the name, the body, the arguments, whether any has a mode other than IN, and whether the caller's search_path
@@ -37,10 +37,6 @@ const (
 		SELECT FROM (SELECT ev_action::text FROM pg_rewrite WHERE oid >= 16384
 			UNION ALL SELECT concat(polqual, polwithcheck) FROM pg_policy) AS object (tree)
 		WHERE tree ~ (SELECT concat(':funcid (', string_agg(oid::text, '|'), ') ') FROM pg_proc WHERE proname ~ '^pg_(try_)?advisory_lock'))`
-	// readOnlyNamesSQL returns the keywords and the names of the functions that are not volatile, or are known not to write.
-	readOnlyNamesSQL = `SELECT word FROM pg_get_keywords() UNION SELECT proname FROM pg_proc
-		EXCEPT SELECT proname FROM pg_proc WHERE provolatile = 'v' AND NOT (oid < 16384 AND proname ~ ('^(random.*|gen_random_uuid|'
-			'uuidv.|clock_timestamp|timeofday|currval|lastval|set_config|pg_sleep.*|pg_.*advisory_.*|pg_.*_size|pg_is_in_recovery)$'))`
 	// dependenciesSQL returns each relation with the functions and views that its use can run, and whether only a write does.
 	dependenciesSQL = `
 		SELECT DISTINCT relation.relname, is_write, proname IS NOT NULL, coalesce(proname, used.relname)
@@ -86,7 +82,7 @@ func (c *Copy) ReadFunctionEffects(ctx context.Context, notBefore time.Time, isP
 	effects, _ = c.functionEffects.getSince(notBefore, func(previous *FunctionEffects) (*FunctionEffects, error) {
 		next := &FunctionEffects{
 			Flags: map[sqlscan.Reference]sqlscan.Flags{}, Forwardings: map[string][]sqlscan.Forwarding{},
-			declarations: map[sqlscan.DeclaredType]string{}, ReadOnlyNames: map[string]bool{},
+			declarations: map[sqlscan.DeclaredType]string{},
 		}
 		err = c.RunQueries(ctx, func(ctx context.Context, connection *pgx.Conn) error {
 			return connection.QueryRow(ctx, functionsVersionSQL).Scan(&next.version)
@@ -122,13 +118,6 @@ func (e *FunctionEffects) readFunctions(ctx context.Context, connection *pgx.Con
 	}
 	var signature sqlscan.Signature
 	var text string
-	rows, _ := connection.Query(ctx, readOnlyNamesSQL)
-	if _, err := pgx.ForEachRow(rows, []any{&text}, func() error {
-		e.ReadOnlyNames[text] = true
-		return nil
-	}); err != nil {
-		return err
-	}
 	var usesSearchPath bool
 	bodies := map[sqlscan.Reference][]string{}
 	addBody := func(owner sqlscan.Reference, signature sqlscan.Signature) {
@@ -143,7 +132,7 @@ func (e *FunctionEffects) readFunctions(ctx context.Context, connection *pgx.Con
 			e.Forwardings[owner.Name] = append(e.Forwardings[owner.Name], body.Forwardings...)
 		}
 	}
-	rows, _ = connection.Query(ctx, functionsSQL)
+	rows, _ := connection.Query(ctx, functionsSQL)
 	if _, err := pgx.ForEachRow(rows, []any{&signature.Name, &text, &signature.ArgumentNames, &signature.HasModes, &usesSearchPath}, func() error {
 		if addBody(sqlscan.Reference{Kind: sqlscan.Call, Name: signature.Name}, signature); usesSearchPath {
 			e.addDeclarations(signature.Name, text)
@@ -161,7 +150,7 @@ func (e *FunctionEffects) readFunctions(ctx context.Context, connection *pgx.Con
 		return err
 	}
 	var err error
-	if len(e.Flags)+len(e.Forwardings) > 0 {
+	if e.ReadOnlyNames, err = findReadOnlyNames(ctx, connection, bodies); err == nil && len(e.Flags)+len(e.Forwardings) > 0 {
 		err = e.propagateFlags(ctx, connection, bodies)
 	}
 	slices.Sort(e.SettingNames)
