@@ -24,6 +24,8 @@ const (
 
 // plantedBug is an edit of the product's source that breaks one promise.
 type plantedBug struct {
+	// family is the kind of schedule that must detect it.
+	family      string
 	promise     checker.Promise
 	description string
 	edit        harness.SourceEdit
@@ -31,7 +33,7 @@ type plantedBug struct {
 
 var plantedBugs = []plantedBug{
 	{
-		checker.PromiseDurability, "the fence makes commits skip the wait for the disk and the standby",
+		"mixed", checker.PromiseDurability, "the fence makes commits skip the wait for the disk and the standby",
 		harness.SourceEdit{
 			File: "internal/schema/fence/install.sql",
 			Old:  "RETURN pg_catalog.current_setting('synchronous_commit') OPERATOR(pg_catalog.=) ANY ('{off,local}')",
@@ -39,7 +41,7 @@ var plantedBugs = []plantedBug{
 		},
 	},
 	{
-		checker.PromisePrefix, "the applier commits a batch's rows before its position",
+		"mixed", checker.PromisePrefix, "the applier commits a batch's rows before its position",
 		harness.SourceEdit{
 			File: "internal/apply/batch.go",
 			Old:  "	if err := control.SwapPosition(",
@@ -47,7 +49,7 @@ var plantedBugs = []plantedBug{
 		},
 	},
 	{
-		checker.PromiseFence, "an open fence also accepts older epochs",
+		"mixed", checker.PromiseFence, "an open fence also accepts older epochs",
 		harness.SourceEdit{
 			File: "internal/schema/fence/install.sql",
 			Old:  "stamp = accepted_epoch::text",
@@ -55,7 +57,7 @@ var plantedBugs = []plantedBug{
 		},
 	},
 	{
-		checker.PromiseVerdicts, "the verdict compares only row counts",
+		"mixed", checker.PromiseVerdicts, "the verdict compares only row counts",
 		harness.SourceEdit{
 			File: "internal/verify/verdict/verdict.go",
 			Old:  "checkpoint.Root != reference.Root",
@@ -63,7 +65,7 @@ var plantedBugs = []plantedBug{
 		},
 	},
 	{
-		checker.PromiseNoGuess, "three matching copies out of four are a match",
+		"mixed", checker.PromiseNoGuess, "three matching copies out of four are a match",
 		harness.SourceEdit{
 			File: "internal/verify/verdict/verdict.go",
 			Old:  "case len(pendingReasons) > 0:",
@@ -74,14 +76,15 @@ var plantedBugs = []plantedBug{
 
 func newPlantedCommand() *cobra.Command {
 	return &cobra.Command{
-		Use: "planted [PROMISE]...",
+		Use: "planted [PROMISE|FAMILY]...",
 		Short: "Build lagproof with a bug against each promise, and require that the checker detects it; " +
 			"run it in the repository's root",
-		RunE: func(command *cobra.Command, promises []string) error {
+		RunE: func(command *cobra.Command, selection []string) error {
 			var group errgroup.Group
 			group.SetLimit(getDefaultParallelism())
 			for _, bug := range plantedBugs {
-				if len(promises) == 0 || slices.Contains(promises, string(bug.promise)) {
+				if len(selection) == 0 || slices.Contains(selection, string(bug.promise)) ||
+					slices.Contains(selection, bug.family) {
 					group.Go(func() error { return bug.requireDetection(command.Context()) })
 				}
 			}
@@ -101,7 +104,7 @@ func (b plantedBug) requireDetection(ctx context.Context) error {
 		return err
 	}
 	for seed := uint64(1); seed <= plantedSeedCount; seed++ {
-		plan := generateMixedSchedule(seed)
+		plan := generatorByFamily[b.family](seed)
 		plan.recoveryTimeout = plantedRecoveryTimeout
 		outcome, err := runSchedule(ctx, binaryPath, plan)
 		if err = errors.Join(err, os.RemoveAll(outcome.Directory)); err != nil {

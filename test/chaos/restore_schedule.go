@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -18,13 +19,19 @@ import (
 	"lagproof.dev/lagproof/test/chaos/history"
 )
 
-const restoreStepCount = 5
+const (
+	restoreStepCount = 5
+	// fencedRestoreDuration exceeds the time that an automatic roll-forward takes.
+	fencedRestoreDuration = 5 * time.Second
+)
 
 // primaryRestore replaces the primary of a shard and its standby with an earlier snapshot of the primary.
 type primaryRestore struct {
 	shardIndex int
 	// beginsTimeline starts the snapshot through archive recovery and without lagproof's slots.
 	beginsTimeline bool
+	// hasRecoveryTarget stops that recovery before the end of the WAL, which must keep the primary fenced.
+	hasRecoveryTarget bool
 	// killedNodeCount is the number of the site's two log stores that are down during the restore.
 	killedNodeCount int
 }
@@ -44,6 +51,9 @@ func generateRestoreSchedule(seed uint64) schedule {
 		}
 		plan.steps = append(plan.steps, step{primaryRestore: restore}, recovery)
 	}
+	plan.steps = append(plan.steps, step{waitsForMatch: true, primaryRestore: &primaryRestore{
+		shardIndex: g.IntN(shardCount), beginsTimeline: true, hasRecoveryTarget: true, killedNodeCount: g.IntN(3),
+	}})
 	return plan
 }
 
@@ -61,11 +71,8 @@ func (r *run) restorePrimary(ctx context.Context, planned primaryRestore) error 
 		r.logf("removed: %s", record.Description)
 		r.updateHistory(func(h *history.History) { h.Faults = append(h.Faults, record) })
 	}()
-	if err := errors.Join(
-		r.runDev(ctx, "fault", "pause", endpoints.Node, onlyDatabaseOption),
-		copyDirectory(ctx, snapshotPath, endpoints.DataDirectory),
-		r.runDev(ctx, "fault", "resume", endpoints.Node, onlyDatabaseOption),
-	); err != nil {
+	targetLSN, err := r.takeSnapshot(ctx, endpoints, snapshotPath, planned.hasRecoveryTarget)
+	if err != nil {
 		return err
 	}
 	if err := errors.Join(r.waitForWrites(ctx), host.Sleep(ctx, snapshotAge)); err != nil {
@@ -81,7 +88,7 @@ func (r *run) restorePrimary(ctx context.Context, planned primaryRestore) error 
 		}
 	}
 	if planned.beginsTimeline {
-		if err := prepareArchiveRecovery(snapshotPath); err != nil {
+		if err := prepareArchiveRecovery(snapshotPath, r.formatRecoverySettings(endpoints.Node, targetLSN)); err != nil {
 			return err
 		}
 	}
@@ -92,8 +99,56 @@ func (r *run) restorePrimary(ctx context.Context, planned primaryRestore) error 
 	); err != nil {
 		return err
 	}
+	if planned.hasRecoveryTarget {
+		if err := r.acceptRollForward(ctx, endpoints.DSN); err != nil {
+			return err
+		}
+	}
 	return r.waitForCondition(ctx, endpoints.DSN,
 		"mode = 'open' AND pg_sequence_last_value('lagproof.confirmed_run') = lagproof.get_run_id() FROM lagproof.fence")
+}
+
+// takeSnapshot copies the data directory of a primary to snapshotPath. With hasRecoveryTarget it copies that of the
+// standby, whose recovery can stop before the end of the WAL, and returns an LSN at which it can.
+func (r *run) takeSnapshot(
+	ctx context.Context, endpoints devcluster.CopyEndpoints, snapshotPath string, hasRecoveryTarget bool,
+) (targetLSN string, err error) {
+	node, directory := endpoints.Node, endpoints.DataDirectory
+	if hasRecoveryTarget {
+		node += standbySuffix
+		directory = strings.NewReplacer(".postgres-1", ".postgres-2", ".postgres-2", ".postgres-1").Replace(directory)
+	}
+	err = errors.Join(r.runDev(ctx, "fault", "pause", node, onlyDatabaseOption), copyDirectory(ctx, snapshotPath, directory),
+		r.runDev(ctx, "fault", "resume", node, onlyDatabaseOption))
+	if err != nil || !hasRecoveryTarget {
+		return "", err
+	}
+	err = queryRow(ctx, endpoints.DSN, "SELECT pg_current_wal_lsn()::text", &targetLSN)
+	return targetLSN, errors.Join(err, os.Remove(filepath.Join(snapshotPath, "standby.signal")))
+}
+
+// formatRecoverySettings takes the WAL up to targetLSN, if that is set, from the last disk that node has lost.
+func (r *run) formatRecoverySettings(node, targetLSN string) string {
+	if targetLSN == "" {
+		return "restore_command = 'false'\n"
+	}
+	paths := devcluster.ListLostDisks(r.directory, node)
+	return fmt.Sprintf("restore_command = 'cp %s/pg_wal/%%f %%p'\nrecovery_target_lsn = '%s'\n"+
+		"recovery_target_action = promote\n", paths[len(paths)-1], targetLSN)
+}
+
+// acceptRollForward requires that the primary at dsn stays fenced, and then runs the operator's statement.
+func (r *run) acceptRollForward(ctx context.Context, dsn string) error {
+	if err := errors.Join(r.waitForCondition(ctx, dsn, "mode = 'held' FROM lagproof.fence"),
+		host.Sleep(ctx, fencedRestoreDuration)); err != nil {
+		return err
+	}
+	var isAccepted bool
+	if err := queryRow(ctx, dsn, "UPDATE lagproof.fence SET phase = 'roll_forward_accepted' "+
+		"WHERE mode = 'held' AND phase <> 'rolling_forward' RETURNING true", &isAccepted); err != nil {
+		return fmt.Errorf("a restore to a recovery target did not stay fenced for %s: %w", fencedRestoreDuration, err)
+	}
+	return nil
 }
 
 // wipeLoggedPrimary empties the databases of nodes once the log has every acknowledged write. Without both servers,
@@ -123,7 +178,7 @@ func copyDirectory(ctx context.Context, destination, source string) error {
 }
 
 // prepareArchiveRecovery makes a data directory start as a point-in-time restore does.
-func prepareArchiveRecovery(directory string) error {
+func prepareArchiveRecovery(directory, recoverySettings string) error {
 	slotPaths, err := filepath.Glob(filepath.Join(directory, "pg_replslot", "lagproof_*"))
 	for _, path := range slotPaths {
 		if filepath.Base(path) != devcluster.HistorySlot {
@@ -132,7 +187,7 @@ func prepareArchiveRecovery(directory string) error {
 	}
 	settingsPath := filepath.Join(directory, "postgresql.auto.conf")
 	settings, readErr := os.ReadFile(settingsPath)
-	return errors.Join(err, readErr, os.WriteFile(settingsPath, append(settings, "restore_command = 'false'\n"...), 0o600),
+	return errors.Join(err, readErr, os.WriteFile(settingsPath, append(settings, recoverySettings...), 0o600),
 		os.Link(filepath.Join(directory, "PG_VERSION"), filepath.Join(directory, "recovery.signal")))
 }
 
