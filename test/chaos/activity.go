@@ -20,6 +20,7 @@ const (
 	activityGatewayCommits = "gateway commits"
 	activityDirectWrites   = "direct writes"
 	activityBacklog        = "backlog"
+	activityHighRate       = "high rate"
 	activityRowMovement    = "row movement"
 )
 
@@ -27,6 +28,7 @@ var activityStarters = map[string]func(*activityClients){
 	activityGatewayCommits: (*activityClients).startGatewayCommits,
 	activityDirectWrites:   (*activityClients).startDirectWrites,
 	activityBacklog:        (*activityClients).startBacklog,
+	activityHighRate:       (*activityClients).startHighRate,
 	activityRowMovement:    (*activityClients).startRowMovement,
 }
 

@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/jackc/pgx/v5"
+
 	"lagproof.dev/lagproof/internal/platform/host"
 )
 
@@ -17,7 +19,9 @@ const (
 		SELECT pid FROM pg_stat_activity WHERE usename = 'lagproof'
 		ORDER BY state <> 'active', random() LIMIT 1) AS backend`
 	captureRoundCount = 4
-	backlogDuration   = 5 * time.Second
+	// highRateLeadTime lets capture change to SQL batches.
+	highRateLeadTime = 3 * time.Second
+	backlogDuration  = 5 * time.Second
 )
 
 // longStyles stay open across many batches of the decoder, and exceed logical_decoding_work_mem.
@@ -67,6 +71,12 @@ func generateCaptureSchedule(seed uint64) schedule {
 		plan.steps = append(plan.steps,
 			step{activity: activityBacklog, faults: []fault{outage, mirrorOutage}},
 			step{activity: activityBacklog, faults: []fault{interruption, replicaInterruption}, waitsForMatch: true})
+		highRate := step{activity: activityHighRate, waitsForMatch: true, faults: []fault{interruption}}
+		highRate.faults[0].delay += highRateLeadTime
+		if index == captureRoundCount-1 {
+			highRate.action, highRate.actionDelay = actionCutover, highRateLeadTime
+		}
+		plan.steps = append(plan.steps, highRate)
 	}
 	return plan
 }
@@ -82,6 +92,36 @@ func (a *activityClients) startBacklog() {
 	// A switch lengthens the backlog by a WAL segment, and a checkpoint writes a running-transactions record.
 	a.repeatStatements(200*time.Millisecond, route.dsn, "SELECT pg_switch_wal()", "SELECT pg_switch_wal()", "CHECKPOINT")
 	a.repeatAction(3*time.Second, func(c *client, ctx context.Context) { c.changeShardSchema(ctx, a.shard) })
+	a.observeReaders(route.dsn)
+}
+
+// startHighRate uses transaction identifiers as fast as a busy application, and keeps no transaction open for long.
+func (a *activityClients) startHighRate() {
+	route := a.getDirectRoute(a.primarySite, a.run.epoch.Load())
+	a.repeatStatements(100*time.Millisecond, route.dsn,
+		"DO $$ BEGIN FOR i IN 1..3000 LOOP PERFORM pg_current_xact_id(); COMMIT; END LOOP; END $$")
+	a.repeatProcedureCommits(200*time.Millisecond, route, 100)
+	a.repeatWrites(300*time.Millisecond, route, newSequentialStyle("a large transaction", "BEGIN", insertScanSQL,
+		"UPDATE ledger SET amount = amount + 1 WHERE id <= 700", "SAVEPOINT discarded",
+		"DELETE FROM ledger WHERE id <= 700", randomSleepSQL, "ROLLBACK TO discarded", "COMMIT"))
+	a.repeatAction(2*time.Second, func(c *client, ctx context.Context) { c.changeShardSchema(ctx, a.shard) })
+	a.observeReaders(route.dsn)
+}
+
+// observeReaders records the temporary slots at dsn, which show that a run has covered each kind of reader.
+func (a *activityClients) observeReaders(dsn string) {
+	a.repeatAction(50*time.Millisecond, func(c *client, ctx context.Context) {
+		if connection := c.getConnection(ctx, dsn); connection != nil {
+			var slot, backendType string
+			rows, _ := connection.Query(ctx, `SELECT slot_name, backend_type
+				FROM pg_replication_slots JOIN pg_stat_activity ON pid = active_pid
+				WHERE temporary AND slot_name ~ '^lagproof_log_' AND query ~ '^START_REPLICATION|get_binary_changes'`)
+			_, _ = pgx.ForEachRow(rows, []any{&slot, &backendType}, func() error { // A fault explains an error.
+				a.run.temporarySlots.Store(slot, backendType)
+				return nil
+			})
+		}
+	})
 }
 
 func (r *run) terminateBackends(ctx context.Context, planned fault) error {

@@ -87,8 +87,15 @@ func (r *run) restorePrimary(ctx context.Context, planned primaryRestore) error 
 			return err
 		}
 	}
+	if planned.hasRecoveryTarget {
+		lostPaths := devcluster.ListLostDisks(r.directory, endpoints.Node)
+		if err := copyDirectory(ctx, filepath.Join(snapshotPath, "pg_wal"),
+			filepath.Join(lostPaths[len(lostPaths)-1], "pg_wal")); err != nil {
+			return err
+		}
+	}
 	if planned.beginsTimeline {
-		if err := prepareArchiveRecovery(snapshotPath, r.formatRecoverySettings(endpoints.Node, targetLSN)); err != nil {
+		if err := prepareArchiveRecovery(snapshotPath, targetLSN); err != nil {
 			return err
 		}
 	}
@@ -125,16 +132,6 @@ func (r *run) takeSnapshot(
 	}
 	err = queryRow(ctx, endpoints.DSN, "SELECT pg_current_wal_lsn()::text", &targetLSN)
 	return targetLSN, errors.Join(err, os.Remove(filepath.Join(snapshotPath, "standby.signal")))
-}
-
-// formatRecoverySettings takes the WAL up to targetLSN, if that is set, from the last disk that node has lost.
-func (r *run) formatRecoverySettings(node, targetLSN string) string {
-	if targetLSN == "" {
-		return "restore_command = 'false'\n"
-	}
-	paths := devcluster.ListLostDisks(r.directory, node)
-	return fmt.Sprintf("restore_command = 'cp %s/pg_wal/%%f %%p'\nrecovery_target_lsn = '%s'\n"+
-		"recovery_target_action = promote\n", paths[len(paths)-1], targetLSN)
 }
 
 // acceptRollForward requires that the primary at dsn stays fenced, and then runs the operator's statement.
@@ -177,8 +174,8 @@ func copyDirectory(ctx context.Context, destination, source string) error {
 	return nil
 }
 
-// prepareArchiveRecovery makes a data directory start as a point-in-time restore does.
-func prepareArchiveRecovery(directory, recoverySettings string) error {
+// prepareArchiveRecovery makes a data directory start as a point-in-time restore does. targetLSN may be empty.
+func prepareArchiveRecovery(directory, targetLSN string) error {
 	slotPaths, err := filepath.Glob(filepath.Join(directory, "pg_replslot", "lagproof_*"))
 	for _, path := range slotPaths {
 		if filepath.Base(path) != devcluster.HistorySlot {
@@ -187,7 +184,9 @@ func prepareArchiveRecovery(directory, recoverySettings string) error {
 	}
 	settingsPath := filepath.Join(directory, "postgresql.auto.conf")
 	settings, readErr := os.ReadFile(settingsPath)
-	return errors.Join(err, readErr, os.WriteFile(settingsPath, append(settings, recoverySettings...), 0o600),
+	settings = fmt.Appendf(settings,
+		"restore_command = 'false'\nrecovery_target_lsn = '%s'\nrecovery_target_action = promote\n", targetLSN)
+	return errors.Join(err, readErr, os.WriteFile(settingsPath, settings, 0o600),
 		os.Link(filepath.Join(directory, "PG_VERSION"), filepath.Join(directory, "recovery.signal")))
 }
 

@@ -43,6 +43,8 @@ type run struct {
 	acknowledgedChanges  []acknowledgedChange
 	// unadoptedNodes has the name of each agent whose database is a seed, and so not yet fenced.
 	unadoptedNodes sync.Map
+	// temporarySlots maps each temporary slot that observeReaders has seen to the type of its backend.
+	temporarySlots sync.Map
 	// losses are the violations that steps have seen directly.
 	losses []checker.Violation
 
@@ -168,6 +170,9 @@ func (r *run) runAndCheck(ctx context.Context) result {
 		outcome.Violations = r.checkPeakRun(ctx)
 	default:
 		outcome.Violations, outcome.Coverage = checker.Check(&r.history)
+		for _, backendType := range r.temporarySlots.Range {
+			outcome.Coverage[fmt.Sprint("temporary slots read by a ", backendType)]++
+		}
 	}
 	outcome.Violations = append(outcome.Violations, r.losses...)
 	r.measureVerdictGaps()

@@ -93,6 +93,8 @@ type step struct {
 	faults []fault
 	// action is empty or one of the action constants.
 	action string
+	// actionDelay is the time from the start of the step to an action without a cutoverStage.
+	actionDelay time.Duration
 	// cutoverStage, if set, delays the faults until the cutover has reached that stage.
 	cutoverStage string
 	// changesCatalog changes roles and definitions from cutoverStage on.

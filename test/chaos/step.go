@@ -59,6 +59,7 @@ func (r *run) runStep(ctx context.Context, planned step) error {
 		r.changeCatalog(ctx)
 	}
 	if planned.action != "" && planned.cutoverStage == "" {
+		_ = host.Sleep(ctx, planned.actionDelay) // The action reports a canceled ctx.
 		r.sleepUpTo(ctx, 200*time.Millisecond)
 		switch planned.action {
 		case actionVerify:
