@@ -55,7 +55,7 @@ var tableRewrites = []string{
 func generateCopySchedule(seed uint64) schedule {
 	plan := generateMixedSchedule(seed)
 	random := rand.New(rand.NewPCG(seed, 19))
-	plan.setupSQL, plan.changesSchema, plan.steps = createMovingTablesSQL, false, nil
+	plan.setupSQL, plan.steps = createMovingTablesSQL, nil
 	for round := range copyRoundCount {
 		loadingSite := chooseItem(random, "cloud-b", "cloud-c")
 		if round > 0 {
@@ -69,11 +69,14 @@ func generateCopySchedule(seed uint64) schedule {
 				site:  chooseItem(random, loadingSite, loadingSite, "onprem", "cloud-a"),
 				delay: chooseDuration(random, 3*time.Second), duration: time.Second,
 			}
+			if round == copyRoundCount-1 && index == 0 && seed%2 == 0 {
+				interruption.kind, interruption.site = "failover", "onprem"
+			}
 			switch interruption.kind {
 			case "kill":
 				interruption.options = chooseItem(random, nil, []string{onlyProcessOption}, []string{onlyDatabaseOption})
 				interruption.role = roleAgent
-			case kindTerminate:
+			case kindTerminate, "failover":
 				interruption.role = roleAgent
 			}
 			plan.steps = append(plan.steps, step{
