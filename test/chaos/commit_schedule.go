@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"sync"
@@ -25,6 +26,9 @@ const (
 	cancelledOption = "&application_name=cancelled"
 	cancelWaitsSQL  = `SELECT pg_cancel_backend(pid) FROM pg_stat_activity
 		WHERE wait_event = 'SyncRep' AND application_name = 'cancelled'`
+	// createDeferredTriggerSQL lets a client change settings during its commit, which gateways must then prove otherwise.
+	createDeferredTriggerSQL = `CREATE CONSTRAINT TRIGGER change_commit_settings AFTER INSERT ON scan_event
+		INITIALLY DEFERRED FOR EACH ROW WHEN (NEW.terminal_id IN (-1, -2)) EXECUTE FUNCTION change_commit_settings()`
 )
 
 // asynchronousStyles ask PostgreSQL not to wait for the standby, at each moment at which a client can.
@@ -36,6 +40,10 @@ var asynchronousStyles = []writeStyle{
 	newStyle("a query that writes", "SELECT insert_scan(#, @), disable_standby_wait()"),
 	newStyle("a WITH query", "WITH scan AS ("+insertScanSQL+" RETURNING id) SELECT disable_standby_wait() FROM scan"),
 	newStyle("EXPLAIN ANALYZE", "EXPLAIN ANALYZE "+insertScanSQL+" RETURNING disable_standby_wait()"),
+	newStyle("a stable function", "SELECT hide_scan(#, @)"),
+	newStyle("an operator", "SELECT # <+> @"),
+	newStyle("an operator in a block", "BEGIN", "SELECT # <+> @", "COMMIT"),
+	newStyle("a savepoint", "BEGIN", "SAVEPOINT open", insertScanSQL, "SELECT disable_standby_wait()", "COMMIT"),
 	newStyle("a deferred trigger", insertScanPrefix+"VALUES (#, 1, -1, @)"),
 	newStyle("a deferred trigger at COMMIT", "BEGIN", insertScanPrefix+"VALUES (#, 1, -1, @)", "COMMIT"),
 	newStyle("immediate constraints", "BEGIN", insertScanSQL, "SET TRANSACTION READ ONLY",
@@ -45,12 +53,15 @@ var asynchronousStyles = []writeStyle{
 	newStyle("an error after COMMIT", "BEGIN", insertScanSQL, "SELECT disable_standby_wait()", "COMMIT", "SELECT 1 / 0"),
 	newSequentialStyle("a procedure", "CALL commit_scan(#, @, 'SELECT disable_standby_wait()', 'SELECT')"),
 	newSequentialStyle("a DO block", "DO $$ BEGIN PERFORM insert_scan(#, @), disable_standby_wait(); COMMIT; END $$"),
+	newSequentialStyle("two phases", "BEGIN", insertScanSQL, "PREPARE TRANSACTION 'COMMIT #'",
+		"SET synchronous_commit = off", "COMMIT PREPARED 'COMMIT #'"),
 	newSequentialStyle("COPY", "BEGIN", copyScanSQL, "SELECT disable_standby_wait()", "COMMIT"),
 }
 
 // cancelledStyles have their wait for the standby cancelled, which PostgreSQL reports with a warning at most.
 var cancelledStyles = []writeStyle{
 	newStyle("a cancelled statement", insertScanSQL),
+	newStyle("a cancelled operator", "SELECT # <+> @"),
 	newStyle("a cancelled COMMIT", "BEGIN", insertScanSQL, "COMMIT"),
 	newStyle("a cancelled session without warnings", "SET client_min_messages = error", insertScanSQL),
 	newStyle("a cancelled statement without warnings", insertScanSQL+" RETURNING disable_warnings()"),
@@ -64,6 +75,7 @@ var duplicateStyles = []writeStyle{
 	newStyle("a duplicate with ON CONFLICT",
 		"INSERT INTO scan_event SELECT 1e12 - r, r, 1, 0, @ FROM (SELECT #, 0) AS t (r) ON CONFLICT DO NOTHING"),
 	newStyle("a duplicate in a function", "SELECT insert_scan_once(#, @)"),
+	newStyle("a duplicate in an operator", "SELECT # <+> @"),
 	newStyle("a duplicate in a block", "BEGIN", "SELECT insert_scan_once(#, @)", "COMMIT"),
 	newStyle("a duplicate with a transaction ID", "SELECT pg_current_xact_id(), insert_scan_once(#, @)"),
 	newStyle("a duplicate that violates the key",
@@ -78,7 +90,10 @@ func generateCommitSchedule(seed uint64) schedule {
 	plan.steps = append(plan.steps, step{action: actionProbeCommits})
 	for index := range commitRoundCount {
 		if index == commitRoundCount/2 {
-			plan.steps = append(plan.steps, step{activity: activityGatewayCommits, action: actionRequiredCutover, waitsForMatch: true})
+			plan.steps = append(plan.steps,
+				step{activity: activityGatewayCommits, action: actionRequiredCutover, waitsForMatch: true},
+				step{action: actionProbeCommits},
+				step{activity: activityGatewayCommits, action: actionAddDeferredTrigger, waitsForMatch: true})
 		}
 		plan.steps = append(plan.steps, step{activity: activityGatewayCommits, waitsForMatch: true, faults: []fault{{
 			kind: "failover", role: roleAgent, site: devcluster.SitesWithStandby[2*index/commitRoundCount],
@@ -87,6 +102,15 @@ func generateCommitSchedule(seed uint64) schedule {
 	}
 	plan.steps = append(plan.steps, step{action: actionProbeCommits})
 	return plan
+}
+
+func (r *run) addDeferredTrigger(ctx context.Context) error {
+	connection, err := pgx.Connect(ctx, r.endpoints.Shards[0].Gateway)
+	if err != nil {
+		return err
+	}
+	_, err = connection.Exec(ctx, createDeferredTriggerSQL)
+	return errors.Join(err, connection.Close(ctx))
 }
 
 // probeCommits sends asynchronousStyles one at a time, and requires after each acknowledgement that the standby has

@@ -27,9 +27,10 @@ const (
 	// actionRequiredCutover must succeed, so that later steps know the primary.
 	actionRequiredCutover = "required cutover"
 	// actionRollback is two required cutovers, after which the first primary has the third epoch.
-	actionRollback     = "rollback"
-	actionProbeCommits = "probe commits"
-	actionScrub        = "scrub"
+	actionRollback           = "rollback"
+	actionProbeCommits       = "probe commits"
+	actionAddDeferredTrigger = "add a deferred trigger"
+	actionScrub              = "scrub"
 )
 
 // Roles of the node that a fault hits.

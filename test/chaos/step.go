@@ -74,6 +74,8 @@ func (r *run) runStep(ctx context.Context, planned step) error {
 			r.runCutover(ctx, actionTimeout)
 		case actionProbeCommits:
 			group.Go(func() error { return r.probeCommits(ctx) })
+		case actionAddDeferredTrigger:
+			group.Go(func() error { return r.addDeferredTrigger(ctx) })
 		case actionRollback:
 			group.Go(func() error { return errors.Join(r.requireCutover(ctx), r.requireCutover(ctx)) })
 		case actionRequiredCutover:
