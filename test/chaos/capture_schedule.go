@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"math/rand/v2"
+	"syscall"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -18,7 +19,10 @@ const (
 	terminateBackendSQL = `SELECT pg_terminate_backend(pid) FROM (
 		SELECT pid FROM pg_stat_activity WHERE usename = 'lagproof'
 		ORDER BY state <> 'active', random() LIMIT 1) AS backend`
-	captureRoundCount = 4
+	// kindStallReaders pauses each walsender of lagproof's slots on a copy, which makes even a small backlog last.
+	kindStallReaders    = "stall-walsenders"
+	readerStallDuration = 2500 * time.Millisecond
+	captureRoundCount   = 2
 	// highRateLeadTime lets capture change to SQL batches.
 	highRateLeadTime = 3 * time.Second
 	backlogDuration  = 5 * time.Second
@@ -71,6 +75,12 @@ func generateCaptureSchedule(seed uint64) schedule {
 		plan.steps = append(plan.steps,
 			step{activity: activityBacklog, faults: []fault{outage, mirrorOutage}},
 			step{activity: activityBacklog, faults: []fault{interruption, replicaInterruption}, waitsForMatch: true})
+		stall := fault{kind: kindStallReaders, site: primarySite, role: roleAgent, duration: 3 * readerStallDuration}
+		lateInterruption := interruption
+		lateInterruption.delay += readerStallDuration
+		plan.steps = append(plan.steps, step{
+			activity: activityBacklog, waitsForMatch: true, faults: []fault{stall, lateInterruption}[:1+index%2],
+		})
 		highRate := step{activity: activityHighRate, waitsForMatch: true, faults: []fault{interruption}}
 		highRate.faults[0].delay += highRateLeadTime
 		if index == captureRoundCount-1 {
@@ -90,7 +100,8 @@ func (a *activityClients) startBacklog() {
 		a.repeatWrites(time.Second, route, style)
 	}
 	// A switch lengthens the backlog by a WAL segment, and a checkpoint writes a running-transactions record.
-	a.repeatStatements(200*time.Millisecond, route.dsn, "SELECT pg_switch_wal()", "SELECT pg_switch_wal()", "CHECKPOINT")
+	a.repeatStatements(120*time.Millisecond, route.dsn, "SELECT pg_switch_wal()", "SELECT pg_switch_wal()",
+		"SELECT pg_switch_wal()", "CHECKPOINT")
 	a.repeatAction(3*time.Second, func(c *client, ctx context.Context) { c.changeShardSchema(ctx, a.shard) })
 	a.observeReaders(route.dsn)
 }
@@ -139,4 +150,29 @@ func (r *run) terminateBackends(ctx context.Context, planned fault) error {
 		}
 	}
 	return nil
+}
+
+func (r *run) stallWalSenders(ctx context.Context, planned fault) error {
+	observer := r.newClient(0)
+	defer observer.closeConnections()
+	for end := time.Now().Add(planned.duration); time.Now().Before(end) && ctx.Err() == nil; {
+		var processIDs []int
+		dsn := r.endpoints.Shards[planned.shardIndex].Copies[planned.site].DSN
+		if connection := observer.getConnection(ctx, dsn); connection != nil {
+			// Another fault can end the connection, and any of the processes.
+			_ = connection.QueryRow(ctx, `SELECT array_agg(pid) FROM pg_replication_slots
+				JOIN pg_stat_replication ON pid = active_pid WHERE slot_name ~ '^lagproof_(log|hash)_'`).Scan(&processIDs)
+		}
+		signalProcesses(processIDs, syscall.SIGSTOP)
+		_ = host.Sleep(ctx, readerStallDuration) // The loop's condition checks ctx.
+		signalProcesses(processIDs, syscall.SIGCONT)
+		_ = host.Sleep(ctx, terminateInterval)
+	}
+	return ctx.Err()
+}
+
+func signalProcesses(processIDs []int, signal syscall.Signal) {
+	for _, processID := range processIDs {
+		_ = syscall.Kill(processID, signal)
+	}
 }

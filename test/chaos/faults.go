@@ -45,7 +45,7 @@ func (r *run) runFault(ctx context.Context, planned fault) error {
 	}
 	r.logf("fault: %s", planned)
 	err := r.injectFault(ctx, planned, &record)
-	if err == nil && !slices.Contains([]string{"failover", "flap", kindTerminate}, planned.kind) {
+	if err == nil && !slices.Contains([]string{"failover", "flap", kindTerminate, kindStallReaders}, planned.kind) {
 		err = host.Sleep(ctx, planned.duration)
 	}
 	if err == nil && planned.requiresMatch {
@@ -92,6 +92,8 @@ func (r *run) injectFault(ctx context.Context, planned fault, record *history.Fa
 		return err
 	case kindTerminate:
 		return r.terminateBackends(ctx, planned)
+	case kindStallReaders:
+		return r.stallWalSenders(ctx, planned)
 	case kindDropSlot:
 		return r.dropSlots(ctx, planned)
 	case "damage":

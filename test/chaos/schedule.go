@@ -173,7 +173,7 @@ func (f fault) fillsDisk() bool { return f.kind == "fill" }
 func (f fault) canFailWrites() bool {
 	isGatewayRunning := f.role == roleGateway && f.fillsDisk() && !f.restartsWhenFull
 	return slices.Contains(devcluster.SitesWithStandby, f.site) && f.role != roleCoordinator && !isGatewayRunning &&
-		!slices.Contains(f.options, onlyProcessOption) && f.kind != kindDropSlot
+		!slices.Contains(f.options, onlyProcessOption) && f.kind != kindDropSlot && f.kind != kindStallReaders
 }
 
 // hitsRedundantNode reports whether the fault stops only a coordinator member or one of two log stores.
