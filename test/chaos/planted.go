@@ -72,6 +72,34 @@ var plantedBugs = []plantedBug{
 			New:  "case len(pendingReasons) > 0 && len(comparableSites) < 3:",
 		},
 	},
+	{
+		"commit", checker.PromiseDurability, "a gateway's proof lets the client suppress the warning of a cancelled commit",
+		harness.SourceEdit{
+			File: "internal/gateway/commit_proof.go",
+			Old:  "pg_catalog.set_config('client_min_messages', 'warning', true), ",
+		},
+	},
+	{
+		"capture", checker.PromisePrefix, "the walsender of a temporary slot loses updates",
+		newUpdateLoss("copyWalSender"),
+	},
+	{"capture", checker.PromisePrefix, "SQL batches lose updates", newUpdateLoss("copyBatches")},
+	{
+		"copy", checker.PromisePrefix, "the copy forgets a row that an update has moved to a page that it has read",
+		harness.SourceEdit{
+			File: "internal/replica/backfill/follow.go",
+			Old:  "if err != nil || len(absentKeys) == 0 {",
+			New:  "if err != nil || len(absentKeys) >= 0 {",
+		},
+	},
+}
+
+func newUpdateLoss(readerKind string) harness.SourceEdit {
+	const appendCall = "	if err := r.queue.appendMessage(ctx, message); err != nil {"
+	return harness.SourceEdit{
+		File: "internal/changelog/capture/reader.go", Old: appendCall,
+		New: "	if r.kind == " + readerKind + " && message[0] == 'U' {\nreturn nil\n}\n" + appendCall,
+	}
 }
 
 func newPlantedCommand() *cobra.Command {
