@@ -80,6 +80,10 @@ var plantedBugs = []plantedBug{
 		},
 	},
 	{
+		"fence", checker.PromiseDurability, "a close does not wait for the writers that the trigger's shortcut has admitted",
+		harness.SourceEdit{File: "internal/schema/fence/transition.sql", Old: "PERFORM lagproof.drain_shortcut_writers();"},
+	},
+	{
 		"capture", checker.PromisePrefix, "the walsender of a temporary slot loses updates",
 		newUpdateLoss("copyWalSender"),
 	},
