@@ -86,7 +86,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "A stalled copy of {{ $labels.shard }} would fall off the log within an hour"
-          action: Restore the copy that is behind, or raise log.max_size.
+          action: Restore the copy that is behind, add disk space, or raise log.max_size if it is set.
 
       - alert: LagproofSlotAtRisk
         expr: lagproof_slot_wal_remaining_seconds and lagproof_slot_at_risk == 1

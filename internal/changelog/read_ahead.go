@@ -62,7 +62,7 @@ func (c *Client) startReadAhead(ctx context.Context, initial topology.State, aft
 	})
 	buffer := newBlockBuffer(after, &spillWriter{
 		directory: c.env.Node.DataDirectory, logger: c.env.Logger,
-		maxSize: int64(c.env.Config.Log.MaxSize) / readAheadDivisor,
+		maxSize: int64(c.env.Config.Log.GetMinSizeLimit()) / readAheadDivisor,
 	})
 	started := &readAhead{epoch: initial.Epoch, buffer: buffer, stop: stop}
 	started.router = newRouter(c, initial.Epoch, buffer, after)

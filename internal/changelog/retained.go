@@ -52,7 +52,7 @@ func (c *Client) RegisterRetainedLog() {
 }
 
 func (r *retainedLog) getMaxSize() int64 {
-	return int64(min(r.env.Config.Log.ReplicaSize, r.env.Config.Log.MaxSize))
+	return int64(min(r.env.Config.Log.ReplicaSize, r.env.Config.Log.GetMinSizeLimit()))
 }
 
 func (r *retainedLog) openLog() (_ *segment.Log, err error) {

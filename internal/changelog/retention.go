@@ -89,6 +89,14 @@ func (r *retention) estimateSecondsLeft(maxSize int64) float64 {
 	return max(1, math.Round(float64(maxSize-r.size)/r.growthRate))
 }
 
+func (s *Service) getSizeLimit() int64 {
+	freeBytes, err := statefile.ReadFreeBytes(s.env.Node.DataDirectory)
+	if err != nil {
+		freeBytes = uint64(s.log.GetSize()) // The automatic limit then deletes nothing that a copy needs.
+	}
+	return s.env.Config.Log.GetSizeLimit(s.log.GetSize(), int64(freeBytes))
+}
+
 func (s *Service) getAcknowledgementsPath() string {
 	return filepath.Join(s.env.Node.DataDirectory, "log-acknowledgements.json")
 }
@@ -127,9 +135,9 @@ func (s *Service) enforceRetention(ctx context.Context) error {
 		released = min(released, slack[0].After)
 	}
 	growthRate := float64(max(0, s.log.GetSize()-previousSize)) / retentionInterval.Seconds()
-	deletedThrough, err := s.log.DeleteSegments(released, int64(s.env.Config.Log.MaxSize))
+	deletedThrough, err := s.log.DeleteSegments(released, s.getSizeLimit())
 	if deletedThrough > released {
-		s.env.Logger.Warn("the log reached log.max_size; a copy that has not passed the deleted position must resync",
+		s.env.Logger.Warn("the log reached its limit (see log.max_size); a copy that has not passed the deleted position must resync",
 			"position", deletedThrough)
 	}
 

@@ -116,7 +116,7 @@ func New(env *host.Environment, recoveryHandler recovery.Handler) (*Service, err
 }
 
 func getSegmentSize(section config.Log) int64 {
-	return min(maxSegmentSize, int64(section.MaxSize)/minSegmentsPerLog)
+	return min(maxSegmentSize, int64(section.GetMinSizeLimit())/minSegmentsPerLog)
 }
 
 // Run performs the store's role until ctx ends.

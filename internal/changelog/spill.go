@@ -6,6 +6,7 @@ import (
 
 	"lagproof.dev/lagproof/internal/changelog/segment"
 	"lagproof.dev/lagproof/internal/platform/spill"
+	"lagproof.dev/lagproof/internal/platform/statefile"
 )
 
 const (
@@ -29,7 +30,8 @@ type spillWriter struct {
 // getSizeLimit returns how many bytes the buffer may hold, in memory and on disk together.
 func (w *spillWriter) getSizeLimit() int64 {
 	if time.Now().After(w.nextCheckTime) {
-		w.sizeLimit = min(w.maxSize, spill.GetFreeSpace(w.directory)/freeSpaceDivisor)
+		freeBytes, _ := statefile.ReadFreeBytes(w.directory) // A failure counts as no free space.
+		w.sizeLimit = min(w.maxSize, int64(freeBytes)/freeSpaceDivisor)
 		w.nextCheckTime = time.Now().Add(freeSpaceCheckInterval)
 	}
 	return max(w.sizeLimit, bufferMemorySize)

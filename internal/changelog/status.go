@@ -50,7 +50,7 @@ type Status struct {
 
 // GetStatus returns the current Status.
 func (s *Service) GetStatus() Status {
-	state, maxSize := s.getState(), int64(s.env.Config.Log.MaxSize)
+	state, maxSize := s.getState(), s.getSizeLimit()
 	status := Status{
 		Role: state.role, Slot: s.slotName, Head: newHead(state.head), OldestPosition: state.head.Position,
 		SizeBytes: s.log.GetSize(), MaxSizeBytes: maxSize,

@@ -194,7 +194,7 @@ func (r *checkResult) computeEstimate(ctx context.Context, session *session, sta
 	r.Estimate = estimate.Compute(shards, len(state.Sites)-1, measurements.GetSlowestLinkRate(), copyRate)
 	if isMeasured {
 		r.Capacity = new(estimate.ComputeCapacity(measurements, state.PrimarySite, r.Estimate))
-		r.addCapacityFindings(session.config.Log.MaxSize)
+		r.addCapacityFindings(session.config.Log.GetMinSizeLimit())
 	}
 }
 

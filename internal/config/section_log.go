@@ -1,6 +1,9 @@
 package config
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // Values of Log.OnDivergedPrimary.
 const (
@@ -8,10 +11,14 @@ const (
 	DivergedPrimaryResync = "resync"
 )
 
+// minAutomaticLogSize keeps another program that fills the disk from making a log store delete what a copy needs.
+const minAutomaticLogSize = 64 << 30
+
 // Log configures the log stores.
 type Log struct {
-	// MaxSize is the retention cap of each log store. A copy that falls further behind must resync.
-	MaxSize ByteSize `yaml:"max_size" validate:"positive"`
+	// MaxSize is the retention cap of each log store. A copy that falls further behind must resync. With zero,
+	// the cap follows the disk's free space; see GetSizeLimit.
+	MaxSize ByteSize `yaml:"max_size"`
 	// ReplicaSize is how much of the log each replica's agent keeps, from which the others catch up in a promotion.
 	ReplicaSize ByteSize `yaml:"replica_size" validate:"positive"`
 	// MissingStoreTimeout is how long a copy waits for an unreachable log store, which may hold the
@@ -22,9 +29,18 @@ type Log struct {
 	OnDivergedPrimary string `yaml:"on_diverged_primary" validate:"oneof=fence resync"`
 }
 
+// GetMinSizeLimit returns the retention cap that holds whatever the disk's size.
+func (l Log) GetMinSizeLimit() ByteSize { return cmp.Or(l.MaxSize, minAutomaticLogSize) }
+
+// GetSizeLimit returns the retention cap of a log of logSize bytes, on a disk that has freeSize bytes left. The automatic
+// cap leaves half of their sum to the digest index, open transactions and other programs.
+func (l Log) GetSizeLimit(logSize, freeSize int64) int64 {
+	return cmp.Or(int64(l.MaxSize), max(minAutomaticLogSize, (logSize+freeSize)/2))
+}
+
 func newDefaultLog() Log {
 	return Log{
-		MaxSize: 64 << 30, ReplicaSize: 256 << 20, MissingStoreTimeout: 5 * time.Minute,
+		ReplicaSize: 256 << 20, MissingStoreTimeout: 5 * time.Minute,
 		OnDivergedPrimary: DivergedPrimaryFence,
 	}
 }

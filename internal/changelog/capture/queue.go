@@ -11,6 +11,7 @@ import (
 
 	"lagproof.dev/lagproof/internal/platform/host"
 	"lagproof.dev/lagproof/internal/platform/spill"
+	"lagproof.dev/lagproof/internal/platform/statefile"
 )
 
 const (
@@ -79,9 +80,10 @@ type queuedChunk struct {
 }
 
 func newMessageQueue(directory string, memorySize int64) *messageQueue {
+	freeBytes, _ := statefile.ReadFreeBytes(directory) // A failure counts as no free space.
 	queue := &messageQueue{
 		chunks: make(chan queuedChunk, maxChunkCount), memory: semaphore.NewWeighted(memorySize), memorySize: memorySize,
-		directory: directory, spillBalance: min(maxSpillSize, spill.GetFreeSpace(directory)/spillSpaceDivisor),
+		directory: directory, spillBalance: min(maxSpillSize, int64(freeBytes)/spillSpaceDivisor),
 	}
 	queue.maySpill.Store(true)
 	return queue

@@ -26,7 +26,7 @@ func (s *summarizer) checkDisk(node Node) {
 	if log := s.findLogStatus(node.Shard); log.RetentionSecondsLeft > 0 && configured.HasRole(config.RoleLogStore) {
 		logBytesPerSecond = float64(log.MaxSizeBytes-log.SizeBytes) / log.RetentionSecondsLeft
 	}
-	requiredBytes := uint64(min(max(minFreeBytes, minFreeSeconds*logBytesPerSecond), float64(s.config.Log.MaxSize)))
+	requiredBytes := uint64(min(max(minFreeBytes, minFreeSeconds*logBytesPerSecond), float64(s.config.Log.GetMinSizeLimit())))
 	if *node.FreeBytes >= requiredBytes {
 		return
 	}

@@ -240,7 +240,7 @@ func listLogProblems(log *changelog.Status) []string {
 		problems = append(problems, "capture is waiting for the primary's synchronous standby")
 	}
 	if log.RetentionSecondsLeft > 0 && log.RetentionSecondsLeft < retentionWarningSeconds {
-		problems = append(problems, fmt.Sprintf("a stalled copy would fall off the log within %s; raise log.max_size",
+		problems = append(problems, fmt.Sprintf("a stalled copy would fall off the log within %s; add disk space, or raise log.max_size if it is set",
 			retentionWarningSeconds*time.Second))
 	}
 	if !log.LossyFailoverTime.IsZero() {

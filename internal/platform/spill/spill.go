@@ -7,7 +7,6 @@ import (
 	"hash/crc32"
 	"os"
 	"sync/atomic"
-	"syscall"
 )
 
 // fileSize is the unit in which disk space is freed.
@@ -34,13 +33,6 @@ type Extent struct {
 	file         *sharedFile
 	offset, size int64
 	checksum     uint32
-}
-
-// GetFreeSpace returns the bytes that are available in directory, or zero if that is unknown.
-func GetFreeSpace(directory string) int64 {
-	var usage syscall.Statfs_t
-	_ = syscall.Statfs(directory, &usage)
-	return int64(usage.Bavail * uint64(usage.Bsize))
 }
 
 // Write stores data in a file of directory. The caller must release the extent.
