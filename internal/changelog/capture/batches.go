@@ -3,6 +3,7 @@ package capture
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pglogrepl"
@@ -19,7 +20,8 @@ const (
 	maxBatchRereadDistance = 512 << 20
 	// batchMemorySQL keeps the output of a usual batch out of temporary files.
 	batchMemorySQL = "SET work_mem = '64MB'"
-	batchTimeout   = 10 * time.Second
+	// batchTimeout is how long the server may send nothing during a call.
+	batchTimeout = 10 * time.Second
 	// Each call loads the description of every table that it meets, which costs what relationCost messages save.
 	relationCost = 30
 	// negligibleRelationCount descriptions cost less than the call itself.
@@ -76,17 +78,19 @@ func (b *batchSource) readMessages(ctx context.Context, output *reader) error {
 func (b *batchSource) readBatch(ctx context.Context, output *reader, endLSN change.LSN) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	// The server has finished when the first row arrives. After that, a full queue may block for any time.
-	timeout := time.AfterFunc(batchTimeout, cancel)
-	defer timeout.Stop()
+	var receivedCount atomic.Int64
+	go cancelWhenStalled(ctx, cancel, func() int64 {
+		if output.queue.isFull.Load() {
+			return receivedCount.Add(1)
+		}
+		return receivedCount.Load()
+	})
 	rows := b.session.PgConn().ExecParams(ctx, `
 		SELECT data FROM pg_logical_slot_get_binary_changes($1, $2, NULL, 'proto_version', '2', 'publication_names', $3)`,
 		[][]byte{[]byte(b.name), []byte(endLSN.String()), []byte(b.chain.server.publications)}, nil, nil, []int16{1})
 	messageCount, relationCount := 0, 0
 	for ; rows.NextRow(); messageCount++ {
-		if messageCount == 0 {
-			timeout.Stop()
-		}
+		receivedCount.Add(1)
 		message := rows.Values()[0]
 		if len(message) > 0 && message[0] == byte(pglogrepl.MessageTypeRelation) {
 			relationCount++
@@ -107,6 +111,18 @@ func (b *batchSource) readBatch(ctx context.Context, output *reader, endLSN chan
 		return err
 	}
 	return output.queue.flushChunk(ctx)
+}
+
+// cancelWhenStalled calls cancel once getProgress has returned the same value for batchTimeout, or ctx has ended.
+func cancelWhenStalled(ctx context.Context, cancel context.CancelFunc, getProgress func() int64) {
+	defer cancel()
+	for previous := getProgress(); host.Sleep(ctx, batchTimeout) == nil; {
+		current := getProgress()
+		if current == previous {
+			return
+		}
+		previous = current
+	}
 }
 
 func (b *batchSource) waitForNextBatch(ctx context.Context, lastDuration time.Duration) {

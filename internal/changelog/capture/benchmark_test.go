@@ -28,6 +28,7 @@ const (
 var (
 	errBacklogRead = errors.New("the whole backlog has been read")
 	writeDuration  = flag.Duration("write-duration", 20*time.Second, "how long the benchmarks write")
+	serverVersion  = flag.Int("server-version", 15, "major version of PostgreSQL in the benchmarks")
 	writeRate      = flag.Int("write-rate", 120_000, "one-row transactions a second in the benchmarks")
 )
 
@@ -39,7 +40,8 @@ type benchmarkLoad struct {
 }
 
 func startBenchmarkSource(b *testing.B) testSource {
-	source := startSource(b, pgtest.WithSetting("max_slot_wal_keep_size", "-1"), pgtest.WithSetting("shared_buffers", "256MB"))
+	source := startSource(b, pgtest.WithVersion(*serverVersion),
+		pgtest.WithSetting("max_slot_wal_keep_size", "-1"), pgtest.WithSetting("shared_buffers", "256MB"))
 	pgtest.Exec(b, source.dsn, fmt.Sprintf(
 		"INSERT INTO item SELECT n, repeat('x', 100) FROM generate_series(0, %d) n", writerCount*10_000))
 	require.NoError(b, DropSlot(b.Context(), pgtest.Connect(b, source.dsn), testSlot))

@@ -23,6 +23,8 @@ const (
 	maxBatchTransactionAge = 1500 * time.Millisecond
 	// maxExpediteRate is the rate of calls of Stream.Expedite, per second, at which they do.
 	maxExpediteRate = 10
+	// A server is sampled quietPollFactor times less often while it writes less than quietWALSize bytes.
+	quietPollFactor, quietWALSize = 5, 64 << 10
 )
 
 // errNoGain reports a copy that would spend too much of its time on the WAL of transactions that are open at its start.
@@ -50,6 +52,9 @@ func (p *planner) run(ctx context.Context) {
 	for delay := time.Duration(0); host.Sleep(ctx, delay) == nil; {
 		delay = p.tuning.pollInterval
 		readers := p.listReaders()
+		if p.isQuiet(readers) {
+			continue
+		}
 		current, err := p.server.readSample(ctx, readers[len(readers)-1].slot)
 		if err != nil {
 			continue
@@ -61,6 +66,15 @@ func (p *planner) run(ctx context.Context) {
 			delay = 0
 		}
 	}
+}
+
+// isQuiet reports whether the permanent slot's walsender has had too little to send for a new sample to be worth a query.
+func (p *planner) isQuiet(readers []*reader) bool {
+	if len(p.history) == 0 || len(readers) > 1 || readers[0].kind != permanentWalSender || p.isBehind.Load() {
+		return false
+	}
+	last := p.history.findSample(0)
+	return time.Since(last.time) < quietPollFactor*p.tuning.pollInterval && readers[0].getFrontLSN() < last.flushedLSN+quietWALSize
 }
 
 // planReaders reports whether it appended a walsender for a backlog.
@@ -136,7 +150,7 @@ func (p *planner) appendStretch(ctx context.Context, tail *reader, current serve
 	if err != nil {
 		return p.recordFailure(err)
 	}
-	_, err = session.Exec(ctx, silenceLogSQL)
+	_, err = session.Exec(ctx, prepareCopySessionSQL)
 	var copied *slotCopy
 	if err == nil {
 		copied, err = p.copySlot(ctx, session, tail)

@@ -12,10 +12,10 @@ import (
 	"lagproof.dev/lagproof/internal/platform/host"
 )
 
-// silenceLogSQL omits the session's messages from the server's log, if its role may. PostgreSQL logs several lines each
-// time that a function reads a slot.
-const silenceLogSQL = `
-	SELECT count(set_config('log_min_messages', 'fatal', false)) WHERE has_parameter_privilege('log_min_messages', 'SET')`
+// prepareCopySessionSQL bounds the age of a call's snapshot, and the server's memory for several readers. It omits the
+// session's messages from the server's log if its role may, because each call of a slot function logs several lines.
+var prepareCopySessionSQL = "SET statement_timeout = '1min'; " + formatReorderBufferLimit(copyReorderBufferKilobytes) + `;
+	SELECT set_config('log_min_messages', 'fatal', false) WHERE has_parameter_privilege('log_min_messages', 'SET')`
 
 // openSQLSession opens an ordinary connection. PostgreSQL 15 wakes a replication connection at each commit, even if it
 // is idle.
@@ -24,7 +24,7 @@ func (s *Stream) openSQLSession(ctx context.Context) (*pgx.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	if _, err := session.Exec(ctx, silenceLogSQL); err != nil {
+	if _, err := session.Exec(ctx, prepareCopySessionSQL); err != nil {
 		postgres.Close(session)
 		return nil, err
 	}

@@ -26,11 +26,16 @@ import (
 const (
 	statusInterval   = time.Second
 	walSenderTimeout = "20s"
+	// replicaReorderBufferKilobytes keeps the reorder buffer within the processor's cache; see journal/slot-reading.md.
+	replicaReorderBufferKilobytes = 256
+	copyReorderBufferKilobytes    = 64 << 10
 )
 
-// limitReorderBufferSQL keeps the walsender's reorder buffer within the processor's cache; see journal/slot-reading.md.
-const limitReorderBufferSQL = "SELECT set_config(name, least(setting::int, 256)::text || 'kB', false) " +
-	"FROM pg_settings WHERE name = 'logical_decoding_work_mem'"
+// formatReorderBufferLimit returns a statement that never raises the server's setting.
+func formatReorderBufferLimit(kilobytes int) string {
+	return fmt.Sprintf("SELECT set_config(name, least(setting::int, %d)::text || 'kB', false) "+
+		"FROM pg_settings WHERE name = 'logical_decoding_work_mem'", kilobytes)
+}
 
 // ErrUndecodable reports a row that the server cannot send, such as one above 1 GiB as text. The slot can never pass it.
 var ErrUndecodable = errors.New("the server cannot send a row")
@@ -121,7 +126,7 @@ func (w *walSender) startReplication(ctx context.Context, lsn change.LSN, isStre
 	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()
 	if isStreaming && w.chain.options.IsReplica {
-		if _, err := w.session.Exec(ctx, limitReorderBufferSQL); err != nil {
+		if _, err := w.session.Exec(ctx, formatReorderBufferLimit(replicaReorderBufferKilobytes)); err != nil {
 			return err
 		}
 	}
