@@ -12,7 +12,7 @@ var capacitySQL string
 
 const (
 	// serviceConnectionCount bounds the connections of an agent and its log stores that no configuration key sizes.
-	serviceConnectionCount = 12
+	serviceConnectionCount = 18
 	// slotsPerCopy is the log's slot and the hasher's. Parallel decoding uses up to parallelSlotsPerCopy.
 	slotsPerCopy         = 2
 	parallelSlotsPerCopy = 7
