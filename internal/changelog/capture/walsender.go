@@ -61,8 +61,6 @@ type walSender struct {
 	receivedLSN atomic.Uint64
 	// replyRequests signals that the server asked for a status update.
 	replyRequests chan struct{}
-	// pauseRequests signals that the walsender has reached the end of the WAL.
-	pauseRequests chan struct{}
 }
 
 // openReplicationSession opens a session that accepts both SQL and replication commands.
@@ -114,7 +112,7 @@ func (c *chain) startWalSender(ctx context.Context, session *pgx.Conn, kind read
 	w := &walSender{
 		chain: c, slot: start.name, session: session, socket: socket, paced: findPacedConnection(socket),
 		pacer: readPacer{maxInterval: c.tuning.maxReadInterval}, frontend: pgproto3.NewFrontend(socket, socket),
-		replyRequests: make(chan struct{}, 1), pauseRequests: make(chan struct{}, 1),
+		replyRequests: make(chan struct{}, 1),
 	}
 	// A copy does not stream, because each reader would send the whole of every large transaction that is open.
 	if err := w.startReplication(ctx, start.lsn, kind == permanentWalSender); err != nil {
@@ -244,8 +242,6 @@ func (w *walSender) handleCopyData(ctx context.Context, data []byte, output *rea
 	w.receivedLSN.Store(uint64(keepalive.ServerWALEnd))
 	if keepalive.ReplyRequested {
 		sendSignal(w.replyRequests)
-	} else if w.chain.mayDelay.Load() {
-		sendSignal(w.pauseRequests)
 	}
 	return output.addProgress(ctx, keepalive.ServerWALEnd)
 }
@@ -258,14 +254,12 @@ func (w *walSender) sendStatusUpdates(ctx context.Context, kind readerKind) {
 	}
 	sendSignal(w.replyRequests)
 	for ticks := time.Tick(statusInterval); ; {
-		shouldRequestKeepalive, shouldPause := false, false
+		shouldRequestKeepalive := false
 		select {
 		case <-ctx.Done():
 			return
 		case <-w.replyRequests:
 		case <-confirmations:
-		case <-w.pauseRequests:
-			shouldPause = true
 		case <-ticks:
 			shouldRequestKeepalive = true
 		}
@@ -276,16 +270,6 @@ func (w *walSender) sendStatusUpdates(ctx context.Context, kind readerKind) {
 		confirmed := w.chain.confirmedLSN.Load()
 		updates := appendStatusUpdate(nil, confirmed, confirmed, false)
 		updates = appendStatusUpdate(updates, w.receivedLSN.Load(), 0, shouldRequestKeepalive)
-		if shouldPause {
-			// The walsender blocks until the rest of a message that has begun arrives.
-			_, _ = w.socket.Write(updates[:1])
-			updates = updates[1:]
-			time.Sleep(60 * time.Millisecond)
-			select {
-			case <-w.pauseRequests:
-			default:
-			}
-		}
 		if _, err := w.socket.Write(updates); err != nil {
 			return
 		}
