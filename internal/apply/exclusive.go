@@ -157,14 +157,14 @@ func (t *exclusiveTransaction) switchResentRows(isInResentRows bool) (err error)
 	return t.session.executeSQL(t.pipeline.ctx, useDefaultPlansSQL+"; SELECT lagproof.end_row_merge(); "+useLookupPlansSQL)
 }
 
-func (t *exclusiveTransaction) addRowChange(xid uint32, next *change.Change) error {
+func (t *exclusiveTransaction) addRowChange(xid change.XID, next *change.Change) error {
 	if err := t.pipeline.convertChange(xid, next, &t.pending); err != nil || !t.pipeline.isFilled(&t.pending, 1) {
 		return err
 	}
 	return t.flushPending()
 }
 
-func (t *exclusiveTransaction) applyMarker(xid uint32, marker *change.Marker) error {
+func (t *exclusiveTransaction) applyMarker(xid change.XID, marker *change.Marker) error {
 	switch marker.Kind {
 	case change.MarkerDDL:
 		return t.replayDDL(marker.Payload)

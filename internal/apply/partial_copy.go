@@ -13,7 +13,7 @@ import (
 // insert rows. The methods that take conn are called inside a transaction of the pipeline.
 type PartialCopy interface {
 	// ShouldApply reports whether the row changes of transaction xid to table must be written.
-	ShouldApply(xid uint32, table *catalog.Table) bool
+	ShouldApply(xid change.XID, table *catalog.Table) bool
 	// IsScanning reports whether RecordUpdates needs the keys of table.
 	IsScanning(table *catalog.Table) bool
 	// RecordUpdates follows the updates of keys, some of which may have found no row.
@@ -29,7 +29,7 @@ type PartialCopy interface {
 // Move is an update that changes a row's key and leaves a TOAST value unchanged. It is the only
 // change whose result depends on the stored row of another key.
 type Move struct {
-	XID              uint32
+	XID              change.XID
 	Table            *catalog.Table
 	PreviousKey, Key change.Tuple
 }

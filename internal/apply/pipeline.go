@@ -260,7 +260,7 @@ func (p *Pipeline) addToOpenBatch() error {
 }
 
 // convertChange adds a row change to destination unless the initial copy supersedes it. It ignores markers.
-func (p *Pipeline) convertChange(xid uint32, source *change.Change, destination *changeSet) error {
+func (p *Pipeline) convertChange(xid change.XID, source *change.Change, destination *changeSet) error {
 	if source.Marker != nil {
 		return nil
 	}

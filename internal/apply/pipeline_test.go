@@ -186,7 +186,7 @@ func TestKeyOfAnUncommittedBatchIsWrittenAfterIt(t *testing.T) {
 // loadedCopy is an initial copy in which every table has loaded rows.
 type loadedCopy struct{ apply.PartialCopy }
 
-func (loadedCopy) ShouldApply(uint32, *catalog.Table) bool { return true }
+func (loadedCopy) ShouldApply(change.XID, *catalog.Table) bool { return true }
 
 func (loadedCopy) IsScanning(*catalog.Table) bool { return false }
 

@@ -74,7 +74,7 @@ type rowChange struct {
 	// isPartial is true if row has an unchanged TOAST value.
 	isPartial bool
 	// xid is set only for a move.
-	xid uint32
+	xid change.XID
 	key string
 	// previousKey is set only for a move: a partial update that changes the key. Any other key update
 	// is converted to a delete and an insert.
@@ -146,7 +146,7 @@ func (c *converter) getMapping(relation *change.Relation, target *table) (*colum
 }
 
 // convertChange passes the one or two rowChanges of source, an insert, update or delete, to destination.
-func (c *converter) convertChange(xid uint32, mapping *columnMapping, source *change.Change, destination *changeSet) {
+func (c *converter) convertChange(xid change.XID, mapping *columnMapping, source *change.Change, destination *changeSet) {
 	target := mapping.table
 	var previousKey string
 	if source.Old != nil {

@@ -115,7 +115,7 @@ type Transaction struct {
 	// StartPosition is the position before this fragment: Changes[i] has position StartPosition+i+1.
 	StartPosition Position
 
-	XID       uint32
+	XID       XID
 	CommitLSN LSN
 	// EndLSN is the end of the commit record. It is zero in every fragment except the last.
 	EndLSN     LSN

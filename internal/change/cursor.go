@@ -11,5 +11,5 @@ type Cursor struct {
 
 // GetCursor returns the Cursor of a reader that has processed every fragment of the transaction.
 func (t *Transaction) GetCursor() Cursor {
-	return Cursor{CommitLSN: t.CommitLSN, CommitMicroseconds: t.CommitTime.UnixMicro(), XID: t.XID}
+	return Cursor{CommitLSN: t.CommitLSN, CommitMicroseconds: t.CommitTime.UnixMicro(), XID: uint32(t.XID)}
 }

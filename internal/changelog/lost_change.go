@@ -55,7 +55,7 @@ func newLostChange(fragment *change.Transaction, index int) (LostChange, bool) {
 	lost := LostChange{
 		Version: lostChangeFormatVersion, Epoch: fragment.Epoch,
 		Position: fragment.StartPosition + change.Position(index) + 1,
-		XID:      fragment.XID, CommitTime: fragment.CommitTime.UTC(), Operation: operationNames[source.Operation],
+		XID:      uint32(fragment.XID), CommitTime: fragment.CommitTime.UTC(), Operation: operationNames[source.Operation],
 	}
 	if source.Marker != nil {
 		lost.DDL = source.Marker.Payload

@@ -246,7 +246,7 @@ func findLastAlteration(
 
 // extendEvidence adds the WAL up to the present.
 func (s *Service) extendEvidence(ctx context.Context, evidence *resyncEvidence) error {
-	isVisible := func(commit walscan.Commit) bool { return evidence.lastSnapshot.IsVisible(commit.XID) }
+	isVisible := func(commit walscan.Commit) bool { return evidence.lastSnapshot.IsVisible(change.XID(commit.XID)) }
 	evidence.laterCommits = slices.DeleteFunc(evidence.laterCommits, isVisible)
 	server, err := walscan.Open(ctx, s.env.GetDatabase())
 	if err == nil {
@@ -279,7 +279,7 @@ func (e *resyncEvidence) addCommit(commit walscan.Commit) {
 		e.laterCommits, e.hasStartCommit, e.gap.HasEveryCommit = nil, true, true
 		return
 	}
-	if len(commit.Writes) > 0 && !e.lastSnapshot.IsVisible(commit.XID) {
+	if len(commit.Writes) > 0 && !e.lastSnapshot.IsVisible(change.XID(commit.XID)) {
 		e.laterCommits = append(e.laterCommits, commit)
 	}
 	e.gap.AddCommit(commit)

@@ -63,7 +63,7 @@ func (s *Service) advanceHorizon(
 		err := s.logClient.Follow(ctx, saved.Position, saved.Generation, func(fragments []*change.Transaction) error {
 			for _, fragment := range fragments {
 				if !fragment.HasMore && fragment.EndPosition() <= start.Position {
-					horizon.AddDelivered(fragment.XID, fragment.CommitLSN, fragment.CommitTime)
+					horizon.AddDelivered(uint32(fragment.XID), fragment.CommitLSN, fragment.CommitTime)
 					if logged, isFound := horizon.FindLoggedSnapshot(fragment); isFound {
 						horizon.SetSnapshot(logged.Snapshot, logged.Open)
 					}

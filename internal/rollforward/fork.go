@@ -44,7 +44,7 @@ func (r *attempt) resolveAwaitingAnchor(ctx context.Context, state fence.State) 
 		marker := fragment.GetLastMarker()
 		// A roll-forward that has begun has passed this check, and has rewritten the row.
 		if marker != nil && marker.Kind == change.MarkerEpochStart &&
-			(fragment.XID == positionXID || state.Phase == phaseRollingForward) {
+			(uint32(fragment.XID) == positionXID || state.Phase == phaseRollingForward) {
 			r.Anchor.Point = segment.GetEndPoint(fragment)
 		}
 		return errStopReading

@@ -98,8 +98,8 @@ func (r *attempt) rollBackLoggedWriters(
 	unknown := maps.Clone(writers)
 	err := r.readLog(ctx, fork, func(fragment *change.Transaction) error {
 		// A transaction that was prepared after the restore can have the XID of a logged one.
-		if writers[fragment.XID].prepareTime.Before(fragment.CommitTime) {
-			delete(unknown, fragment.XID)
+		if writers[uint32(fragment.XID)].prepareTime.Before(fragment.CommitTime) {
+			delete(unknown, uint32(fragment.XID))
 		}
 		if len(unknown) == 0 {
 			return errStopReading

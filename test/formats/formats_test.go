@@ -26,8 +26,11 @@ func TestEncodedTypes(t *testing.T) {
 	t.Run("every released key keeps its type", func(t *testing.T) {
 		runForEachRelease(t, func(t *testing.T, r release) {
 			for line := range strings.Lines(string(r.readFile(t, "encodings.txt"))) {
-				if !slices.Contains(description.Lines, strings.TrimSpace(line)) {
-					t.Errorf("the release encodes %s, and the source no longer does", strings.TrimSpace(line))
+				line = strings.TrimSpace(line)
+				// A JSON number that fitted 32 bits reads as the same value in 64.
+				widened := strings.Replace(line, " uint32", " uint64", 1)
+				if !slices.Contains(description.Lines, line) && !slices.Contains(description.Lines, widened) {
+					t.Errorf("the release encodes %s, and the source no longer does", line)
 				}
 			}
 		})

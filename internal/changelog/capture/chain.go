@@ -42,6 +42,7 @@ func (s *Stream) readChain(ctx context.Context, messages *decoder, firstCopyTime
 	c.readers = []*reader{first}
 	s.decodedLSN.Store(uint64(first.startLSN))
 	messages.selectAborted = func(xids []uint32) ([]uint32, error) { return c.server.selectAborted(ctx, xids) }
+	messages.recentXID = c.server.nextXID
 	messages.handleStart()
 
 	planner := &planner{chain: c, nextCopyTime: firstCopyTime, restartPoints: make(chan struct{}, 1)}

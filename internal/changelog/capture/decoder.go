@@ -29,6 +29,9 @@ type decoder struct {
 	spools        spoolSet
 	// decodedLSN is a location before which every commit has been decoded.
 	decodedLSN change.LSN
+	// recentXID is an xid8 within 2^31 of the next transaction. The slot's catalog_xmin keeps the server from assigning
+	// one that is further from any transaction that the slot has yet to deliver.
+	recentXID uint64
 
 	isContinuous  bool
 	inTransaction bool
@@ -92,10 +95,8 @@ func (d *decoder) decodeMessage(data []byte) error {
 	}
 	switch kind {
 	case pglogrepl.MessageTypeBegin:
-		return d.beginTransaction(
-			change.Transaction{CommitLSN: fields.readLSN(), CommitTime: fields.readTime(), XID: fields.readUint32()},
-			&fields,
-		)
+		header := change.Transaction{CommitLSN: fields.readLSN(), CommitTime: fields.readTime()}
+		return d.beginTransaction(header, fields.readUint32(), &fields)
 	case pglogrepl.MessageTypeCommit:
 		return d.commitTransaction(readCommit(&fields).EndLSN, &fields)
 	case pglogrepl.MessageTypeStreamStart:
@@ -122,19 +123,21 @@ func readCommit(fields *fieldReader) change.Transaction {
 	return change.Transaction{CommitLSN: fields.readLSN(), EndLSN: fields.readLSN(), CommitTime: fields.readTime()}
 }
 
-func (d *decoder) beginTransaction(header change.Transaction, fields *fieldReader) error {
+func (d *decoder) beginTransaction(header change.Transaction, xid uint32, fields *fieldReader) error {
 	if fields.err != nil {
 		return fields.err
 	}
 	if d.inTransaction {
 		return errMessageOrder
 	}
+	d.recentXID = uint64(change.XID(xid).Widen(d.recentXID))
+	header.XID = change.NewXID(d.recentXID)
 	d.inTransaction, d.isRepeating = true, !d.isContinuous
 	// A temporary slot can start before Options.After.
 	if after := d.options.After; d.isRepeating && header.CommitLSN >= after.CommitLSN {
 		if header.GetCursor() != after {
 			return fmt.Errorf("%w: slot %s sent transaction %d at %s instead of repeating transaction %d at %s",
-				ErrContinuity, d.options.Slot, header.XID, header.CommitLSN, after.XID, after.CommitLSN)
+				ErrContinuity, d.options.Slot, xid, header.CommitLSN, after.XID, after.CommitLSN)
 		}
 		d.recordContinuity()
 	}
@@ -175,8 +178,8 @@ func (d *decoder) spoolMessage(kind pglogrepl.MessageType, data []byte) error {
 func (d *decoder) replayTransaction(fields *fieldReader) error {
 	xid, header := fields.readUint32(), readCommit(fields)
 	endLSN := header.EndLSN
-	header.XID, header.EndLSN = xid, 0
-	if err := d.beginTransaction(header, fields); err != nil {
+	header.EndLSN = 0
+	if err := d.beginTransaction(header, xid, fields); err != nil {
 		return err
 	}
 	defer d.spools.discardSpool(xid)

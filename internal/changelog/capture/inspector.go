@@ -23,6 +23,8 @@ type inspector struct {
 	startTime time.Time
 	// publications is a comma-separated list.
 	publications string
+	// nextXID is the server's next xid8 when it was identified.
+	nextXID uint64
 
 	mutex      sync.Mutex
 	connection *pgx.Conn
@@ -32,14 +34,16 @@ type inspector struct {
 func (i *inspector) identifyServer(ctx context.Context, session *pgx.Conn) error {
 	var startTime time.Time
 	var publications string
-	err := session.QueryRow(ctx,
-		"SELECT pg_postmaster_start_time(), coalesce(string_agg(pubname, ','), $2) FROM pg_publication WHERE pubname ~ $1",
-		control.PublicationPattern, control.PublicationName).Scan(&startTime, &publications)
+	var nextXID uint64
+	err := session.QueryRow(ctx, `
+		SELECT pg_postmaster_start_time(), coalesce(string_agg(pubname, ','), $2), pg_snapshot_xmax(pg_current_snapshot())::text::int8
+		FROM pg_publication WHERE pubname ~ $1`,
+		control.PublicationPattern, control.PublicationName).Scan(&startTime, &publications, &nextXID)
 	switch {
 	case err != nil:
 		return err
 	case i.startTime.IsZero():
-		i.startTime, i.publications = startTime, publications
+		i.startTime, i.publications, i.nextXID = startTime, publications, nextXID
 	case !startTime.Equal(i.startTime):
 		return errOtherServer
 	}

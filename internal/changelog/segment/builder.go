@@ -26,10 +26,12 @@ var compressor, _ = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest)
 //	row change operation, relation index, relation (on first use in the block), tuple flags, tuples
 //	relation   one string: OID, schema, table, has full identity, then for each column name, type, modifier, is key
 //
-// Integers are varints, and a string follows its length.
+// Integers are varints, and a string follows its length. In a block whose first xid has no epoch, the sums of xids wrap
+// around at 32 bits.
 type Builder struct {
 	block           Block
 	previous        change.Cursor
+	previousXID     change.XID
 	relationIndexes map[*change.Relation]int
 }
 
@@ -48,7 +50,7 @@ func (b *Builder) AddFragment(fragment *change.Transaction) {
 	b.block.End, b.block.Partial = GetEndPoint(fragment), fragment.HasMore
 
 	cursor := b.block.End.Cursor
-	payload := binary.AppendVarint(b.block.Payload, int64(int32(cursor.XID-b.previous.XID)))
+	payload := binary.AppendVarint(b.block.Payload, int64(fragment.XID-b.previousXID))
 	payload = binary.AppendVarint(payload, int64(cursor.CommitLSN-b.previous.CommitLSN))
 	payload = binary.AppendVarint(payload, cursor.CommitMicroseconds-b.previous.CommitMicroseconds)
 	payload = binary.AppendVarint(payload, int64(fragment.EndLSN-fragment.CommitLSN))
@@ -56,7 +58,7 @@ func (b *Builder) AddFragment(fragment *change.Transaction) {
 	for index := range fragment.Changes {
 		payload = b.appendChange(payload, &fragment.Changes[index])
 	}
-	b.block.Payload, b.previous = payload, cursor
+	b.block.Payload, b.previous, b.previousXID = payload, cursor, fragment.XID
 }
 
 // GetEndPoint returns the Point that follows a fragment, which must not be empty.

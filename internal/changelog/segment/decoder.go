@@ -35,12 +35,13 @@ func (d *Decoder) DecodeBlock(block Block) ([]*change.Transaction, error) {
 
 	var fragments []*change.Transaction
 	var cursor change.Cursor
+	var xid change.XID
 	for position := block.After; len(changes) > 0 && payload.err == nil; {
-		cursor.XID += uint32(payload.readInteger())
+		xid = addXIDDifference(xid, payload.readInteger(), len(fragments) == 0)
 		cursor.CommitLSN += change.LSN(payload.readInteger())
 		cursor.CommitMicroseconds += payload.readInteger()
 		fragment := &change.Transaction{
-			Epoch: block.End.Epoch, Generation: block.End.Generation, StartPosition: position, XID: cursor.XID,
+			Epoch: block.End.Epoch, Generation: block.End.Generation, StartPosition: position, XID: xid,
 			CommitLSN: cursor.CommitLSN, EndLSN: cursor.CommitLSN + change.LSN(payload.readInteger()),
 			CommitTime: time.UnixMicro(cursor.CommitMicroseconds),
 		}
@@ -57,6 +58,15 @@ func (d *Decoder) DecodeBlock(block Block) ([]*change.Transaction, error) {
 		return nil, fmt.Errorf("%w: the block after position %d: %w", ErrCorrupt, block.After, payload.err)
 	}
 	return fragments, nil
+}
+
+// addXIDDifference keeps the epoch unknown throughout a block that began without one, where differences have 32 bits.
+func addXIDDifference(previous change.XID, difference int64, isFirst bool) change.XID {
+	sum := previous + change.XID(difference)
+	if previous.HasEpoch() || isFirst && difference > math.MaxUint32 {
+		return sum
+	}
+	return change.XID(uint32(sum))
 }
 
 // payloadReader reads the fields of one block. After the first error it returns zero values.

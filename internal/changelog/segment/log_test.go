@@ -55,7 +55,7 @@ func generateBlocks(seed uint64, blockCount int) (blocks []Block, expected []cha
 		isPartial := index < blockCount-1 && random.IntN(3) == 0
 		for fragmentCount := 0; fragmentCount == 0 || (!isPartial && random.IntN(2) == 0); fragmentCount++ {
 			fragment := &change.Transaction{
-				Generation: 1, Epoch: 2, StartPosition: change.Position(len(expected)), XID: random.Uint32(),
+				Generation: 1, Epoch: 2, StartPosition: change.Position(len(expected)), XID: change.NewXID(random.Uint64N(1 << 40)),
 				HasMore:   isPartial,
 				CommitLSN: change.LSN(random.Uint64()), EndLSN: change.LSN(random.Uint64()),
 				CommitTime: time.UnixMicro(random.Int64N(1 << 52)),

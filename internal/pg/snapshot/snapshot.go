@@ -12,6 +12,7 @@ import (
 	"strconv"
 	"strings"
 
+	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/internal/pg/tablesql"
 )
@@ -63,15 +64,14 @@ func (s Snapshot) String() string {
 	return fmt.Sprintf("%d:%d:%s", s.XMin, s.XMax, inProgress)
 }
 
-// IsVisible reports whether the snapshot contains the committed top-level transaction xid, which
-// must be within 2^31 transactions of the snapshot.
-func (s Snapshot) IsVisible(xid uint32) bool {
-	distance := int32(xid - uint32(s.XMax))
-	return distance < 0 && !s.isInProgress(uint64(int64(s.XMax)+int64(distance)))
+// IsVisible reports whether the snapshot contains the committed top-level transaction xid.
+func (s Snapshot) IsVisible(xid change.XID) bool {
+	fullXID := xid.Widen(s.XMax)
+	return fullXID < int64(s.XMax) && !s.isInProgress(uint64(fullXID))
 }
 
-// MayBeInProgress reports whether a transaction in InProgress has xid as its low 32 bits. Unlike IsVisible, it holds at
-// any distance.
+// MayBeInProgress reports whether a transaction in InProgress has xid as its low 32 bits. It holds at any distance,
+// also without an epoch.
 func (s Snapshot) MayBeInProgress(xid uint32) bool {
 	// No transaction in progress is 2^32 below XMax.
 	return s.isInProgress(s.XMax - uint64(uint32(s.XMax)-xid))

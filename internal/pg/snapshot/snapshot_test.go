@@ -21,8 +21,9 @@ func parseSnapshot(t *testing.T, text string) snapshot.Snapshot {
 
 func TestVisibilityAcrossWraparound(t *testing.T) {
 	parsed := parseSnapshot(t, "4294967290:4294967306:4294967290,4294967301")
-	for xid, expected := range map[uint32]bool{
+	for xid, expected := range map[change.XID]bool{
 		4294967289: true, 4294967290: false, 4294967295: true, 4: true, 5: false, 9: true, 10: false, 99: false,
+		change.NewXID(4): true, change.NewXID(1<<32 + 5): false, change.NewXID(1 << 30): true, change.NewXID(2<<32 + 4): false,
 	} {
 		require.Equal(t, expected, parsed.IsVisible(xid), "xid %d", xid)
 	}
@@ -101,8 +102,8 @@ func TestReadContainsExactlyTheVisibleTransactions(t *testing.T) {
 	}
 	earlierXID := insertRow(1)
 	require.NoError(t, snapshot.Read(t.Context(), conn, table, func(reader *snapshot.Reader) error {
-		require.True(t, reader.Snapshot.IsVisible(earlierXID))
-		require.False(t, reader.Snapshot.IsVisible(insertRow(2)))
+		require.True(t, reader.Snapshot.IsVisible(change.XID(earlierXID)))
+		require.False(t, reader.Snapshot.IsVisible(change.XID(insertRow(2))))
 		var rows []change.Tuple
 		require.NoError(t, reader.ReadKeys(t.Context(), []snapshot.Key{{"1"}, {"2"}}, func(values []change.Value) error {
 			rows = append(rows, change.AppendTuple(nil, values...))

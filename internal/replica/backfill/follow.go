@@ -45,7 +45,7 @@ func (c *Copier) newPartialCopy(ctx context.Context, tables copyState, first bar
 
 // ShouldApply skips a table without loaded rows, whose chunks will include the transaction. Changes to a
 // table without a key are not idempotent, so it receives exactly those that its only snapshot lacks.
-func (p *partialCopy) ShouldApply(xid uint32, definition *catalog.Table) bool {
+func (p *partialCopy) ShouldApply(xid change.XID, definition *catalog.Table) bool {
 	table := p.tables[definition.OID]
 	switch {
 	case table == nil || table.getPhase() == tableEmpty:

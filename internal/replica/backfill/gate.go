@@ -46,7 +46,7 @@ func newGate(first barrier) *gate {
 // admitsFragment reports whether the applier may write fragment under the barrier, which is of a primary in epoch.
 func (b *barrier) admitsFragment(fragment *change.Transaction, epoch uint64) bool {
 	// The primary applied the transactions of earlier epochs before it became the primary.
-	return fragment.EndPosition() <= b.Position && (fragment.Epoch < epoch || !b.Snapshot.MayBeInProgress(fragment.XID))
+	return fragment.EndPosition() <= b.Position && (fragment.Epoch < epoch || !b.Snapshot.MayBeInProgress(uint32(fragment.XID)))
 }
 
 // getFloors returns the lowest floor that pinFloor accepts, and the floor of a read that starts now.

@@ -8,7 +8,7 @@ import (
 
 // Apply adds changes of the committed transaction xid, which bring the feed to cursor. It ignores a
 // table that the index does not have: the first scrub pass of that table will read the result.
-func (x *Index) Apply(xid uint32, changes []change.Change, cursor Cursor) error {
+func (x *Index) Apply(xid change.XID, changes []change.Change, cursor Cursor) error {
 	return x.update(func() error {
 		x.visibility.recordTransaction(xid)
 		for index := range changes {
@@ -16,8 +16,8 @@ func (x *Index) Apply(xid uint32, changes []change.Change, cursor Cursor) error 
 				return err
 			}
 		}
-		if last := cursor.Transaction; cursor.PartialCount == 0 && last.XID == xid {
-			x.state.Horizon.AddDelivered(xid, last.CommitLSN, time.UnixMicro(last.CommitMicroseconds).UTC())
+		if last := cursor.Transaction; cursor.PartialCount == 0 && last.XID == uint32(xid) {
+			x.state.Horizon.AddDelivered(uint32(xid), last.CommitLSN, time.UnixMicro(last.CommitMicroseconds).UTC())
 		}
 		x.state.Cursor = cursor
 		return nil
@@ -34,7 +34,7 @@ func (x *Index) ResolveIfDue() error {
 	})
 }
 
-func (x *Index) applyChangeLocked(xid uint32, applied *change.Change) error {
+func (x *Index) applyChangeLocked(xid change.XID, applied *change.Change) error {
 	if applied.Operation == change.OperationMarker {
 		switch applied.Marker.Kind {
 		case change.MarkerDDL:

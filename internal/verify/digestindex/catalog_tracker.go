@@ -3,6 +3,7 @@ package digestindex
 import (
 	"maps"
 
+	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/pg/catalog"
 	"lagproof.dev/lagproof/internal/pg/snapshot"
 )
@@ -64,7 +65,7 @@ func (c *catalogTracker) reconcile(definitions []*Definition, catalogSnapshot sn
 	return nil
 }
 
-func (c *catalogTracker) markStale(xid uint32) {
+func (c *catalogTracker) markStale(xid change.XID) {
 	c.state.StaleXID = xid
 	sendSignal(c.signal)
 }

@@ -121,7 +121,7 @@ func (f *fixture) getTable(table testTable) Table {
 
 func (f *fixture) applyChanges(changes ...change.Change) {
 	position := f.getPosition() + 1
-	if err := f.index.Apply(uint32(position), changes, Cursor{Position: position, IsCheckpoint: true}); err != nil {
+	if err := f.index.Apply(change.XID(position), changes, Cursor{Position: position, IsCheckpoint: true}); err != nil {
 		f.Fatal(err)
 	}
 }

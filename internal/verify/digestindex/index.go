@@ -77,14 +77,14 @@ type state struct {
 	SealedPosition   change.Position `json:"SealedPosition"`
 	ReleasedPosition change.Position `json:"ReleasedPosition"`
 	// InvisibleXIDs lists the applied transactions that no observed snapshot has included.
-	InvisibleXIDs []uint32 `json:"InvisibleXIDs"`
+	InvisibleXIDs []change.XID `json:"InvisibleXIDs"`
 	// Timeline identifies the server whose storage the scrub passes have read.
 	Timeline string `json:"Timeline"`
 	// HasCatalog is true after the first ReconcileTables.
 	HasCatalog bool `json:"HasCatalog"`
 	// StaleXID is the latest transaction that changed the catalog since ReconcileTables, or zero.
-	StaleXID uint32  `json:"StaleXID"`
-	Horizon  Horizon `json:"Horizon"`
+	StaleXID change.XID `json:"StaleXID"`
+	Horizon  Horizon    `json:"Horizon"`
 }
 
 // Index is the digest index of one copy. It is safe for concurrent use. Its methods lock its parts and delegate

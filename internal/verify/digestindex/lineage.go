@@ -132,7 +132,7 @@ func (x *Index) NeedsMissingValues(relation *change.Relation) bool {
 
 // AddMissingValues takes a result of catalog.LoadMissingValues that includes the transaction xid, which is about to be
 // applied. ReconcileTables later checks that the values belonged to the streamed columns.
-func (x *Index) AddMissingValues(xid uint32, valuesByOID map[uint32][][]byte) error {
+func (x *Index) AddMissingValues(xid change.XID, valuesByOID map[uint32][][]byte) error {
 	return x.updateResolved(func() error { return x.catalog.addMissingValues(xid, valuesByOID) })
 }
 
@@ -198,7 +198,7 @@ func (c *catalogTracker) redefineTable(t *table, definition *Definition) error {
 	return nil
 }
 
-func (c *catalogTracker) addMissingValues(xid uint32, valuesByOID map[uint32][][]byte) error {
+func (c *catalogTracker) addMissingValues(xid change.XID, valuesByOID map[uint32][][]byte) error {
 	for oid, values := range valuesByOID {
 		t := c.trees.tables.byOID[oid]
 		if t == nil {

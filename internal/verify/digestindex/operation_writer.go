@@ -1,6 +1,10 @@
 package digestindex
 
-import "lagproof.dev/lagproof/internal/verify/digest/rowhash"
+import (
+	"lagproof.dev/lagproof/internal/verify/digest/rowhash"
+
+	"lagproof.dev/lagproof/internal/change"
+)
 
 // operationWriter turns an operation of the feed into writes of rows. It knows no gap and no scan: table.amendKeyedWrite
 // and table.amendKeylessWrite show each write to those. It is not safe for concurrent use.
@@ -8,7 +12,7 @@ type operationWriter struct {
 	*rowWriter
 	hasher *rowhash.Hasher
 	// repairXID is the last transaction in which repair wrote a table without a key on the primary.
-	repairXID   uint32
+	repairXID   change.XID
 	imageBuffer []byte
 }
 
@@ -22,7 +26,7 @@ type keyedWrite struct {
 
 // keylessWrite adds or removes one occurrence of a row of a table without a key.
 type keylessWrite struct {
-	xid            uint32
+	xid            change.XID
 	increment      int64
 	previous, next row
 	isOfDamagedRow bool

@@ -23,7 +23,7 @@ var errIncompatibleChange = errors.New("change does not fit the table's definiti
 // operation is a hashed change whose previous row has not been fetched yet.
 type operation struct {
 	table *table
-	xid   uint32
+	xid   change.XID
 	// oldLookup and newLookup index pendingBatch.lookups. An insert has no oldLookup and a delete has no
 	// newLookup. They are equal for an update that keeps the key.
 	oldLookup, newLookup int32
@@ -53,7 +53,7 @@ func (b *pendingBatch) addLookup(t *table, key []byte) int32 {
 	return int32(len(b.lookups) - 1)
 }
 
-func (b *pendingBatch) addOperation(bound tableBinding, xid uint32, applied *change.Change) error {
+func (b *pendingBatch) addOperation(bound tableBinding, xid change.XID, applied *change.Change) error {
 	t := bound.table
 	added := operation{table: t, xid: xid, oldLookup: noLookup, newLookup: noLookup}
 	if applied.Operation != change.OperationDelete {

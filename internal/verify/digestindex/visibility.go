@@ -3,6 +3,7 @@ package digestindex
 import (
 	"slices"
 
+	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/pg/snapshot"
 )
 
@@ -14,7 +15,7 @@ type visibilityTracker struct {
 	observed *snapshot.Snapshot
 }
 
-func (v *visibilityTracker) recordTransaction(xid uint32) {
+func (v *visibilityTracker) recordTransaction(xid change.XID) {
 	xids := v.state.InvisibleXIDs
 	if (v.observed == nil || !v.observed.IsVisible(xid)) && (len(xids) == 0 || xids[len(xids)-1] != xid) {
 		v.state.InvisibleXIDs = append(xids, xid)
@@ -26,7 +27,7 @@ func (v *visibilityTracker) includesApplied(candidate snapshot.Snapshot) bool {
 	if v.observed != nil && !candidate.Includes(*v.observed) {
 		return false
 	}
-	return !slices.ContainsFunc(v.state.InvisibleXIDs, func(xid uint32) bool { return !candidate.IsVisible(xid) })
+	return !slices.ContainsFunc(v.state.InvisibleXIDs, func(xid change.XID) bool { return !candidate.IsVisible(xid) })
 }
 
 func (v *visibilityTracker) observe(observed snapshot.Snapshot) {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/pg/snapshot"
 	"lagproof.dev/lagproof/internal/verify/digest/rowhash"
 )
@@ -37,7 +38,7 @@ type keyEvent struct {
 	count                  int64
 	isQueued, hasDuplicate bool
 	kind                   eventKind
-	xid                    uint32
+	xid                    change.XID
 	// partialImage is the image of an update that kept out-of-line values, and otherwise nil.
 	partialImage rowhash.Image
 }

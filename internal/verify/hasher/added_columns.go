@@ -43,7 +43,7 @@ func (f *feed) describeAddedColumns(ctx context.Context, fragment *change.Transa
 // maxRelationCount bounds the relations of dropped tables that a feed remembers.
 const maxRelationCount = 1 << 16
 
-func (f *feed) addMissingValues(ctx context.Context, xid uint32, oids []uint32) error {
+func (f *feed) addMissingValues(ctx context.Context, xid change.XID, oids []uint32) error {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	// A commit can be decoded before it is visible.

@@ -155,9 +155,9 @@ func (f *feed) handleBatch(
 // applyFragment applies the changes of fragment that the index lacks. next is the cursor after the
 // transaction, apart from its WAL location; it is used only for the last fragment.
 func (f *feed) applyFragment(ctx context.Context, fragment *change.Transaction, next digestindex.Cursor) error {
-	if f.cursor.PartialCount > 0 && f.cursor.PartialXID != fragment.XID {
+	if f.cursor.PartialCount > 0 && f.cursor.PartialXID != uint32(fragment.XID) {
 		return fmt.Errorf("%w: transaction %d follows an incomplete transaction %d",
-			errRebuild, fragment.XID, f.cursor.PartialXID)
+			errRebuild, uint32(fragment.XID), f.cursor.PartialXID)
 	}
 	if err := f.describeAddedColumns(ctx, fragment); err != nil {
 		return err
@@ -167,7 +167,7 @@ func (f *feed) applyFragment(ctx context.Context, fragment *change.Transaction, 
 		f.receivedCount += len(fragment.Changes)
 		next = f.cursor
 		next.PartialCount, next.PartialXID, next.IsCheckpoint =
-			max(next.PartialCount, f.receivedCount), fragment.XID, false
+			max(next.PartialCount, f.receivedCount), uint32(fragment.XID), false
 	} else {
 		if f.receivedCount == 0 && len(fragment.Changes) > 0 {
 			f.idle.observeTransaction(fragment)

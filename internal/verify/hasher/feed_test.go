@@ -26,7 +26,7 @@ func openFeed(t *testing.T, directory string) *feed {
 	return &feed{index: index, cursor: index.GetCursor()}
 }
 
-func applyInserts(t *testing.T, f *feed, xid uint32, rowCount int, hasMore bool) error {
+func applyInserts(t *testing.T, f *feed, xid change.XID, rowCount int, hasMore bool) error {
 	insert := change.Change{Operation: change.OperationInsert, Relation: keylessRelation, New: change.AppendTuple(nil)}
 	fragment := &change.Transaction{
 		XID: xid, Changes: slices.Repeat([]change.Change{insert}, rowCount), HasMore: hasMore,

@@ -14,7 +14,7 @@ type idleDetector struct {
 	// previous is the snapshot of the last call of advance, or nil.
 	previous *snapshot.Snapshot
 	// markerXIDs lists the transactions outside previous that consist of such writes.
-	markerXIDs []uint32
+	markerXIDs []change.XID
 }
 
 // observeTransaction takes a fragment that is a whole transaction.
@@ -31,9 +31,9 @@ func (d *idleDetector) observeTransaction(transaction *change.Transaction) {
 
 // observeAnchor takes a result of control.ReadLogStoreXIDs, whose transaction no feed shows.
 func (d *idleDetector) observeAnchor(xid uint64, current snapshot.Snapshot) {
-	if d.previous != nil && xid >= d.previous.XMin && !d.previous.IsVisible(uint32(xid)) &&
-		current.IsVisible(uint32(xid)) {
-		d.markerXIDs = append(d.markerXIDs, uint32(xid))
+	if d.previous != nil && xid >= d.previous.XMin && !d.previous.IsVisible(change.NewXID(xid)) &&
+		current.IsVisible(change.NewXID(xid)) {
+		d.markerXIDs = append(d.markerXIDs, change.NewXID(xid))
 	}
 }
 

@@ -14,10 +14,10 @@ func TestServerIsIdleOnlyIfEveryEndedTransactionIsACheckpoint(t *testing.T) {
 	var detector idleDetector
 	require.False(t, detector.isIdleUntil(snapshot.Snapshot{}))
 	detector.advance(snapshot.Snapshot{XMin: 8, XMax: 10, InProgress: []uint64{8}})
-	for xid, kind := range map[uint32]change.MarkerKind{
+	for xid, kind := range map[change.XID]change.MarkerKind{
 		9: change.MarkerCheckpoint, 10: change.MarkerCheckpoint, 11: change.MarkerDDL, 12: change.MarkerBarrier,
 	} {
-		transaction := &change.Transaction{XID: xid, Changes: []change.Change{{Marker: &change.Marker{Kind: kind}}}}
+		transaction := &change.Transaction{XID: change.NewXID(uint64(xid)), Changes: []change.Change{{Marker: &change.Marker{Kind: kind}}}}
 		detector.observeTransaction(transaction)
 		detector.observeTransaction(transaction)
 	}
