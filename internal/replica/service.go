@@ -16,6 +16,7 @@ import (
 	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/internal/platform/host"
 	"lagproof.dev/lagproof/internal/replica/backfill"
+	"lagproof.dev/lagproof/internal/replica/maintenance"
 	"lagproof.dev/lagproof/internal/schema/control"
 	"lagproof.dev/lagproof/internal/topology"
 )
@@ -31,6 +32,7 @@ type Service struct {
 	env       *host.Environment
 	logClient *changelog.Client
 	copier    *backfill.Copier
+	follower  *maintenance.Follower
 	status    host.Watched[Status]
 
 	// finishRequests is received from while the applier runs.
@@ -43,8 +45,12 @@ type Service struct {
 
 // New returns the service of the node's own copy.
 func New(env *host.Environment, logClient *changelog.Client) (*Service, error) {
+	follower, err := maintenance.NewFollower(env)
+	if err != nil {
+		return nil, err
+	}
 	s := &Service{
-		env: env, logClient: logClient, copier: backfill.NewCopier(env, logClient),
+		env: env, follower: follower, logClient: logClient, copier: backfill.NewCopier(env, logClient),
 		finishRequests: make(chan *finishRequest), recompressedTokens: map[string]bool{},
 	}
 	s.registerMetrics()
@@ -75,6 +81,7 @@ func (s *Service) Run(ctx context.Context) error {
 			return state.IsRunningAt(site) && (state.PrimarySite == site) == isPrimarySite
 		})
 		defer cancel()
+		defer s.follower.CloseConnections()
 		if err = s.followCurrentState(ctx, isPrimarySite); err == nil || ctx.Err() != nil {
 			return nil
 		}
@@ -103,12 +110,25 @@ func (s *Service) followCurrentState(ctx context.Context, isPrimarySite bool) er
 		return err
 	}
 	if !isPrimarySite {
+		if row.State == control.StateStreaming {
+			defer s.startFollower(ctx)()
+		}
 		return s.streamLog(ctx, conn, row)
 	}
 	postgres.Close(conn)
 	s.status.Update(func(status *Status) { status.LastError = "" })
 	<-ctx.Done()
 	return nil
+}
+
+func (s *Service) startFollower(ctx context.Context) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var running sync.WaitGroup
+	running.Go(func() { s.follower.Run(ctx, func() time.Time { return s.GetStatus().CommitTime }) })
+	return func() {
+		cancel()
+		running.Wait()
+	}
 }
 
 // waitForRole returns lagproof.position once it agrees with the topology on whether this copy is the primary.

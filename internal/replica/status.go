@@ -7,6 +7,7 @@ import (
 
 	"lagproof.dev/lagproof/internal/apply"
 	"lagproof.dev/lagproof/internal/change"
+	"lagproof.dev/lagproof/internal/readiness"
 	"lagproof.dev/lagproof/internal/replica/backfill"
 	"lagproof.dev/lagproof/internal/schema/control"
 )
@@ -26,6 +27,8 @@ type Status struct {
 	CommitTime time.Time `json:"commit_time,omitzero"`
 	// Copy is set in control.StateCopying.
 	Copy *backfill.Progress `json:"copy,omitempty"`
+	// Conditions forbid a cutover to this copy.
+	Conditions []readiness.Condition `json:"conditions,omitempty"`
 
 	// The counts cover the life of this process.
 	AppliedChangeCount int64           `json:"applied_change_count"`
@@ -40,9 +43,13 @@ type Status struct {
 	DamagedTable change.TableName `json:"damaged_table,omitzero"`
 }
 
+// ListConditions implements readiness.Source.
+func (s Status) ListConditions() []readiness.Condition { return s.Conditions }
+
 // GetStatus does not block.
 func (s *Service) GetStatus() Status {
 	status, _ := s.status.Get()
+	status.Conditions = s.follower.ListConditions()
 	if status.State == control.StateCopying {
 		status.Copy = new(s.copier.GetProgress())
 		if time.Since(status.lastErrorTime) > copyErrorLifetime {

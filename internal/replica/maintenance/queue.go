@@ -2,9 +2,11 @@
 package maintenance
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -56,18 +58,19 @@ type Queue struct {
 	// changed is updated whenever a task is added or ends.
 	changed host.Watched[struct{}]
 
-	mutex  sync.Mutex
-	tables map[uint32]*tableWork
-	// vacuums is ordered by readyTime.
+	mutex                    sync.Mutex
+	tables                   map[uint32]*tableWork
 	builds, vacuums, running []*task
 }
 
 type tableWork struct {
 	schema.ExactTable
 	// signature is that of the exact table, or empty before.
-	signature                              string
-	buildCount, cancelCount                int
-	isVacuumQueued, hasFailed, hasAnalyzed bool
+	signature               string
+	buildCount, cancelCount int
+	hasFailed, hasAnalyzed  bool
+	// waitingStatements are those of addStatement that have not started.
+	waitingStatements []string
 }
 
 type task struct {
@@ -133,13 +136,18 @@ func (q *Queue) ForgetTable(oid uint32) {
 
 // FreezeLoadedRows vacuums a table that is still loading.
 func (q *Queue) FreezeLoadedRows(oid uint32) {
+	q.addStatement(oid, freezeSQL)
+}
+
+// addStatement queues sql for a table, unless it is waiting already. A running one may have missed the latest rows.
+func (q *Queue) addStatement(oid uint32, sql string) {
 	q.modify(func() {
 		if q.tables[oid] == nil {
 			q.tables[oid] = &tableWork{ExactTable: schema.ExactTable{OID: oid}}
 		}
-		if table := q.tables[oid]; !table.isVacuumQueued {
-			table.isVacuumQueued = true
-			q.vacuums = append(q.vacuums, &task{table: table, readyTime: time.Now(), isExclusive: true, vacuumSQL: freezeSQL})
+		if table := q.tables[oid]; !slices.Contains(table.waitingStatements, sql) {
+			table.waitingStatements = append(table.waitingStatements, sql)
+			q.vacuums = append(q.vacuums, &task{table: table, readyTime: time.Now(), isExclusive: true, vacuumSQL: sql})
 		}
 	})
 }
@@ -208,6 +216,9 @@ func (q *Queue) takeTask() *task {
 			}
 			if !slices.ContainsFunc(q.running, next.mustFollow) {
 				*queue, q.running = slices.Delete(*queue, index, index+1), append(q.running, next)
+				next.table.waitingStatements = slices.DeleteFunc(next.table.waitingStatements, func(sql string) bool {
+					return sql == next.vacuumSQL
+				})
 				return next
 			}
 		}
@@ -243,7 +254,7 @@ func (q *Queue) completeTask(ended *task, err error) {
 			table.buildCount--
 			q.queueFinalVacuumLocked(table)
 		} else {
-			table.isVacuumQueued, table.hasAnalyzed = false, ended.vacuumSQL == freezeAndAnalyzeSQL && err == nil
+			table.hasAnalyzed = ended.vacuumSQL == freezeAndAnalyzeSQL && err == nil
 		}
 	})
 }
@@ -252,22 +263,34 @@ func (q *Queue) completeTask(ended *task, err error) {
 func (q *Queue) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	for range q.env.Config.Schema.IndexWorkers {
-		group.Go(func() error { return q.runWorker(ctx) })
+		group.Go(func() error { return q.runWhileBusy(ctx, q.runTasks) })
 	}
-	group.Go(func() error { return q.yieldToDDL(ctx) })
+	group.Go(func() error { return q.runWhileBusy(ctx, q.yieldToDDL) })
 	return group.Wait()
 }
 
-func (q *Queue) runWorker(ctx context.Context) error {
+// runWhileBusy calls work whenever the queue has tasks, so that an idle queue holds no connection.
+func (q *Queue) runWhileBusy(ctx context.Context, work func(context.Context) error) (err error) {
+	for err == nil {
+		if changed := q.GetChanged(); q.IsIdle() {
+			_, err = host.ReceiveValue(ctx, changed)
+		} else {
+			err = work(ctx)
+		}
+	}
+	return err
+}
+
+// runTasks returns nil once the queue is idle.
+func (q *Queue) runTasks(ctx context.Context) (err error) {
 	ctx, worker := stage.StartWorker(ctx, stage.IndexBuild)
 	defer worker.Stop()
 	var conn *pgx.Conn
-	for {
+	for changed := q.GetChanged(); !q.IsIdle(); changed = q.GetChanged() {
 		worker.Set(stage.WaitInput)
 		if err := q.env.WaitUntilResumed(ctx); err != nil {
 			return err
 		}
-		changed := q.GetChanged()
 		next := q.takeTask()
 		if next == nil {
 			if _, err := host.ReceiveValue(ctx, changed); err != nil {
@@ -277,7 +300,6 @@ func (q *Queue) runWorker(ctx context.Context) error {
 		}
 		worker.Set(stage.WaitDatabase)
 		if conn == nil {
-			var err error
 			if conn, err = apply.Connect(ctx, q.env.GetStageDatabase(stage.IndexBuild), "maintenance"); err != nil {
 				return err
 			}
@@ -288,10 +310,11 @@ func (q *Queue) runWorker(ctx context.Context) error {
 		}
 		err := next.run(ctx, conn)
 		if conn.IsClosed() {
-			return err
+			return cmp.Or(err, net.ErrClosed)
 		}
 		q.completeTask(next, err)
 	}
+	return nil
 }
 
 func (t *task) run(ctx context.Context, conn *pgx.Conn) error {
@@ -318,8 +341,8 @@ func (q *Queue) yieldToDDL(ctx context.Context) error {
 		return err
 	}
 	defer postgres.Close(conn)
-	for err == nil {
-		if err = host.Sleep(ctx, blockerCheckInterval); err == nil && !q.IsIdle() {
+	for err == nil && !q.IsIdle() {
+		if err = host.Sleep(ctx, blockerCheckInterval); err == nil {
 			_, err = conn.Exec(ctx, cancelBlockersSQL)
 		}
 	}
