@@ -21,6 +21,27 @@ creation, so it cannot [refuse DDL](no-ddl-without-a-slot.md) during it, and dec
 An advance reads the WAL from `restart_lsn`, which an open transaction holds back. The agent waits four times as long as the last advance took, so
 that it uses at most a fifth of a processor for each slot.
 
+The first version created slots on a standby without `max_slot_wal_keep_size`. That is the usual case, because `ALTER SYSTEM` on the primary is not
+replicated. Stopped nodes would then have filled the synchronous standby's disk, so such a standby gets no slot, and `check` warns.
+
+## Measurements
+
+Four sites on three shared processors, at 500 transactions a second; one run each, so the times are rough. The last column counts the reads of a table that nobody
+writes, until 1.5 s after the match.
+
+| Code, server, rows | Failover of | Next match | Pause of regional reads | Reads |
+|---|---|---|---|---|
+| 63c854af, 16, 500,000 | primary | 3.7 s | 4.4 s | 6.0 |
+| New, 16, 500,000 | primary | 0.4 s | 0.4 s | 1.4 |
+| New, 17, 500,000 | primary | 0.2 s | 0.4 s | 2.0 |
+| New, 16, 5,000,000 | primary | 0.6 s | 0.7 s | 0.6 |
+| 63c854af, 16, 500,000 | replica | 1.2 s | 0.6 s | 4.0 |
+| New, 16, 500,000 | replica | 0.7 s | 0.4 s | 3.7 |
+| New, 17, 500,000 | replica | 2.3 s | 0.9 s | 3.8 |
+| New, 16, 5,000,000 | replica | 6.0 s | 0.7 s | 1.4 |
+
+The goal of under 0.1 reads is missed. `status` shows a scrub of the promoted server, which a cutover needs; the reads were not attributed further.
+
 ## A slot that is lost anyway
 
 The store tries for 2 s to create the new slot before it confirms the start. It uses `statement_timeout` on the connection that holds the lease. A

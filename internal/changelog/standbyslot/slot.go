@@ -3,6 +3,7 @@ package standbyslot
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -22,6 +23,8 @@ type standbySlot struct {
 	primary, standby *pgx.Conn
 	name             string
 	canLogSnapshot   bool
+	// canKeepSlotsSQL is the result of control.FormatCanKeepSlots.
+	canKeepSlotsSQL string
 	// A slot that starts near a DDL statement can decode the next transactions with the table's former definition. The
 	// temporary slot candidateName is therefore copied only after its restart_lsn has passed candidateStartLSN.
 	candidateName, candidateStartLSN string
@@ -31,9 +34,8 @@ const (
 	readPrimarySQL = `
 		SELECT (SELECT confirmed_flush_lsn::text FROM pg_replication_slots WHERE slot_name = $1 AND wal_status <> 'lost'),
 			has_function_privilege('pg_log_standby_snapshot()', 'EXECUTE')`
-	// Without feedback, the primary's VACUUM would invalidate the slot.
 	readStandbySQL = `
-		SELECT pg_is_in_recovery(), current_setting('hot_standby_feedback')::boolean,
+		SELECT pg_is_in_recovery(), %s,
 			ARRAY(SELECT slot_name::text FROM pg_replication_slots WHERE slot_name IN ($1, $2) AND wal_status <> 'lost')`
 	// After a promotion, the slot belongs to its reader. So each statement that changes it repeats the check.
 	dropSQL = `
@@ -55,21 +57,23 @@ func (s *standbySlot) synchronize(ctx context.Context) error {
 	if err := s.primary.QueryRow(ctx, readPrimarySQL, s.name).Scan(&primaryLSN, &s.canLogSnapshot); err != nil {
 		return err
 	}
-	if _, err := s.standby.Exec(ctx, dropSQL, s.name, s.candidateName, primaryLSN == nil); err != nil {
+	var isStandby, canKeepSlots bool
+	var validNames []string
+	err := s.standby.QueryRow(ctx, fmt.Sprintf(readStandbySQL, s.canKeepSlotsSQL), s.name, s.candidateName).
+		Scan(&isStandby, &canKeepSlots, &validNames)
+	if err != nil {
+		return err
+	} else if !isStandby {
+		return errPromoted
+	}
+	// A valid slot stays on a standby that may get no new one, because Patroni can have put it there.
+	if _, err := s.standby.Exec(ctx, dropSQL, s.name, s.candidateName, primaryLSN == nil); err != nil || primaryLSN == nil {
 		return err
 	}
-	var isStandby, hasFeedback bool
-	var validNames []string
-	err := s.standby.QueryRow(ctx, readStandbySQL, s.name, s.candidateName).Scan(&isStandby, &hasFeedback, &validNames)
-	switch {
-	case err != nil:
-		return err
-	case !isStandby:
-		return errPromoted
-	case primaryLSN == nil, len(validNames) == 0 && !hasFeedback:
-		return nil
-	case len(validNames) == 0:
+	if len(validNames) == 0 && canKeepSlots {
 		return s.createCandidate(ctx)
+	} else if len(validNames) == 0 {
+		return nil
 	}
 	if err := s.logSnapshot(ctx); err != nil {
 		return err

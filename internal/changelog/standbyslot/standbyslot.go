@@ -86,7 +86,10 @@ func (s *Service) maintainSlot(ctx context.Context, address, name string) (time.
 		return standbyCheckInterval, nil
 	}
 	defer postgres.Close(primary)
-	slot := &standbySlot{primary: primary, standby: standby, name: name, candidateName: name + "_candidate"}
+	slot := &standbySlot{
+		primary: primary, standby: standby, name: name, candidateName: name + "_candidate",
+		canKeepSlotsSQL: control.FormatCanKeepSlots(s.env.Config.Schema.AllowUnlimitedSlotSize),
+	}
 	for {
 		startTime := time.Now()
 		err := slot.synchronize(ctx)

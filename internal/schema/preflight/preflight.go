@@ -61,8 +61,8 @@ type Options struct {
 	AppliesHBARules bool
 	// isInherited is true if schema lagproof belongs to another copy.
 	isInherited bool
-	// listsStandby is true if the connection string has several servers.
-	listsStandby bool
+	// canKeepSlots is the result of canStandbyKeepSlots.
+	canKeepSlots bool
 }
 
 // Each query returns rows of severity, schema (empty unless the object is a relation), name, problem and remedy.
@@ -87,8 +87,7 @@ func Inspect(ctx context.Context, database postgres.Database, options Options) (
 	}
 	defer postgres.Close(connection)
 
-	addresses, _ := postgres.ListAddresses(database) // The connection has shown that database is valid.
-	options.listsStandby = len(addresses) > 1
+	options.canKeepSlots = canStandbyKeepSlots(ctx, database, options.Schema.AllowUnlimitedSlotSize)
 	checks := []func(context.Context, postgres.Querier, Options, Facts) ([]Finding, error){checkServer, checkTarget}
 	if options.IsPrimary {
 		checks = append(checks[:1], checkSource, checkTables, checkEncoding, checkRowSizes,
@@ -184,7 +183,7 @@ func queryFindings(
 
 func checkServer(ctx context.Context, querier postgres.Querier, options Options, facts Facts) ([]Finding, error) {
 	return queryFindings(ctx, querier, nil, serverSQL, options.IsPrimary, facts.IsInstalled, string(options.Durability),
-		options.Schema.AllowUnlimitedSlotSize, options.ShouldAdopt, options.listsStandby)
+		options.Schema.AllowUnlimitedSlotSize, options.ShouldAdopt, options.canKeepSlots)
 }
 
 func checkTarget(ctx context.Context, querier postgres.Querier, _ Options, facts Facts) ([]Finding, error) {

@@ -70,7 +70,7 @@ func TestVersion16StandbyThatCannotKeepSlotsIsAWarning(t *testing.T) {
 	standby := server.StartStandby(t)
 	waitForFailoverFinding(t, server.GetFailoverDSN(standby), preflight.Options{}, preflight.SeverityWarning, false)
 	waitForFailoverFinding(t, server.DSN(), preflight.Options{}, preflight.SeverityWarning, true)
-	require.NoError(t, standby.AlterSystem(t.Context(), "hot_standby_feedback", "off"))
+	require.NoError(t, standby.AlterSystem(t.Context(), "max_slot_wal_keep_size", "-1"))
 	waitForFailoverFinding(t, server.GetFailoverDSN(standby), preflight.Options{}, preflight.SeverityWarning, true)
 }
 

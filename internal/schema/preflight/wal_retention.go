@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lagproof.dev/lagproof/internal/pg/postgres"
+	"lagproof.dev/lagproof/internal/schema/control"
 )
 
 const (
@@ -22,33 +23,33 @@ const (
 // readWALKeepSize returns the least wal_keep_size of the standbys that the connection string lists. If it reaches
 // none, it returns that of the server, from which a standby usually has its configuration.
 func readWALKeepSize(ctx context.Context, database postgres.Database, server postgres.Querier) (*int64, error) {
-	addresses, err := postgres.ListAddresses(database)
-	if err != nil {
-		return nil, err
-	}
-	var sizes []int64
-	for _, address := range addresses {
-		if size, err := readStandbyWALKeepSize(ctx, database, address); err == nil {
-			sizes = append(sizes, size)
-		}
-	}
-	if len(sizes) > 0 {
+	if sizes := queryStandbys[int64](ctx, database, walKeepSizeQuery); len(sizes) > 0 {
 		return new(slices.Min(sizes)), nil
 	}
 	size := new(int64)
 	return size, server.QueryRow(ctx, walKeepSizeQuery).Scan(size)
 }
 
-func readStandbyWALKeepSize(ctx context.Context, database postgres.Database, address string) (size int64, err error) {
-	ctx, cancel := context.WithTimeout(ctx, standbyTimeout)
-	defer cancel()
-	standby, err := postgres.ConnectToStandby(ctx, database, address, "check")
-	if err != nil {
-		return 0, err
+// canStandbyKeepSlots reports whether the agent may create slots on a standby that the connection string lists.
+func canStandbyKeepSlots(ctx context.Context, database postgres.Database, allowsUnlimitedSize bool) bool {
+	return slices.Contains(queryStandbys[bool](ctx, database, "SELECT "+control.FormatCanKeepSlots(allowsUnlimitedSize)), true)
+}
+
+// queryStandbys returns the value of query on each listed standby that answers.
+func queryStandbys[T any](ctx context.Context, database postgres.Database, query string) (values []T) {
+	addresses, _ := postgres.ListAddresses(database) // An invalid connection string lists none.
+	for _, address := range addresses {
+		standbyCtx, cancel := context.WithTimeout(ctx, standbyTimeout)
+		if standby, err := postgres.ConnectToStandby(standbyCtx, database, address, "check"); err == nil {
+			var value T
+			if standby.QueryRow(standbyCtx, query).Scan(&value) == nil {
+				values = append(values, value)
+			}
+			postgres.Close(standby)
+		}
+		cancel()
 	}
-	defer postgres.Close(standby)
-	err = standby.QueryRow(ctx, walKeepSizeQuery).Scan(&size)
-	return size, err
+	return values
 }
 
 // CheckWALRetention warns if a failover of the copy with the facts own can remove the WAL that its resync needs.

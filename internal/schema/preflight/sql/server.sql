@@ -1,6 +1,6 @@
 -- The settings and privileges that every copy needs. $1: the copy is the primary. $2: lagproof is
 -- installed. $3: the site's durability. $4: schema.allow_unlimited_slot_size.
--- $5: an inherited installation is replaced. $6: the connection string lists several servers.
+-- $5: an inherited installation is replaced. $6: the connection string lists a standby on which the agent may create slots.
 SELECT severity, '', object, problem, remedy
 FROM pg_roles, LATERAL (SELECT
     'role ' || quote_ident(rolname) AS role_object,
@@ -8,9 +8,6 @@ FROM pg_roles, LATERAL (SELECT
     EXISTS (SELECT FROM pg_stat_replication JOIN pg_stat_activity USING (pid) WHERE datid IS NULL) AS has_standby,
     EXISTS (SELECT FROM pg_stat_activity WHERE pid <> pg_backend_pid() AND (
         application_name LIKE '%slotsync worker' OR query ~ '^SELECT slot_name, .* WHERE failover\M')) AS has_slot_synchronization,
-    -- A standby without a physical slot sends its feedback to the sender.
-    EXISTS (SELECT FROM pg_stat_activity WHERE datid IS NULL AND pid IN (SELECT pid FROM pg_stat_replication) AND backend_xmin IS NOT NULL)
-        OR EXISTS (SELECT FROM pg_replication_slots WHERE slot_type = 'physical' AND active AND xmin IS NOT NULL) AS has_standby_feedback,
     EXISTS (SELECT FROM pg_stat_replication WHERE sync_state IN ('sync', 'quorum')) AS has_synchronous_standby,
     current_setting('server_version_num')::integer / 10000 AS major_version,
     CASE WHEN $1 THEN 'every table is then read again, and no replica serves reads until it has resynchronized'
@@ -28,9 +25,9 @@ FROM pg_roles, LATERAL (SELECT
     (has_standby AND major_version = 15, 'warning', 'a failover',
         'loses lagproof''s replication slots, because PostgreSQL 15 cannot create them on a standby; ' || slot_loss_cost,
         'If Patroni manages the server, list the slots under slots in its configuration.'),
-    (has_standby AND major_version = 16 AND NOT ($6 AND has_standby_feedback), 'warning', 'a failover',
+    (has_standby AND major_version = 16 AND NOT $6, 'warning', 'a failover',
         'loses lagproof''s replication slots, because lagproof cannot keep them on a standby; ' || slot_loss_cost,
-        'List each standby in the connection string, and set hot_standby_feedback and primary_slot_name on it.'),
+        'List each standby in the connection string, and set hot_standby_feedback, primary_slot_name and max_slot_wal_keep_size on it.'),
     (has_standby AND major_version >= 17 AND NOT has_slot_synchronization,
         CASE WHEN $1 AND NOT $2 AND has_synchronous_standby THEN 'error' ELSE 'warning' END, 'a failover',
         'loses lagproof''s replication slots, because no standby is seen to synchronize them; ' || slot_loss_cost,
