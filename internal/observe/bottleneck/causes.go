@@ -65,8 +65,8 @@ func newBottleneck(p profile, node Node, copySite string) *Bottleneck {
 	case meanCount < minBusyCount && p.stage != stage.Capture:
 		return nil
 	case meanCount < minBusyCount || activity == stage.WaitDatabase:
-		return describe(CauseDatabase, "waits for "+server+", whose backends show no work",
-			"check that server, and its round trip from node "+node.Name)
+		return describe(CauseDatabase, "waits for "+server+", whose backends show little work",
+			"check the load of that server and of node "+node.Name+", and the round trip between them")
 	case activity == stage.WaitPause:
 		return newPauseBottleneck(p.stage)
 	case activity == stage.Sending || activity == stage.WaitNetwork:

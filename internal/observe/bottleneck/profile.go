@@ -72,9 +72,10 @@ type Share string
 // Shares.
 const (
 	ShareComputing Share = "computing"
-	ShareNetwork   Share = "network"
-	ShareDisk      Share = "disk"
-	// ShareBlocked is the wait for a lock, a standby, a rate limit, a pause or an unexplained delay in PostgreSQL.
+	// ShareNetwork includes the round trips to PostgreSQL.
+	ShareNetwork Share = "network"
+	ShareDisk    Share = "disk"
+	// ShareBlocked is the wait for a lock, a standby, a rate limit or a pause.
 	ShareBlocked Share = "blocked"
 	// ShareIdle is the wait for an earlier or a later step.
 	ShareIdle Share = "idle"
@@ -100,7 +101,7 @@ func (p profile) newStep(isLinkLimiting bool) Step {
 			share = ShareComputing
 		case current.activity == stage.Disk:
 			share = ShareDisk
-		case current.activity == stage.Sending || current.activity == stage.WaitNetwork:
+		case slices.Contains([]stage.Activity{stage.Sending, stage.WaitNetwork, stage.WaitDatabase}, current.activity):
 			share = ShareNetwork
 		}
 		step.Shares[share] += meanCount
