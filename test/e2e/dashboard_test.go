@@ -225,6 +225,7 @@ func TestDashboardShowsTheProgressOfAllShards(t *testing.T) {
 	page := openDashboard(t, cluster)
 	cluster.MustRun("start")
 	page.waitForText("#loads label:first-child", "MiB; copying rows, about")
+	page.waitForText("[data-site=cloud-a] .bottleneck", "Transfer: pacing")
 	page.saveScreenshot("copying")
 }
 

@@ -51,6 +51,10 @@ func newLinkBottleneck(name stage.Name, site string) *Bottleneck {
 // the stage delays. It returns nil if the stage was idle.
 func newBottleneck(p profile, node Node, copySite string) *Bottleneck {
 	largest, meanCount := p.findLargestUse()
+	if largest.activity == stage.WaitDatabase && node.RunQueueLength >= minSaturatedCount {
+		// The responses have arrived, and the goroutines wait for a processor to read them.
+		largest.activity = stage.Computing
+	}
 	result := &Bottleneck{Stage: p.stage, WaitEvent: p.waitEvents[largest]}
 	server := "PostgreSQL at " + node.Site
 	describe := func(cause Cause, description, remedy string) *Bottleneck {

@@ -1,6 +1,7 @@
 package bottleneck
 
 import (
+	"slices"
 	"strings"
 
 	"lagproof.dev/lagproof/internal/platform/stage"
@@ -11,6 +12,8 @@ const (
 	minBusyCount = 0.1
 	// minSaturatedCount is the mean number of goroutines from which one use can fill the time of a stage.
 	minSaturatedCount = 0.5
+	// minSaturatedShare is the fraction of its goroutines from which a pool counts as fully used.
+	minSaturatedShare = 0.75
 	// steadySpeedTolerance is the distance of Report.ReplaySpeed from 1 within which the lag counts as steady.
 	steadySpeedTolerance = 0.15
 )
@@ -59,6 +62,8 @@ type Evidence struct {
 	LagSeconds, CaptureLagSeconds float64
 	// RemainingSeconds is the copy's or the scrub's own estimate, or 0.
 	RemainingSeconds float64
+	// MaxLoaderCount is copy.workers.
+	MaxLoaderCount int
 	// Agent is the copy's. LogStore is the leader at the primary site.
 	Agent, PrimaryAgent, LogStore Node
 }
@@ -161,18 +166,30 @@ func (e Evidence) diagnoseApply() *Bottleneck {
 	return e.diagnoseSender(e.LogStore)
 }
 
+// diagnoseLoad compares the chunks that are being loaded with those in transfer. Both share one window, which fills at
+// the slower step.
 func (e Evidence) diagnoseLoad() *Bottleneck {
-	largest, meanCount := newProfile(e.Agent.Report, stage.Load, nil).findLargestUse()
-	if len(e.Agent.Usage) == 0 || largest.activity != stage.WaitNetwork && meanCount >= minBusyCount {
+	receiver, loaderCount := e.getReceiverProfile(), newProfile(e.Agent.Report, stage.Load, nil).countBusy()
+	// One goroutine receives the log.
+	transferCount := receiver.countBusy() - 1
+	largest, _ := receiver.findLargestUse()
+	switch {
+	case loaderCount >= max(minSaturatedCount, min(transferCount, minSaturatedShare*float64(e.MaxLoaderCount))):
 		return e.diagnoseStage(e.Agent, stage.Load)
+	case transferCount < minSaturatedCount && largest.activity != stage.WaitPacing:
+		return e.diagnoseApply()
+	case largest.activity != stage.WaitNetwork:
+		// The application's load paces the sender, and the operator's limit the receiver.
+		e.Agent.IsPaced = false
+		return newBottleneck(receiver, e.Agent, e.Agent.Site)
 	}
 	return e.diagnoseSender(e.PrimaryAgent)
 }
 
-// diagnoseSender is for a copy that waits for data from sender.
+// diagnoseSender is for a copy that waits for data from sender. The link explains the waits that the sender does not.
 func (e Evidence) diagnoseSender(sender Node) *Bottleneck {
 	transfer := e.getSenderProfile(sender)
-	if _, meanCount := transfer.findLargestUse(); meanCount < minSaturatedCount {
+	if transfer.countBusy() < max(1, e.getReceiverProfile().meanCounts[use{activity: stage.WaitNetwork}]-1)/2 {
 		return newLinkBottleneck(stage.Transfer, e.Agent.Site)
 	}
 	return newBottleneck(transfer, sender, e.Agent.Site)
@@ -220,14 +237,17 @@ func ListSteps(evidence Evidence, limit *Bottleneck) (steps []Step) {
 	switch evidence.Work {
 	case WorkAwaitTransactions, WorkLoad, WorkBuildIndexes, WorkScrub:
 		profiles = []profile{
-			evidence.getSenderProfile(evidence.PrimaryAgent), getProfile(stage.Load), getProfile(stage.IndexBuild),
+			evidence.getReceiverProfile(), getProfile(stage.Load), getProfile(stage.IndexBuild),
 			getProfile(stage.Scrub),
+		}
+		if limit != nil && limit.Stage == stage.Apply {
+			profiles = slices.Insert(profiles, 2, getProfile(stage.Apply))
 		}
 	case WorkResync:
 		profiles = append(profiles, evidence.getRepairProfile())
 	}
 	for _, current := range profiles {
-		steps = append(steps, current.newStep(limit != nil && limit.Cause == CauseLink && limit.Stage == current.stage))
+		steps = append(steps, current.newStep(limit != nil && limit.Stage == current.stage))
 	}
 	return steps
 }

@@ -26,7 +26,9 @@ func TestEachMeasurementNamesItsStageAndCause(t *testing.T) {
 	starvedApplier := []Usage{
 		newWorkerUsage(stage.Apply, "", stage.WaitInput, 0.9), newWorkerUsage(stage.Apply, "", stage.Computing, 0.1),
 	}
-	starvedLoader := []Usage{newWorkerUsage(stage.Load, "", stage.WaitNetwork, 4)}
+	starvedLoader := []Usage{
+		newWorkerUsage(stage.Load, "", stage.WaitDatabase, 0.6), newWorkerUsage(stage.Transfer, "", stage.WaitNetwork, 3),
+	}
 	for _, test := range []struct {
 		work           Work
 		captureLag     float64
@@ -57,6 +59,11 @@ func TestEachMeasurementNamesItsStageAndCause(t *testing.T) {
 			CauseDisk, "transfer waits for the disk of PostgreSQL at source"},
 		{WorkLoad, 0, newBackendUsage(stage.Load, "", stage.Disk), []Usage{newWorkerUsage(stage.Transfer, "target", stage.Sending, 4)},
 			CauseDisk, "load waits for the disk of PostgreSQL at target"},
+		{WorkLoad, 0, starvedLoader, []Usage{newWorkerUsage(stage.Transfer, "target", stage.WaitDatabase, 0.6)},
+			CauseLink, "transfer waits for the link to target"},
+		{WorkLoad, 0, []Usage{newWorkerUsage(stage.Transfer, "", stage.WaitPacing, 7)}, nil,
+			CausePacing, "transfer waits for its rate limit"},
+		{WorkLoad, 0, newBackendUsage(stage.Apply, "", stage.Disk), nil, CauseDisk, "apply waits for the disk"},
 		{WorkBuildIndexes, 0, newBackendUsage(stage.IndexBuild, "", stage.Computing), nil,
 			CauseProcessors, "index build is limited by the processors of PostgreSQL at target"},
 		{WorkResync, 0, newBackendUsage(stage.Repair, "", stage.Disk), []Usage{newWorkerUsage(stage.Repair, "target", stage.WaitNetwork, 1)},
@@ -64,7 +71,7 @@ func TestEachMeasurementNamesItsStageAndCause(t *testing.T) {
 	} {
 		primary := Node{Name: "source-0", Site: "source", Report: Report{Usage: test.primary}}
 		evidence := Evidence{
-			Work: test.work, LagSeconds: 10, CaptureLagSeconds: test.captureLag, PrimaryAgent: primary, LogStore: primary,
+			Work: test.work, MaxLoaderCount: 4, LagSeconds: 10, CaptureLagSeconds: test.captureLag, PrimaryAgent: primary, LogStore: primary,
 			Agent: Node{Name: "target-0", Site: "target", Report: Report{Usage: test.agent}},
 		}
 		result := Diagnose(evidence)
@@ -75,6 +82,13 @@ func TestEachMeasurementNamesItsStageAndCause(t *testing.T) {
 			stages = append(stages, step.Stage)
 		}
 		require.Contains(t, stages, result.Stage)
+	}
+}
+
+func TestRunQueueExplainsTheWaitForIdleBackends(t *testing.T) {
+	for runQueueLength, expected := range map[float64]Cause{0.1: CauseDatabase, 2: CauseProcessors} {
+		report := Report{Usage: []Usage{newWorkerUsage(stage.Scrub, "", stage.WaitDatabase, 4)}, RunQueueLength: runQueueLength}
+		require.Equal(t, expected, Diagnose(Evidence{Work: WorkScrub, Agent: Node{Report: report}}).Cause)
 	}
 }
 

@@ -4,9 +4,12 @@ package bottleneck
 import (
 	"cmp"
 	"context"
+	"os"
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/prometheus/procfs"
 
 	"lagproof.dev/lagproof/internal/platform/host"
 	"lagproof.dev/lagproof/internal/platform/stage"
@@ -27,6 +30,8 @@ const (
 type Report struct {
 	Usage       []Usage                         `json:"usage,omitempty"`
 	LockHolders map[stage.Name]stage.LockHolder `json:"lock_holders,omitempty"`
+	// RunQueueLength is the mean number of the node's threads that wait for a processor. It is 0 except on Linux.
+	RunQueueLength float64 `json:"run_queue_length,omitempty"`
 	// ReplaySpeed is the seconds of the primary's commits that a replica applies in one second. It is nil while unknown.
 	ReplaySpeed *float64 `json:"replay_speed,omitempty"`
 }
@@ -40,6 +45,7 @@ type Usage struct {
 
 type snapshot struct {
 	time, commitTime time.Time
+	runQueueDuration time.Duration
 	totals           map[stage.Account]time.Duration
 }
 
@@ -63,6 +69,7 @@ func NewMonitor(recorder *stage.Recorder, getCommitTime func() time.Time) *Monit
 func (m *Monitor) Run(ctx context.Context) error {
 	for host.Sleep(ctx, snapshotInterval) == nil {
 		next := m.takeSnapshot()
+		next.runQueueDuration = readRunQueueDuration()
 		m.mutex.Lock()
 		m.snapshots = append(m.snapshots[max(0, len(m.snapshots)+1-speedSnapshotCount):], next)
 		m.mutex.Unlock()
@@ -72,6 +79,17 @@ func (m *Monitor) Run(ctx context.Context) error {
 
 func (m *Monitor) takeSnapshot() snapshot {
 	return snapshot{time: time.Now(), commitTime: m.getCommitTime(), totals: m.recorder.GetTotals()}
+}
+
+// readRunQueueDuration returns the time for which the threads of this process have waited for a processor.
+func readRunQueueDuration() (total time.Duration) {
+	threads, _ := procfs.AllThreads(os.Getpid())
+	for _, thread := range threads {
+		// A thread that has ended counts as 0.
+		statistics, _ := thread.Schedstat()
+		total += time.Duration(statistics.WaitingNanoseconds)
+	}
+	return total
 }
 
 // GetReport returns the zero value during the first seconds.
@@ -92,6 +110,9 @@ func (m *Monitor) GetReport() (report Report) {
 	slices.SortFunc(report.Usage, func(a, b Usage) int {
 		return cmp.Or(cmp.Compare(a.Stage, b.Stage), cmp.Compare(b.MeanCount, a.MeanCount))
 	})
+	last := snapshots[len(snapshots)-1]
+	report.RunQueueLength = max(0, last.runQueueDuration-earlier.runQueueDuration).Seconds() /
+		last.time.Sub(earlier.time).Seconds()
 	report.LockHolders = m.recorder.GetLockHolders()
 	index := slices.IndexFunc(snapshots, func(candidate snapshot) bool { return !candidate.commitTime.IsZero() })
 	if index >= 0 && len(snapshots)-index >= usageSnapshotCount && !current.commitTime.IsZero() {

@@ -66,6 +66,16 @@ func (p profile) findLargestUse() (largest use, meanCount float64) {
 	return largest, meanCount
 }
 
+// countBusy returns the mean number of goroutines whose use is not passive.
+func (p profile) countBusy() (busyCount float64) {
+	for current, meanCount := range p.meanCounts {
+		if !current.isPassive() {
+			busyCount += meanCount
+		}
+	}
+	return busyCount
+}
+
 // Share classifies time in the picture of the pipeline.
 type Share string
 
@@ -88,14 +98,14 @@ type Step struct {
 	Shares map[Share]float64 `json:"shares"`
 }
 
-// newStep counts the wait for another node as idle, unless isLinkLimiting.
-func (p profile) newStep(isLinkLimiting bool) Step {
+// newStep counts the wait for another node as idle, unless isLimiting.
+func (p profile) newStep(isLimiting bool) Step {
 	step := Step{Stage: p.stage, Shares: map[Share]float64{}}
 	var busyCount float64
 	for current, meanCount := range p.meanCounts {
 		share := ShareBlocked
 		switch {
-		case meanCount == 0 || current.isPassive() || current.activity == stage.WaitNetwork && !isLinkLimiting:
+		case meanCount == 0 || current.isPassive() || current.activity == stage.WaitNetwork && !isLimiting:
 			continue
 		case current.activity == stage.Computing:
 			share = ShareComputing

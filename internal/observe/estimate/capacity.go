@@ -13,8 +13,8 @@ const (
 	BreakDuration = 10 * time.Minute
 	// MinSafeHeadroom is the Headroom.Ratio below which a backlog drains at less than half the rate at which it grew.
 	MinSafeHeadroom = 1.5
-	// decoderCount is the number of backends on which capture is assumed to decode a backlog.
-	decoderCount = 4
+	// decodingSpeedup is the measured speed of capture's parallel decoders, divided by that of one backend.
+	decodingSpeedup = 2
 )
 
 // Resource is what a Headroom concerns.
@@ -104,7 +104,7 @@ func listHeadrooms(measurements Measurements, primarySite string) []Headroom {
 		add(ResourceLink, site, "", measurements.getLogRate(), float64(measurements.LinkRates[site]))
 	}
 	for shard, sample := range measurements.Changes {
-		add(ResourceDecoding, primarySite, shard, sample.WALBytesPerSecond, decoderCount*sample.DecodedWALBytesPerSecond)
+		add(ResourceDecoding, primarySite, shard, sample.WALBytesPerSecond, decodingSpeedup*sample.DecodedWALBytesPerSecond)
 		for site, target := range measurements.Writes[shard] {
 			add(ResourceDisk, site, shard, sample.WALBytesPerSecond, target.WALBytesPerSecond)
 			add(ResourceApply, site, shard, sample.ChangesPerSecond, target.RowsPerSecond)

@@ -22,7 +22,7 @@ func (s *summarizer) fillBottleneck(shardCopy *Copy, shard Shard) {
 		IsPaused: s.state.Controls.IsPaused, IsReportLate: node.Agent == nil,
 		LagSeconds: shardCopy.LagSeconds, CaptureLagSeconds: shard.CaptureLagSeconds,
 		Agent: node.getStages(), PrimaryAgent: s.getAgent(shard.Name, s.state.PrimarySite).getStages(),
-		LogStore: s.findLogStore(shard.Name).getStages(),
+		LogStore: s.findLogStore(shard.Name).getStages(), MaxLoaderCount: s.config.Copy.Workers,
 	}
 	switch evidence.Work {
 	case bottleneck.WorkHash:
