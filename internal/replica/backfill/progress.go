@@ -35,18 +35,16 @@ type Progress struct {
 	TotalBytes          int64 `json:"total_bytes"`
 	// QueuedKeyCount is the number of rows that must be read again after a key update.
 	QueuedKeyCount int64 `json:"queued_key_count"`
-	// BytesPerSecond is the mean rate since this process began or resumed the copy.
+	// BytesPerSecond is the mean rate since this process began the copy, or since its last pause.
 	BytesPerSecond int64 `json:"bytes_per_second"`
 	// RemainingSeconds estimates the time until the last row is loaded. It is 0 while unknown.
 	RemainingSeconds int64 `json:"remaining_seconds"`
 }
 
 type progressTracker struct {
-	mutex    sync.Mutex
-	progress Progress
-	// startTime and startBytes are the origin of the rate.
-	startTime   time.Time
-	startBytes  int64
+	mutex       sync.Mutex
+	progress    Progress
+	remaining   remainingTime
 	fetchedRows prometheus.Counter
 }
 
@@ -72,11 +70,11 @@ func (t *progressTracker) getProgress() Progress {
 	progress := t.progress
 	progress.Phase = cmp.Or(progress.Phase, PhaseWaiting)
 	progress.CopiedBytes = min(progress.CopiedBytes, progress.TotalBytes)
-	if progress.CopiedBytes > t.startBytes {
+	if origin := t.remaining.origin; !origin.time.IsZero() && progress.CopiedBytes > origin.loadedBytes {
 		progress.BytesPerSecond = max(
-			int64(float64(progress.CopiedBytes-t.startBytes)/time.Since(t.startTime).Seconds()), 1,
+			int64(float64(progress.CopiedBytes-origin.loadedBytes)/time.Since(origin.time).Seconds()), 1,
 		)
-		progress.RemainingSeconds = (progress.TotalBytes - progress.CopiedBytes) / progress.BytesPerSecond
+		progress.RemainingSeconds = int64(t.remaining.estimateSeconds(progress.CopiedBytes, progress.TotalBytes))
 	}
 	return progress
 }
@@ -85,7 +83,10 @@ func (t *progressTracker) setPhase(phase Phase) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if phase == PhaseWaiting {
-		t.progress, t.startTime = Progress{}, time.Time{}
+		t.progress = Progress{}
+	}
+	if phase == PhaseWaiting || phase == PhasePaused {
+		t.remaining = remainingTime{}
 	}
 	t.progress.Phase = phase
 }
@@ -105,17 +106,27 @@ func (t *progressTracker) beginRound(tables copyState) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.progress = progress
-	if t.startTime.IsZero() {
-		t.startTime, t.startBytes = time.Now(), progress.CopiedBytes
+	if t.remaining.origin.time.IsZero() {
+		t.remaining.origin = rateOrigin{time.Now(), progress.CopiedBytes}
 	}
+	// DDL can have dropped or rewritten a table.
+	t.remaining.tables = map[uint32]tableRate{}
 }
 
-func (t *progressTracker) addProgress(rowCount, byteCount int64, completedTableCount int) {
+// addChunk records a loaded chunk, before which its table had previousBytes.
+func (t *progressTracker) addChunk(loaded *chunk, previousBytes int64) {
+	table, loadedBytes := loaded.table, loaded.table.estimateLoadedBytes()
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.progress.CopiedRowCount += rowCount
-	t.progress.CopiedBytes += byteCount
-	t.progress.CompletedTableCount += completedTableCount
+	t.progress.CopiedRowCount += loaded.rowCount
+	t.progress.CopiedBytes += loadedBytes - previousBytes
+	t.remaining.recordChunk(table.definition.OID, loaded.startTime, previousBytes, loadedBytes, table.source.SizeBytes)
+}
+
+func (t *progressTracker) addCompletedTables(tableCount int) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.progress.CompletedTableCount += tableCount
 }
 
 // hasUnsettledTable is true unless the latest round has found or left every table settled.

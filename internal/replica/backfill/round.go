@@ -258,7 +258,7 @@ func (r *round) completeChunk(loaded *chunk, err error) error {
 		table.snapshot = loaded.response.header.Snapshot
 		table.addLoadedRange(loaded.Range, loaded.response.header.TableEnd, loaded.rowCount)
 	}
-	r.progress.addProgress(loaded.rowCount, table.estimateLoadedBytes()-previousBytes, 0)
+	r.progress.addChunk(loaded, previousBytes)
 	r.hasProgressed = true
 	table.lane.window.recordLatency(loaded.ExpectedBytes, time.Since(loaded.startTime), 2*r.getTargetLatency())
 	r.removeChunk(loaded)
@@ -353,6 +353,6 @@ func (r *round) advanceTables(passedNumber int) error {
 	for _, table := range settled {
 		table.setPhase(tableSettled)
 	}
-	r.progress.addProgress(0, 0, len(settled))
+	r.progress.addCompletedTables(len(settled))
 	return r.finishTables(r.ctx, settled, !r.progress.hasUnsettledTable())
 }
