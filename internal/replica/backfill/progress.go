@@ -70,11 +70,10 @@ func (t *progressTracker) getProgress() Progress {
 	progress := t.progress
 	progress.Phase = cmp.Or(progress.Phase, PhaseWaiting)
 	progress.CopiedBytes = min(progress.CopiedBytes, progress.TotalBytes)
-	if origin := t.remaining.origin; !origin.time.IsZero() && progress.CopiedBytes > origin.loadedBytes {
-		progress.BytesPerSecond = max(
-			int64(float64(progress.CopiedBytes-origin.loadedBytes)/time.Since(origin.time).Seconds()), 1,
-		)
-		progress.RemainingSeconds = int64(t.remaining.estimateSeconds(progress.CopiedBytes, progress.TotalBytes))
+	if loadedBytes := t.remaining.total.measuredBytes; loadedBytes > 0 {
+		progress.BytesPerSecond = max(int64(loadedBytes/time.Since(t.remaining.startTime).Seconds()), 1)
+		progress.RemainingSeconds = int64(
+			t.remaining.estimateSeconds(progress.TotalBytes-progress.CopiedBytes, progress.TotalBytes))
 	}
 	return progress
 }
@@ -106,11 +105,11 @@ func (t *progressTracker) beginRound(tables copyState) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.progress = progress
-	if t.remaining.origin.time.IsZero() {
-		t.remaining.origin = rateOrigin{time.Now(), progress.CopiedBytes}
+	if t.remaining.startTime.IsZero() {
+		t.remaining.startTime = time.Now()
 	}
 	// DDL can have dropped or rewritten a table.
-	t.remaining.tables = map[uint32]tableRate{}
+	t.remaining.tables = map[uint32]tableCost{}
 }
 
 // addChunk records a loaded chunk, before which its table had previousBytes.
@@ -120,7 +119,8 @@ func (t *progressTracker) addChunk(loaded *chunk, previousBytes int64) {
 	defer t.mutex.Unlock()
 	t.progress.CopiedRowCount += loaded.rowCount
 	t.progress.CopiedBytes += loadedBytes - previousBytes
-	t.remaining.recordChunk(table.definition.OID, loaded.startTime, previousBytes, loadedBytes, table.source.SizeBytes)
+	t.remaining.recordChunk(table.definition.OID, time.Since(loaded.startTime), loadedBytes-previousBytes,
+		table.source.SizeBytes-loadedBytes)
 }
 
 func (t *progressTracker) addCompletedTables(tableCount int) {

@@ -1,69 +1,53 @@
 package backfill
 
-import (
-	"math"
-	"time"
-)
+import "time"
 
+// Earlier than both limits, the start of the pipeline dominates the rate.
 const (
-	// Earlier than both limits, the start of the pipeline dominates the rate.
 	minEstimateDuration = 10 * time.Second
 	minEstimateShare    = 0.1
-	// maxTableFactor bounds the effect of a table that has waited for others, as a multiple of the mean rate's estimate.
-	maxTableFactor = 4
 )
 
-// rateOrigin is the start of a measured rate.
-type rateOrigin struct {
-	time        time.Time
-	loadedBytes int64
+// tableCost sums the chunks of a table that have been loaded.
+type tableCost struct {
+	// chunkSeconds is the sum of the times from the start of each chunk's transfer to its commit.
+	chunkSeconds, measuredBytes float64
+	remainingBytes              int64
 }
 
-// estimateSeconds returns the time to totalBytes at the rate since o, or 0 without progress.
-func (o rateOrigin) estimateSeconds(loadedBytes, totalBytes int64) float64 {
-	if loadedBytes <= o.loadedBytes {
-		return 0
-	}
-	return time.Since(o.time).Seconds() * float64(totalBytes-loadedBytes) / float64(loadedBytes-o.loadedBytes)
-}
-
-// tableRate is the progress of a table that is being loaded.
-type tableRate struct {
-	origin                  rateOrigin
-	loadedBytes, totalBytes int64
-}
-
-// remainingTime estimates when the last row is loaded. The zero value has no estimate.
+// remainingTime estimates when the last row is loaded. Tables differ in their cost for each stored byte, on a link by
+// their compression and on a server by their row size, so it weights their bytes by the time that their chunks take.
 type remainingTime struct {
-	origin rateOrigin
-	// tables is keyed by OID.
-	tables map[uint32]tableRate
+	startTime time.Time
+	total     tableCost
+	// tables is keyed by OID, and has those that have begun and not ended.
+	tables map[uint32]tableCost
 }
 
-// recordChunk notes that a chunk which started at startTime took a table from previousBytes to loadedBytes.
-func (r *remainingTime) recordChunk(oid uint32, startTime time.Time, previousBytes, loadedBytes, totalBytes int64) {
-	table, isStarted := r.tables[oid]
-	if !isStarted {
-		table.origin = rateOrigin{startTime, previousBytes}
-	}
-	r.tables[oid] = tableRate{table.origin, loadedBytes, totalBytes}
-	if loadedBytes >= totalBytes {
+func (c tableCost) addChunk(duration time.Duration, byteCount, remainingBytes int64) tableCost {
+	return tableCost{c.chunkSeconds + duration.Seconds(), c.measuredBytes + float64(byteCount), remainingBytes}
+}
+
+// recordChunk notes a chunk of byteCount, after which its table has remainingBytes left.
+func (r *remainingTime) recordChunk(oid uint32, duration time.Duration, byteCount, remainingBytes int64) {
+	r.total, r.tables[oid] = r.total.addChunk(duration, byteCount, 0), r.tables[oid].addChunk(duration, byteCount, remainingBytes)
+	if remainingBytes <= 0 || r.tables[oid].measuredBytes == 0 {
 		delete(r.tables, oid)
 	}
 }
 
-// estimateSeconds returns 0 while there is no estimate. Tables load side by side, and their bytes differ in cost. The
-// mean rate assumes that the slowest one inherits the speed of the others when they end, and its own rate that it
-// inherits none. The geometric mean of the two has the lowest factor of error.
-func (r *remainingTime) estimateSeconds(loadedBytes, totalBytes int64) float64 {
-	if time.Since(r.origin.time) < minEstimateDuration &&
-		float64(loadedBytes-r.origin.loadedBytes) < minEstimateShare*float64(totalBytes) {
+// estimateSeconds returns 0 while there is no estimate. A table that has not begun has the mean cost.
+func (r *remainingTime) estimateSeconds(remainingBytes, totalBytes int64) float64 {
+	elapsed := time.Since(r.startTime)
+	if r.total.measuredBytes == 0 || r.total.chunkSeconds == 0 ||
+		elapsed < minEstimateDuration && r.total.measuredBytes < minEstimateShare*float64(totalBytes) {
 		return 0
 	}
-	meanSeconds := r.origin.estimateSeconds(loadedBytes, totalBytes)
-	slowestSeconds := meanSeconds
+	var chunkSeconds float64
 	for _, table := range r.tables {
-		slowestSeconds = max(slowestSeconds, table.origin.estimateSeconds(table.loadedBytes, table.totalBytes))
+		chunkSeconds += float64(table.remainingBytes) * table.chunkSeconds / table.measuredBytes
+		remainingBytes -= table.remainingBytes
 	}
-	return math.Sqrt(meanSeconds * min(slowestSeconds, maxTableFactor*meanSeconds))
+	chunkSeconds += float64(max(0, remainingBytes)) * r.total.chunkSeconds / r.total.measuredBytes
+	return elapsed.Seconds() * chunkSeconds / r.total.chunkSeconds
 }

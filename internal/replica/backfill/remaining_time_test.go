@@ -8,34 +8,23 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestEstimateIsWithinAFactorOfOneAndAHalfAfterTheFirstTenth(t *testing.T) {
-	const tableBytes, fastRate = 1000, 40
-	// The slow table's rate beside the fast one, and alone.
-	for _, slowRates := range [][2]int64{{40, 80}, {10, 20}, {20, 20}} {
-		synctest.Test(t, func(t *testing.T) {
-			estimator := remainingTime{origin: rateOrigin{time: time.Now()}, tables: map[uint32]tableRate{}}
-			var loadedBytes [2]int64
-			var estimates []float64
-			for loadedBytes[1] < tableBytes {
-				startTime := time.Now()
-				time.Sleep(time.Second)
-				for oid, rate := range []int64{fastRate, slowRates[loadedBytes[0]/tableBytes]} {
-					previousBytes := loadedBytes[oid]
-					loadedBytes[oid] = min(previousBytes+rate, tableBytes)
-					estimator.recordChunk(uint32(oid), startTime, previousBytes, loadedBytes[oid], tableBytes)
-				}
-				estimate := estimator.estimateSeconds(loadedBytes[0]+loadedBytes[1], 2*tableBytes)
-				if loadedBytes[0]+loadedBytes[1] < 2*tableBytes/10 {
-					require.Zero(t, estimate)
-				} else {
-					estimates = append(estimates, estimate)
-				}
+func TestEstimateWeightsEachTableByTheCostOfItsChunks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		estimator := remainingTime{startTime: time.Now(), tables: map[uint32]tableCost{}}
+		// Two chunks share a link. A byte of table 2 takes four times as long as one of table 1.
+		const tableBytes = 1200
+		for second := int64(1); second <= 10; second++ {
+			time.Sleep(time.Second)
+			estimator.recordChunk(1, time.Second, 80, tableBytes-80*second)
+			estimator.recordChunk(2, time.Second, 20, tableBytes-20*second)
+			estimate := estimator.estimateSeconds(2*tableBytes-100*second, 2*tableBytes)
+			if 100*second < 2*tableBytes/10 {
+				require.Zero(t, estimate)
+			} else {
+				require.InDelta(t, (tableBytes/80+tableBytes/20)/2.0-float64(second), estimate, 0.01)
 			}
-			// The last seconds are dominated by the rounding of the simulation.
-			for index, estimate := range estimates[:len(estimates)-5] {
-				ratio := estimate / float64(len(estimates)-1-index)
-				require.LessOrEqual(t, max(ratio, 1/ratio), 1.5, "rates %v, estimate %d", slowRates, index)
-			}
-		})
-	}
+		}
+		// A further table of 1000 bytes has the mean rate.
+		require.InDelta(t, 27.5+10, estimator.estimateSeconds(2*tableBytes, 2*tableBytes+1000), 0.01)
+	})
 }
