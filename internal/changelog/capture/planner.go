@@ -19,6 +19,8 @@ const (
 	maxRereadDistance = 8 << 30
 	// skipSpeedup is how much faster a walsender reads the WAL before its stretch than that within it.
 	skipSpeedup = 3
+	// maxLeadFactor times the smallest stretch makes the cost of a new connection negligible.
+	maxLeadFactor = 4
 	// maxBatchTransactionAge is the age of an open transaction at which SQL batches cost as much as a walsender.
 	maxBatchTransactionAge = 1500 * time.Millisecond
 	// maxExpediteRate is the rate of calls of Stream.Expedite, per second, at which they do.
@@ -131,10 +133,12 @@ func needsMoreDecoders(readers []*reader) bool {
 	return len(slices.DeleteFunc(readers, func(r *reader) bool { return r.isStopped.Load() })) < maxDecoderCount
 }
 
-// chooseStretchSize divides backlogSize among the decoders. A stretch is long enough for its successor to be ready in time,
-// and no longer than it takes to make the reread WAL a small part of the work.
-func (t tuning) chooseStretchSize(backlogSize, rereadDistance uint64) uint64 {
-	return max(t.minStretchSize, rereadDistance/2, min(backlogSize/maxDecoderCount, 2*rereadDistance, maxRereadDistance))
+// chooseStretchSize returns a size that is large enough for the successor to be ready in time. Within its share of
+// backlogSize, it grows to make the cost of a new reader a small part of the work: with rereadDistance, and with
+// leadSize, the WAL that the decoder must pass before it needs the stretch.
+func (t tuning) chooseStretchSize(backlogSize, rereadDistance, leadSize uint64) uint64 {
+	efficientSize := max(min(2*rereadDistance, maxRereadDistance), min(leadSize/skipSpeedup, maxLeadFactor*t.minStretchSize))
+	return max(t.minStretchSize, rereadDistance/2, min(backlogSize/maxDecoderCount, efficientSize))
 }
 
 // appendStretch starts a walsender on a copy of the slot of tail, one stretch ahead of it.
@@ -142,7 +146,8 @@ func (p *planner) appendStretch(ctx context.Context, tail *reader, current serve
 	frontLSN := min(tail.getFrontLSN(), current.flushedLSN)
 	tailDistance := uint64(frontLSN - min(frontLSN, current.restartLSN))
 	backlogSize := uint64(current.flushedLSN - frontLSN)
-	size := p.tuning.chooseStretchSize(backlogSize, min(p.rereadDistance, tailDistance))
+	leadSize := uint64(frontLSN) - min(uint64(frontLSN), p.decodedLSN.Load())
+	size := p.tuning.chooseStretchSize(backlogSize, min(p.rereadDistance, tailDistance), leadSize)
 	if size > backlogSize || tailDistance > maxRereadDistance || current.restartLSN <= p.pinnedLSN {
 		return false
 	}
@@ -188,7 +193,7 @@ func (p *planner) findStretchEnd(
 			p.pinnedLSN = copied.restartLSN
 			return errNoGain
 		}
-		size = max(2*size, p.tuning.chooseStretchSize(uint64(current.flushedLSN-frontLSN), p.rereadDistance))
+		size = max(2*size, p.tuning.chooseStretchSize(uint64(current.flushedLSN-frontLSN), p.rereadDistance, 0))
 	}
 }
 
