@@ -1,0 +1,86 @@
+# Which readers capture uses
+
+## Problem
+
+One walsender decoded a whole log. It verified 104,000 one-row transactions/s from undecoded WAL against a goal of 360,000, and
+cost a live primary up to 18 µs a transaction against a goal of 5. A feasibility study proposed SQL batches for both, with four
+copies of the slot for a backlog. It had not tried two cases that the design point always has: transactions of 3 to 10 s, and a backlog whose
+running-transactions records are 15 s apart because lagproof was down.
+
+All figures are single runs on five cores of a shared Xeon with tmpfs, with 100-byte one-row updates. µs is the server's processor time for each transaction.
+
+## The two cases, before building
+
+Live. The first figure is the reader's, and the second is what the writers gained over a run without a reader, because each commit wakes a walsender.
+
+| Reader | 40,000/s, version 15 | 18 | 60,000/s with two 6 s transactions open, 15 | 18 | p99 delay in the last two |
+|---|---|---|---|---|---|
+| Walsender, 1 ms between reads | 13.0 + 5.5 | 13.4 + 6.6 | | | |
+| Walsender, 20 ms between reads | 10.8 + 6.5 | 10.1 + 3.8 | 9.0 + 3.0 | 8.9 + 1.8 | 20 ms |
+| Walsender, paused for 40 ms whenever it has caught up | 10.0 + 8.2 | 6.7 + 0 | 9.4 + 4.4 | 7.2 + 0 | 150 ms |
+| SQL every 250 ms, including the advance of the permanent slot | **4.8 + 0.6** | **4.3 + 0** | 14.7 + 0 | 12.2 + 0 | 1,260 and 490 ms |
+
+Each SQL call reads again from the oldest open transaction, so long transactions triple its cost and add a second of delay.
+
+A backlog of 3 minutes, 7.2 million transactions and 2.2 GB, with 6 s transactions and only the server's own records:
+
+| Reader | Transactions/s | µs |
+|---|---|---|
+| One walsender | 208,000 | 4.7 |
+| SQL on four copies, 32 MB a call | 149,000 | 13.8 |
+| SQL on four copies, 256 MB a call | 627,000 | 4.7 |
+| Walsenders on four copies | 478,000 | 6.5 |
+
+A stretch must be about as long as the WAL that is read again before it. At 200 MB/s that is several gigabytes, which SQL would collect in
+temporary files on the primary, under one snapshot. A walsender sends as it decodes and holds none.
+
+We had expected a walsender to cost 7.4 µs from a backlog. With a closed TCP window it costs 4.3 to 4.7, so SQL gains little there.
+
+## Design
+
+The readers form a chain, each for a stretch of the WAL, and a new one must repeat the last transaction of the previous one. That is the proof that
+every reconnection already gave, so any reader can follow any other, and a mistake in planning costs time but no change.
+
+| Question | Decision |
+|---|---|
+| A backlog | Walsenders on copies. Each is copied from the last one and advanced twice, at 0.47 µs a pass. |
+| A live primary | SQL above 5,000 transactions/s while none is older than 1.5 s, and otherwise the walsender. |
+| The permanent slot meanwhile | Advanced each second, for about 1.1 µs. Replacing it by a copy would be free, but loses its name and `failover`. |
+| A large transaction | A copy may not start in the transaction that its predecessor started in, and copies do not stream. Otherwise each would decode all of it again. |
+| The server's log | Each call logs several lines, and each restart point more. SQL batches therefore need the privilege to set `log_min_messages`. |
+| Markers | A wait for a position starts a batch at once. Above ten a second, or in a cutover, the walsender returns. The scrub does not depend on marker latency. |
+| Many tables | Each call loads every relation again, so SQL ends if descriptions exceed a thirtieth of the messages. This threshold is an estimate. |
+| Restart points | A temporary slot is created and dropped, for about 2 ms. `pg_log_standby_snapshot` is absent from 15. |
+
+## Result
+
+`go test ./internal/changelog/capture -run '^$' -bench 'Backlog|LiveCost' -benchtime 1x`, version 15.
+
+| Case | One walsender | Chain |
+|---|---|---|
+| Backlog of 3 million with a record every 250 ms | 223,000/s, 4.5 µs | 565,000/s, 7.0 µs |
+| Downtime of 3 minutes at 120,000/s, with long transactions | 235,000/s, 4.3 µs | 412,000/s, 9.3 µs |
+| The same for 25 s, which is one stretch | 235,000/s, 4.3 µs | 229,000/s, 7.9 µs |
+| Live at 60,000/s, added to the whole server | 12.8 µs | 3.6 µs |
+| Live at 100,000/s with long transactions | | 7.0 µs, and 8.7 on 18 |
+
+In a whole cluster at 12,600 transactions/s on saturated cores, the batches took 5.5 µs, the permanent slot 1.2 and the restart points 0.9.
+The log store's own statements, including its commit for each block, took 0.4, so they were left alone.
+
+## Pausing the walsender (not kept)
+
+A walsender that has read the first byte of a message blocks until the rest arrives. Commit 0691b4cd used that to make it decode in bursts.
+
+| 100,000/s with long transactions | Added µs, 15 | 18 | Longest delay |
+|---|---|---|---|
+| Without the pause | 7.0 | 8.7 | 46 ms |
+| With it | 5.6 | 3.3 | 290 ms |
+
+That would meet the goal under long transactions too. But a blocked walsender checks no timeout, and the shutdown checkpoint waits for every
+walsender, so a frozen log store could block a switchover of the primary. We read that in the source and did not reproduce it.
+
+## What stands in the way
+
+- With long transactions, the walsender's three `send` calls and its wake-ups keep capture at 7 to 12 µs, depending on the rate.
+- A transaction that stays open for a whole backlog leaves one walsender, because no slot can restart after it.
+- Positioning the copies is serial: two passes over each stretch and the WAL before it.
