@@ -24,15 +24,15 @@ func TestTableIsIndexedFrozenAndAnalyzedWhileAnotherLoads(t *testing.T) {
 	cluster := newTestCluster(t, 1, `CREATE EXTENSION pg_visibility;
 		CREATE TABLE parcel (id int PRIMARY KEY, code int UNIQUE, label text);
 		CREATE INDEX parcel_label ON parcel (lower(label));
-		INSERT INTO parcel SELECT n, n, 'P' || n FROM generate_series(1, 2000) AS n`+slowTableSQL)
+		INSERT INTO parcel SELECT n, n, repeat('P', 250) || n FROM generate_series(1, 2000) AS n`+slowTableSQL)
 	target := cluster.targets[0]
 	cluster.useShortRounds()
-	cluster.setCopyRate(200_000)
+	cluster.setCopyRate(600_000)
 	cluster.startMigration()
 	target.waitForCopiedRows(t, 1)
 	waitUntilTrue(t, target.DSN(), `SELECT to_regclass('parcel_code_key') IS NOT NULL
 		AND EXISTS (SELECT FROM pg_stats WHERE tablename = 'parcel_label')
-		AND (SELECT all_frozen >= 8 FROM pg_visibility_map_summary('parcel'))`)
+		AND (SELECT all_frozen >= 60 FROM pg_visibility_map_summary('parcel'))`)
 	const indexSQL = "SELECT 'parcel_code_key'::regclass::oid"
 	builtOID := pgtest.QueryValue[uint32](t, target.DSN(), indexSQL)
 	// The applier has not read the unique index, and DDL must not defer it again.

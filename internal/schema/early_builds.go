@@ -13,11 +13,12 @@ import (
 const (
 	// exactTablesQuery returns an ExactTable for each OID of $1 that is exact.
 	exactTablesQuery = `
-		SELECT table_oid, pg_relation_size(table_oid), array_remove(array_agg(id ORDER BY id) FILTER (WHERE is_early), NULL),
+		SELECT table_oid, pg_relation_size(table_oid), pg_table_size(table_oid),
+			array_remove(array_agg(id ORDER BY id) FILTER (WHERE is_early), NULL),
 			coalesce(bool_or(stage = 1 AND NOT is_early), false) OR (SELECT relispartition FROM pg_class WHERE oid = table_oid)
 				OR EXISTS (SELECT FROM lagproof.deferred_statement WHERE table_name IS NULL)
 		FROM unnest($1::oid[]) AS table_oid LEFT JOIN lagproof.deferred_statement ON table_name = table_oid::regclass::text
-		WHERE lagproof.is_table_exact(table_oid) GROUP BY table_oid`
+		WHERE lagproof.is_table_exact(table_oid) AND pg_relation_size(table_oid) IS NOT NULL GROUP BY table_oid`
 
 	// earlyBuildQuery returns the table of row $1 of deferred_statement, and the statements that drop and build its
 	// index concurrently, under the name that lagproof.drop_unfinished_indexes knows.
@@ -31,8 +32,9 @@ const (
 
 // ExactTable is a table of an initial copy that equals the primary's at the applied position.
 type ExactTable struct {
-	OID       uint32
-	HeapBytes int64
+	OID uint32
+	// SizeBytes includes TOAST.
+	HeapBytes, SizeBytes int64
 	// EarlyBuildIDs are the arguments of BuildEarly for its deferred indexes.
 	EarlyBuildIDs []int64
 	// NeedsLateAnalyze is true if Finish must analyze it, because it builds another index or analyzes its parent.

@@ -28,17 +28,26 @@ const markerTimeout = time.Minute
 
 // versionsQuery returns the sourceTable.Version of each named table. It covers the versions of the catalog rows that
 // define the table's columns, indexes and constraints, and so also changes with statements that undo each other.
-// Enum labels and the attributes of composite types count for every table, because they determine the text form of
-// stored values.
+// It also covers the labels and attributes of the types in its columns, which determine the text form of stored values.
+// Each chunk runs it, so it scans no catalog.
 const versionsQuery = `
 	SELECT encode(sha256(convert_to((
 		oid, relfilenode, relreplident, (SELECT xmin FROM lagproof.replica_identity WHERE table_oid = pg_class.oid),
 		ARRAY(SELECT xmin FROM pg_attribute WHERE attrelid = pg_class.oid AND attnum > 0 ORDER BY attnum),
 		ARRAY(SELECT xmin FROM pg_index WHERE indrelid = pg_class.oid AND (indisunique OR indisexclusion) ORDER BY indexrelid),
 		ARRAY(SELECT xmin FROM pg_constraint WHERE conrelid = pg_class.oid ORDER BY oid),
-		(SELECT sum(hashtextextended((oid, enumlabel)::text, 0)) FROM pg_enum),
-		(SELECT sum(hashtextextended((attrelid, attnum, atttypid)::text, 0))
-		 FROM pg_class AS composite JOIN pg_attribute ON attrelid = composite.oid WHERE composite.relkind = 'c')
+		ARRAY(
+			WITH RECURSIVE used (type_oid) AS (
+				SELECT atttypid FROM pg_attribute WHERE attrelid = pg_class.oid AND attnum > 0 AND atttypid >= 16384
+				UNION
+				SELECT unnest((
+					SELECT ARRAY[typelem, typbasetype] || ARRAY(SELECT atttypid FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0)
+						|| ARRAY(SELECT rngsubtype FROM pg_range WHERE type_oid IN (rngtypid, rngmultitypid))
+					FROM pg_type WHERE oid = type_oid)) FROM used)
+			SELECT (type_oid, ARRAY(SELECT (oid, enumlabel) FROM pg_enum WHERE enumtypid = type_oid ORDER BY oid), ARRAY(
+				SELECT (attnum, atttypid) FROM pg_attribute
+				WHERE attrelid = (SELECT typrelid FROM pg_type WHERE oid = type_oid) AND attnum > 0 ORDER BY attnum))::text
+			FROM used ORDER BY type_oid)
 	)::text, 'UTF8')), 'hex')
 	FROM unnest($1::text[]) WITH ORDINALITY AS requested (table_name, ordinal) LEFT JOIN pg_class ON oid = to_regclass(table_name)
 	ORDER BY ordinal`

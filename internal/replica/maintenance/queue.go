@@ -82,7 +82,8 @@ type task struct {
 	// isExclusive is false for a build that blocks the applier, because several of those can share a table.
 	isExclusive bool
 	// vacuumSQL lacks the name of the table.
-	vacuumSQL string
+	vacuumSQL      string
+	isFinalAnalyze bool
 }
 
 // NewQueue returns an empty queue for the node's own copy.
@@ -156,9 +157,18 @@ func (q *Queue) queueFinalVacuumLocked(table *tableWork) {
 	if table.buildCount > 0 {
 		return
 	}
-	final := &task{table: table, readyTime: time.Now(), isExclusive: true, vacuumSQL: freezeAndAnalyzeSQL}
-	if table.NeedsLateAnalyze || table.hasFailed {
+	// Each VACUUM reads all of pg_class, which is more than a tiny table.
+	freezes, analyzes := table.SizeBytes > tinyHeapBytes, !table.NeedsLateAnalyze && !table.hasFailed
+	final := &task{table: table, readyTime: time.Now(), isExclusive: true, isFinalAnalyze: analyzes}
+	switch {
+	case freezes && analyzes:
+		final.vacuumSQL = freezeAndAnalyzeSQL
+	case freezes:
 		final.vacuumSQL = freezeSQL
+	case analyzes:
+		final.vacuumSQL = analyzeSQL
+	default:
+		return
 	}
 	q.vacuums = append(q.vacuums, final)
 }
@@ -215,7 +225,9 @@ func (q *Queue) takeTask() *task {
 				next.isExclusive, next.readyTime = next.table.HeapBytes > max(blockingLimit, tinyHeapBytes), time.Now()
 			}
 			if !slices.ContainsFunc(q.running, next.mustFollow) {
-				*queue, q.running = slices.Delete(*queue, index, index+1), append(q.running, next)
+				// Moving the few tasks before it costs less than moving the many after it.
+				copy((*queue)[1:], (*queue)[:index])
+				*queue, q.running = (*queue)[1:], append(q.running, next)
 				next.table.waitingStatements = slices.DeleteFunc(next.table.waitingStatements, func(sql string) bool {
 					return sql == next.vacuumSQL
 				})
@@ -254,7 +266,7 @@ func (q *Queue) completeTask(ended *task, err error) {
 			table.buildCount--
 			q.queueFinalVacuumLocked(table)
 		} else {
-			table.hasAnalyzed = ended.vacuumSQL == freezeAndAnalyzeSQL && err == nil
+			table.hasAnalyzed = ended.isFinalAnalyze && err == nil
 		}
 	})
 }
