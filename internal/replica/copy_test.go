@@ -59,24 +59,34 @@ func TestTableAlteredInTheMiddleOfARound(t *testing.T) {
 	}
 }
 
-// Both indexes of badge exist during the copy. Its rows are loaded after the updates, the first of which
-// then conflicts with the other row.
+// Both indexes of badge exist during the copy. Its rows are loaded after the updates and before the applier reaches
+// them, because that waits in table brake. The first update then conflicts with the other row.
 func TestCopyThatLostARowToAUniqueConflictNeedsAResync(t *testing.T) {
 	t.Parallel()
 	cluster := newTestCluster(t, 1, `
 		CREATE TABLE badge (id int PRIMARY KEY, serial_number text NOT NULL UNIQUE);
 		ALTER TABLE badge REPLICA IDENTITY USING INDEX badge_serial_number_key;
-		INSERT INTO badge VALUES (1, 'a'), (2, 'b')`)
+		INSERT INTO badge VALUES (1, 'a'), (2, 'b');
+		CREATE TABLE brake (id int PRIMARY KEY CHECK (id > 0 OR pg_advisory_xact_lock_shared(3) IS NOT NULL));
+		INSERT INTO brake SELECT generate_series(1, 10000); CREATE INDEX ON brake (id)`)
 	target := cluster.targets[0]
 	cluster.useOneSmallWindow()
 	cluster.Config.Apply.BatchSize, cluster.Config.Apply.Connections = 1, 1
 	waitUntilBlocked, release := cluster.createBlockingTable("a_blocking", 1)
 	cluster.startMigration()
 	waitUntilBlocked()
+	lockHolder := pgtest.Connect(t, target.DSN())
+	_, err := lockHolder.Exec(t.Context(), "SELECT pg_advisory_lock(3)")
+	require.NoError(t, err)
+	for _, id := range []string{"-1", "-2"} {
+		pgtest.Exec(t, cluster.source.DSN(), "INSERT INTO brake VALUES ("+id+")")
+	}
 	for _, clause := range []string{"id = 5 WHERE id = 1", "id = 6 WHERE id = 5", "id = 5 WHERE id = 2"} {
 		pgtest.Exec(t, cluster.source.DSN(), "UPDATE badge SET "+clause)
 	}
 	release()
+	waitUntilTrue(t, target.DSN(), "SELECT count(*) = 2 FROM badge")
+	require.NoError(t, lockHolder.Close(t.Context()))
 
 	status := target.waitForStatus(t, func(status replica.Status) bool { return status.State != control.StateCopying })
 	require.Equal(t, control.StateResyncRequired, status.State)

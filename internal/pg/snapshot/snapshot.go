@@ -70,13 +70,6 @@ func (s Snapshot) IsVisible(xid change.XID) bool {
 	return fullXID < int64(s.XMax) && !s.isInProgress(uint64(fullXID))
 }
 
-// MayBeInProgress reports whether a transaction in InProgress has xid as its low 32 bits. It holds at any distance,
-// also without an epoch.
-func (s Snapshot) MayBeInProgress(xid uint32) bool {
-	// No transaction in progress is 2^32 below XMax.
-	return s.isInProgress(s.XMax - uint64(uint32(s.XMax)-xid))
-}
-
 // Includes reports whether every transaction that had ended in earlier has also ended in s.
 func (s Snapshot) Includes(earlier Snapshot) bool {
 	return s.XMax >= earlier.XMax && !slices.ContainsFunc(s.InProgress, func(xid uint64) bool {

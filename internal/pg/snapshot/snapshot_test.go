@@ -83,14 +83,6 @@ func TestRangesReturnEveryRowOnceInPhysicalOrder(t *testing.T) {
 	}
 }
 
-func TestOnlyAListedTransactionMayBeInProgressAtAnyDistance(t *testing.T) {
-	const wraparound = 5 << 32
-	current := snapshot.Snapshot{XMin: wraparound - 7, XMax: wraparound + 9, InProgress: []uint64{wraparound - 7, wraparound + 4}}
-	for xid, expected := range map[uint32]bool{1<<32 - 7: true, 4: true, 5: false, 9: false, 1<<31 + 8: false} {
-		require.Equal(t, expected, current.MayBeInProgress(xid), xid)
-	}
-}
-
 func TestReadContainsExactlyTheVisibleTransactions(t *testing.T) {
 	t.Parallel()
 	conn, table := createTable(t, pgtest.Start(t),

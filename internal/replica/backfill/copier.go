@@ -171,6 +171,11 @@ func (c *Copier) copyUntilConsistent(ctx context.Context) error {
 	}()
 	for isConsistent := false; err == nil && !isConsistent; {
 		isConsistent, err = c.runRound(ctx)
+		// A return would cancel builds that have run for hours and need no link.
+		if err != nil && ctx.Err() == nil && !c.conn.IsClosed() && c.finisher.IsBuilding() {
+			c.env.Logger.Warn("the initial copy repeats a round while it builds indexes", "error", err.Error())
+			err = host.Sleep(ctx, maxRetryDelay)
+		}
 	}
 	stopFinisher()
 	if finisherErr := <-finisherResult; !errors.Is(finisherErr, context.Canceled) {
@@ -264,7 +269,7 @@ func (c *Copier) runRound(ctx context.Context) (isConsistent bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	if err := state.consolidateTables(ctx, c.conn, last.Snapshot.XMax); err != nil {
+	if err := state.consolidateTables(ctx, c.conn); err != nil {
 		return false, err
 	}
 	if state, err = c.loadState(ctx, first.Tables); err != nil {

@@ -53,8 +53,7 @@ func (p *partialCopy) ShouldApply(xid change.XID, definition *catalog.Table) boo
 	case table.getPhase() == tableSettled || table.hasKey():
 		return true
 	}
-	return table.getPhase() >= tableScanned &&
-		(p.barrier.Snapshot.XMax > table.snapshot.XMax+maxSnapshotAge || !table.snapshot.IsVisible(xid))
+	return table.getPhase() >= tableScanned && !table.snapshot.IsVisible(xid)
 }
 
 // IsScanning implements apply.PartialCopy.
@@ -188,19 +187,13 @@ func (c *Copier) collectBarriers(ctx context.Context, limits *gate) error {
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		var ageErr error
-		err := limits.addBarrier(func(latest barrier) (barrier, error) {
-			next, err := barrierEndpoint.Call(ctx, c.env.Client, c.donor, barrierRequest{})
-			// ShouldApply takes the barrier's transaction ID for that of the transactions before it.
-			if err == nil && next.Snapshot.XMax > latest.Snapshot.XMax+maxSnapshotAge/2 {
-				ageErr = fmt.Errorf("the primary has run %d transactions since the last barrier", next.Snapshot.XMax-latest.Snapshot.XMax)
-			}
-			return next, cmp.Or(err, ageErr)
+		err := limits.addBarrier(func() (barrier, error) {
+			return barrierEndpoint.Call(ctx, c.env.Client, c.donor, barrierRequest{})
 		})
 		switch {
 		case err == nil:
 			lastSuccessTime = time.Now()
-		case ageErr != nil || !isLinkFailure(err) && time.Since(lastSuccessTime) > maxFailureDuration:
+		case !isLinkFailure(err) && time.Since(lastSuccessTime) > maxFailureDuration:
 			return err
 		case isLinkFailure(err):
 			c.relay.forgetFailures()

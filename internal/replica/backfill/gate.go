@@ -46,7 +46,7 @@ func newGate(first barrier) *gate {
 // admitsFragment reports whether the applier may write fragment under the barrier, which is of a primary in epoch.
 func (b *barrier) admitsFragment(fragment *change.Transaction, epoch uint64) bool {
 	// The primary applied the transactions of earlier epochs before it became the primary.
-	return fragment.EndPosition() <= b.Position && (fragment.Epoch < epoch || !b.Snapshot.MayBeInProgress(uint32(fragment.XID)))
+	return fragment.EndPosition() <= b.Position && (fragment.Epoch < epoch || b.Snapshot.IsVisible(fragment.XID))
 }
 
 // getFloors returns the lowest floor that pinFloor accepts, and the floor of a read that starts now.
@@ -136,13 +136,13 @@ func (g *gate) demandBarrier() {
 	}
 }
 
-// addBarrier adds the result of requestBarrier, which receives the latest barrier so far. Calls must not overlap.
-func (g *gate) addBarrier(requestBarrier func(latest barrier) (barrier, error)) error {
+// addBarrier adds the result of requestBarrier. Calls must not overlap.
+func (g *gate) addBarrier(requestBarrier func() (barrier, error)) error {
 	g.mutex.Lock()
 	g.requestCount++
-	number, latest := g.requestCount, g.getLatestLocked()
+	number := g.requestCount
 	g.mutex.Unlock()
-	next, err := requestBarrier(latest)
+	next, err := requestBarrier()
 	if err != nil {
 		return err
 	}

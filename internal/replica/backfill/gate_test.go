@@ -10,7 +10,7 @@ import (
 )
 
 func addTestBarrier(t *testing.T, limits *gate, position change.Position) {
-	require.NoError(t, limits.addBarrier(func(barrier) (barrier, error) { return barrier{Position: position}, nil }))
+	require.NoError(t, limits.addBarrier(func() (barrier, error) { return barrier{Position: position}, nil }))
 }
 
 func TestApplierPassesNoPinnedFloor(t *testing.T) {
@@ -42,7 +42,7 @@ func TestApplierPassesNoPinnedFloor(t *testing.T) {
 func TestOnlyABarrierThatWasRequestedAfterAReadPassesIt(t *testing.T) {
 	limits := newGate(barrier{Position: 10})
 	var awaitedNumber int
-	require.NoError(t, limits.addBarrier(func(barrier) (barrier, error) {
+	require.NoError(t, limits.addBarrier(func() (barrier, error) {
 		awaitedNumber = limits.getNextNumber()
 		return barrier{Position: 20}, nil
 	}))

@@ -52,9 +52,6 @@ const (
 		FROM merged, unnest(ranges) AS tuples`
 )
 
-// maxSnapshotAge is the number of transactions after a snapshot up to which the copy relies on Snapshot.IsVisible.
-const maxSnapshotAge = 1 << 30
-
 // tablePhase is how far the load of a table has come.
 type tablePhase int32
 
@@ -196,16 +193,15 @@ func (s copyState) readChunks(ctx context.Context, transaction pgx.Tx) error {
 	return err
 }
 
-// consolidateTables updates the durable state once the log has passed the snapshot of every earlier read, at a barrier
-// with barrierXMax. The caller must load the state again.
-func (s copyState) consolidateTables(ctx context.Context, conn *pgx.Conn, barrierXMax uint64) error {
+// consolidateTables updates the durable state once the log has passed the snapshot of every earlier read. The caller
+// must load the state again.
+func (s copyState) consolidateTables(ctx context.Context, conn *pgx.Conn) error {
 	var queries pgx.Batch
 	var settledOIDs []uint32
 	for oid, table := range s {
 		phase, isCurrent := table.getPhase(), table.storedSignature == table.signature
 		// The chunks of a table without a key are of no use once their snapshot has ended.
-		isUsable := isCurrent && (table.hasKey() || phase == tableSettled ||
-			phase == tableScanned && barrierXMax <= table.snapshot.XMax+maxSnapshotAge)
+		isUsable := isCurrent && (table.hasKey() || phase >= tableScanned)
 		switch {
 		case phase == tableEmpty:
 		case !isCurrent && table.isConsistent():

@@ -24,7 +24,7 @@ func TestKeyThatWasReadStaysQueuedAfterAnotherMoveToIt(t *testing.T) {
 	require.NoError(t, (&partialCopy{tables: state}).RecordMoves(t.Context(), conn, []apply.Move{
 		{Table: definition, PreviousKey: []byte("c"), Key: []byte("a")},
 	}))
-	require.NoError(t, state.consolidateTables(t.Context(), conn, 0))
+	require.NoError(t, state.consolidateTables(t.Context(), conn))
 	require.Equal(
 		t, []string{"a"},
 		pgtest.QueryValue[[]string](t, dsn, "SELECT array_agg(encode(row_key, 'escape')) FROM lagproof.copy_queue"),

@@ -40,13 +40,16 @@ const (
 	freezeSQL           = "VACUUM (FREEZE, INDEX_CLEANUP off, TRUNCATE off)"
 	freezeAndAnalyzeSQL = "VACUUM (FREEZE, INDEX_CLEANUP off, TRUNCATE off, ANALYZE)"
 
-	// cancelBlockersSQL cancels a Queue's statements for whose lock on a table DDL waits.
+	// cancelBlockersSQL cancels a Queue's statements for whose lock on a table DDL waits. It avoids pg_stat_activity,
+	// which is slow with thousands of sessions.
 	cancelBlockersSQL = `
-		SELECT pg_cancel_backend(pid) FROM pg_stat_activity
-		WHERE application_name = 'lagproof maintenance' AND datname = current_database() AND pid IN (
-			SELECT unnest(pg_blocking_pids(pid)) FROM pg_locks JOIN pg_stat_activity USING (pid)
-			WHERE NOT granted AND locktype = 'relation' AND mode <> 'RowExclusiveLock'
-			  AND application_name <> 'lagproof maintenance' AND backend_type = 'client backend')`
+		SELECT pg_cancel_backend(blocker.pid)
+		FROM pg_locks, pg_stat_get_activity(pg_locks.pid) AS waiter, unnest(pg_blocking_pids(waiter.pid)) AS blocker_pid,
+			pg_stat_get_activity(blocker_pid) AS blocker
+		WHERE NOT granted AND locktype = 'relation' AND mode <> 'RowExclusiveLock'
+		  AND database = (SELECT oid FROM pg_database WHERE datname = current_database())
+		  AND blocker.application_name = 'lagproof maintenance' AND waiter.application_name <> blocker.application_name
+		  AND waiter.backend_type IS DISTINCT FROM 'autovacuum worker'`
 )
 
 // Queue runs index builds and vacuums on schema.index_workers connections, and cancels one that holds up DDL. It keeps no
