@@ -40,7 +40,12 @@ writes, until 1.5 s after the match.
 | New, 17, 500,000 | replica | 2.3 s | 0.9 s | 3.8 |
 | New, 16, 5,000,000 | replica | 6.0 s | 0.7 s | 1.4 |
 
-The goal of under 0.1 reads is missed. `status` shows a scrub of the promoted server, which a cutover needs; the reads were not attributed further.
+The goal of under 0.1 reads is missed. They are the scrub of the promoted server, which a cutover needs and a match does not. With the scrub limited to
+10 kB/s, the count was 0.00 for both failovers on 16 and on 17, and each match came within 0.6 s.
+
+That limit also exposed two failovers on 17 that lost a slot, about half a minute after `start`. In the one that was inspected, the standby's copy was still
+temporary: PostgreSQL keeps it so until the primary's `catalog_xmin` has passed the standby's, and its worker backs off meanwhile. The figure for 17 comes from a run that
+waited for the slot, and the rows for 17 above may include such a loss. Logging running transactions sooner would shorten that window; it was not built.
 
 ## A slot that is lost anyway
 
