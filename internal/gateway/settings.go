@@ -237,7 +237,10 @@ func (s *session) parseSettings(rows [][]string, query settingNames, source *rou
 		assignments = append(assignments, fmt.Sprintf("(%s, %s, %t)",
 			protocol.FormatText(name), protocol.FormatText(parsed.values[name]), isHidden[name]))
 	}
-	if len(assignments) > 0 {
+	if name := parsed.values[applicationNameSetting]; s.isPooled && len(assignments) == 1 && name != "" && name == s.applicationName {
+		// Most sessions have no other setting, and a query would cost more at each change of client than a key lookup.
+		parsed.sql = protocol.FormatNameAssignment(name, false)
+	} else if len(assignments) > 0 {
 		// The source of a hidden setting is unknown, so it is assigned only if the default differs. A placeholder
 		// reads as an empty string after its reset, which is no value for a backend that has loaded its library.
 		parsed.sql = "SELECT pg_catalog.set_config(name, value, false) FROM (VALUES " + strings.Join(assignments, ",") +

@@ -37,12 +37,13 @@ func (a *insertedAssignments) consumeTag(tag []byte) (isInserted bool) {
 	return isInserted
 }
 
-func (m *Machine) formatNameAssignment(isLocal bool) string {
+// FormatNameAssignment returns an ASCII statement that assigns name to application_name.
+func FormatNameAssignment(name string, isLocal bool) string {
 	sql := []byte("SET application_name = E'")
 	if isLocal {
 		sql = []byte("SET LOCAL application_name = E'")
 	}
-	for _, character := range []byte(m.KeptApplicationName) {
+	for _, character := range []byte(name) {
 		sql = fmt.Appendf(sql, `\x%02x`, character)
 	}
 	return string(sql) + "'"
@@ -72,7 +73,7 @@ func (m *Machine) AssignDiscardedName(messageType byte) bool {
 	if m.NameReset.followsDiscard = false; !followsDiscard || messageType == wire.Sync {
 		return false
 	}
-	m.InjectNamedStatement(m.formatNameAssignment(false))
+	m.InjectNamedStatement(FormatNameAssignment(m.KeptApplicationName, false))
 	return true
 }
 
@@ -84,7 +85,7 @@ func (m *Machine) keepApplicationName(frame *wire.Frame, message *ClientMessage)
 			portal, _, _ := wire.CutString(frame.Body())
 			m.NameReset.discardPortal = new(string(portal))
 		} else {
-			m.NameReset.next = m.formatNameAssignment(!message.Summary.Has(sqlscan.AssignsSetting))
+			m.NameReset.next = FormatNameAssignment(m.KeptApplicationName, !message.Summary.Has(sqlscan.AssignsSetting))
 		}
 		return nil
 	}
@@ -94,7 +95,7 @@ func (m *Machine) keepApplicationName(frame *wire.Frame, message *ClientMessage)
 	copiedSize := 0
 	for _, assignment := range sqlscan.ListAssignments(sql) {
 		if inserted.isInserted = append(inserted.isInserted, false); assignment.ResetsApplicationName {
-			rewritten = fmt.Appendf(rewritten, "%s;%s", sql[copiedSize:assignment.End], m.formatNameAssignment(assignment.IsLocal))
+			rewritten = fmt.Appendf(rewritten, "%s;%s", sql[copiedSize:assignment.End], FormatNameAssignment(m.KeptApplicationName, assignment.IsLocal))
 			copiedSize, inserted.isInserted = assignment.End, append(inserted.isInserted, true)
 		}
 	}
