@@ -2,21 +2,15 @@ package gateway
 
 import (
 	"context"
-	"crypto"
-	"crypto/x509"
 	"errors"
-	"net"
-	"net/netip"
 	"strings"
 	"unique"
 
 	"github.com/jackc/pgerrcode"
-	"github.com/jackc/pgx/v5/pgproto3"
 
 	"lagproof.dev/lagproof/internal/gateway/protocol"
 	"lagproof.dev/lagproof/internal/gateway/scram"
 	"lagproof.dev/lagproof/internal/gateway/upstream"
-	"lagproof.dev/lagproof/internal/gateway/wire"
 )
 
 // authenticateClient uses SCRAM if the role's verifier is readable. Otherwise only a login to the server
@@ -89,19 +83,6 @@ func (s *session) checkAccess(ctx context.Context, current *route, roleName stri
 	return err
 }
 
-func (s *session) describeClient(roleName string) upstream.Client {
-	return upstream.Client{Role: roleName, Address: getIPAddress(s.socket.RemoteAddr()), IsEncrypted: s.isEncrypted()}
-}
-
-func getIPAddress(address net.Addr) netip.Addr {
-	parsed, _ := netip.ParseAddrPort(address.String())
-	return parsed.Addr().Unmap().WithZone("")
-}
-
-func newPasswordError(roleName string) error {
-	return protocol.NewFatalError(pgerrcode.InvalidPassword, "password authentication failed for user %q", roleName)
-}
-
 func (s *shard) isTrueAtEverySite(condition func(*upstream.Copy) bool) bool {
 	for _, siteCopy := range s.copies {
 		if !condition(siteCopy) {
@@ -123,77 +104,4 @@ func (s *session) logInToServer(credentials upstream.Credentials, parameters str
 		return err
 	})
 	return opened, err
-}
-
-func (s *session) requestPassword(roleName string) (string, error) {
-	if !s.isEncrypted() && !s.isLoopback() {
-		return "", protocol.NewFatalError(pgerrcode.InvalidAuthorizationSpecification,
-			"the gateway cannot use SCRAM for role %q and accepts its password only over TLS; "+
-				"connect with sslmode=require",
-			roleName)
-	}
-	var response pgproto3.PasswordMessage
-	if err := s.exchangeMessages(&pgproto3.AuthenticationCleartextPassword{}, &response); err != nil {
-		return "", err
-	}
-	if response.Password == "" {
-		return "", newPasswordError(roleName)
-	}
-	return response.Password, nil
-}
-
-func (s *session) exchangeSCRAM(verifier scram.Verifier) (scram.Keys, error) {
-	exchange := scram.Server{Verifier: verifier, ChannelBinding: s.channelBinding}
-	var clientFirst pgproto3.SASLInitialResponse
-	if err := s.exchangeMessages(
-		&pgproto3.AuthenticationSASL{AuthMechanisms: exchange.ListMechanisms()}, &clientFirst,
-	); err != nil {
-		return scram.Keys{}, err
-	}
-	serverFirst, err := exchange.HandleFirst(clientFirst.AuthMechanism, string(clientFirst.Data))
-	if err != nil {
-		return scram.Keys{}, err
-	}
-	var clientFinal pgproto3.SASLResponse
-	if err := s.exchangeMessages(
-		&pgproto3.AuthenticationSASLContinue{Data: []byte(serverFirst)}, &clientFinal,
-	); err != nil {
-		return scram.Keys{}, err
-	}
-	serverFinal, keys, err := exchange.HandleFinal(string(clientFinal.Data))
-	if err != nil {
-		return scram.Keys{}, err
-	}
-	return keys, s.sendMessages(&pgproto3.AuthenticationSASLFinal{Data: []byte(serverFinal)})
-}
-
-// exchangeMessages sends an authentication request and decodes the client's answer into response.
-func (s *session) exchangeMessages(request, response pgproto3.Message) error {
-	if err := s.sendMessages(request); err != nil {
-		return err
-	}
-	frame, err := s.reader.ReadFrame()
-	if err == nil && (frame.Type != wire.Password || response.Decode(frame.Body()) != nil) {
-		err = protocol.NewMalformedError(frame.Type)
-	}
-	return err
-}
-
-// computeChannelBinding returns the tls-server-end-point value of RFC 5929, or nil if the certificate's
-// signature algorithm defines none.
-func computeChannelBinding(certificate *x509.Certificate) []byte {
-	var algorithm crypto.Hash
-	switch certificate.SignatureAlgorithm {
-	case x509.SHA256WithRSA, x509.SHA256WithRSAPSS, x509.ECDSAWithSHA256:
-		algorithm = crypto.SHA256
-	case x509.SHA384WithRSA, x509.SHA384WithRSAPSS, x509.ECDSAWithSHA384:
-		algorithm = crypto.SHA384
-	case x509.SHA512WithRSA, x509.SHA512WithRSAPSS, x509.ECDSAWithSHA512:
-		algorithm = crypto.SHA512
-	default:
-		return nil
-	}
-	digest := algorithm.New()
-	digest.Write(certificate.Raw)
-	return digest.Sum(nil)
 }

@@ -99,7 +99,7 @@ func (s *session) writeToClientLocked(data []byte) {
 	if len(data) == 0 || s.isTerminated {
 		return
 	}
-	if _, err := s.client.Write(data); err != nil {
+	if _, err := s.stream.Write(data); err != nil {
 		s.terminateLocked(err)
 	}
 }

@@ -39,11 +39,7 @@ type session struct {
 	// ctx ends with the session. Its cause is the error to report.
 	ctx       context.Context
 	terminate context.CancelCauseFunc
-	socket    socket.Conn
-	// client is socket, or the TLS connection on top of it.
-	client net.Conn
-	// channelBinding belongs to the certificate of the TLS connection, or is nil.
-	channelBinding []byte
+	clientConnection
 	// isPooled selects transaction mode.
 	isPooled bool
 	// key, endpoint, profile and origin are constant once the session is in endpoint.sessions.
@@ -55,7 +51,6 @@ type session struct {
 
 	// Only the client's handler uses the next fields.
 
-	reader wire.Reader
 	// frame is the current message. It is handled again after a suspension.
 	frame wire.Frame
 	// permitRequest is in queuedPool of queuedRoute, or was answered by it, unless queuedPool is nil.
@@ -132,13 +127,11 @@ type session struct {
 	poolKey profileKey
 	// isReplacingServer is set during resendBatchLocked.
 	isReplacingServer bool
-
-	inputBuffer [clientBufferSize]byte
 }
 
 func (s *Service) serveClient(ctx context.Context, accepted net.Conn, kind endpointKind) {
 	client := &session{service: s, isPooled: s.isPooled()}
-	client.client, client.changed.L, client.permitRequest.Owner = &client.socket, &client.mutex, client
+	client.stream, client.changed.L, client.permitRequest.Owner = &client.socket, &client.mutex, client
 	client.ctx, client.terminate = context.WithCancelCause(ctx)
 	context.AfterFunc(client.ctx, client.interruptWaits)
 	err := client.socket.Open(accepted, socket.Client)
@@ -191,7 +184,7 @@ func (s *session) close(cause error) {
 	s.closeLastServerLocked()
 	if reported := protocol.FindError(context.Cause(s.ctx)); reported != nil && !s.isResponseIncomplete {
 		s.service.metrics.errors.WithLabelValues(reported.Code).Inc()
-		_, _ = s.client.Write(wire.AppendMessages(nil, reported.BuildResponse("FATAL")))
+		_, _ = s.stream.Write(wire.AppendMessages(nil, reported.BuildResponse("FATAL")))
 	}
 	s.mutex.Unlock()
 
@@ -199,7 +192,7 @@ func (s *session) close(cause error) {
 	s.service.removeSession(s)
 	s.discardSuccessor()
 	_ = s.socket.WaitUntilFlushed(&s.socket)
-	_ = s.client.Close()
+	_ = s.stream.Close()
 }
 
 func (s *session) terminateLocked(cause error) {
@@ -225,11 +218,6 @@ func (s *session) getCauseLocked() error {
 		return context.Cause(s.ctx)
 	}
 	return nil
-}
-
-func (s *session) sendMessages(messages ...pgproto3.Message) error {
-	_, err := s.client.Write(wire.AppendMessages(nil, messages...))
-	return err
 }
 
 // runUnlocked releases the mutex for the duration of action.

@@ -1,14 +1,8 @@
 package gateway
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"crypto/tls"
-	"encoding/binary"
-	"fmt"
-	"io"
-	"net"
 	"net/url"
 	"slices"
 	"strings"
@@ -19,13 +13,6 @@ import (
 
 	"lagproof.dev/lagproof/internal/gateway/protocol"
 	"lagproof.dev/lagproof/internal/gateway/wire"
-)
-
-// Request codes of startup packets.
-const (
-	cancelRequestCode = 80877102
-	tlsRequestCode    = 80877103
-	gssRequestCode    = 80877104
 )
 
 const (
@@ -45,11 +32,11 @@ const (
 func (s *session) logIn(kind endpointKind) error {
 	errTimeout := protocol.NewFatalError(pgerrcode.QueryCanceled, "canceling authentication due to timeout")
 	defer time.AfterFunc(loginTimeout, func() { s.terminate(errTimeout) }).Stop()
-	parameters, err := s.readStartupParameters()
+	parameters, err := s.readStartupParameters(s.ctx, s.service)
 	if err != nil {
 		return err
 	}
-	s.reader.Reset(s.client, s.inputBuffer[:], wire.Limits{
+	s.reader.Reset(s.stream, s.inputBuffer[:], wire.Limits{
 		BufferSize: clientBufferSize, MaxBufferedSize: maxAuthenticationSize,
 	})
 	policy := s.service.settings.RequireTLS
@@ -92,93 +79,6 @@ func (s *session) logIn(kind endpointKind) error {
 
 // truncateName returns the name that PostgreSQL uses for a user or database of a startup packet.
 func truncateName(name string) string { return name[:min(len(name), maxNameSize)] }
-
-// startTLS makes the session continue with TLS over stream.
-func (s *session) startTLS(stream net.Conn) *tls.Conn {
-	config := s.service.certificates.newTLSConfig(s.service.env.Logger)
-	encrypted := tls.Server(stream, config)
-	s.client, s.channelBinding = encrypted, computeChannelBinding(config.Certificates[0].Leaf)
-	return encrypted
-}
-
-// replayedConn is a connection whose first bytes were already read.
-type replayedConn struct {
-	net.Conn
-	source io.Reader
-}
-
-func (c replayedConn) Read(buffer []byte) (int, error) { return c.source.Read(buffer) }
-
-// acceptDirectTLS handles sslnegotiation=direct, and returns the stream that starts with the first startup packet.
-func (s *session) acceptDirectTLS() (io.Reader, error) {
-	first := make([]byte, 1)
-	if _, err := io.ReadFull(s.client, first); err != nil {
-		return nil, err
-	}
-	source := io.MultiReader(bytes.NewReader(first), &s.socket)
-	if first[0] != tlsHandshakeRecord {
-		return source, nil
-	}
-	encrypted := s.startTLS(replayedConn{&s.socket, source})
-	if err := encrypted.Handshake(); err != nil {
-		return nil, err
-	}
-	if encrypted.ConnectionState().NegotiatedProtocol != alpnProtocol {
-		return nil, protocol.NewFatalError(pgerrcode.ProtocolViolation,
-			"received direct SSL connection request without ALPN protocol negotiation extension")
-	}
-	return encrypted, nil
-}
-
-// readStartupParameters handles encryption and cancel requests until the client sends its StartupMessage.
-func (s *session) readStartupParameters() (map[string]string, error) {
-	source, err := s.acceptDirectTLS()
-	if err != nil {
-		return nil, err
-	}
-	for {
-		code, body, err := wire.ReadStartupPacket(source)
-		switch {
-		case err != nil:
-		case code == cancelRequestCode:
-			s.service.handleCancelRequest(s.ctx, body)
-			err = io.EOF
-		case code == tlsRequestCode && !s.isEncrypted():
-			_, err = s.client.Write([]byte{'S'})
-			source = s.startTLS(&s.socket)
-		case code == gssRequestCode:
-			_, err = s.client.Write([]byte{'N'})
-		case code>>16 == 3:
-			return s.negotiateProtocol(code, body)
-		default:
-			err = protocol.NewFatalError(pgerrcode.FeatureNotSupported,
-				"unsupported frontend protocol %d.%d: the gateway supports 3.0", code>>16, code&0xffff)
-		}
-		if err != nil {
-			return nil, err
-		}
-	}
-}
-
-// negotiateProtocol decodes a StartupMessage, and declines later minor versions and protocol options.
-func (s *session) negotiateProtocol(version uint32, body []byte) (map[string]string, error) {
-	binary.BigEndian.PutUint32(body, pgproto3.ProtocolVersion30)
-	var startup pgproto3.StartupMessage
-	if err := startup.Decode(body); err != nil {
-		return nil, fmt.Errorf("%w: %w", wire.ErrMalformed, err)
-	}
-	response := &pgproto3.NegotiateProtocolVersion{NewestMinorProtocol: pgproto3.ProtocolVersion30}
-	for name := range startup.Parameters {
-		if strings.HasPrefix(name, "_pq_.") {
-			response.UnrecognizedOptions = append(response.UnrecognizedOptions, name)
-			delete(startup.Parameters, name)
-		}
-	}
-	if version == pgproto3.ProtocolVersion30 && len(response.UnrecognizedOptions) == 0 {
-		return startup.Parameters, nil
-	}
-	return startup.Parameters, s.sendMessages(response)
-}
 
 // applyStartupParameters initializes the session's settings, and returns profile.parameters.
 func (s *session) applyStartupParameters(parameters map[string]string) (string, error) {
@@ -247,10 +147,6 @@ func (s *session) sendGreeting(opened *server) error {
 	s.writeToClientLocked(wire.AppendMessages(greeting, &s.key, &pgproto3.ReadyForQuery{TxStatus: wire.StatusIdle}))
 	return s.getCauseLocked()
 }
-
-func (s *session) isEncrypted() bool { return s.client != net.Conn(&s.socket) }
-
-func (s *session) isLoopback() bool { return getIPAddress(s.socket.RemoteAddr()).IsLoopback() }
 
 func (s *Service) findEndpoint(database string, kind endpointKind) (*endpoint, error) {
 	for _, candidate := range s.shards {
