@@ -117,6 +117,17 @@ func TestExpediteStartsTheNextBatch(t *testing.T) {
 	require.Zero(t, counts[permanentWalSender].Load())
 }
 
+func TestPermanentSlotIsNotIdleWhileNothingIsConfirmed(t *testing.T) {
+	t.Parallel()
+	source := startSource(t, pgtest.WithVersion(18), pgtest.WithSetting("idle_replication_slot_timeout", "1h"))
+	var counts handoverCounts
+	counts.readUntilHandover(t, source.startReader(t, source.start, counts.adjust, preferBatches), copyBatches)
+	waitForSlots(t, source.dsn, "bool_or(NOT temporary AND NOT active)")
+	laterTime := pgtest.QueryValue[string](t, source.dsn, "SELECT (now() + interval '100 ms')::text")
+	waitForSlots(t, source.dsn, fmt.Sprintf("bool_or(NOT temporary AND inactive_since > '%s')", laterTime))
+	require.Zero(t, counts[permanentWalSender].Load())
+}
+
 func TestBatchesReportALostPermanentSlot(t *testing.T) {
 	t.Parallel()
 	source := startSource(t)

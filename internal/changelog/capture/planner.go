@@ -95,7 +95,7 @@ func (p *planner) planReaders(ctx context.Context, readers []*reader, current se
 	case tail.isStopped.Load():
 	case isBehind(tail.getFrontLSN()):
 		p.cancelReturn()
-		return mayCopy && current.freeSenderCount >= reservedSlotCount && needsMoreDecoders(readers) &&
+		return mayCopy && current.freeSenderCount > reservedSlotCount && needsMoreDecoders(readers) &&
 			p.appendStretch(ctx, tail, current)
 	case len(readers) > 1:
 	case p.returning != nil:

@@ -71,11 +71,17 @@ func (c *slotCopy) readLocation(ctx context.Context) error {
 		c.name).Scan((*uint64)(&c.lsn), (*uint64)(&c.restartLSN))
 }
 
-// advancePermanentSlotSQL skips an advance that would only read the WAL of an open transaction again.
+// advancePermanentSlotSQL skips an advance that would only read the WAL of an open transaction again. A restarted server
+// may have another history, whose transactions the slot must keep.
 const advancePermanentSlotSQL = `
-	SELECT pg_replication_slot_advance(slot_name, $2::text::pg_lsn) FROM pg_replication_slots
-	WHERE slot_name = $1 AND NOT active AND confirmed_flush_lsn < $2::text::pg_lsn
-		AND restart_lsn < (SELECT restart_lsn FROM pg_replication_slots WHERE slot_name = $3)`
+	SELECT pg_replication_slot_advance(slot_name, $3::text::pg_lsn) FROM pg_replication_slots
+	WHERE pg_postmaster_start_time() = $1 AND slot_name = $2 AND NOT active AND confirmed_flush_lsn < $3::text::pg_lsn
+		AND restart_lsn < (SELECT restart_lsn FROM pg_replication_slots WHERE slot_name = $4)`
+
+// touchPermanentSlotSQL reads one record, which keeps idle_replication_slot_timeout from invalidating the slot.
+const touchPermanentSlotSQL = `
+	SELECT (SELECT count(*) FROM pg_logical_slot_peek_binary_changes(slot_name, '0/1', NULL, 'proto_version', '2', 'publication_names', $2))
+	FROM pg_replication_slots WHERE slot_name = $1 AND NOT active AND current_setting('idle_replication_slot_timeout', true) <> '0'`
 
 // advancePermanentSlot confirms the permanent slot while no walsender reads it. It returns when ctx ends, or when the slot
 // cannot be advanced and a new connection must report why.
@@ -92,19 +98,26 @@ func (c *chain) advancePermanentSlot(ctx context.Context) error {
 			continue
 		}
 		err := session.use(ctx, func(connection *pgx.Conn) error {
-			if _, err := ReadSlot(ctx, connection, c.options.Slot); err != nil {
-				return err
-			}
-			c.permanentSlotMutex.Lock()
-			defer c.permanentSlotMutex.Unlock()
-			_, err := connection.Exec(ctx, advancePermanentSlotSQL,
-				c.options.Slot, change.LSN(c.confirmedLSN.Load()).String(), readers[len(readers)-1].slot)
-			return err
+			return c.advanceToConfirmed(ctx, connection, readers[len(readers)-1])
 		})
 		if err != nil && postgres.GetSQLState(err) != pgerrcode.ObjectInUse {
 			return fmt.Errorf("advance slot %s: %w", c.options.Slot, err)
 		}
 	}
+}
+
+func (c *chain) advanceToConfirmed(ctx context.Context, session *pgx.Conn, tail *reader) error {
+	if _, err := ReadSlot(ctx, session, c.options.Slot); err != nil {
+		return err
+	}
+	c.permanentSlotMutex.Lock()
+	defer c.permanentSlotMutex.Unlock()
+	result, err := session.Exec(ctx, advancePermanentSlotSQL,
+		c.server.startTime, c.options.Slot, change.LSN(c.confirmedLSN.Load()).String(), tail.slot)
+	if err == nil && result.RowsAffected() == 0 {
+		_, err = session.Exec(ctx, touchPermanentSlotSQL, c.options.Slot, c.server.publications)
+	}
+	return err
 }
 
 // lazySession is a session of openSQLSession that connects on first use, and again after a broken connection.
