@@ -206,7 +206,8 @@ func (p *pipeline) flushBlock(ctx context.Context) error {
 	if builder.GetSize() == 0 {
 		return nil
 	}
-	p.builder = &segment.Builder{}
+	// Growing the payload would cost more than encoding it.
+	p.builder = segment.NewBuilder(min(builder.GetSize(), targetBlockSize) * 9 / 8)
 	pending := pendingBlock{result: make(chan segment.Block, 1), requiredLSN: p.requiredLSN, commitLSN: p.commitLSN}
 	go func() { pending.result <- builder.BuildBlock() }()
 	return host.SendValue(ctx, p.pending, pending)

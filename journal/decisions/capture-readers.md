@@ -67,6 +67,21 @@ every reconnection already gave, so any reader can follow any other, and a mista
 In a whole cluster at 12,600 transactions/s on saturated cores, the batches took 5.5 µs, the permanent slot 1.2 and the restart points 0.9.
 The log store's own statements, including its commit for each block, took 0.4, so they were left alone.
 
+## The rest of the path
+
+A profile of a whole drain of 1.5 million transactions to one replica, which saturated the five cores, in µs for each transaction:
+
+| Work | µs | Largest serial part |
+|---|---|---|
+| The applier's statements | 11.7 | |
+| Walsenders on both servers | 5.3 | |
+| Advancing slots on both servers, and the standby's replay | 6.2 | |
+| The primary's node | 6.5 | Hashing 1.5, building blocks 0.54, decoding 0.41 |
+| The replica's node | 6.1 | Hashing 1.3, decoding 0.71, planning batches 0.55 |
+
+Most of the time for building blocks was the growth of the payload. Allocating it at the size of the previous block took a loop over
+`AddFragment` from 1.1 to 0.25 µs in three alternating runs on a busy machine.
+
 ## Pausing the walsender (not kept)
 
 A walsender that has read the first byte of a message blocks until the rest arrives. Commit 0691b4cd used that to make it decode in bursts.

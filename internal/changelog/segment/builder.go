@@ -35,6 +35,11 @@ type Builder struct {
 	relationIndexes map[*change.Relation]int
 }
 
+// NewBuilder returns an empty Builder with space for a payload of expectedSize bytes.
+func NewBuilder(expectedSize int) *Builder {
+	return &Builder{block: Block{Payload: make([]byte, 0, expectedSize)}}
+}
+
 // GetSize returns the uncompressed size of the payload so far.
 func (b *Builder) GetSize() int { return len(b.block.Payload) }
 
