@@ -59,6 +59,8 @@ func TestWritesBeforePgUpgradeOfThePrimaryReachTheReplica(t *testing.T) {
 	harness.WaitUntil(t, "the first scrub is complete", func() bool {
 		return directory.runCommand(t.Context(), "scrub").ExitStatus == harness.ExitSuccess
 	})
+	// The upgrade removes the WAL, so only a horizon explains the writes. The first one follows the first match by about a second.
+	waitForHorizon(t, filepath.Join(filepath.Dir(directory.configPath), "data", "cloud-a-0"), 0)
 	stop()
 
 	pgtest.Exec(t, source.DSN(), "UPDATE invoice SET amount = 0 WHERE id <= 5; INSERT INTO invoice (amount) VALUES (0)")

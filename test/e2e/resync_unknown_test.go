@@ -238,16 +238,21 @@ func waitForSegmentRemoval(t *testing.T, cluster *harness.Cluster, segment strin
 // waitForHorizons waits until the horizon of each replica, and thus that of the primary's index, follows xid.
 func waitForHorizons(t *testing.T, cluster *harness.Cluster, xid uint64) {
 	for _, site := range harness.Sites[1:] {
-		harness.WaitUntil(t, site+" has a recent horizon", func() bool {
-			var stored struct {
-				Value struct {
-					Horizon struct{ Snapshot struct{ XMax uint64 } }
-				}
-			}
-			content, _ := os.ReadFile(filepath.Join(getDataDirectory(t, cluster, site+"-0"), "verify", "horizon"))
-			return json.Unmarshal(content, &stored) == nil && stored.Value.Horizon.Snapshot.XMax > xid
-		})
+		waitForHorizon(t, getDataDirectory(t, cluster, site+"-0"), xid)
 	}
+}
+
+// waitForHorizon waits until the agent with dataDirectory has saved a horizon that follows xid.
+func waitForHorizon(t *testing.T, dataDirectory string, xid uint64) {
+	harness.WaitUntil(t, dataDirectory+" has a recent horizon", func() bool {
+		var stored struct {
+			Value struct {
+				Horizon struct{ Snapshot struct{ XMax uint64 } }
+			}
+		}
+		content, _ := os.ReadFile(filepath.Join(dataDirectory, "verify", "horizon"))
+		return json.Unmarshal(content, &stored) == nil && stored.Value.Horizon.Snapshot.XMax > xid
+	})
 }
 
 // damageWithoutRestart changes the first byte of text in the primary's file, and makes the server read that again.
