@@ -231,7 +231,12 @@ func TestDashboardShowsTheProgressOfAllShards(t *testing.T) {
 
 func TestEveryMetricIsDocumentedAndEveryAlertUsesAnExportedOne(t *testing.T) {
 	t.Parallel()
-	cluster := harness.StartVerified(t, harness.Options{InitSQL: "CREATE TABLE item (id int PRIMARY KEY)"})
+	cluster := harness.StartVerified(t, harness.Options{
+		InitSQL: "CREATE TABLE item (id int PRIMARY KEY, note text); CREATE INDEX ON item (note); INSERT INTO item VALUES (1)",
+	})
+	cluster.WriteBypassingFence(0, "cloud-b", "DELETE FROM item")
+	cluster.Verify()
+	cluster.WaitForMatch()
 	configuration, err := config.Load(cluster.ConfigPath)
 	require.NoError(t, err)
 	_, err = pgx.Connect(t.Context(), cluster.GetGatewayDSN(0)+"&dbname=missing")
@@ -247,6 +252,9 @@ func TestEveryMetricIsDocumentedAndEveryAlertUsesAnExportedOne(t *testing.T) {
 		"deploy/alerts.yml uses metrics that no node exports")
 	assert.Empty(t, findMissingNames(exportedNames, readMetricNames(t, "docs/metrics.md")),
 		"docs/metrics.md omits metrics")
+	for _, name := range []string{"capture", "transfer", "load", "index_build", "apply", "hashing", "scrub", "repair"} {
+		assert.Contains(t, exportedNames, "stage "+name)
+	}
 }
 
 func findMissingNames(expected, actual []string) []string {
@@ -261,6 +269,7 @@ func readMetricNames(t *testing.T, path string) []string {
 	return regexp.MustCompile(`lagproof_\w+`).FindAllString(string(content), -1)
 }
 
+// scrapeMetricNames also returns "stage NAME" for each stage that has accounted time.
 func scrapeMetricNames(t *testing.T, configuration *config.Config) (names []string) {
 	identity, err := pki.Load(configuration.SecretsDirectory, pki.OperatorName)
 	require.NoError(t, err)
@@ -272,6 +281,13 @@ func scrapeMetricNames(t *testing.T, configuration *config.Config) (names []stri
 		families, err := parser.TextToMetricFamilies(response.Body)
 		require.NoError(t, errors.Join(err, response.Body.Close()), node.Name)
 		names = slices.AppendSeq(names, maps.Keys(families))
+		for _, series := range families["lagproof_stage_seconds_total"].GetMetric() {
+			for _, label := range series.GetLabel() {
+				if label.GetName() == "stage" {
+					names = append(names, "stage "+label.GetValue())
+				}
+			}
+		}
 	}
 	return names
 }
