@@ -112,6 +112,7 @@ func TestDashboardDistinguishesFaultsAndNamesTheKey(t *testing.T) {
 	page.waitForText("[data-node=cloud-c-0].unreachable", "Unreachable")
 	page.waitForText("#lag-plot .legend", "cloud-a")
 	page.waitForText(".checks .failed", "Every copy matches")
+	page.waitForText("[data-site=cloud-b] .bottleneck", "Apply: lock")
 	page.saveScreenshot("faults")
 
 	require.NoError(t, chromedp.Do(page.ctx, chromedp.EmulateViewport(390, 800)))

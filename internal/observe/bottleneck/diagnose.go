@@ -126,7 +126,11 @@ func (e Evidence) findBottleneck() *Bottleneck {
 		return e.diagnoseStage(e.LogStore, stage.Capture)
 	case e.IsReportLate:
 		return newLinkBottleneck(stage.Transfer, e.Agent.Site)
-	case e.HasError && e.Agent.LockHolders[firstStage].Description == "":
+	case e.HasError:
+		// The error can be the timeout of a lock.
+		if result := e.diagnoseStage(e.Agent, firstStage); result != nil && result.Cause == CauseLock {
+			return result
+		}
 		return &Bottleneck{
 			Stage: firstStage, Cause: CauseError, Description: "is repeated after an error",
 			Remedy: "correct the error that the warnings show for it, if that lasts",
@@ -156,7 +160,13 @@ func (e Evidence) diagnoseStage(node Node, name stage.Name) *Bottleneck {
 
 // diagnoseApply follows the applier's input upstream for as long as each step waits for the previous one.
 func (e Evidence) diagnoseApply() *Bottleneck {
-	if newProfile(e.Agent.Report, stage.Apply, nil).meanCounts[use{activity: stage.WaitInput}] < minSaturatedCount {
+	// The cause of a short lag fills only the end of the window.
+	delayedShare := 1.0
+	if e.Work == WorkApply {
+		delayedShare = min(1, e.LagSeconds/(usageSnapshotCount*snapshotInterval).Seconds())
+	}
+	occupiedShare := 1 - newProfile(e.Agent.Report, stage.Apply, nil).meanCounts[use{activity: stage.WaitInput}]
+	if occupiedShare > minSaturatedCount*delayedShare {
 		return e.diagnoseStage(e.Agent, stage.Apply)
 	}
 	receiver := e.getReceiverProfile()

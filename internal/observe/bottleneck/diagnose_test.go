@@ -92,6 +92,20 @@ func TestRunQueueExplainsTheWaitForIdleBackends(t *testing.T) {
 	}
 }
 
+func TestRecentLockIsNotTakenForTheLink(t *testing.T) {
+	report := Report{
+		Usage: []Usage{
+			newWorkerUsage(stage.Apply, "", stage.WaitInput, 0.7), newWorkerUsage(stage.Apply, "", stage.WaitDatabase, 0.3),
+			{stage.Account{Stage: stage.Apply, Activity: stage.WaitLock, IsBackend: true}, 0.3},
+		},
+		LockHolders: map[stage.Name]stage.LockHolder{stage.Apply: {PID: 7, Description: "backend 7"}},
+	}
+	for _, evidence := range []Evidence{{LagSeconds: 2}, {LagSeconds: 60, HasError: true}} {
+		evidence.Work, evidence.Agent.Report = WorkApply, report
+		require.EqualValues(t, 7, Diagnose(evidence).BlockingPID)
+	}
+}
+
 func TestNoBottleneckIsNamedWithoutMeasurements(t *testing.T) {
 	for work := range firstStages {
 		if work != WorkAwaitTransactions {
