@@ -32,7 +32,8 @@ func TestSessionEndsWhenARestoreReplacesItsDatabase(t *testing.T) {
 }
 
 // startUnpublishedWrite drops a publication of a running migration, and returns once the server has committed a row.
-func startUnpublishedWrite(t *testing.T) (*fixture, <-chan error) {
+// If waitsForLease, the drop finds the gateway with a catalog lease.
+func startUnpublishedWrite(t *testing.T, waitsForLease bool) (*fixture, <-chan error) {
 	server := pgtest.Start(t)
 	f := newFixture(t, server, server.DSN(), server.DSN())
 	agent := f.installFence(sourceSite, control.StatePrimary)
@@ -43,6 +44,9 @@ func startUnpublishedWrite(t *testing.T) (*fixture, <-chan error) {
 	f.startService()
 	client := f.connectClient()
 	executeSQL(t, client, "INSERT INTO item VALUES (1)")
+	if waitsForLease {
+		f.waitForOneRoundTrip(t, func() error { return trySQL(client, "SELECT 1") })
+	}
 	executeSQL(t, agent, "DROP PUBLICATION lagproof_9")
 	result := startSQL(client, "INSERT INTO item VALUES (2)")
 	waitUntil(t, func() bool { return queryValue[int](t, agent, "SELECT count(*) FROM public.item") == 2 })
@@ -51,15 +55,19 @@ func startUnpublishedWrite(t *testing.T) (*fixture, <-chan error) {
 
 func TestCommitIsNotAcknowledgedAfterARestoreHasDroppedAPublication(t *testing.T) {
 	t.Parallel()
-	f, result := startUnpublishedWrite(t)
-	pgtest.Exec(t, f.server.DSN(), `ALTER TABLE lagproof.fence RENAME TO dropped_fence;
-		CREATE TABLE lagproof.fence AS TABLE lagproof.dropped_fence; CREATE PUBLICATION lagproof_9`)
-	require.Error(t, <-result)
+	for name, waitsForLease := range map[string]bool{"at once": false, "under a lease": true} {
+		t.Run(name, func(t *testing.T) {
+			f, result := startUnpublishedWrite(t, waitsForLease)
+			pgtest.Exec(t, f.server.DSN(), `ALTER TABLE lagproof.fence RENAME TO dropped_fence;
+				CREATE TABLE lagproof.fence AS TABLE lagproof.dropped_fence; CREATE PUBLICATION lagproof_9`)
+			require.Error(t, <-result)
+		})
+	}
 }
 
 func TestCommitWithoutAPublicationIsAcknowledgedOnceTheMigrationHasEnded(t *testing.T) {
 	t.Parallel()
-	f, result := startUnpublishedWrite(t)
+	f, result := startUnpublishedWrite(t, false)
 	f.UpdateTopology(func(state *topology.State) { state.Phase = topology.PhaseStopped })
 	require.NoError(t, <-result)
 }

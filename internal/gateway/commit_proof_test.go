@@ -6,6 +6,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
@@ -14,6 +15,7 @@ import (
 
 	"lagproof.dev/lagproof/internal/config"
 	"lagproof.dev/lagproof/internal/dev/pgtest"
+	"lagproof.dev/lagproof/internal/gateway/upstream"
 	"lagproof.dev/lagproof/internal/schema/control"
 	"lagproof.dev/lagproof/internal/schema/ddl"
 	"lagproof.dev/lagproof/internal/topology"
@@ -118,7 +120,7 @@ func (f *fixture) countConfirmations() float64 {
 }
 
 // waitForOneRoundTrip repeats run until it needs no separate query. A lease can lapse on a busy machine.
-func (f *fixture) waitForOneRoundTrip(t *testing.T, run func() error) {
+func (f *fixture) waitForOneRoundTrip(t testing.TB, run func() error) {
 	var err error
 	waitUntil(t, func() bool {
 		count := f.countConfirmations()
@@ -152,6 +154,15 @@ func TestReadsAndCommitsNeedNoSeparateQuery(t *testing.T) {
 	})
 }
 
+// stallStandby waits for valid leases, and then keeps the standby connected without sending it anything.
+func (f *fixture) stallStandby(agent *pgx.Conn) (resume func()) {
+	probe := f.connectClient()
+	f.waitForOneRoundTrip(f.t, func() error { return trySQL(probe, "SELECT 1") })
+	senderID := queryValue[int](f.t, agent, "SELECT pid FROM pg_stat_replication")
+	require.NoError(f.t, syscall.Kill(senderID, syscall.SIGSTOP))
+	return func() { require.NoError(f.t, syscall.Kill(senderID, syscall.SIGCONT)) }
+}
+
 // requireNoAcknowledgement runs each script with each sender while the standby receives nothing. The scripts start under
 // valid leases, just after prepare, and every wait for the standby is cancelled.
 func (f *fixture) requireNoAcknowledgement(t *testing.T, agent *pgx.Conn, prepare func(), scripts ...string) {
@@ -166,11 +177,7 @@ func (f *fixture) requireNoAcknowledgement(t *testing.T, agent *pgx.Conn, prepar
 			attempts = append(attempts, attempt{name, script, f.connectClient().PgConn(), make(chan error, 1)})
 		}
 	}
-	probe := f.connectClient()
-	f.waitForOneRoundTrip(t, func() error { return trySQL(probe, "SELECT 1") })
-	senderID := queryValue[int](t, agent, "SELECT pid FROM pg_stat_replication")
-	require.NoError(t, syscall.Kill(senderID, syscall.SIGSTOP))
-	defer func() { require.NoError(t, syscall.Kill(senderID, syscall.SIGCONT)) }()
+	defer f.stallStandby(agent)()
 	prepare()
 	for index, started := range attempts {
 		go func() {
@@ -251,4 +258,27 @@ func TestAsynchronousCommitWithoutAProofReachesTheStandbyFirst(t *testing.T) {
 		require.True(t, queryValue[bool](t, observer, "SELECT flush_lsn > $1::text::pg_lsn FROM pg_stat_replication",
 			string(results[len(results)-1].Rows[0][0])))
 	}
+}
+
+func TestClientOfACancelledCommitCannotReadItsRow(t *testing.T) {
+	f, agent := startMigrationWithStandby(t, setShortQueueTimeout)
+	writer, reader := f.connectClient(), f.connectClient()
+	defer f.stallStandby(agent)()
+	result := startSQL(writer, "INSERT INTO item VALUES (1)")
+	f.waitForWaitEvent("SyncRep")
+	executeSQL(t, agent, "SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE wait_event = 'SyncRep'")
+	requireSQLState(t, pgerrcode.TransactionResolutionUnknown, <-result)
+	requireSQLState(t, pgerrcode.TransactionResolutionUnknown, trySQL(reader, "SELECT id FROM item"))
+}
+
+func TestPromotedStandbyIsUsedOnlyAfterTheLeasesOnItsPredecessor(t *testing.T) {
+	f, standby := startFixtureWithStandby(t)
+	f.connectClient()
+	pgtest.Exec(t, standby.DSN(), "ALTER SYSTEM RESET synchronous_standby_names")
+	pgtest.Exec(t, standby.DSN(), "SELECT pg_reload_conf()")
+	promotionTime := time.Now()
+	pgtest.Exec(t, standby.DSN(), "SELECT pg_promote()")
+	f.waitForNoServerConnections()
+	executeSQL(t, f.connectClient(), "INSERT INTO item VALUES (1)")
+	require.GreaterOrEqual(t, time.Since(promotionTime), upstream.StandbyLeaseDuration)
 }
