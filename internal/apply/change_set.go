@@ -11,6 +11,9 @@ type changeSet struct {
 	byteCount int
 	tables    map[*table]*tableChanges
 	hasMove   bool
+	// While defersDeletes is true, addChange puts a delete into deferredDeletes and nowhere else.
+	defersDeletes   bool
+	deferredDeletes []rowChange
 	// expectedKeyCounts, which may be nil, sizes the netChanges of each table.
 	expectedKeyCounts map[*table]int
 }
@@ -63,8 +66,12 @@ func (s *changeSet) newSuccessor() changeSet {
 }
 
 func (s *changeSet) addChange(next rowChange) {
-	s.changes = append(s.changes, next)
 	s.byteCount += len(next.key) + len(next.row)
+	if s.defersDeletes && next.operation == change.OperationDelete {
+		s.deferredDeletes = append(s.deferredDeletes, next)
+		return
+	}
+	s.changes = append(s.changes, next)
 	changes := s.tables[next.table]
 	if changes == nil {
 		if s.tables == nil {

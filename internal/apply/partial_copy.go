@@ -14,10 +14,12 @@ import (
 type PartialCopy interface {
 	// ShouldApply reports whether the row changes of transaction xid to table must be written.
 	ShouldApply(xid change.XID, table *catalog.Table) bool
-	// IsScanning reports whether RecordUpdates needs the keys of table.
+	// IsScanning reports whether table may lack a row that the log changes.
 	IsScanning(table *catalog.Table) bool
 	// RecordUpdates follows the updates of keys, some of which may have found no row.
 	RecordUpdates(ctx context.Context, conn *pgx.Conn, table *catalog.Table, keys []change.Tuple) error
+	// DeferDeletes takes the rows to delete from a table without a key that IsScanning, for a later DeleteRows.
+	DeferDeletes(ctx context.Context, conn *pgx.Conn, table *catalog.Table, rows []change.Tuple) error
 	// RecordMoves is called in log order.
 	RecordMoves(ctx context.Context, conn *pgx.Conn, moves []Move) error
 	// RecordCreatedTables follows the replay of CREATE TABLE, while no batch runs.
@@ -44,20 +46,29 @@ func HasSchemaChange(fragment *change.Transaction) bool {
 	return false
 }
 
-// reportToCopy passes the updates and the moves of changes, which writer has written, to the PartialCopy.
+// reportToCopy passes the updates, deferred deletes and moves of changes, which writer has written, to the PartialCopy.
 func (p *Pipeline) reportToCopy(writer *session, changes *changeSet) error {
 	partial := p.options.PartialCopy
 	if partial == nil {
 		return nil
 	}
 	for target, written := range changes.tables {
-		if !partial.IsScanning(target.Table) {
+		if !target.hasKey() || !partial.IsScanning(target.Table) {
 			continue
 		}
 		if keys := written.listUpdatedKeys(); len(keys) > 0 {
 			if err := partial.RecordUpdates(p.ctx, writer.conn, target.Table, keys); err != nil {
 				return err
 			}
+		}
+	}
+	deletedRows := map[*table][]change.Tuple{}
+	for _, next := range changes.deferredDeletes {
+		deletedRows[next.table] = append(deletedRows[next.table], change.Tuple(next.key))
+	}
+	for target, rows := range deletedRows {
+		if err := partial.DeferDeletes(p.ctx, writer.conn, target.Table, rows); err != nil {
+			return err
 		}
 	}
 	if !changes.hasMove {
@@ -73,6 +84,18 @@ func (p *Pipeline) reportToCopy(writer *session, changes *changeSet) error {
 		}
 	}
 	return partial.RecordMoves(p.ctx, writer.conn, moves)
+}
+
+// DeleteRows deletes one duplicate of each of rows from a table without a key, in the open transaction of a connection
+// from Connect. No other session may delete from the table meanwhile.
+func DeleteRows(ctx context.Context, conn *pgx.Conn, definition *catalog.Table, rows []change.Tuple) error {
+	target, writer, deletes := newTable(definition), newSession(conn), &changeSet{}
+	defer writer.deallocateStatements(ctx)
+	for _, row := range rows {
+		deletes.addChange(rowChange{table: target, operation: change.OperationDelete, key: string(row)})
+	}
+	_, err := writer.writeChangeSet(ctx, deletes, insertReplace)
+	return err
 }
 
 // listUpdatedKeys returns the keys whose new row continues the stored one.

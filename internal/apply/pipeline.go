@@ -278,6 +278,9 @@ func (p *Pipeline) convertChange(xid change.XID, source *change.Change, destinat
 	if mapping.keyError != nil && source.Operation != change.OperationInsert {
 		return mapping.keyError
 	}
+	if partial := p.options.PartialCopy; partial != nil {
+		destination.defersDeletes = !mapping.table.hasKey() && partial.IsScanning(mapping.table.Table)
+	}
 	p.converter.convertChange(xid, mapping, source, destination)
 	return nil
 }

@@ -58,3 +58,23 @@ func TestPageRangesOfAKeylessTableLeaveTheSourceOnce(t *testing.T) {
 	cluster.requireExactReplication()
 	require.InEpsilon(t, incompressibleByteCount, cluster.source.readCounter(t, "lagproof_copy_sent_bytes_total"), 0.1)
 }
+
+func TestLogIsAppliedWhileAKeylessTableLoads(t *testing.T) {
+	t.Parallel()
+	cluster := newTestCluster(t, 1, randomSchemaSQL+"; INSERT INTO event SELECT n % 20 FROM generate_series(1, 60000) AS n")
+	target := cluster.targets[0]
+	cluster.useShortRounds()
+	stopWrites := cluster.startWrites(cluster.newRandomWriter(3))
+	cluster.setCopyRate(150_000)
+	cluster.startMigration()
+	target.waitForCopiedRows(t, 2000)
+	// The last rows are not loaded yet, and the first ones are.
+	pgtest.Exec(t, cluster.source.DSN(), `DELETE FROM event WHERE ctid = ANY (ARRAY(SELECT ctid FROM event ORDER BY ctid DESC LIMIT 9000));
+		UPDATE event SET kind = 99 WHERE kind = 7`)
+	cluster.waitUntilApplied(t)
+	require.True(t, pgtest.QueryValue[bool](t, target.DSN(), "SELECT count(*) < 50000 AND max(kind) = 99 FROM event"))
+	cluster.setCopyRate(0)
+	target.waitForState(t, control.StateStreaming)
+	stopWrites()
+	cluster.requireExactReplication()
+}

@@ -10,7 +10,7 @@
 //   - Only an update can move a row out of the ranges that remain. If it finds no row, its key is recorded, and is read
 //     after the last range unless the row has arrived by then.
 //   - An apply.Move takes values from the row of another key, so its key is queued and read again. A table without a
-//     key is read in one snapshot and receives only the changes that it lacks.
+//     key is read in one snapshot and receives only the changes that it lacks; its deletes wait for the last range.
 //   - A chunk is read only if the table's definition is the one that the primary had at the start of the round. DDL and
 //     TRUNCATE end a round, and are replayed while no chunk is in flight.
 //

@@ -53,13 +53,13 @@ func (p *partialCopy) ShouldApply(xid change.XID, definition *catalog.Table) boo
 	case table.getPhase() == tableSettled || table.hasKey():
 		return true
 	}
-	return table.getPhase() >= tableScanned && !table.snapshot.IsVisible(xid)
+	return !table.snapshot.IsVisible(xid)
 }
 
 // IsScanning implements apply.PartialCopy.
 func (p *partialCopy) IsScanning(definition *catalog.Table) bool {
 	table := p.tables[definition.OID]
-	return table != nil && table.getPhase() < tableFetching && table.hasKey()
+	return table != nil && (table.getPhase() < tableScanned || table.getPhase() == tableScanned && table.hasKey())
 }
 
 // RecordUpdates saves those of keys that have no row.
@@ -68,11 +68,12 @@ func (p *partialCopy) RecordUpdates(ctx context.Context, conn *pgx.Conn, table *
 	if err != nil || len(absentKeys) == 0 {
 		return err
 	}
-	_, err = conn.Exec(ctx, "INSERT INTO lagproof.copy_missing (table_oid, row_keys) VALUES ($1, $2)", table.OID, absentKeys)
-	if err != nil {
-		return fmt.Errorf("write lagproof.copy_missing: %w", err)
-	}
-	return nil
+	return insertMissingKeys(ctx, conn, table, absentKeys)
+}
+
+// DeferDeletes is right because the inserts and deletes of a multiset commute.
+func (p *partialCopy) DeferDeletes(ctx context.Context, conn *pgx.Conn, table *catalog.Table, rows []change.Tuple) error {
+	return insertMissingKeys(ctx, conn, table, rows)
 }
 
 // RecordMoves queues the new key of each move whose previous row may have been missing or ahead of the log. A row
@@ -135,6 +136,13 @@ func (c *Copier) applyLogToBarrier(ctx context.Context, end barrier) (barrier, e
 	tables, err := c.loadState(ctx, nil)
 	if err != nil {
 		return end, err
+	}
+	for _, table := range tables {
+		if !table.hasKey() && table.hasMissingKeys && table.getPhase() == tableScanned && table.storedSignature == table.signature {
+			if err := c.applyDeferredDeletes(ctx, table); err != nil {
+				return end, err
+			}
+		}
 	}
 	partial, err := c.newPartialCopy(ctx, tables, end)
 	if err != nil {

@@ -23,6 +23,8 @@ const (
 	firstKeysPerRead = 128
 	maxKeysPerRead   = 8192
 	keyResponseSize  = 2 << 20
+	// deferredBytesPerStep is the stored, compressed size of the deferred deletes that share a scan.
+	deferredBytesPerStep = 8 << 20
 	// queueStepDuration is how long reloadQueuedKeys starts reads in one snapshot. It runs only if the applier has
 	// reached a barrier within maxQueueLag, because it applies the rest of the log with that snapshot open.
 	queueStepDuration = 2 * time.Second
@@ -98,6 +100,40 @@ func (r *keyReader) readLeadingKeys(ctx context.Context, keys []change.Tuple) (r
 		}
 	}
 	return rows, count, err
+}
+
+func insertMissingKeys(ctx context.Context, conn *pgx.Conn, table *catalog.Table, keys []change.Tuple) error {
+	_, err := conn.Exec(ctx, "INSERT INTO lagproof.copy_missing (table_oid, row_keys) VALUES ($1, $2)", table.OID, keys)
+	if err != nil {
+		return fmt.Errorf("write lagproof.copy_missing: %w", err)
+	}
+	return nil
+}
+
+// applyDeferredDeletes needs a stopped applier, and must precede DDL. Each step scans the table.
+func (c *Copier) applyDeferredDeletes(ctx context.Context, table *tableState) (err error) {
+	for isDone := false; err == nil && !isDone; {
+		err = pgx.BeginFunc(ctx, c.conn, func(transaction pgx.Tx) error {
+			var rows []change.Tuple
+			err := transaction.QueryRow(ctx, `
+				WITH taken AS (
+					DELETE FROM lagproof.copy_missing WHERE table_oid = $1 AND id IN (
+						SELECT id FROM (
+							SELECT id, sum(size) OVER (ORDER BY id) - size AS earlier_size
+							FROM lagproof.copy_missing, pg_column_size(row_keys) AS size WHERE table_oid = $1) AS sized
+						WHERE earlier_size < $2)
+					RETURNING row_keys)
+				SELECT ARRAY(SELECT unnest(row_keys) FROM taken)`, table.definition.OID, deferredBytesPerStep).Scan(&rows)
+			if isDone = len(rows) == 0; err != nil || isDone {
+				return err
+			}
+			return apply.DeleteRows(ctx, c.conn, table.definition, rows)
+		})
+	}
+	if err != nil {
+		return fmt.Errorf("apply the deletes of table %s: %w", table.definition.Name, err)
+	}
+	return nil
 }
 
 // listMissingKeyIDs returns the next rows of lagproof.copy_missing after lastID, with about maxKeysPerRead keys.

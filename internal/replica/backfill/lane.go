@@ -52,10 +52,10 @@ type tableLoad struct {
 	// stagedChunkCount is positive while chunks are likely to hold stored keys.
 	stagedChunkCount atomic.Int32
 
-	// needsExport is true for a table without a key that exceeds one chunk. releaseExport is set with exported.
-	needsExport   bool
-	exported      *exportedSnapshot
-	releaseExport func()
+	// needsExport is true for a table without a key that exceeds one chunk. The functions are set with exported.
+	needsExport                bool
+	exported                   *exportedSnapshot
+	releaseExport, unpinExport func()
 
 	// awaitedNumber is the gate.passedNumber from which the log has passed the snapshots of all reads so far.
 	awaitedNumber int

@@ -141,7 +141,7 @@ type claimRequest struct {
 	IsPreparing bool `json:"is_preparing"`
 	// Floor is the latest barrier that the site has received.
 	Floor change.Position `json:"floor"`
-	// The site accepts only chunks with a floor of at least MinFloor and an expected size of at most MaxChunkBytes.
+	// The site accepts only chunks of at most MaxChunkBytes, with a floor of at least MinFloor or an exported snapshot.
 	MinFloor      change.Position `json:"min_floor"`
 	MaxChunkBytes int64           `json:"max_chunk_bytes"`
 	Proposals     []readRequest   `json:"proposals"`

@@ -118,7 +118,8 @@ func (r *relay) takeUnseenOffers(request claimRequest) (offers []offer) {
 			continue
 		}
 		cached.offeredSites[request.Site] = true
-		if cached.epoch == request.Epoch && cached.Floor >= request.MinFloor && cached.ExpectedBytes <= request.MaxChunkBytes {
+		isCurrent := cached.Floor >= request.MinFloor || cached.Exported != nil
+		if cached.epoch == request.Epoch && isCurrent && cached.ExpectedBytes <= request.MaxChunkBytes {
 			offers = append(offers, cached.offer)
 		} else {
 			r.removePendingSite(cached, request.Site)

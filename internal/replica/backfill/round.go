@@ -255,7 +255,9 @@ func (r *round) completeChunk(loaded *chunk, err error) error {
 	table, previousBytes := loaded.table, loaded.table.estimateLoadedBytes()
 	// A range beyond the end can arrive after the last one that the table needs.
 	if table.getPhase() < tableScanned {
-		table.snapshot = loaded.response.header.Snapshot
+		if table.getPhase() == tableEmpty {
+			table.snapshot = loaded.response.header.Snapshot
+		}
 		table.addLoadedRange(loaded.Range, loaded.response.header.TableEnd, loaded.rowCount)
 	}
 	r.progress.addChunk(loaded, previousBytes)
@@ -341,9 +343,13 @@ func (r *round) advanceTables(passedNumber int) error {
 	}
 	var settled []*tableState
 	for _, table := range passed {
-		if slices.Contains(incompleteOIDs, table.definition.OID) {
+		switch isIncomplete := slices.Contains(incompleteOIDs, table.definition.OID); {
+		case isIncomplete && table.hasKey():
 			r.fetching = append(r.fetching, table)
-		} else {
+		case isIncomplete:
+			// The next round applies its deferred deletes.
+			r.requestEnd(r.earliestEnd)
+		default:
 			settled, settledOIDs = append(settled, table.tableState), append(settledOIDs, table.definition.OID)
 		}
 	}

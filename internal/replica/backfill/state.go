@@ -85,7 +85,7 @@ type tableState struct {
 	// end follows every tuple that the log does not supply.
 	end      snapshot.TupleID
 	rowCount int64
-	// snapshot is that of the chunks of a table without a key. The applier reads it from tableScanned on.
+	// snapshot is that of the chunks of a table without a key. It is constant from tableScanning on.
 	snapshot snapshot.Snapshot
 	phase    atomic.Int32
 }

@@ -23,7 +23,8 @@ DO $block$ BEGIN
     END IF;
 END $block$;
 
--- Keys whose update found no row. The update may have moved that row into a range that had been read.
+-- Keys whose update found no row. The update may have moved that row into a range that had been read. For a table without
+-- a key, these are the rows that the log deleted while it loaded.
 CREATE TABLE IF NOT EXISTS lagproof.copy_missing (
     table_oid oid,
     id bigint GENERATED ALWAYS AS IDENTITY,

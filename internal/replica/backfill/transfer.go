@@ -168,7 +168,12 @@ func (r *round) acceptOffer(offered offer, isRemote bool) {
 	if !table.hasKey() && !r.sharesSnapshot(table, offered) {
 		return
 	}
-	if unpin := r.gate.pinFloor(offered.Floor); unpin != nil {
+	// The export of a table without a key has its own pin, until the applier filters by that snapshot.
+	unpin := func() {}
+	if offered.Exported == nil {
+		unpin = r.gate.pinFloor(offered.Floor)
+	}
+	if unpin != nil {
 		accepted := &chunk{offer: offered, table: table, isRemote: isRemote, unpin: unpin, offerTime: time.Now()}
 		table.claimed.addRange(offered.Range)
 		table.chunks, r.offered, r.chunkCount = append(table.chunks, accepted), append(r.offered, accepted), r.chunkCount+1
@@ -216,15 +221,19 @@ func (r *round) adoptExport(table *tableLoad, exported exportedSnapshot) {
 	}
 	ctx, release := context.WithCancel(r.ctx)
 	go r.holdLease(ctx, exported.Name)
-	table.needsExport, table.exported, table.releaseExport = true, &exported, func() {
-		release()
-		unpin()
-	}
+	table.needsExport, table.exported, table.releaseExport, table.unpinExport = true, &exported, release, unpin
 	table.lane.prioritizeTable(table)
 }
 
 func (t *tableLoad) endExportIfUnused() {
-	if t.exported != nil && len(t.chunks) == 0 && (t.failure != nil || t.getPhase() >= tableScanned) {
+	if t.exported == nil {
+		return
+	}
+	isUnused := len(t.chunks) == 0 && (t.failure != nil || t.getPhase() >= tableScanned)
+	if isUnused || t.getPhase() != tableEmpty {
+		t.unpinExport()
+	}
+	if isUnused {
 		t.releaseExport()
 	}
 }
