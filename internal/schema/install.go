@@ -106,7 +106,15 @@ func (s *Service) installTables(ctx context.Context, connection *pgx.Conn) error
 	if err != nil {
 		return err
 	}
-	return runTableSteps(ctx, connection, steps, s.environment.Config.Schema)
+	// The catalogs that the steps fill are empty when their plans are made, which would then scan them for each table.
+	if _, err := connection.Exec(ctx, "SET enable_seqscan = off"); err != nil {
+		return err
+	}
+	if err := runTableSteps(ctx, connection, steps, s.environment.Config.Schema); err != nil {
+		return err
+	}
+	_, err = connection.Exec(ctx, "RESET enable_seqscan")
+	return err
 }
 
 // transactionStarter is a *pgx.Conn, or a pgx.Tx, whose Begin creates a savepoint.

@@ -135,8 +135,11 @@ END $block$;
 -- An extension script can have inserted rows, but the rows of a migrated table come from the primary.
 SELECT lagproof.clear_table(table_oid) FROM unnest(ARRAY(SELECT table_oid FROM lagproof.list_table_states())) AS table_oid
 WHERE pg_relation_size(table_oid) > 0 AND table_oid IN (SELECT objid FROM pg_depend WHERE classid = 'pg_class'::regclass AND deptype = 'e');
+-- The catalogs that this fills are empty when its plans are made, which would then scan them for each table.
+SET enable_seqscan = off;
 SELECT count(lagproof.reconcile_table(table_oid)), count(lagproof.reconcile_encoding_trigger(table_oid))
 FROM unnest(ARRAY(SELECT table_oid FROM lagproof.list_table_states())) AS table_oid;
+RESET enable_seqscan;
 SELECT lagproof.defer_objects(includes_non_unique => true);
 SELECT lagproof.reconcile_pins(pins_all => false);
 SELECT lagproof.stop_sequences(narrows_all => false);`
