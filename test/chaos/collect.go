@@ -118,6 +118,9 @@ func (r *run) compareStoredRows(ctx context.Context) error {
 					shard.Name, site, err))
 			}
 		}
+		if r.schedule.setupSQL != "" {
+			differences = append(differences, compareIndexes(ctx, shard))
+		}
 		if r.schedule.isPeakLoad {
 			continue
 		}
@@ -139,6 +142,23 @@ func (r *run) compareStoredRows(ctx context.Context) error {
 		}
 	}
 	return errors.Join(differences...)
+}
+
+func compareIndexes(ctx context.Context, shard devcluster.ShardEndpoints) error {
+	const indexesSQL = `SELECT string_agg(definition, '; ' ORDER BY definition)
+		FROM pg_index JOIN pg_class ON pg_class.oid = indrelid,
+			format('%s (valid: %s)', pg_get_indexdef(indexrelid), indisvalid) AS definition
+		WHERE relnamespace = 'public'::regnamespace`
+	definitions := make([]string, len(devcluster.Sites))
+	for index, site := range devcluster.Sites {
+		if err := queryRow(ctx, shard.Copies[site].DSN, indexesSQL, &definitions[index]); err != nil {
+			return err
+		}
+		if definitions[index] != definitions[0] {
+			return fmt.Errorf("%s at %s has the indexes %s; expected %s", shard.Name, site, definitions[index], definitions[0])
+		}
+	}
+	return nil
 }
 
 func saveHistory(path string, record *history.History) error {

@@ -62,6 +62,7 @@ const (
 	CoveredAborts          = "cutovers aborted after the fence closed"
 	CoveredAlarms          = "alarms after lost state"
 	CoveredResyncs         = "resyncs of a copy"
+	CoveredCopyResyncs     = "copies that ended with a resync"
 	CoveredLostCommits     = "commits that a standby lacked"
 	CoveredLostMatches     = "matches that only such commits prove"
 )

@@ -26,7 +26,10 @@ func (c *shardChecker) checkResyncs() {
 
 func (c *shardChecker) checkResyncsOfCopy(site string, commits []history.Commit) {
 	wasConsistent := false
-	for _, commit := range commits {
+	for index, commit := range commits {
+		if index > 0 && commits[index-1].Row.State == history.StateCopying && commit.Row.State == history.StateResyncRequired {
+			c.coverage[CoveredCopyResyncs]++
+		}
 		isConsistent := commit.Row.IsReported || commit.Row.State == history.StatePrimary
 		if wasConsistent && !isConsistent {
 			c.coverage[CoveredResyncs]++

@@ -13,6 +13,7 @@ import (
 // Values of PositionRow.State.
 const (
 	StatePrimary        = "primary"
+	StateCopying        = "copying"
 	StateStreaming      = "streaming"
 	StateResyncRequired = "resync_required"
 )
