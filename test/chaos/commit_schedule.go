@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"lagproof.dev/lagproof/internal/dev/devcluster"
 	"lagproof.dev/lagproof/internal/dev/workload"
 	"lagproof.dev/lagproof/internal/platform/host"
+	"lagproof.dev/lagproof/test/chaos/history"
 )
 
 const (
@@ -169,6 +171,17 @@ func (a *activityClients) startGatewayCommits() {
 		a.repeatDuplicates(chooseItem(a.run.random, directRoute, chooseRoute(cancelledOption)), chooseRoute(""), style)
 	}
 	a.repeatStatements(cancelInterval, a.shard.Copies[a.primarySite].DSN, cancelWaitsSQL)
+	if slices.Contains(a.run.schedule.settings, "gateway.pool_mode=transaction") {
+		a.group.Go(a.recordPooledCancellations)
+	}
+}
+
+// recordPooledCancellations allows for a signal of cancelWaitsSQL that arrives when its backend serves the next client.
+func (a *activityClients) recordPooledCancellations() {
+	record := history.Fault{Description: "cancel pooled backends", CancelsPooledBackends: true, InjectedAt: time.Now()}
+	<-a.ctx.Done()
+	record.RecoveredAt = time.Now()
+	a.run.updateHistory(func(h *history.History) { h.Faults = append(h.Faults, record) })
 }
 
 // repeatCancelRequests starts a client that cancels each slow commit through the protocol.
