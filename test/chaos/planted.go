@@ -75,7 +75,7 @@ var plantedBugs = []plantedBug{
 	{
 		"commit", checker.PromiseDurability, "a gateway's proof lets the client suppress the warning of a cancelled commit",
 		harness.SourceEdit{
-			File: "internal/gateway/commit_proof.go",
+			File: "internal/gateway/protocol/proof.go",
 			Old:  "pg_catalog.set_config('client_min_messages', 'warning', true), ",
 		},
 	},
