@@ -49,6 +49,8 @@ var rowMovements = []string{
 		INSERT INTO parcel (depot, serial_number, label) SELECT depot, serial_number, label FROM deleted`,
 	"UPDATE fare SET code = -code WHERE id % 100 = 0; UPDATE fare SET code = 7100 + code WHERE code < 0",
 	"UPDATE gate_log SET gate = gate + 1 WHERE random() < 0.005",
+	`WITH deleted AS (DELETE FROM gate_log WHERE random() < 0.005 RETURNING *)
+		INSERT INTO gate_log SELECT gate, note FROM deleted, generate_series(1, 2) WHERE random() < 0.5`,
 	"VACUUM parcel, shipment, invoice, document, gate_log",
 }
 
