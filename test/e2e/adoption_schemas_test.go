@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -41,6 +42,11 @@ func TestTargetWithoutSuperuserIsAdopted(t *testing.T) {
 	cluster.RequireMatch()
 	cluster.RequireIdenticalCopies()
 	acceptWhenNamed(t, cluster, "database:owner")
+	harness.WaitUntil(t, "the unreadable pg_hba.conf is a condition", func() bool {
+		return strings.Contains(cluster.MustRun("accept").Stdout, "gateway:remote_logins")
+	})
+	pgtest.Exec(t, targetDSN, `SET lagproof.bypass_fence = on;
+		GRANT SELECT ON pg_hba_file_rules TO lagproof; GRANT EXECUTE ON FUNCTION pg_hba_file_rules() TO lagproof`)
 	cluster.CutOver("cloud-a")
 	gatewayDSN := cluster.GetGatewayDSN(0)
 	require.Equal(t, 4, pgtest.QueryValue[int](t, gatewayDSN, "INSERT INTO item DEFAULT VALUES RETURNING id"))

@@ -54,9 +54,10 @@ func TestMigrationUnderLoadToManagedTargets(t *testing.T) {
 		cluster.RequireMatch()
 		acceptWhenNamed(t, cluster, "role:analyst:member_of:provider_iam")
 		if site == "cloud-a" {
-			refusal := cluster.Run("cutover", "--to", site, "--dry-run")
-			require.Equal(t, 3, refusal.ExitStatus)
-			require.Contains(t, refusal.Stdout+refusal.Stderr, "would refuse every login from another host")
+			harness.WaitUntil(t, "the dry run names the remote logins", func() bool {
+				refusal := cluster.Run("cutover", "--to", site, "--dry-run").RequireExit(t, harness.ExitRefused)
+				return strings.Contains(refusal.Stdout+refusal.Stderr, "would refuse every login from another host")
+			})
 		}
 		acceptWhenNamed(t, cluster, "gateway:remote_logins")
 	})

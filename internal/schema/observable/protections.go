@@ -22,7 +22,8 @@ func readLoginProblem(ctx context.Context, querier postgres.Querier) (problem Lo
 	file, err := hbafile.Read(ctx, querier)
 	if errors.Is(err, hbafile.ErrUnreadable) {
 		return LoginProblem{err.Error(), "set gateway.allowed_networks and restart the nodes, " +
-			"or grant that role SELECT on pg_hba_file_rules and EXECUTE on pg_hba_file_rules()"}, nil
+			"or grant that role SELECT on pg_hba_file_rules and EXECUTE on pg_hba_file_rules() " +
+			"under SET lagproof.bypass_fence = on"}, nil
 	} else if err == nil {
 		problem.Message, problem.Remedy = file.DescribeProblem()
 	}
