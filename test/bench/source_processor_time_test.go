@@ -3,11 +3,8 @@ package bench
 import (
 	"context"
 	"fmt"
-	"os"
-	"path/filepath"
 	"slices"
 	"strconv"
-	"strings"
 	"testing"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -110,9 +107,7 @@ func (f *fixture) requireSynchronousStandby() {
 
 // readSourceProcessorTime returns the seconds of the source's primary server, including the backends that have ended.
 func (f *fixture) readSourceProcessorTime() (seconds float64) {
-	content, err := os.ReadFile(filepath.Join(pgtest.QueryValue[string](f.b, f.sourceDSN, "SHOW data_directory"), "postmaster.pid"))
-	require.NoError(f.b, err)
-	firstLine, _, _ := strings.Cut(string(content), "\n")
+	firstLine := pgtest.QueryValue[string](f.b, f.sourceDSN, "SELECT split_part(pg_read_file('postmaster.pid'), chr(10), 1)")
 	postmasterID, err := strconv.Atoi(firstLine)
 	require.NoError(f.b, err)
 	// A backend that ends during the scan would be counted twice or not at all.
