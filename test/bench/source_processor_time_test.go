@@ -33,7 +33,7 @@ type interactiveWorkload struct {
 // lagproof, both with a synchronous standby. It reports the ratio of their servers' processor times. That of the
 // migrating source lasts until the round is verified. The scrub has its own budget, and is throttled.
 func BenchmarkSourceProcessorTime(b *testing.B) {
-	workloads := []interactiveWorkload{newOneRowWorkload(), newInteractivePgbenchWorkload(), newInteractiveTPCCWorkload()}
+	workloads := []interactiveWorkload{newOneRowWorkload(), newInteractivePgbenchWorkload(), newOrderEntryWorkload()}
 	profiles := slices.Clone(workloadgen.NamedProfiles)
 	for offset := range *seedCount {
 		profiles = append(profiles, workloadgen.NewProfile(*firstSeed+offset))
@@ -44,7 +44,6 @@ func BenchmarkSourceProcessorTime(b *testing.B) {
 	plain, migrating := startFixture(b, dataSet{}, "SELECT"), startFixture(b, dataSet{}, "CREATE TABLE placeholder (id int PRIMARY KEY)")
 	plain.stopDecoding()
 	migrating.migrate()
-	migrating.MustRun("throttle", "--scrub", "1kB")
 	var ratios []float64
 	for _, workload := range workloads {
 		b.Run(workload.name, func(b *testing.B) {
@@ -68,6 +67,12 @@ func compareProcessorTime(plain, migrating *fixture, workload interactiveWorkloa
 		f.requireSynchronousStandby()
 		workload.setUp(f)
 		f.vacuumTables([]string{f.sourceDSN})
+		if f == migrating {
+			// The digests of a new table can need the scrub.
+			f.verify()
+			f.MustRun("throttle", "--scrub", "1kB")
+			defer f.MustRun("throttle", "--scrub", "0")
+		}
 		runRound := workload.newRound(f)
 		measure := func() float64 {
 			startSeconds := f.readSourceProcessorTime()
@@ -155,14 +160,6 @@ func newInteractivePgbenchWorkload() interactiveWorkload {
 		return func() {
 			f.runPostgresProgram("pgbench", "--no-vacuum", "--protocol=prepared", fmt.Sprint("--client=", backlogClientCount),
 				"--jobs=4", fmt.Sprint("--transactions=", scaleCount(200_000)/backlogClientCount), f.sourceDSN)
-		}
-	}}
-}
-
-func newInteractiveTPCCWorkload() interactiveWorkload {
-	return interactiveWorkload{newTPCCWorkload(), func(f *fixture) func() {
-		return func() {
-			f.runTPCC(f.b.Context(), "on", "run", fmt.Sprint("--count=", scaleCount(30_000))).RequireExit(f.b, 0)
 		}
 	}}
 }
