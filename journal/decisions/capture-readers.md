@@ -46,7 +46,7 @@ every reconnection already gave, so any reader can follow any other, and a mista
 | A backlog | Walsenders on copies. Each is copied from the last one and advanced twice, at 0.47 µs a pass. |
 | A live primary | SQL above 5,000 transactions/s while none is older than 1.5 s, and otherwise the walsender. |
 | The permanent slot meanwhile | Advanced each second, for about 1.1 µs. Replacing it by a copy would be free, but loses its name and `failover`. |
-| A large transaction | A copy may not start in the transaction that its predecessor started in, and copies do not stream. Otherwise each would decode all of it again. |
+| A large transaction | A copy may not start in the transaction that its predecessor started in, or each would decode all of it again. A reader that has streamed 16 MiB of one is not replaced. At first copies did not stream, which would have spilled such a transaction on the primary and sent it only after its commit. |
 | The server's log | Each call logs several lines, and each restart point more. SQL batches therefore need the privilege to set `log_min_messages`. |
 | Markers | A wait for a position starts a batch at once. Above ten a second, or in a cutover, the walsender returns. The scrub does not depend on marker latency. |
 | Many tables | Each call loads every relation again, so SQL ends if descriptions exceed a thirtieth of the messages. This threshold is an estimate. |

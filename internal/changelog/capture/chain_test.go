@@ -2,9 +2,12 @@ package capture
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"math"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -191,6 +194,45 @@ func TestBacklogIsReadWithAnyNumberOfFreeSlots(t *testing.T) {
 			require.Zero(t, counts[copyWalSender].Load()+counts[copyBatches].Load())
 		})
 	}
+}
+
+func TestStretchEndsAtACommitThatTheNextReaderRepeats(t *testing.T) {
+	t.Parallel()
+	const endLSN = 1 << 8 // testLSN
+	for _, isReplica := range []bool{false, true} {
+		r := &reader{endsAtStreamCommit: isReplica, queue: newMessageQueue(t.TempDir(), chunkSize)}
+		for message, isLast := range map[string]bool{testBegin: false, "C" + testCommit: true, "c" + testXID + testCommit: isReplica} {
+			r.endLSN.Store(endLSN + 1)
+			require.NoError(t, r.addMessage(t.Context(), []byte(message)))
+			r.endLSN.Store(endLSN)
+			require.Equal(t, isLast, errors.Is(r.addMessage(t.Context(), []byte(message)), errStretchEnded), "%q", message)
+		}
+	}
+}
+
+func TestReaderThatFallsBehindKeepsItsStreamedTransaction(t *testing.T) {
+	t.Parallel()
+	source := startSource(t, pgtest.WithSetting("logical_decoding_work_mem", "64kB"))
+	pgtest.Exec(t, source.dsn, "INSERT INTO item VALUES (0); CHECKPOINT")
+	writer := pgtest.Connect(t, source.dsn)
+	var counts handoverCounts
+	reader := source.startReader(t, source.start, counts.adjust, func(stream *Stream) {
+		stream.tuning.minBatchRate, stream.tuning.minStretchSize = math.Inf(1), 512<<10
+	})
+	_, err := writer.Exec(t.Context(), "BEGIN; INSERT INTO item SELECT -n, repeat('x', 1000) FROM generate_series(1, 400) n")
+	require.NoError(t, err)
+	require.Len(t, reader.describeToBarrier(t), 1)
+
+	pid := pgtest.QueryValue[int](t, source.dsn, "SELECT active_pid FROM pg_replication_slots WHERE NOT temporary")
+	require.NoError(t, syscall.Kill(pid, syscall.SIGSTOP))
+	pgtest.Exec(t, source.dsn, `DO $$ BEGIN FOR id IN 1..2000 LOOP INSERT INTO item VALUES (id, repeat('x', 1000)); COMMIT; END LOOP; END $$`)
+	time.Sleep(20 * reader.tuning.minLag)
+	require.NoError(t, syscall.Kill(pid, syscall.SIGCONT))
+	require.Len(t, reader.describeToBarrier(t), 2000)
+	require.Zero(t, counts[copyWalSender].Load())
+	_, err = writer.Exec(t.Context(), "COMMIT")
+	require.NoError(t, err)
+	require.Len(t, reader.describeToBarrier(t), 400)
 }
 
 func TestStretchSizeFollowsTheBacklogAndTheCostOfAReader(t *testing.T) {

@@ -93,24 +93,28 @@ func (p *planner) planReaders(ctx context.Context, readers []*reader, current se
 	mayCopy := current.freeSlotCount > reservedSlotCount && current.time.After(p.nextCopyTime)
 	switch {
 	case tail.isStopped.Load():
+	case len(readers) == 1 && tail.kind == copyBatches && p.shouldEndBatches(tail, current):
+		p.nextBatchTime = current.time.Add(p.tuning.batchRetryDelay)
+		p.continueReturn(ctx, tail)
+	case len(readers) == 1 && p.isSpooling.Load():
+		p.cancelReturn()
 	case isBehind(tail.getFrontLSN()):
 		p.cancelReturn()
 		return mayCopy && current.freeSenderCount > reservedSlotCount && needsMoreDecoders(readers) &&
 			p.appendStretch(ctx, tail, current)
-	case len(readers) > 1:
-	case p.returning != nil:
-		p.finishReturn(tail)
-	case tail.kind == copyBatches:
-		if tail.isInefficient.Load() || !p.suitsBatches(current, maxBatchTransactionAge, p.tuning.minBatchRate/2) {
-			p.nextBatchTime = current.time.Add(p.tuning.batchRetryDelay)
-			p.startReturn(ctx, tail)
-		}
-	case mayCopy && current.time.After(p.nextBatchTime) && p.suitsBatches(current, p.tuning.minLag, p.tuning.minBatchRate):
+	case len(readers) > 1 || tail.kind == copyBatches:
+	case p.returning == nil && mayCopy && current.time.After(p.nextBatchTime) &&
+		p.suitsBatches(current, p.tuning.minLag, p.tuning.minBatchRate):
 		p.appendBatchReader(ctx, tail)
 	case tail.kind == copyWalSender && current.time.Sub(p.lastBehindTime) >= p.tuning.returnDelay:
-		p.startReturn(ctx, tail)
+		p.continueReturn(ctx, tail)
 	}
 	return false
+}
+
+func (p *planner) shouldEndBatches(head *reader, current serverSample) bool {
+	return p.returning != nil || head.isInefficient.Load() ||
+		!p.suitsBatches(current, maxBatchTransactionAge, p.tuning.minBatchRate/2)
 }
 
 func (p *planner) requestRestartPoint(tail *reader, current serverSample) {
@@ -245,17 +249,16 @@ func (p *planner) appendBatchReader(ctx context.Context, tail *reader) {
 	p.appendReader(next)
 }
 
-// startReturn starts the permanent slot's walsender. The head continues while that reads the WAL from its restart_lsn.
-func (p *planner) startReturn(ctx context.Context, head *reader) {
-	if p.permanentSlotMutex.TryLock() {
-		defer p.permanentSlotMutex.Unlock()
-		// The next sample tries again after a failure, and advancePermanentSlot reports a lost slot.
-		p.returning, _ = p.openPermanentReader(ctx, head.getFrontLSN())
-	}
-}
-
-func (p *planner) finishReturn(head *reader) {
+// continueReturn starts the permanent slot's walsender, or appends it once it has caught up. The head continues while that
+// reads the WAL from its restart_lsn.
+func (p *planner) continueReturn(ctx context.Context, head *reader) {
 	switch next := p.returning; {
+	case next == nil:
+		if p.permanentSlotMutex.TryLock() {
+			defer p.permanentSlotMutex.Unlock()
+			// The next sample tries again after a failure, and advancePermanentSlot reports a lost slot.
+			p.returning, _ = p.openPermanentReader(ctx, head.getFrontLSN())
+		}
 	case next.isStopped.Load():
 		p.cancelReturn()
 	case next.queue.isFull.Load() ||

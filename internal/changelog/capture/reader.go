@@ -34,6 +34,9 @@ type reader struct {
 	queue    *messageQueue
 	// endLSN is the startLSN of the next reader, if there is one.
 	endLSN atomic.Uint64
+	// endsAtStreamCommit is set on a replica, whose transactions are never empty and may all be streamed. The next reader
+	// might not repeat an empty one.
+	endsAtStreamCommit bool
 	// position is the end of the WAL that the server has decoded for this reader.
 	position atomic.Uint64
 	// isInefficient is set by SQL batches that cost more than a walsender would.
@@ -55,7 +58,7 @@ type messageSource interface {
 // startReader takes ownership of source. The caller must close the reader.
 func (s *Stream) startReader(ctx context.Context, kind readerKind, start slotLocation, source messageSource) *reader {
 	r := &reader{
-		kind: kind, slot: start.name, startLSN: start.lsn,
+		kind: kind, slot: start.name, startLSN: start.lsn, endsAtStreamCommit: s.options.IsReplica,
 		queue: newMessageQueue(s.options.SpoolDirectory, s.tuning.queueMemorySize),
 	}
 	r.endLSN.Store(math.MaxUint64)
@@ -84,11 +87,15 @@ func (r *reader) addMessage(ctx context.Context, message []byte) error {
 	if err := r.queue.appendMessage(ctx, message); err != nil {
 		return err
 	}
-	// A streamed transaction may be empty, and another reader would then omit it.
-	if fields := (fieldReader{data: message}); fields.readUint8() == byte(pglogrepl.MessageTypeCommit) {
-		if fields.readUint8(); fields.readUint64() >= r.endLSN.Load() {
-			return errStretchEnded
-		}
+	fields := fieldReader{data: message}
+	switch kind := pglogrepl.MessageType(fields.readUint8()); {
+	case kind == pglogrepl.MessageTypeStreamCommit && r.endsAtStreamCommit:
+		fields.readUint32()
+	case kind != pglogrepl.MessageTypeCommit:
+		return nil
+	}
+	if uint64(readCommit(&fields).CommitLSN) >= r.endLSN.Load() {
+		return errStretchEnded
 	}
 	return nil
 }

@@ -21,6 +21,7 @@ const (
 type spool struct {
 	files   spill.Writer
 	extents []spill.Extent
+	size    int
 }
 
 // spoolSet keeps the messages of the uncommitted streamed transactions on disk.
@@ -36,6 +37,14 @@ func newSpoolSet(directory string) spoolSet {
 }
 
 func (s *spoolSet) isReceiving() bool { return s.current != nil }
+
+// getMaxSize returns the bytes of the largest spool.
+func (s *spoolSet) getMaxSize() (size int) {
+	for _, open := range s.spools {
+		size = max(size, open.size)
+	}
+	return size
+}
 
 func (s *spoolSet) startBlock(xid uint32, isFirstBlock bool) error {
 	if isFirstBlock != (s.spools[xid] == nil) {
@@ -64,7 +73,7 @@ func (s *spoolSet) writeChunk() error {
 	if err != nil {
 		return fmt.Errorf("spool a streamed transaction: %w", err)
 	}
-	s.current.extents = append(s.current.extents, extent)
+	s.current.extents, s.current.size = append(s.current.extents, extent), s.current.size+len(chunk)
 	return nil
 }
 

@@ -64,6 +64,8 @@ type Stream struct {
 	decodedLSN atomic.Uint64
 	// isBehind is set while the server's decoding, or the handler, limits the rate.
 	isBehind atomic.Bool
+	// isSpooling is set while a change of reader would discard much of an open transaction.
+	isSpooling atomic.Bool
 	// mayDelay is set while a primary commits so often that a little latency saves it much work.
 	mayDelay atomic.Bool
 	// ddlCount is the number of DDL markers since the last restart point.

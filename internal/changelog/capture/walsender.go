@@ -114,18 +114,17 @@ func (c *chain) startWalSender(ctx context.Context, session *pgx.Conn, kind read
 		pacer: readPacer{maxInterval: c.tuning.maxReadInterval}, frontend: pgproto3.NewFrontend(socket, socket),
 		replyRequests: make(chan struct{}, 1),
 	}
-	// A copy does not stream, because each reader would send the whole of every large transaction that is open.
-	if err := w.startReplication(ctx, start.lsn, kind == permanentWalSender); err != nil {
+	if err := w.startReplication(ctx, start.lsn, kind); err != nil {
 		w.close()
 		return nil, err
 	}
 	return c.startReader(ctx, kind, start, w), nil
 }
 
-func (w *walSender) startReplication(ctx context.Context, lsn change.LSN, isStreaming bool) error {
+func (w *walSender) startReplication(ctx context.Context, lsn change.LSN, kind readerKind) error {
 	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()
-	if isStreaming && w.chain.options.IsReplica {
+	if kind == permanentWalSender && w.chain.options.IsReplica {
 		if _, err := w.session.Exec(ctx, formatReorderBufferLimit(replicaReorderBufferKilobytes)); err != nil {
 			return err
 		}
@@ -141,8 +140,8 @@ func (w *walSender) startReplication(ctx context.Context, lsn change.LSN, isStre
 	}
 	defer context.AfterFunc(ctx, func() { _ = w.socket.Close() })()
 	w.frontend.Send(&pgproto3.Query{String: fmt.Sprintf(
-		"START_REPLICATION SLOT %s LOGICAL %s (proto_version '2', streaming '%t', publication_names '%s')",
-		postgres.QuoteIdentifier(w.slot), lsn, isStreaming, w.chain.server.publications)})
+		"START_REPLICATION SLOT %s LOGICAL %s (proto_version '2', streaming 'on', publication_names '%s')",
+		postgres.QuoteIdentifier(w.slot), lsn, w.chain.server.publications)})
 	if err := w.frontend.Flush(); err != nil {
 		return err
 	}
