@@ -13,7 +13,10 @@
 | One striped stream (c87e03fc) | 531 to 665 KiB/s, and a false error. It counts only the bytes that are in order. |
 | Four independent streams, second half of 2 s | 1.4 to 1.5 MiB/s. A cap of 488 KiB/s gave 448 to 536, one of 19 MiB/s gave 19, and one of 98 KiB/s gave 72 to 176. |
 
-One run with that link, 500 updates/s of 1,000 random bytes and 30,000 rows:
+At 98 KiB/s, one run in 14 had no arrival in the second half, and so no verdict on the link. The rate is now at least that
+of the whole sample, which includes the initial burst that the test proxy allows: 100 to 208 KiB/s in 14 runs.
+
+One run with the link of 1,465 KiB/s, 500 updates/s of 1,000 random bytes and 30,000 rows:
 
 | | Predicted | Measured |
 |---|---|---|

@@ -31,14 +31,14 @@ func TestCheckRefusesALinkThatCannotCarryTheWrites(t *testing.T) {
 	t.Parallel()
 	cluster := harness.Start(t, harness.Options{InitSQL: `
 		CREATE EXTENSION pgcrypto; CREATE TABLE document (id int PRIMARY KEY, content bytea);
-		INSERT INTO document SELECT generate_series(1, 100)`})
+		INSERT INTO document SELECT generate_series(1, 300)`})
 	writer := pgtest.Connect(t, cluster.GetDSN(0, "onprem"))
 	ctx, stopWriter := context.WithCancel(t.Context())
 	var group sync.WaitGroup
 	defer group.Wait()
 	defer stopWriter()
 	group.Go(func() {
-		// Up to 1 MB/s.
+		// Up to 3 MB/s.
 		for ctx.Err() == nil {
 			_, _ = writer.Exec(ctx, "UPDATE document SET content = gen_random_bytes(1000); SELECT pg_sleep(0.1)")
 		}
@@ -49,7 +49,7 @@ func TestCheckRefusesALinkThatCannotCarryTheWrites(t *testing.T) {
 	lowest, sample := result.Capacity.Headrooms[0], result.Capacity.Changes["shard0"]
 	require.Equal(t, []any{estimate.ResourceLink, "cloud-b", false}, []any{lowest.Resource, lowest.Site, result.Capacity.KeepsUp})
 	require.InEpsilon(t, 1000, sample.LogBytesPerSecond/sample.ChangesPerSecond, 0.2)
-	require.InEpsilon(t, 100, sample.ChangesPerSecond/sample.TransactionsPerSecond, 0.01)
+	require.InEpsilon(t, 300, sample.ChangesPerSecond/sample.TransactionsPerSecond, 0.01)
 	for _, site := range harness.Sites {
 		require.Zero(t, pgtest.QueryValue[int](t, cluster.GetDSN(0, site), `SELECT count(*) FROM (
 			SELECT nspname FROM pg_namespace UNION ALL SELECT slot_name FROM pg_replication_slots) AS object (name)

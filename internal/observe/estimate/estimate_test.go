@@ -2,6 +2,7 @@ package estimate
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -35,4 +36,11 @@ func TestScarcestResourceGivesTheVerdictAndTheDurations(t *testing.T) {
 	require.Equal(t, ResourceApply, capacity.Headrooms[0].Resource)
 	require.False(t, capacity.KeepsUp)
 	require.Zero(t, capacity.CutoverSeconds)
+}
+
+func TestLinkWithoutALateArrivalHasARate(t *testing.T) {
+	startTime := time.Now()
+	early, late := startTime.Add(time.Second/2), startTime.Add(3*time.Second/2)
+	require.EqualValues(t, messageSize, computeLinkRate(startTime, 2*time.Second, []time.Time{early, early}))
+	require.EqualValues(t, 2*messageSize, computeLinkRate(startTime, 2*time.Second, []time.Time{early, late, late}))
 }

@@ -56,8 +56,13 @@ func (s sampler) measureLink(ctx context.Context, site string) (int64, error) {
 	if err := streams.Wait(); err != nil && (ctx.Err() == nil || len(arrivalTimes) == 0) {
 		return 0, err
 	}
-	// The first half includes the handshakes and TCP's slow start.
-	halfDuration := time.Since(startTime) / 2
-	earlyCount, _ := slices.BinarySearchFunc(arrivalTimes, startTime.Add(halfDuration), time.Time.Compare)
-	return int64(float64((len(arrivalTimes)-earlyCount)*messageSize) / halfDuration.Seconds()), nil
+	return computeLinkRate(startTime, time.Since(startTime), arrivalTimes), nil
+}
+
+// computeLinkRate returns the higher of the rates over duration and over its second half. The first half includes the
+// handshakes and TCP's slow start, but on a slow link the second can fall between two bursts.
+func computeLinkRate(startTime time.Time, duration time.Duration, arrivalTimes []time.Time) int64 {
+	earlyCount, _ := slices.BinarySearchFunc(arrivalTimes, startTime.Add(duration/2), time.Time.Compare)
+	messageCount := max(len(arrivalTimes), 2*(len(arrivalTimes)-earlyCount))
+	return int64(float64(messageCount*messageSize) / duration.Seconds())
 }
