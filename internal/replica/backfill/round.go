@@ -28,6 +28,8 @@ const (
 	pollInterval = 50 * time.Millisecond
 	// chunksPerMerge bounds the rows of one table in lagproof.copy_chunk.
 	chunksPerMerge = 256
+	// maxFinishDelay is how long settled tables wait for the last chunks of the others.
+	maxFinishDelay = 2 * time.Second
 	// bytesPerFreeze is how much of a table loads between two vacuums, which then find its pages in the cache.
 	bytesPerFreeze = 128 << 20
 )
@@ -51,6 +53,9 @@ type round struct {
 	loaderCount int
 	// awaiting are the tables that wait for their awaitedNumber, and fetching those in tableFetching that do not.
 	awaiting, fetching []*tableLoad
+	// settled are the tables that the finisher has not received. The first of them was settled at settledTime.
+	settled     []*tableState
+	settledTime time.Time
 
 	// endTime is zero until something needs the next round, which it gets no earlier than earliestEnd.
 	endTime, earliestEnd time.Time
@@ -120,8 +125,12 @@ func (r *round) start(work func() (complete func() error)) {
 func (r *round) handleEvents() error {
 	poll := time.NewTicker(pollInterval)
 	defer poll.Stop()
-	for isFirst := true; ; isFirst = false {
+	for isFirst, previousNumber := true, 0; ; isFirst = false {
 		passedNumber, passed := r.gate.passedNumber.Get()
+		if passedNumber > previousNumber && r.gate.getNextNumber()-passedNumber < int(maintenance.MaxBlockingLag/barrierInterval) {
+			r.finisher.RecordCaughtUp()
+		}
+		previousNumber = passedNumber
 		finished := r.finisher.GetChanged()
 		// Even a round that ends at once loads one window.
 		isEnding := r.controls.isPaused() || !isFirst && !r.endTime.IsZero() && time.Now().After(r.endTime)
@@ -131,7 +140,11 @@ func (r *round) handleEvents() error {
 		if err := r.startLoaders(isEnding); err != nil {
 			return err
 		}
-		if hasUnclaimedRange := r.startTransfers(isEnding); !hasUnclaimedRange && r.isIdle() {
+		hasUnclaimedRange := r.startTransfers(isEnding)
+		if err := r.finishSettledTables(hasUnclaimedRange); err != nil {
+			return err
+		}
+		if !hasUnclaimedRange && r.isIdle() {
 			if isEnding || len(r.fetching) == 0 && (r.hasApplierStopped || len(r.awaiting) == 0 && r.finisher.IsIdle()) {
 				return nil
 			}
@@ -142,9 +155,6 @@ func (r *round) handleEvents() error {
 				return err
 			}
 		case <-passed:
-			if r.gate.getNextNumber()-passedNumber < int(maintenance.MaxBlockingLag/barrierInterval) {
-				r.finisher.RecordCaughtUp()
-			}
 		case <-finished:
 		case <-poll.C:
 		case <-r.ctx.Done():
@@ -360,5 +370,21 @@ func (r *round) advanceTables(passedNumber int) error {
 		table.setPhase(tableSettled)
 	}
 	r.progress.addCompletedTables(len(settled))
-	return r.finishTables(r.ctx, settled, !r.progress.hasUnsettledTable())
+	if len(r.settled) == 0 {
+		r.settledTime = time.Now()
+	}
+	r.settled = append(r.settled, settled...)
+	return nil
+}
+
+// finishSettledTables delays the builds if the load is about to end, because the slot of the first scrub could not be
+// created before they have ended.
+func (r *round) finishSettledTables(hasUnclaimedRange bool) error {
+	isLoaded := !r.progress.hasUnsettledTable()
+	if len(r.settled) == 0 || !isLoaded && !hasUnclaimedRange && time.Since(r.settledTime) < maxFinishDelay {
+		return nil
+	}
+	settled := r.settled
+	r.settled = nil
+	return r.finishTables(r.ctx, settled, isLoaded)
 }

@@ -112,7 +112,9 @@ func (r *round) startTransfers(isEnding bool) (hasUnclaimedRange bool) {
 // reserveProposal takes the range and the room of a chunk, so that the next proposal follows it.
 func (r *round) reserveProposal(table *tableLoad) *chunk {
 	settings := r.env.Config.Copy
-	chunkBytes := min(r.transferWindow.size, table.lane.window.size) / chunksPerWindow
+	// Half of a lane's window can be on the link, and the other half must occupy its loaders and their queue.
+	laneChunkCount := int64(max(2*(table.lane.loaderLimit+minChunksInFlight), chunksPerWindow))
+	chunkBytes := min(r.transferWindow.size/chunksPerWindow, table.lane.window.size/laneChunkCount)
 	proposal := &chunk{table: table}
 	proposal.Range, proposal.ExpectedBytes = table.chooseRange(min(max(chunkBytes, getMinChunkSize(settings)), int64(settings.ChunkSize)))
 	table.claimed.addRange(proposal.Range)

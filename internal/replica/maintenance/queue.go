@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"net"
 	"slices"
 	"sync"
@@ -17,6 +18,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lagproof.dev/lagproof/internal/apply"
+	"lagproof.dev/lagproof/internal/config"
 	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/internal/platform/host"
 	"lagproof.dev/lagproof/internal/platform/stage"
@@ -220,7 +222,7 @@ func (q *Queue) takeTask() *task {
 	caughtUpTime := q.caughtUpTime.Load()
 	blockingLimit := int64(-1)
 	if caughtUpTime != nil && time.Since(*caughtUpTime) < MaxBlockingLag {
-		blockingLimit = min(maxBlockingHeapBytes, int64(q.env.Config.Log.MaxSize)/logSizeDivisor)
+		blockingLimit = getBlockingLimit(q.env.Config.Log.MaxSize)
 	}
 	for _, queue := range []*[]*task{&q.builds, &q.vacuums} {
 		for index, next := range *queue {
@@ -239,6 +241,11 @@ func (q *Queue) takeTask() *task {
 		}
 	}
 	return nil
+}
+
+// getBlockingLimit returns the largest heap whose builds may block the applier. A maxLogSize of 0 is no fixed limit.
+func getBlockingLimit(maxLogSize config.ByteSize) int64 {
+	return min(maxBlockingHeapBytes, int64(cmp.Or(maxLogSize, math.MaxInt64))/logSizeDivisor)
 }
 
 // mustFollow reports whether the task needs a lock of running, or could freeze nothing because of its snapshot.
