@@ -20,8 +20,6 @@ const (
 	maxBatchRereadDistance = 512 << 20
 	// batchMemorySQL keeps the output of a usual batch out of temporary files.
 	batchMemorySQL = "SET work_mem = '64MB'"
-	// batchTimeout is how long the server may send nothing during a call.
-	batchTimeout = 10 * time.Second
 	// Each call loads the description of every table that it meets, which costs what relationCost messages save.
 	relationCost = 30
 	// negligibleRelationCount descriptions cost less than the call itself.
@@ -79,12 +77,7 @@ func (b *batchSource) readBatch(ctx context.Context, output *reader, endLSN chan
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var receivedCount atomic.Int64
-	go cancelWhenStalled(ctx, cancel, func() int64 {
-		if output.queue.isFull.Load() {
-			return receivedCount.Add(1)
-		}
-		return receivedCount.Load()
-	})
+	go cancelWhenStalled(ctx, cancel, b.chain.tuning.batchTimeout, &receivedCount)
 	rows := b.session.PgConn().ExecParams(ctx, `
 		SELECT data FROM pg_logical_slot_get_binary_changes($1, $2, NULL, 'proto_version', '2', 'publication_names', $3)`,
 		[][]byte{[]byte(b.name), []byte(endLSN.String()), []byte(b.chain.server.publications)}, nil, nil, []int16{1})
@@ -113,15 +106,13 @@ func (b *batchSource) readBatch(ctx context.Context, output *reader, endLSN chan
 	return output.queue.flushChunk(ctx)
 }
 
-// cancelWhenStalled calls cancel once getProgress has returned the same value for batchTimeout, or ctx has ended.
-func cancelWhenStalled(ctx context.Context, cancel context.CancelFunc, getProgress func() int64) {
+// cancelWhenStalled calls cancel once progress has kept its value for timeout, or ctx has ended.
+func cancelWhenStalled(ctx context.Context, cancel context.CancelFunc, timeout time.Duration, progress *atomic.Int64) {
 	defer cancel()
-	for previous := getProgress(); host.Sleep(ctx, batchTimeout) == nil; {
-		current := getProgress()
-		if current == previous {
+	for previous := int64(-1); progress.Load() != previous; {
+		if previous = progress.Load(); host.Sleep(ctx, timeout) != nil {
 			return
 		}
-		previous = current
 	}
 }
 

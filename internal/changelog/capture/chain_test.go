@@ -26,7 +26,8 @@ func (c *handoverCounts) adjust(stream *Stream) {
 	stream.tuning = tuning{
 		pollInterval: delay / 2, minLag: delay, minStretchSize: 64 << 10, returnDelay: delay, retryDelay: 5 * delay,
 		slotAdvanceInterval: delay, restartPointDistance: 32 << 10,
-		batchInterval: delay, batchRetryDelay: 5 * delay, queueMemorySize: 32 << 10, maxReadInterval: maxReadInterval,
+		batchInterval: delay, batchTimeout: testTimeout, batchRetryDelay: 5 * delay,
+		queueMemorySize: 32 << 10, maxReadInterval: maxReadInterval,
 		onHandover: func(kind readerKind) { c[kind].Add(1) },
 	}
 }
@@ -129,6 +130,27 @@ func TestPermanentSlotIsNotIdleWhileNothingIsConfirmed(t *testing.T) {
 	laterTime := pgtest.QueryValue[string](t, source.dsn, "SELECT (now() + interval '100 ms')::text")
 	waitForSlots(t, source.dsn, fmt.Sprintf("bool_or(NOT temporary AND inactive_since > '%s')", laterTime))
 	require.Zero(t, counts[permanentWalSender].Load())
+}
+
+func TestBatchHoldsNoSnapshotWhileTheHandlerBlocks(t *testing.T) {
+	t.Parallel()
+	source := startSource(t)
+	var counts handoverCounts
+	reader := source.startReader(t, source.start, counts.adjust, preferBatches, func(stream *Stream) {
+		stream.tuning.batchTimeout = time.Second
+	})
+	counts.readUntilHandover(t, reader, copyBatches)
+	// These fill the test's channel, the stream's queues and the socket. They are never open for long.
+	const transactionCount = 15_000
+	pgtest.Exec(t, source.dsn, fmt.Sprintf(`DO $$ BEGIN FOR id IN 1..%d LOOP
+		INSERT INTO item VALUES (id, repeat('x', CASE WHEN id > 10000 THEN 20000 ELSE 1 END)); COMMIT; END LOOP; END $$`, transactionCount))
+	waitForSlots(t, source.dsn, "NOT bool_or(temporary AND confirmed_flush_lsn IS NOT NULL)")
+
+	fragments, _ := reader.readToBarrier(t)
+	require.Len(t, fragments, transactionCount)
+	for index, fragment := range fragments {
+		require.Equal(t, fmt.Sprint(index+1), string(fragment.Changes[0].New.AppendValues(nil)[0].Data))
+	}
 }
 
 func TestBatchesReportALostPermanentSlot(t *testing.T) {

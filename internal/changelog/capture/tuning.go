@@ -21,6 +21,9 @@ type tuning struct {
 	// SQL batches begin at minBatchRate transactions a second, and end at half of it.
 	minBatchRate  float64
 	batchInterval time.Duration
+	// batchTimeout ends a call that delivers nothing for one to two such periods. If the handler is the cause, the server
+	// would otherwise keep the call's snapshot.
+	batchTimeout time.Duration
 	// batchRetryDelay follows the end of SQL batches, because each change of reader decodes some WAL twice.
 	batchRetryDelay time.Duration
 
@@ -35,6 +38,7 @@ var defaultTuning = tuning{
 	pollInterval: 200 * time.Millisecond, minLag: 500 * time.Millisecond, minStretchSize: 32 << 20,
 	returnDelay: 2 * time.Second, retryDelay: 30 * time.Second, slotAdvanceInterval: time.Second,
 	restartPointDistance: 32 << 20,
-	minBatchRate:         5000, batchInterval: 200 * time.Millisecond, batchRetryDelay: 10 * time.Second,
+	minBatchRate:         5000, batchInterval: 200 * time.Millisecond,
+	batchTimeout: 4 * time.Second, batchRetryDelay: 10 * time.Second,
 	queueMemorySize: 16 << 20, maxReadInterval: maxReadInterval,
 }
