@@ -23,8 +23,9 @@ const (
 	// milliseconds of CPU time even if the table is empty.
 	tablesPerInterval = 200
 	// bufferTurnoverDuration is the least time in which the continuous scrub reads as much as a busy server's shared
-	// buffers hold. PostgreSQL has no ring buffer for ranges of pages or for TOAST, so each read replaces a buffer, but
-	// never one that the application has used since the clock sweep last passed it.
+	// buffers hold. PostgreSQL has no ring buffer for ranges of pages or for TOAST, so each read replaces a buffer. The
+	// clock sweep keeps a page that the application uses about ten times in this duration; see
+	// journal/decisions/scrub-window.md.
 	bufferTurnoverDuration = 10 * time.Minute
 )
 
@@ -63,7 +64,9 @@ func (r *rates) getBufferRate(isBusy bool) int64 {
 		return 0
 	}
 	settings := r.service.env.Config
-	requiredRate := float64(status.TotalBytes) * passesPerMaxAge / settings.Scrub.MaxAge.Seconds()
+	// The comparison with each standby reads the server once more.
+	readBytes := float64(status.TotalBytes) * float64(max(1, len(r.service.addresses)))
+	requiredRate := readBytes * passesPerMaxAge / settings.Scrub.MaxAge.Seconds()
 	turnoverRate := float64(server.sharedBuffersSize) / bufferTurnoverDuration.Seconds()
 	return max(int64(requiredRate), int64(turnoverRate), int64(settings.Pacing.MinRate))
 }

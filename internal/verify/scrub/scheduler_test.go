@@ -104,4 +104,7 @@ func TestContinuousScrubOfABusyServerSparesItsSharedBuffers(t *testing.T) {
 		require.Equal(t, expectedRate, tested.getBufferRate(true), totalBytes)
 		require.Zero(t, tested.getBufferRate(false), totalBytes)
 	}
+	tested.service.addresses = []string{"leader:5432", "standby:5432"}
+	tested.service.status.Update(func(status *Status) { status.TotalBytes = 40e12 })
+	require.EqualValues(t, 396_825_396, tested.getBufferRate(true))
 }

@@ -30,7 +30,6 @@ type standbyIndexChecker struct {
 
 func newStandbyIndexChecker(scrubber *standbyScrubber, comparer *pageComparer) *standbyIndexChecker {
 	checker := &standbyIndexChecker{scrubber: scrubber, comparer: comparer}
-	checker.session.isBlocking = checker.isReplayBlocked
 	checker.session.waitForBytes = scrubber.scheduler.foregroundLimiter.WaitForBytes
 	return checker
 }
@@ -105,6 +104,11 @@ func (c *standbyIndexChecker) checkIndex(ctx context.Context, index indexDefinit
 	}
 	if err != nil {
 		return false, err
+	}
+	// With hot_standby_feedback, the snapshot must not outlast a cutover to this site.
+	wasPrimary := c.scrubber.service.isPrimary()
+	c.session.isBlocking = func(ctx context.Context, backendID uint32) bool {
+		return c.scrubber.service.isPrimary() != wasPrimary || c.isReplayBlocked(ctx, backendID)
 	}
 	if err = c.session.checkIndex(ctx, index, &checkProgress{}); !postgres.IsCorruption(err) {
 		return false, err
