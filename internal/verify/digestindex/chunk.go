@@ -48,6 +48,11 @@ func NewChunk(table Table) (*Chunk, error) {
 	return chunk, err
 }
 
+// Reserve allocates the memory for rowCount more rows.
+func (c *Chunk) Reserve(rowCount int) {
+	c.lookups, c.rows = slices.Grow(c.lookups, rowCount), slices.Grow(c.rows, rowCount)
+}
+
 // AddRow hashes values, which it does not retain.
 func (c *Chunk) AddRow(values []change.Value) error { return c.AddStaleRow(values, nil) }
 

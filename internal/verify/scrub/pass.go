@@ -110,7 +110,7 @@ func (s *tableScrubber) readKeylessTable(ctx context.Context) error {
 			return err
 		}
 		for pages := range s.splitPages(pass) {
-			chunk, unreadableCount, err := reader.readPages(ctx, pages.PageRange)
+			chunk, unreadableCount, err := reader.readPages(ctx, pages.PageRange, 0)
 			if err != nil {
 				return err
 			}

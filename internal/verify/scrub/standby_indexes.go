@@ -65,10 +65,12 @@ func (c *standbyIndexChecker) checkTable(ctx context.Context, table digestindex.
 				isDamaged = hasDamage
 			case ctx.Err() != nil || !c.session.isOpen() && !isReplayConflict(err):
 				return fmt.Errorf("check index %s: %w", index.Name, err)
-			default:
-				next.uncheckedIndexes = append(next.uncheckedIndexes, IndexFinding{Name: index.Name, Reason: err.Error()})
+			case !errors.Is(err, errAmcheckIsUnusable):
 				c.scrubber.service.env.Logger.Warn("an index of a standby was not checked",
 					"address", c.scrubber.address, "index", index.Name, "error", err)
+				fallthrough
+			default:
+				next.uncheckedIndexes = append(next.uncheckedIndexes, IndexFinding{Name: index.Name, Reason: err.Error()})
 			}
 		}
 		if isDamaged {

@@ -163,7 +163,7 @@ func (s *sharedScan) readChunks(ctx context.Context, reader *scanReader) error {
 	deadline := time.Now().Add(s.window.getSnapshotDuration())
 	for hasChunk := true; hasChunk; hasChunk = !s.isRetry && s.receiveChunk(ctx, deadline) {
 		pages := s.chunks[len(s.results)].PageRange
-		chunk, unreadableCount, err := reader.readPages(ctx, pages)
+		chunk, unreadableCount, err := reader.readPages(ctx, pages, s.rowsPerPage.Load())
 		if err != nil {
 			return err
 		}
