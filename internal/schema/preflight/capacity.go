@@ -13,6 +13,8 @@ var capacitySQL string
 const (
 	// serviceConnectionCount bounds the connections of an agent and its log stores that no configuration key sizes.
 	serviceConnectionCount = 18
+	// gatewayConnectionCount is a gateway's monitor, its poll of the standby and the two connections of its catalog lease.
+	gatewayConnectionCount = 4
 	// slotsPerCopy is the log's slot and the hasher's. Parallel decoding uses up to parallelSlotsPerCopy.
 	slotsPerCopy         = 2
 	parallelSlotsPerCopy = 7
@@ -109,7 +111,7 @@ func computeDemand(inspected Copy, copies []Copy, configuration *config.Config) 
 	default:
 		result.addedClientCount = sessionCount
 	}
-	result.ownConnectionCount = serviceConnectionCount + gatewayCount + configuration.Scrub.Workers + workerCount
+	result.ownConnectionCount = serviceConnectionCount + gatewayCount*gatewayConnectionCount + configuration.Scrub.Workers + workerCount
 	return result
 }
 
