@@ -1,5 +1,7 @@
 # Sending bulk data out of the source site once
 
+Replaced by [the pipeline](decisions/bulk-copy-pipeline.md). This describes releases up to 63c854af.
+
 ## Problem
 
 Three targets that copy independently send every row over the source site's uplink three times, and read it from the

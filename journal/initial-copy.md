@@ -1,5 +1,7 @@
 # Merging chunks with the log during the initial copy
 
+Replaced by [the pipeline](decisions/bulk-copy-pipeline.md). This describes releases up to 63c854af.
+
 ## Problem
 
 A 40 TB copy takes days. One exported snapshot would stop vacuum for that long, and a log kept for that long

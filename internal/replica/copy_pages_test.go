@@ -3,6 +3,7 @@ package replica_test
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -103,5 +104,26 @@ func TestTargetThatCannotLoadDelaysNoOther(t *testing.T) {
 		target.waitForStatus(t, func(status replica.Status) bool { return status.State == control.StateStreaming })
 	}
 	release()
+	cluster.requireExactReplication()
+}
+
+// A delete that was applied before the chunk with its row commits would find nothing, and the row would stay.
+func TestApplierDoesNotPassAChunkInFlight(t *testing.T) {
+	t.Parallel()
+	cluster := newTestCluster(t, 1, `
+		CREATE TABLE item (id int PRIMARY KEY CHECK (id < 3000 OR pg_advisory_xact_lock_shared(1) IS NOT NULL));
+		INSERT INTO item SELECT generate_series(1, 3000)`)
+	target := cluster.targets[0]
+	lockHolder := pgtest.Connect(t, target.DSN())
+	_, err := lockHolder.Exec(t.Context(), "SELECT pg_advisory_lock(1)")
+	require.NoError(t, err)
+	cluster.useShortRounds()
+	cluster.startMigration()
+	target.waitForCopiedRows(t, 1)
+	waitUntilTrue(t, target.DSN(), "SELECT EXISTS (SELECT FROM pg_locks WHERE locktype = 'advisory' AND NOT granted)")
+	pgtest.Exec(t, cluster.source.DSN(), "DELETE FROM item WHERE id = 2999")
+	// An applier that did not wait would pass several barriers in this time.
+	time.Sleep(2 * time.Second)
+	require.NoError(t, lockHolder.Close(t.Context()))
 	cluster.requireExactReplication()
 }

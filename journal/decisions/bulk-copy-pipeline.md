@@ -9,6 +9,8 @@ targets advanced at the rate of the slowest. The target was not frozen.
 
 ## Design
 
+[The measurements](../measurements/bulk-copy.md) say what is built, what it gained and what is left.
+
 ```
 donor --read, compress--> relay (cache of recent chunks) --> transfer --> load --> freeze, build indexes, analyze --> hash
 log store ------------------------------------------------> apply, a second or two behind the chunks in flight
@@ -17,17 +19,17 @@ log store ------------------------------------------------> apply, a second or t
 ### Chunks are ranges of tuple identifiers
 
 A chunk is a range of `ctid`s, read in its own snapshot. The donor compresses it into memory and ends the snapshot before it waits
-for the pacing or the link. A range that exceeds the buffer is refused and halved, down to one tuple. The length of the next range
+for the pacing or the link. A range that exceeds the buffer is refused and split, down to one tuple. The length of the next range
 comes from the bytes that the last ones held. The loaded ranges of a table are a merged set, in memory and in `lagproof.copy_chunk`.
 
 ### The applier trails the chunks
 
-The target asks the donor for a *barrier* twice a second: a marker's position and a later snapshot. The donor serves barriers
-one at a time, so a greater position means a later snapshot. A chunk's *floor* is a barrier that preceded its read.
+The target asks the donor for a *barrier* twice a second: a marker's position and a later snapshot. The donor takes their snapshots
+in the order of their markers, so a greater position means a later snapshot. A chunk's *floor* is a barrier that preceded its read.
 
-The applier *admits* a transaction under barrier B if it precedes B's marker, is not in progress in B's snapshot, and no chunk in
-flight has a floor below B. It accepts no chunk whose floor is below a barrier that it has used. This compares positions and
-tests set membership; it orders no 32-bit transaction IDs.
+The applier *admits* a transaction under barrier B if it precedes B's marker, is visible in B's snapshot, and no chunk in
+flight has a floor below B. It accepts no chunk whose floor is below a barrier that it has used. The log has 64-bit
+transaction IDs, so this holds at any backlog.
 
 ### Why a replica ends as a prefix of the log
 
@@ -63,9 +65,9 @@ staging table. A batch that met a violation locks `lagproof.copy_chunk` first, s
 
 ### Flow control
 
-Three windows bound the bytes in flight: from request to arrival, from request to commit for each table, and the same for all tables.
+Two kinds of window bound the bytes in flight: one from request to arrival, and one from request to commit for each lane of tables.
 Each grows while its latency is below a target and shrinks above it, so it converges on the rate times that target. The target is
-half a second plus four round trips for the transfer. A chunk is an eighth of the window, and each has its own connection. So a break repeats
+half a second plus four round trips for the transfer, and twice that for a lane. A chunk is at most an eighth of a window, and each has its own connection. So a break repeats
 about a second of work at any bandwidth, and 10 Gbit/s at 80 ms gets about 30 streams.
 
 Tables with the most deferred indexes come first. One whose window is full leaves the link to the next, so a table that its loaders limit
@@ -87,12 +89,12 @@ moment. A large one's is concurrent, under a temporary name, and is cancelled if
 follows the loaders while pages are cached, and again after the builds, whose snapshots keep it from freezing. `ANALYZE` follows the load.
 A cutover is blocked while the unfrozen bytes, at the measured vacuum rate, would outlast the transaction IDs at the source's rate.
 
-### Digests
+### Digests (not built)
 
 - **Source.** The scrub's chunk is a page range in a snapshot, as the copy's is. So the donor reads text rows with their keys once, gives
   them to the digest index as a scrub chunk, and encodes them for the target. A reader that missed a row would leave it out of both, so an
   independent pass over the key index, without TOAST, must find each key in the digest index before the table counts as scrubbed.
-- **Target.** The hasher's slot exists from the start, and a table joins its publication only when it is exact, so loaded rows are not
+- **Target.** The hasher's slot exists from the first exact table on, and a table joins its publication only when it is exact, so loaded rows are not
   hashed from WAL. The scrub then reads the table back while others load. For one huge table, ranges are read back behind the loaders, with the
   applier's changes published and the loaders' transactions skipped by origin. A read-back from cache proves the load and not the storage; the report
   says which, and the next pass reads storage.
@@ -100,7 +102,8 @@ A cutover is blocked while the unfrozen bytes, at the measured vacuum rate, woul
 ### Tables without a key
 
 The donor keeps the exported snapshot under a lease, so a link break repeats only the chunks in flight. Changes to a multiset commute, so the
-applier could insert at once and record deletes until the load ends; then it need not trail that snapshot, and a restart could resume too.
+applier inserts at once and records the deletes until the load ends. Still to build: with the snapshot's name in `lagproof.copy_chunk`, the load
+can outlast a round and a restart of the target, and DDL on other tables need not wait for it.
 
 ### Many tables
 

@@ -1,0 +1,72 @@
+# What the copy's pipeline gained, and what is left
+
+The design is in [bulk-copy-pipeline.md](../decisions/bulk-copy-pipeline.md). Unless stated, these are single runs on four cores of a busy
+machine with PostgreSQL 15, so only bytes and counts compare. The figures for 63c854af are from earlier reports, or are the limits that the same scripts exceeded.
+
+## Gains
+
+| Change | Case | 63c854af | Now |
+|---|---|---|---|
+| Windows, and retries inside a round | 400 MB at 8 MB/s, with a 1 s break every 20 s | 1,084 MB sent to load 50 MB | 429 MB sent, all loaded after 62 s |
+| The lease on a snapshot | 30 MB without a key, and a 3 s break | Over 50 MB sent | 31 MB |
+| The relay's cache | 190 MB, with one read region at 1 MB/s | All at that rate | The other two have every row after 5 s |
+| Ranges of `ctid`s | A random UUID key; pages read until the first match | 49 times the table | 2 times, with the scrub |
+| The same | Key indexes in an unusual order; reads for each row | Quadratic | 3 |
+| Sizes from the last chunks | 300,000 rows with `reltuples = 1` | One row for each chunk | 36 chunks |
+| One ordered loader | Pages of a BRIN query after the cutover, against 41 before | Over 410 | 41 |
+| Freezing beside the load | Frozen share of the target at the first match | 0% | 100% |
+| Repeating `VACUUM` | A table with `autovacuum_enabled = off`, against the primary's size | Over 5 times | 2.8 times |
+| Concurrent builds | A 30 s build under writes, with a log of 8 MiB | Overruns the log | No gap |
+
+With 12,000 tables of 20 rows and three indexes:
+
+| Change | Statement | Before | After |
+|---|---|---|---|
+| The version follows the table's own types | A chunk's version check | 5.5 ms at 3,000 tables | 0.17 ms at 12,000 |
+| `enable_seqscan = off` while tables are installed | `reconcile_table` on the source, in all | 121 s | 30 s |
+
+From the installation to streaming, 500, 3,000 and 12,000 tables then took 9, 50 and 212 s, under different loads of the machine; the first two preceded
+both changes. The first scrub is not included, and 20,000 tables were not run. Each `VACUUM` reads `pg_class`, so tables below 512 KiB are only analyzed.
+
+## Time to a permitted cutover
+
+The goal is twice the link's 7.7 s. The one undisturbed run on 32 cores took 19.0 s, or 2.46 times; 63c854af took 25 s on the same noisy host.
+Rows flowed at the link's rate from 2.5 to 10.3 s, builds ran until 15.5 s and the first scrub until 17.7 s. Three causes were fixed after that run:
+
+- `log.max_size` had become 0 by default, which the limit for blocking builds took as a size. Every build was concurrent, and so serial.
+- A lane had eight chunks, half of them on the link, so at most four of its six loaders worked. This is from the arithmetic, and was not measured.
+- A blocking build has a transaction ID, so the scrub's slot waits for it. Builds now wait up to 2 s if the load is about to end.
+
+## What stands in the way
+
+| Left | Obstacle and next step |
+|---|---|
+| Hashing beside the load | The scrub needs the hasher's slot, whose walsender would decode every loaded row. Loading tables must leave the target's publications, which the replay of DDL uses to recognize a migrated table; on PostgreSQL 16 and later an origin can skip them earlier. Until then the read-back of 40 TB follows the load, which alone exceeds the goal. |
+| One read of the source | The donor must produce the scrub's text form. Not begun. |
+| A slow link into the relay | With that link at 1 MB/s, the others had 981 of 2,100 rows after 20 s. A bypass is easy. The return is not: one chunk of a large window would hold the applier for half a minute, and a false bypass triples the source's traffic. |
+| A slow region reads from a faster one | It reads its skipped chunks from the source. |
+| A table without a key after a restart | The snapshot ends with the donor's process, and the target does not store its name. |
+| DDL on a loading table | A rename, `DETACH PARTITION` or a change of a constraint still builds the deferred indexes of its tree while the log waits. |
+| Conflicts | A chunk with one stored key goes through a staging table, which writes it twice. Probing the keys first would write it once. Not measured. |
+| The log | Each target fetches it separately during the copy. |
+| Warming the target, shards that finish together, a physical seed | Not begun. |
+
+## Evidence for the safeguards
+
+Each was removed in turn.
+
+| Removed | Test that failed |
+|---|---|
+| The pins of chunks in flight | `TestApplierDoesNotPassAChunkInFlight` |
+| Recording absent keys | `TestRowsThatMoveBetweenRangesArriveOnceWhileTheLogIsApplied` |
+| New ranges after `VACUUM FULL` | `TestVacuumFullKeepsTheLoadedRows` |
+| Deferred deletes | `TestLogIsAppliedWhileAKeylessTableLoads` |
+| The partition statements without builds | `TestPartitionMaintenanceBuildsNoIndexOfAnotherPartition` |
+
+No test shows the lock that a batch takes after a violation; its race needs three collisions in a row.
+
+## Wrong guesses
+
+- We guarded against a new partition's index taking the name of a deferred one. The replay already adopts the primary's names, so the guard never fired and was removed.
+- The first admission rule avoided 32-bit comparisons with a test of set membership and two age limits. The log then got 64-bit IDs, and all three were deleted.
+- The old test of a unique conflict assumed that a table's changes are applied after its load. Now they may rightly be skipped before it, so the test failed once; it holds the applier back instead.
