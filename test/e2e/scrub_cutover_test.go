@@ -85,6 +85,24 @@ func TestCutoverWaitsForTheScrubOfARestartedTargetWithDataChecksums(t *testing.T
 	requireArchiveDigest(t, cluster, expectedDigest)
 }
 
+func TestOperatorCanAcceptTheMissingScrubOfARestartedTargetWithDataChecksums(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartVerified(t, harness.Options{
+		InitSQL: archiveSchema, Arguments: []string{"--initdb-argument=--data-checksums", "--set=scrub.interval=1h"},
+	})
+	expectedDigest := pgtest.QueryValue[string](t, cluster.GetDSN(0, "onprem"), archiveDigestSQL)
+	cluster.MustRun("throttle", "--scrub", "100B")
+	cluster.InjectFault("kill", "cloud-a-0", "--only", "database")
+	cluster.InjectFault("start", "cloud-a-0")
+	harness.WaitUntil(t, "the missing scrub blocks the cutover", func() bool {
+		result := cluster.Run("cutover", "--to", "cloud-a", "--dry-run", "--timeout", "1s", "--json")
+		return strings.Contains(result.Stdout, "since the server started or was promoted; wait for the scrub, or run lagproof accept")
+	})
+	cluster.MustRun("accept", "scrub:cloud-a")
+	cluster.CutOver("cloud-a")
+	requireArchiveDigest(t, cluster, expectedDigest)
+}
+
 func TestDuplicateRowsOnTheTargetsStandbyBlockCutover(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartVerified(t, harness.Options{
