@@ -132,7 +132,7 @@ func readRowsAsJSON(
 		})
 	})
 	code := postgres.GetSQLState(err)
-	if !pgerrcode.IsDataException(code) && !pgerrcode.IsInternalError(code) &&
+	if postgres.IsLibraryError(err) || !pgerrcode.IsDataException(code) && !pgerrcode.IsInternalError(code) &&
 		!pgerrcode.IsIntegrityConstraintViolation(code) {
 		return err
 	}

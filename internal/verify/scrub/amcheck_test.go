@@ -100,22 +100,14 @@ func TestLibraryThatFailsToLoadIsNoDamage(t *testing.T) {
 	t.Parallel()
 	server := pgtest.Start(t)
 	dsn := server.DSN()
-	library, err := os.ReadFile(pgtest.QueryValue[string](t, dsn,
-		"SELECT setting || '/fuzzystrmatch.so' FROM pg_config WHERE name = 'PKGLIBDIR'"))
-	require.NoError(t, err)
-	path := filepath.Join(server.Config().DataDirectory, "soundex.so")
-	require.NoError(t, os.WriteFile(path, library, 0o644))
-	pgtest.Exec(t, dsn, `
+	server.ExecThenBreakLibrary(t, `
 		CREATE EXTENSION amcheck;
 		CREATE SCHEMA lagproof;
 		CREATE FUNCTION lagproof.get_search_path(regclass) RETURNS text RETURN 'pg_catalog';
-		CREATE FUNCTION soundex(text) RETURNS text IMMUTABLE STRICT LANGUAGE C AS './soundex.so';
 		CREATE TABLE item AS SELECT 'name' AS name;
 		CREATE INDEX item_key ON item (soundex(name))`)
-	require.NoError(t, os.Remove(path))
-	require.NoError(t, os.WriteFile(path, []byte("another version"), 0o644))
 
-	_, err = pgtest.Connect(t, dsn).Exec(t.Context(), "SELECT soundex(name) FROM item")
+	_, err := pgtest.Connect(t, dsn).Exec(t.Context(), "SELECT soundex(name) FROM item")
 	require.ErrorContains(t, err, "could not load library")
 	require.False(t, isDamage(err), "a read of the rows")
 
