@@ -35,6 +35,10 @@ and as built still misses asynchronous commits. Its one advantage is that a read
 
 A simple-protocol autocommit write reached only 0.65 times PgBouncer's rate, because it waits for two commits.
 
+With the compiled fence and 64 clients on four saturated cores, two comparisons with four PgBouncer processes gave 0.72 and 0.87 for prepared
+reads, and 0.95 and 0.83 for prepared writes. The goal of 0.9 is not shown there. The gateway's profile for reads is 79% kernel time, and no
+function of its own exceeds 1.1%. A write also pays for the guard and for decoding its message, which were not measured separately.
+
 ## What each part of the proof closes
 
 Removing the message, the report, the lock or the forced flush each made a test in `commit_proof_test.go` fail.
