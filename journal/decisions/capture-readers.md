@@ -67,6 +67,15 @@ every reconnection already gave, so any reader can follow any other, and a mista
 In a whole cluster at 12,600 transactions/s on saturated cores, the batches took 5.5 µs, the permanent slot 1.2 and the restart points 0.9.
 The log store's own statements, including its commit for each block, took 0.4, so they were left alone.
 
+## The length of a stretch
+
+On 32 idle cores the first version verified 258,000 transactions/s (252,000 to 262,000) against 110,000 before, with a plateau near 350,000 and only three to
+five walsenders on both servers. Positioning a copy is serial, so the cost of each stretch's connection and reread WAL probably limited their number.
+
+We first lengthened a stretch with its distance from the decoder. That distance stays small exactly when capture is the limit, so it could not help.
+A stretch now grows with the part of the backlog that has been divided, from 32 to 128 MiB. With 4.8 million transactions on five cores, alternating:
+590,000 and 594,000/s at 6.9 µs before, and 676,000 and 616,000/s at 6.1 and 6.7 µs after.
+
 ## The rest of the path
 
 A profile of a whole drain of 1.5 million transactions to one replica, which saturated the five cores, in µs for each transaction:

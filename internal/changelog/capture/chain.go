@@ -45,7 +45,7 @@ func (s *Stream) readChain(ctx context.Context, messages *decoder, firstCopyTime
 	messages.recentXID = c.server.nextXID
 	messages.handleStart()
 
-	planner := &planner{chain: c, nextCopyTime: firstCopyTime, restartPoints: make(chan struct{}, 1)}
+	planner := &planner{chain: c, nextCopyTime: firstCopyTime, backlogStartLSN: first.startLSN, restartPoints: make(chan struct{}, 1)}
 	c.workers.Go(func() { planner.run(ctx) })
 	c.workers.Go(func() { s.logRestartPoints(ctx, planner.restartPoints) })
 	c.workers.Go(func() { fail(wrapCopyError(c.advancePermanentSlot(ctx))) })

@@ -19,8 +19,8 @@ const (
 	maxRereadDistance = 8 << 30
 	// skipSpeedup is how much faster a walsender reads the WAL before its stretch than that within it.
 	skipSpeedup = 3
-	// maxLeadFactor times the smallest stretch makes the cost of a new connection negligible.
-	maxLeadFactor = 4
+	// maxGrowthFactor times the smallest stretch makes the cost of a new connection negligible.
+	maxGrowthFactor = 4
 	// maxBatchTransactionAge is the age of an open transaction at which SQL batches cost as much as a walsender.
 	maxBatchTransactionAge = 1500 * time.Millisecond
 	// maxExpediteRate is the rate of calls of Stream.Expedite, per second, at which they do.
@@ -41,6 +41,8 @@ type planner struct {
 	restartPointLSN change.LSN
 
 	nextCopyTime, nextBatchTime, lastBehindTime time.Time
+	// backlogStartLSN is where the decoder last kept up.
+	backlogStartLSN change.LSN
 	// rereadDistance is that of the last copy.
 	rereadDistance uint64
 	// pinnedLSN is a restart_lsn that an open transaction held to the end of the WAL. No copy gains until it has moved.
@@ -88,6 +90,8 @@ func (p *planner) planReaders(ctx context.Context, readers []*reader, current se
 	p.isBehind.Store(isBehind(change.LSN(p.decodedLSN.Load())))
 	if p.isBehind.Load() {
 		p.lastBehindTime = current.time
+	} else {
+		p.backlogStartLSN = change.LSN(p.decodedLSN.Load())
 	}
 	p.requestRestartPoint(tail, current)
 	mayCopy := current.freeSlotCount > reservedSlotCount && current.time.After(p.nextCopyTime)
@@ -139,9 +143,9 @@ func needsMoreDecoders(readers []*reader) bool {
 
 // chooseStretchSize returns a size that is large enough for the successor to be ready in time. Within its share of
 // backlogSize, it grows to make the cost of a new reader a small part of the work: with rereadDistance, and with
-// leadSize, the WAL that the decoder must pass before it needs the stretch.
-func (t tuning) chooseStretchSize(backlogSize, rereadDistance, leadSize uint64) uint64 {
-	efficientSize := max(min(2*rereadDistance, maxRereadDistance), min(leadSize/skipSpeedup, maxLeadFactor*t.minStretchSize))
+// dividedSize, the part of the backlog that has readers already and keeps the decoder busy meanwhile.
+func (t tuning) chooseStretchSize(backlogSize, rereadDistance, dividedSize uint64) uint64 {
+	efficientSize := max(min(2*rereadDistance, maxRereadDistance), min(dividedSize/skipSpeedup, maxGrowthFactor*t.minStretchSize))
 	return max(t.minStretchSize, rereadDistance/2, min(backlogSize/maxDecoderCount, efficientSize))
 }
 
@@ -150,8 +154,8 @@ func (p *planner) appendStretch(ctx context.Context, tail *reader, current serve
 	frontLSN := min(tail.getFrontLSN(), current.flushedLSN)
 	tailDistance := uint64(frontLSN - min(frontLSN, current.restartLSN))
 	backlogSize := uint64(current.flushedLSN - frontLSN)
-	leadSize := uint64(frontLSN) - min(uint64(frontLSN), p.decodedLSN.Load())
-	size := p.tuning.chooseStretchSize(backlogSize, min(p.rereadDistance, tailDistance), leadSize)
+	dividedSize := uint64(frontLSN - min(frontLSN, p.backlogStartLSN))
+	size := p.tuning.chooseStretchSize(backlogSize, min(p.rereadDistance, tailDistance), dividedSize)
 	if size > backlogSize || tailDistance > maxRereadDistance || current.restartLSN <= p.pinnedLSN {
 		return false
 	}
