@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -29,6 +30,8 @@ const (
 	// snapshotAge is how old the disk of the kind "rewind" is.
 	snapshotAge = 2500 * time.Millisecond
 )
+
+var unloggedRecoveryPattern = regexp.MustCompile(`FATAL:  could not create file "base/[0-9/]+": File exists`)
 
 // runFault injects a fault, waits for its duration, removes it and records it.
 func (r *run) runFault(ctx context.Context, planned fault) error {
@@ -59,11 +62,22 @@ func (r *run) runFault(ctx context.Context, planned fault) error {
 	if planned.role == "" {
 		err = errors.Join(err, r.runDev(ctx, "fault", "heal"))
 	} else {
-		err = errors.Join(err, r.runDev(ctx, "fault", "start", planned.getTarget()))
+		err = errors.Join(err, r.startNode(ctx, planned.getTarget()))
 	}
 	record.RecoveredAt = time.Now()
 	r.logf("removed: %s", planned)
 	r.updateHistory(func(h *history.History) { h.Faults = append(h.Faults, record) })
+	return err
+}
+
+// startNode repeats a start that has met one defect of PostgreSQL: if a crash follows the rollback of CREATE UNLOGGED TABLE
+// before its WAL is flushed, the first recovery fails and the second succeeds.
+func (r *run) startNode(ctx context.Context, node string) error {
+	err := r.runDev(ctx, "fault", "start", node)
+	if err != nil && unloggedRecoveryPattern.MatchString(err.Error()) {
+		r.logf("starting %s again after: %v", node, err)
+		return r.runDev(ctx, "fault", "start", node)
+	}
 	return err
 }
 
