@@ -33,11 +33,11 @@ type plantedBug struct {
 
 var plantedBugs = []plantedBug{
 	{
-		"mixed", checker.PromiseDurability, "the fence makes commits skip the wait for the disk and the standby",
+		"standby", checker.PromiseDurability, "the fence makes commits skip the wait for the disk and the standby",
 		harness.SourceEdit{
-			File: "internal/schema/fence/install.sql",
-			Old:  "RETURN pg_catalog.current_setting('synchronous_commit') OPERATOR(pg_catalog.=) ANY ('{off,local}')",
-			New:  "RETURN pg_catalog.set_config('synchronous_commit', 'off', false) OPERATOR(pg_catalog.=) 'on'",
+			File: "internal/schema/fence/shortcut.sql",
+			Old:  "lagproof.is_evident_write()) THEN NULL",
+			New:  "lagproof.is_evident_write()) THEN nullif(pg_catalog.set_config('synchronous_commit', 'off', true), 'off')::boolean",
 		},
 	},
 	{
