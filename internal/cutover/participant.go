@@ -123,8 +123,6 @@ func (p *Participant) prepareCopy(ctx context.Context, request attemptRequest) (
 		if err := fence.WidenSequences(ctx, p.pool, request.MaxPause); err != nil {
 			return rpc.Empty{}, err
 		}
-	} else if err := p.openStopSessions(ctx, request.Attempt); err != nil {
-		return rpc.Empty{}, err
 	}
 	return rpc.Empty{}, p.warmSessions(ctx)
 }

@@ -3,27 +3,18 @@ package cutover
 import (
 	"context"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
 	"github.com/jackc/pgx/v5"
-	"github.com/jackc/pgx/v5/pgxpool"
 
 	"lagproof.dev/lagproof/internal/pg/catalog"
-	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/internal/schema/fence"
 	"lagproof.dev/lagproof/internal/topology"
 )
 
-const (
-	// idleStopLockTimeout bounds each wait for a lock while a replica's fence row is locked outside a cutover.
-	idleStopLockTimeout = 100 * time.Millisecond
-	// sequencesPerSession is about as many as one session stops while the copies match.
-	sequencesPerSession = 200
-	maxStopSessionCount = 16
-	stopPoolLifetime    = 5 * time.Minute
-)
+// idleStopLockTimeout bounds each wait for a lock while a replica's fence row is locked outside a cutover.
+const idleStopLockTimeout = 100 * time.Millisecond
 
 // sequenceHandover is a source's record of the sequence states that it has sent to the target.
 //
@@ -35,50 +26,6 @@ type sequenceHandover struct {
 	sequences []catalog.Sequence
 	// stopsFirst is set once a client has used a sequence between the two steps, which it may do in every attempt.
 	stopsFirst bool
-	// stopPool has the further sessions that stop many sequences, from the preparation of an attempt until its decision.
-	stopPool *pgxpool.Pool
-}
-
-// openStopSessions opens a session for each sequencesPerSession of the source's sequences, beyond the first. It continues
-// with fewer if the server refuses one, because they only shorten the pause.
-func (p *Participant) openStopSessions(ctx context.Context, attempt uint64) error {
-	var sequenceCount int
-	if err := p.pool.QueryRow(ctx, "SELECT count(*) FROM lagproof.list_sequences_to_stop(true)").Scan(&sequenceCount); err != nil {
-		return fmt.Errorf("count the sequences: %w", err)
-	}
-	sessionCount := min(sequenceCount/sequencesPerSession, maxStopSessionCount-1)
-	if sessionCount == 0 {
-		return nil
-	}
-	pool, err := postgres.NewPool(p.environment.GetDatabase(), "cutover", sessionCount)
-	if err != nil {
-		return err
-	}
-	for range sessionCount {
-		session, err := pool.Acquire(ctx)
-		if err != nil {
-			p.environment.Logger.Warn("fewer sessions will stop the sequences, which prolongs the pause", "error", err)
-			break
-		}
-		defer session.Release()
-	}
-	handover := &p.sequenceHandover
-	handover.mutex.Lock()
-	defer handover.mutex.Unlock()
-	handover.stopPool = pool
-	go func() {
-		// An attempt is decided long before this timeout, unless the coordinator is lost.
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), stopPoolLifetime)
-		defer cancel()
-		_, _ = topology.WaitUntil(ctx, p.environment.Topology, func(state topology.State) bool { return state.IsDecided(attempt) })
-		handover.mutex.Lock()
-		if handover.stopPool == pool {
-			handover.stopPool = nil
-		}
-		handover.mutex.Unlock()
-		pool.Close()
-	}()
-	return nil
 }
 
 // handOverSequences returns the states of the closed source's sequences, the same for each call of one attempt.
@@ -91,14 +38,10 @@ func (p *Participant) handOverSequences(ctx context.Context, request attemptRequ
 	} else if handover.attempt == request.Attempt {
 		return handover.sequences, nil
 	}
-	sessions := []postgres.Querier{p.pool}
-	if handover.stopPool != nil {
-		sessions = append(sessions, slices.Repeat([]postgres.Querier{handover.stopPool}, int(handover.stopPool.Stat().TotalConns()))...)
-	}
 	stopSequences := func() error {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), request.MaxPause)
 		defer cancel()
-		return fence.StopSequences(ctx, request.Attempt, min(request.MaxPause/2, time.Second), sessions...)
+		return fence.StopSequences(ctx, p.pool, request.Attempt, min(request.MaxPause/2, time.Second))
 	}
 	if handover.stopsFirst {
 		if err := stopSequences(); err != nil {

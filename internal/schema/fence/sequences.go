@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
-	"golang.org/x/sync/errgroup"
 
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/pg/catalog"
@@ -15,24 +14,16 @@ import (
 )
 
 // StopSequences makes nextval and setval fail on a cutover's source until its fence opens. It does nothing unless the
-// fence is closed and has no later attempt than maxAttempt. It divides the sequences among sessions, whose commits do
-// not wait for the standby.
-func StopSequences(ctx context.Context, maxAttempt uint64, lockTimeout time.Duration, sessions ...postgres.Querier) error {
-	var group errgroup.Group
-	for index, session := range sessions {
-		group.Go(func() error {
-			// The first condition keeps a call without effect from writing.
-			_, err := session.Exec(ctx, fmt.Sprintf(`
-				SET LOCAL synchronous_commit = off; SET LOCAL lock_timeout = %d;
-				WITH part (relation_oids) AS MATERIALIZED (SELECT ARRAY(
-					SELECT seqrelid FROM lagproof.list_sequences_to_stop(true) WHERE (hashoid(seqrelid) & 65535) %% %d = %d))
-				SELECT lagproof.stop_sequences(relation_oids) FROM (
-					SELECT relation_oids FROM lagproof.fence, part WHERE relation_oids <> '{}' AND mode = 'closed' AND attempt <= %d
-					FOR SHARE OF fence) AS locked`, max(lockTimeout.Milliseconds(), 1), len(sessions), index, maxAttempt))
-			return err
-		})
-	}
-	if err := group.Wait(); err != nil {
+// fence is closed and has no later attempt than maxAttempt. Its commit does not wait for the standby.
+func StopSequences(ctx context.Context, querier postgres.Querier, maxAttempt uint64, lockTimeout time.Duration) error {
+	// The first condition keeps a call without effect from writing.
+	_, err := querier.Exec(ctx, fmt.Sprintf(`
+		SET LOCAL synchronous_commit = off; SET LOCAL lock_timeout = %d;
+		SELECT lagproof.stop_sequences() FROM (
+			SELECT FROM lagproof.fence
+			WHERE EXISTS (SELECT FROM lagproof.list_sequences_to_stop(true)) AND mode = 'closed' AND attempt <= %d
+			FOR UPDATE) AS locked`, max(lockTimeout.Milliseconds(), 1), maxAttempt))
+	if err != nil {
 		return fmt.Errorf("stop the sequences: %w", err)
 	}
 	return nil

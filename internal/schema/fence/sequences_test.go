@@ -48,13 +48,13 @@ func TestStoppedSequencesRefuseEverySessionUntilTheFenceReopens(t *testing.T) {
 			return pgtest.QueryValue[string](t, database.DSN(), fmt.Sprintf(listDefinitionsSQL, relation))
 		}
 		original, definitions := database.loadSequences(), listDefinitions("pg_sequence")
-		require.NoError(t, fence.StopSequences(t.Context(), 1, testTimeout, agent))
+		require.NoError(t, fence.StopSequences(t.Context(), agent, 1, testTimeout))
 		require.Equal(t, definitions, listDefinitions("pg_sequence"), "a delayed call has no effect on an open fence")
 
 		require.NoError(t, database.applyTransition(newCloseTransition(testTimeout)))
 		version, err := catalog.ReadSchemaVersion(t.Context(), agent)
 		require.NoError(t, err)
-		require.NoError(t, fence.StopSequences(t.Context(), 1, testTimeout, agent))
+		require.NoError(t, fence.StopSequences(t.Context(), agent, 1, testTimeout))
 		for _, sequence := range original {
 			name := postgres.QuoteLiteral(sequence.Name.SQL())
 			require.Equal(t, pgerrcode.SequenceGeneratorLimitExceeded,
@@ -237,7 +237,7 @@ func TestSequenceUsedAfterItWasReadIsNamed(t *testing.T) {
 		require.NoError(t, database.applyTransition(newCloseTransition(testTimeout)))
 		read := database.loadSequences()
 		require.NoError(t, execute(client, "BEGIN; SELECT nextval('cycling')"))
-		err := fence.StopSequences(t.Context(), 1, 10*time.Millisecond, agent)
+		err := fence.StopSequences(t.Context(), agent, 1, 10*time.Millisecond)
 		require.ErrorContains(t, err, "an open transaction has used sequence public.cycling")
 		require.NoError(t, execute(client, "COMMIT"))
 		require.Equal(t, "public.cycling", database.findChangedSequence(read))
@@ -325,21 +325,5 @@ func TestPromotionKeepsInterleavedSequencesOnTheirOwnValues(t *testing.T) {
 		}))
 		require.Equal(t, []int{-5031, 5031}, pgtest.QueryValue[[]int](t, database.DSN(),
 			"SELECT ARRAY[nextval('shipment_falling_seq'), nextval('shipment_rising_seq')]"))
-	})
-}
-
-func TestSessionsDivideTheSequencesThatTheyStop(t *testing.T) {
-	runOnEachVersion(t, fence.Options{IsPrimary: true}, func(t *testing.T, database fixture) {
-		agent := database.connectAgent()
-		require.NoError(t, execute(agent, `DO $$ BEGIN FOR i IN 1..60 LOOP
-			EXECUTE 'CREATE SEQUENCE public.s' || i; PERFORM setval('public.s' || i, i); END LOOP; END $$`))
-		expected := database.loadSequences()
-		require.NoError(t, database.applyTransition(newCloseTransition(testTimeout)))
-		require.NoError(t, fence.StopSequences(t.Context(), 1, testTimeout, agent, database.connectAgent(), database.connectAgent()))
-		require.Equal(t, []int{60, 3}, pgtest.QueryValue[[]int](t, database.DSN(),
-			"SELECT ARRAY[count(*) FILTER (WHERE is_narrowed), count(DISTINCT xmin::text)] FROM lagproof.stopped_sequence"))
-		require.Empty(t, database.findChangedSequence(expected))
-		require.NoError(t, database.applyTransition(reopenTransition))
-		require.Equal(t, 61, pgtest.QueryValue[int](t, database.DSN(), "SELECT nextval('s60')"))
 	})
 }
