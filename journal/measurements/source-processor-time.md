@@ -20,3 +20,16 @@ exaggerate the fence: each begins with up to 2 s in which every direct write is 
 ([fence-shortcut.md](../decisions/fence-shortcut.md)).
 
 The only version of go-tpc that the Go module proxy served has no PostgreSQL driver, so the workload is a set of pgbench scripts.
+
+## One-row transactions on an idle machine
+
+Three alternating runs on 32 cores with 64 direct clients gave 1.24 times (1.20 to 1.25), against 2.76 at 63c854af. The goal of 1.2 is
+missed. Those runs were not profiled. The parts below are estimated from `BenchmarkUpdateTransaction`, and the last is what remains.
+
+| Part | Percent of the transaction |
+|---|---|
+| PL/pgSQL's call of an enabled trigger, even an empty one | 8 |
+| The shortcut's tests of the epoch and of `synchronous_commit` | 4 |
+| The first 1 to 2 s of each 16 s run, in which every direct write is recorded; a steady load does not have this | 2 to 4 |
+| The one session of 64 that keeps recording | 0.5 |
+| Capture and the agent's other queries | 7 to 10 |
