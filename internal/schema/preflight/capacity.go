@@ -111,6 +111,11 @@ func computeDemand(inspected Copy, copies []Copy, configuration *config.Config) 
 	default:
 		result.addedClientCount = sessionCount
 	}
+	if !inspected.IsPrimary {
+		// The initial copy loads, applies and builds indexes at once, but before the clients connect.
+		copyCount := configuration.Apply.Connections + configuration.Copy.Workers + configuration.Schema.IndexWorkers
+		workerCount = max(workerCount, copyCount-result.addedClientCount)
+	}
 	result.ownConnectionCount = serviceConnectionCount + gatewayCount*gatewayConnectionCount + configuration.Scrub.Workers + workerCount
 	return result
 }

@@ -33,7 +33,7 @@ func TestSlotsAreCountedForAllShardsOfAServer(t *testing.T) {
 func TestTargetNeedsAConnectionForEachClientUnlessTransactionsShareThem(t *testing.T) {
 	t.Parallel()
 	source, options := startSafeServer(t)
-	target := pgtest.Start(t, pgtest.WithSetting("max_connections", "45"))
+	target := pgtest.Start(t, pgtest.WithSetting("max_connections", "53"))
 	for range 20 {
 		pgtest.Connect(t, source.DSN())
 	}
@@ -48,7 +48,7 @@ func TestTargetNeedsAConnectionForEachClientUnlessTransactionsShareThem(t *testi
 	findings := checkCapacity()
 	require.Empty(t, findings[0])
 	require.Equal(t, []string{"max_connections"}, listObjects(findings[1], preflight.SeverityError))
-	require.Regexp(t, "allows 42 connections.* 20 for clients.*gateway.pool_mode", fmt.Sprint(findings[1]))
+	require.Regexp(t, "allows 50 connections.* 20 for clients.*gateway.pool_mode", fmt.Sprint(findings[1]))
 
 	configuration.Gateway.PoolMode, configuration.Gateway.PoolSize = config.PoolModeTransaction, 4
 	pgtest.Exec(t, source.DSN(), "ALTER DATABASE postgres CONNECTION LIMIT 30")
