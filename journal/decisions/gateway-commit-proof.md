@@ -38,6 +38,8 @@ A simple-protocol autocommit write reached only 0.65 times PgBouncer's rate, bec
 With the compiled fence and 64 clients on four saturated cores, two comparisons with four PgBouncer processes gave 0.72 and 0.87 for prepared
 reads, and 0.95 and 0.83 for prepared writes. The goal of 0.9 is not shown there. The gateway's profile for reads is 79% kernel time, and no
 function of its own exceeds 1.1%. A write also pays for the guard and for decoding its message, which were not measured separately.
+On 32 idle cores, three alternating runs at c277fe9f gave 1.03 (0.99-1.08) for reads and 1.03 (0.99-1.05) for writes, and 1.06 round trips a
+statement. 63c854af gave 0.51, 0.96 and 3.17.
 
 ## What each part of the proof closes
 
