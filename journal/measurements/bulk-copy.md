@@ -61,6 +61,7 @@ Each was removed in turn.
 | Recording absent keys | `TestRowsThatMoveBetweenRangesArriveOnceWhileTheLogIsApplied` |
 | New ranges after `VACUUM FULL` | `TestVacuumFullKeepsTheLoadedRows` |
 | Deferred deletes | `TestLogIsAppliedWhileAKeylessTableLoads` |
+| The builds before a new partitioned index | `TestNewPartitionedIndexTakesNoIndexThatWasBuiltEarly` |
 | The partition statements without builds | `TestPartitionMaintenanceBuildsNoIndexOfAnotherPartition` |
 
 No test shows the lock that a batch takes after a violation; its race needs three collisions in a row.
@@ -70,3 +71,5 @@ No test shows the lock that a batch takes after a violation; its race needs thre
 - We guarded against a new partition's index taking the name of a deferred one. The replay already adopts the primary's names, so the guard never fired and was removed.
 - The first admission rule avoided 32-bit comparisons with a test of set membership and two age limits. The log then got 64-bit IDs, and all three were deleted.
 - The old test of a unique conflict assumed that a table's changes are applied after its load. Now they may rightly be skipped before it, so the test failed once; it holds the applier back instead.
+- The upgrade test passed at first only because it upgraded before the earlier release had loaded a chunk. With a chunk, that release's row for the last range
+  of keys, whose index is -1, made the table look complete, and verification reported the missing rows. The test now waits for a chunk.

@@ -103,23 +103,29 @@ func TestCopyOfEachReleaseFinishesAfterTheUpgrade(t *testing.T) {
 
 func testCopyFinishesAfterTheUpgrade(t *testing.T, release harness.Release) {
 	releasedBinary := harness.BuildReleasedBinary(t, release)
-	cluster := harness.Start(t, harness.Options{Arguments: []string{"--node-binary", releasedBinary}, InitSQL: `
+	arguments := []string{"--node-binary", releasedBinary, "--set", "copy.chunk_size=64KiB", "--set", "copy.workers=2"}
+	cluster := harness.Start(t, harness.Options{Arguments: arguments, InitSQL: `
 		CREATE TABLE bill (id int PRIMARY KEY, note text);
 		INSERT INTO bill SELECT id, repeat(md5(id::text), 4) FROM generate_series(1, 100000) AS id;
 		CREATE TABLE tag AS SELECT id % 10 AS id FROM generate_series(1, 100) AS id;`})
 	cluster.OperatorBinary = releasedBinary
 	cluster.MustRun("throttle", "--copy", "100KB")
 	cluster.MustRun("start")
-	harness.WaitUntil(t, "cloud-a is copying rows", func() bool {
-		return pgtest.QueryValue[bool](t, cluster.GetDSN(0, "cloud-a"),
-			"SELECT to_regclass('lagproof.copy_chunk') IS NOT NULL")
+	targetDSN := cluster.GetDSN(0, "cloud-a")
+	const versionSQL = "SELECT xmin::text FROM bill WHERE id = 3"
+	harness.WaitUntil(t, "cloud-a has loaded a chunk", func() bool {
+		return pgtest.QueryValue[bool](t, targetDSN, "SELECT to_regclass('lagproof.copy_chunk') IS NOT NULL") &&
+			pgtest.QueryValue[bool](t, targetDSN, "SELECT EXISTS ("+versionSQL+")")
 	})
+	loadedVersion := pgtest.QueryValue[string](t, targetDSN, versionSQL)
+	pgtest.Exec(t, cluster.GetDSN(0, "onprem"), "UPDATE bill SET note = 'paid' WHERE id % 100 = 0; DELETE FROM bill WHERE id % 100 = 50")
 	for _, name := range (&upgradeFixture{Cluster: cluster, t: t}).listOldNodes() {
 		cluster.InjectFault("restart", name, "--binary", harness.GetBinaryPath())
 	}
 	cluster.OperatorBinary = ""
 	cluster.MustRun("throttle", "--copy", "0")
 	cluster.RequireMatch()
+	require.Equal(t, loadedVersion, pgtest.QueryValue[string](t, targetDSN, versionSQL))
 	// An application that has not moved to a gateway still writes without an epoch.
 	pgtest.Exec(t, cluster.GetDSN(0, "onprem"), "INSERT INTO bill VALUES (0, 'direct')")
 

@@ -162,9 +162,10 @@ func (s copyState) readTableFacts(ctx context.Context, transaction pgx.Tx, epoch
 	return err
 }
 
+// readChunks takes a row with chunk_index -1, which earlier releases wrote for the last range of keys, as an empty range.
 func (s copyState) readChunks(ctx context.Context, transaction pgx.Tx) error {
 	rows, _ := transaction.Query(ctx, `
-		SELECT table_oid, chunk_index, end_tuple, coalesce(table_end, $1), row_count, source_snapshot, table_signature,
+		SELECT table_oid, greatest(chunk_index, 0), end_tuple, coalesce(table_end, $1), row_count, source_snapshot, table_signature,
 			source_file, is_settled
 		FROM lagproof.copy_chunk`, int64(snapshot.EndOfTable))
 	var oid uint32
