@@ -8,9 +8,11 @@ import (
 )
 
 const (
-	// maxLookupWorkerCount can exceed the number of cores, because workers wait for the disk.
 	maxLookupWorkerCount = 32
 	minLookupsPerWorker  = 1024
+	// maxReaderCount can exceed the number of cores, because readers wait for the disk.
+	maxReaderCount     = 128
+	minMissesPerReader = 16
 )
 
 // sortRowKeys returns the indexes of keyCount row keys in key order. It sorts integers that hold the

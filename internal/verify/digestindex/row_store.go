@@ -1,6 +1,9 @@
 package digestindex
 
 import (
+	"slices"
+	"sync"
+
 	"golang.org/x/sync/errgroup"
 
 	"lagproof.dev/lagproof/internal/verify/digestindex/internal/runstore"
@@ -30,20 +33,30 @@ func (r *rowStore) fetchRows(lookups []lookup) error {
 		r.lookupParts[worker] = part[:0]
 		group.Go(func() error {
 			defer clear(part)
-			return loadRows(stored, r.cache.addKeys(part))
+			return loadRows(stored, r.cache.addKeys(part), maxReaderCount/workerCount)
 		})
 	}
 	return r.store.fail(group.Wait())
 }
 
-// loadRows copies the rows of misses from the store to the cache, in key order.
-func loadRows(stored *runstore.Snapshot, misses []*lookup) error {
+// loadRows copies the rows of misses from the store to the cache. Each of at most readerLimit readers takes a range of
+// the keys, so that as many reads of the disk are in flight.
+func loadRows(stored *runstore.Snapshot, misses []*lookup, readerLimit int) error {
 	order := sortRowKeys(len(misses), func(index int) []byte { return misses[index].key })
-	getKey := func(index int) []byte { return misses[order[index]].key }
-	return stored.FindValues(len(order), getKey, func(index int, value []byte) {
-		loaded := misses[order[index]]
-		loaded.partition.setValue(int(loaded.entryIndex), value)
-	})
+	var readers errgroup.Group
+	var partitionMutex sync.Mutex
+	for indexes := range slices.Chunk(order, max(minMissesPerReader, len(order)/readerLimit+1)) {
+		readers.Go(func() error {
+			getKey := func(index int) []byte { return misses[indexes[index]].key }
+			return stored.FindValues(len(indexes), getKey, func(index int, value []byte) {
+				loaded := misses[indexes[index]]
+				partitionMutex.Lock()
+				defer partitionMutex.Unlock()
+				loaded.partition.setValue(int(loaded.entryIndex), value)
+			})
+		})
+	}
+	return readers.Wait()
 }
 
 // getRow returns the current row of a fetched lookup. A decoding error stops the index, which
