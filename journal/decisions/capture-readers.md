@@ -105,6 +105,8 @@ walsender, so a frozen log store could block a switchover of the primary. We rea
 
 ## What stands in the way
 
+- On 32 idle cores the source's processor time is 1.24 times (1.20 to 1.25) that without lagproof, with the fence, against a goal of 1.2. Of capture's part, about 1 µs
+  advances the permanent slot, and we estimate 1 µs for the WAL that each call reads again. The first second of a load still uses the walsender.
 - With long transactions, the walsender's three `send` calls and its wake-ups keep capture at 7 to 12 µs, depending on the rate.
 - A transaction that stays open for a whole backlog leaves one walsender, because no slot can restart after it.
 - Positioning the copies is serial: two passes over each stretch and the WAL before it.
