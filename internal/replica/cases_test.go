@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/dev/pgtest"
 	"lagproof.dev/lagproof/internal/schema/control"
 	"lagproof.dev/lagproof/internal/topology"
@@ -51,7 +52,12 @@ func TestCasesDuringCopy(t *testing.T) {
 			t.Parallel()
 			cluster := newTestCluster(t, 1, casesSchemaSQL)
 			cluster.useShortRounds()
+			if copiedRowCount == 0 {
+				cluster.setCopyRate(20_000)
+			}
 			cluster.startMigration()
+			// DDL is refused until the log has its slot.
+			cluster.emitMarker(control.NewMarker(change.MarkerBarrier, nil))
 			cluster.targets[0].waitForCopiedRows(t, copiedRowCount)
 			cluster.setCopyRate(20_000)
 			cluster.runCaseChanges()

@@ -89,14 +89,18 @@ func TestStatementThatChangesNoDefinitionDoesNotPostponeTheLoad(t *testing.T) {
 	cluster := newTestCluster(t, 1, "CREATE TABLE job (id int PRIMARY KEY, state text); INSERT INTO job VALUES (1)")
 	cluster.useOneSmallWindow()
 	waitForFirstTable, releaseFirstTable := cluster.createBlockingTable("a_blocking", 1)
-	waitForLastTable, releaseLastTable := cluster.createBlockingTable("z_blocking", 2)
 	cluster.startMigration()
 	waitForFirstTable()
+	// The lock keeps the next round from replaying the statement, so the row can only arrive in this one.
+	reader := pgtest.Connect(t, cluster.targets[0].DSN())
+	_, err := reader.Exec(t.Context(), "BEGIN; LOCK TABLE job IN ACCESS SHARE MODE")
+	require.NoError(t, err)
 	pgtest.Exec(t, cluster.source.DSN(), "ALTER TABLE job ADD COLUMN IF NOT EXISTS state text; GRANT SELECT ON job TO PUBLIC")
 	releaseFirstTable()
-	waitForLastTable()
-	require.Equal(t, 1, pgtest.QueryValue[int](t, cluster.targets[0].DSN(), "SELECT count(*) FROM job"))
-	releaseLastTable()
+	require.Eventually(t, func() (isLoaded bool) {
+		return reader.QueryRow(t.Context(), "SELECT count(*) = 1 FROM job").Scan(&isLoaded) == nil && isLoaded
+	}, waitTimeout, 10*time.Millisecond)
+	require.NoError(t, reader.Close(t.Context()))
 	cluster.requireExactReplication()
 }
 

@@ -3,6 +3,7 @@ package e2e
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -54,6 +55,23 @@ func TestLoadOfATableWithoutAKeySurvivesALinkBreak(t *testing.T) {
 	cluster.RequireMatch()
 	cluster.RequireIdenticalCopies()
 	require.Equal(t, loadedVersion, pgtest.QueryValue[int64](t, cluster.GetDSN(0, "cloud-a"), versionSQL))
+}
+
+// The new primary's statistics show the VACUUM and ANALYZE of its initial copy.
+func TestCutoverRepeatsNoEarlierVacuum(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Start(t, harness.Options{InitSQL: `CREATE TABLE note (id int PRIMARY KEY);
+		CREATE TABLE bill AS SELECT id FROM generate_series(1, 30000) AS id; ALTER TABLE bill ADD PRIMARY KEY (id)`})
+	cluster.MustRun("start")
+	cluster.RequireMatch()
+	cluster.CutOver("cloud-a")
+	const countSQL = "SELECT vacuum_count + analyze_count FROM pg_stat_user_tables WHERE relname = "
+	harness.WaitUntil(t, "the old primary repeats a new VACUUM", func() bool {
+		pgtest.Exec(t, cluster.GetGatewayDSN(0), "VACUUM note")
+		time.Sleep(3 * time.Second)
+		return pgtest.QueryValue[int](t, cluster.GetDSN(0, "onprem"), countSQL+"'note'") > 0
+	})
+	require.Zero(t, pgtest.QueryValue[int](t, cluster.GetDSN(0, "onprem"), countSQL+"'bill'"))
 }
 
 func TestDuplicateWrittenDuringTheCopyIsRepairedBeforeItsIndexIsBuilt(t *testing.T) {

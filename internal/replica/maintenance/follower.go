@@ -144,6 +144,8 @@ type followerRun struct {
 	// repeatedTimes has the primary's time of the last run that needs no repetition.
 	repeatedTimes map[work]time.Time
 	freezing      freezeState
+	// epoch is that of the last poll.
+	epoch uint64
 }
 
 func (r *followerRun) poll(ctx context.Context, commitTime time.Time) error {
@@ -151,6 +153,9 @@ func (r *followerRun) poll(ctx context.Context, commitTime time.Time) error {
 		return err
 	}
 	state, _ := r.env.Topology.Get()
+	if state.Epoch != r.epoch {
+		r.epoch, r.freezing.first = state.Epoch, activity{}
+	}
 	agent, _ := r.env.Config.FindAgent(r.env.Node.Shard, state.PrimarySite)
 	request := activityRequest{MeasuresUnfrozenBytes: r.freezing.needsPrimarySize()}
 	// Other services report a primary that is unreachable.
@@ -165,6 +170,13 @@ func (r *followerRun) poll(ctx context.Context, commitTime time.Time) error {
 		r.queue.addStatement(oid, freezeSQL)
 	}
 	return nil
+}
+
+// isCovered reports whether a run at primaryTime needs no repetition. One from before the first poll of this primary needs
+// none if the replica's own is newer, as after the initial copy. After a cutover it needs none at all, because it may be
+// lagproof's own from when that server was a replica.
+func (r *followerRun) isCovered(primaryTime time.Time, hasNewerRun bool) bool {
+	return primaryTime.Before(r.freezing.first.Time) && (hasNewerRun || r.epoch > 1)
 }
 
 // repeatRuns queues the primary's new runs, once the replica has applied the changes that preceded them.
@@ -184,9 +196,7 @@ func (r *followerRun) repeatRuns(ctx context.Context, primary activity, commitTi
 	}
 	for _, run := range own.Runs {
 		primaryTime, isNew := newTimes[run.Work]
-		// An earlier run that is older than the replica's own, as at the end of the initial copy, needs nothing.
-		isCovered := primaryTime.Before(r.freezing.first.Time) && own.Time.Sub(run.Time) < primary.Time.Sub(primaryTime)
-		if isNew && !isCovered {
+		if isNew && !r.isCovered(primaryTime, own.Time.Sub(run.Time) < primary.Time.Sub(primaryTime)) {
 			r.queue.addStatement(run.OID, run.Work.Statement)
 		}
 	}

@@ -32,16 +32,18 @@ const (
 
 // unfrozenTablesQuery returns an unfrozenTable for each table that has at least $1 such bytes, largest first. Only
 // PostgreSQL 18 counts frozen pages. On earlier versions the all-visible pages count as frozen once a session has
-// vacuumed the table, as lagproof does with FREEZE.
+// vacuumed the table, as lagproof does with FREEZE, and always on the original source, which had no initial copy.
 const unfrozenTablesQuery = `
 	SELECT * FROM (
-		SELECT main.oid, pg_stat_get_last_vacuum_time(main.oid) IS NOT NULL, sum(greatest(pg_relation_size(part.oid)
+		SELECT main.oid, was_vacuumed, sum(greatest(pg_relation_size(part.oid)
 			- current_setting('block_size')::bigint * coalesce((to_jsonb(part) ->> 'relallfrozen')::bigint,
-				CASE WHEN pg_stat_get_last_vacuum_time(main.oid) IS NULL THEN 0 ELSE part.relallvisible END), 0))::bigint AS byte_count
+				CASE WHEN was_vacuumed THEN part.relallvisible ELSE 0 END), 0))::bigint AS byte_count
 		FROM pg_class AS main JOIN pg_namespace ON pg_namespace.oid = main.relnamespace,
+			LATERAL (SELECT pg_stat_get_last_vacuum_time(main.oid) IS NOT NULL OR NOT EXISTS (TABLE lagproof.schema_restore))
+				AS history (was_vacuumed),
 			unnest(ARRAY[main.oid, main.reltoastrelid]) AS part_oid JOIN pg_class AS part ON part.oid = part_oid
 		WHERE main.relkind IN ('r', 'm') AND main.relpersistence = 'p' AND ` + catalog.UserSchemaCondition + `
-		GROUP BY main.oid) AS measured
+		GROUP BY main.oid, was_vacuumed) AS measured
 	WHERE byte_count >= $1 ORDER BY byte_count DESC`
 
 type unfrozenTable struct {

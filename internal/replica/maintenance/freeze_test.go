@@ -37,13 +37,19 @@ func TestUnfrozenBytesIncludeTOASTAndEndWithAFreeze(t *testing.T) {
 	t.Parallel()
 	for _, version := range []int{15, 18} {
 		dsn := pgtest.Start(t, pgtest.WithVersion(version)).DSN()
-		pgtest.Exec(t, dsn, `CREATE TABLE document (body text); ALTER TABLE document ALTER body SET STORAGE EXTERNAL;
+		pgtest.Exec(t, dsn, `CREATE SCHEMA lagproof; CREATE TABLE lagproof.schema_restore AS SELECT true;
+			CREATE TABLE document (body text); ALTER TABLE document ALTER body SET STORAGE EXTERNAL;
 			INSERT INTO document SELECT repeat('x', 1 << 20) FROM generate_series(1, 70)`)
 		conn := pgtest.Connect(t, dsn)
 		tables, totalBytes, err := listUnfrozenTables(t.Context(), conn)
 		require.NoError(t, err)
 		require.InEpsilon(t, 70<<20, totalBytes, 0.05)
 		require.False(t, tables[0].WasVacuumed)
+		// The original source is left to its autovacuum, also once it is a replica.
+		pgtest.Exec(t, dsn, "DELETE FROM lagproof.schema_restore")
+		tables, _, err = listUnfrozenTables(t.Context(), conn)
+		require.NoError(t, err)
+		require.True(t, tables[0].WasVacuumed)
 		pgtest.Exec(t, dsn, freezeSQL+" document")
 		tables, _, err = listUnfrozenTables(t.Context(), conn)
 		require.NoError(t, err)
