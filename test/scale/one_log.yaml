@@ -13,7 +13,7 @@ data_directory: /var/lib/lagproof-scale
 password: replace-this-password
 shipments: 20000000
 documents: 300000
-memory_limits: {onprem: 10GiB, cloud-a: 7GiB, cloud-b: 7GiB, cloud-c: 7GiB}
+memory_limits: {onprem: 10GiB, cloud-a: 10GiB, cloud-b: 7GiB, cloud-c: 7GiB}
 terminals: {reads_per_write: 1, two_row_percent: 10, jobs: [partitions]}
 changes_per_second: 7500
 connections: 800
