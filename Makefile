@@ -33,7 +33,7 @@ lint: setup-test
 # Each test runs its own servers, so only a few packages and tests run at once, and the whole-cluster tests last.
 # More would starve them of CPU and disk. -p also limits the compiler, hence the separate build.
 # By default the race detector remaps the shadow memory of each large allocation. The page faults that follow interrupt
-# every core, which stalls the tests on a virtual machine whose host is busy (journal/rare-races.md).
+# every core, which stalls the tests on a virtual machine whose host is busy (journal/measurements/rare-races.md).
 test: export GORACE += clear_shadow_mmap_threshold=1073741824
 test: setup-test build
 	go build -race ./...

@@ -21,7 +21,7 @@ const (
 )
 
 // Compared with statement.singleRowSQL, statement.sql takes about half the time for each row, but more to start, and
-// four times as long to plan. These are the row counts from which it is faster; see journal/many-tables.md.
+// four times as long to plan. These are the row counts from which it is faster; see journal/measurements/many-tables.md.
 const (
 	minPreparedSetRowCount   = 5
 	minUnpreparedSetRowCount = 48

@@ -20,7 +20,7 @@ import (
 // serves a second client only if the database had only stateless libraries when it started, and if its fingerprint
 // is unchanged since. The reset checks the fingerprint ahead of the client's first batch. After a failure the server
 // skips that batch, and the gateway sends it again on a new connection. During a migration, the catalog lease
-// shows that no library was created, which spares the check. See journal/gateway-reset.md.
+// shows that no library was created, which spares the check. See journal/decisions/gateway-reset.md.
 
 const (
 	// fingerprintSQL changes when the backend creates a temporary schema, or the database may have gained a library.

@@ -28,7 +28,7 @@ const (
 	// firstReadKeys is the number of rows that are read before their size is known.
 	firstReadKeys = 1
 	// A statement reads at most maxReadKeys, and readInterval passes before the next. A longer burst on one
-	// processor of the donor delays commits (journal/repair-at-a-marker.md).
+	// processor of the donor delays commits (journal/decisions/repair-at-a-marker.md).
 	maxReadKeys  = 128
 	readInterval = time.Millisecond
 	// maxUrgentReadKeys applies instead, without an interval, while a copy serves no reads or its applier waits.

@@ -10,7 +10,7 @@ on PostgreSQL 15, with 260 functions, about as many as lagproof installs:
 | The lookup | 36, 38 |
 | After `DISCARD ALL` | 40, 48 |
 | And `BEGIN`, `COMMIT` | 43, 55 |
-| And the [reuse check](../gateway-reset.md), without its scan of `pg_proc` | 108, 123 |
+| And the [reuse check](gateway-reset.md), without its scan of `pg_proc` | 108, 123 |
 | With that scan | 196, 260 |
 
 We had blamed `DISCARD ALL`, but the cost was in parsing and planning the check. Prepared, with separate resets in place of `DISCARD ALL`,

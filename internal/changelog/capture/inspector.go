@@ -69,7 +69,7 @@ func (i *inspector) queryRow(ctx context.Context, sql string, argument any, dest
 }
 
 // selectAborted returns the aborted ones of xids, in ascending order. PostgreSQL omits Stream Abort for
-// a subtransaction that it spilled to disk before streaming it; see journal/streamed-subtransactions.md.
+// a subtransaction that it spilled to disk before streaming it; see journal/decisions/streamed-subtransactions.md.
 func (i *inspector) selectAborted(ctx context.Context, xids []uint32) (abortedXIDs []uint32, err error) {
 	if len(xids) == 0 {
 		return nil, nil

@@ -12,7 +12,7 @@ import (
 	"golang.org/x/time/rate"
 )
 
-// The measurements behind these values are in journal/slot-reading.md.
+// The measurements behind these values are in journal/measurements/slot-reading.md.
 const (
 	readBufferSize = 512 << 10
 	// A read of fewer bytes than largeReadSize has drained the sender, and counts against the rate limit.

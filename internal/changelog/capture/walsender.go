@@ -26,7 +26,7 @@ import (
 const (
 	statusInterval   = time.Second
 	walSenderTimeout = "20s"
-	// replicaReorderBufferKilobytes keeps the reorder buffer within the processor's cache; see journal/slot-reading.md.
+	// replicaReorderBufferKilobytes keeps the reorder buffer within the processor's cache; see journal/measurements/slot-reading.md.
 	replicaReorderBufferKilobytes = 256
 	copyReorderBufferKilobytes    = 64 << 10
 )

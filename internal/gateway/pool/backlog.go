@@ -8,7 +8,7 @@ import (
 
 // A server that receives the whole backlog of a pause at once can fall into queues for row locks, in which it completes
 // fewer transactions than arrive. So a resumed pool first grants only as many permits as the earlier request rate
-// needs, and the rest of the backlog waits in order. See journal/cutover-backlog.md.
+// needs, and the rest of the backlog waits in order. See journal/decisions/cutover-backlog.md.
 const (
 	minSlowStartLimit = 24
 	// The limit grows at the arrival rate of the requests until probeReleaseCount permits have been returned.

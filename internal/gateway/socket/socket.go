@@ -2,7 +2,7 @@
 //
 // A handler runs on the worker goroutine of a loop. Before it blocks it calls Detach, which starts a
 // new worker and leaves the calling goroutine to that one handler. A small message therefore costs one
-// system call to read, one to write and no goroutine switch. See journal/gateway-throughput.md.
+// system call to read, one to write and no goroutine switch. See journal/measurements/gateway-throughput.md.
 package socket
 
 import (

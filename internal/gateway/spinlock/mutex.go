@@ -7,7 +7,7 @@ import "sync"
 const attemptCount = 20_000
 
 // Mutex is a sync.Mutex that spins for longer before it blocks. A sync.Mutex wakes its waiters one at a
-// time, so once most workers wait for it, that latency limits the rate. See journal/gateway-throughput.md.
+// time, so once most workers wait for it, that latency limits the rate. See journal/measurements/gateway-throughput.md.
 type Mutex struct{ sync.Mutex }
 
 // Lock locks m.

@@ -37,7 +37,7 @@ func formatCatalogVersionQuery(catalogNames ...string) string {
 }
 
 // FingerprintCache reads again only the fingerprints whose catalog rows have changed. It serves one timeline of
-// one database, and is safe for concurrent use. See journal/catalog-fingerprint.md.
+// one database, and is safe for concurrent use. See journal/decisions/catalog-fingerprint.md.
 type FingerprintCache struct {
 	Pool *pgxpool.Pool
 	// Exclusions is schema.exclude.

@@ -3,7 +3,7 @@ package postgres
 const (
 	// BulkWriteSettingsSQL makes a session create WAL files without first filling them with zeros, and compress page
 	// images with LZ4, as far as its role may change these settings. It slows a session that waits for its commits,
-	// because each flush of a sparse file also writes its metadata; see journal/pipelined-apply.md.
+	// because each flush of a sparse file also writes its metadata; see journal/decisions/pipelined-apply.md.
 	BulkWriteSettingsSQL = `
 		SELECT set_config(name, value, false)
 		FROM (VALUES ('wal_init_zero', 'off'), ('wal_compression', 'lz4')) AS preferred (name, value)

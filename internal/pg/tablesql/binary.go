@@ -25,7 +25,7 @@ type binaryType struct {
 	appendValue func(array, text []byte) ([]byte, error)
 }
 
-// binaryTypes are the common types that cost less to parse here than in the server; see journal/pipelined-apply.md.
+// binaryTypes are the common types that cost less to parse here than in the server; see journal/decisions/pipelined-apply.md.
 var binaryTypes = map[uint32]binaryType{
 	pgtype.Int2OID:        newIntegerType("int2", 2),
 	pgtype.Int4OID:        newIntegerType("int4", 4),

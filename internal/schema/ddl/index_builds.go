@@ -29,7 +29,7 @@ const listTemporaryIndexesSQL = `
 
 // BuildIndexes builds the large indexes of a change.MarkerDDL payload under temporary names, which Replay replaces.
 // Inside Replay's transaction a build would retain all its WAL in the copy's slot; a concurrent one has no
-// transaction ID while it writes. conn must be outside a transaction. See journal/index-build-and-slot.md.
+// transaction ID while it writes. conn must be outside a transaction. See journal/decisions/index-build-and-slot.md.
 //
 // It returns whether it has run a build. The caller must then call DropTemporaryIndexes after Replay has committed.
 // After a lasting error it leaves all builds to Replay.

@@ -50,7 +50,7 @@ END $$;
 -- each transaction, at about half a microsecond for each call, so the planner reduces this one to the tests that the session
 -- needed at its first write. The body runs as the client and under its search_path, so every name is qualified.
 -- A session plans each expression of a trigger function once for each table, and visits all its plans at every
--- catalog invalidation, so there must be only one (journal/source-cost.md).
+-- catalog invalidation, so there must be only one (journal/measurements/source-cost.md).
 CREATE OR REPLACE FUNCTION lagproof.build_shortcut_body(shortcut jsonb)
 RETURNS text LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $function$
     SELECT format($body$

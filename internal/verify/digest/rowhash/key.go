@@ -12,7 +12,7 @@ import (
 )
 
 // unhashedSuffixLength is the number of final key bytes that HashKey ignores. Runs of 100 consecutive
-// integer keys therefore stay adjacent in the digest index. See journal/digest-index.md.
+// integer keys therefore stay adjacent in the digest index. See journal/decisions/digest-index.md.
 const unhashedSuffixLength = 2
 
 // HashKey returns the hash that assigns an encoded key to a range.

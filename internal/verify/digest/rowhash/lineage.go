@@ -9,7 +9,7 @@ import (
 )
 
 // Lineage relates a table to the form in which it was first hashed, so that a rename or an added column changes no
-// digest. Digests are comparable only under equal lineages. It is immutable. See journal/digest-lineage.md.
+// digest. Digests are comparable only under equal lineages. It is immutable. See journal/decisions/digest-lineage.md.
 type Lineage struct {
 	OriginalTable change.TableName `json:"original_table"`
 	// OriginalColumns is sorted.

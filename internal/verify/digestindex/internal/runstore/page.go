@@ -12,7 +12,7 @@ import (
 // of the value), the rest of the key, and the value.
 
 const (
-	// minPageSize is small because a lookup reads, checks and searches a whole page. See journal/digest-index.md.
+	// minPageSize is small because a lookup reads, checks and searches a whole page. See journal/decisions/digest-index.md.
 	minPageSize = 512
 	// maxSmallRunLength is the number of keys up to which a run has pages of minPageSize.
 	maxSmallRunLength = 32 << 20

@@ -7,7 +7,7 @@
 //     partition the published writes.
 //   - A file gets its final name only when it is durable, and replaces the runs within its span.
 //
-// journal/digest-index.md compares this with keeping the pairs in Pebble.
+// journal/decisions/digest-index.md compares this with keeping the pairs in Pebble.
 package runstore
 
 import (

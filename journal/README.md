@@ -1,0 +1,114 @@
+# Journal
+
+Each record describes the code of its time, with the options that failed. The [manual](../README.md#documentation)
+describes today's. `bugs/` has one record for each fault, named after its effect.
+
+## Decisions
+
+| Record | Subject | State |
+|---|---|---|
+| [adoption](decisions/adoption.md) | Adopting a seeded target | |
+| [apply-without-cliffs](decisions/apply-without-cliffs.md) | Apply without cliffs | |
+| [bottleneck-diagnosis](decisions/bottleneck-diagnosis.md) | Naming the bottleneck | |
+| [bulk-copy-pipeline](decisions/bulk-copy-pipeline.md) | The initial copy as one pipeline | |
+| [capacity-check](decisions/capacity-check.md) | Checking connections, slots and versions | |
+| [capacity-verdict](decisions/capacity-verdict.md) | The capacity verdict of check | |
+| [capture-readers](decisions/capture-readers.md) | Which readers capture uses | |
+| [catalog-fingerprint](decisions/catalog-fingerprint.md) | Checking the catalog at each checkpoint | |
+| [certificate-revocation](decisions/certificate-revocation.md) | Revoking a reissued certificate | |
+| [configuration-errors](decisions/configuration-errors.md) | Line numbers in configuration errors | |
+| [coordinator](decisions/coordinator.md) | Coordinator: embedded etcd behind the node RPC | |
+| [copy-identity](decisions/copy-identity.md) | Checking a database's identity on every connection | |
+| [copy-relay](decisions/copy-relay.md) | Sending bulk data out of the source site once | Replaced by [bulk-copy-pipeline](decisions/bulk-copy-pipeline.md) |
+| [copy-time-estimate](decisions/copy-time-estimate.md) | The time left of a copy | |
+| [cutover-backlog](decisions/cutover-backlog.md) | The backlog of a cutover | |
+| [cutover-protocol](decisions/cutover-protocol.md) | Cutover protocol | |
+| [dashboard-source](decisions/dashboard-source.md) | The dashboard asks the nodes itself | |
+| [dashboard](decisions/dashboard.md) | Dashboard and cluster metrics | |
+| [ddl-replication](decisions/ddl-replication.md) | Replicating DDL | |
+| [digest-index](decisions/digest-index.md) | The digest index | |
+| [digest-lineage](decisions/digest-lineage.md) | Digests that survive ADD COLUMN and RENAME | |
+| [epoch-fence](decisions/epoch-fence.md) | Epoch fence | Partly replaced by [fence-shortcut](decisions/fence-shortcut.md) |
+| [fence-shortcut](decisions/fence-shortcut.md) | The fence's shortcut | |
+| [framework-migrations](decisions/framework-migrations.md) | Schema migrations as frameworks send them | |
+| [gateway-cancel](decisions/gateway-cancel.md) | Cancel requests for statements that the gateway delayed | |
+| [gateway-commit-proof](decisions/gateway-commit-proof.md) | How the gateway proves a commit | |
+| [gateway-pool-modes](decisions/gateway-pool-modes.md) | One server connection for each client | |
+| [gateway-reset](decisions/gateway-reset.md) | State that survives DISCARD ALL | Partly replaced by [gateway-transaction-mode-cost](decisions/gateway-transaction-mode-cost.md) |
+| [gateway-server-choice](decisions/gateway-server-choice.md) | Gateway: choosing the server | |
+| [gateway-session-state](decisions/gateway-session-state.md) | Gateway: session state under transaction pooling | Replaced by [gateway-pool-modes](decisions/gateway-pool-modes.md) |
+| [gateway-transaction-mode-cost](decisions/gateway-transaction-mode-cost.md) | The cost of a change of client in transaction mode | |
+| [health-check](decisions/health-check.md) | Permanent errors and /healthz | |
+| [index-build-and-slot](decisions/index-build-and-slot.md) | An index build and the replica's slot | |
+| [index-check-miss-rate](decisions/index-check-miss-rate.md) | The index check repeats amcheck until a miss is improbable | |
+| [initial-copy](decisions/initial-copy.md) | Merging chunks with the log during the initial copy | Replaced by [bulk-copy-pipeline](decisions/bulk-copy-pipeline.md) |
+| [lag-behind-the-primary](decisions/lag-behind-the-primary.md) | Lag includes capture | |
+| [limits-of-the-design](decisions/limits-of-the-design.md) | Six faults that remain by design | |
+| [local-cluster](decisions/local-cluster.md) | The local cluster | |
+| [log-block-delay](decisions/log-block-delay.md) | How long a change waits for its block | |
+| [log-relay](decisions/log-relay.md) | Sending the log out of the primary's site once | |
+| [log-retention-and-xids](decisions/log-retention-and-xids.md) | Retention and transaction IDs at the design rate | |
+| [log-store-takeover](decisions/log-store-takeover.md) | Log store takeover without assigning a position twice | |
+| [mismatch-localization](decisions/mismatch-localization.md) | Localizing a mismatch | |
+| [multiset-hash-trees](decisions/multiset-hash-trees.md) | Additive hash trees | |
+| [narrowed-promises](decisions/narrowed-promises.md) | Where the manual of fe3df62 narrowed a promise | |
+| [no-ddl-without-a-slot](decisions/no-ddl-without-a-slot.md) | No DDL commits without a valid slot | |
+| [node-rpc](decisions/node-rpc.md) | Calls between nodes | |
+| [one-protocol-version](decisions/one-protocol-version.md) | One protocol version on all nodes | |
+| [pacing-with-many-connections](decisions/pacing-with-many-connections.md) | Pacing and polling at 9,000 connections | |
+| [pacing](decisions/pacing.md) | Pacing reads by the application's latency | Partly replaced by [pacing-with-many-connections](decisions/pacing-with-many-connections.md) |
+| [package-layers](decisions/package-layers.md) | Package layers | |
+| [parallel-decoding](decisions/parallel-decoding.md) | Decoding a replica's WAL as fast as it is written | Replaced by [capture-readers](decisions/capture-readers.md) |
+| [pipelined-apply](decisions/pipelined-apply.md) | Applying on several connections without losing the log's order | |
+| [primary-continuity](decisions/primary-continuity.md) | A primary must prove that it continues the log | |
+| [primary-roll-forward](decisions/primary-roll-forward.md) | A primary that lacks logged transactions | Partly replaced by [primary-continuity](decisions/primary-continuity.md) |
+| [promotion](decisions/promotion.md) | Promotion after the loss of the primary site | |
+| [read-only-replicas](decisions/read-only-replicas.md) | A fenced copy that reports itself as read-only | |
+| [readiness](decisions/readiness.md) | Readiness of a cutover | |
+| [reads-during-a-resync](decisions/reads-during-a-resync.md) | Reads during a resync | |
+| [repair-at-a-marker](decisions/repair-at-a-marker.md) | Repairing rows that keep changing | |
+| [resent-rows](decisions/resent-rows.md) | Rows that DDL stores without logical changes | |
+| [restore-to-a-recovery-target](decisions/restore-to-a-recovery-target.md) | A restore to a recovery target waits for the operator | |
+| [resync-evidence](decisions/resync-evidence.md) | What a resync may accept | |
+| [role-synchronization](decisions/role-synchronization.md) | Roles and database properties | |
+| [rolling-upgrade](decisions/rolling-upgrade.md) | Upgrading a running migration | Partly replaced by [one-protocol-version](decisions/one-protocol-version.md) |
+| [rows-that-a-replica-rejects](decisions/rows-that-a-replica-rejects.md) | Rows that the primary accepts and a replica rejects | |
+| [schema-comparison](decisions/schema-comparison.md) | Comparing expressions before a cutover | |
+| [schema-transfer](decisions/schema-transfer.md) | Installation and schema transfer | |
+| [scrub-by-heap-page](decisions/scrub-by-heap-page.md) | The scrub reads heap pages, not key ranges | |
+| [scrub-window](decisions/scrub-window.md) | The scrub's window and the shared buffers | |
+| [server-monitor](decisions/server-monitor.md) | Server monitor | |
+| [shared-write-log](decisions/shared-write-log.md) | One log of writes for all scans of a table | |
+| [slot-restart](decisions/slot-restart.md) | Restarting a replica's hasher at peak load | Partly replaced by [capture-readers](decisions/capture-readers.md) |
+| [slots-on-standbys](decisions/slots-on-standbys.md) | A failover keeps the slots | |
+| [stage-accounting](decisions/stage-accounting.md) | Stage accounting | |
+| [statements-without-a-trigger](decisions/statements-without-a-trigger.md) | Large objects, role changes and EXPLAIN ANALYZE pass the fence | |
+| [stopping-sequences](decisions/stopping-sequences.md) | Stopping sequences on the old primary | |
+| [storage-evidence-for-cutover](decisions/storage-evidence-for-cutover.md) | What a cutover needs to know about the target's storage | |
+| [streamed-subtransactions](decisions/streamed-subtransactions.md) | Aborted subtransactions in streamed transactions | |
+| [table-locks](decisions/table-locks.md) | Locking a saturated table | |
+| [user-code-check-under-locks](decisions/user-code-check-under-locks.md) | Repair checks for user code under locks | |
+| [user-code](decisions/user-code.md) | Running a table's functions | |
+
+## Measurements
+
+| Record | Subject | State |
+|---|---|---|
+| [baseline](measurements/baseline.md) | Baseline: v0.1.0 | |
+| [bulk-copy](measurements/bulk-copy.md) | What the copy's pipeline gained, and what is left | |
+| [chaos-test](measurements/chaos-test.md) | The chaos test | |
+| [complete-benchmark-run](measurements/complete-benchmark-run.md) | Running every benchmark in one command | |
+| [cost-of-the-correctness-fixes](measurements/cost-of-the-correctness-fixes.md) | What the fixes after fe3df62 cost | |
+| [gateway-throughput](measurements/gateway-throughput.md) | Gateway throughput | |
+| [many-tables](measurements/many-tables.md) | Draining thousands of tables | |
+| [one-log-after-the-first-redesigns](measurements/one-log-after-the-first-redesigns.md) | The one-log test after the first redesigns | |
+| [rare-races](measurements/rare-races.md) | Finding rare races before CI does | |
+| [review-of-loosened-tests](measurements/review-of-loosened-tests.md) | Three groups of tests that were loosened or failed by chance | |
+| [scale-test](measurements/scale-test.md) | The scale test | |
+| [separate-hosts](measurements/separate-hosts.md) | Benchmarks on separate hosts | |
+| [slot-reading](measurements/slot-reading.md) | Reading a slot quickly | Partly replaced by [capture-readers](decisions/capture-readers.md) |
+| [source-cost](measurements/source-cost.md) | The cost of the fence and of decoding | Replaced by [source-processor-time](measurements/source-processor-time.md) |
+| [source-processor-time](measurements/source-processor-time.md) | The source's processor time on application workloads | |
+| [test-concurrency](measurements/test-concurrency.md) | Two copy tests that failed in a full run | |
+| [vote-with-many-sequences](measurements/vote-with-many-sequences.md) | The vote with 2,300 sequences | |
+| [where-the-time-goes-63c854af](measurements/where-the-time-goes-63c854af.md) | Where the time goes at 63c854af | |
