@@ -32,6 +32,7 @@ const (
 		CREATE FUNCTION has_items() RETURNS boolean LANGUAGE plpgsql AS 'BEGIN RETURN (count_items() > 0); END';
 		CREATE FUNCTION insert_if_missing(new_id int) RETURNS text LANGUAGE sql
 			RETURN CASE WHEN NOT EXISTS (SELECT FROM item WHERE id = new_id) THEN insert_item(new_id) END;
+		CREATE FUNCTION execute_sql(statement text) RETURNS void LANGUAGE plpgsql AS 'BEGIN EXECUTE statement; END';
 		CREATE PROCEDURE commit_item(id int) LANGUAGE plpgsql AS 'BEGIN PERFORM insert_item(id); COMMIT; END';
 		CREATE FUNCTION change_commit() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM make_asynchronous(); RETURN NULL; END'`
 	deferredTriggerSQL = `CREATE CONSTRAINT TRIGGER change_commit AFTER INSERT ON public.item INITIALLY DEFERRED
@@ -203,6 +204,7 @@ func TestCommitThatSkipsTheStandbyIsNotAcknowledged(t *testing.T) {
 		insertItemSQL+" RETURNING make_asynchronous()", insertItemSQL+" RETURNING hide_warnings()",
 		"SELECT insert_item($id)", "SELECT insert_unseen($id)", "BEGIN;SELECT insert_unseen($id);COMMIT", "CALL commit_item($id)",
 		"BEGIN;"+insertItemSQL+";DECLARE held CURSOR WITH HOLD FOR SELECT make_asynchronous();COMMIT",
+		"BEGIN;"+insertItemSQL+";SELECT execute_sql('DECLARE held CURSOR WITH HOLD FOR SELECT make_asynchronous()');COMMIT",
 	)
 }
 

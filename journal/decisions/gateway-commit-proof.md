@@ -82,4 +82,6 @@ The prediction from the SQL text only selects what is pipelined. The responses d
 - A plain read can show an unreplicated commit for up to 1 s. An application that takes such a read for the acknowledgement of a
   concurrent duplicate is exposed for that time. `SELECT ... FOR KEY SHARE` counts as a write.
 - Outside a migration no trigger reports hidden writes, and without event triggers nothing waits for the lease.
-- A holdable cursor that a function declares by computed SQL also runs after the guard.
+
+A holdable cursor that a function declares by computed SQL also runs after the guard. That was first accepted as a limit, but a test
+showed an acknowledgement without the standby in both protocols. The guard now proves nothing while the session has such a cursor.

@@ -17,7 +17,10 @@ const (
 		`CASE WHEN pg_catalog.current_setting('synchronous_commit') OPERATOR(pg_catalog.=) 'remote_apply' THEN 'remote_apply' ` +
 		`ELSE 'on' END, true), pg_catalog.set_config('client_min_messages', 'warning', true), ` +
 		`pg_catalog.pg_logical_emit_message(true, 'lagproof.gateway', '')`
-	guardSQL = barrierSQL + " WHERE pg_catalog.pg_current_xact_id_if_assigned() IS NOT NULL"
+	// guardSQL proves nothing if it returns no row. The query of a holdable cursor, which any function can declare, runs
+	// inside the commit and could undo those settings.
+	guardSQL = barrierSQL + " WHERE pg_catalog.pg_current_xact_id_if_assigned() IS NOT NULL" +
+		" AND NOT EXISTS (SELECT FROM pg_catalog.pg_cursor() WHERE is_holdable)"
 )
 
 // proofStatement holds the encoded messages of a Proof.

@@ -34,7 +34,7 @@ const (
 		SELECT pg_try_advisory_xact_lock_shared(1818322800, 1735680867) AND to_regproc('lagproof.report_write') IS NOT NULL`
 	// readCatalogSQL returns the fields of CatalogLease.
 	readCatalogSQL = `SELECT (SELECT bool_and(has_function_privilege('public', oid, 'EXECUTE')) FROM pg_proc WHERE oid < 16384
-			AND proname IN ('set_config', 'current_setting', 'pg_logical_emit_message', 'pg_current_xact_id_if_assigned')),
+			AND proname IN ('set_config', 'current_setting', 'pg_logical_emit_message', 'pg_current_xact_id_if_assigned', 'pg_cursor')),
 		EXISTS (SELECT FROM pg_trigger JOIN pg_proc ON pg_proc.oid = tgfoid WHERE tgconstraint > 0 AND tgdeferrable
 			AND tgfoid >= 16384 AND pronamespace IS DISTINCT FROM to_regnamespace('lagproof')),
 		EXISTS (SELECT FROM pg_event_trigger WHERE evtname = 'lagproof_gateway_leases' AND evtenabled = 'A')`
