@@ -96,6 +96,7 @@ describes today's. `bugs/` has one record for each fault, named after its effect
 |---|---|---|
 | [baseline](measurements/baseline.md) | Baseline: v0.1.0 | |
 | [bulk-copy](measurements/bulk-copy.md) | What the copy's pipeline gained, and what is left | |
+| [fault-check-of-the-redesigns](measurements/fault-check-of-the-redesigns.md) | The redesigned paths under load and faults | |
 | [chaos-test](measurements/chaos-test.md) | The chaos test | |
 | [complete-benchmark-run](measurements/complete-benchmark-run.md) | Running every benchmark in one command | |
 | [cost-of-the-correctness-fixes](measurements/cost-of-the-correctness-fixes.md) | What the fixes after fe3df62 cost | |
