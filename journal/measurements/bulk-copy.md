@@ -37,6 +37,9 @@ Rows flowed at the link's rate from 2.5 to 10.3 s, builds ran until 15.5 s and t
 - A lane had eight chunks, half of them on the link, so at most four of its six loaders worked. This is from the arithmetic, and was not measured.
 - A blocking build has a transaction ID, so the scrub's slot waits for it. Builds now wait up to 2 s if the load is about to end.
 
+After them, at 79787ab3, three alternating runs gave 19.0, 28.8 and 23.0 s against 36.0, 35.6 and 36.0 s. Only the first pair had
+an undisturbed host, so the ratio of 2.47 is unchanged by those fixes.
+
 ## What stands in the way
 
 | Left | Obstacle and next step |
