@@ -48,7 +48,7 @@ const versionsQuery = `
 				SELECT (attnum, atttypid) FROM pg_attribute
 				WHERE attrelid = (SELECT typrelid FROM pg_type WHERE oid = type_oid) AND attnum > 0 ORDER BY attnum))::text
 			FROM used ORDER BY type_oid)
-	)::text, 'UTF8')), 'hex')
+	)::text, getdatabaseencoding())), 'hex')
 	FROM unnest($1::text[]) WITH ORDINALITY AS requested (table_name, ordinal) LEFT JOIN pg_class ON oid = to_regclass(table_name)
 	ORDER BY ordinal`
 
