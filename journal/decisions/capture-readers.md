@@ -110,3 +110,16 @@ walsender, so a frozen log store could block a switchover of the primary. We rea
 - With long transactions, the walsender's three `send` calls and its wake-ups keep capture at 7 to 12 µs, depending on the rate.
 - A transaction that stays open for a whole backlog leaves one walsender, because no slot can restart after it.
 - Positioning the copies is serial: two passes over each stretch and the WAL before it.
+
+## The whole path on an idle machine
+
+Verified one-row transactions/s from 3 million in undecoded WAL, with one replica; three runs that alternate with 63c854af.
+
+| Commit | Rate | 63c854af | Against one SQL call that only decodes |
+|---|---|---|---|
+| c87e03fc, the first chain of readers | 258,000 (252,000-262,000) | 110,000 (109,000-112,000) | 0.87-0.91 |
+| 340ccbcc, with longer and growing stretches, and every other change since | 229,000 (221,000-235,000) | 107,000 (101,000-108,000) | 0.77-0.80 |
+
+The later commit is **slower end to end**, although capture alone became faster. The cause is not traced. A longer stretch delays the first
+output of each reader and lengthens the tail, which would fit a drain of only 12 s. At the first commit the first 3 s ran at a third of the
+rate, and the plateau was about 350,000/s, with only the target standby's replay near a full core. Bisect between the two first.
