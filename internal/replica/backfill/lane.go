@@ -39,7 +39,7 @@ type tableLoad struct {
 	lane   *lane
 	layout [sha256.Size]byte
 	// claimed holds the ranges that are loaded or in flight, and chunks the latter.
-	claimed rangeSet
+	claimed snapshot.RangeSet
 	chunks  []*chunk
 	// estimatedEnd is the latest size of the table that the primary has reported.
 	estimatedEnd snapshot.TupleID
@@ -110,7 +110,7 @@ func assignLanes(tables []*tableLoad, settings config.Copy) []*lane {
 func (l *lane) findUnclaimedTable(isEnding bool) *tableLoad {
 	for ; len(l.tables) > 0; l.tables = l.tables[1:] {
 		table := l.tables[0]
-		_, hasGap := table.claimed.findFirstGap(table.end)
+		_, hasGap := table.claimed.FindFirstGap(table.end)
 		if hasGap && table.failure == nil && table.getPhase() < tableScanned && (!isEnding || table.exported != nil) {
 			return table
 		}
@@ -127,7 +127,7 @@ func (l *lane) prioritizeTable(table *tableLoad) {
 
 // chooseRange returns the first unclaimed range that should hold about chunkBytes, and the bytes that it should hold.
 func (t *tableLoad) chooseRange(chunkBytes int64) (tuples snapshot.Range, expectedBytes int64) {
-	tuples, _ = t.claimed.findFirstGap(t.end)
+	tuples, _ = t.claimed.FindFirstGap(t.end)
 	density := max(t.sampledBytes/t.sampledTuples, minBytesPerTupleID)
 	length := max(snapshot.TupleID(float64(chunkBytes)/density), 1)
 	end := tuples.Start + length

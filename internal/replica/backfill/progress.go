@@ -140,5 +140,5 @@ func (t *tableState) estimateLoadedBytes() int64 {
 	if t.getPhase() >= tableScanned {
 		return t.source.SizeBytes
 	}
-	return int64(float64(t.source.SizeBytes) * float64(t.loaded.countCovered(snapshot.Range{End: t.end})) / float64(t.end))
+	return int64(float64(t.source.SizeBytes) * float64(t.loaded.CountCovered(snapshot.Range{End: t.end})) / float64(t.end))
 }

@@ -81,7 +81,7 @@ type tableState struct {
 	queuedKeyCount                         int64
 	hasMissingKeys                         bool
 
-	loaded rangeSet
+	loaded snapshot.RangeSet
 	// end follows every tuple that the log does not supply.
 	end      snapshot.TupleID
 	rowCount int64
@@ -103,9 +103,9 @@ func (t *tableState) isConsistent() bool {
 
 // addLoadedRange records a committed chunk, in whose snapshot the table had no tuple from tableEnd on.
 func (t *tableState) addLoadedRange(tuples snapshot.Range, tableEnd snapshot.TupleID, rowCount int64) {
-	t.loaded.addRange(tuples)
+	t.loaded.AddRange(tuples)
 	t.end, t.rowCount = min(t.end, tableEnd), t.rowCount+rowCount
-	if _, hasGap := t.loaded.findFirstGap(t.end); hasGap {
+	if _, hasGap := t.loaded.FindFirstGap(t.end); hasGap {
 		t.setPhase(tableScanning)
 	} else {
 		t.setPhase(tableScanned)

@@ -117,7 +117,7 @@ func (r *round) reserveProposal(table *tableLoad) *chunk {
 	chunkBytes := min(r.transferWindow.size/chunksPerWindow, table.lane.window.size/laneChunkCount)
 	proposal := &chunk{table: table}
 	proposal.Range, proposal.ExpectedBytes = table.chooseRange(min(max(chunkBytes, getMinChunkSize(settings)), int64(settings.ChunkSize)))
-	table.claimed.addRange(proposal.Range)
+	table.claimed.AddRange(proposal.Range)
 	r.changeUsage(table.lane, proposal.ExpectedBytes, 1)
 	r.transferWindow.changeUsage(proposal.ExpectedBytes, 1)
 	return proposal
@@ -127,7 +127,7 @@ func (r *round) reserveProposal(table *tableLoad) *chunk {
 func (r *round) startClaim(proposals []*chunk) {
 	request := claimRequest{MaxChunkBytes: max(2*r.transferWindow.size, minResponseLimit)}
 	for _, proposal := range slices.Backward(proposals) {
-		proposal.table.claimed.removeRange(proposal.Range)
+		proposal.table.claimed.RemoveRange(proposal.Range)
 		proposal.table.lane.prioritizeTable(proposal.table)
 		r.changeUsage(proposal.table.lane, proposal.ExpectedBytes, -1)
 		r.transferWindow.changeUsage(proposal.ExpectedBytes, -1)
@@ -164,7 +164,7 @@ func (r *round) startClaim(proposals []*chunk) {
 func (r *round) acceptOffer(offered offer, isRemote bool) {
 	table := r.tables[offered.Table]
 	if table == nil || table.failure != nil || table.getPhase() >= tableScanned || table.layout != offered.Layout ||
-		offered.Range.Start >= table.end || table.claimed.countCovered(offered.Range) > 0 {
+		offered.Range.Start >= table.end || table.claimed.CountCovered(offered.Range) > 0 {
 		return
 	}
 	if !table.hasKey() && !r.sharesSnapshot(table, offered) {
@@ -177,7 +177,7 @@ func (r *round) acceptOffer(offered offer, isRemote bool) {
 	}
 	if unpin != nil {
 		accepted := &chunk{offer: offered, table: table, isRemote: isRemote, unpin: unpin, offerTime: time.Now()}
-		table.claimed.addRange(offered.Range)
+		table.claimed.AddRange(offered.Range)
 		table.chunks, r.offered, r.chunkCount = append(table.chunks, accepted), append(r.offered, accepted), r.chunkCount+1
 	}
 }
@@ -308,7 +308,7 @@ func (r *round) recordFailure(err error) error {
 
 // abandonChunk makes the range of a chunk that no loader has taken unclaimed again.
 func (r *round) abandonChunk(abandoned *chunk) {
-	abandoned.table.claimed.removeRange(abandoned.Range)
+	abandoned.table.claimed.RemoveRange(abandoned.Range)
 	abandoned.table.lane.prioritizeTable(abandoned.table)
 	r.removeChunk(abandoned)
 }

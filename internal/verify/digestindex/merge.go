@@ -4,16 +4,22 @@ import (
 	"fmt"
 
 	"lagproof.dev/lagproof/internal/change"
+	"lagproof.dev/lagproof/internal/pg/snapshot"
 	"lagproof.dev/lagproof/internal/verify/digest/rowhash"
 )
 
 // MergePages merges chunk, which has the rows of pages except those on unreadablePageCount of them.
 // For a table with a key, the feed must have passed every transaction that the snapshot includes.
 func (s *Scan) MergePages(chunk *Chunk, pages PageRange, unreadablePageCount int) error {
+	return s.MergeTuples(chunk, pages.GetTuples(), unreadablePageCount)
+}
+
+// MergeTuples is MergePages for a range that can begin and end within a page.
+func (s *Scan) MergeTuples(chunk *Chunk, tuples snapshot.Range, unreadablePageCount int) error {
 	x := s.index
 	return s.updateTable(func(t *table) error {
-		if !t.Pass.removePendingPages(pages) {
-			return fmt.Errorf("pages [%d, %d) of table %s are not pending", pages.Start, pages.End, t.Catalog.Name)
+		if !t.Pass.removePendingTuples(tuples) {
+			return fmt.Errorf("tuple IDs [%d, %d) of table %s are not pending", tuples.Start, tuples.End, t.Catalog.Name)
 		}
 		t.NameHashes = t.NameHashes.addSet(chunk.nameHashes)
 		t.Pass.UnreadablePageCount += int64(unreadablePageCount)

@@ -5,12 +5,28 @@ import (
 	"time"
 
 	"lagproof.dev/lagproof/internal/change"
+	"lagproof.dev/lagproof/internal/pg/snapshot"
 )
 
 // PageRange is the heap pages in [Start, End).
 type PageRange struct {
 	Start uint32 `json:"Start"`
 	End   uint32 `json:"End"`
+}
+
+// NewPageRange returns the pages that have one of tuples.
+func NewPageRange(tuples snapshot.Range) PageRange {
+	return PageRange{
+		Start: uint32(tuples.Start / snapshot.TupleIDsPerPage),
+		End:   uint32((tuples.End + snapshot.TupleIDsPerPage - 1) / snapshot.TupleIDsPerPage),
+	}
+}
+
+// GetTuples returns the tuple IDs of the pages.
+func (r PageRange) GetTuples() snapshot.Range {
+	return snapshot.Range{
+		Start: snapshot.TupleID(r.Start) * snapshot.TupleIDsPerPage, End: snapshot.TupleID(r.End) * snapshot.TupleIDsPerPage,
+	}
 }
 
 // PassStage is the progress of a Pass.
@@ -26,17 +42,20 @@ const (
 )
 
 // Pass is one read of all stored rows of a table. A row that the feed does not change during the pass
-// stays on its page, so the pages may be read in different snapshots and in any order.
+// keeps its ctid, so the pages may be read in different snapshots and in any order.
 type Pass struct {
 	Number    uint32    `json:"Number"`
 	Stage     PassStage `json:"Stage"`
 	StartedAt time.Time `json:"StartedAt"`
+	// EndedAt is zero before StageEnded, and if an earlier release ended the pass.
+	EndedAt time.Time `json:"ended_at,omitzero"`
 	// PageCount is the length of the heap, and SizeBytes includes TOAST.
 	PageCount uint32 `json:"PageCount"`
 	SizeBytes int64  `json:"SizeBytes"`
-	// PendingPages have not been merged. The slice is replaced, never modified.
-	PendingPages        []PageRange `json:"PendingPages"`
-	UnreadablePageCount int64       `json:"UnreadablePageCount"`
+	// PendingPages have not been merged, apart from MergedTuples. The slices are replaced, never modified.
+	PendingPages        []PageRange       `json:"PendingPages"`
+	MergedTuples        snapshot.RangeSet `json:"merged_tuples,omitempty"`
+	UnreadablePageCount int64             `json:"UnreadablePageCount"`
 }
 
 // GetReadBytes returns the part of SizeBytes that the pass has read.
@@ -51,18 +70,30 @@ func (p Pass) GetReadBytes() int64 {
 	return p.SizeBytes - int64(float64(p.SizeBytes)*pendingCount/float64(max(1, p.PageCount)))
 }
 
-// removePendingPages reports whether merged was pending.
-func (p *Pass) removePendingPages(merged PageRange) bool {
-	index := slices.IndexFunc(p.PendingPages, func(pages PageRange) bool {
-		return pages.Start <= merged.Start && merged.End <= pages.End
-	})
-	if index < 0 {
+// GetPendingTuples returns the tuple IDs that have not been merged.
+func (p Pass) GetPendingTuples() snapshot.RangeSet {
+	var pending snapshot.RangeSet
+	for _, pages := range p.PendingPages {
+		pending.AddRange(pages.GetTuples())
+	}
+	return pending.Subtract(p.MergedTuples...)
+}
+
+// removePendingTuples reports whether merged was pending.
+func (p *Pass) removePendingTuples(merged snapshot.Range) bool {
+	pending := p.GetPendingTuples()
+	if !pending.Covers(merged) {
 		return false
 	}
-	pages := p.PendingPages[index]
-	split := slices.Concat(p.PendingPages[:index], []PageRange{{pages.Start, merged.Start}, {merged.End, pages.End}},
-		p.PendingPages[index+1:])
-	p.PendingPages = slices.DeleteFunc(split, func(pages PageRange) bool { return pages.Start == pages.End })
+	pending.RemoveRange(merged)
+	var pendingPages snapshot.RangeSet
+	for _, tuples := range pending {
+		pendingPages.AddRange(NewPageRange(tuples).GetTuples())
+	}
+	p.PendingPages, p.MergedTuples = nil, pendingPages.Subtract(pending...)
+	for _, tuples := range pendingPages {
+		p.PendingPages = append(p.PendingPages, NewPageRange(tuples))
+	}
 	return true
 }
 
@@ -85,7 +116,8 @@ func (x *Index) BeginPass(id TableID) error {
 }
 
 // SetTimeline names the WAL timeline of the copy's server. After a failover the rows are on a disk that
-// no pass has read, so each table starts a new pass. No Scan may be open.
+// no pass has read, so each table starts a new pass. A first pass continues, because a physical standby has the
+// same ctids; its start then precedes the server's, which makes the scrub repeat it. No Scan may be open.
 func (x *Index) SetTimeline(timeline string) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
@@ -94,9 +126,11 @@ func (x *Index) SetTimeline(timeline string) {
 	}
 	x.state.Timeline = timeline
 	for _, t := range x.trees.tables.byID {
-		x.trees.markDirty(t)
-		t.beginPass()
-		t.ScrubbedAt = time.Time{}
+		if t.IsBuilt {
+			x.trees.markDirty(t)
+			t.beginPass()
+			t.ScrubbedAt = time.Time{}
+		}
 	}
 }
 
@@ -134,7 +168,7 @@ func (x *Index) EndPass(id TableID) (hasEnded bool, err error) {
 			return nil
 		}
 		// An unreadable page can hide a row that the index does not have.
-		t.Pass.Stage = StageEnded
+		t.Pass.Stage, t.Pass.EndedAt = StageEnded, time.Now()
 		if t.Pass.UnreadablePageCount == 0 && !t.Gap.IsOpen() {
 			t.IsBuilt, t.ScrubbedAt, t.SuspensionReason = true, t.Pass.StartedAt, ""
 			if t.DamagedCount == 0 && t.Pass.Number > t.DamageWritePass {

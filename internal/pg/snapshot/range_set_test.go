@@ -1,4 +1,4 @@
-package backfill
+package snapshot
 
 import (
 	"math/rand/v2"
@@ -6,25 +6,23 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"lagproof.dev/lagproof/internal/pg/snapshot"
 )
 
 func TestRangeSetAgreesWithABitmap(t *testing.T) {
 	const size = 40
 	random := rand.New(rand.NewPCG(1, 0))
-	newRange := func() snapshot.Range {
+	newRange := func() Range {
 		start := random.IntN(size)
-		return snapshot.Range{Start: snapshot.TupleID(start), End: snapshot.TupleID(min(start+1+random.IntN(12), size))}
+		return Range{Start: TupleID(start), End: TupleID(min(start+1+random.IntN(12), size))}
 	}
-	var set rangeSet
+	var set RangeSet
 	var bitmap [size]bool
 	for range 5000 {
 		changed, isAdded := newRange(), random.IntN(3) > 0
 		if isAdded {
-			set.addRange(changed)
+			set.AddRange(changed)
 		} else {
-			set.removeRange(changed)
+			set.RemoveRange(changed)
 		}
 		for id := changed.Start; id < changed.End; id++ {
 			bitmap[id] = isAdded
@@ -34,12 +32,12 @@ func TestRangeSetAgreesWithABitmap(t *testing.T) {
 		}
 		counted := newRange()
 		covered := slices.DeleteFunc(slices.Clone(bitmap[counted.Start:counted.End]), func(isSet bool) bool { return !isSet })
-		require.EqualValues(t, len(covered), set.countCovered(counted))
-		gap, hasGap := set.findFirstGap(size)
+		require.EqualValues(t, len(covered), set.CountCovered(counted))
+		gap, hasGap := set.FindFirstGap(size)
 		require.Equal(t, slices.Contains(bitmap[:], false), hasGap)
 		if hasGap {
 			require.EqualValues(t, slices.Index(bitmap[:], false), gap.Start)
-			require.Zero(t, set.countCovered(gap))
+			require.Zero(t, set.CountCovered(gap))
 			require.True(t, gap.End == size || bitmap[gap.End])
 		}
 	}
