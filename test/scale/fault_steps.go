@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"lagproof.dev/lagproof/internal/config"
 	"lagproof.dev/lagproof/internal/dev/devcluster"
 	"lagproof.dev/lagproof/internal/dev/pgserver"
 	"lagproof.dev/lagproof/internal/observe/status"
@@ -145,6 +146,8 @@ func waitForLostHosts(ctx context.Context, p *plan) error {
 // promoteStandbys does an HA manager's work after the permanent loss of hosts of the source site, and
 // waits for the match. A shard whose agent was lost too matches only after the start of the replacement host.
 func promoteStandbys(ctx context.Context, p *plan, result *stepResult) (err error) {
+	stopReads := p.startRegionalReads(ctx)
+	defer stopReads()
 	var group errgroup.Group
 	for _, database := range p.listLostCopies() {
 		group.Go(func() error { return promoteStandby(ctx, database) })
@@ -152,19 +155,30 @@ func promoteStandbys(ctx context.Context, p *plan, result *stepResult) (err erro
 	if err := group.Wait(); err != nil {
 		return err
 	}
+	promotionTime, agentStates := time.Now(), map[string]string{}
+	for _, database := range p.listLostCopies() {
+		shard := getShardName(database.shardIndex)
+		agentStates[shard] = "lost"
+		if isListening(ctx, p.config.SelectNodes(config.RoleAgent, shard, sourceSite)[0].Address) {
+			agentStates[shard] = "survived"
+		}
+	}
 	logWait("the hosts are replaced; their standbys are promoted")
-	result.ShardSeconds, err = p.timeNextMatches(ctx, time.Now())
+	result.ShardSeconds, err = p.timeNextMatches(ctx, promotionTime)
 	var matches []string
 	for _, database := range p.listLostCopies() {
-		shard, agentState := getShardName(database.shardIndex), "lost"
-		if p.NodeHosts[database.servers[0].Config().Host] != "" {
-			agentState = "survived"
-		}
-		matches = append(matches, fmt.Sprintf("%s %.1f s (agent %s)", shard, result.ShardSeconds[shard], agentState))
+		shard := getShardName(database.shardIndex)
+		matches = append(matches, fmt.Sprintf("%s %.1f s (agent %s)", shard, result.ShardSeconds[shard], agentStates[shard]))
 	}
 	result.checkGoal(result.ShardSeconds.getMaximum(), failoverGoalSeconds)
-	result.describef("match after the promotion: %s", strings.Join(matches, ", "))
-	return errors.Join(err, p.requireMatch(ctx), p.waitForStandbys(ctx))
+	result.describef("match after the promotion: %s; regional reads paused for %.1f s",
+		strings.Join(matches, ", "), stopReads().Seconds())
+	return errors.Join(err, p.requireMatch(ctx))
+}
+
+func observeStandbys(ctx context.Context, p *plan, result *stepResult) error {
+	result.describef("each primary and target has a synchronous standby")
+	return p.waitForStandbys(ctx)
 }
 
 // promoteStandby does nothing if the standby has been promoted before.

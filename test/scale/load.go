@@ -39,7 +39,7 @@ type loadRecorder struct {
 // runLoad sends a client host's share of the load through its gateway until ctx ends, and then looks
 // for every acknowledged transaction at every site.
 func runLoad(ctx context.Context, p *plan, operands []string) error {
-	gateways := p.config.SelectNodes(config.RoleGateway, "", "")
+	gateways := p.config.SelectNodes(config.RoleGateway, "", sourceSite)
 	hostIndex := slices.IndexFunc(gateways, func(node config.Node) bool {
 		return slices.Equal(operands, []string{getHostName(node.Address)})
 	})

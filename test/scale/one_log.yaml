@@ -9,6 +9,7 @@ database_hosts:
   cloud-c: [replica-c]
 client_hosts: [client]
 coordinator_hosts: [client, target-standby, replica-b]
+lost_hosts: [source]
 data_directory: /var/lib/lagproof-scale
 password: replace-this-password
 shipments: 20000000

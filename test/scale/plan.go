@@ -25,6 +25,8 @@ const (
 	standbySuffix = "-standby"
 	sourceSite    = devcluster.SourceSite
 	targetSite    = "cloud-a"
+	// readSite has a gateway through which the steps measure the pauses of regional reads.
+	readSite = "cloud-b"
 	// applicationRole is the role of the load; the nodes connect as the superuser.
 	applicationRole = "terminal"
 )
@@ -159,6 +161,9 @@ func (p *plan) buildLayout() error {
 		p.addNode(fmt.Sprintf("gateway-%d", index), sourceSite,
 			host, config.RoleGateway).GatewayAddress = p.newAddress(host)
 	}
+	readHost := p.DatabaseHosts[readSite][0]
+	readGateway := p.addNode(readSite+"-gateway", readSite, readHost, config.RoleGateway)
+	readGateway.GatewayAddress, readGateway.ReadAddress = p.newAddress(readHost), p.newAddress(readHost)
 	for _, assignment := range p.ConfigOverrides {
 		if err := p.config.Set(assignment); err != nil {
 			return err

@@ -38,6 +38,8 @@ var steps = []step{
 	{name: "subtree", run: corruptSubtree},
 	{name: "outage", waitForStart: waitForLostServer, run: observeOutage},
 	{name: "failover", waitForStart: waitForLostHosts, run: promoteStandbys},
+	{name: "standbys", run: observeStandbys},
+	{name: "lost_slot", run: dropLogSlots},
 	{name: "upgrade", run: observeUpgrade},
 	newCutoverStep("cutover", targetSite),
 	newCutoverStep("rollback", sourceSite),

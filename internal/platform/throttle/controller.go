@@ -74,7 +74,7 @@ func (a activity) getTransactionRate() float64 {
 }
 
 // controller chooses the highest rate at which the application stays within throughputTolerance and
-// latencyTolerance while reads run, compared with the pause before them. It performs no I/O.
+// latencyTolerance while reads run, compared with the pause before them, and accumulates no queue. It performs no I/O.
 type controller struct {
 	minRate float64
 	// rate is in bytes per second, or 0 for no limit.
@@ -85,6 +85,7 @@ type controller struct {
 	// cycle holds all samples of the current cycle, and reading and paused its two parts.
 	cycle, reading, paused              activity
 	writeCost, sessionCost, latencyCost costEstimate
+	queue                               queueDetector
 }
 
 // recordSample counts sample towards the detection of a busy server and, unless part is nil, towards part.
@@ -115,12 +116,15 @@ func (c *controller) endCycle(readRate float64) {
 			c.rate = c.getGrownRate(readRate)
 		}
 		needsObservation = isSevere || c.writeCost.weight < startWeight
+		if c.queue.recordCycle(c.cycle.statements); c.queue.isDraining() {
+			c.rate = c.minRate
+		}
 		c.rate = max(c.minRate, min(c.rate, c.writeCost.findMaxRate(throughputTolerance),
 			c.sessionCost.findMaxRate(throughputTolerance), c.latencyCost.findMaxRate(latencyTolerance)))
 	case c.cycle.statements.count == 0:
-		c.rate = 0
+		c.rate, c.queue = 0, queueDetector{}
 	default:
-		c.rate = c.getGrownRate(readRate)
+		c.rate, c.queue = c.getGrownRate(readRate), queueDetector{}
 	}
 	c.hasSpareRate = !needsObservation && !wasLimiting && readRate <= limitingFraction*c.rate
 	c.cycle, c.reading, c.paused = activity{}, activity{}, activity{}

@@ -1,0 +1,62 @@
+package throttle
+
+import "math"
+
+const (
+	// The application has a queue while its statements take queueLatencyFactor times as long as usual, and has
+	// recovered once they take less than recoveredLatencyFactor times as long.
+	queueLatencyFactor     = 2.5
+	recoveredLatencyFactor = 1.5
+	// These are the weights of one cycle in the recent latency, and in a usual latency that is lower or higher than that.
+	recentWeight, risingWeight, fallingWeight = 0.3, 0.01, 0.1
+	// A latency that maxDrainCycleCount cycles at the minimum rate do not lower is the application's own.
+	maxDrainCycleCount = 25
+)
+
+// queueDetector finds the slowdown that a pause does not end. An application whose clients send at a fixed rate
+// accumulates requests once reads leave it too little capacity, however small the loss. Its latency is then as high in a
+// pause as outside it. The zero value is ready for use.
+type queueDetector struct {
+	// recentLatency and usualLatency are mean logarithms of the ages of statements, once hasLatency is true.
+	recentLatency, usualLatency float64
+	hasLatency                  bool
+	// drainCycleCount is the number of cycles since a queue was detected, or 0 if there is none.
+	drainCycleCount int
+}
+
+func (d *queueDetector) isDraining() bool { return d.drainCycleCount > 0 }
+
+// recordCycle takes the statements of a cycle in which the server was busy.
+func (d *queueDetector) recordCycle(statements ageSum) {
+	if statements.count == 0 {
+		return
+	}
+	latency := statements.logSum / statements.count
+	if !d.hasLatency {
+		d.recentLatency, d.usualLatency, d.hasLatency = latency, latency, true
+	}
+	d.recentLatency += recentWeight * (latency - d.recentLatency)
+	increase := d.recentLatency - d.usualLatency
+	if d.isDraining() {
+		d.continueDrain(increase)
+		return
+	}
+	switch {
+	case increase > math.Log(queueLatencyFactor):
+		d.drainCycleCount = 1
+	case increase > 0:
+		d.usualLatency += risingWeight * increase
+	default:
+		d.usualLatency += fallingWeight * increase
+	}
+}
+
+func (d *queueDetector) continueDrain(latencyIncrease float64) {
+	d.drainCycleCount++
+	switch {
+	case latencyIncrease < math.Log(recoveredLatencyFactor):
+		d.drainCycleCount = 0
+	case d.drainCycleCount > maxDrainCycleCount:
+		d.drainCycleCount, d.usualLatency = 0, d.recentLatency
+	}
+}
