@@ -38,7 +38,7 @@ require (
 	pgregory.net/rapid v1.3.0
 )
 
-require github.com/prometheus/client_model v0.6.2 // indirect
+require github.com/prometheus/client_model v0.6.2
 
 require (
 	github.com/DataDog/zstd v1.5.7 // indirect

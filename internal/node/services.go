@@ -114,14 +114,14 @@ func (s *serviceSet) addAgent() {
 	governor := addService(s, throttle.NewGovernor)
 	monitor := addService(s, servermonitor.New)
 	addService(s, standbyslot.New)
-	addService(s, func(environment *host.Environment) (*backfill.Donor, error) {
-		return backfill.NewDonor(environment, logClient, governor, backfill.DefaultStandbyTimeouts)
-	})
 	replicaService := addService(s, withArgument(replica.New, logClient))
 	s.getCommitTime = func() time.Time { return replicaService.GetStatus().CommitTime }
 	hasherService := addService(s, withArgument(hasher.New, logClient))
 	scrubService := addService(s, func(environment *host.Environment) (*scrub.Service, error) {
 		return scrub.New(environment, hasherService, governor)
+	})
+	addService(s, func(environment *host.Environment) (*backfill.Donor, error) {
+		return backfill.NewDonor(environment, logClient, governor, scrubService, backfill.DefaultStandbyTimeouts)
 	})
 	participant := addService(s, withArgument(cutover.NewParticipant, logClient))
 	verifyService := addService(s, func(environment *host.Environment) (*verify.Service, error) {

@@ -79,7 +79,7 @@ func (c *testCluster) startMigration() {
 		require.NoError(c.t, err)
 		governor, err := throttle.NewGovernor(site.env)
 		require.NoError(c.t, err)
-		donor, err := backfill.NewDonor(site.env, site.logClient, governor, standbyTimeouts)
+		donor, err := backfill.NewDonor(site.env, site.logClient, governor, nil, standbyTimeouts)
 		require.NoError(c.t, err)
 		site.service, err = replica.New(site.env, site.logClient)
 		require.NoError(c.t, err)

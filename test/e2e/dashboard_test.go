@@ -3,10 +3,8 @@ package e2e
 import (
 	"bufio"
 	"context"
-	"errors"
 	"fmt"
 	"maps"
-	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -17,14 +15,11 @@ import (
 
 	"github.com/chromedp/chromedp"
 	"github.com/jackc/pgx/v5"
-	"github.com/prometheus/common/expfmt"
-	"github.com/prometheus/common/model"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"lagproof.dev/lagproof/internal/config"
 	"lagproof.dev/lagproof/internal/dev/pgtest"
-	"lagproof.dev/lagproof/internal/platform/pki"
 	"lagproof.dev/lagproof/test/harness"
 )
 
@@ -272,15 +267,8 @@ func readMetricNames(t *testing.T, path string) []string {
 
 // scrapeMetricNames also returns "stage NAME" for each stage that has accounted time.
 func scrapeMetricNames(t *testing.T, configuration *config.Config) (names []string) {
-	identity, err := pki.Load(configuration.SecretsDirectory, pki.OperatorName)
-	require.NoError(t, err)
-	client := http.Client{Transport: &http.Transport{TLSClientConfig: identity.NewClientTLS(), DisableKeepAlives: true}}
 	for _, node := range configuration.Nodes {
-		response, err := client.Get("https://" + node.Address + "/metrics")
-		require.NoError(t, err)
-		parser := expfmt.NewTextParser(model.LegacyValidation)
-		families, err := parser.TextToMetricFamilies(response.Body)
-		require.NoError(t, errors.Join(err, response.Body.Close()), node.Name)
+		families := harness.ScrapeMetrics(t, configuration, node)
 		names = slices.AppendSeq(names, maps.Keys(families))
 		for _, series := range families["lagproof_stage_seconds_total"].GetMetric() {
 			for _, label := range series.GetLabel() {

@@ -116,9 +116,25 @@ func (r *Reader) ReadRange(ctx context.Context, tuples Range, handle RowHandler)
 
 // ReadPages streams the rows stored in the heap pages [startPage, endPage), without using an index.
 func (r *Reader) ReadPages(ctx context.Context, startPage, endPage uint32, handle RowHandler) error {
-	clauses := fmt.Sprintf("FROM ONLY %s AS stored WHERE ctid >= '(%d,0)' AND ctid < '(%d,0)'",
-		r.table.Name.SQL(), startPage, endPage)
-	return r.readSelection(ctx, selection{clauses: clauses}, handle)
+	return r.ReadTuples(ctx, Range{Start: TupleID(startPage) * TupleIDsPerPage, End: TupleID(endPage) * TupleIDsPerPage}, handle)
+}
+
+// ReadTuples is ReadPages for a range that can begin and end within a page.
+func (r *Reader) ReadTuples(ctx context.Context, tuples Range, handle RowHandler) error {
+	return r.readSelection(ctx, selection{clauses: r.formatVerifiedClauses(tuples)}, handle)
+}
+
+// CountTuples returns the number of rows that tuples holds.
+func (r *Reader) CountTuples(ctx context.Context, tuples Range) (rowCount int64, err error) {
+	query := tablesql.FormatOwnerQuery(r.table, "SELECT pg_catalog.count(*) "+r.formatVerifiedClauses(tuples), 0, "bigint")
+	err = r.conn.QueryRow(ctx, query, pgx.QueryExecModeExec).Scan(&rowCount)
+	return rowCount, err
+}
+
+// formatVerifiedClauses selects the rows for verification. It shares no code with selectRange, whose reads it checks.
+func (r *Reader) formatVerifiedClauses(tuples Range) string {
+	return fmt.Sprintf("FROM ONLY %s AS stored WHERE ctid >= '(%d,%d)' AND ctid < '(%d,%d)'", r.table.Name.SQL(),
+		tuples.Start/TupleIDsPerPage, tuples.Start%TupleIDsPerPage, tuples.End/TupleIDsPerPage, tuples.End%TupleIDsPerPage)
 }
 
 // ReadKeys streams the rows that have one of keys, in no particular order. The table must have a key.

@@ -105,7 +105,7 @@ func FormatOperand(value string, column catalog.Column) string {
 // AcceptsCopy reports whether COPY can write table. Otherwise an INSERT must convert each value with FormatCast.
 func AcceptsCopy(table *catalog.Table) bool {
 	return !table.HasUserCode && !slices.ContainsFunc(table.Columns, func(column catalog.Column) bool {
-		return isXML(column) || column.XMLPaths != ""
+		return IsXML(column) || column.XMLPaths != ""
 	})
 }
 

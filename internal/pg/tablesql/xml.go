@@ -17,8 +17,8 @@ const (
 	verbatimPattern = "<[?]xml\tversion='1[.]0'\t[?]>"
 )
 
-// isXML reports whether column is xml or a domain over it. A definition from an earlier release has no XMLPaths.
-func isXML(column catalog.Column) bool {
+// IsXML reports whether column is xml or a domain over it. A definition from an earlier release has no XMLPaths.
+func IsXML(column catalog.Column) bool {
 	return column.TypeOID == pgtype.XMLOID || column.XMLPaths == "$"
 }
 
@@ -26,7 +26,7 @@ func isXML(column catalog.Column) bool {
 // column value. The output function would omit a default declaration and a leading newline. A value of another type is
 // returned unchanged.
 func FormatStoredXML(value string, column catalog.Column) (expression, sqlType string) {
-	if !isXML(column) {
+	if !IsXML(column) {
 		return value, column.SQLType
 	}
 	return formatReplacement(value+"::pg_catalog.text", "^(\n|"+verbatimPattern+")", verbatimPrefix+`\1`), textType
@@ -35,7 +35,7 @@ func FormatStoredXML(value string, column catalog.Column) (expression, sqlType s
 // formatXMLInput adds a newline to each xml value in expression that starts with one, because the output function
 // drops one.
 func formatXMLInput(expression string, column catalog.Column) string {
-	if isXML(column) {
+	if IsXML(column) {
 		return formatReplacement(formatReplacement(expression, "^\n", "\n\n"), "^"+verbatimPattern, "")
 	}
 	if column.XMLPaths == "" {

@@ -218,7 +218,7 @@ func createState(ctx context.Context, querier postgres.Querier) error {
 // restoreSchema creates the empty tables together with a start position at which every transaction is visible.
 func (c *Copier) restoreSchema(ctx context.Context) error {
 	c.progress.setPhase(PhaseWaiting)
-	start, err := barrierEndpoint.Call(ctx, c.env.Client, c.donor, barrierRequest{})
+	start, err := barrierEndpoint.Call(ctx, c.env.Client, c.donor, barrierRequest{AnnouncesReads: true})
 	if err != nil {
 		return err
 	}
@@ -253,7 +253,9 @@ func (c *Copier) runRound(ctx context.Context) (isConsistent bool, err error) {
 		c.relay.beginPreparation()
 	}
 	startTime := time.Now()
-	first, err := barrierEndpoint.Call(ctx, c.env.Client, c.donor, barrierRequest{DescribesTables: true})
+	first, err := barrierEndpoint.Call(ctx, c.env.Client, c.donor, barrierRequest{
+		DescribesTables: true, AnnouncesReads: c.progress.hasUnsettledTable(),
+	})
 	if err != nil {
 		return false, err
 	}

@@ -69,6 +69,7 @@ type Donor struct {
 	controlPool, readPool *pgxpool.Pool
 	governor              *throttle.Governor
 	standbys              []*standby
+	hasher                RangeHasher
 	// unpacedRead is held by the one read that bypasses governor.
 	unpacedRead              sync.Mutex
 	sentBytes, standbyChunks prometheus.Counter
@@ -85,9 +86,9 @@ type Donor struct {
 	exports         map[string]*export
 }
 
-// NewDonor registers the endpoints of the donor, which refuses calls unless its copy is the primary.
+// NewDonor registers the endpoints of the donor, which refuses calls unless its copy is the primary. hasher may be nil.
 func NewDonor(
-	env *host.Environment, logClient *changelog.Client, governor *throttle.Governor, timeouts StandbyTimeouts,
+	env *host.Environment, logClient *changelog.Client, governor *throttle.Governor, hasher RangeHasher, timeouts StandbyTimeouts,
 ) (*Donor, error) {
 	targetCount := max(len(env.Config.Sites)-1, 1)
 	controlPool, err := postgres.NewPool(env.GetDatabase(), "copy planner", targetCount)
@@ -101,7 +102,7 @@ func NewDonor(
 	}
 	d := &Donor{
 		env: env, logClient: logClient, controlPool: controlPool, readPool: readPool, governor: governor,
-		exportAdmission: semaphore.NewWeighted(1), exports: map[string]*export{},
+		hasher: hasher, exportAdmission: semaphore.NewWeighted(1), exports: map[string]*export{},
 	}
 	d.lifetime, d.endLifetime = context.WithCancel(context.Background())
 	d.sentBytes = promauto.With(env.Metrics).NewCounter(prometheus.CounterOpts{
@@ -139,6 +140,9 @@ func (d *Donor) Run(ctx context.Context) error {
 func (d *Donor) emitBarrier(ctx context.Context, request barrierRequest) (result barrier, err error) {
 	if err := checkIsPrimary(ctx, d.controlPool); err != nil {
 		return result, err
+	}
+	if request.AnnouncesReads && d.hasher != nil {
+		d.hasher.ExpectReads()
 	}
 	head, err := d.logClient.GetHead(ctx)
 	if err != nil {

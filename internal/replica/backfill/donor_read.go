@@ -1,9 +1,11 @@
 package backfill
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgxpool"
@@ -43,24 +45,30 @@ func (d *Donor) readAtPermittedRate(ctx context.Context, request readRequest) (*
 	// An exported snapshot holds back vacuum and the log until its last read ends, so one read at a time is not paced.
 	if request.Exported != nil && d.unpacedRead.TryLock() {
 		defer d.unpacedRead.Unlock()
-		return d.readFromAnyServer(ctx, request)
+		return d.readFromAnyServer(ctx, request, nil)
+	}
+	claim := d.claimRange(request)
+	if claim != nil {
+		defer claim.Close()
+		claim.WaitForMemory(ctx)
 	}
 	defer stage.Enter(ctx, stage.WaitPacing)()
 	if err := d.governor.WaitForBytes(ctx, int(request.ExpectedBytes)); err != nil {
 		return nil, err
 	}
-	result, err := d.readFromAnyServer(ctx, request)
+	result, err := d.readFromAnyServer(ctx, request, claim)
 	if err != nil || result.byteCount <= request.ExpectedBytes {
 		return result, err
 	}
 	return result, d.governor.WaitForBytes(ctx, int(result.byteCount-request.ExpectedBytes))
 }
 
-// readFromAnyServer prefers a standby, and reads on the primary if none can supply the whole chunk.
-func (d *Donor) readFromAnyServer(ctx context.Context, request readRequest) (result *response, err error) {
+// readFromAnyServer prefers a standby, and reads on the primary if none can supply the whole chunk. A claimed
+// range is read on the primary, because its digests must describe the primary's own rows.
+func (d *Donor) readFromAnyServer(ctx context.Context, request readRequest, claim RangeClaim) (result *response, err error) {
 	defer stage.Enter(ctx, stage.WaitDatabase)()
 	for _, server := range d.standbys {
-		if request.allowsStandby() && server.isUsable() {
+		if claim == nil && request.allowsStandby() && server.isUsable() {
 			if result, err = server.readRows(ctx, request); err == nil {
 				d.standbyChunks.Inc()
 				return result, nil
@@ -68,7 +76,7 @@ func (d *Donor) readFromAnyServer(ctx context.Context, request readRequest) (res
 		}
 	}
 	err = d.readPool.AcquireFunc(ctx, func(conn *pgxpool.Conn) (err error) {
-		result, err = readRows(ctx, conn.Conn(), request, func() {})
+		result, err = readRows(ctx, conn.Conn(), request, claim, func() {})
 		return err
 	})
 	return result, err
@@ -80,17 +88,17 @@ func (r readRequest) allowsStandby() bool {
 	return len(r.Table.KeyColumns) > 0 && r.Exported == nil && !r.Table.HasUserCode
 }
 
-// readRows returns the compressed response to request, and calls onBlock after each block.
-func readRows(ctx context.Context, conn *pgx.Conn, request readRequest, onBlock func()) (*response, error) {
-	writer := &blockWriter{ctx: ctx, response: response{header: &readHeader{}}, onBlock: onBlock}
+// readRows returns the compressed response to request, and calls onBlock after each block. claim may be nil.
+func readRows(ctx context.Context, conn *pgx.Conn, request readRequest, claim RangeClaim, onBlock func()) (*response, error) {
+	buffers := blockBufferPool.Get().(*blockBuffers)
+	defer blockBufferPool.Put(buffers)
+	buffers.rows = buffers.rows[:0]
+	writer := &blockWriter{ctx: ctx, response: response{header: &readHeader{}}, onBlock: onBlock, buffers: buffers}
 	if len(request.Keys) > 1 || request.Range.End-request.Range.Start > 1 {
 		writer.limit = request.getResponseLimit()
 	}
-	var snapshotName string
-	if request.Exported != nil {
-		snapshotName = request.Exported.Name
-	}
-	err := snapshot.ReadExported(ctx, conn, request.Table, snapshotName, func(reader *snapshot.Reader) error {
+	err := readSnapshot(ctx, conn, request, claim, func(reader *snapshot.Reader, hashRow func([]byte)) error {
+		writer.hashRow = hashRow
 		reader.ChecksEncoding, reader.ReadsStoredXML = true, true
 		if err := checkVersion(ctx, conn, request.Table, request.Version); err != nil {
 			return err
@@ -124,25 +132,33 @@ type blockWriter struct {
 	// limit is the uncompressed size after which a further row is refused, or 0.
 	limit   int64
 	onBlock func()
-	buffer  []byte
+	hashRow func([]byte)
+	buffers *blockBuffers
 }
+
+// blockBuffers hold one block before and after its compression. Growing new ones cost as much as the hashing.
+type blockBuffers struct{ rows, compressed []byte }
+
+var blockBufferPool = sync.Pool{New: func() any { return &blockBuffers{} }}
 
 func (w *blockWriter) Write(row []byte) (int, error) {
 	if w.limit > 0 && w.byteCount > w.limit && len(row) > binaryTrailerSize {
 		w.header.IsTooLarge = true
 		return 0, errTooLarge
 	}
-	w.buffer, w.byteCount = append(w.buffer, row...), w.byteCount+int64(len(row))
-	if len(w.buffer) >= blockSize {
+	w.hashRow(row)
+	w.buffers.rows, w.byteCount = append(w.buffers.rows, row...), w.byteCount+int64(len(row))
+	if len(w.buffers.rows) >= blockSize {
 		w.flushBlock()
 	}
 	return len(row), nil
 }
 
 func (w *blockWriter) flushBlock() {
-	if len(w.buffer) > 0 {
+	if len(w.buffers.rows) > 0 {
 		defer stage.Enter(w.ctx, stage.Computing)()
-		w.blocks, w.buffer = append(w.blocks, blockEncoder.EncodeAll(w.buffer, nil)), w.buffer[:0]
+		w.buffers.compressed = blockEncoder.EncodeAll(w.buffers.rows, w.buffers.compressed[:0])
+		w.blocks, w.buffers.rows = append(w.blocks, bytes.Clone(w.buffers.compressed)), w.buffers.rows[:0]
 		w.onBlock()
 	}
 }

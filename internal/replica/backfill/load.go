@@ -9,7 +9,6 @@ import (
 
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
-	"github.com/jackc/pgx/v5/pgtype"
 
 	"lagproof.dev/lagproof/internal/apply"
 	"lagproof.dev/lagproof/internal/pg/catalog"
@@ -18,14 +17,6 @@ import (
 	"lagproof.dev/lagproof/internal/pg/tablesql"
 	"lagproof.dev/lagproof/internal/platform/host"
 )
-
-// binaryTypeOIDs are the types whose binary form is the same on every supported server and holds no OID.
-var binaryTypeOIDs = []uint32{
-	pgtype.BoolOID, pgtype.ByteaOID, pgtype.Int2OID, pgtype.Int4OID, pgtype.Int8OID, pgtype.Float4OID, pgtype.Float8OID,
-	pgtype.NumericOID, pgtype.TextOID, pgtype.VarcharOID, pgtype.BPCharOID, pgtype.UUIDOID, pgtype.JSONOID,
-	pgtype.JSONBOID,
-	pgtype.DateOID, pgtype.TimeOID, pgtype.TimestampOID, pgtype.TimestamptzOID,
-}
 
 const stagingTable = "pg_temp.lagproof_chunk"
 
@@ -39,14 +30,6 @@ const (
 	maxDuplicateCount = 10
 	maxLoadRetryDelay = 200 * time.Millisecond
 )
-
-func chooseCopyFormat(table *catalog.Table) snapshot.CopyFormat {
-	needsText := func(column catalog.Column) bool { return !slices.Contains(binaryTypeOIDs, column.TypeOID) }
-	if table.HasUserCode || slices.ContainsFunc(table.GetWritableColumns(), needsText) {
-		return snapshot.CopyText
-	}
-	return snapshot.CopyBinary
-}
 
 // copyData is the input of a COPY of all writable columns.
 type copyData struct {
@@ -70,7 +53,7 @@ func loadChunk(ctx context.Context, conn *pgx.Conn, next *chunk) (err error) {
 	if !table.hasKey() {
 		recorded = header.Snapshot
 	}
-	rows := copyData{format: chooseCopyFormat(table.definition), blocks: next.response.blocks}
+	rows := copyData{format: snapshot.ChooseCopyFormat(table.definition), blocks: next.response.blocks}
 	return insertAbsentRows(ctx, conn, table, rows, func(rowCount int64) error {
 		next.rowCount = rowCount
 		_, err := conn.Exec(ctx, `

@@ -40,6 +40,8 @@ const (
 
 type barrierRequest struct {
 	DescribesTables bool `json:"describes_tables"`
+	// AnnouncesReads is true if the site has tables to load.
+	AnnouncesReads bool `json:"announces_reads"`
 }
 
 // barrier is a marker that the donor emitted on request. Of two barriers, the one with the greater Position has the

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"lagproof.dev/lagproof/internal/change"
+	"lagproof.dev/lagproof/internal/pg/snapshot"
 	"lagproof.dev/lagproof/internal/platform/host"
 	"lagproof.dev/lagproof/internal/platform/stage"
 )
@@ -14,7 +15,7 @@ const leaseInterval = time.Second
 func (c *Copier) newReadRequest(table *tableState) readRequest {
 	return readRequest{
 		Site: c.env.Node.Site, Table: table.definition, Version: table.source.Version,
-		Format: chooseCopyFormat(table.definition),
+		Format: snapshot.ChooseCopyFormat(table.definition),
 	}
 }
 

@@ -104,7 +104,7 @@ func (s *standby) readRows(parent context.Context, request readRequest) (result 
 		if err := s.waitForReplay(ctx, conn); err != nil {
 			return err
 		}
-		if result, err = readRows(ctx, conn.Conn(), request, func() { watchdog.Reset(standbyIdleTimeout) }); err != nil {
+		if result, err = readRows(ctx, conn.Conn(), request, nil, func() { watchdog.Reset(standbyIdleTimeout) }); err != nil {
 			return err
 		}
 		return s.waitForReplication(ctx, conn)

@@ -25,7 +25,7 @@ type tableScrubber struct {
 }
 
 // runPass completes the table's current pass, or a new one if that has ended, or precedes requiredPass
-// or the start of the server.
+// or the start of the server. It returns earlier if the remaining pages are left to an initial copy.
 func (s *tableScrubber) runPass(ctx context.Context, requiredPass uint32) error {
 	readTable := s.readKeylessTable
 	if !s.table.IsKeyless() {
@@ -35,7 +35,7 @@ func (s *tableScrubber) runPass(ctx context.Context, requiredPass uint32) error 
 		return err
 	}
 	table, err := s.index.GetTable(s.table.ID)
-	if err != nil {
+	if err != nil || table.Pass.Stage != digestindex.StageEnded {
 		return err
 	}
 	if rowCount := table.CorrectionCount - s.table.CorrectionCount; rowCount > 0 || table.Pass.UnreadablePageCount > 0 {
@@ -57,10 +57,19 @@ func (s *tableScrubber) readKeyedTable(ctx context.Context, requiredPass uint32)
 		pass.Stage, err = digestindex.StageStarted, s.index.BeginPass(s.table.ID)
 	}
 	if err == nil && pass.Stage == digestindex.StageStarted {
-		pass, err = s.measurePages(ctx, s.service.pool)
+		_, err = s.measurePages(ctx, s.service.pool)
 	}
+	if err != nil {
+		return err
+	}
+	table, err := s.index.GetTable(s.table.ID)
 	if err == nil {
-		err = s.readPendingPages(ctx, pass)
+		err = s.readPendingPages(ctx, table)
+	}
+	if err == nil && isShareable(table) {
+		if table, err = s.index.GetTable(s.table.ID); err != nil || len(table.Pass.PendingPages) > 0 {
+			return err
+		}
 	}
 	for err == nil {
 		if hasEnded, err := s.index.EndPass(s.table.ID); hasEnded || err != nil {
@@ -109,13 +118,13 @@ func (s *tableScrubber) readKeylessTable(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		for pages := range s.splitPages(pass) {
-			chunk, unreadableCount, err := reader.readPages(ctx, pages.PageRange, 0)
+		for pages := range s.splitPages(pass, pass.GetPendingTuples()) {
+			chunk, unreadableCount, err := reader.readPages(ctx, pages.tuples, 0)
 			if err != nil {
 				return err
 			}
 			if err := errors.Join(
-				reader.scan.MergePages(chunk, pages.PageRange, unreadableCount),
+				reader.scan.MergeTuples(chunk, pages.tuples, unreadableCount),
 				s.foregroundLimiter.WaitForBytes(ctx, int(pages.byteCount)),
 			); err != nil {
 				return err

@@ -123,15 +123,17 @@ func (r *scanReader) getRowHandler(ctx context.Context, chunk *digestindex.Chunk
 }
 
 func (r *scanReader) readPages(
-	ctx context.Context, pages digestindex.PageRange, expectedRowsPerPage int64,
+	ctx context.Context, tuples snapshot.Range, expectedRowsPerPage int64,
 ) (chunk *digestindex.Chunk, unreadableCount int, err error) {
 	if chunk, err = digestindex.NewChunk(r.table); err != nil {
 		return nil, 0, err
 	}
+	pages := digestindex.NewPageRange(tuples)
 	chunk.Reserve(min(int(pages.End-pages.Start)*int(expectedRowsPerPage), maxChunkRowCount))
 	unreadablePages, err := r.readBisecting(ctx, chunk, int(pages.Start), int(pages.End), func(start, end int) error {
 		return r.readAroundGap(ctx, chunk, true, func(reader *snapshot.Reader, handle snapshot.RowHandler) error {
-			return reader.ReadPages(ctx, uint32(start), uint32(end), handle)
+			part := digestindex.PageRange{Start: uint32(start), End: uint32(end)}.GetTuples()
+			return reader.ReadTuples(ctx, snapshot.Range{Start: max(part.Start, tuples.Start), End: min(part.End, tuples.End)}, handle)
 		})
 	})
 	return chunk, len(unreadablePages), err

@@ -59,6 +59,10 @@ type scheduler struct {
 	service *Service
 	index   *digestindex.Index
 	window  *window
+	share   *copyShare
+	// lifetime ends the merges of copyBacklog.
+	lifetime    context.Context
+	copyBacklog host.Watched[copyBacklog]
 	*rates
 	indexChecker *indexChecker
 	standbys     []*standbyScrubber
@@ -77,10 +81,11 @@ type scheduler struct {
 	roundDuration time.Duration
 }
 
-func newScheduler(service *Service, index *digestindex.Index) *scheduler {
+func newScheduler(lifetime context.Context, service *Service, index *digestindex.Index) *scheduler {
 	created := &scheduler{
 		service: service, index: index, rates: newRates(service),
-		window:  newWindow(service.env.Config.Scrub.Workers),
+		window: newWindow(service.env.Config.Scrub.Workers),
+		share:  &copyShare{service: service, index: index, tables: map[digestindex.TableID]*sharedTable{}}, lifetime: lifetime,
 		running: map[job]context.CancelFunc{}, failures: map[job]failure{}, requests: map[string]*request{},
 		passDurations: map[digestindex.TableID]time.Duration{},
 	}
@@ -122,7 +127,8 @@ func (s *scheduler) schedule(ctx context.Context) time.Duration {
 	s.measureRoundLocked(tables)
 
 	s.waiting = s.listJobsLocked(tables)
-	isAwaited := !hasCurrentCatalog || len(s.requests)+len(s.waiting[jobQueue])+len(s.waiting[jobForeground]) > 0
+	isAwaited := !hasCurrentCatalog || slices.ContainsFunc(tables, isShareable) ||
+		len(s.requests)+len(s.waiting[jobQueue])+len(s.waiting[jobForeground]) > 0
 	for running, cancel := range s.running {
 		if !slices.Contains(s.waiting[running.kind], running) {
 			cancel()
@@ -163,6 +169,9 @@ func (s *scheduler) listJobsLocked(tables []digestindex.Table) (jobs [jobKindCou
 	for index, table := range tables {
 		if table.IsBuilt && table.QueuedCount > 0 {
 			selected[jobQueue] = append(selected[jobQueue], &tables[index])
+		}
+		if s.share.awaitsCopy(table) && s.running[job{table.ID, jobForeground}] == nil {
+			continue
 		}
 		if s.awaitsPassLocked(table) {
 			selected[jobForeground] = append(selected[jobForeground], &tables[index])

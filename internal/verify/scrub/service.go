@@ -3,7 +3,8 @@
 // index to what storage holds, so that the damage surfaces as a mismatch.
 //
 // A pass reads ranges of heap pages, each in a short snapshot, and then reads by key every indexed
-// row that no page had. Its progress is stored with the index, so it resumes after a restart.
+// row that no page had. Its progress is stored with the index, so it resumes after a restart. On the primary, the
+// first pass takes most ranges from the reads of the initial copy; see copyShare.
 //
 // The package also checks the copy's PostgreSQL indexes, and compares its physical standbys with it.
 package scrub
@@ -11,8 +12,11 @@ package scrub
 import (
 	"context"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgxpool"
+	"github.com/prometheus/client_golang/prometheus"
 
 	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/internal/platform/host"
@@ -35,6 +39,9 @@ type Service struct {
 	// scheduler is nil while the scrub is paused or no index is open.
 	scheduler host.Watched[*scheduler]
 	status    host.Watched[Status]
+	// copyTime is nil until an initial copy has announced or made a read.
+	copyTime     atomic.Pointer[time.Time]
+	copyRowCount prometheus.Counter
 }
 
 // New returns the scrub of the node's copy.
@@ -90,7 +97,7 @@ func (s *Service) runScheduler(ctx context.Context) error {
 	defer context.AfterFunc(index.Context(), cancel)()
 	defer s.pool.Reset()
 
-	running := newScheduler(s, index)
+	running := newScheduler(ctx, s, index)
 	// GetStatus must not combine the new scheduler with the tables of an earlier one.
 	running.schedule(ctx)
 	s.scheduler.Update(func(current **scheduler) { *current = running })

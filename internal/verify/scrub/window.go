@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
+	"lagproof.dev/lagproof/internal/pg/snapshot"
 	"lagproof.dev/lagproof/internal/platform/stage"
 	"lagproof.dev/lagproof/internal/verify/digestindex"
 )
@@ -57,38 +58,56 @@ func (w *window) getSnapshotDuration() time.Duration {
 	return min(time.Duration(w.markerLatency.Load())/2, maxSnapshotDuration)
 }
 
-// pageChunk is a range of pages with the estimates of its size.
+// pageChunk is a range of tuples with the estimates of its size.
 type pageChunk struct {
-	digestindex.PageRange
+	tuples              snapshot.Range
 	byteCount, rowCount int64
+	// releaseClaim must be called for an admitted chunk once it is merged or abandoned.
+	releaseClaim func()
 }
 
-// splitPages yields the chunks of the pending pages.
-func (s *tableScrubber) splitPages(pass digestindex.Pass) iter.Seq[pageChunk] {
+// splitPages yields the chunks of pendingTuples, which are of pass.
+func (s *tableScrubber) splitPages(pass digestindex.Pass, pendingTuples snapshot.RangeSet) iter.Seq[pageChunk] {
 	chunkSize, pageSize := int64(foregroundChunkSize), max(1, pass.SizeBytes/int64(max(1, pass.PageCount)))
 	if s.isBackground {
 		chunkSize = backgroundChunkSize
 	}
 	return func(yield func(pageChunk) bool) {
-		for _, pending := range pass.PendingPages {
+		for _, pending := range pendingTuples {
 			for pending.Start < pending.End {
-				rowsPerPage := cmp.Or(s.rowsPerPage.Load(), initialRowsPerPage)
-				pageCount := min(max(1, min(chunkSize/pageSize, maxChunkRowCount/rowsPerPage)), int64(pending.End-pending.Start))
+				pages, rowsPerPage := digestindex.NewPageRange(pending), cmp.Or(s.rowsPerPage.Load(), initialRowsPerPage)
+				pageCount := min(max(1, min(chunkSize/pageSize, maxChunkRowCount/rowsPerPage)), int64(pages.End-pages.Start))
+				pages.End = pages.Start + uint32(pageCount)
 				chunk := pageChunk{
-					PageRange: digestindex.PageRange{Start: pending.Start, End: pending.Start + uint32(pageCount)},
+					tuples:    snapshot.Range{Start: pending.Start, End: min(pending.End, pages.GetTuples().End)},
 					byteCount: pageCount * pageSize, rowCount: max(pageCount*rowsPerPage, minChunkRowCount),
 				}
 				if !yield(chunk) {
 					return
 				}
-				pending.Start = chunk.End
+				pending.Start = chunk.tuples.End
 			}
 		}
 	}
 }
 
-// readPendingPages gives each chunk to an open snapshot that is idle, or else to a new one.
-func (s *tableScrubber) readPendingPages(ctx context.Context, pass digestindex.Pass) error {
+// admitChunk waits for the rate and the window, and claims next if isShared. It returns false if next must not be read.
+func (s *tableScrubber) admitChunk(ctx context.Context, next *pageChunk, isShared bool) bool {
+	if s.waitForRate(ctx, next.byteCount, s.isBackground) != nil || s.window.rows.Acquire(ctx, next.rowCount) != nil {
+		return false
+	}
+	if next.releaseClaim = func() {}; isShared {
+		next.releaseClaim = s.share.claimForScrub(s.table.ID, next.tuples)
+	}
+	if next.releaseClaim == nil {
+		s.window.rows.Release(next.rowCount)
+	}
+	return next.releaseClaim != nil
+}
+
+// readPendingPages gives each chunk to an open snapshot that is idle, or else to a new one. It omits the
+// pages that it leaves to an initial copy.
+func (s *tableScrubber) readPendingPages(ctx context.Context, table digestindex.Table) error {
 	defer stage.Enter(ctx, stage.WaitOutput)()
 	readers := s.window.foregroundReaders
 	if s.isBackground {
@@ -96,9 +115,8 @@ func (s *tableScrubber) readPendingPages(ctx context.Context, pass digestindex.P
 	}
 	group, groupContext := errgroup.WithContext(ctx)
 	queue := make(chan pageChunk)
-	for chunk := range s.splitPages(pass) {
-		if s.waitForRate(groupContext, chunk.byteCount, s.isBackground) != nil ||
-			s.window.rows.Acquire(groupContext, chunk.rowCount) != nil {
+	for chunk := range s.splitPages(table.Pass, s.share.listScrubTuples(table)) {
+		if !s.admitChunk(groupContext, &chunk, isShareable(table)) {
 			break
 		}
 		select {
@@ -116,6 +134,7 @@ func (s *tableScrubber) readPendingPages(ctx context.Context, pass digestindex.P
 			group.Go(func() error { return shared.run(groupContext) })
 		case <-groupContext.Done():
 			s.window.rows.Release(chunk.rowCount)
+			chunk.releaseClaim()
 		}
 	}
 	close(queue)
@@ -147,7 +166,12 @@ func (s *sharedScan) run(ctx context.Context) (err error) {
 	ctx, worker := stage.StartWorker(ctx, stage.Scrub)
 	defer worker.Stop()
 	defer s.releaseReader()
-	defer func() { s.window.rows.Release(s.rowCount) }()
+	defer func() {
+		s.window.rows.Release(s.rowCount)
+		for _, abandoned := range s.chunks {
+			abandoned.releaseClaim()
+		}
+	}()
 	// A pause may have begun while the chunk waited for a connection.
 	err = s.service.governor.WaitForPauseEnd(ctx)
 	for len(s.chunks) > 0 && err == nil {
@@ -162,11 +186,12 @@ func (s *sharedScan) readChunks(ctx context.Context, reader *scanReader) error {
 	s.results = nil
 	deadline := time.Now().Add(s.window.getSnapshotDuration())
 	for hasChunk := true; hasChunk; hasChunk = !s.isRetry && s.receiveChunk(ctx, deadline) {
-		pages := s.chunks[len(s.results)].PageRange
-		chunk, unreadableCount, err := reader.readPages(ctx, pages, s.rowsPerPage.Load())
+		tuples := s.chunks[len(s.results)].tuples
+		chunk, unreadableCount, err := reader.readPages(ctx, tuples, s.rowsPerPage.Load())
 		if err != nil {
 			return err
 		}
+		pages := digestindex.NewPageRange(tuples)
 		s.rowsPerPage.Store(int64(chunk.GetRowCount())/int64(pages.End-pages.Start) + 1)
 		s.results = append(s.results, pageRows{chunk, unreadableCount})
 	}
@@ -192,9 +217,10 @@ func (s *sharedScan) receiveChunk(ctx context.Context, deadline time.Time) bool 
 
 func (s *sharedScan) mergeChunks(scan *digestindex.Scan) error {
 	for ; len(s.results) > 0; s.chunks, s.results = s.chunks[1:], s.results[1:] {
-		if err := scan.MergePages(s.results[0].chunk, s.chunks[0].PageRange, s.results[0].unreadableCount); err != nil {
+		if err := scan.MergeTuples(s.results[0].chunk, s.chunks[0].tuples, s.results[0].unreadableCount); err != nil {
 			return err
 		}
+		s.chunks[0].releaseClaim()
 	}
 	return nil
 }
