@@ -22,6 +22,11 @@ const (
 	activityBacklog        = "backlog"
 	activityHighRate       = "high rate"
 	activityRowMovement    = "row movement"
+
+	activityLargeTransactions           = "large transactions"
+	activityOccasionalLargeTransactions = "occasional large transactions"
+	activityIndexBuilds                 = "index builds"
+	activityChargeUpdates               = "updates of charges"
 )
 
 var activityStarters = map[string]func(*activityClients){
@@ -30,6 +35,11 @@ var activityStarters = map[string]func(*activityClients){
 	activityBacklog:        (*activityClients).startBacklog,
 	activityHighRate:       (*activityClients).startHighRate,
 	activityRowMovement:    (*activityClients).startRowMovement,
+
+	activityLargeTransactions:           (*activityClients).startLargeTransactions,
+	activityOccasionalLargeTransactions: (*activityClients).startOccasionalLargeTransactions,
+	activityIndexBuilds:                 (*activityClients).startIndexBuilds,
+	activityChargeUpdates:               (*activityClients).startChargeUpdates,
 }
 
 // activityClients are the running clients of one activity.

@@ -2,10 +2,8 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"time"
 
@@ -14,7 +12,6 @@ import (
 	"lagproof.dev/lagproof/internal/dev/devcluster"
 	"lagproof.dev/lagproof/internal/dev/workload"
 	"lagproof.dev/lagproof/internal/platform/host"
-	"lagproof.dev/lagproof/test/chaos/history"
 )
 
 const (
@@ -24,9 +21,11 @@ const (
 	cancelInterval   = 3 * time.Millisecond
 	// cancelRequestDelay exceeds the duration of a commit whose standby is running.
 	cancelRequestDelay = 100 * time.Millisecond
-	// cancelledOption names the sessions whose waits cancelWaitsSQL cancels.
-	cancelledOption = "&application_name=cancelled"
-	cancelWaitsSQL  = `SELECT pg_cancel_backend(pid) FROM pg_stat_activity
+	// cancelledOption names the sessions whose waits cancelWaitsSQL cancels. Their role keeps their pooled backends from
+	// serving an ordinary client, whom a late signal would then hit.
+	cancelledOption        = "&application_name=cancelled&user=cancelled&password=cancelled"
+	createCancelledRoleSQL = "CREATE ROLE cancelled LOGIN PASSWORD 'cancelled'; GRANT ALL ON scan_event TO cancelled;"
+	cancelWaitsSQL         = `SELECT pg_cancel_backend(pid) FROM pg_stat_activity
 		WHERE wait_event = 'SyncRep' AND application_name = 'cancelled'`
 	// createDeferredTriggerSQL lets a client change settings during its commit, which gateways must then prove otherwise.
 	createDeferredTriggerSQL = `CREATE CONSTRAINT TRIGGER change_commit_settings AFTER INSERT ON scan_event
@@ -53,6 +52,8 @@ var asynchronousStyles = []writeStyle{
 	newStyle("a chained commit", "BEGIN", insertScanSQL, "SELECT disable_standby_wait()", "COMMIT AND CHAIN",
 		"SELECT pg_sleep(0.05)", "ROLLBACK"),
 	newStyle("an error after COMMIT", "BEGIN", insertScanSQL, "SELECT disable_standby_wait()", "COMMIT", "SELECT 1 / 0"),
+	newStyle("a holdable cursor", "BEGIN", insertScanSQL, "SELECT declare_holdable_cursor()", "COMMIT", "CLOSE ALL"),
+	newStyle("a holdable cursor in RETURNING", insertScanSQL+" RETURNING declare_holdable_cursor()"),
 	newSequentialStyle("a procedure", "CALL commit_scan(#, @, 'SELECT disable_standby_wait()', 'SELECT')"),
 	newSequentialStyle("a DO block", "DO $$ BEGIN PERFORM insert_scan(#, @), disable_standby_wait(); COMMIT; END $$"),
 	newSequentialStyle("two phases", "BEGIN", insertScanSQL, "PREPARE TRANSACTION 'COMMIT #'",
@@ -88,8 +89,8 @@ var duplicateStyles = []writeStyle{
 func generateCommitSchedule(seed uint64) schedule {
 	plan := generateMixedSchedule(seed)
 	random := rand.New(rand.NewPCG(seed, 16))
-	plan.setupSQL, plan.changesSchema, plan.steps = createStyleRoutinesSQL, false, []step{{waitsForMatch: true}}
-	plan.steps = append(plan.steps, step{action: actionProbeCommits})
+	plan.setupSQL, plan.changesSchema = createStyleRoutinesSQL+createCancelledRoleSQL, false
+	plan.steps = []step{{waitsForMatch: true}, {action: actionProbeCommits}}
 	for index := range commitRoundCount {
 		if index == commitRoundCount/2 {
 			plan.steps = append(plan.steps,
@@ -107,12 +108,7 @@ func generateCommitSchedule(seed uint64) schedule {
 }
 
 func (r *run) addDeferredTrigger(ctx context.Context) error {
-	connection, err := pgx.Connect(ctx, r.endpoints.Shards[0].Gateway)
-	if err != nil {
-		return err
-	}
-	_, err = connection.Exec(ctx, createDeferredTriggerSQL)
-	return errors.Join(err, connection.Close(ctx))
+	return executeSQL(ctx, r.endpoints.Shards[0].Gateway, createDeferredTriggerSQL)
 }
 
 // probeCommits sends asynchronousStyles one at a time, and requires after each acknowledgement that the standby has
@@ -171,17 +167,6 @@ func (a *activityClients) startGatewayCommits() {
 		a.repeatDuplicates(chooseItem(a.run.random, directRoute, chooseRoute(cancelledOption)), chooseRoute(""), style)
 	}
 	a.repeatStatements(cancelInterval, a.shard.Copies[a.primarySite].DSN, cancelWaitsSQL)
-	if slices.Contains(a.run.schedule.settings, "gateway.pool_mode=transaction") {
-		a.group.Go(a.recordPooledCancellations)
-	}
-}
-
-// recordPooledCancellations allows for a signal of cancelWaitsSQL that arrives when its backend serves the next client.
-func (a *activityClients) recordPooledCancellations() {
-	record := history.Fault{Description: "cancel pooled backends", CancelsPooledBackends: true, InjectedAt: time.Now()}
-	<-a.ctx.Done()
-	record.RecoveredAt = time.Now()
-	a.run.updateHistory(func(h *history.History) { h.Faults = append(h.Faults, record) })
 }
 
 // repeatCancelRequests starts a client that cancels each slow commit through the protocol.

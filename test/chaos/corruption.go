@@ -5,8 +5,9 @@ import (
 	"fmt"
 	"strings"
 
-	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 
+	"lagproof.dev/lagproof/internal/dev/devcluster"
 	"lagproof.dev/lagproof/test/chaos/history"
 )
 
@@ -26,21 +27,32 @@ var corruptionFormats = []string{
 func (r *run) corruptReplica(ctx context.Context) {
 	shard := chooseItem(r.random, r.endpoints.Shards...)
 	site := chooseItem(r.random, r.getCutoverTarget(), "cloud-b", "cloud-c")
-	statements := []string{
-		"SET lagproof.bypass_fence = on", "SET session_replication_role = replica", history.LabelCorruptionSQL,
-		"SELECT 1 / count(*) FROM lagproof.position WHERE state = 'streaming'",
-	}
+	statements := []string{"SELECT 1 / count(*) FROM lagproof.position WHERE state = 'streaming'"}
 	for range 1 + r.random.IntN(3) {
 		candidateCount := chooseItem(r.random, 3, shipmentCount/history.CorruptibleModulus)
 		shipmentID := r.random.IntN(candidateCount)*history.CorruptibleModulus + history.CorruptibleRemainder
 		statements = append(statements, fmt.Sprintf(chooseItem(r.random, corruptionFormats...), shipmentID))
 	}
+	r.corruptCopy(ctx, shard, site, statements...)
+}
+
+// corruptCopy runs statements in one transaction behind the fence. If that commits, it returns the last one's rows.
+func (r *run) corruptCopy(ctx context.Context, shard devcluster.ShardEndpoints, site string, statements ...string) noteSet {
+	const prefixSQL = "SET lagproof.bypass_fence = on; SET session_replication_role = replica; " + history.LabelCorruptionSQL + "; "
 	ctx, cancel := context.WithTimeout(ctx, clientTimeout)
 	defer cancel()
-	connection, err := pgx.Connect(ctx, shard.Copies[site].DSN)
+	var results []*pgconn.Result
+	connection, err := pgconn.Connect(ctx, shard.Copies[site].DSN)
 	if err == nil {
-		_, err = connection.Exec(ctx, strings.Join(statements, "; "))
+		results, err = connection.Exec(ctx, prefixSQL+strings.Join(statements, "; ")).ReadAll()
 		_ = connection.Close(ctx)
 	}
-	r.logf("corruption of %s at %s: %q: error %v", shard.Name, site, statements[4:], err)
+	r.logf("corruption of %s at %s: %q: error %v", shard.Name, site, statements, err)
+	notes := noteSet{}
+	if err == nil {
+		for _, row := range results[len(results)-1].Rows {
+			notes[string(row[0])] = true
+		}
+	}
+	return notes
 }

@@ -34,7 +34,8 @@ var generatorByFamily = map[string]func(seed uint64) schedule{
 	"measurement": newMeasurementGenerator(measuredFaults), "full-disk": newMeasurementGenerator(measuredFullDisks),
 	"peak": generatePeakSchedule, "restore": generateRestoreSchedule,
 	"commit": generateCommitSchedule, "fence": generateFenceSchedule, "capture": generateCaptureSchedule,
-	"copy": generateCopySchedule,
+	"copy": generateCopySchedule, "large": generateLargeSchedule, "index": generateIndexSchedule,
+	"divergence": generateDivergenceSchedule, "gap": generateGapSchedule,
 }
 
 var familyNames = strings.Join(slices.Sorted(maps.Keys(generatorByFamily)), ", ")

@@ -40,6 +40,7 @@ type run struct {
 	lastStampedRequestID atomic.Int64
 	recoveries           []recovery
 	catalogChangeCount   int
+	quarantinedRowCount  int
 	acknowledgedChanges  []acknowledgedChange
 	// unadoptedNodes has the name of each agent whose database is a seed, and so not yet fenced.
 	unadoptedNodes sync.Map
@@ -117,7 +118,7 @@ func runSchedule(ctx context.Context, binaryPath string, plan schedule) (result,
 
 func (r *run) startCluster(ctx context.Context) (err error) {
 	scriptPath := filepath.Join(r.directory, "init.sql")
-	script := workload.FreightSchema + history.LabelClientsSQL + r.schedule.setupSQL
+	script := workload.FreightSchema + history.LabelClientsSQL + history.CreateChargeTableSQL + r.schedule.setupSQL
 	if r.schedule.hasArchive {
 		script += createArchiveSQL + createRolesSQL
 	}
@@ -170,6 +171,7 @@ func (r *run) runAndCheck(ctx context.Context) result {
 		outcome.Violations = r.checkPeakRun(ctx)
 	default:
 		outcome.Violations, outcome.Coverage = checker.Check(&r.history)
+		outcome.Coverage["replaced rows found in the quarantine"] = r.quarantinedRowCount
 		for _, backendType := range r.temporarySlots.Range {
 			outcome.Coverage[fmt.Sprint("temporary slots read by a ", backendType)]++
 		}

@@ -31,6 +31,11 @@ const (
 	actionProbeCommits       = "probe commits"
 	actionAddDeferredTrigger = "add a deferred trigger"
 	actionScrub              = "scrub"
+
+	actionMatchDuringOpenTransaction = "match during an open transaction"
+	actionCompareIndexes             = "compare indexes"
+	actionCutoverAfterIndexBuild     = "cutover after an index build"
+	actionCorruptLoad                = "corrupt a loading replica"
 )
 
 // Roles of the node that a fault hits.
@@ -104,6 +109,10 @@ type step struct {
 	activity string
 	// damage, if set, replaces the faults and the action.
 	damage *storageDamage
+	// gap, if set, replaces the faults and the action.
+	gap *gap
+	// massCorruption, if set, is one of massCorruptions. It precedes the step's only fault.
+	massCorruption string
 	// primaryRestore, if set, replaces the faults and the action.
 	primaryRestore *primaryRestore
 	// restoration, if set, precedes the faults, and is adopted by the end of the step.

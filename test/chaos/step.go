@@ -33,9 +33,26 @@ var stageConditions = map[string]string{
 	stageSwitched: "SELECT state <> 'primary' FROM lagproof.position",
 }
 
+// requiredActions end the run if they fail.
+var requiredActions = map[string]func(*run, context.Context) error{
+	actionProbeCommits:               (*run).probeCommits,
+	actionAddDeferredTrigger:         (*run).addDeferredTrigger,
+	actionRequiredCutover:            (*run).requireCutover,
+	actionMatchDuringOpenTransaction: (*run).matchDuringOpenTransaction,
+	actionCompareIndexes:             (*run).waitForEqualIndexes,
+	actionCutoverAfterIndexBuild:     (*run).cutOverAfterIndexBuild,
+	actionCorruptLoad:                (*run).corruptLoad,
+	actionRollback: func(r *run, ctx context.Context) error {
+		return errors.Join(r.requireCutover(ctx), r.requireCutover(ctx))
+	},
+}
+
 func (r *run) runStep(ctx context.Context, planned step) error {
 	if planned.damage != nil {
 		return r.runDamageStep(ctx, *planned.damage)
+	}
+	if planned.gap != nil {
+		return r.runGap(ctx, *planned.gap)
 	}
 	if planned.primaryRestore != nil {
 		return r.restorePrimary(ctx, *planned.primaryRestore)
@@ -45,6 +62,9 @@ func (r *run) runStep(ctx context.Context, planned step) error {
 	}
 	if planned.activity != "" {
 		defer r.startActivity(ctx, planned.activity)()
+	}
+	if planned.massCorruption != "" {
+		return r.runMassCorruption(ctx, planned)
 	}
 	var group errgroup.Group
 	if planned.cutoverStage != "" {
@@ -72,14 +92,8 @@ func (r *run) runStep(ctx context.Context, planned step) error {
 			r.corruptReplica(ctx)
 		case actionCutover:
 			r.runCutover(ctx, actionTimeout)
-		case actionProbeCommits:
-			group.Go(func() error { return r.probeCommits(ctx) })
-		case actionAddDeferredTrigger:
-			group.Go(func() error { return r.addDeferredTrigger(ctx) })
-		case actionRollback:
-			group.Go(func() error { return errors.Join(r.requireCutover(ctx), r.requireCutover(ctx)) })
-		case actionRequiredCutover:
-			group.Go(func() error { return r.requireCutover(ctx) })
+		default:
+			group.Go(func() error { return requiredActions[planned.action](r, ctx) })
 		}
 	}
 	if err := group.Wait(); err != nil || planned.action != actionCutover {

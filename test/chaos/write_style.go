@@ -221,9 +221,9 @@ func (a *activityClients) recordWrite(write history.Write, wasSent bool) {
 	}
 }
 
-// repeatWrites starts a client that sends new requests in style.
-func (a *activityClients) repeatWrites(meanInterval time.Duration, route writeRoute, style writeStyle) {
+// repeatWrites starts a client that sends each new request in a random one of styles.
+func (a *activityClients) repeatWrites(meanInterval time.Duration, route writeRoute, styles ...writeStyle) {
 	a.repeatAction(meanInterval, func(c *client, ctx context.Context) {
-		a.recordWrite(c.sendStyledWrite(ctx, route, style, a.run.lastStampedRequestID.Add(-1)))
+		a.recordWrite(c.sendStyledWrite(ctx, route, chooseItem(c.random, styles...), a.run.lastStampedRequestID.Add(-1)))
 	})
 }

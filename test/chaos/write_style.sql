@@ -17,6 +17,12 @@ RETURN set_config('synchronous' || '_commit', 'off', true);
 CREATE FUNCTION disable_warnings() RETURNS text LANGUAGE sql
 RETURN set_config('client_min' || '_messages', 'error', true);
 
+-- The cursor's query runs inside the commit.
+CREATE FUNCTION declare_holdable_cursor() RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    EXECUTE format('DECLARE %I CURSOR WITH %s FOR SELECT disable_standby_wait()', gen_random_uuid(), 'HO' || 'LD');
+END $$;
+
 CREATE FUNCTION change_commit_settings() RETURNS trigger LANGUAGE plpgsql AS $$
 BEGIN
     PERFORM CASE NEW.terminal_id WHEN -1 THEN disable_standby_wait() ELSE disable_warnings() END;

@@ -86,10 +86,7 @@ func (c *shardChecker) checkClientErrors() {
 		isExplained := slices.ContainsFunc(c.record.Faults, func(fault history.Fault) bool {
 			isOnPath := cmp.Or(fault.Shard, write.Shard) == write.Shard &&
 				cmp.Or(fault.Gateway, write.Route) == write.Route
-			isCancellation := strings.Contains(write.Error, "SQLSTATE "+pgerrcode.QueryCanceled) ||
-				strings.Contains(write.Error, "SQLSTATE "+pgerrcode.TransactionResolutionUnknown)
-			canFail := fault.CanFailWrites || fault.CancelsPooledBackends && isCancellation
-			return canFail && isOnPath && fault.InjectedAt.Before(write.FinishedAt) &&
+			return fault.CanFailWrites && isOnPath && fault.InjectedAt.Before(write.FinishedAt) &&
 				write.SentAt.Before(fault.RecoveredAt.Add(brokenConnectionWindow))
 		})
 		if !isExplained || strings.Contains(write.Error, "SQLSTATE "+pgerrcode.UniqueViolation) {

@@ -17,6 +17,10 @@ const (
 	CorruptibleRemainder = 3
 )
 
+// CreateChargeTableSQL adds a table that Digest covers and the load does not write.
+const CreateChargeTableSQL = `CREATE TABLE charge (
+	id bigint PRIMARY KEY, shipment_id bigint NOT NULL, code bigint NOT NULL UNIQUE, amount bigint NOT NULL, note text NOT NULL);`
+
 // freightColumns lists each table's columns in their stored order. The first is the primary key.
 var freightColumns = map[string][]string{
 	"public.shipment": {
@@ -25,6 +29,7 @@ var freightColumns = map[string][]string{
 	"public.scan_event": {"id", "request_id", "shipment_id", "terminal_id", "status", "scanned_at"},
 	"public.invoice":    {"id", "shipment_id", "amount", "currency", "paid_at"},
 	"public.document":   {"id", "shipment_id", "revision", "content"},
+	"public.charge":     {"id", "shipment_id", "code", "amount", "note"},
 }
 
 // row maps a column to its text. A NULL column is absent.

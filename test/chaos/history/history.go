@@ -130,8 +130,6 @@ type Fault struct {
 	DamagesStorage bool `json:",omitempty"`
 	// DamagedFile is the name, without directory and extension, of the file that the fault damaged on DamagedNode.
 	DamagedNode, DamagedFile string `json:",omitempty"`
-	// CancelsPooledBackends is true while pg_cancel_backend targets backends that a gateway can hand to another client.
-	CancelsPooledBackends bool `json:",omitempty"`
 	// CanFailWrites is true if the fault hits a gateway, a link or a database on which clients depend. It can then
 	// fail only the writes of Shard and of Gateway, where those are set.
 	CanFailWrites           bool
