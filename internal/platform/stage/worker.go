@@ -64,6 +64,14 @@ func (w *Worker) Set(activity Activity) (previous Activity) {
 	return previous
 }
 
+// Lock locks mutex, and accounts a wait for it to WaitOther.
+func (w *Worker) Lock(mutex *sync.Mutex) {
+	if !mutex.TryLock() {
+		defer w.Set(w.Set(WaitOther))
+		mutex.Lock()
+	}
+}
+
 // Enter sets the activity of the worker of ctx until the returned function is called:
 //
 //	defer stage.Enter(ctx, stage.WaitPacing)()

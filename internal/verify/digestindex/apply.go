@@ -1,63 +1,68 @@
 package digestindex
 
 import (
+	"context"
 	"time"
 
 	"lagproof.dev/lagproof/internal/change"
+	"lagproof.dev/lagproof/internal/platform/stage"
 )
 
-// Apply adds changes of the committed transaction xid, which bring the feed to cursor. It ignores a
+// Apply adds changes of the committed transaction xid, which bring the feed to cursor, and retains them. It ignores a
 // table that the index does not have: the first scrub pass of that table will read the result.
 func (x *Index) Apply(xid change.XID, changes []change.Change, cursor Cursor) error {
-	return x.update(func() error {
-		x.visibility.recordTransaction(xid)
-		for index := range changes {
-			if err := x.applyChangeLocked(xid, &changes[index]); err != nil {
-				return err
-			}
-		}
-		if last := cursor.Transaction; cursor.PartialCount == 0 && last.XID == uint32(xid) {
-			x.state.Horizon.AddDelivered(uint32(xid), last.CommitLSN, time.UnixMicro(last.CommitMicroseconds).UTC())
-		}
-		x.state.Cursor = cursor
-		return nil
-	})
+	if err := context.Cause(x.store.ctx); err != nil || !x.queue.addFragment(xid, changes, cursor) {
+		return err
+	}
+	return x.resolve(x.getFeedAccess())
 }
 
 // ResolveIfDue completes the work that Apply defers, which shortens the next Seal.
 func (x *Index) ResolveIfDue() error {
-	return x.update(func() error {
-		if time.Now().Before(x.pending.dueTime) {
-			return nil
-		}
-		return x.pending.resolve()
-	})
-}
-
-func (x *Index) applyChangeLocked(xid change.XID, applied *change.Change) error {
-	if applied.Operation == change.OperationMarker {
-		switch applied.Marker.Kind {
-		case change.MarkerDDL:
-			x.catalog.markStale(xid)
-		case change.MarkerPrimaryRepair:
-			x.pending.writer.repairXID = xid
-		}
+	if readQueue(&x.queue, func() bool { return time.Now().Before(x.queue.dueTime) }) {
 		return nil
 	}
-	bound := x.trees.tables.bindRelation(applied.Relation)
-	if t := bound.table; t != nil && t.HasNameHashes {
-		x.trees.markDirty(t)
-		t.NameHashes = t.addStreamedNames(applied)
+	return x.resolve(x.getFeedAccess())
+}
+
+// SetFeedWorker names the worker whose waits in Apply, ResolveIfDue, Seal and Summarize are accounted.
+func (x *Index) SetFeedWorker(worker *stage.Worker) { x.feedWorker.Store(worker) }
+
+func (x *Index) getFeedAccess() access { return access{index: x, worker: x.feedWorker.Load()} }
+
+// resolve gives the rows and trees the effects of every change that was applied before the call.
+func (x *Index) resolve(caller access) error {
+	getTakenCount := func() int { return x.queue.takenCount }
+	takenCount := readQueue(&x.queue, getTakenCount)
+	caller.worker.Lock(&x.resolveMutex)
+	defer x.resolveMutex.Unlock()
+	if readQueue(&x.queue, getTakenCount) != takenCount {
+		return context.Cause(x.store.ctx)
 	}
-	switch {
-	case bound.table == nil:
-	case applied.Operation == change.OperationTruncate:
-		return x.catalog.truncateTable(bound.table)
-	case bound.binding == nil || x.pending.addOperation(bound, xid, applied) != nil:
-		x.catalog.markStale(xid)
-		return x.catalog.dropTable(bound.table)
-	case x.pending.size >= maxPendingSize:
-		return x.pending.resolve()
-	}
-	return nil
+	return x.resolveAndUpdate(caller, func() error { return nil })
+}
+
+// resolveAndUpdate resolves the queue, and calls modify before it releases the mutex. The caller holds resolveMutex.
+// The batch is hashed and fetched without the mutex, and then takes effect at once, together with its cursor.
+func (x *Index) resolveAndUpdate(caller access, modify func() error) error {
+	// The other callers of resolve rely on this batch.
+	caller.isScan = false
+	return caller.update(func() error {
+		batch := &x.batch
+		after := batch.start(&x.queue)
+		batch.bindChanges()
+		if len(batch.operations) > 0 {
+			caller.Unlock()
+			batch.hashOperations()
+			caller.Lock()
+		}
+		if err := x.rows.fetchRowsUnlocked(batch.lookups, caller); err != nil {
+			return err
+		}
+		x.state.Cursor, x.state.Horizon, x.state.InvisibleXIDs = after.cursor, after.horizon, after.visibility.invisibleXIDs
+		if err := x.store.fail(batch.finish()); err != nil {
+			return err
+		}
+		return modify()
+	})
 }

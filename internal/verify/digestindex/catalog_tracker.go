@@ -14,7 +14,6 @@ const maxFormerFileCount = 4
 type catalogTracker struct {
 	state   *state
 	trees   *treeStore
-	pending *pendingBatch
 	factory tableFactory
 	// droppedFileNodes has, by OID, the files of the tables that were dropped since the last reconcile.
 	droppedFileNodes map[uint32][]uint32
@@ -39,9 +38,7 @@ func (c *catalogTracker) reconcile(definitions []*Definition, catalogSnapshot sn
 		}
 	}
 	for _, t := range obsoleteTables {
-		if err := c.dropTable(t); err != nil {
-			return err
-		}
+		c.dropTable(t)
 	}
 	for t, definition := range redefinitions {
 		if err := c.redefineTable(t, definition); err != nil {
@@ -94,9 +91,7 @@ func (c *catalogTracker) addTable(definition *Definition) (*table, error) {
 // truncateTable replaces t with an empty table that needs no scrub, so that frequent truncation
 // does not keep the checkpoints incomplete.
 func (c *catalogTracker) truncateTable(t *table) error {
-	if err := c.dropTable(t); err != nil {
-		return err
-	}
+	c.dropTable(t)
 	emptied, err := c.addTable(t.Definition)
 	if err == nil {
 		emptied.IsBuilt, emptied.AdoptsFileNode, emptied.BuildPosition = true, true, 0
@@ -106,16 +101,13 @@ func (c *catalogTracker) truncateTable(t *table) error {
 }
 
 // dropTable leaves the rows in the store until no checkpoint needs them.
-func (c *catalogTracker) dropTable(t *table) error {
-	if err := c.pending.resolve(); err != nil {
-		return err
-	}
+func (c *catalogTracker) dropTable(t *table) {
+	t.isDropped = true
 	c.trees.markDirty(t)
 	c.trees.tables.remove(t)
 	fileNodes := t.ListFileNodes()
 	c.droppedFileNodes[t.Catalog.OID] = fileNodes[:min(len(fileNodes), maxFormerFileCount)]
 	c.trees.active.putRecord(appendTableID(getSegmentKey(prefixGarbage, c.state.Segment), t.ID), presentValue)
-	return nil
 }
 
 // compareFingerprints returns the tables whose fingerprint prevents their comparison. The fingerprints

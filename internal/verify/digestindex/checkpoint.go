@@ -28,9 +28,14 @@ type tableReason struct {
 
 // NeedsSeal reports whether the cursor is at a checkpoint that has not been sealed.
 func (x *Index) NeedsSeal() bool {
-	x.mutex.Lock()
-	defer x.mutex.Unlock()
-	return x.state.Cursor.IsCheckpoint && x.state.Cursor.Position > x.state.SealedPosition
+	cursor, caller := x.GetCursor(), x.getFeedAccess()
+	caller.Lock()
+	defer caller.Unlock()
+	return cursor.IsCheckpoint && cursor.Position > x.state.SealedPosition
+}
+
+func (x *Index) isAppliedVisible() bool {
+	return readQueue(&x.queue, x.queue.visibility.isAppliedVisible)
 }
 
 // Seal records a checkpoint at the cursor, for which NeedsSeal is true. fingerprints were read in the
@@ -38,13 +43,13 @@ func (x *Index) NeedsSeal() bool {
 // crash the feed seals it again.
 func (x *Index) Seal(fingerprints []catalog.Fingerprint) (digest.Checkpoint, error) {
 	var sealed storedCheckpoint
-	err := x.updateResolved(func() error {
+	err := x.getFeedAccess().updateResolved(func() error {
 		if err := x.flushCorrectionsLocked(); err != nil {
 			return err
 		}
 		x.trees.endSegment()
 		reasons := x.catalog.compareFingerprints(fingerprints)
-		summary := x.trees.summarize(reasons, x.visibility.isAppliedVisible())
+		summary := x.trees.summarize(reasons, x.isAppliedVisible())
 		sealed = storedCheckpoint{Checkpoint: summary, NextSegment: x.state.Segment, CatalogReasons: reasons}
 		x.state.SealedPosition = sealed.Position
 		x.trees.active.checkpoints = append(x.trees.active.checkpoints, sealed)
@@ -61,9 +66,7 @@ func (x *Index) flushCorrectionsLocked() error {
 		correctionCount += t.CorrectionCount
 	}
 	if correctionCount != x.durableCorrectionCount {
-		if err := x.freezeLocked(); err != nil {
-			return err
-		}
+		x.freezeLocked()
 		<-x.flushed
 		x.durableCorrectionCount = correctionCount
 	}
@@ -72,8 +75,8 @@ func (x *Index) flushCorrectionsLocked() error {
 
 // Summarize returns what Seal would, at any cursor, and records no checkpoint.
 func (x *Index) Summarize(fingerprints []catalog.Fingerprint) (summary digest.Checkpoint, err error) {
-	err = x.updateResolved(func() error {
-		summary = x.trees.summarize(x.catalog.compareFingerprints(fingerprints), x.visibility.isAppliedVisible())
+	err = x.getFeedAccess().updateResolved(func() error {
+		summary = x.trees.summarize(x.catalog.compareFingerprints(fingerprints), x.isAppliedVisible())
 		return context.Cause(x.store.ctx)
 	})
 	return summary, err

@@ -89,14 +89,12 @@ func (x *Index) clearTableDamage(view *View, sealed Table) error {
 		if err != nil {
 			return err
 		}
-		return x.updateTable(sealed.ID, func(t *table) error {
-			return x.writer.modifyRows(t, keys, func(_ []byte, previous *row) row {
-				next, entry := *previous, entries[0]
-				if entries = entries[1:]; entry.Origin == next.origin && entry.Sum == next.getSum() {
-					next.origin = OriginBuild
-				}
-				return next
-			})
+		return x.modifyRows(&sealed, keys, func(_ []byte, previous *row) row {
+			next, entry := *previous, entries[0]
+			if entries = entries[1:]; entry.Origin == next.origin && entry.Sum == next.getSum() {
+				next.origin = OriginBuild
+			}
+			return next
 		})
 	})
 }

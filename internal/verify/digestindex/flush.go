@@ -1,12 +1,13 @@
 package digestindex
 
-import (
-	"context"
-	"slices"
-)
+import "context"
 
-// maxWriteSetSize is the size at which a flush starts. Two write sets are in memory at a time.
-const maxWriteSetSize = 48 << 20
+const (
+	// maxWriteSetSize is the size at which a flush starts. Two write sets are in memory at a time.
+	maxWriteSetSize = 48 << 20
+	// feedReserveSize is what the feed may add to a full write set while scans wait for the previous flush.
+	feedReserveSize = 32 << 20
+)
 
 // presentValue is the value of a key whose existence is all that matters.
 var presentValue = []byte{1}
@@ -39,33 +40,49 @@ func (s *writeSet) putRecord(key, value []byte) {
 
 // Flush makes everything that preceded it durable. Other calls proceed while it writes.
 func (x *Index) Flush() error {
-	x.waitForFlush()
-	if err := x.update(x.freezeLocked); err != nil {
+	caller := access{index: x}
+	err := x.resolve(caller)
+	if err != nil {
 		return err
 	}
-	x.waitForFlush()
-	return context.Cause(x.store.ctx)
-}
-
-func (x *Index) waitForFlush() {
-	x.mutex.Lock()
-	flushed := x.flushed
-	x.mutex.Unlock()
-	<-flushed
+	return x.store.use(func() error {
+		caller.Lock()
+		defer caller.Unlock()
+		// A flush that another caller starts meanwhile serves this one too.
+		active := x.trees.active
+		if caller.waitForFlush(); x.trees.active == active {
+			x.freezeLocked()
+		}
+		caller.waitForFlush()
+		return context.Cause(x.store.ctx)
+	})
 }
 
 // HasUnflushedChanges reports whether a table has changed since the last flush began.
 func (x *Index) HasUnflushedChanges() bool {
+	err := x.resolve(access{index: x})
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	return len(x.trees.active.histories) > 0 || len(x.pending.operations) > 0
+	return err != nil || len(x.trees.active.histories) > 0
+}
+
+func (x *Index) getUnflushedSize() int {
+	return x.rows.cache.getUnflushedSize() + x.trees.active.otherSize
+}
+
+// startFlushIfFull does nothing during a flush.
+func (x *Index) startFlushIfFull() {
+	select {
+	case <-x.flushed:
+		if x.getUnflushedSize() >= maxWriteSetSize {
+			x.freezeLocked()
+		}
+	default:
+	}
 }
 
 // freezeLocked starts to flush the active write set, after the previous flush has ended.
-func (x *Index) freezeLocked() error {
-	if err := x.pending.resolve(); err != nil {
-		return err
-	}
+func (x *Index) freezeLocked() {
 	<-x.flushed
 	x.trees.endSegment()
 	checkpoints, _ := x.checkpoints.Get()
@@ -81,7 +98,6 @@ func (x *Index) freezeLocked() error {
 		x.state.RunNumber++
 	}
 	frozen.state = x.state
-	frozen.state.InvisibleXIDs = slices.Clone(x.state.InvisibleXIDs)
 	x.trees.active, x.flushed = newWriteSet(), frozen.flushed
 	go func() {
 		defer close(frozen.flushed)
@@ -90,5 +106,4 @@ func (x *Index) freezeLocked() error {
 			x.checkpoints.Update(func(list *checkpointList) { list.markStored(frozen.state.SealedPosition) })
 		}
 	}()
-	return nil
 }

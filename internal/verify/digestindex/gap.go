@@ -52,20 +52,6 @@ type GapEvidence struct {
 	NextXID uint64
 }
 
-// GetHorizon returns the horizon of the last SetHorizon.
-func (x *Index) GetHorizon() Horizon {
-	x.mutex.Lock()
-	defer x.mutex.Unlock()
-	return x.state.Horizon
-}
-
-// SetHorizon records a horizon that holds at the cursor.
-func (x *Index) SetHorizon(horizon Horizon) {
-	x.mutex.Lock()
-	defer x.mutex.Unlock()
-	x.state.Horizon = horizon
-}
-
 // SkipGap moves the feed to cursor, and makes each table pending until its gap pass ends. The history of the
 // server must contain every applied transaction. The owner must reopen the index, which ends the open scans.
 func (x *Index) SkipGap(cursor Cursor, horizon Horizon, evidence GapEvidence) error {
@@ -77,13 +63,14 @@ func (x *Index) SkipGap(cursor Cursor, horizon Horizon, evidence GapEvidence) er
 			if t.IsBuilt && !t.AdoptsFileNode && len(evidence.Writes[t.FileNode].GetFillers().XIDs) == 0 {
 				err = x.writer.openGap(t, evidence)
 			} else {
-				err = x.catalog.dropTable(t)
+				x.catalog.dropTable(t)
 			}
 			if err != nil {
 				return err
 			}
 		}
 		x.state.Cursor, x.state.Horizon = cursor, horizon
+		x.queue.updateState(func(state *feedState) { state.cursor, state.horizon = cursor, horizon })
 		return nil
 	})
 }
@@ -163,7 +150,7 @@ func (x *Index) CloseGap(id TableID) (unexplainedCount int64, err error) {
 	if gap.HasAbsentRows {
 		isUndecided := func(_ *TableState, r *row) bool { return r.origin == originAbsentAfterGap }
 		err = x.listKeys(id, prefixRow, isUndecided, func(keys []change.Tuple) error {
-			return x.updateTable(id, func(t *table) error { return x.writer.modifyRows(t, keys, decide) })
+			return x.modifyRows(&passed, keys, decide)
 		})
 	}
 	if err != nil {

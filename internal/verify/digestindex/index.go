@@ -19,15 +19,19 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync"
+	"sync/atomic"
 
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/platform/host"
 	"lagproof.dev/lagproof/internal/platform/pebblestore"
+	"lagproof.dev/lagproof/internal/platform/stage"
 	"lagproof.dev/lagproof/internal/verify/digest/rowhash"
 )
 
-const formatVersion = 3
+// Version 4 added operands (blind_write.go), so the files of version 3 are valid as they are.
+const formatVersion, oldestFormatVersion = 4, 3
 
 var (
 	// ErrClosed is the cause of Context after Close.
@@ -99,16 +103,27 @@ type Index struct {
 	*checkpointLog
 	*damageLog
 
-	// One mutex guards the other parts, because a row, its leaf and its undo record change together.
-	mutex      sync.Mutex
-	state      state
-	hasher     *rowhash.Hasher
-	visibility visibilityTracker
-	rows       rowStore
-	trees      treeStore
-	writer     rowWriter
-	pending    pendingBatch
-	catalog    catalogTracker
+	feedWorker atomic.Pointer[stage.Worker]
+	queue      feedQueue
+	// minBlindKeyCount is the size of a table from which its first pass writes blindly.
+	minBlindKeyCount int64
+
+	// The mutexes are locked in this order, and that of queue last. resolveMutex guards batch, and is needed to change
+	// the set of tables or a definition. It is held while the feed's rows are hashed and read.
+	resolveMutex sync.Mutex
+	batch        feedBatch
+	// scanMutex guards nothing; see access.isScan.
+	scanMutex sync.Mutex
+	// mutex guards the other parts, because a row, its leaf and its undo record change together. It is released for
+	// hashing and for reads of the disk.
+	mutex sync.Mutex
+	// state is that after the resolved changes.
+	state   state
+	hasher  *rowhash.Hasher
+	rows    rowStore
+	trees   treeStore
+	writer  rowWriter
+	catalog catalogTracker
 	// flushed is the channel of the previous write set.
 	flushed chan struct{}
 	// durableCorrectionCount is the sum of TableState.CorrectionCount at the last Seal.
@@ -120,18 +135,21 @@ func newIndex(store *store, secret []byte) *Index {
 		store: store, factory: tableFactory{secret: bindDigestVersion(secret), instanceID: rand.Uint64()},
 		checkpointLog: &checkpointLog{store: store}, damageLog: newDamageLog(),
 		scrubSignal: make(chan struct{}, 1), hasher: rowhash.NewHasher(), flushed: make(chan struct{}),
+		minBlindKeyCount: defaultMinBlindKeyCount,
 	}
 	close(x.flushed)
-	x.visibility = visibilityTracker{state: &x.state}
-	x.rows = rowStore{store: store, cache: rowCache{maxSize: maxRowCacheSize}}
+	x.rows = rowStore{store: store, cache: newRowCache(), hasBlindWrites: func(rowKey []byte) bool {
+		t := x.trees.tables.byID[getFinalTableID(rowKey[:keyHashOffset])]
+		return t != nil && t.HasBlindWrites
+	}}
 	x.trees = treeStore{state: &x.state, tables: newTableSet(), active: newWriteSet()}
 	x.writer = rowWriter{rows: &x.rows, trees: &x.trees, damage: x.damageLog, scrubSignal: x.scrubSignal}
-	x.pending = pendingBatch{writer: &operationWriter{rowWriter: &x.writer, hasher: x.hasher}, hasher: x.hasher}
 	x.catalog = catalogTracker{
-		state: &x.state, trees: &x.trees, pending: &x.pending, factory: x.factory,
+		state: &x.state, trees: &x.trees, factory: x.factory,
 		droppedFileNodes: map[uint32][]uint32{},
 		signal:           make(chan struct{}, 1), scrubSignal: x.scrubSignal,
 	}
+	x.batch = feedBatch{writer: &operationWriter{rowWriter: &x.writer, hasher: x.hasher}, catalog: &x.catalog}
 	return x
 }
 
@@ -154,8 +172,14 @@ func (x *Index) loadState(logger *slog.Logger) error {
 	if _, err := getRecord(x.store.db, stateKey, &x.state); err != nil {
 		return err
 	}
-	if x.state.Version != formatVersion {
-		return fmt.Errorf("%w: format version is %d, expected %d", ErrCorrupt, x.state.Version, formatVersion)
+	if x.state.Version < oldestFormatVersion || x.state.Version > formatVersion {
+		return fmt.Errorf("%w: format version is %d, expected %d to %d",
+			ErrCorrupt, x.state.Version, oldestFormatVersion, formatVersion)
+	}
+	x.state.Version = formatVersion
+	x.queue.feedState = feedState{
+		cursor: x.state.Cursor, horizon: x.state.Horizon,
+		visibility: visibilityTracker{invisibleXIDs: slices.Clone(x.state.InvisibleXIDs)},
 	}
 	if x.state.SecretDigest != secretDigest {
 		return fmt.Errorf("%w: it was built with another digest version, or with the secret of another migration",
@@ -181,25 +205,11 @@ func (x *Index) Context() context.Context {
 	return x.store.ctx
 }
 
-// GetCursor returns the cursor of the last Apply.
-func (x *Index) GetCursor() Cursor {
-	x.mutex.Lock()
-	defer x.mutex.Unlock()
-	return x.state.Cursor
-}
-
 // GetDurableCursor returns the cursor from which the index would resume after a crash, and a
 // channel that the next flush closes.
 func (x *Index) GetDurableCursor() (Cursor, <-chan struct{}) {
 	durable, changed := x.durable.Get()
 	return durable.Cursor, changed
-}
-
-// SetCursor replaces the cursor without applying a change.
-func (x *Index) SetCursor(cursor Cursor) {
-	x.mutex.Lock()
-	defer x.mutex.Unlock()
-	x.state.Cursor = cursor
 }
 
 // GetDiskUsage returns the size of the index's files in bytes.
@@ -210,28 +220,6 @@ func (x *Index) GetDiskUsage() (byteCount uint64) {
 		return nil
 	})
 	return byteCount
-}
-
-// update calls modify under the mutex, and then starts a flush if the active write set is full.
-func (x *Index) update(modify func() error) error {
-	x.mutex.Lock()
-	defer x.mutex.Unlock()
-	return x.store.use(func() error {
-		if err := modify(); err != nil || x.rows.cache.getUnflushedSize()+x.trees.active.otherSize < maxWriteSetSize {
-			return err
-		}
-		return x.freezeLocked()
-	})
-}
-
-// updateResolved is update for a function that needs the effects of every applied change.
-func (x *Index) updateResolved(modify func() error) error {
-	return x.update(func() error {
-		if err := x.pending.resolve(); err != nil {
-			return err
-		}
-		return modify()
-	})
 }
 
 func sendSignal(signal chan<- struct{}) {

@@ -229,9 +229,7 @@ func (c *catalogTracker) adoptLineages(
 		if !lineage.HasColumns(t.GetColumnNames()) || lineage.GetDigest(c.factory.secret, name) == t.LineageDigest {
 			continue
 		}
-		if err := c.dropTable(t); err != nil {
-			return names, err
-		}
+		c.dropTable(t)
 		added, err := c.addTable(&definition)
 		if err != nil {
 			return names, err

@@ -7,14 +7,6 @@ import (
 	"slices"
 )
 
-const (
-	maxLookupWorkerCount = 32
-	minLookupsPerWorker  = 1024
-	// maxReaderCount can exceed the number of cores, because readers wait for the disk.
-	maxReaderCount     = 128
-	minMissesPerReader = 16
-)
-
 // sortRowKeys returns the indexes of keyCount row keys in key order. It sorts integers that hold the
 // start of a key above its index, and compares whole keys only on a tie.
 func sortRowKeys(keyCount int, getKey func(index int) []byte) []uint64 {

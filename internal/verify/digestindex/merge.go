@@ -2,6 +2,8 @@ package digestindex
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/pg/snapshot"
@@ -17,26 +19,87 @@ func (s *Scan) MergePages(chunk *Chunk, pages PageRange, unreadablePageCount int
 // MergeTuples is MergePages for a range that can begin and end within a page.
 func (s *Scan) MergeTuples(chunk *Chunk, tuples snapshot.Range, unreadablePageCount int) error {
 	x := s.index
-	return s.updateTable(func(t *table) error {
+	current, err := x.GetTable(s.tableID)
+	if err == nil && !current.IsKeyless() {
+		err = s.resolveSnapshot()
+	}
+	if err != nil {
+		return err
+	}
+	isBlind := !current.IsBuilt && !current.IsKeyless() && !current.Gap.IsOpen() && current.KeyCount >= x.minBlindKeyCount
+	fetchedLookups := chunk.lookups
+	if isBlind {
+		fetchedLookups = nil
+	}
+	return s.updateRows(fetchedLookups, func(t *table) error {
 		if !t.Pass.removePendingTuples(tuples) {
 			return fmt.Errorf("tuple IDs [%d, %d) of table %s are not pending", tuples.Start, tuples.End, t.Catalog.Name)
 		}
 		t.NameHashes = t.NameHashes.addSet(chunk.nameHashes)
 		t.Pass.UnreadablePageCount += int64(unreadablePageCount)
-		if err := x.rows.fetchRows(chunk.lookups); err != nil {
+		if isBlind {
+			t.HasBlindWrites = true
+			x.rows.claimRows(chunk.lookups)
+		}
+		changes, err := s.mergeRowsLocked(t, chunk)
+		if err != nil {
 			return err
 		}
-		for index, fetched := range chunk.lookups {
-			previous := x.rows.getRow(fetched)
-			next := t.recordTransition(s.decidePageRead(t, fetched.key, &previous, &chunk.rows[index]))
-			x.writer.putRow(t, fetched, &previous, &next)
-		}
-		return s.rollForwardLocked(t, chunk)
+		return s.rollForwardLocked(t, chunk, changes)
 	})
 }
 
-func (s *Scan) updateTable(modify func(*table) error) error {
-	return s.index.updateTable(s.tableID, func(t *table) error {
+// mergeRowsLocked needs claimed lookups, and writes blindly those that are not loaded. It returns the result of
+// findChanges.
+func (s *Scan) mergeRowsLocked(t *table, chunk *Chunk) (map[int]*changedKey, error) {
+	x, changes := s.index, s.findChanges(chunk)
+	for index, fetched := range chunk.lookups {
+		if index%prefetchLength == 0 {
+			prefetchEntries(chunk.lookups[index:min(index+prefetchLength, len(chunk.lookups))])
+		}
+		changed, stored := changes[index], &chunk.rows[index]
+		if entry := fetched.getEntry(); !entry.isLoaded && (changed != nil || entry.valueLength > 0) {
+			if err := x.rows.fetchRows(chunk.lookups[index : index+1]); err != nil {
+				return nil, err
+			}
+		}
+		previous := x.writer.getRow(t, fetched)
+		var decided transition
+		if t.IsKeyless() {
+			decided = decideKeylessPageRead(t.carryKeylessRow(fetched.key, &previous), stored)
+		} else {
+			decided = t.getScrubState().decidePageRead(&previous, stored, changed)
+		}
+		next := t.recordTransition(decided)
+		x.writer.putRow(t, fetched, &previous, &next)
+	}
+	return changes, nil
+}
+
+// findChanges returns, by their index in chunk, the rows that the feed has changed outside the snapshot.
+func (s *Scan) findChanges(chunk *Chunk) map[int]*changedKey {
+	changes := map[int]*changedKey{}
+	for index, read := range chunk.lookups {
+		if changed := s.findChange(read.key); changed != nil {
+			changes[index] = changed
+		}
+	}
+	return changes
+}
+
+// resolveSnapshot needs a feed that has passed every transaction that the snapshot includes.
+func (s *Scan) resolveSnapshot() (err error) {
+	if !s.isResolved.Load() {
+		err = s.index.resolve(s.getAccess())
+		s.isResolved.Store(err == nil)
+	}
+	return err
+}
+
+func (s *Scan) getAccess() access { return access{index: s.index, worker: s.Worker, isScan: true} }
+
+func (s *Scan) updateRows(lookups []lookup, modify func(*table) error) error {
+	return s.getAccess().updateRows(s.tableID, lookups, func(t *table) error {
 		if s.start < s.writes.start {
 			return ErrSnapshotTooOld
 		}
@@ -45,12 +108,12 @@ func (s *Scan) updateTable(modify func(*table) error) error {
 }
 
 // rollForwardLocked completes, or checks, the changed rows that still have values of a row of chunk.
-func (s *Scan) rollForwardLocked(t *table, chunk *Chunk) error {
+func (s *Scan) rollForwardLocked(t *table, chunk *Chunk, changes map[int]*changedKey) error {
 	var lookups []lookup
 	var sources []*storedRow
 	var images []rowhash.Image
-	for index, read := range chunk.lookups {
-		if changed := s.findChange(read.key); changed != nil && changed.currentKey != nil && !chunk.rows[index].isKeyOnly {
+	for _, index := range slices.Sorted(maps.Keys(changes)) {
+		if changed := changes[index]; changed.currentKey != nil && !chunk.rows[index].isKeyOnly {
 			lookups, sources = append(lookups, t.newLookup(changed.currentKey)), append(sources, &chunk.rows[index])
 			images = append(images, changed.image)
 		}
@@ -60,7 +123,7 @@ func (s *Scan) rollForwardLocked(t *table, chunk *Chunk) error {
 		return err
 	}
 	for index, fetched := range lookups {
-		if previous := x.rows.getRow(fetched); !previous.hasDuplicate {
+		if previous := x.writer.getRow(t, fetched); !previous.hasDuplicate {
 			image := rowhash.AppendMerged(nil, images[index], sources[index].image)
 			stored := storedRow{
 				digest: x.hasher.HashImage(t.Layout, image), image: image, isWide: true,
@@ -81,6 +144,9 @@ func (s *Scan) rollForwardLocked(t *table, chunk *Chunk) error {
 // passed every transaction that the snapshot includes.
 func (s *Scan) MergeKeys(chunk *Chunk, keys []change.Tuple) error {
 	lookups, err := chunk.table.encodeKeys(keys)
+	if err == nil {
+		err = s.resolveSnapshot()
+	}
 	if err != nil {
 		return err
 	}
@@ -89,18 +155,15 @@ func (s *Scan) MergeKeys(chunk *Chunk, keys []change.Tuple) error {
 		storedRows[string(read.key)] = append(storedRows[string(read.key)], chunk.rows[index])
 	}
 	x := s.index
-	return s.updateTable(func(t *table) error {
+	return s.updateRows(lookups, func(t *table) error {
 		t.NameHashes = t.NameHashes.addSet(chunk.nameHashes)
-		if err := x.rows.fetchRows(lookups); err != nil {
-			return err
-		}
 		for _, fetched := range lookups {
-			previous := x.rows.getRow(fetched)
+			previous := x.writer.getRow(t, fetched)
 			stored, changed := storedRows[string(fetched.key)], s.findChange(fetched.key)
 			next := t.recordTransition(t.getScrubState().decideKeyRead(&previous, stored, changed))
 			x.writer.putRow(t, fetched, &previous, &next)
 		}
-		return s.rollForwardLocked(t, chunk)
+		return s.rollForwardLocked(t, chunk, s.findChanges(chunk))
 	})
 }
 
@@ -109,8 +172,10 @@ func (s *Scan) MergeKeys(chunk *Chunk, keys []change.Tuple) error {
 // transaction that the snapshot includes.
 func (s *Scan) MergeCounts() error {
 	x := s.index
-	err := s.updateTable(func(t *table) error {
+	var counted Table
+	err := x.updateTable(s.tableID, func(t *table) error {
 		t.Gap.IsCounted = t.Gap.IsOpen()
+		counted = t.Table
 		return nil
 	})
 	if err != nil {
@@ -120,19 +185,17 @@ func (s *Scan) MergeCounts() error {
 		return state.isUnvisited(r) || r.count != r.readCount
 	}
 	return x.listKeys(s.tableID, prefixRow, hasWrongCount, func(keys []change.Tuple) error {
-		return s.updateTable(func(t *table) error {
-			return x.writer.modifyRows(t, keys, func(rowKey []byte, previous *row) row {
+		lookups, err := counted.encodeKeys(keys)
+		if err != nil {
+			return err
+		}
+		return s.updateRows(lookups, func(t *table) error {
+			x.writer.modifyFetchedRows(t, lookups, func(rowKey []byte, previous *row) row {
 				return t.recordTransition(t.getScrubState().decideKeylessCount(t.carryKeylessRow(rowKey, previous)))
 			})
+			return nil
 		})
 	})
-}
-
-func (s *Scan) decidePageRead(t *table, key []byte, previous *row, stored *storedRow) transition {
-	if t.IsKeyless() {
-		return decideKeylessPageRead(t.carryKeylessRow(key, previous), stored)
-	}
-	return t.getScrubState().decidePageRead(previous, stored, s.findChange(key))
 }
 
 func (s *TableState) getScrubState() scrubState {

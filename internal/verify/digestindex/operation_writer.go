@@ -48,7 +48,7 @@ func (w *operationWriter) performOperation(resolved *operation, oldLookup, newLo
 
 func (w *operationWriter) adjustCount(resolved *operation, fetched lookup, increment int64) {
 	t := resolved.table
-	write := keylessWrite{xid: resolved.xid, increment: increment, previous: w.rows.getRow(fetched)}
+	write := keylessWrite{xid: resolved.xid, increment: increment, previous: w.getRow(t, fetched)}
 	write.next = t.carryKeylessRow(fetched.key, &write.previous)
 	write.next.origin = OriginWAL
 	write.next.count += increment
@@ -68,7 +68,7 @@ func (w *operationWriter) replaceRow(resolved *operation, oldLookup, newLookup l
 	t, keepsEntry := resolved.table, resolved.oldLookup == resolved.newLookup
 	write := keyedWrite{operation: resolved, oldKey: oldLookup.key, newKey: newLookup.key}
 	if write.oldKey != nil {
-		write.oldRow = w.rows.getRow(oldLookup)
+		write.oldRow = w.getRow(t, oldLookup)
 	}
 	if write.newKey != nil {
 		write.next = w.buildRow(resolved, &write.oldRow)
@@ -82,7 +82,7 @@ func (w *operationWriter) replaceRow(resolved *operation, oldLookup, newLookup l
 		write.replacedRow = write.oldRow
 		write.next.carryDuplicates(&write.oldRow, 0)
 	} else if write.newKey != nil {
-		write.replacedRow = w.rows.getRow(newLookup)
+		write.replacedRow = w.getRow(t, newLookup)
 		write.next.carryDuplicates(&write.replacedRow, 1)
 	}
 	t.amendKeyedWrite(&write)

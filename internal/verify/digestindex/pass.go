@@ -161,8 +161,11 @@ func (x *Index) SetPassPages(id TableID, pageCount uint32, sizeBytes int64) (pas
 // EndPass ends a pass whose pages are merged, unless the table has a key and ListUnvisitedKeys would
 // still return some.
 func (x *Index) EndPass(id TableID) (hasEnded bool, err error) {
+	if err := x.settleTable(id); err != nil {
+		return false, err
+	}
 	err = x.updateTable(id, func(t *table) error {
-		hasEnded = t.Pass.Stage != StageStarted && len(t.Pass.PendingPages) == 0 &&
+		hasEnded = t.Pass.Stage != StageStarted && len(t.Pass.PendingPages) == 0 && !t.HasBlindWrites &&
 			(t.IsKeyless() || t.UnvisitedCount == 0)
 		if !hasEnded {
 			return nil

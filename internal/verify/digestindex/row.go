@@ -124,8 +124,11 @@ func (r *row) appendChecksums(buffer []byte) []byte {
 	return append(r.image.AppendChecksums(buffer), r.checksums...)
 }
 
-// decodeRow returns a row whose slices alias value.
+// decodeRow returns a row whose slices alias value. Of a stack, it returns the newest.
 func decodeRow(value []byte) (row, error) {
+	if startsWithOperand(value) {
+		value, _ = splitOperand(value)
+	}
 	if len(value) == 0 {
 		return row{}, nil
 	}

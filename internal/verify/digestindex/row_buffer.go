@@ -9,7 +9,7 @@ import (
 
 const (
 	minSlotCount    = 16
-	bufferEntrySize = 20
+	bufferEntrySize = 24
 )
 
 // rowBuffer maps row keys to encoded rows. An empty value is an absent row. It is an open-addressing
@@ -26,7 +26,11 @@ type bufferEntry struct {
 	offset, keyLength, valueLength uint32
 	// undoSegment is the low half of the number of the last segment with an undo record of the key.
 	undoSegment uint32
+	// runNumber is the low half of the number of the run that has, or will have, the operand of an entry that is not loaded.
+	runNumber   uint32
 	spareLength uint8
+	// isLoaded is false until the value includes what the store has. It is then empty or an operand.
+	isLoaded bool
 	// isDirty is true if the active write set has changed the value.
 	isDirty bool
 }
@@ -101,6 +105,22 @@ func (b *rowBuffer) setValue(entryIndex int, value []byte) {
 		b.data = append(append(b.data, key...), value...)
 	}
 	entry.valueLength, entry.spareLength = uint32(len(value)), uint8(min(max(0, spareLength), math.MaxUint8))
+}
+
+// loadValue completes an entry that is not loaded with stored, its value in the runs up to lastNumber.
+func (b *rowBuffer) loadValue(entryIndex int, stored []byte, lastNumber uint64) {
+	entry := &b.entries[entryIndex]
+	if entry.isLoaded {
+		return
+	}
+	if entry.valueLength > 0 && int32(entry.runNumber-uint32(lastNumber)) > 0 {
+		stored = appendCombined(nil, b.getValue(entryIndex), stored)
+	}
+	if isOperand(stored) {
+		stored = appendCombined(nil, stored, nil)
+	}
+	entry.isLoaded = true
+	b.setValue(entryIndex, stored)
 }
 
 func (b *rowBuffer) growSlots() {

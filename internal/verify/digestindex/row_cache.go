@@ -14,7 +14,7 @@ const (
 	prefetchLength = 32
 )
 
-// lookup is a row key and, once fetched, its entry in the row cache. The entry is valid until the next flush starts.
+// lookup is a row key and, once claimed, its entry in the row cache. The entry is current until the next eviction.
 type lookup struct {
 	key        []byte
 	partition  *rowBuffer
@@ -35,16 +35,27 @@ func newLookup(rowKey []byte, expectedLength uint8) lookup {
 
 func (l lookup) getEntry() *bufferEntry { return &l.partition.entries[l.entryIndex] }
 
+func (l lookup) getValue() []byte { return l.partition.getValue(int(l.entryIndex)) }
+
 // rowCache holds the rows that are not yet in the store, and recently used ones that are. It evicts
 // whole partitions in rotation, which needs no bookkeeping for each row.
 type rowCache struct {
 	maxSize    int
-	partitions [1 << partitionBits]rowBuffer
+	partitions [1 << partitionBits]*rowBuffer
 	// evicted keeps the partitions of the last eviction, whose dirty rows the store may not have yet.
-	evicted      [1 << partitionBits]rowBuffer
-	nextEviction int
+	evicted [1 << partitionBits]*rowBuffer
+	// evictionCount is the number of partitions that were evicted.
+	evictionCount int
 	// dirtyCount and dirtySize describe the dirty entries, and movedSize is the space that moved entries have taken.
 	dirtyCount, dirtySize, movedSize int
+}
+
+func newRowCache() rowCache {
+	cache := rowCache{maxSize: maxRowCacheSize}
+	for index := range cache.partitions {
+		cache.partitions[index] = &rowBuffer{}
+	}
+	return cache
 }
 
 // addKeys gives each lookup its entry. It returns, in the storage of lookups, those whose value must be
@@ -54,14 +65,17 @@ func (c *rowCache) addKeys(lookups []*lookup) []*lookup {
 	for targets := range slices.Chunk(lookups, prefetchLength) {
 		var window [prefetchLength]lookup
 		for index, added := range targets {
-			added.partition = &c.partitions[added.partitionIndex]
+			added.partition = c.partitions[added.partitionIndex]
 			window[index] = *added
 		}
 		prefetchSlots(window[:len(targets)])
 		for _, added := range targets {
 			entryIndex, isNew := added.partition.addKey(added.key, added.tag, added.expectedLength)
 			added.entryIndex = int32(entryIndex)
-			if isNew && !c.restoreEvicted(added) {
+			if isNew {
+				c.restoreEvicted(added)
+			}
+			if !added.getEntry().isLoaded {
 				misses = append(misses, added)
 			}
 		}
@@ -103,13 +117,16 @@ func prefetchEntries(window []lookup) {
 	runtime.KeepAlive(loadedBits)
 }
 
-func (c *rowCache) restoreEvicted(added *lookup) (isFound bool) {
-	evicted := &c.evicted[added.partitionIndex]
-	entryIndex := evicted.findKey(added.key, added.tag)
-	if entryIndex >= 0 {
-		added.partition.setValue(int(added.entryIndex), evicted.getValue(entryIndex))
+func (c *rowCache) restoreEvicted(added *lookup) {
+	evicted := c.evicted[added.partitionIndex]
+	if evicted == nil {
+		return
 	}
-	return entryIndex >= 0
+	if entryIndex := evicted.findKey(added.key, added.tag); entryIndex >= 0 {
+		added.partition.setValue(int(added.entryIndex), evicted.getValue(entryIndex))
+		entry, old := added.getEntry(), &evicted.entries[entryIndex]
+		entry.isLoaded, entry.runNumber = old.isLoaded, old.runNumber
+	}
 }
 
 func (c *rowCache) writeValue(fetched lookup, value []byte) {
@@ -140,7 +157,7 @@ func (c *rowCache) getSize() (size int) {
 func (c *rowCache) takeDirtyRows(maxSize int) *rowBuffer {
 	dirty := &rowBuffer{entries: make([]bufferEntry, 0, c.dirtyCount), data: make([]byte, 0, c.dirtySize)}
 	for partitionIndex := 0; len(dirty.entries) < c.dirtyCount; partitionIndex++ {
-		partition := &c.partitions[partitionIndex]
+		partition := c.partitions[partitionIndex]
 		for index := range partition.entries {
 			if entry := &partition.entries[index]; entry.isDirty {
 				entry.isDirty = false
@@ -153,8 +170,9 @@ func (c *rowCache) takeDirtyRows(maxSize int) *rowBuffer {
 	}
 	c.dirtyCount, c.dirtySize, c.movedSize = 0, 0, 0
 	clear(c.evicted[:])
-	for ; c.getSize() > maxSize; c.nextEviction = (c.nextEviction + 1) % len(c.partitions) {
-		c.evicted[c.nextEviction], c.partitions[c.nextEviction] = c.partitions[c.nextEviction], rowBuffer{}
+	for ; c.getSize() > maxSize; c.evictionCount++ {
+		index := c.evictionCount % len(c.partitions)
+		c.evicted[index], c.partitions[index] = c.partitions[index], &rowBuffer{}
 	}
 	return dirty
 }

@@ -15,6 +15,15 @@ type rowWriter struct {
 	scrubSignal chan<- struct{}
 }
 
+// getRow returns the current row of a fetched lookup.
+func (w *rowWriter) getRow(t *table, fetched lookup) row {
+	value := fetched.getValue()
+	if startsWithOperand(value) {
+		return w.settleStack(t, fetched, slices.Clone(value))
+	}
+	return w.rows.decodeValue(value)
+}
+
 // putRow replaces the row of fetched, which is previous, and updates the tree, the counters and the
 // history. It invalidates the slices of previous.
 func (w *rowWriter) putRow(t *table, fetched lookup, previous, next *row) {
@@ -29,7 +38,7 @@ func (w *rowWriter) putRow(t *table, fetched lookup, previous, next *row) {
 		w.updateQueue(t, key, next.isQueued)
 	}
 	w.trees.active.otherSize += t.updateTree(fetched, previous, next)
-	w.rows.putRow(fetched, next)
+	w.rows.putRow(fetched, next, w.trees.state.RunNumber+1)
 }
 
 func (w *rowWriter) updateQueue(t *table, rowKey []byte, isQueued bool) {
@@ -45,19 +54,37 @@ func (w *rowWriter) updateQueue(t *table, rowKey []byte, isQueued bool) {
 	}
 }
 
-// modifyRows replaces the row of each of keys with the result of modify.
-func (w *rowWriter) modifyRows(t *table, keys []change.Tuple, modify func(rowKey []byte, previous *row) row) error {
+// rowModifier returns the row that replaces previous.
+type rowModifier func(rowKey []byte, previous *row) row
+
+func (w *rowWriter) modifyFetchedRows(t *table, lookups []lookup, modify rowModifier) {
+	for _, fetched := range lookups {
+		previous := w.getRow(t, fetched)
+		next := modify(fetched.key, &previous)
+		w.putRow(t, fetched, &previous, &next)
+	}
+}
+
+// modifyRows replaces the row of each of keys, and keeps the mutex while it reads them.
+func (w *rowWriter) modifyRows(t *table, keys []change.Tuple, modify rowModifier) error {
 	lookups, err := t.encodeKeys(keys)
 	if err == nil {
 		err = w.rows.fetchRows(lookups)
 	}
+	if err == nil {
+		w.modifyFetchedRows(t, lookups, modify)
+	}
+	return err
+}
+
+// modifyRows replaces the row of each of keys.
+func (x *Index) modifyRows(t *Table, keys []change.Tuple, modify rowModifier) error {
+	lookups, err := t.encodeKeys(keys)
 	if err != nil {
 		return err
 	}
-	for _, fetched := range lookups {
-		previous := w.rows.getRow(fetched)
-		next := modify(fetched.key, &previous)
-		w.putRow(t, fetched, &previous, &next)
-	}
-	return nil
+	return access{index: x, isScan: true}.updateRows(t.ID, lookups, func(current *table) error {
+		x.writer.modifyFetchedRows(current, lookups, modify)
+		return nil
+	})
 }

@@ -3,9 +3,11 @@ package digestindex
 import (
 	"errors"
 	"slices"
+	"sync/atomic"
 
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/pg/snapshot"
+	"lagproof.dev/lagproof/internal/platform/stage"
 )
 
 // ErrSnapshotTooOld reports that rows must be read again in a new snapshot.
@@ -14,12 +16,16 @@ var ErrSnapshotTooOld = errors.New("the feed is too far ahead of the snapshot")
 // Scan merges rows that are read in one snapshot into the index, while the feed continues. It tracks
 // the changes of the transactions that the snapshot does not include, as decided by their xids.
 type Scan struct {
+	// Worker, if not nil, accounts for the waits of the merges.
+	Worker   *stage.Worker
 	index    *Index
 	tableID  TableID
 	snapshot snapshot.Snapshot
 	// writes has the changes from event number start on. The index's mutex guards both.
 	writes *writeLog
 	start  int
+	// isResolved is true once the rows have every transaction of the snapshot.
+	isResolved atomic.Bool
 }
 
 // scanSet holds the open scans of one table.
@@ -39,7 +45,7 @@ func (x *Index) BeginScan(id TableID, readSnapshot snapshot.Snapshot) (*Scan, er
 	if t == nil {
 		return nil, ErrTableDropped
 	}
-	if !x.visibility.includesApplied(readSnapshot) {
+	if !readQueue(&x.queue, func() bool { return x.queue.visibility.includesApplied(readSnapshot) }) {
 		return nil, ErrSnapshotTooOld
 	}
 	if t.IsKeyless() {
@@ -66,7 +72,7 @@ func (s *Scan) Close() {
 
 // LimitToKeys stops the tracking of rows with other keys, so that a slow read of keys cannot exceed maxWriteLogSize.
 func (s *Scan) LimitToKeys(keys []change.Tuple) error {
-	return s.updateTable(func(t *table) error {
+	return s.updateRows(nil, func(t *table) error {
 		lookups, err := t.encodeKeys(keys)
 		trackedKeys := map[string]bool{}
 		for _, tracked := range lookups {

@@ -85,7 +85,7 @@ func (s *simulation) getHead() change.Position { return change.Position(len(s.st
 
 func (s *simulation) runStep() {
 	// A cache of a few rows makes most flushes evict.
-	s.index.rows.cache.maxSize = 4 << 10
+	s.index.rows.cache.maxSize, s.index.minBlindKeyCount = 4<<10, 0
 	switch choice := s.random.IntN(200); {
 	case choice < 40:
 		s.commitTransaction()

@@ -69,7 +69,7 @@ func (s *store) openRows(runNumber uint64, logger *slog.Logger) (err error) {
 	s.rows, err = runstore.Open(runstore.Options{
 		FileSystem: s.options.FS, Directory: filepath.Join(s.directory, "rows"), LastNumber: runNumber,
 		PartitionOffset: keyHashOffset, GetKeyFilter: s.getRowFilter, ReportError: func(err error) { _ = s.fail(err) },
-		Logger: logger,
+		IsOperand: isOperand, AppendCombined: appendCombined, Logger: logger,
 	})
 	return err
 }

@@ -68,6 +68,8 @@ type TableState struct {
 	AdoptsFileNode bool `json:"AdoptsFileNode"`
 	// IsBuilt is true once the first scrub pass has ended.
 	IsBuilt bool `json:"IsBuilt"`
+	// HasBlindWrites is true while a key can have a stack of rows (blind_write.go), all of which Root and the counters include.
+	HasBlindWrites bool `json:"has_blind_writes,omitempty"`
 	// BuildOrigin is the origin of the rows that the first pass adds.
 	BuildOrigin Origin `json:"BuildOrigin"`
 	// BuildPosition is the position at which the first pass began. The index shows no damage that preceded it.
@@ -123,14 +125,19 @@ type Table struct {
 	instanceID uint64
 }
 
-// newLookup reserves the space of an ordinary row: flags, digest, pass, and checksums or counts.
-func (t *Table) newLookup(rowKey []byte) lookup {
+func (t *Table) newLookup(rowKey []byte) lookup { return newLookup(rowKey, t.getExpectedLength()) }
+
+// getExpectedLength returns the space of an ordinary row: flags, digest, pass, and checksums or counts.
+func (t *Table) getExpectedLength() uint8 {
 	checksumCount := len(t.Layout.GetColumnNames())
 	if t.IsKeyless() {
 		checksumCount = 1
 	}
-	passLength := 1 + bits.Len32(t.Pass.Number)/7
-	return newLookup(rowKey, uint8(min(1+rowhash.DigestSize+passLength+2*checksumCount, math.MaxUint8)))
+	length := 2 + rowhash.DigestSize + bits.Len32(t.Pass.Number)/7 + 2*checksumCount
+	if !t.IsBuilt {
+		length += operandOverhead
+	}
+	return uint8(min(length, math.MaxUint8))
 }
 
 // ListFileNodes returns the distinct files, newest first, under which the WAL may have logged the table's writes.
@@ -186,8 +193,9 @@ type table struct {
 	// encodedState is the TableState at the start of the open segment.
 	encodedState []byte
 	// history is nil unless the table has changed in the open segment.
-	history *tableHistory
-	scans   scanSet
+	history   *tableHistory
+	scans     scanSet
+	isDropped bool
 }
 
 // amendKeyedWrite shows a write of the feed, before it is stored, to the open gap and the open scans of the table.
@@ -286,16 +294,4 @@ func (x *Index) FindTable(name change.TableName) (Table, error) {
 		return t.Table, nil
 	}
 	return Table{}, fmt.Errorf("%s: %w", name, ErrTableDropped)
-}
-
-// updateTable is updateResolved for a function that modifies one table.
-func (x *Index) updateTable(id TableID, modify func(*table) error) error {
-	return x.updateResolved(func() error {
-		t := x.trees.tables.byID[id]
-		if t == nil {
-			return ErrTableDropped
-		}
-		x.trees.markDirty(t)
-		return modify(t)
-	})
 }

@@ -12,19 +12,23 @@ type tableSet struct {
 	byID     map[TableID]*table
 	byName   map[change.TableName]*table
 	byOID    map[uint32]*table
-	bindings map[*change.Relation]tableBinding
+	bindings map[*change.Relation]*tableBinding
 }
 
 // tableBinding has a nil table for a relation outside the index, and a nil binding for an incompatible one.
 type tableBinding struct {
 	table   *table
 	binding *rowhash.Binding
+	// The other fields are copies that can be read without the mutex.
+	tableID        TableID
+	isKeyless      bool
+	expectedLength uint8
 }
 
 func newTableSet() tableSet {
 	return tableSet{
 		byID: map[TableID]*table{}, byName: map[change.TableName]*table{}, byOID: map[uint32]*table{},
-		bindings: map[*change.Relation]tableBinding{},
+		bindings: map[*change.Relation]*tableBinding{},
 	}
 }
 
@@ -40,14 +44,17 @@ func (s *tableSet) register(t *table) {
 	clear(s.bindings)
 }
 
-func (s *tableSet) bindRelation(relation *change.Relation) tableBinding {
+func (s *tableSet) bindRelation(relation *change.Relation) *tableBinding {
 	bound, isFound := s.bindings[relation]
 	if isFound {
 		return bound
 	}
-	bound.table = s.byOID[relation.OID]
-	if bound.table != nil {
-		bound.binding = bound.table.bindRelation(relation)
+	bound = &tableBinding{}
+	if t := s.byOID[relation.OID]; t != nil {
+		*bound = tableBinding{
+			table: t, binding: t.bindRelation(relation), tableID: t.ID, isKeyless: t.IsKeyless(),
+			expectedLength: t.getExpectedLength(),
+		}
 	}
 	if len(s.bindings) >= maxBindingCount {
 		clear(s.bindings)

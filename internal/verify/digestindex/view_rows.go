@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"lagproof.dev/lagproof/internal/verify/digest/hashtree"
+	"lagproof.dev/lagproof/internal/verify/digestindex/internal/runstore"
 )
 
 type undoneRow struct{ key, value []byte }
@@ -51,8 +52,11 @@ func (v *TableView) readRows(
 ) error {
 	return v.view.read(func() error {
 		values, copies := make([][]byte, keyCount), arena{}
-		err := v.view.snapshot.rows.FindValues(keyCount, getKey, func(index int, value []byte) {
-			values[index] = copies.clone(value)
+		err := v.view.snapshot.rows.FindValues(runstore.Query{
+			KeyCount: keyCount, GetKey: getKey, Visit: func(index int, value []byte) bool {
+				values[index] = copies.clone(value)
+				return false
+			},
 		})
 		for index := 0; index < keyCount && err == nil; index++ {
 			var found row

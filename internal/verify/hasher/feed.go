@@ -93,6 +93,7 @@ func (f *feed) run(ctx context.Context) error {
 	ctx, worker := stage.StartWorker(ctx, stage.Hashing)
 	defer worker.Stop()
 	worker.Set(stage.WaitInput)
+	f.index.SetFeedWorker(worker)
 	f.cursor, f.receivedCount = f.index.GetCursor(), 0
 	f.service.status.Update(func(status *Status) { status.Feed = f.cursor.Feed })
 	err := f.sealIfNeeded(ctx)

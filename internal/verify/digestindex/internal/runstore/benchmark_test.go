@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"log/slog"
 	"math/rand/v2"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -14,10 +13,11 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// countingFileSystem counts the reads of its files, and those that the page cache could not serve.
+// countingFileSystem counts the calls of ReadAt: the reads that the page cache could not serve, or all of a run with
+// rejectsNoWait.
 type countingFileSystem struct {
 	vfs.FS
-	readCount, diskReadCount atomic.Int64
+	readCount atomic.Int64
 }
 
 type countingFile struct {
@@ -31,15 +31,8 @@ func (c *countingFileSystem) Open(name string, options ...vfs.OpenOption) (vfs.F
 }
 
 func (f countingFile) ReadAt(buffer []byte, offset int64) (int, error) {
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
-	var before, after unix.Rusage
-	_ = unix.Getrusage(unix.RUSAGE_THREAD, &before)
-	length, err := f.File.ReadAt(buffer, offset)
-	_ = unix.Getrusage(unix.RUSAGE_THREAD, &after)
 	f.counts.readCount.Add(1)
-	f.counts.diskReadCount.Add(min(1, after.Inblock-before.Inblock))
-	return length, err
+	return f.File.ReadAt(buffer, offset)
 }
 
 // BenchmarkColdLookup counts the disk reads of uniform lookups in 120 million narrow rows, shortly before the merge
@@ -76,7 +69,9 @@ func BenchmarkColdLookup(b *testing.B) {
 			workers.Go(func() {
 				for range lookupCount / workerCount {
 					key := appendKey(nil, rand.IntN(keyCount))
-					_ = snapshot.FindValues(1, func(int) []byte { return key }, func(int, []byte) { foundCount.Add(1) })
+					if values, _ := findValues(snapshot, string(key)); values[0] != "" {
+						foundCount.Add(1)
+					}
 				}
 			})
 		}
@@ -85,11 +80,9 @@ func BenchmarkColdLookup(b *testing.B) {
 	}
 	findKeys(warmUpCount)
 	files.readCount.Store(0)
-	files.diskReadCount.Store(0)
 	findKeys(measuredCount)
 	diskSize, memorySize := store.GetUsage()
-	b.ReportMetric(float64(files.readCount.Load())/measuredCount, "reads/lookup")
-	b.ReportMetric(float64(files.diskReadCount.Load())/measuredCount, "disk-reads/lookup")
+	b.ReportMetric(float64(files.readCount.Load())/measuredCount, "disk-reads/lookup")
 	b.ReportMetric(float64(diskSize>>20), "disk-MiB")
 	b.ReportMetric(float64(memorySize>>20), "memory-MiB")
 	b.ReportMetric(0, "ns/op")

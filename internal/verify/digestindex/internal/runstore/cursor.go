@@ -7,14 +7,12 @@ import (
 
 const maxReadAheadSize = 256 << 10
 
-// cursor moves forward through one run. Its first move must be seekKey or findKey.
+// cursor moves forward through one run. Its first move must be seekKey.
 type cursor struct {
 	run *Run
 	// pageNumber is that of the page of index, whose current record describes the page of data.
 	pageNumber  int
 	index, data pageIterator
-	// isDataLoaded is true if data is in the page that the current record of index describes.
-	isDataLoaded bool
 	// buffer has the bytes of the file from bufferOffset on.
 	buffer                      []byte
 	bufferOffset, readAheadSize int64
@@ -22,46 +20,14 @@ type cursor struct {
 
 // seekKey moves to the only data page that can hold target, and there to the first record at or above it, if any.
 func (c *cursor) seekKey(target []byte) error {
-	if err := c.seekIndex(target); err != nil {
+	c.pageNumber = c.run.findIndexPage(0, target)
+	if err := c.loadIndexPage(); err != nil {
 		return err
 	}
-	return c.seekData(target)
-}
-
-// findKey is seekKey that reports whether target exists, and reads no data page whose filter excludes keyHash.
-func (c *cursor) findKey(target []byte, keyHash uint64) (isFound bool, err error) {
-	if err := c.seekIndex(target); err != nil || !c.index.isValid {
-		return false, err
-	}
-	if _, pageFilter := decodeLocation(c.index.value); !pageFilter.mayContain(getPageHash(keyHash)) {
-		return false, nil
-	}
-	err = c.seekData(target)
-	return c.data.isValid && bytes.Equal(c.data.key, target), err
-}
-
-func (c *cursor) seekIndex(target []byte) error {
-	if !c.index.isValid || bytes.Compare(target, c.index.key) > 0 {
-		if !c.index.isValid || bytes.Compare(target, c.run.getUpperBound(c.pageNumber)) > 0 {
-			c.pageNumber = c.run.findIndexPage(c.pageNumber, target)
-			if err := c.loadIndexPage(); err != nil {
-				return err
-			}
-		}
-		c.index.seekKey(target)
-		c.isDataLoaded = false
-	}
-	return nil
-}
-
-func (c *cursor) seekData(target []byte) error {
-	if !c.isDataLoaded {
-		if err := c.loadDataPage(); err != nil {
-			return err
-		}
-	}
+	c.index.seekKey(target)
+	err := c.loadDataPage()
 	c.data.seekKey(target)
-	return nil
+	return err
 }
 
 // skipEndedPage moves from the end of a data page to the first record of the next one, if any.
@@ -83,14 +49,13 @@ func (c *cursor) skipEndedPage() error {
 func (c *cursor) loadIndexPage() (err error) {
 	var page []byte
 	if c.pageNumber < len(c.run.indexPages) {
-		page, err = c.run.readIndexPage(c.pageNumber)
+		page, err = c.run.readIndexPage(&c.run.indexPages[c.pageNumber])
 	}
 	c.index.start(page)
 	return err
 }
 
 func (c *cursor) loadDataPage() error {
-	c.isDataLoaded = true
 	c.data.start(nil)
 	if !c.index.isValid {
 		return nil
@@ -114,8 +79,9 @@ type rankedCursor struct {
 	rank int
 }
 
-// scanRuns visits the newest pair of each key from lowerBound on, deletions included. runs are oldest first.
-func scanRuns(runs []*Run, lowerBound []byte, visit func(key, value []byte) error) error {
+// scanRuns visits the newest pair of each key from lowerBound on, deletions included, and combines an operand with the
+// older values of its key. runs are oldest first.
+func (s *Store) scanRuns(runs []*Run, lowerBound []byte, visit func(key, value []byte) error) error {
 	// cursors is sorted by key, and newest first among equal keys.
 	var cursors []*rankedCursor
 	sortFirstCursor := func() error {
@@ -142,14 +108,25 @@ func scanRuns(runs []*Run, lowerBound []byte, visit func(key, value []byte) erro
 			return err
 		}
 	}
+	var operand, spare []byte
 	for isSuperseded := false; len(cursors) > 0; {
 		current := &cursors[0].data
-		if !isSuperseded {
-			if err := visit(current.key, current.value); err != nil {
+		hasOlder := len(cursors) > 1 && bytes.Equal(current.key, cursors[1].data.key)
+		value := current.value
+		if len(operand) > 0 {
+			spare = s.options.AppendCombined(spare[:0], operand, value)
+			value, operand, isSuperseded = spare, operand[:0], false
+		}
+		switch {
+		case isSuperseded:
+		case hasOlder && s.options.IsOperand(value):
+			operand = append(operand, value...)
+		default:
+			if err := visit(current.key, value); err != nil {
 				return err
 			}
 		}
-		isSuperseded = len(cursors) > 1 && bytes.Equal(current.key, cursors[1].data.key)
+		isSuperseded = hasOlder
 		current.advance()
 		if err := sortFirstCursor(); err != nil {
 			return err

@@ -28,6 +28,7 @@ func TestLookupReadsOneDataPageAmongLargeRuns(t *testing.T) {
 		})
 		require.NoError(t, err)
 		require.Empty(t, run.filter)
+		run.rejectsNoWait.Store(true)
 		f.store.Publish(run, keyCount)
 	}
 	snapshot := f.store.OpenSnapshot()
@@ -37,10 +38,9 @@ func TestLookupReadsOneDataPageAmongLargeRuns(t *testing.T) {
 
 	files.readCount.Store(0)
 	for _, key := range keys {
-		var found string
-		getKey := func(int) []byte { return []byte(key) }
-		require.NoError(t, snapshot.FindValues(1, getKey, func(_ int, value []byte) { found = string(value) }))
-		require.Equal(t, f.expected[key], found)
+		values, err := findValues(snapshot, key)
+		require.NoError(t, err)
+		require.Equal(t, f.expected[key], values[0])
 	}
 	require.InDelta(t, 1, float64(files.readCount.Load())/keyCount, 0.05)
 }

@@ -54,11 +54,12 @@ func (s *Store) mergeRuns(plan mergePlan) error {
 	numbers := span{inputs[0].first, inputs[len(inputs)-1].last}
 	var maxKeyCount, visitedCount int64
 	var inputPaths []string
+	var combined []byte
 	for _, run := range inputs {
 		maxKeyCount, inputPaths = maxKeyCount+run.keyCount, append(inputPaths, run.path)
 	}
 	merged, err := s.createRun(numbers, maxKeyCount, func(writer *runWriter) error {
-		return scanRuns(inputs, nil, func(key, value []byte) error {
+		return s.scanRuns(inputs, nil, func(key, value []byte) error {
 			visitedCount++
 			if visitedCount%checkInterval == 0 {
 				if s.getFreeSpace() < plan.reserve {
@@ -71,6 +72,10 @@ func (s *Store) mergeRuns(plan mergePlan) error {
 			// A deletion hides nothing once it is in the oldest run.
 			if len(value) == 0 && numbers.first == 1 || !isNeeded(key) {
 				return nil
+			}
+			if numbers.first == 1 && s.options.IsOperand(value) {
+				combined = s.options.AppendCombined(combined[:0], value, nil)
+				value = combined
 			}
 			return writer.addPair(key, value)
 		})

@@ -76,6 +76,8 @@ type Run struct {
 	indexPages  []indexPage
 	upperBounds []byte
 	indexSize   int64
+	// rejectsNoWait is true on a file system without RWF_NOWAIT, such as tmpfs. Every page is then read ahead.
+	rejectsNoWait atomic.Bool
 	// referenceCount counts the store and its snapshots.
 	referenceCount atomic.Int32
 	// The other fields are guarded by the store's mutex. abandonedMergeCount counts the merges that started at this
@@ -174,9 +176,11 @@ func (r *Run) findIndexPage(startNumber int, key []byte) int {
 	return startNumber + sort.Search(length-1, isReached)
 }
 
-// readAt chooses the descriptor by offset, because concurrent readers have different key ranges.
+// getFile chooses the descriptor by offset, because concurrent readers have different key ranges.
+func (r *Run) getFile(offset int64) vfs.File { return r.files[offset*int64(len(r.files))/(r.size+1)] }
+
 func (r *Run) readAt(buffer []byte, offset int64) error {
-	_, err := r.files[offset*int64(len(r.files))/(r.size+1)].ReadAt(buffer, offset)
+	_, err := r.getFile(offset).ReadAt(buffer, offset)
 	if errors.Is(err, io.EOF) {
 		return fmt.Errorf("%w: file %s ends before offset %d",
 			pebblestore.ErrCorrupt, r.path, offset+int64(len(buffer)))
@@ -201,14 +205,16 @@ func (r *Run) readBlock(block location) ([]byte, error) {
 	return r.verifyBlock(buffer, block.Offset)
 }
 
-func (r *Run) readIndexPage(pageNumber int) ([]byte, error) {
-	page := &r.indexPages[pageNumber]
+// readIndexPage serves a scan, which visits each page once and so caches none.
+func (r *Run) readIndexPage(page *indexPage) ([]byte, error) {
 	if cached := page.cached.Load(); cached != nil {
 		return *cached, nil
 	}
-	data, err := r.readBlock(page.location)
-	if err == nil && r.indexSize <= maxCachedIndexSize {
-		page.cached.Store(&data)
+	return r.readBlock(page.location)
+}
+
+func (r *Run) cacheIndexPage(page *indexPage, data []byte) {
+	if r.indexSize <= maxCachedIndexSize {
+		page.cached.Store(new(bytes.Clone(data)))
 	}
-	return data, err
 }

@@ -35,44 +35,12 @@ func releaseRuns(runs []*Run) {
 	}
 }
 
-type soughtKey struct {
-	index   int
-	keyHash uint64
-}
-
-// FindValues searches for keyCount keys in ascending order, and visits those that exist, in no particular
-// order. A value is valid only during the call.
-func (s *Snapshot) FindValues(keyCount int, getKey func(index int) []byte, visit func(index int, value []byte)) error {
-	sought, mayExist := make([]soughtKey, keyCount), make([]bool, keyCount)
-	for index := range sought {
-		sought[index] = soughtKey{index: index, keyHash: s.store.hashKey(getKey(index))}
+// GetLastNumber returns the last write that the snapshot has, or 0.
+func (s *Snapshot) GetLastNumber() uint64 {
+	if len(s.runs) == 0 {
+		return 0
 	}
-	var stored cursor
-	for _, run := range slices.Backward(s.runs) {
-		// The probes of this loop are independent, so their cache misses overlap.
-		for position, key := range sought {
-			mayExist[position] = run.filter.mayContain(key.keyHash)
-		}
-		stored = cursor{run: run, buffer: stored.buffer[:0]}
-		unfound := sought[:0]
-		for position, key := range sought {
-			if mayExist[position] {
-				isFound, err := stored.findKey(getKey(key.index), key.keyHash)
-				if err != nil {
-					return err
-				}
-				if isFound {
-					if len(stored.data.value) > 0 {
-						visit(key.index, stored.data.value)
-					}
-					continue
-				}
-			}
-			unfound = append(unfound, key)
-		}
-		sought = unfound
-	}
-	return nil
+	return s.runs[len(s.runs)-1].last
 }
 
 var errEndOfRange = errors.New("scan reached its upper bound")
@@ -80,7 +48,7 @@ var errEndOfRange = errors.New("scan reached its upper bound")
 // ScanRange visits the pairs in [lowerBound, upperBound) in key order, and returns the first error of
 // visit. The slices are valid only during the call.
 func (s *Snapshot) ScanRange(lowerBound, upperBound []byte, visit func(key, value []byte) error) error {
-	err := scanRuns(s.runs, lowerBound, func(key, value []byte) error {
+	err := s.store.scanRuns(s.runs, lowerBound, func(key, value []byte) error {
 		switch {
 		case bytes.Compare(key, upperBound) >= 0:
 			return errEndOfRange

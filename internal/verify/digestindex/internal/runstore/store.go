@@ -38,6 +38,10 @@ type Options struct {
 	PartitionOffset int
 	// GetKeyFilter is called at the start of a merge, which drops each key for which its result is false.
 	GetKeyFilter func() (isNeeded func(key []byte) bool, err error)
+	// IsOperand reports whether value supplements the older value of its key instead of replacing it. AppendCombined
+	// appends what stands for both. older is empty if there is none.
+	IsOperand      func(value []byte) bool
+	AppendCombined func(buffer, operand, older []byte) []byte
 	// ReportError receives the failure of a merge.
 	ReportError func(error)
 	Logger      *slog.Logger

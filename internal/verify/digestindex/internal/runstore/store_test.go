@@ -21,6 +21,25 @@ import (
 // droppedPrefix starts the keys that a merge drops.
 const droppedPrefix = "~"
 
+// An operand ends with "+", which the older value replaces.
+func isOperand(value []byte) bool { return bytes.HasSuffix(value, []byte("+")) }
+
+func appendCombined(buffer, operand, older []byte) []byte {
+	return append(append(buffer, operand[:len(operand)-1]...), older...)
+}
+
+func findValues(snapshot *Snapshot, keys ...string) (values []string, err error) {
+	values = make([]string, len(keys))
+	err = snapshot.FindValues(Query{
+		KeyCount: len(keys), GetKey: func(index int) []byte { return []byte(keys[index]) }, MaxInFlightCount: 3,
+		Visit: func(index int, value []byte) bool {
+			values[index] += strings.TrimSuffix(string(value), "+")
+			return isOperand(value)
+		},
+	})
+	return values, err
+}
+
 // fixture keeps the expected pairs of a store in a map.
 type fixture struct {
 	*testing.T
@@ -33,7 +52,7 @@ func newFixture(t *testing.T) *fixture {
 	t.Parallel()
 	f := &fixture{T: t, expected: map[string]string{}, options: Options{
 		FileSystem: vfs.Default, Directory: t.TempDir(), ReportError: func(err error) { t.Error(err) },
-		Logger: slog.Default(),
+		Logger: slog.Default(), IsOperand: isOperand, AppendCombined: appendCombined,
 		GetKeyFilter: func() (func([]byte) bool, error) {
 			return func(key []byte) bool { return !bytes.HasPrefix(key, []byte(droppedPrefix)) }, nil
 		},
@@ -65,7 +84,12 @@ func (f *fixture) writeRun(pairs map[string]string) *Run {
 }
 
 func (f *fixture) commitPairs(pairs map[string]string) {
-	maps.Copy(f.expected, pairs)
+	for key, value := range pairs {
+		if isOperand([]byte(value)) {
+			value = string(appendCombined(nil, []byte(value), []byte(f.expected[key])))
+		}
+		f.expected[key] = value
+	}
 	maps.DeleteFunc(f.expected, func(_, value string) bool { return value == "" })
 	f.store.Publish(f.writeRun(pairs), int64(len(f.expected)))
 	f.options.LastNumber++
@@ -80,7 +104,7 @@ func (f *fixture) listFiles() []string {
 
 func readRange(snapshot *Snapshot, lowerBound, upperBound string) (pairs []string, err error) {
 	err = snapshot.ScanRange([]byte(lowerBound), []byte(upperBound), func(key, value []byte) error {
-		pairs = append(pairs, string(key)+"="+string(value))
+		pairs = append(pairs, string(key)+"="+strings.TrimSuffix(string(value), "+"))
 		return nil
 	})
 	return pairs, err
@@ -88,9 +112,8 @@ func readRange(snapshot *Snapshot, lowerBound, upperBound string) (pairs []strin
 
 // requireContent looks up the sorted keys, and scans the range from the first to the last.
 func (f *fixture) requireContent(snapshot *Snapshot, expected map[string]string, keys ...string) {
-	values := make([]string, len(keys))
-	require.NoError(f, snapshot.FindValues(len(keys), func(index int) []byte { return []byte(keys[index]) },
-		func(index int, value []byte) { values[index] += string(value) }))
+	values, err := findValues(snapshot, keys...)
+	require.NoError(f, err)
 	for index, key := range keys {
 		require.Equal(f, expected[key], values[index], "key %q", key)
 	}
@@ -128,6 +151,9 @@ func TestStoreEqualsMapThroughMergesAndRestarts(t *testing.T) {
 		pairs := map[string]string{}
 		for _, key := range generateKeys(1 << random.IntN(15)) {
 			pairs[key] = strings.Repeat(fmt.Sprint(round), []int{0, 1, 20, 200}[random.IntN(4)])
+			if random.IntN(3) == 0 {
+				pairs[key] = fmt.Sprint(round, "+")
+			}
 		}
 		f.commitPairs(pairs)
 		if round%3 == 0 {
@@ -197,7 +223,7 @@ func TestEveryDamagedByteAndTruncationIsReported(t *testing.T) {
 		require.NoError(t, os.WriteFile(path, damaged, 0o600))
 		run, err := openRun(vfs.Default, path, span{1, 1})
 		if err == nil {
-			snapshot := &Snapshot{runs: []*Run{run}}
+			snapshot := &Snapshot{runs: []*Run{run}, store: f.store}
 			_, err = readRange(snapshot, "", "a")
 			snapshot.Close()
 		}
