@@ -167,8 +167,8 @@ func TestContinuousScrubReadsOnWhileItsMarkersAreDelayed(t *testing.T) {
 	resumeSender := sync.OnceFunc(func() { require.NoError(t, syscall.Kill(senderID, syscall.SIGCONT)) })
 	defer resumeSender()
 
-	// Each row has a page of its own, so the table has 24 chunks.
-	const lastPageQuery = "ctid < '(3000,0)'"
+	// Each row has a page of its own, so the table has 24 chunks. Concurrent loads can extend it by a few empty pages.
+	lastPageQuery := pgtest.QueryValue[string](t, dsn, `SELECT format('ctid < ''(%s,0)''', pg_relation_size('item') / 8192)`)
 	readCount := strings.Count(cluster.ReadLog("cloud-b-0.postgres-1"), lastPageQuery)
 	cluster.MustRun("throttle", "--scrub", "1GB")
 	harness.WaitUntil(t, "the scrub has read the last page", func() bool {
