@@ -59,6 +59,8 @@ type Options struct {
 	OnBlocked func(message string)
 	// DropReleasedIndex, if set, is called before a duplicate in a unique index evicts a stored row.
 	DropReleasedIndex IndexDropper
+	// IndexBuilder, if set, fills the large indexes of the log, which the pipeline then creates empty.
+	IndexBuilder IndexBuilder
 	// RecompressedTokens, if not nil, collects the statements that the next Run must apply without LZ4.
 	RecompressedTokens map[string]bool
 }
@@ -94,6 +96,8 @@ type Pipeline struct {
 	// fragments are the buffered start of the current transaction, unless that is exclusive.
 	fragments []*change.Transaction
 	exclusive *exclusiveTransaction
+	// builtIndexCount is IndexBuilder.GetBuiltCount when tableCache was last emptied.
+	builtIndexCount int64
 
 	mutex sync.Mutex
 	// progressed is signalled when a batch commits or ctx ends.
@@ -125,6 +129,9 @@ func Run(ctx context.Context, options Options, feed func(context.Context, *Pipel
 	p.idleSessions = []*session{first}
 	if err := p.dropTemporaryIndexes(first); err != nil {
 		return err
+	}
+	if options.IndexBuilder != nil {
+		p.builtIndexCount = options.IndexBuilder.GetBuiltCount()
 	}
 	p.converter.mappings = map[*change.Relation]*columnMapping{}
 	p.tableCache = tableCache{
@@ -166,6 +173,9 @@ func (p *Pipeline) Append(fragment *change.Transaction) error {
 	if fragment.StartPosition != p.nextPosition {
 		return fmt.Errorf("the log continues after position %d, but the applier is at position %d",
 			fragment.StartPosition, p.nextPosition)
+	}
+	if err := p.reloadTablesIfDue(); err != nil {
+		return err
 	}
 	p.nextPosition = fragment.EndPosition()
 	p.fragments = append(p.fragments, fragment)

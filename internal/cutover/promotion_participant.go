@@ -20,6 +20,7 @@ import (
 	"lagproof.dev/lagproof/internal/platform/statefile"
 	"lagproof.dev/lagproof/internal/rollforward"
 	"lagproof.dev/lagproof/internal/schema/control"
+	"lagproof.dev/lagproof/internal/schema/ddl"
 	"lagproof.dev/lagproof/internal/schema/fence"
 	"lagproof.dev/lagproof/internal/topology"
 )
@@ -42,6 +43,8 @@ const (
 	// readRegionSampleInterval applies to a replica that cannot be promoted.
 	readRegionSampleInterval = 30 * time.Second
 )
+
+const unenforcedIndexFormat = "unique index %s is still being built, and would admit duplicates; wait, or promote another site"
 
 type catchUpResult struct {
 	// HasDeviated is control.PositionRow.HasDeviated at the requested position.
@@ -68,6 +71,7 @@ type survivorState struct {
 	// ReachableEnd is the highest position that the copy's agent can fetch over its own links.
 	ReachableEnd change.Position `json:"reachable_end"`
 	// The remaining fields are set on the target.
+	UnenforcedIndexes  []string                `json:"unenforced_indexes,omitempty"`
 	Sequences          []fence.SequenceAdvance `json:"sequences,omitempty"`
 	SequenceSampleTime time.Time               `json:"sequence_sample_time,omitzero"`
 }
@@ -154,6 +158,9 @@ func (p *Participant) describeSurvivor(
 		history := p.loadSequenceHistory()
 		survivor.SequenceSampleTime = history.Latest.Time
 		survivor.Sequences, err = fence.PlanSequenceAdvances(ctx, p.pool, history, request.SequenceMargin, time.Now())
+		if err == nil {
+			survivor.UnenforcedIndexes, err = ddl.ListUnenforcedIndexes(ctx, p.pool)
+		}
 	}
 	return survivor, err
 }
@@ -171,10 +178,15 @@ func (p *Participant) markSurvivorReady(
 		},
 		LockTimeout: operationTimeout,
 		RunBefore: func(ctx context.Context, transaction pgx.Tx) (err error) {
-			if _, err = waitForPosition(ctx, transaction, plan.FinalPosition); err == nil {
-				advances, err = fence.AdvanceSequences(ctx, transaction, p.loadSequenceHistory(),
-					request.Promotion.SequenceMargin)
+			if _, err = waitForPosition(ctx, transaction, plan.FinalPosition); err != nil {
+				return err
 			}
+			if names, err := ddl.ListUnenforcedIndexes(ctx, transaction); err != nil {
+				return err
+			} else if len(names) > 0 {
+				return rpc.Errorf(rpc.CodeRefused, unenforcedIndexFormat, names[0])
+			}
+			advances, err = fence.AdvanceSequences(ctx, transaction, p.loadSequenceHistory(), request.Promotion.SequenceMargin)
 			return err
 		},
 	})

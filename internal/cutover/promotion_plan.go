@@ -211,6 +211,9 @@ func (p *shardPlanner) checkTarget(target survivorState) {
 			target.State)
 		return
 	}
+	for _, name := range target.UnenforcedIndexes {
+		p.addBlocker(p.targetSite, unenforcedIndexFormat, name)
+	}
 	p.preview.Sequences = target.Sequences
 	if target.SequenceSampleTime.IsZero() && len(target.Sequences) > 0 {
 		p.addWarning(

@@ -33,6 +33,7 @@ type Service struct {
 	logClient *changelog.Client
 	copier    *backfill.Copier
 	follower  *maintenance.Follower
+	builder   *maintenance.IndexBuilder
 	status    host.Watched[Status]
 
 	// finishRequests is received from while the applier runs.
@@ -51,7 +52,7 @@ func New(env *host.Environment, logClient *changelog.Client) (*Service, error) {
 	}
 	s := &Service{
 		env: env, follower: follower, logClient: logClient, copier: backfill.NewCopier(env, logClient),
-		finishRequests: make(chan *finishRequest), recompressedTokens: map[string]bool{},
+		builder: maintenance.NewIndexBuilder(env), finishRequests: make(chan *finishRequest), recompressedTokens: map[string]bool{},
 	}
 	s.registerMetrics()
 	ResyncStartEndpoint.Handle(env.Server, s.readResyncStart)
@@ -69,6 +70,9 @@ func (s *Service) SetIndexBuildHook(hook func(context.Context) error) {
 // Run copies and applies whenever the site takes part in the migration and is not the primary, until ctx ends.
 func (s *Service) Run(ctx context.Context) error {
 	site := s.env.Node.Site
+	var building sync.WaitGroup
+	defer building.Wait()
+	building.Go(func() { s.builder.Run(ctx) })
 	host.RunWithRetry(ctx, s.env.Logger, "replicate", func(ctx context.Context) error {
 		initial, err := topology.WaitUntil(ctx, s.env.Topology, func(state topology.State) bool {
 			return state.IsRunningAt(site)
@@ -89,6 +93,7 @@ func (s *Service) Run(ctx context.Context) error {
 			status.LastError, status.lastErrorTime, status.DamagedTable =
 				err.Error(), time.Now(), apply.GetDamagedTable(err)
 		})
+		s.builder.WaitForRequiredIndexes(ctx, err)
 		return err
 	})
 	return nil
@@ -102,6 +107,9 @@ func (s *Service) followCurrentState(ctx context.Context, isPrimarySite bool) er
 	}
 	defer postgres.Close(conn)
 	row, err := s.waitForRole(ctx, conn, isPrimarySite)
+	if err == nil {
+		s.builder.Wake()
+	}
 	if !isPrimarySite && (errors.Is(err, control.ErrNotInstalled) || err == nil && row.State == control.StateCopying) {
 		s.publishPosition(control.PositionRow{State: control.StateCopying})
 		return s.copier.Copy(ctx, conn)

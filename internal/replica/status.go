@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -49,7 +50,7 @@ func (s Status) ListConditions() []readiness.Condition { return s.Conditions }
 // GetStatus does not block.
 func (s *Service) GetStatus() Status {
 	status, _ := s.status.Get()
-	status.Conditions = s.follower.ListConditions()
+	status.Conditions = slices.Concat(s.follower.ListConditions(), s.builder.ListConditions())
 	if status.State == control.StateCopying {
 		status.Copy = new(s.copier.GetProgress())
 		if time.Since(status.lastErrorTime) > copyErrorLifetime {

@@ -53,6 +53,8 @@ var (
 	generatedNamesSQL string
 	//go:embed sql/index_builds.sql
 	indexBuildsSQL string
+	//go:embed sql/pending_indexes.sql
+	pendingIndexesSQL string
 	//go:embed sql/primary_only.sql
 	primaryOnlySQL string
 	//go:embed sql/stopped_sequences.sql
@@ -88,8 +90,8 @@ func BuildInstallSQL() string {
 	return catalog.ExpandSQL(strings.Join([]string{
 		buildTableStatesFunction(), statementSQL, ownerSQL, relinkSQL, pinnedFunctionsSQL, definitionsSQL, staleViewsSQL,
 		reconcileSQL, deferredSQL, isolationSQL, editSQL, sideEffectsSQL, resendSQL, keptRowsSQL, generatedNamesSQL,
-		indexBuildsSQL, primaryOnlySQL, stoppedSequencesSQL, captureSQL, droppedObjectsSQL, replaySQL, partialCopySQL,
-		missedSQL, gatewayLeasesSQL, slotGateSQL,
+		indexBuildsSQL, pendingIndexesSQL, primaryOnlySQL, stoppedSequencesSQL, captureSQL, droppedObjectsSQL, replaySQL,
+		partialCopySQL, missedSQL, gatewayLeasesSQL, slotGateSQL,
 	}, "\n"))
 }
 

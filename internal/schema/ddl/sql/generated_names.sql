@@ -18,7 +18,8 @@ SET datestyle = 'ISO, YMD' SET intervalstyle = postgres SET extra_float_digits =
                 (SELECT inhparent::regclass FROM pg_inherits WHERE inhrelid = indexrelid),
                 obj_description(indexrelid, 'pg_class'))::text,
             concat(indisunique, indisprimary, indpred IS NULL), indkey::smallint[], indexrelid
-        FROM pg_index JOIN pg_class ON oid = indexrelid WHERE indrelid = ANY (table_oids) AND (indisvalid OR relkind = 'I')
+        FROM pg_index JOIN pg_class ON oid = indexrelid WHERE indrelid = ANY (table_oids)
+          AND (indisvalid OR relkind = 'I' OR indexrelid IN (SELECT index_oid FROM lagproof.pending_index) AND relname !~ '_ccold[0-9]*$')
           AND relname !~ '^lagproof_deferred_[0-9]+$'
         UNION ALL
         SELECT conrelid, 'constraint', conname, pg_get_constraintdef(oid), contype::text, conkey, oid

@@ -23,7 +23,7 @@ RETURNS boolean LANGUAGE sql STABLE AS $function$
                 JOIN pg_amproc ON amprocfamily = opcfamily))
 $function$;
 
--- Describes the indexes that the current CREATE INDEX command has built, unless they are small.
+-- Describes the indexes that the current CREATE INDEX command has built, unless they and their tables are small.
 -- An index has the same temporary_name in each command of a transaction, so that a replica builds it once.
 CREATE OR REPLACE FUNCTION lagproof.describe_index_builds()
 RETURNS jsonb LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET quote_all_identifiers = off
@@ -32,6 +32,7 @@ BEGIN
     RETURN jsonb_agg(build) FROM (
         SELECT relnamespace::regnamespace::text AS schema_name, relname AS index_name, temporary_name,
             relispartition AS is_partition, pg_relation_size(index_oid) AS size_bytes,
+            indrelid::regclass::text AS table_name, pg_relation_size(indrelid) AS heap_bytes,
             concat(prefix, 'CONCURRENTLY ', temporary_name,
                 substr(pg_get_indexdef(index_oid), length(prefix || quote_ident(relname)) + 1)) AS statement
         FROM pg_event_trigger_ddl_commands(),
@@ -41,10 +42,10 @@ BEGIN
             sha256(xid8send(pg_current_xact_id()) || oidsend(index_oid)) AS name_hash,
             concat('lagproof_build_', left(encode(name_hash, 'hex'), 32)) AS temporary_name
         WHERE relkind = 'i' AND relpersistence = 'p' AND NOT lagproof.needs_author_session(index_oid)
-    ) AS build HAVING sum(size_bytes) > 1024 * 1024;
+    ) AS build HAVING sum(size_bytes + heap_bytes) > 1024 * 1024;
 END $function$;
 
--- Gives each index that was built for payload its final name, and returns the payload that remains to be executed.
+-- Gives each index that was created for payload its final name, records it if it is empty, and returns the payload that remains to be executed.
 -- The statement of a partitioned index remains, and attaches those indexes.
 CREATE OR REPLACE FUNCTION lagproof.adopt_index_builds(payload jsonb)
 RETURNS jsonb LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $function$
@@ -54,7 +55,7 @@ BEGIN
     FOR build IN
         SELECT * FROM jsonb_to_recordset(nullif(payload -> 'index_builds', 'null'))
             AS builds (schema_name text, index_name name, temporary_name name, is_partition boolean)
-        JOIN pg_index ON indexrelid = to_regclass(schema_name || '.' || temporary_name) AND indisvalid
+        JOIN pg_index ON indexrelid = to_regclass(schema_name || '.' || temporary_name) AND (indisvalid OR NOT indisready)
     LOOP
         -- An earlier statement of the transaction has created the index that this one attaches.
         IF to_regclass(format('%s.%I', build.schema_name, build.index_name)) IS NOT NULL THEN
@@ -66,6 +67,10 @@ BEGIN
             EXECUTE format('LOCK TABLE ONLY %s IN SHARE MODE', build.indrelid::regclass);
         END IF;
         EXECUTE format('ALTER INDEX %s RENAME TO %I', build.indexrelid::regclass, build.index_name);
+        IF NOT build.indisvalid THEN
+            INSERT INTO lagproof.pending_index
+            VALUES (build.indexrelid, build.indrelid, coalesce(pg_partition_root(build.indrelid), 0), lagproof.list_named_columns(payload));
+        END IF;
         IF NOT build.is_partition THEN
             payload := payload || '{"statement": ""}';
         END IF;

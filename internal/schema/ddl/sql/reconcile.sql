@@ -15,6 +15,9 @@ BEGIN
         PERFORM lagproof.create_deferred_objects(ARRAY[relation_oid]);
         SELECT * INTO state FROM lagproof.list_table_states() WHERE table_oid = relation_oid;
     END IF;
+    -- So must one that is still building an index.
+    PERFORM lagproof.require_built_indexes(ARRAY(SELECT indexrelid FROM pg_index WHERE indrelid = relation_oid AND indisunique))
+    WHERE state.required_identity_clause IS NOT NULL;
     IF state.has_usable_primary_key AND state.identity_clause <> 'DEFAULT'
         AND EXISTS (SELECT FROM lagproof.replica_identity WHERE table_oid = relation_oid) THEN
         state.required_identity_clause := 'DEFAULT';

@@ -186,8 +186,12 @@ EXCEPTION
             PERFORM lagproof.execute_as_role(payload || jsonb_build_object('statement',
                 format('SELECT lagproof.drop_identities(%L); %s', lagproof.find_attached_partition(payload), payload ->> 'statement')));
         ELSE
+            PERFORM lagproof.require_mentioned_indexes(payload ->> 'statement');
             RAISE;
         END IF;
+    WHEN invalid_foreign_key OR feature_not_supported THEN
+        PERFORM lagproof.require_mentioned_indexes(payload ->> 'statement');
+        RAISE;
     WHEN invalid_table_definition THEN
         -- An older primary drops a partition's own identity, which this copy never had. The error for ONLY on a
         -- partitioned table has a hint, and that for a partition has none.
@@ -267,6 +271,7 @@ DECLARE
     previous_column_counts jsonb := (
         SELECT jsonb_object_agg(oid, relnatts)
         FROM jsonb_to_recordset(payload -> 'missing_values') AS missing (table_name text) JOIN pg_class ON oid = to_regclass(table_name));
+    has_pending_index boolean := EXISTS (SELECT FROM lagproof.pending_index);
     unguarded_object_count bigint;
     missing_check record;
 BEGIN
@@ -275,6 +280,7 @@ BEGIN
         PERFORM lagproof.execute_on_resent_tables(payload, lagproof.list_differing_tables(payload, is_missed => true), is_missed => true);
         RETURN;
     END IF;
+    PERFORM lagproof.require_attached_indexes(lagproof.find_attached_partition(payload)) WHERE has_pending_index;
     PERFORM lagproof.create_missing_role(role_name) FROM jsonb_array_elements_text(payload -> 'role_names') AS role_name;
     -- The primary resends these rows, and a rewrite of them can fail here, as when it reads a temporary table.
     -- A referenced table keeps its rows for now, because the statement can validate the foreign key.
@@ -295,6 +301,8 @@ BEGIN
     PERFORM lagproof.exclude_readers(payload ->> 'tag') WHERE payload -> 'is_superuser' = 'false';
     EXECUTE coalesce(payload ->> 'final_statement', '');
     PERFORM lagproof.adopt_names(nullif(payload -> 'named_objects', 'null'));
+    PERFORM lagproof.drop_surplus_indexes(payload)
+    WHERE has_pending_index AND payload ->> 'tag' = 'CREATE TABLE' AND payload ->> 'statement' ~* '\mLIKE\M';
     FOR missing_check IN
         SELECT * FROM jsonb_to_recordset(payload -> 'checks') AS checks (table_name regclass, constraint_name name, definition text)
         WHERE NOT EXISTS (SELECT FROM pg_constraint WHERE conrelid = table_name AND conname = constraint_name)
