@@ -25,10 +25,13 @@ var snapshotUnsafeTags = []string{
 
 // exclusiveTransaction is a source transaction that is written while no batch runs, one change set at a time.
 type exclusiveTransaction struct {
-	pipeline         *Pipeline
-	session          *session
-	pending          changeSet
+	pipeline *Pipeline
+	session  *session
+	pending  changeSet
+	// background writes the previous change set, and meanwhile owns session and counts.
+	background       backgroundWrite
 	counts           RowCounts
+	speculatedCount  int
 	isPositionHidden bool
 	// isInScript is true between a change.MarkerScriptStart and its change.MarkerScriptEnd.
 	isInScript bool
@@ -47,13 +50,11 @@ func (p *Pipeline) writeExclusively() error {
 		if err := p.Drain(); err != nil {
 			return err
 		}
-		p.replaceSessionsIfDue()
-		p.exclusive = &exclusiveTransaction{pipeline: p, session: p.idleSessions[0]}
-		p.exclusive.stopEndingBlockers = p.startEndingBlockers(p.exclusive.session)
-		if err := p.exclusive.buildLeadingIndexes(); err != nil {
+		adopted, isPending, err := p.matchSpeculation()
+		if isPending || err != nil {
 			return err
 		}
-		if err := p.exclusive.session.executeSQL(p.ctx, beginAloneSQL); err != nil {
+		if err := p.beginExclusively(adopted); err != nil {
 			return err
 		}
 	}
@@ -70,11 +71,27 @@ func (p *Pipeline) writeExclusively() error {
 	p.exclusive = nil
 	finished.stopEndingBlockers()
 	p.advanceAppendedRow(p.appendedRow.AppliedPosition)
-	err := p.commitTransaction(finished.session, Commit{Row: p.appendedRow, Counts: finished.counts})
+	err := p.commitTransaction(finished.session, Commit{Row: p.appendedRow, Counts: finished.counts, SpeculatedCount: finished.speculatedCount})
 	if err != nil || !finished.hasBuiltIndexes {
 		return err
 	}
 	return p.dropTemporaryIndexes(finished.session)
+}
+
+// beginExclusively continues the transaction of a speculation unless adopted is nil.
+func (p *Pipeline) beginExclusively(adopted *adoptedWrites) error {
+	if adopted == nil {
+		p.replaceSessionsIfDue()
+	}
+	t := &exclusiveTransaction{pipeline: p, session: p.idleSessions[0], stopEndingBlockers: p.startEndingBlockers(p.idleSessions[0])}
+	if p.exclusive = t; adopted != nil {
+		t.counts, t.speculatedCount = adopted.counts, adopted.changeCount
+		return nil
+	}
+	if err := t.buildLeadingIndexes(); err != nil {
+		return err
+	}
+	return t.session.executeSQL(p.ctx, beginAloneSQL)
 }
 
 // maxDDLCountPerSession bounds the plans that a backend keeps for the fence triggers of dropped tables. It never frees
@@ -143,6 +160,9 @@ func (t *exclusiveTransaction) switchResentRows(isInResentRows bool) (err error)
 	if isInResentRows == t.isInResentRows {
 		return nil
 	}
+	if err := t.background.waitForWrite(); err != nil {
+		return err
+	}
 	if t.isInResentRows = isInResentRows; isInResentRows {
 		t.isMerging, err = ddl.IsMergingRows(t.pipeline.ctx, t.session.conn)
 		return err
@@ -161,7 +181,7 @@ func (t *exclusiveTransaction) addRowChange(xid change.XID, next *change.Change)
 	if err := t.pipeline.convertChange(xid, next, &t.pending); err != nil || !t.pipeline.isFilled(&t.pending, 1) {
 		return err
 	}
-	return t.flushPending()
+	return t.startPending()
 }
 
 func (t *exclusiveTransaction) applyMarker(xid change.XID, marker *change.Marker) error {
@@ -176,23 +196,32 @@ func (t *exclusiveTransaction) applyMarker(xid change.XID, marker *change.Marker
 		return err
 	default:
 		t.isInScript = marker.Kind == change.MarkerScriptStart
-		return nil
+		return t.background.waitForWrite()
 	}
 }
 
 func (t *exclusiveTransaction) flushPending() error {
+	if err := t.startPending(); err != nil {
+		return err
+	}
+	return t.background.waitForWrite()
+}
+
+func (t *exclusiveTransaction) startPending() error {
 	changes := t.pending
 	t.pending = changes.newSuccessor()
 	mode := t.pipeline.getInsertMode()
 	if t.isMerging {
 		mode = insertReplace
 	}
-	counts, err := t.session.writeChangeSet(t.pipeline.ctx, &changes, mode)
-	if err != nil {
-		return err
-	}
-	t.counts.Add(counts)
-	return t.pipeline.reportToCopy(t.session, &changes)
+	return t.background.startWrite(t.pipeline.workers.Go, func() error {
+		counts, err := t.session.writeChangeSet(t.pipeline.ctx, &changes, mode)
+		if err != nil {
+			return err
+		}
+		t.counts.Add(counts)
+		return t.pipeline.reportToCopy(t.session, &changes)
+	})
 }
 
 // truncateTable uses CASCADE, because the primary's statement must have covered every referencing table too.

@@ -11,6 +11,7 @@
 //   - Whatever a batch writes before its predecessor has committed is speculative. It is rolled back on
 //     any error, and whenever the oldest batch times out on a lock.
 //   - A transaction with DDL or TRUNCATE, or one much larger than a batch, runs alone and in bounded memory.
+//     A speculation may have written its first changes while it was still open on the primary.
 package apply
 
 import (
@@ -71,6 +72,8 @@ type Commit struct {
 	Counts RowCounts
 	// UsedFallback is true if the batch was rolled back and written again after its predecessors.
 	UsedFallback bool
+	// SpeculatedCount is the number of changes that were written before the log had them.
+	SpeculatedCount int
 }
 
 // Pipeline applies consecutive transactions. Its methods must be called from one goroutine.
@@ -98,6 +101,8 @@ type Pipeline struct {
 	exclusive *exclusiveTransaction
 	// builtIndexCount is IndexBuilder.GetBuiltCount when tableCache was last emptied.
 	builtIndexCount int64
+	// speculations also has fields for other goroutines.
+	speculations speculationSet
 
 	mutex sync.Mutex
 	// progressed is signalled when a batch commits or ctx ends.
@@ -141,6 +146,11 @@ func Run(ctx context.Context, options Options, feed func(context.Context, *Pipel
 	if err := p.tableCache.loadAll(p.ctx, first.conn); err != nil {
 		return err
 	}
+	stopSpeculations, err := p.startSpeculations()
+	if err != nil {
+		return err
+	}
+	defer stopSpeculations()
 	if err := feed(p.ctx, p); err != nil {
 		p.fail(err)
 	}
@@ -181,7 +191,7 @@ func (p *Pipeline) Append(fragment *change.Transaction) error {
 	p.fragments = append(p.fragments, fragment)
 	var err error
 	switch {
-	case p.exclusive != nil || p.needsExclusiveTransaction():
+	case p.exclusive != nil || p.speculations.isSpeculated(fragment) || p.needsExclusiveTransaction():
 		restoreActivity := stage.Enter(p.ctx, stage.WaitDatabase)
 		err = p.writeExclusively()
 		restoreActivity()

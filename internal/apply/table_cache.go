@@ -105,6 +105,9 @@ func (p *Pipeline) findTable(name change.TableName) (_ *table, err error) {
 	reader := p.catalogSession
 	if p.exclusive != nil {
 		reader = p.exclusive.session
+		if err := p.exclusive.background.waitForWrite(); err != nil {
+			return nil, err
+		}
 	} else if reader == nil {
 		if reader, err = p.openSession(); err != nil {
 			return nil, err

@@ -124,6 +124,15 @@ type Transaction struct {
 	Changes []Change
 	// HasMore is true on every fragment of a transaction except the last.
 	HasMore bool
+	// Compressed, if set, spares the log store the encoding of Changes. Only capture sets it.
+	Compressed *CompressedChanges
+}
+
+// CompressedChanges is the log's form of the changes that a fragment had when it was captured. It is out of date once
+// the fragment has fewer.
+type CompressedChanges struct {
+	ChangeCount int
+	Data        []byte
 }
 
 // EndPosition returns the position of the last change of the fragment.

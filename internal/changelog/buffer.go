@@ -28,7 +28,7 @@ var errBufferClosed = errors.New("the read-ahead buffer is closed")
 // blockBuffer holds consecutive blocks for the node's applier and for other replicas. Nothing depends on its content:
 // the stores retain every block until all appliers have committed it. It is safe for concurrent use with one appender.
 type blockBuffer struct {
-	spill   *spillWriter
+	disk    *spill.Quota
 	changes host.Watched[struct{}]
 
 	mutex       sync.Mutex
@@ -37,7 +37,8 @@ type blockBuffer struct {
 	// completePosition is the end of the last block that ends a transaction.
 	completePosition change.Position
 	size, memorySize int64
-	sizeLimit        int64
+	// sizeLimit covers memory and disk together.
+	sizeLimit int64
 	// The applier has received the log through readPosition, and committed it through appliedPosition.
 	readPosition, appliedPosition change.Position
 	leases                        map[string]readerLease // by site
@@ -57,9 +58,9 @@ type readerLease struct {
 	expiry   time.Time
 }
 
-func newBlockBuffer(start segment.Point, writer *spillWriter) *blockBuffer {
+func newBlockBuffer(start segment.Point, disk *spill.Quota) *blockBuffer {
 	return &blockBuffer{
-		spill: writer, sizeLimit: writer.getSizeLimit(), readPosition: start.Position, leases: map[string]readerLease{},
+		disk: disk, sizeLimit: max(disk.GetSizeLimit(), bufferMemorySize), readPosition: start.Position, leases: map[string]readerLease{},
 		storedRange: segment.Range{Generation: start.Generation, After: start.Position, Through: start.Position},
 	}
 }
@@ -118,9 +119,9 @@ func (b *blockBuffer) appendBlock(ctx context.Context, block segment.Block) erro
 	shouldSpill := b.memorySize >= bufferMemorySize
 	b.mutex.Unlock()
 	if shouldSpill {
-		entry.extent = b.spill.writeBlock(block)
+		entry.extent, _ = b.disk.Write(block.AppendEncoding(nil))
 	}
-	sizeLimit := b.spill.getSizeLimit()
+	sizeLimit := max(b.disk.GetSizeLimit(), bufferMemorySize)
 	b.updateState(func() {
 		if entry.extent.GetSize() == 0 {
 			entry.block, b.memorySize = &block, b.memorySize+entry.size
@@ -151,6 +152,14 @@ func (b *blockBuffer) readBlock(ctx context.Context, position change.Position) (
 		return block, err
 	}
 	return segment.TrimBlock(block, position)
+}
+
+func readSpilledBlock(extent spill.Extent) (segment.Block, error) {
+	encoding, err := extent.Read()
+	if err != nil {
+		return segment.Block{}, err
+	}
+	return segment.ParseBlock(encoding)
 }
 
 func (b *blockBuffer) findEntry(after change.Position) (bufferEntry, error) {
@@ -224,5 +233,5 @@ func (b *blockBuffer) waitUntilRead(ctx context.Context) error {
 // close discards every block and makes readers fail with cause. Only the appender may call it.
 func (b *blockBuffer) close(cause error) {
 	b.updateState(func() { b.closeCause = cause })
-	b.spill.files.Close()
+	b.disk.Close()
 }

@@ -2,7 +2,6 @@ package changelog
 
 import (
 	"context"
-	"log/slog"
 	"path/filepath"
 	"testing"
 
@@ -10,6 +9,7 @@ import (
 
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/changelog/segment"
+	"lagproof.dev/lagproof/internal/platform/spill"
 )
 
 const testBlockSize = 1 << 20
@@ -29,8 +29,8 @@ func fillBuffer(t *testing.T, buffer *blockBuffer) change.Position {
 }
 
 func newTestBuffer(t *testing.T, directory string) *blockBuffer {
-	spill := &spillWriter{directory: directory, maxSize: bufferMemorySize + 8*testBlockSize, logger: slog.Default()}
-	buffer := newBlockBuffer(segment.Point{}, spill)
+	disk := &spill.Quota{Directory: directory, MaxSize: bufferMemorySize + 8*testBlockSize, FreeSpaceDivisor: freeSpaceDivisor}
+	buffer := newBlockBuffer(segment.Point{}, disk)
 	t.Cleanup(func() { buffer.close(errBufferClosed) })
 	return buffer
 }

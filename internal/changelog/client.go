@@ -5,12 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"lagproof.dev/lagproof/internal/change"
+	"lagproof.dev/lagproof/internal/changelog/preview"
 	"lagproof.dev/lagproof/internal/config"
 	"lagproof.dev/lagproof/internal/platform/host"
 	"lagproof.dev/lagproof/internal/platform/rpc"
@@ -28,6 +30,7 @@ type Client struct {
 	shard    string
 	witness  *witness
 	retained *retainedLog
+	previews *preview.Receiver
 
 	mutex     sync.Mutex
 	positions map[Consumer]change.Position
@@ -45,7 +48,7 @@ func NewClient(env *host.Environment) *Client {
 func NewShardClient(env *host.Environment, shard string) *Client {
 	return &Client{
 		env: env, shard: shard, witness: newWitness(env, shard), retained: &retainedLog{env: env},
-		positions: map[Consumer]change.Position{},
+		positions: map[Consumer]change.Position{}, previews: preview.NewReceiver(newDiskQuota(env, math.MaxInt64)),
 	}
 }
 
@@ -142,6 +145,7 @@ func (c *Client) Acknowledge(consumer Consumer, position change.Position) {
 	c.positions[consumer] = position
 	if current := c.readAhead.Load(); current != nil && consumer == ConsumerApplier {
 		current.buffer.setAppliedPosition(position)
+		c.previews.SetAppliedPosition(position)
 	}
 }
 

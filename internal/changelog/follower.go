@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"lagproof.dev/lagproof/internal/change"
+	"lagproof.dev/lagproof/internal/changelog/preview"
 	"lagproof.dev/lagproof/internal/changelog/segment"
 	"lagproof.dev/lagproof/internal/config"
 	"lagproof.dev/lagproof/internal/platform/host"
@@ -114,6 +115,8 @@ type follower struct {
 	// shouldDisconnect, unless nil, is called after each block from a store. True ends fetchBlocks with
 	// errRouteChanged.
 	shouldDisconnect func() bool
+	// receiver is nil unless the follower requests previews.
+	receiver *preview.Receiver
 	// missingSince is when the follower first found that the leader cannot serve it.
 	missingSince time.Time
 }
@@ -153,12 +156,12 @@ func (f *follower) fetchBlocks(ctx context.Context, state topology.State) error 
 	if err != nil {
 		return err
 	}
-	f.missingSince = time.Time{}
+	f.missingSince, request.Previews = time.Time{}, f.receiver.GetHoldings()
 	receive := followEndpoint.ReceiveStriped
 	if store.Site == f.env.Node.Site {
 		receive = followEndpoint.Receive
 	}
-	err = receive(ctx, f.env.Client, store, request, newBlockParser(func(block segment.Block) error {
+	err = receive(ctx, f.env.Client, store, request, f.receiver.NewParser(func(block segment.Block) error {
 		err := f.acceptBlock(ctx, store, block)
 		if err == nil && f.shouldDisconnect != nil && f.shouldDisconnect() {
 			return errRouteChanged

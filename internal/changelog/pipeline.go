@@ -28,6 +28,8 @@ const (
 	// mirrorTimeout is how long a durable block waits for the mirror before the mirror is marked stale.
 	mirrorTimeout  = time.Second
 	anchorInterval = time.Second
+	// endedPreviewRetention is how long a follower that reconnects still learns how a preview has ended.
+	endedPreviewRetention = time.Minute
 	// An element holds at least one row of any size, so the queues of uncompressed data are short.
 	stageQueueSize = 2
 	writeQueueSize = 16
@@ -43,7 +45,7 @@ type pipeline struct {
 	*leader
 	start   anchor
 	stream  *capture.Stream
-	batches chan []*change.Transaction
+	inputs  chan pipelineInput
 	pending chan pendingBlock
 	blocks  chan segment.Block
 	// skipped is the last transaction that was read while waiting for epoch_start.
@@ -53,6 +55,12 @@ type pipeline struct {
 	builder     *segment.Builder
 	requiredLSN change.LSN
 	commitLSN   change.LSN
+}
+
+// pipelineInput has either a batch or an event.
+type pipelineInput struct {
+	batch []*change.Transaction
+	event capture.PreviewEvent
 }
 
 // pendingBlock is a block that is being compressed.
@@ -68,14 +76,18 @@ func (l *leader) runPipeline(ctx context.Context, start anchor, firstEpoch uint6
 	if known, _ := l.env.Topology.Get(); start.isAwaitingEpoch() {
 		start.Attempt = max(start.Attempt, known.Cutover.Attempt)
 	}
-	continuity := make(chan struct{})
+	continuity, inputs := make(chan struct{}), make(chan pipelineInput, stageQueueSize)
+	group, ctx := errgroup.WithContext(ctx)
 	p := &pipeline{
 		leader: l, start: start, builder: &segment.Builder{},
 		stream: capture.NewStream(capture.Options{
 			Database: l.env.GetStageDatabase(stage.Capture), Slot: l.slotName, SpoolDirectory: l.spoolDirectory,
 			After: start.Cursor, OnContinuity: func() { close(continuity) }, IsUrgent: l.isCutoverPreparing,
+			OnPreview: func(event capture.PreviewEvent) error {
+				return host.SendValue(ctx, inputs, pipelineInput{event: event})
+			},
 		}),
-		batches: make(chan []*change.Transaction, stageQueueSize),
+		inputs:  inputs,
 		pending: make(chan pendingBlock, stageQueueSize),
 		blocks:  make(chan segment.Block, writeQueueSize),
 	}
@@ -84,11 +96,12 @@ func (l *leader) runPipeline(ctx context.Context, start anchor, firstEpoch uint6
 	defer l.state.Update(func(state *storeState) {
 		state.isExtending, state.isMirrorInSync, state.preparedAttempt = false, false, 0
 	})
+	defer l.previews.RemoveEnded(0)
+	defer l.previews.EndAll()
 
-	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
 		return p.stream.Run(ctx, func(batch []*change.Transaction) error {
-			return host.SendValue(ctx, p.batches, batch)
+			return host.SendValue(ctx, inputs, pipelineInput{batch: batch})
 		})
 	})
 	group.Go(func() error {
@@ -146,8 +159,12 @@ func (p *pipeline) buildBlocks(ctx context.Context, firstEpoch uint64) error {
 			err = ctx.Err()
 		case <-deadline:
 			err = p.flushBlock(ctx)
-		case batch := <-p.batches:
-			err = p.sequenceBatch(ctx, &sequence, batch)
+		case input := <-p.inputs:
+			if input.batch != nil {
+				err = p.sequenceBatch(ctx, &sequence, input.batch)
+			} else {
+				p.recordPreviewEvent(input.event, sequence.point.Position)
+			}
 		}
 		switch {
 		case err != nil:
@@ -158,6 +175,20 @@ func (p *pipeline) buildBlocks(ctx context.Context, firstEpoch uint64) error {
 			deadline = time.After(p.getBlockDelay())
 		}
 	}
+}
+
+// recordPreviewEvent takes the position of the last transaction that precedes event.
+func (s *Service) recordPreviewEvent(event capture.PreviewEvent, position change.Position) {
+	if event.Chunk != nil {
+		event.Chunk.After = position
+		s.previews.AddChunk(event.ID, event.XID, *event.Chunk)
+		return
+	}
+	if !event.HasCommitted {
+		position = 0
+	}
+	s.previews.End(event.ID, position)
+	time.AfterFunc(endedPreviewRetention, func() { s.previews.RemoveEnded(position) })
 }
 
 func (s *Service) isCutoverPreparing() bool {

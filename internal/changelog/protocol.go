@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lagproof.dev/lagproof/internal/change"
+	"lagproof.dev/lagproof/internal/changelog/preview"
 	"lagproof.dev/lagproof/internal/changelog/segment"
 	"lagproof.dev/lagproof/internal/config"
 	"lagproof.dev/lagproof/internal/platform/host"
@@ -14,7 +15,7 @@ import (
 )
 
 const (
-	// followEndpoint streams blocks. It ends without an error when the store has no next block to wait for.
+	// followEndpoint streams the messages of a preview.Sender. It ends without an error when the store has no next block to wait for.
 	followEndpoint   rpc.StreamEndpoint[followRequest]          = "/log/follow"
 	describeEndpoint rpc.Endpoint[describeRequest, description] = "/log/describe"
 	// markerEndpoint waits for the marker with a token.
@@ -46,6 +47,8 @@ type followRequest struct {
 	Witness segment.Point `json:"witness,omitzero"`
 	// Site is the follower's, for the accounting of the transfer.
 	Site string `json:"site,omitempty"`
+	// Previews is nil unless the follower requests them.
+	Previews preview.Holdings `json:"previews"`
 }
 
 type describeRequest struct {
@@ -105,15 +108,9 @@ func receiveBlocks(
 	return followEndpoint.Receive(ctx, client, store, request, newBlockParser(receive))
 }
 
-// newBlockParser adapts receive to the messages of a stream.
+// newBlockParser adapts receive to the messages of a stream without previews.
 func newBlockParser(receive func(segment.Block) error) func(message []byte) error {
-	return func(message []byte) error {
-		block, err := segment.ParseBlock(message)
-		if err != nil {
-			return err
-		}
-		return receive(block)
-	}
+	return (*preview.Receiver)(nil).NewParser(receive)
 }
 
 // callFirst calls every store, retrying the unreachable ones, and returns the first response or the

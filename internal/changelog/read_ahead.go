@@ -5,13 +5,33 @@ import (
 	"errors"
 	"sync"
 
+	"lagproof.dev/lagproof/internal/changelog/preview"
 	"lagproof.dev/lagproof/internal/changelog/segment"
 	"lagproof.dev/lagproof/internal/platform/host"
+	"lagproof.dev/lagproof/internal/platform/spill"
 	"lagproof.dev/lagproof/internal/topology"
 )
 
-// readAheadDivisor gives the size limit of a replica's buffer as a fraction of log.max_size.
-const readAheadDivisor = 8
+const (
+	// readAheadDivisor gives the size limit of a replica's buffer as a fraction of log.max_size.
+	readAheadDivisor = 8
+	// freeSpaceDivisor leaves most of the disk to the digest index: the buffer and the previews each stop at this
+	// fraction of the free space.
+	freeSpaceDivisor = 4
+)
+
+func newDiskQuota(env *host.Environment, maxSize int64) *spill.Quota {
+	return &spill.Quota{
+		Directory: env.Node.DataDirectory, MaxSize: maxSize, FreeSpaceDivisor: freeSpaceDivisor,
+		OnError: func(err error) { env.Logger.Warn("limiting the log's read-ahead to memory", "error", err.Error()) },
+	}
+}
+
+// WatchPreviews calls handle on a new goroutine for each preview that FollowAndRetain receives. It returns once ctx
+// has ended and all those calls have returned.
+func (c *Client) WatchPreviews(ctx context.Context, handle func(*preview.Preview)) {
+	c.previews.Watch(ctx, handle)
+}
 
 // readAhead fills a buffer in the background. It ends with its epoch, because only the next epoch's topology says
 // where the log of the former primary ends.
@@ -60,10 +80,7 @@ func (c *Client) startReadAhead(ctx context.Context, initial topology.State, aft
 	ctx, stop := topology.CancelUnless(ctx, c.env.Topology, func(state topology.State) bool {
 		return state.Epoch == initial.Epoch && state.IsRunningAt(c.env.Node.Site)
 	})
-	buffer := newBlockBuffer(after, &spillWriter{
-		directory: c.env.Node.DataDirectory, logger: c.env.Logger,
-		maxSize: int64(c.env.Config.Log.GetMinSizeLimit()) / readAheadDivisor,
-	})
+	buffer := newBlockBuffer(after, newDiskQuota(c.env, int64(c.env.Config.Log.GetMinSizeLimit())/readAheadDivisor))
 	started := &readAhead{epoch: initial.Epoch, buffer: buffer, stop: stop}
 	started.router = newRouter(c, initial.Epoch, buffer, after)
 	c.replaceReadAhead(started)
@@ -94,6 +111,7 @@ func (c *Client) startReadAhead(ctx context.Context, initial topology.State, aft
 			return nil
 		})
 		buffer.close(closeCause)
+		c.previews.Clear()
 	}()
 	return started
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"lagproof.dev/lagproof/internal/change"
+	"lagproof.dev/lagproof/internal/changelog/preview"
 	"lagproof.dev/lagproof/internal/changelog/segment"
 	"lagproof.dev/lagproof/internal/platform/rpc"
 )
@@ -20,7 +21,8 @@ type relayFollowRequest struct {
 	// Epoch is that of the caller's topology.
 	Epoch uint64 `json:"epoch"`
 	// After is the end of the last block that the caller received, from any sender.
-	After segment.Point `json:"after"`
+	After    segment.Point    `json:"after"`
+	Previews preview.Holdings `json:"previews"`
 }
 
 type relayReport struct {
@@ -64,15 +66,14 @@ func (c *Client) handleRelayFollow(ctx context.Context, request relayFollowReque
 	if err := compareHistory(block, after); err != nil {
 		return err
 	}
-	var message []byte
-	for position := after.Position; ; position = block.End.Position {
-		block, err = buffer.readBlock(ctx, position)
-		if err != nil {
-			return err
-		}
-		message = block.AppendEncoding(message[:0])
-		if err := send(message); err != nil {
-			return err
+	sender := preview.NewSender(&c.previews.Set, request.Previews, after.Position, send)
+	for position := after.Position; err == nil; {
+		_, changed := buffer.changes.Get()
+		if status := buffer.getStatus(); status != (bufferStatus{}) && status.storedRange.Through <= position {
+			err = sender.SendChunkOrWait(ctx, changed)
+		} else if block, err = buffer.readBlock(ctx, position); err == nil {
+			position, err = block.End.Position, sender.SendBlock(block)
 		}
 	}
+	return err
 }

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"lagproof.dev/lagproof/internal/changelog/preview"
 	"lagproof.dev/lagproof/internal/changelog/segment"
 	"lagproof.dev/lagproof/internal/platform/host"
 	"lagproof.dev/lagproof/internal/platform/rpc"
@@ -73,6 +74,7 @@ func (c *Client) sendRetainedBlocks(ctx context.Context, request followRequest, 
 	generation := request.After.Generation
 	reader := log.NewReader(generation, request.After.Position)
 	defer func() { reader.Close() }()
+	sender := preview.NewSender(nil, nil, request.After.Position, send)
 	for reader.GetPosition() < request.Through {
 		block, err := reader.ReadBlock()
 		if errors.Is(err, segment.ErrNotStored) {
@@ -85,7 +87,7 @@ func (c *Client) sendRetainedBlocks(ctx context.Context, request followRequest, 
 			reader = log.NewReader(generation, block.End.Position)
 		}
 		if err == nil {
-			err = send(block.AppendEncoding(nil))
+			err = sender.SendBlock(block)
 		}
 		if err != nil {
 			return err

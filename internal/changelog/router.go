@@ -46,7 +46,7 @@ type route struct {
 
 func newRouter(client *Client, epoch uint64, buffer *blockBuffer, after segment.Point) *router {
 	r := &router{client: client, epoch: epoch, buffer: buffer}
-	r.follower = follower{Client: client, after: after, deliver: r.appendBlock, shouldDisconnect: r.isRelayed}
+	r.follower = follower{Client: client, after: after, deliver: r.appendBlock, shouldDisconnect: r.isRelayed, receiver: client.previews}
 	return r
 }
 
@@ -84,9 +84,9 @@ func (r *router) fetchBlocks(ctx context.Context) error {
 	}
 	logger := r.client.env.Logger.With("relay", current.relay.Name)
 	logger.Info("reading the change log from the relay", "position", r.follower.after.Position)
-	request := relayFollowRequest{Epoch: r.epoch, After: r.follower.after}
+	request := relayFollowRequest{Epoch: r.epoch, After: r.follower.after, Previews: r.client.previews.GetHoldings()}
 	err := relayFollowEndpoint.ReceiveStriped(relayCtx, r.client.env.Client, current.relay, request,
-		newBlockParser(func(block segment.Block) error {
+		r.client.previews.NewParser(func(block segment.Block) error {
 			return r.follower.acceptBlock(relayCtx, current.relay, block)
 		}))
 	if errors.Is(err, errBufferFull) {

@@ -5,8 +5,8 @@ import (
 	"context"
 	"errors"
 
+	"lagproof.dev/lagproof/internal/changelog/preview"
 	"lagproof.dev/lagproof/internal/changelog/segment"
-	"lagproof.dev/lagproof/internal/platform/host"
 	"lagproof.dev/lagproof/internal/platform/rpc"
 	"lagproof.dev/lagproof/internal/platform/stage"
 )
@@ -69,8 +69,8 @@ func (s *Service) handleFollow(ctx context.Context, request followRequest, send 
 	s.recordFollower(request.After)
 	_, worker := stage.StartSiteWorker(ctx, stage.Transfer, cmp.Or(request.Site, s.env.Node.Site))
 	defer worker.Stop()
-	var message []byte
 	after := request.After
+	sender := preview.NewSender(&s.previews, request.Previews, after.Position, send)
 	for ; request.Through == 0 || after.Position < request.Through; after.Position = reader.GetPosition() {
 		worker.Set(stage.Disk)
 		state, changed := s.state.Get()
@@ -78,14 +78,13 @@ func (s *Service) handleFollow(ctx context.Context, request followRequest, send 
 		if request.IncludesUnserved || after.Position < state.head.Position {
 			block, err = reader.ReadBlock()
 		}
-		if err == nil && message == nil {
+		if err == nil && after.Position == request.After.Position {
 			err = cmp.Or(s.checkHistory(request.After), s.checkHistory(request.Witness))
 		}
 		switch {
 		case err == nil:
 			worker.Set(stage.Sending)
-			message = block.AppendEncoding(message[:0])
-			err = send(message)
+			err = sender.SendBlock(block)
 		case errors.Is(err, segment.ErrCorrupt):
 			s.env.Logger.Error("removed the damaged part of a log segment", "error", err.Error())
 		case errors.Is(err, segment.ErrNotStored):
@@ -93,7 +92,7 @@ func (s *Service) handleFollow(ctx context.Context, request followRequest, send 
 				return nil
 			}
 			worker.Set(stage.WaitInput)
-			_, err = host.ReceiveValue(ctx, changed)
+			err = sender.SendChunkOrWait(ctx, changed)
 		}
 		if err != nil {
 			return err

@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"lagproof.dev/lagproof/internal/changelog/capture"
+	"lagproof.dev/lagproof/internal/changelog/preview"
 	"lagproof.dev/lagproof/internal/changelog/recovery"
 	"lagproof.dev/lagproof/internal/changelog/segment"
 	"lagproof.dev/lagproof/internal/config"
@@ -79,6 +80,7 @@ type Service struct {
 
 	state     host.Watched[storeState]
 	markers   markerIndex
+	previews  preview.Set
 	retention retention
 	failovers *failoverMonitor
 	// activeStream is nil unless this store reads the slot.

@@ -139,6 +139,7 @@ func (s *Service) applyLog(ctx context.Context, start control.PositionRow) error
 	options := apply.Options{Database: s.env.GetStageDatabase(stage.Apply), Config: s.env.Config.Apply, Start: start, OnCommit: func(commit apply.Commit) {
 		s.publishCommit(commit)
 		s.logClient.Acknowledge(changelog.ConsumerApplier, commit.Row.AppliedPosition)
+		s.logSpeculatedCommit(commit)
 		if counts := commit.Counts; counts.Missing+counts.Quarantined > 0 && start.State == control.StateStreaming {
 			divergenceLog.Do(func() {
 				s.env.Logger.Warn("the applier found diverged rows",
@@ -153,6 +154,7 @@ func (s *Service) applyLog(ctx context.Context, start control.PositionRow) error
 		return schema.DropReleasedIndex(ctx, s.env, conn, index)
 	}
 	return apply.Run(ctx, options, func(ctx context.Context, pipeline *apply.Pipeline) error {
+		defer s.startSpeculating(ctx, pipeline)()
 		isInsideTransaction := false
 		var filter primaryRepairFilter
 		err := s.logClient.FollowAndRetain(ctx, start.AppliedPosition, start.Generation, func(fragments []*change.Transaction) error {

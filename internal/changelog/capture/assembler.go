@@ -16,6 +16,7 @@ type assembler struct {
 	last    change.Cursor      // the last transaction that ended and was not empty
 
 	changes      []change.Change
+	compressed   *change.CompressedChanges // of changes, or nil
 	fragmentSize int
 	batch        []*change.Transaction
 	batchSize    int
@@ -35,6 +36,20 @@ func (a *assembler) addChange(row change.Change) error {
 	return nil
 }
 
+// addFragment is addChange for changes that stay together in a fragment of their own. compressed may be nil.
+func (a *assembler) addFragment(changes []change.Change, compressed *change.CompressedChanges) error {
+	if len(changes) == 0 {
+		return nil
+	}
+	if len(a.changes) > 0 {
+		if err := a.endFragment(true); err != nil {
+			return err
+		}
+	}
+	a.changes, a.compressed, a.fragmentSize = append(a.changes, changes...), compressed, maxFragmentSize
+	return nil
+}
+
 func (a *assembler) endTransaction(endLSN change.LSN) error {
 	if len(a.changes) == 0 {
 		return nil
@@ -45,7 +60,7 @@ func (a *assembler) endTransaction(endLSN change.LSN) error {
 
 func (a *assembler) endFragment(hasMore bool) error {
 	fragment := a.header
-	fragment.Changes, fragment.HasMore = slices.Clone(a.changes), hasMore
+	fragment.Changes, fragment.Compressed, fragment.HasMore = slices.Clone(a.changes), a.compressed, hasMore
 	a.batch, a.batchSize = append(a.batch, &fragment), a.batchSize+a.fragmentSize
 	a.isIncomplete = hasMore
 	a.discardChanges()
@@ -58,7 +73,7 @@ func (a *assembler) endFragment(hasMore bool) error {
 // discardChanges forgets the changes that are in no fragment yet.
 func (a *assembler) discardChanges() {
 	clear(a.changes)
-	a.changes, a.fragmentSize = a.changes[:0], 0
+	a.changes, a.compressed, a.fragmentSize = a.changes[:0], nil, 0
 }
 
 func (a *assembler) flushBatch() error {

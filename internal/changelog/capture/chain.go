@@ -41,7 +41,7 @@ func (s *Stream) readChain(ctx context.Context, messages *decoder, firstCopyTime
 	}
 	c.readers = []*reader{first}
 	s.decodedLSN.Store(uint64(first.startLSN))
-	messages.selectAborted = func(xids []uint32) ([]uint32, error) { return c.server.selectAborted(ctx, xids) }
+	messages.spools.selectAborted = func(xids []uint32) ([]uint32, error) { return c.server.selectAborted(ctx, xids) }
 	messages.recentXID = c.server.nextXID
 	messages.handleStart()
 
@@ -56,7 +56,9 @@ func (s *Stream) readChain(ctx context.Context, messages *decoder, firstCopyTime
 			}
 			return cmp.Or(context.Cause(ctx), err)
 		}
-		messages.restart()
+		if err := messages.restart(); err != nil {
+			return err
+		}
 		if head = c.dropReadersBefore(messages.output.last.CommitLSN); s.tuning.onHandover != nil {
 			s.tuning.onHandover(head.kind)
 		}

@@ -11,7 +11,11 @@ import (
 	"lagproof.dev/lagproof/internal/schema/control"
 )
 
-const markerColumnCount = 3
+const (
+	markerColumnCount = 3
+	// A message of a streamed transaction starts with its type and the XID of its subtransaction.
+	streamedPrefixSize = 5
+)
 
 var errMessageOrder = errors.New("pgoutput message is out of order")
 
@@ -21,17 +25,19 @@ type relationCache map[uint32]*change.Relation
 // decoder turns the messages of pgoutput protocol version 2 into committed transactions.
 type decoder struct {
 	// options.After is the transaction that the current reader must repeat.
-	options       Options
-	selectAborted func(xids []uint32) ([]uint32, error)
-	onDDL         func()
-	output        assembler
-	relations     relationCache
-	spools        spoolSet
+	options   Options
+	onDDL     func()
+	output    assembler
+	relations relationCache
+	spools    spoolSet
 	// decodedLSN is a location before which every commit has been decoded.
 	decodedLSN change.LSN
 	// recentXID is an xid8 within 2^31 of the next transaction. The slot's catalog_xmin keeps the server from assigning
 	// one that is further from any transaction that the slot has yet to deliver.
 	recentXID uint64
+
+	// streamedXID is the transaction or subtransaction of the current message, within a stream block.
+	streamedXID uint32
 
 	isContinuous  bool
 	inTransaction bool
@@ -40,22 +46,27 @@ type decoder struct {
 }
 
 func newDecoder(options Options, handler Handler) *decoder {
-	return &decoder{
+	d := &decoder{
 		options: options, onDDL: func() {}, output: assembler{handler: handler},
-		relations: relationCache{}, spools: newSpoolSet(options.SpoolDirectory),
+		relations: relationCache{},
+		spools:    spoolSet{directory: options.SpoolDirectory, largeSize: defaultTuning.largeTransactionSize, spools: map[uint32]*spool{}},
 	}
+	d.spools.mayPreview = func() bool { return d.isContinuous }
+	return d
 }
 
-func (d *decoder) close() { d.spools.discardAll() }
+func (d *decoder) close() {
+	_ = d.spools.removeAll() // The owner of the Stream ends the remaining previews.
+}
 
 // getResumeCursor returns the last transaction that was delivered, or else Options.After.
 func (d *decoder) getResumeCursor() change.Cursor { return cmp.Or(d.output.last, d.options.After) }
 
 // restart prepares for the messages of another reader, which must repeat the transaction of getResumeCursor.
-func (d *decoder) restart() {
+func (d *decoder) restart() error {
 	d.options.After, d.isContinuous, d.inTransaction = d.getResumeCursor(), false, false
-	d.spools.discardAll()
 	d.output.discardChanges()
+	return d.spools.removeAll()
 }
 
 // handleStart is called once the server has acquired the slot.
@@ -90,7 +101,7 @@ func (d *decoder) decodeMessage(data []byte) error {
 	if kind == messageTypeProgress && len(data) > 0 {
 		return d.handleProgress(fields.readLSN())
 	}
-	if d.spools.isReceiving() {
+	if d.spools.current != nil {
 		return d.spoolMessage(kind, data)
 	}
 	switch kind {
@@ -104,17 +115,16 @@ func (d *decoder) decodeMessage(data []byte) error {
 		if fields.err != nil {
 			return fields.err
 		}
-		return d.spools.startBlock(xid, isFirstBlock)
+		return d.spools.startBlock(change.NewXID(uint64(change.XID(xid).Widen(d.recentXID))), isFirstBlock)
 	case pglogrepl.MessageTypeStreamAbort:
-		// The abort of a subtransaction is not always sent, so replay asks the server instead.
-		if xid, subtransactionXID := fields.readUint32(), fields.readUint32(); xid == subtransactionXID {
-			d.spools.discardSpool(xid)
-		}
-		return fields.err
+		return d.abortTransaction(&fields)
 	case pglogrepl.MessageTypeStreamCommit:
 		return d.replayTransaction(&fields)
+	case pglogrepl.MessageTypeRelation:
+		_, err := d.relations.recordRelation(&fields)
+		return err
 	default:
-		return d.decodeContent(kind, &fields, d.relations)
+		return d.decodeContent(kind, &fields)
 	}
 }
 
@@ -165,14 +175,31 @@ func (d *decoder) spoolMessage(kind pglogrepl.MessageType, data []byte) error {
 		return nil
 	case len(data) < streamedPrefixSize:
 		return errTruncatedMessage
-	case kind == pglogrepl.MessageTypeRelation:
-		// After the commit, the server omits this message from other transactions. Recording it now
-		// rather than at replay keeps it from replacing a newer one.
-		if err := d.relations.recordRelation(&fieldReader{data: data[streamedPrefixSize:]}); err != nil {
-			return err
-		}
 	}
-	return d.spools.appendMessage(data)
+	fields := fieldReader{data: data[1:]}
+	if d.streamedXID = fields.readUint32(); kind != pglogrepl.MessageTypeRelation {
+		return d.decodeContent(kind, &fields)
+	}
+	// After the commit, the server omits this message from other transactions.
+	return d.spoolRelation(&fields)
+}
+
+func (d *decoder) spoolRelation(fields *fieldReader) error {
+	relation, err := d.relations.recordRelation(fields)
+	d.spools.current.relations[relation.OID] = relation
+	return err
+}
+
+func (d *decoder) abortTransaction(fields *fieldReader) error {
+	xid, subtransactionXID := fields.readUint32(), fields.readUint32()
+	switch aborted := d.spools.spools[xid]; {
+	case fields.err != nil || aborted == nil:
+		return fields.err
+	case xid == subtransactionXID:
+		return d.spools.removeSpool(xid, false)
+	default:
+		return aborted.abortSubtransaction(subtransactionXID)
+	}
 }
 
 func (d *decoder) replayTransaction(fields *fieldReader) error {
@@ -182,19 +209,23 @@ func (d *decoder) replayTransaction(fields *fieldReader) error {
 	if err := d.beginTransaction(header, xid, fields); err != nil {
 		return err
 	}
-	defer d.spools.discardSpool(xid)
-	relations := relationCache{} // A streamed transaction carries its own Relation messages.
-	err := d.spools.replaySpool(xid, d.selectAborted, func(kind pglogrepl.MessageType, body []byte) error {
-		return d.decodeContent(kind, &fieldReader{data: body}, relations)
-	})
-	if err != nil {
+	replayed := d.spools.spools[xid]
+	if replayed == nil {
+		return errMessageOrder
+	}
+	if !d.isRepeating {
+		if err := replayed.replayChanges(&d.output); err != nil {
+			return err
+		}
+	}
+	if err := d.commitTransaction(endLSN, fields); err != nil {
 		return err
 	}
-	return d.commitTransaction(endLSN, fields)
+	return d.spools.removeSpool(xid, !d.isRepeating)
 }
 
 // decodeContent handles a message inside a transaction.
-func (d *decoder) decodeContent(kind pglogrepl.MessageType, fields *fieldReader, relations relationCache) error {
+func (d *decoder) decodeContent(kind pglogrepl.MessageType, fields *fieldReader) error {
 	switch kind {
 	case pglogrepl.MessageTypeInsert, pglogrepl.MessageTypeUpdate, pglogrepl.MessageTypeDelete:
 		oid := fields.readUint32()
@@ -204,21 +235,19 @@ func (d *decoder) decodeContent(kind pglogrepl.MessageType, fields *fieldReader,
 		if fields.err != nil {
 			return fields.err
 		}
-		return d.addChange(row, oid, relations)
+		return d.addChange(row, oid)
 	case pglogrepl.MessageTypeTruncate:
 		count, _ := fields.readUint32(), fields.readUint8()
 		if fields.err != nil || uint64(len(fields.data)) != 4*uint64(count) {
 			return errTruncatedMessage
 		}
 		for range count {
-			err := d.addChange(change.Change{Operation: change.OperationTruncate}, fields.readUint32(), relations)
+			err := d.addChange(change.Change{Operation: change.OperationTruncate}, fields.readUint32())
 			if err != nil {
 				return err
 			}
 		}
 		return nil
-	case pglogrepl.MessageTypeRelation:
-		return relations.recordRelation(fields)
 	case pglogrepl.MessageTypeType, pglogrepl.MessageTypeOrigin:
 		return nil
 	default:
@@ -226,37 +255,54 @@ func (d *decoder) decodeContent(kind pglogrepl.MessageType, fields *fieldReader,
 	}
 }
 
-func (c relationCache) recordRelation(fields *fieldReader) error {
+func (c relationCache) recordRelation(fields *fieldReader) (*change.Relation, error) {
 	relation := fields.readRelation()
 	// The server repeats the message after each VACUUM; keeping the pointer preserves consumers' caches.
-	if previous := c[relation.OID]; fields.err == nil && (previous == nil || !previous.Equal(relation)) {
+	if previous := c[relation.OID]; previous != nil && previous.Equal(relation) {
+		relation = previous
+	} else if fields.err == nil {
 		c[relation.OID] = relation
 	}
-	return fields.err
+	return relation, fields.err
 }
 
-func (d *decoder) addChange(row change.Change, oid uint32, relations relationCache) error {
-	row.Relation = relations[oid]
+func (d *decoder) addChange(row change.Change, oid uint32) error {
+	if streamed := d.spools.current; streamed != nil {
+		isDelivered, err := d.completeChange(&row, oid, streamed.relations)
+		if err != nil {
+			streamed.invalidChanges[d.streamedXID] = err
+		}
+		if !isDelivered {
+			return nil
+		}
+		return streamed.addChange(d.streamedXID, row)
+	}
 	switch {
 	case !d.inTransaction:
 		return errMessageOrder
-	case row.Relation == nil:
-		return fmt.Errorf("pgoutput sent a change of relation %d before its description", oid)
 	case d.isRepeating:
 		return nil
 	}
-	if err := row.Validate(); err != nil {
+	if isDelivered, err := d.completeChange(&row, oid, d.relations); !isDelivered {
 		return err
 	}
-	if row.Relation.Name != control.MarkerTable {
-		return d.output.addChange(row)
+	return d.output.addChange(row)
+}
+
+// completeChange sets the Relation of row, or replaces it with its marker.
+func (d *decoder) completeChange(row *change.Change, oid uint32, relations relationCache) (isDelivered bool, err error) {
+	if row.Relation = relations[oid]; row.Relation == nil {
+		return false, fmt.Errorf("pgoutput sent a change of relation %d before its description", oid)
+	}
+	if err := row.Validate(); err != nil || row.Relation.Name != control.MarkerTable {
+		return err == nil, err
 	}
 	if row.Operation != change.OperationInsert {
-		return nil
+		return false, nil
 	}
 	values := row.New.AppendValues(nil)
 	if len(values) != markerColumnCount {
-		return fmt.Errorf("a row of %s has %d columns; expected %d",
+		return false, fmt.Errorf("a row of %s has %d columns; expected %d",
 			control.MarkerTable, len(values), markerColumnCount)
 	}
 	marker := &change.Marker{
@@ -266,5 +312,6 @@ func (d *decoder) addChange(row change.Change, oid uint32, relations relationCac
 	if marker.Kind == change.MarkerDDL {
 		d.onDDL()
 	}
-	return d.output.addChange(change.Change{Operation: change.OperationMarker, Marker: marker})
+	*row = change.Change{Operation: change.OperationMarker, Marker: marker}
+	return true, nil
 }

@@ -33,7 +33,7 @@ func decodeMessages(t *testing.T, directory string, input []byte) (changeCount i
 		}
 		return nil
 	})
-	messages.selectAborted = func(xids []uint32) ([]uint32, error) { return xids, nil }
+	messages.spools.selectAborted = func(xids []uint32) ([]uint32, error) { return xids, nil }
 	defer messages.close()
 	messages.handleStart()
 	for message := range bytes.SplitSeq(input, []byte(messageSeparator)) {

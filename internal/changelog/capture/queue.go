@@ -11,7 +11,6 @@ import (
 
 	"lagproof.dev/lagproof/internal/platform/host"
 	"lagproof.dev/lagproof/internal/platform/spill"
-	"lagproof.dev/lagproof/internal/platform/statefile"
 )
 
 const (
@@ -67,10 +66,9 @@ type messageQueue struct {
 	maySpill atomic.Bool
 
 	// Only the reader uses these.
-	builder      chunkBuilder
-	directory    string
-	files        spill.Writer
-	spillBalance int64 // the bytes that may still be written to disk
+	builder     chunkBuilder
+	disk        spill.Quota
+	spilledSize int64
 }
 
 // queuedChunk has either data or an extent.
@@ -80,10 +78,9 @@ type queuedChunk struct {
 }
 
 func newMessageQueue(directory string, memorySize int64) *messageQueue {
-	freeBytes, _ := statefile.ReadFreeBytes(directory) // A failure counts as no free space.
 	queue := &messageQueue{
 		chunks: make(chan queuedChunk, maxChunkCount), memory: semaphore.NewWeighted(memorySize), memorySize: memorySize,
-		directory: directory, spillBalance: min(maxSpillSize, int64(freeBytes)/spillSpaceDivisor),
+		disk: spill.Quota{Directory: directory, MaxSize: maxSpillSize, FreeSpaceDivisor: spillSpaceDivisor},
 	}
 	queue.maySpill.Store(true)
 	return queue
@@ -121,14 +118,10 @@ func (q *messageQueue) flushChunk(ctx context.Context) error {
 }
 
 func (q *messageQueue) spillChunk(data []byte) (extent spill.Extent, isSpilled bool) {
-	if q.spillBalance -= int64(len(data)); q.spillBalance < 0 || !q.maySpill.Load() {
+	if q.spilledSize += int64(len(data)); !q.maySpill.Load() || q.spilledSize > q.disk.GetSizeLimit() {
 		return extent, false
 	}
-	extent, err := q.files.Write(q.directory, data)
-	if err != nil {
-		q.spillBalance = 0 // The reader waits for its turn instead.
-	}
-	return extent, err == nil
+	return q.disk.Write(data)
 }
 
 func (q *messageQueue) sendChunk(ctx context.Context, chunk queuedChunk) error {
@@ -145,7 +138,7 @@ func (q *messageQueue) sendChunk(ctx context.Context, chunk queuedChunk) error {
 
 // closeInput is the reader's last call.
 func (q *messageQueue) closeInput() {
-	q.files.Close()
+	q.disk.Close()
 	close(q.chunks)
 }
 

@@ -50,6 +50,8 @@ type Options struct {
 	OnContinuity func()
 	// IsUrgent, if set, reports whether each transaction must be delivered without delay, whatever that costs the server.
 	IsUrgent func() bool
+	// OnPreview, if set, is called like the Handler and in order with it. A preview can lack its end when Run returns.
+	OnPreview func(PreviewEvent) error
 }
 
 // Stream reads a slot until the first error. Of control.MarkerTable it delivers only the inserts, as markers.
@@ -74,13 +76,19 @@ type Stream struct {
 	expediteRequests chan struct{}
 	expediteCount    atomic.Int64
 	// batches lets decoding continue while the handler works through a large transaction.
-	batches chan []*change.Transaction
+	batches chan streamOutput
+}
+
+// streamOutput has either a batch or an event.
+type streamOutput struct {
+	batch []*change.Transaction
+	event PreviewEvent
 }
 
 // NewStream returns a Stream that has not connected.
 func NewStream(options Options) *Stream {
 	return &Stream{
-		options: options, tuning: defaultTuning, batches: make(chan []*change.Transaction, batchQueueSize),
+		options: options, tuning: defaultTuning, batches: make(chan streamOutput, batchQueueSize),
 		confirmations: make(chan struct{}, 1), expediteRequests: make(chan struct{}, 1),
 	}
 }
@@ -121,11 +129,16 @@ func (s *Stream) Run(ctx context.Context, handler Handler) error {
 		defer close(s.batches)
 		readError = s.decodeBatches(ctx)
 	}()
-	for batch := range s.batches {
+	for output := range s.batches {
 		if ctx.Err() != nil {
 			continue
 		}
-		if handlerError = handler(batch); handlerError != nil {
+		if output.batch != nil {
+			handlerError = handler(output.batch)
+		} else {
+			handlerError = s.options.OnPreview(output.event)
+		}
+		if handlerError != nil {
 			cancel()
 		}
 	}
@@ -136,17 +149,28 @@ func (s *Stream) Run(ctx context.Context, handler Handler) error {
 func (s *Stream) decodeBatches(ctx context.Context) error {
 	ctx, worker := stage.StartWorker(ctx, cmp.Or(s.options.Stage, stage.Capture))
 	defer worker.Stop()
-	messages := newDecoder(s.options, func(batch []*change.Transaction) error {
+	sendOutput := func(output streamOutput) error {
 		defer stage.Enter(ctx, stage.WaitOutput)()
-		return host.SendValue(ctx, s.batches, batch)
-	})
+		return host.SendValue(ctx, s.batches, output)
+	}
+	messages := newDecoder(s.options, func(batch []*change.Transaction) error { return sendOutput(streamOutput{batch: batch}) })
 	defer messages.close()
+	if messages.spools.largeSize = s.tuning.largeTransactionSize; s.options.OnPreview != nil {
+		messages.spools.emitEvent = func(event PreviewEvent) error {
+			if err := messages.output.flushBatch(); err != nil {
+				return err
+			}
+			return sendOutput(streamOutput{event: event})
+		}
+	}
 	messages.onDDL = func() { s.ddlCount.Add(1) }
 	for firstCopyTime := time.Now(); ; firstCopyTime = time.Now().Add(s.tuning.retryDelay) {
 		err := s.readChain(ctx, messages, firstCopyTime)
 		if !errors.Is(err, errCopyFailed) || messages.output.isIncomplete {
 			return err
 		}
-		messages.restart()
+		if err := messages.restart(); err != nil {
+			return err
+		}
 	}
 }

@@ -28,6 +28,8 @@ const (
 	walSenderTimeout = "20s"
 	// replicaReorderBufferKilobytes keeps the reorder buffer within the processor's cache; see journal/measurements/slot-reading.md.
 	replicaReorderBufferKilobytes = 256
+	// primaryReorderBufferKilobytes bounds a stream block, which delays other transactions by about 50 ms.
+	primaryReorderBufferKilobytes = 8 << 10
 	copyReorderBufferKilobytes    = 64 << 10
 )
 
@@ -124,8 +126,12 @@ func (c *chain) startWalSender(ctx context.Context, session *pgx.Conn, kind read
 func (w *walSender) startReplication(ctx context.Context, lsn change.LSN, kind readerKind) error {
 	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()
-	if kind == permanentWalSender && w.chain.options.IsReplica {
-		if _, err := w.session.Exec(ctx, formatReorderBufferLimit(replicaReorderBufferKilobytes)); err != nil {
+	if kind == permanentWalSender {
+		kilobytes := primaryReorderBufferKilobytes
+		if w.chain.options.IsReplica {
+			kilobytes = replicaReorderBufferKilobytes
+		}
+		if _, err := w.session.Exec(ctx, formatReorderBufferLimit(kilobytes)); err != nil {
 			return err
 		}
 	}

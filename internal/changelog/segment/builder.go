@@ -2,6 +2,7 @@ package segment
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/klauspost/compress/zstd"
 
@@ -33,6 +34,8 @@ type Builder struct {
 	previous        change.Cursor
 	previousXID     change.XID
 	relationIndexes map[*change.Relation]int
+	// changesFrame, if set, follows the compressed payload.
+	changesFrame []byte
 }
 
 // NewBuilder returns an empty Builder with space for a payload of expectedSize bytes.
@@ -60,8 +63,13 @@ func (b *Builder) AddFragment(fragment *change.Transaction) {
 	payload = binary.AppendVarint(payload, cursor.CommitMicroseconds-b.previous.CommitMicroseconds)
 	payload = binary.AppendVarint(payload, int64(fragment.EndLSN-fragment.CommitLSN))
 	payload = binary.AppendVarint(payload, int64(len(fragment.Changes)))
-	for index := range fragment.Changes {
-		payload = b.appendChange(payload, &fragment.Changes[index])
+	if compressed := fragment.Compressed; fragment.HasMore && compressed != nil && compressed.ChangeCount == len(fragment.Changes) {
+		b.changesFrame = compressed.Data
+		b.block.HasMarker = slices.ContainsFunc(fragment.Changes, func(row change.Change) bool { return row.Marker != nil })
+	} else {
+		for index := range fragment.Changes {
+			payload = b.appendChange(payload, &fragment.Changes[index])
+		}
 	}
 	b.block.Payload, b.previous, b.previousXID = payload, cursor, fragment.XID
 }
@@ -113,7 +121,7 @@ func appendString[Text ~string | ~[]byte](buffer []byte, text Text) []byte {
 // BuildBlock compresses the fragments added so far.
 func (b *Builder) BuildBlock() Block {
 	block := b.block
-	block.Payload = compressor.EncodeAll(block.Payload, make([]byte, 0, len(block.Payload)/2))
+	block.Payload = append(Compress(block.Payload), b.changesFrame...)
 	return block
 }
 

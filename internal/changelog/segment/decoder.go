@@ -24,13 +24,20 @@ type Decoder struct {
 	relations map[string]*change.Relation // by encoding
 }
 
-// DecodeBlock returns the fragments of block, or ErrCorrupt.
-func (d *Decoder) DecodeBlock(block Block) ([]*change.Transaction, error) {
+func (d *Decoder) newPayloadReader(data []byte, isCompressed bool) payloadReader {
 	if d.relations == nil || len(d.relations) > maxCachedRelations {
 		d.relations = map[string]*change.Relation{}
 	}
-	payload := payloadReader{cache: d.relations}
-	payload.data, payload.err = decompressor.DecodeAll(block.Payload, nil)
+	payload := payloadReader{cache: d.relations, data: data}
+	if isCompressed {
+		payload.data, payload.err = decompressor.DecodeAll(data, nil)
+	}
+	return payload
+}
+
+// DecodeBlock returns the fragments of block, or ErrCorrupt.
+func (d *Decoder) DecodeBlock(block Block) ([]*change.Transaction, error) {
+	payload := d.newPayloadReader(block.Payload, true)
 	changes := make([]change.Change, payload.checkCount(int64(block.End.Position-block.After), 1, len(payload.data)))
 
 	var fragments []*change.Transaction
