@@ -39,6 +39,7 @@ type sqlKey struct {
 	inputTypes string
 	// isSingleRow selects the form whose parameters are one input row. Its text is "" if there is no such form.
 	isSingleRow bool
+	keyRange    keyRangeKind
 }
 
 // maxFilterColumns is the number of columns of filterTypeOIDs by which a delete from a table without
@@ -98,6 +99,12 @@ func (t *table) formatSQL(key sqlKey) string {
 	keyCount := len(t.keyColumns)
 	keyMatch := tablesql.FormatKeyMatch(t.keyColumns, 0)
 	assigned := t.selectColumns(key.assignedMask)
+	switch key.keyRange {
+	case rangeComplete:
+		return fmt.Sprintf("DELETE FROM ONLY %s AS stored WHERE %s", t.Name.SQL(), t.formatKeyRange(rangeComplete, 0))
+	case rangeJoined:
+		keyMatch = t.formatKeyRange(rangeJoined, keyCount+len(assigned))
+	}
 	switch key.kind {
 	case sqlCopy:
 		return "COPY " + tablesql.FormatTarget(t.Name.SQL(), t.columns) + " FROM STDIN"

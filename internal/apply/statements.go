@@ -221,6 +221,8 @@ func (t *table) appendStatement(statements []*statement, key sqlKey, input *tabl
 			t.selectColumns(key.assignedMask)))
 		key.inputTypes = strings.Join(elementTypes, " ")
 	}
+	keyRange, firstKey, lastKey := t.findKeyRange(key, input)
+	key.keyRange = keyRange
 	sql := t.getSQL(key, len(parameters))
 	if sql == "" {
 		return statements
@@ -228,6 +230,9 @@ func (t *table) appendStatement(statements []*statement, key sqlKey, input *tabl
 	built := &statement{
 		table: t, sql: sql, parameters: parameters, expectedRowCount: input.GetRowCount(),
 		isQuarantine: key.reason != "", clearsKeys: key.kind == sqlDelete || key.kind == sqlDeleteDestination,
+	}
+	if keyRange != rangeNone {
+		return t.appendRangeStatements(statements, built, keyRange, firstKey, lastKey)
 	}
 	if input.GetRowCount() < minUnpreparedSetRowCount && key.reason == "" && !t.HasUserCode {
 		key.isSingleRow = true
