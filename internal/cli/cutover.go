@@ -19,9 +19,9 @@ func init() { registerCommand(newCutoverCommand) }
 
 type cutoverOptions struct {
 	*globalOptions
-	targetSite                                 string
-	timeout, maxPause                          time.Duration
-	isDryRun, shouldAbort, allowsDirectWriters bool
+	targetSite                                              string
+	timeout, maxPause                                       time.Duration
+	isDryRun, isRehearsal, shouldAbort, allowsDirectWriters bool
 }
 
 func newCutoverCommand(global *globalOptions) *cobra.Command {
@@ -34,6 +34,7 @@ func newCutoverCommand(global *globalOptions) *cobra.Command {
 			"Exit status 3 leaves the primary unchanged. Exit status 4 means that the decision is unknown\n" +
 			"or not yet applied everywhere; the nodes complete it by themselves, and the command can be repeated.",
 		Example: "  lagproof cutover --to cloud-a --dry-run\n" +
+			"  lagproof cutover --to cloud-a --rehearse\n" +
 			"  lagproof cutover --to cloud-a --timeout 10m --max-pause 1s",
 		Args: cobra.NoArgs,
 		RunE: global.withSession(options.run),
@@ -45,11 +46,13 @@ func newCutoverCommand(global *globalOptions) *cobra.Command {
 	flags.DurationVar(&options.maxPause, "max-pause", 0,
 		"abort an attempt that pauses writes for longer (default: cutover.max_pause)")
 	flags.BoolVar(&options.isDryRun, "dry-run", false, "check the preconditions and change nothing")
+	flags.BoolVar(&options.isRehearsal, "rehearse", false,
+		"do everything except the decision, including the pause, and report its duration; the primary is unchanged")
 	flags.BoolVar(&options.shouldAbort, "abort", false, "abort the attempt in progress, unless it has committed")
 	flags.BoolVar(&options.allowsDirectWriters, "allow-direct-writers", false,
 		"proceed although clients bypass the gateway; the old primary refuses their later writes")
 	command.MarkFlagsOneRequired("to", "abort")
-	command.MarkFlagsMutuallyExclusive("dry-run", "abort")
+	command.MarkFlagsMutuallyExclusive("dry-run", "rehearse", "abort")
 	return command
 }
 
@@ -65,6 +68,8 @@ func (o *cutoverOptions) run(command *cobra.Command, session *session) error {
 		return o.abortAttempt(command, operator)
 	case o.isDryRun:
 		return o.checkPreconditions(command, session, operator)
+	case o.isRehearsal:
+		return o.rehearseCutover(command, session, operator)
 	default:
 		return o.switchPrimary(command, operator)
 	}
@@ -83,10 +88,7 @@ func (o *cutoverOptions) switchPrimary(command *cobra.Command, operator *cutover
 	if err != nil {
 		return err
 	}
-	if len(outcome.SkippedGateways) > 0 {
-		printProgressf(command, "warning: unreachable gateways were not drained: %s",
-			strings.Join(outcome.SkippedGateways, ", "))
-	}
+	warnOfSkippedGateways(command, outcome)
 	return o.printResult(command, outcome, func(output io.Writer) {
 		fmt.Fprintf(output, "Site %s is the primary at epoch %d.\n", outcome.PrimarySite, outcome.Epoch)
 		if pause := outcome.GetPause(); pause > 0 {
@@ -94,6 +96,13 @@ func (o *cutoverOptions) switchPrimary(command *cobra.Command, operator *cutover
 				pause.Round(time.Millisecond), outcome.SourceSite)
 		}
 	})
+}
+
+func warnOfSkippedGateways(command *cobra.Command, outcome cutover.Outcome) {
+	if len(outcome.SkippedGateways) > 0 {
+		printProgressf(command, "warning: unreachable gateways were not drained: %s",
+			strings.Join(outcome.SkippedGateways, ", "))
+	}
 }
 
 func (o *cutoverOptions) checkPreconditions(

@@ -90,12 +90,12 @@ func (e *executor) run(ctx context.Context) (Outcome, error) {
 		for _, shard := range e.shards {
 			outcome.PromotedShards = append(outcome.PromotedShards, shard.promoted)
 		}
-	} else if outcome.Phase == topology.CutoverCommitted {
+	} else if outcome.Phase == topology.CutoverCommitted || outcome.IsCompleteRehearsal() {
 		ctx, cancel := context.WithTimeout(ctx, operationTimeout)
 		defer cancel()
 		var measurement sync.WaitGroup
 		measurement.Go(func() { e.gateways.measureRelease(ctx) })
-		if e.waitUntilTargetsOpen(ctx, outcome) == nil {
+		if e.waitUntilPrimariesOpen(ctx, outcome) == nil {
 			stepMilliseconds[stepOpen] = time.Since(pauseStartTime).Milliseconds()
 		}
 		measurement.Wait()
@@ -108,12 +108,13 @@ func (e *executor) run(ctx context.Context) (Outcome, error) {
 	return outcome, nil
 }
 
-func (e *executor) waitUntilTargetsOpen(ctx context.Context, outcome Outcome) error {
+func (e *executor) waitUntilPrimariesOpen(ctx context.Context, outcome Outcome) error {
 	startTime := time.Now()
 	var group errgroup.Group
 	for _, shard := range e.shards {
 		group.Go(func() error {
-			resolved, err := waitUntilCopyResolved(ctx, e.environment.Client, outcome, shard.target)
+			primary, _ := e.environment.Config.FindAgent(shard.target.Shard, outcome.PrimarySite)
+			resolved, err := waitUntilCopyResolved(ctx, e.environment.Client, outcome, primary)
 			e.timings.addDuration(string(stepOpen), shard.target.Shard, time.Since(startTime))
 			e.timings.addDuration("open_fence", shard.target.Shard, resolved.FenceDuration)
 			return err
@@ -172,6 +173,9 @@ func (e *executor) executeCommand(ctx context.Context, command protocol.Command,
 		if err := e.requirePrimaryUnreachable(ctx); err != nil {
 			return err
 		}
+	}
+	if e.request.IsRehearsal && command.Action == protocol.ActionCommit {
+		return errRehearsalComplete
 	}
 	switch command.Action {
 	case protocol.ActionPrepare:
@@ -239,7 +243,7 @@ func (e *executor) prepareAttempt(ctx context.Context) error {
 	// A gateway that has started meanwhile has clients, whose writes the fence would refuse.
 	gatewayContext, cancel := context.WithTimeout(ctx, prepareTimeout)
 	defer cancel()
-	if err := e.gateways.prepareConnections(gatewayContext, min(e.request.MaxPause, optionalStepTimeout)); err != nil {
+	if err := e.gateways.prepareSessions(gatewayContext, min(e.request.MaxPause, optionalStepTimeout), true); err != nil {
 		return err
 	}
 	return e.checkVerdictLatency(ctx)
@@ -260,7 +264,7 @@ func (e *executor) prepareCluster(ctx context.Context) error {
 	}
 	optionalContext, cancelOptional := context.WithTimeout(groupContext, optionalStepTimeout)
 	defer cancelOptional()
-	group.Go(func() error { return e.gateways.prepareConnections(groupContext, optionalStepTimeout) })
+	group.Go(func() error { return e.gateways.prepareSessions(groupContext, optionalStepTimeout, false) })
 	_, err := coordinator.AcquireLeadershipEndpoint.Call(optionalContext, e.environment.Client,
 		e.environment.Node, rpc.Empty{})
 	if err != nil {

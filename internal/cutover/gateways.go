@@ -46,6 +46,21 @@ func (g *gatewayGroup) listSkippedNames() (names []string) {
 	return names
 }
 
+// prepareSessions does all that the gateways can do ahead of the pause. Sessions that run long transactions wait from then on.
+func (g *gatewayGroup) prepareSessions(ctx context.Context, probeTimeout time.Duration, precedesHold bool) error {
+	if err := g.prepareConnections(ctx, probeTimeout); err != nil {
+		return err
+	}
+	request := gateway.DrainRequest{Attempt: g.state.Cutover.Attempt, MaxPause: g.state.Cutover.MaxPause, PrecedesHold: precedesHold}
+	for _, result := range gateway.DrainEndpoint.CallAll(ctx, g.environment.Client, slices.Concat(g.localNodes, g.remoteNodes), request) {
+		// A gateway that does not answer is left to the hold.
+		if rpc.GetCode(result.Err) == rpc.CodeRefused {
+			return result.Err
+		}
+	}
+	return nil
+}
+
 // prepareConnections adds the skipped gateways that answer within probeTimeout. It fails if one answers
 // with an error, as when it cannot log in to the target, or is still working when ctx ends. One that does not answer
 // is left to the hold.

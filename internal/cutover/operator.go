@@ -42,6 +42,8 @@ type Operator struct {
 	ListConditions func(context.Context) []readiness.Condition
 	// ReportProgress receives one line for each event.
 	ReportProgress func(message string)
+	// Rehearses makes CutOver succeed with an attempt that is aborted in place of its commit.
+	Rehearses bool
 }
 
 // CutOver repeats attempts until targetSite is the primary, beginning none after deadline.
@@ -62,7 +64,7 @@ func (o *Operator) CutOver(ctx context.Context, targetSite string, deadline time
 			}
 		}
 		if err := o.waitForCompletion(completionContext, outcome, deadline); err != nil ||
-			outcome.PrimarySite == targetSite {
+			outcome.PrimarySite == targetSite || o.Rehearses && outcome.IsCompleteRehearsal() {
 			return outcome, err
 		}
 		message := outcome.describeAbort()
@@ -106,9 +108,13 @@ func (o *Operator) requestAttempt(
 		MaxPause: o.Config.Cutover.MaxPause,
 		Actor:    audit.GetOperator(), StartTime: time.Now(), AllowsDirectWriters: o.Config.Cutover.AllowDirectWriters,
 	}}
-	request.StartTimeout = max(time.Until(deadline), minStartTimeout)
-	o.ReportProgress(fmt.Sprintf("attempt %d: switching from %s to %s, pausing writes for at most %s",
-		request.Attempt, state.PrimarySite, targetSite, request.MaxPause))
+	request.StartTimeout, request.IsRehearsal = max(time.Until(deadline), minStartTimeout), o.Rehearses
+	verb := "switching"
+	if o.Rehearses {
+		verb = "rehearsing a switch"
+	}
+	o.ReportProgress(fmt.Sprintf("attempt %d: %s from %s to %s, pausing writes for at most %s",
+		request.Attempt, verb, state.PrimarySite, targetSite, request.MaxPause))
 	return o.submitAttempt(ctx, completionContext, driver, request, deadline)
 }
 

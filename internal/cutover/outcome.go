@@ -1,6 +1,7 @@
 package cutover
 
 import (
+	"errors"
 	"time"
 
 	"lagproof.dev/lagproof/internal/change"
@@ -30,6 +31,12 @@ type Outcome struct {
 
 // stepOpen is the key in Outcome.StepMilliseconds of the moment when every primary accepted writes again.
 const stepOpen protocol.Action = "open"
+
+// errRehearsalComplete is the cause of the abort that takes the place of a rehearsal's commit.
+var errRehearsalComplete = finalError{errors.New("the rehearsal is complete")}
+
+// IsCompleteRehearsal reports whether the attempt passed every step before the decision, and was then aborted on request.
+func (o Outcome) IsCompleteRehearsal() bool { return o.AbortReason == errRehearsalComplete.Error() }
 
 // GetPause returns the time from the hold until every primary accepted writes, or zero if it is unknown.
 func (o Outcome) GetPause() time.Duration {

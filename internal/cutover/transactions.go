@@ -8,6 +8,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"lagproof.dev/lagproof/internal/gateway"
 	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/internal/readiness"
 )
@@ -51,9 +52,9 @@ func listTransactions(ctx context.Context, querier postgres.Querier) ([]Transact
 }
 
 // ListTransactionConditions returns the transactions that would make an attempt abort. gatewayProcessIDs are the
-// gateways' backends on this copy.
+// gateways' backends on this copy, and longRunningProcessIDs those that a cutover drains before its pause.
 func (s Status) ListTransactionConditions(
-	maxPause time.Duration, isPrimary bool, gatewayProcessIDs []uint32,
+	maxPause time.Duration, isPrimary bool, gatewayProcessIDs, longRunningProcessIDs []uint32,
 ) (conditions []readiness.Condition) {
 	for _, open := range s.Transactions {
 		condition := readiness.Condition{
@@ -62,6 +63,8 @@ func (s Status) ListTransactionConditions(
 		delaysPause := isPrimary && open.IsInCopy &&
 			(open.HasWritten || slices.Contains(gatewayProcessIDs, open.ProcessID))
 		switch slotLimit := max(maxPause, minSlotDelay); {
+		case isPrimary && open.Age < gateway.MaxDrainDuration && slices.Contains(longRunningProcessIDs, open.ProcessID):
+			continue
 		case delaysPause && open.Age > maxPause:
 			condition.Message = fmt.Sprintf("%s has been open for longer than the maximum pause of %s",
 				open.Description, maxPause)

@@ -13,7 +13,6 @@ import (
 	"lagproof.dev/lagproof/internal/gateway/sqlscan"
 	"lagproof.dev/lagproof/internal/gateway/upstream"
 	"lagproof.dev/lagproof/internal/gateway/wire"
-	"lagproof.dev/lagproof/internal/platform/host"
 )
 
 // reconnectInterval is the delay between one transaction's attempts to reach a server.
@@ -88,6 +87,11 @@ func (s *session) beginTransactionLocked(reason purpose) error {
 func (s *session) tryAdmission(current *route, reason purpose) error {
 	if s.queuedPool != nil {
 		return s.receivePermit()
+	}
+	if reason == purposeTransaction {
+		if err := s.waitForDrainEnd(); err != nil {
+			return err
+		}
 	}
 	if s.endpoint.kind == readEndpoint && reason.readsRows() {
 		progress, err := s.waitUntilReadable(current)
@@ -282,11 +286,21 @@ func (e *endpoint) getConnectTimeout() time.Duration {
 
 // sleepInterruptibly returns an error if the statement is cancelled or the session ends.
 func (s *session) sleepInterruptibly(duration time.Duration) error {
+	timer, cancel := context.WithTimeout(context.Background(), duration)
+	defer cancel()
+	return s.waitInterruptibly(timer)
+}
+
+// waitInterruptibly waits for the end of awaited. It returns an error if the statement is cancelled or the session ends.
+func (s *session) waitInterruptibly(awaited context.Context) error {
 	ctx, cancel := context.WithCancelCause(s.ctx)
 	defer cancel(nil)
 	s.socket.Detach()
 	s.setInterrupt(cancel)
-	_ = host.Sleep(ctx, duration)
+	select {
+	case <-awaited.Done():
+	case <-ctx.Done():
+	}
 	s.setInterrupt(nil)
 	return context.Cause(ctx)
 }

@@ -13,6 +13,9 @@ const (
 	// PrepareEndpoint opens server connections at the target site, so that the cutover does not wait for them.
 	// It fails with rpc.CodeRefused if the gateway or a connected client cannot log in to the target.
 	PrepareEndpoint rpc.Endpoint[PrepareRequest, rpc.Empty] = "/gateway/prepare"
+	// DrainEndpoint holds the new transactions of the sessions that would delay the hold, until that or the decision, and
+	// returns when their open ones have finished. It fails with rpc.CodeRefused if they do not.
+	DrainEndpoint rpc.Endpoint[DrainRequest, rpc.Empty] = "/gateway/drain"
 	// HoldEndpoint holds new transactions on every shard and returns when the open ones have finished.
 	// It fails with rpc.CodeRefused if some are still open after the timeout.
 	HoldEndpoint rpc.Endpoint[HoldRequest, rpc.Empty] = "/gateway/hold"
@@ -33,8 +36,16 @@ type PrepareRequest struct {
 	Attempt    uint64 `json:"attempt"`
 	TargetSite string `json:"target_site"`
 	// MaxPause, if positive, makes the call fail with rpc.CodeRefused if a transaction has already been
-	// open for longer. A hold would probably stall every client and then fail.
+	// open for longer, unless a drain would wait for it. A hold would probably stall every client and then fail.
 	MaxPause time.Duration `json:"max_pause"`
+}
+
+// DrainRequest starts or continues the first stage of the hold of Attempt.
+type DrainRequest struct {
+	Attempt  uint64        `json:"attempt"`
+	MaxPause time.Duration `json:"max_pause"`
+	// PrecedesHold adds the sessions that have blocked an earlier hold to those that run long transactions.
+	PrecedesHold bool `json:"precedes_hold"`
 }
 
 // HoldRequest starts a hold. The hold ends when the topology shows Attempt decided, or holdGracePeriod
@@ -75,7 +86,9 @@ type ShardStatus struct {
 	CustomSettings []string `json:"custom_settings,omitempty"`
 	// ServerProcessIDs are the pg_stat_activity.pid values of this gateway's connections to the primary.
 	ServerProcessIDs []uint32 `json:"server_process_ids,omitempty"`
-	LastError        string   `json:"last_error,omitempty"`
+	// LongRunningProcessIDs are those of the sessions that run long transactions, which a cutover drains first.
+	LongRunningProcessIDs []uint32 `json:"long_running_process_ids,omitempty"`
+	LastError             string   `json:"last_error,omitempty"`
 }
 
 // UnmovableSession is a session with state that a cutover cannot move.

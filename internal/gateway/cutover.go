@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -149,7 +150,11 @@ func (s *Service) handleHold(ctx context.Context, request HoldRequest) (rpc.Empt
 	if state, _ := s.env.Topology.Get(); state.IsDecided(request.Attempt) {
 		return rpc.Empty{}, nil
 	}
+	drainTimeout := request.Timeout
 	for _, served := range s.shards {
+		if current := served.primary.drain.Load(); current != nil {
+			drainTimeout = min(drainTimeout, served.primary.getHoldTimeout(current.roles, request.Timeout))
+		}
 		served.routing.Update(func(routing *routingState) {
 			if request.Attempt > routing.heldAttempt {
 				routing.heldAttempt, routing.holdDeadline = request.Attempt, time.Now().Add(request.Timeout+holdGracePeriod)
@@ -160,17 +165,31 @@ func (s *Service) handleHold(ctx context.Context, request HoldRequest) (rpc.Empt
 	}
 	ctx, cancel := context.WithTimeout(ctx, request.Timeout)
 	defer cancel()
-	for _, served := range s.shards {
-		if current := served.primary.route.Load(); current.transactions.WaitUntilDrained(ctx) != nil {
-			return rpc.Empty{}, rpc.Errorf(rpc.CodeRefused, "transactions on shard %s did not finish within %v (server process IDs %v)",
-				served.name, request.Timeout, current.listBusyProcessIDs(0))
-		}
+	if err := s.waitForOpenTransactions(ctx, drainTimeout); err != nil {
+		return rpc.Empty{}, err
 	}
 	var tasks errgroup.Group
 	for _, served := range s.shards {
 		tasks.Go(func() error { return served.primary.finishHold(ctx) })
 	}
 	return rpc.Empty{}, tasks.Wait()
+}
+
+// waitForOpenTransactions returns once no shard has a transaction.
+func (s *Service) waitForOpenTransactions(ctx context.Context, timeout time.Duration) (err error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	for _, served := range s.shards {
+		current := served.primary.route.Load()
+		if current.transactions.WaitUntilDrained(ctx) == nil {
+			continue
+		}
+		served.primary.recordHoldBlockers()
+		processIDs := current.listProcessIDs(func(client *session) bool { return client.hasTransactionOlderThanLocked(0) })
+		err = cmp.Or(err, rpc.Errorf(rpc.CodeRefused, "transactions on shard %s did not finish within %v (server process IDs %v)",
+			served.name, timeout, processIDs))
+	}
+	return err
 }
 
 func (s *Service) measureRelease(ctx context.Context, attempt uint64) ([]Release, error) {

@@ -31,7 +31,11 @@ func (s *Service) handlePrepare(ctx context.Context, request PrepareRequest) (rp
 		return rpc.Empty{}, nil
 	}
 	for _, served := range s.shards {
-		processIDs := served.primary.route.Load().listBusyProcessIDs(request.MaxPause)
+		roles := served.primary.sumRoleHistories()
+		processIDs := served.primary.route.Load().listProcessIDs(func(client *session) bool {
+			return client.hasTransactionOlderThanLocked(request.MaxPause) &&
+				(!client.runsLongTransactionsLocked(roles) || client.hasTransactionOlderThanLocked(MaxDrainDuration))
+		})
 		if request.MaxPause > 0 && len(processIDs) > 0 {
 			return rpc.Empty{}, rpc.Errorf(rpc.CodeRefused,
 				"transactions on shard %s have been open for more than %v (server process IDs %v)",
@@ -123,7 +127,7 @@ func (e *endpoint) prepareTarget(ctx context.Context, target *route) error {
 	}
 	roleNames := map[string]bool{}
 	for _, client := range clients {
-		roleNames[client.profile.Value().credentials.Role] = true
+		roleNames[client.getRole()] = true
 	}
 	if err := source.copy.CheckSetConfigPrivilege(ctx, slices.Collect(maps.Keys(roleNames))); err != nil {
 		return err
@@ -153,7 +157,7 @@ func checkClientAccess(ctx context.Context, target *route, clients []*session) e
 	var tasks errgroup.Group
 	isChecked := map[upstream.Client]bool{}
 	for _, client := range clients {
-		if origin := client.describeClient(client.profile.Value().credentials.Role); !isChecked[origin] {
+		if origin := client.describeClient(client.getRole()); !isChecked[origin] {
 			tasks.Go(func() error { return client.checkAccess(ctx, target, origin.Role) })
 			isChecked[origin] = true
 		}

@@ -267,7 +267,7 @@ func (s *session) mustInterruptPipelineLocked() bool {
 		return false
 	}
 	statistics, isRead := s.permit.GetStatistics(), s.endpoint.kind == readEndpoint
-	return statistics.IsPaused || s.purpose != purposeTransaction || s.cancels.isPending || s.claimCount > 0 ||
+	return statistics.IsPaused || s.findDrainLocked() != nil || s.purpose != purposeTransaction || s.cancels.isPending || s.claimCount > 0 ||
 		s.pendingCause != nil || s.batchCount%maxPipelinedBatches == 0 && statistics.WaitingCount > 0 ||
 		isRead && s.observations.hasChangedSettings || s.hasWritePosition || s.machine.NameReset.IsDiscarded
 }

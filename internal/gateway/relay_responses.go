@@ -204,7 +204,11 @@ func (s *session) trackResponseLocked(frame *wire.Frame) (isForClient bool, err 
 		s.machine.Statements.RecordSettings(s.server.Parameters)
 		if len(body) == 1 && body[0] == wire.StatusIdle {
 			// A pipeline keeps its permit from one transaction to the next.
-			s.transactionStartTime = time.Now()
+			now := time.Now()
+			if s.purpose == purposeTransaction && s.permit != nil && !oldest.IsTrailer && !oldest.IsReset {
+				s.history.recordTransaction(s.transactionStartTime, now)
+			}
+			s.transactionStartTime = now
 			s.reads.recordSnapshotEnd(oldest.QueryCount)
 		} else if oldest.EndsSnapshot && len(body) == 1 && body[0] != wire.StatusFailed {
 			s.reads.recordSnapshotEnd(oldest.QueryCount)

@@ -187,10 +187,15 @@ func (r *route) listServers() []*server {
 	return slices.Collect(maps.Keys(r.servers))
 }
 
-func (r *route) listBusyProcessIDs(minDuration time.Duration) (processIDs []uint32) {
+// listProcessIDs returns those of the servers whose session satisfies isSelected, which runs under its mutex.
+func (r *route) listProcessIDs(isSelected func(*session) bool) (processIDs []uint32) {
 	for _, connection := range r.listServers() {
-		if owner := connection.owner.Load(); owner != nil && owner.hasTransactionOlderThan(minDuration) {
-			processIDs = append(processIDs, connection.Key.ProcessID)
+		if owner := connection.owner.Load(); owner != nil {
+			owner.runLocked(func() {
+				if isSelected(owner) {
+					processIDs = append(processIDs, connection.Key.ProcessID)
+				}
+			})
 		}
 	}
 	return processIDs

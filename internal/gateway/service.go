@@ -56,6 +56,7 @@ func New(env *host.Environment) (*Service, error) {
 		service.shards = append(service.shards, created)
 	}
 	PrepareEndpoint.Handle(env.Server, service.handlePrepare)
+	DrainEndpoint.Handle(env.Server, service.handleDrain)
 	HoldEndpoint.Handle(env.Server, service.handleHold)
 	MeasureReleaseEndpoint.Handle(env.Server, service.measureRelease)
 	primaryServerEndpoint.Handle(env.Server, service.handlePrimaryServer)
@@ -143,6 +144,7 @@ func (s *Service) addSession(client *session) error {
 func (s *Service) removeSession(client *session) {
 	if client.endpoint != nil {
 		client.endpoint.setLoggedIn(client, false)
+		client.endpoint.recordEndedSession(client)
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -104,6 +104,11 @@ type session struct {
 	// batchCount is the number of batches of the open transaction or pipeline.
 	batchCount                                               int
 	transactionStartTime, batchStartTime, transactionEndTime time.Time
+	// history covers the transactions of purposeTransaction. blockedHoldTime is when one last made a hold fail.
+	history         transactionHistory
+	blockedHoldTime time.Time
+	// isHeldByDrain is set during waitForDrainEnd.
+	isHeldByDrain bool
 	// report is the server.getParameterReport value that the client knows. It is checked again if hasNewServer.
 	report       unique.Handle[string]
 	hasNewServer bool
@@ -237,6 +242,10 @@ func (s *session) runLocked(action func()) {
 func (s *session) hasTransactionOlderThan(age time.Duration) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	return s.hasTransactionOlderThanLocked(age)
+}
+
+func (s *session) hasTransactionOlderThanLocked(age time.Duration) bool {
 	return s.permit != nil && !s.isAcquiring && time.Since(s.transactionStartTime) >= age
 }
 

@@ -52,9 +52,13 @@ type endpoint struct {
 	// unreachableSince belongs to endUnansweredSessions.
 	unreachableSince time.Time
 
+	// drain is nil outside the first stage of a hold.
+	drain atomic.Pointer[drain]
+
 	mutex sync.Mutex
 	// sessions holds those that have logged in.
-	sessions map[*session]bool
+	sessions       map[*session]bool
+	endedHistories roleHistories
 }
 
 // shard holds the endpoints of one shard.
@@ -103,6 +107,7 @@ func newShard(service *Service, shardConfig config.Shard) (*shard, error) {
 func (s *shard) newEndpoint(kind endpointKind) *endpoint {
 	created := &endpoint{
 		kind: kind, shard: s, sessions: map[*session]bool{}, loginSlots: loginSlots{freeCount: maxSessionLogins},
+		endedHistories: roleHistories{},
 	}
 	if s.service.isPooled() {
 		created.loginSlots.freeCount = maxPooledLogins
@@ -229,6 +234,10 @@ func (e *endpoint) getStatus() ShardStatus {
 	for _, connection := range current.listServers() {
 		status.ServerProcessIDs = append(status.ServerProcessIDs, connection.Key.ProcessID)
 	}
+	roles := e.sumRoleHistories()
+	status.LongRunningProcessIDs = current.listProcessIDs(func(client *session) bool {
+		return client.runsLongTransactionsLocked(roles)
+	})
 	if err := current.copy.GetLastError(); err != nil {
 		status.LastError = err.Error()
 	}

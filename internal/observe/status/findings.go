@@ -130,8 +130,9 @@ func (s *summarizer) checkServices(shard Shard, site string) {
 		s.addBlockers(readiness.KindScrub, shard.Name, site,
 			"the scrub found unreadable pages; see lagproof scrub, then run lagproof repair")
 	}
+	gatewayProcessIDs, longRunningProcessIDs := s.listGatewayProcessIDs(shard.Name)
 	transactions := node.Agent.Cutover.ListTransactionConditions(s.config.Cutover.MaxPause,
-		site == s.state.PrimarySite, s.listGatewayProcessIDs(shard.Name))
+		site == s.state.PrimarySite, gatewayProcessIDs, longRunningProcessIDs)
 	s.addConditions(node.fillCopy(transactions)...)
 	isExplained := slices.ContainsFunc(shard.Copies, func(shardCopy Copy) bool {
 		return (shardCopy.Site == site || shardCopy.IsPrimary) &&
@@ -179,7 +180,7 @@ func (s *summarizer) checkShard(shard Shard) {
 }
 
 // listGatewayProcessIDs returns the backends of every gateway on the primary of shard.
-func (s *summarizer) listGatewayProcessIDs(shard string) (processIDs []uint32) {
+func (s *summarizer) listGatewayProcessIDs(shard string) (processIDs, longRunningProcessIDs []uint32) {
 	for _, node := range s.nodesByName {
 		if node.Gateway == nil {
 			continue
@@ -187,10 +188,11 @@ func (s *summarizer) listGatewayProcessIDs(shard string) (processIDs []uint32) {
 		for _, served := range node.Gateway.Shards {
 			if served.Name == shard && served.Site == s.state.PrimarySite {
 				processIDs = append(processIDs, served.ServerProcessIDs...)
+				longRunningProcessIDs = append(longRunningProcessIDs, served.LongRunningProcessIDs...)
 			}
 		}
 	}
-	return processIDs
+	return processIDs, longRunningProcessIDs
 }
 
 func (s *summarizer) checkNode(node Node) {
