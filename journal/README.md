@@ -55,6 +55,9 @@ describes today's. `bugs/` has one record for each fault, named after its effect
 | [no-ddl-without-a-slot](decisions/no-ddl-without-a-slot.md) | No DDL commits without a valid slot | |
 | [node-rpc](decisions/node-rpc.md) | Calls between nodes | |
 | [one-protocol-version](decisions/one-protocol-version.md) | One protocol version on all nodes | |
+| [pacing-and-queues](decisions/pacing-and-queues.md) | Pacing an application whose requests queue | |
+| [staged-hold](decisions/staged-hold.md) | Holding long and overlapping transactions first | |
+| [cutover-hooks](decisions/cutover-hooks.md) | Where a pooler's hooks run | |
 | [pacing-with-many-connections](decisions/pacing-with-many-connections.md) | Pacing and polling at 9,000 connections | |
 | [pacing](decisions/pacing.md) | Pacing reads by the application's latency | Partly replaced by [pacing-with-many-connections](decisions/pacing-with-many-connections.md) |
 | [package-layers](decisions/package-layers.md) | Package layers | |

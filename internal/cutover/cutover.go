@@ -54,6 +54,8 @@ type attemptRequest struct {
 	TargetDurability config.Durability `json:"target_durability,omitempty"`
 	// StartTimeout, unless it is 0, bounds the time until the pause begins.
 	StartTimeout time.Duration `json:"start_timeout_ns,omitempty"`
+	// RunsHooks is true if the command's configuration has hooks.
+	RunsHooks bool `json:"runs_hooks,omitempty"`
 	// IsRehearsal replaces the commit by an abort.
 	IsRehearsal bool `json:"is_rehearsal,omitempty"`
 	// Promotion is set if the attempt IsPromotion.

@@ -42,6 +42,7 @@ func (d *Driver) Run(ctx context.Context) error {
 	defer group.Wait()
 	group.Go(func() { host.RunWithRetry(ctx, d.environment.Logger, "audit the cutover decision", d.auditDecisions) })
 	group.Go(func() { host.RunWithRetry(ctx, d.environment.Logger, "readmit the lost sites", d.readmitLostSites) })
+	group.Go(func() { host.RunWithRetry(ctx, d.environment.Logger, "complete the cutover's hooks", d.superviseHooks) })
 	host.RunWithRetry(ctx, d.environment.Logger, "supervise the cutover attempt", d.superviseAttempt)
 	return nil
 }
@@ -53,6 +54,10 @@ func (d *Driver) runAttempt(ctx context.Context, request attemptRequest) (Outcom
 	state, err := d.environment.Topology.Update(ctx, func(state *topology.State) error {
 		if err := d.checkShards(*state, request); err != nil {
 			return fmt.Errorf("restart node %s: %w", d.environment.Node.Name, err)
+		}
+		if !request.IsPromotion && request.RunsHooks != d.environment.Config.Cutover.HasHooks() {
+			return fmt.Errorf("only one of the command and node %s has cutover hooks in its configuration; "+
+				"give both the same file, and restart the coordinator nodes", d.environment.Node.Name)
 		}
 		state.Promotion = request.Promotion
 		return state.BeginCutover(request.Cutover)

@@ -55,6 +55,7 @@ type executor struct {
 	timings  *timingRecorder
 	// checkedVersions are those of the sources and targets for which the conditions held.
 	checkedVersions versionsByAgent
+	hasRunPauseHook bool
 }
 
 type commandResult struct {
@@ -82,6 +83,7 @@ func newExecutor(
 func (e *executor) run(ctx context.Context) (Outcome, error) {
 	pauseStartTime, stepMilliseconds := e.runMachine(ctx)
 	state, _ := e.environment.Topology.Get()
+	e.releasePooler(ctx, state)
 	if !state.IsDecided(e.request.Attempt) {
 		return Outcome{}, fmt.Errorf("the coordinator did not record a decision on attempt %d", e.request.Attempt)
 	}
@@ -181,7 +183,7 @@ func (e *executor) executeCommand(ctx context.Context, command protocol.Command,
 	case protocol.ActionPrepare:
 		subject, err = "", e.prepareWithinTimeout(ctx)
 	case protocol.ActionHold:
-		subject, err = "", e.gateways.holdTransactions(ctx)
+		subject, err = "", e.holdClients(ctx)
 	case protocol.ActionClose:
 		shard.closed, err = closeEndpoint.Call(ctx, client, shard.source, e.request)
 		e.timings.addDuration("close_fence", subject, shard.closed.FenceDuration)
@@ -200,6 +202,8 @@ func (e *executor) executeCommand(ctx context.Context, command protocol.Command,
 	}
 	e.timings.addDuration(string(command.Action), subject, time.Since(startTime))
 	switch {
+	case errors.Is(err, errPauseLimit) && command.Action == protocol.ActionHold && e.request.RunsHooks:
+		return fmt.Errorf("the pause hook or a gateway still waited for transactions after the maximum pause of %s", e.request.MaxPause)
 	case errors.Is(err, errPauseLimit) && command.Action == protocol.ActionHold:
 		return fmt.Errorf("the gateways still had open transactions after the maximum pause of %s", e.request.MaxPause)
 	case errors.Is(err, errPauseLimit) && command.Action == protocol.ActionClose:
@@ -213,6 +217,14 @@ func (e *executor) executeCommand(ctx context.Context, command protocol.Command,
 		return fmt.Errorf("step %s: %w", command.Action, err)
 	}
 	return nil
+}
+
+// holdClients returns once no client of a gateway or of the pooler has an open transaction.
+func (e *executor) holdClients(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return e.runPauseHook(ctx) })
+	group.Go(func() error { return e.gateways.holdTransactions(ctx) })
+	return group.Wait()
 }
 
 // prepareWithinTimeout keeps a slow preparation from pausing writes after the command's timeout.
@@ -246,7 +258,10 @@ func (e *executor) prepareAttempt(ctx context.Context) error {
 	if err := e.gateways.prepareSessions(gatewayContext, min(e.request.MaxPause, optionalStepTimeout), true); err != nil {
 		return err
 	}
-	return e.checkVerdictLatency(ctx)
+	if err := e.checkVerdictLatency(ctx); err != nil {
+		return err
+	}
+	return e.recordPendingHooks(ctx)
 }
 
 // prepareCluster also leaves an idle connection to each node that the pause will call.

@@ -109,6 +109,7 @@ func (o *Operator) requestAttempt(
 		Actor:    audit.GetOperator(), StartTime: time.Now(), AllowsDirectWriters: o.Config.Cutover.AllowDirectWriters,
 	}}
 	request.StartTimeout, request.IsRehearsal = max(time.Until(deadline), minStartTimeout), o.Rehearses
+	request.RunsHooks = o.Config.Cutover.HasHooks()
 	verb := "switching"
 	if o.Rehearses {
 		verb = "rehearsing a switch"
@@ -177,6 +178,15 @@ func (o *Operator) waitForCompletion(ctx context.Context, outcome Outcome, deadl
 		return fmt.Errorf("attempt %d is %s and site %s is the primary, "+
 			"but not every shard there is known to accept writes; each opens when its node returns: %s",
 			outcome.Attempt, outcome.Phase, outcome.PrimarySite, err.Error())
+	}
+	if o.Config.Cutover.HasHooks() && !outcome.IsPromotion && outcome.Attempt > 0 {
+		if err := o.waitForHooks(ctx, outcome.Attempt, deadline); err != nil {
+			if outcome.Phase == topology.CutoverAborted {
+				o.ReportProgress(outcome.describeAbort())
+			}
+			return fmt.Errorf("attempt %d is %s and site %s is the primary, but %s",
+				outcome.Attempt, outcome.Phase, outcome.PrimarySite, err.Error())
+		}
 	}
 	if outcome.Phase == topology.CutoverCommitted && !outcome.IsPromotion {
 		ctx, cancel := context.WithTimeout(ctx, optionalStepTimeout)

@@ -96,6 +96,9 @@ func (s *State) BeginCutover(attempt Cutover) error {
 	if err := s.CheckChangeAllowed(); err != nil {
 		return err
 	}
+	if err := s.PendingHooks.Check(); err != nil && !attempt.IsPromotion {
+		return err
+	}
 	if attempt.Attempt != s.Cutover.Attempt+1 {
 		return fmt.Errorf("cutover attempt %d does not follow attempt %d", attempt.Attempt, s.Cutover.Attempt)
 	}

@@ -53,6 +53,8 @@ type State struct {
 	Cutover Cutover  `json:"cutover"`
 	// Promotion is the plan of the preparing attempt, if that IsPromotion.
 	Promotion *Promotion `json:"promotion,omitempty"`
+	// PendingHooks outlasts its attempt, and prevents the next one unless that is a promotion.
+	PendingHooks PendingHooks `json:"pending_hooks,omitzero"`
 	// LostSites were removed by a promotion. Each rejoins Sites once it has returned and is fenced.
 	LostSites []string `json:"lost_sites,omitempty"`
 	// RemovedSites left through region remove, which unlike finish verifies nothing. Releases up to fe3df62 recorded none.

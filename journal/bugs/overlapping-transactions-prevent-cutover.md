@@ -11,4 +11,6 @@ A gateway cannot see which connections belong to one client. These rules were wo
 | Admit each connection once | A pool gives the inner transaction a connection that has had its turn. |
 | Admit only statements outside a transaction block | Never adds a stuck transaction, but misses every inner transaction that has a `BEGIN`. |
 
-**Test.** `cutover/overlapping_transactions_prevent_cutover.sh` in `test/knownbugs`.
+The [staged hold](../decisions/staged-hold.md) removed it for clients whose outer transactions have their own connections.
+
+**Test.** `cutover/overlapping_transactions_of_one_pool_prevent_cutover.sh` in `test/knownbugs`.

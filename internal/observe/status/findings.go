@@ -59,6 +59,9 @@ func (s *summarizer) checkCluster(cluster *Cluster) {
 	if s.state.Controls.IsPaused {
 		s.addBlockers(readiness.KindCluster, "", "", "the migration is paused; run lagproof resume")
 	}
+	if err := s.state.PendingHooks.Check(); err != nil && s.state.IsDecided(s.state.Cutover.Attempt) {
+		s.addBlockers(readiness.KindCluster, "", "", err.Error())
+	}
 	for _, shard := range cluster.Shards {
 		s.checkShard(shard)
 	}
