@@ -35,9 +35,6 @@ type exclusiveTransaction struct {
 	isPositionHidden bool
 	// isInScript is true between a change.MarkerScriptStart and its change.MarkerScriptEnd.
 	isInScript bool
-	// isInResentRows is true from the first change.MarkerRows of a statement to its last, and isMerging if their
-	// tables have kept their own rows.
-	isInResentRows, isMerging bool
 	// hasBuiltIndexes is true if buildLeadingIndexes has run a build.
 	hasBuiltIndexes bool
 	// stopEndingBlockers ends Pipeline.endBlockers, and waits for it.
@@ -129,9 +126,6 @@ func (p *Pipeline) startEndingBlockers(applier *session) (stop func()) {
 func (t *exclusiveTransaction) writeFragment(fragment *change.Transaction) (err error) {
 	for index := range fragment.Changes {
 		next := &fragment.Changes[index]
-		if err := t.switchResentRows(next.Marker != nil && next.Marker.Kind == change.MarkerRows); err != nil {
-			return err
-		}
 		switch {
 		case isDDL(next):
 			err = t.applyMarker(fragment.XID, next.Marker)
@@ -149,32 +143,7 @@ func (t *exclusiveTransaction) writeFragment(fragment *change.Transaction) (err 
 	if fragment.HasMore {
 		return nil
 	}
-	if err := t.switchResentRows(false); err != nil {
-		return err
-	}
 	return t.flushPending()
-}
-
-// switchResentRows begins or ends the rows that one statement has resent.
-func (t *exclusiveTransaction) switchResentRows(isInResentRows bool) (err error) {
-	if isInResentRows == t.isInResentRows {
-		return nil
-	}
-	if err := t.background.waitForWrite(); err != nil {
-		return err
-	}
-	if t.isInResentRows = isInResentRows; isInResentRows {
-		t.isMerging, err = ddl.IsMergingRows(t.pipeline.ctx, t.session.conn)
-		return err
-	}
-	if !t.isMerging {
-		return nil
-	}
-	if err := t.flushPending(); err != nil {
-		return err
-	}
-	t.isMerging = false
-	return t.session.executeSQL(t.pipeline.ctx, useDefaultPlansSQL+"; SELECT lagproof.end_row_merge(); "+useLookupPlansSQL)
 }
 
 func (t *exclusiveTransaction) addRowChange(xid change.XID, next *change.Change) error {
@@ -211,9 +180,6 @@ func (t *exclusiveTransaction) startPending() error {
 	changes := t.pending
 	t.pending = changes.newSuccessor()
 	mode := t.pipeline.getInsertMode()
-	if t.isMerging {
-		mode = insertReplace
-	}
 	return t.background.startWrite(t.pipeline.workers.Go, func() error {
 		counts, err := t.session.writeChangeSet(t.pipeline.ctx, &changes, mode)
 		if err != nil {

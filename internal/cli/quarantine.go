@@ -22,27 +22,31 @@ func init() { registerCommand(newQuarantineCommand) }
 type quarantineOptions struct {
 	*globalOptions
 	shard, site, table string
+	isUnprovenOnly     bool
 }
 
 type quarantineGroup struct {
-	Shard    string    `json:"shard"`
-	Site     string    `json:"site"`
-	Table    string    `json:"table"`
-	Reason   string    `json:"reason"`
-	RowCount int64     `json:"row_count"`
-	LatestAt time.Time `json:"latest_at"`
+	Shard         string    `json:"shard"`
+	Site          string    `json:"site"`
+	Table         string    `json:"table"`
+	Reason        string    `json:"reason"`
+	RowCount      int64     `json:"row_count"`
+	UnprovenCount int64     `json:"unproven_count"`
+	LatestAt      time.Time `json:"latest_at"`
 }
 
 func newQuarantineCommand(global *globalOptions) *cobra.Command {
 	options := &quarantineOptions{globalOptions: global}
 	command := &cobra.Command{
-		Use: "quarantine", Short: "List or export the rows that repair and apply removed from a copy",
+		Use: "quarantine", Short: "List, export or restore the rows that repair and apply removed from a copy",
 	}
 	flags := command.PersistentFlags()
 	flags.StringVar(&options.shard, "shard", "", "select only this `shard`")
 	flags.StringVar(&options.site, "site", "", "select only this `site`")
 	addTableFlag(flags, &options.table, "select only this table")
+	flags.BoolVar(&options.isUnprovenOnly, "unproven", false, "select only the rows that were replaced without proof of a write")
 	command.AddCommand(
+		options.newRestoreCommand(),
 		&cobra.Command{
 			Use: "list", Short: "Count the quarantined rows by copy, table and reason", Args: cobra.NoArgs,
 			RunE: global.withSession(options.listRows),
@@ -68,7 +72,7 @@ func (o *quarantineOptions) visitRows(
 			return !slices.Contains(state.Sites, agent.Site)
 		})
 	}
-	request := repair.QuarantineRequest{Table: o.table, IncludesValues: includesValues}
+	request := repair.QuarantineRequest{Table: o.table, IncludesValues: includesValues, IsUnprovenOnly: o.isUnprovenOnly}
 	for _, agent := range agents {
 		err = errors.Join(err, repair.QuarantineEndpoint.Receive(command.Context(), session.client, agent, request, func(message []byte) error {
 			var row repair.QuarantinedRow
@@ -100,6 +104,9 @@ func (o *quarantineOptions) listRows(command *cobra.Command, session *session) e
 			groups = append(groups, groupsByKey[key])
 		}
 		groupsByKey[key].RowCount++
+		if row.IsUnproven {
+			groupsByKey[key].UnprovenCount++
+		}
 		groupsByKey[key].LatestAt = row.CreatedAt
 		return nil
 	})
@@ -107,10 +114,10 @@ func (o *quarantineOptions) listRows(command *cobra.Command, session *session) e
 		return err
 	}
 	return cmp.Or(o.printResult(command, map[string]any{"quarantine": groups}, func(output io.Writer) {
-		fmt.Fprintln(output, "SHARD\tSITE\tTABLE\tREASON\tROWS\tLATEST")
+		fmt.Fprintln(output, "SHARD\tSITE\tTABLE\tREASON\tROWS\tLATEST\tUNPROVEN")
 		for _, group := range groups {
-			fmt.Fprintf(output, "%s\t%s\t%s\t%s\t%d\t%s\n",
-				group.Shard, group.Site, group.Table, group.Reason, group.RowCount, group.LatestAt.Format(time.RFC3339))
+			fmt.Fprintf(output, "%s\t%s\t%s\t%s\t%d\t%s\t%d\n", group.Shard, group.Site, group.Table, group.Reason,
+				group.RowCount, group.LatestAt.Format(time.RFC3339), group.UnprovenCount)
 		}
 	}), err)
 }

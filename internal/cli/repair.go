@@ -53,9 +53,9 @@ func newRepairCommand(options *globalOptions) *cobra.Command {
 	flags.BoolVar(&request.AcceptsOverwritten, "accept-overwritten", false,
 		"close the mismatches of the primary whose rows the application has since overwritten")
 	flags.BoolVar(&request.RestoresDeleted, "restore-deleted", false,
-		"with --from REPLICA, also restore rows that the application may have deleted in a gap of the log")
+		"with --from REPLICA, also restore rows that the application may have deleted")
 	flags.BoolVar(&request.RevertsWritten, "revert-written", false,
-		"with --from REPLICA, also revert rows that the application may have inserted or updated in a gap of the log")
+		"with --from REPLICA, also revert rows that the application may have inserted or updated in a gap before the upgrade")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		return options.runWithTimeout(command, *timeout, func(ctx context.Context, session *session) error {
 			shards, err := session.selectShards(*shardName, request.DonorSite, request.Site)

@@ -93,7 +93,6 @@ func (s *serviceSet) addLogStore() {
 	store := addService(s, withArgument(changelog.New, recovery.Handler(rollforward.New(s.environment))))
 	if !s.environment.Node.HasRole(config.RoleAgent) {
 		addService(s, cutover.NewResolver)
-		addService(s, withArgument(verify.NewSnapshotLogger, store))
 	}
 	s.reporters = append(s.reporters, func(report *status.Report) { report.LogStore = new(store.GetStatus()) })
 }

@@ -27,6 +27,7 @@ const (
 	KindIndex            Kind = "index"
 	KindStandby          Kind = "standby"
 	KindMismatch         Kind = "mismatch"
+	KindQuarantine       Kind = "quarantine"
 	KindSetting          Kind = "setting"
 	KindCollation        Kind = "collation"
 	KindEncoding         Kind = "encoding"

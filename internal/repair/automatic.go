@@ -35,12 +35,6 @@ func (s *Service) repairAutomatically(ctx context.Context) error {
 		var group sync.WaitGroup
 		for _, site := range verifier.GetReplicaSites() {
 			group.Go(func() { s.repairReplicaAutomatically(ctx, verifier, site) })
-			group.Go(func() {
-				host.RunWithRetry(ctx, s.env.Logger, "read the writes that "+site+
-					" has missed", func(ctx context.Context) error {
-					return s.collectEvidenceEarly(ctx, verifier, site)
-				})
-			})
 		}
 		group.Wait()
 		<-ctx.Done()

@@ -10,8 +10,10 @@ import (
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/config"
 	"lagproof.dev/lagproof/internal/pg/postgres"
+	"lagproof.dev/lagproof/internal/pg/walscan"
 	"lagproof.dev/lagproof/internal/platform/host"
 	"lagproof.dev/lagproof/internal/platform/stage"
+	"lagproof.dev/lagproof/internal/replica"
 	"lagproof.dev/lagproof/internal/verify"
 	"lagproof.dev/lagproof/internal/verify/ledger"
 )
@@ -27,8 +29,10 @@ type pass struct {
 	peer  config.Node
 	queue transferQueue
 	pacer pacer
-	// classifiers has, by replica, the last result of getClassifier.
-	classifiers map[string]*rowClassifier
+	// resyncStarts has, by replica, the result of getResyncStart.
+	resyncStarts map[string]replica.ResyncStart
+	// horizon is nil before the first call of getHorizon.
+	horizon *walscan.Horizon
 
 	result       Result
 	scanDuration time.Duration
@@ -46,12 +50,12 @@ func (s *Service) newPass(verifier *verify.Verifier, site string, request Reques
 	}
 	return &pass{
 		Service: s, verifier: verifier, site: site, request: request, peer: peer,
-		policy: policy{primarySite: s.env.Node.Site, donorSite: request.DonorSite, hasOwnRows: map[replicaTable]bool{}},
+		policy: policy{primarySite: s.env.Node.Site, donorSite: request.DonorSite},
 		pacer: pacer{
 			env: s.env, governor: s.governor, limiter: s.targets[site].limiter, batchRows: minBatchRows,
 		},
 		queue:           transferQueue{unprovenRows: map[lockMode][]ledger.DivergedRow{}},
-		reindexedTables: map[change.TableName]bool{}, classifiers: map[string]*rowClassifier{},
+		reindexedTables: map[change.TableName]bool{}, resyncStarts: map[string]replica.ResyncStart{},
 	}
 }
 
@@ -110,7 +114,7 @@ func (p *pass) scanRows(ctx context.Context) error {
 		return nil
 	}
 	if p.peer.Site != p.site && p.verifier.GetReplicaStates()[p.peer.Site].IsInResync {
-		start, err := p.readResyncStart(ctx, p.peer, 0)
+		start, err := p.getResyncStart(ctx, p.peer.Site)
 		if err != nil {
 			return err
 		}
@@ -148,9 +152,6 @@ func (p *pass) scanRows(ctx context.Context) error {
 func (p *pass) selectRows(
 	ctx context.Context, rows []ledger.DivergedRow, schemaMismatchTable *change.TableName,
 ) ([]ledger.DivergedRow, error) {
-	if err := p.findOwnRows(rows); err != nil {
-		return nil, err
-	}
 	restoreBlockers, err := p.findRestoreBlockers(ctx, rows)
 	if err != nil {
 		return nil, err

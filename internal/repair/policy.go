@@ -37,9 +37,8 @@ const (
 	blockerMayBeReplaced blocker = "the table has no key, and the application has updated or deleted a damaged row, " +
 		"so these rows can be obsolete; restore them with 'repair --from REPLICA --restore-deleted', " +
 		"and then delete or correct the wrong versions with SQL"
-	blockerDonorCleared blocker = "a missed ALTER TABLE has moved the replicas' rows to their quarantine; " +
-		"compare with 'quarantine export', correct the primary with SQL, " +
-		"and run 'repair --from PRIMARY'"
+	blockerDonorReloaded blocker = "a statement has moved the replicas' rows to their quarantine; " +
+		"correct the primary with 'quarantine restore' or SQL, and run 'repair --from PRIMARY'"
 	blockerOverwritten blocker = "no copy has the replicas' version any more; " +
 		"compare the primary's rows with 'quarantine export', " +
 		"correct them with SQL, and run 'repair --accept-overwritten'"
@@ -64,8 +63,6 @@ type policy struct {
 	isResyncOnly      bool
 	replicas          map[string]verify.ReplicaState
 	refusals          map[string]ledger.Refusals
-	// hasOwnRows is true for a table in which a replica has a row whose getOwnerSite it is.
-	hasOwnRows map[replicaTable]bool
 }
 
 // isTarget reports whether the copy at site is one whose row must change.
@@ -96,7 +93,7 @@ func (p policy) findBlocker(row ledger.DivergedRow, site string) blocker {
 		return blockerManualMode
 	case p.donorSite == p.primarySite || difference.IsReplicaDamaged || p.countConfirmations(row, site) > 0:
 		return ""
-	case !p.mayAllDiffer(row):
+	case !p.differsEverywhere(row):
 		return blockerUnconfirmed
 	case difference.IsCausedByReplica():
 		return ""
@@ -155,7 +152,7 @@ func (p policy) isDonorOutvoted(row ledger.DivergedRow) bool {
 			return true
 		}
 	}
-	return !row.IsPrimaryDamaged() && !p.mayAllDiffer(row)
+	return !row.IsPrimaryDamaged() && !p.differsEverywhere(row)
 }
 
 // countConfirmations returns the number of replicas that equal the primary at the row since the replica at site began
@@ -163,9 +160,14 @@ func (p policy) isDonorOutvoted(row ledger.DivergedRow) bool {
 func (p policy) countConfirmations(row ledger.DivergedRow, site string) int {
 	confirmationCount := 0
 	for otherSite, state := range p.replicas {
-		if !p.mayDiffer(row, otherSite) && state.HasCompared(row.Table, row.Differences[site].FirstPosition) {
+		if _, differs := row.Differences[otherSite]; !differs && state.HasCompared(row.Table, row.Differences[site].FirstPosition) {
 			confirmationCount++
 		}
 	}
 	return confirmationCount
+}
+
+// differsEverywhere reports whether every replica differs from the primary at row.
+func (p policy) differsEverywhere(row ledger.DivergedRow) bool {
+	return len(row.Differences) >= len(p.replicas)
 }

@@ -34,17 +34,10 @@ func TestPolicyChoosesTargetsAndBlockers(t *testing.T) {
 		donorSite         string
 		areOthersBehind   bool
 		isPrimaryOutvoted bool
-		haveOthersOwnRows bool
 		expected          targets
 	}{
 		"confirmed primary":  {differences: differences{"a": wrong}, expected: targets{"a": ""}},
 		"row of one replica": {differences: differences{"a": extra}, expected: targets{"a": ""}},
-		"own rows of each replica": {
-			differences: differences{"a": extra}, haveOthersOwnRows: true, expected: targets{"a": blockerAmbiguous},
-		},
-		"own row of the donor": {
-			differences: differences{"a": extra}, haveOthersOwnRows: true, donorSite: "a", expected: targets{"primary": ""},
-		},
 		"two equally wrong copies": {
 			differences: differences{"a": wrong, "b": wrong}, expected: targets{"a": "", "b": ""},
 		},
@@ -106,8 +99,7 @@ func TestPolicyChoosesTargetsAndBlockers(t *testing.T) {
 			}
 			tested := policy{
 				primarySite: "primary", donorSite: testCase.donorSite,
-				replicas:   map[string]verify.ReplicaState{"a": {Position: 10}, "b": others, "c": others},
-				hasOwnRows: map[replicaTable]bool{{site: "b"}: testCase.haveOthersOwnRows, {site: "c"}: testCase.haveOthersOwnRows},
+				replicas: map[string]verify.ReplicaState{"a": {Position: 10}, "b": others, "c": others},
 			}
 			actual := targets{}
 			for _, site := range []string{"primary", "a", "b", "c"} {

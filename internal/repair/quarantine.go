@@ -17,11 +17,19 @@ import (
 // QuarantineEndpoint streams the rows of the agent's lagproof.quarantine, oldest first, each as one QuarantinedRow.
 const QuarantineEndpoint rpc.StreamEndpoint[QuarantineRequest] = "/repair/quarantine"
 
+const quarantineSQL = `
+	SELECT id, created_at, position, table_schema, table_name, reason, is_unproven, CASE WHEN $1 THEN row_values::text END
+	FROM lagproof.quarantine AS saved, LATERAL (SELECT reason <> 'rejected' AND EXISTS (
+		SELECT FROM lagproof.unproven_rows
+		WHERE (table_schema, table_name) = (saved.table_schema, saved.table_name) AND id BETWEEN first_id AND last_id)) AS marked (is_unproven)
+	WHERE is_unproven OR NOT $2 ORDER BY id`
+
 // QuarantineRequest selects quarantined rows.
 type QuarantineRequest struct {
 	// Table is empty for every table.
 	Table          string `json:"Table"`
 	IncludesValues bool   `json:"IncludesValues"`
+	IsUnprovenOnly bool   `json:"is_unproven_only,omitempty"`
 }
 
 // QuarantinedRow is a row that a repair or the applier removed from a copy, or that the copy rejected.
@@ -33,6 +41,8 @@ type QuarantinedRow struct {
 	Position  change.Position `json:"position"`
 	Table     string          `json:"table"`
 	Reason    string          `json:"reason"`
+	// IsUnproven is true if nothing proves that the application wrote the row, so it can be the last intact version.
+	IsUnproven bool `json:"is_unproven"`
 	// Values maps each column to its text, or to null.
 	Values json.RawMessage `json:"values,omitempty"`
 }
@@ -43,14 +53,12 @@ func (s *Service) listQuarantine(ctx context.Context, request QuarantineRequest,
 		return err
 	}
 	defer postgres.Close(conn)
-	rows, _ := conn.Query(ctx, `
-		SELECT id, created_at, position, table_schema, table_name, reason, CASE WHEN $1 THEN row_values::text END
-		FROM lagproof.quarantine ORDER BY id`, request.IncludesValues)
+	rows, _ := conn.Query(ctx, quarantineSQL, request.IncludesValues, request.IsUnprovenOnly)
 	var table change.TableName
 	var values []byte
 	row := QuarantinedRow{Shard: s.env.Node.Shard, Site: s.env.Node.Site}
 	_, err = pgx.ForEachRow(rows, []any{
-		&row.ID, &row.CreatedAt, &row.Position, &table.Schema, &table.Table, &row.Reason, &values,
+		&row.ID, &row.CreatedAt, &row.Position, &table.Schema, &table.Table, &row.Reason, &row.IsUnproven, &values,
 	}, func() error {
 		row.Table, row.Values = table.String(), values
 		if request.Table != "" && request.Table != row.Table {

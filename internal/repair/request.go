@@ -30,9 +30,10 @@ type Request struct {
 	IsDryRun bool   `json:"IsDryRun"`
 	// AcceptsOverwritten closes the selected mismatches with ledger.ResolutionOverwritten.
 	AcceptsOverwritten bool `json:"AcceptsOverwritten"`
-	// RestoresDeleted lets a replica restore the rows that the application may have deleted in a gap of the log.
+	// RestoresDeleted lets a replica restore the rows that the application may have deleted: obsolete ones of a table
+	// without a key, and those of a resync with replica.ResyncStart.IsOfEarlierRelease.
 	RestoresDeleted bool `json:"restores_deleted,omitempty"`
-	// RevertsWritten lets a replica replace the rows that the application may have inserted or updated in such a gap.
+	// RevertsWritten lets a replica replace the rows that the application may have inserted or updated in such a resync.
 	RevertsWritten bool `json:"reverts_written,omitempty"`
 }
 

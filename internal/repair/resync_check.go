@@ -3,39 +3,79 @@ package repair
 import (
 	"cmp"
 	"context"
-	"maps"
 	"slices"
 
+	"github.com/jackc/pgx/v5"
+
+	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/config"
-	"lagproof.dev/lagproof/internal/pg/walscan"
+	"lagproof.dev/lagproof/internal/pg/catalog"
+	"lagproof.dev/lagproof/internal/pg/postgres"
+	"lagproof.dev/lagproof/internal/pg/snapshot"
+	"lagproof.dev/lagproof/internal/pg/tablesql"
+	"lagproof.dev/lagproof/internal/platform/rpc"
+	"lagproof.dev/lagproof/internal/replica"
 	"lagproof.dev/lagproof/internal/verify/ledger"
 )
 
-// An index that the primary built after a replica fell off the log holds whatever storage held, damage included.
-// The replica is then the only witness. Its row is overwritten only if the gap wrote the primary's, and replaces the
-// primary's only if the gap did not.
+// The primary's digest index marks the rows that a gap provably did not write; see digestindex.Gap. An index that was built
+// after a replica left the log holds whatever storage held, damage included. Only an xmin that precedes the replica's
+// horizon is then such a proof. The replica follows the primary in every other row, and records that as unproven.
 
-// needsEvidence reports whether nothing but a write that the replica has missed justifies the repair of row.
+// getResyncStart returns where the resync of the replica at site began.
+func (p *pass) getResyncStart(ctx context.Context, site string) (replica.ResyncStart, error) {
+	if start, isKnown := p.resyncStarts[site]; isKnown {
+		return start, nil
+	}
+	agent, _ := p.env.Config.FindAgent(p.env.Node.Shard, site)
+	start, err := replica.ResyncStartEndpoint.Call(ctx, p.env.Client, agent, rpc.Empty{})
+	if err == nil {
+		p.resyncStarts[site] = start
+	}
+	return start, markNetworkFailure(err)
+}
+
+func (s *Service) listProvenTables(ctx context.Context, request replica.ProvenTablesRequest) ([]change.TableName, error) {
+	index, err := s.hasher.WaitForIndex(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return slices.DeleteFunc(request.Tables, func(name change.TableName) bool {
+		table, err := index.FindTable(name)
+		return err != nil || !table.HasProvenWritesSince(request.Position)
+	}), nil
+}
+
+// needsEvidence reports whether the primary has row, and nothing but a missed write justifies its repair.
 func (p *pass) needsEvidence(row ledger.DivergedRow) bool {
 	difference := row.Differences[p.site]
-	return difference.IsResync && !difference.IsReplicaDamaged && !difference.IsPrimaryFromLog() &&
+	return difference.IsResync && len(row.KeyColumns) > 0 && difference.Primary.Sum.Count > 0 &&
+		!difference.IsReplicaDamaged && !difference.IsPrimaryFromLog() &&
 		p.policy.donorSite != p.policy.primarySite && p.policy.countConfirmations(row, p.site) == 0 &&
 		p.env.Config.Log.OnDivergedPrimary == config.DivergedPrimaryFence
 }
 
-// selectExplainedRows returns rows without those of a resync that no write is known to explain, which become
-// mismatches of the primary.
+// selectExplainedRows returns rows without those of a resync that the gap provably did not write, which become mismatches
+// of the primary.
 func (p *pass) selectExplainedRows(ctx context.Context, rows []ledger.DivergedRow) ([]ledger.DivergedRow, error) {
-	statuses, err := p.classifyRows(ctx, p.site, rows, p.needsEvidence)
-	if err != nil {
-		return nil, err
+	keysByTable, unwrittenKeys := map[change.TableName][]snapshot.Key{}, map[change.TableName]map[string]bool{}
+	for _, row := range rows {
+		if p.needsEvidence(row) {
+			keysByTable[row.Table] = append(keysByTable[row.Table], snapshot.NewKey(row.Key.AppendValues(nil)))
+		}
+	}
+	for name, keys := range keysByTable {
+		var err error
+		if unwrittenKeys[name], err = p.findUnwrittenKeys(ctx, name, keys); err != nil {
+			return nil, err
+		}
 	}
 	var explained, unexplained []ledger.DivergedRow
-	for index, row := range rows {
+	for _, row := range rows {
 		switch {
-		case !p.needsEvidence(row) || statuses[index] == walscan.Written:
+		case !unwrittenKeys[row.Table][string(row.Key)]:
 			explained = append(explained, row)
-		case !p.policy.mayAllDiffer(row):
+		case !p.policy.differsEverywhere(row):
 			// A replica that fell off the log later may have the primary's row.
 			p.result.addRemainingRow(p.site, row.Table.String(), blockerUnconfirmed)
 		default:
@@ -43,52 +83,85 @@ func (p *pass) selectExplainedRows(ctx context.Context, rows []ledger.DivergedRo
 			p.result.addRemainingRow(p.site, row.Table.String(), blockerUndecided)
 		}
 	}
+	if len(unexplained) == 0 {
+		return explained, nil
+	}
 	return explained, p.verifier.MarkUnexplained(p.site, unexplained)
 }
 
-// findRestoreBlockers says, for each of rows, why a replica that has missed a gap must not overwrite the primary's row.
+// findUnwrittenKeys returns those of keys whose row precedes the replica's resync, unless the digest index has marked them.
+func (p *pass) findUnwrittenKeys(ctx context.Context, name change.TableName, keys []snapshot.Key) (map[string]bool, error) {
+	start, err := p.getResyncStart(ctx, p.site)
+	if err != nil || start.Position == 0 || slices.Contains(start.ReloadedTables, name) {
+		return nil, err
+	}
+	index, err := p.hasher.WaitForIndex(ctx)
+	if err != nil {
+		return nil, err
+	}
+	table, err := index.FindTable(name)
+	if err != nil || table.HasFollowedWritesSince(start.Position) {
+		return nil, err
+	}
+	conn, err := postgres.Connect(ctx, p.env.GetDatabase(), component)
+	if err != nil {
+		return nil, err
+	}
+	defer postgres.Close(conn)
+	return p.readUnwrittenKeys(ctx, conn, table.Catalog, keys)
+}
+
+func (p *pass) readUnwrittenKeys(
+	ctx context.Context, conn *pgx.Conn, table *catalog.Table, keys []snapshot.Key,
+) (map[string]bool, error) {
+	horizon, err := p.getHorizon(ctx, conn)
+	if err != nil {
+		return nil, err
+	}
+	isUnwritten := map[string]bool{}
+	err = snapshot.Read(ctx, conn, table, func(reader *snapshot.Reader) error {
+		reader.Columns = tablesql.GetKeyColumns(table)
+		reader.Condition = "NOT (" + horizon.GetWriters(reader.Snapshot.XMax).FormatCondition() + ")"
+		return reader.ReadKeys(ctx, keys, func(values []change.Value) error {
+			isUnwritten[string(change.AppendTuple(nil, values...))] = true
+			return nil
+		})
+	})
+	return isUnwritten, err
+}
+
+// findRestoreBlockers says, for each of rows, why a replica's version must not overwrite the primary's.
 func (p *pass) findRestoreBlockers(ctx context.Context, rows []ledger.DivergedRow) ([]blocker, error) {
 	blockers := make([]blocker, len(rows))
 	if p.site != p.policy.primarySite {
 		return blockers, nil
 	}
-	for _, site := range slices.Sorted(maps.Keys(p.policy.replicas)) {
-		needsEvidence := func(row ledger.DivergedRow) bool {
-			return p.policy.getWitness(row) == site && p.isSelected(row) && p.getUnknownBlocker(row, site) != ""
-		}
-		statuses, err := p.classifyRows(ctx, site, rows, needsEvidence)
-		if err != nil {
-			return nil, err
-		}
-		for index, row := range rows {
-			if needsEvidence(row) && statuses[index] != walscan.NotWritten {
-				blockers[index] = p.getUnknownBlocker(row, site)
+	for index, row := range rows {
+		if site := p.policy.getWitness(row); row.Differences[site].IsResync && p.isSelected(row) {
+			start, err := p.getResyncStart(ctx, site)
+			if err != nil {
+				return nil, err
 			}
+			blockers[index] = p.findResyncBlocker(row, row.Differences[site], start)
 		}
-	}
-	if err := p.blockClearedTables(ctx, rows, blockers); err != nil {
-		return nil, err
 	}
 	return blockers, p.blockReplacedRows(ctx, rows, blockers)
 }
 
-// blockClearedTables sets the blocker of each of rows that the witness lacks because it has cleared the table. No option
-// lifts it, because the restoration would empty the primary's table too.
-func (p *pass) blockClearedTables(ctx context.Context, rows []ledger.DivergedRow, blockers []blocker) error {
-	for index, row := range rows {
-		site := p.policy.getWitness(row)
-		if difference := row.Differences[site]; difference.IsResync && difference.Replica.Sum.Count == 0 &&
-			row.IsUnexplained() && p.isSelected(row) {
-			classifier, err := p.getClassifier(ctx, site, row.Table)
-			if err != nil {
-				return err
-			}
-			if classifier.evidence.altered.IsCleared {
-				blockers[index] = blockerDonorCleared
-			}
-		}
+// findResyncBlocker takes the difference of row at a replica whose resync began at start.
+func (p *pass) findResyncBlocker(row ledger.DivergedRow, difference ledger.ReplicaDifference, start replica.ResyncStart) blocker {
+	switch {
+	case difference.Replica.Sum.Count == 0 && slices.Contains(start.ReloadedTables, row.Table):
+		return blockerDonorReloaded
+	case !start.IsOfEarlierRelease || !row.IsUnexplained():
+		return ""
+	case isAbsentOnPrimary(difference) && !p.request.RestoresDeleted:
+		return blockerMayBeDeleted
+	case !isAbsentOnPrimary(difference) && !p.request.RevertsWritten:
+		return blockerMayBeWritten
+	default:
+		return ""
 	}
-	return nil
 }
 
 // blockReplacedRows sets the blocker of each of rows that a write of its damaged version may have replaced. Without a
@@ -108,51 +181,6 @@ func (p *pass) blockReplacedRows(ctx context.Context, rows []ledger.DivergedRow,
 	return nil
 }
 
-// getUnknownBlocker returns the blocker of the restoration of row from site if the gap may have written it.
-func (p *pass) getUnknownBlocker(row ledger.DivergedRow, site string) blocker {
-	switch difference := row.Differences[site]; {
-	case !difference.IsResync || !row.IsUnexplained():
-		return ""
-	case isAbsentOnPrimary(difference) && !p.request.RestoresDeleted:
-		return blockerMayBeDeleted
-	case !isAbsentOnPrimary(difference) && !p.request.RevertsWritten:
-		return blockerMayBeWritten
-	default:
-		return ""
-	}
-}
-
 func isAbsentOnPrimary(difference ledger.ReplicaDifference) bool {
 	return difference.Primary.Sum.Count < difference.Replica.Sum.Count
-}
-
-// classifyRows returns the status, in the gap of the replica at site, of each of rows that isSelected.
-func (p *pass) classifyRows(
-	ctx context.Context, site string, rows []ledger.DivergedRow, isSelected func(ledger.DivergedRow) bool,
-) ([]walscan.WriteStatus, error) {
-	statuses := make([]walscan.WriteStatus, len(rows))
-	for end := 0; end < len(rows); {
-		var indexes []int
-		var selected []ledger.DivergedRow
-		for name := rows[end].Table; end < len(rows) && rows[end].Table == name; end++ {
-			if isSelected(rows[end]) {
-				indexes, selected = append(indexes, end), append(selected, rows[end])
-			}
-		}
-		if len(selected) == 0 {
-			continue
-		}
-		classifier, err := p.getClassifier(ctx, site, selected[0].Table)
-		if err != nil {
-			return nil, err
-		}
-		selectedStatuses, err := classifier.classifyRows(ctx, selected)
-		if err != nil {
-			return nil, err
-		}
-		for index, status := range selectedStatuses {
-			statuses[indexes[index]] = status
-		}
-	}
-	return statuses, nil
 }

@@ -8,10 +8,9 @@ import (
 
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/changelog"
-	"lagproof.dev/lagproof/internal/pg/snapshot"
+	"lagproof.dev/lagproof/internal/config"
 	"lagproof.dev/lagproof/internal/pg/walscan"
 	"lagproof.dev/lagproof/internal/platform/rpc"
-	"lagproof.dev/lagproof/internal/replica"
 	"lagproof.dev/lagproof/internal/verify"
 )
 
@@ -26,49 +25,55 @@ const (
 
 var errStartReached = errors.New("the log has been read up to the start of the resync")
 
-// readHorizon returns a horizon that the replica at site passed before start, or the zero value, and
-// resyncEvidence.openingXID.
-func (s *Service) readHorizon(
-	ctx context.Context, conn *pgx.Conn, site string, start replica.ResyncStart,
-) (_ walscan.Horizon, openingXID uint32, err error) {
-	var nextXID uint64
-	if err := conn.QueryRow(ctx, openingSQL, start.Position).Scan(&openingXID, &nextXID); err == nil {
-		xid := nextXID - uint64(uint32(nextXID)-openingXID)
-		return walscan.Horizon{
-			OldestXID: max(xid, maxOpeningAge+1) - maxOpeningAge, Snapshot: snapshot.Snapshot{XMax: xid},
-		}, openingXID, nil
-	} else if !errors.Is(err, pgx.ErrNoRows) {
-		return walscan.Horizon{}, 0, err
+// getHorizon returns a horizon that the replica of the pass passed before its resync, or the zero value.
+func (p *pass) getHorizon(ctx context.Context, conn *pgx.Conn) (*walscan.Horizon, error) {
+	if p.horizon != nil {
+		return p.horizon, nil
 	}
-	agent, _ := s.env.Config.FindAgent(s.env.Node.Shard, site)
+	start, err := p.getResyncStart(ctx, p.site)
+	if err != nil {
+		return nil, err
+	}
+	horizon, err := p.readHorizon(ctx, conn, p.peer, start.Position)
+	if err == nil {
+		p.horizon = &horizon
+	}
+	return p.horizon, err
+}
+
+func (s *Service) readHorizon(
+	ctx context.Context, conn *pgx.Conn, agent config.Node, start change.Position,
+) (walscan.Horizon, error) {
+	var openingXID uint32
+	var nextXID uint64
+	if err := conn.QueryRow(ctx, openingSQL, start).Scan(&openingXID, &nextXID); err == nil {
+		xid := nextXID - uint64(uint32(nextXID)-openingXID)
+		return walscan.Horizon{OldestXID: max(xid, maxOpeningAge+1) - maxOpeningAge}, nil
+	} else if !errors.Is(err, pgx.ErrNoRows) {
+		return walscan.Horizon{}, err
+	}
 	saved, err := verify.HorizonEndpoint.Call(ctx, s.env.Client, agent, rpc.Empty{})
 	if err != nil {
-		return walscan.Horizon{}, 0, markNetworkFailure(err)
+		return walscan.Horizon{}, markNetworkFailure(err)
 	}
-	if state, _ := s.env.Topology.Get(); saved.Epoch != state.Epoch || saved.Position > start.Position {
-		return walscan.Horizon{}, 0, nil
+	if state, _ := s.env.Topology.Get(); saved.Epoch != state.Epoch || saved.Position > start {
+		return walscan.Horizon{}, nil
 	}
-	horizon, err := s.advanceHorizon(ctx, saved, start)
-	return horizon, 0, err
+	return s.advanceHorizon(ctx, saved, start)
 }
 
 // advanceHorizon adds to saved the transactions of the log up to start. The log continues while the primary's agent is
 // down, and only that agent saves horizons.
-func (s *Service) advanceHorizon(
-	ctx context.Context, saved verify.LogHorizon, start replica.ResyncStart,
-) (walscan.Horizon, error) {
+func (s *Service) advanceHorizon(ctx context.Context, saved verify.LogHorizon, start change.Position) (walscan.Horizon, error) {
 	horizon := saved.Horizon
 	// An earlier release saved no generation.
-	if saved.Position < start.Position && saved.Generation != 0 {
+	if saved.Position < start && saved.Generation != 0 {
 		err := s.logClient.Follow(ctx, saved.Position, saved.Generation, func(fragments []*change.Transaction) error {
 			for _, fragment := range fragments {
-				if !fragment.HasMore && fragment.EndPosition() <= start.Position {
-					horizon.AddDelivered(uint32(fragment.XID), fragment.CommitLSN, fragment.CommitTime)
-					if logged, isFound := horizon.FindLoggedSnapshot(fragment); isFound {
-						horizon.SetSnapshot(logged.Snapshot, logged.Open)
-					}
+				if !fragment.HasMore && fragment.EndPosition() <= start {
+					horizon.AddDelivered(uint32(fragment.XID), fragment.CommitLSN)
 				}
-				if fragment.EndPosition() >= start.Position {
+				if fragment.EndPosition() >= start {
 					return errStartReached
 				}
 			}
@@ -77,13 +82,9 @@ func (s *Service) advanceHorizon(
 		if _, isGap := errors.AsType[*changelog.ResyncError](err); !isGap && !errors.Is(err, errStartReached) {
 			return horizon, err
 		}
-		if last := horizon.Delivered.LastTime; !last.IsZero() && start.CommitTime.Sub(last) > walscan.MaxHorizonAge {
-			return walscan.Horizon{}, nil
-		}
 	}
 	if server, err := walscan.Open(ctx, s.env.GetDatabase()); err == nil && !horizon.IsDeliveredInherited(server) {
 		// The server can have assigned those IDs again.
-		horizon = saved.Horizon
 		horizon.Delivered = walscan.DeliveredTransactions{}
 	}
 	return horizon, nil

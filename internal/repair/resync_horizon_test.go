@@ -2,14 +2,11 @@ package repair
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"lagproof.dev/lagproof/internal/config"
 	"lagproof.dev/lagproof/internal/dev/pgtest"
-	"lagproof.dev/lagproof/internal/pg/postgres"
-	"lagproof.dev/lagproof/internal/pg/walscan"
-	"lagproof.dev/lagproof/internal/replica"
 	"lagproof.dev/lagproof/internal/schema/control"
 )
 
@@ -26,16 +23,9 @@ func TestGapAfterACutoverStartsAtTheOpeningOfTheNewPrimary(t *testing.T) {
 	} {
 		pgtest.Exec(t, dsn, sql)
 	}
-	fileNodes := []uint32{pgtest.QueryValue[uint32](t, dsn, "SELECT pg_relation_filenode('event')")}
-	for _, clockSkew := range []time.Duration{-time.Hour, time.Hour} {
-		start := replica.ResyncStart{Position: 7, CommitTime: time.Now().Add(clockSkew)}
-		horizon, openingXID, err := (&Service{}).readHorizon(ctx, conn, "", start)
-		require.NoError(t, err)
-		evidence := resyncEvidence{start: start, openingXID: openingXID, gap: &walscan.Gap{Horizon: horizon}}
-		server, err := walscan.Open(ctx, postgres.Database{DSN: dsn})
-		require.NoError(t, err)
-		require.NoError(t, evidence.gap.Scan(ctx, server, 0, server.GetEnd(), evidence.addCommit))
-		require.True(t, evidence.gap.IsComplete())
-		require.EqualValues(t, 2, evidence.gap.Writes.Combine(fileNodes).NetRowCount)
-	}
+	horizon, err := (&Service{}).readHorizon(ctx, conn, config.Node{}, 7)
+	require.NoError(t, err)
+	writers := horizon.GetWriters(pgtest.QueryValue[uint64](t, dsn, "SELECT pg_current_xact_id()::text::bigint"))
+	require.NotZero(t, horizon.OldestXID)
+	require.Equal(t, 2, pgtest.QueryValue[int](t, dsn, "SELECT count(*) FROM event AS stored WHERE id > 10 AND "+writers.FormatCondition()))
 }

@@ -68,9 +68,6 @@ type target struct {
 	limiter  *throttle.Limiter
 	// claimTimeout is how long the applier waits at a marker. It grows while that is too short.
 	claimTimeout host.Watched[time.Duration]
-	evidence     resyncEvidence
-	// conclusions is a set of conclusion.
-	conclusions sync.Map
 }
 
 // Status describes the repairs that this agent has directed since it started.
@@ -119,10 +116,13 @@ func New(env *host.Environment, logClient *changelog.Client, verification *verif
 	stageEndpoint.Handle(env.Server, service.stageBatch)
 	commitEndpoint.Handle(env.Server, service.commitBatch)
 	fetchEndpoint.Handle(env.Server, service.fetchBatch)
-	hashColumnsEndpoint.Handle(env.Server, service.hashColumns)
+	replica.ProvenTablesEndpoint.Handle(env.Server, service.listProvenTables)
 	dropDeadPagesEndpoint.Handle(env.Server, service.handleDropDeadPages)
 	permitEndpoint.Handle(env.Server, service.grantPermit)
 	QuarantineEndpoint.Handle(env.Server, service.listQuarantine)
+	verify.HandleOnPrimary(verification, RestoreEndpoint, func(_ *verify.Verifier, ctx context.Context, request RestoreRequest) (int64, error) {
+		return service.restoreRows(ctx, request)
+	})
 	return service, nil
 }
 

@@ -96,3 +96,11 @@ func deleteWithoutIndex(ctx context.Context, transaction pgx.Tx, table *catalog.
 	}
 	return err
 }
+
+func newKeySet(keys []change.Tuple) map[string]bool {
+	set := make(map[string]bool, len(keys))
+	for _, key := range keys {
+		set[string(key)] = true
+	}
+	return set
+}

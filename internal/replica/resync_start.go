@@ -20,6 +20,12 @@ import (
 // ResyncStartEndpoint returns where the resync of a replica began, or the zero value if it never was consistent.
 const ResyncStartEndpoint rpc.Endpoint[rpc.Empty, ResyncStart] = "/replica/resync-start"
 
+const resyncStartSQL = `
+	SELECT position, coalesce(commit_time, 'epoch'), last_quarantine_id IS NULL, (
+		SELECT jsonb_agg(jsonb_build_object('schema', nspname, 'table', relname))
+		FROM pg_class JOIN pg_namespace ON pg_namespace.oid = relnamespace WHERE pg_class.oid = ANY (reloaded_oids))
+	FROM lagproof.resync_start`
+
 // ResyncStart is the last transaction before the changes that a replica missed.
 type ResyncStart struct {
 	Position   change.Position `json:"position"`
@@ -28,6 +34,10 @@ type ResyncStart struct {
 	IsSuperseded bool `json:"is_superseded,omitempty"`
 	// IsFirst is true if the replica has never been consistent, so that its rows are evidence of nothing.
 	IsFirst bool `json:"is_first,omitempty"`
+	// IsOfEarlierRelease is true if a release that also made mismatches of unproven differences has begun the resync.
+	IsOfEarlierRelease bool `json:"is_of_earlier_release,omitempty"`
+	// ReloadedTables have lost their rows to a statement since, so they say nothing about the rows at Position.
+	ReloadedTables []change.TableName `json:"reloaded_tables,omitempty"`
 }
 
 // beginResync moves a streaming copy to control.StateResyncRequired.
@@ -38,8 +48,8 @@ func beginResync(ctx context.Context, conn *pgx.Conn) error {
 		}
 		_, err := transaction.Exec(ctx, `
 			DELETE FROM lagproof.resync_start;
-			INSERT INTO lagproof.resync_start (position, commit_time, attributes)
-			SELECT applied_position, commit_time, (`+attributesSQL+`) FROM lagproof.position;
+			INSERT INTO lagproof.resync_start (position, commit_time, last_quarantine_id)
+			SELECT applied_position, commit_time, (SELECT coalesce(max(id), 0) FROM lagproof.quarantine) FROM lagproof.position;
 			SELECT lagproof.invalidate_reads()`)
 		return err
 	})
@@ -67,6 +77,9 @@ func (s *Service) endResync(ctx context.Context, conn *pgx.Conn, currentState co
 	if err != nil {
 		return err
 	}
+	if err := s.recordUnprovenRows(ctx, conn); err != nil {
+		return err
+	}
 	if err := s.copier.EnterStreaming(ctx, conn, currentState); err != nil {
 		return err
 	}
@@ -80,9 +93,8 @@ func (s *Service) readResyncStart(ctx context.Context, _ rpc.Empty) (start Resyn
 		return start, rpc.Errorf(rpc.CodeUnavailable, "%v", err)
 	}
 	defer postgres.Close(conn)
-	err = conn.QueryRow(ctx, "SELECT position, coalesce(commit_time, 'epoch') FROM lagproof.resync_start").Scan(
-		&start.Position, &start.CommitTime,
-	)
+	err = conn.QueryRow(ctx, resyncStartSQL).Scan(
+		&start.Position, &start.CommitTime, &start.IsOfEarlierRelease, &start.ReloadedTables)
 	if errors.Is(err, pgx.ErrNoRows) {
 		state, err := fence.Read(ctx, conn)
 		if err != nil {

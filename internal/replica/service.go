@@ -56,8 +56,6 @@ func New(env *host.Environment, logClient *changelog.Client) (*Service, error) {
 	}
 	s.registerMetrics()
 	ResyncStartEndpoint.Handle(env.Server, s.readResyncStart)
-	RowCountsEndpoint.Handle(env.Server, s.readRowCounts)
-	AlteredColumnsEndpoint.Handle(env.Server, s.readAlteredColumns)
 	logClient.RegisterRetainedLog()
 	return s, nil
 }

@@ -77,7 +77,7 @@ func (s *Service) streamLog(ctx context.Context, conn *pgx.Conn, start control.P
 		// Skipping a gap needs the primary, so the next call does that.
 		err = s.leaveGeneration(ctx, conn)
 	case isGap:
-		err = errors.Join(s.saveRowCounts(ctx, conn), waitForGateways(ctx, conn, start))
+		err = waitForGateways(ctx, conn, start)
 		if err == nil {
 			err = s.copier.SkipGap(ctx, conn, start.State, gap)
 			s.cancelBreakpoints()

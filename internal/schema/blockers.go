@@ -76,6 +76,9 @@ func (s *Service) refreshStatus(
 			err = nil
 		}
 	}
+	if isReplica {
+		status.Conditions = slices.Concat(status.Conditions, s.findUnprovenRows(ctx, connection))
+	}
 	// A caller's timeout says nothing about this copy.
 	if ctx.Err() == nil {
 		s.status.Update(func(stored *storedStatus) { *stored = storedStatus{status, isReplica} })

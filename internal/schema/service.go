@@ -63,7 +63,7 @@ type Status struct {
 	Blockers []string `json:"blockers,omitempty"`
 	// TargetBlockers forbid only a cutover to this copy.
 	TargetBlockers []string `json:"target_blockers,omitempty"`
-	// Conditions are the differences from the primary that forbid a cutover to this copy until they are accepted.
+	// Conditions are the differences from the primary, and the unproven rows, that forbid a cutover until they are accepted.
 	Conditions []readiness.Condition `json:"conditions,omitempty"`
 	// Warnings are the grants and settings of the primary that this copy could not adopt.
 	Warnings []string `json:"warnings,omitempty"`
@@ -210,13 +210,13 @@ func (s *Service) refreshPeriodically(ctx context.Context, connection *pgx.Conn)
 	}
 }
 
-// copyState changes at the end of the initial copy, at a cutover, when a DDL statement fails and with a deviation, each of
-// which outdates the Status.
+// copyState changes at the end of the initial copy, at a cutover, when a DDL statement fails or reloads a table, and with a deviation,
+// each of which outdates the Status.
 type copyState struct {
-	position     control.State
-	primarySite  string
-	failureCount int
-	hasDeviated  bool
+	position                    control.State
+	primarySite                 string
+	failureCount, unprovenCount int
+	hasDeviated                 bool
 }
 
 // readCopyState leaves position empty if it cannot be read. refreshStatus reports the error.
@@ -226,7 +226,8 @@ func (s *Service) readCopyState(ctx context.Context, connection *pgx.Conn) copyS
 	state, _ := s.environment.Topology.Get()
 	result := copyState{position: position.State, primarySite: state.PrimarySite, hasDeviated: position.HasDeviated}
 	if position.State == control.StateStreaming {
-		_ = connection.QueryRow(ctx, "SELECT count(*) FROM lagproof.ddl_failure").Scan(&result.failureCount)
+		_ = connection.QueryRow(ctx, "SELECT count(*), (SELECT count(*) FROM lagproof.unproven_rows) FROM lagproof.ddl_failure").
+			Scan(&result.failureCount, &result.unprovenCount)
 	}
 	return result
 }

@@ -7,18 +7,29 @@ import (
 
 	"lagproof.dev/lagproof/internal/config"
 	"lagproof.dev/lagproof/internal/platform/rpc"
+	"lagproof.dev/lagproof/internal/schema/control"
 	"lagproof.dev/lagproof/internal/schema/observable"
 	"lagproof.dev/lagproof/internal/topology"
 	"lagproof.dev/lagproof/internal/verify/scrub"
 )
 
-// omissionsEndpoint returns, on the primary's agent, the data that no verdict covers now.
+// omissionsEndpoint returns the data that no verdict covers now: a copy's own and, on the primary's agent, that of every copy.
 const omissionsEndpoint rpc.Endpoint[rpc.Empty, []observable.Omission] = "/verify/omissions"
 
 const omissionsTimeout = 5 * time.Second
 
 func (s *Service) listOmissions(ctx context.Context, _ rpc.Empty) ([]observable.Omission, error) {
-	return observable.ListOmissions(ctx, s.markerPool, s.env.Config.Schema.Exclude)
+	unproven, err := control.ListUnprovenTables(ctx, s.markerPool)
+	var omissions []observable.Omission
+	if state, _ := s.env.Topology.Get(); err == nil && state.PrimarySite == s.env.Node.Site {
+		omissions, err = observable.ListOmissions(ctx, s.markerPool, s.env.Config.Schema.Exclude)
+	}
+	for _, table := range unproven {
+		omissions = append(omissions, observable.Omission{
+			Kind: observable.OmissionUnprovenRows, Site: s.env.Node.Site, Name: table.Name.String(),
+		})
+	}
+	return omissions, err
 }
 
 // FetchOmissions returns what the verdicts of shards do not cover now. It also works after ctx has ended.
@@ -27,18 +38,18 @@ func FetchOmissions(
 ) []observable.Omission {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), omissionsTimeout)
 	defer cancel()
-	selectAgents := func(sites ...string) []config.Node {
-		return slices.DeleteFunc(configuration.SelectNodes(config.RoleAgent, "", ""), func(agent config.Node) bool {
-			return !slices.Contains(sites, agent.Site) ||
-				!slices.ContainsFunc(shards, func(shard config.Shard) bool { return shard.Name == agent.Shard })
-		})
-	}
+	agents := slices.DeleteFunc(configuration.SelectNodes(config.RoleAgent, "", ""), func(agent config.Node) bool {
+		return !slices.Contains(state.Sites, agent.Site) ||
+			!slices.ContainsFunc(shards, func(shard config.Shard) bool { return shard.Name == agent.Shard })
+	})
 	omissions := []observable.Omission{}
 	addUnknown := func(agent config.Node) {
-		omissions = append(omissions,
-			observable.Omission{Kind: observable.OmissionUnknown, Shard: agent.Shard, Site: agent.Site})
+		unknown := observable.Omission{Kind: observable.OmissionUnknown, Shard: agent.Shard, Site: agent.Site}
+		if !slices.Contains(omissions, unknown) {
+			omissions = append(omissions, unknown)
+		}
 	}
-	for _, result := range omissionsEndpoint.CallAll(ctx, client, selectAgents(state.PrimarySite), rpc.Empty{}) {
+	for _, result := range omissionsEndpoint.CallAll(ctx, client, agents, rpc.Empty{}) {
 		if result.Err != nil {
 			addUnknown(result.Node)
 		}
@@ -47,7 +58,7 @@ func FetchOmissions(
 			omissions = append(omissions, omission)
 		}
 	}
-	for _, result := range scrub.UncheckedIndexesEndpoint.CallAll(ctx, client, selectAgents(state.Sites...), struct{}{}) {
+	for _, result := range scrub.UncheckedIndexesEndpoint.CallAll(ctx, client, agents, struct{}{}) {
 		if result.Err != nil {
 			addUnknown(result.Node)
 		}

@@ -2,6 +2,9 @@ package e2e
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -94,168 +97,158 @@ func waitForMismatches(t *testing.T, cluster *harness.Cluster, resolution string
 	})
 }
 
-func TestResyncAcceptsOnlyWhatAWriteInTheGapExplains(t *testing.T) {
-	t.Parallel()
-	for _, losesIndex := range []bool{false, true} {
-		t.Run(fmt.Sprintf("losesIndex=%t", losesIndex), func(t *testing.T) {
-			t.Parallel()
-			cluster := startWithGapSchema(t)
-			execute := func(sql string) { pgtest.Exec(t, cluster.GetDSN(0, "onprem"), sql) }
-			loseIndex := func() {
-				if losesIndex {
-					cluster.InjectFault("wipe", "onprem-0", "--only", "process")
-				}
-			}
-			var expectedDigest string
-			runWithoutLogStores(cluster, func() {
-				for _, table := range []string{"invoice", "rate", "event"} {
-					execute(strings.ReplaceAll(`
-						BEGIN; DELETE FROM TARGET WHERE id BETWEEN 900 AND 910; UPDATE TARGET SET note = 'updated' WHERE id BETWEEN 940 AND 960;
-						UPDATE TARGET SET id = id + 1000 WHERE id > 995; INSERT INTO TARGET VALUES (3000, 'new'), (3001, 'new'), (900, 'again');
-						SAVEPOINT a; DELETE FROM TARGET WHERE id IN (3001, 890); SAVEPOINT b; DELETE FROM TARGET; ROLLBACK TO b; COMMIT`,
-						"TARGET", table))
-				}
-				execute("UPDATE invoice SET content = repeat('y', 9000) WHERE id = 970")
-				execute("TRUNCATE draft; INSERT INTO draft VALUES (3)")
-				expectedDigest = pgtest.QueryValue[string](t, cluster.GetDSN(0, "onprem"), gapDigestSQL)
-				cluster.InjectFault("failover", "onprem-0")
-				loseIndex()
-			})
-			requireGapDigest(t, cluster, expectedDigest)
-			require.Empty(t, cluster.ListMismatches())
-
-			const firstPageCountSQL = "SELECT count(*) FROM %s WHERE ctid < '(1,0)'"
-			expectedMismatches := map[string]int{"onprem public.invoice different": 1}
-			runWithoutLogStores(cluster, func() {
-				execute("DELETE FROM invoice WHERE id = 800; UPDATE invoice SET is_paid = true WHERE id = 801")
-				expectedDigest = pgtest.QueryValue[string](t, cluster.GetDSN(0, "onprem"), gapDigestSQL)
-				for _, table := range []string{"invoice", "rate", "event"} {
-					expectedMismatches["onprem public."+table+" missing"] = pgtest.QueryValue[int](t,
-						cluster.GetDSN(0, "onprem"), fmt.Sprintf(firstPageCountSQL, table))
-					filedamage.FindHeap(t, cluster, "onprem", table).ModifyContent(func(content []byte) {
-						clear(filedamage.GetPage(content, 0))
-						if table == "invoice" {
-							filedamage.FindText(t, content, "note-500.")[0] ^= 1
-						}
-					})
-				}
-				cluster.InjectFault("kill", "onprem-0", "--only", "process")
-				dropLogSlot(t, cluster)
-				loseIndex()
-			})
-			cluster.Run("scrub", "--site", "onprem")
-			waitForMismatches(t, cluster, "", expectedMismatches)
-			cluster.Run("repair").RequireExit(t, harness.ExitRefused)
-			cluster.MustRun("repair", "--from", "cloud-b", "--timeout", "1m")
-			requireGapDigest(t, cluster, expectedDigest)
-			waitForMismatches(t, cluster, "repaired", expectedMismatches)
-		})
-	}
-}
-
-func TestDeletesInTheGapDoNotExplainOtherAbsentRows(t *testing.T) {
-	t.Parallel()
-	cluster := startWithGapSchema(t)
-	dsn := cluster.GetDSN(0, "onprem")
-	expectedDigest := pgtest.QueryValue[string](t, dsn, gapDigestSQL)
-	expectedMismatches := map[string]int{
-		"onprem public.rate missing":  pgtest.QueryValue[int](t, dsn, "SELECT count(*) FROM rate WHERE ctid < '(1,0)'"),
-		"onprem public.event missing": 1, "onprem public.event extra": 1,
-	}
-	runWithoutLogStores(cluster, func() {
-		for _, table := range []string{"rate", "event"} {
-			pgtest.Exec(t, dsn, "INSERT INTO "+table+" SELECT generate_series(2001, 2500)")
-			pgtest.Exec(t, dsn, "DELETE FROM "+table+" WHERE id > 2000")
-		}
-		filedamage.FindHeap(t, cluster, "onprem", "rate").ModifyContent(func(content []byte) {
+// zeroFirstPages makes the primary lose the first page of each of tables, and returns the number of lost rows by table.
+func zeroFirstPages(t *testing.T, cluster *harness.Cluster, tables ...string) map[string]int {
+	lostCounts := map[string]int{}
+	for _, table := range tables {
+		lostCounts[table] = pgtest.QueryValue[int](t, cluster.GetDSN(0, "onprem"), "SELECT count(*) FROM "+table+" WHERE ctid < '(1,0)'")
+		filedamage.FindHeap(t, cluster, "onprem", table).ModifyContentWithoutAgent(func(content []byte) {
 			clear(filedamage.GetPage(content, 0))
 		})
-		filedamage.FindHeap(t, cluster, "onprem", "event").ModifyContent(func(content []byte) {
-			filedamage.FindText(t, content, "event-500.")[0] ^= 1
-		})
-		cluster.InjectFault("kill", "onprem-0", "--only", "process")
-		dropLogSlot(t, cluster)
-		cluster.InjectFault("wipe", "onprem-0", "--only", "process")
-	})
-	waitForMismatches(t, cluster, "", expectedMismatches)
-	cluster.MustRun("repair", "--from", "cloud-b", "--timeout", "1m")
-	requireGapDigest(t, cluster, expectedDigest)
+	}
+	pgtest.Exec(t, cluster.GetDSN(0, "onprem"), "SELECT lagproof.confirm_start()")
+	return lostCounts
 }
 
-func TestRowsThatMayBeDeletedAreRestoredOnlyOnRequest(t *testing.T) {
+// restoreRows passes lines to the stdin of quarantine restore.
+func restoreRows(t *testing.T, cluster *harness.Cluster, lines string, flags ...string) harness.Result {
+	path := filepath.Join(t.TempDir(), "rows.jsonl")
+	require.NoError(t, os.WriteFile(path, []byte(lines), 0o600))
+	return cluster.Run(append([]string{"quarantine", "restore", path}, flags...)...)
+}
+
+func TestResyncAcceptsOnlyWhatAWriteInTheGapExplains(t *testing.T) {
+	t.Parallel()
+	cluster := startWithGapSchema(t)
+	execute := func(sql string) { pgtest.Exec(t, cluster.GetDSN(0, "onprem"), sql) }
+	var expectedDigest string
+	runWithoutLogStores(cluster, func() {
+		for _, table := range []string{"invoice", "rate", "event"} {
+			execute(strings.ReplaceAll(`
+				BEGIN; DELETE FROM TARGET WHERE id BETWEEN 900 AND 910; UPDATE TARGET SET note = 'updated' WHERE id BETWEEN 940 AND 960;
+				UPDATE TARGET SET id = id + 1000 WHERE id > 995; INSERT INTO TARGET VALUES (3000, 'new'), (3001, 'new'), (900, 'again');
+				SAVEPOINT a; DELETE FROM TARGET WHERE id IN (3001, 890); SAVEPOINT b; DELETE FROM TARGET; ROLLBACK TO b; COMMIT`,
+				"TARGET", table))
+		}
+		execute("UPDATE invoice SET content = repeat('y', 9000) WHERE id = 970")
+		execute("TRUNCATE draft; INSERT INTO draft VALUES (3)")
+		expectedDigest = pgtest.QueryValue[string](t, cluster.GetDSN(0, "onprem"), gapDigestSQL)
+		cluster.InjectFault("failover", "onprem-0")
+	})
+	requireGapDigest(t, cluster, expectedDigest)
+	require.Empty(t, cluster.ListMismatches())
+	require.Contains(t, cluster.MustRun("verify").Stdout, "without proof of a write at cloud-a, cloud-b, cloud-c: public.draft\n")
+
+	expectedMismatches := map[string]int{"onprem public.invoice different": 1}
+	runWithoutLogStores(cluster, func() {
+		execute("DELETE FROM invoice WHERE id = 800; UPDATE invoice SET is_paid = true WHERE id = 801")
+		expectedDigest = pgtest.QueryValue[string](t, cluster.GetDSN(0, "onprem"), gapDigestSQL)
+		filedamage.FindHeap(t, cluster, "onprem", "invoice").ModifyContentWithoutAgent(func(content []byte) {
+			filedamage.FindText(t, content, "note-500.")[0] ^= 1
+		})
+		for table, lostCount := range zeroFirstPages(t, cluster, "invoice", "rate", "event") {
+			expectedMismatches["onprem public."+table+" missing"] = lostCount
+		}
+		dropLogSlot(t, cluster)
+	})
+	cluster.Run("scrub", "--site", "onprem")
+	waitForMismatches(t, cluster, "", expectedMismatches)
+	cluster.Run("repair").RequireExit(t, harness.ExitRefused)
+	cluster.MustRun("repair", "--from", "cloud-b", "--timeout", "1m")
+	requireGapDigest(t, cluster, expectedDigest)
+	waitForMismatches(t, cluster, "repaired", expectedMismatches)
+}
+
+// A deleted row and a lost one look the same if the WAL does not name the key, or if the digest index is lost.
+func TestRowsThatMayBeLostAreRestorableAndBlockACutover(t *testing.T) {
 	t.Parallel()
 	for _, losesIndex := range []bool{false, true} {
 		t.Run(fmt.Sprintf("losesIndex=%t", losesIndex), func(t *testing.T) {
 			t.Parallel()
 			cluster := startWithGapSchema(t)
 			dsn := cluster.GetDSN(0, "onprem")
-			countRows := func(source string) int {
-				return pgtest.QueryValue[int](t, dsn, "SELECT count(*) FROM "+source)
-			}
-			expectedMismatches := map[string]int{}
+			var expectedDigest string
+			var lostCounts map[string]int
 			runWithoutLogStores(cluster, func() {
-				for _, table := range []string{"rate", "event"} {
-					expectedMismatches["onprem public."+table+" missing"] = 3 + countRows(table+" WHERE ctid < '(1,0)'")
-					filedamage.FindHeap(t, cluster, "onprem", table).ModifyContentWithoutAgent(func(content []byte) {
-						clear(filedamage.GetPage(content, 0))
-					})
-				}
-				pgtest.Exec(t, dsn, "SELECT lagproof.confirm_start()")
+				pgtest.Exec(t, dsn, "DELETE FROM rate WHERE id BETWEEN 901 AND 903; DELETE FROM event WHERE id BETWEEN 901 AND 903")
+				expectedDigest = pgtest.QueryValue[string](t, dsn, gapDigestSQL)
+				lostCounts = zeroFirstPages(t, cluster, "rate", "event")
 				dropLogSlot(t, cluster)
-				pgtest.Exec(
-					t, dsn,
-					"DELETE FROM rate WHERE id BETWEEN 901 AND 903; DELETE FROM event WHERE id BETWEEN 901 AND 903",
-				)
 				if losesIndex {
 					cluster.InjectFault("wipe", "onprem-0", "--only", "process")
 				}
 			})
-			waitForMismatches(t, cluster, "", expectedMismatches)
-			refusal := cluster.Run("repair", "--from", "cloud-b", "--timeout", "1m").RequireExit(t, harness.ExitRefused)
-			requireStdout(t, refusal, "may have deleted")
-			require.Zero(
-				t, countRows("rate WHERE id BETWEEN 901 AND 903")+countRows("event WHERE id BETWEEN 901 AND 903"),
-			)
-
-			cluster.MustRun("repair",
-				"--from", "cloud-b", "--table", "public.event", "--restore-deleted", "--site", "onprem")
-			cluster.MustRun("repair", "--from", "onprem", "--timeout", "1m")
-			require.Equal(t, 1000, countRows("event"))
-			require.Equal(t, 1000-expectedMismatches["onprem public.rate missing"], countRows("rate"))
 			requireGapDigest(t, cluster, pgtest.QueryValue[string](t, dsn, gapDigestSQL))
+			require.Empty(t, cluster.ListMismatches())
+			message := fmt.Sprintf("%d rows of public.event, public.rate were replaced without proof", lostCounts["rate"]+lostCounts["event"]+6)
+			waitForCutoverRefusal(t, cluster, message)
+			require.Contains(t, cluster.Run("status").Stdout, message)
+			requireStdout(t, cluster.MustRun("report"), "quarantine:unproven")
+
+			var lostLines string
+			for line := range strings.Lines(exportUnprovenRows(cluster, "rate") + exportUnprovenRows(cluster, "event")) {
+				if !regexp.MustCompile(`"id":"90[123]"`).MatchString(line) {
+					lostLines += line
+				}
+			}
+			lostCount := lostCounts["rate"] + lostCounts["event"]
+			requireStdout(t, restoreRows(t, cluster, lostLines), fmt.Sprintf("Restored %d rows, and skipped 0", lostCount))
+			requireStdout(t, restoreRows(t, cluster, lostLines), fmt.Sprintf("Restored 0 rows, and skipped %d", lostCount))
+			requireGapDigest(t, cluster, expectedDigest)
+			cluster.MustRun("accept", "quarantine:unproven")
+			cluster.CutOver("cloud-a")
 		})
 	}
 }
 
-func TestDeleteWithoutItsWALNeedsAcceptance(t *testing.T) {
+func waitForCutoverRefusal(t *testing.T, cluster *harness.Cluster, message string) {
+	harness.WaitUntil(t, "each replica blocks a cutover", func() bool {
+		return strings.Count(cluster.Run("accept").Stdout, message) == len(harness.Sites)-1
+	})
+	result := cluster.Run("cutover", "--to", "cloud-a", "--dry-run", "--timeout", "2s").RequireExit(t, harness.ExitRefused)
+	require.Contains(t, result.String(), message)
+}
+
+func TestAcceptanceOfUnprovenRowsCoversNoLaterGap(t *testing.T) {
 	t.Parallel()
 	cluster := startWithGapSchema(t)
 	dsn := cluster.GetDSN(0, "onprem")
-	runWithoutLogStores(cluster, func() {
-		dropLogSlot(t, cluster)
-		pgtest.Exec(
-			t, dsn,
-			"DELETE FROM invoice WHERE id <= 3; UPDATE invoice SET is_paid = true WHERE id = 4; "+
-				"INSERT INTO invoice VALUES (2000)",
-		)
-		waitForSegmentRemoval(t, cluster, pgtest.QueryValue[string](t, dsn, switchSegmentSQL))
-	})
-	expectedDigest, expectedMismatches := pgtest.QueryValue[string](t, dsn, gapDigestSQL), map[string]int{
-		"onprem public.invoice missing": 3,
+	for id := 1; id <= 2; id++ {
+		runWithoutLogStores(cluster, func() {
+			dropLogSlot(t, cluster)
+			pgtest.Exec(t, dsn, fmt.Sprintf("DELETE FROM invoice WHERE id = %d; INSERT INTO invoice VALUES (2000 + %[1]d)", id))
+			waitForSegmentRemoval(t, cluster, pgtest.QueryValue[string](t, dsn, switchSegmentSQL))
+		})
+		requireGapDigest(t, cluster, pgtest.QueryValue[string](t, dsn, gapDigestSQL))
+		require.Contains(t, exportUnprovenRows(cluster, "invoice"), fmt.Sprintf("note-%d.", id))
+		waitForCutoverRefusal(t, cluster, fmt.Sprintf("%d rows of public.invoice were replaced without proof", id))
+		cluster.MustRun("accept", "quarantine:unproven")
+		flushIndexes(cluster)
 	}
-	waitForMismatches(t, cluster, "", expectedMismatches)
-	requireStdout(t, cluster.Run("repair").RequireExit(t, harness.ExitRefused), "no write in the gap")
-	refusal := cluster.Run("repair", "--from", "cloud-a", "--timeout", "1m").RequireExit(t, harness.ExitRefused)
-	requireStdout(t, refusal, "may have deleted")
-	require.Zero(t, pgtest.QueryValue[int](t, dsn, "SELECT count(*) FROM invoice WHERE id <= 3"))
-	require.Equal(
-		t, 3, pgtest.QueryValue[int](t, cluster.GetDSN(0, "cloud-a"), "SELECT count(*) FROM invoice WHERE id <= 3"),
-	)
-	cluster.MustRun("repair", "--from", "onprem", "--timeout", "1m")
-	requireGapDigest(t, cluster, expectedDigest)
-	waitForMismatches(t, cluster, "accepted", expectedMismatches)
-	require.Contains(t, cluster.MustRun("quarantine", "export", "--site", "cloud-a").Stdout, "note-3.")
+	require.Empty(t, cluster.ListMismatches())
 	cluster.CutOver("cloud-a")
+}
+
+func TestReloadedRowIsRestoredWithTheDefaultOfANewColumn(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartVerified(t, harness.Options{InitSQL: `
+		CREATE TABLE customer (id int PRIMARY KEY); INSERT INTO customer VALUES (1), (2);
+		CREATE TABLE invoice (id int PRIMARY KEY, customer_id int REFERENCES customer); INSERT INTO invoice VALUES (1, 1), (2, 2)`})
+	dsn := cluster.GetDSN(0, "onprem")
+	runWithoutLogStores(cluster, func() { zeroFirstPages(t, cluster, "invoice") })
+	pgtest.Exec(t, dsn, "DELETE FROM customer WHERE id = 2; ALTER TABLE invoice ADD number serial UNIQUE")
+	cluster.WaitForMatch()
+	waitForCutoverRefusal(t, cluster, "2 rows of public.invoice were replaced without proof")
+
+	lines := exportUnprovenRows(cluster, "invoice")
+	require.Contains(t, restoreRows(t, cluster, lines, "--overwrite").String(), `lack column "number"`)
+	require.Contains(t, restoreRows(t, cluster, lines).String(), "invoice_customer_id_fkey")
+	restoreRows(t, cluster, "{}").RequireExit(t, harness.ExitUsage)
+	pgtest.Exec(t, dsn, "INSERT INTO customer VALUES (2)")
+	requireStdout(t, restoreRows(t, cluster, lines), "Restored 2 rows")
+	require.Equal(t, 2, pgtest.QueryValue[int](t, dsn, "SELECT count(number) FROM invoice"))
+	cluster.RequireMatch()
+	cluster.RequireIdenticalCopies()
 }
 
 func TestMismatchEndsAsRepairedOnlyThroughARepair(t *testing.T) {

@@ -17,6 +17,15 @@ import (
 	"lagproof.dev/lagproof/test/harness"
 )
 
+// gapOutcome is how a resync ends. The zero value permits any outcome that loses no row.
+type gapOutcome string
+
+const (
+	outcomeProven   gapOutcome = "proven"
+	outcomeUnproven gapOutcome = "unproven"
+	outcomeMismatch gapOutcome = "mismatch"
+)
+
 // gapCase describes one gap in the log of a new table, which its SQL calls TARGET.
 type gapCase struct {
 	name string
@@ -29,8 +38,7 @@ type gapCase struct {
 	gapSQL   []string
 	// losesEarlyWAL removes the WAL before the gap, and losesWAL that of the gap.
 	isDamaged, losesEarlyWAL, losesWAL, losesIndex bool
-	// isAutomatic is true if the resync must end without an operator.
-	isAutomatic bool
+	outcome                                        gapOutcome
 }
 
 const (
@@ -46,84 +54,56 @@ const (
 func TestGapNeverLosesOrResurrectsAnAcknowledgedRow(t *testing.T) {
 	t.Parallel()
 	for groupIndex, cases := range [][]gapCase{{
-		{name: "long transaction without WAL", longSQL: "SELECT pg_current_xact_id()", isDamaged: true, losesWAL: true},
-		{name: "long writer of the table", longSQL: gapInsertSQL, isDamaged: true, losesEarlyWAL: true},
-		{name: "long delete", longSQL: "SELECT", lateSQL: gapDeleteSQL, losesEarlyWAL: true},
-		{name: "rewrite", gapSQL: []string{gapInsertSQL, gapUpdateSQL, gapRewriteSQL}, isDamaged: true},
-		{name: "rewrite of an intact table", gapSQL: []string{gapUpdateSQL, gapDeleteSQL, gapRewriteSQL}, isAutomatic: true},
-		{name: "volatile default without a key", idType: "int", gapSQL: []string{gapVolatileSQL}, isDamaged: true},
-	}, {
-		{name: "reindexed table", gapSQL: []string{gapInsertSQL, gapVacuumSQL}, losesWAL: true, isAutomatic: true},
-		{name: "lost machine", gapSQL: []string{gapInsertSQL, gapUpdateSQL}, losesWAL: true, losesIndex: true, isAutomatic: true},
-		{
-			name: "second rewrite after a lost machine", setupSQL: "CLUSTER TARGET USING TARGET_pkey", losesIndex: true, isAutomatic: true,
-			gapSQL: []string{gapUpdateSQL, gapRewriteSQL + "; CREATE TABLE payment (id int PRIMARY KEY)"},
-		},
-		{name: "unknown former file", gapSQL: []string{gapDeleteSQL, gapVacuumSQL}, losesIndex: true},
-		{name: "rewrite without WAL", gapSQL: []string{gapUpdateSQL, gapRewriteSQL}, isDamaged: true, losesWAL: true},
-	}, {
-		{name: "two rewrites", isAutomatic: true, gapSQL: []string{strings.Join([]string{
-			gapRewriteSQL, gapUpdateSQL, gapDeleteSQL, "ALTER TABLE TARGET ALTER amount TYPE int",
-		}, "; ")}},
-		{name: "update before and after a rewrite", gapSQL: []string{gapUpdateSQL, gapRewriteSQL, gapUpdateSQL}, isDamaged: true},
-		{name: "key change", setupSQL: "UPDATE TARGET SET amount = id + 5000 WHERE id <> 50", gapSQL: []string{
-			gapDeleteSQL, "ALTER TABLE TARGET DROP CONSTRAINT TARGET_pkey, ADD PRIMARY KEY (amount)",
-		}},
-		{name: "computed key of an intact table", gapSQL: []string{
-			gapVolatileSQL, "ALTER TABLE TARGET DROP CONSTRAINT TARGET_pkey, ADD PRIMARY KEY (token)", gapUpdateSQL,
-		}},
-		{name: "column derived from a computed one", setupSQL: "ALTER TABLE TARGET ADD label text", gapSQL: []string{
-			gapVolatileSQL, "ALTER TABLE TARGET ALTER label TYPE text USING token::text", "ALTER TABLE TARGET DROP token, DROP number",
-		}},
-	}, {
-		{name: "wider key", isAutomatic: true, gapSQL: []string{
-			"UPDATE TARGET SET amount = 2 WHERE id <= 30", gapDeleteSQL, "ALTER TABLE TARGET ALTER id TYPE bigint", gapUpdateSQL,
-		}},
+		{name: "long transaction without WAL", longSQL: "SELECT pg_current_xact_id()", isDamaged: true, losesWAL: true, outcome: outcomeMismatch},
+		{name: "long writer of the table", longSQL: gapInsertSQL, isDamaged: true, losesEarlyWAL: true, outcome: outcomeMismatch},
+		{name: "long delete", longSQL: "SELECT", lateSQL: gapDeleteSQL, losesEarlyWAL: true, outcome: outcomeUnproven},
+		{name: "rewrite", gapSQL: []string{gapInsertSQL, gapUpdateSQL, gapRewriteSQL}, isDamaged: true, outcome: outcomeUnproven},
+		{name: "volatile default without a key", idType: "int", gapSQL: []string{gapVolatileSQL}, isDamaged: true, outcome: outcomeUnproven},
 		{
 			name: "long writer of another table", idType: "int", longSQL: "INSERT INTO unused VALUES (1)",
-			gapSQL: []string{gapUpdateSQL}, losesEarlyWAL: true, isAutomatic: true,
+			gapSQL: []string{gapUpdateSQL}, losesEarlyWAL: true, outcome: outcomeProven,
 		},
-		{name: "savepoint without WAL", longSQL: "SAVEPOINT a; " + gapInsertSQL, losesWAL: true, isAutomatic: true},
-		{name: "index that fails on stale rows", isAutomatic: true, losesIndex: true, gapSQL: []string{
+	}, {
+		{name: "reindexed table", gapSQL: []string{gapInsertSQL, gapVacuumSQL}, losesWAL: true, isDamaged: true, outcome: outcomeMismatch},
+		{name: "lost machine", gapSQL: []string{gapUpdateSQL, gapDeleteSQL}, losesWAL: true, losesIndex: true, isDamaged: true, outcome: outcomeMismatch},
+		{name: "delete before VACUUM FULL", gapSQL: []string{gapDeleteSQL, gapVacuumSQL}, losesIndex: true, outcome: outcomeUnproven},
+		{name: "rewrite without WAL", gapSQL: []string{gapUpdateSQL, gapRewriteSQL}, isDamaged: true, losesWAL: true, outcome: outcomeUnproven},
+		{name: "savepoint without WAL", longSQL: "SAVEPOINT a; " + gapInsertSQL, losesWAL: true, outcome: outcomeProven},
+		{name: "volatile default without WAL", gapSQL: []string{gapUpdateSQL, gapVolatileSQL}, losesWAL: true, isDamaged: true, outcome: outcomeUnproven},
+	}, {
+		{name: "key change", setupSQL: "UPDATE TARGET SET amount = id + 5000 WHERE id <> 50", outcome: outcomeUnproven, gapSQL: []string{
+			gapDeleteSQL, "ALTER TABLE TARGET DROP CONSTRAINT TARGET_pkey, ADD PRIMARY KEY (amount)",
+		}},
+		{name: "computed key", outcome: outcomeUnproven, gapSQL: []string{
+			gapVolatileSQL, "ALTER TABLE TARGET DROP CONSTRAINT TARGET_pkey, ADD PRIMARY KEY (token)", gapUpdateSQL,
+		}},
+		{name: "constraint that fails on stale rows", isDamaged: true, losesIndex: true, outcome: outcomeUnproven, gapSQL: []string{
+			"UPDATE TARGET SET amount = 2 WHERE id <> 50", "ALTER TABLE TARGET ADD CHECK (amount = 2 OR id = 50)",
+		}},
+		{name: "index that fails on stale rows", losesIndex: true, outcome: outcomeUnproven, gapSQL: []string{
 			"UPDATE TARGET SET note = id, amount = id WHERE id < 100", "DELETE FROM TARGET WHERE id = 100",
 			"CREATE UNIQUE INDEX ON TARGET (amount)",
 		}},
-		{name: "index that fails on the witness of damage", isDamaged: true, gapSQL: []string{
+		{name: "index that fails on the witness of damage", isDamaged: true, outcome: outcomeMismatch, gapSQL: []string{
 			"UPDATE TARGET SET amount = id WHERE id <> 50 AND id > 1", "DELETE FROM TARGET WHERE id = 1",
 			"CREATE UNIQUE INDEX ON TARGET (amount)",
 		}},
 	}, {
-		{name: "rewrite without a key", idType: "int", gapSQL: []string{gapInsertSQL, gapRewriteSQL}, isDamaged: true},
-		{name: "update that changes nothing", idType: "numeric PRIMARY KEY", isDamaged: true, gapSQL: []string{
-			"UPDATE TARGET SET amount = 1 WHERE id = 20", gapRewriteSQL,
+		{name: "rewrite without a key", idType: "int", gapSQL: []string{gapUpdateSQL, gapRewriteSQL}, isDamaged: true, outcome: outcomeUnproven},
+		{name: "key that the WAL does not name", idType: "numeric PRIMARY KEY", isDamaged: true, outcome: outcomeUnproven, gapSQL: []string{
+			gapUpdateSQL, gapDeleteSQL, gapRewriteSQL,
 		}},
-		{name: "volatile default", gapSQL: []string{gapVolatileSQL}, isDamaged: true},
-		{name: "volatile default in an intact table", gapSQL: []string{gapUpdateSQL, gapVolatileSQL}, isAutomatic: true},
-		{
-			name: "key of a dropped table", isDamaged: true, losesIndex: true,
-			setupSQL: gapRewriteSQL + "; CREATE TABLE draft (LIKE TARGET INCLUDING ALL); INSERT INTO draft VALUES (50)",
-			gapSQL:   []string{"UPDATE draft SET amount = 2", "ALTER TABLE TARGET ALTER amount TYPE int; DROP TABLE draft"},
-		},
-		{name: "former key of another row", isDamaged: true, gapSQL: []string{
-			"ALTER TABLE TARGET ALTER id TYPE int USING id + 30", "UPDATE TARGET SET amount = 2 WHERE id = 50",
-			"ALTER TABLE TARGET ALTER id TYPE int USING id - 30",
-		}},
-	}, {
-		{name: "conversion without a key", isDamaged: true, gapSQL: []string{
-			"ALTER TABLE TARGET DROP CONSTRAINT TARGET_pkey", "ALTER TABLE TARGET ALTER id TYPE int USING id + 30",
-			"UPDATE TARGET SET amount = 2 WHERE id = 50", "ALTER TABLE TARGET ALTER id TYPE int USING id - 30",
-			"ALTER TABLE TARGET ADD PRIMARY KEY (id)",
-		}},
-		{name: "deleted former key", isDamaged: true, gapSQL: []string{
+		{name: "deleted former key", isDamaged: true, outcome: outcomeUnproven, gapSQL: []string{
 			"ALTER TABLE TARGET ALTER id TYPE int USING id + 30", "DELETE FROM TARGET WHERE id = 50",
 			"ALTER TABLE TARGET ALTER id TYPE int USING id - 30",
 		}},
-		{name: "key widened with a cast", isAutomatic: true, gapSQL: []string{
-			gapUpdateSQL, gapDeleteSQL, `ALTER TABLE TARGET ALTER COLUMN "id" TYPE bigint USING "id"::bigint`,
+		{name: "converted key", outcome: outcomeUnproven, gapSQL: []string{
+			gapUpdateSQL, gapDeleteSQL, "ALTER TABLE TARGET ALTER id TYPE numeric(9, 2) USING id + 0",
 		}},
-		{name: "key widened with CAST", isAutomatic: true, gapSQL: []string{
-			gapDeleteSQL, "ALTER TABLE TARGET ALTER id TYPE bigint USING CAST(id AS bigint)",
-		}},
+		{name: "many rollbacks without WAL", longSQL: gapUpdateSQL, losesWAL: true, outcome: outcomeUnproven, setupSQL: `DO $$ BEGIN
+			FOR n IN 1..3000 LOOP BEGIN INSERT INTO unused VALUES (0); RAISE 'undo'; EXCEPTION WHEN OTHERS THEN END; END LOOP; END $$`,
+			lateSQL: "SAVEPOINT a; " + gapUpdateSQL,
+		},
 	}, generateGapCases(1, 4)} {
 		t.Run(fmt.Sprint(groupIndex), func(t *testing.T) {
 			t.Parallel()
@@ -160,9 +140,9 @@ func generateGapCases(seed uint64, caseCount int) (cases []gapCase) {
 func runGapCase(t *testing.T, cluster *harness.Cluster, table string, tested gapCase) {
 	dsn := cluster.GetDSN(0, "onprem")
 	format := func(sql string) string { return strings.ReplaceAll(sql, "TARGET", table) }
-	readRows := func(site, condition string) string {
+	readRows := func(site string) string {
 		return pgtest.QueryValue[string](t, cluster.GetDSN(0, site),
-			format("SELECT string_agg(TARGET::text, ' ' ORDER BY id) FROM TARGET WHERE "+condition))
+			format("SELECT string_agg(TARGET::text, ' ' ORDER BY id) FROM TARGET"))
 	}
 	pgtest.Exec(t, dsn,
 		format("CREATE TABLE TARGET (id "+cmp.Or(tested.idType, "int PRIMARY KEY")+", note text, amount int DEFAULT 1)"))
@@ -186,7 +166,7 @@ func runGapCase(t *testing.T, cluster *harness.Cluster, table string, tested gap
 	waitForHorizons(t, cluster, lastXID)
 	flushIndexes(cluster)
 
-	var expectedRows, expectedOtherRows string
+	var expectedRows string
 	runWithoutLogStores(cluster, func() {
 		executeLong("COMMIT")
 		if tested.isDamaged {
@@ -205,26 +185,42 @@ func runGapCase(t *testing.T, cluster *harness.Cluster, table string, tested gap
 		if tested.losesIndex {
 			cluster.InjectFault("wipe", "onprem-0", "--only", "process")
 		}
-		expectedOtherRows = readRows("onprem", "id <> 50")
-		expectedRows = strings.Replace(readRows("onprem", "true"), "oote-50.", "note-50.", 1)
+		expectedRows = strings.Replace(readRows("onprem"), "oote-50.", "note-50.", 1)
 	})
-	if !tested.isAutomatic {
-		harness.WaitUntil(t, "the resync has ended or waits for the operator", func() bool {
-			cluster.Run("scrub", "--site", "onprem", "--table", "public."+table)
-			return cluster.Run("repair", "--timeout", "1m").ExitStatus == harness.ExitRefused || cluster.Verify().ExitStatus == 0
-		})
-		// An operator who names a replica loses no write, and one who corrects the damage may accept the rest.
-		cluster.Run("repair", "--from", "cloud-a", "--timeout", "1m")
-		require.Equal(t, expectedOtherRows, readRows("onprem", "id <> 50"))
-		require.Equal(t, "(50,note-50.,1)", pgtest.QueryValue[string](t, cluster.GetDSN(0, "cloud-b"),
-			format("SELECT string_agg((id, note, amount)::text, ' ') FROM TARGET WHERE id = 50")))
-		pgtest.Exec(t, dsn, format("UPDATE TARGET SET note = 'note-50.' WHERE id = 50 AND note <> 'note-50.'"))
-		cluster.MustRun("repair", "--from", "onprem", "--accept-overwritten", "--timeout", "1m")
+	outcome := waitForResyncOutcome(t, cluster, table)
+	require.Equal(t, cmp.Or(tested.outcome, outcome), outcome)
+	switch {
+	case outcome == outcomeMismatch:
+		require.True(t, tested.isDamaged, "an intact table needs an operator")
+		cluster.MustRun("repair", "--from", "cloud-a", "--timeout", "1m")
+	case tested.isDamaged:
+		require.Contains(t, exportUnprovenRows(cluster, table), `"note":"note-50."`)
+		pgtest.Exec(t, dsn, format("UPDATE TARGET SET note = 'note-50.' WHERE id = 50"))
 	}
 	cluster.WaitForMatch()
 	for _, site := range harness.Sites {
-		require.Equal(t, expectedRows, readRows(site, "true"), site)
+		require.Equal(t, expectedRows, readRows(site), site)
 	}
+}
+
+func exportUnprovenRows(cluster *harness.Cluster, table string) string {
+	return cluster.MustRun("quarantine", "export", "--unproven", "--site", "cloud-b", "--table", "public."+table).Stdout
+}
+
+// waitForResyncOutcome waits until the primary has read table from storage, and the resync has ended or needs a donor.
+func waitForResyncOutcome(t *testing.T, cluster *harness.Cluster, table string) (outcome gapOutcome) {
+	harness.WaitUntil(t, "the resync has ended or waits for the operator", func() bool {
+		cluster.Run("scrub", "--site", "onprem", "--table", "public."+table)
+		if outcome = outcomeMismatch; cluster.Run("repair", "--timeout", "1m").ExitStatus == harness.ExitRefused {
+			return true
+		}
+		outcome = outcomeProven
+		return cluster.Verify().ExitStatus == 0
+	})
+	if outcome == outcomeProven && exportUnprovenRows(cluster, table) != "" {
+		return outcomeUnproven
+	}
+	return outcome
 }
 
 func waitForSegmentRemoval(t *testing.T, cluster *harness.Cluster, segment string) {
@@ -282,26 +278,25 @@ func modifyWithoutRestart(t *testing.T, cluster *harness.Cluster, table, text st
 func TestDamageIsNoWriteOfTheGapWhileTheAgentWasDown(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartVerified(t, harness.Options{
-		InitSQL:   "CREATE TABLE invoice (id int PRIMARY KEY, note text); CREATE TABLE job (id serial PRIMARY KEY)",
+		InitSQL:   "CREATE TABLE invoice (id int PRIMARY KEY, note text)",
 		Arguments: []string{"--postgres-bin", pgtest.GetBinDirectory(t, 15), "--postgres-setting", "shared_buffers=16MB"},
 	})
 	dsn := cluster.GetDSN(0, "onprem")
-	// The first two rows are plain inserts that no snapshot follows.
-	for id, fault := range []string{"kill", "wipe", "kill", "wipe"} {
+	for id, fault := range []string{"kill", "wipe", "kill"} {
 		note := fmt.Sprintf("note-%d.", id)
 		waitForHorizons(t, cluster, pgtest.QueryValue[uint64](t, dsn, "SELECT pg_current_xact_id()::text::bigint"))
 		flushIndexes(cluster)
 		cluster.InjectFault(fault, "onprem-0", "--only", "process")
-		if insertSQL := fmt.Sprintf("INSERT INTO invoice VALUES (%d, '%s')", id, note); id < 2 {
-			pgtest.Exec(t, dsn, insertSQL)
-			for _, site := range harness.Sites[1:] {
-				harness.WaitUntil(t, site+" has the row", func() bool {
-					return pgtest.QueryValue[bool](t, cluster.GetDSN(0, site), "SELECT count(*) > 0 FROM invoice WHERE id = $1", id)
-				})
-			}
-		} else {
-			pgtest.Exec(t, dsn, "BEGIN; SAVEPOINT a; "+insertSQL+"; COMMIT")
-			waitForLoggedSnapshot(t, cluster, id)
+		// The log does not name the ID of a subtransaction, so nothing proves that its row precedes the gap.
+		insertSQL, expectedOutcome := fmt.Sprintf("INSERT INTO invoice VALUES (%d, '%s')", id, note), outcomeMismatch
+		if id == 2 {
+			insertSQL, expectedOutcome = "BEGIN; SAVEPOINT a; "+insertSQL+"; COMMIT", outcomeUnproven
+		}
+		pgtest.Exec(t, dsn, insertSQL)
+		for _, site := range harness.Sites[1:] {
+			harness.WaitUntil(t, site+" has the row", func() bool {
+				return pgtest.QueryValue[bool](t, cluster.GetDSN(0, site), "SELECT count(*) > 0 FROM invoice WHERE id = $1", id)
+			})
 		}
 		cluster.InjectFault("kill", "onprem-0-standby", "--only", "process")
 		dropLogSlot(t, cluster)
@@ -309,30 +304,13 @@ func TestDamageIsNoWriteOfTheGapWhileTheAgentWasDown(t *testing.T) {
 		waitForSegmentRemoval(t, cluster, pgtest.QueryValue[string](t, dsn, switchSegmentSQL))
 		cluster.InjectFault("start", "onprem-0-standby")
 		cluster.InjectFault("start", "onprem-0")
-		harness.WaitUntil(t, "the resync has ended or waits for the operator", func() bool {
-			cluster.Run("scrub", "--site", "onprem", "--table", "public.invoice")
-			return cluster.Run("repair", "--timeout", "1m").ExitStatus == harness.ExitRefused || cluster.Verify().ExitStatus == 0
-		})
-		cluster.MustRun("repair", "--from", "cloud-a", "--revert-written", "--timeout", "1m")
+		require.Equal(t, expectedOutcome, waitForResyncOutcome(t, cluster, "invoice"))
+		if expectedOutcome == outcomeMismatch {
+			cluster.MustRun("repair", "--from", "cloud-a", "--timeout", "1m")
+		} else {
+			restoreRows(t, cluster, exportUnprovenRows(cluster, "invoice"), "--overwrite").RequireExit(t, 0)
+		}
 		require.Equal(t, note, pgtest.QueryValue[string](t, dsn, "SELECT note FROM invoice WHERE id = $1", id), fault)
 		cluster.WaitForMatch()
-	}
-}
-
-// waitForLoggedSnapshot waits until each replica has the invoice with id and a snapshot that follows it.
-func waitForLoggedSnapshot(t *testing.T, cluster *harness.Cluster, id int) {
-	const progressSQL = `
-		SELECT coalesce(max(applied_position), 0) - (SELECT count(*) FROM job) FROM lagproof.position, invoice WHERE id = $1`
-	for _, site := range harness.Sites[1:] {
-		// The position less the jobs counts markers. The mirror writes one after each job, and the first can have an older snapshot.
-		var firstCount int64
-		harness.WaitUntil(t, site+" has the row and two later markers", func() bool {
-			pgtest.Exec(t, cluster.GetDSN(0, "onprem"), "INSERT INTO job DEFAULT VALUES")
-			markerCount := pgtest.QueryValue[int64](t, cluster.GetDSN(0, site), progressSQL, id)
-			if firstCount <= 0 {
-				firstCount = markerCount
-			}
-			return firstCount > 0 && markerCount >= firstCount+2
-		})
 	}
 }

@@ -1,6 +1,7 @@
 package formats_test
 
 import (
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -9,6 +10,11 @@ import (
 
 	"lagproof.dev/lagproof/test/formats"
 )
+
+// retiredKeyPattern matches the released keys that a reader now skips. They refined the evidence of a gap, and without them
+// a row is unproven. An open gap without them reads each row from its OldestXID on.
+var retiredKeyPattern = regexp.MustCompile(`^pg/walscan\.LoggedSnapshot | \$\.(FormerFileNodes\[|Gap\.(HasRowCount |writers\.)|` +
+	`[Hh]orizon\.(open\.xids|delivered\.(omitted|last_time|old_xid|sample_)))`)
 
 func TestEncodedTypes(t *testing.T) {
 	loaded, err := formats.Load("../..")
@@ -29,7 +35,8 @@ func TestEncodedTypes(t *testing.T) {
 				line = strings.TrimSpace(line)
 				// A JSON number that fitted 32 bits reads as the same value in 64.
 				widened := strings.Replace(line, " uint32", " uint64", 1)
-				if !slices.Contains(description.Lines, line) && !slices.Contains(description.Lines, widened) {
+				if !slices.Contains(description.Lines, line) && !slices.Contains(description.Lines, widened) &&
+					!retiredKeyPattern.MatchString(line) {
 					t.Errorf("the release encodes %s, and the source no longer does", line)
 				}
 			}

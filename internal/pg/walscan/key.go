@@ -80,8 +80,8 @@ func decodeString(data *decoder) string {
 	return string(data.readBytes(int(header>>2) - 4))
 }
 
-// CanDecodeKeys reports whether DecodeKeys knows the type of each key column of table.
-func CanDecodeKeys(table *catalog.Table) bool {
+// canDecodeKeys reports whether DecodeKeys knows the type of each key column of table.
+func canDecodeKeys(table *catalog.Table) bool {
 	return len(table.KeyColumns) > 0 && !table.HasFullIdentity &&
 		!slices.ContainsFunc(table.KeyColumns, func(name string) bool {
 			column, _ := table.FindColumn(name)
@@ -92,7 +92,7 @@ func CanDecodeKeys(table *catalog.Table) bool {
 // DecodeKeys returns the text of OldKeys. It omits a key that it cannot decode, so the result names every removed row
 // only if its length is RemovedCount.
 func (w Writes) DecodeKeys(table *catalog.Table) (keys []change.Tuple) {
-	if !CanDecodeKeys(table) {
+	if !canDecodeKeys(table) {
 		return nil
 	}
 	for _, oldKey := range w.OldKeys {

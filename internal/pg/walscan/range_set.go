@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"sort"
 	"strings"
 )
 
@@ -71,14 +70,6 @@ func (s RangeSet) subtract(other RangeSet) (difference RangeSet) {
 	return unionRanges(difference)
 }
 
-// extendBy returns s, a result of unionRanges, with the ranges of other that adjoin it.
-func (s RangeSet) extendBy(other RangeSet) RangeSet {
-	return slices.DeleteFunc(unionRanges(s, other), func(joined Range) bool {
-		index := sort.Search(len(s), func(index int) bool { return joined.Start < s[index].End })
-		return index == len(s) || s[index].Start >= joined.End
-	})
-}
-
 // compactXIDs joins the last ranges, because only the first transactions of a gap alternate with earlier ones.
 func compactXIDs(set RangeSet) RangeSet {
 	if set = unionRanges(set); len(set) > maxRangeCount {
@@ -103,16 +94,6 @@ func compactBlocks(set RangeSet) RangeSet {
 		set = joined
 	}
 	return set
-}
-
-// containsXID reports whether s, a result of unionRanges, has an ID whose low 32 bits are xid.
-func (s RangeSet) containsXID(xid uint32) bool {
-	if len(s) == 0 {
-		return false
-	}
-	value := s[0].Start + uint64(xid-uint32(s[0].Start))
-	index := sort.Search(len(s), func(index int) bool { return value < s[index].End })
-	return index < len(s) && s[index].Start <= value
 }
 
 // formatContains returns the SQL condition that s has an element whose low 32 bits equal expression.

@@ -42,9 +42,7 @@ type record struct {
 	// databaseOID and fileNode are those of the last block.
 	databaseOID, fileNode uint32
 	mainData              []byte
-	// firstBlock and lastBlock are block numbers. firstBlockData is the data, not the image, of the first block.
-	firstBlock, lastBlock uint32
-	firstBlockData        []byte
+	firstBlock            uint32
 }
 
 // decoder reads little-endian values. Beyond the end of data it returns zeros and sets isTruncated.
@@ -158,7 +156,6 @@ func parseRecord(lsn change.LSN, data []byte) (record, error) {
 	}
 	parsed := record{lsn: lsn, xid: binary.LittleEndian.Uint32(data[4:]), info: data[16], manager: data[17]}
 	headers, blockDataLength, mainDataLength := decoder{data: data[recordHeaderSize:]}, 0, 0
-	firstDataStart, firstDataEnd := 0, 0
 	for len(headers.data) > blockDataLength+mainDataLength {
 		switch blockID := headers.readUint8(); blockID {
 		case blockIDShortData:
@@ -170,24 +167,24 @@ func parseRecord(lsn change.LSN, data []byte) (record, error) {
 		case blockIDTopLevelXID:
 			headers.readUint32()
 		default:
-			imageLength, dataLength := parsed.readBlockHeader(&headers)
-			blockDataLength += imageLength + dataLength
-			if blockID == 0 {
-				parsed.firstBlock, firstDataStart, firstDataEnd = parsed.lastBlock, imageLength, blockDataLength
+			block, length := parsed.readBlockHeader(&headers)
+			if blockDataLength += length; blockID == 0 {
+				parsed.firstBlock = block
 			}
 		}
 	}
 	if headers.isTruncated || len(headers.data) != blockDataLength+mainDataLength {
 		return record{}, fmt.Errorf("%w: the record at %s has an unknown layout", ErrUnavailable, lsn)
 	}
-	parsed.firstBlockData, parsed.mainData = headers.data[firstDataStart:firstDataEnd], headers.data[blockDataLength:]
+	parsed.mainData = headers.data[blockDataLength:]
 	return parsed, nil
 }
 
-func (r *record) readBlockHeader(headers *decoder) (imageLength, dataLength int) {
-	flags, dataLength := headers.readUint8(), int(headers.readUint16())
+// readBlockHeader returns the number of a block, and the length of its image and data.
+func (r *record) readBlockHeader(headers *decoder) (block uint32, length int) {
+	flags, length := headers.readUint8(), int(headers.readUint16())
 	if flags&blockHasImage != 0 {
-		imageLength = int(headers.readUint16())
+		length += int(headers.readUint16())
 		headers.readUint16() // hole offset
 		if imageFlags := headers.readUint8(); imageFlags&imageHasHole != 0 && imageFlags&imageIsCompressed != 0 {
 			headers.readUint16() // hole length
@@ -197,6 +194,5 @@ func (r *record) readBlockHeader(headers *decoder) (imageLength, dataLength int)
 		headers.readUint32() // tablespace
 		r.databaseOID, r.fileNode = headers.readUint32(), headers.readUint32()
 	}
-	r.lastBlock = headers.readUint32()
-	return imageLength, dataLength
+	return headers.readUint32(), length
 }

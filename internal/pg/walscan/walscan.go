@@ -7,7 +7,6 @@ package walscan
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"math"
@@ -20,12 +19,8 @@ import (
 // ErrUnavailable reports WAL that the server has removed or does not send, or that cannot be parsed.
 var ErrUnavailable = errors.New("the WAL is not available")
 
-// The limits of the memory of one scan. Beyond them, removals and updates are only counted.
-const (
-	maxOldKeyBytes   = 256 << 20
-	maxLocationCount = 1 << 20
-	rowPrefixLength  = 256
-)
+// maxOldKeyBytes limits the memory of one scan. Beyond it, removals are only counted.
+const maxOldKeyBytes = 256 << 20
 
 // The record types, flags and sizes of PostgreSQL's heap, storage and transaction resource managers.
 const (
@@ -39,7 +34,6 @@ const (
 	heapInsert       = 0x00
 	heapDelete       = 0x10
 	heapUpdate       = 0x20
-	heapTruncate     = 0x30
 	heapHOTUpdate    = 0x40
 	heapMultiInsert  = 0x50
 	heapFlagsOffset  = 7
@@ -47,7 +41,6 @@ const (
 	updateHeaderSize = 14
 	deleteHasOldKey  = 0x04
 	updateHasOldKey  = 0x08
-	updateHasNewRow  = 0x10
 
 	standbyRunningTransactions = 0x10
 	xlogParameterChange        = 0x60
@@ -73,57 +66,36 @@ var postgresEpoch = time.Date(2000, 1, 1, 0, 0, 0, 0, time.UTC)
 
 // ScanCommits passes to visit, in order, each commit between the start of the page of start and end.
 func (s *Server) ScanCommits(ctx context.Context, start, end change.LSN, visit func(Commit)) error {
-	return newCommitCollector(start).scan(ctx, s, end, visit)
+	return newCommitCollector(s).scan(ctx, start, end, visit)
 }
-
-// rowLocation is a ctid in a file.
-type rowLocation struct{ fileNode, block, offset uint32 }
 
 type commitCollector struct {
 	server *Server
 	visit  func(Commit)
-	// lastLSN is the last record that was read if hasRecord, and otherwise the start of the scan.
-	lastLSN   change.LSN
-	hasRecord bool
 	// The scan has every write of the transactions from firstWholeXID on, unless lacksOldKeys.
 	firstWholeXID uint64
 	// lacksOldKeys is true once wal_level has been below logical.
 	lacksOldKeys bool
-	// The maps are keyed by transaction or subtransaction.
-	openWrites      map[uint32]TableWrites
-	openTruncations map[uint32][]uint32
-	openCreations   map[uint32][]uint32
-	oldKeyBytes     int
-	// writtenLocations has the row versions that were written since Gap.DiscardCommits, except by the filling of a
-	// new file. It is nil before that call.
-	writtenLocations map[rowLocation]bool
-	// prefixBudget is the number of updated rows that may still be kept.
-	prefixBudget int
+	// openWrites is keyed by transaction or subtransaction.
+	openWrites  map[uint32]TableWrites
+	oldKeyBytes int
 }
 
-func newCommitCollector(start change.LSN) *commitCollector {
-	return &commitCollector{
-		lastLSN: start, firstWholeXID: math.MaxUint64, openWrites: map[uint32]TableWrites{},
-		openTruncations: map[uint32][]uint32{}, openCreations: map[uint32][]uint32{},
-	}
+func newCommitCollector(server *Server) *commitCollector {
+	return &commitCollector{server: server, firstWholeXID: math.MaxUint64, openWrites: map[uint32]TableWrites{}}
 }
 
-// scan continues with the records that follow lastLSN.
-func (c *commitCollector) scan(ctx context.Context, server *Server, end change.LSN, visit func(Commit)) error {
-	c.server, c.visit = server, visit
-	pages := &assembler{pageSize: change.LSN(server.pageSize), segmentSize: server.GetSegmentSize(), visit: c.addRecord}
-	pages.pageLSN = c.lastLSN - c.lastLSN%pages.pageSize
-	if err := server.readBytes(ctx, pages.pageLSN, end, pages.addBytes); err != nil {
+func (c *commitCollector) scan(ctx context.Context, start, end change.LSN, visit func(Commit)) error {
+	c.visit = visit
+	pages := &assembler{pageSize: change.LSN(c.server.pageSize), segmentSize: c.server.GetSegmentSize(), visit: c.addRecord}
+	pages.pageLSN = start - start%pages.pageSize
+	if err := c.server.readBytes(ctx, pages.pageLSN, end, pages.addBytes); err != nil {
 		return err
 	}
 	return pages.parsePage()
 }
 
 func (c *commitCollector) addRecord(added record) error {
-	if c.hasRecord && added.lsn <= c.lastLSN {
-		return nil
-	}
-	c.lastLSN, c.hasRecord = added.lsn, true
 	operation, data := added.info&operationMask, &decoder{data: added.mainData}
 	switch {
 	case added.manager == managerTransaction &&
@@ -137,15 +109,13 @@ func (c *commitCollector) addRecord(added record) error {
 	case added.manager == managerXLog && added.info&0xF0 == xlogParameterChange:
 		data.readBytes(20) // five limits; wal_level follows
 		c.lacksOldKeys = c.lacksOldKeys || data.readUint32() < walLevelLogical
-	case added.manager == managerHeap && operation == heapTruncate:
-		c.openTruncations[added.xid] = append(c.openTruncations[added.xid], c.readTruncatedOIDs(data)...)
 	case added.manager == managerStorage && operation == storageCreate:
-		c.openCreations[added.xid] = append(c.openCreations[added.xid], c.decodeFiles(data.readBytes(fileLocatorSize))...)
+		data.readUint32() // tablespace
+		if databaseOID, fileNode := data.readUint32(), data.readUint32(); uint64(databaseOID) == c.server.databaseOID {
+			c.getOpenWrites(added.xid).addWrites(fileNode, Writes{IsNewFile: true})
+		}
 	case uint64(added.databaseOID) != c.server.databaseOID:
 	case added.manager == managerHeap && operation == heapInsert:
-		if offset := data.readUint16(); !slices.Contains(c.openCreations[added.xid], added.fileNode) {
-			c.addLocation(rowLocation{added.fileNode, added.firstBlock, uint32(offset)})
-		}
 		c.addWrites(added, Writes{NetRowCount: 1})
 	case added.manager == managerHeap2 && operation == heapMultiInsert:
 		data.readUint16() // flags and padding
@@ -156,7 +126,7 @@ func (c *commitCollector) addRecord(added record) error {
 		writes.NetRowCount = -1
 		c.addWrites(added, writes)
 	case added.manager == managerHeap && (operation == heapUpdate || operation == heapHOTUpdate):
-		c.addWrites(added, c.readUpdate(added, data))
+		c.addWrites(added, c.readRemoval(data, updateHeaderSize, updateHasOldKey))
 	}
 	if data.isTruncated {
 		return fmt.Errorf("%w: the record at %s is shorter than its type requires", ErrUnavailable, added.lsn)
@@ -164,40 +134,20 @@ func (c *commitCollector) addRecord(added record) error {
 	return nil
 }
 
-func (c *commitCollector) addWrites(added record, writes Writes) {
-	if c.openWrites[added.xid] == nil {
-		c.openWrites[added.xid] = TableWrites{}
+func (c *commitCollector) getOpenWrites(xid uint32) TableWrites {
+	if c.openWrites[xid] == nil {
+		c.openWrites[xid] = TableWrites{}
 	}
+	return c.openWrites[xid]
+}
+
+// addWrites relies on the first block of a record having the new row.
+func (c *commitCollector) addWrites(added record, writes Writes) {
 	writes.hasOtherEncoding = c.server.isUTF8 == 0
 	if writes.NetRowCount >= 0 {
 		writes.xids, writes.blocks = newRangeSet(c.server.widenXID(added.xid)), newRangeSet(uint64(added.firstBlock))
 	}
-	c.openWrites[added.xid].addWrites(added.fileNode, writes)
-}
-
-func (c *commitCollector) addLocation(location rowLocation) {
-	if c.writtenLocations != nil && len(c.writtenLocations) < maxLocationCount {
-		c.writtenLocations[location] = true
-	}
-}
-
-// readUpdate relies on the first block having the new row, and the last the old one.
-func (c *commitCollector) readUpdate(update record, data *decoder) Writes {
-	writes := c.readRemoval(data, updateHeaderSize, updateHasOldKey)
-	if data.isTruncated {
-		return writes
-	}
-	header := update.mainData
-	oldOffset, newOffset := binary.LittleEndian.Uint16(header[4:]), binary.LittleEndian.Uint16(header[12:])
-	isRepeated := c.writtenLocations[rowLocation{update.fileNode, update.lastBlock, uint32(oldOffset)}]
-	c.addLocation(rowLocation{update.fileNode, update.firstBlock, uint32(newOffset)})
-	writes.HasUpdates = true
-	if row := update.firstBlockData; !isRepeated && c.prefixBudget > 0 &&
-		header[heapFlagsOffset]&updateHasNewRow != 0 {
-		c.prefixBudget--
-		writes.updatedRows = [][]byte{slices.Clone(row[:min(len(row), rowPrefixLength)])}
-	}
-	return writes
+	c.getOpenWrites(added.xid).addWrites(added.fileNode, writes)
 }
 
 // readRemoval reads a delete or an update. The old key or row, if it was logged, follows the header.
@@ -213,27 +163,6 @@ func (c *commitCollector) readRemoval(data *decoder, headerSize int, oldKeyFlag 
 		writes.OldKeys = [][]byte{slices.Clone(data.data)}
 	}
 	return writes
-}
-
-// readTruncatedOIDs returns the tables of a TRUNCATE. OIDs are unique only within a database.
-func (c *commitCollector) readTruncatedOIDs(data *decoder) (oids []uint32) {
-	databaseOID, tableCount := data.readUint32(), data.readUint32()
-	data.readUint32() // flags and padding
-	for ; uint64(databaseOID) == c.server.databaseOID && tableCount > 0 && !data.isTruncated; tableCount-- {
-		oids = append(oids, data.readUint32())
-	}
-	return oids
-}
-
-// decodeFiles returns the file nodes of those locators that belong to the database.
-func (c *commitCollector) decodeFiles(locators []byte) (fileNodes []uint32) {
-	for data := (decoder{data: locators}); len(data.data) > 0; {
-		data.readUint32() // tablespace
-		if databaseOID, fileNode := data.readUint32(), data.readUint32(); uint64(databaseOID) == c.server.databaseOID {
-			fileNodes = append(fileNodes, fileNode)
-		}
-	}
-	return fileNodes
 }
 
 func (c *commitCollector) decodeCommit(committed record, data *decoder) Commit {
@@ -256,7 +185,7 @@ func (c *commitCollector) decodeCommit(committed record, data *decoder) Commit {
 		data.readUint32() // tablespace
 	}
 	subtransactions := decoder{data: readArray(commitHasSubtransactions, 4)}
-	commit.droppedFiles = c.decodeFiles(readArray(commitHasFiles, fileLocatorSize))
+	readArray(commitHasFiles, fileLocatorSize)
 	if flags&commitIsPrepared != 0 {
 		statisticsItemSize := 12
 		if c.server.version >= 180000 {
@@ -270,25 +199,13 @@ func (c *commitCollector) decodeCommit(committed record, data *decoder) Commit {
 	for len(subtransactions.data) > 0 {
 		xids = append(xids, subtransactions.readUint32())
 	}
-	commit.xids = xids
 	isPartial := !isOfOtherDatabase && (c.lacksOldKeys || c.server.widenXID(commit.XID) < c.firstWholeXID)
 	for _, xid := range xids {
 		if isPartial {
 			commit.partialXIDs = append(commit.partialXIDs, newRangeSet(c.server.widenXID(xid))...)
 		}
 		commit.Writes.Add(c.openWrites[xid])
-		commit.TruncatedOIDs = append(commit.TruncatedOIDs, c.openTruncations[xid]...)
-		commit.createdFiles = append(commit.createdFiles, c.openCreations[xid]...)
 		delete(c.openWrites, xid)
-		delete(c.openTruncations, xid)
-		delete(c.openCreations, xid)
-	}
-	for fileNode, writes := range commit.Writes {
-		if slices.Contains(commit.createdFiles, fileNode) {
-			writes.xids, writes.fillXIDs, writes.NetRowCount = nil, writes.xids, 0
-			writes.HasChangedFill = writes.HasUpdates || writes.RemovedCount > 0
-			commit.Writes[fileNode] = writes
-		}
 	}
 	return commit
 }

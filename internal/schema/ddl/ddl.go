@@ -47,8 +47,8 @@ var (
 	editSQL string
 	//go:embed sql/resend.sql
 	resendSQL string
-	//go:embed sql/kept_rows.sql
-	keptRowsSQL string
+	//go:embed sql/row_summaries.sql
+	rowSummariesSQL string
 	//go:embed sql/generated_names.sql
 	generatedNamesSQL string
 	//go:embed sql/index_builds.sql
@@ -69,8 +69,8 @@ var (
 	replaySQL string
 	//go:embed sql/gateway_leases.sql
 	gatewayLeasesSQL string
-	//go:embed sql/missed.sql
-	missedSQL string
+	//go:embed sql/reload.sql
+	reloadSQL string
 )
 
 // CreateTriggersSQL is the idempotent script that starts the capture of DDL. It needs the objects
@@ -89,9 +89,9 @@ const DropTriggersSQL = `DROP EVENT TRIGGER IF EXISTS "!lagproof_ddl_2_capture",
 func BuildInstallSQL() string {
 	return catalog.ExpandSQL(strings.Join([]string{
 		buildTableStatesFunction(), statementSQL, ownerSQL, relinkSQL, pinnedFunctionsSQL, definitionsSQL, staleViewsSQL,
-		reconcileSQL, deferredSQL, isolationSQL, editSQL, sideEffectsSQL, resendSQL, keptRowsSQL, generatedNamesSQL,
+		reconcileSQL, deferredSQL, isolationSQL, editSQL, sideEffectsSQL, resendSQL, rowSummariesSQL, generatedNamesSQL,
 		indexBuildsSQL, pendingIndexesSQL, primaryOnlySQL, stoppedSequencesSQL, captureSQL, droppedObjectsSQL, replaySQL,
-		partialCopySQL, missedSQL, gatewayLeasesSQL, slotGateSQL,
+		partialCopySQL, reloadSQL, gatewayLeasesSQL, slotGateSQL,
 	}, "\n"))
 }
 
@@ -105,13 +105,6 @@ func Replay(ctx context.Context, connection *pgconn.PgConn, payload []byte) erro
 // ReplayMissed is Replay for a statement in a gap of the log.
 func ReplayMissed(ctx context.Context, connection *pgconn.PgConn, payload []byte) error {
 	return executeReplay(ctx, connection, "SELECT lagproof.replay_on_any_rows($1, is_missed => true)", payload)
-}
-
-// IsMergingRows reports whether the last Replay of the transaction has kept the rows of a resent table. The resent rows
-// must then replace those with the same key, and lagproof.end_row_merge must follow them.
-func IsMergingRows(ctx context.Context, querier postgres.Querier) (isMerging bool, err error) {
-	err = querier.QueryRow(ctx, "SELECT coalesce(current_setting('lagproof.merged_tables', true), '') <> ''").Scan(&isMerging)
-	return isMerging, err
 }
 
 func executeReplay(ctx context.Context, connection *pgconn.PgConn, sql string, payload []byte) error {

@@ -25,6 +25,7 @@ const (
 	OmissionMaterializedView OmissionKind = "materialized_view"
 	OmissionSequences        OmissionKind = "sequences"
 	OmissionUncheckedIndex   OmissionKind = "unchecked_index"
+	OmissionUnprovenRows     OmissionKind = "unproven_rows"
 	// OmissionUnknown stands for the omissions that a copy's agent did not list.
 	OmissionUnknown OmissionKind = "unknown"
 )
@@ -37,6 +38,7 @@ var omissionDescriptions = map[OmissionKind]string{
 	OmissionMaterializedView: "the rows of materialized views, which a cutover compares",
 	OmissionSequences:        "the values of sequences, which a cutover copies",
 	OmissionUncheckedIndex:   "indexes without a current check",
+	OmissionUnprovenRows:     "quarantined rows that were replaced without proof of a write",
 	OmissionUnknown:          "possibly more, which could not be listed",
 }
 

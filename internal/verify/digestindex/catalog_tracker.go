@@ -8,15 +8,11 @@ import (
 	"lagproof.dev/lagproof/internal/pg/snapshot"
 )
 
-const maxFormerFileCount = 4
-
 // catalogTracker keeps the set of tables equal to the copy's catalog. It is not safe for concurrent use.
 type catalogTracker struct {
 	state   *state
 	trees   *treeStore
 	factory tableFactory
-	// droppedFileNodes has, by OID, the files of the tables that were dropped since the last reconcile.
-	droppedFileNodes map[uint32][]uint32
 	// signal asks for ReconcileTables. It has capacity 1.
 	signal      chan struct{}
 	scrubSignal chan<- struct{}
@@ -50,7 +46,6 @@ func (c *catalogTracker) reconcile(definitions []*Definition, catalogSnapshot sn
 			return err
 		}
 	}
-	clear(c.droppedFileNodes)
 	c.state.HasCatalog = true
 	if catalogSnapshot.IsVisible(c.state.StaleXID) {
 		c.state.StaleXID = 0
@@ -79,7 +74,6 @@ func (c *catalogTracker) addTable(definition *Definition) (*table, error) {
 		added.BuildOrigin = OriginRewrite
 	}
 	added.HasNameHashes = len(definition.NameColumns) > 0
-	added.FormerFileNodes = c.droppedFileNodes[definition.Catalog.OID]
 	t := &table{Table: added}
 	t.beginPass()
 	c.trees.tables.register(t)
@@ -105,8 +99,6 @@ func (c *catalogTracker) dropTable(t *table) {
 	t.isDropped = true
 	c.trees.markDirty(t)
 	c.trees.tables.remove(t)
-	fileNodes := t.ListFileNodes()
-	c.droppedFileNodes[t.Catalog.OID] = fileNodes[:min(len(fileNodes), maxFormerFileCount)]
 	c.trees.active.putRecord(appendTableID(getSegmentKey(prefixGarbage, c.state.Segment), t.ID), presentValue)
 }
 

@@ -56,7 +56,7 @@ func (q *feedQueue) addFragment(xid change.XID, changes []change.Change, cursor 
 		q.fragments = append(q.fragments, queuedFragment{xid, changes})
 	}
 	if last := cursor.Transaction; cursor.PartialCount == 0 && last.XID == uint32(xid) {
-		q.horizon.AddDelivered(uint32(xid), last.CommitLSN, time.UnixMicro(last.CommitMicroseconds).UTC())
+		q.horizon.AddDelivered(uint32(xid), last.CommitLSN)
 	}
 	q.cursor = cursor
 	return isUrgent || q.size >= maxQueueSize

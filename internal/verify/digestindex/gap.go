@@ -8,13 +8,13 @@ import (
 	"lagproof.dev/lagproof/internal/pg/walscan"
 )
 
-// A gap is a stretch of the copy's WAL that the feed has lost. The index continues after it, as a witness of
-// what the rows were before. One pass of each table, the gap pass, accepts only the differences that the gap explains:
+// A gap is a stretch of the copy's WAL that the feed has lost. The index continues after it, as a witness of what the
+// rows were before. One pass of each table, the gap pass, gives each difference one of three answers:
 //
-//   - A stored row may differ from the index if Gap.Writers wrote it. If they did not, the pass reads only its key. If
-//     that is unknown, a difference has OriginUnexplained.
-//   - An indexed row may be absent if the WAL shows the deletion of its key, or if the table has exactly as many
-//     rows as the inserts and deletes in the WAL leave.
+//   - The gap's WAL has the write: the stored row is among Gap.Writers, the WAL names the absent key, or the table has
+//     exactly as many rows as the inserts and deletes leave. The index follows storage.
+//   - The gap provably did not write the row. The difference is damage.
+//   - Neither is known. The index follows storage, and sets TableState.UnprovenPosition.
 
 // pageSize is the usual size of a heap page. It only paces a gap pass.
 const pageSize = 8192
@@ -26,13 +26,16 @@ type Horizon = walscan.Horizon
 type Gap struct {
 	// OldestXID is the lowest ID that a transaction of the gap can have.
 	OldestXID uint32 `json:"OldestXID"`
-	// Writers is nil if an earlier release opened the gap. Each row from OldestXID on then counts as written.
-	Writers *walscan.Writers `json:"writers,omitempty"`
+	// Writers is nil if an earlier release opened the gap. It may then have written each row from OldestXID on.
+	Writers *walscan.Writers `json:"possible_writers,omitempty"`
+	// HasEveryWrite is true if the WAL of each write of the table was read.
+	HasEveryWrite bool `json:"has_every_write,omitempty"`
+	// HasUnnamedRemovals is true if the index may have a row that the application has removed.
+	HasUnnamedRemovals bool `json:"has_unnamed_removals,omitempty"`
 	// NextXID follows the transactions of the gap.
 	NextXID uint32 `json:"next_xid,omitempty"`
-	// ExpectedRowCount is the number of rows that the WAL leaves at the cursor, if HasRowCount.
+	// ExpectedRowCount is the number of rows that the WAL leaves at the cursor, if HasEveryWrite.
 	ExpectedRowCount int64 `json:"ExpectedRowCount"`
-	HasRowCount      bool  `json:"HasRowCount"`
 	// HasAbsentRows is true if a row may have originAbsentAfterGap.
 	HasAbsentRows bool `json:"HasAbsentRows"`
 	// IsCounted is true once the pass of a keyless table has begun to replace its counts.
@@ -60,7 +63,7 @@ func (x *Index) SkipGap(cursor Cursor, horizon Horizon, evidence GapEvidence) er
 			// The file of a truncated table is unknown until the next checkpoint, so another TRUNCATE would not show.
 			// It may also have adopted the file of a TRUNCATE in the gap.
 			var err error
-			if t.IsBuilt && !t.AdoptsFileNode && len(evidence.Writes[t.FileNode].GetFillers().XIDs) == 0 {
+			if t.IsBuilt && !t.AdoptsFileNode && !evidence.Writes[t.FileNode].IsNewFile {
 				err = x.writer.openGap(t, evidence)
 			} else {
 				x.catalog.dropTable(t)
@@ -77,21 +80,23 @@ func (x *Index) SkipGap(cursor Cursor, horizon Horizon, evidence GapEvidence) er
 
 func (w *rowWriter) openGap(t *table, evidence GapEvidence) error {
 	w.trees.markDirty(t)
-	writes, writers := evidence.Writes[t.FileNode], evidence.GetWriters([]uint32{t.FileNode}, evidence.NextXID)
+	writes, writers := evidence.Writes[t.FileNode], evidence.GetWriters(t.Catalog.OID, t.FileNode, evidence.NextXID)
 	if !t.Gap.IsOpen() {
 		t.Gap = Gap{
 			OldestXID: max(1, uint32(evidence.Horizon.OldestXID)), Writers: &writers, ExpectedRowCount: t.Root.Count,
-			HasRowCount: true, CorrectionCount: t.CorrectionCount, SizeBytes: t.Pass.SizeBytes,
+			HasEveryWrite: true, CorrectionCount: t.CorrectionCount, SizeBytes: t.Pass.SizeBytes,
 		}
 	} else if t.Gap.Writers != nil {
 		t.Gap.Writers = new(t.Gap.Writers.Union(writers))
 	}
 	t.Gap.NextXID = uint32(evidence.NextXID)
 	t.Gap.ExpectedRowCount += writes.NetRowCount
-	t.Gap.HasRowCount = t.Gap.HasRowCount && evidence.HasEveryWrite(t.Catalog.OID)
+	t.Gap.HasEveryWrite = t.Gap.HasEveryWrite && evidence.HasEveryWrite(t.Catalog.OID)
+	removedKeys := writes.DecodeKeys(t.Catalog)
+	t.Gap.HasUnnamedRemovals = t.Gap.HasUnnamedRemovals || int64(len(removedKeys)) < writes.RemovedCount
 	t.beginPass()
 	// A key that was inserted again has a new xmin, so the gap pass adds it.
-	for keys := range slices.Chunk(writes.DecodeKeys(t.Catalog), keyBatchLength) {
+	for keys := range slices.Chunk(removedKeys, keyBatchLength) {
 		if err := w.modifyRows(t, keys, func([]byte, *row) row { return row{} }); err != nil {
 			return err
 		}
@@ -121,21 +126,37 @@ func (g *Gap) amendKeylessWrite(write *keylessWrite) {
 		write.next.count = previous.count + write.increment
 	} else if write.increment < 0 {
 		// Until the gap pass merges its counts, the deleted row may be one that the gap inserted.
-		write.next.count = previous.count
+		write.next.count, g.HasUnnamedRemovals = previous.count, true
 	}
 }
 
-// CloseGap follows the gap pass of a table. It accepts the absent rows as deleted if the WAL accounts for
-// the number of rows, and otherwise gives them OriginUnexplained and returns their number.
+// chooseAbsentOrigin returns the origin of the rows that the ended gap pass has not found. OriginBuild stands for unproven.
+func (s *TableState) chooseAbsentOrigin() Origin {
+	switch gap := s.Gap; {
+	case !gap.HasEveryWrite:
+		return OriginBuild
+	case !gap.HasAbsentRows || gap.ExpectedRowCount == s.Root.Count && gap.CorrectionCount == s.CorrectionCount:
+		// A row that damage has added would conceal one that it has removed.
+		return OriginWAL
+	case gap.HasUnnamedRemovals:
+		return OriginBuild
+	default:
+		return OriginUnexplained
+	}
+}
+
+// CloseGap follows the gap pass of a table. It returns the number of absent rows that the gap provably did not delete.
 func (x *Index) CloseGap(id TableID) (unexplainedCount int64, err error) {
 	passed, err := x.GetTable(id)
 	if err != nil {
 		return 0, err
 	}
-	// A row that damage has added would conceal one that it has removed.
-	gap, origin := passed.Gap, OriginUnexplained
-	if gap.HasRowCount && gap.ExpectedRowCount == passed.Root.Count && gap.CorrectionCount == passed.CorrectionCount {
-		origin = OriginWAL
+	gap, origin := passed.Gap, passed.chooseAbsentOrigin()
+	if origin == OriginBuild {
+		err = x.updateTable(id, func(t *table) error {
+			t.UnprovenPosition = max(t.UnprovenPosition, x.state.Cursor.Position)
+			return nil
+		})
 	}
 	decide := func(_ []byte, previous *row) row {
 		next := *previous
@@ -147,7 +168,7 @@ func (x *Index) CloseGap(id TableID) (unexplainedCount int64, err error) {
 		}
 		return next
 	}
-	if gap.HasAbsentRows {
+	if gap.HasAbsentRows && err == nil {
 		isUndecided := func(_ *TableState, r *row) bool { return r.origin == originAbsentAfterGap }
 		err = x.listKeys(id, prefixRow, isUndecided, func(keys []change.Tuple) error {
 			return x.modifyRows(&passed, keys, decide)
@@ -161,4 +182,15 @@ func (x *Index) CloseGap(id TableID) (unexplainedCount int64, err error) {
 		t.Gap, t.Pass.StartedAt, t.Pass.SizeBytes = Gap{}, t.ScrubbedAt, gap.SizeBytes
 		return nil
 	})
+}
+
+// HasFollowedWritesSince reports whether the table was indexed no later than position. A difference from its rows at that
+// position which the gaps since provably did not write is then marked as damage.
+func (s *TableState) HasFollowedWritesSince(position change.Position) bool {
+	return s.BuildPosition <= position
+}
+
+// HasProvenWritesSince reports whether the WAL has shown each change of the table's digests that follows position.
+func (s *TableState) HasProvenWritesSince(position change.Position) bool {
+	return s.HasFollowedWritesSince(position) && s.UnprovenPosition <= position && !s.Gap.IsOpen()
 }

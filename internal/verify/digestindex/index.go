@@ -146,8 +146,7 @@ func newIndex(store *store, secret []byte) *Index {
 	x.writer = rowWriter{rows: &x.rows, trees: &x.trees, damage: x.damageLog, scrubSignal: x.scrubSignal}
 	x.catalog = catalogTracker{
 		state: &x.state, trees: &x.trees, factory: x.factory,
-		droppedFileNodes: map[uint32][]uint32{},
-		signal:           make(chan struct{}, 1), scrubSignal: x.scrubSignal,
+		signal: make(chan struct{}, 1), scrubSignal: x.scrubSignal,
 	}
 	x.batch = feedBatch{writer: &operationWriter{rowWriter: &x.writer, hasher: x.hasher}, catalog: &x.catalog}
 	return x

@@ -22,9 +22,9 @@ const (
 	OriginScrub
 	// OriginUnreadable means that PostgreSQL could not read the stored row.
 	OriginUnreadable
-	// OriginUnexplained means that the row was absent or different after a gap, and that no write is known to explain it.
+	// OriginUnexplained means that the row was absent or different after a gap that provably did not write it.
 	OriginUnexplained
-	// originAbsentAfterGap becomes OriginUnexplained or OriginWAL when the gap pass ends.
+	// originAbsentAfterGap is replaced when the gap pass ends.
 	originAbsentAfterGap
 )
 

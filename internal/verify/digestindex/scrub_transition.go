@@ -94,7 +94,7 @@ func (s scrubState) decideStoredRow(previous *row, stored *storedRow, count int6
 	case mayHaveChangedInGap && count == 0:
 		next.origin, result.isAbsentAfterGap = originAbsentAfterGap, true
 	case mayHaveChangedInGap && count == 1 && stored.mayPrecedeGap:
-		next.origin, result.isCorrection = OriginUnexplained, true
+		next.origin = OriginBuild
 	case mayHaveChangedInGap && count == 1 && !stored.precedesGap && !stored.isUnreadable:
 		next.origin = OriginWAL
 	default:
@@ -115,7 +115,7 @@ func decideKeylessPageRead(carried row, stored *storedRow) transition {
 	if stored.precedesGap && carried.count <= 0 {
 		result.next.origin, result.isCorrection = OriginScrub, true
 	} else if stored.mayPrecedeGap && carried.count <= 0 {
-		result.next.origin, result.isCorrection = OriginUnexplained, true
+		result.next.origin = OriginBuild
 	}
 	return result
 }

@@ -62,8 +62,6 @@ type TableState struct {
 	DefinitionNumber uint32 `json:"DefinitionNumber,omitempty"`
 	// FileNode is that of the Definition until a TRUNCATE, after which the index adopts the catalog's.
 	FileNode uint32 `json:"FileNode"`
-	// FormerFileNodes are the last files that the table had before, newest first. The slice is never modified.
-	FormerFileNodes []uint32 `json:"FormerFileNodes,omitempty"`
 	// AdoptsFileNode is true from a TRUNCATE to the next checkpoint.
 	AdoptsFileNode bool `json:"AdoptsFileNode"`
 	// IsBuilt is true once the first scrub pass has ended.
@@ -74,6 +72,8 @@ type TableState struct {
 	BuildOrigin Origin `json:"BuildOrigin"`
 	// BuildPosition is the position at which the first pass began. The index shows no damage that preceded it.
 	BuildPosition change.Position `json:"BuildPosition"`
+	// UnprovenPosition is 0, or follows the last gap after which the index took differences for writes without a proof.
+	UnprovenPosition change.Position `json:"unproven_position,omitempty"`
 	// SuspensionReason is that of SuspendTable, until a pass ends.
 	SuspensionReason string `json:"SuspensionReason"`
 	// StoresImages is set once a row that did not look wide had an out-of-line value.
@@ -138,12 +138,6 @@ func (t *Table) getExpectedLength() uint8 {
 		length += operandOverhead
 	}
 	return uint8(min(length, math.MaxUint8))
-}
-
-// ListFileNodes returns the distinct files, newest first, under which the WAL may have logged the table's writes.
-func (s *TableState) ListFileNodes() []uint32 {
-	isCurrent := func(fileNode uint32) bool { return fileNode == s.FileNode }
-	return append([]uint32{s.FileNode}, slices.DeleteFunc(slices.Clone(s.FormerFileNodes), isCurrent)...)
 }
 
 // getPendingReason returns why the table's root cannot be compared, or "".

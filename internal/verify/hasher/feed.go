@@ -181,9 +181,6 @@ func (f *feed) applyFragment(ctx context.Context, fragment *change.Transaction, 
 	}
 	f.cursor = next
 	if marker := fragment.GetLastMarker(); marker != nil && marker.Kind == change.MarkerBarrier {
-		if f.cursor.Feed == digestindex.FeedLog {
-			f.index.SetHorizon(f.horizon.adoptLoggedSnapshot(f.index.GetHorizon(), fragment))
-		}
 		if err := f.passBarrier(ctx, marker.Token); err != nil {
 			return err
 		}

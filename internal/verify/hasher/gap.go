@@ -60,9 +60,7 @@ func (f *feed) skipGap(ctx context.Context, cause error, end change.LSN, resumed
 		return err
 	}
 	last, horizon := f.cursor.Transaction, f.index.GetHorizon()
-	if last.CommitLSN == 0 || last.CommitLSN > end || horizon.OldestXID == 0 ||
-		horizon.DatabaseOID != probe.databaseOID ||
-		probe.nextXID-horizon.OldestXID > walscan.MaxGapTransactions {
+	if last.CommitLSN == 0 || last.CommitLSN > end || horizon.OldestXID == 0 || horizon.DatabaseOID != probe.databaseOID {
 		return fmt.Errorf("%w: %w", errRebuild, cause)
 	}
 	// The gap pass must see every transaction below probe.nextXID.
@@ -104,16 +102,16 @@ func (f *feed) readGapWAL(ctx context.Context, end change.LSN, evidence *walscan
 	}
 	last, hasLastXID := f.cursor.Transaction, false
 	isInHistory = server.HasInherited(evidence.Horizon.Timeline, last.CommitLSN)
-	err = evidence.Scan(ctx, server, min(evidence.Horizon.WALStart, last.CommitLSN), end, func(commit walscan.Commit) {
-		if commit.LSN > last.CommitLSN || commit.LSN == last.CommitLSN && last.XID == 0 {
-			evidence.AddCommit(commit)
-		}
+	start := last.CommitLSN
+	if last.XID != 0 {
+		start++
+	}
+	err = evidence.Scan(ctx, server, start, end, func(commit walscan.Commit) {
 		// The decoded commit time can be that of a replication origin, so another time proves no absence.
 		hasLastXID = hasLastXID || commit.LSN == last.CommitLSN && commit.XID == last.XID
 		isInHistory = isInHistory ||
 			last == change.Cursor{CommitLSN: commit.LSN, CommitMicroseconds: commit.Time.UnixMicro(), XID: commit.XID}
 	})
-	evidence.HasEveryCommit = err == nil && evidence.GetScanStart() <= last.CommitLSN
 	if f.hasLoggedCursor() && evidence.HasEveryCommit && last.CommitLSN < end && !hasLastXID {
 		return false, fmt.Errorf("%w: the server's WAL lacks its last transaction, %d at %s", errRebuild, last.XID, last.CommitLSN)
 	}

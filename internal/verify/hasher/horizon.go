@@ -37,21 +37,11 @@ func (h *horizonTracker) advance(
 		ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 		defer cancel()
 		// After an error the horizon knows less.
-		h.open, _ = walscan.ReadOpenTransactions(ctx, querier, probe.snapshot, &current)
+		h.open, _ = walscan.ReadOpenTransactions(ctx, querier, probe.snapshot, current.Snapshot)
 		h.candidate = probe
 	}
 	if h.start == nil {
 		h.start = probe
-	}
-	return current
-}
-
-// adoptLoggedSnapshot returns the horizon that follows current, once the feed has passed fragment.
-func (h *horizonTracker) adoptLoggedSnapshot(current digestindex.Horizon, fragment *change.Transaction) digestindex.Horizon {
-	// An earlier candidate would later take the horizon back.
-	if logged, isFound := current.FindLoggedSnapshot(fragment); isFound &&
-		(h.candidate == nil || h.candidate.snapshot.Includes(logged.Snapshot)) {
-		current.SetSnapshot(logged.Snapshot, logged.Open)
 	}
 	return current
 }

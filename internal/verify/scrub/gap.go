@@ -28,29 +28,29 @@ func (s *tableScrubber) runGapPass(ctx context.Context) (err error) {
 	}
 	unexplainedCount, err := s.index.CloseGap(s.table.ID)
 	if unexplainedCount > 0 {
-		s.service.env.Logger.Error("rows are absent after a gap in the feed, and the WAL does not show their deletion",
+		s.service.env.Logger.Error("rows are absent after a gap in the feed, whose WAL has no deletion of them",
 			"table", s.table.Catalog.Name.String(), "row_count", unexplainedCount)
 	}
 	return err
 }
 
-// readAroundGap calls read, which adds the rows of a reader to chunk. In a gap pass it does so separately for each
-// walscan.WriteStatus. Of the rows that the gap did not write, it reads only the keys if skipsValues.
+// readAroundGap calls read, which adds the rows of a reader to chunk. In a gap pass it does so separately for the rows
+// that the gap may have written and for the others, of which it reads only the keys if skipsValues.
 func (r *scanReader) readAroundGap(ctx context.Context, chunk *digestindex.Chunk, skipsValues bool,
 	read func(*snapshot.Reader, snapshot.RowHandler) error) error {
 	handle, gap := r.getRowHandler(ctx, chunk), r.table.Gap
 	if !gap.IsOpen() {
 		return read(r.reader, handle)
 	}
-	written, unknown := tablesql.FormatWrittenSince(gap.OldestXID), "false"
+	written := tablesql.FormatWrittenSince(gap.OldestXID)
 	if gap.Writers != nil {
-		written, unknown = gap.Writers.FormatConditions()
+		written = gap.Writers.FormatCondition()
 	}
 	if gap.Writers != nil && r.table.IsKeyless() {
 		// The pages of such a table are merged before the feed has passed their snapshot.
 		written += " OR " + tablesql.FormatWrittenSince(gap.NextXID)
 	}
-	reader := *r.reader
+	reader, rowCount := *r.reader, chunk.GetRowCount()
 	reader.Condition = fmt.Sprintf("(%s)", written)
 	if err := read(&reader, handle); pgerrcode.IsDataException(postgres.GetSQLState(err)) {
 		// The index lacks this row version, so isDamage must not accept the error: the gap would close without the row.
@@ -59,15 +59,10 @@ func (r *scanReader) readAroundGap(ctx context.Context, chunk *digestindex.Chunk
 	} else if err != nil {
 		return err
 	}
-	if gap.Writers != nil && len(gap.Writers.UnknownXIDs) > 0 {
-		reader.Condition = fmt.Sprintf("NOT (%s) AND %s", written, unknown)
-		rowCount := chunk.GetRowCount()
-		if err := read(&reader, handle); err != nil {
-			return err
-		}
+	if !gap.HasEveryWrite {
 		chunk.MarkAsUnknown(rowCount)
 	}
-	reader.Condition = fmt.Sprintf("NOT (%s OR %s)", written, unknown)
+	reader.Condition = fmt.Sprintf("NOT (%s)", written)
 	if skipsValues && !r.table.IsKeyless() {
 		reader.Columns, reader.ExtraExpression, handle = tablesql.GetKeyColumns(r.table.Catalog), "", chunk.AddKey
 	}

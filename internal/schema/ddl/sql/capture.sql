@@ -292,15 +292,13 @@ DECLARE
     is_multi_statement boolean := current_query() ~ ';\s*\S';
     statement text;
     rewritten_oids oid[] := nullif(current_setting('lagproof.rewritten_tables', true), '');
-    -- Has, by table OID, the file that a rewrite replaces. A resync finds the table's earlier writes in the WAL by it.
-    former_files jsonb := nullif(current_setting('lagproof.former_files', true), '');
     published_oids oid[];
     resent_oids oid[];
     replication_role text := current_setting('session_replication_role');
 BEGIN
     PERFORM set_config(dropped_objects_setting, '', true), set_config('lagproof.dropped_objects', '', true);
     -- The tables that an extension's script rewrites belong to the enclosing command.
-    PERFORM set_config('lagproof.rewritten_tables', '', true), set_config('lagproof.former_files', '', true) WHERE NOT is_suppressed;
+    PERFORM set_config('lagproof.rewritten_tables', '', true) WHERE NOT is_suppressed;
     IF lagproof.is_uncaptured_statement(tg_tag) THEN
         RETURN;
     ELSIF is_suppressed THEN
@@ -406,8 +404,7 @@ BEGIN
     IF pg_sequence_last_value('lagproof.accepted_epoch') <> 0 THEN
         -- No marker is emitted if adapt_for_replicas returns NULL.
         PERFORM lagproof.emit_ddl_marker(tg_tag, lagproof.adapt_for_replicas(tg_tag, statement, has_standard_strings),
-            session || jsonb_build_object('dropped_objects', coalesce(dropped -> 'names', '[]'), 'former_files', former_files,
-                'new_files', (SELECT jsonb_object_agg(table_oid, pg_relation_filenode(table_oid)) FROM unnest(rewritten_oids) AS table_oid), 'row_summaries',
+            session || jsonb_build_object('dropped_objects', coalesce(dropped -> 'names', '[]'), 'row_summaries',
                 CASE WHEN tg_tag = 'ALTER TABLE' AND resent_oids <> '{}' THEN lagproof.summarize_resent_tables(statement, resent_oids) END), resent_oids);
         PERFORM lagproof.emit_rows(relation_oid) FROM unnest(resent_oids) AS relation_oid WHERE pg_relation_size(relation_oid) > 0;
     END IF;

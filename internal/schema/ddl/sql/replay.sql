@@ -275,12 +275,9 @@ DECLARE
     unguarded_object_count bigint;
     missing_check record;
 BEGIN
-    -- replay_on_any_rows adds this key to a missed statement that fails on the copy's rows.
-    IF payload ? 'keeps_rows' THEN
-        PERFORM lagproof.execute_on_resent_tables(payload, lagproof.list_differing_tables(payload, is_missed => true), is_missed => true);
-        RETURN;
-    END IF;
     PERFORM lagproof.require_attached_indexes(lagproof.find_attached_partition(payload)) WHERE has_pending_index;
+    -- An earlier release has added this key to a failed statement whose resent rows are not in the log.
+    PERFORM lagproof.quarantine_table_rows(jsonb_array_elements_text(payload -> 'resent_tables')::regclass) WHERE payload ? 'keeps_rows';
     PERFORM lagproof.create_missing_role(role_name) FROM jsonb_array_elements_text(payload -> 'role_names') AS role_name;
     -- The primary resends these rows, and a rewrite of them can fail here, as when it reads a temporary table.
     -- A referenced table keeps its rows for now, because the statement can validate the foreign key.

@@ -64,9 +64,6 @@ RETURNS event_trigger LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS 
 BEGIN
     PERFORM set_config('lagproof.rewritten_tables',
         (nullif(current_setting('lagproof.rewritten_tables', true), '')::oid[] || pg_event_trigger_table_rewrite_oid())::text, true);
-    PERFORM set_config('lagproof.former_files', (coalesce(nullif(current_setting('lagproof.former_files', true), ''), '{}')::jsonb
-        || jsonb_build_object(table_oid, pg_relation_filenode(table_oid)))::text, true)
-    FROM pg_event_trigger_table_rewrite_oid() AS table_oid;
 END $function$;
 
 -- Reports whether a rewrite by this statement may give each copy other values. The other stable built-in functions
