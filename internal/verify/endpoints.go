@@ -84,7 +84,7 @@ func (s *Service) registerEndpoints() {
 	HandleOnPrimary(s, EvidenceEndpoint, (*Verifier).collectEvidence)
 	localize.RegisterEndpoints(s.env.Server, s.hasher)
 	tableDigestsEndpoint.Handle(s.env.Server, s.readTableDigests)
-	adoptLineagesEndpoint.Handle(s.env.Server, s.adoptLineages)
+	adoptLineagesEndpoint.Handle(s.env.Server, s.exchangeLineages)
 	HorizonEndpoint.Handle(s.env.Server, s.loadHorizon)
 	saveHorizonEndpoint.Handle(s.env.Server, s.saveHorizon)
 	saveOverwrittenEndpoint.Handle(s.env.Server, s.saveOverwritten)

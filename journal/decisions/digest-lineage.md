@@ -47,4 +47,5 @@ We did not trace the 45 and 86 MiB. The counters include other readers, such as 
 
 `DROP COLUMN` does, because the index holds no digest of a single value of a narrow row. So does a rename that a generation
 expression mentions, and a renamed column of a table with a generated column that is written before the definitions are read.
-If the primary loses its index, it starts new lineages, and the replicas read the altered tables again.
+A primary that loses its index starts new lineages. At first the replicas then read the altered tables again, after the primary.
+Now the primary adopts a replica's lineage for a table of which it has read less than half, which normally repeats a second of work.

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -8,6 +9,29 @@ import (
 	"lagproof.dev/lagproof/internal/dev/pgtest"
 	"lagproof.dev/lagproof/test/harness"
 )
+
+func TestPrimaryThatLostItsIndexAdoptsTheLineagesOfTheReplicas(t *testing.T) {
+	t.Parallel()
+	const adoptionMessage = "indexing altered tables again"
+	cluster := harness.StartVerified(t, harness.Options{
+		InitSQL:  "CREATE TABLE item (id integer PRIMARY KEY, body text) WITH (fillfactor = 10)",
+		Settings: []string{"scrub.foreground_rate=1KB", "scrub.interval=1h"},
+	})
+	pgtest.Exec(t, cluster.GetGatewayDSN(0), "INSERT INTO item SELECT generate_series(1, 3000), repeat('x', 500)")
+	pgtest.Exec(t, cluster.GetGatewayDSN(0), "ALTER TABLE item ADD amount integer DEFAULT 7")
+	cluster.RequireMatch()
+	cluster.InjectFault("wipe", "onprem-0", "--only", "process")
+	cluster.InjectFault("start", "onprem-0")
+	harness.WaitUntil(t, "a copy adopts a lineage", func() bool {
+		return strings.Contains(cluster.ReadLog("onprem-0")+cluster.ReadLog("cloud-a-0"), adoptionMessage)
+	})
+	// This ends the slow build, and keeps the lineage.
+	pgtest.Exec(t, cluster.GetGatewayDSN(0), "TRUNCATE item; INSERT INTO item VALUES (1, 'x', 7)")
+	cluster.RequireMatch()
+	for _, node := range []string{"cloud-a-0", "cloud-b-0", "cloud-c-0"} {
+		require.NotContains(t, cluster.ReadLog(node), adoptionMessage)
+	}
+}
 
 func TestAddedColumnsAndRenamesAreVerifiedWithoutReadingTheTable(t *testing.T) {
 	t.Parallel()

@@ -2,6 +2,7 @@ package digestindex
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"strings"
 
@@ -10,7 +11,8 @@ import (
 )
 
 // A table keeps its digests through renames and added columns, which its rowhash.Lineage records. Each index derives
-// the lineage from its own catalog. A replica that arrives at another than the primary adopts the primary's.
+// the lineage from its own catalog. A replica that arrives at another than the primary adopts the primary's, unless
+// the primary has only begun to index that table.
 
 // TableLineage is the lineage of one table.
 type TableLineage struct {
@@ -158,14 +160,30 @@ func (v *View) FindCurrentName(name change.TableName) change.TableName {
 	return name
 }
 
-// AdoptLineages builds again each table whose lineage at position differed from that of another copy, unless it has
-// been altered since. lineages is that copy's ListLineages at position. It returns the names of those tables.
-func (x *Index) AdoptLineages(position change.Position, lineages []TableLineage) (names []change.TableName, err error) {
+// ListRestartableTables returns the tables that have a new lineage, and whose first pass has still not read half.
+func (v *View) ListRestartableTables() (names []change.TableName) {
+	for name, sealed := range v.tables {
+		if sealed.IsBuilt || sealed.LineageDigest != (rowhash.Digest{}) {
+			continue
+		}
+		if t, err := v.index.GetTable(sealed.ID); err == nil && !t.IsBuilt && 2*t.Pass.GetReadBytes() <= t.Pass.SizeBytes {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+// AdoptLineages builds again each selected table whose lineage at position differed from that of another copy, unless it
+// has been altered since. lineages is that copy's ListLineages at position. It returns the names of those tables.
+func (x *Index) AdoptLineages(
+	position change.Position, lineages []TableLineage, isSelected func(change.TableName) bool,
+) (names []change.TableName, err error) {
 	view, err := x.OpenView(position)
 	if err != nil {
 		return nil, err
 	}
 	defer view.Close()
+	maps.DeleteFunc(view.tables, func(name change.TableName, _ Table) bool { return !isSelected(name) })
 	lineagesByName := map[change.TableName]*rowhash.Lineage{}
 	for _, listed := range lineages {
 		lineagesByName[listed.Name] = &listed.Lineage
