@@ -3,6 +3,7 @@ package digestindex
 import (
 	"errors"
 	"runtime"
+	"slices"
 
 	"lagproof.dev/lagproof/internal/platform/stage"
 	"lagproof.dev/lagproof/internal/verify/digestindex/internal/runstore"
@@ -35,8 +36,8 @@ type miss struct {
 
 // claimRows gives each lookup that has a key its entry in the cache, and returns those that are not loaded. Each part
 // of the result has its own partitions.
-func (r *rowStore) claimRows(lookups []lookup) (parts [][]*lookup) {
-	parts = make([][]*lookup, min(maxLookupWorkerCount, runtime.GOMAXPROCS(0), len(lookups)/minLookupsPerWorker+1))
+func (r *rowStore) claimRows(lookups []lookup) (misses [][]miss) {
+	parts := make([][]*lookup, min(maxLookupWorkerCount, runtime.GOMAXPROCS(0), len(lookups)/minLookupsPerWorker+1))
 	for worker := range parts {
 		parts[worker] = make([]*lookup, 0, len(lookups)/len(parts)*9/8)
 	}
@@ -46,8 +47,23 @@ func (r *rowStore) claimRows(lookups []lookup) (parts [][]*lookup) {
 			*part = append(*part, &lookups[index])
 		}
 	}
-	runWorkers(len(parts), func(worker int) { parts[worker] = r.cache.addKeys(parts[worker]) })
-	return parts
+	misses = make([][]miss, len(parts))
+	runWorkers(len(parts), func(worker int) { misses[worker] = r.listMisses(r.cache.addKeys(parts[worker])) })
+	return misses
+}
+
+func (r *rowStore) listMisses(unloaded []*lookup) []miss {
+	misses := make([]miss, 0, len(unloaded))
+	for _, missed := range unloaded {
+		hasBlindWrites, entry := r.hasBlindWrites(missed.key), missed.getEntry()
+		if entry.valueLength > 0 && !hasBlindWrites {
+			// The table is settled, which would have loaded this entry if its operand had an older value.
+			missed.partition.loadValue(int(missed.entryIndex), missed.getValue(), uint64(entry.runNumber))
+		} else {
+			misses = append(misses, miss{lookup: missed, hasBlindWrites: hasBlindWrites})
+		}
+	}
+	return misses
 }
 
 // fetchRows brings the row of each lookup into the cache. It is for rows that were just written, and for rare events.
@@ -66,15 +82,8 @@ func (r *rowStore) fetchRowsUnlocked(lookups []lookup, caller access) error {
 
 // loadRows takes the result of claimRows. A row is loaded before it is replaced, so an entry that is still not loaded
 // after the read lacks nothing but what the read returns.
-func (r *rowStore) loadRows(parts [][]*lookup, unlocked *access) error {
-	misses, missCount := make([][]miss, len(parts)), 0
-	for worker, part := range parts {
-		misses[worker], missCount = make([]miss, len(part)), missCount+len(part)
-		for index, missed := range part {
-			misses[worker][index] = miss{lookup: missed, hasBlindWrites: r.hasBlindWrites(missed.key)}
-		}
-	}
-	if missCount == 0 {
+func (r *rowStore) loadRows(misses [][]miss, unlocked *access) error {
+	if !slices.ContainsFunc(misses, func(part []miss) bool { return len(part) > 0 }) {
 		return nil
 	}
 	stored := r.store.rows.OpenSnapshot()
