@@ -43,6 +43,9 @@ func (r *run) collectHistory(ctx context.Context) error {
 	reportedCount := len(r.history.Verdicts)
 	for node, content := range harness.ReadNodeLogs(r.directory) {
 		addNodeLog(&r.history, node, findShardName(r.endpoints, node), content)
+		for name, message := range coveredMessages {
+			r.coverage[name] += bytes.Count(content, []byte(`"msg":"`+message))
+		}
 	}
 	if r.history.HasConverged && len(r.history.Verdicts) == reportedCount {
 		return errors.New(`no node logged a line with "msg":"verdict"`)
@@ -57,6 +60,13 @@ func (r *run) collectHistory(ctx context.Context) error {
 		}
 	}
 	return group.Wait()
+}
+
+// coveredMessages has, by a key of the coverage, the prefix of a log message that shows that a run has reached a path.
+var coveredMessages = map[string]string{
+	"large transactions written before their commit": "committed a large transaction that was written in advance",
+	"such writes that were rolled back":              "a large transaction is not written before its commit",
+	"interrupted index builds":                       "an index build was interrupted",
 }
 
 const indexDeletionMessage = "deleting the digest index"

@@ -57,7 +57,7 @@ func (r *run) checkPreserved(ctx context.Context, site, table string, expected n
 		}
 	}
 	r.logf("%s has replaced %d of %d rows of %s", site, replacedCount, len(expected), table)
-	r.quarantinedRowCount += replacedCount - len(missing)
+	r.coverage["replaced rows found in the quarantine"] += replacedCount - len(missing)
 	for note := range missing {
 		r.recordLoss("%d rows of %s at %s are neither there nor in the quarantine, such as %q", len(missing), table, site, note)
 		break

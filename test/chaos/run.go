@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -40,12 +41,13 @@ type run struct {
 	lastStampedRequestID atomic.Int64
 	recoveries           []recovery
 	catalogChangeCount   int
-	quarantinedRowCount  int
 	acknowledgedChanges  []acknowledgedChange
 	// unadoptedNodes has the name of each agent whose database is a seed, and so not yet fenced.
 	unadoptedNodes sync.Map
 	// temporarySlots maps each temporary slot that observeReaders has seen to the type of its backend.
 	temporarySlots sync.Map
+	// coverage counts what steps and logs have shown directly.
+	coverage checker.Coverage
 	// losses are the violations that steps have seen directly.
 	losses []checker.Violation
 
@@ -96,7 +98,7 @@ func runSchedule(ctx context.Context, binaryPath string, plan schedule) (result,
 	r := &run{
 		schedule: plan, binaryPath: binaryPath, directory: directory,
 		timeline: log.New(timelineFile, "", log.Ltime|log.Lmicroseconds|log.LUTC),
-		random:   rand.New(rand.NewPCG(0, plan.seed)),
+		random:   rand.New(rand.NewPCG(0, plan.seed)), coverage: checker.Coverage{},
 	}
 	r.epoch.Store(1)
 	var outcome result
@@ -171,7 +173,7 @@ func (r *run) runAndCheck(ctx context.Context) result {
 		outcome.Violations = r.checkPeakRun(ctx)
 	default:
 		outcome.Violations, outcome.Coverage = checker.Check(&r.history)
-		outcome.Coverage["replaced rows found in the quarantine"] = r.quarantinedRowCount
+		maps.Copy(outcome.Coverage, r.coverage)
 		for _, backendType := range r.temporarySlots.Range {
 			outcome.Coverage[fmt.Sprint("temporary slots read by a ", backendType)]++
 		}
