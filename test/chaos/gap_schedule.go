@@ -6,6 +6,9 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -18,6 +21,8 @@ import (
 
 // refuseWALRule keeps lagproof's role from reading WAL over a physical replication connection.
 const refuseWALRule = "host replication lagproof all reject\n"
+
+var intactNotePattern = regexp.MustCompile(`"note-[0-9a-f]{32}"`)
 
 // gapWrites run while the primary's slot has no reader.
 const gapWrites = `DELETE FROM charge WHERE id IN (SELECT id FROM charge WHERE random() < 0.01);
@@ -78,8 +83,10 @@ func (r *run) runGap(ctx context.Context, planned gap) error {
 	}
 	resyncErr := r.waitForResync(ctx, planned)
 	if planned.primaryDamage != "" {
-		// runCutover would accept the gap.
-		result := r.runCommand(ctx, "cutover", "--to", r.getCutoverTarget(), "--dry-run", "--timeout", actionTimeout.String())
+		// runCutover would also accept the unproven rows.
+		r.acceptHistorySlot(ctx)
+		result := r.runCommand(ctx, "cutover", "--to", r.getCutoverTarget(), "--dry-run", "--timeout", stagedCutoverTimeout.String())
+		r.logf("dry run: %s", result)
 		if result.ExitStatus == harness.ExitSuccess {
 			r.recordLoss("a cutover is permitted although the primary has %s", planned.primaryDamage)
 		}
@@ -145,19 +152,38 @@ func (r *run) setWALRule(ctx context.Context, site string, isPresent bool) error
 	return errors.Join(err, connection.Close(ctx))
 }
 
-// waitForResync waits until every replica has passed the gap.
+// waitForResync waits until the replicas have passed the gap, or a verdict has named the primary's damage.
 func (r *run) waitForResync(ctx context.Context, planned gap) error {
 	if planned.primaryDamage == "" {
 		return r.waitForMatch(ctx)
 	}
-	return host.Sleep(ctx, 10*time.Second)
+	for deadline := time.Now().Add(r.schedule.recoveryTimeout); time.Now().Before(deadline) && ctx.Err() == nil; {
+		if status := r.runVerify(ctx, actionTimeout).ExitStatus; status == harness.ExitSuccess || status == harness.ExitMismatch {
+			return nil
+		}
+	}
+	return fmt.Errorf("no verdict within %s of a gap with %s", r.schedule.recoveryTimeout, planned.primaryDamage)
 }
 
-// restoreArchive does what the manual tells the operator of a damaged primary.
+// restoreArchive does what the manual tells the operator of a damaged primary, whether or not the replicas have followed it.
 func (r *run) restoreArchive(ctx context.Context, planned gap) error {
+	selection := []string{"--table", history.ArchiveTable}
+	exportPath := filepath.Join(r.directory, "unproven.jsonl")
 	for deadline := time.Now().Add(r.schedule.recoveryTimeout); time.Now().Before(deadline) && host.Sleep(ctx, time.Second) == nil; {
-		r.logf("%s", r.runCommand(ctx, "repair", "--from", "cloud-c", "--table", history.ArchiveTable, "--timeout", "20s",
-			"--restore-deleted", "--revert-written"))
+		r.logf("%s", r.runCommand(ctx, append([]string{"repair", "--from", "cloud-c", "--timeout", "20s"}, selection...)...))
+		var intactLines []byte
+		export := r.runCommand(ctx, append([]string{"quarantine", "export", "--unproven", "--site", "cloud-c"}, selection...)...)
+		for line := range strings.Lines(export.Stdout) {
+			if intactNotePattern.MatchString(line) {
+				intactLines = append(intactLines, line...)
+			}
+		}
+		if len(intactLines) > 0 {
+			if err := os.WriteFile(exportPath, intactLines, 0o600); err != nil {
+				return err
+			}
+			r.logf("%s", r.runCommand(ctx, "quarantine", "restore", "--overwrite", exportPath))
+		}
 		var intactRowCount int
 		err := queryRow(ctx, r.endpoints.Shards[0].Copies[r.getPrimarySite()].DSN, countIntactRowsSQL, &intactRowCount)
 		if err == nil && intactRowCount == archiveRowCount {

@@ -89,9 +89,25 @@ func (r *run) waitForMatch(ctx context.Context) error {
 	}
 }
 
-func (r *run) runCutover(ctx context.Context, timeout time.Duration) harness.Result {
-	// The checker reads this slot on every copy, so it need not move. Without a quorum, the cutover is refused too.
+// acceptHistorySlot lets the slot stay that the checker reads on every copy. Without a quorum, a cutover is refused too.
+func (r *run) acceptHistorySlot(ctx context.Context) {
 	r.runCommand(ctx, "accept", "slot:"+devcluster.HistorySlot)
+}
+
+// acceptUnprovenRows records each acceptance, which the checker allows only after lost state.
+func (r *run) acceptUnprovenRows(ctx context.Context) {
+	const name = "quarantine:unproven"
+	var listing struct{ Unaccepted []struct{ Name string } }
+	_ = json.Unmarshal([]byte(r.runCommand(ctx, "accept", "--json").Stdout), &listing) // The cutover is then refused too.
+	if slices.Contains(listing.Unaccepted, struct{ Name string }{name}) {
+		r.logf("%s", r.runCommand(ctx, "accept", name))
+		r.updateHistory(func(h *history.History) { h.UnprovenAcceptances = append(h.UnprovenAcceptances, time.Now()) })
+	}
+}
+
+func (r *run) runCutover(ctx context.Context, timeout time.Duration) harness.Result {
+	r.acceptHistorySlot(ctx)
+	r.acceptUnprovenRows(ctx)
 	cutover := history.Cutover{TargetSite: r.getCutoverTarget(), StartedAt: time.Now()}
 	r.logf("cutover to %s", cutover.TargetSite)
 	result := r.runCommand(ctx, "cutover", "--to", cutover.TargetSite, "--timeout", timeout.String())

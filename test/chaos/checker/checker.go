@@ -63,6 +63,7 @@ const (
 	CoveredAlarms          = "alarms after lost state"
 	CoveredResyncs         = "resyncs of a copy"
 	CoveredCopyResyncs     = "copies that ended with a resync"
+	CoveredAcceptances     = "acceptances of unproven rows"
 	CoveredLostCommits     = "commits that a standby lacked"
 	CoveredLostMatches     = "matches that only such commits prove"
 )
@@ -105,6 +106,7 @@ func Check(record *history.History) ([]Violation, Coverage) {
 		shard.checkPromises()
 	}
 	checkCutovers(shards)
+	checkAcceptances(record, list, coverage)
 	return list.violations, coverage
 }
 

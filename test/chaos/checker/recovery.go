@@ -42,6 +42,24 @@ func (c *shardChecker) checkResyncsOfCopy(site string, commits []history.Commit)
 	}
 }
 
+// checkAcceptances requires that rows are unproven only after lost state or a corruption.
+func checkAcceptances(record *history.History, list *violationList, coverage Coverage) {
+	for _, acceptedAt := range record.UnprovenAcceptances {
+		coverage[CoveredAcceptances]++
+		hasLostState := slices.ContainsFunc(record.Faults, func(fault history.Fault) bool {
+			return fault.LosesState && fault.InjectedAt.Before(acceptedAt)
+		})
+		isCorrupted := slices.ContainsFunc(record.Disks, func(disk history.Disk) bool {
+			return slices.ContainsFunc(disk.Commits, func(commit history.Commit) bool {
+				return commit.IsCorruption && commit.At.Before(acceptedAt)
+			})
+		})
+		if !hasLostState && !isCorrupted {
+			list.addf(PromiseRecovery, "unproven rows blocked a cutover at %s although no state was lost", formatTime(acceptedAt))
+		}
+	}
+}
+
 // checkAlarms requires that no healthy copy is hashed again or reported as damaged.
 func (c *shardChecker) checkAlarms() {
 	losesDigests := func(fault history.Fault) bool { return fault.LosesState && !fault.KeepsDigests }

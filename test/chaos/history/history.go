@@ -36,6 +36,8 @@ type History struct {
 	Cutovers   []Cutover
 	Faults     []Fault
 	Alarms     []Alarm
+	// UnprovenAcceptances has the times at which a cutover needed the acceptance of unproven rows.
+	UnprovenAcceptances []time.Time
 	// Disks holds the WAL of every copy. A copy whose disk was replaced has several entries, oldest first.
 	Disks []Disk
 	// ReplacedDisks holds the WAL of each server that its standby replaced. Disks continues from a prefix of it.
