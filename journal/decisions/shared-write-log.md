@@ -39,4 +39,5 @@ large batch.
 I expected the mutex to be the next limit. The feed's goroutine needs 1.1 µs a change (0.56 hashing, 0.33 writing rows),
 which is 840,000 changes/s with the index in memory, against a goal of 360,000. Partitions matter first for an index
 that is not in memory, where the feed and the scrub's merges wait for each other's lookups. The
-[one-log test](../measurements/one-log-after-the-first-redesigns.md) found exactly that, so they are the next step.
+[one-log test](../measurements/one-log-after-the-first-redesigns.md) found exactly that, and
+[index-concurrency](index-concurrency.md) solved it without them.
