@@ -23,6 +23,8 @@ import (
 const (
 	benchmarkSlot = "lagproof_benchmark"
 	writerCount   = 4
+	// earlyPeriod is the start of a backlog, in which the chain grows.
+	earlyPeriod = 3 * time.Second
 )
 
 var (
@@ -91,10 +93,10 @@ func (l benchmarkLoad) write(b *testing.B, dsn string) {
 }
 
 // readTransactions confirms each batch, and returns after getTransactionCount transactions.
-func readTransactions(ctx context.Context, stream *Stream, maxDelay *atomic.Int64) error {
+func readTransactions(ctx context.Context, stream *Stream, onBatch func([]*change.Transaction)) error {
 	remainingCount := getTransactionCount()
 	return stream.Run(ctx, func(batch []*change.Transaction) error {
-		maxDelay.Store(max(maxDelay.Load(), time.Since(batch[0].CommitTime).Milliseconds()))
+		onBatch(batch)
 		stream.Confirm(batch[len(batch)-1].GetCursor())
 		if remainingCount -= len(batch); remainingCount == 0 {
 			return errBacklogRead
@@ -130,7 +132,13 @@ func BenchmarkBacklog(b *testing.B) {
 					reader.adjust(stream)
 					reportServerTime := measureServerTime(b, source)
 					b.ResetTimer()
-					require.ErrorIs(b, readTransactions(b.Context(), stream, new(atomic.Int64)), errBacklogRead)
+					earlyCount := 0
+					require.ErrorIs(b, readTransactions(b.Context(), stream, func(batch []*change.Transaction) {
+						if b.Elapsed() < earlyPeriod {
+							earlyCount += len(batch)
+						}
+					}), errBacklogRead)
+					b.ReportMetric(float64(earlyCount)/earlyPeriod.Seconds(), "early_transactions/s")
 					b.StopTimer()
 					b.ReportMetric(float64(getTransactionCount())/b.Elapsed().Seconds(), "transactions/s")
 					reportServerTime()
@@ -156,7 +164,11 @@ func BenchmarkLiveCost(b *testing.B) {
 				defer measureServerTime(b, source)()
 				var maxDelay atomic.Int64
 				result := make(chan error, 1)
-				go func() { result <- readTransactions(b.Context(), stream, &maxDelay) }()
+				go func() {
+					result <- readTransactions(b.Context(), stream, func(batch []*change.Transaction) {
+						maxDelay.Store(max(maxDelay.Load(), time.Since(batch[0].CommitTime).Milliseconds()))
+					})
+				}()
 				load.write(b, source.dsn)
 				require.ErrorIs(b, <-result, errBacklogRead)
 				b.ReportMetric(float64(maxDelay.Load()), "max_delay_ms")

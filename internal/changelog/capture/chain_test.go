@@ -261,7 +261,7 @@ func TestStretchSizeFollowsTheBacklogAndTheCostOfAReader(t *testing.T) {
 	t.Parallel()
 	const mebibyte = 1 << 20
 	for _, testCase := range []struct{ backlog, reread, divided, expected uint64 }{
-		{10_000, 1, 0, 32}, {10_000, 1, 210, 70}, {10_000, 1, 900, 128}, {300, 1, 900, 50},
+		{10_000, 1, 0, 32}, {10_000, 1, 840, 70}, {10_000, 1, 3000, 128}, {300, 1, 3000, 50},
 		{10_000, 100, 0, 200}, {600, 100, 0, 100}, {60, 100, 0, 50}, {100_000, 6000, 0, maxRereadDistance / mebibyte},
 	} {
 		require.Equal(t, testCase.expected*mebibyte,

@@ -19,6 +19,9 @@ const (
 	maxRereadDistance = 8 << 30
 	// skipSpeedup is how much faster a walsender reads the WAL before its stretch than that within it.
 	skipSpeedup = 3
+	// A stretch is at most the divided part of a backlog over growthDivisor. While stretches grow, the decoder waits for
+	// one reader for that fraction of the WAL.
+	growthDivisor = 12
 	// maxGrowthFactor times the smallest stretch makes the cost of a new connection negligible.
 	maxGrowthFactor = 4
 	// maxBatchTransactionAge is the age of an open transaction at which SQL batches cost as much as a walsender.
@@ -145,7 +148,7 @@ func needsMoreDecoders(readers []*reader) bool {
 // backlogSize, it grows to make the cost of a new reader a small part of the work: with rereadDistance, and with
 // dividedSize, the part of the backlog that has readers already and keeps the decoder busy meanwhile.
 func (t tuning) chooseStretchSize(backlogSize, rereadDistance, dividedSize uint64) uint64 {
-	efficientSize := max(min(2*rereadDistance, maxRereadDistance), min(dividedSize/skipSpeedup, maxGrowthFactor*t.minStretchSize))
+	efficientSize := max(min(2*rereadDistance, maxRereadDistance), min(dividedSize/growthDivisor, maxGrowthFactor*t.minStretchSize))
 	return max(t.minStretchSize, rereadDistance/2, min(backlogSize/maxDecoderCount, efficientSize))
 }
 
