@@ -20,12 +20,15 @@ const (
 	minRangeRowCount = 256
 	// maxKeysPerRangeRow bounds the rows that the scan reads in vain.
 	maxKeysPerRangeRow = 2
-	// maxRangeInputSize keeps the hash table within the default work_mem, so that the join preserves the order of the keys.
-	maxRangeInputSize = 3 << 20
+	// maxRangeInputSize keeps the hash table within the work_mem below, so that the join preserves the order of the keys.
+	maxRangeInputSize = 32 << 20
 	hashEntryOverhead = 48
+	// maxRangeRowSize is the mean size from which the hash table's copy of a row costs more than its descent.
+	maxRangeRowSize = 2000
 )
 
-const useHashJoinSQL = "SELECT set_config('enable_hashjoin', 'on', true), set_config('enable_nestloop', 'off', true)"
+const useHashJoinSQL = `
+	SELECT set_config('enable_hashjoin', 'on', true), set_config('enable_nestloop', 'off', true), set_config('work_mem', '64MB', true)`
 
 // keyRangeKind says how a statement finds its rows.
 type keyRangeKind int
@@ -59,7 +62,7 @@ func (t *table) findKeyRange(key sqlKey, input *tablesql.InputRows) (kind keyRan
 	switch {
 	case key.kind == sqlDelete && last-first == int64(rowCount-1):
 		return rangeComplete, first, last
-	case (&statement{parameters: parameters}).getInputSize()+rowCount*hashEntryOverhead <= maxRangeInputSize:
+	case (&statement{parameters: parameters}).getInputSize()+rowCount*hashEntryOverhead <= min(maxRangeInputSize, rowCount*maxRangeRowSize):
 		return rangeJoined, first, last
 	default:
 		return rangeNone, 0, 0

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 
@@ -81,8 +82,7 @@ func (r *Receiver) resolveReference(message []byte) (encoding []byte, err error)
 	}
 	data, err := extents[0].Read()
 	if err != nil {
-		r.EndAll()
-		r.releaseEndedLocked()
+		r.clearLocked()
 		return nil, errors.Join(ErrChunkMissing, err)
 	}
 	return slices.Concat(message[sha256.Size:], data), nil
@@ -98,7 +98,7 @@ func (r *Receiver) handleEvent(kind byte, message []byte) error {
 	defer r.mutex.Unlock()
 	if kind == messageEnd {
 		r.End(header.ID, header.Position)
-		r.releaseEndedLocked()
+		r.releaseEndedLocked(r.appliedPosition)
 		return nil
 	}
 	var state previewState
@@ -124,19 +124,23 @@ func (r *Receiver) SetAppliedPosition(position change.Position) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.appliedPosition = position
-	r.releaseEndedLocked()
+	r.releaseEndedLocked(position)
 }
 
 // Clear removes every preview.
 func (r *Receiver) Clear() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.EndAll()
-	r.releaseEndedLocked()
+	r.clearLocked()
 }
 
-func (r *Receiver) releaseEndedLocked() {
-	for _, chunk := range r.RemoveEnded(r.appliedPosition) {
+func (r *Receiver) clearLocked() {
+	r.EndAll()
+	r.releaseEndedLocked(math.MaxUint64)
+}
+
+func (r *Receiver) releaseEndedLocked(position change.Position) {
+	for _, chunk := range r.RemoveEnded(position) {
 		others := slices.DeleteFunc(r.extents[chunk.Digest], func(extent spill.Extent) bool { return extent == chunk.Extent })
 		if r.extents[chunk.Digest] = others; len(others) == 0 {
 			delete(r.extents, chunk.Digest)

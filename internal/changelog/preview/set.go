@@ -107,16 +107,16 @@ func (s *Set) AddChunk(id ID, xid change.XID, chunk Chunk) {
 	})
 }
 
-// End records that a preview gets no further chunk, and is of no use from position on.
+// End records that a preview gets no further chunk, and is of no use from position on. A second call has no effect.
 func (s *Set) End(id ID, position change.Position) {
 	s.previews.Update(func(previews *[]*Preview) {
-		if ended := findPreview(*previews, id); ended != nil {
+		if ended := findPreview(*previews, id); ended != nil && !ended.getState().hasEnded {
 			ended.state.Update(func(state *previewState) { state.hasEnded, state.endPosition = true, position })
 		}
 	})
 }
 
-// EndAll ends every preview as a wrong prediction.
+// EndAll ends every open preview as a wrong prediction.
 func (s *Set) EndAll() {
 	previews, _ := s.previews.Get()
 	for _, ended := range previews {
