@@ -92,7 +92,7 @@ func (c *chain) decodeStretch(ctx context.Context, head *reader, messages *decod
 				break
 			}
 		}
-		c.isSpooling.Store(!hasEnded && uint64(messages.spools.getMaxSize()) >= c.tuning.minStretchSize/2)
+		c.isSpooling.Store(!hasEnded && uint64(messages.spools.getMaxSize()/c.options.getSizeFactor()) >= c.tuning.minStretchSize/2)
 		c.decodedLSN.Store(max(c.decodedLSN.Load(), uint64(messages.decodedLSN)))
 		if err := messages.output.flushBatch(); err != nil || hasEnded {
 			return err

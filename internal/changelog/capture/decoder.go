@@ -49,8 +49,9 @@ func newDecoder(options Options, handler Handler) *decoder {
 	d := &decoder{
 		options: options, onDDL: func() {}, output: assembler{handler: handler},
 		relations: relationCache{},
-		spools:    spoolSet{directory: options.SpoolDirectory, largeSize: defaultTuning.largeTransactionSize, spools: map[uint32]*spool{}},
+		spools:    spoolSet{directory: options.SpoolDirectory, spools: map[uint32]*spool{}},
 	}
+	d.spools.largeSize = largeTransactionSize * options.getSizeFactor()
 	d.spools.mayPreview = func() bool { return d.isContinuous }
 	return d
 }

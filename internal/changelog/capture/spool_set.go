@@ -9,6 +9,10 @@ import (
 )
 
 const (
+	// largeTransactionSize is spoolSet.largeSize, in bytes.
+	largeTransactionSize = 16 << 20
+	// replicaSizeFactor keeps an applier's largest batch from counting as a large transaction.
+	replicaSizeFactor = 4
 	// maxSpoolMemorySize is the size of all spools' changes in memory from which even a small transaction moves to disk.
 	maxSpoolMemorySize = 96 << 20
 	// maxMemorySpoolCount bounds the spools that keep changes in memory, each of which retains whole chunks of messages.

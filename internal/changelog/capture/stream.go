@@ -54,6 +54,13 @@ type Options struct {
 	OnPreview func(PreviewEvent) error
 }
 
+func (o Options) getSizeFactor() int {
+	if o.IsReplica {
+		return replicaSizeFactor
+	}
+	return 1
+}
+
 // Stream reads a slot until the first error. Of control.MarkerTable it delivers only the inserts, as markers.
 type Stream struct {
 	options Options
@@ -155,7 +162,7 @@ func (s *Stream) decodeBatches(ctx context.Context) error {
 	}
 	messages := newDecoder(s.options, func(batch []*change.Transaction) error { return sendOutput(streamOutput{batch: batch}) })
 	defer messages.close()
-	if messages.spools.largeSize = s.tuning.largeTransactionSize; s.options.OnPreview != nil {
+	if s.options.OnPreview != nil {
 		messages.spools.emitEvent = func(event PreviewEvent) error {
 			if err := messages.output.flushBatch(); err != nil {
 				return err

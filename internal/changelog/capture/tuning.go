@@ -27,8 +27,6 @@ type tuning struct {
 	// batchRetryDelay follows the end of SQL batches, because each change of reader decodes some WAL twice.
 	batchRetryDelay time.Duration
 
-	// largeTransactionSize is spoolSet.largeSize. It exceeds an applier's usual batch.
-	largeTransactionSize int
 	// queueMemorySize is what a reader holds in memory before it waits or writes to disk.
 	queueMemorySize int64
 	maxReadInterval time.Duration
@@ -42,5 +40,5 @@ var defaultTuning = tuning{
 	restartPointDistance: 32 << 20,
 	minBatchRate:         5000, batchInterval: 200 * time.Millisecond,
 	batchTimeout: 4 * time.Second, batchRetryDelay: 10 * time.Second,
-	largeTransactionSize: 16 << 20, queueMemorySize: 16 << 20, maxReadInterval: maxReadInterval,
+	queueMemorySize: 16 << 20, maxReadInterval: maxReadInterval,
 }
