@@ -105,7 +105,10 @@ func (a *activityClients) startIndexBuilds() {
 				return
 			}
 			_, err := connection.Exec(ctx, statement)
-			a.run.logf("%q: error %v", statement, err)
+			// Replicas lack the invalid index of an interrupted build; see docs/schema-support.md.
+			if a.run.logf("%q: error %v", statement, err); err != nil {
+				return
+			}
 		}
 	})
 	a.repeatStatements(20*time.Millisecond, a.shard.Gateway, shortCharges[0], shortCharges[2],
