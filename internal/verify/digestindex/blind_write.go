@@ -101,7 +101,8 @@ func (x *Index) settleTable(id TableID) error {
 		return err
 	}
 	return x.updateTable(id, func(current *table) error {
-		current.HasBlindWrites = current.HasBlindWrites && current.Pass.Number != t.Pass.Number
+		hasNewPages := current.Pass.Number != t.Pass.Number || current.Pass.PageCount != t.Pass.PageCount
+		current.HasBlindWrites = current.HasBlindWrites && hasNewPages
 		return nil
 	})
 }
