@@ -96,7 +96,6 @@ func TestTableWithABRINIndexKeepsItsPhysicalOrder(t *testing.T) {
 func TestTargetThatCannotLoadDelaysNoOther(t *testing.T) {
 	t.Parallel()
 	cluster := newRelayCluster(t)
-	// The first target is also the relay.
 	waitUntilBlocked, release := cluster.createBlockingTable("a_blocking", 1)
 	cluster.startMigration()
 	waitUntilBlocked()

@@ -93,7 +93,7 @@ func (c *Copier) Copy(ctx context.Context, conn *pgx.Conn) error {
 	})
 	defer cancel()
 	c.copyCtx, c.conn, c.epoch, c.donor, c.queueSnapshot = ctx, conn, state.Epoch, findDonor(c.env), nil
-	c.relay, c.finisher, c.hasStartedScrub = newRelayClient(c.env, c.ownRelay, state), maintenance.NewQueue(c.env), false
+	c.relay, c.finisher, c.hasStartedScrub = newRelayClient(c.env, c.ownRelay, state.Epoch), maintenance.NewQueue(c.env), false
 	if err := c.copyUntilConsistent(ctx); err != nil {
 		return err
 	}

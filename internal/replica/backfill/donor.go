@@ -122,6 +122,7 @@ func NewDonor(
 	exportEndpoint.Handle(env.Server, d.handleExport)
 	leaseEndpoint.Handle(env.Server, d.handleLease)
 	readEndpoint.Handle(env.Server, d.handleRead)
+	claimEndpoint.Handle(env.Server, newDirectory().claimChunks)
 	return d, nil
 }
 

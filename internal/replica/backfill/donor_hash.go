@@ -30,7 +30,7 @@ type RangeClaim interface {
 
 // claimRange returns nil unless the response to request is also hashed.
 func (d *Donor) claimRange(request readRequest) RangeClaim {
-	if d.hasher == nil || len(request.Keys) > 0 || request.Exported != nil {
+	if d.hasher == nil || len(request.Keys) > 0 || request.IsKeysOnly || request.Range.Start == request.Range.End || request.Exported != nil {
 		return nil
 	}
 	return d.hasher.ClaimRange(request.Table, request.Range)

@@ -12,7 +12,7 @@ import (
 
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/pg/snapshot"
-	"lagproof.dev/lagproof/internal/platform/codec"
+	"lagproof.dev/lagproof/internal/pg/tablesql"
 	"lagproof.dev/lagproof/internal/platform/stage"
 )
 
@@ -30,15 +30,10 @@ func (d *Donor) handleRead(ctx context.Context, request readRequest, send func([
 		return err
 	}
 	worker.Set(stage.Sending)
-	header, err := codec.Marshal(result.header)
-	if err == nil {
-		err = send(header)
-	}
-	for index := 0; index < len(result.blocks) && err == nil; index++ {
-		d.sentBytes.Add(float64(len(result.blocks[index])))
-		err, result.blocks[index] = send(result.blocks[index]), nil
-	}
-	return err
+	return result.sendMessages(func(message []byte) error {
+		d.sentBytes.Add(float64(len(message)))
+		return send(message)
+	})
 }
 
 func (d *Donor) readAtPermittedRate(ctx context.Context, request readRequest) (*response, error) {
@@ -90,10 +85,8 @@ func (r readRequest) allowsStandby() bool {
 
 // readRows returns the compressed response to request, and calls onBlock after each block. claim may be nil.
 func readRows(ctx context.Context, conn *pgx.Conn, request readRequest, claim RangeClaim, onBlock func()) (*response, error) {
-	buffers := blockBufferPool.Get().(*blockBuffers)
-	defer blockBufferPool.Put(buffers)
-	buffers.rows = buffers.rows[:0]
-	writer := &blockWriter{ctx: ctx, response: response{header: &readHeader{}}, onBlock: onBlock, buffers: buffers}
+	writer, release := newBlockWriter(ctx, &readHeader{}, onBlock)
+	defer release()
 	if len(request.Keys) > 1 || request.Range.End-request.Range.Start > 1 {
 		writer.limit = request.getResponseLimit()
 	}
@@ -109,13 +102,18 @@ func readRows(ctx context.Context, conn *pgx.Conn, request readRequest, claim Ra
 		if err != nil {
 			return fmt.Errorf("read the size of the table: %w", err)
 		}
-		if len(request.Keys) == 0 {
-			return reader.CopyRange(ctx, request.Range, request.Format, writer)
-		}
-		return reader.ReadKeys(ctx, request.Keys, func(values []change.Value) error {
+		writeTuple := func(values []change.Value) error {
 			_, err := writer.Write(change.AppendTuple(nil, values...))
 			return err
-		})
+		}
+		switch {
+		case request.IsKeysOnly:
+			reader.Columns = tablesql.GetKeyColumns(request.Table)
+			return reader.ReadRange(ctx, request.Range, writeTuple)
+		case len(request.Keys) > 0:
+			return reader.ReadKeys(ctx, request.Keys, writeTuple)
+		}
+		return reader.CopyRange(ctx, request.Range, request.Format, writer)
 	})
 	if writer.header.IsTooLarge {
 		writer.blocks = nil
@@ -140,6 +138,14 @@ type blockWriter struct {
 type blockBuffers struct{ rows, compressed []byte }
 
 var blockBufferPool = sync.Pool{New: func() any { return &blockBuffers{} }}
+
+// newBlockWriter returns a writer without a limit. Its response stays valid after release.
+func newBlockWriter(ctx context.Context, header *readHeader, onBlock func()) (_ *blockWriter, release func()) {
+	buffers := blockBufferPool.Get().(*blockBuffers)
+	buffers.rows = buffers.rows[:0]
+	writer := &blockWriter{ctx: ctx, response: response{header: header}, onBlock: onBlock, hashRow: func([]byte) {}, buffers: buffers}
+	return writer, func() { blockBufferPool.Put(buffers) }
+}
 
 func (w *blockWriter) Write(row []byte) (int, error) {
 	if w.limit > 0 && w.byteCount > w.limit && len(row) > binaryTrailerSize {

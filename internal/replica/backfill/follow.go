@@ -198,13 +198,10 @@ func (c *Copier) collectBarriers(ctx context.Context, limits *gate) error {
 		err := limits.addBarrier(func() (barrier, error) {
 			return barrierEndpoint.Call(ctx, c.env.Client, c.donor, barrierRequest{})
 		})
-		switch {
-		case err == nil:
+		if err == nil {
 			lastSuccessTime = time.Now()
-		case !isLinkFailure(err) && time.Since(lastSuccessTime) > maxFailureDuration:
+		} else if !isLinkFailure(err) && time.Since(lastSuccessTime) > maxFailureDuration {
 			return err
-		case isLinkFailure(err):
-			c.relay.forgetFailures()
 		}
 	}
 }

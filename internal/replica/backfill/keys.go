@@ -92,13 +92,7 @@ func (r *keyReader) readLeadingKeys(ctx context.Context, keys []change.Tuple) (r
 	}
 	r.bytesPerKey = result.byteCount/int64(count) + 1
 	r.keyCount = min(int(keyResponseSize/r.bytesPerKey)+1, maxKeysPerRead)
-	for _, data := range result.blocks {
-		for len(data) > 0 && err == nil {
-			var row change.Tuple
-			row, data, err = change.ParseTuple(data)
-			rows = append(rows, row)
-		}
-	}
+	rows, err = result.parseTuples()
 	return rows, count, err
 }
 

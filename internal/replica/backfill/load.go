@@ -54,6 +54,9 @@ func loadChunk(ctx context.Context, conn *pgx.Conn, next *chunk) (err error) {
 		recorded = header.Snapshot
 	}
 	rows := copyData{format: snapshot.ChooseCopyFormat(table.definition), blocks: next.response.blocks}
+	if header.IsText {
+		rows.format = snapshot.CopyText
+	}
 	return insertAbsentRows(ctx, conn, table, rows, func(rowCount int64) error {
 		next.rowCount = rowCount
 		_, err := conn.Exec(ctx, `

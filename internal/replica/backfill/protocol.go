@@ -3,6 +3,7 @@ package backfill
 import (
 	"crypto/sha256"
 	"fmt"
+	"time"
 
 	"github.com/klauspost/compress/zstd"
 
@@ -22,20 +23,6 @@ const (
 	leaseEndpoint    rpc.Endpoint[leaseRequest, rpc.Empty]         = "/backfill/lease"
 	// readEndpoint sends a readHeader, then zstd blocks of row data.
 	readEndpoint rpc.StreamEndpoint[readRequest] = "/backfill/read"
-)
-
-// The endpoints of a relay.
-const (
-	relayClaimEndpoint rpc.Endpoint[claimRequest, claimResponse] = "/backfill/relay/claim"
-	// relayReadEndpoint sends the messages of readEndpoint.
-	relayReadEndpoint rpc.StreamEndpoint[relayReadRequest] = "/backfill/relay/read"
-)
-
-const (
-	// codeRelayFailed reports that the relay could not reach the donor.
-	codeRelayFailed rpc.Code = "relay_failed"
-	// codeChunkEvicted reports that the relay no longer has an offered chunk.
-	codeChunkEvicted rpc.Code = "chunk_evicted"
 )
 
 type barrierRequest struct {
@@ -106,6 +93,8 @@ type readRequest struct {
 	Range   snapshot.Range      `json:"range"`
 	Format  snapshot.CopyFormat `json:"format"`
 	Keys    []snapshot.Key      `json:"keys"`
+	// IsKeysOnly asks for the keys of Range, as consecutive change.Tuples.
+	IsKeysOnly bool `json:"is_keys_only"`
 	// ExpectedBytes estimates the uncompressed size of the response.
 	ExpectedBytes int64 `json:"expected_bytes"`
 	// Exported, if not nil, is the snapshot to read in.
@@ -132,44 +121,10 @@ type readHeader struct {
 	TableEnd snapshot.TupleID `json:"table_end"`
 	// IsTooLarge is true if the rows exceed readRequest.getResponseLimit. No block follows then.
 	IsTooLarge bool `json:"is_too_large"`
-}
-
-// claimRequest asks for the chunks that the relay has not yet offered to Site, and proposes further ones. Without
-// Proposals it only renews the site's membership.
-type claimRequest struct {
-	Site  string `json:"site"`
-	Epoch uint64 `json:"epoch"`
-	// IsPreparing is true while the site cannot load, because it restores the schema or replays DDL.
-	IsPreparing bool `json:"is_preparing"`
-	// Floor is the latest barrier that the site has received.
-	Floor change.Position `json:"floor"`
-	// The site accepts only chunks of at most MaxChunkBytes, with a floor of at least MinFloor or an exported snapshot.
-	MinFloor      change.Position `json:"min_floor"`
-	MaxChunkBytes int64           `json:"max_chunk_bytes"`
-	Proposals     []readRequest   `json:"proposals"`
-}
-
-type claimResponse struct {
-	Offers []offer `json:"offers"`
-	// HasPreparingMember is true if another site will soon be able to share chunks.
-	HasPreparingMember bool `json:"has_preparing_member"`
-}
-
-// offer describes a chunk that the relay has begun to read.
-type offer struct {
-	ID            string            `json:"id"`
-	Table         change.TableName  `json:"table"`
-	Layout        [sha256.Size]byte `json:"layout"`
-	Range         snapshot.Range    `json:"range"`
-	ExpectedBytes int64             `json:"expected_bytes"`
-	Exported      *exportedSnapshot `json:"exported"`
-	// Floor is the position of a barrier whose snapshot precedes the chunk's.
-	Floor change.Position `json:"floor"`
-}
-
-type relayReadRequest struct {
-	Site string `json:"site"`
-	ID   string `json:"id"`
+	// IsText is true if the rows are a replica's, and so in snapshot.CopyText.
+	IsText bool `json:"is_text"`
+	// WaitDuration is how long a catch-up read waited for that replica's applier.
+	WaitDuration time.Duration `json:"wait_duration"`
 }
 
 const (
@@ -191,11 +146,20 @@ type response struct {
 	byteCount int64
 }
 
+// addMessage adds a message of readEndpoint to r, and leaves a block compressed.
+func (r *response) addMessage(message []byte) error {
+	if r.header == nil {
+		r.header = &readHeader{}
+		return codec.Unmarshal(message, r.header)
+	}
+	r.blocks = append(r.blocks, message)
+	return nil
+}
+
 // decodeMessage adds a message of readEndpoint to r, and returns the number of uncompressed bytes that it held.
 func (r *response) decodeMessage(message []byte) (int, error) {
 	if r.header == nil {
-		r.header = &readHeader{}
-		return 0, codec.Unmarshal(message, r.header)
+		return 0, r.addMessage(message)
 	}
 	block, err := blockDecoder.DecodeAll(message, nil)
 	if err != nil {
@@ -203,4 +167,28 @@ func (r *response) decodeMessage(message []byte) (int, error) {
 	}
 	r.blocks, r.byteCount = append(r.blocks, block), r.byteCount+int64(len(block))
 	return len(block), nil
+}
+
+// sendMessages sends r, which has compressed blocks, as the messages of readEndpoint.
+func (r *response) sendMessages(send func([]byte) error) error {
+	header, err := codec.Marshal(r.header)
+	if err == nil {
+		err = send(header)
+	}
+	for index := 0; index < len(r.blocks) && err == nil; index++ {
+		err, r.blocks[index] = send(r.blocks[index]), nil
+	}
+	return err
+}
+
+// parseTuples returns the uncompressed blocks of r as tuples.
+func (r *response) parseTuples() (tuples []change.Tuple, err error) {
+	for _, data := range r.blocks {
+		for len(data) > 0 && err == nil {
+			var tuple change.Tuple
+			tuple, data, err = change.ParseTuple(data)
+			tuples = append(tuples, tuple)
+		}
+	}
+	return tuples, err
 }

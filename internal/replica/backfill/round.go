@@ -78,6 +78,8 @@ func (c *Copier) loadTables(ctx context.Context, state copyState, first barrier,
 	}
 	r.group, r.ctx = errgroup.WithContext(ctx)
 	r.addTables(state)
+	c.ownRelay.supplier.round.Store(r)
+	defer c.ownRelay.supplier.round.Store(nil)
 	r.group.Go(func() error { return c.collectBarriers(r.ctx, r.gate) })
 	r.group.Go(func() error {
 		if err := c.applyLogBesideChunks(r.ctx, partial, r.gate); err != nil {
@@ -271,6 +273,7 @@ func (r *round) completeChunk(loaded *chunk, err error) error {
 		table.addLoadedRange(loaded.Range, loaded.response.header.TableEnd, loaded.rowCount)
 	}
 	r.progress.addChunk(loaded, previousBytes)
+	r.reportLoadedChunk(loaded)
 	r.hasProgressed = true
 	table.lane.window.recordLatency(loaded.ExpectedBytes, time.Since(loaded.startTime), 2*r.getTargetLatency())
 	r.removeChunk(loaded)

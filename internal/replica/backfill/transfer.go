@@ -2,6 +2,7 @@ package backfill
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -18,26 +19,34 @@ const (
 	roundTripsPerTransfer = 4
 	// maxOfferAge is how long a chunk that another target proposed waits for room, before this one skips it.
 	maxOfferAge = 4 * time.Second
+	// maxClaimInterval is how often a target that has room, but can propose nothing, asks for offers.
+	maxClaimInterval = 100 * time.Millisecond
 
 	minRetryDelay, maxRetryDelay = 50 * time.Millisecond, time.Second
 )
 
-// chunk is a range of a table from the relay's offer to its commit.
+var errOverdue = errors.New("the transfer from another site is overdue")
+
+// chunk is a range of a table from the directory's offer to its commit.
 type chunk struct {
 	offer
-	table    *tableLoad
-	isRemote bool
-	unpin    func()
+	table          *tableLoad
+	unpin          func()
+	cancelTransfer context.CancelCauseFunc
 	// startTime is zero until the transfer starts.
 	offerTime, startTime time.Time
 	response             response
 	rowCount             int64
 }
 
-// transferState is the part of a round that moves chunks from the relay into memory.
+// transferState is the part of a round that moves chunks from the relays into memory.
 type transferState struct {
-	// transferWindow holds each chunk from the start to the end of its transfer.
-	transferWindow window
+	// transferWindow holds each chunk from the start to the end of its transfer, and proposalWindow only those that this site
+	// proposed. The first has twice the target latency, which leaves room for the relays' own reads. With one window, the
+	// fast transfers from other sites would overload this one's link to the donor.
+	transferWindow, proposalWindow window
+	// transferring are the chunks in transferWindow, oldest first.
+	transferring []*chunk
 	// roundTrip is the shortest duration of a claim.
 	roundTrip time.Duration
 	// offered are the chunks whose transfer has not started. chunkCount includes them; the other totals do not.
@@ -48,11 +57,15 @@ type transferState struct {
 
 	// failureStart is zero unless every call since then has failed. No claim starts before retryTime.
 	failureStart, retryTime time.Time
+	claimTime               time.Time
 	retryBackoff            host.Backoff
 }
 
 func newTransferState(settings config.Copy) transferState {
-	return transferState{transferWindow: newWindow(settings), retryBackoff: host.Backoff{Min: minRetryDelay, Max: maxRetryDelay}}
+	return transferState{
+		transferWindow: newWindow(settings), proposalWindow: newWindow(settings),
+		retryBackoff: host.Backoff{Min: minRetryDelay, Max: maxRetryDelay},
+	}
 }
 
 func (s *transferState) getTargetLatency() time.Duration {
@@ -71,15 +84,28 @@ func (r *round) changeUsage(next *lane, byteCount int64, direction int) {
 	next.window.changeUsage(byteCount, direction)
 }
 
+// changeTransferUsage is changeUsage for the windows of the transfer.
+func (r *round) changeTransferUsage(next *chunk, direction int) {
+	r.transferWindow.changeUsage(next.ExpectedBytes, direction)
+	if next.ProposerSite == r.env.Node.Site {
+		r.proposalWindow.changeUsage(next.ExpectedBytes, direction)
+	}
+}
+
 // startTransfers starts the offered chunks that have room, and claims more. It reports whether a range that this round
 // must load is unclaimed.
 func (r *round) startTransfers(isEnding bool) (hasUnclaimedRange bool) {
 	// An operator's limit bounds the window at once, so that a pause or DDL does not wait for a large one.
 	if rate := r.controls.getRate(); rate > 0 {
-		r.transferWindow.setSize(min(r.transferWindow.size, int64(float64(rate)*r.getTargetLatency().Seconds())))
+		maxSize := int64(float64(rate) * r.getTargetLatency().Seconds())
+		r.transferWindow.setSize(min(r.transferWindow.size, maxSize))
+		r.proposalWindow.setSize(min(r.proposalWindow.size, maxSize))
 	}
+	r.cancelOverdueTransfers()
 	r.offered = slices.DeleteFunc(r.offered, func(next *chunk) bool {
 		switch {
+		case r.relay.policy.isAvoided(next.RelaySite):
+			r.abandonChunk(next)
 		case r.hasRoom(next.table.lane):
 			r.startTransfer(next)
 		case time.Since(next.offerTime) > maxOfferAge:
@@ -90,6 +116,7 @@ func (r *round) startTransfers(isEnding bool) (hasUnclaimedRange bool) {
 		return true
 	})
 	var proposals []*chunk
+	needsOffers := false
 	mayClaim := !r.isClaiming && time.Now().After(r.retryTime)
 	for _, next := range r.lanes {
 		for table := next.findUnclaimedTable(isEnding); table != nil; table = next.findUnclaimedTable(isEnding) {
@@ -100,13 +127,49 @@ func (r *round) startTransfers(isEnding bool) (hasUnclaimedRange bool) {
 				r.startExport(table)
 				break
 			}
+			if needsOffers = true; !r.proposalWindow.hasRoom() {
+				break
+			}
 			proposals = append(proposals, r.reserveProposal(table))
 		}
 	}
-	if len(proposals) > 0 {
+	if len(proposals) > 0 || needsOffers && time.Since(r.claimTime) > maxClaimInterval {
 		r.startClaim(proposals)
 	}
 	return hasUnclaimedRange
+}
+
+// cancelOverdueTransfers keeps a slow relay of another site from holding this one's window and applier.
+func (r *round) cancelOverdueTransfers() {
+	var directAge, rateDelay time.Duration
+	if index := slices.IndexFunc(r.transferring, r.isDirect); index >= 0 {
+		directAge = time.Since(r.transferring[index].startTime)
+	}
+	if rate := r.controls.getRate(); rate > 0 {
+		rateDelay = time.Duration(float64(r.transferWindow.usedBytes) / float64(rate) * float64(time.Second))
+	}
+	for _, next := range r.transferring {
+		timeout := rateDelay + r.relay.policy.getTimeout(next.ExpectedBytes, r.getTargetLatency(), directAge)
+		if next.IsCatchUp {
+			timeout += maxCatchUpWait
+		}
+		if !r.isDirect(next) && time.Since(next.startTime) > timeout {
+			r.relay.policy.avoidRelay(next.RelaySite)
+			next.cancelTransfer(errOverdue)
+		}
+	}
+}
+
+// isDirect reports whether next comes from the donor through no other site.
+func (r *round) isDirect(next *chunk) bool {
+	return next.RelaySite == r.env.Node.Site
+}
+
+// reportLoadedChunk omits a small table, which the donor serves in fewer round trips than a catch-up read takes.
+func (r *round) reportLoadedChunk(loaded *chunk) {
+	if table := loaded.table; table.source.SizeBytes > getMinChunkSize(r.env.Config.Copy) && findKeyIndexes(table.definition) != nil {
+		r.relay.reportLoaded(loaded.tableRange)
+	}
 }
 
 // reserveProposal takes the range and the room of a chunk, so that the next proposal follows it.
@@ -114,35 +177,35 @@ func (r *round) reserveProposal(table *tableLoad) *chunk {
 	settings := r.env.Config.Copy
 	// Half of a lane's window can be on the link, and the other half must occupy its loaders and their queue.
 	laneChunkCount := int64(max(2*(table.lane.loaderLimit+minChunksInFlight), chunksPerWindow))
-	chunkBytes := min(r.transferWindow.size/chunksPerWindow, table.lane.window.size/laneChunkCount)
-	proposal := &chunk{table: table}
-	proposal.Range, proposal.ExpectedBytes = table.chooseRange(min(max(chunkBytes, getMinChunkSize(settings)), int64(settings.ChunkSize)))
-	table.claimed.AddRange(proposal.Range)
-	r.changeUsage(table.lane, proposal.ExpectedBytes, 1)
-	r.transferWindow.changeUsage(proposal.ExpectedBytes, 1)
-	return proposal
+	chunkBytes := min(min(r.transferWindow.size, r.proposalWindow.size)/chunksPerWindow, table.lane.window.size/laneChunkCount)
+	reserved := &chunk{table: table}
+	reserved.ProposerSite = r.env.Node.Site
+	reserved.Table, reserved.Layout, reserved.Exported = table.definition.Name, table.layout, table.exported
+	reserved.Range, reserved.ExpectedBytes = table.chooseRange(min(max(chunkBytes, getMinChunkSize(settings)), int64(settings.ChunkSize)))
+	table.claimed.AddRange(reserved.Range)
+	r.changeUsage(table.lane, reserved.ExpectedBytes, 1)
+	r.changeTransferUsage(reserved, 1)
+	return reserved
 }
 
-// startClaim returns the reservations of proposals, because the relay's offers decide which ranges are read.
+// startClaim returns the reservations of proposals, because the directory's offers decide which ranges are read.
 func (r *round) startClaim(proposals []*chunk) {
-	request := claimRequest{MaxChunkBytes: max(2*r.transferWindow.size, minResponseLimit)}
-	for _, proposal := range slices.Backward(proposals) {
-		proposal.table.claimed.RemoveRange(proposal.Range)
-		proposal.table.lane.prioritizeTable(proposal.table)
-		r.changeUsage(proposal.table.lane, proposal.ExpectedBytes, -1)
-		r.transferWindow.changeUsage(proposal.ExpectedBytes, -1)
+	request := claimRequest{MaxChunkBytes: max(2*r.transferWindow.size, minResponseLimit), AvoidedSites: r.relay.policy.listAvoidedSites()}
+	for _, reserved := range slices.Backward(proposals) {
+		reserved.table.claimed.RemoveRange(reserved.Range)
+		reserved.table.lane.prioritizeTable(reserved.table)
+		r.changeUsage(reserved.table.lane, reserved.ExpectedBytes, -1)
+		r.changeTransferUsage(reserved, -1)
 	}
-	for _, proposal := range proposals {
-		read := r.newReadRequest(proposal.table.tableState)
-		read.Range, read.ExpectedBytes, read.Exported = proposal.Range, proposal.ExpectedBytes, proposal.table.exported
-		request.Proposals = append(request.Proposals, read)
+	for _, next := range proposals {
+		request.Proposals = append(request.Proposals, next.proposal)
 	}
 	unpin := r.gate.pinCurrent()
 	request.MinFloor, request.Floor = r.gate.getFloors()
-	r.isClaiming = true
+	r.isClaiming, r.claimTime = true, time.Now()
 	r.start(func() func() error {
 		startTime := time.Now()
-		result, isRemote, err := r.relay.claimChunks(r.ctx, request)
+		result, err := r.relay.claimChunks(r.ctx, request)
 		duration := time.Since(startTime)
 		return func() error {
 			defer unpin()
@@ -153,7 +216,7 @@ func (r *round) startClaim(proposals []*chunk) {
 				r.roundTrip = duration
 			}
 			for _, next := range result.Offers {
-				r.acceptOffer(next, isRemote)
+				r.acceptOffer(next)
 			}
 			return nil
 		}
@@ -161,7 +224,7 @@ func (r *round) startClaim(proposals []*chunk) {
 }
 
 // acceptOffer ignores a chunk that the table does not need, or that lacks a transaction which the applier has admitted.
-func (r *round) acceptOffer(offered offer, isRemote bool) {
+func (r *round) acceptOffer(offered offer) {
 	table := r.tables[offered.Table]
 	if table == nil || table.failure != nil || table.getPhase() >= tableScanned || table.layout != offered.Layout ||
 		offered.Range.Start >= table.end || table.claimed.CountCovered(offered.Range) > 0 {
@@ -176,7 +239,7 @@ func (r *round) acceptOffer(offered offer, isRemote bool) {
 		unpin = r.gate.pinFloor(offered.Floor)
 	}
 	if unpin != nil {
-		accepted := &chunk{offer: offered, table: table, isRemote: isRemote, unpin: unpin, offerTime: time.Now()}
+		accepted := &chunk{offer: offered, table: table, unpin: unpin, offerTime: time.Now()}
 		table.claimed.AddRange(offered.Range)
 		table.chunks, r.offered, r.chunkCount = append(table.chunks, accepted), append(r.offered, accepted), r.chunkCount+1
 	}
@@ -241,24 +304,53 @@ func (t *tableLoad) endExportIfUnused() {
 }
 
 func (r *round) startTransfer(next *chunk) {
-	next.startTime = time.Now()
+	ctx, cancel := context.WithCancelCause(r.ctx)
+	next.startTime, next.cancelTransfer, r.transferring = time.Now(), cancel, append(r.transferring, next)
 	r.changeUsage(next.table.lane, next.ExpectedBytes, 1)
-	r.transferWindow.changeUsage(next.ExpectedBytes, 1)
+	r.changeTransferUsage(next, 1)
+	read := r.newReadRequest(next.table.tableState)
 	r.start(func() func() error {
-		ctx, worker := stage.StartWorker(r.ctx, stage.Transfer)
+		defer cancel(nil)
+		ctx, worker := stage.StartWorker(ctx, stage.Transfer)
 		defer worker.Stop()
 		worker.Set(stage.WaitNetwork)
-		err := r.relay.readChunk(ctx, next.ID, next.isRemote, r.newReceiver(ctx, &next.response))
-		latency := time.Since(next.startTime)
-		return func() error { return r.completeTransfer(next, latency, err) }
+		err := r.relay.readChunk(ctx, next.offer, read, r.newReceiver(ctx, &next.response))
+		if err != nil && ctx.Err() != nil {
+			err = context.Cause(ctx)
+		}
+		endTime := time.Now()
+		return func() error { return r.completeTransfer(next, endTime, err) }
 	})
 }
 
-func (r *round) completeTransfer(received *chunk, latency time.Duration, err error) error {
-	if err == nil {
-		r.transferWindow.recordLatency(received.ExpectedBytes, latency, r.getTargetLatency())
+// recordTransfer updates the windows and the relay policy with the result of a transfer that is still in those windows.
+func (r *round) recordTransfer(received *chunk, endTime time.Time, err error) {
+	policy := &r.relay.policy
+	if err != nil {
+		// A site that cannot reach the donor proposes nothing, but is still assigned catch-up reads.
+		if !r.isDirect(received) && (rpc.GetCode(err) == "" || received.IsCatchUp && isLinkFailure(err)) {
+			policy.recordFailure(received.RelaySite, received.offerTime)
+		}
+		return
 	}
-	r.transferWindow.changeUsage(received.ExpectedBytes, -1)
+	// A smaller window would not shorten the wait for another site's applier.
+	received.startTime = received.startTime.Add(received.response.header.WaitDuration)
+	latency := endTime.Sub(received.startTime)
+	r.transferWindow.recordLatency(received.ExpectedBytes, latency, 2*r.getTargetLatency())
+	if received.ProposerSite == r.env.Node.Site {
+		r.proposalWindow.recordLatency(received.ExpectedBytes, latency, r.getTargetLatency())
+	}
+	if r.isDirect(received) {
+		policy.directDuration, policy.directBytes = latency, received.ExpectedBytes
+	} else {
+		policy.recordSuccess(received.RelaySite)
+	}
+}
+
+func (r *round) completeTransfer(received *chunk, endTime time.Time, err error) error {
+	r.recordTransfer(received, endTime, err)
+	r.changeTransferUsage(received, -1)
+	r.transferring = slices.DeleteFunc(r.transferring, func(next *chunk) bool { return next == received })
 	if err != nil {
 		r.abandonChunk(received)
 		return r.handleReadError(received.table, err)
@@ -276,6 +368,7 @@ func (r *round) completeTransfer(received *chunk, latency time.Duration, err err
 
 func (r *round) handleReadError(table *tableLoad, err error) error {
 	switch {
+	case errors.Is(err, errOverdue):
 	case isLinkFailure(err):
 		return r.recordFailure(err)
 	case rpc.GetCode(err) != codeChunkEvicted:
