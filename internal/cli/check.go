@@ -49,6 +49,8 @@ type checkResult struct {
 	Plans    []shardPlan        `json:"plans,omitempty"`
 	// sourceReports has the report of each shard's primary.
 	sourceReports map[string]preflight.Report
+	// hasOtherVersion is true if a target has another major version than its primary.
+	hasOtherVersion bool
 }
 
 func init() { registerCommand(newCheckCommand) }
@@ -153,6 +155,7 @@ func inspectCopies(
 			})
 		} else if isFound && response.Node.Site != state.PrimarySite {
 			result.addFindings(response.Node, preflight.Compare(source.Facts, response.Response.Facts)...)
+			result.hasOtherVersion = result.hasOtherVersion || response.Response.Facts.MajorVersion > source.Facts.MajorVersion
 		}
 	}
 	copies := make([]preflight.Copy, len(responses))
@@ -274,6 +277,7 @@ func (r *checkResult) printReport(output io.Writer) {
 		fmt.Fprintf(output, "Duration:\tabout %s to the first match by copying, %s with --adopt if %g%% of rows differ\n",
 			time.Duration(estimate.DurationSeconds)*time.Second, time.Duration(estimate.AdoptionSeconds)*time.Second,
 			stalePercentage)
+		r.printFasterMethod(output)
 	} else {
 		fmt.Fprintln(output, "Duration:\tno match for as long as the application writes at this rate")
 	}
@@ -282,6 +286,20 @@ func (r *checkResult) printReport(output io.Writer) {
 	}
 	if r.IsReady {
 		fmt.Fprintln(output, "Result:\tready")
+	}
+}
+
+// printFasterMethod compares a copy with a standby, the only seed whose preparation can be estimated.
+func (r *checkResult) printFasterMethod(output io.Writer) {
+	standbyDuration := time.Duration(r.Estimate.StandbySeconds) * time.Second
+	switch {
+	case r.hasOtherVersion:
+		fmt.Fprintln(output, "Faster method:\tcopying; a physical standby needs the primary's major version")
+	case r.Estimate.StandbySeconds < r.Estimate.DurationSeconds:
+		fmt.Fprintf(output, "Faster method:\tphysical standbys of the primary and start --adopt, about %s with their base backup\n",
+			standbyDuration)
+	default:
+		fmt.Fprintf(output, "Faster method:\tcopying; physical standbys would take about %s with their base backup\n", standbyDuration)
 	}
 }
 

@@ -72,6 +72,7 @@ A node's database, as a seed for --adopt:
   restore-dump NODE SITE      replace it with a dump of the copy at SITE
   restore-backup NODE SITE    replace its server with a base backup of the server at SITE
   restore-standby NODE SITE   the same, started as a standby and promoted
+  follow NODE SITE            the same, but it stays a standby and streams from that server
 
 A node's process:
   restart NODE          SIGTERM, and start again; with --binary as another executable`,

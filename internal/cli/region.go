@@ -59,6 +59,15 @@ func newRegionCommand(options *globalOptions) *cobra.Command {
 				return prepareNewSite(command, session, arguments[0])
 			})
 		},
+		PostRunE: func(command *cobra.Command, arguments []string) error {
+			return options.runWithSession(command, func(command *cobra.Command, session *session) error {
+				state, err := session.readState(command.Context())
+				if err != nil {
+					return err
+				}
+				return adoptStandbys(command, session, state, arguments[0])
+			})
+		},
 	})
 	addAdoptFlag(addCommand)
 	command.AddCommand(addCommand, removeCommand)
@@ -78,15 +87,10 @@ func prepareNewSite(command *cobra.Command, session *session, site string) error
 		return nil
 	}
 	state.Sites = []string{state.PrimarySite, site}
-	return admitTargets(command, session, state, site)
-}
-
-// admitTargets checks the databases at sites for a running migration, and adopts them if command has --adopt.
-func admitTargets(command *cobra.Command, session *session, state topology.State, sites ...string) error {
-	if err := runPreflight(command, session, state, sites...); err != nil {
+	if err := runPreflight(command, session, state, site); err != nil {
 		return err
 	}
-	return adoptTargets(command, session, state, sites...)
+	return adoptTargets(command, session, state, site)
 }
 
 // attachTo makes command change the site that its argument names, by default the source site.

@@ -54,7 +54,10 @@ func startMigration(command *cobra.Command, session *session) (topology.State, e
 	if err != nil || state.Phase == topology.PhaseRunning && !hasAdoptFlag(command) {
 		return state, err
 	} else if state.Phase == topology.PhaseRunning {
-		return state, admitTargets(command, session, state, state.Sites...)
+		if err := runPreflight(command, session, state, state.Sites...); err != nil {
+			return state, err
+		}
+		return state, adoptStandbys(command, session, state, state.Sites...)
 	}
 	beginRunning := func(state *topology.State) error {
 		if state.Phase == topology.PhaseStopped {
@@ -76,7 +79,10 @@ func startMigration(command *cobra.Command, session *session) (topology.State, e
 	if err := adoptTargets(command, session, state, state.Sites...); err != nil {
 		return state, err
 	}
-	return session.updateState(ctx, audit.Entry{Action: "start"}, beginRunning)
+	if state, err = session.updateState(ctx, audit.Entry{Action: "start"}, beginRunning); err != nil {
+		return state, err
+	}
+	return state, adoptStandbys(command, session, state, state.Sites...)
 }
 
 // requireInstalledPrimary refuses if an agent of primarySite reports that its database lacks lagproof's schema or

@@ -27,6 +27,7 @@ var faultOperands = map[string]string{
 	"kill": "NODE", "pause": "NODE", "resume": "NODE", "wipe": "NODE", "start": "NODE", "failover": "NODE",
 	"snapshot": "NODE", "rewind": "NODE", "fill": "NODE", "recreate": "NODE", "reload": "NODE", "restart": "NODE",
 	"restore-dump": "NODE SITE", "restore-backup": "NODE SITE", "restore-standby": "NODE SITE",
+	"follow": "NODE SITE",
 }
 
 // Fault holds the arguments of `lagproof dev fault`.

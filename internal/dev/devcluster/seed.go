@@ -3,7 +3,9 @@ package devcluster
 import (
 	"context"
 	"slices"
+	"strings"
 
+	"lagproof.dev/lagproof/internal/dev/pgserver"
 	"lagproof.dev/lagproof/internal/platform/rpc"
 )
 
@@ -28,23 +30,30 @@ func (c *cluster) seedDatabase(ctx context.Context, fault Fault) error {
 	if err := target.discardDisk(ctx, server); err != nil {
 		return err
 	}
-	if fault.Kind != "restore-dump" {
-		if err := server.StartAsClone(ctx, original, fault.Kind == "restore-standby"); err != nil {
-			return err
-		}
-		return target.rebuildStandby(ctx)
+	var err error
+	switch fault.Kind {
+	case "follow":
+		err = server.StartAsFollower(ctx, original, strings.ReplaceAll(name, "-", "_"))
+	case "restore-dump":
+		err = target.restoreDump(ctx, original)
+	default:
+		err = server.StartAsClone(ctx, original, fault.Kind == "restore-standby")
 	}
-	if err := target.createEmpty(ctx); err != nil {
-		return err
-	}
-	if err := server.RestoreRoles(ctx, original, nodeRole); err != nil {
-		return err
-	}
-	if err := server.RestoreDump(ctx, original, Database); err != nil {
-		return err
-	}
-	if err := target.admitNodes(ctx); err != nil {
+	if err != nil {
 		return err
 	}
 	return target.rebuildStandby(ctx)
+}
+
+func (d *database) restoreDump(ctx context.Context, original *pgserver.Server) error {
+	if err := d.createEmpty(ctx); err != nil {
+		return err
+	}
+	if err := d.getPrimary().RestoreRoles(ctx, original, nodeRole); err != nil {
+		return err
+	}
+	if err := d.getPrimary().RestoreDump(ctx, original, Database); err != nil {
+		return err
+	}
+	return d.admitNodes(ctx)
 }

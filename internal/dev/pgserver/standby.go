@@ -18,7 +18,7 @@ func (s *Server) StartAsStandby(ctx context.Context, primary *Server) error {
 	if err := s.Wipe(); err != nil {
 		return err
 	}
-	if err := primary.recreateStandbySlot(ctx); err != nil {
+	if err := primary.recreateStandbySlot(ctx, StandbyName); err != nil {
 		return err
 	}
 	source := primary.formatConnectionInfo()
@@ -34,7 +34,8 @@ func (s *Server) StartAsStandby(ctx context.Context, primary *Server) error {
 	if err := primary.AlterSystem(ctx, "synchronous_standby_names", StandbyName); err != nil {
 		return err
 	}
-	return primary.WaitUntil(ctx, "EXISTS (SELECT FROM pg_stat_replication WHERE sync_state = 'sync')")
+	return primary.WaitUntil(ctx, "EXISTS (SELECT FROM pg_stat_replication WHERE sync_state = 'sync'"+
+		" OR pg_is_in_recovery() AND application_name = '"+StandbyName+"')")
 }
 
 // StartAsClone replaces the data directory with a base backup of original, and starts the server as an independent
@@ -59,6 +60,27 @@ func (s *Server) StartAsClone(ctx context.Context, original *Server, shouldPromo
 	return s.Promote(ctx)
 }
 
+// StartAsFollower replaces the data directory with a base backup of upstream, and starts the server as its asynchronous
+// standby. name is that of its connection and its slot.
+func (s *Server) StartAsFollower(ctx context.Context, upstream *Server, name string) error {
+	if err := s.Wipe(); err != nil {
+		return err
+	}
+	if err := upstream.recreateStandbySlot(ctx, name); err != nil {
+		return err
+	}
+	source := upstream.formatConnectionInfo()
+	if err := s.receiveBaseBackup(ctx, source, "none"); err != nil {
+		return err
+	}
+	source += fmt.Sprintf(" password=%s application_name=%s", upstream.config.Password, name)
+	settings := fmt.Sprintf("primary_conninfo = %s\nprimary_slot_name = '%s'\n", quoteLiteral(source), name)
+	if err := errors.Join(s.writeFile("postgresql.auto.conf", settings), s.writeFile("standby.signal", "")); err != nil {
+		return err
+	}
+	return s.Start(ctx)
+}
+
 func (s *Server) formatConnectionInfo() string {
 	return fmt.Sprintf("host=%s port=%d user=%s dbname=%s sslmode=disable",
 		s.getHost(), s.config.Port, Superuser, MaintenanceDatabase)
@@ -70,13 +92,13 @@ func (s *Server) receiveBaseBackup(ctx context.Context, source, walMethod string
 }
 
 // recreateStandbySlot replaces the physical slot, whose previous user may have let it become invalid.
-func (s *Server) recreateStandbySlot(ctx context.Context) error {
-	const slot = "FROM pg_replication_slots WHERE slot_name = '" + StandbyName + "'"
+func (s *Server) recreateStandbySlot(ctx context.Context, name string) error {
+	slot := "FROM pg_replication_slots WHERE slot_name = '" + name + "'"
 	if err := s.WaitUntil(ctx, "NOT EXISTS (SELECT "+slot+" AND active)"); err != nil {
 		return err
 	}
 	_, err := s.RunSQL(ctx, MaintenanceDatabase, "SELECT pg_drop_replication_slot(slot_name) "+slot,
-		"SELECT pg_create_physical_replication_slot('"+StandbyName+"', true)")
+		"SELECT pg_create_physical_replication_slot('"+name+"', true)")
 	return err
 }
 

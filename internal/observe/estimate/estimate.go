@@ -36,6 +36,8 @@ type Estimate struct {
 	// DurationSeconds is the time to the first match of empty targets, and AdoptionSeconds that of adopted ones.
 	DurationSeconds int64 `json:"duration_seconds"`
 	AdoptionSeconds int64 `json:"adoption_seconds"`
+	// StandbySeconds is that of targets that are built as standbys, of which one receives the files from the primary.
+	StandbySeconds int64 `json:"standby_seconds"`
 }
 
 // Compute combines the shards, which share one link. The rates are in bytes per second; linkRate is 0 if it was not
@@ -55,13 +57,15 @@ func Compute(shards []Shard, targetCount int, linkRate, copyRate int64) Estimate
 	estimate.TransferBytes = estimate.TableBytes * int64(targetCount)
 	// The targets relay the rows to each other, so they leave the source site once.
 	linkSeconds := compressedBytes / float64(cmp.Or(linkRate, assumedBytesPerSecond))
+	// The files are assumed to compress as the rows do.
+	fileSeconds := linkSeconds * float64(estimate.TableBytes+estimate.IndexBytes) / float64(max(estimate.TableBytes, 1))
 	for _, shard := range shards {
-		estimate.addDurations(shard, linkSeconds, copyRate)
+		estimate.addDurations(shard, linkSeconds, fileSeconds, copyRate)
 	}
 	return estimate
 }
 
-func (e *Estimate) addDurations(shard Shard, linkSeconds float64, copyRate int64) {
+func (e *Estimate) addDurations(shard Shard, linkSeconds, fileSeconds float64, copyRate int64) {
 	tableBytes := float64(max(shard.Volume.TableBytes, 1))
 	readSeconds := tableBytes / float64(cmp.Or(shard.Sample.BytesPerSecond, assumedBytesPerSecond))
 	copySeconds := max(linkSeconds, readSeconds)
@@ -73,6 +77,7 @@ func (e *Estimate) addDurations(shard Shard, linkSeconds float64, copyRate int64
 	repairSeconds := StaleFraction * (linkSeconds + float64(shard.Volume.RowCount)/repairedRowsPerSecond)
 	e.DurationSeconds = max(e.DurationSeconds, int64(copySeconds+indexSeconds+hashSeconds)+1)
 	e.AdoptionSeconds = max(e.AdoptionSeconds, int64(hashSeconds+repairSeconds)+1)
+	e.StandbySeconds = max(e.StandbySeconds, int64(fileSeconds+hashSeconds)+1)
 	e.CopyBytesPerSecond = selectLowerRate(e.CopyBytesPerSecond, int64(tableBytes/copySeconds))
 	e.ReadBytesPerSecond = selectLowerRate(e.ReadBytesPerSecond, shard.Sample.BytesPerSecond)
 }

@@ -18,6 +18,14 @@ func TestShardsShareTheLinkButNotTheDisks(t *testing.T) {
 	require.EqualValues(t, 1, Compute([]Shard{{}}, 3, 0, 0).DurationSeconds)
 }
 
+func TestStandbyIsFasterThanACopyOnlyIfTheLinkCarriesIndexesFasterThanTheyAreBuilt(t *testing.T) {
+	shard := Shard{preflight.Volume{TableBytes: 1e12, IndexBytes: 1e12}, ReadSample{BytesPerSecond: 1e9}}
+	fast, slow := Compute([]Shard{shard}, 3, 1e9, 0), Compute([]Shard{shard}, 3, 10e6, 0)
+	require.InDelta(t, 2000+1000, fast.StandbySeconds, 1)
+	require.Less(t, fast.StandbySeconds, fast.DurationSeconds)
+	require.Greater(t, slow.StandbySeconds, slow.DurationSeconds)
+}
+
 func TestScarcestResourceGivesTheVerdictAndTheDurations(t *testing.T) {
 	sample := ChangeSample{ChangesPerSecond: 1000, WALBytesPerSecond: 4e6, LogBytesPerSecond: 1e6, DecodedWALBytesPerSecond: 1e8}
 	measurements := Measurements{

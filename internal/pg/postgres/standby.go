@@ -72,6 +72,15 @@ func ConnectToStandby(ctx context.Context, database Database, address, component
 	return pgx.ConnectConfig(ctx, config.ConnConfig)
 }
 
+// ConnectToFirstStandby is ConnectToStandby for the first host in the connection string.
+func ConnectToFirstStandby(ctx context.Context, database Database, component string) (*pgx.Conn, error) {
+	config, err := pgconn.ParseConfig(database.DSN)
+	if err != nil {
+		return nil, redactParseError(err)
+	}
+	return ConnectToStandby(ctx, database, formatAddress(listHosts(config)[0]), component)
+}
+
 // NewStandbyPool is NewPool for the connections of ConnectToStandby.
 func NewStandbyPool(database Database, address, component string, maxConnections int) (*pgxpool.Pool, error) {
 	config, err := parseStandbyConfig(database, address, component)

@@ -2,6 +2,7 @@
 //
 // One transaction fences the database, gives it the copy's identity and compares its schema. The copy then starts in a
 // resync, which hashes its rows, moves those that differ, and ends at the first match. No row is trusted before that.
+// A physical standby of the primary is promoted first, at a position from which the log continues it.
 package adopt
 
 import (
@@ -21,8 +22,8 @@ import (
 	"lagproof.dev/lagproof/internal/verify/hasher"
 )
 
-// Endpoint adopts the database of a target's agent. It changes nothing if that is empty or already the agent's copy,
-// or if the response has an error finding.
+// Endpoint adopts the database of a target's agent. It changes nothing if that is empty, already the agent's copy or on
+// a standby, or if the response has an error finding.
 const Endpoint rpc.Endpoint[Request, Response] = "/adopt"
 
 const (
@@ -45,6 +46,8 @@ type Request struct {
 // Response is the response of Endpoint.
 type Response struct {
 	Findings []preflight.Finding `json:"findings"`
+	// Remnants are the warnings that remain to be acted on after the adoption.
+	Remnants []preflight.Finding `json:"remnants"`
 	// IsAdopted is true if the database was adopted, or in a dry run would be.
 	IsAdopted bool `json:"is_adopted"`
 	// ForkPosition is the position from which the copy applies the log, or 0 if it starts at the head.
@@ -62,6 +65,7 @@ type adopter struct {
 func RegisterEndpoints(env *host.Environment, logClient *changelog.Client, hasherService *hasher.Service) {
 	handlers := &adopter{env: env, logClient: logClient, hasher: hasherService}
 	Endpoint.Handle(env.Server, handlers.adoptDatabase)
+	StandbyEndpoint.Handle(env.Server, handlers.handleStandby)
 	probeEndpoint.Handle(env.Server, handlers.answerProbe)
 }
 
@@ -73,6 +77,13 @@ func (a *adopter) getDatabase() postgres.Database {
 func (a *adopter) adoptDatabase(ctx context.Context, request Request) (response Response, err error) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
+	if standby, err := a.connectToSeedStandby(ctx); err != nil {
+		return response, err
+	} else if standby != nil {
+		defer postgres.Close(standby)
+		response.Findings, _, err = a.inspectStandby(ctx, standby)
+		return response, err
+	}
 	conn, err := postgres.Connect(ctx, a.getDatabase(), component)
 	if err != nil {
 		return response, rpc.Errorf(rpc.CodeUnavailable, "%v", err)
@@ -89,11 +100,31 @@ func (a *adopter) adoptDatabase(ctx context.Context, request Request) (response 
 	if err != nil || len(findings) > 0 {
 		return Response{Findings: findings}, err
 	}
-	own, err := readOrigin(ctx, conn)
+	own, err := readServer(ctx, conn)
 	if err != nil {
 		return response, err
 	}
-	adoption := schema.Adoption{IsPhysical: own == primary}
+	adoption := schema.Adoption{IsPhysical: own.Origin == primary.Origin}
+	var isUnwritten bool
+	if adoption.IsPhysical {
+		if isUnwritten, err = a.isUnwrittenClone(ctx, conn, identity); err != nil {
+			return response, err
+		}
+	}
+	var preparedNames []string
+	switch err := conn.QueryRow(ctx, preparedQuery).Scan(&preparedNames); {
+	case err != nil:
+		return response, err
+	case !isUnwritten && len(preparedNames) > 0:
+		return Response{Findings: describePreparedTransactions(preparedNames)}, nil
+	case isUnwritten && request.IsDryRun:
+		// Its schema is the primary's at the fork, and its unfinished work would block the comparison.
+		return Response{IsAdopted: true}, nil
+	case isUnwritten:
+		if err := discardUnfinishedWork(ctx, conn, preparedNames); err != nil {
+			return response, err
+		}
+	}
 	if identity != "" && !request.IsDryRun {
 		if adoption.Start, err = a.findStart(ctx, conn, adoption.IsPhysical); err != nil {
 			return response, err
@@ -102,15 +133,10 @@ func (a *adopter) adoptDatabase(ctx context.Context, request Request) (response 
 	if response.Findings, err = a.installCopy(ctx, conn, adoption, request.IsDryRun); err != nil {
 		return response, err
 	}
+	response.Remnants = describeRemnants(own, primary)
 	response.IsAdopted, response.ForkPosition = !preflight.HasError(response.Findings), adoption.Start.AppliedPosition
 	if response.IsAdopted && !request.IsDryRun {
-		a.env.Logger.Info(
-			"adopted the database",
-			"is_physical",
-			adoption.IsPhysical,
-			"fork_position",
-			response.ForkPosition,
-		)
+		a.env.Logger.Info("adopted the database", "is_physical", adoption.IsPhysical, "fork_position", response.ForkPosition)
 	}
 	return response, nil
 }

@@ -10,7 +10,6 @@ import (
 
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/changelog"
-	"lagproof.dev/lagproof/internal/changelog/recovery"
 	"lagproof.dev/lagproof/internal/pg/walscan"
 	"lagproof.dev/lagproof/internal/schema/control"
 	"lagproof.dev/lagproof/internal/topology"
@@ -75,8 +74,7 @@ func (a *adopter) findFork(
 	conn *pgx.Conn,
 	head changelog.Head,
 ) (start control.PositionRow, err error) {
-	var anchor recovery.Anchor
-	err = conn.QueryRow(ctx, "SELECT coalesce((SELECT anchor FROM lagproof.log_anchor), '{}')").Scan(&anchor)
+	anchor, err := readAnchor(ctx, conn)
 	if err != nil || !isInLog(head, anchor.Generation, anchor.Position) {
 		return start, err
 	}

@@ -57,8 +57,8 @@ func checkAdoption(ctx context.Context, querier postgres.Querier, _ Options, fac
 		return nil, nil
 	}
 	findings, err := queryFindings(ctx, querier, nil, adoptionSQL)
-	if err != nil {
-		return nil, err
+	if err != nil || facts.IsStandby {
+		return findings, err
 	}
 	standbys, err := control.ReadStandbys(ctx, querier)
 	if standbys.GetRequiredCount() > 0 && !standbys.HasPhysical {

@@ -11,6 +11,8 @@ import (
 func Compare(source, target Facts) []Finding {
 	if target.IsInstalled || source.MajorVersion == 0 || target.MajorVersion == 0 {
 		return nil
+	} else if target.IsStandby {
+		return slices.Concat(compareServers(source, target), compareFeatures(source, target))
 	}
 	return slices.Concat(compareServers(source, target), compareHashPartitions(source, target),
 		compareFeatures(source, target), compareVersions(source, target), compareRoles(source, target))

@@ -30,6 +30,7 @@ type Facts struct {
 	Instance string `json:"instance"`
 	// IsInstalled is true if the database has lagproof's objects, and they are its own.
 	IsInstalled    bool `json:"is_installed"`
+	IsStandby      bool `json:"is_standby"`
 	CanCreateRoles bool `json:"can_create_roles"`
 
 	// Roles holds every role, OwnerRoles those that own an object in the database, and UsableRoles

@@ -53,7 +53,7 @@ type Report struct {
 // Options describe the part that a database has in the migration.
 type Options struct {
 	IsPrimary bool
-	// ShouldAdopt accepts a target that has contents, or the identity of another copy.
+	// ShouldAdopt accepts a target that has contents or the identity of another copy, or is a standby.
 	ShouldAdopt bool
 	Durability  config.Durability
 	Schema      config.Schema
@@ -81,6 +81,11 @@ func Inspect(ctx context.Context, database postgres.Database, options Options) (
 	if options.ShouldAdopt && errors.Is(err, postgres.ErrOtherCopy) {
 		database, options.isInherited = postgres.Database{DSN: database.DSN}, true
 		connection, err = postgres.Connect(ctx, database, "check")
+	}
+	if options.ShouldAdopt && err != nil {
+		if standby, standbyErr := postgres.ConnectToFirstStandby(ctx, postgres.Database{DSN: database.DSN}, "check"); standbyErr == nil {
+			connection, err, options.isInherited = standby, nil, true
+		}
 	}
 	if err != nil {
 		return Report{Findings: []Finding{describeConnectionError(err)}}, nil
@@ -113,7 +118,7 @@ func Inspect(ctx context.Context, database postgres.Database, options Options) (
 		}
 		return nil
 	})
-	if majorVersion := report.Facts.MajorVersion; err == nil && majorVersion >= minMajorVersion {
+	if majorVersion := report.Facts.MajorVersion; err == nil && majorVersion >= minMajorVersion && !report.Facts.IsStandby {
 		report.Profile, err = readProfile(ctx, database, connection, options)
 	}
 	losesSlots := slices.ContainsFunc(report.Findings, func(finding Finding) bool {
@@ -137,7 +142,8 @@ func describeConnectionError(err error) Finding {
 	if errors.Is(err, postgres.ErrOtherCopy) {
 		return DescribeOtherCopy(err)
 	}
-	remedy := "Make sure that the server is running, is not a standby, and is reachable from the agent at this address."
+	remedy := "Make sure that the server is running, is not a standby, and is reachable from the agent at this address. " +
+		"A target that is a standby of the primary needs --adopt."
 	switch postgres.GetSQLState(err) {
 	case pgerrcode.InvalidCatalogName:
 		remedy = "Create the database with CREATE DATABASE, or correct its name in the configuration."

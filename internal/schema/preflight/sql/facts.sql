@@ -2,6 +2,7 @@ SELECT json_build_object(
     'major_version', current_setting('server_version_num')::integer / 10000,
     'encoding', getdatabaseencoding(),
     'is_installed', EXISTS (SELECT FROM pg_tables WHERE schemaname = 'lagproof' AND tablename = 'format'),
+    'is_standby', pg_is_in_recovery(),
     'instance', concat_ws(' ', pg_postmaster_start_time(), pg_database.oid, current_setting('port')),
     'can_create_roles', (SELECT rolsuper OR rolcreaterole FROM pg_roles WHERE rolname = current_user),
     'roles', ARRAY(SELECT rolname FROM pg_roles WHERE rolname !~ '^pg_' ORDER BY 1),
