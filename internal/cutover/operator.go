@@ -51,8 +51,11 @@ func (o *Operator) CutOver(ctx context.Context, targetSite string, deadline time
 	completionContext, cancel := newCompletionContext(ctx)
 	defer cancel()
 	backoff := host.Backoff{Min: minAttemptDelay, Max: maxAttemptDelay}
-	for {
+	for isWarm := false; ; isWarm = true {
 		checked, err := o.WaitForPreconditions(ctx, targetSite, deadline)
+		if err == nil && !isWarm && checked.State.PrimarySite != targetSite && o.warmTarget(ctx, targetSite, deadline) {
+			checked, err = o.WaitForPreconditions(ctx, targetSite, deadline)
+		}
 		if err != nil {
 			return Outcome{}, err
 		}

@@ -65,7 +65,7 @@ type lastRun struct {
 }
 
 // Follower keeps a streaming replica ready to take over. It repeats the VACUUM and ANALYZE that sessions run on the
-// primary, which the log does not carry, and freezes what the initial copy has not.
+// primary, which the log does not carry, freezes what the initial copy has not, and warms the cache for a cutover.
 type Follower struct {
 	env  *host.Environment
 	pool *pgxpool.Pool
@@ -73,7 +73,7 @@ type Follower struct {
 	conditions host.Watched[[]readiness.Condition]
 }
 
-// NewFollower registers the endpoint that the primary serves.
+// NewFollower registers the endpoints of the primary and of a replica.
 func NewFollower(env *host.Environment) (*Follower, error) {
 	pool, err := postgres.NewPool(env.GetDatabase(), "maintenance planner", 1)
 	if err != nil {
@@ -87,6 +87,8 @@ func NewFollower(env *host.Environment) (*Follower, error) {
 		}
 		return result, err
 	})
+	hotPagesEndpoint.Handle(env.Server, f.sendHotPages)
+	WarmEndpoint.Handle(env.Server, f.warmCache)
 	return f, nil
 }
 
