@@ -236,8 +236,15 @@ func printFindings(output io.Writer, incidents []listedIncident, mismatches []li
 	for _, mismatch := range mismatches {
 		fmt.Fprintf(output, "%s\t%s\t%s\t%d\t%s\t%s\t%s\n", mismatch.ID, mismatch.Site, mismatch.Table,
 			mismatch.Position,
-			formatPairs(mismatch.Key), mismatch.Kind, mismatch.formatState())
+			formatPairs(mismatch.Key), mismatch.formatKind(), mismatch.formatState())
 	}
+}
+
+func (m listedMismatch) formatKind() string {
+	if m.Kind == ledger.KindRange {
+		return fmt.Sprintf("range, about %d rows", m.RowCount)
+	}
+	return string(m.Kind)
 }
 
 func (m listedMismatch) formatState() string {

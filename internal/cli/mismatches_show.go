@@ -60,7 +60,7 @@ func (m listedMismatch) printDetails(output io.Writer) {
 		lastGoodPosition = fmt.Sprint(m.LastGoodPosition)
 	}
 	fmt.Fprintf(output, "Mismatch\t%s, of incident %s\n", m.ID, m.IncidentID)
-	fmt.Fprintf(output, "Outlier\t%s\nTable\t%s\nKey\t%s\nKind\t%s\n", m.Site, m.Table, formatPairs(m.Key), m.Kind)
+	fmt.Fprintf(output, "Outlier\t%s\nTable\t%s\nKey\t%s\nKind\t%s\n", m.Site, m.Table, formatPairs(m.Key), m.formatKind())
 	fmt.Fprintf(output, "Differing columns\t%s\n", cmp.Or(strings.Join(m.Columns, ", "), "-"))
 	fmt.Fprintf(output, "Position\t%d\nLast good position\t%s\n", m.Position, lastGoodPosition)
 	fmt.Fprintf(output, "Detected\t%s\nFound by\t%s\nState\t%s\n",

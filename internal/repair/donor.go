@@ -31,7 +31,7 @@ const (
 	// processor of the donor delays commits (journal/decisions/repair-at-a-marker.md).
 	maxReadKeys  = 128
 	readInterval = time.Millisecond
-	// maxUrgentReadKeys applies instead, without an interval, while a copy serves no reads or its applier waits.
+	// maxUrgentReadKeys applies instead, without an interval, in a resync or a range copy, or while an applier waits.
 	maxUrgentReadKeys = 2048
 )
 
@@ -245,7 +245,7 @@ func proveRows(view *digestindex.View, part *tableBatch) error {
 		}
 		rows[index] = part.Items[index].Rows
 	}
-	isEqual, err := table.CheckRows(part.ColumnNames, keys, rows)
+	isEqual, err := table.CheckRows(part.ColumnNames, entries, rows)
 	for index := range isEqual {
 		// A scrub may have entered damage of the donor into its index since the row was localized.
 		origin := entries[index].Origin

@@ -21,6 +21,10 @@ const (
 	targetWriteDuration = 400 * time.Millisecond
 	// resyncBatchRows applies instead to a copy that serves no reads.
 	resyncBatchRows = 10000
+	// maxRangeBatchRows is the upper bound in a range copy, and rangeLagTolerance its lagTolerance. Its batches wait for
+	// each other on the replica.
+	maxRangeBatchRows = 1 << 15
+	rangeLagTolerance = maxTransfers * targetWriteDuration
 	// A delay above the tolerance, over the lowest of the pass, causes a pause of backoffFactor times that excess.
 	lagTolerance           = 250 * time.Millisecond
 	commitLatencyTolerance = 10 * time.Millisecond
@@ -40,7 +44,8 @@ type pacer struct {
 	governor *throttle.Governor
 
 	// isResync is true while the target serves no reads. Only the primary's load then limits the pace.
-	isResync bool
+	isResync    bool
+	isRangeCopy bool
 
 	batchRows                   int
 	lastReadRows, lastReadBytes int
@@ -62,11 +67,18 @@ type batchCost struct {
 }
 
 func (p *pacer) getBatchRows() int {
-	if p.isResync {
+	switch {
+	case p.isResync && p.isRangeCopy:
+		return maxRangeBatchRows
+	case p.isResync:
 		return resyncBatchRows
+	default:
+		return p.batchRows
 	}
-	return p.batchRows
 }
+
+// isPipelined reports whether batches overlap, and are read in large statements.
+func (p *pacer) isPipelined() bool { return p.isResync || p.isRangeCopy }
 
 // recordRead makes the next batch wait for the rate limits of this one.
 func (p *pacer) recordRead(parts batch) {
@@ -81,13 +93,14 @@ func (p *pacer) recordWrite(cost batchCost) {
 		p.minLag, p.minCommitLatency = cost.lag, cost.commitLatency
 	}
 	p.minLag, p.minCommitLatency = min(p.minLag, cost.lag), min(p.minCommitLatency, cost.commitLatency)
-	if cost.rowCount >= minBatchRows {
-		p.batchRows = min(
-			max(cost.rowCount*int(targetWriteDuration)/int(cost.writeDuration+1), minBatchRows), maxBatchRows,
-		)
+	maxRows, pause, tolerance := maxBatchRows, max(0, cost.writeDuration/2-cost.preparationDuration), lagTolerance
+	if p.isRangeCopy {
+		maxRows, pause, tolerance = maxRangeBatchRows, 0, rangeLagTolerance
 	}
-	pause := max(0, cost.writeDuration/2-cost.preparationDuration) +
-		lagBackoffFactor*max(0, cost.lag-p.minLag-lagTolerance) +
+	if cost.rowCount >= minBatchRows {
+		p.batchRows = min(max(cost.rowCount*int(targetWriteDuration)/int(cost.writeDuration+1), minBatchRows), maxRows)
+	}
+	pause += lagBackoffFactor*max(0, cost.lag-p.minLag-tolerance) +
 		commitBackoffFactor*max(0, cost.commitLatency-p.minCommitLatency-commitLatencyTolerance)
 	p.nextBatchTime = time.Now().Add(min(pause, maxPause))
 }

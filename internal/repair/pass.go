@@ -70,6 +70,9 @@ func (p *pass) run(ctx context.Context) error {
 	ctx, worker := stage.StartSiteWorker(ctx, stage.Repair, p.site)
 	defer worker.Stop()
 	err := p.scanRows(ctx)
+	if err == nil {
+		err = p.copyRanges(ctx)
+	}
 	err = cmp.Or(err, p.firstFailure)
 	p.queue.close()
 	p.pacer.releasePermit()
@@ -121,9 +124,7 @@ func (p *pass) scanRows(ctx context.Context) error {
 		p.policy.isDonorUnverified = start.IsFirst
 	}
 	for ctx.Err() == nil {
-		// A replica confirms a row by its absence from the row's differences, so its state is read first.
-		p.policy.replicas, p.policy.refusals = p.verifier.GetReplicaStates(), p.verifier.GetRefusals()
-		p.pacer.isResync = p.policy.replicas[p.site].IsInResync
+		p.readStates()
 		startTime := time.Now()
 		rows, err := p.verifier.GetLedger().ListDivergedRows(lastRow, p.pacer.getBatchRows())
 		p.scanDuration += time.Since(startTime)
@@ -134,10 +135,7 @@ func (p *pass) scanRows(ctx context.Context) error {
 			return p.drainTransfers(ctx)
 		}
 		lastRow = rows[len(rows)-1]
-		if rows, err = p.selectRows(ctx, rows, &schemaMismatchTable); err == nil {
-			rows, err = p.selectExplainedRows(ctx, rows)
-		}
-		if err == nil {
+		if rows, err = p.selectRepairableRows(ctx, rows, &schemaMismatchTable); err == nil {
 			err = p.repairRows(ctx, rows)
 		}
 		if err != nil {
@@ -145,6 +143,23 @@ func (p *pass) scanRows(ctx context.Context) error {
 		}
 	}
 	return ctx.Err()
+}
+
+// readStates must precede each read of the ledger's rows, because a replica confirms a row by its absence from the row's
+// differences.
+func (p *pass) readStates() {
+	p.policy.replicas, p.policy.refusals = p.verifier.GetReplicaStates(), p.verifier.GetRefusals()
+	p.pacer.isResync = p.policy.replicas[p.site].IsInResync
+}
+
+func (p *pass) selectRepairableRows(
+	ctx context.Context, rows []ledger.DivergedRow, schemaMismatchTable *change.TableName,
+) ([]ledger.DivergedRow, error) {
+	rows, err := p.selectRows(ctx, rows, schemaMismatchTable)
+	if err != nil {
+		return nil, err
+	}
+	return p.selectExplainedRows(ctx, rows)
 }
 
 // selectRows returns the rows to repair, and counts the others. schemaMismatchTable is the last table whose
@@ -181,7 +196,8 @@ func (p *pass) selectRows(
 }
 
 func (p *pass) isSelected(row ledger.DivergedRow) bool {
-	return p.policy.isTarget(row, p.site) && (p.request.Table == "" || p.request.Table == row.Table.String())
+	_, hasRanges := p.policy.replicas[p.site].DivergedTables[row.Table]
+	return (!hasRanges || row.IsSchema()) && p.policy.isTarget(row, p.site) && (p.request.Table == "" || p.request.Table == row.Table.String())
 }
 
 // isLocalized reports whether the localization that found row had ended when the pass last read the replicas' states.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"slices"
 	"sync"
 
 	"github.com/jackc/pgx/v5"
@@ -17,10 +18,10 @@ import (
 )
 
 const (
-	// maxWriters is the number of connections that write one batch to a copy in a resync.
+	// maxWriters is the number of connections that write one batch.
 	maxWriters = 4
 	// A batch takes one more connection for each writerRowCount keys and each writerByteCount bytes.
-	writerRowCount  = 1000
+	writerRowCount  = 2000
 	writerByteCount = 1 << 20
 )
 
@@ -36,28 +37,21 @@ type rowChunk struct{ keys, rows []change.Tuple }
 
 // writePart writes the proven rows of part. localRows serves a table without a key.
 func (w replicaWrite) writePart(ctx context.Context, part *tableBatch, localRows map[string]change.Tuple) error {
-	keys, rows, err := part.getReplacement(w.table, localRows)
-	if err != nil || len(keys) == 0 {
-		return err
+	writerCount := w.chooseWriterCount(part)
+	var chunks []rowChunk
+	for index := range writerCount {
+		share := *part
+		share.Items = part.Items[index*len(part.Items)/writerCount : (index+1)*len(part.Items)/writerCount]
+		keys, rows, err := share.getReplacement(w.table, localRows)
+		if err != nil {
+			return err
+		} else if len(keys) > 0 {
+			chunks = append(chunks, rowChunk{keys, rows})
+		}
 	}
-	writerCount, err := w.chooseWriterCount(ctx, part)
+	rejectedCount, err := w.writeChunks(ctx, chunks)
 	if err != nil {
 		return err
-	}
-	phases := [][]rowChunk{{{keys, rows}}}
-	if writerCount > 1 {
-		// Every deletion commits first, or an insertion could wait for the unique value that another chunk releases.
-		phases = make([][]rowChunk, 2)
-		for index := range writerCount {
-			phases[0] = append(phases[0], rowChunk{keys: selectShare(keys, index, writerCount)})
-			phases[1] = append(phases[1], rowChunk{rows: selectShare(rows, index, writerCount)})
-		}
-	}
-	var rejectedCount int64
-	for _, chunks := range phases {
-		if rejectedCount, err = w.writeChunks(ctx, chunks); err != nil {
-			return err
-		}
 	}
 	if rejectedCount > 0 {
 		return fmt.Errorf("the copy rejects %d of the primary's rows, "+
@@ -68,27 +62,18 @@ func (w replicaWrite) writePart(ctx context.Context, part *tableBatch, localRows
 	return nil
 }
 
-func selectShare(tuples []change.Tuple, index, shareCount int) []change.Tuple {
-	return tuples[index*len(tuples)/shareCount : (index+1)*len(tuples)/shareCount]
+// chooseWriterCount returns 1 if each transaction would scan the table, or if two items can have the same row.
+func (w replicaWrite) chooseWriterCount(part *tableBatch) int {
+	if len(w.table.KeyColumns) == 0 || w.storage.getState(w.table.Name) != (storageState{}) ||
+		slices.ContainsFunc(part.Items, func(written item) bool { return len(written.EqualKey) > 0 }) {
+		return 1
+	}
+	return max(1, min(maxWriters, runtime.GOMAXPROCS(0),
+		len(part.Items)/writerRowCount+countItemBytes(part.Items)/writerByteCount))
 }
 
-// chooseWriterCount returns 1 if the batch must be one transaction, because the copy has readers, or if each
-// transaction would scan the table.
-func (w replicaWrite) chooseWriterCount(ctx context.Context, part *tableBatch) (int, error) {
-	writerCount := min(maxWriters, runtime.GOMAXPROCS(0),
-		len(part.Items)/writerRowCount+countItemBytes(part.Items)/writerByteCount)
-	if writerCount <= 1 || len(w.table.KeyColumns) == 0 || w.storage.getState(w.table.Name) != (storageState{}) {
-		return 1, nil
-	}
-	current, err := control.ReadPosition(ctx, w.writerPool)
-	if current.State != control.StateResyncRequired {
-		return 1, err
-	}
-	return writerCount, err
-}
-
-// writeChunks writes chunks concurrently. Two of them can remove the same row and deadlock, so it then repeats each
-// that failed alone.
+// writeChunks writes chunks concurrently. One can wait for a unique value that another releases, or remove the same row,
+// so it then repeats each that failed alone.
 func (w replicaWrite) writeChunks(ctx context.Context, chunks []rowChunk) (rejectedCount int64, err error) {
 	rejectedCounts, failures := make([]int64, len(chunks)), make([]error, len(chunks))
 	var group sync.WaitGroup

@@ -32,9 +32,9 @@ const (
 )
 
 const (
-	minClaimTimeout       = time.Second
-	minResyncClaimTimeout = 5 * time.Second
-	maxClaimTimeout       = 16 * time.Second
+	minClaimTimeout          = time.Second
+	minPipelinedClaimTimeout = 5 * time.Second
+	maxClaimTimeout          = 16 * time.Second
 	// codeClaimExpired reports that the applier did not wait for the second call.
 	codeClaimExpired rpc.Code = "claim_expired"
 )

@@ -30,7 +30,7 @@ const (
 // readFromPrimary sets the parts of started to a prefix of parts, with their rows.
 func (p *pass) readFromPrimary(ctx context.Context, started *transfer, parts batch) (err error) {
 	startTime := time.Now()
-	started.parts, err = p.readBatch(ctx, started.conn, parts, p.pacer.isResync)
+	started.parts, err = p.readBatch(ctx, started.conn, parts, p.pacer.isPipelined())
 	started.cost = batchCost{rowCount: started.parts.countItems(), preparationDuration: time.Since(startTime)}
 	return err
 }

@@ -3,6 +3,7 @@ package repair
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 
 	"github.com/jackc/pgx/v5"
@@ -18,7 +19,7 @@ const (
 	maxLockedRows = 256
 	// maxSingleRetries is the number of rows of a locked batch that are tried again one at a time.
 	maxSingleRetries = 8
-	// maxTransfers is the number of batches in flight to a replica in a resync.
+	// maxTransfers is the number of batches in flight to a replica in a resync or a range copy.
 	maxTransfers = 4
 )
 
@@ -60,11 +61,6 @@ func (q *transferQueue) close() {
 	}
 }
 
-// isPipelined reports whether batches overlap. A copy in a resync serves no reads, so its lag need not stay low.
-func (p *pass) isPipelined() bool {
-	return p.policy.replicas[p.site].IsInResync
-}
-
 // repairRows may return while batches are in flight.
 func (p *pass) repairRows(ctx context.Context, rows []ledger.DivergedRow) error {
 	mode := lockAvailable
@@ -74,7 +70,7 @@ func (p *pass) repairRows(ctx context.Context, rows []ledger.DivergedRow) error 
 	if err := p.startTransfers(ctx, rows, mode); err != nil {
 		return err
 	}
-	if p.isPipelined() && len(p.queue.unprovenRows[lockNone]) < maxLockedRows {
+	if p.pacer.isPipelined() && len(p.queue.unprovenRows[lockNone]) < p.pacer.getBatchRows() {
 		return nil
 	}
 	return p.retryUnprovenRows(ctx)
@@ -85,6 +81,20 @@ func (p *pass) retryUnprovenRows(ctx context.Context) error {
 	takeRows := func(mode lockMode) []ledger.DivergedRow {
 		defer delete(p.queue.unprovenRows, mode)
 		return p.queue.unprovenRows[mode]
+	}
+	// Most rows that changed during one batch do not change during the next. Those that do need the locks.
+	for previousCount := math.MaxInt; ; {
+		rowCount := len(p.queue.unprovenRows[lockNone])
+		if rowCount <= maxTransfers*maxLockedRows || rowCount > previousCount/2 {
+			break
+		}
+		previousCount = rowCount
+		if err := p.startTransfers(ctx, takeRows(lockNone), lockNone); err != nil {
+			return err
+		}
+		if err := p.finishTransfers(ctx, 0); err != nil {
+			return err
+		}
 	}
 	if err := p.startTransfers(ctx, takeRows(lockNone), lockAvailable); err != nil {
 		return err
@@ -107,7 +117,7 @@ func (p *pass) drainTransfers(ctx context.Context) error {
 }
 
 func (p *pass) startTransfers(ctx context.Context, rows []ledger.DivergedRow, mode lockMode) error {
-	batchSize := map[lockMode]int{lockNone: maxBatchRows, lockAvailable: maxLockedRows, lockAll: 1}[mode]
+	batchSize := map[lockMode]int{lockNone: maxRangeBatchRows, lockAvailable: maxLockedRows, lockAll: 1}[mode]
 	for len(rows) > 0 {
 		if err := p.pacer.waitForNextBatch(ctx, len(rows) > maxLockedRows); err != nil {
 			return err
@@ -121,7 +131,7 @@ func (p *pass) startTransfers(ctx context.Context, rows []ledger.DivergedRow, mo
 		started.rows, rows = rows[:itemCount], rows[itemCount:]
 		remainingCount := 0
 		// The next batch must know that the indexes have been rebuilt.
-		if p.isPipelined() && !slices.ContainsFunc(parts, func(part *tableBatch) bool { return part.NeedsReindex }) {
+		if p.pacer.isPipelined() && !slices.ContainsFunc(parts, func(part *tableBatch) bool { return part.NeedsReindex }) {
 			remainingCount = maxTransfers - 1
 		}
 		if err := p.finishTransfers(ctx, remainingCount); err != nil {
@@ -152,10 +162,10 @@ func (p *pass) startTransfer(ctx context.Context, parts batch, mode lockMode) (_
 		return nil, err
 	}
 	p.pacer.recordRead(started.parts)
-	// No reader waits for the applier of a resync, and an expired claim would end the pass.
+	// An expired claim would end the pass, with every batch in flight.
 	claimTimeout := p.getClaimTimeout()
-	if p.pacer.isResync {
-		claimTimeout = max(claimTimeout, minResyncClaimTimeout)
+	if p.pacer.isPipelined() {
+		claimTimeout = max(claimTimeout, minPipelinedClaimTimeout)
 	}
 	go func() {
 		defer close(started.done)

@@ -37,6 +37,8 @@ type checkpointPair struct {
 
 func (p *checkpointPair) isComplete() bool { return p.primary.IsComplete && p.replica.IsComplete }
 
+func (p *checkpointPair) isResync() bool { return !p.primary.IsConsistent || !p.replica.IsConsistent }
+
 func (p *checkpointPair) isEqual() bool {
 	return p.isComplete() && p.primary.Root == p.replica.Root && p.primary.SchemaDigest == p.replica.SchemaDigest
 }

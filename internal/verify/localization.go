@@ -40,6 +40,8 @@ type localization struct {
 	// base is the pair of the predecessor, or nil.
 	base, pair     *checkpointPair
 	previousCursor ledger.Cursor
+	// rangeTables had a ledger.DivergedTable when the localization began.
+	rangeTables map[change.TableName]bool
 	// predecessor is nil for the first localization, and once done is closed.
 	predecessor atomic.Pointer[localization]
 	// planned is closed once outcomes and tables are set, and done once the ledger holds the result.
@@ -89,7 +91,10 @@ func (c *replicaComparer) scheduleLocalizations(
 		}
 		next := &localization{
 			comparer: c, runComparison: runComparison, cursors: cursors, base: base, pair: pair, previousCursor: cursor,
-			planned: make(chan struct{}), done: make(chan struct{}),
+			planned: make(chan struct{}), done: make(chan struct{}), rangeTables: map[change.TableName]bool{},
+		}
+		for table := range cursors.ledger.GetCounts().GetDivergedTables(c.agent.Site) {
+			next.rangeTables[table] = true
 		}
 		next.predecessor.Store(predecessor)
 		group.Go(func() error {
@@ -126,6 +131,7 @@ func (l *localization) run(ctx context.Context) error {
 	}
 	verifier.updateCopy(site, func(current *copyProgress) {
 		current.cursor, current.releasablePosition, current.advancedAt = cursor, cursor.Position-1, time.Now()
+		current.isCursorInResync = l.pair.isResync()
 		if !l.isDifferenceUnchanged() {
 			current.outcomes = l.outcomes
 		}
@@ -136,7 +142,7 @@ func (l *localization) run(ctx context.Context) error {
 }
 
 func (l *localization) isDifferenceUnchanged() bool {
-	return l.base != nil && l.base != l.pair && l.base.isComplete() && l.pair.isComplete() &&
+	return len(l.rangeTables) == 0 && l.base != nil && l.base != l.pair && l.base.isComplete() && l.pair.isComplete() &&
 		l.base.primary.SchemaDigest == l.pair.primary.SchemaDigest &&
 		l.base.replica.SchemaDigest == l.pair.replica.SchemaDigest &&
 		l.previousCursor.RootDifference == l.pair.getCursor(l.previousCursor).RootDifference
@@ -166,20 +172,22 @@ func (l *localization) recordChanges(ctx context.Context) error {
 	return nil
 }
 
-// recordTables writes the differing keys of every table to the ledger.
+// recordTables writes the differences of every table to the ledger.
 func (l *localization) recordTables(ctx context.Context) error {
 	service := l.comparer.verifier.service
 	group, ctx := errgroup.WithContext(ctx)
 	comparison := &localize.Comparison{
 		Index: service.hasher, Client: service.env.Client, Replica: l.comparer.agent,
-		Interval: localize.Interval{Position: l.pair.primary.Position},
-		Plan:     l.planTables, Reserve: l.waitForTable, Report: l.bufferDifferences,
-		FinishTable: func(table change.TableName) {
+		Interval:    localize.Interval{Position: l.pair.primary.Position},
+		RangeTables: l.rangeTables, ChooseMethod: l.chooseMethod, Reserve: l.waitForTable,
+		Report: l.bufferDifferences, ReportRanges: l.recordRanges,
+		FinishTable: func(table change.TableName, outcome localize.Outcome) {
 			if !l.tables[table].isReported.Swap(true) {
-				group.Go(func() error { return l.finishTable(ctx, table) })
+				group.Go(func() error { return l.finishTable(ctx, table, outcome) })
 			}
 		},
 	}
+	comparison.Plan = func(outcomes map[change.TableName]localize.Outcome) error { return l.planTables(comparison, outcomes) }
 	if l.base != nil {
 		comparison.Interval.Base = l.base.primary.Position
 	}
@@ -201,7 +209,7 @@ func (l *localization) newPrimaryRowReader() primaryRowReader {
 func (l *localization) describeComparison(primaryRows *primaryRowReader) ledger.Comparison {
 	comparison := l.comparer.verifier.newComparison(l.pair.primary.Position)
 	comparison.Site, comparison.LastGoodPosition = l.comparer.agent.Site, l.previousCursor.MatchPosition
-	comparison.IsResync = !l.pair.replica.IsConsistent || !l.pair.primary.IsConsistent
+	comparison.IsResync = l.pair.isResync()
 	comparison.FindPrimaryRow = primaryRows.findRow
 	return comparison
 }

@@ -27,7 +27,7 @@ type tableBuffer struct {
 }
 
 // planTables is called again if the comparison is repeated.
-func (l *localization) planTables(outcomes map[change.TableName]localize.Outcome) error {
+func (l *localization) planTables(comparison *localize.Comparison, outcomes map[change.TableName]localize.Outcome) error {
 	if l.tables != nil {
 		if !maps.Equal(outcomes, l.outcomes) {
 			return errors.New("the repeated comparison of one checkpoint gave other outcomes")
@@ -36,7 +36,7 @@ func (l *localization) planTables(outcomes map[change.TableName]localize.Outcome
 	}
 	l.outcomes, l.tables = outcomes, map[change.TableName]*tableBuffer{}
 	for table, outcome := range outcomes {
-		if outcome == localize.OutcomeIncremental || outcome == localize.OutcomeFull {
+		if comparison.NeedsDescent(table, outcome) {
 			l.tables[table] = &tableBuffer{recorded: make(chan struct{})}
 		}
 	}
@@ -116,11 +116,11 @@ func (l *localization) flushTable(ctx context.Context, table change.TableName) e
 	return nil
 }
 
-func (l *localization) finishTable(ctx context.Context, table change.TableName) error {
+func (l *localization) finishTable(ctx context.Context, table change.TableName, outcome localize.Outcome) error {
 	if err := l.flushTable(ctx, table); err != nil {
 		return err
 	}
-	if err := l.cursors.ledger.FinishTable(l.describeComparison(&l.primaryRows), table, l.outcomes[table]); err != nil {
+	if err := l.cursors.ledger.FinishTable(l.describeComparison(&l.primaryRows), table, outcome); err != nil {
 		return err
 	}
 	close(l.tables[table].recorded)

@@ -27,7 +27,7 @@ func reportRow(ctx context.Context, comparison *localize.Comparison, table chang
 	if isDifferent {
 		difference.Replica.Sum = hashtree.Sum{Low: 1, Count: 1}
 	}
-	defer comparison.FinishTable(table)
+	defer comparison.FinishTable(table, localize.OutcomeIncremental)
 	return comparison.Report(ctx, table, []localize.Difference{difference})
 }
 

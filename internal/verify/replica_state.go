@@ -18,12 +18,15 @@ type ReplicaState struct {
 	IsInResync bool
 	// MatchPosition is the last checkpoint at which the replica matched the primary, or 0.
 	MatchPosition change.Position
+	// DivergedTables are those of which the ledger has only ranges.
+	DivergedTables map[change.TableName]ledger.DivergedTable
 }
 
-// HasCompared reports whether the ledger holds the replica's differences in table as of position or later.
+// HasCompared reports whether the ledger holds the replica's differing keys in table as of position or later.
 func (s ReplicaState) HasCompared(table change.TableName, position change.Position) bool {
 	outcome := s.Outcomes[table]
-	return s.Position >= position && outcome != localize.OutcomePending && outcome != localize.OutcomeSchemaMismatch
+	_, hasRanges := s.DivergedTables[table]
+	return s.Position >= position && !hasRanges && outcome != localize.OutcomePending && outcome != localize.OutcomeSchemaMismatch
 }
 
 // GetReplicaStates returns the state of each replica, by site.
@@ -31,15 +34,15 @@ func (v *Verifier) GetReplicaStates() map[string]ReplicaState {
 	current, _ := v.progress.Get()
 	states := map[string]ReplicaState{}
 	for _, site := range v.GetReplicaSites() {
-		states[site] = current.copies[site].getReplicaState()
+		states[site] = current.copies[site].getReplicaState(v.service.ledger.GetCounts().GetDivergedTables(site))
 	}
 	return states
 }
 
-func (p copyProgress) getReplicaState() ReplicaState {
+func (p copyProgress) getReplicaState(divergedTables map[change.TableName]ledger.DivergedTable) ReplicaState {
 	return ReplicaState{
 		Position: p.cursor.Position, Outcomes: p.outcomes, IsInResync: p.isInResync(),
-		MatchPosition: p.cursor.MatchPosition,
+		MatchPosition: p.cursor.MatchPosition, DivergedTables: divergedTables,
 	}
 }
 
@@ -48,7 +51,7 @@ func (v *Verifier) WaitForResyncState(ctx context.Context, site string, isInResy
 	current, err := v.progress.WaitUntil(ctx, func(current progress) bool {
 		return current.copies[site].isInResync() == isInResync
 	})
-	return current.copies[site].getReplicaState(), err
+	return current.copies[site].getReplicaState(v.service.ledger.GetCounts().GetDivergedTables(site)), err
 }
 
 // WaitForDifferences waits until the replica at site is reachable and differs from the primary and, if

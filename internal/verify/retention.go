@@ -19,7 +19,11 @@ const (
 // endRetention is called.
 func (v *Verifier) RetainCheckpoints() (endRetention func()) {
 	current, _ := v.progress.Get()
-	retained := new(current.copies[v.state.PrimarySite].releasablePosition)
+	return v.retainCheckpointsAfter(current.copies[v.state.PrimarySite].releasablePosition)
+}
+
+func (v *Verifier) retainCheckpointsAfter(position change.Position) (endRetention func()) {
+	retained := &position
 	v.retainedPositions.Store(retained, nil)
 	return func() { v.retainedPositions.Delete(retained) }
 }

@@ -34,6 +34,8 @@ type Verifier struct {
 	retainedPositions sync.Map
 	// replacedOIDs is the set of ledger.Backup.ReplacedOIDs.
 	replacedOIDs sync.Map
+	// keyRequests is the set of the replicaTable values of RequireKeys.
+	keyRequests sync.Map
 	// No replica is compared before isBackupRestored.
 	isBackupRestored host.Watched[bool]
 	markerTimes      host.Watched[markerTimes]
@@ -61,9 +63,10 @@ type copyProgress struct {
 	primarySealedAt time.Time
 	// receivedAt is when the last checkpointBatch arrived.
 	receivedAt time.Time
-	// cursor and outcomes describe the last localized checkpoint.
-	cursor   ledger.Cursor
-	outcomes map[change.TableName]localize.Outcome
+	// cursor, isCursorInResync and outcomes describe the last localized checkpoint.
+	isCursorInResync bool
+	cursor           ledger.Cursor
+	outcomes         map[change.TableName]localize.Outcome
 	// releasablePosition is the last position that the comparison of this copy no longer needs.
 	releasablePosition change.Position
 	// advancedAt is when the copy last raised releasablePosition, or passed a checkpoint that had been released.

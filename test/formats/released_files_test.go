@@ -228,9 +228,9 @@ func TestReleasedDigestIndexHasTodaysDigestsOrIsRebuilt(t *testing.T) {
 			require.NoError(t, err)
 			expectedRoot = expectedRoot.Add(hashtree.NewSum(row.Digest, 1))
 			// This reads the run files.
-			isEqual, err := table.CheckRows(columnNames, []change.Tuple{newTuple(id)}, [][]change.Tuple{
-				{newTuple(id, note)},
-			})
+			entries, err := table.GetEntries([]change.Tuple{newTuple(id)})
+			require.NoError(t, err)
+			isEqual, err := table.CheckRows(columnNames, entries, [][]change.Tuple{{newTuple(id, note)}})
 			require.NoError(t, err)
 			require.Equal(t, []bool{true}, isEqual, id)
 		}

@@ -54,4 +54,7 @@ type TableSummary struct {
 	// PendingReason is not empty if the table cannot be compared. It may then not have existed at the checkpoint.
 	PendingReason string    `json:"pending_reason,omitempty"`
 	ScrubbedAt    time.Time `json:"scrubbed_at"`
+	// BuildPosition is where the first scrub of the table began, and HasDamage is true if a row may be marked as damaged.
+	BuildPosition change.Position `json:"build_position,omitempty"`
+	HasDamage     bool            `json:"has_damage,omitempty"`
 }

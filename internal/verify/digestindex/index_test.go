@@ -136,7 +136,7 @@ func TestViewNamesDifferingColumnsAndChecksRows(t *testing.T) {
 	require.Equal(t, oldEntries[0].ColumnDigests[:2], newEntries[0].ColumnDigests[:2])
 	require.NotEqual(t, oldEntries[0].ColumnDigests[2], newEntries[0].ColumnDigests[2])
 
-	isEqual, err := oldView.CheckRows(testColumns, keys, [][]change.Tuple{{changedRow}, {newTuple(firstRow...)}, nil})
+	isEqual, err := oldView.CheckRows(testColumns, oldEntries, [][]change.Tuple{{changedRow}, {newTuple(firstRow...)}, nil})
 	require.NoError(t, err)
 	require.Equal(t, []bool{false, true, true}, isEqual)
 }

@@ -151,18 +151,14 @@ func (v *TableView) ScanChangedKeys(
 	})
 }
 
-// CheckRows reports for each key whether the index holds exactly the corresponding element of rows,
+// CheckRows reports for each of entries whether it holds exactly the corresponding element of rows,
 // whose tuples have the columns columnNames.
-func (v *TableView) CheckRows(columnNames []string, keys []change.Tuple, rows [][]change.Tuple) ([]bool, error) {
+func (v *TableView) CheckRows(columnNames []string, entries []Entry, rows [][]change.Tuple) ([]bool, error) {
 	binding, err := v.table.Layout.Bind(columnNames)
 	if err != nil {
 		return nil, err
 	}
-	entries, err := v.GetEntries(keys)
-	if err != nil {
-		return nil, err
-	}
-	hasher, isEqual := rowhash.NewHasher(), make([]bool, len(keys))
+	hasher, isEqual := rowhash.NewHasher(), make([]bool, len(entries))
 	for index, entry := range entries {
 		var sum hashtree.Sum
 		for _, tuple := range rows[index] {

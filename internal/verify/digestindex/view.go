@@ -93,6 +93,7 @@ func (v *View) load(position change.Position, known map[TableID]Table) error {
 			Name: name, KeyColumns: t.Catalog.KeyColumns, Root: t.Root, SchemaDigest: t.SchemaDigest,
 			IndexID: v.index.factory.instanceID + uint64(t.ID), ColumnNames: t.Layout.GetColumnNames(),
 			PendingReason: t.getPendingReason(), ScrubbedAt: t.ScrubbedAt, LineageDigest: t.LineageDigest,
+			BuildPosition: t.BuildPosition, HasDamage: t.DamagedCount > 0 || t.HasUnexplainedRows,
 		}
 	}
 	for _, pending := range checkpoint.CatalogReasons {

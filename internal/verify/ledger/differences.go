@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"math"
 	"slices"
 
 	"lagproof.dev/lagproof/internal/change"
@@ -58,6 +59,9 @@ type Counts struct {
 	Revisions map[string]uint64
 	// MismatchRevisions increase whenever a mismatch of a copy changes.
 	MismatchRevisions map[string]uint64
+
+	differenceCounts map[copyTable]differenceCount
+	divergedTables   map[copyTable]DivergedTable
 }
 
 // GetCounts returns the current counts without blocking. The caller must not modify them.
@@ -67,17 +71,19 @@ func (l *Ledger) GetCounts() Counts { return *l.counts.Load() }
 func (l *Ledger) RecordDifferences(comparison Comparison, differences []localize.Difference) error {
 	return l.updateRows(comparison, func(writer *rowWriter) error {
 		for _, difference := range differences {
-			row := DivergedRow{
-				Table: difference.Table, KeyColumns: difference.KeyColumns, KeyHash: difference.KeyHash,
-				Key: difference.Key,
-			}
-			err := writer.updateRow(row, func(row DivergedRow) { applyDifference(row, comparison, difference) })
+			err := writer.updateRow(newDivergedRow(difference), func(row DivergedRow) { applyDifference(row, comparison, difference) })
 			if err != nil {
 				return err
 			}
 		}
 		return nil
 	})
+}
+
+func newDivergedRow(difference localize.Difference) DivergedRow {
+	return DivergedRow{
+		Table: difference.Table, KeyColumns: difference.KeyColumns, KeyHash: difference.KeyHash, Key: difference.Key,
+	}
 }
 
 func applyDifference(row DivergedRow, comparison Comparison, difference localize.Difference) {
@@ -117,9 +123,9 @@ func (l *Ledger) FinishComparison(comparison Comparison, outcomes map[change.Tab
 			schemaDifferences = append(schemaDifferences, localize.Difference{Table: table})
 		}
 	}
-	for diverged, count := range l.getDifferenceCounts() {
+	for diverged := range l.GetCounts().listCopyTables() {
 		if diverged.site == comparison.Site {
-			if err := l.closeUnreported(comparison, diverged.table, outcomes[diverged.table], count); err != nil {
+			if err := l.FinishTable(comparison, diverged.table, outcomes[diverged.table]); err != nil {
 				return err
 			}
 		}
@@ -129,41 +135,54 @@ func (l *Ledger) FinishComparison(comparison Comparison, outcomes map[change.Tab
 
 // FinishTable closes the differences of one table that FinishComparison would close.
 func (l *Ledger) FinishTable(comparison Comparison, table change.TableName, outcome localize.Outcome) error {
-	return l.closeUnreported(comparison, table, outcome, l.getDifferenceCounts()[copyTable{comparison.Site, table}])
-}
-
-func (l *Ledger) closeUnreported(
-	comparison Comparison, table change.TableName, outcome localize.Outcome, count differenceCount,
-) error {
-	isReportedAgain := outcome == localize.OutcomeEqual || outcome == localize.OutcomeFull
-	if !isReportedAgain || count.rowCount == 0 || count.minPosition >= comparison.Position {
+	counts, key, resolution := l.GetCounts(), copyTable{comparison.Site, table}, ResolutionRepaired
+	switch {
+	case outcome == localize.OutcomeFull && counts.divergedTables[key].LatestPosition < comparison.Position:
+		resolution = ResolutionListed
+	case outcome != localize.OutcomeEqual:
 		return nil
 	}
-	return l.sweepTable(comparison, table, func(difference ReplicaDifference) bool {
-		return difference.LatestPosition < comparison.Position
-	})
+	if count := counts.differenceCounts[key]; count.rowCount > 0 && count.minPosition < comparison.Position {
+		err := l.sweepTable(comparison, table, func(difference ReplicaDifference) bool {
+			return difference.LatestPosition < comparison.Position
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return l.closeRanges(comparison, table, comparison.Position, resolution)
 }
 
 // CloseOtherDifferences closes the differences that the verifier of comparison cannot resolve: those of
 // sites outside replicaSites, and those that an earlier epoch found up to comparison.Position.
 func (l *Ledger) CloseOtherDifferences(comparison Comparison, replicaSites []string) error {
-	for diverged := range l.getDifferenceCounts() {
+	for diverged := range l.GetCounts().listCopyTables() {
 		comparison.Site, comparison.isSiteRemoved = diverged.site, !slices.Contains(replicaSites, diverged.site)
-		isObsolete := func(difference ReplicaDifference) bool {
-			return comparison.isSiteRemoved || difference.LatestPosition <= comparison.Position
+		endPosition, resolution := comparison.Position+1, ResolutionRepaired
+		if comparison.isSiteRemoved {
+			endPosition, resolution = math.MaxInt64, ResolutionSiteRemoved
 		}
+		isObsolete := func(difference ReplicaDifference) bool { return difference.LatestPosition < endPosition }
 		if err := l.sweepTable(comparison, diverged.table, isObsolete); err != nil {
+			return err
+		}
+		if err := l.closeRanges(comparison, diverged.table, endPosition, resolution); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// getDifferenceCounts returns a map that is never modified.
-func (l *Ledger) getDifferenceCounts() map[copyTable]differenceCount {
-	l.rowMutex.Lock()
-	defer l.rowMutex.Unlock()
-	return l.summary.differenceCounts
+// listCopyTables returns the set of those with a diverged row or range.
+func (c Counts) listCopyTables() map[copyTable]bool {
+	tables := map[copyTable]bool{}
+	for key := range c.differenceCounts {
+		tables[key] = true
+	}
+	for key := range c.divergedTables {
+		tables[key] = true
+	}
+	return tables
 }
 
 func (l *Ledger) sweepTable(

@@ -35,16 +35,17 @@ const (
 
 // Key prefixes.
 const (
-	prefixCursor      = 'c'
-	prefixDivergedRow = 'd'
-	prefixFormat      = 'f'
-	prefixImport      = 'h'
-	prefixIncident    = 'i'
-	prefixMismatch    = 'm'
-	prefixEnded       = 'e'
-	prefixLastID      = 's'
-	prefixTableNames  = 't'
-	prefixVerdict     = 'v'
+	prefixCursor        = 'c'
+	prefixDivergedRow   = 'd'
+	prefixFormat        = 'f'
+	prefixImport        = 'h'
+	prefixIncident      = 'i'
+	prefixMismatch      = 'm'
+	prefixEnded         = 'e'
+	prefixDivergedTable = 'r'
+	prefixLastID        = 's'
+	prefixTableNames    = 't'
+	prefixVerdict       = 'v'
 )
 
 // errStopScan ends a scan without an error.

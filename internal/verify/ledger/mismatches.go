@@ -46,6 +46,8 @@ const (
 	KindMissing   Kind = "missing"
 	KindExtra     Kind = "extra"
 	KindSchema    Kind = "schema"
+	// KindRange stands for many rows in a range of key hashes.
+	KindRange Kind = "range"
 )
 
 // Detector names the mechanism that revealed a mismatch.
@@ -71,17 +73,21 @@ type Finding struct {
 	DetectedAt       time.Time       `json:"detected_at"`
 }
 
-// Mismatch records one period in which one row, or one table definition, of one copy was wrong.
+// Mismatch records one period in which one row, range or table definition of one copy was wrong.
 type Mismatch struct {
 	Finding
 	IncidentID ID `json:"incident"`
 	// Key maps each key column to its text. A row of a table without a key is named by row_digest.
 	Key map[string]string `json:"key"`
 	// KeyHash assigns the row to its ranges.
-	KeyHash  uint32   `json:"key_hash"`
-	Kind     Kind     `json:"kind"`
-	Columns  []string `json:"columns,omitempty"`
-	Detector Detector `json:"found_by"`
+	KeyHash uint32 `json:"key_hash"`
+	Kind    Kind   `json:"kind"`
+	// With KindRange, KeyHash and RangeBits are the range, RowCount estimates its wrong rows, and Columns and Detector
+	// describe a sample of the table's.
+	RangeBits uint8    `json:"range_bits,omitempty"`
+	RowCount  int64    `json:"row_count,omitempty"`
+	Columns   []string `json:"columns,omitempty"`
+	Detector  Detector `json:"found_by"`
 	// Resolution and EndPosition are set once the copies no longer differ. An earlier release set only IsRepaired.
 	Resolution  Resolution      `json:"resolution,omitempty"`
 	EndPosition change.Position `json:"end_position,omitempty"`
@@ -92,7 +98,7 @@ type Mismatch struct {
 	RepairedPosition change.Position `json:"repaired_position,omitempty"`
 }
 
-// Incident groups the mismatches of one table of one copy that overlap in time.
+// Incident groups the mismatches of one table of one copy that overlap in time. It counts rows.
 type Incident struct {
 	Finding
 	MismatchCount int64 `json:"mismatch_count"`
@@ -139,9 +145,10 @@ func (l *Ledger) CountMismatchesAt(
 	err = scanValues(l.database, []byte{prefixMismatch}, []byte{prefixMismatch + 1}, func(_ []byte, mismatch Mismatch) error {
 		endPosition := max(mismatch.EndPosition, mismatch.RepairedPosition)
 		wasOpen := mismatch.Position <= position && (endPosition == 0 || position < endPosition)
-		if wasOpen && mismatch.Table == table &&
-			(mismatch.Kind == KindSchema || hashtree.NewRange(mismatch.KeyHash, keyRange.Bits) == keyRange) {
-			mismatchCount++
+		isInRange := hashtree.NewRange(mismatch.KeyHash, keyRange.Bits) == keyRange &&
+			(mismatch.Kind != KindRange || keyRange.Bits <= mismatch.RangeBits)
+		if wasOpen && mismatch.Table == table && (mismatch.Kind == KindSchema || isInRange) {
+			mismatchCount += max(1, mismatch.RowCount)
 		}
 		return nil
 	})

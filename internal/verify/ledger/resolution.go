@@ -20,6 +20,8 @@ const (
 	ResolutionAccepted Resolution = "accepted"
 	// ResolutionSiteRemoved means that the outlier left the migration with its wrong row.
 	ResolutionSiteRemoved Resolution = "site_removed"
+	// ResolutionListed means that the rows of a range that still differed became mismatches of their own.
+	ResolutionListed Resolution = "listed"
 )
 
 // endedMismatch is the last mismatch of the primary at one row, and the position at which it ended.

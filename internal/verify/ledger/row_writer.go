@@ -12,8 +12,10 @@ import (
 
 // rowSummary is derived from the stored rows and mismatches when the ledger opens.
 type rowSummary struct {
-	lastID            ID
-	differenceCounts  map[copyTable]differenceCount
+	lastID           ID
+	differenceCounts map[copyTable]differenceCount
+	// divergedTables is replaced by copy on write.
+	divergedTables    map[copyTable]DivergedTable
 	openIncidents     map[incidentKey]Incident
 	revisions         map[string]uint64
 	mismatchRevisions map[string]uint64
@@ -32,6 +34,7 @@ func (l *Ledger) loadSummary() error {
 	summary := rowSummary{
 		differenceCounts: map[copyTable]differenceCount{}, openIncidents: map[incidentKey]Incident{},
 		revisions: map[string]uint64{}, mismatchRevisions: map[string]uint64{},
+		divergedTables: map[copyTable]DivergedTable{},
 	}
 	incidents, err := l.ListIncidents(Filter{IsOpenOnly: true})
 	if err != nil {
@@ -47,8 +50,12 @@ func (l *Ledger) loadSummary() error {
 		summary.countDifferences(row, 1)
 		return nil
 	})
+	tableErr := scanValues(l.database, []byte{prefixDivergedTable}, []byte{prefixDivergedTable + 1}, func(_ []byte, table DivergedTable) error {
+		summary.divergedTables[copyTable{table.Site, table.Table}] = table
+		return nil
+	})
 	l.publishSummary(summary)
-	return err
+	return errors.Join(err, tableErr)
 }
 
 func (s rowSummary) countDifferences(row DivergedRow, increment int64) {
@@ -69,7 +76,11 @@ func (s rowSummary) countDifferences(row DivergedRow, increment int64) {
 func (l *Ledger) publishSummary(summary rowSummary) {
 	counts := Counts{
 		Differences: map[string]int64{}, Mismatches: map[string]int64{}, Revisions: summary.revisions,
-		MismatchRevisions: summary.mismatchRevisions,
+		MismatchRevisions: summary.mismatchRevisions, differenceCounts: summary.differenceCounts,
+		divergedTables: summary.divergedTables,
+	}
+	for key, diverged := range summary.divergedTables {
+		counts.Differences[key.site] += max(0, diverged.CountKeys()-summary.differenceCounts[key].rowCount)
 	}
 	for key, count := range summary.differenceCounts {
 		counts.Differences[key.site] += count.rowCount
@@ -98,7 +109,8 @@ func (l *Ledger) updateRows(comparison Comparison, update func(*rowWriter) error
 	defer l.rowMutex.Unlock()
 	writer := &rowWriter{
 		rowSummary: rowSummary{
-			l.summary.lastID, maps.Clone(l.summary.differenceCounts), maps.Clone(l.summary.openIncidents),
+			l.summary.lastID, maps.Clone(l.summary.differenceCounts), l.summary.divergedTables,
+			maps.Clone(l.summary.openIncidents),
 			maps.Clone(l.summary.revisions), maps.Clone(l.summary.mismatchRevisions),
 		},
 		batch: l.database.NewIndexedBatch(), comparison: comparison, time: time.Now().UTC(),
@@ -183,7 +195,7 @@ func (w *rowWriter) allocateID() ID {
 	return w.lastID
 }
 
-func (w *rowWriter) openMismatch(row DivergedRow, site string, difference ReplicaDifference) error {
+func (w *rowWriter) openMismatch(row DivergedRow, site string, difference ReplicaDifference) (err error) {
 	mismatch := row.describeMismatch(difference, site == w.comparison.PrimarySite)
 	mismatch.Finding = Finding{
 		Site: site, Table: row.Table.String(), Position: difference.FirstPosition,
@@ -192,17 +204,22 @@ func (w *rowWriter) openMismatch(row DivergedRow, site string, difference Replic
 	if site == w.comparison.PrimarySite && len(row.KeyColumns) > 0 && difference.Replica.Sum.Count > 0 {
 		w.conflictingKeys[row.Table] = append(w.conflictingKeys[row.Table], row.Key)
 	}
-	incident, isOpen := w.openIncidents[incidentKey{site, mismatch.Table}]
+	row.MismatchIDs[site], err = w.addMismatch(mismatch)
+	return err
+}
+
+// addMismatch stores a new mismatch and counts its rows in its incident.
+func (w *rowWriter) addMismatch(mismatch Mismatch) (ID, error) {
+	incident, isOpen := w.openIncidents[incidentKey{mismatch.Site, mismatch.Table}]
 	if !isOpen {
 		incident.Finding = mismatch.Finding
 		incident.ID = w.allocateID()
 	}
 	mismatch.ID, mismatch.IncidentID = w.allocateID(), incident.ID
-	row.MismatchIDs[site] = mismatch.ID
-	incident.MismatchCount++
-	incident.OpenCount++
+	incident.MismatchCount += max(1, mismatch.RowCount)
+	incident.OpenCount += max(1, mismatch.RowCount)
 	w.saveIncident(incident)
-	return setValue(w.batch, encodeKey(prefixMismatch, uint64(mismatch.ID)), mismatch)
+	return mismatch.ID, setValue(w.batch, encodeKey(prefixMismatch, uint64(mismatch.ID)), mismatch)
 }
 
 // closeMismatch resolves a mismatch, or deletes it if isReassigned: its row still differs, but the

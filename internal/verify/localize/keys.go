@@ -19,7 +19,11 @@ func (d *descent) compareKeys(ctx context.Context, batch *rangeBatch) error {
 	defer d.exchanges.Release(1)
 	return readChanges(d.Index, d.interval, func(view changeView) error {
 		isReported, err := d.exchangeSketch(ctx, view, batch)
-		if err == nil && !isReported {
+		switch {
+		case err != nil || isReported:
+		case d.omitsColumns && *d.density.Load() > maxSketchedDensity:
+			err = d.mergeEntries(ctx, view, batch)
+		default:
 			err = d.exchangeLists(ctx, view, batch)
 		}
 		if batch.rowCount >= minSketchedRows {

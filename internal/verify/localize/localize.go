@@ -8,11 +8,14 @@
 //
 // The primary's agent drives the descent, one round trip for each step:
 //
-//  1. It sends its table roots, and receives the changed leaves of each table that differs.
+//  1. It sends its table roots, and receives the changed ranges of 12 bits of each table that differs.
 //  2. It asks for the children of each differing range that has too many rows to list.
 //  3. It sends a fingerprint of each changed key of a range, and receives the entries that match none.
 //     For many keys it sends a sketch of the fingerprints, whose size depends only on the number that differ.
 //  4. It looks up the keys that changed only on the primary, unless they were few enough to send in step 3.
+//
+// If a sample shows more than MaxListedKeys in a table, only ranges with estimated counts are reported. Repair then lists
+// the keys of one range at a time, and stores none of them.
 package localize
 
 import (
@@ -71,9 +74,11 @@ const (
 	OutcomeUnchanged
 	// OutcomeIncremental means that the keys whose difference changed after the base were reported.
 	OutcomeIncremental
-	// OutcomeFull means that every differing key was reported.
+	// OutcomeFull means that every difference was reported.
 	OutcomeFull
 )
+
+func (o Outcome) hasChanges() bool { return o == OutcomeIncremental || o == OutcomeFull }
 
 // tableStates describes one table of one copy. A summary is nil if the table did not exist.
 type tableStates struct {

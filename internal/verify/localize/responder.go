@@ -31,8 +31,10 @@ type tablesRequest struct {
 
 // tableResponse is sent for each table whose outcome is not OutcomeEqual.
 type tableResponse struct {
-	Outcome Outcome       `json:"Outcome"`
-	Leaves  []rangeChange `json:"Leaves"`
+	Outcome Outcome      `json:"Outcome"`
+	Root    hashtree.Sum `json:"Root"`
+	// Children are the changed ranges of the first level.
+	Children []rangeChange `json:"Children"`
 }
 
 type childrenRequest struct {
@@ -72,16 +74,17 @@ func RegisterEndpoints(server *rpc.Server, index Index) {
 	tablesEndpoint.Handle(server, handlers.compareTables)
 	childrenEndpoint.Handle(server, handlers.listChildren)
 	keysEndpoint.Handle(server, handlers.compareKeys)
+	scanEndpoint.Handle(server, handlers.scanEntries)
 	sketchEndpoint.Handle(server, handlers.compareSketch)
 	entriesEndpoint.Handle(server, handlers.listEntries)
 }
 
-// getTableInterval returns the changes to compare for outcome, or false if that outcome needs no descent.
-func getTableInterval(table change.TableName, interval Interval, outcome Outcome) (tableInterval, bool) {
+// getTableInterval returns the changes to compare for outcome.
+func getTableInterval(table change.TableName, interval Interval, outcome Outcome) tableInterval {
 	if outcome == OutcomeFull {
 		interval.Base = 0
 	}
-	return tableInterval{Table: table, Interval: interval}, outcome == OutcomeFull || outcome == OutcomeIncremental
+	return tableInterval{Table: table, Interval: interval}
 }
 
 func (r responder) compareTables(_ context.Context, request tablesRequest) (map[change.TableName]tableResponse, error) {
@@ -97,9 +100,13 @@ func (r responder) compareTables(_ context.Context, request tablesRequest) (map[
 	responses := map[change.TableName]tableResponse{}
 	for name, state := range states {
 		response := tableResponse{Outcome: planTable(request.Tables[name], state)}
-		if interval, needsDescent := getTableInterval(name, request.Interval, response.Outcome); needsDescent {
+		if state.Current != nil {
+			response.Root = state.Current.Root
+		}
+		if response.Outcome.hasChanges() {
+			interval := getTableInterval(name, request.Interval, response.Outcome)
 			err := readChanges(r.index, interval, func(view changeView) (err error) {
-				response.Leaves, err = view.getChangedChildren(hashtree.Range{}, hashtree.LeafBits)
+				response.Children, err = view.getChangedChildren(hashtree.Range{}, firstLevelBits)
 				return err
 			})
 			if err != nil {

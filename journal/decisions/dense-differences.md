@@ -1,0 +1,42 @@
+# Dense differences
+
+## Problem
+
+A resync took 27 to 44 times as long as copying the same rows, and a mass repair ten times. The profile in
+[repair-at-a-marker](repair-at-a-marker.md#what-a-large-repair-costs) gives two thirds of the primary agent's time to the ledger: each key
+of each replica was written when it was found, again at each update of its row, and again when it was closed. No row was repaired
+before all were named, so a link that broke every 20 s stopped a repair of 2.5 million rows completely.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Load the table again through the initial copy's pipeline | Not built. Its chunks are ranges of pages, and nothing maps a key hash to a page, so a million missed rows in a table of 1.5 billion would cost the whole table. Its rows are also not proved against the primary's digests, and a replica that serves reads would show rows from the future. |
+| A cheaper ledger entry | Not built. It leaves the churn under updates, and the wait for the last key. |
+| Ranges in the ledger, keys only in memory | Chosen. The cost follows the differences, and each row passes the same policy and the same proof at a marker as before. |
+
+## Design
+
+- **Count, not density, decides.** A million rows are 0.07% of a large table, and still too many for the ledger. With 128 or more differing
+  ranges of 12 bits, the comparison follows 32 of them down to keys, and scales that sample by the row counts. Above 20,000 keys it reports 16 ranges.
+- **A table with ranges has no incremental comparison.** It is compared without a base every 2 s, and returns to keys below 500. With one threshold for both
+  directions, a test's repair of 46,000 rows handed its last 19,280 to the ledger.
+- **Ranges confirm nothing.** A replica with ranges is no witness for another, because the ledger lacks its keys.
+- **Anything that can blame the primary stays by key:** damage in its index, dense differences on every replica outside a resync, `--from REPLICA`,
+  and a round of the ranges in which the policy permits no row. Votes, preserved rows and overwritten mismatches therefore did not change.
+- **Resuming needs no stored state.** A repaired range has equal sums. The pass only remembers the hash at which it stopped.
+- A row that changed between its read and its marker is tried again without locks for as long as that halves their number.
+
+## Measurements
+
+Single runs, with all servers and nodes of four sites on three processors, which were the limit throughout. The copy is that of the whole table to
+three regions.
+
+| Case | Before | Ranges | And a merge of both copies' entries |
+|---|---|---|---|
+| 1 million of 2 million rows, 100 ms, 2,000 updates/s: reported after | 23 s | 3 s | 3 s |
+| The same: match after (the copy took 16 to 19 s) | 138 s | 33 and 37 s | 36 s |
+| The same: the primary's agent | 90 CPU-s, 672 MiB | 25 CPU-s, 1,011 to 1,238 MiB | 10 CPU-s, 674 MiB |
+
+The first version listed keys as localization does, with fingerprints, a lookup of each unmatched key on both copies, and a map in each row. The
+last column scans each copy once, shares that map between rows, and looks a key up once for its proof instead of twice.
