@@ -83,6 +83,8 @@ type Pipeline struct {
 	fail    context.CancelCauseFunc
 	workers sync.WaitGroup
 
+	readAhead *readAhead
+
 	// These fields belong to the calling goroutine.
 	converter  converter
 	tableCache tableCache
@@ -125,6 +127,13 @@ func Run(ctx context.Context, options Options, feed func(context.Context, *Pipel
 		defer p.mutex.Unlock()
 		p.progressed.Broadcast()
 	})
+	var err error
+	p.readAhead, err = newReadAhead(p.ctx, &p.workers, options.Database, readersPerConnection*options.Config.Connections)
+	if err != nil {
+		p.fail(err)
+		return err
+	}
+	defer p.readAhead.pool.Close()
 	defer p.closeSessions()
 
 	first, err := p.openSession()
@@ -369,6 +378,7 @@ func (p *Pipeline) startBatchLocked() {
 		started.session, p.idleSessions = p.idleSessions[lastIndex], p.idleSessions[:lastIndex]
 	}
 	started.isConnecting = started.session == nil
+	stopReading := p.readAhead.start(&started.changes)
 	p.workers.Go(func() {
 		_, started.worker = stage.StartWorker(p.ctx, stage.Apply)
 		defer started.worker.Stop()
@@ -376,6 +386,7 @@ func (p *Pipeline) startBatchLocked() {
 			p.fail(fmt.Errorf("apply positions %d to %d: %w",
 				started.row.PreviousPosition+1, started.row.AppliedPosition, err))
 		}
+		stopReading()
 		p.releaseBatch(started)
 	})
 }

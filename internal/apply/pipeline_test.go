@@ -50,8 +50,10 @@ type target struct {
 	counts  apply.RowCounts
 }
 
-func newTarget(t testing.TB) *target {
-	dsn := pgtest.Start(t).DSN()
+func newTarget(t testing.TB) *target { return newTargetOn(t, pgtest.Start(t)) }
+
+func newTargetOn(t testing.TB, server *pgtest.Server) *target {
+	dsn := server.DSN()
 	conn := pgtest.Connect(t, dsn)
 	require.NoError(t, control.Install(t.Context(), conn, control.StateCopying))
 	require.NoError(t, apply.ChangeState(t.Context(), conn, control.StateCopying, control.StateStreaming))

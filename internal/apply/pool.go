@@ -14,13 +14,21 @@ const maxIdleDuration = 5 * time.Second
 
 // NewPool returns a pool of connections like that of Connect. It connects on demand, and soon closes idle connections.
 func NewPool(database postgres.Database, component string, maxConnections int) (*pgxpool.Pool, error) {
+	config, err := newPoolConfig(database, component, maxConnections)
+	if err != nil {
+		return nil, err
+	}
+	return pgxpool.NewWithConfig(context.Background(), config)
+}
+
+func newPoolConfig(database postgres.Database, component string, maxConnections int) (*pgxpool.Config, error) {
 	config, err := postgres.ParsePoolConfig(database, component)
 	if err != nil {
 		return nil, err
 	}
 	config.MaxConns, config.MaxConnIdleTime = int32(maxConnections), maxIdleDuration
 	config.HealthCheckPeriod, config.ConnConfig.AfterConnect = maxIdleDuration, configureWriter
-	return pgxpool.NewWithConfig(context.Background(), config)
+	return config, nil
 }
 
 func configureWriter(ctx context.Context, conn *pgconn.PgConn) error {

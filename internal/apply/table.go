@@ -26,6 +26,8 @@ type table struct {
 	// allowsLZ4 is true if no index of the table can tell how a value is compressed.
 	allowsLZ4 bool
 
+	readPaths readPaths
+
 	// sqlCache maps a sqlKey to the text of its statement.
 	sqlCache sync.Map
 }

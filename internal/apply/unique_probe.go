@@ -13,7 +13,6 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"lagproof.dev/lagproof/internal/change"
-	"lagproof.dev/lagproof/internal/pg/catalog"
 	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/internal/pg/tablesql"
 )
@@ -89,12 +88,8 @@ func loadUniqueProbes(ctx context.Context, querier postgres.Querier, tables []*t
 
 func newUniqueProbe(target *table, expressions, inputNames []string, generatedColumns string) *uniqueProbe {
 	probe := &uniqueProbe{target: target, indexCount: len(expressions)}
-	var inputColumns []catalog.Column
-	for index, column := range target.columns {
-		if slices.Contains(inputNames, column.Name) {
-			probe.inputIndexes, inputColumns = append(probe.inputIndexes, index), append(inputColumns, column)
-		}
-	}
+	var newValues string
+	probe.inputIndexes, newValues = target.selectInputColumns(inputNames)
 	fingerprints := tablesql.Join(expressions, " OPERATOR(pg_catalog.||) ", func(_ int, expression string) string {
 		return "pg_catalog.int8send(" + expression + ")"
 	})
@@ -112,12 +107,9 @@ func newUniqueProbe(target *table, expressions, inputNames []string, generatedCo
 		probe.singleKeySQL = fmt.Sprintf("SELECT %s FROM ONLY %s AS stored WHERE %s",
 			fingerprints, target.Name.SQL(), tablesql.FormatParameterKeyMatch(target.keyColumns))
 	}
-	newValues := tablesql.Join(inputColumns, ", ", func(index int, column catalog.Column) string {
-		return tablesql.FormatInputValue(index, column) + " AS " + postgres.QuoteIdentifier(column.Name)
-	})
 	probe.rowSQL = formatQuery(fingerprints,
 		fmt.Sprintf("(SELECT * %s FROM (SELECT %s FROM %s OFFSET 0) AS new_row) AS candidate",
-			generatedColumns, newValues, tablesql.FormatInputRows(len(inputColumns))), len(inputColumns))
+			generatedColumns, newValues, tablesql.FormatInputRows(len(probe.inputIndexes))), len(probe.inputIndexes))
 	return probe
 }
 
