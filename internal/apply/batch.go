@@ -3,6 +3,7 @@ package apply
 import (
 	"errors"
 	"slices"
+	"sync/atomic"
 
 	"github.com/jackc/pgerrcode"
 
@@ -28,6 +29,11 @@ type batch struct {
 	worker *stage.Worker
 	// isLast is true if Pipeline.Drain waits for the batch, so that it cannot grow. Pipeline.mutex guards it.
 	isLast bool
+	// isCheckpointOptional is true if the batch may continue past the checkpoint of row, and hasPassedCheckpoint if it has
+	// continued past an earlier one.
+	isCheckpointOptional, hasPassedCheckpoint bool
+	// awaited is the last batch for whose commit this one has waited.
+	awaited atomic.Pointer[predecessor]
 	// isConnecting is true while a batch that started without a session has none. If its predecessor commits
 	// meanwhile, that one's session becomes spareSession. Pipeline.mutex guards both.
 	isConnecting bool
@@ -215,6 +221,7 @@ func (p *Pipeline) waitForCommits(current *batch, batches []*predecessor, rollba
 		return nil
 	}
 	defer current.worker.Set(current.worker.Set(stage.WaitOther))
+	current.awaited.Store(batches[len(batches)-1])
 	select {
 	case <-batches[len(batches)-1].committed:
 		return nil
@@ -235,6 +242,8 @@ func (p *Pipeline) commitTransaction(writer *session, commit Commit) error {
 		}
 	}
 	writer.deviatedTables = nil
+	p.commitMutex.Lock()
+	defer p.commitMutex.Unlock()
 	if err := control.SwapPosition(p.ctx, writer.conn, commit.Row.State, commit.Row); err != nil {
 		return err
 	}

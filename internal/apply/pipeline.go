@@ -28,21 +28,6 @@ import (
 	"lagproof.dev/lagproof/internal/schema/control"
 )
 
-// minFillDivisor gives the fraction of its limits at which a batch starts although others are running.
-// A smaller one keeps growing, which saves commits.
-const minFillDivisor = 8
-
-// Each table costs a batch as much as dozens of rows. So the change count of a batch grows with each tablesPerCount
-// tables that it writes, up to maxCountFactor times. Both its limits grow further with each tablesPerBatch, up to
-// maxBatchFactor times. The size at which it starts beside others grows with each tablesPerMinFill.
-const (
-	tablesPerCount   = 25
-	maxCountFactor   = 4
-	tablesPerBatch   = 1000
-	maxBatchFactor   = 3
-	tablesPerMinFill = 100
-)
-
 // maxTransactionBatches is the multiple of the batch limits up to which a transaction is held in memory.
 const maxTransactionBatches = 3
 
@@ -84,6 +69,8 @@ type Pipeline struct {
 	workers sync.WaitGroup
 
 	readAhead *readAhead
+	// commitMutex is held from the update of lagproof.position to its commit.
+	commitMutex sync.Mutex
 
 	// These fields belong to the calling goroutine.
 	converter  converter
@@ -114,6 +101,7 @@ type Pipeline struct {
 	idleSessions []*session
 	// isSpeculationSuspended is true while the oldest batch runs its fallback.
 	isSpeculationSuspended bool
+	history                batchHistory
 }
 
 // Run calls feed with a Pipeline and a context that ends when the pipeline fails. It returns the first
@@ -155,6 +143,11 @@ func Run(ctx context.Context, options Options, feed func(context.Context, *Pipel
 	if err := p.tableCache.loadAll(p.ctx, first.conn); err != nil {
 		return err
 	}
+	snapshotPool, err := NewPool(options.Database, "apply snapshots", 1)
+	if err != nil {
+		return err
+	}
+	p.workers.Go(func() { p.watchSnapshots(snapshotPool) })
 	stopSpeculations, err := p.startSpeculations()
 	if err != nil {
 		return err
@@ -177,7 +170,10 @@ func (p *Pipeline) openSession() (*session, error) {
 }
 
 func (p *Pipeline) closeSessions() {
+	// The lock keeps the timer of a batch from starting a worker later.
+	p.mutex.Lock()
 	p.fail(nil)
+	p.mutex.Unlock()
 	p.workers.Wait()
 	if p.catalogSession != nil {
 		postgres.Close(p.catalogSession.conn)
@@ -264,7 +260,7 @@ func isDDL(source *change.Change) bool {
 func (p *Pipeline) addToOpenBatch() error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if err := p.waitUntilLocked(func() bool { return p.open == nil || !p.isClosed(p.open) }); err != nil {
+	if err := p.waitUntilLocked(func() bool { return p.open == nil || !p.isClosedLocked(p.open) }); err != nil {
 		return err
 	}
 	if p.open == nil {
@@ -283,7 +279,8 @@ func (p *Pipeline) addToOpenBatch() error {
 		}
 	}
 	p.advanceAppendedRow(p.open.row.PreviousPosition)
-	p.open.row = p.appendedRow
+	p.open.hasPassedCheckpoint = p.open.hasPassedCheckpoint || p.open.row.IsCheckpoint
+	p.open.row, p.open.isCheckpointOptional = p.appendedRow, control.IsOptionalCheckpoint(p.fragments[len(p.fragments)-1].GetCommitMarker())
 	p.startBatchLocked()
 	return nil
 }
@@ -335,24 +332,6 @@ func (p *Pipeline) advanceAppendedRow(previousPosition change.Position) {
 	}
 }
 
-// isClosed reports whether candidate accepts no further transaction.
-func (p *Pipeline) isClosed(candidate *batch) bool {
-	return candidate.row.IsCheckpoint || p.isFilled(&candidate.changes, 1)
-}
-
-// isReady reports whether candidate is worth a connection of its own.
-func (p *Pipeline) isReady(candidate *batch) bool {
-	divisor := max(1, minFillDivisor/(1+len(candidate.changes.tables)/tablesPerMinFill))
-	return candidate.isLast || candidate.row.IsCheckpoint || p.isFilled(&candidate.changes, divisor)
-}
-
-func (p *Pipeline) isFilled(changes *changeSet, divisor int) bool {
-	factor := min(1+len(changes.tables)/tablesPerBatch, maxBatchFactor)
-	countFactor := min(1+len(changes.tables)/tablesPerCount, maxCountFactor)
-	return len(changes.changes)*divisor >= factor*countFactor*p.options.Config.BatchSize ||
-		changes.byteCount*divisor >= factor*int(p.options.Config.BatchBytes)
-}
-
 func (p *Pipeline) getInsertMode() insertMode {
 	if p.options.PartialCopy != nil {
 		return insertReplace
@@ -360,15 +339,12 @@ func (p *Pipeline) getInsertMode() insertMode {
 	return insertStrict
 }
 
-// startBatchLocked starts the open batch if nothing is running, or if it is large enough and a connection is free.
+// startBatchLocked starts the open batch if shouldStartLocked allows it.
 func (p *Pipeline) startBatchLocked() {
-	if p.open == nil || p.ctx.Err() != nil {
+	if p.open == nil || p.ctx.Err() != nil || !p.shouldStartLocked() {
 		return
 	}
-	if len(p.running) > 0 && (p.isSpeculationSuspended || len(p.running) >= p.options.Config.Connections ||
-		!p.isReady(p.open)) {
-		return
-	}
+	p.recordStartLocked(p.open)
 	started, earlierBatches := p.open, make([]*predecessor, len(p.running))
 	for index, earlier := range p.running {
 		earlierBatches[index] = &predecessor{tables: earlier.changes.tables, probed: earlier.probed, committed: earlier.committed}
@@ -405,6 +381,7 @@ func (p *Pipeline) releaseBatch(finished *batch) {
 	}
 	p.running, p.isSpeculationSuspended = slices.Delete(p.running, 0, 1), false
 	close(finished.committed)
+	p.history.recordCommit()
 	p.startBatchLocked()
 	p.progressed.Broadcast()
 }

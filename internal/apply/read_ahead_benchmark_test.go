@@ -22,7 +22,6 @@ import (
 
 // evictPages removes the pages of server from its buffers and from the operating system's cache.
 func evictPages(t testing.TB, server *pgtest.Server) {
-	pgtest.Exec(t, server.DSN(), "VACUUM item")
 	server.Stop(t.Context())
 	require.NoError(t, server.Start(t.Context()))
 	require.NoError(t, filepath.WalkDir(filepath.Join(server.Config().DataDirectory, "base"),
@@ -49,7 +48,8 @@ func BenchmarkUncachedRows(b *testing.B) {
 	const nameSQL = "md5(%[1]s::text) || repeat('x', 60)"
 	pgtest.Exec(b, server.DSN(), fmt.Sprintf(`SET maintenance_work_mem = '1GB'; DROP TABLE item;
 		CREATE TABLE item AS SELECT id, `+nameSQL+` COLLATE "C" AS name FROM generate_series(1, %[2]d) AS id;
-		ALTER TABLE item ADD PRIMARY KEY (id); CREATE INDEX ON item (name); ANALYZE item`, "id", rowCount))
+		ALTER TABLE item ADD PRIMARY KEY (id); CREATE INDEX ON item (name)`, "id", rowCount))
+	pgtest.Exec(b, server.DSN(), "VACUUM (FREEZE, ANALYZE) item")
 	random := rand.New(rand.NewPCG(1, 1))
 	measure := func(name string, write func(ids []int, names []string)) {
 		evictPages(b, server)

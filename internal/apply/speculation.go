@@ -186,12 +186,14 @@ func (s *speculation) prepareWrite(ctx context.Context, changes []change.Change)
 		}
 		s.converter.convertChange(s.preview.GetXID(), mapping, next, converted)
 	}
+	stopReading := s.pipeline.readAhead.start(converted)
 	var statements []*statement
 	if planned := newPlan(converted, insertStrict, nil); !slices.ContainsFunc(planned.tables, (*tablePlan).canReleaseValues) {
 		planned.assignStages()
 		statements = planned.buildStatements(0, 0)
 	}
 	return func() (err error) {
+		defer stopReading()
 		if statements == nil {
 			if statements, err = s.session.planAlone(ctx, converted, insertStrict); err != nil {
 				return err
