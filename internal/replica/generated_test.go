@@ -72,11 +72,9 @@ func (c *testCluster) requirePrefixSnapshots(digestQuery string, transactionCoun
 	for position := change.Position(0); position < endPosition; {
 		var digest string
 		var snapshotPosition *change.Position
-		require.NoError(
-			t, reader.QueryRow(t.Context(), digestQuery+", (SELECT position FROM lagproof.position)").Scan(
-				&digest, &snapshotPosition,
-			),
-		)
+		// The replay of DDL takes its locks in this order too.
+		query := "SELECT (SELECT position FROM lagproof.position), (" + digestQuery + ")"
+		require.NoError(t, reader.QueryRow(t.Context(), query).Scan(&snapshotPosition, &digest))
 		if snapshotPosition == nil {
 			// The snapshot is older than a DDL statement that has been replayed since.
 			continue

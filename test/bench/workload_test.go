@@ -37,9 +37,12 @@ const backlogClientCount = 16
 type application struct {
 	name                string
 	setUp, writeBacklog func(f *fixture)
+	// rotatingTables get new partitions, which the subscription cannot create.
+	rotatingTables []string
 }
 
-// BenchmarkWorkload is BenchmarkDrain for applications that nobody tuned for. One cluster serves all of them.
+// BenchmarkWorkload is BenchmarkDrain for applications that nobody tuned for. One cluster serves all of them. lagproof
+// and the subscription both start from undecoded WAL, except on separate hosts, whose nodes it cannot stop.
 func BenchmarkWorkload(b *testing.B) {
 	workloads := []application{newPgbenchWorkload(), newTPCCWorkload()}
 	for _, profile := range workloadgen.NamedProfiles {
@@ -61,8 +64,8 @@ func BenchmarkWorkload(b *testing.B) {
 	}
 	slices.Sort(ratios)
 	if len(ratios) > 0 {
-		fmt.Printf("%d workloads: worst %.2fx, median %.2fx, best %.2fx\n",
-			len(ratios), ratios[0], ratios[len(ratios)/2], ratios[len(ratios)-1])
+		fmt.Printf("%d workloads: best %.2fx, worst %.2fx, median %.2fx\n",
+			len(ratios), ratios[len(ratios)-1], ratios[0], ratios[len(ratios)/2])
 	}
 }
 
@@ -77,7 +80,7 @@ func (f *fixture) measureWorkload(measured application) float64 {
 	otherDSNs := []string{}
 	baseline := subscription{f: f}
 	if !*skipBaseline {
-		baseline = f.cloneToSubscription()
+		baseline = f.cloneToSubscription(measured.rotatingTables)
 		defer baseline.drop()
 		otherDSNs = append(otherDSNs, baseline.dsn)
 	}
@@ -85,16 +88,7 @@ func (f *fixture) measureWorkload(measured application) float64 {
 	f.verify()
 
 	startPosition := f.getPosition()
-	f.MustRun("pause")
-	measured.writeBacklog(f)
-	endLSN := pgtest.QueryValue[string](f.b, f.sourceDSN,
-		"INSERT INTO bench.backlog_end VALUES (0) RETURNING pg_current_wal_insert_lsn()::text")
-	pollUntil(func() bool {
-		return pgtest.QueryValue[bool](f.b, f.sourceDSN, "SELECT bool_or(confirmed_flush_lsn >= "+
-			postgres.QuoteLiteral(endLSN)+
-			") FROM pg_replication_slots WHERE starts_with(slot_name, 'lagproof_log')")
-	})
-	changeCount := float64(f.getPosition() - startPosition)
+	startDrain := f.writeHeldBacklog(measured)
 	var replicaConnections []*pgx.Conn
 	for _, dsn := range f.getReplicaDSNs() {
 		conn := pgtest.Connect(f.b, dsn)
@@ -109,9 +103,10 @@ func (f *fixture) measureWorkload(measured application) float64 {
 		for index, conn := range replicaConnections {
 			pollers.Go(func() { appliedSeconds[index] = measureSeconds(func() { f.waitForBacklogEnd(conn) }) })
 		}
-		f.MustRun("resume")
+		startDrain()
 		f.verify()
 	})
+	changeCount := float64(f.getPosition() - startPosition)
 	f.b.Logf("the replicas had applied the backlog after %.2f s", appliedSeconds)
 	f.b.ReportMetric(seconds, "drain-s")
 	f.b.ReportMetric(changeCount/seconds, "verified-changes/s")
@@ -125,6 +120,25 @@ func (f *fixture) measureWorkload(measured application) float64 {
 	}
 	f.requireIdentical()
 	return baselineSeconds / seconds
+}
+
+// writeHeldBacklog writes the backlog of measured, which no replica applies before startDrain.
+func (f *fixture) writeHeldBacklog(measured application) (startDrain func()) {
+	const endSQL = "INSERT INTO bench.backlog_end VALUES (0) RETURNING pg_current_wal_insert_lsn()::text"
+	if !usesSeparateHosts() {
+		resumeDecoding := f.stopDecoding()
+		measured.writeBacklog(f)
+		f.execute(endSQL)
+		return resumeDecoding
+	}
+	f.MustRun("pause")
+	measured.writeBacklog(f)
+	endLSN := pgtest.QueryValue[string](f.b, f.sourceDSN, endSQL)
+	pollUntil(func() bool {
+		return pgtest.QueryValue[bool](f.b, f.sourceDSN, "SELECT bool_or(confirmed_flush_lsn >= "+
+			postgres.QuoteLiteral(endLSN)+") FROM pg_replication_slots WHERE starts_with(slot_name, 'lagproof_log')")
+	})
+	return func() { f.MustRun("resume") }
 }
 
 func (f *fixture) waitForBacklogEnd(conn *pgx.Conn) {
@@ -141,7 +155,7 @@ func (f *fixture) runPostgresProgram(name string, arguments ...string) {
 }
 
 // cloneToSubscription returns a disabled subscription that holds the rows of the idle source.
-func (f *fixture) cloneToSubscription() subscription {
+func (f *fixture) cloneToSubscription(rotatingTables []string) subscription {
 	baseline := subscription{f: f, dsn: f.createBaselineDatabase("baseline")}
 	dumpPath := filepath.Join(f.b.TempDir(), "dump")
 	f.runPostgresProgram("pg_dump",
@@ -153,7 +167,11 @@ func (f *fixture) cloneToSubscription() subscription {
 	f.runPostgresProgram("pg_restore",
 		"--jobs=4", "--no-publications", "--exit-on-error", "--dbname="+baseline.dsn, dumpPath)
 	pgtest.Exec(f.b, baseline.dsn, "DROP SCHEMA lagproof CASCADE")
-	f.execute("CREATE PUBLICATION baseline FOR TABLES IN SCHEMA public, bench")
+	for _, name := range rotatingTables {
+		pgtest.Exec(f.b, baseline.dsn, fmt.Sprintf("CREATE TABLE %[1]s_rest PARTITION OF %[1]s DEFAULT", name))
+	}
+	f.execute(fmt.Sprintf("CREATE PUBLICATION baseline FOR TABLES IN SCHEMA public, bench WITH (publish_via_partition_root = %t)",
+		len(rotatingTables) > 0))
 	pgtest.Exec(f.b, baseline.dsn, "CREATE SUBSCRIPTION baseline CONNECTION "+postgres.QuoteLiteral(f.sourceDSN)+
 		" PUBLICATION baseline WITH (copy_data = false, enabled = false)")
 	return baseline
@@ -167,7 +185,7 @@ func (s subscription) drop() {
 
 func newGeneratedWorkload(profile workloadgen.Profile) application {
 	return application{
-		name: profile.Name,
+		name: profile.Name, rotatingTables: profile.ListRotatingTables(),
 		setUp: func(f *fixture) {
 			f.b.Log(profile)
 			conn := pgtest.Connect(f.b, f.sourceDSN)

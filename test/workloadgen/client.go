@@ -34,6 +34,10 @@ type Client struct {
 	// ChangeCount is the number of row changes in the transactions so far, not counting moves between partitions twice.
 	ChangeCount       int
 	ddlStatementCount int
+	// batchChangeCount is not in ChangeCount.
+	batchChangeCount int
+	// rotationStep counts the steps of all rotations so far.
+	rotationStep int
 }
 
 // NewClient returns client index of count. The database must be as ListSetUpStatements left it.
@@ -61,6 +65,9 @@ func (p Profile) NewClient(index, count int) *Client {
 // GenerateTransaction returns the statements of the next transaction, from BEGIN to COMMIT.
 func (c *Client) GenerateTransaction() string {
 	c.script.Reset()
+	if c.index == 0 && (c.addBatch() || c.addRotationStep()) {
+		return "BEGIN;" + c.script.String() + "COMMIT;"
+	}
 	c.script.WriteString("BEGIN;")
 	operationCount := drawLogUniform(c.random, c.profile.MaxTransactionSize)
 	for range operationCount {
@@ -75,6 +82,41 @@ func (c *Client) GenerateTransaction() string {
 		c.addDDL()
 	}
 	return c.script.String()
+}
+
+// addBatch reports whether a batch was due.
+func (c *Client) addBatch() bool {
+	isDue := false
+	for _, table := range c.tables {
+		rowCount := table.RowCount / c.count
+		// Each of the clients writes about as many short transactions as this one.
+		if table.HasBatches && 2*c.batchChangeCount+rowCount < c.ChangeCount*c.count {
+			fmt.Fprintf(&c.script, "UPDATE %s SET amount = amount + 1, updated_at = now() WHERE (%s) IN "+
+				"(SELECT %s FROM generate_series(0, %d::bigint, %d) AS n);",
+				table.Name, table.getKeyColumns(), table.getKeyExpression(), table.RowCount-1, c.count)
+			c.batchChangeCount, isDue = c.batchChangeCount+rowCount, true
+		}
+	}
+	return isDue
+}
+
+// addRotationStep reports whether a step was due. The partition of the previous period stays, because another client
+// may still write it.
+func (c *Client) addRotationStep() bool {
+	const stepCount = 3
+	period := c.rotationStep/stepCount + 1
+	if c.profile.RotationInterval == 0 || c.ChangeCount < period*c.profile.RotationInterval {
+		return false
+	}
+	for _, name := range c.profile.ListRotatingTables() {
+		fmt.Fprintf(&c.script, [stepCount]string{
+			"CREATE TABLE %[1]s_%[2]d (LIKE %[1]s); ALTER TABLE %[1]s ATTACH PARTITION %[1]s_%[2]d FOR VALUES IN (%[2]d);",
+			"UPDATE %[1]s_period SET period = %[2]d;",
+			`DROP TABLE IF EXISTS "%[1]s_%[3]d";`,
+		}[c.rotationStep%stepCount], name, period, period-2)
+	}
+	c.rotationStep++
+	return true
 }
 
 // addDDL adds a statement that a subscription survives without replaying it.

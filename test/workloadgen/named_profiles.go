@@ -1,6 +1,6 @@
 package workloadgen
 
-// NamedProfiles imitate four kinds of application.
+// NamedProfiles imitate several kinds of application.
 var NamedProfiles = []Profile{
 	{
 		// About 2% of the transactions exchange a unique value.
@@ -49,6 +49,43 @@ var NamedProfiles = []Profile{
 				IsPartitioned: true, HasSecondaryIndex: true,
 				Weight: 7, Mix: Mix{Insert: 100}},
 			{Name: "parcel", Key: KeyText, RowCount: 300_000, PayloadBytes: 100, Weight: 3, Mix: Mix{Update: 100}},
+		},
+	},
+	{
+		Name: "single", Seed: 5, MaxTransactionSize: 1, ChangeCount: 800_000,
+		Tables: []Table{
+			{Name: "shipment", Key: KeySerial, RowCount: 1_000_000, PayloadBytes: 100, Weight: 1, Mix: Mix{Update: 80, Insert: 20}},
+		},
+	},
+	{
+		Name: "batches", Seed: 6, MaxTransactionSize: 3, Skew: 1.05, ChangeCount: 500_000,
+		Tables: []Table{
+			{Name: "account", Key: KeySerial, RowCount: 2_000_000, PayloadBytes: 40, HasBatches: true, Weight: 1, Mix: Mix{Update: 100}},
+		},
+	},
+	{
+		Name: "indexes", Seed: 7, MaxTransactionSize: 5, ChangeCount: 150_000,
+		Tables: []Table{
+			{
+				Name: "listing", Key: KeyUUID, Unique: UniquePlain, RowCount: 200_000, PayloadBytes: 100, HasManyIndexes: true,
+				Weight: 1, Mix: Mix{Update: 70, Insert: 25, Delete: 5},
+			},
+		},
+	},
+	{
+		Name: "json", Seed: 8, MaxTransactionSize: 3, ChangeCount: 60_000,
+		Tables: []Table{
+			{
+				Name: "profile", Key: KeySerial, RowCount: 10_000, PayloadBytes: 19_000, HasJSONPayload: true,
+				Weight: 1, Mix: Mix{Update: 60, Rewrite: 30, Insert: 10},
+			},
+		},
+	},
+	{
+		Name: "rotation", Seed: 9, MaxTransactionSize: 5, RotationInterval: 10_000, ChangeCount: 800_000,
+		Tables: []Table{
+			rotatingTable,
+			{Name: "device", Key: KeySerial, RowCount: 200_000, PayloadBytes: 100, Weight: 2, Mix: Mix{Update: 100}},
 		},
 	},
 }

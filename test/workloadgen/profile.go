@@ -19,6 +19,8 @@ const (
 	KeyText      KeyKind = "text"
 	KeyComposite KeyKind = "composite"
 	KeyNone      KeyKind = "none"
+	// KeyPeriod starts with the current period, which has a partition of its own. Such a table takes only inserts.
+	KeyPeriod KeyKind = "period"
 )
 
 // UniqueKind is the constraint on the column "code".
@@ -58,6 +60,12 @@ type Table struct {
 	IsPartitioned     bool
 	HasForeignKey     bool
 	HasSecondaryIndex bool
+	// HasManyIndexes adds eleven indexes, of which two are GIN.
+	HasManyIndexes bool
+	// HasJSONPayload makes the payload a jsonb object.
+	HasJSONPayload bool
+	// HasBatches makes client 0 update all its initial rows in one statement, for about a third of all changes.
+	HasBatches bool
 	// Weight is the table's relative share of the operations.
 	Weight float64
 	Mix    Mix
@@ -74,6 +82,9 @@ type Profile struct {
 	Skew float64
 	// DDLInterval is the mean number of changes between two DDL statements, or 0 for none.
 	DDLInterval int
+	// RotationInterval is the number of changes of client 0 after which a table with KeyPeriod gets a new partition
+	// and loses an old one.
+	RotationInterval int
 	// ChangeCount is the size of a backlog that takes a subscription about ten seconds.
 	ChangeCount int
 }
@@ -93,16 +104,43 @@ func NewProfile(seed uint64) Profile {
 		Skew:               choose(random, 0, 0, 1.05, 1.3),
 		DDLInterval:        choose(random, 0, 0, 0, 100_000),
 	}
-	var weight, writtenBytes float64
 	for index := range 1 + random.IntN(5) {
-		table := drawTable(random, fmt.Sprint("table", index), index == 0)
-		profile.Tables = append(profile.Tables, table)
+		profile.Tables = append(profile.Tables, drawTable(random, fmt.Sprint("table", index), index == 0))
+	}
+	profile.drawFeatures(random)
+	var weight, writtenBytes float64
+	for _, table := range profile.Tables {
 		weight += table.Weight
 		writtenBytes += table.Weight * table.estimateChangeBytes()
 	}
 	const backlogBytes, maxChangeCount = 400 << 20, 600_000
 	profile.ChangeCount = min(int(backlogBytes*weight/writtenBytes), maxChangeCount)
 	return profile
+}
+
+// drawFeatures adds what only some applications have.
+func (p *Profile) drawFeatures(random *rand.Rand) {
+	for index := range p.Tables {
+		table := &p.Tables[index]
+		isPlain := table.Key != KeyNone && table.RelationCount == 1
+		table.HasManyIndexes = random.IntN(6) == 0 && isPlain
+		table.HasJSONPayload = random.IntN(3) == 0 && isPlain && table.PayloadBytes >= 1000
+		table.HasBatches = random.IntN(6) == 0 && isPlain && table.PayloadBytes <= 200
+		if table.HasBatches {
+			table.RowCount = batchedRowCount
+		}
+	}
+	// A subscription can follow a rotation only through the root, which would slow it on another partitioned table.
+	if random.IntN(5) == 0 && !p.Tables[0].IsPartitioned {
+		p.Tables, p.RotationInterval = append(p.Tables, rotatingTable), 10_000
+	}
+}
+
+// batchedRowCount gives each of 16 clients a batch that is too large for the applier to hold in memory.
+const batchedRowCount = 800_000
+
+var rotatingTable = Table{
+	Name: "audit_entry", Key: KeyPeriod, RowCount: 20_000, PayloadBytes: 100, HasSecondaryIndex: true, Weight: 5, Mix: Mix{Insert: 1},
 }
 
 func drawTable(random *rand.Rand, name string, isFirst bool) Table {
@@ -141,6 +179,11 @@ func drawTable(random *rand.Rand, name string, isFirst bool) Table {
 
 func (t Table) estimateChangeBytes() float64 {
 	const inlineLimit, rowOverhead = 2000, 100
+	if t.HasManyIndexes {
+		const indexBytes = 2000
+		t.HasManyIndexes = false
+		return indexBytes + t.estimateChangeBytes()
+	}
 	if t.PayloadBytes < inlineLimit {
 		return float64(rowOverhead + t.PayloadBytes)
 	}
@@ -159,14 +202,15 @@ func (p Profile) Shrink(rowCount, relationCount, transactionSize int) Profile {
 		tables[index] = table
 	}
 	p.Tables, p.MaxTransactionSize = tables, min(p.MaxTransactionSize, transactionSize)
+	p.RotationInterval = min(p.RotationInterval, 3*transactionSize)
 	return p
 }
 
 // String describes the profile in one line for each table.
 func (p Profile) String() string {
 	lines := []string{
-		fmt.Sprintf("%s: transactions up to %d, skew %g, DDL interval %d",
-			p.Name, p.MaxTransactionSize, p.Skew, p.DDLInterval),
+		fmt.Sprintf("%s: transactions up to %d, skew %g, DDL interval %d, rotation interval %d",
+			p.Name, p.MaxTransactionSize, p.Skew, p.DDLInterval, p.RotationInterval),
 	}
 	for _, table := range p.Tables {
 		lines = append(lines, fmt.Sprintf("%+v", table))

@@ -10,10 +10,17 @@ import (
 // parentRowCount is the number of rows that foreign keys refer to.
 const parentRowCount = 1000
 
+var manyIndexes = []string{
+	"(amount)", "(updated_at)", "(parent_id)", "(parent_id, amount DESC)", "(is_active, updated_at) INCLUDE (amount)",
+	"(updated_at) WHERE NOT is_active", "(round(amount), id)", "USING hash (id)", "USING brin (updated_at)",
+	"USING gin ((ARRAY[parent_id, parent_id / 10 + 1000, amount::integer % 100 + 2000]))",
+	"USING gin (to_tsvector('simple', 'invoice ' || parent_id::text || ' for ' || amount::text))",
+}
+
 // A row has a number, from which its key follows. Its code is a number too, and distinct codes never conflict.
 
 func (t Table) getKeyColumns() string {
-	if t.Key == KeyComposite {
+	if t.Key == KeyComposite || t.Key == KeyPeriod {
 		return "region, id"
 	}
 	return "id"
@@ -25,7 +32,7 @@ func (t Table) getKeyDefinition() string {
 		return "id uuid NOT NULL"
 	case KeyText:
 		return "id text NOT NULL"
-	case KeyComposite:
+	case KeyComposite, KeyPeriod:
 		return "region integer NOT NULL, id bigint NOT NULL"
 	default:
 		return "id bigint NOT NULL"
@@ -41,6 +48,8 @@ func (t Table) getKeyExpression() string {
 		return "'key-' || left(md5(n::text), 16)"
 	case KeyComposite:
 		return "n % 50, n / 50"
+	case KeyPeriod:
+		return "0, n"
 	default:
 		return "n"
 	}
@@ -54,6 +63,8 @@ func (t Table) formatKey(number int) string {
 		return fmt.Sprintf("'key-%.8x'", md5.Sum([]byte(strconv.Itoa(number))))
 	case KeyComposite:
 		return fmt.Sprintf("%d, %d", number%50, number/50)
+	case KeyPeriod:
+		return fmt.Sprintf("(TABLE %s_period), %d", t.Name, number)
 	default:
 		return strconv.Itoa(number)
 	}
@@ -88,6 +99,11 @@ func (t Table) formatPayload(seed any) string {
 	switch {
 	case t.PayloadBytes == 0:
 		return "NULL"
+	case t.HasJSONPayload:
+		// A field has about 50 bytes.
+		return fmt.Sprintf("(SELECT jsonb_object_agg('field' || field, encode(substr(part, field * 16, 16), 'hex')) FROM "+
+			"(SELECT substr(bytes, (1 + %v::bigint * 7919 %% 1000000)::int, %d) AS part FROM noise OFFSET 0) AS parts, "+
+			"generate_series(1, %d) AS field)", seed, t.PayloadBytes/2, t.PayloadBytes/50)
 	case t.PayloadBytes <= 2*digestLength:
 		return fmt.Sprintf("left(encode(sha512(int8send(%[1]v)) || sha512(int8send(-(%[1]v))), 'hex'), %[2]d)",
 			seed, t.PayloadBytes)
@@ -135,7 +151,7 @@ func (t Table) listSetUpStatements(memberIndex int) []string {
 	name := t.getMemberName(memberIndex)
 	columns := []string{t.getKeyDefinition(), "code " + t.getCodeType() + " NOT NULL", "parent_id integer NOT NULL",
 		"amount numeric(14, 2) NOT NULL", "is_active boolean NOT NULL", "updated_at timestamptz NOT NULL",
-		"payload text"}
+		map[bool]string{false: "payload text", true: "payload jsonb"}[t.HasJSONPayload]}
 	if t.Key != KeyNone {
 		columns = append(columns, "PRIMARY KEY ("+t.getKeyColumns()+")")
 	}
@@ -158,6 +174,9 @@ func (t Table) listSetUpStatements(memberIndex int) []string {
 	if t.HasSecondaryIndex {
 		indexes = append(indexes, "CREATE INDEX ON "+name+" (parent_id, updated_at)")
 	}
+	for index := 0; t.HasManyIndexes && index < len(manyIndexes); index++ {
+		indexes = append(indexes, "CREATE INDEX ON "+name+" "+manyIndexes[index])
+	}
 	setIdentity := func(relation string) string {
 		if t.Key != KeyNone {
 			return ""
@@ -167,6 +186,9 @@ func (t Table) listSetUpStatements(memberIndex int) []string {
 	create := "CREATE TABLE " + name + " (" + strings.Join(columns, ", ") + ")"
 	if t.IsPartitioned {
 		create += " PARTITION BY HASH (id)"
+	} else if t.Key == KeyPeriod {
+		create += fmt.Sprintf(" PARTITION BY LIST (region); CREATE TABLE %[1]s_0 PARTITION OF %[1]s FOR VALUES IN (0); "+
+			"CREATE TABLE %[1]s_period (period integer PRIMARY KEY); INSERT INTO %[1]s_period VALUES (0)", name)
 	}
 	statements := []string{strings.Join(append([]string{create}, indexes...), "; ") + setIdentity(name)}
 	for remainder := 0; t.IsPartitioned && remainder < t.RelationCount; remainder++ {
@@ -179,6 +201,16 @@ func (t Table) listSetUpStatements(memberIndex int) []string {
 		"INSERT INTO %s SELECT %s, %s, n %% %d, 0, true, now(), %s FROM generate_series(%d, %d::bigint, %d) AS n",
 		name, t.getKeyExpression(), t.formatCode("n"), parentRowCount, t.formatPayload("n"), memberIndex, t.RowCount-1,
 		t.getFamilySize()))
+}
+
+// ListRotatingTables returns the tables whose partitions the clients create and drop.
+func (p Profile) ListRotatingTables() (names []string) {
+	for _, table := range p.Tables {
+		if table.Key == KeyPeriod {
+			names = append(names, table.Name)
+		}
+	}
+	return names
 }
 
 // GetDigestQuery returns a select list item that summarizes the rows of every table in one snapshot.
