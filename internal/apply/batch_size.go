@@ -25,7 +25,9 @@ const (
 // changeOverhead bytes for each change. See journal/decisions/batch-growth.md.
 const (
 	backlogDivisor = 64
-	changeOverhead = 200
+	// minBacklogChangeCount keeps a small configured size for a short backlog.
+	minBacklogChangeCount = 10_000
+	changeOverhead        = 200
 	// backlogDecayDivisor gives the fraction of that count which each batch that is not filled takes back.
 	backlogDecayDivisor = 16
 )
@@ -74,7 +76,7 @@ func (p *Pipeline) isFullLocked(candidate *batch) bool {
 	changes := &candidate.changes
 	changeCount := len(changes.changes)
 	backlogLimit := min(p.history.backlogChangeCount/backlogDivisor, maxCountFactor*maxBatchFactor*p.options.Config.BatchSize)
-	return p.isFilled(changes, 1) && (changeCount >= backlogLimit ||
+	return p.isFilled(changes, 1) && (p.history.backlogChangeCount < minBacklogChangeCount || changeCount >= backlogLimit ||
 		changes.byteCount+changeOverhead*changeCount >= maxBatchFactor*int(p.options.Config.BatchBytes))
 }
 

@@ -180,7 +180,9 @@ func (t *exclusiveTransaction) startPending() error {
 	changes := t.pending
 	t.pending = changes.newSuccessor()
 	mode := t.pipeline.getInsertMode()
+	stopReading := t.pipeline.readAhead.start(&changes)
 	return t.background.startWrite(t.pipeline.workers.Go, func() error {
+		defer stopReading()
 		counts, err := t.session.writeChangeSet(t.pipeline.ctx, &changes, mode)
 		if err != nil {
 			return err
@@ -210,6 +212,7 @@ func (t *exclusiveTransaction) replayDDL(payload []byte) error {
 	if err := t.flushPending(); err != nil {
 		return err
 	}
+	t.pipeline.readAhead.waitUntilIdle()
 	if slices.Contains(snapshotUnsafeTags, getTag(payload)) {
 		if err := t.hidePosition(); err != nil {
 			return err

@@ -25,6 +25,7 @@ func (t *exclusiveTransaction) buildLeadingIndexes() (err error) {
 		if next.Marker == nil || next.Marker.Kind != change.MarkerDDL || getTag(next.Marker.Payload) != "CREATE INDEX" {
 			break
 		}
+		p.readAhead.waitUntilIdle()
 		// A later statement of the transaction could not wait for the build of an index that is yet to commit.
 		if p.options.IndexBuilder != nil && len(first.Changes) == 1 && !first.HasMore {
 			t.hasBuiltIndexes, err = ddl.CreateEmptyIndexes(p.ctx, p.options.Database, t.session.conn, next.Marker.Payload)
