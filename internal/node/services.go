@@ -130,7 +130,7 @@ func (s *serviceSet) addAgent() {
 		return repair.New(environment, logClient, verifyService, replicaService, hasherService, scrubService, governor)
 	})
 	if s.err == nil {
-		replicaService.SetIndexBuildHook(hasherService.StartFeed)
+		replicaService.SetReadBackHook(hasherService.StartFeed)
 		adopt.RegisterEndpoints(s.environment, logClient, hasherService)
 	}
 

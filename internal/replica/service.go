@@ -60,9 +60,9 @@ func New(env *host.Environment, logClient *changelog.Client) (*Service, error) {
 	return s, nil
 }
 
-// SetIndexBuildHook is backfill.Copier.SetIndexBuildHook. Call it before Run.
-func (s *Service) SetIndexBuildHook(hook func(context.Context) error) {
-	s.copier.SetIndexBuildHook(hook)
+// SetReadBackHook is backfill.Copier.SetReadBackHook. Call it before Run.
+func (s *Service) SetReadBackHook(hook func(context.Context) error) {
+	s.copier.SetReadBackHook(hook)
 }
 
 // Run copies and applies whenever the site takes part in the migration and is not the primary, until ctx ends.

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"context"
+	"strconv"
 	"testing"
 	"time"
 
@@ -11,11 +12,11 @@ import (
 	"lagproof.dev/lagproof/test/harness"
 )
 
-// hashedCopySchema has 16 MB of TOAST. A heap page stands for several chunks, so most ranges end within a page.
+// hashedCopySchema has 19 MB of TOAST. A heap page stands for several chunks, so most ranges end within a page.
 const hashedCopySchema = `
 	CREATE TABLE document (id int PRIMARY KEY, revision int, stamp timestamptz, content bytea) WITH (autovacuum_enabled = false);
 	ALTER TABLE document ALTER content SET STORAGE EXTERNAL;
-	INSERT INTO document SELECT n, 0, now(), (SELECT string_agg(sha512(int8send(n * 1000 + part)), '') FROM generate_series(1, 250) AS part)
+	INSERT INTO document SELECT n, 0, now(), (SELECT string_agg(sha512(int8send(n * 1000 + part)), '') FROM generate_series(1, 300) AS part)
 	FROM generate_series(1, 1000) AS n;
 	CREATE TABLE reading (id int PRIMARY KEY, value float8, note text);
 	INSERT INTO reading SELECT n, sqrt(n), repeat(md5(n::text) || E'\t\\', 8) FROM generate_series(1, 20000) AS n;`
@@ -45,6 +46,25 @@ func TestSourceHashesTheRowsThatTheCopyReads(t *testing.T) {
 	requireProvedCopies(t, cluster)
 }
 
+func TestTargetReadsItsRowsBackBesideTheLoad(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Start(t, harness.Options{Settings: hashedCopySettings, InitSQL: hashedCopySchema})
+	cluster.MustRun("throttle", "--copy", "2MB")
+	cluster.MustRun("start")
+	dsn := cluster.GetDSN(0, "cloud-b")
+	harness.WaitUntil(t, "the scrub reads the TOAST table back", func() bool {
+		return cluster.ReadCounter("cloud-b-0", "lagproof_scrub_read_back_bytes_total") > 0
+	})
+	cluster.MustRun("throttle", "--copy", "1GB")
+	cluster.RequireMatch()
+	require.Less(t, cluster.ReadCounter("cloud-b-0", "lagproof_hasher_changes_total"), 900.0, "loaded rows were decoded")
+	require.Zero(t, pgtest.QueryValue[int](t, dsn, "SELECT count(*) FROM pg_publication WHERE NOT pubinsert"))
+	require.Contains(t, cluster.MustRun("report").Stdout, `"scrub_proves": "load"`)
+	requireProvedCopies(t, cluster)
+	cluster.RequireMatch()
+	require.NotContains(t, cluster.MustRun("report").Stdout, `"scrub_proves": "load"`)
+}
+
 func TestRowsThatMoveOrAreRewrittenDuringTheCopyAreHashedOnce(t *testing.T) {
 	t.Parallel()
 	cluster := harness.Start(t, harness.Options{Settings: hashedCopySettings, InitSQL: hashedCopySchema})
@@ -55,11 +75,12 @@ func TestRowsThatMoveOrAreRewrittenDuringTheCopyAreHashedOnce(t *testing.T) {
 	go func() {
 		var err error
 		for step := 0; err == nil && ctx.Err() == nil; step++ {
-			// Both keep the TOAST value. The vacuum lets later versions move to earlier ctids.
+			// The updates keep the TOAST value. The vacuum lets later versions move to earlier ctids.
 			_, err = conn.Exec(t.Context(), []string{
 				"UPDATE document SET revision = revision + 1 WHERE abs(id) % 97 = (random() * 96)::int",
 				"UPDATE document SET id = -id WHERE id = (SELECT (random() * 1000)::int)", "VACUUM document",
-			}[step%3])
+				"INSERT INTO document SELECT " + strconv.Itoa(2000+step) + ", 0, now(), content FROM document LIMIT 1",
+			}[step%4])
 			time.Sleep(10 * time.Millisecond)
 		}
 		writeResult <- err

@@ -44,6 +44,8 @@ type Fingerprint struct {
 	// IsPublished is true if the publication sends every operation, row and column of the table.
 	IsPublished bool `json:"is_published"`
 	IsFenced    bool `json:"is_fenced"`
+	// IsLoading is true if LoadPublicationName sends every change of the table but its inserts.
+	IsLoading bool `json:"is_loading,omitempty"`
 }
 
 // LoadFingerprints returns the fingerprints of the migrated tables in name order. It locks no table.
@@ -64,7 +66,7 @@ func queryFingerprints(
 		var isDependent bool
 		err = row.Scan(&fingerprint.Name.Schema, &fingerprint.Name.Table, &fingerprint.OID, &fingerprint.FileNode,
 			&fingerprint.AttributeHash, &fingerprint.AttributeVersion, &fingerprint.PublicationVersion,
-			&fingerprint.SchemaDigest, &fingerprint.IsPublished, &fingerprint.IsFenced,
+			&fingerprint.SchemaDigest, &fingerprint.IsPublished, &fingerprint.IsFenced, &fingerprint.IsLoading,
 			&fingerprint.ColumnVersions, &fingerprint.AttributeCount, &fingerprint.KeyVersion, &isDependent)
 		if isDependent {
 			dependsOnRenames[fingerprint.OID] = true

@@ -12,6 +12,8 @@ const (
 	ControlSchemaName = "lagproof"
 	// PublicationPattern matches every publication that capture reads. The set is fixed at installation.
 	PublicationPattern = `^lagproof(_[0-9]+)?$`
+	// LoadPublicationName is the one of them that holds the tables of a target while they load. It then omits inserts.
+	LoadPublicationName = "lagproof_15"
 )
 
 // UserSchemaCondition selects the rows of pg_namespace that belong to the application. The schema of
@@ -56,6 +58,7 @@ func ExpandSQL(text string) string {
 		"{{later_keywords}}", laterKeywords,
 		"{{unquote_keywords}}", unquoteKeywordsArguments,
 		"{{publication_pattern}}", PublicationPattern,
+		"{{load_publication}}", LoadPublicationName,
 		"{{safe_sqlstate_pattern}}", postgres.SafeSQLStatePattern,
 		"{{table_functions}}", formatUserFunctionsQuery("SELECT oid FROM selected_table"),
 		"{{relation_functions}}", formatUserFunctionsQuery("SELECT relation"),

@@ -42,7 +42,6 @@ import (
 const (
 	minSnapshotPollInterval = time.Millisecond
 	maxSnapshotPollInterval = 500 * time.Millisecond
-	indexBuildHookTimeout   = 3 * time.Second
 )
 
 // Copier runs the initial copy of one target.
@@ -52,17 +51,16 @@ type Copier struct {
 	progress  progressTracker
 	controls  *controls
 	ownRelay  *relay
-	// indexBuildHook may be nil.
-	indexBuildHook func(context.Context) error
+	// readBackHook may be nil.
+	readBackHook func(context.Context) error
 
 	// These fields belong to the current call of Copy.
-	copyCtx         context.Context
-	conn            *pgx.Conn
-	donor           config.Node
-	relay           *relayClient
-	finisher        *maintenance.Queue
-	hasStartedScrub bool
-	epoch           uint64
+	conn     *pgx.Conn
+	donor    config.Node
+	relay    *relayClient
+	finisher *maintenance.Queue
+	readBack *readBack
+	epoch    uint64
 	// queueSnapshot is that of partialCopy.
 	queueSnapshot *snapshot.Snapshot
 }
@@ -74,9 +72,8 @@ func NewCopier(env *host.Environment, logClient *changelog.Client) *Copier {
 	return c
 }
 
-// SetIndexBuildHook sets the function that starts the first scrub, so that it runs while the deferred indexes
-// are built. It creates a replication slot, which it could not do during a build.
-func (c *Copier) SetIndexBuildHook(hook func(context.Context) error) { c.indexBuildHook = hook }
+// SetReadBackHook sets the function that starts the copy's hasher, or makes a running one read the publications again.
+func (c *Copier) SetReadBackHook(hook func(context.Context) error) { c.readBackHook = hook }
 
 // GetProgress describes the running or latest copy of this process. It does not block.
 func (c *Copier) GetProgress() Progress {
@@ -92,8 +89,8 @@ func (c *Copier) Copy(ctx context.Context, conn *pgx.Conn) error {
 		return current.Epoch == state.Epoch
 	})
 	defer cancel()
-	c.copyCtx, c.conn, c.epoch, c.donor, c.queueSnapshot = ctx, conn, state.Epoch, findDonor(c.env), nil
-	c.relay, c.finisher, c.hasStartedScrub = newRelayClient(c.env, c.ownRelay, state.Epoch), maintenance.NewQueue(c.env), false
+	c.conn, c.epoch, c.donor, c.queueSnapshot = conn, state.Epoch, findDonor(c.env), nil
+	c.relay, c.finisher, c.readBack = newRelayClient(c.env, c.ownRelay, state.Epoch), maintenance.NewQueue(c.env), c.newReadBack(ctx)
 	if err := c.copyUntilConsistent(ctx); err != nil {
 		return err
 	}
@@ -113,39 +110,6 @@ func (c *Copier) Copy(ctx context.Context, conn *pgx.Conn) error {
 		c.env.Logger.Warn("the copied rows violate a constraint and need a resync", "error", err.Error())
 	}
 	return apply.ChangeState(ctx, conn, control.StateCopying, control.StateResyncRequired)
-}
-
-// startScrub runs the hook once every table is settled. It skips it unless the server may keep as much WAL as the tables
-// with a late index build are large, because a slot retains all the WAL of such a build until that commits. A slot cannot
-// be created during a build either, so the next ones wait for it a little.
-func (c *Copier) startScrub(ctx context.Context) error {
-	if c.indexBuildHook == nil || c.hasStartedScrub {
-		return nil
-	}
-	c.hasStartedScrub = true
-	var fitsWAL bool
-	err := c.conn.QueryRow(ctx, `
-		SELECT min(pg_size_bytes(setting || unit)) >= (
-			SELECT coalesce(sum(pg_relation_size(relid)), 0) FROM lagproof.deferred_statement,
-				unnest(ARRAY(SELECT root_oid UNION SELECT relid FROM pg_partition_tree(root_oid))) AS relid
-			WHERE stage = 1 AND NOT is_early AND (table_name IS NULL OR to_regclass(table_name) = relid))
-		FROM pg_settings WHERE name IN ('max_wal_size', 'max_slot_wal_keep_size') AND setting <> '-1'`).Scan(&fitsWAL)
-	if err != nil || !fitsWAL {
-		return err
-	}
-	timeout, hasStarted := indexBuildHookTimeout, make(chan struct{})
-	if c.finisher.IsBuilding() {
-		timeout = 0
-	}
-	go func(ctx context.Context) {
-		defer close(hasStarted)
-		_ = c.indexBuildHook(ctx)
-	}(c.copyCtx)
-	select {
-	case <-hasStarted:
-	case <-time.After(timeout):
-	}
-	return nil
 }
 
 func (c *Copier) copyUntilConsistent(ctx context.Context) error {
@@ -277,7 +241,7 @@ func (c *Copier) runRound(ctx context.Context) (isConsistent bool, err error) {
 	if state, err = c.loadState(ctx, first.Tables); err != nil {
 		return false, err
 	}
-	c.queueSnapshot = nil
+	c.queueSnapshot, c.readBack.state = nil, state
 	c.progress.beginRound(state)
 	return c.continueRound(ctx, state, last, time.Since(startTime))
 }
@@ -318,13 +282,13 @@ func (c *Copier) continueRound(
 	}
 }
 
-// finishTables passes settled tables to the finisher. isLoaded is true if every table is settled.
+// finishTables passes settled tables to the hasher and the finisher. isLoaded is true if every table is settled.
 func (c *Copier) finishTables(ctx context.Context, settled []*tableState, isLoaded bool) error {
 	if isLoaded {
 		c.progress.setPhase(PhaseIndexes)
-		if err := c.startScrub(ctx); err != nil {
-			return err
-		}
+	}
+	if err := c.readBack.advance(ctx, c.finisher.IsBuilding()); err != nil {
+		return err
 	}
 	signatures := map[uint32]string{}
 	for _, table := range settled {

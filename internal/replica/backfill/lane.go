@@ -77,6 +77,8 @@ func newTableLoad(table *tableState, request readRequest, settings config.Copy) 
 	return load
 }
 
+func (t sourceTable) isMostlyTOAST() bool { return t.SizeBytes > max(2*t.HeapBytes, minToastLaneSize) }
+
 // assignLanes puts the tables with the most index entries to build first, so that those builds overlap the other loads.
 func assignLanes(tables []*tableLoad, settings config.Copy) []*lane {
 	slices.SortFunc(tables, func(left, right *tableLoad) int {
@@ -89,7 +91,7 @@ func assignLanes(tables []*tableLoad, settings config.Copy) []*lane {
 		switch source := table.source; {
 		case source.NeedsOrder && source.SizeBytes > getMinChunkSize(settings):
 			table.lane = &lane{window: newWindow(settings), loaderLimit: 1, isOrdered: true}
-		case source.SizeBytes > max(2*source.HeapBytes, minToastLaneSize):
+		case source.isMostlyTOAST():
 			table.lane = &lane{window: newWindow(settings), loaderLimit: toastLoaderCount}
 		default:
 			table.lane = shared

@@ -56,6 +56,8 @@ type round struct {
 	// settled are the tables that the finisher has not received. The first of them was settled at settledTime.
 	settled     []*tableState
 	settledTime time.Time
+	// hasLockFailed is true if a long transaction has kept them from being published at settledTime.
+	hasLockFailed bool
 
 	// endTime is zero until something needs the next round, which it gets no earlier than earliestEnd.
 	endTime, earliestEnd time.Time
@@ -380,14 +382,19 @@ func (r *round) advanceTables(passedNumber int) error {
 	return nil
 }
 
-// finishSettledTables delays the builds if the load is about to end, because the slot of the first scrub could not be
-// created before they have ended.
+// finishSettledTables delays the builds if the load is about to end and the hasher has no slot, which could not be created
+// before they have ended.
 func (r *round) finishSettledTables(hasUnclaimedRange bool) error {
 	isLoaded := !r.progress.hasUnsettledTable()
-	if len(r.settled) == 0 || !isLoaded && !hasUnclaimedRange && time.Since(r.settledTime) < maxFinishDelay {
+	awaitsLoad := !isLoaded && !hasUnclaimedRange && !r.readBack.isFeedRequested
+	if len(r.settled) == 0 || (awaitsLoad || r.hasLockFailed) && time.Since(r.settledTime) < maxFinishDelay {
 		return nil
 	}
-	settled := r.settled
+	err := r.finishTables(r.ctx, r.settled, isLoaded)
+	if r.hasLockFailed = isLockFailure(err); r.hasLockFailed {
+		r.settledTime = time.Now()
+		return nil
+	}
 	r.settled = nil
-	return r.finishTables(r.ctx, settled, isLoaded)
+	return err
 }

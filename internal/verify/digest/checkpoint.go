@@ -33,6 +33,8 @@ type Checkpoint struct {
 	SealedAt time.Time `json:"sealed_at"`
 	// ScrubbedAt is the oldest TableSummary.ScrubbedAt.
 	ScrubbedAt time.Time `json:"scrubbed_at"`
+	// ProvesOnlyLoad is true if it is for any table.
+	ProvesOnlyLoad bool `json:"proves_only_load,omitempty"`
 }
 
 // GetDigestVersion returns DigestVersion, which release 084bbd8 did not store.
@@ -57,4 +59,6 @@ type TableSummary struct {
 	// BuildPosition is where the first scrub of the table began, and HasDamage is true if a row may be marked as damaged.
 	BuildPosition change.Position `json:"build_position,omitempty"`
 	HasDamage     bool            `json:"has_damage,omitempty"`
+	// ProvesOnlyLoad is true if the pass of ScrubbedAt followed the table's load, and so may have read a cache.
+	ProvesOnlyLoad bool `json:"proves_only_load,omitempty"`
 }

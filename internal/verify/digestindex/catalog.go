@@ -35,6 +35,8 @@ func (t *table) keepDigests(next *Definition) *Definition {
 	switch {
 	case t == nil:
 		return nil
+	case t.hasEndedLoad(next.Fingerprint):
+		return t.inheritLineage(next)
 	case !t.hasSameRows(next.Fingerprint) || t.GenerationExpressions != next.GenerationExpressions:
 		return t.evolveDefinition(next)
 	case t.Fingerprint.ColumnVersions != next.Fingerprint.ColumnVersions ||

@@ -29,7 +29,7 @@ func (c *catalogTracker) reconcile(definitions []*Definition, catalogSnapshot sn
 			if kept != t.Definition {
 				redefinitions[t] = kept
 			}
-		} else if definition.Fingerprint.IsPublished {
+		} else if c.state.canIndex(definition.Fingerprint) {
 			newDefinitions = append(newDefinitions, t.inheritLineage(definition))
 		}
 	}
@@ -70,10 +70,10 @@ func (c *catalogTracker) addTable(definition *Definition) (*table, error) {
 	}
 	added.FileNode, added.BuildOrigin, added.BuildPosition =
 		definition.Fingerprint.FileNode, OriginBuild, c.state.Cursor.Position
-	if c.state.HasCatalog {
+	if c.state.HasCatalog && !c.state.FollowsLoad {
 		added.BuildOrigin = OriginRewrite
 	}
-	added.HasNameHashes = len(definition.NameColumns) > 0
+	added.HasNameHashes, added.ProvesOnlyLoad = len(definition.NameColumns) > 0, c.state.FollowsLoad
 	t := &table{Table: added}
 	t.beginPass()
 	c.trees.tables.register(t)

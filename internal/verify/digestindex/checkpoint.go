@@ -52,6 +52,7 @@ func (x *Index) Seal(fingerprints []catalog.Fingerprint) (digest.Checkpoint, err
 		summary := x.trees.summarize(reasons, x.isAppliedVisible())
 		sealed = storedCheckpoint{Checkpoint: summary, NextSegment: x.state.Segment, CatalogReasons: reasons}
 		x.state.SealedPosition = sealed.Position
+		x.state.FollowsLoad = x.state.FollowsLoad && (summary.IsCatalogStale || len(reasons) > 0)
 		x.trees.active.checkpoints = append(x.trees.active.checkpoints, sealed)
 		x.checkpoints.Update(func(list *checkpointList) { list.unstored = append(list.unstored, sealed.Checkpoint) })
 		return nil
@@ -99,6 +100,7 @@ func (s *treeStore) summarize(catalogReasons []tableReason, isVisible bool) dige
 		if t.LineageDigest != (rowhash.Digest{}) {
 			lineageSum = lineageSum.Add(hashtree.NewSum(t.LineageDigest, 1))
 		}
+		checkpoint.ProvesOnlyLoad = checkpoint.ProvesOnlyLoad || t.ProvesOnlyLoad
 		if t.ScrubbedAt.Before(checkpoint.ScrubbedAt) {
 			checkpoint.ScrubbedAt = t.ScrubbedAt
 		}

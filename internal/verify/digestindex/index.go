@@ -86,6 +86,8 @@ type state struct {
 	Timeline string `json:"Timeline"`
 	// HasCatalog is true after the first ReconcileTables.
 	HasCatalog bool `json:"HasCatalog"`
+	// FollowsLoad is true from MarkLoad to the first checkpoint with all tables.
+	FollowsLoad bool `json:"follows_load,omitempty"`
 	// StaleXID is the latest transaction that changed the catalog since ReconcileTables, or zero.
 	StaleXID change.XID `json:"StaleXID"`
 	Horizon  Horizon    `json:"Horizon"`

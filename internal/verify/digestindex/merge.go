@@ -26,7 +26,8 @@ func (s *Scan) MergeTuples(chunk *Chunk, tuples snapshot.Range, unreadablePageCo
 	if err != nil {
 		return err
 	}
-	isBlind := !current.IsBuilt && !current.IsKeyless() && !current.Gap.IsOpen() && current.KeyCount >= x.minBlindKeyCount
+	isBlind := !current.IsBuilt && !current.IsKeyless() && !current.Gap.IsOpen() && !current.Pass.ReadsKeysOnly &&
+		current.KeyCount >= x.minBlindKeyCount
 	fetchedLookups := chunk.lookups
 	if isBlind {
 		fetchedLookups = nil

@@ -56,11 +56,16 @@ type Pass struct {
 	PendingPages        []PageRange       `json:"PendingPages"`
 	MergedTuples        snapshot.RangeSet `json:"merged_tuples,omitempty"`
 	UnreadablePageCount int64             `json:"UnreadablePageCount"`
+	// LacksInserts is true if the pass began while its table was loading. The pass that follows it has ReadsKeysOnly.
+	LacksInserts  bool `json:"lacks_inserts,omitempty"`
+	ReadsKeysOnly bool `json:"reads_keys_only,omitempty"`
 }
 
 // GetReadBytes returns the part of SizeBytes that the pass has read.
 func (p Pass) GetReadBytes() int64 {
-	if p.Stage == StageStarted {
+	if p.ReadsKeysOnly {
+		return p.SizeBytes
+	} else if p.Stage == StageStarted {
 		return 0
 	}
 	pendingCount := 0.0
@@ -100,6 +105,7 @@ func (p *Pass) removePendingTuples(merged snapshot.Range) bool {
 func (t *table) beginPass() {
 	t.Pass = Pass{
 		Number: t.Pass.Number + 1, StartedAt: time.Now(), SizeBytes: max(t.Pass.SizeBytes, t.Catalog.SizeBytes),
+		LacksInserts: t.Fingerprint.IsLoading,
 	}
 	t.UnvisitedCount, t.Gap.IsCounted = t.KeyCount, false
 }
@@ -142,16 +148,17 @@ func (x *Index) SuspendTable(id TableID, reason string) error {
 	})
 }
 
-// SetPassPages records the size of the table, which must be measured after the start of the pass.
+// SetPassPages records the size of the table, which must be measured after the start of the pass. A further
+// call adds the pages by which the table has grown.
 func (x *Index) SetPassPages(id TableID, pageCount uint32, sizeBytes int64) (pass Pass, err error) {
 	err = x.updateTable(id, func(t *table) error {
 		if t.Gap.IsOpen() && !t.IsKeyless() {
 			sizeBytes = int64(pageCount) * pageSize
 		}
-		t.Pass.Stage, t.Pass.PageCount, t.Pass.SizeBytes = StageReading, pageCount, sizeBytes
-		if pageCount > 0 {
-			t.Pass.PendingPages = []PageRange{{End: pageCount}}
+		if pageCount > t.Pass.PageCount {
+			t.Pass.PendingPages = slices.Concat(t.Pass.PendingPages, []PageRange{{Start: t.Pass.PageCount, End: pageCount}})
 		}
+		t.Pass.Stage, t.Pass.PageCount, t.Pass.SizeBytes = StageReading, max(pageCount, t.Pass.PageCount), sizeBytes
 		pass = t.Pass
 		return nil
 	})
@@ -165,7 +172,7 @@ func (x *Index) EndPass(id TableID) (hasEnded bool, err error) {
 		return false, err
 	}
 	err = x.updateTable(id, func(t *table) error {
-		hasEnded = t.Pass.Stage != StageStarted && len(t.Pass.PendingPages) == 0 && !t.HasBlindWrites &&
+		hasEnded = t.Pass.Stage != StageStarted && len(t.Pass.PendingPages) == 0 && !t.HasBlindWrites && !t.Pass.LacksInserts &&
 			(t.IsKeyless() || t.UnvisitedCount == 0)
 		if !hasEnded {
 			return nil
@@ -173,6 +180,7 @@ func (x *Index) EndPass(id TableID) (hasEnded bool, err error) {
 		// An unreadable page can hide a row that the index does not have.
 		t.Pass.Stage, t.Pass.EndedAt = StageEnded, time.Now()
 		if t.Pass.UnreadablePageCount == 0 && !t.Gap.IsOpen() {
+			t.ProvesOnlyLoad = t.ProvesOnlyLoad && !t.IsBuilt
 			t.IsBuilt, t.ScrubbedAt, t.SuspensionReason = true, t.Pass.StartedAt, ""
 			if t.DamagedCount == 0 && t.Pass.Number > t.DamageWritePass {
 				t.DamageWritePass = 0

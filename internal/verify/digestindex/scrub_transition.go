@@ -38,7 +38,9 @@ func (s scrubState) decidePageRead(previous *row, stored *storedRow, changed *ch
 	case previous.isRead && previous.pass == s.passNumber:
 		next.hasDuplicate, next.isQueued = true, true
 	case stored.isKeyOnly:
-		if previous.count == 0 {
+		if previous.count == 0 && !s.isBuilt {
+			*next = row{count: 1, origin: s.buildOrigin, isQueued: true}
+		} else if previous.count == 0 {
 			// The row precedes the gap, so no write explains it. A read by key supplies its digest.
 			*next, result.isCorrection = row{count: 1, origin: OriginScrub, isQueued: true}, true
 		}

@@ -109,6 +109,9 @@ type TableState struct {
 	Gap  Gap  `json:"Gap"`
 	// ScrubbedAt is the start of the last pass that read every page of the current server, or zero.
 	ScrubbedAt time.Time `json:"ScrubbedAt"`
+	// ProvesOnlyLoad is true until a second pass has read a table that an initial copy has loaded. The first is likely to find
+	// the pages in a cache.
+	ProvesOnlyLoad bool `json:"proves_only_load,omitempty"`
 }
 
 // Table describes a table of the index at one moment.

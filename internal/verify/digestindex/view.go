@@ -94,6 +94,7 @@ func (v *View) load(position change.Position, known map[TableID]Table) error {
 			IndexID: v.index.factory.instanceID + uint64(t.ID), ColumnNames: t.Layout.GetColumnNames(),
 			PendingReason: t.getPendingReason(), ScrubbedAt: t.ScrubbedAt, LineageDigest: t.LineageDigest,
 			BuildPosition: t.BuildPosition, HasDamage: t.DamagedCount > 0 || t.HasUnexplainedRows,
+			ProvesOnlyLoad: t.ProvesOnlyLoad,
 		}
 	}
 	for _, pending := range checkpoint.CatalogReasons {

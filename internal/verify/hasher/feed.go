@@ -50,14 +50,17 @@ type feed struct {
 	receivedCount int
 }
 
-// StartFeed makes a copy whose rows are loaded start its feed before it leaves control.StateCopying, and
-// returns once the slot exists.
+// StartFeed makes a target start its feed before it leaves control.StateCopying, and returns once the slot exists. A running
+// feed reads the publications again.
 func (s *Service) StartFeed(ctx context.Context) error {
 	s.isLoaded.Update(func(isLoaded *bool) { *isLoaded = true })
 	defer s.isLoaded.Update(func(isLoaded *bool) { *isLoaded = false })
 	index, err := s.WaitForIndex(ctx)
 	for err == nil && index.GetCursor().Feed == "" {
 		err = host.Sleep(ctx, visibilityPollInterval)
+	}
+	if err == nil {
+		index.RequestCatalog()
 	}
 	return err
 }
@@ -67,6 +70,9 @@ func (f *feed) initialize(ctx context.Context) error {
 	for startTime := time.Now(); f.index.GetCursor().Feed == ""; {
 		isLoaded, changed := f.service.isLoaded.Get()
 		row, err := control.ReadPosition(ctx, f.service.pool)
+		if err == nil && row.State == control.StateCopying {
+			f.index.MarkLoad()
+		}
 		switch {
 		case errors.Is(err, control.ErrNotInstalled) || err == nil && row.State == control.StateCopying && !isLoaded:
 			err = nil

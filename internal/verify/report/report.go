@@ -80,6 +80,9 @@ type Copy struct {
 	// ScrubAgeSeconds is the time from ScrubbedAt to the checkpoint. It is nil if the rows have not been read since a
 	// failover.
 	ScrubAgeSeconds *int64 `json:"scrub_age_seconds"`
+	// ScrubProves is "load" if a table was last read directly after its initial copy, probably from a cache, and otherwise
+	// "storage". It is empty without ScrubbedAt.
+	ScrubProves string `json:"scrub_proves,omitempty"`
 	// PendingReason says why the copy has no digests.
 	PendingReason string `json:"pending_reason,omitempty"`
 }
@@ -89,8 +92,14 @@ func NewCopy(site string, summary digest.TableSummary) Copy {
 	if summary.PendingReason != "" {
 		return Copy{Site: site, PendingReason: summary.PendingReason}
 	}
+	var scrubProves string
+	if summary.ProvesOnlyLoad && !summary.ScrubbedAt.IsZero() {
+		scrubProves = "load"
+	} else if !summary.ScrubbedAt.IsZero() {
+		scrubProves = "storage"
+	}
 	return Copy{
-		Site: site, Root: summary.Root.String(), RowCount: summary.Root.Count,
+		ScrubProves: scrubProves, Site: site, Root: summary.Root.String(), RowCount: summary.Root.Count,
 		SchemaDigest: summary.SchemaDigest.String(), ScrubbedAt: summary.ScrubbedAt.UTC(),
 	}
 }
@@ -107,7 +116,7 @@ func NewShard(name string, record verdict.Record, excluded []string) Shard {
 		checkpoint := record.Checkpoints[site]
 		shard.Copies = append(shard.Copies, NewCopy(site, digest.TableSummary{
 			Root: checkpoint.Root, SchemaDigest: checkpoint.SchemaDigest, ScrubbedAt: checkpoint.ScrubbedAt,
-			PendingReason: record.GetPendingReason(site),
+			PendingReason: record.GetPendingReason(site), ProvesOnlyLoad: checkpoint.ProvesOnlyLoad,
 		}))
 	}
 	return shard

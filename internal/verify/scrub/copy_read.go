@@ -160,6 +160,7 @@ func (r *copyRead) mergeChunk() {
 	worker.Set(stage.WaitInput)
 	if r.failure = r.barrier.Wait(ctx); r.failure == nil {
 		worker.Set(stage.Computing)
+		r.scan.Worker = worker
 		r.failure = r.scan.MergeTuples(r.chunk, r.tuples, 0)
 	}
 	if r.failure == nil {

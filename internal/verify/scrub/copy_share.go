@@ -39,7 +39,8 @@ type sharedTable struct {
 // or the text of xml, and a table without a key needs a single snapshot.
 func isShareable(table digestindex.Table) bool {
 	return !table.IsBuilt && table.Pass.Stage == digestindex.StageReading && table.Pass.SizeBytes > foregroundChunkSize &&
-		!table.Gap.IsOpen() && !table.IsKeyless() && !table.HasGeneratedColumns() &&
+		!table.Gap.IsOpen() && !table.Pass.LacksInserts && !table.Pass.ReadsKeysOnly &&
+		!table.IsKeyless() && !table.HasGeneratedColumns() &&
 		!slices.ContainsFunc(table.Catalog.Columns, tablesql.IsXML)
 }
 

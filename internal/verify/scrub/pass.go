@@ -1,14 +1,18 @@
 package scrub
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"sync/atomic"
 
+	"golang.org/x/sync/errgroup"
+
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/pg/catalog"
 	"lagproof.dev/lagproof/internal/pg/postgres"
+	"lagproof.dev/lagproof/internal/platform/stage"
 	"lagproof.dev/lagproof/internal/verify/digestindex"
 )
 
@@ -51,6 +55,9 @@ func (s *tableScrubber) runPass(ctx context.Context, requiredPass uint32) error 
 
 func (s *tableScrubber) readKeyedTable(ctx context.Context, requiredPass uint32) (err error) {
 	pass := s.table.Pass
+	if pass.LacksInserts && !s.table.IsBuilt {
+		return s.readBehindLoaders(ctx)
+	}
 	server, _ := s.service.server.Get()
 	isOutdated := pass.Number < requiredPass || server.Identity != "" && !server.isCoveredBy(pass.StartedAt)
 	if pass.Stage == digestindex.StageEnded || s.table.IsBuilt && isOutdated {
@@ -89,7 +96,18 @@ func (s *tableScrubber) measurePages(ctx context.Context, querier postgres.Queri
 }
 
 func (s *tableScrubber) readQueuedKeys(ctx context.Context) error {
-	return s.index.ListQueuedKeys(s.table.ID, func(keys []change.Tuple) error { return s.readKeys(ctx, keys) })
+	defer stage.Enter(ctx, stage.WaitOutput)()
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(s.service.env.Config.Scrub.Workers)
+	err := s.index.ListQueuedKeys(s.table.ID, func(keys []change.Tuple) error {
+		group.Go(func() error {
+			ctx, worker := stage.StartWorker(ctx, stage.Scrub)
+			defer worker.Stop()
+			return s.readKeys(ctx, keys)
+		})
+		return ctx.Err()
+	})
+	return cmp.Or(group.Wait(), err)
 }
 
 func (s *tableScrubber) readKeys(ctx context.Context, keys []change.Tuple) error {

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/platform/throttle"
 	"lagproof.dev/lagproof/internal/topology"
 )
@@ -17,6 +18,8 @@ const (
 	// measuring the application's load would cost more than the reads.
 	smallCopySize = 16 << 20
 	smallCopyRate = 2 << 20
+	// minBusyChangeRate, in changes per second, exceeds the rate of lagproof's own markers.
+	minBusyChangeRate = 500
 	// roundIntervalFactor keeps a continuous scrub without a configured rate idle for most of the time.
 	roundIntervalFactor = 4
 	// tablesPerInterval is the number of tables above which scrub.interval grows in proportion, because a pass costs
@@ -34,6 +37,20 @@ type rates struct {
 	service                              *Service
 	foregroundLimiter, backgroundLimiter *throttle.Limiter
 	tableCount                           atomic.Int64
+	// isApplying is true on a replica that receives at least minBusyChangeRate. The governor does not count the applier.
+	isApplying atomic.Bool
+	// sampledPosition was the hasher's at sampleTime.
+	sampledPosition change.Position
+	sampleTime      time.Time
+}
+
+// measureChangeRate updates isApplying. Calls must not overlap.
+func (r *rates) measureChangeRate(position change.Position) {
+	if elapsed := time.Since(r.sampleTime); elapsed >= scheduleInterval {
+		changeRate := (float64(position) - float64(r.sampledPosition)) / elapsed.Seconds()
+		r.isApplying.Store(changeRate >= minBusyChangeRate && !r.service.isPrimary())
+		r.sampledPosition, r.sampleTime = position, time.Now()
+	}
 }
 
 func newRates(service *Service) *rates {
@@ -42,7 +59,7 @@ func newRates(service *Service) *rates {
 		return created.getRate(int64(service.env.Config.Scrub.ForegroundRate))
 	})
 	created.backgroundLimiter = throttle.NewLimiter(func() int64 {
-		return cmp.Or(created.getFixedRate(), created.getBufferRate(service.governor.GetRate() > 0))
+		return cmp.Or(created.getFixedRate(), created.getBufferRate(service.governor.GetRate() > 0 || created.isApplying.Load()))
 	})
 	return created
 }

@@ -14,6 +14,7 @@ import (
 	"lagproof.dev/lagproof/internal/pg/catalog"
 	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/internal/pg/snapshot"
+	"lagproof.dev/lagproof/internal/pg/tablesql"
 	"lagproof.dev/lagproof/internal/platform/host"
 	"lagproof.dev/lagproof/internal/platform/stage"
 	"lagproof.dev/lagproof/internal/verify/digestindex"
@@ -89,6 +90,7 @@ func (s *tableScrubber) tryScan(
 	}
 	s.window.markerLatency.Store(int64(time.Since(startTime)))
 	worker.Set(stage.Computing)
+	scan.Worker = worker
 	return merge(scan)
 }
 
@@ -132,6 +134,10 @@ func (r *scanReader) readPages(
 	chunk.Reserve(min(int(pages.End-pages.Start)*int(expectedRowsPerPage), maxChunkRowCount))
 	unreadablePages, err := r.readBisecting(ctx, chunk, int(pages.Start), int(pages.End), func(start, end int) error {
 		return r.readAroundGap(ctx, chunk, true, func(reader *snapshot.Reader, handle snapshot.RowHandler) error {
+			if r.table.Pass.ReadsKeysOnly {
+				reader = new(*reader)
+				reader.Columns, handle = tablesql.GetKeyColumns(r.table.Catalog), chunk.AddKey
+			}
 			part := digestindex.PageRange{Start: uint32(start), End: uint32(end)}.GetTuples()
 			return reader.ReadTuples(ctx, snapshot.Range{Start: max(part.Start, tuples.Start), End: min(part.End, tuples.End)}, handle)
 		})

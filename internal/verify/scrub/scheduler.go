@@ -124,7 +124,8 @@ func (s *scheduler) schedule(ctx context.Context) time.Duration {
 	tables, hasCurrentCatalog := s.index.GetTables()
 	s.tableCount.Store(int64(len(tables)))
 	s.updateRequestsLocked(tables, hasCurrentCatalog)
-	s.measureRoundLocked(tables)
+	s.measureRoundLocked(tables, s.index.IsFollowingLoad())
+	s.measureChangeRate(s.index.GetCursor().Position)
 
 	s.waiting = s.listJobsLocked(tables)
 	isAwaited := !hasCurrentCatalog || slices.ContainsFunc(tables, isShareable) ||
@@ -170,7 +171,8 @@ func (s *scheduler) listJobsLocked(tables []digestindex.Table) (jobs [jobKindCou
 		if table.IsBuilt && table.QueuedCount > 0 {
 			selected[jobQueue] = append(selected[jobQueue], &tables[index])
 		}
-		if s.share.awaitsCopy(table) && s.running[job{table.ID, jobForeground}] == nil {
+		// A loading table that TRUNCATE has emptied is indexed again after its load.
+		if table.IsBuilt && table.Pass.LacksInserts || s.share.awaitsCopy(table) && s.running[job{table.ID, jobForeground}] == nil {
 			continue
 		}
 		if s.awaitsPassLocked(table) {
@@ -207,15 +209,24 @@ func (s *scheduler) isDueLocked(table digestindex.Table) bool {
 	return table.Pass.Stage != digestindex.StageEnded || age.Abs() >= s.getPassInterval(s.roundDuration)
 }
 
-// measureRoundLocked sets roundDuration, and forgets the tables that no longer exist.
-func (s *scheduler) measureRoundLocked(tables []digestindex.Table) {
+// measureRoundLocked sets roundDuration, and forgets the tables that no longer exist. A pass that was not continuous ran beside
+// others, so only the longest of those counts. isFollowingLoad is true during an initial copy of this site.
+func (s *scheduler) measureRoundLocked(tables []digestindex.Table, isFollowingLoad bool) {
 	durations := make(map[digestindex.TableID]time.Duration, len(tables))
-	s.roundDuration = 0
+	var continuousDuration, longestOtherDuration time.Duration
 	for _, table := range tables {
-		durations[table.ID] = s.passDurations[table.ID]
-		s.roundDuration += durations[table.ID]
+		pass := table.Pass
+		if duration, isMeasured := s.passDurations[table.ID]; isMeasured {
+			durations[table.ID], continuousDuration = duration, continuousDuration+duration
+		} else if pass.Stage == digestindex.StageEnded && !pass.EndedAt.IsZero() {
+			longestOtherDuration = max(longestOtherDuration, pass.EndedAt.Sub(pass.StartedAt))
+		} else if pass.Stage != digestindex.StageEnded && !table.IsBuilt {
+			longestOtherDuration = max(longestOtherDuration, time.Since(pass.StartedAt))
+		}
 	}
-	s.passDurations = durations
+	if s.passDurations, s.roundDuration = durations, max(continuousDuration, longestOtherDuration); isFollowingLoad {
+		s.roundDuration = s.service.env.Config.Scrub.MaxAge
+	}
 }
 
 // heapSummary is what the check of an index needs to know about its table.

@@ -108,3 +108,21 @@ func TestContinuousScrubOfABusyServerSparesItsSharedBuffers(t *testing.T) {
 	tested.service.status.Update(func(status *Status) { status.TotalBytes = 40e12 })
 	require.EqualValues(t, 396_825_396, tested.getBufferRate(true))
 }
+
+func TestContinuousScrubDoesNotFollowAFirstPassAtOnce(t *testing.T) {
+	now := time.Now()
+	early := newScrubbedTable(1, now.Add(-3*time.Hour))
+	slow, unfinished := early, early
+	slow.ID, slow.Pass.EndedAt = 2, now
+	unfinished.ID, unfinished.IsBuilt, unfinished.Pass.Stage = 2, false, digestindex.StageReading
+	isDue := func(isFollowingLoad bool, tables ...digestindex.Table) bool {
+		tested := newTestScheduler(now)
+		tested.measureRoundLocked(tables, isFollowingLoad)
+		return tested.isDueLocked(tables[0])
+	}
+	require.True(t, isDue(false, early))
+	require.False(t, isDue(true, early))
+	require.False(t, isDue(false, slow))
+	require.False(t, isDue(false, early, slow))
+	require.False(t, isDue(false, early, unfinished))
+}

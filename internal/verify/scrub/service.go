@@ -40,8 +40,8 @@ type Service struct {
 	scheduler host.Watched[*scheduler]
 	status    host.Watched[Status]
 	// copyTime is nil until an initial copy has announced or made a read.
-	copyTime     atomic.Pointer[time.Time]
-	copyRowCount prometheus.Counter
+	copyTime                    atomic.Pointer[time.Time]
+	copyRowCount, readBackBytes prometheus.Counter
 }
 
 // New returns the scrub of the node's copy.

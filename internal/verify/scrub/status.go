@@ -170,6 +170,9 @@ func (s *Service) registerMetrics() {
 	s.copyRowCount = promauto.With(s.env.Metrics).NewCounter(prometheus.CounterOpts{
 		Name: "lagproof_scrub_copy_rows_total", Help: "Rows of the primary that were hashed from the reads of initial copies.",
 	})
+	s.readBackBytes = promauto.With(s.env.Metrics).NewCounter(prometheus.CounterOpts{
+		Name: "lagproof_scrub_read_back_bytes_total", Help: "Estimated bytes that were read back while their table was still loading.",
+	})
 	addGauge := func(name, help string, getValue func(Status) int64) {
 		promauto.With(s.env.Metrics).NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 {
 			return float64(getValue(s.GetStatus()))

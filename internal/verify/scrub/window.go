@@ -28,6 +28,8 @@ const (
 	// occupies at least minChunkRowCount rows of the window.
 	minChunkRowCount = 2_000
 	maxChunkRowCount = 20_000
+	// heapPageSize is the usual one. It only sizes and paces chunks.
+	heapPageSize = 8192
 	// initialRowsPerPage is that of a table of a few numbers.
 	initialRowsPerPage = 128
 	// windowRowsPerWorker is the window's size for each of scrub.workers. One snapshot takes at most half of that.
@@ -71,6 +73,8 @@ func (s *tableScrubber) splitPages(pass digestindex.Pass, pendingTuples snapshot
 	chunkSize, pageSize := int64(foregroundChunkSize), max(1, pass.SizeBytes/int64(max(1, pass.PageCount)))
 	if s.isBackground {
 		chunkSize = backgroundChunkSize
+	} else if pass.ReadsKeysOnly {
+		pageSize = heapPageSize
 	}
 	return func(yield func(pageChunk) bool) {
 		for _, pending := range pendingTuples {

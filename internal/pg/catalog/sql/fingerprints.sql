@@ -80,6 +80,9 @@ SELECT nspname, relname, oid, relfilenode,
         pg_get_expr(relpartbound, 0)
     )::text)), 'hex'), 32),
     is_published, is_fenced,
+    NOT is_published AND oid IN (
+        SELECT prrelid FROM pg_publication_rel JOIN pg_publication AS publication ON publication.oid = prpubid
+        WHERE pubname = '{{load_publication}}' AND pubupdate AND pubdelete AND pubtruncate AND prqual IS NULL AND prattrs IS NULL),
     concat(CASE WHEN stores_names AND relpages < 1000 THEN (SELECT names_hash FROM object_names) END, column_versions), relnatts,
     coalesce((SELECT key_index_oid FROM pg_class WHERE pg_class.oid = user_table.oid AND relreplident = 'f'), 0)::text,
     coalesce(depends_on_renames, false)
